@@ -1,0 +1,33 @@
+.DEFAULT_GOAL := build
+
+GOLANGCI_LINT_VERSION := v2.15.0
+GOLANGCI_LINT := .tools/$(GOLANGCI_LINT_VERSION)/golangci-lint
+
+.PHONY: build test test-unit test-system lint generate clean
+
+build:
+	CGO_ENABLED=0 go build -trimpath -o bin/ ./cmd/...
+
+test: test-unit test-system
+
+test-unit:
+	go test -race -timeout 20m $$(go list ./... | grep -v '^norvale.example/fabric/test/')
+
+# Each package starts clusters of real processes, so the packages run one at a time.
+test-system:
+	go test -count 1 -p 1 -timeout 30m ./test/...
+
+lint: $(GOLANGCI_LINT)
+	go vet ./...
+	$(GOLANGCI_LINT) run
+
+$(GOLANGCI_LINT):
+	GOBIN="$(CURDIR)/$(@D)" go install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$(GOLANGCI_LINT_VERSION)
+
+generate:
+	go run github.com/bufbuild/buf/cmd/buf@v1.75.0 generate
+
+clean:
+	rm -rf bin dist out .tools
+
+include $(wildcard make/*.mk)
