@@ -1,0 +1,79 @@
+package client
+
+// Values of Operation.Type. Each comment lists the fields of the type; "?" marks an optional field.
+const (
+	OperationTenantCreate = "tenant_create" // tenant, networks?, quota?
+	OperationTenantUpdate = "tenant_update" // tenant, quota
+	OperationTenantCheck  = "tenant_check"  // tenant; only evaluates its preconditions
+	OperationTenantDelete = "tenant_delete" // tenant
+
+	OperationNetworkCreate = "network_create" // tenant, network
+	OperationNetworkUpdate = "network_update" // tenant, network; replaces mtu and dns_servers
+	OperationNetworkDelete = "network_delete" // tenant, name; needs no ports, deletes rules and peerings
+
+	OperationPortCreate  = "port_create"  // tenant, port
+	OperationPortMove    = "port_move"    // tenant, name, host; also binds an unbound port
+	OperationPortUnbind  = "port_unbind"  // tenant, name
+	OperationPortRegroup = "port_regroup" // tenant, name, groups
+	OperationPortUpdate  = "port_update"  // tenant, name, mac?, ip?, additional_ips?, disabled?
+	OperationPortDelete  = "port_delete"  // tenant, name
+
+	OperationMigrationBegin    = "migration_begin"    // tenant, name, host
+	OperationMigrationComplete = "migration_complete" // tenant, name
+	OperationMigrationAbort    = "migration_abort"    // tenant, name
+
+	OperationRulePut    = "rule_put"    // tenant, rule
+	OperationRuleDelete = "rule_delete" // tenant, name
+
+	OperationPeeringCreate  = "peering_create"  // tenant, a, b; across tenants it needs an administrator
+	OperationPeeringRequest = "peering_request" // tenant, a, b
+	OperationPeeringAccept  = "peering_accept"  // tenant, a, b; b is the requesting network
+	OperationPeeringDelete  = "peering_delete"  // tenant, a, b; also withdraws or declines a request
+
+	OperationHostCreate       = "host_create"       // name, tunnel_address, rack?
+	OperationHostEnroll       = "host_enroll"       // name, tunnel_address?, rack?; creates or updates
+	OperationHostUpdate       = "host_update"       // name, tunnel_address?, rack?
+	OperationHostFence        = "host_fence"        // name
+	OperationHostUnfence      = "host_unfence"      // name
+	OperationHostDecommission = "host_decommission" // name; needs the host fenced and without ports
+
+	OperationTokenCreate = "token_create" // token
+	OperationTokenDelete = "token_delete" // name
+
+	OperationFeatureLevelSet = "feature_level_set" // feature_level
+)
+
+// An Operation is one step of a transaction. Setting a field that its Type does not use is an error.
+// In port_update, host_update and host_enroll, an absent field keeps its value.
+type Operation struct {
+	Type   string `json:"type"`
+	Tenant string `json:"tenant,omitempty"`
+	Name   string `json:"name,omitempty"`
+
+	// The preconditions apply to the resource that the operation writes; 0 means that it does not exist.
+	// For network_create, port_create, peering_create and peering_request they apply to the tenant.
+	ExpectedID      *uint64 `json:"expected_id,omitempty" doc:"Precondition on the id of the resource, or of the tenant if the operation creates a network, port or peering. 0 means absent."`
+	ExpectedVersion *uint64 `json:"expected_version,omitempty" doc:"Precondition on the version of the same resource as expected_id. 0 means absent."`
+
+	Networks []Network `json:"networks,omitempty"`
+	Network  *Network  `json:"network,omitempty"`
+	Port     *Port     `json:"port,omitempty"`
+	Rule     *Rule     `json:"rule,omitempty"`
+	Quota    *Quota    `json:"quota,omitempty"`
+	Token    *Token    `json:"token,omitempty"`
+
+	Host          string   `json:"host,omitempty"`
+	Groups        []string `json:"groups,omitzero" required:"false"`
+	MAC           string   `json:"mac,omitempty"`
+	IP            string   `json:"ip,omitempty"`
+	AdditionalIPs []string `json:"additional_ips,omitzero" required:"false" doc:"An empty list removes all additional addresses."`
+	Disabled      *bool    `json:"disabled,omitempty"`
+
+	A string `json:"a,omitempty" doc:"tenant/network, owned by the operation's tenant."`
+	B string `json:"b,omitempty" doc:"tenant/network."`
+
+	Rack          string `json:"rack,omitempty"`
+	TunnelAddress string `json:"tunnel_address,omitempty" doc:"IP or IP:port. The default port is 6081."`
+
+	FeatureLevel int `json:"feature_level,omitempty"`
+}

@@ -1,0 +1,169 @@
+package client
+
+import (
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/hex"
+	"time"
+)
+
+// Every resource has an ID, which is never reused, and a Version, which is the version of the last
+// transaction that wrote it. Both are set in replies and ignored in requests; a precondition goes in
+// Operation.ExpectedID or Operation.ExpectedVersion.
+
+// A Host is a machine that runs one switch.
+type Host struct {
+	Name          string `json:"name"`
+	Rack          string `json:"rack,omitempty"`
+	TunnelAddress string `json:"tunnel_address" doc:"IP address and UDP port of the Geneve endpoint."`
+	Fenced        bool   `json:"fenced" doc:"All other switches drop the packets of a fenced host."`
+	PortCount     int    `json:"port_count"`
+	ID            uint64 `json:"id"`
+	Version       uint64 `json:"version"`
+}
+
+// A Tenant is a customer. It owns networks, ports, rules and tokens.
+type Tenant struct {
+	Name         string `json:"name"`
+	Quota        Quota  `json:"quota" doc:"The effective quota, with defaults filled in."`
+	NetworkCount int    `json:"network_count"`
+	PortCount    int    `json:"port_count"`
+	RuleCount    int    `json:"rule_count"`
+	PeeringCount int    `json:"peering_count" doc:"Peerings and peering requests that this tenant initiated."`
+	ID           uint64 `json:"id"`
+	Version      uint64 `json:"version" doc:"The last version that wrote the tenant or one of its networks, ports, rules or active peerings."`
+}
+
+// A Quota limits the requests of a tenant's tokens. A zero field selects the default.
+type Quota struct {
+	MaxNetworks      int `json:"max_networks,omitempty"`
+	MaxPorts         int `json:"max_ports,omitempty"`
+	MaxRules         int `json:"max_rules,omitempty"`
+	MaxPeerings      int `json:"max_peerings,omitempty"`
+	ChangesPerSecond int `json:"changes_per_second,omitempty"`
+}
+
+// A Network is an isolated address space. Its first usable address is the gateway.
+type Network struct {
+	Name       string   `json:"name"`
+	CIDR       string   `json:"cidr,omitempty" doc:"Required on creation, and immutable."`
+	MTU        int      `json:"mtu,omitempty" doc:"MTU announced by DHCP. If absent, the switch derives it from the underlay."`
+	DNSServers []string `json:"dns_servers,omitempty" doc:"DNS servers announced by DHCP."`
+	ID         uint64   `json:"id,omitempty"`
+	Version    uint64   `json:"version,omitempty"`
+}
+
+// A Port is a network interface of a virtual machine.
+type Port struct {
+	Name          string   `json:"name"`
+	Network       string   `json:"network"`
+	Host          string   `json:"host,omitempty" doc:"Absent if the port is unbound. Tenant tokens can neither set nor read it."`
+	MAC           string   `json:"mac,omitempty" doc:"Allocated if absent."`
+	IP            string   `json:"ip,omitempty" doc:"Allocated if absent."`
+	Groups        []string `json:"groups,omitzero" required:"false"`
+	AdditionalIPs []string `json:"additional_ips,omitempty"`
+	Disabled      bool     `json:"disabled,omitempty" doc:"A disabled port neither sends nor receives."`
+	MigrationHost string   `json:"migration_host,omitempty" doc:"Destination of the live migration in progress. Ignored in requests."`
+	ID            uint64   `json:"id,omitempty"`
+	Version       uint64   `json:"version,omitempty"`
+}
+
+// Values of Rule.Direction, Rule.Action, Rule.Protocol and Rule.AddressFamily.
+const (
+	DirectionIngress = "ingress"
+	DirectionEgress  = "egress"
+
+	ActionAllow = "allow"
+	ActionDeny  = "deny"
+
+	ProtocolTCP  = "tcp"
+	ProtocolUDP  = "udp"
+	ProtocolICMP = "icmp"
+
+	AddressFamilyIPv4 = "ipv4"
+)
+
+// A Rule allows or denies connections of a network's ports. An absent match field matches everything.
+type Rule struct {
+	Name          string `json:"name"`
+	Network       string `json:"network"`
+	Direction     string `json:"direction" doc:"ingress or egress."`
+	Priority      int    `json:"priority" doc:"1 to 32767. The highest priority wins."`
+	Action        string `json:"action" doc:"allow or deny."`
+	TargetGroup   string `json:"target_group,omitempty"`
+	RemoteCIDR    string `json:"remote_cidr,omitempty"`
+	RemoteGroup   string `json:"remote_group,omitempty" doc:"A group of the rule's own network. Excludes remote_cidr."`
+	RemoteNetwork uint64 `json:"remote_network,omitempty" doc:"Restricts the remote port to the network with this id."`
+	Protocol      string `json:"protocol,omitempty" doc:"tcp, udp or icmp."`
+	PortMin       *int   `json:"port_min,omitempty" doc:"Lowest destination port, for tcp or udp. Absent means 0."`
+	PortMax       *int   `json:"port_max,omitempty" doc:"Highest destination port, for tcp or udp. Absent means 65535."`
+	AddressFamily string `json:"address_family,omitempty" doc:"Absent means ipv4, the only supported family."`
+	ID            uint64 `json:"id,omitempty"`
+	Version       uint64 `json:"version,omitempty"`
+}
+
+// Values of Peering.State.
+const (
+	PeeringActive    = "active"
+	PeeringRequested = "requested"
+)
+
+// A Peering connects two networks, each written as "tenant/network".
+type Peering struct {
+	A       string `json:"a" doc:"The network whose owner created or requested the peering."`
+	B       string `json:"b"`
+	State   string `json:"state,omitempty" doc:"active, or requested until the owner of b accepts."`
+	AID     uint64 `json:"a_id,omitempty" doc:"Id of network a, for remote_network."`
+	BID     uint64 `json:"b_id,omitempty" doc:"Id of network b, once the peering is active."`
+	ACIDR   string `json:"a_cidr,omitempty"`
+	BCIDR   string `json:"b_cidr,omitempty" doc:"Present once the peering is active."`
+	ID      uint64 `json:"id,omitempty"`
+	Version uint64 `json:"version,omitempty"`
+}
+
+// Values of Token.Role.
+const (
+	RoleAdministrator = "administrator" // Reads and writes everything.
+	RoleReadOnly      = "read-only"     // Reads everything except tokens.
+	RoleTenant        = "tenant"        // Reads and writes the resources of Token.Tenant.
+	RoleJoin          = "join"          // Enrolls hosts.
+)
+
+// A Token is a revocable API credential. The controller stores only the hash of its secret.
+type Token struct {
+	Name       string    `json:"name"`
+	Role       string    `json:"role" doc:"administrator, read-only, tenant or join."`
+	Tenant     string    `json:"tenant,omitempty" doc:"Required for the tenant role."`
+	Host       string    `json:"host,omitempty" doc:"For the join role: the only host that may enroll. Without it, the token enrolls only unregistered hosts."`
+	ExpiresAt  time.Time `json:"expires_at,omitzero" required:"false" doc:"Required for the join role."`
+	SecretHash string    `json:"secret_hash,omitempty" doc:"Hexadecimal SHA-256 of the secret. Required on creation and never returned."`
+	ID         uint64    `json:"id,omitempty"`
+	Version    uint64    `json:"version,omitempty"`
+}
+
+// NewTokenSecret returns a random secret with at least 128 bits of entropy.
+func NewTokenSecret() string {
+	return "fabric_" + rand.Text()
+}
+
+// HashTokenSecret returns the Token.SecretHash of secret.
+func HashTokenSecret(secret string) string {
+	hash := sha256.Sum256([]byte(secret))
+	return hex.EncodeToString(hash[:])
+}
+
+// A HistoryEntry records who changed what in one version.
+type HistoryEntry struct {
+	Version        uint64             `json:"version"`
+	Time           time.Time          `json:"time"`
+	Actor          string             `json:"actor" doc:"Name of the token. A tenant sees only the role of a token that is not its own."`
+	OperationCount int                `json:"operation_count"`
+	Operations     []OperationSummary `json:"operations" doc:"The first 1000 operations of the transaction."`
+}
+
+// An OperationSummary identifies an operation and the resource that it wrote.
+type OperationSummary struct {
+	Type   string `json:"type"`
+	Tenant string `json:"tenant,omitempty"`
+	Name   string `json:"name,omitempty" doc:"Name of the resource; for a peering, a and b separated by a space."`
+}
