@@ -1,0 +1,7 @@
+//go:build !faultinject
+
+package wallclock
+
+import "time"
+
+func getOffset() time.Duration { return 0 }
