@@ -1,0 +1,113 @@
+// Package framing delimits messages in a byte stream. A frame is a 4-byte big-endian payload size
+// followed by the payload.
+package framing
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+)
+
+// HeaderSize is the number of bytes that precede a payload.
+const HeaderSize = 4
+
+const (
+	initialBufferSize = 512
+	// A larger buffer is released once it is drained, because most connections are idle.
+	maxIdleBufferSize = 16 << 10
+)
+
+// ErrTooLarge means that a frame exceeds the reader's limit. The stream is unusable afterwards.
+var ErrTooLarge = errors.New("frame too large")
+
+// A Message is a protocol buffer with vtprotobuf's generated methods.
+type Message interface {
+	SizeVT() int
+	MarshalToSizedBufferVT(buffer []byte) (int, error)
+}
+
+// AppendHeader starts a frame. The caller appends exactly payloadSize bytes.
+func AppendHeader(buffer []byte, payloadSize int) []byte {
+	return binary.BigEndian.AppendUint32(buffer, uint32(payloadSize))
+}
+
+// AppendMessage appends one frame that holds message.
+func AppendMessage(buffer []byte, message Message) ([]byte, error) {
+	size := message.SizeVT()
+	buffer = AppendHeader(slices.Grow(buffer, HeaderSize+size), size)
+	end := len(buffer) + size
+	_, err := message.MarshalToSizedBufferVT(buffer[len(buffer):end])
+	return buffer[:end], err
+}
+
+// WriteMessage writes one frame that holds message, with one call to writer.
+func WriteMessage(writer io.Writer, message Message) error {
+	frame, err := AppendMessage(nil, message)
+	if err != nil {
+		return err
+	}
+	_, err = writer.Write(frame)
+	return err
+}
+
+// A Reader splits a stream into frames. It is not safe for concurrent use.
+type Reader struct {
+	source         io.Reader
+	maxPayloadSize int
+	buffer         []byte // buffer[start:end] is read from source and not yet returned.
+	start, end     int
+}
+
+// NewReader returns a Reader that refuses payloads above maxPayloadSize bytes.
+func NewReader(source io.Reader, maxPayloadSize int) *Reader {
+	return &Reader{source: source, maxPayloadSize: maxPayloadSize}
+}
+
+// HasFrame reports whether ReadFrame can return without reading from the source.
+func (r *Reader) HasFrame() bool { return r.end-r.start >= r.getFrameSize() }
+
+// ReadFrame returns the next payload, which is valid until the next call. It returns io.EOF only
+// between frames, and can be called again after a deadline error.
+func (r *Reader) ReadFrame() ([]byte, error) {
+	var err error
+	for {
+		frameSize := r.getFrameSize()
+		switch {
+		case frameSize-HeaderSize > r.maxPayloadSize:
+			return nil, fmt.Errorf("%w: size=%d, expected at most %d", ErrTooLarge, frameSize-HeaderSize, r.maxPayloadSize)
+		case r.HasFrame():
+			payloadStart := r.start + HeaderSize
+			r.start += frameSize
+			return r.buffer[payloadStart:r.start:r.start], nil
+		case errors.Is(err, io.EOF) && r.end > r.start:
+			return nil, io.ErrUnexpectedEOF
+		case err != nil:
+			return nil, err
+		}
+		r.reserveBuffer(frameSize)
+		var count int
+		count, err = r.source.Read(r.buffer[r.end:])
+		r.end += count
+	}
+}
+
+// getFrameSize returns the size of the next frame, or HeaderSize while its header is incomplete.
+func (r *Reader) getFrameSize() int {
+	if r.end-r.start < HeaderSize {
+		return HeaderSize
+	}
+	return HeaderSize + int(binary.BigEndian.Uint32(r.buffer[r.start:]))
+}
+
+// reserveBuffer moves the partial frame to the start of a buffer of at least frameSize bytes.
+func (r *Reader) reserveBuffer(frameSize int) {
+	partial := r.buffer[r.start:r.end]
+	if len(r.buffer) < frameSize || len(r.buffer) > max(frameSize, maxIdleBufferSize) {
+		r.buffer = make([]byte, max(frameSize, initialBufferSize))
+	} else if r.start == 0 {
+		return
+	}
+	r.start, r.end = 0, copy(r.buffer, partial)
+}
