@@ -1,0 +1,87 @@
+package flowtable
+
+import (
+	"fmt"
+	"slices"
+)
+
+// Audit recomputes every digest from the stored entries and checks that the
+// lookup indexes hold exactly those entries. It returns ErrDigestMismatch if
+// memory corruption or a defect has made them differ.
+func (t *Table) Audit() error {
+	var digest Digest
+	localPortCount := 0
+	for networkID, installed := range t.segments.Scan {
+		audit := segmentAudit{table: t, segment: installed}
+		if networkID != installed.networkID || !audit.checkSegment() {
+			return fmt.Errorf("%w: entries of network %d disagree with its digest or indexes", ErrDigestMismatch, networkID)
+		}
+		digest = digest.Add(installed.digest)
+		localPortCount += audit.localPortCount
+	}
+	if digest != t.digest || localPortCount != t.localPorts.Len() {
+		return fmt.Errorf("%w: computed %s with %d local ports, expected %s with %d",
+			ErrDigestMismatch, digest, localPortCount, t.digest, t.localPorts.Len())
+	}
+	return nil
+}
+
+// Rebuild returns a table with the same version whose digests and indexes are
+// derived again from the well-formed entries of t. A resync then finds and
+// replaces the damaged entries.
+func (t *Table) Rebuild() *Table {
+	return BuildTable(t.hostID, t.version, slices.Collect(t.Segments())...)
+}
+
+// A segmentAudit accumulates what the entries of a segment require of the indexes.
+type segmentAudit struct {
+	table           *Table
+	segment         *segment
+	addressKeyCount int
+	localPortCount  int
+	shapes          [2]uint64
+}
+
+func (a *segmentAudit) checkSegment() bool {
+	installed := a.segment
+	var digest Digest
+	for kind := range kindCount {
+		for id, entry := range installed.entries[kind].Scan {
+			if entry.Key() != (Key{kind, id}) || !a.checkIndexes(kind, entry) {
+				return false
+			}
+			digest = digest.Add(hashEntry(installed.networkID, entry))
+		}
+	}
+	indexedRuleCount := 0
+	for _, entries := range installed.classifier.rules.Scan {
+		indexedRuleCount += len(entries)
+	}
+	return digest == installed.digest && a.shapes == installed.classifier.shapes &&
+		indexedRuleCount == installed.entries[KindRule].Len() &&
+		a.addressKeyCount == installed.portsByAddress.Len()+installed.peersByAddress.Len()
+}
+
+// checkIndexes reports whether entry is in every index that should hold it.
+func (a *segmentAudit) checkIndexes(kind Kind, entry Entry) bool {
+	isIndexed := true
+	switch kind {
+	case KindRule:
+		location, key := locateRule(entry)
+		a.shapes[location.direction] |= 1 << location.shape
+		entries, _ := a.segment.classifier.rules.Get(key)
+		return slices.Contains(entries, entry)
+	case KindPort:
+		if endpoint := entry.decodeEndpoint(a.segment.networkID); endpoint.isBoundTo(a.table.hostID) {
+			a.localPortCount++
+			local, _ := a.table.localPorts.Get(endpoint.PortID)
+			isIndexed = local == localPortEntry{networkID: endpoint.NetworkID, entry: entry}
+		}
+	}
+	a.segment.visitAddressKeys(entry, func(index *tree[Entry], key uint64) {
+		a.addressKeyCount++
+		owner, _ := index.Get(key)
+		isIndexed = isIndexed && owner == entry
+	})
+	return isIndexed
+}

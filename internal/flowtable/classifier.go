@@ -1,0 +1,183 @@
+package flowtable
+
+import (
+	"hash/maphash"
+	"math"
+	"math/bits"
+	"slices"
+)
+
+// A classifier finds the deciding rule of one segment by tuple space search.
+//
+// A rule's shape says which fields it constrains and how many leading bits of
+// the remote address and destination port it fixes. Lengths are rounded down,
+// which bounds the number of shapes, and a port range counts as the common
+// prefix of its bounds, so a rule is stored exactly once. Rules with equal shape
+// and equal values in the fixed bits form a bucket. A lookup visits, for each
+// shape in use, the buckets that the packet selects. It scans each in priority
+// order, checks candidates in full, and stops below the best priority so far.
+// A hash collision therefore adds candidates but cannot change the result.
+type classifier struct {
+	// rules is keyed by direction and shape (8 bits), bucket hash (40 bits) and
+	// inverted priority (16 bits). The slices are immutable.
+	rules tree[[]Entry]
+	// shapes has, per direction, one bit for each shape that some rule has.
+	shapes [2]uint64
+}
+
+const (
+	shapeShift   = 56
+	priorityMask = math.MaxUint16
+	bucketMask   = (1<<shapeShift - 1) &^ priorityMask
+
+	addressStride  = 8 // Bits per address level.
+	portStride     = 4 // Bits per port level.
+	portLevelCount = 16/portStride + 1
+	// remoteGroupLevel follows the address levels and stands for a remote group.
+	remoteGroupLevel = 32/addressStride + 1
+)
+
+// bucketSeed keeps tenants from choosing rules that share a bucket hash.
+var bucketSeed = maphash.MakeSeed()
+
+// A shape packs (remote level, port level, has target group) into a number below 64.
+type shape uint8
+
+func (s shape) hasTargetGroup() bool { return s%2 == 1 }
+func (s shape) getPortLevel() int    { return int(s) / 2 % portLevelCount }
+func (s shape) getRemoteLevel() int  { return int(s) / 2 / portLevelCount }
+
+func (s shape) getKeyPrefix(direction Direction) uint64 {
+	return (uint64(direction)<<7 | uint64(s)) << shapeShift
+}
+
+func getShape(rule *Rule) shape {
+	remoteLevel, portLevel := 0, 0
+	if rule.RemoteGroup != "" {
+		remoteLevel = remoteGroupLevel
+	} else if rule.RemoteCIDR.Addr().Is4() {
+		remoteLevel = rule.RemoteCIDR.Bits() / addressStride
+	}
+	if rule.PortMax != 0 {
+		portLevel = bits.LeadingZeros16(rule.PortMin^rule.PortMax) / portStride
+	}
+	return shape((remoteLevel*portLevelCount+portLevel)*2 + min(len(rule.TargetGroup), 1))
+}
+
+// A bucket holds the field values, of a rule or a packet, that select rules of one shape.
+type bucket struct {
+	direction                Direction
+	shape                    shape
+	targetGroup, remoteGroup string
+	remoteAddress            uint64
+	port                     uint16
+}
+
+// getFirstKey returns the bucket's key for the highest priority.
+func (b *bucket) getFirstKey() uint64 {
+	fixedBits := uint64(b.port) >> (16 - b.shape.getPortLevel()*portStride)
+	if level := b.shape.getRemoteLevel(); level != remoteGroupLevel {
+		fixedBits |= b.remoteAddress >> (32 - level*addressStride) << 16
+	}
+	hash := mixBits(fixedBits ^ maphash.String(bucketSeed, b.targetGroup))
+	hash = mixBits(hash ^ maphash.String(bucketSeed, b.remoteGroup))
+	return b.shape.getKeyPrefix(b.direction) | hash&bucketMask
+}
+
+func locateRule(entry Entry) (location bucket, key uint64) {
+	rule := entry.decodeRule()
+	location = bucket{
+		direction: rule.Direction, shape: getShape(&rule),
+		targetGroup: rule.TargetGroup, remoteGroup: rule.RemoteGroup,
+		remoteAddress: getAddressKey(rule.RemoteCIDR.Addr()), port: rule.PortMin,
+	}
+	return location, location.getFirstKey() | uint64(^rule.Priority)
+}
+
+func (c *classifier) insert(entry Entry) {
+	location, key := locateRule(entry)
+	entries, _ := c.rules.Get(key)
+	c.rules.Set(key, append(slices.Clip(entries), entry))
+	c.shapes[location.direction] |= 1 << location.shape
+}
+
+func (c *classifier) remove(entry Entry) {
+	location, key := locateRule(entry)
+	if entries, _ := c.rules.Get(key); len(entries) > 1 {
+		c.rules.Set(key, slices.DeleteFunc(slices.Clone(entries), func(other Entry) bool { return other == entry }))
+		return
+	}
+	c.rules.Delete(key)
+	prefix, isShapeUsed := location.shape.getKeyPrefix(location.direction), false
+	c.rules.Ascend(prefix, func(nextKey uint64, _ []Entry) bool {
+		isShapeUsed = nextKey>>shapeShift == prefix>>shapeShift
+		return false
+	})
+	if !isShapeUsed {
+		c.shapes[location.direction] &^= 1 << location.shape
+	}
+}
+
+// A RuleMatch names the rule that decides one direction of a packet.
+type RuleMatch struct {
+	Action Action
+	// RuleID is 0 if no rule matches and Action is the direction's default.
+	RuleID   uint64
+	Name     string
+	Priority uint16
+}
+
+// outranks orders rules by priority, then deny before allow, then by lowest id.
+func (r *Rule) outranks(best *RuleMatch) bool {
+	switch {
+	case best.RuleID == 0:
+		return true
+	case r.Priority != best.Priority:
+		return r.Priority > best.Priority
+	case r.Action != best.Action:
+		return r.Action == Deny
+	default:
+		return r.ID < best.RuleID
+	}
+}
+
+// classify replaces best, which holds the default action, by the deciding rule if there is one.
+func (c *classifier) classify(query *ruleQuery, best *RuleMatch) {
+	for shapes := c.shapes[query.direction]; shapes != 0; shapes &= shapes - 1 {
+		location := bucket{
+			direction: query.direction, shape: shape(bits.TrailingZeros64(shapes)),
+			remoteAddress: getAddressKey(query.remoteIP), port: query.destinationPort,
+		}
+		if !location.shape.hasTargetGroup() {
+			c.scanRemoteBuckets(location, query, best)
+			continue
+		}
+		for location.targetGroup = range query.target.iterateGroups {
+			c.scanRemoteBuckets(location, query, best)
+		}
+	}
+}
+
+func (c *classifier) scanRemoteBuckets(location bucket, query *ruleQuery, best *RuleMatch) {
+	if location.shape.getRemoteLevel() != remoteGroupLevel {
+		c.scanBucket(location.getFirstKey(), query, best)
+		return
+	}
+	for location.remoteGroup = range query.remote.iterateGroups {
+		c.scanBucket(location.getFirstKey(), query, best)
+	}
+}
+
+func (c *classifier) scanBucket(firstKey uint64, query *ruleQuery, best *RuleMatch) {
+	c.rules.Ascend(firstKey, func(key uint64, entries []Entry) bool {
+		if key > firstKey|uint64(^best.Priority) {
+			return false
+		}
+		for _, entry := range entries {
+			if rule := entry.decodeRule(); rule.outranks(best) && rule.matches(query) {
+				*best = RuleMatch{Action: rule.Action, RuleID: rule.ID, Name: rule.Name, Priority: rule.Priority}
+			}
+		}
+		return true
+	})
+}

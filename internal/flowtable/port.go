@@ -1,0 +1,169 @@
+package flowtable
+
+import (
+	"encoding/binary"
+	"net"
+	"net/netip"
+)
+
+// MAC is an Ethernet address.
+type MAC [6]byte
+
+func (m MAC) String() string { return net.HardwareAddr(m[:]).String() }
+
+// MarshalText implements encoding.TextMarshaler.
+func (m MAC) MarshalText() ([]byte, error) { return []byte(m.String()), nil }
+
+// maxBindingCount is the number of bindings of a migrating port.
+const maxBindingCount = 2
+
+// A Binding attaches a port to a host.
+type Binding struct {
+	HostID uint64 `json:"host_id"`
+	// TunnelAddress is zero until the host has registered one.
+	TunnelAddress netip.AddrPort `json:"tunnel_address,omitzero"`
+	Fenced        bool           `json:"fenced,omitzero"`
+}
+
+// A Port entry holds a port's identity, location and group membership.
+type Port struct {
+	ID       uint64 `json:"id"`
+	MAC      MAC    `json:"mac"`
+	Disabled bool   `json:"disabled,omitzero"`
+	// Bindings is empty for an unbound port. During a migration the target host
+	// follows the current host.
+	Bindings []Binding `json:"bindings"`
+	// Addresses starts with the primary address.
+	Addresses []netip.Addr `json:"addresses"`
+	Groups    []string     `json:"groups,omitempty"`
+}
+
+// Encode returns the port's entry.
+func (p Port) Encode() Entry {
+	buffer := append(beginEntry(KindPort, p.ID), p.MAC[:]...)
+	buffer = appendBool(buffer, p.Disabled)
+	buffer = appendList(buffer, p.Bindings, appendBinding)
+	buffer = appendList(buffer, p.Addresses, appendAddress)
+	return Entry(appendList(buffer, p.Groups, appendString))
+}
+
+func appendBinding(buffer []byte, binding Binding) []byte {
+	buffer = binary.AppendUvarint(buffer, binding.HostID)
+	buffer = appendAddress(buffer, binding.TunnelAddress.Addr())
+	buffer = binary.AppendUvarint(buffer, uint64(binding.TunnelAddress.Port()))
+	return appendBool(buffer, binding.Fenced)
+}
+
+// An Endpoint is the allocation-free view of a port entry that the packet path uses.
+type Endpoint struct {
+	PortID       uint64
+	NetworkID    uint64
+	MAC          MAC
+	Disabled     bool
+	BindingCount int
+	Bindings     [maxBindingCount]Binding
+
+	// addresses and groups are sequences of length-prefixed items within the entry.
+	addresses, groups string
+}
+
+// readEndpoint reads the fields of a port entry, which exclude both ids.
+func (d *decoder) readEndpoint(endpoint *Endpoint) {
+	copy(endpoint.MAC[:], d.readBytes(uint64(len(endpoint.MAC))))
+	endpoint.Disabled = d.readBool()
+	endpoint.BindingCount = int(d.readBounded(maxBindingCount))
+	for index := range endpoint.BindingCount {
+		endpoint.Bindings[index] = Binding{
+			HostID:        d.readUvarint(),
+			TunnelAddress: netip.AddrPortFrom(d.readAddress(), d.readUint16()),
+			Fenced:        d.readBool(),
+		}
+	}
+	endpoint.addresses = d.readEncodedItems()
+	endpoint.groups = d.readEncodedItems()
+}
+
+// readEncodedItems reads a list of length-prefixed items and returns it without its count.
+func (d *decoder) readEncodedItems() string {
+	count := d.readCount()
+	start := d.input
+	for range count {
+		d.readString()
+	}
+	return start[:len(start)-len(d.input)]
+}
+
+// skipPort consumes and validates the fields of a port entry.
+func (d *decoder) skipPort() {
+	var endpoint Endpoint
+	d.readEndpoint(&endpoint)
+	for address := range endpoint.iterateAddresses {
+		if !address.IsValid() {
+			d.fail("port address length is not 4 or 16")
+		}
+	}
+}
+
+func (e Entry) decodeEndpoint(networkID uint64) Endpoint {
+	key, fields := e.open()
+	endpoint := Endpoint{PortID: key.ID, NetworkID: networkID}
+	fields.readEndpoint(&endpoint)
+	return endpoint
+}
+
+func (e Entry) decodePort() Port {
+	endpoint := e.decodeEndpoint(0)
+	port := Port{ID: endpoint.PortID, MAC: endpoint.MAC, Disabled: endpoint.Disabled}
+	port.Bindings = append(port.Bindings, endpoint.Bindings[:endpoint.BindingCount]...)
+	for address := range endpoint.iterateAddresses {
+		port.Addresses = append(port.Addresses, address)
+	}
+	for group := range endpoint.iterateGroups {
+		port.Groups = append(port.Groups, group)
+	}
+	return port
+}
+
+func (e *Endpoint) iterateAddresses(yield func(netip.Addr) bool) {
+	for items := (decoder{input: e.addresses}); items.input != ""; {
+		if !yield(items.readAddress()) {
+			return
+		}
+	}
+}
+
+func (e *Endpoint) iterateGroups(yield func(string) bool) {
+	for items := (decoder{input: e.groups}); items.input != ""; {
+		if !yield(items.readString()) {
+			return
+		}
+	}
+}
+
+// HasAddress reports whether address is assigned to the port.
+func (e *Endpoint) HasAddress(address netip.Addr) bool {
+	for assigned := range e.iterateAddresses {
+		if assigned == address {
+			return true
+		}
+	}
+	return false
+}
+
+func (e *Endpoint) isMember(group string) bool {
+	for joined := range e.iterateGroups {
+		if joined == group {
+			return true
+		}
+	}
+	return false
+}
+
+func (e *Endpoint) isBoundTo(hostID uint64) bool {
+	for _, binding := range e.Bindings[:e.BindingCount] {
+		if binding.HostID == hostID {
+			return true
+		}
+	}
+	return false
+}

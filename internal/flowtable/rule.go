@@ -1,0 +1,144 @@
+package flowtable
+
+import (
+	"encoding/binary"
+	"math"
+	"net/netip"
+)
+
+// Direction is the direction of a packet relative to the port that a rule targets.
+type Direction uint8
+
+// The rule directions.
+const (
+	Ingress Direction = iota
+	Egress
+)
+
+func (d Direction) String() string { return [...]string{"ingress", "egress"}[d] }
+
+// MarshalText implements encoding.TextMarshaler.
+func (d Direction) MarshalText() ([]byte, error) { return []byte(d.String()), nil }
+
+// Action is what a rule does with the packets that it matches.
+type Action uint8
+
+// The rule actions.
+const (
+	Deny Action = iota
+	Allow
+)
+
+func (a Action) String() string { return [...]string{"deny", "allow"}[a] }
+
+// MarshalText implements encoding.TextMarshaler.
+func (a Action) MarshalText() ([]byte, error) { return []byte(a.String()), nil }
+
+// Family is the IP version that a rule matches.
+type Family uint8
+
+// The address families. Tables store IPv6 entries but forward only IPv4.
+const (
+	IPv4 Family = 4
+	IPv6 Family = 6
+)
+
+// The IP protocols that have port numbers.
+const (
+	protocolTCP = 6
+	protocolUDP = 17
+)
+
+// A Rule entry is one prioritized access rule. The match fields after Family
+// match everything when they are zero.
+type Rule struct {
+	ID          uint64    `json:"id"`
+	Name        string    `json:"name"`
+	Direction   Direction `json:"direction"`
+	Priority    uint16    `json:"priority"`
+	Action      Action    `json:"action"`
+	Family      Family    `json:"family"`
+	TargetGroup string    `json:"target_group,omitempty"`
+	// RemoteGroup matches only ports of the rule's own network.
+	RemoteGroup     string       `json:"remote_group,omitempty"`
+	RemoteCIDR      netip.Prefix `json:"remote_cidr,omitzero"`
+	RemoteNetworkID uint64       `json:"remote_network_id,omitzero"`
+	Protocol        uint8        `json:"protocol,omitzero"`
+	// PortMin and PortMax are an inclusive destination port range.
+	PortMin uint16 `json:"port_min,omitzero"`
+	PortMax uint16 `json:"port_max,omitzero"`
+}
+
+// Encode returns the rule's entry.
+func (r Rule) Encode() Entry {
+	buffer := appendString(beginEntry(KindRule, r.ID), r.Name)
+	buffer = append(buffer, byte(r.Direction), byte(r.Action), byte(r.Family))
+	buffer = binary.AppendUvarint(buffer, uint64(r.Priority))
+	buffer = appendString(buffer, r.TargetGroup)
+	buffer = appendString(buffer, r.RemoteGroup)
+	buffer = appendPrefix(buffer, r.RemoteCIDR)
+	for _, value := range [...]uint64{r.RemoteNetworkID, uint64(r.Protocol), uint64(r.PortMin), uint64(r.PortMax)} {
+		buffer = binary.AppendUvarint(buffer, value)
+	}
+	return Entry(buffer)
+}
+
+func (d *decoder) readRule(id uint64) Rule {
+	rule := Rule{
+		ID:              id,
+		Name:            d.readString(),
+		Direction:       Direction(d.readBounded(uint64(Egress))),
+		Action:          Action(d.readBounded(uint64(Allow))),
+		Family:          Family(d.readBounded(uint64(IPv6))),
+		Priority:        d.readUint16(),
+		TargetGroup:     d.readString(),
+		RemoteGroup:     d.readString(),
+		RemoteCIDR:      d.readPrefix(),
+		RemoteNetworkID: d.readUvarint(),
+		Protocol:        uint8(d.readBounded(math.MaxUint8)),
+		PortMin:         d.readUint16(),
+		PortMax:         d.readUint16(),
+	}
+	if rule.Family != IPv4 && rule.Family != IPv6 {
+		d.fail("address family is not 4 or 6")
+	}
+	if rule.PortMin > rule.PortMax {
+		d.fail("port_min exceeds port_max")
+	}
+	return rule
+}
+
+func (e Entry) decodeRule() Rule {
+	key, fields := e.open()
+	return fields.readRule(key.ID)
+}
+
+// A ruleQuery is an IPv4 packet as seen from the port whose rules are evaluated.
+type ruleQuery struct {
+	direction       Direction
+	target, remote  *Endpoint
+	remoteIP        netip.Addr
+	protocol        uint8
+	destinationPort uint16
+}
+
+func (r *Rule) matches(query *ruleQuery) bool {
+	return r.Direction == query.direction && r.Family == IPv4 &&
+		r.matchesService(query) && r.matchesRemote(query) &&
+		(r.TargetGroup == "" || query.target.isMember(r.TargetGroup))
+}
+
+func (r *Rule) matchesService(query *ruleQuery) bool {
+	if r.Protocol != 0 && r.Protocol != query.protocol {
+		return false
+	}
+	hasPorts := query.protocol == protocolTCP || query.protocol == protocolUDP
+	return r.PortMax == 0 || hasPorts && r.PortMin <= query.destinationPort && query.destinationPort <= r.PortMax
+}
+
+func (r *Rule) matchesRemote(query *ruleQuery) bool {
+	remote := query.remote
+	return (r.RemoteNetworkID == 0 || r.RemoteNetworkID == remote.NetworkID) &&
+		(!r.RemoteCIDR.IsValid() || r.RemoteCIDR.Contains(query.remoteIP)) &&
+		(r.RemoteGroup == "" || remote.NetworkID == query.target.NetworkID && remote.isMember(r.RemoteGroup))
+}
