@@ -1,0 +1,85 @@
+package workload
+
+import "net/netip"
+
+// Traffic describes the packets of a run. Rates are fabric-wide.
+type Traffic struct {
+	Seed                  int64              `json:"seed"`
+	Duration              Milliseconds       `json:"duration_ms"`
+	PortZipfExponent      float64            `json:"port_zipf_exponent"`
+	FlowZipfExponent      float64            `json:"flow_zipf_exponent"`
+	ActiveFlowCount       int                `json:"active_flow_count"`
+	PacketsPerSecond      float64            `json:"packets_per_second"`
+	NewFlowsPerSecond     float64            `json:"new_flows_per_second"`
+	CrossTenantProbeShare float64            `json:"cross_tenant_probe_share"`
+	ProtocolShares        map[string]float64 `json:"protocol_shares"`
+	ServicePorts          []uint16           `json:"service_ports"`
+	Phases                []Phase            `json:"phases,omitempty"`
+	ProbeFlows            []ProbeFlow        `json:"probe_flows,omitempty"`
+}
+
+// Values of Phase.DestinationPorts. The default is PortsService.
+const (
+	PortsService = "service"
+	PortsUniform = "uniform"
+)
+
+// A Phase adds new flows during an interval.
+type Phase struct {
+	Start             Milliseconds `json:"start_ms"`
+	End               Milliseconds `json:"end_ms"`
+	NewFlowsPerSecond float64      `json:"new_flows_per_second"`
+	SourceTenants     []string     `json:"source_tenants,omitempty"`
+	SourceRacks       []string     `json:"source_racks,omitempty"`
+	DestinationPorts  string       `json:"destination_ports,omitempty"`
+}
+
+// Values of ProbeFlow.InitialVerdict and ProbeFlow.FinalVerdict.
+const (
+	VerdictDeliver = "deliver"
+	VerdictDrop    = "drop"
+)
+
+// A ProbeFlow is a flow with a fixed 5-tuple and a known verdict.
+type ProbeFlow struct {
+	Label            string       `json:"label"`
+	Start            Milliseconds `json:"start_ms"`
+	End              Milliseconds `json:"end_ms"`
+	Source           string       `json:"source"` // "tenant/port"
+	DestinationIP    netip.Addr   `json:"destination_ip"`
+	Protocol         string       `json:"protocol"`
+	SourcePort       uint16       `json:"source_port"`
+	DestinationPort  uint16       `json:"destination_port"`
+	PacketsPerSecond float64      `json:"packets_per_second"`
+	InitialVerdict   string       `json:"initial_verdict"`
+	FinalVerdict     string       `json:"final_verdict"`
+
+	// FlowCount, if above 1, spreads the packets round robin over that many flows with consecutive
+	// source ports from SourcePort.
+	FlowCount int `json:"flow_count,omitempty"`
+	// Bidirectional makes the port that first received a flow inject one reply for each later packet
+	// of that flow, whether or not that packet is delivered.
+	Bidirectional bool `json:"bidirectional,omitempty"`
+}
+
+// Criteria are conditions that a run must meet in addition to the promises. A zero field sets none.
+type Criteria struct {
+	// MaxPropagation bounds the time from a commit until each affected reachable switch applies it.
+	MaxPropagation Milliseconds `json:"max_propagation_ms,omitempty"`
+	// MaxWriteOutage bounds the time from the death of the leader until the next commit.
+	MaxWriteOutage Milliseconds `json:"max_write_outage_ms,omitempty"`
+	// NoFailedChanges requires that every change ends as the workload expects.
+	NoFailedChanges bool `json:"no_failed_changes,omitempty"`
+	// NoProbeLoss requires that no probe packet that had to be delivered is lost, even to a full socket.
+	NoProbeLoss bool `json:"no_probe_loss,omitempty"`
+	// MinEstablishedFlowCount is the fewest probe flows that must be delivered in both directions.
+	MinEstablishedFlowCount int `json:"min_established_flow_count,omitempty"`
+	// MinMinorityAttemptCount is the fewest write attempts that must be sent to a replica without a quorum.
+	MinMinorityAttemptCount int `json:"min_minority_attempt_count,omitempty"`
+	// MinFirstPacketDeliveryShare is the share of the phases' allowed first packets that must arrive.
+	MinFirstPacketDeliveryShare float64 `json:"min_first_packet_delivery_share,omitempty"`
+	// MaxPhaseMessageRatio bounds the replicas' switch message rate during phases over that outside them.
+	MaxPhaseMessageRatio float64 `json:"max_phase_message_ratio,omitempty"`
+	// MaxPhaseLatencyIncrease bounds the p99 enforcement latency during phases minus that outside them.
+	MaxPhaseLatencyIncrease Milliseconds `json:"max_phase_latency_increase_ms,omitempty"`
+}
