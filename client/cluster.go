@@ -1,0 +1,119 @@
+package client
+
+import (
+	"context"
+	"io"
+	"net/http"
+	"time"
+)
+
+// Status is one replica's view of the cluster.
+type Status struct {
+	Replica            string          `json:"replica" doc:"The replica that answered."`
+	Quorum             bool            `json:"quorum" doc:"Whether the replica confirmed with a majority that this view is current."`
+	Leader             string          `json:"leader" doc:"Empty if the replica knows no leader."`
+	Version            uint64          `json:"version"`
+	FeatureLevel       int             `json:"feature_level"`
+	Replicas           []ReplicaStatus `json:"replicas"`
+	HostCount          int             `json:"host_count"`
+	ConnectedHostCount int             `json:"connected_host_count"`
+	PendingHostCount   int             `json:"pending_host_count"`
+	TenantCount        int             `json:"tenant_count"`
+	NetworkCount       int             `json:"network_count"`
+	PortCount          int             `json:"port_count"`
+	RuleCount          int             `json:"rule_count"`
+	PeeringCount       int             `json:"peering_count"`
+	RestoreHeld        bool            `json:"restore_held,omitzero" doc:"A backup was restored, and switches are not reconciled until it is released."`
+}
+
+// A Replica is a member of the controller cluster. Each address is IP:port.
+type Replica struct {
+	Name          string `json:"name"`
+	APIAddress    string `json:"api_address"`
+	PeerAddress   string `json:"peer_address"`
+	SwitchAddress string `json:"switch_address"`
+}
+
+// ReplicaRoleUnreachable is the ReplicaStatus.Role of a replica that did not answer.
+const ReplicaRoleUnreachable = "unreachable"
+
+// ReplicaStatus is a replica and what it reports about itself.
+type ReplicaStatus struct {
+	Replica
+	ID              uint64 `json:"id" doc:"Raft id. It changes when the replica rejoins with a new disk; 0 until it first joins."`
+	Voter           bool   `json:"voter"`
+	Role            string `json:"role" doc:"leader, follower, candidate, learner, verifying, joining, storage_failed, stopped or unreachable."`
+	Detail          string `json:"detail,omitzero"`
+	Term            uint64 `json:"term,omitzero"`
+	Version         uint64 `json:"version,omitzero" doc:"The last version that the replica has applied."`
+	SwitchCount     int    `json:"switch_count" doc:"The number of switches that the replica serves."`
+	SoftwareVersion string `json:"software_version,omitzero"`
+}
+
+// A ReplicaAdmission holds what a new replica needs to join the cluster.
+type ReplicaAdmission struct {
+	Authority     string   `json:"authority" doc:"The cluster's CA certificate in PEM."`
+	AuthorityKey  string   `json:"authority_key" doc:"The CA's private key in PEM. Every replica signs certificates."`
+	PeerAddresses []string `json:"peer_addresses"`
+}
+
+// A PendingChange is a version that some affected switch has not applied.
+type PendingChange struct {
+	Version          uint64   `json:"version"`
+	AgeMilliseconds  int64    `json:"age_ms"`
+	PendingHostCount int      `json:"pending_host_count"`
+	PendingHosts     []string `json:"pending_hosts" doc:"The first 10."`
+}
+
+// A LatencySample summarizes the enforcement latency that one replica observed in one second.
+type LatencySample struct {
+	Time            time.Time `json:"time"`
+	ChangeCount     int       `json:"change_count"`
+	P50Milliseconds float64   `json:"p50_ms"`
+	P99Milliseconds float64   `json:"p99_ms"`
+	MaxMilliseconds float64   `json:"max_ms"`
+}
+
+// A List is a complete list that has no pages.
+type List[Item any] struct {
+	Items []Item `json:"items"`
+}
+
+// GetStatus returns one replica's view of the cluster. A replica answers even if it has no quorum.
+func (c *Client) GetStatus(ctx context.Context) (Status, error) {
+	return getResource[Status](ctx, c, "status")
+}
+
+// GetLocalStatus is GetStatus without any message between replicas, so it returns at once during a partition.
+// Only the answering replica has a Role, and Quorum is false.
+func (c *Client) GetLocalStatus(ctx context.Context) (Status, error) {
+	r := request{path: buildPath("status")}
+	r.setParameter("local", "true")
+	return call[Status](ctx, c, r)
+}
+
+// CheckReady returns nil once some replica can serve a linearizable read.
+func (c *Client) CheckReady(ctx context.Context) error {
+	return c.send(ctx, request{path: "/readyz"}, discardBody)
+}
+
+// ListPendingChanges returns the oldest versions that are not enforced.
+func (c *Client) ListPendingChanges(ctx context.Context) ([]PendingChange, error) {
+	list, err := getResource[List[PendingChange]](ctx, c, "pending")
+	return list.Items, err
+}
+
+// AddReplica registers a replica, or replaces the replica that has the same name.
+func (c *Client) AddReplica(ctx context.Context, replica Replica) (ReplicaAdmission, error) {
+	return call[ReplicaAdmission](ctx, c, request{method: http.MethodPost, path: buildPath("replicas"), body: replica})
+}
+
+// RemoveReplica removes a replica from the cluster.
+func (c *Client) RemoveReplica(ctx context.Context, name string) error {
+	return c.send(ctx, request{method: http.MethodDelete, path: buildPath("replicas", name)}, discardBody)
+}
+
+func discardBody(body io.Reader) error {
+	_, err := io.Copy(io.Discard, body)
+	return err
+}

@@ -1,0 +1,85 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"iter"
+	"strconv"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+)
+
+// HistoryOptions selects history entries.
+type HistoryOptions struct {
+	// After selects the versions above it. 0 selects from the oldest retained version.
+	After uint64
+	// Tenant selects the entries of one tenant.
+	Tenant string
+	// Limit is the most entries that ListHistory returns. 0 selects the server's default. Watch ignores it.
+	Limit int
+}
+
+// A WatchEvent is one line of a watch stream.
+type WatchEvent struct {
+	Version uint64        `json:"version" doc:"Every matching entry up to this version has been sent. Resume with it as the after parameter."`
+	Entry   *HistoryEntry `json:"entry,omitzero" doc:"Absent in a progress event."`
+}
+
+func newHistoryRequest(resource string, options HistoryOptions) request {
+	r := request{path: buildPath(resource)}
+	r.setParameter("after", strconv.FormatUint(options.After, 10))
+	r.setParameter("tenant", options.Tenant)
+	return r
+}
+
+// ListHistory returns the first history entries that match options, oldest first.
+func (c *Client) ListHistory(ctx context.Context, options HistoryOptions) ([]HistoryEntry, error) {
+	r := newHistoryRequest("history", options)
+	if options.Limit != 0 {
+		r.setParameter("limit", strconv.Itoa(options.Limit))
+	}
+	page, err := call[Page[HistoryEntry]](ctx, c, r)
+	return page.Items, err
+}
+
+// Watch yields every history entry that matches options once, in order, as it is committed. It resumes on
+// another replica when one fails. The sequence ends after the first error.
+func (c *Client) Watch(ctx context.Context, options HistoryOptions) iter.Seq2[HistoryEntry, error] {
+	return func(yield func(HistoryEntry, error) bool) {
+		stream := watchStream{options: options, yield: yield}
+		for !stream.stopped {
+			r := newHistoryRequest("watch", stream.options)
+			r.streaming = true
+			if err := c.send(ctx, r, stream.readEvents); err != nil {
+				yield(HistoryEntry{}, err)
+				return
+			}
+		}
+	}
+}
+
+type watchStream struct {
+	options HistoryOptions
+	yield   func(HistoryEntry, error) bool
+	stopped bool
+}
+
+// readEvents yields the entries of one response. It returns an error only before the first event, because a
+// retry repeats the request unchanged; later the caller must resume from the new options.After.
+func (s *watchStream) readEvents(body io.Reader) error {
+	decoder := jsontext.NewDecoder(body)
+	for eventCount := 0; !s.stopped; eventCount++ {
+		var event WatchEvent
+		if err := json.UnmarshalDecode(decoder, &event); err != nil {
+			if eventCount == 0 {
+				return fmt.Errorf("read watch stream: %w", err)
+			}
+			break
+		}
+		s.options.After = event.Version
+		s.stopped = event.Entry != nil && !s.yield(*event.Entry, nil)
+	}
+	return nil
+}

@@ -1,0 +1,114 @@
+package client
+
+import "context"
+
+// A Page is one part of a list, in ascending order of name.
+type Page[Item any] struct {
+	Items   []Item `json:"items"`
+	Next    string `json:"next,omitzero" doc:"Value of the after parameter for the next page. Absent on the last page."`
+	Version uint64 `json:"version" doc:"The version at which the page was read."`
+}
+
+// A Policy is everything that a tenant owns, read at one version.
+type Policy struct {
+	Version  uint64    `json:"version"`
+	Tenant   Tenant    `json:"tenant"`
+	Networks []Network `json:"networks"`
+	Ports    []Port    `json:"ports"`
+	Rules    []Rule    `json:"rules"`
+	Peerings []Peering `json:"peerings"`
+}
+
+// HostStatus is a host and the state of its switch.
+type HostStatus struct {
+	Host
+	Connected           bool    `json:"connected"`
+	AppliedVersion      *uint64 `json:"applied_version" doc:"Never decreases. Null if unknown."`
+	PendingVersion      uint64  `json:"pending_version,omitzero" doc:"The oldest version that is pending on the switch."`
+	PendingMilliseconds int64   `json:"pending_ms,omitzero" doc:"The age of pending_version."`
+	Reason              string  `json:"reason,omitzero" doc:"Why pending_version is pending."`
+	Detail              string  `json:"detail,omitzero" doc:"The error that the switch reported."`
+	Replica             string  `json:"replica,omitzero" doc:"The replica that serves the switch."`
+	SoftwareVersion     string  `json:"software_version,omitzero"`
+}
+
+func getResource[Resource any](ctx context.Context, c *Client, pathComponents ...string) (Resource, error) {
+	return call[Resource](ctx, c, request{path: buildPath(pathComponents...)})
+}
+
+// listResources concatenates all pages of a list. Different pages may be read at different versions.
+func listResources[Item any](ctx context.Context, c *Client, pathComponents ...string) ([]Item, error) {
+	r := request{path: buildPath(pathComponents...)}
+	items := []Item{}
+	for {
+		page, err := call[Page[Item]](ctx, c, r)
+		if err != nil {
+			return nil, err
+		}
+		items = append(items, page.Items...)
+		if page.Next == "" {
+			return items, nil
+		}
+		r.setParameter("after", page.Next)
+	}
+}
+
+// ListHosts returns all hosts.
+func (c *Client) ListHosts(ctx context.Context) ([]HostStatus, error) {
+	return listResources[HostStatus](ctx, c, "hosts")
+}
+
+// GetHost returns one host.
+func (c *Client) GetHost(ctx context.Context, name string) (HostStatus, error) {
+	return getResource[HostStatus](ctx, c, "hosts", name)
+}
+
+// ListTenants returns the tenants that the token can read.
+func (c *Client) ListTenants(ctx context.Context) ([]Tenant, error) {
+	return listResources[Tenant](ctx, c, "tenants")
+}
+
+// GetTenant returns one tenant.
+func (c *Client) GetTenant(ctx context.Context, tenant string) (Tenant, error) {
+	return getResource[Tenant](ctx, c, "tenants", tenant)
+}
+
+// GetPolicy returns all resources of a tenant at one version.
+func (c *Client) GetPolicy(ctx context.Context, tenant string) (Policy, error) {
+	return getResource[Policy](ctx, c, "tenants", tenant, "policy")
+}
+
+// ListNetworks returns all networks of a tenant.
+func (c *Client) ListNetworks(ctx context.Context, tenant string) ([]Network, error) {
+	return listResources[Network](ctx, c, "tenants", tenant, "networks")
+}
+
+// GetNetwork returns one network.
+func (c *Client) GetNetwork(ctx context.Context, tenant, name string) (Network, error) {
+	return getResource[Network](ctx, c, "tenants", tenant, "networks", name)
+}
+
+// ListPorts returns all ports of a tenant.
+func (c *Client) ListPorts(ctx context.Context, tenant string) ([]Port, error) {
+	return listResources[Port](ctx, c, "tenants", tenant, "ports")
+}
+
+// GetPort returns one port.
+func (c *Client) GetPort(ctx context.Context, tenant, name string) (Port, error) {
+	return getResource[Port](ctx, c, "tenants", tenant, "ports", name)
+}
+
+// ListRules returns all rules of a tenant.
+func (c *Client) ListRules(ctx context.Context, tenant string) ([]Rule, error) {
+	return listResources[Rule](ctx, c, "tenants", tenant, "rules")
+}
+
+// GetRule returns one rule.
+func (c *Client) GetRule(ctx context.Context, tenant, name string) (Rule, error) {
+	return getResource[Rule](ctx, c, "tenants", tenant, "rules", name)
+}
+
+// ListPeerings returns all peerings and peering requests of a tenant's networks.
+func (c *Client) ListPeerings(ctx context.Context, tenant string) ([]Peering, error) {
+	return listResources[Peering](ctx, c, "tenants", tenant, "peerings")
+}
