@@ -1,0 +1,182 @@
+// Package partition causes silent packet loss between child processes, without privileges and
+// without their cooperation. It duplicates a child's sockets with pidfd_getfd and sets socket
+// options, so the kernel drops real packets and TCP retransmits and times out as on a real network.
+//
+// Invariants:
+//   - Blocks are reference counted per endpoint and direction.
+//   - A block stays in force when a process restarts. The new process's listening socket is
+//     unfiltered for about bindPollInterval after it is bound.
+package partition
+
+import (
+	"cmp"
+	"net/netip"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const bindPollInterval = 2 * time.Millisecond
+
+// A Direction selects the packets that an endpoint loses.
+type Direction uint8
+
+// Values of Direction.
+const (
+	Inbound Direction = 1 << iota
+	Outbound
+	Both = Inbound | Outbound
+)
+
+type endpointSet map[*Endpoint]bool
+
+// A Channel is a set of endpoints that exchange one kind of traffic. It is safe for concurrent use.
+type Channel struct {
+	socketType int
+
+	// requestMutex guards requests and each endpoint's block counts.
+	requestMutex sync.Mutex
+	requests     map[*Endpoint]Direction
+
+	// installMutex guards the remaining fields of the channel and its endpoints.
+	installMutex sync.Mutex
+	endpoints    []*Endpoint
+	isActive     bool
+	// err is the first error. After it, the state of the filters is unknown.
+	err error
+}
+
+// NewTCPChannel returns a channel of TCP connections. Its endpoints must dial from their own IP
+// addresses, and the endpoints that dial one listener must have distinct ones.
+func NewTCPChannel() *Channel { return &Channel{socketType: unix.SOCK_STREAM} }
+
+// NewUDPChannel returns a channel of UDP datagrams. Its endpoints may share an IP address.
+func NewUDPChannel() *Channel { return &Channel{socketType: unix.SOCK_DGRAM} }
+
+// An Endpoint is one process's part of a Channel.
+type Endpoint struct {
+	channel *Channel
+	address netip.AddrPort
+	getPID  func() int
+
+	inboundBlockCount, outboundBlockCount int
+
+	blocked        Direction
+	isAwaitingBind bool
+	// blockedSources are installed on the listener of process listenerPID.
+	blockedSources []netip.Prefix
+	listenerPID    int
+}
+
+// AddEndpoint adds the endpoint that listens on address, or that only dials if the port is 0.
+// getPID returns 0 while the process is not running on this machine.
+func (channel *Channel) AddEndpoint(address netip.AddrPort, getPID func() int) *Endpoint {
+	endpoint := &Endpoint{channel: channel, address: address, getPID: getPID}
+	channel.installMutex.Lock()
+	defer channel.installMutex.Unlock()
+	channel.endpoints = append(channel.endpoints, endpoint)
+	return endpoint
+}
+
+// Activate does the work that the first Block would do, which for UDP visits every endpoint. A UDP
+// channel that spans machines must be activated on each of them before any Block.
+func (channel *Channel) Activate() error { return channel.installRequests() }
+
+// Block starts the loss of the endpoint's packets in direction.
+func (endpoint *Endpoint) Block(direction Direction) error { return endpoint.addBlocks(direction, 1) }
+
+// Unblock undoes one Block with the same direction.
+func (endpoint *Endpoint) Unblock(direction Direction) error {
+	return endpoint.addBlocks(direction, -1)
+}
+
+// HandleStart reinstalls the channel's blocks. Call it after the endpoint's process has started.
+func (endpoint *Endpoint) HandleStart() {
+	endpoint.channel.installMutex.Lock()
+	defer endpoint.channel.installMutex.Unlock()
+	if endpoint.channel.isActive && endpoint.isListener() {
+		endpoint.reinstallAfterBind()
+	}
+}
+
+func (endpoint *Endpoint) isListener() bool { return endpoint.address.Port() != 0 }
+
+func (endpoint *Endpoint) addBlocks(direction Direction, increment int) error {
+	channel := endpoint.channel
+	channel.requestMutex.Lock()
+	var requested Direction
+	for flag, count := range map[Direction]*int{Inbound: &endpoint.inboundBlockCount, Outbound: &endpoint.outboundBlockCount} {
+		if direction&flag != 0 {
+			*count = max(0, *count+increment)
+		}
+		if *count > 0 {
+			requested |= flag
+		}
+	}
+	if channel.requests == nil {
+		channel.requests = map[*Endpoint]Direction{}
+	}
+	channel.requests[endpoint] = requested
+	channel.requestMutex.Unlock()
+	return channel.installRequests()
+}
+
+// installRequests installs all queued requests at once, so concurrent callers share one scan of
+// each process's sockets.
+func (channel *Channel) installRequests() error {
+	channel.installMutex.Lock()
+	defer channel.installMutex.Unlock()
+	changed := endpointSet{}
+	if !channel.isActive && channel.socketType == unix.SOCK_DGRAM {
+		for _, endpoint := range channel.endpoints {
+			changed[endpoint] = true
+		}
+	}
+	channel.isActive = true
+
+	channel.requestMutex.Lock()
+	for endpoint, direction := range channel.requests {
+		endpoint.blocked = direction
+		changed[endpoint] = true
+	}
+	channel.requests = nil
+	channel.requestMutex.Unlock()
+
+	channel.installFilters(changed)
+	return channel.err
+}
+
+func (channel *Channel) installFilters(changed endpointSet) {
+	if channel.socketType == unix.SOCK_DGRAM {
+		channel.err = cmp.Or(channel.err, installUDPFilters(changed))
+	} else if len(changed) > 0 {
+		channel.err = cmp.Or(channel.err, installTCPFilters(channel.endpoints, changed))
+	}
+}
+
+// reinstallAfterBind polls until the process has exited or has bound its listening socket, and
+// then installs the filters again. The caller holds installMutex.
+func (endpoint *Endpoint) reinstallAfterBind() {
+	if endpoint.isAwaitingBind || endpoint.getPID() == 0 {
+		return
+	}
+	endpoint.isAwaitingBind = true
+	time.AfterFunc(bindPollInterval, func() {
+		channel := endpoint.channel
+		channel.installMutex.Lock()
+		defer channel.installMutex.Unlock()
+		endpoint.isAwaitingBind = false
+		if channel.socketType == unix.SOCK_DGRAM {
+			channel.installFilters(endpointSet{endpoint: true})
+			return
+		}
+		blocked := endpointSet{}
+		for _, other := range channel.endpoints {
+			if other.blocked != 0 {
+				blocked[other] = true
+			}
+		}
+		channel.installFilters(blocked)
+	})
+}
