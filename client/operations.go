@@ -41,6 +41,7 @@ const (
 	OperationTokenDelete = "token_delete" // name
 
 	OperationFeatureLevelSet = "feature_level_set" // feature_level
+	OperationRestoreConfirm  = "restore_confirm"   // lets the replicas reconcile switches after a restore
 )
 
 // An Operation is one step of a transaction. Setting a field that its Type does not use is an error.
@@ -52,22 +53,22 @@ type Operation struct {
 
 	// The preconditions apply to the resource that the operation writes; 0 means that it does not exist.
 	// For network_create, port_create, peering_create and peering_request they apply to the tenant.
-	ExpectedID      *uint64 `json:"expected_id,omitempty" doc:"Precondition on the id of the resource, or of the tenant if the operation creates a network, port or peering. 0 means absent."`
-	ExpectedVersion *uint64 `json:"expected_version,omitempty" doc:"Precondition on the version of the same resource as expected_id. 0 means absent."`
+	ExpectedID      *uint64 `json:"expected_id,omitzero" doc:"Precondition on the id of the resource, or of the tenant if the operation creates a network, port or peering. 0 means absent."`
+	ExpectedVersion *uint64 `json:"expected_version,omitzero" doc:"Precondition on the version of the same resource as expected_id. 0 means absent."`
 
 	Networks []Network `json:"networks,omitempty"`
-	Network  *Network  `json:"network,omitempty"`
-	Port     *Port     `json:"port,omitempty"`
-	Rule     *Rule     `json:"rule,omitempty"`
-	Quota    *Quota    `json:"quota,omitempty"`
-	Token    *Token    `json:"token,omitempty"`
+	Network  *Network  `json:"network,omitzero"`
+	Port     *Port     `json:"port,omitzero"`
+	Rule     *Rule     `json:"rule,omitzero"`
+	Quota    *Quota    `json:"quota,omitzero"`
+	Token    *Token    `json:"token,omitzero"`
 
 	Host          string   `json:"host,omitempty"`
-	Groups        []string `json:"groups,omitzero" required:"false"`
+	Groups        []string `json:"groups,omitzero"`
 	MAC           string   `json:"mac,omitempty"`
 	IP            string   `json:"ip,omitempty"`
-	AdditionalIPs []string `json:"additional_ips,omitzero" required:"false" doc:"An empty list removes all additional addresses."`
-	Disabled      *bool    `json:"disabled,omitempty"`
+	AdditionalIPs []string `json:"additional_ips,omitzero" doc:"An empty list removes all additional addresses."`
+	Disabled      *bool    `json:"disabled,omitzero"`
 
 	A string `json:"a,omitempty" doc:"tenant/network, owned by the operation's tenant."`
 	B string `json:"b,omitempty" doc:"tenant/network."`
@@ -75,5 +76,5 @@ type Operation struct {
 	Rack          string `json:"rack,omitempty"`
 	TunnelAddress string `json:"tunnel_address,omitempty" doc:"IP or IP:port. The default port is 6081."`
 
-	FeatureLevel int `json:"feature_level,omitempty"`
+	FeatureLevel int `json:"feature_level,omitzero"`
 }

@@ -36,21 +36,21 @@ type Tenant struct {
 
 // A Quota limits the requests of a tenant's tokens. A zero field selects the default.
 type Quota struct {
-	MaxNetworks      int `json:"max_networks,omitempty"`
-	MaxPorts         int `json:"max_ports,omitempty"`
-	MaxRules         int `json:"max_rules,omitempty"`
-	MaxPeerings      int `json:"max_peerings,omitempty"`
-	ChangesPerSecond int `json:"changes_per_second,omitempty"`
+	MaxNetworks      int `json:"max_networks,omitzero"`
+	MaxPorts         int `json:"max_ports,omitzero"`
+	MaxRules         int `json:"max_rules,omitzero"`
+	MaxPeerings      int `json:"max_peerings,omitzero"`
+	ChangesPerSecond int `json:"changes_per_second,omitzero"`
 }
 
 // A Network is an isolated address space. Its first usable address is the gateway.
 type Network struct {
 	Name       string   `json:"name"`
 	CIDR       string   `json:"cidr,omitempty" doc:"Required on creation, and immutable."`
-	MTU        int      `json:"mtu,omitempty" doc:"MTU announced by DHCP. If absent, the switch derives it from the underlay."`
+	MTU        int      `json:"mtu,omitzero" doc:"MTU announced by DHCP. If absent, the switch derives it from the underlay."`
 	DNSServers []string `json:"dns_servers,omitempty" doc:"DNS servers announced by DHCP."`
-	ID         uint64   `json:"id,omitempty"`
-	Version    uint64   `json:"version,omitempty"`
+	ID         uint64   `json:"id,omitzero"`
+	Version    uint64   `json:"version,omitzero"`
 }
 
 // A Port is a network interface of a virtual machine.
@@ -60,12 +60,25 @@ type Port struct {
 	Host          string   `json:"host,omitempty" doc:"Absent if the port is unbound. Tenant tokens can neither set nor read it."`
 	MAC           string   `json:"mac,omitempty" doc:"Allocated if absent."`
 	IP            string   `json:"ip,omitempty" doc:"Allocated if absent."`
-	Groups        []string `json:"groups,omitzero" required:"false"`
+	Groups        []string `json:"groups,omitzero"`
 	AdditionalIPs []string `json:"additional_ips,omitempty"`
-	Disabled      bool     `json:"disabled,omitempty" doc:"A disabled port neither sends nor receives."`
+	Disabled      bool     `json:"disabled,omitzero" doc:"A disabled port neither sends nor receives."`
 	MigrationHost string   `json:"migration_host,omitempty" doc:"Destination of the live migration in progress. Ignored in requests."`
-	ID            uint64   `json:"id,omitempty"`
-	Version       uint64   `json:"version,omitempty"`
+	ID            uint64   `json:"id,omitzero"`
+	Version       uint64   `json:"version,omitzero"`
+}
+
+// A HostPort is a port that is bound to a host.
+type HostPort struct {
+	Tenant string `json:"tenant"`
+	Port
+}
+
+// A Group is a set of ports of one network. It exists while a port or a rule names it.
+type Group struct {
+	Name      string `json:"name"`
+	Network   string `json:"network"`
+	PortCount int    `json:"port_count"`
 }
 
 // Values of Rule.Direction, Rule.Action, Rule.Protocol and Rule.AddressFamily.
@@ -93,13 +106,13 @@ type Rule struct {
 	TargetGroup   string `json:"target_group,omitempty"`
 	RemoteCIDR    string `json:"remote_cidr,omitempty"`
 	RemoteGroup   string `json:"remote_group,omitempty" doc:"A group of the rule's own network. Excludes remote_cidr."`
-	RemoteNetwork uint64 `json:"remote_network,omitempty" doc:"Restricts the remote port to the network with this id."`
+	RemoteNetwork uint64 `json:"remote_network,omitzero" doc:"Restricts the remote port to the network with this id."`
 	Protocol      string `json:"protocol,omitempty" doc:"tcp, udp or icmp."`
-	PortMin       *int   `json:"port_min,omitempty" doc:"Lowest destination port, for tcp or udp. Absent means 0."`
-	PortMax       *int   `json:"port_max,omitempty" doc:"Highest destination port, for tcp or udp. Absent means 65535."`
+	PortMin       *int   `json:"port_min,omitzero" doc:"Lowest destination port, for tcp or udp. Absent means 0."`
+	PortMax       *int   `json:"port_max,omitzero" doc:"Highest destination port, for tcp or udp. Absent means 65535."`
 	AddressFamily string `json:"address_family,omitempty" doc:"Absent means ipv4, the only supported family."`
-	ID            uint64 `json:"id,omitempty"`
-	Version       uint64 `json:"version,omitempty"`
+	ID            uint64 `json:"id,omitzero"`
+	Version       uint64 `json:"version,omitzero"`
 }
 
 // Values of Peering.State.
@@ -113,12 +126,12 @@ type Peering struct {
 	A       string `json:"a" doc:"The network whose owner created or requested the peering."`
 	B       string `json:"b"`
 	State   string `json:"state,omitempty" doc:"active, or requested until the owner of b accepts."`
-	AID     uint64 `json:"a_id,omitempty" doc:"Id of network a, for remote_network."`
-	BID     uint64 `json:"b_id,omitempty" doc:"Id of network b, once the peering is active."`
+	AID     uint64 `json:"a_id,omitzero" doc:"Id of network a, for remote_network."`
+	BID     uint64 `json:"b_id,omitzero" doc:"Id of network b, once the peering is active."`
 	ACIDR   string `json:"a_cidr,omitempty"`
 	BCIDR   string `json:"b_cidr,omitempty" doc:"Present once the peering is active."`
-	ID      uint64 `json:"id,omitempty"`
-	Version uint64 `json:"version,omitempty"`
+	ID      uint64 `json:"id,omitzero"`
+	Version uint64 `json:"version,omitzero"`
 }
 
 // Values of Token.Role.
@@ -135,10 +148,10 @@ type Token struct {
 	Role       string    `json:"role" doc:"administrator, read-only, tenant or join."`
 	Tenant     string    `json:"tenant,omitempty" doc:"Required for the tenant role."`
 	Host       string    `json:"host,omitempty" doc:"For the join role: the only host that may enroll. Without it, the token enrolls only unregistered hosts."`
-	ExpiresAt  time.Time `json:"expires_at,omitzero" required:"false" doc:"Required for the join role."`
+	ExpiresAt  time.Time `json:"expires_at,omitzero" doc:"Required for the join role."`
 	SecretHash string    `json:"secret_hash,omitempty" doc:"Hexadecimal SHA-256 of the secret. Required on creation and never returned."`
-	ID         uint64    `json:"id,omitempty"`
-	Version    uint64    `json:"version,omitempty"`
+	ID         uint64    `json:"id,omitzero"`
+	Version    uint64    `json:"version,omitzero"`
 }
 
 // NewTokenSecret returns a random secret with at least 128 bits of entropy.

@@ -1,0 +1,78 @@
+package intent
+
+import (
+	"time"
+
+	"norvale.example/fabric/client"
+)
+
+// An Actor is the authenticated sender of a request.
+type Actor struct {
+	TokenID    uint64
+	Name, Role string
+	TenantID   uint64 // Set for client.RoleTenant.
+	TenantName string
+}
+
+// SystemActor is an administrator without a token. It creates the first token of a cluster.
+var SystemActor = Actor{Name: "system", Role: client.RoleAdministrator}
+
+func (a Actor) isTenant() bool { return a.Role == client.RoleTenant }
+
+// Authenticate returns the actor of the token with the given secret.
+func (s *State) Authenticate(secret string, now time.Time) (Actor, error) {
+	token := s.tokensByHash[client.HashTokenSecret(secret)]
+	if token == nil {
+		return Actor{}, newUnknownTokenError()
+	}
+	if !token.ExpiresAt.IsZero() && !now.Before(token.ExpiresAt) {
+		return Actor{}, newError(CodeUnauthenticated, "", "token %q expired at %s", token.Name, token.ExpiresAt.Format(time.RFC3339))
+	}
+	return s.getTokenActor(token), nil
+}
+
+// resolveActor authenticates the actor of a command again: its token may have been revoked since the proposal.
+func (s *State) resolveActor(claimed Actor) (Actor, *Error) {
+	if claimed.TokenID == SystemActor.TokenID && claimed.Role == SystemActor.Role {
+		return SystemActor, nil
+	}
+	token, exists := s.tokens.Get(claimed.TokenID)
+	if !exists {
+		return Actor{}, newUnknownTokenError()
+	}
+	return s.getTokenActor(token), nil
+}
+
+func (s *State) getTokenActor(token *Token) Actor {
+	actor := Actor{TokenID: token.ID, Name: token.Name, Role: token.Role, TenantID: token.TenantID}
+	if actor.isTenant() {
+		actor.TenantName = s.tenantsByID[token.TenantID].Name
+	}
+	return actor
+}
+
+func newUnknownTokenError() *Error {
+	return newError(CodeUnauthenticated, "", "the token is unknown or revoked")
+}
+
+// checkProviderRead returns an error unless actor may read the resources of the provider and of all tenants.
+func checkProviderRead(actor Actor) *Error {
+	if actor.Role != client.RoleAdministrator && actor.Role != client.RoleReadOnly {
+		return newError(CodeForbidden, "", "role %q may not read this resource", actor.Role)
+	}
+	return nil
+}
+
+// resolveTenant returns a tenant that actor may read. To a tenant token, other tenants do not exist.
+func (s *State) resolveTenant(actor Actor, name string) (*tenantIndex, *Error) {
+	if !actor.isTenant() {
+		if err := checkProviderRead(actor); err != nil {
+			return nil, err
+		}
+	}
+	tenant, exists := s.tenantsByName.Get(name)
+	if !exists || (actor.isTenant() && actor.TenantID != tenant.ID) {
+		return nil, newNotFoundError("tenant", "tenant", name)
+	}
+	return tenant, nil
+}

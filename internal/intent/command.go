@@ -1,0 +1,134 @@
+package intent
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/go-json-experiment/json"
+
+	"norvale.example/fabric/client"
+)
+
+const commandFormatVersion = 1
+
+// A Command is one entry of the replicated log: a transaction, or a Prune.
+type Command struct {
+	Actor          Actor // Only TokenID and Role are encoded; Apply reads the rest from the token.
+	Time           time.Time
+	IdempotencyKey string
+	Operations     []client.Operation
+	Prune          *Prune // If set, the other fields are ignored and the command takes no version.
+
+	encodedBody []byte // Set by DecodeCommand.
+}
+
+// commandBody is the part of a command that is equal in all retries of a request.
+type commandBody struct {
+	Operations []client.Operation `json:"operations,omitzero"`
+	Prune      *Prune             `json:"prune,omitzero"`
+}
+
+func (c *Command) encodeBody() ([]byte, error) {
+	if c.encodedBody != nil {
+		return c.encodedBody, nil
+	}
+	return json.Marshal(&commandBody{c.Operations, c.Prune})
+}
+
+// Encode returns the command in its log format: a binary header and a JSON body.
+func (c *Command) Encode() ([]byte, error) {
+	body, err := c.encodeBody()
+	if err != nil {
+		return nil, fmt.Errorf("encode command: %w", err)
+	}
+	const headerCapacity = 48
+	data := make([]byte, 0, headerCapacity+len(c.IdempotencyKey)+len(body))
+	data = binary.AppendUvarint(data, commandFormatVersion)
+	data = binary.AppendUvarint(data, c.Actor.TokenID)
+	data = appendString(data, c.Actor.Role)
+	data = binary.AppendUvarint(data, uint64(c.Time.UnixMilli()))
+	data = appendString(data, c.IdempotencyKey)
+	return append(data, body...), nil
+}
+
+// DecodeCommand is the inverse of Encode. The command refers to data, and must not be modified. An
+// unknown field is an error, because a replica that ignored it would diverge from the others.
+func DecodeCommand(data []byte) (*Command, error) {
+	reader := fieldReader{data: data}
+	if formatVersion := reader.readNumber(); formatVersion != commandFormatVersion {
+		return nil, fmt.Errorf("decode command: format version %d, expected %d", formatVersion, commandFormatVersion)
+	}
+	command := &Command{
+		Actor:          Actor{TokenID: reader.readNumber(), Role: reader.readString()},
+		Time:           time.UnixMilli(int64(reader.readNumber())),
+		IdempotencyKey: reader.readString(),
+	}
+	if reader.failed {
+		return nil, errors.New("decode command: truncated header")
+	}
+	var body commandBody
+	if err := json.Unmarshal(reader.data, &body, json.RejectUnknownMembers(true)); err != nil {
+		return nil, fmt.Errorf("decode command: %w", err)
+	}
+	command.Operations, command.Prune, command.encodedBody = body.Operations, body.Prune, reader.data
+	return command, nil
+}
+
+// A Result is the outcome of an accepted command.
+type Result struct {
+	Version uint64
+	Change  *Change // nil for a Prune and for a repeated idempotency key.
+}
+
+// Apply executes a command. A repeated idempotency key returns the first result. That includes a first
+// rejection, so that a delayed duplicate cannot commit a change that the client saw rejected.
+func (s *State) Apply(command *Command) (Result, error) {
+	if command.Prune != nil {
+		s.pruneIntervals(command.Prune)
+		return Result{Version: s.Version()}, nil
+	}
+	result, err := s.applyOnce(command)
+	if err != nil {
+		return Result{}, err
+	}
+	return result, nil
+}
+
+func (s *State) applyOnce(command *Command) (Result, *Error) {
+	if command.IdempotencyKey == "" {
+		return s.applyTransaction(command)
+	}
+	body, err := command.encodeBody()
+	if err != nil {
+		return Result{}, newError(CodeInvalid, "", "encode operations: %v", err)
+	}
+	request := hashRequest(command.Actor.TokenID, command.IdempotencyKey, body)
+	if version, rejection := s.idempotency.findResult(request); version != 0 || rejection != nil {
+		return Result{Version: version}, rejection
+	}
+	result, rejection := s.applyTransaction(command)
+	s.idempotency.addResult(request, result.Version, rejection, command.Time)
+	return result, rejection
+}
+
+func (s *State) applyTransaction(command *Command) (Result, *Error) {
+	transaction := s.beginTransaction(command)
+	if err := transaction.execute(); err != nil {
+		transaction.rollBack()
+		return Result{}, err
+	}
+	return Result{Version: transaction.version, Change: transaction.commit()}, nil
+}
+
+// DryRun validates a transaction like Apply, changes nothing, and returns the sorted names of the hosts in
+// the old or new span of the networks that it names.
+func (s *State) DryRun(command *Command) ([]string, error) {
+	transaction := s.beginTransaction(command)
+	defer transaction.rollBack()
+	if err := transaction.execute(); err != nil {
+		return nil, err
+	}
+	return transaction.listAffectedHosts(), nil
+}

@@ -1,0 +1,109 @@
+package intent
+
+import (
+	"net/netip"
+	"slices"
+)
+
+type writtenRule struct {
+	rule           *Rule
+	operationIndex int
+}
+
+// getBucket returns a number that is equal for rules of equal priority, direction and action.
+func (r *Rule) getBucket() uint32 {
+	bucket := uint32(r.Priority) << 2
+	if r.Egress {
+		bucket |= 2
+	}
+	if r.Allow {
+		bucket |= 1
+	}
+	return bucket
+}
+
+// isRuleLess orders a network's rules so that the candidates for a conflict with one rule are adjacent.
+func isRuleLess(a, b *Rule) bool {
+	if aBucket, bBucket := a.getBucket(), b.getBucket(); aBucket != bBucket {
+		return aBucket < bBucket
+	}
+	return a.ID < b.ID
+}
+
+// checkRuleConflicts checks the written rules from last to first, so that a conflict between two of them
+// rejects the later operation and names the earlier rule.
+func (t *transaction) checkRuleConflicts() *Error {
+	for _, written := range slices.Backward(t.writtenRules) {
+		rule := written.rule
+		if t.GetRuleByID(rule.ID) != rule {
+			continue // A later operation replaced or deleted it.
+		}
+		if other := t.findConflictingRule(rule); other != nil {
+			err := newError(CodeRuleConflict, "rule.priority",
+				"rule %q conflicts with rule %q: both have priority %d and can match the same packet, but their actions differ",
+				rule.Name, other.Name, rule.Priority)
+			err.OperationIndex, err.ConflictsWith = written.operationIndex, other.Name
+			return err
+		}
+	}
+	return nil
+}
+
+// findConflictingRule returns the oldest rule that conflicts with rule, or nil.
+func (s *State) findConflictingRule(rule *Rule) (conflicting *Rule) {
+	remote, canMatch := s.getRemoteMatch(rule)
+	if !canMatch {
+		return nil
+	}
+	opposite := &Rule{Priority: rule.Priority, Egress: rule.Egress, Allow: !rule.Allow}
+	bucket := opposite.getBucket()
+	s.networksByID[rule.NetworkID].rules.Ascend(opposite, func(other *Rule) bool {
+		if other.getBucket() != bucket {
+			return false
+		}
+		// Target groups are not compared: a port can join any two groups.
+		if rule.overlapsTransport(other) {
+			if otherRemote, canMatch := s.getRemoteMatch(other); canMatch && remote.overlaps(otherRemote) {
+				conflicting = other
+			}
+		}
+		return conflicting == nil
+	})
+	return conflicting
+}
+
+func (r *Rule) overlapsTransport(other *Rule) bool {
+	return r.PortMin <= other.PortMax && other.PortMin <= r.PortMax && r.IPVersion == other.IPVersion &&
+		(r.Protocol == 0 || other.Protocol == 0 || r.Protocol == other.Protocol)
+}
+
+// A remoteMatch is the set of remote endpoints that a rule can match under any group membership and peering.
+type remoteMatch struct {
+	networkID uint64       // 0 for any network.
+	addresses netip.Prefix // Invalid for any address.
+}
+
+// getRemoteMatch returns false if the set is empty. CIDRs are immutable and ids are never reused, so the
+// set never grows and a later change cannot create a conflict between existing rules.
+func (s *State) getRemoteMatch(rule *Rule) (remoteMatch, bool) {
+	match := remoteMatch{rule.RemoteNetworkID, rule.RemoteCIDR}
+	if rule.RemoteGroup != "" {
+		match.networkID = rule.NetworkID
+	}
+	if match.networkID == 0 {
+		return match, true
+	}
+	network := s.networksByID[match.networkID]
+	if network == nil || (match.addresses.IsValid() && !match.addresses.Overlaps(network.CIDRs[0])) {
+		return match, false
+	}
+	if match.addresses.Bits() < network.CIDRs[0].Bits() {
+		match.addresses = network.CIDRs[0]
+	}
+	return match, true
+}
+
+func (m remoteMatch) overlaps(other remoteMatch) bool {
+	return (m.networkID == 0 || other.networkID == 0 || m.networkID == other.networkID) &&
+		(!m.addresses.IsValid() || !other.addresses.IsValid() || m.addresses.Overlaps(other.addresses))
+}

@@ -1,0 +1,142 @@
+package intent
+
+import (
+	"cmp"
+
+	"norvale.example/fabric/client"
+)
+
+func (t *transaction) writeHost(previous, next *Host) {
+	writeRecord(t, (*State).replaceHost, previous, next)
+	t.writtenHostIDs = append(t.writtenHostIDs, cmp.Or(previous, next).ID)
+}
+
+// markHostPortsChanged schedules the recompilation of the port entries that carry the host's tunnel address
+// and fence.
+func (t *transaction) markHostPortsChanged(host *hostIndex) {
+	for port := range iterateValues(&host.ports) {
+		t.markPortChanged(port)
+	}
+}
+
+// resolveOptionalHostID returns 0 for an empty name.
+func (s *State) resolveOptionalHostID(field, name string) (uint64, *Error) {
+	if name == "" {
+		return 0, nil
+	}
+	host := s.FindHost(name)
+	if host == nil {
+		return 0, newNotFoundError(field, "host", name)
+	}
+	return host.ID, nil
+}
+
+// getHostName returns "" for hostID 0.
+func (s *State) getHostName(hostID uint64) string {
+	if hostID == 0 {
+		return ""
+	}
+	return s.hostsByID[hostID].Name
+}
+
+// resolveTargetHost returns the host that the operation names, if its preconditions hold.
+func (t *transaction) resolveTargetHost(operation *client.Operation) (*hostIndex, *Error) {
+	host, exists := t.hostsByName.Get(operation.Name)
+	if !exists {
+		return nil, newNotFoundError("name", "host", operation.Name)
+	}
+	return host, checkPreconditions(operation, "host", host.Name, host.ID, host.Version)
+}
+
+func (t *transaction) createHost(operation *client.Operation) *Error {
+	if t.FindHost(operation.Name) != nil {
+		return newAlreadyExistsError("name", "host", operation.Name)
+	}
+	host := &Host{ID: t.allocateID(), Version: t.version, CreatedVersion: t.version, Name: operation.Name, Rack: operation.Rack}
+	if err := cmp.Or(
+		validateName("name", host.Name),
+		validateOptionalName("rack", host.Rack),
+		checkPreconditions(operation, "host", host.Name, 0, 0),
+		t.assignTunnelAddress(host, operation.TunnelAddress),
+	); err != nil {
+		return err
+	}
+	t.writeHost(nil, host)
+	return nil
+}
+
+func (t *transaction) assignTunnelAddress(host *Host, text string) (err *Error) {
+	if host.TunnelAddress, err = parseTunnelAddress(text); err != nil {
+		return err
+	}
+	if owner := t.hostsByAddress[host.TunnelAddress]; owner != nil && owner.ID != host.ID {
+		return newError(CodeStateConflict, "tunnel_address", "tunnel_address %s is in use by host %q", host.TunnelAddress, owner.Name)
+	}
+	return nil
+}
+
+func (t *transaction) updateHost(operation *client.Operation) *Error {
+	host, err := t.resolveTargetHost(operation)
+	if err := cmp.Or(err, validateOptionalName("rack", operation.Rack)); err != nil {
+		return err
+	}
+	next := *host.Host
+	next.Version, next.Rack = t.version, cmp.Or(operation.Rack, host.Rack)
+	if operation.TunnelAddress != "" {
+		if err := t.assignTunnelAddress(&next, operation.TunnelAddress); err != nil {
+			return err
+		}
+		t.markHostPortsChanged(host)
+	}
+	t.writeHost(host.Host, &next)
+	return nil
+}
+
+// enrollHost authorizes a certificate for the named host. A join token without a host name enrolls only
+// new hosts, so that its holder cannot obtain the identity, and with it the ports, of an existing host.
+func (t *transaction) enrollHost(operation *client.Operation) *Error {
+	exists := t.FindHost(operation.Name) != nil
+	if t.actor.Role == client.RoleJoin {
+		switch allowedName := getValue(&t.tokens, t.actor.TokenID).HostName; {
+		case allowedName == "" && exists:
+			return newError(CodeAlreadyExists, "name", "host %q already exists: enrolling it needs a join token for that host", operation.Name)
+		case allowedName != "" && allowedName != operation.Name:
+			return newError(CodeForbidden, "name", "the join token is for host %q, not %.256q", allowedName, operation.Name)
+		}
+	}
+	if exists {
+		return t.updateHost(operation)
+	}
+	return t.createHost(operation)
+}
+
+func (t *transaction) setHostFence(operation *client.Operation) *Error {
+	host, err := t.resolveTargetHost(operation)
+	if err != nil {
+		return err
+	}
+	next := *host.Host
+	next.Version, next.Fenced = t.version, operation.Type == client.OperationHostFence
+	t.writeHost(host.Host, &next)
+	t.markHostPortsChanged(host)
+	return nil
+}
+
+func (t *transaction) decommissionHost(operation *client.Operation) *Error {
+	host, err := t.resolveTargetHost(operation)
+	switch {
+	case err != nil:
+		return err
+	case !host.Fenced:
+		return newError(CodeStateConflict, "name", "host %q must be fenced before it is decommissioned", host.Name)
+	case host.ports.Len() > 0:
+		return newError(CodeStateConflict, "name", "host %q still has %d ports", host.Name, host.ports.Len())
+	}
+	for _, token := range t.tokens.Values() {
+		if token.HostName == host.Name {
+			writeRecord(t, (*State).replaceToken, token, nil)
+		}
+	}
+	t.writeHost(host.Host, nil)
+	return nil
+}

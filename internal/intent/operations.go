@@ -1,0 +1,195 @@
+package intent
+
+import (
+	"fmt"
+	"math/bits"
+
+	"norvale.example/fabric/client"
+)
+
+// A fieldSet is a set of fields of client.Operation.
+type fieldSet uint32
+
+// The order of these constants, fieldNames and listPresentFields is the same.
+const (
+	fieldTenant fieldSet = 1 << iota
+	fieldName
+	fieldNetworks
+	fieldNetwork
+	fieldPort
+	fieldRule
+	fieldQuota
+	fieldToken
+	fieldHost
+	fieldGroups
+	fieldMAC
+	fieldIP
+	fieldAdditionalIPs
+	fieldDisabled
+	fieldA
+	fieldB
+	fieldRack
+	fieldTunnelAddress
+	fieldFeatureLevel
+	fieldExpectedID
+	fieldExpectedVersion
+
+	resourceFields     = fieldTenant | fieldName
+	peeringFields      = fieldTenant | fieldA | fieldB
+	preconditionFields = fieldExpectedID | fieldExpectedVersion
+)
+
+var fieldNames = [...]string{
+	"tenant", "name", "networks", "network", "port", "rule", "quota", "token", "host", "groups", "mac", "ip",
+	"additional_ips", "disabled", "a", "b", "rack", "tunnel_address", "feature_level", "expected_id", "expected_version",
+}
+
+func listPresentFields(o *client.Operation) (fields fieldSet) {
+	for index, isPresent := range [len(fieldNames)]bool{
+		o.Tenant != "", o.Name != "", len(o.Networks) > 0, o.Network != nil, o.Port != nil, o.Rule != nil,
+		o.Quota != nil, o.Token != nil, o.Host != "", o.Groups != nil, o.MAC != "", o.IP != "",
+		o.AdditionalIPs != nil, o.Disabled != nil, o.A != "", o.B != "", o.Rack != "", o.TunnelAddress != "",
+		o.FeatureLevel != 0, o.ExpectedID != nil, o.ExpectedVersion != nil,
+	} {
+		if isPresent {
+			fields |= 1 << index
+		}
+	}
+	return fields
+}
+
+func (f fieldSet) getFirstName() string { return fieldNames[bits.TrailingZeros32(uint32(f))] }
+
+type operationDefinition struct {
+	execute            func(*transaction, *client.Operation) *Error
+	role               string // The role that may execute the operation in addition to administrators.
+	required, optional fieldSet
+}
+
+var operationDefinitions = func() map[string]operationDefinition {
+	const administrator, tenant, join = client.RoleAdministrator, client.RoleTenant, client.RoleJoin
+	type t = *transaction
+	return map[string]operationDefinition{
+		client.OperationTenantCreate: {t.createTenant, administrator, fieldTenant, preconditionFields | fieldNetworks | fieldQuota},
+		client.OperationTenantUpdate: {t.updateTenant, administrator, fieldTenant | fieldQuota, preconditionFields},
+		client.OperationTenantCheck:  {t.checkTenant, tenant, fieldTenant, preconditionFields},
+		client.OperationTenantDelete: {t.deleteTenant, administrator, fieldTenant, preconditionFields},
+
+		client.OperationNetworkCreate: {t.createNetwork, tenant, fieldTenant | fieldNetwork, preconditionFields},
+		client.OperationNetworkUpdate: {t.updateNetwork, tenant, fieldTenant | fieldNetwork, preconditionFields},
+		client.OperationNetworkDelete: {t.deleteNetwork, tenant, resourceFields, preconditionFields},
+
+		client.OperationPortCreate:  {t.createPort, tenant, fieldTenant | fieldPort, preconditionFields},
+		client.OperationPortDelete:  {t.deletePort, tenant, resourceFields, preconditionFields},
+		client.OperationPortRegroup: {editPort(t.regroupPort), tenant, resourceFields, preconditionFields | fieldGroups},
+		client.OperationPortUpdate: {
+			editPort(t.updatePort), tenant, resourceFields,
+			preconditionFields | fieldMAC | fieldIP | fieldAdditionalIPs | fieldDisabled,
+		},
+		client.OperationPortMove:          {editPort(t.movePort), administrator, resourceFields | fieldHost, preconditionFields},
+		client.OperationPortUnbind:        {editPort(t.movePort), administrator, resourceFields, preconditionFields},
+		client.OperationMigrationBegin:    {editPort(t.beginMigration), administrator, resourceFields | fieldHost, preconditionFields},
+		client.OperationMigrationComplete: {editPort(t.endMigration), administrator, resourceFields, preconditionFields},
+		client.OperationMigrationAbort:    {editPort(t.endMigration), administrator, resourceFields, preconditionFields},
+
+		client.OperationRulePut:    {t.putRule, tenant, fieldTenant | fieldRule, preconditionFields},
+		client.OperationRuleDelete: {t.deleteRule, tenant, resourceFields, preconditionFields},
+
+		client.OperationPeeringCreate:  {t.createPeering, tenant, peeringFields, preconditionFields},
+		client.OperationPeeringRequest: {t.requestPeering, tenant, peeringFields, preconditionFields},
+		client.OperationPeeringAccept:  {t.acceptPeering, tenant, peeringFields, preconditionFields},
+		client.OperationPeeringDelete:  {t.deletePeering, tenant, peeringFields, preconditionFields},
+
+		client.OperationHostCreate:       {t.createHost, administrator, fieldName | fieldTunnelAddress, preconditionFields | fieldRack},
+		client.OperationHostEnroll:       {t.enrollHost, join, fieldName, fieldRack | fieldTunnelAddress},
+		client.OperationHostUpdate:       {t.updateHost, administrator, fieldName, preconditionFields | fieldRack | fieldTunnelAddress},
+		client.OperationHostFence:        {t.setHostFence, administrator, fieldName, preconditionFields},
+		client.OperationHostUnfence:      {t.setHostFence, administrator, fieldName, preconditionFields},
+		client.OperationHostDecommission: {t.decommissionHost, administrator, fieldName, preconditionFields},
+
+		client.OperationTokenCreate: {t.createToken, administrator, fieldToken, 0},
+		client.OperationTokenDelete: {t.deleteToken, administrator, fieldName, preconditionFields},
+
+		client.OperationFeatureLevelSet: {t.setFeatureLevel, administrator, fieldFeatureLevel, 0},
+		client.OperationRestoreConfirm:  {t.confirmRestore, administrator, 0, 0},
+	}
+}()
+
+// executeOperation authorizes an operation, checks its set of fields, resolves its tenant and executes it.
+func (t *transaction) executeOperation(operation *client.Operation) *Error {
+	definition, exists := operationDefinitions[operation.Type]
+	if !exists {
+		return newError(CodeInvalid, "type", "unknown operation type %.256q", operation.Type)
+	}
+	if t.actor.Role != client.RoleAdministrator && t.actor.Role != definition.role {
+		return newError(CodeForbidden, "type", "role %q may not execute %s", t.actor.Role, operation.Type)
+	}
+	present := listPresentFields(operation)
+	if missing := definition.required &^ present; missing != 0 {
+		return newError(CodeInvalid, missing.getFirstName(), "%s requires the field %q", operation.Type, missing.getFirstName())
+	}
+	if unused := present &^ (definition.required | definition.optional); unused != 0 {
+		return newError(CodeInvalid, unused.getFirstName(), "%s does not take the field %q", operation.Type, unused.getFirstName())
+	}
+	t.tenant = nil
+	if operation.Tenant != "" && operation.Type != client.OperationTenantCreate {
+		var err *Error
+		if t.tenant, err = t.resolveTenant(t.actor, operation.Tenant); err != nil {
+			return err
+		}
+	}
+	if err := definition.execute(t, operation); err != nil {
+		return err
+	}
+	t.addSummary(t.tenant, operationSummary{operationType: operation.Type, name: getResourceName(operation)})
+	if t.tenant != nil && operation.Type != client.OperationTenantCheck {
+		t.writtenTenantIDs = append(t.writtenTenantIDs, t.tenant.ID)
+	}
+	return nil
+}
+
+func getResourceName(operation *client.Operation) string {
+	switch {
+	case operation.Network != nil:
+		return operation.Network.Name
+	case operation.Port != nil:
+		return operation.Port.Name
+	case operation.Rule != nil:
+		return operation.Rule.Name
+	case operation.Token != nil:
+		return operation.Token.Name
+	case operation.A != "":
+		return formatPeeringName(operation.A, operation.B)
+	default:
+		return operation.Name
+	}
+}
+
+// checkPreconditions compares the operation's expectations with a resource. id and version are 0 if the
+// resource does not exist.
+func checkPreconditions(operation *client.Operation, kind, name string, id, version uint64) *Error {
+	if expected := operation.ExpectedID; expected != nil && *expected != id {
+		return newPreconditionError(kind, name, "id", id, *expected)
+	}
+	if expected := operation.ExpectedVersion; expected != nil && *expected != version {
+		return newPreconditionError(kind, name, "version", version, *expected)
+	}
+	return nil
+}
+
+func newPreconditionError(kind, name, attribute string, actual, expected uint64) *Error {
+	description := "does not exist"
+	if actual != 0 {
+		description = fmt.Sprintf("has %s %d", attribute, actual)
+	}
+	field := "expected_" + attribute
+	return newError(CodePreconditionFailed, field, "%s %.256q %s, but %s is %d", kind, name, description, field, expected)
+}
+
+func (t *transaction) setFeatureLevel(operation *client.Operation) *Error {
+	if level := operation.FeatureLevel; level < t.FeatureLevel() || level > MaxFeatureLevel {
+		return newInvalidError("feature_level", level, fmt.Sprintf("%d to %d", t.FeatureLevel(), MaxFeatureLevel))
+	}
+	t.metadata.FeatureLevel = operation.FeatureLevel
+	return nil
+}

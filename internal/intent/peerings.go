@@ -1,0 +1,200 @@
+package intent
+
+import (
+	"cmp"
+	"strings"
+
+	"norvale.example/fabric/client"
+)
+
+// formatPeeringName is unambiguous because names contain no spaces.
+func formatPeeringName(a, b string) string { return a + " " + b }
+
+// writePeering replaces a peering, and records the write as operationType in the other tenant's history.
+func (t *transaction) writePeering(operationType string, previous, next *Peering) {
+	writeRecord(t, (*State).replacePeering, previous, next)
+	peering := cmp.Or(next, previous)
+	for _, ids := range [][2]uint64{{peering.AID, peering.BID}, {peering.BID, peering.AID}} {
+		network := t.networksByID[ids[0]]
+		if network != nil && network.tenant != t.tenant {
+			t.addSummary(network.tenant, operationSummary{
+				operationType: operationType, name: formatPeeringName(peering.A, peering.B), isSideEffect: true,
+			})
+		}
+		if peering.Active {
+			change := t.nameNetwork(network.ID)
+			change.PeerIDs = append(change.PeerIDs, ids[1])
+			t.writtenTenantIDs = append(t.writtenTenantIDs, network.TenantID)
+		}
+	}
+}
+
+// peeringSides is a resolved peering operation.
+type peeringSides struct {
+	a, b               *networkIndex // b is nil if it does not exist, which a tenant must not learn.
+	outgoing, incoming *Peering      // The records from a to b and from b to a, or nil.
+}
+
+func (p *peeringSides) isActive() bool {
+	return (p.outgoing != nil && p.outgoing.Active) || (p.incoming != nil && p.incoming.Active)
+}
+
+func splitNetworkName(field, qualifiedName string) (tenant, network string, err *Error) {
+	tenant, network, _ = strings.Cut(qualifiedName, "/")
+	if validateName(field, tenant) != nil || validateName(field, network) != nil {
+		return "", "", newInvalidError(field, qualifiedName, "tenant/network")
+	}
+	return tenant, network, nil
+}
+
+func (t *transaction) resolvePeeringSides(operation *client.Operation) (*peeringSides, *Error) {
+	aTenant, aNetwork, aError := splitNetworkName("a", operation.A)
+	bTenant, bNetwork, bError := splitNetworkName("b", operation.B)
+	if err := cmp.Or(aError, bError); err != nil {
+		return nil, err
+	}
+	if aTenant != t.tenant.Name {
+		return nil, newInvalidError("a", operation.A, "a network of tenant "+t.tenant.Name)
+	}
+	if operation.A == operation.B {
+		return nil, newInvalidError("b", operation.B, "a network other than a")
+	}
+	a, err := t.tenant.resolveNetwork("a", aNetwork)
+	if err != nil {
+		return nil, err
+	}
+	sides := &peeringSides{
+		a:        a,
+		outgoing: getValue(&t.tenant.peerings, formatPeeringName(operation.A, operation.B)),
+		incoming: getValue(&t.tenant.peerings, formatPeeringName(operation.B, operation.A)),
+	}
+	if owner, exists := t.tenantsByName.Get(bTenant); exists {
+		sides.b = getValue(&owner.networks, bNetwork)
+	}
+	if sides.isActive() && operation.Type != client.OperationPeeringDelete {
+		return nil, newError(CodeAlreadyExists, "b", "networks %q and %q are already peered", operation.A, operation.B)
+	}
+	return sides, nil
+}
+
+func (t *transaction) createPeering(operation *client.Operation) *Error {
+	sides, err := t.resolvePeeringSides(operation)
+	if err := cmp.Or(t.checkTenant(operation), err); err != nil {
+		return err
+	}
+	if sides.incoming != nil {
+		return t.activatePeering(operation.Type, sides.b, sides.a)
+	}
+	if t.actor.isTenant() && !strings.HasPrefix(operation.B, t.tenant.Name+"/") {
+		return newError(CodeForbidden, "b", "peering with %q needs its owner's consent: use peering_request", operation.B)
+	}
+	if sides.b == nil {
+		return newNotFoundError("b", "network", operation.B)
+	}
+	return t.activatePeering(operation.Type, sides.a, sides.b)
+}
+
+// requestPeering replaces an earlier request, which binds it to the network that now has the name b.
+func (t *transaction) requestPeering(operation *client.Operation) *Error {
+	sides, err := t.resolvePeeringSides(operation)
+	if err := cmp.Or(t.checkTenant(operation), err); err != nil {
+		return err
+	}
+	if sides.incoming != nil { // Both owners have consented.
+		return t.activatePeering(client.OperationPeeringAccept, sides.b, sides.a)
+	}
+	request := &Peering{Version: t.version, A: operation.A, B: operation.B, AID: sides.a.ID}
+	if sides.b != nil {
+		request.BID = sides.b.ID
+	}
+	t.putPeering(operation.Type, request)
+	return nil
+}
+
+func (t *transaction) acceptPeering(operation *client.Operation) *Error {
+	sides, err := t.resolvePeeringSides(operation)
+	if err != nil {
+		return err
+	}
+	if sides.incoming == nil {
+		return newError(CodeNotFound, "b", "network %q has no peering request from %q", operation.A, operation.B)
+	}
+	if err := checkPeeringPreconditions(operation, sides.incoming); err != nil {
+		return err
+	}
+	return t.activatePeering(operation.Type, sides.b, sides.a)
+}
+
+func (t *transaction) deletePeering(operation *client.Operation) *Error {
+	sides, err := t.resolvePeeringSides(operation)
+	if err != nil {
+		return err
+	}
+	if sides.incoming == nil && sides.outgoing == nil {
+		return newError(CodeNotFound, "b", "network %q has no peering or peering request with %q", operation.A, operation.B)
+	}
+	if err := checkPeeringPreconditions(operation, cmp.Or(sides.incoming, sides.outgoing)); err != nil {
+		return err
+	}
+	for _, peering := range []*Peering{sides.outgoing, sides.incoming} {
+		if peering != nil {
+			t.writePeering(operation.Type, peering, nil)
+		}
+	}
+	return nil
+}
+
+func checkPeeringPreconditions(operation *client.Operation, peering *Peering) *Error {
+	return checkPreconditions(operation, "peering", formatPeeringName(peering.A, peering.B), peering.ID, peering.Version)
+}
+
+// putPeering stores peering under the id of the request with the same A and B, or under a new id.
+func (t *transaction) putPeering(operationType string, peering *Peering) {
+	previous, exists := t.networksByID[peering.AID].tenant.peerings.Get(formatPeeringName(peering.A, peering.B))
+	if exists {
+		peering.ID = previous.ID
+	} else {
+		peering.ID = t.allocateID()
+	}
+	t.writePeering(operationType, previous, peering)
+}
+
+// activatePeering replaces the requests between two networks, in either direction, with an active peering.
+func (t *transaction) activatePeering(operationType string, initiator, acceptor *networkIndex) *Error {
+	a, b := initiator.getQualifiedName(), acceptor.getQualifiedName()
+	if initiator.CIDRs[0].Overlaps(acceptor.CIDRs[0]) {
+		return newError(CodeStateConflict, "b", "network %q (%s) overlaps network %q (%s)", a, initiator.CIDRs[0], b, acceptor.CIDRs[0])
+	}
+	if err := cmp.Or(t.checkPeersDisjoint(initiator, acceptor), t.checkPeersDisjoint(acceptor, initiator)); err != nil {
+		return err
+	}
+	if reverseRequest, exists := acceptor.tenant.peerings.Get(formatPeeringName(b, a)); exists {
+		writeRecord(t, (*State).replacePeering, reverseRequest, nil)
+	}
+	t.putPeering(operationType, &Peering{Version: t.version, A: a, B: b, AID: initiator.ID, BID: acceptor.ID, Active: true})
+	return nil
+}
+
+// checkPeersDisjoint returns an error if candidate overlaps a peer of network. The peers are mutually
+// disjoint, so only the two that are adjacent to candidate in address order need a comparison.
+func (t *transaction) checkPeersDisjoint(network, candidate *networkIndex) *Error {
+	var overlapping *networkIndex
+	comparePeer := func(_ uint32, peer *networkIndex) bool {
+		if peer.CIDRs[0].Overlaps(candidate.CIDRs[0]) {
+			overlapping = peer
+		}
+		return false
+	}
+	network.peers.Ascend(candidate.getBaseAddress(), comparePeer)
+	network.peers.Descend(candidate.getBaseAddress(), comparePeer)
+	switch {
+	case overlapping == nil:
+		return nil
+	case t.actor.isTenant() && network.tenant != t.tenant:
+		return newError(CodeStateConflict, "b", "network %q (%s) overlaps another peer of %q",
+			candidate.getQualifiedName(), candidate.CIDRs[0], network.getQualifiedName())
+	default:
+		return newError(CodeStateConflict, "b", "network %q (%s) overlaps %q (%s), a peer of %q", candidate.getQualifiedName(),
+			candidate.CIDRs[0], overlapping.getQualifiedName(), overlapping.CIDRs[0], network.getQualifiedName())
+	}
+}

@@ -1,0 +1,227 @@
+package intent
+
+import (
+	"github.com/tidwall/btree"
+
+	"norvale.example/fabric/client"
+)
+
+// A Page selects part of a list, which is ordered by name. The List methods return the items and the After
+// of the next page, which is empty on the last page.
+type Page struct {
+	After   string
+	Limit   int    // 0 selects all items.
+	Network string // Optional filter for ports, rules and groups.
+}
+
+// listPage formats one page of the values of tree. A nil isSelected selects all values.
+func listPage[V, R any](tree *btree.Map[string, V], page Page, isSelected func(V) bool, format func(V) R) (items []R, next string, err error) {
+	capacity := tree.Len()
+	if page.Limit > 0 {
+		capacity = min(capacity, page.Limit)
+	}
+	items = make([]R, 0, capacity)
+	lastKey := ""
+	tree.Ascend(page.After, func(key string, value V) bool {
+		if key == page.After || (isSelected != nil && !isSelected(value)) {
+			return true
+		}
+		if len(items) == capacity {
+			next = lastKey
+			return false
+		}
+		items, lastKey = append(items, format(value)), key
+		return true
+	})
+	return items, next, nil
+}
+
+// GetHost returns one host.
+func (s *State) GetHost(actor Actor, name string) (client.Host, error) {
+	if err := checkProviderRead(actor); err != nil {
+		return client.Host{}, err
+	}
+	host, exists := s.hostsByName.Get(name)
+	if !exists {
+		return client.Host{}, newNotFoundError("", "host", name)
+	}
+	return formatHost(host), nil
+}
+
+// ListHosts returns a page of hosts.
+func (s *State) ListHosts(actor Actor, page Page) ([]client.Host, string, error) {
+	if err := checkProviderRead(actor); err != nil {
+		return nil, "", err
+	}
+	return listPage(&s.hostsByName, page, nil, formatHost)
+}
+
+// ListHostPorts returns a page of the ports that are bound or migrating to a host.
+func (s *State) ListHostPorts(actor Actor, hostName string, page Page) ([]client.HostPort, string, error) {
+	host, err := s.GetHost(actor, hostName)
+	if err != nil {
+		return nil, "", err
+	}
+	var ports btree.Map[string, *Port]
+	for port := range iterateValues(&s.hostsByID[host.ID].ports) {
+		ports.Set(s.networksByID[port.NetworkID].tenant.Name+"/"+port.Name, port)
+	}
+	return listPage(&ports, page, nil, func(port *Port) client.HostPort {
+		return client.HostPort{Tenant: s.networksByID[port.NetworkID].tenant.Name, Port: s.formatPort(actor, port)}
+	})
+}
+
+// ListTokens returns a page of tokens, without their hashes.
+func (s *State) ListTokens(actor Actor, page Page) ([]client.Token, string, error) {
+	if actor.Role != client.RoleAdministrator {
+		return nil, "", newError(CodeForbidden, "", "role %q may not list tokens", actor.Role)
+	}
+	return listPage(&s.tokensByName, page, nil, s.formatToken)
+}
+
+// GetTenant returns one tenant.
+func (s *State) GetTenant(actor Actor, tenantName string) (client.Tenant, error) {
+	tenant, err := s.resolveTenant(actor, tenantName)
+	if err != nil {
+		return client.Tenant{}, err
+	}
+	return formatTenant(tenant), nil
+}
+
+// ListTenants returns a page of the tenants that actor may read.
+func (s *State) ListTenants(actor Actor, page Page) ([]client.Tenant, string, error) {
+	if actor.isTenant() {
+		return listPage(&s.tenantsByName, page, func(tenant *tenantIndex) bool { return tenant.ID == actor.TenantID }, formatTenant)
+	}
+	if err := checkProviderRead(actor); err != nil {
+		return nil, "", err
+	}
+	return listPage(&s.tenantsByName, page, nil, formatTenant)
+}
+
+// GetNetwork returns one network.
+func (s *State) GetNetwork(actor Actor, tenantName, name string) (client.Network, error) {
+	tenant, err := s.resolveTenant(actor, tenantName)
+	if err != nil {
+		return client.Network{}, err
+	}
+	network, err := tenant.resolveNetwork("name", name)
+	if err != nil {
+		return client.Network{}, err
+	}
+	return formatNetwork(network), nil
+}
+
+// ListNetworks returns a page of a tenant's networks.
+func (s *State) ListNetworks(actor Actor, tenantName string, page Page) ([]client.Network, string, error) {
+	tenant, err := s.resolveTenant(actor, tenantName)
+	if err != nil {
+		return nil, "", err
+	}
+	return listPage(&tenant.networks, page, nil, formatNetwork)
+}
+
+// ResolvePort returns the record of a port that actor may read. The caller must hide its hosts from tenants.
+func (s *State) ResolvePort(actor Actor, tenantName, name string) (*Port, error) {
+	tenant, err := s.resolveTenant(actor, tenantName)
+	if err != nil {
+		return nil, err
+	}
+	port, exists := tenant.ports.Get(name)
+	if !exists {
+		return nil, newNotFoundError("", "port", name)
+	}
+	return port, nil
+}
+
+// GetPort returns one port.
+func (s *State) GetPort(actor Actor, tenantName, name string) (client.Port, error) {
+	port, err := s.ResolvePort(actor, tenantName, name)
+	if err != nil {
+		return client.Port{}, err
+	}
+	return s.formatPort(actor, port), nil
+}
+
+// resolveNetworkFilter returns a tenant and a predicate on network ids that implements page.Network.
+func (s *State) resolveNetworkFilter(actor Actor, tenantName string, page Page) (*tenantIndex, func(uint64) bool, *Error) {
+	tenant, err := s.resolveTenant(actor, tenantName)
+	if err != nil || page.Network == "" {
+		return tenant, func(uint64) bool { return true }, err
+	}
+	network, err := tenant.resolveNetwork("network", page.Network)
+	return tenant, func(networkID uint64) bool { return networkID == network.ID }, err
+}
+
+// ListPorts returns a page of a tenant's ports.
+func (s *State) ListPorts(actor Actor, tenantName string, page Page) ([]client.Port, string, error) {
+	tenant, isSelected, err := s.resolveNetworkFilter(actor, tenantName, page)
+	if err != nil {
+		return nil, "", err
+	}
+	return listPage(&tenant.ports, page,
+		func(port *Port) bool { return isSelected(port.NetworkID) },
+		func(port *Port) client.Port { return s.formatPort(actor, port) })
+}
+
+// GetRule returns one rule.
+func (s *State) GetRule(actor Actor, tenantName, name string) (client.Rule, error) {
+	tenant, err := s.resolveTenant(actor, tenantName)
+	if err != nil {
+		return client.Rule{}, err
+	}
+	rule, exists := tenant.rules.Get(name)
+	if !exists {
+		return client.Rule{}, newNotFoundError("", "rule", name)
+	}
+	return s.formatRule(rule), nil
+}
+
+// ListRules returns a page of a tenant's rules.
+func (s *State) ListRules(actor Actor, tenantName string, page Page) ([]client.Rule, string, error) {
+	tenant, isSelected, err := s.resolveNetworkFilter(actor, tenantName, page)
+	if err != nil {
+		return nil, "", err
+	}
+	return listPage(&tenant.rules, page, func(rule *Rule) bool { return isSelected(rule.NetworkID) }, s.formatRule)
+}
+
+// ListGroups returns a page of the groups that a tenant's ports and rules name, ordered by "network/name".
+func (s *State) ListGroups(actor Actor, tenantName string, page Page) ([]client.Group, string, error) {
+	tenant, isSelected, err := s.resolveNetworkFilter(actor, tenantName, page)
+	if err != nil {
+		return nil, "", err
+	}
+	type groupKey struct {
+		networkID uint64
+		name      string
+	}
+	portCounts := map[groupKey]int{}
+	for rule := range iterateValues(&tenant.rules) {
+		portCounts[groupKey{rule.NetworkID, rule.TargetGroup}] = 0
+		portCounts[groupKey{rule.NetworkID, rule.RemoteGroup}] = 0
+	}
+	for port := range iterateValues(&tenant.ports) {
+		for _, name := range port.Groups {
+			portCounts[groupKey{port.NetworkID, name}]++
+		}
+	}
+	var groups btree.Map[string, groupKey]
+	for key := range portCounts {
+		if key.name != "" && isSelected(key.networkID) {
+			groups.Set(s.networksByID[key.networkID].Name+"/"+key.name, key)
+		}
+	}
+	return listPage(&groups, page, nil, func(key groupKey) client.Group {
+		return client.Group{Name: key.name, Network: s.networksByID[key.networkID].Name, PortCount: portCounts[key]}
+	})
+}
+
+// ListPeerings returns a page of the peerings and peering requests in which a tenant is either side.
+func (s *State) ListPeerings(actor Actor, tenantName string, page Page) ([]client.Peering, string, error) {
+	tenant, err := s.resolveTenant(actor, tenantName)
+	if err != nil {
+		return nil, "", err
+	}
+	return listPage(&tenant.peerings, page, nil, s.formatPeering)
+}

@@ -1,0 +1,107 @@
+package intent
+
+import (
+	"net/netip"
+	"time"
+
+	"norvale.example/fabric/client"
+)
+
+// The records in this file are immutable once stored, and their field names are part of the snapshot
+// format. Version is always the version of the last transaction that wrote the record.
+
+// A Host is a registered machine.
+type Host struct {
+	ID, Version    uint64
+	CreatedVersion uint64
+	Name, Rack     string
+	TunnelAddress  netip.AddrPort
+	Fenced         bool
+}
+
+// A Tenant is a customer. Its Version also advances when one of its resources is written.
+type Tenant struct {
+	ID, Version uint64
+	Name        string
+	Quota       client.Quota
+}
+
+// A Network is an address space of a tenant. Its name and CIDRs never change.
+type Network struct {
+	ID, Version uint64
+	TenantID    uint64
+	Name        string
+	CIDRs       []netip.Prefix // Exactly one IPv4 prefix at feature level 1.
+	MTU         uint16         // 0 selects the switch's default.
+	DNSServers  []netip.Addr
+}
+
+// A Port is an interface in a network.
+type Port struct {
+	ID, Version     uint64
+	NetworkID       uint64
+	HostID          uint64 // 0 if the port is unbound.
+	MigrationHostID uint64 // The destination of a migration in progress, or 0.
+	Name            string
+	Addresses       []netip.Addr // The first is the primary address.
+	Groups          []string
+	MAC             [6]byte
+	Disabled        bool
+}
+
+// ListHostIDs returns the hosts that the port is bound to: its current host, then its migration host.
+func (p *Port) ListHostIDs() []uint64 {
+	switch {
+	case p.HostID == 0:
+		return nil
+	case p.MigrationHostID == 0:
+		return []uint64{p.HostID}
+	default:
+		return []uint64{p.HostID, p.MigrationHostID}
+	}
+}
+
+// A Rule is a prioritized match with an action.
+type Rule struct {
+	ID, Version     uint64
+	NetworkID       uint64
+	RemoteNetworkID uint64 // 0 matches every network; the id of a deleted network matches nothing.
+	Name            string
+	TargetGroup     string
+	RemoteGroup     string
+	RemoteCIDR      netip.Prefix
+	Priority        uint16
+	// PortMin and PortMax are the effective bounds. HasPortMin and HasPortMax record which were stated.
+	PortMin, PortMax       uint16
+	HasPortMin, HasPortMax bool
+	Egress, Allow          bool
+	IPVersion              uint8
+	Protocol               uint8 // IP protocol number; 0 matches every protocol.
+}
+
+// A Peering is an active peering, or a request from the owner of network A to the owner of network B.
+type Peering struct {
+	ID, Version uint64
+	A, B        string // "tenant/network"
+	// BID is 0 in a request whose target did not exist or was deleted. Such a request can never be
+	// accepted. It is stored so that the requester cannot probe for the names of other tenants.
+	AID, BID uint64
+	Active   bool
+}
+
+// A Token is an API credential.
+type Token struct {
+	ID, Version uint64
+	TenantID    uint64
+	Name, Role  string
+	HostName    string
+	SecretHash  string
+	ExpiresAt   time.Time
+}
+
+// A Restore records that the state was restored from a backup. The versions strictly between
+// BackupVersion and Version are discarded.
+type Restore struct {
+	BackupVersion, Version uint64
+	Confirmed              bool // Switches must not be reconciled until an operator confirms.
+}

@@ -1,0 +1,67 @@
+package intent
+
+import (
+	"slices"
+	"time"
+
+	"norvale.example/fabric/client"
+)
+
+// restoreOperationType appears only in the history.
+const restoreOperationType = "snapshot_restore"
+
+// AdvanceForRestore turns a decoded backup into the first state of a restored cluster.
+//
+// The version and the id counter jump to the number of microseconds since the Unix epoch. Both grow by
+// less than one per microsecond, so neither the lost cluster nor an earlier restore of the same backup
+// has used the new range, provided that now is later than the time of every earlier restore.
+func (s *State) AdvanceForRestore(now time.Time) {
+	floor := uint64(max(now.UnixMicro(), 0))
+	restore := Restore{BackupVersion: s.Version(), Version: max(floor, s.Version()+1)}
+	s.metadata.Version = restore.Version
+	s.metadata.LastID = max(floor, s.metadata.LastID+1)
+	s.metadata.Restores = append(slices.Clone(s.metadata.Restores), restore)
+	for host := range s.Hosts() {
+		s.spans.addInterval(spanInterval{
+			NetworkID: restoreNetworkID, HostID: host.ID, JoinedAt: restore.Version, LeftAt: restore.Version,
+		})
+	}
+	s.history.appendEntry(&historyEntry{
+		version: restore.Version, time: now, actor: SystemActor,
+		operationCount: 1, summaries: []operationSummary{{operationType: restoreOperationType}},
+	})
+}
+
+// GetLastRestore returns the most recent restore, if there was one.
+func (s *State) GetLastRestore() (Restore, bool) {
+	if count := len(s.metadata.Restores); count > 0 {
+		return s.metadata.Restores[count-1], true
+	}
+	return Restore{}, false
+}
+
+func (s *State) checkVersionExists(version uint64) *Error {
+	if version > s.Version() {
+		return newVersionNotFoundError(version)
+	}
+	for _, restore := range s.metadata.Restores {
+		if restore.BackupVersion < version && version < restore.Version {
+			return newError(CodeGone, "", "version %d was discarded when the backup of version %d was restored as version %d",
+				version, restore.BackupVersion, restore.Version)
+		}
+	}
+	return nil
+}
+
+func newVersionNotFoundError(version uint64) *Error {
+	return newError(CodeNotFound, "", "version %d does not exist", version)
+}
+
+func (t *transaction) confirmRestore(*client.Operation) *Error {
+	if restore, exists := t.GetLastRestore(); !exists || restore.Confirmed {
+		return newError(CodeStateConflict, "", "no restore is waiting for confirmation")
+	}
+	t.metadata.Restores = slices.Clone(t.metadata.Restores)
+	t.metadata.Restores[len(t.metadata.Restores)-1].Confirmed = true
+	return nil
+}

@@ -1,0 +1,161 @@
+// Package intent is the replicated state machine that holds the desired state of the fabric.
+//
+// Invariants:
+//   - Apply is deterministic. The package does no I/O of its own and reads no clock.
+//   - A transaction takes the next version or changes no record.
+//   - Records are immutable. A write replaces the record, so a snapshot shares them with the state.
+//   - Indexes are a function of the records and are maintained only by the replace methods, which
+//     transactions, their rollback and snapshot loading all use.
+//   - All kinds of record draw their ids from one counter, and a committed id is never reused.
+//
+// A State is not safe for concurrent use. Apply, DryRun, Snapshot and AdvanceForRestore need exclusive
+// access; all other methods may run concurrently with each other. Every error from a State is an *Error.
+package intent
+
+import (
+	"iter"
+	"net/netip"
+
+	"github.com/tidwall/btree"
+)
+
+// MaxFeatureLevel is the highest feature level that this release implements.
+const MaxFeatureLevel = 1
+
+// tables holds the records by id.
+type tables struct {
+	hosts    btree.Map[uint64, *Host]
+	tenants  btree.Map[uint64, *Tenant]
+	networks btree.Map[uint64, *Network]
+	ports    btree.Map[uint64, *Port]
+	rules    btree.Map[uint64, *Rule]
+	peerings btree.Map[uint64, *Peering]
+	tokens   btree.Map[uint64, *Token]
+}
+
+// metadata holds the replicated values that are not records. Its field names are part of the snapshot format.
+type metadata struct {
+	Version      uint64
+	LastID       uint64
+	FeatureLevel int
+	Restores     []Restore // Copied on write.
+}
+
+// A State is the desired state at one version.
+type State struct {
+	tables
+	metadata    metadata
+	spans       spanSet
+	history     history
+	idempotency idempotencyStore
+
+	hostsByID       map[uint64]*hostIndex
+	hostsByName     btree.Map[string, *hostIndex]
+	hostsByAddress  map[netip.AddrPort]*Host
+	tenantsByID     map[uint64]*tenantIndex
+	tenantsByName   btree.Map[string, *tenantIndex]
+	networksByID    map[uint64]*networkIndex
+	portsByMAC      map[macKey]*Port
+	tokensByName    btree.Map[string, *Token]
+	tokensByHash    map[string]*Token
+	changedSpanKeys []spanKey // Memberships whose reference count crossed zero since the last commit.
+}
+
+// NewState returns the empty state at version 0.
+func NewState() *State {
+	return &State{
+		metadata:       metadata{FeatureLevel: 1},
+		spans:          newSpanSet(),
+		idempotency:    newIdempotencyStore(nil),
+		hostsByID:      map[uint64]*hostIndex{},
+		hostsByAddress: map[netip.AddrPort]*Host{},
+		tenantsByID:    map[uint64]*tenantIndex{},
+		networksByID:   map[uint64]*networkIndex{},
+		portsByMAC:     map[macKey]*Port{},
+		tokensByHash:   map[string]*Token{},
+	}
+}
+
+// Version returns the version of the last accepted transaction.
+func (s *State) Version() uint64 { return s.metadata.Version }
+
+// FeatureLevel returns the committed feature level.
+func (s *State) FeatureLevel() int { return s.metadata.FeatureLevel }
+
+// Counts holds the sizes of a State.
+type Counts struct {
+	Hosts, Tenants, Networks, Ports, Rules, Peerings int
+	ClosedSpanIntervals                              int
+}
+
+// GetCounts returns the number of records of each kind.
+func (s *State) GetCounts() Counts {
+	return Counts{
+		Hosts: s.hosts.Len(), Tenants: s.tenants.Len(), Networks: s.networks.Len(),
+		Ports: s.ports.Len(), Rules: s.rules.Len(), Peerings: s.peerings.Len(),
+		ClosedSpanIntervals: s.spans.closed.Len(),
+	}
+}
+
+// GetHostByID returns nil if the host does not exist or was decommissioned.
+func (s *State) GetHostByID(id uint64) *Host { return getValue(&s.hosts, id) }
+
+// GetTenantByID returns nil if the tenant does not exist.
+func (s *State) GetTenantByID(id uint64) *Tenant { return getValue(&s.tenants, id) }
+
+// GetNetworkByID returns nil if the network does not exist.
+func (s *State) GetNetworkByID(id uint64) *Network { return getValue(&s.networks, id) }
+
+// GetPortByID returns nil if the port does not exist.
+func (s *State) GetPortByID(id uint64) *Port { return getValue(&s.ports, id) }
+
+// GetRuleByID returns nil if the rule does not exist.
+func (s *State) GetRuleByID(id uint64) *Rule { return getValue(&s.rules, id) }
+
+// FindHost returns the host with the given name, or nil.
+func (s *State) FindHost(name string) *Host {
+	if host, exists := s.hostsByName.Get(name); exists {
+		return host.Host
+	}
+	return nil
+}
+
+// Hosts iterates over all hosts in id order.
+func (s *State) Hosts() iter.Seq[*Host] { return iterateValues(&s.hosts) }
+
+// Networks iterates over all networks in id order.
+func (s *State) Networks() iter.Seq[*Network] { return iterateValues(&s.networks) }
+
+// Ports iterates over all ports in id order.
+func (s *State) Ports() iter.Seq[*Port] { return iterateValues(&s.ports) }
+
+// Rules iterates over all rules in id order.
+func (s *State) Rules() iter.Seq[*Rule] { return iterateValues(&s.rules) }
+
+// PeerIDs iterates over the networks that have an active peering with networkID.
+func (s *State) PeerIDs(networkID uint64) iter.Seq[uint64] {
+	return func(yield func(uint64) bool) {
+		if network := s.networksByID[networkID]; network != nil {
+			network.peers.Scan(func(_ uint32, peer *networkIndex) bool { return yield(peer.ID) })
+		}
+	}
+}
+
+// ArePeered reports whether both networks exist and have an active peering.
+func (s *State) ArePeered(networkID, peerID uint64) bool {
+	network, peer := s.networksByID[networkID], s.networksByID[peerID]
+	return network != nil && peer != nil && getValue(&network.peers, peer.getBaseAddress()) == peer
+}
+
+type mapKey interface{ uint32 | uint64 | string }
+
+func getValue[K mapKey, V any](tree *btree.Map[K, *V], key K) *V {
+	value, _ := tree.Get(key)
+	return value
+}
+
+func iterateValues[K mapKey, V any](tree *btree.Map[K, V]) iter.Seq[V] {
+	return func(yield func(V) bool) {
+		tree.Scan(func(_ K, value V) bool { return yield(value) })
+	}
+}

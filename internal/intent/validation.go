@@ -1,0 +1,127 @@
+package intent
+
+import (
+	"fmt"
+	"net"
+	"net/netip"
+	"slices"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+)
+
+const (
+	maxNameLength        = 253
+	maxGroupCount        = 256
+	maxAdditionalIPCount = 64
+	maxDNSServerCount    = 8
+	defaultTunnelPort    = 6081
+)
+
+// validateName accepts names that are safe as a URL path segment, in "tenant/network" and on a terminal.
+func validateName(field, name string) *Error {
+	hasForbiddenCharacter := strings.ContainsFunc(name, func(character rune) bool {
+		return character == '/' || character == ' ' || character == utf8.RuneError || !unicode.IsPrint(character)
+	})
+	if name == "" || name == "." || name == ".." || len(name) > maxNameLength || hasForbiddenCharacter {
+		return newInvalidError(field, name,
+			fmt.Sprintf(`1 to %d bytes of printable text without spaces or "/", other than "." and ".."`, maxNameLength))
+	}
+	return nil
+}
+
+func validateOptionalName(field, name string) *Error {
+	if name == "" {
+		return nil
+	}
+	return validateName(field, name)
+}
+
+func validateRange(field string, value, minimum, maximum int) *Error {
+	if value < minimum || value > maximum {
+		return newError(CodeInvalid, field, "invalid %s %d: expected %d to %d", field, value, minimum, maximum)
+	}
+	return nil
+}
+
+func validateLength(field string, length, maximum int) *Error {
+	if length > maximum {
+		return newError(CodeInvalid, field, "%s has %d items, expected at most %d", field, length, maximum)
+	}
+	return nil
+}
+
+// parseGroups returns a copy of groups without duplicates, in their original order.
+func parseGroups(field string, groups []string) ([]string, *Error) {
+	if err := validateLength(field, len(groups), maxGroupCount); err != nil {
+		return nil, err
+	}
+	unique := slices.Grow([]string(nil), len(groups))
+	for _, group := range groups {
+		if err := validateName(field, group); err != nil {
+			return nil, err
+		}
+		if !slices.Contains(unique, group) {
+			unique = append(unique, group)
+		}
+	}
+	return unique, nil
+}
+
+func parseAddress(field, text string) (netip.Addr, *Error) {
+	address, err := netip.ParseAddr(text)
+	if err != nil || !address.Is4() {
+		return netip.Addr{}, newInvalidError(field, text, "an IPv4 address such as 10.0.0.5")
+	}
+	return address, nil
+}
+
+func parseAddresses(field string, texts []string, maxCount int) ([]netip.Addr, *Error) {
+	if err := validateLength(field, len(texts), maxCount); err != nil {
+		return nil, err
+	}
+	var addresses []netip.Addr
+	for _, text := range texts {
+		address, err := parseAddress(field, text)
+		if err != nil {
+			return nil, err
+		}
+		if slices.Contains(addresses, address) {
+			return nil, newError(CodeInvalid, field, "%s lists %s twice", field, address)
+		}
+		addresses = append(addresses, address)
+	}
+	return addresses, nil
+}
+
+func parseCIDR(field, text string) (netip.Prefix, *Error) {
+	prefix, err := netip.ParsePrefix(text)
+	if err != nil || !prefix.Addr().Is4() {
+		return netip.Prefix{}, newInvalidError(field, text, "an IPv4 prefix such as 10.0.0.0/24")
+	}
+	if prefix != prefix.Masked() {
+		return netip.Prefix{}, newInvalidError(field, text, "a prefix without host bits, such as "+prefix.Masked().String())
+	}
+	return prefix, nil
+}
+
+func parseMAC(field, text string) ([6]byte, *Error) {
+	mac, err := net.ParseMAC(text)
+	if err != nil || len(mac) != 6 || mac[0]&1 != 0 || [6]byte(mac) == [6]byte{} {
+		return [6]byte{}, newInvalidError(field, text, "a nonzero unicast MAC address such as 02:00:00:00:00:05")
+	}
+	return [6]byte(mac), nil
+}
+
+func parseTunnelAddress(text string) (netip.AddrPort, *Error) {
+	withPort := text
+	if !strings.Contains(text, ":") {
+		withPort = fmt.Sprintf("%s:%d", text, defaultTunnelPort)
+	}
+	endpoint, err := netip.ParseAddrPort(withPort)
+	address := endpoint.Addr()
+	if err != nil || !address.Is4() || address.IsUnspecified() || address.IsMulticast() || endpoint.Port() == 0 {
+		return netip.AddrPort{}, newInvalidError("tunnel_address", text, "a unicast IPv4 address with an optional port, such as 192.0.2.7:6081")
+	}
+	return endpoint, nil
+}

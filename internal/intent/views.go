@@ -1,0 +1,95 @@
+package intent
+
+import (
+	"net"
+	"net/netip"
+
+	"norvale.example/fabric/client"
+)
+
+// The format functions convert records to API resources that share no mutable memory with the state.
+
+func formatHost(host *hostIndex) client.Host {
+	return client.Host{
+		ID: host.ID, Version: host.Version, Name: host.Name, Rack: host.Rack,
+		TunnelAddress: host.TunnelAddress.String(), Fenced: host.Fenced, PortCount: host.ports.Len(),
+	}
+}
+
+func formatTenant(tenant *tenantIndex) client.Tenant {
+	return client.Tenant{
+		ID: tenant.ID, Version: tenant.Version, Name: tenant.Name, Quota: tenant.getEffectiveQuota(),
+		NetworkCount: tenant.networks.Len(), PortCount: tenant.ports.Len(), RuleCount: tenant.rules.Len(),
+		PeeringCount: tenant.initiatedPeeringCount,
+	}
+}
+
+func formatNetwork(network *networkIndex) client.Network {
+	return client.Network{
+		ID: network.ID, Version: network.Version, Name: network.Name, CIDR: network.CIDRs[0].String(),
+		MTU: int(network.MTU), DNSServers: formatAddresses(network.DNSServers),
+	}
+}
+
+func formatAddresses(addresses []netip.Addr) (texts []string) {
+	for _, address := range addresses {
+		texts = append(texts, address.String())
+	}
+	return texts
+}
+
+func (s *State) formatPort(viewer Actor, port *Port) client.Port {
+	result := client.Port{
+		ID: port.ID, Version: port.Version, Name: port.Name, Network: s.networksByID[port.NetworkID].Name,
+		MAC: net.HardwareAddr(port.MAC[:]).String(), IP: port.Addresses[0].String(),
+		AdditionalIPs: formatAddresses(port.Addresses[1:]), Groups: append([]string{}, port.Groups...), Disabled: port.Disabled,
+	}
+	if !viewer.isTenant() {
+		result.Host, result.MigrationHost = s.getHostName(port.HostID), s.getHostName(port.MigrationHostID)
+	}
+	return result
+}
+
+func (s *State) formatRule(rule *Rule) client.Rule {
+	result := client.Rule{
+		ID: rule.ID, Version: rule.Version, Name: rule.Name, Network: s.networksByID[rule.NetworkID].Name,
+		Direction: client.DirectionIngress, Priority: int(rule.Priority), Action: client.ActionDeny,
+		TargetGroup: rule.TargetGroup, RemoteGroup: rule.RemoteGroup, RemoteNetwork: rule.RemoteNetworkID,
+		Protocol: protocolNames[rule.Protocol],
+	}
+	if rule.Egress {
+		result.Direction = client.DirectionEgress
+	}
+	if rule.Allow {
+		result.Action = client.ActionAllow
+	}
+	if rule.RemoteCIDR.IsValid() {
+		result.RemoteCIDR = rule.RemoteCIDR.String()
+	}
+	if rule.HasPortMin {
+		result.PortMin = new(int(rule.PortMin))
+	}
+	if rule.HasPortMax {
+		result.PortMax = new(int(rule.PortMax))
+	}
+	return result
+}
+
+// formatPeering discloses network B only after its owner has accepted.
+func (s *State) formatPeering(peering *Peering) client.Peering {
+	result := client.Peering{
+		ID: peering.ID, Version: peering.Version, A: peering.A, B: peering.B, State: client.PeeringRequested,
+		AID: peering.AID, ACIDR: s.networksByID[peering.AID].CIDRs[0].String(),
+	}
+	if peering.Active {
+		result.State, result.BID, result.BCIDR = client.PeeringActive, peering.BID, s.networksByID[peering.BID].CIDRs[0].String()
+	}
+	return result
+}
+
+func (s *State) formatToken(token *Token) client.Token {
+	return client.Token{
+		ID: token.ID, Version: token.Version, Name: token.Name, Role: token.Role,
+		Tenant: s.getTokenActor(token).TenantName, Host: token.HostName, ExpiresAt: token.ExpiresAt,
+	}
+}
