@@ -91,6 +91,16 @@ func (endpoint *Endpoint) Unblock(direction Direction) error {
 	return endpoint.addBlocks(direction, -1)
 }
 
+// SetAddress changes the address of an endpoint whose process is not running.
+func (endpoint *Endpoint) SetAddress(address netip.AddrPort) {
+	endpoint.channel.installMutex.Lock()
+	defer endpoint.channel.installMutex.Unlock()
+	endpoint.address = address
+	if endpoint.blocked != 0 {
+		endpoint.channel.installFilters(endpointSet{endpoint: true})
+	}
+}
+
 // HandleStart reinstalls the channel's blocks. Call it after the endpoint's process has started.
 func (endpoint *Endpoint) HandleStart() {
 	endpoint.channel.installMutex.Lock()

@@ -1,0 +1,91 @@
+package cluster
+
+import (
+	"cmp"
+	"fmt"
+	"net/netip"
+	"os"
+	"path/filepath"
+
+	"norvale.example/fabric/internal/lab/bulletin"
+)
+
+const (
+	defaultReplicaCount = 3
+	hostsPerRack        = 40
+	// MaxHostCount leaves a part of the loopback block for changes of tunnel address.
+	MaxHostCount = 50000
+)
+
+// A HostConfig describes one host.
+type HostConfig struct {
+	Name, Rack string
+	// Deferred means that Start registers and enrolls the host but does not start its switch.
+	Deferred bool
+	// SyntheticPeerAddress defaults to an address that belongs to this host alone.
+	SyntheticPeerAddress netip.AddrPort
+	// Partitionable must be set in a sharded cluster if the host's StreamEndpoint is to be blocked.
+	Partitionable bool
+}
+
+// NameHosts returns count hosts named host-0000, host-0001 and so on.
+func NameHosts(count int) []HostConfig {
+	hosts := make([]HostConfig, count)
+	for index := range hosts {
+		hosts[index] = HostConfig{Name: fmt.Sprintf("host-%04d", index), Rack: fmt.Sprintf("rack-%02d", index/hostsPerRack)}
+	}
+	return hosts
+}
+
+// Config describes a cluster.
+type Config struct {
+	// Directory holds all state and logs. A cluster that is stored there is restarted.
+	Directory string
+	// ProgramDirectory holds the two daemons. The default is the directory of this executable.
+	ProgramDirectory string
+	// StoreDirectory holds the switches' table stores. The default is within Directory.
+	StoreDirectory string
+	// ReplicaCount is 1, 3 or 5. The default is 3.
+	ReplicaCount int
+	Hosts        []HostConfig
+	// ReplicaArguments and SwitchArguments are appended to the daemons' run commands.
+	ReplicaArguments, SwitchArguments []string
+	// SwitchNiceIncrement lowers the switches' scheduling priority; see process.NewLauncher.
+	SwitchNiceIncrement int
+
+	// Machines holds the address of each shard. It is empty if the cluster runs on one machine.
+	Machines   []netip.Addr
+	ShardIndex int
+	// Board connects the shards. It is required if Machines is set.
+	Board *bulletin.Board
+}
+
+// GetDefaultProgramDirectory returns the directory of this executable.
+func GetDefaultProgramDirectory() (string, error) {
+	executable, err := os.Executable()
+	return filepath.Dir(executable), err
+}
+
+// complete fills in the defaults and validates config.
+func (config *Config) complete() (err error) {
+	config.ReplicaCount = cmp.Or(config.ReplicaCount, defaultReplicaCount)
+	if count := config.ReplicaCount; count != 1 && count != 3 && count != 5 {
+		return fmt.Errorf("replica count is %d, expected 1, 3 or 5", count)
+	}
+	if len(config.Hosts) > MaxHostCount {
+		return fmt.Errorf("host count is %d, expected at most %d", len(config.Hosts), MaxHostCount)
+	}
+	if config.Directory, err = filepath.Abs(config.Directory); err != nil {
+		return err
+	}
+	if config.ProgramDirectory == "" {
+		if config.ProgramDirectory, err = GetDefaultProgramDirectory(); err != nil {
+			return err
+		}
+	}
+	config.StoreDirectory = cmp.Or(config.StoreDirectory, filepath.Join(config.Directory, "stores"))
+	if config.Board == nil {
+		config.Board = bulletin.NewBoard(true)
+	}
+	return nil
+}

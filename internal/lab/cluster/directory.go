@@ -1,0 +1,89 @@
+package cluster
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"norvale.example/fabric/internal/durable"
+	"norvale.example/fabric/internal/lab/loopback"
+)
+
+const (
+	stateFileName      = "lab.json"
+	stateFormatVersion = 1
+)
+
+// storedState is what a restart needs besides the daemons' own files.
+type storedState struct {
+	FormatVersion int `json:"format_version"`
+	LoopbackIndex int `json:"loopback_index"`
+}
+
+// openDirectory locks the cluster's directory and reserves the loopback block that its stored
+// addresses belong to.
+func (cluster *Cluster) openDirectory(context.Context) error {
+	lock, err := durable.LockDirectory(cluster.config.Directory)
+	if err != nil {
+		return err
+	}
+	cluster.closers = append(cluster.closers, lock.Close)
+	block, err := reserveBlock(filepath.Join(cluster.config.Directory, stateFileName))
+	if err != nil {
+		return err
+	}
+	cluster.closers = append(cluster.closers, block.Close)
+	cluster.layout = layout{config: &cluster.config, block: block}
+	return nil
+}
+
+func reserveBlock(stateFile string) (*loopback.Block, error) {
+	content, err := os.ReadFile(stateFile)
+	if errors.Is(err, os.ErrNotExist) {
+		return reserveNewBlock(stateFile)
+	} else if err != nil {
+		return nil, err
+	}
+	var state storedState
+	if err := json.Unmarshal(content, &state); err != nil {
+		return nil, fmt.Errorf("%s: %w", stateFile, err)
+	}
+	if state.FormatVersion != stateFormatVersion {
+		return nil, fmt.Errorf("%s: format_version=%d, expected %d", stateFile, state.FormatVersion, stateFormatVersion)
+	}
+	return loopback.ReserveIndex(state.LoopbackIndex)
+}
+
+func reserveNewBlock(stateFile string) (*loopback.Block, error) {
+	block, err := loopback.Reserve()
+	if err != nil {
+		return nil, err
+	}
+	content, err := json.Marshal(storedState{FormatVersion: stateFormatVersion, LoopbackIndex: block.Index()})
+	if err == nil {
+		err = durable.WriteFile(stateFile, content, 0o644)
+	}
+	if err != nil {
+		return nil, errors.Join(err, block.Close())
+	}
+	return block, nil
+}
+
+// Remove deletes the stopped cluster in directory, if that exists. It refuses any other directory.
+func Remove(directory string) error {
+	if _, err := os.Stat(directory); errors.Is(err, os.ErrNotExist) {
+		return nil
+	}
+	if _, err := os.Stat(filepath.Join(directory, stateFileName)); err != nil {
+		return fmt.Errorf("%s exists and is not a lab cluster: %w", directory, err)
+	}
+	lock, err := durable.LockDirectory(directory)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	return os.RemoveAll(directory)
+}

@@ -1,0 +1,149 @@
+package cluster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+
+	"norvale.example/fabric/client"
+	"norvale.example/fabric/internal/lab/partition"
+)
+
+// A Replica is one fabric-controller process.
+type Replica struct {
+	*Node
+	Index int
+	URL   string
+	// DataDirectory holds credentials, configuration and LogDirectory, the consensus state.
+	DataDirectory, LogDirectory                               string
+	APIAddress, PeerAddress, StreamAddress, MonitoringAddress netip.AddrPort
+	// PeerEndpoint connects to the other replicas, and StreamEndpoint to the switches.
+	PeerEndpoint, StreamEndpoint *partition.Endpoint
+
+	statusClient *client.Client
+}
+
+// AddReplica joins a further replica to a cluster on one machine, and waits until it is a voter.
+func (cluster *Cluster) AddReplica(ctx context.Context) (*Replica, error) {
+	replica, err := cluster.defineReplica()
+	if err != nil {
+		return nil, err
+	}
+	if err := cluster.startReplica(ctx, replica); err != nil {
+		return nil, err
+	}
+	return replica, cluster.waitForVoters(ctx, replica)
+}
+
+func (cluster *Cluster) startReplicas(ctx context.Context) (err error) {
+	if err := cluster.shareSecrets(ctx); err != nil {
+		return err
+	}
+	for range cluster.config.ReplicaCount {
+		if _, err := cluster.defineReplica(); err != nil {
+			return err
+		}
+	}
+	if cluster.Client, err = cluster.NewClient(cluster.Token); err != nil {
+		return err
+	}
+	cluster.closeClientLater(cluster.Client)
+	for _, replica := range cluster.Replicas {
+		if err := cluster.startReplica(ctx, replica); err != nil {
+			return err
+		}
+	}
+	if cluster.config.ShardIndex != 0 {
+		return nil
+	}
+	return cluster.waitForVoters(ctx, cluster.Replicas...)
+}
+
+func (cluster *Cluster) defineReplica() (replica *Replica, err error) {
+	index := len(cluster.Replicas)
+	if index == maxReplicaCount {
+		return nil, fmt.Errorf("cannot add a replica: the limit is %d", maxReplicaCount)
+	}
+	name, ip := fmt.Sprintf("replica-%d", index), cluster.layout.getReplicaIP(index)
+	directory := filepath.Join(cluster.config.Directory, "replicas", name)
+	replica = &Replica{
+		Node: &Node{
+			Name: name, Directory: directory, LogFile: filepath.Join(directory, "output.log"),
+			IsLocal:  cluster.layout.getReplicaShard(index) == cluster.config.ShardIndex,
+			Program:  filepath.Join(cluster.config.ProgramDirectory, "fabric-controller"),
+			launcher: cluster.replicaLauncher,
+		},
+		Index:             index,
+		DataDirectory:     filepath.Join(directory, "data"),
+		LogDirectory:      filepath.Join(directory, "data", "raft"),
+		APIAddress:        netip.AddrPortFrom(ip, apiPort),
+		PeerAddress:       netip.AddrPortFrom(ip, peerPort),
+		StreamAddress:     cluster.layout.getStreamAddress(index),
+		MonitoringAddress: netip.AddrPortFrom(cluster.layout.block.GetAddress(index), monitoringPort),
+	}
+	replica.URL = "https://" + replica.APIAddress.String()
+	replica.Arguments = append([]string{
+		"run", "--data-directory", replica.DataDirectory, "--monitoring-address", replica.MonitoringAddress.String(),
+	}, cluster.config.ReplicaArguments...)
+	replica.PeerEndpoint = replica.addEndpoint(cluster.peerChannel, replica.PeerAddress)
+	replica.StreamEndpoint = replica.addEndpoint(cluster.streamChannel, replica.StreamAddress)
+	replica.statusClient, err = client.New(client.Config{URLs: []string{replica.URL}, Token: cluster.Token, CAFile: cluster.CAFile, DisableRetry: true})
+	if err != nil {
+		return nil, err
+	}
+	cluster.closeClientLater(replica.statusClient)
+	cluster.Replicas = append(cluster.Replicas, replica)
+	return replica, nil
+}
+
+func (cluster *Cluster) closeClientLater(c *client.Client) {
+	cluster.closers = append(cluster.closers, func() error {
+		c.Close()
+		return nil
+	})
+}
+
+// startReplica runs the commands that an operator would: init or join if necessary, then run.
+func (cluster *Cluster) startReplica(ctx context.Context, replica *Replica) error {
+	if _, err := os.Stat(filepath.Join(replica.DataDirectory, "replica.json")); !replica.IsLocal || !errors.Is(err, os.ErrNotExist) {
+		return replica.Start()
+	}
+	arguments := []string{"init", "--authority-directory", cluster.getSecretDirectory()}
+	if replica.Index > 0 {
+		arguments = []string{"join", "--url", strings.Join(listURLs(cluster.Replicas[:replica.Index]), ","), "--ca-file", cluster.CAFile}
+	}
+	arguments = append(arguments,
+		"--data-directory", replica.DataDirectory, "--name", replica.Name, "--token-file", cluster.getTokenFile(),
+		"--address", replica.APIAddress.Addr().String(), "--switch-port", strconv.Itoa(int(replica.StreamAddress.Port())))
+	if replica.StreamAddress.Addr() != replica.APIAddress.Addr() {
+		arguments = append(arguments, "--switch-ip", replica.StreamAddress.Addr().String())
+	}
+	if err := replica.runCommand(ctx, arguments...); err != nil {
+		return err
+	}
+	return replica.Start()
+}
+
+// waitForVoters waits until each of replicas has a quorum and knows that it is a voter.
+func (cluster *Cluster) waitForVoters(ctx context.Context, replicas ...*Replica) error {
+	var nodes []*Node
+	for _, replica := range replicas {
+		nodes = append(nodes, replica.Node)
+	}
+	return forEach(replicas, func(replica *Replica) error {
+		return waitUntil(ctx, nodes, func() error {
+			status, err := replica.statusClient.GetStatus(ctx)
+			isVoter := slices.ContainsFunc(status.Replicas, func(member client.ReplicaStatus) bool { return member.Name == replica.Name && member.Voter })
+			if err == nil && (!isVoter || !status.Quorum) {
+				err = fmt.Errorf("%s has voter=%t, quorum=%t", replica.Name, isVoter, status.Quorum)
+			}
+			return err
+		})
+	})
+}

@@ -1,0 +1,59 @@
+package cluster
+
+import (
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+
+	"norvale.example/fabric/client"
+	"norvale.example/fabric/internal/durable"
+	"norvale.example/fabric/internal/lab/bulletin"
+	"norvale.example/fabric/internal/pki"
+)
+
+// secrets are the cluster's CA and administrator token, which all shards share.
+type secrets struct {
+	AuthorityPEM, AuthorityKeyPEM []byte
+	Token                         string
+}
+
+func (cluster *Cluster) getSecretDirectory() string {
+	return filepath.Join(cluster.config.Directory, "secrets")
+}
+
+func (cluster *Cluster) getTokenFile() string {
+	return filepath.Join(cluster.getSecretDirectory(), "admin-token")
+}
+
+// shareSecrets saves shard 0's secrets in this shard's directory.
+func (cluster *Cluster) shareSecrets(ctx context.Context) error {
+	shared, err := bulletin.Share(ctx, cluster.config.Board, "secrets", cluster.loadOrCreateSecrets)
+	if err != nil {
+		return err
+	}
+	authority, err := pki.ParseAuthority(shared.AuthorityPEM, shared.AuthorityKeyPEM)
+	if err != nil {
+		return err
+	}
+	if err := authority.Save(cluster.getSecretDirectory()); err != nil {
+		return err
+	}
+	cluster.Token, cluster.CAFile = shared.Token, filepath.Join(cluster.getSecretDirectory(), pki.AuthorityFileName)
+	return durable.WriteFile(cluster.getTokenFile(), []byte(shared.Token+"\n"), 0o600)
+}
+
+func (cluster *Cluster) loadOrCreateSecrets() (secrets, error) {
+	var authority *pki.Authority
+	token, err := client.ReadTokenFile(cluster.getTokenFile())
+	if err == nil {
+		authority, err = pki.LoadAuthority(cluster.getSecretDirectory())
+	} else if errors.Is(err, os.ErrNotExist) {
+		token = client.NewTokenSecret()
+		authority, err = pki.NewAuthority()
+	}
+	if err != nil {
+		return secrets{}, err
+	}
+	return secrets{AuthorityPEM: authority.CertificatePEM(), AuthorityKeyPEM: authority.KeyPEM(), Token: token}, nil
+}
