@@ -1,0 +1,61 @@
+package datapath
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/netip"
+)
+
+const (
+	maxWorkerCount = 64
+	minUnderlayMTU = 1280
+	maxUnderlayMTU = 65535
+
+	// flowCacheCapacity is divided among the workers. An entry is one direction of a connection.
+	flowCacheCapacity   = 1 << 18
+	connectionCapacity  = 1 << 20
+	portConnectionLimit = 1 << 18
+	// sourcePortCount is the number of UDP source ports among which tunnel flows are spread for ECMP.
+	sourcePortCount = 8
+)
+
+// Config configures a Datapath.
+type Config struct {
+	// TunnelAddress receives Geneve packets. No other process may hold it.
+	TunnelAddress netip.AddrPort
+	// If SyntheticAddress is set, all local ports are synthetic, and exchange
+	// datagrams between it and SyntheticPeerAddress.
+	SyntheticAddress, SyntheticPeerAddress netip.AddrPort
+	// EnableTAP gives every local port a persistent TAP device, named by GetTAPName.
+	EnableTAP bool
+	// ConnectionFile, if set, backs the connection table so that it survives the process.
+	ConnectionFile string
+	// WorkerCount is the number of forwarding goroutines. Zero means 1.
+	WorkerCount int
+	// UnderlayMTU is the path MTU between hosts. Zero means that of TunnelAddress's interface.
+	UnderlayMTU int
+	Logger      *slog.Logger
+}
+
+func (c *Config) validate() error {
+	errs := []error{validateAddress("tunnel address", c.TunnelAddress)}
+	if c.SyntheticAddress.IsValid() || c.SyntheticPeerAddress.IsValid() {
+		errs = append(errs, validateAddress("synthetic address", c.SyntheticAddress),
+			validateAddress("synthetic peer address", c.SyntheticPeerAddress))
+		if c.EnableTAP {
+			errs = append(errs, errors.New("TAP ports and synthetic ports cannot both be enabled"))
+		}
+	}
+	if c.WorkerCount < 0 || c.WorkerCount > maxWorkerCount {
+		errs = append(errs, fmt.Errorf("worker count is %d, expected 1 to %d", c.WorkerCount, maxWorkerCount))
+	}
+	return errors.Join(errs...)
+}
+
+func validateAddress(name string, address netip.AddrPort) error {
+	if !address.Addr().Is4() || address.Addr().IsUnspecified() || address.Port() == 0 {
+		return fmt.Errorf("%s is %q, expected a specific IPv4 address and a port", name, address)
+	}
+	return nil
+}

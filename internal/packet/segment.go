@@ -1,0 +1,95 @@
+package packet
+
+// A TSOFrame is a TCP frame whose segmentation and checksum the guest left to the switch.
+type TSOFrame struct {
+	frame           []byte
+	transportOffset int
+	payloadOffset   int
+	segmentSize     int
+}
+
+// NewTSOFrame wraps frame, which header describes. It returns false unless the
+// frame is unfragmented TCP with a payload.
+func NewTSOFrame(frame []byte, header *Header, segmentSize int) (TSOFrame, bool) {
+	if header.Protocol != ProtocolTCP || header.IsFragment() {
+		return TSOFrame{}, false
+	}
+	tcpHeaderLength := int(frame[header.TransportOffset+tcpHeaderLengthOffset]>>4) * 4
+	payloadOffset := header.TransportOffset + tcpHeaderLength
+	if tcpHeaderLength < TCPHeaderSize || payloadOffset >= header.End {
+		return TSOFrame{}, false
+	}
+	return TSOFrame{frame[:header.End], header.TransportOffset, payloadOffset, min(segmentSize, header.End-payloadOffset)}, true
+}
+
+// GetPacketSize returns the IP length of the largest segment.
+func (f *TSOFrame) GetPacketSize() int {
+	return f.payloadOffset - EthernetHeaderSize + f.segmentSize
+}
+
+// SetPacketSize changes the IP length of the largest segment. It requires size > 120, the longest headers.
+func (f *TSOFrame) SetPacketSize(size int) {
+	f.segmentSize += size - f.GetPacketSize()
+}
+
+// Segment writes each segment, with valid checksums, to a buffer from reserve.
+func (f *TSOFrame) Segment(reserve func(length int) []byte) {
+	headers, payload := f.frame[:f.payloadOffset], f.frame[f.payloadOffset:]
+	id := byteOrder.Uint16(headers[EthernetHeaderSize+ipIDOffset:])
+	sequence := byteOrder.Uint32(headers[f.transportOffset+tcpSequenceOffset:])
+	for start := 0; start < len(payload); start += f.segmentSize {
+		end := min(start+f.segmentSize, len(payload))
+		segment := reserve(len(headers) + end - start)
+		copy(segment, headers)
+		copy(segment[len(headers):], payload[start:end])
+		ip, tcp := segment[EthernetHeaderSize:f.transportOffset], segment[f.transportOffset:]
+		byteOrder.PutUint16(ip[ipIDOffset:], id)
+		id++
+		setIPv4Length(ip, len(tcp))
+		byteOrder.PutUint32(tcp[tcpSequenceOffset:], sequence+uint32(start))
+		if start > 0 {
+			tcp[tcpFlagsOffset] &^= flagCWR
+		}
+		if end < len(payload) {
+			tcp[tcpFlagsOffset] &^= FlagFIN | FlagPSH
+		}
+		setChecksum(tcp, tcpChecksumOffset, sumPseudoHeader(ip, len(tcp)))
+	}
+}
+
+// PrepareOffload fills virtioHeader and returns the frame, ready to be written to a TAP device unsegmented.
+func (f *TSOFrame) PrepareOffload(virtioHeader *[VirtioHeaderSize]byte) []byte {
+	f.prepareOffload(virtioHeader, len(f.frame)-f.transportOffset)
+	return f.frame
+}
+
+func (f *TSOFrame) prepareOffload(virtioHeader *[VirtioHeaderSize]byte, tcpLength int) {
+	ip, tcp := f.split()
+	setIPv4Length(ip, tcpLength)
+	byteOrder.PutUint16(tcp[tcpChecksumOffset:], sumPseudoHeader(ip, tcpLength))
+	encodeTSOHeader(virtioHeader, f.transportOffset, f.payloadOffset, f.segmentSize)
+}
+
+func (f *TSOFrame) split() (ipHeader, tcp []byte) {
+	return f.frame[EthernetHeaderSize:f.transportOffset], f.frame[f.transportOffset:]
+}
+
+// Fragment splits frame, which header describes, into IP fragments of at most
+// mtu bytes, and writes each to a buffer from reserve. It requires mtu >= 68.
+func Fragment(frame []byte, header *Header, mtu int, reserve func(length int) []byte) {
+	headers, payload := frame[:header.TransportOffset], frame[header.TransportOffset:header.End]
+	fragmentSize := (mtu + EthernetHeaderSize - len(headers)) &^ (fragmentUnit - 1)
+	for start := 0; start < len(payload); start += fragmentSize {
+		end := min(start+fragmentSize, len(payload))
+		fragment := reserve(len(headers) + end - start)
+		copy(fragment, headers)
+		copy(fragment[len(headers):], payload[start:end])
+		field := uint16((header.FragmentOffset + start) / fragmentUnit)
+		if end < len(payload) || header.MoreFragments {
+			field |= ipMoreFragments
+		}
+		ip := fragment[EthernetHeaderSize:len(headers)]
+		byteOrder.PutUint16(ip[ipFragmentOffset:], field)
+		setIPv4Length(ip, end-start)
+	}
+}
