@@ -1,0 +1,41 @@
+package admission
+
+import "sync"
+
+// A MemoryPool accounts for memory with a dynamic threshold: an owner may reserve more only while the free
+// space is at least headroomFactor times what it already holds. The largest owners are therefore refused
+// first, and space remains for the others.
+type MemoryPool struct {
+	headroomFactor int64
+
+	mutex       sync.Mutex
+	freeSize    int64
+	sizeByOwner map[uint64]int64
+}
+
+// NewMemoryPool returns a pool of capacity bytes. With a headroomFactor of 0, one owner may fill it.
+func NewMemoryPool(capacity, headroomFactor int64) *MemoryPool {
+	return &MemoryPool{headroomFactor: headroomFactor, freeSize: capacity, sizeByOwner: map[uint64]int64{}}
+}
+
+// Reserve reserves size bytes for owner and reports whether it succeeded. It never blocks.
+func (p *MemoryPool) Reserve(owner uint64, size int64) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if size > p.freeSize || p.sizeByOwner[owner]*p.headroomFactor > p.freeSize {
+		return false
+	}
+	p.freeSize -= size
+	p.sizeByOwner[owner] += size
+	return true
+}
+
+// Release returns size bytes that owner has reserved.
+func (p *MemoryPool) Release(owner uint64, size int64) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.freeSize += size
+	if p.sizeByOwner[owner] -= size; p.sizeByOwner[owner] == 0 {
+		delete(p.sizeByOwner, owner)
+	}
+}
