@@ -64,3 +64,5 @@ tool (
 )
 
 godebug multipathtcp=0
+
+ignore node_modules

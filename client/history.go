@@ -15,6 +15,8 @@ import (
 type HistoryOptions struct {
 	// After selects the versions above it. 0 selects from the oldest retained version.
 	After uint64
+	// Before, if not 0, makes ListHistory return the versions below it, newest first. Watch ignores it.
+	Before uint64
 	// Tenant selects the entries of one tenant.
 	Tenant string
 	// Limit is the most entries that ListHistory returns. 0 selects the server's default. Watch ignores it.
@@ -34,9 +36,12 @@ func newHistoryRequest(resource string, options HistoryOptions) request {
 	return r
 }
 
-// ListHistory returns the first history entries that match options, oldest first.
+// ListHistory returns the first history entries that match options.
 func (c *Client) ListHistory(ctx context.Context, options HistoryOptions) ([]HistoryEntry, error) {
 	r := newHistoryRequest("history", options)
+	if options.Before != 0 {
+		r.setParameter("before", strconv.FormatUint(options.Before, 10))
+	}
 	if options.Limit != 0 {
 		r.setParameter("limit", strconv.Itoa(options.Limit))
 	}

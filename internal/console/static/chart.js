@@ -1,0 +1,69 @@
+// The chart of enforcement latency over time, with a logarithmic latency axis.
+
+import { createElement, createLegend, createNote, fillElement } from "./dom.js";
+import { formatDuration } from "./format.js";
+
+const WIDTH = 1200;
+const HEIGHT = 230;
+const PLOT = { left: 60, right: WIDTH - 30, top: 10, bottom: HEIGHT - 26 };
+const TIME_TICK_COUNT = 6;
+const MIN_TIME_RANGE_MS = 30000;
+const MIN_LATENCY_MS = 0.1;
+/** Samples further apart than this are not joined by a line. */
+const MAX_GAP_MS = 1500;
+
+/** @type {{field: "p50_ms" | "p99_ms", label: string, severity: Severity}[]} */
+const SERIES = [
+  { field: "p99_ms", label: "p99", severity: "warning" },
+  { field: "p50_ms", label: "p50", severity: "info" },
+];
+
+/**
+ * @param {keyof SVGElementTagNameMap} tag
+ * @param {Record<string, string | number>} attributes
+ * @param {Content[]} children
+ */
+function createShape(tag, attributes, ...children) {
+  return fillElement(document.createElementNS("http://www.w3.org/2000/svg", tag), attributes, children);
+}
+
+/** @param {number} milliseconds */
+function getExponent(milliseconds) {
+  return Math.log10(Math.max(milliseconds, MIN_LATENCY_MS));
+}
+
+/** @param {LatencySample[]} samples Oldest first, each with at least one change. */
+export function createLatencyChart(samples) {
+  if (samples.length === 0) {
+    return createNote("No change was enforced in the last 10 minutes.");
+  }
+  const times = samples.map((sample) => Date.parse(sample.time));
+  const endTime = Math.max(...times);
+  const startTime = Math.min(times[0], endTime - MIN_TIME_RANGE_MS);
+  const minExponent = Math.floor(Math.min(0, ...samples.map((sample) => getExponent(sample.p50_ms))));
+  const maxExponent = Math.ceil(Math.max(2, ...samples.map((sample) => getExponent(sample.p99_ms))));
+  /** @param {number} time */
+  const getX = (time) => PLOT.left + (PLOT.right - PLOT.left) * (time - startTime) / (endTime - startTime);
+  /** @param {number} exponent */
+  const getY = (exponent) => PLOT.bottom - (PLOT.bottom - PLOT.top) * (exponent - minExponent) / (maxExponent - minExponent);
+
+  const chart = createShape("svg", { class: "chart", viewBox: `0 0 ${WIDTH} ${HEIGHT}`, role: "img", "aria-label": "Enforcement latency over time" });
+  for (let exponent = minExponent; exponent <= maxExponent; exponent++) {
+    const y = getY(exponent);
+    chart.append(
+      createShape("line", { x1: PLOT.left, x2: PLOT.right, y1: y, y2: y }),
+      createShape("text", { x: PLOT.left - 8, y: y + 4, "text-anchor": "end" }, formatDuration(10 ** exponent)));
+  }
+  for (let index = 0; index <= TIME_TICK_COUNT; index++) {
+    const time = startTime + (endTime - startTime) * index / TIME_TICK_COUNT;
+    chart.append(createShape("text", { x: getX(time), y: HEIGHT - 6, "text-anchor": "middle" }, new Date(time).toLocaleTimeString("en-GB")));
+  }
+  for (const { field, severity } of SERIES) {
+    const commands = samples.map((sample, index) => {
+      const point = `${getX(times[index])} ${getY(getExponent(sample[field]))}`;
+      return index > 0 && times[index] - times[index - 1] <= MAX_GAP_MS ? `L${point}` : `M${point}h1`;
+    });
+    chart.append(createShape("path", { class: severity, d: commands.join("") }));
+  }
+  return createElement("div", {}, createLegend(SERIES.map(({ label, severity }) => [severity, label])), chart);
+}

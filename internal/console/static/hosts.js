@@ -1,0 +1,126 @@
+// The pages of all hosts by rack, and of one host.
+
+import { callApi, listItems } from "./api.js";
+import {
+  createBadge, createElement, createFilteredSection, createLegend, createLink, createNote, createSection, createStatistics, createTable, fillElement,
+} from "./dom.js";
+import { formatDuration, formatError, formatNumber } from "./format.js";
+
+const SLOW_LAG_MS = 100;
+/** The time within which a revocation must reach every reachable switch. */
+const OVERDUE_LAG_MS = 2000;
+
+/** @type {[Severity, string][]} */
+const HOST_STATES = [
+  ["ok", "current"],
+  ["info", "applying"],
+  ["warning", `pending over ${formatDuration(SLOW_LAG_MS)}`],
+  ["error", `pending over ${formatDuration(OVERDUE_LAG_MS)}`],
+  ["neutral", "disconnected, nothing pending"],
+];
+
+/**
+ * @param {number} lagMilliseconds The age of a pending change.
+ * @returns {Severity}
+ */
+export function getLagSeverity(lagMilliseconds) {
+  if (lagMilliseconds > OVERDUE_LAG_MS) {
+    return "error";
+  }
+  return lagMilliseconds > SLOW_LAG_MS ? "warning" : "info";
+}
+
+/**
+ * @param {HostStatus} host
+ * @returns {Severity}
+ */
+function getHostSeverity(host) {
+  if (host.pending_version) {
+    return getLagSeverity(host.pending_ms ?? 0);
+  }
+  return host.connected ? "ok" : "neutral";
+}
+
+/** @param {HostStatus} host */
+function describeHost(host) {
+  if (host.pending_version) {
+    return `${host.reason}, pending for ${formatDuration(host.pending_ms ?? 0)}`;
+  }
+  return host.connected ? "current" : "disconnected";
+}
+
+export async function renderHosts() {
+  /** @type {HostStatus[]} */
+  const hosts = await listItems(["hosts"]);
+  const lagging = hosts.filter((host) => !host.connected || (host.pending_ms ?? 0) > SLOW_LAG_MS)
+    .sort((a, b) => (b.pending_ms ?? 0) - (a.pending_ms ?? 0));
+  return [
+    createElement("h1", {}, "Hosts"),
+    createSection(`${formatNumber(hosts.length)} hosts by rack`,
+      createLegend(HOST_STATES.map(([severity, label]) =>
+        [severity, `${formatNumber(hosts.filter((host) => getHostSeverity(host) === severity).length)} ${label}`])),
+      createRacks(hosts)),
+    createSection("Lagging or disconnected", createTable(lagging, {
+      Host: (host) => createLink("hosts", host.name),
+      Rack: (host) => host.rack ?? "",
+      State: (host) => createBadge(getHostSeverity(host), describeHost(host)),
+      "Applied version": (host) => formatNumber(host.applied_version),
+      "Oldest pending version": (host) => host.pending_version ? formatNumber(host.pending_version) : "",
+      Ports: (host) => formatNumber(host.port_count),
+    })),
+  ];
+}
+
+/** @param {HostStatus[]} hosts */
+function createRacks(hosts) {
+  /** @type {Map<string, HTMLElement>} */
+  const gridByRack = new Map();
+  for (const host of hosts) {
+    const rack = host.rack ?? "no rack";
+    const grid = gridByRack.get(rack) ?? createElement("div");
+    gridByRack.set(rack, grid);
+    const attributes = { class: `host ${getHostSeverity(host)}`, title: `${host.name}: ${describeHost(host)}` };
+    grid.append(fillElement(createLink("hosts", host.name, ""), attributes, []));
+  }
+  const racks = [...gridByRack].sort(([a], [b]) => a.localeCompare(b, "en", { numeric: true }));
+  return createElement("div", { class: "racks" }, ...racks.map(([rack, grid]) =>
+    createElement("div", { class: "rack" }, createElement("h3", {}, rack), grid)));
+}
+
+/** @param {PageRequest} request */
+export async function renderHost({ name }) {
+  /** @type {[HostStatus, HostPort[]]} */
+  const [host, ports] = await Promise.all([callApi(["hosts", name]), listItems(["hosts", name, "ports"])]);
+  return [
+    createElement("h1", {}, name, createBadge(getHostSeverity(host), describeHost(host)), host.fenced ? createBadge("error", "fenced") : ""),
+    createStatistics([
+      ["Applied version", formatNumber(host.applied_version), host.detail ?? ""],
+      ["Replica", host.replica ?? "none", host.software_version ? `switch build ${host.software_version}` : ""],
+      ["Tunnel address", host.tunnel_address, host.rack ?? ""],
+    ]),
+    createCounterSections(name),
+    createFilteredSection("Ports", ports, {
+      Tenant: (port) => createLink("tenants", port.tenant),
+      Name: (port) => port.name,
+      Network: (port) => port.network,
+      IP: (port) => port.ip,
+    }),
+  ];
+}
+
+/**
+ * Fills in the counters when the switch answers, so that a silent switch does not delay the page.
+ * @param {string} hostName
+ */
+function createCounterSections(hostName) {
+  const container = createElement("div", { class: "columns" });
+  /** @param {Record<string, number>} values */
+  const createCounterTable = (values) =>
+    createTable(Object.keys(values).sort(), { Name: (name) => name, Count: (name) => formatNumber(values[name]) });
+  /** @type {Promise<HostCounters>} */
+  const response = callApi(["hosts", hostName, "counters"]);
+  response.then(
+    ({ counters, drops }) => container.append(createSection("Counters", createCounterTable(counters)), createSection("Drops", createCounterTable(drops))),
+    (error) => container.append(createSection("Counters", createNote(formatError(error)))));
+  return container;
+}

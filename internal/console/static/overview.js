@@ -1,0 +1,57 @@
+// The overview page: replica health, enforcement latency and pending changes.
+
+import { callApi, listItems } from "./api.js";
+import { createLatencyChart } from "./chart.js";
+import { createBadge, createElement, createLink, createNote, createSection, createStatistics, createTable } from "./dom.js";
+import { formatDuration, formatNumber } from "./format.js";
+import { getLagSeverity } from "./hosts.js";
+
+const MAX_PENDING_ROWS = 10;
+
+/** @type {Record<string, Severity | undefined>} */
+const SEVERITY_BY_ROLE = { leader: "info", follower: "ok", unreachable: "error", storage_failed: "error" };
+
+export async function renderOverview() {
+  /** @type {[ClusterStatus, PendingChange[], LatencySample[]]} */
+  const [status, pendingChanges, allSamples] = await Promise.all([callApi(["status"]), listItems(["pending"]), listItems(["latency"])]);
+  const samples = allSamples.filter((sample) => sample.change_count > 0);
+  const lastSample = samples.at(-1);
+  return [
+    createElement("h1", {}, "Overview",
+      status.quorum ? createBadge("ok", "quorum") : createBadge("error", "no quorum"),
+      status.restore_held ? createBadge("warning", "restore not confirmed") : ""),
+    createStatistics([
+      ["Version", formatNumber(status.version), `on ${status.replica}`],
+      ["Median enforcement", lastSample ? formatDuration(lastSample.p50_ms) : "–", `${formatNumber(lastSample?.change_count ?? 0)} changes in the last sample`],
+      ["Connected hosts", `${formatNumber(status.connected_host_count)} / ${formatNumber(status.host_count)}`, `${formatNumber(status.pending_host_count)} with a pending change`],
+      ["Tenants", formatNumber(status.tenant_count), `${formatNumber(status.network_count)} networks`],
+      ["Ports", formatNumber(status.port_count), `${formatNumber(status.rule_count)} rules`],
+    ]),
+    createSection("Enforcement latency", createLatencyChart(samples),
+      createNote("From the commit on this replica until the last affected connected switch acknowledges it. One sample per second.")),
+    createElement("div", { class: "columns" }, createReplicaSection(status.replicas), createPendingSection(pendingChanges)),
+  ];
+}
+
+/** @param {ReplicaStatus[]} replicas */
+function createReplicaSection(replicas) {
+  return createSection("Replicas", createTable(replicas, {
+    Name: (replica) => replica.name,
+    Role: (replica) => createBadge(SEVERITY_BY_ROLE[replica.role] ?? "warning", replica.role),
+    Address: (replica) => replica.api_address,
+    Version: (replica) => formatNumber(replica.version),
+    Switches: (replica) => formatNumber(replica.switch_count),
+    Build: (replica) => replica.software_version ?? "",
+  }), ...replicas.filter((replica) => replica.detail).map((replica) => createNote(`${replica.name}: ${replica.detail}`)));
+}
+
+/** @param {PendingChange[]} changes */
+function createPendingSection(changes) {
+  return createSection("Oldest pending changes", createTable(changes.slice(0, MAX_PENDING_ROWS), {
+    Version: (change) => formatNumber(change.version),
+    Age: (change) => createBadge(getLagSeverity(change.age_ms), formatDuration(change.age_ms)),
+    "Pending on": (change) => createElement("span", { class: "links" },
+      ...change.pending_hosts.map((name) => createLink("hosts", name)),
+      change.pending_host_count > change.pending_hosts.length ? `and ${change.pending_host_count - change.pending_hosts.length} more` : ""),
+  }, "Every change is enforced."));
+}

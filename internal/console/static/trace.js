@@ -1,0 +1,81 @@
+// The trace page. The form's values are in the page's address, so a trace can be shared as a link.
+
+import { callApi } from "./api.js";
+import { createBadge, createElement, createField, createForm, createLink, createSection, createTable } from "./dom.js";
+import { formatError, formatNumber } from "./format.js";
+
+/** @type {Record<string, Severity | undefined>} */
+const SEVERITY_BY_VERDICT = { deliver: "ok", drop: "error" };
+
+/** @param {Record<string, string>} values */
+export function getTraceLocation(values) {
+  return `#/trace?${new URLSearchParams(values)}`;
+}
+
+/** @param {PageRequest} request */
+export async function renderTrace({ identity, query }) {
+  /** @type {Record<string, string>} */
+  const initial = { tenant: identity.tenant ?? "", protocol: "tcp", destination_port: "443", ...Object.fromEntries(query) };
+  /**
+   * @param {string} name
+   * @param {Record<string, string | number>} attributes
+   */
+  const createInput = (name, attributes = { required: "" }) => createElement("input", { name, value: initial[name] ?? "", ...attributes });
+  const protocol = createElement("select", { name: "protocol" }, ...["tcp", "udp", "icmp"].map((name) => createElement("option", {}, name)));
+  protocol.value = initial.protocol;
+
+  const output = createElement("div", { id: "trace-result" }, initial.destination_ip ? await runTrace(initial) : "");
+  const form = createForm("Trace", [
+    createField("Tenant", createInput("tenant")),
+    createField("Sending port", createInput("port")),
+    createField("Destination IP", createInput("destination_ip")),
+    createField("Protocol", protocol),
+    createField("Destination port", createInput("destination_port", { type: "number", min: 0, max: 65535 })),
+  ], async (values) => {
+    history.replaceState(null, "", getTraceLocation(values));
+    output.replaceChildren();
+    output.replaceChildren(await runTrace(values));
+  });
+  return [createElement("h1", {}, "Trace"), createSection("First packet of a connection", form), output];
+}
+
+/** @param {Record<string, string>} values */
+async function runTrace(values) {
+  try {
+    return createVerdictSection(await callApi(["tenants", values.tenant, "trace"], {
+      port: values.port,
+      destination_ip: values.destination_ip,
+      protocol: values.protocol,
+      destination_port: values.protocol === "icmp" ? undefined : Number(values.destination_port),
+    }));
+  } catch (error) {
+    return createElement("p", { role: "alert" }, formatError(error));
+  }
+}
+
+/** @param {Trace} trace */
+function createVerdictSection(trace) {
+  const rows = Object.entries({ "Desired state": trace.desired, "Sending switch": trace.source, "Receiving switch": trace.destination })
+    .flatMap(([table, result]) => result ? [{ table, ...result }] : []);
+  return createSection("Verdict", createTable(rows, {
+    Table: (row) => row.table,
+    Host: (row) => row.host ? createLink("hosts", row.host) : "",
+    Version: (row) => formatNumber(row.version),
+    Verdict: (row) => createBadge(SEVERITY_BY_VERDICT[row.verdict] ?? "warning", row.verdict),
+    Reason: (row) => row.reason ?? "",
+    Destination: (row) => row.destination_port ?? "",
+    Egress: (row) => describeDecision(row.egress),
+    Ingress: (row) => describeDecision(row.ingress),
+  }));
+}
+
+/** @param {TraceRule} [decision] */
+function describeDecision(decision) {
+  if (!decision) {
+    return "";
+  }
+  if (decision.hidden) {
+    return `${decision.action} by the peer's policy`;
+  }
+  return decision.rule ? `${decision.action} by ${decision.rule} (priority ${decision.priority})` : `${decision.action} by default`;
+}

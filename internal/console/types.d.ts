@@ -1,0 +1,66 @@
+// The fields of the API's JSON types (package client) that the console reads.
+
+interface Identity { name: string; role: string; tenant?: string }
+
+interface ClusterStatus {
+  replica: string; quorum: boolean; leader: string; version: number; replicas: ReplicaStatus[];
+  host_count: number; connected_host_count: number; pending_host_count: number;
+  tenant_count: number; network_count: number; port_count: number; rule_count: number; restore_held?: boolean;
+}
+
+interface ReplicaStatus {
+  name: string; api_address: string; role: string; detail?: string;
+  version?: number; switch_count: number; software_version?: string;
+}
+
+interface PendingChange { version: number; age_ms: number; pending_host_count: number; pending_hosts: string[] }
+
+interface LatencySample { time: string; change_count: number; p50_ms: number; p99_ms: number; max_ms: number }
+
+interface HostStatus {
+  name: string; rack?: string; tunnel_address: string; fenced: boolean; port_count: number;
+  connected: boolean; applied_version: number | null; pending_version?: number; pending_ms?: number;
+  reason?: string; detail?: string; replica?: string; software_version?: string;
+}
+
+interface HostCounters { counters: Record<string, number>; drops: Record<string, number> }
+
+interface Tenant { name: string; network_count: number; port_count: number; rule_count: number; version: number }
+
+interface Network { name: string; cidr: string; id: number }
+
+interface Port { name: string; network: string; host?: string; mac: string; ip: string; groups?: string[]; disabled?: boolean }
+
+interface HostPort extends Port { tenant: string }
+
+interface Rule {
+  name: string; network: string; direction: string; priority: number; action: string;
+  target_group?: string; remote_cidr?: string; remote_group?: string; remote_network?: number;
+  protocol?: string; port_min?: number; port_max?: number;
+}
+
+interface Peering { a: string; b: string; state: string }
+
+interface Policy { tenant: Tenant; networks: Network[]; ports: Port[]; rules: Rule[]; peerings: Peering[] }
+
+interface Trace { desired: TraceResult; source?: TraceResult; destination?: TraceResult }
+
+interface TraceResult {
+  host?: string; version?: number; verdict: string; reason?: string;
+  destination_port?: string; egress?: TraceRule; ingress?: TraceRule;
+}
+
+interface TraceRule { action: string; rule?: string; priority?: number; hidden?: boolean }
+
+// The console's own types.
+
+type Content = Node | string;
+
+type Severity = "ok" | "info" | "warning" | "error" | "neutral";
+
+/** Maps each column's heading to the function that returns its cell. */
+type Columns<Row> = Record<string, (row: Row) => Content>;
+
+interface PageRequest { identity: Identity; name: string; query: URLSearchParams }
+
+interface ConsolePage { render(request: PageRequest): Promise<Content[]>; refreshes?: boolean }
