@@ -54,8 +54,8 @@ func (a *segmentAudit) checkSegment() bool {
 		}
 	}
 	indexedRuleCount := 0
-	for _, entries := range installed.classifier.rules.Scan {
-		indexedRuleCount += len(entries)
+	for _, candidates := range installed.classifier.rules.Scan {
+		indexedRuleCount += len(candidates)
 	}
 	return digest == installed.digest && a.shapes == installed.classifier.shapes &&
 		indexedRuleCount == installed.entries[KindRule].Len() &&
@@ -67,10 +67,10 @@ func (a *segmentAudit) checkIndexes(kind Kind, entry Entry) bool {
 	isIndexed := true
 	switch kind {
 	case KindRule:
-		location, key := locateRule(entry)
+		indexed, location, key := locateRule(entry)
 		a.shapes[location.direction] |= 1 << location.shape
-		entries, _ := a.segment.classifier.rules.Get(key)
-		return slices.Contains(entries, entry)
+		candidates, _ := a.segment.classifier.rules.Get(key)
+		return slices.Contains(candidates, indexed)
 	case KindPort:
 		if endpoint := entry.decodeEndpoint(a.segment.networkID); endpoint.isBoundTo(a.table.hostID) {
 			a.localPortCount++

@@ -1,6 +1,7 @@
 package flowtable
 
 import (
+	"cmp"
 	"hash/maphash"
 	"math"
 	"math/bits"
@@ -20,7 +21,7 @@ import (
 type classifier struct {
 	// rules is keyed by direction and shape (8 bits), bucket hash (40 bits) and
 	// inverted priority (16 bits). The slices are immutable.
-	rules tree[[]Entry]
+	rules tree[[]candidate]
 	// shapes has, per direction, one bit for each shape that some rule has.
 	shapes [2]uint64
 }
@@ -84,32 +85,48 @@ func (b *bucket) getFirstKey() uint64 {
 	return b.shape.getKeyPrefix(b.direction) | hash&bucketMask
 }
 
-func locateRule(entry Entry) (location bucket, key uint64) {
+// A candidate is a rule in a bucket. It repeats the exact address and port
+// bounds, so that a scan rejects most candidates without decoding them.
+type candidate struct {
+	entry               Entry
+	remoteAddress, mask uint32
+	portMin, portMax    uint16
+}
+
+func (c *candidate) mayMatch(packet *bucket) bool {
+	return uint32(packet.remoteAddress)&c.mask == c.remoteAddress && c.portMin <= packet.port && packet.port <= c.portMax
+}
+
+func locateRule(entry Entry) (indexed candidate, location bucket, key uint64) {
 	rule := entry.decodeRule()
 	location = bucket{
 		direction: rule.Direction, shape: getShape(&rule),
 		targetGroup: rule.TargetGroup, remoteGroup: rule.RemoteGroup,
 		remoteAddress: getAddressKey(rule.RemoteCIDR.Addr()), port: rule.PortMin,
 	}
-	return location, location.getFirstKey() | uint64(^rule.Priority)
+	indexed = candidate{entry: entry, portMin: rule.PortMin, portMax: cmp.Or(rule.PortMax, math.MaxUint16)}
+	if rule.RemoteCIDR.Addr().Is4() {
+		indexed.remoteAddress, indexed.mask = uint32(location.remoteAddress), math.MaxUint32<<(32-rule.RemoteCIDR.Bits())
+	}
+	return indexed, location, location.getFirstKey() | uint64(^rule.Priority)
 }
 
 func (c *classifier) insert(entry Entry) {
-	location, key := locateRule(entry)
-	entries, _ := c.rules.Get(key)
-	c.rules.Set(key, append(slices.Clip(entries), entry))
+	indexed, location, key := locateRule(entry)
+	candidates, _ := c.rules.Get(key)
+	c.rules.Set(key, append(slices.Clip(candidates), indexed))
 	c.shapes[location.direction] |= 1 << location.shape
 }
 
 func (c *classifier) remove(entry Entry) {
-	location, key := locateRule(entry)
-	if entries, _ := c.rules.Get(key); len(entries) > 1 {
-		c.rules.Set(key, slices.DeleteFunc(slices.Clone(entries), func(other Entry) bool { return other == entry }))
+	indexed, location, key := locateRule(entry)
+	if candidates, _ := c.rules.Get(key); len(candidates) > 1 {
+		c.rules.Set(key, slices.DeleteFunc(slices.Clone(candidates), func(other candidate) bool { return other == indexed }))
 		return
 	}
 	c.rules.Delete(key)
 	prefix, isShapeUsed := location.shape.getKeyPrefix(location.direction), false
-	c.rules.Ascend(prefix, func(nextKey uint64, _ []Entry) bool {
+	c.rules.Ascend(prefix, func(nextKey uint64, _ []candidate) bool {
 		isShapeUsed = nextKey>>shapeShift == prefix>>shapeShift
 		return false
 	})
@@ -160,21 +177,25 @@ func (c *classifier) classify(query *ruleQuery, best *RuleMatch) {
 
 func (c *classifier) scanRemoteBuckets(location bucket, query *ruleQuery, best *RuleMatch) {
 	if location.shape.getRemoteLevel() != remoteGroupLevel {
-		c.scanBucket(location.getFirstKey(), query, best)
+		c.scanBucket(&location, query, best)
 		return
 	}
 	for location.remoteGroup = range query.remote.iterateGroups {
-		c.scanBucket(location.getFirstKey(), query, best)
+		c.scanBucket(&location, query, best)
 	}
 }
 
-func (c *classifier) scanBucket(firstKey uint64, query *ruleQuery, best *RuleMatch) {
-	c.rules.Ascend(firstKey, func(key uint64, entries []Entry) bool {
+func (c *classifier) scanBucket(location *bucket, query *ruleQuery, best *RuleMatch) {
+	firstKey := location.getFirstKey()
+	c.rules.Ascend(firstKey, func(key uint64, candidates []candidate) bool {
 		if key > firstKey|uint64(^best.Priority) {
 			return false
 		}
-		for _, entry := range entries {
-			if rule := entry.decodeRule(); rule.outranks(best) && rule.matches(query) {
+		for _, indexed := range candidates {
+			if !indexed.mayMatch(location) {
+				continue
+			}
+			if rule := indexed.entry.decodeRule(); rule.outranks(best) && rule.matches(query) {
 				*best = RuleMatch{Action: rule.Action, RuleID: rule.ID, Name: rule.Name, Priority: rule.Priority}
 			}
 		}

@@ -29,7 +29,7 @@ func appendAddress(buffer []byte, address netip.Addr) []byte {
 }
 
 func appendPrefix(buffer []byte, prefix netip.Prefix) []byte {
-	return append(appendAddress(buffer, prefix.Masked().Addr()), byte(max(prefix.Bits(), 0)))
+	return binary.AppendUvarint(appendAddress(buffer, prefix.Masked().Addr()), uint64(max(prefix.Bits(), 0)))
 }
 
 func appendList[T any](buffer []byte, items []T, appendItem func([]byte, T) []byte) []byte {
@@ -75,6 +75,10 @@ func (d *decoder) readBytes(length uint64) string {
 }
 
 func (d *decoder) readUvarint() uint64 {
+	if input := d.input; input != "" && input[0] < 0x80 {
+		d.input = input[1:]
+		return uint64(input[0])
+	}
 	// The compiler does not copy a string that is converted only to be read.
 	value, length := binary.Uvarint([]byte(d.input[:min(len(d.input), binary.MaxVarintLen64)]))
 	if length <= 0 {

@@ -21,7 +21,7 @@ func newSegment(networkID, revision uint64) *segment {
 		revision:       revision,
 		portsByAddress: newTree[Entry](),
 		peersByAddress: newTree[Entry](),
-		classifier:     classifier{rules: newTree[[]Entry]()},
+		classifier:     classifier{rules: newTree[[]candidate]()},
 	}
 	created.copyFrom(NewEntrySet(networkID))
 	return created

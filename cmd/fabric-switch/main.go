@@ -1,0 +1,90 @@
+// Command fabric-switch is the virtual switch of one host.
+package main
+
+import (
+	"fmt"
+	"net/netip"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"norvale.example/fabric/internal/clientflags"
+	"norvale.example/fabric/internal/daemon"
+	"norvale.example/fabric/internal/packet"
+	"norvale.example/fabric/internal/vswitch"
+)
+
+func main() {
+	root := &cobra.Command{Use: "fabric-switch", Short: "The virtual switch of one host"}
+	root.AddCommand(newEnrollCommand(), newRunCommand())
+	daemon.Main(root)
+}
+
+func addHostFlags(command *cobra.Command, credentialsDirectory *string, tunnelAddress *netip.AddrPort) {
+	flags := command.Flags()
+	flags.StringVar(credentialsDirectory, "credentials-directory", "/var/lib/fabric-switch/credentials", "directory of the host's certificate and enrolled addresses")
+	flags.Func("tunnel-address", "this host's underlay `IP[:port]` (default port 6081)", func(text string) (err error) {
+		if address, err := netip.ParseAddr(text); err == nil {
+			text = netip.AddrPortFrom(address, packet.GenevePort).String()
+		}
+		*tunnelAddress, err = netip.ParseAddrPort(text)
+		return err
+	})
+}
+
+func newEnrollCommand() *cobra.Command {
+	var config vswitch.EnrollConfig
+	command := &cobra.Command{Use: "enroll", Short: "Register this host with a join token and save its credentials", Args: cobra.NoArgs}
+	addHostFlags(command, &config.CredentialsDirectory, &config.TunnelAddress)
+	cobra.CheckErr(command.MarkFlagRequired("tunnel-address"))
+	hostname, _ := os.Hostname() // The API refuses an empty name.
+	command.Flags().StringVar(&config.Name, "name", hostname, "the host's name")
+	command.Flags().StringVar(&config.Rack, "rack", "", "the host's rack")
+	newClient := clientflags.Add(command.Flags())
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		api, err := newClient()
+		if err != nil {
+			return err
+		}
+		defer api.Close()
+		hostID, err := vswitch.Enroll(command.Context(), api, config)
+		if err != nil {
+			return err
+		}
+		fmt.Fprintf(command.OutOrStdout(), "Enrolled host %s with id %d. Start it with `fabric-switch run`.\n", config.Name, hostID)
+		return nil
+	}
+	return command
+}
+
+func newRunCommand() *cobra.Command {
+	var config vswitch.Config
+	command := &cobra.Command{
+		Use:   "run",
+		Short: "Forward packets by the controller's policy",
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			return vswitch.Run(command.Context(), config)
+		},
+	}
+	config.Logger = daemon.AddLogFlag(command)
+	addHostFlags(command, &config.CredentialsDirectory, &config.Datapath.TunnelAddress)
+	flags := command.Flags()
+	flags.StringVar(&config.StateDirectory, "state-directory", "/var/lib/fabric-switch/state", "directory of the table store")
+	flags.StringSliceVar(&config.ReplicaAddresses, "controllers", nil, "stream `addresses` (host:port) of the replicas (default: those saved by enroll)")
+	flags.BoolVar(&config.UseStaticReplicas, "static-controllers", false, "dial only --controllers and ignore advertised addresses, for replicas behind a proxy")
+	flags.DurationVar(&config.StoredTableTimeout, "stored-table-timeout", time.Second, "how long to wait for a replica before forwarding by the stored table")
+	flags.StringVar(&config.MonitoringAddress, "monitoring-address", "", "`IP:port` for /metrics, /livez and /readyz over plain HTTP")
+	flags.BoolVar(&config.Datapath.EnableTAP, "tap", false, "give every local port a TAP device")
+	flags.IntVar(&config.Datapath.WorkerCount, "workers", 1, "number of forwarding threads")
+	flags.IntVar(&config.Datapath.UnderlayMTU, "underlay-mtu", 0, "path MTU between hosts (default: that of the tunnel address's interface)")
+	flags.StringVar(&config.Datapath.ConnectionFile, "connection-file", "", "file that keeps tracked connections across restarts (default with --tap: in --state-directory)")
+	addAddressFlag := func(address *netip.AddrPort, name, usage string) {
+		flags.Func(name, usage, func(text string) error { return address.UnmarshalText([]byte(text)) })
+	}
+	addAddressFlag(&config.Datapath.SyntheticAddress, "synthetic-address", "`IP:port` on which to exchange the frames of synthetic ports")
+	addAddressFlag(&config.Datapath.SyntheticPeerAddress, "synthetic-peer-address", "the only `IP:port` with which to exchange them")
+	addAddressFlag(&config.AppliedReportAddress, "applied-report-address", "`IP:port` that gets a UDP datagram when a version is in force, for measurements")
+	return command
+}

@@ -1,0 +1,185 @@
+package agent
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/cenkalti/backoff/v5"
+)
+
+const (
+	// dialInterval separates TCP connection attempts while none is answered. It
+	// bounds the delay after a silent partition heals, which would otherwise be
+	// the kernel's SYN retransmission timeout of 1 s or more.
+	dialInterval = 150 * time.Millisecond
+	dialTimeout  = 400 * time.Millisecond
+	// hedgeDelay is how long a TLS handshake or a Hello may go unanswered before
+	// another replica is tried too. The slow attempt continues, so an overloaded
+	// replica never repeats work because of this timeout.
+	hedgeDelay = 500 * time.Millisecond
+	// silenceTimeout closes a connected stream, so that its replica can be dialed again.
+	silenceTimeout = 4 * time.Second
+	// formerMemberDelay is how long a search is limited to the current members.
+	formerMemberDelay = 3 * time.Second
+
+	minRetryInterval = 100 * time.Millisecond
+	maxRetryInterval = 600 * time.Millisecond // Jitter adds up to half.
+)
+
+var (
+	errSilent   = errors.New("timeout waiting for the replica")
+	errReplaced = errors.New("another replica answered first")
+)
+
+type replica struct {
+	address  string
+	isMember bool
+	stream   *stream // nil while there is none.
+	// lastUseTime is when the latest stream ended.
+	lastUseTime time.Time
+	retryTime   time.Time
+	backoff     backoff.ExponentialBackOff
+	// lastFailure suppresses repeated log lines.
+	lastFailure string
+}
+
+// A replicaSet decides when to open a stream, and to which replica. The agent's mutex guards it.
+type replicaSet struct {
+	replicas []*replica
+	// preferred, if set, is the next replica to dial.
+	preferred *replica
+	// timer calls openStream at attemptTime. Fresh messages keep postponing both.
+	timer       *time.Timer
+	attemptTime time.Time
+	// freshUntil is when the latest fresh message expires.
+	freshUntil time.Time
+}
+
+func (s *replicaSet) start(addresses []string, attempt func()) {
+	s.setMembers(addresses)
+	s.timer = time.AfterFunc(0, attempt)
+}
+
+// addReplica returns the replica at address. A new one gets a random index,
+// which spreads the switches evenly.
+func (s *replicaSet) addReplica(address string) *replica {
+	if index := slices.IndexFunc(s.replicas, func(known *replica) bool { return known.address == address }); index >= 0 {
+		return s.replicas[index]
+	}
+	added := &replica{address: address, isMember: true, backoff: backoff.ExponentialBackOff{
+		InitialInterval: minRetryInterval, MaxInterval: maxRetryInterval, Multiplier: 2, RandomizationFactor: 0.5,
+	}}
+	s.replicas = slices.Insert(s.replicas, rand.N(len(s.replicas)+1), added)
+	return added
+}
+
+// setMembers keeps former members as a last resort: a restored cluster can reuse their addresses.
+func (s *replicaSet) setMembers(addresses []string) {
+	for _, known := range s.replicas {
+		known.isMember = false
+	}
+	for _, address := range addresses {
+		s.addReplica(address).isMember = true
+	}
+}
+
+// scheduleAttempt opens another stream after delay, unless some stream is fresh then.
+func (s *replicaSet) scheduleAttempt(delay time.Duration) {
+	now := time.Now()
+	delay = max(delay, s.freshUntil.Sub(now))
+	s.attemptTime = now.Add(delay)
+	s.timer.Reset(delay)
+}
+
+// openStream returns a stream for the caller to run, or nil if none is due.
+func (s *replicaSet) openStream(ctx context.Context) *stream {
+	now := time.Now()
+	if now.Before(s.attemptTime) {
+		return nil // A message arrived while the timer's function waited for the mutex.
+	}
+	s.scheduleAttempt(dialInterval)
+	for _, known := range s.replicas {
+		if known.stream != nil && !now.Before(known.stream.deadline) {
+			s.closeStream(known.stream, errSilent)
+		}
+	}
+	selected := s.selectReplica(now)
+	if selected == nil {
+		return nil
+	}
+	s.preferred = nil
+	selected.stream = newStream(ctx, selected, now.Add(dialTimeout))
+	return selected.stream
+}
+
+// selectReplica returns the preferred replica, or else the least recently used available one.
+func (s *replicaSet) selectReplica(now time.Time) (selected *replica) {
+	for _, candidate := range s.replicas {
+		isEligible := candidate.isMember || now.Sub(s.freshUntil) >= formerMemberDelay
+		switch {
+		case candidate.stream != nil || now.Before(candidate.retryTime):
+		case candidate == s.preferred:
+			return candidate
+		case isEligible && (selected == nil || candidate.lastUseTime.Before(selected.lastUseTime)):
+			selected = candidate
+		}
+	}
+	return selected
+}
+
+// recordProgress notes that a stream's replica has answered a step before the first message.
+func (s *replicaSet) recordProgress(current *stream) {
+	current.deadline = time.Now().Add(silenceTimeout)
+	s.scheduleAttempt(hedgeDelay)
+}
+
+// recordMessage notes a message with the given remaining freshness. A fresh
+// message closes all other streams.
+func (s *replicaSet) recordMessage(current *stream, freshness time.Duration) {
+	now := time.Now()
+	wasStale := current.isStale
+	current.deadline, current.isStale = now.Add(silenceTimeout), freshness <= 0
+	if !current.isStale {
+		s.freshUntil = now.Add(freshness)
+		for _, known := range s.replicas {
+			if known.stream != nil && known.stream != current {
+				s.closeStream(known.stream, errReplaced)
+			}
+		}
+	}
+	if !wasStale || !current.isStale {
+		s.scheduleAttempt(0)
+	}
+}
+
+func (s *replicaSet) closeStream(closed *stream, cause error) {
+	closed.cancel(cause)
+	closed.replica.stream, closed.replica.lastUseTime = nil, time.Now()
+}
+
+// recordFailure closes a stream that ended by itself, and tries another replica at once.
+func (s *replicaSet) recordFailure(failed *stream, cause error) {
+	now := time.Now()
+	s.closeStream(failed, cause)
+	failed.replica.retryTime = now.Add(failed.replica.backoff.NextBackOff())
+	if s.preferred == failed.replica {
+		failed.replica.retryTime = now
+	}
+	if s.freshUntil.After(now) {
+		s.freshUntil = now
+	}
+	s.scheduleAttempt(0)
+}
+
+// getSynchronizedStream returns a stream that has completed its resync, or nil.
+func (s *replicaSet) getSynchronizedStream() *stream {
+	for _, known := range s.replicas {
+		if known.stream != nil && known.stream.isSynchronized {
+			return known.stream
+		}
+	}
+	return nil
+}

@@ -1,0 +1,74 @@
+package vswitch
+
+import (
+	"context"
+	"fmt"
+	"net"
+
+	"norvale.example/fabric/client"
+	"norvale.example/fabric/internal/appliedreport"
+	"norvale.example/fabric/internal/datapath"
+	"norvale.example/fabric/internal/flowtable"
+)
+
+// maxListedConnectionCount bounds the size of a diagnostic response.
+const maxListedConnectionCount = 10_000
+
+// A forwarder adapts the data path to agent.Forwarder.
+type forwarder struct {
+	datapath *datapath.Datapath
+	reports  net.Conn // nil without Config.AppliedReportAddress.
+}
+
+func newForwarder(config Config) (*forwarder, error) {
+	packetPath, err := datapath.New(config.Datapath)
+	if err != nil {
+		return nil, err
+	}
+	created := &forwarder{datapath: packetPath}
+	if config.AppliedReportAddress.IsValid() {
+		source := &net.UDPAddr{IP: config.Datapath.TunnelAddress.Addr().AsSlice()}
+		connection, err := net.DialUDP("udp", source, net.UDPAddrFromAddrPort(config.AppliedReportAddress))
+		if err != nil {
+			packetPath.Close()
+			return nil, fmt.Errorf("--applied-report-address: %w", err)
+		}
+		created.reports = connection
+	}
+	return created, nil
+}
+
+func (f *forwarder) run(ctx context.Context) error {
+	if f.reports != nil {
+		defer f.reports.Close()
+	}
+	return f.datapath.Run(ctx)
+}
+
+func (f *forwarder) Publish(table *flowtable.Table, report appliedreport.Report) {
+	f.datapath.Publish(table)
+	if f.reports != nil {
+		// An absent observer must not affect the switch.
+		_, _ = f.reports.Write(report.Append(make([]byte, 0, appliedreport.Size)))
+	}
+}
+
+func (f *forwarder) GetCounters() client.HostCounters {
+	return client.HostCounters(f.datapath.GetStatistics())
+}
+
+func (f *forwarder) ListConnections() client.HostConnections {
+	listed := client.HostConnections{ConnectionCount: f.datapath.GetStatistics().ConnectionCount, Connections: []client.Connection{}}
+	for _, connection := range f.datapath.ListConnections(0, maxListedConnectionCount) {
+		listed.Connections = append(listed.Connections, client.Connection{
+			InitiatorPortID:       connection.InitiatorPortID,
+			ResponderPortID:       connection.ResponderPortID,
+			Protocol:              connection.Protocol,
+			Initiator:             connection.Initiator.String(),
+			Responder:             connection.Responder.String(),
+			State:                 connection.State,
+			ExpiresInMilliseconds: connection.ExpiresIn.Milliseconds(),
+		})
+	}
+	return listed
+}

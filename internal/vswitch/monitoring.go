@@ -1,0 +1,73 @@
+package vswitch
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"strings"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"norvale.example/fabric/internal/agent"
+	"norvale.example/fabric/internal/monitoring"
+	"norvale.example/fabric/internal/pki"
+)
+
+const metricPrefix = "fabric_switch_"
+
+// A collector builds the metrics on each scrape, so an unmonitored switch holds none.
+type collector struct {
+	agent       *agent.Agent
+	forwarder   *forwarder
+	credentials *pki.Credentials
+}
+
+func newMonitoringHandler(source *collector) http.Handler {
+	registry := monitoring.NewRegistry()
+	registry.MustRegister(source)
+	return monitoring.NewHandler(registry,
+		monitoring.Check{Name: "controller", Run: func(context.Context) error {
+			if !source.agent.GetStatus().IsSynchronized {
+				return errors.New("not synchronized with a current replica")
+			}
+			return nil
+		}},
+		monitoring.Check{Name: "store", Run: func(context.Context) error { return source.agent.GetStatus().StoreErr }},
+	)
+}
+
+// Describe sends nothing, which registers an unchecked collector.
+func (c *collector) Describe(chan<- *prometheus.Desc) {}
+
+func (c *collector) Collect(metrics chan<- prometheus.Metric) {
+	addGauge := func(name, help string, value float64) {
+		metrics <- prometheus.MustNewConstMetric(prometheus.NewDesc(metricPrefix+name, help, nil, nil), prometheus.GaugeValue, value)
+	}
+	status, statistics := c.agent.GetStatus(), c.forwarder.GetCounters()
+	addGauge("synchronized", "1 while a current replica sends the deltas.", convertBool(status.IsSynchronized))
+	addGauge("store_failed", "1 while the table in force is not durable.", convertBool(status.StoreErr != nil))
+	addGauge("cached_flows", "Entries in the flow cache.", float64(statistics.CachedFlowCount))
+	addGauge("connections", "Tracked connections.", float64(statistics.ConnectionCount))
+	addGauge("certificate_expiry_timestamp_seconds", "When the host certificate expires.", float64(c.credentials.GetCertificate().NotAfter.Unix()))
+	if status.Table != nil {
+		addGauge("applied_version", "Version of the table in force.", float64(status.Table.Version()))
+		addGauge("table_entries", "Entries in the table in force.", float64(status.Table.Len()))
+	}
+	for _, counters := range []map[string]uint64{c.agent.GetCounters(), statistics.Counters} {
+		for name, count := range counters {
+			description := prometheus.NewDesc(metricPrefix+name+"_total", "Number of "+strings.ReplaceAll(name, "_", " ")+".", nil, nil)
+			metrics <- prometheus.MustNewConstMetric(description, prometheus.CounterValue, float64(count))
+		}
+	}
+	drops := prometheus.NewDesc(metricPrefix+"dropped_packets_total", "Number of dropped packets.", []string{"reason"}, nil)
+	for reason, count := range statistics.Drops {
+		metrics <- prometheus.MustNewConstMetric(drops, prometheus.CounterValue, float64(count), reason)
+	}
+}
+
+func convertBool(value bool) float64 {
+	if value {
+		return 1
+	}
+	return 0
+}
