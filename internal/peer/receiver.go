@@ -89,10 +89,9 @@ func (t *Transport) removeReceiver(key laneKey, r *receiver) {
 			callback(key.name)
 		}
 	}
-	// This also stops the senders to replicas outside the peer set.
-	t.updateSenders(func() {
-		if t.receivers[key] == r {
-			delete(t.receivers, key)
-		}
-	})
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.receivers[key] == r {
+		delete(t.receivers, key)
+	}
 }

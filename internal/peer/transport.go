@@ -12,6 +12,7 @@ package peer
 import (
 	"context"
 	"log/slog"
+	"maps"
 	"net"
 	"sync"
 
@@ -29,7 +30,7 @@ const (
 	KindEvidence
 	KindJoin
 	KindSnapshot
-	KindFence
+	KindResignation
 	KindAcknowledgment
 	KindEnforcement
 	KindDiagnostics
@@ -163,15 +164,18 @@ func (t *Transport) sendOnLane(key laneKey, kind Kind, payload []byte) bool {
 	t.mutex.RLock()
 	sender := t.senders[key]
 	t.mutex.RUnlock()
-	if sender != nil {
-		return sender.enqueueMessage(kind, payload)
+	return sender != nil && sender.enqueueMessage(kind, payload)
+}
+
+// ListKnownPeers returns the addresses, by name, of the peer set and of every other replica that is
+// connected to this one. A replica with an empty or outdated peer set finds its cluster this way.
+func (t *Transport) ListKnownPeers() map[string]string {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	addresses := map[string]string{}
+	maps.Copy(addresses, t.addresses)
+	for key, receiver := range t.receivers {
+		addresses[key.name] = receiver.address
 	}
-	// A replica that missed a membership change must be able to answer the new member, so a peer
-	// outside the peer set is dialed at the address that it announced.
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if receiver := t.receivers[laneKey{key.name, priorityLane}]; receiver != nil {
-		t.startSender(key, receiver.address)
-	}
-	return false
+	return addresses
 }

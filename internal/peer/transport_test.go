@@ -55,17 +55,14 @@ func TestMessagesArriveInOrderAcrossRestart(t *testing.T) {
 	}
 }
 
-func TestReplicaOutsidePeerSetGetsReply(t *testing.T) {
+func TestConnectedReplicaIsKnown(t *testing.T) {
 	_, client, server := newPair(t)
-	var hasReply, hasDisconnected atomic.Bool
-	client.HandleMessage(peer.KindStatus, func(string, []byte) { hasReply.Store(true) })
-	server.HandleMessage(peer.KindStatus, func(from string, payload []byte) { server.SendBulk(from, peer.KindStatus, payload) })
+	var hasDisconnected atomic.Bool
 	server.OnDisconnect(func(name string) { hasDisconnected.Store(name == clientName) })
 	stopClient := peertest.Run(t, client)
 	peertest.Run(t, server)
-	testutil.WaitUntil(t, "the reply arrives", func() bool {
-		client.Send(serverName, peer.KindStatus, nil)
-		return hasReply.Load()
+	testutil.WaitUntil(t, "the server knows the client's address", func() bool {
+		return server.ListKnownPeers()[clientName] == client.Address()
 	})
 	stopClient()
 	testutil.WaitUntil(t, "the server reports the disconnection", hasDisconnected.Load)

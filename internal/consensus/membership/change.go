@@ -1,0 +1,123 @@
+package membership
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+)
+
+// MaxMemberCount leaves room to add replacements to a cluster of five.
+const MaxMemberCount = 7
+
+// The errors of a rejected change.
+var (
+	ErrUnknownMember = errors.New("unknown replica")
+	ErrInvalid       = errors.New("invalid membership change")
+)
+
+// An Action is the type of a Change.
+type Action string
+
+// The actions, with the fields of Change.Member that they use.
+const (
+	// Add registers Name, or updates the addresses of the member that has it.
+	Add Action = "add"
+	// Join retires the id of the member with Name and PeerAddress, and assigns a new one, without a
+	// vote, to JoinNonce.
+	Join Action = "join"
+	// Promote makes the member with Name and ID a voter.
+	Promote Action = "promote"
+	// Remove deletes the member with Name.
+	Remove Action = "remove"
+)
+
+// A Change is the content of a membership log entry.
+type Change struct {
+	Action Action `json:"action"`
+	Member Member `json:"member"`
+}
+
+// New returns the membership of a new cluster at log index. Only members[0] has an id.
+func New(members []Member, index uint64) (Membership, error) {
+	if len(members) == 0 {
+		return Membership{}, fmt.Errorf("%w: a cluster needs at least one replica", ErrInvalid)
+	}
+	m := Membership{Index: index, NextID: 2, IsForming: len(members) > 1}
+	for _, member := range members {
+		if _, found := m.FindByName(member.Name); found {
+			return Membership{}, fmt.Errorf("%w: duplicate name %q", ErrInvalid, member.Name)
+		}
+		if err := m.applyChange(Change{Add, member}); err != nil {
+			return Membership{}, err
+		}
+	}
+	m.Members[0].ID, m.Members[0].Voter = 1, true
+	return m, nil
+}
+
+// Apply returns the membership after change, which has log index. With an error it returns m.
+func (m Membership) Apply(change Change, index uint64) (Membership, error) {
+	next := m
+	next.Members = slices.Clone(m.Members)
+	if err := next.applyChange(change); err != nil || slices.Equal(next.Members, m.Members) {
+		return m, err
+	}
+	voterCount := len(next.ListVoters())
+	if voterCount == 0 {
+		return m, fmt.Errorf("%w: replica %q is the only voter", ErrInvalid, change.Member.Name)
+	}
+	next.Index = index
+	next.IsForming = m.IsForming && voterCount < len(next.Members)
+	return next, nil
+}
+
+func (m *Membership) applyChange(change Change) error {
+	subject := change.Member
+	index := slices.IndexFunc(m.Members, func(member Member) bool { return member.Name == subject.Name })
+	if index < 0 && change.Action == Add {
+		index, m.Members = len(m.Members), append(m.Members, Member{Name: subject.Name})
+	}
+	if index < 0 {
+		return fmt.Errorf("%w %q", ErrUnknownMember, subject.Name)
+	}
+	member := &m.Members[index]
+	switch change.Action {
+	case Add:
+		member.APIAddress, member.PeerAddress, member.SwitchAddress = subject.APIAddress, subject.PeerAddress, subject.SwitchAddress
+		return m.validateMember(*member)
+	case Join:
+		if member.PeerAddress != subject.PeerAddress {
+			return fmt.Errorf("%w %q at %s: that name is registered at %s", ErrUnknownMember, subject.Name, subject.PeerAddress, member.PeerAddress)
+		}
+		if member.JoinNonce != subject.JoinNonce {
+			member.ID, member.Voter, member.JoinNonce = m.NextID, false, subject.JoinNonce
+			m.NextID++
+		}
+	case Promote:
+		member.Voter = member.Voter || member.ID == subject.ID
+	case Remove:
+		m.Members = slices.Delete(m.Members, index, index+1)
+	default:
+		return fmt.Errorf("%w: unknown action %q", ErrInvalid, change.Action)
+	}
+	return nil
+}
+
+func (m *Membership) validateMember(member Member) error {
+	if member.Name == "" {
+		return fmt.Errorf("%w: name is empty", ErrInvalid)
+	}
+	if _, _, err := net.SplitHostPort(member.PeerAddress); err != nil {
+		return fmt.Errorf("%w: peer address of replica %q: %w", ErrInvalid, member.Name, err)
+	}
+	if len(m.Members) > MaxMemberCount {
+		return fmt.Errorf("%w: %d replicas, expected at most %d", ErrInvalid, len(m.Members), MaxMemberCount)
+	}
+	for _, other := range m.Members {
+		if other.Name != member.Name && other.PeerAddress == member.PeerAddress {
+			return fmt.Errorf("%w: replica %q already has peer address %s", ErrInvalid, other.Name, other.PeerAddress)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,139 @@
+package consensus
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"encoding/json"
+	"fmt"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"norvale.example/fabric/internal/peer"
+)
+
+// On the wire, a Raft message follows the id of the sender's cluster. Calls are JSON. The format
+// version of the peer connection covers both.
+const clusterIDSize = 8
+
+// updateRoutes makes the replicas of e.members and of the latest known membership reachable. A
+// replica that has missed changes must answer a leader that its own log does not list yet.
+func (e *engine) updateRoutes(known Membership) {
+	if known.Index > e.latestMembers.Index {
+		e.latestMembers = known
+	}
+	e.routes = map[uint64]Member{}
+	addresses := map[string]string{}
+	for _, member := range slices.Concat(e.members.Members, e.latestMembers.Members) {
+		e.routes[member.ID], addresses[member.Name] = member, member.PeerAddress
+	}
+	delete(e.routes, raft.None)
+	delete(addresses, e.transport.Name())
+	e.transport.SetPeers(addresses)
+}
+
+func (e *engine) sendMessage(message *raftpb.Message) {
+	if message.GetTo() == e.id {
+		e.stepRaft(message)
+		return
+	}
+	if e.isOutdatedCandidacy(message) {
+		return
+	}
+	send := e.transport.Send
+	switch message.GetType() {
+	case raftpb.MsgApp, raftpb.MsgProp:
+		send = e.transport.SendBulk
+	case raftpb.MsgSnap:
+		// The message only invites the follower to fetch a snapshot. Reporting a failure makes Raft
+		// repeat it after each heartbeat, until the follower acknowledges a later index.
+		e.raft.ReportSnapshot(message.GetTo(), raft.SnapshotFailure)
+	}
+	payload, err := proto.MarshalOptions{}.MarshalAppend(binary.BigEndian.AppendUint64(e.sendBuffer[:0], e.clusterID), message)
+	if err != nil || !send(e.routes[message.GetTo()].Name, peer.KindRaft, payload) {
+		e.raft.ReportUnreachable(message.GetTo())
+		e.markProposalsUnsent(message)
+	}
+}
+
+func (n *Node) receiveRaftMessage(from string, payload []byte) {
+	e := n.engine.Load()
+	if e == nil || len(payload) < clusterIDSize || binary.BigEndian.Uint64(payload) != e.clusterID {
+		return
+	}
+	message := &raftpb.Message{}
+	if err := proto.Unmarshal(payload[clusterIDSize:], message); err != nil {
+		e.logger.Warn("malformed Raft message", "peer", from, "error", err)
+		return
+	}
+	e.update(func() {
+		if e.isVerified && e.checkedPeers[from] && message.GetTo() == e.id {
+			e.handleMessage(message)
+		}
+	})
+}
+
+func (e *engine) handleMessage(message *raftpb.Message) {
+	if err := e.checkLeaderMessage(message); err != nil {
+		e.stop(err)
+		return
+	}
+	if !e.isAdmissible(message) {
+		return
+	}
+	if message.GetType() == raftpb.MsgSnap && message.GetSnapshot().GetMetadata().GetIndex() > e.state.Commit {
+		e.startSnapshotFetch(message)
+		return
+	}
+	e.recordAcknowledgment(message)
+	e.stepRaft(message)
+}
+
+func (e *engine) isAdmissible(message *raftpb.Message) bool {
+	isLeaderOfTerm := e.role == raft.StateLeader && message.GetTerm() == e.state.Term
+	switch message.GetType() {
+	case raftpb.MsgProp:
+		return isLeaderOfTerm
+	case raftpb.MsgReadIndex:
+		return e.canServeReadIndex()
+	case raftpb.MsgAppResp:
+		// Only a replica with a diverged history acknowledges more than the leader has.
+		return !isLeaderOfTerm || message.GetIndex() <= e.log.getLastIndex()
+	default:
+		return !e.isOutdatedCandidacy(message)
+	}
+}
+
+// handleCall serves the calls of kind on the running engine.
+func handleCall[Request, Response any](n *Node, kind peer.Kind, serve func(*engine, context.Context, string, Request) (Response, error)) {
+	n.config.Transport.HandleCall(kind, func(ctx context.Context, from string, body []byte) ([]byte, error) {
+		var request Request
+		if err := json.Unmarshal(body, &request); err != nil {
+			return nil, fmt.Errorf("decode request: %w", err)
+		}
+		e, err := n.getEngine()
+		if err != nil {
+			return nil, err
+		}
+		response, err := serve(e, ctx, from, request)
+		if err != nil {
+			return nil, err
+		}
+		return json.Marshal(response)
+	})
+}
+
+// callReplica sends request as the body of call and decodes the reply into response.
+func (n *Node) callReplica(ctx context.Context, call peer.Request, request, response any) (err error) {
+	if call.Body, err = json.Marshal(request); err != nil {
+		return err
+	}
+	var reply bytes.Buffer
+	if err := n.config.Transport.CallStream(ctx, call, &reply); err != nil {
+		return err
+	}
+	return json.Unmarshal(reply.Bytes(), response)
+}

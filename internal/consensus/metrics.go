@@ -1,0 +1,60 @@
+package consensus
+
+import (
+	"log/slog"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"go.etcd.io/raft/v3"
+)
+
+type metrics struct {
+	proposalDuration, logWriteDuration, snapshotDuration prometheus.Histogram
+	leaderChangeCount, joinCount, divergedWitnessCount   prometheus.Counter
+}
+
+func newMetrics(n *Node) *metrics {
+	const prefix = "fabric_consensus_"
+	factory := promauto.With(n.config.Registerer)
+	newHistogram := func(name, help string) prometheus.Histogram {
+		return factory.NewHistogram(prometheus.HistogramOpts{Name: prefix + name, Help: help, Buckets: prometheus.ExponentialBuckets(125e-6, 2, 17)})
+	}
+	newCounter := func(name, help string) prometheus.Counter {
+		return factory.NewCounter(prometheus.CounterOpts{Name: prefix + name, Help: help})
+	}
+	addGauge := func(name, help string, getValue func(Status) uint64) {
+		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + name, Help: help}, func() float64 { return float64(getValue(n.GetStatus())) })
+	}
+	addFlag := func(name, help string, isSet func(Status) bool) {
+		addGauge(name, help, func(status Status) uint64 {
+			if isSet(status) {
+				return 1
+			}
+			return 0
+		})
+	}
+	addFlag("has_quorum", "1 if this replica is in contact with a leader and a majority.", func(s Status) bool { return s.HasQuorum })
+	addFlag("is_leader", "1 if this replica is the leader.", func(s Status) bool { return s.Role == RoleLeader })
+	addFlag("storage_failed", "1 if this replica cannot write to its data directory.", func(s Status) bool { return s.Role == RoleStorageFailed })
+	addGauge("term", "The current Raft term.", func(s Status) uint64 { return s.Term })
+	addGauge("commit_index", "The last log index known to be committed.", func(s Status) uint64 { return s.CommitIndex })
+	addGauge("applied_index", "The last log index applied.", func(s Status) uint64 { return s.AppliedIndex })
+	return &metrics{
+		proposalDuration:     newHistogram("proposal_duration_seconds", "Time from a proposal to its local result."),
+		logWriteDuration:     newHistogram("log_write_duration_seconds", "Time to write and sync one group commit."),
+		snapshotDuration:     newHistogram("snapshot_duration_seconds", "Time to save a snapshot in the background."),
+		leaderChangeCount:    newCounter("leader_changes_total", "Times that this replica learned of a leader."),
+		joinCount:            newCounter("joins_total", "Times that this replica obtained a new Raft id."),
+		divergedWitnessCount: newCounter("diverged_witnesses_total", "Reports by switches or peers of a committed entry that this cluster lost."),
+	}
+}
+
+func observeDuration(histogram prometheus.Histogram, startTime time.Time) {
+	histogram.Observe(time.Since(startTime).Seconds())
+}
+
+// newRaftLogger logs the library's messages at debug level. The engine logs the events of interest.
+func newRaftLogger(logger *slog.Logger) raft.Logger {
+	return &raft.DefaultLogger{Logger: slog.NewLogLogger(logger.Handler(), slog.LevelDebug)}
+}

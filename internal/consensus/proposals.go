@@ -1,0 +1,189 @@
+package consensus
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"fmt"
+	"maps"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+)
+
+// An entry's content is the format version, the proposing engine's nonce, its sequence number and
+// the body. A membership change is wrapped in a raftpb.ConfChange.
+const (
+	entryFormatVersion = 1
+	entryHeaderSize    = 1 + 8 + 8
+)
+
+type entryContent struct {
+	nonce, sequence uint64
+	body            []byte
+}
+
+func encodeEntry(entryType raftpb.EntryType, content entryContent) (entry *raftpb.Entry, err error) {
+	data := append(make([]byte, 0, entryHeaderSize+len(content.body)), entryFormatVersion)
+	data = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(data, content.nonce), content.sequence)
+	data = append(data, content.body...)
+	if entryType == raftpb.EntryConfChange {
+		data, err = proto.Marshal(&raftpb.ConfChange{Context: data})
+		return &raftpb.Entry{Type: &entryType, Data: data}, err
+	}
+	return &raftpb.Entry{Data: data}, nil
+}
+
+func decodeEntry(entry *raftpb.Entry) (entryContent, error) {
+	data := entry.Data
+	if entry.GetType() == raftpb.EntryConfChange {
+		var change raftpb.ConfChange
+		if err := proto.Unmarshal(data, &change); err != nil {
+			return entryContent{}, fmt.Errorf("decode log entry %d: %w", entry.GetIndex(), err)
+		}
+		data = change.Context
+	}
+	if len(data) < entryHeaderSize || data[0] != entryFormatVersion {
+		return entryContent{}, fmt.Errorf("log entry %d does not have format version %d", entry.GetIndex(), entryFormatVersion)
+	}
+	return entryContent{binary.BigEndian.Uint64(data[1:]), binary.BigEndian.Uint64(data[9:]), data[entryHeaderSize:]}, nil
+}
+
+// A proposal waits for its entry to be applied locally.
+type proposal struct {
+	sequence uint64
+	entry    *raftpb.Entry
+	// term is the only term whose leader may append the entry, or 0 if no leader can have it.
+	term   uint64
+	done   chan struct{}
+	result any
+	err    error
+}
+
+type proposalQueue struct {
+	proposals       map[uint64]*proposal // All that are waiting, by sequence number.
+	unsentProposals []*proposal
+	// isForwardingPaused is set, until the next tick, when the transport cannot reach the leader.
+	isForwardingPaused bool
+	// lastSequence is atomic so that an entry is encoded outside the mutex.
+	lastSequence atomic.Uint64
+}
+
+// Propose commits command and returns the result of applying it on this replica. An error wraps
+// ErrRefused or ErrUnknownOutcome.
+func (n *Node) Propose(ctx context.Context, command []byte) (result any, err error) {
+	if len(command) > MaxCommandSize {
+		return nil, fmt.Errorf("%w: command has %d bytes, expected at most %d", ErrRefused, len(command), MaxCommandSize)
+	}
+	e, err := n.getServingEngine()
+	if err != nil {
+		return nil, err
+	}
+	defer observeDuration(n.metrics.proposalDuration, time.Now())
+	return e.proposeEntry(ctx, raftpb.EntryNormal, command)
+}
+
+func (e *engine) proposeEntry(ctx context.Context, entryType raftpb.EntryType, body []byte) (result any, err error) {
+	p := &proposal{sequence: e.lastSequence.Add(1), done: make(chan struct{})}
+	p.entry, err = encodeEntry(entryType, entryContent{e.nonce, p.sequence, body})
+	if err := cmp.Or(err, ctx.Err()); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrRefused, err)
+	}
+	isRunning := e.update(func() {
+		e.proposals[p.sequence] = p
+		if e.isQuorumLost() {
+			e.failProposal(p, errNoQuorum)
+		} else {
+			e.unsentProposals = append(e.unsentProposals, p)
+		}
+	})
+	if !isRunning {
+		return nil, fmt.Errorf("%w: %w", ErrRefused, errStopped)
+	}
+	select {
+	case <-p.done:
+	case <-ctx.Done():
+		e.mutex.Lock()
+		defer e.mutex.Unlock()
+		e.failProposal(p, ctx.Err())
+	}
+	return p.result, p.err
+}
+
+// submitProposals hands the unsent proposals to the leader of the current term.
+func (e *engine) submitProposals() {
+	if len(e.unsentProposals) == 0 || e.leaderID == raft.None || e.isForwardingPaused {
+		return
+	}
+	var entries []*raftpb.Entry
+	size := 0
+	for len(e.unsentProposals) > 0 && size < MaxCommandSize/2 {
+		if p := e.unsentProposals[0]; e.proposals[p.sequence] != nil {
+			p.term = e.state.Term
+			entries, size = append(entries, p.entry), size+len(p.entry.Data)
+		}
+		e.unsentProposals[0], e.unsentProposals = nil, e.unsentProposals[1:]
+	}
+	if len(entries) > 0 {
+		e.sendMessage(&raftpb.Message{Type: raftpb.MsgProp.Enum(), From: &e.id, To: new(e.leaderID), Term: new(e.state.Term), Entries: entries})
+	}
+}
+
+// markProposalsUnsent queues again the proposals of a message that the transport did not accept.
+func (e *engine) markProposalsUnsent(message *raftpb.Message) {
+	if message.GetType() != raftpb.MsgProp {
+		return
+	}
+	e.isForwardingPaused = true
+	for _, entry := range message.Entries {
+		if content, err := decodeEntry(entry); err == nil {
+			e.requeueProposal(e.proposals[content.sequence])
+		}
+	}
+}
+
+// requeueLostProposals is called after an entry of appliedTerm was applied. Terms never decrease
+// along the log, so a waiting proposal of an earlier term can no longer commit.
+func (e *engine) requeueLostProposals(appliedTerm uint64) {
+	for _, sequence := range slices.Sorted(maps.Keys(e.proposals)) {
+		if p := e.proposals[sequence]; p.term != 0 && p.term < appliedTerm {
+			e.requeueProposal(p)
+		}
+	}
+}
+
+// repeatMembershipChanges is needed because Raft silently drops a membership change while another
+// is in progress. The changes are idempotent.
+func (e *engine) repeatMembershipChanges() {
+	for _, p := range e.proposals {
+		if p.term != 0 && p.entry.GetType() == raftpb.EntryConfChange {
+			e.requeueProposal(p)
+		}
+	}
+}
+
+func (e *engine) requeueProposal(p *proposal) {
+	p.term = 0
+	e.unsentProposals = append(e.unsentProposals, p)
+}
+
+func (e *engine) failProposal(p *proposal, cause error) {
+	outcome := ErrUnknownOutcome
+	// An earlier copy of a membership change can still be in flight.
+	if p.term == 0 && p.entry.GetType() == raftpb.EntryNormal {
+		outcome = ErrRefused
+	}
+	e.completeProposal(p.sequence, nil, fmt.Errorf("%w: %w", outcome, cause))
+}
+
+func (e *engine) completeProposal(sequence uint64, result any, err error) {
+	if p := e.proposals[sequence]; p != nil {
+		delete(e.proposals, sequence)
+		p.result, p.err = result, err
+		close(p.done)
+	}
+}

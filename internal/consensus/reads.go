@@ -1,0 +1,135 @@
+package consensus
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+)
+
+// A read is one ReadIndex request, shared by all callers that arrived before it was sent.
+type read struct {
+	id       []byte
+	sentTime time.Time
+	index    uint64
+	done     chan struct{}
+	err      error
+}
+
+type readQueue struct {
+	nextRead       *read   // Not sent yet.
+	activeRead     *read   // Awaits the leader's commit index.
+	confirmedReads []*read // Await the local apply of that index.
+	// isActiveReadSent is cleared to send activeRead again.
+	isActiveReadSent bool
+	ticksSinceQuorum int
+}
+
+// WaitCurrent returns when the state machine has applied every entry that was committed before the
+// call. An error wraps ErrRefused.
+func (n *Node) WaitCurrent(ctx context.Context) error {
+	e, err := n.getServingEngine()
+	if err != nil {
+		return err
+	}
+	var r *read
+	e.update(func() {
+		if !e.isQuorumLost() {
+			r = e.getNextRead()
+		}
+	})
+	if r == nil {
+		return fmt.Errorf("%w: %w", ErrRefused, errNoQuorum)
+	}
+	select {
+	case <-r.done:
+		return r.err
+	case <-ctx.Done():
+		return fmt.Errorf("%w: %w", ErrRefused, ctx.Err())
+	}
+}
+
+// WaitReady repeats WaitCurrent until it succeeds or ctx ends.
+func (n *Node) WaitReady(ctx context.Context) error {
+	for {
+		if err := n.WaitCurrent(ctx); err == nil || sleep(ctx, pollInterval) != nil {
+			return err
+		}
+	}
+}
+
+// GetConfirmedTime returns the latest time such that the state machine is known to have applied
+// every entry committed before it. It is zero until the first confirmation.
+func (n *Node) GetConfirmedTime() time.Time { return *n.confirmedTime.Load() }
+
+func (e *engine) getNextRead() *read {
+	if e.nextRead == nil {
+		id := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, e.nonce), e.lastSequence.Add(1))
+		e.nextRead = &read{id: id, done: make(chan struct{})}
+	}
+	return e.nextRead
+}
+
+// refreshRead repeats a request that may have been lost, and keeps the confirmed time recent.
+func (e *engine) refreshRead() {
+	e.isActiveReadSent = false
+	e.getNextRead()
+}
+
+func (e *engine) submitRead() {
+	if e.isActiveReadSent || e.leaderID == raft.None || !e.canServeReadIndex() {
+		return
+	}
+	if e.activeRead == nil && e.nextRead != nil {
+		e.activeRead, e.nextRead = e.nextRead, nil
+		e.activeRead.sentTime = time.Now()
+	}
+	if e.activeRead != nil {
+		e.isActiveReadSent = true
+		e.raft.ReadIndex(e.activeRead.id)
+	}
+}
+
+// canServeReadIndex closes a gap in Raft: a sole voter answers ReadIndex without first committing
+// an entry in its term, although the commit index that it stored before a restart can be behind.
+func (e *engine) canServeReadIndex() bool {
+	return e.role != raft.StateLeader || e.applied.Term == e.state.Term || !e.isSoleVoter()
+}
+
+func (e *engine) confirmRead(state raft.ReadState) {
+	if e.activeRead == nil || !bytes.Equal(state.RequestCtx, e.activeRead.id) {
+		return
+	}
+	e.activeRead.index = state.Index
+	e.confirmedReads = append(e.confirmedReads, e.activeRead)
+	e.activeRead, e.isActiveReadSent, e.ticksSinceQuorum = nil, false, 0
+	e.completeReads()
+}
+
+func (e *engine) completeReads() {
+	for len(e.confirmedReads) > 0 && e.confirmedReads[0].index <= e.applied.Index {
+		if !e.members.IsForming {
+			e.node.confirmedTime.Store(&e.confirmedReads[0].sentTime)
+		}
+		close(e.confirmedReads[0].done)
+		e.confirmedReads = slices.Delete(e.confirmedReads, 0, 1)
+	}
+}
+
+func (e *engine) failReads(cause error) {
+	for _, r := range append(e.confirmedReads, e.activeRead, e.nextRead) {
+		if r != nil {
+			r.err = fmt.Errorf("%w: %w", ErrRefused, cause)
+			close(r.done)
+		}
+	}
+	e.confirmedReads, e.nextRead = nil, nil
+	if r := e.activeRead; r != nil {
+		// The request stays active, without callers, because its answer shows that the quorum is back.
+		e.activeRead = &read{id: r.id, sentTime: r.sentTime, done: make(chan struct{})}
+	}
+}

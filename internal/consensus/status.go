@@ -1,0 +1,78 @@
+package consensus
+
+import (
+	"fmt"
+
+	"go.etcd.io/raft/v3"
+)
+
+// A Role is a replica's part in consensus.
+type Role string
+
+// The roles. A replica neither votes nor answers in the last four.
+const (
+	RoleLeader    Role = "leader"
+	RoleFollower  Role = "follower"
+	RoleCandidate Role = "candidate"
+	RoleLearner   Role = "learner"
+	// RoleVerifying means that the replica has restarted and checks that its disk is current.
+	RoleVerifying Role = "verifying"
+	// RoleJoining means that the replica has no usable state and waits for a majority to admit it.
+	RoleJoining Role = "joining"
+	// RoleStorageFailed means that the replica cannot write to its disk, and keeps trying.
+	RoleStorageFailed Role = "storage_failed"
+	RoleStopped       Role = "stopped"
+)
+
+// Status is a replica's own view of consensus.
+type Status struct {
+	Name                            string
+	Role                            Role
+	Leader                          string // The leader's name, if one is known.
+	Detail                          string // Why the replica cannot take part, if it cannot.
+	ID, ClusterID, Epoch            uint64
+	Term, CommitIndex, AppliedIndex uint64
+	// HasQuorum means that the replica recently heard from a majority, and accepts requests.
+	HasQuorum bool
+}
+
+// GetStatus returns the local status. It needs no quorum.
+func (n *Node) GetStatus() Status {
+	status := *n.idleStatus.Load()
+	if e := n.engine.Load(); e != nil {
+		status = e.getStatus()
+	}
+	status.Name = n.config.Transport.Name()
+	return status
+}
+
+func (e *engine) getStatus() Status {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	status := Status{
+		Role: e.getRole(), Leader: e.routes[e.leaderID].Name,
+		ID: e.id, ClusterID: e.clusterID, Epoch: e.epoch,
+		Term: e.state.Term, CommitIndex: e.state.Commit, AppliedIndex: e.applied.Index,
+		HasQuorum: e.leaderID != raft.None && !e.isQuorumLost(),
+	}
+	if e.leaderID == raft.None && e.isOwnLogBehindWitnesses() {
+		status.Detail = fmt.Sprintf("waiting for a replica that holds log index %d, which a witness saw committed", e.node.witnesses.getLatest().Index)
+	}
+	return status
+}
+
+func (e *engine) getRole() Role {
+	self, _ := e.members.FindByID(e.id)
+	switch {
+	case !e.isVerified:
+		return RoleVerifying
+	case !self.Voter:
+		return RoleLearner
+	case e.role == raft.StateLeader:
+		return RoleLeader
+	case e.role == raft.StateFollower:
+		return RoleFollower
+	default:
+		return RoleCandidate
+	}
+}
