@@ -28,7 +28,7 @@ const (
 	EventHostFence         = "host_fence"          // host; commits the operation
 	EventHostUnfence       = "host_unfence"        // host; commits the operation
 	EventHostReaddress     = "host_readdress"      // host; kill, commit a new tunnel address, restart on it
-	EventHostDecommission  = "host_decommission"   // host; kill, then commit the operation
+	EventHostDecommission  = "host_decommission"   // host; wait for earlier changes, kill, commit the operation
 	EventRackRestart       = "rack_restart"        // rack, downtime_ms
 )
 
@@ -37,6 +37,8 @@ const (
 	EventLeaderKill       = "controller_leader_kill"      // downtime_ms
 	EventRestartAll       = "controller_restart_all"      // downtime_ms, disk?
 	EventLeaderPartition  = "controller_leader_partition" // duration_ms
+	EventAwaitRecovery    = "controller_await_recovery"   // Delays later replica events until every replica is a ready voter.
+	EventReplicaSelect    = "replica_select"              // replica, alias; only defines the alias
 	EventReplicaKill      = "replica_kill"                // replica
 	EventReplicaRestart   = "replica_restart"             // replica, disk?
 	EventReplicaPause     = "replica_pause"               // replica
@@ -72,10 +74,11 @@ const (
 	DirectionOutbound = "outbound"
 )
 
-// Values of Event.Replica that are resolved when the event runs.
+// Values of Event.Replica that are resolved when the event runs. Events with equal at_ms select
+// different replicas, even if the leader changes between them.
 const (
 	ReplicaLeader   = "leader"
-	ReplicaFollower = "follower" // A running follower without a fault; the least recently selected one.
+	ReplicaFollower = "follower"
 )
 
 // ExpectConflict is the Event.Expect of a rule_put that must be rejected.

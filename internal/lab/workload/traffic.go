@@ -68,6 +68,8 @@ type Criteria struct {
 	MaxPropagation Milliseconds `json:"max_propagation_ms,omitempty"`
 	// MaxWriteOutage bounds the time from the death of the leader until the next commit.
 	MaxWriteOutage Milliseconds `json:"max_write_outage_ms,omitempty"`
+	// MaxQuorumRecovery bounds the time from the return of a quorum until the next commit.
+	MaxQuorumRecovery Milliseconds `json:"max_quorum_recovery_ms,omitempty"`
 	// NoFailedChanges requires that every change ends as the workload expects.
 	NoFailedChanges bool `json:"no_failed_changes,omitempty"`
 	// NoProbeLoss requires that no probe packet that had to be delivered is lost, even to a full socket.

@@ -25,10 +25,11 @@ var (
 		EventHostDiskCopy, EventHostClockJump, EventHostFence, EventHostUnfence, EventHostReaddress, EventHostDecommission,
 	}
 	replicaEventTypes = []string{
-		EventReplicaKill, EventReplicaRestart, EventReplicaPause, EventReplicaResume, EventReplicaPartition,
+		EventReplicaSelect, EventReplicaKill, EventReplicaRestart, EventReplicaPause, EventReplicaResume, EventReplicaPartition,
 		EventReplicaHeal, EventReplicaDiskFull, EventReplicaDiskFree, EventReplicaDiskCopy, EventReplicaClockJump,
 	}
-	protocols = []string{client.ProtocolTCP, client.ProtocolUDP, client.ProtocolICMP}
+	clusterEventTypes = []string{EventLeaderKill, EventRestartAll, EventLeaderPartition, EventAwaitRecovery}
+	protocols         = []string{client.ProtocolTCP, client.ProtocolUDP, client.ProtocolICMP}
 )
 
 // names holds the names that events and traffic may refer to.
@@ -103,7 +104,7 @@ func (n names) validateTarget(event *Event) error {
 		return checkKnown("replica", event.Replica, n.replicas)
 	case event.Type == EventRackRestart:
 		return checkKnown("rack", event.Rack, n.racks)
-	case event.Type == EventLeaderKill || event.Type == EventRestartAll || event.Type == EventLeaderPartition:
+	case slices.Contains(clusterEventTypes, event.Type):
 		return nil
 	}
 	return fmt.Errorf("type=%q is not a fault type, and the event has no tenant", event.Type)

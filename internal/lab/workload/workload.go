@@ -64,6 +64,15 @@ func ToMilliseconds(duration time.Duration) Milliseconds {
 	return Milliseconds(duration.Round(time.Microsecond).Microseconds()) / 1000
 }
 
+// ListHostNames returns the names of t.Hosts in order.
+func (t *Topology) ListHostNames() []string {
+	names := make([]string, len(t.Hosts))
+	for index, host := range t.Hosts {
+		names[index] = host.Name
+	}
+	return names
+}
+
 // IndexHosts maps each host name to its index in t.Hosts.
 func (t *Topology) IndexHosts() map[string]int {
 	indexes := make(map[string]int, len(t.Hosts))

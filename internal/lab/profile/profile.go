@@ -1,0 +1,112 @@
+// Package profile generates the lab's workloads. Equal names and options give equal workloads.
+//
+// Every profile is the reference fabric, under the reference load of changes and packets, plus its
+// own tenants, changes and faults. The times of a profile's steps are shares of its duration.
+package profile
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"norvale.example/fabric/internal/lab/workload"
+)
+
+// Limits of Options.
+const (
+	maxScale       = 10
+	minDuration    = time.Second
+	maxDuration    = time.Hour
+	maxChangeCount = 10_000_000
+)
+
+// Options are the parameters of a profile.
+type Options struct {
+	Scale      float64 // Multiplies sizes and rates.
+	Seed       int64
+	Duration   time.Duration // 0 selects the profile's default.
+	ChangeRate float64       // Background changes per second, not scaled. 0 selects the profile's default.
+}
+
+// A Profile is a named family of workloads.
+type Profile struct {
+	Name        string
+	Description string
+
+	durationSeconds int
+	changeRate      float64 // At scale 1.
+	generate        func(*generator)
+}
+
+// List returns all profiles.
+func List() []Profile {
+	return []Profile{
+		{"reference", "2,000 hosts, 60,000 ports, 300 changes/s, a host fault every second", 60, 300, generateReference},
+		{"wide-network", "a network of 10,000 ports on nearly every host takes a tenth of the changes", 60, 270, generateWideNetwork},
+		{"peering-hub", "changes to a network with 300 peers, and to those peers", 60, 270, generatePeeringHub},
+		{"many-rules", "rule changes in networks of 5,000 and of 50 rules, each on 100 hosts", 60, 270, generateManyRules},
+		{"burst", "10,000 changes/s for 2 s from 300 tenants", 20, 300, generateBurst},
+		{"sustained", "10,000 changes/s throughout", 20, 10_000, (*generator).addBackground},
+		{"leader-failover", "the leader is killed three times at 1,500 changes/s", 30, 1500, generateLeaderFailover},
+		{"rejoin-some", "300 switches are cut off for 10 s and return at once", 25, 300, generateRejoinSome},
+		{"rejoin-all", "all switches are cut off for 10 s and return at once", 25, 300, generateRejoinAll},
+		{"controller-restart", "all replicas are killed and restarted", 25, 300, generateControllerRestart},
+		{"ceiling", "reference at five times its size and change rate", 60, 1500, generateCeiling},
+		{"reconnect-storm", "300 switches return after 60 s, and the leader dies during their resync", 75, 300, generateReconnectStorm},
+		{"miss-storm", "a rack restarts into 50,000 new flows/s", 30, 300, generateMissStorm},
+		{"stale-cache", "a revocation of 100,000 established flows on one switch", 20, 300, generateStaleCache},
+		{"atomicity", "transactions alternate between policies whose mixes have another verdict", 20, 300, generateAtomicity},
+		{"reuse", "an address, a group member's IP and a tenant name pass to new owners", 20, 300, generateReuse},
+		{"partitions", "replicas are isolated, paused and killed during revocations", 60, 300, generatePartitions},
+		{"disks", "replicas and switches return with empty, old, damaged and full disks", 60, 300, generateDisks},
+		{"random-faults", "a random schedule of all fault types", 10, 300, generateRandomFaults},
+	}
+}
+
+// Generate returns the workload of the named profile.
+func Generate(name string, options Options) (*workload.Workload, error) {
+	profile, err := findProfile(name)
+	if err != nil {
+		return nil, err
+	}
+	options.Duration = cmp.Or(options.Duration, time.Duration(profile.durationSeconds)*time.Second)
+	options.ChangeRate = cmp.Or(options.ChangeRate, max(profile.changeRate*options.Scale, minChangeRate))
+	if err := options.validate(); err != nil {
+		return nil, err
+	}
+	g := newGenerator(options)
+	profile.generate(g)
+	slices.SortStableFunc(g.Events, func(a, b workload.Event) int { return cmp.Compare(a.At, b.At) })
+	if err := cmp.Or(g.err, g.Validate()); err != nil {
+		return nil, fmt.Errorf("generate profile %q: %w", name, err)
+	}
+	return g.Workload, nil
+}
+
+func findProfile(name string) (Profile, error) {
+	var names []string
+	for _, profile := range List() {
+		if profile.Name == name {
+			return profile, nil
+		}
+		names = append(names, profile.Name)
+	}
+	return Profile{}, fmt.Errorf("unknown profile %q, expected one of %s", name, strings.Join(names, ", "))
+}
+
+func (o Options) validate() error {
+	// Both conditions are false for NaN.
+	isScaleValid := o.Scale > 0 && o.Scale <= maxScale
+	isRateValid := o.ChangeRate > 0 && o.ChangeRate*o.Duration.Seconds() <= maxChangeCount
+	switch {
+	case !isScaleValid:
+		return fmt.Errorf("scale=%v, expected above 0 and at most %d", o.Scale, maxScale)
+	case o.Duration < minDuration || o.Duration > maxDuration:
+		return fmt.Errorf("duration=%v, expected %v to %v", o.Duration, minDuration, maxDuration)
+	case !isRateValid:
+		return fmt.Errorf("change rate=%v, expected above 0 and at most %d changes in %v", o.ChangeRate, maxChangeCount, o.Duration)
+	}
+	return nil
+}
