@@ -176,7 +176,7 @@ func (d *Datapath) openConnections() (err error) {
 		config.Path = ""
 		d.connections, err = conntrack.Open(config)
 	}
-	d.replicator = migration.NewReplicator(d.connections, d.sendControlMessage)
+	d.replicator = migration.NewReplicator(d.connections, conntrack.Now, d.sendControlMessage)
 	return err
 }
 

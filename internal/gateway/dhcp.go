@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"encoding/binary"
 	"net"
 	"net/netip"
@@ -105,7 +106,7 @@ func (l *lease) getReplyType(request *dhcpv4.DHCPv4) dhcpv4.MessageType {
 }
 
 func (r *Request) addNetworkOptions(reply *dhcpv4.DHCPv4, offered *lease) {
-	mtu := min(int(offered.network.MTU), r.MaxMTU)
+	mtu := min(cmp.Or(int(offered.network.MTU), r.MaxMTU), r.MaxMTU)
 	reply.UpdateOption(dhcpv4.OptSubnetMask(toIPNet(offered.subnet).Mask))
 	reply.UpdateOption(dhcpv4.OptRouter(offered.gateway))
 	reply.UpdateOption(dhcpv4.OptGeneric(dhcpv4.OptionInterfaceMTU, binary.BigEndian.AppendUint16(nil, uint16(mtu))))

@@ -28,6 +28,7 @@ type SendFunc func(peer netio.Address, portID uint64, message []byte)
 // A Replicator runs one session per migrating local port. It is safe for concurrent use.
 type Replicator struct {
 	connections *conntrack.Table
+	getTime     func() conntrack.Seconds
 	send        SendFunc
 	running     sync.WaitGroup
 
@@ -36,8 +37,8 @@ type Replicator struct {
 }
 
 // NewReplicator returns a Replicator with no sessions.
-func NewReplicator(connections *conntrack.Table, send SendFunc) *Replicator {
-	return &Replicator{connections: connections, send: send, sessions: make(map[uint64]*session)}
+func NewReplicator(connections *conntrack.Table, getTime func() conntrack.Seconds, send SendFunc) *Replicator {
+	return &Replicator{connections: connections, getTime: getTime, send: send, sessions: make(map[uint64]*session)}
 }
 
 // Close ends all sessions and waits for them. UpdatePort must not be called afterwards.
@@ -105,7 +106,7 @@ func (r *Replicator) HandleMessage(sourceIP [4]byte, portID uint64, message []by
 		if !entry.HasPort(portID) {
 			return false
 		}
-		r.connections.Import(entry, conntrack.Now())
+		r.connections.Import(entry, r.getTime())
 	}
 	r.send(current.peer, portID, appendMessage(nil, sequence, nil))
 	return true

@@ -47,7 +47,7 @@ func (s *session) run(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case <-fullTransfer.C:
-			s.transferEntries(ctx, slices.Collect(s.replicator.connections.Scan(s.portID, conntrack.Now())))
+			s.transferEntries(ctx, slices.Collect(s.replicator.connections.Scan(s.portID, s.replicator.getTime())))
 			fullTransfer.Reset(fullTransferInterval)
 		case entry := <-s.changes:
 			entries := []conntrack.Entry{entry}

@@ -1,0 +1,87 @@
+package netio
+
+import (
+	"bytes"
+	"net/netip"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"norvale.example/fabric/internal/testutil"
+)
+
+func openSocket(t *testing.T) (*Socket, Address) {
+	address := netip.AddrPortFrom(testutil.ReserveLoopback(t).GetAddress(0), 6081)
+	sockets, err := Listen(address, 1)
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, sockets[0].Close()) })
+	return sockets[0], NewAddress(address)
+}
+
+func TestSharedAddressIsExclusive(t *testing.T) {
+	address := netip.AddrPortFrom(testutil.ReserveLoopback(t).GetAddress(0), 6081)
+	sockets, err := Listen(address, 2)
+	require.NoError(t, err)
+	_, err = Listen(address, 2)
+	require.ErrorContains(t, err, "address already in use")
+	for _, socket := range sockets {
+		require.NoError(t, socket.Close())
+	}
+}
+
+func TestDatagramBoundariesSurviveGSOAndGRO(t *testing.T) {
+	socket, address := openSocket(t)
+	failureCount := 0
+	sender, receiver := NewSender([]*Socket{socket}, func(count int) { failureCount += count }), NewReceiver()
+	defer sender.Close()
+	defer receiver.Close()
+
+	var expected, actual [][]byte
+	sender.Reserve(0, address, MaxDatagramSize+1)
+	for index, length := range append(slices.Repeat([]int{100}, maxSegmentCount+3), 40, 40, 100, 1, 30000, 30000, 30000) {
+		expected = append(expected, bytes.Repeat([]byte{byte(index)}, length))
+		copy(sender.Reserve(0, address, length), expected[index])
+	}
+	sender.Flush()
+	require.Equal(t, 1, failureCount)
+	testutil.WaitUntil(t, "all datagrams arrive", func() bool {
+		receiver.Receive(socket)
+		for source, datagram := range receiver.Datagrams() {
+			require.Equal(t, address, source)
+			actual = append(actual, slices.Clone(datagram))
+		}
+		return len(actual) >= len(expected)
+	})
+	require.ElementsMatch(t, expected, actual)
+}
+
+func TestPollerServesQuietSocketBesideBusyOne(t *testing.T) {
+	const busyToken, quietToken = 1, 1<<63 + 2
+	for _, run := range []func(*Poller, Handler) error{(*Poller).RunDedicated, (*Poller).RunShared} {
+		poller, err := NewPoller()
+		require.NoError(t, err)
+		busy, busyAddress := openSocket(t)
+		quiet, quietAddress := openSocket(t)
+		require.NoError(t, poller.Add(busy.FD(), busyToken))
+		require.NoError(t, poller.Add(quiet.FD(), quietToken))
+		require.NoError(t, busy.SendTo([]byte("never read"), busyAddress))
+
+		results := make(chan error, 2)
+		go func() {
+			roundCount := 0
+			results <- run(poller, func(token uint64) bool {
+				if roundCount++; roundCount == 100 {
+					results <- quiet.SendTo([]byte("datagram"), quietAddress)
+				}
+				if token == quietToken {
+					poller.Stop()
+				}
+				return true
+			})
+		}()
+		require.NoError(t, testutil.Receive(t, results))
+		require.NoError(t, testutil.Receive(t, results))
+		poller.Close()
+	}
+}
