@@ -29,6 +29,18 @@ type HostDifference struct {
 	Unexpected       []TableEntry `json:"unexpected" doc:"Installed entries that are not in the target."`
 }
 
+// A HostImpact summarizes what releasing a restore would change on one switch. A modified entry counts
+// as both added and removed.
+type HostImpact struct {
+	Host              string   `json:"host"`
+	Error             string   `json:"error,omitzero" doc:"Why the switch's table could not be read. The other fields are then unknown."`
+	InstalledVersion  uint64   `json:"installed_version,omitzero"`
+	AddedEntryCount   int      `json:"added_entry_count"`
+	RemovedEntryCount int      `json:"removed_entry_count"`
+	AddedRules        []string `json:"added_rules,omitzero" doc:"Each is tenant/network/rule."`
+	RemovedRules      []string `json:"removed_rules,omitzero"`
+}
+
 // A Connection is an entry of a switch's connection table.
 type Connection struct {
 	InitiatorPortID       uint64 `json:"initiator_port_id"`

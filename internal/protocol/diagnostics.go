@@ -1,7 +1,6 @@
 package protocol
 
 import (
-	"encoding/json"
 	"fmt"
 
 	"norvale.example/fabric/internal/flowtable"
@@ -43,18 +42,4 @@ func (r *DiagnosticResponse) DecodeSegments(known []*flowtable.EntrySet) (map[ui
 		installed[segment.NetworkID()] = segment
 	}
 	return installed, nil
-}
-
-// AnswerTraceRequest returns the flowtable.Decision of table for the request's flow, in JSON.
-func AnswerTraceRequest(table *flowtable.Table, request *DiagnosticRequest) *DiagnosticResponse {
-	response := &DiagnosticResponse{Id: request.Id, Version: table.Version()}
-	var flow flowtable.Flow
-	err := json.Unmarshal(request.Flow, &flow)
-	if err == nil {
-		response.Body, err = json.Marshal(table.Decide(&flow))
-	}
-	if err != nil {
-		response.Error = fmt.Sprintf("trace flow: %v", err)
-	}
-	return response
 }

@@ -770,8 +770,8 @@ type DiagnosticRequest struct {
 	Kind  DiagnosticKind         `protobuf:"varint,2,opt,name=kind,proto3,enum=fabric.protocol.DiagnosticKind" json:"kind,omitempty"`
 	// TABLE: the response omits the entries of segments that have these digests.
 	KnownSegments []*SegmentDigest `protobuf:"bytes,3,rep,name=known_segments,json=knownSegments,proto3" json:"known_segments,omitempty"`
-	// TRACE: a flowtable.Flow in JSON.
-	Flow          []byte `protobuf:"bytes,4,opt,name=flow,proto3" json:"flow,omitempty"`
+	// TRACE: the packet.
+	Flow          *Flow `protobuf:"bytes,4,opt,name=flow,proto3" json:"flow,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -827,11 +827,260 @@ func (x *DiagnosticRequest) GetKnownSegments() []*SegmentDigest {
 	return nil
 }
 
-func (x *DiagnosticRequest) GetFlow() []byte {
+func (x *DiagnosticRequest) GetFlow() *Flow {
 	if x != nil {
 		return x.Flow
 	}
 	return nil
+}
+
+// Flow has the fields of a flowtable.Flow.
+type Flow struct {
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	SourcePortId      uint64                 `protobuf:"varint,1,opt,name=source_port_id,json=sourcePortId,proto3" json:"source_port_id,omitempty"`
+	SourceMac         []byte                 `protobuf:"bytes,2,opt,name=source_mac,json=sourceMac,proto3" json:"source_mac,omitempty"`
+	TunnelSource      []byte                 `protobuf:"bytes,3,opt,name=tunnel_source,json=tunnelSource,proto3" json:"tunnel_source,omitempty"`
+	DestinationPortId uint64                 `protobuf:"varint,4,opt,name=destination_port_id,json=destinationPortId,proto3" json:"destination_port_id,omitempty"`
+	SourceIp          []byte                 `protobuf:"bytes,5,opt,name=source_ip,json=sourceIp,proto3" json:"source_ip,omitempty"`
+	DestinationIp     []byte                 `protobuf:"bytes,6,opt,name=destination_ip,json=destinationIp,proto3" json:"destination_ip,omitempty"`
+	Protocol          uint32                 `protobuf:"varint,7,opt,name=protocol,proto3" json:"protocol,omitempty"`
+	SourcePort        uint32                 `protobuf:"varint,8,opt,name=source_port,json=sourcePort,proto3" json:"source_port,omitempty"`
+	DestinationPort   uint32                 `protobuf:"varint,9,opt,name=destination_port,json=destinationPort,proto3" json:"destination_port,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *Flow) Reset() {
+	*x = Flow{}
+	mi := &file_internal_protocol_stream_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Flow) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Flow) ProtoMessage() {}
+
+func (x *Flow) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_stream_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Flow.ProtoReflect.Descriptor instead.
+func (*Flow) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_stream_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Flow) GetSourcePortId() uint64 {
+	if x != nil {
+		return x.SourcePortId
+	}
+	return 0
+}
+
+func (x *Flow) GetSourceMac() []byte {
+	if x != nil {
+		return x.SourceMac
+	}
+	return nil
+}
+
+func (x *Flow) GetTunnelSource() []byte {
+	if x != nil {
+		return x.TunnelSource
+	}
+	return nil
+}
+
+func (x *Flow) GetDestinationPortId() uint64 {
+	if x != nil {
+		return x.DestinationPortId
+	}
+	return 0
+}
+
+func (x *Flow) GetSourceIp() []byte {
+	if x != nil {
+		return x.SourceIp
+	}
+	return nil
+}
+
+func (x *Flow) GetDestinationIp() []byte {
+	if x != nil {
+		return x.DestinationIp
+	}
+	return nil
+}
+
+func (x *Flow) GetProtocol() uint32 {
+	if x != nil {
+		return x.Protocol
+	}
+	return 0
+}
+
+func (x *Flow) GetSourcePort() uint32 {
+	if x != nil {
+		return x.SourcePort
+	}
+	return 0
+}
+
+func (x *Flow) GetDestinationPort() uint32 {
+	if x != nil {
+		return x.DestinationPort
+	}
+	return 0
+}
+
+// Decision is a table's verdict for a Flow.
+type Decision struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Empty if the packet is delivered.
+	DropReason string `protobuf:"bytes,1,opt,name=drop_reason,json=dropReason,proto3" json:"drop_reason,omitempty"`
+	// The remaining fields are set only if the table has a path for the packet.
+	DestinationPortId uint64     `protobuf:"varint,2,opt,name=destination_port_id,json=destinationPortId,proto3" json:"destination_port_id,omitempty"`
+	Egress            *RuleMatch `protobuf:"bytes,3,opt,name=egress,proto3" json:"egress,omitempty"`
+	Ingress           *RuleMatch `protobuf:"bytes,4,opt,name=ingress,proto3" json:"ingress,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *Decision) Reset() {
+	*x = Decision{}
+	mi := &file_internal_protocol_stream_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Decision) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Decision) ProtoMessage() {}
+
+func (x *Decision) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_stream_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Decision.ProtoReflect.Descriptor instead.
+func (*Decision) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_stream_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *Decision) GetDropReason() string {
+	if x != nil {
+		return x.DropReason
+	}
+	return ""
+}
+
+func (x *Decision) GetDestinationPortId() uint64 {
+	if x != nil {
+		return x.DestinationPortId
+	}
+	return 0
+}
+
+func (x *Decision) GetEgress() *RuleMatch {
+	if x != nil {
+		return x.Egress
+	}
+	return nil
+}
+
+func (x *Decision) GetIngress() *RuleMatch {
+	if x != nil {
+		return x.Ingress
+	}
+	return nil
+}
+
+type RuleMatch struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	NetworkId uint64                 `protobuf:"varint,1,opt,name=network_id,json=networkId,proto3" json:"network_id,omitempty"`
+	Action    string                 `protobuf:"bytes,2,opt,name=action,proto3" json:"action,omitempty"`
+	// Empty if the default action decided.
+	Name          string `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
+	Priority      uint32 `protobuf:"varint,4,opt,name=priority,proto3" json:"priority,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RuleMatch) Reset() {
+	*x = RuleMatch{}
+	mi := &file_internal_protocol_stream_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RuleMatch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RuleMatch) ProtoMessage() {}
+
+func (x *RuleMatch) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_stream_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RuleMatch.ProtoReflect.Descriptor instead.
+func (*RuleMatch) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_stream_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *RuleMatch) GetNetworkId() uint64 {
+	if x != nil {
+		return x.NetworkId
+	}
+	return 0
+}
+
+func (x *RuleMatch) GetAction() string {
+	if x != nil {
+		return x.Action
+	}
+	return ""
+}
+
+func (x *RuleMatch) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *RuleMatch) GetPriority() uint32 {
+	if x != nil {
+		return x.Priority
+	}
+	return 0
 }
 
 type DiagnosticResponse struct {
@@ -842,15 +1091,17 @@ type DiagnosticResponse struct {
 	Version uint64 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
 	// TABLE: every installed segment.
 	Segments []*SegmentDigest `protobuf:"bytes,4,rep,name=segments,proto3" json:"segments,omitempty"`
-	// TABLE: concatenated segment additions. Other kinds: JSON.
-	Body          []byte `protobuf:"bytes,5,opt,name=body,proto3" json:"body,omitempty"`
+	// TABLE: concatenated segment additions. CONNECTIONS and COUNTERS: the API's JSON.
+	Body []byte `protobuf:"bytes,5,opt,name=body,proto3" json:"body,omitempty"`
+	// TRACE: the verdict.
+	Decision      *Decision `protobuf:"bytes,6,opt,name=decision,proto3" json:"decision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DiagnosticResponse) Reset() {
 	*x = DiagnosticResponse{}
-	mi := &file_internal_protocol_stream_proto_msgTypes[11]
+	mi := &file_internal_protocol_stream_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -862,7 +1113,7 @@ func (x *DiagnosticResponse) String() string {
 func (*DiagnosticResponse) ProtoMessage() {}
 
 func (x *DiagnosticResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_stream_proto_msgTypes[11]
+	mi := &file_internal_protocol_stream_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -875,7 +1126,7 @@ func (x *DiagnosticResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiagnosticResponse.ProtoReflect.Descriptor instead.
 func (*DiagnosticResponse) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_stream_proto_rawDescGZIP(), []int{11}
+	return file_internal_protocol_stream_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *DiagnosticResponse) GetId() uint64 {
@@ -913,6 +1164,13 @@ func (x *DiagnosticResponse) GetBody() []byte {
 	return nil
 }
 
+func (x *DiagnosticResponse) GetDecision() *Decision {
+	if x != nil {
+		return x.Decision
+	}
+	return nil
+}
+
 // CertificateRequest asks for a new certificate with the identity of the stream's certificate.
 type CertificateRequest struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
@@ -923,7 +1181,7 @@ type CertificateRequest struct {
 
 func (x *CertificateRequest) Reset() {
 	*x = CertificateRequest{}
-	mi := &file_internal_protocol_stream_proto_msgTypes[12]
+	mi := &file_internal_protocol_stream_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -935,7 +1193,7 @@ func (x *CertificateRequest) String() string {
 func (*CertificateRequest) ProtoMessage() {}
 
 func (x *CertificateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_stream_proto_msgTypes[12]
+	mi := &file_internal_protocol_stream_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -948,7 +1206,7 @@ func (x *CertificateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CertificateRequest.ProtoReflect.Descriptor instead.
 func (*CertificateRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_stream_proto_rawDescGZIP(), []int{12}
+	return file_internal_protocol_stream_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CertificateRequest) GetSigningRequestPem() []byte {
@@ -968,7 +1226,7 @@ type CertificateResponse struct {
 
 func (x *CertificateResponse) Reset() {
 	*x = CertificateResponse{}
-	mi := &file_internal_protocol_stream_proto_msgTypes[13]
+	mi := &file_internal_protocol_stream_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -980,7 +1238,7 @@ func (x *CertificateResponse) String() string {
 func (*CertificateResponse) ProtoMessage() {}
 
 func (x *CertificateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_stream_proto_msgTypes[13]
+	mi := &file_internal_protocol_stream_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -993,7 +1251,7 @@ func (x *CertificateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CertificateResponse.ProtoReflect.Descriptor instead.
 func (*CertificateResponse) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_stream_proto_rawDescGZIP(), []int{13}
+	return file_internal_protocol_stream_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CertificateResponse) GetCertificatePem() []byte {
@@ -1071,18 +1329,43 @@ const file_internal_protocol_stream_proto_rawDesc = "" +
 	"\n" +
 	"Disconnect\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12)\n" +
-	"\x10redirect_address\x18\x02 \x01(\tR\x0fredirectAddress\"\xb3\x01\n" +
+	"\x10redirect_address\x18\x02 \x01(\tR\x0fredirectAddress\"\xca\x01\n" +
 	"\x11DiagnosticRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x123\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x1f.fabric.protocol.DiagnosticKindR\x04kind\x12E\n" +
-	"\x0eknown_segments\x18\x03 \x03(\v2\x1e.fabric.protocol.SegmentDigestR\rknownSegments\x12\x12\n" +
-	"\x04flow\x18\x04 \x01(\fR\x04flow\"\xa4\x01\n" +
+	"\x0eknown_segments\x18\x03 \x03(\v2\x1e.fabric.protocol.SegmentDigestR\rknownSegments\x12)\n" +
+	"\x04flow\x18\x04 \x01(\v2\x15.fabric.protocol.FlowR\x04flow\"\xcc\x02\n" +
+	"\x04Flow\x12$\n" +
+	"\x0esource_port_id\x18\x01 \x01(\x04R\fsourcePortId\x12\x1d\n" +
+	"\n" +
+	"source_mac\x18\x02 \x01(\fR\tsourceMac\x12#\n" +
+	"\rtunnel_source\x18\x03 \x01(\fR\ftunnelSource\x12.\n" +
+	"\x13destination_port_id\x18\x04 \x01(\x04R\x11destinationPortId\x12\x1b\n" +
+	"\tsource_ip\x18\x05 \x01(\fR\bsourceIp\x12%\n" +
+	"\x0edestination_ip\x18\x06 \x01(\fR\rdestinationIp\x12\x1a\n" +
+	"\bprotocol\x18\a \x01(\rR\bprotocol\x12\x1f\n" +
+	"\vsource_port\x18\b \x01(\rR\n" +
+	"sourcePort\x12)\n" +
+	"\x10destination_port\x18\t \x01(\rR\x0fdestinationPort\"\xc5\x01\n" +
+	"\bDecision\x12\x1f\n" +
+	"\vdrop_reason\x18\x01 \x01(\tR\n" +
+	"dropReason\x12.\n" +
+	"\x13destination_port_id\x18\x02 \x01(\x04R\x11destinationPortId\x122\n" +
+	"\x06egress\x18\x03 \x01(\v2\x1a.fabric.protocol.RuleMatchR\x06egress\x124\n" +
+	"\aingress\x18\x04 \x01(\v2\x1a.fabric.protocol.RuleMatchR\aingress\"r\n" +
+	"\tRuleMatch\x12\x1d\n" +
+	"\n" +
+	"network_id\x18\x01 \x01(\x04R\tnetworkId\x12\x16\n" +
+	"\x06action\x18\x02 \x01(\tR\x06action\x12\x12\n" +
+	"\x04name\x18\x03 \x01(\tR\x04name\x12\x1a\n" +
+	"\bpriority\x18\x04 \x01(\rR\bpriority\"\xdb\x01\n" +
 	"\x12DiagnosticResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\x04R\aversion\x12:\n" +
 	"\bsegments\x18\x04 \x03(\v2\x1e.fabric.protocol.SegmentDigestR\bsegments\x12\x12\n" +
-	"\x04body\x18\x05 \x01(\fR\x04body\"D\n" +
+	"\x04body\x18\x05 \x01(\fR\x04body\x125\n" +
+	"\bdecision\x18\x06 \x01(\v2\x19.fabric.protocol.DecisionR\bdecision\"D\n" +
 	"\x12CertificateRequest\x12.\n" +
 	"\x13signing_request_pem\x18\x01 \x01(\fR\x11signingRequestPem\"T\n" +
 	"\x13CertificateResponse\x12'\n" +
@@ -1108,7 +1391,7 @@ func file_internal_protocol_stream_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_protocol_stream_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_protocol_stream_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_internal_protocol_stream_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_internal_protocol_stream_proto_goTypes = []any{
 	(DiagnosticKind)(0),         // 0: fabric.protocol.DiagnosticKind
 	(*SwitchMessage)(nil),       // 1: fabric.protocol.SwitchMessage
@@ -1122,31 +1405,38 @@ var file_internal_protocol_stream_proto_goTypes = []any{
 	(*ReplicaList)(nil),         // 9: fabric.protocol.ReplicaList
 	(*Disconnect)(nil),          // 10: fabric.protocol.Disconnect
 	(*DiagnosticRequest)(nil),   // 11: fabric.protocol.DiagnosticRequest
-	(*DiagnosticResponse)(nil),  // 12: fabric.protocol.DiagnosticResponse
-	(*CertificateRequest)(nil),  // 13: fabric.protocol.CertificateRequest
-	(*CertificateResponse)(nil), // 14: fabric.protocol.CertificateResponse
+	(*Flow)(nil),                // 12: fabric.protocol.Flow
+	(*Decision)(nil),            // 13: fabric.protocol.Decision
+	(*RuleMatch)(nil),           // 14: fabric.protocol.RuleMatch
+	(*DiagnosticResponse)(nil),  // 15: fabric.protocol.DiagnosticResponse
+	(*CertificateRequest)(nil),  // 16: fabric.protocol.CertificateRequest
+	(*CertificateResponse)(nil), // 17: fabric.protocol.CertificateResponse
 }
 var file_internal_protocol_stream_proto_depIdxs = []int32{
 	3,  // 0: fabric.protocol.SwitchMessage.hello:type_name -> fabric.protocol.Hello
 	6,  // 1: fabric.protocol.SwitchMessage.entry_hashes:type_name -> fabric.protocol.EntryHashes
 	8,  // 2: fabric.protocol.SwitchMessage.acknowledgment:type_name -> fabric.protocol.Acknowledgment
-	12, // 3: fabric.protocol.SwitchMessage.diagnostic_response:type_name -> fabric.protocol.DiagnosticResponse
-	13, // 4: fabric.protocol.SwitchMessage.certificate_request:type_name -> fabric.protocol.CertificateRequest
+	15, // 3: fabric.protocol.SwitchMessage.diagnostic_response:type_name -> fabric.protocol.DiagnosticResponse
+	16, // 4: fabric.protocol.SwitchMessage.certificate_request:type_name -> fabric.protocol.CertificateRequest
 	7,  // 5: fabric.protocol.ReplicaMessage.delta:type_name -> fabric.protocol.Delta
 	5,  // 6: fabric.protocol.ReplicaMessage.entry_hash_request:type_name -> fabric.protocol.EntryHashRequest
 	9,  // 7: fabric.protocol.ReplicaMessage.replica_list:type_name -> fabric.protocol.ReplicaList
 	10, // 8: fabric.protocol.ReplicaMessage.disconnect:type_name -> fabric.protocol.Disconnect
 	11, // 9: fabric.protocol.ReplicaMessage.diagnostic_request:type_name -> fabric.protocol.DiagnosticRequest
-	14, // 10: fabric.protocol.ReplicaMessage.certificate_response:type_name -> fabric.protocol.CertificateResponse
+	17, // 10: fabric.protocol.ReplicaMessage.certificate_response:type_name -> fabric.protocol.CertificateResponse
 	4,  // 11: fabric.protocol.Hello.segments:type_name -> fabric.protocol.SegmentDigest
 	0,  // 12: fabric.protocol.DiagnosticRequest.kind:type_name -> fabric.protocol.DiagnosticKind
 	4,  // 13: fabric.protocol.DiagnosticRequest.known_segments:type_name -> fabric.protocol.SegmentDigest
-	4,  // 14: fabric.protocol.DiagnosticResponse.segments:type_name -> fabric.protocol.SegmentDigest
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	12, // 14: fabric.protocol.DiagnosticRequest.flow:type_name -> fabric.protocol.Flow
+	14, // 15: fabric.protocol.Decision.egress:type_name -> fabric.protocol.RuleMatch
+	14, // 16: fabric.protocol.Decision.ingress:type_name -> fabric.protocol.RuleMatch
+	4,  // 17: fabric.protocol.DiagnosticResponse.segments:type_name -> fabric.protocol.SegmentDigest
+	13, // 18: fabric.protocol.DiagnosticResponse.decision:type_name -> fabric.protocol.Decision
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_stream_proto_init() }
@@ -1160,7 +1450,7 @@ func file_internal_protocol_stream_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_stream_proto_rawDesc), len(file_internal_protocol_stream_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   14,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
