@@ -61,18 +61,18 @@ func (f *fixture) commit(operations ...string) Result {
 	return result
 }
 
-func (f *fixture) expectRejection(code ErrorCode, operations ...string) *Error {
+func (f *fixture) expectRejection(code ErrorCode, operations ...string) Error {
 	f.t.Helper()
 	_, err := f.Apply(f.newCommand("", operations...))
 	return requireCode(f.t, code, err)
 }
 
-func requireCode(t *testing.T, expected ErrorCode, err error) *Error {
+func requireCode(t *testing.T, expected ErrorCode, err error) Error {
 	t.Helper()
 	var rejection *Error
 	require.ErrorAs(t, err, &rejection)
 	require.Equal(t, expected, rejection.Code, rejection.Message)
-	return rejection
+	return *rejection
 }
 
 // createActor creates a token whose secret is its name, and returns a fixture that uses it.
