@@ -1,0 +1,54 @@
+package report
+
+import (
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"text/tabwriter"
+)
+
+// WriteSummary prints the main figures and the verdict of each check.
+func (r *Report) WriteSummary(output io.Writer) {
+	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	defer table.Flush()
+
+	fmt.Fprintln(table, "CHECK\tSTATUS\tCHECKED\tVIOLATIONS")
+	for _, check := range r.Checks {
+		fmt.Fprintf(table, "%s\t%s\t%d\t%d\n", check.Name, check.Status, check.CheckedCount, check.ViolationCount)
+	}
+
+	fmt.Fprintln(table, "\nLATENCY (ms)\tCOUNT\tP50\tP99\tMAX")
+	writeDistributions(table, "", map[string]Distribution{"enforcement": r.Latency})
+	writeDistributions(table, "  label ", r.LatencyByLabel)
+	writeDistributions(table, "  span ", r.LatencyBySpan)
+	writeDistributions(table, "  stage ", r.LatencyByStage)
+	writeDistributions(table, "", map[string]Distribution{"catch-up": r.CatchUp})
+
+	fmt.Fprintln(table, "\nROLE\tNODES\tTOTAL CORES\tMAX RSS (MiB)\tMEAN PSS (MiB)")
+	for _, role := range slices.Sorted(maps.Keys(r.Resources)) {
+		resources := r.Resources[role]
+		fmt.Fprintf(table, "%s\t%d\t%.2f\t%.1f\t%.1f\n", role, resources.NodeCount, resources.TotalCores, resources.MaxPeakRSS, resources.MeanPSS)
+	}
+
+	fmt.Fprintf(table, "\nhosts: %d, with %d installed entries\n", r.HostCount, r.InstalledEntryCount)
+	fmt.Fprintf(table, "changes: %d (%d failed, %d missed), %.0f/s of %.0f/s offered\n",
+		r.ChangeCount, r.FailedChangeCount, r.MissedChangeCount, r.AchievedChangeRate, r.OfferedChangeRate)
+	fmt.Fprintf(table, "packets: %d, background %.0f/s of %.0f/s offered", r.CheckedPacketCount, r.AchievedPacketRate, r.OfferedPacketRate)
+	for _, outcome := range slices.Sorted(maps.Keys(r.PacketCounts)) {
+		fmt.Fprintf(table, ", %d %s", r.PacketCounts[outcome], outcome)
+	}
+	fmt.Fprintf(table, "\nviolations: %d\n", r.ViolationCount)
+	for _, check := range r.Checks {
+		for _, message := range check.Messages {
+			fmt.Fprintf(table, "%s: %s\n", check.Name, message)
+		}
+	}
+}
+
+func writeDistributions(table io.Writer, prefix string, distributions map[string]Distribution) {
+	for _, name := range slices.Sorted(maps.Keys(distributions)) {
+		d := distributions[name]
+		fmt.Fprintf(table, "%s%s\t%d\t%.2f\t%.2f\t%.2f\n", prefix, name, d.Count, d.P50, d.P99, d.Max)
+	}
+}
