@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"norvale.example/fabric/internal/lab/injection"
 	"norvale.example/fabric/internal/lab/partition"
 	"norvale.example/fabric/internal/lab/process"
 )
@@ -146,7 +147,7 @@ func (node *Node) startProcess(arguments []string) (*process.Process, error) {
 		return nil, err
 	}
 	// Of two definitions of a variable, a Go program uses the first.
-	environment := slices.Concat(node.Environment, os.Environ())
+	environment := slices.Concat(node.Environment, injection.GetEnvironment(node.Directory), os.Environ())
 	return node.launcher.Start(process.Command{Program: node.Program, Arguments: arguments, Environment: environment, LogFile: node.LogFile})
 }
 

@@ -91,6 +91,13 @@ func (endpoint *Endpoint) Unblock(direction Direction) error {
 	return endpoint.addBlocks(direction, -1)
 }
 
+// GetAddress returns the endpoint's current address.
+func (endpoint *Endpoint) GetAddress() netip.AddrPort {
+	endpoint.channel.installMutex.Lock()
+	defer endpoint.channel.installMutex.Unlock()
+	return endpoint.address
+}
+
 // SetAddress changes the address of an endpoint whose process is not running.
 func (endpoint *Endpoint) SetAddress(address netip.AddrPort) {
 	endpoint.channel.installMutex.Lock()

@@ -1,0 +1,69 @@
+package runner
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"runtime"
+	"strconv"
+	"time"
+
+	"norvale.example/fabric/internal/lab/cluster"
+)
+
+const maxTimeBoundFactor = 1000
+
+// Config describes a run, or one shard of it.
+type Config struct {
+	WorkloadDirectory, OutputDirectory string
+	// ProgramDirectory, ReplicaCount and SwitchNiceIncrement are those of cluster.Config.
+	ProgramDirectory                  string
+	ReplicaCount, SwitchNiceIncrement int
+	// StoreDirectory gets a temporary subdirectory with the switches' table stores. The default is
+	// OutputDirectory.
+	StoreDirectory string
+	// TimeBoundFactor multiplies the time bounds of the checks and the lab's timeouts. The default is 1.
+	TimeBoundFactor float64
+	// ProfileReplicas saves a CPU profile of each replica in OutputDirectory.
+	ProfileReplicas bool
+
+	// Addresses holds the IP address or host name of each shard. It is empty on a single machine.
+	Addresses  []string
+	ShardIndex int
+	// SecretFile authenticates the shards to each other. Without it, knowing the workload suffices.
+	SecretFile string
+
+	// Progress receives a line for each stage, and every few seconds. It may be nil.
+	Progress io.Writer
+}
+
+// complete fills in the defaults and validates config.
+func (config *Config) complete() (err error) {
+	config.Progress = cmp.Or(config.Progress, io.Discard)
+	config.TimeBoundFactor = cmp.Or(config.TimeBoundFactor, 1)
+	if isInRange := config.TimeBoundFactor >= 1 && config.TimeBoundFactor <= maxTimeBoundFactor; !isInRange {
+		return fmt.Errorf("time bound factor is %v, expected 1 to %d", config.TimeBoundFactor, maxTimeBoundFactor)
+	}
+	if config.ShardIndex < 0 || config.ShardIndex >= config.getShardCount() {
+		return fmt.Errorf("shard index is %d, expected 0 to %d with %d addresses", config.ShardIndex, config.getShardCount()-1, len(config.Addresses))
+	}
+	if config.ProgramDirectory == "" {
+		config.ProgramDirectory, err = cluster.GetDefaultProgramDirectory()
+	}
+	return err
+}
+
+func (config *Config) getShardCount() int { return max(1, len(config.Addresses)) }
+
+func (config *Config) scaleTimeout(timeout time.Duration) time.Duration {
+	return time.Duration(float64(timeout) * config.TimeBoundFactor)
+}
+
+// listSettings returns the conditions of the run that its report must state.
+func (config *Config) listSettings() map[string]string {
+	return map[string]string{
+		"cpu_count":             strconv.Itoa(runtime.NumCPU()),
+		"store_directory":       cmp.Or(config.StoreDirectory, "output directory"),
+		"switch_nice_increment": strconv.Itoa(config.SwitchNiceIncrement),
+	}
+}

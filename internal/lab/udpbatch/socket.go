@@ -1,0 +1,167 @@
+// Package udpbatch is the lab's UDP socket: it sends and receives in batches without allocating,
+// and reports the kernel's arrival time of each datagram.
+//
+// The owner polls the socket, so a sender never pays for waking the lab, and a delay of the lab
+// changes no recorded arrival time.
+package udpbatch
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"net/netip"
+	"os"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"norvale.example/fabric/internal/lab/clock"
+)
+
+const (
+	batchSize = 64
+	// maxDatagramSize exceeds every datagram that the lab expects. Longer ones are truncated.
+	maxDatagramSize = 192
+	// bufferSize is capped by net.core.rmem_max.
+	bufferSize = 64 << 20
+)
+
+// messageHeader is struct mmsghdr.
+type messageHeader struct {
+	unix.Msghdr
+	length uint32
+}
+
+// socketAddress is struct sockaddr_in.
+type socketAddress struct {
+	family uint16
+	port   [2]byte
+	ip     [4]byte
+	_      [8]byte
+}
+
+// timestampMessage is the control message of SO_TIMESTAMPNS.
+type timestampMessage struct {
+	_    unix.Cmsghdr
+	time unix.Timespec
+}
+
+// A batch holds the arguments of sendmmsg or recvmmsg.
+type batch struct {
+	headers    [batchSize]messageHeader
+	vectors    [batchSize]unix.Iovec
+	addresses  [batchSize]socketAddress
+	timestamps [batchSize]timestampMessage
+	buffers    [batchSize][maxDatagramSize]byte
+}
+
+// A Socket is a bound IPv4 UDP socket. Only GetDropCount may be called concurrently.
+type Socket struct {
+	Address netip.AddrPort
+
+	descriptor         int
+	outgoing, incoming batch
+	queuedCount        int
+}
+
+// Listen binds address. Port 0 selects a free port.
+func Listen(address netip.AddrPort) (*Socket, error) {
+	descriptor, err := unix.Socket(unix.AF_INET, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC, 0)
+	if err != nil {
+		return nil, os.NewSyscallError("socket", err)
+	}
+	err = errors.Join(
+		unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_RCVBUF, bufferSize),
+		unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1),
+		unix.Bind(descriptor, &unix.SockaddrInet4{Addr: address.Addr().As4(), Port: int(address.Port())}))
+	bound, nameErr := unix.Getsockname(descriptor)
+	if err := errors.Join(err, nameErr); err != nil {
+		return nil, errors.Join(fmt.Errorf("listen on UDP address %s: %w", address, err), unix.Close(descriptor))
+	}
+	socket := &Socket{Address: netip.AddrPortFrom(address.Addr(), uint16(bound.(*unix.SockaddrInet4).Port)), descriptor: descriptor}
+	for index := range batchSize {
+		socket.outgoing.linkMessage(index)
+		socket.incoming.linkMessage(index)
+		socket.incoming.headers[index].Control = (*byte)(unsafe.Pointer(&socket.incoming.timestamps[index]))
+		socket.incoming.headers[index].SetControllen(int(unsafe.Sizeof(timestampMessage{})))
+	}
+	return socket, nil
+}
+
+// Close releases the socket.
+func (socket *Socket) Close() error { return unix.Close(socket.descriptor) }
+
+// Queue copies a datagram into the outgoing batch, and sends the batch if it is full.
+func (socket *Socket) Queue(data []byte, destination netip.AddrPort) error {
+	index, outgoing := socket.queuedCount, &socket.outgoing
+	outgoing.vectors[index].SetLen(copy(outgoing.buffers[index][:], data))
+	outgoing.addresses[index] = socketAddress{family: unix.AF_INET, ip: destination.Addr().As4()}
+	binary.BigEndian.PutUint16(outgoing.addresses[index].port[:], destination.Port())
+	if socket.queuedCount++; socket.queuedCount == batchSize {
+		return socket.Flush()
+	}
+	return nil
+}
+
+// Flush sends the outgoing batch.
+func (socket *Socket) Flush() error {
+	headers := socket.outgoing.headers[:socket.queuedCount]
+	socket.queuedCount = 0
+	for len(headers) > 0 {
+		sentCount, errno := socket.transferBatch(unix.SYS_SENDMMSG, headers, 0)
+		if errno != 0 && errno != unix.EINTR {
+			return os.NewSyscallError("sendmmsg", errno)
+		}
+		headers = headers[sentCount:]
+	}
+	return nil
+}
+
+// Drain calls handle for each datagram that has arrived. It does not block. data is valid only
+// during the call.
+func (socket *Socket) Drain(handle func(data []byte, source netip.AddrPort, arrival time.Duration)) error {
+	incoming := &socket.incoming
+	for {
+		receivedCount, errno := socket.transferBatch(unix.SYS_RECVMMSG, incoming.headers[:], unix.MSG_DONTWAIT)
+		if errno == unix.EAGAIN {
+			return nil
+		} else if errno != 0 {
+			return os.NewSyscallError("recvmmsg", errno)
+		}
+		unixOffset := clock.GetUnixOffset()
+		for index := range receivedCount {
+			address := &incoming.addresses[index]
+			source := netip.AddrPortFrom(netip.AddrFrom4(address.ip), binary.BigEndian.Uint16(address.port[:]))
+			handle(incoming.buffers[index][:incoming.headers[index].length], source, time.Duration(incoming.timestamps[index].time.Nano())-unixOffset)
+		}
+		if receivedCount < batchSize {
+			return nil
+		}
+	}
+}
+
+// GetDropCount returns the number of datagrams that did not fit in the receive buffer.
+func (socket *Socket) GetDropCount() (uint64, error) {
+	var memoryInfo [unix.SK_MEMINFO_VARS]uint32
+	size := uint32(unsafe.Sizeof(memoryInfo))
+	_, _, errno := unix.Syscall6(unix.SYS_GETSOCKOPT, uintptr(socket.descriptor), unix.SOL_SOCKET, unix.SO_MEMINFO,
+		uintptr(unsafe.Pointer(&memoryInfo)), uintptr(unsafe.Pointer(&size)), 0)
+	if errno != 0 {
+		return 0, os.NewSyscallError("getsockopt SO_MEMINFO", errno)
+	}
+	return uint64(memoryInfo[unix.SK_MEMINFO_DROPS]), nil
+}
+
+func (socket *Socket) transferBatch(systemCall uintptr, headers []messageHeader, flags uintptr) (int, unix.Errno) {
+	count, _, errno := unix.Syscall6(systemCall, uintptr(socket.descriptor), uintptr(unsafe.Pointer(&headers[0])), uintptr(len(headers)), flags, 0, 0)
+	return max(0, int(count)), errno
+}
+
+func (b *batch) linkMessage(index int) {
+	b.vectors[index].Base = &b.buffers[index][0]
+	b.vectors[index].SetLen(maxDatagramSize)
+	b.headers[index].Msghdr = unix.Msghdr{
+		Name: (*byte)(unsafe.Pointer(&b.addresses[index])), Namelen: unix.SizeofSockaddrInet4, Iov: &b.vectors[index], Iovlen: 1,
+	}
+}
