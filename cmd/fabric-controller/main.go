@@ -1,0 +1,37 @@
+// Command fabric-controller is one replica of the fabric's controller.
+package main
+
+import (
+	"github.com/spf13/cobra"
+
+	"norvale.example/fabric/internal/api"
+	"norvale.example/fabric/internal/controller"
+	"norvale.example/fabric/internal/daemon"
+	"norvale.example/fabric/internal/pki"
+)
+
+func main() {
+	root := &cobra.Command{Use: "fabric-controller", Short: "One replica of the fabric's controller"}
+	directory := root.PersistentFlags().String("data-directory", "/var/lib/fabric-controller", "directory of the replica's credentials, settings and log")
+	root.AddCommand(newInitCommand(directory), newJoinCommand(directory), newRunCommand(directory))
+	daemon.Main(root)
+}
+
+func newRunCommand(directory *string) *cobra.Command {
+	var config controller.Config
+	command := &cobra.Command{
+		Use:   "run",
+		Short: "Run the replica that init or join prepared",
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			config.Directory = *directory
+			return controller.Run(command.Context(), config)
+		},
+	}
+	config.Logger = daemon.AddLogFlag(command)
+	flags := command.Flags()
+	flags.StringVar(&config.MonitoringAddress, "monitoring-address", "", "IP:port for /metrics, /livez and /readyz over plain HTTP, without a token")
+	flags.IntVar(&config.TenantRateLimit, "tenant-rate-limit", api.DefaultTenantRateLimit, "transactions per second of a tenant's tokens, unless its quota sets a rate")
+	flags.DurationVar(&config.CertificateLifetime, "certificate-lifetime", pki.DefaultLifetime, "validity of the certificates that this replica signs")
+	return command
+}

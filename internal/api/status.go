@@ -1,0 +1,150 @@
+package api
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/go-json-experiment/json"
+
+	"norvale.example/fabric/client"
+	"norvale.example/fabric/internal/intent"
+	"norvale.example/fabric/internal/peer"
+)
+
+const (
+	// statusTimeout lets the status route answer within a second although replicas are unreachable.
+	statusTimeout              = 800 * time.Millisecond
+	replicaReportFormatVersion = 1
+)
+
+// A replicaReport is a replica's answer to a peer.KindStatus call.
+type replicaReport struct {
+	FormatVersion   int    `json:"format_version"`
+	Role            string `json:"role"`
+	Detail          string `json:"detail"`
+	Term            uint64 `json:"term"`
+	Version         uint64 `json:"version"`
+	SoftwareVersion string `json:"software_version"`
+}
+
+func (report replicaReport) copyTo(status *client.ReplicaStatus) {
+	status.Role, status.Detail, status.SoftwareVersion = report.Role, report.Detail, report.SoftwareVersion
+	status.Term, status.Version = report.Term, report.Version
+}
+
+func (s *server) getLocalReport() replicaReport {
+	status := s.Replica.Consensus().GetStatus()
+	return replicaReport{
+		FormatVersion:   replicaReportFormatVersion,
+		Role:            string(status.Role),
+		Detail:          status.Detail,
+		Term:            status.Term,
+		Version:         s.Replica.Version(),
+		SoftwareVersion: s.SoftwareVersion,
+	}
+}
+
+func (s *server) answerStatusCall(context.Context, string, []byte) ([]byte, error) {
+	return encodeJSON(s.getLocalReport())
+}
+
+func (s *server) fetchReport(ctx context.Context, replicaName string) replicaReport {
+	var report replicaReport
+	response, err := s.Replica.Transport().Call(ctx, replicaName, peer.KindStatus, nil)
+	if err == nil {
+		err = json.Unmarshal(response, &report)
+	}
+	if err == nil && report.FormatVersion != replicaReportFormatVersion {
+		err = fmt.Errorf("status report has format_version %d, expected %d", report.FormatVersion, replicaReportFormatVersion)
+	}
+	if err != nil {
+		return replicaReport{Role: client.ReplicaRoleUnreachable, Detail: err.Error()}
+	}
+	return report
+}
+
+func (s *server) getStatus(r *request) (client.Status, error) {
+	local, err := r.getBoolean(localParameter)
+	if err != nil || local {
+		return s.getLocalStatus(), err
+	}
+	ctx, cancel := context.WithTimeout(r.Context(), statusTimeout)
+	defer cancel()
+	node := s.Replica.Consensus()
+	replicas := s.listReplicas()
+	var calls sync.WaitGroup
+	for index := range replicas {
+		if replica := &replicas[index]; replica.Role == "" {
+			calls.Go(func() { s.fetchReport(ctx, replica.Name).copyTo(replica) })
+		}
+	}
+	hasQuorum := node.WaitCurrent(ctx) == nil
+	status := s.getLocalStatus()
+	status.Quorum, status.Replicas = hasQuorum, replicas
+	hosts, err := readPage(s, r, (*intent.State).ListHosts)
+	countHosts(&status, s.Replica.GetHostStatuses(ctx, hosts.Items))
+	calls.Wait()
+	return status, err
+}
+
+func (s *server) getLocalStatus() client.Status {
+	node := s.Replica.Consensus().GetStatus()
+	status := client.Status{Replica: node.Name, Leader: node.Leader, Replicas: s.listReplicas()}
+	s.Replica.ReadLocal(func(state *intent.State) {
+		counts := state.GetCounts()
+		status.Version, status.FeatureLevel = state.Version(), state.FeatureLevel()
+		status.HostCount, status.TenantCount, status.NetworkCount = counts.Hosts, counts.Tenants, counts.Networks
+		status.PortCount, status.RuleCount, status.PeeringCount = counts.Ports, counts.Rules, counts.Peerings
+		restore, restored := state.GetLastRestore()
+		status.RestoreHeld = restored && !restore.Confirmed
+	})
+	return status
+}
+
+// listReplicas returns the members. Only the local replica has a role.
+func (s *server) listReplicas() []client.ReplicaStatus {
+	var replicas []client.ReplicaStatus
+	for _, member := range s.Replica.Consensus().GetMembers() {
+		status := client.ReplicaStatus{
+			Replica: client.Replica{Name: member.Name, APIAddress: member.APIAddress, PeerAddress: member.PeerAddress, SwitchAddress: member.SwitchAddress},
+			ID:      member.ID,
+			Voter:   member.Voter,
+		}
+		if member.Name == s.Replica.Transport().Name() {
+			s.getLocalReport().copyTo(&status)
+		}
+		replicas = append(replicas, status)
+	}
+	return replicas
+}
+
+func countHosts(status *client.Status, hosts []client.HostStatus) {
+	switchCounts := map[string]int{}
+	for _, host := range hosts {
+		if host.Connected {
+			status.ConnectedHostCount++
+			switchCounts[host.Replica]++
+		}
+		if host.PendingVersion != 0 {
+			status.PendingHostCount++
+		}
+	}
+	for index := range status.Replicas {
+		status.Replicas[index].SwitchCount = switchCounts[status.Replicas[index].Name]
+	}
+}
+
+func (s *server) listPendingChanges(*request) (client.List[client.PendingChange], error) {
+	return client.List[client.PendingChange]{Items: s.Replica.ListPendingChanges()}, nil
+}
+
+func (s *server) listLatencySamples(*request) (client.List[client.LatencySample], error) {
+	return client.List[client.LatencySample]{Items: s.Replica.ListLatencySamples()}, nil
+}
+
+func (s *server) serveMetrics(r *request) error {
+	s.Monitoring.ServeHTTP(r.writer, r.Request)
+	return nil
+}

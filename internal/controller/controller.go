@@ -1,0 +1,193 @@
+// Package controller assembles one replica process: its data directory, listeners, replica and API.
+//
+// A data directory is created explicitly, by Initialize for a new cluster or by Join for an existing one.
+// Run never creates a cluster, so a replica that lost its disk cannot form a second one.
+package controller
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"norvale.example/fabric/internal/api"
+	"norvale.example/fabric/internal/consensus"
+	"norvale.example/fabric/internal/console"
+	"norvale.example/fabric/internal/daemon"
+	"norvale.example/fabric/internal/monitoring"
+	"norvale.example/fabric/internal/pki"
+	"norvale.example/fabric/internal/replica"
+)
+
+const seedUpdateInterval = 200 * time.Millisecond
+
+// Config holds the settings that may change between runs of a replica.
+type Config struct {
+	Directory string
+	// MonitoringAddress is the address of a plain HTTP endpoint for metrics, health and profiles. Empty means none.
+	MonitoringAddress string
+	// TenantRateLimit is the transactions per second of a tenant whose quota sets no rate. 0 selects the default.
+	TenantRateLimit int
+	// CertificateLifetime applies to the certificates that this replica signs. 0 selects the default.
+	CertificateLifetime time.Duration
+	Logger              *slog.Logger
+}
+
+type controller struct {
+	Config
+	settings    Settings
+	authority   *pki.Authority
+	credentials *pki.Credentials
+
+	apiListener, peerListener, switchListener, monitoringListener net.Listener
+
+	replica           *replica.Replica
+	apiHandler        http.Handler
+	monitoringHandler http.Handler
+}
+
+// Run runs the replica in config.Directory until ctx is done or the replica fails.
+func Run(ctx context.Context, config Config) error {
+	if config.TenantRateLimit < 0 || config.CertificateLifetime < 0 {
+		return fmt.Errorf("tenant rate limit %d and certificate lifetime %s must not be negative", config.TenantRateLimit, config.CertificateLifetime)
+	}
+	c := &controller{Config: config}
+	defer c.closeListeners()
+	for _, step := range []func() error{c.loadDataDirectory, c.openListeners, c.openReplica} {
+		if err := step(); err != nil {
+			return err
+		}
+	}
+	c.Logger.Info("replica started", "replica", c.settings.Name, "api_address", c.apiListener.Addr().String(), "software_version", daemon.Version)
+	daemon.NotifyReady()
+	return c.runServices(ctx)
+}
+
+func (c *controller) loadDataDirectory() (err error) {
+	if c.settings, err = loadSettings(c.Directory); err != nil {
+		return err
+	}
+	if c.authority, err = pki.LoadAuthority(c.Directory); err != nil {
+		return err
+	}
+	c.credentials, err = pki.LoadCredentials(c.Directory)
+	return err
+}
+
+func (c *controller) openListeners() (err error) {
+	member := c.settings.getMember()
+	for _, endpoint := range []struct {
+		listener *net.Listener
+		address  string
+	}{
+		{&c.apiListener, member.APIAddress},
+		{&c.peerListener, member.PeerAddress},
+		{&c.switchListener, member.SwitchAddress},
+		{&c.monitoringListener, c.MonitoringAddress},
+	} {
+		if endpoint.address == "" {
+			continue
+		}
+		if *endpoint.listener, err = net.Listen("tcp", endpoint.address); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *controller) closeListeners() {
+	for _, listener := range []net.Listener{c.apiListener, c.peerListener, c.switchListener, c.monitoringListener} {
+		if listener != nil {
+			listener.Close()
+		}
+	}
+}
+
+func (c *controller) openReplica() (err error) {
+	registry := monitoring.NewRegistry()
+	c.replica, err = replica.Open(replica.Config{
+		Consensus:           consensus.Config{Directory: filepath.Join(c.Directory, ConsensusDirectoryName), Seeds: c.settings.Seeds},
+		Credentials:         c.credentials,
+		Authority:           c.authority,
+		CertificateLifetime: c.CertificateLifetime,
+		PeerListener:        c.peerListener,
+		SwitchListener:      c.switchListener,
+		Registerer:          registry,
+		Logger:              c.Logger,
+	})
+	if err != nil {
+		return err
+	}
+	c.monitoringHandler = monitoring.NewHandler(registry, monitoring.Check{Name: "linearizable_read", Run: c.replica.CheckReady})
+	c.apiHandler = api.NewHandler(api.Config{
+		Replica:             c.replica,
+		Authority:           c.authority,
+		CertificateLifetime: c.CertificateLifetime,
+		TenantRateLimit:     cmp.Or(c.TenantRateLimit, api.DefaultTenantRateLimit),
+		SoftwareVersion:     daemon.Version,
+		Monitoring:          c.monitoringHandler,
+		Console:             console.NewHandler(),
+		Registerer:          registry,
+		Logger:              c.Logger,
+	})
+	return nil
+}
+
+func (c *controller) runServices(ctx context.Context) error {
+	services, ctx := errgroup.WithContext(ctx)
+	// The replica stops after the API, so that the transactions in progress get their answers.
+	replicaContext, stopReplica := context.WithCancel(context.WithoutCancel(ctx))
+	services.Go(func() error { return c.replica.Run(replicaContext) })
+	services.Go(func() error {
+		defer stopReplica()
+		return c.serveAPI(ctx)
+	})
+	services.Go(func() error {
+		c.credentials.RunRenewal(ctx, c.Logger, c.signOwnCertificate)
+		return nil
+	})
+	services.Go(func() error {
+		c.maintainSeeds(ctx)
+		return nil
+	})
+	if c.monitoringListener != nil {
+		services.Go(func() error { return monitoring.Serve(ctx, c.monitoringListener, c.monitoringHandler) })
+	}
+	return services.Wait()
+}
+
+func (c *controller) signOwnCertificate(_ context.Context, requestPEM []byte) ([]byte, error) {
+	subject := c.settings.getSubject()
+	subject.Lifetime = c.CertificateLifetime
+	return c.authority.SignRequest(requestPEM, subject)
+}
+
+// maintainSeeds copies the members' peer addresses into the settings file, where a replica that has lost its
+// consensus directory finds them.
+func (c *controller) maintainSeeds(ctx context.Context) {
+	settings := c.settings
+	for ticks := time.Tick(seedUpdateInterval); ctx.Err() == nil; {
+		select {
+		case <-ctx.Done():
+		case <-ticks:
+		}
+		var seeds []string
+		for _, member := range c.replica.Consensus().GetMembers() {
+			seeds = append(seeds, member.PeerAddress)
+		}
+		if len(seeds) == 0 || slices.Equal(seeds, settings.Seeds) {
+			continue
+		}
+		settings.Seeds = seeds
+		if err := settings.save(c.Directory); err != nil {
+			c.Logger.Warn("cannot save the peer addresses", "seeds", seeds, "error", err)
+		}
+	}
+}

@@ -1,0 +1,127 @@
+// Package controllertest runs controller replicas inside a test's process, with real sockets and files.
+package controllertest
+
+import (
+	"context"
+	"fmt"
+	"net/netip"
+	"path/filepath"
+	"slices"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"norvale.example/fabric/client"
+	"norvale.example/fabric/internal/controller"
+	"norvale.example/fabric/internal/lab/loopback"
+	"norvale.example/fabric/internal/pki"
+	"norvale.example/fabric/internal/testutil"
+)
+
+// A Cluster is a set of replicas that stops when the test ends.
+type Cluster struct {
+	Replicas []*Replica
+	// Token is the administrator token.
+	Token  string
+	CAFile string
+	// Client has the administrator token and the URLs of all replicas.
+	Client *client.Client
+	// Loopback is the cluster's address block. Replica i has address i.
+	Loopback *loopback.Block
+
+	t testing.TB
+}
+
+// A Replica is one member of a Cluster.
+type Replica struct {
+	Settings controller.Settings
+	// Config is used by the next Start.
+	Config controller.Config
+	URL    string
+	// Stop stops the replica and returns the result of controller.Run. It may be called again.
+	Stop func() error
+
+	t testing.TB
+}
+
+// StartCluster initializes a cluster, joins further replicas and waits until all are voters.
+func StartCluster(t testing.TB, replicaCount int) *Cluster {
+	cluster := &Cluster{Token: client.NewTokenSecret(), Loopback: testutil.ReserveLoopback(t), t: t}
+	for index := range replicaCount {
+		cluster.AddReplica(fmt.Sprint("replica-", index))
+	}
+	return cluster
+}
+
+// AddReplica starts a replica on a new address and waits until it is a voter.
+func (c *Cluster) AddReplica(name string) *Replica {
+	address := c.Loopback.GetAddress(len(c.Replicas))
+	replica := &Replica{
+		Settings: controller.Settings{
+			Name:       name,
+			Address:    address,
+			APIPort:    controller.DefaultAPIPort,
+			PeerPort:   controller.DefaultPeerPort,
+			SwitchPort: controller.DefaultSwitchPort,
+		},
+		Config: controller.Config{Directory: c.t.TempDir(), Logger: testutil.NewLogger(c.t).With("process", name)},
+		URL:    "https://" + netip.AddrPortFrom(address, controller.DefaultAPIPort).String(),
+		t:      c.t,
+	}
+	if len(c.Replicas) == 0 {
+		require.NoError(c.t, controller.Initialize(replica.Config.Directory, replica.Settings, controller.ClusterCredentials{Token: c.Token}))
+		c.CAFile = filepath.Join(replica.Config.Directory, pki.AuthorityFileName)
+	} else {
+		require.NoError(c.t, controller.Join(c.t.Context(), replica.Config.Directory, replica.Settings, c.Client))
+	}
+	c.Replicas = append(c.Replicas, replica)
+	c.Client = c.NewClient(c.Token)
+	replica.Start()
+	c.WaitUntilVoter(replica)
+	return replica
+}
+
+// WaitUntilVoter waits until replica has a quorum and is one of its voters.
+func (c *Cluster) WaitUntilVoter(replica *Replica) {
+	replicaClient := c.NewClient(c.Token, replica)
+	defer replicaClient.Close()
+	testutil.WaitUntil(c.t, replica.Settings.Name+" is a voter", func() bool {
+		status, err := replicaClient.GetStatus(c.t.Context())
+		return err == nil && status.Quorum && slices.ContainsFunc(status.Replicas, func(member client.ReplicaStatus) bool {
+			return member.Name == replica.Settings.Name && member.Voter
+		})
+	})
+}
+
+// NewClient returns a client of the given replicas, or of all replicas if none is given.
+func (c *Cluster) NewClient(token string, replicas ...*Replica) *client.Client {
+	if len(replicas) == 0 {
+		replicas = c.Replicas
+	}
+	config := client.Config{Token: token, CAFile: c.CAFile, AttemptTimeout: testutil.Timeout, RetryTimeout: testutil.Timeout}
+	for _, replica := range replicas {
+		config.URLs = append(config.URLs, replica.URL)
+	}
+	apiClient, err := client.New(config)
+	require.NoError(c.t, err)
+	c.t.Cleanup(apiClient.Close)
+	return apiClient
+}
+
+// Start runs a stopped replica. It does not wait for readiness.
+func (r *Replica) Start() {
+	ctx, cancel := context.WithCancel(r.t.Context())
+	result := make(chan error, 1)
+	config := r.Config
+	go func() { result <- controller.Run(ctx, config) }()
+	r.Stop = sync.OnceValue(func() error {
+		cancel()
+		return <-result
+	})
+	r.t.Cleanup(func() {
+		if err := r.Stop(); err != nil {
+			r.t.Logf("%s: %v", r.Settings.Name, err)
+		}
+	})
+}

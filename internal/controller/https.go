@@ -1,0 +1,51 @@
+package controller
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"time"
+
+	"golang.org/x/net/netutil"
+
+	"norvale.example/fabric/internal/api"
+)
+
+const (
+	maxConnectionCount      = 16384
+	maxStreamsPerConnection = 1000
+	maxHeaderSize           = 16 << 10
+	readHeaderTimeout       = 10 * time.Second
+	idleTimeout             = 5 * time.Minute
+	// drainTimeout is the time that requests in progress get at shutdown.
+	drainTimeout = time.Second
+)
+
+// serveAPI serves HTTP/1.1 and HTTP/2 over TLS until ctx is done.
+func (c *controller) serveAPI(ctx context.Context) error {
+	server := &http.Server{
+		Handler:           c.apiHandler,
+		TLSConfig:         c.credentials.NewServerConfig(tls.NoClientCert),
+		HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: maxStreamsPerConnection},
+		MaxHeaderBytes:    maxHeaderSize,
+		ReadHeaderTimeout: readHeaderTimeout,
+		ReadTimeout:       api.TransferTimeout,
+		WriteTimeout:      api.TransferTimeout,
+		IdleTimeout:       idleTimeout,
+		ErrorLog:          slog.NewLogLogger(c.Logger.Handler(), slog.LevelInfo),
+	}
+	defer server.Close()
+	failure := make(chan error, 1)
+	go func() { failure <- server.ServeTLS(netutil.LimitListener(c.apiListener, maxConnectionCount), "", "") }()
+	select {
+	case err := <-failure:
+		return fmt.Errorf("serve the API on %s: %w", c.apiListener.Addr(), err)
+	case <-ctx.Done():
+	}
+	drainContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), drainTimeout)
+	defer cancel()
+	_ = server.Shutdown(drainContext) // Watches and long polls outlast the timeout; Close ends them.
+	return nil
+}

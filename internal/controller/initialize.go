@@ -1,0 +1,122 @@
+package controller
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"norvale.example/fabric/client"
+	"norvale.example/fabric/internal/consensus"
+	"norvale.example/fabric/internal/durable"
+	"norvale.example/fabric/internal/intent"
+	"norvale.example/fabric/internal/pki"
+	"norvale.example/fabric/internal/wallclock"
+)
+
+const (
+	initialTokenName = "admin"
+	minTokenLength   = 16
+)
+
+// ClusterCredentials are the secrets of a new cluster. Initialize generates those that are unset.
+type ClusterCredentials struct {
+	Authority *pki.Authority
+	// Token is the secret of the first administrator token.
+	Token string
+}
+
+// Initialize creates a new cluster of one replica in directory. It uses no network.
+func Initialize(directory string, settings Settings, credentials ClusterCredentials) (err error) {
+	token := cmp.Or(credentials.Token, client.NewTokenSecret())
+	if len(token) < minTokenLength {
+		return fmt.Errorf("the administrator token has %d characters, expected at least %d", len(token), minTokenLength)
+	}
+	if err := createDataDirectory(directory, settings); err != nil {
+		return err
+	}
+	if credentials.Authority == nil {
+		if credentials.Authority, err = pki.NewAuthority(); err != nil {
+			return err
+		}
+	}
+	state, err := newInitialState(token)
+	if err != nil {
+		return err
+	}
+	err = consensus.Bootstrap(consensus.BootstrapConfig{
+		Directory: filepath.Join(directory, ConsensusDirectoryName),
+		Members:   []consensus.Member{settings.getMember()},
+		State:     state.Snapshot().Encode,
+	})
+	if err != nil {
+		return err
+	}
+	if err := durable.WriteFile(filepath.Join(directory, TokenFileName), []byte(token+"\n"), 0o600); err != nil {
+		return err
+	}
+	return saveReplicaFiles(directory, settings, credentials.Authority)
+}
+
+func newInitialState(tokenSecret string) (*intent.State, error) {
+	state := intent.NewState()
+	token := client.Token{Name: initialTokenName, Role: client.RoleAdministrator, SecretHash: client.HashTokenSecret(tokenSecret)}
+	_, err := state.Apply(&intent.Command{
+		Actor:      intent.SystemActor,
+		Time:       wallclock.Now(),
+		Operations: []client.Operation{{Type: client.OperationTokenCreate, Token: &token}},
+	})
+	return state, err
+}
+
+// Join registers a replica with a running cluster and prepares its data directory. The replica catches up
+// and becomes a voter when it first runs. cluster must have an administrator token.
+func Join(ctx context.Context, directory string, settings Settings, cluster *client.Client) error {
+	if err := createDataDirectory(directory, settings); err != nil {
+		return err
+	}
+	member := settings.getMember()
+	admission, err := cluster.AddReplica(ctx, client.Replica{
+		Name:          member.Name,
+		APIAddress:    member.APIAddress,
+		PeerAddress:   member.PeerAddress,
+		SwitchAddress: member.SwitchAddress,
+	})
+	if err != nil {
+		return fmt.Errorf("add replica %q: %w", settings.Name, err)
+	}
+	authority, err := pki.ParseAuthority([]byte(admission.Authority), []byte(admission.AuthorityKey))
+	if err != nil {
+		return err
+	}
+	settings.Seeds = admission.PeerAddresses
+	return saveReplicaFiles(directory, settings, authority)
+}
+
+// createDataDirectory fails if settings are invalid or directory already belongs to a replica.
+func createDataDirectory(directory string, settings Settings) error {
+	if err := settings.validate(); err != nil {
+		return err
+	}
+	for _, name := range []string{SettingsFileName, ConsensusDirectoryName} {
+		if _, err := os.Stat(filepath.Join(directory, name)); !errors.Is(err, fs.ErrNotExist) {
+			return cmp.Or(err, fmt.Errorf("data directory %q already has %s: use `fabric-controller run`, or an empty directory", directory, name))
+		}
+	}
+	return os.MkdirAll(directory, 0o700)
+}
+
+// saveReplicaFiles writes the authority, a new certificate and the settings.
+func saveReplicaFiles(directory string, settings Settings, authority *pki.Authority) error {
+	bundle, err := authority.Issue(settings.getSubject())
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(authority.Save(directory), bundle.Save(directory)); err != nil {
+		return err
+	}
+	return settings.save(directory)
+}

@@ -1,0 +1,108 @@
+package controller
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net/netip"
+	"os"
+	"path/filepath"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+
+	"norvale.example/fabric/internal/consensus"
+	"norvale.example/fabric/internal/durable"
+	"norvale.example/fabric/internal/pki"
+)
+
+// The entries of a data directory, beside the credential files of package pki.
+const (
+	// SettingsFileName is written last, so its presence marks a complete data directory.
+	SettingsFileName = "replica.json"
+	// TokenFileName holds the first administrator token. The replica never reads it.
+	TokenFileName = "admin-token"
+	// ConsensusDirectoryName holds the Raft log and snapshots. A replica that loses it rejoins by itself.
+	ConsensusDirectoryName = "raft"
+)
+
+// The default TCP ports.
+const (
+	DefaultAPIPort    = 7443
+	DefaultPeerPort   = 7444
+	DefaultSwitchPort = 7445
+)
+
+const settingsFormatVersion = 1
+
+// Settings identify a replica. They are stored in its data directory.
+type Settings struct {
+	FormatVersion int        `json:"format_version"`
+	Name          string     `json:"name"`
+	Address       netip.Addr `json:"address"`
+	APIPort       uint16     `json:"api_port"`
+	PeerPort      uint16     `json:"peer_port"`
+	SwitchPort    uint16     `json:"switch_port"`
+	// SwitchIP, if set, replaces Address for the switch listener.
+	SwitchIP netip.Addr `json:"switch_ip,omitzero"`
+	// DNSNames are further names or addresses for which the API's certificate is valid.
+	DNSNames []string `json:"dns_names"`
+	// Seeds are the peer addresses of the last known members.
+	Seeds []string `json:"seeds"`
+}
+
+func loadSettings(directory string) (Settings, error) {
+	path := filepath.Join(directory, SettingsFileName)
+	content, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return Settings{}, fmt.Errorf("data directory %q has no %s: run `fabric-controller init` or `fabric-controller join` first", directory, SettingsFileName)
+	} else if err != nil {
+		return Settings{}, err
+	}
+	var settings Settings
+	if err := json.Unmarshal(content, &settings); err != nil {
+		return Settings{}, fmt.Errorf("parse %s: %w", path, err)
+	}
+	if settings.FormatVersion != settingsFormatVersion {
+		return Settings{}, fmt.Errorf("%s has format_version %d, expected %d", path, settings.FormatVersion, settingsFormatVersion)
+	}
+	return settings, settings.validate()
+}
+
+func (s Settings) save(directory string) error {
+	s.FormatVersion = settingsFormatVersion
+	content, err := json.Marshal(s, jsontext.WithIndent("  "))
+	if err != nil {
+		return err
+	}
+	return durable.WriteFile(filepath.Join(directory, SettingsFileName), append(content, '\n'), 0o644)
+}
+
+func (s Settings) validate() error {
+	switch {
+	case s.Name == "":
+		return errors.New("the replica's name is empty")
+	case !s.Address.IsValid() || s.Address.IsUnspecified() || s.Address.IsMulticast():
+		return fmt.Errorf("invalid replica address %s: expected the IP address at which replicas and switches reach this machine", s.Address)
+	case min(s.APIPort, s.PeerPort, s.SwitchPort) == 0 || s.APIPort == s.PeerPort || s.APIPort == s.SwitchPort || s.PeerPort == s.SwitchPort:
+		return fmt.Errorf("invalid API, peer and switch ports %d, %d and %d: expected three different non-zero ports", s.APIPort, s.PeerPort, s.SwitchPort)
+	}
+	return nil
+}
+
+func (s Settings) getMember() consensus.Member {
+	return consensus.Member{
+		Name:          s.Name,
+		APIAddress:    netip.AddrPortFrom(s.Address, s.APIPort).String(),
+		PeerAddress:   netip.AddrPortFrom(s.Address, s.PeerPort).String(),
+		SwitchAddress: netip.AddrPortFrom(cmp.Or(s.SwitchIP, s.Address), s.SwitchPort).String(),
+	}
+}
+
+func (s Settings) getSubject() pki.Subject {
+	return pki.Subject{
+		Identity:  pki.Identity{Role: pki.RoleReplica, Name: s.Name},
+		Addresses: append([]string{s.Address.String()}, s.DNSNames...),
+	}
+}
