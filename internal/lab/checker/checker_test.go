@@ -376,16 +376,17 @@ func TestLatencyRunsFromScheduleToLastReachableSwitch(t *testing.T) {
 
 		f.addPartition(150, 1000, serverHost)
 		f.addCommit(200, grant, clientHost)
-		f.addApplied(1400, 3, history.AppliedSynchronized, serverHost)
+		f.addCommit(1100, grant, clientHost)
+		f.addApplied(1400, 4, history.AppliedSynchronized, serverHost)
 
 		missingPort := client.Operation{Type: client.OperationPortDelete, Tenant: "red", Name: "missing"}
 		f.addTransaction(workload.Event{Operation: missingPort}, history.Attempt{Interval: newInterval(10_000, 10_001), Outcome: history.OutcomeRefused})
 	})
 	assert.True(t, actual.Passed)
-	assert.Equal(t, []int{3, 1, 1}, []int{actual.ChangeCount, actual.FailedChangeCount, actual.MissedChangeCount})
+	assert.Equal(t, []int{4, 1, 1}, []int{actual.ChangeCount, actual.FailedChangeCount, actual.MissedChangeCount})
 	assert.EqualValues(t, 30, actual.LatencyByLabel["rule_delete"].Max)
 	assert.EqualValues(t, 3, actual.LatencyByLabel["rule_put"].Max)
-	assert.EqualValues(t, 1200, actual.LatencyWithRejoins.Max)
+	assert.EqualValues(t, 300, actual.LatencyWithRejoins.Max)
 	assert.EqualValues(t, runMilliseconds-10_000, actual.Latency.Max, "a refused change counts until the end of the run")
 	assert.EqualValues(t, 400, actual.MaxCatchUp)
 	assert.Equal(t, 1, actual.TrueDifferenceEntryCount)
