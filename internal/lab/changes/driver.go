@@ -123,7 +123,7 @@ func (driver *Driver) CommitHostOperation(ctx context.Context, eventIndex int, o
 
 // ReplayChanges sends each change at its time after origin, or as soon afterwards as its
 // predecessors have a result. It returns when all have one. findReplica resolves Event.Replica.
-func (driver *Driver) ReplayChanges(ctx context.Context, origin time.Duration, findReplica func(ctx context.Context, name string) (int, bool)) error {
+func (driver *Driver) ReplayChanges(ctx context.Context, origin time.Duration, findReplica func(ctx context.Context, eventIndex int) (int, bool)) error {
 	timer, err := clock.NewPreciseTimer()
 	if err != nil {
 		return err
@@ -145,7 +145,7 @@ func (driver *Driver) ReplayChanges(ctx context.Context, origin time.Duration, f
 	return group.Wait()
 }
 
-func (driver *Driver) runStep(ctx context.Context, index int, queries querySet, findReplica func(context.Context, string) (int, bool)) error {
+func (driver *Driver) runStep(ctx context.Context, index int, queries querySet, findReplica func(context.Context, int) (int, bool)) error {
 	step, state := &driver.config.Plan.Steps[index], driver.steps[index]
 	event := &driver.config.Plan.Workload.Events[step.EventIndex]
 	if err := driver.waitForPredecessors(ctx, step); err != nil {
@@ -158,7 +158,7 @@ func (driver *Driver) runStep(ctx context.Context, index int, queries querySet, 
 	}
 	replica := driver.replicas.selectReplica(noReplica)
 	if event.Replica != "" {
-		if selected, ok := findReplica(ctx, event.Replica); ok {
+		if selected, ok := findReplica(ctx, step.EventIndex); ok {
 			replica = selected
 		}
 	}

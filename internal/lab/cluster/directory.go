@@ -13,6 +13,9 @@ import (
 )
 
 const (
+	// DescriptionFileName is the file whose presence means that the cluster is ready. Start removes it.
+	DescriptionFileName = "cluster.json"
+
 	stateFileName      = "lab.json"
 	stateFormatVersion = 1
 )
@@ -31,6 +34,9 @@ func (cluster *Cluster) openDirectory(context.Context) error {
 		return err
 	}
 	cluster.closers = append(cluster.closers, lock.Close)
+	if err := os.RemoveAll(filepath.Join(cluster.config.Directory, DescriptionFileName)); err != nil {
+		return err
+	}
 	block, err := reserveBlock(filepath.Join(cluster.config.Directory, stateFileName))
 	if err != nil {
 		return err

@@ -38,7 +38,7 @@ func (cluster *Cluster) AddReplica(ctx context.Context) (*Replica, error) {
 	if err := cluster.startReplica(ctx, replica); err != nil {
 		return nil, err
 	}
-	return replica, cluster.waitForVoters(ctx, replica)
+	return replica, cluster.WaitForVoters(ctx, replica)
 }
 
 func (cluster *Cluster) startReplicas(ctx context.Context) (err error) {
@@ -62,7 +62,7 @@ func (cluster *Cluster) startReplicas(ctx context.Context) (err error) {
 	if cluster.config.ShardIndex != 0 {
 		return nil
 	}
-	return cluster.waitForVoters(ctx, cluster.Replicas...)
+	return cluster.WaitForVoters(ctx, cluster.Replicas...)
 }
 
 func (cluster *Cluster) defineReplica() (replica *Replica, err error) {
@@ -119,7 +119,7 @@ func (cluster *Cluster) startReplica(ctx context.Context, replica *Replica) erro
 		arguments = []string{"join", "--url", strings.Join(listURLs(cluster.Replicas[:replica.Index]), ","), "--ca-file", cluster.CAFile}
 	}
 	arguments = append(arguments,
-		"--data-directory", replica.DataDirectory, "--name", replica.Name, "--token-file", cluster.getTokenFile(),
+		"--data-directory", replica.DataDirectory, "--name", replica.Name, "--token-file", cluster.GetTokenFile(),
 		"--address", replica.APIAddress.Addr().String(), "--switch-port", strconv.Itoa(int(replica.StreamAddress.Port())))
 	if replica.StreamAddress.Addr() != replica.APIAddress.Addr() {
 		arguments = append(arguments, "--switch-ip", replica.StreamAddress.Addr().String())
@@ -130,8 +130,8 @@ func (cluster *Cluster) startReplica(ctx context.Context, replica *Replica) erro
 	return replica.Start()
 }
 
-// waitForVoters waits until each of replicas has a quorum and knows that it is a voter.
-func (cluster *Cluster) waitForVoters(ctx context.Context, replicas ...*Replica) error {
+// WaitForVoters waits until each of replicas has a quorum and knows that it is a voter.
+func (cluster *Cluster) WaitForVoters(ctx context.Context, replicas ...*Replica) error {
 	var nodes []*Node
 	for _, replica := range replicas {
 		nodes = append(nodes, replica.Node)

@@ -22,7 +22,8 @@ func (cluster *Cluster) getSecretDirectory() string {
 	return filepath.Join(cluster.config.Directory, "secrets")
 }
 
-func (cluster *Cluster) getTokenFile() string {
+// GetTokenFile returns the path of the file that holds Token.
+func (cluster *Cluster) GetTokenFile() string {
 	return filepath.Join(cluster.getSecretDirectory(), "admin-token")
 }
 
@@ -40,12 +41,12 @@ func (cluster *Cluster) shareSecrets(ctx context.Context) error {
 		return err
 	}
 	cluster.Token, cluster.CAFile = shared.Token, filepath.Join(cluster.getSecretDirectory(), pki.AuthorityFileName)
-	return durable.WriteFile(cluster.getTokenFile(), []byte(shared.Token+"\n"), 0o600)
+	return durable.WriteFile(cluster.GetTokenFile(), []byte(shared.Token+"\n"), 0o600)
 }
 
 func (cluster *Cluster) loadOrCreateSecrets() (secrets, error) {
 	var authority *pki.Authority
-	token, err := client.ReadTokenFile(cluster.getTokenFile())
+	token, err := client.ReadTokenFile(cluster.GetTokenFile())
 	if err == nil {
 		authority, err = pki.LoadAuthority(cluster.getSecretDirectory())
 	} else if errors.Is(err, os.ErrNotExist) {

@@ -30,7 +30,7 @@ type Config struct {
 	Cluster  *cluster.Cluster
 	Writer   *history.Writer
 	Board    *bulletin.Board
-	// LeaderTimeout bounds the wait for an election when an event selects a replica by its role.
+	// LeaderTimeout bounds the wait of an event that needs a leader or recovered replicas.
 	LeaderTimeout time.Duration
 	// CommitOperation commits the host operation of an event.
 	CommitOperation func(ctx context.Context, eventIndex int, operation client.Operation) error
@@ -45,6 +45,11 @@ type Injector struct {
 	// tasks runs the event queues and the ends of timed faults.
 	tasks *errgroup.Group
 
+	// queues holds the indexes of each host's events. Those of the replicas have the key nil.
+	queues map[*node][]int
+	// replicaEventRuns has a channel for each replica event, which is closed once the event has run.
+	replicaEventRuns map[int]chan struct{}
+
 	selectionMutex sync.Mutex
 	aliases        map[string]int
 	lastFollower   int
@@ -52,7 +57,7 @@ type Injector struct {
 
 // NewInjector returns an Injector for a cluster whose joining hosts have not been started.
 func NewInjector(config Config) *Injector {
-	injector := &Injector{config: config, aliases: map[string]int{}}
+	injector := &Injector{config: config, aliases: map[string]int{}, replicaEventRuns: map[int]chan struct{}{}}
 	isJoining := FindHosts(config.Workload, workload.EventHostJoin)
 	for _, s := range config.Cluster.Switches {
 		injector.hosts = append(injector.hosts, &node{
@@ -68,6 +73,10 @@ func NewInjector(config Config) *Injector {
 			Node: replica.Node, config: &injector.config, isReplica: true, index: replica.Index, diskDirectory: replica.LogDirectory,
 			controllerEndpoint: replica.PeerEndpoint, otherEndpoint: replica.StreamEndpoint,
 		})
+	}
+	injector.queues = injector.groupEvents()
+	for _, index := range injector.queues[nil] {
+		injector.replicaEventRuns[index] = make(chan struct{})
 	}
 	return injector
 }
@@ -97,7 +106,7 @@ func (injector *Injector) ListPresentSwitches() []*cluster.Switch {
 // InjectFaults runs each fault event at its time after origin, and returns when all timed faults have ended.
 func (injector *Injector) InjectFaults(ctx context.Context, origin time.Duration) error {
 	injector.tasks, ctx = errgroup.WithContext(ctx)
-	for host, eventIndexes := range injector.groupEvents() {
+	for host, eventIndexes := range injector.queues {
 		injector.tasks.Go(func() error {
 			for _, index := range eventIndexes {
 				event := &injector.config.Workload.Events[index]
@@ -122,7 +131,6 @@ func (injector *Injector) EndFaults() error {
 	return group.Wait()
 }
 
-// groupEvents returns the indexes of each host's events. Those of the replicas have the key nil.
 func (injector *Injector) groupEvents() map[*node][]int {
 	w := injector.config.Workload
 	queues, hostIndexes := map[*node][]int{}, w.Topology.IndexHosts()
@@ -182,6 +190,8 @@ func (injector *Injector) runHostEvent(ctx context.Context, host *node, eventInd
 // runNodeEvent runs the events that mean the same for a host and for a replica.
 func (injector *Injector) runNodeEvent(ctx context.Context, n *node, event *workload.Event) error {
 	switch event.Type {
+	case workload.EventReplicaSelect:
+		return nil
 	case workload.EventHostKill, workload.EventReplicaKill:
 		return n.updateState(func(s *state) { s.isKilled = true })
 	case workload.EventHostRestart, workload.EventReplicaRestart:

@@ -18,9 +18,20 @@ const noReplica = -1
 // so that all shards agree.
 type selection struct{ Target, Leader int }
 
-// FindReplica resolves the Event.Replica of a change. It may be called concurrently.
-func (injector *Injector) FindReplica(ctx context.Context, name string) (index int, ok bool) {
-	leader := noReplica
+// FindReplica resolves the Event.Replica of a change, after the replica events that precede it in the
+// file have run. It may be called concurrently.
+func (injector *Injector) FindReplica(ctx context.Context, eventIndex int) (index int, ok bool) {
+	for earlierIndex, hasRun := range injector.replicaEventRuns {
+		if earlierIndex > eventIndex {
+			continue
+		}
+		select {
+		case <-hasRun:
+		case <-ctx.Done():
+			return noReplica, false
+		}
+	}
+	name, leader := injector.config.Workload.Events[eventIndex].Replica, noReplica
 	if isRole(name) {
 		leader = getIndex(injector.config.Cluster.FindLeader(ctx))
 	}
@@ -29,6 +40,7 @@ func (injector *Injector) FindReplica(ctx context.Context, name string) (index i
 }
 
 func (injector *Injector) runReplicaEvent(ctx context.Context, eventIndex int) error {
+	defer close(injector.replicaEventRuns[eventIndex])
 	event := &injector.config.Workload.Events[eventIndex]
 	selected, err := bulletin.Share(ctx, injector.config.Board, fmt.Sprintf("replica of event %d", eventIndex),
 		func() (selection, error) { return injector.selectReplica(ctx, event) })
@@ -53,7 +65,12 @@ func (injector *Injector) runReplicaEvent(ctx context.Context, eventIndex int) e
 }
 
 func (injector *Injector) selectReplica(ctx context.Context, event *workload.Event) (selection, error) {
-	if event.Type == workload.EventRestartAll {
+	switch event.Type {
+	case workload.EventAwaitRecovery:
+		ctx, cancel := context.WithTimeout(ctx, injector.config.LeaderTimeout)
+		defer cancel()
+		return selection{Target: noReplica}, injector.config.Cluster.WaitForVoters(ctx, injector.config.Cluster.Replicas...)
+	case workload.EventRestartAll:
 		return selection{Target: noReplica, Leader: getIndex(injector.config.Cluster.FindLeader(ctx))}, nil
 	}
 	name := cmp.Or(event.Replica, workload.ReplicaLeader)

@@ -72,11 +72,7 @@ type Port struct {
 
 // New returns the plan of w.
 func New(w *workload.Workload) (*Plan, error) {
-	hostNames := make([]string, len(w.Topology.Hosts))
-	for index, host := range w.Topology.Hosts {
-		hostNames[index] = host.Name
-	}
-	p := &Plan{Workload: w, Model: model.New(hostNames), Steps: orderChanges(w.Events), portsByModel: map[*model.Port]*Port{}}
+	p := &Plan{Workload: w, Model: model.New(w.Topology.ListHostNames()), Steps: orderChanges(w.Events), portsByModel: map[*model.Port]*Port{}}
 	p.Topology.EventIndex = history.NoEvent
 	if err := p.applyStep(&p.Topology, -1, w.Topology.ListOperations()); err != nil {
 		return nil, fmt.Errorf("topology.json: %w", err)

@@ -27,8 +27,11 @@ import (
 
 const (
 	startupTimeout = 15 * time.Minute
-	leaderTimeout  = 10 * time.Second
+	leaderTimeout  = 20 * time.Second
 )
+
+// ErrAborted means that a run failed after its start-up. Its partial history can be checked.
+var ErrAborted = errors.New("run aborted")
 
 // A run is the state of one shard.
 type run struct {
@@ -69,7 +72,9 @@ func Run(ctx context.Context, config Config) (err error) {
 	err = runStages(ctx, r.connectShards, r.startCluster, r.recordReports, r.loadTopology, r.startSwitches)
 	startupTimer.Stop()
 	if err == nil {
-		err = runStages(ctx, r.replayWorkload, r.recordFinalState)
+		if err = runStages(ctx, r.replayWorkload, r.recordFinalState); err != nil {
+			err = fmt.Errorf("%w: %w", ErrAborted, err)
+		}
 	}
 	if err != nil {
 		r.abort(err)
@@ -102,6 +107,10 @@ func (r *run) loadWorkload() (err error) {
 		return err
 	}
 	if r.plan, err = plan.New(r.workload); err != nil {
+		return err
+	}
+	// The report of an earlier run must not pass for the result of this one.
+	if err := os.RemoveAll(filepath.Join(r.config.OutputDirectory, "report.json")); err != nil {
 		return err
 	}
 	r.writer, err = history.Create(r.config.OutputDirectory, r.config.ShardIndex, r.workload)

@@ -1,0 +1,49 @@
+package main
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"norvale.example/fabric/internal/lab/profile"
+)
+
+func newGenerateCommand() *cobra.Command {
+	var options profile.Options
+	var outputDirectory string
+	command := &cobra.Command{
+		Use:   "generate PROFILE --output-directory DIR",
+		Short: "Write a workload",
+		Long:  "Write a workload. Equal arguments give equal files.\n\nProfiles:" + describeProfiles(),
+		Args:  cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			generated, err := profile.Generate(arguments[0], options)
+			if err != nil {
+				return err
+			}
+			if err := generated.Save(outputDirectory); err != nil {
+				return err
+			}
+			fmt.Fprintf(command.OutOrStdout(), "wrote %d hosts, %d tenants and %d events to %s\n",
+				len(generated.Topology.Hosts), len(generated.Topology.Tenants), len(generated.Events), outputDirectory)
+			return nil
+		},
+	}
+	flags := command.Flags()
+	flags.Float64Var(&options.Scale, "scale", 1, "multiplies the numbers of hosts, ports and tenants, and the rates")
+	flags.Int64Var(&options.Seed, "seed", 1, "seed of all random choices")
+	flags.DurationVar(&options.Duration, "duration", 0, "length of the run (default: the profile's)")
+	flags.Float64Var(&options.ChangeRate, "change-rate", 0, "changes per second (default: the profile's)")
+	flags.StringVar(&outputDirectory, "output-directory", "", "directory of the workload files")
+	requireFlags(command, "output-directory")
+	return command
+}
+
+func describeProfiles() string {
+	var description strings.Builder
+	for _, p := range profile.List() {
+		fmt.Fprintf(&description, "\n  %-20s %s", p.Name, p.Description)
+	}
+	return description.String()
+}

@@ -1,0 +1,44 @@
+package main
+
+import (
+	"errors"
+
+	"github.com/spf13/cobra"
+
+	"norvale.example/fabric/internal/lab/runner"
+)
+
+func newRunCommand() *cobra.Command {
+	var config runner.Config
+	command := &cobra.Command{
+		Use:   "run --workload DIR --output-directory DIR",
+		Short: "Replay a workload on a new cluster, check its history and write report.json",
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			config.Progress = command.ErrOrStderr()
+			err := runner.Run(command.Context(), config)
+			switch {
+			case err != nil && (!errors.Is(err, runner.ErrAborted) || command.Context().Err() != nil):
+				return err
+			case len(config.Addresses) > 1:
+				command.PrintErrln("this shard's history is recorded; pass the output directories of all shards to `fabric-lab check`")
+				return err
+			}
+			command.PrintErrln("checking the history")
+			return errors.Join(err, checkHistories([]string{config.OutputDirectory}, config.OutputDirectory, command.OutOrStdout()))
+		},
+	}
+	flags := command.Flags()
+	flags.StringVar(&config.WorkloadDirectory, "workload", "", "directory of topology.json, events.jsonl and traffic.json")
+	flags.StringVar(&config.OutputDirectory, "output-directory", "", "directory of the report, the history and the daemons' logs")
+	flags.IntVar(&config.ReplicaCount, "replicas", 3, "number of controller replicas: 1, 3 or 5")
+	flags.StringVar(&config.StoreDirectory, "store-directory", "", "existing directory for the switches' table stores, such as a tmpfs (default: the output directory)")
+	flags.IntVar(&config.SwitchNiceIncrement, "switch-nice", 0, "if positive, run the switches under SCHED_BATCH with this much lower priority")
+	flags.Float64Var(&config.TimeBoundFactor, "time-bound-factor", 1, "multiplies the time bounds of the promises, for overloaded machines")
+	flags.BoolVar(&config.ProfileReplicas, "profile-replicas", false, "write a CPU profile of each replica to the output directory")
+	flags.StringSliceVar(&config.Addresses, "addresses", nil, "IP address or host name of every machine of a sharded run")
+	flags.IntVar(&config.ShardIndex, "shard-index", 0, "index of this machine in --addresses")
+	flags.StringVar(&config.SecretFile, "secret-file", "", "file with a secret that all shards share")
+	requireFlags(command, "workload", "output-directory")
+	return command
+}

@@ -1,0 +1,4 @@
+.PHONY: demo
+
+demo: build
+	bin/fabric-lab demo
