@@ -118,10 +118,10 @@ func encodeJSON(t testing.TB, value any) string {
 	return string(encoded)
 }
 
-func requireProblem(t testing.TB, err error, expectedCode string) *client.Problem {
+func requireProblem(t testing.TB, err error, expectedCode string) client.Problem {
 	t.Helper()
 	var problem *client.Problem
 	require.ErrorAs(t, err, &problem)
 	require.Equal(t, expectedCode, problem.Code, problem.Detail)
-	return problem
+	return *problem
 }
