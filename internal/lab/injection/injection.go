@@ -4,7 +4,6 @@ package injection
 
 import (
 	"debug/buildinfo"
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -15,6 +14,7 @@ import (
 
 	"github.com/google/renameio/v2"
 
+	"norvale.example/fabric/internal/faultinject"
 	"norvale.example/fabric/internal/lab/workload"
 )
 
@@ -26,13 +26,14 @@ const (
 
 // GetEnvironment returns the variables that name a node's control files.
 func GetEnvironment(nodeDirectory string) []string {
-	return []string{"FABRIC_CLOCK_OFFSET_FILE=" + filepath.Join(nodeDirectory, clockOffsetFile)}
+	return []string{"FABRIC_CLOCK_OFFSET_FILE=" + filepath.Join(nodeDirectory, clockOffsetFile), faultinject.DirectoryVariable + "=" + nodeDirectory}
 }
 
 // CheckPrograms returns an error if one of events needs a build tag that the daemons lack.
 func CheckPrograms(programDirectory string, events []workload.Event) error {
+	hookedTypes := []string{workload.EventHostClockJump, workload.EventReplicaClockJump, workload.EventHostStopReading}
 	index := slices.IndexFunc(events, func(event workload.Event) bool {
-		return event.Type == workload.EventHostClockJump || event.Type == workload.EventReplicaClockJump
+		return slices.Contains(hookedTypes, event.Type) || isPowerLoss(event.Disk)
 	})
 	if index < 0 {
 		return nil
@@ -54,32 +55,11 @@ func SetClockOffset(nodeDirectory string, offset time.Duration) error {
 	return renameio.WriteFile(filepath.Join(nodeDirectory, clockOffsetFile), []byte(offset.String()), 0o644)
 }
 
-// SetReading is not supported yet.
+// SetReading starts or stops a switch's reading of its controller streams.
 func SetReading(nodeDirectory string, isReading bool) error {
-	return fmt.Errorf("set reading=%t in %s: %w", isReading, nodeDirectory, errors.ErrUnsupported)
-}
-
-// CopyDisk saves the copy that workload.DiskRestored restores.
-func CopyDisk(nodeDirectory, diskDirectory string) error {
-	return replaceDirectory(filepath.Join(nodeDirectory, diskCopyDirectory), diskDirectory)
-}
-
-// DamageDisk applies a value of workload.Event.Disk to the disk of a stopped node.
-func DamageDisk(nodeDirectory, diskDirectory, disk string, _ uint64) error {
-	switch disk {
-	case workload.DiskKept:
-		return nil
-	case workload.DiskErased:
-		return os.RemoveAll(diskDirectory)
-	case workload.DiskRestored:
-		return replaceDirectory(diskDirectory, filepath.Join(nodeDirectory, diskCopyDirectory))
+	path := filepath.Join(nodeDirectory, faultinject.StopReadingFile)
+	if isReading {
+		return os.RemoveAll(path)
 	}
-	return fmt.Errorf("disk=%q: %w", disk, errors.ErrUnsupported)
-}
-
-func replaceDirectory(destination, source string) error {
-	if err := os.RemoveAll(destination); err != nil {
-		return err
-	}
-	return os.CopyFS(destination, os.DirFS(source))
+	return os.WriteFile(path, nil, 0o644)
 }

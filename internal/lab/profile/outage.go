@@ -20,7 +20,7 @@ var (
 )
 
 func buildHostReboot(disk string) outage {
-	return outage{startType: workload.EventHostKill, endType: workload.EventHostRestart, endFields: workload.Event{Disk: disk}}
+	return outage{workload.EventHostKill, workload.EventHostRestart, workload.Event{Disk: disk}, workload.Event{Disk: disk}}
 }
 
 func buildHostPartition(scope, direction string) outage {
@@ -28,7 +28,7 @@ func buildHostPartition(scope, direction string) outage {
 }
 
 func buildReplicaReboot(disk string) outage {
-	return outage{startType: workload.EventReplicaKill, endType: workload.EventReplicaRestart, endFields: workload.Event{Disk: disk}}
+	return outage{workload.EventReplicaKill, workload.EventReplicaRestart, workload.Event{Disk: disk}, workload.Event{Disk: disk}}
 }
 
 func buildReplicaPartition(scope, direction string) outage {

@@ -12,7 +12,7 @@ const EventTransaction = "transaction"
 // Types of the events that act on hosts. Each comment lists the fields of the type; "?" marks an
 // optional field.
 const (
-	EventHostKill          = "host_kill"           // host
+	EventHostKill          = "host_kill"           // host, disk? (of the next restart; a power loss interrupts a write)
 	EventHostRestart       = "host_restart"        // host, disk?
 	EventHostPartition     = "host_partition"      // host, scope?, direction?
 	EventHostHeal          = "host_heal"           // host, scope?
@@ -39,7 +39,7 @@ const (
 	EventLeaderPartition  = "controller_leader_partition" // duration_ms
 	EventAwaitRecovery    = "controller_await_recovery"   // Delays later replica events until every replica is a ready voter.
 	EventReplicaSelect    = "replica_select"              // replica, alias; only defines the alias
-	EventReplicaKill      = "replica_kill"                // replica
+	EventReplicaKill      = "replica_kill"                // replica, disk? (as in host_kill)
 	EventReplicaRestart   = "replica_restart"             // replica, disk?
 	EventReplicaPause     = "replica_pause"               // replica
 	EventReplicaResume    = "replica_resume"              // replica
