@@ -49,6 +49,8 @@ type Injector struct {
 	queues map[*node][]int
 	// replicaEventRuns has a channel for each replica event, which is closed once the event has run.
 	replicaEventRuns map[int]chan struct{}
+	// leaders holds the leader that the replica events of each time have found.
+	leaders map[workload.Milliseconds]int
 
 	selectionMutex sync.Mutex
 	aliases        map[string]int
@@ -57,7 +59,10 @@ type Injector struct {
 
 // NewInjector returns an Injector for a cluster whose joining hosts have not been started.
 func NewInjector(config Config) *Injector {
-	injector := &Injector{config: config, aliases: map[string]int{}, replicaEventRuns: map[int]chan struct{}{}}
+	injector := &Injector{
+		config: config, aliases: map[string]int{},
+		replicaEventRuns: map[int]chan struct{}{}, leaders: map[workload.Milliseconds]int{},
+	}
 	isJoining := FindHosts(config.Workload, workload.EventHostJoin)
 	for _, s := range config.Cluster.Switches {
 		injector.hosts = append(injector.hosts, &node{

@@ -39,9 +39,9 @@ var directions = map[string]partition.Direction{
 	workload.DirectionBoth: partition.Both, workload.DirectionInbound: partition.Inbound, workload.DirectionOutbound: partition.Outbound,
 }
 
-func (s *state) isDown() bool { return s.isAbsent || s.isKilled || s.outageCount > 0 }
+func (s state) isDown() bool { return s.isAbsent || s.isKilled || s.outageCount > 0 }
 
-func (s *state) getPartition() partitionKind {
+func (s state) getPartition() partitionKind {
 	if s.timedPartitionCount > 0 {
 		return partitionKind{cmp.Or(s.partition.scope, workload.ScopeController), workload.DirectionBoth}
 	}

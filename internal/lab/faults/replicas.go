@@ -74,18 +74,31 @@ func (injector *Injector) selectReplica(ctx context.Context, event *workload.Eve
 		return selection{Target: noReplica, Leader: getIndex(injector.config.Cluster.FindLeader(ctx))}, nil
 	}
 	name := cmp.Or(event.Replica, workload.ReplicaLeader)
+	leader := injector.findLeader(ctx, event.At, isRole(name))
+	selected := selection{Target: injector.resolveName(name, leader), Leader: leader}
+	if selected.Target == noReplica {
+		return selected, fmt.Errorf("no replica matches replica=%q", name)
+	}
+	return selected, nil
+}
+
+// findLeader returns the leader or noReplica. All events with time at get the same answer, so
+// their roles resolve to different replicas.
+func (injector *Injector) findLeader(ctx context.Context, at workload.Milliseconds, waitsForElection bool) int {
+	if leader, isKnown := injector.leaders[at]; isKnown && !injector.replicas[leader].getState().isDown() {
+		return leader
+	}
 	leader := injector.config.Cluster.FindLeader(ctx)
-	if leader == nil && isRole(name) {
+	if leader == nil && waitsForElection {
 		ctx, cancel := context.WithTimeout(ctx, injector.config.LeaderTimeout)
 		defer cancel()
 		// Without a leader, every replica is a follower.
 		leader, _ = injector.config.Cluster.WaitForLeader(ctx)
 	}
-	selected := selection{Target: injector.resolveName(name, getIndex(leader)), Leader: getIndex(leader)}
-	if selected.Target == noReplica {
-		return selected, fmt.Errorf("no replica matches replica=%q", name)
+	if leader != nil {
+		injector.leaders[at] = leader.Index
 	}
-	return selected, nil
+	return getIndex(leader)
 }
 
 // resolveName returns the replica that has a role or an alias, or noReplica.
