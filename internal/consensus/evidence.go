@@ -36,7 +36,7 @@ type verification struct {
 // timeout. A sole voter always waits, because its only witnesses are switches.
 func (e *engine) advanceVerification() {
 	if epoch := e.node.witnesses.getLatest().Epoch; epoch > e.epoch {
-		e.stop(newFencedError("a switch", epoch))
+		e.stop(newFencedError(epoch))
 	}
 	if e.isVerified {
 		return
@@ -95,7 +95,7 @@ func (e *engine) getEvidence() evidence {
 func (e *engine) checkEvidence(name string, theirs evidence) {
 	switch {
 	case theirs.Committed.Epoch > e.epoch:
-		e.stop(newFencedError("replica "+name, theirs.Committed.Epoch))
+		e.stop(newFencedError(theirs.Committed.Epoch))
 	case theirs.ClusterID != e.clusterID:
 	case theirs.Membership.IsRetired(e.id):
 		e.stop(e.newSuspectError("replica %s reports that Raft id %d was removed", name, e.id))
@@ -108,6 +108,19 @@ func (e *engine) checkEvidence(name string, theirs evidence) {
 		e.checkedPeers[name] = true
 		e.updateRoutes(theirs.Membership)
 		e.advanceVerification()
+		e.learnMembershipCommit(theirs)
+	}
+}
+
+// learnMembershipCommit takes over a peer's commit index if the leader failed before it announced
+// the commit of a membership change here. Under the old membership this replica could need the
+// failed leader's vote, while its longer log keeps the new voter from winning.
+func (e *engine) learnMembershipCommit(theirs evidence) {
+	committed := theirs.Committed
+	isMissed := e.leaderID == raft.None && theirs.Membership.Index > e.state.Commit
+	if isMissed && e.log.getTerm(committed.Index) == committed.Term {
+		// A heartbeat without a sender advances the commit index and names no leader.
+		e.stepRaft(&raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), Term: new(e.state.Term), Commit: &committed.Index})
 	}
 }
 
@@ -123,7 +136,8 @@ func (e *engine) hasForgotten(a raftstore.Acknowledgment) bool {
 // recordAcknowledgment remembers what message shows to be durable on its sender.
 func (e *engine) recordAcknowledgment(message *raftpb.Message) {
 	messageType := message.GetType()
-	if messageType != raftpb.MsgAppResp && messageType != raftpb.MsgVoteResp && messageType != raftpb.MsgVote {
+	hasVotedForItself := messageType == raftpb.MsgVote || messageType == raftpb.MsgApp
+	if messageType != raftpb.MsgAppResp && messageType != raftpb.MsgVoteResp && !hasVotedForItself {
 		return
 	}
 	known := &e.state.PeerAcknowledgments
@@ -138,7 +152,7 @@ func (e *engine) recordAcknowledgment(message *raftpb.Message) {
 	e.hasUnsavedState = true
 	switch {
 	case message.GetTerm() < a.Term || message.GetReject():
-	case messageType == raftpb.MsgVote:
+	case hasVotedForItself:
 		a.Vote = message.GetFrom()
 	case messageType == raftpb.MsgVoteResp:
 		a.Vote = e.id
@@ -170,8 +184,4 @@ func (e *engine) checkLeaderMessage(message *raftpb.Message) error {
 
 func (e *engine) newSuspectError(format string, arguments ...any) error {
 	return &raftstore.SuspectError{Reason: fmt.Sprintf(format, arguments...), MinimumEpoch: e.epoch}
-}
-
-func newFencedError(source string, epoch uint64) error {
-	return &raftstore.SuspectError{Reason: fmt.Sprintf("fenced: %s belongs to a cluster that was restored at version %d", source, epoch), MinimumEpoch: epoch}
 }

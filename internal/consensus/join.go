@@ -85,7 +85,7 @@ func (n *Node) joinThrough(ctx context.Context, address string, request joinRequ
 
 func (e *engine) serveJoin(ctx context.Context, from string, request joinRequest) (joinResponse, error) {
 	if e.epoch < request.MinimumEpoch {
-		err := newFencedError("replica "+from, request.MinimumEpoch)
+		err := newFencedError(request.MinimumEpoch)
 		e.stop(err)
 		return joinResponse{}, err
 	}

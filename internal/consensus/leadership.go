@@ -111,7 +111,7 @@ func (n *Node) TransferLeadership(ctx context.Context, name string) error {
 		return err
 	}
 	// The leader drops proposals during a transfer, so one that cannot succeed must not start.
-	if !member.Voter || len(e.listUnreachable(ctx, []Member{member})) > 0 {
+	if !member.Voter || len(listUnreachable(ctx, []Member{member}, e.exchangeEvidence)) > 0 {
 		return fmt.Errorf("%w: replica %q is not a reachable voter", ErrInvalidMembership, name)
 	}
 	ctx, cancel := context.WithTimeout(ctx, handOverTimeout)

@@ -54,24 +54,10 @@ func (n *Node) RemoveMember(ctx context.Context, name string) error {
 		return err
 	}
 	remaining := slices.DeleteFunc(n.GetMembership().ListVoters(), func(voter Member) bool { return voter.Name == name })
-	if count := len(e.listUnreachable(ctx, remaining)); count > 0 && 2*count >= len(remaining) {
+	if count := len(listUnreachable(ctx, remaining, e.exchangeEvidence)); count > 0 && 2*count >= len(remaining) {
 		return fmt.Errorf("%w: without replica %q, %d of %d voters would be unreachable", ErrInvalidMembership, name, count, len(remaining))
 	}
 	return e.changeMembership(ctx, membership.Remove, member)
-}
-
-// FenceFormerMembers permanently stops the replicas of the cluster whose backup this cluster was
-// restored from. It returns those that it could not reach and that have not joined this cluster.
-func (n *Node) FenceFormerMembers(ctx context.Context) (unreachable []Member) {
-	current := n.GetMembership()
-	former := slices.DeleteFunc(slices.Clone(current.FormerMembers), func(former Member) bool {
-		return slices.ContainsFunc(current.Members, func(member Member) bool { return member.ID != 0 && member.PeerAddress == former.PeerAddress })
-	})
-	if e := n.engine.Load(); e != nil {
-		// The evidence carries this cluster's epoch.
-		return e.listUnreachable(ctx, former)
-	}
-	return former
 }
 
 func (n *Node) findCurrentMember(ctx context.Context, name string) (*engine, Member, error) {
@@ -86,12 +72,12 @@ func (n *Node) findCurrentMember(ctx context.Context, name string) (*engine, Mem
 	return e, member, err
 }
 
-// listUnreachable exchanges evidence with members and returns those that did not answer.
-func (e *engine) listUnreachable(ctx context.Context, members []Member) (unreachable []Member) {
+// listUnreachable runs call for all members concurrently and returns those for which it failed.
+func listUnreachable(ctx context.Context, members []Member, call func(context.Context, Member) error) (unreachable []Member) {
 	var calls sync.WaitGroup
 	errs := make([]error, len(members))
 	for index, member := range members {
-		calls.Go(func() { errs[index] = e.exchangeEvidence(ctx, member) })
+		calls.Go(func() { errs[index] = call(ctx, member) })
 	}
 	calls.Wait()
 	for index, member := range members {

@@ -56,6 +56,7 @@ func New(config Config) (*Node, error) {
 	transport.HandleMessage(peer.KindResignation, func(from string, _ []byte) { n.handlePeerLoss(from) })
 	transport.OnDisconnect(n.handlePeerLoss)
 	transport.HandleStream(peer.KindSnapshot, n.serveSnapshot)
+	transport.HandleCall(peer.KindFence, n.serveFence)
 	handleCall(n, peer.KindEvidence, (*engine).serveEvidence)
 	handleCall(n, peer.KindJoin, (*engine).serveJoin)
 	return n, nil
@@ -108,6 +109,7 @@ func (n *Node) runEngine(ctx context.Context, hasJoined bool) error {
 	e.isVerified = hasJoined || contents.Term == bootstrapTerm
 	n.engine.Store(e)
 	defer n.engine.Store(nil)
+	n.idleStatus.Store(&Status{Role: RoleStopped})
 	err = e.run(ctx)
 	if suspicion, isSuspect := errors.AsType[*raftstore.SuspectError](err); isSuspect {
 		if markErr := raftstore.MarkSuspect(n.directory, *suspicion); markErr != nil {

@@ -31,6 +31,7 @@ const (
 	KindJoin
 	KindSnapshot
 	KindResignation
+	KindFence
 	KindAcknowledgment
 	KindEnforcement
 	KindDiagnostics

@@ -95,7 +95,7 @@ func (m *Membership) applyChange(change Change) error {
 			m.NextID++
 		}
 	case Promote:
-		member.Voter = member.Voter || member.ID == subject.ID
+		member.Voter = member.Voter || (member.ID != 0 && member.ID == subject.ID)
 	case Remove:
 		m.Members = slices.Delete(m.Members, index, index+1)
 	default:

@@ -22,6 +22,8 @@ const (
 	lengthFieldSize = 8
 	lengthMask      = 1<<56 - 1
 	maxFrameSize    = 1 << 30
+	// maxEnvelopeOffset bounds the library's fields before an envelope. Every frame is longer.
+	maxEnvelopeOffset = 48
 )
 
 func encodePrefix(sequence uint64) []byte {
@@ -41,15 +43,15 @@ func decodeEnvelope(envelope []byte, sequence uint64) (identity durable.Identity
 	return durable.Identity(body), body[len(identity):], nil
 }
 
-// isTornOrUnused classifies remainder, the bytes from offset to the end of a segment, where the
-// record with sequence could not be decoded. Segments start zeroed, so an interrupted write leaves
+// isTornOrUnused classifies remainder, the bytes of a segment from offset on, where a record
+// could not be decoded. Segments start zeroed, so an interrupted write leaves
 // zeros in whole sectors or at the record's end, and nothing after it. Any other failure is damage
 // to a record that may have been acknowledged.
-func isTornOrUnused(remainder []byte, offset int64, sequence uint64) bool {
+func isTornOrUnused(remainder []byte, offset int64) bool {
 	if len(remainder) <= lengthFieldSize || isZero(remainder[lengthFieldSize:]) {
 		return true
 	}
-	if bytes.Count(remainder, startMarker) > bytes.Count(remainder, encodePrefix(sequence)) {
+	if bytes.LastIndex(remainder, startMarker) > maxEnvelopeOffset {
 		return false // A later record proves that this one was durable.
 	}
 	size := lengthFieldSize + int(binary.LittleEndian.Uint64(remainder)&lengthMask)

@@ -69,7 +69,7 @@ func (l *Log) readSegment(s *segment, isTail bool, visit func(uint64, []byte) er
 		s.validSize = decoder.LastOffset()
 		writtenIdentity, record, err := readRecord(decoder, l.lastSequence+1)
 		if err != nil {
-			return checkRemainder(file, s.validSize, l.lastSequence+1)
+			return checkRemainder(file, s.validSize)
 		}
 		l.lastSequence++
 		l.isCopy = writtenIdentity != identity
@@ -108,19 +108,25 @@ func readRecord(decoder wal.Decoder, sequence uint64) (identity durable.Identity
 	return decodeEnvelope(entry.Data, sequence)
 }
 
-// checkRemainder accepts the bytes of file from offset on only if they are unused space or the torn
-// write of the record with sequence.
-func checkRemainder(file *os.File, offset int64, sequence uint64) error {
-	size, err := file.Seek(0, io.SeekEnd)
-	if err != nil {
-		return err
+// checkRemainder accepts the bytes of file from offset on only if they are unused space or a torn write.
+func checkRemainder(file *os.File, offset int64) error {
+	// The zeros at the end of the segment, usually most of it, are left out.
+	var remainder []byte
+	chunk := make([]byte, 64<<10)
+	for size := 0; ; size += len(chunk) {
+		count, err := file.ReadAt(chunk, offset+int64(size))
+		if !isZero(chunk[:count]) {
+			remainder = append(append(remainder, make([]byte, size-len(remainder))...), chunk[:count]...)
+		}
+		if errors.Is(err, io.EOF) {
+			break
+		}
+		if err != nil {
+			return err
+		}
 	}
-	remainder := make([]byte, size-offset)
-	if _, err := file.ReadAt(remainder, offset); err != nil {
-		return err
-	}
-	if !isTornOrUnused(remainder, offset, sequence) {
-		return fmt.Errorf("%w: record %d at offset %d is damaged", ErrCorrupt, sequence, offset)
+	if !isTornOrUnused(remainder, offset) {
+		return fmt.Errorf("%w: the record at offset %d is damaged", ErrCorrupt, offset)
 	}
 	return nil
 }

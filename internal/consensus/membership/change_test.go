@@ -1,0 +1,50 @@
+package membership
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"norvale.example/fabric/internal/testutil"
+)
+
+func TestChangesKeepInvariants(t *testing.T) {
+	testutil.CheckProperty(t, func(t *rapid.T) {
+		current, err := New([]Member{{Name: "0", PeerAddress: "host:0"}}, 1)
+		require.NoError(t, err)
+		for index := range uint64(60) {
+			number := rapid.IntRange(0, 3).Draw(t, "number")
+			member, _ := current.FindByName(fmt.Sprint(number))
+			member.Name, member.PeerAddress, member.JoinNonce = fmt.Sprint(number), fmt.Sprint("host:", number), fmt.Sprint(index)
+			change := Change{rapid.SampledFrom([]Action{Add, Join, Promote, Remove}).Draw(t, "action"), member}
+			next, _ := current.Apply(change, index+2)
+			repeated, _ := next.Apply(change, index+3)
+			require.Equal(t, next, repeated)
+			require.NotEmpty(t, next.ListVoters())
+			require.NotContains(t, next.GetConfState().Voters, uint64(0))
+			require.InDelta(t, len(current.ListVoters()), len(next.ListVoters()), 1)
+			for _, member := range next.Members {
+				require.False(t, member.ID != 0 && current.IsRetired(member.ID), "id %d was reused", member.ID)
+			}
+			current = next
+		}
+	})
+}
+
+func TestInvalidChangesAreRejected(t *testing.T) {
+	current, err := New([]Member{{Name: "a", PeerAddress: "a:1"}, {Name: "b", PeerAddress: "b:1"}}, 1)
+	require.NoError(t, err)
+	for expected, change := range map[string]Change{
+		`replica "a" is the only voter`:  {Remove, Member{Name: "a"}},
+		`unknown replica "c"`:            {Join, Member{Name: "c"}},
+		"that name is registered at b:1": {Join, Member{Name: "b", PeerAddress: "c:1"}},
+		"already has peer address a:1":   {Add, Member{Name: "c", PeerAddress: "a:1"}},
+		"missing port":                   {Add, Member{Name: "c", PeerAddress: "c"}},
+	} {
+		actual, err := current.Apply(change, 2)
+		require.ErrorContains(t, err, expected)
+		require.Equal(t, current, actual)
+	}
+}

@@ -1,0 +1,129 @@
+package consensus
+
+import (
+	"bytes"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"norvale.example/fabric/internal/testutil"
+)
+
+func copyDirectory(t *testing.T, source, destination string) {
+	output, err := exec.Command("cp", "-a", source+"/.", destination).CombinedOutput()
+	require.NoError(t, err, "%s", output)
+}
+
+// Replicas 0 and 1 hold the only copies of a command. Replica 1 returns without it while replica 0
+// is down, and must not form a majority with replica 2.
+func TestWritesWaitForLastHolder(t *testing.T) {
+	t.Parallel()
+	for _, fault := range []string{"empty", "flipped bit", "restored copy", "block rollback"} {
+		t.Run(fault, func(t *testing.T) {
+			c := startCluster(t, 3, Config{})
+			originalID := c.getReplica(1).GetStatus().ID
+			c.killReplicas(1)
+			oldCopy, oldLog := t.TempDir(), c.readLog(1)
+			copyDirectory(t, c.getDirectory(1), oldCopy)
+			c.startReplica(1)
+			c.waitForConvergence()
+			c.killReplicas(2)
+			c.commitCommands(0, 1)
+			_, position := c.getReplica(0).list.getState()
+			c.killReplicas(0, 1)
+
+			var witnesses []Position
+			switch fault {
+			case "empty":
+				require.NoError(t, os.RemoveAll(c.getDirectory(1)))
+			case "flipped bit":
+				log := c.readLog(1)
+				log[bytes.LastIndex(log, []byte("command-"))] ^= 1
+				c.overwriteLog(1, log)
+			case "restored copy":
+				copyDirectory(t, oldCopy, c.getDirectory(1))
+			case "block rollback":
+				c.overwriteLog(1, oldLog)
+				witnesses = append(witnesses, position)
+			}
+			c.startReplica(1)
+			c.startReplica(2, witnesses...)
+			testutil.WaitUntil(t, "replica 2 has waited longer than any election timeout", func() bool {
+				require.Error(t, c.proposeCommand(c.getReplica(2)))
+				isQuorumLost := false
+				if e := c.getReplica(2).engine.Load(); e != nil {
+					e.update(func() { isQuorumLost = e.isQuorumLost() })
+				}
+				return isQuorumLost
+			})
+
+			c.startReplica(0)
+			c.commitCommands(1, 1)
+			c.waitForConvergence()
+			if fault == "block rollback" {
+				return // Replica 0 may have stopped before it stored its evidence against replica 1.
+			}
+			require.NotEqual(t, originalID, c.getReplica(1).GetStatus().ID)
+			keptLogs, err := filepath.Glob(filepath.Join(c.getDirectory(1), "suspect-*", "log", "*.wal"))
+			require.NoError(t, err)
+			require.Equal(t, fault != "empty", len(keptLogs) > 0)
+		})
+	}
+}
+
+func TestStoredPeerEvidenceExposesBlockRollback(t *testing.T) {
+	c := startCluster(t, 3, Config{})
+	originalID := c.getReplica(1).GetStatus().ID
+	c.killReplicas(1)
+	oldLog := c.readLog(1)
+	c.startReplica(1)
+	c.waitForConvergence()
+	// Replica 0 now sees replica 1 acknowledge either the command or a later term.
+	c.killReplicas(2)
+	c.commitCommands(0, 1)
+	c.killReplicas(1)
+	testutil.WaitUntil(t, "replica 0 has stored its evidence", func() (isStored bool) {
+		e := c.getReplica(0).engine.Load()
+		e.update(func() { isStored = !e.hasUnsavedState && !e.activeWrite.isRequired })
+		return isStored
+	})
+	c.killReplicas(0)
+	c.overwriteLog(1, oldLog)
+	c.startReplica(0)
+	c.startReplica(2)
+	c.template.WitnessTimeout = testutil.Timeout
+	c.startReplica(1)
+	c.waitForConvergence()
+	require.NotEqual(t, originalID, c.getReplica(1).GetStatus().ID)
+}
+
+func TestStorageFailureRestartsEngine(t *testing.T) {
+	c := startCluster(t, 3, Config{})
+	c.commitCommands(0, 3)
+	leader := c.waitForLeader()
+	originalID := c.getReplica(leader).GetStatus().ID
+	c.getReplica(leader).engine.Load().stop(syscall.ENOSPC)
+	c.commitCommands((leader+1)%3, 3)
+	c.commitCommands(leader, 1)
+	c.waitForConvergence()
+	require.Equal(t, originalID, c.getReplica(leader).GetStatus().ID)
+}
+
+func TestMovedDirectoryNeedsAcceptance(t *testing.T) {
+	c := startCluster(t, 1, Config{})
+	c.commitCommands(0, 1)
+	c.killReplicas(0)
+	oldDirectory := c.getDirectory(0)
+	c.root = t.TempDir()
+	copyDirectory(t, oldDirectory, c.getDirectory(0))
+	c.startReplica(0)
+	c.waitForRole(0, RoleJoining)
+	c.killReplicas(0)
+	require.NoError(t, AcceptCopy(c.getDirectory(0)))
+	c.startReplica(0)
+	c.waitForConvergence()
+}
