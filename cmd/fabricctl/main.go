@@ -1,0 +1,11 @@
+// Command fabricctl is the command-line client of the fabric for operators and tenants.
+package main
+
+import (
+	"norvale.example/fabric/internal/cli"
+	"norvale.example/fabric/internal/daemon"
+)
+
+func main() {
+	daemon.Main(cli.NewCommand())
+}

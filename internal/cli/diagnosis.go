@@ -1,0 +1,96 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"norvale.example/fabric/client"
+)
+
+var pendingChangeTable = table[client.PendingChange]{"VERSION AGE HOST_COUNT FIRST_HOSTS", func(change client.PendingChange) []any {
+	return []any{change.Version, convertMilliseconds(change.AgeMilliseconds), change.PendingHostCount, change.PendingHosts}
+}}
+
+func (a *application) newPendingCommand() *cobra.Command {
+	return pendingChangeTable.newListCommand(a, "pending", "List the oldest versions that are not enforced",
+		readCluster((*client.Client).ListPendingChanges))
+}
+
+func (a *application) newEnforcementCommand() *cobra.Command {
+	var host string
+	command := a.newCommand("enforcement VERSION", "List the switches on which a version is pending", func(i *invocation) error {
+		version, err := parseNumber("VERSION", i.arguments[0])
+		if err != nil {
+			return err
+		}
+		enforcement, err := i.client.GetEnforcement(i.ctx, version, client.EnforcementOptions{Wait: i.getWaitDuration(), Host: host})
+		if err != nil {
+			return err
+		}
+		return i.reportEnforcement(version, enforcement, enforcement)
+	})
+	addWaitFlag(command)
+	command.Flags().StringVar(&host, "host", "", "consider only the host with this `name`")
+	return command
+}
+
+type traceRow struct {
+	tableName string
+	*client.TraceResult
+}
+
+var traceTable = table[traceRow]{"TABLE HOST VERSION VERDICT DESTINATION EGRESS INGRESS REASON", func(row traceRow) []any {
+	return []any{
+		row.tableName, row.Host, omitZero(row.Version), row.Verdict, row.DestinationPort,
+		formatTraceRule(row.Egress), formatTraceRule(row.Ingress), row.Reason,
+	}
+}}
+
+func formatTraceRule(rule *client.TraceRule) string {
+	switch {
+	case rule == nil:
+		return ""
+	case rule.Hidden:
+		return rule.Action + " (peer's policy)"
+	case rule.Rule == "":
+		return rule.Action + " (default)"
+	default:
+		return fmt.Sprintf("%s (rule %s, priority %d)", rule.Action, rule.Rule, rule.Priority)
+	}
+}
+
+func printTrace(i *invocation, trace client.Trace) {
+	var rows []traceRow
+	for _, row := range []traceRow{{"desired", &trace.Desired}, {"source", trace.Source}, {"destination", trace.Destination}} {
+		if row.TraceResult != nil {
+			rows = append(rows, row)
+		}
+	}
+	traceTable.printRows(i, rows...)
+}
+
+func (a *application) newTraceCommand() *cobra.Command {
+	var packet client.TraceRequest
+	command := newReadCommand(a, "trace PORT DESTINATION_IP", "Explain the verdict for a packet, by the desired state and on both switches",
+		func(i *invocation) (client.Trace, error) {
+			packet.Port, packet.DestinationIP, packet.Protocol = i.arguments[0], i.arguments[1], strings.ToLower(packet.Protocol)
+			if packet.Protocol != client.ProtocolICMP && !i.flags.Changed("destination-port") {
+				return client.Trace{}, errors.New("set --destination-port, or --protocol icmp")
+			}
+			tenant, err := i.resolveTenant()
+			if err != nil {
+				return client.Trace{}, err
+			}
+			return i.client.Trace(i.ctx, tenant, packet)
+		}, printTrace)
+	command.Example = "  fabricctl trace web-1 10.0.1.5 -t acme --destination-port 5432"
+	flags := command.Flags()
+	flags.StringVar(&packet.Protocol, "protocol", client.ProtocolTCP, "tcp, udp or icmp")
+	flags.Uint16Var(&packet.DestinationPort, "destination-port", 0, "TCP or UDP destination `port`")
+	flags.Uint16Var(&packet.SourcePort, "source-port", 0, "TCP or UDP source `port`")
+	flags.StringVar(&packet.SourceIP, "source-ip", "", "source `address` (default: the primary address of PORT)")
+	return command
+}

@@ -1,0 +1,108 @@
+package cli
+
+import (
+	"encoding/json"
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"norvale.example/fabric/client"
+)
+
+// maxPrintedOperationCount bounds the operations of one version in text output.
+const maxPrintedOperationCount = 5
+
+var historyTable = table[client.HistoryEntry]{"VERSION TIME ACTOR OPERATIONS", func(entry client.HistoryEntry) []any {
+	return []any{entry.Version, entry.Time, entry.Actor, formatOperations(entry)}
+}}
+
+func formatOperations(entry client.HistoryEntry) string {
+	var descriptions []string
+	for _, operation := range entry.Operations[:min(len(entry.Operations), maxPrintedOperationCount)] {
+		descriptions = append(descriptions, strings.TrimSpace(operation.Type+" "+qualifyName(operation.Tenant, operation.Name)))
+	}
+	if omittedCount := entry.OperationCount - len(descriptions); omittedCount > 0 {
+		descriptions = append(descriptions, fmt.Sprintf("%d more", omittedCount))
+	}
+	return strings.Join(descriptions, ", ")
+}
+
+// qualifyName returns "tenant/name". Either may be empty, and the name of a peering is already qualified.
+func qualifyName(tenant, name string) string {
+	if strings.Contains(name, "/") {
+		return name
+	}
+	return strings.Trim(tenant+"/"+name, "/")
+}
+
+func (a *application) newHistoryCommand() *cobra.Command {
+	var options client.HistoryOptions
+	command := historyTable.newListCommand(a, "history", "Show who changed what; by default the newest versions",
+		func(i *invocation) ([]client.HistoryEntry, error) {
+			options.Tenant = i.tenantFlag
+			if i.flags.Changed("after") {
+				return i.client.ListHistory(i.ctx, options)
+			}
+			if options.Before == 0 {
+				options.Before = math.MaxInt64
+			}
+			entries, err := i.client.ListHistory(i.ctx, options)
+			slices.Reverse(entries)
+			return entries, err
+		})
+	flags := command.Flags()
+	flags.Uint64Var(&options.After, "after", 0, "show the oldest versions above this `version`")
+	flags.Uint64Var(&options.Before, "before", 0, "show the newest versions below this `version`")
+	flags.IntVar(&options.Limit, "limit", 20, "maximum `number` of versions")
+	command.MarkFlagsMutuallyExclusive("after", "before")
+	return command
+}
+
+func (a *application) newWatchCommand() *cobra.Command {
+	var after uint64
+	command := a.newCommand("watch", "Print one line for each version as it is committed, until interrupted", func(i *invocation) error {
+		if !i.flags.Changed("after") {
+			var err error
+			if after, err = i.readCurrentVersion(); err != nil {
+				return err
+			}
+		}
+		for entry, err := range i.client.Watch(i.ctx, client.HistoryOptions{After: after, Tenant: i.tenantFlag}) {
+			if err == nil {
+				err = i.printWatchEntry(entry)
+			}
+			if err != nil && i.ctx.Err() == nil {
+				return err
+			}
+		}
+		return nil
+	})
+	command.Flags().Uint64Var(&after, "after", 0, "start above this `version` (default: the current version)")
+	return command
+}
+
+func (i *invocation) printWatchEntry(entry client.HistoryEntry) error {
+	if !i.isJSON() {
+		i.printLine("%d  %s  %s  %s", entry.Version, formatCell(entry.Time), entry.Actor, formatOperations(entry))
+	} else if err := json.NewEncoder(i.output).Encode(entry); err != nil {
+		return err
+	}
+	return i.output.Flush()
+}
+
+// readCurrentVersion uses the tenant's policy for a tenant token, which may not read the cluster status.
+func (i *invocation) readCurrentVersion() (uint64, error) {
+	identity, err := i.client.GetIdentity(i.ctx)
+	if err != nil {
+		return 0, err
+	}
+	if identity.Tenant != "" {
+		policy, err := i.client.GetPolicy(i.ctx, identity.Tenant)
+		return policy.Version, err
+	}
+	status, err := i.client.GetStatus(i.ctx)
+	return status.Version, err
+}

@@ -1,0 +1,100 @@
+package cli
+
+import (
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"norvale.example/fabric/client"
+)
+
+var portTable = table[client.Port]{"NAME ID VERSION NETWORK HOST MAC ADDRESSES GROUPS STATE", func(port client.Port) []any {
+	host, state := port.Host, "enabled"
+	if port.MigrationHost != "" {
+		host += "->" + port.MigrationHost
+	}
+	if port.Disabled {
+		state = "disabled"
+	}
+	return []any{port.Name, port.ID, port.Version, port.Network, host, port.MAC, append([]string{port.IP}, port.AdditionalIPs...), port.Groups, state}
+}}
+
+// newNetworkListCommand returns a list command with the flag --network.
+func (t table[Row]) newNetworkListCommand(a *application, short string, list func(*invocation) ([]Row, error), getNetwork func(Row) string) *cobra.Command {
+	var network string
+	command := t.newListCommand(a, "list", short, func(i *invocation) ([]Row, error) {
+		rows, err := list(i)
+		return slices.DeleteFunc(rows, func(row Row) bool { return network != "" && getNetwork(row) != network }), err
+	})
+	command.Flags().StringVar(&network, "network", "", "list only the network with this `name`")
+	return command
+}
+
+func (a *application) newPortCommand() *cobra.Command {
+	return newParentCommand("port", "Manage a tenant's ports",
+		portTable.newNetworkListCommand(a, "List ports", readByTenant((*client.Client).ListPorts), func(port client.Port) string { return port.Network }),
+		portTable.newGetCommand(a, "get NAME", "Show a port", readByTenantAndName((*client.Client).GetPort)),
+		a.newPortCreateCommand(),
+		a.newPortUpdateCommand(),
+		a.newPortRegroupCommand(),
+		a.newOperationCommand("move NAME HOST", "Bind a port to a host, keeping its id and addresses",
+			&client.Operation{Type: client.OperationPortMove}, setTenant, setName, setHost),
+		a.newNamedOperationCommand("unbind NAME", "Detach a port from its host", client.OperationPortUnbind),
+		a.newOperationCommand("disable NAME", "Stop all traffic of a port",
+			&client.Operation{Type: client.OperationPortUpdate, Disabled: new(true)}, setTenant, setName),
+		a.newOperationCommand("enable NAME", "Enable a disabled port",
+			&client.Operation{Type: client.OperationPortUpdate, Disabled: new(false)}, setTenant, setName),
+		a.newNamedOperationCommand("delete NAME", "Delete a port", client.OperationPortDelete),
+	)
+}
+
+func (a *application) newPortRegroupCommand() *cobra.Command {
+	operation := &client.Operation{Type: client.OperationPortRegroup}
+	command := a.newOperationCommand("regroup NAME", "Replace the groups of a port", operation, setTenant, setName)
+	command.Flags().StringSliceVar(&operation.Groups, "groups", nil, "comma-separated group `names`; \"\" for none")
+	markFlagsRequired(command, "groups")
+	return command
+}
+
+func setHost(i *invocation, operation *client.Operation) error {
+	operation.Host = i.arguments[1]
+	return nil
+}
+
+func (a *application) newPortCreateCommand() *cobra.Command {
+	port := &client.Port{}
+	command := a.newOperationCommand("create NAME", "Create a port; an omitted address is allocated",
+		&client.Operation{Type: client.OperationPortCreate, Port: port}, setTenant, bindArguments(&port.Name))
+	command.Example = "  fabricctl port create web-1 -t acme --network web --host host-0001 --groups frontend --wait"
+	flags := command.Flags()
+	flags.StringVar(&port.Network, "network", "", "`name` of the network")
+	flags.StringVar(&port.Host, "host", "", "`name` of the host (administrators only); without it the port is unbound")
+	flags.StringSliceVar(&port.Groups, "groups", nil, "comma-separated group `names`")
+	flags.BoolVar(&port.Disabled, "disabled", false, "create the port disabled")
+	addAddressFlags(command, &port.MAC, &port.IP, &port.AdditionalIPs)
+	markFlagsRequired(command, "network")
+	return command
+}
+
+func (a *application) newPortUpdateCommand() *cobra.Command {
+	operation := &client.Operation{Type: client.OperationPortUpdate}
+	command := a.newOperationCommand("update NAME", "Change the given addresses of a port", operation, setTenant, setName)
+	addAddressFlags(command, &operation.MAC, &operation.IP, &operation.AdditionalIPs)
+	command.MarkFlagsOneRequired("mac", "ip", "additional-ips")
+	return command
+}
+
+func addAddressFlags(command *cobra.Command, mac, ip *string, additionalIPs *[]string) {
+	command.Flags().StringVar(mac, "mac", "", "MAC `address`")
+	command.Flags().StringVar(ip, "ip", "", "primary IPv4 `address`")
+	command.Flags().StringSliceVar(additionalIPs, "additional-ips", nil, "comma-separated additional `addresses`; \"\" for none")
+}
+
+func (a *application) newMigrationCommand() *cobra.Command {
+	return newParentCommand("migration", "Move a port without interrupting its connections",
+		a.newOperationCommand("begin PORT HOST", "Bind a port to a second host",
+			&client.Operation{Type: client.OperationMigrationBegin}, setTenant, setName, setHost),
+		a.newNamedOperationCommand("complete PORT", "Leave the port on its new host", client.OperationMigrationComplete),
+		a.newNamedOperationCommand("abort PORT", "Leave the port on its old host", client.OperationMigrationAbort),
+	)
+}

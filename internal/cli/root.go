@@ -1,0 +1,163 @@
+// Package cli implements fabricctl on the public Go client. Results go to standard output, as text or as
+// JSON, and errors go to standard error.
+package cli
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"norvale.example/fabric/client"
+	"norvale.example/fabric/internal/clientflags"
+)
+
+// Exit codes besides 0 for success and 1 for an error.
+const (
+	exitCodeDifferences = 2
+	exitCodePending     = 3
+)
+
+const defaultTimeout = "10s"
+
+// NewCommand returns the root command of fabricctl.
+func NewCommand() *cobra.Command {
+	root := &cobra.Command{
+		Use:   "fabricctl",
+		Short: "Manage and diagnose a tenant switch fabric",
+		Long: "Manage and diagnose a tenant switch fabric.\n\n" +
+			"Set FABRIC_URLS (comma-separated), FABRIC_TOKEN and FABRIC_CA_FILE to reach a cluster.",
+	}
+	flags := root.PersistentFlags()
+	a := &application{newClient: clientflags.Add(flags)}
+	flags.StringVarP(&a.outputFormat, "output", "o", "text", "output `format`: text or json")
+	flags.StringVarP(&a.tenantFlag, "tenant", "t", os.Getenv("FABRIC_TENANT"), "tenant `name` ($FABRIC_TENANT; a tenant token implies it)")
+	timeout := flags.Lookup("timeout")
+	timeout.DefValue, timeout.Usage = defaultTimeout, "limit for --wait, and for retries while the cluster is unavailable"
+	cobra.CheckErr(timeout.Value.Set(defaultTimeout))
+
+	addGroup := func(title string, commands ...*cobra.Command) {
+		root.AddGroup(&cobra.Group{ID: title, Title: title + ":"})
+		for _, command := range commands {
+			command.GroupID = title
+			root.AddCommand(command)
+		}
+	}
+	addGroup("Resources", a.newTenantCommand(), a.newNetworkCommand(), a.newPortCommand(), a.newMigrationCommand(),
+		a.newRuleCommand(), a.newPeeringCommand())
+	addGroup("Files", a.newApplyCommand(), a.newDiffCommand(), a.newExportCommand(), a.newTransactionCommand())
+	addGroup("Diagnosis", a.newStatusCommand(), a.newEnforcementCommand(), a.newPendingCommand(), a.newTraceCommand(),
+		a.newHistoryCommand(), a.newWatchCommand(), a.newIdentityCommand())
+	addGroup("Administration", a.newHostCommand(), a.newReplicaCommand(), a.newTokenCommand(), a.newFeatureLevelCommand())
+	return root
+}
+
+// An application holds the global flags.
+type application struct {
+	newClient    func() (*client.Client, error)
+	outputFormat string
+	tenantFlag   string
+}
+
+// An invocation is one execution of a command.
+type invocation struct {
+	*application
+	ctx       context.Context
+	client    *client.Client
+	arguments []string
+	flags     *pflag.FlagSet
+	input     io.Reader
+	output    *bufio.Writer // Keeps the first write error, which the final Flush reports.
+}
+
+// newCommand returns a command that takes one argument for each word of use after the first.
+func (a *application) newCommand(use, short string, run func(*invocation) error) *cobra.Command {
+	return &cobra.Command{
+		Use:   use,
+		Short: short,
+		Args: func(command *cobra.Command, arguments []string) error {
+			if len(arguments) == strings.Count(use, " ") {
+				return nil
+			}
+			return fmt.Errorf("wrong number of arguments %q; usage: %s", arguments, command.UseLine())
+		},
+		RunE: func(command *cobra.Command, arguments []string) error {
+			if a.outputFormat != "text" && a.outputFormat != "json" {
+				return fmt.Errorf("invalid --output %q: expected text or json", a.outputFormat)
+			}
+			apiClient, err := a.newClient()
+			if err != nil {
+				return err
+			}
+			defer apiClient.Close()
+			output := bufio.NewWriter(command.OutOrStdout())
+			err = run(&invocation{a, command.Context(), apiClient, arguments, command.Flags(), command.InOrStdin(), output})
+			return errors.Join(err, output.Flush())
+		},
+	}
+}
+
+// newParentCommand returns a command that also answers to the plural of name, and fails on an unknown subcommand.
+func newParentCommand(name, short string, subcommands ...*cobra.Command) *cobra.Command {
+	parent := &cobra.Command{
+		Use: name, Aliases: []string{name + "s"}, Short: short, Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
+	}
+	parent.AddCommand(subcommands...)
+	return parent
+}
+
+func markFlagsRequired(command *cobra.Command, names ...string) {
+	for _, name := range names {
+		cobra.CheckErr(command.MarkFlagRequired(name))
+		command.Flag(name).Usage += " (required)"
+	}
+}
+
+// resolveTenant returns the value of --tenant, or else the tenant of the token.
+func (i *invocation) resolveTenant() (string, error) {
+	if i.tenantFlag != "" {
+		return i.tenantFlag, nil
+	}
+	identity, err := i.client.GetIdentity(i.ctx)
+	if err == nil && identity.Tenant == "" {
+		err = errors.New("no tenant is selected: set --tenant or FABRIC_TENANT")
+	}
+	return identity.Tenant, err
+}
+
+// getWaitDuration returns --timeout if the command has --wait set, and otherwise 0.
+func (i *invocation) getWaitDuration() time.Duration {
+	if wait, _ := i.flags.GetBool("wait"); !wait {
+		return 0
+	}
+	timeout, _ := i.flags.GetDuration("timeout")
+	return timeout
+}
+
+func addWaitFlag(command *cobra.Command) {
+	command.Flags().Bool("wait", false, "wait up to --timeout until every affected switch enforces the version")
+}
+
+// getIfSet returns value if the user set the flag, and otherwise nil.
+func getIfSet[Value any](flags *pflag.FlagSet, name string, value *Value) *Value {
+	if !flags.Changed(name) {
+		return nil
+	}
+	return value
+}
+
+// An exitError selects the exit code of the process.
+type exitError struct {
+	error
+	code int
+}
+
+func (e exitError) ExitCode() int { return e.code }

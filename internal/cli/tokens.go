@@ -1,0 +1,67 @@
+package cli
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"norvale.example/fabric/client"
+	"norvale.example/fabric/internal/wallclock"
+)
+
+const defaultJoinTokenLifetime = time.Hour
+
+var tokenTable = table[client.Token]{"NAME ROLE TENANT HOST EXPIRES_AT", func(token client.Token) []any {
+	return []any{token.Name, token.Role, token.Tenant, token.Host, token.ExpiresAt}
+}}
+
+var identityTable = table[client.Identity]{"TOKEN ROLE TENANT", func(identity client.Identity) []any {
+	return []any{identity.Name, identity.Role, identity.Tenant}
+}}
+
+func (a *application) newIdentityCommand() *cobra.Command {
+	return identityTable.newGetCommand(a, "whoami", "Show the name and role of the token in use", readCluster((*client.Client).GetIdentity))
+}
+
+func (a *application) newTokenCommand() *cobra.Command {
+	return newParentCommand("token", "Manage API tokens and host join tokens",
+		tokenTable.newListCommand(a, "list", "List tokens", readCluster((*client.Client).ListTokens)),
+		a.newTokenCreateCommand(),
+		a.newOperationCommand("revoke NAME", "Revoke a token", &client.Operation{Type: client.OperationTokenDelete}, setName),
+	)
+}
+
+func (a *application) newTokenCreateCommand() *cobra.Command {
+	var issued struct {
+		client.Token
+		Secret string `json:"secret"`
+	}
+	var lifetime time.Duration
+	command := a.newCommand("create NAME", "Create a token and print its secret, which cannot be read again", func(i *invocation) (err error) {
+		issued.Name = i.arguments[0]
+		// An explicit --tenant with another role is sent so that the controller rejects it.
+		if issued.Role == client.RoleTenant || i.flags.Changed("tenant") {
+			issued.Tenant = i.tenantFlag
+		}
+		switch {
+		case lifetime > 0:
+			issued.ExpiresAt = wallclock.Now().Add(lifetime)
+		case i.flags.Changed("lifetime"):
+			return fmt.Errorf("invalid --lifetime %s: expected a positive duration", lifetime)
+		case issued.Role == client.RoleJoin:
+			issued.ExpiresAt = wallclock.Now().Add(defaultJoinTokenLifetime)
+		}
+		if issued.Secret, err = i.client.CreateToken(i.ctx, issued.Token); err != nil {
+			return err
+		}
+		return i.printResult(issued, func() { i.printLine("%s", issued.Secret) })
+	})
+	command.Example = "  fabricctl token create acme-ci --role tenant --tenant acme\n  fabricctl token create rack-7 --role join --lifetime 30m"
+	flags := command.Flags()
+	flags.StringVar(&issued.Role, "role", "", "administrator, read-only, tenant (with --tenant) or join")
+	flags.StringVar(&issued.Host, "host", "", "for the join role: the `name` of the only host that may enroll, even if it is registered")
+	flags.DurationVar(&lifetime, "lifetime", 0, "time until the token expires (default 1h for the join role, otherwise unlimited)")
+	markFlagsRequired(command, "role")
+	return command
+}

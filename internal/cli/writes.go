@@ -1,0 +1,106 @@
+package cli
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"norvale.example/fabric/client"
+)
+
+var pendingHostTable = table[client.PendingHost]{"HOST APPLIED_VERSION REASON", func(host client.PendingHost) []any {
+	return []any{host.Host, host.AppliedVersion, host.Reason}
+}}
+
+// An operationStep fills in part of an operation from the arguments and flags.
+type operationStep func(*invocation, *client.Operation) error
+
+func setTenant(i *invocation, operation *client.Operation) (err error) {
+	operation.Tenant, err = i.resolveTenant()
+	return err
+}
+
+// bindArguments returns a step that stores the positional arguments in targets.
+func bindArguments(targets ...*string) operationStep {
+	return func(i *invocation, _ *client.Operation) error {
+		for index, target := range targets {
+			*target = i.arguments[index]
+		}
+		return nil
+	}
+}
+
+func setName(i *invocation, operation *client.Operation) error {
+	operation.Name = i.arguments[0]
+	return nil
+}
+
+// newOperationCommand returns a command that completes operation with steps and commits it. The caller may
+// bind further flags to the fields of operation.
+func (a *application) newOperationCommand(use, short string, operation *client.Operation, steps ...operationStep) *cobra.Command {
+	var options client.CommitOptions
+	var expectedID, expectedVersion uint64
+	command := a.newCommand(use, short, func(i *invocation) error {
+		operation.ExpectedID = getIfSet(i.flags, "expected-id", &expectedID)
+		operation.ExpectedVersion = getIfSet(i.flags, "expected-version", &expectedVersion)
+		for _, step := range steps {
+			if err := step(i, operation); err != nil {
+				return err
+			}
+		}
+		result, err := i.commitOperations([]client.Operation{*operation}, options)
+		if err != nil {
+			return err
+		}
+		return i.reportCommit(result, result)
+	})
+	addCommitFlags(command, &options)
+	command.Flags().Uint64Var(&expectedID, "expected-id", 0, "fail unless the resource has this `id` (for a new network, port or peering: the tenant)")
+	command.Flags().Uint64Var(&expectedVersion, "expected-version", 0, "fail unless the same resource has this `version`")
+	return command
+}
+
+// newNamedOperationCommand returns a command for an operation that takes only a tenant and a name.
+func (a *application) newNamedOperationCommand(use, short, operationType string) *cobra.Command {
+	return a.newOperationCommand(use, short, &client.Operation{Type: operationType}, setTenant, setName)
+}
+
+func addCommitFlags(command *cobra.Command, options *client.CommitOptions) {
+	addWaitFlag(command)
+	command.Flags().BoolVar(&options.DryRun, "dry-run", false, "validate on the controller and list the affected switches, but change nothing")
+	command.Flags().StringVar(&options.IdempotencyKey, "idempotency-key", "", "`key` that makes a repeated request return the first result")
+	command.MarkFlagsMutuallyExclusive("wait", "dry-run")
+}
+
+func (i *invocation) commitOperations(operations []client.Operation, options client.CommitOptions) (client.TransactionResult, error) {
+	options.Wait = i.getWaitDuration()
+	return i.client.CommitWithOptions(i.ctx, operations, options)
+}
+
+// reportCommit prints result as text or jsonValue as JSON, and returns an error if a wait timed out.
+func (i *invocation) reportCommit(result client.TransactionResult, jsonValue any) error {
+	if result.Enforcement != nil {
+		return i.reportEnforcement(result.Version, *result.Enforcement, jsonValue)
+	}
+	return i.printResult(jsonValue, func() {
+		if !result.DryRun {
+			i.printLine("version %d committed", result.Version)
+			return
+		}
+		i.printLine("dry run: valid at version %d, affected switches: %d", result.Version, result.AffectedHostCount)
+		if len(result.AffectedHosts) > 0 {
+			i.printLine("%s", strings.Join(result.AffectedHosts, " "))
+		}
+	})
+}
+
+func (i *invocation) reportEnforcement(version uint64, enforcement client.Enforcement, jsonValue any) error {
+	if enforcement.Enforced {
+		return i.printResult(jsonValue, func() { i.printLine("version %d enforced", version) })
+	}
+	if err := i.printResult(jsonValue, func() { pendingHostTable.printRows(i, enforcement.Pending...) }); err != nil {
+		return err
+	}
+	return exitError{fmt.Errorf("version %d is committed but not enforced, pending switches: %d", version, len(enforcement.Pending)), exitCodePending}
+}
