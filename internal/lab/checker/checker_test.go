@@ -254,6 +254,11 @@ func TestIsolationAndRevocation(t *testing.T) {
 			f.addCommit(110, revoke, clientHost)
 			f.addEnforcement(120, 3)
 		}},
+		{name: "a switch with a full disk is not pending", violated: []string{CheckEnforcementStatus}, build: func(f *fixture) {
+			f.addOutage(50, 500, history.Fault{Node: serverHost, Condition: history.ConditionDiskFull})
+			f.addEnforcedCommit(100, revoke)
+			f.addEnforcement(110, 2)
+		}},
 		{name: "a late switch is pending", build: func(f *fixture) {
 			addLateSwitch(f)
 			f.addEnforcement(2100, 2, serverHost)

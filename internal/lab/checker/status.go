@@ -96,7 +96,7 @@ func (c *checker) checkEnforcementStatus() {
 			result.addViolation("replica %d answered enforced=%t with %d pending hosts for version %d", answer.Replica, answer.Enforced, len(answer.Pending), answer.Version)
 		}
 		for _, v := range c.listRequiredVersions(commit) {
-			if (answer.Host != nil && *answer.Host != v.host) || c.mayHaveApplied(v, answer.End) {
+			if (answer.Host != nil && *answer.Host != v.host) || (c.mayHaveApplied(v, answer.End) && c.mayHaveStored(v, answer.End)) {
 				continue
 			}
 			isListed := slices.ContainsFunc(answer.Pending, func(pending history.HostVersion) bool { return pending.Host == v.host })
@@ -106,6 +106,13 @@ func (c *checker) checkEnforcementStatus() {
 			}
 		}
 	}
+}
+
+// mayHaveStored is false if the host's disk was full from before the version was proposed until the given time.
+func (c *checker) mayHaveStored(v hostVersion, at time.Duration) bool {
+	return !slices.ContainsFunc(c.hosts[v.host].outages, func(o outage) bool {
+		return o.Condition == history.ConditionDiskFull && at <= o.certain.End && c.log.proposed.getVersion(o.certain.Start) < v.version
+	})
 }
 
 // listRequiredVersions returns what the switches must have applied for commit to be enforced.
