@@ -9,6 +9,8 @@ import (
 
 	"github.com/google/renameio/v2"
 	"golang.org/x/sys/unix"
+
+	"norvale.example/fabric/internal/faultinject"
 )
 
 // WriteFile atomically and durably replaces the file at path with data.
@@ -34,7 +36,10 @@ func ReplaceFile(path string, mode os.FileMode, write func(*os.File) error) erro
 	if err := pending.CloseAtomicallyReplace(); err != nil {
 		return err
 	}
-	return SyncDirectory(directory)
+	if err := SyncDirectory(directory); err != nil {
+		return err
+	}
+	return faultinject.RecordSync(path)
 }
 
 // SyncData makes the contents and size of file durable.
@@ -42,7 +47,7 @@ func SyncData(file *os.File) error {
 	if err := unix.Fdatasync(int(file.Fd())); err != nil {
 		return fmt.Errorf("fdatasync %s: %w", file.Name(), err)
 	}
-	return nil
+	return faultinject.RecordSync(file.Name())
 }
 
 // SyncDirectory makes the creations, renames and removals in the directory at path durable.

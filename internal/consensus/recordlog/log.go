@@ -21,6 +21,7 @@ import (
 	"go.uber.org/zap"
 
 	"norvale.example/fabric/internal/durable"
+	"norvale.example/fabric/internal/faultinject"
 )
 
 // ErrCorrupt means that data which may have been acknowledged is damaged or missing.
@@ -83,6 +84,9 @@ func (l *Log) Append(record []byte) error {
 	entry := &raftpb.Entry{Index: &l.lastSequence, Data: encodeEnvelope(l.lastSequence, l.tailIdentity, record)}
 	if err := l.wal.Save(nil, []*raftpb.Entry{entry}); err != nil {
 		return fmt.Errorf("append to log %s: %w", l.path, err)
+	}
+	if err := faultinject.RecordAppendSync(l.getPath(l.getTail())); err != nil {
+		return err
 	}
 	// The library does not report that it has started a new segment.
 	next := segment{number: l.getTail().number + 1, firstSequence: l.lastSequence + 1}
