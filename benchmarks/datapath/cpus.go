@@ -1,0 +1,61 @@
+package main
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"slices"
+	"strconv"
+	"strings"
+
+	"golang.org/x/sys/unix"
+)
+
+// A cpuSet is a list of CPU numbers.
+type cpuSet []int
+
+// cpuAssignment separates what would be separate machines or dedicated cores in production.
+// With fewer than 8 CPUs the sets overlap.
+type cpuAssignment struct {
+	switches, guests [2]cpuSet
+	controller       cpuSet
+}
+
+// assignCPUs also moves this process to the controller's CPUs.
+func assignCPUs() (cpuAssignment, error) {
+	var allowed unix.CPUSet
+	if err := unix.SchedGetaffinity(0, &allowed); err != nil {
+		return cpuAssignment{}, fmt.Errorf("get CPU affinity: %w", err)
+	}
+	var available cpuSet
+	for cpu := 0; len(available) < allowed.Count(); cpu++ {
+		if allowed.IsSet(cpu) {
+			available = append(available, cpu)
+		}
+	}
+	cpus := slices.Repeat(available, 8)
+	assignment := cpuAssignment{controller: cpus[0:2], switches: [2]cpuSet{cpus[2:4], cpus[4:6]}, guests: [2]cpuSet{cpus[6:7], cpus[7:8]}}
+	return assignment, exec.Command("taskset", "--all-tasks", "--pid", "--cpu-list", assignment.controller.String(), strconv.Itoa(os.Getpid())).Run()
+}
+
+func (s cpuSet) String() string {
+	var numbers []string
+	for _, cpu := range s {
+		numbers = append(numbers, strconv.Itoa(cpu))
+	}
+	return strings.Join(numbers, ",")
+}
+
+// wrapCommand returns the command line that runs command on s.
+func (s cpuSet) wrapCommand(command ...string) []string {
+	return append([]string{"taskset", "--cpu-list", s.String()}, command...)
+}
+
+// pinThread moves the calling thread to s.
+func (s cpuSet) pinThread() error {
+	var set unix.CPUSet
+	for _, cpu := range s {
+		set.Set(cpu)
+	}
+	return unix.SchedSetaffinity(0, &set)
+}

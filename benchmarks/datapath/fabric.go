@@ -1,0 +1,117 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"norvale.example/fabric/client"
+	"norvale.example/fabric/internal/lab/testbed"
+)
+
+const (
+	measuredTenant = "measured"
+	changingTenant = "changing"
+	changeRate     = 300
+)
+
+type fabricSystem struct {
+	*testbed.Fabric
+	senderHost string
+}
+
+func startFabric(ctx context.Context, e *environment) (policySystem, error) {
+	fabric, err := e.StartFabric(ctx, testbed.FabricConfig{
+		ProgramDirectory: e.programDirectory,
+		ControllerPrefix: e.cpus.controller.wrapCommand(),
+		SwitchPrefixes:   [2][]string{e.cpus.switches[0].wrapCommand(), e.cpus.switches[1].wrapCommand()},
+	})
+	if err != nil {
+		return nil, err
+	}
+	for _, tenant := range []string{measuredTenant, changingTenant} {
+		operations := []client.Operation{{Type: client.OperationTenantCreate, Tenant: tenant, Networks: []client.Network{{Name: "main", CIDR: "10.0.0.0/24"}}}}
+		for index, port := range guestPorts {
+			port.Host = e.Hosts[index].Name
+			operations = append(operations, client.Operation{Type: client.OperationPortCreate, Tenant: tenant, Port: &port})
+		}
+		for _, rule := range listRules() {
+			operations = append(operations, client.Operation{Type: client.OperationRulePut, Tenant: tenant, Rule: &rule})
+		}
+		if err := fabric.Enforce(ctx, operations...); err != nil {
+			return nil, err
+		}
+	}
+	for index, host := range e.Hosts {
+		port, err := fabric.Client.GetPort(ctx, measuredTenant, guestPorts[index].Name)
+		if err != nil {
+			return nil, err
+		}
+		if err := host.AttachGuest(ctx, e.guests[index], port); err != nil {
+			return nil, err
+		}
+	}
+	return &fabricSystem{fabric, e.Hosts[0].Name}, nil
+}
+
+func (f *fabricSystem) getPIDs() [2]int { return [2]int{f.Switches[0].PID, f.Switches[1].PID} }
+
+func (f *fabricSystem) countCachedFlows(ctx context.Context) (int, error) {
+	counters, err := f.Client.GetHostCounters(ctx, f.senderHost)
+	return counters.CachedFlowCount, err
+}
+
+// prepareTrial leaves the fabric's tables full, so that new flows also pay for eviction.
+func (*fabricSystem) prepareTrial() error { return nil }
+
+func (f *fabricSystem) setSinkRule(ctx context.Context, isPresent bool) error {
+	rule := newSinkRule()
+	if isPresent {
+		return f.Enforce(ctx, client.Operation{Type: client.OperationRulePut, Tenant: measuredTenant, Rule: &rule})
+	}
+	return f.Enforce(ctx, client.Operation{Type: client.OperationRuleDelete, Tenant: measuredTenant, Name: rule.Name})
+}
+
+// changeRules edits the other tenant's rules at changeRate, open loop, until stop is closed. It returns the achieved rate.
+func (f *fabricSystem) changeRules(ctx context.Context, stop <-chan struct{}) (float64, error) {
+	var commits errgroup.Group
+	start := time.Now()
+	for count := 0; ; count++ {
+		select {
+		case <-stop:
+			err := commits.Wait()
+			return float64(count) / time.Since(start).Seconds(), err
+		case <-time.After(time.Until(start.Add(time.Duration(count) * time.Second / changeRate))):
+		}
+		commits.Go(func() error {
+			rule := newRule(fmt.Sprintf("changed-%d", count%50), client.ProtocolTCP, 1+count%60000, 1)
+			_, err := f.Client.Commit(ctx, client.Operation{Type: client.OperationRulePut, Tenant: changingTenant, Rule: &rule})
+			return err
+		})
+	}
+}
+
+// measureUnderChanges alternates trials without and with changes, and records the median of their ratios as row.
+func measureUnderChanges(ctx context.Context, f *fabricSystem, measure measurement, measured result, row metric) (err error) {
+	measured[row], err = measureMedian(ctx, changeTrialCount, func(ctx context.Context) (float64, error) {
+		idleValue, err := measure(ctx)
+		if err != nil {
+			return 0, err
+		}
+		stop := make(chan struct{})
+		var changes errgroup.Group
+		changes.Go(func() error {
+			rate, err := f.changeRules(ctx, stop)
+			measured[achievedChangeRate] = min(rate, cmp.Or(measured[achievedChangeRate], rate))
+			return err
+		})
+		busyValue, err := measure(ctx)
+		close(stop)
+		return 100 * busyValue / idleValue, errors.Join(err, changes.Wait())
+	})
+	return err
+}

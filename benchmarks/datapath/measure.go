@@ -1,0 +1,191 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math"
+	"os"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+)
+
+const (
+	trialCount          = 3
+	changeTrialCount    = 7
+	packetRateFlowCount = 10_000
+	cachedFlowCount     = 100_000
+	// revocationRate revisits each flow within Open vSwitch's idle timeout of 10 s.
+	revocationRate = 20_000
+	// drainTime lets queued packets arrive after a trial.
+	drainTime     = 200 * time.Millisecond
+	maxLossShare  = 0.001
+	unlimitedRate = 1e12
+)
+
+// A result maps the metrics that apply to a system to their values.
+type result map[metric]float64
+
+type measurement func(context.Context) (float64, error)
+
+func (e *environment) measureAll(ctx context.Context, subject policySystem) (measured result, err error) {
+	measured = make(result)
+	if measured[tcpThroughput], err = measureMedian(ctx, trialCount, e.measureTCP); err != nil {
+		return nil, err
+	}
+	if measured[packetRate], err = measureMedian(ctx, trialCount, e.measurePacketRate); err != nil || subject == nil {
+		return measured, err
+	}
+	if fabric, ok := subject.(*fabricSystem); ok {
+		err = errors.Join(
+			measureUnderChanges(ctx, fabric, e.measureTCP, measured, tcpUnderChanges),
+			measureUnderChanges(ctx, fabric, e.measurePacketRate, measured, packetRateUnderChanges))
+	}
+	ovs, isOVS := subject.(*ovsSystem)
+	if isOVS {
+		// The next measures are about cache misses and cache size, so each flow needs its own entry.
+		err = ovs.runOnBothHosts("ovs-appctl", "upcall/disable-megaflows")
+	}
+	if err := errors.Join(err, subject.prepareTrial()); err != nil {
+		return nil, err
+	}
+	if err := e.measureRevocation(ctx, subject, measured); err != nil {
+		return nil, err
+	}
+	measured[newFlowRate], err = e.measureNewFlowRate(ctx, subject)
+	if err != nil || !isOVS {
+		return measured, err
+	}
+	if err := ovs.runOnBothHosts("ovs-appctl", "upcall/enable-megaflows"); err != nil {
+		return nil, err
+	}
+	measured[wildcardConnectionRate], err = e.measureNewFlowRate(ctx, subject)
+	return measured, err
+}
+
+func measureMedian(ctx context.Context, count int, measure measurement) (_ float64, err error) {
+	values := make([]float64, count)
+	for index := range values {
+		if values[index], err = measure(ctx); err != nil {
+			return 0, err
+		}
+	}
+	fmt.Fprintf(os.Stderr, "  trials: %.2f\n", values)
+	slices.Sort(values)
+	return values[count/2], nil
+}
+
+// measureTCP returns the goodput of one stream in Gbit/s.
+func (e *environment) measureTCP(ctx context.Context) (float64, error) {
+	time.Sleep(drainTime) // The server reopens its listener between tests.
+	output, err := e.guests[0].Run(e.cpus.guests[0].wrapCommand(
+		"iperf3", "--client", guestPorts[1].IP, "--json", "--time", fmt.Sprint(e.duration.Seconds()))...)
+	if err != nil {
+		return 0, err
+	}
+	var report struct {
+		Error string
+		End   struct {
+			Received struct {
+				BitsPerSecond float64 `json:"bits_per_second"`
+			} `json:"sum_received"`
+		}
+	}
+	if err = json.Unmarshal([]byte(output), &report); report.Error != "" {
+		err = fmt.Errorf("iperf3: %s", report.Error)
+	}
+	return report.End.Received.BitsPerSecond / 1e9, errors.Join(err, ctx.Err())
+}
+
+func (e *environment) measurePacketRate(ctx context.Context) (float64, error) {
+	_, receivedRate, err := e.runTrial(ctx, load{rate: unlimitedRate, flowCount: packetRateFlowCount})
+	return receivedRate, err
+}
+
+func (e *environment) runTrial(ctx context.Context, offered load) (sentRate, receivedRate float64, err error) {
+	initialCount, initialErr := e.generator.countReceived()
+	trialCtx, cancel := context.WithTimeout(ctx, e.duration)
+	defer cancel()
+	start := time.Now()
+	sentCount, sendErr := e.generator.sendFrames(trialCtx, offered)
+	elapsed := time.Since(start).Seconds()
+	time.Sleep(drainTime)
+	finalCount, finalErr := e.generator.countReceived()
+	return float64(sentCount) / elapsed, float64(finalCount-initialCount) / elapsed, errors.Join(initialErr, sendErr, finalErr, ctx.Err())
+}
+
+// measureNewFlowRate bisects, to within 6%, for the highest rate of new flows with at most maxLossShare lost.
+func (e *environment) measureNewFlowRate(ctx context.Context, subject policySystem) (bestRate float64, err error) {
+	for low, high := 2e3, 2.5e6; high > 1.06*low; {
+		rate, isSustained := math.Sqrt(low*high), false
+		// A second attempt keeps one scheduling stall from deciding the search.
+		for attempt := 0; attempt < 2 && !isSustained; attempt++ {
+			if err := subject.prepareTrial(); err != nil {
+				return 0, err
+			}
+			sentRate, receivedRate, err := e.runTrial(ctx, load{rate: rate})
+			if err != nil {
+				return 0, err
+			}
+			fmt.Fprintf(os.Stderr, "  new flows/s: sent %.0f, received %.0f\n", sentRate, receivedRate)
+			if isSustained = receivedRate >= (1-maxLossShare)*sentRate; isSustained {
+				bestRate = max(bestRate, sentRate)
+			}
+		}
+		if isSustained {
+			low = rate
+		} else {
+			high = rate
+		}
+	}
+	return bestRate, nil
+}
+
+// measureRevocation fills the flow caches, records memory use, and deletes the flows' rule while they keep sending.
+func (e *environment) measureRevocation(ctx context.Context, subject policySystem, measured result) error {
+	trafficCtx, stopTraffic := context.WithCancel(ctx)
+	var traffic errgroup.Group
+	traffic.Go(func() error {
+		_, err := e.generator.sendFrames(trafficCtx, load{rate: revocationRate, flowCount: cachedFlowCount})
+		return err
+	})
+	time.Sleep(2 * cachedFlowCount / revocationRate * time.Second)
+	flowCount, err := subject.countCachedFlows(ctx)
+	measured[cachedFlows] = float64(flowCount)
+	for _, pid := range subject.getPIDs() {
+		size, readErr := readResidentMiB(pid)
+		measured[residentSize], err = max(measured[residentSize], size), errors.Join(err, readErr)
+	}
+	err = errors.Join(err, subject.setSinkRule(ctx, false), e.observeLeak(measured))
+	stopTraffic()
+	return errors.Join(err, traffic.Wait(), subject.setSinkRule(ctx, true))
+}
+
+// observeLeak records what arrives from now until the receiver has been idle for two seconds.
+func (e *environment) observeLeak(measured result) error {
+	initialCount, err := e.generator.countReceived()
+	start := time.Now()
+	lastCount, lastArrival := initialCount, start
+	for err == nil && time.Since(lastArrival) < 2*time.Second && time.Since(start) < time.Minute {
+		time.Sleep(time.Millisecond)
+		var count int
+		if count, err = e.generator.countReceived(); count > lastCount {
+			lastCount, lastArrival = count, time.Now()
+		}
+	}
+	measured[leakedPackets], measured[leakDuration] = float64(lastCount-initialCount), float64(lastArrival.Sub(start).Milliseconds())
+	return err
+}
+
+func readResidentMiB(pid int) (float64, error) {
+	content, err := os.ReadFile(fmt.Sprintf("/proc/%d/statm", pid))
+	if err != nil {
+		return 0, err
+	}
+	var virtualPageCount, residentPageCount int
+	_, err = fmt.Sscan(string(content), &virtualPageCount, &residentPageCount)
+	return float64(residentPageCount*os.Getpagesize()) / (1 << 20), err
+}

@@ -1,0 +1,141 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+
+	"norvale.example/fabric/client"
+	"norvale.example/fabric/internal/lab/testbed"
+)
+
+// ovsPipeline checks source addresses, tracks connections and forwards by destination IP. Table 1 has the rules.
+// As in OVN, they apply to every packet of the initiator.
+const ovsPipeline = `
+table=0,priority=1,in_port=1,ip,dl_src=%[1]s,nw_src=%[2]s,actions=ct(table=1,zone=1)
+table=0,priority=1,in_port=2,tun_id=1,ip,nw_src=%[3]s,actions=ct(table=1,zone=1)
+table=1,priority=40000,ip,ct_state=+trk+est+rpl,actions=resubmit(,3)
+table=2,priority=1,ip,ct_state=+trk+new,actions=ct(commit,zone=1),resubmit(,3)
+table=2,priority=0,actions=resubmit(,3)
+table=3,ip,nw_dst=%[2]s,actions=mod_dl_dst:%[1]s,output:1
+table=3,ip,nw_dst=%[3]s,actions=set_tunnel:1,output:2
+`
+
+// ovsBridges follows Open vSwitch's guide to userspace tunneling. Its userspace
+// data path cannot tunnel offloaded frames, so devices must compute their checksums.
+const ovsBridges = `
+ovs-vsctl add-br br-phy -- set bridge br-phy datapath_type=netdev -- add-port br-phy %[1]s
+ip address flush dev %[1]s
+ip address add %[2]s/24 dev br-phy
+ip link set br-phy up
+ip link set %[1]s arp off
+ethtool --offload %[1]s tx off
+ovs-vsctl add-br br-int -- set bridge br-int datapath_type=netdev fail_mode=secure \
+	-- add-port br-int guest -- set interface guest ofport_request=1 \
+	-- add-port br-int tunnel -- set interface tunnel ofport_request=2 type=geneve options:remote_ip=%[3]s options:key=flow
+ovs-ofctl add-flows br-int "$OVS_RUNDIR/flows"
+`
+
+type ovsSystem struct {
+	env  *environment
+	pids [2]int
+}
+
+func startOVS(_ context.Context, e *environment) (policySystem, error) {
+	o := &ovsSystem{env: e}
+	return o, errors.Join(o.startHost(0), o.startHost(1))
+}
+
+func (o *ovsSystem) startHost(index int) error {
+	e, host, directory := o.env, o.env.Hosts[index], o.getDirectory(index)
+	flows := []string{fmt.Sprintf(ovsPipeline, guestPorts[index].MAC, guestPorts[index].IP, guestPorts[1-index].IP)}
+	for _, rule := range listRules() {
+		flows = append(flows, formatFlow(rule))
+	}
+	database := filepath.Join(directory, "conf.db")
+	if err := errors.Join(
+		os.Mkdir(directory, 0o700),
+		os.WriteFile(filepath.Join(directory, "flows"), []byte(strings.Join(flows, "\n")), 0o600),
+		host.RunScript("ovsdb-tool create %q", database),
+		e.addGuestVeth(index),
+		e.guests[index].RunScript("ethtool --offload %s tx off", testbed.GuestDevice),
+	); err != nil {
+		return err
+	}
+	if _, err := e.StartProcess(host.Namespace, host.Name, o.wrapCommand(index, "ovsdb-server", database, "--remote=punix:db.sock")...); err != nil {
+		return err
+	}
+	if _, err := o.runCommand(index, "ovs-vsctl", "--retry", "--no-wait", "init"); err != nil {
+		return err
+	}
+	vswitchd, err := e.StartProcess(host.Namespace, host.Name, e.cpus.switches[index].wrapCommand(o.wrapCommand(index, "ovs-vswitchd", "--disable-system")...)...)
+	if err != nil {
+		return err
+	}
+	o.pids[index] = vswitchd.PID
+	_, err = o.runCommand(index, "sh", "-ec", fmt.Sprintf(ovsBridges, testbed.UnderlayDevice, host.IP, e.Hosts[1-index].IP))
+	return err
+}
+
+func formatMatch(rule client.Rule) string {
+	return fmt.Sprintf("table=1,priority=%d,%s,nw_src=%s,tp_dst=%d/%#x",
+		rule.Priority, rule.Protocol, rule.RemoteCIDR, *rule.PortMin, ^uint16(*rule.PortMax-*rule.PortMin))
+}
+
+func formatFlow(rule client.Rule) string {
+	if rule.Action == client.ActionDeny {
+		return formatMatch(rule) + ",actions=drop"
+	}
+	return formatMatch(rule) + ",actions=resubmit(,2)"
+}
+
+func (o *ovsSystem) getDirectory(index int) string {
+	return filepath.Join(o.env.Directory, o.env.Hosts[index].Name)
+}
+
+// wrapCommand confines command to the sockets of one host's private Open vSwitch instance.
+func (o *ovsSystem) wrapCommand(index int, command ...string) []string {
+	return append([]string{"env", "OVS_RUNDIR=" + o.getDirectory(index)}, command...)
+}
+
+func (o *ovsSystem) runCommand(index int, command ...string) (string, error) {
+	return o.env.Hosts[index].Run(o.wrapCommand(index, command...)...)
+}
+
+func (o *ovsSystem) runOnBothHosts(command ...string) error {
+	var group errgroup.Group
+	for index := range o.env.Hosts {
+		group.Go(func() error {
+			_, err := o.runCommand(index, command...)
+			return err
+		})
+	}
+	return group.Wait()
+}
+
+func (o *ovsSystem) getPIDs() [2]int { return o.pids }
+
+func (o *ovsSystem) countCachedFlows(context.Context) (count int, err error) {
+	output, err := o.runCommand(0, "ovs-appctl", "dpctl/show")
+	if err == nil {
+		_, value, _ := strings.Cut(output, "flows:")
+		_, err = fmt.Sscan(value, &count)
+	}
+	return count, err
+}
+
+func (o *ovsSystem) prepareTrial() error {
+	return o.runOnBothHosts("sh", "-ec", "ovs-appctl revalidator/purge; ovs-appctl dpctl/flush-conntrack")
+}
+
+func (o *ovsSystem) setSinkRule(_ context.Context, isPresent bool) error {
+	if isPresent {
+		return o.runOnBothHosts("ovs-ofctl", "add-flow", "br-int", formatFlow(newSinkRule()))
+	}
+	return o.runOnBothHosts("ovs-ofctl", "--strict", "del-flows", "br-int", formatMatch(newSinkRule()))
+}

@@ -1,0 +1,73 @@
+package datapath_test
+
+import (
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"norvale.example/fabric/client"
+	"norvale.example/fabric/internal/lab/testbed"
+	"norvale.example/fabric/internal/testutil"
+)
+
+// In these tests the client denies all ingress, and the server sends first after each step.
+
+func TestRestartKeepsDevicesAndConnections(t *testing.T) {
+	f := startFixture(t)
+	clientGuest, serverGuest := f.startGuestPair()
+	f.allowService("red", client.ProtocolTCP, 0)
+	for index, signal := range []syscall.Signal{syscall.SIGTERM, syscall.SIGKILL} {
+		obsolete := f.startGuest("red", "obsolete", "10.0.0.4", 0)
+		clientEnd, serverEnd := clientGuest.connectTCP(serverGuest, 1000+index)
+		for _, child := range f.Switches {
+			require.NoError(t, child.Signal(signal))
+			testutil.WaitUntil(t, "the switch exits", func() bool { return !child.IsRunning() })
+		}
+		_, err := f.Client.Commit(t.Context(), client.Operation{Type: client.OperationPortDelete, Tenant: "red", Name: obsolete.Name})
+		require.NoError(t, err)
+		require.NoError(t, f.StartSwitch(0))
+		require.NoError(t, f.StartSwitch(1))
+		requireTransfer(t, serverEnd, clientEnd, 100)
+		requireTransfer(t, clientEnd, serverEnd, 1<<20)
+		f.waitForDeviceRemoval(obsolete, 0)
+	}
+}
+
+func TestConnectionsSurviveMigration(t *testing.T) {
+	f := startFixture(t)
+	clientGuest, serverGuest := f.startGuestPair()
+	f.allowService("red", client.ProtocolTCP, 0)
+	newOperation := func(operationType, host string) client.Operation {
+		return client.Operation{Type: operationType, Tenant: "red", Name: clientGuest.Name, Host: host}
+	}
+	// The client starts beside the server, so that the first host never sees the connections.
+	f.enforceOperations(newOperation(client.OperationPortMove, f.Hosts[1].Name))
+	f.waitForDeviceRemoval(clientGuest, 0)
+	clientGuest.attachToHost(f.Hosts[1])
+	earlyClientEnd, earlyServerEnd := clientGuest.connectTCP(serverGuest, 1000)
+	f.enforceOperations(newOperation(client.OperationMigrationBegin, f.Hosts[0].Name))
+	lateClientEnd, lateServerEnd := clientGuest.connectTCP(serverGuest, 1001)
+
+	require.NoError(t, clientGuest.RunScript("ip link delete %s", testbed.GuestDevice))
+	clientGuest.attachToHost(f.Hosts[0])
+	requireTransfer(t, lateServerEnd, lateClientEnd, 100_000)
+	f.enforceOperations(newOperation(client.OperationMigrationComplete, ""))
+	f.waitForDeviceRemoval(clientGuest, 1)
+	requireTransfer(t, earlyServerEnd, earlyClientEnd, 100)
+
+	f.enforceOperations(newOperation(client.OperationMigrationBegin, f.Hosts[1].Name))
+	f.enforceOperations(newOperation(client.OperationMigrationAbort, ""))
+	f.waitForDeviceRemoval(clientGuest, 1)
+	requireTransfer(t, earlyServerEnd, earlyClientEnd, 100)
+	requireTransfer(t, earlyClientEnd, earlyServerEnd, 100)
+}
+
+func TestDeletedDeviceIsRecreated(t *testing.T) {
+	f := startFixture(t)
+	f.createTenant("red", "10.0.0.0/24")
+	g := f.startGuest("red", "client", "10.0.0.2", 0)
+	require.NoError(t, f.Hosts[0].RunScript("ip link delete fp%x", g.ID))
+	g.attachToHost(f.Hosts[0])
+	g.requirePing("10.0.0.1")
+}
