@@ -13,7 +13,7 @@ import (
 func main() {
 	root := &cobra.Command{Use: "fabric-controller", Short: "One replica of the fabric's controller"}
 	directory := root.PersistentFlags().String("data-directory", "/var/lib/fabric-controller", "directory of the replica's credentials, settings and log")
-	root.AddCommand(newInitCommand(directory), newJoinCommand(directory), newRunCommand(directory))
+	root.AddCommand(newInitCommand(directory), newJoinCommand(directory), newRestoreCommand(directory), newAcceptCopyCommand(directory), newRunCommand(directory))
 	daemon.Main(root)
 }
 

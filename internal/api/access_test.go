@@ -20,7 +20,7 @@ import (
 // permittedRoutes is the specification of access control, written independently of the route declarations.
 // Each key lists the initials of the permitted roles: administrator, read-only, tenant, join.
 var permittedRoutes = map[string][]string{
-	"a":  {"list_tokens", "add_replica", "remove_replica"},
+	"a":  {"list_tokens", "add_replica", "remove_replica", "get_snapshot", "get_restore", "fence_former_replicas"},
 	"aj": {"enroll_host"},
 	"at": {"commit_transaction"},
 	"ar": {
@@ -39,6 +39,7 @@ var expectedCodes = map[string]string{
 	"get_host_difference":  "host_unreachable",
 	"get_host_connections": "host_unreachable",
 	"get_host_counters":    "host_unreachable",
+	"get_restore":          "not_found",
 	"remove_replica":       "not_found",
 }
 

@@ -33,3 +33,7 @@ func (s *server) removeReplica(r *request) (struct{}, error) {
 	}
 	return struct{}{}, err
 }
+
+func toClientReplica(member consensus.Member) client.Replica {
+	return client.Replica{Name: member.Name, APIAddress: member.APIAddress, PeerAddress: member.PeerAddress, SwitchAddress: member.SwitchAddress}
+}

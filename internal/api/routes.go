@@ -25,7 +25,7 @@ var (
 )
 
 func (s *server) listRoutes() []route {
-	return slices.Concat(s.listPolicyRoutes(), s.listTenantRoutes(), s.listHostRoutes(), s.listClusterRoutes())
+	return slices.Concat(s.listPolicyRoutes(), s.listTenantRoutes(), s.listHostRoutes(), s.listClusterRoutes(), s.listBackupRoutes())
 }
 
 func (s *server) listPolicyRoutes() []route {

@@ -108,7 +108,7 @@ func (s *server) listReplicas() []client.ReplicaStatus {
 	var replicas []client.ReplicaStatus
 	for _, member := range s.Replica.Consensus().GetMembers() {
 		status := client.ReplicaStatus{
-			Replica: client.Replica{Name: member.Name, APIAddress: member.APIAddress, PeerAddress: member.PeerAddress, SwitchAddress: member.SwitchAddress},
+			Replica: toClientReplica(member),
 			ID:      member.ID,
 			Voter:   member.Voter,
 		}

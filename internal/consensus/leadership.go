@@ -2,7 +2,6 @@ package consensus
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"time"
 
@@ -99,38 +98,9 @@ func (e *engine) handOverLeadership() {
 	}
 	ctx, cancel := context.WithTimeout(e.ctx, handOverTimeout)
 	defer cancel()
-	if err := e.transferLeadership(ctx, successorID); err != nil {
-		e.logger.Warn("cannot hand over leadership", "error", err)
-	}
-}
-
-// TransferLeadership returns when the voter with name is the leader.
-func (n *Node) TransferLeadership(ctx context.Context, name string) error {
-	e, member, err := n.findCurrentMember(ctx, name)
-	if err != nil {
-		return err
-	}
-	// The leader drops proposals during a transfer, so one that cannot succeed must not start.
-	if !member.Voter || len(listUnreachable(ctx, []Member{member}, e.exchangeEvidence)) > 0 {
-		return fmt.Errorf("%w: replica %q is not a reachable voter", ErrInvalidMembership, name)
-	}
-	ctx, cancel := context.WithTimeout(ctx, handOverTimeout)
-	defer cancel()
-	return e.transferLeadership(ctx, member.ID)
-}
-
-func (e *engine) transferLeadership(ctx context.Context, id uint64) error {
-	for {
-		var leaderID uint64
-		e.update(func() {
-			leaderID = e.leaderID
-			e.raft.TransferLeader(id)
-		})
-		if leaderID == id {
-			return nil
-		}
-		if err := sleep(ctx, pollInterval); err != nil {
-			return fmt.Errorf("%w: transfer leadership to Raft id %d: %w", ErrUnknownOutcome, id, err)
-		}
+	e.update(func() { e.raft.TransferLeader(successorID) })
+	// The successor may need this replica's vote, so the engine runs until it has won.
+	for hasSuccessor := false; !hasSuccessor && sleep(ctx, pollInterval) == nil; {
+		e.update(func() { hasSuccessor = e.leaderID != e.id && e.leaderID != raft.None })
 	}
 }

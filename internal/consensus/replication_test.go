@@ -126,18 +126,18 @@ func TestFollowerCatchesUpFromSnapshot(t *testing.T) {
 	}
 }
 
-func TestLeadershipTransfer(t *testing.T) {
+func TestShutdownTransfersLeadership(t *testing.T) {
 	c := startCluster(t, 3, Config{})
 	// A stall can exceed the timeout of the hand-over, so the test repeats it until it succeeds.
 	testutil.WaitUntil(t, "a stopping leader has a successor", func() bool {
-		c.retryRequest("replica 1 leads", func(ctx context.Context) error { return c.getReplica(2).TransferLeadership(ctx, peertest.GetName(1)) })
-		stopping := c.getReplica(1).engine.Load()
-		wasLeader := stopping.getStatus().Role == RoleLeader
-		c.getReplica(1).cancel()
-		require.NoError(t, c.waitForExit(1))
-		c.startReplica(1)
+		c.waitForConvergence()
+		leader := c.waitForLeader()
+		stopping := c.getReplica(leader).engine.Load()
+		c.getReplica(leader).cancel()
+		require.NoError(t, c.waitForExit(leader))
+		c.startReplica(leader)
 		final := stopping.getStatus()
-		return wasLeader && final.Role == RoleFollower && final.Leader != ""
+		return final.Role == RoleFollower && final.Leader != ""
 	})
 	c.commitCommands(1, 1)
 	c.waitForConvergence()

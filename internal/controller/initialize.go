@@ -31,45 +31,54 @@ type ClusterCredentials struct {
 
 // Initialize creates a new cluster of one replica in directory. It uses no network.
 func Initialize(directory string, settings Settings, credentials ClusterCredentials) (err error) {
-	token := cmp.Or(credentials.Token, client.NewTokenSecret())
-	if len(token) < minTokenLength {
-		return fmt.Errorf("the administrator token has %d characters, expected at least %d", len(token), minTokenLength)
-	}
-	if err := createDataDirectory(directory, settings); err != nil {
-		return err
+	credentials.Token = cmp.Or(credentials.Token, client.NewTokenSecret())
+	if len(credentials.Token) < minTokenLength {
+		return fmt.Errorf("the administrator token has %d characters, expected at least %d", len(credentials.Token), minTokenLength)
 	}
 	if credentials.Authority == nil {
 		if credentials.Authority, err = pki.NewAuthority(); err != nil {
 			return err
 		}
 	}
-	state, err := newInitialState(token)
-	if err != nil {
-		return err
-	}
-	err = consensus.Bootstrap(consensus.BootstrapConfig{
-		Directory: filepath.Join(directory, ConsensusDirectoryName),
-		Members:   []consensus.Member{settings.getMember()},
-		State:     state.Snapshot().Encode,
-	})
-	if err != nil {
-		return err
-	}
-	if err := durable.WriteFile(filepath.Join(directory, TokenFileName), []byte(token+"\n"), 0o600); err != nil {
-		return err
-	}
-	return saveReplicaFiles(directory, settings, credentials.Authority)
+	return createCluster(directory, settings, newCluster{ClusterCredentials: credentials, tokenName: initialTokenName, state: intent.NewState()})
 }
 
-func newInitialState(tokenSecret string) (*intent.State, error) {
-	state := intent.NewState()
-	token := client.Token{Name: initialTokenName, Role: client.RoleAdministrator, SecretHash: client.HashTokenSecret(tokenSecret)}
-	_, err := state.Apply(&intent.Command{
+// A newCluster is the initial content of a cluster that is created or restored.
+type newCluster struct {
+	ClusterCredentials
+	tokenName     string
+	state         *intent.State
+	epoch         uint64
+	formerMembers []consensus.Member
+}
+
+func createCluster(directory string, settings Settings, cluster newCluster) error {
+	if err := createDataDirectory(directory, settings); err != nil {
+		return err
+	}
+	token := client.Token{Name: cluster.tokenName, Role: client.RoleAdministrator, SecretHash: client.HashTokenSecret(cluster.Token)}
+	_, err := cluster.state.Apply(&intent.Command{
 		Actor:      intent.SystemActor,
 		Time:       wallclock.Now(),
 		Operations: []client.Operation{{Type: client.OperationTokenCreate, Token: &token}},
 	})
-	return state, err
+	if err != nil {
+		return err
+	}
+	err = consensus.Bootstrap(consensus.BootstrapConfig{
+		Directory:     filepath.Join(directory, ConsensusDirectoryName),
+		Members:       []consensus.Member{settings.getMember()},
+		State:         cluster.state.Snapshot().Encode,
+		Epoch:         cluster.epoch,
+		FormerMembers: cluster.formerMembers,
+	})
+	if err != nil {
+		return err
+	}
+	if err := durable.WriteFile(filepath.Join(directory, TokenFileName), []byte(cluster.Token+"\n"), 0o600); err != nil {
+		return err
+	}
+	return saveReplicaFiles(directory, settings, cluster.Authority)
 }
 
 // Join registers a replica with a running cluster and prepares its data directory. The replica catches up

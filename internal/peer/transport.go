@@ -32,11 +32,10 @@ const (
 	KindSnapshot
 	KindResignation
 	KindFence
-	KindAcknowledgment
 	KindEnforcement
 	KindDiagnostics
 	KindStatus
-	KindApplication
+	KindFeatureLevel
 )
 
 // Config configures a Transport.

@@ -9,8 +9,6 @@ import (
 	"norvale.example/fabric/internal/peer"
 )
 
-const kindFeatureLevel = peer.KindApplication
-
 func handleFeatureLevelCall(context.Context, string, []byte) ([]byte, error) {
 	return []byte(strconv.Itoa(intent.MaxFeatureLevel)), nil
 }
@@ -43,7 +41,7 @@ func (r *Replica) fetchFeatureLevel(ctx context.Context, replicaName string) (in
 	}
 	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
 	defer cancel()
-	response, err := r.transport.Call(ctx, replicaName, kindFeatureLevel, nil)
+	response, err := r.transport.Call(ctx, replicaName, peer.KindFeatureLevel, nil)
 	if err != nil {
 		return 0, err
 	}

@@ -77,7 +77,7 @@ func Open(config Config) (*Replica, error) {
 		Registerer: config.Registerer, Logger: config.Logger,
 	})
 	r.transport.HandleCall(peer.KindDiagnostics, r.handleForwardedQuery)
-	r.transport.HandleCall(kindFeatureLevel, handleFeatureLevelCall)
+	r.transport.HandleCall(peer.KindFeatureLevel, handleFeatureLevelCall)
 
 	nodeConfig := config.Consensus
 	nodeConfig.Transport, nodeConfig.StateMachine = r.transport, stateMachine{r}

@@ -1,0 +1,46 @@
+package main
+
+import (
+	"fmt"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"norvale.example/fabric/internal/controller"
+)
+
+func newRestoreCommand(directory *string) *cobra.Command {
+	command := &cobra.Command{
+		Use:   "restore BACKUP",
+		Short: "Create a new cluster from a backup, with this replica as its only member",
+		Args:  cobra.ExactArgs(1),
+	}
+	settings := addSettingsFlags(command)
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		restore, err := controller.Restore(*directory, *settings, arguments[0])
+		if err != nil {
+			return err
+		}
+		fmt.Fprintf(command.OutOrStdout(), "Restored version %d as version %d. New administrator token: %s\n"+
+			"No switch changes until the restore is released. Next:\n"+
+			"  1. Start this replica with `fabric-controller run`.\n"+
+			"  2. Stop the former replicas with `fabricctl snapshot fence`, and join new ones.\n"+
+			"  3. Review `fabricctl snapshot restore-status`, and repeat revocations made since the backup.\n"+
+			"  4. Run `fabricctl snapshot release`.\n",
+			restore.BackupVersion, restore.Version, filepath.Join(*directory, controller.TokenFileName))
+		return nil
+	}
+	return command
+}
+
+func newAcceptCopyCommand(directory *string) *cobra.Command {
+	return &cobra.Command{
+		Use:   "accept-copy",
+		Short: "Declare that a moved or copied data directory is current",
+		Long: "A replica distrusts a copy of its data directory, and rejoins through the other replicas. If a majority of the\n" +
+			"directories was moved, run this on each while its replica is stopped. It is safe only if the replica has not run\n" +
+			"since the copy was made: an older copy can lose saved changes.",
+		Args: cobra.NoArgs,
+		RunE: func(*cobra.Command, []string) error { return controller.AcceptCopy(*directory) },
+	}
+}

@@ -1,0 +1,45 @@
+package controller
+
+import (
+	"fmt"
+	"path/filepath"
+	"time"
+
+	"norvale.example/fabric/client"
+	"norvale.example/fabric/internal/backup"
+	"norvale.example/fabric/internal/consensus"
+	"norvale.example/fabric/internal/intent"
+	"norvale.example/fabric/internal/wallclock"
+)
+
+// Restore creates a new cluster of one replica in directory from the backup at path. It uses no
+// network. It adds an administrator token, because those in the backup may have been lost.
+func Restore(directory string, settings Settings, path string) (intent.Restore, error) {
+	archive, err := backup.Read(path)
+	if err != nil {
+		return intent.Restore{}, err
+	}
+	// The new versions and ids are derived from the clock.
+	now := wallclock.Now()
+	if now.Before(archive.CreatedAt) {
+		return intent.Restore{}, fmt.Errorf("the clock reads %s, before the backup's creation at %s: correct the clock first",
+			now.Format(time.RFC3339), archive.CreatedAt.Format(time.RFC3339))
+	}
+	archive.State.AdvanceForRestore(now)
+	restore, _ := archive.State.GetLastRestore()
+	return restore, createCluster(directory, settings, newCluster{
+		ClusterCredentials: ClusterCredentials{Authority: archive.Authority, Token: client.NewTokenSecret()},
+		tokenName:          fmt.Sprint("restore-", restore.Version),
+		state:              archive.State,
+		epoch:              restore.Version,
+		formerMembers:      archive.Members,
+	})
+}
+
+// AcceptCopy lets the stopped replica in directory keep its Raft id after the directory was moved.
+func AcceptCopy(directory string) error {
+	if _, err := loadSettings(directory); err != nil {
+		return err
+	}
+	return consensus.AcceptCopy(filepath.Join(directory, ConsensusDirectoryName))
+}
