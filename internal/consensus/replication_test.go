@@ -13,7 +13,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"norvale.example/fabric/internal/peer/peertest"
 	"norvale.example/fabric/internal/testutil"
 )
 
