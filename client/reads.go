@@ -112,3 +112,13 @@ func (c *Client) GetRule(ctx context.Context, tenant, name string) (Rule, error)
 func (c *Client) ListPeerings(ctx context.Context, tenant string) ([]Peering, error) {
 	return listResources[Peering](ctx, c, "tenants", tenant, "peerings")
 }
+
+// ListGroups returns all groups of a tenant's networks.
+func (c *Client) ListGroups(ctx context.Context, tenant string) ([]Group, error) {
+	return listResources[Group](ctx, c, "tenants", tenant, "groups")
+}
+
+// ListHostPorts returns all ports that are bound to a host.
+func (c *Client) ListHostPorts(ctx context.Context, host string) ([]HostPort, error) {
+	return listResources[HostPort](ctx, c, "hosts", host, "ports")
+}

@@ -66,12 +66,15 @@ func (s *server) listHistory(r *request) (page client.Page[client.HistoryEntry],
 	if err != nil {
 		return page, err
 	}
-	for !cursor.atEnd && len(page.Items) < limit {
+	for operationCount := 0; !cursor.atEnd && len(page.Items) < limit && operationCount < maxPageSize; {
 		entries, err := cursor.readEntries(limit - len(page.Items))
 		if err != nil {
 			return page, err
 		}
 		page.Items = append(page.Items, entries...)
+		for _, entry := range entries {
+			operationCount += len(entry.Operations)
+		}
 	}
 	page.Version = cursor.version
 	if !cursor.atEnd {

@@ -15,6 +15,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 
 	"norvale.example/fabric/internal/api"
@@ -112,6 +113,10 @@ func (c *controller) closeListeners() {
 
 func (c *controller) openReplica() (err error) {
 	registry := monitoring.NewRegistry()
+	registry.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "fabric_controller_certificate_expiry_timestamp_seconds",
+		Help: "When the replica's certificate expires.",
+	}, func() float64 { return float64(c.credentials.GetCertificate().NotAfter.Unix()) }))
 	c.replica, err = replica.Open(replica.Config{
 		Consensus:           consensus.Config{Directory: filepath.Join(c.Directory, ConsensusDirectoryName), Seeds: c.settings.Seeds},
 		Credentials:         c.credentials,

@@ -36,7 +36,7 @@ function changeToken(token) {
 
 /** @param {string} errorMessage */
 function showSignIn(errorMessage) {
-  const input = createElement("input", { name: "token", type: "password", required: "", autocomplete: "off" });
+  const input = createElement("input", { name: "token", type: "password", required: "", pattern: "[ -~]+", autocomplete: "off" });
   const section = createSection("Sign in",
     createForm("Sign in", [createField("API token", input)], (values) => changeToken(values.token)),
     createNote("Use an administrator, read-only or tenant token. It stays in this browser tab."));
@@ -111,7 +111,8 @@ async function showPage() {
  * @param {string} address The page that failed. If it is displayed, its last content stays.
  */
 function showError(error, address) {
-  if (error instanceof ApiError && error.status === 401 || !session.hasChildNodes()) {
+  const isSigningIn = !session.hasChildNodes();
+  if (error instanceof ApiError && (error.status === 401 || error.status === 403 && isSigningIn)) {
     setToken("");
     showSignIn(formatError(error));
     return;

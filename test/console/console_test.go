@@ -1,0 +1,130 @@
+// Package console_test uses the web console in Chromium, against real replica and switch processes.
+package console_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"norvale.example/fabric/client"
+	"norvale.example/fabric/internal/lab/cluster"
+	"norvale.example/fabric/internal/testutil"
+)
+
+// These valid names have a meaning in markup or in a URL.
+const (
+	tenantName = `acme<b>&?#%22`
+	ruleName   = `"><marquee>web`
+)
+
+func startCluster(t *testing.T) *cluster.Cluster {
+	fabric, err := cluster.Start(t.Context(), cluster.Config{
+		Directory:        t.TempDir(),
+		ProgramDirectory: testutil.BuildPrograms(t),
+		Hosts:            []cluster.HostConfig{{Name: "host-a", Rack: "rack-1"}, {Name: "host-b", Rack: "rack-1"}, {Name: "host-c", Rack: "<marquee>"}},
+	})
+	require.NoError(t, err)
+	t.Cleanup(func() { assert.NoError(t, fabric.Close()) })
+	_, err = fabric.Client.Commit(t.Context(),
+		client.Operation{Type: client.OperationTenantCreate, Tenant: "globex"},
+		client.Operation{Type: client.OperationTenantCreate, Tenant: tenantName, Networks: []client.Network{{Name: "main", CIDR: "10.0.0.0/24"}}},
+		client.Operation{Type: client.OperationPortCreate, Tenant: tenantName, Port: &client.Port{Name: "client", Network: "main", Host: "host-a"}},
+		client.Operation{Type: client.OperationPortCreate, Tenant: tenantName, Port: &client.Port{Name: "server", Network: "main", Host: "host-b", IP: "10.0.0.9"}},
+	)
+	require.NoError(t, err)
+	putRule(t, fabric)
+	return fabric
+}
+
+func putRule(t testing.TB, fabric *cluster.Cluster) {
+	_, err := fabric.Client.Commit(t.Context(), client.Operation{Type: client.OperationRulePut, Tenant: tenantName, Rule: &client.Rule{
+		Name: ruleName, Network: "main", Direction: client.DirectionIngress, Priority: 100, Action: client.ActionAllow,
+		Protocol: client.ProtocolTCP, PortMin: new(443), PortMax: new(443),
+	}})
+	require.NoError(t, err)
+}
+
+func TestOperatorConsole(t *testing.T) {
+	b := startBrowser(t)
+	fabric := startCluster(t)
+	token, err := fabric.Client.CreateToken(t.Context(), client.Token{Name: "auditor", Role: client.RoleReadOnly})
+	require.NoError(t, err)
+
+	b.loadURL(fabric.GetURLs()[0])
+	b.signIn("invalid-token")
+	b.waitForText("unknown or revoked")
+	b.signIn(token)
+	b.waitForText("auditor (read-only)", "leader", "follower", "3 / 3", "Every change is enforced.")
+	testutil.WaitUntil(t, "the chart has two series", func() bool {
+		putRule(t, fabric)
+		return b.evaluate("document.querySelectorAll('.chart path').length") == "2"
+	})
+
+	b.clickElement("nav [href='#/tenants']")
+	b.waitForText("globex", tenantName)
+	b.setInput("[type=search]", "ACME")
+	b.waitForElementCount("tbody tr", 1)
+	b.clickElement("tbody a")
+	b.waitForText(tenantName, "10.0.0.0/24", ruleName, "tcp 443", "host-a")
+	b.waitForElementCount("b, marquee", 0)
+	checkTraceForm(b)
+
+	b.clickElement("nav [href='#/hosts']")
+	b.waitForElementCount(".rack", 2)
+	b.waitForElementCount(".host.ok", 3)
+	b.waitForText("<marquee>")
+	require.NoError(t, fabric.GetSwitch("host-b").Kill())
+	putRule(t, fabric)
+	b.waitForElementCount(".host.error[title^=host-b]", 1)
+	b.clickElement(".host[title^=host-a]")
+	b.waitForText("Applied version", "Ports (1)", "Counters")
+
+	require.NoError(t, fabric.Replicas[1].Kill())
+	require.NoError(t, fabric.Replicas[2].Kill())
+	b.clickElement("nav [href='#/overview']")
+	b.waitForText("Oldest pending changes", "no quorum", "unreachable", "host-b")
+	b.clickElement("#session button")
+	b.waitForElementCount("#sign-in", 1)
+}
+
+func TestTenantConsole(t *testing.T) {
+	b := startBrowser(t)
+	fabric := startCluster(t)
+	token, err := fabric.Client.CreateToken(t.Context(), client.Token{Name: "portal", Role: client.RoleTenant, Tenant: tenantName})
+	require.NoError(t, err)
+
+	b.loadURL(fabric.GetURLs()[0])
+	b.signIn(token)
+	b.waitForText(tenantName, ruleName)
+	b.waitForElementCount("nav a", 2)
+	require.NotContains(t, b.getText(), "host-")
+	checkTraceForm(b)
+	require.NotContains(t, b.getText(), "host-")
+
+	b.evaluate("location.hash = '#/tenants/globex'")
+	b.waitForText(`tenant "globex" does not exist`)
+	b.evaluate("location.hash = '#/hosts'")
+	b.waitForText("has role tenant")
+	_, err = fabric.Client.Commit(t.Context(), client.Operation{Type: client.OperationTokenDelete, Name: "portal"})
+	require.NoError(t, err)
+	b.waitForElementCount("#sign-in", 1)
+}
+
+// checkTraceForm starts on the tenant's page.
+func checkTraceForm(b *browser) {
+	b.clickElement("td [href$='port=client']")
+	b.setInput("[name=destination_ip]", "10.0.0.9")
+	for _, packet := range []struct{ destinationPort, verdictClass, expectedText string }{
+		{"443", "ok", "allow by " + ruleName + " (priority 100)"},
+		{"22", "error", "deny by default"},
+	} {
+		b.setInput("[name=destination_port]", packet.destinationPort)
+		testutil.WaitUntil(b.t, "the desired state and both switches agree", func() bool {
+			b.clickElement("[type=submit]")
+			b.waitForElementCount("#trace-result > *", 1)
+			return b.evaluate("document.querySelectorAll('#trace-result .%s').length", packet.verdictClass) == "3"
+		})
+		b.waitForText(packet.expectedText)
+	}
+}
