@@ -103,22 +103,45 @@ func (a *application) newApplyCommand() *cobra.Command {
 			return err
 		}
 		if len(plan.Changes) == 0 {
-			return i.printResult(planOutput{Changes: plan.Changes}, func() { i.printChanges(nil) })
+			return i.reportEmptyPlan(plan)
 		}
 		result, err := i.commitOperations(plan.Operations, options)
 		if err != nil {
 			return plan.LocateError(err)
 		}
-		if !i.isJSON() {
-			i.printChanges(plan.Changes)
-		}
-		return i.reportCommit(result, planOutput{&result, plan.Changes})
+		return i.reportPlan(plan, result)
 	})
 	command.Example = "  fabricctl export -t acme > acme.yaml\n  fabricctl apply -f acme.yaml --prune --wait"
 	flags.addTo(command)
 	command.Flags().BoolVar(&flags.options.Force, "force", false, "ignore the expected_version of the files")
 	addCommitFlags(command, &options)
 	return command
+}
+
+// reportEmptyPlan applies --wait to the last change of each tenant, so that repeating an apply whose wait timed
+// out does not succeed while that change is still pending.
+func (i *invocation) reportEmptyPlan(plan *policyfile.Plan) error {
+	if i.getWaitDuration() == 0 {
+		return i.printResult(planOutput{Changes: plan.Changes}, func() { i.printChanges(nil) })
+	}
+	var result client.TransactionResult
+	for _, version := range plan.TenantVersions {
+		enforcement, err := i.client.GetEnforcement(i.ctx, version, client.EnforcementOptions{Wait: i.getWaitDuration()})
+		if err != nil {
+			return err
+		}
+		if result.Version, result.Enforcement = version, &enforcement; !enforcement.Enforced {
+			break
+		}
+	}
+	return i.reportPlan(plan, result)
+}
+
+func (i *invocation) reportPlan(plan *policyfile.Plan, result client.TransactionResult) error {
+	if !i.isJSON() {
+		i.printChanges(plan.Changes)
+	}
+	return i.reportCommit(result, planOutput{&result, plan.Changes})
 }
 
 func (a *application) newDiffCommand() *cobra.Command {

@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/goccy/go-yaml"
 	"github.com/stretchr/testify/require"
+	"go.yaml.in/yaml/v3"
 
 	"norvale.example/fabric/client"
 )
@@ -42,7 +42,9 @@ func newFixture(t *testing.T) *fixture {
 func (f *fixture) newCommand(key string, operations ...string) *Command {
 	f.t.Helper()
 	command := &Command{Actor: f.actor, Time: testTime, IdempotencyKey: key}
-	text, err := yaml.YAMLToJSON([]byte("[{" + strings.Join(operations, "}, {") + "}]"))
+	var mappings []any
+	require.NoError(f.t, yaml.Unmarshal([]byte("[{"+strings.Join(operations, "}, {")+"}]"), &mappings))
+	text, err := json.Marshal(mappings)
 	require.NoError(f.t, err)
 	decoder := json.NewDecoder(bytes.NewReader(text))
 	decoder.DisallowUnknownFields()

@@ -79,7 +79,7 @@ func (s *State) checkHistoryRetained(after uint64) *Error {
 }
 
 // CheckVersionAccess returns an error unless actor may ask about version. For a tenant token, the versions
-// outside its tenant's retained history do not exist.
+// outside its tenant's retained history do not exist, except that of the tenant's last change.
 func (s *State) CheckVersionAccess(actor Actor, version uint64) error {
 	if !actor.isTenant() {
 		if err := checkProviderRead(actor); err != nil {
@@ -89,6 +89,9 @@ func (s *State) CheckVersionAccess(actor Actor, version uint64) error {
 	}
 	if err := s.checkVersionExists(version); err != nil {
 		return err
+	}
+	if tenant := s.GetTenantByID(actor.TenantID); tenant != nil && tenant.Version == version {
+		return nil
 	}
 	if record, retained := s.history.findRecord(version); !retained || !record.hasTenant(actor.TenantID) {
 		return newVersionNotFoundError(version)

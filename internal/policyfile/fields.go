@@ -84,7 +84,7 @@ func decodeMapping(fileName, path string, node *yaml.Node, target any) (source, 
 		}
 	}
 	for _, known := range schema {
-		if known.isRequired && mapping.findField(known.name) == nil {
+		if value := mapping.findField(known.name); known.isRequired && (value == nil || isNull(value)) {
 			return mapping, mapping.newError(known.name, "the field is required")
 		}
 	}
@@ -133,7 +133,7 @@ func decodeScalar(node *yaml.Node, target reflect.Value) error {
 			return fmt.Errorf("invalid value %q, expected true or false", text)
 		}
 	default:
-		number, err := strconv.ParseUint(text, 10, 63)
+		number, err := strconv.ParseUint(strings.TrimSuffix(text, ".0"), 10, 63)
 		if err != nil {
 			return fmt.Errorf("invalid value %q, expected a non-negative integer", text)
 		}

@@ -41,7 +41,9 @@ type Plan struct {
 	Options    Options
 	Changes    []Change
 	Operations []client.Operation
-	sources    []source // Parallel to Operations. A deletion has the zero source.
+	// TenantVersions holds the version of the last change of each tenant that exists.
+	TenantVersions []uint64
+	sources        []source // Parallel to Operations. A deletion has the zero source.
 }
 
 // AddPolicy plans the changes from current to desired. current is the zero value if the tenant does not exist.
@@ -63,6 +65,9 @@ func (p *Plan) AddPolicy(desired *Policy, current client.Policy) error {
 	}
 	if p.Options.Prune {
 		planner.pruneNetworks()
+	}
+	if current.Tenant.ID != 0 {
+		p.TenantVersions = append(p.TenantVersions, current.Tenant.Version)
 	}
 	if len(planner.Changes) > 0 {
 		p.Changes = append(p.Changes, planner.Changes...)

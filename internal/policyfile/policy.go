@@ -7,6 +7,7 @@ import (
 	"cmp"
 	"fmt"
 	"net"
+	"slices"
 	"strings"
 
 	"norvale.example/fabric/client"
@@ -76,6 +77,7 @@ func normalizePort(port *client.Port) string {
 	if mac, err := net.ParseMAC(port.MAC); err == nil {
 		port.MAC = mac.String()
 	}
+	port.Groups = slices.Compact(slices.Sorted(slices.Values(port.Groups)))
 	return port.Name
 }
 
