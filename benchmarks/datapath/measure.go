@@ -47,7 +47,7 @@ func (e *environment) measureAll(ctx context.Context, subject policySystem) (mea
 	ovs, isOVS := subject.(*ovsSystem)
 	if isOVS {
 		// The next measures are about cache misses and cache size, so each flow needs its own entry.
-		err = ovs.runOnBothHosts("ovs-appctl", "upcall/disable-megaflows")
+		err = ovs.runOnBothHosts("sh", "-ec", "ovs-appctl upcall/disable-megaflows; ovs-appctl upcall/set-flow-limit 200000")
 	}
 	if err := errors.Join(err, subject.prepareTrial()); err != nil {
 		return nil, err

@@ -73,7 +73,7 @@ func (o *ovsSystem) startHost(index int) error {
 	if _, err := o.runCommand(index, "ovs-vsctl", "--retry", "--no-wait", "init"); err != nil {
 		return err
 	}
-	vswitchd, err := e.StartProcess(host.Namespace, host.Name, e.cpus.switches[index].wrapCommand(o.wrapCommand(index, "ovs-vswitchd", "--disable-system")...)...)
+	vswitchd, err := e.StartProcess(host.Namespace, host.Name, e.cpus.switches[index].wrapCommand(o.wrapCommand(index, "ovs-vswitchd", "--pidfile", "--disable-system")...)...)
 	if err != nil {
 		return err
 	}
