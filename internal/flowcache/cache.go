@@ -6,24 +6,22 @@
 //   - A change to one network invalidates only the entries that consulted it.
 //   - Memory grows with the number of flows, up to the capacity given to New.
 //
-// The cache is set-associative with a seeded hash. A Cache is not safe for concurrent use.
+// Entries are stored densely, chained from buckets by a seeded hash, and
+// replaced in FIFO order. A Cache is not safe for concurrent use.
 package flowcache
 
 import (
 	"hash/maphash"
-	"math/bits"
 
 	"norvale.example/fabric/internal/flowtable"
 	"norvale.example/fabric/internal/offheap"
 )
 
-const (
-	wayCount        = 8
-	initialSetCount = 4
-)
+const initialBucketCount = 64
 
 type entry struct {
-	key Key
+	key  Key
+	next uint32
 	// tableRevision is the table at which dependencies were last found current.
 	tableRevision uint64
 	result        Result
@@ -33,34 +31,29 @@ type entry struct {
 // A Cache maps flows to decisions.
 type Cache struct {
 	seed maphash.Seed
-	// tags[i] is 0 if entries[i] is unused, and otherwise part of its hash.
-	tags         []uint16
+	// buckets and entry.next are indexes of entries. Index 0 is unused and ends a chain.
+	buckets      []uint32
 	entries      []entry
-	entryCount   int
-	capacity     int
-	nextEviction int
+	lastReplaced uint32
 }
 
-// New returns an empty cache. The capacity is rounded down to a power of two, and is at least 32.
+// New returns an empty cache for at most capacity > 0 entries.
 func New(capacity int) *Cache {
-	c := &Cache{seed: maphash.MakeSeed(), capacity: 1 << (bits.Len(uint(capacity)) - 1)}
-	c.allocate(initialSetCount * wayCount)
-	return c
+	return &Cache{seed: maphash.MakeSeed(), buckets: make([]uint32, initialBucketCount), entries: offheap.Allocate[entry](capacity + 1)[:1]}
 }
 
 // Close frees the entries.
 func (c *Cache) Close() { offheap.Free(c.entries) }
 
 // Len returns the number of entries, stale ones included.
-func (c *Cache) Len() int { return c.entryCount }
+func (c *Cache) Len() int { return len(c.entries) - 1 }
 
 // Lookup returns the decision of table for key, valid until the next Lookup.
 func (c *Cache) Lookup(table *flowtable.Table, key *Key) (result *Result, isHit bool) {
-	hash := maphash.Comparable(c.seed, *key)
+	hash := uint32(maphash.Comparable(c.seed, *key))
 	cached := c.find(hash, key)
 	if cached == nil {
-		cached = c.insert(hash)
-		cached.key = *key
+		cached = c.insert(hash, key)
 	} else if cached.tableRevision == table.Revision() {
 		return &cached.result, true
 	} else {
@@ -68,57 +61,59 @@ func (c *Cache) Lookup(table *flowtable.Table, key *Key) (result *Result, isHit 
 	}
 	if !isHit {
 		cached.result, cached.dependencies = decide(table, key)
-		cached.result.Hash = uint16(hash >> 32)
+		cached.result.Hash = hash
 	}
 	cached.tableRevision = table.Revision()
 	return &cached.result, isHit
 }
 
-func (c *Cache) find(hash uint64, key *Key) *entry {
-	start, tag := c.locate(hash)
-	for way, candidate := range c.tags[start : start+wayCount] {
-		if candidate == tag && c.entries[start+way].key == *key {
-			return &c.entries[start+way]
+func (c *Cache) getBucket(hash uint32) *uint32 {
+	return &c.buckets[hash&uint32(len(c.buckets)-1)]
+}
+
+func (c *Cache) find(hash uint32, key *Key) *entry {
+	for index := *c.getBucket(hash); index != 0; index = c.entries[index].next {
+		if c.entries[index].key == *key {
+			return &c.entries[index]
 		}
 	}
 	return nil
 }
 
-// insert returns the entry that the caller must overwrite with the key of hash.
-func (c *Cache) insert(hash uint64) *entry {
-	if 2*c.entryCount >= len(c.entries) && len(c.entries) < c.capacity {
-		c.grow()
-	}
-	start, tag := c.locate(hash)
-	index := start
-	for index < start+wayCount && c.tags[index] != 0 {
-		index++
-	}
-	if index < start+wayCount {
-		c.entryCount++
+func (c *Cache) insert(hash uint32, key *Key) *entry {
+	index := uint32(len(c.entries))
+	if len(c.entries) == cap(c.entries) {
+		index = c.evictOldest()
 	} else {
-		c.nextEviction = (c.nextEviction + 1) % wayCount
-		index = start + c.nextEviction
+		if 2*c.Len() >= len(c.buckets) {
+			c.growBuckets()
+		}
+		c.entries = c.entries[:index+1]
 	}
-	c.tags[index] = tag
+	c.entries[index].key = *key
+	c.addToChain(index, hash)
 	return &c.entries[index]
 }
 
-func (c *Cache) locate(hash uint64) (start int, tag uint16) {
-	return int(hash&uint64(len(c.entries)-1)) &^ (wayCount - 1), uint16(hash>>48) | 1
-}
-
-func (c *Cache) grow() {
-	tags, entries := c.tags, c.entries
-	c.allocate(2 * len(entries))
-	for index, tag := range tags {
-		if tag != 0 {
-			*c.insert(maphash.Comparable(c.seed, entries[index].key)) = entries[index]
-		}
+func (c *Cache) evictOldest() (index uint32) {
+	index = c.lastReplaced%uint32(c.Len()) + 1
+	c.lastReplaced = index
+	link := c.getBucket(c.entries[index].result.Hash)
+	for *link != index {
+		link = &c.entries[*link].next
 	}
-	offheap.Free(entries)
+	*link = c.entries[index].next
+	return index
 }
 
-func (c *Cache) allocate(size int) {
-	c.tags, c.entries, c.entryCount = make([]uint16, size), offheap.Allocate[entry](size), 0
+func (c *Cache) addToChain(index, hash uint32) {
+	bucket := c.getBucket(hash)
+	c.entries[index].next, *bucket = *bucket, index
+}
+
+func (c *Cache) growBuckets() {
+	c.buckets = make([]uint32, 2*len(c.buckets))
+	for index := 1; index < len(c.entries); index++ {
+		c.addToChain(uint32(index), c.entries[index].result.Hash)
+	}
 }

@@ -203,7 +203,7 @@ func TestCacheGrowsToItsCapacity(t *testing.T) {
 		key := newKey(source, destination, sourcePort, 1)
 		cache.Lookup(table, &key)
 	}
-	require.Equal(t, 1024, cache.Len())
+	require.Equal(t, 1500, cache.Len())
 }
 
 func BenchmarkLookup(b *testing.B) {

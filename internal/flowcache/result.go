@@ -30,7 +30,7 @@ type Result struct {
 	DestinationPortID uint64
 	DestinationMAC    [6]byte
 	// Hash is constant for a key during the life of the cache.
-	Hash uint16
+	Hash uint32
 	// Remotes[:RemoteCount] are the tunnel addresses of the destination's other hosts.
 	Remotes     [2]netio.Address
 	RemoteCount uint8
