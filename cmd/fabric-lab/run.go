@@ -33,6 +33,7 @@ func newRunCommand() *cobra.Command {
 	flags.StringVar(&config.OutputDirectory, "output-directory", "", "directory of the report, the history and the daemons' logs")
 	flags.IntVar(&config.ReplicaCount, "replicas", 3, "number of controller replicas: 1, 3 or 5")
 	flags.StringVar(&config.StoreDirectory, "store-directory", "", "existing directory for the switches' table stores, such as a tmpfs (default: the output directory)")
+	flags.StringVar(&config.ProgramDirectory, "program-directory", "", "directory of fabric-controller and fabric-switch (default: that of fabric-lab)")
 	flags.IntVar(&config.SwitchNiceIncrement, "switch-nice", 0, "if positive, run the switches under SCHED_BATCH with this much lower priority")
 	flags.Float64Var(&config.TimeBoundFactor, "time-bound-factor", 1, "multiplies the time bounds of the promises, for overloaded machines")
 	flags.BoolVar(&config.ProfileReplicas, "profile-replicas", false, "write a CPU profile of each replica to the output directory")

@@ -115,7 +115,7 @@ func (injector *Injector) InjectFaults(ctx context.Context, origin time.Duration
 		injector.tasks.Go(func() error {
 			for _, index := range eventIndexes {
 				event := &injector.config.Workload.Events[index]
-				if err := injector.runEvent(ctx, host, index, origin+event.At.Duration()); err != nil {
+				if err := injector.runEvent(ctx, host, index, origin); err != nil {
 					return fmt.Errorf("event %d (%s): %w", index+1, event.Type, err)
 				}
 			}
@@ -158,14 +158,29 @@ func (injector *Injector) groupEvents() map[*node][]int {
 	return queues
 }
 
-func (injector *Injector) runEvent(ctx context.Context, host *node, eventIndex int, at time.Duration) error {
-	if err := clock.SleepUntil(ctx, at); err != nil {
+func (injector *Injector) runEvent(ctx context.Context, host *node, eventIndex int, origin time.Duration) error {
+	at := injector.config.Workload.Events[eventIndex].At
+	if err := clock.SleepUntil(ctx, origin+at.Duration()); err != nil {
 		return err
 	}
 	if host == nil {
+		waitForTimedFaults(at, injector.replicas...)
 		return injector.runReplicaEvent(ctx, eventIndex)
 	}
+	waitForTimedFaults(at, host)
 	return injector.runHostEvent(ctx, host, eventIndex)
+}
+
+// waitForTimedFaults waits for the faults that were scheduled to end by time at, so that a delay of
+// the lab never makes faults overlap.
+func waitForTimedFaults(at workload.Milliseconds, nodes ...*node) {
+	for _, n := range nodes {
+		for _, fault := range n.timedFaults {
+			if fault.scheduledEnd <= at {
+				<-fault.hasEnded
+			}
+		}
+	}
 }
 
 func (injector *Injector) runHostEvent(ctx context.Context, host *node, eventIndex int) error {
@@ -198,11 +213,11 @@ func (injector *Injector) runNodeEvent(ctx context.Context, n *node, event *work
 	case workload.EventReplicaSelect:
 		return nil
 	case workload.EventHostKill, workload.EventReplicaKill:
-		return n.updateState(func(s *state) { s.isKilled = true })
+		return n.updateState(func(s *state) { s.isKilled, s.disk = true, cmp.Or(event.Disk, s.disk) })
 	case workload.EventHostRestart, workload.EventReplicaRestart:
 		return n.restartProcess(event.Disk)
 	case workload.EventRackRestart, workload.EventLeaderKill, workload.EventRestartAll:
-		return injector.startTimedFault(ctx, n, event.Downtime, func(s *state, increment int) {
+		return injector.startTimedFault(ctx, n, event.At, event.Downtime, func(s *state, increment int) {
 			s.outageCount, s.disk = s.outageCount+increment, cmp.Or(event.Disk, s.disk)
 		})
 	case workload.EventHostPause, workload.EventReplicaPause:
@@ -216,7 +231,7 @@ func (injector *Injector) runNodeEvent(ctx context.Context, n *node, event *work
 	case workload.EventHostHeal, workload.EventReplicaHeal:
 		return n.updateState(func(s *state) { s.partition = partitionKind{} })
 	case workload.EventLeaderPartition:
-		return injector.startTimedFault(ctx, n, event.Duration, func(s *state, increment int) { s.timedPartitionCount += increment })
+		return injector.startTimedFault(ctx, n, event.At, event.Duration, func(s *state, increment int) { s.timedPartitionCount += increment })
 	case workload.EventHostStopReading, workload.EventHostResumeReading:
 		return n.updateState(func(s *state) { s.isNotReading = event.Type == workload.EventHostStopReading })
 	case workload.EventHostDiskFull, workload.EventReplicaDiskFull:
@@ -232,12 +247,15 @@ func (injector *Injector) runNodeEvent(ctx context.Context, n *node, event *work
 }
 
 // startTimedFault applies change with increment 1, and after duration with increment -1.
-func (injector *Injector) startTimedFault(ctx context.Context, n *node, duration workload.Milliseconds, change func(s *state, increment int)) error {
+func (injector *Injector) startTimedFault(ctx context.Context, n *node, at, duration workload.Milliseconds, change func(s *state, increment int)) error {
 	end := clock.Now() + duration.Duration()
 	if err := n.updateState(func(s *state) { change(s, 1) }); err != nil {
 		return err
 	}
+	hasEnded := make(chan struct{})
+	n.timedFaults = append(n.timedFaults, timedFault{scheduledEnd: at + duration, hasEnded: hasEnded})
 	injector.tasks.Go(func() error {
+		defer close(hasEnded)
 		if err := clock.SleepUntil(ctx, end); err != nil {
 			return err
 		}

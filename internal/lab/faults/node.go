@@ -48,6 +48,12 @@ func (s state) getPartition() partitionKind {
 	return s.partition
 }
 
+// A timedFault is a fault that ends by itself.
+type timedFault struct {
+	scheduledEnd workload.Milliseconds
+	hasEnded     <-chan struct{}
+}
+
 // A node is a replica or a switch with its faults.
 type node struct {
 	*cluster.Node
@@ -57,6 +63,8 @@ type node struct {
 	diskDirectory string
 	// Every partition blocks controllerEndpoint. Scope "all" also blocks otherEndpoint.
 	controllerEndpoint, otherEndpoint *partition.Endpoint
+	// timedFaults belongs to the goroutine that runs the node's events.
+	timedFaults []timedFault
 
 	mutex      sync.Mutex
 	state      state
@@ -105,7 +113,7 @@ func (n *node) updateState(change func(*state)) error {
 // restartProcess kills the node if it is running, and starts it unless another fault keeps it down.
 func (n *node) restartProcess(disk string) error {
 	return errors.Join(
-		n.updateState(func(s *state) { s.isKilled, s.disk = true, disk }),
+		n.updateState(func(s *state) { s.isKilled, s.disk = true, cmp.Or(disk, s.disk) }),
 		n.updateState(func(s *state) { s.isKilled = false }))
 }
 
@@ -139,7 +147,8 @@ func (n *node) killProcess(previous state) error {
 		n.config.Writer.AddRecord(history.Record{Failure: &history.Failure{Message: err.Error()}})
 	}
 	n.config.BeforeKill(n.Node)
-	return n.injectFault(history.Fault{Condition: history.ConditionDown, Active: true}, n.Kill)
+	return n.injectFault(history.Fault{Condition: history.ConditionDown, Active: true},
+		func() error { return injection.KillNode(n.Directory, n.state.disk, n.Kill) })
 }
 
 func (n *node) startProcess() error {

@@ -85,8 +85,10 @@ func (injector *Injector) selectReplica(ctx context.Context, event *workload.Eve
 // findLeader returns the leader or noReplica. All events with time at get the same answer, so
 // their roles resolve to different replicas.
 func (injector *Injector) findLeader(ctx context.Context, at workload.Milliseconds, waitsForElection bool) int {
-	if leader, isKnown := injector.leaders[at]; isKnown && !injector.replicas[leader].getState().isDown() {
-		return leader
+	if known, isKnown := injector.leaders[at]; isKnown {
+		if !waitsForElection || known != noReplica && !injector.replicas[known].getState().isDown() {
+			return known
+		}
 	}
 	leader := injector.config.Cluster.FindLeader(ctx)
 	if leader == nil && waitsForElection {
@@ -95,10 +97,8 @@ func (injector *Injector) findLeader(ctx context.Context, at workload.Millisecon
 		// Without a leader, every replica is a follower.
 		leader, _ = injector.config.Cluster.WaitForLeader(ctx)
 	}
-	if leader != nil {
-		injector.leaders[at] = leader.Index
-	}
-	return getIndex(leader)
+	injector.leaders[at] = getIndex(leader)
+	return injector.leaders[at]
 }
 
 // resolveName returns the replica that has a role or an alias, or noReplica.
