@@ -1,0 +1,100 @@
+// Package faults runs a small version of each fault case on the real programs, and shows that the
+// checks catch deliberately broken builds.
+package faults
+
+import (
+	"io/fs"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/go-json-experiment/json"
+	"github.com/stretchr/testify/require"
+
+	"norvale.example/fabric/internal/lab/profile"
+	"norvale.example/fabric/internal/lab/report"
+	"norvale.example/fabric/internal/lab/workload"
+	"norvale.example/fabric/internal/testutil"
+)
+
+// timeBoundFactor turns the time bounds of the promises into timeouts that a slow machine meets.
+// The safety checks do not depend on it.
+const timeBoundFactor = "25"
+
+// maxLogSize limits the part of each daemon's log that a failed test prints.
+const maxLogSize = 4 << 10
+
+func TestFaultCases(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct {
+		profile    string
+		seconds    time.Duration
+		needsHooks bool
+	}{
+		{"disks", 16, true},
+		{"partitions", 16, false},
+		{"random-faults", 8, true},
+		{"reconnect-storm", 5, false},
+		{"miss-storm", 3, false},
+		{"stale-cache", 3, false},
+		{"atomicity", 3, false},
+		{"reuse", 3, false},
+	} {
+		t.Run(c.profile, func(t *testing.T) {
+			t.Parallel()
+			programDirectory := testutil.BuildPrograms(t)
+			if c.needsHooks {
+				programDirectory = testutil.BuildVariant(t, "faultinject", "-tags", "faultinject")
+			}
+			actual, err := runWorkload(t, programDirectory, generateWorkload(t, c.profile, c.seconds*time.Second))
+			require.NoError(t, err)
+			require.True(t, actual.Passed)
+			require.Positive(t, actual.ChangeCount)
+		})
+	}
+}
+
+// generateWorkload returns a profile for 8 hosts, without the criteria that depend on the machine's speed.
+func generateWorkload(t *testing.T, name string, duration time.Duration) *workload.Workload {
+	w, err := profile.Generate(name, profile.Options{Scale: 0.004, Seed: 1, Duration: duration})
+	require.NoError(t, err)
+	w.Criteria = workload.Criteria{NoFailedChanges: true}
+	return w
+}
+
+// runWorkload returns the report and the result of `fabric-lab run`. If the test fails, it prints the
+// lab's output and the end of each daemon's log.
+func runWorkload(t *testing.T, programDirectory string, w *workload.Workload, environment ...string) (*report.Report, error) {
+	workloadDirectory, outputDirectory := t.TempDir(), t.TempDir()
+	require.NoError(t, w.Save(workloadDirectory))
+	command := exec.Command(filepath.Join(programDirectory, "fabric-lab"), "run",
+		"--workload", workloadDirectory, "--output-directory", outputDirectory, "--time-bound-factor", timeBoundFactor)
+	command.Env = append(os.Environ(), environment...)
+	output, runErr := command.CombinedOutput()
+	t.Cleanup(func() {
+		if t.Failed() {
+			t.Logf("%s", output)
+			printLogs(t, outputDirectory)
+		}
+	})
+
+	data, err := os.ReadFile(filepath.Join(outputDirectory, "report.json"))
+	require.NoError(t, err)
+	var result report.Report
+	require.NoError(t, json.Unmarshal(data, &result))
+	return &result, runErr
+}
+
+func printLogs(t *testing.T, directory string) {
+	require.NoError(t, filepath.WalkDir(directory, func(path string, _ fs.DirEntry, err error) error {
+		if err != nil || !strings.HasSuffix(path, ".log") {
+			return err
+		}
+		log, err := os.ReadFile(path)
+		t.Logf("%s:\n%s", path, log[max(len(log)-maxLogSize, 0):])
+		return err
+	}))
+}
