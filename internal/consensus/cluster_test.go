@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -66,7 +67,7 @@ type testReplica struct {
 
 // A testCluster runs replicas in this process, and checks every outcome that Propose reports.
 type testCluster struct {
-	t        *testing.T
+	t        testing.TB
 	peers    *peertest.Cluster
 	root     string
 	template Config
@@ -78,8 +79,10 @@ type testCluster struct {
 
 const refusedOffset = -1
 
-func startCluster(t *testing.T, replicaCount int, template Config) *testCluster {
-	t.Parallel()
+func startCluster(t testing.TB, replicaCount int, template Config) *testCluster {
+	if test, isTest := t.(*testing.T); isTest {
+		test.Parallel()
+	}
 	c := &testCluster{t: t, peers: peertest.NewCluster(t), root: t.TempDir(), template: template}
 	if template.WitnessTimeout == 0 {
 		c.template.WitnessTimeout = 2 * tickInterval
@@ -118,7 +121,7 @@ func (c *testCluster) listRunning() (replicas []*testReplica) {
 func (c *testCluster) startReplica(index int, witnesses ...Position) {
 	replica := &testReplica{list: &commandList{}, done: make(chan struct{})}
 	config := c.template
-	config.Directory, config.Transport, config.StateMachine = c.getDirectory(index), c.peers.NewTransport(index), replica.list
+	config.Directory, config.Transport, config.StateMachine = c.getDirectory(index), c.peers.NewTransport(index), cmp.Or[StateMachine](config.StateMachine, replica.list)
 	config.Logger = testutil.NewLogger(c.t).With("replica", index)
 	var err error
 	replica.Node, err = New(config)

@@ -1,0 +1,109 @@
+package recovery_test
+
+import (
+	"errors"
+	"math"
+	"net/http"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"norvale.example/fabric/client"
+	"norvale.example/fabric/internal/lab/cluster"
+	"norvale.example/fabric/internal/testutil"
+)
+
+func TestFullDisksOfMajorityRefuseWritesAndRecover(t *testing.T) {
+	f := newFixture(t)
+	for _, replica := range f.Replicas[:2] {
+		require.NoError(t, replica.LimitFileSize(0))
+	}
+	singleAttempt, err := client.New(client.Config{URLs: f.GetURLs(), Token: f.Token, CAFile: f.CAFile, DisableRetry: true})
+	require.NoError(t, err)
+	defer singleAttempt.Close()
+	for _, replica := range f.Replicas[:2] {
+		f.waitForStatus(replica, "reports its full disk", func(status client.ReplicaStatus) bool {
+			_, err := singleAttempt.Commit(t.Context(), f.buildPortCreation("unsaved", 0))
+			require.Error(t, err)
+			return status.Role == "storage_failed" && strings.Contains(status.Detail, "file too large")
+		})
+	}
+	for _, replica := range f.Replicas[:2] {
+		require.NoError(t, replica.LimitFileSize(math.MaxUint64))
+	}
+	f.waitForEnforcement(f.Client, f.commitOperations(f.Client, revocation))
+	require.NoError(t, f.WaitForVoters(t.Context(), f.Replicas...))
+	require.Empty(t, f.listFiles(f.Replicas[0], "suspect-*"))
+}
+
+// A rollback is a stopped cluster in which only holder has the last commits.
+type rollback struct {
+	holder, rolledBack, lagging *cluster.Replica
+	// hadElection means that the last commits have a term that the other two replicas do not know.
+	hadElection bool
+}
+
+// rollBackRevocation commits a revocation on two replicas, and then rewrites the log of one within its
+// file. Like the rollback of a block device, this preserves the file's identity.
+func (f *fixture) rollBackRevocation() (r rollback) {
+	var err error
+	r.holder, err = f.WaitForLeader(f.t.Context())
+	require.NoError(f.t, err)
+	r.rolledBack, r.lagging = f.Replicas[(r.holder.Index+1)%3], f.Replicas[(r.holder.Index+2)%3]
+	term := f.waitForRole(r.holder, "leader", "follower").Term
+	require.NoError(f.t, r.rolledBack.Kill())
+	logPath := f.listFiles(r.rolledBack, "state/log/*.wal")[0]
+	oldLog, err := os.ReadFile(logPath)
+	require.NoError(f.t, err)
+	f.commitOperations(f.Client, f.buildPortCreation("shared", 0))
+	require.NoError(f.t, errors.Join(r.rolledBack.Start(), f.WaitForVoters(f.t.Context(), r.rolledBack), r.lagging.Kill()))
+
+	holderClient := f.newClient(r.holder)
+	f.commitOperations(holderClient, revocation)
+	// The record of this transaction stores the revocation's commit index.
+	f.waitForEnforcement(holderClient, f.commitOperations(holderClient, f.buildPortCreation("last", 0)))
+	r.hadElection = f.waitForRole(r.holder, "leader", "follower").Term != term
+	require.NoError(f.t, errors.Join(r.holder.Kill(), r.rolledBack.Kill(), os.WriteFile(logPath, oldLog, 0o600)))
+	return r
+}
+
+func TestSwitchesWitnessBlockRollback(t *testing.T) {
+	f := newFixture(t)
+	r := f.rollBackRevocation()
+	require.NoError(t, r.lagging.Start())
+	f.waitForStatus(r.lagging, "has heard from a switch", func(status client.ReplicaStatus) bool { return strings.Contains(status.Detail, "witness") })
+	require.NoError(t, r.rolledBack.Start())
+	if !r.hadElection { // Otherwise the lagging replica's evidence may expose the rollback first.
+		f.waitForRole(r.rolledBack, "candidate", "learner")
+	}
+	lagging, err := client.New(client.Config{URLs: []string{r.lagging.URL}, Token: f.Token, CAFile: f.CAFile, RetryTimeout: 2 * time.Second})
+	require.NoError(t, err)
+	defer lagging.Close()
+	_, err = lagging.Commit(t.Context(), f.buildPortCreation("refused", 0))
+	require.Error(t, err)
+
+	require.NoError(t, errors.Join(r.holder.Start(), f.WaitForVoters(t.Context(), f.Replicas...)))
+	for _, replica := range f.Replicas {
+		_, err := f.newClient(replica).GetRule(t.Context(), tenantName, ruleName)
+		require.True(t, client.HasStatus(err, http.StatusNotFound), "%s: %v", replica.Name, err)
+	}
+}
+
+func TestUnwitnessedRollbackIsReportedAfterwards(t *testing.T) {
+	f := newFixture(t)
+	r := f.rollBackRevocation()
+	if r.hadElection {
+		t.Skip("an election during the setup lets the two replicas reuse the term of the lost commits")
+	}
+	require.NoError(t, errors.Join(f.Switches[0].Kill(), f.Switches[1].Kill(), r.lagging.Start(), r.rolledBack.Start()))
+	f.commitOperations(f.Client, f.buildPortCreation("diverged", 0))
+
+	require.NoError(t, r.holder.Start())
+	testutil.WaitUntil(t, "the holder exits", func() bool { return !r.holder.IsRunning() })
+	require.ErrorContains(t, r.holder.CheckExit(), "committed histories diverge")
+	require.NoError(t, errors.Join(r.holder.Start(), f.WaitForVoters(t.Context(), f.Replicas...)))
+	require.NotEmpty(t, f.listFiles(r.holder, "suspect-*/log/*.wal"))
+}
