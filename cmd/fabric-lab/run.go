@@ -2,6 +2,7 @@ package main
 
 import (
 	"errors"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -34,7 +35,8 @@ func newRunCommand() *cobra.Command {
 	flags.IntVar(&config.ReplicaCount, "replicas", 3, "number of controller replicas: 1, 3 or 5")
 	flags.StringVar(&config.StoreDirectory, "store-directory", "", "existing directory for the switches' table stores, such as a tmpfs (default: the output directory)")
 	flags.StringVar(&config.ProgramDirectory, "program-directory", "", "directory of fabric-controller and fabric-switch (default: that of fabric-lab)")
-	flags.IntVar(&config.SwitchNiceIncrement, "switch-nice", 0, "if positive, run the switches under SCHED_BATCH with this much lower priority")
+	flags.IntVar(&config.SwitchNiceIncrement, "switch-nice", 10, "if positive, run the switches under SCHED_BATCH with this much lower priority")
+	flags.DurationVar(&config.BurstInterval, "burst-interval", 20*time.Millisecond, "send each host's packets, except probes, in one burst per interval; 0 sends each at once")
 	flags.Float64Var(&config.TimeBoundFactor, "time-bound-factor", 1, "multiplies the time bounds of the promises, for overloaded machines")
 	flags.BoolVar(&config.ProfileReplicas, "profile-replicas", false, "write a CPU profile of each replica to the output directory")
 	flags.StringSliceVar(&config.Addresses, "addresses", nil, "IP address or host name of every machine of a sharded run")

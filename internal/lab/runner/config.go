@@ -24,6 +24,8 @@ type Config struct {
 	StoreDirectory string
 	// TimeBoundFactor multiplies the time bounds of the checks and the lab's timeouts. The default is 1.
 	TimeBoundFactor float64
+	// BurstInterval is that of traffic.Config.
+	BurstInterval time.Duration
 	// ProfileReplicas saves a CPU profile of each replica in OutputDirectory.
 	ProfileReplicas bool
 
@@ -44,6 +46,9 @@ func (config *Config) complete() (err error) {
 	if isInRange := config.TimeBoundFactor >= 1 && config.TimeBoundFactor <= maxTimeBoundFactor; !isInRange {
 		return fmt.Errorf("time bound factor is %v, expected 1 to %d", config.TimeBoundFactor, maxTimeBoundFactor)
 	}
+	if config.BurstInterval < 0 || config.BurstInterval > time.Second {
+		return fmt.Errorf("burst interval is %s, expected 0 to 1s", config.BurstInterval)
+	}
 	if config.ShardIndex < 0 || config.ShardIndex >= config.getShardCount() {
 		return fmt.Errorf("shard index is %d, expected 0 to %d with %d addresses", config.ShardIndex, config.getShardCount()-1, len(config.Addresses))
 	}
@@ -62,6 +67,7 @@ func (config *Config) scaleTimeout(timeout time.Duration) time.Duration {
 // listSettings returns the conditions of the run that its report must state.
 func (config *Config) listSettings() map[string]string {
 	return map[string]string{
+		"burst_interval":        config.BurstInterval.String(),
 		"cpu_count":             strconv.Itoa(runtime.NumCPU()),
 		"store_directory":       cmp.Or(config.StoreDirectory, "output directory"),
 		"switch_nice_increment": strconv.Itoa(config.SwitchNiceIncrement),

@@ -120,7 +120,10 @@ func (r *run) loadWorkload() (err error) {
 // startCluster starts the replicas and enrolls the hosts.
 func (r *run) startCluster(ctx context.Context) (err error) {
 	r.printProgress("starting the replicas and enrolling %d hosts", len(r.workload.Topology.Hosts))
-	if r.traffic, err = traffic.NewDriver(r.plan, r.writer, r.config.getShardCount()); err != nil {
+	r.traffic, err = traffic.NewDriver(traffic.Config{
+		Plan: r.plan, Writer: r.writer, ShardCount: r.config.getShardCount(), BurstInterval: r.config.BurstInterval,
+	})
+	if err != nil {
 		return err
 	}
 	r.addCleanup(r.traffic.Close)

@@ -86,7 +86,7 @@ func (datagram Datagram) Append(buffer []byte) []byte {
 	const dontFragment, timeToLive = 0x40, 64
 	buffer = append(buffer, ipVersionAndLength, 0, 0, 0, 0, 0, dontFragment, 0, timeToLive, byte(datagram.Protocol), 0, 0)
 	buffer = append(append(buffer, sourceIP[:]...), destinationIP[:]...)
-	buffer = append(buffer, make([]byte, datagram.Protocol.getHeaderSize())...)
+	buffer = append(buffer, make([]byte, datagram.Protocol.GetHeaderSize())...)
 	buffer = append(buffer, datagram.Payload...)
 
 	ipHeader, segment := buffer[ipOffset:ipOffset+ipHeaderSize], buffer[ipOffset+ipHeaderSize:]
@@ -128,14 +128,14 @@ func Parse(data []byte) (Datagram, error) {
 	protocol, ipLength := Protocol(ip[9]), int(binary.BigEndian.Uint16(ip[2:]))
 	if binary.BigEndian.Uint16(frame[12:]) != etherTypeIPv4 || ip[0] != ipVersionAndLength ||
 		protocol != TCP && protocol != UDP && protocol != ICMP ||
-		ipLength > len(ip) || ipLength < ipHeaderSize+protocol.getHeaderSize() {
+		ipLength > len(ip) || ipLength < ipHeaderSize+protocol.GetHeaderSize() {
 		return Datagram{}, ErrMalformed
 	}
 	segment := ip[ipHeaderSize:ipLength]
 	packet := Packet{
 		DestinationMAC: [6]byte(frame), SourceMAC: [6]byte(frame[6:]),
 		SourceIP: netip.AddrFrom4([4]byte(ip[12:])), DestinationIP: netip.AddrFrom4([4]byte(ip[16:])),
-		Protocol: protocol, Payload: segment[protocol.getHeaderSize():],
+		Protocol: protocol, Payload: segment[protocol.GetHeaderSize():],
 	}
 	if protocol == ICMP {
 		packet.EchoReply, packet.SourcePort = segment[0] == icmpTypeEchoReply, binary.BigEndian.Uint16(segment[4:])
@@ -148,7 +148,8 @@ func Parse(data []byte) (Datagram, error) {
 	return Datagram{PortID: binary.BigEndian.Uint64(data), Version: binary.BigEndian.Uint64(data[8:]), Packet: packet}, nil
 }
 
-func (protocol Protocol) getHeaderSize() int {
+// GetHeaderSize returns the size of the transport header that Append writes.
+func (protocol Protocol) GetHeaderSize() int {
 	if protocol == TCP {
 		return tcpHeaderSize
 	}

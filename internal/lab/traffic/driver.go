@@ -24,23 +24,33 @@ import (
 )
 
 // maxWorkerPacketRate keeps a worker below about half a core, most of which wakes switches.
-const maxWorkerPacketRate = 40_000
+const maxWorkerPacketRate = 15_000
+
+// Config describes a Driver.
+type Config struct {
+	Plan       *plan.Plan
+	Writer     *history.Writer
+	ShardCount int
+	// BurstInterval is the longest time for which a host's packets, except probes, are collected and
+	// then sent together. Waking a switch costs far more than a packet; see journal/lab-cost.md.
+	BurstInterval time.Duration
+}
 
 // A Driver runs one shard's share of the traffic.
 type Driver struct {
-	plan       *plan.Plan
-	shardCount int
-	workers    []*worker
+	config  Config
+	workers []*worker
 }
 
 // NewDriver prepares the flows of p and opens the synthetic peer sockets.
-func NewDriver(p *plan.Plan, writer *history.Writer, shardCount int) (*Driver, error) {
+func NewDriver(config Config) (*Driver, error) {
+	p, hostCount := config.Plan, len(config.Plan.Workload.Topology.Hosts)
 	probes, err := listProbes(p)
 	if err != nil {
 		return nil, err
 	}
-	driver, population := &Driver{plan: p, shardCount: shardCount}, newPopulation(p)
-	workerCount := min(1+int(estimatePeakRate(&p.Workload.Traffic))/shardCount/maxWorkerPacketRate, runtime.GOMAXPROCS(0))
+	driver, population := &Driver{config: config}, newPopulation(p)
+	workerCount := min(1+int(estimatePeakRate(&p.Workload.Traffic))/config.ShardCount/maxWorkerPacketRate, runtime.GOMAXPROCS(0))
 	var generators sync.WaitGroup
 	defer generators.Wait()
 	for range workerCount {
@@ -49,8 +59,9 @@ func NewDriver(p *plan.Plan, writer *history.Writer, shardCount int) (*Driver, e
 			return nil, errors.Join(err, driver.Close())
 		}
 		w := &worker{
-			socket: socket, writer: writer,
-			switchAddresses: make([]netip.AddrPort, len(p.Workload.Topology.Hosts)), hostsByAddress: map[netip.AddrPort]int32{},
+			socket: socket, writer: config.Writer,
+			bursts: make([][]recordedFlow, hostCount), burstSlots: make([][]int32, max(1, config.BurstInterval/tickInterval)),
+			switchAddresses: make([]netip.AddrPort, hostCount), hostsByAddress: map[netip.AddrPort]int32{},
 		}
 		generators.Go(func() { w.generator = newGenerator(p, population, probes, w.emitPacket) })
 		driver.workers = append(driver.workers, w)
@@ -67,13 +78,17 @@ func (driver *Driver) GetPeerAddress(host int) netip.AddrPort {
 func (driver *Driver) AddSwitch(host int, syntheticAddress netip.AddrPort) {
 	w := driver.getWorker(host)
 	w.switchAddresses[host], w.hostsByAddress[syntheticAddress] = syntheticAddress, int32(host)
+	slot := len(w.hostsByAddress) % len(w.burstSlots)
+	w.burstSlots[slot] = append(w.burstSlots[slot], int32(host))
 }
 
 // SendPackets injects and receives packets for the traffic's duration from origin.
 func (driver *Driver) SendPackets(ctx context.Context, origin time.Duration) error {
 	group, ctx := errgroup.WithContext(ctx)
 	for _, w := range driver.workers {
-		group.Go(func() error { return w.sendPackets(ctx, origin, driver.plan.Workload.Traffic.Duration.Duration()) })
+		group.Go(func() error {
+			return w.sendPackets(ctx, origin, driver.config.Plan.Workload.Traffic.Duration.Duration())
+		})
 	}
 	return group.Wait()
 }
@@ -104,7 +119,7 @@ func (driver *Driver) Close() (err error) {
 
 // getWorker divides by the shard count because consecutive hosts are on different shards.
 func (driver *Driver) getWorker(host int) *worker {
-	return driver.workers[host/driver.shardCount%len(driver.workers)]
+	return driver.workers[host/driver.config.ShardCount%len(driver.workers)]
 }
 
 // estimatePeakRate returns the packet rate if all probes coincide with the fastest phase.

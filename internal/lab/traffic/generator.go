@@ -20,6 +20,10 @@ type flowOrigin struct {
 	index uint32
 }
 
+func (o flowOrigin) isProbe() bool {
+	return o.kind == history.FlowProbe || o.kind == history.FlowConfirmation
+}
+
 // A flow is a 5-tuple that a port sends. The zero value sends nothing.
 type flow struct {
 	flowOrigin

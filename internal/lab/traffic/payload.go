@@ -12,7 +12,9 @@ import (
 const (
 	payloadFormatVersion = 1
 	checksumOffset       = 23
-	payloadSize          = checksumOffset + 4
+	// All segments have segmentSize bytes, so that one system call can send any burst.
+	segmentSize    = 20 + checksumOffset + 4
+	maxPayloadSize = segmentSize - 8
 )
 
 // A payload identifies a packet and its sender, because addresses are not unique. Its encoding ends
@@ -25,22 +27,22 @@ type payload struct {
 }
 
 // attachTo sets packet.Payload to the encoding of p, which it writes to buffer.
-func (p payload) attachTo(packet *synthetic.Packet, buffer *[payloadSize]byte) {
-	*buffer = [payloadSize]byte{payloadFormatVersion, byte(p.kind)}
+func (p payload) attachTo(packet *synthetic.Packet, buffer *[maxPayloadSize]byte) {
+	*buffer = [maxPayloadSize]byte{payloadFormatVersion, byte(p.kind)}
 	if p.isReply {
 		buffer[2] = 1
 	}
 	binary.BigEndian.PutUint32(buffer[3:], p.index)
 	binary.BigEndian.PutUint64(buffer[7:], uint64(p.packetID))
 	binary.BigEndian.PutUint64(buffer[15:], p.senderPortID)
-	packet.Payload = buffer[:]
+	packet.Payload = buffer[:segmentSize-packet.Protocol.GetHeaderSize()]
 	binary.BigEndian.PutUint32(buffer[checksumOffset:], computeChecksum(packet))
 }
 
 // parsePayload returns the payload of a delivered packet, and whether the packet is as it was sent.
 func parsePayload(packet *synthetic.Packet) (p payload, isIntact bool) {
 	data := packet.Payload
-	if len(data) != payloadSize || data[0] != payloadFormatVersion {
+	if len(data) != segmentSize-packet.Protocol.GetHeaderSize() || data[0] != payloadFormatVersion {
 		return payload{packetID: history.UnknownPacket}, false
 	}
 	return payload{

@@ -15,6 +15,7 @@ import (
 
 const (
 	tickInterval = time.Millisecond
+	maxBurstSize = 32
 	// The receiver answers one in replyInterval of the delivered packets that are not probes.
 	replyInterval = 16
 )
@@ -39,9 +40,13 @@ type worker struct {
 	// switchAddresses is indexed by host, and is valid only for the worker's hosts.
 	switchAddresses []netip.AddrPort
 	hostsByAddress  map[netip.AddrPort]int32
+	// bursts holds the queued packets of each host. burstSlots[i] lists the hosts whose burst is
+	// sent in each tick whose index modulo len(burstSlots) is i.
+	bursts     [][]recordedFlow
+	burstSlots [][]int32
 
 	injectedCount, deliveredCount atomic.Uint64
-	payloadBuffer                 [payloadSize]byte
+	payloadBuffer                 [maxPayloadSize]byte
 	datagramBuffer                []byte
 	sendErr                       error
 }
@@ -49,12 +54,17 @@ type worker struct {
 // sendPackets runs the generator for duration from origin. After a delay it catches up, so the
 // sequence of packets does not depend on the machine's load.
 func (w *worker) sendPackets(ctx context.Context, origin, duration time.Duration) error {
-	for w.generator.now < duration && ctx.Err() == nil {
+	for tick := 0; w.generator.now < duration && ctx.Err() == nil; tick++ {
 		time.Sleep(origin + w.generator.now - clock.Now())
 		if err := w.socket.Drain(w.handleDelivery); err != nil {
 			return err
 		}
 		w.generator.advanceTime(min(w.generator.now+tickInterval, duration))
+		for slot, hosts := range w.burstSlots {
+			if slot == tick%len(w.burstSlots) || w.generator.now == duration {
+				w.injectBursts(hosts...)
+			}
+		}
 		if err := cmp.Or(w.sendErr, w.socket.Flush()); err != nil {
 			return err
 		}
@@ -78,7 +88,26 @@ func (w *worker) emitPacket(f *flow, host int32) {
 		w.recordFlow(&recorded)
 		f.isRecorded, f.recordedHost, f.recordIndex = true, host, recorded.recordIndex
 	}
-	w.injectPacket(&recorded)
+	if f.isProbe() {
+		w.injectPacket(&recorded)
+	} else {
+		w.queuePacket(recorded)
+	}
+}
+
+func (w *worker) queuePacket(f recordedFlow) {
+	if w.bursts[f.host] = append(w.bursts[f.host], f); len(w.bursts[f.host]) == maxBurstSize {
+		w.injectBursts(f.host)
+	}
+}
+
+func (w *worker) injectBursts(hosts ...int32) {
+	for _, host := range hosts {
+		for index := range w.bursts[host] {
+			w.injectPacket(&w.bursts[host][index])
+		}
+		w.bursts[host] = w.bursts[host][:0]
+	}
 }
 
 // buildDatagram fails while the creation of one of the flow's ports is still in progress.
@@ -151,12 +180,11 @@ func (w *worker) answerPacket(received payload, datagram *synthetic.Datagram, ho
 		w.recordFlow(&reply)
 		return reply
 	}
-	if received.kind == history.FlowProbe || received.kind == history.FlowConfirmation {
+	if received.isProbe() {
 		if f := w.generator.findBidirectionalFlow(received.flowOrigin, datagram.SourcePort); f != nil && f.reply == nil {
 			f.reply = new(buildReply())
 		}
 	} else if w.deliveredCount.Load()%replyInterval == 0 {
-		reply := buildReply()
-		w.injectPacket(&reply)
+		w.queuePacket(buildReply())
 	}
 }

@@ -47,22 +47,30 @@ type timestampMessage struct {
 	time unix.Timespec
 }
 
-// A batch holds the arguments of sendmmsg or recvmmsg.
-type batch struct {
-	headers    [batchSize]messageHeader
-	vectors    [batchSize]unix.Iovec
-	addresses  [batchSize]socketAddress
-	timestamps [batchSize]timestampMessage
-	buffers    [batchSize][maxDatagramSize]byte
+// segmentSizeMessage is the control message of UDP_SEGMENT.
+type segmentSizeMessage struct {
+	header unix.Cmsghdr
+	size   uint16
+}
+
+// A batch holds the arguments of sendmmsg or recvmmsg, with one control message of type Control each.
+type batch[Control any] struct {
+	headers   [batchSize]messageHeader
+	vectors   [batchSize]unix.Iovec
+	addresses [batchSize]socketAddress
+	controls  [batchSize]Control
+	buffer    [batchSize * maxDatagramSize]byte
 }
 
 // A Socket is a bound IPv4 UDP socket. Only GetDropCount may be called concurrently.
 type Socket struct {
 	Address netip.AddrPort
 
-	descriptor         int
-	outgoing, incoming batch
-	queuedCount        int
+	descriptor int
+	incoming   batch[timestampMessage]
+	outgoing   batch[segmentSizeMessage]
+	// The outgoing batch holds datagramCount datagrams of byteCount bytes in messageCount messages.
+	messageCount, datagramCount, byteCount int
 }
 
 // Listen binds address. Port 0 selects a free port.
@@ -80,25 +88,30 @@ func Listen(address netip.AddrPort) (*Socket, error) {
 		return nil, errors.Join(fmt.Errorf("listen on UDP address %s: %w", address, err), unix.Close(descriptor))
 	}
 	socket := &Socket{Address: netip.AddrPortFrom(address.Addr(), uint16(bound.(*unix.SockaddrInet4).Port)), descriptor: descriptor}
-	for index := range batchSize {
-		socket.outgoing.linkMessage(index)
-		socket.incoming.linkMessage(index)
-		socket.incoming.headers[index].Control = (*byte)(unsafe.Pointer(&socket.incoming.timestamps[index]))
-		socket.incoming.headers[index].SetControllen(int(unsafe.Sizeof(timestampMessage{})))
-	}
+	socket.outgoing.linkMessages()
+	socket.incoming.linkMessages()
 	return socket, nil
 }
 
 // Close releases the socket.
 func (socket *Socket) Close() error { return unix.Close(socket.descriptor) }
 
-// Queue copies a datagram into the outgoing batch, and sends the batch if it is full.
+// Queue copies a datagram into the outgoing batch, and sends the batch if it is full. Consecutive
+// datagrams with equal size and destination pass through the kernel as one message (UDP GSO).
 func (socket *Socket) Queue(data []byte, destination netip.AddrPort) error {
-	index, outgoing := socket.queuedCount, &socket.outgoing
-	outgoing.vectors[index].SetLen(copy(outgoing.buffers[index][:], data))
-	outgoing.addresses[index] = socketAddress{family: unix.AF_INET, ip: destination.Addr().As4()}
-	binary.BigEndian.PutUint16(outgoing.addresses[index].port[:], destination.Port())
-	if socket.queuedCount++; socket.queuedCount == batchSize {
+	address := socketAddress{family: unix.AF_INET, ip: destination.Addr().As4()}
+	binary.BigEndian.PutUint16(address.port[:], destination.Port())
+	outgoing, index := &socket.outgoing, socket.messageCount-1
+	if index < 0 || outgoing.addresses[index] != address || int(outgoing.controls[index].size) != len(data) {
+		index++
+		outgoing.addresses[index], outgoing.vectors[index] = address, unix.Iovec{Base: &outgoing.buffer[socket.byteCount]}
+		outgoing.controls[index] = segmentSizeMessage{header: unix.Cmsghdr{Level: unix.SOL_UDP, Type: unix.UDP_SEGMENT}, size: uint16(len(data))}
+		outgoing.controls[index].header.SetLen(unix.CmsgLen(2))
+	}
+	outgoing.vectors[index].SetLen(int(outgoing.vectors[index].Len) + len(data))
+	socket.byteCount += copy(outgoing.buffer[socket.byteCount:][:len(data):maxDatagramSize], data)
+	socket.messageCount, socket.datagramCount = index+1, socket.datagramCount+1
+	if socket.datagramCount == batchSize {
 		return socket.Flush()
 	}
 	return nil
@@ -106,8 +119,8 @@ func (socket *Socket) Queue(data []byte, destination netip.AddrPort) error {
 
 // Flush sends the outgoing batch.
 func (socket *Socket) Flush() error {
-	headers := socket.outgoing.headers[:socket.queuedCount]
-	socket.queuedCount = 0
+	headers := socket.outgoing.headers[:socket.messageCount]
+	socket.messageCount, socket.datagramCount, socket.byteCount = 0, 0, 0
 	for len(headers) > 0 {
 		sentCount, errno := socket.transferBatch(unix.SYS_SENDMMSG, headers, 0)
 		if errno != 0 && errno != unix.EINTR {
@@ -133,7 +146,8 @@ func (socket *Socket) Drain(handle func(data []byte, source netip.AddrPort, arri
 		for index := range receivedCount {
 			address := &incoming.addresses[index]
 			source := netip.AddrPortFrom(netip.AddrFrom4(address.ip), binary.BigEndian.Uint16(address.port[:]))
-			handle(incoming.buffers[index][:incoming.headers[index].length], source, time.Duration(incoming.timestamps[index].time.Nano())-unixOffset)
+			data := incoming.buffer[index*maxDatagramSize:][:incoming.headers[index].length]
+			handle(data, source, time.Duration(incoming.controls[index].time.Nano())-unixOffset)
 		}
 		if receivedCount < batchSize {
 			return nil
@@ -158,10 +172,14 @@ func (socket *Socket) transferBatch(systemCall uintptr, headers []messageHeader,
 	return max(0, int(count)), errno
 }
 
-func (b *batch) linkMessage(index int) {
-	b.vectors[index].Base = &b.buffers[index][0]
-	b.vectors[index].SetLen(maxDatagramSize)
-	b.headers[index].Msghdr = unix.Msghdr{
-		Name: (*byte)(unsafe.Pointer(&b.addresses[index])), Namelen: unix.SizeofSockaddrInet4, Iov: &b.vectors[index], Iovlen: 1,
+func (b *batch[Control]) linkMessages() {
+	for index := range batchSize {
+		b.vectors[index].Base = &b.buffer[index*maxDatagramSize]
+		b.vectors[index].SetLen(maxDatagramSize)
+		b.headers[index].Msghdr = unix.Msghdr{
+			Name: (*byte)(unsafe.Pointer(&b.addresses[index])), Namelen: unix.SizeofSockaddrInet4,
+			Iov: &b.vectors[index], Iovlen: 1, Control: (*byte)(unsafe.Pointer(&b.controls[index])),
+		}
+		b.headers[index].SetControllen(int(unsafe.Sizeof(b.controls[index])))
 	}
 }
