@@ -45,7 +45,7 @@ func (p *packetChecker) countPackets() {
 		case flow.Kind == history.FlowPhase && !wasInjected[injection.Flow]:
 			wasInjected[injection.Flow] = true
 			first[outcome]++
-		case flow.Kind == history.FlowBackground || flow.Kind == history.FlowCrossTenant:
+		case (flow.Kind == history.FlowBackground || flow.Kind == history.FlowCrossTenant) && injection.At <= traffic.Duration.Duration():
 			backgroundCount++
 		}
 	}
