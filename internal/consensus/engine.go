@@ -24,6 +24,9 @@ const (
 	retryTicks = 2
 )
 
+// maxMessageSize limits the bytes of entries in an append message that has more than one.
+const maxMessageSize = 256 << 10
+
 var errStopped = errors.New("replica stopped participating in consensus")
 
 // An engine is one Raft participant. It has no event loop: the goroutine that has an input steps
@@ -43,6 +46,7 @@ type engine struct {
 	stop    context.CancelCauseFunc
 	workers sync.WaitGroup
 
+	intake  intake
 	applier applier // Guarded by node.applyMutex.
 
 	mutex sync.Mutex
@@ -56,11 +60,13 @@ type engine struct {
 	members, latestMembers Membership
 	routes                 map[uint64]Member // By Raft id.
 	tickCount              uint64
+	lastResponse           appendResponse
 	sendBuffer             [64 << 10]byte
 
 	writeQueue
 	applyQueue
 	proposalQueue
+	appendBatcher
 	readQueue
 	verification
 	snapshotTransfer
@@ -96,7 +102,7 @@ func newEngine(n *Node, store *raftstore.Store, contents raftstore.Contents) (*e
 		StepDownOnRemoval:         true,
 		AsyncStorageWrites:        true,
 		DisableProposalForwarding: true,
-		MaxSizePerMsg:             256 << 10,
+		MaxSizePerMsg:             maxMessageSize,
 		MaxInflightMsgs:           1024,
 		MaxInflightBytes:          16 << 20,
 		MaxCommittedSizePerReady:  4 << 20,
@@ -145,6 +151,7 @@ func (e *engine) update(change func()) bool {
 	change()
 	e.dispatchOutput()
 	e.submitProposals()
+	e.appendBatch()
 	e.submitRead()
 	e.dispatchOutput()
 	return true
@@ -180,7 +187,13 @@ func (e *engine) dispatchOutput() {
 }
 
 // stepRaft ignores errors: they report a dropped message, from which Raft or a retry recovers.
-func (e *engine) stepRaft(message *raftpb.Message) { _ = e.raft.Step(message) }
+func (e *engine) stepRaft(message *raftpb.Message) {
+	if message.GetType() == raftpb.MsgProp {
+		e.batchProposal(message)
+		return
+	}
+	_ = e.raft.Step(message)
+}
 
 func (e *engine) runTicker() {
 	ticker := time.NewTicker(tickInterval)

@@ -40,7 +40,7 @@ func (e *engine) sendMessage(message *raftpb.Message) {
 		e.stepRaft(message)
 		return
 	}
-	if e.isOutdatedCandidacy(message) {
+	if e.isOutdatedCandidacy(message) || e.isRepeatedResponse(message) {
 		return
 	}
 	send := e.transport.Send
@@ -58,6 +58,19 @@ func (e *engine) sendMessage(message *raftpb.Message) {
 		e.markProposalsUnsent(message)
 	}
 }
+
+// isRepeatedResponse reports whether message repeats an append response of this tick. Raft answers
+// every announcement of the commit index with one, which would wake the leader for nothing.
+func (e *engine) isRepeatedResponse(message *raftpb.Message) bool {
+	if message.GetType() != raftpb.MsgAppResp || message.GetReject() {
+		return false
+	}
+	previous := e.lastResponse
+	e.lastResponse = appendResponse{message.GetTo(), message.GetTerm(), message.GetIndex(), e.tickCount}
+	return e.lastResponse == previous
+}
+
+type appendResponse struct{ recipientID, term, index, tickCount uint64 }
 
 func (n *Node) receiveRaftMessage(from string, payload []byte) {
 	e := n.engine.Load()
@@ -93,15 +106,12 @@ func (e *engine) handleMessage(message *raftpb.Message) {
 }
 
 func (e *engine) isAdmissible(message *raftpb.Message) bool {
-	isLeaderOfTerm := e.role == raft.StateLeader && message.GetTerm() == e.state.Term
 	switch message.GetType() {
-	case raftpb.MsgProp:
-		return isLeaderOfTerm
 	case raftpb.MsgReadIndex:
 		return e.canServeReadIndex()
 	case raftpb.MsgAppResp:
 		// Only a replica with a diverged history acknowledges more than the leader has.
-		return !isLeaderOfTerm || message.GetIndex() <= e.log.getLastIndex()
+		return message.GetTerm() != e.state.Term || message.GetIndex() <= e.log.getLastIndex()
 	default:
 		return !e.isOutdatedCandidacy(message)
 	}

@@ -93,22 +93,13 @@ func (e *engine) proposeEntry(ctx context.Context, entryType raftpb.EntryType, b
 	if err := cmp.Or(err, ctx.Err()); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrRefused, err)
 	}
-	isRunning := e.update(func() {
-		e.proposals[p.sequence] = p
-		if e.isQuorumLost() {
-			e.failProposal(p, errNoQuorum)
-		} else {
-			e.unsentProposals = append(e.unsentProposals, p)
-		}
-	})
-	if !isRunning {
-		return nil, fmt.Errorf("%w: %w", ErrRefused, errStopped)
-	}
+	e.enqueueRequest(func() { e.intake.proposals = append(e.intake.proposals, p) })
 	select {
 	case <-p.done:
 	case <-ctx.Done():
 		e.mutex.Lock()
 		defer e.mutex.Unlock()
+		e.admitRequests()
 		e.failProposal(p, ctx.Err())
 	}
 	return p.result, p.err

@@ -21,7 +21,6 @@ type read struct {
 }
 
 type readQueue struct {
-	nextRead       *read   // Not sent yet.
 	activeRead     *read   // Awaits the leader's commit index.
 	confirmedReads []*read // Await the local apply of that index.
 	// isActiveReadSent is cleared to send activeRead again.
@@ -37,14 +36,7 @@ func (n *Node) WaitCurrent(ctx context.Context) error {
 		return err
 	}
 	var r *read
-	e.update(func() {
-		if !e.isQuorumLost() {
-			r = e.getNextRead()
-		}
-	})
-	if r == nil {
-		return fmt.Errorf("%w: %w", ErrRefused, errNoQuorum)
-	}
+	e.enqueueRequest(func() { r = e.getNextRead() })
 	select {
 	case <-r.done:
 		return r.err
@@ -66,17 +58,27 @@ func (n *Node) WaitReady(ctx context.Context) error {
 // every entry committed before it. It is zero until the first confirmation.
 func (n *Node) GetConfirmedTime() time.Time { return *n.confirmedTime.Load() }
 
+// getNextRead returns the read that is not sent yet. The caller holds the intake's mutex.
 func (e *engine) getNextRead() *read {
-	if e.nextRead == nil {
+	if e.intake.read == nil {
 		id := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, e.nonce), e.lastSequence.Add(1))
-		e.nextRead = &read{id: id, done: make(chan struct{})}
+		e.intake.read = &read{id: id, done: make(chan struct{})}
 	}
-	return e.nextRead
+	return e.intake.read
+}
+
+func (e *engine) takeNextRead() (r *read) {
+	e.intake.mutex.Lock()
+	defer e.intake.mutex.Unlock()
+	r, e.intake.read = e.intake.read, nil
+	return r
 }
 
 // refreshRead repeats a request that may have been lost, and keeps the confirmed time recent.
 func (e *engine) refreshRead() {
 	e.isActiveReadSent = false
+	e.intake.mutex.Lock()
+	defer e.intake.mutex.Unlock()
 	e.getNextRead()
 }
 
@@ -84,14 +86,14 @@ func (e *engine) submitRead() {
 	if e.isActiveReadSent || e.leaderID == raft.None || !e.canServeReadIndex() {
 		return
 	}
-	if e.activeRead == nil && e.nextRead != nil {
-		e.activeRead, e.nextRead = e.nextRead, nil
+	if e.activeRead == nil {
+		if e.activeRead = e.takeNextRead(); e.activeRead == nil {
+			return
+		}
 		e.activeRead.sentTime = time.Now()
 	}
-	if e.activeRead != nil {
-		e.isActiveReadSent = true
-		e.raft.ReadIndex(e.activeRead.id)
-	}
+	e.isActiveReadSent = true
+	e.raft.ReadIndex(e.activeRead.id)
 }
 
 // canServeReadIndex closes a gap in Raft: a sole voter answers ReadIndex without first committing
@@ -121,13 +123,13 @@ func (e *engine) completeReads() {
 }
 
 func (e *engine) failReads(cause error) {
-	for _, r := range append(e.confirmedReads, e.activeRead, e.nextRead) {
+	for _, r := range append(e.confirmedReads, e.activeRead, e.takeNextRead()) {
 		if r != nil {
 			r.err = fmt.Errorf("%w: %w", ErrRefused, cause)
 			close(r.done)
 		}
 	}
-	e.confirmedReads, e.nextRead = nil, nil
+	e.confirmedReads = nil
 	if r := e.activeRead; r != nil {
 		// The request stays active, without callers, because its answer shows that the quorum is back.
 		e.activeRead = &read{id: r.id, sentTime: r.sentTime, done: make(chan struct{})}

@@ -16,7 +16,6 @@ import (
 	"path/filepath"
 
 	"go.etcd.io/etcd/server/v3/storage/wal"
-	"go.etcd.io/etcd/server/v3/storage/wal/walpb"
 	"go.etcd.io/raft/v3/raftpb"
 	"go.uber.org/zap"
 
@@ -38,7 +37,7 @@ type Log struct {
 	path         string
 	wal          *wal.WAL
 	segments     []segment
-	tailIdentity durable.Identity
+	tail         *tailFile // nil until a record is appended to the last segment.
 	lastSequence uint64
 	isCopy       bool
 }
@@ -81,53 +80,24 @@ func (l *Log) Append(record []byte) error {
 		return fmt.Errorf("open log %s for writing: %w", l.path, err)
 	}
 	l.lastSequence++
-	entry := &raftpb.Entry{Index: &l.lastSequence, Data: encodeEnvelope(l.lastSequence, l.tailIdentity, record)}
+	entry := &raftpb.Entry{Index: &l.lastSequence, Data: encodeEnvelope(l.lastSequence, l.tail.identity, record)}
+	if err := l.tail.reserveSpace(len(entry.Data)); err != nil {
+		return err
+	}
 	if err := l.wal.Save(nil, []*raftpb.Entry{entry}); err != nil {
 		return fmt.Errorf("append to log %s: %w", l.path, err)
 	}
-	if err := faultinject.RecordAppendSync(l.getPath(l.getTail())); err != nil {
+	if err := faultinject.RecordAppendSync(l.getPath(l.getLastSegment())); err != nil {
 		return err
 	}
 	// The library does not report that it has started a new segment.
-	next := segment{number: l.getTail().number + 1, firstSequence: l.lastSequence + 1}
+	next := segment{number: l.getLastSegment().number + 1, firstSequence: l.lastSequence + 1}
 	_, err := os.Stat(l.getPath(next))
 	if errors.Is(err, os.ErrNotExist) {
 		return nil
 	}
-	l.segments, l.tailIdentity = append(l.segments, next), durable.Identity{}
-	return err
-}
-
-func (l *Log) prepareTail() error {
-	if l.tailIdentity != (durable.Identity{}) {
-		return nil
-	}
-	file, err := os.OpenFile(l.getPath(l.getTail()), os.O_WRONLY, 0)
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	if l.wal == nil {
-		if err := l.openWriter(file); err != nil {
-			return err
-		}
-	}
-	l.tailIdentity, err = l.directory.GetIdentity(file)
-	return err
-}
-
-func (l *Log) openWriter(tail *os.File) (err error) {
-	// A zero length ends the log for the library, which then erases the rest of a torn record.
-	if _, err := tail.WriteAt(make([]byte, lengthFieldSize), l.getTail().validSize); err != nil {
-		return err
-	}
-	if l.wal, err = wal.Open(zap.NewNop(), l.path, &walpb.Snapshot{Index: &l.lastSequence}); err != nil {
-		return err
-	}
-	if _, _, _, err := l.wal.ReadAll(); !errors.Is(err, wal.ErrSnapshotNotFound) {
-		return err
-	}
-	return nil
+	l.segments = append(l.segments, next)
+	return errors.Join(err, l.closeTail())
 }
 
 // ReleaseSegments gives up the segments that hold only records before sequence, which must not
@@ -144,15 +114,15 @@ func (l *Log) ReleaseSegments(sequence uint64) (paths []string, err error) {
 // Close releases the files.
 func (l *Log) Close() error {
 	if l.wal == nil {
-		return nil
+		return l.closeTail()
 	}
 	// The library keeps its file locks if it cannot flush what a failed Append left in its buffer.
 	// That attempt empties the buffer.
 	_ = l.wal.Sync()
-	return l.wal.Close()
+	return errors.Join(l.wal.Close(), l.closeTail())
 }
 
-func (l *Log) getTail() segment { return l.segments[len(l.segments)-1] }
+func (l *Log) getLastSegment() segment { return l.segments[len(l.segments)-1] }
 
 func (l *Log) getPath(s segment) string {
 	return filepath.Join(l.path, fmt.Sprintf(segmentNameFormat, s.number, s.firstSequence))
