@@ -38,7 +38,7 @@ func printStatus(i *invocation, status client.Status) {
 	i.printLine("Tenants:   %d (%d networks, %d ports, %d rules, %d peerings)",
 		status.TenantCount, status.NetworkCount, status.PortCount, status.RuleCount, status.PeeringCount)
 	if status.RestoreHeld {
-		i.printLine("Restore:   switches are not reconciled until the restore is released")
+		i.printLine("Restore:   switches are not reconciled until `fabricctl snapshot release`")
 	}
 	i.printLine("")
 	replicaTable.printRows(i, status.Replicas...)

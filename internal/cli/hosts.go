@@ -21,6 +21,10 @@ var hostTable = table[client.HostStatus]{
 	},
 }
 
+var hostPortTable = table[client.HostPort]{"TENANT " + portTable.header, func(port client.HostPort) []any {
+	return append([]any{port.Tenant}, portTable.listCells(port.Port)...)
+}}
+
 var entryTable = table[client.TableEntry]{"NETWORK NETWORK_ID KIND ID VALUE", func(entry client.TableEntry) []any {
 	value, _ := json.Marshal(entry.Value) // Cannot fail: the value was decoded from JSON.
 	return []any{entry.Network, entry.NetworkID, entry.Kind, entry.ID, string(value)}
@@ -47,6 +51,7 @@ func (a *application) newHostCommand() *cobra.Command {
 	return newParentCommand("host", "Manage hosts and inspect their switches", create, update,
 		a.newHostListCommand(),
 		hostTable.newGetCommand(a, "get NAME", "Show a host", readByName((*client.Client).GetHost)),
+		hostPortTable.newListCommand(a, "ports NAME", "List the ports on a host", readByName((*client.Client).ListHostPorts)),
 		newSubcommand("fence NAME", "Make all other switches drop the packets of a host", client.OperationHostFence),
 		newSubcommand("unfence NAME", "Remove the fence of a host", client.OperationHostUnfence),
 		newSubcommand("decommission NAME", "Assert that a fenced host without ports has stopped, and delete it", client.OperationHostDecommission),

@@ -19,6 +19,10 @@ var portTable = table[client.Port]{"NAME ID VERSION NETWORK HOST MAC ADDRESSES G
 	return []any{port.Name, port.ID, port.Version, port.Network, host, port.MAC, append([]string{port.IP}, port.AdditionalIPs...), port.Groups, state}
 }}
 
+var groupTable = table[client.Group]{"NAME NETWORK PORTS", func(group client.Group) []any {
+	return []any{group.Name, group.Network, group.PortCount}
+}}
+
 // newNetworkListCommand returns a list command with the flag --network.
 func (t table[Row]) newNetworkListCommand(a *application, short string, list func(*invocation) ([]Row, error), getNetwork func(Row) string) *cobra.Command {
 	var network string
@@ -88,6 +92,11 @@ func addAddressFlags(command *cobra.Command, mac, ip *string, additionalIPs *[]s
 	command.Flags().StringVar(mac, "mac", "", "MAC `address`")
 	command.Flags().StringVar(ip, "ip", "", "primary IPv4 `address`")
 	command.Flags().StringSliceVar(additionalIPs, "additional-ips", nil, "comma-separated additional `addresses`; \"\" for none")
+}
+
+func (a *application) newGroupCommand() *cobra.Command {
+	return newParentCommand("group", "List the groups that a tenant's ports and rules name",
+		groupTable.newNetworkListCommand(a, "List groups", readByTenant((*client.Client).ListGroups), func(group client.Group) string { return group.Network }))
 }
 
 func (a *application) newMigrationCommand() *cobra.Command {

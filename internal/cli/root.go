@@ -25,7 +25,11 @@ const (
 	exitCodePending     = 3
 )
 
-const defaultTimeout = "10s"
+const (
+	defaultTimeout = "10s"
+	// offlineAnnotation marks a command that gets no client.
+	offlineAnnotation = "offline"
+)
 
 // NewCommand returns the root command of fabricctl.
 func NewCommand() *cobra.Command {
@@ -51,11 +55,12 @@ func NewCommand() *cobra.Command {
 		}
 	}
 	addGroup("Resources", a.newTenantCommand(), a.newNetworkCommand(), a.newPortCommand(), a.newMigrationCommand(),
-		a.newRuleCommand(), a.newPeeringCommand())
+		a.newGroupCommand(), a.newRuleCommand(), a.newPeeringCommand())
 	addGroup("Files", a.newApplyCommand(), a.newDiffCommand(), a.newExportCommand(), a.newTransactionCommand())
 	addGroup("Diagnosis", a.newStatusCommand(), a.newEnforcementCommand(), a.newPendingCommand(), a.newTraceCommand(),
 		a.newHistoryCommand(), a.newWatchCommand(), a.newIdentityCommand())
-	addGroup("Administration", a.newHostCommand(), a.newReplicaCommand(), a.newTokenCommand(), a.newFeatureLevelCommand())
+	addGroup("Administration", a.newHostCommand(), a.newReplicaCommand(), a.newTokenCommand(), a.newSnapshotCommand(),
+		a.newFeatureLevelCommand())
 	return root
 }
 
@@ -74,6 +79,7 @@ type invocation struct {
 	arguments []string
 	flags     *pflag.FlagSet
 	input     io.Reader
+	warnings  io.Writer
 	output    *bufio.Writer // Keeps the first write error, which the final Flush reports.
 }
 
@@ -92,14 +98,18 @@ func (a *application) newCommand(use, short string, run func(*invocation) error)
 			if a.outputFormat != "text" && a.outputFormat != "json" {
 				return fmt.Errorf("invalid --output %q: expected text or json", a.outputFormat)
 			}
-			apiClient, err := a.newClient()
-			if err != nil {
-				return err
+			i := &invocation{
+				application: a, ctx: command.Context(), arguments: arguments, flags: command.Flags(),
+				input: command.InOrStdin(), output: bufio.NewWriter(command.OutOrStdout()), warnings: command.ErrOrStderr(),
 			}
-			defer apiClient.Close()
-			output := bufio.NewWriter(command.OutOrStdout())
-			err = run(&invocation{a, command.Context(), apiClient, arguments, command.Flags(), command.InOrStdin(), output})
-			return errors.Join(err, output.Flush())
+			if _, isOffline := command.Annotations[offlineAnnotation]; !isOffline {
+				var err error
+				if i.client, err = a.newClient(); err != nil {
+					return err
+				}
+				defer i.client.Close()
+			}
+			return errors.Join(run(i), i.output.Flush())
 		},
 	}
 }
@@ -133,17 +143,18 @@ func (i *invocation) resolveTenant() (string, error) {
 	return identity.Tenant, err
 }
 
-// getWaitDuration returns --timeout if the command has --wait set, and otherwise 0.
+// getWaitDuration returns the value of --wait, which is 0 if the flag is absent.
 func (i *invocation) getWaitDuration() time.Duration {
-	if wait, _ := i.flags.GetBool("wait"); !wait {
-		return 0
+	wait, _ := i.flags.GetDuration("wait")
+	if i.flags.Changed("wait") && wait <= 0 {
+		wait, _ = i.flags.GetDuration("timeout")
 	}
-	timeout, _ := i.flags.GetDuration("timeout")
-	return timeout
+	return wait
 }
 
 func addWaitFlag(command *cobra.Command) {
-	command.Flags().Bool("wait", false, "wait up to --timeout until every affected switch enforces the version")
+	command.Flags().Duration("wait", 0, "wait until every affected switch enforces the version; without a duration, up to --timeout")
+	command.Flag("wait").NoOptDefVal = "0"
 }
 
 // getIfSet returns value if the user set the flag, and otherwise nil.

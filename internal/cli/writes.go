@@ -88,9 +88,9 @@ func (i *invocation) reportCommit(result client.TransactionResult, jsonValue any
 			i.printLine("version %d committed", result.Version)
 			return
 		}
-		i.printLine("dry run: valid at version %d, affected switches: %d", result.Version, result.AffectedHostCount)
-		if len(result.AffectedHosts) > 0 {
-			i.printLine("%s", strings.Join(result.AffectedHosts, " "))
+		i.printLine("dry run: valid at version %d", result.Version)
+		if len(result.AffectedHosts) > 0 { // Always empty for a tenant token.
+			i.printLine("affected switches (%d): %s", len(result.AffectedHosts), strings.Join(result.AffectedHosts, " "))
 		}
 	})
 }

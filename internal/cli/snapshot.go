@@ -1,0 +1,89 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"norvale.example/fabric/client"
+	"norvale.example/fabric/internal/backup"
+)
+
+var hostImpactTable = table[client.HostImpact]{"HOST INSTALLED_VERSION ADDED_ENTRIES REMOVED_ENTRIES ERROR", func(impact client.HostImpact) []any {
+	return []any{impact.Host, omitZero(impact.InstalledVersion), impact.AddedEntryCount, impact.RemovedEntryCount, impact.Error}
+}}
+
+func (a *application) newSnapshotCommand() *cobra.Command {
+	var options client.SnapshotOptions
+	save := newReadCommand(a, "save FILE", "Download and verify a backup; it contains the CA's private key",
+		func(i *invocation) (backup.Manifest, error) {
+			return backup.Save(i.arguments[0], func(file io.Writer) error { return i.client.DownloadSnapshot(i.ctx, file, options) })
+		}, printManifest)
+	save.Flags().BoolVar(&options.Stale, "stale", false, "accept the state of a replica without a quorum, which may lack the latest versions")
+	verify := newReadCommand(a, "verify FILE", "Check a backup without contacting a cluster",
+		func(i *invocation) (backup.Manifest, error) {
+			archive, err := backup.Read(i.arguments[0])
+			return archive.Manifest, err
+		}, printManifest)
+	verify.Annotations = map[string]string{offlineAnnotation: ""}
+
+	return newParentCommand("snapshot", "Save backups, and finish a restore that fabric-controller restore began", save, verify,
+		a.newCommand("fence", "Permanently stop the replicas of the cluster whose backup was restored", func(i *invocation) error {
+			result, err := i.fenceFormerReplicas()
+			if err != nil {
+				return err
+			}
+			return i.printResult(result, func() { i.printLine("former replicas that did not confirm: %d", len(result.Unreachable)) })
+		}),
+		newReadCommand(a, "restore-status", "Show what releasing a restore would change on the switches",
+			readCluster((*client.Client).GetRestoreReport), printRestoreReport),
+		a.newOperationCommand("release", "Fence the former replicas and reconcile the switches with the restored state",
+			&client.Operation{Type: client.OperationRestoreConfirm}, func(i *invocation, _ *client.Operation) (err error) {
+				if dryRun, _ := i.flags.GetBool("dry-run"); !dryRun {
+					_, err = i.fenceFormerReplicas()
+				}
+				return err
+			}),
+	)
+}
+
+func printManifest(i *invocation, manifest backup.Manifest) {
+	i.printLine("%s: valid backup of version %d, created at %s", i.arguments[0], manifest.Version, formatCell(manifest.CreatedAt))
+}
+
+// fenceFormerReplicas only warns about an unreachable replica, because its loss is the usual reason for a restore.
+func (i *invocation) fenceFormerReplicas() (client.FenceResult, error) {
+	result, err := i.client.FenceFormerReplicas(i.ctx)
+	for _, replica := range result.Unreachable {
+		fmt.Fprintf(i.warnings, "warning: former replica %q (%s) did not confirm its fencing: make sure that it never runs again\n",
+			replica.Name, replica.PeerAddress)
+	}
+	return result, err
+}
+
+func printRestoreReport(i *invocation, report client.RestoreReport) {
+	i.printLine("backup of version %d restored as version %d, released: %t", report.BackupVersion, report.Version, !report.Held)
+	var addedRules, removedRules []string
+	var listedHosts []client.HostImpact
+	for _, impact := range report.Hosts {
+		addedRules, removedRules = append(addedRules, impact.AddedRules...), append(removedRules, impact.RemovedRules...)
+		if impact.Error != "" || impact.AddedEntryCount+impact.RemovedEntryCount > 0 {
+			listedHosts = append(listedHosts, impact)
+		}
+	}
+	printRules := func(symbol string, rules []string) {
+		for _, rule := range slices.Compact(slices.Sorted(slices.Values(rules))) {
+			i.printLine("%s rule %s", symbol, rule)
+		}
+	}
+	printRules("+", addedRules)
+	printRules("-", removedRules)
+	i.printLine("")
+	i.printLine("switches that would change or did not answer: %d of %d", len(listedHosts), len(report.Hosts))
+	hostImpactTable.printRows(i, listedHosts...)
+	i.printLine("")
+	i.printLine("valid tokens, including any that were revoked after the backup:")
+	tokenTable.printRows(i, report.Tokens...)
+}
