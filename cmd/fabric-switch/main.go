@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/netip"
 	"os"
+	"runtime/debug"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -15,7 +16,14 @@ import (
 	"norvale.example/fabric/internal/vswitch"
 )
 
+// garbageCollectionPercent also halves the runtime's minimum heap of 4 MiB,
+// which would otherwise be most of a switch's memory.
+const garbageCollectionPercent = 50
+
 func main() {
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(garbageCollectionPercent)
+	}
 	root := &cobra.Command{Use: "fabric-switch", Short: "The virtual switch of one host"}
 	root.AddCommand(newEnrollCommand(), newRunCommand())
 	daemon.Main(root)

@@ -44,6 +44,14 @@ type Forwarder interface {
 	GetCounters() client.HostCounters
 }
 
+// A Timer is a resettable one-shot timer, such as rawio.Timer.
+type Timer interface {
+	Reset(delay time.Duration)
+	// Wait returns true when the timer expires, or false once it is closed.
+	Wait() bool
+	Close()
+}
+
 // Config holds an agent's dependencies.
 type Config struct {
 	// ReplicaAddresses are the stream addresses to use until a replica lists the members.
@@ -53,7 +61,9 @@ type Config struct {
 	// SaveReplicaAddresses receives each list of members.
 	SaveReplicaAddresses func(addresses []string)
 	// Dial connects to a replica. It leaves the TLS handshake to the first write.
-	Dial            func(ctx context.Context, address string) (net.Conn, error)
+	Dial func(ctx context.Context, address string) (net.Conn, error)
+	// Timer schedules connection attempts. Run closes it.
+	Timer           Timer
 	TunnelPort      uint16
 	SoftwareVersion string
 
@@ -83,14 +93,19 @@ type Agent struct {
 
 // New returns an agent that has not started.
 func New(config Config) *Agent {
-	return &Agent{config: config, state: config.Stored}
+	a := &Agent{config: config, state: config.Stored, replicas: replicaSet{timer: config.Timer}}
+	a.replicas.setMembers(config.ReplicaAddresses)
+	return a
 }
 
 // Run keeps the table synchronized until ctx ends.
 func (a *Agent) Run(ctx context.Context) {
-	a.mutex.Lock()
-	a.replicas.start(a.config.ReplicaAddresses, func() { a.openNextStream(ctx) })
-	a.mutex.Unlock()
+	a.config.Timer.Reset(0)
+	a.goroutines.Go(func() {
+		for a.config.Timer.Wait() {
+			a.openNextStream(ctx)
+		}
+	})
 	storedTableTimeout := time.After(a.config.StoredTableTimeout)
 	for ctx.Err() == nil {
 		select {
@@ -101,18 +116,13 @@ func (a *Agent) Run(ctx context.Context) {
 			a.auditTable()
 		}
 	}
-	a.mutex.Lock()
-	a.replicas.timer.Stop()
-	a.mutex.Unlock()
+	a.config.Timer.Close()
 	a.goroutines.Wait()
 }
 
 func (a *Agent) openNextStream(ctx context.Context) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	if ctx.Err() != nil {
-		return
-	}
 	if opened := a.replicas.openStream(ctx); opened != nil {
 		a.counters[counterConnectionAttempts].Add(1)
 		a.goroutines.Go(func() { a.runStream(opened) })

@@ -63,6 +63,23 @@ type fakeStream struct {
 	injected      []*protocol.ReplicaMessage
 }
 
+type virtualTimer struct {
+	timer  *time.Timer
+	closed chan struct{}
+}
+
+func (t virtualTimer) Reset(delay time.Duration) { t.timer.Reset(delay) }
+func (t virtualTimer) Close()                    { close(t.closed) }
+
+func (t virtualTimer) Wait() bool {
+	select {
+	case <-t.timer.C:
+		return true
+	case <-t.closed:
+		return false
+	}
+}
+
 func runWithHarness(t *testing.T, test func(*testing.T, *harness)) {
 	synctest.Test(t, func(t *testing.T) {
 		h := &harness{source: flowtabletest.NewSource(), modes: map[string]replicaMode{}}
@@ -70,7 +87,7 @@ func runWithHarness(t *testing.T, test func(*testing.T, *harness)) {
 		h.agent = New(Config{
 			ReplicaAddresses: []string{"a", "b", "c"}, SaveReplicaAddresses: func([]string) {}, Dial: h.dialReplica,
 			Store: h, Stored: tablestore.State{Table: flowtable.NewTable(1)}, StoredTableTimeout: storedTableTimeout,
-			Forwarder: h, Logger: slog.New(slog.DiscardHandler),
+			Forwarder: h, Timer: virtualTimer{time.NewTimer(time.Hour), make(chan struct{})}, Logger: slog.New(slog.DiscardHandler),
 		})
 		h.mutex.Lock()
 		defer h.mutex.Unlock()

@@ -51,16 +51,11 @@ type replicaSet struct {
 	replicas []*replica
 	// preferred, if set, is the next replica to dial.
 	preferred *replica
-	// timer calls openStream at attemptTime. Fresh messages keep postponing both.
-	timer       *time.Timer
+	// timer expires at attemptTime. Fresh messages keep postponing both.
+	timer       Timer
 	attemptTime time.Time
 	// freshUntil is when the latest fresh message expires.
 	freshUntil time.Time
-}
-
-func (s *replicaSet) start(addresses []string, attempt func()) {
-	s.setMembers(addresses)
-	s.timer = time.AfterFunc(0, attempt)
 }
 
 // addReplica returns the replica at address. A new one gets a random index,
@@ -98,7 +93,7 @@ func (s *replicaSet) scheduleAttempt(delay time.Duration) {
 func (s *replicaSet) openStream(ctx context.Context) *stream {
 	now := time.Now()
 	if now.Before(s.attemptTime) {
-		return nil // A message arrived while the timer's function waited for the mutex.
+		return nil // A message arrived after the timer expired.
 	}
 	s.scheduleAttempt(dialInterval)
 	for _, known := range s.replicas {

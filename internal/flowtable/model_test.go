@@ -25,7 +25,7 @@ func getCIDR(networkID uint64) netip.Prefix {
 	return netip.PrefixFrom(GetPortAddress(networkID, 0), 16)
 }
 
-// A model decides flows by linear scans over decoded entries.
+// A model holds the controller's entry sets by network id.
 type model map[uint64]*EntrySet
 
 func listEntries[T any](set *EntrySet) (values []T) {
@@ -41,23 +41,36 @@ func listEntries[T any](set *EntrySet) (values []T) {
 	return values
 }
 
-func (m model) findPort(matches func(LocalPort) bool) (LocalPort, bool) {
-	for networkID, set := range m {
+// A linearScan decides flows from the decoded entries of a model, without indexes.
+type linearScan struct {
+	model
+	ports []LocalPort
+	rules map[uint64][]Rule
+}
+
+func newLinearScan(reference model) linearScan {
+	scan := linearScan{model: reference, rules: map[uint64][]Rule{}}
+	for networkID, set := range reference {
 		for _, port := range listEntries[Port](set) {
-			if candidate := (LocalPort{Port: port, NetworkID: networkID}); matches(candidate) {
-				return candidate, true
-			}
+			scan.ports = append(scan.ports, LocalPort{Port: port, NetworkID: networkID})
 		}
+		scan.rules[networkID] = listEntries[Rule](set)
+		slices.SortStableFunc(scan.rules[networkID], func(a, b Rule) int {
+			return cmp.Or(cmp.Compare(b.Priority, a.Priority), cmp.Compare(a.Action, b.Action))
+		})
+	}
+	return scan
+}
+
+func (s linearScan) findPort(matches func(LocalPort) bool) (LocalPort, bool) {
+	if index := slices.IndexFunc(s.ports, matches); index >= 0 {
+		return s.ports[index], true
 	}
 	return LocalPort{}, false
 }
 
-func (m model) scanRules(direction Direction, target, remote LocalPort, protocol uint8, port uint16) RuleMatch {
-	rules := listEntries[Rule](m[target.NetworkID])
-	slices.SortStableFunc(rules, func(a, b Rule) int {
-		return cmp.Or(cmp.Compare(b.Priority, a.Priority), cmp.Compare(a.Action, b.Action))
-	})
-	for _, rule := range rules {
+func (s linearScan) scanRules(direction Direction, target, remote LocalPort, protocol uint8, port uint16) RuleMatch {
+	for _, rule := range s.rules[target.NetworkID] {
 		switch {
 		case rule.Direction != direction || rule.Family != IPv4:
 		case rule.TargetGroup != "" && !slices.Contains(target.Groups, rule.TargetGroup):
@@ -87,12 +100,12 @@ func getOutcome(decision Decision) outcome {
 	return outcome{decision.Source.PortID, decision.Destination.PortID, decision.Verdict, decision.ReverseAllowed}
 }
 
-func (m model) decideFlow(flow Flow) outcome {
+func (s linearScan) decideFlow(flow Flow) outcome {
 	isTunneled := flow.TunnelSource.IsValid()
-	source, hasSource := m.findPort(func(port LocalPort) bool {
+	source, hasSource := s.findPort(func(port LocalPort) bool {
 		return port.ID == flow.SourcePortID && port.Addresses[0] == flow.SourceIP && isTunneled != (port.Bindings[0].HostID == localHostID)
 	})
-	destination, hasDestination := m.findPort(func(port LocalPort) bool {
+	destination, hasDestination := s.findPort(func(port LocalPort) bool {
 		return port.Addresses[0] == flow.DestinationIP && (!isTunneled || port.ID == flow.DestinationPortID && port.Bindings[0].HostID == localHostID)
 	})
 	if !hasSource || !hasDestination {
@@ -102,11 +115,11 @@ func (m model) decideFlow(flow Flow) outcome {
 	if isTunneled {
 		localID, remoteID = remoteID, localID
 	}
-	if _, isPeered := m[localID].Get(Key{KindPeer, remoteID}); !isPeered && localID != remoteID {
+	if _, isPeered := s.model[localID].Get(Key{KindPeer, remoteID}); !isPeered && localID != remoteID {
 		return outcome{}
 	}
 	evaluate := func(from, to LocalPort, port uint16) Verdict {
-		return Verdict{Egress: m.scanRules(Egress, from, to, flow.Protocol, port), Ingress: m.scanRules(Ingress, to, from, flow.Protocol, port)}
+		return Verdict{Egress: s.scanRules(Egress, from, to, flow.Protocol, port), Ingress: s.scanRules(Ingress, to, from, flow.Protocol, port)}
 	}
 	verdict := evaluate(source, destination, flow.DestinationPort)
 	return outcome{source.ID, destination.ID, verdict, !verdict.IsAllowed() && evaluate(destination, source, flow.SourcePort).IsAllowed()}
@@ -219,13 +232,14 @@ func TestCachedDecisionsEqualLinearScanAcrossVersions(t *testing.T) {
 			table = reference.applyRandomDelta(t, previous)
 			require.NoError(t, table.Audit())
 			require.NoError(t, previous.Audit(), "Apply modified its receiver")
+			scan := newLinearScan(reference)
 			for _, flow := range flows {
 				if cached := cache[flow]; table.IsCurrent(&cached.Dependencies) {
 					cacheHitCount++
 				} else {
 					cache[flow] = table.Decide(&flow)
 				}
-				expected := reference.decideFlow(flow)
+				expected := scan.decideFlow(flow)
 				require.Equal(t, expected, getOutcome(cache[flow]), "flow %+v", flow)
 				require.Equal(t, expected.verdict.IsAllowed(), cache[flow].Drop == DropNone)
 				ruleMatchCount += int(min(expected.verdict.Ingress.RuleID, 1))

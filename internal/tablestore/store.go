@@ -19,13 +19,16 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"time"
 
 	"norvale.example/fabric/internal/durable"
 	"norvale.example/fabric/internal/flowtable"
+	"norvale.example/fabric/internal/rawio"
 )
 
 const (
@@ -59,6 +62,9 @@ type Store struct {
 	path      string
 	owner     Owner
 	file      *os.File // nil while no table is stored.
+	// direct is a cheaper way to write small records. It is nil where the kernel, the
+	// file system or the disk does not support it.
+	direct *rawio.DirectWriter
 	ring
 	sectorBuffer [sectorSize]byte
 
@@ -83,6 +89,10 @@ func (s *Store) Close() error {
 }
 
 func (s *Store) closeFile() {
+	if s.direct != nil {
+		s.direct.Close()
+		s.direct = nil
+	}
 	if s.file != nil {
 		s.file.Close()
 		s.file, s.ring = nil, ring{}
@@ -135,7 +145,8 @@ func (s *Store) recoverFile() (state State, err error) {
 }
 
 func (s *Store) openFile() (err error) {
-	s.file, err = os.OpenFile(s.path, os.O_WRONLY, 0)
+	s.direct, _ = rawio.OpenDirectWriter(s.path)
+	s.file, err = os.OpenFile(s.path, os.O_WRONLY|syscall.O_DSYNC, 0)
 	return err
 }
 
@@ -190,22 +201,27 @@ func (s *Store) writeState(state State, delta *flowtable.Delta) error {
 	return s.appendRecord(&snapshot)
 }
 
+// appendRecord returns once next is durable, because both writers are synchronous.
 func (s *Store) appendRecord(next *record) error {
 	sectors := appendSectors(s.sectorBuffer[:0], next.encode(), s.endPosition)
+	var writer io.WriterAt = s.file
+	if s.direct != nil && len(sectors) <= rawio.MaxWriteSize {
+		writer = s.direct
+	}
 	for len(sectors) > 0 {
 		sectorIndex := s.getSectorIndex(s.endPosition)
 		size := min(len(sectors), int(s.sectorCount+1-sectorIndex)*sectorSize)
-		if err := writeSectors(s.file, sectors[:size], sectorIndex); err != nil {
+		if err := writeSectors(writer, sectors[:size], sectorIndex); err != nil {
 			return err
 		}
 		sectors = sectors[size:]
 		s.endPosition += uint64(size / sectorSize)
 	}
 	s.snapshotPosition = next.snapshotPosition
-	return durable.SyncData(s.file)
+	return nil
 }
 
-func writeSectors(file *os.File, sectors []byte, sectorIndex uint64) error {
+func writeSectors(file io.WriterAt, sectors []byte, sectorIndex uint64) error {
 	setChecksums(sectors, sectorIndex)
 	_, err := file.WriteAt(sectors, int64(sectorIndex*sectorSize))
 	return err

@@ -192,7 +192,9 @@ func TestStoreOfAnotherOwnerIsDiscarded(t *testing.T) {
 func TestFailedWriteInvalidatesTheStoreUntilASaveSucceeds(t *testing.T) {
 	f := newFixture(t)
 	require.NoError(t, f.savePorts(1))
-	require.NoError(t, f.store.file.Close())
+	closed, positions := f.store.file, f.store.ring
+	f.store.closeFile()
+	f.store.file, f.store.ring = closed, positions
 	require.Error(t, f.savePorts(1))
 	require.NoFileExists(t, f.store.path)
 

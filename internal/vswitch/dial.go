@@ -7,6 +7,7 @@ import (
 	"net/netip"
 
 	"norvale.example/fabric/internal/pki"
+	"norvale.example/fabric/internal/rawio"
 )
 
 // newDialer returns agent.Config.Dial. Replicas accept a host only from its registered tunnelIP.
@@ -16,6 +17,9 @@ func newDialer(tunnelIP netip.Addr, credentials *pki.Credentials) func(context.C
 	tlsConfig := credentials.NewClientConfig()
 	return func(ctx context.Context, address string) (net.Conn, error) {
 		connection, err := dialer.DialContext(ctx, "tcp", address)
+		if err == nil {
+			connection, err = rawio.WrapSocket(connection.(*net.TCPConn))
+		}
 		if err != nil {
 			return nil, err
 		}

@@ -9,6 +9,7 @@ import (
 	"norvale.example/fabric/internal/appliedreport"
 	"norvale.example/fabric/internal/datapath"
 	"norvale.example/fabric/internal/flowtable"
+	"norvale.example/fabric/internal/rawio"
 )
 
 // maxListedConnectionCount bounds the size of a diagnostic response.
@@ -29,11 +30,13 @@ func newForwarder(config Config) (*forwarder, error) {
 	if config.AppliedReportAddress.IsValid() {
 		source := &net.UDPAddr{IP: config.Datapath.TunnelAddress.Addr().AsSlice()}
 		connection, err := net.DialUDP("udp", source, net.UDPAddrFromAddrPort(config.AppliedReportAddress))
+		if err == nil {
+			created.reports, err = rawio.WrapSocket(connection)
+		}
 		if err != nil {
 			packetPath.Close()
 			return nil, fmt.Errorf("--applied-report-address: %w", err)
 		}
-		created.reports = connection
 	}
 	return created, nil
 }

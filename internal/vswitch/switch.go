@@ -20,6 +20,7 @@ import (
 	"norvale.example/fabric/internal/datapath"
 	"norvale.example/fabric/internal/monitoring"
 	"norvale.example/fabric/internal/pki"
+	"norvale.example/fabric/internal/rawio"
 	"norvale.example/fabric/internal/tablestore"
 )
 
@@ -101,11 +102,18 @@ func runComponents(ctx context.Context, config Config, credentials *pki.Credenti
 		}
 		defer monitoringListener.Close()
 	}
+	timer, err := rawio.NewTimer()
+	if err != nil {
+		return err
+	}
+	defer timer.Close()
 	packetForwarder, err := newForwarder(config)
 	if err != nil {
 		return err
 	}
-	controlAgent := newAgent(config, credentials, store, packetForwarder)
+	agentConfig := loadAgentConfig(config, credentials, store)
+	agentConfig.Timer, agentConfig.Forwarder = timer, packetForwarder
+	controlAgent := agent.New(agentConfig)
 	group, ctx := errgroup.WithContext(ctx)
 	// The data path stops last, because the agent publishes to it until Run returns.
 	forwardingCtx, stopForwarding := context.WithCancel(context.WithoutCancel(ctx))
@@ -124,7 +132,7 @@ func runComponents(ctx context.Context, config Config, credentials *pki.Credenti
 	return group.Wait()
 }
 
-func newAgent(config Config, credentials *pki.Credentials, store *tablestore.Store, packetForwarder *forwarder) *agent.Agent {
+func loadAgentConfig(config Config, credentials *pki.Credentials, store *tablestore.Store) agent.Config {
 	stored, err := store.Load()
 	if err != nil {
 		config.Logger.Error("discarded the stored table; forwarding nothing until synchronized", "error", err)
@@ -132,7 +140,7 @@ func newAgent(config Config, credentials *pki.Credentials, store *tablestore.Sto
 	config.Logger.Info("switch started", "host", credentials.Identity().Name, "software_version", daemon.Version,
 		"tunnel_address", config.Datapath.TunnelAddress.String(), "stored_version", stored.Table.Version())
 	members := loadMemberList(config)
-	return agent.New(agent.Config{
+	return agent.Config{
 		ReplicaAddresses:     members.known,
 		UseStaticReplicas:    config.UseStaticReplicas,
 		SaveReplicaAddresses: members.saveAddresses,
@@ -142,7 +150,6 @@ func newAgent(config Config, credentials *pki.Credentials, store *tablestore.Sto
 		Store:                store,
 		Stored:               stored,
 		StoredTableTimeout:   config.StoredTableTimeout,
-		Forwarder:            packetForwarder,
 		Logger:               config.Logger,
-	})
+	}
 }

@@ -1,0 +1,114 @@
+package vswitch
+
+import (
+	"crypto/tls"
+	"fmt"
+	"net"
+	"net/netip"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"norvale.example/fabric/internal/datapath"
+	"norvale.example/fabric/internal/flowtable"
+	"norvale.example/fabric/internal/framing"
+	"norvale.example/fabric/internal/lab/loopback"
+	"norvale.example/fabric/internal/packet"
+	"norvale.example/fabric/internal/pki"
+	"norvale.example/fabric/internal/protocol"
+	"norvale.example/fabric/internal/testutil"
+)
+
+// A fakeReplica accepts real TLS streams and leaves the messages to the test.
+type fakeReplica struct {
+	testing.TB
+	directory string
+	block     *loopback.Block
+	authority *pki.Authority
+	tlsConfig *tls.Config
+	listener  *net.TCPListener
+}
+
+func newFakeReplica(t testing.TB) *fakeReplica {
+	authority, err := pki.NewAuthority()
+	require.NoError(t, err)
+	r := &fakeReplica{TB: t, directory: t.TempDir(), block: testutil.ReserveLoopback(t), authority: authority}
+	credentials, err := pki.LoadCredentials(r.issueCredentials(pki.Identity{Role: pki.RoleReplica, Name: "replica"}))
+	require.NoError(t, err)
+	r.tlsConfig = credentials.NewServerConfig(tls.RequireAndVerifyClientCert)
+	r.listener, err = net.ListenTCP("tcp", net.TCPAddrFromAddrPort(r.getAddress(0, 7445)))
+	require.NoError(t, err)
+	t.Cleanup(func() { r.listener.Close() })
+	return r
+}
+
+func (r *fakeReplica) getAddress(hostID int, port uint16) netip.AddrPort {
+	return netip.AddrPortFrom(r.block.GetAddress(hostID), port)
+}
+
+func (r *fakeReplica) issueCredentials(identity pki.Identity) (directory string) {
+	bundle, err := r.authority.Issue(pki.Subject{Identity: identity})
+	require.NoError(r, err)
+	directory = filepath.Join(r.directory, identity.Name)
+	require.NoError(r, bundle.Save(directory))
+	return directory
+}
+
+func (r *fakeReplica) newHostConfig(hostID int) Config {
+	directory := r.issueCredentials(pki.Identity{Role: pki.RoleHost, Name: fmt.Sprint("host-", hostID), ID: uint64(hostID)})
+	return Config{
+		CredentialsDirectory: directory, StateDirectory: filepath.Join(directory, "state"),
+		ReplicaAddresses: []string{r.listener.Addr().String()}, Logger: testutil.NewLogger(r),
+		Datapath: datapath.Config{TunnelAddress: r.getAddress(hostID, packet.GenevePort)},
+	}
+}
+
+type fakeStream struct {
+	net.Conn
+	reader *framing.Reader
+	hello  *protocol.Hello
+}
+
+// synchronizeSwitch accepts streams until one has acknowledged the table of version 1 that consists of sets.
+func (r *fakeReplica) synchronizeSwitch(sets ...*flowtable.EntrySet) *fakeStream {
+	require.NoError(r, r.listener.SetDeadline(time.Now().Add(testutil.Timeout)))
+	delta := flowtable.BuildTable(0, 1, sets...).EncodeSnapshot()
+	for {
+		accepted, err := r.listener.Accept()
+		require.NoError(r, err)
+		r.Cleanup(func() { accepted.Close() })
+		connection := tls.Server(accepted, r.tlsConfig)
+		s := &fakeStream{Conn: connection, reader: framing.NewReader(connection, protocol.MaxMessageSize)}
+		if message, err := s.readMessage(); err == nil {
+			s.hello, delta.BaseVersion = message.Hello, message.Hello.Version
+			if s.exchangeDelta(delta) == nil {
+				return s
+			}
+		}
+	}
+}
+
+func (s *fakeStream) readMessage() (*protocol.SwitchMessage, error) {
+	frame, err := s.reader.ReadFrame()
+	if err != nil {
+		return nil, err
+	}
+	message := new(protocol.SwitchMessage)
+	return message, message.UnmarshalVT(frame)
+}
+
+func (s *fakeStream) exchangeDelta(delta flowtable.Delta) error {
+	if err := framing.WriteMessage(s, &protocol.ReplicaMessage{Delta: &protocol.Delta{
+		BaseVersion: delta.BaseVersion, Version: delta.Version, DigestHigh: delta.Digest.High, DigestLow: delta.Digest.Low,
+		Updates: delta.Updates, Witness: []byte("witness"),
+	}}); err != nil {
+		return err
+	}
+	message, err := s.readMessage()
+	if actual := message.GetAcknowledgment(); err == nil && (actual.Version != delta.Version || actual.Rejection+actual.StoreError != "") {
+		return fmt.Errorf("unexpected acknowledgment %v", actual)
+	}
+	return err
+}
