@@ -177,7 +177,7 @@ func TestDiagnosticRequests(t *testing.T) {
 	runWithHarness(t, func(t *testing.T, h *harness) {
 		h.startAgent(t)
 		sendRequest := func(kind protocol.DiagnosticKind) *protocol.DiagnosticResponse {
-			h.injectMessage(&protocol.ReplicaMessage{DiagnosticRequest: &protocol.DiagnosticRequest{Id: 7, Kind: kind, Flow: []byte("{}")}})
+			h.injectMessage(&protocol.ReplicaMessage{DiagnosticRequest: &protocol.DiagnosticRequest{Id: 7, Kind: kind, Flow: new(protocol.Flow)}})
 			require.EqualValues(t, 7, h.received[0].DiagnosticResponse.Id)
 			return h.received[0].DiagnosticResponse
 		}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"norvale.example/fabric/internal/appliedreport"
+	"norvale.example/fabric/internal/faultinject"
 	"norvale.example/fabric/internal/flowtable"
 	"norvale.example/fabric/internal/framing"
 	"norvale.example/fabric/internal/protocol"
@@ -66,6 +67,7 @@ func (a *Agent) exchangeMessages(s *stream) (err error) {
 	}
 	reader := framing.NewReader(s.connection, protocol.MaxMessageSize)
 	for {
+		faultinject.WaitBeforeRead(s.ctx)
 		frame, err := reader.ReadFrame()
 		if err != nil {
 			return err

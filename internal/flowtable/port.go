@@ -2,7 +2,6 @@ package flowtable
 
 import (
 	"encoding/binary"
-	"fmt"
 	"net"
 	"net/netip"
 )
@@ -14,16 +13,6 @@ func (m MAC) String() string { return net.HardwareAddr(m[:]).String() }
 
 // MarshalText implements encoding.TextMarshaler.
 func (m MAC) MarshalText() ([]byte, error) { return []byte(m.String()), nil }
-
-// UnmarshalText implements encoding.TextUnmarshaler.
-func (m *MAC) UnmarshalText(text []byte) error {
-	address, err := net.ParseMAC(string(text))
-	if err != nil || len(address) != len(m) {
-		return fmt.Errorf("%w: MAC address %q", ErrMalformed, text)
-	}
-	*m = MAC(address)
-	return nil
-}
 
 // maxBindingCount is the number of bindings of a migrating port.
 const maxBindingCount = 2

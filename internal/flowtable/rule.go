@@ -2,7 +2,6 @@ package flowtable
 
 import (
 	"encoding/binary"
-	"fmt"
 	"math"
 	"net/netip"
 )
@@ -34,17 +33,6 @@ func (a Action) String() string { return [...]string{"deny", "allow"}[a] }
 
 // MarshalText implements encoding.TextMarshaler.
 func (a Action) MarshalText() ([]byte, error) { return []byte(a.String()), nil }
-
-// UnmarshalText implements encoding.TextUnmarshaler.
-func (a *Action) UnmarshalText(text []byte) error {
-	for _, action := range []Action{Deny, Allow} {
-		if action.String() == string(text) {
-			*a = action
-			return nil
-		}
-	}
-	return fmt.Errorf("%w: action %q", ErrMalformed, text)
-}
 
 // Family is the IP version that a rule matches.
 type Family uint8

@@ -1,7 +1,6 @@
 package flowtable_test
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -96,20 +95,6 @@ func TestDecideChecksThePath(t *testing.T) {
 			table.IsCurrent(&decision.Dependencies)
 		}), name)
 	}
-}
-
-func TestTraceTypesRoundTripThroughJSON(t *testing.T) {
-	type trace struct {
-		Flow    Flow
-		Verdict Verdict
-	}
-	flow := newFlow(1, 11, 1, 12)
-	expected := trace{flow, newPeeredTable().Decide(&flow).Verdict}
-	encoded, err := json.Marshal(expected)
-	require.NoError(t, err)
-	var actual trace
-	require.NoError(t, json.Unmarshal(encoded, &actual))
-	require.Equal(t, expected, actual)
 }
 
 func TestChangeInvalidatesOnlyDependentDecisions(t *testing.T) {

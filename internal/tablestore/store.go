@@ -27,6 +27,7 @@ import (
 	"time"
 
 	"norvale.example/fabric/internal/durable"
+	"norvale.example/fabric/internal/faultinject"
 	"norvale.example/fabric/internal/flowtable"
 	"norvale.example/fabric/internal/rawio"
 )
@@ -218,7 +219,7 @@ func (s *Store) appendRecord(next *record) error {
 		s.endPosition += uint64(size / sectorSize)
 	}
 	s.snapshotPosition = next.snapshotPosition
-	return nil
+	return faultinject.RecordSync(s.path)
 }
 
 func writeSectors(file io.WriterAt, sectors []byte, sectorIndex uint64) error {
