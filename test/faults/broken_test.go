@@ -48,7 +48,7 @@ var defects = []defect{
 		profile: "reuse", addEvents: addConflict, expectedCheck: checker.CheckConflicts,
 	},
 	{
-		name: "no fsync", directory: "internal/durable", function: "SyncData", code: "return nil",
+		name: "no durable write before an acknowledgment", directory: "internal/tablestore", function: "appendRecord", code: "return nil",
 		profile: "stale-cache", addEvents: addPowerLossWhileCutOff, expectedCheck: checker.CheckAppliedVersions,
 	},
 	{
