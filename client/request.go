@@ -145,6 +145,9 @@ func (c *Client) sendOnce(ctx context.Context, baseURL string, r request, body [
 	}
 	response, err := c.httpClient.Do(httpRequest)
 	if err != nil {
+		if cause := context.Cause(ctx); cause != nil { // The HTTP/2 transport reports only "context canceled".
+			return fmt.Errorf("%s: %w", baseURL+r.path, cause)
+		}
 		return err
 	}
 	defer response.Body.Close()

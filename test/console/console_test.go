@@ -4,11 +4,11 @@ package console_test
 import (
 	"testing"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"norvale.example/fabric/client"
 	"norvale.example/fabric/internal/lab/cluster"
+	"norvale.example/fabric/internal/lab/clustertest"
 	"norvale.example/fabric/internal/testutil"
 )
 
@@ -19,14 +19,10 @@ const (
 )
 
 func startCluster(t *testing.T) *cluster.Cluster {
-	fabric, err := cluster.Start(t.Context(), cluster.Config{
-		Directory:        t.TempDir(),
-		ProgramDirectory: testutil.BuildPrograms(t),
-		Hosts:            []cluster.HostConfig{{Name: "host-a", Rack: "rack-1"}, {Name: "host-b", Rack: "rack-1"}, {Name: "host-c", Rack: "<marquee>"}},
+	fabric := clustertest.Start(t, cluster.Config{
+		Hosts: []cluster.HostConfig{{Name: "host-a", Rack: "rack-1"}, {Name: "host-b", Rack: "rack-1"}, {Name: "host-c", Rack: "<marquee>"}},
 	})
-	require.NoError(t, err)
-	t.Cleanup(func() { assert.NoError(t, fabric.Close()) })
-	_, err = fabric.Client.Commit(t.Context(),
+	_, err := fabric.Client.Commit(t.Context(),
 		client.Operation{Type: client.OperationTenantCreate, Tenant: "globex"},
 		client.Operation{Type: client.OperationTenantCreate, Tenant: tenantName, Networks: []client.Network{{Name: "main", CIDR: "10.0.0.0/24"}}},
 		client.Operation{Type: client.OperationPortCreate, Tenant: tenantName, Port: &client.Port{Name: "client", Network: "main", Host: "host-a"}},
