@@ -56,7 +56,7 @@ func (subscriber *Subscriber) Run(ctx context.Context) error {
 			return fmt.Errorf("connect to shard 0 at %s: %w", subscriber.Address, err)
 		}
 		if err := subscriber.runConnection(ctx, connection); ctx.Err() != nil {
-			return err
+			return errors.Join(context.Cause(ctx), err)
 		}
 	}
 }

@@ -3,8 +3,6 @@ package cluster
 import (
 	"context"
 	"fmt"
-	"os"
-	"path/filepath"
 	"slices"
 
 	"norvale.example/fabric/client"
@@ -79,10 +77,11 @@ func (cluster *Cluster) listHostIDs(ctx context.Context) ([]uint64, error) {
 // issueCredentials signs a certificate for a local switch that has none. That is the result of
 // `fabric-switch enroll` without a process and a transaction per host.
 func (s *Switch) issueCredentials(authority *pki.Authority) error {
-	if _, err := os.Stat(filepath.Join(s.CredentialsDirectory, pki.NodeFileName)); !s.IsLocal || err == nil {
+	identity := pki.Identity{Role: pki.RoleHost, Name: s.Name, ID: s.HostID}
+	if stored, err := pki.LoadCredentials(s.CredentialsDirectory); !s.IsLocal || err == nil && stored.Identity() == identity {
 		return nil
 	}
-	bundle, err := authority.Issue(pki.Subject{Identity: pki.Identity{Role: pki.RoleHost, Name: s.Name, ID: s.HostID}})
+	bundle, err := authority.Issue(pki.Subject{Identity: identity})
 	if err != nil {
 		return fmt.Errorf("issue a certificate for %s: %w", s.Name, err)
 	}
