@@ -61,6 +61,7 @@ type Config struct {
 	// SaveReplicaAddresses receives each list of members.
 	SaveReplicaAddresses func(addresses []string)
 	// Dial connects to a replica. It leaves the TLS handshake to the first write.
+	// The connection fails within seconds if the replica's machine becomes unreachable.
 	Dial func(ctx context.Context, address string) (net.Conn, error)
 	// Timer schedules connection attempts. Run closes it.
 	Timer           Timer
@@ -100,7 +101,7 @@ func New(config Config) *Agent {
 
 // Run keeps the table synchronized until ctx ends.
 func (a *Agent) Run(ctx context.Context) {
-	a.config.Timer.Reset(0)
+	a.replicas.scheduleAttempt(0)
 	a.goroutines.Go(func() {
 		for a.config.Timer.Wait() {
 			a.openNextStream(ctx)

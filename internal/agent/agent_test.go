@@ -64,18 +64,31 @@ func TestCatchUpAfterASilentPartition(t *testing.T) {
 	}
 }
 
-func TestLostQuorumCausesNoRepeatedHandshakes(t *testing.T) {
+func TestLostQuorumOrOverloadCausesNoRepeatedHandshakes(t *testing.T) {
+	for _, mode := range []replicaMode{modeStale, modePaused} {
+		runWithHarness(t, func(t *testing.T, h *harness) {
+			h.startAgent(t)
+			h.setAllModes(mode)
+			h.advanceClock(20 * time.Second)
+			require.Len(t, h.streams, 3)
+			h.source.AddPorts(1)
+			h.modes[h.streams[2].address] = modeHealthy
+			h.advanceClock(5 * replicaTick)
+			require.EqualValues(t, 2, h.getLastReport().Version)
+			require.Len(t, h.hellos, 3)
+			require.Len(t, h.streams, 1)
+		})
+	}
+}
+
+func TestStalledProcessReadsBeforeItDials(t *testing.T) {
 	runWithHarness(t, func(t *testing.T, h *harness) {
-		h.startAgent(t)
-		h.setAllModes(modeStale)
-		h.advanceClock(30 * time.Second)
-		require.Len(t, h.streams, 3)
-		h.source.AddPorts(1)
-		h.modes[h.streams[2].address] = modeHealthy
-		h.advanceClock(5 * replicaTick)
-		require.EqualValues(t, 2, h.getLastReport().Version)
-		require.Len(t, h.hellos, 3)
-		require.Len(t, h.streams, 1)
+		replicas := &h.agent.replicas
+		replicas.scheduleAttempt(0)
+		h.advanceClock(time.Second)
+		require.Nil(t, replicas.openStream(t.Context()))
+		h.advanceClock(time.Second)
+		require.NotNil(t, replicas.openStream(t.Context()), "repeated stalls must not prevent a failover")
 	})
 }
 

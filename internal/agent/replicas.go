@@ -20,8 +20,12 @@ const (
 	// another replica is tried too. The slow attempt continues, so an overloaded
 	// replica never repeats work because of this timeout.
 	hedgeDelay = 500 * time.Millisecond
-	// silenceTimeout closes a connected stream, so that its replica can be dialed again.
-	silenceTimeout = 4 * time.Second
+	// silenceTimeout closes a stream whose replica is reachable but silent. It is
+	// long because a new handshake would only add to that replica's load.
+	silenceTimeout = 30 * time.Second
+	// A timer that is served more than stallThreshold late shows that this process
+	// was stalled. The streams then get the same time to read what has arrived.
+	stallThreshold = 20 * time.Millisecond
 	// formerMemberDelay is how long a search is limited to the current members.
 	formerMemberDelay = 3 * time.Second
 
@@ -54,6 +58,8 @@ type replicaSet struct {
 	// timer expires at attemptTime. Fresh messages keep postponing both.
 	timer       Timer
 	attemptTime time.Time
+	// isPostponed is set if the previous expiry was skipped because of a stall.
+	isPostponed bool
 	// freshUntil is when the latest fresh message expires.
 	freshUntil time.Time
 }
@@ -95,7 +101,10 @@ func (s *replicaSet) openStream(ctx context.Context) *stream {
 	if now.Before(s.attemptTime) {
 		return nil // A message arrived after the timer expired.
 	}
-	s.scheduleAttempt(dialInterval)
+	if s.isPostponed = !s.isPostponed && now.Sub(s.attemptTime) > stallThreshold; s.isPostponed {
+		s.scheduleAttempt(stallThreshold)
+		return nil
+	}
 	for _, known := range s.replicas {
 		if known.stream != nil && !now.Before(known.stream.deadline) {
 			s.closeStream(known.stream, errSilent)
@@ -103,22 +112,45 @@ func (s *replicaSet) openStream(ctx context.Context) *stream {
 	}
 	selected := s.selectReplica(now)
 	if selected == nil {
+		s.scheduleAttempt(s.getIdleDuration(now))
 		return nil
 	}
+	s.scheduleAttempt(dialInterval)
 	s.preferred = nil
 	selected.stream = newStream(ctx, selected, now.Add(dialTimeout))
 	return selected.stream
 }
 
+// getAvailableTime returns when target may be dialed, unless its stream makes progress first.
+func (s *replicaSet) getAvailableTime(target *replica) time.Time {
+	formerMemberTime := s.freshUntil.Add(formerMemberDelay)
+	switch {
+	case target.stream != nil:
+		return target.stream.deadline
+	case !target.isMember && target != s.preferred && formerMemberTime.After(target.retryTime):
+		return formerMemberTime
+	default:
+		return target.retryTime
+	}
+}
+
+// getIdleDuration returns the time until any replica may be dialed.
+func (s *replicaSet) getIdleDuration(now time.Time) time.Duration {
+	duration := silenceTimeout
+	for _, known := range s.replicas {
+		duration = min(duration, s.getAvailableTime(known).Sub(now))
+	}
+	return duration
+}
+
 // selectReplica returns the preferred replica, or else the least recently used available one.
 func (s *replicaSet) selectReplica(now time.Time) (selected *replica) {
 	for _, candidate := range s.replicas {
-		isEligible := candidate.isMember || now.Sub(s.freshUntil) >= formerMemberDelay
 		switch {
-		case candidate.stream != nil || now.Before(candidate.retryTime):
+		case now.Before(s.getAvailableTime(candidate)):
 		case candidate == s.preferred:
 			return candidate
-		case isEligible && (selected == nil || candidate.lastUseTime.Before(selected.lastUseTime)):
+		case selected == nil || candidate.lastUseTime.Before(selected.lastUseTime):
 			selected = candidate
 		}
 	}
