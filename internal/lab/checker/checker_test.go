@@ -229,6 +229,11 @@ func TestIsolationAndRevocation(t *testing.T) {
 			f.addEnforcedCommit(100, client.Operation{Type: client.OperationHostFence, Name: "client-host"})
 			f.addDeliveredPacket(110, redClient, redServer, 2)
 		}},
+		{name: "a cut-off receiver does not know of a fence", build: func(f *fixture) {
+			f.addPartition(50, runMilliseconds, serverHost)
+			f.addCommit(100, client.Operation{Type: client.OperationHostFence, Name: "client-host"}, clientHost)
+			f.addDeliveredPacket(110, redClient, redServer, 1)
+		}},
 		{name: "a stale sender reaches an address's new owner", violated: isolation, build: func(f *fixture) {
 			f.addPartition(50, runMilliseconds, clientHost)
 			f.addCommit(100, client.Operation{Type: client.OperationPortDelete, Tenant: "red", Name: "server"}, serverHost)

@@ -32,6 +32,9 @@ func (p *packetChecker) checkDelivery(delivery *history.Delivery) {
 		addViolation(CheckIsolation, "version %d has no path from that sender to that port and MAC", delivery.Version)
 		return
 	}
+	if p.isFenced(delivery.Version, found) {
+		addViolation(CheckIsolation, "version %d fences the sender", delivery.Version)
+	}
 	isPermitted := func(version uint64) bool {
 		return found.isAllowed(version) || found.isReverseAllowed(version) && p.mayBeTracked(found, transit)
 	}

@@ -154,11 +154,13 @@ func (p *packetChecker) findPath(version uint64, flowIndex uint32) (found path, 
 	if destination == nil {
 		return path{}, false
 	}
-	host := destination.GetState(version).Host
-	if host != state.Host && p.log.GetHostState(version, state.Host).Fenced {
-		return path{}, false
-	}
-	return path{flow, source, destination, host}, true
+	return path{flow, source, destination, destination.GetState(version).Host}, true
+}
+
+// isFenced reports whether a receiver at version drops the packets of found. A fenced host still sends.
+func (p *packetChecker) isFenced(version uint64, found path) bool {
+	sender := int(found.flow.Host)
+	return sender != found.destinationHost && p.log.GetHostState(version, sender).Fenced
 }
 
 func (p *packetChecker) hasPath(version uint64, flowIndex uint32, expected path) bool {

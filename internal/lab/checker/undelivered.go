@@ -30,7 +30,7 @@ func (p *packetChecker) classifyLoss(injection history.Injection) packetOutcome 
 
 	hosts, newestVersion := []int{sender, found.destinationHost}, p.log.proposed.getVersion(transit.End)
 	isDropped := func(version uint64) bool {
-		return !p.hasPath(version, injection.Flow, found) || isDenied(version) || slices.ContainsFunc(hosts, func(host int) bool {
+		return !p.hasPath(version, injection.Flow, found) || isDenied(version) || p.isFenced(version, found) || slices.ContainsFunc(hosts, func(host int) bool {
 			return p.log.GetHostState(version, host) != p.log.GetHostState(newestVersion, host) // A stale tunnel address.
 		})
 	}
