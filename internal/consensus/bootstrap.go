@@ -14,9 +14,9 @@ const bootstrapTerm = 1
 
 // BootstrapConfig describes a new cluster.
 type BootstrapConfig struct {
-	// Directory is the data directory of Members[0]. The other members start empty and join.
+	// Directory is the data directory of Member, the first replica. Others join through AddMember.
 	Directory string
-	Members   []Member
+	Member    Member
 	// State writes the initial state of the state machine. It may be nil.
 	State func(io.Writer) error
 	// Epoch and FormerMembers are set for a cluster that is restored from a backup.
@@ -29,7 +29,7 @@ type BootstrapConfig struct {
 func Bootstrap(config BootstrapConfig) error {
 	// A restored log starts at the epoch, so log indexes also rise across restores.
 	index := config.Epoch + 1
-	members, err := membership.New(config.Members, index)
+	members, err := membership.New(config.Member, index)
 	if err != nil {
 		return err
 	}

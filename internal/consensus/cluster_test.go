@@ -87,12 +87,10 @@ func startCluster(t testing.TB, replicaCount int, template Config) *testCluster 
 	if template.WitnessTimeout == 0 {
 		c.template.WitnessTimeout = 2 * tickInterval
 	}
-	var members []Member
-	for index := range replicaCount {
-		members = append(members, c.getMember(index))
-	}
-	require.NoError(t, Bootstrap(BootstrapConfig{Directory: c.getDirectory(0), Members: members}))
-	for index := range replicaCount {
+	require.NoError(t, Bootstrap(BootstrapConfig{Directory: c.getDirectory(0), Member: c.getMember(0)}))
+	c.startReplica(0)
+	for index := 1; index < replicaCount; index++ {
+		c.retryRequest("the replica is added", func(ctx context.Context) error { return c.getReplica(0).AddMember(ctx, c.getMember(index)) })
 		c.startReplica(index)
 	}
 	c.waitForConvergence()

@@ -111,8 +111,10 @@ func newEngine(n *Node, store *raftstore.Store, contents raftstore.Contents) (*e
 	return e, err
 }
 
-// run returns the reason for which the engine stopped.
+// run makes the engine serve its node, and returns the reason for which it stopped.
 func (e *engine) run(ctx context.Context) error {
+	e.node.engine.Store(e)
+	e.node.idleStatus.Store(&Status{Role: RoleStopped, Detail: "waiting for the disk"})
 	e.workers.Go(e.runWriter)
 	e.workers.Go(e.runApplier)
 	e.workers.Go(e.runTicker)
@@ -122,16 +124,17 @@ func (e *engine) run(ctx context.Context) error {
 		e.stop(errStopped)
 	case <-e.ctx.Done():
 	}
+	e.node.engine.Store(nil)
 	// No update starts a worker after this critical section.
 	e.mutex.Lock()
 	if e.role == raft.StateLeader {
 		e.transport.Broadcast(peer.KindResignation, nil)
 	}
+	e.failRequests(errStopped)
 	e.mutex.Unlock()
 	e.workers.Wait()
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	e.failRequests(errStopped)
 	for _, task := range e.applyTasks {
 		if task.snapshot != nil {
 			task.snapshot.Close()
@@ -208,7 +211,7 @@ func (e *engine) runTicker() {
 
 func (e *engine) handleTick() {
 	e.advanceVerification()
-	e.flushIdleState()
+	e.tickWriter()
 	e.isForwardingPaused = false
 	e.ticksSinceQuorum++
 	if e.isQuorumLost() {

@@ -53,7 +53,7 @@ func TestRestoredClusterFencesFormerMembers(t *testing.T) {
 	c.killReplicas(2)
 
 	require.NoError(t, Bootstrap(BootstrapConfig{
-		Directory: c.getDirectory(3), Members: []Member{c.getMember(3)},
+		Directory: c.getDirectory(3), Member: c.getMember(3),
 		State: backup, Epoch: 1000, FormerMembers: c.getReplica(0).GetMembers(),
 	}))
 	c.startReplica(3)

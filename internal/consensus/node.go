@@ -107,9 +107,6 @@ func (n *Node) runEngine(ctx context.Context, hasJoined bool) error {
 	}
 	// State that has never been used cannot have been rolled back.
 	e.isVerified = hasJoined || contents.Term == bootstrapTerm
-	n.engine.Store(e)
-	defer n.engine.Store(nil)
-	n.idleStatus.Store(&Status{Role: RoleStopped})
 	err = e.run(ctx)
 	if suspicion, isSuspect := errors.AsType[*raftstore.SuspectError](err); isSuspect {
 		if markErr := raftstore.MarkSuspect(n.directory, *suspicion); markErr != nil {
@@ -137,15 +134,6 @@ func (n *Node) getEngine() (*engine, error) {
 	}
 	status := n.idleStatus.Load()
 	return nil, fmt.Errorf("%w: replica %q is in state %s", ErrRefused, n.config.Transport.Name(), status.Role)
-}
-
-// getServingEngine is like getEngine, but also refuses while the cluster is forming.
-func (n *Node) getServingEngine() (*engine, error) {
-	e, err := n.getEngine()
-	if err == nil && n.membership.Load().IsForming {
-		return nil, fmt.Errorf("%w: not all initial replicas have joined", ErrRefused)
-	}
-	return e, err
 }
 
 func sleep(ctx context.Context, duration time.Duration) error {

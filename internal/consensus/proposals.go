@@ -79,7 +79,7 @@ func (n *Node) Propose(ctx context.Context, command []byte) (result any, err err
 	if len(command) > MaxCommandSize {
 		return nil, fmt.Errorf("%w: command has %d bytes, expected at most %d", ErrRefused, len(command), MaxCommandSize)
 	}
-	e, err := n.getServingEngine()
+	e, err := n.getEngine()
 	if err != nil {
 		return nil, err
 	}

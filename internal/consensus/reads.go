@@ -31,7 +31,7 @@ type readQueue struct {
 // WaitCurrent returns when the state machine has applied every entry that was committed before the
 // call. An error wraps ErrRefused.
 func (n *Node) WaitCurrent(ctx context.Context) error {
-	e, err := n.getServingEngine()
+	e, err := n.getEngine()
 	if err != nil {
 		return err
 	}
@@ -114,9 +114,7 @@ func (e *engine) confirmRead(state raft.ReadState) {
 
 func (e *engine) completeReads() {
 	for len(e.confirmedReads) > 0 && e.confirmedReads[0].index <= e.applied.Index {
-		if !e.members.IsForming {
-			e.node.confirmedTime.Store(&e.confirmedReads[0].sentTime)
-		}
+		e.node.confirmedTime.Store(&e.confirmedReads[0].sentTime)
 		close(e.confirmedReads[0].done)
 		e.confirmedReads = slices.Delete(e.confirmedReads, 0, 1)
 	}

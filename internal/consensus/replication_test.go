@@ -143,7 +143,7 @@ func TestShutdownTransfersLeadership(t *testing.T) {
 }
 
 func TestBootstrapRefusesExistingState(t *testing.T) {
-	config := BootstrapConfig{Directory: t.TempDir(), Members: []Member{{Name: "first", PeerAddress: "127.0.0.1:7444"}}}
+	config := BootstrapConfig{Directory: t.TempDir(), Member: Member{Name: "first", PeerAddress: "127.0.0.1:7444"}}
 	require.NoError(t, Bootstrap(config))
 	require.ErrorIs(t, Bootstrap(config), ErrExists)
 }

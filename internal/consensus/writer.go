@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -8,6 +9,9 @@ import (
 
 	"norvale.example/fabric/internal/consensus/raftstore"
 )
+
+// writeTimeout bounds the memory of a leader whose disk hangs while its followers keep committing.
+const writeTimeout = 30 * time.Second
 
 // A write is one group commit: everything that was queued during the previous one.
 type write struct {
@@ -23,8 +27,8 @@ type writeQueue struct {
 	activeWrite write
 	// hasUnsavedState means that the commit index or a peer's acknowledgment has changed. Raft does
 	// not need them to be durable, so they wait for the next write or an idle tick.
-	hasUnsavedState     bool
-	hasWrittenSinceTick bool
+	hasUnsavedState bool
+	ticksSinceWrite int // Since the start of the last write.
 }
 
 func (e *engine) setHardState(state *raftpb.HardState) {
@@ -40,11 +44,14 @@ func (e *engine) requireWrite() {
 	wakeWorker(e.writerWake)
 }
 
-func (e *engine) flushIdleState() {
-	if e.hasUnsavedState && !e.hasWrittenSinceTick {
+func (e *engine) tickWriter() {
+	if e.hasUnsavedState && e.ticksSinceWrite > 0 {
 		e.requireWrite()
 	}
-	e.hasWrittenSinceTick = false
+	e.ticksSinceWrite++
+	if e.activeWrite.isRequired && e.ticksSinceWrite > int(writeTimeout/tickInterval) {
+		e.stop(fmt.Errorf("a log write took more than %s", writeTimeout))
+	}
 }
 
 // queueWrite handles a MsgStorageAppend.
@@ -106,7 +113,7 @@ func (e *engine) beginWrite() (write, raftstore.State) {
 	defer e.mutex.Unlock()
 	e.activeWrite, e.nextWrite = e.nextWrite, write{}
 	if e.activeWrite.isRequired {
-		e.hasUnsavedState, e.hasWrittenSinceTick = false, true
+		e.hasUnsavedState, e.ticksSinceWrite = false, 0
 	}
 	state := e.state
 	state.PeerAcknowledgments = slices.Clone(state.PeerAcknowledgments)

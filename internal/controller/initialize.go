@@ -67,7 +67,7 @@ func createCluster(directory string, settings Settings, cluster newCluster) erro
 	}
 	err = consensus.Bootstrap(consensus.BootstrapConfig{
 		Directory:     filepath.Join(directory, ConsensusDirectoryName),
-		Members:       []consensus.Member{settings.getMember()},
+		Member:        settings.getMember(),
 		State:         cluster.state.Snapshot().Encode,
 		Epoch:         cluster.epoch,
 		FormerMembers: cluster.formerMembers,

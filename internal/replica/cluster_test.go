@@ -39,13 +39,18 @@ func startCluster(t *testing.T, replicaCount int, initial *intent.State) *cluste
 		c.members = append(c.members, consensus.Member{Name: peertest.GetName(index), APIAddress: ip + ":7443", PeerAddress: ip + ":7444", SwitchAddress: ip + ":7445"})
 		c.directories = append(c.directories, t.TempDir())
 	}
-	config := consensus.BootstrapConfig{Directory: c.directories[0], Members: c.members}
+	config := consensus.BootstrapConfig{Directory: c.directories[0], Member: c.members[0]}
 	if initial != nil {
 		config.State = initial.Snapshot().Encode
 	}
 	require.NoError(t, consensus.Bootstrap(config))
-	for index := range replicaCount {
+	c.startReplica(0)
+	for index := 1; index < replicaCount; index++ {
+		testutil.WaitUntil(t, "the replica is added", func() bool { return c.replicas[0].Consensus().AddMember(t.Context(), c.members[index]) == nil })
 		c.startReplica(index)
+	}
+	for _, replica := range c.replicas {
+		testutil.WaitUntil(t, "all replicas vote", func() bool { return len(replica.Consensus().GetMembership().ListVoters()) == replicaCount })
 	}
 	return c
 }

@@ -38,22 +38,11 @@ type Change struct {
 	Member Member `json:"member"`
 }
 
-// New returns the membership of a new cluster at log index. Only members[0] has an id.
-func New(members []Member, index uint64) (Membership, error) {
-	if len(members) == 0 {
-		return Membership{}, fmt.Errorf("%w: a cluster needs at least one replica", ErrInvalid)
-	}
-	m := Membership{Index: index, NextID: 2, IsForming: len(members) > 1}
-	for _, member := range members {
-		if _, found := m.FindByName(member.Name); found {
-			return Membership{}, fmt.Errorf("%w: duplicate name %q", ErrInvalid, member.Name)
-		}
-		if err := m.applyChange(Change{Add, member}); err != nil {
-			return Membership{}, err
-		}
-	}
-	m.Members[0].ID, m.Members[0].Voter = 1, true
-	return m, nil
+// New returns the membership of a new cluster at log index, whose only voter is first.
+func New(first Member, index uint64) (Membership, error) {
+	first.ID, first.Voter = 1, true
+	m := Membership{Members: []Member{first}, Index: index, NextID: 2}
+	return m, m.validateMember(first)
 }
 
 // Apply returns the membership after change, which has log index. With an error it returns m.
@@ -63,12 +52,10 @@ func (m Membership) Apply(change Change, index uint64) (Membership, error) {
 	if err := next.applyChange(change); err != nil || slices.Equal(next.Members, m.Members) {
 		return m, err
 	}
-	voterCount := len(next.ListVoters())
-	if voterCount == 0 {
+	if len(next.ListVoters()) == 0 {
 		return m, fmt.Errorf("%w: replica %q is the only voter", ErrInvalid, change.Member.Name)
 	}
 	next.Index = index
-	next.IsForming = m.IsForming && voterCount < len(next.Members)
 	return next, nil
 }
 

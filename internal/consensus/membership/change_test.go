@@ -12,7 +12,7 @@ import (
 
 func TestChangesKeepInvariants(t *testing.T) {
 	testutil.CheckProperty(t, func(t *rapid.T) {
-		current, err := New([]Member{{Name: "0", PeerAddress: "host:0"}}, 1)
+		current, err := New(Member{Name: "0", PeerAddress: "host:0"}, 1)
 		require.NoError(t, err)
 		for index := range uint64(60) {
 			number := rapid.IntRange(0, 3).Draw(t, "number")
@@ -34,7 +34,9 @@ func TestChangesKeepInvariants(t *testing.T) {
 }
 
 func TestInvalidChangesAreRejected(t *testing.T) {
-	current, err := New([]Member{{Name: "a", PeerAddress: "a:1"}, {Name: "b", PeerAddress: "b:1"}}, 1)
+	current, err := New(Member{Name: "a", PeerAddress: "a:1"}, 1)
+	require.NoError(t, err)
+	current, err = current.Apply(Change{Add, Member{Name: "b", PeerAddress: "b:1"}}, 2)
 	require.NoError(t, err)
 	for expected, change := range map[string]Change{
 		`replica "a" is the only voter`:  {Remove, Member{Name: "a"}},
@@ -43,7 +45,7 @@ func TestInvalidChangesAreRejected(t *testing.T) {
 		"already has peer address a:1":   {Add, Member{Name: "c", PeerAddress: "a:1"}},
 		"missing port":                   {Add, Member{Name: "c", PeerAddress: "c"}},
 	} {
-		actual, err := current.Apply(change, 2)
+		actual, err := current.Apply(change, 3)
 		require.ErrorContains(t, err, expected)
 		require.Equal(t, current, actual)
 	}

@@ -31,9 +31,6 @@ type Membership struct {
 	// Index is the log index of the last change.
 	Index  uint64 `json:"index"`
 	NextID uint64 `json:"next_id"`
-	// IsForming is true until all initial members are voters. The cluster serves nothing meanwhile,
-	// because a commit would have fewer copies than the operator configured.
-	IsForming bool `json:"is_forming,omitzero"`
 	// FormerMembers are the replicas of the cluster whose backup this cluster was restored from.
 	FormerMembers []Member `json:"former_members,omitzero"`
 }
