@@ -86,6 +86,7 @@ func (h *hostHistory) hasLostTable(interval history.Interval) bool {
 }
 
 // countDifference returns the number of entries in which host's tables at the two ends of versions differ.
+// A segment that leaves the table does not count, because its removal needs no entries.
 func (c *checker) countDifference(host int, versions versionRange) int {
 	networks := map[*model.Network]bool{}
 	for _, version := range c.hosts[host].affectingVersions {
@@ -103,8 +104,12 @@ func (c *checker) countDifference(host int, versions versionRange) int {
 	}
 	count := 0
 	for network := range networks {
+		target := hashEntries(versions.highest, network)
+		if target == nil {
+			continue
+		}
 		removed := hashEntries(versions.lowest, network)
-		for key, hash := range hashEntries(versions.highest, network) {
+		for key, hash := range target {
 			if removed[key] != hash {
 				count++
 			}
