@@ -102,3 +102,20 @@ func TestConflictCheckEqualsBruteForce(t *testing.T) {
 	}
 	require.Greater(t, conflictCount, pairCount/50)
 }
+
+// BenchmarkConflictCheckAtOnePriority is the worst case: every rule is compared with half of the others.
+func BenchmarkConflictCheckAtOnePriority(b *testing.B) {
+	command := &Command{Actor: SystemActor, Operations: []client.Operation{
+		{Type: client.OperationTenantCreate, Tenant: "acme", Networks: []client.Network{{Name: "web", CIDR: "10.0.0.0/24"}}},
+	}}
+	for port := 1; port <= 5000; port++ {
+		command.Operations = append(command.Operations, client.Operation{Type: client.OperationRulePut, Tenant: "acme", Rule: &client.Rule{
+			Name: fmt.Sprint(port), Network: "web", Direction: "ingress", Priority: 1, Action: []string{"allow", "deny"}[port%2],
+			Protocol: "tcp", PortMin: &port, PortMax: &port,
+		}})
+	}
+	for b.Loop() {
+		_, err := NewState().Apply(command)
+		require.NoError(b, err)
+	}
+}

@@ -1,12 +1,14 @@
 package policyfile
 
 import (
-	"encoding/json"
+	"bufio"
+	"fmt"
 	"io"
+	"reflect"
+	"regexp"
 	"slices"
+	"strconv"
 	"strings"
-
-	"go.yaml.in/yaml/v3"
 
 	"norvale.example/fabric/client"
 )
@@ -50,33 +52,65 @@ func normalizeResources[Resource any](resources []Resource, normalize func(*Reso
 	return normalized
 }
 
-// WriteYAML writes the document in block style, with the field names and order of its JSON encoding.
-func (d Document) WriteYAML(writer io.Writer) error {
-	data, err := json.Marshal(d)
-	if err != nil {
-		return err
-	}
-	var root yaml.Node
-	if err := yaml.Unmarshal(data, &root); err != nil {
-		return err
-	}
-	setBlockStyle(&root)
-	encoder := yaml.NewEncoder(writer)
-	encoder.SetIndent(2)
-	if err := encoder.Encode(&root); err != nil {
-		return err
-	}
-	return encoder.Close()
+// WriteYAML writes the document with the field names and order of its JSON encoding. It does not use the YAML
+// library's encoder, which is too slow for thousands of rules (journal/policy-files.md).
+func (d Document) WriteYAML(destination io.Writer) error {
+	writer := bufio.NewWriter(destination)
+	writeMapping(writer, reflect.ValueOf(d.Header), "", "")
+	writeSection(writer, "networks", d.Networks)
+	writeSection(writer, "ports", d.Ports)
+	writeSection(writer, "rules", d.Rules)
+	writeSection(writer, "peerings", d.Peerings)
+	return writer.Flush()
 }
 
-// setBlockStyle keeps lists of scalars on one line. It keeps the quotes of a MAC address, which YAML 1.1
-// parsers would read as a base-60 number.
-func setBlockStyle(node *yaml.Node) {
-	isScalarList := node.Kind == yaml.SequenceNode && len(node.Content) > 0 && node.Content[0].Kind == yaml.ScalarNode
-	if !isScalarList && !strings.Contains(node.Value, ":") {
-		node.Style = 0
+func writeSection[Resource any](writer io.Writer, name string, resources []Resource) {
+	if len(resources) == 0 {
+		fmt.Fprintf(writer, "%s: []\n", name)
+		return
 	}
-	for _, child := range node.Content {
-		setBlockStyle(child)
+	fmt.Fprintf(writer, "%s:\n", name)
+	for _, resource := range resources {
+		writeMapping(writer, reflect.ValueOf(resource), "  - ", "    ")
 	}
+}
+
+func writeMapping(writer io.Writer, structValue reflect.Value, firstPrefix, indentation string) {
+	prefix := firstPrefix
+	for _, known := range schemas[structValue.Type()] {
+		if text := formatField(structValue.FieldByIndex(known.index)); text != "" {
+			fmt.Fprintf(writer, "%s%s: %s\n", prefix, known.name, text)
+			prefix = indentation
+		}
+	}
+}
+
+// formatField returns a field's value in YAML flow style, or "" if the field is absent.
+func formatField(value reflect.Value) string {
+	switch {
+	case value.IsZero() || (value.Kind() == reflect.Slice && value.Len() == 0):
+		return ""
+	case value.Kind() == reflect.String:
+		return quoteIfAmbiguous(value.String())
+	case value.Kind() != reflect.Slice:
+		return fmt.Sprint(reflect.Indirect(value))
+	}
+	elements := make([]string, value.Len())
+	for index := range elements {
+		elements[index] = formatField(value.Index(index))
+	}
+	return "[" + strings.Join(elements, ", ") + "]"
+}
+
+var (
+	identifierOrAddress = regexp.MustCompile(`^([A-Za-z][\w.-]*|\d+\.\d+\.\d+\.[\d/]+)$`)
+	yamlKeywords        = []string{"null", "true", "false", "yes", "no", "y", "n", "on", "off"}
+)
+
+// quoteIfAmbiguous quotes text unless it is certain to be read as a string. Go's escape sequences are valid in YAML.
+func quoteIfAmbiguous(text string) string {
+	if identifierOrAddress.MatchString(text) && !slices.Contains(yamlKeywords, strings.ToLower(text)) {
+		return text
+	}
+	return strconv.Quote(text)
 }

@@ -37,7 +37,7 @@ type schemaField struct {
 
 func (f schemaField) String() string { return f.name }
 
-var schemas = buildSchemas(documentFields{}, client.Network{}, client.Port{}, client.Rule{}, client.Peering{})
+var schemas = buildSchemas(Header{}, documentFields{}, client.Network{}, client.Port{}, client.Rule{}, client.Peering{})
 
 func buildSchemas(structs ...any) map[reflect.Type][]schemaField {
 	result := map[reflect.Type][]schemaField{}
@@ -56,6 +56,29 @@ func resolveAlias(node *yaml.Node) *yaml.Node { return cmp.Or(node.Alias, node) 
 
 func isNull(node *yaml.Node) bool { return node.Kind == yaml.ScalarNode && node.ShortTag() == "!!null" }
 
+// listFields returns the fields of a mapping in file order.
+func listFields(mapping *yaml.Node) ([]field, error) {
+	fields := make([]field, 0, len(mapping.Content)/2)
+	for pair := range slices.Chunk(mapping.Content, 2) {
+		if pair[0].Tag == "!!merge" {
+			return listMergedFields(mapping)
+		}
+		fields = append(fields, field{resolveAlias(pair[0]).Value, pair[1]})
+	}
+	return fields, nil
+}
+
+// listMergedFields lets the library resolve merge keys, at the cost of copying every node.
+func listMergedFields(mapping *yaml.Node) (fields []field, err error) {
+	var nodes map[string]yaml.Node
+	err = mapping.Decode(&nodes)
+	for name, node := range nodes {
+		fields = append(fields, field{name, &node})
+	}
+	slices.SortFunc(fields, func(a, b field) int { return cmp.Or(a.node.Line-b.node.Line, a.node.Column-b.node.Column) })
+	return fields, err
+}
+
 // decodeMapping stores a mapping in the struct that target points to. An unknown field is an error,
 // because ignoring a misspelled match field would widen a rule.
 func decodeMapping(fileName, path string, node *yaml.Node, target any) (source, error) {
@@ -63,21 +86,19 @@ func decodeMapping(fileName, path string, node *yaml.Node, target any) (source, 
 	if resolveAlias(node).Kind != yaml.MappingNode {
 		return mapping, mapping.newError("", "expected a mapping of field names to values")
 	}
-	var nodes map[string]yaml.Node
-	if err := node.Decode(&nodes); err != nil { // Resolves merge keys and rejects duplicate keys.
+	var err error
+	if mapping.fields, err = listFields(resolveAlias(node)); err != nil {
 		return mapping, newSyntaxError(fileName, err)
 	}
-	for name, value := range nodes {
-		mapping.fields = append(mapping.fields, field{name, &value})
-	}
-	slices.SortFunc(mapping.fields, func(a, b field) int { return cmp.Or(a.node.Line-b.node.Line, a.node.Column-b.node.Column) })
-
 	structValue := reflect.ValueOf(target).Elem()
 	schema := schemas[structValue.Type()]
 	for _, present := range mapping.fields {
 		index := slices.IndexFunc(schema, func(known schemaField) bool { return known.name == present.name })
 		if index < 0 {
 			return mapping, mapping.newError(present.name, "unknown field, expected one of %v", schema)
+		}
+		if mapping.findField(present.name) != present.node {
+			return mapping, mapping.newError(present.name, "the field is repeated in line %d", present.node.Line)
 		}
 		if err := decodeValue(resolveAlias(present.node), structValue.FieldByIndex(schema[index].index)); err != nil {
 			return mapping, mapping.newError(present.name, "%w", err)
@@ -159,11 +180,4 @@ func compareFields[Resource any](current, desired *Resource) (changes []FieldCha
 		}
 	}
 	return changes
-}
-
-func formatField(value reflect.Value) string {
-	if value.IsZero() || (value.Kind() == reflect.Slice && value.Len() == 0) {
-		return ""
-	}
-	return fmt.Sprint(reflect.Indirect(value))
 }

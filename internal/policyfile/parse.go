@@ -143,8 +143,9 @@ func (s *section[Resource]) addItems(document source, listName string, list *yam
 		return document.newError(listName, "expected a list")
 	}
 	if !s.isDeclared {
-		s.isDeclared, s.sources = true, map[string]source{}
+		s.isDeclared, s.sources = true, make(map[string]source, len(list.Content))
 	}
+	s.items = slices.Grow(s.items, len(list.Content))
 	for index, node := range list.Content {
 		var resource Resource
 		itemSource, err := decodeMapping(document.file, fmt.Sprintf("%s[%d]", listName, index), node, &resource)

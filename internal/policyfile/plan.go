@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"norvale.example/fabric/client"
@@ -48,10 +49,12 @@ type Plan struct {
 
 // AddPolicy plans the changes from current to desired. current is the zero value if the tenant does not exist.
 func (p *Plan) AddPolicy(desired *Policy, current client.Policy) error {
-	planner := tenantPlanner{Plan: &Plan{Options: p.Options}, desired: desired, current: current}
+	planner := tenantPlanner{Plan: p, desired: desired, current: current}
 	if err := cmp.Or(planner.validatePeerings(), planner.checkPrunedNetworksUnused()); err != nil {
 		return err
 	}
+	changeCount, operationCount := len(p.Changes), len(p.Operations)
+	p.Operations = slices.Grow(p.Operations, len(desired.ports.items)+len(desired.rules.items))
 	planner.planTenant()
 	// Deletions release addresses and CIDRs first. Networks are deleted last, after rules have moved out.
 	if p.Options.Prune {
@@ -69,10 +72,8 @@ func (p *Plan) AddPolicy(desired *Policy, current client.Policy) error {
 	if current.Tenant.ID != 0 {
 		p.TenantVersions = append(p.TenantVersions, current.Tenant.Version)
 	}
-	if len(planner.Changes) > 0 {
-		p.Changes = append(p.Changes, planner.Changes...)
-		p.Operations = append(p.Operations, planner.Operations...)
-		p.sources = append(p.sources, planner.sources...)
+	if len(p.Changes) == changeCount { // An unchanged tenant needs no precondition.
+		p.Operations, p.sources = p.Operations[:operationCount], p.sources[:operationCount]
 	}
 	return nil
 }

@@ -128,7 +128,7 @@ func TestErrorsNameFileLineAndField(t *testing.T) {
 		{"remote_cidr: 10.0.0.0/24", "remote_cidr:", "policy.yaml:24: rules[0].remote_cidr: the value is empty"},
 		{"priority: 1000", "priority: high", `policy.yaml:22: rules[0].priority: invalid value "high"`},
 		{"priority: 1000", "priority: 40000", "policy.yaml:22: rules[0].priority: invalid rule.priority 40000"},
-		{"priority: 1000", "priority: 1\n    priority: 2", `policy.yaml:23: mapping key "priority" already defined`},
+		{"priority: 1000", "priority: 1\n    priority: 2", "policy.yaml:22: rules[0].priority: the field is repeated in line 23"},
 		{"    action: allow\n", "", "policy.yaml:19: rules[0].action: the field is required"},
 		{"[frontend]", "frontend", "policy.yaml:12: ports[0].groups: expected a list"},
 		{"false", "maybe", "policy.yaml:17: ports[1].disabled: invalid value"},
