@@ -32,7 +32,7 @@ const hostName = "hypervisor-1"
 
 func newFixture(t testing.TB) *fixture {
 	f := &fixture{Cluster: controllertest.StartCluster(t, 1), t: t, versions: map[string]uint64{}}
-	f.transport = newTransport(t, f.Cluster)
+	f.transport = newTransport(t, f.Replicas[0].Config.Directory)
 	f.commit(client.Operation{Type: client.OperationHostCreate, Name: hostName, TunnelAddress: f.Loopback.GetAddress(100).String()})
 	for _, tenant := range []string{"acme", "globex"} {
 		f.versions[tenant] = f.commit(
@@ -51,8 +51,8 @@ func newFixture(t testing.TB) *fixture {
 	return f
 }
 
-func newTransport(t testing.TB, cluster *controllertest.Cluster) *http.Transport {
-	credentials, err := pki.LoadCredentials(cluster.Replicas[0].Config.Directory)
+func newTransport(t testing.TB, dataDirectory string) *http.Transport {
+	credentials, err := pki.LoadCredentials(dataDirectory)
 	require.NoError(t, err)
 	transport := &http.Transport{TLSClientConfig: credentials.NewClientConfig()}
 	t.Cleanup(transport.CloseIdleConnections)
