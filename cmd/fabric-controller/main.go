@@ -12,8 +12,12 @@ import (
 
 func main() {
 	root := &cobra.Command{Use: "fabric-controller", Short: "One replica of the fabric's controller"}
-	directory := root.PersistentFlags().String("data-directory", "/var/lib/fabric-controller", "directory of the replica's credentials, settings and log")
-	root.AddCommand(newInitCommand(directory), newJoinCommand(directory), newRestoreCommand(directory), newAcceptCopyCommand(directory), newRunCommand(directory))
+	directory := root.PersistentFlags().String("data-directory", controller.ServiceDirectory, "directory of the replica's credentials, settings and log")
+	root.AddCommand(newJoinCommand(directory), newRunCommand(directory))
+	for _, command := range []*cobra.Command{newInitCommand(directory), newRestoreCommand(directory), newAcceptCopyCommand(directory)} {
+		command.PostRunE = func(*cobra.Command, []string) error { return controller.AssignToServiceUser(*directory) }
+		root.AddCommand(command)
+	}
 	daemon.Main(root)
 }
 

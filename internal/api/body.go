@@ -53,7 +53,7 @@ func (r *request) readBody(maxSize int64) ([]byte, error) {
 	if r.ContentLength > maxSize {
 		return nil, newProblem(codeTooLarge, "the request body has %d bytes, expected at most %d", r.ContentLength, maxSize)
 	}
-	var body bytes.Buffer
+	body := bytes.NewBuffer(make([]byte, 0, min(r.ContentLength, smallBodySize)+bytes.MinRead))
 	_, err := body.ReadFrom(io.LimitReader(r.Body, smallBodySize))
 	if err == nil && body.Len() == smallBodySize {
 		expectedSize := r.ContentLength
