@@ -53,6 +53,11 @@ func (o *outage) blocksControl() bool {
 	return o.Condition != history.ConditionDiskFull && o.Condition != history.ConditionClockOffset
 }
 
+// hasDamagedDisk reports whether the node may have lost synced data when o ended.
+func (o *outage) hasDamagedDisk() bool {
+	return o.disk == workload.DiskErased || o.disk == workload.DiskRestored || o.disk == workload.DiskBitFlipped
+}
+
 // unknownReplica stands for any replica in isInMinority.
 const unknownReplica = -1
 
@@ -74,8 +79,7 @@ func (c *checker) indexReplicas() {
 			// The process needs time to start. A commit shows that a quorum is serving again.
 			interval.End += min(c.getCommitDelay(interval.End), c.scaleBound(restartBound))
 		}
-		isDamaged := o.disk == workload.DiskErased || o.disk == workload.DiskRestored || o.disk == workload.DiskBitFlipped
-		return interval, o.Condition != history.ConditionClockOffset, isDamaged
+		return interval, o.Condition != history.ConditionClockOffset, o.hasDamagedDisk()
 	})
 }
 

@@ -44,6 +44,8 @@ type packetChecker struct {
 	// enforced gives, for each network, the highest version that the API had called enforced at a time.
 	enforced  map[*model.Network]progress
 	overflows map[int][]history.Interval // By host, or history.AllHosts.
+	// maxTransit is the longest time from the injection of an undelivered packet to its drop.
+	maxTransit time.Duration
 }
 
 // checkPackets judges every delivered and every undelivered packet.
@@ -58,6 +60,7 @@ func (c *checker) checkPackets(changes changeTimes) {
 	p.getFirstInjections = sync.OnceValue(p.indexFirstInjections)
 	p.indexDeliveries()
 	p.indexEnforcedVersions()
+	p.measureTransit()
 
 	runInParallel(len(c.Deliveries), func(index int) { p.checkDelivery(&c.Deliveries[index]) })
 	runInParallel(len(c.Injections), func(index int) {

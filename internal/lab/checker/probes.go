@@ -1,6 +1,8 @@
 package checker
 
 import (
+	"cmp"
+	"strings"
 	"time"
 
 	"norvale.example/fabric/internal/lab/history"
@@ -74,19 +76,23 @@ func (p *packetChecker) checkProbeVerdicts() {
 		}
 	}
 	scheduled := newProgress(observations)
+	// Changes commit after their at_ms, so the desired state at a time is one of several versions.
+	getDesiredVersions := func(at workload.Milliseconds) versionRange {
+		lowest := p.log.saved.getVersion(at.Duration())
+		return versionRange{lowest, max(lowest, scheduled.getVersion(at.Duration()))}
+	}
 
 	for index, probe := range p.Workload.Traffic.ProbeFlows {
-		if sources[index] == nil {
-			if probe.PacketsPerSecond*(min(probe.End, p.Workload.Traffic.Duration)-probe.Start).Duration().Seconds() >= 1 {
-				result.markIncomplete("probe %q sent no packet from a port %s", probe.Label, probe.Source)
-			}
+		// A short probe sends no packet if it ends before the lab learns the id of its new port.
+		tenant, name, _ := strings.Cut(probe.Source, "/")
+		source := cmp.Or(sources[index], p.log.FindPort(getDesiredVersions(probe.Start).highest, tenant, name))
+		if source == nil {
+			result.markIncomplete("probe %q: there is no port %s at start_ms=%v", probe.Label, probe.Source, probe.Start)
 			continue
 		}
 		result.addChecked(1)
 		checkVerdict := func(at workload.Milliseconds, verdict string) {
-			// Changes commit after their at_ms, so the desired state at a time is one of several versions.
-			lowest := p.log.saved.getVersion(at.Duration())
-			if verdict != "" && !hasVerdict(&probe, sources[index], versionRange{lowest, max(lowest, scheduled.getVersion(at.Duration()))}, verdict) {
+			if verdict != "" && !hasVerdict(&probe, source, getDesiredVersions(at), verdict) {
 				result.addViolation("probe %q expects the verdict %q at %v, but the committed state gives the opposite", probe.Label, verdict, at.Duration())
 			}
 		}

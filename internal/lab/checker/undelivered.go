@@ -5,15 +5,35 @@ import (
 	"time"
 
 	"norvale.example/fabric/internal/lab/history"
+	"norvale.example/fabric/internal/lab/workload"
 )
 
 // connectionLifetime is less than the shortest idle timeout of a connection entry.
 const connectionLifetime = 100 * time.Second
 
+// measureTransit sets p.maxTransit. On an overloaded machine, a dropped packet may have been queued for
+// longer than the transit bound, as the slowest delivery between running switches then shows.
+func (p *packetChecker) measureTransit() {
+	var slowest time.Duration
+	for index := range p.Deliveries {
+		delivery := &p.Deliveries[index]
+		if delivery.Packet == history.UnknownPacket {
+			continue
+		}
+		injection := p.Injections[delivery.Packet]
+		transit := history.Interval{Start: injection.At, End: delivery.At}
+		if duration := transit.End - transit.Start; duration > slowest &&
+			!p.hasForwardingOutage(int(p.Flows[injection.Flow].Host), transit) && !p.hasForwardingOutage(int(delivery.Host), transit) {
+			slowest = duration
+		}
+	}
+	p.report.MaxTransit, p.maxTransit = workload.ToMilliseconds(slowest), max(p.scaleBound(transitBound), 2*slowest)
+}
+
 // classifyLoss explains why a packet was not delivered, and reports a violation if it had to be: if
 // every version that either of its switches may have had allows it on the same path.
 func (p *packetChecker) classifyLoss(injection history.Injection) packetOutcome {
-	transit := history.Interval{Start: injection.At - p.ClockError, End: injection.At + p.ClockError + p.scaleBound(transitBound)}
+	transit := history.Interval{Start: injection.At - p.ClockError, End: injection.At + p.ClockError + p.maxTransit}
 	sender := int(p.Flows[injection.Flow].Host)
 	version := p.hosts[sender].confirmed.getVersion(transit.Start)
 	found, exists := p.findPath(version, injection.Flow)

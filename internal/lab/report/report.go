@@ -88,6 +88,8 @@ type Packets struct {
 	OfferedPacketRate    float64 `json:"offered_packets_per_second"`  // Without phases, probes and replies.
 	AchievedPacketRate   float64 `json:"achieved_packets_per_second"` // Likewise.
 	DuplicatePacketCount int     `json:"duplicate_packet_count"`
+	// MaxTransit is the longest time from an injection to its delivery, between running switches.
+	MaxTransit milliseconds `json:"max_packet_transit_ms"`
 	// PacketCounts divides the injected packets by outcome.
 	PacketCounts map[string]int `json:"packet_counts"`
 	// FirstPacketCounts does the same for the first packet of each flow of a phase.
