@@ -29,6 +29,7 @@ func startFabric(ctx context.Context, e *environment) (policySystem, error) {
 		ProgramDirectory: e.programDirectory,
 		ControllerPrefix: e.cpus.controller.wrapCommand(),
 		SwitchPrefixes:   [2][]string{e.cpus.switches[0].wrapCommand(), e.cpus.switches[1].wrapCommand()},
+		SwitchArguments:  []string{"--workers", fmt.Sprint(e.workerCount)},
 	})
 	if err != nil {
 		return nil, err

@@ -97,30 +97,56 @@ func (g *generator) countReceived() (int, error) {
 	return int(link.Attrs().Statistics.RxPackets), nil
 }
 
-// sendFrames offers the load until ctx ends.
-func (g *generator) sendFrames(ctx context.Context, offered load) (sentCount int, err error) {
-	err = g.env.guests[0].Call(func() error {
-		if err := g.env.cpus.guests[0].pinThread(); err != nil {
+// waitUntilIdle returns when no frame has arrived for idleTime, with the number of frames and the time until the last.
+func (g *generator) waitUntilIdle(idleTime time.Duration) (receivedCount int, duration time.Duration, err error) {
+	initialCount, err := g.countReceived()
+	for start := time.Now(); err == nil && time.Since(start) < min(duration+idleTime, time.Minute); {
+		time.Sleep(time.Millisecond)
+		var count int
+		if count, err = g.countReceived(); count > initialCount+receivedCount {
+			receivedCount, duration = count-initialCount, time.Since(start)
+		}
+	}
+	return receivedCount, duration, err
+}
+
+// start offers the load until stop is called.
+func (g *generator) start(ctx context.Context, offered load) (stop func() (sentCount int, err error)) {
+	loadCtx, cancel := context.WithCancel(ctx)
+	sentCount, result := 0, make(chan error)
+	go func() {
+		result <- g.env.guests[0].Call(func() (err error) {
+			sentCount, err = g.sendFrames(loadCtx, offered)
 			return err
-		}
-		for credit, previous := 0.0, time.Now(); ctx.Err() == nil; {
-			now := time.Now()
-			credit, previous = min(maxBurstSize, credit+now.Sub(previous).Seconds()*offered.rate), now
-			for ; credit >= 1; credit-- {
-				flow := g.nextFlow + sentCount
-				if offered.flowCount > 0 {
-					flow = sentCount % offered.flowCount
-				}
-				if err := g.sendFrame(flow); err != nil {
-					return err
-				}
-				sentCount++
+		})
+	}()
+	return func() (int, error) {
+		cancel()
+		err := <-result
+		g.nextFlow += cmp.Or(offered.flowCount, sentCount)
+		return sentCount, errors.Join(err, ctx.Err())
+	}
+}
+
+func (g *generator) sendFrames(ctx context.Context, offered load) (sentCount int, err error) {
+	if err := g.env.cpus.guests[0].pinThread(); err != nil {
+		return 0, err
+	}
+	for credit, previous := 0.0, time.Now(); ctx.Err() == nil; {
+		now := time.Now()
+		credit, previous = min(maxBurstSize, credit+now.Sub(previous).Seconds()*offered.rate), now
+		for ; credit >= 1; credit-- {
+			flow := g.nextFlow + sentCount
+			if offered.flowCount > 0 {
+				flow = sentCount % offered.flowCount
 			}
+			if err := g.sendFrame(flow); err != nil {
+				return sentCount, err
+			}
+			sentCount++
 		}
-		return nil
-	})
-	g.nextFlow += cmp.Or(offered.flowCount, sentCount)
-	return sentCount, err
+	}
+	return sentCount, nil
 }
 
 func (g *generator) sendFrame(flow int) error {

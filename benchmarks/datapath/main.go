@@ -22,6 +22,7 @@ type options struct {
 	duration         time.Duration
 	systemNames      []string
 	segmentUnderlay  bool
+	workerCount      int
 	cpus             cpuAssignment
 }
 
@@ -32,6 +33,7 @@ func main() {
 	command.Flags().DurationVar(&o.duration, "duration", 2*time.Second, "length of one trial, in whole seconds")
 	command.Flags().StringSliceVar(&o.systemNames, "systems", []string{fabricName, ovsName, kernelName}, "systems to measure")
 	command.Flags().BoolVar(&o.segmentUnderlay, "segment-underlay", false, "segment in software, so that only 1,500-byte packets cross the underlay")
+	command.Flags().IntVar(&o.workerCount, "workers", 1, "forwarding threads of each fabric switch")
 	command.RunE = func(command *cobra.Command, _ []string) error { return runBenchmark(command.Context(), &o) }
 	daemon.Main(command)
 }

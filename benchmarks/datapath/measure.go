@@ -9,8 +9,6 @@ import (
 	"os"
 	"slices"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 )
 
 const (
@@ -20,8 +18,10 @@ const (
 	cachedFlowCount     = 100_000
 	// revocationRate revisits each flow within Open vSwitch's idle timeout of 10 s.
 	revocationRate = 20_000
-	// drainTime lets queued packets arrive after a trial.
-	drainTime     = 200 * time.Millisecond
+	// A packet that arrives later than maxQueueDelay after a trial is lost, so that deep queues do not raise a rate.
+	maxQueueDelay = 20 * time.Millisecond
+	warmUpTime    = 500 * time.Millisecond
+	idleTime      = 100 * time.Millisecond
 	maxLossShare  = 0.001
 	unlimitedRate = 1e12
 )
@@ -80,7 +80,7 @@ func measureMedian(ctx context.Context, count int, measure measurement) (_ float
 
 // measureTCP returns the goodput of one stream in Gbit/s.
 func (e *environment) measureTCP(ctx context.Context) (float64, error) {
-	time.Sleep(drainTime) // The server reopens its listener between tests.
+	time.Sleep(idleTime) // The server reopens its listener between tests.
 	output, err := e.guests[0].Run(e.cpus.guests[0].wrapCommand(
 		"iperf3", "--client", guestPorts[1].IP, "--json", "--time", fmt.Sprint(e.duration.Seconds()))...)
 	if err != nil {
@@ -100,21 +100,31 @@ func (e *environment) measureTCP(ctx context.Context) (float64, error) {
 	return report.End.Received.BitsPerSecond / 1e9, errors.Join(err, ctx.Err())
 }
 
+// measurePacketRate overloads the system, and counts arrivals while the generator runs and the queues are already full.
 func (e *environment) measurePacketRate(ctx context.Context) (float64, error) {
-	_, receivedRate, err := e.runTrial(ctx, load{rate: unlimitedRate, flowCount: packetRateFlowCount})
-	return receivedRate, err
+	stop := e.generator.start(ctx, load{rate: unlimitedRate, flowCount: packetRateFlowCount})
+	time.Sleep(warmUpTime)
+	initialCount, initialErr := e.generator.countReceived()
+	start := time.Now()
+	time.Sleep(e.duration)
+	finalCount, finalErr := e.generator.countReceived()
+	elapsed := time.Since(start)
+	_, sendErr := stop()
+	_, _, drainErr := e.generator.waitUntilIdle(idleTime)
+	return float64(finalCount-initialCount) / elapsed.Seconds(), errors.Join(initialErr, finalErr, sendErr, drainErr)
 }
 
-func (e *environment) runTrial(ctx context.Context, offered load) (sentRate, receivedRate float64, err error) {
+func (e *environment) runNewFlowTrial(ctx context.Context, rate float64) (sentRate, receivedRate float64, err error) {
 	initialCount, initialErr := e.generator.countReceived()
-	trialCtx, cancel := context.WithTimeout(ctx, e.duration)
-	defer cancel()
 	start := time.Now()
-	sentCount, sendErr := e.generator.sendFrames(trialCtx, offered)
+	stop := e.generator.start(ctx, load{rate: rate})
+	time.Sleep(e.duration)
+	sentCount, sendErr := stop()
 	elapsed := time.Since(start).Seconds()
-	time.Sleep(drainTime)
+	time.Sleep(maxQueueDelay)
 	finalCount, finalErr := e.generator.countReceived()
-	return float64(sentCount) / elapsed, float64(finalCount-initialCount) / elapsed, errors.Join(initialErr, sendErr, finalErr, ctx.Err())
+	_, _, drainErr := e.generator.waitUntilIdle(idleTime)
+	return float64(sentCount) / elapsed, float64(finalCount-initialCount) / elapsed, errors.Join(initialErr, sendErr, finalErr, drainErr)
 }
 
 // measureNewFlowRate bisects, to within 6%, for the highest rate of new flows with at most maxLossShare lost.
@@ -126,7 +136,7 @@ func (e *environment) measureNewFlowRate(ctx context.Context, subject policySyst
 			if err := subject.prepareTrial(); err != nil {
 				return 0, err
 			}
-			sentRate, receivedRate, err := e.runTrial(ctx, load{rate: rate})
+			sentRate, receivedRate, err := e.runNewFlowTrial(ctx, rate)
 			if err != nil {
 				return 0, err
 			}
@@ -146,12 +156,7 @@ func (e *environment) measureNewFlowRate(ctx context.Context, subject policySyst
 
 // measureRevocation fills the flow caches, records memory use, and deletes the flows' rule while they keep sending.
 func (e *environment) measureRevocation(ctx context.Context, subject policySystem, measured result) error {
-	trafficCtx, stopTraffic := context.WithCancel(ctx)
-	var traffic errgroup.Group
-	traffic.Go(func() error {
-		_, err := e.generator.sendFrames(trafficCtx, load{rate: revocationRate, flowCount: cachedFlowCount})
-		return err
-	})
+	stop := e.generator.start(ctx, load{rate: revocationRate, flowCount: cachedFlowCount})
 	time.Sleep(2 * cachedFlowCount / revocationRate * time.Second)
 	flowCount, err := subject.countCachedFlows(ctx)
 	measured[cachedFlows] = float64(flowCount)
@@ -159,25 +164,11 @@ func (e *environment) measureRevocation(ctx context.Context, subject policySyste
 		size, readErr := readResidentMiB(pid)
 		measured[residentSize], err = max(measured[residentSize], size), errors.Join(err, readErr)
 	}
-	err = errors.Join(err, subject.setSinkRule(ctx, false), e.observeLeak(measured))
-	stopTraffic()
-	return errors.Join(err, traffic.Wait(), subject.setSinkRule(ctx, true))
-}
-
-// observeLeak records what arrives from now until the receiver has been idle for two seconds.
-func (e *environment) observeLeak(measured result) error {
-	initialCount, err := e.generator.countReceived()
-	start := time.Now()
-	lastCount, lastArrival := initialCount, start
-	for err == nil && time.Since(lastArrival) < 2*time.Second && time.Since(start) < time.Minute {
-		time.Sleep(time.Millisecond)
-		var count int
-		if count, err = e.generator.countReceived(); count > lastCount {
-			lastCount, lastArrival = count, time.Now()
-		}
-	}
-	measured[leakedPackets], measured[leakDuration] = float64(lastCount-initialCount), float64(lastArrival.Sub(start).Milliseconds())
-	return err
+	revocationErr := subject.setSinkRule(ctx, false)
+	leakedCount, duration, countErr := e.generator.waitUntilIdle(2 * time.Second)
+	measured[leakedPackets], measured[leakDuration] = float64(leakedCount), float64(duration.Milliseconds())
+	_, sendErr := stop()
+	return errors.Join(err, revocationErr, countErr, sendErr, subject.setSinkRule(ctx, true))
 }
 
 func readResidentMiB(pid int) (float64, error) {
