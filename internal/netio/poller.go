@@ -1,9 +1,11 @@
 package netio
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"sync/atomic"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -12,6 +14,7 @@ import (
 const (
 	maxEventCount = 32
 	wakeToken     = 0
+	busyPollTime  = 200 * time.Microsecond
 )
 
 // A Handler reads at most one batch from the descriptor that was added with
@@ -68,15 +71,20 @@ func (p *Poller) Stop() {
 
 // RunDedicated calls handle until Stop, and blocks its thread while idle. Packets
 // then wake no other thread, but the rest of the process needs a processor of its own.
+// While packets arrive less than busyPollTime apart, it polls instead of blocking.
 func (p *Poller) RunDedicated(handle Handler) error {
-	for !p.isStopped.Load() {
-		count, err := unix.EpollWait(p.epollFD, p.events[:], -1)
-		if err == unix.EINTR {
-			continue
+	for isBusy := false; !p.isStopped.Load(); {
+		start, count := time.Now(), 0
+		for isBusy && count == 0 && time.Since(start) < busyPollTime {
+			count = p.pollEvents()
 		}
-		if err != nil {
-			return fmt.Errorf("wait for packets: %w", err)
+		for count <= 0 {
+			var err error
+			if count, err = unix.EpollWait(p.epollFD, p.events[:], -1); err != nil && !errors.Is(err, unix.EINTR) {
+				return fmt.Errorf("wait for packets: %w", err)
+			}
 		}
+		isBusy = time.Since(start) < 2*busyPollTime
 		p.dispatchEvents(count, handle)
 	}
 	return nil
@@ -101,13 +109,17 @@ func (p *Poller) RunShared(handle Handler) error {
 	}
 	// One Read call spans all rounds, because each new call would discard a pending edge.
 	return connection.Read(func(uintptr) bool {
-		count, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(p.epollFD),
-			uintptr(unsafe.Pointer(&p.events)), maxEventCount, 0, 0, 0)
-		if errno != 0 || p.dispatchEvents(int(count), handle) {
+		if p.dispatchEvents(p.pollEvents(), handle) {
 			p.wake()
 		}
 		return p.isStopped.Load()
 	})
+}
+
+func (p *Poller) pollEvents() int {
+	// With a zero timeout the kernel returns before it checks for signals, so the call cannot fail.
+	count, _, _ := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(p.epollFD), uintptr(unsafe.Pointer(&p.events)), maxEventCount, 0, 0, 0)
+	return int(count)
 }
 
 func (p *Poller) dispatchEvents(count int, handle Handler) (hasMore bool) {
