@@ -93,8 +93,8 @@ type tapOutput struct {
 	// pendingDevice is the destination of the pendingCount segments in coalescer, or nil.
 	pendingDevice *netio.TAP
 	pendingCount  int
-	// plainHeader stays zero.
-	plainHeader, tsoHeader [packet.VirtioHeaderSize]byte
+	tsoHeader     [packet.VirtioHeaderSize]byte
+	plainFrame    []byte
 }
 
 func (o *tapOutput) addFrame(device *netio.TAP, f *frame) {
@@ -111,7 +111,10 @@ func (o *tapOutput) addFrame(device *netio.TAP, f *frame) {
 	case f.segmentSize > 0:
 		o.countWrite(o.writer.Write(device, o.tsoHeader[:], f.tso.PrepareOffload(&o.tsoHeader)), 1)
 	default:
-		o.countWrite(o.writer.Write(device, o.plainHeader[:], f.data), 1)
+		// Copying a small frame is cheaper than a vectored write.
+		var plainHeader [packet.VirtioHeaderSize]byte
+		o.plainFrame = append(append(o.plainFrame[:0], plainHeader[:]...), f.data...)
+		o.countWrite(device.Write(o.plainFrame), 1)
 	}
 }
 

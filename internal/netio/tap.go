@@ -63,7 +63,13 @@ func (t *TAP) Read(buffer []byte) (int, error) {
 	}
 }
 
-// A TAPWriter writes frames to any TAP. It is not safe for concurrent use.
+// Write writes one frame, and reports whether the device accepted it.
+func (t *TAP) Write(frame []byte) bool {
+	_, _, errno := unix.RawSyscall(unix.SYS_WRITE, uintptr(t.fd), uintptr(unsafe.Pointer(&frame[0])), uintptr(len(frame)))
+	return errno == 0
+}
+
+// A TAPWriter writes scattered frames to any TAP. It is not safe for concurrent use.
 type TAPWriter struct {
 	vectors []unix.Iovec
 }
