@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"sync"
 	"time"
 
 	"github.com/prometheus/common/expfmt"
@@ -22,42 +23,64 @@ import (
 
 // monitorReplicas samples the metrics of the local replicas, and profiles them on request.
 func (r *run) monitorReplicas(ctx context.Context) {
+	r.metrics = map[*cluster.Node]*metricsMonitor{}
 	for _, replica := range r.cluster.Replicas {
 		if !replica.IsLocal {
 			continue
 		}
-		r.startTask(ctx, func(ctx context.Context) error { return r.sampleMetrics(ctx, replica) })
+		r.metrics[replica.Node] = &metricsMonitor{replica: replica, writer: r.writer}
+		r.startTask(ctx, r.metrics[replica.Node].sampleUntilCanceled)
 		if r.config.ProfileReplicas {
 			r.startTask(ctx, func(ctx context.Context) error { return r.saveProfile(ctx, replica) })
 		}
 	}
 }
 
-// sampleMetrics records the increases of the replica's counters until ctx ends, and then saves its
-// first and last metrics page. A replica that is down or paused yields no sample.
-func (r *run) sampleMetrics(ctx context.Context, replica *cluster.Replica) error {
-	var firstPage, lastPage []byte
-	var previous counterSample
+// A metricsMonitor records the increases of one replica's counters. It is safe for concurrent use.
+type metricsMonitor struct {
+	replica *cluster.Replica
+	writer  *history.Writer
+
+	mutex               sync.Mutex
+	previous            counterSample
+	firstPage, lastPage []byte
+}
+
+// sampleUntilCanceled finally saves the replica's first and last metrics page.
+func (monitor *metricsMonitor) sampleUntilCanceled(ctx context.Context) error {
 	for err := error(nil); err == nil; err = clock.Sleep(ctx, sampleInterval) {
-		pid := replica.GetPID()
-		page, err := readMonitoringPage(ctx, replica, "/metrics")
-		if err != nil || replica.GetPID() != pid {
-			continue
+		if err := monitor.takeSample(ctx); err != nil {
+			return err
 		}
-		current, err := parseCounters(page, pid)
-		if err != nil {
-			return fmt.Errorf("metrics of %s: %w", replica.Name, err)
-		}
-		if firstPage == nil {
-			firstPage = page
-		} else {
-			r.writer.AddRecord(history.Record{Counters: current.subtractSample(previous, replica.Index)})
-		}
-		previous, lastPage = current, page
 	}
+	monitor.mutex.Lock()
+	defer monitor.mutex.Unlock()
 	return errors.Join(
-		os.WriteFile(filepath.Join(replica.Directory, "metrics-before.txt"), firstPage, 0o644),
-		os.WriteFile(filepath.Join(replica.Directory, "metrics-after.txt"), lastPage, 0o644))
+		os.WriteFile(filepath.Join(monitor.replica.Directory, "metrics-before.txt"), monitor.firstPage, 0o644),
+		os.WriteFile(filepath.Join(monitor.replica.Directory, "metrics-after.txt"), monitor.lastPage, 0o644))
+}
+
+// takeSample records nothing if the replica does not answer, as when it is down or paused.
+func (monitor *metricsMonitor) takeSample(ctx context.Context) error {
+	replica := monitor.replica
+	pid, start := replica.GetPID(), clock.Now()
+	page, err := readMonitoringPage(ctx, replica, "/metrics")
+	monitor.mutex.Lock()
+	defer monitor.mutex.Unlock()
+	if overlapsPrevious := start < monitor.previous.time; err != nil || overlapsPrevious || replica.GetPID() != pid {
+		return nil
+	}
+	current, err := parseCounters(page, pid)
+	if err != nil {
+		return fmt.Errorf("metrics of %s: %w", replica.Name, err)
+	}
+	if monitor.firstPage == nil {
+		monitor.firstPage = page
+	} else {
+		monitor.writer.AddRecord(history.Record{Counters: current.subtractSample(monitor.previous, replica.Index)})
+	}
+	monitor.previous, monitor.lastPage = current, page
+	return nil
 }
 
 type counterSample struct {

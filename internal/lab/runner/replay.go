@@ -22,6 +22,8 @@ const (
 	progressInterval = 5 * time.Second
 	sampleInterval   = time.Second
 	drainInterval    = 2 * time.Millisecond
+	// lastSampleTimeout bounds the delay of a kill by reading the replica's metrics.
+	lastSampleTimeout = 20 * time.Millisecond
 
 	// After the last fault has ended, changes must finish within changeTimeout, and then all
 	// switches must reach the last version within convergenceTimeout.
@@ -141,7 +143,13 @@ func (r *run) commitHostOperation(ctx context.Context, eventIndex int, operation
 // sampleNode records the counters that are lost when node is killed.
 func (r *run) sampleNode(node *cluster.Node) {
 	r.usage.addCPUTime(node)
-	if err := r.overflows.recordOverflows(); err != nil {
+	err := r.overflows.recordOverflows()
+	if monitor := r.metrics[node]; monitor != nil && err == nil {
+		ctx, cancel := context.WithTimeout(context.Background(), lastSampleTimeout)
+		defer cancel()
+		err = monitor.takeSample(ctx)
+	}
+	if err != nil {
 		r.abort(err)
 	}
 }

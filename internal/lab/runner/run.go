@@ -48,6 +48,7 @@ type run struct {
 	injector  *faults.Injector
 	overflows *overflowMonitor
 	usage     *usageMonitor
+	metrics   map[*cluster.Node]*metricsMonitor
 	// changes is nil except on shard 0.
 	changes *changes.Driver
 

@@ -3,7 +3,7 @@
 //
 // Invariants:
 //   - The packets that originate flows are a function of the workload alone, however they are
-//     divided among shards and workers. A packet is skipped only if its port has no id yet.
+//     divided among shards. A packet is skipped only if its port has no id yet.
 //   - A packet is recorded before it is sent.
 package traffic
 
@@ -12,19 +12,24 @@ import (
 	"errors"
 	"net/netip"
 	"runtime"
-	"sync"
+	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"norvale.example/fabric/internal/lab/clock"
 	"norvale.example/fabric/internal/lab/history"
 	"norvale.example/fabric/internal/lab/plan"
 	"norvale.example/fabric/internal/lab/udpbatch"
 	"norvale.example/fabric/internal/lab/workload"
 )
 
-// maxWorkerPacketRate keeps a worker below about half a core, most of which wakes switches.
-const maxWorkerPacketRate = 15_000
+const (
+	tickInterval = time.Millisecond
+	// maxSenderPacketRate keeps a sender below about half a core, most of which wakes switches.
+	maxSenderPacketRate = 21_000
+)
 
 // Config describes a Driver.
 type Config struct {
@@ -36,90 +41,118 @@ type Config struct {
 	BurstInterval time.Duration
 }
 
-// A Driver runs one shard's share of the traffic.
+// A Driver runs one shard's share of the traffic. One goroutine generates and receives all packets,
+// and hands those to inject to the senders.
 type Driver struct {
-	config  Config
-	workers []*worker
+	config    Config
+	generator *generator
+	senders   []*sender
+	// hosts has nil for the hosts of other shards.
+	hosts          []*localHost
+	hostsByAddress map[netip.AddrPort]int32
+	// burstSlots[i] lists the hosts whose burst is sent in each tick whose index modulo len(burstSlots) is i.
+	burstSlots     [][]*localHost
+	deliveredCount atomic.Uint64
 }
 
-// NewDriver prepares the flows of p and opens the synthetic peer sockets.
+// NewDriver prepares the flows and opens the synthetic peer sockets.
 func NewDriver(config Config) (*Driver, error) {
-	p, hostCount := config.Plan, len(config.Plan.Workload.Topology.Hosts)
-	probes, err := listProbes(p)
+	probes, err := listProbes(config.Plan)
 	if err != nil {
 		return nil, err
 	}
-	driver, population := &Driver{config: config}, newPopulation(p)
-	workerCount := min(1+int(estimatePeakRate(&p.Workload.Traffic))/config.ShardCount/maxWorkerPacketRate, runtime.GOMAXPROCS(0))
-	var generators sync.WaitGroup
-	defer generators.Wait()
-	for range workerCount {
+	w := config.Plan.Workload
+	driver := &Driver{
+		config: config, hosts: make([]*localHost, len(w.Topology.Hosts)), hostsByAddress: map[netip.AddrPort]int32{},
+		burstSlots: make([][]*localHost, max(1, config.BurstInterval/tickInterval)),
+	}
+	driver.generator = newGenerator(config.Plan, probes, driver.emitPacket)
+	for range min(1+int(estimatePeakRate(&w.Traffic))/config.ShardCount/maxSenderPacketRate, runtime.GOMAXPROCS(0)) {
 		socket, err := udpbatch.Listen(netip.MustParseAddrPort("127.0.0.1:0"))
 		if err != nil {
 			return nil, errors.Join(err, driver.Close())
 		}
-		w := &worker{
-			socket: socket, writer: config.Writer,
-			bursts: make([][]recordedFlow, hostCount), burstSlots: make([][]int32, max(1, config.BurstInterval/tickInterval)),
-			switchAddresses: make([]netip.AddrPort, hostCount), hostsByAddress: map[netip.AddrPort]int32{},
-		}
-		generators.Go(func() { w.generator = newGenerator(p, population, probes, w.emitPacket) })
-		driver.workers = append(driver.workers, w)
+		driver.senders = append(driver.senders, newSender(socket, config.Writer))
 	}
 	return driver, nil
 }
 
 // GetPeerAddress returns the synthetic peer address for the switch of host.
 func (driver *Driver) GetPeerAddress(host int) netip.AddrPort {
-	return driver.getWorker(host).socket.Address
+	return driver.getSender(host).socket.Address
 }
 
 // AddSwitch makes the driver responsible for the packets of host. Call it before SendPackets.
 func (driver *Driver) AddSwitch(host int, syntheticAddress netip.AddrPort) {
-	w := driver.getWorker(host)
-	w.switchAddresses[host], w.hostsByAddress[syntheticAddress] = syntheticAddress, int32(host)
-	slot := len(w.hostsByAddress) % len(w.burstSlots)
-	w.burstSlots[slot] = append(w.burstSlots[slot], int32(host))
+	driver.hosts[host] = &localHost{sender: driver.getSender(host), syntheticAddress: syntheticAddress}
+	driver.hostsByAddress[syntheticAddress] = int32(host)
+	slot := len(driver.hostsByAddress) % len(driver.burstSlots)
+	driver.burstSlots[slot] = append(driver.burstSlots[slot], driver.hosts[host])
 }
 
 // SendPackets injects and receives packets for the traffic's duration from origin.
 func (driver *Driver) SendPackets(ctx context.Context, origin time.Duration) error {
-	group, ctx := errgroup.WithContext(ctx)
-	for _, w := range driver.workers {
-		group.Go(func() error {
-			return w.sendPackets(ctx, origin, driver.config.Plan.Workload.Traffic.Duration.Duration())
-		})
+	var group errgroup.Group
+	for _, s := range driver.senders {
+		group.Go(s.sendBatches)
 	}
-	return group.Wait()
+	err := driver.runTicks(ctx, origin)
+	for _, s := range driver.senders {
+		close(s.batches)
+	}
+	return errors.Join(err, group.Wait())
 }
 
-// ReceivePackets records the deliveries that have arrived since SendPackets or the last call returned.
+// runTicks catches up after a delay, so the sequence of packets does not depend on the machine's load.
+func (driver *Driver) runTicks(ctx context.Context, origin time.Duration) error {
+	g, duration := driver.generator, driver.generator.traffic.Duration.Duration()
+	for tick := 0; g.now < duration && ctx.Err() == nil; tick++ {
+		time.Sleep(origin + g.now - clock.Now())
+		if err := driver.ReceivePackets(); err != nil {
+			return err
+		}
+		g.advanceTime(min(g.now+tickInterval, duration))
+		dueHosts := driver.burstSlots[tick%len(driver.burstSlots)]
+		if g.now == duration {
+			dueHosts = slices.Concat(driver.burstSlots...)
+		}
+		for _, host := range dueHosts {
+			host.releaseBurst()
+		}
+		for _, s := range driver.senders {
+			s.submitBatch()
+		}
+	}
+	return context.Cause(ctx)
+}
+
+// ReceivePackets records the deliveries that have arrived. Call it periodically after SendPackets.
 func (driver *Driver) ReceivePackets() (err error) {
-	for _, w := range driver.workers {
-		err = errors.Join(err, w.socket.Drain(w.handleDelivery))
+	for _, s := range driver.senders {
+		err = errors.Join(err, s.socket.Drain(driver.handleDelivery))
 	}
 	return err
 }
 
 // GetPacketCounts returns the totals so far. It may be called concurrently.
 func (driver *Driver) GetPacketCounts() (injected, delivered uint64) {
-	for _, w := range driver.workers {
-		injected, delivered = injected+w.injectedCount.Load(), delivered+w.deliveredCount.Load()
+	for _, s := range driver.senders {
+		injected += s.injectedCount.Load()
 	}
-	return injected, delivered
+	return injected, driver.deliveredCount.Load()
 }
 
 // Close releases the sockets.
 func (driver *Driver) Close() (err error) {
-	for _, w := range driver.workers {
-		err = errors.Join(err, w.socket.Close())
+	for _, s := range driver.senders {
+		err = errors.Join(err, s.socket.Close())
 	}
 	return err
 }
 
-// getWorker divides by the shard count because consecutive hosts are on different shards.
-func (driver *Driver) getWorker(host int) *worker {
-	return driver.workers[host/driver.config.ShardCount%len(driver.workers)]
+// getSender divides by the shard count because consecutive hosts are on different shards.
+func (driver *Driver) getSender(host int) *sender {
+	return driver.senders[host/driver.config.ShardCount%len(driver.senders)]
 }
 
 // estimatePeakRate returns the packet rate if all probes coincide with the fastest phase.

@@ -38,12 +38,12 @@ type flow struct {
 	isRecorded   bool
 	recordedHost int32
 	recordIndex  uint32
-	// reply is set once a port of this worker has received a bidirectional flow.
+	// reply is set once a port of this shard has received a bidirectional flow.
 	reply *recordedFlow
 }
 
 // A generator produces the packets of the whole fabric as a function of the plan and of time alone.
-// Every worker of every shard runs an equal one and keeps the packets of its own hosts.
+// Every shard runs an equal one and keeps the packets of its own hosts.
 type generator struct {
 	plan       *plan.Plan
 	traffic    *workload.Traffic
@@ -65,10 +65,10 @@ type generator struct {
 	activeProbes []*activeProbe
 }
 
-func newGenerator(p *plan.Plan, population *population, probes []probe, emitPacket func(*flow, int32)) *generator {
+func newGenerator(p *plan.Plan, probes []probe, emitPacket func(*flow, int32)) *generator {
 	traffic := &p.Workload.Traffic
 	g := &generator{
-		plan: p, traffic: traffic, population: population, random: newRandom(traffic.Seed, generatorSequence), emitPacket: emitPacket,
+		plan: p, traffic: traffic, population: newPopulation(p), random: newRandom(traffic.Seed, generatorSequence), emitPacket: emitPacket,
 		nextSteps: p.Steps, hosts: make([]int32, len(p.Ports)), exists: make([]bool, len(p.Ports)),
 		activeFlows: make([]flow, traffic.ActiveFlowCount), nextProbes: probes,
 	}
