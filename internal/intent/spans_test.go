@@ -36,6 +36,13 @@ func TestDepartedHostIsRequiredUntilPruned(t *testing.T) {
 	}
 }
 
+func TestFenceAffectsNetworksOfPortsThatMovedAway(t *testing.T) {
+	f := newFixture(t)
+	moved := f.commit(`type: port_move, tenant: acme, name: p1, host: h2`).Version
+	fenced := f.commit(`type: host_fence, name: h1`).Version
+	require.Equal(t, []Requirement{{1, moved}, {2, fenced}}, f.readRequirements(fenced))
+}
+
 func TestPortInSpokeDoesNotAffectOtherSpokes(t *testing.T) {
 	f := newFixture(t)
 	f.commit(

@@ -26,7 +26,7 @@ const timedCommands = `status
 whoami
 pending
 history
-history --limit 1000 -o json
+history --tenant= --limit 1000 -o json
 history -t tenant-3999
 replica list
 tenant list
