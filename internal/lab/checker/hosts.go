@@ -75,7 +75,9 @@ func (c *checker) getHighestVersion(host int, at time.Duration) uint64 {
 		// A switch that stops reading still completes the read in progress.
 		isCutOff := o.blocksControl() && o.Direction != workload.DirectionOutbound && o.Condition != history.ConditionNotReading
 		if isCutOff && o.certain.Start <= at && at <= o.certain.End {
-			return c.log.proposed.getVersion(o.certain.Start)
+			// A partition can leak while a replica restarts. The switch's reports then show it.
+			leaked := min(c.hosts[host].applied.getVersion(o.certain.End), c.log.proposed.getVersion(at))
+			return max(c.log.proposed.getVersion(o.certain.Start), leaked)
 		}
 	}
 	return c.log.proposed.getVersion(at)

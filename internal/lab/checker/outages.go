@@ -70,6 +70,7 @@ type replicaHistory struct {
 
 func (c *checker) indexReplicas() {
 	c.replicas.outages = c.listOutages(true, c.Manifest.ReplicaCount)
+	c.replicas.excludePartitionLeaks()
 	c.replicas.certainLosses = c.replicas.listQuorumLosses(0, func(o *outage) (history.Interval, bool, bool) {
 		return o.certain, o.blocksControl(), o.disk == workload.DiskErased || o.disk == workload.DiskRestored
 	})
@@ -81,6 +82,20 @@ func (c *checker) indexReplicas() {
 		}
 		return interval, o.Condition != history.ConditionClockOffset, o.hasDamagedDisk()
 	})
+}
+
+// excludePartitionLeaks ends the certain part of each partition at the next restart of a replica, because
+// the lab can filter the new process's sockets only after it has opened them.
+func (r *replicaHistory) excludePartitionLeaks() {
+	for _, down := range slices.Concat(r.outages...) {
+		for _, outages := range r.outages {
+			for index := range outages {
+				if o := &outages[index]; down.Condition == history.ConditionDown && o.Condition == history.ConditionPartitioned && down.certain.End > o.certain.Start {
+					o.certain.End = min(o.certain.End, down.certain.End)
+				}
+			}
+		}
+	}
 }
 
 // listQuorumLosses returns the intervals in which no majority of replicas is available. A replica that
