@@ -2,6 +2,7 @@
 
 GOLANGCI_LINT_VERSION := v2.15.0
 GOLANGCI_LINT := .tools/$(GOLANGCI_LINT_VERSION)/golangci-lint
+SHELL_SCRIPTS := .ci/run scripts/* packaging/build-packages packaging/debian/p* test/deployment/testdata/*.bash
 
 .PHONY: build test test-unit test-system lint generate clean
 
@@ -20,6 +21,8 @@ test-system:
 lint: $(GOLANGCI_LINT)
 	go vet ./...
 	$(GOLANGCI_LINT) run
+	$(GOLANGCI_LINT) run --build-tags faultinject ./internal/faultinject/... ./internal/wallclock/...
+	shellcheck $(SHELL_SCRIPTS)
 
 $(GOLANGCI_LINT):
 	GOBIN="$(CURDIR)/$(@D)" go install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$(GOLANGCI_LINT_VERSION)
