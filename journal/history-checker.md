@@ -1,0 +1,53 @@
+# Judging a run from its history
+
+## Problem
+
+A reference run has 18,000 versions, 2,000 switches that each skip most of them, and over 6 million
+packets. The checker must find one wrong packet among them, and must not accuse a correct system on a
+workload that it has never seen. It knows the version that delivered a packet, but not the sender's
+version, and nothing at all about a dropped packet.
+
+## Decisions
+
+**One model with a timeline per variable.** Replaying versions and packets in one sorted pass would need
+no old state, but a lost packet is judged against ranges of versions, and a cut-off switch's range is a
+minute old. Copying a network for each version costs 10,000 ports a change in `wide-network`. A sorted
+list of values per variable gives random access, and rules stay a linear scan. Neither alternative was
+built.
+
+**A lost packet is a violation only if every possible version allows it.** The lower end of a switch's
+range is its last report. The upper end is the last version proposed within the packet's transit, or
+before the switch was cut off. Without that second bound, "fail static" would be untestable: any later
+revocation would excuse a flushed table.
+
+**Socket overflows excuse losses by time, not by count.** One dropped GRO buffer counts once and can hold
+64 packets. The report lists these losses separately, and the cases that concern loss count them.
+
+**A late switch is not a violation by default.** Promise 4 says "within 2 s, or is shown as pending", and
+the second half has its own check. The built-in profiles set the hard bound in `criteria.json`.
+
+**Power loss needs a hook.** After SIGKILL the page cache keeps everything, and no unprivileged call reads
+what is on the disk beneath it. Programs built with `faultinject` copy changed chunks to an image after
+each sync, and the lab writes the image back. A random kill would rarely hit a write, so syncs hang for the
+last 100 ms. The hook trusts that the call before it did sync, and does not undo creations or renames.
+
+**Broken builds are one overlay.** Each defect is a statement at the start of a named function, enabled by
+an environment variable, so seven defects cost one build.
+
+## Changes to a check after a run failed
+
+Each needs review by someone other than its author.
+
+| Failure | Cause | Change |
+| --- | --- | --- |
+| 62 of the first 200 random schedules violated `isolation`: "no version that its sender may have had allows it". | The check was wrong. It expected a fenced switch to stop sending, but a fence makes the other switches drop, and the receivers were cut off and lacked it. | The fence is judged by the receiver's version only. Tests cover both outcomes. |
+| A generated third-party style workload violated `packet_versions`: a paused switch had a version proposed after the pause. | The lab was wrong. SIGSTOP is asynchronous, and other threads ran for about 40 ms more. Reading the code showed a second gap: a restarted replica's listener is unfiltered for about 2 ms. | The lab waits for the stop. A cut-off switch's upper bound includes versions that it reported itself, and a replica's partition counts as certain only until the next replica restart. |
+| Three of eight such workloads violated `isolation` with "altered" packets. | The lab was wrong. A cross-tenant ping had hit the sender's own gateway address, and the gateway's echo reply was recorded as a corrupt delivery. | The lab does not record a gateway's reply. |
+
+Changes without a failure:
+
+- The achieved packet rate counted all packets, so a generator that was 40 s late still reported 100,000/s.
+  It now counts those injected within the duration.
+- The transit window is at least twice the slowest delivery, because an overloaded machine stalled for 2 s.
+- The true difference of a resync no longer counts the entries of segments that leave the table. It was
+  larger than what the replicas sent (204 against 102), because a removal carries no entries.
