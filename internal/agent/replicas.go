@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"net"
 	"slices"
 	"time"
 
@@ -41,6 +42,7 @@ var (
 type replica struct {
 	address  string
 	isMember bool
+	standby  net.Conn
 	stream   *stream // nil while there is none.
 	// lastUseTime is when the latest stream ended.
 	lastUseTime time.Time
