@@ -82,7 +82,6 @@ func newRunCommand() *cobra.Command {
 	flags.StringVar(&config.StateDirectory, "state-directory", "/var/lib/fabric-switch/state", "directory of the table store")
 	flags.StringSliceVar(&config.ReplicaAddresses, "controllers", nil, "stream `addresses` (host:port) of the replicas (default: those saved by enroll)")
 	flags.BoolVar(&config.UseStaticReplicas, "static-controllers", false, "dial only --controllers and ignore advertised addresses, for replicas behind a proxy")
-	flags.BoolVar(&config.KeepStandby, "standby-connection", false, "keep a TLS connection to a second replica")
 	flags.DurationVar(&config.StoredTableTimeout, "stored-table-timeout", time.Second, "how long to wait for a replica before forwarding by the stored table")
 	flags.StringVar(&config.MonitoringAddress, "monitoring-address", "", "`IP:port` for /metrics, /livez and /readyz over plain HTTP")
 	flags.BoolVar(&config.Datapath.EnableTAP, "tap", false, "give every local port a TAP device")

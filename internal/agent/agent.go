@@ -58,8 +58,6 @@ type Config struct {
 	ReplicaAddresses []string
 	// UseStaticReplicas ignores member lists and the addresses of redirects.
 	UseStaticReplicas bool
-	// KeepStandby saves the handshake of a failover. It is off until measured.
-	KeepStandby bool
 	// SaveReplicaAddresses receives each list of members.
 	SaveReplicaAddresses func(addresses []string)
 	// Dial connects to a replica. It leaves the TLS handshake to the first write.

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
-	"net"
 	"slices"
 	"time"
 
@@ -42,7 +41,6 @@ var (
 type replica struct {
 	address  string
 	isMember bool
-	standby  net.Conn
 	stream   *stream // nil while there is none.
 	// lastUseTime is when the latest stream ended.
 	lastUseTime time.Time

@@ -58,7 +58,7 @@ func (a *Agent) runStream(s *stream) {
 }
 
 func (a *Agent) exchangeMessages(s *stream) (err error) {
-	if s.connection, err = a.dialReplica(s); err != nil {
+	if s.connection, err = a.config.Dial(s.ctx, s.replica.address); err != nil {
 		return err
 	}
 	context.AfterFunc(s.ctx, func() { s.connection.Close() })
@@ -176,9 +176,6 @@ func (a *Agent) handleDelta(s *stream, delta *protocol.Delta) (*protocol.SwitchM
 	if !s.isSynchronized {
 		s.isSynchronized, s.replica.lastFailure = true, ""
 		s.replica.backoff.Reset()
-		if a.config.KeepStandby {
-			a.goroutines.Go(func() { a.maintainStandby(s) })
-		}
 		a.counters[counterResyncs].Add(1)
 		a.config.Logger.Info("synchronized", "replica", s.replica.address, "version", delta.Version, "update_bytes", len(delta.Updates))
 	}

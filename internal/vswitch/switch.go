@@ -32,7 +32,6 @@ type Config struct {
 	ReplicaAddresses   []string
 	Datapath           datapath.Config
 	UseStaticReplicas  bool
-	KeepStandby        bool
 	StoredTableTimeout time.Duration
 	// AppliedReportAddress and MonitoringAddress are optional.
 	AppliedReportAddress netip.AddrPort
@@ -144,7 +143,6 @@ func loadAgentConfig(config Config, credentials *pki.Credentials, store *tablest
 	return agent.Config{
 		ReplicaAddresses:     members.known,
 		UseStaticReplicas:    config.UseStaticReplicas,
-		KeepStandby:          config.KeepStandby,
 		SaveReplicaAddresses: members.saveAddresses,
 		Dial:                 newDialer(config.Datapath.TunnelAddress.Addr(), credentials),
 		TunnelPort:           config.Datapath.TunnelAddress.Port(),
