@@ -63,6 +63,7 @@ func TestMalformedRequests(t *testing.T) {
 		{"POST /v1/transactions?dryrun=true", `{}`, "invalid", `unknown query parameter "dryrun"`},
 		{"POST /v1/transactions?dry_run=", `{}`, "invalid", "expected true or false"},
 		{"POST /v1/transactions?dry_run=false&dry_run=true", `{}`, "invalid", "occurs 2 times"},
+		{"POST /v1/replicas", `{"name":"new","api_address":"host"}`, "invalid", `api_address: invalid value "host"`},
 		{"GET /v1/transactions", "", "method_not_allowed", "expected POST"},
 		{"GET /v2/hosts", "", "not_found", "no route"},
 		{"GET /v1/hosts?limit=0", "", "invalid", `limit: invalid value "0"`},

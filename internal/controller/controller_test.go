@@ -109,6 +109,14 @@ func TestReplaceAndRemoveReplica(t *testing.T) {
 	})
 }
 
+func TestJoinRefusesNameOfRunningReplica(t *testing.T) {
+	t.Parallel()
+	cluster := controllertest.StartCluster(t, 1)
+	settings := cluster.Replicas[0].Settings
+	settings.Address = cluster.Loopback.GetAddress(1)
+	require.ErrorContains(t, controller.Join(t.Context(), t.TempDir(), settings, cluster.Client), `replica "replica-0" is running`)
+}
+
 func TestReplicaRenewsExpiredCertificate(t *testing.T) {
 	t.Parallel()
 	replica := controllertest.StartCluster(t, 1).Replicas[0]

@@ -126,7 +126,7 @@ export function createTable(rows, columns, emptyText = "None.") {
  */
 export function createFilteredSection(title, rows, columns) {
   const filter = createElement("input", { type: "search", placeholder: "Filter", "aria-label": `Filter ${title}` });
-  const content = createElement("div", {}, createTable(rows, columns));
+  const content = createElement("div", { class: "filtered" }, createTable(rows, columns));
   filter.addEventListener("input", () => {
     const text = filter.value.trim().toLowerCase();
     const matches = rows.filter((row) => Object.values(row).join(" ").toLowerCase().includes(text));

@@ -4,7 +4,7 @@ import { callApi, listItems } from "./api.js";
 import {
   createBadge, createElement, createFilteredSection, createLegend, createLink, createNote, createSection, createStatistics, createTable, fillElement,
 } from "./dom.js";
-import { formatDuration, formatError, formatNumber } from "./format.js";
+import { compareNames, formatDuration, formatError, formatNumber } from "./format.js";
 
 const SLOW_LAG_MS = 100;
 /** The time within which a revocation must reach every reachable switch. */
@@ -82,7 +82,7 @@ function createRacks(hosts) {
     const attributes = { class: `host ${getHostSeverity(host)}`, title: `${host.name}: ${describeHost(host)}` };
     grid.append(fillElement(createLink("hosts", host.name, ""), attributes, []));
   }
-  const racks = [...gridByRack].sort(([a], [b]) => a.localeCompare(b, "en", { numeric: true }));
+  const racks = [...gridByRack].sort(([a], [b]) => compareNames(a, b));
   return createElement("div", { class: "racks" }, ...racks.map(([rack, grid]) =>
     createElement("div", { class: "rack" }, createElement("h3", {}, rack), grid)));
 }

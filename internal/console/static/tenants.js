@@ -2,7 +2,7 @@
 
 import { callApi, listItems } from "./api.js";
 import { createBadge, createElement, createFilteredSection, createLink } from "./dom.js";
-import { formatNumber } from "./format.js";
+import { compareNames, formatNumber } from "./format.js";
 import { getTraceLocation } from "./trace.js";
 
 export async function renderTenants() {
@@ -24,6 +24,9 @@ export async function renderTenants() {
 export async function renderTenant({ identity, name }) {
   /** @type {Policy} */
   const policy = await callApi(["tenants", name, "policy"]);
+  for (const resources of [policy.networks, policy.ports]) {
+    resources.sort((a, b) => compareNames(a.name, b.name));
+  }
   /** @type {Columns<Port>} */
   const hostColumn = identity.tenant ? {} : { Host: (port) => port.host ? createLink("hosts", port.host) : "unbound" };
   return [
@@ -57,7 +60,7 @@ export async function renderTenant({ identity, name }) {
  * @param {Rule[]} rules
  */
 function createRuleSection(rules) {
-  rules.sort((a, b) => a.network.localeCompare(b.network) || b.direction.localeCompare(a.direction) || b.priority - a.priority);
+  rules.sort((a, b) => compareNames(a.network, b.network) || compareNames(b.direction, a.direction) || b.priority - a.priority);
   return createFilteredSection("Rules", rules, {
     Name: (rule) => rule.name,
     Network: (rule) => rule.network,
