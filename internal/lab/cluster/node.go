@@ -78,11 +78,21 @@ func (node *Node) Terminate(ctx context.Context) error {
 	return nil
 }
 
-// Pause sends SIGSTOP.
-func (node *Node) Pause() error { return node.sendSignal(unix.SIGSTOP) }
+// Pause sends SIGSTOP and waits until all threads have stopped.
+func (node *Node) Pause() error {
+	if child := node.child.Load(); child != nil {
+		return child.Stop()
+	}
+	return nil
+}
 
 // Resume sends SIGCONT.
-func (node *Node) Resume() error { return node.sendSignal(unix.SIGCONT) }
+func (node *Node) Resume() error {
+	if child := node.child.Load(); child != nil {
+		return child.Signal(unix.SIGCONT)
+	}
+	return nil
+}
 
 // IsRunning reports whether the daemon has a process on this machine, paused or not.
 func (node *Node) IsRunning() bool { return node.GetPID() != 0 }
@@ -149,13 +159,6 @@ func (node *Node) startProcess(arguments []string) (*process.Process, error) {
 	// Of two definitions of a variable, a Go program uses the first.
 	environment := slices.Concat(node.Environment, injection.GetEnvironment(node.Directory), os.Environ())
 	return node.launcher.Start(process.Command{Program: node.Program, Arguments: arguments, Environment: environment, LogFile: node.LogFile})
-}
-
-func (node *Node) sendSignal(signal unix.Signal) error {
-	if child := node.child.Load(); child != nil {
-		return child.Signal(signal)
-	}
-	return nil
 }
 
 func (node *Node) applyFileSizeLimit() error {

@@ -53,6 +53,19 @@ func (process *Process) Signal(signal unix.Signal) error {
 	return nil
 }
 
+// Stop sends SIGSTOP and waits until all threads have stopped or the process has exited.
+func (process *Process) Stop() error {
+	if err := process.Signal(unix.SIGSTOP); err != nil {
+		return err
+	}
+	var err error = unix.EINTR
+	for process.IsRunning() && errors.Is(err, unix.EINTR) {
+		// The only other error is ECHILD, after the process has exited.
+		err = unix.Waitid(unix.P_PID, process.PID, &unix.Siginfo{}, unix.WSTOPPED|unix.WEXITED|unix.WNOWAIT, nil)
+	}
+	return nil
+}
+
 // Kill sends SIGKILL and waits until the process has exited.
 func (process *Process) Kill() error {
 	if err := process.Signal(unix.SIGKILL); err != nil {

@@ -1,8 +1,12 @@
 package runner
 
 import (
-	"fmt"
+	"errors"
 	"net/netip"
+	"os"
+	"regexp"
+	"strconv"
+	"strings"
 	"sync"
 	"time"
 
@@ -13,6 +17,9 @@ import (
 	"norvale.example/fabric/internal/lab/history"
 )
 
+// udpStatisticsPattern matches the names and the values of the UDP counters in /proc/net/snmp.
+var udpStatisticsPattern = regexp.MustCompile(`Udp: (.*)\nUdp: (.*)`)
+
 // An overflowMonitor records the packets that the kernel drops from full UDP sockets, so that the
 // checker can tell them from packets that a switch dropped. It is safe for concurrent use.
 type overflowMonitor struct {
@@ -21,29 +28,36 @@ type overflowMonitor struct {
 
 	mutex      sync.Mutex
 	sampleTime time.Duration
-	// totalOverflowCount covers the whole network namespace. dropCounts is keyed by socket inode.
-	totalOverflowCount float64
-	dropCounts         map[uint64]uint64
+	totals     dropTotals
+	// dropCounts is keyed by socket inode.
+	dropCounts map[uint64]uint64
 }
 
 func newOverflowMonitor(c *cluster.Cluster, writer *history.Writer) *overflowMonitor {
 	// An error recurs in recordOverflows.
-	total, _ := readTotalOverflowCount()
-	return &overflowMonitor{cluster: c, writer: writer, totalOverflowCount: total, dropCounts: map[uint64]uint64{}}
+	totals, _ := readDropTotals()
+	return &overflowMonitor{cluster: c, writer: writer, totals: totals, dropCounts: map[uint64]uint64{}}
 }
 
 // recordOverflows records the drops since the last call. It lists the sockets, which is slow with
-// thousands of switches, only if some socket has overflowed.
+// thousands of switches, only if some socket has dropped a packet.
 func (monitor *overflowMonitor) recordOverflows() error {
 	monitor.mutex.Lock()
 	defer monitor.mutex.Unlock()
 	interval := history.Interval{Start: monitor.sampleTime}
 	monitor.sampleTime = clock.Now()
-	total, err := readTotalOverflowCount()
-	if err != nil || total == monitor.totalOverflowCount {
+	previous := monitor.totals
+	var err error
+	if monitor.totals, err = readDropTotals(); err != nil {
 		return err
 	}
-	monitor.totalOverflowCount = total
+	if count := monitor.totals.backlogDropCount - previous.backlogDropCount; count > 0 {
+		interval.End = clock.Now()
+		monitor.writer.AddRecord(history.Record{SocketOverflow: &history.SocketOverflow{Interval: interval, Host: history.AllHosts, DropCount: count}})
+	}
+	if monitor.totals.socketDropCount == previous.socketDropCount {
+		return nil
+	}
 	sockets, err := listUDPSockets()
 	interval.End = clock.Now()
 	hosts := monitor.mapSocketsToHosts()
@@ -68,16 +82,29 @@ func (monitor *overflowMonitor) mapSocketsToHosts() map[netip.AddrPort]int {
 	return hosts
 }
 
-func readTotalOverflowCount() (total float64, err error) {
-	self, err := procfs.Self()
+// dropTotals counts the drops of all UDP sockets, and of the queues that all loopback packets pass.
+type dropTotals struct{ socketDropCount, backlogDropCount uint64 }
+
+func readDropTotals() (totals dropTotals, err error) {
+	fileSystem, err := procfs.NewDefaultFS()
 	if err != nil {
-		return 0, err
+		return totals, err
 	}
-	statistics, err := self.Snmp()
-	if err != nil || statistics.Udp.RcvbufErrors == nil {
-		return 0, fmt.Errorf("read RcvbufErrors of UDP from /proc/self/net/snmp: %w", err)
+	processors, err := fileSystem.NetSoftnetStat()
+	for _, processor := range processors {
+		totals.backlogDropCount += uint64(processor.Dropped)
 	}
-	return *statistics.Udp.RcvbufErrors, nil
+	// InErrors would also count the packets that partitions drop, and procfs lacks MemErrors.
+	statistics, statisticsErr := os.ReadFile("/proc/net/snmp")
+	if match := udpStatisticsPattern.FindStringSubmatch(string(statistics)); match != nil {
+		values := strings.Fields(match[2])
+		for index, name := range strings.Fields(match[1]) {
+			if count, _ := strconv.ParseUint(values[index], 10, 64); name == "RcvbufErrors" || name == "MemErrors" {
+				totals.socketDropCount += count
+			}
+		}
+	}
+	return totals, errors.Join(err, statisticsErr)
 }
 
 func listUDPSockets() (procfs.NetUDP, error) {

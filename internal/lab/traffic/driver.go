@@ -26,7 +26,8 @@ import (
 )
 
 const (
-	tickInterval = time.Millisecond
+	tickInterval     = time.Millisecond
+	maxBatchDuration = 16 * tickInterval
 	// maxSenderPacketRate keeps a sender below about half a core, most of which wakes switches.
 	maxSenderPacketRate = 21_000
 )
@@ -103,27 +104,34 @@ func (driver *Driver) SendPackets(ctx context.Context, origin time.Duration) err
 	return errors.Join(err, group.Wait())
 }
 
-// runTicks catches up after a delay, so the sequence of packets does not depend on the machine's load.
+// runTicks catches up after a delay, so the sequence of packets does not depend on the machine's
+// load. Overdue ticks share one batch, so catching up costs less than keeping up.
 func (driver *Driver) runTicks(ctx context.Context, origin time.Duration) error {
 	g, duration := driver.generator, driver.generator.traffic.Duration.Duration()
-	for tick := 0; g.now < duration && ctx.Err() == nil; tick++ {
+	for g.now < duration && ctx.Err() == nil {
 		time.Sleep(origin + g.now - clock.Now())
 		if err := driver.ReceivePackets(); err != nil {
 			return err
 		}
-		g.advanceTime(min(g.now+tickInterval, duration))
-		dueHosts := driver.burstSlots[tick%len(driver.burstSlots)]
-		if g.now == duration {
-			dueHosts = slices.Concat(driver.burstSlots...)
-		}
-		for _, host := range dueHosts {
-			host.releaseBurst()
+		for end := min(clock.Now()-origin, g.now+maxBatchDuration, duration); g.now < end; {
+			driver.runTick(duration)
 		}
 		for _, s := range driver.senders {
 			s.submitBatch()
 		}
 	}
 	return context.Cause(ctx)
+}
+
+func (driver *Driver) runTick(duration time.Duration) {
+	g := driver.generator
+	dueHosts := driver.burstSlots[int(g.now/tickInterval)%len(driver.burstSlots)]
+	if g.advanceTime(min(g.now+tickInterval, duration)); g.now == duration {
+		dueHosts = slices.Concat(driver.burstSlots...)
+	}
+	for _, host := range dueHosts {
+		host.releaseBurst()
+	}
 }
 
 // ReceivePackets records the deliveries that have arrived. Call it periodically after SendPackets.

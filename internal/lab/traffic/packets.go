@@ -99,6 +99,9 @@ func (driver *Driver) handleDelivery(data []byte, source netip.AddrPort, arrival
 	// A malformed datagram has no payload, so it is recorded as corrupt.
 	datagram, _ := synthetic.Parse(data)
 	received, isIntact := parsePayload(&datagram.Packet)
+	if !isIntact && isGatewayReply(&datagram) {
+		return
+	}
 	driver.config.Writer.AddDelivery(history.Delivery{
 		At: arrival, Packet: received.packetID, PortID: datagram.PortID, Version: datagram.Version,
 		Host: uint32(host), DestinationMAC: datagram.DestinationMAC, IsCorrupt: !isIntact,
@@ -107,6 +110,13 @@ func (driver *Driver) handleDelivery(data []byte, source netip.AddrPort, arrival
 	if isIntact && !received.isReply && driver.generator.now < driver.generator.traffic.Duration.Duration() {
 		driver.answerPacket(received, &datagram, host)
 	}
+}
+
+// isGatewayReply reports whether datagram is the switch's own answer to a ping of the gateway.
+func isGatewayReply(datagram *synthetic.Datagram) bool {
+	request := datagram.BuildReply()
+	sent, isIntact := parsePayload(&request)
+	return datagram.EchoReply && isIntact && !sent.isReply && sent.senderPortID == datagram.PortID
 }
 
 // answerPacket makes the receiving port answer a sample of packets, and all later packets of a

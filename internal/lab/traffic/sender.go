@@ -10,8 +10,8 @@ import (
 	"norvale.example/fabric/internal/lab/udpbatch"
 )
 
-// batchCount bounds the number of ticks by which a sender can lag behind the generator.
-const batchCount = 64
+// batchCount bounds the number of batches by which a sender can lag behind the generator.
+const batchCount = 16
 
 // A localHost is a host whose switch runs on this shard.
 type localHost struct {
