@@ -92,22 +92,27 @@ type tapOutput struct {
 	coalescer packet.Coalescer
 	// pendingDevice is the destination of the pendingCount segments in coalescer, or nil.
 	pendingDevice *netio.TAP
+	pendingOrigin flowcache.Origin
 	pendingCount  int
 	tsoHeader     [packet.VirtioHeaderSize]byte
 	plainFrame    []byte
 }
 
-func (o *tapOutput) addFrame(device *netio.TAP, f *frame) {
-	// Only the buffers of tunnel packets stay valid until the end of the batch.
-	canCoalesce := f.origin.IsTunnel && f.header.Protocol == packet.ProtocolTCP
-	if canCoalesce && device == o.pendingDevice && o.coalescer.Append(f.data, &f.header) {
-		o.pendingCount++
-		return
+// appendSegment adds f to the pending frame if it is that frame's next segment.
+func (o *tapOutput) appendSegment(f *frame) bool {
+	if o.pendingDevice == nil || f.origin != o.pendingOrigin || !o.coalescer.Append(f.data, &f.header) {
+		return false
 	}
+	o.pendingCount++
+	return true
+}
+
+func (o *tapOutput) addFrame(device *netio.TAP, f *frame) {
 	o.flush()
 	switch {
-	case canCoalesce && o.coalescer.Start(f.data, &f.header):
-		o.pendingDevice, o.pendingCount = device, 1
+	// Only the buffers of tunnel packets stay valid until the end of the batch.
+	case f.origin.IsTunnel && o.coalescer.Start(f.data, &f.header):
+		o.pendingDevice, o.pendingOrigin, o.pendingCount = device, f.origin, 1
 	case f.segmentSize > 0:
 		o.countWrite(o.writer.Write(device, o.tsoHeader[:], f.tso.PrepareOffload(&o.tsoHeader)), 1)
 	default:

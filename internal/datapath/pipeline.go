@@ -27,6 +27,10 @@ func (w *worker) processFrame(f *frame) {
 		w.handleNonIPv4(f, err)
 		return
 	}
+	// The previous segment has the same origin and tuple and passed under this table, so the verdict is known.
+	if w.tapOutput.appendSegment(f) {
+		return
+	}
 	if f.segmentSize > 0 {
 		var ok bool
 		if f.tso, ok = packet.NewTSOFrame(f.data, &f.header, f.segmentSize); !ok {
