@@ -121,6 +121,7 @@ func startKernelBridge(_ context.Context, e *environment) (_ policySystem, err e
 	for index, host := range e.Hosts {
 		err = errors.Join(err, e.addGuestVeth(index), host.RunScript(`
 			ip link add name overlay type bridge
+			sysctl --quiet --ignore net.bridge.bridge-nf-call-iptables=0
 			ip link add tunnel type vxlan id 1 dstport 4789 local %s remote %s dev %s
 			ip link set tunnel master overlay up
 			ip link set guest master overlay

@@ -39,8 +39,8 @@ func main() {
 }
 
 func runBenchmark(ctx context.Context, o *options) (err error) {
-	if err := testbed.CheckRequirements("ovs-vswitchd", "iperf3", "ethtool", "taskset"); err != nil {
-		return fmt.Errorf("%w (run as root, after `apt-get install openvswitch-switch iperf3 ethtool iproute2`)", err)
+	if err := testbed.CheckRequirements("ovs-vswitchd", "iperf3", "ethtool", "taskset", "sysctl"); err != nil {
+		return fmt.Errorf("%w (run as root, after `apt-get install openvswitch-switch iperf3 ethtool iproute2 procps`)", err)
 	}
 	if o.duration < time.Second || o.duration%time.Second != 0 {
 		return fmt.Errorf("--duration is %v, expected whole seconds", o.duration)
