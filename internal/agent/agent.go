@@ -9,7 +9,7 @@
 //   - The published version never decreases, and no failure withdraws a table.
 //   - A version is acknowledged without an error only after it is durable and no
 //     packet is forwarded by an earlier one.
-//   - A stream continues only while the table is the one that its replica knows.
+//   - A stream applies deltas only while the table is the one that its replica knows.
 //   - There is at most one stream per replica.
 package agent
 

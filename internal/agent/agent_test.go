@@ -92,13 +92,15 @@ func TestStalledProcessReadsBeforeItDials(t *testing.T) {
 	})
 }
 
-func TestStreamRestartsIfAnotherStreamChangedTheTable(t *testing.T) {
+func TestOutdatedStreamRestartsOnceItsReplicaIsCurrent(t *testing.T) {
 	runWithHarness(t, func(t *testing.T, h *harness) {
 		h.startAgent(t)
 		h.setAllModes(modeStale)
 		h.advanceClock(2 * time.Second)
 		delta := h.source.AddPorts(0)
 		h.injectMessage(&protocol.ReplicaMessage{Delta: &protocol.Delta{BaseVersion: 1, Version: 2, DigestHigh: delta.Digest.High, DigestLow: delta.Digest.Low}})
+		h.advanceClock(10 * time.Second)
+		require.Len(t, h.hellos, 3, "stale replicas must not be redialed")
 		h.source.AddPorts(1)
 		h.modes[h.streams[1].address] = modeHealthy
 		h.advanceClock(5 * replicaTick)

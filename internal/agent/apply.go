@@ -81,7 +81,7 @@ func (a *Agent) auditTable() {
 }
 
 // rebuildTable recomputes the digests, so that the next resync finds the damaged
-// entries. Replacing the table ends every stream at its next message.
+// entries. Replacing the table ends every stream at its next fresh message.
 func (a *Agent) rebuildTable(cause error) {
 	a.counters[counterDigestMismatches].Add(1)
 	a.config.Logger.Error("repairing the table by a resync", "error", cause)

@@ -127,10 +127,15 @@ func (a *Agent) handleMessage(s *stream, message *protocol.ReplicaMessage) (*pro
 	// Freshness counts from the end of processing, so that a slow disk is not taken for a silent replica.
 	defer a.replicas.recordMessage(s, message.GetRemainingFreshness())
 	if s.table != a.state.Table {
+		s.isSynchronized = false
 		if message.GetRemainingFreshness() > 0 {
 			a.replicas.preferred = s.replica
+			return nil, errTableChanged
 		}
-		return nil, errTableChanged
+		// Redialing a stale replica would repeat for every delta of another stale one.
+		if message.Delta != nil || message.EntryHashRequest != nil {
+			return nil, nil
+		}
 	}
 	return a.dispatchMessage(s, message)
 }
@@ -149,7 +154,7 @@ func (a *Agent) dispatchMessage(s *stream, message *protocol.ReplicaMessage) (*p
 		a.replicas.setMembers(message.ReplicaList.Addresses)
 		a.config.SaveReplicaAddresses(message.ReplicaList.Addresses)
 	case message.DiagnosticRequest != nil:
-		request, table := message.DiagnosticRequest, s.table
+		request, table := message.DiagnosticRequest, a.state.Table
 		a.goroutines.Go(func() {
 			// A write error reaches the stream's reader too.
 			_ = s.sendMessage(&protocol.SwitchMessage{DiagnosticResponse: a.answerDiagnosticRequest(table, request)})

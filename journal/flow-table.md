@@ -1,0 +1,38 @@
+# Flow table representation and classifier
+
+## Problem
+
+A table must be replaced atomically at a cost proportional to the change, 2,000 switches must fit in 5 MiB each, and
+a network can have 5,000 rules with mixed prefixes and port ranges.
+
+## Entries stay encoded
+
+Copy-on-write B-trees hold each entry as its canonical bytes, and the indexes point to the same bytes. Decoded structs
+were the first idea and were not built: a port would have three slices for the garbage collector to follow, and the
+anti-entropy check would have to encode them again. The price is decoding on every flow cache miss. Replicas use the
+entry sets without the indexes.
+
+## Classifier
+
+Tuple space search. Prefix lengths are rounded down to bytes, and a port range is filed under the common prefix of its
+bounds, rounded down to 4 bits. That gives at most 60 shapes per direction and stores each rule once. Expanding ranges
+into prefixes, or building a decision tree, would make a change cost more than one tree update.
+
+`go test ./internal/flowtable -bench Table`, one run each on 8 cores that were busy with builds, so only the trend is
+reliable. A denied flow is evaluated in both directions.
+
+| Ports and rules in the network | 20 | 500 | 5,000 |
+| --- | --- | --- | --- |
+| Decide, decoding every candidate of a bucket | 2.4 µs | 8.8 µs | 30.6 µs |
+| Decide, with exact address and port bounds in the index and a one-byte varint path | 1.6 µs | 2.7 µs | 3.3 µs |
+| Bytes allocated to apply a one-port delta | 2,224 | 4,904 | 6,384 |
+
+Wrong guess: that rounding would leave buckets short enough to decode every candidate. Prefixes from /16 to /23 with
+wide ranges share a few buckets, so the first version grew 13-fold. Comparing the bounds first keeps the scan but
+makes each step a few instructions. Rules that differ only in protocol or remote network are still scanned linearly.
+
+## Digests
+
+A digest is a sum of 128-bit XXH3 hashes, so a change updates it in constant time on both sides. A resync sends 8
+bytes of hash and the key for every entry of a segment that differs. For a 10,000-port network that is over 100 kB per
+reconnecting switch; hashing ranges of keys first would reduce it and was not built.
