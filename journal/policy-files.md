@@ -29,6 +29,9 @@ controller to dominate, but the client's share was as large. `BenchmarkLargePoli
 | Read mapping nodes in place instead of decoding each into a map, and preallocate | 296 to 324 ms, 97 MB | 208 to 214 ms, 50 MB |
 | `GOGC=400` on top of that | 208 to 214 ms | 187 to 198 ms; not kept |
 
+Afterwards `make benchmark-cli` gave, as median and worst of three, 104 and 126 ms for the export and 597 and 605 ms for
+the rewrite. That run had less competing load, so only the table isolates the gains.
+
 ## Semantics
 
 - **Values are validated only by the controller.** A plan remembers the source of each operation and maps the
