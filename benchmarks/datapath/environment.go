@@ -66,12 +66,7 @@ func (e *environment) startSystem(ctx context.Context, start starter) (subject p
 	if subject, err = start(ctx, e); err != nil {
 		return nil, err
 	}
-	for index, guest := range e.guests {
-		own, other := guestPorts[index], guestPorts[1-index]
-		err = errors.Join(err, guest.RunScript("ip link set %[1]s mtu %d up; ip address add %s/24 dev %[1]s; ip neighbor add %[4]s lladdr %s dev %[1]s",
-			testbed.GuestDevice, guestMTU, own.IP, other.IP, other.MAC))
-	}
-	if err != nil {
+	if err := assignAddresses(e.guests); err != nil {
 		return nil, err
 	}
 	if e.generator, err = newGenerator(e); err != nil {
@@ -81,6 +76,15 @@ func (e *environment) startSystem(ctx context.Context, start starter) (subject p
 		return nil, err
 	}
 	return subject, testbed.Retry(ctx, func() error { return e.guests[0].RunScript("iperf3 --client %s --bytes 1M", guestPorts[1].IP) })
+}
+
+func assignAddresses(guests [2]*testbed.Namespace) (err error) {
+	for index, guest := range guests {
+		own, other := guestPorts[index], guestPorts[1-index]
+		err = errors.Join(err, guest.RunScript("ip link set %[1]s mtu %d up; ip address add %s/24 dev %[1]s; ip neighbor add %[4]s lladdr %s dev %[1]s",
+			testbed.GuestDevice, guestMTU, own.IP, other.IP, other.MAC))
+	}
+	return err
 }
 
 func newRule(name, protocol string, firstPort, portCount int) client.Rule {
@@ -94,9 +98,11 @@ func newSinkRule() client.Rule {
 	return newRule("sink", client.ProtocolUDP, firstSinkPort, sinkPortCount)
 }
 
-// listRules returns the policy. The two rules that match the traffic have the lowest priority.
+// listRules returns the policy. The three rules that match the traffic have the lowest priority.
 func listRules() []client.Rule {
-	rules := []client.Rule{newSinkRule(), newRule("iperf", client.ProtocolTCP, iperfPort, 1)}
+	pingRule := newRule("ping", client.ProtocolICMP, 0, 0)
+	pingRule.PortMin, pingRule.PortMax = nil, nil
+	rules := []client.Rule{pingRule, newSinkRule(), newRule("iperf", client.ProtocolTCP, iperfPort, 1)}
 	for index := len(rules); index < ruleCount; index++ {
 		rule := newRule(fmt.Sprintf("rule-%d", index), []string{client.ProtocolTCP, client.ProtocolUDP}[index%2], 8192+8*index, 1<<(index%3))
 		rule.Priority = index

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"regexp"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -19,9 +20,12 @@ const (
 	changeRate     = 300
 )
 
+// pingSummary captures the loss and the mean round-trip time.
+var pingSummary = regexp.MustCompile(`(?s).* ([0-9.]+)% packet loss.*= [0-9.]+/([0-9.]+)/.*`)
+
 type fabricSystem struct {
 	*testbed.Fabric
-	senderHost string
+	hosts [2]*testbed.Host
 }
 
 func startFabric(ctx context.Context, e *environment) (policySystem, error) {
@@ -47,22 +51,27 @@ func startFabric(ctx context.Context, e *environment) (policySystem, error) {
 			return nil, err
 		}
 	}
-	for index, host := range e.Hosts {
-		port, err := fabric.Client.GetPort(ctx, measuredTenant, guestPorts[index].Name)
+	system := &fabricSystem{fabric, e.Hosts}
+	return system, system.attachGuests(ctx, measuredTenant, e.guests)
+}
+
+func (f *fabricSystem) attachGuests(ctx context.Context, tenant string, guests [2]*testbed.Namespace) error {
+	for index, host := range f.hosts {
+		port, err := f.Client.GetPort(ctx, tenant, guestPorts[index].Name)
 		if err != nil {
-			return nil, err
+			return err
 		}
-		if err := host.AttachGuest(ctx, e.guests[index], port); err != nil {
-			return nil, err
+		if err := host.AttachGuest(ctx, guests[index], port); err != nil {
+			return err
 		}
 	}
-	return &fabricSystem{fabric, e.Hosts[0].Name}, nil
+	return nil
 }
 
 func (f *fabricSystem) getPIDs() [2]int { return [2]int{f.Switches[0].PID, f.Switches[1].PID} }
 
 func (f *fabricSystem) countCachedFlows(ctx context.Context) (int, error) {
-	counters, err := f.Client.GetHostCounters(ctx, f.senderHost)
+	counters, err := f.Client.GetHostCounters(ctx, f.hosts[0].Name)
 	return counters.CachedFlowCount, err
 }
 
@@ -115,4 +124,26 @@ func measureUnderChanges(ctx context.Context, f *fabricSystem, measure measureme
 		return 100 * busyValue / idleValue, errors.Join(err, changes.Wait())
 	})
 	return err
+}
+
+// measureFairness pings between the other tenant's ports while the first guest floods new flows.
+func (e *environment) measureFairness(ctx context.Context, f *fabricSystem, measured result) (err error) {
+	var guests [2]*testbed.Namespace
+	for index := range guests {
+		if guests[index], err = e.AddNamespace(); err != nil {
+			return err
+		}
+	}
+	if err := errors.Join(f.attachGuests(ctx, changingTenant, guests), assignAddresses(guests)); err != nil {
+		return err
+	}
+	stop := e.generator.start(ctx, load{rate: unlimitedRate})
+	time.Sleep(e.duration)
+	output, pingErr := guests[0].Run("ping", "-q", "-c", "500", "-i", "0.002", guestPorts[1].IP)
+	_, sendErr := stop()
+	_, _, drainErr := e.generator.waitUntilIdle(idleTime)
+	var loss, roundTripTime float64
+	_, parseErr := fmt.Sscan(pingSummary.ReplaceAllString(output, "$1 $2"), &loss, &roundTripTime)
+	measured[floodPingLoss], measured[floodPingTime] = loss, roundTripTime
+	return errors.Join(pingErr, sendErr, drainErr, parseErr)
 }

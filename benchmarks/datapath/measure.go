@@ -39,7 +39,8 @@ func (e *environment) measureAll(ctx context.Context, subject policySystem) (mea
 	if measured[packetRate], err = measureMedian(ctx, trialCount, e.measurePacketRate); err != nil || subject == nil {
 		return measured, err
 	}
-	if fabric, ok := subject.(*fabricSystem); ok {
+	fabric, isFabric := subject.(*fabricSystem)
+	if isFabric {
 		err = errors.Join(
 			measureUnderChanges(ctx, fabric, e.measureTCP, measured, tcpUnderChanges),
 			measureUnderChanges(ctx, fabric, e.measurePacketRate, measured, packetRateUnderChanges))
@@ -55,9 +56,11 @@ func (e *environment) measureAll(ctx context.Context, subject policySystem) (mea
 	if err := e.measureRevocation(ctx, subject, measured); err != nil {
 		return nil, err
 	}
-	measured[newFlowRate], err = e.measureNewFlowRate(ctx, subject)
-	if err != nil || !isOVS {
-		return measured, err
+	if measured[newFlowRate], err = e.measureNewFlowRate(ctx, subject); err != nil {
+		return nil, err
+	}
+	if isFabric {
+		return measured, e.measureFairness(ctx, fabric, measured)
 	}
 	if err := ovs.runOnBothHosts("ovs-appctl", "upcall/enable-megaflows"); err != nil {
 		return nil, err

@@ -83,8 +83,11 @@ func (o *ovsSystem) startHost(index int) error {
 }
 
 func formatMatch(rule client.Rule) string {
-	return fmt.Sprintf("table=1,priority=%d,%s,nw_src=%s,tp_dst=%d/%#x",
-		rule.Priority, rule.Protocol, rule.RemoteCIDR, *rule.PortMin, ^uint16(*rule.PortMax-*rule.PortMin))
+	match := fmt.Sprintf("table=1,priority=%d,%s,nw_src=%s", rule.Priority, rule.Protocol, rule.RemoteCIDR)
+	if rule.PortMin == nil {
+		return match
+	}
+	return fmt.Sprintf("%s,tp_dst=%d/%#x", match, *rule.PortMin, ^uint16(*rule.PortMax-*rule.PortMin))
 }
 
 func formatFlow(rule client.Rule) string {

@@ -26,6 +26,8 @@ var (
 	tcpUnderChanges        = metric{"TCP during another tenant's changes, % of idle", 1}
 	packetRateUnderChanges = metric{"Packet rate during these changes, % of idle", 1}
 	achievedChangeRate     = metric{"Lowest achieved changes/s", 0}
+	floodPingLoss          = metric{"Another port's pings during a flood of new flows, % lost", 1}
+	floodPingTime          = metric{"Their mean round-trip time, ms", 1}
 )
 
 func printReport(output io.Writer, o *options, results map[string]result) error {
@@ -34,7 +36,7 @@ func printReport(output io.Writer, o *options, results map[string]result) error 
 	fmt.Fprintf(table, "Measure\t%s\n", strings.Join(o.systemNames, "\t"))
 	for _, row := range []metric{
 		tcpThroughput, packetRate, newFlowRate, wildcardConnectionRate, cachedFlows, residentSize,
-		leakedPackets, leakDuration, tcpUnderChanges, packetRateUnderChanges, achievedChangeRate,
+		leakedPackets, leakDuration, tcpUnderChanges, packetRateUnderChanges, achievedChangeRate, floodPingLoss, floodPingTime,
 	} {
 		fmt.Fprint(table, row.label)
 		for _, name := range o.systemNames {

@@ -118,7 +118,7 @@ func (m *tapManager) reconcilePort(portID uint64) error {
 	name := GetTAPName(portID)
 	if _, isLocal := m.table.GetLocalEndpoint(portID); !isLocal {
 		m.closeDevice(portID)
-		return netio.DeleteLink(name)
+		return netio.DeleteLink(name, m.getAlias())
 	}
 	if m.ports[portID] != nil {
 		return nil

@@ -1,6 +1,7 @@
 package migration
 
 import (
+	"math"
 	"net/netip"
 	"slices"
 	"sync/atomic"
@@ -24,15 +25,15 @@ var (
 	newHost = flowtable.Binding{HostID: 2, TunnelAddress: netip.MustParseAddrPort("192.0.2.2:6081")}
 )
 
-// startPair returns the replicators of two hosts. Each loses every third message that it sends.
-func startPair(t *testing.T) (source, target *Replicator) {
+// startPair returns the replicators of two hosts. Each loses one in lossInterval of the messages that it sends.
+func startPair(t *testing.T, lossInterval int64) (source, target *Replicator) {
 	var pair [2]*Replicator
 	for index, host := range []flowtable.Binding{oldHost, newHost} {
 		connections, err := conntrack.Open(conntrack.Config{Capacity: 1000, PortLimit: 1000})
 		require.NoError(t, err)
 		var messageCount atomic.Int64
 		pair[index] = NewReplicator(connections, func() conntrack.Seconds { return 1 }, func(_ netio.Address, portID uint64, message []byte) {
-			if messageCount.Add(1)%3 != 0 {
+			if messageCount.Add(1)%lossInterval != 0 {
 				pair[1-index].HandleMessage(host.TunnelAddress.Addr().As4(), portID, message)
 			}
 		})
@@ -58,7 +59,7 @@ func newEntry(portID uint64, sourcePort uint16) conntrack.Entry {
 
 func TestTransferSurvivesLossAndLatePeer(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		source, target := startPair(t)
+		source, target := startPair(t, 3)
 		for sourcePort := range uint16(200) {
 			source.connections.Import(newEntry(migratingPortID+uint64(sourcePort%2), sourcePort), 1)
 		}
@@ -78,9 +79,21 @@ func TestTransferSurvivesLossAndLatePeer(t *testing.T) {
 	})
 }
 
+func TestTransferNeedsNoTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source, target := startPair(t, math.MaxInt64)
+		source.connections.Import(newEntry(migratingPortID, 1), 1)
+		bindPort(source, 1, oldHost, newHost)
+		synctest.Wait()
+		bindPort(target, 2, oldHost, newHost)
+		synctest.Wait()
+		require.Equal(t, 1, target.connections.Len())
+	})
+}
+
 func TestOnlyTheOtherHostMaySendEntriesOfThePort(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		_, target := startPair(t)
+		_, target := startPair(t, math.MaxInt64)
 		sendEntry := func(host flowtable.Binding, portID uint64) bool {
 			message := appendMessage(nil, 1, []conntrack.Entry{newEntry(portID, 1)})
 			return target.HandleMessage(host.TunnelAddress.Addr().As4(), migratingPortID, message)

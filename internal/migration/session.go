@@ -16,6 +16,8 @@ const (
 	fullTransferInterval    = 10 * time.Second
 	changeQueueSize         = 4096
 	acknowledgmentQueueSize = 16
+	// A session acknowledges startSequence when it starts. A peer that started earlier then retransmits at once.
+	startSequence = 0
 )
 
 // A session sends one port's entries to its other host.
@@ -41,6 +43,7 @@ func newSession(replicator *Replicator, portID uint64, peer netio.Address, cance
 }
 
 func (s *session) run(ctx context.Context) {
+	s.replicator.send(s.peer, s.portID, appendMessage(nil, startSequence, nil))
 	fullTransfer := time.NewTimer(0)
 	for {
 		select {
@@ -78,8 +81,8 @@ func (s *session) waitForAcknowledgment() bool {
 	for {
 		select {
 		case sequence := <-s.acknowledgments:
-			if sequence == s.sequence {
-				return true
+			if sequence == s.sequence || sequence == startSequence {
+				return sequence == s.sequence
 			}
 		case <-timeout:
 			return false

@@ -73,10 +73,10 @@ func ListLinks(alias string) ([]string, error) {
 	return names, nil
 }
 
-// DeleteLink deletes the named device if it exists.
-func DeleteLink(name string) error {
+// DeleteLink deletes the named device if it exists and has alias.
+func DeleteLink(name, alias string) error {
 	link, err := netlink.LinkByName(name)
-	if err == nil {
+	if err == nil && link.Attrs().Alias == alias {
 		err = netlink.LinkDel(link)
 	}
 	if err != nil && !errors.As(err, new(netlink.LinkNotFoundError)) {
