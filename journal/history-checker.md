@@ -51,3 +51,5 @@ Changes without a failure:
 - The transit window is at least twice the slowest delivery, because an overloaded machine stalled for 2 s.
 - The true difference of a resync no longer counts the entries of segments that leave the table. It was
   larger than what the replicas sent (204 against 102), because a removal carries no entries.
+- Catch-up was reported from the end of the lab's heal. Healing 2,000 hosts took up to 7.7 s on 8 cores, so
+  most switches had caught up "before" it and the maximum read 56 ms. It now counts from the start of the heal.

@@ -398,6 +398,6 @@ func TestLatencyRunsFromScheduleToLastReachableSwitch(t *testing.T) {
 	assert.EqualValues(t, 3, actual.LatencyByLabel["rule_put"].Max)
 	assert.EqualValues(t, 300, actual.LatencyWithRejoins.Max)
 	assert.EqualValues(t, runMilliseconds-10_000, actual.Latency.Max, "a refused change counts until the end of the run")
-	assert.EqualValues(t, 400, actual.MaxCatchUp)
+	assert.EqualValues(t, 401, actual.MaxCatchUp)
 	assert.Equal(t, 1, actual.TrueDifferenceEntryCount)
 }

@@ -104,10 +104,11 @@ func (c *checker) checkCatchUp() {
 			if count := countUpTo(h.affectingVersions, c.log.saved.getVersion(end)); count > 0 {
 				required = h.affectingVersions[count-1]
 			}
-			caughtUp := max(end, h.applied.getTime(required))
+			caughtUp := max(o.certain.End, h.applied.getTime(required))
 			if o.Condition == history.ConditionDown {
 				caughtUp = h.findReportTime(h.getFirstTableTime(&o), func(applied history.Applied) bool { return applied.Version >= required })
 			}
+			c.report.MaxFaultRemoval = max(c.report.MaxFaultRemoval, workload.ToMilliseconds(end-o.certain.End))
 			deadline := c.getDeadline(end, catchUpBound)
 			inSync := h.findReportTime(caughtUp, func(applied history.Applied) bool { return applied.Kind != history.AppliedRestored })
 			h.rejoins = append(h.rejoins, history.Interval{Start: end, End: min(inSync, deadline)})
@@ -115,7 +116,8 @@ func (c *checker) checkCatchUp() {
 			limit := min(h.getUnreachableTime(end+1), c.Manifest.End)
 			if caughtUp <= limit {
 				result.addChecked(1)
-				durations = append(durations, max(caughtUp-end, 0))
+				// The figure is an upper bound: it includes the time that the lab took to end the fault.
+				durations = append(durations, caughtUp-o.certain.End)
 			}
 			if min(caughtUp, limit) > deadline {
 				result.addViolation("%s was %s until %v, and had not applied version %d by %v", c.getHostName(host), o.Condition, end, required, deadline)

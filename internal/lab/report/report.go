@@ -75,6 +75,8 @@ type Changes struct {
 type Rejoins struct {
 	MaxCatchUp milliseconds `json:"max_catch_up_ms"`
 	CatchUp    Distribution `json:"catch_up_ms"`
+	// MaxFaultRemoval is the longest time that the lab took to end a fault. CatchUp includes it.
+	MaxFaultRemoval milliseconds `json:"max_fault_removal_ms"`
 	// ResyncEntryCount and ResyncByteCount were sent in resyncs, according to the replicas' metrics.
 	ResyncEntryCount uint64 `json:"resync_entry_count"`
 	ResyncByteCount  uint64 `json:"resync_byte_count"`
