@@ -83,13 +83,13 @@ func Write(destination io.Writer, manifest Manifest, authority *pki.Authority, s
 	return archive.Close()
 }
 
-// Save stores the backup that download produces at path. An invalid one leaves path unchanged.
+// Save stores the backup that download produces at path. A wrong checksum leaves path unchanged.
 func Save(path string, download func(io.Writer) error) (manifest Manifest, err error) {
 	err = durable.ReplaceFile(path, 0o600, func(file *os.File) error {
 		if err := download(file); err != nil {
 			return err
 		}
-		archive, err := Read(file.Name())
+		archive, err := readArchive(file.Name(), false)
 		manifest = archive.Manifest
 		return err
 	})
@@ -97,11 +97,16 @@ func Save(path string, download func(io.Writer) error) (manifest Manifest, err e
 }
 
 // Read decodes the backup at path and verifies the checksum of each part.
-func Read(path string) (archive Archive, err error) {
+func Read(path string) (Archive, error) { return readArchive(path, true) }
+
+func readArchive(path string, decodesState bool) (archive Archive, err error) {
 	files, err := zip.OpenReader(path)
 	if err == nil {
 		defer files.Close()
-		err = archive.decodeFiles(files)
+		err = archive.readMetadata(files)
+	}
+	if err == nil {
+		err = archive.readState(files, decodesState)
 	}
 	if err != nil {
 		return Archive{}, fmt.Errorf("read backup %s: %w", path, err)
@@ -109,7 +114,7 @@ func Read(path string) (archive Archive, err error) {
 	return archive, nil
 }
 
-func (a *Archive) decodeFiles(files fs.FS) error {
+func (a *Archive) readMetadata(files fs.FS) error {
 	manifest, err := fs.ReadFile(files, manifestName)
 	if err != nil {
 		return err
@@ -125,29 +130,25 @@ func (a *Archive) decodeFiles(files fs.FS) error {
 	if err := errors.Join(certificateErr, keyErr); err != nil {
 		return err
 	}
-	if a.Authority, err = pki.ParseAuthority(certificate, key); err != nil {
-		return err
-	}
-	if a.State, err = decodeState(files); err != nil {
-		return fmt.Errorf("%s: %w", stateName, err)
-	}
-	if a.State.Version() != a.Version {
-		return fmt.Errorf("%s has version %d, expected %d", stateName, a.State.Version(), a.Version)
-	}
-	return nil
+	a.Authority, err = pki.ParseAuthority(certificate, key)
+	return err
 }
 
-func decodeState(files fs.FS) (*intent.State, error) {
+func (a *Archive) readState(files fs.FS, decodesState bool) error {
 	file, err := files.Open(stateName)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer file.Close()
-	state, err := intent.DecodeSnapshot(bufio.NewReader(file))
-	if err != nil {
-		return nil, err
+	if decodesState {
+		a.State, err = intent.DecodeSnapshot(bufio.NewReader(file))
 	}
-	// The ZIP reader verifies the checksum at the end of the file.
-	_, err = io.Copy(io.Discard, file)
-	return state, err
+	if err == nil {
+		// The ZIP reader verifies the checksum at the end of the file.
+		_, err = io.Copy(io.Discard, file)
+	}
+	if err != nil {
+		return fmt.Errorf("%s: %w", stateName, err)
+	}
+	return nil
 }

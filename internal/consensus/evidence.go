@@ -44,7 +44,13 @@ func (e *engine) advanceVerification() {
 	voters := e.latestMembers.ListVoters()
 	isUnchecked := func(voter Member) bool { return voter.ID != e.id && !e.checkedPeers[voter.Name] }
 	hasAllEvidence := len(voters) > 1 && !slices.ContainsFunc(voters, isUnchecked)
-	e.isVerified = hasAllEvidence || time.Duration(e.tickCount)*tickInterval >= e.node.config.WitnessTimeout
+	// Switches connect while the log is still being read. Peers need a running engine, so half of
+	// the timeout is counted in ticks.
+	timeout := e.node.config.WitnessTimeout
+	hasExpired := time.Since(e.node.startTime) >= timeout && time.Duration(e.tickCount)*tickInterval >= timeout/2
+	if e.isVerified = hasAllEvidence || hasExpired; e.isVerified {
+		e.scheduleCampaign()
+	}
 }
 
 // requestEvidence calls the unchecked peers. Without a quorum it calls all of them, which is how a

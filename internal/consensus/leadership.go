@@ -1,11 +1,13 @@
 package consensus
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
 	"norvale.example/fabric/internal/peer"
@@ -21,8 +23,8 @@ func (e *engine) tickRaft() {
 	case !e.isVerified:
 	case e.role == raft.StateLeader || !e.isSoleVoter():
 		e.raft.Tick()
-	case e.role == raft.StateFollower && !e.isOwnLogBehindWitnesses():
-		_ = e.raft.Campaign()
+	default:
+		e.startCampaign()
 	}
 }
 
@@ -52,30 +54,48 @@ func (n *Node) handlePeerLoss(name string) {
 		return
 	}
 	e.update(func() {
-		if e.routes[e.leaderID].Name != name {
-			return
-		}
-		successors := slices.DeleteFunc(e.members.ListVoters(), func(voter Member) bool { return voter.Name == name })
-		if rank := slices.IndexFunc(successors, func(voter Member) bool { return voter.ID == e.id }); rank >= 0 {
-			term := e.state.Term
-			e.workers.Go(func() { e.replaceLeader(term, rank) })
+		if e.routes[e.leaderID].Name == name {
+			e.scheduleCampaign()
 		}
 	})
 }
 
-func (e *engine) replaceLeader(term uint64, rank int) {
+func (e *engine) scheduleCampaign() {
+	successors := slices.DeleteFunc(e.members.ListVoters(), func(voter Member) bool { return voter.ID == e.leaderID })
+	if rank := slices.IndexFunc(successors, func(voter Member) bool { return voter.ID == e.id }); rank >= 0 {
+		term, leaderID := e.state.Term, e.leaderID
+		e.workers.Go(func() { e.replaceLeader(term, leaderID, rank) })
+	}
+}
+
+// startCampaign asks for pre-votes now, unless there is a leader or this replica awaits votes.
+func (e *engine) startCampaign() {
+	if e.leaderID == raft.None && e.role != raft.StateCandidate && !e.isOwnLogBehindWitnesses() {
+		_ = e.raft.Campaign()
+	}
+}
+
+// campaignIfMoreCurrent saves an election timeout when the first candidate cannot get this vote.
+func (e *engine) campaignIfMoreCurrent(preVote *raftpb.Message) {
+	lastIndex := e.log.getLastIndex()
+	if cmp.Or(cmp.Compare(e.log.getTerm(lastIndex), preVote.GetLogTerm()), cmp.Compare(lastIndex, preVote.GetIndex())) > 0 {
+		e.startCampaign()
+	}
+}
+
+func (e *engine) replaceLeader(term, leaderID uint64, rank int) {
 	// The first delay lets the leader's last appends arrive, which would restore its lease. The
 	// second lets the other voters forget it too, and staggers the campaigns to avoid a split vote.
 	_ = sleep(e.ctx, pollInterval)
 	e.update(func() {
-		if e.state.Term == term {
+		if e.state.Term == term && e.leaderID == leaderID {
 			_ = e.raft.ForgetLeader()
 		}
 	})
 	_ = sleep(e.ctx, 2*pollInterval+time.Duration(rank)*tickInterval)
 	e.update(func() {
-		if e.state.Term == term && e.leaderID == raft.None {
-			_ = e.raft.Campaign()
+		if e.state.Term == term {
+			e.startCampaign()
 		}
 	})
 }

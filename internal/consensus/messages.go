@@ -103,6 +103,9 @@ func (e *engine) handleMessage(message *raftpb.Message) {
 	}
 	e.recordAcknowledgment(message)
 	e.stepRaft(message)
+	if message.GetType() == raftpb.MsgPreVote {
+		e.campaignIfMoreCurrent(message)
+	}
 }
 
 func (e *engine) isAdmissible(message *raftpb.Message) bool {

@@ -21,6 +21,7 @@ type Node struct {
 	config    Config
 	directory *durable.Directory
 	metrics   *metrics
+	startTime time.Time
 
 	engine        atomic.Pointer[engine] // nil while the stored state is unusable.
 	idleStatus    atomic.Pointer[Status] // The role and detail while engine is nil.
@@ -67,6 +68,7 @@ func New(config Config) (*Node, error) {
 func (n *Node) Run(ctx context.Context) error {
 	defer n.directory.Close()
 	defer n.idleStatus.Store(&Status{Role: RoleStopped, Detail: "shutting down"})
+	n.startTime = time.Now()
 	var err error
 	hasJoined := false
 	for ctx.Err() == nil {
