@@ -86,9 +86,6 @@ func (t *Transport) dialPeer(ctx context.Context, expectedName, address string, 
 	if err != nil {
 		return nil, err
 	}
-	if kind <= bulkLane {
-		socket, _ = newQueuedConnection(socket.(*net.TCPConn))
-	}
 	connection, err := authenticatePeer(ctx, tls.Client(socket, t.config.Credentials.NewClientConfig()))
 	if err != nil {
 		return nil, err

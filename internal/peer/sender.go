@@ -105,7 +105,10 @@ func (s *sender) enqueueMessage(kind Kind, payload []byte) bool {
 	if s.connection == nil {
 		return false
 	}
-	s.queue = appendFrame(s.queue[:0], byte(kind), payload)
-	_, err := s.connection.Write(s.queue)
-	return err == nil
+	s.queue = appendFrame(s.queue, byte(kind), payload)
+	select {
+	case s.wake <- struct{}{}:
+	default:
+	}
+	return true
 }
