@@ -62,7 +62,7 @@ func (l *Log) closeTail() error {
 }
 
 // reserveSpace writes zeros ahead of the log. The library only calls fallocate, and the first write
-// to each such block makes fdatasync wait for a commit of the file system's journal.
+// to each such block makes fdatasync write file system metadata too. See journal/commit-path.md.
 func (t *tailFile) reserveSpace(envelopeSize int) error {
 	t.writtenSize = max(t.writtenSize, t.usedSize)
 	t.usedSize += int64(envelopeSize + maxFrameOverhead)
