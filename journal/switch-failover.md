@@ -22,7 +22,18 @@ The cause was not isolated, but that version could sustain such a storm, so thre
 - A switch with no replica left to dial sleeps until its next deadline.
 - A switch whose timer is served late was stalled itself, and reads its socket before it dials.
 
-The kernel retransmits a SYN only after 1 s, so a cut-off switch starts a new attempt every 150 ms.
+The kernel retransmits a SYN only after 1 s, so a cut-off switch keeps starting new attempts.
+
+## All 2,000 switches return at once
+
+`rejoin-all` at 2,000 packets/s on 8 shared cores took about 7 s. The lab needed as long to lift the partitions, so
+that is no catch-up figure, but the logs and a profile showed three costs:
+
+| Finding | Change |
+| --- | --- |
+| Overload made all replicas stale. Each delta from one outdated the streams to the other two, which were redialed: 4,300 times. | An outdated stream waits until its replica is current. Two later runs had about 600 and at least 1,450 such redials. |
+| Handshakes were about 40% of the CPU time of both switches and replicas, and queueing made switches hedge to other replicas. | The hedge delay after an outage is 1.5 s instead of 0.5 s. |
+| Dialing every 150 ms kept 3.6 cores busy during the partition, about 270 µs per attempt. | The interval is 250 ms. |
 
 ## Timeout against a standby connection
 

@@ -64,6 +64,23 @@ func TestCatchUpAfterASilentPartition(t *testing.T) {
 	}
 }
 
+func TestCatchUpSkipsPausedReplicas(t *testing.T) {
+	for _, healthy := range []string{"a", "b", "c"} {
+		runWithHarness(t, func(t *testing.T, h *harness) {
+			h.startAgent(t)
+			h.setAllModes(modePartitioned)
+			h.source.AddPorts(1)
+			h.advanceClock(time.Minute)
+			h.setAllModes(modePaused)
+			h.modes[healthy] = modeHealthy
+			h.advanceClock(time.Second)
+			require.Len(t, h.streams, 1, "a slow handshake must not be hedged yet")
+			h.advanceClock(3 * time.Second)
+			require.EqualValues(t, 2, h.getLastReport().Version)
+		})
+	}
+}
+
 func TestLostQuorumOrOverloadCausesNoRepeatedHandshakes(t *testing.T) {
 	for _, mode := range []replicaMode{modeStale, modePaused} {
 		runWithHarness(t, func(t *testing.T, h *harness) {
@@ -183,7 +200,7 @@ func TestRedirectAndMemberListSelectTheReplica(t *testing.T) {
 		require.Equal(t, "e", h.streams[0].address)
 
 		h.modes["e"] = modeStopped
-		h.advanceClock(formerMemberDelay + time.Second)
+		h.advanceClock(outageThreshold + time.Second)
 		require.Contains(t, []string{"a", "b", "c"}, h.streams[0].address)
 	})
 }

@@ -14,20 +14,24 @@ const (
 	// dialInterval separates TCP connection attempts while none is answered. It
 	// bounds the delay after a silent partition heals, which would otherwise be
 	// the kernel's SYN retransmission timeout of 1 s or more.
-	dialInterval = 150 * time.Millisecond
+	dialInterval = 250 * time.Millisecond
 	dialTimeout  = 400 * time.Millisecond
 	// hedgeDelay is how long a TLS handshake or a Hello may go unanswered before
 	// another replica is tried too. The slow attempt continues, so an overloaded
 	// replica never repeats work because of this timeout.
 	hedgeDelay = 500 * time.Millisecond
+	// rejoinHedgeDelay replaces hedgeDelay after an outage, when many switches may
+	// return at once and the bound is 5 s instead of 2 s.
+	rejoinHedgeDelay = 1500 * time.Millisecond
 	// silenceTimeout closes a stream whose replica is reachable but silent. It is
 	// long because a new handshake would only add to that replica's load.
 	silenceTimeout = 30 * time.Second
 	// A timer that is served more than stallThreshold late shows that this process
 	// was stalled. The streams then get the same time to read what has arrived.
 	stallThreshold = 20 * time.Millisecond
-	// formerMemberDelay is how long a search is limited to the current members.
-	formerMemberDelay = 3 * time.Second
+	// outageThreshold is how long a failover may last before it counts as an outage.
+	// Former members are dialed only then.
+	outageThreshold = 3 * time.Second
 
 	minRetryInterval = 100 * time.Millisecond
 	maxRetryInterval = 600 * time.Millisecond // Jitter adds up to half.
@@ -123,7 +127,7 @@ func (s *replicaSet) openStream(ctx context.Context) *stream {
 
 // getAvailableTime returns when target may be dialed, unless its stream makes progress first.
 func (s *replicaSet) getAvailableTime(target *replica) time.Time {
-	formerMemberTime := s.freshUntil.Add(formerMemberDelay)
+	formerMemberTime := s.freshUntil.Add(outageThreshold)
 	switch {
 	case target.stream != nil:
 		return target.stream.deadline
@@ -160,7 +164,11 @@ func (s *replicaSet) selectReplica(now time.Time) (selected *replica) {
 // recordProgress notes that a stream's replica has answered a step before the first message.
 func (s *replicaSet) recordProgress(current *stream) {
 	current.deadline = time.Now().Add(silenceTimeout)
-	s.scheduleAttempt(hedgeDelay)
+	if !s.freshUntil.IsZero() && time.Since(s.freshUntil) > outageThreshold {
+		s.scheduleAttempt(rejoinHedgeDelay)
+	} else {
+		s.scheduleAttempt(hedgeDelay)
+	}
 }
 
 // recordMessage notes a message with the given remaining freshness. A fresh
