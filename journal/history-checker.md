@@ -36,16 +36,18 @@ an environment variable, so seven defects cost one build.
 
 ## Changes to a check after a run failed
 
-Each needs review by someone other than its author.
+A model that had not written them reviewed each change.
 
 | Failure | Cause | Change |
 | --- | --- | --- |
 | 62 of the first 200 random schedules violated `isolation`: "no version that its sender may have had allows it". | The check was wrong. It expected a fenced switch to stop sending, but a fence makes the other switches drop, and the receivers were cut off and lacked it. | The fence is judged by the receiver's version only. Tests cover both outcomes. |
-| A generated third-party style workload violated `packet_versions`: a paused switch had a version proposed after the pause. | The lab was wrong. SIGSTOP is asynchronous, and other threads ran for about 40 ms more. Reading the code showed a second gap: a restarted replica's listener is unfiltered for about 2 ms. | The lab waits for the stop. A cut-off switch's upper bound includes versions that it reported itself, and a replica's partition counts as certain only until the next replica restart. |
+| A generated third-party style workload violated `packet_versions`: a paused switch had a version proposed after the pause. | The lab was wrong. SIGSTOP is asynchronous, and other threads ran for about 40 ms more. Reading the code showed a second gap: a restarted replica's listener is unfiltered for about 2 ms. | The lab waits for the stop. A partition counts as uncertain for 1 s after a replica starts. The first version of this exempted the rest of the partition and trusted any report of a cut-off switch; the review rejected it as weaker than the promise. |
 | Three of eight such workloads violated `isolation` with "altered" packets. | The lab was wrong. A cross-tenant ping had hit the sender's own gateway address, and the gateway's echo reply was recorded as a corrupt delivery. | The lab does not record a gateway's reply. |
 
 Changes without a failure:
 
+- Probe verdicts were looked up among the committed versions. The review showed that two tenants' changes can
+  commit in an order in which no version has the expected verdict. They are now judged by a replay in `at_ms` order.
 - The achieved packet rate counted all packets, so a generator that was 40 s late still reported 100,000/s.
   It now counts those injected within the duration.
 - The transit window is at least twice the slowest delivery, because an overloaded machine stalled for 2 s.

@@ -23,6 +23,8 @@ const (
 	catchUpBound    = 5 * time.Second // Promise 5.
 	// restartBound is the longest that a returned quorum is assumed to need before it serves switches.
 	restartBound = 3 * time.Second
+	// listenBound is the longest that a new replica process is assumed to need until its sockets are filtered.
+	listenBound = time.Second
 	// transitBound is the longest that a packet or an applied report is assumed to be queued.
 	transitBound = 2 * time.Second
 )
@@ -96,7 +98,7 @@ func Check(h *history.History) *report.Report {
 	changes := c.measureChanges()
 	var group sync.WaitGroup
 	for _, check := range []func(){
-		c.checkLinearizability, c.checkConflicts, c.checkEnforcementStatus, c.checkFinalTables,
+		c.checkLinearizability, c.checkConflicts, c.checkEnforcementStatus, c.checkFinalTables, c.checkProbeVerdicts,
 		c.measureResyncs, c.measureResources, func() { c.checkPackets(changes) },
 	} {
 		group.Go(check)

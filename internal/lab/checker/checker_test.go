@@ -107,6 +107,16 @@ func TestDurableOrderedCommits(t *testing.T) {
 			f.addOutage(50, 500, isolation)
 			prependAttempt(f.addEnforcedCommit(100, revoke), history.OutcomeUnknown, 10)
 		}},
+		{name: "a partition leaks while a replica starts", build: func(f *fixture) {
+			f.addOutage(50, 5000, isolation)
+			f.addReplicaDowntime(10, 90, 1, workload.DiskKept)
+			f.addEnforcedCommit(100, revoke)
+		}},
+		{name: "an isolated replica commits after a leak", violated: []string{CheckMinorityRefusal}, build: func(f *fixture) {
+			f.addOutage(50, 5000, isolation)
+			f.addReplicaDowntime(10, 90, 1, workload.DiskKept)
+			f.addEnforcedCommit(2000, revoke)
+		}},
 		{name: "two intact replicas commit", build: func(f *fixture) {
 			f.addReplicaDowntime(10, 500, 2, workload.DiskKept)
 			f.addReplicaDowntime(10, 50, 1, workload.DiskKept)
@@ -138,6 +148,10 @@ func TestNoAmbiguousRules(t *testing.T) {
 		{name: "a conflict is rejected by name", build: func(f *fixture) { addRejection(f, "allow") }},
 		{name: "a conflict is committed", violated: violated, build: func(f *fixture) { f.addEnforcedCommit(100, deny) }},
 		{name: "a rejection names no rule", violated: violated, build: func(f *fixture) { addRejection(f, "") }},
+		{name: "the expected rule does not conflict", violated: violated, build: func(f *fixture) {
+			addRejection(f, "allow")
+			f.Workload.Events[0].ConflictsWith = "other"
+		}},
 		{name: "a rejection names a deleted rule", violated: violated, build: func(f *fixture) {
 			f.addEnforcedCommit(100, revoke)
 			addRejection(f, "allow")
@@ -348,10 +362,8 @@ func TestFailStatic(t *testing.T) {
 func TestRunChecks(t *testing.T) {
 	addProbe := func(f *fixture, finalVerdict string) {
 		f.Workload.Traffic.ProbeFlows = []workload.ProbeFlow{{
-			End: 1000, DestinationIP: netip.MustParseAddr("10.0.0.3"), Protocol: "tcp", InitialVerdict: workload.VerdictDeliver, FinalVerdict: finalVerdict,
+			End: 1000, Source: "red/client", DestinationIP: netip.MustParseAddr("10.0.0.3"), Protocol: "tcp", InitialVerdict: workload.VerdictDeliver, FinalVerdict: finalVerdict,
 		}}
-		f.addDeliveredPacket(10, redClient, redServer, 1)
-		f.Flows[0].Kind = history.FlowProbe
 		f.addEnforcedCommit(100, revoke)
 	}
 	addLeaderDeath := func(f *fixture, resumed int) {
@@ -363,6 +375,19 @@ func TestRunChecks(t *testing.T) {
 	runCases(t, []historyCase{
 		{name: "a probe has its verdicts", build: func(f *fixture) { addProbe(f, workload.VerdictDrop) }},
 		{name: "a probe ends with another verdict", violated: []string{CheckProbeVerdicts}, build: func(f *fixture) { addProbe(f, workload.VerdictDeliver) }},
+		{name: "a probe's verdict follows at_ms, not the commit time", violated: []string{CheckProbeVerdicts}, build: func(f *fixture) {
+			addProbe(f, workload.VerdictDeliver)
+			f.Transactions[1].Attempts[0].End = toDuration(3000)
+		}},
+		{name: "a partition is ineffective", violated: []string{CheckCompleteness}, build: func(f *fixture) {
+			f.addPartition(50, 5000, serverHost)
+			f.addEnforcedCommit(100, revoke)
+		}},
+		{name: "a switch reaches a replica that is starting", build: func(f *fixture) {
+			f.addPartition(50, 5000, serverHost)
+			f.addReplicaDowntime(10, 90, 1, workload.DiskKept)
+			f.addEnforcedCommit(100, revoke)
+		}},
 		{name: "a daemon exits", violated: []string{CheckCompleteness}, build: func(f *fixture) { f.Failures = []history.Failure{{Message: "exit status 2"}} }},
 		{name: "an event is not sent", incomplete: []string{CheckCompleteness}, build: func(f *fixture) { f.Workload.Events = []workload.Event{{Operation: grant}} }},
 		{name: "writes resume in time", build: func(f *fixture) { addLeaderDeath(f, 1000) }},

@@ -16,6 +16,7 @@ type commit struct {
 	transaction   *history.Transaction
 	attempt       *history.Attempt // The first that returned the version.
 	affectedHosts []int
+	identities    []history.PortIdentity
 }
 
 // A hostVersion is a version that a host has to apply.
@@ -74,9 +75,10 @@ func (c *checker) replayCommits() {
 		}
 	}
 	slices.SortFunc(c.log.commits, func(a, b *commit) int { return cmp.Or(cmp.Compare(a.Version, b.Version), cmp.Compare(a.End, b.End)) })
-	identities := map[uint64][]history.PortIdentity{}
 	for _, identity := range c.PortIdentities {
-		identities[identity.Version] = append(identities[identity.Version], identity)
+		if commit := c.log.findCommit(identity.Version); commit != nil {
+			commit.identities = append(commit.identities, identity)
+		}
 	}
 
 	result := c.results[CheckValidCommits]
@@ -85,7 +87,7 @@ func (c *checker) replayCommits() {
 	latestStart := -never
 	for _, commit := range c.log.commits {
 		var err error
-		if commit.Effect, err = c.log.Apply(commit.Version, commit.transaction.Operations, identities[commit.Version]); err != nil {
+		if commit.Effect, err = c.log.Apply(commit.Version, commit.transaction.Operations, commit.identities); err != nil {
 			result.addViolation("version %d is invalid after the versions before it: %v", commit.Version, err)
 		}
 		c.log.indexSpans(commit)

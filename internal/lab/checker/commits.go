@@ -102,8 +102,11 @@ func (c *checker) checkConflicts() {
 		isAnswered := last.Outcome == history.OutcomeCommitted || last.Outcome == history.OutcomeRejected
 		if last.ConflictsWith != "" {
 			result.addChecked(1)
-			if !c.isConflictJustified(transaction.Operations, last) {
+			if !c.hasConflict(transaction.Operations, last.Interval, last.ConflictsWith) {
 				result.addViolation("event %d was rejected at %v naming rule %q, which does not conflict with it", transaction.EventIndex, last.End, last.ConflictsWith)
+			} else if event != nil && event.ConflictsWith != "" && !c.hasConflict(transaction.Operations, last.Interval, event.ConflictsWith) {
+				// If several rules conflict, the controller may name any of them.
+				result.addViolation("event %d expects a conflict with rule %q, but conflicts with %q instead", transaction.EventIndex, event.ConflictsWith, last.ConflictsWith)
 			}
 		} else if isAnswered && event != nil && event.Expect == workload.ExpectConflict {
 			result.addViolation("event %d expects a conflict, but was %s without conflicts_with (status %d)", transaction.EventIndex, last.Outcome, last.Status)
@@ -118,10 +121,10 @@ func (c *checker) listConflicts(version uint64, tenant string, rule *model.Rule)
 	return nil
 }
 
-// isConflictJustified reports whether a rule of operations conflicts with the rule that rejection names,
-// in some version that was current during the attempt. The model holds only committed rules, so a
-// conflict among the operations themselves is accepted.
-func (c *checker) isConflictJustified(operations []client.Operation, rejection history.Attempt) bool {
+// hasConflict reports whether a rule of operations conflicts with the rule ruleName, in some version that
+// was current during interval. The model holds only committed rules, so a conflict among the operations
+// themselves is accepted.
+func (c *checker) hasConflict(operations []client.Operation, interval history.Interval, ruleName string) bool {
 	for _, operation := range operations {
 		if operation.Rule == nil {
 			continue
@@ -130,11 +133,11 @@ func (c *checker) isConflictJustified(operations []client.Operation, rejection h
 		if err != nil {
 			continue
 		}
-		if len(operations) > 1 && rule.Name == rejection.ConflictsWith {
+		if len(operations) > 1 && rule.Name == ruleName {
 			return true
 		}
-		for version := c.log.saved.getVersion(rejection.Start); version <= c.log.proposed.getVersion(rejection.End); version++ {
-			if slices.Contains(c.listConflicts(version, operation.Tenant, rule), rejection.ConflictsWith) {
+		for version := c.log.saved.getVersion(interval.Start); version <= c.log.proposed.getVersion(interval.End); version++ {
+			if slices.Contains(c.listConflicts(version, operation.Tenant, rule), ruleName) {
 				return true
 			}
 		}

@@ -16,6 +16,12 @@ func (c *checker) checkCompleteness() {
 	for _, failure := range c.Failures {
 		result.addViolation("%s", failure.Message)
 	}
+	for _, applied := range c.Applied {
+		if highest := c.getHighestVersion(int(applied.Host), applied.At); applied.Version > highest && applied.Version <= c.log.proposed.getVersion(applied.At) {
+			result.addViolation("%s reported version %d at %v, although it could receive none above %d: a fault was ineffective",
+				c.getHostName(int(applied.Host)), applied.Version, applied.At, highest)
+		}
+	}
 	if len(c.Applied) == 0 {
 		result.markIncomplete("no switch reported a version")
 	}

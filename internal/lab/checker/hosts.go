@@ -72,13 +72,16 @@ func (h *hostHistory) getFirstTableTime(down *outage) time.Duration {
 func (c *checker) getHighestVersion(host int, at time.Duration) uint64 {
 	for index := range c.hosts[host].outages {
 		o := &c.hosts[host].outages[index]
-		// A switch that stops reading still completes the read in progress.
-		isCutOff := o.blocksControl() && o.Direction != workload.DirectionOutbound && o.Condition != history.ConditionNotReading
-		if isCutOff && o.certain.Start <= at && at <= o.certain.End {
-			// A partition can leak while a replica restarts. The switch's reports then show it.
-			leaked := min(c.hosts[host].applied.getVersion(o.certain.End), c.log.proposed.getVersion(at))
-			return max(c.log.proposed.getVersion(o.certain.Start), leaked)
+		if !o.blocksDeltas() || at < o.certain.Start || at > o.certain.End {
+			continue
 		}
+		highest := c.log.proposed.getVersion(o.certain.Start)
+		if o.Condition == history.ConditionPartitioned && slices.ContainsFunc(c.replicas.leaks, history.Interval{Start: o.certain.Start, End: at}.Overlaps) {
+			// The switch's reports show whether it received anything during the leak.
+			reported := c.hosts[host].applied.getVersion(min(at+c.scaleBound(transitBound), o.certain.End))
+			highest = max(highest, min(reported, c.log.proposed.getVersion(at)))
+		}
+		return highest
 	}
 	return c.log.proposed.getVersion(at)
 }

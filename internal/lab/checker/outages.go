@@ -53,6 +53,12 @@ func (o *outage) blocksControl() bool {
 	return o.Condition != history.ConditionDiskFull && o.Condition != history.ConditionClockOffset
 }
 
+// blocksDeltas reports whether o keeps a switch from receiving anything. One that stops reading still
+// completes the read in progress.
+func (o *outage) blocksDeltas() bool {
+	return o.blocksControl() && o.Direction != workload.DirectionOutbound && o.Condition != history.ConditionNotReading
+}
+
 // hasDamagedDisk reports whether the node may have lost synced data when o ended.
 func (o *outage) hasDamagedDisk() bool {
 	return o.disk == workload.DiskErased || o.disk == workload.DiskRestored || o.disk == workload.DiskBitFlipped
@@ -66,11 +72,18 @@ type replicaHistory struct {
 	outages [][]outage
 	// There was certainly no quorum during certainLosses, and may have been none during possibleLosses.
 	certainLosses, possibleLosses []history.Interval
+	// leaks are the intervals in which a replica was starting. Partitions may be ineffective then, because
+	// the lab can filter the new process's sockets only after it has opened them.
+	leaks []history.Interval
 }
 
 func (c *checker) indexReplicas() {
 	c.replicas.outages = c.listOutages(true, c.Manifest.ReplicaCount)
-	c.replicas.excludePartitionLeaks()
+	for _, o := range slices.Concat(c.replicas.outages...) {
+		if o.Condition == history.ConditionDown {
+			c.replicas.leaks = append(c.replicas.leaks, history.Interval{Start: o.certain.End, End: o.possible.End + c.scaleBound(listenBound)})
+		}
+	}
 	c.replicas.certainLosses = c.replicas.listQuorumLosses(0, func(o *outage) (history.Interval, bool, bool) {
 		return o.certain, o.blocksControl(), o.disk == workload.DiskErased || o.disk == workload.DiskRestored
 	})
@@ -82,20 +95,6 @@ func (c *checker) indexReplicas() {
 		}
 		return interval, o.Condition != history.ConditionClockOffset, o.hasDamagedDisk()
 	})
-}
-
-// excludePartitionLeaks ends the certain part of each partition at the next restart of a replica, because
-// the lab can filter the new process's sockets only after it has opened them.
-func (r *replicaHistory) excludePartitionLeaks() {
-	for _, down := range slices.Concat(r.outages...) {
-		for _, outages := range r.outages {
-			for index := range outages {
-				if o := &outages[index]; down.Condition == history.ConditionDown && o.Condition == history.ConditionPartitioned && down.certain.End > o.certain.Start {
-					o.certain.End = min(o.certain.End, down.certain.End)
-				}
-			}
-		}
-	}
 }
 
 // listQuorumLosses returns the intervals in which no majority of replicas is available. A replica that
@@ -155,12 +154,18 @@ func findMajorityOverlaps(unavailable [][]*history.Interval) []history.Interval 
 
 // isInMinority reports whether replica certainly could not reach a quorum throughout interval.
 func (r *replicaHistory) isInMinority(replica int, interval history.Interval) bool {
-	if slices.ContainsFunc(r.certainLosses, func(loss history.Interval) bool { return loss.Contains(interval) }) {
-		return true
+	isIsolated := false
+	for node, outages := range r.outages {
+		for index := range outages {
+			if o := &outages[index]; o.Condition == history.ConditionPartitioned && o.certain.Overlaps(interval) {
+				if slices.ContainsFunc(r.leaks, interval.Overlaps) || len(r.outages) == 1 {
+					return false
+				}
+				isIsolated = isIsolated || node == replica && o.certain.Contains(interval)
+			}
+		}
 	}
-	return len(r.outages) > 1 && replica >= 0 && replica < len(r.outages) && slices.ContainsFunc(r.outages[replica], func(o outage) bool {
-		return o.Condition == history.ConditionPartitioned && o.certain.Contains(interval)
-	})
+	return isIsolated || slices.ContainsFunc(r.certainLosses, func(loss history.Interval) bool { return loss.Contains(interval) })
 }
 
 // getDeadline returns start plus the scaled bound. If the controller may have lost its quorum before

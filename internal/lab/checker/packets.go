@@ -73,7 +73,6 @@ func (c *checker) checkPackets(changes changeTimes) {
 	}
 	c.results[CheckAllowedTraffic].addChecked(len(c.Injections))
 	p.countPackets()
-	p.checkProbeVerdicts()
 	p.measureConfirmations(changes)
 }
 

@@ -91,8 +91,13 @@ func (t *Topology) ListOperations() []client.Operation {
 		for index := range tenant.Rules {
 			operations = append(operations, client.Operation{Type: client.OperationRulePut, Tenant: tenant.Name, Rule: &tenant.Rules[index]})
 		}
-		for index := range tenant.Ports {
-			operations = append(operations, client.Operation{Type: client.OperationPortCreate, Tenant: tenant.Name, Port: &tenant.Ports[index]})
+		// Explicit addresses come first, so that the controller does not allocate them to other ports.
+		for _, isAllocated := range []bool{false, true} {
+			for index := range tenant.Ports {
+				if port := &tenant.Ports[index]; (port.IP == "") == isAllocated {
+					operations = append(operations, client.Operation{Type: client.OperationPortCreate, Tenant: tenant.Name, Port: port})
+				}
+			}
 		}
 	}
 	for _, peering := range t.Peerings {
