@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	maxBurstSize = 32
+	maxBurstSize = 64
 	// The receiver answers one in replyInterval of the delivered packets that are not probes.
 	replyInterval = 16
 )

@@ -3,6 +3,7 @@ package traffic
 import (
 	"cmp"
 	"net/netip"
+	"slices"
 	"sync/atomic"
 
 	"norvale.example/fabric/internal/lab/clock"
@@ -27,7 +28,9 @@ func (host *localHost) queuePackets(flows ...recordedFlow) {
 	}
 }
 
+// releaseBurst sends the packets of each flow back to back, as a guest's socket would.
 func (host *localHost) releaseBurst() {
+	slices.SortStableFunc(host.burst, func(a, b recordedFlow) int { return cmp.Compare(a.recordIndex, b.recordIndex) })
 	host.queuePackets(host.burst...)
 	host.burst = host.burst[:0]
 }
