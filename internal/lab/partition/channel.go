@@ -35,9 +35,9 @@ type endpointSet map[*Endpoint]bool
 type Channel struct {
 	socketType int
 
-	// requestMutex guards requests and each endpoint's block counts.
+	// requestMutex guards nextBatch and each endpoint's block counts.
 	requestMutex sync.Mutex
-	requests     map[*Endpoint]Direction
+	nextBatch    *batch
 
 	// installMutex guards the remaining fields of the channel and its endpoints.
 	installMutex sync.Mutex
@@ -45,6 +45,15 @@ type Channel struct {
 	isActive     bool
 	// err is the first error. After it, the state of the filters is unknown.
 	err error
+}
+
+// A batch holds the requests that arrive while another batch is being installed. They share one
+// scan of each process's sockets.
+type batch struct {
+	requests map[*Endpoint]Direction
+	// err is valid once isInstalled is closed.
+	isInstalled chan struct{}
+	err         error
 }
 
 // NewTCPChannel returns a channel of TCP connections. Its endpoints must dial from their own IP
@@ -81,7 +90,7 @@ func (channel *Channel) AddEndpoint(address netip.AddrPort, getPID func() int) *
 
 // Activate does the work that the first Block would do, which for UDP visits every endpoint. A UDP
 // channel that spans machines must be activated on each of them before any Block.
-func (channel *Channel) Activate() error { return channel.installRequests() }
+func (channel *Channel) Activate() error { return channel.submitRequest(func(*batch) {}) }
 
 // Block starts the loss of the endpoint's packets in direction.
 func (endpoint *Endpoint) Block(direction Direction) error { return endpoint.addBlocks(direction, 1) }
@@ -120,46 +129,56 @@ func (endpoint *Endpoint) HandleStart() {
 func (endpoint *Endpoint) isListener() bool { return endpoint.address.Port() != 0 }
 
 func (endpoint *Endpoint) addBlocks(direction Direction, increment int) error {
-	channel := endpoint.channel
-	channel.requestMutex.Lock()
-	var requested Direction
-	for flag, count := range map[Direction]*int{Inbound: &endpoint.inboundBlockCount, Outbound: &endpoint.outboundBlockCount} {
-		if direction&flag != 0 {
-			*count = max(0, *count+increment)
+	return endpoint.channel.submitRequest(func(b *batch) {
+		b.requests[endpoint] = 0
+		for flag, count := range map[Direction]*int{Inbound: &endpoint.inboundBlockCount, Outbound: &endpoint.outboundBlockCount} {
+			if direction&flag != 0 {
+				*count = max(0, *count+increment)
+			}
+			if *count > 0 {
+				b.requests[endpoint] |= flag
+			}
 		}
-		if *count > 0 {
-			requested |= flag
-		}
-	}
-	if channel.requests == nil {
-		channel.requests = map[*Endpoint]Direction{}
-	}
-	channel.requests[endpoint] = requested
-	channel.requestMutex.Unlock()
-	return channel.installRequests()
+	})
 }
 
-// installRequests installs all queued requests at once, so concurrent callers share one scan of
-// each process's sockets.
-func (channel *Channel) installRequests() error {
+// submitRequest adds a request to the next batch and waits until that is installed. The caller that
+// starts a batch installs it.
+func (channel *Channel) submitRequest(addRequest func(*batch)) error {
+	channel.requestMutex.Lock()
+	isFirst := channel.nextBatch == nil
+	if isFirst {
+		channel.nextBatch = &batch{requests: map[*Endpoint]Direction{}, isInstalled: make(chan struct{})}
+	}
+	current := channel.nextBatch
+	addRequest(current)
+	channel.requestMutex.Unlock()
+	if isFirst {
+		current.err = channel.installNextBatch()
+		close(current.isInstalled)
+	}
+	<-current.isInstalled
+	return current.err
+}
+
+func (channel *Channel) installNextBatch() error {
 	channel.installMutex.Lock()
 	defer channel.installMutex.Unlock()
+	channel.requestMutex.Lock()
+	requests := channel.nextBatch.requests
+	channel.nextBatch = nil
+	channel.requestMutex.Unlock()
+
 	changed := endpointSet{}
+	for endpoint, direction := range requests {
+		endpoint.blocked, changed[endpoint] = direction, true
+	}
 	if !channel.isActive && channel.socketType == unix.SOCK_DGRAM {
 		for _, endpoint := range channel.endpoints {
 			changed[endpoint] = true
 		}
 	}
 	channel.isActive = true
-
-	channel.requestMutex.Lock()
-	for endpoint, direction := range channel.requests {
-		endpoint.blocked = direction
-		changed[endpoint] = true
-	}
-	channel.requests = nil
-	channel.requestMutex.Unlock()
-
 	channel.installFilters(changed)
 	return channel.err
 }
