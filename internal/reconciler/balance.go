@@ -52,7 +52,7 @@ func (r *Reconciler) rebalance() {
 		if count == 0 {
 			return
 		}
-		if !s.isInFlight && !s.isDue {
+		if !s.isInFlight && s.dueTime.IsZero() {
 			r.metrics.redirects.Inc()
 			r.closeSession(s, redirectError{address})
 			count--

@@ -40,7 +40,8 @@ func (r *Reconciler) runSender(ctx context.Context) {
 func (r *Reconciler) buildNextDelta(delta *protocol.Delta) *session {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	s := r.scheduler.takeNext()
+	now := time.Now()
+	s := r.scheduler.takeNext(now)
 	if s == nil {
 		return nil
 	}
@@ -52,7 +53,7 @@ func (r *Reconciler) buildNextDelta(delta *protocol.Delta) *session {
 	}
 	clear(s.queue)
 	s.queue, s.queueSize = s.queue[:0], 0
-	s.sentVersion, s.sentTime, s.isAwaitingAcknowledgment = r.version, time.Now(), true
+	s.sentVersion, s.sentTime, s.isAwaitingAcknowledgment = r.version, now, true
 	return s
 }
 
@@ -74,6 +75,8 @@ func (r *Reconciler) handleAcknowledgment(s *session, acknowledgment *protocol.A
 		r.config.Tracker.RecordAcknowledgment(s.host.ID, acknowledgment.Version)
 	}
 	s.isAwaitingAcknowledgment = false
-	r.scheduler.completeDelta(s)
+	now := time.Now()
+	r.scheduler.completeDelta(s, now)
+	r.scheduler.wakeSender(now)
 	return nil
 }

@@ -116,7 +116,7 @@ func (f *fixture) putRules(networkID, firstID, lastID uint64) (version uint64) {
 	var update flowtable.Update
 	f.segments[networkID], update = f.segments[networkID].Apply(entries, nil)
 	f.reconciler.Publish(&Change{
-		Version: f.version, Witness: formatWitness(f.version), TenantID: networkID,
+		Version: f.version, Witness: formatWitness(f.version), NetworkID: networkID,
 		Deliveries: []Delivery{{Update: update, HostIDs: []uint64{1, 2}}},
 	})
 	return f.version

@@ -29,7 +29,7 @@ const (
 var processStart = time.Now()
 
 func (r *Reconciler) runMaintenance(ctx context.Context) {
-	scanTicks, balanceTicks := time.Tick(scanInterval), time.Tick(balanceInterval)
+	scanTicks, balanceTicks, decayTicks := time.Tick(scanInterval), time.Tick(balanceInterval), time.Tick(loadTimeConstant)
 	var announced *protocol.ReplicaList
 	for {
 		select {
@@ -41,6 +41,10 @@ func (r *Reconciler) runMaintenance(ctx context.Context) {
 			for _, s := range r.scanSessions() {
 				frame = s.sendFromBuffer(frame, &heartbeat)
 			}
+		case now := <-decayTicks:
+			r.mutex.Lock()
+			r.loads.deleteDecayed(now)
+			r.mutex.Unlock()
 		case <-balanceTicks:
 			announced = r.announceReplicas(announced)
 			r.rebalance()
@@ -75,17 +79,18 @@ func (r *Reconciler) scanSessions() (heartbeatSessions []*session) {
 			heartbeatSessions = append(heartbeatSessions, s)
 		}
 		if isAttached := !s.sentTime.IsZero(); isAttached && !s.isHeld {
-			r.checkDeltaAge(s, now.Sub(s.sentTime))
+			r.checkDeltaAge(s, now)
 		}
 	}
+	r.scheduler.wakeSender(now)
 	return heartbeatSessions
 }
 
-func (r *Reconciler) checkDeltaAge(s *session, age time.Duration) {
-	switch {
+func (r *Reconciler) checkDeltaAge(s *session, now time.Time) {
+	switch age := now.Sub(s.sentTime); {
 	case !s.isInFlight:
 		if age > emptyDeltaInterval+s.timerJitter*(emptyDeltaInterval/heartbeatInterval) {
-			r.scheduler.requestDelta(s)
+			r.scheduler.requestDelta(s, now.Add(maxDeferral))
 		}
 	case age > responseTimeout:
 		r.closeSession(s, fmt.Errorf("version %d was not acknowledged within %s", s.sentVersion, responseTimeout))

@@ -85,13 +85,15 @@ type Reconciler struct {
 	sessions  map[*session]struct{} // Every stream that has sent its Hello.
 	attached  map[uint64]*session   // By host id: the stream that may acknowledge for the host.
 	scheduler scheduler
+	loads     loadTable
 }
 
 // A Change is the compiled form of one version.
 type Change struct {
-	Version    uint64
-	Witness    []byte
-	TenantID   uint64
+	Version uint64
+	Witness []byte
+	// NetworkID is the network whose load the change counts toward.
+	NetworkID  uint64
 	Deliveries []Delivery
 }
 
@@ -109,6 +111,7 @@ func New(config Config) *Reconciler {
 		sessions:  map[*session]struct{}{},
 		attached:  map[uint64]*session{},
 		scheduler: newScheduler(),
+		loads:     loadTable{},
 	}
 }
 
@@ -138,17 +141,24 @@ func (r *Reconciler) Publish(change *Change) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.version, r.witness = change.Version, change.Witness
+	hostCount := 0
+	for i := range change.Deliveries {
+		hostCount += len(change.Deliveries[i].HostIDs)
+	}
+	now := time.Now()
+	dueTime := r.loads.addChange(change.NetworkID, hostCount, now)
+	defer r.scheduler.wakeSender(now)
 	for i := range change.Deliveries {
 		delivery := &change.Deliveries[i]
 		for _, hostID := range delivery.HostIDs {
 			if s := r.attached[hostID]; s != nil && !s.isHeld {
-				r.enqueueUpdate(s, &delivery.Update)
+				r.enqueueUpdate(s, &delivery.Update, dueTime)
 			}
 		}
 	}
 }
 
-func (r *Reconciler) enqueueUpdate(s *session, update *flowtable.Update) {
+func (r *Reconciler) enqueueUpdate(s *session, update *flowtable.Update, dueTime time.Time) {
 	s.queue = append(s.queue, update.Encoded)
 	s.queueSize += len(update.Encoded)
 	s.targetDigest = s.targetDigest.Add(update.DigestChange)
@@ -157,7 +167,7 @@ func (r *Reconciler) enqueueUpdate(s *session, update *flowtable.Update) {
 		r.closeSession(s, errQueueOverflow)
 		return
 	}
-	r.scheduler.requestDelta(s)
+	r.scheduler.requestDelta(s, dueTime)
 }
 
 // CheckRegistration closes a host's stream unless it was opened for tunnelAddress.

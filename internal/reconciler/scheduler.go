@@ -1,60 +1,112 @@
 package reconciler
 
-import "container/list"
+import (
+	"time"
 
-// A scheduler decides which session gets its next delta first: the one that has waited longest.
+	"github.com/tidwall/btree"
+)
+
+const (
+	// A delta that is overdue by maxOverdueDelay is sent even if the window is full. So the scheduler
+	// delays no delta by more than maxDeferral plus maxOverdueDelay.
+	maxOverdueDelay = 250 * time.Millisecond
+	// A delta that is due within lightDeferral may use reservedSlotCount slots beyond the window.
+	lightDeferral     = 64 * time.Millisecond
+	reservedSlotCount = 24
+	// sessionsPerSender is the backlog that is worth waking another sender for.
+	sessionsPerSender = 8
+)
+
+// A scheduler decides which session gets a delta next: the one with the earliest due time, while the
+// window has a free slot. A backlog then forms here, where a narrow change can overtake a wide one and
+// updates coalesce, and not in the sockets, run queues or disks that switches share.
 type scheduler struct {
-	ready  list.List // Of *session: due, with no delta in flight.
+	ready  *btree.BTreeG[*session] // Due, with no delta in flight.
+	window window
 	signal chan struct{}
 }
 
 // schedulerState is the scheduler's part of a session.
 type schedulerState struct {
-	isDue      bool // The session needs a delta beyond the one in flight.
+	// dueTime is the earliest of the queued changes, or zero if the session needs no further delta.
+	dueTime    time.Time
 	isInFlight bool // Also true from attachment until the resync is acknowledged.
-	element    *list.Element
+	slot       slot
 }
 
 func newScheduler() scheduler {
-	return scheduler{signal: make(chan struct{}, 1)}
+	isEarlier := func(a, b *session) bool {
+		order := a.dueTime.Compare(b.dueTime)
+		return order < 0 || order == 0 && a.host.ID < b.host.ID
+	}
+	return scheduler{ready: btree.NewBTreeGOptions(isEarlier, btree.Options{NoLocks: true}), window: newWindow(), signal: make(chan struct{}, 1)}
 }
 
-func (c *scheduler) requestDelta(s *session) {
-	s.isDue = true
-	if !s.isInFlight && s.element == nil {
-		s.element = c.ready.PushBack(s)
-		c.wakeSender()
+func (c *scheduler) requestDelta(s *session, dueTime time.Time) {
+	if !s.dueTime.IsZero() && !dueTime.Before(s.dueTime) {
+		return
 	}
+	c.removeReady(s)
+	if s.dueTime = dueTime; !s.isInFlight {
+		c.ready.Set(s)
+	}
+}
+
+func (c *scheduler) removeReady(s *session) {
+	if !s.dueTime.IsZero() && !s.isInFlight {
+		c.ready.Delete(s)
+	}
+	s.dueTime = time.Time{}
+}
+
+func (c *scheduler) findNext(now time.Time) *session {
+	s, exists := c.ready.Min()
+	if !exists {
+		return nil
+	}
+	deferral, extraSlotCount := s.dueTime.Sub(now), 0
+	if deferral <= lightDeferral {
+		extraSlotCount = reservedSlotCount
+	}
+	if c.window.hasFreeSlot(now, extraSlotCount) || deferral < -maxOverdueDelay {
+		return s
+	}
+	return nil
 }
 
 // takeNext returns the session whose delta the caller must send, or nil.
-func (c *scheduler) takeNext() *session {
-	if c.ready.Len() == 0 {
+func (c *scheduler) takeNext(now time.Time) *session {
+	s := c.findNext(now)
+	if s == nil {
 		return nil
 	}
-	s := c.ready.Front().Value.(*session)
-	c.removeSession(s)
-	s.isDue, s.isInFlight = false, true
+	c.removeReady(s)
+	s.isInFlight = true
+	c.window.acquireSlot(&s.slot, now, c.ready.Len() > 0)
+	if c.ready.Len() >= sessionsPerSender {
+		c.wakeSender(now)
+	}
 	return s
 }
 
-func (c *scheduler) completeDelta(s *session) {
-	s.isInFlight = false
-	if s.isDue {
-		c.requestDelta(s)
+func (c *scheduler) completeDelta(s *session, now time.Time) {
+	c.window.completeSlot(&s.slot, now, c.ready.Len() > 0)
+	if s.isInFlight = false; !s.dueTime.IsZero() {
+		c.ready.Set(s)
 	}
 }
 
 func (c *scheduler) removeSession(s *session) {
-	if s.element != nil {
-		c.ready.Remove(s.element)
-		s.element = nil
-	}
+	c.removeReady(s)
+	c.window.releaseSlot(&s.slot)
 }
 
-func (c *scheduler) wakeSender() {
-	select {
-	case c.signal <- struct{}{}:
-	default:
+// wakeSender signals a sender if a delta can be sent now.
+func (c *scheduler) wakeSender(now time.Time) {
+	if c.findNext(now) != nil {
+		select {
+		case c.signal <- struct{}{}:
+		default:
+		}
 	}
 }

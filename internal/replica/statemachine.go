@@ -66,7 +66,8 @@ func (m stateMachine) announceVersion(position consensus.Position) {
 
 func (m stateMachine) publishChange(change *intent.Change) {
 	m.deliveries, m.affectedHostIDs = m.deliveries[:0], m.affectedHostIDs[:0]
-	var tenantID uint64
+	published := reconciler.Change{Version: change.Version, Witness: m.witness}
+	maxSpanSize := 0
 	for _, segment := range m.compiler.Compile(change) {
 		if len(segment.LeftHostIDs) > 0 {
 			m.addDelivery(segment.Previous.EncodeRemoval(), append(m.affectedHostIDs, segment.LeftHostIDs...))
@@ -77,7 +78,9 @@ func (m stateMachine) publishChange(change *intent.Change) {
 		if !segment.Named {
 			continue
 		}
-		tenantID = segment.TenantID
+		if spanSize := m.state.GetSpanSize(segment.NetworkID); spanSize >= maxSpanSize {
+			maxSpanSize, published.NetworkID = spanSize, segment.NetworkID
+		}
 		hostIDs := m.affectedHostIDs
 		for hostID := range m.state.SpanHosts(segment.NetworkID) {
 			if _, hasJoined := slices.BinarySearch(segment.JoinedHostIDs, hostID); !hasJoined {
@@ -87,7 +90,8 @@ func (m stateMachine) publishChange(change *intent.Change) {
 		m.addDelivery(segment.Update, hostIDs)
 	}
 	m.tracker.TrackChange(change.Version, m.affectedHostIDs)
-	m.reconciler.Publish(&reconciler.Change{Version: change.Version, Witness: m.witness, TenantID: tenantID, Deliveries: m.deliveries})
+	published.Deliveries = m.deliveries
+	m.reconciler.Publish(&published)
 }
 
 // addDelivery addresses update to the hosts by which extendedHostIDs extends m.affectedHostIDs.
