@@ -76,8 +76,9 @@ type Config struct {
 
 // A Reconciler serves switch streams.
 type Reconciler struct {
-	config  Config
-	metrics *metrics
+	config     Config
+	metrics    *metrics
+	handshakes handshakeLimiter
 
 	mutex     sync.Mutex // Also guards the mutable fields of every session.
 	version   uint64     // Of the last published change, or of a later target.
@@ -106,12 +107,13 @@ type Delivery struct {
 // New returns a reconciler without sessions.
 func New(config Config) *Reconciler {
 	return &Reconciler{
-		config:    config,
-		metrics:   newMetrics(config.Registerer),
-		sessions:  map[*session]struct{}{},
-		attached:  map[uint64]*session{},
-		scheduler: newScheduler(),
-		loads:     loadTable{},
+		config:     config,
+		metrics:    newMetrics(config.Registerer),
+		handshakes: newHandshakeLimiter(),
+		sessions:   map[*session]struct{}{},
+		attached:   map[uint64]*session{},
+		scheduler:  newScheduler(),
+		loads:      loadTable{},
 	}
 }
 

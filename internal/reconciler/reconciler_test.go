@@ -131,6 +131,18 @@ func TestReplicaCertificateIsNotServed(t *testing.T) {
 	require.Error(t, err)
 }
 
+func TestStalledHandshakesDelayNoSwitch(t *testing.T) {
+	f := newFixture(t)
+	for range 4 * cap(f.reconciler.handshakes) {
+		stalled, server := net.Pipe()
+		defer stalled.Close()
+		go func() { _, _ = f.reconciler.handshakes.acceptTLS(server, f.reconciler.config.TLS) }()
+		_, err := stalled.Write([]byte{22}) // The first byte of a handshake record.
+		require.NoError(t, err)
+	}
+	require.EqualValues(t, 1, f.startSwitch(1).Table.Version())
+}
+
 func TestStaleReplicaCatchesUpBeforeServing(t *testing.T) {
 	const hostID, acknowledgedVersion, staleVersion = 1, 3, 4
 	for name, installedVersion := range map[string]uint64{"no table": 0, "rolled back": acknowledgedVersion - 1, "ahead": staleVersion + 1} {

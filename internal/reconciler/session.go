@@ -81,8 +81,7 @@ func (s *session) receiveHello(tcp *net.TCPConn) (*protocol.Hello, error) {
 	if err != nil {
 		return nil, err
 	}
-	s.connection = tls.Server(connection, s.reconciler.config.TLS)
-	if err := s.connection.Handshake(); err != nil {
+	if s.connection, err = s.reconciler.handshakes.acceptTLS(connection, s.reconciler.config.TLS); err != nil {
 		return nil, err
 	}
 	if s.host, err = pki.GetPeerIdentity(s.connection.ConnectionState()); err != nil {
