@@ -44,7 +44,7 @@ func (t *Tracker) TrackChange(version uint64, hostIDs []uint64) {
 	for _, hostID := range hostIDs {
 		h := t.getHost(hostID)
 		length := len(h.backlog)
-		if h.appliedVersion >= version || length == maxBacklogLength || length > 0 && h.backlog[length-1].change == c {
+		if h.appliedVersion >= version || h.isRemoved || length == maxBacklogLength || length > 0 && h.backlog[length-1].change == c {
 			continue
 		}
 		h.backlog = append(h.backlog, backlogEntry{change: c, isAwaited: h.isReachable, isLocal: h.isLocal})

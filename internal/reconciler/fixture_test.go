@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -115,10 +116,9 @@ func (f *fixture) putRules(networkID, firstID, lastID uint64) (version uint64) {
 	}
 	var update flowtable.Update
 	f.segments[networkID], update = f.segments[networkID].Apply(entries, nil)
-	f.reconciler.Publish(&Change{
-		Version: f.version, Witness: formatWitness(f.version), NetworkID: networkID,
-		Deliveries: []Delivery{{Update: update, HostIDs: []uint64{1, 2}}},
-	})
+	change := Change{Version: f.version}
+	change.AddUpdate(update, slices.Values([]uint64{1, 2}), 2)
+	f.reconciler.Publish([]Change{change}, formatWitness(f.version))
 	return f.version
 }
 

@@ -89,21 +89,6 @@ type Reconciler struct {
 	loads     loadTable
 }
 
-// A Change is the compiled form of one version.
-type Change struct {
-	Version uint64
-	Witness []byte
-	// NetworkID is the network whose load the change counts toward.
-	NetworkID  uint64
-	Deliveries []Delivery
-}
-
-// A Delivery is an update and the hosts that need it. An empty update still needs their acknowledgment.
-type Delivery struct {
-	Update  flowtable.Update
-	HostIDs []uint64
-}
-
 // New returns a reconciler without sessions.
 func New(config Config) *Reconciler {
 	return &Reconciler{
@@ -137,26 +122,30 @@ func (r *Reconciler) Serve(ctx context.Context, listener net.Listener) {
 	}
 }
 
-// Publish queues a change for the switches that it affects. It retains no slice of change except
-// the witness and the encoded updates.
-func (r *Reconciler) Publish(change *Change) {
+// Publish queues consecutive changes for the switches that they affect. witness is that of the last.
+func (r *Reconciler) Publish(changes []Change, witness []byte) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.version, r.witness = change.Version, change.Witness
-	hostCount := 0
-	for i := range change.Deliveries {
-		hostCount += len(change.Deliveries[i].HostIDs)
-	}
 	now := time.Now()
-	dueTime := r.loads.addChange(change.NetworkID, hostCount, now)
-	defer r.scheduler.wakeSender(now)
-	for i := range change.Deliveries {
-		delivery := &change.Deliveries[i]
-		for _, hostID := range delivery.HostIDs {
+	for i := range changes {
+		r.version, r.witness = changes[i].Version, witness
+		r.enqueueChange(&changes[i], now)
+	}
+	r.scheduler.wakeSender(now)
+}
+
+func (r *Reconciler) enqueueChange(change *Change, now time.Time) {
+	r.config.Tracker.TrackChange(change.Version, change.hostIDs)
+	dueTime := r.loads.addChange(change.networkID, len(change.hostIDs), now)
+	hostIDs := change.hostIDs
+	for i := range change.deliveries {
+		delivery := &change.deliveries[i]
+		for _, hostID := range hostIDs[:delivery.hostCount] {
 			if s := r.attached[hostID]; s != nil && !s.isHeld {
-				r.enqueueUpdate(s, &delivery.Update, dueTime)
+				r.enqueueUpdate(s, &delivery.update, dueTime)
 			}
 		}
+		hostIDs = hostIDs[delivery.hostCount:]
 	}
 }
 

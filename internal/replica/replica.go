@@ -52,9 +52,6 @@ type Replica struct {
 	compiler       *compiler.Compiler
 	witness        []byte        // Of the state's version.
 	versionChanged chan struct{} // Closed and replaced when the version rises.
-	// Buffers that each published change reuses.
-	deliveries      []reconciler.Delivery
-	affectedHostIDs []uint64
 }
 
 // Open locks the data directory. The replica answers nothing before Run.

@@ -8,7 +8,6 @@ import (
 
 	"norvale.example/fabric/internal/compiler"
 	"norvale.example/fabric/internal/consensus"
-	"norvale.example/fabric/internal/flowtable"
 	"norvale.example/fabric/internal/intent"
 	"norvale.example/fabric/internal/reconciler"
 )
@@ -21,41 +20,53 @@ var (
 // stateMachine implements consensus.StateMachine.
 type stateMachine struct{ *Replica }
 
-// Apply sets each entry's Result to a version or an error.
+// Apply sets each entry's Result to a version or an error. It takes each lock once for the whole
+// batch, because under load every acquisition waits for other goroutines to be scheduled.
 func (m stateMachine) Apply(entries []consensus.Entry) {
-	for i := range entries {
-		command, err := intent.DecodeCommand(entries[i].Command)
-		if err != nil {
-			// A later release wrote the command. Skipping it would make this replica diverge.
-			panic(fmt.Errorf("log entry %d needs a later release of this program: %w", entries[i].Index, err))
-		}
-		if entries[i].Result, err = m.applyCommand(command, entries[i].Position); err != nil {
-			entries[i].Result = err
-		}
-	}
-}
-
-func (m stateMachine) applyCommand(command *intent.Command, position consensus.Position) (version uint64, err error) {
+	commands := decodeCommands(entries)
+	changes := make([]reconciler.Change, 0, len(entries))
+	var lastPosition consensus.Position
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	wasHeld := isRestoreHeld(m.state)
-	result, err := m.state.Apply(command)
-	if err != nil || result.Change == nil {
-		return result.Version, err
+	for i, command := range commands {
+		result, err := m.state.Apply(command)
+		if entries[i].Result = result.Version; err != nil {
+			entries[i].Result = err
+		} else if result.Change != nil {
+			m.checkRegistrations(result.Change.HostIDs)
+			changes, lastPosition = append(changes, m.compileChange(result.Change)), entries[i].Position
+		}
 	}
-	m.announceVersion(position)
-	for _, hostID := range result.Change.HostIDs {
+	if len(changes) > 0 {
+		m.announceVersion(lastPosition)
+		m.reconciler.Publish(changes, m.witness)
+	}
+	if wasHeld && !isRestoreHeld(m.state) {
+		m.reconciler.ResyncAll(errRestoreReleased)
+	}
+}
+
+func decodeCommands(entries []consensus.Entry) []*intent.Command {
+	commands := make([]*intent.Command, len(entries))
+	for i := range entries {
+		var err error
+		if commands[i], err = intent.DecodeCommand(entries[i].Command); err != nil {
+			// A later release wrote the command. Skipping it would make this replica diverge.
+			panic(fmt.Errorf("log entry %d needs a later release of this program: %w", entries[i].Index, err))
+		}
+	}
+	return commands
+}
+
+func (m stateMachine) checkRegistrations(hostIDs []uint64) {
+	for _, hostID := range hostIDs {
 		address := getTunnelAddress(m.state, hostID)
 		m.reconciler.CheckRegistration(hostID, address)
 		if !address.IsValid() {
 			m.tracker.RemoveHost(hostID)
 		}
 	}
-	m.publishChange(result.Change)
-	if wasHeld && !isRestoreHeld(m.state) {
-		m.reconciler.ResyncAll(errRestoreReleased)
-	}
-	return result.Version, nil
 }
 
 func (m stateMachine) announceVersion(position consensus.Position) {
@@ -64,40 +75,29 @@ func (m stateMachine) announceVersion(position consensus.Position) {
 	m.versionChanged = make(chan struct{})
 }
 
-func (m stateMachine) publishChange(change *intent.Change) {
-	m.deliveries, m.affectedHostIDs = m.deliveries[:0], m.affectedHostIDs[:0]
-	published := reconciler.Change{Version: change.Version, Witness: m.witness}
-	maxSpanSize := 0
+// compileChange requires that change produced the state's current version.
+func (m stateMachine) compileChange(change *intent.Change) reconciler.Change {
+	compiled := reconciler.Change{Version: change.Version}
 	for _, segment := range m.compiler.Compile(change) {
-		if len(segment.LeftHostIDs) > 0 {
-			m.addDelivery(segment.Previous.EncodeRemoval(), append(m.affectedHostIDs, segment.LeftHostIDs...))
+		joined, left := segment.JoinedHostIDs, segment.LeftHostIDs
+		if len(left) > 0 {
+			compiled.AddUpdate(segment.Previous.EncodeRemoval(), slices.Values(left), len(left))
 		}
-		if len(segment.JoinedHostIDs) > 0 {
-			m.addDelivery(segment.Current.EncodeAddition(), append(m.affectedHostIDs, segment.JoinedHostIDs...))
+		if len(joined) > 0 {
+			compiled.AddUpdate(segment.Current.EncodeAddition(), slices.Values(joined), len(joined))
 		}
 		if !segment.Named {
 			continue
 		}
-		if spanSize := m.state.GetSpanSize(segment.NetworkID); spanSize >= maxSpanSize {
-			maxSpanSize, published.NetworkID = spanSize, segment.NetworkID
-		}
-		hostIDs := m.affectedHostIDs
-		for hostID := range m.state.SpanHosts(segment.NetworkID) {
-			if _, hasJoined := slices.BinarySearch(segment.JoinedHostIDs, hostID); !hasJoined {
-				hostIDs = append(hostIDs, hostID)
+		compiled.AddUpdate(segment.Update, func(yield func(uint64) bool) {
+			for hostID := range m.state.SpanHosts(segment.NetworkID) {
+				if _, hasJoined := slices.BinarySearch(joined, hostID); !hasJoined && !yield(hostID) {
+					return
+				}
 			}
-		}
-		m.addDelivery(segment.Update, hostIDs)
+		}, m.state.GetSpanSize(segment.NetworkID))
 	}
-	m.tracker.TrackChange(change.Version, m.affectedHostIDs)
-	published.Deliveries = m.deliveries
-	m.reconciler.Publish(&published)
-}
-
-// addDelivery addresses update to the hosts by which extendedHostIDs extends m.affectedHostIDs.
-func (m stateMachine) addDelivery(update flowtable.Update, extendedHostIDs []uint64) {
-	m.deliveries = append(m.deliveries, reconciler.Delivery{Update: update, HostIDs: extendedHostIDs[len(m.affectedHostIDs):]})
-	m.affectedHostIDs = extendedHostIDs
+	return compiled
 }
 
 func (m stateMachine) Snapshot() func(io.Writer) error { return m.CaptureSnapshot().Encode }
