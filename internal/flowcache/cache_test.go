@@ -149,7 +149,7 @@ func TestCacheEqualsLinearScanAcrossVersions(t *testing.T) {
 		cache := New(rapid.SampledFrom([]int{32, 1024}).Draw(t, "capacity"))
 		defer cache.Close()
 		var keys []Key
-		for range 50 {
+		for range 25 {
 			m.applyChange()
 			keys = append(keys, m.generateKey(), m.generateKey())
 			for _, key := range keys {

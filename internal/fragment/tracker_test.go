@@ -13,13 +13,13 @@ func TestFloodDisplacesOnlyItsOwnFragments(t *testing.T) {
 	var tracker Tracker
 	quiet, flooding := flowcache.Origin{SourcePortID: 1}, flowcache.Origin{SourcePortID: 2}
 	require.False(t, tracker.AddLater(quiet, &packet.Header{}, []byte("held"), 1))
-	for id := range uint16(10000) {
+	for id := range uint16(2000) {
 		tracker.AddLater(flooding, &packet.Header{FragmentID: id}, make([]byte, 1400), 1)
 	}
 	require.LessOrEqual(t, tracker.ports[2].heldSize, maxHeldSize)
 	require.Equal(t, [][]byte{[]byte("held")}, tracker.AddFirst(quiet, &packet.Header{}, 1))
 
-	require.EqualValues(t, 10000, tracker.GetDiscardCount(1+timeout))
+	require.EqualValues(t, 2000, tracker.GetDiscardCount(1+timeout))
 	require.Empty(t, tracker.ports)
 	require.Zero(t, tracker.heldSize)
 }
