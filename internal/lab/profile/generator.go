@@ -41,7 +41,7 @@ func newGenerator(options Options) *generator {
 	g.Topology.Peerings = []workload.Peering{}
 	g.Criteria = workload.Criteria{NoFailedChanges: true, MaxPropagation: 2000}
 	g.Traffic = workload.Traffic{
-		Seed:                  options.Seed,
+		Seed:                  workload.Seed(options.Seed),
 		Duration:              workload.ToMilliseconds(options.Duration),
 		PortZipfExponent:      0.9,
 		FlowZipfExponent:      1,

@@ -141,6 +141,6 @@ const (
 	confirmationSequence
 )
 
-func newRandom(seed int64, sequence uint64) *rand.Rand {
+func newRandom(seed workload.Seed, sequence uint64) *rand.Rand {
 	return rand.New(rand.NewPCG(uint64(seed), sequence))
 }

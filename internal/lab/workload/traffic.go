@@ -1,10 +1,25 @@
 package workload
 
-import "net/netip"
+import (
+	"encoding/json"
+	"math/big"
+	"net/netip"
+)
+
+// A Seed is the low 64 bits of any JSON integer, because generators differ in the range of their seeds.
+type Seed int64
+
+// UnmarshalJSON implements json.Unmarshaler.
+func (s *Seed) UnmarshalJSON(data []byte) error {
+	var value big.Int
+	err := json.Unmarshal(data, &value)
+	*s = Seed(value.And(&value, new(big.Int).SetUint64(1<<64-1)).Uint64())
+	return err
+}
 
 // Traffic describes the packets of a run. Rates are fabric-wide.
 type Traffic struct {
-	Seed                  int64              `json:"seed"`
+	Seed                  Seed               `json:"seed"`
 	Duration              Milliseconds       `json:"duration_ms"`
 	PortZipfExponent      float64            `json:"port_zipf_exponent"`
 	FlowZipfExponent      float64            `json:"flow_zipf_exponent"`

@@ -18,7 +18,7 @@ var validFiles = map[string]string{
 	eventsFile: `{"at_ms": 0.5, "type": "rule_put", "label": "a", "tenant": "red", "rule": {"name": "r", "network": "net", "remote_group": "g"}}
 		{"at_ms": 10, "type": "host_restart", "label": "b", "host": "h1", "disk": "erased"}
 		{"at_ms": 20, "type": "rack_restart", "label": "b", "rack":"r1", "downtime_ms": 5}`,
-	trafficFile: `{"seed": 1, "duration_ms": 1000, "protocol_shares": {"tcp": 1},
+	trafficFile: `{"seed": 18446744073709551615, "duration_ms": 1000, "protocol_shares": {"tcp": 1},
 		"probe_flows": [{"start_ms": 5, "end_ms": 900, "source": "red/p", "destination_ip": "10.0.0.9", "protocol": "udp", "destination_port": 53}]}`,
 }
 
