@@ -37,6 +37,9 @@ func (cluster *Cluster) openDirectory(context.Context) error {
 	if err := os.RemoveAll(filepath.Join(cluster.config.Directory, DescriptionFileName)); err != nil {
 		return err
 	}
+	if _, err := os.Stat(cluster.getReplicaDirectory(cluster.config.ReplicaCount)); err == nil {
+		return fmt.Errorf("replica count is %d, but the cluster in %s has more", cluster.config.ReplicaCount, cluster.config.Directory)
+	}
 	block, err := reserveBlock(filepath.Join(cluster.config.Directory, stateFileName))
 	if err != nil {
 		return err

@@ -70,11 +70,10 @@ func (cluster *Cluster) defineReplica() (replica *Replica, err error) {
 	if index == maxReplicaCount {
 		return nil, fmt.Errorf("cannot add a replica: the limit is %d", maxReplicaCount)
 	}
-	name, ip := fmt.Sprintf("replica-%d", index), cluster.layout.getReplicaIP(index)
-	directory := filepath.Join(cluster.config.Directory, "replicas", name)
+	directory, ip := cluster.getReplicaDirectory(index), cluster.layout.getReplicaIP(index)
 	replica = &Replica{
 		Node: &Node{
-			Name: name, Directory: directory, LogFile: filepath.Join(directory, "output.log"),
+			Name: filepath.Base(directory), Directory: directory, LogFile: filepath.Join(directory, "output.log"),
 			IsLocal:  cluster.layout.getReplicaShard(index) == cluster.config.ShardIndex,
 			Program:  filepath.Join(cluster.config.ProgramDirectory, "fabric-controller"),
 			launcher: cluster.replicaLauncher,
@@ -100,6 +99,10 @@ func (cluster *Cluster) defineReplica() (replica *Replica, err error) {
 	cluster.closeClientLater(replica.statusClient)
 	cluster.Replicas = append(cluster.Replicas, replica)
 	return replica, nil
+}
+
+func (cluster *Cluster) getReplicaDirectory(index int) string {
+	return filepath.Join(cluster.config.Directory, "replicas", fmt.Sprintf("replica-%d", index))
 }
 
 func (cluster *Cluster) closeClientLater(c *client.Client) {

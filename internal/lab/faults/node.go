@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"math"
+	"slices"
 	"sync"
 	"time"
 
@@ -143,7 +144,8 @@ func (n *node) killProcess(previous state) error {
 	if !n.IsLocal {
 		return nil
 	}
-	if err := n.CheckExit(); err != nil && !(n.isReplica && previous.isDiskFull) {
+	mayHaveExited := n.isReplica && previous.isDiskFull
+	if err := n.CheckExit(); err != nil && !mayHaveExited {
 		n.config.Writer.AddRecord(history.Record{Failure: &history.Failure{Message: err.Error()}})
 	}
 	n.config.BeforeKill(n.Node)
@@ -184,14 +186,18 @@ func (n *node) setPartitioned(kind partitionKind, isActive bool) error {
 	if kind == (partitionKind{}) {
 		return nil
 	}
-	update := (*partition.Endpoint).Unblock
-	if isActive {
-		update = (*partition.Endpoint).Block
+	update, endpoints := (*partition.Endpoint).Block, []*partition.Endpoint{n.controllerEndpoint}
+	if kind.scope == workload.ScopeAll {
+		endpoints = append(endpoints, n.otherEndpoint)
 	}
-	action := func() error {
-		err := update(n.controllerEndpoint, directions[kind.direction])
-		if err == nil && kind.scope == workload.ScopeAll {
-			err = update(n.otherEndpoint, directions[kind.direction])
+	if !isActive {
+		// A switch regains UDP first, so that the applied report of its resync is not lost.
+		update = (*partition.Endpoint).Unblock
+		slices.Reverse(endpoints)
+	}
+	action := func() (err error) {
+		for _, endpoint := range endpoints {
+			err = errors.Join(err, update(endpoint, directions[kind.direction]))
 		}
 		return err
 	}

@@ -71,8 +71,8 @@ type Endpoint struct {
 
 	inboundBlockCount, outboundBlockCount int
 
-	blocked        Direction
-	isAwaitingBind bool
+	blocked                   Direction
+	isReinstallationScheduled bool
 	// blockedSources are installed on the listener of process listenerPID.
 	blockedSources []netip.Prefix
 	listenerPID    int
@@ -122,7 +122,7 @@ func (endpoint *Endpoint) HandleStart() {
 	endpoint.channel.installMutex.Lock()
 	defer endpoint.channel.installMutex.Unlock()
 	if endpoint.channel.isActive && endpoint.isListener() {
-		endpoint.reinstallAfterBind()
+		endpoint.scheduleReinstallation(bindPollInterval)
 	}
 }
 
@@ -191,18 +191,18 @@ func (channel *Channel) installFilters(changed endpointSet) {
 	}
 }
 
-// reinstallAfterBind polls until the process has exited or has bound its listening socket, and
-// then installs the filters again. The caller holds installMutex.
-func (endpoint *Endpoint) reinstallAfterBind() {
-	if endpoint.isAwaitingBind || endpoint.getPID() == 0 {
+// scheduleReinstallation installs the endpoint's filters again after delay, to cover sockets that
+// its process has yet to open. The caller holds installMutex.
+func (endpoint *Endpoint) scheduleReinstallation(delay time.Duration) {
+	if endpoint.isReinstallationScheduled || endpoint.getPID() == 0 {
 		return
 	}
-	endpoint.isAwaitingBind = true
-	time.AfterFunc(bindPollInterval, func() {
+	endpoint.isReinstallationScheduled = true
+	time.AfterFunc(delay, func() {
 		channel := endpoint.channel
 		channel.installMutex.Lock()
 		defer channel.installMutex.Unlock()
-		endpoint.isAwaitingBind = false
+		endpoint.isReinstallationScheduled = false
 		if channel.socketType == unix.SOCK_DGRAM {
 			channel.installFilters(endpointSet{endpoint: true})
 			return

@@ -53,7 +53,7 @@ func (endpoint *Endpoint) filterListener(sources []netip.Prefix) error {
 		endpoint.listenerPID, endpoint.blockedSources = pid, sources
 		return socket.replaceBlockedSources(previous, sources)
 	}
-	endpoint.reinstallAfterBind()
+	endpoint.scheduleReinstallation(bindPollInterval)
 	return nil
 }
 

@@ -3,6 +3,7 @@ package partition
 import (
 	"math"
 	"os"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -12,6 +13,8 @@ import (
 const (
 	markTTL    = 1
 	defaultTTL = -1
+	// markInterval is how soon a socket that a blocked sender opens later is marked too.
+	markInterval = 100 * time.Millisecond
 )
 
 // ttlOffset is the TTL field's offset from SKF_NET_OFF of linux/filter.h, as an unsigned number.
@@ -63,7 +66,9 @@ func (endpoint *Endpoint) filterDatagrams() error {
 		}
 	}
 	if !isBound {
-		endpoint.reinstallAfterBind()
+		endpoint.scheduleReinstallation(bindPollInterval)
+	} else if ttl == markTTL {
+		endpoint.scheduleReinstallation(markInterval)
 	}
 	return nil
 }

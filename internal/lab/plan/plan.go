@@ -88,7 +88,7 @@ func New(w *workload.Workload) (*Plan, error) {
 		// An invalid change is still sent, and the controller's answer is recorded.
 		_ = p.applyStep(step, index, operations)
 		for _, r := range listResources(event, step.Networks) {
-			if last, exists := lastSteps[r]; exists && last != index {
+			if last, exists := lastSteps[r]; exists && last != index && !slices.Contains(step.Predecessors, last) {
 				step.Predecessors = append(step.Predecessors, last)
 			}
 			lastSteps[r] = index

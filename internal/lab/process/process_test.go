@@ -30,7 +30,7 @@ func TestWaitReportsExitStatusAndLogHoldsOutput(t *testing.T) {
 
 func TestKillEndsStoppedProcess(t *testing.T) {
 	child, _ := startScript(t, 0, "exec sleep 3600")
-	require.NoError(t, child.Signal(unix.SIGSTOP))
+	require.NoError(t, child.Stop())
 	require.True(t, child.IsRunning())
 	require.NoError(t, child.Kill())
 	require.False(t, child.IsRunning())

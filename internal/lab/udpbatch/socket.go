@@ -62,13 +62,14 @@ type batch[Control any] struct {
 	buffer    [batchSize * maxDatagramSize]byte
 }
 
-// A Socket is a bound IPv4 UDP socket. Only GetDropCount may be called concurrently.
+// A Socket is a bound IPv4 UDP socket. It is safe for one sending and one receiving goroutine.
 type Socket struct {
 	Address netip.AddrPort
 
 	descriptor int
 	incoming   batch[timestampMessage]
 	outgoing   batch[segmentSizeMessage]
+	drainTime  time.Duration // Start of the last Drain.
 	// The outgoing batch holds datagramCount datagrams of byteCount bytes in messageCount messages.
 	messageCount, datagramCount, byteCount int
 }
@@ -134,7 +135,8 @@ func (socket *Socket) Flush() error {
 // Drain calls handle for each datagram that has arrived. It does not block. data is valid only
 // during the call.
 func (socket *Socket) Drain(handle func(data []byte, source netip.AddrPort, arrival time.Duration)) error {
-	incoming := &socket.incoming
+	incoming, earliestArrival := &socket.incoming, socket.drainTime
+	socket.drainTime = clock.Now()
 	for {
 		receivedCount, errno := socket.transferBatch(unix.SYS_RECVMMSG, incoming.headers[:], unix.MSG_DONTWAIT)
 		if errno == unix.EAGAIN {
@@ -142,12 +144,14 @@ func (socket *Socket) Drain(handle func(data []byte, source netip.AddrPort, arri
 		} else if errno != 0 {
 			return os.NewSyscallError("recvmmsg", errno)
 		}
-		unixOffset := clock.GetUnixOffset()
+		unixOffset, now := clock.GetUnixOffset(), clock.Now()
 		for index := range receivedCount {
 			address := &incoming.addresses[index]
 			source := netip.AddrPortFrom(netip.AddrFrom4(address.ip), binary.BigEndian.Uint16(address.port[:]))
 			data := incoming.buffer[index*maxDatagramSize:][:incoming.headers[index].length]
-			handle(data, source, time.Duration(incoming.controls[index].time.Nano())-unixOffset)
+			arrival := time.Duration(incoming.controls[index].time.Nano()) - unixOffset
+			// Timestamps are on the wall clock. The bounds limit the error if that is stepped.
+			handle(data, source, min(max(arrival, earliestArrival), now))
 		}
 		if receivedCount < batchSize {
 			return nil
