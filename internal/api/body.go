@@ -76,7 +76,7 @@ func (r *request) readBody(maxSize int64) ([]byte, error) {
 
 // decodeJSON rejects unknown, duplicate and differently cased field names, invalid UTF-8 and trailing data.
 func decodeJSON(body []byte, destination any) error {
-	err := json.Unmarshal(bytes.TrimPrefix(body, []byte("\ufeff")), destination, json.RejectUnknownMembers(true))
+	err := json.Unmarshal(bytes.TrimPrefix(body, []byte("\ufeff")), destination, client.StrictDecoding)
 	if err == nil {
 		return nil
 	}
@@ -92,6 +92,9 @@ func decodeJSON(body []byte, destination any) error {
 func describeSemanticError(err *json.SemanticError) string {
 	if errors.Is(err, json.ErrUnknownName) {
 		return "unknown field"
+	}
+	if errors.Is(err, client.ErrEmptyMatchField) {
+		return err.Err.Error()
 	}
 	expected := "an integer in the range of " + err.GoType.String()
 	switch kind := err.GoType.Kind(); {

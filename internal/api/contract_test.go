@@ -60,6 +60,11 @@ func TestMalformedRequests(t *testing.T) {
 		{"POST /v1/transactions", `{"operations":[{"rule":{"priority":"1"}}]}`, "invalid", "rule.priority: wrong type, expected an integer"},
 		{"POST /v1/transactions", `{"operations":[{"rule":{"port_min":1.5}}]}`, "invalid", "rule.port_min: invalid value 1.5"},
 		{"POST /v1/transactions", "{\"operations\":[{\"name\":\"\xff\"}]}", "invalid", "invalid UTF-8"},
+		{"POST /v1/transactions", `{"operations":[{"rule":{"target_group":""}}]}`, "invalid", "operation 0: rule.target_group: empty value"},
+		{"POST /v1/transactions", `{"operations":[{"rule":{"remote_cidr":""}}]}`, "invalid", "operation 0: rule.remote_cidr: empty value"},
+		{"POST /v1/transactions", `{"operations":[{"rule":{"remote_group":""}}]}`, "invalid", "operation 0: rule.remote_group: empty value"},
+		{"POST /v1/transactions", `{"operations":[{"rule":{"remote_network":0}}]}`, "invalid", "operation 0: rule.remote_network: empty value"},
+		{"POST /v1/transactions", `{"operations":[{"rule":{"protocol":""}}]}`, "invalid", "operation 0: rule.protocol: empty value"},
 		{"POST /v1/transactions?dryrun=true", `{}`, "invalid", `unknown query parameter "dryrun"`},
 		{"POST /v1/transactions?dry_run=", `{}`, "invalid", "expected true or false"},
 		{"POST /v1/transactions?dry_run=false&dry_run=true", `{}`, "invalid", "occurs 2 times"},
@@ -80,6 +85,13 @@ func TestMalformedRequests(t *testing.T) {
 		assert.Equal(t, test.expectedCode, actual.Code, "%s %s", test.request, test.body)
 		assert.Contains(t, actual.Detail, test.expectedDetail)
 	}
+}
+
+func TestRuleMatchFieldsSurviveDecoding(t *testing.T) {
+	const encoded = `{"name":"r","target_group":"a","remote_cidr":"b","remote_group":"c","remote_network":7,"protocol":null,"port_min":0}`
+	var actual client.Rule
+	require.NoError(t, json.Unmarshal([]byte(encoded), &actual, client.StrictDecoding))
+	require.Equal(t, client.Rule{Name: "r", TargetGroup: "a", RemoteCIDR: "b", RemoteGroup: "c", RemoteNetwork: 7, PortMin: new(0)}, actual)
 }
 
 func TestIdempotencyKey(t *testing.T) {

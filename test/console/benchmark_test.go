@@ -47,6 +47,9 @@ func BenchmarkPages(b *testing.B) {
 			browser.t = b
 			var maxDuration time.Duration
 			for b.Loop() {
+				b.StopTimer()
+				browser.loadURL("about:blank")
+				b.StartTimer()
 				startTime := time.Now()
 				browser.loadURL(config.URLs[0] + "/console/" + page.address)
 				browser.waitForElementCount("h1", 1)

@@ -113,5 +113,5 @@ func (b *browser) signIn(token string) {
 }
 
 func (b *browser) loadURL(url string) {
-	require.NoError(b.t, chromedp.Do(b.ctx, chromedp.Navigate("about:blank"), chromedp.Navigate(url)))
+	require.NoError(b.t, chromedp.Do(b.ctx, chromedp.Navigate(url)))
 }

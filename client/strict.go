@@ -1,0 +1,52 @@
+package client
+
+import (
+	"cmp"
+	"errors"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+)
+
+// ErrEmptyMatchField means that a match field of a rule is "" or 0. A Rule cannot distinguish that from an
+// absent field, so an unset variable in a script would otherwise make the rule match everything.
+var ErrEmptyMatchField = errors.New("empty value: omit the field to match everything")
+
+// StrictDecoding holds the options with which the API decodes requests. Beyond the defaults of package json,
+// they reject unknown fields and empty match fields.
+var StrictDecoding = json.JoinOptions(json.RejectUnknownMembers(true), json.WithUnmarshalers(json.UnmarshalFromFunc(decodeRule)))
+
+func decodeRule(decoder *jsontext.Decoder, rule *Rule) error {
+	type otherFields Rule
+	var fields struct {
+		otherFields
+		TargetGroup   *string `json:"target_group"`
+		RemoteCIDR    *string `json:"remote_cidr"`
+		RemoteGroup   *string `json:"remote_group"`
+		RemoteNetwork *uint64 `json:"remote_network"`
+		Protocol      *string `json:"protocol"`
+	}
+	if err := json.UnmarshalDecode(decoder, &fields); err != nil {
+		return err
+	}
+	*rule = Rule(fields.otherFields)
+	return cmp.Or(
+		setMatchField(decoder, "target_group", fields.TargetGroup, &rule.TargetGroup),
+		setMatchField(decoder, "remote_cidr", fields.RemoteCIDR, &rule.RemoteCIDR),
+		setMatchField(decoder, "remote_group", fields.RemoteGroup, &rule.RemoteGroup),
+		setMatchField(decoder, "remote_network", fields.RemoteNetwork, &rule.RemoteNetwork),
+		setMatchField(decoder, "protocol", fields.Protocol, &rule.Protocol),
+	)
+}
+
+func setMatchField[Value comparable](decoder *jsontext.Decoder, name string, source, destination *Value) error {
+	if source == nil {
+		return nil
+	}
+	var zero Value
+	if *source == zero {
+		return &json.SemanticError{JSONPointer: decoder.StackPointer().AppendToken(name), Err: ErrEmptyMatchField}
+	}
+	*destination = *source
+	return nil
+}
