@@ -37,10 +37,10 @@ type worker struct {
 	sender    *netio.Sender
 	tapOutput tapOutput
 	cache     *flowcache.Cache
-	shedder   shedder
 	counters  counters
 
-	tapBuffer, replyBuffer []byte
+	tunnelShedder, syntheticShedder shedder
+	tapBuffer, replyBuffer          []byte
 
 	// state and now are valid during a batch.
 	state *snapshot
@@ -95,14 +95,21 @@ func (w *worker) processBatch(token uint64) (hasMore bool) {
 	return hasMore
 }
 
-func (w *worker) receiveBatch(socket *netio.Socket) (hasMore bool) {
-	hasMore = w.receiver.Receive(socket)
-	w.shedder.startBatch(hasMore && isOverloaded(socket), w.receiver)
-	return hasMore
+func (w *worker) receiveBatch(socket *netio.Socket, socketShedder *shedder) (hasMore bool) {
+	if !w.receiver.Receive(socket) {
+		socketShedder.endBacklog()
+		return false
+	}
+	packetCount := 0
+	for range w.receiver.Datagrams() {
+		packetCount++
+	}
+	socketShedder.continueBacklog(packetCount, socket.GetQueueState())
+	return true
 }
 
 func (w *worker) readTunnel() (hasMore bool) {
-	hasMore = w.receiveBatch(w.tunnelSocket)
+	hasMore = w.receiveBatch(w.tunnelSocket, &w.tunnelShedder)
 	for source, datagram := range w.receiver.Datagrams() {
 		w.counters.add(receivedPackets, 1)
 		header, payload, err := packet.ParseTunnelHeader(datagram)
@@ -113,7 +120,7 @@ func (w *worker) readTunnel() (hasMore bool) {
 			if !w.datapath.replicator.HandleMessage(source.IP, header.SourcePortID, payload) {
 				w.counters.add(dropUnexpectedControl, 1)
 			}
-		case !w.shedder.admit(header.SourcePortID):
+		case !w.tunnelShedder.admit(header.SourcePortID):
 			w.counters.add(dropOverload, 1)
 		default:
 			w.processFrame(&frame{data: payload, origin: flowcache.Origin{
@@ -125,7 +132,7 @@ func (w *worker) readTunnel() (hasMore bool) {
 }
 
 func (w *worker) readSynthetic() (hasMore bool) {
-	hasMore = w.receiveBatch(w.datapath.syntheticSockets[0])
+	hasMore = w.receiveBatch(w.datapath.syntheticSockets[0], &w.syntheticShedder)
 	peer := netio.NewAddress(w.datapath.config.SyntheticPeerAddress)
 	for source, datagram := range w.receiver.Datagrams() {
 		w.counters.add(receivedPackets, 1)
@@ -134,7 +141,7 @@ func (w *worker) readSynthetic() (hasMore bool) {
 			w.counters.add(dropUnknownSyntheticPeer, 1)
 		case len(datagram) < syntheticHeaderSize || binary.BigEndian.Uint64(datagram[8:]) != 0:
 			w.counters.add(dropMalformedSynthetic, 1)
-		case !w.shedder.admit(binary.BigEndian.Uint64(datagram)):
+		case !w.syntheticShedder.admit(binary.BigEndian.Uint64(datagram)):
 			w.counters.add(dropOverload, 1)
 		default:
 			w.processFrame(&frame{data: datagram[syntheticHeaderSize:], origin: flowcache.Origin{SourcePortID: binary.BigEndian.Uint64(datagram)}})

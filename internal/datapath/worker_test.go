@@ -9,8 +9,8 @@ import (
 	"github.com/gopacket/gopacket/layers"
 	"github.com/stretchr/testify/require"
 
-	"norvale.example/fabric/internal/datapath/datapathtest"
 	"norvale.example/fabric/internal/flowtable"
+	"norvale.example/fabric/internal/netio"
 	"norvale.example/fabric/internal/packet"
 	"norvale.example/fabric/internal/testutil"
 )
@@ -63,24 +63,37 @@ func TestTunnelSourcePortDependsOnFlow(t *testing.T) {
 	require.Len(t, usedPorts, sourcePortCount)
 }
 
-func TestOverloadShedsOnlyTheHeavyPort(t *testing.T) {
+func TestOnlySustainedOverflowIsShed(t *testing.T) {
 	f := newFixture(t, 1)
-	host := f.hosts[0]
-	quiet := datapathtest.NewPort(3, "10.0.0.4", host.binding)
-	f.putEntries(quiet.Encode())
+	host, socket := f.hosts[0], f.hosts[0].syntheticSockets[0]
 	flood := f.request.BuildUDP(1, deniedPort, make([]byte, 1000))
+	overflowSocket := func() {
+		for dropCount := socket.GetQueueState().DropCount; socket.GetQueueState().DropCount == dropCount; {
+			host.injectFrame(f.client, flood)
+		}
+	}
 	for range 10 {
-		host.injectFrame(f.client, flood)
+		overflowSocket()
+		host.processNext(syntheticToken)
 	}
-	host.injectFrame(quiet, datapathtest.NewFlow(quiet, f.server).BuildUDP(1, allowedPort, nil))
-	for host.syntheticSockets[0].GetQueueState().DropCount == 0 {
-		host.injectFrame(f.client, flood)
-	}
+	require.Zero(t, host.GetStatistics().Drops["overload"])
+
+	host.workers[0].syntheticShedder.backlogPacketCount = sustainedPacketCount
+	overflowSocket()
 	host.processNext(syntheticToken)
-	statistics := host.GetStatistics()
-	require.Positive(t, statistics.Drops["overload"])
-	require.Positive(t, statistics.Drops["socket_queue"])
-	require.EqualValues(t, 1, statistics.Counters["tunneled_packets"])
+	drops := host.GetStatistics().Drops
+	require.Positive(t, drops["overload"])
+	require.Positive(t, drops["socket_queue"])
+}
+
+func TestShedderDropsOnlyTheHeavyPort(t *testing.T) {
+	var s shedder
+	s.continueBacklog(sustainedPacketCount, netio.QueueState{})
+	s.continueBacklog(overloadShareCount, netio.QueueState{UsedBytes: 100, CapacityBytes: 100, DropCount: 1})
+	require.Equal(t, []bool{true, false, false, true}, []bool{s.admit(1), s.admit(1), s.admit(1), s.admit(2)})
+	s.endBacklog()
+	s.continueBacklog(overloadShareCount, netio.QueueState{UsedBytes: 100, CapacityBytes: 100, DropCount: 2})
+	require.Equal(t, []bool{true, true}, []bool{s.admit(1), s.admit(1)})
 }
 
 func TestPublishWaitsOnlyForEarlierBatches(t *testing.T) {
