@@ -180,7 +180,7 @@ func (a *application) newTransactionCommand() *cobra.Command {
 	command := a.newCommand("transaction", "Commit a JSON file of API operations atomically", func(i *invocation) error {
 		var transaction client.Transaction
 		if err := i.readInput(path, func(_ string, content io.Reader) error {
-			return json.UnmarshalRead(content, &transaction, json.RejectUnknownMembers(true))
+			return json.UnmarshalRead(content, &transaction, client.StrictDecoding)
 		}); err != nil {
 			return fmt.Errorf("read transaction from %q: %w", path, err)
 		}
