@@ -35,6 +35,7 @@ func newRunCommand() *cobra.Command {
 	flags.IntVar(&config.ReplicaCount, "replicas", 3, "number of controller replicas: 1, 3 or 5")
 	flags.StringVar(&config.StoreDirectory, "store-directory", "", "existing directory for the switches' table stores, such as a tmpfs (default: the output directory)")
 	flags.StringVar(&config.ProgramDirectory, "program-directory", "", "directory of fabric-controller and fabric-switch (default: that of fabric-lab)")
+	flags.IntVar(&config.ReplicaCPUCount, "replica-cpus", 0, "if positive, reserve this many CPUs for the replicas and a third as many for the lab")
 	flags.IntVar(&config.SwitchNiceIncrement, "switch-nice", 5, "if positive, run the switches under SCHED_BATCH with this much lower priority")
 	flags.DurationVar(&config.BurstInterval, "burst-interval", 250*time.Millisecond, "send each host's packets, except probes, in one burst per interval; 0 sends each at once")
 	flags.Float64Var(&config.TimeBoundFactor, "time-bound-factor", 1, "multiplies the time bounds of the promises, for overloaded machines")

@@ -25,7 +25,7 @@ func getLabPath(t *testing.T) string { return filepath.Join(testutil.BuildProgra
 
 func startProgram(t *testing.T, path string, arguments ...string) *program {
 	t.Helper()
-	launcher := process.NewLauncher(0)
+	launcher := process.NewLauncher(process.Scheduling{})
 	t.Cleanup(launcher.Close)
 	started := &program{t: t, logFile: filepath.Join(t.TempDir(), "output")}
 	var err error

@@ -50,13 +50,17 @@ func Start(ctx context.Context, config Config) (*Cluster, error) {
 	if err := config.complete(); err != nil {
 		return nil, err
 	}
+	replicaCPUs, switchCPUs, err := divideCPUs(config.ReplicaCPUCount)
+	if err != nil {
+		return nil, err
+	}
 	cluster := &Cluster{
 		config:          config,
 		peerChannel:     partition.NewTCPChannel(),
 		streamChannel:   partition.NewTCPChannel(),
 		TunnelChannel:   partition.NewUDPChannel(),
-		replicaLauncher: process.NewLauncher(0),
-		switchLauncher:  process.NewLauncher(config.SwitchNiceIncrement),
+		replicaLauncher: process.NewLauncher(process.Scheduling{CPUs: replicaCPUs}),
+		switchLauncher:  process.NewLauncher(process.Scheduling{CPUs: switchCPUs, NiceIncrement: config.SwitchNiceIncrement}),
 	}
 	for _, step := range []func(context.Context) error{cluster.openDirectory, cluster.startReplicas, cluster.addSwitches} {
 		if err := step(ctx); err != nil {

@@ -7,6 +7,8 @@ import (
 	"os"
 	"path/filepath"
 
+	"golang.org/x/sys/unix"
+
 	"norvale.example/fabric/internal/lab/bulletin"
 )
 
@@ -50,8 +52,11 @@ type Config struct {
 	Hosts        []HostConfig
 	// ReplicaArguments and SwitchArguments are appended to the daemons' run commands.
 	ReplicaArguments, SwitchArguments []string
-	// SwitchNiceIncrement lowers the switches' scheduling priority; see process.NewLauncher.
+	// SwitchNiceIncrement lowers the switches' scheduling priority; see process.Scheduling.
 	SwitchNiceIncrement int
+	// ReplicaCPUCount, if positive, gives the replicas that many CPUs of their own, as on real hosts.
+	// It is off by default because a small machine has no CPU to spare; see journal/lab-cost.md.
+	ReplicaCPUCount int
 
 	// Machines holds the address of each shard. It is empty if the cluster runs on one machine.
 	Machines   []netip.Addr
@@ -88,4 +93,27 @@ func (config *Config) complete() (err error) {
 		config.Board = bulletin.NewBoard(true)
 	}
 	return nil
+}
+
+// divideCPUs gives the replicas the first replicaCPUCount CPUs of this process, leaves a third as
+// many to the lab, and gives the rest to the switches. It returns nil sets for 0.
+func divideCPUs(replicaCPUCount int) (replicaCPUs, switchCPUs *unix.CPUSet, err error) {
+	if replicaCPUCount == 0 {
+		return nil, nil, nil
+	}
+	replicaCPUs, switchCPUs = &unix.CPUSet{}, &unix.CPUSet{}
+	if err := unix.SchedGetaffinity(0, switchCPUs); err != nil {
+		return nil, nil, os.NewSyscallError("sched_getaffinity", err)
+	}
+	switchCPUCount := switchCPUs.Count() - replicaCPUCount - replicaCPUCount/3
+	if replicaCPUCount < 0 || switchCPUCount < 1 {
+		return nil, nil, fmt.Errorf("replica CPU count is %d, expected 0 to less than three quarters of %d", replicaCPUCount, switchCPUs.Count())
+	}
+	for cpu := 0; switchCPUs.Count() > switchCPUCount; cpu++ {
+		if switchCPUs.IsSet(cpu) && replicaCPUs.Count() < replicaCPUCount {
+			replicaCPUs.Set(cpu)
+		}
+		switchCPUs.Clear(cpu)
+	}
+	return replicaCPUs, switchCPUs, nil
 }

@@ -31,12 +31,20 @@ type Launcher struct {
 	closed   chan struct{}
 }
 
-// NewLauncher returns a Launcher. If niceIncrement is positive, its children run under SCHED_BATCH
-// with a nice value that is higher by niceIncrement than this process's.
-func NewLauncher(niceIncrement int) *Launcher {
+// Scheduling describes how the kernel schedules a Launcher's children. With the zero value, they
+// inherit this process's settings.
+type Scheduling struct {
+	// NiceIncrement, if positive, selects SCHED_BATCH and is added to the nice value.
+	NiceIncrement int
+	// CPUs is the CPU affinity. It may be nil.
+	CPUs *unix.CPUSet
+}
+
+// NewLauncher returns a Launcher that the caller must close.
+func NewLauncher(scheduling Scheduling) *Launcher {
 	launcher := &Launcher{requests: make(chan func(error)), closed: make(chan struct{})}
 	for range runtime.GOMAXPROCS(0) {
-		go launcher.serveRequests(niceIncrement)
+		go launcher.serveRequests(scheduling)
 	}
 	return launcher
 }
@@ -65,13 +73,10 @@ func (launcher *Launcher) Start(command Command) (*Process, error) {
 	return child, nil
 }
 
-func (launcher *Launcher) serveRequests(niceIncrement int) {
+func (launcher *Launcher) serveRequests(scheduling Scheduling) {
 	// The thread stays locked, so the runtime never reuses it with its changed priority.
 	runtime.LockOSThread()
-	var threadErr error
-	if niceIncrement > 0 {
-		threadErr = lowerThreadPriority(niceIncrement)
-	}
+	threadErr := scheduling.applyToThread()
 	for {
 		select {
 		case request := <-launcher.requests:
@@ -82,12 +87,20 @@ func (launcher *Launcher) serveRequests(niceIncrement int) {
 	}
 }
 
-func lowerThreadPriority(niceIncrement int) error {
+func (scheduling Scheduling) applyToThread() error {
+	if scheduling.CPUs != nil {
+		if err := unix.SchedSetaffinity(0, scheduling.CPUs); err != nil {
+			return os.NewSyscallError("sched_setaffinity", err)
+		}
+	}
+	if scheduling.NiceIncrement <= 0 {
+		return nil
+	}
 	attributes, err := unix.SchedGetAttr(0, 0)
 	if err != nil {
 		return os.NewSyscallError("sched_getattr", err)
 	}
-	lowered := unix.SchedAttr{Policy: unix.SCHED_BATCH, Nice: attributes.Nice + int32(niceIncrement)}
+	lowered := unix.SchedAttr{Policy: unix.SCHED_BATCH, Nice: attributes.Nice + int32(scheduling.NiceIncrement)}
 	return os.NewSyscallError("sched_setattr", unix.SchedSetAttr(0, &lowered, 0))
 }
 

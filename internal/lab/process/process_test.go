@@ -11,7 +11,7 @@ import (
 
 func startScript(t *testing.T, niceIncrement int, script string) (child *Process, logFile string) {
 	t.Helper()
-	launcher := NewLauncher(niceIncrement)
+	launcher := NewLauncher(Scheduling{NiceIncrement: niceIncrement})
 	t.Cleanup(launcher.Close)
 	logFile = filepath.Join(t.TempDir(), "log")
 	child, err := launcher.Start(Command{Program: "/bin/sh", Arguments: []string{"-c", script}, LogFile: logFile})
@@ -45,7 +45,7 @@ func TestChildInheritsBatchPolicy(t *testing.T) {
 }
 
 func TestStartNamesMissingProgram(t *testing.T) {
-	launcher := NewLauncher(0)
+	launcher := NewLauncher(Scheduling{})
 	defer launcher.Close()
 	program := filepath.Join(t.TempDir(), "missing")
 	_, err := launcher.Start(Command{Program: program, LogFile: os.DevNull})

@@ -16,9 +16,9 @@ const maxTimeBoundFactor = 1000
 // Config describes a run, or one shard of it.
 type Config struct {
 	WorkloadDirectory, OutputDirectory string
-	// ProgramDirectory, ReplicaCount and SwitchNiceIncrement are those of cluster.Config.
-	ProgramDirectory                  string
-	ReplicaCount, SwitchNiceIncrement int
+	// ProgramDirectory, ReplicaCount, ReplicaCPUCount and SwitchNiceIncrement are those of cluster.Config.
+	ProgramDirectory                                   string
+	ReplicaCount, ReplicaCPUCount, SwitchNiceIncrement int
 	// StoreDirectory gets a temporary subdirectory with the switches' table stores. The default is
 	// OutputDirectory.
 	StoreDirectory string
@@ -52,6 +52,9 @@ func (config *Config) complete() (err error) {
 	if config.ShardIndex < 0 || config.ShardIndex >= config.getShardCount() {
 		return fmt.Errorf("shard index is %d, expected 0 to %d with %d addresses", config.ShardIndex, config.getShardCount()-1, len(config.Addresses))
 	}
+	if len(config.Addresses) == 1 {
+		config.Addresses = nil
+	}
 	if config.ProgramDirectory == "" {
 		config.ProgramDirectory, err = cluster.GetDefaultProgramDirectory()
 	}
@@ -69,6 +72,7 @@ func (config *Config) listSettings() map[string]string {
 	return map[string]string{
 		"burst_interval":        config.BurstInterval.String(),
 		"cpu_count":             strconv.Itoa(runtime.NumCPU()),
+		"replica_cpu_count":     strconv.Itoa(config.ReplicaCPUCount),
 		"store_directory":       cmp.Or(config.StoreDirectory, "output directory"),
 		"switch_nice_increment": strconv.Itoa(config.SwitchNiceIncrement),
 	}

@@ -130,7 +130,7 @@ func (r *run) startCluster(ctx context.Context) (err error) {
 	r.addCleanup(r.traffic.Close)
 	config := cluster.Config{
 		Directory: filepath.Join(r.config.OutputDirectory, "cluster"), ProgramDirectory: r.config.ProgramDirectory,
-		ReplicaCount: r.config.ReplicaCount, SwitchNiceIncrement: r.config.SwitchNiceIncrement,
+		ReplicaCount: r.config.ReplicaCount, ReplicaCPUCount: r.config.ReplicaCPUCount, SwitchNiceIncrement: r.config.SwitchNiceIncrement,
 		Machines: r.shard.machines, ShardIndex: r.config.ShardIndex, Board: r.shard.board,
 	}
 	if err := cluster.Remove(config.Directory); err != nil {

@@ -52,7 +52,7 @@ func CheckRequirements(programs ...string) error {
 
 // New returns two connected hosts.
 func New(directory string) (*Testbed, error) {
-	b := &Testbed{Directory: directory, launcher: process.NewLauncher(0)}
+	b := &Testbed{Directory: directory, launcher: process.NewLauncher(process.Scheduling{})}
 	if err := b.createHosts(); err != nil {
 		return nil, errors.Join(err, b.Close())
 	}
