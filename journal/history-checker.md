@@ -43,6 +43,8 @@ A model that had not written them reviewed each change.
 | 62 of the first 200 random schedules violated `isolation`: "no version that its sender may have had allows it". | The check was wrong. It expected a fenced switch to stop sending, but a fence makes the other switches drop, and the receivers were cut off and lacked it. | The fence is judged by the receiver's version only. Tests cover both outcomes. |
 | A generated third-party style workload violated `packet_versions`: a paused switch had a version proposed after the pause. | The lab was wrong. SIGSTOP is asynchronous, and other threads ran for about 40 ms more. Reading the code showed a second gap: a restarted replica's listener is unfiltered for about 2 ms. | The lab waits for the stop. A partition counts as uncertain for 1 s after a replica starts. The first version of this exempted the rest of the partition and trusted any report of a cut-off switch; the review rejected it as weaker than the promise. |
 | Three of eight such workloads violated `isolation` with "altered" packets. | The lab was wrong. A cross-tenant ping had hit the sender's own gateway address, and the gateway's echo reply was recorded as a corrupt delivery. | The lab does not record a gateway's reply. |
+| Sharded `reference` violated `packet_verdicts` on 57 replies. | The check was wrong. It took a flow's first listed delivery as its earliest, but merged shards are not in time order. | It compares the times. |
+| Sharded `reference` violated `isolation`: a port's former host sent for it. | The hosts of one shard share an IP address, and the port had moved within the shard. A receiver checks only the outer IP, because tunnel source ports vary. | In a sharded run the receiver's check accepts any host with that IP. The sender's own version must still have the port. |
 
 Changes without a failure:
 

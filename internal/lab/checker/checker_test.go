@@ -192,6 +192,12 @@ func TestOneVersionPerPacket(t *testing.T) {
 			f.addPacket(10, redClient)
 			f.addDeliveredPacket(20, redServer, redClient, 1)
 		}},
+		{name: "merged shards list deliveries out of order", build: func(f *fixture) {
+			f.addDeliveredPacket(30, redClient, redServer, 1)
+			f.addDeliveredPacket(10, redClient, redServer, 1)
+			f.Injections[1].Flow = 0
+			f.addDeliveredPacket(20, redServer, redClient, 1)
+		}},
 		{name: "a reply uses another tenant's connection", violated: []string{CheckPacketVerdicts}, build: func(f *fixture) {
 			f.addDeliveredPacket(10, blueClient, blueServer, 1)
 			f.addDeliveredPacket(20, redServer, redClient, 1)
@@ -231,7 +237,16 @@ func TestIsolationAndRevocation(t *testing.T) {
 		f.addCommit(100, revoke, clientHost)
 		f.addApplied(9000, 2, history.AppliedDelta, serverHost)
 	}
+	addStaleSender := func(f *fixture, shardCount int) {
+		f.Manifest.ShardCount = shardCount
+		f.addPartition(50, runMilliseconds, clientHost)
+		f.addCommit(100, client.Operation{Type: client.OperationPortMove, Tenant: "red", Name: "client", Host: "idle-host"}, serverHost, idleHost)
+		f.addDeliveredPacket(110, redClient, redServer, 2)
+	}
 	runCases(t, []historyCase{
+		{name: "a port's former host sends for it", violated: isolation, build: func(f *fixture) { addStaleSender(f, 1) }},
+		{name: "the former host is on another machine", violated: isolation, build: func(f *fixture) { addStaleSender(f, 3) }},
+		{name: "the former host has the new host's IP address", build: func(f *fixture) { addStaleSender(f, 2) }},
 		{name: "a packet crosses tenants", violated: isolation, build: func(f *fixture) { f.addDeliveredPacket(10, redClient, blueServer, 1) }},
 		{name: "a packet is altered", violated: isolation, build: func(f *fixture) { f.addDeliveredPacket(10, redClient, redServer, 1).IsCorrupt = true }},
 		{name: "a packet arrives on another host", violated: isolation, build: func(f *fixture) { f.addDeliveredPacket(10, redClient, redServer, 1).Host = idleHost }},

@@ -28,7 +28,8 @@ func (p *packetChecker) checkDelivery(delivery *history.Delivery) {
 	}
 
 	found, exists := p.findPath(delivery.Version, injection.Flow)
-	if !exists || found.destination.ID != delivery.PortID || found.destinationHost != host || found.destination.MAC != delivery.DestinationMAC {
+	if !exists || !p.hasSameTunnelIP(found.sourceHost, int(found.flow.Host)) ||
+		found.destination.ID != delivery.PortID || found.destinationHost != host || found.destination.MAC != delivery.DestinationMAC {
 		addViolation(CheckIsolation, "version %d has no path from that sender to that port and MAC", delivery.Version)
 		return
 	}
@@ -44,9 +45,11 @@ func (p *packetChecker) checkDelivery(delivery *history.Delivery) {
 	}
 
 	// Both ends decide the whole path.
-	senderVersions := p.getPossibleVersions(int(found.flow.Host), transit)
-	if delivery.Version < senderVersions.lowest || delivery.Version > senderVersions.highest {
-		isSent := func(version uint64) bool { return p.hasPath(version, injection.Flow, found) && isPermitted(version) }
+	sent := found
+	sent.sourceHost = int(found.flow.Host)
+	senderVersions := p.getPossibleVersions(sent.sourceHost, transit)
+	if sent != found || delivery.Version < senderVersions.lowest || delivery.Version > senderVersions.highest {
+		isSent := func(version uint64) bool { return p.hasPath(version, injection.Flow, sent) && isPermitted(version) }
 		if !p.log.containsVersion(senderVersions, found.getNetworks(), isSent) {
 			addViolation(CheckIsolation, "no version that its sender may have had, from %d on, allows it", senderVersions.lowest)
 		}
@@ -58,6 +61,13 @@ func (p *packetChecker) checkDelivery(delivery *history.Delivery) {
 			return
 		}
 	}
+}
+
+// hasSameTunnelIP reports whether a receiver cannot tell two hosts apart. The hosts of one shard share
+// their machine's IP address, unless the run has only one shard.
+func (p *packetChecker) hasSameTunnelIP(a, b int) bool {
+	shardCount := p.Manifest.ShardCount
+	return a == b || shardCount > 1 && a%shardCount == b%shardCount
 }
 
 // mayBeTracked reports whether a packet of the reverse connection may have reached the sender of a reply

@@ -91,7 +91,7 @@ func runInParallel(count int, process func(index int)) {
 
 func (p *packetChecker) indexDeliveries() {
 	p.firstDeliveries = map[connectionKey]*history.Delivery{}
-	lastReceivers := make([]uint64, len(p.Flows)) // Spares most deliveries the map lookup.
+	lastIndexed := make([]*history.Delivery, len(p.Flows)) // Spares most deliveries the map lookup.
 	for index := range p.Deliveries {
 		delivery := &p.Deliveries[index]
 		if delivery.Packet == history.UnknownPacket {
@@ -101,8 +101,9 @@ func (p *packetChecker) indexDeliveries() {
 			p.report.DuplicatePacketCount++
 		}
 		p.outcomes[delivery.Packet] = outcomeDelivered
-		if flowIndex := p.Injections[delivery.Packet].Flow; lastReceivers[flowIndex] != delivery.PortID {
-			lastReceivers[flowIndex] = delivery.PortID
+		flowIndex := p.Injections[delivery.Packet].Flow
+		if last := lastIndexed[flowIndex]; last == nil || last.PortID != delivery.PortID || delivery.At < last.At {
+			lastIndexed[flowIndex] = delivery
 			flow := &p.Flows[flowIndex]
 			key := connectionKey{flow.SourcePortID, delivery.PortID, flow.Protocol, flow.SourcePort, flow.DestinationPort}
 			if first := p.firstDeliveries[key]; first == nil || delivery.At < first.At {
@@ -137,32 +138,32 @@ func (p *packetChecker) indexEnforcedVersions() {
 	}
 }
 
-// A path is the way of one flow's packets to one port on one host.
+// A path is the way of one flow's packets between two ports on two hosts.
 type path struct {
-	flow                *history.Flow
-	source, destination *model.Port
-	destinationHost     int
+	flow                        *history.Flow
+	source, destination         *model.Port
+	sourceHost, destinationHost int
 }
 
-// findPath returns the path of a flow at version, ignoring rules. There is none if the sender is not
-// the port that the packet claims, or if the destination is not in the same or a peered network.
+// findPath returns the path of a flow at version, ignoring rules and the host that it was injected on.
+// There is none if its source addresses are not the sending port's, or if the destination is not in the
+// same or a peered network.
 func (p *packetChecker) findPath(version uint64, flowIndex uint32) (found path, exists bool) {
 	flow, source := &p.Flows[flowIndex], p.sources[flowIndex]
 	state := source.GetState(version)
-	if state == nil || state.Host != int(flow.Host) || source.MAC != flow.SourceMAC || source.IP != netip.AddrFrom4(flow.SourceIP) {
+	if state == nil || source.MAC != flow.SourceMAC || source.IP != netip.AddrFrom4(flow.SourceIP) {
 		return path{}, false
 	}
 	destination := source.Network.FindDestination(version, netip.AddrFrom4(flow.DestinationIP))
 	if destination == nil {
 		return path{}, false
 	}
-	return path{flow, source, destination, destination.GetState(version).Host}, true
+	return path{flow, source, destination, state.Host, destination.GetState(version).Host}, true
 }
 
 // isFenced reports whether a receiver at version drops the packets of found. A fenced host still sends.
 func (p *packetChecker) isFenced(version uint64, found path) bool {
-	sender := int(found.flow.Host)
-	return sender != found.destinationHost && p.log.GetHostState(version, sender).Fenced
+	return found.sourceHost != found.destinationHost && p.log.GetHostState(version, found.sourceHost).Fenced
 }
 
 func (p *packetChecker) hasPath(version uint64, flowIndex uint32, expected path) bool {

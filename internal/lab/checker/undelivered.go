@@ -37,7 +37,7 @@ func (p *packetChecker) classifyLoss(injection history.Injection) packetOutcome 
 	sender := int(p.Flows[injection.Flow].Host)
 	version := p.hosts[sender].confirmed.getVersion(transit.Start)
 	found, exists := p.findPath(version, injection.Flow)
-	if !exists || found.source == found.destination {
+	if !exists || found.sourceHost != sender || found.source == found.destination {
 		return outcomeDenied
 	}
 	isTracked := found.flow.IsReply && p.isCertainlyTracked(injection.Flow, found, transit)
