@@ -11,6 +11,7 @@ system, and must not install anything.
 made of network, mount, process and host name namespaces. Shell functions stand in for `dpkg`, `scp` and `systemctl`;
 the last runs the `ExecStart` line of the packaged unit. One TCP connection and a loop of policy changes run through
 the replica replacement and the upgrade. The two packages differ only in their version string.
+The same test passed once with a package of commit fc5b920 upgraded to e859b07, 44 commits later.
 
 ## What the stand-in missed
 

@@ -35,6 +35,11 @@ that is no catch-up figure, but the logs and a profile showed three costs:
 | Handshakes were about 40% of the CPU time of both switches and replicas, and queueing made switches hedge to other replicas. | The hedge delay after an outage is 1.5 s instead of 0.5 s. |
 | Dialing every 150 ms kept 3.6 cores busy during the partition, about 270 µs per attempt. | The interval is 250 ms. |
 
+After all three, in one run each on the same 8 cores, 300 switches caught up within 408 ms. All 2,000 took 2.7 s at
+the median and 5.3 s at most, while the lab took 4.5 s to lift the partitions. That run still had more than three
+resyncs per switch, rebalancing included. A stale answer opens the next stream at once, even after an outage: a
+restarted replica waits only 2 s for the witnesses that those streams carry.
+
 ## Timeout against a standby connection
 
 Commit 83011c9 keeps a TLS connection to a second replica, and has the benchmark (`test/failover`). 600 switches on 8

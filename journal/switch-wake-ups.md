@@ -45,3 +45,4 @@ Those figures are discarded.
 
 With the default `GOGC` the heap grows to 4 MiB before the first collection, and PSS reached 5.2 MiB after 600 deltas.
 The switch sets 50. That costs 0.6 MiB at rest (2.3 to 2.9 MiB), because the collector starts earlier.
+After 600 deltas PSS is 4.4 MiB, with 6 threads.
