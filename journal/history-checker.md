@@ -57,3 +57,12 @@ Changes without a failure:
   larger than what the replicas sent (204 against 102), because a removal carries no entries.
 - Catch-up was reported from the end of the lab's heal. Healing 2,000 hosts took up to 7.7 s on 8 cores, so
   most switches had caught up "before" it and the maximum read 56 ms. It now counts from the start of the heal.
+
+## A failure that changed the product
+
+`disks` at scale 1 on 32 cores kept every promise, but the first commit came 3.6 s after the quorum's return,
+against the profile's limit of 3 s. A restarted replica waits 2 s for witnesses when a voter is missing. That
+wait began only after the log was read, and an election timeout followed. Counting from the process start and
+campaigning at once gave 2.2 s in two of the three restarts, and 3.5 s in the other: Raft ignores a campaign
+while committed membership changes are unapplied, and that log held an earlier rejoin. The first campaign now
+waits for the replay. The limit stayed.

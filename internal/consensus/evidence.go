@@ -28,6 +28,8 @@ type evidence struct {
 type verification struct {
 	// isVerified is false while a restarted engine waits for evidence, without taking part in Raft.
 	isVerified bool
+	// hasCampaigned is set once the engine has scheduled its first campaign.
+	hasCampaigned bool
 	// By name: the peers whose evidence agreed with this log, and those with a call in progress.
 	checkedPeers, calledPeers map[string]bool
 }
@@ -38,9 +40,16 @@ func (e *engine) advanceVerification() {
 	if epoch := e.node.witnesses.getLatest().Epoch; epoch > e.epoch {
 		e.stop(newFencedError(epoch))
 	}
-	if e.isVerified {
-		return
+	e.isVerified = e.isVerified || e.isEvidenceWaitOver()
+	// Raft ignores a campaign while the log's committed membership changes are still being replayed.
+	if e.isVerified && !e.hasCampaigned && (e.leaderID != raft.None || e.applied.Index >= e.state.Commit) {
+		if e.hasCampaigned = true; e.leaderID == raft.None {
+			e.scheduleCampaign()
+		}
 	}
+}
+
+func (e *engine) isEvidenceWaitOver() bool {
 	voters := e.latestMembers.ListVoters()
 	isUnchecked := func(voter Member) bool { return voter.ID != e.id && !e.checkedPeers[voter.Name] }
 	hasAllEvidence := len(voters) > 1 && !slices.ContainsFunc(voters, isUnchecked)
@@ -48,9 +57,7 @@ func (e *engine) advanceVerification() {
 	// the timeout is counted in ticks.
 	timeout := e.node.config.WitnessTimeout
 	hasExpired := time.Since(e.node.startTime) >= timeout && time.Duration(e.tickCount)*tickInterval >= timeout/2
-	if e.isVerified = hasAllEvidence || hasExpired; e.isVerified {
-		e.scheduleCampaign()
-	}
+	return hasAllEvidence || hasExpired
 }
 
 // requestEvidence calls the unchecked peers. Without a quorum it calls all of them, which is how a
