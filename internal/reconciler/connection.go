@@ -1,14 +1,12 @@
 package reconciler
 
 import (
-	"errors"
 	"net"
-	"os"
 	"sync"
 	"syscall"
 	"time"
 
-	"golang.org/x/sys/unix"
+	"norvale.example/fabric/internal/rawio"
 )
 
 // A queuedConnection is a TCP connection whose Write never blocks. What the socket does not take
@@ -23,8 +21,12 @@ type queuedConnection struct {
 }
 
 func newQueuedConnection(tcp *net.TCPConn) (*queuedConnection, error) {
+	wrapped, err := rawio.WrapSocket(tcp)
+	if err != nil {
+		return nil, err
+	}
 	raw, err := tcp.SyscallConn()
-	return &queuedConnection{Conn: tcp, raw: raw}, err
+	return &queuedConnection{Conn: wrapped, raw: raw}, err
 }
 
 func (c *queuedConnection) Write(data []byte) (int, error) {
@@ -33,7 +35,7 @@ func (c *queuedConnection) Write(data []byte) (int, error) {
 	writtenCount := 0
 	if !c.isDraining {
 		var err error
-		if writtenCount, err = c.tryWrite(data); err != nil || writtenCount == len(data) {
+		if writtenCount, err = rawio.TryWrite(c.raw, data); err != nil || writtenCount == len(data) {
 			return writtenCount, err
 		}
 		c.isDraining = true
@@ -41,14 +43,6 @@ func (c *queuedConnection) Write(data []byte) (int, error) {
 	}
 	c.queued = append(c.queued, data[writtenCount:]...)
 	return len(data), nil
-}
-
-func (c *queuedConnection) tryWrite(data []byte) (writtenCount int, err error) {
-	controlErr := c.raw.Control(func(descriptor uintptr) { writtenCount, err = unix.Write(int(descriptor), data) })
-	if errors.Is(err, unix.EAGAIN) || errors.Is(err, unix.EINTR) {
-		err = nil
-	}
-	return max(writtenCount, 0), errors.Join(controlErr, os.NewSyscallError("write", err))
 }
 
 // drainQueue closes the connection if the switch does not read the queued bytes in time.

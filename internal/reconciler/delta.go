@@ -4,47 +4,67 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"norvale.example/fabric/internal/enforcement"
 	"norvale.example/fabric/internal/protocol"
 )
 
-// maxRetainedBufferSize is the largest buffer that a sender keeps between deltas.
+// maxRetainedBufferSize is the largest buffer that is reused for another delta.
 const maxRetainedBufferSize = 64 << 10
 
 // errIncompatible means that the switch and the replica cannot use each other's messages.
 var errIncompatible = errors.New("incompatible switch")
 
+// An outgoingDelta is a delta that has left a session's queue, in reusable buffers.
+type outgoingDelta struct {
+	session *session
+	delta   protocol.Delta
+	message protocol.ReplicaMessage
+	frame   []byte
+}
+
+var outgoingDeltas = sync.Pool{New: func() any { return new(outgoingDelta) }}
+
 func (r *Reconciler) runSender(ctx context.Context) {
-	var delta protocol.Delta
-	var frame []byte
-	message := protocol.ReplicaMessage{Delta: &delta}
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case <-r.scheduler.signal:
 		}
-		for s := r.buildNextDelta(&delta); s != nil; s = r.buildNextDelta(&delta) {
-			r.metrics.deltas.Inc()
-			r.metrics.deltaBytes.Add(float64(len(delta.Updates)))
-			if frame = s.sendFromBuffer(frame, &message); cap(frame) > maxRetainedBufferSize {
-				frame, delta.Updates = nil, nil
+		for {
+			r.mutex.Lock()
+			outgoing := r.takeNextDelta(time.Now())
+			r.mutex.Unlock()
+			if outgoing == nil {
+				break
 			}
+			r.sendDelta(outgoing)
 		}
 	}
 }
 
-// buildNextDelta moves the queue of the next scheduled session into delta.
-func (r *Reconciler) buildNextDelta(delta *protocol.Delta) *session {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	now := time.Now()
+func (r *Reconciler) sendDelta(outgoing *outgoingDelta) {
+	r.metrics.deltas.Inc()
+	r.metrics.deltaBytes.Add(float64(len(outgoing.delta.Updates)))
+	outgoing.message.Delta = &outgoing.delta
+	outgoing.frame = outgoing.session.sendFromBuffer(outgoing.frame, &outgoing.message)
+	if cap(outgoing.frame) <= maxRetainedBufferSize {
+		outgoingDeltas.Put(outgoing)
+	}
+}
+
+// takeNextDelta empties the queue of the next scheduled session, if any. The caller holds r.mutex.
+func (r *Reconciler) takeNextDelta(now time.Time) *outgoingDelta {
 	s := r.scheduler.takeNext(now)
 	if s == nil {
 		return nil
 	}
+	outgoing := outgoingDeltas.Get().(*outgoingDelta)
+	outgoing.session = s
+	delta := &outgoing.delta
 	delta.BaseVersion, delta.Version, delta.Witness = s.sentVersion, r.version, r.witness
 	delta.DigestHigh, delta.DigestLow = s.targetDigest.High, s.targetDigest.Low
 	delta.Updates = delta.Updates[:0]
@@ -54,13 +74,25 @@ func (r *Reconciler) buildNextDelta(delta *protocol.Delta) *session {
 	clear(s.queue)
 	s.queue, s.queueSize = s.queue[:0], 0
 	s.sentVersion, s.sentTime, s.isAwaitingAcknowledgment = r.version, now, true
-	return s
+	return outgoing
 }
 
 func (r *Reconciler) handleAcknowledgment(s *session, acknowledgment *protocol.Acknowledgment) error {
 	r.metrics.acknowledgments.Inc()
+	now := time.Now()
 	r.mutex.Lock()
-	defer r.mutex.Unlock()
+	err := r.recordAcknowledgment(s, acknowledgment, now)
+	// Filling the freed slot from this goroutine saves waking a sender.
+	outgoing := r.takeNextDelta(now)
+	r.scheduler.wakeSender(now)
+	r.mutex.Unlock()
+	if outgoing != nil {
+		r.sendDelta(outgoing)
+	}
+	return err
+}
+
+func (r *Reconciler) recordAcknowledgment(s *session, acknowledgment *protocol.Acknowledgment, now time.Time) error {
 	switch {
 	case r.attached[s.host.ID] != s:
 		return context.Cause(s.ctx)
@@ -75,8 +107,6 @@ func (r *Reconciler) handleAcknowledgment(s *session, acknowledgment *protocol.A
 		r.config.Tracker.RecordAcknowledgment(s.host.ID, acknowledgment.Version)
 	}
 	s.isAwaitingAcknowledgment = false
-	now := time.Now()
 	r.scheduler.completeDelta(s, now)
-	r.scheduler.wakeSender(now)
 	return nil
 }
