@@ -48,6 +48,8 @@ The machine's load average was between 50 and 450. The client measures its own s
 fdatasync. Eight scenario runs missed a catch-up bound or lost their quorum while that probe was stalled too.
 Seven passed when repeated with the same seed, and the eighth has a fixed schedule and passed too. Starvation
 is an inference: four separate clusters failed in the same minute, and replicas' TLS handshakes failed.
+The first run also measured a catch-up of 8.7 s and writes of 4.8 and 7.3 s, with the probe stalled for half of
+each or more.
 
 At raised priority, with 12 hosts, in one run:
 
