@@ -30,7 +30,7 @@ func main() {
 	var o options
 	command := &cobra.Command{Use: "benchmark-datapath", Args: cobra.NoArgs}
 	command.Flags().StringVar(&o.programDirectory, "program-directory", "bin", "directory of fabric-controller and fabric-switch")
-	command.Flags().DurationVar(&o.duration, "duration", 2*time.Second, "length of one trial, in whole seconds")
+	command.Flags().DurationVar(&o.duration, "duration", time.Second, "length of one trial, in whole seconds")
 	command.Flags().StringSliceVar(&o.systemNames, "systems", []string{fabricName, ovsName, kernelName}, "systems to measure")
 	command.Flags().BoolVar(&o.segmentUnderlay, "segment-underlay", false, "segment in software, so that only 1,500-byte packets cross the underlay")
 	command.Flags().IntVar(&o.workerCount, "workers", 1, "forwarding threads of each fabric switch")
@@ -39,8 +39,8 @@ func main() {
 }
 
 func runBenchmark(ctx context.Context, o *options) (err error) {
-	if err := testbed.CheckRequirements("ovs-vswitchd", "iperf3", "ethtool", "taskset", "sysctl"); err != nil {
-		return fmt.Errorf("%w (run as root, after `apt-get install openvswitch-switch iperf3 ethtool iproute2 procps`)", err)
+	if err := testbed.CheckRequirements("ovs-vswitchd", "iperf3", "ethtool", "taskset", "sysctl", "ping"); err != nil {
+		return fmt.Errorf("%w (run as root, after `apt-get install openvswitch-switch iperf3 ethtool iproute2 iputils-ping procps`)", err)
 	}
 	if o.duration < time.Second || o.duration%time.Second != 0 {
 		return fmt.Errorf("--duration is %v, expected whole seconds", o.duration)

@@ -12,8 +12,8 @@ import (
 )
 
 const (
-	trialCount          = 3
-	changeTrialCount    = 7
+	trialCount          = 5
+	changeTrialCount    = 15
 	packetRateFlowCount = 10_000
 	cachedFlowCount     = 100_000
 	// revocationRate revisits each flow within Open vSwitch's idle timeout of 10 s.
