@@ -15,6 +15,7 @@ const restoreTimeout = time.Minute
 // SnapshotOptions configure DownloadSnapshot.
 type SnapshotOptions struct {
 	// Stale accepts the state of a replica that has no quorum. It may lack the latest versions.
+	// The client must run on that replica's machine.
 	Stale bool
 }
 

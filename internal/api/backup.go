@@ -9,7 +9,10 @@ import (
 	"norvale.example/fabric/internal/wallclock"
 )
 
-var staleParameter = parameter{"stale", "boolean", "Accept the state of a replica that has no quorum. It may lack the latest versions."}
+var staleParameter = parameter{
+	"stale", "boolean",
+	"Accept the state of a replica that has no quorum. It may lack the latest versions. Only for clients on the replica's machine.",
+}
 
 func (s *server) listBackupRoutes() []route {
 	return []route{{
@@ -32,6 +35,10 @@ func (s *server) serveSnapshot(r *request) error {
 	isStale, err := r.getBoolean(staleParameter)
 	if err != nil {
 		return err
+	}
+	// A backup holds the CA's key, and a replica without a quorum cannot know whether the token was revoked.
+	if isStale && !r.isFromLocalMachine() {
+		return newProblem(intent.CodeForbidden, "stale=true is served only to clients on the replica's machine, but the request came from %s", r.RemoteAddr)
 	}
 	// A replica that has a quorum always uses it, so stale cannot bypass a token's revocation there.
 	if !isStale || s.Replica.Consensus().GetStatus().HasQuorum {

@@ -2,7 +2,9 @@ package api
 
 import (
 	"cmp"
+	"net"
 	"net/http"
+	"net/netip"
 	"net/url"
 	"slices"
 	"strconv"
@@ -26,6 +28,13 @@ type request struct {
 
 func (r *request) isFromTenant() bool {
 	return r.actor.Role == client.RoleTenant
+}
+
+// isFromLocalMachine reports whether the connection's remote IP is a loopback address or equals its local IP.
+func (r *request) isFromLocalMachine() bool {
+	remote, err := netip.ParseAddrPort(r.RemoteAddr)
+	local, isTCP := r.Context().Value(http.LocalAddrContextKey).(*net.TCPAddr)
+	return err == nil && isTCP && (remote.Addr().IsLoopback() || remote.Addr() == local.AddrPort().Addr().Unmap())
 }
 
 // parseQuery rejects parameters that the route does not declare, so that a misspelled dry_run cannot commit.

@@ -21,7 +21,7 @@ func (a *application) newSnapshotCommand() *cobra.Command {
 		func(i *invocation) (backup.Manifest, error) {
 			return backup.Save(i.arguments[0], func(file io.Writer) error { return i.client.DownloadSnapshot(i.ctx, file, options) })
 		}, printManifest)
-	save.Flags().BoolVar(&options.Stale, "stale", false, "accept the state of a replica without a quorum, which may lack the latest versions")
+	save.Flags().BoolVar(&options.Stale, "stale", false, "on a replica's machine: accept its state without a quorum, which may lack the latest versions")
 	verify := newReadCommand(a, "verify FILE", "Check a backup without contacting a cluster",
 		func(i *invocation) (backup.Manifest, error) {
 			archive, err := backup.Read(i.arguments[0])
