@@ -6,11 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"net/netip"
-	"os"
 	"path/filepath"
-
-	"github.com/go-json-experiment/json"
-	"github.com/go-json-experiment/json/jsontext"
 
 	"norvale.example/fabric/internal/consensus"
 	"norvale.example/fabric/internal/durable"
@@ -53,30 +49,18 @@ type Settings struct {
 }
 
 func loadSettings(directory string) (Settings, error) {
-	path := filepath.Join(directory, SettingsFileName)
-	content, err := os.ReadFile(path)
+	settings, err := durable.ReadJSON[Settings](filepath.Join(directory, SettingsFileName), settingsFormatVersion)
 	if errors.Is(err, fs.ErrNotExist) {
 		return Settings{}, fmt.Errorf("data directory %q has no %s: run `fabric-controller init` or `fabric-controller join` first", directory, SettingsFileName)
 	} else if err != nil {
 		return Settings{}, err
-	}
-	var settings Settings
-	if err := json.Unmarshal(content, &settings); err != nil {
-		return Settings{}, fmt.Errorf("parse %s: %w", path, err)
-	}
-	if settings.FormatVersion != settingsFormatVersion {
-		return Settings{}, fmt.Errorf("%s has format_version %d, expected %d", path, settings.FormatVersion, settingsFormatVersion)
 	}
 	return settings, settings.validate()
 }
 
 func (s Settings) save(directory string) error {
 	s.FormatVersion = settingsFormatVersion
-	content, err := json.Marshal(s, jsontext.WithIndent("  "))
-	if err != nil {
-		return err
-	}
-	return durable.WriteFile(filepath.Join(directory, SettingsFileName), append(content, '\n'), 0o644)
+	return durable.WriteJSON(filepath.Join(directory, SettingsFileName), s, 0o644)
 }
 
 func (s Settings) validate() error {

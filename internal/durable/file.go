@@ -1,5 +1,3 @@
-// Package durable provides the file operations that the replica log and the switch's table store
-// share: synchronization, atomic replacement, directory locking and detection of restored copies.
 package durable
 
 import (

@@ -6,7 +6,7 @@ import (
 	"path/filepath"
 	"slices"
 
-	"github.com/google/renameio/v2"
+	"norvale.example/fabric/internal/durable"
 )
 
 // The files in a credentials directory.
@@ -61,5 +61,5 @@ func writeFile(directory, name string, content []byte, mode os.FileMode) error {
 	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return err
 	}
-	return renameio.WriteFile(filepath.Join(directory, name), content, mode)
+	return durable.WriteFile(filepath.Join(directory, name), content, mode)
 }

@@ -1,9 +1,7 @@
 package vswitch
 
 import (
-	"encoding/json"
 	"errors"
-	"fmt"
 	"log/slog"
 	"net/netip"
 	"os"
@@ -28,31 +26,16 @@ type addressFile struct {
 
 // readAddressFile returns the zero value if directory has no address file.
 func readAddressFile(directory string) (addressFile, error) {
-	var file addressFile
-	path := filepath.Join(directory, addressFileName)
-	content, err := os.ReadFile(path)
-	if err == nil {
-		err = json.Unmarshal(content, &file)
-	}
-	switch {
-	case errors.Is(err, os.ErrNotExist):
+	file, err := durable.ReadJSON[addressFile](filepath.Join(directory, addressFileName), addressFileFormatVersion)
+	if errors.Is(err, os.ErrNotExist) {
 		return addressFile{}, nil
-	case err != nil:
-		return addressFile{}, fmt.Errorf("read %s: %w", path, err)
-	case file.FormatVersion != addressFileFormatVersion:
-		return addressFile{}, fmt.Errorf("read %s: format_version=%d, expected %d", path, file.FormatVersion, addressFileFormatVersion)
-	default:
-		return file, nil
 	}
+	return file, err
 }
 
 func writeAddressFile(directory string, file addressFile) error {
 	file.FormatVersion = addressFileFormatVersion
-	content, err := json.MarshalIndent(file, "", "  ")
-	if err != nil {
-		return err
-	}
-	return durable.WriteFile(filepath.Join(directory, addressFileName), append(content, '\n'), 0o644)
+	return durable.WriteJSON(filepath.Join(directory, addressFileName), file, 0o644)
 }
 
 // A memberList remembers replicas that joined after the switch was configured,
