@@ -6,13 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"syscall"
 	"time"
-
-	"golang.org/x/sys/unix"
 
 	"norvale.example/fabric/internal/framing"
 	"norvale.example/fabric/internal/pki"
+	"norvale.example/fabric/internal/sockopt"
 )
 
 const (
@@ -78,7 +76,7 @@ func authenticatePeer(ctx context.Context, stream *tls.Conn) (*connection, error
 
 // dialPeer connects to address and sends the header. An empty expectedName accepts any replica.
 func (t *Transport) dialPeer(ctx context.Context, expectedName, address string, kind Kind) (*connection, error) {
-	dialer := net.Dialer{Timeout: dialTimeout, Control: setRetransmissionTimeout}
+	dialer := net.Dialer{Timeout: dialTimeout, Control: sockopt.NewUserTimeoutControl(retransmissionTimeout)}
 	if local := t.config.Listener.Addr().(*net.TCPAddr); !local.IP.IsUnspecified() {
 		dialer.LocalAddr = &net.TCPAddr{IP: local.IP}
 	}
@@ -111,12 +109,4 @@ func (c *connection) readHeader() (kind Kind, address string, err error) {
 		return 0, "", fmt.Errorf("header of replica %q has format version %d and size %d, expected version %d", c.peerName, version, len(header), formatVersion)
 	}
 	return Kind(header[0]), string(header[1:]), nil
-}
-
-func setRetransmissionTimeout(_, _ string, socket syscall.RawConn) error {
-	var optionErr error
-	err := socket.Control(func(descriptor uintptr) {
-		optionErr = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(retransmissionTimeout.Milliseconds()))
-	})
-	return errors.Join(err, optionErr)
 }

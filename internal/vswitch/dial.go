@@ -3,16 +3,13 @@ package vswitch
 import (
 	"context"
 	"crypto/tls"
-	"errors"
 	"net"
 	"net/netip"
-	"syscall"
 	"time"
-
-	"golang.org/x/sys/unix"
 
 	"norvale.example/fabric/internal/pki"
 	"norvale.example/fabric/internal/rawio"
+	"norvale.example/fabric/internal/sockopt"
 )
 
 // unreachableTimeout closes a connection whose data or keepalive probes get no
@@ -20,19 +17,12 @@ import (
 // overloaded replica, whose kernel still answers.
 const unreachableTimeout = 4 * time.Second
 
-func setUnreachableTimeout(_, _ string, socket syscall.RawConn) (err error) {
-	controlErr := socket.Control(func(fd uintptr) {
-		err = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(unreachableTimeout.Milliseconds()))
-	})
-	return errors.Join(controlErr, err)
-}
-
 // newDialer returns agent.Config.Dial. Replicas accept a host only from its registered tunnelIP.
 func newDialer(tunnelIP netip.Addr, credentials *pki.Credentials) func(context.Context, string) (net.Conn, error) {
 	dialer := net.Dialer{
 		LocalAddr:       &net.TCPAddr{IP: tunnelIP.AsSlice()},
 		KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: unreachableTimeout / 2, Interval: time.Second},
-		Control:         setUnreachableTimeout,
+		Control:         sockopt.NewUserTimeoutControl(unreachableTimeout),
 	}
 	tlsConfig := credentials.NewClientConfig()
 	return func(ctx context.Context, address string) (net.Conn, error) {
