@@ -16,6 +16,7 @@ import (
 	"norvale.example/fabric/client"
 	"norvale.example/fabric/internal/lab/cluster"
 	"norvale.example/fabric/internal/lab/clustertest"
+	"norvale.example/fabric/internal/percentile"
 	"norvale.example/fabric/internal/testutil"
 )
 
@@ -122,8 +123,8 @@ func BenchmarkLightTenantsUnderOverload(b *testing.B) {
 		latencies = append(latencies, time.Since(startTime).Seconds()*1000)
 	}
 	slices.Sort(latencies)
-	b.ReportMetric(latencies[len(latencies)/2], "p50-ms")
-	b.ReportMetric(latencies[len(latencies)*99/100], "p99-ms")
+	b.ReportMetric(percentile.Get(latencies, 0.5), "p50-ms")
+	b.ReportMetric(percentile.Get(latencies, 0.99), "p99-ms")
 	b.ReportMetric(float64(heavyCount.Load()-startCount)/b.Elapsed().Seconds(), "heavy-transactions/s")
 	stopSenders()
 	require.ErrorIs(b, senders.Wait(), context.Canceled)

@@ -11,6 +11,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"norvale.example/fabric/internal/percentile"
 )
 
 type discardingMachine struct{}
@@ -54,8 +56,8 @@ func BenchmarkCommit(b *testing.B) {
 			b.ReportMetric(float64((getCPUTime(b)-startCPUTime).Microseconds())/float64(len(latencies)), "cpu-µs/op")
 			b.ReportMetric(float64(failureCount), "failures")
 			slices.Sort(latencies)
-			b.ReportMetric(float64(latencies[len(latencies)/2].Microseconds()), "p50-µs")
-			b.ReportMetric(float64(latencies[len(latencies)*99/100].Microseconds()), "p99-µs")
+			b.ReportMetric(float64(percentile.Get(latencies, 0.5).Microseconds()), "p50-µs")
+			b.ReportMetric(float64(percentile.Get(latencies, 0.99).Microseconds()), "p99-µs")
 			b.ReportMetric(float64(latencies[len(latencies)-1].Microseconds()), "max-µs")
 		})
 	}

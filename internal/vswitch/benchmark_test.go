@@ -15,6 +15,7 @@ import (
 	"norvale.example/fabric/internal/flowtable"
 	"norvale.example/fabric/internal/flowtable/flowtabletest"
 	"norvale.example/fabric/internal/framing"
+	"norvale.example/fabric/internal/percentile"
 	"norvale.example/fabric/internal/protocol"
 	"norvale.example/fabric/internal/testutil"
 )
@@ -129,6 +130,6 @@ func BenchmarkColdSwitches(b *testing.B) {
 	meter.reportUsage(b, "delta", deltaCount)
 	reportFootprint(b, meter.processes[0], "after-deltas")
 	slices.Sort(latencies)
-	b.ReportMetric(float64(latencies[len(latencies)/2].Microseconds()), "p50-µs")
-	b.ReportMetric(float64(latencies[len(latencies)*99/100].Microseconds()), "p99-µs")
+	b.ReportMetric(float64(percentile.Get(latencies, 0.5).Microseconds()), "p50-µs")
+	b.ReportMetric(float64(percentile.Get(latencies, 0.99).Microseconds()), "p99-µs")
 }

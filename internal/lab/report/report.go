@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -13,6 +12,7 @@ import (
 	"time"
 
 	"norvale.example/fabric/internal/lab/workload"
+	"norvale.example/fabric/internal/percentile"
 )
 
 // FormatVersion is the version of report.json.
@@ -157,7 +157,7 @@ func NewDistribution(samples []time.Duration) Distribution {
 	}
 	slices.Sort(samples)
 	getPercentile := func(share float64) milliseconds {
-		return workload.ToMilliseconds(samples[int(math.Ceil(share*float64(len(samples))))-1])
+		return workload.ToMilliseconds(percentile.Get(samples, share))
 	}
 	return Distribution{len(samples), getPercentile(0.5), getPercentile(0.9), getPercentile(0.99), getPercentile(0.999), getPercentile(1)}
 }
