@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net/http"
 	"reflect"
 	"slices"
 	"strconv"
@@ -17,12 +16,6 @@ import (
 
 	"norvale.example/fabric/client"
 	"norvale.example/fabric/internal/intent"
-)
-
-const (
-	contentTypeJSON    = "application/json"
-	contentTypeProblem = "application/problem+json"
-	contentTypeNDJSON  = "application/x-ndjson"
 )
 
 // decodeBody decodes the request body into destination, within the actor's size and memory limits.
@@ -133,24 +126,4 @@ func newBodyProblem(pointer jsontext.Pointer, message string) *client.Problem {
 		problem.Detail = fmt.Sprintf("operation %d: %s", *operationIndex, problem.Detail)
 	}
 	return problem
-}
-
-// encodeJSON replaces invalid UTF-8, which an error message can quote from a path or a header.
-func encodeJSON(value any) ([]byte, error) {
-	body, err := json.Marshal(value, jsontext.AllowInvalidUTF8(true))
-	return append(body, '\n'), err
-}
-
-func setContentType(writer http.ResponseWriter, contentType string) {
-	header := writer.Header()
-	header["Content-Type"] = []string{contentType}
-	header["X-Content-Type-Options"] = []string{"nosniff"}
-	header["Cache-Control"] = []string{"no-store"}
-}
-
-func writeBody(writer http.ResponseWriter, status int, contentType string, body []byte) {
-	setContentType(writer, contentType)
-	writer.Header()["Content-Length"] = []string{strconv.Itoa(len(body))}
-	writer.WriteHeader(status)
-	_, _ = writer.Write(body) // This fails only if the client has disconnected.
 }

@@ -1,8 +1,6 @@
 package cli
 
 import (
-	"slices"
-
 	"github.com/spf13/cobra"
 
 	"norvale.example/fabric/client"
@@ -22,17 +20,6 @@ var portTable = table[client.Port]{"NAME ID VERSION NETWORK HOST MAC ADDRESSES G
 var groupTable = table[client.Group]{"NAME NETWORK PORTS", func(group client.Group) []any {
 	return []any{group.Name, group.Network, group.PortCount}
 }}
-
-// newNetworkListCommand returns a list command with the flag --network.
-func (t table[Row]) newNetworkListCommand(a *application, short string, list func(*invocation) ([]Row, error), getNetwork func(Row) string) *cobra.Command {
-	var network string
-	command := t.newListCommand(a, "list", short, func(i *invocation) ([]Row, error) {
-		rows, err := list(i)
-		return slices.DeleteFunc(rows, func(row Row) bool { return network != "" && getNetwork(row) != network }), err
-	})
-	command.Flags().StringVar(&network, "network", "", "list only the network with this `name`")
-	return command
-}
 
 func (a *application) newPortCommand() *cobra.Command {
 	return newParentCommand("port", "Manage a tenant's ports",

@@ -260,3 +260,8 @@ func (e *engine) waitForWork(wake <-chan struct{}) bool {
 	}
 	return e.ctx.Err() == nil
 }
+
+// newRaftLogger logs the library's messages at debug level. The engine logs the events of interest.
+func newRaftLogger(logger *slog.Logger) raft.Logger {
+	return &raft.DefaultLogger{Logger: slog.NewLogLogger(logger.Handler(), slog.LevelDebug)}
+}

@@ -1,12 +1,10 @@
 package consensus
 
 import (
-	"log/slog"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
-	"go.etcd.io/raft/v3"
 )
 
 type metrics struct {
@@ -52,9 +50,4 @@ func newMetrics(n *Node) *metrics {
 
 func observeDuration(histogram prometheus.Histogram, startTime time.Time) {
 	histogram.Observe(time.Since(startTime).Seconds())
-}
-
-// newRaftLogger logs the library's messages at debug level. The engine logs the events of interest.
-func newRaftLogger(logger *slog.Logger) raft.Logger {
-	return &raft.DefaultLogger{Logger: slog.NewLogLogger(logger.Handler(), slog.LevelDebug)}
 }

@@ -162,22 +162,3 @@ func decodeScalar(node *yaml.Node, target reflect.Value) error {
 	}
 	return nil
 }
-
-// A FieldChange is one field of a Change. Old or New is empty if the field is absent.
-type FieldChange struct {
-	Field string `json:"field"`
-	Old   string `json:"old,omitempty"`
-	New   string `json:"new,omitempty"`
-}
-
-// compareFields lists the differences between two normalized resources.
-func compareFields[Resource any](current, desired *Resource) (changes []FieldChange) {
-	currentValue, desiredValue := reflect.ValueOf(current).Elem(), reflect.ValueOf(desired).Elem()
-	for _, known := range schemas[currentValue.Type()] {
-		change := FieldChange{known.name, formatField(currentValue.FieldByIndex(known.index)), formatField(desiredValue.FieldByIndex(known.index))}
-		if change.Old != change.New {
-			changes = append(changes, change)
-		}
-	}
-	return changes
-}

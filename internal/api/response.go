@@ -1,0 +1,35 @@
+package api
+
+import (
+	"net/http"
+	"strconv"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+)
+
+const (
+	contentTypeJSON    = "application/json"
+	contentTypeProblem = "application/problem+json"
+	contentTypeNDJSON  = "application/x-ndjson"
+)
+
+// encodeJSON replaces invalid UTF-8, which an error message can quote from a path or a header.
+func encodeJSON(value any) ([]byte, error) {
+	body, err := json.Marshal(value, jsontext.AllowInvalidUTF8(true))
+	return append(body, '\n'), err
+}
+
+func setContentType(writer http.ResponseWriter, contentType string) {
+	header := writer.Header()
+	header["Content-Type"] = []string{contentType}
+	header["X-Content-Type-Options"] = []string{"nosniff"}
+	header["Cache-Control"] = []string{"no-store"}
+}
+
+func writeBody(writer http.ResponseWriter, status int, contentType string, body []byte) {
+	setContentType(writer, contentType)
+	writer.Header()["Content-Length"] = []string{strconv.Itoa(len(body))}
+	writer.WriteHeader(status)
+	_, _ = writer.Write(body) // This fails only if the client has disconnected.
+}

@@ -1,0 +1,7 @@
+// Package pki implements the cluster certificate authority and the TLS credentials of nodes.
+//
+// Invariants:
+//   - The authority alone decides a certificate's identity; a signing request contributes only
+//     its public key.
+//   - Only replica certificates are valid for server authentication.
+package pki
