@@ -9,6 +9,8 @@ import (
 	"os"
 	"slices"
 	"time"
+
+	"norvale.example/fabric/internal/percentile"
 )
 
 func main() {
@@ -48,6 +50,6 @@ func measureLimits(parent string, processCount int) error {
 
 func formatPercentiles(latencies []time.Duration) string {
 	slices.Sort(latencies)
-	getPercentile := func(percent int) float64 { return latencies[len(latencies)*percent/100].Seconds() * 1000 }
-	return fmt.Sprintf("p50_ms=%.2f p99_ms=%.2f", getPercentile(50), getPercentile(99))
+	getPercentile := func(fraction float64) float64 { return percentile.Get(latencies, fraction).Seconds() * 1000 }
+	return fmt.Sprintf("p50_ms=%.2f p99_ms=%.2f", getPercentile(0.5), getPercentile(0.99))
 }
