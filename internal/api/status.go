@@ -44,8 +44,7 @@ func (s *server) getLocalStatus() client.Status {
 		status.Version, status.FeatureLevel = state.Version(), state.FeatureLevel()
 		status.HostCount, status.TenantCount, status.NetworkCount = counts.Hosts, counts.Tenants, counts.Networks
 		status.PortCount, status.RuleCount, status.PeeringCount = counts.Ports, counts.Rules, counts.Peerings
-		restore, restored := state.GetLastRestore()
-		status.RestoreHeld = restored && !restore.Confirmed
+		status.RestoreHeld = state.IsRestoreHeld()
 	})
 	return status
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"norvale.example/fabric/client"
+	"norvale.example/fabric/internal/percentile"
 )
 
 const (
@@ -44,8 +45,8 @@ func (t *Tracker) takeLatencySample() {
 	sample := client.LatencySample{Time: time.Now(), ChangeCount: len(latencies)}
 	if len(latencies) > 0 {
 		slices.Sort(latencies)
-		getPercentile := func(percent int) float64 { return latencies[(len(latencies)*percent-1)/100].Seconds() * 1000 }
-		sample.P50Milliseconds, sample.P99Milliseconds, sample.MaxMilliseconds = getPercentile(50), getPercentile(99), getPercentile(100)
+		getPercentile := func(fraction float64) float64 { return percentile.Get(latencies, fraction).Seconds() * 1000 }
+		sample.P50Milliseconds, sample.P99Milliseconds, sample.MaxMilliseconds = getPercentile(0.5), getPercentile(0.99), getPercentile(1)
 	}
 
 	t.mutex.Lock()

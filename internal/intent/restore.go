@@ -40,6 +40,12 @@ func (s *State) GetLastRestore() (Restore, bool) {
 	return Restore{}, false
 }
 
+// IsRestoreHeld reports whether a restore awaits its confirmation.
+func (s *State) IsRestoreHeld() bool {
+	restore, exists := s.GetLastRestore()
+	return exists && !restore.Confirmed
+}
+
 func (s *State) checkVersionExists(version uint64) *Error {
 	if version > s.Version() {
 		return newVersionNotFoundError(version)
@@ -58,7 +64,7 @@ func newVersionNotFoundError(version uint64) *Error {
 }
 
 func (t *transaction) confirmRestore(*client.Operation) *Error {
-	if restore, exists := t.GetLastRestore(); !exists || restore.Confirmed {
+	if !t.IsRestoreHeld() {
 		return newError(CodeStateConflict, "", "no restore is waiting for confirmation")
 	}
 	t.metadata.Restores = slices.Clone(t.metadata.Restores)

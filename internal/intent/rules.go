@@ -12,6 +12,9 @@ var (
 	protocolNames   = map[uint8]string{1: client.ProtocolICMP, 6: client.ProtocolTCP, 17: client.ProtocolUDP}
 )
 
+// GetProtocolNumber returns the IP protocol number of a name that rules accept, or 0 for any other name.
+func GetProtocolNumber(name string) uint8 { return protocolNumbers[name] }
+
 // writeRule names two networks if the rule moves from one to another.
 func (t *transaction) writeRule(previous, next *Rule) {
 	writeRecord(t, (*State).replaceRule, previous, next)

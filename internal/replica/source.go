@@ -23,7 +23,7 @@ func (s targetSource) ReadTarget(hostID uint64, read func(reconciler.Target) err
 		Witness:       s.witness,
 		Segments:      s.compiler.ListSegments(hostID),
 		TunnelAddress: getTunnelAddress(s.state, hostID),
-		IsHeld:        isRestoreHeld(s.state),
+		IsHeld:        s.state.IsRestoreHeld(),
 	})
 }
 

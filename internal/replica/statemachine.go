@@ -28,7 +28,7 @@ func (m stateMachine) Apply(entries []consensus.Entry) {
 	var lastPosition consensus.Position
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	wasHeld := isRestoreHeld(m.state)
+	wasHeld := m.state.IsRestoreHeld()
 	for i, command := range commands {
 		result, err := m.state.Apply(command)
 		if entries[i].Result = result.Version; err != nil {
@@ -42,7 +42,7 @@ func (m stateMachine) Apply(entries []consensus.Entry) {
 		m.announceVersion(lastPosition)
 		m.reconciler.Publish(changes, m.witness)
 	}
-	if wasHeld && !isRestoreHeld(m.state) {
+	if wasHeld && !m.state.IsRestoreHeld() {
 		m.reconciler.ResyncAll(errRestoreReleased)
 	}
 }
@@ -134,9 +134,4 @@ func listSegmentHolders(state *intent.State) (hostIDs []uint64) {
 		}
 	}
 	return hostIDs
-}
-
-func isRestoreHeld(state *intent.State) bool {
-	restore, exists := state.GetLastRestore()
-	return exists && !restore.Confirmed
 }

@@ -6,7 +6,6 @@ import (
 	"net/netip"
 	"strings"
 	"sync"
-	"syscall"
 
 	"norvale.example/fabric/client"
 	"norvale.example/fabric/internal/flowtable"
@@ -19,8 +18,6 @@ const (
 	reasonUnboundPort = "unbound_port"
 	reasonUnreachable = "host_unreachable"
 )
-
-var protocolNumbers = map[string]uint8{"icmp": syscall.IPPROTO_ICMP, "tcp": syscall.IPPROTO_TCP, "udp": syscall.IPPROTO_UDP}
 
 // A tracedFlow is a packet and the part of the desired state that decides it.
 type tracedFlow struct {
@@ -69,7 +66,7 @@ func (r *Replica) Trace(ctx context.Context, actor intent.Actor, tenant string, 
 
 func parseFlow(request client.TraceRequest) (flow flowtable.Flow, err error) {
 	flow = flowtable.Flow{
-		Protocol:   protocolNumbers[strings.ToLower(request.Protocol)],
+		Protocol:   intent.GetProtocolNumber(strings.ToLower(request.Protocol)),
 		SourcePort: request.SourcePort, DestinationPort: request.DestinationPort,
 	}
 	if flow.Protocol == 0 {
