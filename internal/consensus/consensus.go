@@ -26,8 +26,8 @@ import (
 	"norvale.example/fabric/internal/peer"
 )
 
-// MaxCommandSize is the size limit of a proposal, in bytes.
-const MaxCommandSize = 64 << 20
+// maxCommandSize is the size limit of a proposal, in bytes.
+const maxCommandSize = 64 << 20
 
 var (
 	// ErrRefused means that the request had no effect and never will.

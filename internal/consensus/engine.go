@@ -106,7 +106,7 @@ func newEngine(n *Node, store *raftstore.Store, contents raftstore.Contents) (*e
 		MaxInflightMsgs:           1024,
 		MaxInflightBytes:          16 << 20,
 		MaxCommittedSizePerReady:  4 << 20,
-		MaxUncommittedEntriesSize: 4 * MaxCommandSize,
+		MaxUncommittedEntriesSize: 4 * maxCommandSize,
 	})
 	return e, err
 }
@@ -120,7 +120,7 @@ func (e *engine) run(ctx context.Context) error {
 	e.workers.Go(e.runTicker)
 	select {
 	case <-ctx.Done():
-		e.handOverLeadership()
+		e.transferLeadership()
 		e.stop(errStopped)
 	case <-e.ctx.Done():
 	}

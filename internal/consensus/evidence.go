@@ -81,16 +81,16 @@ func (e *engine) exchangeEvidence(ctx context.Context, member Member) error {
 	ctx, cancel := context.WithTimeout(ctx, evidenceTimeout)
 	defer cancel()
 	call := peer.Request{Name: member.Name, Address: member.PeerAddress, Kind: peer.KindEvidence}
-	var theirs evidence
-	err := e.node.callReplica(ctx, call, e.getEvidence(), &theirs)
+	var remote evidence
+	err := e.node.callReplica(ctx, call, e.getEvidence(), &remote)
 	if err == nil {
-		e.update(func() { e.checkEvidence(member.Name, theirs) })
+		e.update(func() { e.checkEvidence(member.Name, remote) })
 	}
 	return err
 }
 
-func (e *engine) serveEvidence(_ context.Context, from string, theirs evidence) (evidence, error) {
-	e.update(func() { e.checkEvidence(from, theirs) })
+func (e *engine) serveEvidence(_ context.Context, from string, remote evidence) (evidence, error) {
+	e.update(func() { e.checkEvidence(from, remote) })
 	return e.getEvidence(), nil
 }
 
@@ -105,41 +105,41 @@ func (e *engine) getEvidence() evidence {
 	}
 }
 
-func (e *engine) checkEvidence(name string, theirs evidence) {
+func (e *engine) checkEvidence(name string, remote evidence) {
 	switch {
-	case theirs.Committed.Epoch > e.epoch:
-		e.stop(newFencedError(theirs.Committed.Epoch))
-	case theirs.ClusterID != e.clusterID:
-	case theirs.Membership.IsRetired(e.id):
+	case remote.Committed.Epoch > e.epoch:
+		e.stop(newFencedError(remote.Committed.Epoch))
+	case remote.ClusterID != e.clusterID:
+	case remote.Membership.IsRetired(e.id):
 		e.stop(e.newSuspectError("replica %s reports that Raft id %d was removed", name, e.id))
-	case slices.ContainsFunc(theirs.Acknowledgments, e.hasForgotten):
+	case slices.ContainsFunc(remote.Acknowledgments, e.lacksAcknowledgedState):
 		e.stop(e.newSuspectError("replica %s saw this replica acknowledge state that its disk lacks", name))
 	default:
-		if err := e.addWitness(theirs.Committed); err != nil {
+		if err := e.addWitness(remote.Committed); err != nil {
 			e.logger.Error("a replica has committed an entry that this replica lacks", "peer", name, "error", err)
 		}
 		e.checkedPeers[name] = true
-		e.updateRoutes(theirs.Membership)
+		e.updateRoutes(remote.Membership)
 		e.advanceVerification()
-		e.learnMembershipCommit(theirs)
+		e.learnMembershipCommit(remote)
 	}
 }
 
 // learnMembershipCommit takes over a peer's commit index if the leader failed before it announced
 // the commit of a membership change here. Under the old membership this replica could need the
 // failed leader's vote, while its longer log keeps the new voter from winning.
-func (e *engine) learnMembershipCommit(theirs evidence) {
-	committed := theirs.Committed
-	isMissed := e.leaderID == raft.None && theirs.Membership.Index > e.state.Commit
+func (e *engine) learnMembershipCommit(remote evidence) {
+	committed := remote.Committed
+	isMissed := e.leaderID == raft.None && remote.Membership.Index > e.state.Commit
 	if isMissed && e.log.getTerm(committed.Index) == committed.Term {
 		// A heartbeat without a sender advances the commit index and names no leader.
 		e.stepRaft(&raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), Term: new(e.state.Term), Commit: &committed.Index})
 	}
 }
 
-// hasForgotten reports whether this replica lacks state that it acknowledged. Only a leader of a
+// lacksAcknowledgedState reports whether this replica lacks state that it acknowledged. Only a leader of a
 // later term can replace an acknowledged entry, so a disk with a later term is newer than a.
-func (e *engine) hasForgotten(a raftstore.Acknowledgment) bool {
+func (e *engine) lacksAcknowledgedState(a raftstore.Acknowledgment) bool {
 	if a.ID != e.id || a.Term != e.state.Term {
 		return a.ID == e.id && a.Term > e.state.Term
 	}

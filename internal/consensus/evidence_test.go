@@ -31,7 +31,7 @@ func TestAcknowledgmentsExposeOnlyForgottenState(t *testing.T) {
 		{ID: 1, Term: 3, Index: 5, LogTerm: 3}: true,
 		{ID: 1, Term: 3, Index: 2, LogTerm: 3}: true,
 	} {
-		require.Equal(t, expected, e.hasForgotten(acknowledgment), "%+v", acknowledgment)
+		require.Equal(t, expected, e.lacksAcknowledgedState(acknowledgment), "%+v", acknowledgment)
 	}
 }
 

@@ -15,7 +15,7 @@ import (
 
 const (
 	pollInterval    = 5 * time.Millisecond
-	handOverTimeout = time.Second
+	transferTimeout = time.Second
 )
 
 func (e *engine) tickRaft() {
@@ -100,8 +100,8 @@ func (e *engine) replaceLeader(term, leaderID uint64, rank int) {
 	})
 }
 
-// handOverLeadership makes the most current voter the leader, if this replica is the leader.
-func (e *engine) handOverLeadership() {
+// transferLeadership makes the most current voter the leader, if this replica is the leader.
+func (e *engine) transferLeadership() {
 	var successorID, successorIndex uint64
 	e.update(func() {
 		if e.role != raft.StateLeader {
@@ -116,7 +116,7 @@ func (e *engine) handOverLeadership() {
 	if successorID == raft.None {
 		return
 	}
-	ctx, cancel := context.WithTimeout(e.ctx, handOverTimeout)
+	ctx, cancel := context.WithTimeout(e.ctx, transferTimeout)
 	defer cancel()
 	e.update(func() { e.raft.TransferLeader(successorID) })
 	// The successor may need this replica's vote, so the engine runs until it has won.

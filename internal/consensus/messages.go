@@ -44,7 +44,7 @@ func (e *engine) sendMessage(message *raftpb.Message) {
 	case raftpb.MsgApp, raftpb.MsgProp:
 		send = e.transport.SendBulk
 	case raftpb.MsgSnap:
-		// The message only invites the follower to fetch a snapshot. Reporting a failure makes Raft
+		// The message only tells the follower to fetch a snapshot. Reporting a failure makes Raft
 		// repeat it after each heartbeat, until the follower acknowledges a later index.
 		e.raft.ReportSnapshot(message.GetTo(), raft.SnapshotFailure)
 	}

@@ -63,7 +63,7 @@ func New(config Config) (*Node, error) {
 	return n, nil
 }
 
-// Run participates in the cluster until ctx ends, and then hands over leadership. It returns
+// Run participates in the cluster until ctx ends, and then transfers leadership. It returns
 // ErrRemoved if the cluster no longer lists this replica.
 func (n *Node) Run(ctx context.Context) error {
 	defer n.directory.Close()

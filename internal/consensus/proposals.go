@@ -36,8 +36,8 @@ type proposalQueue struct {
 // Propose commits command and returns the result of applying it on this replica. An error wraps
 // ErrRefused or ErrUnknownOutcome.
 func (n *Node) Propose(ctx context.Context, command []byte) (result any, err error) {
-	if len(command) > MaxCommandSize {
-		return nil, fmt.Errorf("%w: command has %d bytes, expected at most %d", ErrRefused, len(command), MaxCommandSize)
+	if len(command) > maxCommandSize {
+		return nil, fmt.Errorf("%w: command has %d bytes, expected at most %d", ErrRefused, len(command), maxCommandSize)
 	}
 	e, err := n.getEngine()
 	if err != nil {
@@ -72,7 +72,7 @@ func (e *engine) submitProposals() {
 	}
 	var entries []*raftpb.Entry
 	size := 0
-	for len(e.unsentProposals) > 0 && size < MaxCommandSize/2 {
+	for len(e.unsentProposals) > 0 && size < maxCommandSize/2 {
 		if p := e.unsentProposals[0]; e.proposals[p.sequence] != nil {
 			p.term = e.state.Term
 			entries, size = append(entries, p.entry), size+len(p.entry.Data)

@@ -32,7 +32,7 @@ type Status struct {
 	Detail                          string // Why the replica cannot take part, if it cannot.
 	ID, ClusterID, Epoch            uint64
 	Term, CommitIndex, AppliedIndex uint64
-	// HasQuorum means that the replica recently heard from a majority, and accepts requests.
+	// HasQuorum means that the replica recently reached a majority, and accepts requests.
 	HasQuorum bool
 }
 

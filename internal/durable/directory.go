@@ -10,9 +10,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// IdentityFileName names the empty file that carries a directory's lock. It is never modified, so
+// identityFileName names the empty file that carries a directory's lock. It is never modified, so
 // its ctime, which no copying tool can set, changes only if something overwrites or recreates it.
-const IdentityFileName = "identity"
+const identityFileName = "identity"
 
 // ErrLocked means that another process holds the directory.
 var ErrLocked = errors.New("directory is in use by another process")
@@ -32,7 +32,7 @@ func LockDirectory(path string) (*Directory, error) {
 	if err := os.MkdirAll(path, 0o700); err != nil {
 		return nil, err
 	}
-	identityPath := filepath.Join(path, IdentityFileName)
+	identityPath := filepath.Join(path, identityFileName)
 	_, err := os.Stat(identityPath)
 	isNew := errors.Is(err, os.ErrNotExist)
 	file, err := os.OpenFile(identityPath, os.O_RDONLY|os.O_CREATE, 0o600)

@@ -65,8 +65,8 @@ func NewReader(source io.Reader, maxPayloadSize int) *Reader {
 	return &Reader{source: source, maxPayloadSize: maxPayloadSize}
 }
 
-// HasFrame reports whether ReadFrame can return without reading from the source.
-func (r *Reader) HasFrame() bool { return r.end-r.start >= r.getFrameSize() }
+// hasFrame reports whether ReadFrame can return without reading from the source.
+func (r *Reader) hasFrame() bool { return r.end-r.start >= r.getFrameSize() }
 
 // ReadFrame returns the next payload, which is valid until the next call. It returns io.EOF only
 // between frames, and can be called again after a deadline error.
@@ -77,7 +77,7 @@ func (r *Reader) ReadFrame() ([]byte, error) {
 		switch {
 		case frameSize-HeaderSize > r.maxPayloadSize:
 			return nil, fmt.Errorf("%w: size=%d, expected at most %d", ErrTooLarge, frameSize-HeaderSize, r.maxPayloadSize)
-		case r.HasFrame():
+		case r.hasFrame():
 			payloadStart := r.start + HeaderSize
 			r.start += frameSize
 			return r.buffer[payloadStart:r.start:r.start], nil

@@ -8,8 +8,8 @@ import (
 )
 
 const (
-	// IdempotencyRetention is how long a key is kept, unless the store reaches maxIdempotencyWeight.
-	IdempotencyRetention = 15 * time.Minute
+	// idempotencyRetention is how long a key is kept, unless the store reaches maxIdempotencyWeight.
+	idempotencyRetention = 15 * time.Minute
 	// minIdempotencyKeyCount keys are kept regardless of age, so that a proposer whose clock jumps forward
 	// cannot expire the keys of requests that are still being retried.
 	minIdempotencyKeyCount = 200_000
@@ -107,7 +107,7 @@ func (s *idempotencyStore) addResult(request requestHash, version uint64, reject
 // expireChunks enforces the weight limit, and deletes at most two chunks for their age: enough to shrink
 // the store after a burst, without a long pause.
 func (s *idempotencyStore) expireChunks(now time.Time) {
-	cutoff := now.Add(-IdempotencyRetention).UnixMilli()
+	cutoff := now.Add(-idempotencyRetention).UnixMilli()
 	for deletedCount := 0; len(s.chunks) > 0; deletedCount++ {
 		oldest := &s.chunks[0]
 		isExpired := oldest.LastTime < cutoff && len(s.positions)-len(oldest.Entries) >= minIdempotencyKeyCount

@@ -40,17 +40,17 @@ func NewRegistry() *prometheus.Registry {
 func NewHandler(gatherer prometheus.Gatherer, readiness ...Check) http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("GET /metrics", promhttp.HandlerFor(gatherer, promhttp.HandlerOpts{}))
-	mux.Handle("GET /livez", NewHealthHandler())
-	mux.Handle("GET /readyz", NewHealthHandler(readiness...))
+	mux.Handle("GET /livez", newHealthHandler())
+	mux.Handle("GET /readyz", newHealthHandler(readiness...))
 	mux.Handle("GET /debug/pprof/", requireLoopback(pprof.Index))
 	mux.Handle("GET /debug/pprof/profile", requireLoopback(pprof.Profile))
 	mux.Handle("GET /debug/pprof/trace", requireLoopback(pprof.Trace))
 	return mux
 }
 
-// NewHealthHandler answers 200 if all checks pass and 503 otherwise. The body lists the failed
+// newHealthHandler answers 200 if all checks pass and 503 otherwise. The body lists the failed
 // checks, or all checks if the query has the parameter "verbose".
-func NewHealthHandler(checks ...Check) http.Handler {
+func newHealthHandler(checks ...Check) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		ctx, cancel := context.WithTimeout(request.Context(), checkTimeout)
 		defer cancel()

@@ -15,8 +15,8 @@ import (
 	"norvale.example/fabric/client"
 )
 
-// MaxFileSize is the largest policy file in bytes.
-const MaxFileSize = 32 << 20
+// maxFileSize is the largest policy file in bytes.
+const maxFileSize = 32 << 20
 
 // A Set accumulates the policies of several files, in the order in which their tenants first appear.
 type Set struct {
@@ -36,12 +36,12 @@ type documentFields struct {
 
 // AddFile adds every document in content to the set. fileName appears in errors.
 func (s *Set) AddFile(fileName string, content io.Reader) error {
-	data, err := io.ReadAll(io.LimitReader(content, MaxFileSize+1))
+	data, err := io.ReadAll(io.LimitReader(content, maxFileSize+1))
 	if err != nil {
 		return err
 	}
-	if len(data) > MaxFileSize {
-		return fmt.Errorf("%s: the file exceeds the limit of %d bytes", fileName, MaxFileSize)
+	if len(data) > maxFileSize {
+		return fmt.Errorf("%s: the file exceeds the limit of %d bytes", fileName, maxFileSize)
 	}
 	// Concatenated files have a byte order mark at the start of each document.
 	decoder := yaml.NewDecoder(bytes.NewReader(convertJSONStream(bytes.ReplaceAll(data, []byte("\ufeff"), nil))))

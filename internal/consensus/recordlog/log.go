@@ -100,7 +100,7 @@ func (l *Log) Append(record []byte) error {
 	return errors.Join(err, l.closeTail())
 }
 
-// ReleaseSegments gives up the segments that hold only records before sequence, which must not
+// ReleaseSegments unlocks the segments that hold only records before sequence, which must not
 // exceed LastSequence. It returns their paths, oldest first. The caller deletes them in that order,
 // without delaying Append.
 func (l *Log) ReleaseSegments(sequence uint64) (paths []string, err error) {

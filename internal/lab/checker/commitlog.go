@@ -8,7 +8,7 @@ import (
 	"norvale.example/fabric/internal/lab/model"
 )
 
-// A commit is a transaction that got a version. Its Interval runs from the start of the first attempt
+// A commit is a transaction that received a version. Its Interval runs from the start of the first attempt
 // that was not refused to the end of the first attempt that returned the version.
 type commit struct {
 	history.Interval
