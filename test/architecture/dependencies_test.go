@@ -2,7 +2,9 @@
 package architecture_test
 
 import (
+	"os"
 	"os/exec"
+	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
@@ -13,10 +15,13 @@ import (
 	"norvale.example/fabric/internal/testutil"
 )
 
-const modulePrefix = "norvale.example/fabric/"
+const (
+	modulePrefix          = "norvale.example/fabric/"
+	deterministicPackages = "./internal/intent ./internal/compiler ./internal/flowtable"
+)
 
-// listPackages returns the import paths in a list field of `go list`, without modulePrefix.
-func listPackages(t *testing.T, field, patterns string) []string {
+// listField returns the elements of a list field of `go list`, without modulePrefix.
+func listField(t *testing.T, field, patterns string) []string {
 	arguments := []string{"list", "-buildvcs=false", "-f", `{{join .` + field + ` " "}}`}
 	command := exec.Command("go", append(arguments, strings.Fields(patterns)...)...)
 	command.Dir = testutil.GetModuleRoot(t)
@@ -31,23 +36,38 @@ func listPackages(t *testing.T, field, patterns string) []string {
 func TestImportRules(t *testing.T) {
 	for _, rule := range []struct{ name, field, patterns, forbidden string }{
 		{"switch has no controller code", "Deps", "./cmd/fabric-switch",
-			`^internal/(api|intent|compiler|consensus|peer|reconciler|enforcement|replica|controller)\b`},
+			`^internal/(api|admission|console|backup|intent|compiler|consensus|peer|reconciler|enforcement|replica|controller)\b`},
 		{"controller has no switch code", "Deps", "./cmd/fabric-controller",
-			`^internal/(agent|tablestore|datapath|vswitch)\b`},
+			`^internal/(agent|tablestore|datapath|vswitch|packet|flowcache|conntrack|fragment|gateway|migration)\b`},
 		{"product has no test code", "Deps", "./cmd/fabric-switch ./cmd/fabric-controller ./cmd/fabricctl",
 			`^internal/(lab/|testutil|.*/\w+test$)`},
 		{"client has no server code", "Deps", "./client",
 			`^internal/(api|intent|flowtable|consensus|pki)\b`},
 		{"checker is independent", "Deps", "./internal/lab/model ./internal/lab/checker",
 			`^internal/(intent|compiler|flowtable|datapath)\b`},
-		{"deterministic packages do no I/O", "Imports", "./internal/intent ./internal/compiler ./internal/flowtable",
+		{"lab frame codec is independent", "Deps", "./internal/lab/synthetic",
+			`^internal/(packet|datapath)\b`},
+		{"deterministic packages do no I/O", "Imports", deterministicPackages,
 			`^(os|net/http|syscall|log/slog|crypto/rand|math/rand(/v2)?|internal/(wallclock|durable))$`},
 	} {
 		t.Run(rule.name, func(t *testing.T) {
 			forbidden := regexp.MustCompile(rule.forbidden)
-			for _, importPath := range listPackages(t, rule.field, rule.patterns) {
+			for _, importPath := range listField(t, rule.field, rule.patterns) {
 				assert.NotRegexp(t, forbidden, importPath, "imported by %s", rule.patterns)
 			}
 		})
+	}
+}
+
+// The import rules cannot check this, because these packages need the type time.Time.
+func TestDeterministicPackagesReadNoClock(t *testing.T) {
+	clockCall := regexp.MustCompile(`\btime\.(Now|Since|Until|Sleep|After|AfterFunc|Tick|NewTimer|NewTicker)\b`)
+	moduleRoot := testutil.GetModuleRoot(t)
+	for directory := range strings.FieldsSeq(deterministicPackages) {
+		for _, fileName := range listField(t, "GoFiles", directory) {
+			source, err := os.ReadFile(filepath.Join(moduleRoot, directory, fileName))
+			require.NoError(t, err)
+			assert.Empty(t, string(clockCall.Find(source)), "%s/%s", directory, fileName)
+		}
 	}
 }
