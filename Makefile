@@ -3,6 +3,8 @@
 GOLANGCI_LINT_VERSION := v2.15.0
 GOLANGCI_LINT := .tools/$(GOLANGCI_LINT_VERSION)/golangci-lint
 SHELL_SCRIPTS := .ci/run scripts/* packaging/build-packages packaging/debian/p* test/deployment/testdata/*.bash
+# These packages and their tests start no goroutine, so the race detector would only slow them down.
+SEQUENTIAL_PACKAGES := $(addprefix ./internal/,compiler intent lab/profile tablestore)
 
 .PHONY: build test test-unit test-system lint generate clean
 
@@ -12,16 +14,19 @@ build:
 test: test-unit test-system
 
 test-unit:
-	go test -race -timeout 20m $$(go list ./... | grep -v '^norvale.example/fabric/test/')
+	go test -timeout 20m $(SEQUENTIAL_PACKAGES)
+	go test -race -timeout 20m $$(go list ./... | grep -vxF "$$(go list ./test/... $(SEQUENTIAL_PACKAGES))")
 
 # Each package starts clusters of real processes, so the packages run one at a time.
 test-system:
 	go test -count 1 -p 1 -timeout 30m ./test/...
 
+# The linter's cache holds absolute paths, so checkouts do not share it.
+lint: export GOLANGCI_LINT_CACHE := $(CURDIR)/.tools/cache
 lint: $(GOLANGCI_LINT)
 	go vet ./...
-	$(GOLANGCI_LINT) run
-	$(GOLANGCI_LINT) run --build-tags faultinject ./internal/faultinject/... ./internal/wallclock/...
+	$(GOLANGCI_LINT) run --allow-parallel-runners
+	$(GOLANGCI_LINT) run --allow-parallel-runners --build-tags faultinject ./internal/faultinject/... ./internal/wallclock/...
 	shellcheck $(SHELL_SCRIPTS)
 
 $(GOLANGCI_LINT):
