@@ -2,8 +2,9 @@ package consensus
 
 import (
 	"bytes"
+	"io"
+	"io/fs"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"syscall"
 	"testing"
@@ -13,9 +14,24 @@ import (
 	"norvale.example/fabric/internal/testutil"
 )
 
+// copyDirectory overwrites existing files in place. It must not run cp: until its exec, a child
+// process holds the directory locks and listening sockets that parallel tests close and reopen.
 func copyDirectory(t *testing.T, source, destination string) {
-	output, err := exec.Command("cp", "-a", source+"/.", destination).CombinedOutput()
-	require.NoError(t, err, "%s", output)
+	require.NoError(t, fs.WalkDir(os.DirFS(source), ".", func(path string, entry fs.DirEntry, err error) error {
+		require.NoError(t, err)
+		target := filepath.Join(destination, path)
+		if entry.IsDir() {
+			return os.MkdirAll(target, 0o700)
+		}
+		input, err := os.Open(filepath.Join(source, path))
+		require.NoError(t, err)
+		defer input.Close()
+		output, err := os.Create(target)
+		require.NoError(t, err)
+		defer output.Close()
+		_, err = io.Copy(output, input)
+		return err
+	}))
 }
 
 // Replicas 0 and 1 hold the only copies of a command. Replica 1 returns without it while replica 0

@@ -32,17 +32,21 @@ type querySet struct {
 	readsConcurrently, readsAfterwards, repeatsRequest  bool
 }
 
-type sampler struct{ limiter *rate.Limiter }
+// A sampler selects the same queries in every run of a workload.
+type sampler struct {
+	limiter *rate.Limiter
+	random  *rand.Rand
+}
 
 func newSampler() sampler {
-	return sampler{rate.NewLimiter(maxQueriedChangeRate, maxQueriedChangeRate/10)}
+	return sampler{rate.NewLimiter(maxQueriedChangeRate, maxQueriedChangeRate/10), rand.New(rand.NewPCG(1, 1))}
 }
 
 func (s sampler) selectQueries(at time.Duration) querySet {
 	if !s.limiter.AllowN(time.Unix(0, int64(at)), 1) {
 		return querySet{}
 	}
-	isOneIn := func(count int) bool { return rand.IntN(count) == 0 }
+	isOneIn := func(count int) bool { return s.random.IntN(count) == 0 }
 	return querySet{
 		waitsForEnforcement: true, pollsEnforcement: isOneIn(20), waitsForHost: isOneIn(20),
 		readsConcurrently: isOneIn(20), readsAfterwards: isOneIn(10), repeatsRequest: isOneIn(50),

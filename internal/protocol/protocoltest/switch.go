@@ -71,7 +71,9 @@ func (s *Switch) Send(message *protocol.SwitchMessage) {
 
 // Receive returns the next message. It answers entry hash, table and trace requests.
 func (s *Switch) Receive() (*protocol.ReplicaMessage, error) {
-	require.NoError(s.t, s.connection.SetReadDeadline(time.Now().Add(testutil.Timeout)))
+	if err := s.connection.SetReadDeadline(time.Now().Add(testutil.Timeout)); err != nil {
+		return nil, err
+	}
 	frame, err := s.reader.ReadFrame()
 	if err != nil {
 		return nil, err
