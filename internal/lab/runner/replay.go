@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"runtime"
+	"runtime/debug"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -18,6 +19,8 @@ const (
 	// The start is announced this long ahead, so that every shard hears of it in time.
 	startDelay         = 200 * time.Millisecond
 	startDelayPerShard = 10 * time.Millisecond
+
+	replayGCPercent = 500
 
 	progressInterval = 5 * time.Second
 	sampleInterval   = time.Second
@@ -35,7 +38,11 @@ const (
 
 // replayWorkload runs the traffic, the faults and the changes from one origin.
 func (r *run) replayWorkload(ctx context.Context) error {
-	// Collect the garbage of the start-up outside the measured period.
+	// A collection in the lab takes several cores from the daemons for about 200 ms, so collect
+	// before the measured period and rarely within it.
+	if r.config.ShardIndex == 0 {
+		defer debug.SetGCPercent(debug.SetGCPercent(replayGCPercent))
+	}
 	runtime.GC()
 	r.usage.startPeriod()
 	if err := r.agreeOnOrigin(ctx); err != nil {

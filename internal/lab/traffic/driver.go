@@ -13,7 +13,6 @@ import (
 	"net/netip"
 	"runtime"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -28,8 +27,8 @@ import (
 const (
 	tickInterval     = time.Millisecond
 	maxBatchDuration = 16 * tickInterval
-	// maxSenderPacketRate keeps a sender below about half a core, most of which wakes switches.
-	maxSenderPacketRate = 21_000
+	// maxWorkerPacketRate keeps a worker below about half a core, most of which wakes switches.
+	maxWorkerPacketRate = 21_000
 )
 
 // Config describes a Driver.
@@ -42,18 +41,16 @@ type Config struct {
 	BurstInterval time.Duration
 }
 
-// A Driver runs one shard's share of the traffic. One goroutine generates and receives all packets,
-// and hands those to inject to the senders.
+// A Driver runs one shard's share of the traffic. One goroutine generates all packets and
+// hands them to the workers.
 type Driver struct {
 	config    Config
 	generator *generator
-	senders   []*sender
+	workers   []*worker
 	// hosts has nil for the hosts of other shards.
-	hosts          []*localHost
-	hostsByAddress map[netip.AddrPort]int32
+	hosts []*localHost
 	// burstSlots[i] lists the hosts whose burst is sent in each tick whose index modulo len(burstSlots) is i.
-	burstSlots     [][]*localHost
-	deliveredCount atomic.Uint64
+	burstSlots [][]*localHost
 }
 
 // NewDriver prepares the flows and opens the synthetic peer sockets.
@@ -64,42 +61,43 @@ func NewDriver(config Config) (*Driver, error) {
 	}
 	w := config.Plan.Workload
 	driver := &Driver{
-		config: config, hosts: make([]*localHost, len(w.Topology.Hosts)), hostsByAddress: map[netip.AddrPort]int32{},
+		config: config, hosts: make([]*localHost, len(w.Topology.Hosts)),
 		burstSlots: make([][]*localHost, max(1, config.BurstInterval/tickInterval)),
 	}
 	driver.generator = newGenerator(config.Plan, probes, driver.emitPacket)
-	for range min(1+int(estimatePeakRate(&w.Traffic))/config.ShardCount/maxSenderPacketRate, runtime.GOMAXPROCS(0)) {
+	for range min(1+int(estimatePeakRate(&w.Traffic))/config.ShardCount/maxWorkerPacketRate, runtime.GOMAXPROCS(0)) {
 		socket, err := udpbatch.Listen(netip.MustParseAddrPort("127.0.0.1:0"))
 		if err != nil {
 			return nil, errors.Join(err, driver.Close())
 		}
-		driver.senders = append(driver.senders, newSender(socket, config.Writer))
+		driver.workers = append(driver.workers, newWorker(socket, config.Writer))
 	}
 	return driver, nil
 }
 
 // GetPeerAddress returns the synthetic peer address for the switch of host.
 func (driver *Driver) GetPeerAddress(host int) netip.AddrPort {
-	return driver.getSender(host).socket.Address
+	return driver.getWorker(host).socket.Address
 }
 
 // AddSwitch makes the driver responsible for the packets of host. Call it before SendPackets.
 func (driver *Driver) AddSwitch(host int, syntheticAddress netip.AddrPort) {
-	driver.hosts[host] = &localHost{sender: driver.getSender(host), syntheticAddress: syntheticAddress}
-	driver.hostsByAddress[syntheticAddress] = int32(host)
-	slot := len(driver.hostsByAddress) % len(driver.burstSlots)
+	w := driver.getWorker(host)
+	w.addressesByHost[int32(host)], w.hostsByAddress[syntheticAddress] = syntheticAddress, int32(host)
+	driver.hosts[host] = &localHost{worker: w}
+	slot := host / driver.config.ShardCount % len(driver.burstSlots)
 	driver.burstSlots[slot] = append(driver.burstSlots[slot], driver.hosts[host])
 }
 
 // SendPackets injects and receives packets for the traffic's duration from origin.
 func (driver *Driver) SendPackets(ctx context.Context, origin time.Duration) error {
 	var group errgroup.Group
-	for _, s := range driver.senders {
-		group.Go(s.sendBatches)
+	for _, w := range driver.workers {
+		group.Go(w.processBatches)
 	}
 	err := driver.runTicks(ctx, origin)
-	for _, s := range driver.senders {
-		close(s.batches)
+	for _, w := range driver.workers {
+		close(w.batches)
 	}
 	return errors.Join(err, group.Wait())
 }
@@ -108,16 +106,18 @@ func (driver *Driver) SendPackets(ctx context.Context, origin time.Duration) err
 // load. Overdue ticks share one batch, so catching up costs less than keeping up.
 func (driver *Driver) runTicks(ctx context.Context, origin time.Duration) error {
 	g, duration := driver.generator, driver.generator.traffic.Duration.Duration()
-	for g.now < duration && ctx.Err() == nil {
+	for round := 0; g.now < duration && ctx.Err() == nil; round++ {
 		time.Sleep(origin + g.now - clock.Now())
-		if err := driver.ReceivePackets(); err != nil {
-			return err
-		}
 		for end := min(clock.Now()-origin, g.now+maxBatchDuration, duration); g.now < end; {
 			driver.runTick(duration)
 		}
-		for _, s := range driver.senders {
-			s.submitBatch()
+		for index, w := range driver.workers {
+			// Workers without packets take turns, only to receive.
+			if len(w.nextBatch.packets) > 0 || index == round%len(driver.workers) {
+				for _, reply := range w.exchangeBatch() {
+					driver.answerPacket(reply)
+				}
+			}
 		}
 	}
 	return context.Cause(ctx)
@@ -136,31 +136,31 @@ func (driver *Driver) runTick(duration time.Duration) {
 
 // ReceivePackets records the deliveries that have arrived. Call it periodically after SendPackets.
 func (driver *Driver) ReceivePackets() (err error) {
-	for _, s := range driver.senders {
-		err = errors.Join(err, s.socket.Drain(driver.handleDelivery))
+	for _, w := range driver.workers {
+		err = errors.Join(err, w.receivePackets(&batch{}))
 	}
 	return err
 }
 
 // GetPacketCounts returns the totals so far. It may be called concurrently.
 func (driver *Driver) GetPacketCounts() (injected, delivered uint64) {
-	for _, s := range driver.senders {
-		injected += s.injectedCount.Load()
+	for _, w := range driver.workers {
+		injected, delivered = injected+w.injectedCount.Load(), delivered+w.deliveredCount.Load()
 	}
-	return injected, driver.deliveredCount.Load()
+	return injected, delivered
 }
 
 // Close releases the sockets.
 func (driver *Driver) Close() (err error) {
-	for _, s := range driver.senders {
-		err = errors.Join(err, s.socket.Close())
+	for _, w := range driver.workers {
+		err = errors.Join(err, w.socket.Close())
 	}
 	return err
 }
 
-// getSender divides by the shard count because consecutive hosts are on different shards.
-func (driver *Driver) getSender(host int) *sender {
-	return driver.senders[host/driver.config.ShardCount%len(driver.senders)]
+// getWorker divides by the shard count because consecutive hosts are on different shards.
+func (driver *Driver) getWorker(host int) *worker {
+	return driver.workers[host/driver.config.ShardCount%len(driver.workers)]
 }
 
 // estimatePeakRate returns the packet rate if all probes coincide with the fastest phase.

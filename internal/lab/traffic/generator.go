@@ -32,12 +32,13 @@ type flow struct {
 	destinationIP               netip.Addr
 	protocol                    uint8
 	sourcePort, destinationPort uint16
-	hasSent                     bool
 
-	// If isRecorded is set, recordIndex is the flow's number in the history while it is on recordedHost.
-	isRecorded   bool
+	// sourceIndex caches source.Index, which saves a cache miss per packet. It is valid once hasSent is set.
+	hasSent     bool
+	sourceIndex int32
+	// recorded is set once the flow has sent from recordedHost, a host of this shard.
 	recordedHost int32
-	recordIndex  uint32
+	recorded     *recordedFlow
 	// reply is set once a port of this shard has received a bidirectional flow.
 	reply *recordedFlow
 }
@@ -121,10 +122,14 @@ func (g *generator) emitBackground(end time.Duration) {
 }
 
 func (g *generator) sendPacket(f *flow) {
-	if f.source != nil {
-		g.emitPacket(f, g.hosts[f.source.Index])
-		f.hasSent = true
+	if f.source == nil {
+		return
 	}
+	if !f.hasSent {
+		f.sourceIndex = int32(f.source.Index)
+	}
+	g.emitPacket(f, g.hosts[f.sourceIndex])
+	f.hasSent = true
 }
 
 func (g *generator) isExisting(port *plan.Port) bool { return g.exists[port.Index] }

@@ -1,23 +1,14 @@
 package traffic
 
 import (
-	"net/netip"
-	"time"
-
 	"norvale.example/fabric/internal/lab/history"
 	"norvale.example/fabric/internal/lab/synthetic"
-)
-
-const (
-	maxBurstSize = 64
-	// The receiver answers one in replyInterval of the delivered packets that are not probes.
-	replyInterval = 16
 )
 
 // placeholderMAC is the destination of a frame that is addressed only by IP.
 var placeholderMAC = [6]byte{2, 0, 0, 0, 0, 1}
 
-// A recordedFlow is a flow that has a number in the history.
+// A recordedFlow is a flow that has a number in the history. It is immutable.
 type recordedFlow struct {
 	flowOrigin
 	datagram    synthetic.Datagram
@@ -26,34 +17,36 @@ type recordedFlow struct {
 	isReply     bool
 }
 
+// A queuedPacket is one packet of a flow.
+type queuedPacket struct {
+	flow *recordedFlow
+	// sourcePort groups the packets of a flow within a burst.
+	sourcePort uint16
+	tcpFlags   uint8
+}
+
 func (driver *Driver) emitPacket(f *flow, host int32) {
 	if f.reply != nil {
-		driver.hosts[f.reply.host].queuePackets(*f.reply)
-		f.reply.datagram.TCPFlags = synthetic.FlagACK
+		driver.hosts[f.reply.host].queuePackets(queuedPacket{flow: f.reply, tcpFlags: synthetic.FlagACK})
 	}
 	if driver.hosts[host] == nil {
 		return
 	}
-	datagram, ok := buildDatagram(f)
-	if !ok {
-		return
+	if f.recorded == nil || f.recordedHost != host {
+		datagram, ok := buildDatagram(f)
+		if !ok {
+			return
+		}
+		f.recorded, f.recordedHost = driver.recordFlow(recordedFlow{flowOrigin: f.flowOrigin, datagram: datagram, host: host}), host
 	}
-	recorded := recordedFlow{flowOrigin: f.flowOrigin, datagram: datagram, host: host, recordIndex: f.recordIndex}
-	if !f.isRecorded || f.recordedHost != host {
-		driver.recordFlow(&recorded)
-		f.isRecorded, f.recordedHost, f.recordIndex = true, host, recorded.recordIndex
+	packet := queuedPacket{flow: f.recorded, sourcePort: f.sourcePort, tcpFlags: synthetic.FlagSYN}
+	if f.hasSent {
+		packet.tcpFlags = synthetic.FlagACK
 	}
 	if f.isProbe() {
-		driver.hosts[host].queuePackets(recorded)
+		driver.hosts[host].queuePackets(packet)
 	} else {
-		driver.addToBurst(recorded)
-	}
-}
-
-func (driver *Driver) addToBurst(f recordedFlow) {
-	host := driver.hosts[f.host]
-	if host.burst = append(host.burst, f); len(host.burst) == maxBurstSize {
-		host.releaseBurst()
+		driver.hosts[host].addToBurst(packet)
 	}
 }
 
@@ -68,18 +61,15 @@ func buildDatagram(f *flow) (datagram synthetic.Datagram, ok bool) {
 	}
 	datagram = synthetic.Datagram{PortID: source.ID, Packet: synthetic.Packet{
 		SourceMAC: source.MAC, DestinationMAC: destination.MAC, SourceIP: source.IP, DestinationIP: destination.IP,
-		Protocol: synthetic.Protocol(f.protocol), SourcePort: f.sourcePort, TCPFlags: synthetic.FlagSYN,
+		Protocol: synthetic.Protocol(f.protocol), SourcePort: f.sourcePort,
 	}}
 	if datagram.Protocol != synthetic.ICMP {
 		datagram.DestinationPort = f.destinationPort
 	}
-	if f.hasSent {
-		datagram.TCPFlags = synthetic.FlagACK
-	}
 	return datagram, true
 }
 
-func (driver *Driver) recordFlow(f *recordedFlow) {
+func (driver *Driver) recordFlow(f recordedFlow) *recordedFlow {
 	packet := &f.datagram.Packet
 	header := history.Header{
 		SourcePortID: f.datagram.PortID, SourceMAC: packet.SourceMAC, SourceIP: packet.SourceIP.As4(), DestinationIP: packet.DestinationIP.As4(),
@@ -89,50 +79,16 @@ func (driver *Driver) recordFlow(f *recordedFlow) {
 		header.SourcePort, header.DestinationPort = 0, packet.SourcePort
 	}
 	f.recordIndex = driver.config.Writer.AddFlow(history.Flow{Header: header, Host: uint32(f.host), Index: f.index, Kind: f.kind, IsReply: f.isReply})
+	return &f
 }
 
-func (driver *Driver) handleDelivery(data []byte, source netip.AddrPort, arrival time.Duration) {
-	host, isSwitch := driver.hostsByAddress[source]
-	if !isSwitch {
-		return
-	}
-	// A malformed datagram has no payload, so it is recorded as corrupt.
-	datagram, _ := synthetic.Parse(data)
-	received, isIntact := parsePayload(&datagram.Packet)
-	if !isIntact && isGatewayReply(&datagram) {
-		return
-	}
-	driver.config.Writer.AddDelivery(history.Delivery{
-		At: arrival, Packet: received.packetID, PortID: datagram.PortID, Version: datagram.Version,
-		Host: uint32(host), DestinationMAC: datagram.DestinationMAC, IsCorrupt: !isIntact,
-	})
-	driver.deliveredCount.Add(1)
-	if isIntact && !received.isReply && driver.generator.now < driver.generator.traffic.Duration.Duration() {
-		driver.answerPacket(received, &datagram, host)
-	}
-}
-
-// isGatewayReply reports whether datagram is the switch's own answer to a ping of the gateway.
-func isGatewayReply(datagram *synthetic.Datagram) bool {
-	request := datagram.BuildReply()
-	sent, isIntact := parsePayload(&request)
-	return datagram.EchoReply && isIntact && !sent.isReply && sent.senderPortID == datagram.PortID
-}
-
-// answerPacket makes the receiving port answer a sample of packets, and all later packets of a
-// bidirectional probe.
-func (driver *Driver) answerPacket(received payload, datagram *synthetic.Datagram, host int32) {
-	buildReply := func() recordedFlow {
-		reply := recordedFlow{flowOrigin: received.flowOrigin, host: host, isReply: true}
-		reply.datagram = synthetic.Datagram{PortID: datagram.PortID, Packet: datagram.BuildReply()}
-		driver.recordFlow(&reply)
-		return reply
-	}
-	if received.isProbe() {
-		if f := driver.generator.findBidirectionalFlow(received.flowOrigin, datagram.SourcePort); f != nil && f.reply == nil {
-			f.reply = new(buildReply())
-		}
-	} else if driver.deliveredCount.Load()%replyInterval == 0 {
-		driver.addToBurst(buildReply())
+// answerPacket sends one packet of reply. For a bidirectional probe, it also answers all later packets.
+func (driver *Driver) answerPacket(reply recordedFlow) {
+	request := reply.datagram.BuildReply()
+	if !reply.isProbe() {
+		driver.hosts[reply.host].addToBurst(queuedPacket{flow: driver.recordFlow(reply), tcpFlags: reply.datagram.TCPFlags})
+	} else if f := driver.generator.findBidirectionalFlow(reply.flowOrigin, request.SourcePort); f != nil && f.reply == nil {
+		f.reply = driver.recordFlow(reply)
+		driver.hosts[reply.host].queuePackets(queuedPacket{flow: f.reply, tcpFlags: reply.datagram.TCPFlags})
 	}
 }
