@@ -37,3 +37,5 @@ It had 0 violations at the exact time bounds, in 18,074 changes, 6,320,530 packe
 It is a test of correctness only. Four labs and the bridge saturated the machine: 94,800 of 100,000
 packets/s were sent in time, changes queued behind their tenant's earlier ones (p50 82 ms, p99 9.7 s,
 1,230 missed), and the slowest catch-up took 4.8 s of the 5 s allowed.
+
+`reference` at scale 0.05 also passed for 10 s with 64 shards on loopback addresses.
