@@ -27,7 +27,7 @@ type Config struct {
 	// If SyntheticAddress is set, all local ports are synthetic, and exchange
 	// datagrams between it and SyntheticPeerAddress.
 	SyntheticAddress, SyntheticPeerAddress netip.AddrPort
-	// EnableTAP gives every local port a persistent TAP device, named by GetTAPName.
+	// EnableTAP gives every local port a persistent TAP device, named by getTAPName.
 	EnableTAP bool
 	// ConnectionFile, if set, backs the connection table so that it survives the process.
 	ConnectionFile string

@@ -19,8 +19,8 @@ const (
 	tapRetryInterval = time.Second
 )
 
-// GetTAPName returns the name of a port's TAP device. A device name has room for ids below 2^52.
-func GetTAPName(portID uint64) string {
+// getTAPName returns the name of a port's TAP device. A device name has room for ids below 2^52.
+func getTAPName(portID uint64) string {
 	return tapNamePrefix + strconv.FormatUint(portID, 16)
 }
 
@@ -115,7 +115,7 @@ func (m *tapManager) reconcile() {
 }
 
 func (m *tapManager) reconcilePort(portID uint64) error {
-	name := GetTAPName(portID)
+	name := getTAPName(portID)
 	if _, isLocal := m.table.GetLocalEndpoint(portID); !isLocal {
 		m.closeDevice(portID)
 		return netio.DeleteLink(name, m.getAlias())

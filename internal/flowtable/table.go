@@ -74,15 +74,6 @@ func (t *Table) GetSegment(networkID uint64) *EntrySet {
 	return nil
 }
 
-// ListSegmentDigests returns the digest of every segment, in network id order.
-func (t *Table) ListSegmentDigests() []SegmentDigest {
-	digests := make([]SegmentDigest, 0, t.segments.Len())
-	for set := range t.Segments() {
-		digests = append(digests, SegmentDigest{NetworkID: set.networkID, Digest: set.digest})
-	}
-	return digests
-}
-
 // EncodeSnapshot returns the delta that turns NewTable into t.
 func (t *Table) EncodeSnapshot() Delta {
 	delta := Delta{Version: t.version, Digest: t.digest}

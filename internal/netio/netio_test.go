@@ -38,7 +38,7 @@ func TestDatagramBoundariesSurviveGSOAndGRO(t *testing.T) {
 	defer receiver.Close()
 
 	var expected, actual [][]byte
-	sender.Reserve(0, address, MaxDatagramSize+1)
+	sender.Reserve(0, address, maxDatagramSize+1)
 	for index, length := range append(slices.Repeat([]int{100}, maxSegmentCount+3), 40, 40, 100, 1, 30000, 30000, 30000) {
 		expected = append(expected, bytes.Repeat([]byte{byte(index)}, length))
 		copy(sender.Reserve(0, address, length), expected[index])

@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// MaxDatagramSize is the largest UDP payload over IPv4. It also limits a GSO message.
-	MaxDatagramSize = 65507
+	// maxDatagramSize is the largest UDP payload over IPv4. It also limits a GSO message.
+	maxDatagramSize = 65507
 	// maxSegmentCount is UDP_MAX_SEGMENTS of the oldest kernel that has UDP GSO.
 	maxSegmentCount = 64
 	sendBufferSize  = 256 << 10
@@ -119,7 +119,7 @@ func (q *sendQueue) findExtensibleMessage(destination Address, length int) *outg
 			continue
 		}
 		if length > message.segmentSize || message.totalSize != message.segmentCount*message.segmentSize ||
-			message.segmentCount == maxSegmentCount || message.totalSize+length > MaxDatagramSize {
+			message.segmentCount == maxSegmentCount || message.totalSize+length > maxDatagramSize {
 			return nil
 		}
 		return message

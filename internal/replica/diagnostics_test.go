@@ -8,6 +8,7 @@ import (
 
 	"norvale.example/fabric/client"
 	"norvale.example/fabric/internal/compiler"
+	"norvale.example/fabric/internal/enforcement"
 	"norvale.example/fabric/internal/flowtable"
 	"norvale.example/fabric/internal/intent"
 	"norvale.example/fabric/internal/testutil"
@@ -95,7 +96,7 @@ func TestRestoreHoldsSwitchesUntilConfirmed(t *testing.T) {
 	require.Equal(t, []client.PendingHost{{Host: "h2", Reason: "restore_hold"}}, status.Pending)
 
 	version := c.commit(client.Operation{Type: client.OperationRestoreConfirm})
-	require.Zero(t, c.replicas[0].CountSwitches(), "the held stream is still open")
+	require.Zero(t, c.replicas[0].tracker.CountStreams()[enforcement.LocalReplica], "the held stream is still open")
 	s = c.newSwitch("h2")
 	s.Table = installed
 	s.Connect(c.members[0].SwitchAddress)

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"norvale.example/fabric/client"
-	"norvale.example/fabric/internal/enforcement"
 	"norvale.example/fabric/internal/intent"
 )
 
@@ -119,9 +118,6 @@ func (r *Replica) GetHostStatuses(ctx context.Context, hosts []client.Host) []cl
 	}
 	return statuses
 }
-
-// CountSwitches returns the number of switches that are connected to this replica.
-func (r *Replica) CountSwitches() int { return r.tracker.CountStreams()[enforcement.LocalReplica] }
 
 // ListPendingChanges returns the oldest versions that are pending on some host.
 func (r *Replica) ListPendingChanges() []client.PendingChange {

@@ -3,6 +3,7 @@ package replica
 import (
 	"bytes"
 	"errors"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -52,17 +53,17 @@ func TestPeeringAddsAndRemovesSegments(t *testing.T) {
 	c.commit(listTopology()...)
 	red, empty := c.startSwitch("h2", 0), c.startSwitch("h3", 0)
 	red.Synchronize(c.commit(newPeering(client.OperationPeeringCreate), newAllowRule("blue", "allow")))
-	require.Len(t, red.Table.ListSegmentDigests(), 2)
+	require.Len(t, slices.Collect(red.Table.Segments()), 2)
 
 	version := c.commit(client.Operation{Type: client.OperationPortMove, Tenant: "red", Name: "p2", Host: "h3"})
 	red.Synchronize(version)
 	empty.Synchronize(version)
 	require.Zero(t, red.Table.Len())
-	require.Len(t, empty.Table.ListSegmentDigests(), 2)
+	require.Len(t, slices.Collect(empty.Table.Segments()), 2)
 
 	version = c.commit(newPeering(client.OperationPeeringDelete))
 	empty.Synchronize(version)
-	require.Len(t, empty.Table.ListSegmentDigests(), 1)
+	require.Len(t, slices.Collect(empty.Table.Segments()), 1)
 	c.waitForPending(version, "h0", "h1")
 }
 

@@ -9,7 +9,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/cenkalti/backoff/v5"
@@ -65,7 +64,7 @@ func (f *Fabric) startController(ctx context.Context) error {
 	if _, err := f.testbed.StartProcess(host.Namespace, "controller", command...); err != nil {
 		return err
 	}
-	token, err := os.ReadFile(filepath.Join(directory, "admin-token"))
+	token, err := client.ReadTokenFile(filepath.Join(directory, "admin-token"))
 	if err != nil {
 		return err
 	}
@@ -75,7 +74,7 @@ func (f *Fabric) startController(ctx context.Context) error {
 	}
 	transport := &http.Transport{DialContext: host.Dial, TLSClientConfig: &tls.Config{RootCAs: credentials.NewClientConfig().RootCAs}, ForceAttemptHTTP2: true}
 	f.Client, err = client.New(client.Config{
-		URLs: []string{f.getURL()}, Token: strings.TrimSpace(string(token)), Transport: transport, RetryTimeout: commandTimeout,
+		URLs: []string{f.getURL()}, Token: token, Transport: transport, RetryTimeout: commandTimeout,
 	})
 	if err != nil {
 		return err
