@@ -16,7 +16,9 @@ Two hazards found in review:
   checksum could overwrite the destination port after the policy check. The switch completes it before
   parsing, and builds its own virtio-net header for TSO frames.
 - A macvtap device with no open queue passes frames to the host's IP stack, with addresses that a
-  tenant chose. The documented steps set `rp_filter`.
+  tenant chose. At first only the documented steps set `rp_filter`. A test without that step delivered a
+  tenant's ping to the host, so the switch now enables the filter itself. It sets the default for new
+  devices, because setting each device after a netlink notification would leave a window.
 
 ## Check with a real guest
 

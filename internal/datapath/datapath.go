@@ -206,6 +206,9 @@ func (d *Datapath) createTAPManager() error {
 	if err := unix.Access(netio.TAPControlPath, unix.R_OK|unix.W_OK); err != nil {
 		return fmt.Errorf("TAP ports need access to %s: %w", netio.TAPControlPath, err)
 	}
+	if err := netio.EnableReversePathFilter(); err != nil {
+		return fmt.Errorf("isolate the host from TAP ports: %w", err)
+	}
 	d.taps = newTAPManager(d)
 	return nil
 }
