@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -10,6 +11,13 @@ import (
 	"norvale.example/fabric/client"
 	"norvale.example/fabric/internal/backup"
 )
+
+const restoreProcedure = `a restore creates a new cluster, so it starts on the machine of the first replica:
+  1. fabric-controller restore FILE --name NAME --address IP, then fabric-controller run
+  2. fabricctl snapshot fence            stops the former replicas
+  3. fabric-controller join              on each other replica, with an empty data directory
+  4. fabricctl snapshot restore-status   lists what would change: repeat the revocations made after the backup
+  5. fabricctl snapshot release          reconciles the switches`
 
 var hostImpactTable = table[client.HostImpact]{"HOST INSTALLED_VERSION ADDED_ENTRIES REMOVED_ENTRIES ERROR", func(impact client.HostImpact) []any {
 	return []any{impact.Host, omitZero(impact.InstalledVersion), impact.AddedEntryCount, impact.RemovedEntryCount, impact.Error}
@@ -28,8 +36,13 @@ func (a *application) newSnapshotCommand() *cobra.Command {
 			return archive.Manifest, err
 		}, printManifest)
 	verify.Annotations = map[string]string{offlineAnnotation: ""}
+	restore := &cobra.Command{
+		Use: "restore", Short: "Show the steps of a restore, which starts with fabric-controller restore", Long: restoreProcedure,
+		FParseErrWhitelist: cobra.FParseErrWhitelist{UnknownFlags: true},
+		RunE:               func(*cobra.Command, []string) error { return errors.New("nothing was restored: " + restoreProcedure) },
+	}
 
-	return newParentCommand("snapshot", "Save backups, and finish a restore that fabric-controller restore began", save, verify,
+	return newParentCommand("snapshot", "Save backups, and finish a restore that fabric-controller restore began", save, verify, restore,
 		a.newCommand("fence", "Permanently stop the replicas of the cluster whose backup was restored", func(i *invocation) error {
 			result, err := i.fenceFormerReplicas()
 			if err != nil {

@@ -1,0 +1,19 @@
+package cli
+
+import (
+	"io"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestSnapshotRestoreNamesTheProcedureWithoutACluster(t *testing.T) {
+	for _, arguments := range []string{"snapshot restore", "snapshot restore fabric.zip --name replica-0"} {
+		command := NewCommand()
+		command.SetOut(io.Discard)
+		command.SetErr(io.Discard)
+		command.SetArgs(strings.Fields(arguments))
+		require.ErrorContains(t, command.Execute(), "fabric-controller restore FILE", arguments)
+	}
+}
