@@ -45,6 +45,7 @@ A model that had not written them reviewed each change.
 | Three of eight such workloads violated `isolation` with "altered" packets. | The lab was wrong. A cross-tenant ping had hit the sender's own gateway address, and the gateway's echo reply was recorded as a corrupt delivery. | The lab does not record a gateway's reply. |
 | Sharded `reference` violated `packet_verdicts` on 57 replies. | The check was wrong. It took a flow's first listed delivery as its earliest, but merged shards are not in time order. | It compares the times. |
 | Sharded `reference` violated `isolation`: a port's former host sent for it. | The hosts of one shard share an IP address, and the port had moved within the shard. A receiver checks only the outer IP, because tunnel source ports vary. | In a sharded run the receiver's check accepts any host with that IP. The sender's own version must still have the port. |
+| An aborted run violated `linearizability` and `packet_versions`. | Writes that never returned their outcome had committed, and the model lacked them. | With such a write, the checks that need the model report `could_not_run`. The run still fails. The review proposed this. |
 
 Changes without a failure:
 

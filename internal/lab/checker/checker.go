@@ -8,6 +8,7 @@ package checker
 
 import (
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -64,6 +65,9 @@ var checkNames = []string{
 	CheckCompleteness, CheckProbeVerdicts, CheckCriteria,
 }
 
+// modelFreeChecks need no knowledge of what a version contains.
+var modelFreeChecks = []string{CheckVersionOrder, CheckSingleApplication, CheckMinorityRefusal, CheckCompleteness, CheckCriteria}
+
 // A checker holds one history, the indexes derived from it and the report under construction.
 type checker struct {
 	*history.History
@@ -72,6 +76,8 @@ type checker struct {
 	replicas replicaHistory
 	results  map[string]*result
 	report   *report.Report
+	// hasUnknownOutcomes means that the log may lack versions, because a write never returned its outcome.
+	hasUnknownOutcomes bool
 }
 
 // Check runs all checks on h.
@@ -110,6 +116,9 @@ func Check(h *history.History) *report.Report {
 	for _, name := range checkNames {
 		r := c.results[name]
 		r.check.CheckedCount = int(r.checkedCount.Load())
+		if c.hasUnknownOutcomes && r.check.Status == report.StatusViolated && !slices.Contains(modelFreeChecks, name) {
+			r.check.Status, r.check.ViolationCount = report.StatusCouldNotRun, 0
+		}
 		c.report.Checks = append(c.report.Checks, r.check)
 		c.report.ViolationCount += r.check.ViolationCount
 	}

@@ -95,6 +95,10 @@ func TestDurableOrderedCommits(t *testing.T) {
 		{name: "an outcome stays unknown", incomplete: []string{CheckSingleApplication}, build: func(f *fixture) {
 			f.addTransaction(workload.Event{Operation: grant}, history.Attempt{Interval: newInterval(100, 200), Outcome: history.OutcomeUnknown})
 		}},
+		{name: "a read may have seen a write with an unknown outcome", incomplete: []string{CheckSingleApplication, CheckLinearizability}, build: func(f *fixture) {
+			f.addTransaction(workload.Event{Operation: revoke}, history.Attempt{Interval: newInterval(100, 200), Outcome: history.OutcomeUnknown})
+			f.addRuleRead(300, 301, nil)
+		}},
 		{name: "a rule is deleted twice", violated: []string{CheckValidCommits}, build: func(f *fixture) {
 			f.addEnforcedCommit(100, revoke)
 			f.addEnforcedCommit(200, revoke)

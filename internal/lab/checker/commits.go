@@ -44,6 +44,7 @@ func (c *checker) checkSingleApplication() {
 			}
 		} else if last := getLastAttempt(transaction); last.Outcome != history.OutcomeRejected && slices.ContainsFunc(transaction.Attempts, isUnknown) {
 			unknownCount++
+			c.hasUnknownOutcomes = true
 			result.markIncomplete("the outcome of event %d is still unknown at %v: %s", transaction.EventIndex, last.End, last.Error)
 		}
 	}
