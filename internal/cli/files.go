@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -180,7 +181,11 @@ func (a *application) newTransactionCommand() *cobra.Command {
 	command := a.newCommand("transaction", "Commit a JSON file of API operations atomically", func(i *invocation) error {
 		var transaction client.Transaction
 		if err := i.readInput(path, func(_ string, content io.Reader) error {
-			return json.UnmarshalRead(content, &transaction, client.StrictDecoding)
+			text, err := io.ReadAll(content)
+			if err != nil {
+				return err
+			}
+			return json.Unmarshal(bytes.TrimPrefix(text, []byte("\ufeff")), &transaction, client.StrictDecoding)
 		}); err != nil {
 			return fmt.Errorf("read transaction from %q: %w", path, err)
 		}
