@@ -31,6 +31,11 @@ Wrong guess: that rounding would leave buckets short enough to decode every cand
 wide ranges share a few buckets, so the first version grew 13-fold. Comparing the bounds first keeps the scan but
 makes each step a few instructions. Rules that differ only in protocol or remote network are still scanned linearly.
 
+Second wrong guess: that one immutable slice for each bucket and priority would stay short. Every insertion copies it,
+so 10,000 rules with one match and priority, which a tenant's quota allows, cost a switch 4.6 s of CPU, and their deletion
+6.4 s. Other tenants' revocations waited behind that delta. The key now ends with 8 bits from the rule id, and both
+take under 0.3 s (one run each). The [independent check](independent-check.md) found it.
+
 ## Digests
 
 A digest is a sum of 128-bit XXH3 hashes, so a change updates it in constant time on both sides. A resync sends 8

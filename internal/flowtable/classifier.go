@@ -19,17 +19,20 @@ import (
 // order, checks candidates in full, and stops below the best priority so far.
 // A hash collision therefore adds candidates but cannot change the result.
 type classifier struct {
-	// rules is keyed by direction and shape (8 bits), bucket hash (40 bits) and
-	// inverted priority (16 bits). The slices are immutable.
+	// rules is keyed by direction and shape (8 bits), bucket hash (32 bits), inverted
+	// priority (16 bits) and shard (8 bits). The slices are immutable, so each change copies
+	// one. The shard, taken from the rule id, keeps them short if many rules have equal keys.
 	rules tree[[]candidate]
 	// shapes has, per direction, one bit for each shape that some rule has.
 	shapes [2]uint64
 }
 
 const (
-	shapeShift   = 56
-	priorityMask = math.MaxUint16
-	bucketMask   = (1<<shapeShift - 1) &^ priorityMask
+	shapeShift    = 56
+	bucketMask    = math.MaxUint32 << 24
+	priorityShift = 8
+	shardMask     = math.MaxUint8
+	idsPerShard   = 16
 
 	addressStride  = 8 // Bits per address level.
 	portStride     = 4 // Bits per port level.
@@ -108,7 +111,8 @@ func locateRule(entry Entry) (indexed candidate, location bucket, key uint64) {
 	if rule.RemoteCIDR.Addr().Is4() {
 		indexed.remoteAddress, indexed.mask = uint32(location.remoteAddress), math.MaxUint32<<(32-rule.RemoteCIDR.Bits())
 	}
-	return indexed, location, location.getFirstKey() | uint64(^rule.Priority)
+	shard := rule.ID / idsPerShard & shardMask
+	return indexed, location, location.getFirstKey() | uint64(^rule.Priority)<<priorityShift | shard
 }
 
 func (c *classifier) insert(entry Entry) {
@@ -188,7 +192,7 @@ func (c *classifier) scanRemoteBuckets(location bucket, query *ruleQuery, best *
 func (c *classifier) scanBucket(location *bucket, query *ruleQuery, best *RuleMatch) {
 	firstKey := location.getFirstKey()
 	c.rules.Ascend(firstKey, func(key uint64, candidates []candidate) bool {
-		if key > firstKey|uint64(^best.Priority) {
+		if key > firstKey|uint64(^best.Priority)<<priorityShift|shardMask {
 			return false
 		}
 		for _, indexed := range candidates {
