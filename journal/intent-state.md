@@ -63,6 +63,15 @@ the switch must receive 500 segments.
 
 - Loading is dominated by index insertion, so I guessed at cache misses and sorted ports and rules by network
   first. Three alternating runs: 751, 671, 673 ms against 641, 556, 677 ms. The gain is close to the noise. Not kept.
-- The conflict check scans the rules of equal network, direction and priority with the opposite action. Its worst
-  case, 5,000 rules at one priority with alternating actions in one transaction, takes 80 ms, or 16 µs a rule
-  (`BenchmarkConflictCheckAtOnePriority`). That did not justify an index over prefixes and port ranges.
+
+## The conflict check
+
+It scans the rules of equal network, direction and priority with the opposite action. 5,000 rules at one priority with
+alternating actions, in one transaction, took 80 ms (`BenchmarkConflictCheckAtOnePriority`), so I built no further index.
+That was a wrong guess, because the cost is quadratic and a transaction may have 100,000 operations. The
+[independent check](independent-check.md) sent one. Every replica was still applying it after 2 minutes of CPU, and
+answered no read.
+
+A transaction of 64 or more rules now builds a temporary k-d tree of each bucket that it needs, and scans only for a rule
+that overlaps something, so every result is unchanged. The benchmark takes 19 ms, and the request with 100,000 rules
+1.9 s (one run each). A persistent index would also speed up single rules, but would cost memory in every network.

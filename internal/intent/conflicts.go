@@ -5,6 +5,9 @@ import (
 	"slices"
 )
 
+// minFilteredRuleCount is the number of written rules from which a conflictFilter replaces a scan for each rule.
+const minFilteredRuleCount = 64
+
 type writtenRule struct {
 	rule           *Rule
 	operationIndex int
@@ -33,10 +36,14 @@ func isRuleLess(a, b *Rule) bool {
 // checkRuleConflicts checks the written rules from last to first, so that a conflict between two of them
 // rejects the later operation and names the earlier rule.
 func (t *transaction) checkRuleConflicts() *Error {
+	filter := conflictFilter{}
 	for _, written := range slices.Backward(t.writtenRules) {
 		rule := written.rule
 		if t.GetRuleByID(rule.ID) != rule {
 			continue // A later operation replaced or deleted it.
+		}
+		if len(t.writtenRules) >= minFilteredRuleCount && !filter.mayConflict(t.State, rule) {
+			continue
 		}
 		if other := t.findConflictingRule(rule); other != nil {
 			err := newError(CodeRuleConflict, "rule.priority",
@@ -55,12 +62,7 @@ func (s *State) findConflictingRule(rule *Rule) (conflicting *Rule) {
 	if !canMatch {
 		return nil
 	}
-	opposite := &Rule{Priority: rule.Priority, Egress: rule.Egress, Allow: !rule.Allow}
-	bucket := opposite.getBucket()
-	s.networksByID[rule.NetworkID].rules.Ascend(opposite, func(other *Rule) bool {
-		if other.getBucket() != bucket {
-			return false
-		}
+	s.scanOppositeRules(rule, func(other *Rule) bool {
 		// Target groups are not compared: a port can join any two groups.
 		if rule.overlapsTransport(other) {
 			if otherRemote, canMatch := s.getRemoteMatch(other); canMatch && remote.overlaps(otherRemote) {
@@ -70,6 +72,13 @@ func (s *State) findConflictingRule(rule *Rule) (conflicting *Rule) {
 		return conflicting == nil
 	})
 	return conflicting
+}
+
+// scanOppositeRules visits, oldest first, the rules with the network, direction and priority of rule and the other action.
+func (s *State) scanOppositeRules(rule *Rule, visit func(*Rule) bool) {
+	opposite := &Rule{Priority: rule.Priority, Egress: rule.Egress, Allow: !rule.Allow}
+	bucket := opposite.getBucket()
+	s.networksByID[rule.NetworkID].rules.Ascend(opposite, func(other *Rule) bool { return other.getBucket() == bucket && visit(other) })
 }
 
 func (r *Rule) overlapsTransport(other *Rule) bool {
