@@ -105,8 +105,12 @@ func (b *tableBuilder) removeSegment(networkID uint64) {
 		return
 	}
 	b.table.digest = b.table.digest.Subtract(removed.digest)
-	// A host has few ports, while the segment may have thousands.
-	for _, portID := range b.table.localPorts.Keys() {
+	// Either the host or the segment may have thousands of ports.
+	listPortIDs := b.table.localPorts.Keys
+	if ports := &removed.entries[KindPort]; ports.Len() < b.table.localPorts.Len() {
+		listPortIDs = ports.Keys
+	}
+	for _, portID := range listPortIDs() {
 		b.removeLocalPort(networkID, portID)
 	}
 }
