@@ -1,12 +1,12 @@
 package netio
 
 import (
-	"encoding/binary"
 	"iter"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
 
+	"norvale.example/fabric/internal/mmsg"
 	"norvale.example/fabric/internal/offheap"
 )
 
@@ -20,16 +20,16 @@ const (
 type Receiver struct {
 	buffers      [][receiveBufferSize]byte
 	messageCount int
-	headers      [receiveBatchSize]messageHeader
+	headers      [receiveBatchSize]mmsg.Header
 	vectors      [receiveBatchSize]unix.Iovec
-	metadata     [receiveBatchSize]messageMetadata
+	metadata     [receiveBatchSize]mmsg.Metadata
 }
 
 // NewReceiver returns a Receiver whose buffers become resident as they are used.
 func NewReceiver() *Receiver {
 	r := &Receiver{buffers: offheap.Allocate[[receiveBufferSize]byte](receiveBatchSize)}
 	for index := range r.vectors {
-		r.vectors[index] = newVector(r.buffers[index][:])
+		r.vectors[index] = mmsg.NewVector(r.buffers[index][:])
 	}
 	r.resetHeaders(receiveBatchSize)
 	return r
@@ -70,16 +70,17 @@ func (r *Receiver) Datagrams() iter.Seq2[Address, []byte] {
 
 func (r *Receiver) getMessage(index int) (source Address, data []byte, segmentSize int) {
 	header, metadata := &r.headers[index], &r.metadata[index]
-	data = r.buffers[index][:header.length]
+	data = r.buffers[index][:header.Length]
 	segmentSize = len(data)
 	if header.Controllen > 0 { // UDP_GRO is the only control message enabled.
-		segmentSize = int(binary.NativeEndian.Uint32(metadata.control.size[:]))
+		segmentSize = metadata.GetSegmentSize()
 	}
-	return Address{metadata.address.Addr, convertByteOrder(metadata.address.Port)}, data, segmentSize
+	source.IP, source.Port = metadata.GetAddress()
+	return source, data, segmentSize
 }
 
 func (r *Receiver) resetHeaders(count int) {
 	for index := range count {
-		r.headers[index] = r.metadata[index].newHeader(r.vectors[index : index+1])
+		r.headers[index] = r.metadata[index].NewHeader(r.vectors[index : index+1])
 	}
 }

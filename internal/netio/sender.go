@@ -1,11 +1,11 @@
 package netio
 
 import (
-	"encoding/binary"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
 
+	"norvale.example/fabric/internal/mmsg"
 	"norvale.example/fabric/internal/offheap"
 )
 
@@ -26,7 +26,7 @@ type Sender struct {
 	buffer    []byte
 	usedSize  int
 	queues    []sendQueue
-	headers   []messageHeader
+	headers   []mmsg.Header
 	onFailure func(datagramCount int)
 }
 
@@ -37,7 +37,7 @@ type sendQueue struct {
 }
 
 type outgoingMessage struct {
-	messageMetadata
+	mmsg.Metadata
 	destination  Address
 	vectors      []unix.Iovec
 	segmentSize  int
@@ -77,7 +77,7 @@ func (s *Sender) Reserve(socketIndex int, destination Address, length int) []byt
 		message.lastStart = start
 	}
 	message.lastEnd = end
-	message.vectors[len(message.vectors)-1] = newVector(s.buffer[message.lastStart:end])
+	message.vectors[len(message.vectors)-1] = mmsg.NewVector(s.buffer[message.lastStart:end])
 	message.segmentCount++
 	message.totalSize += length
 	return s.buffer[start:end:end]
@@ -139,15 +139,13 @@ func (q *sendQueue) addMessage(destination Address, segmentSize int) *outgoingMe
 	return message
 }
 
-func (m *outgoingMessage) buildHeader() messageHeader {
-	m.address = unix.RawSockaddrInet4{Family: unix.AF_INET, Addr: m.destination.IP, Port: convertByteOrder(m.destination.Port)}
-	header := m.newHeader(m.vectors)
+func (m *outgoingMessage) buildHeader() mmsg.Header {
+	m.SetAddress(m.destination.IP, m.destination.Port)
+	header := m.NewHeader(m.vectors)
 	if m.segmentCount == 1 {
 		header.SetControllen(0)
 		return header
 	}
-	m.control.Level, m.control.Type = unix.SOL_UDP, unix.UDP_SEGMENT
-	m.control.SetLen(unix.CmsgLen(2))
-	binary.NativeEndian.PutUint16(m.control.size[:], uint16(m.segmentSize))
+	m.SetSegmentSize(m.segmentSize)
 	return header
 }

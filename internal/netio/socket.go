@@ -3,9 +3,10 @@ package netio
 import (
 	"fmt"
 	"net/netip"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"norvale.example/fabric/internal/sockopt"
 )
 
 // socketBufferSize holds about 10,000 small datagrams while the process is descheduled.
@@ -99,11 +100,7 @@ type QueueState struct {
 
 // GetQueueState returns the state of the receive queue.
 func (s *Socket) GetQueueState() QueueState {
-	var values [unix.SK_MEMINFO_VARS]uint32
-	size := uint32(unsafe.Sizeof(values))
-	// SO_MEMINFO cannot fail on an open socket.
-	_, _, _ = unix.RawSyscall6(unix.SYS_GETSOCKOPT, uintptr(s.fd), unix.SOL_SOCKET, unix.SO_MEMINFO,
-		uintptr(unsafe.Pointer(&values)), uintptr(unsafe.Pointer(&size)), 0)
+	values, _ := sockopt.GetMemoryInfo(s.fd) // It cannot fail on an open socket.
 	return QueueState{values[unix.SK_MEMINFO_RMEM_ALLOC], values[unix.SK_MEMINFO_RCVBUF], values[unix.SK_MEMINFO_DROPS]}
 }
 

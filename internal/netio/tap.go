@@ -5,6 +5,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"norvale.example/fabric/internal/mmsg"
 )
 
 // TAPControlPath is the character device that creates and opens TAP devices.
@@ -78,7 +80,7 @@ type TAPWriter struct {
 func (w *TAPWriter) Write(tap *TAP, buffers ...[]byte) bool {
 	w.vectors = w.vectors[:0]
 	for _, buffer := range buffers {
-		w.vectors = append(w.vectors, newVector(buffer))
+		w.vectors = append(w.vectors, mmsg.NewVector(buffer))
 	}
 	_, _, errno := unix.RawSyscall(unix.SYS_WRITEV, uintptr(tap.fd), uintptr(unsafe.Pointer(&w.vectors[0])), uintptr(len(w.vectors)))
 	return errno == 0

@@ -3,8 +3,10 @@ package sockopt
 
 import (
 	"errors"
+	"os"
 	"syscall"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -19,4 +21,15 @@ func NewUserTimeoutControl(timeout time.Duration) func(network, address string, 
 		})
 		return errors.Join(err, optionErr)
 	}
+}
+
+// GetMemoryInfo returns SO_MEMINFO, which the constants unix.SK_MEMINFO_* index. The call is raw, for the packet path.
+func GetMemoryInfo(fd int) (values [unix.SK_MEMINFO_VARS]uint32, err error) {
+	size := uint32(unsafe.Sizeof(values))
+	_, _, errno := unix.RawSyscall6(unix.SYS_GETSOCKOPT, uintptr(fd), unix.SOL_SOCKET, unix.SO_MEMINFO,
+		uintptr(unsafe.Pointer(&values)), uintptr(unsafe.Pointer(&size)), 0)
+	if errno != 0 {
+		err = os.NewSyscallError("getsockopt SO_MEMINFO", errno)
+	}
+	return values, err
 }

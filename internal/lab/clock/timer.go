@@ -5,23 +5,22 @@ import (
 	"os"
 	"time"
 
-	"golang.org/x/sys/unix"
+	"norvale.example/fabric/internal/rawio"
 )
 
 // A PreciseTimer wakes one goroutine within microseconds of a deadline. The runtime's timers can be
 // a millisecond late in an idle process, which would count as latency of the system under test.
 type PreciseTimer struct {
-	descriptor int
-	file       *os.File
+	kernelTimer *rawio.Timer
 }
 
 // NewPreciseTimer returns a timer that the caller must close.
 func NewPreciseTimer() (*PreciseTimer, error) {
-	descriptor, err := unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_NONBLOCK|unix.TFD_CLOEXEC)
+	kernelTimer, err := rawio.NewTimer()
 	if err != nil {
-		return nil, os.NewSyscallError("timerfd_create", err)
+		return nil, err
 	}
-	return &PreciseTimer{descriptor: descriptor, file: os.NewFile(uintptr(descriptor), "timerfd")}, nil
+	return &PreciseTimer{kernelTimer}, nil
 }
 
 // SleepUntil returns nil at deadline, or the cause of ctx if that ends first.
@@ -32,13 +31,12 @@ func (timer *PreciseTimer) SleepUntil(ctx context.Context, deadline time.Duratio
 	if err != nil || remaining <= 0 {
 		return err
 	}
-	if err := unix.TimerfdSettime(timer.descriptor, 0, &unix.ItimerSpec{Value: unix.NsecToTimespec(int64(remaining))}, nil); err != nil {
-		return os.NewSyscallError("timerfd_settime", err)
+	timer.kernelTimer.Reset(remaining)
+	if !timer.kernelTimer.Wait() {
+		return os.ErrClosed
 	}
-	var expirationCount [8]byte
-	_, err = timer.file.Read(expirationCount[:])
-	return err
+	return nil
 }
 
 // Close releases the timer.
-func (timer *PreciseTimer) Close() error { return timer.file.Close() }
+func (timer *PreciseTimer) Close() { timer.kernelTimer.Close() }

@@ -6,7 +6,6 @@
 package udpbatch
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"net/netip"
@@ -17,6 +16,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"norvale.example/fabric/internal/lab/clock"
+	"norvale.example/fabric/internal/mmsg"
+	"norvale.example/fabric/internal/sockopt"
 )
 
 const (
@@ -27,39 +28,12 @@ const (
 	bufferSize = 64 << 20
 )
 
-// messageHeader is struct mmsghdr.
-type messageHeader struct {
-	unix.Msghdr
-	length uint32
-}
-
-// socketAddress is struct sockaddr_in.
-type socketAddress struct {
-	family uint16
-	port   [2]byte
-	ip     [4]byte
-	_      [8]byte
-}
-
-// timestampMessage is the control message of SO_TIMESTAMPNS.
-type timestampMessage struct {
-	_    unix.Cmsghdr
-	time unix.Timespec
-}
-
-// segmentSizeMessage is the control message of UDP_SEGMENT.
-type segmentSizeMessage struct {
-	header unix.Cmsghdr
-	size   uint16
-}
-
-// A batch holds the arguments of sendmmsg or recvmmsg, with one control message of type Control each.
-type batch[Control any] struct {
-	headers   [batchSize]messageHeader
-	vectors   [batchSize]unix.Iovec
-	addresses [batchSize]socketAddress
-	controls  [batchSize]Control
-	buffer    [batchSize * maxDatagramSize]byte
+// A batch holds the arguments of sendmmsg or recvmmsg.
+type batch struct {
+	headers  [batchSize]mmsg.Header
+	vectors  [batchSize]unix.Iovec
+	metadata [batchSize]mmsg.Metadata
+	buffer   [batchSize * maxDatagramSize]byte
 }
 
 // A Socket is a bound IPv4 UDP socket. It is safe for one sending and one receiving goroutine.
@@ -67,8 +41,8 @@ type Socket struct {
 	Address netip.AddrPort
 
 	descriptor int
-	incoming   batch[timestampMessage]
-	outgoing   batch[segmentSizeMessage]
+	incoming   batch
+	outgoing   batch
 	drainTime  time.Duration // Start of the last Drain.
 	// The outgoing batch holds datagramCount datagrams of byteCount bytes in messageCount messages.
 	messageCount, datagramCount, byteCount int
@@ -100,14 +74,13 @@ func (socket *Socket) Close() error { return unix.Close(socket.descriptor) }
 // Queue copies a datagram into the outgoing batch, and sends the batch if it is full. Consecutive
 // datagrams with equal size and destination pass through the kernel as one message (UDP GSO).
 func (socket *Socket) Queue(data []byte, destination netip.AddrPort) error {
-	address := socketAddress{family: unix.AF_INET, ip: destination.Addr().As4()}
-	binary.BigEndian.PutUint16(address.port[:], destination.Port())
+	var metadata mmsg.Metadata
+	metadata.SetAddress(destination.Addr().As4(), destination.Port())
+	metadata.SetSegmentSize(len(data))
 	outgoing, index := &socket.outgoing, socket.messageCount-1
-	if index < 0 || outgoing.addresses[index] != address || int(outgoing.controls[index].size) != len(data) {
+	if index < 0 || outgoing.metadata[index] != metadata {
 		index++
-		outgoing.addresses[index], outgoing.vectors[index] = address, unix.Iovec{Base: &outgoing.buffer[socket.byteCount]}
-		outgoing.controls[index] = segmentSizeMessage{header: unix.Cmsghdr{Level: unix.SOL_UDP, Type: unix.UDP_SEGMENT}, size: uint16(len(data))}
-		outgoing.controls[index].header.SetLen(unix.CmsgLen(2))
+		outgoing.metadata[index], outgoing.vectors[index] = metadata, unix.Iovec{Base: &outgoing.buffer[socket.byteCount]}
 	}
 	outgoing.vectors[index].SetLen(int(outgoing.vectors[index].Len) + len(data))
 	socket.byteCount += copy(outgoing.buffer[socket.byteCount:][:len(data):maxDatagramSize], data)
@@ -146,10 +119,10 @@ func (socket *Socket) Drain(handle func(data []byte, source netip.AddrPort, arri
 		}
 		unixOffset, now := clock.GetUnixOffset(), clock.Now()
 		for index := range receivedCount {
-			address := &incoming.addresses[index]
-			source := netip.AddrPortFrom(netip.AddrFrom4(address.ip), binary.BigEndian.Uint16(address.port[:]))
-			data := incoming.buffer[index*maxDatagramSize:][:incoming.headers[index].length]
-			arrival := time.Duration(incoming.controls[index].time.Nano()) - unixOffset
+			ip, port := incoming.metadata[index].GetAddress()
+			source := netip.AddrPortFrom(netip.AddrFrom4(ip), port)
+			data := incoming.buffer[index*maxDatagramSize:][:incoming.headers[index].Length]
+			arrival := time.Duration(incoming.metadata[index].GetTimestamp()) - unixOffset
 			// Timestamps are on the wall clock. The bounds limit the error if that is stepped.
 			handle(data, source, min(max(arrival, earliestArrival), now))
 		}
@@ -161,29 +134,18 @@ func (socket *Socket) Drain(handle func(data []byte, source netip.AddrPort, arri
 
 // GetDropCount returns the number of datagrams that did not fit in the receive buffer.
 func (socket *Socket) GetDropCount() (uint64, error) {
-	var memoryInfo [unix.SK_MEMINFO_VARS]uint32
-	size := uint32(unsafe.Sizeof(memoryInfo))
-	_, _, errno := unix.Syscall6(unix.SYS_GETSOCKOPT, uintptr(socket.descriptor), unix.SOL_SOCKET, unix.SO_MEMINFO,
-		uintptr(unsafe.Pointer(&memoryInfo)), uintptr(unsafe.Pointer(&size)), 0)
-	if errno != 0 {
-		return 0, os.NewSyscallError("getsockopt SO_MEMINFO", errno)
-	}
-	return uint64(memoryInfo[unix.SK_MEMINFO_DROPS]), nil
+	memoryInfo, err := sockopt.GetMemoryInfo(socket.descriptor)
+	return uint64(memoryInfo[unix.SK_MEMINFO_DROPS]), err
 }
 
-func (socket *Socket) transferBatch(systemCall uintptr, headers []messageHeader, flags uintptr) (int, unix.Errno) {
+func (socket *Socket) transferBatch(systemCall uintptr, headers []mmsg.Header, flags uintptr) (int, unix.Errno) {
 	count, _, errno := unix.Syscall6(systemCall, uintptr(socket.descriptor), uintptr(unsafe.Pointer(&headers[0])), uintptr(len(headers)), flags, 0, 0)
 	return max(0, int(count)), errno
 }
 
-func (b *batch[Control]) linkMessages() {
+func (b *batch) linkMessages() {
 	for index := range batchSize {
-		b.vectors[index].Base = &b.buffer[index*maxDatagramSize]
-		b.vectors[index].SetLen(maxDatagramSize)
-		b.headers[index].Msghdr = unix.Msghdr{
-			Name: (*byte)(unsafe.Pointer(&b.addresses[index])), Namelen: unix.SizeofSockaddrInet4,
-			Iov: &b.vectors[index], Iovlen: 1, Control: (*byte)(unsafe.Pointer(&b.controls[index])),
-		}
-		b.headers[index].SetControllen(int(unsafe.Sizeof(b.controls[index])))
+		b.vectors[index] = mmsg.NewVector(b.buffer[index*maxDatagramSize:][:maxDatagramSize])
+		b.headers[index] = b.metadata[index].NewHeader(b.vectors[index : index+1])
 	}
 }
