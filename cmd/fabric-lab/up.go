@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -89,9 +88,5 @@ func writeDescription(path string, c *cluster.Cluster) error {
 	for _, s := range c.Switches {
 		description.Switches = append(description.Switches, switchDescription{s.Name, s.GetPID(), s.SyntheticAddress, s.SyntheticPeerAddress})
 	}
-	content, err := json.MarshalIndent(description, "", "  ")
-	if err != nil {
-		return err
-	}
-	return durable.WriteFile(path, append(content, '\n'), 0o600)
+	return durable.WriteJSON(path, description, 0o600)
 }

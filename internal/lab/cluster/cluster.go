@@ -29,7 +29,7 @@ const (
 type Cluster struct {
 	Replicas []*Replica
 	Switches []*Switch
-	// Token is an administrator token, and Client uses it with all initial replicas.
+	// Token is an administrator token, and Client uses it with all replicas.
 	Token, CAFile string
 	Client        *client.Client
 	// TunnelChannel holds every Switch.TunnelEndpoint.

@@ -2,7 +2,6 @@ package cluster
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
@@ -50,18 +49,11 @@ func (cluster *Cluster) openDirectory(context.Context) error {
 }
 
 func reserveBlock(stateFile string) (*loopback.Block, error) {
-	content, err := os.ReadFile(stateFile)
+	state, err := durable.ReadJSON[storedState](stateFile, stateFormatVersion)
 	if errors.Is(err, os.ErrNotExist) {
 		return reserveNewBlock(stateFile)
 	} else if err != nil {
 		return nil, err
-	}
-	var state storedState
-	if err := json.Unmarshal(content, &state); err != nil {
-		return nil, fmt.Errorf("%s: %w", stateFile, err)
-	}
-	if state.FormatVersion != stateFormatVersion {
-		return nil, fmt.Errorf("%s: format_version=%d, expected %d", stateFile, state.FormatVersion, stateFormatVersion)
 	}
 	return loopback.ReserveIndex(state.LoopbackIndex)
 }
@@ -71,11 +63,8 @@ func reserveNewBlock(stateFile string) (*loopback.Block, error) {
 	if err != nil {
 		return nil, err
 	}
-	content, err := json.Marshal(storedState{FormatVersion: stateFormatVersion, LoopbackIndex: block.Index()})
-	if err == nil {
-		err = durable.WriteFile(stateFile, content, 0o644)
-	}
-	if err != nil {
+	state := storedState{FormatVersion: stateFormatVersion, LoopbackIndex: block.Index()}
+	if err := durable.WriteJSON(stateFile, state, 0o644); err != nil {
 		return nil, errors.Join(err, block.Close())
 	}
 	return block, nil

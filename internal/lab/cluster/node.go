@@ -62,22 +62,6 @@ func (node *Node) Kill() error {
 	return nil
 }
 
-// Terminate sends SIGTERM and waits for the exit. It returns an error unless the exit status is 0.
-func (node *Node) Terminate(ctx context.Context) error {
-	child := node.child.Load()
-	if child == nil {
-		return nil
-	}
-	if err := child.Signal(unix.SIGTERM); err != nil {
-		return err
-	}
-	if err := child.Wait(ctx); err != nil {
-		return node.describeFailure(err)
-	}
-	node.child.Store(nil)
-	return nil
-}
-
 // Pause sends SIGSTOP and waits until all threads have stopped.
 func (node *Node) Pause() error {
 	if child := node.child.Load(); child != nil {
@@ -112,7 +96,7 @@ func (node *Node) LimitFileSize(size uint64) error {
 	return node.applyFileSizeLimit()
 }
 
-// CheckExit returns an error if the daemon has exited without a call to Kill or Terminate.
+// CheckExit returns an error if the daemon has exited without a call to Kill.
 func (node *Node) CheckExit() error {
 	child := node.child.Load()
 	if child == nil || child.IsRunning() || node.child.Load() != child {

@@ -29,18 +29,6 @@ type Replica struct {
 	statusClient *client.Client
 }
 
-// AddReplica joins a further replica to a cluster on one machine, and waits until it is a voter.
-func (cluster *Cluster) AddReplica(ctx context.Context) (*Replica, error) {
-	replica, err := cluster.defineReplica()
-	if err != nil {
-		return nil, err
-	}
-	if err := cluster.startReplica(ctx, replica); err != nil {
-		return nil, err
-	}
-	return replica, cluster.WaitForVoters(ctx, replica)
-}
-
 func (cluster *Cluster) startReplicas(ctx context.Context) (err error) {
 	if err := cluster.shareSecrets(ctx); err != nil {
 		return err

@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"net/netip"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -28,9 +27,6 @@ type Switch struct {
 	addressChangeCount int
 }
 
-// EraseStore deletes the table store of a stopped switch.
-func (s *Switch) EraseStore() error { return os.RemoveAll(s.StoreDirectory) }
-
 // DialSynthetic binds the switch's synthetic peer address.
 func (s *Switch) DialSynthetic() (*synthetic.Conn, error) {
 	return synthetic.Dial(s.SyntheticPeerAddress, s.SyntheticAddress)
@@ -50,12 +46,6 @@ func (cluster *Cluster) StartSwitches(ctx context.Context, switches []*Switch) e
 		return err
 	}
 	return cluster.WaitForVersion(ctx, switches, 0)
-}
-
-// WaitForSwitches waits until every running switch is connected and has a table.
-func (cluster *Cluster) WaitForSwitches(ctx context.Context) error {
-	running := slices.DeleteFunc(slices.Clone(cluster.Switches), func(s *Switch) bool { return !s.IsRunning() })
-	return cluster.WaitForVersion(ctx, running, 0)
 }
 
 // WaitForVersion waits until the API lists all of switches as connected and at version or later.
