@@ -14,11 +14,11 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"norvale.example/fabric/client"
-	"norvale.example/fabric/internal/lab/bulletin"
 	"norvale.example/fabric/internal/lab/clock"
 	"norvale.example/fabric/internal/lab/cluster"
 	"norvale.example/fabric/internal/lab/history"
 	"norvale.example/fabric/internal/lab/plan"
+	"norvale.example/fabric/internal/lab/topiclog"
 )
 
 const (
@@ -32,8 +32,8 @@ type Config struct {
 	Plan    *plan.Plan
 	Cluster *cluster.Cluster
 	Writer  *history.Writer
-	// Board receives the port identities; see ReceiveIdentities.
-	Board *bulletin.Board
+	// TopicLog receives the port identities; see ReceiveIdentities.
+	TopicLog *topiclog.Log
 	// TimeBoundFactor multiplies the request timeouts.
 	TimeBoundFactor float64
 }

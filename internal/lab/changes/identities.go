@@ -6,11 +6,11 @@ import (
 	"net/http"
 
 	"norvale.example/fabric/client"
-	"norvale.example/fabric/internal/lab/bulletin"
 	"norvale.example/fabric/internal/lab/clock"
 	"norvale.example/fabric/internal/lab/history"
 	"norvale.example/fabric/internal/lab/plan"
 	"norvale.example/fabric/internal/lab/synthetic"
+	"norvale.example/fabric/internal/lab/topiclog"
 )
 
 type portName struct{ tenant, name string }
@@ -22,8 +22,8 @@ func getBatchTopic(batchIndex int64) string { return fmt.Sprintf("port identitie
 
 // ReceiveIdentities waits for one batch of the port identities that shard 0 reads, and stores them
 // in p. Batches are numbered consecutively, and batch 0 holds the topology's ports.
-func ReceiveIdentities(ctx context.Context, board *bulletin.Board, p *plan.Plan, batchIndex int64) error {
-	batch, err := bulletin.Receive[identityBatch](ctx, board, getBatchTopic(batchIndex))
+func ReceiveIdentities(ctx context.Context, topicLog *topiclog.Log, p *plan.Plan, batchIndex int64) error {
+	batch, err := topiclog.Receive[identityBatch](ctx, topicLog, getBatchTopic(batchIndex))
 	for index, identity := range batch {
 		p.Ports[index].Identity.Store(&identity)
 	}
@@ -37,7 +37,7 @@ func (driver *Driver) publishIdentities(ports []*plan.Port) error {
 			batch[port.Index] = *identity
 		}
 	}
-	return driver.config.Board.Publish(getBatchTopic(driver.identityBatchCount.Add(1)-1), batch)
+	return driver.config.TopicLog.Publish(getBatchTopic(driver.identityBatchCount.Add(1)-1), batch)
 }
 
 func (driver *Driver) identifyTopology(ctx context.Context, creationVersions map[portName]uint64) error {

@@ -9,7 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"norvale.example/fabric/internal/lab/bulletin"
+	"norvale.example/fabric/internal/lab/topiclog"
 )
 
 const (
@@ -61,8 +61,8 @@ type Config struct {
 	// Machines holds the address of each shard. It is empty if the cluster runs on one machine.
 	Machines   []netip.Addr
 	ShardIndex int
-	// Board connects the shards. It is required if Machines is set.
-	Board *bulletin.Board
+	// TopicLog connects the shards. It is required if Machines is set.
+	TopicLog *topiclog.Log
 }
 
 // GetDefaultProgramDirectory returns the directory of this executable.
@@ -89,8 +89,8 @@ func (config *Config) complete() (err error) {
 		}
 	}
 	config.StoreDirectory = cmp.Or(config.StoreDirectory, filepath.Join(config.Directory, "stores"))
-	if config.Board == nil {
-		config.Board = bulletin.NewBoard(true)
+	if config.TopicLog == nil {
+		config.TopicLog = topiclog.New(true)
 	}
 	return nil
 }

@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"norvale.example/fabric/client"
-	"norvale.example/fabric/internal/lab/bulletin"
+	"norvale.example/fabric/internal/lab/topiclog"
 	"norvale.example/fabric/internal/pki"
 )
 
@@ -19,7 +19,7 @@ func (cluster *Cluster) addSwitches(ctx context.Context) error {
 			return err
 		}
 	}
-	hostIDs, err := bulletin.Share(ctx, cluster.config.Board, "host ids", func() ([]uint64, error) { return cluster.registerHosts(ctx) })
+	hostIDs, err := topiclog.Share(ctx, cluster.config.TopicLog, "host ids", func() ([]uint64, error) { return cluster.registerHosts(ctx) })
 	if err != nil {
 		return fmt.Errorf("register hosts: %w", err)
 	}

@@ -8,7 +8,7 @@ import (
 
 	"norvale.example/fabric/client"
 	"norvale.example/fabric/internal/durable"
-	"norvale.example/fabric/internal/lab/bulletin"
+	"norvale.example/fabric/internal/lab/topiclog"
 	"norvale.example/fabric/internal/pki"
 )
 
@@ -29,7 +29,7 @@ func (cluster *Cluster) GetTokenFile() string {
 
 // shareSecrets saves shard 0's secrets in this shard's directory.
 func (cluster *Cluster) shareSecrets(ctx context.Context) error {
-	shared, err := bulletin.Share(ctx, cluster.config.Board, "secrets", cluster.loadOrCreateSecrets)
+	shared, err := topiclog.Share(ctx, cluster.config.TopicLog, "secrets", cluster.loadOrCreateSecrets)
 	if err != nil {
 		return err
 	}

@@ -17,10 +17,10 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"norvale.example/fabric/client"
-	"norvale.example/fabric/internal/lab/bulletin"
 	"norvale.example/fabric/internal/lab/clock"
 	"norvale.example/fabric/internal/lab/cluster"
 	"norvale.example/fabric/internal/lab/history"
+	"norvale.example/fabric/internal/lab/topiclog"
 	"norvale.example/fabric/internal/lab/workload"
 )
 
@@ -29,7 +29,7 @@ type Config struct {
 	Workload *workload.Workload
 	Cluster  *cluster.Cluster
 	Writer   *history.Writer
-	Board    *bulletin.Board
+	TopicLog *topiclog.Log
 	// LeaderTimeout bounds the wait of an event that needs a leader or recovered replicas.
 	LeaderTimeout time.Duration
 	// CommitOperation commits the host operation of an event.

@@ -7,8 +7,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"norvale.example/fabric/internal/lab/bulletin"
 	"norvale.example/fabric/internal/lab/cluster"
+	"norvale.example/fabric/internal/lab/topiclog"
 	"norvale.example/fabric/internal/lab/workload"
 )
 
@@ -42,7 +42,7 @@ func (injector *Injector) FindReplica(ctx context.Context, eventIndex int) (inde
 func (injector *Injector) runReplicaEvent(ctx context.Context, eventIndex int) error {
 	defer close(injector.replicaEventRuns[eventIndex])
 	event := &injector.config.Workload.Events[eventIndex]
-	selected, err := bulletin.Share(ctx, injector.config.Board, fmt.Sprintf("replica of event %d", eventIndex),
+	selected, err := topiclog.Share(ctx, injector.config.TopicLog, fmt.Sprintf("replica of event %d", eventIndex),
 		func() (selection, error) { return injector.selectReplica(ctx, event) })
 	if err != nil {
 		return err

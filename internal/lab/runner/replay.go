@@ -10,9 +10,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"norvale.example/fabric/client"
-	"norvale.example/fabric/internal/lab/bulletin"
 	"norvale.example/fabric/internal/lab/clock"
 	"norvale.example/fabric/internal/lab/cluster"
+	"norvale.example/fabric/internal/lab/topiclog"
 )
 
 const (
@@ -118,7 +118,7 @@ func (r *run) recordFinalState(ctx context.Context) error {
 	}
 	r.usage.endPeriod()
 	r.printProgress("reading the final tables")
-	if _, err := bulletin.Share(ctx, r.shard.board, "finished", func() (bool, error) { return true, r.readFinalState(ctx) }); err != nil {
+	if _, err := topiclog.Share(ctx, r.shard.topicLog, "finished", func() (bool, error) { return true, r.readFinalState(ctx) }); err != nil {
 		return err
 	}
 	if err := r.cluster.CheckExits(); err != nil {
@@ -141,7 +141,7 @@ func (r *run) readFinalState(ctx context.Context) error {
 }
 
 func (r *run) commitHostOperation(ctx context.Context, eventIndex int, operation client.Operation) error {
-	_, err := bulletin.Share(ctx, r.shard.board, fmt.Sprintf("commit of event %d", eventIndex), func() (bool, error) {
+	_, err := topiclog.Share(ctx, r.shard.topicLog, fmt.Sprintf("commit of event %d", eventIndex), func() (bool, error) {
 		return true, r.changes.CommitHostOperation(ctx, eventIndex, operation)
 	})
 	return err

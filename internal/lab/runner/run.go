@@ -131,7 +131,7 @@ func (r *run) startCluster(ctx context.Context) (err error) {
 	config := cluster.Config{
 		Directory: filepath.Join(r.config.OutputDirectory, "cluster"), ProgramDirectory: r.config.ProgramDirectory,
 		ReplicaCount: r.config.ReplicaCount, ReplicaCPUCount: r.config.ReplicaCPUCount, SwitchNiceIncrement: r.config.SwitchNiceIncrement,
-		Machines: r.shard.machines, ShardIndex: r.config.ShardIndex, Board: r.shard.board,
+		Machines: r.shard.machines, ShardIndex: r.config.ShardIndex, TopicLog: r.shard.topicLog,
 	}
 	if err := cluster.Remove(config.Directory); err != nil {
 		return err
@@ -162,7 +162,7 @@ func (r *run) loadTopology(ctx context.Context) (err error) {
 		return r.followIdentities(ctx)
 	}
 	r.changes, err = changes.NewDriver(changes.Config{
-		Plan: r.plan, Cluster: r.cluster, Writer: r.writer, Board: r.shard.board, TimeBoundFactor: r.config.TimeBoundFactor,
+		Plan: r.plan, Cluster: r.cluster, Writer: r.writer, TopicLog: r.shard.topicLog, TimeBoundFactor: r.config.TimeBoundFactor,
 	})
 	if err != nil {
 		return err
@@ -175,7 +175,7 @@ func (r *run) loadTopology(ctx context.Context) (err error) {
 func (r *run) startSwitches(ctx context.Context) error {
 	r.overflows, r.usage = newOverflowMonitor(r.cluster, r.writer), newUsageMonitor(r.cluster, r.writer, r.config.ShardIndex)
 	r.injector = faults.NewInjector(faults.Config{
-		Workload: r.workload, Cluster: r.cluster, Writer: r.writer, Board: r.shard.board,
+		Workload: r.workload, Cluster: r.cluster, Writer: r.writer, TopicLog: r.shard.topicLog,
 		LeaderTimeout: r.config.scaleTimeout(leaderTimeout), CommitOperation: r.commitHostOperation, BeforeKill: r.sampleNode,
 	})
 	switches := r.injector.ListPresentSwitches()

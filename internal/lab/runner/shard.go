@@ -14,14 +14,14 @@ import (
 	"strings"
 	"time"
 
-	"norvale.example/fabric/internal/lab/bulletin"
 	"norvale.example/fabric/internal/lab/changes"
 	"norvale.example/fabric/internal/lab/clock"
+	"norvale.example/fabric/internal/lab/topiclog"
 )
 
 // The ports on which shard 0 listens.
 const (
-	bulletinPort = 7490
+	topicLogPort = 7490
 	reportPort   = 7491
 )
 
@@ -31,13 +31,13 @@ const disconnectTimeout = 30 * time.Second
 // A shard is this machine's connection to the others.
 type shard struct {
 	machines []netip.Addr
-	board    *bulletin.Board
+	topicLog *topiclog.Log
 	// subscriber is nil on shard 0.
-	subscriber *bulletin.Subscriber
+	subscriber *topiclog.Subscriber
 }
 
 func (r *run) connectShards(ctx context.Context) (err error) {
-	r.shard.board = bulletin.NewBoard(r.config.ShardIndex == 0)
+	r.shard.topicLog = topiclog.New(r.config.ShardIndex == 0)
 	if len(r.config.Addresses) == 0 {
 		return nil
 	}
@@ -48,13 +48,13 @@ func (r *run) connectShards(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	address := netip.AddrPortFrom(r.shard.machines[0], bulletinPort)
+	address := netip.AddrPortFrom(r.shard.machines[0], topicLogPort)
 	if r.config.ShardIndex != 0 {
-		r.shard.subscriber = &bulletin.Subscriber{Board: r.shard.board, Address: address, TLSConfig: tlsConfig}
+		r.shard.subscriber = &topiclog.Subscriber{Log: r.shard.topicLog, Address: address, TLSConfig: tlsConfig}
 		r.startTask(ctx, r.shard.subscriber.Run)
 		return nil
 	}
-	server, err := bulletin.Serve(r.shard.board, address, tlsConfig, len(r.shard.machines))
+	server, err := topiclog.Serve(r.shard.topicLog, address, tlsConfig, len(r.shard.machines))
 	if err != nil {
 		return err
 	}
@@ -96,12 +96,12 @@ func (r *run) newShardTLSConfig() (config *tls.Config, err error) {
 	if err := json.NewEncoder(hash).Encode([]any{bytes.TrimSpace(secret), r.shard.machines, r.config.ReplicaCount, r.workload}); err != nil {
 		return nil, err
 	}
-	return bulletin.NewTLSConfig(hash.Sum(nil))
+	return topiclog.NewTLSConfig(hash.Sum(nil))
 }
 
 // agreeOnOrigin sets manifest.Origin to the same instant on every shard, up to manifest.ClockError.
 func (r *run) agreeOnOrigin(ctx context.Context) (err error) {
-	r.manifest.Origin, err = bulletin.Share(ctx, r.shard.board, "origin", func() (time.Duration, error) {
+	r.manifest.Origin, err = topiclog.Share(ctx, r.shard.topicLog, "origin", func() (time.Duration, error) {
 		return clock.Now() + startDelay + time.Duration(len(r.shard.machines))*startDelayPerShard, nil
 	})
 	if err != nil || r.shard.subscriber == nil {
@@ -121,9 +121,9 @@ func (r *run) agreeOnOrigin(ctx context.Context) (err error) {
 func (r *run) followIdentities(ctx context.Context) error {
 	r.startTask(ctx, func(ctx context.Context) (err error) {
 		for batchIndex := int64(1); err == nil; batchIndex++ {
-			err = changes.ReceiveIdentities(ctx, r.shard.board, r.plan, batchIndex)
+			err = changes.ReceiveIdentities(ctx, r.shard.topicLog, r.plan, batchIndex)
 		}
 		return err
 	})
-	return changes.ReceiveIdentities(ctx, r.shard.board, r.plan, 0)
+	return changes.ReceiveIdentities(ctx, r.shard.topicLog, r.plan, 0)
 }

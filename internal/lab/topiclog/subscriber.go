@@ -1,4 +1,4 @@
-package bulletin
+package topiclog
 
 import (
 	"context"
@@ -28,9 +28,9 @@ const (
 	clockSampleInterval = 5 * time.Second
 )
 
-// A Subscriber copies shard 0's board and compares the two shards' clocks.
+// A Subscriber copies shard 0's log and compares the two shards' clocks.
 type Subscriber struct {
-	Board     *Board
+	Log       *Log
 	Address   netip.AddrPort
 	TLSConfig *tls.Config
 
@@ -62,7 +62,7 @@ func (subscriber *Subscriber) Run(ctx context.Context) error {
 }
 
 // GetClockOffset returns the most precise estimate of the local clock minus shard 0's. It is
-// available once the board has an entry.
+// available once the log has an entry.
 func (subscriber *Subscriber) GetClockOffset() time.Duration {
 	subscriber.mutex.Lock()
 	defer subscriber.mutex.Unlock()
@@ -105,7 +105,7 @@ func (subscriber *Subscriber) receiveResponses(decoder *gob.Decoder, serverTimes
 			serverTimes <- r.Time
 		}
 		for _, e := range r.Entries {
-			subscriber.Board.appendEntry(e)
+			subscriber.Log.appendEntry(e)
 		}
 	}
 }
@@ -114,7 +114,7 @@ func (subscriber *Subscriber) sendRequests(ctx context.Context, encoder *gob.Enc
 	if err := subscriber.sampleClock(ctx, encoder, serverTimes); err != nil {
 		return err
 	}
-	entries, _ := subscriber.Board.listEntries()
+	entries, _ := subscriber.Log.listEntries()
 	err := encoder.Encode(request{Subscribe: true, FirstIndex: uint(len(entries))})
 	for err == nil {
 		if err = clock.Sleep(ctx, clockSampleInterval); err == nil {

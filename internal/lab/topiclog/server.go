@@ -1,4 +1,4 @@
-package bulletin
+package topiclog
 
 import (
 	"context"
@@ -22,23 +22,23 @@ type request struct {
 	FirstIndex uint
 }
 
-// A Server lets other shards read a board.
+// A Server lets other shards read a log.
 type Server struct {
-	board        *Board
+	log          *Log
 	listener     net.Listener
 	sendInterval time.Duration
 	cancel       context.CancelFunc
 	goroutines   sync.WaitGroup
 }
 
-// Serve starts serving board on address to shardCount shards.
-func Serve(board *Board, address netip.AddrPort, config *tls.Config, shardCount int) (*Server, error) {
+// Serve starts serving log on address to shardCount shards.
+func Serve(log *Log, address netip.AddrPort, config *tls.Config, shardCount int) (*Server, error) {
 	listener, err := tls.Listen("tcp4", address.String(), config)
 	if err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithCancel(context.Background())
-	server := &Server{board: board, listener: listener, sendInterval: time.Duration(shardCount) * sendIntervalPerShard, cancel: cancel}
+	server := &Server{log: log, listener: listener, sendInterval: time.Duration(shardCount) * sendIntervalPerShard, cancel: cancel}
 	server.goroutines.Go(func() {
 		for {
 			connection, err := listener.Accept()
@@ -85,7 +85,7 @@ type response struct {
 
 func (server *Server) sendEntries(ctx context.Context, encoder *gob.Encoder, nextIndex uint) {
 	for clock.Sleep(ctx, server.sendInterval) == nil {
-		entries, appended := server.board.listEntries()
+		entries, appended := server.log.listEntries()
 		if entryCount := uint(len(entries)); entryCount > nextIndex {
 			if encoder.Encode(response{Entries: entries[nextIndex:]}) != nil {
 				return

@@ -1,4 +1,4 @@
-package bulletin
+package topiclog
 
 import (
 	"crypto/ed25519"
@@ -11,7 +11,7 @@ import (
 )
 
 // serverName holds the format version of the protocol. Shards of different versions cannot connect.
-const serverName = "v1.bulletin.fabric.internal"
+const serverName = "v1.topiclog.fabric.internal"
 
 // NewTLSConfig returns the configuration of both ends. Every shard derives the same self-signed
 // certificate from secret and trusts only that.
