@@ -55,8 +55,8 @@ func printReport(output io.Writer, o *options, results map[string]result) error 
 	fmt.Fprintln(output, "kernel is a Linux bridge with VXLAN and no policy. It forwards on the guests' CPUs.")
 	ratios := make(map[string]float64)
 	for key, compared := range map[string]metric{"tcp_throughput_ratio": tcpThroughput, "packet_rate_ratio": packetRate, "new_flow_rate_ratio": newFlowRate} {
-		if ours, found := results[fabricName][compared]; found && results[ovsName][compared] > 0 {
-			ratios[key] = math.Round(100*ours/results[ovsName][compared]) / 100
+		if fabricResult, found := results[fabricName][compared]; found && results[ovsName][compared] > 0 {
+			ratios[key] = math.Round(100*fabricResult/results[ovsName][compared]) / 100
 		}
 	}
 	return json.NewEncoder(output).Encode(ratios)
