@@ -16,6 +16,9 @@ const (
 	maxAdditionalIPCount = 64
 	maxDNSServerCount    = 8
 	defaultTunnelPort    = 6081
+
+	// maxGroupListSize keeps a tenant with the default quota below the 128 MiB that one resync can carry.
+	maxGroupListSize = 4096
 )
 
 // validateName accepts names that are safe as a URL path segment, in "tenant/network" and on a terminal.
@@ -56,14 +59,17 @@ func parseGroups(field string, groups []string) ([]string, *Error) {
 	if err := validateLength(field, len(groups), maxGroupCount); err != nil {
 		return nil, err
 	}
-	unique := slices.Grow([]string(nil), len(groups))
+	unique, size := slices.Grow([]string(nil), len(groups)), 0
 	for _, group := range groups {
 		if err := validateName(field, group); err != nil {
 			return nil, err
 		}
 		if !slices.Contains(unique, group) {
-			unique = append(unique, group)
+			unique, size = append(unique, group), size+len(group)
 		}
+	}
+	if size > maxGroupListSize {
+		return nil, newError(CodeInvalid, field, "the names in %s have %d bytes in total, expected at most %d", field, size, maxGroupListSize)
 	}
 	return unique, nil
 }
