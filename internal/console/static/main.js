@@ -102,7 +102,7 @@ async function showPage() {
   }
   if (renderId === latestRenderId && getToken() && (page?.refreshes || alert.textContent)) {
     // A hidden tab gets no animation frames, so it stops polling.
-    refreshTimer = setTimeout(() => requestAnimationFrame(showPage), REFRESH_INTERVAL_MS);
+    refreshTimer = setTimeout(() => requestAnimationFrame(() => renderId === latestRenderId && showPage()), REFRESH_INTERVAL_MS);
   }
 }
 
