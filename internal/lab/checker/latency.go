@@ -18,6 +18,8 @@ type propagation struct {
 	first, last time.Duration
 	// lastWithRejoins includes switches that were catching up after an outage.
 	lastWithRejoins time.Duration
+	// reachableCount is the number of affected switches that first and last cover.
+	reachableCount int
 }
 
 // checkPropagation checks that each affected reachable switch applies commit, and returns when they did.
@@ -52,6 +54,7 @@ func (c *checker) checkPropagation(commit *commit) propagation {
 		p.lastWithRejoins = max(p.lastWithRejoins, applied)
 		if !isRejoining {
 			p.first, p.last = min(p.first, applied), max(p.last, applied)
+			p.reachableCount++
 		}
 	}
 	if p.first == never {
@@ -84,8 +87,10 @@ func (s samples) summarize() map[string]report.Distribution {
 func (c *checker) measureChanges() changeTimes {
 	changes, bySpan, byStage := changeTimes{}, samples{}, samples{}
 	var withRejoins []time.Duration
+	isFullyReachable := map[*commit]bool{}
 	for _, commit := range c.log.commits {
 		p := c.checkPropagation(commit)
+		isFullyReachable[commit] = p.reachableCount == len(commit.affectedHosts)
 		event := c.getEvent(commit.transaction.EventIndex)
 		if event == nil || !event.IsChange() {
 			continue
@@ -103,6 +108,9 @@ func (c *checker) measureChanges() changeTimes {
 	for _, answer := range c.Enforcements {
 		if commit := c.log.findCommit(answer.Version); commit != nil && commit.Start > 0 && answer.Enforced && answer.Host == nil {
 			byStage.addSample("send_to_enforced_answer", answer.End-commit.Start)
+			if isFullyReachable[commit] {
+				byStage.addSample("send_to_enforced_answer_all_reachable", answer.End-commit.Start)
+			}
 		}
 	}
 	c.report.LatencyBySpan, c.report.LatencyByStage = bySpan.summarize(), byStage.summarize()
