@@ -67,3 +67,8 @@ wait began only after the log was read, and an election timeout followed. Counti
 campaigning at once gave 2.2 s in two of the three restarts, and 3.5 s in the other: Raft ignores a campaign
 while committed membership changes are unapplied, and that log held an earlier rejoin. The first campaign now
 waits for the replay. The limit stayed.
+
+That gave 3.06 s. The rest was the replay itself: the whole topology fits in about 60 entries, below both
+snapshot thresholds, so every restart replayed it. A lower byte threshold would add snapshots at high change
+rates. Large entries now have their own threshold of 4 MiB. With the reference state on one host, on 8 shared
+cores, the first commit after a restart of all replicas took 0.85 and 0.65 s, against 1.33 and 1.44 s before.

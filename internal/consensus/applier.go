@@ -33,8 +33,8 @@ type applier struct {
 	commands  []Entry
 	sequences []uint64
 	// The amount of log since the last snapshot.
-	entryCount, byteCount int
-	isSavingSnapshot      bool
+	entryCount, byteCount, bulkByteCount int
+	isSavingSnapshot                     bool
 }
 
 func (e *engine) queueApplyTask(task applyTask) {
@@ -82,6 +82,9 @@ func (e *engine) applyEntry(entry *raftpb.Entry) error {
 	}
 	a.position = Position{e.epoch, entry.GetTerm(), entry.GetIndex()}
 	a.entryCount, a.byteCount = a.entryCount+1, a.byteCount+len(entry.Data)
+	if len(entry.Data) >= bulkEntrySize {
+		a.bulkByteCount += len(entry.Data)
+	}
 	if len(entry.Data) == 0 {
 		return nil
 	}
@@ -158,7 +161,7 @@ func (e *engine) restoreSnapshot(snapshot *raftstore.Snapshot) error {
 	defer snapshot.Close()
 	a, n := &e.applier, e.node
 	a.position, a.members = Position{e.epoch, snapshot.Term, snapshot.Index}, snapshot.Membership
-	a.entryCount, a.byteCount = 0, 0
+	a.entryCount, a.byteCount, a.bulkByteCount = 0, 0, 0
 	n.publishMembership(a.members)
 	if n.stateClusterID != e.clusterID || n.stateIndex < snapshot.Index {
 		if snapshot.State.Size() > 0 {

@@ -12,8 +12,14 @@ import (
 	"norvale.example/fabric/internal/peer"
 )
 
-// A snapshot is also due after this many bytes of entries.
-const snapshotByteCount = 32 << 20
+// A snapshot is also due after snapshotByteCount bytes of entries, or after bulkSnapshotByteCount bytes
+// of entries of at least bulkEntrySize. Those hold hundreds of operations each, so their number does not
+// bound the time of a replay.
+const (
+	snapshotByteCount     = 32 << 20
+	bulkSnapshotByteCount = 4 << 20
+	bulkEntrySize         = 64 << 10
+)
 
 type snapshotTransfer struct {
 	// isFetchingSnapshot is true until the fetched snapshot is discarded or durably installed.
@@ -38,11 +44,11 @@ func (e *engine) isReplaying() bool {
 
 func (e *engine) saveSnapshotIfDue() {
 	a := &e.applier
-	isDue := a.entryCount >= e.node.config.SnapshotEntryCount || a.byteCount >= snapshotByteCount
+	isDue := a.entryCount >= e.node.config.SnapshotEntryCount || a.byteCount >= snapshotByteCount || a.bulkByteCount >= bulkSnapshotByteCount
 	if !isDue || a.isSavingSnapshot || e.isReplaying() {
 		return
 	}
-	a.entryCount, a.byteCount, a.isSavingSnapshot = 0, 0, true
+	a.entryCount, a.byteCount, a.bulkByteCount, a.isSavingSnapshot = 0, 0, 0, true
 	encode := e.captureSnapshot()
 	e.workers.Go(func() {
 		// Without snapshots the log would grow without bound, so a failure counts as a failed disk.
@@ -51,7 +57,9 @@ func (e *engine) saveSnapshotIfDue() {
 		}
 		e.node.applyMutex.Lock()
 		defer e.node.applyMutex.Unlock()
-		a.isSavingSnapshot = false
+		if a.isSavingSnapshot = false; e.ctx.Err() == nil {
+			e.saveSnapshotIfDue()
+		}
 	})
 }
 
