@@ -10,9 +10,11 @@ const (
 	// A delta that is overdue by maxOverdueDelay is sent even if the window is full. So the scheduler
 	// delays no delta by more than maxDeferral plus maxOverdueDelay.
 	maxOverdueDelay = 250 * time.Millisecond
-	// A delta that is due within lightDeferral may use reservedSlotCount slots beyond the window.
-	lightDeferral     = 64 * time.Millisecond
-	reservedSlotCount = 24
+	// A delta that is due within lightDeferral may use reservedSlotCount slots beyond the window. So may
+	// any delta of a short backlog, which is too brief to delay another change by much.
+	lightDeferral      = 64 * time.Millisecond
+	reservedSlotCount  = 24
+	shortBacklogLength = 128
 	// sessionsPerSender is the backlog that is worth waking another sender for.
 	sessionsPerSender = 8
 )
@@ -65,7 +67,7 @@ func (c *scheduler) findNext(now time.Time) *session {
 		return nil
 	}
 	deferral, extraSlotCount := s.dueTime.Sub(now), 0
-	if deferral <= lightDeferral {
+	if deferral <= lightDeferral || c.ready.Len() <= shortBacklogLength {
 		extraSlotCount = reservedSlotCount
 	}
 	if c.window.hasFreeSlot(now, extraSlotCount) || deferral < -maxOverdueDelay {
