@@ -21,7 +21,7 @@ consensus, enforcement, reconciler, intent, switch and lab code added 10.
 To show that the client can fail, it ran against five broken builds: no revision check on a cache hit, no
 conflict check, nothing ever pending, no detection of a copied log, and wipe on reconnect. It caught each.
 
-It does not cover power loss, 1 or 5 replicas, more than 50 hosts, sharded runs, TAP devices, certificates,
+That first round did not cover power loss, 1 or 5 replicas, more than 50 hosts, sharded runs, TAP devices, certificates,
 quotas, policy files or the console. Silent partitions are covered only through `fabric-lab run`.
 
 ## Findings
@@ -37,7 +37,7 @@ No recorded history violated a promise. One run of the three has about 3,400 com
 | `probe_verdicts` failed a correct run when two peered tenants' changes committed out of `at_ms` order. | Reading, then a workload | Fixed |
 | A traffic seed above 2^63 - 1 was refused. | Workload | Fixed |
 | The manual overstated the detection of restored files: an old file written into the existing inode passes if the identity file is untouched. | Reading | The limit is now documented. |
-| An aborted run reports false `linearizability` and `packet_versions` violations, because writes of unknown outcome are missing from the checker's log. | A starved run | Open when this was written. Such a run fails in any case. |
+| An aborted run reports false `linearizability` and `packet_versions` violations, because writes of unknown outcome are missing from the checker's log. | A starved run | Fixed. Such a run still fails. |
 
 One documented behaviour remains a limit. After a UDP flow is revoked and the opposite direction is allowed
 on the same 5-tuple, replies are dropped until the old entry expires.
@@ -70,3 +70,44 @@ At raised priority, with 12 hosts, in one run:
 | `70e1ae0`, `6501b44`: catch-up and achieved rate | Stricter. |
 | `e44a040`: hosts of one shard share a tunnel IP | Accepted. The sender's own version must still hold the port. |
 | `71b97e2`: background packets are sent in bursts of 250 ms | Weakens no check, but is a lighter load than evenly spaced packets. Every figure must state it. |
+
+## Second round
+
+Another model that had not written the product added 14 scenarios for what the manual promises. They build their
+clusters with `init`, `join` and `enroll`, without the lab.
+
+| Scenarios | What they cover |
+| --- | --- |
+| 3 recorded histories | 1 and 5 replicas under faults; adding, removing and replacing every replica under load. |
+| 4 procedures | Certificates of 8 s; join tokens and decommissioned credentials; connections across restarts and 16 random migrations; stale backup, restore and `accept-copy`. |
+| 7 contract tests | curl's defaults, BOM and `null`; quotas, the transaction rate limit and revocation; size limits; history and watch across failover; policy files; trace against the model; responses against the OpenAPI document. |
+
+A build without migration of connections, certificate renewal and quotas failed the three matching scenarios. No
+history violated a promise. The serious findings all came from valid requests near the stated limits. Each figure is
+one run on 8 shared cores.
+
+| Finding | Before | After |
+| --- | --- | --- |
+| The [conflict check](intent-state.md#the-conflict-check) was quadratic: 100,000 rules of one priority in a transaction. | Every replica unavailable; killed after 2 minutes of CPU | 1.9 s |
+| The [classifier](flow-table.md) was quadratic: 10,000 rules with one match, within a tenant's quota. | 4.6 s of switch CPU | Under 0.3 s |
+| Removing a segment scanned all local ports: 20,000 tenants deleted at once. | 25 s of switch CPU | Under 0.3 s |
+| Group names allowed 1.3 GB of entries within the default quota, and a resync carries 128 MiB. Calculated, not run. | No limit on their size | 4,096 bytes a port |
+| `fabricctl snapshot restore` | "unknown command" | Prints the procedure |
+
+The model that found these also fixed them. Afterwards each of the 40 scenarios passed, on `fa43d91` or `bacfb55`, with
+no missed time bound. One at a time they take 10 minutes.
+
+Two limits remain. Several very large tenants on one host can still exceed 128 MiB. A client that writes its whole body
+before it reads, such as Python's `http.client`, can see a closed connection instead of the 413.
+
+Still not covered: power loss, scale, sharded runs, TAP devices, the console, packages, the limits on connections and
+queued requests, and the expiry of history and idempotency keys.
+
+### Review of later changes, up to `847d511`
+
+| Change | Verdict |
+| --- | --- |
+| `b8851c2`: after a write of unknown outcome, the violations that depend on the model become `could_not_run` | Accepted: the run still fails and the messages remain. A real violation in such a run is not in `violation_count`, so read `passed`. |
+| `4a68a64`: the lab samples its queries from a seeded generator | As strict. The rates are unchanged. |
+| `79abe38`: one more latency figure | Changes no check. |
+| Reconciler, enforcement, replica and consensus since `baseline` | Reading found no safety error. The scheduler can hold a delta for 750 ms while heartbeats say that the replica is current. If it then pauses, the 1.3 s of failover bring a revocation past 2 s. It is shown as pending, so the promise holds. This was not observed. |
