@@ -9,7 +9,10 @@ import (
 	"norvale.example/fabric/internal/pki"
 )
 
-const simulationStep = 50 * time.Microsecond
+const (
+	simulationStep          = 50 * time.Microsecond
+	simulationMinWindowSize = 8
+)
 
 // A simulation runs a scheduler on a virtual clock against a model of the switches.
 type simulation struct {
@@ -25,7 +28,7 @@ type simulation struct {
 
 func newSimulation(hostCount uint64) *simulation {
 	m := &simulation{
-		scheduler: newScheduler(), loads: loadTable{}, now: time.Unix(1, 0),
+		scheduler: newScheduler(simulationMinWindowSize), loads: loadTable{}, now: time.Unix(1, 0),
 		acknowledgments: map[time.Time][]*session{}, sendTimes: map[*session]time.Time{},
 	}
 	m.getAcknowledgmentTime = func(uint64) time.Time { return m.now.Add(time.Millisecond) }

@@ -6,7 +6,9 @@ import (
 )
 
 const (
-	minWindowSize = 8
+	// DefaultMinWindowSize suits switches on separate machines, where network jitter would otherwise
+	// keep the window small.
+	DefaultMinWindowSize = 128
 	// windowStep is how much one acknowledgment changes the size.
 	windowStep = 0.5
 	// targetQueueDelay is how much slower than an isolated delta the median delta may be.
@@ -21,11 +23,10 @@ const (
 )
 
 // A window bounds the deltas in flight. Like delay-based congestion control, it grows while more
-// concurrency leaves the acknowledgment latency unchanged. It therefore stops being a limit for
-// switches that share no processor or disk.
+// concurrency leaves the acknowledgment latency unchanged.
 type window struct {
-	size  float64
-	slots list.List // Of *slot, oldest first.
+	size, minSize float64
+	slots         list.List // Of *slot, oldest first.
 	// baseLatency is the median latency of the deltas sent with few in flight and none waiting.
 	baseLatency time.Duration
 }
@@ -36,7 +37,9 @@ type slot struct {
 	isIsolated bool
 }
 
-func newWindow() window { return window{size: minWindowSize, baseLatency: time.Millisecond} }
+func newWindow(minSize int) window {
+	return window{size: float64(minSize), minSize: float64(minSize), baseLatency: time.Millisecond}
+}
 
 func (w *window) hasFreeSlot(now time.Time, extraSlotCount int) bool {
 	for w.slots.Len() >= int(w.size)+extraSlotCount {
@@ -52,7 +55,7 @@ func (w *window) hasFreeSlot(now time.Time, extraSlotCount int) bool {
 }
 
 func (w *window) acquireSlot(s *slot, now time.Time, isLimiting bool) {
-	s.isIsolated = !isLimiting && w.slots.Len() < minWindowSize
+	s.isIsolated = !isLimiting && w.slots.Len() < int(w.minSize)
 	s.element, s.startTime = w.slots.PushBack(s), now
 }
 
@@ -64,7 +67,7 @@ func (w *window) completeSlot(s *slot, now time.Time, isLimiting bool) {
 	w.releaseSlot(s)
 	latency := now.Sub(s.startTime)
 	if latency > w.baseLatency+targetQueueDelay+time.Duration(float64(w.baseLatency)*targetQueueLength/w.size) {
-		w.size = max(minWindowSize, w.size-windowStep)
+		w.size = max(w.minSize, w.size-windowStep)
 	} else if isLimiting {
 		w.size += windowStep
 	}
