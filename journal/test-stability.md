@@ -1,0 +1,52 @@
+# Test stability
+
+A CI run must fail only for a defect. The tests that use goroutines, timers, sockets, processes,
+namespaces or Chromium were read for outcomes that depend on scheduling, randomness or the
+environment, and then repeated on two cores of a heavily loaded machine.
+
+## Changes
+
+| Problem | Evidence | Change |
+| --- | --- | --- |
+| `go install PACKAGE@VERSION` queries the module proxy even with a full cache, so one failed request fails `make lint`. | It fails in a network namespace without a route. | `.ci/run` puts the module cache first in `GOPROXY`, and lets npm prefer its cache. Both steps now succeed in that namespace. |
+| The consensus tests ran `cp`. Until its exec, the child holds every directory lock and listening socket, which parallel tests close and reopen. | Reading | The copy runs in the test's process. |
+| The test switch failed its test if the cleanup closed it between two reads. | Reading | `Receive` returns the error. |
+| The lab repeats one request in 50, and drew it from an unseeded generator. About 9% of 3 s workloads had no repetition, and so could not expose the build that ignores idempotency keys. | 0.98^120 | The generator is seeded. Seven of the first 100 changes are repeated, the third first. |
+| The console could render a page twice after a navigation, which erases its inputs. | Reading | A superseded refresh is dropped. |
+| `compiler`, `intent`, `lab/profile` and `tablestore` took 37 to 60 s each under the race detector, but start no goroutine. | CI log | They run without it, in 6 to 9 s each. The machine's load differed between the two runs. |
+
+The seeded generator is the only change that affects a fault test. No limit, timing, workload,
+workload seed or assertion of one changed.
+
+## Wrong guesses
+
+- golangci-lint's cache holds absolute paths, so results from a deleted checkout might escape their
+  `nolint` comments in the next one. Two successive clones did not reproduce that on one package.
+  Each checkout has its own cache anyway.
+- A fast machine might hide the "wipe on reconnect" build, because a resync takes about a
+  millisecond. The wipe precedes the dial, so it lasts for the whole partition.
+
+## Repetitions
+
+None failed. Some runs stopped the whole process tree for 0.2 to 3 s every few seconds.
+
+| Tests | Runs |
+| --- | --- |
+| `test/recovery` | 32 |
+| `test/lab`, more than half of them only the sharded or replay tests | 25 |
+| `test/cli`, `test/datapath`, `test/console`, `test/deployment` | 9, 8, 6, 6 |
+| `test/faults` | 4 |
+| `agent` tests that depend on backoff jitter or the order of replicas | 1,046 to 7,106 |
+| `consensus`, `replica`, `reconciler`, `controller`, `api`, `peer`, `vswitch`, with stops | 4 to 32 |
+
+The six packages with clusters other than `test/faults` also passed once with a minimal environment,
+umask 077, 1,024 descriptors and ignored signals, in a tree without git metadata that belonged to
+another user and was reached through a symbolic link.
+
+## Remaining risks
+
+- So few runs of the system tests cannot exclude a failure rate of a few percent.
+- A stall longer than one of the product's own timeouts can fail a step that is not retried, such
+  as the removal of a replica (3 s) or one request to `/readyz` (2 s).
+- A broken build that shows no violation runs again with three times the duration, up to 81 s.
+- `TestUnwitnessedRollbackIsReportedAfterwards` skips itself after an election during its setup.
