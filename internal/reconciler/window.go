@@ -6,8 +6,8 @@ import (
 )
 
 const (
-	// DefaultMinWindowSize suits switches on separate machines, where network jitter would otherwise
-	// keep the window small.
+	// DefaultMinWindowSize suits switches that share no disk. It limits the cost of network jitter,
+	// which the window cannot tell from queueing. See journal/delta-scheduling.md.
 	DefaultMinWindowSize = 128
 	// windowStep is how much one acknowledgment changes the size.
 	windowStep = 0.5

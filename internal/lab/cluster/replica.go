@@ -75,11 +75,10 @@ func (cluster *Cluster) defineReplica() (replica *Replica, err error) {
 		MonitoringAddress: netip.AddrPortFrom(cluster.layout.block.GetAddress(index), monitoringPort),
 	}
 	replica.URL = "https://" + replica.APIAddress.String()
-	replica.Arguments = []string{"run", "--data-directory", replica.DataDirectory, "--monitoring-address", replica.MonitoringAddress.String()}
-	if len(cluster.config.Machines) == 0 {
-		replica.Arguments = append(replica.Arguments, "--min-delta-window=8") // All switches share one disk.
-	}
-	replica.Arguments = append(replica.Arguments, cluster.config.ReplicaArguments...)
+	replica.Arguments = append([]string{
+		"run", "--data-directory", replica.DataDirectory, "--monitoring-address", replica.MonitoringAddress.String(),
+		"--min-delta-window=8", // Many switches share each disk.
+	}, cluster.config.ReplicaArguments...)
 	replica.PeerEndpoint = replica.addEndpoint(cluster.peerChannel, replica.PeerAddress)
 	replica.StreamEndpoint = replica.addEndpoint(cluster.streamChannel, replica.StreamAddress)
 	replica.statusClient, err = client.New(client.Config{URLs: []string{replica.URL}, Token: cluster.Token, CAFile: cluster.CAFile, DisableRetry: true})
