@@ -47,21 +47,6 @@ Fixed windows, with the reserved slots, one `wide-network` run each (wide p99 / 
 the lab. In the simulation of `TestWindowOpensForIndependentSwitches` it would need 375 round trips for
 3,000 switches; the adaptive window needs fewer than 25.
 
-## The minimum size
-
-On 16 machines with a 2 ms round trip, one run each (p50 / p99 in ms):
-
-| Minimum | `peering-hub`: hub | others' p99 | `wide-network`: wide | others' p99 |
-| --- | --- | --- | --- | --- |
-| 8 | 162 / 333 | 42 | 424 / 543 | 40 |
-| 128 | | | 319 / 735 | 117 |
-| 1,024 | 40 / 144 | 56 | | |
-
-So the window did not open as it does in the simulation, probably because it takes jitter for queueing.
-Where the switches really share a bottleneck, as those machines' disks and underlay were, a larger minimum
-hurts the other tenants. Real hosts share no disk, so `--min-delta-window` defaults to 128, and the lab
-passes 8. That default is a judgment: no run had one switch on each machine.
-
 ## What it does not solve
 
 In the first tens of milliseconds of a burst, its 300 networks have no load yet and look like any other.

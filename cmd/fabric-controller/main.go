@@ -8,7 +8,6 @@ import (
 	"norvale.example/fabric/internal/controller"
 	"norvale.example/fabric/internal/daemon"
 	"norvale.example/fabric/internal/pki"
-	"norvale.example/fabric/internal/reconciler"
 )
 
 func main() {
@@ -37,7 +36,6 @@ func newRunCommand(directory *string) *cobra.Command {
 	flags := command.Flags()
 	flags.StringVar(&config.MonitoringAddress, "monitoring-address", "", "IP:port for /metrics, /livez and /readyz over plain HTTP, without a token")
 	flags.IntVar(&config.TenantRateLimit, "tenant-rate-limit", api.DefaultTenantRateLimit, "transactions per second of a tenant's tokens, unless its quota sets a rate")
-	flags.Uint16Var(&config.MinDeltaWindow, "min-delta-window", reconciler.DefaultMinWindowSize, "deltas that may always be in flight; lower it only if many switches share a disk")
 	flags.DurationVar(&config.CertificateLifetime, "certificate-lifetime", pki.DefaultLifetime, "validity of the certificates that this replica signs")
 	return command
 }

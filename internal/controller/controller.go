@@ -38,9 +38,7 @@ type Config struct {
 	TenantRateLimit int
 	// CertificateLifetime applies to the certificates that this replica signs. 0 selects the default.
 	CertificateLifetime time.Duration
-	// MinDeltaWindow is the number of deltas that may always be in flight. 0 selects the default.
-	MinDeltaWindow uint16
-	Logger         *slog.Logger
+	Logger              *slog.Logger
 }
 
 type controller struct {
@@ -124,7 +122,6 @@ func (c *controller) openReplica() (err error) {
 		Credentials:         c.credentials,
 		Authority:           c.authority,
 		CertificateLifetime: c.CertificateLifetime,
-		MinDeltaWindow:      int(c.MinDeltaWindow),
 		PeerListener:        c.peerListener,
 		SwitchListener:      c.switchListener,
 		Registerer:          registry,

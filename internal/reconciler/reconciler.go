@@ -12,7 +12,6 @@
 package reconciler
 
 import (
-	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -73,8 +72,6 @@ type Config struct {
 	TLS        *tls.Config
 	Registerer prometheus.Registerer
 	Logger     *slog.Logger
-	// MinWindowSize is the number of deltas that may always be in flight. 0 selects the default.
-	MinWindowSize int
 }
 
 // A Reconciler serves switch streams.
@@ -100,7 +97,7 @@ func New(config Config) *Reconciler {
 		handshakes: newHandshakeLimiter(),
 		sessions:   map[*session]struct{}{},
 		attached:   map[uint64]*session{},
-		scheduler:  newScheduler(cmp.Or(config.MinWindowSize, DefaultMinWindowSize)),
+		scheduler:  newScheduler(),
 		loads:      loadTable{},
 	}
 }

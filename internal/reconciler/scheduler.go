@@ -36,12 +36,12 @@ type schedulerState struct {
 	slot       slot
 }
 
-func newScheduler(minWindowSize int) scheduler {
+func newScheduler() scheduler {
 	isEarlier := func(a, b *session) bool {
 		order := a.dueTime.Compare(b.dueTime)
 		return order < 0 || order == 0 && a.host.ID < b.host.ID
 	}
-	return scheduler{ready: btree.NewBTreeGOptions(isEarlier, btree.Options{NoLocks: true}), window: newWindow(minWindowSize), signal: make(chan struct{}, 1)}
+	return scheduler{ready: btree.NewBTreeGOptions(isEarlier, btree.Options{NoLocks: true}), window: newWindow(), signal: make(chan struct{}, 1)}
 }
 
 func (c *scheduler) requestDelta(s *session, dueTime time.Time) {

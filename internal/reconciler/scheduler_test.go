@@ -9,10 +9,7 @@ import (
 	"norvale.example/fabric/internal/pki"
 )
 
-const (
-	simulationStep          = 50 * time.Microsecond
-	simulationMinWindowSize = 8
-)
+const simulationStep = 50 * time.Microsecond
 
 // A simulation runs a scheduler on a virtual clock against a model of the switches.
 type simulation struct {
@@ -28,7 +25,7 @@ type simulation struct {
 
 func newSimulation(hostCount uint64) *simulation {
 	m := &simulation{
-		scheduler: newScheduler(simulationMinWindowSize), loads: loadTable{}, now: time.Unix(1, 0),
+		scheduler: newScheduler(), loads: loadTable{}, now: time.Unix(1, 0),
 		acknowledgments: map[time.Time][]*session{}, sendTimes: map[*session]time.Time{},
 	}
 	m.getAcknowledgmentTime = func(uint64) time.Time { return m.now.Add(time.Millisecond) }

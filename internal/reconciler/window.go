@@ -6,9 +6,7 @@ import (
 )
 
 const (
-	// DefaultMinWindowSize suits switches that share no disk. It limits the cost of network jitter,
-	// which the window cannot tell from queueing. See journal/delta-scheduling.md.
-	DefaultMinWindowSize = 128
+	minWindowSize = 8
 	// windowStep is how much one acknowledgment changes the size.
 	windowStep = 0.5
 	// targetQueueDelay is how much slower than an isolated delta the median delta may be.
@@ -23,10 +21,11 @@ const (
 )
 
 // A window bounds the deltas in flight. Like delay-based congestion control, it grows while more
-// concurrency leaves the acknowledgment latency unchanged.
+// concurrency leaves the acknowledgment latency unchanged. It therefore stops being a limit for
+// switches that share no processor or disk.
 type window struct {
-	size, minSize float64
-	slots         list.List // Of *slot, oldest first.
+	size  float64
+	slots list.List // Of *slot, oldest first.
 	// baseLatency is the median latency of the deltas sent with few in flight and none waiting.
 	baseLatency time.Duration
 }
@@ -37,9 +36,7 @@ type slot struct {
 	isIsolated bool
 }
 
-func newWindow(minSize int) window {
-	return window{size: float64(minSize), minSize: float64(minSize), baseLatency: time.Millisecond}
-}
+func newWindow() window { return window{size: minWindowSize, baseLatency: time.Millisecond} }
 
 func (w *window) hasFreeSlot(now time.Time, extraSlotCount int) bool {
 	for w.slots.Len() >= int(w.size)+extraSlotCount {
@@ -55,7 +52,7 @@ func (w *window) hasFreeSlot(now time.Time, extraSlotCount int) bool {
 }
 
 func (w *window) acquireSlot(s *slot, now time.Time, isLimiting bool) {
-	s.isIsolated = !isLimiting && w.slots.Len() < int(w.minSize)
+	s.isIsolated = !isLimiting && w.slots.Len() < minWindowSize
 	s.element, s.startTime = w.slots.PushBack(s), now
 }
 
@@ -67,7 +64,7 @@ func (w *window) completeSlot(s *slot, now time.Time, isLimiting bool) {
 	w.releaseSlot(s)
 	latency := now.Sub(s.startTime)
 	if latency > w.baseLatency+targetQueueDelay+time.Duration(float64(w.baseLatency)*targetQueueLength/w.size) {
-		w.size = max(w.minSize, w.size-windowStep)
+		w.size = max(minWindowSize, w.size-windowStep)
 	} else if isLimiting {
 		w.size += windowStep
 	}

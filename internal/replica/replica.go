@@ -32,8 +32,6 @@ type Config struct {
 	Authority   *pki.Authority
 	// CertificateLifetime is that of renewed host certificates; 0 means pki.DefaultLifetime.
 	CertificateLifetime time.Duration
-	// MinDeltaWindow is reconciler.Config.MinWindowSize.
-	MinDeltaWindow int
 	// The listeners accept plain TCP connections. Run closes them.
 	PeerListener, SwitchListener net.Listener
 	Registerer                   prometheus.Registerer
@@ -71,7 +69,7 @@ func Open(config Config) (*Replica, error) {
 	})
 	r.tracker = newTracker(r.transport, config)
 	r.reconciler = reconciler.New(reconciler.Config{
-		Source: targetSource{r}, Tracker: r.tracker, MinWindowSize: config.MinDeltaWindow,
+		Source: targetSource{r}, Tracker: r.tracker,
 		TLS:        config.Credentials.NewServerConfig(tls.RequireAndVerifyClientCert),
 		Registerer: config.Registerer, Logger: config.Logger,
 	})

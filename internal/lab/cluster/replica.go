@@ -77,7 +77,6 @@ func (cluster *Cluster) defineReplica() (replica *Replica, err error) {
 	replica.URL = "https://" + replica.APIAddress.String()
 	replica.Arguments = append([]string{
 		"run", "--data-directory", replica.DataDirectory, "--monitoring-address", replica.MonitoringAddress.String(),
-		"--min-delta-window=8", // Many switches share each disk.
 	}, cluster.config.ReplicaArguments...)
 	replica.PeerEndpoint = replica.addEndpoint(cluster.peerChannel, replica.PeerAddress)
 	replica.StreamEndpoint = replica.addEndpoint(cluster.streamChannel, replica.StreamAddress)
