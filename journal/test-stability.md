@@ -28,9 +28,14 @@ workload seed or assertion of one changed.
 
 ## Repetitions
 
-None failed. Some runs stopped the whole process tree for 0.2 to 3 s every few seconds.
+Some runs stopped the whole process tree with SIGSTOP for 0.2 to 3 s every few seconds. Two of
+three such runs of `test/deployment` failed, and no other run did. In both, `nsenter` did not exit
+within 180 s: once after its script had printed all of its output, and once in a script that runs
+none of our programs. `nsenter` stops itself when its child stops, and stays stopped unless it gets
+a later SIGCONT. That was reproduced with `sleep` as the child, and is the probable cause; the
+process states of the two failed runs were not recorded. The test itself sends no SIGSTOP.
 
-| Tests | Runs |
+| Tests | Passed runs |
 | --- | --- |
 | `test/recovery` | 32 |
 | `test/lab`, more than half of them only the sharded or replay tests | 25 |
