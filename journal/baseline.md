@@ -44,3 +44,16 @@ Other jobs ran at a lower priority and took about 2 of the 8 cores. The lab's de
 
 A later lab can run the baseline's daemons with `--program-directory`. That separates a gain of the
 product from a gain of the lab.
+
+## The same machine, an hour later
+
+The baseline's latency did not reproduce on the otherwise idle machine, with either build. Four alternated
+runs of 15 s (seed 77, one lab build, `--program-directory`) gave these p50 / p99, in ms, with 0 violations:
+
+| `baseline` | `a146fb9` |
+| --- | --- |
+| 46.6 / 1,505 | 21.5 / 62 |
+| 21.2 / 70 | 22.4 / 71 |
+
+So the difference is not a regression of the daemons. The 8 vCPUs are nearly saturated, and a slower host is the
+likely cause; a regression of the lab itself was not excluded. The first run directly followed a build.

@@ -111,3 +111,7 @@ queued requests, and the expiry of history and idempotency keys.
 | `4a68a64`: the lab samples its queries from a seeded generator | As strict. The rates are unchanged. |
 | `79abe38`: one more latency figure | Changes no check. |
 | Reconciler, enforcement, replica and consensus since `baseline` | Reading found no safety error. The scheduler can hold a delta for 750 ms while heartbeats say that the replica is current. If it then pauses, the 1.3 s of failover bring a revocation past 2 s. It is shown as pending, so the promise holds. This was not observed. |
+
+## Final round
+
+All 40 scenarios passed in one run on `a146fb9`, the last commit that changes the programs, on an idle machine.

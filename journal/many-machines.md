@@ -76,8 +76,8 @@ All had 0 violations.
 | | `other` | | 17 / 40 | 43 / 117 |
 
 So the window did limit the fan-out in `ceiling` and `peering-hub`, but a larger one made the p99 of
-`wide-network` worse, for the other tenants by a factor of 3. The minimum has since become `--min-delta-window`,
-with a default of 128. The lab passes 8.
+`wide-network` worse, for the other tenants by a factor of 3. Commit `53bfe9c` made 128 the default while the lab
+kept passing 8. That shipped a value which no fault test used, so `a146fb9` returned to a fixed 8.
 
 The rest is probably the tunnel, but no run isolated it. During `wide-network`, machine 0 sent about 50,000 TCP
 segments/s, and the two processes that carry its traffic used about 0.9 and 0.7 cores. The median API response
