@@ -72,3 +72,21 @@ That gave 3.06 s. The rest was the replay itself: the whole topology fits in abo
 snapshot thresholds, so every restart replayed it. A lower byte threshold would add snapshots at high change
 rates. Large entries now have their own threshold of 4 MiB. With the reference state on one host, on 8 shared
 cores, the first commit after a restart of all replicas took 0.85 and 0.65 s, against 1.33 and 1.44 s before.
+`disks` then passed with 2.48 s.
+
+## Campaign on commit 0b3b985
+
+One 32-core AMD EPYC VM with about 5% steal. Each case ran once, at scale 1 with seed 1 and exact time bounds,
+through `scripts/run-fault-profile`. There were no violations.
+
+| Case | Result |
+| --- | --- |
+| `reconnect-storm` | All 300 caught up within 327 ms. No allowed packet was lost. The replicas' sampled counters show 33,463 entries and 1.30 MB sent, for a true difference of 33,650 entries; the killed leader's count may be incomplete. |
+| `miss-storm` | All 473,760 allowed first packets between forwarding switches arrived. Another 630 were injected before a restarted switch had its table; with them the share is 99.87%. The controller's message rate rose by 2%, and the p99 latency by 2.7 ms. |
+| `stale-cache` | 100,000 flows were established, and no packet passed after the switch's report. |
+| `atomicity` | 0 of 160,000 denied packets were delivered, and 0 of 160,000 allowed packets were dropped. |
+| `reuse` | No new owner received a stale sender's packet. |
+| `partitions` | None of 307 attempts committed on a minority. Writes resumed 129 ms after the leader's death. The slowest propagation took 1.36 s. |
+| `disks` | Nothing committed without a quorum, and writes resumed within 2.48 s of its return. |
+
+200 random schedules with 3 replicas (87,833 changes, 3.1 million packets) and 40 with 5 replicas passed.
