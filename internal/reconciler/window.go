@@ -21,8 +21,8 @@ const (
 )
 
 // A window bounds the deltas in flight. Like delay-based congestion control, it grows while more
-// concurrency leaves the acknowledgment latency unchanged. It therefore stops being a limit for
-// switches that share no processor or disk.
+// concurrency leaves the acknowledgment latency unchanged. It cannot distinguish network jitter from
+// queueing, so jitter keeps it near minWindowSize (journal/many-machines.md).
 type window struct {
 	size  float64
 	slots list.List // Of *slot, oldest first.
