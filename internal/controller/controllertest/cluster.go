@@ -2,6 +2,7 @@
 package controllertest
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/netip"
@@ -54,8 +55,26 @@ func StartCluster(t testing.TB, replicaCount int) *Cluster {
 	return cluster
 }
 
+// StartFromDirectory runs the single replica "replica-0" on directory, after prepare has completed it.
+func StartFromDirectory(t testing.TB, directory, token string, prepare func(controller.Settings)) *Cluster {
+	cluster := &Cluster{Token: token, Loopback: testutil.ReserveLoopback(t), t: t}
+	cluster.startReplica("replica-0", directory, prepare)
+	return cluster
+}
+
 // AddReplica starts a replica on a new address and waits until it is a voter.
 func (c *Cluster) AddReplica(name string) *Replica {
+	directory := c.t.TempDir()
+	return c.startReplica(name, directory, func(settings controller.Settings) {
+		if len(c.Replicas) == 0 {
+			require.NoError(c.t, controller.Initialize(directory, settings, controller.ClusterCredentials{Token: c.Token}))
+		} else {
+			require.NoError(c.t, controller.Join(c.t.Context(), directory, settings, c.Client))
+		}
+	})
+}
+
+func (c *Cluster) startReplica(name, directory string, prepare func(controller.Settings)) *Replica {
 	address := c.Loopback.GetAddress(len(c.Replicas))
 	replica := &Replica{
 		Settings: controller.Settings{
@@ -65,16 +84,12 @@ func (c *Cluster) AddReplica(name string) *Replica {
 			PeerPort:   controller.DefaultPeerPort,
 			SwitchPort: controller.DefaultSwitchPort,
 		},
-		Config: controller.Config{Directory: c.t.TempDir(), Logger: testutil.NewLogger(c.t).With("process", name)},
+		Config: controller.Config{Directory: directory, Logger: testutil.NewLogger(c.t).With("process", name)},
 		URL:    "https://" + netip.AddrPortFrom(address, controller.DefaultAPIPort).String(),
 		t:      c.t,
 	}
-	if len(c.Replicas) == 0 {
-		require.NoError(c.t, controller.Initialize(replica.Config.Directory, replica.Settings, controller.ClusterCredentials{Token: c.Token}))
-		c.CAFile = filepath.Join(replica.Config.Directory, pki.AuthorityFileName)
-	} else {
-		require.NoError(c.t, controller.Join(c.t.Context(), replica.Config.Directory, replica.Settings, c.Client))
-	}
+	prepare(replica.Settings)
+	c.CAFile = cmp.Or(c.CAFile, filepath.Join(directory, pki.AuthorityFileName))
 	c.Replicas = append(c.Replicas, replica)
 	c.Client = c.NewClient(c.Token)
 	replica.Start()

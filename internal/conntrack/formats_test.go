@@ -1,0 +1,42 @@
+package conntrack
+
+import (
+	"fmt"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"norvale.example/fabric/internal/testutil/fixtures"
+)
+
+func TestConnectionFileOfFormatVersion1(t *testing.T) {
+	path := filepath.Join(fixtures.ExtractFiles(t, 1), "switch", "connections")
+	contents, err := os.ReadFile(path)
+	require.NoError(t, err)
+	// Open resets the file of another boot.
+	bootID, err := os.ReadFile(bootIDPath)
+	require.NoError(t, err)
+	copy(contents[len("fabric-conntrack 1 "):], bootID)
+	require.NoError(t, os.WriteFile(path, contents, 0o600))
+
+	table, err := Open(Config{Path: path, Capacity: 2048, PortLimit: 2048})
+	require.NoError(t, err)
+	defer table.Close()
+	var actual []string
+	var lifetimes []Seconds
+	for entry := range table.Scan(0, 0) {
+		actual = append(actual, fmt.Sprintf("%d>%d %d %s:%d>%s:%d %s", entry.SourcePortID, entry.DestinationPortID, entry.Protocol,
+			netip.AddrFrom4(entry.SourceIP), entry.SourcePort, netip.AddrFrom4(entry.DestinationIP), entry.DestinationPort, entry.State))
+		lifetimes = append(lifetimes, entry.ExpiresIn)
+	}
+	require.Equal(t, []string{
+		"9>10 6 10.0.0.10:40000>10.0.0.11:443 established",
+		"9>10 17 10.0.0.10:40001>10.0.0.11:53 unreplied",
+		"9>10 1 10.0.0.10:7>10.0.0.11:7 unreplied",
+	}, actual)
+	assert.Equal(t, Seconds(24*60*60-120), lifetimes[0]-lifetimes[1])
+}
