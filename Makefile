@@ -4,7 +4,7 @@ GOLANGCI_LINT_VERSION := v2.15.0
 GOLANGCI_LINT := .tools/$(GOLANGCI_LINT_VERSION)/golangci-lint
 SHELL_SCRIPTS := .ci/run scripts/* packaging/build-packages packaging/debian/p* test/deployment/testdata/*.bash
 # These packages and their tests start no goroutine, so the race detector would only slow them down.
-SEQUENTIAL_PACKAGES := $(addprefix ./internal/,compiler intent lab/profile tablestore)
+SEQUENTIAL_PACKAGES := $(addprefix ./internal/,controller/compiler controller/intent lab/workload/profile vswitch/tablestore)
 
 .PHONY: build test test-unit test-system lint generate clean
 
@@ -26,7 +26,7 @@ lint: export GOLANGCI_LINT_CACHE := $(CURDIR)/.tools/cache
 lint: $(GOLANGCI_LINT)
 	go vet ./...
 	$(GOLANGCI_LINT) run --allow-parallel-runners
-	$(GOLANGCI_LINT) run --allow-parallel-runners --build-tags faultinject ./internal/faultinject/... ./internal/wallclock/...
+	$(GOLANGCI_LINT) run --allow-parallel-runners --build-tags faultinject ./internal/platform/faultinject/... ./internal/platform/wallclock/...
 	shellcheck $(SHELL_SCRIPTS)
 
 $(GOLANGCI_LINT):

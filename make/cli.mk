@@ -6,5 +6,5 @@ benchmark-cli:
 
 # Times the decoding, validation and compilation of one change, and snapshots.
 benchmark-compiler:
-	go test ./internal/compiler -run '^$$' -bench Change -benchtime 30000x
-	go test ./internal/compiler -run '^$$' -bench Snapshot -benchtime 3x
+	go test ./internal/controller/compiler -run '^$$' -bench Change -benchtime 30000x
+	go test ./internal/controller/compiler -run '^$$' -bench Snapshot -benchtime 3x

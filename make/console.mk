@@ -1,4 +1,4 @@
-CONSOLE_DIRECTORY := internal/console
+CONSOLE_DIRECTORY := internal/controller/console
 
 .PHONY: lint-console
 

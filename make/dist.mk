@@ -4,7 +4,7 @@ PREFIX ?= /usr/local
 DIST_DIRECTORY ?= dist
 
 BUILD_RELEASE = CGO_ENABLED=0 go build -trimpath -buildvcs=false \
-	-ldflags '-s -w -X norvale.example/fabric/internal/daemon.Version=$(VERSION)'
+	-ldflags '-s -w -X norvale.example/fabric/internal/platform/daemon.Version=$(VERSION)'
 
 .PHONY: install dist report-skipped-deployment-tests
 

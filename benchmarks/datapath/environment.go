@@ -6,7 +6,7 @@ import (
 	"fmt"
 
 	"norvale.example/fabric/client"
-	"norvale.example/fabric/internal/lab/testbed"
+	"norvale.example/fabric/internal/lab/cluster/testbed"
 )
 
 const (

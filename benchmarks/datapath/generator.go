@@ -13,8 +13,8 @@ import (
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
 
-	"norvale.example/fabric/internal/lab/testbed"
-	"norvale.example/fabric/internal/packet"
+	"norvale.example/fabric/internal/lab/cluster/testbed"
+	"norvale.example/fabric/internal/vswitch/datapath/packet"
 )
 
 const (

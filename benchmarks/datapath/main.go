@@ -13,8 +13,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"norvale.example/fabric/internal/daemon"
-	"norvale.example/fabric/internal/lab/testbed"
+	"norvale.example/fabric/internal/lab/cluster/testbed"
+	"norvale.example/fabric/internal/platform/daemon"
 )
 
 type options struct {

@@ -11,7 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"norvale.example/fabric/client"
-	"norvale.example/fabric/internal/lab/testbed"
+	"norvale.example/fabric/internal/lab/cluster/testbed"
 )
 
 // ovsPipeline checks source addresses, tracks connections and forwards by destination IP. Table 1 has the rules.

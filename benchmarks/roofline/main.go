@@ -10,7 +10,7 @@ import (
 	"slices"
 	"time"
 
-	"norvale.example/fabric/internal/percentile"
+	"norvale.example/fabric/internal/platform"
 )
 
 func main() {
@@ -50,6 +50,6 @@ func measureLimits(parent string, processCount int) error {
 
 func formatPercentiles(latencies []time.Duration) string {
 	slices.Sort(latencies)
-	getPercentile := func(fraction float64) float64 { return percentile.Get(latencies, fraction).Seconds() * 1000 }
+	getPercentile := func(fraction float64) float64 { return platform.GetPercentile(latencies, fraction).Seconds() * 1000 }
 	return fmt.Sprintf("p50_ms=%.2f p99_ms=%.2f", getPercentile(0.5), getPercentile(0.99))
 }

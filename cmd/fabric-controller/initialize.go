@@ -8,9 +8,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"norvale.example/fabric/client"
-	"norvale.example/fabric/internal/clientflags"
 	"norvale.example/fabric/internal/controller"
-	"norvale.example/fabric/internal/pki"
+	"norvale.example/fabric/internal/platform/daemon"
+	"norvale.example/fabric/internal/wire/pki"
 )
 
 // addSettingsFlags adds the flags that describe a new replica.
@@ -65,7 +65,7 @@ func newJoinCommand(directory *string) *cobra.Command {
 		Args:  cobra.NoArgs,
 	}
 	settings := addSettingsFlags(command)
-	newClient := clientflags.Add(command.Flags())
+	newClient := daemon.AddClientFlags(command.Flags())
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		cluster, err := newClient()
 		if err != nil {

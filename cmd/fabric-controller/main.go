@@ -4,10 +4,10 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"norvale.example/fabric/internal/api"
 	"norvale.example/fabric/internal/controller"
-	"norvale.example/fabric/internal/daemon"
-	"norvale.example/fabric/internal/pki"
+	"norvale.example/fabric/internal/controller/api"
+	"norvale.example/fabric/internal/platform/daemon"
+	"norvale.example/fabric/internal/wire/pki"
 )
 
 func main() {

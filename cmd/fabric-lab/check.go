@@ -7,8 +7,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"norvale.example/fabric/internal/lab/checker"
-	"norvale.example/fabric/internal/lab/history"
+	"norvale.example/fabric/internal/lab/check/checker"
+	"norvale.example/fabric/internal/lab/check/history"
 )
 
 func newCheckCommand() *cobra.Command {

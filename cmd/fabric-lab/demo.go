@@ -3,7 +3,7 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"norvale.example/fabric/internal/lab/demo"
+	"norvale.example/fabric/internal/lab/run/demo"
 )
 
 func newDemoCommand() *cobra.Command {

@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"norvale.example/fabric/internal/lab/profile"
+	"norvale.example/fabric/internal/lab/workload/profile"
 )
 
 func newGenerateCommand() *cobra.Command {

@@ -5,7 +5,7 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"norvale.example/fabric/internal/daemon"
+	"norvale.example/fabric/internal/platform/daemon"
 )
 
 func main() {

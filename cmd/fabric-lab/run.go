@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"norvale.example/fabric/internal/lab/runner"
+	"norvale.example/fabric/internal/lab/run/runner"
 )
 
 func newRunCommand() *cobra.Command {

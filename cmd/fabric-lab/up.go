@@ -13,8 +13,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"norvale.example/fabric/internal/durable"
 	"norvale.example/fabric/internal/lab/cluster"
+	"norvale.example/fabric/internal/platform/durable"
 )
 
 const startupTimeout = 5 * time.Minute

@@ -10,10 +10,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"norvale.example/fabric/internal/clientflags"
-	"norvale.example/fabric/internal/daemon"
-	"norvale.example/fabric/internal/packet"
+	"norvale.example/fabric/internal/platform/daemon"
 	"norvale.example/fabric/internal/vswitch"
+	"norvale.example/fabric/internal/vswitch/datapath/packet"
 )
 
 // garbageCollectionPercent also halves the runtime's minimum heap of 4 MiB,
@@ -49,7 +48,7 @@ func newEnrollCommand() *cobra.Command {
 	hostname, _ := os.Hostname() // The API refuses an empty name.
 	command.Flags().StringVar(&config.Name, "name", hostname, "the host's name")
 	command.Flags().StringVar(&config.Rack, "rack", "", "the host's rack")
-	newClient := clientflags.Add(command.Flags())
+	newClient := daemon.AddClientFlags(command.Flags())
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		api, err := newClient()
 		if err != nil {

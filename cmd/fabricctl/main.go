@@ -3,7 +3,7 @@ package main
 
 import (
 	"norvale.example/fabric/internal/cli"
-	"norvale.example/fabric/internal/daemon"
+	"norvale.example/fabric/internal/platform/daemon"
 )
 
 func main() {

@@ -15,7 +15,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"norvale.example/fabric/client"
-	"norvale.example/fabric/internal/policyfile"
+	"norvale.example/fabric/internal/cli/policyfile"
 )
 
 // readInput calls read with the content of the file at path, or of standard input if path is "-".

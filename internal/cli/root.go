@@ -16,7 +16,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"norvale.example/fabric/client"
-	"norvale.example/fabric/internal/clientflags"
+	"norvale.example/fabric/internal/platform/daemon"
 )
 
 // Exit codes besides 0 for success and 1 for an error.
@@ -40,7 +40,7 @@ func NewCommand() *cobra.Command {
 			"Set FABRIC_URLS (comma-separated), FABRIC_TOKEN and FABRIC_CA_FILE to reach a cluster.",
 	}
 	flags := root.PersistentFlags()
-	a := &application{newClient: clientflags.Add(flags)}
+	a := &application{newClient: daemon.AddClientFlags(flags)}
 	flags.StringVarP(&a.outputFormat, "output", "o", "text", "output `format`: text or json")
 	flags.StringVarP(&a.tenantFlag, "tenant", "t", os.Getenv("FABRIC_TENANT"), "tenant `name` ($FABRIC_TENANT; a tenant token implies it)")
 	timeout := flags.Lookup("timeout")

@@ -9,7 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"norvale.example/fabric/client"
-	"norvale.example/fabric/internal/backup"
+	"norvale.example/fabric/internal/controller/backup"
 )
 
 const restoreProcedure = `a restore creates a new cluster, so it starts on the machine of the first replica:

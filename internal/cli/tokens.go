@@ -7,7 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"norvale.example/fabric/client"
-	"norvale.example/fabric/internal/wallclock"
+	"norvale.example/fabric/internal/platform/wallclock"
 )
 
 const defaultJoinTokenLifetime = time.Hour

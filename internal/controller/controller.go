@@ -18,13 +18,13 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 
-	"norvale.example/fabric/internal/api"
-	"norvale.example/fabric/internal/consensus"
-	"norvale.example/fabric/internal/console"
-	"norvale.example/fabric/internal/daemon"
-	"norvale.example/fabric/internal/monitoring"
-	"norvale.example/fabric/internal/pki"
-	"norvale.example/fabric/internal/replica"
+	"norvale.example/fabric/internal/controller/api"
+	"norvale.example/fabric/internal/controller/consensus"
+	"norvale.example/fabric/internal/controller/console"
+	"norvale.example/fabric/internal/controller/replica"
+	"norvale.example/fabric/internal/platform/daemon"
+	"norvale.example/fabric/internal/platform/monitoring"
+	"norvale.example/fabric/internal/wire/pki"
 )
 
 const seedUpdateInterval = 200 * time.Millisecond

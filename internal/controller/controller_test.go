@@ -17,8 +17,8 @@ import (
 	"norvale.example/fabric/client"
 	"norvale.example/fabric/internal/controller"
 	"norvale.example/fabric/internal/controller/controllertest"
-	"norvale.example/fabric/internal/pki"
 	"norvale.example/fabric/internal/testutil"
+	"norvale.example/fabric/internal/wire/pki"
 )
 
 func createTenant(t *testing.T, apiClient *client.Client, name string) (version uint64) {

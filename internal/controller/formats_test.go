@@ -10,9 +10,9 @@ import (
 	"norvale.example/fabric/client"
 	"norvale.example/fabric/internal/controller"
 	"norvale.example/fabric/internal/controller/controllertest"
-	"norvale.example/fabric/internal/durable"
-	"norvale.example/fabric/internal/pki"
+	"norvale.example/fabric/internal/platform/durable"
 	"norvale.example/fabric/internal/testutil/fixtures"
+	"norvale.example/fabric/internal/wire/pki"
 )
 
 func assertListMatchesFixture[Item any](t *testing.T, path string, actual []Item, err error) {

@@ -10,7 +10,7 @@ import (
 
 	"golang.org/x/net/netutil"
 
-	"norvale.example/fabric/internal/api"
+	"norvale.example/fabric/internal/controller/api"
 )
 
 const (

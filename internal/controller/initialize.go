@@ -10,11 +10,11 @@ import (
 	"path/filepath"
 
 	"norvale.example/fabric/client"
-	"norvale.example/fabric/internal/consensus"
-	"norvale.example/fabric/internal/durable"
-	"norvale.example/fabric/internal/intent"
-	"norvale.example/fabric/internal/pki"
-	"norvale.example/fabric/internal/wallclock"
+	"norvale.example/fabric/internal/controller/consensus"
+	"norvale.example/fabric/internal/controller/intent"
+	"norvale.example/fabric/internal/platform/durable"
+	"norvale.example/fabric/internal/platform/wallclock"
+	"norvale.example/fabric/internal/wire/pki"
 )
 
 const (

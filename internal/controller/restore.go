@@ -6,10 +6,10 @@ import (
 	"time"
 
 	"norvale.example/fabric/client"
-	"norvale.example/fabric/internal/backup"
-	"norvale.example/fabric/internal/consensus"
-	"norvale.example/fabric/internal/intent"
-	"norvale.example/fabric/internal/wallclock"
+	"norvale.example/fabric/internal/controller/backup"
+	"norvale.example/fabric/internal/controller/consensus"
+	"norvale.example/fabric/internal/controller/intent"
+	"norvale.example/fabric/internal/platform/wallclock"
 )
 
 // Restore creates a new cluster of one replica in directory from the backup at path. It uses no

@@ -8,9 +8,9 @@ import (
 	"net/netip"
 	"path/filepath"
 
-	"norvale.example/fabric/internal/consensus"
-	"norvale.example/fabric/internal/durable"
-	"norvale.example/fabric/internal/pki"
+	"norvale.example/fabric/internal/controller/consensus"
+	"norvale.example/fabric/internal/platform/durable"
+	"norvale.example/fabric/internal/wire/pki"
 )
 
 // The entries of a data directory, beside the credential files of package pki.

@@ -11,7 +11,7 @@ import (
 	"github.com/gofrs/flock"
 	"github.com/stretchr/testify/require"
 
-	"norvale.example/fabric/internal/lab/loopback"
+	"norvale.example/fabric/internal/lab/cluster/loopback"
 )
 
 // builds records the directories that this process has built into.

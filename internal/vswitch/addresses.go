@@ -8,7 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 
-	"norvale.example/fabric/internal/durable"
+	"norvale.example/fabric/internal/platform/durable"
 )
 
 const (

@@ -12,12 +12,12 @@ import (
 	"github.com/prometheus/procfs"
 	"github.com/stretchr/testify/require"
 
-	"norvale.example/fabric/internal/flowtable"
-	"norvale.example/fabric/internal/flowtable/flowtabletest"
-	"norvale.example/fabric/internal/framing"
-	"norvale.example/fabric/internal/percentile"
-	"norvale.example/fabric/internal/protocol"
+	"norvale.example/fabric/internal/platform"
 	"norvale.example/fabric/internal/testutil"
+	"norvale.example/fabric/internal/wire/flowtable"
+	"norvale.example/fabric/internal/wire/flowtable/flowtabletest"
+	"norvale.example/fabric/internal/wire/framing"
+	"norvale.example/fabric/internal/wire/protocol"
 )
 
 const (
@@ -130,6 +130,6 @@ func BenchmarkColdSwitches(b *testing.B) {
 	meter.reportUsage(b, "delta", deltaCount)
 	reportFootprint(b, meter.processes[0], "after-deltas")
 	slices.Sort(latencies)
-	b.ReportMetric(float64(percentile.Get(latencies, 0.5).Microseconds()), "p50-µs")
-	b.ReportMetric(float64(percentile.Get(latencies, 0.99).Microseconds()), "p99-µs")
+	b.ReportMetric(float64(platform.GetPercentile(latencies, 0.5).Microseconds()), "p50-µs")
+	b.ReportMetric(float64(platform.GetPercentile(latencies, 0.99).Microseconds()), "p99-µs")
 }

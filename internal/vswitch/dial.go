@@ -7,9 +7,8 @@ import (
 	"net/netip"
 	"time"
 
-	"norvale.example/fabric/internal/pki"
-	"norvale.example/fabric/internal/rawio"
-	"norvale.example/fabric/internal/sockopt"
+	"norvale.example/fabric/internal/platform/linux"
+	"norvale.example/fabric/internal/wire/pki"
 )
 
 // unreachableTimeout closes a connection whose data or keepalive probes get no
@@ -22,13 +21,13 @@ func newDialer(tunnelIP netip.Addr, credentials *pki.Credentials) func(context.C
 	dialer := net.Dialer{
 		LocalAddr:       &net.TCPAddr{IP: tunnelIP.AsSlice()},
 		KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: unreachableTimeout / 2, Interval: time.Second},
-		Control:         sockopt.NewUserTimeoutControl(unreachableTimeout),
+		Control:         linux.NewUserTimeoutControl(unreachableTimeout),
 	}
 	tlsConfig := credentials.NewClientConfig()
 	return func(ctx context.Context, address string) (net.Conn, error) {
 		connection, err := dialer.DialContext(ctx, "tcp", address)
 		if err == nil {
-			connection, err = rawio.WrapSocket(connection.(*net.TCPConn))
+			connection, err = linux.WrapSocket(connection.(*net.TCPConn))
 		}
 		if err != nil {
 			return nil, err

@@ -6,8 +6,8 @@ import (
 	"net/netip"
 
 	"norvale.example/fabric/client"
-	"norvale.example/fabric/internal/durable"
-	"norvale.example/fabric/internal/pki"
+	"norvale.example/fabric/internal/platform/durable"
+	"norvale.example/fabric/internal/wire/pki"
 )
 
 // EnrollConfig describes a host that joins the fabric.

@@ -7,8 +7,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"norvale.example/fabric/internal/pki"
 	"norvale.example/fabric/internal/testutil/fixtures"
+	"norvale.example/fabric/internal/wire/pki"
 )
 
 func TestCredentialsOfFormatVersion1(t *testing.T) {

@@ -6,10 +6,10 @@ import (
 	"net"
 
 	"norvale.example/fabric/client"
-	"norvale.example/fabric/internal/appliedreport"
-	"norvale.example/fabric/internal/datapath"
-	"norvale.example/fabric/internal/flowtable"
-	"norvale.example/fabric/internal/rawio"
+	"norvale.example/fabric/internal/platform/linux"
+	"norvale.example/fabric/internal/vswitch/datapath"
+	"norvale.example/fabric/internal/wire/appliedreport"
+	"norvale.example/fabric/internal/wire/flowtable"
 )
 
 // maxListedConnectionCount bounds the size of a diagnostic response.
@@ -31,7 +31,7 @@ func newForwarder(config Config) (*forwarder, error) {
 		source := &net.UDPAddr{IP: config.Datapath.TunnelAddress.Addr().AsSlice()}
 		connection, err := net.DialUDP("udp", source, net.UDPAddrFromAddrPort(config.AppliedReportAddress))
 		if err == nil {
-			created.reports, err = rawio.WrapSocket(connection)
+			created.reports, err = linux.WrapSocket(connection)
 		}
 		if err != nil {
 			packetPath.Close()

@@ -8,9 +8,9 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"norvale.example/fabric/internal/agent"
-	"norvale.example/fabric/internal/monitoring"
-	"norvale.example/fabric/internal/pki"
+	"norvale.example/fabric/internal/platform/monitoring"
+	"norvale.example/fabric/internal/vswitch/agent"
+	"norvale.example/fabric/internal/wire/pki"
 )
 
 const metricPrefix = "fabric_switch_"

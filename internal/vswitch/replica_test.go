@@ -11,14 +11,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"norvale.example/fabric/internal/datapath"
-	"norvale.example/fabric/internal/flowtable"
-	"norvale.example/fabric/internal/framing"
-	"norvale.example/fabric/internal/lab/loopback"
-	"norvale.example/fabric/internal/packet"
-	"norvale.example/fabric/internal/pki"
-	"norvale.example/fabric/internal/protocol"
+	"norvale.example/fabric/internal/lab/cluster/loopback"
 	"norvale.example/fabric/internal/testutil"
+	"norvale.example/fabric/internal/vswitch/datapath"
+	"norvale.example/fabric/internal/vswitch/datapath/packet"
+	"norvale.example/fabric/internal/wire/flowtable"
+	"norvale.example/fabric/internal/wire/framing"
+	"norvale.example/fabric/internal/wire/pki"
+	"norvale.example/fabric/internal/wire/protocol"
 )
 
 // A fakeReplica accepts real TLS streams and leaves the messages to the test.

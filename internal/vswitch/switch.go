@@ -15,13 +15,13 @@ import (
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/errgroup"
 
-	"norvale.example/fabric/internal/agent"
-	"norvale.example/fabric/internal/daemon"
-	"norvale.example/fabric/internal/datapath"
-	"norvale.example/fabric/internal/monitoring"
-	"norvale.example/fabric/internal/pki"
-	"norvale.example/fabric/internal/rawio"
-	"norvale.example/fabric/internal/tablestore"
+	"norvale.example/fabric/internal/platform/daemon"
+	"norvale.example/fabric/internal/platform/linux"
+	"norvale.example/fabric/internal/platform/monitoring"
+	"norvale.example/fabric/internal/vswitch/agent"
+	"norvale.example/fabric/internal/vswitch/datapath"
+	"norvale.example/fabric/internal/vswitch/tablestore"
+	"norvale.example/fabric/internal/wire/pki"
 )
 
 // Config describes one switch process.
@@ -102,7 +102,7 @@ func runComponents(ctx context.Context, config Config, credentials *pki.Credenti
 		}
 		defer monitoringListener.Close()
 	}
-	timer, err := rawio.NewTimer()
+	timer, err := linux.NewTimer()
 	if err != nil {
 		return err
 	}

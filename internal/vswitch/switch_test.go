@@ -15,9 +15,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"norvale.example/fabric/internal/appliedreport"
-	"norvale.example/fabric/internal/durable"
+	"norvale.example/fabric/internal/platform/durable"
 	"norvale.example/fabric/internal/testutil"
+	"norvale.example/fabric/internal/wire/appliedreport"
 )
 
 func startSwitch(t *testing.T, config Config) (stop func()) {

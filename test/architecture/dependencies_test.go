@@ -17,7 +17,7 @@ import (
 
 const (
 	modulePrefix          = "norvale.example/fabric/"
-	deterministicPackages = "./internal/intent ./internal/compiler ./internal/flowtable"
+	deterministicPackages = "./internal/controller/intent ./internal/controller/compiler ./internal/wire/flowtable"
 )
 
 // listField returns the elements of a list field of `go list`, without modulePrefix.
@@ -28,6 +28,8 @@ func listField(t *testing.T, field, patterns string) []string {
 	command.Stderr = t.Output()
 	output, err := command.Output()
 	require.NoError(t, err)
+	// The standard library has internal packages too, such as internal/platform.
+	output = regexp.MustCompile(`(?m)(^| )internal/\S+`).ReplaceAll(output, nil)
 	packages := strings.Fields(strings.ReplaceAll(string(output), modulePrefix, ""))
 	require.NotEmpty(t, packages)
 	return packages
@@ -35,20 +37,17 @@ func listField(t *testing.T, field, patterns string) []string {
 
 func TestImportRules(t *testing.T) {
 	for _, rule := range []struct{ name, field, patterns, forbidden string }{
-		{"switch has no controller code", "Deps", "./cmd/fabric-switch",
-			`^internal/(api|admission|console|backup|intent|compiler|consensus|peer|reconciler|enforcement|replica|controller)\b`},
-		{"controller has no switch code", "Deps", "./cmd/fabric-controller",
-			`^internal/(agent|tablestore|datapath|vswitch|packet|flowcache|conntrack|fragment|gateway|migration)\b`},
+		{"switch", "Deps", "./cmd/fabric-switch", `^internal/(controller|cli)\b`},
+		{"controller", "Deps", "./cmd/fabric-controller", `^internal/(vswitch|cli)\b`},
+		{"wire", "Deps", "./internal/wire/...", `^internal/(controller|vswitch|cli)\b`},
+		{"platform", "Deps", "./internal/platform/...", `^internal/(controller|vswitch|cli|wire|lab)\b`},
+		{"client", "Deps", "./client", `^internal/(controller|vswitch|cli|wire|lab|platform)\b`},
 		{"product has no test code", "Deps", "./cmd/fabric-switch ./cmd/fabric-controller ./cmd/fabricctl",
 			`^internal/(lab/|testutil|.*/\w+test$)`},
-		{"client has no server code", "Deps", "./client",
-			`^internal/(api|intent|flowtable|consensus|pki)\b`},
-		{"checker is independent", "Deps", "./internal/lab/model ./internal/lab/checker",
-			`^internal/(intent|compiler|flowtable|datapath)\b`},
-		{"lab frame codec is independent", "Deps", "./internal/lab/synthetic",
-			`^internal/(packet|datapath)\b`},
+		{"checker is independent", "Deps", "./internal/lab/check/...", `^internal/(controller|vswitch|wire/flowtable)\b`},
+		{"lab frame codec is independent", "Deps", "./internal/lab/cluster/synthetic", `^internal/vswitch\b`},
 		{"deterministic packages do no I/O", "Imports", deterministicPackages,
-			`^(os|net/http|syscall|log/slog|crypto/rand|math/rand(/v2)?|internal/(wallclock|durable))$`},
+			`^(os|net/http|syscall|log/slog|crypto/rand|math/rand(/v2)?|internal/platform/.*)$`},
 	} {
 		t.Run(rule.name, func(t *testing.T) {
 			forbidden := regexp.MustCompile(rule.forbidden)

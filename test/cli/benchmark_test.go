@@ -13,10 +13,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"norvale.example/fabric/client"
-	"norvale.example/fabric/internal/intent/intenttest"
+	"norvale.example/fabric/internal/cli/policyfile"
+	"norvale.example/fabric/internal/controller/intent/intenttest"
 	"norvale.example/fabric/internal/lab/cluster"
-	"norvale.example/fabric/internal/lab/clustertest"
-	"norvale.example/fabric/internal/policyfile"
+	"norvale.example/fabric/internal/lab/cluster/clustertest"
 )
 
 var hostCount = flag.Int("hosts", intenttest.ReferenceSize.Hosts, "number of switch processes in BenchmarkCommands")

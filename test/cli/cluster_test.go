@@ -16,7 +16,7 @@ import (
 
 	"norvale.example/fabric/client"
 	"norvale.example/fabric/internal/lab/cluster"
-	"norvale.example/fabric/internal/lab/clustertest"
+	"norvale.example/fabric/internal/lab/cluster/clustertest"
 	"norvale.example/fabric/internal/testutil"
 )
 

@@ -14,7 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"norvale.example/fabric/internal/lab/cluster"
-	"norvale.example/fabric/internal/lab/clustertest"
+	"norvale.example/fabric/internal/lab/cluster/clustertest"
 	"norvale.example/fabric/internal/testutil"
 )
 

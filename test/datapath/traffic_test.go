@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"norvale.example/fabric/client"
-	"norvale.example/fabric/internal/lab/testbed"
+	"norvale.example/fabric/internal/lab/cluster/testbed"
 	"norvale.example/fabric/internal/testutil"
 )
 

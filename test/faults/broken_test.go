@@ -17,8 +17,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"norvale.example/fabric/client"
-	"norvale.example/fabric/internal/lab/checker"
-	"norvale.example/fabric/internal/lab/report"
+	"norvale.example/fabric/internal/lab/check/checker"
+	"norvale.example/fabric/internal/lab/check/report"
 	"norvale.example/fabric/internal/lab/workload"
 	"norvale.example/fabric/internal/testutil"
 )
@@ -40,23 +40,23 @@ type defect struct {
 
 var defects = []defect{
 	{
-		name: "idempotency keys are ignored", directory: "internal/intent", function: "findResult", code: "return 0, nil",
+		name: "idempotency keys are ignored", directory: "internal/controller/intent", function: "findResult", code: "return 0, nil",
 		profile: "reuse", expectedCheck: checker.CheckSingleApplication,
 	},
 	{
-		name: "no conflict check", directory: "internal/intent", function: "checkRuleConflicts", code: "return nil",
+		name: "no conflict check", directory: "internal/controller/intent", function: "checkRuleConflicts", code: "return nil",
 		profile: "reuse", addEvents: addConflict, expectedCheck: checker.CheckConflicts,
 	},
 	{
-		name: "no durable write before an acknowledgment", directory: "internal/tablestore", function: "appendRecord", code: "return nil",
+		name: "no durable write before an acknowledgment", directory: "internal/vswitch/tablestore", function: "appendRecord", code: "return nil",
 		profile: "stale-cache", addEvents: addPowerLossWhileCutOff, expectedCheck: checker.CheckAppliedVersions,
 	},
 	{
-		name: "no revision check on a cache hit", directory: "internal/flowtable", function: "IsCurrent", code: "return true",
+		name: "no revision check on a cache hit", directory: "internal/wire/flowtable", function: "IsCurrent", code: "return true",
 		profile: "stale-cache", expectedCheck: checker.CheckPacketVerdicts,
 	},
 	{
-		name: "the receiver ignores the source port id", directory: "internal/flowtable", function: "resolveTunnelPath",
+		name: "the receiver ignores the source port id", directory: "internal/wire/flowtable", function: "resolveTunnelPath",
 		code: `destination, _ := t.GetLocalEndpoint(flow.DestinationPortID)
 			owner, _ := t.FindEndpoint(destination.NetworkID, flow.SourceIP)
 			altered := *flow
@@ -64,11 +64,11 @@ var defects = []defect{
 		profile: "reuse", expectedCheck: checker.CheckIsolation,
 	},
 	{
-		name: "no switch is ever pending", directory: "internal/enforcement", function: "satisfies", code: "return true",
+		name: "no switch is ever pending", directory: "internal/controller/enforcement", function: "satisfies", code: "return true",
 		profile: "reuse", expectedCheck: checker.CheckEnforcementStatus,
 	},
 	{
-		name: "wipe on reconnect", directory: "internal/agent", function: "exchangeMessages",
+		name: "wipe on reconnect", directory: "internal/vswitch/agent", function: "exchangeMessages",
 		code: `a.mutex.Lock()
 			hostID, version := a.state.Table.HostID(), a.state.Table.Version()
 			if a.isPublished {

@@ -14,9 +14,9 @@ import (
 	"github.com/go-json-experiment/json"
 	"github.com/stretchr/testify/require"
 
-	"norvale.example/fabric/internal/lab/profile"
-	"norvale.example/fabric/internal/lab/report"
+	"norvale.example/fabric/internal/lab/check/report"
 	"norvale.example/fabric/internal/lab/workload"
+	"norvale.example/fabric/internal/lab/workload/profile"
 	"norvale.example/fabric/internal/testutil"
 )
 

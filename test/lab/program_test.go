@@ -10,7 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"norvale.example/fabric/internal/lab/process"
+	"norvale.example/fabric/internal/lab/cluster/process"
 	"norvale.example/fabric/internal/testutil"
 )
 

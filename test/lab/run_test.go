@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"norvale.example/fabric/internal/lab/report"
+	"norvale.example/fabric/internal/lab/check/report"
 	"norvale.example/fabric/internal/lab/workload"
 )
 

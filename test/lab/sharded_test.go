@@ -10,7 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"norvale.example/fabric/internal/lab/testbed"
+	"norvale.example/fabric/internal/lab/cluster/testbed"
 )
 
 var shardedWorkload = flag.String("sharded-workload", "", "workload directory for TestShardedWorkload")

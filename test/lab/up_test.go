@@ -15,7 +15,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"norvale.example/fabric/client"
-	"norvale.example/fabric/internal/lab/synthetic"
+	"norvale.example/fabric/internal/lab/cluster/synthetic"
 	"norvale.example/fabric/internal/testutil"
 )
 

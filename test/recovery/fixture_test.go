@@ -15,8 +15,8 @@ import (
 
 	"norvale.example/fabric/client"
 	"norvale.example/fabric/internal/lab/cluster"
-	"norvale.example/fabric/internal/lab/clustertest"
-	"norvale.example/fabric/internal/lab/synthetic"
+	"norvale.example/fabric/internal/lab/cluster/clustertest"
+	"norvale.example/fabric/internal/lab/cluster/synthetic"
 	"norvale.example/fabric/internal/testutil"
 )
 

@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"norvale.example/fabric/client"
-	"norvale.example/fabric/internal/backup"
+	"norvale.example/fabric/internal/controller/backup"
 	"norvale.example/fabric/internal/testutil"
 )
 

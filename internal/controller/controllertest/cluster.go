@@ -15,9 +15,9 @@ import (
 
 	"norvale.example/fabric/client"
 	"norvale.example/fabric/internal/controller"
-	"norvale.example/fabric/internal/lab/loopback"
-	"norvale.example/fabric/internal/pki"
+	"norvale.example/fabric/internal/lab/cluster/loopback"
 	"norvale.example/fabric/internal/testutil"
+	"norvale.example/fabric/internal/wire/pki"
 )
 
 // A Cluster is a set of replicas that stops when the test ends.

@@ -13,9 +13,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"norvale.example/fabric/client"
-	"norvale.example/fabric/internal/lab/clock"
-	"norvale.example/fabric/internal/lab/partition"
-	"norvale.example/fabric/internal/lab/process"
+	"norvale.example/fabric/internal/lab/cluster/clock"
+	"norvale.example/fabric/internal/lab/cluster/partition"
+	"norvale.example/fabric/internal/lab/cluster/process"
 )
 
 const (

@@ -9,7 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"norvale.example/fabric/internal/lab/topiclog"
+	"norvale.example/fabric/internal/lab/cluster/topiclog"
 )
 
 const (

@@ -7,8 +7,8 @@ import (
 	"os"
 	"path/filepath"
 
-	"norvale.example/fabric/internal/durable"
-	"norvale.example/fabric/internal/lab/loopback"
+	"norvale.example/fabric/internal/lab/cluster/loopback"
+	"norvale.example/fabric/internal/platform/durable"
 )
 
 const (

@@ -6,8 +6,8 @@ import (
 	"slices"
 
 	"norvale.example/fabric/client"
-	"norvale.example/fabric/internal/lab/topiclog"
-	"norvale.example/fabric/internal/pki"
+	"norvale.example/fabric/internal/lab/cluster/topiclog"
+	"norvale.example/fabric/internal/wire/pki"
 )
 
 const hostsPerTransaction = 1000

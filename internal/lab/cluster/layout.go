@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"net/netip"
 
-	"norvale.example/fabric/internal/lab/loopback"
+	"norvale.example/fabric/internal/lab/cluster/loopback"
 )
 
 // Listening ports. All are below maxPort.

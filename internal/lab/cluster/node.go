@@ -12,9 +12,9 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"norvale.example/fabric/internal/lab/injection"
-	"norvale.example/fabric/internal/lab/partition"
-	"norvale.example/fabric/internal/lab/process"
+	"norvale.example/fabric/internal/lab/cluster/injection"
+	"norvale.example/fabric/internal/lab/cluster/partition"
+	"norvale.example/fabric/internal/lab/cluster/process"
 )
 
 const logTailSize = 3000

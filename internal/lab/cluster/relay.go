@@ -7,7 +7,7 @@ import (
 	"os"
 	"time"
 
-	"norvale.example/fabric/internal/lab/partition"
+	"norvale.example/fabric/internal/lab/cluster/partition"
 )
 
 const relayDialTimeout = 2 * time.Second

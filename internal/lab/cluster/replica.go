@@ -12,7 +12,7 @@ import (
 	"strings"
 
 	"norvale.example/fabric/client"
-	"norvale.example/fabric/internal/lab/partition"
+	"norvale.example/fabric/internal/lab/cluster/partition"
 )
 
 // A Replica is one fabric-controller process.

@@ -7,9 +7,9 @@ import (
 	"path/filepath"
 
 	"norvale.example/fabric/client"
-	"norvale.example/fabric/internal/durable"
-	"norvale.example/fabric/internal/lab/topiclog"
-	"norvale.example/fabric/internal/pki"
+	"norvale.example/fabric/internal/lab/cluster/topiclog"
+	"norvale.example/fabric/internal/platform/durable"
+	"norvale.example/fabric/internal/wire/pki"
 )
 
 // secrets are the cluster's CA and administrator token, which all shards share.

@@ -9,8 +9,8 @@ import (
 	"slices"
 	"strings"
 
-	"norvale.example/fabric/internal/lab/partition"
-	"norvale.example/fabric/internal/lab/synthetic"
+	"norvale.example/fabric/internal/lab/cluster/partition"
+	"norvale.example/fabric/internal/lab/cluster/synthetic"
 )
 
 // A Switch is one fabric-switch process.

@@ -1,0 +1,129 @@
+package api
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"reflect"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+
+	"norvale.example/fabric/client"
+	"norvale.example/fabric/internal/controller/intent"
+)
+
+// decodeBody decodes the request body into destination, within the actor's size and memory limits.
+func (r *request) decodeBody(destination any) error {
+	maxSize := int64(maxAdministratorBodySize)
+	if r.actor.Role != client.RoleAdministrator {
+		maxSize = maxBodySize
+	}
+	body, err := r.readBody(maxSize)
+	if err != nil {
+		return err
+	}
+	// An empty object is 2 bytes of JSON and hundreds of bytes once decoded, so the size alone bounds nothing.
+	objectCount := int64(bytes.Count(body, []byte{'{'}))
+	if maxCount := maxSize / bodySizePerObject; objectCount > maxCount {
+		return newProblem(codeTooLarge, "the request body has %d JSON objects, expected at most %d", objectCount, maxCount)
+	}
+	if decodedSize := objectCount * decodedObjectSize; decodedSize > smallBodySize {
+		if err := r.reserveMemory(decodedSize); err != nil {
+			return err
+		}
+	}
+	return decodeJSON(body, destination)
+}
+
+// readBody reads the body, and reserves memory before it reads more than smallBodySize.
+func (r *request) readBody(maxSize int64) ([]byte, error) {
+	if r.ContentLength > maxSize {
+		return nil, newProblem(codeTooLarge, "the request body has %d bytes, expected at most %d", r.ContentLength, maxSize)
+	}
+	body := bytes.NewBuffer(make([]byte, 0, min(r.ContentLength, smallBodySize)+bytes.MinRead))
+	_, err := body.ReadFrom(io.LimitReader(r.Body, smallBodySize))
+	if err == nil && body.Len() == smallBodySize {
+		expectedSize := r.ContentLength
+		if expectedSize < 0 {
+			expectedSize = maxSize
+		}
+		if err := r.reserveMemory(expectedSize); err != nil {
+			return nil, err
+		}
+		_, err = body.ReadFrom(io.LimitReader(r.Body, maxSize-smallBodySize+1))
+	}
+	if err != nil {
+		return nil, newProblem(intent.CodeInvalid, "read request body: %v", err)
+	}
+	if int64(body.Len()) > maxSize {
+		return nil, newProblem(codeTooLarge, "the request body exceeds the limit of %d bytes", maxSize)
+	}
+	return body.Bytes(), nil
+}
+
+// decodeJSON rejects unknown, duplicate and differently cased field names, invalid UTF-8 and trailing data.
+func decodeJSON(body []byte, destination any) error {
+	err := json.Unmarshal(bytes.TrimPrefix(body, []byte("\ufeff")), destination, client.StrictDecoding)
+	if err == nil {
+		return nil
+	}
+	if semantic, ok := errors.AsType[*json.SemanticError](err); ok {
+		return newBodyProblem(semantic.JSONPointer, describeSemanticError(semantic))
+	}
+	if syntactic, ok := errors.AsType[*jsontext.SyntacticError](err); ok {
+		return newBodyProblem(syntactic.JSONPointer, fmt.Sprintf("invalid JSON at byte %d: %.200v", syntactic.ByteOffset, syntactic.Err))
+	}
+	return err
+}
+
+func describeSemanticError(err *json.SemanticError) string {
+	if errors.Is(err, json.ErrUnknownName) {
+		return "unknown field"
+	}
+	if errors.Is(err, client.ErrEmptyMatchField) {
+		return err.Err.Error()
+	}
+	expected := "an integer in the range of " + err.GoType.String()
+	switch kind := err.GoType.Kind(); {
+	case err.GoType == reflect.TypeFor[time.Time]():
+		expected = "an RFC 3339 timestamp"
+	case kind == reflect.Struct:
+		expected = "an object"
+	case kind == reflect.Slice:
+		expected = "an array"
+	case kind == reflect.String:
+		expected = "a string"
+	case kind == reflect.Bool:
+		expected = "true or false"
+	}
+	if len(err.JSONValue) == 0 {
+		return "wrong type, expected " + expected
+	}
+	return fmt.Sprintf("invalid value %.100s, expected %s", []byte(err.JSONValue), expected)
+}
+
+// newBodyProblem locates an error as the state machine does: /operations/2/rule/x is field rule.x of operation 2.
+func newBodyProblem(pointer jsontext.Pointer, message string) *client.Problem {
+	tokens := slices.Collect(pointer.Tokens())
+	var operationIndex *int
+	if len(tokens) >= 2 && tokens[0] == "operations" {
+		if index, err := strconv.Atoi(tokens[1]); err == nil {
+			operationIndex, tokens = &index, tokens[2:]
+		}
+	}
+	problem := newProblem(intent.CodeInvalid, "%s", message)
+	if len(tokens) > 0 {
+		problem = newFieldProblem(fmt.Sprintf("%.200s", strings.Join(tokens, ".")), "%s", message)
+	}
+	if operationIndex != nil {
+		problem.OperationIndex = operationIndex
+		problem.Detail = fmt.Sprintf("operation %d: %s", *operationIndex, problem.Detail)
+	}
+	return problem
+}

@@ -1,0 +1,75 @@
+package api
+
+import (
+	"context"
+	"crypto/sha256"
+	"fmt"
+
+	"norvale.example/fabric/client"
+	"norvale.example/fabric/internal/controller/intent"
+	"norvale.example/fabric/internal/platform/wallclock"
+	"norvale.example/fabric/internal/wire/pki"
+)
+
+func (s *server) listHosts(r *request) (client.Page[client.HostStatus], error) {
+	page, err := readPage(s, r, (*intent.State).ListHosts)
+	if err != nil {
+		return client.Page[client.HostStatus]{}, err
+	}
+	statuses := s.Replica.GetHostStatuses(r.Context(), page.Items)
+	return client.Page[client.HostStatus]{Items: statuses, Next: page.Next, Version: page.Version}, nil
+}
+
+func (s *server) getHost(r *request) (client.HostStatus, error) {
+	host, err := readState(s, func(state *intent.State) (client.Host, error) {
+		return state.GetHost(r.actor, r.PathValue("host"))
+	})
+	if err != nil {
+		return client.HostStatus{}, err
+	}
+	return s.Replica.GetHostStatuses(r.Context(), []client.Host{host})[0], nil
+}
+
+// newSwitchHandler serves a query to the switch that the path value host names.
+func newSwitchHandler[Response any](query func(ctx context.Context, host string) (Response, error)) handler {
+	return newJSONHandler(func(r *request) (Response, error) { return query(r.Context(), r.PathValue("host")) })
+}
+
+func (s *server) tracePacket(r *request, packet *client.TraceRequest) (client.Trace, error) {
+	return s.Replica.Trace(r.Context(), r.actor, r.PathValue("tenant"), *packet)
+}
+
+func (s *server) enrollHost(r *request, body *client.EnrollmentRequest) (enrollment client.Enrollment, err error) {
+	signingRequest := []byte(body.SigningRequest)
+	subject := pki.Subject{Identity: pki.Identity{Role: pki.RoleHost, Name: body.Name}, Lifetime: s.CertificateLifetime}
+	// A trial signature keeps an invalid signing request from registering the host.
+	if _, err := s.Authority.SignRequest(signingRequest, subject); err != nil {
+		return enrollment, newFieldProblem("signing_request", "%v", err)
+	}
+	version, err := s.commitCommand(r.Context(), intent.Command{
+		Actor: r.actor,
+		Time:  wallclock.Now(),
+		// A retry succeeds, but only for the key that the first attempt presented.
+		IdempotencyKey: fmt.Sprintf("enrollment-%x", sha256.Sum256(signingRequest)),
+		Operations:     []client.Operation{{Type: client.OperationHostEnroll, Name: body.Name, Rack: body.Rack, TunnelAddress: body.TunnelAddress}},
+	})
+	if err != nil {
+		return enrollment, err
+	}
+	var host *intent.Host
+	s.Replica.ReadLocal(func(state *intent.State) { host = state.FindHost(body.Name) })
+	if host == nil || host.CreatedVersion > version {
+		return enrollment, newProblem(intent.CodeStateConflict, "host %q was decommissioned after it enrolled in version %d", body.Name, version)
+	}
+	subject.ID = host.ID
+	certificate, err := s.Authority.SignRequest(signingRequest, subject)
+	if err != nil {
+		return enrollment, err
+	}
+	s.Logger.Info("host enrolled", "host", host.Name, "host_id", host.ID, "token", r.actor.Name)
+	enrollment = client.Enrollment{HostID: host.ID, Certificate: string(certificate), Authority: string(s.Authority.CertificatePEM())}
+	for _, member := range s.Replica.Consensus().GetMembers() {
+		enrollment.SwitchAddresses = append(enrollment.SwitchAddresses, member.SwitchAddress)
+	}
+	return enrollment, nil
+}

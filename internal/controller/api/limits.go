@@ -1,0 +1,118 @@
+package api
+
+import (
+	"cmp"
+	"net/http"
+	"time"
+
+	"norvale.example/fabric/internal/controller/admission"
+	"norvale.example/fabric/internal/controller/intent"
+)
+
+// The limits that docs/api.md states.
+const (
+	// DefaultTenantRateLimit is the default of Config.TenantRateLimit.
+	DefaultTenantRateLimit = 500
+	// TransferTimeout is the read and write timeout that the HTTP server must have.
+	TransferTimeout = time.Minute
+
+	quorumTimeout = 10 * time.Second
+	maxWait       = 10 * time.Minute
+
+	// maxPageSize lets every list at the ceiling scale fit one page, for clients that do not follow pages.
+	maxPageSize        = 20_000
+	maxHistoryPageSize = 1000
+
+	maxAdministratorBodySize = 32 << 20
+	maxBodySize              = 4 << 20
+	maxIdempotencyKeyLength  = 255
+	// bodySizePerObject derives the limit on the JSON objects in a body from the limit on its size.
+	bodySizePerObject = 64
+)
+
+// The costs of requests. A transaction of one operation costs 1.
+const (
+	operationsPerCostUnit = 25
+	// requestsPerTransaction is a tenant's rate limit for all requests, relative to that for transactions.
+	requestsPerTransaction = 4
+)
+
+// The memory that requests in progress may hold, and estimates of what they hold.
+const (
+	operatorMemorySize   = 512 << 20
+	tenantMemorySize     = 256 << 20
+	tenantHeadroomFactor = 4
+
+	// requestMemorySize covers a goroutine, its buffers and bodies of up to smallBodySize.
+	requestMemorySize = 32 << 10
+	smallBodySize     = 16 << 10
+	decodedObjectSize = 512
+)
+
+var schedulerConfig = admission.SchedulerConfig{
+	Window:       128,
+	LightWindow:  512,
+	LightLoad:    10,
+	QueueLength:  4096,
+	QueueTimeout: 2 * time.Second,
+}
+
+// admitRequest applies the limits that all routes share.
+func (s *server) admitRequest(r *request) error {
+	r.memoryPool = s.operatorMemory
+	if r.isFromTenant() {
+		r.memoryPool = s.tenantMemory
+		if limit := s.getRequestRateLimit(r); !s.requestLimiter.Take(r.actor.TenantID, limit, 1) {
+			return newProblem(codeRateLimited, "tenant %q exceeds its limit of %d requests per second", r.actor.TenantName, limit)
+		}
+	}
+	return r.reserveMemory(requestMemorySize)
+}
+
+// chargeResponse accounts for a large response to a read, so that the rate limit also bounds expensive lists.
+func (s *server) chargeResponse(r *request, size int) error {
+	if size <= smallBodySize || r.Method != http.MethodGet {
+		return nil
+	}
+	if r.isFromTenant() {
+		s.requestLimiter.Charge(r.actor.TenantID, s.getRequestRateLimit(r), size/smallBodySize)
+	}
+	return r.reserveMemory(int64(size))
+}
+
+// checkTransactionRate applies the rate limit of a tenant token's transactions.
+func (s *server) checkTransactionRate(r *request, cost int) error {
+	if limit := s.getTransactionRateLimit(r); !s.writeLimiter.Take(r.actor.TenantID, limit, cost) {
+		return newProblem(codeRateLimited, "tenant %q exceeds its limit of %d changes per second", r.actor.TenantName, limit)
+	}
+	return nil
+}
+
+func (s *server) getRequestRateLimit(r *request) int {
+	return requestsPerTransaction * max(s.getTransactionRateLimit(r), s.TenantRateLimit)
+}
+
+func (s *server) getTransactionRateLimit(r *request) int {
+	var limit int
+	s.Replica.ReadLocal(func(state *intent.State) {
+		if tenant, err := state.GetTenant(r.actor, r.actor.TenantName); err == nil {
+			limit = tenant.Quota.ChangesPerSecond
+		}
+	})
+	return cmp.Or(limit, s.TenantRateLimit)
+}
+
+// reserveMemory adds size to the memory that r holds until it ends.
+func (r *request) reserveMemory(size int64) error {
+	if !r.memoryPool.Reserve(r.actor.TenantID, size) {
+		return newProblem(codeOverloaded, "too many requests are in progress on this replica")
+	}
+	r.memorySize += size
+	return nil
+}
+
+func (r *request) releaseMemory() {
+	if r.memorySize > 0 {
+		r.memoryPool.Release(r.actor.TenantID, r.memorySize)
+	}
+}

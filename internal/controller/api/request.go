@@ -1,0 +1,120 @@
+package api
+
+import (
+	"cmp"
+	"net"
+	"net/http"
+	"net/netip"
+	"net/url"
+	"slices"
+	"strconv"
+	"time"
+
+	"norvale.example/fabric/client"
+	"norvale.example/fabric/internal/controller/admission"
+	"norvale.example/fabric/internal/controller/intent"
+)
+
+// A request is an HTTP request in progress.
+type request struct {
+	*http.Request
+	writer http.ResponseWriter
+	query  url.Values
+	actor  intent.Actor
+
+	memoryPool *admission.MemoryPool
+	memorySize int64
+}
+
+func (r *request) isFromTenant() bool {
+	return r.actor.Role == client.RoleTenant
+}
+
+// isFromLocalMachine reports whether the connection's remote IP is a loopback address or equals its local IP.
+func (r *request) isFromLocalMachine() bool {
+	remote, err := netip.ParseAddrPort(r.RemoteAddr)
+	local, isTCP := r.Context().Value(http.LocalAddrContextKey).(*net.TCPAddr)
+	return err == nil && isTCP && (remote.Addr().IsLoopback() || remote.Addr() == local.AddrPort().Addr().Unmap())
+}
+
+// parseQuery rejects parameters that the route does not declare, so that a misspelled dry_run cannot commit.
+func (r *request) parseQuery(declared []parameter) (err error) {
+	if r.URL.RawQuery == "" {
+		return nil
+	}
+	if r.query, err = url.ParseQuery(r.URL.RawQuery); err != nil {
+		return newProblem(intent.CodeInvalid, "invalid query string: %v", err)
+	}
+	for name, values := range r.query {
+		if !slices.ContainsFunc(declared, func(p parameter) bool { return p.name == name }) {
+			return newProblem(intent.CodeInvalid, "unknown query parameter %.100q", name)
+		}
+		if len(values) > 1 {
+			return newFieldProblem(name, "occurs %d times, expected once", len(values))
+		}
+	}
+	return nil
+}
+
+func (r *request) getString(p parameter) string {
+	return r.query.Get(p.name)
+}
+
+func (r *request) getBoolean(p parameter) (bool, error) {
+	if !r.query.Has(p.name) {
+		return false, nil
+	}
+	value, err := strconv.ParseBool(r.getString(p))
+	if err != nil {
+		return false, newFieldProblem(p.name, "invalid value %.100q, expected true or false", r.getString(p))
+	}
+	return value, nil
+}
+
+// getLimit returns the limit parameter, which defaults to maxLimit.
+func (r *request) getLimit(maxLimit int) (int, error) {
+	if !r.query.Has(limitParameter.name) {
+		return maxLimit, nil
+	}
+	text := r.getString(limitParameter)
+	limit, err := strconv.Atoi(text)
+	if err != nil || limit < 1 || limit > maxLimit {
+		return 0, newFieldProblem(limitParameter.name, "invalid value %.100q, expected 1 to %d", text, maxLimit)
+	}
+	return limit, nil
+}
+
+// getWait returns the wait parameter, and extends the response's deadline if the wait needs that.
+func (r *request) getWait() (time.Duration, error) {
+	if !r.query.Has(waitParameter.name) {
+		return 0, nil
+	}
+	text := r.getString(waitParameter)
+	wait, err := time.ParseDuration(text)
+	if err != nil || wait < 0 || wait > maxWait {
+		return 0, newFieldProblem(waitParameter.name, "invalid value %.100q, expected a duration such as 500ms or 2s, at most %s", text, maxWait)
+	}
+	if wait > TransferTimeout/2 {
+		r.extendWriteDeadline(wait)
+	}
+	return wait, nil
+}
+
+// extendWriteDeadline gives the response TransferTimeout, starting after delay.
+func (r *request) extendWriteDeadline(delay time.Duration) {
+	// This fails only on a closed connection, which the next write reports.
+	_ = http.NewResponseController(r.writer).SetWriteDeadline(time.Now().Add(delay + TransferTimeout))
+}
+
+// getVersion returns a version parameter, which defaults to 0.
+func (r *request) getVersion(p parameter) (uint64, error) {
+	return parseVersion(p.name, cmp.Or(r.getString(p), "0"))
+}
+
+func parseVersion(field, text string) (uint64, error) {
+	version, err := strconv.ParseUint(text, 10, 64)
+	if err != nil {
+		return 0, newFieldProblem(field, "invalid value %.100q, expected a version number", text)
+	}
+	return version, nil
+}

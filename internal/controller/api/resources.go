@@ -1,0 +1,67 @@
+package api
+
+import (
+	"cmp"
+
+	"norvale.example/fabric/client"
+	"norvale.example/fabric/internal/controller/intent"
+)
+
+// newGetHandler serves the resource that the path values tenant and name identify.
+func newGetHandler[Resource any](s *server, get func(*intent.State, intent.Actor, string, string) (Resource, error)) handler {
+	return newJSONHandler(func(r *request) (Resource, error) {
+		return readState(s, func(state *intent.State) (Resource, error) {
+			return get(state, r.actor, r.PathValue("tenant"), r.PathValue("name"))
+		})
+	})
+}
+
+// newListHandler serves a top-level collection.
+func newListHandler[Item any](s *server, list func(*intent.State, intent.Actor, intent.Page) ([]Item, string, error)) handler {
+	return newJSONHandler(func(r *request) (client.Page[Item], error) { return readPage(s, r, list) })
+}
+
+// newChildListHandler serves a collection of the resource that the path value parentKey names.
+func newChildListHandler[Item any](s *server, parentKey string, list func(*intent.State, intent.Actor, string, intent.Page) ([]Item, string, error)) handler {
+	return newJSONHandler(func(r *request) (client.Page[Item], error) {
+		return readPage(s, r, func(state *intent.State, actor intent.Actor, page intent.Page) ([]Item, string, error) {
+			return list(state, actor, r.PathValue(parentKey), page)
+		})
+	})
+}
+
+func readPage[Item any](s *server, r *request, list func(*intent.State, intent.Actor, intent.Page) ([]Item, string, error)) (client.Page[Item], error) {
+	limit, err := r.getLimit(maxPageSize)
+	if err != nil {
+		return client.Page[Item]{}, err
+	}
+	page := intent.Page{After: r.getString(afterNameParameter), Limit: limit, Network: r.getString(networkParameter)}
+	return readState(s, func(state *intent.State) (client.Page[Item], error) {
+		items, next, err := list(state, r.actor, page)
+		return client.Page[Item]{Items: items, Next: next, Version: state.Version()}, err
+	})
+}
+
+func (s *server) getTenant(r *request) (client.Tenant, error) {
+	return readState(s, func(state *intent.State) (client.Tenant, error) {
+		return state.GetTenant(r.actor, r.PathValue("tenant"))
+	})
+}
+
+func (s *server) getPolicy(r *request) (client.Policy, error) {
+	tenant := r.PathValue("tenant")
+	return readState(s, func(state *intent.State) (client.Policy, error) {
+		policy := client.Policy{Version: state.Version()}
+		var errs [5]error
+		policy.Tenant, errs[0] = state.GetTenant(r.actor, tenant)
+		policy.Networks, _, errs[1] = state.ListNetworks(r.actor, tenant, intent.Page{})
+		policy.Ports, _, errs[2] = state.ListPorts(r.actor, tenant, intent.Page{})
+		policy.Rules, _, errs[3] = state.ListRules(r.actor, tenant, intent.Page{})
+		policy.Peerings, _, errs[4] = state.ListPeerings(r.actor, tenant, intent.Page{})
+		return policy, cmp.Or(errs[:]...)
+	})
+}
+
+func getIdentity(r *request) (client.Identity, error) {
+	return client.Identity{Name: r.actor.Name, Role: r.actor.Role, Tenant: r.actor.TenantName}, nil
+}

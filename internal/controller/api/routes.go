@@ -1,0 +1,187 @@
+package api
+
+import (
+	"net/http"
+	"slices"
+
+	"norvale.example/fabric/client"
+	"norvale.example/fabric/internal/controller/intent"
+)
+
+var (
+	waitParameter         = parameter{"wait", "string", "Longest time to wait for enforcement, such as 2s."}
+	dryRunParameter       = parameter{"dry_run", "boolean", "Validate the transaction without committing it."}
+	hostParameter         = parameter{"host", "string", "Consider only this switch."}
+	limitParameter        = parameter{"limit", "integer", "Most items in the page."}
+	afterNameParameter    = parameter{"after", "string", "The next value of the previous page."}
+	afterVersionParameter = parameter{"after", "integer", "Start after this version. Default: at the oldest retained version."}
+	beforeParameter       = parameter{"before", "integer", "List the versions below this one, newest first."}
+	networkParameter      = parameter{"network", "string", "Select the items of this network."}
+	tenantParameter       = parameter{"tenant", "string", "Select the changes of this tenant."}
+	localParameter        = parameter{"local", "boolean", "Send no message to other replicas, and omit what only they know."}
+
+	pageParameters        = []parameter{afterNameParameter, limitParameter}
+	networkPageParameters = []parameter{afterNameParameter, limitParameter, networkParameter}
+)
+
+func (s *server) listRoutes() []route {
+	return slices.Concat(s.listPolicyRoutes(), s.listTenantRoutes(), s.listHostRoutes(), s.listClusterRoutes(), s.listBackupRoutes())
+}
+
+func (s *server) listPolicyRoutes() []route {
+	return []route{{
+		id: "commit_transaction", method: http.MethodPost, path: "/v1/transactions", roles: writers, consistency: checkedAtCommit,
+		summary:    "Apply all operations as one version, or none",
+		parameters: []parameter{waitParameter, dryRunParameter},
+		handler:    newBodyHandler(s.commitTransaction),
+	}, {
+		id: "get_enforcement", method: http.MethodGet, path: "/v1/versions/{version}/enforcement", roles: readers, consistency: localForOperators,
+		summary:    "List the switches on which a version is pending",
+		parameters: []parameter{waitParameter, hostParameter},
+		handler:    newJSONHandler(s.getEnforcement),
+	}, {
+		id: "list_history", method: http.MethodGet, path: "/v1/history", roles: readers,
+		summary:    "List who changed what in which version",
+		parameters: []parameter{afterVersionParameter, beforeParameter, limitParameter, tenantParameter},
+		handler:    newJSONHandler(s.listHistory),
+	}, {
+		id: "watch_history", method: http.MethodGet, path: "/v1/watch", roles: readers,
+		summary:    "Stream the history as it grows, one event per line",
+		parameters: []parameter{afterVersionParameter, tenantParameter},
+		handler:    newStreamHandler[client.WatchEvent](contentTypeNDJSON, s.watchHistory),
+	}, {
+		id: "get_identity", method: http.MethodGet, path: "/v1/identity", roles: readers, consistency: localForOperators,
+		summary: "Describe the request's token",
+		handler: newJSONHandler(getIdentity),
+	}, {
+		id: "trace_packet", method: http.MethodPost, path: "/v1/tenants/{tenant}/trace", roles: readers,
+		summary: "Give the verdict for a packet, by the desired state and by the installed tables",
+		handler: newBodyHandler(s.tracePacket),
+	}}
+}
+
+func (s *server) listTenantRoutes() []route {
+	return []route{{
+		id: "list_tenants", method: http.MethodGet, path: "/v1/tenants", roles: readers,
+		summary:    "List tenants",
+		parameters: pageParameters,
+		handler:    newListHandler(s, (*intent.State).ListTenants),
+	}, {
+		id: "get_tenant", method: http.MethodGet, path: "/v1/tenants/{tenant}", roles: readers,
+		summary: "Get a tenant and its quota",
+		handler: newJSONHandler(s.getTenant),
+	}, {
+		id: "get_policy", method: http.MethodGet, path: "/v1/tenants/{tenant}/policy", roles: readers,
+		summary: "Get all resources of a tenant at one version",
+		handler: newJSONHandler(s.getPolicy),
+	}, {
+		id: "list_networks", method: http.MethodGet, path: "/v1/tenants/{tenant}/networks", roles: readers,
+		summary:    "List a tenant's networks",
+		parameters: pageParameters,
+		handler:    newChildListHandler(s, "tenant", (*intent.State).ListNetworks),
+	}, {
+		id: "get_network", method: http.MethodGet, path: "/v1/tenants/{tenant}/networks/{name}", roles: readers,
+		summary: "Get a network",
+		handler: newGetHandler(s, (*intent.State).GetNetwork),
+	}, {
+		id: "list_ports", method: http.MethodGet, path: "/v1/tenants/{tenant}/ports", roles: readers,
+		summary:    "List a tenant's ports",
+		parameters: networkPageParameters,
+		handler:    newChildListHandler(s, "tenant", (*intent.State).ListPorts),
+	}, {
+		id: "get_port", method: http.MethodGet, path: "/v1/tenants/{tenant}/ports/{name}", roles: readers,
+		summary: "Get a port",
+		handler: newGetHandler(s, (*intent.State).GetPort),
+	}, {
+		id: "list_rules", method: http.MethodGet, path: "/v1/tenants/{tenant}/rules", roles: readers,
+		summary:    "List a tenant's rules",
+		parameters: networkPageParameters,
+		handler:    newChildListHandler(s, "tenant", (*intent.State).ListRules),
+	}, {
+		id: "get_rule", method: http.MethodGet, path: "/v1/tenants/{tenant}/rules/{name}", roles: readers,
+		summary: "Get a rule",
+		handler: newGetHandler(s, (*intent.State).GetRule),
+	}, {
+		id: "list_groups", method: http.MethodGet, path: "/v1/tenants/{tenant}/groups", roles: readers,
+		summary:    "List a tenant's groups",
+		parameters: networkPageParameters,
+		handler:    newChildListHandler(s, "tenant", (*intent.State).ListGroups),
+	}, {
+		id: "list_peerings", method: http.MethodGet, path: "/v1/tenants/{tenant}/peerings", roles: readers,
+		summary:    "List a tenant's peerings",
+		parameters: pageParameters,
+		handler:    newChildListHandler(s, "tenant", (*intent.State).ListPeerings),
+	}}
+}
+
+func (s *server) listHostRoutes() []route {
+	return []route{{
+		id: "list_hosts", method: http.MethodGet, path: "/v1/hosts", roles: operators,
+		summary:    "List hosts and the state of their switches",
+		parameters: pageParameters,
+		handler:    newJSONHandler(s.listHosts),
+	}, {
+		id: "get_host", method: http.MethodGet, path: "/v1/hosts/{host}", roles: operators,
+		summary: "Get a host and the state of its switch",
+		handler: newJSONHandler(s.getHost),
+	}, {
+		id: "list_host_ports", method: http.MethodGet, path: "/v1/hosts/{host}/ports", roles: operators,
+		summary:    "List the ports bound to a host",
+		parameters: pageParameters,
+		handler:    newChildListHandler(s, "host", (*intent.State).ListHostPorts),
+	}, {
+		id: "get_host_table", method: http.MethodGet, path: "/v1/hosts/{host}/table", roles: operators,
+		summary: "Dump the table installed on a switch",
+		handler: newSwitchHandler(s.Replica.GetHostTable),
+	}, {
+		id: "get_host_difference", method: http.MethodGet, path: "/v1/hosts/{host}/difference", roles: operators,
+		summary: "Compare a switch's table with its target",
+		handler: newSwitchHandler(s.Replica.GetHostDifference),
+	}, {
+		id: "get_host_connections", method: http.MethodGet, path: "/v1/hosts/{host}/connections", roles: operators,
+		summary: "List the connections that a switch tracks",
+		handler: newSwitchHandler(s.Replica.GetHostConnections),
+	}, {
+		id: "get_host_counters", method: http.MethodGet, path: "/v1/hosts/{host}/counters", roles: operators,
+		summary: "Get a switch's packet and drop counters",
+		handler: newSwitchHandler(s.Replica.GetHostCounters),
+	}, {
+		id: "enroll_host", method: http.MethodPost, path: "/v1/enrollments", roles: enrollers,
+		summary: "Register a host and sign its certificate",
+		handler: newBodyHandler(s.enrollHost),
+	}}
+}
+
+func (s *server) listClusterRoutes() []route {
+	return []route{{
+		id: "get_status", method: http.MethodGet, path: "/v1/status", roles: operators, consistency: localForOperators,
+		summary:    "Get the replica's view of the cluster",
+		parameters: []parameter{localParameter},
+		handler:    newJSONHandler(s.getStatus),
+	}, {
+		id: "list_pending_changes", method: http.MethodGet, path: "/v1/pending", roles: operators, consistency: localForOperators,
+		summary: "List the oldest versions that are not enforced",
+		handler: newJSONHandler(s.listPendingChanges),
+	}, {
+		id: "list_latency_samples", method: http.MethodGet, path: "/v1/latency", roles: operators, consistency: localForOperators,
+		summary: "List the recent enforcement latency, one sample per second",
+		handler: newJSONHandler(s.listLatencySamples),
+	}, {
+		id: "get_metrics", method: http.MethodGet, path: "/metrics", roles: operators, consistency: localForOperators,
+		summary: "Get the replica's Prometheus metrics",
+		handler: newStreamHandler[string]("text/plain", s.serveMetrics),
+	}, {
+		id: "list_tokens", method: http.MethodGet, path: "/v1/tokens", roles: administrators,
+		summary:    "List tokens, without their secrets",
+		parameters: pageParameters,
+		handler:    newListHandler(s, (*intent.State).ListTokens),
+	}, {
+		id: "add_replica", method: http.MethodPost, path: "/v1/replicas", roles: administrators,
+		summary: "Add a replica, or replace the one with the same name",
+		handler: newBodyHandler(s.addReplica),
+	}, {
+		id: "remove_replica", method: http.MethodDelete, path: "/v1/replicas/{replica}", roles: administrators,
+		summary: "Remove a replica",
+		handler: newJSONHandler(s.removeReplica),
+	}}
+}

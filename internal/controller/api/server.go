@@ -1,0 +1,128 @@
+// Package api serves the HTTPS API of one replica.
+//
+// Invariants:
+//   - Every route under /v1 is declared once, in listRoutes. The declaration drives dispatch, the role check,
+//     parameter validation and the OpenAPI document.
+//   - A read observes every write and token revocation that completed before it began, unless its route
+//     declares another consistency.
+//   - The state machine authorizes each write again when it commits, so a stale role check cannot admit one.
+//   - Every error is an RFC 9457 problem document.
+package api
+
+import (
+	"log/slog"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"norvale.example/fabric/internal/controller/admission"
+	"norvale.example/fabric/internal/controller/consensus/transport"
+	"norvale.example/fabric/internal/controller/intent"
+	"norvale.example/fabric/internal/controller/replica"
+	"norvale.example/fabric/internal/wire/pki"
+)
+
+// Config holds the dependencies and settings of the API.
+type Config struct {
+	// Replica must not be running yet, because NewHandler registers a handler with its peer transport.
+	Replica *replica.Replica
+	// Authority signs the certificates of enrolling hosts.
+	Authority           *pki.Authority
+	CertificateLifetime time.Duration
+	// TenantRateLimit is the transactions per second of a tenant whose quota sets no rate.
+	TenantRateLimit int
+	// SoftwareVersion is reported in the cluster status and the OpenAPI document.
+	SoftwareVersion string
+	// Monitoring serves /metrics, /livez and /readyz.
+	Monitoring http.Handler
+	// Console serves the paths under /console/.
+	Console    http.Handler
+	Registerer prometheus.Registerer
+	Logger     *slog.Logger
+}
+
+type server struct {
+	Config
+	scheduler      *admission.Scheduler
+	writeLimiter   admission.RateLimiter
+	requestLimiter admission.RateLimiter
+	operatorMemory *admission.MemoryPool
+	tenantMemory   *admission.MemoryPool
+}
+
+// NewHandler returns the handler of all routes.
+func NewHandler(config Config) http.Handler {
+	s := &server{
+		Config:         config,
+		scheduler:      admission.NewScheduler(schedulerConfig),
+		operatorMemory: admission.NewMemoryPool(operatorMemorySize, 0),
+		tenantMemory:   admission.NewMemoryPool(tenantMemorySize, tenantHeadroomFactor),
+	}
+	config.Replica.Transport().HandleCall(transport.KindStatus, s.answerStatusCall)
+	metrics := newMetrics(config.Registerer, s.scheduler)
+	routes := s.listRoutes()
+	mux := http.NewServeMux()
+	methodsByPath := map[string][]string{}
+	for _, route := range routes {
+		mux.Handle(route.method+" "+route.path, s.newRouteHandler(route, metrics.newRecorder(route.id)))
+		methodsByPath[route.path] = append(methodsByPath[route.path], route.method)
+	}
+	for path, methods := range methodsByPath {
+		mux.HandleFunc(path, func(writer http.ResponseWriter, r *http.Request) {
+			allowed := strings.Join(methods, ", ")
+			writer.Header().Set("Allow", allowed)
+			writeProblem(writer, newProblem(codeMethodNotAllowed, "method %.20q is not allowed: expected %s", r.Method, allowed))
+		})
+	}
+	mux.HandleFunc("/", func(writer http.ResponseWriter, r *http.Request) {
+		writeProblem(writer, newProblem(intent.CodeNotFound, "no route matches path %.200q: see /openapi.json", r.URL.Path))
+	})
+	mux.Handle("GET /openapi.json", newOpenAPIHandler(routes, config.SoftwareVersion))
+	mux.Handle("GET /livez", config.Monitoring)
+	mux.Handle("GET /readyz", config.Monitoring)
+	mux.Handle("GET /console/", http.StripPrefix("/console", config.Console))
+	mux.Handle("GET /{$}", http.RedirectHandler("/console/", http.StatusFound))
+	return mux
+}
+
+func (s *server) newRouteHandler(route route, recordRequest func(status int, duration time.Duration)) http.HandlerFunc {
+	return func(writer http.ResponseWriter, httpRequest *http.Request) {
+		startTime := time.Now()
+		r := &request{Request: httpRequest, writer: writer}
+		defer r.releaseMemory()
+		status := http.StatusOK
+		if err := s.serveRequest(&route, r); err != nil {
+			problem := convertError(err)
+			status = problem.Status
+			if status == http.StatusInternalServerError {
+				s.Logger.Error("request failed", "route", route.id, "token", r.actor.Name, "error", err)
+			}
+			writeProblem(writer, problem)
+		}
+		recordRequest(status, time.Since(startTime))
+	}
+}
+
+func (s *server) serveRequest(route *route, r *request) error {
+	if err := s.authorizeRequest(route, r); err != nil {
+		return err
+	}
+	if err := r.parseQuery(route.parameters); err != nil {
+		return err
+	}
+	response, err := route.handler.serve(r)
+	if err != nil || response == nil {
+		return err
+	}
+	body, err := encodeJSON(response)
+	if err != nil {
+		return err
+	}
+	if err := s.chargeResponse(r, len(body)); err != nil {
+		return err
+	}
+	writeBody(r.writer, http.StatusOK, contentTypeJSON, body)
+	return nil
+}

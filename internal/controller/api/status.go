@@ -1,0 +1,96 @@
+package api
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"norvale.example/fabric/client"
+	"norvale.example/fabric/internal/controller/intent"
+)
+
+// statusTimeout lets the status route answer within a second although replicas are unreachable.
+const statusTimeout = 800 * time.Millisecond
+
+func (s *server) getStatus(r *request) (client.Status, error) {
+	local, err := r.getBoolean(localParameter)
+	if err != nil || local {
+		return s.getLocalStatus(), err
+	}
+	ctx, cancel := context.WithTimeout(r.Context(), statusTimeout)
+	defer cancel()
+	node := s.Replica.Consensus()
+	replicas := s.listReplicas()
+	var calls sync.WaitGroup
+	for index := range replicas {
+		if replica := &replicas[index]; replica.Role == "" {
+			calls.Go(func() { s.fetchReport(ctx, replica.Name).copyTo(replica) })
+		}
+	}
+	hasQuorum := node.WaitCurrent(ctx) == nil
+	status := s.getLocalStatus()
+	status.Quorum, status.Replicas = hasQuorum, replicas
+	hosts, err := readPage(s, r, (*intent.State).ListHosts)
+	countHosts(&status, s.Replica.GetHostStatuses(ctx, hosts.Items))
+	calls.Wait()
+	return status, err
+}
+
+func (s *server) getLocalStatus() client.Status {
+	node := s.Replica.Consensus().GetStatus()
+	status := client.Status{Replica: node.Name, Leader: node.Leader, Replicas: s.listReplicas()}
+	s.Replica.ReadLocal(func(state *intent.State) {
+		counts := state.GetCounts()
+		status.Version, status.FeatureLevel = state.Version(), state.FeatureLevel()
+		status.HostCount, status.TenantCount, status.NetworkCount = counts.Hosts, counts.Tenants, counts.Networks
+		status.PortCount, status.RuleCount, status.PeeringCount = counts.Ports, counts.Rules, counts.Peerings
+		status.RestoreHeld = state.IsRestoreHeld()
+	})
+	return status
+}
+
+// listReplicas returns the members. Only the local replica has a role.
+func (s *server) listReplicas() []client.ReplicaStatus {
+	var replicas []client.ReplicaStatus
+	for _, member := range s.Replica.Consensus().GetMembers() {
+		status := client.ReplicaStatus{
+			Replica: toClientReplica(member),
+			ID:      member.ID,
+			Voter:   member.Voter,
+		}
+		if member.Name == s.Replica.Transport().Name() {
+			s.getLocalReport().copyTo(&status)
+		}
+		replicas = append(replicas, status)
+	}
+	return replicas
+}
+
+func countHosts(status *client.Status, hosts []client.HostStatus) {
+	switchCounts := map[string]int{}
+	for _, host := range hosts {
+		if host.Connected {
+			status.ConnectedHostCount++
+			switchCounts[host.Replica]++
+		}
+		if host.PendingVersion != 0 {
+			status.PendingHostCount++
+		}
+	}
+	for index := range status.Replicas {
+		status.Replicas[index].SwitchCount = switchCounts[status.Replicas[index].Name]
+	}
+}
+
+func (s *server) listPendingChanges(*request) (client.List[client.PendingChange], error) {
+	return client.List[client.PendingChange]{Items: s.Replica.ListPendingChanges()}, nil
+}
+
+func (s *server) listLatencySamples(*request) (client.List[client.LatencySample], error) {
+	return client.List[client.LatencySample]{Items: s.Replica.ListLatencySamples()}, nil
+}
+
+func (s *server) serveMetrics(r *request) error {
+	s.Monitoring.ServeHTTP(r.writer, r.Request)
+	return nil
+}

@@ -1,0 +1,125 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"norvale.example/fabric/client"
+	"norvale.example/fabric/internal/controller/intent"
+	"norvale.example/fabric/internal/controller/replica"
+	"norvale.example/fabric/internal/platform/wallclock"
+)
+
+const idempotencyKeyHeader = "Idempotency-Key"
+
+func (s *server) commitTransaction(r *request, transaction *client.Transaction) (result client.TransactionResult, err error) {
+	wait, err := r.getWait()
+	if err != nil {
+		return result, err
+	}
+	dryRun, err := r.getBoolean(dryRunParameter)
+	if err != nil {
+		return result, err
+	}
+	command := intent.Command{
+		Actor:          r.actor,
+		Time:           wallclock.Now(),
+		IdempotencyKey: r.Header.Get(idempotencyKeyHeader),
+		Operations:     transaction.Operations,
+	}
+	if err := s.checkCommand(r, &command); err != nil {
+		return result, err
+	}
+	if dryRun {
+		return s.dryRunCommand(r, command)
+	}
+	if result.Version, err = s.commitCommand(r.Context(), command); err != nil || !r.query.Has(waitParameter.name) {
+		return result, err
+	}
+	// The transaction is committed, so a failure of the wait must not replace its version with an error.
+	enforcement, _ := s.waitForEnforcement(r, result.Version, wait)
+	result.Enforcement = &enforcement
+	return result, nil
+}
+
+// checkCommand performs the checks that depend on more than the replicated state.
+func (s *server) checkCommand(r *request, command *intent.Command) error {
+	if length := len(command.IdempotencyKey); length > maxIdempotencyKeyLength {
+		return newFieldProblem(idempotencyKeyHeader, "has %d bytes, expected at most %d", length, maxIdempotencyKeyLength)
+	}
+	if count := len(command.Operations); count == 0 || count > intent.MaxOperationCount {
+		return newFieldProblem("operations", "has %d elements, expected 1 to %d", count, intent.MaxOperationCount)
+	}
+	if r.isFromTenant() {
+		return s.checkTransactionRate(r, getCommandCost(command))
+	}
+	for index := range command.Operations {
+		if operation := &command.Operations[index]; operation.Type == client.OperationFeatureLevelSet {
+			if err := s.Replica.CheckFeatureLevel(r.Context(), operation.FeatureLevel); err != nil {
+				return newProblem(intent.CodeStateConflict, "%v", err)
+			}
+		}
+	}
+	return nil
+}
+
+func getCommandCost(command *intent.Command) int {
+	return 1 + len(command.Operations)/operationsPerCostUnit
+}
+
+// commitCommand schedules and commits a command. An administrator's command counts toward the load of the
+// tenant in its first operation, because a provider's portal sends all tenants' changes with one token.
+func (s *server) commitCommand(ctx context.Context, command intent.Command) (version uint64, err error) {
+	tenant := cmp.Or(command.Actor.TenantName, command.Operations[0].Tenant)
+	if err := s.scheduler.Acquire(ctx, tenant, getCommandCost(&command)); err != nil {
+		return 0, err
+	}
+	defer s.scheduler.Release()
+	// A client that disconnects cannot withdraw its proposal, so it must not free its slot in the window.
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), quorumTimeout)
+	defer cancel()
+	return s.Replica.Commit(ctx, command)
+}
+
+func (s *server) dryRunCommand(r *request, command intent.Command) (client.TransactionResult, error) {
+	ctx, cancel := context.WithTimeout(r.Context(), quorumTimeout)
+	defer cancel()
+	hosts, err := s.Replica.DryRun(ctx, command)
+	result := client.TransactionResult{Version: s.Replica.Version(), DryRun: true}
+	if !r.isFromTenant() {
+		result.AffectedHosts, result.AffectedHostCount = hosts, len(hosts)
+	}
+	return result, err
+}
+
+func (s *server) getEnforcement(r *request) (enforcement client.Enforcement, err error) {
+	version, err := parseVersion("version", r.PathValue("version"))
+	if err != nil {
+		return enforcement, err
+	}
+	wait, err := r.getWait()
+	if err != nil {
+		return enforcement, err
+	}
+	if r.isFromTenant() {
+		if r.query.Has(hostParameter.name) {
+			return enforcement, newProblem(intent.CodeForbidden, "a tenant token cannot use the parameter %s", hostParameter.name)
+		}
+		s.Replica.ReadLocal(func(state *intent.State) { err = state.CheckVersionAccess(r.actor, version) })
+		if err != nil {
+			return enforcement, err
+		}
+	}
+	return s.waitForEnforcement(r, version, wait)
+}
+
+func (s *server) waitForEnforcement(r *request, version uint64, wait time.Duration) (client.Enforcement, error) {
+	query := replica.EnforcementQuery{Version: version, Host: r.getString(hostParameter), Wait: wait}
+	enforcement, err := s.Replica.WaitForEnforcement(r.Context(), query)
+	if r.isFromTenant() && len(enforcement.Pending) > 0 {
+		// Even the number of hosts would describe the placement of a peered tenant's ports.
+		enforcement.Pending = []client.PendingHost{{Reason: "pending"}}
+	}
+	return enforcement, err
+}

@@ -1,0 +1,183 @@
+package consensus
+
+import (
+	"bufio"
+	"encoding/json"
+	"fmt"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"norvale.example/fabric/internal/controller/consensus/membership"
+	"norvale.example/fabric/internal/controller/consensus/raftstore"
+)
+
+// maxApplyBatchSize bounds how long the first command of a batch waits for the last.
+const maxApplyBatchSize = 256
+
+// An applyTask is either a MsgStorageApply or a snapshot to restore.
+type applyTask struct {
+	message  *raftpb.Message
+	snapshot *raftstore.Snapshot
+}
+
+type applyQueue struct {
+	applierWake chan struct{}
+	applyTasks  []applyTask
+}
+
+// An applier tracks the replicated state at the last entry that its engine has processed.
+type applier struct {
+	position Position
+	members  Membership
+	// commands await the state machine. sequences[i] is the proposal of commands[i], or 0.
+	commands  []Entry
+	sequences []uint64
+	// The amount of log since the last snapshot.
+	entryCount, byteCount, bulkByteCount int
+	isSavingSnapshot                     bool
+}
+
+func (e *engine) queueApplyTask(task applyTask) {
+	e.applyTasks = append(e.applyTasks, task)
+	wakeWorker(e.applierWake)
+}
+
+func (e *engine) runApplier() {
+	var tasks []applyTask
+	for e.waitForWork(e.applierWake) {
+		e.mutex.Lock()
+		tasks, e.applyTasks = e.applyTasks, tasks[:0]
+		e.mutex.Unlock()
+		for _, task := range tasks {
+			if err := e.runApplyTask(task); err != nil {
+				e.stop(fatalError{err})
+				return
+			}
+		}
+		clear(tasks)
+	}
+}
+
+func (e *engine) runApplyTask(task applyTask) error {
+	e.node.applyMutex.Lock()
+	defer e.node.applyMutex.Unlock()
+	if task.snapshot != nil {
+		return e.restoreSnapshot(task.snapshot)
+	}
+	for _, entry := range task.message.Entries {
+		if err := e.applyEntry(entry); err != nil {
+			return err
+		}
+	}
+	e.flushCommands(task.message.Responses...)
+	e.saveSnapshotIfDue()
+	return nil
+}
+
+func (e *engine) applyEntry(entry *raftpb.Entry) error {
+	a := &e.applier
+	isMembershipChange := entry.GetType() == raftpb.EntryConfChange
+	if isMembershipChange || len(a.commands) == maxApplyBatchSize {
+		e.flushCommands()
+	}
+	a.position = Position{e.epoch, entry.GetTerm(), entry.GetIndex()}
+	a.entryCount, a.byteCount = a.entryCount+1, a.byteCount+len(entry.Data)
+	if len(entry.Data) >= bulkEntrySize {
+		a.bulkByteCount += len(entry.Data)
+	}
+	if len(entry.Data) == 0 {
+		return nil
+	}
+	content, err := decodeEntry(entry)
+	if err != nil {
+		return err
+	}
+	if content.nonce != e.nonce {
+		content.sequence = 0
+	}
+	if isMembershipChange {
+		return e.applyMembershipChange(content)
+	}
+	if entry.GetIndex() > e.node.stateIndex {
+		a.commands = append(a.commands, Entry{Position: a.position, Command: content.body})
+		a.sequences = append(a.sequences, content.sequence)
+	}
+	return nil
+}
+
+// flushCommands applies the batched commands, completes the requests that waited for them, and
+// gives responses to Raft.
+func (e *engine) flushCommands(responses ...*raftpb.Message) {
+	a := &e.applier
+	if len(a.commands) > 0 {
+		e.node.config.StateMachine.Apply(a.commands)
+	}
+	e.node.stateIndex = max(e.node.stateIndex, a.position.Index)
+	e.update(func() {
+		for index, sequence := range a.sequences {
+			e.completeProposal(sequence, a.commands[index].Result, nil)
+		}
+		if a.position.Term > e.applied.Term {
+			e.requeueLostProposals(a.position.Term)
+		}
+		e.applied = a.position
+		e.completeReads()
+		for _, response := range responses {
+			e.stepRaft(response)
+		}
+	})
+	clear(a.commands)
+	a.commands, a.sequences = a.commands[:0], a.sequences[:0]
+}
+
+func (e *engine) applyMembershipChange(content entryContent) error {
+	a := &e.applier
+	var change membership.Change
+	if err := json.Unmarshal(content.body, &change); err != nil {
+		return fmt.Errorf("decode membership change at index %d: %w", a.position.Index, err)
+	}
+	next, rejection := a.members.Apply(change, a.position.Index)
+	if next.Index != a.members.Index {
+		e.logger.Info("membership changed", "action", change.Action, "member", change.Member.Name, "index", next.Index)
+	}
+	a.members = next
+	e.node.publishMembership(next)
+	e.update(func() {
+		// Raft may already have taken a later configuration from a snapshot.
+		if next.Index > e.members.Index {
+			for _, step := range e.members.ListConfChanges(next) {
+				e.raft.ApplyConfChange(step)
+			}
+			e.setMembers(next)
+			// With the commit index stored, a restart does not wait for a removed voter.
+			e.requireWrite()
+		}
+		e.completeProposal(content.sequence, nil, rejection)
+	})
+	return nil
+}
+
+func (e *engine) restoreSnapshot(snapshot *raftstore.Snapshot) error {
+	defer snapshot.Close()
+	a, n := &e.applier, e.node
+	a.position, a.members = Position{e.epoch, snapshot.Term, snapshot.Index}, snapshot.Membership
+	a.entryCount, a.byteCount, a.bulkByteCount = 0, 0, 0
+	n.publishMembership(a.members)
+	if n.stateClusterID != e.clusterID || n.stateIndex < snapshot.Index {
+		if snapshot.State.Size() > 0 {
+			if err := n.config.StateMachine.Restore(a.position, bufio.NewReaderSize(snapshot.State, 1<<20)); err != nil {
+				return fmt.Errorf("restore snapshot at index %d: %w", snapshot.Index, err)
+			}
+		}
+		n.stateClusterID, n.stateIndex = e.clusterID, snapshot.Index
+	}
+	e.update(func() {
+		for _, p := range e.proposals {
+			if p.term != 0 && p.term <= snapshot.Term {
+				e.failProposal(p, fmt.Errorf("a snapshot replaced the log up to index %d", snapshot.Index))
+			}
+		}
+	})
+	e.flushCommands()
+	return nil
+}

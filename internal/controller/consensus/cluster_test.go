@@ -1,0 +1,250 @@
+package consensus
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"norvale.example/fabric/internal/controller/consensus/transport/transporttest"
+	"norvale.example/fabric/internal/testutil"
+)
+
+// A commandList is a state machine that records its commands. A command's result is its offset.
+type commandList struct {
+	mutex    sync.Mutex
+	commands []string
+	position Position
+}
+
+func (l *commandList) Apply(entries []Entry) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for index, entry := range entries {
+		entries[index].Result = len(l.commands)
+		l.commands, l.position = append(l.commands, string(entry.Command)), entry.Position
+	}
+}
+
+func (l *commandList) Snapshot() func(io.Writer) error {
+	commands, _ := l.getState()
+	return func(writer io.Writer) error { return json.NewEncoder(writer).Encode(commands) }
+}
+
+func (l *commandList) Restore(position Position, state io.Reader) error {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.commands, l.position = nil, position
+	return json.NewDecoder(state).Decode(&l.commands)
+}
+
+func (l *commandList) getState() ([]string, Position) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return slices.Clip(l.commands), l.position
+}
+
+type testReplica struct {
+	*Node
+	list          *commandList
+	cancel        context.CancelFunc
+	stopTransport func()
+	done          chan struct{}
+	runErr        error // Valid after done is closed.
+}
+
+// A testCluster runs replicas in this process, and checks every outcome that Propose reports.
+type testCluster struct {
+	t        testing.TB
+	peers    *transporttest.Cluster
+	root     string
+	template Config
+	replicas [8]atomic.Pointer[testReplica]
+
+	commandCount atomic.Int64
+	outcomes     sync.Map // Command to its offset, or to refusedOffset.
+}
+
+const refusedOffset = -1
+
+func startCluster(t testing.TB, replicaCount int, template Config) *testCluster {
+	if test, isTest := t.(*testing.T); isTest {
+		test.Parallel()
+	}
+	c := &testCluster{t: t, peers: transporttest.NewCluster(t), root: t.TempDir(), template: template}
+	if template.WitnessTimeout == 0 {
+		c.template.WitnessTimeout = 2 * tickInterval
+	}
+	require.NoError(t, Bootstrap(BootstrapConfig{Directory: c.getDirectory(0), Member: c.getMember(0)}))
+	c.startReplica(0)
+	for index := 1; index < replicaCount; index++ {
+		c.retryRequest("the replica is added", func(ctx context.Context) error { return c.getReplica(0).AddMember(ctx, c.getMember(index)) })
+		c.startReplica(index)
+	}
+	c.waitForConvergence()
+	return c
+}
+
+func (c *testCluster) getMember(index int) Member {
+	return Member{Name: transporttest.GetName(index), PeerAddress: c.peers.GetAddress(index)}
+}
+
+func (c *testCluster) getDirectory(index int) string {
+	return filepath.Join(c.root, transporttest.GetName(index))
+}
+
+func (c *testCluster) getReplica(index int) *testReplica { return c.replicas[index].Load() }
+
+func (c *testCluster) listRunning() (replicas []*testReplica) {
+	for index := range c.replicas {
+		if replica := c.getReplica(index); replica != nil {
+			replicas = append(replicas, replica)
+		}
+	}
+	return replicas
+}
+
+func (c *testCluster) startReplica(index int, witnesses ...Position) {
+	replica := &testReplica{list: &commandList{}, done: make(chan struct{})}
+	config := c.template
+	config.Directory, config.Transport, config.StateMachine = c.getDirectory(index), c.peers.NewTransport(index), cmp.Or[StateMachine](config.StateMachine, replica.list)
+	config.Logger = testutil.NewLogger(c.t).With("replica", index)
+	var err error
+	replica.Node, err = New(config)
+	require.NoError(c.t, err)
+	for _, position := range witnesses {
+		require.NoError(c.t, replica.ObserveWitness(position))
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	replica.cancel, replica.stopTransport = cancel, transporttest.Run(c.t, config.Transport)
+	go func() {
+		defer close(replica.done)
+		replica.runErr = replica.Run(ctx)
+	}()
+	c.replicas[index].Store(replica)
+	c.t.Cleanup(func() { c.killReplicas(index) })
+}
+
+// killReplicas disconnects each replica before stopping it, so that it hands nothing over.
+func (c *testCluster) killReplicas(indexes ...int) {
+	for _, index := range indexes {
+		if replica := c.getReplica(index); replica != nil {
+			replica.stopTransport()
+			replica.cancel()
+			if e := replica.engine.Load(); e != nil {
+				e.stop(errStopped)
+			}
+			assert.NoError(c.t, c.waitForExit(index))
+		}
+	}
+}
+
+func (c *testCluster) waitForExit(index int) error {
+	replica := c.replicas[index].Swap(nil)
+	defer replica.stopTransport()
+	defer replica.cancel()
+	testutil.Receive(c.t, replica.done)
+	return replica.runErr
+}
+
+// proposeCommand makes one attempt with a new command and records the outcome.
+func (c *testCluster) proposeCommand(replica *testReplica) error {
+	ctx, cancel := context.WithTimeout(context.Background(), 3*time.Second)
+	defer cancel()
+	command := fmt.Sprintf("command-%06d", c.commandCount.Add(1))
+	offset, err := replica.Propose(ctx, []byte(command))
+	switch {
+	case err == nil:
+		c.outcomes.Store(command, offset)
+	case errors.Is(err, ErrRefused):
+		c.outcomes.Store(command, refusedOffset)
+	default:
+		assert.ErrorIs(c.t, err, ErrUnknownOutcome)
+	}
+	return err
+}
+
+func (c *testCluster) commitCommands(index, count int) {
+	for range count {
+		testutil.WaitUntil(c.t, "a proposal commits", func() bool { return c.proposeCommand(c.getReplica(index)) == nil })
+	}
+}
+
+// retryRequest repeats request until it succeeds, because any attempt can meet an election.
+func (c *testCluster) retryRequest(description string, request func(context.Context) error) {
+	testutil.WaitUntil(c.t, description, func() bool { return request(c.t.Context()) == nil })
+}
+
+// waitForConvergence waits until all running replicas are voters with equal states, which must agree
+// with every recorded outcome.
+func (c *testCluster) waitForConvergence() {
+	var commands []string
+	testutil.WaitUntil(c.t, "all replicas are current voters", func() bool {
+		for index, replica := range c.listRunning() {
+			if replica.WaitCurrent(c.t.Context()) != nil || !slices.Contains([]Role{RoleLeader, RoleFollower}, replica.GetStatus().Role) {
+				return false
+			}
+			actual, _ := replica.list.getState()
+			if index > 0 && (!slices.Equal(commands, actual) || replica.GetMembership().Index != c.listRunning()[0].GetMembership().Index) {
+				return false
+			}
+			commands = actual
+		}
+		return true
+	})
+	require.Len(c.t, slices.Compact(slices.Sorted(slices.Values(commands))), len(commands), "a command was applied twice")
+	for command, expectedOffset := range c.outcomes.Range {
+		require.Equal(c.t, expectedOffset, slices.Index(commands, command.(string)), "offset of %s", command)
+	}
+}
+
+func (c *testCluster) waitForRole(index int, role Role) {
+	testutil.WaitUntil(c.t, fmt.Sprintf("replica %d has role %s", index, role), func() bool { return c.getReplica(index).GetStatus().Role == role })
+}
+
+func (c *testCluster) waitForLeader() (leaderIndex int) {
+	testutil.WaitUntil(c.t, "a leader exists", func() bool {
+		for leaderIndex = range c.replicas {
+			if replica := c.getReplica(leaderIndex); replica != nil && replica.GetStatus().Role == RoleLeader {
+				return true
+			}
+		}
+		return false
+	})
+	return leaderIndex
+}
+
+func (c *testCluster) getLogPath(index int) string {
+	return filepath.Join(c.getDirectory(index), "state", "log", "0000000000000000-0000000000000000.wal")
+}
+
+// readLog returns the start of a replica's log file, which holds all records of a test.
+func (c *testCluster) readLog(index int) []byte {
+	file, err := os.Open(c.getLogPath(index))
+	require.NoError(c.t, err)
+	defer file.Close()
+	contents, err := io.ReadAll(io.LimitReader(file, 1<<20))
+	require.NoError(c.t, err)
+	return contents
+}
+
+// overwriteLog keeps the identity of the files, as a rollback of the block device does.
+func (c *testCluster) overwriteLog(index int, contents []byte) {
+	file, err := os.OpenFile(c.getLogPath(index), os.O_WRONLY, 0)
+	require.NoError(c.t, err)
+	defer file.Close()
+	_, err = file.Write(contents)
+	require.NoError(c.t, err)
+}

@@ -1,0 +1,102 @@
+// Package consensus replicates a state machine with Raft, and recovers a replica whose disk is
+// empty, corrupt, full or rolled back.
+//
+// A Node owns a data directory. While the directory is usable it runs an engine, which is one Raft
+// participant. Otherwise it joins the cluster under a new Raft id and starts another engine.
+//
+// Invariants:
+//   - A vote, a request for votes or an append response leaves only after the state behind it is
+//     durable, so a committed entry is durable on a majority.
+//   - A proposal commits at most once.
+//   - An engine exchanges Raft messages with a peer only after it has checked that peer's evidence
+//     against its own log.
+//   - No vote goes to a candidate whose log ends before an entry that a witness saw committed.
+//   - The state machine only moves forward, and its methods never run concurrently.
+package consensus
+
+import (
+	"errors"
+	"io"
+	"log/slog"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"norvale.example/fabric/internal/controller/consensus/membership"
+	"norvale.example/fabric/internal/controller/consensus/transport"
+)
+
+// maxCommandSize is the size limit of a proposal, in bytes.
+const maxCommandSize = 64 << 20
+
+var (
+	// ErrRefused means that the request had no effect and never will.
+	ErrRefused = errors.New("request refused")
+	// ErrUnknownOutcome means that the proposal may have committed, or may commit later.
+	ErrUnknownOutcome = errors.New("outcome unknown")
+	// ErrRemoved means that the cluster no longer lists this replica.
+	ErrRemoved = errors.New("replica is not a member of the cluster")
+	// ErrDiverged means that two nodes hold different committed entries at one log index.
+	ErrDiverged = errors.New("committed histories diverge")
+	// ErrExists means that the data directory already holds a replica's state.
+	ErrExists = errors.New("data directory is already initialized")
+	// ErrUnknownMember means that no member has the given name.
+	ErrUnknownMember = membership.ErrUnknownMember
+	// ErrInvalidMembership means that a membership change was rejected.
+	ErrInvalidMembership = membership.ErrInvalid
+
+	errNoQuorum = errors.New("no contact with a majority of replicas")
+)
+
+type (
+	// A Member is one replica of the cluster.
+	Member = membership.Member
+	// A Membership is the list of replicas at some log index.
+	Membership = membership.Membership
+)
+
+// A Position identifies a log entry.
+type Position struct {
+	// Epoch is 0 for an original cluster, and rises with each restore from a backup.
+	Epoch uint64 `json:"epoch"`
+	Term  uint64 `json:"term"`
+	Index uint64 `json:"index"`
+}
+
+// An Entry is a committed command.
+type Entry struct {
+	Position
+	// Command is immutable and may be retained.
+	Command []byte
+	// Result is set by the state machine, and returned by Propose on the proposing replica.
+	Result any
+}
+
+// A StateMachine is the deterministic state that a cluster replicates.
+type StateMachine interface {
+	// Apply executes entries in order. It must not retain the slice.
+	Apply(entries []Entry)
+	// Snapshot captures the current state cheaply. The returned function runs concurrently with Apply.
+	Snapshot() func(io.Writer) error
+	// Restore replaces the state with a later one. It is not called for an empty initial state.
+	Restore(position Position, state io.Reader) error
+}
+
+// Config configures a Node.
+type Config struct {
+	// Directory holds only Raft state. If it is empty, the replica joins the cluster.
+	Directory string
+	// Transport must not be running yet, and must keep running until Node.Run has returned.
+	Transport *transport.Transport
+	// Seeds are peer addresses through which to join, beside those of replicas that connect to this one.
+	Seeds        []string
+	StateMachine StateMachine
+	Logger       *slog.Logger
+	// Registerer may be nil.
+	Registerer prometheus.Registerer
+	// WitnessTimeout is how long a restarted replica waits for unreachable peers, and for switches,
+	// to contradict its disk. It must exceed the switches' redial interval. The default is 2 s.
+	WitnessTimeout time.Duration
+	// SnapshotEntryCount is the number of log entries between snapshots. The default is 50,000.
+	SnapshotEntryCount int
+}

@@ -1,0 +1,267 @@
+package consensus
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"norvale.example/fabric/internal/controller/consensus/raftstore"
+	"norvale.example/fabric/internal/controller/consensus/transport"
+)
+
+// Timeouts count ticks, which a stalled process skips, so that its own stall does not expire them.
+const (
+	tickInterval = 50 * time.Millisecond
+	// A follower campaigns after electionTicks to 2*electionTicks-1 ticks without a leader.
+	electionTicks = 8
+	// Requests and membership changes that Raft may have dropped are repeated every retryTicks.
+	retryTicks = 2
+)
+
+// maxMessageSize limits the bytes of entries in an append message that has more than one.
+const maxMessageSize = 256 << 10
+
+var errStopped = errors.New("replica stopped participating in consensus")
+
+// An engine is one Raft participant. It has no event loop: the goroutine that has an input steps
+// Raft under the mutex and queues the output for the transport, the log writer and the applier.
+type engine struct {
+	node      *Node
+	transport *transport.Transport
+	logger    *slog.Logger
+	store     *raftstore.Store
+	log       memoryLog
+
+	id, clusterID, epoch uint64
+	// nonce distinguishes this engine's proposals and reads from those of its predecessors.
+	nonce uint64
+
+	ctx     context.Context
+	stop    context.CancelCauseFunc
+	workers sync.WaitGroup
+
+	intake  intake
+	applier applier // Guarded by node.applyMutex.
+
+	mutex sync.Mutex
+	raft  *raft.RawNode
+	// state, role and leaderID equal Raft's whenever the mutex is free.
+	state    raftstore.State
+	role     raft.StateType
+	leaderID uint64
+	applied  Position
+	// members matches Raft's configuration. latestMembers can come from a peer.
+	members, latestMembers Membership
+	routes                 map[uint64]Member // By Raft id.
+	tickCount              uint64
+	lastResponse           appendResponse
+	sendBuffer             [64 << 10]byte
+
+	writeQueue
+	applyQueue
+	proposalQueue
+	appendBatcher
+	readQueue
+	verification
+	snapshotTransfer
+	promotion
+}
+
+func newEngine(n *Node, store *raftstore.Store, contents raftstore.Contents) (*engine, error) {
+	e := &engine{
+		node: n, transport: n.config.Transport, logger: n.config.Logger, store: store,
+		log: memoryLog{raft.NewMemoryStorage()},
+		id:  contents.ID, clusterID: contents.Snapshot.ClusterID, epoch: contents.Snapshot.Epoch,
+		nonce: rand.Uint64(), state: contents.State,
+		writeQueue:    writeQueue{writerWake: make(chan struct{}, 1)},
+		applyQueue:    applyQueue{applierWake: make(chan struct{}, 1)},
+		proposalQueue: proposalQueue{proposals: map[uint64]*proposal{}},
+		verification:  verification{checkedPeers: map[string]bool{}, calledPeers: map[string]bool{}},
+	}
+	e.ctx, e.stop = context.WithCancelCause(context.Background())
+	hardState := &raftpb.HardState{Term: &contents.Term, Vote: &contents.Vote, Commit: &contents.Commit}
+	if err := errors.Join(e.adoptSnapshot(contents.Snapshot), e.log.Append(contents.Entries), e.log.SetHardState(hardState)); err != nil {
+		return nil, err
+	}
+	n.publishMembership(e.members)
+	var err error
+	e.raft, err = raft.NewRawNode(&raft.Config{
+		ID:                        e.id,
+		Storage:                   e.log,
+		Logger:                    newRaftLogger(e.logger),
+		ElectionTick:              electionTicks,
+		HeartbeatTick:             1,
+		PreVote:                   true,
+		CheckQuorum:               true,
+		StepDownOnRemoval:         true,
+		AsyncStorageWrites:        true,
+		DisableProposalForwarding: true,
+		MaxSizePerMsg:             maxMessageSize,
+		MaxInflightMsgs:           1024,
+		MaxInflightBytes:          16 << 20,
+		MaxCommittedSizePerReady:  4 << 20,
+		MaxUncommittedEntriesSize: 4 * maxCommandSize,
+	})
+	return e, err
+}
+
+// run makes the engine serve its node, and returns the reason for which it stopped.
+func (e *engine) run(ctx context.Context) error {
+	e.node.engine.Store(e)
+	e.node.idleStatus.Store(&Status{Role: RoleStopped, Detail: "waiting for the disk"})
+	e.workers.Go(e.runWriter)
+	e.workers.Go(e.runApplier)
+	e.workers.Go(e.runTicker)
+	select {
+	case <-ctx.Done():
+		e.transferLeadership()
+		e.stop(errStopped)
+	case <-e.ctx.Done():
+	}
+	e.node.engine.Store(nil)
+	// No update starts a worker after this critical section.
+	e.mutex.Lock()
+	if e.role == raft.StateLeader {
+		e.transport.Broadcast(transport.KindResignation, nil)
+	}
+	e.failRequests(errStopped)
+	e.mutex.Unlock()
+	e.workers.Wait()
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	for _, task := range e.applyTasks {
+		if task.snapshot != nil {
+			task.snapshot.Close()
+		}
+	}
+	return context.Cause(e.ctx)
+}
+
+// update runs change under the mutex and dispatches Raft's resulting output. It returns false,
+// without running change, if the engine has stopped.
+func (e *engine) update(change func()) bool {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if e.ctx.Err() != nil {
+		return false
+	}
+	change()
+	e.dispatchOutput()
+	e.submitProposals()
+	e.appendBatch()
+	e.submitRead()
+	e.dispatchOutput()
+	return true
+}
+
+func (e *engine) dispatchOutput() {
+	for e.raft.HasReady() {
+		ready := e.raft.Ready()
+		if ready.HardState != nil {
+			e.setHardState(ready.HardState)
+		}
+		if ready.SoftState != nil {
+			e.setLeader(ready.SoftState)
+		}
+		for _, message := range ready.Messages {
+			switch message.GetType() {
+			case raftpb.MsgStorageAppend:
+				e.queueWrite(message)
+			case raftpb.MsgStorageApply:
+				e.queueApplyTask(applyTask{message: message})
+			case raftpb.MsgVote:
+				// Raft would send it before the term is durable, so that a candidate that crashes
+				// could be elected twice in one term.
+				e.sendWhenDurable(message)
+			default:
+				e.sendMessage(message)
+			}
+		}
+		for _, readState := range ready.ReadStates {
+			e.confirmRead(readState)
+		}
+	}
+}
+
+// stepRaft ignores errors: they report a dropped message, from which Raft or a retry recovers.
+func (e *engine) stepRaft(message *raftpb.Message) {
+	if message.GetType() == raftpb.MsgProp {
+		e.batchProposal(message)
+		return
+	}
+	_ = e.raft.Step(message)
+}
+
+func (e *engine) runTicker() {
+	ticker := time.NewTicker(tickInterval)
+	defer ticker.Stop()
+	for e.update(e.handleTick) {
+		select {
+		case <-ticker.C:
+		case <-e.ctx.Done():
+		}
+	}
+}
+
+func (e *engine) handleTick() {
+	e.advanceVerification()
+	e.tickWriter()
+	e.isForwardingPaused = false
+	e.ticksSinceQuorum++
+	if e.isQuorumLost() {
+		e.failRequests(errNoQuorum)
+	}
+	if e.tickCount%retryTicks == 0 {
+		e.requestEvidence()
+		e.refreshRead()
+		e.repeatMembershipChanges()
+	}
+	e.promoteLearners()
+	e.tickRaft()
+	e.tickCount++
+}
+
+// isQuorumLost reports whether clients should try another replica. Requests outlast an election.
+func (e *engine) isQuorumLost() bool {
+	limit := int(time.Second / tickInterval)
+	if e.leaderID != raft.None {
+		limit *= 2
+	}
+	return e.ticksSinceQuorum > limit
+}
+
+func (e *engine) failRequests(cause error) {
+	for _, p := range e.proposals {
+		e.failProposal(p, cause)
+	}
+	e.unsentProposals = nil
+	e.failReads(cause)
+}
+
+// wakeWorker signals a channel of capacity 1 without blocking.
+func wakeWorker(wake chan<- struct{}) {
+	select {
+	case wake <- struct{}{}:
+	default:
+	}
+}
+
+// waitForWork returns false when the engine has stopped.
+func (e *engine) waitForWork(wake <-chan struct{}) bool {
+	select {
+	case <-wake:
+	case <-e.ctx.Done():
+	}
+	return e.ctx.Err() == nil
+}
+
+// newRaftLogger logs the library's messages at debug level. The engine logs the events of interest.
+func newRaftLogger(logger *slog.Logger) raft.Logger {
+	return &raft.DefaultLogger{Logger: slog.NewLogLogger(logger.Handler(), slog.LevelDebug)}
+}

@@ -1,0 +1,200 @@
+package consensus
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"norvale.example/fabric/internal/controller/consensus/raftstore"
+	"norvale.example/fabric/internal/controller/consensus/transport"
+)
+
+const evidenceTimeout = 3 * time.Second
+
+// evidence is what one replica knows that could show another's disk to be out of date. It is both
+// the request and the response of an exchange.
+type evidence struct {
+	ClusterID       uint64                     `json:"cluster_id"`
+	Committed       Position                   `json:"committed"`
+	Membership      Membership                 `json:"membership"`
+	Acknowledgments []raftstore.Acknowledgment `json:"acknowledgments"`
+}
+
+type verification struct {
+	// isVerified is false while a restarted engine waits for evidence, without taking part in Raft.
+	isVerified bool
+	// hasCampaigned is set once the engine has scheduled its first campaign.
+	hasCampaigned bool
+	// By name: the peers whose evidence agreed with this log, and those with a call in progress.
+	checkedPeers, calledPeers map[string]bool
+}
+
+// advanceVerification ends the wait for evidence when every other voter has given it, or after the
+// timeout. A sole voter always waits, because its only witnesses are switches.
+func (e *engine) advanceVerification() {
+	if epoch := e.node.witnesses.getLatest().Epoch; epoch > e.epoch {
+		e.stop(newFencedError(epoch))
+	}
+	e.isVerified = e.isVerified || e.isEvidenceWaitOver()
+	// Raft ignores a campaign while the log's committed membership changes are still being replayed.
+	if e.isVerified && !e.hasCampaigned && (e.leaderID != raft.None || e.applied.Index >= e.state.Commit) {
+		if e.hasCampaigned = true; e.leaderID == raft.None {
+			e.scheduleCampaign()
+		}
+	}
+}
+
+func (e *engine) isEvidenceWaitOver() bool {
+	voters := e.latestMembers.ListVoters()
+	isUnchecked := func(voter Member) bool { return voter.ID != e.id && !e.checkedPeers[voter.Name] }
+	hasAllEvidence := len(voters) > 1 && !slices.ContainsFunc(voters, isUnchecked)
+	// Switches connect while the log is still being read. Peers need a running engine, so half of
+	// the timeout is counted in ticks.
+	timeout := e.node.config.WitnessTimeout
+	hasExpired := time.Since(e.node.startTime) >= timeout && time.Duration(e.tickCount)*tickInterval >= timeout/2
+	return hasAllEvidence || hasExpired
+}
+
+// requestEvidence calls the unchecked peers. Without a quorum it calls all of them, which is how a
+// replica learns of its removal.
+func (e *engine) requestEvidence() {
+	for name, address := range e.transport.ListKnownPeers() {
+		if e.calledPeers[name] || (e.checkedPeers[name] && e.ticksSinceQuorum < electionTicks) {
+			continue
+		}
+		e.calledPeers[name] = true
+		e.workers.Go(func() {
+			// The transport reports unreachable peers. The delay limits the rate of TLS handshakes.
+			_ = e.exchangeEvidence(e.ctx, Member{Name: name, PeerAddress: address})
+			_ = sleep(e.ctx, retryTicks*tickInterval)
+			e.update(func() { delete(e.calledPeers, name) })
+		})
+	}
+}
+
+func (e *engine) exchangeEvidence(ctx context.Context, member Member) error {
+	ctx, cancel := context.WithTimeout(ctx, evidenceTimeout)
+	defer cancel()
+	call := transport.Request{Name: member.Name, Address: member.PeerAddress, Kind: transport.KindEvidence}
+	var remote evidence
+	err := e.node.callReplica(ctx, call, e.getEvidence(), &remote)
+	if err == nil {
+		e.update(func() { e.checkEvidence(member.Name, remote) })
+	}
+	return err
+}
+
+func (e *engine) serveEvidence(_ context.Context, from string, remote evidence) (evidence, error) {
+	e.update(func() { e.checkEvidence(from, remote) })
+	return e.getEvidence(), nil
+}
+
+func (e *engine) getEvidence() evidence {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return evidence{
+		ClusterID:       e.clusterID,
+		Committed:       Position{e.epoch, e.log.getTerm(e.state.Commit), e.state.Commit},
+		Membership:      e.members,
+		Acknowledgments: slices.Clone(e.state.PeerAcknowledgments),
+	}
+}
+
+func (e *engine) checkEvidence(name string, remote evidence) {
+	switch {
+	case remote.Committed.Epoch > e.epoch:
+		e.stop(newFencedError(remote.Committed.Epoch))
+	case remote.ClusterID != e.clusterID:
+	case remote.Membership.IsRetired(e.id):
+		e.stop(e.newSuspectError("replica %s reports that Raft id %d was removed", name, e.id))
+	case slices.ContainsFunc(remote.Acknowledgments, e.lacksAcknowledgedState):
+		e.stop(e.newSuspectError("replica %s saw this replica acknowledge state that its disk lacks", name))
+	default:
+		if err := e.addWitness(remote.Committed); err != nil {
+			e.logger.Error("a replica has committed an entry that this replica lacks", "peer", name, "error", err)
+		}
+		e.checkedPeers[name] = true
+		e.updateRoutes(remote.Membership)
+		e.advanceVerification()
+		e.learnMembershipCommit(remote)
+	}
+}
+
+// learnMembershipCommit takes over a peer's commit index if the leader failed before it announced
+// the commit of a membership change here. Under the old membership this replica could need the
+// failed leader's vote, while its longer log keeps the new voter from winning.
+func (e *engine) learnMembershipCommit(remote evidence) {
+	committed := remote.Committed
+	isMissed := e.leaderID == raft.None && remote.Membership.Index > e.state.Commit
+	if isMissed && e.log.getTerm(committed.Index) == committed.Term {
+		// A heartbeat without a sender advances the commit index and names no leader.
+		e.stepRaft(&raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), Term: new(e.state.Term), Commit: &committed.Index})
+	}
+}
+
+// lacksAcknowledgedState reports whether this replica lacks state that it acknowledged. Only a leader of a
+// later term can replace an acknowledged entry, so a disk with a later term is newer than a.
+func (e *engine) lacksAcknowledgedState(a raftstore.Acknowledgment) bool {
+	if a.ID != e.id || a.Term != e.state.Term {
+		return a.ID == e.id && a.Term > e.state.Term
+	}
+	return (a.Vote != raft.None && a.Vote != e.state.Vote) || a.Index > e.log.getLastIndex() || e.log.hasConflict(a.LogTerm, a.Index)
+}
+
+// recordAcknowledgment remembers what message shows to be durable on its sender.
+func (e *engine) recordAcknowledgment(message *raftpb.Message) {
+	messageType := message.GetType()
+	hasVotedForItself := messageType == raftpb.MsgVote || messageType == raftpb.MsgApp
+	if messageType != raftpb.MsgAppResp && messageType != raftpb.MsgVoteResp && !hasVotedForItself {
+		return
+	}
+	known := &e.state.PeerAcknowledgments
+	index := slices.IndexFunc(*known, func(a raftstore.Acknowledgment) bool { return a.ID == message.GetFrom() })
+	if index < 0 {
+		index, *known = len(*known), append(*known, raftstore.Acknowledgment{})
+	}
+	a := &(*known)[index]
+	if message.GetTerm() > a.Term {
+		*a = raftstore.Acknowledgment{ID: message.GetFrom(), Term: message.GetTerm()}
+	}
+	e.hasUnsavedState = true
+	switch {
+	case message.GetTerm() < a.Term || message.GetReject():
+	case hasVotedForItself:
+		a.Vote = message.GetFrom()
+	case messageType == raftpb.MsgVoteResp:
+		a.Vote = e.id
+	case e.role == raft.StateLeader && a.Term == e.state.Term && message.GetIndex() > a.Index:
+		a.Index, a.LogTerm = message.GetIndex(), e.log.getTerm(message.GetIndex())
+	}
+}
+
+// checkLeaderMessage finds contradictions between the leader and this log, on which Raft would
+// panic or silently keep a different history.
+func (e *engine) checkLeaderMessage(message *raftpb.Message) error {
+	if message.GetTerm() < e.state.Term {
+		return nil
+	}
+	conflictsWithCommitted := func(term, index uint64) bool { return index <= e.state.Commit && e.log.hasConflict(term, index) }
+	switch message.GetType() {
+	case raftpb.MsgHeartbeat:
+		if lastIndex := e.log.getLastIndex(); message.GetCommit() > lastIndex {
+			return e.newSuspectError("the leader saw this replica acknowledge index %d, but its log ends at %d", message.GetCommit(), lastIndex)
+		}
+	case raftpb.MsgApp:
+		isConflicting := func(entry *raftpb.Entry) bool { return conflictsWithCommitted(entry.GetTerm(), entry.GetIndex()) }
+		if conflictsWithCommitted(message.GetLogTerm(), message.GetIndex()) || slices.ContainsFunc(message.Entries, isConflicting) {
+			return errors.Join(ErrDiverged, e.newSuspectError("the leader of term %d lacks entries that this replica saw committed", message.GetTerm()))
+		}
+	}
+	return nil
+}
+
+func (e *engine) newSuspectError(format string, arguments ...any) error {
+	return &raftstore.SuspectError{Reason: fmt.Sprintf(format, arguments...), MinimumEpoch: e.epoch}
+}

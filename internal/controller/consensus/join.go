@@ -1,0 +1,97 @@
+package consensus
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"norvale.example/fabric/internal/controller/consensus/membership"
+	"norvale.example/fabric/internal/controller/consensus/raftstore"
+	"norvale.example/fabric/internal/controller/consensus/transport"
+)
+
+const joinRetryInterval = 200 * time.Millisecond
+
+type joinRequest struct {
+	PeerAddress  string `json:"peer_address"`
+	Nonce        string `json:"nonce"`
+	MinimumEpoch uint64 `json:"minimum_epoch"`
+}
+
+type joinResponse struct {
+	// Rejection is set if the cluster has no member with the caller's name and address.
+	Rejection string `json:"rejection,omitzero"`
+}
+
+// joinCluster obtains a new Raft id and a snapshot, because of cause. The other replicas commit the
+// retirement of the old id without this one, so their majority holds every entry that it lost.
+func (n *Node) joinCluster(ctx context.Context, cause error) error {
+	transport := n.config.Transport
+	request := joinRequest{PeerAddress: transport.Address(), Nonce: rand.Text()}
+	if suspicion, isSuspect := errors.AsType[*raftstore.SuspectError](cause); isSuspect {
+		request.MinimumEpoch = suspicion.MinimumEpoch
+	}
+	logLimiter := rate.Sometimes{Interval: 10 * time.Second}
+	for {
+		request.MinimumEpoch = max(request.MinimumEpoch, n.witnesses.getLatest().Epoch)
+		addresses := slices.AppendSeq(slices.Clone(n.config.Seeds), maps.Values(transport.ListKnownPeers()))
+		slices.Sort(addresses)
+		for _, address := range slices.Compact(addresses) {
+			if address == transport.Address() {
+				continue
+			}
+			err := n.joinThrough(ctx, address, request)
+			if _, isFatal := errors.AsType[fatalError](err); err == nil || isFatal {
+				return err
+			}
+			logLimiter.Do(func() { n.config.Logger.Warn("cannot join the cluster yet", "error", err) })
+		}
+		if err := sleep(ctx, joinRetryInterval); err != nil {
+			return err
+		}
+	}
+}
+
+func (n *Node) joinThrough(ctx context.Context, address string, request joinRequest) error {
+	var response joinResponse
+	if err := n.callReplica(ctx, transport.Request{Address: address, Kind: transport.KindJoin}, request, &response); err != nil {
+		return err
+	}
+	if response.Rejection != "" {
+		return fatalError{fmt.Errorf("%w: %s", ErrRemoved, response.Rejection)}
+	}
+	snapshot, err := n.fetchSnapshot(ctx, address)
+	if err != nil {
+		return err
+	}
+	member, _ := snapshot.Membership.FindByName(n.config.Transport.Name())
+	if member.JoinNonce != request.Nonce {
+		snapshot.Discard()
+		return fmt.Errorf("the snapshot from %s does not list this join request", address)
+	}
+	if err := raftstore.Create(n.directory, member.ID, snapshot); err != nil {
+		return err
+	}
+	n.metrics.joinCount.Inc()
+	n.config.Logger.Info("joined the cluster", "raft_id", member.ID, "index", snapshot.Index)
+	return nil
+}
+
+func (e *engine) serveJoin(ctx context.Context, from string, request joinRequest) (joinResponse, error) {
+	if e.epoch < request.MinimumEpoch {
+		err := newFencedError(request.MinimumEpoch)
+		e.stop(err)
+		return joinResponse{}, err
+	}
+	err := e.changeMembership(ctx, membership.Join, Member{Name: from, PeerAddress: request.PeerAddress, JoinNonce: request.Nonce})
+	if errors.Is(err, ErrUnknownMember) {
+		return joinResponse{Rejection: err.Error()}, nil
+	}
+	return joinResponse{}, err
+}

@@ -1,0 +1,126 @@
+package consensus
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+
+	"norvale.example/fabric/internal/controller/consensus/transport"
+)
+
+const (
+	pollInterval    = 5 * time.Millisecond
+	transferTimeout = time.Second
+)
+
+func (e *engine) tickRaft() {
+	switch {
+	case !e.isVerified:
+	case e.role == raft.StateLeader || !e.isSoleVoter():
+		e.raft.Tick()
+	default:
+		e.startCampaign()
+	}
+}
+
+func (e *engine) isSoleVoter() bool {
+	voters := e.members.ListVoters()
+	return len(voters) == 1 && voters[0].ID == e.id
+}
+
+func (e *engine) setLeader(state *raft.SoftState) {
+	if e.role == raft.StateLeader && e.members.IsRetired(e.id) {
+		e.transport.Broadcast(transport.KindResignation, nil)
+	}
+	if state.Lead != e.leaderID && state.Lead != raft.None {
+		e.logger.Info("leader changed", "leader", e.routes[state.Lead].Name, "term", e.state.Term)
+		e.node.metrics.leaderChangeCount.Inc()
+		e.refreshRead()
+		e.isForwardingPaused = false
+	}
+	e.role, e.leaderID = state.RaftState, state.Lead
+}
+
+// handlePeerLoss starts an election without the election timeout if the leader has closed its
+// connection or resigned. If it is in fact alive, its other followers ignore the pre-vote.
+func (n *Node) handlePeerLoss(name string) {
+	e := n.engine.Load()
+	if e == nil {
+		return
+	}
+	e.update(func() {
+		if e.routes[e.leaderID].Name == name {
+			e.scheduleCampaign()
+		}
+	})
+}
+
+func (e *engine) scheduleCampaign() {
+	successors := slices.DeleteFunc(e.members.ListVoters(), func(voter Member) bool { return voter.ID == e.leaderID })
+	if rank := slices.IndexFunc(successors, func(voter Member) bool { return voter.ID == e.id }); rank >= 0 {
+		term, leaderID := e.state.Term, e.leaderID
+		e.workers.Go(func() { e.replaceLeader(term, leaderID, rank) })
+	}
+}
+
+// startCampaign asks for pre-votes now, unless there is a leader or this replica awaits votes.
+func (e *engine) startCampaign() {
+	if e.leaderID == raft.None && e.role != raft.StateCandidate && !e.isOwnLogBehindWitnesses() {
+		_ = e.raft.Campaign()
+	}
+}
+
+// campaignIfMoreCurrent saves an election timeout when the first candidate cannot get this vote.
+func (e *engine) campaignIfMoreCurrent(preVote *raftpb.Message) {
+	lastIndex := e.log.getLastIndex()
+	if cmp.Or(cmp.Compare(e.log.getTerm(lastIndex), preVote.GetLogTerm()), cmp.Compare(lastIndex, preVote.GetIndex())) > 0 {
+		e.startCampaign()
+	}
+}
+
+func (e *engine) replaceLeader(term, leaderID uint64, rank int) {
+	// The first delay lets the leader's last appends arrive, which would restore its lease. The
+	// second lets the other voters forget it too, and staggers the campaigns to avoid a split vote.
+	_ = sleep(e.ctx, pollInterval)
+	e.update(func() {
+		if e.state.Term == term && e.leaderID == leaderID {
+			_ = e.raft.ForgetLeader()
+		}
+	})
+	_ = sleep(e.ctx, 2*pollInterval+time.Duration(rank)*tickInterval)
+	e.update(func() {
+		if e.state.Term == term {
+			e.startCampaign()
+		}
+	})
+}
+
+// transferLeadership makes the most current voter the leader, if this replica is the leader.
+func (e *engine) transferLeadership() {
+	var successorID, successorIndex uint64
+	e.update(func() {
+		if e.role != raft.StateLeader {
+			return
+		}
+		e.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+			if id != e.id && !progress.IsLearner && progress.State == tracker.StateReplicate && progress.Match > successorIndex {
+				successorID, successorIndex = id, progress.Match
+			}
+		})
+	})
+	if successorID == raft.None {
+		return
+	}
+	ctx, cancel := context.WithTimeout(e.ctx, transferTimeout)
+	defer cancel()
+	e.update(func() { e.raft.TransferLeader(successorID) })
+	// The successor may need this replica's vote, so the engine runs until it has won.
+	for hasSuccessor := false; !hasSuccessor && sleep(ctx, pollInterval) == nil; {
+		e.update(func() { hasSuccessor = e.leaderID != e.id && e.leaderID != raft.None })
+	}
+}

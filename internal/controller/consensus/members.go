@@ -1,0 +1,121 @@
+package consensus
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"slices"
+	"sync"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+
+	"norvale.example/fabric/internal/controller/consensus/membership"
+	"norvale.example/fabric/internal/controller/consensus/raftstore"
+)
+
+// GetMembership returns the applied membership, which the caller must not modify. It is empty until
+// the replica has usable state.
+func (n *Node) GetMembership() Membership { return *n.membership.Load() }
+
+// GetMembers returns the members of GetMembership.
+func (n *Node) GetMembers() []Member { return n.membership.Load().Members }
+
+// publishMembership ignores the earlier memberships that an engine passes while it replays the log.
+func (n *Node) publishMembership(members Membership) {
+	if members.Index > n.membership.Load().Index {
+		n.membership.Store(&members)
+	}
+}
+
+func (e *engine) setMembers(members Membership) {
+	e.members = members
+	e.updateRoutes(members)
+	e.state.PeerAcknowledgments = slices.DeleteFunc(e.state.PeerAcknowledgments, func(a raftstore.Acknowledgment) bool {
+		return members.IsRetired(a.ID)
+	})
+}
+
+// AddMember registers the name and addresses of member, or updates the addresses of an existing
+// name. A replica with an empty data directory then joins, and votes once it has caught up.
+func (n *Node) AddMember(ctx context.Context, member Member) error {
+	e, err := n.getEngine()
+	if err != nil {
+		return err
+	}
+	return e.changeMembership(ctx, membership.Add, member)
+}
+
+// RemoveMember removes the replica with name, unless the remaining voters would lack a majority.
+func (n *Node) RemoveMember(ctx context.Context, name string) error {
+	e, member, err := n.findCurrentMember(ctx, name)
+	if err != nil {
+		return err
+	}
+	remaining := slices.DeleteFunc(n.GetMembership().ListVoters(), func(voter Member) bool { return voter.Name == name })
+	if count := len(listUnreachable(ctx, remaining, e.exchangeEvidence)); count > 0 && 2*count >= len(remaining) {
+		return fmt.Errorf("%w: without replica %q, %d of %d voters would be unreachable", ErrInvalidMembership, name, count, len(remaining))
+	}
+	return e.changeMembership(ctx, membership.Remove, member)
+}
+
+func (n *Node) findCurrentMember(ctx context.Context, name string) (*engine, Member, error) {
+	if err := n.WaitCurrent(ctx); err != nil {
+		return nil, Member{}, err
+	}
+	member, found := n.GetMembership().FindByName(name)
+	if !found {
+		return nil, Member{}, fmt.Errorf("%w %q", ErrUnknownMember, name)
+	}
+	e, err := n.getEngine()
+	return e, member, err
+}
+
+// listUnreachable runs call for all members concurrently and returns those for which it failed.
+func listUnreachable(ctx context.Context, members []Member, call func(context.Context, Member) error) (unreachable []Member) {
+	var calls sync.WaitGroup
+	errs := make([]error, len(members))
+	for index, member := range members {
+		calls.Go(func() { errs[index] = call(ctx, member) })
+	}
+	calls.Wait()
+	for index, member := range members {
+		if errs[index] != nil {
+			unreachable = append(unreachable, member)
+		}
+	}
+	return unreachable
+}
+
+func (e *engine) changeMembership(ctx context.Context, action membership.Action, member Member) error {
+	body, err := json.Marshal(membership.Change{Action: action, Member: member})
+	if err == nil {
+		_, err = e.proposeEntry(ctx, raftpb.EntryConfChange, body)
+	}
+	return err
+}
+
+type promotion struct {
+	isPromoting bool
+	// A learner has caught up when it has stored the leader's commit index of the previous tick.
+	promotionIndex uint64
+}
+
+func (e *engine) promoteLearners() {
+	if e.role == raft.StateLeader {
+		e.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+			if e.isPromoting || !progress.IsLearner || progress.State != tracker.StateReplicate || progress.Match < e.promotionIndex {
+				return
+			}
+			e.isPromoting = true
+			learner := e.routes[id]
+			e.workers.Go(func() {
+				// After a failure, a later tick tries again.
+				_ = e.changeMembership(e.ctx, membership.Promote, learner)
+				e.update(func() { e.isPromoting = false })
+			})
+		})
+	}
+	e.promotionIndex = e.state.Commit
+}

@@ -1,0 +1,81 @@
+package consensus
+
+import (
+	"context"
+	"errors"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"norvale.example/fabric/internal/controller/consensus/transport/transporttest"
+	"norvale.example/fabric/internal/testutil"
+)
+
+func TestReplaceLeaderUnderLoad(t *testing.T) {
+	c := startCluster(t, 3, Config{})
+	stopLoad := c.startLoad()
+	defer stopLoad()
+	c.retryRequest("replica 3 is added", func(ctx context.Context) error { return c.getReplica(1).AddMember(ctx, c.getMember(3)) })
+	c.startReplica(3)
+	c.commitCommands(3, 1)
+	leader := c.waitForLeader()
+	survivor := (leader + 1) % 3
+	testutil.WaitUntil(t, "the leader is removed", func() bool {
+		return errors.Is(c.getReplica(survivor).RemoveMember(t.Context(), transporttest.GetName(leader)), ErrUnknownMember)
+	})
+	require.ErrorIs(t, c.waitForExit(leader), ErrRemoved)
+	c.commitCommands(survivor, 1)
+	stopLoad()
+	c.waitForConvergence()
+	require.Len(t, c.getReplica(survivor).GetMembership().ListVoters(), 3)
+}
+
+func TestRemovalMustLeaveMajority(t *testing.T) {
+	c := startCluster(t, 3, Config{})
+	c.killReplicas(2)
+	testutil.WaitUntil(t, "the removal is rejected", func() bool {
+		err := c.getReplica(0).RemoveMember(t.Context(), transporttest.GetName(1))
+		require.Error(t, err)
+		return errors.Is(err, ErrInvalidMembership)
+	})
+}
+
+func TestRestoredClusterFencesFormerMembers(t *testing.T) {
+	c := startCluster(t, 3, Config{})
+	c.commitCommands(0, 2)
+	backup := c.getReplica(0).list.Snapshot()
+	c.retryRequest("a command after the backup commits", func(ctx context.Context) error {
+		ctx, cancel := context.WithTimeout(ctx, evidenceTimeout)
+		defer cancel()
+		_, err := c.getReplica(0).Propose(ctx, []byte("discarded"))
+		return err
+	})
+	c.killReplicas(2)
+
+	require.NoError(t, Bootstrap(BootstrapConfig{
+		Directory: c.getDirectory(3), Member: c.getMember(3),
+		State: backup, Epoch: 1000, FormerMembers: c.getReplica(0).GetMembers(),
+	}))
+	c.startReplica(3)
+	c.commitCommands(3, 1)
+	testutil.WaitUntil(t, "only the stopped replica is unreachable", func() bool {
+		unreachable := c.getReplica(3).FenceFormerMembers(t.Context())
+		return len(unreachable) == 1 && unreachable[0].Name == transporttest.GetName(2)
+	})
+	require.Error(t, c.proposeCommand(c.getReplica(0)))
+	c.killReplicas(0, 1)
+	c.startReplica(0)
+	c.waitForRole(0, RoleJoining)
+
+	_, switchWitness := c.getReplica(3).list.getState()
+	c.startReplica(2, switchWitness)
+	c.waitForRole(2, RoleJoining)
+	c.killReplicas(2)
+
+	// A fenced replica joins the new cluster once that lists it.
+	c.retryRequest("replica 0 is added", func(ctx context.Context) error { return c.getReplica(3).AddMember(ctx, c.getMember(0)) })
+	c.waitForConvergence()
+	commands, position := c.getReplica(0).list.getState()
+	require.NotContains(t, commands, "discarded")
+	require.EqualValues(t, 1000, position.Epoch)
+}

@@ -1,0 +1,117 @@
+package consensus
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"norvale.example/fabric/internal/controller/consensus/transport"
+)
+
+// On the wire, a Raft message follows the id of the sender's cluster. Calls are JSON. The format
+// version of the peer connection covers both.
+const clusterIDSize = 8
+
+// updateRoutes makes the replicas of e.members and of the latest known membership reachable. A
+// replica that has missed changes must answer a leader that its own log does not list yet.
+func (e *engine) updateRoutes(known Membership) {
+	if known.Index > e.latestMembers.Index {
+		e.latestMembers = known
+	}
+	e.routes = map[uint64]Member{}
+	addresses := map[string]string{}
+	for _, member := range slices.Concat(e.members.Members, e.latestMembers.Members) {
+		e.routes[member.ID], addresses[member.Name] = member, member.PeerAddress
+	}
+	delete(e.routes, raft.None)
+	delete(addresses, e.transport.Name())
+	e.transport.SetPeers(addresses)
+}
+
+func (e *engine) sendMessage(message *raftpb.Message) {
+	if message.GetTo() == e.id {
+		e.stepRaft(message)
+		return
+	}
+	if e.isOutdatedCandidacy(message) || e.isRepeatedResponse(message) {
+		return
+	}
+	send := e.transport.Send
+	switch message.GetType() {
+	case raftpb.MsgApp, raftpb.MsgProp:
+		send = e.transport.SendBulk
+	case raftpb.MsgSnap:
+		// The message only tells the follower to fetch a snapshot. Reporting a failure makes Raft
+		// repeat it after each heartbeat, until the follower acknowledges a later index.
+		e.raft.ReportSnapshot(message.GetTo(), raft.SnapshotFailure)
+	}
+	payload, err := proto.MarshalOptions{}.MarshalAppend(binary.BigEndian.AppendUint64(e.sendBuffer[:0], e.clusterID), message)
+	if err != nil || !send(e.routes[message.GetTo()].Name, transport.KindRaft, payload) {
+		e.raft.ReportUnreachable(message.GetTo())
+		e.markProposalsUnsent(message)
+	}
+}
+
+// isRepeatedResponse reports whether message repeats an append response of this tick. Raft answers
+// every announcement of the commit index with one, which would wake the leader for nothing.
+func (e *engine) isRepeatedResponse(message *raftpb.Message) bool {
+	if message.GetType() != raftpb.MsgAppResp || message.GetReject() {
+		return false
+	}
+	previous := e.lastResponse
+	e.lastResponse = appendResponse{message.GetTo(), message.GetTerm(), message.GetIndex(), e.tickCount}
+	return e.lastResponse == previous
+}
+
+type appendResponse struct{ recipientID, term, index, tickCount uint64 }
+
+func (n *Node) receiveRaftMessage(from string, payload []byte) {
+	e := n.engine.Load()
+	if e == nil || len(payload) < clusterIDSize || binary.BigEndian.Uint64(payload) != e.clusterID {
+		return
+	}
+	message := &raftpb.Message{}
+	if err := proto.Unmarshal(payload[clusterIDSize:], message); err != nil {
+		e.logger.Warn("malformed Raft message", "peer", from, "error", err)
+		return
+	}
+	e.update(func() {
+		if e.isVerified && e.checkedPeers[from] && message.GetTo() == e.id {
+			e.handleMessage(message)
+		}
+	})
+}
+
+func (e *engine) handleMessage(message *raftpb.Message) {
+	if err := e.checkLeaderMessage(message); err != nil {
+		e.stop(err)
+		return
+	}
+	if !e.isAdmissible(message) {
+		return
+	}
+	if message.GetType() == raftpb.MsgSnap && message.GetSnapshot().GetMetadata().GetIndex() > e.state.Commit {
+		e.startSnapshotFetch(message)
+		return
+	}
+	e.recordAcknowledgment(message)
+	e.stepRaft(message)
+	if message.GetType() == raftpb.MsgPreVote {
+		e.campaignIfMoreCurrent(message)
+	}
+}
+
+func (e *engine) isAdmissible(message *raftpb.Message) bool {
+	switch message.GetType() {
+	case raftpb.MsgReadIndex:
+		return e.canServeReadIndex()
+	case raftpb.MsgAppResp:
+		// Only a replica with a diverged history acknowledges more than the leader has.
+		return message.GetTerm() != e.state.Term || message.GetIndex() <= e.log.getLastIndex()
+	default:
+		return !e.isOutdatedCandidacy(message)
+	}
+}

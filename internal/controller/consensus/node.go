@@ -1,0 +1,148 @@
+package consensus
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"norvale.example/fabric/internal/controller/consensus/raftstore"
+	"norvale.example/fabric/internal/controller/consensus/transport"
+	"norvale.example/fabric/internal/platform/durable"
+)
+
+const storageRetryInterval = time.Second
+
+// A Node is one replica's participation in consensus. It is safe for concurrent use.
+type Node struct {
+	config    Config
+	directory *durable.Directory
+	metrics   *metrics
+	startTime time.Time
+
+	engine        atomic.Pointer[engine] // nil while the stored state is unusable.
+	idleStatus    atomic.Pointer[Status] // The role and detail while engine is nil.
+	membership    atomic.Pointer[Membership]
+	confirmedTime atomic.Pointer[time.Time]
+	witnesses     witnessSet
+
+	// applyMutex serializes calls of the state machine. It is taken before an engine's mutex.
+	applyMutex sync.Mutex
+	// The state machine outlives engines, so it can be ahead of one that replays the log.
+	stateClusterID, stateIndex uint64
+}
+
+// A fatalError ends Run.
+type fatalError struct{ error }
+
+// New locks the data directory, which Run releases, and registers the transport's handlers.
+func New(config Config) (*Node, error) {
+	config.WitnessTimeout = cmp.Or(config.WitnessTimeout, 2*time.Second)
+	config.SnapshotEntryCount = cmp.Or(config.SnapshotEntryCount, 50_000)
+	directory, err := durable.LockDirectory(config.Directory)
+	if err != nil {
+		return nil, err
+	}
+	n := &Node{config: config, directory: directory}
+	n.idleStatus.Store(&Status{Role: RoleVerifying, Detail: "reading the data directory"})
+	n.membership.Store(&Membership{})
+	n.confirmedTime.Store(&time.Time{})
+	n.metrics = newMetrics(n)
+
+	peers := config.Transport
+	peers.HandleMessage(transport.KindRaft, n.receiveRaftMessage)
+	peers.HandleMessage(transport.KindResignation, func(from string, _ []byte) { n.handlePeerLoss(from) })
+	peers.OnDisconnect(n.handlePeerLoss)
+	peers.HandleStream(transport.KindSnapshot, n.serveSnapshot)
+	peers.HandleCall(transport.KindFence, n.serveFence)
+	handleCall(n, transport.KindEvidence, (*engine).serveEvidence)
+	handleCall(n, transport.KindJoin, (*engine).serveJoin)
+	return n, nil
+}
+
+// Run participates in the cluster until ctx ends, and then transfers leadership. It returns
+// ErrRemoved if the cluster no longer lists this replica.
+func (n *Node) Run(ctx context.Context) error {
+	defer n.directory.Close()
+	defer n.idleStatus.Store(&Status{Role: RoleStopped, Detail: "shutting down"})
+	n.startTime = time.Now()
+	var err error
+	hasJoined := false
+	for ctx.Err() == nil {
+		var fatal fatalError
+		switch {
+		case err == nil:
+			err, hasJoined = n.runEngine(ctx, hasJoined), false
+		case errors.As(err, &fatal):
+			return fatal.error
+		case errors.Is(err, raftstore.ErrUnsupportedFormat):
+			return err
+		case isStateUnusable(err):
+			n.setIdleStatus(RoleJoining, err)
+			err, hasJoined = n.joinCluster(ctx, err), true
+		default:
+			n.setIdleStatus(RoleStorageFailed, err)
+			err = sleep(ctx, storageRetryInterval)
+		}
+	}
+	return nil
+}
+
+func isStateUnusable(err error) bool {
+	_, isSuspect := errors.AsType[*raftstore.SuspectError](err)
+	return isSuspect || errors.Is(err, raftstore.ErrEmpty) || errors.Is(err, raftstore.ErrCorrupt) || errors.Is(err, raftstore.ErrCopied)
+}
+
+// runEngine runs one engine on the stored state. hasJoined means that this process just created it.
+func (n *Node) runEngine(ctx context.Context, hasJoined bool) error {
+	store, contents, err := raftstore.Open(n.directory)
+	if err != nil {
+		return err
+	}
+	defer store.Close()
+	e, err := newEngine(n, store, contents)
+	if err != nil {
+		return fatalError{err}
+	}
+	// State that has never been used cannot have been rolled back.
+	e.isVerified = hasJoined || contents.Term == bootstrapTerm
+	err = e.run(ctx)
+	if suspicion, isSuspect := errors.AsType[*raftstore.SuspectError](err); isSuspect {
+		if markErr := raftstore.MarkSuspect(n.directory, *suspicion); markErr != nil {
+			n.config.Logger.Error("cannot mark the stored state as suspect", "error", markErr)
+		}
+	}
+	if errors.Is(err, ErrDiverged) {
+		// The state machine holds entries that the cluster lacks, and only a restart clears it.
+		return fatalError{err}
+	}
+	return err
+}
+
+func (n *Node) setIdleStatus(role Role, cause error) {
+	status := Status{Role: role, Detail: cause.Error()}
+	if *n.idleStatus.Swap(&status) != status {
+		n.config.Logger.Warn("replica does not participate in consensus", "role", role, "reason", cause)
+	}
+}
+
+// getEngine returns the running engine, or an error that wraps ErrRefused.
+func (n *Node) getEngine() (*engine, error) {
+	if e := n.engine.Load(); e != nil {
+		return e, nil
+	}
+	status := n.idleStatus.Load()
+	return nil, fmt.Errorf("%w: replica %q is in state %s", ErrRefused, n.config.Transport.Name(), status.Role)
+}
+
+func sleep(ctx context.Context, duration time.Duration) error {
+	select {
+	case <-time.After(duration):
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}

@@ -1,0 +1,106 @@
+package raftstore
+
+import (
+	"encoding/json"
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"norvale.example/fabric/internal/controller/consensus/recordlog"
+	"norvale.example/fabric/internal/platform/durable"
+	"norvale.example/fabric/internal/platform/wallclock"
+)
+
+// A SuspectError says why the stored state must not be used although it is readable.
+type SuspectError struct {
+	FormatVersion int    `json:"format_version"`
+	Reason        string `json:"reason"`
+	// MinimumEpoch keeps a fenced replica from rejoining the cluster that a restore superseded.
+	MinimumEpoch uint64 `json:"minimum_epoch"`
+}
+
+func (e *SuspectError) Error() string { return "stored state is suspect: " + e.Reason }
+
+// MarkSuspect makes Open return suspicion until Create replaces the state.
+func MarkSuspect(directory *durable.Directory, suspicion SuspectError) error {
+	suspicion.FormatVersion = formatVersion
+	encoded, err := json.Marshal(suspicion)
+	if err != nil {
+		return err
+	}
+	return durable.WriteFile(filepath.Join(getStatePath(directory), suspectName), encoded, 0o600)
+}
+
+// HasState reports whether directory holds Raft state, usable or not.
+func HasState(directory *durable.Directory) bool {
+	_, err := os.Stat(getStatePath(directory))
+	return !errors.Is(err, os.ErrNotExist)
+}
+
+// Create stores the initial state of the replica with id, and consumes the staged snapshot. Existing
+// state is renamed, never deleted.
+func Create(directory *durable.Directory, id uint64, snapshot *Snapshot) error {
+	defer snapshot.Discard()
+	path, err := os.MkdirTemp(directory.Path(), temporaryPrefix)
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(path)
+	store := &Store{path: path}
+	if store.log, err = recordlog.Create(directory, filepath.Join(path, logName)); err != nil {
+		return err
+	}
+	if err = store.Append(State{ID: id}, nil); err == nil {
+		err = store.InstallSnapshot(snapshot)
+	}
+	if err := errors.Join(err, store.Close()); err != nil {
+		return err
+	}
+	if HasState(directory) {
+		name := suspectName + wallclock.Now().UTC().Format("-20060102T150405.000000Z")
+		if err := os.Rename(getStatePath(directory), filepath.Join(directory.Path(), name)); err != nil {
+			return err
+		}
+	}
+	return renameDurably(path, getStatePath(directory))
+}
+
+// prepareDirectory deletes temporary files, and fails unless there is state that is not suspect.
+func prepareDirectory(directory *durable.Directory) error {
+	files, err := os.ReadDir(directory.Path())
+	for _, file := range files {
+		if strings.HasPrefix(file.Name(), temporaryPrefix) {
+			err = errors.Join(err, os.RemoveAll(filepath.Join(directory.Path(), file.Name())))
+		}
+	}
+	if err != nil {
+		return err
+	}
+	if !HasState(directory) {
+		return ErrEmpty
+	}
+	encoded, err := os.ReadFile(filepath.Join(getStatePath(directory), suspectName))
+	if errors.Is(err, os.ErrNotExist) {
+		return durable.SyncDirectory(directory.Path())
+	}
+	if err != nil {
+		return err
+	}
+	suspicion := &SuspectError{}
+	if err := json.Unmarshal(encoded, suspicion); err != nil {
+		suspicion.Reason = "unreadable marker: " + err.Error()
+	}
+	return suspicion
+}
+
+func getStatePath(directory *durable.Directory) string {
+	return filepath.Join(directory.Path(), stateName)
+}
+
+func renameDurably(oldPath, newPath string) error {
+	if err := os.Rename(oldPath, newPath); err != nil {
+		return err
+	}
+	return durable.SyncDirectory(filepath.Dir(newPath))
+}

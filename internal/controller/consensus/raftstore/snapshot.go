@@ -1,0 +1,150 @@
+package raftstore
+
+import (
+	"bufio"
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+
+	"github.com/zeebo/xxh3"
+
+	"norvale.example/fabric/internal/controller/consensus/membership"
+	"norvale.example/fabric/internal/platform/durable"
+	"norvale.example/fabric/internal/wire/framing"
+)
+
+const (
+	checksumSize       = 8
+	maxHeaderSize      = 1 << 20
+	snapshotBufferSize = 1 << 20
+)
+
+// A Header describes a snapshot. On disk and between replicas, a snapshot is a frame with the header
+// as JSON, the state machine's bytes, and the XXH3 checksum of both.
+type Header struct {
+	FormatVersion int                   `json:"format_version"`
+	ClusterID     uint64                `json:"cluster_id"`
+	Epoch         uint64                `json:"epoch"`
+	Term          uint64                `json:"term"`
+	Index         uint64                `json:"index"`
+	Membership    membership.Membership `json:"membership"`
+}
+
+// EncodeSnapshot writes a snapshot with the state that writeState produces.
+func EncodeSnapshot(destination io.Writer, header Header, writeState func(io.Writer) error) error {
+	header.FormatVersion = formatVersion
+	encoded, err := json.Marshal(header)
+	if err != nil {
+		return err
+	}
+	hash := xxh3.New()
+	buffered := bufio.NewWriterSize(io.MultiWriter(destination, hash), snapshotBufferSize)
+	if _, err := buffered.Write(append(framing.AppendHeader(nil, len(encoded)), encoded...)); err != nil {
+		return err
+	}
+	if err := writeState(buffered); err != nil {
+		return err
+	}
+	if err := buffered.Flush(); err != nil {
+		return err
+	}
+	_, err = destination.Write(hash.Sum(nil))
+	return err
+}
+
+// A Snapshot is an open, verified snapshot file. It stays readable after the file is replaced.
+type Snapshot struct {
+	Header
+	State *io.SectionReader
+	file  *os.File
+}
+
+// Close releases the file.
+func (s *Snapshot) Close() error { return s.file.Close() }
+
+// Discard deletes a staged snapshot that will not be installed.
+func (s *Snapshot) Discard() {
+	s.file.Close()
+	os.Remove(s.file.Name())
+}
+
+// StageSnapshot durably stores the encoded snapshot that write produces in a temporary file.
+func StageSnapshot(directory *durable.Directory, write func(io.Writer) error) (*Snapshot, error) {
+	file, err := os.CreateTemp(directory.Path(), temporaryPrefix+"snapshot-")
+	if err != nil {
+		return nil, err
+	}
+	snapshot := &Snapshot{file: file}
+	buffered := bufio.NewWriterSize(syncingWriter{file}, snapshotBufferSize)
+	if err = write(buffered); err == nil {
+		err = buffered.Flush()
+	}
+	if err == nil {
+		err = snapshot.verifyContents()
+	}
+	if err != nil {
+		snapshot.Discard()
+		return nil, err
+	}
+	return snapshot, nil
+}
+
+// A syncingWriter bounds the dirty data that an fdatasync of the log can queue behind.
+type syncingWriter struct{ file *os.File }
+
+func (w syncingWriter) Write(data []byte) (int, error) {
+	count, err := w.file.Write(data)
+	if err != nil {
+		return count, err
+	}
+	return count, durable.SyncData(w.file)
+}
+
+func openSnapshot(path string) (*Snapshot, error) {
+	file, err := os.Open(path)
+	if errors.Is(err, os.ErrNotExist) {
+		err = fmt.Errorf("%w: %w", ErrCorrupt, err)
+	}
+	if err != nil {
+		return nil, err
+	}
+	snapshot := &Snapshot{file: file}
+	if err := snapshot.verifyContents(); err != nil {
+		file.Close()
+		return nil, fmt.Errorf("read %s: %w", path, err)
+	}
+	return snapshot, nil
+}
+
+// verifyContents checks the checksum, then sets Header and State.
+func (s *Snapshot) verifyContents() error {
+	fileSize, err := s.file.Seek(0, io.SeekEnd)
+	if err != nil {
+		return err
+	}
+	size := max(fileSize-checksumSize, 0)
+	hash, contents := xxh3.New(), io.NewSectionReader(s.file, 0, fileSize)
+	if _, err := io.CopyN(hash, contents, size); err != nil {
+		return err
+	}
+	checksum, err := io.ReadAll(contents)
+	if err != nil {
+		return err
+	}
+	if !bytes.Equal(checksum, hash.Sum(nil)) {
+		return fmt.Errorf("%w: snapshot has checksum %x, expected %x", ErrCorrupt, hash.Sum(nil), checksum)
+	}
+	encoded, err := framing.NewReader(io.NewSectionReader(s.file, 0, size), maxHeaderSize).ReadFrame()
+	if err != nil {
+		return err
+	}
+	if err := json.Unmarshal(encoded, &s.Header); err != nil {
+		return err
+	}
+	stateOffset := int64(framing.HeaderSize + len(encoded))
+	s.State = io.NewSectionReader(s.file, stateOffset, size-stateOffset)
+	return checkFormatVersion(s.FormatVersion)
+}

@@ -1,0 +1,192 @@
+// Package raftstore keeps a replica's Raft state in its data directory:
+//
+//	identity         lock and file identity (package durable)
+//	state/snapshot   the latest snapshot
+//	state/log/       the entries after it, the term and the vote
+//	state/suspect    present if the state must never be used again
+//	suspect-*/       former state directories, kept for the operator
+//
+// Invariants:
+//   - A Raft id exists only in state/log, so it is lost together with the promises made under it.
+//   - The snapshot's index never decreases, and the log covers every durable entry after it.
+package raftstore
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"sync"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"norvale.example/fabric/internal/controller/consensus/recordlog"
+	"norvale.example/fabric/internal/platform/durable"
+)
+
+const (
+	formatVersion = 1
+
+	stateName       = "state"
+	snapshotName    = "snapshot"
+	logName         = "log"
+	suspectName     = "suspect"
+	temporaryPrefix = "temporary-"
+)
+
+// The reasons for which Open refuses a directory. Any other error is an I/O failure.
+var (
+	ErrEmpty             = errors.New("data directory is empty")
+	ErrCorrupt           = recordlog.ErrCorrupt
+	ErrCopied            = errors.New("data directory is a copy, which may be out of date")
+	ErrUnsupportedFormat = errors.New("unsupported storage format version")
+)
+
+// Contents is what Open recovered. The caller closes Snapshot.
+type Contents struct {
+	State
+	Snapshot *Snapshot
+	// Entries are consecutive and start after the snapshot.
+	Entries []*raftpb.Entry
+}
+
+// A Store is safe for concurrent use. After Append fails, it must be closed and opened again.
+type Store struct {
+	path string
+
+	logMutex   sync.Mutex
+	log        *recordlog.Log
+	resetIndex uint64
+	marks      []mark
+
+	snapshotMutex sync.Mutex
+	snapshotIndex uint64
+}
+
+// A mark says that no record up to sequence holds an entry above highestIndex.
+type mark struct{ sequence, highestIndex uint64 }
+
+// Open recovers the state in directory. It returns a *SuspectError after MarkSuspect.
+func Open(directory *durable.Directory) (*Store, Contents, error) { return openStore(directory, false) }
+
+// AcceptCopy makes Open accept a directory that was moved or copied. The operator asserts that the
+// replica has not run since the copy was made.
+func AcceptCopy(directory *durable.Directory) error {
+	store, contents, err := openStore(directory, true)
+	if err != nil {
+		return err
+	}
+	return errors.Join(contents.Snapshot.Close(), store.Close())
+}
+
+func openStore(directory *durable.Directory, acceptsCopy bool) (*Store, Contents, error) {
+	if err := prepareDirectory(directory); err != nil {
+		return nil, Contents{}, err
+	}
+	s := &Store{path: getStatePath(directory)}
+	var merged batch
+	var err error
+	s.log, err = recordlog.Open(directory, filepath.Join(s.path, logName), func(sequence uint64, record []byte) error {
+		next, err := decodeBatch(record)
+		if err != nil {
+			return err
+		}
+		s.addMark(sequence, next.entries)
+		return merged.mergeBatch(next)
+	})
+	if err == nil && s.log.IsCopy() && !acceptsCopy {
+		err = ErrCopied
+	}
+	if err != nil {
+		return nil, Contents{}, err
+	}
+	snapshot, err := openSnapshot(filepath.Join(s.path, snapshotName))
+	if err != nil {
+		return nil, Contents{}, err
+	}
+	if err = merged.alignWithSnapshot(snapshot.Header); err == nil {
+		// The record stores the outcome of recovery and shows that the disk is writable. A killed
+		// process may also have left renames that are not yet durable.
+		s.resetIndex, s.snapshotIndex = merged.resetIndex, snapshot.Index
+		if err = errors.Join(durable.SyncDirectory(s.path), durable.SyncDirectory(filepath.Join(s.path, logName))); err == nil {
+			err = s.Append(merged.State, nil)
+		}
+	}
+	if err != nil {
+		return nil, Contents{}, errors.Join(err, snapshot.Close(), s.Close())
+	}
+	return s, Contents{State: merged.State, Snapshot: snapshot, Entries: merged.entries}, nil
+}
+
+// Append atomically and durably stores state and entries. Each entry replaces the earlier ones with
+// an equal or greater index.
+func (s *Store) Append(state State, entries []*raftpb.Entry) error {
+	s.logMutex.Lock()
+	defer s.logMutex.Unlock()
+	record, err := encodeBatch(batch{State: state, resetIndex: s.resetIndex, entries: entries})
+	if err != nil {
+		return err
+	}
+	s.addMark(s.log.LastSequence()+1, entries)
+	return s.log.Append(record)
+}
+
+func (s *Store) addMark(sequence uint64, entries []*raftpb.Entry) {
+	next := mark{sequence: sequence}
+	if len(s.marks) > 0 {
+		next.highestIndex = s.marks[len(s.marks)-1].highestIndex
+	}
+	for _, entry := range entries {
+		next.highestIndex = max(next.highestIndex, entry.GetIndex())
+	}
+	s.marks = append(s.marks, next)
+}
+
+// ResetToSnapshot installs a staged snapshot from the leader, which supersedes the whole log.
+func (s *Store) ResetToSnapshot(snapshot *Snapshot) error {
+	if err := s.InstallSnapshot(snapshot); err != nil {
+		return err
+	}
+	s.logMutex.Lock()
+	defer s.logMutex.Unlock()
+	s.resetIndex = snapshot.Index
+	return nil
+}
+
+// InstallSnapshot makes a staged snapshot the stored one, unless a later one is stored, and deletes
+// the log segments that it covers. It does not close snapshot.
+func (s *Store) InstallSnapshot(snapshot *Snapshot) error {
+	s.snapshotMutex.Lock()
+	defer s.snapshotMutex.Unlock()
+	if snapshot.Index <= s.snapshotIndex {
+		return os.Remove(snapshot.file.Name())
+	}
+	if err := renameDurably(snapshot.file.Name(), filepath.Join(s.path, snapshotName)); err != nil {
+		return err
+	}
+	s.snapshotIndex = snapshot.Index
+	paths, err := s.releaseSegments(snapshot.Index)
+	if err != nil {
+		return err
+	}
+	for _, path := range paths {
+		// Each deletion is durable before the next, because a gap between segments is corruption.
+		if err := errors.Join(os.Remove(path), durable.SyncDirectory(filepath.Dir(path))); err != nil {
+			return fmt.Errorf("delete log segment: %w", err)
+		}
+	}
+	return nil
+}
+
+func (s *Store) releaseSegments(snapshotIndex uint64) (paths []string, err error) {
+	s.logMutex.Lock()
+	defer s.logMutex.Unlock()
+	// The entry at snapshotIndex stays: recovery compares its term with the snapshot's.
+	for len(s.marks) > 1 && s.marks[0].highestIndex < snapshotIndex {
+		s.marks = s.marks[1:]
+	}
+	return s.log.ReleaseSegments(s.marks[0].sequence)
+}
+
+// Close releases the log.
+func (s *Store) Close() error { return s.log.Close() }

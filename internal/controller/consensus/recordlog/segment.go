@@ -1,0 +1,132 @@
+package recordlog
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+
+	"go.etcd.io/etcd/client/pkg/v3/fileutil"
+	"go.etcd.io/etcd/server/v3/storage/wal"
+	"go.etcd.io/etcd/server/v3/storage/wal/walpb"
+	"go.etcd.io/raft/v3/raftpb"
+	"golang.org/x/sys/unix"
+	"google.golang.org/protobuf/proto"
+
+	"norvale.example/fabric/internal/platform/durable"
+)
+
+const segmentNameFormat = "%016x-%016x.wal"
+
+// A segment is one file of the library's log.
+type segment struct {
+	number        uint64
+	firstSequence uint64 // 0 for the segment that Create made.
+	validSize     int64  // The offset after the last intact record, as found by Open.
+}
+
+func listSegments(path string) ([]segment, error) {
+	files, err := os.ReadDir(path)
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
+		return nil, err
+	}
+	var segments []segment
+	for _, file := range files {
+		var s segment
+		if _, err := fmt.Sscanf(file.Name()+"\n", segmentNameFormat+"\n", &s.number, &s.firstSequence); err == nil {
+			segments = append(segments, s)
+		}
+	}
+	if len(segments) == 0 {
+		return nil, fmt.Errorf("%w: %s has no log segment", ErrCorrupt, path)
+	}
+	return segments, nil
+}
+
+func (l *Log) readSegment(s *segment, isTail bool, visit func(uint64, []byte) error) error {
+	if max(s.firstSequence, 1) != l.lastSequence+1 {
+		return fmt.Errorf("%w: the previous segment ends with record %d", ErrCorrupt, l.lastSequence)
+	}
+	file, err := os.Open(l.getPath(*s))
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	identity, err := l.directory.GetIdentity(file)
+	if err == nil && isTail {
+		// Recovery must see only durable data. The page cache can hold dirty pages of a killed
+		// process, and pages that a failed fdatasync marked clean without writing them.
+		err = errors.Join(durable.SyncData(file), unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED))
+	}
+	if err != nil {
+		return err
+	}
+	decoder := wal.NewDecoder(fileutil.NewFileReader(file))
+	if err := skipSegmentHeader(decoder, s.number); err != nil {
+		return err
+	}
+	for {
+		s.validSize = decoder.LastOffset()
+		writtenIdentity, record, err := readRecord(decoder, l.lastSequence+1)
+		if err != nil {
+			return checkRemainder(file, s.validSize)
+		}
+		l.lastSequence++
+		l.isCopy = writtenIdentity != identity
+		if err := visit(l.lastSequence, record); err != nil {
+			return err
+		}
+	}
+}
+
+// skipSegmentHeader reads the records that the library syncs before it gives a segment its name.
+func skipSegmentHeader(decoder wal.Decoder, segmentNumber uint64) error {
+	expectedTypes := []int64{wal.CrcType, wal.MetadataType}
+	if segmentNumber == 0 {
+		expectedTypes = append(expectedTypes, wal.SnapshotType)
+	}
+	for _, expectedType := range expectedTypes {
+		var frame walpb.Record
+		if err := decoder.Decode(&frame); err != nil || frame.GetType() != expectedType {
+			return fmt.Errorf("%w: invalid segment header", ErrCorrupt)
+		}
+		decoder.UpdateCRC(frame.GetCrc())
+	}
+	return nil
+}
+
+func readRecord(decoder wal.Decoder, sequence uint64) (identity durable.Identity, record []byte, err error) {
+	var frame walpb.Record
+	if err := decoder.Decode(&frame); err != nil {
+		return identity, nil, err
+	}
+	// The library's checksum does not cover the type.
+	var entry raftpb.Entry
+	if frame.GetType() != wal.EntryType || proto.Unmarshal(frame.Data, &entry) != nil {
+		return identity, nil, ErrCorrupt
+	}
+	return decodeEnvelope(entry.Data, sequence)
+}
+
+// checkRemainder accepts the bytes of file from offset on only if they are unused space or a torn write.
+func checkRemainder(file *os.File, offset int64) error {
+	// The zeros at the end of the segment, usually most of it, are left out.
+	var remainder []byte
+	chunk := make([]byte, 64<<10)
+	for size := 0; ; size += len(chunk) {
+		count, err := file.ReadAt(chunk, offset+int64(size))
+		if !isZero(chunk[:count]) {
+			remainder = append(append(remainder, make([]byte, size-len(remainder))...), chunk[:count]...)
+		}
+		if errors.Is(err, io.EOF) {
+			break
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if !isTornOrUnused(remainder, offset) {
+		return fmt.Errorf("%w: the record at offset %d is damaged", ErrCorrupt, offset)
+	}
+	return nil
+}

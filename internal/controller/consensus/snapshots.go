@@ -1,0 +1,146 @@
+package consensus
+
+import (
+	"context"
+	"errors"
+	"io"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"norvale.example/fabric/internal/controller/consensus/raftstore"
+	"norvale.example/fabric/internal/controller/consensus/transport"
+)
+
+// A snapshot is also due after snapshotByteCount bytes of entries, or after bulkSnapshotByteCount bytes
+// of entries of at least bulkEntrySize. Those hold hundreds of operations each, so their number does not
+// bound the time of a replay.
+const (
+	snapshotByteCount     = 32 << 20
+	bulkSnapshotByteCount = 4 << 20
+	bulkEntrySize         = 64 << 10
+)
+
+type snapshotTransfer struct {
+	// isFetchingSnapshot is true until the fetched snapshot is discarded or durably installed.
+	isFetchingSnapshot bool
+	// offeredSnapshot is set while Raft decides whether to accept it.
+	offeredSnapshot *raftstore.Snapshot
+}
+
+// captureSnapshot returns the encoder of the applied state. The caller holds node.applyMutex.
+func (e *engine) captureSnapshot() func(io.Writer) error {
+	a := &e.applier
+	header := raftstore.Header{ClusterID: e.clusterID, Epoch: e.epoch, Term: a.position.Term, Index: a.position.Index, Membership: a.members}
+	writeState := e.node.config.StateMachine.Snapshot()
+	return func(destination io.Writer) error { return raftstore.EncodeSnapshot(destination, header, writeState) }
+}
+
+// isReplaying reports whether the state machine's position differs from the applier's. The caller
+// holds node.applyMutex.
+func (e *engine) isReplaying() bool {
+	return e.node.stateClusterID != e.clusterID || e.node.stateIndex != e.applier.position.Index
+}
+
+func (e *engine) saveSnapshotIfDue() {
+	a := &e.applier
+	isDue := a.entryCount >= e.node.config.SnapshotEntryCount || a.byteCount >= snapshotByteCount || a.bulkByteCount >= bulkSnapshotByteCount
+	if !isDue || a.isSavingSnapshot || e.isReplaying() {
+		return
+	}
+	a.entryCount, a.byteCount, a.bulkByteCount, a.isSavingSnapshot = 0, 0, 0, true
+	encode := e.captureSnapshot()
+	e.workers.Go(func() {
+		// Without snapshots the log would grow without bound, so a failure counts as a failed disk.
+		if err := e.saveSnapshot(encode); err != nil {
+			e.stop(err)
+		}
+		e.node.applyMutex.Lock()
+		defer e.node.applyMutex.Unlock()
+		if a.isSavingSnapshot = false; e.ctx.Err() == nil {
+			e.saveSnapshotIfDue()
+		}
+	})
+}
+
+func (e *engine) saveSnapshot(encode func(io.Writer) error) error {
+	defer observeDuration(e.node.metrics.snapshotDuration, time.Now())
+	snapshot, err := raftstore.StageSnapshot(e.node.directory, encode)
+	if err != nil {
+		return err
+	}
+	defer snapshot.Close()
+	e.update(func() { e.log.compactBefore(snapshot.Index, e.node.config.SnapshotEntryCount/2, snapshotByteCount/2) })
+	return e.store.InstallSnapshot(snapshot)
+}
+
+// serveSnapshot streams the current state, which includes the caller's latest membership change.
+func (n *Node) serveSnapshot(_ context.Context, _ string, _ []byte, response io.Writer) error {
+	e, err := n.getEngine()
+	if err != nil {
+		return err
+	}
+	n.applyMutex.Lock()
+	if e.isReplaying() {
+		n.applyMutex.Unlock()
+		return errors.New("replica is replaying its log")
+	}
+	encode := e.captureSnapshot()
+	n.applyMutex.Unlock()
+	return encode(response)
+}
+
+func (n *Node) fetchSnapshot(ctx context.Context, address string) (*raftstore.Snapshot, error) {
+	return raftstore.StageSnapshot(n.directory, func(file io.Writer) error {
+		return n.config.Transport.CallStream(ctx, transport.Request{Address: address, Kind: transport.KindSnapshot}, file)
+	})
+}
+
+// startSnapshotFetch answers the leader's MsgSnap, which carries no data.
+func (e *engine) startSnapshotFetch(message *raftpb.Message) {
+	if e.isFetchingSnapshot {
+		return
+	}
+	e.isFetchingSnapshot = true
+	address := e.routes[message.GetFrom()].PeerAddress
+	e.workers.Go(func() {
+		snapshot, err := e.node.fetchSnapshot(e.ctx, address)
+		switch {
+		case err != nil:
+			e.logger.Warn("cannot fetch a snapshot from the leader", "error", err)
+			_ = sleep(e.ctx, storageRetryInterval)
+		case e.offerSnapshot(message, snapshot):
+			e.logger.Info("received a snapshot from the leader", "index", snapshot.Index)
+			return
+		default:
+			snapshot.Discard()
+		}
+		e.update(func() { e.isFetchingSnapshot = false })
+	})
+}
+
+// offerSnapshot steps message with the fetched snapshot, which may be later than the one announced.
+func (e *engine) offerSnapshot(message *raftpb.Message, snapshot *raftstore.Snapshot) (isAccepted bool) {
+	if snapshot.ClusterID != e.clusterID || snapshot.Term > message.GetTerm() {
+		return false
+	}
+	message.Snapshot = toRaftSnapshot(snapshot.Header)
+	e.update(func() {
+		e.offeredSnapshot = snapshot
+		e.stepRaft(message)
+		e.dispatchOutput()
+		isAccepted, e.offeredSnapshot = e.offeredSnapshot == nil, nil
+	})
+	return isAccepted
+}
+
+// adoptSnapshot makes snapshot the start of the log in memory, and queues it for the state machine.
+func (e *engine) adoptSnapshot(snapshot *raftstore.Snapshot) error {
+	e.setMembers(snapshot.Membership)
+	e.queueApplyTask(applyTask{snapshot: snapshot})
+	return e.log.ApplySnapshot(toRaftSnapshot(snapshot.Header))
+}
+
+func toRaftSnapshot(header raftstore.Header) *raftpb.Snapshot {
+	return &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{Index: &header.Index, Term: &header.Term, ConfState: header.Membership.GetConfState()}}
+}

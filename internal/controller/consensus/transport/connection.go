@@ -1,0 +1,112 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"time"
+
+	"norvale.example/fabric/internal/platform/linux"
+	"norvale.example/fabric/internal/wire/framing"
+	"norvale.example/fabric/internal/wire/pki"
+)
+
+const (
+	formatVersion = 1
+	maxFrameSize  = 128 << 20
+
+	dialTimeout      = time.Second
+	handshakeTimeout = 5 * time.Second
+	retryInterval    = 100 * time.Millisecond
+	// After a partition, reconnecting is faster than waiting for TCP's retransmission backoff.
+	retransmissionTimeout = 1500 * time.Millisecond
+)
+
+// A connection is an authenticated stream of frames, each a one-byte tag and a body. The first frame
+// is the header: its tag is the format version, its body a Kind and the dialer's peer address.
+type connection struct {
+	*tls.Conn
+	reader   *framing.Reader
+	peerName string
+	// abort closes the socket without TLS's closing write, which could block.
+	abort context.CancelFunc
+}
+
+func appendFrame(buffer []byte, tag byte, body []byte) []byte {
+	return append(append(framing.AppendHeader(buffer, 1+len(body)), tag), body...)
+}
+
+func (c *connection) writeFrame(tag byte, body []byte) error {
+	_, err := c.Write(appendFrame(nil, tag, body))
+	return err
+}
+
+func (c *connection) readFrame() (tag byte, body []byte, err error) {
+	frame, err := c.reader.ReadFrame()
+	if err != nil {
+		return 0, nil, err
+	}
+	if len(frame) == 0 {
+		return 0, nil, errors.New("frame has no tag")
+	}
+	return frame[0], frame[1:], nil
+}
+
+// authenticatePeer completes the handshake. The connection closes when ctx ends, and on failure.
+func authenticatePeer(ctx context.Context, stream *tls.Conn) (*connection, error) {
+	ctx, abort := context.WithCancel(ctx)
+	context.AfterFunc(ctx, func() { stream.NetConn().Close() })
+	defer time.AfterFunc(handshakeTimeout, abort).Stop()
+	var identity pki.Identity
+	err := stream.Handshake()
+	if err == nil {
+		identity, err = pki.GetPeerIdentity(stream.ConnectionState())
+	}
+	if err == nil && identity.Role != pki.RoleReplica {
+		err = fmt.Errorf("peer %q has role %q, expected %q", identity.Name, identity.Role, pki.RoleReplica)
+	}
+	if err != nil {
+		abort()
+		return nil, err
+	}
+	return &connection{Conn: stream, reader: framing.NewReader(stream, maxFrameSize), peerName: identity.Name, abort: abort}, nil
+}
+
+// dialPeer connects to address and sends the header. An empty expectedName accepts any replica.
+func (t *Transport) dialPeer(ctx context.Context, expectedName, address string, kind Kind) (*connection, error) {
+	dialer := net.Dialer{Timeout: dialTimeout, Control: linux.NewUserTimeoutControl(retransmissionTimeout)}
+	if local := t.config.Listener.Addr().(*net.TCPAddr); !local.IP.IsUnspecified() {
+		dialer.LocalAddr = &net.TCPAddr{IP: local.IP}
+	}
+	socket, err := dialer.DialContext(ctx, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	connection, err := authenticatePeer(ctx, tls.Client(socket, t.config.Credentials.NewClientConfig()))
+	if err != nil {
+		return nil, err
+	}
+	if expectedName != "" && connection.peerName != expectedName {
+		err = fmt.Errorf("replica at %s has name %q, expected %q", address, connection.peerName, expectedName)
+	} else {
+		err = connection.writeFrame(formatVersion, append([]byte{byte(kind)}, t.config.Address...))
+	}
+	if err != nil {
+		connection.abort()
+		return nil, err
+	}
+	return connection, nil
+}
+
+func (c *connection) readHeader() (kind Kind, address string, err error) {
+	version, header, err := c.readFrame()
+	if err != nil {
+		return 0, "", err
+	}
+	if version != formatVersion || len(header) == 0 {
+		return 0, "", fmt.Errorf("header of replica %q has format version %d and size %d, expected version %d", c.peerName, version, len(header), formatVersion)
+	}
+	return Kind(header[0]), string(header[1:]), nil
+}

@@ -1,0 +1,114 @@
+package transport
+
+import (
+	"context"
+	"sync"
+	"time"
+)
+
+const (
+	// A lane whose queue exceeds maxQueueSize bytes reconnects, which discards the queue.
+	maxQueueSize          = maxFrameSize
+	maxRetainedBufferSize = 1 << 20
+)
+
+// A sender maintains one outgoing lane. Messages queued during a write share the next write.
+type sender struct {
+	key     laneKey
+	address string
+	stop    context.CancelFunc
+	wake    chan struct{}
+
+	mutex      sync.Mutex
+	connection *connection // nil while disconnected.
+	queue      []byte
+}
+
+// startSender starts the sender for key unless it exists. The caller holds t.mutex.
+func (t *Transport) startSender(key laneKey, address string) {
+	if t.senders[key] != nil || t.runContext == nil || t.runContext.Err() != nil {
+		return
+	}
+	ctx, stop := context.WithCancel(t.runContext)
+	s := &sender{key: key, address: address, stop: stop, wake: make(chan struct{}, 1)}
+	t.senders[key] = s
+	t.workers.Go(func() { t.runSender(ctx, s) })
+}
+
+func (t *Transport) runSender(ctx context.Context, s *sender) {
+	retry := time.NewTicker(retryInterval)
+	defer retry.Stop()
+	wasReachable := true
+	for ctx.Err() == nil {
+		connection, err := t.dialPeer(ctx, s.key.name, s.address, s.key.lane)
+		if err == nil {
+			t.serveSender(s, connection)
+		} else if wasReachable && s.key.lane == priorityLane && ctx.Err() == nil {
+			t.config.Logger.Warn("replica is unreachable", "peer", s.key.name, "address", s.address, "error", err)
+		}
+		wasReachable = err == nil
+		select {
+		case <-retry.C:
+		case <-ctx.Done():
+		}
+	}
+}
+
+// serveSender writes queued messages until connection fails.
+func (t *Transport) serveSender(s *sender, connection *connection) {
+	defer connection.abort()
+	s.setConnection(connection)
+	defer s.setConnection(nil)
+	closed := make(chan struct{})
+	t.workers.Go(func() {
+		// The peer never writes on a lane, so the read returns when the connection ends.
+		_, _, _ = connection.readFrame()
+		close(closed)
+	})
+	if s.key.lane == priorityLane {
+		for _, callback := range t.connectCallbacks {
+			callback(s.key.name)
+		}
+	}
+	var batch []byte
+	for {
+		select {
+		case <-closed:
+			return
+		case <-s.wake:
+		}
+		s.mutex.Lock()
+		batch, s.queue = s.queue, batch[:0]
+		s.mutex.Unlock()
+		if _, err := connection.Write(batch); err != nil {
+			return
+		}
+		if cap(batch) > maxRetainedBufferSize {
+			batch = nil
+		}
+	}
+}
+
+func (s *sender) setConnection(connection *connection) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.connection, s.queue = connection, nil
+}
+
+func (s *sender) enqueueMessage(kind Kind, payload []byte) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.connection != nil && len(s.queue) > maxQueueSize {
+		s.connection.abort()
+		s.connection = nil
+	}
+	if s.connection == nil {
+		return false
+	}
+	s.queue = appendFrame(s.queue, byte(kind), payload)
+	select {
+	case s.wake <- struct{}{}:
+	default:
+	}
+	return true
+}

@@ -1,0 +1,181 @@
+// Package transport carries messages and calls between controller replicas over mutual TLS.
+//
+// A replica dials two one-way connections to each peer: a priority lane, and a bulk lane so that a
+// large log entry cannot delay a heartbeat. Each call uses a connection of its own.
+//
+// Invariants:
+//   - A peer's name comes from its certificate, which must have the replica role.
+//   - Sending never blocks, and a lane's queue is bounded.
+//   - A lane delivers in order. It loses messages only by reconnecting.
+package transport
+
+import (
+	"context"
+	"log/slog"
+	"maps"
+	"net"
+	"sync"
+
+	"norvale.example/fabric/internal/wire/pki"
+)
+
+// A Kind selects the handler of a message or call. The values are part of the wire format.
+type Kind uint8
+
+// The kinds in use. The first two identify lanes in a connection's header.
+const (
+	priorityLane Kind = iota
+	bulkLane
+	KindRaft
+	KindEvidence
+	KindJoin
+	KindSnapshot
+	KindResignation
+	KindFence
+	KindEnforcement
+	KindDiagnostics
+	KindStatus
+	KindFeatureLevel
+)
+
+// Config configures a Transport.
+type Config struct {
+	// Listener accepts plain TCP connections. Outgoing connections originate from its IP address.
+	Listener net.Listener
+	// Address is where other replicas reach Listener.
+	Address     string
+	Credentials *pki.Credentials
+	Logger      *slog.Logger
+}
+
+// A Transport connects one replica with its peers. Handlers and callbacks must be registered before
+// Run. All other methods are safe for concurrent use.
+type Transport struct {
+	config              Config
+	messageHandlers     map[Kind]func(from string, payload []byte)
+	streamHandlers      map[Kind]StreamHandler
+	connectCallbacks    []func(name string)
+	disconnectCallbacks []func(name string)
+	workers             sync.WaitGroup
+
+	mutex      sync.RWMutex
+	runContext context.Context   // nil unless Run is active.
+	addresses  map[string]string // By peer name.
+	senders    map[laneKey]*sender
+	receivers  map[laneKey]*receiver
+}
+
+type laneKey struct {
+	name string
+	lane Kind
+}
+
+// New returns a Transport without peers.
+func New(config Config) *Transport {
+	return &Transport{
+		config:          config,
+		messageHandlers: map[Kind]func(string, []byte){},
+		streamHandlers:  map[Kind]StreamHandler{},
+		senders:         map[laneKey]*sender{},
+		receivers:       map[laneKey]*receiver{},
+	}
+}
+
+// Name returns this replica's name.
+func (t *Transport) Name() string { return t.config.Credentials.Identity().Name }
+
+// Address returns this replica's peer address.
+func (t *Transport) Address() string { return t.config.Address }
+
+// HandleMessage registers the handler for messages of kind. It runs on the lane's reading goroutine
+// and must not retain payload.
+func (t *Transport) HandleMessage(kind Kind, handler func(from string, payload []byte)) {
+	t.messageHandlers[kind] = handler
+}
+
+// OnConnect registers a callback for each time that the priority lane to a peer is established.
+// Messages sent earlier may have been lost.
+func (t *Transport) OnConnect(callback func(name string)) {
+	t.connectCallbacks = append(t.connectCallbacks, callback)
+}
+
+// OnDisconnect registers a callback for each time that the priority lane from a peer ends.
+func (t *Transport) OnDisconnect(callback func(name string)) {
+	t.disconnectCallbacks = append(t.disconnectCallbacks, callback)
+}
+
+// Run serves until ctx ends, then closes the listener and all connections.
+func (t *Transport) Run(ctx context.Context) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer t.workers.Wait()
+	defer cancel()
+	t.workers.Go(func() {
+		<-ctx.Done()
+		t.config.Listener.Close()
+		t.updateSenders(func() { t.runContext = nil })
+	})
+	t.updateSenders(func() { t.runContext = ctx })
+	return t.acceptConnections(ctx)
+}
+
+// SetPeers replaces the peer set with addresses, which is keyed by name and is retained.
+func (t *Transport) SetPeers(addresses map[string]string) {
+	t.updateSenders(func() { t.addresses = addresses })
+}
+
+// updateSenders runs change under the mutex, then makes the senders match the peer set.
+func (t *Transport) updateSenders(change func()) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	change()
+	for key, sender := range t.senders {
+		if t.addresses[key.name] != sender.address {
+			sender.stop()
+			delete(t.senders, key)
+		}
+	}
+	for name, address := range t.addresses {
+		t.startSender(laneKey{name, priorityLane}, address)
+		t.startSender(laneKey{name, bulkLane}, address)
+	}
+}
+
+// Send queues a copy of payload on the priority lane to name. It returns false if it was dropped.
+func (t *Transport) Send(name string, kind Kind, payload []byte) bool {
+	return t.sendOnLane(laneKey{name, priorityLane}, kind, payload)
+}
+
+// SendBulk is like Send for the bulk lane.
+func (t *Transport) SendBulk(name string, kind Kind, payload []byte) bool {
+	return t.sendOnLane(laneKey{name, bulkLane}, kind, payload)
+}
+
+// Broadcast sends payload to every replica of the peer set.
+func (t *Transport) Broadcast(kind Kind, payload []byte) {
+	t.mutex.RLock()
+	addresses := t.addresses
+	t.mutex.RUnlock()
+	for name := range addresses {
+		t.Send(name, kind, payload)
+	}
+}
+
+func (t *Transport) sendOnLane(key laneKey, kind Kind, payload []byte) bool {
+	t.mutex.RLock()
+	sender := t.senders[key]
+	t.mutex.RUnlock()
+	return sender != nil && sender.enqueueMessage(kind, payload)
+}
+
+// ListKnownPeers returns the addresses, by name, of the peer set and of every other replica that is
+// connected to this one. A replica with an empty or outdated peer set finds its cluster this way.
+func (t *Transport) ListKnownPeers() map[string]string {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	addresses := map[string]string{}
+	maps.Copy(addresses, t.addresses)
+	for key, receiver := range t.receivers {
+		addresses[key.name] = receiver.address
+	}
+	return addresses
+}

@@ -1,0 +1,63 @@
+package enforcement
+
+import (
+	"slices"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"norvale.example/fabric/client"
+	"norvale.example/fabric/internal/platform"
+)
+
+const (
+	sampleInterval = time.Second
+	maxSampleCount = 600
+)
+
+// A latencyRecorder records the time from a commit to the acknowledgment of the last reachable switch.
+type latencyRecorder struct {
+	histogram prometheus.Histogram
+	current   []time.Duration // Since the last sample.
+	samples   []client.LatencySample
+}
+
+func newLatencyRecorder(registerer prometheus.Registerer) *latencyRecorder {
+	return &latencyRecorder{histogram: promauto.With(registerer).NewHistogram(prometheus.HistogramOpts{
+		Name:    "fabric_enforcement_latency_seconds",
+		Help:    "Time from a commit until every affected reachable switch has acknowledged it.",
+		Buckets: []float64{.001, .002, .005, .01, .02, .05, .1, .2, .5, 1, 2, 5},
+	})}
+}
+
+func (r *latencyRecorder) record(latency time.Duration) {
+	r.histogram.Observe(latency.Seconds())
+	r.current = append(r.current, latency)
+}
+
+func (t *Tracker) takeLatencySample() {
+	t.mutex.Lock()
+	latencies := t.latency.current
+	t.latency.current = nil
+	t.mutex.Unlock()
+
+	sample := client.LatencySample{Time: time.Now(), ChangeCount: len(latencies)}
+	if len(latencies) > 0 {
+		slices.Sort(latencies)
+		getPercentile := func(fraction float64) float64 { return platform.GetPercentile(latencies, fraction).Seconds() * 1000 }
+		sample.P50Milliseconds, sample.P99Milliseconds, sample.MaxMilliseconds = getPercentile(0.5), getPercentile(0.99), getPercentile(1)
+	}
+
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	samples := append(t.latency.samples, sample)
+	t.latency.samples = samples[max(0, len(samples)-maxSampleCount):]
+}
+
+// ListLatencySamples returns one sample for each second of the last ten minutes, oldest first.
+func (t *Tracker) ListLatencySamples() []client.LatencySample {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return append([]client.LatencySample{}, t.latency.samples...)
+}

@@ -1,0 +1,77 @@
+package reconciler
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"norvale.example/fabric/internal/controller/enforcement"
+	"norvale.example/fabric/internal/wire/protocol"
+)
+
+const (
+	balanceInterval = 250 * time.Millisecond
+	// Each interval moves one in redirectDivisor of the difference between two replicas.
+	redirectDivisor = 32
+	// minImbalance keeps a small fabric from moving switches at all.
+	minImbalance = 8
+)
+
+// A redirectError ends a stream and names the replica that the switch dials next.
+type redirectError struct{ address string }
+
+func (e redirectError) Error() string { return "rebalanced to the replica at " + e.address }
+
+func (r *Reconciler) getReplicaList() *protocol.ReplicaList {
+	return &protocol.ReplicaList{Addresses: slices.Sorted(maps.Values(r.config.Source.ListSwitchAddresses()))}
+}
+
+// announceReplicas sends the replica list to every switch if it differs from announced.
+func (r *Reconciler) announceReplicas(announced *protocol.ReplicaList) *protocol.ReplicaList {
+	current := r.getReplicaList()
+	if announced != nil && !slices.Equal(current.Addresses, announced.Addresses) {
+		r.mutex.Lock()
+		sessions := slices.Collect(maps.Values(r.attached))
+		r.mutex.Unlock()
+		for _, s := range sessions {
+			s.send(&protocol.ReplicaMessage{ReplicaList: current})
+		}
+	}
+	return current
+}
+
+// rebalance redirects a few idle switches to the replica that has the fewest.
+func (r *Reconciler) rebalance() {
+	if _, staleness := r.getStaleness(); staleness > heartbeatInterval {
+		return
+	}
+	address, count := planRedirects(r.config.Tracker.CountStreams(), r.config.Source.ListSwitchAddresses())
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, s := range r.attached {
+		if count == 0 {
+			return
+		}
+		if !s.isInFlight && s.dueTime.IsZero() {
+			r.metrics.redirects.Inc()
+			r.closeSession(s, redirectError{address})
+			count--
+		}
+	}
+}
+
+// planRedirects tolerates a difference of an eighth, so that host churn moves no other switch.
+func planRedirects(streamCounts map[string]int, addresses map[string]string) (address string, count int) {
+	ownCount := streamCounts[enforcement.LocalReplica]
+	lowestCount := ownCount
+	for name, streamCount := range streamCounts {
+		if streamCount < lowestCount && addresses[name] != "" {
+			lowestCount, address = streamCount, addresses[name]
+		}
+	}
+	difference := ownCount - lowestCount
+	if difference <= max(minImbalance, ownCount/8) {
+		return "", 0
+	}
+	return address, 1 + difference/redirectDivisor
+}

@@ -1,0 +1,49 @@
+package reconciler
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+
+	"norvale.example/fabric/internal/wire/protocol"
+)
+
+// ErrNotConnected means that the host has no stream to this replica.
+var ErrNotConnected = errors.New("the switch is not connected")
+
+// A diagnosticTable matches the responses of one switch with their requests.
+type diagnosticTable struct {
+	lastID    atomic.Uint64
+	responses sync.Map // Request id to chan *protocol.DiagnosticResponse.
+}
+
+func (t *diagnosticTable) deliverResponse(response *protocol.DiagnosticResponse) {
+	if channel, isAwaited := t.responses.LoadAndDelete(response.Id); isAwaited {
+		channel.(chan *protocol.DiagnosticResponse) <- response
+	}
+}
+
+// QuerySwitch sends request, whose Id it sets, to a switch that is connected to this replica.
+func (r *Reconciler) QuerySwitch(ctx context.Context, hostID uint64, request *protocol.DiagnosticRequest) (*protocol.DiagnosticResponse, error) {
+	r.mutex.Lock()
+	s := r.attached[hostID]
+	r.mutex.Unlock()
+	if s == nil {
+		return nil, ErrNotConnected
+	}
+	request.Id = s.diagnostics.lastID.Add(1)
+	responses := make(chan *protocol.DiagnosticResponse, 1)
+	s.diagnostics.responses.Store(request.Id, responses)
+	defer s.diagnostics.responses.Delete(request.Id)
+	s.send(&protocol.ReplicaMessage{DiagnosticRequest: request})
+	select {
+	case response := <-responses:
+		return response, nil
+	case <-s.ctx.Done():
+		return nil, fmt.Errorf("%w: %w", ErrNotConnected, context.Cause(s.ctx))
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}

@@ -1,0 +1,148 @@
+package reconciler
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"net"
+	"net/netip"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"norvale.example/fabric/internal/controller/enforcement"
+	"norvale.example/fabric/internal/testutil"
+	"norvale.example/fabric/internal/wire/flowtable"
+	"norvale.example/fabric/internal/wire/pki"
+	"norvale.example/fabric/internal/wire/protocol/protocoltest"
+)
+
+var tunnelAddress = netip.MustParseAddrPort("127.0.0.1:6081")
+
+const unregisteredHostID = 1000
+
+// A fixture is a reconciler and its Source. Every registered host has every segment.
+type fixture struct {
+	t          *testing.T
+	authority  *pki.Authority
+	address    string
+	tracker    *enforcement.Tracker
+	reconciler *Reconciler
+
+	mutex    sync.Mutex
+	version  uint64
+	segments map[uint64]*flowtable.EntrySet
+	isHeld   bool
+	// catchUp runs in each call to WaitCurrent.
+	catchUp func()
+}
+
+type noPeers struct{}
+
+func (noPeers) Send(string, []byte) {}
+func (noPeers) Broadcast([]byte)    {}
+
+func newFixture(t *testing.T) *fixture {
+	t.Parallel()
+	authority, err := pki.NewAuthority()
+	require.NoError(t, err)
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	f := &fixture{
+		t: t, authority: authority, address: listener.Addr().String(), tracker: enforcement.NewTracker(noPeers{}, nil),
+		version: 1, segments: map[uint64]*flowtable.EntrySet{}, catchUp: func() {},
+	}
+	credentials := protocoltest.IssueCredentials(t, authority, pki.Identity{Role: pki.RoleReplica, Name: "replica"})
+	f.reconciler = New(Config{Source: f, Tracker: f.tracker, TLS: credentials.NewServerConfig(tls.RequireAndVerifyClientCert), Logger: testutil.NewLogger(t)})
+	var serving sync.WaitGroup
+	serving.Go(func() { f.reconciler.Serve(t.Context(), listener) })
+	t.Cleanup(serving.Wait)
+	return f
+}
+
+func (f *fixture) update(modify func()) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	modify()
+}
+
+func (f *fixture) ReadTarget(hostID uint64, read func(Target) error) error {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	target := Target{Version: f.version, Witness: formatWitness(f.version), IsHeld: f.isHeld}
+	if hostID != unregisteredHostID {
+		target.TunnelAddress = tunnelAddress
+	}
+	for _, segment := range f.segments {
+		target.Segments = append(target.Segments, segment)
+	}
+	return read(target)
+}
+
+func (f *fixture) WaitCurrent(context.Context) error {
+	var catchUp func()
+	f.update(func() { catchUp = f.catchUp })
+	catchUp()
+	return nil
+}
+
+func (f *fixture) GetConfirmedTime() time.Time { return time.Now() }
+func (f *fixture) ObserveWitness([]byte) error { return nil }
+
+func (f *fixture) ListSwitchAddresses() map[string]string {
+	return map[string]string{enforcement.LocalReplica: f.address}
+}
+
+func (f *fixture) RenewCertificate(_ context.Context, host pki.Identity, request []byte) ([]byte, error) {
+	return fmt.Appendf(nil, "%s for %s", request, host.Name), nil
+}
+
+func formatWitness(version uint64) []byte { return fmt.Append(nil, "witness ", version) }
+
+// putRules commits one version that writes rules firstID to lastID of a network.
+func (f *fixture) putRules(networkID, firstID, lastID uint64) (version uint64) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.version++
+	var entries []flowtable.Entry
+	for id := firstID; id <= lastID; id++ {
+		entries = append(entries, flowtable.Rule{ID: id, Name: fmt.Sprint("version-", f.version), Priority: 1, Family: flowtable.IPv4}.Encode())
+	}
+	if f.segments[networkID] == nil {
+		f.segments[networkID] = flowtable.NewEntrySet(networkID)
+	}
+	var update flowtable.Update
+	f.segments[networkID], update = f.segments[networkID].Apply(entries, nil)
+	change := Change{Version: f.version}
+	change.AddUpdate(update, slices.Values([]uint64{1, 2}), 2)
+	f.reconciler.Publish([]Change{change}, formatWitness(f.version))
+	return f.version
+}
+
+func (f *fixture) newSwitch(hostID uint64) *protocoltest.Switch {
+	return protocoltest.NewSwitch(f.t, f.authority, pki.Identity{Role: pki.RoleHost, Name: fmt.Sprint("host-", hostID), ID: hostID}, tunnelAddress)
+}
+
+func (f *fixture) startSwitch(hostID uint64) *protocoltest.Switch {
+	s := f.newSwitch(hostID)
+	s.Connect(f.address)
+	f.waitForAppliedVersion(hostID, s.Synchronize(1).Version)
+	return s
+}
+
+func (f *fixture) waitForAppliedVersion(hostID, version uint64) {
+	f.t.Helper()
+	testutil.WaitUntil(f.t, "the version is acknowledged", func() bool { return f.tracker.GetAppliedVersion(hostID) == version })
+}
+
+func (f *fixture) waitForState(hostID uint64, state enforcement.StreamState) (stream *enforcement.Stream) {
+	f.t.Helper()
+	testutil.WaitUntil(f.t, "the stream is "+state.String(), func() bool {
+		stream, _ = f.tracker.GetStream(hostID)
+		return stream.GetState() == state
+	})
+	return stream
+}

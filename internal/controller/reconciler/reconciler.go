@@ -1,0 +1,211 @@
+// Package reconciler keeps the tables of the switches that are connected to one replica equal to
+// their targets.
+//
+// Invariants:
+//   - A session is attached under the same lock that serializes Publish, so its resync target
+//     followed by its queue is the current target, without a gap or an overlap.
+//   - A delta takes a session's whole queue, and a transaction is queued atomically. So a switch's
+//     versions are never reordered and a transaction is never split.
+//   - A session has at most one delta in flight and a bounded queue, and no write blocks. So a
+//     slow switch holds bounded memory and delays no other.
+//   - Only the acknowledgment of the delta in flight advances a host's applied version.
+package reconciler
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"log/slog"
+	"net"
+	"net/netip"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"norvale.example/fabric/internal/controller/enforcement"
+	"norvale.example/fabric/internal/wire/flowtable"
+	"norvale.example/fabric/internal/wire/pki"
+)
+
+const (
+	senderCount      = 4
+	acceptRetryDelay = 50 * time.Millisecond
+	// A session whose queue exceeds either limit is closed, and its switch resyncs by difference.
+	maxQueueLength = 16384
+	maxQueueSize   = 32 << 20
+)
+
+var errQueueOverflow = errors.New("the switch fell behind by more than the queue limit")
+
+// A Target is what one host's switch must install.
+type Target struct {
+	Version  uint64
+	Witness  []byte
+	Segments []*flowtable.EntrySet
+	// TunnelAddress is the registered address. It is invalid if the host is not registered.
+	TunnelAddress netip.AddrPort
+	// IsHeld forbids sending any delta, because a restore awaits the operator's release.
+	IsHeld bool
+}
+
+// Source is the replica whose committed state the reconciler distributes.
+type Source interface {
+	// ReadTarget calls read while no call to Publish can run.
+	ReadTarget(hostID uint64, read func(Target) error) error
+	// WaitCurrent returns nil once ReadTarget includes everything committed before the call.
+	WaitCurrent(ctx context.Context) error
+	// GetConfirmedTime returns an instant before which every committed version has been published.
+	GetConfirmedTime() time.Time
+	// ObserveWitness receives the witness of every Hello. An error refuses the switch.
+	ObserveWitness(witness []byte) error
+	// ListSwitchAddresses returns the stream address of each replica, by the tracker's replica names.
+	ListSwitchAddresses() map[string]string
+	// RenewCertificate signs a request of a host that is still registered.
+	RenewCertificate(ctx context.Context, host pki.Identity, requestPEM []byte) (certificatePEM []byte, err error)
+}
+
+// Config holds the dependencies of a Reconciler.
+type Config struct {
+	Source     Source
+	Tracker    *enforcement.Tracker
+	TLS        *tls.Config
+	Registerer prometheus.Registerer
+	Logger     *slog.Logger
+}
+
+// A Reconciler serves switch streams.
+type Reconciler struct {
+	config     Config
+	metrics    *metrics
+	handshakes handshakeLimiter
+
+	mutex     sync.Mutex // Also guards the mutable fields of every session.
+	version   uint64     // Of the last published change, or of a later target.
+	witness   []byte
+	sessions  map[*session]struct{} // Every stream that has sent its Hello.
+	attached  map[uint64]*session   // By host id: the stream that may acknowledge for the host.
+	scheduler scheduler
+	loads     loadTable
+}
+
+// New returns a reconciler without sessions.
+func New(config Config) *Reconciler {
+	return &Reconciler{
+		config:     config,
+		metrics:    newMetrics(config.Registerer),
+		handshakes: newHandshakeLimiter(),
+		sessions:   map[*session]struct{}{},
+		attached:   map[uint64]*session{},
+		scheduler:  newScheduler(),
+		loads:      loadTable{},
+	}
+}
+
+// Serve accepts switch streams from a TCP listener until ctx ends.
+func (r *Reconciler) Serve(ctx context.Context, listener net.Listener) {
+	var group sync.WaitGroup
+	defer group.Wait()
+	defer context.AfterFunc(ctx, func() { listener.Close() })()
+	for range senderCount {
+		group.Go(func() { r.runSender(ctx) })
+	}
+	group.Go(func() { r.runMaintenance(ctx) })
+	for ctx.Err() == nil {
+		connection, err := listener.Accept()
+		if err == nil {
+			group.Go(func() { r.serveConnection(ctx, connection.(*net.TCPConn)) })
+		} else if ctx.Err() == nil {
+			r.config.Logger.Warn("accept switch connection", "error", err)
+			time.Sleep(acceptRetryDelay)
+		}
+	}
+}
+
+// Publish queues consecutive changes for the switches that they affect. witness is that of the last.
+func (r *Reconciler) Publish(changes []Change, witness []byte) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	now := time.Now()
+	for i := range changes {
+		r.version, r.witness = changes[i].Version, witness
+		r.enqueueChange(&changes[i], now)
+	}
+	r.scheduler.wakeSender(now)
+}
+
+func (r *Reconciler) enqueueChange(change *Change, now time.Time) {
+	r.config.Tracker.TrackChange(change.Version, change.hostIDs)
+	dueTime := r.loads.addChange(change.networkID, len(change.hostIDs), now)
+	hostIDs := change.hostIDs
+	for i := range change.deliveries {
+		delivery := &change.deliveries[i]
+		for _, hostID := range hostIDs[:delivery.hostCount] {
+			if s := r.attached[hostID]; s != nil && !s.isHeld {
+				r.enqueueUpdate(s, &delivery.update, dueTime)
+			}
+		}
+		hostIDs = hostIDs[delivery.hostCount:]
+	}
+}
+
+func (r *Reconciler) enqueueUpdate(s *session, update *flowtable.Update, dueTime time.Time) {
+	s.queue = append(s.queue, update.Encoded)
+	s.queueSize += len(update.Encoded)
+	s.targetDigest = s.targetDigest.Add(update.DigestChange)
+	if len(s.queue) > maxQueueLength || s.queueSize > maxQueueSize {
+		r.metrics.queueOverflows.Inc()
+		r.closeSession(s, errQueueOverflow)
+		return
+	}
+	r.scheduler.requestDelta(s, dueTime)
+}
+
+// CheckRegistration closes a host's stream unless it was opened for tunnelAddress.
+func (r *Reconciler) CheckRegistration(hostID uint64, tunnelAddress netip.AddrPort) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if s := r.attached[hostID]; s != nil {
+		if err := s.checkRegistration(tunnelAddress); err != nil {
+			r.closeSession(s, err)
+		}
+	}
+}
+
+// ResyncAll closes every attached stream. It is for targets that changed other than by Publish.
+func (r *Reconciler) ResyncAll(cause error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, s := range r.attached {
+		r.closeSession(s, cause)
+	}
+}
+
+// closeSession ends s's right to acknowledge at once. Its goroutine then closes the connection.
+func (r *Reconciler) closeSession(s *session, cause error) {
+	if r.attached[s.host.ID] == s {
+		state := enforcement.StreamState_DISCONNECTED
+		if errors.Is(cause, errIncompatible) {
+			state = enforcement.StreamState_REJECTED
+		}
+		r.setState(s, state, cause.Error())
+		delete(r.attached, s.host.ID)
+		r.metrics.switches.Set(float64(len(r.attached)))
+	}
+	delete(r.sessions, s)
+	r.scheduler.removeSession(s)
+	s.queue = nil
+	s.cancel(cause)
+}
+
+// setState reports a change of an attached session's state to the tracker.
+func (r *Reconciler) setState(s *session, state enforcement.StreamState, detail string) {
+	if s.state == state {
+		return
+	}
+	s.state = state
+	r.config.Tracker.SetStream(&enforcement.Stream{
+		HostId: s.host.ID, State: state, Detail: detail,
+		FeatureLevel: s.featureLevel, SoftwareVersion: s.softwareVersion,
+	})
+}

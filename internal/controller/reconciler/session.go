@@ -1,0 +1,186 @@
+package reconciler
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"net/netip"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"norvale.example/fabric/internal/controller/enforcement"
+	"norvale.example/fabric/internal/wire/flowtable"
+	"norvale.example/fabric/internal/wire/framing"
+	"norvale.example/fabric/internal/wire/pki"
+	"norvale.example/fabric/internal/wire/protocol"
+)
+
+const (
+	// responseTimeout bounds the wait for a handshake, a Hello, entry hashes and an acknowledgment.
+	responseTimeout = 30 * time.Second
+	// maxTextLength bounds the text from a switch that the replicas keep.
+	maxTextLength = 256
+)
+
+// A session is the replica's end of one switch stream.
+type session struct {
+	reconciler      *Reconciler
+	ctx             context.Context
+	cancel          context.CancelCauseFunc
+	connection      *tls.Conn
+	reader          *framing.Reader
+	host            pki.Identity
+	tunnelAddress   netip.AddrPort // The connection's source IP and the port in the Hello.
+	featureLevel    uint32
+	softwareVersion string
+	timerJitter     time.Duration // Spreads the periodic messages of sessions that one change synchronized.
+
+	// When the last message was sent and the confirmation that it reported, since processStart.
+	lastSendOffset, lastConfirmedOffset atomic.Int64
+	isRenewing                          atomic.Bool
+	diagnostics                         diagnosticTable
+
+	// The remaining fields are guarded by Reconciler.mutex.
+	schedulerState
+	state                    enforcement.StreamState
+	isHeld                   bool
+	queue                    [][]byte // Encoded updates after sentVersion, shared with other sessions.
+	queueSize                int
+	targetDigest             flowtable.Digest // Of the table after the queue.
+	sentVersion              uint64
+	sentTime                 time.Time
+	isAwaitingAcknowledgment bool
+}
+
+func (r *Reconciler) serveConnection(ctx context.Context, tcp *net.TCPConn) {
+	defer tcp.Close()
+	s := &session{reconciler: r, timerJitter: rand.N(heartbeatJitter)}
+	s.ctx, s.cancel = context.WithCancelCause(ctx)
+	defer s.cancel(nil)
+	context.AfterFunc(s.ctx, func() { _ = tcp.SetReadDeadline(time.Now()) })
+
+	hello, err := s.receiveHello(tcp)
+	if err != nil {
+		r.config.Logger.Debug("switch handshake failed", "address", tcp.RemoteAddr(), "error", err)
+		return
+	}
+	err = s.serve(hello)
+	r.mutex.Lock()
+	r.closeSession(s, err)
+	r.mutex.Unlock()
+	s.sendDisconnect(context.Cause(s.ctx))
+}
+
+func (s *session) receiveHello(tcp *net.TCPConn) (*protocol.Hello, error) {
+	defer time.AfterFunc(responseTimeout, func() { s.cancel(context.DeadlineExceeded) }).Stop()
+	connection, err := newQueuedConnection(tcp)
+	if err != nil {
+		return nil, err
+	}
+	if s.connection, err = s.reconciler.handshakes.acceptTLS(connection, s.reconciler.config.TLS); err != nil {
+		return nil, err
+	}
+	if s.host, err = pki.GetPeerIdentity(s.connection.ConnectionState()); err != nil {
+		return nil, err
+	}
+	if s.host.Role != pki.RoleHost {
+		return nil, fmt.Errorf("certificate has role=%q, expected %q", s.host.Role, pki.RoleHost)
+	}
+	s.reader = framing.NewReader(s.connection, protocol.MaxMessageSize)
+	message, err := s.receiveMessage()
+	if err != nil {
+		return nil, err
+	}
+	hello := message.Hello
+	if hello == nil {
+		return nil, errors.New("the first message is not a Hello")
+	}
+	s.tunnelAddress = netip.AddrPortFrom(tcp.RemoteAddr().(*net.TCPAddr).AddrPort().Addr().Unmap(), uint16(hello.TunnelPort))
+	s.featureLevel, s.softwareVersion = hello.FeatureLevel, sanitizeText(hello.SoftwareVersion)
+	return hello, nil
+}
+
+// serve runs the stream until it fails.
+func (s *session) serve(hello *protocol.Hello) error {
+	if err := s.synchronize(hello); err != nil {
+		return err
+	}
+	for {
+		message, err := s.receiveMessage()
+		switch {
+		case err != nil:
+		case message.Acknowledgment != nil:
+			err = s.reconciler.handleAcknowledgment(s, message.Acknowledgment)
+		case message.DiagnosticResponse != nil:
+			s.diagnostics.deliverResponse(message.DiagnosticResponse)
+		case message.CertificateRequest != nil:
+			if s.isRenewing.CompareAndSwap(false, true) {
+				go s.renewCertificate(message.CertificateRequest)
+			}
+		default:
+			err = errors.New("expected an acknowledgment, a diagnostic response or a certificate request")
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+func (s *session) renewCertificate(request *protocol.CertificateRequest) {
+	response := new(protocol.CertificateResponse)
+	var err error
+	if response.CertificatePem, err = s.reconciler.config.Source.RenewCertificate(s.ctx, s.host, request.SigningRequestPem); err != nil {
+		response.Error = err.Error()
+	}
+	s.isRenewing.Store(false)
+	s.send(&protocol.ReplicaMessage{CertificateResponse: response})
+}
+
+func (s *session) sendDisconnect(cause error) {
+	logger := s.reconciler.config.Logger
+	disconnect := &protocol.Disconnect{Reason: cause.Error()}
+	if redirect, isRedirect := errors.AsType[redirectError](cause); isRedirect {
+		disconnect.RedirectAddress = redirect.address
+	}
+	if errors.Is(cause, errIncompatible) || errors.Is(cause, errNotRegistered) || errors.Is(cause, errQueueOverflow) {
+		logger.Warn("switch stream refused", "host", s.host.Name, "error", cause)
+	} else {
+		logger.Debug("switch stream ended", "host", s.host.Name, "error", cause)
+	}
+	s.send(&protocol.ReplicaMessage{Disconnect: disconnect})
+}
+
+func (s *session) receiveMessage() (*protocol.SwitchMessage, error) {
+	frame, err := s.reader.ReadFrame()
+	if err != nil {
+		return nil, err
+	}
+	s.reconciler.metrics.receivedMessages.Inc()
+	message := new(protocol.SwitchMessage)
+	return message, message.UnmarshalVT(frame)
+}
+
+// send writes a message without blocking. It is safe for concurrent use. An error ends the session.
+func (s *session) send(message *protocol.ReplicaMessage) { s.sendFromBuffer(nil, message) }
+
+// sendFromBuffer is send with a reusable encoding buffer, which it returns.
+func (s *session) sendFromBuffer(buffer []byte, message *protocol.ReplicaMessage) []byte {
+	s.stampStaleness(message)
+	s.reconciler.metrics.sentMessages.Inc()
+	buffer, err := framing.AppendMessage(buffer[:0], message)
+	if err == nil {
+		_, err = s.connection.Write(buffer)
+	}
+	if err != nil {
+		s.cancel(err)
+	}
+	return buffer
+}
+
+func sanitizeText(text string) string {
+	return strings.ToValidUTF8(strings.Clone(text[:min(len(text), maxTextLength)]), "?")
+}

@@ -1,0 +1,171 @@
+package replica
+
+import (
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"net"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"norvale.example/fabric/client"
+	"norvale.example/fabric/internal/controller/consensus"
+	"norvale.example/fabric/internal/controller/consensus/transport/transporttest"
+	"norvale.example/fabric/internal/controller/intent"
+	"norvale.example/fabric/internal/testutil"
+	"norvale.example/fabric/internal/wire/pki"
+	"norvale.example/fabric/internal/wire/protocol/protocoltest"
+)
+
+// A cluster runs replicas in the test's process, on real sockets and disks.
+type cluster struct {
+	t           *testing.T
+	authority   *pki.Authority
+	members     []consensus.Member
+	directories []string
+	replicas    []*Replica
+	stops       []func()
+}
+
+// startCluster starts from initial, which may be nil.
+func startCluster(t *testing.T, replicaCount int, initial *intent.State) *cluster {
+	authority, err := pki.NewAuthority()
+	require.NoError(t, err)
+	c := &cluster{t: t, authority: authority, replicas: make([]*Replica, replicaCount), stops: make([]func(), replicaCount)}
+	block := testutil.ReserveLoopback(t)
+	for index := range replicaCount {
+		ip := block.GetAddress(index).String()
+		c.members = append(c.members, consensus.Member{Name: transporttest.GetName(index), APIAddress: ip + ":7443", PeerAddress: ip + ":7444", SwitchAddress: ip + ":7445"})
+		c.directories = append(c.directories, t.TempDir())
+	}
+	config := consensus.BootstrapConfig{Directory: c.directories[0], Member: c.members[0]}
+	if initial != nil {
+		config.State = initial.Snapshot().Encode
+	}
+	require.NoError(t, consensus.Bootstrap(config))
+	c.startReplica(0)
+	for index := 1; index < replicaCount; index++ {
+		testutil.WaitUntil(t, "the replica is added", func() bool { return c.replicas[0].Consensus().AddMember(t.Context(), c.members[index]) == nil })
+		c.startReplica(index)
+	}
+	for _, replica := range c.replicas {
+		testutil.WaitUntil(t, "all replicas vote", func() bool { return len(replica.Consensus().GetMembership().ListVoters()) == replicaCount })
+	}
+	return c
+}
+
+func (c *cluster) startReplica(index int) {
+	listen := func(address string) net.Listener {
+		listener, err := net.Listen("tcp", address)
+		require.NoError(c.t, err)
+		return listener
+	}
+	member := c.members[index]
+	opened, err := Open(Config{
+		Consensus:    consensus.Config{Directory: c.directories[index], Seeds: []string{c.members[0].PeerAddress}},
+		Credentials:  protocoltest.IssueCredentials(c.t, c.authority, pki.Identity{Role: pki.RoleReplica, Name: member.Name}),
+		Authority:    c.authority,
+		PeerListener: listen(member.PeerAddress), SwitchListener: listen(member.SwitchAddress),
+		Logger: testutil.NewLogger(c.t),
+	})
+	require.NoError(c.t, err)
+	c.replicas[index], c.stops[index] = opened, transporttest.Run(c.t, opened)
+}
+
+// retryUntilAvailable repeats a call that an election or a stalled process made fail.
+func retryUntilAvailable[Result any](t *testing.T, call func() (Result, error)) (result Result, err error) {
+	t.Helper()
+	testutil.WaitUntil(t, "the call is answered", func() bool {
+		result, err = call()
+		return !errors.Is(err, consensus.ErrRefused) && !errors.Is(err, consensus.ErrUnknownOutcome) && !errors.Is(err, ErrHostUnreachable)
+	})
+	return result, err
+}
+
+func (c *cluster) commit(operations ...client.Operation) uint64 {
+	c.t.Helper()
+	command := intent.Command{Actor: intent.SystemActor, IdempotencyKey: rand.Text(), Operations: operations}
+	version, err := retryUntilAvailable(c.t, func() (uint64, error) { return c.replicas[0].Commit(c.t.Context(), command) })
+	require.NoError(c.t, err)
+	return version
+}
+
+// listTopology returns hosts h0 to h3, tenant blue with ports on h0 and h1, and tenant red with a port on h2.
+func listTopology() (operations []client.Operation) {
+	for index := range 4 {
+		operations = append(operations, client.Operation{Type: client.OperationHostCreate, Name: fmt.Sprint("h", index), TunnelAddress: fmt.Sprint("127.0.0.1:", 6081+index)})
+	}
+	for index, tenant := range []string{"blue", "red"} {
+		networks := []client.Network{{Name: "main", CIDR: fmt.Sprintf("10.%d.0.0/24", index)}}
+		operations = append(operations, client.Operation{Type: client.OperationTenantCreate, Tenant: tenant, Networks: networks})
+	}
+	for index, tenant := range []string{"blue", "blue", "red"} {
+		port := &client.Port{Name: fmt.Sprint("p", index), Network: "main", Host: fmt.Sprint("h", index)}
+		operations = append(operations, client.Operation{Type: client.OperationPortCreate, Tenant: tenant, Port: port})
+	}
+	return operations
+}
+
+func newAllowRule(tenant, name string) client.Operation {
+	return client.Operation{Type: client.OperationRulePut, Tenant: tenant, Rule: &client.Rule{Name: name, Network: "main", Direction: "ingress", Priority: 1, Action: "allow"}}
+}
+
+func newPeering(operationType string) client.Operation {
+	return client.Operation{Type: operationType, Tenant: "blue", A: "blue/main", B: "red/main"}
+}
+
+func (c *cluster) newSwitch(hostName string) *protocoltest.Switch {
+	host, err := retryUntilAvailable(c.t, func() (*intent.Host, error) { return c.replicas[0].resolveHost(c.t.Context(), hostName) })
+	require.NoError(c.t, err)
+	return protocoltest.NewSwitch(c.t, c.authority, pki.Identity{Role: pki.RoleHost, Name: hostName, ID: host.ID}, host.TunnelAddress)
+}
+
+// startSwitch returns a switch that has acknowledged the latest version.
+func (c *cluster) startSwitch(hostName string, replicaIndex int) *protocoltest.Switch {
+	s := c.newSwitch(hostName)
+	s.Connect(c.members[replicaIndex].SwitchAddress)
+	s.Synchronize(1)
+	return s
+}
+
+// answerQueries gives s to a goroutine that stays responsive and answers diagnostics, but applies nothing.
+func answerQueries(t *testing.T, s *protocoltest.Switch) {
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		for message, err := s.Receive(); err == nil; message, err = s.Receive() {
+			if message.Delta != nil {
+				s.ReportStoreError(message.Delta.Version)
+			}
+		}
+	}()
+	t.Cleanup(func() {
+		s.Close()
+		<-done
+	})
+}
+
+func (c *cluster) getEnforcement(replicaIndex int, query EnforcementQuery) (client.Enforcement, error) {
+	return retryUntilAvailable(c.t, func() (client.Enforcement, error) {
+		return c.replicas[replicaIndex].WaitForEnforcement(c.t.Context(), query)
+	})
+}
+
+// waitForPending waits until every replica lists exactly the expected hosts. No reply may omit one.
+func (c *cluster) waitForPending(version uint64, expected ...string) {
+	c.t.Helper()
+	for index := range c.replicas {
+		testutil.WaitUntil(c.t, fmt.Sprintf("version %d is pending on %v", version, expected), func() bool {
+			status, err := c.getEnforcement(index, EnforcementQuery{Version: version})
+			require.NoError(c.t, err)
+			var actual []string
+			for _, pending := range status.Pending {
+				actual = append(actual, pending.Host)
+			}
+			require.Subset(c.t, actual, expected)
+			require.Equal(c.t, len(actual) == 0, status.Enforced)
+			return len(actual) == len(expected)
+		})
+	}
+}

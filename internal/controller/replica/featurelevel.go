@@ -1,0 +1,53 @@
+package replica
+
+import (
+	"context"
+	"fmt"
+	"strconv"
+
+	"norvale.example/fabric/internal/controller/consensus/transport"
+	"norvale.example/fabric/internal/controller/intent"
+)
+
+func handleFeatureLevelCall(context.Context, string, []byte) ([]byte, error) {
+	return []byte(strconv.Itoa(intent.MaxFeatureLevel)), nil
+}
+
+// CheckFeatureLevel returns an intent.Error unless every replica, and every switch that has a
+// stream, supports level. A switch that connects later refuses the entries that it does not know.
+func (r *Replica) CheckFeatureLevel(ctx context.Context, level int) error {
+	for _, member := range r.node.GetMembers() {
+		supported, err := r.fetchFeatureLevel(ctx, member.Name)
+		if err != nil {
+			return newFeatureLevelError("replica %q did not report its feature level: %v", member.Name, err)
+		}
+		if supported < level {
+			return newFeatureLevelError("feature_level=%d, but replica %q supports at most %d", level, member.Name, supported)
+		}
+	}
+	r.mutex.RLock()
+	defer r.mutex.RUnlock()
+	for host := range r.state.Hosts() {
+		if stream, _ := r.tracker.GetStream(host.ID); stream != nil && int(stream.FeatureLevel) < level {
+			return newFeatureLevelError("feature_level=%d, but the switch of host %q supports at most %d", level, host.Name, stream.FeatureLevel)
+		}
+	}
+	return nil
+}
+
+func (r *Replica) fetchFeatureLevel(ctx context.Context, replicaName string) (int, error) {
+	if replicaName == r.transport.Name() {
+		return intent.MaxFeatureLevel, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
+	defer cancel()
+	response, err := r.transport.Call(ctx, replicaName, transport.KindFeatureLevel, nil)
+	if err != nil {
+		return 0, err
+	}
+	return strconv.Atoi(string(response))
+}
+
+func newFeatureLevelError(format string, arguments ...any) error {
+	return &intent.Error{Code: intent.CodeStateConflict, OperationIndex: -1, Field: "feature_level", Message: fmt.Sprintf(format, arguments...)}
+}

@@ -1,0 +1,188 @@
+// Package replica assembles one controller replica: committed commands flow from the consensus
+// log through the intent state and the compiler to the reconciler. The API calls only this package.
+//
+// Lock order: Replica.mutex, then the reconciler's lock, then the tracker's.
+package replica
+
+import (
+	"context"
+	"crypto/tls"
+	"log/slog"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/errgroup"
+
+	"norvale.example/fabric/internal/controller/compiler"
+	"norvale.example/fabric/internal/controller/consensus"
+	"norvale.example/fabric/internal/controller/consensus/transport"
+	"norvale.example/fabric/internal/controller/enforcement"
+	"norvale.example/fabric/internal/controller/intent"
+	"norvale.example/fabric/internal/controller/reconciler"
+	"norvale.example/fabric/internal/wire/pki"
+)
+
+// Config configures a Replica.
+type Config struct {
+	// Consensus needs only Directory, Seeds and tuning fields. Open sets the others.
+	Consensus   consensus.Config
+	Credentials *pki.Credentials
+	Authority   *pki.Authority
+	// CertificateLifetime is that of renewed host certificates; 0 means pki.DefaultLifetime.
+	CertificateLifetime time.Duration
+	// The listeners accept plain TCP connections. Run closes them.
+	PeerListener, SwitchListener net.Listener
+	Registerer                   prometheus.Registerer
+	Logger                       *slog.Logger
+}
+
+// A Replica is safe for concurrent use.
+type Replica struct {
+	config     Config
+	transport  *transport.Transport
+	node       *consensus.Node
+	tracker    *enforcement.Tracker
+	reconciler *reconciler.Reconciler
+	witnesses  *witnessCodec
+
+	mutex          sync.RWMutex
+	state          *intent.State
+	compiler       *compiler.Compiler
+	witness        []byte        // Of the state's version.
+	versionChanged chan struct{} // Closed and replaced when the version rises.
+}
+
+// Open locks the data directory. The replica answers nothing before Run.
+func Open(config Config) (*Replica, error) {
+	r := &Replica{
+		config:         config,
+		witnesses:      newWitnessCodec(config.Authority),
+		state:          intent.NewState(),
+		versionChanged: make(chan struct{}),
+	}
+	r.compiler = compiler.New(r.state)
+	r.transport = transport.New(transport.Config{
+		Listener: config.PeerListener, Address: config.PeerListener.Addr().String(),
+		Credentials: config.Credentials, Logger: config.Logger,
+	})
+	r.tracker = newTracker(r.transport, config)
+	r.reconciler = reconciler.New(reconciler.Config{
+		Source: targetSource{r}, Tracker: r.tracker,
+		TLS:        config.Credentials.NewServerConfig(tls.RequireAndVerifyClientCert),
+		Registerer: config.Registerer, Logger: config.Logger,
+	})
+	r.transport.HandleCall(transport.KindDiagnostics, r.handleForwardedQuery)
+	r.transport.HandleCall(transport.KindFeatureLevel, handleFeatureLevelCall)
+
+	nodeConfig := config.Consensus
+	nodeConfig.Transport, nodeConfig.StateMachine = r.transport, stateMachine{r}
+	nodeConfig.Registerer, nodeConfig.Logger = config.Registerer, config.Logger
+	var err error
+	if r.node, err = consensus.New(nodeConfig); err != nil {
+		return nil, err
+	}
+	return r, nil
+}
+
+// Run serves peers and switches until ctx ends or consensus fails.
+func (r *Replica) Run(ctx context.Context) error {
+	// The services outlive ctx, because the node transfers its leadership when ctx ends.
+	serviceCtx, stopServices := context.WithCancel(context.WithoutCancel(ctx))
+	defer stopServices()
+	group, nodeCtx := errgroup.WithContext(ctx)
+	group.Go(func() error { return r.transport.Run(serviceCtx) })
+	group.Go(func() error {
+		defer stopServices()
+		return r.node.Run(nodeCtx)
+	})
+	var services sync.WaitGroup
+	defer services.Wait()
+	services.Go(func() { r.tracker.Run(serviceCtx) })
+	services.Go(func() { r.reconciler.Serve(serviceCtx, r.config.SwitchListener) })
+	services.Go(func() { r.runMaintenance(serviceCtx) })
+	return group.Wait()
+}
+
+// Consensus returns the Raft node, for membership and status.
+func (r *Replica) Consensus() *consensus.Node { return r.node }
+
+// Transport returns the connection to the other replicas. Register handlers before Run.
+func (r *Replica) Transport() *transport.Transport { return r.transport }
+
+// CheckReady returns nil if the replica can serve a linearizable read.
+func (r *Replica) CheckReady(ctx context.Context) error { return r.node.WaitCurrent(ctx) }
+
+// Read calls read with a state that includes every change committed before the call. Commits wait
+// until read returns.
+func (r *Replica) Read(ctx context.Context, read func(*intent.State) error) (err error) {
+	if err = r.node.WaitCurrent(ctx); err == nil {
+		r.ReadLocal(func(state *intent.State) { err = read(state) })
+	}
+	return err
+}
+
+// ReadLocal is Read without a quorum, so the state may be stale.
+func (r *Replica) ReadLocal(read func(*intent.State)) {
+	r.mutex.RLock()
+	defer r.mutex.RUnlock()
+	read(r.state)
+}
+
+// Version returns the last version that this replica has applied.
+func (r *Replica) Version() uint64 {
+	r.mutex.RLock()
+	defer r.mutex.RUnlock()
+	return r.state.Version()
+}
+
+// WaitForVersion returns nil once this replica has applied version.
+func (r *Replica) WaitForVersion(ctx context.Context, version uint64) error {
+	for {
+		r.mutex.RLock()
+		current, changed := r.state.Version(), r.versionChanged
+		r.mutex.RUnlock()
+		if current >= version {
+			return nil
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// Commit returns the version of command once a majority has stored it and this replica has applied it.
+func (r *Replica) Commit(ctx context.Context, command intent.Command) (version uint64, err error) {
+	encoded, err := command.Encode()
+	if err != nil {
+		return 0, err
+	}
+	result, err := r.node.Propose(ctx, encoded)
+	if err != nil {
+		return 0, err
+	}
+	if rejection, isRejected := result.(error); isRejected {
+		return 0, rejection
+	}
+	return result.(uint64), nil
+}
+
+// DryRun validates command against the latest version and returns the hosts that it would affect.
+func (r *Replica) DryRun(ctx context.Context, command intent.Command) (affectedHosts []string, err error) {
+	if err := r.node.WaitCurrent(ctx); err != nil {
+		return nil, err
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.state.DryRun(&command)
+}
+
+// CaptureSnapshot returns this replica's state at its last applied version.
+func (r *Replica) CaptureSnapshot() *intent.Snapshot {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.state.Snapshot()
+}

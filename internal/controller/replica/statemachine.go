@@ -1,0 +1,137 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"norvale.example/fabric/internal/controller/compiler"
+	"norvale.example/fabric/internal/controller/consensus"
+	"norvale.example/fabric/internal/controller/intent"
+	"norvale.example/fabric/internal/controller/reconciler"
+)
+
+var (
+	errSnapshotInstalled = errors.New("the replica installed a snapshot")
+	errRestoreReleased   = errors.New("the restore was released")
+)
+
+// stateMachine implements consensus.StateMachine.
+type stateMachine struct{ *Replica }
+
+// Apply sets each entry's Result to a version or an error. It takes each lock once for the whole
+// batch, because under load every acquisition waits for other goroutines to be scheduled.
+func (m stateMachine) Apply(entries []consensus.Entry) {
+	commands := decodeCommands(entries)
+	changes := make([]reconciler.Change, 0, len(entries))
+	var lastPosition consensus.Position
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	wasHeld := m.state.IsRestoreHeld()
+	for i, command := range commands {
+		result, err := m.state.Apply(command)
+		if entries[i].Result = result.Version; err != nil {
+			entries[i].Result = err
+		} else if result.Change != nil {
+			m.checkRegistrations(result.Change.HostIDs)
+			changes, lastPosition = append(changes, m.compileChange(result.Change)), entries[i].Position
+		}
+	}
+	if len(changes) > 0 {
+		m.announceVersion(lastPosition)
+		m.reconciler.Publish(changes, m.witness)
+	}
+	if wasHeld && !m.state.IsRestoreHeld() {
+		m.reconciler.ResyncAll(errRestoreReleased)
+	}
+}
+
+func decodeCommands(entries []consensus.Entry) []*intent.Command {
+	commands := make([]*intent.Command, len(entries))
+	for i := range entries {
+		var err error
+		if commands[i], err = intent.DecodeCommand(entries[i].Command); err != nil {
+			// A later release wrote the command. Skipping it would make this replica diverge.
+			panic(fmt.Errorf("log entry %d needs a later release of this program: %w", entries[i].Index, err))
+		}
+	}
+	return commands
+}
+
+func (m stateMachine) checkRegistrations(hostIDs []uint64) {
+	for _, hostID := range hostIDs {
+		address := getTunnelAddress(m.state, hostID)
+		m.reconciler.CheckRegistration(hostID, address)
+		if !address.IsValid() {
+			m.tracker.RemoveHost(hostID)
+		}
+	}
+}
+
+func (m stateMachine) announceVersion(position consensus.Position) {
+	m.witness = m.witnesses.encodeWitness(position)
+	close(m.versionChanged)
+	m.versionChanged = make(chan struct{})
+}
+
+// compileChange requires that change produced the state's current version.
+func (m stateMachine) compileChange(change *intent.Change) reconciler.Change {
+	compiled := reconciler.Change{Version: change.Version}
+	for _, segment := range m.compiler.Compile(change) {
+		joined, left := segment.JoinedHostIDs, segment.LeftHostIDs
+		if len(left) > 0 {
+			compiled.AddUpdate(segment.Previous.EncodeRemoval(), slices.Values(left), len(left))
+		}
+		if len(joined) > 0 {
+			compiled.AddUpdate(segment.Current.EncodeAddition(), slices.Values(joined), len(joined))
+		}
+		if !segment.Named {
+			continue
+		}
+		compiled.AddUpdate(segment.Update, func(yield func(uint64) bool) {
+			for hostID := range m.state.SpanHosts(segment.NetworkID) {
+				if _, hasJoined := slices.BinarySearch(joined, hostID); !hasJoined && !yield(hostID) {
+					return
+				}
+			}
+		}, m.state.GetSpanSize(segment.NetworkID))
+	}
+	return compiled
+}
+
+func (m stateMachine) Snapshot() func(io.Writer) error { return m.CaptureSnapshot().Encode }
+
+func (m stateMachine) Restore(position consensus.Position, snapshot io.Reader) error {
+	state, err := intent.DecodeSnapshot(snapshot)
+	if err != nil {
+		return err
+	}
+	compiled := compiler.New(state)
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for host := range m.state.Hosts() {
+		if state.GetHostByID(host.ID) == nil {
+			m.tracker.RemoveHost(host.ID)
+		}
+	}
+	m.state, m.compiler = state, compiled
+	m.announceVersion(position)
+	m.reconciler.ResyncAll(errSnapshotInstalled)
+	m.tracker.TrackChange(state.Version(), listSegmentHolders(state))
+	return nil
+}
+
+// listSegmentHolders returns the hosts whose switch must hold, or may still hold, some segment.
+func listSegmentHolders(state *intent.State) (hostIDs []uint64) {
+	for _, departure := range state.ListDepartures() {
+		hostIDs = append(hostIDs, departure.HostID)
+	}
+	for host := range state.Hosts() {
+		for range state.HostNetworks(host.ID) {
+			hostIDs = append(hostIDs, host.ID)
+			break
+		}
+	}
+	return hostIDs
+}

@@ -1,0 +1,156 @@
+package replica
+
+import (
+	"context"
+	"fmt"
+	"net/netip"
+	"strings"
+	"sync"
+
+	"norvale.example/fabric/client"
+	"norvale.example/fabric/internal/controller/intent"
+	"norvale.example/fabric/internal/wire/flowtable"
+	"norvale.example/fabric/internal/wire/protocol"
+)
+
+// Trace reasons that no table produces.
+const (
+	reasonUnboundPort = "unbound_port"
+	reasonUnreachable = "host_unreachable"
+)
+
+// A tracedFlow is a packet and the part of the desired state that decides it.
+type tracedFlow struct {
+	flow     flowtable.Flow
+	hostID   uint64
+	version  uint64
+	segments []*flowtable.EntrySet
+}
+
+// Trace returns the verdict for the first packet of a connection, by the desired state and by the
+// tables installed at both ends. A tenant's actor sees no host, and no rule or port of another tenant.
+func (r *Replica) Trace(ctx context.Context, actor intent.Actor, tenant string, request client.TraceRequest) (trace client.Trace, err error) {
+	var traced tracedFlow
+	if traced.flow, err = parseFlow(request); err != nil {
+		return trace, err
+	}
+	err = r.Read(ctx, func(state *intent.State) error {
+		port, err := state.ResolvePort(actor, tenant, request.Port)
+		if err == nil {
+			r.attachSource(&traced, port)
+		}
+		return err
+	})
+	if err != nil {
+		return trace, err
+	}
+	if traced.hostID == 0 {
+		trace.Desired = client.TraceResult{Version: traced.version, Verdict: client.VerdictDrop, Reason: reasonUnboundPort}
+		return trace, nil
+	}
+	desired := flowtable.BuildTable(traced.hostID, traced.version, traced.segments...).Decide(&traced.flow)
+	trace.Desired = r.describeDecision(actor, traced.version, protocol.NewDecision(&desired))
+
+	var queries sync.WaitGroup
+	queries.Go(func() { trace.Source = r.traceInstalled(ctx, actor, traced.hostID, traced.flow) })
+	if trace.Desired.Ingress != nil {
+		flow, hostID := traced.flow, desired.Destination.Bindings[0].HostID
+		if hostID != traced.hostID {
+			flow.TunnelSource, flow.DestinationPortID = desired.Source.Bindings[0].TunnelAddress.Addr(), desired.Destination.PortID
+		}
+		trace.Destination = r.traceInstalled(ctx, actor, hostID, flow)
+	}
+	queries.Wait()
+	return trace, nil
+}
+
+func parseFlow(request client.TraceRequest) (flow flowtable.Flow, err error) {
+	flow = flowtable.Flow{
+		Protocol:   intent.GetProtocolNumber(strings.ToLower(request.Protocol)),
+		SourcePort: request.SourcePort, DestinationPort: request.DestinationPort,
+	}
+	if flow.Protocol == 0 {
+		return flow, newFieldError("protocol", request.Protocol, "tcp, udp or icmp")
+	}
+	if flow.DestinationIP, err = parseIPv4("destination_ip", request.DestinationIP); err == nil && request.SourceIP != "" {
+		flow.SourceIP, err = parseIPv4("source_ip", request.SourceIP)
+	}
+	return flow, err
+}
+
+func parseIPv4(field, value string) (netip.Addr, error) {
+	address, err := netip.ParseAddr(value)
+	if err != nil || !address.Is4() {
+		return address, newFieldError(field, value, "an IPv4 address")
+	}
+	return address, nil
+}
+
+func newFieldError(field, value, expected string) error {
+	return &intent.Error{Code: intent.CodeInvalid, OperationIndex: -1, Field: field, Message: fmt.Sprintf("%s=%.64q, expected %s", field, value, expected)}
+}
+
+// attachSource completes traced for the sending port. The caller holds r.mutex.
+func (r *Replica) attachSource(traced *tracedFlow, port *intent.Port) {
+	traced.flow.SourcePortID, traced.flow.SourceMAC = port.ID, port.MAC
+	if !traced.flow.SourceIP.IsValid() {
+		traced.flow.SourceIP = port.Addresses[0]
+	}
+	traced.hostID, traced.version = port.HostID, r.state.Version()
+	traced.segments = []*flowtable.EntrySet{r.compiler.GetSegment(port.NetworkID)}
+	for peerID := range r.state.PeerIDs(port.NetworkID) {
+		for _, cidr := range r.state.GetNetworkByID(peerID).CIDRs {
+			if cidr.Contains(traced.flow.DestinationIP) {
+				traced.segments = append(traced.segments, r.compiler.GetSegment(peerID))
+			}
+		}
+	}
+}
+
+func (r *Replica) traceInstalled(ctx context.Context, actor intent.Actor, hostID uint64, flow flowtable.Flow) *client.TraceResult {
+	result := client.TraceResult{Verdict: client.VerdictUnknown, Reason: reasonUnreachable}
+	if response, err := r.querySwitch(ctx, hostID, protocol.NewTraceRequest(&flow)); err == nil && response.Decision != nil {
+		result = r.describeDecision(actor, response.Version, response.Decision)
+	}
+	r.ReadLocal(func(state *intent.State) {
+		if host := state.GetHostByID(hostID); host != nil && actor.TenantID == 0 {
+			result.Host = host.Name
+		}
+	})
+	return &result
+}
+
+func (r *Replica) describeDecision(actor intent.Actor, version uint64, decision *protocol.Decision) client.TraceResult {
+	result := client.TraceResult{Version: version, Verdict: client.VerdictDeliver, Reason: decision.DropReason}
+	if decision.DropReason != "" {
+		result.Verdict = client.VerdictDrop
+	}
+	if decision.Egress == nil || decision.Ingress == nil {
+		return result
+	}
+	r.ReadLocal(func(state *intent.State) {
+		result.Egress = describeRule(decision.Egress, findVisibleTenant(state, actor, decision.Egress.NetworkId))
+		tenant := findVisibleTenant(state, actor, decision.Ingress.NetworkId)
+		result.Ingress = describeRule(decision.Ingress, tenant)
+		if port := state.GetPortByID(decision.DestinationPortId); port != nil && tenant != nil {
+			result.DestinationPort = tenant.Name + "/" + port.Name
+		}
+	})
+	return result
+}
+
+// findVisibleTenant returns the owner of a network, or nil if actor cannot read it.
+func findVisibleTenant(state *intent.State, actor intent.Actor, networkID uint64) *intent.Tenant {
+	network := state.GetNetworkByID(networkID)
+	if network == nil || actor.TenantID != 0 && actor.TenantID != network.TenantID {
+		return nil
+	}
+	return state.GetTenantByID(network.TenantID)
+}
+
+func describeRule(match *protocol.RuleMatch, visibleOwner *intent.Tenant) *client.TraceRule {
+	if visibleOwner == nil {
+		return &client.TraceRule{Action: match.Action, Hidden: true}
+	}
+	return &client.TraceRule{Action: match.Action, Rule: match.Name, Priority: int(match.Priority)}
+}

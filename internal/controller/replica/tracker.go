@@ -1,0 +1,129 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"norvale.example/fabric/internal/controller/consensus/transport"
+	"norvale.example/fabric/internal/controller/enforcement"
+	"norvale.example/fabric/internal/controller/intent"
+	"norvale.example/fabric/internal/wire/protocol"
+)
+
+const (
+	// quorumTimeout bounds the background proposals, and the confirmation of applied versions.
+	quorumTimeout          = time.Second
+	membershipPollInterval = 100 * time.Millisecond
+	pruneInterval          = 5 * time.Second
+)
+
+var errMembershipChanged = errors.New("the membership changed during the read")
+
+// reportTransport implements enforcement.Transport. A dropped message reconnects the peer, and
+// that triggers a complete report.
+type reportTransport struct{ peers *transport.Transport }
+
+func (t reportTransport) Send(replicaName string, payload []byte) {
+	t.peers.Send(replicaName, transport.KindEnforcement, payload)
+}
+
+func (t reportTransport) Broadcast(payload []byte) {
+	t.peers.Broadcast(transport.KindEnforcement, payload)
+}
+
+func newTracker(peers *transport.Transport, config Config) *enforcement.Tracker {
+	tracker := enforcement.NewTracker(reportTransport{peers}, config.Registerer)
+	peers.OnConnect(func(string) { tracker.ResendState() })
+	peers.OnDisconnect(tracker.SuspendReplica)
+	peers.HandleMessage(transport.KindEnforcement, func(replicaName string, payload []byte) {
+		if err := tracker.HandleReport(replicaName, payload); err != nil {
+			config.Logger.Warn("enforcement report ignored", "replica", replicaName, "error", err)
+		}
+	})
+	return tracker
+}
+
+func (r *Replica) runMaintenance(ctx context.Context) {
+	membershipTicks, pruneTicks := time.Tick(membershipPollInterval), time.Tick(pruneInterval)
+	var observed *enforcement.View
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-pruneTicks:
+			r.pruneSpans(ctx)
+		case <-membershipTicks:
+			if observed != nil && r.node.GetMembership().Index == observed.MembershipIndex {
+				continue
+			}
+			if view, err := r.readView(ctx); err == nil {
+				r.tracker.ObserveView(view)
+				observed = &view
+			}
+		}
+	}
+}
+
+func (r *Replica) readView(ctx context.Context) (view enforcement.View, err error) {
+	membership := r.node.GetMembership()
+	if err := r.node.WaitCurrent(ctx); err != nil {
+		return view, err
+	}
+	view.Version = r.Version()
+	if view.MembershipIndex = r.node.GetMembership().Index; view.MembershipIndex != membership.Index {
+		return view, errMembershipChanged
+	}
+	for _, member := range membership.Members {
+		if member.Voter {
+			view.Voters = append(view.Voters, r.getTrackerName(member.Name))
+		}
+	}
+	return view, nil
+}
+
+// appliedVersions holds, by host id, the applied versions that an API reply may contain.
+type appliedVersions map[uint64]uint64
+
+// getVersion returns nil if the version is unknown.
+func (v appliedVersions) getVersion(hostID uint64) *uint64 {
+	if version, isKnown := v[hostID]; isKnown {
+		return &version
+	}
+	return nil
+}
+
+// confirmVersions returns no version if the replica has no quorum.
+func (r *Replica) confirmVersions(ctx context.Context, hostIDs []uint64) appliedVersions {
+	if time.Since(r.node.GetConfirmedTime()) > protocol.StalenessLimit {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, quorumTimeout)
+	defer cancel()
+	view, err := r.readView(ctx)
+	if err != nil {
+		return nil
+	}
+	return r.tracker.ConfirmVersions(ctx, view, hostIDs)
+}
+
+// pruneSpans makes the leader commit which hosts have acknowledged the removal of their segments.
+func (r *Replica) pruneSpans(ctx context.Context) {
+	if r.node.GetStatus().Leader != r.transport.Name() {
+		return
+	}
+	prune := intent.Prune{LaggingHosts: map[uint64]uint64{}}
+	var departures []intent.Requirement
+	r.ReadLocal(func(state *intent.State) { prune.FloorVersion, departures = state.Version(), state.ListDepartures() })
+	for _, departure := range r.tracker.ListUnsatisfied(departures) {
+		prune.LaggingHosts[departure.HostID] = r.tracker.GetAppliedVersion(departure.HostID)
+	}
+	if len(prune.LaggingHosts) == len(departures) {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, quorumTimeout)
+	defer cancel()
+	if _, err := r.Commit(ctx, intent.Command{Prune: &prune}); err != nil {
+		r.config.Logger.Debug("span pruning failed", "error", err)
+	}
+}

@@ -1,0 +1,118 @@
+package checker
+
+import (
+	"slices"
+	"time"
+
+	"norvale.example/fabric/internal/lab/check/history"
+	"norvale.example/fabric/internal/lab/check/report"
+	"norvale.example/fabric/internal/lab/workload"
+)
+
+// checkCompleteness checks that the lab ran the workload, so that the other checks are not vacuous.
+func (c *checker) checkCompleteness() {
+	result := c.results[CheckCompleteness]
+	result.addChecked(len(c.Workload.Events))
+	for _, failure := range c.Failures {
+		result.addViolation("%s", failure.Message)
+	}
+	for _, applied := range c.Applied {
+		if highest := c.getHighestVersion(int(applied.Host), applied.At); applied.Version > highest && applied.Version <= c.log.proposed.getVersion(applied.At) {
+			result.addViolation("%s reported version %d at %v, although it could receive none above %d: a fault was ineffective",
+				c.getHostName(int(applied.Host)), applied.Version, applied.At, highest)
+		}
+	}
+	if len(c.Applied) == 0 {
+		result.markIncomplete("no switch reported a version")
+	}
+	if traffic := &c.Workload.Traffic; traffic.PacketsPerSecond > 0 && traffic.ActiveFlowCount > 0 && len(c.PortIdentities) > 1 && len(c.Injections) == 0 {
+		result.markIncomplete("no packet was injected")
+	}
+}
+
+// checkCriteria checks the workload's own criteria, except MaxPropagation.
+func (c *checker) checkCriteria(changes changeTimes) {
+	c.measureWriteOutages()
+	criteria, r, result := c.Workload.Criteria, c.report, c.results[CheckCriteria]
+	checkCriterion := func(isSet, isMet bool, name string, actual, limit any) {
+		if isSet {
+			result.addChecked(1)
+			if !isMet {
+				result.addViolation("%s is %v, and the workload's limit is %v", name, actual, limit)
+			}
+		}
+	}
+	checkDuration := func(name string, actual, limit workload.Milliseconds) {
+		checkCriterion(limit > 0, actual.Duration() <= c.scaleBound(limit.Duration())+c.ClockError, name, actual.Duration(), c.scaleBound(limit.Duration()))
+	}
+	checkMinimum := func(name string, actual, limit float64) {
+		checkCriterion(limit > 0, actual >= limit, name, actual, limit)
+	}
+
+	probeLossCount := 0
+	for _, counts := range r.ProbePacketCounts {
+		probeLossCount += countLosses(counts)
+	}
+	firstDeliveredCount := r.FirstPacketCounts[outcomeNames[outcomeDelivered]]
+	c.measurePhases(changes)
+
+	checkDuration("the write outage after a leader's death", r.MaxWriteOutage, criteria.MaxWriteOutage)
+	checkDuration("the write outage after a quorum's return", r.MaxQuorumRecovery, criteria.MaxQuorumRecovery)
+	checkDuration("the increase of the p99 latency during phases", r.PhaseLatencyIncrease, criteria.MaxPhaseLatencyIncrease)
+	checkCriterion(criteria.NoFailedChanges, r.FailedChangeCount == 0, "the number of failed changes", r.FailedChangeCount, 0)
+	checkCriterion(criteria.NoProbeLoss, probeLossCount == 0, "the number of lost probe packets", probeLossCount, 0)
+	checkCriterion(criteria.MaxPhaseMessageRatio > 0, r.PhaseMessageRatio > 0 && r.PhaseMessageRatio <= criteria.MaxPhaseMessageRatio,
+		"the ratio of the message rates during and outside phases", r.PhaseMessageRatio, criteria.MaxPhaseMessageRatio)
+	checkMinimum("the number of established probe flows", float64(r.EstablishedFlowCount), float64(criteria.MinEstablishedFlowCount))
+	checkMinimum("the number of writes sent to a minority", float64(c.results[CheckMinorityRefusal].checkedCount.Load()), float64(criteria.MinMinorityAttemptCount))
+	checkMinimum("the delivered share of allowed first packets",
+		float64(firstDeliveredCount)/float64(max(firstDeliveredCount+countLosses(r.FirstPacketCounts), 1)), criteria.MinFirstPacketDeliveryShare)
+}
+
+// countLosses returns the number of allowed packets that were lost although both switches were forwarding.
+func countLosses(counts map[string]int) int {
+	return counts[outcomeNames[outcomeLost]] + counts[outcomeNames[outcomeLostToOverflow]]
+}
+
+func (c *checker) measureWriteOutages() {
+	for _, o := range slices.Concat(c.replicas.outages...) {
+		if o.Condition == history.ConditionDown && o.WasLeader && !slices.ContainsFunc(c.replicas.certainLosses, o.possible.Overlaps) {
+			delay := o.End - o.Start + c.getCommitDelay(o.End)
+			c.report.MaxWriteOutage = max(c.report.MaxWriteOutage, workload.ToMilliseconds(delay))
+		}
+	}
+	for _, loss := range c.replicas.certainLosses {
+		// Nothing commits without a quorum, so the first version saved after it returns is a new one.
+		if saved := c.log.saved.getTime(c.log.saved.getVersion(loss.End) + 1); saved != never {
+			delay := min(saved-loss.End, c.getCommitDelay(loss.End))
+			c.report.MaxQuorumRecovery = max(c.report.MaxQuorumRecovery, workload.ToMilliseconds(delay))
+		}
+	}
+}
+
+// measurePhases compares the replicas' message rate and the p99 latency during traffic phases with
+// those of the rest of the run.
+func (c *checker) measurePhases(changes changeTimes) {
+	var phases []history.Interval
+	for _, phase := range c.Workload.Traffic.Phases {
+		phases = append(phases, history.Interval{Start: phase.Start.Duration(), End: phase.End.Duration()})
+	}
+	latencies, messageCounts, seconds := map[bool][]time.Duration{}, map[bool]float64{}, map[bool]float64{}
+	for _, change := range changes {
+		inPhase := slices.ContainsFunc(phases, change.Overlaps)
+		latencies[inPhase] = append(latencies[inPhase], change.End-change.Start)
+	}
+	for _, counters := range c.Counters {
+		if counters.End > 0 && counters.End <= c.Workload.Traffic.Duration.Duration() {
+			inPhase := slices.ContainsFunc(phases, counters.Overlaps)
+			messageCounts[inPhase] += float64(counters.SwitchMessageCount)
+			seconds[inPhase] += (counters.End - counters.Start).Seconds()
+		}
+	}
+	if len(latencies) == 2 {
+		c.report.PhaseLatencyIncrease = report.NewDistribution(latencies[true]).P99 - report.NewDistribution(latencies[false]).P99
+	}
+	if seconds[true] > 0 && messageCounts[false] > 0 {
+		c.report.PhaseMessageRatio = messageCounts[true] / seconds[true] * seconds[false] / messageCounts[false]
+	}
+}

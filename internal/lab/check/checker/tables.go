@@ -1,0 +1,56 @@
+package checker
+
+import (
+	"slices"
+
+	"norvale.example/fabric/internal/lab/check/history"
+	"norvale.example/fabric/internal/lab/check/model"
+)
+
+// checkFinalTables checks that the table of each reachable switch equals a compilation of the final
+// state from scratch.
+func (c *checker) checkFinalTables() {
+	expected := make([][]history.SegmentSummary, len(c.hosts))
+	for _, network := range c.log.ListNetworks(model.Latest) {
+		summary := c.log.BuildSegment(model.Latest, network).Summarize()
+		for _, host := range network.ListSpan(model.Latest) {
+			expected[host] = append(expected[host], summary)
+		}
+	}
+	tables := make([]*history.Table, len(c.hosts))
+	for index := range c.Tables {
+		tables[c.Tables[index].Host] = &c.Tables[index]
+	}
+
+	result := c.results[CheckFinalTables]
+	for host, table := range tables {
+		switch {
+		case c.hosts[host].getUnreachableTime(c.Manifest.End) != never:
+		case table == nil:
+			result.markIncomplete("the table of %s was not recorded", c.getHostName(host))
+		case table.Error != "":
+			result.markIncomplete("the table of %s could not be read: %s", c.getHostName(host), table.Error)
+		default:
+			result.addChecked(1)
+			for _, segment := range table.Segments {
+				c.report.InstalledEntryCount += segment.EntryCount
+			}
+			missing, leftover := subtractSegments(expected[host], table.Segments), subtractSegments(table.Segments, expected[host])
+			if len(missing)+len(leftover) > 0 {
+				result.addViolation("%s at version %d lacks the segments %+v and holds the unexpected segments %+v", c.getHostName(host), table.Version, missing, leftover)
+			}
+		}
+	}
+}
+
+// subtractSegments returns the multiset difference of a and b.
+func subtractSegments(a, b []history.SegmentSummary) []history.SegmentSummary {
+	counts := map[history.SegmentSummary]int{}
+	for _, segment := range b {
+		counts[segment]++
+	}
+	return slices.DeleteFunc(slices.Clone(a), func(segment history.SegmentSummary) bool {
+		counts[segment]--
+		return counts[segment] >= 0
+	})
+}

@@ -1,0 +1,65 @@
+// Package injection causes the faults that act on a node's files: damaged disks, and the control
+// files that only programs built with the tag "faultinject" read.
+package injection
+
+import (
+	"debug/buildinfo"
+	"fmt"
+	"os"
+	"path/filepath"
+	"runtime/debug"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/google/renameio/v2"
+
+	"norvale.example/fabric/internal/lab/workload"
+	"norvale.example/fabric/internal/platform/faultinject"
+)
+
+// Paths within a node's directory.
+const (
+	clockOffsetFile   = "clock-offset"
+	diskCopyDirectory = "disk-copy"
+)
+
+// GetEnvironment returns the variables that name a node's control files.
+func GetEnvironment(nodeDirectory string) []string {
+	return []string{"FABRIC_CLOCK_OFFSET_FILE=" + filepath.Join(nodeDirectory, clockOffsetFile), faultinject.DirectoryVariable + "=" + nodeDirectory}
+}
+
+// CheckPrograms returns an error if one of events needs a build tag that the daemons lack.
+func CheckPrograms(programDirectory string, events []workload.Event) error {
+	hookedTypes := []string{workload.EventHostClockJump, workload.EventReplicaClockJump, workload.EventHostStopReading}
+	index := slices.IndexFunc(events, func(event workload.Event) bool {
+		return slices.Contains(hookedTypes, event.Type) || isPowerLoss(event.Disk)
+	})
+	if index < 0 {
+		return nil
+	}
+	for _, program := range []string{"fabric-controller", "fabric-switch"} {
+		build, err := buildinfo.ReadFile(filepath.Join(programDirectory, program))
+		if err != nil {
+			return err
+		}
+		if !slices.ContainsFunc(build.Settings, func(s debug.BuildSetting) bool { return s.Key == "-tags" && strings.Contains(s.Value, "faultinject") }) {
+			return fmt.Errorf("event %d (%s) needs %s built with -tags faultinject", index+1, events[index].Type, program)
+		}
+	}
+	return nil
+}
+
+// SetClockOffset sets the difference between a node's wall clock and real time.
+func SetClockOffset(nodeDirectory string, offset time.Duration) error {
+	return renameio.WriteFile(filepath.Join(nodeDirectory, clockOffsetFile), []byte(offset.String()), 0o644)
+}
+
+// SetReading starts or stops a switch's reading of its controller streams.
+func SetReading(nodeDirectory string, isReading bool) error {
+	path := filepath.Join(nodeDirectory, faultinject.StopReadingFile)
+	if isReading {
+		return os.RemoveAll(path)
+	}
+	return os.WriteFile(path, nil, 0o644)
+}

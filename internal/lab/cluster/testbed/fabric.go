@@ -1,0 +1,148 @@
+package testbed
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/cenkalti/backoff/v5"
+
+	"norvale.example/fabric/client"
+	"norvale.example/fabric/internal/lab/cluster/process"
+	"norvale.example/fabric/internal/wire/pki"
+)
+
+const retryInterval = 20 * time.Millisecond
+
+// FabricConfig configures StartFabric.
+type FabricConfig struct {
+	// ProgramDirectory contains fabric-controller and fabric-switch.
+	ProgramDirectory string
+	// The prefixes precede the command lines, for example to set the CPU affinity.
+	ControllerPrefix []string
+	SwitchPrefixes   [2][]string
+	SwitchArguments  []string
+}
+
+// A Fabric is one controller replica on the first host, and a switch with TAP ports on each host.
+type Fabric struct {
+	Client   *client.Client
+	Switches [2]*process.Process
+	testbed  *Testbed
+	config   FabricConfig
+}
+
+// StartFabric initializes a cluster and enrolls both hosts with the commands that an operator uses.
+func (b *Testbed) StartFabric(ctx context.Context, config FabricConfig) (*Fabric, error) {
+	f := &Fabric{testbed: b, config: config}
+	if err := f.startController(ctx); err != nil {
+		return nil, err
+	}
+	for index, host := range b.Hosts {
+		if err := f.enrollHost(ctx, host); err != nil {
+			return nil, err
+		}
+		if err := f.StartSwitch(index); err != nil {
+			return nil, err
+		}
+	}
+	return f, nil
+}
+
+func (f *Fabric) startController(ctx context.Context) error {
+	host, program, directory := f.testbed.Hosts[0], filepath.Join(f.config.ProgramDirectory, "fabric-controller"), f.getPath("controller")
+	if _, err := host.Run(program, "init", "--data-directory", directory, "--name", "controller", "--address", host.IP); err != nil {
+		return err
+	}
+	command := slices.Concat(f.config.ControllerPrefix, []string{program, "run", "--data-directory", directory})
+	if _, err := f.testbed.StartProcess(host.Namespace, "controller", command...); err != nil {
+		return err
+	}
+	token, err := client.ReadTokenFile(filepath.Join(directory, "admin-token"))
+	if err != nil {
+		return err
+	}
+	credentials, err := pki.LoadCredentials(directory)
+	if err != nil {
+		return err
+	}
+	transport := &http.Transport{DialContext: host.Dial, TLSClientConfig: &tls.Config{RootCAs: credentials.NewClientConfig().RootCAs}, ForceAttemptHTTP2: true}
+	f.Client, err = client.New(client.Config{
+		URLs: []string{f.getURL()}, Token: token, Transport: transport, RetryTimeout: commandTimeout,
+	})
+	if err != nil {
+		return err
+	}
+	return Retry(ctx, func() error { return f.Client.CheckReady(ctx) })
+}
+
+func (f *Fabric) enrollHost(ctx context.Context, host *Host) error {
+	token, err := f.Client.CreateToken(ctx, client.Token{Name: host.Name, Role: client.RoleJoin, Host: host.Name, ExpiresAt: time.Now().Add(time.Hour)})
+	if err != nil {
+		return err
+	}
+	tokenFile := f.getPath(host.Name + "-token")
+	if err := os.WriteFile(tokenFile, []byte(token), 0o600); err != nil {
+		return err
+	}
+	_, err = host.Run(filepath.Join(f.config.ProgramDirectory, "fabric-switch"), "enroll", "--name", host.Name, "--tunnel-address", host.IP,
+		"--url", f.getURL(), "--ca-file", f.getPath("controller/ca.pem"), "--token-file", tokenFile, "--timeout", commandTimeout.String(),
+		"--credentials-directory", f.getPath(host.Name+"-credentials"))
+	return err
+}
+
+// StartSwitch starts the switch of a host, with the state of its previous process.
+func (f *Fabric) StartSwitch(hostIndex int) (err error) {
+	host := f.testbed.Hosts[hostIndex]
+	f.Switches[hostIndex], err = f.testbed.StartProcess(host.Namespace, host.Name, slices.Concat(f.config.SwitchPrefixes[hostIndex], []string{
+		filepath.Join(f.config.ProgramDirectory, "fabric-switch"), "run", "--tap",
+		"--credentials-directory", f.getPath(host.Name + "-credentials"), "--state-directory", f.getPath(host.Name + "-state"),
+	}, f.config.SwitchArguments)...)
+	return err
+}
+
+// Enforce commits operations and waits until every affected switch forwards by them.
+func (f *Fabric) Enforce(ctx context.Context, operations ...client.Operation) error {
+	version, err := f.Client.Commit(ctx, operations...)
+	if err != nil {
+		return err
+	}
+	return Retry(ctx, func() error {
+		enforcement, err := f.Client.GetEnforcement(ctx, version, client.EnforcementOptions{Wait: time.Second})
+		if err == nil && !enforcement.Enforced {
+			return fmt.Errorf("version %d is pending on %+v", version, enforcement.Pending)
+		}
+		return err
+	})
+}
+
+// AttachGuest waits for the TAP device of port, and gives guest a GuestDevice on top of it.
+func (h *Host) AttachGuest(ctx context.Context, guest *Namespace, port client.Port) error {
+	if err := Retry(ctx, func() error { return h.RunScript("ip link show dev fp%x up | grep -q .", port.ID) }); err != nil {
+		return err
+	}
+	err := h.RunScript("ip link add link fp%x name %s address %s netns %s type macvlan mode private", port.ID, GuestDevice, port.MAC, guest.GetPath())
+	if err != nil {
+		return err
+	}
+	return guest.RunScript("ip link set %s up", GuestDevice)
+}
+
+// Retry calls operation until it succeeds, for at most one minute.
+func Retry(ctx context.Context, operation func() error) error {
+	_, err := backoff.Retry(ctx, func() (any, error) { return nil, operation() },
+		backoff.WithBackOff(backoff.NewConstantBackOff(retryInterval)), backoff.WithMaxElapsedTime(commandTimeout))
+	return err
+}
+
+func (f *Fabric) getPath(name string) string { return filepath.Join(f.testbed.Directory, name) }
+
+func (f *Fabric) getURL() string {
+	return "https://" + net.JoinHostPort(f.testbed.Hosts[0].IP, "7443")
+}

@@ -1,0 +1,216 @@
+// Package changes is the lab's API client. It loads the topology, replays the changes open loop,
+// queries the API about them, and records every call with its result. It judges nothing.
+package changes
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"norvale.example/fabric/client"
+	"norvale.example/fabric/internal/lab/check/history"
+	"norvale.example/fabric/internal/lab/cluster"
+	"norvale.example/fabric/internal/lab/cluster/clock"
+	"norvale.example/fabric/internal/lab/cluster/topiclog"
+	"norvale.example/fabric/internal/lab/run/plan"
+)
+
+const (
+	operationsPerLoadTransaction = 2000
+	// maxConcurrentReads bounds the bulk reads before and after the measured period.
+	maxConcurrentReads = 24
+)
+
+// Config describes a Driver.
+type Config struct {
+	Plan    *plan.Plan
+	Cluster *cluster.Cluster
+	Writer  *history.Writer
+	// TopicLog receives the port identities; see ReceiveIdentities.
+	TopicLog *topiclog.Log
+	// TimeBoundFactor multiplies the request timeouts.
+	TimeBoundFactor float64
+}
+
+// A Driver makes all recorded API calls of a run. It runs on shard 0.
+type Driver struct {
+	config      Config
+	transport   *http.Transport
+	replicas    *replicaPool
+	hostIndexes map[string]int
+	// steps is parallel to Plan.Steps.
+	steps []stepState
+
+	finishedCount, identityBatchCount atomic.Int64
+	versionMutex                      sync.Mutex
+	lastVersion                       uint64
+}
+
+type stepState struct {
+	// hasResult is closed when the transaction is committed or rejected, and isIdentified when the
+	// ports that it created have been read.
+	hasResult, isIdentified chan struct{}
+}
+
+// NewDriver returns a Driver that the caller must close.
+func NewDriver(config Config) (*Driver, error) {
+	transport, err := newTransport(config.Cluster.CAFile)
+	if err != nil {
+		return nil, err
+	}
+	replicas, err := newReplicaPool(config.Cluster, transport)
+	if err != nil {
+		return nil, err
+	}
+	driver := &Driver{config: config, transport: transport, replicas: replicas, hostIndexes: config.Plan.Workload.Topology.IndexHosts()}
+	for range config.Plan.Steps {
+		driver.steps = append(driver.steps, stepState{hasResult: make(chan struct{}), isIdentified: make(chan struct{})})
+	}
+	return driver, nil
+}
+
+// Close ends the health checks and closes the connections.
+func (driver *Driver) Close() error {
+	driver.replicas.stopHealthChecks()
+	driver.transport.CloseIdleConnections()
+	return nil
+}
+
+// GetLastVersion returns the highest version that a transaction has returned.
+func (driver *Driver) GetLastVersion() uint64 {
+	driver.versionMutex.Lock()
+	defer driver.versionMutex.Unlock()
+	return driver.lastVersion
+}
+
+// GetFinishedCount returns the number of changes that have a result.
+func (driver *Driver) GetFinishedCount() int { return int(driver.finishedCount.Load()) }
+
+// LoadTopology commits the topology and reads the identities of its ports.
+func (driver *Driver) LoadTopology(ctx context.Context) error {
+	creationVersions := map[portName]uint64{}
+	for operations := range slices.Chunk(driver.config.Plan.Workload.Topology.ListOperations(), operationsPerLoadTransaction) {
+		version, err := driver.commitRequired(ctx, history.NoEvent, operations)
+		if err != nil {
+			return fmt.Errorf("load topology: %w", err)
+		}
+		for _, operation := range operations {
+			if operation.Type == client.OperationPortCreate {
+				creationVersions[portName{operation.Tenant, operation.Port.Name}] = version
+			}
+		}
+	}
+	return driver.identifyTopology(ctx, creationVersions)
+}
+
+// CommitHostOperation commits the operation of a fault event after all changes that precede the event.
+func (driver *Driver) CommitHostOperation(ctx context.Context, eventIndex int, operation client.Operation) error {
+	p := driver.config.Plan
+	for index := range p.CountSteps(p.Workload.Events[eventIndex].At.Duration()) {
+		if err := waitForClose(ctx, driver.steps[index].hasResult); err != nil {
+			return err
+		}
+	}
+	_, err := driver.commitRequired(ctx, eventIndex, []client.Operation{operation})
+	return err
+}
+
+// ReplayChanges sends each change at its time after origin, or as soon afterwards as its
+// predecessors have a result. It returns when all have one. findReplica resolves Event.Replica.
+func (driver *Driver) ReplayChanges(ctx context.Context, origin time.Duration, findReplica func(ctx context.Context, eventIndex int) (int, bool)) error {
+	timer, err := clock.NewPreciseTimer()
+	if err != nil {
+		return err
+	}
+	defer timer.Close()
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error {
+		sampler := newSampler()
+		for index := range driver.config.Plan.Steps {
+			step := &driver.config.Plan.Steps[index]
+			if err := timer.SleepUntil(ctx, origin+step.At); err != nil {
+				return err
+			}
+			queries := sampler.selectQueries(step.At)
+			group.Go(func() error { return driver.runStep(ctx, index, queries, findReplica) })
+		}
+		return nil
+	})
+	return group.Wait()
+}
+
+func (driver *Driver) runStep(ctx context.Context, index int, queries querySet, findReplica func(context.Context, int) (int, bool)) error {
+	step, state := &driver.config.Plan.Steps[index], driver.steps[index]
+	event := &driver.config.Plan.Workload.Events[step.EventIndex]
+	if err := driver.waitForPredecessors(ctx, step); err != nil {
+		return err
+	}
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	if queries.readsConcurrently {
+		calls.Go(func() { driver.readFirstKey(ctx, step, driver.replicas.selectReplica(noReplica)) })
+	}
+	replica := driver.replicas.selectReplica(noReplica)
+	if event.Replica != "" {
+		if selected, ok := findReplica(ctx, step.EventIndex); ok {
+			replica = selected
+		}
+	}
+
+	tx := newTransaction(step.EventIndex, event.ListOperations())
+	defer driver.config.Writer.AddRecord(history.Record{Transaction: &tx.Transaction})
+	result, err := driver.commitTransaction(ctx, tx, replica)
+	if err != nil {
+		return fmt.Errorf("event %d (%s): %w", step.EventIndex+1, event.Type, err)
+	}
+	close(state.hasResult)
+	defer close(state.isIdentified)
+	driver.finishedCount.Add(1)
+	if result.Outcome != history.OutcomeCommitted {
+		return nil
+	}
+	driver.startQueries(ctx, &calls, queries, step, tx)
+	return driver.identifyPorts(ctx, step.CreatedPorts, result.Version)
+}
+
+// waitForPredecessors also delays the deletion of a port until its id has been read.
+func (driver *Driver) waitForPredecessors(ctx context.Context, step *plan.Step) error {
+	for _, index := range step.Predecessors {
+		if err := waitForClose(ctx, driver.steps[index].hasResult); err != nil {
+			return err
+		}
+	}
+	for _, placement := range step.Placements {
+		if placement.Host == plan.NoHost && placement.Port.CreatorIndex >= 0 {
+			if err := waitForClose(ctx, driver.steps[placement.Port.CreatorIndex].isIdentified); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func waitForClose(ctx context.Context, channel <-chan struct{}) error {
+	select {
+	case <-channel:
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
+
+// readConcurrently calls read for each index below count and returns the first error.
+func readConcurrently(ctx context.Context, count int, read func(ctx context.Context, index int) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxConcurrentReads)
+	for index := range count {
+		group.Go(func() error { return read(ctx, index) })
+	}
+	return group.Wait()
+}

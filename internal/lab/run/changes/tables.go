@@ -1,0 +1,160 @@
+package changes
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"net"
+	"net/http"
+	"net/netip"
+	"net/url"
+	"strconv"
+	"time"
+
+	"github.com/cenkalti/backoff/v5"
+	"github.com/go-json-experiment/json"
+
+	"norvale.example/fabric/client"
+	"norvale.example/fabric/internal/lab/check/history"
+	"norvale.example/fabric/internal/lab/check/model"
+	"norvale.example/fabric/internal/lab/cluster"
+)
+
+const tableRetryTimeout = 5 * time.Second
+
+// tableDump is client.HostTable with typed values, which decode several times faster.
+type tableDump struct {
+	Version uint64 `json:"version"`
+	Entries []struct {
+		NetworkID uint64     `json:"network_id"`
+		Kind      string     `json:"kind"`
+		Value     entryValue `json:"value"`
+	} `json:"entries"`
+}
+
+// entryValue has the fields of every kind of entry.
+type entryValue struct {
+	ID    uint64         `json:"id"`
+	CIDRs []netip.Prefix `json:"cidrs"`
+
+	MAC       string       `json:"mac"`
+	Addresses []netip.Addr `json:"addresses"`
+	Groups    []string     `json:"groups"`
+	Bindings  []struct {
+		hostAddress
+		Fenced bool `json:"fenced"`
+	} `json:"bindings"`
+
+	Name        string `json:"name"`
+	Direction   string `json:"direction"`
+	Priority    int    `json:"priority"`
+	Action      string `json:"action"`
+	TargetGroup string `json:"target_group"`
+	RemoteGroup string `json:"remote_group"`
+	RemoteCIDR  string `json:"remote_cidr"`
+	Protocol    uint8  `json:"protocol"`
+	PortMin     *int   `json:"port_min"`
+	PortMax     *int   `json:"port_max"`
+}
+
+type hostAddress struct {
+	HostID        uint64         `json:"host_id"`
+	TunnelAddress netip.AddrPort `json:"tunnel_address"`
+}
+
+// RecordTables records the installed table of each of switches, or why it could not be read.
+func (driver *Driver) RecordTables(ctx context.Context, switches []*cluster.Switch) error {
+	hostIndexes := map[hostAddress]int{}
+	for _, s := range driver.config.Cluster.Switches {
+		hostIndexes[hostAddress{s.HostID, s.TunnelAddress}] = s.Index
+	}
+	return readConcurrently(ctx, len(switches), func(ctx context.Context, index int) error {
+		dump, err := backoff.Retry(ctx, func() (tableDump, error) { return driver.readTable(ctx, switches[index].Name) },
+			backoff.WithMaxElapsedTime(time.Duration(float64(tableRetryTimeout)*driver.config.TimeBoundFactor)))
+		table := history.Table{Host: switches[index].Index, Version: dump.Version, Segments: dump.summarizeSegments(hostIndexes)}
+		if err != nil {
+			table.Error = err.Error()
+		}
+		driver.config.Writer.AddRecord(history.Record{Table: &table})
+		return context.Cause(ctx)
+	})
+}
+
+func (driver *Driver) readTable(ctx context.Context, host string) (dump tableDump, err error) {
+	replica := driver.config.Cluster.Replicas[driver.replicas.selectReplica(noReplica)]
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, replica.URL+"/v1/hosts/"+url.PathEscape(host)+"/table", nil)
+	if err != nil {
+		return dump, err
+	}
+	request.Header.Set("Authorization", "Bearer "+driver.config.Cluster.Token)
+	response, err := driver.transport.RoundTrip(request)
+	if err != nil {
+		return dump, err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		return dump, fmt.Errorf("GET %s: %s", request.URL, response.Status)
+	}
+	err = json.UnmarshalRead(response.Body, &dump)
+	return dump, err
+}
+
+func (dump *tableDump) summarizeSegments(hostIndexes map[hostAddress]int) []history.SegmentSummary {
+	segments := map[uint64]*model.Segment{}
+	for index := range dump.Entries {
+		entry := &dump.Entries[index]
+		if segments[entry.NetworkID] == nil {
+			segments[entry.NetworkID] = &model.Segment{}
+		}
+		switch segment, value := segments[entry.NetworkID], &entry.Value; entry.Kind {
+		case "network":
+			segment.CIDR = cmp.Or(value.CIDRs...)
+		case "peer":
+			segment.PeerCIDRs = append(segment.PeerCIDRs, value.CIDRs...)
+		case "port":
+			segment.Ports = append(segment.Ports, value.convertPort(hostIndexes))
+		case "rule":
+			segment.Rules = append(segment.Rules, value.convertRule())
+		}
+	}
+	var summaries []history.SegmentSummary
+	for _, segment := range segments {
+		summaries = append(summaries, segment.Summarize())
+	}
+	return summaries
+}
+
+// convertPort gives the port an invalid host unless it has one address, and one binding with a
+// host's current tunnel address.
+func (value *entryValue) convertPort(hostIndexes map[hostAddress]int) model.SegmentPort {
+	port := model.SegmentPort{ID: value.ID, IP: cmp.Or(value.Addresses...), Host: -1, Groups: value.Groups}
+	if mac, err := net.ParseMAC(value.MAC); err == nil {
+		copy(port.MAC[:], mac)
+	}
+	if len(value.Bindings) == 1 && len(value.Addresses) == 1 {
+		if host, exists := hostIndexes[value.Bindings[0].hostAddress]; exists {
+			port.Host, port.Fenced = host, value.Bindings[0].Fenced
+		}
+	}
+	return port
+}
+
+func (value *entryValue) convertRule() client.Rule {
+	return client.Rule{
+		Name: value.Name, Direction: value.Direction, Priority: value.Priority, Action: value.Action,
+		TargetGroup: value.TargetGroup, RemoteGroup: value.RemoteGroup, RemoteCIDR: value.RemoteCIDR,
+		Protocol: getProtocolName(value.Protocol), PortMin: value.PortMin, PortMax: value.PortMax,
+	}
+}
+
+func getProtocolName(protocol uint8) string {
+	if protocol == 0 {
+		return ""
+	}
+	for name, number := range model.ProtocolNumbers {
+		if number == protocol {
+			return name
+		}
+	}
+	return strconv.Itoa(int(protocol))
+}

@@ -1,0 +1,153 @@
+package runner
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"github.com/prometheus/common/expfmt"
+	prometheusmodel "github.com/prometheus/common/model"
+
+	"norvale.example/fabric/internal/lab/check/history"
+	"norvale.example/fabric/internal/lab/cluster"
+	"norvale.example/fabric/internal/lab/cluster/clock"
+)
+
+// monitorReplicas samples the metrics of the local replicas, and profiles them on request.
+func (r *run) monitorReplicas(ctx context.Context) {
+	r.metrics = map[*cluster.Node]*metricsMonitor{}
+	for _, replica := range r.cluster.Replicas {
+		if !replica.IsLocal {
+			continue
+		}
+		r.metrics[replica.Node] = &metricsMonitor{replica: replica, writer: r.writer}
+		r.startTask(ctx, r.metrics[replica.Node].sampleUntilCanceled)
+		if r.config.ProfileReplicas {
+			r.startTask(ctx, func(ctx context.Context) error { return r.saveProfile(ctx, replica) })
+		}
+	}
+}
+
+// A metricsMonitor records the increases of one replica's counters. It is safe for concurrent use.
+type metricsMonitor struct {
+	replica *cluster.Replica
+	writer  *history.Writer
+
+	mutex               sync.Mutex
+	previous            counterSample
+	firstPage, lastPage []byte
+}
+
+// sampleUntilCanceled finally saves the replica's first and last metrics page.
+func (monitor *metricsMonitor) sampleUntilCanceled(ctx context.Context) error {
+	for err := error(nil); err == nil; err = clock.Sleep(ctx, sampleInterval) {
+		if err := monitor.takeSample(ctx); err != nil {
+			return err
+		}
+	}
+	monitor.mutex.Lock()
+	defer monitor.mutex.Unlock()
+	return errors.Join(
+		os.WriteFile(filepath.Join(monitor.replica.Directory, "metrics-before.txt"), monitor.firstPage, 0o644),
+		os.WriteFile(filepath.Join(monitor.replica.Directory, "metrics-after.txt"), monitor.lastPage, 0o644))
+}
+
+// takeSample records nothing if the replica does not answer, as when it is down or paused.
+func (monitor *metricsMonitor) takeSample(ctx context.Context) error {
+	replica := monitor.replica
+	pid, start := replica.GetPID(), clock.Now()
+	page, err := readMonitoringPage(ctx, replica, "/metrics")
+	monitor.mutex.Lock()
+	defer monitor.mutex.Unlock()
+	if overlapsPrevious := start < monitor.previous.time; err != nil || overlapsPrevious || replica.GetPID() != pid {
+		return nil
+	}
+	current, err := parseCounters(page, pid)
+	if err != nil {
+		return fmt.Errorf("metrics of %s: %w", replica.Name, err)
+	}
+	if monitor.firstPage == nil {
+		monitor.firstPage = page
+	} else {
+		monitor.writer.AddRecord(history.Record{Counters: current.subtractSample(monitor.previous, replica.Index)})
+	}
+	monitor.previous, monitor.lastPage = current, page
+	return nil
+}
+
+type counterSample struct {
+	time                                            time.Duration
+	pid                                             int
+	messageCount, resyncEntryCount, resyncByteCount uint64
+}
+
+func parseCounters(page []byte, pid int) (counterSample, error) {
+	parser := expfmt.NewTextParser(prometheusmodel.UTF8Validation)
+	families, err := parser.TextToMetricFamilies(bytes.NewReader(page))
+	sumMetrics := func(names ...string) (sum uint64) {
+		for _, name := range names {
+			if families[name] == nil {
+				err = cmp.Or(err, fmt.Errorf("%s is missing", name))
+			}
+			for _, metric := range families[name].GetMetric() {
+				sum += uint64(metric.GetCounter().GetValue() + metric.GetGauge().GetValue())
+			}
+		}
+		return sum
+	}
+	sample := counterSample{
+		time:             clock.Now(),
+		pid:              pid,
+		messageCount:     sumMetrics("fabric_reconciler_sent_messages_total", "fabric_reconciler_received_messages_total"),
+		resyncEntryCount: sumMetrics("fabric_reconciler_resync_entries_total"),
+		resyncByteCount:  sumMetrics("fabric_reconciler_resync_sent_bytes_total"),
+	}
+	return sample, err
+}
+
+func (s counterSample) subtractSample(previous counterSample, replicaIndex int) *history.Counters {
+	if s.pid != previous.pid {
+		previous = counterSample{time: previous.time}
+	}
+	return &history.Counters{
+		Interval: history.Interval{Start: previous.time, End: s.time}, Replica: replicaIndex,
+		SwitchMessageCount: s.messageCount - previous.messageCount,
+		ResyncEntryCount:   s.resyncEntryCount - previous.resyncEntryCount,
+		ResyncByteCount:    s.resyncByteCount - previous.resyncByteCount,
+	}
+}
+
+func (r *run) saveProfile(ctx context.Context, replica *cluster.Replica) error {
+	seconds := max(1, int(r.workload.Traffic.Duration.Duration().Seconds()))
+	profile, err := readMonitoringPage(ctx, replica, fmt.Sprintf("/debug/pprof/profile?seconds=%d", seconds))
+	if err != nil {
+		r.printProgress("no CPU profile of %s: %v", replica.Name, err)
+		return nil
+	}
+	return os.WriteFile(filepath.Join(r.config.OutputDirectory, replica.Name+".pprof"), profile, 0o644)
+}
+
+func readMonitoringPage(ctx context.Context, replica *cluster.Replica, path string) ([]byte, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+replica.MonitoringAddress.String()+path, nil)
+	if err != nil {
+		return nil, err
+	}
+	request.Header.Set("Accept-Encoding", "identity")
+	response, err := http.DefaultClient.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		return nil, fmt.Errorf("GET %s: %s", request.URL, response.Status)
+	}
+	return io.ReadAll(response.Body)
+}

@@ -1,0 +1,116 @@
+package runner
+
+import (
+	"errors"
+	"net/netip"
+	"os"
+	"regexp"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/prometheus/procfs"
+
+	"norvale.example/fabric/internal/lab/check/history"
+	"norvale.example/fabric/internal/lab/cluster"
+	"norvale.example/fabric/internal/lab/cluster/clock"
+)
+
+// udpStatisticsPattern matches the names and the values of the UDP counters in /proc/net/snmp.
+var udpStatisticsPattern = regexp.MustCompile(`Udp: (.*)\nUdp: (.*)`)
+
+// An overflowMonitor records the packets that the kernel drops from full UDP sockets, so that the
+// checker can tell them from packets that a switch dropped. It is safe for concurrent use.
+type overflowMonitor struct {
+	cluster *cluster.Cluster
+	writer  *history.Writer
+
+	mutex      sync.Mutex
+	sampleTime time.Duration
+	totals     dropTotals
+	// dropCounts is keyed by socket inode.
+	dropCounts map[uint64]uint64
+}
+
+func newOverflowMonitor(c *cluster.Cluster, writer *history.Writer) *overflowMonitor {
+	// An error recurs in recordOverflows.
+	totals, _ := readDropTotals()
+	return &overflowMonitor{cluster: c, writer: writer, totals: totals, dropCounts: map[uint64]uint64{}}
+}
+
+// recordOverflows records the drops since the last call. It lists the sockets, which is slow with
+// thousands of switches, only if some socket has dropped a packet.
+func (monitor *overflowMonitor) recordOverflows() error {
+	monitor.mutex.Lock()
+	defer monitor.mutex.Unlock()
+	interval := history.Interval{Start: monitor.sampleTime}
+	monitor.sampleTime = clock.Now()
+	previous := monitor.totals
+	var err error
+	if monitor.totals, err = readDropTotals(); err != nil {
+		return err
+	}
+	if count := monitor.totals.backlogDropCount - previous.backlogDropCount; count > 0 {
+		interval.End = clock.Now()
+		monitor.writer.AddRecord(history.Record{SocketOverflow: &history.SocketOverflow{Interval: interval, Host: history.AllHosts, DropCount: count}})
+	}
+	if monitor.totals.socketDropCount == previous.socketDropCount {
+		return nil
+	}
+	sockets, err := listUDPSockets()
+	interval.End = clock.Now()
+	hosts := monitor.mapSocketsToHosts()
+	for _, socket := range sockets {
+		ip, _ := netip.AddrFromSlice(socket.LocalAddr)
+		host, isMonitored := hosts[netip.AddrPortFrom(ip, uint16(socket.LocalPort))]
+		if previous := monitor.dropCounts[socket.Inode]; isMonitored && *socket.Drops > previous {
+			monitor.dropCounts[socket.Inode] = *socket.Drops
+			monitor.writer.AddRecord(history.Record{SocketOverflow: &history.SocketOverflow{Interval: interval, Host: host, DropCount: *socket.Drops - previous}})
+		}
+	}
+	return err
+}
+
+func (monitor *overflowMonitor) mapSocketsToHosts() map[netip.AddrPort]int {
+	hosts := map[netip.AddrPort]int{}
+	for _, s := range monitor.cluster.Switches {
+		if s.IsLocal {
+			hosts[s.TunnelEndpoint.GetAddress()], hosts[s.SyntheticAddress], hosts[s.SyntheticPeerAddress] = s.Index, s.Index, history.AllHosts
+		}
+	}
+	return hosts
+}
+
+// dropTotals counts the drops of all UDP sockets, and of the queues that all loopback packets pass.
+type dropTotals struct{ socketDropCount, backlogDropCount uint64 }
+
+func readDropTotals() (totals dropTotals, err error) {
+	fileSystem, err := procfs.NewDefaultFS()
+	if err != nil {
+		return totals, err
+	}
+	processors, err := fileSystem.NetSoftnetStat()
+	for _, processor := range processors {
+		totals.backlogDropCount += uint64(processor.Dropped)
+	}
+	// InErrors would also count the packets that partitions drop, and procfs lacks MemErrors.
+	statistics, statisticsErr := os.ReadFile("/proc/net/snmp")
+	if match := udpStatisticsPattern.FindStringSubmatch(string(statistics)); match != nil {
+		values := strings.Fields(match[2])
+		for index, name := range strings.Fields(match[1]) {
+			if count, _ := strconv.ParseUint(values[index], 10, 64); name == "RcvbufErrors" || name == "MemErrors" {
+				totals.socketDropCount += count
+			}
+		}
+	}
+	return totals, errors.Join(err, statisticsErr)
+}
+
+func listUDPSockets() (procfs.NetUDP, error) {
+	fileSystem, err := procfs.NewDefaultFS()
+	if err != nil {
+		return nil, err
+	}
+	return fileSystem.NetUDP()
+}

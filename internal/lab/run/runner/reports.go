@@ -1,0 +1,57 @@
+package runner
+
+import (
+	"context"
+	"errors"
+	"net/netip"
+	"time"
+
+	"norvale.example/fabric/internal/lab/check/history"
+	"norvale.example/fabric/internal/lab/run/udpbatch"
+	"norvale.example/fabric/internal/wire/appliedreport"
+)
+
+var appliedKinds = map[appliedreport.Event]history.AppliedKind{
+	appliedreport.Applied:      history.AppliedDelta,
+	appliedreport.Synchronized: history.AppliedSynchronized,
+	appliedreport.Restored:     history.AppliedRestored,
+}
+
+// recordReports directs every switch's applied reports to shard 0, which records them with their
+// time of arrival.
+func (r *run) recordReports(ctx context.Context) error {
+	address := netip.MustParseAddrPort("127.0.0.1:0")
+	if len(r.shard.machines) > 0 {
+		address = netip.AddrPortFrom(r.shard.machines[0], reportPort)
+	}
+	if r.config.ShardIndex == 0 {
+		socket, err := udpbatch.Listen(address)
+		if err != nil {
+			return err
+		}
+		address = socket.Address
+		r.receiveReports(ctx, socket)
+	}
+	for _, s := range r.cluster.Switches {
+		s.Arguments = append(s.Arguments, "--applied-report-address", address.String())
+	}
+	return nil
+}
+
+func (r *run) receiveReports(ctx context.Context, socket *udpbatch.Socket) {
+	r.addCleanup(func() (err error) {
+		r.manifest.LostReportCount, err = socket.GetDropCount()
+		return errors.Join(err, socket.Close())
+	})
+	hostIndexes := map[uint64]uint32{}
+	for _, s := range r.cluster.Switches {
+		hostIndexes[s.HostID] = uint32(s.Index)
+	}
+	recordReport := func(data []byte, _ netip.AddrPort, arrival time.Duration) {
+		report, err := appliedreport.Parse(data)
+		if host, exists := hostIndexes[report.HostID]; exists && err == nil {
+			r.writer.AddApplied(history.Applied{At: arrival, Version: report.Version, Host: host, Kind: appliedKinds[report.Event]})
+		}
+	}
+	r.startPeriodicTask(ctx, drainInterval, func() error { return socket.Drain(recordReport) })
+}

@@ -1,0 +1,129 @@
+package runner
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"crypto/tls"
+	"encoding/json"
+	"fmt"
+	"net"
+	"net/netip"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"norvale.example/fabric/internal/lab/cluster/clock"
+	"norvale.example/fabric/internal/lab/cluster/topiclog"
+	"norvale.example/fabric/internal/lab/run/changes"
+)
+
+// The ports on which shard 0 listens.
+const (
+	topicLogPort = 7490
+	reportPort   = 7491
+)
+
+// disconnectTimeout is how long shard 0 waits for the other shards to learn that the run has finished.
+const disconnectTimeout = 30 * time.Second
+
+// A shard is this machine's connection to the others.
+type shard struct {
+	machines []netip.Addr
+	topicLog *topiclog.Log
+	// subscriber is nil on shard 0.
+	subscriber *topiclog.Subscriber
+}
+
+func (r *run) connectShards(ctx context.Context) (err error) {
+	r.shard.topicLog = topiclog.New(r.config.ShardIndex == 0)
+	if len(r.config.Addresses) == 0 {
+		return nil
+	}
+	if r.shard.machines, err = resolveAddresses(ctx, r.config.Addresses); err != nil {
+		return err
+	}
+	tlsConfig, err := r.newShardTLSConfig()
+	if err != nil {
+		return err
+	}
+	address := netip.AddrPortFrom(r.shard.machines[0], topicLogPort)
+	if r.config.ShardIndex != 0 {
+		r.shard.subscriber = &topiclog.Subscriber{Log: r.shard.topicLog, Address: address, TLSConfig: tlsConfig}
+		r.startTask(ctx, r.shard.subscriber.Run)
+		return nil
+	}
+	server, err := topiclog.Serve(r.shard.topicLog, address, tlsConfig, len(r.shard.machines))
+	if err != nil {
+		return err
+	}
+	r.addCleanup(func() error {
+		ctx, cancel := context.WithTimeout(ctx, disconnectTimeout)
+		defer cancel()
+		server.Shutdown(ctx)
+		return nil
+	})
+	return nil
+}
+
+func resolveAddresses(ctx context.Context, addresses []string) ([]netip.Addr, error) {
+	var machines []netip.Addr
+	for index, address := range addresses {
+		resolved, err := net.DefaultResolver.LookupNetIP(ctx, "ip4", strings.TrimSpace(address))
+		if err != nil {
+			return nil, fmt.Errorf("address of shard %d: %w", index, err)
+		}
+		ip := resolved[0].Unmap()
+		if other := slices.Index(machines, ip); other >= 0 {
+			return nil, fmt.Errorf("shards %d and %d both have the address %s", other, index, ip)
+		}
+		machines = append(machines, ip)
+	}
+	return machines, nil
+}
+
+// newShardTLSConfig derives the key from everything that the shards must agree on, so a shard with
+// other inputs cannot connect.
+func (r *run) newShardTLSConfig() (config *tls.Config, err error) {
+	var secret []byte
+	if r.config.SecretFile == "" {
+		r.printProgress("warning: without --secret-file, anyone who has the workload and can reach shard 0 can read the test cluster's credentials")
+	} else if secret, err = os.ReadFile(r.config.SecretFile); err != nil {
+		return nil, err
+	}
+	hash := sha256.New()
+	if err := json.NewEncoder(hash).Encode([]any{bytes.TrimSpace(secret), r.shard.machines, r.config.ReplicaCount, r.workload}); err != nil {
+		return nil, err
+	}
+	return topiclog.NewTLSConfig(hash.Sum(nil))
+}
+
+// agreeOnOrigin sets manifest.Origin to the same instant on every shard, up to manifest.ClockError.
+func (r *run) agreeOnOrigin(ctx context.Context) (err error) {
+	r.manifest.Origin, err = topiclog.Share(ctx, r.shard.topicLog, "origin", func() (time.Duration, error) {
+		return clock.Now() + startDelay + time.Duration(len(r.shard.machines))*startDelayPerShard, nil
+	})
+	if err != nil || r.shard.subscriber == nil {
+		return err
+	}
+	offset := r.shard.subscriber.GetClockOffset()
+	r.manifest.Origin += offset
+	r.addCleanup(func() error {
+		r.manifest.ClockError = r.shard.subscriber.GetClockError(offset)
+		return nil
+	})
+	return nil
+}
+
+// followIdentities waits for the identities of the topology's ports, and then keeps receiving those
+// of later ports.
+func (r *run) followIdentities(ctx context.Context) error {
+	r.startTask(ctx, func(ctx context.Context) (err error) {
+		for batchIndex := int64(1); err == nil; batchIndex++ {
+			err = changes.ReceiveIdentities(ctx, r.shard.topicLog, r.plan, batchIndex)
+		}
+		return err
+	})
+	return changes.ReceiveIdentities(ctx, r.shard.topicLog, r.plan, 0)
+}

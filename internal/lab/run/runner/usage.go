@@ -1,0 +1,94 @@
+package runner
+
+import (
+	"errors"
+	"os"
+	"sync"
+	"time"
+
+	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
+
+	"norvale.example/fabric/internal/lab/check/history"
+	"norvale.example/fabric/internal/lab/cluster"
+	"norvale.example/fabric/internal/lab/cluster/clock"
+)
+
+// A usageMonitor records one history.Usage per local process for the measured period. A node's CPU
+// time is the sum over its restarts. It is safe for concurrent use.
+type usageMonitor struct {
+	writer *history.Writer
+
+	mutex sync.Mutex
+	// usages has the key nil for the lab itself.
+	usages map[*cluster.Node]*history.Usage
+}
+
+func newUsageMonitor(c *cluster.Cluster, writer *history.Writer, shardIndex int) *usageMonitor {
+	usages := map[*cluster.Node]*history.Usage{nil: {Role: history.RoleLab, Node: shardIndex}}
+	for _, replica := range c.Replicas {
+		usages[replica.Node] = &history.Usage{Role: history.RoleReplica, Node: replica.Index}
+	}
+	for _, s := range c.Switches {
+		usages[s.Node] = &history.Usage{Role: history.RoleSwitch, Node: s.Index}
+	}
+	return &usageMonitor{writer: writer, usages: usages}
+}
+
+func (monitor *usageMonitor) startPeriod() {
+	monitor.mutex.Lock()
+	defer monitor.mutex.Unlock()
+	for node, usage := range monitor.usages {
+		usage.Start, usage.CPUTime = clock.Now(), -readCPUTime(getPID(node))
+	}
+}
+
+// addCPUTime saves the CPU time of a process that is about to be killed.
+func (monitor *usageMonitor) addCPUTime(node *cluster.Node) {
+	monitor.mutex.Lock()
+	defer monitor.mutex.Unlock()
+	monitor.usages[node].CPUTime += readCPUTime(getPID(node))
+}
+
+func (monitor *usageMonitor) endPeriod() {
+	monitor.mutex.Lock()
+	defer monitor.mutex.Unlock()
+	for node, usage := range monitor.usages {
+		usage.End, usage.CPUTime = clock.Now(), max(0, usage.CPUTime+readCPUTime(getPID(node)))
+	}
+	for node, usage := range monitor.usages {
+		if readSize(getPID(node), usage) == nil {
+			monitor.writer.AddRecord(history.Record{Usage: usage})
+		}
+	}
+}
+
+func getPID(node *cluster.Node) int {
+	if node == nil {
+		return os.Getpid()
+	}
+	return node.GetPID()
+}
+
+// readCPUTime returns 0 unless process pid exists. It reads the process's CPU clock, because the
+// times in /proc have a resolution of 10 ms.
+func readCPUTime(pid int) time.Duration {
+	const schedulerClock = 2 // CPUCLOCK_SCHED; the id is that of clock_getcpuclockid(3).
+	var value unix.Timespec
+	if pid == 0 || unix.ClockGettime(int32(^pid<<3|schedulerClock), &value) != nil {
+		return 0
+	}
+	return time.Duration(value.Nano())
+}
+
+func readSize(pid int, usage *history.Usage) error {
+	process, err := procfs.NewProc(pid)
+	if err != nil {
+		return err
+	}
+	statistics, statisticsErr := process.Stat()
+	status, statusErr := process.NewStatus()
+	memory, memoryErr := process.ProcSMapsRollup()
+	usage.PeakRSS, usage.PSS, usage.ThreadCount = status.VmHWM, memory.Pss, statistics.NumThreads
+	return errors.Join(statisticsErr, statusErr, memoryErr)
+}

@@ -1,0 +1,164 @@
+package profile
+
+import (
+	"fmt"
+	"slices"
+
+	"norvale.example/fabric/client"
+	"norvale.example/fabric/internal/lab/check/model"
+	"norvale.example/fabric/internal/lab/workload"
+)
+
+// labelOther marks the background changes of a profile that also has changes of its own.
+const labelOther = "other"
+
+// addBackground adds the reference fabric and its changes, without host faults.
+func (g *generator) addBackground() {
+	g.addFabric(1)
+	g.addBackgroundChanges(labelOther)
+}
+
+func generateReference(g *generator) {
+	g.addFabric(1)
+	g.addBackgroundChanges("")
+	g.addHostChurn()
+}
+
+func generateCeiling(g *generator) {
+	g.addFabric(5)
+	g.addBackgroundChanges("")
+	g.addHostChurn()
+}
+
+// addHostChurn reboots or partitions one host every second, with at most a quarter of the hosts faulty.
+func (g *generator) addHostChurn() {
+	recoveryTimes := map[string]milliseconds{}
+	for at := milliseconds(500); at < g.Traffic.Duration; at += 1000 {
+		for host, recoveryTime := range recoveryTimes {
+			if recoveryTime < at {
+				delete(recoveryTimes, host)
+			}
+		}
+		if len(recoveryTimes) >= len(g.Topology.Hosts)/4 {
+			continue
+		}
+		host := g.drawHost()
+		for recoveryTimes[host] != 0 {
+			host = g.drawHost()
+		}
+		recoveryTimes[host] = min(at+g.drawTime(1000, 8000), g.Traffic.Duration)
+		g.addHostOutage(host, at, recoveryTimes[host], drawElement(g, []outage{
+			buildHostReboot(workload.DiskKept), buildHostReboot(workload.DiskKept), buildHostReboot(workload.DiskErased),
+			buildHostPartition(workload.ScopeController, ""), buildHostPartition(workload.ScopeController, ""), buildHostPartition(workload.ScopeAll, ""),
+		}))
+	}
+}
+
+// drawOwnArrivals returns the times of a profile's own changes, which are a tenth of all changes.
+func (g *generator) drawOwnArrivals() []milliseconds {
+	return g.drawArrivals(0, g.Traffic.Duration, g.ChangeRate/9)
+}
+
+func generateWideNetwork(g *generator) {
+	g.addBackground()
+	g.addHostChurn()
+	t := g.addTenant("wide", networkPlan{"10.0.0.0/16", min(g.scaleCount(10_000, 40), 50_000), 20})
+	wide := t.networks[0]
+	g.addInitialOperation(t, wide.buildRulePut(client.Rule{
+		Name: "self", Direction: client.DirectionIngress, Priority: 6, Action: client.ActionAllow, TargetGroup: defaultGroup, RemoteGroup: defaultGroup,
+	}))
+	// Rules are added but not deleted, so that the self-referencing rule stays.
+	kinds := append(slices.Clone(portChanges), changeKind{5, (*generator).drawRuleCreate})
+	for _, at := range g.drawOwnArrivals() {
+		g.addRandomChange(at, "wide", wide, kinds)
+	}
+}
+
+func generatePeeringHub(g *generator) {
+	g.addBackground()
+	g.addHostChurn()
+	hub := g.addTenant("hub", networkPlan{"10.255.0.0/20", 20, 20}).networks[0]
+	spokes := make([]*network, g.scaleCount(300, 6))
+	for index := range spokes {
+		plan := networkPlan{fmt.Sprintf("10.%d.%d.0/20", index/16, index%16*16), 5, 5}
+		spokes[index] = g.addTenant(fmt.Sprintf("spoke-%04d", index), plan).networks[0]
+		g.addInitialOperation(nil, hub.buildPeering(client.OperationPeeringCreate, spokes[index].Network))
+	}
+	for _, at := range g.drawOwnArrivals() {
+		switch spoke := drawElement(g, spokes); {
+		case g.drawBool(0.7):
+			g.addRandomChange(at, "spoke", spoke, localChanges)
+		case g.drawBool(0.7):
+			g.addRandomChange(at, "hub", hub, localChanges)
+		case slices.Contains(hub.ListPeers(model.Latest), spoke.Network):
+			g.addChange(at, "hub_peering", hub.buildPeering(client.OperationPeeringDelete, spoke.Network))
+		default:
+			g.addChange(at, "hub_peering", hub.buildPeering(client.OperationPeeringCreate, spoke.Network))
+		}
+	}
+}
+
+func generateManyRules(g *generator) {
+	g.addBackground()
+	g.addHostChurn()
+	portCount := g.scaleCount(100, 8)
+	networks := []*network{
+		g.addTenant("many-rules", networkPlan{"10.0.0.0/20", portCount, g.scaleCount(5000, 200)}).networks[0],
+		g.addTenant("few-rules", networkPlan{"10.0.0.0/20", portCount, 50}).networks[0],
+	}
+	for _, at := range g.drawOwnArrivals() {
+		n := drawElement(g, networks)
+		g.addRandomChange(at, n.Tenant, n, ruleChanges)
+	}
+}
+
+func generateBurst(g *generator) {
+	g.addFabric(1)
+	bursting := make([]*tenant, g.scaleCount(300, 4))
+	for index := range bursting {
+		bursting[index] = removeElement(g, &g.background)
+	}
+	g.addBackgroundChanges(labelOther)
+	start := g.getTime(0.4)
+	end := min(start+2000, g.Traffic.Duration)
+	for index := range g.Events {
+		if event := &g.Events[index]; event.Label == labelOther && start <= event.At && event.At < end {
+			event.Label = "other_during_burst"
+		}
+	}
+	for _, at := range g.drawArrivals(start, end, float64(g.scaleCount(10_000, 100))) {
+		g.addRandomChange(at, "burst", drawElement(g, drawElement(g, bursting).networks), localChanges)
+	}
+}
+
+func generateLeaderFailover(g *generator) {
+	g.addBackground()
+	g.addHostChurn()
+	for _, share := range []float64{0.2, 0.45, 0.7} {
+		g.addFault(g.getTime(share), workload.EventLeaderKill, workload.Event{Downtime: g.getTime(0.1)})
+	}
+	g.Criteria.MaxWriteOutage = 1000
+}
+
+// addMassPartition cuts hostCount hosts off from the controller between two shares of the run.
+func (g *generator) addMassPartition(hostCount int, startShare, endShare float64) {
+	for _, host := range g.drawHosts(hostCount) {
+		g.addHostOutage(host, g.getTime(startShare), g.getTime(endShare), buildHostPartition(workload.ScopeController, ""))
+	}
+}
+
+func generateRejoinSome(g *generator) {
+	g.addBackground()
+	g.addMassPartition(g.scaleCount(300, 3), 0.2, 0.6)
+}
+
+func generateRejoinAll(g *generator) {
+	g.addBackground()
+	g.addMassPartition(len(g.Topology.Hosts), 0.2, 0.6)
+}
+
+func generateControllerRestart(g *generator) {
+	g.addBackground()
+	g.addFault(g.getTime(0.4), workload.EventRestartAll, workload.Event{Downtime: g.getTime(0.04)})
+	g.Criteria.MaxQuorumRecovery = 3000
+}

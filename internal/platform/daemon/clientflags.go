@@ -1,0 +1,27 @@
+package daemon
+
+import (
+	"time"
+
+	"github.com/spf13/pflag"
+
+	"norvale.example/fabric/client"
+)
+
+// AddClientFlags adds --url, --ca-file, --token-file and --timeout to flags. The returned
+// function creates the client after the flags are parsed.
+func AddClientFlags(flags *pflag.FlagSet) (newClient func() (*client.Client, error)) {
+	config := client.LoadConfigFromEnvironment()
+	flags.StringSliceVar(&config.URLs, "url", config.URLs, "API URLs of running replicas ($FABRIC_URLS)")
+	flags.StringVar(&config.CAFile, "ca-file", config.CAFile, "the cluster's CA certificate ($FABRIC_CA_FILE)")
+	flags.DurationVar(&config.RetryTimeout, "timeout", time.Minute, "how long to retry while the cluster is unavailable")
+	tokenFile := flags.String("token-file", "", "file with the API token (or the token in $FABRIC_TOKEN)")
+	return func() (_ *client.Client, err error) {
+		if *tokenFile != "" {
+			if config.Token, err = client.ReadTokenFile(*tokenFile); err != nil {
+				return nil, err
+			}
+		}
+		return client.New(config)
+	}
+}

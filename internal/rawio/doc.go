@@ -1,8 +1,0 @@
-// Package rawio performs a switch's control plane I/O with system calls that
-// do not block and do not notify the Go scheduler.
-//
-// An ordinary system call wakes the runtime's monitor thread, which then polls
-// every 20 µs and moves the processor to another thread if the call lasts. In
-// a process that is otherwise idle, that costs more than applying a delta.
-// Goroutines here wait in the runtime's network poller instead.
-package rawio

@@ -1,0 +1,137 @@
+// Package agent keeps a switch's flow table equal to the controller's target.
+//
+// The agent normally has one stream, whose goroutine reads a delta, builds the
+// table, persists it, publishes it and acknowledges it. When that stream's
+// replica becomes silent or stale, the agent opens streams to other replicas
+// without closing it. The first stream to deliver a fresh message remains.
+//
+// Invariants:
+//   - The published version never decreases, and no failure withdraws a table.
+//   - A version is acknowledged without an error only after it is durable and no
+//     packet is forwarded by an earlier one.
+//   - A stream applies deltas only while the table is the one that its replica knows.
+//   - There is at most one stream per replica.
+package agent
+
+import (
+	"context"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"norvale.example/fabric/client"
+	"norvale.example/fabric/internal/vswitch/tablestore"
+	"norvale.example/fabric/internal/wire/appliedreport"
+	"norvale.example/fabric/internal/wire/flowtable"
+)
+
+// auditInterval is the mean time between anti-entropy checks.
+const auditInterval = time.Minute
+
+// A Store persists tables with the contract of tablestore.Store.Save.
+type Store interface {
+	Save(state tablestore.State, delta *flowtable.Delta) error
+}
+
+// A Forwarder forwards packets by the published table.
+type Forwarder interface {
+	// Publish returns once no packet is forwarded by an earlier table.
+	Publish(table *flowtable.Table, report appliedreport.Report)
+	ListConnections() client.HostConnections
+	GetCounters() client.HostCounters
+}
+
+// A Timer is a resettable one-shot timer, such as rawio.Timer.
+type Timer interface {
+	Reset(delay time.Duration)
+	// Wait returns true when the timer expires, or false once it is closed.
+	Wait() bool
+	Close()
+}
+
+// Config holds an agent's dependencies.
+type Config struct {
+	// ReplicaAddresses are the stream addresses to use until a replica lists the members.
+	ReplicaAddresses []string
+	// UseStaticReplicas ignores member lists and the addresses of redirects.
+	UseStaticReplicas bool
+	// SaveReplicaAddresses receives each list of members.
+	SaveReplicaAddresses func(addresses []string)
+	// Dial connects to a replica. It leaves the TLS handshake to the first write.
+	// The connection fails within seconds if the replica's machine becomes unreachable.
+	Dial func(ctx context.Context, address string) (net.Conn, error)
+	// Timer schedules connection attempts. Run closes it.
+	Timer           Timer
+	TunnelPort      uint16
+	SoftwareVersion string
+
+	Store  Store
+	Stored tablestore.State
+	// StoredTableTimeout is how long the agent waits for a resync before it publishes Stored.
+	StoredTableTimeout time.Duration
+	Forwarder          Forwarder
+	Logger             *slog.Logger
+}
+
+// An Agent is the control plane of one switch.
+type Agent struct {
+	config     Config
+	counters   [counterCount]atomic.Uint64
+	goroutines sync.WaitGroup
+
+	mutex sync.Mutex // Guards the fields below, and is held while a delta is applied.
+	state tablestore.State
+	// isPublished is false until the first resync or the stored table timeout.
+	isPublished bool
+	// isRebuilt is set from a digest mismatch until the resync that repairs it.
+	isRebuilt bool
+	storeErr  error
+	replicas  replicaSet
+}
+
+// New returns an agent that has not started.
+func New(config Config) *Agent {
+	a := &Agent{config: config, state: config.Stored, replicas: replicaSet{timer: config.Timer}}
+	a.replicas.setMembers(config.ReplicaAddresses)
+	return a
+}
+
+// Run keeps the table synchronized until ctx ends.
+func (a *Agent) Run(ctx context.Context) {
+	a.replicas.scheduleAttempt(0)
+	a.goroutines.Go(func() {
+		for a.config.Timer.Wait() {
+			a.openNextStream(ctx)
+		}
+	})
+	storedTableTimeout := time.After(a.config.StoredTableTimeout)
+	for ctx.Err() == nil {
+		select {
+		case <-ctx.Done():
+		case <-storedTableTimeout:
+			a.publishStoredTable()
+		case <-time.After(auditInterval/2 + rand.N(auditInterval)):
+			a.auditTable()
+		}
+	}
+	a.config.Timer.Close()
+	a.goroutines.Wait()
+}
+
+func (a *Agent) openNextStream(ctx context.Context) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if opened := a.replicas.openStream(ctx); opened != nil {
+		a.counters[counterConnectionAttempts].Add(1)
+		a.goroutines.Go(func() { a.runStream(opened) })
+	}
+}
+
+func (a *Agent) getTable() *flowtable.Table {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return a.state.Table
+}

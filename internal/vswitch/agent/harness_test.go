@@ -1,0 +1,224 @@
+package agent
+
+import (
+	"context"
+	"log/slog"
+	"net"
+	"slices"
+	"sync"
+	"syscall"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"norvale.example/fabric/client"
+	"norvale.example/fabric/internal/vswitch/tablestore"
+	"norvale.example/fabric/internal/wire/appliedreport"
+	"norvale.example/fabric/internal/wire/flowtable"
+	"norvale.example/fabric/internal/wire/flowtable/flowtabletest"
+	"norvale.example/fabric/internal/wire/framing"
+	"norvale.example/fabric/internal/wire/protocol"
+)
+
+type replicaMode int
+
+const (
+	modeHealthy     replicaMode = iota
+	modeStopped                 // Refuses and resets connections.
+	modePaused                  // Accepts connections and sends nothing.
+	modePartitioned             // Loses all packets.
+	modeStale                   // Has no quorum, and sends only heartbeats.
+	modeRefusing                // Answers a Hello with a Disconnect.
+)
+
+const (
+	heartbeatInterval  = 500 * time.Millisecond
+	replicaTick        = 10 * time.Millisecond
+	storedTableTimeout = time.Second
+)
+
+// A harness runs an agent on a virtual clock, and is its replicas, store and forwarder.
+type harness struct {
+	agent *Agent
+
+	// The test's goroutine holds the mutex except during advanceClock.
+	mutex    sync.Mutex
+	source   *flowtabletest.Source
+	modes    map[string]replicaMode
+	streams  []*fakeStream
+	hellos   []*protocol.Hello
+	received []*protocol.SwitchMessage
+	reports  []appliedreport.Report
+	steps    []string
+	storeErr error
+}
+
+// A fakeStream is the replica's end of a stream.
+type fakeStream struct {
+	address       string
+	version       uint64
+	isSynced      bool
+	isLost        bool // A partition has dropped packets, and TCP has backed off.
+	heartbeatTime time.Time
+	injected      []*protocol.ReplicaMessage
+}
+
+type virtualTimer struct {
+	timer  *time.Timer
+	closed chan struct{}
+}
+
+func (t virtualTimer) Reset(delay time.Duration) { t.timer.Reset(delay) }
+func (t virtualTimer) Close()                    { close(t.closed) }
+
+func (t virtualTimer) Wait() bool {
+	select {
+	case <-t.timer.C:
+		return true
+	case <-t.closed:
+		return false
+	}
+}
+
+func runWithHarness(t *testing.T, test func(*testing.T, *harness)) {
+	synctest.Test(t, func(t *testing.T) {
+		h := &harness{source: flowtabletest.NewSource(), modes: map[string]replicaMode{}}
+		h.source.AddPorts(1)
+		h.agent = New(Config{
+			ReplicaAddresses: []string{"a", "b", "c"}, SaveReplicaAddresses: func([]string) {}, Dial: h.dialReplica,
+			Store: h, Stored: tablestore.State{Table: flowtable.NewTable(1)}, StoredTableTimeout: storedTableTimeout,
+			Forwarder: h, Timer: virtualTimer{time.NewTimer(time.Hour), make(chan struct{})}, Logger: slog.New(slog.DiscardHandler),
+		})
+		h.mutex.Lock()
+		defer h.mutex.Unlock()
+		test(t, h)
+	})
+}
+
+func (h *harness) startAgent(t *testing.T) {
+	go h.agent.Run(t.Context())
+	h.advanceClock(5 * replicaTick)
+}
+
+func (h *harness) advanceClock(duration time.Duration) {
+	h.mutex.Unlock()
+	time.Sleep(duration)
+	synctest.Wait()
+	h.mutex.Lock()
+}
+
+func (h *harness) setAllModes(mode replicaMode) {
+	h.modes = map[string]replicaMode{"a": mode, "b": mode, "c": mode}
+}
+
+func (h *harness) injectMessage(message *protocol.ReplicaMessage) {
+	h.received = nil
+	h.streams[0].injected = append(h.streams[0].injected, message)
+	h.advanceClock(5 * replicaTick)
+}
+
+func (h *harness) getLastReport() appliedreport.Report { return h.reports[len(h.reports)-1] }
+
+func (h *harness) runLocked(function func()) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	function()
+}
+
+func (h *harness) Save(tablestore.State, *flowtable.Delta) (err error) {
+	h.runLocked(func() { h.steps, err = append(h.steps, "save"), h.storeErr })
+	return err
+}
+
+func (h *harness) Publish(_ *flowtable.Table, report appliedreport.Report) {
+	h.runLocked(func() { h.steps, h.reports = append(h.steps, "publish"), append(h.reports, report) })
+}
+
+func (h *harness) ListConnections() client.HostConnections {
+	return client.HostConnections{ConnectionCount: 3}
+}
+
+func (h *harness) GetCounters() client.HostCounters {
+	return client.HostCounters{Counters: map[string]uint64{"received_packets": 5}}
+}
+
+func (h *harness) dialReplica(ctx context.Context, address string) (net.Conn, error) {
+	var mode replicaMode
+	h.runLocked(func() { mode = h.modes[address] })
+	switch mode {
+	case modeStopped:
+		return nil, syscall.ECONNREFUSED
+	case modePartitioned:
+		<-ctx.Done()
+		return nil, ctx.Err()
+	default:
+		local, remote := net.Pipe()
+		go h.serveStream(ctx, remote, &fakeStream{address: address})
+		return local, nil
+	}
+}
+
+func (h *harness) serveStream(ctx context.Context, connection net.Conn, s *fakeStream) {
+	defer h.runLocked(func() { h.streams = slices.DeleteFunc(h.streams, func(other *fakeStream) bool { return other == s }) })
+	reader := framing.NewReader(connection, protocol.MaxMessageSize)
+	for {
+		message := new(protocol.SwitchMessage)
+		if frame, err := reader.ReadFrame(); err != nil || message.UnmarshalVT(frame) != nil {
+			return
+		}
+		h.runLocked(func() {
+			h.received = append(h.received, message)
+			switch {
+			case message.Hello != nil:
+				s.version, h.hellos, h.streams = message.Hello.Version, append(h.hellos, message.Hello), append(h.streams, s)
+				go h.sendMessages(ctx, connection, s)
+			case message.Acknowledgment != nil:
+				h.steps = append(h.steps, "acknowledge")
+			}
+		})
+	}
+}
+
+func (h *harness) sendMessages(ctx context.Context, connection net.Conn, s *fakeStream) {
+	defer connection.Close()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(replicaTick):
+		}
+		var mode replicaMode
+		var message *protocol.ReplicaMessage
+		h.runLocked(func() { mode, message = h.modes[s.address], h.buildMessage(s) })
+		if mode == modeStopped || message != nil && framing.WriteMessage(connection, message) != nil {
+			return
+		}
+	}
+}
+
+func (h *harness) buildMessage(s *fakeStream) *protocol.ReplicaMessage {
+	mode, message := h.modes[s.address], new(protocol.ReplicaMessage)
+	s.isLost = s.isLost || mode == modePartitioned
+	switch {
+	case s.isLost || mode == modePaused:
+		return nil
+	case len(s.injected) > 0:
+		message, s.injected = s.injected[0], s.injected[1:]
+	case mode == modeRefusing:
+		message.Disconnect = &protocol.Disconnect{Reason: "refused"}
+	case mode == modeHealthy && (!s.isSynced || s.version < h.source.Version):
+		entries := h.source.Entries
+		message.Delta = &protocol.Delta{
+			BaseVersion: s.version, Version: h.source.Version, DigestHigh: entries.Digest().High, DigestLow: entries.Digest().Low,
+			Updates: slices.Concat(entries.EncodeRemoval().Encoded, entries.EncodeAddition().Encoded), Witness: []byte{byte(h.source.Version)},
+		}
+		s.version, s.isSynced = h.source.Version, true
+	case time.Now().Before(s.heartbeatTime):
+		return nil
+	}
+	if mode == modeStale {
+		message.StalenessMilliseconds = 60_000
+	}
+	s.heartbeatTime = time.Now().Add(heartbeatInterval)
+	return message
+}

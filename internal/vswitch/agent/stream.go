@@ -1,0 +1,188 @@
+package agent
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"time"
+
+	"norvale.example/fabric/internal/platform/faultinject"
+	"norvale.example/fabric/internal/wire/appliedreport"
+	"norvale.example/fabric/internal/wire/flowtable"
+	"norvale.example/fabric/internal/wire/framing"
+	"norvale.example/fabric/internal/wire/protocol"
+)
+
+var errTableChanged = errors.New("the table has changed since the replica learned its digests")
+
+// A stream is one connection attempt to a replica and the exchange that follows it.
+type stream struct {
+	replica      *replica
+	ctx          context.Context
+	cancel       context.CancelCauseFunc
+	connection   net.Conn // Set before the Hello. Safe for concurrent writes.
+	certificates chan *protocol.CertificateResponse
+
+	// The agent's mutex guards the remaining fields.
+	table          *flowtable.Table // The table that the replica knows.
+	deadline       time.Time        // When the stream counts as silent.
+	isStale        bool
+	isSynchronized bool
+}
+
+func newStream(ctx context.Context, target *replica, deadline time.Time) *stream {
+	ctx, cancel := context.WithCancelCause(ctx)
+	return &stream{replica: target, ctx: ctx, cancel: cancel, deadline: deadline, certificates: make(chan *protocol.CertificateResponse, 1)}
+}
+
+func (s *stream) sendMessage(message *protocol.SwitchMessage) error {
+	return framing.WriteMessage(s.connection, message)
+}
+
+func (a *Agent) runStream(s *stream) {
+	err := a.exchangeMessages(s)
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if s.ctx.Err() == nil {
+		a.replicas.recordFailure(s, err)
+	}
+	cause := context.Cause(s.ctx)
+	if networkErr, ok := errors.AsType[*net.OpError](cause); ok {
+		cause = networkErr.Err // Without the ephemeral port, repeated failures are equal.
+	}
+	if !errors.Is(cause, context.Canceled) && !errors.Is(cause, errReplaced) && cause.Error() != s.replica.lastFailure {
+		s.replica.lastFailure = cause.Error()
+		a.config.Logger.Warn("controller stream ended", "replica", s.replica.address, "error", cause)
+	}
+}
+
+func (a *Agent) exchangeMessages(s *stream) (err error) {
+	if s.connection, err = a.config.Dial(s.ctx, s.replica.address); err != nil {
+		return err
+	}
+	context.AfterFunc(s.ctx, func() { s.connection.Close() })
+	if err := a.sendHello(s); err != nil {
+		return err
+	}
+	reader := framing.NewReader(s.connection, protocol.MaxMessageSize)
+	for {
+		faultinject.WaitBeforeRead(s.ctx)
+		frame, err := reader.ReadFrame()
+		if err != nil {
+			return err
+		}
+		var message protocol.ReplicaMessage
+		if err := message.UnmarshalVT(frame); err != nil {
+			return fmt.Errorf("decode replica message: %w", err)
+		}
+		reply, err := a.handleMessage(s, &message)
+		if reply != nil {
+			err = errors.Join(err, s.sendMessage(reply))
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+func (a *Agent) sendHello(s *stream) error {
+	a.recordProgress(s)
+	// The empty write completes the TLS handshake, during which the table can still change.
+	if _, err := s.connection.Write(nil); err != nil {
+		return err
+	}
+	a.recordProgress(s)
+	a.mutex.Lock()
+	s.table = a.state.Table
+	hello := protocol.NewHello(s.table)
+	hello.Witness, hello.DigestMismatch = a.state.Witness, a.isRebuilt
+	a.mutex.Unlock()
+	hello.SoftwareVersion, hello.TunnelPort = a.config.SoftwareVersion, uint32(a.config.TunnelPort)
+	return s.sendMessage(&protocol.SwitchMessage{Hello: hello})
+}
+
+func (a *Agent) recordProgress(s *stream) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if s.ctx.Err() == nil {
+		a.replicas.recordProgress(s)
+	}
+}
+
+// handleMessage returns the reply, if any. An error ends the stream after the reply is sent.
+func (a *Agent) handleMessage(s *stream, message *protocol.ReplicaMessage) (*protocol.SwitchMessage, error) {
+	a.counters[counterReceivedMessages].Add(1)
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if err := s.ctx.Err(); err != nil {
+		return nil, err
+	}
+	if disconnect := message.Disconnect; disconnect != nil {
+		if address := disconnect.RedirectAddress; address != "" && address != s.replica.address && !a.config.UseStaticReplicas {
+			a.replicas.preferred = a.replicas.addReplica(address)
+		}
+		return nil, fmt.Errorf("replica closed the stream: %s", disconnect.Reason)
+	}
+	// Freshness counts from the end of processing, so that a slow disk is not taken for a silent replica.
+	defer a.replicas.recordMessage(s, message.GetRemainingFreshness())
+	if s.table != a.state.Table {
+		s.isSynchronized = false
+		if message.GetRemainingFreshness() > 0 {
+			a.replicas.preferred = s.replica
+			return nil, errTableChanged
+		}
+		// Redialing a stale replica would repeat for every delta of another stale one.
+		if message.Delta != nil || message.EntryHashRequest != nil {
+			return nil, nil
+		}
+	}
+	return a.dispatchMessage(s, message)
+}
+
+func (a *Agent) dispatchMessage(s *stream, message *protocol.ReplicaMessage) (*protocol.SwitchMessage, error) {
+	switch {
+	case message.Delta != nil:
+		return a.handleDelta(s, message.Delta)
+	case message.EntryHashRequest != nil:
+		hashes, err := protocol.NewEntryHashes(s.table, message.EntryHashRequest)
+		if err != nil {
+			return nil, err
+		}
+		return &protocol.SwitchMessage{EntryHashes: hashes}, nil
+	case len(message.ReplicaList.GetAddresses()) > 0 && !a.config.UseStaticReplicas:
+		a.replicas.setMembers(message.ReplicaList.Addresses)
+		a.config.SaveReplicaAddresses(message.ReplicaList.Addresses)
+	case message.DiagnosticRequest != nil:
+		request, table := message.DiagnosticRequest, a.state.Table
+		a.goroutines.Go(func() {
+			// A write error reaches the stream's reader too.
+			_ = s.sendMessage(&protocol.SwitchMessage{DiagnosticResponse: a.answerDiagnosticRequest(table, request)})
+		})
+	case message.CertificateResponse != nil:
+		select {
+		case s.certificates <- message.CertificateResponse:
+		default:
+		}
+	}
+	return nil, nil
+}
+
+func (a *Agent) handleDelta(s *stream, delta *protocol.Delta) (*protocol.SwitchMessage, error) {
+	event := appliedreport.Applied
+	if !s.isSynchronized {
+		event = appliedreport.Synchronized
+	}
+	reply := &protocol.SwitchMessage{Acknowledgment: a.applyDelta(delta, event)}
+	if rejection := reply.Acknowledgment.Rejection; rejection != "" {
+		return reply, fmt.Errorf("delta rejected: %s", rejection)
+	}
+	s.table = a.state.Table
+	if !s.isSynchronized {
+		s.isSynchronized, s.replica.lastFailure = true, ""
+		s.replica.backoff.Reset()
+		a.counters[counterResyncs].Add(1)
+		a.config.Logger.Info("synchronized", "replica", s.replica.address, "version", delta.Version, "update_bytes", len(delta.Updates))
+	}
+	return reply, nil
+}

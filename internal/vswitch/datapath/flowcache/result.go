@@ -1,0 +1,88 @@
+package flowcache
+
+import (
+	"net/netip"
+
+	"norvale.example/fabric/internal/vswitch/datapath/netio"
+	"norvale.example/fabric/internal/vswitch/datapath/packet"
+	"norvale.example/fabric/internal/wire/flowtable"
+)
+
+// An Origin says where a frame entered the switch.
+type Origin struct {
+	SourcePortID uint64
+	// DestinationPortID and TunnelSource are set if IsTunnel, from the Geneve option and the outer header.
+	DestinationPortID uint64
+	TunnelSource      [4]byte
+	IsTunnel          bool
+}
+
+// A Key has every input of a decision. It is the pointer-free form of flowtable.Flow.
+type Key struct {
+	Origin
+	packet.Tuple
+	SourceMAC [6]byte
+}
+
+// A Result is the part of a flowtable.Decision that forwarding needs.
+// After a path drop, only Drop is set.
+type Result struct {
+	DestinationPortID uint64
+	DestinationMAC    [6]byte
+	// Hash is constant for a key during the life of the cache.
+	Hash uint32
+	// Remotes[:RemoteCount] are the tunnel addresses of the destination's other hosts.
+	Remotes     [2]netio.Address
+	RemoteCount uint8
+	// IsLocal is set if the destination is bound to this host.
+	IsLocal bool
+	// IsMigrating is set if either port has two bindings.
+	IsMigrating bool
+	// Drop is DropNone if the flow's own direction is allowed.
+	Drop             flowtable.DropReason
+	IsReverseAllowed bool
+}
+
+// HasPath reports whether the flow is allowed or only a rule denies it.
+func (r *Result) HasPath() bool {
+	return r.Drop == flowtable.DropNone || r.Drop.IsPolicy()
+}
+
+func decide(table *flowtable.Table, key *Key) (Result, flowtable.Dependencies) {
+	flow := newFlow(key.Tuple)
+	flow.SourcePortID, flow.SourceMAC = key.SourcePortID, key.SourceMAC
+	if key.IsTunnel {
+		flow.TunnelSource, flow.DestinationPortID = netip.AddrFrom4(key.TunnelSource), key.DestinationPortID
+	}
+	decision := table.Decide(&flow)
+	result := Result{Drop: decision.Drop, IsReverseAllowed: decision.ReverseAllowed}
+	if !result.HasPath() {
+		return result, decision.Dependencies
+	}
+	source, destination := &decision.Source, &decision.Destination
+	if decision.Drop == flowtable.DropNone {
+		reverse := newFlow(key.Reverse())
+		result.IsReverseAllowed = table.Evaluate(destination, source, &reverse).IsAllowed()
+	}
+	result.DestinationPortID, result.DestinationMAC = destination.PortID, destination.MAC
+	result.IsMigrating = source.BindingCount > 1 || destination.BindingCount > 1
+	for _, binding := range destination.Bindings[:destination.BindingCount] {
+		if binding.HostID == table.HostID() {
+			result.IsLocal = true
+		} else if address := netio.NewAddress(binding.TunnelAddress); address != (netio.Address{}) {
+			result.Remotes[result.RemoteCount] = address
+			result.RemoteCount++
+		}
+	}
+	return result, decision.Dependencies
+}
+
+func newFlow(tuple packet.Tuple) flowtable.Flow {
+	return flowtable.Flow{
+		SourceIP:        netip.AddrFrom4(tuple.SourceIP),
+		DestinationIP:   netip.AddrFrom4(tuple.DestinationIP),
+		Protocol:        tuple.Protocol,
+		SourcePort:      tuple.SourcePort,
+		DestinationPort: tuple.DestinationPort,
+	}
+}

@@ -1,0 +1,150 @@
+package netio
+
+import (
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"norvale.example/fabric/internal/platform/linux"
+)
+
+const (
+	// maxDatagramSize is the largest UDP payload over IPv4. It also limits a GSO message.
+	maxDatagramSize = 65507
+	// maxSegmentCount is UDP_MAX_SEGMENTS of the oldest kernel that has UDP GSO.
+	maxSegmentCount = 64
+	sendBufferSize  = 256 << 10
+	// maxMessageCount bounds the search for a message to extend.
+	maxMessageCount = 64
+)
+
+// A Sender queues datagrams and sends them with one sendmmsg call per socket.
+// Datagrams of equal size, socket and destination share one UDP GSO message.
+// Order is kept per socket and destination. It is not safe for concurrent use.
+type Sender struct {
+	buffer    []byte
+	usedSize  int
+	queues    []sendQueue
+	headers   []linux.MessageHeader
+	onFailure func(datagramCount int)
+}
+
+type sendQueue struct {
+	socket *Socket
+	// Elements beyond the length keep their vectors for reuse.
+	messages []outgoingMessage
+}
+
+type outgoingMessage struct {
+	linux.MessageMetadata
+	destination  Address
+	vectors      []unix.Iovec
+	segmentSize  int
+	segmentCount int
+	totalSize    int
+	// buffer[lastStart:lastEnd] is the last vector.
+	lastStart, lastEnd int
+}
+
+// NewSender returns a Sender for sockets. It calls onFailure for datagrams that the kernel refuses.
+func NewSender(sockets []*Socket, onFailure func(datagramCount int)) *Sender {
+	s := &Sender{buffer: linux.AllocateOffHeap[byte](sendBufferSize), queues: make([]sendQueue, len(sockets)), onFailure: onFailure}
+	for index, socket := range sockets {
+		s.queues[index].socket = socket
+	}
+	return s
+}
+
+// Close frees the buffer.
+func (s *Sender) Close() { linux.FreeOffHeap(s.buffer) }
+
+// Reserve queues a datagram of 0 < length <= 128 KiB for sockets[socketIndex].
+// The caller must fill the returned buffer before its next call to s.
+func (s *Sender) Reserve(socketIndex int, destination Address, length int) []byte {
+	queue := &s.queues[socketIndex]
+	if s.usedSize+length > len(s.buffer) || len(queue.messages) == maxMessageCount {
+		s.Flush()
+	}
+	start, end := s.usedSize, s.usedSize+length
+	s.usedSize = end
+	message := queue.findExtensibleMessage(destination, length)
+	if message == nil {
+		message = queue.addMessage(destination, length)
+	}
+	if message.segmentCount == 0 || message.lastEnd != start {
+		message.vectors = append(message.vectors, unix.Iovec{})
+		message.lastStart = start
+	}
+	message.lastEnd = end
+	message.vectors[len(message.vectors)-1] = linux.NewVector(s.buffer[message.lastStart:end])
+	message.segmentCount++
+	message.totalSize += length
+	return s.buffer[start:end:end]
+}
+
+// Flush sends all queued datagrams.
+func (s *Sender) Flush() {
+	for index := range s.queues {
+		if queue := &s.queues[index]; len(queue.messages) > 0 {
+			s.flushQueue(queue)
+		}
+	}
+	s.usedSize = 0
+}
+
+func (s *Sender) flushQueue(queue *sendQueue) {
+	s.headers = s.headers[:0]
+	for index := range queue.messages {
+		s.headers = append(s.headers, queue.messages[index].buildHeader())
+	}
+	for index := 0; index < len(s.headers); {
+		sentCount, _, errno := unix.RawSyscall6(unix.SYS_SENDMMSG, uintptr(queue.socket.fd),
+			uintptr(unsafe.Pointer(&s.headers[index])), uintptr(len(s.headers)-index), 0, 0, 0)
+		if errno != 0 {
+			s.onFailure(queue.messages[index].segmentCount)
+			sentCount = 1
+		}
+		index += int(sentCount)
+	}
+	queue.messages = queue.messages[:0]
+}
+
+// findExtensibleMessage returns the last message to destination if it can take
+// one more segment. Only the final segment of a message may be shorter.
+func (q *sendQueue) findExtensibleMessage(destination Address, length int) *outgoingMessage {
+	for index := len(q.messages) - 1; index >= 0; index-- {
+		message := &q.messages[index]
+		if message.destination != destination {
+			continue
+		}
+		if length > message.segmentSize || message.totalSize != message.segmentCount*message.segmentSize ||
+			message.segmentCount == maxSegmentCount || message.totalSize+length > maxDatagramSize {
+			return nil
+		}
+		return message
+	}
+	return nil
+}
+
+func (q *sendQueue) addMessage(destination Address, segmentSize int) *outgoingMessage {
+	index := len(q.messages)
+	if index < cap(q.messages) {
+		q.messages = q.messages[:index+1]
+	} else {
+		q.messages = append(q.messages, outgoingMessage{})
+	}
+	message := &q.messages[index]
+	*message = outgoingMessage{destination: destination, segmentSize: segmentSize, vectors: message.vectors[:0]}
+	return message
+}
+
+func (m *outgoingMessage) buildHeader() linux.MessageHeader {
+	m.SetAddress(m.destination.IP, m.destination.Port)
+	header := m.NewHeader(m.vectors)
+	if m.segmentCount == 1 {
+		header.SetControllen(0)
+		return header
+	}
+	m.SetSegmentSize(m.segmentSize)
+	return header
+}

@@ -1,0 +1,87 @@
+package netio
+
+import (
+	"fmt"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"norvale.example/fabric/internal/platform/linux"
+)
+
+// TAPControlPath is the character device that creates and opens TAP devices.
+const TAPControlPath = "/dev/net/tun"
+
+// A TAP is a non-blocking queue of a persistent TAP device. A virtio-net header
+// precedes every frame. Checksum offload and TCP segmentation offload are on.
+type TAP struct {
+	fd int
+}
+
+// OpenTAP attaches to the named device, and creates it if it does not exist.
+func OpenTAP(name string) (*TAP, error) {
+	fd, err := unix.Open(TAPControlPath, unix.O_RDWR|unix.O_NONBLOCK|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return nil, fmt.Errorf("open %s: %w", TAPControlPath, err)
+	}
+	if err := attachTAP(fd, name); err != nil {
+		_ = unix.Close(fd)
+		return nil, fmt.Errorf("attach to TAP device %q: %w", name, err)
+	}
+	return &TAP{fd}, nil
+}
+
+func attachTAP(fd int, name string) error {
+	request, err := unix.NewIfreq(name)
+	if err != nil {
+		return err
+	}
+	request.SetUint16(unix.IFF_TAP | unix.IFF_NO_PI | unix.IFF_VNET_HDR)
+	if err := unix.IoctlIfreq(fd, unix.TUNSETIFF, request); err != nil {
+		return err
+	}
+	if err := unix.IoctlSetInt(fd, unix.TUNSETOFFLOAD, unix.TUN_F_CSUM|unix.TUN_F_TSO4); err != nil {
+		return err
+	}
+	return unix.IoctlSetInt(fd, unix.TUNSETPERSIST, 1)
+}
+
+// FD returns the file descriptor, for a Poller.
+func (t *TAP) FD() int { return t.fd }
+
+// Close detaches from the device and leaves it in place. No other call may be in progress.
+func (t *TAP) Close() error { return unix.Close(t.fd) }
+
+// Read returns the length of the next frame, or 0 if none is queued. It fails if the device was deleted.
+func (t *TAP) Read(buffer []byte) (int, error) {
+	length, _, errno := unix.RawSyscall(unix.SYS_READ, uintptr(t.fd), uintptr(unsafe.Pointer(&buffer[0])), uintptr(len(buffer)))
+	switch errno {
+	case 0:
+		return int(length), nil
+	case unix.EAGAIN:
+		return 0, nil
+	default:
+		return 0, errno
+	}
+}
+
+// Write writes one frame, and reports whether the device accepted it.
+func (t *TAP) Write(frame []byte) bool {
+	_, _, errno := unix.RawSyscall(unix.SYS_WRITE, uintptr(t.fd), uintptr(unsafe.Pointer(&frame[0])), uintptr(len(frame)))
+	return errno == 0
+}
+
+// A TAPWriter writes scattered frames to any TAP. It is not safe for concurrent use.
+type TAPWriter struct {
+	vectors []unix.Iovec
+}
+
+// Write writes the concatenation of buffers as one frame, and reports whether the device accepted it.
+func (w *TAPWriter) Write(tap *TAP, buffers ...[]byte) bool {
+	w.vectors = w.vectors[:0]
+	for _, buffer := range buffers {
+		w.vectors = append(w.vectors, linux.NewVector(buffer))
+	}
+	_, _, errno := unix.RawSyscall(unix.SYS_WRITEV, uintptr(tap.fd), uintptr(unsafe.Pointer(&w.vectors[0])), uintptr(len(w.vectors)))
+	return errno == 0
+}

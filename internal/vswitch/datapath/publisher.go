@@ -1,0 +1,61 @@
+package datapath
+
+import (
+	"sync"
+	"sync/atomic"
+
+	"norvale.example/fabric/internal/wire/flowtable"
+)
+
+// forwardingState is everything that a batch reads and the control path replaces. It is immutable.
+type forwardingState struct {
+	table *flowtable.Table
+	taps  map[uint64]*tapPort
+}
+
+type snapshot struct {
+	forwardingState
+	// readers is read-locked by every batch that uses the snapshot. Replacing the
+	// snapshot write-locks it forever, which waits for those batches and blocks no worker.
+	readers sync.RWMutex
+}
+
+// A publisher replaces the forwarding state in the manner of read-copy-update.
+type publisher struct {
+	writerMutex sync.Mutex
+	current     atomic.Pointer[snapshot]
+}
+
+// acquire returns the current snapshot, which stays in use until release. It requires an earlier setTable.
+func (p *publisher) acquire() *snapshot {
+	for {
+		if current := p.current.Load(); current.readers.TryRLock() {
+			return current
+		}
+	}
+}
+
+func (s *snapshot) release() { s.readers.RUnlock() }
+
+func (p *publisher) setTable(table *flowtable.Table) (previous *flowtable.Table) {
+	return p.replace(func(state *forwardingState) { state.table = table }).table
+}
+
+func (p *publisher) setTAPs(taps map[uint64]*tapPort) (previous map[uint64]*tapPort) {
+	return p.replace(func(state *forwardingState) { state.taps = taps }).taps
+}
+
+// replace returns the previous state once no batch uses it.
+func (p *publisher) replace(modify func(*forwardingState)) forwardingState {
+	p.writerMutex.Lock()
+	defer p.writerMutex.Unlock()
+	previous := p.current.Load()
+	if previous == nil {
+		previous = new(snapshot)
+	}
+	next := &snapshot{forwardingState: previous.forwardingState}
+	modify(&next.forwardingState)
+	p.current.Store(next)
+	previous.readers.Lock()
+	return previous.forwardingState
+}

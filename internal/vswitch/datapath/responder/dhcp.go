@@ -1,0 +1,147 @@
+package responder
+
+import (
+	"cmp"
+	"encoding/binary"
+	"net"
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/insomniacslk/dhcp/dhcpv4"
+
+	"norvale.example/fabric/internal/vswitch/datapath/packet"
+	"norvale.example/fabric/internal/wire/flowtable"
+)
+
+const (
+	dhcpServerPort = dhcpv4.ServerPort
+	leaseDuration  = 12 * time.Hour
+	// maxRouteCount keeps a reply within the 576 bytes that every client accepts.
+	// The default route covers the remaining peers.
+	maxRouteCount = 20
+)
+
+var (
+	broadcastMAC = [6]byte{0xff, 0xff, 0xff, 0xff, 0xff, 0xff}
+	defaultRoute = netip.PrefixFrom(netip.IPv4Unspecified(), 0)
+)
+
+// A lease is derived from the table for every request.
+type lease struct {
+	address netip.Addr
+	subnet  netip.Prefix
+	network flowtable.Network
+	gateway net.IP
+}
+
+func (r *Request) answerDHCP(buffer, payload []byte) []byte {
+	request, err := dhcpv4.FromBytes(payload)
+	if err != nil || request.OpCode != dhcpv4.OpcodeBootRequest {
+		return nil
+	}
+	offered, found := r.getLease()
+	if !found {
+		return nil
+	}
+	replyType := offered.getReplyType(request)
+	if replyType == dhcpv4.MessageTypeNone {
+		return nil
+	}
+	reply, err := dhcpv4.NewReplyFromRequest(request, dhcpv4.WithMessageType(replyType),
+		dhcpv4.WithOption(dhcpv4.OptServerIdentifier(offered.gateway)))
+	if err != nil {
+		return nil
+	}
+	if replyType != dhcpv4.MessageTypeNak {
+		r.addNetworkOptions(reply, &offered)
+		if request.MessageType() != dhcpv4.MessageTypeInform {
+			reply.YourIPAddr = offered.address.AsSlice()
+			reply.UpdateOption(dhcpv4.OptIPAddressLeaseTime(leaseDuration))
+		}
+	}
+	addresses := packet.Addresses{
+		SourceMAC: MAC, DestinationMAC: packet.GetSourceMAC(r.Frame),
+		SourceIP: [4]byte(offered.gateway), DestinationIP: offered.address.As4(),
+	}
+	if request.IsBroadcast() || replyType == dhcpv4.MessageTypeNak {
+		addresses.DestinationMAC, addresses.DestinationIP = broadcastMAC, broadcastIP
+	}
+	encoded := reply.ToBytes()
+	if packet.IPv4HeaderSize+packet.UDPHeaderSize+len(encoded) > r.MaxMTU {
+		return nil // The reply echoes options of the request, such as the client identifier.
+	}
+	return addresses.AppendUDP(buffer, dhcpv4.ServerPort, dhcpv4.ClientPort, encoded)
+}
+
+func (r *Request) getLease() (lease, bool) {
+	port, _ := r.Table.GetLocalPort(r.PortID)
+	index := slices.IndexFunc(port.Addresses, netip.Addr.Is4)
+	if index < 0 {
+		return lease{}, false
+	}
+	network, _ := r.Table.GetNetwork(port.NetworkID)
+	subnet, found := findSubnet(&network, port.Addresses[index])
+	return lease{port.Addresses[index], subnet, network, getGatewayIP(subnet).AsSlice()}, found
+}
+
+func (l *lease) getReplyType(request *dhcpv4.DHCPv4) dhcpv4.MessageType {
+	switch request.MessageType() {
+	case dhcpv4.MessageTypeDiscover:
+		return dhcpv4.MessageTypeOffer
+	case dhcpv4.MessageTypeInform:
+		return dhcpv4.MessageTypeAck
+	case dhcpv4.MessageTypeRequest:
+		requested := request.RequestedIPAddress()
+		if requested == nil {
+			requested = request.ClientIPAddr // A renewal.
+		}
+		if requested.Equal(l.address.AsSlice()) {
+			return dhcpv4.MessageTypeAck
+		}
+		return dhcpv4.MessageTypeNak
+	default:
+		return dhcpv4.MessageTypeNone
+	}
+}
+
+func (r *Request) addNetworkOptions(reply *dhcpv4.DHCPv4, offered *lease) {
+	mtu := min(cmp.Or(int(offered.network.MTU), r.MaxMTU), r.MaxMTU)
+	reply.UpdateOption(dhcpv4.OptSubnetMask(toIPNet(offered.subnet).Mask))
+	reply.UpdateOption(dhcpv4.OptRouter(offered.gateway))
+	reply.UpdateOption(dhcpv4.OptGeneric(dhcpv4.OptionInterfaceMTU, binary.BigEndian.AppendUint16(nil, uint16(mtu))))
+	var servers []net.IP
+	for _, server := range offered.network.DNSServers {
+		if server.Is4() {
+			servers = append(servers, server.AsSlice())
+		}
+	}
+	if len(servers) > 0 {
+		reply.UpdateOption(dhcpv4.OptDNS(servers...))
+	}
+	if routes := r.listRoutes(offered); len(routes) > 0 {
+		reply.UpdateOption(dhcpv4.OptClasslessStaticRoute(routes...))
+	}
+}
+
+func (r *Request) listRoutes(offered *lease) []*dhcpv4.Route {
+	destinations := slices.Clone(offered.network.CIDRs)
+	for _, peer := range r.Table.ListPeers(offered.network.ID) {
+		destinations = append(destinations, peer.CIDRs...)
+	}
+	var routes []*dhcpv4.Route
+	for _, destination := range destinations {
+		if destination != offered.subnet && destination.Addr().Is4() && len(routes) < maxRouteCount {
+			routes = append(routes, &dhcpv4.Route{Dest: toIPNet(destination), Router: offered.gateway})
+		}
+	}
+	if len(routes) == 0 {
+		return nil
+	}
+	// A client that accepts this option ignores the router option (RFC 3442).
+	return append(routes, &dhcpv4.Route{Dest: toIPNet(defaultRoute), Router: offered.gateway})
+}
+
+func toIPNet(prefix netip.Prefix) *net.IPNet {
+	return &net.IPNet{IP: prefix.Addr().AsSlice(), Mask: net.CIDRMask(prefix.Bits(), prefix.Addr().BitLen())}
+}

@@ -1,0 +1,107 @@
+// Package responder answers the frames that guests address to the fabric itself:
+// ARP requests, DHCPv4 and pings of a network's gateway. Every answer comes from
+// the local table. Nothing is flooded, no state is kept, and rules do not apply.
+package responder
+
+import (
+	"net/netip"
+	"slices"
+
+	"norvale.example/fabric/internal/vswitch/datapath/packet"
+	"norvale.example/fabric/internal/wire/flowtable"
+)
+
+// MAC is the address of every network's gateway.
+var MAC = [6]byte{0x06, 0xfa, 0xb1, 0x00, 0x00, 0x01}
+
+var broadcastIP = [4]byte{255, 255, 255, 255}
+
+// A Request is a frame that a local port sent.
+type Request struct {
+	Table  *flowtable.Table
+	PortID uint64
+	Frame  []byte
+	// MaxMTU is the largest MTU that the underlay permits.
+	MaxMTU int
+}
+
+// AnswerARP appends the reply to an ARP frame to buffer, or returns nil.
+func (r *Request) AnswerARP(buffer []byte) []byte {
+	arp, isRequest := packet.ParseARPRequest(r.Frame)
+	sender, isValid := r.getSender()
+	if !isRequest || !isValid || arp.SenderMAC != sender.MAC {
+		return nil
+	}
+	// A reply for the sender's own address would fail its duplicate address detection.
+	target, found := r.Table.FindEndpoint(sender.NetworkID, netip.AddrFrom4(arp.TargetIP))
+	if found && target.PortID != sender.PortID && target.NetworkID == sender.NetworkID {
+		return arp.AppendReply(buffer, target.MAC)
+	}
+	if r.isGateway(sender.NetworkID, arp.TargetIP) {
+		return arp.AppendReply(buffer, MAC)
+	}
+	return nil
+}
+
+// AnswerIPv4 appends the reply to the frame that header describes to buffer, or returns nil.
+func (r *Request) AnswerIPv4(buffer []byte, header *packet.Header) []byte {
+	isPing := header.Protocol == packet.ProtocolICMP && header.ICMPType == packet.ICMPEchoRequest
+	isDHCP := header.Protocol == packet.ProtocolUDP && header.DestinationPort == dhcpServerPort
+	if !isPing && !isDHCP || header.IsFragment() {
+		return nil
+	}
+	sender, isValid := r.getSender()
+	if !isValid {
+		return nil
+	}
+	transport := r.Frame[header.TransportOffset:header.End]
+	isToGateway := r.isGateway(sender.NetworkID, header.DestinationIP)
+	switch {
+	case isDHCP && (isToGateway || header.DestinationIP == broadcastIP):
+		return r.answerDHCP(buffer, transport[packet.UDPHeaderSize:])
+	case isPing && isToGateway && sender.HasAddress(netip.AddrFrom4(header.SourceIP)):
+		addresses := packet.Addresses{SourceMAC: MAC, DestinationMAC: sender.MAC, SourceIP: header.DestinationIP, DestinationIP: header.SourceIP}
+		return addresses.AppendEchoReply(buffer, transport)
+	default:
+		return nil
+	}
+}
+
+// AnswerOversized appends "fragmentation needed" for an allowed frame that exceeds MaxMTU to buffer, or returns nil.
+func (r *Request) AnswerOversized(buffer []byte, header *packet.Header) []byte {
+	if header.IsICMPError() || header.FragmentOffset > 0 {
+		return nil // RFC 1122, section 3.2.2.
+	}
+	sender, _ := r.getSender()
+	network, _ := r.Table.GetNetwork(sender.NetworkID)
+	subnet, found := findSubnet(&network, netip.AddrFrom4(header.SourceIP))
+	if !found {
+		return nil
+	}
+	addresses := packet.Addresses{SourceMAC: MAC, DestinationMAC: sender.MAC, SourceIP: getGatewayIP(subnet).As4(), DestinationIP: header.SourceIP}
+	return addresses.AppendFragmentationNeeded(buffer, r.Frame, header, r.MaxMTU)
+}
+
+func (r *Request) getSender() (sender flowtable.Endpoint, isValid bool) {
+	sender, found := r.Table.GetLocalEndpoint(r.PortID)
+	return sender, found && !sender.Disabled && sender.MAC == packet.GetSourceMAC(r.Frame)
+}
+
+func (r *Request) isGateway(networkID uint64, ip [4]byte) bool {
+	network, _ := r.Table.GetNetwork(networkID)
+	address := netip.AddrFrom4(ip)
+	subnet, found := findSubnet(&network, address)
+	return found && getGatewayIP(subnet) == address
+}
+
+func findSubnet(network *flowtable.Network, address netip.Addr) (netip.Prefix, bool) {
+	index := slices.IndexFunc(network.CIDRs, func(cidr netip.Prefix) bool { return cidr.Contains(address) })
+	if index < 0 {
+		return netip.Prefix{}, false
+	}
+	return network.CIDRs[index], true
+}
+
+func getGatewayIP(subnet netip.Prefix) netip.Addr {
+	return subnet.Masked().Addr().Next()
+}

@@ -1,0 +1,156 @@
+package datapath
+
+import (
+	"encoding/binary"
+	"net/netip"
+	"testing"
+	"time"
+
+	"github.com/gopacket/gopacket/layers"
+	"github.com/stretchr/testify/require"
+
+	"norvale.example/fabric/internal/testutil"
+	"norvale.example/fabric/internal/vswitch/datapath/netio"
+	"norvale.example/fabric/internal/vswitch/datapath/packet"
+	"norvale.example/fabric/internal/wire/flowtable"
+)
+
+// processNext runs batches of a stopped single-worker host until one has a packet. It does not allocate.
+func (h *testHost) processNext(token uint64) {
+	worker, deadline := h.workers[0], time.Now().Add(testutil.Timeout)
+	for count := worker.counters.current[receivedPackets]; worker.counters.current[receivedPackets] == count; {
+		if worker.processBatch(token); time.Now().After(deadline) {
+			h.t.Fatalf("no packet arrived within %v", testutil.Timeout)
+		}
+	}
+}
+
+func TestForwardingDoesNotAllocate(t *testing.T) {
+	const runCount = 1000
+	f := newFixture(t, 1)
+	datagram := encodeSynthetic(f.client.ID, 0, f.request.BuildUDP(0, allowedPort, nil))
+	sourcePort := datagram[syntheticHeaderSize+packet.EthernetHeaderSize+packet.IPv4HeaderSize:]
+	// AllocsPerRun rounds down, which excludes the few times that the tables double.
+	require.Zero(t, testing.AllocsPerRun(runCount, func() {
+		binary.BigEndian.PutUint16(sourcePort, binary.BigEndian.Uint16(sourcePort)+1)
+		for range 2 { // A miss and a hit.
+			f.hosts[0].sendDatagram(f.hosts[0].config.SyntheticAddress, datagram)
+			f.hosts[0].processNext(syntheticToken)
+			f.hosts[1].processNext(tunnelToken)
+		}
+	}))
+	counters := f.hosts[1].GetStatistics().Counters
+	require.EqualValues(t, 2*(runCount+1), counters["delivered_packets"])
+	require.EqualValues(t, runCount+1, counters["cache_hits"])
+}
+
+func TestTunnelSourcePortDependsOnFlow(t *testing.T) {
+	f := newFixture(t, 1)
+	usedPorts := map[uint16]bool{}
+	for sourcePort := range layers.UDPPort(500) {
+		var flowPorts []uint16
+		for range 2 {
+			f.hosts[0].injectFrame(f.client, f.request.BuildUDP(sourcePort, allowedPort, nil))
+			f.hosts[0].processNext(syntheticToken)
+			f.hosts[1].processNext(tunnelToken)
+			for source := range f.hosts[1].workers[0].receiver.Datagrams() {
+				flowPorts = append(flowPorts, source.Port)
+			}
+		}
+		require.Equal(t, flowPorts[0], flowPorts[1])
+		usedPorts[flowPorts[0]] = true
+	}
+	require.Len(t, usedPorts, sourcePortCount)
+}
+
+func TestOnlySustainedOverflowIsShed(t *testing.T) {
+	f := newFixture(t, 1)
+	host, socket := f.hosts[0], f.hosts[0].syntheticSockets[0]
+	flood := f.request.BuildUDP(1, deniedPort, make([]byte, 1000))
+	overflowSocket := func() {
+		for dropCount := socket.GetQueueState().DropCount; socket.GetQueueState().DropCount == dropCount; {
+			host.injectFrame(f.client, flood)
+		}
+	}
+	for range 10 {
+		overflowSocket()
+		host.processNext(syntheticToken)
+	}
+	require.Zero(t, host.GetStatistics().Drops["overload"])
+
+	host.workers[0].syntheticShedder.backlogPacketCount = sustainedPacketCount
+	overflowSocket()
+	host.processNext(syntheticToken)
+	drops := host.GetStatistics().Drops
+	require.Positive(t, drops["overload"])
+	require.Positive(t, drops["socket_queue"])
+}
+
+func TestShedderDropsOnlyTheHeavyPort(t *testing.T) {
+	var s shedder
+	s.continueBacklog(sustainedPacketCount, netio.QueueState{})
+	s.continueBacklog(overloadShareCount, netio.QueueState{UsedBytes: 100, CapacityBytes: 100, DropCount: 1})
+	require.Equal(t, []bool{true, false, false, true}, []bool{s.admit(1), s.admit(1), s.admit(1), s.admit(2)})
+	s.endBacklog()
+	s.continueBacklog(overloadShareCount, netio.QueueState{UsedBytes: 100, CapacityBytes: 100, DropCount: 2})
+	require.Equal(t, []bool{true, true}, []bool{s.admit(1), s.admit(1)})
+}
+
+func TestPublishWaitsOnlyForEarlierBatches(t *testing.T) {
+	var p publisher
+	p.setTable(flowtable.NewTable(1))
+	earlier, next := p.acquire(), flowtable.NewTable(1)
+	isReleased := false
+	observed := make(chan bool)
+	go func() {
+		p.setTable(next)
+		observed <- isReleased
+	}()
+	testutil.WaitUntil(t, "the table is stored", func() bool { return p.current.Load().table == next })
+	later := p.acquire()
+	defer later.release()
+	require.Same(t, next, later.table)
+	isReleased = true
+	earlier.release()
+	require.True(t, testutil.Receive(t, observed))
+}
+
+func TestNewRejectsInvalidConfig(t *testing.T) {
+	address := netip.AddrPortFrom(testutil.ReserveLoopback(t).GetAddress(0), packet.GenevePort)
+	for expected, config := range map[string]Config{
+		`tunnel address is "[::1]:6081"`: {TunnelAddress: netip.MustParseAddrPort("[::1]:6081")},
+		"synthetic peer address":         {TunnelAddress: address, SyntheticAddress: address},
+		"cannot both be enabled":         {TunnelAddress: address, SyntheticAddress: address, SyntheticPeerAddress: address, EnableTAP: true},
+		"worker count is 1000":           {TunnelAddress: address, WorkerCount: 1000},
+		"underlay MTU is 500":            {TunnelAddress: address, UnderlayMTU: 500},
+	} {
+		_, err := New(config)
+		require.ErrorContains(t, err, expected)
+	}
+}
+
+// FuzzDatagram checks that no tunnel or synthetic datagram passes a table that has no rules.
+func FuzzDatagram(f *testing.F) {
+	fixture := newFixture(f, 1)
+	host := fixture.hosts[0]
+	host.deleteEntry(allowRule.Encode())
+	header := packet.TunnelHeader{SourcePortID: fixture.server.ID, DestinationPortID: fixture.client.ID}
+	request := fixture.request.BuildUDP(1, allowedPort, nil)
+	f.Add(false, encodeSynthetic(fixture.client.ID, 0, request))
+	f.Add(false, encodeSynthetic(fixture.client.ID, 0, fixture.request.BuildARPRequest()))
+	f.Add(true, encodeTunnel(header, fixture.reply.BuildTCP(layers.TCP{SYN: true}, nil)))
+	f.Add(true, encodeTunnel(header, fixture.reply.BuildICMP(packet.ICMPDestinationUnreachable, 0, request[packet.EthernetHeaderSize:])))
+	f.Fuzz(func(t *testing.T, isTunnel bool, datagram []byte) {
+		host.t, fixture.hosts[1].t = t, t
+		if datagram = datagram[:min(len(datagram), 9000)]; isTunnel {
+			fixture.hosts[1].sendDatagram(host.config.TunnelAddress, datagram)
+			host.processNext(tunnelToken)
+		} else {
+			host.sendDatagram(host.config.SyntheticAddress, datagram)
+			host.processNext(syntheticToken)
+		}
+		counters := &host.workers[0].counters.current
+		require.Equal(t, counters[localReplies], counters[deliveredPackets]+counters[tunneledPackets])
+		require.Zero(t, host.connections.Len())
+	})
+}

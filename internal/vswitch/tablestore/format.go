@@ -1,0 +1,130 @@
+package tablestore
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"norvale.example/fabric/internal/platform/durable"
+	"norvale.example/fabric/internal/wire/flowtable"
+)
+
+const (
+	formatVersion = 1
+	// sectorSize is the unit that a disk writes atomically.
+	sectorSize   = 512
+	checksumSize = 8
+	// A ring sector holds a checksum, a recordLabel and a part of the record.
+	sectorHeaderSize  = checksumSize + 3*8
+	sectorPayloadSize = sectorSize - sectorHeaderSize
+	// recordHeaderSize covers the six integers that precede a record's witness and updates.
+	recordHeaderSize = 6 * 8
+)
+
+// fileHeader follows the checksum in sector 0, which is written once.
+type fileHeader struct {
+	FormatVersion      uint32
+	EntryFormatVersion uint32
+	RingSectorCount    uint64
+	Owner              Owner
+	Identity           durable.Identity
+}
+
+func putIntegers(buffer []byte, values ...uint64) {
+	for index, value := range values {
+		binary.LittleEndian.PutUint64(buffer[index*8:], value)
+	}
+}
+
+func getInteger(buffer []byte, index int) uint64 {
+	return binary.LittleEndian.Uint64(buffer[index*8:])
+}
+
+// computeChecksum covers the sector's index in the file too, to detect a misdirected write.
+func computeChecksum(sector []byte, sectorIndex uint64) uint64 {
+	return xxh3.Hash(sector[checksumSize:]) + sectorIndex
+}
+
+// setChecksums completes consecutive sectors, of which the first has sectorIndex.
+func setChecksums(sectors []byte, sectorIndex uint64) {
+	for sector := range slices.Chunk(sectors, sectorSize) {
+		putIntegers(sector, computeChecksum(sector, sectorIndex))
+		sectorIndex++
+	}
+}
+
+// A recordLabel is repeated in every sector of a record. It is zero in an unused sector.
+type recordLabel struct {
+	// position counts the sectors written to the ring before the record.
+	position uint64
+	size     uint64
+	// hash distinguishes a torn record from the one that took its position after recovery.
+	hash uint64
+}
+
+func getLabel(sector []byte) recordLabel {
+	return recordLabel{position: getInteger(sector, 1), size: getInteger(sector, 2), hash: getInteger(sector, 3)}
+}
+
+func countSectors(recordSize uint64) uint64 {
+	return (recordSize + sectorPayloadSize - 1) / sectorPayloadSize
+}
+
+// appendSectors splits an encoded record into labelled sectors without checksums.
+func appendSectors(buffer, encoded []byte, position uint64) []byte {
+	hash := xxh3.Hash(encoded)
+	buffer = slices.Grow(buffer, int(countSectors(uint64(len(encoded))))*sectorSize)
+	for part := range slices.Chunk(encoded, sectorPayloadSize) {
+		var sector [sectorSize]byte
+		putIntegers(sector[checksumSize:], position, uint64(len(encoded)), hash)
+		copy(sector[sectorHeaderSize:], part)
+		buffer = append(buffer, sector[:]...)
+	}
+	return buffer
+}
+
+// A record holds one delta. A snapshot is a delta from the empty table.
+type record struct {
+	// snapshotPosition is where replay starts if this is the newest record.
+	snapshotPosition uint64
+	delta            flowtable.Delta
+	witness          []byte
+}
+
+func (r *record) countSectors() uint64 {
+	return countSectors(uint64(recordHeaderSize + len(r.witness) + len(r.delta.Updates)))
+}
+
+func (r *record) encode() []byte {
+	var header [recordHeaderSize]byte
+	putIntegers(header[:], r.snapshotPosition, r.delta.BaseVersion, r.delta.Version, r.delta.Digest.High, r.delta.Digest.Low, uint64(len(r.witness)))
+	return slices.Concat(header[:], r.witness, r.delta.Updates)
+}
+
+func decodeRecord(encoded []byte) (record, error) {
+	if len(encoded) < recordHeaderSize || getInteger(encoded, 5) > uint64(len(encoded)-recordHeaderSize) {
+		return record{}, fmt.Errorf("record of %d bytes is truncated", len(encoded))
+	}
+	witnessEnd := recordHeaderSize + getInteger(encoded, 5)
+	return record{
+		snapshotPosition: getInteger(encoded, 0),
+		witness:          encoded[recordHeaderSize:witnessEnd],
+		delta: flowtable.Delta{
+			BaseVersion: getInteger(encoded, 1),
+			Version:     getInteger(encoded, 2),
+			Digest:      flowtable.Digest{High: getInteger(encoded, 3), Low: getInteger(encoded, 4)},
+			Updates:     encoded[witnessEnd:],
+		},
+	}, nil
+}
+
+// A ring locates the records that recovery needs. Position p is in sector 1 + p % sectorCount.
+type ring struct {
+	sectorCount uint64
+	// snapshotPosition <= endPosition <= snapshotPosition + sectorCount/2.
+	snapshotPosition, endPosition uint64
+}
+
+func (r *ring) getSectorIndex(position uint64) uint64 { return 1 + position%r.sectorCount }

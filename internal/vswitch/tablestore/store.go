@@ -1,0 +1,260 @@
+// Package tablestore keeps a switch's flow table on disk.
+//
+// The store is one file: a header sector and a ring of sectors that holds a
+// snapshot and the deltas after it. Every sector is written when the file is
+// created, so saving a delta overwrites allocated blocks and needs no file
+// system journal commit.
+//
+// Invariants:
+//   - Every sector, used or not, has a valid checksum. A torn write leaves a mix
+//     of valid old and valid new sectors, so recovery drops that unacknowledged
+//     record. An invalid checksum is damage, possibly to an acknowledged record,
+//     so recovery discards the store and never falls back to an earlier version.
+//   - A write never overlaps the newest snapshot or the deltas after it.
+//   - After a failed write the file is removed, because the switch goes on to
+//     forward by versions that the file lacks.
+package tablestore
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"time"
+
+	"norvale.example/fabric/internal/platform/durable"
+	"norvale.example/fabric/internal/platform/faultinject"
+	"norvale.example/fabric/internal/platform/linux"
+	"norvale.example/fabric/internal/wire/flowtable"
+)
+
+const (
+	// FileName names the store file within its directory.
+	FileName = "table"
+
+	minRingSectorCount = 255
+	// A new ring is newRingFactor times the size of its snapshot, and is replaced
+	// when it is less than minRingFactor times the size of a later one.
+	newRingFactor = 6
+	minRingFactor = 3
+	// retryInterval limits how often a failed store tries to write a new file.
+	retryInterval = time.Second
+)
+
+// Owner identifies the switch that a store belongs to.
+type Owner struct {
+	ClusterID, HostID uint64
+}
+
+// State is what a store holds.
+type State struct {
+	Table *flowtable.Table
+	// Witness is the controller's proof that the table's version is committed.
+	Witness []byte
+}
+
+// A Store holds the lock on its directory. It is not safe for concurrent use.
+type Store struct {
+	directory *durable.Directory
+	path      string
+	owner     Owner
+	file      *os.File // nil while no table is stored.
+	// direct is a cheaper way to write small records. It is nil where the kernel, the
+	// file system or the disk does not support it.
+	direct *linux.DirectWriter
+	ring
+	sectorBuffer [sectorSize]byte
+
+	failure     error // Why the last Save failed, or nil.
+	failureTime time.Time
+}
+
+// Open creates directoryPath if necessary and locks it. It fails with
+// durable.ErrLocked if another process holds the store.
+func Open(directoryPath string, owner Owner) (*Store, error) {
+	directory, err := durable.LockDirectory(directoryPath)
+	if err != nil {
+		return nil, fmt.Errorf("open table store: %w", err)
+	}
+	return &Store{directory: directory, path: filepath.Join(directoryPath, FileName), owner: owner}, nil
+}
+
+// Close releases the store.
+func (s *Store) Close() error {
+	s.closeFile()
+	return s.directory.Close()
+}
+
+func (s *Store) closeFile() {
+	if s.direct != nil {
+		s.direct.Close()
+		s.direct = nil
+	}
+	if s.file != nil {
+		s.file.Close()
+		s.file, s.ring = nil, ring{}
+	}
+}
+
+// Load returns the stored state, which is durable, or the table of version 0 if
+// there is none. The state is usable even with an error, which says why the
+// file was discarded.
+func (s *Store) Load() (State, error) {
+	s.removeTemporaryFiles()
+	state, err := s.recoverFile()
+	if err == nil {
+		return state, nil
+	}
+	empty := State{Table: flowtable.NewTable(s.owner.HostID)}
+	if errors.Is(err, os.ErrNotExist) {
+		return empty, nil
+	}
+	return empty, errors.Join(err, s.invalidateFile())
+}
+
+// removeTemporaryFiles frees the space of replacements that a crash interrupted.
+func (s *Store) removeTemporaryFiles() {
+	files, _ := os.ReadDir(s.directory.Path())
+	for _, file := range files {
+		if strings.HasPrefix(file.Name(), "."+FileName) {
+			os.Remove(filepath.Join(s.directory.Path(), file.Name()))
+		}
+	}
+}
+
+func (s *Store) recoverFile() (state State, err error) {
+	contents, err := os.ReadFile(s.path)
+	if err != nil {
+		return State{}, err
+	}
+	if err := s.openFile(); err != nil {
+		return State{}, err
+	}
+	expected, err := s.buildHeader(s.file, 0)
+	if err != nil {
+		return State{}, err
+	}
+	if state, s.ring, err = recoverTable(contents, expected); err != nil {
+		return State{}, err
+	}
+	// A killed process can leave its last record or rename in the page cache only.
+	return state, errors.Join(durable.SyncData(s.file), durable.SyncDirectory(s.directory.Path()))
+}
+
+func (s *Store) openFile() (err error) {
+	s.direct, _ = linux.OpenDirectWriter(s.path)
+	s.file, err = os.OpenFile(s.path, os.O_WRONLY|syscall.O_DSYNC, 0)
+	return err
+}
+
+func (s *Store) buildHeader(file *os.File, ringSectorCount uint64) (fileHeader, error) {
+	identity, err := s.directory.GetIdentity(file)
+	return fileHeader{
+		FormatVersion: formatVersion, EntryFormatVersion: flowtable.FormatVersion,
+		RingSectorCount: ringSectorCount, Owner: s.owner, Identity: identity,
+	}, err
+}
+
+func (s *Store) invalidateFile() error {
+	s.closeFile()
+	err := os.Remove(s.path)
+	if err == nil {
+		err = durable.SyncDirectory(s.directory.Path())
+	}
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
+		return fmt.Errorf("invalidate table store: %w", err)
+	}
+	return nil
+}
+
+// Save makes state durable. delta leads to it from the state of the previous
+// Save or Load, or is nil if there is no such delta. After an error the store is
+// empty, and a later Save, even of an unchanged state, writes the whole table.
+func (s *Store) Save(state State, delta *flowtable.Delta) error {
+	if s.failure != nil && time.Since(s.failureTime) < retryInterval {
+		return s.failure
+	}
+	if s.failure = s.writeState(state, delta); s.failure != nil {
+		s.failure, s.failureTime = errors.Join(s.failure, s.invalidateFile()), time.Now()
+	}
+	return s.failure
+}
+
+func (s *Store) writeState(state State, delta *flowtable.Delta) error {
+	if s.file != nil && delta != nil {
+		if delta.Version == delta.BaseVersion && len(delta.Updates) == 0 {
+			return nil
+		}
+		next := record{snapshotPosition: s.snapshotPosition, delta: *delta, witness: state.Witness}
+		if s.endPosition+next.countSectors() <= s.snapshotPosition+s.sectorCount/2 {
+			return s.appendRecord(&next)
+		}
+	}
+	snapshot := record{delta: state.Table.EncodeSnapshot(), witness: state.Witness}
+	if snapshot.countSectors()*minRingFactor > s.sectorCount {
+		return s.replaceFile(&snapshot)
+	}
+	snapshot.snapshotPosition = s.endPosition
+	return s.appendRecord(&snapshot)
+}
+
+// appendRecord returns once next is durable, because both writers are synchronous.
+func (s *Store) appendRecord(next *record) error {
+	sectors := appendSectors(s.sectorBuffer[:0], next.encode(), s.endPosition)
+	var writer io.WriterAt = s.file
+	if s.direct != nil && len(sectors) <= linux.MaxWriteSize {
+		writer = s.direct
+	}
+	for len(sectors) > 0 {
+		sectorIndex := s.getSectorIndex(s.endPosition)
+		size := min(len(sectors), int(s.sectorCount+1-sectorIndex)*sectorSize)
+		if err := writeSectors(writer, sectors[:size], sectorIndex); err != nil {
+			return err
+		}
+		sectors = sectors[size:]
+		s.endPosition += uint64(size / sectorSize)
+	}
+	s.snapshotPosition = next.snapshotPosition
+	return faultinject.RecordSync(s.path)
+}
+
+func writeSectors(file io.WriterAt, sectors []byte, sectorIndex uint64) error {
+	setChecksums(sectors, sectorIndex)
+	_, err := file.WriteAt(sectors, int64(sectorIndex*sectorSize))
+	return err
+}
+
+func (s *Store) replaceFile(snapshot *record) error {
+	s.closeFile()
+	created := ring{sectorCount: max(minRingSectorCount, snapshot.countSectors()*newRingFactor), endPosition: snapshot.countSectors()}
+	err := durable.ReplaceFile(s.path, 0o600, func(file *os.File) error { return s.initializeFile(file, created, snapshot) })
+	if err == nil {
+		err = s.openFile()
+	}
+	if err == nil {
+		s.ring = created
+	}
+	return err
+}
+
+func (s *Store) initializeFile(file *os.File, created ring, snapshot *record) error {
+	header, err := s.buildHeader(file, created.sectorCount)
+	if err != nil {
+		return err
+	}
+	headerSector := make([]byte, sectorSize)
+	if _, err := binary.Encode(headerSector[checksumSize:], binary.LittleEndian, header); err != nil {
+		return err
+	}
+	err = writeSectors(file, appendSectors(headerSector, snapshot.encode(), 0), 0)
+	const batchSectorCount = 64
+	unused := make([]byte, batchSectorCount*sectorSize)
+	for position := created.endPosition; position < created.sectorCount && err == nil; position += batchSectorCount {
+		err = writeSectors(file, unused[:min(batchSectorCount, created.sectorCount-position)*sectorSize], created.getSectorIndex(position))
+	}
+	return err
+}

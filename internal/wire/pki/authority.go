@@ -1,0 +1,153 @@
+package pki
+
+import (
+	"cmp"
+	"crypto/ecdsa"
+	"crypto/hmac"
+	"crypto/rand"
+	"crypto/sha256"
+	"crypto/tls"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"fmt"
+	"net/netip"
+	"net/url"
+	"time"
+
+	"norvale.example/fabric/internal/platform/wallclock"
+)
+
+const (
+	// DefaultLifetime is the validity period of a node certificate.
+	DefaultLifetime = 90 * 24 * time.Hour
+
+	authorityLifetime = 30 * 365 * 24 * time.Hour
+	// maxClockSkew is subtracted from NotBefore, so that a node whose clock is behind the
+	// issuer's accepts a new certificate.
+	maxClockSkew = 7 * 24 * time.Hour
+)
+
+// Authority is the cluster certificate authority. Every replica holds it.
+type Authority struct {
+	certificate    *x509.Certificate
+	key            *ecdsa.PrivateKey
+	keyScalar      []byte
+	certificatePEM []byte
+	keyPEM         []byte
+}
+
+// Subject describes a certificate to issue.
+type Subject struct {
+	Identity
+	// Addresses are the IP addresses and DNS names at which API clients reach a replica.
+	Addresses []string
+	// Lifetime is DefaultLifetime if 0.
+	Lifetime time.Duration
+}
+
+// NewAuthority generates the authority of a new cluster.
+func NewAuthority() (*Authority, error) {
+	key, keyPEM, err := generateKey()
+	if err != nil {
+		return nil, err
+	}
+	template := newTemplate("fabric cluster authority", authorityLifetime)
+	template.KeyUsage = x509.KeyUsageCertSign
+	template.IsCA = true
+	template.MaxPathLenZero = true
+	certificate, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
+	if err != nil {
+		return nil, fmt.Errorf("create authority certificate: %w", err)
+	}
+	return ParseAuthority(encodePEM("CERTIFICATE", certificate), keyPEM)
+}
+
+// ParseAuthority is the inverse of CertificatePEM and KeyPEM.
+func ParseAuthority(certificatePEM, keyPEM []byte) (*Authority, error) {
+	pair, err := tls.X509KeyPair(certificatePEM, keyPEM)
+	if err != nil {
+		return nil, fmt.Errorf("parse authority: %w", err)
+	}
+	key, isECDSA := pair.PrivateKey.(*ecdsa.PrivateKey)
+	if !isECDSA || !pair.Leaf.IsCA {
+		return nil, fmt.Errorf("parse authority: certificate %q is not an ECDSA CA certificate", pair.Leaf.Subject)
+	}
+	keyScalar, err := key.Bytes()
+	if err != nil {
+		return nil, fmt.Errorf("parse authority: %w", err)
+	}
+	return &Authority{certificate: pair.Leaf, key: key, keyScalar: keyScalar, certificatePEM: certificatePEM, keyPEM: keyPEM}, nil
+}
+
+// CertificatePEM returns the certificate that nodes and API clients trust.
+func (authority *Authority) CertificatePEM() []byte { return authority.certificatePEM }
+
+// KeyPEM returns the authority's private key.
+func (authority *Authority) KeyPEM() []byte { return authority.keyPEM }
+
+// DeriveSecret returns a 32-byte secret for purpose that is equal on all replicas.
+func (authority *Authority) DeriveSecret(purpose string) []byte {
+	mac := hmac.New(sha256.New, authority.keyScalar)
+	mac.Write([]byte(purpose))
+	return mac.Sum(nil)
+}
+
+// SignRequest issues a certificate for subject with the public key of requestPEM.
+func (authority *Authority) SignRequest(requestPEM []byte, subject Subject) (certificatePEM []byte, err error) {
+	request, err := parseSigningRequest(requestPEM)
+	if err != nil {
+		return nil, err
+	}
+	template := subject.buildTemplate()
+	if _, err := parseIdentity(template); err != nil {
+		return nil, err
+	}
+	certificate, err := x509.CreateCertificate(rand.Reader, template, authority.certificate, request.PublicKey, authority.key)
+	if err != nil {
+		return nil, fmt.Errorf("sign certificate of %s %q: %w", subject.Role, subject.Name, err)
+	}
+	return encodePEM("CERTIFICATE", certificate), nil
+}
+
+// Issue generates a private key and a certificate for subject.
+func (authority *Authority) Issue(subject Subject) (Bundle, error) {
+	keyPEM, requestPEM, err := NewSigningRequest()
+	if err != nil {
+		return Bundle{}, err
+	}
+	certificatePEM, err := authority.SignRequest(requestPEM, subject)
+	if err != nil {
+		return Bundle{}, err
+	}
+	return Bundle{AuthorityPEM: authority.certificatePEM, CertificatePEM: certificatePEM, KeyPEM: keyPEM}, nil
+}
+
+func (subject Subject) buildTemplate() *x509.Certificate {
+	template := newTemplate(subject.Name, cmp.Or(subject.Lifetime, DefaultLifetime))
+	template.URIs = []*url.URL{subject.formatURI()}
+	template.KeyUsage = x509.KeyUsageDigitalSignature
+	template.ExtKeyUsage = []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}
+	if subject.Role != RoleReplica {
+		return template
+	}
+	template.ExtKeyUsage = append(template.ExtKeyUsage, x509.ExtKeyUsageServerAuth)
+	template.DNSNames = []string{ServerName}
+	for _, address := range subject.Addresses {
+		if ip, err := netip.ParseAddr(address); err == nil {
+			template.IPAddresses = append(template.IPAddresses, ip.AsSlice())
+		} else {
+			template.DNSNames = append(template.DNSNames, address)
+		}
+	}
+	return template
+}
+
+func newTemplate(commonName string, lifetime time.Duration) *x509.Certificate {
+	now := wallclock.Now()
+	return &x509.Certificate{
+		Subject:               pkix.Name{CommonName: commonName},
+		NotBefore:             now.Add(-maxClockSkew),
+		NotAfter:              now.Add(lifetime),
+		BasicConstraintsValid: true,
+	}
+}

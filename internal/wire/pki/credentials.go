@@ -1,0 +1,87 @@
+package pki
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"fmt"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+
+	"norvale.example/fabric/internal/platform/wallclock"
+)
+
+// Credentials are a node's current certificate and the authority that it trusts. They are safe
+// for concurrent use.
+type Credentials struct {
+	directory string
+	identity  Identity
+	roots     *x509.CertPool
+	current   atomic.Pointer[tls.Certificate]
+}
+
+// LoadCredentials reads the files that Bundle.Save wrote to directory.
+func LoadCredentials(directory string) (*Credentials, error) {
+	authorityPath := filepath.Join(directory, AuthorityFileName)
+	authorityPEM, err := os.ReadFile(authorityPath)
+	if err != nil {
+		return nil, fmt.Errorf("load credentials: %w", err)
+	}
+	roots := x509.NewCertPool()
+	if !roots.AppendCertsFromPEM(authorityPEM) {
+		return nil, fmt.Errorf("load credentials: %s contains no PEM certificate", authorityPath)
+	}
+	nodePath := filepath.Join(directory, NodeFileName)
+	pair, err := tls.LoadX509KeyPair(nodePath, nodePath)
+	if err != nil {
+		return nil, fmt.Errorf("load credentials from %s: %w", nodePath, err)
+	}
+	identity, err := parseIdentity(pair.Leaf)
+	if err != nil {
+		return nil, fmt.Errorf("load credentials from %s: %w", nodePath, err)
+	}
+	credentials := &Credentials{directory: directory, identity: identity, roots: roots}
+	credentials.current.Store(&pair)
+	return credentials, nil
+}
+
+// Identity returns the node's identity, which renewal never changes.
+func (credentials *Credentials) Identity() Identity { return credentials.identity }
+
+// GetCertificate returns the node's current certificate.
+func (credentials *Credentials) GetCertificate() *x509.Certificate {
+	return credentials.current.Load().Leaf
+}
+
+// NewServerConfig returns the TLS configuration of a replica's listener.
+func (credentials *Credentials) NewServerConfig(clientAuth tls.ClientAuthType) *tls.Config {
+	config := newBaseConfig()
+	config.ClientAuth = clientAuth
+	config.ClientCAs = credentials.roots
+	// Nodes never resume a session, so a ticket for them is wasted work in a reconnect storm.
+	config.SessionTicketsDisabled = clientAuth == tls.RequireAndVerifyClientCert
+	config.GetCertificate = func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
+		return credentials.current.Load(), nil
+	}
+	return config
+}
+
+// NewClientConfig returns the TLS configuration with which a node connects to any replica.
+func (credentials *Credentials) NewClientConfig() *tls.Config {
+	config := newBaseConfig()
+	config.RootCAs = credentials.roots
+	config.ServerName = ServerName
+	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
+		return credentials.current.Load(), nil
+	}
+	return config
+}
+
+func newBaseConfig() *tls.Config {
+	return &tls.Config{
+		MinVersion: tls.VersionTLS13,
+		Time:       wallclock.Now,
+		// Receivers need whole messages, so small initial records only add system calls.
+		DynamicRecordSizingDisabled: true,
+	}
+}

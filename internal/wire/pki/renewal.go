@@ -1,0 +1,85 @@
+package pki
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"norvale.example/fabric/internal/platform/wallclock"
+)
+
+const (
+	// maxRenewalCheckInterval bounds how long a step of the wall clock goes unnoticed.
+	maxRenewalCheckInterval = time.Hour
+	minRenewalCheckInterval = 100 * time.Millisecond
+	signingTimeout          = 30 * time.Second
+)
+
+// A SignFunc returns the node's new certificate for a signing request.
+type SignFunc = func(ctx context.Context, requestPEM []byte) (certificatePEM []byte, err error)
+
+// RunRenewal replaces the key and the certificate whenever half of the certificate's lifetime has
+// passed. It retries failures and returns when ctx is done.
+func (credentials *Credentials) RunRenewal(ctx context.Context, logger *slog.Logger, sign SignFunc) {
+	for {
+		certificate := credentials.GetCertificate()
+		lifetime := certificate.NotAfter.Sub(certificate.NotBefore) - maxClockSkew
+		if certificate.NotAfter.Sub(wallclock.Now()) <= lifetime/2 {
+			if err := credentials.renewCertificate(ctx, sign); err != nil {
+				logger.Warn("certificate renewal failed", "not_after", certificate.NotAfter, "error", err)
+			} else {
+				logger.Info("certificate renewed", "not_after", credentials.GetCertificate().NotAfter)
+			}
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(min(max(lifetime/32, minRenewalCheckInterval), maxRenewalCheckInterval)):
+		}
+	}
+}
+
+func (credentials *Credentials) renewCertificate(ctx context.Context, sign SignFunc) error {
+	keyPEM, requestPEM, err := NewSigningRequest()
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, signingTimeout)
+	defer cancel()
+	certificatePEM, err := sign(ctx, requestPEM)
+	if err != nil {
+		return err
+	}
+	pair, err := tls.X509KeyPair(certificatePEM, keyPEM)
+	if err == nil {
+		err = credentials.verifyReplacement(pair.Leaf)
+	}
+	if err != nil {
+		return fmt.Errorf("verify renewed certificate: %w", err)
+	}
+	if err := writeNodeFile(credentials.directory, certificatePEM, keyPEM); err != nil {
+		return err
+	}
+	credentials.current.Store(&pair)
+	return nil
+}
+
+// verifyReplacement rejects a certificate with which the node could no longer connect.
+func (credentials *Credentials) verifyReplacement(certificate *x509.Certificate) error {
+	identity, err := parseIdentity(certificate)
+	if err != nil {
+		return err
+	}
+	if identity != credentials.identity {
+		return fmt.Errorf("identity is %+v, expected %+v", identity, credentials.identity)
+	}
+	_, err = certificate.Verify(x509.VerifyOptions{
+		Roots:       credentials.roots,
+		CurrentTime: wallclock.Now(),
+		KeyUsages:   []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
+	})
+	return err
+}

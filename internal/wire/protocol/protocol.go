@@ -1,0 +1,81 @@
+// Package protocol defines the stream between a switch and a replica: one protocol buffer per
+// frame, over mutual TLS.
+//
+//	switch                               replica
+//	Hello (version, segment digests) -->
+//	                                 <-- EntryHashRequest  (only if a segment differs)
+//	EntryHashes                      -->
+//	                                 <-- Delta             (the resync, always sent)
+//	Acknowledgment                   -->
+//	                                 <-- Delta ...         (one in flight at a time)
+//
+// A stream has exactly one resync. Either side recovers from any inconsistency by closing it.
+package protocol
+
+import (
+	"fmt"
+	"time"
+
+	"norvale.example/fabric/internal/wire/flowtable"
+)
+
+const (
+	// Version is the format version of the stream.
+	Version = 1
+	// FeatureLevel is the highest feature level whose entries a switch of this release can install.
+	FeatureLevel = 1
+	// MaxMessageSize is the largest message, in bytes, that either side accepts.
+	MaxMessageSize = 128 << 20
+	// StalenessLimit is how long a switch stays with a replica after that replica's last known
+	// confirmation by a quorum. The rest of the 2 s revocation bound is left for the failover.
+	StalenessLimit = 1300 * time.Millisecond
+)
+
+// GetRemainingFreshness returns how long the switch waits for the next message before it leaves
+// the replica. It is not positive if the replica is already stale.
+func (m *ReplicaMessage) GetRemainingFreshness() time.Duration {
+	return StalenessLimit - time.Duration(m.StalenessMilliseconds)*time.Millisecond
+}
+
+// NewHello returns a Hello with this release's format versions and the digests of table.
+func NewHello(table *flowtable.Table) *Hello {
+	return &Hello{
+		ProtocolVersion:    Version,
+		EntryFormatVersion: flowtable.FormatVersion,
+		FeatureLevel:       FeatureLevel,
+		Version:            table.Version(),
+		Segments:           EncodeDigests(table.Segments()),
+	}
+}
+
+// CheckFormats returns an error unless this release can serve the switch that sent h.
+func (h *Hello) CheckFormats() error {
+	if h.ProtocolVersion != Version || h.EntryFormatVersion != flowtable.FormatVersion {
+		return fmt.Errorf("unsupported formats: protocol_version=%d entry_format_version=%d, expected %d and %d",
+			h.ProtocolVersion, h.EntryFormatVersion, Version, flowtable.FormatVersion)
+	}
+	return nil
+}
+
+// NewEntryHashes answers request from the table that the Hello described.
+func NewEntryHashes(table *flowtable.Table, request *EntryHashRequest) (*EntryHashes, error) {
+	hashes := new(EntryHashes)
+	for _, networkID := range request.NetworkIds {
+		segment := table.GetSegment(networkID)
+		if segment == nil {
+			return nil, fmt.Errorf("entry hash request names network_id=%d, which is not in the table", networkID)
+		}
+		hashes.Segments = append(hashes.Segments, segment.EncodeEntryHashes())
+	}
+	return hashes, nil
+}
+
+// ToTableDelta returns d as the argument of flowtable.Table.Apply.
+func (d *Delta) ToTableDelta() flowtable.Delta {
+	return flowtable.Delta{
+		BaseVersion: d.BaseVersion,
+		Version:     d.Version,
+		Digest:      flowtable.Digest{High: d.DigestHigh, Low: d.DigestLow},
+		Updates:     d.Updates,
+	}
+}

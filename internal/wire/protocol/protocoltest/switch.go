@@ -1,0 +1,149 @@
+// Package protocoltest provides a switch whose every step a test controls.
+package protocoltest
+
+import (
+	"crypto/tls"
+	"net"
+	"net/netip"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"norvale.example/fabric/internal/testutil"
+	"norvale.example/fabric/internal/wire/flowtable"
+	"norvale.example/fabric/internal/wire/framing"
+	"norvale.example/fabric/internal/wire/pki"
+	"norvale.example/fabric/internal/wire/protocol"
+)
+
+// A Switch has a table and at most one stream. Only the test's goroutine may use it.
+type Switch struct {
+	Table         *flowtable.Table
+	Witness       []byte
+	TunnelAddress netip.AddrPort
+
+	t           testing.TB
+	credentials *pki.Credentials
+	connection  *tls.Conn
+	reader      *framing.Reader
+}
+
+// IssueCredentials returns credentials that authority has signed for identity.
+func IssueCredentials(t testing.TB, authority *pki.Authority, identity pki.Identity) *pki.Credentials {
+	bundle, err := authority.Issue(pki.Subject{Identity: identity})
+	require.NoError(t, err)
+	directory := t.TempDir()
+	require.NoError(t, bundle.Save(directory))
+	credentials, err := pki.LoadCredentials(directory)
+	require.NoError(t, err)
+	return credentials
+}
+
+// NewSwitch returns a switch with an empty table and no stream.
+func NewSwitch(t testing.TB, authority *pki.Authority, identity pki.Identity, tunnelAddress netip.AddrPort) *Switch {
+	return &Switch{Table: flowtable.NewTable(identity.ID), TunnelAddress: tunnelAddress, t: t, credentials: IssueCredentials(t, authority, identity)}
+}
+
+// Connect opens a stream and sends the Hello, after modifiers have changed it.
+func (s *Switch) Connect(address string, modifiers ...func(*protocol.Hello)) {
+	s.t.Helper()
+	dialer := &net.Dialer{LocalAddr: &net.TCPAddr{IP: s.TunnelAddress.Addr().AsSlice()}}
+	connection, err := tls.DialWithDialer(dialer, "tcp", address, s.credentials.NewClientConfig())
+	require.NoError(s.t, err)
+	s.t.Cleanup(func() { connection.Close() })
+	s.connection, s.reader = connection, framing.NewReader(connection, protocol.MaxMessageSize)
+	hello := protocol.NewHello(s.Table)
+	hello.Witness, hello.TunnelPort = s.Witness, uint32(s.TunnelAddress.Port())
+	for _, modify := range modifiers {
+		modify(hello)
+	}
+	s.Send(&protocol.SwitchMessage{Hello: hello})
+}
+
+// Close ends the stream.
+func (s *Switch) Close() { s.connection.Close() }
+
+// Send writes one message. A write error shows in the next call to Receive.
+func (s *Switch) Send(message *protocol.SwitchMessage) {
+	_ = framing.WriteMessage(s.connection, message)
+}
+
+// Receive returns the next message. It answers entry hash, table and trace requests.
+func (s *Switch) Receive() (*protocol.ReplicaMessage, error) {
+	if err := s.connection.SetReadDeadline(time.Now().Add(testutil.Timeout)); err != nil {
+		return nil, err
+	}
+	frame, err := s.reader.ReadFrame()
+	if err != nil {
+		return nil, err
+	}
+	message := new(protocol.ReplicaMessage)
+	require.NoError(s.t, message.UnmarshalVT(frame))
+	switch request := message.DiagnosticRequest; {
+	case message.EntryHashRequest != nil:
+		hashes, err := protocol.NewEntryHashes(s.Table, message.EntryHashRequest)
+		require.NoError(s.t, err)
+		s.Send(&protocol.SwitchMessage{EntryHashes: hashes})
+	case request.GetKind() == protocol.DiagnosticKind_DIAGNOSTIC_KIND_TABLE:
+		s.Send(&protocol.SwitchMessage{DiagnosticResponse: protocol.AnswerTableRequest(s.Table, request)})
+	case request.GetKind() == protocol.DiagnosticKind_DIAGNOSTIC_KIND_TRACE:
+		s.Send(&protocol.SwitchMessage{DiagnosticResponse: protocol.AnswerTraceRequest(s.Table, request)})
+	}
+	return message, nil
+}
+
+// ReceiveUntil returns the first message that isExpected accepts.
+func (s *Switch) ReceiveUntil(isExpected func(*protocol.ReplicaMessage) bool) *protocol.ReplicaMessage {
+	s.t.Helper()
+	for deadline := time.Now().Add(testutil.Timeout); ; {
+		message, err := s.Receive()
+		require.NoError(s.t, err)
+		if isExpected(message) {
+			return message
+		}
+		require.Nil(s.t, message.Disconnect)
+		require.True(s.t, time.Now().Before(deadline), "timeout waiting for a message")
+	}
+}
+
+// ReceiveDisconnect skips all other messages.
+func (s *Switch) ReceiveDisconnect() *protocol.Disconnect {
+	s.t.Helper()
+	return s.ReceiveUntil(func(message *protocol.ReplicaMessage) bool { return message.Disconnect != nil }).Disconnect
+}
+
+// ApplyUntil applies deltas until one reaches version, and returns that one. It acknowledges only
+// the earlier ones.
+func (s *Switch) ApplyUntil(version uint64) *protocol.Delta {
+	s.t.Helper()
+	return s.ReceiveUntil(func(message *protocol.ReplicaMessage) bool {
+		if message.Delta == nil {
+			return false
+		}
+		table, err := s.Table.Apply(message.Delta.ToTableDelta())
+		require.NoError(s.t, err)
+		s.Table, s.Witness = table, message.Delta.Witness
+		if table.Version() < version {
+			s.Acknowledge()
+		}
+		return table.Version() >= version
+	}).Delta
+}
+
+// Acknowledge reports the table's version as durable.
+func (s *Switch) Acknowledge() {
+	s.Send(&protocol.SwitchMessage{Acknowledgment: &protocol.Acknowledgment{Version: s.Table.Version()}})
+}
+
+// Synchronize applies and acknowledges deltas until one reaches version, and returns that one.
+func (s *Switch) Synchronize(version uint64) *protocol.Delta {
+	s.t.Helper()
+	defer s.Acknowledge()
+	return s.ApplyUntil(version)
+}
+
+// ReportStoreError answers the delta of version without making it count as applied.
+func (s *Switch) ReportStoreError(version uint64) {
+	s.Send(&protocol.SwitchMessage{Acknowledgment: &protocol.Acknowledgment{Version: version, StoreError: "disk full"}})
+}

@@ -1,0 +1,50 @@
+package protocol
+
+import (
+	"net/netip"
+
+	"norvale.example/fabric/internal/wire/flowtable"
+)
+
+// NewTraceRequest returns the request for a table's verdict on flow.
+func NewTraceRequest(flow *flowtable.Flow) *DiagnosticRequest {
+	return &DiagnosticRequest{Kind: DiagnosticKind_DIAGNOSTIC_KIND_TRACE, Flow: &Flow{
+		SourcePortId: flow.SourcePortID, SourceMac: flow.SourceMAC[:],
+		TunnelSource: flow.TunnelSource.AsSlice(), DestinationPortId: flow.DestinationPortID,
+		SourceIp: flow.SourceIP.AsSlice(), DestinationIp: flow.DestinationIP.AsSlice(),
+		Protocol: uint32(flow.Protocol), SourcePort: uint32(flow.SourcePort), DestinationPort: uint32(flow.DestinationPort),
+	}}
+}
+
+// AnswerTraceRequest returns the verdict of table on the request's flow.
+func AnswerTraceRequest(table *flowtable.Table, request *DiagnosticRequest) *DiagnosticResponse {
+	fields := request.Flow
+	flow := flowtable.Flow{
+		SourcePortID: fields.GetSourcePortId(), DestinationPortID: fields.GetDestinationPortId(),
+		Protocol: uint8(fields.GetProtocol()), SourcePort: uint16(fields.GetSourcePort()), DestinationPort: uint16(fields.GetDestinationPort()),
+	}
+	copy(flow.SourceMAC[:], fields.GetSourceMac())
+	flow.TunnelSource, _ = netip.AddrFromSlice(fields.GetTunnelSource())
+	flow.SourceIP, _ = netip.AddrFromSlice(fields.GetSourceIp())
+	flow.DestinationIP, _ = netip.AddrFromSlice(fields.GetDestinationIp())
+	decision := table.Decide(&flow)
+	return &DiagnosticResponse{Id: request.Id, Version: table.Version(), Decision: NewDecision(&decision)}
+}
+
+// NewDecision converts a table's decision.
+func NewDecision(decision *flowtable.Decision) *Decision {
+	converted := new(Decision)
+	if decision.Drop != flowtable.DropNone {
+		converted.DropReason = decision.Drop.String()
+	}
+	if decision.Drop == flowtable.DropNone || decision.Drop.IsPolicy() {
+		converted.DestinationPortId = decision.Destination.PortID
+		converted.Egress = newRuleMatch(decision.Source.NetworkID, decision.Egress)
+		converted.Ingress = newRuleMatch(decision.Destination.NetworkID, decision.Ingress)
+	}
+	return converted
+}
+
+func newRuleMatch(networkID uint64, match flowtable.RuleMatch) *RuleMatch {
+	return &RuleMatch{NetworkId: networkID, Action: match.Action.String(), Name: match.Name, Priority: uint32(match.Priority)}
+}
