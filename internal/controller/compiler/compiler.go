@@ -29,8 +29,8 @@ type segment struct {
 // A SegmentChange is the effect of one version on one network.
 type SegmentChange struct {
 	NetworkID, TenantID uint64
-	// Named is false if only the span changed. Then the version does not affect the hosts that stay in it.
-	Named bool
+	// Affected is false if only the span changed. Then the version does not affect the hosts that stay in it.
+	Affected bool
 	// Previous and Current are never nil. The segment of a network that does not exist is empty.
 	Previous, Current *flowtable.EntrySet
 	// Update is for the hosts that stay in the span. It is empty if no entry changed.
@@ -77,11 +77,11 @@ func (c *Compiler) compileNetwork(change *intent.NetworkChange) SegmentChange {
 		previous.entries = flowtable.NewEntrySet(change.NetworkID)
 	}
 	result := SegmentChange{
-		NetworkID: change.NetworkID, TenantID: previous.tenantID, Named: change.Named,
+		NetworkID: change.NetworkID, TenantID: previous.tenantID, Affected: change.Affected,
 		Previous: previous.entries, Current: previous.entries,
 		JoinedHostIDs: change.JoinedHostIDs, LeftHostIDs: change.LeftHostIDs,
 	}
-	if !change.Named {
+	if !change.Affected {
 		return result
 	}
 	result.Current, result.Update = previous.entries.Apply(c.listEntryChanges(network, change))

@@ -50,7 +50,7 @@ func distributeUpdates(state *intent.State, changes []SegmentChange, deltas map[
 		for hostID := range state.SpanHosts(change.NetworkID) {
 			if slices.Contains(change.JoinedHostIDs, hostID) {
 				appendUpdate(hostID, change.Current.EncodeAddition())
-			} else if change.Named {
+			} else if change.Affected {
 				appendUpdate(hostID, change.Update)
 			}
 		}

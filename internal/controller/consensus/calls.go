@@ -34,7 +34,7 @@ func (n *Node) callReplica(ctx context.Context, call transport.Request, request,
 		return err
 	}
 	var reply bytes.Buffer
-	if err := n.config.Transport.CallStream(ctx, call, &reply); err != nil {
+	if err := n.config.Transport.CallTransfer(ctx, call, &reply); err != nil {
 		return err
 	}
 	return json.Unmarshal(reply.Bytes(), response)

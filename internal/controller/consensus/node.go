@@ -56,7 +56,7 @@ func New(config Config) (*Node, error) {
 	peers.HandleMessage(transport.KindRaft, n.receiveRaftMessage)
 	peers.HandleMessage(transport.KindResignation, func(from string, _ []byte) { n.handlePeerLoss(from) })
 	peers.OnDisconnect(n.handlePeerLoss)
-	peers.HandleStream(transport.KindSnapshot, n.serveSnapshot)
+	peers.HandleTransfer(transport.KindSnapshot, n.serveSnapshot)
 	peers.HandleCall(transport.KindFence, n.serveFence)
 	handleCall(n, transport.KindEvidence, (*engine).serveEvidence)
 	handleCall(n, transport.KindJoin, (*engine).serveJoin)

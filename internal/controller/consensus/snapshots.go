@@ -92,7 +92,7 @@ func (n *Node) serveSnapshot(_ context.Context, _ string, _ []byte, response io.
 
 func (n *Node) fetchSnapshot(ctx context.Context, address string) (*raftstore.Snapshot, error) {
 	return raftstore.StageSnapshot(n.directory, func(file io.Writer) error {
-		return n.config.Transport.CallStream(ctx, transport.Request{Address: address, Kind: transport.KindSnapshot}, file)
+		return n.config.Transport.CallTransfer(ctx, transport.Request{Address: address, Kind: transport.KindSnapshot}, file)
 	})
 }
 

@@ -120,20 +120,20 @@ func (t *transaction) setHostFence(operation *client.Operation) *Error {
 	t.writeHost(host.Host, &next)
 	t.markHostPortsChanged(host)
 	if next.Fenced {
-		t.nameHostNetworks(host.ID)
+		t.markHostNetworksAffected(host.ID)
 	}
 	return nil
 }
 
-// nameHostNetworks names every network that the host may hold a segment of. A cut-off host still sends from
+// markHostNetworksAffected names every network that the host may hold a segment of. A cut-off host still sends from
 // ports that have moved away, and a switch that lacks that move accepts them, so the fence is pending there.
-func (t *transaction) nameHostNetworks(hostID uint64) {
+func (t *transaction) markHostNetworksAffected(hostID uint64) {
 	for networkID := range t.HostNetworks(hostID) {
-		t.nameNetwork(networkID)
+		t.markNetworkAffected(networkID)
 	}
 	for interval := range t.spans.closed.Scan {
 		if interval.HostID == hostID && interval.NetworkID != restoreNetworkID {
-			t.nameNetwork(interval.NetworkID)
+			t.markNetworkAffected(interval.NetworkID)
 		}
 	}
 }

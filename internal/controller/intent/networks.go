@@ -14,7 +14,7 @@ const (
 
 func (t *transaction) writeNetwork(previous, next *Network) {
 	writeRecord(t, (*State).replaceNetwork, previous, next)
-	t.nameNetwork(cmp.Or(previous, next).ID)
+	t.markNetworkAffected(cmp.Or(previous, next).ID)
 }
 
 func (t *tenantIndex) resolveNetwork(field, name string) (*networkIndex, *Error) {

@@ -22,7 +22,7 @@ func (t *transaction) writePeering(operationType string, previous, next *Peering
 			})
 		}
 		if peering.Active {
-			change := t.nameNetwork(network.ID)
+			change := t.markNetworkAffected(network.ID)
 			change.PeerIDs = append(change.PeerIDs, ids[1])
 			t.writtenTenantIDs = append(t.writtenTenantIDs, network.TenantID)
 		}

@@ -15,7 +15,7 @@ func (t *transaction) writePort(previous, next *Port) {
 }
 
 func (t *transaction) markPortChanged(port *Port) {
-	change := t.nameNetwork(port.NetworkID)
+	change := t.markNetworkAffected(port.NetworkID)
 	change.PortIDs = append(change.PortIDs, port.ID)
 }
 

@@ -20,7 +20,7 @@ func (t *transaction) writeRule(previous, next *Rule) {
 	writeRecord(t, (*State).replaceRule, previous, next)
 	for _, rule := range []*Rule{previous, next} {
 		if rule != nil {
-			change := t.nameNetwork(rule.NetworkID)
+			change := t.markNetworkAffected(rule.NetworkID)
 			change.RuleIDs = append(change.RuleIDs, rule.ID)
 		}
 	}

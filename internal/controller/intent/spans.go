@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	// notLeft is the LeftAt of a host that is still in the span.
-	notLeft = math.MaxUint64
+	// openIntervalEnd is the LeftAt of a host that is still in the span.
+	openIntervalEnd = math.MaxUint64
 	// restoreNetworkID is a pseudo-network that every version names. A restore makes every host leave its
 	// span, which stands for the unknown segments that the host received in discarded versions.
 	restoreNetworkID = 0
@@ -54,7 +54,7 @@ func newSpanSet() spanSet {
 }
 
 func (s *spanSet) addInterval(interval spanInterval) {
-	if interval.LeftAt != notLeft {
+	if interval.LeftAt != openIntervalEnd {
 		s.closed.Set(interval)
 		return
 	}
@@ -71,7 +71,7 @@ func (s *spanSet) setMembership(key spanKey, isMember bool, version uint64) bool
 	if _, wasMember := networks[key.networkID]; wasMember == isMember {
 		return false
 	}
-	interval := spanInterval{NetworkID: key.networkID, HostID: key.hostID, JoinedAt: version, LeftAt: notLeft}
+	interval := spanInterval{NetworkID: key.networkID, HostID: key.hostID, JoinedAt: version, LeftAt: openIntervalEnd}
 	if !isMember {
 		interval, _ = s.open.Delete(interval)
 		interval.LeftAt = version

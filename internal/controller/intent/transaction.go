@@ -19,9 +19,9 @@ type Change struct {
 // change of the network's span.
 type NetworkChange struct {
 	NetworkID uint64
-	// Named is false if only the span changed, through a port in a peered network. Then the version does not
+	// Affected is false if only the span changed, through a port in a peered network. Then the version does not
 	// affect the hosts that stay in the span.
-	Named                      bool
+	Affected                   bool
 	PortIDs, RuleIDs, PeerIDs  []uint64
 	JoinedHostIDs, LeftHostIDs []uint64
 }
@@ -100,10 +100,10 @@ func (t *transaction) getNetworkChange(networkID uint64) *NetworkChange {
 	return &t.networkChanges[index]
 }
 
-// nameNetwork makes the version affect the whole span of the network.
-func (t *transaction) nameNetwork(networkID uint64) *NetworkChange {
+// markNetworkAffected makes the version affect the whole span of the network.
+func (t *transaction) markNetworkAffected(networkID uint64) *NetworkChange {
 	change := t.getNetworkChange(networkID)
-	change.Named = true
+	change.Affected = true
 	return change
 }
 
@@ -137,19 +137,19 @@ func (t *transaction) commit() *Change {
 	t.commitSpans()
 
 	slices.SortFunc(t.networkChanges, func(a, b NetworkChange) int { return cmp.Compare(a.NetworkID, b.NetworkID) })
-	var namedNetworkIDs []uint64
+	var affectedNetworkIDs []uint64
 	for index := range t.networkChanges {
 		change := &t.networkChanges[index]
 		for _, ids := range []*[]uint64{&change.PortIDs, &change.RuleIDs, &change.PeerIDs, &change.JoinedHostIDs, &change.LeftHostIDs} {
 			*ids = sortUnique(*ids)
 		}
-		if change.Named {
-			namedNetworkIDs = append(namedNetworkIDs, change.NetworkID)
+		if change.Affected {
+			affectedNetworkIDs = append(affectedNetworkIDs, change.NetworkID)
 		}
 	}
 	t.history.appendEntry(&historyEntry{
 		version: t.version, time: t.command.Time, actor: t.actor,
-		tenantIDs: sortUnique(t.summaryTenantIDs), networkIDs: namedNetworkIDs,
+		tenantIDs: sortUnique(t.summaryTenantIDs), networkIDs: affectedNetworkIDs,
 		operationCount: len(t.command.Operations), summaries: t.summaries,
 	})
 	return &Change{Version: t.version, Networks: t.networkChanges, HostIDs: sortUnique(t.writtenHostIDs)}

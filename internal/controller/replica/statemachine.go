@@ -86,7 +86,7 @@ func (m stateMachine) compileChange(change *intent.Change) reconciler.Change {
 		if len(joined) > 0 {
 			compiled.AddUpdate(segment.Current.EncodeAddition(), slices.Values(joined), len(joined))
 		}
-		if !segment.Named {
+		if !segment.Affected {
 			continue
 		}
 		compiled.AddUpdate(segment.Update, func(yield func(uint64) bool) {

@@ -57,8 +57,8 @@ type tableBuilder struct {
 
 func newTableBuilder(table *Table) tableBuilder {
 	table.revision = lastRevision.Add(1)
-	table.segments.isolate()
-	table.localPorts.isolate()
+	table.segments.cloneForWrite()
+	table.localPorts.cloneForWrite()
 	return tableBuilder{table: table}
 }
 

@@ -148,8 +148,8 @@ type RuleMatch struct {
 	Priority uint16
 }
 
-// outranks orders rules by priority, then deny before allow, then by lowest id.
-func (r *Rule) outranks(best *RuleMatch) bool {
+// hasPrecedence orders rules by priority, then deny before allow, then by lowest id.
+func (r *Rule) hasPrecedence(best *RuleMatch) bool {
 	switch {
 	case best.RuleID == 0:
 		return true
@@ -199,7 +199,7 @@ func (c *classifier) scanBucket(location *bucket, query *ruleQuery, best *RuleMa
 			if !indexed.mayMatch(location) {
 				continue
 			}
-			if rule := indexed.entry.decodeRule(); rule.outranks(best) && rule.matches(query) {
+			if rule := indexed.entry.decodeRule(); rule.hasPrecedence(best) && rule.matches(query) {
 				*best = RuleMatch{Action: rule.Action, RuleID: rule.ID, Name: rule.Name, Priority: rule.Priority}
 			}
 		}

@@ -79,7 +79,7 @@ func (s *EntrySet) Apply(puts []Entry, deletes []Key) (*EntrySet, Update) {
 func (s *EntrySet) copyFrom(original *EntrySet) {
 	s.networkID, s.digest, s.entries = original.networkID, original.digest, original.entries
 	for kind := range s.entries {
-		s.entries[kind].isolate()
+		s.entries[kind].cloneForWrite()
 	}
 }
 

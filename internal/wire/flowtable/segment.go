@@ -30,9 +30,9 @@ func newSegment(networkID, revision uint64) *segment {
 func (s *segment) clone(revision uint64) *segment {
 	cloned := &segment{revision: revision, portsByAddress: s.portsByAddress, peersByAddress: s.peersByAddress, classifier: s.classifier}
 	cloned.copyFrom(&s.EntrySet)
-	cloned.portsByAddress.isolate()
-	cloned.peersByAddress.isolate()
-	cloned.classifier.rules.isolate()
+	cloned.portsByAddress.cloneForWrite()
+	cloned.peersByAddress.cloneForWrite()
+	cloned.classifier.rules.cloneForWrite()
 	return cloned
 }
 

@@ -6,7 +6,7 @@ import "github.com/tidwall/btree"
 const treeDegree = 8
 
 // A tree is an ordered copy-on-write map. A copy of the struct may be modified
-// only after isolate.
+// only after cloneForWrite.
 type tree[V any] struct {
 	btree.Map[uint64, V]
 }
@@ -15,9 +15,9 @@ func newTree[V any]() tree[V] {
 	return tree[V]{*btree.NewMap[uint64, V](treeDegree)}
 }
 
-// isolate makes later writes copy the nodes that t shares with its original.
+// cloneForWrite makes later writes copy the nodes that t shares with its original.
 // Map.Copy writes to its receiver, which here is the private struct copy, so
 // concurrent users of the original are unaffected.
-func (t *tree[V]) isolate() {
+func (t *tree[V]) cloneForWrite() {
 	t.Map = *t.Copy()
 }

@@ -24,15 +24,17 @@ const (
 	callIdleTimeout = 15 * time.Second
 )
 
-// A StreamHandler answers a call by writing to response. Its context ends if the caller disconnects.
-type StreamHandler func(ctx context.Context, from string, request []byte, response io.Writer) error
+// A TransferHandler answers a call by writing to response. Its context ends if the caller disconnects.
+type TransferHandler func(ctx context.Context, from string, request []byte, response io.Writer) error
 
-// HandleStream registers the handler for calls of kind.
-func (t *Transport) HandleStream(kind Kind, handler StreamHandler) { t.streamHandlers[kind] = handler }
+// HandleTransfer registers the handler for calls of kind.
+func (t *Transport) HandleTransfer(kind Kind, handler TransferHandler) {
+	t.transferHandlers[kind] = handler
+}
 
-// HandleCall is like HandleStream for a response that fits in memory.
+// HandleCall is like HandleTransfer for a response that fits in memory.
 func (t *Transport) HandleCall(kind Kind, handler func(ctx context.Context, from string, request []byte) ([]byte, error)) {
-	t.HandleStream(kind, func(ctx context.Context, from string, request []byte, writer io.Writer) error {
+	t.HandleTransfer(kind, func(ctx context.Context, from string, request []byte, writer io.Writer) error {
 		response, err := handler(ctx, from, request)
 		if err == nil {
 			_, err = writer.Write(response)
@@ -50,7 +52,7 @@ func (t *Transport) Call(ctx context.Context, name string, kind Kind, request []
 		return nil, fmt.Errorf("replica %q is not a peer", name)
 	}
 	var response bytes.Buffer
-	err := t.CallStream(ctx, Request{Name: name, Address: address, Kind: kind, Body: request}, &response)
+	err := t.CallTransfer(ctx, Request{Name: name, Address: address, Kind: kind, Body: request}, &response)
 	return response.Bytes(), err
 }
 
@@ -62,8 +64,8 @@ type Request struct {
 	Body    []byte
 }
 
-// CallStream sends request and copies the handler's output to response.
-func (t *Transport) CallStream(ctx context.Context, request Request, response io.Writer) error {
+// CallTransfer sends request and copies the handler's output to response.
+func (t *Transport) CallTransfer(ctx context.Context, request Request, response io.Writer) error {
 	connection, err := t.dialPeer(ctx, request.Name, request.Address, request.Kind)
 	if err == nil {
 		defer connection.abort()
@@ -101,7 +103,7 @@ func (t *Transport) serveCall(ctx context.Context, connection *connection, kind 
 	if err != nil {
 		return err
 	}
-	handler := t.streamHandlers[kind]
+	handler := t.transferHandlers[kind]
 	if handler == nil {
 		return connection.writeFrame(tagError, fmt.Appendf(nil, "call kind %d is not supported", kind))
 	}

@@ -10,7 +10,7 @@ import (
 	"golang.org/x/time/rate"
 )
 
-// A receiver is one incoming lane.
+// A receiver is one incoming stream.
 type receiver struct {
 	connection *connection
 	address    string // The peer address that the dialer announced.
@@ -53,14 +53,14 @@ func (t *Transport) serveConnection(ctx context.Context, stream *tls.Conn) error
 	if err != nil {
 		return err
 	}
-	if kind > bulkLane {
+	if kind > bulkStream {
 		return t.serveCall(ctx, connection, kind)
 	}
-	t.serveLane(laneKey{connection.peerName, kind}, &receiver{connection, address, make(chan struct{})})
+	t.serveStream(streamKey{connection.peerName, kind}, &receiver{connection, address, make(chan struct{})})
 	return nil
 }
 
-func (t *Transport) serveLane(key laneKey, r *receiver) {
+func (t *Transport) serveStream(key streamKey, r *receiver) {
 	defer t.removeReceiver(key, r)
 	t.mutex.Lock()
 	previous := t.receivers[key]
@@ -82,9 +82,9 @@ func (t *Transport) serveLane(key laneKey, r *receiver) {
 	}
 }
 
-func (t *Transport) removeReceiver(key laneKey, r *receiver) {
+func (t *Transport) removeReceiver(key streamKey, r *receiver) {
 	defer close(r.done)
-	if key.lane == priorityLane {
+	if key.stream == priorityStream {
 		for _, callback := range t.disconnectCallbacks {
 			callback(key.name)
 		}

@@ -7,14 +7,14 @@ import (
 )
 
 const (
-	// A lane whose queue exceeds maxQueueSize bytes reconnects, which discards the queue.
+	// A stream whose queue exceeds maxQueueSize bytes reconnects, which discards the queue.
 	maxQueueSize          = maxFrameSize
 	maxRetainedBufferSize = 1 << 20
 )
 
-// A sender maintains one outgoing lane. Messages queued during a write share the next write.
+// A sender maintains one outgoing stream. Messages queued during a write share the next write.
 type sender struct {
-	key     laneKey
+	key     streamKey
 	address string
 	stop    context.CancelFunc
 	wake    chan struct{}
@@ -25,7 +25,7 @@ type sender struct {
 }
 
 // startSender starts the sender for key unless it exists. The caller holds t.mutex.
-func (t *Transport) startSender(key laneKey, address string) {
+func (t *Transport) startSender(key streamKey, address string) {
 	if t.senders[key] != nil || t.runContext == nil || t.runContext.Err() != nil {
 		return
 	}
@@ -40,10 +40,10 @@ func (t *Transport) runSender(ctx context.Context, s *sender) {
 	defer retry.Stop()
 	wasReachable := true
 	for ctx.Err() == nil {
-		connection, err := t.dialPeer(ctx, s.key.name, s.address, s.key.lane)
+		connection, err := t.dialPeer(ctx, s.key.name, s.address, s.key.stream)
 		if err == nil {
 			t.serveSender(s, connection)
-		} else if wasReachable && s.key.lane == priorityLane && ctx.Err() == nil {
+		} else if wasReachable && s.key.stream == priorityStream && ctx.Err() == nil {
 			t.config.Logger.Warn("replica is unreachable", "peer", s.key.name, "address", s.address, "error", err)
 		}
 		wasReachable = err == nil
@@ -61,11 +61,11 @@ func (t *Transport) serveSender(s *sender, connection *connection) {
 	defer s.setConnection(nil)
 	closed := make(chan struct{})
 	t.workers.Go(func() {
-		// The peer never writes on a lane, so the read returns when the connection ends.
+		// The peer never writes on a stream, so the read returns when the connection ends.
 		_, _, _ = connection.readFrame()
 		close(closed)
 	})
-	if s.key.lane == priorityLane {
+	if s.key.stream == priorityStream {
 		for _, callback := range t.connectCallbacks {
 			callback(s.key.name)
 		}

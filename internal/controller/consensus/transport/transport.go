@@ -1,12 +1,12 @@
 // Package transport carries messages and calls between controller replicas over mutual TLS.
 //
-// A replica dials two one-way connections to each peer: a priority lane, and a bulk lane so that a
+// A replica dials two one-way connections to each peer: a priority stream, and a bulk stream so that a
 // large log entry cannot delay a heartbeat. Each call uses a connection of its own.
 //
 // Invariants:
 //   - A peer's name comes from its certificate, which must have the replica role.
-//   - Sending never blocks, and a lane's queue is bounded.
-//   - A lane delivers in order. It loses messages only by reconnecting.
+//   - Sending never blocks, and a stream's queue is bounded.
+//   - A stream delivers in order. It loses messages only by reconnecting.
 package transport
 
 import (
@@ -22,10 +22,10 @@ import (
 // A Kind selects the handler of a message or call. The values are part of the wire format.
 type Kind uint8
 
-// The kinds in use. The first two identify lanes in a connection's header.
+// The kinds in use. The first two identify streams in a connection's header.
 const (
-	priorityLane Kind = iota
-	bulkLane
+	priorityStream Kind = iota
+	bulkStream
 	KindRaft
 	KindEvidence
 	KindJoin
@@ -53,7 +53,7 @@ type Config struct {
 type Transport struct {
 	config              Config
 	messageHandlers     map[Kind]func(from string, payload []byte)
-	streamHandlers      map[Kind]StreamHandler
+	transferHandlers    map[Kind]TransferHandler
 	connectCallbacks    []func(name string)
 	disconnectCallbacks []func(name string)
 	workers             sync.WaitGroup
@@ -61,23 +61,23 @@ type Transport struct {
 	mutex      sync.RWMutex
 	runContext context.Context   // nil unless Run is active.
 	addresses  map[string]string // By peer name.
-	senders    map[laneKey]*sender
-	receivers  map[laneKey]*receiver
+	senders    map[streamKey]*sender
+	receivers  map[streamKey]*receiver
 }
 
-type laneKey struct {
-	name string
-	lane Kind
+type streamKey struct {
+	name   string
+	stream Kind
 }
 
 // New returns a Transport without peers.
 func New(config Config) *Transport {
 	return &Transport{
-		config:          config,
-		messageHandlers: map[Kind]func(string, []byte){},
-		streamHandlers:  map[Kind]StreamHandler{},
-		senders:         map[laneKey]*sender{},
-		receivers:       map[laneKey]*receiver{},
+		config:           config,
+		messageHandlers:  map[Kind]func(string, []byte){},
+		transferHandlers: map[Kind]TransferHandler{},
+		senders:          map[streamKey]*sender{},
+		receivers:        map[streamKey]*receiver{},
 	}
 }
 
@@ -87,19 +87,19 @@ func (t *Transport) Name() string { return t.config.Credentials.Identity().Name 
 // Address returns this replica's peer address.
 func (t *Transport) Address() string { return t.config.Address }
 
-// HandleMessage registers the handler for messages of kind. It runs on the lane's reading goroutine
+// HandleMessage registers the handler for messages of kind. It runs on the stream's reading goroutine
 // and must not retain payload.
 func (t *Transport) HandleMessage(kind Kind, handler func(from string, payload []byte)) {
 	t.messageHandlers[kind] = handler
 }
 
-// OnConnect registers a callback for each time that the priority lane to a peer is established.
+// OnConnect registers a callback for each time that the priority stream to a peer is established.
 // Messages sent earlier may have been lost.
 func (t *Transport) OnConnect(callback func(name string)) {
 	t.connectCallbacks = append(t.connectCallbacks, callback)
 }
 
-// OnDisconnect registers a callback for each time that the priority lane from a peer ends.
+// OnDisconnect registers a callback for each time that the priority stream from a peer ends.
 func (t *Transport) OnDisconnect(callback func(name string)) {
 	t.disconnectCallbacks = append(t.disconnectCallbacks, callback)
 }
@@ -135,19 +135,19 @@ func (t *Transport) updateSenders(change func()) {
 		}
 	}
 	for name, address := range t.addresses {
-		t.startSender(laneKey{name, priorityLane}, address)
-		t.startSender(laneKey{name, bulkLane}, address)
+		t.startSender(streamKey{name, priorityStream}, address)
+		t.startSender(streamKey{name, bulkStream}, address)
 	}
 }
 
-// Send queues a copy of payload on the priority lane to name. It returns false if it was dropped.
+// Send queues a copy of payload on the priority stream to name. It returns false if it was dropped.
 func (t *Transport) Send(name string, kind Kind, payload []byte) bool {
-	return t.sendOnLane(laneKey{name, priorityLane}, kind, payload)
+	return t.sendOnStream(streamKey{name, priorityStream}, kind, payload)
 }
 
-// SendBulk is like Send for the bulk lane.
+// SendBulk is like Send for the bulk stream.
 func (t *Transport) SendBulk(name string, kind Kind, payload []byte) bool {
-	return t.sendOnLane(laneKey{name, bulkLane}, kind, payload)
+	return t.sendOnStream(streamKey{name, bulkStream}, kind, payload)
 }
 
 // Broadcast sends payload to every replica of the peer set.
@@ -160,7 +160,7 @@ func (t *Transport) Broadcast(kind Kind, payload []byte) {
 	}
 }
 
-func (t *Transport) sendOnLane(key laneKey, kind Kind, payload []byte) bool {
+func (t *Transport) sendOnStream(key streamKey, kind Kind, payload []byte) bool {
 	t.mutex.RLock()
 	sender := t.senders[key]
 	t.mutex.RUnlock()

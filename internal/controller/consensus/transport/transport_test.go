@@ -89,7 +89,7 @@ func TestCalls(t *testing.T) {
 	} {
 		request.Address = server.Address()
 		testutil.WaitUntil(t, "the call fails with "+expected, func() bool {
-			err := client.CallStream(t.Context(), request, io.Discard)
+			err := client.CallTransfer(t.Context(), request, io.Discard)
 			require.Error(t, err)
 			return strings.Contains(err.Error(), expected)
 		})
@@ -97,5 +97,5 @@ func TestCalls(t *testing.T) {
 
 	host := transport.New(cluster.NewConfig(2, pki.Identity{Role: pki.RoleHost, Name: "host", ID: 1}))
 	request := transport.Request{Address: server.Address(), Kind: transport.KindStatus, Body: []byte("request")}
-	require.Error(t, host.CallStream(t.Context(), request, io.Discard), "call with a host certificate")
+	require.Error(t, host.CallTransfer(t.Context(), request, io.Discard), "call with a host certificate")
 }

@@ -95,7 +95,7 @@ func (tx *transaction) applyOperation(operation *client.Operation) error {
 	return errors.New("the model does not support this type")
 }
 
-func (tx *transaction) nameNetwork(network *Network) {
+func (tx *transaction) markNetworkAffected(network *Network) {
 	if !tx.isNamed[network] {
 		tx.isNamed[network] = true
 		tx.Networks = append(tx.Networks, network)
@@ -121,7 +121,7 @@ func (tx *transaction) updateHost(operation *client.Operation) error {
 	tx.hosts[host].setValue(tx.Version, state)
 	for _, network := range tx.ListNetworks(Latest) {
 		if network.portCounts[host] > 0 {
-			tx.nameNetwork(network)
+			tx.markNetworkAffected(network)
 		}
 	}
 	return nil
@@ -139,7 +139,7 @@ func (tx *transaction) createTenant(existing *tenant, operation *client.Operatio
 		}
 		network := &Network{Tenant: operation.Tenant, Name: specification.Name, CIDR: cidr.Masked(), portCounts: map[int]int{}}
 		t.networks = append(t.networks, network)
-		tx.nameNetwork(network)
+		tx.markNetworkAffected(network)
 	}
 	tx.tenants.setValue(tx.Version, operation.Tenant, t)
 	return nil
@@ -153,7 +153,7 @@ func (tx *transaction) deleteTenant(t *tenant, name string) {
 		tx.deleteRule(t, name, rule.Name)
 	}
 	for _, network := range t.networks {
-		tx.nameNetwork(network)
+		tx.markNetworkAffected(network)
 		for _, peer := range network.ListPeers(Latest) {
 			tx.setPeering(network, peer, false)
 		}
@@ -222,7 +222,7 @@ func (tx *transaction) setPortState(t *tenant, port *Port, state *PortState) {
 	t.ports.setValue(tx.Version, port.Name, owner)
 	network.ports.setValue(tx.Version, port.Name, owner)
 	network.addresses.setValue(tx.Version, port.IP, owner)
-	tx.nameNetwork(network)
+	tx.markNetworkAffected(network)
 	tx.Keys = append(tx.Keys, Key{history.KindPort, network.Tenant, port.Name})
 }
 
@@ -250,7 +250,7 @@ func (tx *transaction) putRule(t *tenant, operation *client.Operation) error {
 	index, _ := slices.BinarySearchFunc(rules, rule, func(a, b *Rule) int { return b.Priority - a.Priority })
 	network.rules.setValue(tx.Version, slices.Concat(rules[:index], []*Rule{rule}, rules[index:]))
 	t.rules.setValue(tx.Version, rule.Name, rule)
-	tx.nameNetwork(network)
+	tx.markNetworkAffected(network)
 	return nil
 }
 
@@ -264,7 +264,7 @@ func (tx *transaction) deleteRule(t *tenant, tenantName, name string) bool {
 	network := tx.FindNetwork(Latest, tenantName, rule.Network)
 	network.rules.setValue(tx.Version, cloneWithout(network.ListRules(Latest), rule))
 	t.rules.setValue(tx.Version, name, nil)
-	tx.nameNetwork(network)
+	tx.markNetworkAffected(network)
 	return true
 }
 
@@ -291,7 +291,7 @@ func (tx *transaction) setPeering(a, b *Network, isPeered bool) {
 			peers = append(peers, pair[1])
 		}
 		pair[0].peers.setValue(tx.Version, peers)
-		tx.nameNetwork(pair[0])
+		tx.markNetworkAffected(pair[0])
 	}
 }
 
