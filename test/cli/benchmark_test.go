@@ -49,7 +49,7 @@ host decommission spare
 token create reader --role read-only
 token list
 token revoke reader
-feature-level set 1
+feature-level set 2
 enforcement 5
 trace port-0 10.0.0.9 --destination-port 443
 network create extra --cidr 10.1.0.0/24

@@ -60,7 +60,7 @@ func FuzzTransactionBody(f *testing.F) {
 		var transaction client.Transaction
 		err := decodeJSON([]byte(body), &transaction)
 		if err == nil {
-			encoded, encodeErr := (&intent.Command{Actor: intent.SystemActor, Operations: transaction.Operations}).Encode()
+			encoded, encodeErr := (&intent.Command{Actor: intent.SystemActor, Operations: transaction.Operations}).Encode(intent.MaxFeatureLevel)
 			require.NoError(t, encodeErr)
 			command, decodeErr := intent.DecodeCommand(encoded)
 			require.NoError(t, decodeErr)

@@ -11,7 +11,7 @@ import (
 	"norvale.example/fabric/client"
 )
 
-const commandFormatVersion = 1
+const maxCommandFormatVersion = 2
 
 // A Command is one entry of the replicated log: a transaction, or a Prune.
 type Command struct {
@@ -37,15 +37,15 @@ func (c *Command) encodeBody() ([]byte, error) {
 	return json.Marshal(&commandBody{c.Operations, c.Prune})
 }
 
-// Encode returns the command in its log format: a binary header and a JSON body.
-func (c *Command) Encode() ([]byte, error) {
+// Encode returns the command in the log format of the committed featureLevel: a binary header and a JSON body.
+func (c *Command) Encode(featureLevel int) ([]byte, error) {
 	body, err := c.encodeBody()
 	if err != nil {
 		return nil, fmt.Errorf("encode command: %w", err)
 	}
 	const headerCapacity = 48
 	data := make([]byte, 0, headerCapacity+len(c.IdempotencyKey)+len(body))
-	data = binary.AppendUvarint(data, commandFormatVersion)
+	data = binary.AppendUvarint(data, c.getFormatVersion(featureLevel))
 	data = binary.AppendUvarint(data, c.Actor.TokenID)
 	data = appendString(data, c.Actor.Role)
 	data = binary.AppendUvarint(data, uint64(c.Time.UnixMilli()))
@@ -57,8 +57,8 @@ func (c *Command) Encode() ([]byte, error) {
 // unknown field is an error, because a replica that ignored it would diverge from the others.
 func DecodeCommand(data []byte) (*Command, error) {
 	reader := fieldReader{data: data}
-	if formatVersion := reader.readNumber(); formatVersion != commandFormatVersion {
-		return nil, fmt.Errorf("decode command: format version %d, expected %d", formatVersion, commandFormatVersion)
+	if formatVersion := reader.readNumber(); formatVersion < 1 || formatVersion > maxCommandFormatVersion {
+		return nil, fmt.Errorf("decode command: format version %d, expected 1 to %d", formatVersion, maxCommandFormatVersion)
 	}
 	command := &Command{
 		Actor:          Actor{TokenID: reader.readNumber(), Role: reader.readString()},

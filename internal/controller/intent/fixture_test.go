@@ -49,7 +49,7 @@ func (f *fixture) newCommand(key string, operations ...string) *Command {
 	decoder := json.NewDecoder(bytes.NewReader(text))
 	decoder.DisallowUnknownFields()
 	require.NoError(f.t, decoder.Decode(&command.Operations))
-	data, err := command.Encode()
+	data, err := command.Encode(MaxFeatureLevel)
 	require.NoError(f.t, err)
 	command, err = DecodeCommand(data)
 	require.NoError(f.t, err)

@@ -119,13 +119,13 @@ func TestDecodersRefuseUnknownFormats(t *testing.T) {
 	_, err = DecodeSnapshot(bytes.NewReader(encodeSnapshot(t, f.Snapshot())))
 	require.ErrorContains(t, err, "feature level")
 
-	command, err := f.newCommand("key", regroupPort).Encode()
+	command, err := f.newCommand("key", regroupPort).Encode(MaxFeatureLevel)
 	require.NoError(t, err)
 	_, err = DecodeCommand(bytes.Replace(command, []byte("groups"), []byte("labels"), 1))
 	require.ErrorContains(t, err, "labels")
 	command[0]++
 	_, err = DecodeCommand(command)
-	require.ErrorContains(t, err, "format version 2, expected 1")
+	require.ErrorContains(t, err, "format version 3, expected 1 to 2")
 }
 
 func FuzzApplyCommand(f *testing.F) {
@@ -135,7 +135,7 @@ func FuzzApplyCommand(f *testing.F) {
 		command := generateCommand(generator)
 		_, _ = state.Apply(command)
 		if index%10 == 0 {
-			data, err := command.Encode()
+			data, err := command.Encode(MaxFeatureLevel)
 			require.NoError(f, err)
 			f.Add(data)
 		}

@@ -19,9 +19,6 @@ import (
 	"github.com/tidwall/btree"
 )
 
-// MaxFeatureLevel is the highest feature level that this release implements.
-const MaxFeatureLevel = 1
-
 // tables holds the records by id.
 type tables struct {
 	hosts    btree.Map[uint64, *Host]
@@ -61,10 +58,13 @@ type State struct {
 	changedSpanKeys []spanKey // Memberships whose reference count crossed zero since the last commit.
 }
 
-// NewState returns the empty state at version 0.
-func NewState() *State {
+// NewState returns the empty state of a new cluster, which starts at the top feature level.
+func NewState() *State { return NewStateAtLevel(MaxFeatureLevel) }
+
+// NewStateAtLevel returns the empty state at version 0.
+func NewStateAtLevel(featureLevel int) *State {
 	return &State{
-		metadata:       metadata{FeatureLevel: 1},
+		metadata:       metadata{FeatureLevel: featureLevel},
 		spans:          newSpanSet(),
 		idempotency:    newIdempotencyStore(nil),
 		hostsByID:      map[uint64]*hostIndex{},

@@ -156,7 +156,9 @@ func (r *Replica) WaitForVersion(ctx context.Context, version uint64) error {
 
 // Commit returns the version of command once a majority has stored it and this replica has applied it.
 func (r *Replica) Commit(ctx context.Context, command intent.Command) (version uint64, err error) {
-	encoded, err := command.Encode()
+	var featureLevel int
+	r.ReadLocal(func(state *intent.State) { featureLevel = state.FeatureLevel() })
+	encoded, err := command.Encode(featureLevel)
 	if err != nil {
 		return 0, err
 	}

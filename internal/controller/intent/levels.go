@@ -1,0 +1,33 @@
+package intent
+
+import (
+	"slices"
+
+	"norvale.example/fabric/client"
+)
+
+// The feature levels. Replicas of two releases apply one log during an upgrade, and a log entry replays with
+// the result that it first had. So Apply changes its results, and a replica its stored formats, only once
+// the committed level includes the change.
+const (
+	Level1 = 1
+	Level2 = 2
+	// MaxFeatureLevel is the highest feature level that this release implements.
+	MaxFeatureLevel = Level2
+)
+
+// HasLevel reports whether the committed feature level is at least level.
+func (s *State) HasLevel(level int) bool { return s.FeatureLevel() >= level }
+
+// getFormatVersion returns the command format that a replica proposes at featureLevel. A raise already has
+// the new format, on which a replica of the previous release stops. That replica would reject a raise that
+// it can decode, continue, and number the later versions differently.
+func (c *Command) getFormatVersion(featureLevel int) uint64 {
+	raisesLevel := func(operation client.Operation) bool {
+		return operation.Type == client.OperationFeatureLevelSet && operation.FeatureLevel == Level2
+	}
+	if featureLevel >= Level2 || c.Actor.Role == client.RoleAdministrator && slices.ContainsFunc(c.Operations, raisesLevel) {
+		return 2
+	}
+	return 1
+}
