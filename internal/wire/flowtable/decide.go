@@ -9,6 +9,8 @@ type Flow struct {
 	// TunnelSource is the outer source address of a tunnel packet. It is zero for
 	// a packet that the local port SourcePortID sent.
 	TunnelSource netip.Addr
+	// IsTunnelPortUnprivileged is set if any user of the sending host could have used the outer source port.
+	IsTunnelPortUnprivileged bool
 	// DestinationPortID is the port that the sender of a tunnel packet chose.
 	DestinationPortID       uint64
 	SourceIP, DestinationIP netip.Addr
@@ -22,13 +24,14 @@ type DropReason uint8
 
 // The drop reasons. The last two are policy drops, and the others path drops.
 const (
-	DropNone          DropReason = iota
-	DropUnknownPort              // The port at the local end is not bound to this host.
-	DropPortDisabled             // The source or destination port is disabled.
-	DropSpoofedSource            // The source MAC or IP is not the sending port's.
-	DropNoDestination            // No bound port of the network or a direct peer has the destination IP.
-	DropStaleTunnel              // A tunnel packet's ids or addresses disagree with the table.
-	DropFencedHost               // A tunnel packet came from a fenced host.
+	DropNone                   DropReason = iota
+	DropUnknownPort                       // The port at the local end is not bound to this host.
+	DropPortDisabled                      // The source or destination port is disabled.
+	DropSpoofedSource                     // The source MAC or IP is not the sending port's.
+	DropNoDestination                     // No bound port of the network or a direct peer has the destination IP.
+	DropStaleTunnel                       // A tunnel packet's ids or addresses disagree with the table.
+	DropFencedHost                        // A tunnel packet came from a fenced host.
+	DropUnprivilegedTunnelPort            // A tunnel packet came from a host, but not from its switch.
 	DropEgressDenied
 	DropIngressDenied
 	DropReasonCount
@@ -37,7 +40,7 @@ const (
 func (r DropReason) String() string {
 	return [DropReasonCount]string{
 		"none", "unknown_port", "port_disabled", "spoofed_source", "no_destination",
-		"stale_tunnel", "fenced_host", "egress_denied", "ingress_denied",
+		"stale_tunnel", "fenced_host", "unprivileged_tunnel_port", "egress_denied", "ingress_denied",
 	}[r]
 }
 
@@ -152,6 +155,9 @@ func (t *Table) resolveTunnelPath(flow *Flow, decision *Decision) DropReason {
 		}
 		if binding.Fenced {
 			return DropFencedHost
+		}
+		if binding.HasPrivilegedTunnelPort && flow.IsTunnelPortUnprivileged {
+			return DropUnprivilegedTunnelPort
 		}
 		reason = DropNone
 	}

@@ -17,5 +17,6 @@
 //   - A revision is never reused within a process.
 package flowtable
 
-// FormatVersion identifies the encoding of entries, updates and entry hashes.
+// FormatVersion identifies the base encoding of entries, updates and entry hashes. The extensions of an entry
+// do not change it: the feature level says which of them a switch can decode.
 const FormatVersion = 1

@@ -23,6 +23,8 @@ type Binding struct {
 	// TunnelAddress is zero until the host has registered one.
 	TunnelAddress netip.AddrPort `json:"tunnel_address,omitzero"`
 	Fenced        bool           `json:"fenced,omitzero"`
+	// HasPrivilegedTunnelPort means that the host's switch sends every tunnel packet from a privileged UDP port.
+	HasPrivilegedTunnelPort bool `json:"privileged_tunnel_port,omitzero"`
 }
 
 // A Port entry holds a port's identity, location and group membership.
@@ -36,6 +38,9 @@ type Port struct {
 	// Addresses starts with the primary address.
 	Addresses []netip.Addr `json:"addresses"`
 	Groups    []string     `json:"groups,omitempty"`
+	Limits    PortLimits   `json:"limits,omitzero"`
+	// PreviousBinding is the host that the port last left, which may still hold its connection entries.
+	PreviousBinding Binding `json:"previous_binding,omitzero"`
 }
 
 // Encode returns the port's entry.
@@ -44,7 +49,8 @@ func (p Port) Encode() Entry {
 	buffer = appendBool(buffer, p.Disabled)
 	buffer = appendList(buffer, p.Bindings, appendBinding)
 	buffer = appendList(buffer, p.Addresses, appendAddress)
-	return Entry(appendList(buffer, p.Groups, appendString))
+	buffer = appendList(buffer, p.Groups, appendString)
+	return Entry(p.appendExtensions(buffer))
 }
 
 func appendBinding(buffer []byte, binding Binding) []byte {
@@ -65,6 +71,8 @@ type Endpoint struct {
 
 	// addresses and groups are sequences of length-prefixed items within the entry.
 	addresses, groups string
+	// extensions is the end of the entry, which most lookups do not need.
+	extensions string
 }
 
 // readEndpoint reads the fields of a port entry, which exclude both ids.
@@ -73,14 +81,16 @@ func (d *decoder) readEndpoint(endpoint *Endpoint) {
 	endpoint.Disabled = d.readBool()
 	endpoint.BindingCount = int(d.readBounded(maxBindingCount))
 	for index := range endpoint.BindingCount {
-		endpoint.Bindings[index] = Binding{
-			HostID:        d.readUvarint(),
-			TunnelAddress: netip.AddrPortFrom(d.readAddress(), d.readUint16()),
-			Fenced:        d.readBool(),
-		}
+		endpoint.Bindings[index] = d.readBinding()
 	}
 	endpoint.addresses = d.readEncodedItems()
 	endpoint.groups = d.readEncodedItems()
+	d.readPrivilegedBindings(endpoint.Bindings[:endpoint.BindingCount])
+	endpoint.extensions = d.input
+}
+
+func (d *decoder) readBinding() Binding {
+	return Binding{HostID: d.readUvarint(), TunnelAddress: netip.AddrPortFrom(d.readAddress(), d.readUint16()), Fenced: d.readBool()}
 }
 
 // readEncodedItems reads a list of length-prefixed items and returns it without its count.
@@ -97,6 +107,8 @@ func (d *decoder) readEncodedItems() string {
 func (d *decoder) skipPort() {
 	var endpoint Endpoint
 	d.readEndpoint(&endpoint)
+	d.readLimits()
+	d.readPreviousBinding()
 	for address := range endpoint.iterateAddresses {
 		if !address.IsValid() {
 			d.fail("port address length is not 4 or 16")
@@ -113,7 +125,8 @@ func (e Entry) decodeEndpoint(networkID uint64) Endpoint {
 
 func (e Entry) decodePort() Port {
 	endpoint := e.decodeEndpoint(0)
-	port := Port{ID: endpoint.PortID, MAC: endpoint.MAC, Disabled: endpoint.Disabled}
+	port := Port{ID: endpoint.PortID, MAC: endpoint.MAC, Disabled: endpoint.Disabled, Limits: endpoint.GetLimits()}
+	port.PreviousBinding, _ = endpoint.GetPreviousBinding()
 	port.Bindings = append(port.Bindings, endpoint.Bindings[:endpoint.BindingCount]...)
 	for address := range endpoint.iterateAddresses {
 		port.Addresses = append(port.Addresses, address)

@@ -59,7 +59,7 @@ type Rule struct {
 	Action      Action    `json:"action"`
 	Family      Family    `json:"family"`
 	TargetGroup string    `json:"target_group,omitempty"`
-	// RemoteGroup matches only ports of the rule's own network.
+	// RemoteGroup matches only ports of the rule's own network, unless IsRemoteGroupInRemoteNetwork.
 	RemoteGroup     string       `json:"remote_group,omitempty"`
 	RemoteCIDR      netip.Prefix `json:"remote_cidr,omitzero"`
 	RemoteNetworkID uint64       `json:"remote_network_id,omitzero"`
@@ -67,6 +67,8 @@ type Rule struct {
 	// PortMin and PortMax are an inclusive destination port range.
 	PortMin uint16 `json:"port_min,omitzero"`
 	PortMax uint16 `json:"port_max,omitzero"`
+
+	IsRemoteGroupInRemoteNetwork bool `json:"remote_group_in_remote_network,omitzero"`
 }
 
 // Encode returns the rule's entry.
@@ -79,6 +81,9 @@ func (r Rule) Encode() Entry {
 	buffer = appendPrefix(buffer, r.RemoteCIDR)
 	for _, value := range [...]uint64{r.RemoteNetworkID, uint64(r.Protocol), uint64(r.PortMin), uint64(r.PortMax)} {
 		buffer = binary.AppendUvarint(buffer, value)
+	}
+	if r.IsRemoteGroupInRemoteNetwork {
+		buffer = append(buffer, tagRemoteGroupInRemoteNetwork)
 	}
 	return Entry(buffer)
 }
@@ -99,6 +104,7 @@ func (d *decoder) readRule(id uint64) Rule {
 		PortMin:         d.readUint16(),
 		PortMax:         d.readUint16(),
 	}
+	rule.IsRemoteGroupInRemoteNetwork = d.readTag(tagRemoteGroupInRemoteNetwork)
 	if rule.Family != IPv4 && rule.Family != IPv6 {
 		d.fail("address family is not 4 or 6")
 	}
@@ -140,5 +146,5 @@ func (r *Rule) matchesRemote(query *ruleQuery) bool {
 	remote := query.remote
 	return (r.RemoteNetworkID == 0 || r.RemoteNetworkID == remote.NetworkID) &&
 		(!r.RemoteCIDR.IsValid() || r.RemoteCIDR.Contains(query.remoteIP)) &&
-		(r.RemoteGroup == "" || remote.NetworkID == query.target.NetworkID && remote.isMember(r.RemoteGroup))
+		(r.RemoteGroup == "" || (r.IsRemoteGroupInRemoteNetwork || remote.NetworkID == query.target.NetworkID) && remote.isMember(r.RemoteGroup))
 }

@@ -124,7 +124,7 @@ func TestApplyRefusesUnusableDeltas(t *testing.T) {
 		delta    Delta
 		expected error
 	}{
-		"unknown match field": {newDelta(table, allowWeb.Encode()+"\x01"), ErrMalformed},
+		"unknown match field": {newDelta(table, allowWeb.Encode()+"\x02"), ErrMalformed},
 		"unknown action":      {newDelta(table, Rule{ID: 2, Family: IPv4, Action: 2}.Encode()), ErrMalformed},
 		"no family":           {newDelta(table, Rule{ID: 2}.Encode()), ErrMalformed},
 		"unknown kind":        {Delta{1, 2, valid.Digest, []byte{0, 1, 2, 2, 9, 1}}, ErrMalformed},
