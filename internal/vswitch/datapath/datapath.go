@@ -1,7 +1,7 @@
 // Package datapath forwards frames between TAP devices, synthetic ports and Geneve tunnels.
 //
-// A worker takes each packet from input to output on one goroutine: parse, flow
-// cache, connection tracking, output. All kinds of input share that path.
+// A worker takes each packet from input to output on one goroutine, through the stages
+// of pipeline.go. All ports and encapsulations share them, behind the interfaces of batch.go.
 //
 // Invariants:
 //   - A batch, its output included, uses exactly one table.
@@ -13,37 +13,27 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net/netip"
 	"runtime"
-	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sys/unix"
 
-	"norvale.example/fabric/internal/vswitch/datapath/conntrack"
-	"norvale.example/fabric/internal/vswitch/datapath/fragment"
-	"norvale.example/fabric/internal/vswitch/datapath/migration"
 	"norvale.example/fabric/internal/vswitch/datapath/netio"
-	"norvale.example/fabric/internal/vswitch/datapath/packet"
 	"norvale.example/fabric/internal/wire/flowtable"
 )
 
 // A Datapath is the packet path of one switch. It is safe for concurrent use.
 type Datapath struct {
 	config Config
-	// tunnelMTU is the largest inner IP packet that fits the underlay.
-	tunnelMTU int
-	// Each worker reads one of tunnelSockets. syntheticSockets has at most one element.
-	tunnelSockets, sourceSockets, syntheticSockets []*netio.Socket
+	tunnelState
+	trackingState
+	deviceState
+	// syntheticSockets has at most one element.
+	syntheticSockets []*netio.Socket
 
-	publisher   publisher
-	hasTable    chan struct{}
-	workers     []*worker
-	connections *conntrack.Table
-	fragments   fragment.Tracker
-	replicator  *migration.Replicator
-	taps        *tapManager
+	publisher publisher
+	hasTable  chan struct{}
+	workers   []*worker
 
 	// mutex keeps Close from releasing what Publish and GetStatistics use.
 	mutex    sync.Mutex
@@ -57,7 +47,7 @@ func New(config Config) (*Datapath, error) {
 	}
 	config.WorkerCount = max(config.WorkerCount, 1)
 	d := &Datapath{config: config, hasTable: make(chan struct{})}
-	for _, step := range []func() error{d.openSockets, d.setTunnelMTU, d.openConnections, d.createWorkers, d.createTAPManager} {
+	for _, step := range []func() error{d.openTunnel, d.openSyntheticSocket, d.openConnections, d.createWorkers, d.createTAPManager} {
 		if err := step(); err != nil {
 			return nil, errors.Join(err, d.Close())
 		}
@@ -73,11 +63,7 @@ func (d *Datapath) Run(ctx context.Context) error {
 	case <-d.hasTable:
 	}
 	group, ctx := errgroup.WithContext(ctx)
-	if d.taps != nil {
-		// Attach first, so that tunnel packets that were queued during a restart find their devices.
-		d.taps.adoptDevices()
-		group.Go(func() error { d.taps.run(ctx); return nil })
-	}
+	d.startDevices(ctx, group)
 	isDedicated := runtime.GOMAXPROCS(0) > len(d.workers)
 	for _, current := range d.workers {
 		group.Go(func() error { return current.run(isDedicated) })
@@ -101,12 +87,8 @@ func (d *Datapath) Publish(table *flowtable.Table) {
 		close(d.hasTable)
 	}
 	changedPortIDs := table.ListChangedLocalPorts(previous)
-	for _, portID := range changedPortIDs {
-		d.replicator.UpdatePort(table, portID)
-	}
-	if d.taps != nil && len(changedPortIDs) > 0 {
-		d.taps.notify()
-	}
+	d.updateTracking(table, changedPortIDs)
+	d.updateDevices(changedPortIDs)
 }
 
 // Close releases a Datapath that is not running. TAP devices and the connection file remain.
@@ -117,67 +99,14 @@ func (d *Datapath) Close() error {
 		return nil
 	}
 	d.isClosed = true
-	var errs []error
-	if d.connections != nil {
-		d.replicator.Close()
-		errs = append(errs, d.connections.Close())
-	}
-	for _, port := range d.publisher.setTAPs(nil) {
-		errs = append(errs, port.device.Close())
-	}
+	errs := []error{d.closeConnections(), d.closeDevices(), d.closeTunnel()}
 	for _, current := range d.workers {
 		current.close()
 	}
-	for _, socket := range slices.Concat(d.tunnelSockets, d.sourceSockets, d.syntheticSockets) {
+	for _, socket := range d.syntheticSockets {
 		errs = append(errs, socket.Close())
 	}
 	return errors.Join(errs...)
-}
-
-func (d *Datapath) openSockets() (err error) {
-	if d.tunnelSockets, err = netio.Listen(d.config.TunnelAddress, d.config.WorkerCount); err != nil {
-		return err
-	}
-	if d.config.SyntheticAddress.IsValid() {
-		if d.syntheticSockets, err = netio.Listen(d.config.SyntheticAddress, 1); err != nil {
-			return err
-		}
-	}
-	for range sourcePortCount {
-		sockets, err := netio.Listen(netip.AddrPortFrom(d.config.TunnelAddress.Addr(), 0), 1)
-		if err != nil {
-			return err
-		}
-		d.sourceSockets = append(d.sourceSockets, sockets...)
-	}
-	return nil
-}
-
-func (d *Datapath) setTunnelMTU() (err error) {
-	mtu := d.config.UnderlayMTU
-	if mtu == 0 {
-		if mtu, err = netio.GetInterfaceMTU(d.config.TunnelAddress.Addr()); err != nil {
-			return fmt.Errorf("get underlay MTU: %w", err)
-		}
-	}
-	if mtu < minUnderlayMTU {
-		return fmt.Errorf("underlay MTU is %d, expected at least %d", mtu, minUnderlayMTU)
-	}
-	d.tunnelMTU = min(mtu, maxUnderlayMTU) - packet.TunnelOverhead
-	return nil
-}
-
-func (d *Datapath) openConnections() (err error) {
-	config := conntrack.Config{Path: d.config.ConnectionFile, Capacity: connectionCapacity, PortLimit: portConnectionLimit}
-	d.connections, err = conntrack.Open(config)
-	if errors.Is(err, unix.ENOSPC) || errors.Is(err, unix.EFBIG) {
-		// A switch with a full disk must still forward.
-		d.config.Logger.Error("connections will not survive a restart", "error", err)
-		config.Path = ""
-		d.connections, err = conntrack.Open(config)
-	}
-	d.replicator = migration.NewReplicator(d.connections, conntrack.Now, d.sendControlMessage)
-	return err
 }
 
 func (d *Datapath) createWorkers() error {
@@ -197,25 +126,4 @@ func (d *Datapath) createWorkers() error {
 		}
 	}
 	return nil
-}
-
-func (d *Datapath) createTAPManager() error {
-	if !d.config.EnableTAP {
-		return nil
-	}
-	if err := unix.Access(netio.TAPControlPath, unix.R_OK|unix.W_OK); err != nil {
-		return fmt.Errorf("TAP ports need access to %s: %w", netio.TAPControlPath, err)
-	}
-	if err := netio.EnableReversePathFilter(); err != nil {
-		return fmt.Errorf("isolate the host from TAP ports: %w", err)
-	}
-	d.taps = newTAPManager(d)
-	return nil
-}
-
-func (d *Datapath) sendControlMessage(peer netio.Address, portID uint64, message []byte) {
-	datagram := make([]byte, packet.TunnelHeaderSize, packet.TunnelHeaderSize+len(message))
-	packet.TunnelHeader{SourcePortID: portID, DestinationPortID: portID, IsControl: true}.Encode(datagram)
-	// A failed send is a lost packet, which the replicator retransmits.
-	_ = d.sourceSockets[0].SendTo(append(datagram, message...), peer)
 }

@@ -1,12 +1,8 @@
 package datapath
 
 import (
-	"errors"
-
-	"norvale.example/fabric/internal/vswitch/datapath/conntrack"
 	"norvale.example/fabric/internal/vswitch/datapath/flowcache"
 	"norvale.example/fabric/internal/vswitch/datapath/packet"
-	"norvale.example/fabric/internal/vswitch/datapath/responder"
 	"norvale.example/fabric/internal/wire/flowtable"
 )
 
@@ -22,6 +18,16 @@ type frame struct {
 	tso    packet.TSOFrame
 }
 
+// getPacketSize returns the IP length of f, or of its largest segment.
+func (f *frame) getPacketSize() int {
+	if f.segmentSize > 0 {
+		return f.tso.GetPacketSize()
+	}
+	return f.header.End - packet.EthernetHeaderSize
+}
+
+// processFrame takes f through the stages. The flow cache holds the outcome of the source check, the route and the
+// rules. trackFrame completes the policy stage with connection state, and applyActions runs the cached actions.
 func (w *worker) processFrame(f *frame) {
 	if err := f.header.Parse(f.data); err != nil {
 		w.handleNonIPv4(f, err)
@@ -39,13 +45,10 @@ func (w *worker) processFrame(f *frame) {
 		}
 	}
 	result := w.lookUpFlow(f, &f.header.Tuple)
-	switch {
-	case !result.HasPath():
+	if result.HasPath() {
+		w.trackFrame(f, result)
+	} else {
 		w.handlePathDrop(f, result.Drop)
-	case f.header.IsFragment():
-		w.processFragment(f, result)
-	default:
-		w.applyPolicy(f, result)
 	}
 }
 
@@ -60,95 +63,20 @@ func (w *worker) lookUpFlow(f *frame, tuple *packet.Tuple) *flowcache.Result {
 	return result
 }
 
-// processFragment handles a fragment whose source identity is verified, so that it uses only its own port's quota.
-func (w *worker) processFragment(f *frame, result *flowcache.Result) {
-	tracker := &w.datapath.fragments
-	if f.header.FragmentOffset > 0 {
-		if tracker.AddLater(f.origin, &f.header, f.data, w.now) {
-			w.applyPolicy(f, w.lookUpFlow(f, &f.header.Tuple))
+// applyActions runs the actions of a frame that passed the policy stage.
+func (w *worker) applyActions(f *frame, result *flowcache.Result) {
+	actions := result.GetActions()
+	if len(actions) == 0 {
+		w.counters.addTableDrop(flowtable.DropNoDestination) // Its host has no tunnel address yet.
+	}
+	for index := range actions {
+		switch action := &actions[index]; action.Kind {
+		case flowcache.SetDestinationMAC:
+			packet.SetDestinationMAC(f.data, action.MAC)
+		case flowcache.OutputPort:
+			w.ports.addFrame(f, result.DestinationPortID)
+		case flowcache.OutputTunnel:
+			w.tunnel.addFrame(f, result, action.Remote)
 		}
-		return
 	}
-	w.applyPolicy(f, result)
-	for _, held := range tracker.AddFirst(f.origin, &f.header, w.now) {
-		w.processFrame(&frame{data: held, origin: f.origin})
-	}
-}
-
-// applyPolicy combines the stateless verdicts with connection state, and forwards or drops f.
-func (w *worker) applyPolicy(f *frame, result *flowcache.Result) {
-	tracked := conntrack.Packet{
-		Key:      conntrack.Key{SourcePortID: f.origin.SourcePortID, DestinationPortID: result.DestinationPortID, Tuple: f.header.Tuple},
-		TCPFlags: f.header.TCPFlags, ICMPType: f.header.ICMPType,
-		IsAllowed: result.Drop == flowtable.DropNone, IsReverseAllowed: result.IsReverseAllowed,
-	}
-	var entry conntrack.Entry
-	passes, isChanged := w.datapath.connections.Track(&tracked, w.now, &entry)
-	if isChanged && result.IsMigrating {
-		w.datapath.replicator.Replicate(&entry)
-	}
-	if !passes && f.header.IsICMPError() {
-		saved := *result // The next lookup may evict the entry.
-		result, passes = &saved, w.isRelatedError(f)
-	}
-	if passes {
-		w.forwardFrame(f, result)
-	} else {
-		w.counters.addTableDrop(result.Drop)
-	}
-}
-
-// isRelatedError reports whether f quotes a packet that its destination sent to
-// its source on a tracked connection that the current table allows.
-func (w *worker) isRelatedError(f *frame) bool {
-	quoted, ok := f.header.ParseQuoted(f.data)
-	if !ok || quoted.SourceIP != f.header.DestinationIP || quoted.DestinationIP != f.header.SourceIP {
-		return false
-	}
-	tuple := quoted.Reverse()
-	result := w.lookUpFlow(f, &tuple)
-	key := conntrack.Key{SourcePortID: f.origin.SourcePortID, DestinationPortID: result.DestinationPortID, Tuple: tuple}
-	return result.IsReverseAllowed && w.datapath.connections.Contains(key.Reverse(), w.now) ||
-		result.Drop == flowtable.DropNone && w.datapath.connections.Contains(key, w.now)
-}
-
-func (w *worker) handleNonIPv4(f *frame, err error) {
-	switch {
-	case errors.Is(err, packet.ErrARP) && !f.origin.IsTunnel:
-		request := w.newGatewayRequest(f)
-		if !w.sendReply(f, request.AnswerARP(w.replyBuffer)) {
-			w.counters.add(dropUnansweredARP, 1)
-		}
-	case errors.Is(err, packet.ErrIPv6):
-		w.counters.add(dropIPv6, 1)
-	case errors.Is(err, packet.ErrVLAN):
-		w.counters.add(dropVLAN, 1)
-	case errors.Is(err, packet.ErrMalformed):
-		w.counters.add(dropMalformedFrame, 1)
-	default:
-		w.counters.add(dropEtherType, 1)
-	}
-}
-
-// handlePathDrop offers f to the gateway. No port has a gateway or broadcast address, so forwarded packets skip this check.
-func (w *worker) handlePathDrop(f *frame, reason flowtable.DropReason) {
-	request := w.newGatewayRequest(f)
-	if f.origin.IsTunnel || !w.sendReply(f, request.AnswerIPv4(w.replyBuffer, &f.header)) {
-		w.counters.addTableDrop(reason)
-	}
-}
-
-func (w *worker) newGatewayRequest(f *frame) responder.Request {
-	return responder.Request{Table: w.state.table, PortID: f.origin.SourcePortID, Frame: f.data, MaxMTU: w.datapath.tunnelMTU}
-}
-
-// sendReply delivers reply, which extends replyBuffer, to the sender of request. It returns false for nil.
-func (w *worker) sendReply(request *frame, reply []byte) bool {
-	if reply == nil {
-		return false
-	}
-	w.replyBuffer = reply[:0]
-	w.counters.add(localReplies, 1)
-	w.deliverFrame(&frame{data: reply}, request.origin.SourcePortID)
-	return true
 }

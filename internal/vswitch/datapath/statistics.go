@@ -1,16 +1,15 @@
 package datapath
 
 import (
-	"net/netip"
+	"fmt"
 	"slices"
 	"sync"
-	"time"
 
-	"norvale.example/fabric/internal/vswitch/datapath/conntrack"
 	"norvale.example/fabric/internal/wire/flowtable"
 )
 
-type counter int
+// A counter is an index of counterValues.
+type counter uint8
 
 const (
 	receivedPackets counter = iota
@@ -19,75 +18,66 @@ const (
 	localReplies
 	cacheHits
 	cacheMisses
+	// firstDrop starts one counter per flowtable.DropReason. Those of newDropCounter follow.
+	firstDrop
 
-	dropMalformedFrame
-	dropMalformedTunnel
-	dropMalformedSynthetic
-	dropUnknownSyntheticPeer
-	dropUnexpectedControl
-	dropInvalidOffload
-	dropIPv6
-	dropVLAN
-	dropEtherType
-	dropUnansweredARP
-	dropExceedsMTU
-	dropPortDetached
-	dropSendFailed
-	dropOverload
-	dropSocketQueue
-	dropOrphanFragment
-	// firstTableDrop is followed by one counter per flowtable.DropReason.
-	firstTableDrop
-
-	firstDrop    = dropMalformedFrame
-	counterCount = firstTableDrop + counter(flowtable.DropReasonCount)
+	maxCounterCount = 64
 )
 
-var counterNames = [firstTableDrop]string{
-	receivedPackets:          "received_packets",
-	deliveredPackets:         "delivered_packets",
-	tunneledPackets:          "tunneled_packets",
-	localReplies:             "local_replies",
-	cacheHits:                "cache_hits",
-	cacheMisses:              "cache_misses",
-	dropMalformedFrame:       "malformed_frame",
-	dropMalformedTunnel:      "malformed_tunnel",
-	dropMalformedSynthetic:   "malformed_synthetic",
-	dropUnknownSyntheticPeer: "unknown_synthetic_peer",
-	dropUnexpectedControl:    "unexpected_control",
-	dropInvalidOffload:       "invalid_offload",
-	dropIPv6:                 "unsupported_ipv6",
-	dropVLAN:                 "unsupported_vlan",
-	dropEtherType:            "unsupported_ethertype",
-	dropUnansweredARP:        "unanswered_arp",
-	dropExceedsMTU:           "exceeds_mtu",
-	dropPortDetached:         "port_detached",
-	dropSendFailed:           "send_failed",
-	dropOverload:             "overload",
-	dropSocketQueue:          "socket_queue",
-	dropOrphanFragment:       "orphan_fragment",
+type counterValues [maxCounterCount]uint64
+
+var counterNames = listFixedCounterNames()
+
+var (
+	dropMalformedFrame = newDropCounter("malformed_frame")
+	dropInvalidOffload = newDropCounter("invalid_offload")
+	dropIPv6           = newDropCounter("unsupported_ipv6")
+	dropVLAN           = newDropCounter("unsupported_vlan")
+	dropEtherType      = newDropCounter("unsupported_ethertype")
+	dropUnansweredARP  = newDropCounter("unanswered_arp")
+	dropPortDetached   = newDropCounter("port_detached")
+	dropSendFailed     = newDropCounter("send_failed")
+	dropOverload       = newDropCounter("overload")
+	dropSocketQueue    = newDropCounter("socket_queue")
+)
+
+func listFixedCounterNames() []string {
+	names := []string{
+		receivedPackets:  "received_packets",
+		deliveredPackets: "delivered_packets",
+		tunneledPackets:  "tunneled_packets",
+		localReplies:     "local_replies",
+		cacheHits:        "cache_hits",
+		cacheMisses:      "cache_misses",
+	}
+	for reason := range flowtable.DropReasonCount {
+		names = append(names, reason.String())
+	}
+	return names
 }
 
-func (c counter) String() string {
-	if c >= firstTableDrop {
-		return flowtable.DropReason(c - firstTableDrop).String()
+// newDropCounter registers a drop reason. Only the initializer of a package variable may call it.
+func newDropCounter(reason string) counter {
+	if len(counterNames) == maxCounterCount || slices.Contains(counterNames, reason) {
+		panic(fmt.Sprintf("drop reason %q is a duplicate or exceeds maxCounterCount=%d", reason, maxCounterCount))
 	}
-	return counterNames[c]
+	counterNames = append(counterNames, reason)
+	return counter(len(counterNames) - 1)
 }
 
 // counters belong to one worker, which updates them without synchronization and publishes a copy per batch.
 type counters struct {
-	current [counterCount]uint64
+	current counterValues
 
 	mutex           sync.Mutex
-	published       [counterCount]uint64
+	published       counterValues
 	cachedFlowCount int
 }
 
 func (c *counters) add(index counter, amount int) { c.current[index] += uint64(amount) }
 
 func (c *counters) addTableDrop(reason flowtable.DropReason) {
-	c.add(firstTableDrop+counter(reason), 1)
+	c.add(firstDrop+counter(reason), 1)
 }
 
 func (c *counters) publish(cachedFlowCount int) {
@@ -97,7 +87,7 @@ func (c *counters) publish(cachedFlowCount int) {
 }
 
 // addPublished adds the published counters to totals.
-func (c *counters) addPublished(totals *[counterCount]uint64) (cachedFlowCount int) {
+func (c *counters) addPublished(totals *counterValues) (cachedFlowCount int) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for index, value := range c.published {
@@ -116,19 +106,18 @@ type Statistics struct {
 
 // GetStatistics returns the totals of all completed batches.
 func (d *Datapath) GetStatistics() Statistics {
-	statistics := Statistics{Counters: make(map[string]uint64), Drops: make(map[string]uint64), ConnectionCount: d.connections.Len()}
-	totals := [counterCount]uint64{
-		dropSocketQueue:    d.countSocketDrops(),
-		dropOrphanFragment: d.fragments.GetDiscardCount(conntrack.Now()),
-	}
+	statistics := Statistics{Counters: make(map[string]uint64), Drops: make(map[string]uint64)}
+	var totals counterValues
+	totals[dropSocketQueue] = d.countSocketDrops()
+	d.addTrackingStatistics(&statistics, &totals)
 	for _, current := range d.workers {
 		statistics.CachedFlowCount += current.counters.addPublished(&totals)
 	}
-	for index := range counterCount {
-		if index < firstDrop {
-			statistics.Counters[index.String()] = totals[index]
+	for index, name := range counterNames {
+		if counter(index) < firstDrop {
+			statistics.Counters[name] = totals[index]
 		} else if totals[index] > 0 {
-			statistics.Drops[index.String()] = totals[index]
+			statistics.Drops[name] = totals[index]
 		}
 	}
 	return statistics
@@ -144,34 +133,4 @@ func (d *Datapath) countSocketDrops() (dropCount uint64) {
 		dropCount += uint64(socket.GetQueueState().DropCount)
 	}
 	return dropCount
-}
-
-// A Connection is an entry of the connection table. Both ports of an ICMP echo are its identifier.
-type Connection struct {
-	InitiatorPortID, ResponderPortID uint64
-	Protocol                         uint8
-	Initiator, Responder             netip.AddrPort
-	// State is "unreplied", "established" or "closed".
-	State     string
-	ExpiresIn time.Duration
-}
-
-// ListConnections returns at most limit connections of portID, or of all ports if portID is 0.
-func (d *Datapath) ListConnections(portID uint64, limit int) []Connection {
-	var connections []Connection
-	for entry := range d.connections.Scan(portID, conntrack.Now()) {
-		if len(connections) >= limit {
-			break
-		}
-		connections = append(connections, Connection{
-			InitiatorPortID: entry.SourcePortID,
-			ResponderPortID: entry.DestinationPortID,
-			Protocol:        entry.Protocol,
-			Initiator:       netip.AddrPortFrom(netip.AddrFrom4(entry.SourceIP), entry.SourcePort),
-			Responder:       netip.AddrPortFrom(netip.AddrFrom4(entry.DestinationIP), entry.DestinationPort),
-			State:           entry.State.String(),
-			ExpiresIn:       time.Duration(entry.ExpiresIn) * time.Second,
-		})
-	}
-	return connections
 }

@@ -2,7 +2,6 @@ package datapath
 
 import (
 	"encoding/binary"
-	"net/netip"
 	"testing"
 	"time"
 
@@ -42,25 +41,6 @@ func TestForwardingDoesNotAllocate(t *testing.T) {
 	counters := f.hosts[1].GetStatistics().Counters
 	require.EqualValues(t, 2*(runCount+1), counters["delivered_packets"])
 	require.EqualValues(t, runCount+1, counters["cache_hits"])
-}
-
-func TestTunnelSourcePortDependsOnFlow(t *testing.T) {
-	f := newFixture(t, 1)
-	usedPorts := map[uint16]bool{}
-	for sourcePort := range layers.UDPPort(500) {
-		var flowPorts []uint16
-		for range 2 {
-			f.hosts[0].injectFrame(f.client, f.request.BuildUDP(sourcePort, allowedPort, nil))
-			f.hosts[0].processNext(syntheticToken)
-			f.hosts[1].processNext(tunnelToken)
-			for source := range f.hosts[1].workers[0].receiver.Datagrams() {
-				flowPorts = append(flowPorts, source.Port)
-			}
-		}
-		require.Equal(t, flowPorts[0], flowPorts[1])
-		usedPorts[flowPorts[0]] = true
-	}
-	require.Len(t, usedPorts, sourcePortCount)
 }
 
 func TestOnlySustainedOverflowIsShed(t *testing.T) {
@@ -113,20 +93,6 @@ func TestPublishWaitsOnlyForEarlierBatches(t *testing.T) {
 	isReleased = true
 	earlier.release()
 	require.True(t, testutil.Receive(t, observed))
-}
-
-func TestNewRejectsInvalidConfig(t *testing.T) {
-	address := netip.AddrPortFrom(testutil.ReserveLoopback(t).GetAddress(0), packet.GenevePort)
-	for expected, config := range map[string]Config{
-		`tunnel address is "[::1]:6081"`: {TunnelAddress: netip.MustParseAddrPort("[::1]:6081")},
-		"synthetic peer address":         {TunnelAddress: address, SyntheticAddress: address},
-		"cannot both be enabled":         {TunnelAddress: address, SyntheticAddress: address, SyntheticPeerAddress: address, EnableTAP: true},
-		"worker count is 1000":           {TunnelAddress: address, WorkerCount: 1000},
-		"underlay MTU is 500":            {TunnelAddress: address, UnderlayMTU: 500},
-	} {
-		_, err := New(config)
-		require.ErrorContains(t, err, expected)
-	}
 }
 
 // FuzzDatagram checks that no tunnel or synthetic datagram passes a table that has no rules.

@@ -159,9 +159,10 @@ func TestCacheEqualsLinearScanAcrossVersions(t *testing.T) {
 					continue
 				}
 				destination := m.getPort(key.DestinationIP)
+				isLocal := slices.Contains(actual.GetActions(), Action{Kind: OutputPort})
 				require.Equal(t,
 					[...]any{m.isAllowed(key.Tuple), m.isAllowed(key.Reverse()), destination.ID, destination.Bindings[0].HostID == 1},
-					[...]any{actual.Drop == flowtable.DropNone, actual.IsReverseAllowed, actual.DestinationPortID, actual.IsLocal})
+					[...]any{actual.Drop == flowtable.DropNone, actual.IsReverseAllowed, actual.DestinationPortID, isLocal})
 				if isHit && actual.Drop == flowtable.DropNone {
 					allowedHitCount++
 				}

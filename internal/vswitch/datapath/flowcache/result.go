@@ -3,7 +3,6 @@ package flowcache
 import (
 	"net/netip"
 
-	"norvale.example/fabric/internal/vswitch/datapath/netio"
 	"norvale.example/fabric/internal/vswitch/datapath/packet"
 	"norvale.example/fabric/internal/wire/flowtable"
 )
@@ -27,20 +26,18 @@ type Key struct {
 // A Result is the part of a flowtable.Decision that forwarding needs.
 // After a path drop, only Drop is set.
 type Result struct {
-	DestinationPortID uint64
-	DestinationMAC    [6]byte
+	DestinationPortID                   uint64
+	SourceTenantID, DestinationTenantID uint64
 	// Hash is constant for a key during the life of the cache.
 	Hash uint32
-	// Remotes[:RemoteCount] are the tunnel addresses of the destination's other hosts.
-	Remotes     [2]netio.Address
-	RemoteCount uint8
-	// IsLocal is set if the destination is bound to this host.
-	IsLocal bool
 	// IsMigrating is set if either port has two bindings.
 	IsMigrating bool
 	// Drop is DropNone if the flow's own direction is allowed.
 	Drop             flowtable.DropReason
 	IsReverseAllowed bool
+
+	actionCount uint8
+	actions     [maxActionCount]Action
 }
 
 // HasPath reports whether the flow is allowed or only a rule denies it.
@@ -64,16 +61,14 @@ func decide(table *flowtable.Table, key *Key) (Result, flowtable.Dependencies) {
 		reverse := newFlow(key.Reverse())
 		result.IsReverseAllowed = table.Evaluate(destination, source, &reverse).IsAllowed()
 	}
-	result.DestinationPortID, result.DestinationMAC = destination.PortID, destination.MAC
-	result.IsMigrating = source.BindingCount > 1 || destination.BindingCount > 1
-	for _, binding := range destination.Bindings[:destination.BindingCount] {
-		if binding.HostID == table.HostID() {
-			result.IsLocal = true
-		} else if address := netio.NewAddress(binding.TunnelAddress); address != (netio.Address{}) {
-			result.Remotes[result.RemoteCount] = address
-			result.RemoteCount++
-		}
+	result.DestinationPortID = destination.PortID
+	result.SourceTenantID = table.GetTenantID(source.NetworkID)
+	result.DestinationTenantID = result.SourceTenantID
+	if destination.NetworkID != source.NetworkID {
+		result.DestinationTenantID = table.GetTenantID(destination.NetworkID)
 	}
+	result.IsMigrating = source.BindingCount > 1 || destination.BindingCount > 1
+	result.setActions(table.HostID(), &key.Origin, destination)
 	return result, decision.Dependencies
 }
 

@@ -1,0 +1,42 @@
+package datapath
+
+import (
+	"norvale.example/fabric/internal/vswitch/datapath/flowcache"
+	"norvale.example/fabric/internal/vswitch/datapath/netio"
+)
+
+// An inputFrame is a frame that has been read and not yet parsed.
+type inputFrame struct {
+	data   []byte
+	origin flowcache.Origin
+	// segmentSize is nonzero for a TSO frame.
+	segmentSize int
+}
+
+// A frameReader receives frames for one worker.
+type frameReader interface {
+	// readFrames appends the frames of one system call to frames, and reports whether more may be queued. It does not
+	// block. It counts what it receives, and what it drops. The data is valid until the worker's next read.
+	readFrames(frames []inputFrame) (batch []inputFrame, hasMore bool)
+}
+
+// A batchWriter queues the output of one worker.
+type batchWriter interface {
+	// flush sends the queued frames. Until then, the writer may refer to the data of frames from a tunnel.
+	flush()
+	close()
+}
+
+// A portWriter delivers frames to the local ports.
+type portWriter interface {
+	batchWriter
+	addFrame(f *frame, portID uint64)
+}
+
+// An encapsulation carries frames between hosts.
+type encapsulation interface {
+	frameReader
+	batchWriter
+	// addFrame queues f for the host at remote, as packets that fit the path.
+	addFrame(f *frame, result *flowcache.Result, remote netio.Address)
+}

@@ -1,0 +1,51 @@
+package datapath
+
+import (
+	"errors"
+
+	"norvale.example/fabric/internal/vswitch/datapath/packet"
+	"norvale.example/fabric/internal/vswitch/datapath/responder"
+	"norvale.example/fabric/internal/wire/flowtable"
+)
+
+func (w *worker) handleNonIPv4(f *frame, err error) {
+	switch {
+	case errors.Is(err, packet.ErrARP) && !f.origin.IsTunnel:
+		request := w.newGatewayRequest(f)
+		if !w.sendReply(f, request.AnswerARP(w.replyBuffer)) {
+			w.counters.add(dropUnansweredARP, 1)
+		}
+	case errors.Is(err, packet.ErrIPv6):
+		w.counters.add(dropIPv6, 1)
+	case errors.Is(err, packet.ErrVLAN):
+		w.counters.add(dropVLAN, 1)
+	case errors.Is(err, packet.ErrMalformed):
+		w.counters.add(dropMalformedFrame, 1)
+	default:
+		w.counters.add(dropEtherType, 1)
+	}
+}
+
+// handlePathDrop offers f to the gateway. No port has a gateway or broadcast address, so forwarded packets skip this check.
+func (w *worker) handlePathDrop(f *frame, reason flowtable.DropReason) {
+	request := w.newGatewayRequest(f)
+	if f.origin.IsTunnel || !w.sendReply(f, request.AnswerIPv4(w.replyBuffer, &f.header)) {
+		w.counters.addTableDrop(reason)
+	}
+}
+
+func (w *worker) newGatewayRequest(f *frame) responder.Request {
+	return responder.Request{Table: w.state.table, PortID: f.origin.SourcePortID, Frame: f.data, MaxMTU: w.datapath.tunnelMTU}
+}
+
+// sendReply delivers reply, which extends replyBuffer, to the sender of request. It returns false for nil.
+func (w *worker) sendReply(request *frame, reply []byte) bool {
+	if reply == nil {
+		return false
+	}
+	w.replyBuffer = reply[:0]
+	w.counters.add(localReplies, 1)
+	w.replyFrame = frame{data: reply}
+	w.ports.addFrame(&w.replyFrame, request.origin.SourcePortID)
+	return true
+}

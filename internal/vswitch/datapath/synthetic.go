@@ -1,0 +1,68 @@
+package datapath
+
+import (
+	"encoding/binary"
+
+	"norvale.example/fabric/internal/vswitch/datapath/flowcache"
+	"norvale.example/fabric/internal/vswitch/datapath/netio"
+)
+
+// syntheticHeaderSize covers the port id and the version.
+const syntheticHeaderSize = 16
+
+var (
+	dropMalformedSynthetic   = newDropCounter("malformed_synthetic")
+	dropUnknownSyntheticPeer = newDropCounter("unknown_synthetic_peer")
+)
+
+func (d *Datapath) openSyntheticSocket() (err error) {
+	if d.config.SyntheticAddress.IsValid() {
+		d.syntheticSockets, err = netio.Listen(d.config.SyntheticAddress, 1)
+	}
+	return err
+}
+
+// syntheticPorts is one worker's frameReader and portWriter for all synthetic ports.
+type syntheticPorts struct {
+	worker *worker
+	peer   netio.Address
+	sender *netio.Sender
+}
+
+func newSyntheticPorts(w *worker) *syntheticPorts {
+	return &syntheticPorts{
+		worker: w,
+		peer:   netio.NewAddress(w.datapath.config.SyntheticPeerAddress),
+		sender: netio.NewSender(w.datapath.syntheticSockets, w.countSendFailures),
+	}
+}
+
+func (s *syntheticPorts) flush() { s.sender.Flush() }
+
+func (s *syntheticPorts) close() { s.sender.Close() }
+
+func (s *syntheticPorts) readFrames(frames []inputFrame) (batch []inputFrame, hasMore bool) {
+	w := s.worker
+	hasMore = w.receiver.Receive(w.datapath.syntheticSockets[0])
+	for source, datagram := range w.receiver.Datagrams() {
+		w.counters.add(receivedPackets, 1)
+		switch {
+		case source != s.peer:
+			w.counters.add(dropUnknownSyntheticPeer, 1)
+		case len(datagram) < syntheticHeaderSize || binary.BigEndian.Uint64(datagram[8:]) != 0:
+			w.counters.add(dropMalformedSynthetic, 1)
+		default:
+			origin := flowcache.Origin{SourcePortID: binary.BigEndian.Uint64(datagram)}
+			frames = append(frames, inputFrame{data: datagram[syntheticHeaderSize:], origin: origin})
+		}
+	}
+	return frames, hasMore
+}
+
+func (s *syntheticPorts) addFrame(f *frame, portID uint64) {
+	s.worker.counters.add(deliveredPackets, 1)
+	datagram := s.sender.Reserve(0, s.peer, syntheticHeaderSize+len(f.data))
+	binary.BigEndian.PutUint64(datagram, portID)
+	binary.BigEndian.PutUint64(datagram[8:], s.worker.state.table.Version())
+	copy(datagram[syntheticHeaderSize:], f.data)
+}

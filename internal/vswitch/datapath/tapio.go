@@ -1,0 +1,96 @@
+package datapath
+
+import (
+	"norvale.example/fabric/internal/vswitch/datapath/flowcache"
+	"norvale.example/fabric/internal/vswitch/datapath/netio"
+	"norvale.example/fabric/internal/vswitch/datapath/packet"
+)
+
+// tapBufferSize exceeds the largest TSO frame with its headers.
+const tapBufferSize = 65 << 10
+
+// A tapInput is the frameReader of one TAP device.
+type tapInput struct {
+	worker *worker
+	portID uint64
+	port   *tapPort
+}
+
+func (t *tapInput) readFrames(frames []inputFrame) (batch []inputFrame, hasMore bool) {
+	w := t.worker
+	length, err := t.port.device.Read(w.tapBuffer)
+	if err != nil {
+		w.datapath.taps.reportFailure(t.port)
+	}
+	if length == 0 {
+		return frames, false
+	}
+	w.counters.add(receivedPackets, 1)
+	data, segmentSize, ok := packet.StripVirtioHeader(w.tapBuffer[:length])
+	if !ok {
+		w.counters.add(dropInvalidOffload, 1)
+		return frames, true
+	}
+	return append(frames, inputFrame{data: data, segmentSize: segmentSize, origin: flowcache.Origin{SourcePortID: t.portID}}), true
+}
+
+// tapOutput writes frames to TAP devices in order. It joins consecutive TCP segments from the tunnel.
+type tapOutput struct {
+	writer    netio.TAPWriter
+	worker    *worker
+	coalescer packet.Coalescer
+	// pendingDevice is the destination of the pendingCount segments in coalescer, or nil.
+	pendingDevice *netio.TAP
+	pendingOrigin flowcache.Origin
+	pendingCount  int
+	tsoHeader     [packet.VirtioHeaderSize]byte
+	plainFrame    []byte
+}
+
+// appendSegment adds f to the pending frame if it is that frame's next segment.
+func (o *tapOutput) appendSegment(f *frame) bool {
+	if o.pendingDevice == nil || f.origin != o.pendingOrigin || !o.coalescer.Append(f.data, &f.header) {
+		return false
+	}
+	o.pendingCount++
+	return true
+}
+
+func (o *tapOutput) addFrame(f *frame, portID uint64) {
+	port := o.worker.state.taps[portID]
+	if port == nil {
+		o.worker.counters.add(dropPortDetached, 1)
+		return
+	}
+	device := port.device
+	o.flush()
+	switch {
+	// Only the buffers of tunnel packets stay valid until the end of the batch.
+	case f.origin.IsTunnel && o.coalescer.Start(f.data, &f.header):
+		o.pendingDevice, o.pendingOrigin, o.pendingCount = device, f.origin, 1
+	case f.segmentSize > 0:
+		o.countWrite(o.writer.Write(device, o.tsoHeader[:], f.tso.PrepareOffload(&o.tsoHeader)), 1)
+	default:
+		// Copying a small frame is cheaper than a vectored write.
+		var plainHeader [packet.VirtioHeaderSize]byte
+		o.plainFrame = append(append(o.plainFrame[:0], plainHeader[:]...), f.data...)
+		o.countWrite(device.Write(o.plainFrame), 1)
+	}
+}
+
+func (o *tapOutput) flush() {
+	if o.pendingDevice != nil {
+		o.countWrite(o.writer.Write(o.pendingDevice, o.coalescer.Finish()...), o.pendingCount)
+		o.pendingDevice = nil
+	}
+}
+
+func (o *tapOutput) countWrite(isWritten bool, packetCount int) {
+	if isWritten {
+		o.worker.counters.add(deliveredPackets, packetCount)
+	} else {
+		o.worker.counters.add(dropPortDetached, packetCount)
+	}
+}
+
+func (o *tapOutput) close() {}

@@ -1,0 +1,95 @@
+package datapath
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"norvale.example/fabric/internal/testutil"
+	"norvale.example/fabric/internal/vswitch/datapath/datapathtest"
+	"norvale.example/fabric/internal/vswitch/datapath/packet"
+	"norvale.example/fabric/internal/wire/flowtable"
+)
+
+func TestReplyNeedsConnection(t *testing.T) {
+	f := startFixture(t)
+	f.hosts[1].injectFrame(f.server, f.reply.BuildUDP(allowedPort, 1000, nil))
+	f.hosts[1].waitForDrops("ingress_denied", 1)
+	f.establishConnection(1000)
+	connections := f.hosts[1].ListConnections(f.server.ID, 10)
+	require.Len(t, connections, 1)
+	require.Equal(t, "10.0.0.2:1000 established", connections[0].Initiator.String()+" "+connections[0].State)
+}
+
+func TestRevocationAtEitherEndCutsBothDirections(t *testing.T) {
+	for hostIndex := range 2 {
+		f := startFixture(t)
+		request, reply := f.establishConnection(1000)
+		f.hosts[hostIndex].deleteEntry(allowRule.Encode())
+		f.hosts[0].injectFrame(f.client, request)
+		f.hosts[1].injectFrame(f.server, reply)
+		f.hosts[hostIndex].waitForDrops("ingress_denied", 2)
+	}
+}
+
+func TestICMPErrorNeedsAllowedConnection(t *testing.T) {
+	f := startFixture(t)
+	buildError := func(flow datapathtest.Flow, quoted []byte) []byte {
+		return flow.BuildICMP(packet.ICMPDestinationUnreachable, 0, quoted[packet.EthernetHeaderSize:])
+	}
+	request, reply := f.establishConnection(1000)
+	f.hosts[1].injectFrame(f.server, buildError(f.reply, request))
+	f.hosts[0].requireDelivery(f.client, buildError(f.reply, request))
+	f.hosts[0].injectFrame(f.client, buildError(f.request, reply))
+	f.hosts[1].requireDelivery(f.server, buildError(f.request, reply))
+
+	f.hosts[1].injectFrame(f.server, buildError(f.reply, f.request.BuildUDP(1001, allowedPort, nil)))
+	f.hosts[1].injectFrame(f.server, buildError(f.reply, reply))
+	f.hosts[1].waitForDrops("ingress_denied", 2)
+	f.hosts[1].deleteEntry(allowRule.Encode())
+	f.hosts[1].injectFrame(f.server, buildError(f.reply, request))
+	f.hosts[1].waitForDrops("ingress_denied", 3)
+}
+
+func TestFragmentsObeyPortRulesInAnyOrder(t *testing.T) {
+	f := startFixture(t)
+	// A fragment that was judged without its ports would match the lower rule.
+	denyRule := datapathtest.NewIngressRule(2, packet.ProtocolUDP, deniedPort)
+	denyRule.Priority, denyRule.Action = 200, flowtable.Deny
+	for index, order := range [][]int{{0, 1, 2}, {2, 1, 0}, {1, 0, 2}, {0, 2, 1}} {
+		if index == 2 {
+			f.putEntries(denyRule.Encode(), datapathtest.NewIngressRule(3, 0, 0).Encode())
+		}
+		f.request.ID++
+		denied := splitFrame(t, f.request.BuildUDP(1, deniedPort, make([]byte, 2500)), 1000)
+		f.request.ID++
+		allowed := splitFrame(t, f.request.BuildUDP(1, allowedPort, make([]byte, 2500)), 1000)
+		for _, position := range order {
+			f.hosts[0].injectFrame(f.client, denied[position])
+			f.hosts[0].injectFrame(f.client, allowed[position])
+		}
+		f.hosts[1].requireDelivery(f.server, allowed...)
+		f.hosts[0].waitForDrops("ingress_denied", uint64(3*(index+1)))
+	}
+}
+
+func TestConnectionsFollowMigration(t *testing.T) {
+	f := startFixture(t)
+	_, earlyReply := f.establishConnection(1000)
+	f.client.Bindings = append(f.client.Bindings, f.hosts[2].binding)
+	f.putEntries(f.client.Encode())
+	testutil.WaitUntil(t, "the full transfer arrives", func() bool { return f.hosts[2].connections.Len() == 1 })
+
+	lateRequest, lateReply := f.request.BuildUDP(1001, allowedPort, nil), f.reply.BuildUDP(allowedPort, 1001, nil)
+	f.hosts[0].injectFrame(f.client, lateRequest)
+	f.hosts[1].requireDelivery(f.server, lateRequest)
+	testutil.WaitUntil(t, "the new connection arrives", func() bool { return f.hosts[2].connections.Len() == 2 })
+	f.hosts[1].injectFrame(f.server, lateReply)
+	f.hosts[0].requireDelivery(f.client, lateReply)
+	f.hosts[2].requireDelivery(f.client, lateReply)
+
+	f.client.Bindings = f.client.Bindings[1:]
+	f.putEntries(f.client.Encode())
+	f.hosts[1].injectFrame(f.server, earlyReply)
+	f.hosts[2].requireDelivery(f.client, earlyReply)
+}
