@@ -84,6 +84,8 @@ func newRunCommand() *cobra.Command {
 	flags.DurationVar(&config.StoredTableTimeout, "stored-table-timeout", time.Second, "how long to wait for a replica before forwarding by the stored table")
 	flags.StringVar(&config.MonitoringAddress, "monitoring-address", "", "`IP:port` for /metrics, /livez and /readyz over plain HTTP")
 	flags.BoolVar(&config.Datapath.EnableTAP, "tap", false, "give every local port a TAP device")
+	flags.BoolVar(&config.Datapath.UseUnprivilegedTunnelPorts, "unprivileged-tunnel", false,
+		"send from unprivileged UDP ports, which lets every user of this host forge tunnel packets (for labs)")
 	flags.IntVar(&config.Datapath.WorkerCount, "workers", 1, "number of forwarding threads")
 	flags.IntVar(&config.Datapath.UnderlayMTU, "underlay-mtu", 0, "path MTU between hosts (default: that of the tunnel address's interface)")
 	flags.StringVar(&config.Datapath.ConnectionFile, "connection-file", "", "file that keeps tracked connections across restarts (default with --tap: in --state-directory)")

@@ -4,9 +4,11 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"time"
 
 	"norvale.example/fabric/client"
 	"norvale.example/fabric/internal/platform/linux"
+	"norvale.example/fabric/internal/platform/monitoring"
 	"norvale.example/fabric/internal/vswitch/datapath"
 	"norvale.example/fabric/internal/wire/appliedreport"
 	"norvale.example/fabric/internal/wire/flowtable"
@@ -15,10 +17,15 @@ import (
 // maxListedConnectionCount bounds the size of a diagnostic response.
 const maxListedConnectionCount = 10_000
 
+// storedTablePublicationTimeout is the time that a booting host may need to publish its table after Config.StoredTableTimeout.
+const storedTablePublicationTimeout = 10 * time.Second
+
 // A forwarder adapts the data path to agent.Forwarder.
 type forwarder struct {
 	datapath *datapath.Datapath
 	reports  net.Conn // nil without Config.AppliedReportAddress.
+	// firstTableTimeout bounds the wait for the first Publish.
+	firstTableTimeout time.Duration
 }
 
 func newForwarder(config Config) (*forwarder, error) {
@@ -26,7 +33,10 @@ func newForwarder(config Config) (*forwarder, error) {
 	if err != nil {
 		return nil, err
 	}
-	created := &forwarder{datapath: packetPath}
+	created := &forwarder{datapath: packetPath, firstTableTimeout: config.StoredTableTimeout}
+	if config.Datapath.HasStoredTable {
+		created.firstTableTimeout += storedTablePublicationTimeout
+	}
 	if config.AppliedReportAddress.IsValid() {
 		source := &net.UDPAddr{IP: config.Datapath.TunnelAddress.Addr().AsSlice()}
 		connection, err := net.DialUDP("udp", source, net.UDPAddrFromAddrPort(config.AppliedReportAddress))
@@ -46,6 +56,19 @@ func (f *forwarder) run(ctx context.Context) error {
 		defer f.reports.Close()
 	}
 	return f.datapath.Run(ctx)
+}
+
+// waitForDevices returns once the ports of the first table have their devices, so that guests can start.
+// It also returns if no table is put in force in time, as on a new host that reaches no replica.
+func (f *forwarder) waitForDevices(ctx context.Context) {
+	f.datapath.WaitForDevices(ctx, f.firstTableTimeout)
+}
+
+// listReadinessChecks returns the checks of the host's settings and devices.
+func (f *forwarder) listReadinessChecks() []monitoring.Check {
+	return []monitoring.Check{
+		{Name: "devices", Run: func(context.Context) error { return f.datapath.CheckDevices() }},
+	}
 }
 
 func (f *forwarder) Publish(table *flowtable.Table, report appliedreport.Report) {

@@ -24,6 +24,14 @@ const (
 type Config struct {
 	// TunnelAddress receives Geneve packets. No other process may hold it.
 	TunnelAddress netip.AddrPort
+	// UseUnprivilegedTunnelPorts sends from ephemeral UDP ports. The switch then needs no CAP_NET_BIND_SERVICE,
+	// and every user of its host can forge its tunnel packets. It is for labs: see journal/tunnel-source-ports.md.
+	UseUnprivilegedTunnelPorts bool
+	// ClusterID identifies the cluster. Devices and connection entries of another cluster are discarded.
+	ClusterID uint64
+	// HasStoredTable means that the table store had a table of this cluster and host at start-up. Only
+	// then are the devices and connection entries of format 1, which name no cluster, known to be its own.
+	HasStoredTable bool
 	// If SyntheticAddress is set, all local ports are synthetic, and exchange
 	// datagrams between it and SyntheticPeerAddress.
 	SyntheticAddress, SyntheticPeerAddress netip.AddrPort
@@ -37,6 +45,9 @@ type Config struct {
 	UnderlayMTU int
 	Logger      *slog.Logger
 }
+
+// HasPrivilegedTunnelPort reports whether every tunnel packet of a Datapath with this Config has a privileged source port.
+func (c *Config) HasPrivilegedTunnelPort() bool { return !c.UseUnprivilegedTunnelPorts }
 
 func (c *Config) validate() error {
 	errs := []error{validateAddress("tunnel address", c.TunnelAddress)}

@@ -39,10 +39,15 @@ type tapManager struct {
 	table   *flowtable.Table
 	pending map[uint64]bool
 	ports   map[uint64]*tapPort
+	// hasAdopted is closed once the first table has been reconciled.
+	hasAdopted chan struct{}
 }
 
 func newTAPManager(d *Datapath) *tapManager {
-	return &tapManager{datapath: d, changed: make(chan struct{}, 1), pending: make(map[uint64]bool), ports: make(map[uint64]*tapPort)}
+	return &tapManager{
+		datapath: d, changed: make(chan struct{}, 1), hasAdopted: make(chan struct{}),
+		pending: make(map[uint64]bool), ports: make(map[uint64]*tapPort),
+	}
 }
 
 // notify requests a reconciliation. It is safe for concurrent use.
@@ -67,6 +72,7 @@ func (p *tapPort) stopPolling() {
 // adoptDevices attaches to the devices of an earlier process, and deletes those whose ports have left.
 func (m *tapManager) adoptDevices() {
 	m.reconcile()
+	close(m.hasAdopted)
 	names, err := netio.ListLinks(m.getAlias())
 	if err != nil {
 		m.datapath.config.Logger.Error("cannot look for obsolete TAP devices", "error", err)
