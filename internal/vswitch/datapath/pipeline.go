@@ -80,3 +80,9 @@ func (w *worker) applyActions(f *frame, result *flowcache.Result) {
 		}
 	}
 }
+
+// flushOutput sends all queued frames. It must precede the reuse of an input buffer, and the end of a batch.
+func (w *worker) flushOutput() {
+	w.ports.flush()
+	w.tunnel.flush()
+}

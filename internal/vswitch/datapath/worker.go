@@ -91,8 +91,7 @@ func (w *worker) processBatch(token uint64) (hasMore bool) {
 	default:
 		hasMore = w.readTAP(token)
 	}
-	w.ports.flush()
-	w.tunnel.flush()
+	w.flushOutput()
 	w.counters.publish(w.cache.Len())
 	w.state.release()
 	w.state = nil
