@@ -63,7 +63,11 @@ func newVersionNotFoundError(version uint64) *Error {
 	return newError(CodeNotFound, "", "version %d does not exist", version)
 }
 
-func (t *transaction) confirmRestore(*client.Operation) *Error {
+func (t *transaction) confirmRestore(operation *client.Operation) *Error {
+	return t.releaseRestore(operation)
+}
+
+func (t *transaction) releaseRestore(*client.Operation) *Error {
 	if !t.IsRestoreHeld() {
 		return newError(CodeStateConflict, "", "no restore is waiting for confirmation")
 	}

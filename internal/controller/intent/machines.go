@@ -1,0 +1,143 @@
+package intent
+
+import (
+	"maps"
+	"net/netip"
+	"slices"
+)
+
+const (
+	// maxTombstoneCount bounds the tombstones. The oldest is evicted first.
+	maxTombstoneCount = 1 << 16
+	// maxUnregisteredAddressCount bounds the unregistered machines that one certificate can add.
+	maxUnregisteredAddressCount = 4
+)
+
+// The values of Verdict.Reason. The API reports them as the reason why a version is pending.
+const (
+	// ReasonDiverged means that the switch has applied a version that the cluster has lost.
+	ReasonDiverged = "diverged"
+	// ReasonDuplicate means that two processes ran concurrently with the host's credentials and address.
+	ReasonDuplicate = "duplicate"
+	// ReasonUnregistered means that the machine has a table of this cluster, but no registration.
+	ReasonUnregistered = "unregistered"
+)
+
+// A Machine is whatever holds a host's certificate at one tunnel address.
+type Machine struct {
+	HostID        uint64         `json:"host_id"`
+	TunnelAddress netip.AddrPort `json:"tunnel_address"`
+}
+
+// GetMachine returns the machine that is registered for the host.
+func (h *Host) GetMachine() Machine { return Machine{HostID: h.ID, TunnelAddress: h.TunnelAddress} }
+
+// A tombstone records that an operator declared a machine stopped in version.
+type tombstone struct {
+	Machine
+	version uint64
+}
+
+// A Verdict states that acknowledgments do not prove by which table a machine forwards.
+type Verdict struct {
+	Machine
+	HostName string `json:"host_name"`
+	Reason   string `json:"reason"`
+	// Version is that of the state against which a replica judged the machine.
+	Version uint64 `json:"version"`
+	// InstalledVersion is that of the machine's table. It is 0 for ReasonDuplicate.
+	InstalledVersion uint64 `json:"installed_version,omitzero"`
+}
+
+// An Observation is a command that commits what a replica learned from switches. It takes no version.
+type Observation struct {
+	Verdicts []Verdict `json:"verdicts,omitempty"`
+	// Synchronized lists registered machines whose switch has acknowledged a table. A process binds its tunnel
+	// address exclusively, so no unregistered switch runs at their addresses.
+	Synchronized []Machine `json:"synchronized,omitempty"`
+	// Takeovers maps a host id to the id of a switch process whose predecessor never closed its stream.
+	Takeovers map[uint64]uint64 `json:"takeovers,omitempty"`
+}
+
+// machineState is the replicated state about machines. A copy is unaffected by later writes to the original.
+type machineState struct {
+	tombstones []tombstone       // In version order. Elements are never overwritten.
+	verdicts   []Verdict         // Copied on write.
+	takeovers  map[uint64]uint64 // Copied on write.
+}
+
+func (m *machineState) addTombstone(machine Machine, version uint64) {
+	m.tombstones = append(m.tombstones, tombstone{machine, version})
+	m.tombstones = m.tombstones[max(0, len(m.tombstones)-maxTombstoneCount):]
+}
+
+// isRetired reports whether machine was declared stopped after it had received installedVersion.
+func (m *machineState) isRetired(machine Machine, installedVersion uint64) bool {
+	return slices.ContainsFunc(m.tombstones, func(t tombstone) bool { return t.Machine == machine && installedVersion < t.version })
+}
+
+func (m *machineState) deleteVerdicts(matches func(Verdict) bool) {
+	if slices.ContainsFunc(m.verdicts, matches) {
+		m.verdicts = slices.DeleteFunc(slices.Clone(m.verdicts), matches)
+	}
+}
+
+// applyObservation ignores the parts of observation that transactions have outdated since its proposal.
+func (m *machineState) applyObservation(s *State, observation *Observation) {
+	for _, verdict := range observation.Verdicts {
+		if m.acceptsVerdict(s, verdict) {
+			m.verdicts = append(slices.Clip(m.verdicts), verdict)
+		}
+	}
+	for _, machine := range observation.Synchronized {
+		if s.IsRegistered(machine) {
+			m.deleteVerdicts(func(v Verdict) bool {
+				return v.Reason == ReasonUnregistered && v.TunnelAddress == machine.TunnelAddress
+			})
+		}
+	}
+	if len(observation.Takeovers) > 0 {
+		takeovers := map[uint64]uint64{}
+		maps.Copy(takeovers, m.takeovers)
+		maps.Copy(takeovers, observation.Takeovers)
+		maps.DeleteFunc(takeovers, func(hostID, _ uint64) bool { return s.GetHostByID(hostID) == nil })
+		m.takeovers = takeovers
+	}
+}
+
+// acceptsVerdict reports whether verdict is new, and still holds in s.
+func (m *machineState) acceptsVerdict(s *State, verdict Verdict) bool {
+	addressCount := 0
+	for _, known := range m.verdicts {
+		if known.HostID == verdict.HostID && known.Reason == verdict.Reason {
+			if known.Reason != ReasonUnregistered || known.Machine == verdict.Machine {
+				return false
+			}
+			addressCount++
+		}
+	}
+	switch verdict.Reason {
+	case ReasonDiverged:
+		return s.IsRegistered(verdict.Machine)
+	case ReasonDuplicate:
+		return s.IsRegistered(verdict.Machine) && s.GetHostByID(verdict.HostID).Version <= verdict.Version
+	case ReasonUnregistered:
+		isAccountedFor := s.IsRegistered(verdict.Machine) || m.isRetired(verdict.Machine, verdict.InstalledVersion)
+		return !isAccountedFor && addressCount < maxUnregisteredAddressCount && !m.isRevoked(s, verdict.HostID)
+	default:
+		return false
+	}
+}
+
+// isRevoked reports whether the host was decommissioned, so that its certificate must not make versions pending
+// from any address. While a restore is held, another machine with that certificate may not have dialed yet.
+func (m *machineState) isRevoked(s *State, hostID uint64) bool {
+	hasTombstone := slices.ContainsFunc(m.tombstones, func(t tombstone) bool { return t.HostID == hostID })
+	return hasTombstone && s.GetHostByID(hostID) == nil && !s.IsRestoreHeld()
+}
+
+// IsRegistered reports whether machine has the current tunnel address of an existing host.
+func (s *State) IsRegistered(machine Machine) bool {
+	host := s.GetHostByID(machine.HostID)
+	return host != nil && host.TunnelAddress == machine.TunnelAddress
+}

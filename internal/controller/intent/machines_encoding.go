@@ -1,0 +1,65 @@
+package intent
+
+import (
+	"fmt"
+	"maps"
+	"net/netip"
+	"slices"
+
+	"norvale.example/fabric/internal/controller/intent/machinepb"
+)
+
+func (m *machineState) toMessage() *machinepb.MachineState {
+	message := new(machinepb.MachineState)
+	for _, t := range m.tombstones {
+		message.Tombstones = append(message.Tombstones, &machinepb.Tombstone{Machine: encodeMachine(t.Machine), Version: t.version})
+	}
+	for _, v := range m.verdicts {
+		message.Verdicts = append(message.Verdicts, &machinepb.Verdict{
+			Machine: encodeMachine(v.Machine), HostName: v.HostName, Reason: v.Reason, Version: v.Version, InstalledVersion: v.InstalledVersion,
+		})
+	}
+	for _, hostID := range slices.Sorted(maps.Keys(m.takeovers)) {
+		message.Takeovers = append(message.Takeovers, &machinepb.Takeover{HostId: hostID, ProcessId: m.takeovers[hostID]})
+	}
+	return message
+}
+
+// newMachineState is the inverse of toMessage. message may be nil.
+func newMachineState(message *machinepb.MachineState) (m machineState, _ error) {
+	for _, t := range message.GetTombstones() {
+		machine, err := decodeMachine(t.Machine)
+		if err != nil {
+			return machineState{}, err
+		}
+		m.addTombstone(machine, t.Version)
+	}
+	for _, v := range message.GetVerdicts() {
+		machine, err := decodeMachine(v.Machine)
+		if err != nil {
+			return machineState{}, err
+		}
+		m.verdicts = append(m.verdicts, Verdict{
+			Machine: machine, HostName: v.HostName, Reason: v.Reason, Version: v.Version, InstalledVersion: v.InstalledVersion,
+		})
+	}
+	for _, takeover := range message.GetTakeovers() {
+		if m.takeovers == nil {
+			m.takeovers = map[uint64]uint64{}
+		}
+		m.takeovers[takeover.HostId] = takeover.ProcessId
+	}
+	return m, nil
+}
+
+func encodeMachine(machine Machine) *machinepb.Machine {
+	return &machinepb.Machine{HostId: machine.HostID, TunnelAddress: machine.TunnelAddress.String()}
+}
+
+func decodeMachine(message *machinepb.Machine) (Machine, error) {
+	address, err := netip.ParseAddrPort(message.GetTunnelAddress())
+	if err != nil {
+		return Machine{}, fmt.Errorf("decode the machine of host_id=%d: %w", message.GetHostId(), err)
+	}
+	return Machine{HostID: message.GetHostId(), TunnelAddress: address}, nil
+}
