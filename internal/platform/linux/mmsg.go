@@ -13,13 +13,17 @@ type MessageHeader struct {
 	Length uint32
 }
 
-// MessageMetadata is the memory, other than data, that a MessageHeader points to: an address and one control message.
+// MessageMetadata is the memory, other than data, that a MessageHeader points to: an address and control messages.
 type MessageMetadata struct {
 	address unix.RawSockaddrInet4
-	control struct {
-		unix.Cmsghdr
-		data [unsafe.Sizeof(unix.Timespec{})]byte
-	}
+	// controls holds a segment size and a TOS, or else one timestamp, which extends into the second element.
+	controls [2]controlMessage
+}
+
+// A controlMessage has the size of a control message with at most 4 bytes of data, padding included.
+type controlMessage struct {
+	unix.Cmsghdr
+	data [unix.SizeofPtr]byte
 }
 
 // NewVector returns the vector that points to buffer.
@@ -29,14 +33,21 @@ func NewVector(buffer []byte) unix.Iovec {
 	return vector
 }
 
-// NewHeader returns the header that points to m and to vectors, which must not be empty.
+// NewHeader returns the header that points to m and to vectors, which must not be empty. It covers one control message.
 func (m *MessageMetadata) NewHeader(vectors []unix.Iovec) MessageHeader {
 	var header MessageHeader
 	header.Name, header.Namelen = (*byte)(unsafe.Pointer(&m.address)), unix.SizeofSockaddrInet4
-	header.Control = (*byte)(unsafe.Pointer(&m.control))
-	header.SetControllen(int(unsafe.Sizeof(m.control)))
+	header.Control = (*byte)(unsafe.Pointer(&m.controls))
+	header.SetControllen(unix.CmsgSpace(int(unsafe.Sizeof(unix.Timespec{}))))
 	header.Iov = &vectors[0]
 	header.SetIovlen(len(vectors))
+	return header
+}
+
+// NewHeaderWithTOS is like NewHeader, but the header also covers the control message IP_TOS.
+func (m *MessageMetadata) NewHeaderWithTOS(vectors []unix.Iovec) MessageHeader {
+	header := m.NewHeader(vectors)
+	header.SetControllen(int(unsafe.Sizeof(m.controls)))
 	return header
 }
 
@@ -50,21 +61,45 @@ func (m *MessageMetadata) GetAddress() (ip [4]byte, port uint16) {
 	return m.address.Addr, convertByteOrder(m.address.Port)
 }
 
-// SetSegmentSize sets the control message UDP_SEGMENT, which splits a message into datagrams of size bytes.
+// SetSegmentSize sets the control message UDP_SEGMENT, which splits a message into datagrams of size bytes unless size is 0.
 func (m *MessageMetadata) SetSegmentSize(size int) {
-	m.control.Level, m.control.Type = unix.SOL_UDP, unix.UDP_SEGMENT
-	m.control.SetLen(unix.CmsgLen(2))
-	binary.NativeEndian.PutUint16(m.control.data[:], uint16(size))
+	control := &m.controls[0]
+	control.Level, control.Type = unix.SOL_UDP, unix.UDP_SEGMENT
+	control.SetLen(unix.CmsgLen(2))
+	binary.NativeEndian.PutUint16(control.data[:], uint16(size))
+}
+
+// SetTOS sets the control message IP_TOS. The message also needs SetSegmentSize and NewHeaderWithTOS.
+func (m *MessageMetadata) SetTOS(tos uint8) {
+	control := &m.controls[1]
+	control.Level, control.Type = unix.SOL_IP, unix.IP_TOS
+	control.SetLen(unix.CmsgLen(1))
+	control.data[0] = tos
 }
 
 // GetSegmentSize requires that the received control message is UDP_GRO.
 func (m *MessageMetadata) GetSegmentSize() int {
-	return int(binary.NativeEndian.Uint32(m.control.data[:]))
+	return int(binary.NativeEndian.Uint32(m.controls[0].data[:]))
+}
+
+// GetSegmentSizeAndTOS reads the control messages of a socket that has only UDP_GRO and IP_RECVTOS enabled.
+// The header is from NewHeaderWithTOS. Without GRO, segmentSize is the length of the message.
+func (m *MessageMetadata) GetSegmentSizeAndTOS(header *MessageHeader) (segmentSize int, tos uint8) {
+	segmentSize = int(header.Length)
+	for index := range uintptr(header.Controllen) / unsafe.Sizeof(controlMessage{}) {
+		control := &m.controls[index]
+		if control.Level == unix.SOL_UDP {
+			segmentSize = int(binary.NativeEndian.Uint32(control.data[:]))
+		} else {
+			tos = control.data[0]
+		}
+	}
+	return segmentSize, tos
 }
 
 // GetTimestamp requires that the received control message is SCM_TIMESTAMPNS.
 func (m *MessageMetadata) GetTimestamp() (unixNanoseconds int64) {
-	return (*unix.Timespec)(unsafe.Pointer(&m.control.data)).Nano()
+	return (*unix.Timespec)(unsafe.Pointer(&m.controls[0].data)).Nano()
 }
 
 // convertByteOrder converts a port between host and network byte order.

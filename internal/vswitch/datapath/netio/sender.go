@@ -1,6 +1,7 @@
 package netio
 
 import (
+	"slices"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -19,7 +20,7 @@ const (
 )
 
 // A Sender queues datagrams and sends them with one sendmmsg call per socket.
-// Datagrams of equal size, socket and destination share one UDP GSO message.
+// Datagrams of equal size, TOS, socket and destination share one UDP GSO message.
 // Order is kept per socket and destination. It is not safe for concurrent use.
 type Sender struct {
 	buffer    []byte
@@ -38,6 +39,7 @@ type sendQueue struct {
 type outgoingMessage struct {
 	linux.MessageMetadata
 	destination  Address
+	tos          uint8
 	vectors      []unix.Iovec
 	segmentSize  int
 	segmentCount int
@@ -61,6 +63,11 @@ func (s *Sender) Close() { linux.FreeOffHeap(s.buffer) }
 // Reserve queues a datagram of 0 < length <= 128 KiB for sockets[socketIndex].
 // The caller must fill the returned buffer before its next call to s.
 func (s *Sender) Reserve(socketIndex int, destination Address, length int) []byte {
+	return s.ReserveWithTOS(socketIndex, destination, 0, length)
+}
+
+// ReserveWithTOS is like Reserve, and sets the DSCP and ECN fields of the datagram's IP header to tos.
+func (s *Sender) ReserveWithTOS(socketIndex int, destination Address, tos uint8, length int) []byte {
 	queue := &s.queues[socketIndex]
 	if s.usedSize+length > len(s.buffer) || len(queue.messages) == maxMessageCount {
 		s.Flush()
@@ -68,8 +75,9 @@ func (s *Sender) Reserve(socketIndex int, destination Address, length int) []byt
 	start, end := s.usedSize, s.usedSize+length
 	s.usedSize = end
 	message := queue.findExtensibleMessage(destination, length)
-	if message == nil {
+	if message == nil || message.tos != tos {
 		message = queue.addMessage(destination, length)
+		message.tos = tos
 	}
 	if message.segmentCount == 0 || message.lastEnd != start {
 		message.vectors = append(message.vectors, unix.Iovec{})
@@ -95,18 +103,39 @@ func (s *Sender) Flush() {
 func (s *Sender) flushQueue(queue *sendQueue) {
 	s.headers = s.headers[:0]
 	for index := range queue.messages {
-		s.headers = append(s.headers, queue.messages[index].buildHeader())
+		message := &queue.messages[index]
+		s.headers = append(s.headers, message.buildHeader(message.vectors))
 	}
 	for index := 0; index < len(s.headers); {
 		sentCount, _, errno := unix.RawSyscall6(unix.SYS_SENDMMSG, uintptr(queue.socket.fd),
 			uintptr(unsafe.Pointer(&s.headers[index])), uintptr(len(s.headers)-index), 0, 0, 0)
 		if errno != 0 {
-			s.onFailure(queue.messages[index].segmentCount)
+			s.handleRefusal(queue.socket, &queue.messages[index], errno)
 			sentCount = 1
 		}
 		index += int(sentCount)
 	}
 	queue.messages = queue.messages[:0]
+}
+
+// handleRefusal sends the datagrams of a refused GSO message separately. The kernel refuses GSO if a datagram
+// exceeds the path MTU or, before Linux 6.11, without checksum offload. It fragments a single datagram.
+func (s *Sender) handleRefusal(socket *Socket, message *outgoingMessage, errno unix.Errno) {
+	if message.segmentCount == 1 || errno != unix.EMSGSIZE && errno != unix.EINVAL && errno != unix.EIO {
+		s.onFailure(message.segmentCount)
+		return
+	}
+	message.segmentCount = 1
+	for index, vector := range message.vectors {
+		for datagram := range slices.Chunk(unsafe.Slice(vector.Base, vector.Len), message.segmentSize) {
+			message.vectors[index] = linux.NewVector(datagram)
+			header := message.buildHeader(message.vectors[index : index+1])
+			_, _, errno = unix.RawSyscall6(unix.SYS_SENDMMSG, uintptr(socket.fd), uintptr(unsafe.Pointer(&header)), 1, 0, 0, 0)
+			if errno != 0 {
+				s.onFailure(1)
+			}
+		}
+	}
 }
 
 // findExtensibleMessage returns the last message to destination if it can take
@@ -138,13 +167,20 @@ func (q *sendQueue) addMessage(destination Address, segmentSize int) *outgoingMe
 	return message
 }
 
-func (m *outgoingMessage) buildHeader() linux.MessageHeader {
+func (m *outgoingMessage) buildHeader(vectors []unix.Iovec) linux.MessageHeader {
 	m.SetAddress(m.destination.IP, m.destination.Port)
-	header := m.NewHeader(m.vectors)
+	if m.segmentCount == 1 {
+		m.SetSegmentSize(0)
+	} else {
+		m.SetSegmentSize(m.segmentSize)
+	}
+	if m.tos != 0 {
+		m.SetTOS(m.tos)
+		return m.NewHeaderWithTOS(vectors)
+	}
+	header := m.NewHeader(vectors)
 	if m.segmentCount == 1 {
 		header.SetControllen(0)
-		return header
 	}
-	m.SetSegmentSize(m.segmentSize)
 	return header
 }

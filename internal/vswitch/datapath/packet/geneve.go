@@ -10,14 +10,24 @@ const (
 )
 
 const (
+	geneveBaseSize         = 8
+	geneveOptionHeaderSize = 4
+	geneveWordSize         = 4
+
 	// Version 0, 5 words of options, "critical options present", protocol Ethernet.
-	geneveFirstWord  = 0x05_40_6558
-	geneveControlBit = 0x00_80_0000
+	geneveFirstWord              = 0x05_40_6558
+	geneveControlBit             = 0x00_80_0000
+	geneveVersionAndProtocolMask = 0xc0_00_ffff
+	geneveOptionsLengthMask      = 0x3f
+
 	// Experimental class 0xff00, critical type 1, 4 words of data. The type is the format version.
-	geneveOptionHeader = 0xff00_81_04
+	geneveOptionHeader       = 0xff00_81_04
+	geneveOptionCriticalBit  = 0x0000_80_00
+	geneveOptionReservedBits = 0x0000_00_e0
+	geneveOptionLengthMask   = 0x0000_00_1f
 )
 
-// A TunnelHeader is a Geneve header (RFC 8926) with exactly one option, which
+// A TunnelHeader is a Geneve header (RFC 8926) with the option that
 // has both port ids. They imply the networks, so the network identifier is zero.
 type TunnelHeader struct {
 	SourcePortID, DestinationPortID uint64
@@ -37,19 +47,46 @@ func (h TunnelHeader) Encode(buffer []byte) {
 	byteOrder.PutUint64(buffer[20:], h.DestinationPortID)
 }
 
-// ParseTunnelHeader splits datagram into header and payload. Any other Geneve
-// version, protocol or set of options is ErrMalformed.
+// ParseTunnelHeader splits datagram into header and payload. It ignores reserved bits and unknown options that are
+// not critical. Another version or protocol, an unknown critical option, option lengths that do not add up, and a
+// missing or repeated port id option are ErrMalformed.
 func ParseTunnelHeader(datagram []byte) (TunnelHeader, []byte, error) {
 	if len(datagram) < TunnelHeaderSize {
 		return TunnelHeader{}, nil, ErrMalformed
 	}
 	firstWord := byteOrder.Uint32(datagram)
-	if firstWord&^geneveControlBit != geneveFirstWord || byteOrder.Uint32(datagram[8:]) != geneveOptionHeader {
-		return TunnelHeader{}, nil, ErrMalformed
+	portIDs, size := datagram[geneveBaseSize+geneveOptionHeaderSize:], TunnelHeaderSize
+	if firstWord&^geneveControlBit != geneveFirstWord || byteOrder.Uint32(datagram[geneveBaseSize:]) != geneveOptionHeader {
+		size = geneveBaseSize + int(datagram[0]&geneveOptionsLengthMask)*geneveWordSize
+		if (firstWord^geneveFirstWord)&geneveVersionAndProtocolMask != 0 || size > len(datagram) {
+			return TunnelHeader{}, nil, ErrMalformed
+		}
+		portIDs = findPortIDs(datagram[geneveBaseSize:size])
+		if portIDs == nil {
+			return TunnelHeader{}, nil, ErrMalformed
+		}
 	}
 	return TunnelHeader{
-		SourcePortID:      byteOrder.Uint64(datagram[12:]),
-		DestinationPortID: byteOrder.Uint64(datagram[20:]),
+		SourcePortID:      byteOrder.Uint64(portIDs),
+		DestinationPortID: byteOrder.Uint64(portIDs[8:]),
 		IsControl:         firstWord&geneveControlBit != 0,
-	}, datagram[TunnelHeaderSize:], nil
+	}, datagram[size:], nil
+}
+
+// findPortIDs returns the data of the port id option, or nil if the packet must be dropped. len(options) is a multiple of 4.
+func findPortIDs(options []byte) (portIDs []byte) {
+	for len(options) > 0 {
+		header := byteOrder.Uint32(options) &^ geneveOptionReservedBits
+		size := geneveOptionHeaderSize + int(header&geneveOptionLengthMask)*geneveWordSize
+		switch {
+		case size > len(options):
+			return nil
+		case header == geneveOptionHeader && portIDs == nil:
+			portIDs = options[geneveOptionHeaderSize:size]
+		case header&geneveOptionCriticalBit != 0:
+			return nil
+		}
+		options = options[size:]
+	}
+	return portIDs
 }

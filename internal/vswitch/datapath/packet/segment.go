@@ -73,23 +73,3 @@ func (f *TSOFrame) prepareOffload(virtioHeader *[VirtioHeaderSize]byte, tcpLengt
 func (f *TSOFrame) split() (ipHeader, tcp []byte) {
 	return f.frame[EthernetHeaderSize:f.transportOffset], f.frame[f.transportOffset:]
 }
-
-// Fragment splits frame, which header describes, into IP fragments of at most
-// mtu bytes, and writes each to a buffer from reserve. It requires mtu >= 68.
-func Fragment(frame []byte, header *Header, mtu int, reserve func(length int) []byte) {
-	headers, payload := frame[:header.TransportOffset], frame[header.TransportOffset:header.End]
-	fragmentSize := (mtu + EthernetHeaderSize - len(headers)) &^ (fragmentUnit - 1)
-	for start := 0; start < len(payload); start += fragmentSize {
-		end := min(start+fragmentSize, len(payload))
-		fragment := reserve(len(headers) + end - start)
-		copy(fragment, headers)
-		copy(fragment[len(headers):], payload[start:end])
-		field := uint16((header.FragmentOffset + start) / fragmentUnit)
-		if end < len(payload) || header.MoreFragments {
-			field |= ipMoreFragments
-		}
-		ip := fragment[EthernetHeaderSize:len(headers)]
-		byteOrder.PutUint16(ip[ipFragmentOffset:], field)
-		setIPv4Length(ip, end-start)
-	}
-}
