@@ -15,14 +15,14 @@ const (
 	OperationPortMove    = "port_move"    // tenant, name, host; also binds an unbound port
 	OperationPortUnbind  = "port_unbind"  // tenant, name
 	OperationPortRegroup = "port_regroup" // tenant, name, groups
-	OperationPortUpdate  = "port_update"  // tenant, name, mac?, ip?, additional_ips?, disabled?
+	OperationPortUpdate  = "port_update"  // tenant, name, mac?, ip?, additional_ips?, disabled?, limits?
 	OperationPortDelete  = "port_delete"  // tenant, name
 
 	OperationMigrationBegin    = "migration_begin"    // tenant, name, host
 	OperationMigrationComplete = "migration_complete" // tenant, name
 	OperationMigrationAbort    = "migration_abort"    // tenant, name
 
-	OperationRulePut    = "rule_put"    // tenant, rule
+	OperationRulePut    = "rule_put"    // tenant, rule, remote_network_name?
 	OperationRuleDelete = "rule_delete" // tenant, name
 
 	OperationPeeringCreate  = "peering_create"  // tenant, a, b; across tenants it needs an administrator
@@ -32,16 +32,17 @@ const (
 
 	OperationHostCreate       = "host_create"       // name, tunnel_address, rack?
 	OperationHostEnroll       = "host_enroll"       // name, tunnel_address?, rack?; creates or updates
-	OperationHostUpdate       = "host_update"       // name, tunnel_address?, rack?
+	OperationHostUpdate       = "host_update"       // name, tunnel_address?, rack?, former_machine_stopped?
 	OperationHostFence        = "host_fence"        // name
 	OperationHostUnfence      = "host_unfence"      // name
-	OperationHostDecommission = "host_decommission" // name; needs the host fenced and without ports
+	OperationHostDecommission = "host_decommission" // name, tunnel_address?; needs the host fenced and without ports
 
 	OperationTokenCreate = "token_create" // token
 	OperationTokenDelete = "token_delete" // name
 
 	OperationFeatureLevelSet = "feature_level_set" // feature_level
-	OperationRestoreConfirm  = "restore_confirm"   // lets the replicas reconcile switches after a restore
+	OperationRestoreRelease  = "restore_release"   // lets the replicas reconcile switches after a restore
+	OperationRestoreConfirm  = "restore_confirm"   // the name of restore_release at feature level 1
 )
 
 // An Operation is one step of a transaction. Setting a field that its Type does not use is an error.
@@ -70,11 +71,20 @@ type Operation struct {
 	AdditionalIPs []string `json:"additional_ips,omitzero" doc:"An empty list removes all additional addresses."`
 	Disabled      *bool    `json:"disabled,omitzero"`
 
+	Limits *PortLimits `json:"limits,omitzero" doc:"Replaces all limits of the port. An empty object removes them. Administrators only."`
+
+	RemoteNetworkName string `json:"remote_network_name,omitempty" doc:"Sets rule.remote_network by name: network or tenant/network."`
+
 	A string `json:"a,omitempty" doc:"tenant/network, owned by the operation's tenant."`
 	B string `json:"b,omitempty" doc:"tenant/network."`
 
 	Rack          string `json:"rack,omitempty"`
 	TunnelAddress string `json:"tunnel_address,omitempty" doc:"IP or IP:port. The default port is 6081."`
 
-	FeatureLevel int `json:"feature_level,omitzero"`
+	FormerMachineStopped bool  `json:"former_machine_stopped,omitzero" doc:"Declares that the machine at the host's former tunnel address has stopped. Required to change tunnel_address."`
+	PrivilegedTunnelPort *bool `json:"privileged_tunnel_port,omitzero" doc:"Set by the controller from what the host's switch reports."`
+	TunnelMTU            int   `json:"tunnel_mtu,omitzero" doc:"Set by the controller from what the host's switch reports."`
+
+	FeatureLevel    int  `json:"feature_level,omitzero"`
+	DisconnectPorts bool `json:"disconnect_ports,omitzero" doc:"Releases the restore although that disconnects ports."`
 }

@@ -20,6 +20,9 @@ type Host struct {
 	PortCount     int    `json:"port_count"`
 	ID            uint64 `json:"id"`
 	Version       uint64 `json:"version"`
+
+	PrivilegedTunnelPort bool `json:"privileged_tunnel_port" doc:"Switches accept this host's packets only from a privileged UDP port."`
+	TunnelMTU            int  `json:"tunnel_mtu,omitzero" doc:"The largest guest MTU that the host's tunnel carries. Absent if unknown."`
 }
 
 // A Tenant is a customer. It owns networks, ports, rules and tokens.
@@ -49,8 +52,10 @@ type Network struct {
 	CIDR       string   `json:"cidr,omitempty" doc:"Required on creation, and immutable."`
 	MTU        int      `json:"mtu,omitzero" doc:"MTU announced by DHCP. If absent, the switch derives it from the underlay."`
 	DNSServers []string `json:"dns_servers,omitempty" doc:"DNS servers announced by DHCP."`
-	ID         uint64   `json:"id,omitzero"`
-	Version    uint64   `json:"version,omitzero"`
+	ID         uint64   `json:"id,omitzero" readOnly:"true"`
+	Version    uint64   `json:"version,omitzero" readOnly:"true"`
+
+	EffectiveMTU int `json:"effective_mtu,omitzero" readOnly:"true" doc:"The smaller of mtu and the smallest tunnel MTU of all hosts."`
 }
 
 // A Port is a network interface of a virtual machine.
@@ -63,9 +68,19 @@ type Port struct {
 	Groups        []string `json:"groups,omitzero"`
 	AdditionalIPs []string `json:"additional_ips,omitempty"`
 	Disabled      bool     `json:"disabled,omitzero" doc:"A disabled port neither sends nor receives."`
-	MigrationHost string   `json:"migration_host,omitempty" doc:"Destination of the live migration in progress. Ignored in requests."`
-	ID            uint64   `json:"id,omitzero"`
-	Version       uint64   `json:"version,omitzero"`
+	MigrationHost string   `json:"migration_host,omitempty" readOnly:"true" doc:"Destination of the live migration in progress. Ignored in requests."`
+	ID            uint64   `json:"id,omitzero" readOnly:"true"`
+	Version       uint64   `json:"version,omitzero" readOnly:"true"`
+
+	Limits *PortLimits `json:"limits,omitzero" doc:"Absent if the port has none. Tenant tokens can read but not change them."`
+}
+
+// PortLimits bounds the traffic of one port. A zero field means no limit.
+type PortLimits struct {
+	BitsPerSecond           uint64 `json:"bits_per_second,omitzero"`
+	PacketsPerSecond        uint64 `json:"packets_per_second,omitzero"`
+	NewConnectionsPerSecond uint64 `json:"new_connections_per_second,omitzero"`
+	ConcurrentConnections   uint64 `json:"concurrent_connections,omitzero"`
 }
 
 // A HostPort is a port that is bound to a host.
@@ -105,14 +120,14 @@ type Rule struct {
 	Action        string `json:"action" doc:"allow or deny."`
 	TargetGroup   string `json:"target_group,omitempty"`
 	RemoteCIDR    string `json:"remote_cidr,omitempty"`
-	RemoteGroup   string `json:"remote_group,omitempty" doc:"A group of the rule's own network. Excludes remote_cidr."`
+	RemoteGroup   string `json:"remote_group,omitempty" doc:"A group of remote_network, or else of the rule's network. Excludes remote_cidr."`
 	RemoteNetwork uint64 `json:"remote_network,omitzero" doc:"Restricts the remote port to the network with this id."`
 	Protocol      string `json:"protocol,omitempty" doc:"tcp, udp or icmp."`
-	PortMin       *int   `json:"port_min,omitzero" doc:"Lowest destination port, for tcp or udp. Absent means 0."`
-	PortMax       *int   `json:"port_max,omitzero" doc:"Highest destination port, for tcp or udp. Absent means 65535."`
+	PortMin       *int   `json:"port_min,omitzero" doc:"Lowest destination port, for tcp or udp. Requires port_max."`
+	PortMax       *int   `json:"port_max,omitzero" doc:"Highest destination port, for tcp or udp. Requires port_min."`
 	AddressFamily string `json:"address_family,omitempty" doc:"Absent means ipv4, the only supported family."`
-	ID            uint64 `json:"id,omitzero"`
-	Version       uint64 `json:"version,omitzero"`
+	ID            uint64 `json:"id,omitzero" readOnly:"true"`
+	Version       uint64 `json:"version,omitzero" readOnly:"true"`
 }
 
 // Values of Peering.State.
@@ -126,12 +141,12 @@ type Peering struct {
 	A       string `json:"a" doc:"The network whose owner created or requested the peering."`
 	B       string `json:"b"`
 	State   string `json:"state,omitempty" doc:"active, or requested until the owner of b accepts."`
-	AID     uint64 `json:"a_id,omitzero" doc:"Id of network a, for remote_network."`
-	BID     uint64 `json:"b_id,omitzero" doc:"Id of network b, once the peering is active."`
-	ACIDR   string `json:"a_cidr,omitempty"`
-	BCIDR   string `json:"b_cidr,omitempty" doc:"Present once the peering is active."`
-	ID      uint64 `json:"id,omitzero"`
-	Version uint64 `json:"version,omitzero"`
+	AID     uint64 `json:"a_id,omitzero" readOnly:"true" doc:"Id of network a, for remote_network."`
+	BID     uint64 `json:"b_id,omitzero" readOnly:"true" doc:"Id of network b, once the peering is active."`
+	ACIDR   string `json:"a_cidr,omitempty" readOnly:"true"`
+	BCIDR   string `json:"b_cidr,omitempty" readOnly:"true" doc:"Present once the peering is active."`
+	ID      uint64 `json:"id,omitzero" readOnly:"true"`
+	Version uint64 `json:"version,omitzero" readOnly:"true"`
 }
 
 // Values of Token.Role.
@@ -150,8 +165,8 @@ type Token struct {
 	Host       string    `json:"host,omitempty" doc:"For the join role: the only host that may enroll. Without it, the token enrolls only unregistered hosts."`
 	ExpiresAt  time.Time `json:"expires_at,omitzero" doc:"Required for the join role."`
 	SecretHash string    `json:"secret_hash,omitempty" doc:"Hexadecimal SHA-256 of the secret. Required on creation and never returned."`
-	ID         uint64    `json:"id,omitzero"`
-	Version    uint64    `json:"version,omitzero"`
+	ID         uint64    `json:"id,omitzero" readOnly:"true"`
+	Version    uint64    `json:"version,omitzero" readOnly:"true"`
 }
 
 // NewTokenSecret returns a random secret with at least 128 bits of entropy.

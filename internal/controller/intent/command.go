@@ -13,32 +13,38 @@ import (
 
 const maxCommandFormatVersion = 2
 
-// A Command is one entry of the replicated log: a transaction, or a Prune.
+// A Command is one entry of the replicated log: a transaction, a Prune or an Observation.
 type Command struct {
 	Actor          Actor // Only TokenID and Role are encoded; Apply reads the rest from the token.
 	Time           time.Time
 	IdempotencyKey string
 	Operations     []client.Operation
-	Prune          *Prune // If set, the other fields are ignored and the command takes no version.
+	Prune          *Prune       // If set, the other fields are ignored and the command takes no version.
+	Observation    *Observation // Like Prune.
 
 	encodedBody []byte // Set by DecodeCommand.
 }
 
 // commandBody is the part of a command that is equal in all retries of a request.
 type commandBody struct {
-	Operations []client.Operation `json:"operations,omitzero"`
-	Prune      *Prune             `json:"prune,omitzero"`
+	Operations  []client.Operation `json:"operations,omitzero"`
+	Prune       *Prune             `json:"prune,omitzero"`
+	Observation *Observation       `json:"observation,omitzero"`
 }
 
 func (c *Command) encodeBody() ([]byte, error) {
 	if c.encodedBody != nil {
 		return c.encodedBody, nil
 	}
-	return json.Marshal(&commandBody{c.Operations, c.Prune})
+	return json.Marshal(&commandBody{c.Operations, c.Prune, c.Observation})
 }
 
 // Encode returns the command in the log format of the committed featureLevel: a binary header and a JSON body.
+// It returns the *Error of CheckFeatureLevel for a command that must not be proposed at featureLevel.
 func (c *Command) Encode(featureLevel int) ([]byte, error) {
+	if err := c.CheckFeatureLevel(featureLevel); err != nil {
+		return nil, err
+	}
 	body, err := c.encodeBody()
 	if err != nil {
 		return nil, fmt.Errorf("encode command: %w", err)
@@ -89,6 +95,10 @@ func (s *State) Apply(command *Command) (Result, error) {
 		s.pruneIntervals(command.Prune)
 		return Result{Version: s.Version()}, nil
 	}
+	if command.Observation != nil {
+		s.metadata.Machines.applyObservation(s, command.Observation)
+		return Result{Version: s.Version()}, nil
+	}
 	result, err := s.applyOnce(command)
 	if err != nil {
 		return Result{}, err
@@ -119,12 +129,17 @@ func (s *State) applyTransaction(command *Command) (Result, *Error) {
 		transaction.rollBack()
 		return Result{}, err
 	}
-	return Result{Version: transaction.version, Change: transaction.commit()}, nil
+	change := transaction.commit()
+	s.hashChain.appendVersion(s, command, change)
+	return Result{Version: change.Version, Change: change}, nil
 }
 
 // DryRun validates a transaction like Apply, changes nothing, and returns the sorted names of the hosts in
 // the old or new span of the networks that it names.
 func (s *State) DryRun(command *Command) ([]string, error) {
+	if err := command.CheckFeatureLevel(s.FeatureLevel()); err != nil {
+		return nil, err
+	}
 	transaction := s.beginTransaction(command)
 	defer transaction.rollBack()
 	if err := transaction.execute(); err != nil {

@@ -48,6 +48,23 @@ type macKey struct {
 	mac       [6]byte
 }
 
+// An idSets holds a nonempty set of ids for each key.
+type idSets map[uint64]map[uint64]struct{}
+
+func (s idSets) add(key, id uint64) {
+	if s[key] == nil {
+		s[key] = map[uint64]struct{}{}
+	}
+	s[key][id] = struct{}{}
+}
+
+func (s idSets) remove(key, id uint64) {
+	delete(s[key], id)
+	if len(s[key]) == 0 {
+		delete(s, key)
+	}
+}
+
 // setOrDelete stores value under key, or deletes key if value is nil.
 func setOrDelete[K mapKey, V any](tree *btree.Map[K, *V], key K, value *V) {
 	if value == nil {
@@ -118,6 +135,7 @@ func (s *State) replacePort(previous, next *Port) {
 	setOrDelete(&network.tenant.ports, port.Name, next)
 	if previous != nil {
 		network.portCount--
+		s.formerPortIDs.remove(previous.PreviousHostID, port.ID)
 		delete(s.portsByMAC, macKey{network.ID, previous.MAC})
 		for _, address := range previous.Addresses {
 			network.addresses.remove(convertToNumber(address))
@@ -128,6 +146,9 @@ func (s *State) replacePort(previous, next *Port) {
 	}
 	if next != nil {
 		network.portCount++
+		if next.PreviousHostID != 0 {
+			s.formerPortIDs.add(next.PreviousHostID, port.ID)
+		}
 		s.portsByMAC[macKey{network.ID, next.MAC}] = next
 		for _, address := range next.Addresses {
 			network.addresses.add(convertToNumber(address))

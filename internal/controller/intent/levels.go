@@ -19,6 +19,42 @@ const (
 // HasLevel reports whether the committed feature level is at least level.
 func (s *State) HasLevel(level int) bool { return s.FeatureLevel() >= level }
 
+// CheckFeatureLevel returns an *Error if the command uses an operation or a field that the committed featureLevel
+// does not include, however invalid it is otherwise: a replica of an earlier release cannot decode it.
+func (c *Command) CheckFeatureLevel(featureLevel int) error {
+	if featureLevel >= MaxFeatureLevel {
+		return nil
+	}
+	if c.Observation != nil && featureLevel < Level2 {
+		return newLevelError("", "an observation", Level2, featureLevel)
+	}
+	for index := range c.Operations {
+		if err := checkOperationLevel(&c.Operations[index], featureLevel); err != nil {
+			err.OperationIndex = index
+			return err
+		}
+	}
+	return nil
+}
+
+func checkOperationLevel(operation *client.Operation, featureLevel int) *Error {
+	if operation.Type == client.OperationRestoreRelease {
+		return newLevelError("type", operation.Type, Level2, featureLevel)
+	}
+	for _, field := range fieldDescriptors {
+		if field.level > featureLevel && field.isPresent(operation) {
+			return newLevelError(field.path, "the field "+field.path, field.level, featureLevel)
+		}
+	}
+	return nil
+}
+
+func newLevelError(field, feature string, requiredLevel, featureLevel int) *Error {
+	return newError(CodeStateConflict, field,
+		"%s requires feature level %d, but the cluster has feature level %d: an administrator raises it after upgrading every node",
+		feature, requiredLevel, featureLevel)
+}
+
 // getFormatVersion returns the command format that a replica proposes at featureLevel. A raise already has
 // the new format, on which a replica of the previous release stops. That replica would reject a raise that
 // it can decode, continue, and number the later versions differently.

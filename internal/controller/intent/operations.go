@@ -2,63 +2,9 @@ package intent
 
 import (
 	"fmt"
-	"math/bits"
 
 	"norvale.example/fabric/client"
 )
-
-// A fieldSet is a set of fields of client.Operation.
-type fieldSet uint32
-
-// The order of these constants, fieldNames and listPresentFields is the same.
-const (
-	fieldTenant fieldSet = 1 << iota
-	fieldName
-	fieldNetworks
-	fieldNetwork
-	fieldPort
-	fieldRule
-	fieldQuota
-	fieldToken
-	fieldHost
-	fieldGroups
-	fieldMAC
-	fieldIP
-	fieldAdditionalIPs
-	fieldDisabled
-	fieldA
-	fieldB
-	fieldRack
-	fieldTunnelAddress
-	fieldFeatureLevel
-	fieldExpectedID
-	fieldExpectedVersion
-
-	resourceFields     = fieldTenant | fieldName
-	peeringFields      = fieldTenant | fieldA | fieldB
-	preconditionFields = fieldExpectedID | fieldExpectedVersion
-)
-
-var fieldNames = [...]string{
-	"tenant", "name", "networks", "network", "port", "rule", "quota", "token", "host", "groups", "mac", "ip",
-	"additional_ips", "disabled", "a", "b", "rack", "tunnel_address", "feature_level", "expected_id", "expected_version",
-}
-
-func listPresentFields(o *client.Operation) (fields fieldSet) {
-	for index, isPresent := range [len(fieldNames)]bool{
-		o.Tenant != "", o.Name != "", len(o.Networks) > 0, o.Network != nil, o.Port != nil, o.Rule != nil,
-		o.Quota != nil, o.Token != nil, o.Host != "", o.Groups != nil, o.MAC != "", o.IP != "",
-		o.AdditionalIPs != nil, o.Disabled != nil, o.A != "", o.B != "", o.Rack != "", o.TunnelAddress != "",
-		o.FeatureLevel != 0, o.ExpectedID != nil, o.ExpectedVersion != nil,
-	} {
-		if isPresent {
-			fields |= 1 << index
-		}
-	}
-	return fields
-}
-
-func (f fieldSet) getFirstName() string { return fieldNames[bits.TrailingZeros32(uint32(f))] }
 
 type operationDefinition struct {
 	execute            func(*transaction, *client.Operation) *Error
@@ -79,12 +25,12 @@ var operationDefinitions = func() map[string]operationDefinition {
 		client.OperationNetworkUpdate: {t.updateNetwork, tenant, fieldTenant | fieldNetwork, preconditionFields},
 		client.OperationNetworkDelete: {t.deleteNetwork, tenant, resourceFields, preconditionFields},
 
-		client.OperationPortCreate:  {t.createPort, tenant, fieldTenant | fieldPort, preconditionFields},
+		client.OperationPortCreate:  {t.createPort, tenant, fieldTenant | fieldPort, preconditionFields | fieldPortLimits},
 		client.OperationPortDelete:  {t.deletePort, tenant, resourceFields, preconditionFields},
 		client.OperationPortRegroup: {editPort(t.regroupPort), tenant, resourceFields, preconditionFields | fieldGroups},
 		client.OperationPortUpdate: {
 			editPort(t.updatePort), tenant, resourceFields,
-			preconditionFields | fieldMAC | fieldIP | fieldAdditionalIPs | fieldDisabled,
+			preconditionFields | fieldMAC | fieldIP | fieldAdditionalIPs | fieldDisabled | fieldLimits,
 		},
 		client.OperationPortMove:          {editPort(t.movePort), administrator, resourceFields | fieldHost, preconditionFields},
 		client.OperationPortUnbind:        {editPort(t.movePort), administrator, resourceFields, preconditionFields},
@@ -92,7 +38,7 @@ var operationDefinitions = func() map[string]operationDefinition {
 		client.OperationMigrationComplete: {editPort(t.endMigration), administrator, resourceFields, preconditionFields},
 		client.OperationMigrationAbort:    {editPort(t.endMigration), administrator, resourceFields, preconditionFields},
 
-		client.OperationRulePut:    {t.putRule, tenant, fieldTenant | fieldRule, preconditionFields},
+		client.OperationRulePut:    {t.putRule, tenant, fieldTenant | fieldRule, preconditionFields | fieldRemoteNetworkName},
 		client.OperationRuleDelete: {t.deleteRule, tenant, resourceFields, preconditionFields},
 
 		client.OperationPeeringCreate:  {t.createPeering, tenant, peeringFields, preconditionFields},
@@ -102,16 +48,17 @@ var operationDefinitions = func() map[string]operationDefinition {
 
 		client.OperationHostCreate:       {t.createHost, administrator, fieldName | fieldTunnelAddress, preconditionFields | fieldRack},
 		client.OperationHostEnroll:       {t.enrollHost, join, fieldName, fieldRack | fieldTunnelAddress},
-		client.OperationHostUpdate:       {t.updateHost, administrator, fieldName, preconditionFields | fieldRack | fieldTunnelAddress},
+		client.OperationHostUpdate:       {t.updateHost, administrator, fieldName, preconditionFields | fieldRack | fieldTunnelAddress | fieldFormerMachineStopped | fieldPrivilegedTunnelPort | fieldTunnelMTU},
 		client.OperationHostFence:        {t.setHostFence, administrator, fieldName, preconditionFields},
 		client.OperationHostUnfence:      {t.setHostFence, administrator, fieldName, preconditionFields},
-		client.OperationHostDecommission: {t.decommissionHost, administrator, fieldName, preconditionFields},
+		client.OperationHostDecommission: {t.decommissionHost, administrator, fieldName, preconditionFields | fieldTunnelAddress},
 
 		client.OperationTokenCreate: {t.createToken, administrator, fieldToken, 0},
 		client.OperationTokenDelete: {t.deleteToken, administrator, fieldName, preconditionFields},
 
 		client.OperationFeatureLevelSet: {t.setFeatureLevel, administrator, fieldFeatureLevel, 0},
-		client.OperationRestoreConfirm:  {t.confirmRestore, administrator, 0, 0},
+		client.OperationRestoreConfirm:  {t.releaseRestore, administrator, 0, fieldDisconnectPorts},
+		client.OperationRestoreRelease:  {t.releaseRestore, administrator, 0, fieldDisconnectPorts},
 	}
 }()
 
@@ -128,7 +75,11 @@ func (t *transaction) executeOperation(operation *client.Operation) *Error {
 	if missing := definition.required &^ present; missing != 0 {
 		return newError(CodeInvalid, missing.getFirstName(), "%s requires the field %q", operation.Type, missing.getFirstName())
 	}
-	if unused := present &^ (definition.required | definition.optional); unused != 0 {
+	accepted := definition.required | definition.optional
+	if operation.Type == client.OperationHostDecommission && !t.HasLevel(Level2) {
+		accepted &^= fieldTunnelAddress
+	}
+	if unused := present &^ accepted; unused != 0 {
 		return newError(CodeInvalid, unused.getFirstName(), "%s does not take the field %q", operation.Type, unused.getFirstName())
 	}
 	t.tenant = nil

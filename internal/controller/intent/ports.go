@@ -3,6 +3,7 @@ package intent
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"net/netip"
 	"slices"
 
@@ -17,6 +18,13 @@ func (t *transaction) writePort(previous, next *Port) {
 func (t *transaction) markPortChanged(port *Port) {
 	change := t.markNetworkAffected(port.NetworkID)
 	change.PortIDs = append(change.PortIDs, port.ID)
+}
+
+// markFormerPortsChanged schedules the recompilation of the ports whose PreviousHostID is hostID.
+func (t *transaction) markFormerPortsChanged(hostID uint64) {
+	for _, portID := range slices.Sorted(maps.Keys(t.formerPortIDs[hostID])) {
+		t.markPortChanged(t.GetPortByID(portID))
+	}
 }
 
 func (t *transaction) createPort(operation *client.Operation) *Error {
@@ -36,6 +44,9 @@ func (t *transaction) createPort(operation *client.Operation) *Error {
 	port := &Port{
 		ID: t.allocateID(), Version: t.version, NetworkID: network.ID, HostID: hostID,
 		Name: input.Name, Groups: groups, Disabled: input.Disabled,
+	}
+	if err := t.assignLimits("port.limits", port, input.Limits); err != nil {
+		return err
 	}
 	if input.MAC == "" {
 		port.MAC = t.allocateMAC(network.ID, port.ID)
@@ -79,9 +90,22 @@ func editPort(edit func(*transaction, *client.Operation, *Port) *Error) func(*tr
 		if err := edit(t, operation, &next); err != nil {
 			return err
 		}
+		if t.HasLevel(Level2) {
+			next.PreviousHostID = findPreviousHostID(previous, &next)
+		}
 		t.writePort(previous, &next)
 		return nil
 	}
+}
+
+// findPreviousHostID returns the last host that a port has left and is not bound to again, or 0.
+func findPreviousHostID(previous, next *Port) uint64 {
+	for _, hostID := range [...]uint64{previous.HostID, previous.MigrationHostID, previous.PreviousHostID} {
+		if hostID != 0 && hostID != next.HostID && hostID != next.MigrationHostID {
+			return hostID
+		}
+	}
+	return 0
 }
 
 func (t *transaction) regroupPort(operation *client.Operation, port *Port) (err *Error) {
@@ -90,6 +114,9 @@ func (t *transaction) regroupPort(operation *client.Operation, port *Port) (err 
 }
 
 func (t *transaction) updatePort(operation *client.Operation, port *Port) *Error {
+	if err := t.assignLimits("limits", port, operation.Limits); err != nil {
+		return err
+	}
 	if operation.Disabled != nil {
 		port.Disabled = *operation.Disabled
 	}

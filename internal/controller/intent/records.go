@@ -1,6 +1,7 @@
 package intent
 
 import (
+	"cmp"
 	"net/netip"
 	"time"
 
@@ -17,6 +18,11 @@ type Host struct {
 	Name, Rack     string
 	TunnelAddress  netip.AddrPort
 	Fenced         bool
+
+	// Zero at feature level 1.
+	HasPrivilegedTunnelPort bool
+	TunnelMTU               uint16 // The largest guest MTU that the tunnel carries; 0 if unknown.
+	EnrolledVersion         uint64
 }
 
 // A Tenant is a customer. Its Version also advances when one of its resources is written.
@@ -47,6 +53,10 @@ type Port struct {
 	Groups          []string
 	MAC             [6]byte
 	Disabled        bool
+
+	// Zero at feature level 1.
+	Limits         client.PortLimits
+	PreviousHostID uint64 // The last host that the port left, which may be decommissioned; or 0.
 }
 
 // ListHostIDs returns the hosts that the port is bound to: its current host, then its migration host.
@@ -78,6 +88,10 @@ type Rule struct {
 	IPVersion              uint8
 	Protocol               uint8 // IP protocol number; 0 matches every protocol.
 }
+
+// GetRemoteGroupNetworkID returns the network whose group RemoteGroup names. It differs from NetworkID only
+// in a rule that was written at feature level 2.
+func (r *Rule) GetRemoteGroupNetworkID() uint64 { return cmp.Or(r.RemoteNetworkID, r.NetworkID) }
 
 // A Peering is an active peering, or a request from the owner of network A to the owner of network B.
 type Peering struct {

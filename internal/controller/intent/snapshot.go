@@ -22,7 +22,11 @@ const (
 )
 
 type snapshotHeader struct {
-	Metadata       metadata
+	Metadata struct {
+		Version, LastID uint64
+		FeatureLevel    int
+		Restores        []Restore
+	}
 	HistorySymbols []string
 }
 
@@ -33,20 +37,25 @@ type Snapshot struct {
 	openIntervals, closedIntervals *btree.BTreeG[spanInterval]
 	historyChunks                  []historyChunk
 	idempotencyChunks              []idempotencyChunk
+	hashChain                      HashChain
 }
 
 // Snapshot captures the state without copying any record. Later writes copy the B-tree nodes that they change.
 func (s *State) Snapshot() *Snapshot {
+	header := snapshotHeader{HistorySymbols: s.history.symbols}
+	header.Metadata.Version, header.Metadata.LastID = s.metadata.Version, s.metadata.LastID
+	header.Metadata.FeatureLevel, header.Metadata.Restores = s.metadata.FeatureLevel, s.metadata.Restores
 	return &Snapshot{
 		tables: tables{
 			hosts: *s.hosts.Copy(), tenants: *s.tenants.Copy(), networks: *s.networks.Copy(), ports: *s.ports.Copy(),
 			rules: *s.rules.Copy(), peerings: *s.peerings.Copy(), tokens: *s.tokens.Copy(),
 		},
-		header:            snapshotHeader{Metadata: s.metadata, HistorySymbols: s.history.symbols},
+		header:            header,
 		openIntervals:     s.spans.open.Copy(),
 		closedIntervals:   s.spans.closed.Copy(),
 		historyChunks:     slices.Clone(s.history.chunks),
 		idempotencyChunks: slices.Clone(s.idempotency.chunks),
+		hashChain:         s.hashChain,
 	}
 }
 
@@ -69,6 +78,9 @@ func (s *Snapshot) Encode(writer io.Writer) error {
 	encodeSection(&encoder, recordBatchSize, s.closedIntervals.Scan)
 	encodeSection(&encoder, chunkBatchSize, slices.Values(s.historyChunks))
 	encodeSection(&encoder, chunkBatchSize, slices.Values(s.idempotencyChunks))
+	if s.header.Metadata.FeatureLevel >= Level2 {
+		encoder.encodeValue(s.hashChain.encode())
+	}
 	if encoder.err != nil {
 		return fmt.Errorf("encode intent snapshot of version %d: %w", s.Version(), encoder.err)
 	}
@@ -130,7 +142,9 @@ func (s *State) loadSnapshot(reader io.Reader) error {
 	if level := header.Metadata.FeatureLevel; level > MaxFeatureLevel {
 		return fmt.Errorf("feature level %d, expected at most %d", level, MaxFeatureLevel)
 	}
-	s.metadata, s.history.symbols = header.Metadata, header.HistorySymbols
+	stored := header.Metadata
+	s.metadata = metadata{Version: stored.Version, LastID: stored.LastID, FeatureLevel: stored.FeatureLevel, Restores: stored.Restores}
+	s.history.symbols = header.HistorySymbols
 
 	s.loadRecords(decoder)
 	s.changedSpanKeys = nil
@@ -140,6 +154,13 @@ func (s *State) loadSnapshot(reader io.Reader) error {
 	var idempotencyChunks []idempotencyChunk
 	decodeSection(decoder, func(chunk idempotencyChunk) { idempotencyChunks = append(idempotencyChunks, chunk) })
 	s.idempotency = newIdempotencyStore(idempotencyChunks)
+	var hashes []byte
+	if decoder.err == nil && s.HasLevel(Level2) {
+		decoder.err = decoder.decoder.Decode(&hashes)
+	}
+	if decoder.err == nil {
+		s.hashChain, decoder.err = DecodeHashChain(s.Version(), hashes)
+	}
 	return decoder.err
 }
 

@@ -155,6 +155,24 @@ func (s *State) listNetworkRequirements(networkIDs []uint64, version uint64) []R
 	return mergeRequirements(requirements)
 }
 
+// ListTenantRequirements returns, in host id order, what must be applied for all of a tenant's changes so far to be enforced.
+func (s *State) ListTenantRequirements(actor Actor, tenantName string) ([]Requirement, error) {
+	tenant, err := s.resolveTenant(actor, tenantName)
+	if err != nil {
+		return nil, err
+	}
+	var networkIDs []uint64
+	for network := range iterateValues(&tenant.networks) {
+		networkIDs = append(networkIDs, network.ID)
+	}
+	for interval := range s.spans.closed.Scan {
+		if interval.NetworkID > tenant.ID && s.networksByID[interval.NetworkID] == nil {
+			networkIDs = append(networkIDs, interval.NetworkID)
+		}
+	}
+	return s.listNetworkRequirements(sortUnique(networkIDs), tenant.Version), nil
+}
+
 // ListDepartures returns, for each host with closed intervals, the last version at which it left a span.
 func (s *State) ListDepartures() []Requirement {
 	var departures []Requirement

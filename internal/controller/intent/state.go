@@ -35,7 +35,8 @@ type metadata struct {
 	Version      uint64
 	LastID       uint64
 	FeatureLevel int
-	Restores     []Restore // Copied on write.
+	Restores     []Restore    // Copied on write.
+	Machines     machineState // Copied on write.
 }
 
 // A State is the desired state at one version.
@@ -45,6 +46,7 @@ type State struct {
 	spans       spanSet
 	history     history
 	idempotency idempotencyStore
+	hashChain   HashChain
 
 	hostsByID       map[uint64]*hostIndex
 	hostsByName     btree.Map[string, *hostIndex]
@@ -52,6 +54,7 @@ type State struct {
 	tenantsByID     map[uint64]*tenantIndex
 	tenantsByName   btree.Map[string, *tenantIndex]
 	networksByID    map[uint64]*networkIndex
+	formerPortIDs   idSets // By Port.PreviousHostID.
 	portsByMAC      map[macKey]*Port
 	tokensByName    btree.Map[string, *Token]
 	tokensByHash    map[string]*Token
@@ -71,6 +74,7 @@ func NewStateAtLevel(featureLevel int) *State {
 		hostsByAddress: map[netip.AddrPort]*Host{},
 		tenantsByID:    map[uint64]*tenantIndex{},
 		networksByID:   map[uint64]*networkIndex{},
+		formerPortIDs:  idSets{},
 		portsByMAC:     map[macKey]*Port{},
 		tokensByHash:   map[string]*Token{},
 	}
@@ -78,6 +82,9 @@ func NewStateAtLevel(featureLevel int) *State {
 
 // Version returns the version of the last accepted transaction.
 func (s *State) Version() uint64 { return s.metadata.Version }
+
+// HashChain returns the hashes of the latest versions.
+func (s *State) HashChain() HashChain { return s.hashChain }
 
 // FeatureLevel returns the committed feature level.
 func (s *State) FeatureLevel() int { return s.metadata.FeatureLevel }

@@ -40,7 +40,7 @@ func validateOptionalName(field, name string) *Error {
 	return validateName(field, name)
 }
 
-func validateRange(field string, value, minimum, maximum int) *Error {
+func validateRange[N int | uint64](field string, value, minimum, maximum N) *Error {
 	if value < minimum || value > maximum {
 		return newError(CodeInvalid, field, "invalid %s %d: expected %d to %d", field, value, minimum, maximum)
 	}

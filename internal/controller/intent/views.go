@@ -13,6 +13,7 @@ func formatHost(host *hostIndex) client.Host {
 	return client.Host{
 		ID: host.ID, Version: host.Version, Name: host.Name, Rack: host.Rack,
 		TunnelAddress: host.TunnelAddress.String(), Fenced: host.Fenced, PortCount: host.ports.Len(),
+		PrivilegedTunnelPort: host.HasPrivilegedTunnelPort, TunnelMTU: int(host.TunnelMTU),
 	}
 }
 
@@ -43,6 +44,9 @@ func (s *State) formatPort(viewer Actor, port *Port) client.Port {
 		ID: port.ID, Version: port.Version, Name: port.Name, Network: s.networksByID[port.NetworkID].Name,
 		MAC: net.HardwareAddr(port.MAC[:]).String(), IP: port.Addresses[0].String(),
 		AdditionalIPs: formatAddresses(port.Addresses[1:]), Groups: append([]string{}, port.Groups...), Disabled: port.Disabled,
+	}
+	if port.Limits != (client.PortLimits{}) {
+		result.Limits = new(port.Limits)
 	}
 	if !viewer.isTenant() {
 		result.Host, result.MigrationHost = s.getHostName(port.HostID), s.getHostName(port.MigrationHostID)
