@@ -49,6 +49,7 @@ type Packet struct {
 	// For ICMP, SourcePort is the echo identifier and DestinationPort is unused.
 	SourcePort, DestinationPort uint16
 	TCPFlags                    uint8
+	Sequence, Acknowledgment    uint32
 	EchoReply                   bool
 	Payload                     []byte
 }
@@ -110,6 +111,8 @@ func (packet *Packet) putTransportHeader(ipHeader, segment []byte) {
 	checksumOffset := 6
 	if packet.Protocol == TCP {
 		checksumOffset = 16
+		binary.BigEndian.PutUint32(segment[4:], packet.Sequence)
+		binary.BigEndian.PutUint32(segment[8:], packet.Acknowledgment)
 		segment[12], segment[13] = tcpHeaderSize/4<<4, packet.TCPFlags
 		binary.BigEndian.PutUint16(segment[14:], 0xffff)
 	} else {
@@ -144,6 +147,7 @@ func Parse(data []byte) (Datagram, error) {
 	}
 	if protocol == TCP {
 		packet.TCPFlags = segment[13]
+		packet.Sequence, packet.Acknowledgment = binary.BigEndian.Uint32(segment[4:]), binary.BigEndian.Uint32(segment[8:])
 	}
 	return Datagram{PortID: binary.BigEndian.Uint64(data), Version: binary.BigEndian.Uint64(data[8:]), Packet: packet}, nil
 }
