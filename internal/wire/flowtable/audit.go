@@ -39,7 +39,7 @@ type segmentAudit struct {
 	segment         *segment
 	addressKeyCount int
 	localPortCount  int
-	shapes          [2]uint64
+	ruleCount       int
 }
 
 func (a *segmentAudit) checkSegment() bool {
@@ -54,11 +54,10 @@ func (a *segmentAudit) checkSegment() bool {
 		}
 	}
 	indexedRuleCount := 0
-	for _, candidates := range installed.classifier.rules.Scan {
-		indexedRuleCount += len(candidates)
+	for _, rules := range slices.Concat(installed.classifiers[Ingress].chunks, installed.classifiers[Egress].chunks) {
+		indexedRuleCount += len(rules.rules)
 	}
-	return digest == installed.digest && a.shapes == installed.classifier.shapes &&
-		indexedRuleCount == installed.entries[KindRule].Len() &&
+	return digest == installed.digest && indexedRuleCount == a.ruleCount &&
 		a.addressKeyCount == installed.portsByAddress.Len()+installed.peersByAddress.Len()
 }
 
@@ -67,10 +66,12 @@ func (a *segmentAudit) checkIndexes(kind Kind, entry Entry) bool {
 	isIndexed := true
 	switch kind {
 	case KindRule:
-		indexed, location, key := locateRule(entry)
-		a.shapes[location.direction] |= 1 << location.shape
-		candidates, _ := a.segment.classifier.rules.Get(key)
-		return slices.Contains(candidates, indexed)
+		direction, filter, rule, canMatch := indexRule(a.segment.networkID, entry)
+		if !canMatch {
+			return true
+		}
+		a.ruleCount++
+		return a.segment.classifiers[direction].contains(filter, rule)
 	case KindPort:
 		if endpoint := entry.decodeEndpoint(a.segment.networkID); endpoint.isBoundTo(a.table.hostID) {
 			a.localPortCount++

@@ -2,207 +2,175 @@ package flowtable
 
 import (
 	"cmp"
-	"hash/maphash"
-	"math"
-	"math/bits"
 	"slices"
+	"sort"
 )
 
-// A classifier finds the deciding rule of one segment by tuple space search.
+// A classifier finds the deciding rule among those of one segment and direction.
 //
-// A rule's shape says which fields it constrains and how many leading bits of
-// the remote address and destination port it fixes. Lengths are rounded down,
-// which bounds the number of shapes, and a port range counts as the common
-// prefix of its bounds, so a rule is stored exactly once. Rules with equal shape
-// and equal values in the fixed bits form a bucket. A lookup visits, for each
-// shape in use, the buckets that the packet selects. It scans each in priority
-// order, checks candidates in full, and stops below the best priority so far.
-// A hash collision therefore adds candidates but cannot change the result.
+// The rules are partitioned into chunks by their lower bounds, so that rules for similar ports and addresses
+// are together. A lookup skips each chunk whose bounds exclude the packet or whose rules cannot take
+// precedence. It scans the others in order of precedence, without a branch on any single field.
+//
+// A lookup therefore tests each rule at most once, whatever the groups of the ports, and a change copies
+// at most two chunks and the list of chunks.
 type classifier struct {
-	// rules is keyed by direction and shape (8 bits), bucket hash (32 bits), inverted
-	// priority (16 bits) and shard (8 bits). The slices are immutable, so each change copies
-	// one. The shard, taken from the rule id, keeps them short if many rules have equal keys.
-	rules tree[[]candidate]
-	// shapes has, per direction, one bit for each shape that some rule has.
-	shapes [2]uint64
+	chunks []chunk
 }
 
+// Unless it is the only one, a chunk has from minChunkSize to maxChunkSize rules.
 const (
-	shapeShift    = 56
-	bucketMask    = math.MaxUint32 << 24
-	priorityShift = 8
-	shardMask     = math.MaxUint8
-	idsPerShard   = 16
-
-	addressStride  = 8 // Bits per address level.
-	portStride     = 4 // Bits per port level.
-	portLevelCount = 16/portStride + 1
-	// remoteGroupLevel follows the address levels and stands for a remote group.
-	remoteGroupLevel = 32/addressStride + 1
+	minChunkSize = 48
+	maxChunkSize = 128
 )
 
-// bucketSeed keeps tenants from choosing rules that share a bucket hash.
-var bucketSeed = maphash.MakeSeed()
-
-// A shape packs (remote level, port level, has target group) into a number below 64.
-type shape uint8
-
-func (s shape) hasTargetGroup() bool { return s%2 == 1 }
-func (s shape) getPortLevel() int    { return int(s) / 2 % portLevelCount }
-func (s shape) getRemoteLevel() int  { return int(s) / 2 / portLevelCount }
-
-func (s shape) getKeyPrefix(direction Direction) uint64 {
-	return (uint64(direction)<<7 | uint64(s)) << shapeShift
+type chunk struct {
+	// bounds encloses those of all rules.
+	bounds fieldBounds
+	// firstKey is above the keys of the previous chunk's rules and, except in the first chunk, not above its own.
+	firstKey partitionKey
+	// filters and rules are parallel and in order of precedence.
+	filters []ruleFilter
+	rules   []indexedRule
+	// isShared is set if a published table may read the slices.
+	isShared bool
 }
 
-func getShape(rule *Rule) shape {
-	remoteLevel, portLevel := 0, 0
-	if rule.RemoteGroup != "" {
-		remoteLevel = remoteGroupLevel
-	} else if rule.RemoteCIDR.Addr().Is4() {
-		remoteLevel = rule.RemoteCIDR.Bits() / addressStride
+type partitionKey struct{ lowerBounds, ruleID uint64 }
+
+func (k partitionKey) compare(other partitionKey) int {
+	return cmp.Or(cmp.Compare(k.lowerBounds, other.lowerBounds), cmp.Compare(k.ruleID, other.ruleID))
+}
+
+func (c *chunk) getKey(index int) partitionKey {
+	return partitionKey{c.filters[index].bounds.lower, c.rules[index].id}
+}
+
+// cloneForWrite makes later changes copy the chunks that c shares with its original.
+func (c *classifier) cloneForWrite() {
+	c.chunks = slices.Clone(c.chunks)
+	for index := range c.chunks {
+		c.chunks[index].isShared = true
 	}
-	if rule.PortMax != 0 {
-		portLevel = bits.LeadingZeros16(rule.PortMin^rule.PortMax) / portStride
+}
+
+// locateRule returns where a rule is or belongs.
+func (c *classifier) locateRule(filter *ruleFilter, rule indexedRule) (chunkIndex, ruleIndex int, found bool) {
+	if len(c.chunks) == 0 {
+		return 0, 0, false
 	}
-	return shape((remoteLevel*portLevelCount+portLevel)*2 + min(len(rule.TargetGroup), 1))
+	key := partitionKey{filter.bounds.lower, rule.id}
+	chunkIndex = sort.Search(len(c.chunks)-1, func(index int) bool { return c.chunks[index+1].firstKey.compare(key) > 0 })
+	ruleIndex, found = slices.BinarySearchFunc(c.chunks[chunkIndex].rules, rule, comparePrecedence)
+	return chunkIndex, ruleIndex, found
 }
 
-// A bucket holds the field values, of a rule or a packet, that select rules of one shape.
-type bucket struct {
-	direction                Direction
-	shape                    shape
-	targetGroup, remoteGroup string
-	remoteAddress            uint64
-	port                     uint16
-}
-
-// getFirstKey returns the bucket's key for the highest priority.
-func (b *bucket) getFirstKey() uint64 {
-	fixedBits := uint64(b.port) >> (16 - b.shape.getPortLevel()*portStride)
-	if level := b.shape.getRemoteLevel(); level != remoteGroupLevel {
-		fixedBits |= b.remoteAddress >> (32 - level*addressStride) << 16
+func (c *classifier) getWritableChunk(index int) *chunk {
+	target := &c.chunks[index]
+	if target.isShared {
+		target.filters = append(make([]ruleFilter, 0, len(target.filters)+1), target.filters...)
+		target.rules = append(make([]indexedRule, 0, len(target.rules)+1), target.rules...)
+		target.isShared = false
 	}
-	hash := mixBits(fixedBits ^ maphash.String(bucketSeed, b.targetGroup))
-	hash = mixBits(hash ^ maphash.String(bucketSeed, b.remoteGroup))
-	return b.shape.getKeyPrefix(b.direction) | hash&bucketMask
+	return target
 }
 
-// A candidate is a rule in a bucket. It repeats the exact address and port
-// bounds, so that a scan rejects most candidates without decoding them.
-type candidate struct {
-	entry               Entry
-	remoteAddress, mask uint32
-	portMin, portMax    uint16
-}
-
-func (c *candidate) mayMatch(packet *bucket) bool {
-	return uint32(packet.remoteAddress)&c.mask == c.remoteAddress && c.portMin <= packet.port && packet.port <= c.portMax
-}
-
-func locateRule(entry Entry) (indexed candidate, location bucket, key uint64) {
-	rule := entry.decodeRule()
-	location = bucket{
-		direction: rule.Direction, shape: getShape(&rule),
-		targetGroup: rule.TargetGroup, remoteGroup: rule.RemoteGroup,
-		remoteAddress: getAddressKey(rule.RemoteCIDR.Addr()), port: rule.PortMin,
+func (c *classifier) insert(filter ruleFilter, rule indexedRule) {
+	if len(c.chunks) == 0 {
+		c.chunks = []chunk{{}}
 	}
-	indexed = candidate{entry: entry, portMin: rule.PortMin, portMax: cmp.Or(rule.PortMax, math.MaxUint16)}
-	if rule.RemoteCIDR.Addr().Is4() {
-		indexed.remoteAddress, indexed.mask = uint32(location.remoteAddress), math.MaxUint32<<(32-rule.RemoteCIDR.Bits())
+	chunkIndex, ruleIndex, _ := c.locateRule(&filter, rule)
+	target := c.getWritableChunk(chunkIndex)
+	target.insertAt(ruleIndex, filter, rule)
+	if len(target.rules) > maxChunkSize {
+		lower, upper := target.split()
+		c.chunks = slices.Replace(c.chunks, chunkIndex, chunkIndex+1, lower, upper)
 	}
-	shard := rule.ID / idsPerShard & shardMask
-	return indexed, location, location.getFirstKey() | uint64(^rule.Priority)<<priorityShift | shard
 }
 
-func (c *classifier) insert(entry Entry) {
-	indexed, location, key := locateRule(entry)
-	candidates, _ := c.rules.Get(key)
-	c.rules.Set(key, append(slices.Clip(candidates), indexed))
-	c.shapes[location.direction] |= 1 << location.shape
+func (c *chunk) insertAt(index int, filter ruleFilter, rule indexedRule) {
+	if len(c.rules) == 0 {
+		c.bounds = filter.bounds
+	}
+	c.bounds = c.bounds.enclose(filter.bounds)
+	c.filters = slices.Insert(c.filters, index, filter)
+	c.rules = slices.Insert(c.rules, index, rule)
 }
 
-func (c *classifier) remove(entry Entry) {
-	indexed, location, key := locateRule(entry)
-	if candidates, _ := c.rules.Get(key); len(candidates) > 1 {
-		c.rules.Set(key, slices.DeleteFunc(slices.Clone(candidates), func(other candidate) bool { return other == indexed }))
+func (c *chunk) split() (lower, upper chunk) {
+	keys := make([]partitionKey, len(c.rules))
+	for index := range keys {
+		keys[index] = c.getKey(index)
+	}
+	slices.SortFunc(keys, partitionKey.compare)
+	lower.firstKey, upper.firstKey = c.firstKey, keys[len(keys)/2]
+	for index, rule := range c.rules {
+		half := &upper
+		if c.getKey(index).compare(upper.firstKey) < 0 {
+			half = &lower
+		}
+		half.insertAt(len(half.rules), c.filters[index], rule)
+	}
+	return lower, upper
+}
+
+// remove does not shrink the chunk's bounds. Bounds that are too wide only cost a scan.
+func (c *classifier) remove(filter ruleFilter, rule indexedRule) {
+	chunkIndex, ruleIndex, found := c.locateRule(&filter, rule)
+	if !found {
 		return
 	}
-	c.rules.Delete(key)
-	prefix, isShapeUsed := location.shape.getKeyPrefix(location.direction), false
-	c.rules.Ascend(prefix, func(nextKey uint64, _ []candidate) bool {
-		isShapeUsed = nextKey>>shapeShift == prefix>>shapeShift
+	target := c.getWritableChunk(chunkIndex)
+	target.filters = slices.Delete(target.filters, ruleIndex, ruleIndex+1)
+	target.rules = slices.Delete(target.rules, ruleIndex, ruleIndex+1)
+	if len(target.rules) >= minChunkSize || len(c.chunks) == 1 {
+		return
+	}
+	dissolved := *target
+	c.chunks = slices.Delete(c.chunks, chunkIndex, chunkIndex+1)
+	for index, remaining := range dissolved.rules {
+		c.insert(dissolved.filters[index], remaining)
+	}
+}
+
+func (c *classifier) contains(filter ruleFilter, rule indexedRule) bool {
+	chunkIndex, ruleIndex, found := c.locateRule(&filter, rule)
+	if !found {
 		return false
-	})
-	if !isShapeUsed {
-		c.shapes[location.direction] &^= 1 << location.shape
 	}
+	owner := &c.chunks[chunkIndex]
+	return owner.rules[ruleIndex] == rule && owner.filters[ruleIndex] == filter && owner.bounds.enclose(filter.bounds) == owner.bounds
 }
 
-// A RuleMatch names the rule that decides one direction of a packet.
-type RuleMatch struct {
-	Action Action
-	// RuleID is 0 if no rule matches and Action is the direction's default.
-	RuleID   uint64
-	Name     string
-	Priority uint16
+// A ruleQuery is an IPv4 packet as seen from the port whose rules are evaluated.
+type ruleQuery struct {
+	fields         uint64
+	target, remote *selectorSet
 }
 
-// hasPrecedence orders rules by priority, then deny before allow, then by lowest id.
-func (r *Rule) hasPrecedence(best *RuleMatch) bool {
-	switch {
-	case best.RuleID == 0:
-		return true
-	case r.Priority != best.Priority:
-		return r.Priority > best.Priority
-	case r.Action != best.Action:
-		return r.Action == Deny
-	default:
-		return r.ID < best.RuleID
-	}
-}
-
-// classify replaces best, which holds the default action, by the deciding rule if there is one.
-func (c *classifier) classify(query *ruleQuery, best *RuleMatch) {
-	for shapes := c.shapes[query.direction]; shapes != 0; shapes &= shapes - 1 {
-		location := bucket{
-			direction: query.direction, shape: shape(bits.TrailingZeros64(shapes)),
-			remoteAddress: getAddressKey(query.remoteIP), port: query.destinationPort,
-		}
-		if !location.shape.hasTargetGroup() {
-			c.scanRemoteBuckets(location, query, best)
+// findRule returns the deciding rule, or nil, and the number of rules in the chunks that it scanned.
+func (c *classifier) findRule(query ruleQuery) (best *indexedRule, scannedRuleCount int) {
+	for index := range c.chunks {
+		current := &c.chunks[index]
+		if len(current.rules) == 0 || current.bounds.findMismatches(query.fields) != 0 || !current.rules[0].hasPrecedence(best) {
 			continue
 		}
-		for location.targetGroup = range query.target.iterateGroups {
-			c.scanRemoteBuckets(location, query, best)
+		scannedRuleCount += len(current.rules)
+		if rule := current.findRule(query); rule != nil && rule.hasPrecedence(best) {
+			best = rule
 		}
 	}
+	return best, scannedRuleCount
 }
 
-func (c *classifier) scanRemoteBuckets(location bucket, query *ruleQuery, best *RuleMatch) {
-	if location.shape.getRemoteLevel() != remoteGroupLevel {
-		c.scanBucket(&location, query, best)
-		return
-	}
-	for location.remoteGroup = range query.remote.iterateGroups {
-		c.scanBucket(&location, query, best)
-	}
-}
-
-func (c *classifier) scanBucket(location *bucket, query *ruleQuery, best *RuleMatch) {
-	firstKey := location.getFirstKey()
-	c.rules.Ascend(firstKey, func(key uint64, candidates []candidate) bool {
-		if key > firstKey|uint64(^best.Priority)<<priorityShift|shardMask {
-			return false
+func (c *chunk) findRule(query ruleQuery) *indexedRule {
+	for index := 0; ; index++ {
+		index += countMismatches(c.filters[index:], query)
+		if index == len(c.rules) {
+			return nil
 		}
-		for _, indexed := range candidates {
-			if !indexed.mayMatch(location) {
-				continue
-			}
-			if rule := indexed.entry.decodeRule(); rule.hasPrecedence(best) && rule.matches(query) {
-				*best = RuleMatch{Action: rule.Action, RuleID: rule.ID, Name: rule.Name, Priority: rule.Priority}
-			}
+		if rule := &c.rules[index]; rule.selects(query) {
+			return rule
 		}
-		return true
-	})
+	}
 }

@@ -68,13 +68,15 @@ type Dependencies [2]Dependency
 type Decision struct {
 	// Drop is DropNone if the table allows the packet's own direction.
 	Drop DropReason
-	// ReverseAllowed is set on a policy drop if the table allows the reverse flow.
-	// The packet then passes if it is a reply on a tracked connection.
+	// ReverseAllowed is set if the table allows the reverse flow. After a policy drop,
+	// the packet then passes if it is a reply on a tracked connection.
 	ReverseAllowed bool
 	// Source, Destination and Verdict are valid unless Drop is a path drop.
 	Source, Destination Endpoint
 	Verdict
 	Dependencies Dependencies
+	// ScannedRuleCount measures the work of the decision.
+	ScannedRuleCount int
 }
 
 // Decide evaluates the whole path of a flow: source identity, destination
@@ -92,33 +94,49 @@ func (t *Table) Decide(flow *Flow) (decision Decision) {
 	if decision.Drop != DropNone {
 		return decision
 	}
-	decision.Verdict = t.Evaluate(&decision.Source, &decision.Destination, flow)
-	if decision.IsAllowed() {
-		return decision
-	}
-	decision.Drop = DropIngressDenied
+	var source, destination selectorSet
+	source.addEndpoint(&decision.Source)
+	destination.addEndpoint(&decision.Destination)
+	reverse := Flow{SourceIP: flow.DestinationIP, DestinationIP: flow.SourceIP, Protocol: flow.Protocol, DestinationPort: flow.SourcePort}
+	decision.Verdict = t.evaluateRules(&source, &destination, flow, &decision.ScannedRuleCount)
+	decision.ReverseAllowed = t.evaluateRules(&destination, &source, &reverse, &decision.ScannedRuleCount).IsAllowed()
 	if decision.Egress.Action == Deny {
 		decision.Drop = DropEgressDenied
+	} else if decision.Ingress.Action == Deny {
+		decision.Drop = DropIngressDenied
 	}
-	reverse := Flow{SourceIP: flow.DestinationIP, DestinationIP: flow.SourceIP, Protocol: flow.Protocol, DestinationPort: flow.SourcePort}
-	decision.ReverseAllowed = t.Evaluate(&decision.Destination, &decision.Source, &reverse).IsAllowed()
 	return decision
 }
 
 // Evaluate applies only the rules to a flow between two endpoints of t. It
 // reads the flow's IP addresses, Protocol and DestinationPort.
-func (t *Table) Evaluate(source, destination *Endpoint, flow *Flow) Verdict {
-	verdict := Verdict{Egress: RuleMatch{Action: Allow}, Ingress: RuleMatch{Action: Deny}}
-	t.classify(&ruleQuery{Egress, source, destination, flow.DestinationIP, flow.Protocol, flow.DestinationPort}, &verdict.Egress)
-	t.classify(&ruleQuery{Ingress, destination, source, flow.SourceIP, flow.Protocol, flow.DestinationPort}, &verdict.Ingress)
-	return verdict
+func (t *Table) Evaluate(sourceEndpoint, destinationEndpoint *Endpoint, flow *Flow) Verdict {
+	var source, destination selectorSet
+	source.addEndpoint(sourceEndpoint)
+	destination.addEndpoint(destinationEndpoint)
+	return t.evaluateRules(&source, &destination, flow, new(int))
 }
 
-func (t *Table) classify(query *ruleQuery, best *RuleMatch) {
-	if installed, found := t.segments.Get(query.target.NetworkID); found {
-		installed.classifier.classify(query, best)
-	} else {
-		best.Action = Deny
+func (t *Table) evaluateRules(source, destination *selectorSet, flow *Flow, scannedRuleCount *int) Verdict {
+	egress := ruleQuery{packPacketFields(flow.Protocol, flow.DestinationPort, flow.DestinationIP), source, destination}
+	ingress := ruleQuery{packPacketFields(flow.Protocol, flow.DestinationPort, flow.SourceIP), destination, source}
+	return Verdict{Egress: t.classify(Egress, egress, scannedRuleCount), Ingress: t.classify(Ingress, ingress, scannedRuleCount)}
+}
+
+func (t *Table) classify(direction Direction, query ruleQuery, scannedRuleCount *int) RuleMatch {
+	installed, found := t.segments.Get(query.target.networkID)
+	if !found {
+		return RuleMatch{Action: Deny}
+	}
+	rule, count := installed.classifiers[direction].findRule(query)
+	*scannedRuleCount += count
+	switch {
+	case rule != nil:
+		return rule.getMatch()
+	case direction == Egress:
+		return RuleMatch{Action: Allow}
+	default:
+		return RuleMatch{Action: Deny}
 	}
 }
 

@@ -9,8 +9,8 @@ func (t *Table) ReplaceStoredEntry(networkID uint64, key Key, entry Entry) {
 var IndexCorruptions = map[string]func(*Table){
 	"addresses":   func(t *Table) { getFirstSegment(t).portsByAddress.PopMin() },
 	"peers":       func(t *Table) { getFirstSegment(t).peersByAddress.PopMin() },
-	"rules":       func(t *Table) { getFirstSegment(t).classifier.rules.PopMin() },
-	"shapes":      func(t *Table) { getFirstSegment(t).classifier.shapes[Ingress] = 0 },
+	"rules":       func(t *Table) { getFirstSegment(t).classifiers[Ingress].chunks = nil },
+	"bounds":      func(t *Table) { getFirstSegment(t).classifiers[Ingress].chunks[0].bounds.lower++ },
 	"local ports": func(t *Table) { t.localPorts.PopMin() },
 }
 

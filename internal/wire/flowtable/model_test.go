@@ -74,7 +74,8 @@ func (s linearScan) scanRules(direction Direction, target, remote LocalPort, pro
 		switch {
 		case rule.Direction != direction || rule.Family != IPv4:
 		case rule.TargetGroup != "" && !slices.Contains(target.Groups, rule.TargetGroup):
-		case rule.RemoteGroup != "" && (remote.NetworkID != target.NetworkID || !slices.Contains(remote.Groups, rule.RemoteGroup)):
+		case rule.RemoteGroup != "" && !slices.Contains(remote.Groups, rule.RemoteGroup):
+		case rule.RemoteGroup != "" && remote.NetworkID != target.NetworkID && !rule.IsRemoteGroupInRemoteNetwork:
 		case rule.RemoteCIDR.IsValid() && !rule.RemoteCIDR.Contains(remote.Addresses[0]):
 		case rule.RemoteNetworkID != 0 && rule.RemoteNetworkID != remote.NetworkID:
 		case rule.Protocol != 0 && rule.Protocol != protocol:
@@ -122,7 +123,7 @@ func (s linearScan) decideFlow(flow Flow) outcome {
 		return Verdict{Egress: s.scanRules(Egress, from, to, flow.Protocol, port), Ingress: s.scanRules(Ingress, to, from, flow.Protocol, port)}
 	}
 	verdict := evaluate(source, destination, flow.DestinationPort)
-	return outcome{source.ID, destination.ID, verdict, !verdict.IsAllowed() && evaluate(destination, source, flow.SourcePort).IsAllowed()}
+	return outcome{source.ID, destination.ID, verdict, evaluate(destination, source, flow.SourcePort).IsAllowed()}
 }
 
 func drawOneOf[T any](t *rapid.T, values ...T) T { return rapid.SampledFrom(values).Draw(t, "value") }
@@ -133,7 +134,7 @@ func drawPortID(t *rapid.T, networkID uint64) uint64 {
 	return networkID*256 - 2 + rapid.Uint64Range(0, portsPerNetwork-1).Draw(t, "port")
 }
 
-// drawPortNumber favours the boundaries of the classifier's port levels.
+// drawPortNumber favours adjacent and extreme values.
 func drawPortNumber(t *rapid.T) uint16 {
 	return drawOneOf[uint16](t, 80, 79, 81, 0, 1, 255, 256, 4095, 4096, 65535)
 }
@@ -150,6 +151,7 @@ func drawRule(t *rapid.T) Rule {
 		networkID := drawNetworkID(t)
 		rule.RemoteCIDR, _ = GetPortAddress(networkID, drawPortID(t, networkID)).Prefix(drawOneOf(t, -1, 32, 31, 24, 23, 16, 15, 8, 7, 0))
 	}
+	rule.IsRemoteGroupInRemoteNetwork = rule.RemoteNetworkID != 0 && drawOneOf(t, true, false)
 	if drawOneOf(t, true, false) {
 		first, second := drawPortNumber(t), drawPortNumber(t)
 		rule.PortMin, rule.PortMax = min(first, second), max(first, second)

@@ -83,8 +83,8 @@ func (d *decoder) readEndpoint(endpoint *Endpoint) {
 	for index := range endpoint.BindingCount {
 		endpoint.Bindings[index] = d.readBinding()
 	}
-	endpoint.addresses = d.readEncodedItems()
-	endpoint.groups = d.readEncodedItems()
+	endpoint.addresses = d.readEncodedItems(d.readCount())
+	endpoint.groups = d.readEncodedItems(int(d.readBounded(maxGroupCount)))
 	d.readPrivilegedBindings(endpoint.Bindings[:endpoint.BindingCount])
 	endpoint.extensions = d.input
 }
@@ -93,9 +93,8 @@ func (d *decoder) readBinding() Binding {
 	return Binding{HostID: d.readUvarint(), TunnelAddress: netip.AddrPortFrom(d.readAddress(), d.readUint16()), Fenced: d.readBool()}
 }
 
-// readEncodedItems reads a list of length-prefixed items and returns it without its count.
-func (d *decoder) readEncodedItems() string {
-	count := d.readCount()
+// readEncodedItems returns the encoding of the next count length-prefixed items.
+func (d *decoder) readEncodedItems(count int) string {
 	start := d.input
 	for range count {
 		d.readString()
@@ -157,15 +156,6 @@ func (e *Endpoint) iterateGroups(yield func(string) bool) {
 func (e *Endpoint) HasAddress(address netip.Addr) bool {
 	for assigned := range e.iterateAddresses {
 		if assigned == address {
-			return true
-		}
-	}
-	return false
-}
-
-func (e *Endpoint) isMember(group string) bool {
-	for joined := range e.iterateGroups {
-		if joined == group {
 			return true
 		}
 	}

@@ -118,33 +118,3 @@ func (e Entry) decodeRule() Rule {
 	key, fields := e.open()
 	return fields.readRule(key.ID)
 }
-
-// A ruleQuery is an IPv4 packet as seen from the port whose rules are evaluated.
-type ruleQuery struct {
-	direction       Direction
-	target, remote  *Endpoint
-	remoteIP        netip.Addr
-	protocol        uint8
-	destinationPort uint16
-}
-
-func (r *Rule) matches(query *ruleQuery) bool {
-	return r.Direction == query.direction && r.Family == IPv4 &&
-		r.matchesService(query) && r.matchesRemote(query) &&
-		(r.TargetGroup == "" || query.target.isMember(r.TargetGroup))
-}
-
-func (r *Rule) matchesService(query *ruleQuery) bool {
-	if r.Protocol != 0 && r.Protocol != query.protocol {
-		return false
-	}
-	hasPorts := query.protocol == protocolTCP || query.protocol == protocolUDP
-	return r.PortMax == 0 || hasPorts && r.PortMin <= query.destinationPort && query.destinationPort <= r.PortMax
-}
-
-func (r *Rule) matchesRemote(query *ruleQuery) bool {
-	remote := query.remote
-	return (r.RemoteNetworkID == 0 || r.RemoteNetworkID == remote.NetworkID) &&
-		(!r.RemoteCIDR.IsValid() || r.RemoteCIDR.Contains(query.remoteIP)) &&
-		(r.RemoteGroup == "" || (r.IsRemoteGroupInRemoteNetwork || remote.NetworkID == query.target.NetworkID) && remote.isMember(r.RemoteGroup))
-}

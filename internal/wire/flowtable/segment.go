@@ -13,7 +13,7 @@ type segment struct {
 	portsByAddress tree[Entry]
 	// peersByAddress is keyed by the first address of each CIDR. The CIDRs are disjoint.
 	peersByAddress tree[Entry]
-	classifier     classifier
+	classifiers    [2]classifier // By Direction.
 }
 
 func newSegment(networkID, revision uint64) *segment {
@@ -21,18 +21,18 @@ func newSegment(networkID, revision uint64) *segment {
 		revision:       revision,
 		portsByAddress: newTree[Entry](),
 		peersByAddress: newTree[Entry](),
-		classifier:     classifier{rules: newTree[[]candidate]()},
 	}
 	created.copyFrom(NewEntrySet(networkID))
 	return created
 }
 
 func (s *segment) clone(revision uint64) *segment {
-	cloned := &segment{revision: revision, portsByAddress: s.portsByAddress, peersByAddress: s.peersByAddress, classifier: s.classifier}
+	cloned := &segment{revision: revision, portsByAddress: s.portsByAddress, peersByAddress: s.peersByAddress, classifiers: s.classifiers}
 	cloned.copyFrom(&s.EntrySet)
 	cloned.portsByAddress.cloneForWrite()
 	cloned.peersByAddress.cloneForWrite()
-	cloned.classifier.rules.cloneForWrite()
+	cloned.classifiers[Ingress].cloneForWrite()
+	cloned.classifiers[Egress].cloneForWrite()
 	return cloned
 }
 
@@ -67,7 +67,9 @@ func (s *segment) visitAddressKeys(entry Entry, visit func(index *tree[Entry], k
 
 func (s *segment) addToIndexes(entry Entry) {
 	if entry.Key().Kind == KindRule {
-		s.classifier.insert(entry)
+		if direction, filter, rule, canMatch := indexRule(s.networkID, entry); canMatch {
+			s.classifiers[direction].insert(filter, rule)
+		}
 		return
 	}
 	s.visitAddressKeys(entry, func(index *tree[Entry], key uint64) { index.Set(key, entry) })
@@ -75,7 +77,9 @@ func (s *segment) addToIndexes(entry Entry) {
 
 func (s *segment) removeFromIndexes(entry Entry) {
 	if entry.Key().Kind == KindRule {
-		s.classifier.remove(entry)
+		if direction, filter, rule, canMatch := indexRule(s.networkID, entry); canMatch {
+			s.classifiers[direction].remove(filter, rule)
+		}
 		return
 	}
 	s.visitAddressKeys(entry, func(index *tree[Entry], key uint64) {

@@ -51,6 +51,9 @@ func TestEntriesRoundTrip(t *testing.T) {
 		Peer{NetworkID: 4, CIDRs: cidrs},
 		Port{ID: 5, MAC: MAC{2, 1}, Disabled: true, Bindings: []Binding{NewBinding(1), {HostID: 2, Fenced: true}}, Addresses: addresses, Groups: []string{"a", "b"}},
 		Port{ID: 6},
+		Port{ID: 6, Bindings: []Binding{{HostID: 1}, {HostID: 2, HasPrivilegedTunnelPort: true}}, Limits: PortLimits{1 << 40, 2, 3, 4}},
+		Port{ID: 6, PreviousBinding: Binding{HostID: 3, Fenced: true, HasPrivilegedTunnelPort: true}},
+		Rule{ID: 8, Family: IPv4, RemoteGroup: "a", RemoteNetworkID: 9, IsRemoteGroupInRemoteNetwork: true},
 		allowWeb,
 		Rule{ID: 7, Direction: Egress, Priority: 32767, Family: IPv6, RemoteGroup: "a", RemoteCIDR: cidrs[1], RemoteNetworkID: 9, Protocol: 200, PortMax: 65535},
 	} {
@@ -58,6 +61,17 @@ func TestEntriesRoundTrip(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, expected, actual)
 	}
+}
+
+func TestExtensionEncodingIsPinned(t *testing.T) {
+	port := Port{
+		ID: 6, Bindings: []Binding{{HostID: 1}, {HostID: 2, HasPrivilegedTunnelPort: true}},
+		Limits:          PortLimits{BitsPerSecond: 10, PacketsPerSecond: 11, NewConnectionsPerSecond: 12, ConcurrentConnections: 13},
+		PreviousBinding: Binding{HostID: 3, TunnelAddress: NewBinding(3).TunnelAddress, Fenced: true},
+	}
+	require.Equal(t, "010600000000000000"+"0201000000020000000000"+"0102"+"020a0b0c0d"+"030304c0000203c12f0100", fmt.Sprintf("%x", port.Encode()))
+	rule := Rule{ID: 8, Family: IPv4, RemoteGroup: "a", RemoteNetworkID: 9, IsRemoteGroupInRemoteNetwork: true}
+	require.Equal(t, "03080000000400000161000009000000"+"01", fmt.Sprintf("%x", rule.Encode()))
 }
 
 func TestDecideChecksThePath(t *testing.T) {
