@@ -102,6 +102,8 @@ func TestFieldSetCoversEveryOperationField(t *testing.T) {
 			value.Set(reflect.New(field.Type.Elem()))
 		case reflect.Slice:
 			value.Set(reflect.MakeSlice(field.Type, 1, 1))
+		case reflect.Bool:
+			value.SetBool(true)
 		default:
 			value.SetInt(1)
 		}

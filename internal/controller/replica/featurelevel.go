@@ -13,6 +13,23 @@ func handleFeatureLevelCall(context.Context, string, []byte) ([]byte, error) {
 	return []byte(strconv.Itoa(intent.MaxFeatureLevel)), nil
 }
 
+// encodeCommand returns command in the log format of the committed feature level, or an intent.Error if it needs a
+// higher level. The local level may be stale, but is never too high, so only a refusal needs a current state.
+func (r *Replica) encodeCommand(ctx context.Context, command *intent.Command) ([]byte, error) {
+	if encoded, err := command.Encode(r.getLocalFeatureLevel()); err == nil {
+		return encoded, nil
+	}
+	if err := r.node.WaitCurrent(ctx); err != nil {
+		return nil, err
+	}
+	return command.Encode(r.getLocalFeatureLevel())
+}
+
+func (r *Replica) getLocalFeatureLevel() (featureLevel int) {
+	r.ReadLocal(func(state *intent.State) { featureLevel = state.FeatureLevel() })
+	return featureLevel
+}
+
 // CheckFeatureLevel returns an intent.Error unless every replica, and every switch that has a
 // stream, supports level. A switch that connects later refuses the entries that it does not know.
 func (r *Replica) CheckFeatureLevel(ctx context.Context, level int) error {
