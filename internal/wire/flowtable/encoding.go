@@ -100,7 +100,15 @@ func (d *decoder) readBounded(maximum uint64) uint64 {
 
 func (d *decoder) readBool() bool     { return d.readBounded(1) == 1 }
 func (d *decoder) readUint16() uint16 { return uint16(d.readBounded(math.MaxUint16)) }
-func (d *decoder) readString() string { return d.readBytes(d.readUvarint()) }
+
+func (d *decoder) readString() string {
+	if input := d.input; input != "" && input[0] < 0x80 && int(input[0]) < len(input) {
+		end := 1 + int(input[0])
+		d.input = input[end:]
+		return input[1:end]
+	}
+	return d.readBytes(d.readUvarint())
+}
 
 // readCount reads the length of a list whose items take at least one byte each.
 func (d *decoder) readCount() int { return int(d.readBounded(uint64(len(d.input)))) }

@@ -7,7 +7,7 @@ import (
 )
 
 // The numeric fields of a packet share one word: from the top, protocol, destination port and remote address.
-// Above each field is a guard bit, which a subtraction clears if the field borrows. So two subtractions
+// Above each field is a guard bit, which a subtraction sets if the field borrows. So two subtractions
 // compare all fields with their bounds.
 const (
 	addressField  = math.MaxUint32
@@ -33,16 +33,16 @@ func packPacketFields(protocol uint8, destinationPort uint16, remoteIP netip.Add
 	return packFields(uint64(protocol), port, getAddressKey(remoteIP))
 }
 
-// fieldBounds holds inclusive bounds of the packed fields. The guard bits of upper are set.
+// fieldBounds holds inclusive bounds of the packed fields.
 type fieldBounds struct{ lower, upper uint64 }
 
-// findMismatches returns the guard bits of the fields that are out of bounds.
+// findMismatches returns 0 if all fields are within the bounds.
 func (b fieldBounds) findMismatches(fields uint64) uint64 {
-	return ^(((fields | guardBits) - b.lower) & (b.upper - fields)) & guardBits
+	return ((fields - b.lower) | (b.upper - fields)) & guardBits
 }
 
 func (b fieldBounds) enclose(other fieldBounds) fieldBounds {
-	enclosing := fieldBounds{upper: guardBits}
+	var enclosing fieldBounds
 	for _, field := range [...]uint64{addressField, portField, protocolField} {
 		enclosing.lower |= min(b.lower&field, other.lower&field)
 		enclosing.upper |= max(b.upper&field, other.upper&field)
@@ -61,15 +61,16 @@ func (r *Rule) getBounds() fieldBounds {
 	}
 	return fieldBounds{
 		lower: packFields(uint64(r.Protocol), uint64(r.PortMin), addressMin),
-		upper: packFields(uint64(cmp.Or(r.Protocol, math.MaxUint8)), portMax, addressMax) | guardBits,
+		upper: packFields(uint64(cmp.Or(r.Protocol, math.MaxUint8)), portMax, addressMax),
 	}
 }
 
 // A ruleFilter is the part of a rule that a scan reads. Its bounds are exact, and its selectors rarely admit
 // a port that they do not select.
 type ruleFilter struct {
-	bounds         fieldBounds
-	target, remote selectorBit
+	bounds                           fieldBounds
+	targetMask, remoteMask           uint32
+	targetWordIndex, remoteWordIndex uint8
 }
 
 // countMismatches returns the number of filters before the first one that admits the packet.
@@ -77,10 +78,11 @@ type ruleFilter struct {
 //
 //go:noinline
 func countMismatches(filters []ruleFilter, query ruleQuery) int {
-	fields, target, remote := query.fields, &query.target.bitmap, &query.remote.bitmap
+	fields, target, remote := query.fields, &query.target.filter, &query.remote.filter
 	for index := range filters {
 		filter := &filters[index]
-		if filter.bounds.findMismatches(fields)|uint64(target.findAbsent(filter.target)|remote.findAbsent(filter.remote)) == 0 {
+		absentBits := target[filter.targetWordIndex]&filter.targetMask | remote[filter.remoteWordIndex]&filter.remoteMask
+		if filter.bounds.findMismatches(fields)|uint64(absentBits) == 0 {
 			return index
 		}
 	}
@@ -116,7 +118,10 @@ func indexRule(networkID uint64, entry Entry) (Direction, ruleFilter, indexedRul
 	if indexed.remoteNetworkID != 0 || rule.RemoteGroup != "" {
 		indexed.remote = newSelector(indexed.remoteNetworkID, rule.RemoteGroup)
 	}
-	return rule.Direction, ruleFilter{rule.getBounds(), indexed.target.getBit(), indexed.remote.getBit()}, indexed, true
+	filter := ruleFilter{bounds: rule.getBounds()}
+	filter.targetWordIndex, filter.targetMask = indexed.target.getFilterBits()
+	filter.remoteWordIndex, filter.remoteMask = indexed.remote.getFilterBits()
+	return rule.Direction, filter, indexed, true
 }
 
 // selects reports whether the rule applies to both ports. The network is compared by id, so that

@@ -1,6 +1,10 @@
 package flowtable
 
-import "hash/maphash"
+import (
+	"hash/maphash"
+	"math"
+	"slices"
+)
 
 // A selector identifies a group of a network, or the whole network, by a keyed 64-bit hash. 0 selects every port.
 type selector uint64
@@ -9,10 +13,8 @@ type selector uint64
 var selectorSeed = maphash.MakeSeed()
 
 const (
-	maxGroupCount = 256
-	// With maxGroupCount groups, a bitmap admits 1 in 128 other selectors, and half of the slots are free.
-	selectorBitmapSize = 4096
-	selectorSlotCount  = 2 * maxGroupCount
+	maxGroupCount     = 256
+	selectorSlotCount = 2 * maxGroupCount
 )
 
 // newSelector returns the selector of the whole network if group is empty.
@@ -20,36 +22,29 @@ func newSelector(networkID uint64, group string) selector {
 	return selector(max(mixBits(maphash.String(selectorSeed, group)+networkID), 1))
 }
 
-// A selectorBit locates a selector in a selectorBitmap.
-type selectorBit struct {
-	byteIndex uint16
-	mask      uint8
-}
+// A selectorFilter is a blocked Bloom filter in which adding a selector clears four bits of one word.
+type selectorFilter [256]uint32
 
-func (s selector) getBit() selectorBit {
+var emptySelectorFilter = selectorFilter(slices.Repeat([]uint32{math.MaxUint32}, len(selectorFilter{})))
+
+func (s selector) getFilterBits() (wordIndex uint8, mask uint32) {
 	if s == 0 {
-		return selectorBit{}
+		return 0, 0
 	}
-	return selectorBit{byteIndex: uint16(s>>32) % selectorBitmapSize, mask: 1 << (s >> 61)}
-}
-
-type selectorBitmap [selectorBitmapSize]uint8
-
-// findAbsent returns 0 if the bit is set.
-func (b *selectorBitmap) findAbsent(bit selectorBit) uint8 {
-	return bit.mask &^ b[bit.byteIndex%selectorBitmapSize]
+	return uint8(s >> 16), 1<<(s>>24%32) | 1<<(s>>32%32) | 1<<(s>>40%32) | 1<<(s>>48%32)
 }
 
 // A selectorSet holds the selectors of one port, as an open-addressed hash table and a Bloom filter.
 type selectorSet struct {
 	networkID uint64
-	bitmap    selectorBitmap
+	filter    selectorFilter
 	slots     [selectorSlotCount]selector
 }
 
 // addEndpoint requires an empty set.
 func (s *selectorSet) addEndpoint(endpoint *Endpoint) {
 	s.networkID = endpoint.NetworkID
+	s.filter = emptySelectorFilter
 	s.add(newSelector(s.networkID, ""))
 	for group := range endpoint.iterateGroups {
 		s.add(newSelector(s.networkID, group))
@@ -57,8 +52,8 @@ func (s *selectorSet) addEndpoint(endpoint *Endpoint) {
 }
 
 func (s *selectorSet) add(added selector) {
-	bit := added.getBit()
-	s.bitmap[bit.byteIndex] |= bit.mask
+	wordIndex, mask := added.getFilterBits()
+	s.filter[wordIndex] &^= mask
 	*s.findSlot(added) = added
 }
 
