@@ -16,14 +16,23 @@ func encodePeer(peer *intent.Network) flowtable.Entry {
 }
 
 func encodePort(state *intent.State, port *intent.Port) flowtable.Entry {
-	bindings := make([]flowtable.Binding, 0, 2)
-	for _, hostID := range port.ListHostIDs() {
-		host := state.GetHostByID(hostID)
-		bindings = append(bindings, flowtable.Binding{HostID: hostID, TunnelAddress: host.TunnelAddress, Fenced: host.Fenced})
+	entry := flowtable.Port{
+		ID: port.ID, MAC: port.MAC, Disabled: port.Disabled, Addresses: port.Addresses, Groups: port.Groups,
+		Limits: flowtable.PortLimits(port.Limits), Bindings: make([]flowtable.Binding, 0, 2),
 	}
-	return flowtable.Port{
-		ID: port.ID, MAC: port.MAC, Disabled: port.Disabled, Bindings: bindings, Addresses: port.Addresses, Groups: port.Groups,
-	}.Encode()
+	for _, hostID := range port.ListHostIDs() {
+		entry.Bindings = append(entry.Bindings, newBinding(state.GetHostByID(hostID)))
+	}
+	if previous := state.GetHostByID(port.PreviousHostID); previous != nil {
+		entry.PreviousBinding = newBinding(previous)
+	}
+	return entry.Encode()
+}
+
+func newBinding(host *intent.Host) flowtable.Binding {
+	return flowtable.Binding{
+		HostID: host.ID, TunnelAddress: host.TunnelAddress, Fenced: host.Fenced, HasPrivilegedTunnelPort: host.HasPrivilegedTunnelPort,
+	}
 }
 
 func encodeRule(rule *intent.Rule) flowtable.Entry {
@@ -31,6 +40,7 @@ func encodeRule(rule *intent.Rule) flowtable.Entry {
 		ID: rule.ID, Name: rule.Name, Direction: flowtable.Ingress, Priority: rule.Priority, Action: flowtable.Deny,
 		Family: flowtable.Family(rule.IPVersion), TargetGroup: rule.TargetGroup, RemoteGroup: rule.RemoteGroup,
 		RemoteCIDR: rule.RemoteCIDR, RemoteNetworkID: rule.RemoteNetworkID, Protocol: rule.Protocol,
+		IsRemoteGroupInRemoteNetwork: rule.RemoteGroup != "" && rule.GetRemoteGroupNetworkID() != rule.NetworkID,
 	}
 	if rule.Egress {
 		entry.Direction = flowtable.Egress

@@ -79,9 +79,9 @@ type Decision struct {
 	ScannedRuleCount int
 }
 
-// Decide evaluates the whole path of a flow: source identity, destination
-// lookup, egress rules and ingress rules. The sending and the receiving switch
-// both call it. It does not allocate.
+// Decide evaluates the whole path of a flow. The path stages are the source check and the route
+// to the destination. The policy stage is the egress and ingress rules, for both directions.
+// The sending and the receiving switch both call it. It does not allocate.
 func (t *Table) Decide(flow *Flow) (decision Decision) {
 	if flow.TunnelSource.IsValid() {
 		decision.Drop = t.resolveTunnelPath(flow, &decision)
