@@ -6,24 +6,27 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
-	"net"
 	"net/http"
 	"net/url"
 	"os"
 	"strings"
 	"sync/atomic"
 	"time"
+	"unicode"
+
+	textunicode "golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
 )
 
 const (
 	defaultAttemptTimeout = 5 * time.Second
 	defaultRetryTimeout   = 15 * time.Second
-	connectTimeout        = 2 * time.Second
 )
 
 // Config describes how to reach a cluster.
 type Config struct {
-	// URLs holds the base URL of each replica, such as https://10.0.0.1:7443.
+	// URLs holds the base URL of each replica, such as https://10.0.0.1:7443. A URL may also name a load
+	// balancer, or a DNS name with the addresses of several replicas.
 	URLs []string
 	// Token is sent as the bearer token.
 	Token string
@@ -31,9 +34,9 @@ type Config struct {
 	CAFile string
 	// TLSConfig replaces CAFile.
 	TLSConfig *tls.Config
-	// Transport replaces CAFile and TLSConfig.
+	// Transport replaces CAFile and TLSConfig, and the failover between the replicas behind one URL.
 	Transport http.RoundTripper
-	// AttemptTimeout bounds one attempt on one replica, not counting a requested wait. Default 5 s.
+	// AttemptTimeout ends an attempt that transfers nothing for this long, not counting a requested wait. Default 5 s.
 	AttemptTimeout time.Duration
 	// RetryTimeout is the time after which a call starts no further attempt. Default 15 s.
 	RetryTimeout time.Duration
@@ -50,13 +53,21 @@ func LoadConfigFromEnvironment() Config {
 	}
 }
 
-// ReadTokenFile returns the token in the file at path, without a byte order mark or surrounding whitespace.
+// ReadTokenFile returns the token in the file at path, without surrounding whitespace. The file is UTF-8, or
+// UTF-16 with a byte order mark.
 func ReadTokenFile(path string) (string, error) {
 	content, err := os.ReadFile(path)
+	if err == nil {
+		content, _, err = transform.Bytes(textunicode.BOMOverride(transform.Nop), content)
+	}
 	if err != nil {
 		return "", fmt.Errorf("read token file: %w", err)
 	}
-	return strings.Trim(string(content), "\ufeff \t\r\n"), nil
+	token := strings.TrimSpace(string(content))
+	if token == "" {
+		return "", fmt.Errorf("token file %q is empty", path)
+	}
+	return token, nil
 }
 
 // A Client calls the API of one cluster. It keeps using the replica that last answered, and retries a
@@ -64,8 +75,8 @@ func ReadTokenFile(path string) (string, error) {
 type Client struct {
 	config        Config
 	authorization string
-	httpClient    *http.Client
-	replicaIndex  atomic.Int64
+	endpoints     []*endpoint
+	endpointIndex atomic.Int64
 }
 
 // New validates config and returns a Client. It opens no connection.
@@ -74,23 +85,28 @@ func New(config Config) (*Client, error) {
 	if config.URLs, err = normalizeURLs(config.URLs); err != nil {
 		return nil, err
 	}
-	if config.Transport == nil {
-		if config.Transport, err = newTransport(config); err != nil {
-			return nil, err
-		}
+	tlsConfig, err := loadTLSConfig(config)
+	if err != nil {
+		return nil, err
+	}
+	token := strings.TrimSpace(config.Token)
+	if index := strings.IndexFunc(token, unicode.IsControl); index >= 0 {
+		return nil, fmt.Errorf("the token has a line break or another control character at byte %d: expected only the secret", index)
 	}
 	config.AttemptTimeout = cmp.Or(config.AttemptTimeout, defaultAttemptTimeout)
 	config.RetryTimeout = cmp.Or(config.RetryTimeout, defaultRetryTimeout)
-	return &Client{
-		config:        config,
-		authorization: "Bearer " + strings.TrimSpace(config.Token),
-		httpClient:    &http.Client{Transport: config.Transport},
-	}, nil
+	c := &Client{config: config, authorization: "Bearer " + token}
+	for _, baseURL := range config.URLs {
+		c.endpoints = append(c.endpoints, newEndpoint(baseURL, tlsConfig, config.Transport))
+	}
+	return c, nil
 }
 
 // Close closes the idle connections.
 func (c *Client) Close() {
-	c.httpClient.CloseIdleConnections()
+	for _, endpoint := range c.endpoints {
+		endpoint.getHTTPClient().CloseIdleConnections()
+	}
 }
 
 func normalizeURLs(rawURLs []string) ([]string, error) {
@@ -108,24 +124,18 @@ func normalizeURLs(rawURLs []string) ([]string, error) {
 	return normalized, nil
 }
 
-func newTransport(config Config) (*http.Transport, error) {
-	tlsConfig := config.TLSConfig.Clone()
-	if tlsConfig == nil && config.CAFile != "" {
-		authorityPEM, err := os.ReadFile(config.CAFile)
-		if err != nil {
-			return nil, fmt.Errorf("read CA file: %w", err)
-		}
-		tlsConfig = &tls.Config{RootCAs: x509.NewCertPool()}
-		if !tlsConfig.RootCAs.AppendCertsFromPEM(authorityPEM) {
-			return nil, fmt.Errorf("CA file %q holds no PEM certificate", config.CAFile)
-		}
+// loadTLSConfig returns nil if the system's roots or Config.Transport are used.
+func loadTLSConfig(config Config) (*tls.Config, error) {
+	if config.Transport != nil || config.TLSConfig != nil || config.CAFile == "" {
+		return config.TLSConfig.Clone(), nil
 	}
-	return &http.Transport{
-		DialContext:         (&net.Dialer{Timeout: connectTimeout}).DialContext,
-		TLSClientConfig:     tlsConfig,
-		TLSHandshakeTimeout: connectTimeout,
-		ForceAttemptHTTP2:   true,
-		// Pings end a long poll or a watch on a replica that has become unreachable.
-		HTTP2: &http.HTTP2Config{SendPingTimeout: connectTimeout, PingTimeout: defaultAttemptTimeout},
-	}, nil
+	authorityPEM, err := os.ReadFile(config.CAFile)
+	if err != nil {
+		return nil, fmt.Errorf("read CA file: %w", err)
+	}
+	tlsConfig := &tls.Config{RootCAs: x509.NewCertPool()}
+	if !tlsConfig.RootCAs.AppendCertsFromPEM(authorityPEM) {
+		return nil, fmt.Errorf("CA file %q holds no PEM certificate", config.CAFile)
+	}
+	return tlsConfig, nil
 }

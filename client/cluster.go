@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"io"
 	"net/http"
 	"time"
@@ -65,6 +66,12 @@ type PendingChange struct {
 	PendingHosts     []string `json:"pending_hosts" doc:"The first 10."`
 }
 
+// A PendingChangeList holds the oldest versions that are not enforced.
+type PendingChangeList struct {
+	Items []PendingChange `json:"items"`
+	Local bool            `json:"local,omitzero" doc:"The replica has no quorum, so the list may omit changes."`
+}
+
 // A LatencySample summarizes the enforcement latency that one replica observed in one second.
 type LatencySample struct {
 	Time            time.Time `json:"time"`
@@ -79,9 +86,12 @@ type List[Item any] struct {
 	Items []Item `json:"items"`
 }
 
-// GetStatus returns one replica's view of the cluster. A replica answers even if it has no quorum.
+// ErrLocalAnswer accompanies a result from a replica without a quorum, which may lack the latest changes.
+var ErrLocalAnswer = errors.New("no reachable replica has a quorum, so this answer is local to one replica and may omit changes")
+
+// GetStatus returns the view of a replica that has a quorum or, if none is reachable, of one that has not.
 func (c *Client) GetStatus(ctx context.Context) (Status, error) {
-	return getResource[Status](ctx, c, "status")
+	return callPreferringQuorum(ctx, c, request{path: buildPath("status")}, func(status Status) bool { return !status.Quorum })
 }
 
 // GetLocalStatus is GetStatus without any message between replicas, so it returns at once during a partition.
@@ -97,9 +107,13 @@ func (c *Client) CheckReady(ctx context.Context) error {
 	return c.send(ctx, request{path: "/readyz"}, discardBody)
 }
 
-// ListPendingChanges returns the oldest versions that are not enforced.
+// ListPendingChanges returns the oldest versions that are not enforced. With ErrLocalAnswer, it returns those
+// that one replica knows.
 func (c *Client) ListPendingChanges(ctx context.Context) ([]PendingChange, error) {
-	list, err := getResource[List[PendingChange]](ctx, c, "pending")
+	list, err := callPreferringQuorum(ctx, c, request{path: buildPath("pending")}, func(list PendingChangeList) bool { return list.Local })
+	if list.Local {
+		err = ErrLocalAnswer
+	}
 	return list.Items, err
 }
 
@@ -110,7 +124,11 @@ func (c *Client) AddReplica(ctx context.Context, replica Replica) (ReplicaAdmiss
 
 // RemoveReplica removes a replica from the cluster.
 func (c *Client) RemoveReplica(ctx context.Context, name string) error {
-	return c.send(ctx, request{method: http.MethodDelete, path: buildPath("replicas", name)}, discardBody)
+	err := c.send(ctx, request{method: http.MethodDelete, path: buildPath("replicas", name)}, discardBody)
+	if HasStatus(err, http.StatusNotFound) && IsOutcomeUnknown(err) {
+		return nil // An earlier attempt removed the replica, and its response was lost.
+	}
+	return err
 }
 
 func discardBody(body io.Reader) error {

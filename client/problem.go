@@ -24,6 +24,8 @@ type Problem struct {
 	ConflictsWith  string `json:"conflicts_with,omitzero" doc:"Name of the other rule in a rule conflict."`
 	Field          string `json:"field,omitzero" doc:"The field or parameter at fault; relative to the operation if operation_index is set."`
 	OperationIndex *int   `json:"operation_index,omitzero" doc:"Zero-based index of the rejected operation."`
+
+	CommittedVersion uint64 `json:"committed_version,omitzero" doc:"The transaction is committed as this version, and only its wait failed."`
 }
 
 func (p *Problem) Error() string {

@@ -2,7 +2,8 @@ package client
 
 import (
 	"context"
-	"strconv"
+	"errors"
+	"fmt"
 	"time"
 )
 
@@ -20,19 +21,6 @@ type TransactionResult struct {
 	AffectedHostCount int          `json:"affected_host_count,omitzero" doc:"Dry run: the number of switches that the transaction would affect."`
 }
 
-// Enforcement is the state of one version on the switches that it affects.
-type Enforcement struct {
-	Enforced bool          `json:"enforced"`
-	Pending  []PendingHost `json:"pending"`
-}
-
-// A PendingHost is a switch that is not known to have applied a version that affects it.
-type PendingHost struct {
-	Host           string  `json:"host" doc:"Empty for tenant tokens."`
-	AppliedVersion *uint64 `json:"applied_version" doc:"Null if unknown, and for tenant tokens."`
-	Reason         string  `json:"reason"`
-}
-
 // CommitOptions modifies CommitWithOptions.
 type CommitOptions struct {
 	// IdempotencyKey identifies the transaction across calls. If it is empty, the call generates one.
@@ -43,14 +31,6 @@ type CommitOptions struct {
 	Wait time.Duration
 }
 
-// EnforcementOptions modifies GetEnforcement.
-type EnforcementOptions struct {
-	// Wait delays the response until the version is enforced, for at most this duration.
-	Wait time.Duration
-	// Host restricts the result to one switch.
-	Host string
-}
-
 // Commit applies operations as one transaction and returns its version.
 func (c *Client) Commit(ctx context.Context, operations ...Operation) (uint64, error) {
 	result, err := c.CommitWithOptions(ctx, operations, CommitOptions{})
@@ -58,21 +38,33 @@ func (c *Client) Commit(ctx context.Context, operations ...Operation) (uint64, e
 }
 
 // CommitWithOptions applies operations as one transaction. However many attempts it takes, the transaction
-// is applied at most once.
+// is applied at most once. If the wait fails after the commit, the result has the version beside the error.
 func (c *Client) CommitWithOptions(ctx context.Context, operations []Operation, options CommitOptions) (TransactionResult, error) {
 	r := newWriteRequest(buildPath("transactions"), Transaction{Operations: operations}, options.IdempotencyKey)
-	r.setWait(options.Wait)
+	r.setWait(min(options.Wait, maxWaitPerRequest))
 	if options.DryRun {
 		r.setParameter("dry_run", "true")
 		r.idempotencyKey = ""
 	}
-	return call[TransactionResult](ctx, c, r)
+	result, err := call[TransactionResult](ctx, c, r)
+	if problem, isProblem := errors.AsType[*Problem](err); isProblem && problem.CommittedVersion != 0 {
+		return TransactionResult{Version: problem.CommittedVersion}, waitError{problem}
+	}
+	if err != nil || result.Enforcement == nil || result.Enforcement.Enforced || options.Wait <= r.wait {
+		return result, err
+	}
+	enforcement, err := c.GetEnforcement(ctx, result.Version, EnforcementOptions{Wait: options.Wait - r.wait})
+	switch {
+	case err == nil:
+		result.Enforcement = &enforcement
+	case !isReplicaFailure(err) || ctx.Err() != nil:
+		return result, waitError{fmt.Errorf("version %d is committed, but its wait ended: %w", result.Version, err)}
+	}
+	return result, nil // If no replica answered at the end of the wait, the version is still pending.
 }
 
-// GetEnforcement returns the switches on which version is pending.
-func (c *Client) GetEnforcement(ctx context.Context, version uint64, options EnforcementOptions) (Enforcement, error) {
-	r := request{path: buildPath("versions", strconv.FormatUint(version, 10), "enforcement")}
-	r.setWait(options.Wait)
-	r.setParameter("host", options.Host)
-	return call[Enforcement](ctx, c, r)
-}
+// A waitError ended the wait of a committed transaction. IsOutcomeUnknown is true for it, so that no caller takes
+// it for a rejection.
+type waitError struct{ error }
+
+func (e waitError) Unwrap() []error { return []error{e.error, errOutcomeUnknown} }

@@ -1,0 +1,138 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptrace"
+	"strconv"
+	"sync/atomic"
+	"time"
+
+	"github.com/go-json-experiment/json"
+)
+
+const (
+	maxProblemSize = 64 << 10
+	// WatchProgressInterval is the longest time for which a working replica sends nothing on a watch stream.
+	WatchProgressInterval = 2 * time.Second
+)
+
+// An attempt is one HTTP exchange with one replica.
+type attempt struct {
+	request
+	encodedBody   []byte
+	readBody      func(io.Reader) error
+	authorization string
+	baseURL       string
+	httpClient    *http.Client
+	// timeout is the longest time without a transferred byte.
+	timeout time.Duration
+
+	// isConnected means that the request may have reached the replica.
+	isConnected atomic.Bool
+	// isBodyInterrupted is true even if readBody accepted the partial response.
+	isBodyInterrupted bool
+	retryAfter        time.Duration
+}
+
+// A readerFunc implements io.Reader.
+type readerFunc func(buffer []byte) (int, error)
+
+func (f readerFunc) Read(buffer []byte) (int, error) { return f(buffer) }
+
+func (a *attempt) exchangeMessages(ctx context.Context) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	timer := time.AfterFunc(a.timeout, func() { cancel(fmt.Errorf("no response within %s", a.timeout)) })
+	defer timer.Stop()
+	explainError := func(err error) error {
+		if cause := context.Cause(ctx); cause != nil { // The HTTP/2 transport reports only "context canceled".
+			return fmt.Errorf("%s: %w", a.baseURL+a.path, cause)
+		}
+		return err
+	}
+
+	httpRequest, err := a.newHTTPRequest(ctx, func() { timer.Reset(a.timeout) })
+	if err != nil {
+		return err
+	}
+	response, err := a.httpClient.Do(httpRequest)
+	if err != nil {
+		return explainError(err)
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		a.retryAfter = parseRetryAfter(response.Header.Get("Retry-After"))
+		return readProblem(response)
+	}
+	// The timer runs only during a read, so that a slow consumer does not count against the replica.
+	timer.Stop()
+	return a.readBody(readerFunc(func(buffer []byte) (int, error) {
+		timer.Reset(a.timeout)
+		defer timer.Stop()
+		size, err := response.Body.Read(buffer)
+		if err != nil && !errors.Is(err, io.EOF) {
+			a.isBodyInterrupted = true
+			err = explainError(err)
+		}
+		return size, err
+	}))
+}
+
+// newHTTPRequest returns a request that calls reportProgress whenever the transport takes a part of its body.
+func (a *attempt) newHTTPRequest(ctx context.Context, reportProgress func()) (*http.Request, error) {
+	trace := &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { a.isConnected.Store(true) }}
+	httpRequest, err := http.NewRequestWithContext(httptrace.WithClientTrace(ctx, trace), a.method, a.baseURL+a.path, nil)
+	if err != nil {
+		return nil, err
+	}
+	httpRequest.URL.RawQuery = a.query.Encode()
+	httpRequest.Header.Set("Authorization", a.authorization)
+	if a.idempotencyKey != "" {
+		httpRequest.Header.Set("Idempotency-Key", a.idempotencyKey)
+	}
+	if a.encodedBody == nil {
+		return httpRequest, nil
+	}
+	httpRequest.Header.Set("Content-Type", "application/json")
+	httpRequest.ContentLength = int64(len(a.encodedBody))
+	httpRequest.GetBody = func() (io.ReadCloser, error) {
+		body := bytes.NewReader(a.encodedBody)
+		return io.NopCloser(readerFunc(func(buffer []byte) (int, error) {
+			reportProgress()
+			return body.Read(buffer)
+		})), nil
+	}
+	httpRequest.Body, err = httpRequest.GetBody()
+	return httpRequest, err
+}
+
+// parseRetryAfter accepts both forms of RFC 9110: seconds and a date. It returns 0 for anything else.
+func parseRetryAfter(value string) time.Duration {
+	if seconds, err := strconv.ParseUint(value, 10, 32); err == nil {
+		return time.Duration(seconds) * time.Second
+	}
+	if date, err := http.ParseTime(value); err == nil {
+		return max(0, time.Until(date))
+	}
+	return 0
+}
+
+// readProblem converts an error response, also one from a proxy that is not a problem document.
+func readProblem(response *http.Response) error {
+	content, err := io.ReadAll(io.LimitReader(response.Body, maxProblemSize))
+	if err != nil {
+		return fmt.Errorf("read response with status %d: %w", response.StatusCode, err)
+	}
+	problem := &Problem{}
+	if json.Unmarshal(content, problem) != nil || problem.Detail == "" {
+		title := http.StatusText(response.StatusCode)
+		problem = &Problem{Title: title, Detail: fmt.Sprintf("a proxy or another service at %s answered %q", response.Request.URL.Host, title)}
+	}
+	problem.Status = response.StatusCode
+	return problem
+}

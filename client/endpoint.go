@@ -1,0 +1,141 @@
+package client
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"net"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+)
+
+const (
+	connectTimeout = 2 * time.Second
+	// idleConnectionTimeout is shorter than a replica's, so that the client is the side that closes.
+	idleConnectionTimeout = 4 * time.Minute
+)
+
+// An endpoint is one configured URL. Several replicas may serve it, as the addresses of a DNS name or behind a
+// load balancer, so a failure replaces its connections and moves to its next address.
+type endpoint struct {
+	url        string
+	tlsConfig  *tls.Config
+	lookUpHost func(ctx context.Context, host string) (addresses []string, err error)
+	// hasCustomTransport means that Config.Transport manages addresses and connections.
+	hasCustomTransport bool
+
+	mutex      sync.Mutex
+	httpClient *http.Client
+	// addresses is the result of the last lookup. The first is in use, and the last failed most recently.
+	addresses []string
+}
+
+func newEndpoint(url string, tlsConfig *tls.Config, customTransport http.RoundTripper) *endpoint {
+	e := &endpoint{url: url, tlsConfig: tlsConfig, lookUpHost: net.DefaultResolver.LookupHost, hasCustomTransport: customTransport != nil}
+	if e.hasCustomTransport {
+		e.httpClient = &http.Client{Transport: customTransport}
+	} else {
+		e.httpClient = e.newHTTPClient()
+	}
+	return e
+}
+
+func (e *endpoint) newHTTPClient() *http.Client {
+	return &http.Client{Transport: &http.Transport{
+		DialContext:         e.dialFirstReachable,
+		TLSClientConfig:     e.tlsConfig.Clone(),
+		TLSHandshakeTimeout: connectTimeout,
+		IdleConnTimeout:     idleConnectionTimeout,
+		ForceAttemptHTTP2:   true,
+		// Pings close the connection to a replica that has become unreachable.
+		HTTP2: &http.HTTP2Config{SendPingTimeout: connectTimeout, PingTimeout: defaultAttemptTimeout},
+	}}
+}
+
+func (e *endpoint) getHTTPClient() *http.Client {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return e.httpClient
+}
+
+// getServerKey identifies the server of the next request, as far as the client can distinguish servers.
+func (e *endpoint) getServerKey() string {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if len(e.addresses) < 2 {
+		return e.url
+	}
+	return e.url + " " + e.addresses[0]
+}
+
+func (e *endpoint) countServers() int {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return max(1, len(e.addresses))
+}
+
+// abandonConnections makes later requests dial again, starting at the next address. Requests in progress continue.
+// Concurrent failures of the same httpClient count once.
+func (e *endpoint) abandonConnections(failed *http.Client) {
+	if e.hasCustomTransport {
+		return
+	}
+	failed.CloseIdleConnections()
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if e.httpClient != failed {
+		return
+	}
+	e.httpClient = e.newHTTPClient()
+	if len(e.addresses) > 0 {
+		e.rotateAddresses(1)
+	}
+}
+
+// rotateAddresses moves the first count addresses to the end. The caller holds e.mutex.
+func (e *endpoint) rotateAddresses(count int) {
+	e.addresses = slices.Concat(e.addresses[count:], e.addresses[:count])
+}
+
+// dialFirstReachable gives each address its own timeout. A net.Dialer would spend all of it on the first.
+func (e *endpoint) dialFirstReachable(ctx context.Context, network, hostAndPort string) (net.Conn, error) {
+	host, port, err := net.SplitHostPort(hostAndPort)
+	if err != nil {
+		return nil, err
+	}
+	resolved, err := e.lookUpHost(ctx, host)
+	if err != nil {
+		return nil, err
+	}
+	dialer := net.Dialer{Timeout: connectTimeout}
+	var errs []error
+	for _, address := range e.updateAddresses(resolved) {
+		connection, err := dialer.DialContext(ctx, network, net.JoinHostPort(address, port))
+		if err == nil || ctx.Err() != nil {
+			return connection, err
+		}
+		errs = append(errs, err)
+		e.skipAddress(address)
+	}
+	return nil, errors.Join(errs...)
+}
+
+// updateAddresses keeps the order of the known addresses, because a DNS server may rotate its answers.
+func (e *endpoint) updateAddresses(resolved []string) []string {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.addresses = slices.SortedStableFunc(slices.Values(resolved), func(a, b string) int {
+		return slices.Index(e.addresses, a) - slices.Index(e.addresses, b)
+	})
+	return e.addresses
+}
+
+func (e *endpoint) skipAddress(unreachable string) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if e.addresses[0] == unreachable {
+		e.rotateAddresses(1)
+	}
+}

@@ -1,0 +1,71 @@
+package client
+
+import (
+	"context"
+	"strconv"
+	"time"
+)
+
+// maxWaitPerRequest divides a longer wait into several requests, so that no proxy's timeout ends it and a
+// replica that stalls or loses its quorum is replaced in time.
+const maxWaitPerRequest = time.Second
+
+// Enforcement is the state of one version, or of all changes of a tenant, on the switches that they affect.
+type Enforcement struct {
+	Enforced bool          `json:"enforced"`
+	Pending  []PendingHost `json:"pending"`
+	Version  uint64        `json:"version,omitzero" doc:"For a tenant with pending changes: the version up to which they were considered."`
+	Local    bool          `json:"local,omitzero" doc:"The replica has no quorum, so it may list switches that are not pending."`
+}
+
+// A PendingHost is a switch that is not known to have applied a version that affects it.
+type PendingHost struct {
+	Host           string  `json:"host" doc:"Empty for tenant tokens."`
+	AppliedVersion *uint64 `json:"applied_version" doc:"Null if unknown, and for tenant tokens."`
+	Reason         string  `json:"reason"`
+}
+
+// EnforcementOptions modifies GetEnforcement and GetTenantEnforcement.
+type EnforcementOptions struct {
+	// Wait delays the result until nothing is pending, for at most this duration.
+	Wait time.Duration
+	// Host restricts the result to one switch.
+	Host string
+}
+
+// GetEnforcement returns the switches on which version is pending.
+func (c *Client) GetEnforcement(ctx context.Context, version uint64, options EnforcementOptions) (Enforcement, error) {
+	return c.pollEnforcement(ctx, buildPath("versions", strconv.FormatUint(version, 10), "enforcement"), options)
+}
+
+// GetTenantEnforcement returns the switches on which any change that tenant had before the call is pending.
+func (c *Client) GetTenantEnforcement(ctx context.Context, tenant string, options EnforcementOptions) (Enforcement, error) {
+	return c.pollEnforcement(ctx, buildPath("tenants", tenant, "enforcement"), options)
+}
+
+func (c *Client) pollEnforcement(ctx context.Context, path string, options EnforcementOptions) (Enforcement, error) {
+	deadline := time.Now().Add(options.Wait)
+	r := request{path: path}
+	r.setParameter("host", options.Host)
+	for remaining := options.Wait; ; {
+		r.setWait(min(remaining, maxWaitPerRequest))
+		requestEnd := time.Now().Add(r.wait)
+		enforcement, err := callPreferringQuorum(ctx, c, r, func(enforcement Enforcement) bool { return enforcement.Local })
+		isTransient := err == nil || isReplicaFailure(err) && !c.config.DisableRetry
+		if enforcement.Enforced || !isTransient {
+			return enforcement, err
+		}
+		select {
+		case <-time.After(time.Until(requestEnd)): // Bounds the request rate if answers arrive early.
+		case <-ctx.Done():
+			return enforcement, context.Cause(ctx)
+		}
+		remaining = time.Until(deadline)
+		if remaining <= 0 {
+			return enforcement, err
+		}
+		if enforcement.Version != 0 { // Later changes must not prolong the wait.
+			r.setParameter("version", strconv.FormatUint(enforcement.Version, 10))
+		}
+	}
+}
