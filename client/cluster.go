@@ -47,6 +47,7 @@ type ReplicaStatus struct {
 	Detail          string `json:"detail,omitzero"`
 	Term            uint64 `json:"term,omitzero"`
 	Version         uint64 `json:"version,omitzero" doc:"The last version that the replica has applied."`
+	StateHash       string `json:"state_hash,omitzero" doc:"Equal on all replicas at one version. Absent at feature level 1."`
 	SwitchCount     int    `json:"switch_count" doc:"The number of switches that the replica serves."`
 	SoftwareVersion string `json:"software_version,omitzero"`
 }

@@ -29,7 +29,7 @@ func (r *request) decodeBody(destination any) error {
 		return err
 	}
 	// An empty object is 2 bytes of JSON and hundreds of bytes once decoded, so the size alone bounds nothing.
-	objectCount := int64(bytes.Count(body, []byte{'{'}))
+	objectCount := countJSONObjects(body)
 	if maxCount := maxSize / bodySizePerObject; objectCount > maxCount {
 		return newProblem(codeTooLarge, "the request body has %d JSON objects, expected at most %d", objectCount, maxCount)
 	}
@@ -39,6 +39,23 @@ func (r *request) decodeBody(destination any) error {
 		}
 	}
 	return decodeJSON(body, destination)
+}
+
+// countJSONObjects counts the opening braces outside strings. For invalid JSON, the count covers at least the
+// objects before the first error. It is a plain scan because a tokenizer would double the cost of decoding.
+func countJSONObjects(body []byte) (count int64) {
+	isInString := false
+	for index := 0; index < len(body); index++ {
+		switch character := body[index]; {
+		case character == '"':
+			isInString = !isInString
+		case character == '\\':
+			index++
+		case character == '{' && !isInString:
+			count++
+		}
+	}
+	return count
 }
 
 // readBody reads the body, and reserves memory before it reads more than smallBodySize.
@@ -56,6 +73,7 @@ func (r *request) readBody(maxSize int64) ([]byte, error) {
 		if err := r.reserveMemory(expectedSize); err != nil {
 			return nil, err
 		}
+		r.extendReadDeadline(getTransferDuration(expectedSize))
 		_, err = body.ReadFrom(io.LimitReader(r.Body, maxSize-smallBodySize+1))
 	}
 	if err != nil {

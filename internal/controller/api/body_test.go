@@ -1,12 +1,14 @@
 package api
 
 import (
+	"errors"
 	"io"
 	"net/http"
 	"net/http/httptest"
 	"strings"
 	"testing"
 
+	"github.com/go-json-experiment/json/jsontext"
 	"github.com/stretchr/testify/require"
 
 	"norvale.example/fabric/client"
@@ -26,6 +28,7 @@ func TestDecodeBodyLimits(t *testing.T) {
 		"at the limit":                    {client.RoleTenant, padBody(maxBodySize), tenantMemorySize, ""},
 		"above the limit":                 {client.RoleTenant, padBody(maxBodySize + 1), tenantMemorySize, codeTooLarge},
 		"administrator's higher limit":    {client.RoleAdministrator, padBody(maxBodySize + 1), operatorMemorySize, ""},
+		"braces in strings":               {client.RoleTenant, `{"operations":[{"name":"\"` + strings.Repeat("{", 70_000) + `"}]}`, 1 << 23, ""},
 		"too many objects":                {client.RoleTenant, `{"operations":[{}` + strings.Repeat(",{}", 70_000) + "]}", tenantMemorySize, codeTooLarge},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -33,6 +36,7 @@ func TestDecodeBodyLimits(t *testing.T) {
 			for _, body := range []io.Reader{withLength, withoutLength} {
 				r := request{
 					Request:    httptest.NewRequest(http.MethodPost, "/", body),
+					writer:     httptest.NewRecorder(),
 					actor:      intent.Actor{Role: test.role},
 					memoryPool: admission.NewMemoryPool(test.memorySize, 0),
 				}
@@ -46,6 +50,25 @@ func TestDecodeBodyLimits(t *testing.T) {
 			}
 		})
 	}
+}
+
+func FuzzCountJSONObjects(f *testing.F) {
+	f.Add(`{"a":"\\","b":[{},{"\"{":"{{"}]}`)
+	f.Fuzz(func(t *testing.T, body string) {
+		var expected int64
+		decoder := jsontext.NewDecoder(strings.NewReader(body))
+		token, err := decoder.ReadToken()
+		for ; err == nil; token, err = decoder.ReadToken() {
+			if token.Kind() == '{' {
+				expected++
+			}
+		}
+		if actual := countJSONObjects([]byte(body)); errors.Is(err, io.EOF) {
+			require.Equal(t, expected, actual)
+		} else {
+			require.GreaterOrEqual(t, actual, expected)
+		}
+	})
 }
 
 // Every body is either rejected with a client error, or survives the log encoding and the state machine.

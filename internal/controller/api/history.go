@@ -14,7 +14,7 @@ import (
 const (
 	// watchPollInterval makes the cost of a watch independent of the cluster's commit rate.
 	watchPollInterval     = 50 * time.Millisecond
-	watchProgressInterval = 5 * time.Second
+	watchProgressInterval = client.WatchProgressInterval
 	// watchStalenessLimit ends the streams of a replica that has lost its quorum, so that clients change replica.
 	watchStalenessLimit = 3 * time.Second
 )
@@ -35,7 +35,15 @@ func (s *server) newHistoryCursor(r *request) (*historyCursor, error) {
 	var afterErr, beforeErr error
 	cursor.query.After, afterErr = r.getVersion(afterVersionParameter)
 	cursor.query.Before, beforeErr = r.getVersion(beforeParameter)
-	return cursor, cmp.Or(afterErr, beforeErr)
+	switch err := cmp.Or(afterErr, beforeErr); {
+	case err != nil:
+		return nil, err
+	case cursor.query.Before == 0 && r.query.Has(beforeParameter.name):
+		return nil, newFieldProblem(beforeParameter.name, "invalid value 0, expected a positive version")
+	case cursor.query.Before != 0 && cursor.query.After != 0:
+		return nil, newFieldProblem(afterVersionParameter.name, "excludes the parameter %s", beforeParameter.name)
+	}
+	return cursor, nil
 }
 
 // readEntries checks the token in each step, so a watch shows no version after the token's revocation.

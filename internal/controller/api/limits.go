@@ -15,6 +15,8 @@ const (
 	DefaultTenantRateLimit = 500
 	// TransferTimeout is the read and write timeout that the HTTP server must have.
 	TransferTimeout = time.Minute
+	// minTransferRate, in bytes per second, extends TransferTimeout for a large body.
+	minTransferRate = 32 << 10
 
 	quorumTimeout = 10 * time.Second
 	maxWait       = 10 * time.Minute
@@ -55,6 +57,10 @@ var schedulerConfig = admission.SchedulerConfig{
 	LightLoad:    10,
 	QueueLength:  4096,
 	QueueTimeout: 2 * time.Second,
+}
+
+func getTransferDuration(size int64) time.Duration {
+	return time.Duration(size/minTransferRate) * time.Second
 }
 
 // admitRequest applies the limits that all routes share.

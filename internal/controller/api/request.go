@@ -38,6 +38,7 @@ func (r *request) isFromLocalMachine() bool {
 }
 
 // parseQuery rejects parameters that the route does not declare, so that a misspelled dry_run cannot commit.
+// It rejects empty values, so that an unset variable cannot remove a filter.
 func (r *request) parseQuery(declared []parameter) (err error) {
 	if r.URL.RawQuery == "" {
 		return nil
@@ -46,11 +47,16 @@ func (r *request) parseQuery(declared []parameter) (err error) {
 		return newProblem(intent.CodeInvalid, "invalid query string: %v", err)
 	}
 	for name, values := range r.query {
-		if !slices.ContainsFunc(declared, func(p parameter) bool { return p.name == name }) {
+		index := slices.IndexFunc(declared, func(p parameter) bool { return p.name == name })
+		if index < 0 {
 			return newProblem(intent.CodeInvalid, "unknown query parameter %.100q", name)
 		}
 		if len(values) > 1 {
 			return newFieldProblem(name, "occurs %d times, expected once", len(values))
+		}
+		// A paging loop starts with an empty after.
+		if values[0] == "" && declared[index] != afterNameParameter {
+			return newFieldProblem(name, "empty value: set it or omit the parameter")
 		}
 	}
 	return nil
@@ -104,6 +110,13 @@ func (r *request) getWait() (time.Duration, error) {
 func (r *request) extendWriteDeadline(delay time.Duration) {
 	// This fails only on a closed connection, which the next write reports.
 	_ = http.NewResponseController(r.writer).SetWriteDeadline(time.Now().Add(delay + TransferTimeout))
+}
+
+// extendReadDeadline gives the request's body, and then its response, TransferTimeout, starting after delay.
+func (r *request) extendReadDeadline(delay time.Duration) {
+	// This fails only on a closed connection, which the next read reports.
+	_ = http.NewResponseController(r.writer).SetReadDeadline(time.Now().Add(delay + TransferTimeout))
+	r.extendWriteDeadline(delay + TransferTimeout)
 }
 
 // getVersion returns a version parameter, which defaults to 0.

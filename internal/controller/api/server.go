@@ -123,6 +123,9 @@ func (s *server) serveRequest(route *route, r *request) error {
 	if err := s.chargeResponse(r, len(body)); err != nil {
 		return err
 	}
+	if len(body) > smallBodySize {
+		r.extendWriteDeadline(getTransferDuration(int64(len(body))))
+	}
 	writeBody(r.writer, http.StatusOK, contentTypeJSON, body)
 	return nil
 }

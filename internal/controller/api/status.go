@@ -9,8 +9,12 @@ import (
 	"norvale.example/fabric/internal/controller/intent"
 )
 
-// statusTimeout lets the status route answer within a second although replicas are unreachable.
-const statusTimeout = 800 * time.Millisecond
+const (
+	// statusTimeout lets the status route answer within a second although replicas are unreachable.
+	statusTimeout = 800 * time.Millisecond
+	// pendingListTimeout outlasts an election, and ends before a client abandons its attempt.
+	pendingListTimeout = 3 * time.Second
+)
 
 func (s *server) getStatus(r *request) (client.Status, error) {
 	local, err := r.getBoolean(localParameter)
@@ -82,8 +86,11 @@ func countHosts(status *client.Status, hosts []client.HostStatus) {
 	}
 }
 
-func (s *server) listPendingChanges(*request) (client.List[client.PendingChange], error) {
-	return client.List[client.PendingChange]{Items: s.Replica.ListPendingChanges()}, nil
+func (s *server) listPendingChanges(r *request) (client.PendingChangeList, error) {
+	ctx, cancel := context.WithTimeout(r.Context(), pendingListTimeout)
+	defer cancel()
+	isLocal := s.Replica.Consensus().WaitCurrent(ctx) != nil
+	return client.PendingChangeList{Items: s.Replica.ListPendingChanges(), Local: isLocal}, nil
 }
 
 func (s *server) listLatencySamples(*request) (client.List[client.LatencySample], error) {

@@ -3,11 +3,9 @@ package api
 import (
 	"cmp"
 	"context"
-	"time"
 
 	"norvale.example/fabric/client"
 	"norvale.example/fabric/internal/controller/intent"
-	"norvale.example/fabric/internal/controller/replica"
 	"norvale.example/fabric/internal/platform/wallclock"
 )
 
@@ -34,19 +32,22 @@ func (s *server) commitTransaction(r *request, transaction *client.Transaction) 
 	if dryRun {
 		return s.dryRunCommand(r, command)
 	}
-	if result.Version, err = s.commitCommand(r.Context(), command); err != nil || !r.query.Has(waitParameter.name) {
+	result.Version, err = s.commitCommand(r.Context(), command)
+	if err != nil || !r.query.Has(waitParameter.name) {
 		return result, err
 	}
-	// The transaction is committed, so a failure of the wait must not replace its version with an error.
-	enforcement, _ := s.waitForEnforcement(r, result.Version, wait)
-	result.Enforcement = &enforcement
-	return result, nil
+	result.Enforcement, err = s.waitForCommittedVersion(r, result.Version, wait)
+	return result, err
 }
 
 // checkCommand performs the checks that depend on more than the replicated state.
 func (s *server) checkCommand(r *request, command *intent.Command) error {
 	if length := len(command.IdempotencyKey); length > maxIdempotencyKeyLength {
 		return newFieldProblem(idempotencyKeyHeader, "has %d bytes, expected at most %d", length, maxIdempotencyKeyLength)
+	}
+	// An unset variable must not silently turn off the protection against a repeated commit.
+	if keys := r.Header.Values(idempotencyKeyHeader); len(keys) > 1 || len(keys) == 1 && keys[0] == "" {
+		return newFieldProblem(idempotencyKeyHeader, "is empty or repeated, expected one key or no header")
 	}
 	if count := len(command.Operations); count == 0 || count > intent.MaxOperationCount {
 		return newFieldProblem("operations", "has %d elements, expected 1 to %d", count, intent.MaxOperationCount)
@@ -91,35 +92,4 @@ func (s *server) dryRunCommand(r *request, command intent.Command) (client.Trans
 		result.AffectedHosts, result.AffectedHostCount = hosts, len(hosts)
 	}
 	return result, err
-}
-
-func (s *server) getEnforcement(r *request) (enforcement client.Enforcement, err error) {
-	version, err := parseVersion("version", r.PathValue("version"))
-	if err != nil {
-		return enforcement, err
-	}
-	wait, err := r.getWait()
-	if err != nil {
-		return enforcement, err
-	}
-	if r.isFromTenant() {
-		if r.query.Has(hostParameter.name) {
-			return enforcement, newProblem(intent.CodeForbidden, "a tenant token cannot use the parameter %s", hostParameter.name)
-		}
-		s.Replica.ReadLocal(func(state *intent.State) { err = state.CheckVersionAccess(r.actor, version) })
-		if err != nil {
-			return enforcement, err
-		}
-	}
-	return s.waitForEnforcement(r, version, wait)
-}
-
-func (s *server) waitForEnforcement(r *request, version uint64, wait time.Duration) (client.Enforcement, error) {
-	query := replica.EnforcementQuery{Version: version, Host: r.getString(hostParameter), Wait: wait}
-	enforcement, err := s.Replica.WaitForEnforcement(r.Context(), query)
-	if r.isFromTenant() && len(enforcement.Pending) > 0 {
-		// Even the number of hosts would describe the placement of a peered tenant's ports.
-		enforcement.Pending = []client.PendingHost{{Reason: "pending"}}
-	}
-	return enforcement, err
 }

@@ -15,6 +15,8 @@ interface ReplicaStatus {
 
 interface PendingChange { version: number; age_ms: number; pending_host_count: number; pending_hosts: string[] }
 
+interface PendingChangeList { items: PendingChange[]; local?: boolean }
+
 interface LatencySample { time: string; change_count: number; p50_ms: number; p99_ms: number; max_ms: number }
 
 interface HostStatus {

@@ -12,8 +12,8 @@ const MAX_PENDING_ROWS = 10;
 const SEVERITY_BY_ROLE = { leader: "info", follower: "ok", unreachable: "error", storage_failed: "error" };
 
 export async function renderOverview() {
-  /** @type {[ClusterStatus, PendingChange[], LatencySample[]]} */
-  const [status, pendingChanges, allSamples] = await Promise.all([callApi(["status"]), listItems(["pending"]), listItems(["latency"])]);
+  /** @type {[ClusterStatus, PendingChangeList, LatencySample[]]} */
+  const [status, pendingChanges, allSamples] = await Promise.all([callApi(["status"]), callApi(["pending"]), listItems(["latency"])]);
   const samples = allSamples.filter((sample) => sample.change_count > 0);
   const lastSample = samples.at(-1);
   return [
@@ -45,13 +45,14 @@ function createReplicaSection(replicas) {
   }), ...replicas.filter((replica) => replica.detail).map((replica) => createNote(`${replica.name}: ${replica.detail}`)));
 }
 
-/** @param {PendingChange[]} changes */
+/** @param {PendingChangeList} changes */
 function createPendingSection(changes) {
-  return createSection("Oldest pending changes", createTable(changes.slice(0, MAX_PENDING_ROWS), {
+  const title = changes.local ? "Pending changes known to this replica" : "Oldest pending changes";
+  return createSection(title, createTable(changes.items.slice(0, MAX_PENDING_ROWS), {
     Version: (change) => formatNumber(change.version),
     Age: (change) => createBadge(getLagSeverity(change.age_ms), formatDuration(change.age_ms)),
     "Pending on": (change) => createElement("span", { class: "links" },
       ...change.pending_hosts.map((name) => createLink("hosts", name)),
       change.pending_host_count > change.pending_hosts.length ? `and ${change.pending_host_count - change.pending_hosts.length} more` : ""),
-  }, "Every change is enforced."));
+  }, changes.local ? "Unknown: this replica has no quorum." : "Every change is enforced."));
 }

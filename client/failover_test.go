@@ -1,0 +1,215 @@
+package client
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+const noQuorumProblem = `{"detail":"no quorum","outcome":"refused"}`
+
+// startHTTP2Server returns the server's address and a TLS configuration that accepts it as example.com.
+func startHTTP2Server(t *testing.T, address string, handler http.HandlerFunc) (string, *tls.Config) {
+	listener, err := net.Listen("tcp", address)
+	require.NoError(t, err)
+	server := &httptest.Server{Listener: listener, EnableHTTP2: true, Config: &http.Server{Handler: handler, ReadHeaderTimeout: time.Minute}}
+	server.StartTLS()
+	t.Cleanup(server.Close)
+	return listener.Addr().String(), server.Client().Transport.(*http.Transport).TLSClientConfig
+}
+
+func TestOneDNSNameFailsOverBetweenItsAddresses(t *testing.T) {
+	for name, startFirst := range map[string]func(t *testing.T, address string){
+		"stopped": func(*testing.T, string) {},
+		"paused": func(t *testing.T, address string) {
+			listener, err := net.Listen("tcp", address)
+			require.NoError(t, err)
+			t.Cleanup(func() { listener.Close() })
+		},
+		"no quorum": func(t *testing.T, address string) {
+			startHTTP2Server(t, address, respondWith(http.StatusServiceUnavailable, noQuorumProblem))
+		},
+		"local answer": func(t *testing.T, address string) {
+			startHTTP2Server(t, address, respondWith(http.StatusOK, `{"items":[],"local":true}`))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			address, tlsConfig := startHTTP2Server(t, "127.0.0.3:0", respondWith(http.StatusOK, `{"items":[{"version":7}]}`))
+			_, port, _ := strings.Cut(address, ":")
+			startFirst(t, "127.0.0.2:"+port)
+			c, err := New(Config{URLs: []string{"https://example.com:" + port}, TLSConfig: tlsConfig, RetryTimeout: time.Minute})
+			require.NoError(t, err)
+			defer c.Close()
+			c.endpoints[0].lookUpHost = func(context.Context, string) ([]string, error) { return []string{"127.0.0.2", "127.0.0.3"}, nil }
+
+			changes, err := c.ListPendingChanges(t.Context())
+			require.NoError(t, err)
+			require.Equal(t, []PendingChange{{Version: 7}}, changes)
+		})
+	}
+}
+
+// A TCP load balancer selects a replica for each connection.
+func TestRetryUsesNewConnection(t *testing.T) {
+	var firstConnection atomic.Pointer[string]
+	address, tlsConfig := startHTTP2Server(t, "127.0.0.1:0", func(writer http.ResponseWriter, r *http.Request) {
+		firstConnection.CompareAndSwap(nil, &r.RemoteAddr)
+		if *firstConnection.Load() == r.RemoteAddr {
+			writer.WriteHeader(http.StatusServiceUnavailable)
+		}
+		fmt.Fprint(writer, `{"version":7}`)
+	})
+	c, err := New(Config{URLs: []string{"https://" + address}, TLSConfig: tlsConfig})
+	require.NoError(t, err)
+	defer c.Close()
+	_, err = c.Commit(t.Context(), Operation{})
+	require.NoError(t, err)
+}
+
+// A roundTripFunc answers requests without a socket, so that a test can use a virtual clock.
+type roundTripFunc func(*http.Request) *http.Response
+
+func (f roundTripFunc) RoundTrip(r *http.Request) (*http.Response, error) {
+	response := f(r)
+	response.Request = r
+	return response, r.Context().Err()
+}
+
+func newResponse(status int, body string) *http.Response {
+	return &http.Response{StatusCode: status, Header: http.Header{}, Body: io.NopCloser(strings.NewReader(body))}
+}
+
+func newVirtualClient(t *testing.T, replicaCount int, respond roundTripFunc) *Client {
+	c, err := New(Config{URLs: []string{"https://first.invalid", "https://second.invalid"}[:replicaCount], Transport: respond})
+	require.NoError(t, err)
+	return c
+}
+
+func TestProxyErrorsAreRetried(t *testing.T) {
+	for _, status := range []int{http.StatusBadGateway, http.StatusGatewayTimeout, http.StatusRequestTimeout} {
+		proxyError := respondWith(status, "<html><body>error</body></html>")
+		_, err := newTestClient(t, Config{}, proxyError, respondWith(http.StatusOK, `{"version":7}`)).Commit(t.Context(), Operation{})
+		require.NoError(t, err)
+		_, err = newTestClient(t, Config{DisableRetry: true}, proxyError).Commit(t.Context(), Operation{})
+		require.ErrorContains(t, err, http.StatusText(status))
+		require.NotContains(t, err.Error(), "html")
+	}
+}
+
+func TestRetryAfterDelaysOnlyItsOwnServer(t *testing.T) {
+	for name, test := range map[string]struct {
+		status, replicaCount int
+		retryAfter           string
+		expectedDelay        time.Duration
+		isErrorExpected      bool
+	}{
+		"rate limit":         {http.StatusTooManyRequests, 2, "3", 3 * time.Second, false},
+		"date":               {http.StatusTooManyRequests, 1, "Sat, 01 Jan 2000 00:00:04 GMT", 4 * time.Second, false},
+		"only replica":       {http.StatusServiceUnavailable, 1, "3", 3 * time.Second, false},
+		"another replica":    {http.StatusServiceUnavailable, 2, "3", 0, false},
+		"beyond the timeout": {http.StatusTooManyRequests, 1, "3600", 0, true},
+		"invalid":            {http.StatusTooManyRequests, 1, "-1", 0, false},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			refusal := newResponse(test.status, noQuorumProblem)
+			refusal.Header.Set("Retry-After", test.retryAfter)
+			responses := make(chan *http.Response, 2)
+			responses <- refusal
+			responses <- newResponse(http.StatusOK, `{"version":7}`)
+			startTime := time.Now()
+			c := newVirtualClient(t, test.replicaCount, func(*http.Request) *http.Response { return <-responses })
+			_, err := c.Commit(t.Context(), Operation{})
+			require.Equal(t, test.isErrorExpected, err != nil, name)
+			require.Equal(t, test.expectedDelay, time.Since(startTime).Truncate(time.Second), name)
+		})
+	}
+}
+
+// newSlowReader returns one byte of source per second. At the end of source it blocks if isStalledAtEnd.
+func newSlowReader(ctx context.Context, source io.Reader, isStalledAtEnd bool) io.ReadCloser {
+	return io.NopCloser(readerFunc(func(buffer []byte) (int, error) {
+		time.Sleep(time.Second)
+		size, err := source.Read(buffer[:1])
+		if err != nil && isStalledAtEnd {
+			<-ctx.Done()
+		}
+		if ctx.Err() != nil {
+			return 0, ctx.Err()
+		}
+		return size, err
+	}))
+}
+
+func TestTimeoutCountsFromLastProgress(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newVirtualClient(t, 1, func(r *http.Request) *http.Response {
+			_, _ = io.Copy(io.Discard, newSlowReader(r.Context(), r.Body, false))
+			return &http.Response{StatusCode: http.StatusOK, Body: newSlowReader(r.Context(), strings.NewReader(`{"version":7}`), false)}
+		})
+		version, err := c.Commit(t.Context(), Operation{})
+		require.NoError(t, err)
+		require.EqualValues(t, 7, version)
+	})
+}
+
+// A proxy answers HTTP/2 pings itself, so only the missing progress events reveal a paused replica.
+func TestSilentWatchResumesOnAnotherReplica(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newVirtualClient(t, 2, func(r *http.Request) *http.Response {
+			events := map[string]string{
+				"https://first.invalid/v1/watch?after=0":  `{"version":5}`,
+				"https://second.invalid/v1/watch?after=5": `{"version":6,"entry":{"version":6}}`,
+			}[r.URL.String()]
+			require.NotEmpty(t, events, r.URL)
+			return &http.Response{StatusCode: http.StatusOK, Body: newSlowReader(r.Context(), strings.NewReader(events), true)}
+		})
+		for entry, err := range c.Watch(t.Context(), HistoryOptions{}) {
+			require.NoError(t, err)
+			require.EqualValues(t, 6, entry.Version)
+			break
+		}
+	})
+}
+
+func TestWaitOutlastsProxyTimeout(t *testing.T) {
+	const proxyTimeout, enforcementDelay = 2 * time.Second, 30 * time.Second
+	for wait, isEnforcedExpected := range map[time.Duration]bool{time.Minute: true, 10 * time.Second: false} {
+		synctest.Test(t, func(t *testing.T) {
+			startTime := time.Now()
+			c := newVirtualClient(t, 1, func(r *http.Request) *http.Response {
+				requestedWait, _ := time.ParseDuration(r.URL.Query().Get("wait"))
+				time.Sleep(min(requestedWait, proxyTimeout))
+				if requestedWait >= proxyTimeout {
+					return newResponse(http.StatusGatewayTimeout, "<html>")
+				}
+				body := fmt.Sprintf(`{"enforced":%t}`, time.Since(startTime) >= enforcementDelay)
+				if r.Method == http.MethodPost {
+					body = `{"version":7,"enforcement":` + body + "}"
+				}
+				return newResponse(http.StatusOK, body)
+			})
+			result, err := c.CommitWithOptions(t.Context(), []Operation{{}}, CommitOptions{Wait: wait})
+			require.NoError(t, err)
+			require.Equal(t, TransactionResult{Version: 7, Enforcement: &Enforcement{Enforced: isEnforcedExpected}}, result)
+			require.Equal(t, min(wait, enforcementDelay), time.Since(startTime))
+		})
+	}
+}
+
+func TestRemoveReplicaSucceedsIfItsResponseIsLost(t *testing.T) {
+	notFound := respondWith(http.StatusNotFound, `{"detail":"unknown replica"}`)
+	require.NoError(t, newTestClient(t, Config{}, abortResponse, notFound).RemoveReplica(t.Context(), "a"))
+	err := newTestClient(t, Config{}, respondWith(http.StatusServiceUnavailable, noQuorumProblem), notFound).RemoveReplica(t.Context(), "a")
+	require.True(t, HasStatus(err, http.StatusNotFound), "no attempt can have removed the replica")
+}

@@ -1,0 +1,97 @@
+package api
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"norvale.example/fabric/client"
+	"norvale.example/fabric/internal/controller/intent"
+	"norvale.example/fabric/internal/controller/replica"
+)
+
+// tokenCheckInterval bounds the time for which a wait outlasts its token.
+const tokenCheckInterval = 100 * time.Millisecond
+
+func (s *server) getEnforcement(r *request) (enforcement client.Enforcement, err error) {
+	query, err := r.parseEnforcementQuery()
+	if err != nil {
+		return enforcement, err
+	}
+	query.Version, err = parseVersion("version", r.PathValue("version"))
+	if err != nil {
+		return enforcement, err
+	}
+	s.Replica.ReadLocal(func(state *intent.State) { err = state.CheckVersionAccess(r.actor, query.Version) })
+	if err != nil {
+		return enforcement, err
+	}
+	return s.waitForEnforcement(r, query)
+}
+
+func (r *request) parseEnforcementQuery() (replica.EnforcementQuery, error) {
+	wait, err := r.getWait()
+	if err == nil && r.isFromTenant() && r.query.Has(hostParameter.name) {
+		err = newProblem(intent.CodeForbidden, "a tenant token cannot use the parameter %s", hostParameter.name)
+	}
+	return replica.EnforcementQuery{Host: r.getString(hostParameter), Wait: wait}, err
+}
+
+// waitForCommittedVersion returns an error only if the token became invalid while the version was pending. Any other
+// failure of the wait must not replace the version with an error.
+func (s *server) waitForCommittedVersion(r *request, version uint64, wait time.Duration) (*client.Enforcement, error) {
+	enforcement, err := s.waitForEnforcement(r, replica.EnforcementQuery{Version: version, Wait: wait})
+	if err == nil || enforcement.Enforced {
+		return &enforcement, nil
+	}
+	problem := convertError(err)
+	if problem.Code != string(intent.CodeUnauthenticated) {
+		return &enforcement, nil
+	}
+	problem.Detail = fmt.Sprintf("version %d is committed, but its wait ended: %s", version, problem.Detail)
+	problem.CommittedVersion = version
+	return nil, problem
+}
+
+// waitForEnforcement ends with the token's error as soon as the token is revoked or expires.
+func (s *server) waitForEnforcement(r *request, query replica.EnforcementQuery) (client.Enforcement, error) {
+	ctx, cancel := context.WithCancel(r.Context())
+	defer cancel()
+	secret := r.getBearerToken()
+	// Most waits end before the first check, and start no goroutine.
+	monitor := time.AfterFunc(tokenCheckInterval, func() {
+		s.waitUntilTokenInvalid(ctx, secret)
+		cancel()
+	})
+	defer monitor.Stop()
+
+	enforcement, err := s.Replica.WaitForEnforcement(ctx, query)
+	if _, tokenErr := s.authenticateLocally(secret); tokenErr != nil {
+		return client.Enforcement{Enforced: enforcement.Enforced}, tokenErr
+	}
+	switch {
+	case len(enforcement.Pending) == 0:
+	case r.isFromTenant():
+		// Even the number of hosts would describe the placement of a peered tenant's ports.
+		enforcement.Pending = []client.PendingHost{{Reason: "pending"}}
+	default:
+		enforcement.Local = !s.Replica.Consensus().GetStatus().HasQuorum
+	}
+	return enforcement, err
+}
+
+// waitUntilTokenInvalid also returns when ctx ends.
+func (s *server) waitUntilTokenInvalid(ctx context.Context, secret string) {
+	ticker := time.NewTicker(tokenCheckInterval)
+	defer ticker.Stop()
+	for {
+		if _, err := s.authenticateLocally(secret); err != nil {
+			return
+		}
+		select {
+		case <-ticker.C:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
