@@ -46,3 +46,6 @@ func (n *Node) serveFence(ctx context.Context, _ string, request []byte) ([]byte
 func newFencedError(epoch uint64) error {
 	return &raftstore.SuspectError{Reason: fmt.Sprintf("fenced by a cluster that was restored from a backup at version %d", epoch), MinimumEpoch: epoch}
 }
+
+// SupersedeFormerMembers is the new name of FenceFormerMembers.
+func (n *Node) SupersedeFormerMembers(ctx context.Context) []Member { return n.FenceFormerMembers(ctx) }

@@ -14,18 +14,26 @@ import (
 // feed monitoring and the timing of reports; they never decide whether a version is enforced.
 const maxBacklogLength = 1024
 
+// maxOmittedCount bounds the latency observations for one backlog entry.
+const maxOmittedCount = 1024
+
 // A change is a version that some host has yet to acknowledge.
 type change struct {
 	version    uint64
 	commitTime time.Time
-	latency    time.Duration // Until the latest acknowledgment of an awaited host.
-	// The hosts that are awaited: reachable ever since the commit. Of those, the local ones.
-	awaitedCount, localCount int
+	latency    time.Duration // Until the latest acknowledgment.
+	// isMeasured is false for a replayed version, and once an entry's omittedCount includes the change.
+	isMeasured bool
+	// The backlogs that hold the change, and those of them whose entry is local.
+	pendingCount, localCount int
 }
 
 type backlogEntry struct {
-	change             *change
-	isAwaited, isLocal bool
+	change *change
+	// omittedCount is the number of measured changes before this one that thinBacklog removed.
+	omittedCount int32
+	// isLocal means that the host has been local ever since the commit.
+	isLocal bool
 }
 
 // A PendingChange is a version and hosts that have not acknowledged it.
@@ -41,20 +49,40 @@ func (t *Tracker) TrackChange(version uint64, hostIDs []uint64) {
 	c := &change{version: version, commitTime: time.Now()}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	c.isMeasured = t.floor != nil
 	for _, hostID := range hostIDs {
-		h := t.getHost(hostID)
+		h := t.getOrAddHost(hostID)
 		length := len(h.backlog)
-		if h.appliedVersion >= version || h.isRemoved || length == maxBacklogLength || length > 0 && h.backlog[length-1].change == c {
+		if h.appliedVersion >= version || h.isRemoved || length > 0 && h.backlog[length-1].change == c {
 			continue
 		}
-		h.backlog = append(h.backlog, backlogEntry{change: c, isAwaited: h.isReachable, isLocal: h.isLocal})
-		if h.isReachable {
-			c.awaitedCount++
+		if length == maxBacklogLength {
+			t.thinBacklog(h)
 		}
+		h.backlog = append(h.backlog, backlogEntry{change: c, isLocal: h.isLocal})
+		c.pendingCount++
 		if h.isLocal {
 			c.localCount++
 		}
 	}
+}
+
+// thinBacklog removes every second entry of the newer half of a full backlog. The oldest entries stay complete
+// and the newest stays, so the host is pending until it has applied every change.
+func (t *Tracker) thinBacklog(h *host) {
+	kept := h.backlog[:maxBacklogLength/2]
+	for pair := range slices.Chunk(h.backlog[maxBacklogLength/2:], 2) {
+		omitted, successor := pair[0], pair[1]
+		if omitted.change.isMeasured {
+			omitted.change.isMeasured = false
+			omitted.omittedCount++
+		}
+		t.releaseEntry(&omitted)
+		successor.omittedCount = min(successor.omittedCount+omitted.omittedCount, maxOmittedCount)
+		kept = append(kept, successor)
+	}
+	clear(h.backlog[len(kept):])
+	h.backlog = kept
 }
 
 // trimBacklog removes the entries that h has applied. It reports whether one of them was the last
@@ -62,34 +90,51 @@ func (t *Tracker) TrackChange(version uint64, hostIDs []uint64) {
 func (t *Tracker) trimBacklog(h *host) (isLocalShareComplete bool) {
 	appliedCount := 0
 	for ; appliedCount < len(h.backlog) && h.backlog[appliedCount].change.version <= h.appliedVersion; appliedCount++ {
-		if entry := &h.backlog[appliedCount]; entry.isAwaited {
-			entry.change.latency = time.Since(entry.change.commitTime)
-			isLocalShareComplete = t.releaseEntry(entry) || isLocalShareComplete
+		entry := &h.backlog[appliedCount]
+		entry.change.latency = time.Since(entry.change.commitTime)
+		for range entry.omittedCount {
+			t.latency.record(entry.change.latency)
 		}
+		isLocalShareComplete = t.releaseEntry(entry) || isLocalShareComplete
 	}
 	h.backlog = slices.Delete(h.backlog, 0, appliedCount)
 	return isLocalShareComplete
 }
 
-// stopAwaiting excludes an unreachable host from the latency of the changes in its backlog.
-func (t *Tracker) stopAwaiting(h *host) {
+func (t *Tracker) clearBacklog(h *host) {
 	for i := range h.backlog {
-		if h.backlog[i].isAwaited {
-			t.releaseEntry(&h.backlog[i])
-		}
+		t.releaseEntry(&h.backlog[i])
 	}
+	h.backlog = nil
 }
 
+// releaseEntry records the latency of a change when it leaves the last backlog.
 func (t *Tracker) releaseEntry(entry *backlogEntry) (isLocalShareComplete bool) {
 	c := entry.change
-	entry.isAwaited = false
-	if c.awaitedCount--; c.awaitedCount == 0 && c.latency > 0 {
+	c.pendingCount--
+	if c.pendingCount == 0 && c.isMeasured && c.latency > 0 {
 		t.latency.record(c.latency)
 	}
-	if entry.isLocal {
-		c.localCount--
+	return entry.leaveLocalShare()
+}
+
+func (e *backlogEntry) leaveLocalShare() (isLocalShareComplete bool) {
+	if !e.isLocal {
+		return false
 	}
-	return entry.isLocal && c.localCount == 0
+	e.isLocal = false
+	e.change.localCount--
+	return e.change.localCount == 0
+}
+
+// setLocal keeps a host that is no longer local from delaying the report of the other hosts' acknowledgments.
+func (h *host) setLocal(isLocal bool) {
+	h.isLocal = isLocal
+	if !isLocal {
+		for i := range h.backlog {
+			h.backlog[i].leaveLocalShare()
+		}
+	}
 }
 
 // GetOldestPending returns the oldest version that a host has not acknowledged, and its age.
@@ -97,7 +142,7 @@ func (t *Tracker) releaseEntry(entry *backlogEntry) (isLocalShareComplete bool) 
 func (t *Tracker) GetOldestPending(hostID uint64) (version uint64, age time.Duration) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return t.getHost(hostID).getOldestPending()
+	return t.getOrAddHost(hostID).getOldestPending()
 }
 
 func (h *host) getOldestPending() (version uint64, age time.Duration) {

@@ -26,11 +26,6 @@ type View struct {
 
 func (v View) getMajority() int { return len(v.Voters)/2 + 1 }
 
-type reply struct {
-	replicaName string
-	report      *Report
-}
-
 // ObserveView sets the tracker's floor from its first view of each membership.
 func (t *Tracker) ObserveView(view View) {
 	t.mutex.Lock()
@@ -100,7 +95,7 @@ func selectConfirmed(view View, hostIDs []uint64, reports []*Report) (confirmed 
 // queryVoters sends this tracker's versions to all replicas and returns the voters' replies. It
 // calls isFinal for each reply from the majority on, and stops when that returns true.
 func (t *Tracker) queryVoters(ctx context.Context, view View, hostIDs []uint64, isFinal func([]*Report) bool) (reports []*Report) {
-	replies := make(chan reply, replyQueueLength)
+	replies := make(chan peerReport, replyQueueLength)
 	t.mutex.Lock()
 	query := t.reportVersions(hostIDs)
 	t.lastQueryID++
@@ -113,7 +108,7 @@ func (t *Tracker) queryVoters(ctx context.Context, view View, hostIDs []uint64, 
 		delete(t.queries, query.QueryId)
 	}()
 
-	replies <- reply{LocalReplica, query}
+	replies <- peerReport{LocalReplica, query}
 	t.transport.Broadcast(query.encode())
 	awaited := slices.Clone(view.Voters)
 	var timeout <-chan time.Time

@@ -2,6 +2,7 @@ package enforcement
 
 import (
 	"context"
+	"encoding/binary"
 	"fmt"
 	"maps"
 	"slices"
@@ -14,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
+	"norvale.example/fabric/internal/controller/intent"
 	"norvale.example/fabric/internal/testutil"
 )
 
@@ -24,6 +26,7 @@ type network struct {
 	t           assert.TestingT
 	trackers    map[string]*Tracker
 	unreachable atomic.Pointer[[]string]
+	cutLink     [2]string // No report passes between these trackers.
 	view        View
 }
 
@@ -43,12 +46,26 @@ func newNetwork(t assert.TestingT, voters ...string) *network {
 
 func (n *network) startTracker(name string) *Tracker {
 	n.trackers[name] = NewTracker(endpoint{n, name}, nil)
+	n.trackers[name].SetReplicaName(name)
+	n.trackers[name].SetHistory(newHistory(n.t, maxAnchorAge))
 	return n.trackers[name]
+}
+
+// newHistory returns a chain that ends with hashes at version.
+func newHistory(t assert.TestingT, version uint64, hashes ...uint64) intent.HashChain {
+	encoded, err := binary.Append(nil, binary.BigEndian, hashes)
+	assert.NoError(t, err)
+	history, err := intent.DecodeHashChain(version, encoded)
+	assert.NoError(t, err)
+	return history
 }
 
 func (n *network) setUnreachable(names ...string) { n.unreachable.Store(&names) }
 
 func (e endpoint) Send(name string, payload []byte) {
+	if e.cutLink == [2]string{e.name, name} || e.cutLink == [2]string{name, e.name} {
+		return
+	}
 	if tracker := e.trackers[name]; tracker != nil && name != e.name && !slices.Contains(*e.unreachable.Load(), name) {
 		assert.NoError(e.t, tracker.HandleReport(e.name, payload))
 	}

@@ -15,6 +15,8 @@ const (
 	maxReportDelay    = 10 * time.Millisecond
 	keepaliveInterval = 500 * time.Millisecond
 	reportTimeout     = 4 * keepaliveInterval
+	// resendInterval bounds how long a replica lacks the versions of a report that it discarded.
+	resendInterval = 5 * time.Second
 )
 
 // Transport sends messages to the trackers of other replicas without blocking. Messages to one
@@ -39,7 +41,7 @@ func (r *Report) encode() []byte {
 
 // Run sends reports to the other replicas and samples the latency, until ctx ends.
 func (t *Tracker) Run(ctx context.Context) {
-	keepaliveTicks, sampleTicks := time.Tick(keepaliveInterval), time.Tick(sampleInterval)
+	keepaliveTicks, resendTicks, sampleTicks := time.Tick(keepaliveInterval), time.Tick(resendInterval), time.Tick(sampleInterval)
 	for {
 		select {
 		case <-ctx.Done():
@@ -47,7 +49,11 @@ func (t *Tracker) Run(ctx context.Context) {
 		case <-t.flushSignal:
 		case <-t.flushTimer.C:
 		case <-keepaliveTicks:
-			t.suspendSilentReplicas()
+			t.prepareKeepalive()
+		case <-resendTicks:
+			t.mutex.Lock()
+			t.addAllVersions()
+			t.mutex.Unlock()
 		case <-sampleTicks:
 			t.takeLatencySample()
 			continue
@@ -78,6 +84,23 @@ func (t *Tracker) flushAfterDelay() {
 	}
 }
 
+func (t *Tracker) prepareKeepalive() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.suspendSilentSources()
+	if t.isRelaying {
+		t.unsent.Relayed = t.appendRelayedTables(t.unsent.Relayed, false)
+	}
+}
+
+func (t *Tracker) addAllVersions() {
+	for hostID, h := range t.hosts {
+		if h.appliedVersion != 0 && !h.isRemoved {
+			t.unsent.addVersion(hostID, h.appliedVersion)
+		}
+	}
+}
+
 func (t *Tracker) takeUnsentReport() []byte {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -85,13 +108,15 @@ func (t *Tracker) takeUnsentReport() []byte {
 	t.flushTimer.Stop()
 	report := &t.unsent
 	if report.Complete {
-		report.Streams = slices.Collect(maps.Values(t.streams[LocalReplica].byHostID))
-		for hostID, h := range t.hosts {
-			report.addVersion(hostID, h.appliedVersion)
+		report.Streams = slices.Collect(maps.Values(t.streams[localSource].byHostID))
+		t.addAllVersions()
+		if t.isRelaying {
+			report.Relayed = t.appendRelayedTables(report.Relayed, true)
 		}
 	}
+	t.setAnchor(report)
 	payload := report.encode()
-	report.HostIds, report.Versions, report.Streams, report.Complete = report.HostIds[:0], report.Versions[:0], nil, false
+	*report = Report{HostIds: report.HostIds[:0], Versions: report.Versions[:0]}
 	return payload
 }
 
@@ -107,37 +132,46 @@ func (t *Tracker) HandleReport(replicaName string, payload []byte) error {
 	if len(report.HostIds) != len(report.Versions) {
 		return fmt.Errorf("enforcement report has %d host ids and %d versions", len(report.HostIds), len(report.Versions))
 	}
-	if answer := t.mergeReport(replicaName, report); answer != nil {
-		t.transport.Send(replicaName, answer.encode())
+	t.mutex.Lock()
+	defer t.unlockAndSendAnswers()
+	t.mergeDirectStreams(replicaName, report)
+	for _, relayed := range report.Relayed {
+		t.mergeRelayedStreams(relayed)
+	}
+	report.Streams, report.Relayed = nil, nil
+	if received := (peerReport{replicaName, report}); !t.mergeVersions(received) {
+		t.deferReport(received)
 	}
 	return nil
 }
 
-func (t *Tracker) mergeReport(replicaName string, report *Report) (answer *Report) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	for i, hostID := range report.HostIds {
-		if h := t.getHost(hostID); report.Versions[i] > h.appliedVersion {
-			t.advanceHost(h, report.Versions[i])
-		}
-	}
-	t.mergeStreams(replicaName, report)
+// handleQueryFields delivers a reply, or answers a query, whose versions this tracker has stored.
+func (t *Tracker) handleQueryFields(received peerReport) {
 	select {
-	case t.queries[report.ReplyId] <- reply{replicaName, report}:
+	case t.queries[received.report.ReplyId] <- received:
 	default: // Not a reply, or its query has ended.
 	}
-	if report.QueryId == 0 {
-		return nil
+	if received.report.QueryId != 0 {
+		answer := t.reportVersions(received.report.HostIds)
+		answer.ReplyId = received.report.QueryId
+		t.answers = append(t.answers, peerReport{received.replicaName, answer})
 	}
-	answer = t.reportVersions(report.HostIds)
-	answer.ReplyId = report.QueryId
-	return answer
+}
+
+func (t *Tracker) unlockAndSendAnswers() {
+	answers := t.answers
+	t.answers = nil
+	t.mutex.Unlock()
+	for _, answer := range answers {
+		t.transport.Send(answer.replicaName, answer.report.encode())
+	}
 }
 
 func (t *Tracker) reportVersions(hostIDs []uint64) *Report {
 	report := &Report{HostIds: hostIDs, Versions: make([]uint64, len(hostIDs)), Floor: t.floor}
 	for i, hostID := range hostIDs {
-		report.Versions[i] = t.getHost(hostID).appliedVersion
+		report.Versions[i] = t.getAppliedVersion(hostID)
 	}
+	t.setAnchor(report)
 	return report
 }

@@ -97,8 +97,14 @@ type Report struct {
 	// If nonzero, the receiver stores the versions and replies with its own for the same hosts.
 	QueryId uint64 `protobuf:"varint,6,opt,name=query_id,json=queryId,proto3" json:"query_id,omitempty"`
 	// In a reply: the query's id, and the sender's Floor.
-	ReplyId       uint64 `protobuf:"varint,7,opt,name=reply_id,json=replyId,proto3" json:"reply_id,omitempty"`
-	Floor         *Floor `protobuf:"bytes,8,opt,name=floor,proto3" json:"floor,omitempty"`
+	ReplyId uint64 `protobuf:"varint,7,opt,name=reply_id,json=replyId,proto3" json:"reply_id,omitempty"`
+	Floor   *Floor `protobuf:"bytes,8,opt,name=floor,proto3" json:"floor,omitempty"`
+	// The sender has applied anchor_version, which is at least each of versions, and its hash is anchor_hash.
+	// The receiver stores the versions only after it has applied the same version with the same hash.
+	AnchorVersion uint64 `protobuf:"varint,9,opt,name=anchor_version,json=anchorVersion,proto3" json:"anchor_version,omitempty"`
+	AnchorHash    uint64 `protobuf:"fixed64,10,opt,name=anchor_hash,json=anchorHash,proto3" json:"anchor_hash,omitempty"`
+	// From the leader: what the other replicas reported about their streams.
+	Relayed       []*RelayedStreams `protobuf:"bytes,11,rep,name=relayed,proto3" json:"relayed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -189,6 +195,97 @@ func (x *Report) GetFloor() *Floor {
 	return nil
 }
 
+func (x *Report) GetAnchorVersion() uint64 {
+	if x != nil {
+		return x.AnchorVersion
+	}
+	return 0
+}
+
+func (x *Report) GetAnchorHash() uint64 {
+	if x != nil {
+		return x.AnchorHash
+	}
+	return 0
+}
+
+func (x *Report) GetRelayed() []*RelayedStreams {
+	if x != nil {
+		return x.Relayed
+	}
+	return nil
+}
+
+// RelayedStreams repeats the streams and complete fields of the reports of replica_name.
+type RelayedStreams struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	ReplicaName string                 `protobuf:"bytes,1,opt,name=replica_name,json=replicaName,proto3" json:"replica_name,omitempty"`
+	Streams     []*Stream              `protobuf:"bytes,2,rep,name=streams,proto3" json:"streams,omitempty"`
+	Complete    bool                   `protobuf:"varint,3,opt,name=complete,proto3" json:"complete,omitempty"`
+	// The leader no longer hears that replica.
+	Suspended     bool `protobuf:"varint,4,opt,name=suspended,proto3" json:"suspended,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RelayedStreams) Reset() {
+	*x = RelayedStreams{}
+	mi := &file_internal_controller_enforcement_exchange_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RelayedStreams) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RelayedStreams) ProtoMessage() {}
+
+func (x *RelayedStreams) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_controller_enforcement_exchange_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RelayedStreams.ProtoReflect.Descriptor instead.
+func (*RelayedStreams) Descriptor() ([]byte, []int) {
+	return file_internal_controller_enforcement_exchange_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *RelayedStreams) GetReplicaName() string {
+	if x != nil {
+		return x.ReplicaName
+	}
+	return ""
+}
+
+func (x *RelayedStreams) GetStreams() []*Stream {
+	if x != nil {
+		return x.Streams
+	}
+	return nil
+}
+
+func (x *RelayedStreams) GetComplete() bool {
+	if x != nil {
+		return x.Complete
+	}
+	return false
+}
+
+func (x *RelayedStreams) GetSuspended() bool {
+	if x != nil {
+		return x.Suspended
+	}
+	return false
+}
+
 // Floor bounds what a replica can have missed. Every applied version that an API reply contained
 // before the replica's process started, or under an earlier membership, is at most version.
 type Floor struct {
@@ -201,7 +298,7 @@ type Floor struct {
 
 func (x *Floor) Reset() {
 	*x = Floor{}
-	mi := &file_internal_controller_enforcement_exchange_proto_msgTypes[1]
+	mi := &file_internal_controller_enforcement_exchange_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -213,7 +310,7 @@ func (x *Floor) String() string {
 func (*Floor) ProtoMessage() {}
 
 func (x *Floor) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_enforcement_exchange_proto_msgTypes[1]
+	mi := &file_internal_controller_enforcement_exchange_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -226,7 +323,7 @@ func (x *Floor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Floor.ProtoReflect.Descriptor instead.
 func (*Floor) Descriptor() ([]byte, []int) {
-	return file_internal_controller_enforcement_exchange_proto_rawDescGZIP(), []int{1}
+	return file_internal_controller_enforcement_exchange_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Floor) GetMembershipIndex() uint64 {
@@ -251,13 +348,15 @@ type Stream struct {
 	Detail          string                 `protobuf:"bytes,3,opt,name=detail,proto3" json:"detail,omitempty"`
 	FeatureLevel    uint32                 `protobuf:"varint,4,opt,name=feature_level,json=featureLevel,proto3" json:"feature_level,omitempty"`
 	SoftwareVersion string                 `protobuf:"bytes,5,opt,name=software_version,json=softwareVersion,proto3" json:"software_version,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The random id of the switch process, or 0 if it sent none.
+	ProcessId     uint64 `protobuf:"fixed64,6,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Stream) Reset() {
 	*x = Stream{}
-	mi := &file_internal_controller_enforcement_exchange_proto_msgTypes[2]
+	mi := &file_internal_controller_enforcement_exchange_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -269,7 +368,7 @@ func (x *Stream) String() string {
 func (*Stream) ProtoMessage() {}
 
 func (x *Stream) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_enforcement_exchange_proto_msgTypes[2]
+	mi := &file_internal_controller_enforcement_exchange_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -282,7 +381,7 @@ func (x *Stream) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stream.ProtoReflect.Descriptor instead.
 func (*Stream) Descriptor() ([]byte, []int) {
-	return file_internal_controller_enforcement_exchange_proto_rawDescGZIP(), []int{2}
+	return file_internal_controller_enforcement_exchange_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Stream) GetHostId() uint64 {
@@ -320,11 +419,18 @@ func (x *Stream) GetSoftwareVersion() string {
 	return ""
 }
 
+func (x *Stream) GetProcessId() uint64 {
+	if x != nil {
+		return x.ProcessId
+	}
+	return 0
+}
+
 var File_internal_controller_enforcement_exchange_proto protoreflect.FileDescriptor
 
 const file_internal_controller_enforcement_exchange_proto_rawDesc = "" +
 	"\n" +
-	".internal/controller/enforcement/exchange.proto\x12\x12fabric.enforcement\"\x9f\x02\n" +
+	".internal/controller/enforcement/exchange.proto\x12\x12fabric.enforcement\"\xa5\x03\n" +
 	"\x06Report\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x19\n" +
 	"\bhost_ids\x18\x02 \x03(\x04R\ahostIds\x12\x1a\n" +
@@ -333,16 +439,28 @@ const file_internal_controller_enforcement_exchange_proto_rawDesc = "" +
 	"\bcomplete\x18\x05 \x01(\bR\bcomplete\x12\x19\n" +
 	"\bquery_id\x18\x06 \x01(\x04R\aqueryId\x12\x19\n" +
 	"\breply_id\x18\a \x01(\x04R\areplyId\x12/\n" +
-	"\x05floor\x18\b \x01(\v2\x19.fabric.enforcement.FloorR\x05floor\"L\n" +
+	"\x05floor\x18\b \x01(\v2\x19.fabric.enforcement.FloorR\x05floor\x12%\n" +
+	"\x0eanchor_version\x18\t \x01(\x04R\ranchorVersion\x12\x1f\n" +
+	"\vanchor_hash\x18\n" +
+	" \x01(\x06R\n" +
+	"anchorHash\x12<\n" +
+	"\arelayed\x18\v \x03(\v2\".fabric.enforcement.RelayedStreamsR\arelayed\"\xa3\x01\n" +
+	"\x0eRelayedStreams\x12!\n" +
+	"\freplica_name\x18\x01 \x01(\tR\vreplicaName\x124\n" +
+	"\astreams\x18\x02 \x03(\v2\x1a.fabric.enforcement.StreamR\astreams\x12\x1a\n" +
+	"\bcomplete\x18\x03 \x01(\bR\bcomplete\x12\x1c\n" +
+	"\tsuspended\x18\x04 \x01(\bR\tsuspended\"L\n" +
 	"\x05Floor\x12)\n" +
 	"\x10membership_index\x18\x01 \x01(\x04R\x0fmembershipIndex\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\"\xc0\x01\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\"\xdf\x01\n" +
 	"\x06Stream\x12\x17\n" +
 	"\ahost_id\x18\x01 \x01(\x04R\x06hostId\x125\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1f.fabric.enforcement.StreamStateR\x05state\x12\x16\n" +
 	"\x06detail\x18\x03 \x01(\tR\x06detail\x12#\n" +
 	"\rfeature_level\x18\x04 \x01(\rR\ffeatureLevel\x12)\n" +
-	"\x10software_version\x18\x05 \x01(\tR\x0fsoftwareVersion*p\n" +
+	"\x10software_version\x18\x05 \x01(\tR\x0fsoftwareVersion\x12\x1d\n" +
+	"\n" +
+	"process_id\x18\x06 \x01(\x06R\tprocessId*p\n" +
 	"\vStreamState\x12\x10\n" +
 	"\fDISCONNECTED\x10\x00\x12\x10\n" +
 	"\fUNRESPONSIVE\x10\x01\x12\f\n" +
@@ -364,22 +482,25 @@ func file_internal_controller_enforcement_exchange_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_controller_enforcement_exchange_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_controller_enforcement_exchange_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_internal_controller_enforcement_exchange_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_internal_controller_enforcement_exchange_proto_goTypes = []any{
-	(StreamState)(0), // 0: fabric.enforcement.StreamState
-	(*Report)(nil),   // 1: fabric.enforcement.Report
-	(*Floor)(nil),    // 2: fabric.enforcement.Floor
-	(*Stream)(nil),   // 3: fabric.enforcement.Stream
+	(StreamState)(0),       // 0: fabric.enforcement.StreamState
+	(*Report)(nil),         // 1: fabric.enforcement.Report
+	(*RelayedStreams)(nil), // 2: fabric.enforcement.RelayedStreams
+	(*Floor)(nil),          // 3: fabric.enforcement.Floor
+	(*Stream)(nil),         // 4: fabric.enforcement.Stream
 }
 var file_internal_controller_enforcement_exchange_proto_depIdxs = []int32{
-	3, // 0: fabric.enforcement.Report.streams:type_name -> fabric.enforcement.Stream
-	2, // 1: fabric.enforcement.Report.floor:type_name -> fabric.enforcement.Floor
-	0, // 2: fabric.enforcement.Stream.state:type_name -> fabric.enforcement.StreamState
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	4, // 0: fabric.enforcement.Report.streams:type_name -> fabric.enforcement.Stream
+	3, // 1: fabric.enforcement.Report.floor:type_name -> fabric.enforcement.Floor
+	2, // 2: fabric.enforcement.Report.relayed:type_name -> fabric.enforcement.RelayedStreams
+	4, // 3: fabric.enforcement.RelayedStreams.streams:type_name -> fabric.enforcement.Stream
+	0, // 4: fabric.enforcement.Stream.state:type_name -> fabric.enforcement.StreamState
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_internal_controller_enforcement_exchange_proto_init() }
@@ -393,7 +514,7 @@ func file_internal_controller_enforcement_exchange_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_controller_enforcement_exchange_proto_rawDesc), len(file_internal_controller_enforcement_exchange_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -16,7 +16,7 @@ const (
 	maxSampleCount = 600
 )
 
-// A latencyRecorder records the time from a commit to the acknowledgment of the last reachable switch.
+// A latencyRecorder records the time from a commit to the acknowledgment of the last affected switch.
 type latencyRecorder struct {
 	histogram prometheus.Histogram
 	current   []time.Duration // Since the last sample.
@@ -26,8 +26,8 @@ type latencyRecorder struct {
 func newLatencyRecorder(registerer prometheus.Registerer) *latencyRecorder {
 	return &latencyRecorder{histogram: promauto.With(registerer).NewHistogram(prometheus.HistogramOpts{
 		Name:    "fabric_enforcement_latency_seconds",
-		Help:    "Time from a commit until every affected reachable switch has acknowledged it.",
-		Buckets: []float64{.001, .002, .005, .01, .02, .05, .1, .2, .5, 1, 2, 5},
+		Help:    "Time from a commit until every affected switch has acknowledged it, however late.",
+		Buckets: []float64{.001, .002, .005, .01, .02, .05, .1, .2, .5, 1, 2, 5, 10, 20, 60, 300},
 	})}
 }
 

@@ -1,12 +1,23 @@
 package enforcement
 
 import (
+	"iter"
+	"maps"
+	"slices"
 	"strings"
 	"time"
 )
 
 // LocalReplica stands for this replica wherever the package returns a replica's name.
 const LocalReplica = ""
+
+// A streamSource is a replica whose streams this tracker knows, from its own reports or through the leader.
+type streamSource struct {
+	replicaName string
+	isRelayed   bool
+}
+
+var localSource = streamSource{replicaName: LocalReplica}
 
 // A streamTable holds the switch streams of one replica.
 type streamTable struct {
@@ -29,7 +40,8 @@ func (s *Stream) GetReason() string { return strings.ToLower(s.GetState().String
 func (t *Tracker) SetStream(stream *Stream) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.storeStream(t.streams[LocalReplica], stream)
+	t.storeStream(t.streams[localSource], stream)
+	t.getOrAddHost(stream.HostId).setLocal(stream.State == StreamState_APPLYING)
 	t.unsent.Streams = append(t.unsent.Streams, stream)
 	t.flushAfterDelay()
 }
@@ -39,7 +51,25 @@ func (t *Tracker) SetStream(stream *Stream) {
 func (t *Tracker) GetStream(hostID uint64) (stream *Stream, replicaName string) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return t.findStream(hostID)
+	for name, table := range t.iterateActiveTables() {
+		if candidate := table.byHostID[hostID]; candidate.GetState() > stream.GetState() {
+			stream, replicaName = candidate, name
+		}
+	}
+	return stream, replicaName
+}
+
+// ListStreams returns every stream of a host, by the name of the replica that holds it.
+func (t *Tracker) ListStreams(hostID uint64) map[string]*Stream {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	streams := map[string]*Stream{}
+	for name, table := range t.iterateActiveTables() {
+		if stream := table.byHostID[hostID]; stream != nil {
+			streams[name] = stream
+		}
+	}
+	return streams
 }
 
 // CountStreams returns the number of connected switches of each replica that is reporting.
@@ -47,10 +77,7 @@ func (t *Tracker) CountStreams() map[string]int {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	counts := map[string]int{}
-	for name, table := range t.streams {
-		if table.isSuspended {
-			continue
-		}
+	for name, table := range t.iterateActiveTables() {
 		count := 0
 		for _, stream := range table.byHostID {
 			if stream.IsConnected() {
@@ -62,13 +89,21 @@ func (t *Tracker) CountStreams() map[string]int {
 	return counts
 }
 
-func (t *Tracker) findStream(hostID uint64) (best *Stream, replicaName string) {
-	for name, table := range t.streams {
-		if stream := table.byHostID[hostID]; !table.isSuspended && stream.GetState() > best.GetState() {
-			best, replicaName = stream, name
+// iterateActiveTables yields one table for each replica that is reporting. Its own reports precede relayed ones.
+func (t *Tracker) iterateActiveTables() iter.Seq2[string, *streamTable] {
+	return func(yield func(string, *streamTable) bool) {
+		for source, table := range t.streams {
+			isRedundant := source.isRelayed && t.isActive(streamSource{replicaName: source.replicaName})
+			if !table.isSuspended && !isRedundant && !yield(source.replicaName, table) {
+				return
+			}
 		}
 	}
-	return best, replicaName
+}
+
+func (t *Tracker) isActive(source streamSource) bool {
+	table := t.streams[source]
+	return table != nil && !table.isSuspended
 }
 
 func (t *Tracker) storeStream(table *streamTable, stream *Stream) {
@@ -84,65 +119,55 @@ func (t *Tracker) storeStream(table *streamTable, stream *Stream) {
 	} else {
 		table.byHostID[stream.HostId] = stream
 	}
-	t.updateReachability(stream.HostId)
 }
 
-func (t *Tracker) updateReachability(hostID uint64) {
-	h := t.getHost(hostID)
-	stream, _ := t.findStream(hostID)
-	h.isReachable = stream.GetState() == StreamState_APPLYING
-	h.isLocal = h.isReachable && t.streams[LocalReplica].byHostID[hostID].IsConnected()
-	if !h.isReachable {
-		t.stopAwaiting(h)
+func (t *Tracker) mergeDirectStreams(replicaName string, report *Report) {
+	source := streamSource{replicaName: replicaName}
+	wasActive := t.isActive(source)
+	t.mergeStreams(source, report.Streams, report.Complete)
+	if report.Complete || !wasActive {
+		streams := slices.Collect(maps.Values(t.streams[source].byHostID))
+		t.relayStreams(&RelayedStreams{ReplicaName: replicaName, Streams: streams, Complete: true})
+	} else if len(report.Streams) > 0 {
+		t.relayStreams(&RelayedStreams{ReplicaName: replicaName, Streams: report.Streams})
 	}
 }
 
-// mergeStreams applies the stream states of another replica's report.
-func (t *Tracker) mergeStreams(replicaName string, report *Report) {
-	table := t.streams[replicaName]
-	if table == nil {
+// mergeStreams applies the stream states of another replica. If isComplete, they replace its earlier ones.
+func (t *Tracker) mergeStreams(source streamSource, streams []*Stream, isComplete bool) {
+	table := t.streams[source]
+	if table == nil || isComplete {
 		table = newStreamTable()
-		t.streams[replicaName] = table
+		t.streams[source] = table
 	}
-	var replaced map[uint64]*Stream
-	if report.Complete {
-		replaced, table.byHostID = table.byHostID, map[uint64]*Stream{}
-	}
-	for _, stream := range report.Streams {
+	for _, stream := range streams {
 		t.storeStream(table, stream)
 	}
-	for hostID := range replaced {
-		t.updateReachability(hostID)
-	}
 	table.lastReportTime = time.Now()
-	t.setSuspended(table, false)
+	table.isSuspended = false
 }
 
-// SuspendReplica disregards a replica's streams until its next report.
+// SuspendReplica disregards a replica's own reports of its streams until the next one.
 func (t *Tracker) SuspendReplica(replicaName string) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if table := t.streams[replicaName]; table != nil {
-		t.setSuspended(table, true)
-	}
+	t.suspendSource(streamSource{replicaName: replicaName})
 }
 
-func (t *Tracker) suspendSilentReplicas() {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	for name, table := range t.streams {
-		if name != LocalReplica && time.Since(table.lastReportTime) > reportTimeout {
-			t.setSuspended(table, true)
+func (t *Tracker) suspendSilentSources() {
+	for source, table := range t.streams {
+		if source != localSource && time.Since(table.lastReportTime) > reportTimeout {
+			t.suspendSource(source)
 		}
 	}
 }
 
-func (t *Tracker) setSuspended(table *streamTable, isSuspended bool) {
-	if table.isSuspended == isSuspended {
+func (t *Tracker) suspendSource(source streamSource) {
+	if !t.isActive(source) {
 		return
 	}
-	table.isSuspended = isSuspended
-	for hostID := range table.byHostID {
-		t.updateReachability(hostID)
+	t.streams[source].isSuspended = true
+	if !source.isRelayed {
+		t.relayStreams(&RelayedStreams{ReplicaName: source.replicaName, Suspended: true})
 	}
 }

@@ -3,7 +3,9 @@
 //
 // Invariants:
 //   - A host's applied version is a lower bound of what its switch has durably applied, and never
-//     decreases. 0 means unknown. So "enforced" is correct from any one tracker, however stale.
+//     decreases within one history. 0 means unknown. So "enforced" is correct from any one tracker,
+//     however stale.
+//   - Every applied version is one that this replica has applied, with the same hash.
 //   - Only ConfirmVersions returns applied versions that are fit for an API reply.
 package enforcement
 
@@ -22,25 +24,29 @@ import (
 // concurrent use.
 type Tracker struct {
 	transport   Transport
+	replicaName string
 	flushSignal chan struct{}
 	flushTimer  *time.Timer
 
 	mutex       sync.Mutex
+	history     intent.HashChain
 	hosts       map[uint64]*host
-	streams     map[string]*streamTable // By replica name, or LocalReplica.
-	unsent      Report                  // What the next broadcast carries.
+	streams     map[streamSource]*streamTable
+	deferred    []peerReport // Their anchors are ahead of history.
+	unsent      Report       // What the next broadcast carries.
+	answers     []peerReport // To queries; sent when the mutex is released.
 	isTimerSet  bool
+	isRelaying  bool
 	latency     *latencyRecorder
 	floor       *Floor // Nil until ObserveView.
-	queries     map[uint64]chan reply
+	queries     map[uint64]chan peerReport
 	lastQueryID uint64
 }
 
 type host struct {
 	appliedVersion uint64
 	isRemoved      bool // Decommissioned: it satisfies every requirement.
-	isReachable    bool // Some replica reports StreamState_APPLYING.
-	isLocal        bool // This replica does.
+	isLocal        bool // Its stream to this replica has StreamState_APPLYING.
 	backlog        []backlogEntry
 	waiters        map[*waiter]struct{}
 }
@@ -58,16 +64,19 @@ func NewTracker(transport Transport, registerer prometheus.Registerer) *Tracker 
 		flushSignal: make(chan struct{}, 1),
 		flushTimer:  time.NewTimer(maxReportDelay),
 		hosts:       map[uint64]*host{},
-		streams:     map[string]*streamTable{LocalReplica: newStreamTable()},
+		streams:     map[streamSource]*streamTable{localSource: newStreamTable()},
 		latency:     newLatencyRecorder(registerer),
-		queries:     map[uint64]chan reply{},
+		queries:     map[uint64]chan peerReport{},
 		lastQueryID: rand.Uint64N(1 << 62), // A late reply to an earlier process must match no query.
 	}
 	t.registerBacklogMetrics(registerer)
 	return t
 }
 
-func (t *Tracker) getHost(hostID uint64) *host {
+// SetReplicaName gives the name by which the other replicas know this one. It precedes HandleReport.
+func (t *Tracker) SetReplicaName(name string) { t.replicaName = name }
+
+func (t *Tracker) getOrAddHost(hostID uint64) *host {
 	h := t.hosts[hostID]
 	if h == nil {
 		h = &host{waiters: map[*waiter]struct{}{}}
@@ -80,7 +89,7 @@ func (t *Tracker) getHost(hostID uint64) *host {
 func (t *Tracker) RecordAcknowledgment(hostID, version uint64) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	h := t.getHost(hostID)
+	h := t.getOrAddHost(hostID)
 	if version <= h.appliedVersion {
 		return
 	}
@@ -105,18 +114,53 @@ func (t *Tracker) advanceHost(h *host, version uint64) (isComplete bool) {
 func (t *Tracker) RemoveHost(hostID uint64) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	h := t.getHost(hostID)
+	h := t.getOrAddHost(hostID)
 	h.isRemoved = true
-	t.stopAwaiting(h)
-	h.backlog = nil
+	for _, table := range t.streams {
+		delete(table.byHostID, hostID)
+	}
+	t.clearBacklog(h)
 	t.resumeWaiters(h)
+}
+
+// RetainHosts frees the memory of the hosts for which isRegistered returns false, unless a wait refers to them.
+func (t *Tracker) RetainHosts(isRegistered func(hostID uint64) bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	unused := map[uint64]*host{}
+	for hostID, h := range t.hosts {
+		if !isRegistered(hostID) {
+			unused[hostID] = h
+		}
+	}
+	if len(unused) == 0 {
+		return
+	}
+	for _, h := range t.hosts {
+		for w := range h.waiters {
+			for _, requirement := range w.requirements {
+				delete(unused, requirement.HostID)
+			}
+		}
+	}
+	for hostID, h := range unused {
+		t.clearBacklog(h)
+		delete(t.hosts, hostID)
+	}
 }
 
 // GetAppliedVersion returns the highest version that this tracker knows a host to have applied.
 func (t *Tracker) GetAppliedVersion(hostID uint64) uint64 {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return t.getHost(hostID).appliedVersion
+	return t.getAppliedVersion(hostID)
+}
+
+func (t *Tracker) getAppliedVersion(hostID uint64) uint64 {
+	if h := t.hosts[hostID]; h != nil {
+		return h.appliedVersion
+	}
+	return 0
 }
 
 // ListUnsatisfied returns the requirements that are not known to be satisfied.
@@ -124,7 +168,7 @@ func (t *Tracker) ListUnsatisfied(requirements []intent.Requirement) (unsatisfie
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for _, requirement := range requirements {
-		if !t.getHost(requirement.HostID).satisfies(requirement) {
+		if !t.getOrAddHost(requirement.HostID).satisfies(requirement) {
 			unsatisfied = append(unsatisfied, requirement)
 		}
 	}
@@ -154,13 +198,13 @@ func (t *Tracker) WaitUntilSatisfied(ctx context.Context, requirements []intent.
 	if len(w.requirements) == 0 {
 		return true
 	}
-	delete(t.getHost(w.requirements[0].HostID).waiters, w)
+	delete(t.getOrAddHost(w.requirements[0].HostID).waiters, w)
 	return false
 }
 
 func (t *Tracker) advanceWaiter(w *waiter) (isDone bool) {
 	for ; len(w.requirements) > 0; w.requirements = w.requirements[1:] {
-		if h := t.getHost(w.requirements[0].HostID); !h.satisfies(w.requirements[0]) {
+		if h := t.getOrAddHost(w.requirements[0].HostID); !h.satisfies(w.requirements[0]) {
 			h.waiters[w] = struct{}{}
 			return false
 		}

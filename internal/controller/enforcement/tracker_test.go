@@ -113,33 +113,150 @@ func TestRejectionLastsUntilAStreamWorks(t *testing.T) {
 	})
 }
 
-func TestLatencyExcludesUnreachableHostsWhichStayPending(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		_, a, _ := startTrackers(t)
-		connectHosts(a, 1, 2)
-		a.TrackChange(5, []uint64{1, 2, 3})
-		advanceTime(4 * time.Millisecond)
-		a.RecordAcknowledgment(1, 5)
-		advanceTime(96 * time.Millisecond)
-		a.SetStream(&Stream{HostId: 2, State: StreamState_UNRESPONSIVE})
-		advanceTime(sampleInterval)
+func countLatencies(tracker *Tracker) (count int, maxMilliseconds float64) {
+	advanceTime(sampleInterval)
+	for _, sample := range tracker.ListLatencySamples() {
+		count += sample.ChangeCount
+		maxMilliseconds = max(maxMilliseconds, sample.MaxMilliseconds)
+	}
+	return count, maxMilliseconds
+}
 
-		samples := a.ListLatencySamples()
-		require.Len(t, samples, 1)
-		require.Equal(t, 1, samples[0].ChangeCount)
-		require.InDelta(t, 4, samples[0].P99Milliseconds, 1e-9)
-		require.Equal(t, []PendingChange{{Version: 5, Age: 1100 * time.Millisecond, HostIDs: []uint64{2, 3}}}, a.ListPendingChanges(10))
+func TestLatencyCountsLateAcknowledgments(t *testing.T) {
+	for _, changeCount := range []uint64{2, 3 * maxBacklogLength / 2} {
+		synctest.Test(t, func(t *testing.T) {
+			_, a, _ := startTrackers(t)
+			connectHosts(a, 1, 2)
+			a.TrackChange(1, []uint64{1}) // A replayed change has no latency.
+			a.ObserveView(View{Version: 1})
+			for version := uint64(2); version <= 1+changeCount; version++ {
+				a.TrackChange(version, []uint64{1, 2})
+				a.RecordAcknowledgment(1, version)
+				a.SetStream(&Stream{HostId: 2, State: StreamState_UNRESPONSIVE})
+			}
+			advanceTime(12 * time.Second)
+			require.Equal(t, []PendingChange{{Version: 2, Age: 12 * time.Second, HostIDs: []uint64{2}}}, a.ListPendingChanges(1))
+			a.RecordAcknowledgment(2, 1+changeCount)
+			count, maxMilliseconds := countLatencies(a)
+			require.EqualValues(t, changeCount, count)
+			require.InDelta(t, 12_000, maxMilliseconds, 1e-9)
+		})
+	}
+}
+
+func TestHostStaysPendingAfterItsBacklogOverflows(t *testing.T) {
+	const lastVersion = 20 * maxBacklogLength
+	tracker := newNetwork(t).startTracker("a")
+	for version := range uint64(lastVersion) {
+		tracker.TrackChange(version+1, []uint64{1})
+		require.LessOrEqual(t, len(tracker.hosts[1].backlog), maxBacklogLength)
+	}
+	for appliedVersion := range uint64(lastVersion) {
+		tracker.RecordAcknowledgment(1, appliedVersion)
+		version, _ := tracker.GetOldestPending(1)
+		require.Greater(t, version, appliedVersion)
+		if appliedVersion < maxBacklogLength/2 {
+			require.Equal(t, appliedVersion+1, version)
+		}
+	}
+	tracker.RecordAcknowledgment(1, lastVersion)
+	require.Empty(t, tracker.ListPendingChanges(1))
+}
+
+func TestDecommissionedHostIsNotReportedAndIsFreed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, a, b := startTrackers(t)
+		a.RecordAcknowledgment(1, 5)
+		a.takeUnsentReport()
+		results := make(chan bool)
+		go func() {
+			results <- a.WaitUntilSatisfied(t.Context(), []intent.Requirement{{HostID: 2, Version: 6}, {HostID: 1, Version: 6}})
+		}()
+		a.RemoveHost(1)
+		a.ResendState()
+		synctest.Wait()
+		require.Empty(t, b.hosts)
+
+		isRegistered := func(hostID uint64) bool { return hostID != 1 }
+		a.RetainHosts(isRegistered)
+		a.RecordAcknowledgment(2, 6)
+		require.True(t, <-results)
+		a.RetainHosts(isRegistered)
+		require.NotContains(t, a.hosts, uint64(1))
 	})
 }
 
-func TestBacklogOfDeadHostIsBounded(t *testing.T) {
-	tracker := newNetwork(t).startTracker("a")
-	for version := range uint64(2 * maxBacklogLength) {
-		tracker.TrackChange(version+1, []uint64{1})
+func TestAcknowledgmentCountsOnlyUnderTheSameVersionAndHash(t *testing.T) {
+	const version = maxAnchorAge + 1
+	for _, isReportedFirst := range []bool{false, true} {
+		for hash, expected := range map[uint64]uint64{0xa: version, 0xb: 0} {
+			synctest.Test(t, func(t *testing.T) {
+				_, a, b := startTrackers(t)
+				a.SetHistory(newHistory(t, version, 0xa))
+				a.RecordAcknowledgment(1, version)
+				if isReportedFirst {
+					advanceTime(keepaliveInterval)
+					require.Zero(t, b.GetAppliedVersion(1))
+				}
+				b.SetHistory(newHistory(t, version, hash))
+				advanceTime(keepaliveInterval)
+				require.Equal(t, expected, b.GetAppliedVersion(1))
+
+				ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+				defer cancel()
+				view := View{Voters: []string{"a", LocalReplica}, MembershipIndex: 1, Version: version}
+				a.ObserveView(view)
+				require.Equal(t, expected, b.ConfirmVersions(ctx, view, []uint64{1})[1])
+
+				a.SetHistory(newHistory(t, version+1, hash, 0xc)) // A snapshot of b's history.
+				require.Equal(t, expected, a.GetAppliedVersion(1))
+			})
+		}
 	}
-	require.Len(t, tracker.hosts[1].backlog, maxBacklogLength)
-	version, _ := tracker.GetOldestPending(1)
-	require.EqualValues(t, 1, version)
+}
+
+func TestLaggingReplicaDefersBoundedReportsAndCatchesUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const version, hostCount = maxAnchorAge + 1, 2 * maxDeferredReportCount
+		_, a, b := startTrackers(t)
+		a.SetHistory(newHistory(t, version, 0xa))
+		for hostID := range uint64(hostCount) {
+			a.RecordAcknowledgment(hostID, version)
+			a.transport.Broadcast(a.takeUnsentReport())
+		}
+		require.Len(t, b.deferred, maxDeferredReportCount)
+		b.SetHistory(newHistory(t, version, 0xa))
+		advanceTime(resendInterval)
+		for hostID := range uint64(hostCount) {
+			require.EqualValues(t, version, b.GetAppliedVersion(hostID))
+		}
+	})
+}
+
+func TestLeaderRelaysReportsBetweenFollowers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := newNetwork(t, "leader", "a", "b")
+		n.cutLink = [2]string{"a", "b"}
+		leader, a, b := n.trackers["leader"], n.trackers["a"], n.trackers["b"]
+		for _, tracker := range n.trackers {
+			go tracker.Run(t.Context())
+		}
+		connectHosts(a, 1)
+		leader.SetRelaying(true)
+		connectHosts(a, 2)
+		advanceTime(2*reportTimeout + maxReportDelay)
+		require.Equal(t, map[string]int{"a": 2, "leader": 0, LocalReplica: 0}, b.CountStreams())
+		require.Equal(t, map[string]int{"b": 0, "leader": 0, LocalReplica: 2}, a.CountStreams())
+
+		a.TrackChange(5, []uint64{1})
+		a.RecordAcknowledgment(1, 5)
+		advanceTime(maxReportDelay)
+		require.EqualValues(t, 5, b.GetAppliedVersion(1))
+
+		leader.SuspendReplica("a")
+		advanceTime(maxReportDelay)
+		require.Equal(t, "disconnected", getReason(b, 1))
+	})
 }
 
 func FuzzHandleReport(f *testing.F) {

@@ -44,6 +44,9 @@ func (c HashChain) GetHash(version uint64) VersionHash {
 	return c.hashes[len(c.hashes)-1-int(c.version-version)]
 }
 
+// IsExpired reports whether version is too old for its hash to be retained.
+func (c HashChain) IsExpired(version uint64) bool { return version+retainedHashCount <= c.version }
+
 // GetLastHash returns the hash of Version.
 func (c HashChain) GetLastHash() VersionHash { return c.GetHash(c.version) }
 

@@ -70,7 +70,9 @@ func (m stateMachine) checkRegistrations(hostIDs []uint64) {
 }
 
 func (m stateMachine) announceVersion(position consensus.Position) {
-	m.witness = m.witnesses.encodeWitness(position)
+	history := m.state.HashChain()
+	m.tracker.SetHistory(history)
+	m.witness = m.witnesses.encodeClaim(witnessClaim{position, history.Version(), history.GetLastHash()})
 	close(m.versionChanged)
 	m.versionChanged = make(chan struct{})
 }
@@ -116,8 +118,9 @@ func (m stateMachine) Restore(position consensus.Position, snapshot io.Reader) e
 		}
 	}
 	m.state, m.compiler = state, compiled
-	m.announceVersion(position)
+	// The streams close first, because their acknowledgments could belong to another history.
 	m.reconciler.ResyncAll(errSnapshotInstalled)
+	m.announceVersion(position)
 	m.tracker.TrackChange(state.Version(), listSegmentHolders(state))
 	return nil
 }

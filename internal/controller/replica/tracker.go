@@ -34,6 +34,7 @@ func (t reportTransport) Broadcast(payload []byte) {
 
 func newTracker(peers *transport.Transport, config Config) *enforcement.Tracker {
 	tracker := enforcement.NewTracker(reportTransport{peers}, config.Registerer)
+	tracker.SetReplicaName(peers.Name())
 	peers.OnConnect(func(string) { tracker.ResendState() })
 	peers.OnDisconnect(tracker.SuspendReplica)
 	peers.HandleMessage(transport.KindEnforcement, func(replicaName string, payload []byte) {
@@ -53,7 +54,11 @@ func (r *Replica) runMaintenance(ctx context.Context) {
 			return
 		case <-pruneTicks:
 			r.pruneSpans(ctx)
+			r.ReadLocal(func(state *intent.State) {
+				r.tracker.RetainHosts(func(hostID uint64) bool { return state.GetHostByID(hostID) != nil })
+			})
 		case <-membershipTicks:
+			r.tracker.SetRelaying(r.isLeader())
 			if observed != nil && r.node.GetMembership().Index == observed.MembershipIndex {
 				continue
 			}
@@ -64,6 +69,8 @@ func (r *Replica) runMaintenance(ctx context.Context) {
 		}
 	}
 }
+
+func (r *Replica) isLeader() bool { return r.node.GetStatus().Leader == r.transport.Name() }
 
 func (r *Replica) readView(ctx context.Context) (view enforcement.View, err error) {
 	membership := r.node.GetMembership()
@@ -109,7 +116,7 @@ func (r *Replica) confirmVersions(ctx context.Context, hostIDs []uint64) applied
 
 // pruneSpans makes the leader commit which hosts have acknowledged the removal of their segments.
 func (r *Replica) pruneSpans(ctx context.Context) {
-	if r.node.GetStatus().Leader != r.transport.Name() {
+	if !r.isLeader() {
 		return
 	}
 	prune := intent.Prune{LaggingHosts: map[uint64]uint64{}}

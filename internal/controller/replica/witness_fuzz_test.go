@@ -13,18 +13,23 @@ import (
 
 func FuzzDecodeWitness(f *testing.F) {
 	codec := &witnessCodec{mac: hmac.New(sha256.New, []byte("secret"))}
-	expected := consensus.Position{Epoch: 1, Term: 2, Index: 3}
-	issued := codec.encodeWitness(expected)
-	f.Add(issued)
-	f.Add(issued[1:])
-	for index := range issued {
-		altered := bytes.Clone(issued)
-		altered[index] ^= 1
-		f.Add(altered)
+	position := consensus.Position{Epoch: 1, Term: 2, Index: 3}
+	claims := map[string]witnessClaim{}
+	for _, claim := range []witnessClaim{{position: position}, {position, 4, 5}} {
+		issued := codec.encodeClaim(claim)
+		claims[string(issued)] = claim
+		f.Add(issued)
+		for index := range issued {
+			altered := bytes.Clone(issued)
+			altered[index] ^= 1
+			f.Add(altered)
+			f.Add(issued[:index])
+		}
 	}
 	f.Fuzz(func(t *testing.T, witness []byte) {
-		actual, isAuthentic := codec.decodeWitness(witness)
-		require.Equal(t, bytes.Equal(issued, witness), isAuthentic)
+		expected, isIssued := claims[string(witness)]
+		actual, isAuthentic := codec.decodeClaim(witness)
+		require.Equal(t, isIssued, isAuthentic)
 		if isAuthentic {
 			require.Equal(t, expected, actual)
 		}
