@@ -130,7 +130,9 @@ func (m *model) generateKey() Key {
 	source, destination := m.ports[m.random.IntN(2)][m.random.IntN(2)], m.ports[m.random.IntN(2)][m.random.IntN(2)]
 	key := newKey(source, destination, pickValue[uint16](m, 1, 2), pickValue[uint16](m, 1, 2))
 	if source.Bindings[0].HostID == 2 {
-		key.Origin = Origin{source.ID, destination.ID, bindings[1].TunnelAddress.Addr().As4(), true}
+		key.Origin = Origin{
+			SourcePortID: source.ID, DestinationPortID: destination.ID, TunnelSource: bindings[1].TunnelAddress.Addr().As4(), IsTunnel: true,
+		}
 	}
 	return key
 }
