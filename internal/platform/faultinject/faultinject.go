@@ -1,32 +1,26 @@
 // Package faultinject holds the hooks for faults that cannot be caused from outside a process. They
 // are empty unless the program is built with the tag "faultinject", which shipped programs are not.
-//
-// To simulate a power loss, the hooks keep an image of each file as of its last sync. After killing
-// the process, the lab writes the images back over the files.
 package faultinject
 
 import (
-	"fmt"
+	"context"
+	"os"
 	"path/filepath"
-
-	"golang.org/x/sys/unix"
+	"time"
 )
 
 // DirectoryVariable names the environment variable that holds a node's control directory.
 const DirectoryVariable = "FABRIC_FAULT_DIRECTORY"
 
-// Names within a control directory.
-const (
-	StopReadingFile = "stop-reading" // While it exists, WaitBeforeRead blocks.
-	StallSyncFile   = "stall-sync"   // While it exists, syncs block and their data stays out of the images.
-	ImageDirectory  = "disk-images"
-)
+// StopReadingFile names the file in a control directory that makes WaitBeforeRead block.
+const StopReadingFile = "stop-reading"
 
-// GetImagePath returns the path of the image of the file at path. It does not change if the file is renamed.
-func GetImagePath(controlDirectory, path string) (string, error) {
-	var attributes unix.Statx_t
-	if err := unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_INO|unix.STATX_BTIME, &attributes); err != nil {
-		return "", fmt.Errorf("statx %s: %w", path, err)
+// WaitForRemoval blocks while controlDirectory has a file with the given name.
+func WaitForRemoval(ctx context.Context, controlDirectory, name string) {
+	for controlDirectory != "" && ctx.Err() == nil {
+		if _, err := os.Stat(filepath.Join(controlDirectory, name)); err != nil {
+			return
+		}
+		time.Sleep(10 * time.Millisecond)
 	}
-	return filepath.Join(controlDirectory, ImageDirectory, fmt.Sprintf("%d-%d.%d", attributes.Ino, attributes.Btime.Sec, attributes.Btime.Nsec)), nil
 }

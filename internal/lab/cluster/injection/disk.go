@@ -7,10 +7,10 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"norvale.example/fabric/internal/lab/workload"
-	"norvale.example/fabric/internal/platform/faultinject"
 )
 
 const (
@@ -24,12 +24,17 @@ func isPowerLoss(disk string) bool {
 	return disk == workload.DiskUnsyncedLost || disk == workload.DiskTorn
 }
 
+// HasPowerLoss reports whether events need ObserveSyncs.
+func HasPowerLoss(events []workload.Event) bool {
+	return slices.ContainsFunc(events, func(event workload.Event) bool { return isPowerLoss(event.Disk) })
+}
+
 // KillNode calls kill for a node that will restart with the given value of workload.Event.Disk.
 func KillNode(nodeDirectory, disk string, kill func() error) error {
 	if !isPowerLoss(disk) {
 		return kill()
 	}
-	path := filepath.Join(nodeDirectory, faultinject.StallSyncFile)
+	path := filepath.Join(nodeDirectory, stallSyncFile)
 	err := os.WriteFile(path, nil, 0o644)
 	time.Sleep(stallDuration)
 	return errors.Join(err, kill(), os.Remove(path))
@@ -48,15 +53,23 @@ func CopyDisk(nodeDirectory, diskDirectory string) error {
 
 // DamageDisk applies a value of workload.Event.Disk to the disk of a stopped node.
 func DamageDisk(nodeDirectory, diskDirectory, disk string, seed uint64) error {
-	random := rand.New(rand.NewPCG(seed, 0))
+	if disk == workload.DiskKept {
+		return nil
+	}
+	if err := applyDamage(nodeDirectory, diskDirectory, disk, rand.New(rand.NewPCG(seed, 0))); err != nil {
+		return err
+	}
+	return MarkDurable(nodeDirectory, diskDirectory)
+}
+
+func applyDamage(nodeDirectory, diskDirectory, disk string, random *rand.Rand) error {
 	switch disk {
 	case workload.DiskErased:
 		return os.RemoveAll(diskDirectory)
 	case workload.DiskRestored:
 		return replaceDirectory(diskDirectory, filepath.Join(nodeDirectory, diskCopyDirectory))
 	case workload.DiskBitFlipped:
-		// Without the images, a later power loss cannot undo the damage.
-		return errors.Join(flipBit(diskDirectory, random), os.RemoveAll(filepath.Join(nodeDirectory, faultinject.ImageDirectory)))
+		return flipBit(diskDirectory, random)
 	case workload.DiskUnsyncedLost, workload.DiskTorn:
 		return visitFiles(diskDirectory, func(path string, contents []byte) error {
 			return revertUnsyncedSectors(nodeDirectory, path, contents, func() bool { return disk == workload.DiskTorn && random.IntN(2) == 0 })
@@ -87,26 +100,6 @@ func visitFiles(directory string, visit func(path string, contents []byte) error
 		return nil // The node was killed before it created its directory.
 	}
 	return err
-}
-
-// revertUnsyncedSectors overwrites the file at path with its image, except for the sectors that survive.
-func revertUnsyncedSectors(nodeDirectory, path string, contents []byte, survives func() bool) error {
-	imagePath, err := faultinject.GetImagePath(nodeDirectory, path)
-	if err != nil {
-		return err
-	}
-	image, err := os.ReadFile(imagePath)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil // A library synced the file, and it has not been written since.
-	} else if err != nil {
-		return err
-	}
-	for offset := 0; offset < min(len(image), len(contents)); offset += sectorSize {
-		if survives() {
-			copy(image[offset:min(offset+sectorSize, len(image))], contents[offset:])
-		}
-	}
-	return os.WriteFile(path, image, 0o600)
 }
 
 // flipBit inverts one bit in the written part of a random file.

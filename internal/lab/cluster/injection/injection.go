@@ -22,6 +22,9 @@ import (
 const (
 	clockOffsetFile   = "clock-offset"
 	diskCopyDirectory = "disk-copy"
+	imageDirectory    = "synced-images"
+	// While stallSyncFile exists, syncs block and their data stays out of the images.
+	stallSyncFile = "stall-sync"
 )
 
 // GetEnvironment returns the variables that name a node's control files.
@@ -33,7 +36,7 @@ func GetEnvironment(nodeDirectory string) []string {
 func CheckPrograms(programDirectory string, events []workload.Event) error {
 	hookedTypes := []string{workload.EventHostClockJump, workload.EventReplicaClockJump, workload.EventHostStopReading}
 	index := slices.IndexFunc(events, func(event workload.Event) bool {
-		return slices.Contains(hookedTypes, event.Type) || isPowerLoss(event.Disk)
+		return slices.Contains(hookedTypes, event.Type)
 	})
 	if index < 0 {
 		return nil
