@@ -97,6 +97,7 @@ type indexedRule struct {
 	remoteNetworkID uint64
 	priority        uint16
 	action          Action
+	hasPortRange    bool
 }
 
 // indexRule returns false for a rule that matches no IPv4 packet.
@@ -106,6 +107,7 @@ func indexRule(networkID uint64, entry Entry) (Direction, ruleFilter, indexedRul
 		return 0, ruleFilter{}, indexedRule{}, false
 	}
 	indexed := indexedRule{entry: entry, id: rule.ID, remoteNetworkID: rule.RemoteNetworkID, priority: rule.Priority, action: rule.Action}
+	indexed.hasPortRange = rule.PortMax != 0
 	if rule.TargetGroup != "" {
 		indexed.target = newSelector(networkID, rule.TargetGroup)
 	}
@@ -150,9 +152,11 @@ type RuleMatch struct {
 	RuleID   uint64
 	Name     string
 	Priority uint16
+	// HasPortRange is set if the rule restricts the destination port.
+	HasPortRange bool
 }
 
 func (r *indexedRule) getMatch() RuleMatch {
 	_, fields := r.entry.open()
-	return RuleMatch{Action: r.action, RuleID: r.id, Name: fields.readString(), Priority: r.priority}
+	return RuleMatch{Action: r.action, RuleID: r.id, Name: fields.readString(), Priority: r.priority, HasPortRange: r.hasPortRange}
 }

@@ -81,7 +81,7 @@ func (s linearScan) scanRules(direction Direction, target, remote LocalPort, pro
 		case rule.Protocol != 0 && rule.Protocol != protocol:
 		case rule.PortMax != 0 && (protocol == 1 || port < rule.PortMin || port > rule.PortMax):
 		default:
-			return RuleMatch{Action: rule.Action, RuleID: rule.ID, Name: rule.Name, Priority: rule.Priority}
+			return RuleMatch{Action: rule.Action, RuleID: rule.ID, Name: rule.Name, Priority: rule.Priority, HasPortRange: rule.PortMax != 0}
 		}
 	}
 	return RuleMatch{Action: map[Direction]Action{Ingress: Deny, Egress: Allow}[direction]}

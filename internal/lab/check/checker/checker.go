@@ -50,6 +50,7 @@ const (
 	CheckPropagation       = "isolation_and_revocation/propagation"
 	CheckAllowedTraffic    = "fail_static/allowed_traffic"
 	CheckCatchUp           = "fail_static/catch_up"
+	CheckStoredTables      = "fail_static/stored_tables"
 	CheckFinalTables       = "fail_static/final_tables"
 	CheckCompleteness      = "run/completeness"
 	CheckProbeVerdicts     = "run/probe_verdicts"
@@ -61,7 +62,7 @@ var checkNames = []string{
 	CheckConflicts,
 	CheckAppliedVersions, CheckPacketVersions, CheckPacketVerdicts,
 	CheckIsolation, CheckEnforcementStatus, CheckEnforcedVersions, CheckPropagation,
-	CheckAllowedTraffic, CheckCatchUp, CheckFinalTables,
+	CheckAllowedTraffic, CheckCatchUp, CheckStoredTables, CheckFinalTables,
 	CheckCompleteness, CheckProbeVerdicts, CheckCriteria,
 }
 
@@ -90,6 +91,7 @@ func Check(h *history.History) *report.Report {
 		Duration:        h.Workload.Traffic.Duration,
 		TimeBoundFactor: max(h.Manifest.TimeBoundFactor, 1),
 		Settings:        h.Manifest.Settings,
+		CPUStealShare:   h.Manifest.CPUStealShare,
 	}}
 	for _, name := range checkNames {
 		c.results[name] = &result{check: report.Check{Name: name, Status: report.StatusPassed}}
@@ -101,6 +103,7 @@ func Check(h *history.History) *report.Report {
 	c.checkCommits()
 	c.checkAppliedVersions()
 	c.checkCatchUp()
+	c.checkStoredTables()
 	changes := c.measureChanges()
 	var group sync.WaitGroup
 	for _, check := range []func(){

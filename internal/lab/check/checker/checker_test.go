@@ -192,7 +192,7 @@ func TestOneVersionPerPacket(t *testing.T) {
 			f.addDeliveredPacket(20, redServer, redClient, 1)
 		}},
 		{name: "a reply follows a request that overflowed the lab's socket", build: func(f *fixture) {
-			f.SocketOverflows = []history.SocketOverflow{{Interval: newInterval(0, 15), Host: serverHost}}
+			f.addOverflow(serverHost, 1, 100)
 			f.addPacket(10, redClient)
 			f.addDeliveredPacket(20, redServer, redClient, 1)
 		}},
@@ -348,8 +348,14 @@ func TestFailStatic(t *testing.T) {
 			f.addPacket(130, redClient)
 		}},
 		{name: "another host's socket overflows", violated: lost, build: func(f *fixture) {
-			f.SocketOverflows = []history.SocketOverflow{{Interval: newInterval(0, 1000), Host: idleHost}}
+			f.addOverflow(idleHost, 1, 100)
 			f.addPacket(10, redClient)
+		}},
+		{name: "an overflow explains the segments of one datagram", build: func(f *fixture) { addOverflowLosses(f, 1, packetsPerDrop) }},
+		{name: "more packets are lost than counted", violated: lost, build: func(f *fixture) { addOverflowLosses(f, 1, packetsPerDrop+1) }},
+		{name: "overflows lose 2% of the packets", violated: lost, build: func(f *fixture) { addOverflowLosses(f, 200, 200) }},
+		{name: "a switch does not store a version", violated: []string{CheckStoredTables}, build: func(f *fixture) {
+			f.Applied[0].IsVolatile = true
 		}},
 		{name: "a switch catches up in time", build: func(f *fixture) { addRejoin(f, 5900) }},
 		{name: "a switch catches up late", violated: []string{CheckCatchUp}, build: func(f *fixture) { addRejoin(f, 6100) }},
@@ -414,10 +420,10 @@ func TestRunChecks(t *testing.T) {
 		{name: "no write reaches a minority", violated: criteria, build: func(f *fixture) { f.Workload.Criteria.MinMinorityAttemptCount = 1 }},
 		{name: "first packets overflow a socket", violated: criteria, build: func(f *fixture) {
 			f.Workload.Criteria.MinFirstPacketDeliveryShare = 0.999
-			f.SocketOverflows = []history.SocketOverflow{{Interval: newInterval(0, 1000), Host: serverHost}}
 			f.addDeliveredPacket(10, redClient, redServer, 1)
 			f.addPacket(20, blueClient)
 			f.Flows[0].Kind, f.Flows[1].Kind = history.FlowPhase, history.FlowPhase
+			f.addOverflow(serverHost, 1, 100)
 		}},
 	})
 }

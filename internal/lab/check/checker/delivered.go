@@ -1,8 +1,6 @@
 package checker
 
 import (
-	"slices"
-
 	"norvale.example/fabric/internal/lab/check/history"
 )
 
@@ -82,9 +80,6 @@ func (p *packetChecker) mayBeTracked(reply path, transit history.Interval) bool 
 		Protocol: reply.flow.Protocol, SourcePort: reply.flow.DestinationPort, DestinationPort: reply.flow.SourcePort,
 	}
 	injected, exists := p.getFirstInjections()[request]
-	return exists && injected <= transit.End && p.hasOverflow(int(reply.flow.Host), history.Interval{Start: injected, End: transit.End})
-}
-
-func (p *packetChecker) hasOverflow(host int, interval history.Interval) bool {
-	return slices.ContainsFunc(p.overflows[host], interval.Overlaps) || slices.ContainsFunc(p.overflows[history.AllHosts], interval.Overlaps)
+	return exists && injected <= transit.End &&
+		len(p.listOverflows(history.Interval{Start: injected, End: transit.End}, int(reply.flow.Host))) > 0
 }

@@ -176,3 +176,18 @@ func (f *fixture) setTables(version uint64) {
 		}
 	}
 }
+
+// addOverflow records drops on a socket of host, and deliveredCount packets that arrive.
+func (f *fixture) addOverflow(host int, dropCount uint64, deliveredCount int) {
+	f.SocketOverflows = []history.SocketOverflow{{Interval: newInterval(0, 1000), Host: host, DropCount: dropCount}}
+	for range deliveredCount {
+		f.addDeliveredPacket(5, blueClient, blueServer, 1)
+	}
+}
+
+func addOverflowLosses(f *fixture, dropCount uint64, lostCount int) {
+	f.addOverflow(serverHost, dropCount, 10_000)
+	for range lostCount {
+		f.addPacket(10, redClient)
+	}
+}

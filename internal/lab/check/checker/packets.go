@@ -42,20 +42,21 @@ type packetChecker struct {
 	// getFirstInjections returns the time of the first packet with each header. It is rarely needed.
 	getFirstInjections func() map[history.Header]time.Duration
 	// enforced gives, for each network, the highest version that the API had called enforced at a time.
-	enforced  map[*model.Network]progress
-	overflows map[int][]history.Interval // By host, or history.AllHosts.
+	enforced      map[*model.Network]progress
+	overflows     map[int][]*overflow // By host, or history.AllHosts.
+	overflowMutex sync.Mutex
 	// maxTransit is the longest time from the injection of an undelivered packet to its drop.
 	maxTransit time.Duration
 }
 
 // checkPackets judges every delivered and every undelivered packet.
 func (c *checker) checkPackets(changes changeTimes) {
-	p := &packetChecker{checker: c, outcomes: make([]packetOutcome, len(c.Injections)), overflows: map[int][]history.Interval{}}
+	p := &packetChecker{checker: c, outcomes: make([]packetOutcome, len(c.Injections)), overflows: map[int][]*overflow{}}
 	for index := range c.Flows {
 		p.sources = append(p.sources, c.log.GetPort(c.Flows[index].SourcePortID))
 	}
-	for _, overflow := range c.SocketOverflows {
-		p.overflows[overflow.Host] = append(p.overflows[overflow.Host], overflow.Interval)
+	for _, record := range c.SocketOverflows {
+		p.overflows[record.Host] = append(p.overflows[record.Host], &overflow{SocketOverflow: record, lossCountsBySender: map[int]int{}})
 	}
 	p.getFirstInjections = sync.OnceValue(p.indexFirstInjections)
 	p.indexDeliveries()
@@ -73,6 +74,7 @@ func (c *checker) checkPackets(changes changeTimes) {
 	}
 	c.results[CheckAllowedTraffic].addChecked(len(c.Injections))
 	p.countPackets()
+	p.checkOverflowShare()
 	p.measureConfirmations(changes)
 }
 

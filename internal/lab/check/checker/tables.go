@@ -7,6 +7,20 @@ import (
 	"norvale.example/fabric/internal/lab/check/model"
 )
 
+// checkStoredTables checks that a switch with a working disk stores each version before it forwards by it.
+func (c *checker) checkStoredTables() {
+	result := c.results[CheckStoredTables]
+	result.addChecked(len(c.Applied))
+	for _, applied := range c.Applied {
+		// A store is retried only periodically after the disk has recovered.
+		recent := history.Interval{Start: applied.At - c.scaleBound(catchUpBound), End: applied.At}
+		isExcused := func(o outage) bool { return o.Condition == history.ConditionDiskFull && o.possible.Overlaps(recent) }
+		if applied.IsVolatile && !slices.ContainsFunc(c.hosts[applied.Host].outages, isExcused) {
+			result.addViolation("%s applied version %d at %v without storing it", c.getHostName(int(applied.Host)), applied.Version, applied.At)
+		}
+	}
+}
+
 // checkFinalTables checks that the table of each reachable switch equals a compilation of the final
 // state from scratch.
 func (c *checker) checkFinalTables() {

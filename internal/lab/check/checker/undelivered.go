@@ -61,7 +61,7 @@ func (p *packetChecker) classifyLoss(injection history.Injection) packetOutcome 
 		return outcomeDenied
 	case slices.ContainsFunc(hosts, func(host int) bool { return p.hasForwardingOutage(host, transit) }):
 		return outcomeLostToFault
-	case slices.ContainsFunc(hosts, func(host int) bool { return p.hasOverflow(host, transit) }):
+	case p.attributeToOverflow(transit, sender, found.destinationHost):
 		return outcomeLostToOverflow
 	}
 	p.results[CheckAllowedTraffic].addViolation("%v was not delivered to port %d on %s, although version %d and all others that the two switches may have had allow it",
@@ -81,7 +81,7 @@ func (p *packetChecker) isCertainlyTracked(flowIndex uint32, reply path, transit
 		return false
 	}
 	opening := p.Injections[first.Packet]
-	if first.Host != reply.flow.Host || int(p.Flows[opening.Flow].Host) != reply.destinationHost {
+	if opening.IsContinuation || first.Host != reply.flow.Host || int(p.Flows[opening.Flow].Host) != reply.destinationHost {
 		return false
 	}
 	lifetime := history.Interval{Start: opening.At - p.ClockError, End: transit.End}

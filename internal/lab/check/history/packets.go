@@ -36,6 +36,7 @@ const (
 	FlowPhase                 // Index in Traffic.Phases.
 	FlowProbe                 // Index in Traffic.ProbeFlows.
 	FlowConfirmation          // Index of the event that changes the flow's verdict.
+	FlowBoundary              // Has a wrong source address, or a port at the edge of a rule's range.
 )
 
 // A Flow is a sequence of equal frames injected on one host. If its source port moves, the packets
@@ -57,6 +58,8 @@ const sequenceBits = 40
 type Injection struct {
 	At   time.Duration
 	Flow uint32
+	// IsContinuation marks a TCP segment other than a SYN, which cannot open a connection.
+	IsContinuation bool
 }
 
 // A Delivery is a packet received from a switch. At is read after it was received.
@@ -88,6 +91,8 @@ type Applied struct {
 	Version uint64
 	Host    uint32
 	Kind    AppliedKind
+	// IsVolatile means that the switch has not stored the version.
+	IsVolatile bool
 }
 
 // The packet file is a sequence of rows of unsigned varints. A row starts with one of these tags.
@@ -97,6 +102,8 @@ const (
 	tagInjection
 	tagDelivery
 	tagApplied
+	tagContinuationInjection
+	tagVolatileApplied
 )
 
 var errTruncated = errors.New("truncated or malformed varint")
@@ -123,7 +130,11 @@ func (e *packetEncoder) appendFlow(f *Flow) {
 }
 
 func (e *packetEncoder) appendInjection(i Injection) {
-	e.appendRow(tagInjection, uint64(i.Flow))
+	tag := uint64(tagInjection)
+	if i.IsContinuation {
+		tag = tagContinuationInjection
+	}
+	e.appendRow(tag, uint64(i.Flow))
 	e.appendTime(i.At)
 }
 
@@ -133,7 +144,11 @@ func (e *packetEncoder) appendDelivery(d *Delivery) {
 }
 
 func (e *packetEncoder) appendApplied(a Applied) {
-	e.appendRow(tagApplied, a.Version, uint64(a.Host), uint64(a.Kind))
+	tag := uint64(tagApplied)
+	if a.IsVolatile {
+		tag = tagVolatileApplied
+	}
+	e.appendRow(tag, a.Version, uint64(a.Host), uint64(a.Kind))
 	e.appendTime(a.At)
 }
 
@@ -209,16 +224,21 @@ func (h *History) addPackets(data []byte, origin time.Duration) error {
 		switch tag := d.readValue(); tag {
 		case tagFlow:
 			h.Flows = append(h.Flows, d.readFlow())
-		case tagInjection:
+		case tagInjection, tagContinuationInjection:
 			flow := d.readValue()
 			if flow >= uint64(len(h.Flows)-firstFlow) {
 				return fmt.Errorf("injection refers to undefined flow=%d", flow)
 			}
-			h.Injections = append(h.Injections, Injection{Flow: uint32(firstFlow) + uint32(flow), At: d.readTime()})
+			h.Injections = append(h.Injections, Injection{
+				Flow: uint32(firstFlow) + uint32(flow), At: d.readTime(), IsContinuation: tag == tagContinuationInjection,
+			})
 		case tagDelivery:
 			h.Deliveries = append(h.Deliveries, d.readDelivery())
-		case tagApplied:
-			h.Applied = append(h.Applied, Applied{Version: d.readValue(), Host: uint32(d.readValue()), Kind: AppliedKind(d.readValue()), At: d.readTime()})
+		case tagApplied, tagVolatileApplied:
+			h.Applied = append(h.Applied, Applied{
+				Version: d.readValue(), Host: uint32(d.readValue()), Kind: AppliedKind(d.readValue()), At: d.readTime(),
+				IsVolatile: tag == tagVolatileApplied,
+			})
 		default:
 			return fmt.Errorf("unknown row tag=%d", tag)
 		}

@@ -33,6 +33,8 @@ type Manifest struct {
 	TimeBoundFactor float64 `json:"time_bound_factor"`
 	// LostReportCount is the number of applied reports that the lab's socket dropped.
 	LostReportCount uint64 `json:"lost_report_count"`
+	// CPUStealShare is the share of CPU time that the hypervisor withheld during the measured period.
+	CPUStealShare float64 `json:"cpu_steal_share"`
 	// Settings are the conditions of the run that affect its figures. They are copied to the report.
 	Settings map[string]string `json:"settings,omitempty"`
 }

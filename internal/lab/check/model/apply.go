@@ -245,6 +245,14 @@ func (tx *transaction) putRule(t *tenant, operation *client.Operation) error {
 	if network == nil {
 		return fmt.Errorf("network %q does not exist", rule.Network)
 	}
+	if rule.RemoteNetwork != 0 {
+		return fmt.Errorf("rule %q: remote_network=%d: a workload names a network with remote_network_name", rule.Name, rule.RemoteNetwork)
+	}
+	if name := operation.RemoteNetworkName; name != "" {
+		if rule.remoteNetwork, err = tx.resolveNetwork(operation.Tenant, name); err != nil {
+			return err
+		}
+	}
 	tx.deleteRule(t, operation.Tenant, rule.Name)
 	rules := network.ListRules(Latest)
 	index, _ := slices.BinarySearchFunc(rules, rule, func(a, b *Rule) int { return b.Priority - a.Priority })
@@ -268,12 +276,23 @@ func (tx *transaction) deleteRule(t *tenant, tenantName, name string) bool {
 	return true
 }
 
-func (tx *transaction) updatePeering(operation *client.Operation) error {
+// resolveNetwork takes "tenant/network", or the name of a network of defaultTenant.
+func (tx *transaction) resolveNetwork(defaultTenant, reference string) (*Network, error) {
+	tenantName, name, hasTenant := strings.Cut(reference, "/")
+	if !hasTenant {
+		tenantName, name = defaultTenant, reference
+	}
+	if network := tx.FindNetwork(Latest, tenantName, name); network != nil {
+		return network, nil
+	}
+	return nil, fmt.Errorf("network %q does not exist", reference)
+}
+
+func (tx *transaction) updatePeering(operation *client.Operation) (err error) {
 	var networks [2]*Network
 	for index, reference := range []string{operation.A, operation.B} {
-		tenantName, name, _ := strings.Cut(reference, "/")
-		if networks[index] = tx.FindNetwork(Latest, tenantName, name); networks[index] == nil {
-			return fmt.Errorf("network %q does not exist", reference)
+		if networks[index], err = tx.resolveNetwork("", reference); err != nil {
+			return err
 		}
 	}
 	isPeered := slices.Contains(networks[0].ListPeers(Latest), networks[1])

@@ -1,6 +1,7 @@
 package model
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"net/netip"
@@ -22,6 +23,8 @@ var ProtocolNumbers = map[string]uint8{
 type Rule struct {
 	client.Rule
 	Match Match
+	// remoteNetwork is the network that the operation's remote_network_name meant when it was applied, or nil.
+	remoteNetwork *Network
 }
 
 // A Match is the canonical form of a rule without its names. Equal rules have equal Match values.
@@ -36,9 +39,6 @@ type Match struct {
 
 // ParseRule returns the canonical form of rule.
 func ParseRule(rule client.Rule) (*Rule, error) {
-	if rule.RemoteNetwork != 0 {
-		return nil, fmt.Errorf("rule %q: remote_network=%d: a workload cannot refer to a network by id", rule.Name, rule.RemoteNetwork)
-	}
 	match := Match{
 		IsIngress:   strings.EqualFold(rule.Direction, client.DirectionIngress),
 		IsAllow:     strings.EqualFold(rule.Action, client.ActionAllow),
@@ -87,18 +87,16 @@ type connection struct {
 // evaluateRules reports whether the rules of target's network in one direction allow c.
 func (c connection) evaluateRules(isIngress bool, target, remote *Port) bool {
 	targetGroups := target.GetState(c.version).Groups
-	var remoteGroups []string
-	if remote.Network == target.Network { // A peer cannot join a group by using its name.
-		remoteGroups = remote.GetState(c.version).Groups
-	}
+	remoteGroups := remote.GetState(c.version).Groups
 	for _, rule := range target.Network.ListRules(c.version) {
 		m := &rule.Match
+		isInGroupNetwork := remote.Network == cmp.Or(rule.remoteNetwork, target.Network) // A peer cannot join a group by using its name.
 		if m.IsIngress == isIngress &&
 			(m.Protocol == 0 || m.Protocol == c.protocol) &&
 			m.PortMin <= c.destinationPort && c.destinationPort <= m.PortMax &&
-			m.RemoteCIDR.Contains(remote.IP) &&
+			m.RemoteCIDR.Contains(remote.IP) && (rule.remoteNetwork == nil || rule.remoteNetwork == remote.Network) &&
 			(m.TargetGroup == "" || slices.Contains(targetGroups, m.TargetGroup)) &&
-			(m.RemoteGroup == "" || slices.Contains(remoteGroups, m.RemoteGroup)) {
+			(m.RemoteGroup == "" || isInGroupNetwork && slices.Contains(remoteGroups, m.RemoteGroup)) {
 			return m.IsAllow
 		}
 	}
@@ -113,17 +111,26 @@ func (n *Network) ListConflicts(version uint64, rule *Rule) []string {
 		if a.Priority == b.Priority && a.IsIngress == b.IsIngress && a.IsAllow != b.IsAllow && rule.Name != other.Name &&
 			(a.Protocol == 0 || b.Protocol == 0 || a.Protocol == b.Protocol) &&
 			a.PortMin <= b.PortMax && b.PortMin <= a.PortMax &&
-			n.getRemoteAddresses(a).Overlaps(n.getRemoteAddresses(b)) {
+			n.haveCommonRemote(rule, other) {
 			names = append(names, other.Name)
 		}
 	}
 	return names
 }
 
-// getRemoteAddresses returns the addresses that m can match under any group membership.
-func (n *Network) getRemoteAddresses(m *Match) netip.Prefix {
-	if m.RemoteGroup != "" {
-		return n.CIDR
+// haveCommonRemote reports whether one remote port can match both rules under some group membership.
+func (n *Network) haveCommonRemote(first, second *Rule) bool {
+	var common *Network
+	for _, rule := range []*Rule{first, second} {
+		network := rule.remoteNetwork
+		if rule.RemoteGroup != "" {
+			network = cmp.Or(network, n)
+		}
+		if common != nil && network != nil && common != network {
+			return false
+		}
+		common = cmp.Or(common, network)
 	}
-	return m.RemoteCIDR
+	a, b := first.Match.RemoteCIDR, second.Match.RemoteCIDR
+	return a.Overlaps(b) && (common == nil || common.CIDR.Overlaps(a) && common.CIDR.Overlaps(b))
 }

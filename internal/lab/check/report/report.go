@@ -22,15 +22,17 @@ type milliseconds = workload.Milliseconds
 
 // A Report holds the verdicts and the figures of one run. The figures count only if Passed is set.
 type Report struct {
-	FormatVersion   int               `json:"format_version"`
-	Passed          bool              `json:"passed"`
-	ViolationCount  int               `json:"violation_count"`
-	HostCount       int               `json:"host_count"`
-	ReplicaCount    int               `json:"replica_count"`
-	ShardCount      int               `json:"shard_count"`
-	Duration        milliseconds      `json:"duration_ms"`
-	TimeBoundFactor float64           `json:"time_bound_factor"`
-	Settings        map[string]string `json:"settings,omitempty"`
+	FormatVersion   int          `json:"format_version"`
+	Passed          bool         `json:"passed"`
+	ViolationCount  int          `json:"violation_count"`
+	HostCount       int          `json:"host_count"`
+	ReplicaCount    int          `json:"replica_count"`
+	ShardCount      int          `json:"shard_count"`
+	Duration        milliseconds `json:"duration_ms"`
+	TimeBoundFactor float64      `json:"time_bound_factor"`
+	CPUStealShare   float64      `json:"cpu_steal_share"` // On the machine of shard 0.
+	// Settings holds the conditions of the run, among them each setting of a daemon that differs from the package's.
+	Settings map[string]string `json:"settings,omitempty"`
 
 	Changes
 	Rejoins

@@ -23,7 +23,7 @@ func (r *Report) WriteSummary(output io.Writer) {
 	writeDistributions(table, "  label ", r.LatencyByLabel)
 	writeDistributions(table, "  span ", r.LatencyBySpan)
 	writeDistributions(table, "  stage ", r.LatencyByStage)
-	writeDistributions(table, "", map[string]Distribution{"catch-up": r.CatchUp})
+	writeDistributions(table, "", map[string]Distribution{"enforcement with rejoining switches": r.LatencyWithRejoins, "catch-up": r.CatchUp})
 
 	fmt.Fprintln(table, "\nROLE\tNODES\tTOTAL CORES\tMAX RSS (MiB)\tMEAN PSS (MiB)")
 	for _, role := range slices.Sorted(maps.Keys(r.Resources)) {
@@ -31,7 +31,12 @@ func (r *Report) WriteSummary(output io.Writer) {
 		fmt.Fprintf(table, "%s\t%d\t%.2f\t%.1f\t%.1f\n", role, resources.NodeCount, resources.TotalCores, resources.MaxPeakRSS, resources.MeanPSS)
 	}
 
-	fmt.Fprintf(table, "\nhosts: %d, with %d installed entries\n", r.HostCount, r.InstalledEntryCount)
+	fmt.Fprintln(table, "\nSETTING\tVALUE")
+	for _, name := range slices.Sorted(maps.Keys(r.Settings)) {
+		fmt.Fprintf(table, "%s\t%s\n", name, r.Settings[name])
+	}
+
+	fmt.Fprintf(table, "\nhosts: %d, with %d installed entries; CPU steal: %.1f%%\n", r.HostCount, r.InstalledEntryCount, 100*r.CPUStealShare)
 	fmt.Fprintf(table, "changes: %d (%d failed, %d missed), %.0f/s of %.0f/s offered\n",
 		r.ChangeCount, r.FailedChangeCount, r.MissedChangeCount, r.AchievedChangeRate, r.OfferedChangeRate)
 	fmt.Fprintf(table, "packets: %d, background %.0f/s of %.0f/s offered", r.CheckedPacketCount, r.AchievedPacketRate, r.OfferedPacketRate)

@@ -2,9 +2,12 @@ package injection
 
 import (
 	"bytes"
+	"errors"
 	"math/bits"
 	"os"
+	"os/exec"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"testing"
 
@@ -12,7 +15,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"norvale.example/fabric/internal/lab/workload"
-	"norvale.example/fabric/internal/platform/faultinject"
 )
 
 var (
@@ -25,10 +27,7 @@ func damageFile(t *testing.T, disk string) []byte {
 	nodeDirectory, diskDirectory := t.TempDir(), t.TempDir()
 	path := filepath.Join(diskDirectory, "file")
 	require.NoError(t, os.WriteFile(path, syncedContents, 0o600))
-	imagePath, err := faultinject.GetImagePath(nodeDirectory, path)
-	require.NoError(t, err)
-	require.NoError(t, os.MkdirAll(filepath.Dir(imagePath), 0o700))
-	require.NoError(t, os.WriteFile(imagePath, syncedContents, 0o600))
+	require.NoError(t, MarkDurable(nodeDirectory, diskDirectory))
 	require.NoError(t, CopyDisk(nodeDirectory, diskDirectory))
 	require.NoError(t, os.WriteFile(path, unsyncedContents, 0o600))
 
@@ -58,4 +57,23 @@ func TestBitFlipInvertsOneBit(t *testing.T) {
 		flippedCount += bits.OnesCount8(actual ^ unsyncedContents[index])
 	}
 	assert.Equal(t, 1, flippedCount)
+}
+
+func TestPowerLossKeepsWhatAProcessHasSynced(t *testing.T) {
+	nodeDirectory, diskDirectory := t.TempDir(), t.TempDir()
+	command := exec.Command("sh", "-c", "echo synced >first && sync first && echo unsynced >>first && echo unsynced >second")
+	command.Dir, command.Env = diskDirectory, append(GetEnvironment(nodeDirectory), os.Environ()...)
+	result := make(chan error)
+	go func() {
+		runtime.LockOSThread()
+		result <- errors.Join(ObserveSyncs(), command.Run())
+	}()
+	require.NoError(t, <-result)
+
+	require.NoError(t, DamageDisk(nodeDirectory, diskDirectory, workload.DiskUnsyncedLost, 1))
+	for name, expected := range map[string]string{"first": "synced\n", "second": ""} {
+		actual, err := os.ReadFile(filepath.Join(diskDirectory, name))
+		require.NoError(t, err)
+		assert.Equal(t, expected, string(actual), name)
+	}
 }

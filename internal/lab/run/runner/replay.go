@@ -45,6 +45,7 @@ func (r *run) replayWorkload(ctx context.Context) error {
 	}
 	runtime.GC()
 	r.usage.startPeriod()
+	r.initialCPUTimes = readCPUTimes()
 	if err := r.agreeOnOrigin(ctx); err != nil {
 		return err
 	}
@@ -117,6 +118,7 @@ func (r *run) recordFinalState(ctx context.Context) error {
 		return err
 	}
 	r.usage.endPeriod()
+	r.manifest.CPUStealShare = readCPUTimes().getStealShare(r.initialCPUTimes)
 	r.printProgress("reading the final tables")
 	if _, err := topiclog.Share(ctx, r.shard.topicLog, "finished", func() (bool, error) { return true, r.readFinalState(ctx) }); err != nil {
 		return err
@@ -141,6 +143,8 @@ func (r *run) readFinalState(ctx context.Context) error {
 }
 
 func (r *run) commitHostOperation(ctx context.Context, eventIndex int, operation client.Operation) error {
+	// The injector has killed a switch that gets a new address. Feature level 1 does not take this declaration.
+	operation.FormerMachineStopped = operation.TunnelAddress != "" && r.featureLevel > 1
 	_, err := topiclog.Share(ctx, r.shard.topicLog, fmt.Sprintf("commit of event %d", eventIndex), func() (bool, error) {
 		return true, r.changes.CommitHostOperation(ctx, eventIndex, operation)
 	})

@@ -50,7 +50,9 @@ func (r *run) receiveReports(ctx context.Context, socket *udpbatch.Socket) {
 	recordReport := func(data []byte, _ netip.AddrPort, arrival time.Duration) {
 		report, err := appliedreport.Parse(data)
 		if host, exists := hostIndexes[report.HostID]; exists && err == nil {
-			r.writer.AddApplied(history.Applied{At: arrival, Version: report.Version, Host: host, Kind: appliedKinds[report.Event]})
+			r.writer.AddApplied(history.Applied{
+				At: arrival, Version: report.Version, Host: host, Kind: appliedKinds[report.Event], IsVolatile: !report.Durable,
+			})
 		}
 	}
 	r.startPeriodicTask(ctx, drainInterval, func() error { return socket.Drain(recordReport) })

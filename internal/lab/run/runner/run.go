@@ -41,6 +41,8 @@ type run struct {
 	plan              *plan.Plan
 	writer            *history.Writer
 	manifest          history.Manifest
+	featureLevel      int // Known on shard 0.
+	initialCPUTimes   cpuTimes
 
 	shard     shard
 	cluster   *cluster.Cluster
@@ -168,6 +170,11 @@ func (r *run) loadTopology(ctx context.Context) (err error) {
 		return err
 	}
 	r.addCleanup(r.changes.Close)
+	status, err := r.cluster.Client.GetStatus(ctx)
+	if err != nil {
+		return err
+	}
+	r.featureLevel = status.FeatureLevel
 	return r.changes.LoadTopology(ctx)
 }
 

@@ -56,11 +56,8 @@ func findInvertedFlow(p *plan.Plan, step *plan.Step, window schedule, random *ra
 			source:     p.GetPort(source), destination: p.GetPort(destination), protocol: cmp.Or(match.Protocol, history.ProtocolUDP),
 			sourcePort: drawEphemeralPort(random), destinationPort: uint16(match.PortMax),
 		}
-		isAllowed := func(version uint64) bool {
-			return model.IsAllowed(version, source, destination, f.protocol, f.destinationPort)
-		}
-		if verdict := isAllowed(step.Version); source != destination &&
-			isAllowed(step.Version-1) != verdict && isAllowed(firstVersion) != verdict && isAllowed(lastVersion) == verdict {
+		if verdict := f.isAllowed(step.Version); source != destination &&
+			f.isAllowed(step.Version-1) != verdict && f.isAllowed(firstVersion) != verdict && f.isAllowed(lastVersion) == verdict {
 			return f, true
 		}
 	}

@@ -51,6 +51,8 @@ type Driver struct {
 	hosts []*localHost
 	// burstSlots[i] lists the hosts whose burst is sent in each tick whose index modulo len(burstSlots) is i.
 	burstSlots [][]*localHost
+	// acknowledgedSockets holds those of the finished batches until their flows send again.
+	acknowledgedSockets map[socketKey]struct{}
 }
 
 // NewDriver prepares the flows and opens the synthetic peer sockets.
@@ -62,7 +64,7 @@ func NewDriver(config Config) (*Driver, error) {
 	w := config.Plan.Workload
 	driver := &Driver{
 		config: config, hosts: make([]*localHost, len(w.Topology.Hosts)),
-		burstSlots: make([][]*localHost, max(1, config.BurstInterval/tickInterval)),
+		burstSlots: make([][]*localHost, max(1, config.BurstInterval/tickInterval)), acknowledgedSockets: map[socketKey]struct{}{},
 	}
 	driver.generator = newGenerator(config.Plan, probes, driver.emitPacket)
 	for range min(1+int(estimatePeakRate(&w.Traffic))/config.ShardCount/maxWorkerPacketRate, runtime.GOMAXPROCS(0)) {
@@ -114,13 +116,20 @@ func (driver *Driver) runTicks(ctx context.Context, origin time.Duration) error 
 		for index, w := range driver.workers {
 			// Workers without packets take turns, only to receive.
 			if len(w.nextBatch.packets) > 0 || index == round%len(driver.workers) {
-				for _, reply := range w.exchangeBatch() {
-					driver.answerPacket(reply)
-				}
+				driver.handleDeliveries(w.exchangeBatch())
 			}
 		}
 	}
 	return context.Cause(ctx)
+}
+
+func (driver *Driver) handleDeliveries(finished *batch) {
+	for _, socket := range finished.acknowledgedSockets {
+		driver.acknowledgedSockets[socket] = struct{}{}
+	}
+	for _, reply := range finished.replies {
+		driver.answerPacket(reply)
+	}
 }
 
 func (driver *Driver) runTick(duration time.Duration) {

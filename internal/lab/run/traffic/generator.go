@@ -32,6 +32,7 @@ type flow struct {
 	destinationIP               netip.Addr
 	protocol                    uint8
 	sourcePort, destinationPort uint16
+	spoofedField                spoofedField
 
 	// sourceIndex caches source.Index, which saves a cache miss per packet. It is valid once hasSent is set.
 	hasSent     bool
@@ -41,6 +42,8 @@ type flow struct {
 	recorded     *recordedFlow
 	// reply is set once a port of this shard has received a bidirectional flow.
 	reply *recordedFlow
+	// Each end is established once a segment with an acknowledgment has been delivered to it.
+	isSourceEstablished, isDestinationEstablished bool
 }
 
 // A generator produces the packets of the whole fabric as a function of the plan and of time alone.

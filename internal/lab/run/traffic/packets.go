@@ -27,7 +27,7 @@ type queuedPacket struct {
 
 func (driver *Driver) emitPacket(f *flow, host int32) {
 	if f.reply != nil {
-		driver.hosts[f.reply.host].queuePackets(queuedPacket{flow: f.reply, tcpFlags: synthetic.FlagACK})
+		driver.hosts[f.reply.host].queuePackets(queuedPacket{flow: f.reply, tcpFlags: driver.selectTCPFlags(f.reply, &f.isDestinationEstablished)})
 	}
 	if driver.hosts[host] == nil {
 		return
@@ -39,10 +39,7 @@ func (driver *Driver) emitPacket(f *flow, host int32) {
 		}
 		f.recorded, f.recordedHost = driver.recordFlow(recordedFlow{flowOrigin: f.flowOrigin, datagram: datagram, host: host}), host
 	}
-	packet := queuedPacket{flow: f.recorded, sourcePort: f.sourcePort, tcpFlags: synthetic.FlagSYN}
-	if f.hasSent {
-		packet.tcpFlags = synthetic.FlagACK
-	}
+	packet := queuedPacket{flow: f.recorded, sourcePort: f.sourcePort, tcpFlags: driver.selectTCPFlags(f.recorded, &f.isSourceEstablished)}
 	if f.isProbe() {
 		driver.hosts[host].queuePackets(packet)
 	} else {
@@ -65,6 +62,12 @@ func buildDatagram(f *flow) (datagram synthetic.Datagram, ok bool) {
 	}}
 	if datagram.Protocol != synthetic.ICMP {
 		datagram.DestinationPort = f.destinationPort
+	}
+	switch f.spoofedField {
+	case spoofedMAC:
+		datagram.SourceMAC = destination.MAC
+	case spoofedIP:
+		datagram.SourceIP = destination.IP
 	}
 	return datagram, true
 }

@@ -139,6 +139,7 @@ const (
 	permutationSequence = iota
 	generatorSequence
 	confirmationSequence
+	boundarySequence
 )
 
 func newRandom(seed workload.Seed, sequence uint64) *rand.Rand {

@@ -26,9 +26,9 @@ type activeProbe struct {
 	sentCount int
 }
 
-// listProbes returns the workload's probes and the confirmation probes, in order of their start.
+// listProbes returns the workload's own, confirmation and boundary probes, in order of their start.
 func listProbes(p *plan.Plan) ([]probe, error) {
-	probes := listConfirmations(p)
+	probes := append(listConfirmations(p), listBoundaryProbes(p)...)
 	for index, specification := range p.Workload.Traffic.ProbeFlows {
 		start := specification.Start.Duration()
 		tenant, name, _ := strings.Cut(specification.Source, "/")

@@ -50,6 +50,8 @@ func (host *localHost) releaseBurst() {
 type batch struct {
 	packets []queuedPacket
 	replies []recordedFlow
+	// acknowledgedSockets are the ends to which a TCP segment with an acknowledgment was delivered.
+	acknowledgedSockets []socketKey
 }
 
 // A worker injects, receives and records the packets of some hosts, on its own goroutine and socket.
@@ -71,16 +73,16 @@ func newWorker(socket *udpbatch.Socket, writer *history.Writer) *worker {
 	}
 }
 
-// exchangeBatch submits nextBatch, and returns the replies of a finished batch if there is one.
-// They are valid until the next call.
-func (w *worker) exchangeBatch() []recordedFlow {
+// exchangeBatch submits nextBatch, and returns a finished batch or an empty one.
+// It is valid until the next call.
+func (w *worker) exchangeBatch() *batch {
 	w.batches <- w.nextBatch
 	select {
 	case w.nextBatch = <-w.finishedBatches:
 	default:
 		w.nextBatch = &batch{}
 	}
-	return w.nextBatch.replies
+	return w.nextBatch
 }
 
 // processBatches runs until w.batches is closed, and returns the first error.
@@ -90,15 +92,16 @@ func (w *worker) processBatches() (err error) {
 	for b := range w.batches {
 		for _, packet := range b.packets {
 			f, datagram := packet.flow, packet.flow.datagram
-			datagram.TCPFlags = packet.tcpFlags
-			packetID := w.writer.AddInjection(history.Injection{At: clock.Now(), Flow: f.recordIndex})
+			setTCPHeader(&datagram.Packet, packet.tcpFlags)
+			isOpening := datagram.Protocol != synthetic.TCP || packet.tcpFlags == synthetic.FlagSYN
+			packetID := w.writer.AddInjection(history.Injection{At: clock.Now(), Flow: f.recordIndex, IsContinuation: !isOpening})
 			content := payload{flowOrigin: f.flowOrigin, packetID: packetID, senderPortID: datagram.PortID, isReply: f.isReply}
 			content.attachTo(&datagram.Packet, &payloadBuffer)
 			datagramBuffer = datagram.Append(datagramBuffer[:0])
 			err = cmp.Or(err, w.socket.Queue(datagramBuffer, w.addressesByHost[f.host]))
 		}
 		w.injectedCount.Add(uint64(len(b.packets)))
-		b.packets, b.replies = b.packets[:0], b.replies[:0]
+		b.packets, b.replies, b.acknowledgedSockets = b.packets[:0], b.replies[:0], b.acknowledgedSockets[:0]
 		err = cmp.Or(err, w.socket.Flush(), w.receivePackets(b))
 		w.finishedBatches <- b
 	}
@@ -119,6 +122,10 @@ func (w *worker) receivePackets(b *batch) error {
 			At: arrival, Packet: received.packetID, PortID: datagram.PortID, Version: datagram.Version,
 			Host: uint32(host), DestinationMAC: datagram.DestinationMAC, IsCorrupt: !isIntact,
 		})
+		if isIntact && datagram.TCPFlags&synthetic.FlagACK != 0 && (datagram.TCPFlags&synthetic.FlagSYN != 0 || received.isProbe()) {
+			receiver := socketKey{datagram.PortID, datagram.SourceIP, datagram.DestinationPort, datagram.SourcePort}
+			b.acknowledgedSockets = append(b.acknowledgedSockets, receiver)
+		}
 		isSelected := w.deliveredCount.Add(1)%replyInterval == 0 || received.isProbe()
 		if isSelected && isIntact && !received.isReply {
 			reply := synthetic.Datagram{PortID: datagram.PortID, Packet: datagram.BuildReply()}

@@ -116,7 +116,29 @@ func generateAtomicity(g *generator) {
 		}
 		return operations
 	})
+	g.addRemoteNetworkChanges()
 	g.Criteria.NoProbeLoss = true
+}
+
+// addRemoteNetworkChanges adds a tenant whose one rule admits each of three networks in turn, or one group of it.
+func (g *generator) addRemoteNetworkChanges() {
+	t, hosts := g.addTenant("remote-network", append([]networkPlan{{cidr: "10.2.0.0/20"}}, fixturePlans...)...), g.drawHosts(2)
+	hub := t.networks[0]
+	g.addPorts(t, hub, nil, "server", hosts[0])
+	for _, n := range t.networks {
+		g.addPorts(t, n, groupNames[:1], "member-"+n.Name, hosts[1])
+		g.addPorts(t, n, nil, "other-"+n.Name, hosts[0])
+		if n != hub {
+			g.addInitialOperation(t, hub.buildPeering(client.OperationPeeringCreate, n.Network))
+		}
+		g.addProbe(t, "member-"+n.Name, "server", "", "").PacketsPerSecond = 100
+		g.addProbe(t, "other-"+n.Name, "server", "", "").PacketsPerSecond = 100
+	}
+	for index, at := range g.drawArrivals(0, g.Traffic.Duration, 5) {
+		operation := hub.buildRulePut(buildGroupRule("allow", []string{"", groupNames[0]}[index%2]))
+		operation.RemoteNetworkName = t.networks[index%len(t.networks)].Name
+		g.addChange(at, "remote-network", operation)
+	}
 }
 
 // addAlternation adds a tenant whose transactions alternate between policies 0 and 1, with probes
