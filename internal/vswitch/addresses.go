@@ -1,19 +1,23 @@
 package vswitch
 
 import (
+	"cmp"
 	"errors"
-	"log/slog"
+	"fmt"
+	"hash/crc32"
+	"net"
 	"net/netip"
 	"os"
 	"path/filepath"
 	"slices"
 
 	"norvale.example/fabric/internal/platform/durable"
+	"norvale.example/fabric/internal/wire/flowtable"
 )
 
 const (
 	// In the credentials directory the address file holds the result of enrollment.
-	// In the state directory it holds the latest list of replicas.
+	// In the state directory it holds a copy of that, with the latest list of replicas.
 	addressFileName          = "addresses.json"
 	addressFileFormatVersion = 1
 )
@@ -22,50 +26,116 @@ type addressFile struct {
 	FormatVersion int            `json:"format_version"`
 	TunnelAddress netip.AddrPort `json:"tunnel_address,omitzero"`
 	Controllers   []string       `json:"controllers"`
+	// TunnelAddressChecksum is optional. It detects damage that leaves a well-formed address.
+	TunnelAddressChecksum uint32 `json:"tunnel_address_checksum,omitzero"`
 }
 
-// readAddressFile returns the zero value if directory has no address file.
+func (f *addressFile) computeChecksum() uint32 {
+	text, _ := f.TunnelAddress.MarshalText() // Never fails, and is empty without an address.
+	return crc32.ChecksumIEEE(text)
+}
+
+func (f *addressFile) validate() error {
+	if stored := f.TunnelAddressChecksum; stored != 0 && stored != f.computeChecksum() {
+		return fmt.Errorf("tunnel_address=%s does not match tunnel_address_checksum=%d", f.TunnelAddress, stored)
+	}
+	return validateReplicaAddresses(f.Controllers)
+}
+
+func validateReplicaAddresses(addresses []string) error {
+	for _, address := range addresses {
+		if _, _, err := net.SplitHostPort(address); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// readAddressFile returns the zero value if directory has no address file, and with an error.
 func readAddressFile(directory string) (addressFile, error) {
-	file, err := durable.ReadJSON[addressFile](filepath.Join(directory, addressFileName), addressFileFormatVersion)
+	path := filepath.Join(directory, addressFileName)
+	file, err := durable.ReadJSON[addressFile](path, addressFileFormatVersion)
 	if errors.Is(err, os.ErrNotExist) {
 		return addressFile{}, nil
 	}
-	return file, err
+	if err != nil {
+		return addressFile{}, err
+	}
+	if err := file.validate(); err != nil {
+		return addressFile{}, fmt.Errorf("parse %s: %w", path, err)
+	}
+	return file, nil
 }
 
 func writeAddressFile(directory string, file addressFile) error {
-	file.FormatVersion = addressFileFormatVersion
+	file.FormatVersion, file.TunnelAddressChecksum = addressFileFormatVersion, file.computeChecksum()
 	return durable.WriteJSON(filepath.Join(directory, addressFileName), file, 0o644)
 }
 
-// A memberList remembers replicas that joined after the switch was configured,
-// so that a restart succeeds even when every configured replica has been replaced.
-type memberList struct {
-	stateDirectory string
-	configured     []string
-	// known holds the configured and the saved addresses.
-	known  []string
-	logger *slog.Logger
+// An addressSet holds the addresses with which a switch runs. It saves those that no flag states, so that a restart
+// succeeds even when every enrolled replica has been replaced, or the enrolled address file is damaged.
+type addressSet struct {
+	tunnelAddress netip.AddrPort
+	replicas      []string
+
+	config Config
+	saved  addressFile // The file in the state directory.
 }
 
-func loadMemberList(config Config) *memberList {
-	if config.UseStaticReplicas {
-		return &memberList{known: config.ReplicaAddresses}
+// loadAddresses takes each address from the flags, the enrollment, the state directory or table, in that order.
+func loadAddresses(config Config, enrolled *enrollment, table *flowtable.Table) (*addressSet, error) {
+	if err := validateReplicaAddresses(config.ReplicaAddresses); err != nil {
+		return nil, fmt.Errorf("--controllers: %w", err)
 	}
 	saved, err := readAddressFile(config.StateDirectory)
 	if err != nil {
-		config.Logger.Warn("ignoring the saved replica addresses", "error", err)
+		config.Logger.Warn("ignoring the saved addresses", "error", err)
 	}
-	return &memberList{config.StateDirectory, config.ReplicaAddresses, slices.Concat(config.ReplicaAddresses, saved.Controllers), config.Logger}
+	set := &addressSet{config: config, saved: saved, replicas: config.ReplicaAddresses}
+	set.tunnelAddress = cmp.Or(config.Datapath.TunnelAddress, enrolled.addresses.TunnelAddress, saved.TunnelAddress)
+	if !set.tunnelAddress.IsValid() {
+		set.tunnelAddress = findTunnelAddress(table)
+	}
+	if len(set.replicas) == 0 {
+		set.replicas = enrolled.addresses.Controllers
+	}
+	if !config.UseStaticReplicas {
+		set.replicas = slices.Concat(set.replicas, saved.Controllers)
+	}
+	if !set.tunnelAddress.IsValid() || len(set.replicas) == 0 && table.Version() == 0 {
+		missing := errors.New("--controllers and --tunnel-address are required unless enrollment saved them")
+		return nil, errors.Join(enrolled.addressesErr, missing)
+	}
+	if len(set.replicas) == 0 {
+		config.Logger.Error("no replica address is known; restart with --controllers or enroll again")
+	}
+	return set, nil
 }
 
-func (m *memberList) saveAddresses(addresses []string) {
-	if !slices.ContainsFunc(addresses, func(address string) bool { return !slices.Contains(m.known, address) }) {
+// findTunnelAddress returns the address in the binding of a local port. It is invalid if there is none.
+func findTunnelAddress(table *flowtable.Table) netip.AddrPort {
+	for _, portID := range table.ListChangedLocalPorts(flowtable.NewTable(table.HostID())) {
+		endpoint, _ := table.GetLocalEndpoint(portID)
+		for _, binding := range endpoint.Bindings[:endpoint.BindingCount] {
+			if binding.HostID == table.HostID() {
+				return binding.TunnelAddress
+			}
+		}
+	}
+	return netip.AddrPort{}
+}
+
+func (s *addressSet) saveReplicas(addresses []string) {
+	isNew := func(address string) bool {
+		return !slices.Contains(s.config.ReplicaAddresses, address) && !slices.Contains(s.saved.Controllers, address)
+	}
+	if cmp.Or(s.config.Datapath.TunnelAddress, s.saved.TunnelAddress) == s.tunnelAddress && !slices.ContainsFunc(addresses, isNew) {
 		return
 	}
-	if err := writeAddressFile(m.stateDirectory, addressFile{Controllers: addresses}); err != nil {
-		m.logger.Warn("cannot save the replica addresses", "error", err)
+	file := addressFile{TunnelAddress: s.tunnelAddress, Controllers: addresses}
+	if err := writeAddressFile(s.config.StateDirectory, file); err != nil {
+		s.config.Logger.Warn("cannot save the replica addresses", "error", err)
 		return
 	}
-	m.known = slices.Concat(m.configured, addresses)
+	s.saved = file
 }

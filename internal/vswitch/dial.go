@@ -17,14 +17,17 @@ import (
 const unreachableTimeout = 4 * time.Second
 
 // newDialer returns agent.Config.Dial. Replicas accept a host only from its registered tunnelIP.
-func newDialer(tunnelIP netip.Addr, credentials *pki.Credentials) func(context.Context, string) (net.Conn, error) {
+func newDialer(tunnelIP netip.Addr, getCredentials func() (*pki.Credentials, error)) func(context.Context, string) (net.Conn, error) {
 	dialer := net.Dialer{
 		LocalAddr:       &net.TCPAddr{IP: tunnelIP.AsSlice()},
 		KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: unreachableTimeout / 2, Interval: time.Second},
 		Control:         linux.NewUserTimeoutControl(unreachableTimeout),
 	}
-	tlsConfig := credentials.NewClientConfig()
 	return func(ctx context.Context, address string) (net.Conn, error) {
+		credentials, err := getCredentials()
+		if err != nil {
+			return nil, err
+		}
 		connection, err := dialer.DialContext(ctx, "tcp", address)
 		if err == nil {
 			connection, err = linux.WrapSocket(connection.(*net.TCPConn))
@@ -32,6 +35,6 @@ func newDialer(tunnelIP netip.Addr, credentials *pki.Credentials) func(context.C
 		if err != nil {
 			return nil, err
 		}
-		return tls.Client(connection, tlsConfig), nil
+		return tls.Client(connection, credentials.NewClientConfig()), nil
 	}
 }

@@ -10,30 +10,31 @@ import (
 
 	"norvale.example/fabric/internal/platform/monitoring"
 	"norvale.example/fabric/internal/vswitch/agent"
-	"norvale.example/fabric/internal/wire/pki"
 )
 
 const metricPrefix = "fabric_switch_"
 
 // A collector builds the metrics on each scrape, so an unmonitored switch holds none.
 type collector struct {
-	agent       *agent.Agent
-	forwarder   *forwarder
-	credentials *pki.Credentials
+	agent      *agent.Agent
+	forwarder  *forwarder
+	enrollment *enrollmentMonitor
 }
 
 func newMonitoringHandler(source *collector) http.Handler {
 	registry := monitoring.NewRegistry()
 	registry.MustRegister(source)
-	return monitoring.NewHandler(registry,
-		monitoring.Check{Name: "controller", Run: func(context.Context) error {
+	checks := []monitoring.Check{
+		{Name: "controller", Run: func(context.Context) error {
 			if !source.agent.GetStatus().IsSynchronized {
 				return errors.New("not synchronized with a current replica")
 			}
 			return nil
 		}},
-		monitoring.Check{Name: "store", Run: func(context.Context) error { return source.agent.GetStatus().StoreErr }},
-	)
+		{Name: "store", Run: func(context.Context) error { return source.agent.GetStatus().StoreErr }},
+		{Name: "credentials", Run: source.enrollment.checkFiles},
+	}
+	return monitoring.NewHandler(registry, append(checks, source.forwarder.listReadinessChecks()...)...)
 }
 
 // Describe sends nothing, which registers an unchecked collector.
@@ -48,7 +49,10 @@ func (c *collector) Collect(metrics chan<- prometheus.Metric) {
 	addGauge("store_failed", "1 while the table in force is not durable.", convertBool(status.StoreErr != nil))
 	addGauge("cached_flows", "Entries in the flow cache.", float64(statistics.CachedFlowCount))
 	addGauge("connections", "Tracked connections.", float64(statistics.ConnectionCount))
-	addGauge("certificate_expiry_timestamp_seconds", "When the host certificate expires.", float64(c.credentials.GetCertificate().NotAfter.Unix()))
+	if credentials, err := c.enrollment.getCredentials(); err == nil {
+		expiry := credentials.GetCertificate().NotAfter
+		addGauge("certificate_expiry_timestamp_seconds", "When the host certificate expires.", float64(expiry.Unix()))
+	}
 	if status.Table != nil {
 		addGauge("applied_version", "Version of the table in force.", float64(status.Table.Version()))
 		addGauge("table_entries", "Entries in the table in force.", float64(status.Table.Len()))

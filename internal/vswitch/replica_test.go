@@ -61,8 +61,17 @@ func (r *fakeReplica) newHostConfig(hostID int) Config {
 	return Config{
 		CredentialsDirectory: directory, StateDirectory: filepath.Join(directory, "state"),
 		ReplicaAddresses: []string{r.listener.Addr().String()}, Logger: testutil.NewLogger(r),
-		Datapath: datapath.Config{TunnelAddress: r.getAddress(hostID, packet.GenevePort)},
+		Datapath: datapath.Config{TunnelAddress: r.getAddress(hostID, packet.GenevePort), UseUnprivilegedTunnelPorts: true},
 	}
+}
+
+// observeReports returns the socket that receives the applied reports of the switch with config.
+func (r *fakeReplica) observeReports(config *Config) net.Conn {
+	config.AppliedReportAddress = r.getAddress(0, 9000)
+	observer, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(config.AppliedReportAddress))
+	require.NoError(r, err)
+	r.Cleanup(func() { observer.Close() })
+	return observer
 }
 
 type fakeStream struct {

@@ -4,7 +4,6 @@ package vswitch
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -12,7 +11,6 @@ import (
 	"path/filepath"
 	"time"
 
-	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/errgroup"
 
 	"norvale.example/fabric/internal/platform/daemon"
@@ -21,7 +19,7 @@ import (
 	"norvale.example/fabric/internal/vswitch/agent"
 	"norvale.example/fabric/internal/vswitch/datapath"
 	"norvale.example/fabric/internal/vswitch/tablestore"
-	"norvale.example/fabric/internal/wire/pki"
+	"norvale.example/fabric/internal/wire/flowtable"
 )
 
 // Config describes one switch process.
@@ -39,65 +37,50 @@ type Config struct {
 	Logger               *slog.Logger
 }
 
-func (c *Config) applyDefaults() error {
-	enrolled, err := readAddressFile(c.CredentialsDirectory)
-	if err != nil {
-		return err
-	}
-	if len(c.ReplicaAddresses) == 0 {
-		c.ReplicaAddresses = enrolled.Controllers
-	}
-	if !c.Datapath.TunnelAddress.IsValid() {
-		c.Datapath.TunnelAddress = enrolled.TunnelAddress
-	}
-	if c.Datapath.EnableTAP && c.Datapath.ConnectionFile == "" {
-		c.Datapath.ConnectionFile = filepath.Join(c.StateDirectory, "connections")
-	}
-	c.Datapath.Logger = c.Logger
-	return nil
-}
-
-func (c *Config) validateAddresses() error {
-	if len(c.ReplicaAddresses) == 0 || !c.Datapath.TunnelAddress.IsValid() {
-		return errors.New("--controllers and --tunnel-address are required unless enrollment saved them")
-	}
-	for _, address := range c.ReplicaAddresses {
-		if _, _, err := net.SplitHostPort(address); err != nil {
-			return fmt.Errorf("--controllers: %w", err)
-		}
-	}
-	return nil
+// A host holds what a switch reads from its disk before it starts.
+type host struct {
+	enrollment *enrollmentMonitor
+	addresses  *addressSet
+	store      *tablestore.Store
+	stored     tablestore.State
 }
 
 // Run runs a switch until ctx ends. It contacts no replica before it holds the
-// store lock and the tunnel address, so only one process acknowledges for a host.
+// store lock and the tunnel address, so only one process of a machine acknowledges for a host.
+// No damaged file other than the table store keeps it from forwarding by that store.
 func Run(ctx context.Context, config Config) error {
-	credentials, err := pki.LoadCredentials(config.CredentialsDirectory)
+	enrolled := readEnrollment(config.CredentialsDirectory)
+	owner, err := enrolled.resolveOwner(config.StateDirectory)
 	if err != nil {
-		return fmt.Errorf("%w (fabric-switch enroll creates the credentials)", err)
-	}
-	if role := credentials.Identity().Role; role != pki.RoleHost {
-		return fmt.Errorf("certificate in %s has role %q, expected %q", config.CredentialsDirectory, role, pki.RoleHost)
-	}
-	if err := config.applyDefaults(); err != nil {
 		return err
 	}
-	if err := config.validateAddresses(); err != nil {
-		return err
-	}
-	owner := tablestore.Owner{ClusterID: xxh3.Hash(credentials.GetCertificate().AuthorityKeyId), HostID: credentials.Identity().ID}
 	store, err := tablestore.Open(config.StateDirectory, owner)
 	if err != nil {
 		return err
 	}
 	defer store.Close()
-	return runComponents(ctx, config, credentials, store)
+	stored, err := store.Load()
+	if err != nil {
+		config.Logger.Error("discarded the stored table; forwarding nothing until synchronized", "error", err)
+	}
+	addresses, err := loadAddresses(config, enrolled, stored.Table)
+	if err != nil {
+		return err
+	}
+	config.Datapath.TunnelAddress, config.Datapath.Logger = addresses.tunnelAddress, config.Logger
+	config.Datapath.ClusterID, config.Datapath.HasStoredTable = owner.ClusterID, stored.Table.Version() != 0
+	if config.Datapath.EnableTAP && config.Datapath.ConnectionFile == "" {
+		config.Datapath.ConnectionFile = filepath.Join(config.StateDirectory, "connections")
+	}
+	h := host{enrollment: newEnrollmentMonitor(config, enrolled, owner), addresses: addresses, store: store, stored: stored}
+	return h.runComponents(ctx, config)
 }
 
-func runComponents(ctx context.Context, config Config, credentials *pki.Credentials, store *tablestore.Store) (err error) {
+func (h *host) runComponents(ctx context.Context, config Config) (err error) {
 	var monitoringListener net.Listener
 	if config.MonitoringAddress != "" {
-		if monitoringListener, err = net.Listen("tcp", config.MonitoringAddress); err != nil {
+		monitoringListener, err = net.Listen("tcp", config.MonitoringAddress)
+		if err != nil {
 			return fmt.Errorf("--monitoring-address: %w", err)
 		}
 		defer monitoringListener.Close()
@@ -111,7 +94,8 @@ func runComponents(ctx context.Context, config Config, credentials *pki.Credenti
 	if err != nil {
 		return err
 	}
-	agentConfig := loadAgentConfig(config, credentials, store)
+	h.logStart(config)
+	agentConfig := h.buildAgentConfig(config)
 	agentConfig.Timer, agentConfig.Forwarder = timer, packetForwarder
 	controlAgent := agent.New(agentConfig)
 	group, ctx := errgroup.WithContext(ctx)
@@ -123,33 +107,40 @@ func runComponents(ctx context.Context, config Config, credentials *pki.Credenti
 		controlAgent.Run(ctx)
 		return nil
 	})
+	group.Go(func() error { return h.enrollment.run(ctx, controlAgent) })
 	if monitoringListener != nil {
-		handler := newMonitoringHandler(&collector{controlAgent, packetForwarder, credentials})
+		handler := newMonitoringHandler(&collector{controlAgent, packetForwarder, h.enrollment})
 		group.Go(func() error { return monitoring.Serve(ctx, monitoringListener, handler) })
 	}
+	packetForwarder.waitForDevices(ctx)
 	daemon.NotifyReady()
-	credentials.RunRenewal(ctx, config.Logger, controlAgent.SignCertificate)
 	return group.Wait()
 }
 
-func loadAgentConfig(config Config, credentials *pki.Credentials, store *tablestore.Store) agent.Config {
-	stored, err := store.Load()
-	if err != nil {
-		config.Logger.Error("discarded the stored table; forwarding nothing until synchronized", "error", err)
+func (h *host) logStart(config Config) {
+	var name string
+	if credentials, err := h.enrollment.getCredentials(); err == nil {
+		name = credentials.Identity().Name
 	}
-	config.Logger.Info("switch started", "host", credentials.Identity().Name, "software_version", daemon.Version,
-		"tunnel_address", config.Datapath.TunnelAddress.String(), "stored_version", stored.Table.Version())
-	members := loadMemberList(config)
+	config.Logger.Info("switch started", "host", name, "software_version", daemon.Version,
+		"tunnel_address", config.Datapath.TunnelAddress.String(), "stored_version", h.stored.Table.Version())
+}
+
+func (h *host) buildAgentConfig(config Config) agent.Config {
 	return agent.Config{
-		ReplicaAddresses:     members.known,
-		UseStaticReplicas:    config.UseStaticReplicas,
-		SaveReplicaAddresses: members.saveAddresses,
-		Dial:                 newDialer(config.Datapath.TunnelAddress.Addr(), credentials),
-		TunnelPort:           config.Datapath.TunnelAddress.Port(),
-		SoftwareVersion:      daemon.Version,
-		Store:                store,
-		Stored:               stored,
-		StoredTableTimeout:   config.StoredTableTimeout,
-		Logger:               config.Logger,
+		ReplicaAddresses:        h.addresses.replicas,
+		UseStaticReplicas:       config.UseStaticReplicas,
+		SaveReplicaAddresses:    h.addresses.saveReplicas,
+		Dial:                    newDialer(config.Datapath.TunnelAddress.Addr(), h.enrollment.getCredentials),
+		TunnelPort:              config.Datapath.TunnelAddress.Port(),
+		HasPrivilegedTunnelPort: config.Datapath.HasPrivilegedTunnelPort(),
+		SoftwareVersion:         daemon.Version,
+		Store:                   h.store,
+		Stored:                  h.stored,
+		StoredTableTimeout:      config.StoredTableTimeout,
+		Logger:                  config.Logger,
 	}
 }
+
+// Withdraw sends no applied report, because no version is in force afterwards.
+func (f *forwarder) Withdraw(empty *flowtable.Table) { f.datapath.Publish(empty) }

@@ -18,6 +18,7 @@ import (
 	"norvale.example/fabric/internal/platform/durable"
 	"norvale.example/fabric/internal/testutil"
 	"norvale.example/fabric/internal/wire/appliedreport"
+	"norvale.example/fabric/internal/wire/flowtable"
 )
 
 func startSwitch(t *testing.T, config Config) (stop func()) {
@@ -52,10 +53,7 @@ func fetchPage(t *testing.T, url string) string {
 func TestRestartWithoutAReplicaUsesTheStoredTable(t *testing.T) {
 	replica := newFakeReplica(t)
 	config := replica.newHostConfig(1)
-	config.AppliedReportAddress = replica.getAddress(0, 9000)
-	observer, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(config.AppliedReportAddress))
-	require.NoError(t, err)
-	defer observer.Close()
+	observer := replica.observeReports(&config)
 
 	stop := startSwitch(t, config)
 	s := replica.synchronizeSwitch(newMedianTable()...)
@@ -80,14 +78,15 @@ func TestRunRefusesAnUnusableConfig(t *testing.T) {
 	startSwitch(t, running)
 	replica.synchronizeSwitch()
 	for expected, modify := range map[string]func(*Config){
-		durable.ErrLocked.Error():       func(c *Config) { c.Datapath.TunnelAddress = replica.getAddress(2, 6081) },
-		syscall.EADDRINUSE.Error():      func(c *Config) { c.StateDirectory = t.TempDir() },
+		durable.ErrLocked.Error():       func(c *Config) { c.StateDirectory = running.StateDirectory },
+		syscall.EADDRINUSE.Error():      func(*Config) {},
 		"fabric-switch enroll":          func(c *Config) { c.CredentialsDirectory = t.TempDir() },
 		`has role "replica"`:            func(c *Config) { c.CredentialsDirectory = filepath.Join(replica.directory, "replica") },
 		"--tunnel-address are required": func(c *Config) { c.Datapath.TunnelAddress = netip.AddrPort{} },
 		"missing port":                  func(c *Config) { c.ReplicaAddresses = []string{replica.block.GetAddress(0).String()} },
 	} {
 		config := running
+		config.StateDirectory = t.TempDir()
 		modify(&config)
 		require.ErrorContains(t, Run(t.Context(), config), expected)
 	}
@@ -95,10 +94,16 @@ func TestRunRefusesAnUnusableConfig(t *testing.T) {
 
 func TestReplicasThatJoinedLaterSurviveARestart(t *testing.T) {
 	config := Config{StateDirectory: t.TempDir(), ReplicaAddresses: []string{"a:1"}, Logger: testutil.NewLogger(t)}
-	loadMemberList(config).saveAddresses([]string{"a:1"})
+	config.Datapath.TunnelAddress = netip.MustParseAddrPort("127.0.0.1:6081")
+	load := func() *addressSet {
+		addresses, err := loadAddresses(config, new(enrollment), flowtable.NewTable(1))
+		require.NoError(t, err)
+		return addresses
+	}
+	load().saveReplicas([]string{"a:1"})
 	require.NoFileExists(t, filepath.Join(config.StateDirectory, addressFileName))
-	loadMemberList(config).saveAddresses([]string{"b:1"})
-	require.Equal(t, []string{"a:1", "b:1"}, loadMemberList(config).known)
+	load().saveReplicas([]string{"b:1"})
+	require.Equal(t, []string{"a:1", "b:1"}, load().replicas)
 	config.UseStaticReplicas = true
-	require.Equal(t, []string{"a:1"}, loadMemberList(config).known)
+	require.Equal(t, []string{"a:1"}, load().replicas)
 }

@@ -6,7 +6,8 @@
 // without closing it. The first stream to deliver a fresh message remains.
 //
 // Invariants:
-//   - The published version never decreases, and no failure withdraws a table.
+//   - The published version never decreases, and no failure withdraws a table. Only a replica's
+//     proof that the stored table was rolled back does.
 //   - A version is acknowledged without an error only after it is durable and no
 //     packet is forwarded by an earlier one.
 //   - A stream applies deltas only while the table is the one that its replica knows.
@@ -16,6 +17,7 @@ package agent
 import (
 	"context"
 	"log/slog"
+	"math"
 	"math/rand/v2"
 	"net"
 	"sync"
@@ -28,18 +30,26 @@ import (
 	"norvale.example/fabric/internal/wire/flowtable"
 )
 
-// auditInterval is the mean time between anti-entropy checks.
-const auditInterval = time.Minute
+const (
+	// auditInterval is the mean time between anti-entropy checks.
+	auditInterval = time.Minute
+	// storeRetryInterval separates the attempts to write a failed store, which must not depend on deltas.
+	storeRetryInterval = time.Second
+)
 
-// A Store persists tables with the contract of tablestore.Store.Save.
+// A Store persists tables with the contract of tablestore.Store.
 type Store interface {
 	Save(state tablestore.State, delta *flowtable.Delta) error
+	Rewrite(state tablestore.State) error
+	Discard() error
 }
 
 // A Forwarder forwards packets by the published table.
 type Forwarder interface {
 	// Publish returns once no packet is forwarded by an earlier table.
 	Publish(table *flowtable.Table, report appliedreport.Report)
+	// Withdraw is Publish for a table of version 0, which forwards nothing.
+	Withdraw(empty *flowtable.Table)
 	ListConnections() client.HostConnections
 	GetCounters() client.HostCounters
 }
@@ -67,6 +77,8 @@ type Config struct {
 	Timer           Timer
 	TunnelPort      uint16
 	SoftwareVersion string
+	// HasPrivilegedTunnelPort is reported in each Hello.
+	HasPrivilegedTunnelPort bool
 
 	Store  Store
 	Stored tablestore.State
@@ -81,11 +93,17 @@ type Agent struct {
 	config     Config
 	counters   [counterCount]atomic.Uint64
 	goroutines sync.WaitGroup
+	processID  uint64
+	status     statusRecord
+	// storeRetry runs while storeErr is set.
+	storeRetry *time.Timer
 
 	mutex sync.Mutex // Guards the fields below, and is held while a delta is applied.
 	state tablestore.State
 	// isPublished is false until the first resync or the stored table timeout.
 	isPublished bool
+	// isConfirmed is set once a replica with a quorum has sent a delta.
+	isConfirmed bool
 	// isRebuilt is set from a digest mismatch until the resync that repairs it.
 	isRebuilt bool
 	storeErr  error
@@ -95,6 +113,9 @@ type Agent struct {
 // New returns an agent that has not started.
 func New(config Config) *Agent {
 	a := &Agent{config: config, state: config.Stored, replicas: replicaSet{timer: config.Timer}}
+	a.processID = 1 + rand.Uint64N(math.MaxUint64)
+	a.storeRetry = time.NewTimer(storeRetryInterval)
+	a.storeRetry.Stop()
 	a.replicas.setMembers(config.ReplicaAddresses)
 	return a
 }
@@ -108,22 +129,36 @@ func (a *Agent) Run(ctx context.Context) {
 		}
 	})
 	storedTableTimeout := time.After(a.config.StoredTableTimeout)
+	auditTicks := time.Tick(auditInterval/2 + rand.N(auditInterval))
 	for ctx.Err() == nil {
 		select {
 		case <-ctx.Done():
 		case <-storedTableTimeout:
 			a.publishStoredTable()
-		case <-time.After(auditInterval/2 + rand.N(auditInterval)):
+		case <-a.storeRetry.C:
+			a.retryStore()
+		case <-auditTicks:
 			a.auditTable()
 		}
 	}
 	a.config.Timer.Close()
 	a.goroutines.Wait()
+	a.retryStore()
+}
+
+// AddReplicas extends Config.ReplicaAddresses.
+func (a *Agent) AddReplicas(addresses []string) {
+	a.mutex.Lock()
+	defer a.unlock()
+	for _, address := range addresses {
+		a.replicas.addReplica(address)
+	}
+	a.replicas.scheduleAttempt(0)
 }
 
 func (a *Agent) openNextStream(ctx context.Context) {
 	a.mutex.Lock()
-	defer a.mutex.Unlock()
+	defer a.unlock()
 	if opened := a.replicas.openStream(ctx); opened != nil {
 		a.counters[counterConnectionAttempts].Add(1)
 		a.goroutines.Go(func() { a.runStream(opened) })
@@ -132,6 +167,6 @@ func (a *Agent) openNextStream(ctx context.Context) {
 
 func (a *Agent) getTable() *flowtable.Table {
 	a.mutex.Lock()
-	defer a.mutex.Unlock()
+	defer a.unlock()
 	return a.state.Table
 }

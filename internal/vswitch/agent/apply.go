@@ -31,7 +31,8 @@ func (a *Agent) applyDelta(message *protocol.Delta, event appliedreport.Event) *
 		a.state.Witness = message.Witness
 	}
 	wasDurable := a.storeErr == nil
-	if a.persistState(&delta); a.storeErr != nil {
+	a.persistState(&delta)
+	if a.storeErr != nil {
 		acknowledgment.StoreError = a.storeErr.Error()
 	}
 	if !isProbe || !wasDurable || event == appliedreport.Synchronized {
@@ -45,10 +46,31 @@ func (a *Agent) persistState(delta *flowtable.Delta) {
 		// The delta repairs the table in memory, which differed from the stored one.
 		a.isRebuilt, delta = false, nil
 	}
-	err := a.config.Store.Save(a.state, delta)
+	a.writeStore(func() error { return a.config.Store.Save(a.state, delta) })
+}
+
+func (a *Agent) retryStore() {
+	a.mutex.Lock()
+	defer a.unlock()
+	if a.storeErr == nil {
+		return
+	}
+	a.writeStore(func() error { return a.config.Store.Rewrite(a.state) })
+	if a.storeErr != nil {
+		a.storeRetry.Reset(storeRetryInterval)
+	} else if a.isPublished {
+		a.publishTable(appliedreport.Applied)
+	}
+}
+
+// writeStore calls write and records its result.
+func (a *Agent) writeStore(write func() error) {
+	a.status.beginWrite()
+	err := write()
 	switch {
 	case err != nil && a.storeErr == nil:
 		a.counters[counterStoreFailures].Add(1)
+		a.storeRetry.Reset(storeRetryInterval)
 		a.config.Logger.Error("table store failed; applying deltas in memory only", "error", err)
 	case err == nil && a.storeErr != nil:
 		a.config.Logger.Info("table store recovered", "version", a.state.Table.Version())
@@ -64,18 +86,37 @@ func (a *Agent) publishTable(event appliedreport.Event) {
 
 func (a *Agent) publishStoredTable() {
 	a.mutex.Lock()
-	defer a.mutex.Unlock()
+	defer a.unlock()
 	if version := a.state.Table.Version(); !a.isPublished && version != 0 {
 		a.config.Logger.Warn("no replica has synchronized this switch; forwarding by the stored table", "version", version)
 		a.publishTable(appliedreport.Restored)
 	}
 }
 
+// discardOutdatedTable handles the reply that the table in the Hello of s precedes an acknowledged version. The reply may
+// be delayed, or come from a replica of a lost history, so it never applies to a table that a replica has sent since.
+// Without a table, the switch is served only by a replica that has a quorum.
+func (a *Agent) discardOutdatedTable(s *stream, outdated *protocol.Outdated) {
+	table := a.state.Table
+	if s.table != table || s.isSynchronized || a.isConfirmed {
+		return
+	}
+	a.state.Table = flowtable.NewTable(table.HostID())
+	if a.isPublished {
+		a.config.Forwarder.Withdraw(a.state.Table)
+		a.isPublished = false
+	}
+	a.writeStore(a.config.Store.Discard)
+	a.counters[counterOutdatedTables].Add(1)
+	a.config.Logger.Error("discarded the stored table, which precedes an acknowledged version; forwarding nothing until synchronized",
+		"version", table.Version(), "acknowledged_version", outdated.AcknowledgedVersion, "replica", s.replica.address)
+}
+
 // auditTable is the anti-entropy check. It holds the mutex only to start a repair.
 func (a *Agent) auditTable() {
 	if err := a.getTable().Audit(); err != nil {
 		a.mutex.Lock()
-		defer a.mutex.Unlock()
+		defer a.unlock()
 		a.rebuildTable(err)
 	}
 }

@@ -51,6 +51,8 @@ type harness struct {
 	reports  []appliedreport.Report
 	steps    []string
 	storeErr error
+	// duringSave is set before the agent starts.
+	duringSave func()
 }
 
 // A fakeStream is the replica's end of a stream.
@@ -127,7 +129,21 @@ func (h *harness) runLocked(function func()) {
 
 func (h *harness) Save(tablestore.State, *flowtable.Delta) (err error) {
 	h.runLocked(func() { h.steps, err = append(h.steps, "save"), h.storeErr })
+	if h.duringSave != nil {
+		h.duringSave()
+	}
 	return err
+}
+
+func (h *harness) Rewrite(state tablestore.State) error { return h.Save(state, nil) }
+
+func (h *harness) Discard() error {
+	h.runLocked(func() { h.steps = append(h.steps, "discard") })
+	return nil
+}
+
+func (h *harness) Withdraw(*flowtable.Table) {
+	h.runLocked(func() { h.steps = append(h.steps, "withdraw") })
 }
 
 func (h *harness) Publish(_ *flowtable.Table, report appliedreport.Report) {

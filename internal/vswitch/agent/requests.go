@@ -26,6 +26,8 @@ func (a *Agent) answerDiagnosticRequest(table *flowtable.Table, request *protoco
 		maps.Copy(merged, counters.Counters)
 		counters.Counters = merged
 		response.Body, err = json.Marshal(counters)
+	case protocol.DiagnosticKind_DIAGNOSTIC_KIND_PROCESS:
+		response.ProcessId = a.processID
 	default:
 		err = fmt.Errorf("unsupported diagnostic kind %d", request.Kind)
 	}
@@ -47,7 +49,8 @@ func (a *Agent) SignCertificate(ctx context.Context, requestPEM []byte) (certifi
 	case <-s.certificates: // The late response to an earlier request.
 	default:
 	}
-	if err := s.sendMessage(&protocol.SwitchMessage{CertificateRequest: &protocol.CertificateRequest{SigningRequestPem: requestPEM}}); err != nil {
+	request := &protocol.CertificateRequest{SigningRequestPem: requestPEM}
+	if err := s.sendMessage(&protocol.SwitchMessage{CertificateRequest: request}); err != nil {
 		return nil, err
 	}
 	select {

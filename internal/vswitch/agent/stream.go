@@ -43,7 +43,7 @@ func (s *stream) sendMessage(message *protocol.SwitchMessage) error {
 func (a *Agent) runStream(s *stream) {
 	err := a.exchangeMessages(s)
 	a.mutex.Lock()
-	defer a.mutex.Unlock()
+	defer a.unlock()
 	if s.ctx.Err() == nil {
 		a.replicas.recordFailure(s, err)
 	}
@@ -99,12 +99,13 @@ func (a *Agent) sendHello(s *stream) error {
 	hello.Witness, hello.DigestMismatch = a.state.Witness, a.isRebuilt
 	a.mutex.Unlock()
 	hello.SoftwareVersion, hello.TunnelPort = a.config.SoftwareVersion, uint32(a.config.TunnelPort)
+	hello.ProcessId, hello.HasPrivilegedTunnelPort = a.processID, a.config.HasPrivilegedTunnelPort
 	return s.sendMessage(&protocol.SwitchMessage{Hello: hello})
 }
 
 func (a *Agent) recordProgress(s *stream) {
 	a.mutex.Lock()
-	defer a.mutex.Unlock()
+	defer a.unlock()
 	if s.ctx.Err() == nil {
 		a.replicas.recordProgress(s)
 	}
@@ -114,7 +115,7 @@ func (a *Agent) recordProgress(s *stream) {
 func (a *Agent) handleMessage(s *stream, message *protocol.ReplicaMessage) (*protocol.SwitchMessage, error) {
 	a.counters[counterReceivedMessages].Add(1)
 	a.mutex.Lock()
-	defer a.mutex.Unlock()
+	defer a.unlock()
 	if err := s.ctx.Err(); err != nil {
 		return nil, err
 	}
@@ -126,6 +127,9 @@ func (a *Agent) handleMessage(s *stream, message *protocol.ReplicaMessage) (*pro
 	}
 	// Freshness counts from the end of processing, so that a slow disk is not taken for a silent replica.
 	defer a.replicas.recordMessage(s, message.GetRemainingFreshness())
+	if message.Outdated != nil {
+		a.discardOutdatedTable(s, message.Outdated)
+	}
 	if s.table != a.state.Table {
 		s.isSynchronized = false
 		if message.GetRemainingFreshness() > 0 {
@@ -143,7 +147,9 @@ func (a *Agent) handleMessage(s *stream, message *protocol.ReplicaMessage) (*pro
 func (a *Agent) dispatchMessage(s *stream, message *protocol.ReplicaMessage) (*protocol.SwitchMessage, error) {
 	switch {
 	case message.Delta != nil:
-		return a.handleDelta(s, message.Delta)
+		return a.handleDelta(s, message.Delta, message.GetRemainingFreshness() > 0)
+	case message.Hold != nil:
+		a.config.Logger.Warn("the replica sends no deltas; keeping the table", "replica", s.replica.address, "reason", message.Hold.Reason)
 	case message.EntryHashRequest != nil:
 		hashes, err := protocol.NewEntryHashes(s.table, message.EntryHashRequest)
 		if err != nil {
@@ -168,7 +174,7 @@ func (a *Agent) dispatchMessage(s *stream, message *protocol.ReplicaMessage) (*p
 	return nil, nil
 }
 
-func (a *Agent) handleDelta(s *stream, delta *protocol.Delta) (*protocol.SwitchMessage, error) {
+func (a *Agent) handleDelta(s *stream, delta *protocol.Delta, isFresh bool) (*protocol.SwitchMessage, error) {
 	event := appliedreport.Applied
 	if !s.isSynchronized {
 		event = appliedreport.Synchronized
@@ -178,6 +184,7 @@ func (a *Agent) handleDelta(s *stream, delta *protocol.Delta) (*protocol.SwitchM
 		return reply, fmt.Errorf("delta rejected: %s", rejection)
 	}
 	s.table = a.state.Table
+	a.isConfirmed = a.isConfirmed || isFresh
 	if !s.isSynchronized {
 		s.isSynchronized, s.replica.lastFailure = true, ""
 		s.replica.backoff.Reset()

@@ -4,6 +4,9 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
+	"os"
+	"path/filepath"
 	"slices"
 
 	"norvale.example/fabric/internal/wire/flowtable"
@@ -38,6 +41,33 @@ func recoverTable(contents []byte, expected fileHeader) (State, ring, error) {
 	return state, r.ring, nil
 }
 
+// ReadOwner returns the owner of the store in directoryPath, for a switch whose certificate is unusable.
+func ReadOwner(directoryPath string) (Owner, error) {
+	file, err := os.Open(filepath.Join(directoryPath, FileName))
+	if err != nil {
+		return Owner{}, err
+	}
+	defer file.Close()
+	sector := make([]byte, sectorSize)
+	if _, err := io.ReadFull(file, sector); err != nil {
+		return Owner{}, fmt.Errorf("%w: read header: %w", ErrDamaged, err)
+	}
+	if !hasValidChecksum(sector, 0) {
+		return Owner{}, fmt.Errorf("%w: checksum mismatch in the header", ErrDamaged)
+	}
+	header, err := parseHeader(sector)
+	return header.Owner, err
+}
+
+func hasValidChecksum(sector []byte, sectorIndex uint64) bool {
+	return getInteger(sector, 0) == computeChecksum(sector, sectorIndex)
+}
+
+func parseHeader(sector []byte) (header fileHeader, err error) {
+	_, err = binary.Decode(sector[checksumSize:], binary.LittleEndian, &header)
+	return header, err
+}
+
 func (r *recovery) getSector(sectorIndex uint64) []byte {
 	return r.contents[sectorIndex*sectorSize:][:sectorSize]
 }
@@ -48,7 +78,7 @@ func (r *recovery) verifySectors() error {
 	}
 	r.sectorCount = uint64(len(r.contents)/sectorSize - 1)
 	for sectorIndex := range r.sectorCount + 1 {
-		if sector := r.getSector(sectorIndex); getInteger(sector, 0) != computeChecksum(sector, sectorIndex) {
+		if !hasValidChecksum(r.getSector(sectorIndex), sectorIndex) {
 			return fmt.Errorf("checksum mismatch in sector %d", sectorIndex)
 		}
 	}
@@ -56,10 +86,10 @@ func (r *recovery) verifySectors() error {
 }
 
 func (r *recovery) verifyHeader(expected fileHeader) error {
-	var header fileHeader
-	_, err := binary.Decode(r.contents[checksumSize:], binary.LittleEndian, &header)
+	header, err := parseHeader(r.getSector(0))
+	hasExpectedFormats := header.FormatVersion == expected.FormatVersion && header.EntryFormatVersion == expected.EntryFormatVersion
 	switch {
-	case header.FormatVersion != expected.FormatVersion || header.EntryFormatVersion != expected.EntryFormatVersion || header.Owner != expected.Owner:
+	case !hasExpectedFormats || header.Owner != expected.Owner:
 		return fmt.Errorf("%w: format_version=%d entry_format_version=%d owner=%+v, expected %d, %d and %+v", ErrIncompatible,
 			header.FormatVersion, header.EntryFormatVersion, header.Owner, expected.FormatVersion, expected.EntryFormatVersion, expected.Owner)
 	case header.RingSectorCount != r.sectorCount:

@@ -62,12 +62,15 @@ type Store struct {
 	directory *durable.Directory
 	path      string
 	owner     Owner
-	file      *os.File // nil while no table is stored.
+	file      *os.File // nil while no table is stored in a writable file.
 	// direct is a cheaper way to write small records. It is nil where the kernel, the
 	// file system or the disk does not support it.
 	direct *linux.DirectWriter
 	ring
 	sectorBuffer [sectorSize]byte
+
+	// readOnlyTable is the table in a file that Load could not open for writing.
+	readOnlyTable *flowtable.Table
 
 	failure     error // Why the last Save failed, or nil.
 	failureTime time.Time
@@ -100,7 +103,7 @@ func (s *Store) closeFile() {
 	}
 }
 
-// Load returns the stored state, which is durable, or the table of version 0 if
+// Load returns the stored state, or the table of version 0 if
 // there is none. The state is usable even with an error, which says why the
 // file was discarded.
 func (s *Store) Load() (State, error) {
@@ -113,7 +116,7 @@ func (s *Store) Load() (State, error) {
 	if errors.Is(err, os.ErrNotExist) {
 		return empty, nil
 	}
-	return empty, errors.Join(err, s.invalidateFile())
+	return empty, errors.Join(err, s.Discard())
 }
 
 // removeTemporaryFiles frees the space of replacements that a crash interrupted.
@@ -126,23 +129,34 @@ func (s *Store) removeTemporaryFiles() {
 	}
 }
 
-func (s *Store) recoverFile() (state State, err error) {
+func (s *Store) recoverFile() (State, error) {
+	file, err := os.Open(s.path)
+	if err != nil {
+		return State{}, err
+	}
+	defer file.Close()
 	contents, err := os.ReadFile(s.path)
 	if err != nil {
 		return State{}, err
 	}
-	if err := s.openFile(); err != nil {
-		return State{}, err
-	}
-	expected, err := s.buildHeader(s.file, 0)
+	expected, err := s.buildHeader(file, 0)
 	if err != nil {
 		return State{}, err
 	}
-	if state, s.ring, err = recoverTable(contents, expected); err != nil {
+	state, recovered, err := recoverTable(contents, expected)
+	if err != nil {
 		return State{}, err
 	}
 	// A killed process can leave its last record or rename in the page cache only.
-	return state, errors.Join(durable.SyncData(s.file), durable.SyncDirectory(s.directory.Path()))
+	syncErr := errors.Join(durable.SyncData(file), durable.SyncDirectory(s.directory.Path()))
+	switch {
+	case syncErr != nil: // The table is intact. The next Save writes a new file, or reports the failure.
+	case s.openFile() != nil:
+		s.readOnlyTable = state.Table
+	default:
+		s.ring = recovered
+	}
+	return state, nil
 }
 
 func (s *Store) openFile() (err error) {
@@ -159,14 +173,15 @@ func (s *Store) buildHeader(file *os.File, ringSectorCount uint64) (fileHeader, 
 	}, err
 }
 
-func (s *Store) invalidateFile() error {
+// Discard removes the stored table.
+func (s *Store) Discard() error {
 	s.closeFile()
 	err := os.Remove(s.path)
 	if err == nil {
 		err = durable.SyncDirectory(s.directory.Path())
 	}
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
-		return fmt.Errorf("invalidate table store: %w", err)
+		return fmt.Errorf("discard table store: %w", err)
 	}
 	return nil
 }
@@ -178,13 +193,25 @@ func (s *Store) Save(state State, delta *flowtable.Delta) error {
 	if s.failure != nil && time.Since(s.failureTime) < retryInterval {
 		return s.failure
 	}
-	if s.failure = s.writeState(state, delta); s.failure != nil {
-		s.failure, s.failureTime = errors.Join(s.failure, s.invalidateFile()), time.Now()
+	return s.recordResult(s.writeState(state, delta))
+}
+
+// Rewrite is Save without a delta. It writes even if the previous attempt has just failed.
+func (s *Store) Rewrite(state State) error { return s.recordResult(s.writeState(state, nil)) }
+
+func (s *Store) recordResult(err error) error {
+	s.failure = nil
+	if err != nil {
+		s.failure, s.failureTime = errors.Join(err, s.Discard()), time.Now()
 	}
 	return s.failure
 }
 
 func (s *Store) writeState(state State, delta *flowtable.Delta) error {
+	if state.Table == s.readOnlyTable {
+		return nil
+	}
+	s.readOnlyTable = nil
 	if s.file != nil && delta != nil {
 		if delta.Version == delta.BaseVersion && len(delta.Updates) == 0 {
 			return nil

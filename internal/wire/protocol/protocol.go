@@ -3,6 +3,7 @@
 //
 //	switch                               replica
 //	Hello (version, segment digests) -->
+//	                                 <-- Outdated          (only if the host acknowledged a later version)
 //	                                 <-- EntryHashRequest  (only if a segment differs)
 //	EntryHashes                      -->
 //	                                 <-- Delta             (the resync, always sent)
@@ -10,6 +11,7 @@
 //	                                 <-- Delta ...         (one in flight at a time)
 //
 // A stream has exactly one resync. Either side recovers from any inconsistency by closing it.
+// Both sides ignore unknown fields, so a field that is safe to ignore needs no new Version.
 package protocol
 
 import (

@@ -29,6 +29,7 @@ const (
 	DiagnosticKind_DIAGNOSTIC_KIND_CONNECTIONS DiagnosticKind = 2
 	DiagnosticKind_DIAGNOSTIC_KIND_COUNTERS    DiagnosticKind = 3
 	DiagnosticKind_DIAGNOSTIC_KIND_TRACE       DiagnosticKind = 4
+	DiagnosticKind_DIAGNOSTIC_KIND_PROCESS     DiagnosticKind = 5
 )
 
 // Enum value maps for DiagnosticKind.
@@ -39,6 +40,7 @@ var (
 		2: "DIAGNOSTIC_KIND_CONNECTIONS",
 		3: "DIAGNOSTIC_KIND_COUNTERS",
 		4: "DIAGNOSTIC_KIND_TRACE",
+		5: "DIAGNOSTIC_KIND_PROCESS",
 	}
 	DiagnosticKind_value = map[string]int32{
 		"DIAGNOSTIC_KIND_UNSPECIFIED": 0,
@@ -46,6 +48,7 @@ var (
 		"DIAGNOSTIC_KIND_CONNECTIONS": 2,
 		"DIAGNOSTIC_KIND_COUNTERS":    3,
 		"DIAGNOSTIC_KIND_TRACE":       4,
+		"DIAGNOSTIC_KIND_PROCESS":     5,
 	}
 )
 
@@ -165,6 +168,8 @@ type ReplicaMessage struct {
 	Disconnect            *Disconnect          `protobuf:"bytes,5,opt,name=disconnect,proto3" json:"disconnect,omitempty"`
 	DiagnosticRequest     *DiagnosticRequest   `protobuf:"bytes,6,opt,name=diagnostic_request,json=diagnosticRequest,proto3" json:"diagnostic_request,omitempty"`
 	CertificateResponse   *CertificateResponse `protobuf:"bytes,7,opt,name=certificate_response,json=certificateResponse,proto3" json:"certificate_response,omitempty"`
+	Outdated              *Outdated            `protobuf:"bytes,8,opt,name=outdated,proto3" json:"outdated,omitempty"`
+	Hold                  *Hold                `protobuf:"bytes,9,opt,name=hold,proto3" json:"hold,omitempty"`
 	unknownFields         protoimpl.UnknownFields
 	sizeCache             protoimpl.SizeCache
 }
@@ -248,6 +253,20 @@ func (x *ReplicaMessage) GetCertificateResponse() *CertificateResponse {
 	return nil
 }
 
+func (x *ReplicaMessage) GetOutdated() *Outdated {
+	if x != nil {
+		return x.Outdated
+	}
+	return nil
+}
+
+func (x *ReplicaMessage) GetHold() *Hold {
+	if x != nil {
+		return x.Hold
+	}
+	return nil
+}
+
 // Hello is the first message of a stream. It describes the table in the switch's memory.
 type Hello struct {
 	state              protoimpl.MessageState `protogen:"open.v1"`
@@ -264,9 +283,13 @@ type Hello struct {
 	// Set if the switch found a digest mismatch since its last completed resync.
 	DigestMismatch bool `protobuf:"varint,8,opt,name=digest_mismatch,json=digestMismatch,proto3" json:"digest_mismatch,omitempty"`
 	// The UDP port to which the switch's tunnel socket is bound.
-	TunnelPort    uint32 `protobuf:"varint,9,opt,name=tunnel_port,json=tunnelPort,proto3" json:"tunnel_port,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	TunnelPort uint32 `protobuf:"varint,9,opt,name=tunnel_port,json=tunnelPort,proto3" json:"tunnel_port,omitempty"`
+	// Random, and constant for the life of the process. 0 if the switch has feature level 1.
+	ProcessId uint64 `protobuf:"fixed64,10,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
+	// Set if the switch sends every tunnel packet from a privileged UDP port.
+	HasPrivilegedTunnelPort bool `protobuf:"varint,11,opt,name=has_privileged_tunnel_port,json=hasPrivilegedTunnelPort,proto3" json:"has_privileged_tunnel_port,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *Hello) Reset() {
@@ -362,6 +385,110 @@ func (x *Hello) GetTunnelPort() uint32 {
 	return 0
 }
 
+func (x *Hello) GetProcessId() uint64 {
+	if x != nil {
+		return x.ProcessId
+	}
+	return 0
+}
+
+func (x *Hello) GetHasPrivilegedTunnelPort() bool {
+	if x != nil {
+		return x.HasPrivilegedTunnelPort
+	}
+	return false
+}
+
+// Outdated answers a Hello whose table precedes a version that the host has acknowledged.
+type Outdated struct {
+	state               protoimpl.MessageState `protogen:"open.v1"`
+	AcknowledgedVersion uint64                 `protobuf:"varint,1,opt,name=acknowledged_version,json=acknowledgedVersion,proto3" json:"acknowledged_version,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
+}
+
+func (x *Outdated) Reset() {
+	*x = Outdated{}
+	mi := &file_internal_wire_protocol_stream_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Outdated) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Outdated) ProtoMessage() {}
+
+func (x *Outdated) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_protocol_stream_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Outdated.ProtoReflect.Descriptor instead.
+func (*Outdated) Descriptor() ([]byte, []int) {
+	return file_internal_wire_protocol_stream_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Outdated) GetAcknowledgedVersion() uint64 {
+	if x != nil {
+		return x.AcknowledgedVersion
+	}
+	return 0
+}
+
+// Hold takes the place of the resync on a stream that stays open only for diagnostic requests.
+type Hold struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Reason        string                 `protobuf:"bytes,1,opt,name=reason,proto3" json:"reason,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Hold) Reset() {
+	*x = Hold{}
+	mi := &file_internal_wire_protocol_stream_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Hold) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Hold) ProtoMessage() {}
+
+func (x *Hold) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_protocol_stream_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Hold.ProtoReflect.Descriptor instead.
+func (*Hold) Descriptor() ([]byte, []int) {
+	return file_internal_wire_protocol_stream_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Hold) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
 type SegmentDigest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	NetworkId     uint64                 `protobuf:"varint,1,opt,name=network_id,json=networkId,proto3" json:"network_id,omitempty"`
@@ -373,7 +500,7 @@ type SegmentDigest struct {
 
 func (x *SegmentDigest) Reset() {
 	*x = SegmentDigest{}
-	mi := &file_internal_wire_protocol_stream_proto_msgTypes[3]
+	mi := &file_internal_wire_protocol_stream_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -385,7 +512,7 @@ func (x *SegmentDigest) String() string {
 func (*SegmentDigest) ProtoMessage() {}
 
 func (x *SegmentDigest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_protocol_stream_proto_msgTypes[3]
+	mi := &file_internal_wire_protocol_stream_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -398,7 +525,7 @@ func (x *SegmentDigest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SegmentDigest.ProtoReflect.Descriptor instead.
 func (*SegmentDigest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_protocol_stream_proto_rawDescGZIP(), []int{3}
+	return file_internal_wire_protocol_stream_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SegmentDigest) GetNetworkId() uint64 {
@@ -432,7 +559,7 @@ type EntryHashRequest struct {
 
 func (x *EntryHashRequest) Reset() {
 	*x = EntryHashRequest{}
-	mi := &file_internal_wire_protocol_stream_proto_msgTypes[4]
+	mi := &file_internal_wire_protocol_stream_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -444,7 +571,7 @@ func (x *EntryHashRequest) String() string {
 func (*EntryHashRequest) ProtoMessage() {}
 
 func (x *EntryHashRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_protocol_stream_proto_msgTypes[4]
+	mi := &file_internal_wire_protocol_stream_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -457,7 +584,7 @@ func (x *EntryHashRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryHashRequest.ProtoReflect.Descriptor instead.
 func (*EntryHashRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_protocol_stream_proto_rawDescGZIP(), []int{4}
+	return file_internal_wire_protocol_stream_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *EntryHashRequest) GetNetworkIds() []uint64 {
@@ -477,7 +604,7 @@ type EntryHashes struct {
 
 func (x *EntryHashes) Reset() {
 	*x = EntryHashes{}
-	mi := &file_internal_wire_protocol_stream_proto_msgTypes[5]
+	mi := &file_internal_wire_protocol_stream_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -489,7 +616,7 @@ func (x *EntryHashes) String() string {
 func (*EntryHashes) ProtoMessage() {}
 
 func (x *EntryHashes) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_protocol_stream_proto_msgTypes[5]
+	mi := &file_internal_wire_protocol_stream_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -502,7 +629,7 @@ func (x *EntryHashes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryHashes.ProtoReflect.Descriptor instead.
 func (*EntryHashes) Descriptor() ([]byte, []int) {
-	return file_internal_wire_protocol_stream_proto_rawDescGZIP(), []int{5}
+	return file_internal_wire_protocol_stream_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *EntryHashes) GetSegments() [][]byte {
@@ -530,7 +657,7 @@ type Delta struct {
 
 func (x *Delta) Reset() {
 	*x = Delta{}
-	mi := &file_internal_wire_protocol_stream_proto_msgTypes[6]
+	mi := &file_internal_wire_protocol_stream_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -542,7 +669,7 @@ func (x *Delta) String() string {
 func (*Delta) ProtoMessage() {}
 
 func (x *Delta) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_protocol_stream_proto_msgTypes[6]
+	mi := &file_internal_wire_protocol_stream_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -555,7 +682,7 @@ func (x *Delta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delta.ProtoReflect.Descriptor instead.
 func (*Delta) Descriptor() ([]byte, []int) {
-	return file_internal_wire_protocol_stream_proto_rawDescGZIP(), []int{6}
+	return file_internal_wire_protocol_stream_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Delta) GetBaseVersion() uint64 {
@@ -609,14 +736,16 @@ type Acknowledgment struct {
 	// Set if the version is in force but not durable.
 	StoreError string `protobuf:"bytes,2,opt,name=store_error,json=storeError,proto3" json:"store_error,omitempty"`
 	// Set if the switch refused the delta and kept its table. The stream ends.
-	Rejection     string `protobuf:"bytes,3,opt,name=rejection,proto3" json:"rejection,omitempty"`
+	Rejection string `protobuf:"bytes,3,opt,name=rejection,proto3" json:"rejection,omitempty"`
+	// The largest guest MTU that the host's tunnel carries. 0 if unknown.
+	TunnelMtu     uint32 `protobuf:"varint,4,opt,name=tunnel_mtu,json=tunnelMtu,proto3" json:"tunnel_mtu,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Acknowledgment) Reset() {
 	*x = Acknowledgment{}
-	mi := &file_internal_wire_protocol_stream_proto_msgTypes[7]
+	mi := &file_internal_wire_protocol_stream_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -628,7 +757,7 @@ func (x *Acknowledgment) String() string {
 func (*Acknowledgment) ProtoMessage() {}
 
 func (x *Acknowledgment) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_protocol_stream_proto_msgTypes[7]
+	mi := &file_internal_wire_protocol_stream_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -641,7 +770,7 @@ func (x *Acknowledgment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Acknowledgment.ProtoReflect.Descriptor instead.
 func (*Acknowledgment) Descriptor() ([]byte, []int) {
-	return file_internal_wire_protocol_stream_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_protocol_stream_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Acknowledgment) GetVersion() uint64 {
@@ -665,6 +794,13 @@ func (x *Acknowledgment) GetRejection() string {
 	return ""
 }
 
+func (x *Acknowledgment) GetTunnelMtu() uint32 {
+	if x != nil {
+		return x.TunnelMtu
+	}
+	return 0
+}
+
 // ReplicaList has the stream addresses of the cluster's current replicas.
 type ReplicaList struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -675,7 +811,7 @@ type ReplicaList struct {
 
 func (x *ReplicaList) Reset() {
 	*x = ReplicaList{}
-	mi := &file_internal_wire_protocol_stream_proto_msgTypes[8]
+	mi := &file_internal_wire_protocol_stream_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -687,7 +823,7 @@ func (x *ReplicaList) String() string {
 func (*ReplicaList) ProtoMessage() {}
 
 func (x *ReplicaList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_protocol_stream_proto_msgTypes[8]
+	mi := &file_internal_wire_protocol_stream_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -700,7 +836,7 @@ func (x *ReplicaList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaList.ProtoReflect.Descriptor instead.
 func (*ReplicaList) Descriptor() ([]byte, []int) {
-	return file_internal_wire_protocol_stream_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_protocol_stream_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ReplicaList) GetAddresses() []string {
@@ -722,7 +858,7 @@ type Disconnect struct {
 
 func (x *Disconnect) Reset() {
 	*x = Disconnect{}
-	mi := &file_internal_wire_protocol_stream_proto_msgTypes[9]
+	mi := &file_internal_wire_protocol_stream_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -734,7 +870,7 @@ func (x *Disconnect) String() string {
 func (*Disconnect) ProtoMessage() {}
 
 func (x *Disconnect) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_protocol_stream_proto_msgTypes[9]
+	mi := &file_internal_wire_protocol_stream_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -747,7 +883,7 @@ func (x *Disconnect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Disconnect.ProtoReflect.Descriptor instead.
 func (*Disconnect) Descriptor() ([]byte, []int) {
-	return file_internal_wire_protocol_stream_proto_rawDescGZIP(), []int{9}
+	return file_internal_wire_protocol_stream_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Disconnect) GetReason() string {
@@ -771,14 +907,16 @@ type DiagnosticRequest struct {
 	// TABLE: the response omits the entries of segments that have these digests.
 	KnownSegments []*SegmentDigest `protobuf:"bytes,3,rep,name=known_segments,json=knownSegments,proto3" json:"known_segments,omitempty"`
 	// TRACE: the packet.
-	Flow          *Flow `protobuf:"bytes,4,opt,name=flow,proto3" json:"flow,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Flow *Flow `protobuf:"bytes,4,opt,name=flow,proto3" json:"flow,omitempty"`
+	// Between replicas: selects the unregistered machine at this IP:port instead of the host's own.
+	UnregisteredAddress string `protobuf:"bytes,5,opt,name=unregistered_address,json=unregisteredAddress,proto3" json:"unregistered_address,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *DiagnosticRequest) Reset() {
 	*x = DiagnosticRequest{}
-	mi := &file_internal_wire_protocol_stream_proto_msgTypes[10]
+	mi := &file_internal_wire_protocol_stream_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -790,7 +928,7 @@ func (x *DiagnosticRequest) String() string {
 func (*DiagnosticRequest) ProtoMessage() {}
 
 func (x *DiagnosticRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_protocol_stream_proto_msgTypes[10]
+	mi := &file_internal_wire_protocol_stream_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -803,7 +941,7 @@ func (x *DiagnosticRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiagnosticRequest.ProtoReflect.Descriptor instead.
 func (*DiagnosticRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_protocol_stream_proto_rawDescGZIP(), []int{10}
+	return file_internal_wire_protocol_stream_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *DiagnosticRequest) GetId() uint64 {
@@ -834,6 +972,13 @@ func (x *DiagnosticRequest) GetFlow() *Flow {
 	return nil
 }
 
+func (x *DiagnosticRequest) GetUnregisteredAddress() string {
+	if x != nil {
+		return x.UnregisteredAddress
+	}
+	return ""
+}
+
 // Flow has the fields of a flowtable.Flow.
 type Flow struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
@@ -852,7 +997,7 @@ type Flow struct {
 
 func (x *Flow) Reset() {
 	*x = Flow{}
-	mi := &file_internal_wire_protocol_stream_proto_msgTypes[11]
+	mi := &file_internal_wire_protocol_stream_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -864,7 +1009,7 @@ func (x *Flow) String() string {
 func (*Flow) ProtoMessage() {}
 
 func (x *Flow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_protocol_stream_proto_msgTypes[11]
+	mi := &file_internal_wire_protocol_stream_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -877,7 +1022,7 @@ func (x *Flow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Flow.ProtoReflect.Descriptor instead.
 func (*Flow) Descriptor() ([]byte, []int) {
-	return file_internal_wire_protocol_stream_proto_rawDescGZIP(), []int{11}
+	return file_internal_wire_protocol_stream_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Flow) GetSourcePortId() uint64 {
@@ -958,7 +1103,7 @@ type Decision struct {
 
 func (x *Decision) Reset() {
 	*x = Decision{}
-	mi := &file_internal_wire_protocol_stream_proto_msgTypes[12]
+	mi := &file_internal_wire_protocol_stream_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -970,7 +1115,7 @@ func (x *Decision) String() string {
 func (*Decision) ProtoMessage() {}
 
 func (x *Decision) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_protocol_stream_proto_msgTypes[12]
+	mi := &file_internal_wire_protocol_stream_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -983,7 +1128,7 @@ func (x *Decision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decision.ProtoReflect.Descriptor instead.
 func (*Decision) Descriptor() ([]byte, []int) {
-	return file_internal_wire_protocol_stream_proto_rawDescGZIP(), []int{12}
+	return file_internal_wire_protocol_stream_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Decision) GetDropReason() string {
@@ -1027,7 +1172,7 @@ type RuleMatch struct {
 
 func (x *RuleMatch) Reset() {
 	*x = RuleMatch{}
-	mi := &file_internal_wire_protocol_stream_proto_msgTypes[13]
+	mi := &file_internal_wire_protocol_stream_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1039,7 +1184,7 @@ func (x *RuleMatch) String() string {
 func (*RuleMatch) ProtoMessage() {}
 
 func (x *RuleMatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_protocol_stream_proto_msgTypes[13]
+	mi := &file_internal_wire_protocol_stream_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1052,7 +1197,7 @@ func (x *RuleMatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RuleMatch.ProtoReflect.Descriptor instead.
 func (*RuleMatch) Descriptor() ([]byte, []int) {
-	return file_internal_wire_protocol_stream_proto_rawDescGZIP(), []int{13}
+	return file_internal_wire_protocol_stream_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RuleMatch) GetNetworkId() uint64 {
@@ -1094,14 +1239,16 @@ type DiagnosticResponse struct {
 	// TABLE: concatenated segment additions. CONNECTIONS and COUNTERS: the API's JSON.
 	Body []byte `protobuf:"bytes,5,opt,name=body,proto3" json:"body,omitempty"`
 	// TRACE: the verdict.
-	Decision      *Decision `protobuf:"bytes,6,opt,name=decision,proto3" json:"decision,omitempty"`
+	Decision *Decision `protobuf:"bytes,6,opt,name=decision,proto3" json:"decision,omitempty"`
+	// PROCESS: as in the Hello.
+	ProcessId     uint64 `protobuf:"fixed64,7,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DiagnosticResponse) Reset() {
 	*x = DiagnosticResponse{}
-	mi := &file_internal_wire_protocol_stream_proto_msgTypes[14]
+	mi := &file_internal_wire_protocol_stream_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1113,7 +1260,7 @@ func (x *DiagnosticResponse) String() string {
 func (*DiagnosticResponse) ProtoMessage() {}
 
 func (x *DiagnosticResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_protocol_stream_proto_msgTypes[14]
+	mi := &file_internal_wire_protocol_stream_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1126,7 +1273,7 @@ func (x *DiagnosticResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiagnosticResponse.ProtoReflect.Descriptor instead.
 func (*DiagnosticResponse) Descriptor() ([]byte, []int) {
-	return file_internal_wire_protocol_stream_proto_rawDescGZIP(), []int{14}
+	return file_internal_wire_protocol_stream_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *DiagnosticResponse) GetId() uint64 {
@@ -1171,6 +1318,13 @@ func (x *DiagnosticResponse) GetDecision() *Decision {
 	return nil
 }
 
+func (x *DiagnosticResponse) GetProcessId() uint64 {
+	if x != nil {
+		return x.ProcessId
+	}
+	return 0
+}
+
 // CertificateRequest asks for a new certificate with the identity of the stream's certificate.
 type CertificateRequest struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
@@ -1181,7 +1335,7 @@ type CertificateRequest struct {
 
 func (x *CertificateRequest) Reset() {
 	*x = CertificateRequest{}
-	mi := &file_internal_wire_protocol_stream_proto_msgTypes[15]
+	mi := &file_internal_wire_protocol_stream_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1193,7 +1347,7 @@ func (x *CertificateRequest) String() string {
 func (*CertificateRequest) ProtoMessage() {}
 
 func (x *CertificateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_protocol_stream_proto_msgTypes[15]
+	mi := &file_internal_wire_protocol_stream_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1206,7 +1360,7 @@ func (x *CertificateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CertificateRequest.ProtoReflect.Descriptor instead.
 func (*CertificateRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_protocol_stream_proto_rawDescGZIP(), []int{15}
+	return file_internal_wire_protocol_stream_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CertificateRequest) GetSigningRequestPem() []byte {
@@ -1226,7 +1380,7 @@ type CertificateResponse struct {
 
 func (x *CertificateResponse) Reset() {
 	*x = CertificateResponse{}
-	mi := &file_internal_wire_protocol_stream_proto_msgTypes[16]
+	mi := &file_internal_wire_protocol_stream_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1238,7 +1392,7 @@ func (x *CertificateResponse) String() string {
 func (*CertificateResponse) ProtoMessage() {}
 
 func (x *CertificateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_protocol_stream_proto_msgTypes[16]
+	mi := &file_internal_wire_protocol_stream_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1251,7 +1405,7 @@ func (x *CertificateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CertificateResponse.ProtoReflect.Descriptor instead.
 func (*CertificateResponse) Descriptor() ([]byte, []int) {
-	return file_internal_wire_protocol_stream_proto_rawDescGZIP(), []int{16}
+	return file_internal_wire_protocol_stream_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CertificateResponse) GetCertificatePem() []byte {
@@ -1278,7 +1432,7 @@ const file_internal_wire_protocol_stream_proto_rawDesc = "" +
 	"\fentry_hashes\x18\x02 \x01(\v2\x1c.fabric.protocol.EntryHashesR\ventryHashes\x12G\n" +
 	"\x0eacknowledgment\x18\x03 \x01(\v2\x1f.fabric.protocol.AcknowledgmentR\x0eacknowledgment\x12T\n" +
 	"\x13diagnostic_response\x18\x04 \x01(\v2#.fabric.protocol.DiagnosticResponseR\x12diagnosticResponse\x12T\n" +
-	"\x13certificate_request\x18\x05 \x01(\v2#.fabric.protocol.CertificateRequestR\x12certificateRequest\"\xf0\x03\n" +
+	"\x13certificate_request\x18\x05 \x01(\v2#.fabric.protocol.CertificateRequestR\x12certificateRequest\"\xd2\x04\n" +
 	"\x0eReplicaMessage\x125\n" +
 	"\x16staleness_milliseconds\x18\x01 \x01(\rR\x15stalenessMilliseconds\x12,\n" +
 	"\x05delta\x18\x02 \x01(\v2\x16.fabric.protocol.DeltaR\x05delta\x12O\n" +
@@ -1288,7 +1442,9 @@ const file_internal_wire_protocol_stream_proto_rawDesc = "" +
 	"disconnect\x18\x05 \x01(\v2\x1b.fabric.protocol.DisconnectR\n" +
 	"disconnect\x12Q\n" +
 	"\x12diagnostic_request\x18\x06 \x01(\v2\".fabric.protocol.DiagnosticRequestR\x11diagnosticRequest\x12W\n" +
-	"\x14certificate_response\x18\a \x01(\v2$.fabric.protocol.CertificateResponseR\x13certificateResponse\"\xee\x02\n" +
+	"\x14certificate_response\x18\a \x01(\v2$.fabric.protocol.CertificateResponseR\x13certificateResponse\x125\n" +
+	"\boutdated\x18\b \x01(\v2\x19.fabric.protocol.OutdatedR\boutdated\x12)\n" +
+	"\x04hold\x18\t \x01(\v2\x15.fabric.protocol.HoldR\x04hold\"\xca\x03\n" +
 	"\x05Hello\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x120\n" +
 	"\x14entry_format_version\x18\x02 \x01(\rR\x12entryFormatVersion\x12#\n" +
@@ -1299,7 +1455,15 @@ const file_internal_wire_protocol_stream_proto_rawDesc = "" +
 	"\awitness\x18\a \x01(\fR\awitness\x12'\n" +
 	"\x0fdigest_mismatch\x18\b \x01(\bR\x0edigestMismatch\x12\x1f\n" +
 	"\vtunnel_port\x18\t \x01(\rR\n" +
-	"tunnelPort\"T\n" +
+	"tunnelPort\x12\x1d\n" +
+	"\n" +
+	"process_id\x18\n" +
+	" \x01(\x06R\tprocessId\x12;\n" +
+	"\x1ahas_privileged_tunnel_port\x18\v \x01(\bR\x17hasPrivilegedTunnelPort\"=\n" +
+	"\bOutdated\x121\n" +
+	"\x14acknowledged_version\x18\x01 \x01(\x04R\x13acknowledgedVersion\"\x1e\n" +
+	"\x04Hold\x12\x16\n" +
+	"\x06reason\x18\x01 \x01(\tR\x06reason\"T\n" +
 	"\rSegmentDigest\x12\x1d\n" +
 	"\n" +
 	"network_id\x18\x01 \x01(\x04R\tnetworkId\x12\x12\n" +
@@ -1318,23 +1482,26 @@ const file_internal_wire_protocol_stream_proto_rawDesc = "" +
 	"\n" +
 	"digest_low\x18\x04 \x01(\x06R\tdigestLow\x12\x18\n" +
 	"\aupdates\x18\x05 \x01(\fR\aupdates\x12\x18\n" +
-	"\awitness\x18\x06 \x01(\fR\awitness\"i\n" +
+	"\awitness\x18\x06 \x01(\fR\awitness\"\x88\x01\n" +
 	"\x0eAcknowledgment\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1f\n" +
 	"\vstore_error\x18\x02 \x01(\tR\n" +
 	"storeError\x12\x1c\n" +
-	"\trejection\x18\x03 \x01(\tR\trejection\"+\n" +
+	"\trejection\x18\x03 \x01(\tR\trejection\x12\x1d\n" +
+	"\n" +
+	"tunnel_mtu\x18\x04 \x01(\rR\ttunnelMtu\"+\n" +
 	"\vReplicaList\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\"O\n" +
 	"\n" +
 	"Disconnect\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12)\n" +
-	"\x10redirect_address\x18\x02 \x01(\tR\x0fredirectAddress\"\xca\x01\n" +
+	"\x10redirect_address\x18\x02 \x01(\tR\x0fredirectAddress\"\xfd\x01\n" +
 	"\x11DiagnosticRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x123\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x1f.fabric.protocol.DiagnosticKindR\x04kind\x12E\n" +
 	"\x0eknown_segments\x18\x03 \x03(\v2\x1e.fabric.protocol.SegmentDigestR\rknownSegments\x12)\n" +
-	"\x04flow\x18\x04 \x01(\v2\x15.fabric.protocol.FlowR\x04flow\"\xcc\x02\n" +
+	"\x04flow\x18\x04 \x01(\v2\x15.fabric.protocol.FlowR\x04flow\x121\n" +
+	"\x14unregistered_address\x18\x05 \x01(\tR\x13unregisteredAddress\"\xcc\x02\n" +
 	"\x04Flow\x12$\n" +
 	"\x0esource_port_id\x18\x01 \x01(\x04R\fsourcePortId\x12\x1d\n" +
 	"\n" +
@@ -1358,25 +1525,28 @@ const file_internal_wire_protocol_stream_proto_rawDesc = "" +
 	"network_id\x18\x01 \x01(\x04R\tnetworkId\x12\x16\n" +
 	"\x06action\x18\x02 \x01(\tR\x06action\x12\x12\n" +
 	"\x04name\x18\x03 \x01(\tR\x04name\x12\x1a\n" +
-	"\bpriority\x18\x04 \x01(\rR\bpriority\"\xdb\x01\n" +
+	"\bpriority\x18\x04 \x01(\rR\bpriority\"\xfa\x01\n" +
 	"\x12DiagnosticResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\x04R\aversion\x12:\n" +
 	"\bsegments\x18\x04 \x03(\v2\x1e.fabric.protocol.SegmentDigestR\bsegments\x12\x12\n" +
 	"\x04body\x18\x05 \x01(\fR\x04body\x125\n" +
-	"\bdecision\x18\x06 \x01(\v2\x19.fabric.protocol.DecisionR\bdecision\"D\n" +
+	"\bdecision\x18\x06 \x01(\v2\x19.fabric.protocol.DecisionR\bdecision\x12\x1d\n" +
+	"\n" +
+	"process_id\x18\a \x01(\x06R\tprocessId\"D\n" +
 	"\x12CertificateRequest\x12.\n" +
 	"\x13signing_request_pem\x18\x01 \x01(\fR\x11signingRequestPem\"T\n" +
 	"\x13CertificateResponse\x12'\n" +
 	"\x0fcertificate_pem\x18\x01 \x01(\fR\x0ecertificatePem\x12\x14\n" +
-	"\x05error\x18\x02 \x01(\tR\x05error*\xa6\x01\n" +
+	"\x05error\x18\x02 \x01(\tR\x05error*\xc3\x01\n" +
 	"\x0eDiagnosticKind\x12\x1f\n" +
 	"\x1bDIAGNOSTIC_KIND_UNSPECIFIED\x10\x00\x12\x19\n" +
 	"\x15DIAGNOSTIC_KIND_TABLE\x10\x01\x12\x1f\n" +
 	"\x1bDIAGNOSTIC_KIND_CONNECTIONS\x10\x02\x12\x1c\n" +
 	"\x18DIAGNOSTIC_KIND_COUNTERS\x10\x03\x12\x19\n" +
-	"\x15DIAGNOSTIC_KIND_TRACE\x10\x04B/Z-norvale.example/fabric/internal/wire/protocolb\x06proto3"
+	"\x15DIAGNOSTIC_KIND_TRACE\x10\x04\x12\x1b\n" +
+	"\x17DIAGNOSTIC_KIND_PROCESS\x10\x05B/Z-norvale.example/fabric/internal/wire/protocolb\x06proto3"
 
 var (
 	file_internal_wire_protocol_stream_proto_rawDescOnce sync.Once
@@ -1391,52 +1561,56 @@ func file_internal_wire_protocol_stream_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_protocol_stream_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_wire_protocol_stream_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_internal_wire_protocol_stream_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_internal_wire_protocol_stream_proto_goTypes = []any{
 	(DiagnosticKind)(0),         // 0: fabric.protocol.DiagnosticKind
 	(*SwitchMessage)(nil),       // 1: fabric.protocol.SwitchMessage
 	(*ReplicaMessage)(nil),      // 2: fabric.protocol.ReplicaMessage
 	(*Hello)(nil),               // 3: fabric.protocol.Hello
-	(*SegmentDigest)(nil),       // 4: fabric.protocol.SegmentDigest
-	(*EntryHashRequest)(nil),    // 5: fabric.protocol.EntryHashRequest
-	(*EntryHashes)(nil),         // 6: fabric.protocol.EntryHashes
-	(*Delta)(nil),               // 7: fabric.protocol.Delta
-	(*Acknowledgment)(nil),      // 8: fabric.protocol.Acknowledgment
-	(*ReplicaList)(nil),         // 9: fabric.protocol.ReplicaList
-	(*Disconnect)(nil),          // 10: fabric.protocol.Disconnect
-	(*DiagnosticRequest)(nil),   // 11: fabric.protocol.DiagnosticRequest
-	(*Flow)(nil),                // 12: fabric.protocol.Flow
-	(*Decision)(nil),            // 13: fabric.protocol.Decision
-	(*RuleMatch)(nil),           // 14: fabric.protocol.RuleMatch
-	(*DiagnosticResponse)(nil),  // 15: fabric.protocol.DiagnosticResponse
-	(*CertificateRequest)(nil),  // 16: fabric.protocol.CertificateRequest
-	(*CertificateResponse)(nil), // 17: fabric.protocol.CertificateResponse
+	(*Outdated)(nil),            // 4: fabric.protocol.Outdated
+	(*Hold)(nil),                // 5: fabric.protocol.Hold
+	(*SegmentDigest)(nil),       // 6: fabric.protocol.SegmentDigest
+	(*EntryHashRequest)(nil),    // 7: fabric.protocol.EntryHashRequest
+	(*EntryHashes)(nil),         // 8: fabric.protocol.EntryHashes
+	(*Delta)(nil),               // 9: fabric.protocol.Delta
+	(*Acknowledgment)(nil),      // 10: fabric.protocol.Acknowledgment
+	(*ReplicaList)(nil),         // 11: fabric.protocol.ReplicaList
+	(*Disconnect)(nil),          // 12: fabric.protocol.Disconnect
+	(*DiagnosticRequest)(nil),   // 13: fabric.protocol.DiagnosticRequest
+	(*Flow)(nil),                // 14: fabric.protocol.Flow
+	(*Decision)(nil),            // 15: fabric.protocol.Decision
+	(*RuleMatch)(nil),           // 16: fabric.protocol.RuleMatch
+	(*DiagnosticResponse)(nil),  // 17: fabric.protocol.DiagnosticResponse
+	(*CertificateRequest)(nil),  // 18: fabric.protocol.CertificateRequest
+	(*CertificateResponse)(nil), // 19: fabric.protocol.CertificateResponse
 }
 var file_internal_wire_protocol_stream_proto_depIdxs = []int32{
 	3,  // 0: fabric.protocol.SwitchMessage.hello:type_name -> fabric.protocol.Hello
-	6,  // 1: fabric.protocol.SwitchMessage.entry_hashes:type_name -> fabric.protocol.EntryHashes
-	8,  // 2: fabric.protocol.SwitchMessage.acknowledgment:type_name -> fabric.protocol.Acknowledgment
-	15, // 3: fabric.protocol.SwitchMessage.diagnostic_response:type_name -> fabric.protocol.DiagnosticResponse
-	16, // 4: fabric.protocol.SwitchMessage.certificate_request:type_name -> fabric.protocol.CertificateRequest
-	7,  // 5: fabric.protocol.ReplicaMessage.delta:type_name -> fabric.protocol.Delta
-	5,  // 6: fabric.protocol.ReplicaMessage.entry_hash_request:type_name -> fabric.protocol.EntryHashRequest
-	9,  // 7: fabric.protocol.ReplicaMessage.replica_list:type_name -> fabric.protocol.ReplicaList
-	10, // 8: fabric.protocol.ReplicaMessage.disconnect:type_name -> fabric.protocol.Disconnect
-	11, // 9: fabric.protocol.ReplicaMessage.diagnostic_request:type_name -> fabric.protocol.DiagnosticRequest
-	17, // 10: fabric.protocol.ReplicaMessage.certificate_response:type_name -> fabric.protocol.CertificateResponse
-	4,  // 11: fabric.protocol.Hello.segments:type_name -> fabric.protocol.SegmentDigest
-	0,  // 12: fabric.protocol.DiagnosticRequest.kind:type_name -> fabric.protocol.DiagnosticKind
-	4,  // 13: fabric.protocol.DiagnosticRequest.known_segments:type_name -> fabric.protocol.SegmentDigest
-	12, // 14: fabric.protocol.DiagnosticRequest.flow:type_name -> fabric.protocol.Flow
-	14, // 15: fabric.protocol.Decision.egress:type_name -> fabric.protocol.RuleMatch
-	14, // 16: fabric.protocol.Decision.ingress:type_name -> fabric.protocol.RuleMatch
-	4,  // 17: fabric.protocol.DiagnosticResponse.segments:type_name -> fabric.protocol.SegmentDigest
-	13, // 18: fabric.protocol.DiagnosticResponse.decision:type_name -> fabric.protocol.Decision
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	8,  // 1: fabric.protocol.SwitchMessage.entry_hashes:type_name -> fabric.protocol.EntryHashes
+	10, // 2: fabric.protocol.SwitchMessage.acknowledgment:type_name -> fabric.protocol.Acknowledgment
+	17, // 3: fabric.protocol.SwitchMessage.diagnostic_response:type_name -> fabric.protocol.DiagnosticResponse
+	18, // 4: fabric.protocol.SwitchMessage.certificate_request:type_name -> fabric.protocol.CertificateRequest
+	9,  // 5: fabric.protocol.ReplicaMessage.delta:type_name -> fabric.protocol.Delta
+	7,  // 6: fabric.protocol.ReplicaMessage.entry_hash_request:type_name -> fabric.protocol.EntryHashRequest
+	11, // 7: fabric.protocol.ReplicaMessage.replica_list:type_name -> fabric.protocol.ReplicaList
+	12, // 8: fabric.protocol.ReplicaMessage.disconnect:type_name -> fabric.protocol.Disconnect
+	13, // 9: fabric.protocol.ReplicaMessage.diagnostic_request:type_name -> fabric.protocol.DiagnosticRequest
+	19, // 10: fabric.protocol.ReplicaMessage.certificate_response:type_name -> fabric.protocol.CertificateResponse
+	4,  // 11: fabric.protocol.ReplicaMessage.outdated:type_name -> fabric.protocol.Outdated
+	5,  // 12: fabric.protocol.ReplicaMessage.hold:type_name -> fabric.protocol.Hold
+	6,  // 13: fabric.protocol.Hello.segments:type_name -> fabric.protocol.SegmentDigest
+	0,  // 14: fabric.protocol.DiagnosticRequest.kind:type_name -> fabric.protocol.DiagnosticKind
+	6,  // 15: fabric.protocol.DiagnosticRequest.known_segments:type_name -> fabric.protocol.SegmentDigest
+	14, // 16: fabric.protocol.DiagnosticRequest.flow:type_name -> fabric.protocol.Flow
+	16, // 17: fabric.protocol.Decision.egress:type_name -> fabric.protocol.RuleMatch
+	16, // 18: fabric.protocol.Decision.ingress:type_name -> fabric.protocol.RuleMatch
+	6,  // 19: fabric.protocol.DiagnosticResponse.segments:type_name -> fabric.protocol.SegmentDigest
+	15, // 20: fabric.protocol.DiagnosticResponse.decision:type_name -> fabric.protocol.Decision
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_protocol_stream_proto_init() }
@@ -1450,7 +1624,7 @@ func file_internal_wire_protocol_stream_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_protocol_stream_proto_rawDesc), len(file_internal_wire_protocol_stream_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   17,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

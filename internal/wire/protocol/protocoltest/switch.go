@@ -22,6 +22,7 @@ type Switch struct {
 	Table         *flowtable.Table
 	Witness       []byte
 	TunnelAddress netip.AddrPort
+	ProcessID     uint64
 
 	t           testing.TB
 	credentials *pki.Credentials
@@ -55,6 +56,7 @@ func (s *Switch) Connect(address string, modifiers ...func(*protocol.Hello)) {
 	s.connection, s.reader = connection, framing.NewReader(connection, protocol.MaxMessageSize)
 	hello := protocol.NewHello(s.Table)
 	hello.Witness, hello.TunnelPort = s.Witness, uint32(s.TunnelAddress.Port())
+	hello.ProcessId = s.ProcessID
 	for _, modify := range modifiers {
 		modify(hello)
 	}
@@ -64,12 +66,19 @@ func (s *Switch) Connect(address string, modifiers ...func(*protocol.Hello)) {
 // Close ends the stream.
 func (s *Switch) Close() { s.connection.Close() }
 
+// Reset ends the stream with a TCP reset, as a rebooted machine or a middlebox does.
+func (s *Switch) Reset() {
+	tcp := s.connection.NetConn().(*net.TCPConn)
+	require.NoError(s.t, tcp.SetLinger(0))
+	require.NoError(s.t, tcp.Close())
+}
+
 // Send writes one message. A write error shows in the next call to Receive.
 func (s *Switch) Send(message *protocol.SwitchMessage) {
 	_ = framing.WriteMessage(s.connection, message)
 }
 
-// Receive returns the next message. It answers entry hash, table and trace requests.
+// Receive returns the next message. It answers entry hash, table, trace and process requests.
 func (s *Switch) Receive() (*protocol.ReplicaMessage, error) {
 	if err := s.connection.SetReadDeadline(time.Now().Add(testutil.Timeout)); err != nil {
 		return nil, err
@@ -89,6 +98,8 @@ func (s *Switch) Receive() (*protocol.ReplicaMessage, error) {
 		s.Send(&protocol.SwitchMessage{DiagnosticResponse: protocol.AnswerTableRequest(s.Table, request)})
 	case request.GetKind() == protocol.DiagnosticKind_DIAGNOSTIC_KIND_TRACE:
 		s.Send(&protocol.SwitchMessage{DiagnosticResponse: protocol.AnswerTraceRequest(s.Table, request)})
+	case request.GetKind() == protocol.DiagnosticKind_DIAGNOSTIC_KIND_PROCESS:
+		s.Send(&protocol.SwitchMessage{DiagnosticResponse: &protocol.DiagnosticResponse{Id: request.Id, ProcessId: s.ProcessID}})
 	}
 	return message, nil
 }

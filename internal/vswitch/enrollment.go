@@ -1,0 +1,145 @@
+package vswitch
+
+import (
+	"context"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"norvale.example/fabric/internal/vswitch/agent"
+	"norvale.example/fabric/internal/vswitch/tablestore"
+	"norvale.example/fabric/internal/wire/pki"
+)
+
+// repairPollInterval separates the attempts to read a damaged credentials directory.
+const repairPollInterval = time.Second
+
+var errNotAHost = errors.New("not a host certificate")
+
+// An enrollment is the readable part of the credentials directory.
+type enrollment struct {
+	credentials    *pki.Credentials // nil if credentialsErr is set.
+	credentialsErr error
+	addresses      addressFile
+	addressesErr   error
+}
+
+func readEnrollment(directory string) *enrollment {
+	e := new(enrollment)
+	e.credentials, e.credentialsErr = loadHostCredentials(directory)
+	e.addresses, e.addressesErr = readAddressFile(directory)
+	return e
+}
+
+func (e *enrollment) getDamage() error { return errors.Join(e.credentialsErr, e.addressesErr) }
+
+// loadHostCredentials verifies the certificate's signature. A flipped bit could otherwise name another owner, for
+// which the table store would be discarded.
+func loadHostCredentials(directory string) (*pki.Credentials, error) {
+	credentials, err := pki.LoadCredentials(directory)
+	if err != nil {
+		return nil, err
+	}
+	if role := credentials.Identity().Role; role != pki.RoleHost {
+		return nil, fmt.Errorf("%w: the certificate in %s has role %q, expected %q", errNotAHost, directory, role, pki.RoleHost)
+	}
+	certificate := credentials.GetCertificate()
+	_, err = certificate.Verify(x509.VerifyOptions{
+		Roots:       credentials.NewClientConfig().RootCAs,
+		CurrentTime: certificate.NotAfter, // Expiry is not damage.
+		KeyUsages:   []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
+	})
+	if err != nil {
+		return nil, fmt.Errorf("verify %s with %s in %s: %w", pki.NodeFileName, pki.AuthorityFileName, directory, err)
+	}
+	return credentials, nil
+}
+
+// resolveOwner returns the owner in the certificate or, if that is unusable, in the table store.
+func (e *enrollment) resolveOwner(stateDirectory string) (tablestore.Owner, error) {
+	if e.credentials != nil {
+		return getOwner(e.credentials), nil
+	}
+	owner, err := tablestore.ReadOwner(stateDirectory)
+	if err != nil || errors.Is(e.credentialsErr, errNotAHost) {
+		return owner, fmt.Errorf("%w (fabric-switch enroll creates the credentials)", e.credentialsErr)
+	}
+	return owner, nil
+}
+
+func getOwner(credentials *pki.Credentials) tablestore.Owner {
+	return tablestore.Owner{ClusterID: xxh3.Hash(credentials.GetCertificate().AuthorityKeyId), HostID: credentials.Identity().ID}
+}
+
+// An enrollmentMonitor reads a damaged credentials directory until it is repaired. It is safe for concurrent use.
+type enrollmentMonitor struct {
+	directory            string
+	owner                tablestore.Owner
+	logger               *slog.Logger
+	usesEnrolledReplicas bool
+	latest               atomic.Pointer[enrollment]
+}
+
+func newEnrollmentMonitor(config Config, initial *enrollment, owner tablestore.Owner) *enrollmentMonitor {
+	m := &enrollmentMonitor{directory: config.CredentialsDirectory, owner: owner, logger: config.Logger}
+	m.usesEnrolledReplicas = len(config.ReplicaAddresses) == 0
+	m.latest.Store(initial)
+	return m
+}
+
+func (m *enrollmentMonitor) getCredentials() (*pki.Credentials, error) {
+	latest := m.latest.Load()
+	return latest.credentials, latest.credentialsErr
+}
+
+func (m *enrollmentMonitor) checkFiles(context.Context) error { return m.latest.Load().getDamage() }
+
+// waitForRepair returns once isRepaired accepts the directory or ctx ends. It fails if the directory gets
+// the certificate of another owner, which needs a new process.
+func (m *enrollmentMonitor) waitForRepair(ctx context.Context, isRepaired func(*enrollment) bool) error {
+	for !isRepaired(m.latest.Load()) {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-time.After(repairPollInterval):
+		}
+		next := readEnrollment(m.directory)
+		if loaded := m.latest.Load().credentials; loaded != nil { // Renewal updates the loaded credentials.
+			next.credentials, next.credentialsErr = loaded, nil
+		}
+		if next.credentials != nil && getOwner(next.credentials) != m.owner {
+			return fmt.Errorf("%s now has the certificate of another host or cluster: restart the switch", m.directory)
+		}
+		m.latest.Store(next)
+		if next.getDamage() == nil {
+			m.logger.Info("the credentials directory is repaired")
+		}
+	}
+	return nil
+}
+
+// run renews the certificate from the time that the credentials are usable, until ctx ends.
+func (m *enrollmentMonitor) run(ctx context.Context, controlAgent *agent.Agent) error {
+	if err := m.checkFiles(ctx); err != nil {
+		m.logger.Error("the credentials directory is damaged; repair it or enroll again", "error", err)
+	}
+	lacksReplicas := m.usesEnrolledReplicas && m.latest.Load().addressesErr != nil
+	err := m.waitForRepair(ctx, func(e *enrollment) bool { return e.credentialsErr == nil })
+	if err != nil || ctx.Err() != nil {
+		return err
+	}
+	var renewal sync.WaitGroup
+	defer renewal.Wait()
+	renewal.Go(func() { m.latest.Load().credentials.RunRenewal(ctx, m.logger, controlAgent.SignCertificate) })
+	err = m.waitForRepair(ctx, func(e *enrollment) bool { return e.addressesErr == nil })
+	if lacksReplicas && ctx.Err() == nil {
+		controlAgent.AddReplicas(m.latest.Load().addresses.Controllers)
+	}
+	return err
+}
