@@ -49,6 +49,7 @@ type Connection struct {
 	Initiator             string `json:"initiator" doc:"IP:port."`
 	Responder             string `json:"responder" doc:"IP:port."`
 	State                 string `json:"state"`
+	TCPState              string `json:"tcp_state,omitempty" doc:"For TCP, the state as Linux nf_conntrack names it, in lower case."`
 	ExpiresInMilliseconds int64  `json:"expires_in_ms"`
 }
 

@@ -2,6 +2,7 @@ package intent
 
 import (
 	"cmp"
+	"slices"
 
 	"norvale.example/fabric/client"
 )
@@ -17,6 +18,7 @@ func (t *transaction) markHostPortsChanged(host *hostIndex) {
 	for port := range iterateValues(&host.ports) {
 		t.markPortChanged(port)
 	}
+	t.markFormerPortsChanged(host.ID)
 }
 
 // resolveOptionalHostID returns 0 for an empty name.
@@ -88,7 +90,40 @@ func (t *transaction) updateHost(operation *client.Operation) *Error {
 		}
 		t.markHostPortsChanged(host)
 	}
+	if t.HasLevel(Level2) {
+		if err := t.updateMachine(host, &next, operation); err != nil {
+			return err
+		}
+	}
 	t.writeHost(host.Host, &next)
+	return nil
+}
+
+// updateMachine applies the parts of an update that concern the host's machine. A machine at a former tunnel address
+// would keep its table while another acknowledges for the host, so the operator must declare it stopped.
+func (t *transaction) updateMachine(host *hostIndex, next *Host, operation *client.Operation) *Error {
+	if operation.FormerMachineStopped && operation.TunnelAddress == "" {
+		return newError(CodeInvalid, "former_machine_stopped", "former_machine_stopped requires the field \"tunnel_address\"")
+	}
+	isReplaced := next.TunnelAddress != host.TunnelAddress
+	if isReplaced && !operation.FormerMachineStopped {
+		return newError(CodeStateConflict, "tunnel_address",
+			"host %q is registered at %s, where a machine may still forward by its table: choose another name, or stop that switch "+
+				"and declare it by host_update with former_machine_stopped (fabricctl host update %s --tunnel-address %s --former-machine-stopped)",
+			host.Name, host.TunnelAddress, host.Name, next.TunnelAddress)
+	}
+	if isReplaced {
+		t.metadata.Machines.addTombstone(host.GetMachine(), t.version)
+	}
+	if isReplaced || operation.Type == client.OperationHostEnroll {
+		next.EnrolledVersion = t.version
+		t.metadata.Machines.deleteVerdicts(func(v Verdict) bool { return v.HostID == host.ID && v.Reason == ReasonDuplicate })
+	}
+	if privileged := operation.PrivilegedTunnelPort; privileged != nil && *privileged != host.HasPrivilegedTunnelPort {
+		next.HasPrivilegedTunnelPort = *privileged
+		t.markHostPortsChanged(host)
+	}
+	next.TunnelMTU = cmp.Or(uint16(operation.TunnelMTU), host.TunnelMTU)
 	return nil
 }
 
@@ -111,6 +146,9 @@ func (t *transaction) enrollHost(operation *client.Operation) *Error {
 }
 
 func (t *transaction) setHostFence(operation *client.Operation) *Error {
+	if operation.Type == client.OperationHostFence && len(t.selectUnregisteredMachines(operation)) > 0 {
+		return nil // No table of this history accepts the packets of an unregistered machine.
+	}
 	host, err := t.resolveTargetHost(operation)
 	if err != nil {
 		return err
@@ -139,7 +177,13 @@ func (t *transaction) markHostNetworksAffected(hostID uint64) {
 }
 
 func (t *transaction) decommissionHost(operation *client.Operation) *Error {
+	if verdicts := t.selectUnregisteredMachines(operation); len(verdicts) > 0 {
+		return t.decommissionUnregisteredMachines(operation, verdicts)
+	}
 	host, err := t.resolveTargetHost(operation)
+	if err == nil && operation.TunnelAddress != "" {
+		err = checkTunnelAddress(host.Host, operation.TunnelAddress)
+	}
 	switch {
 	case err != nil:
 		return err
@@ -153,6 +197,60 @@ func (t *transaction) decommissionHost(operation *client.Operation) *Error {
 			writeRecord(t, (*State).replaceToken, token, nil)
 		}
 	}
+	if t.HasLevel(Level2) {
+		t.markHostPortsChanged(host)
+		t.markHostNetworksAffected(host.ID)
+		t.metadata.Machines.addTombstone(host.GetMachine(), t.version)
+		t.metadata.Machines.deleteVerdicts(func(v Verdict) bool {
+			return v.Machine == host.GetMachine() || v.HostID == host.ID && v.Reason != ReasonUnregistered
+		})
+	}
 	t.writeHost(host.Host, nil)
 	return nil
+}
+
+func checkTunnelAddress(host *Host, text string) *Error {
+	address, err := parseTunnelAddress(text)
+	if err == nil && address != host.TunnelAddress {
+		return newError(CodeNotFound, "tunnel_address", "no machine named %q has tunnel_address %s", host.Name, address)
+	}
+	return err
+}
+
+// selectUnregisteredMachines returns the verdicts of the unregistered machines that the operation names. A name
+// without a tunnel address refers to the registered host, if there is one.
+func (t *transaction) selectUnregisteredMachines(operation *client.Operation) (selected []Verdict) {
+	if operation.TunnelAddress == "" && t.FindHost(operation.Name) != nil {
+		return nil
+	}
+	address, _ := parseTunnelAddress(operation.TunnelAddress) // An invalid address selects nothing.
+	for _, verdict := range t.ListVerdicts() {
+		isNamed := verdict.HostName == operation.Name && (operation.TunnelAddress == "" || verdict.TunnelAddress == address)
+		if isNamed && verdict.Reason == ReasonUnregistered && !t.IsRegistered(verdict.Machine) {
+			selected = append(selected, verdict)
+		}
+	}
+	return selected
+}
+
+func (t *transaction) decommissionUnregisteredMachines(operation *client.Operation, verdicts []Verdict) *Error {
+	for _, verdict := range verdicts {
+		if err := checkPreconditions(operation, "host", verdict.HostName, verdict.HostID, verdict.Version); err != nil {
+			return err
+		}
+		t.metadata.Machines.addTombstone(verdict.Machine, t.version)
+	}
+	t.metadata.Machines.deleteVerdicts(func(v Verdict) bool { return slices.Contains(verdicts, v) })
+	return nil
+}
+
+// ListHostsWithoutPrivilegedTunnelPort returns, in order, the names of the hosts whose tunnel packets other
+// switches accept from any UDP source port.
+func (s *State) ListHostsWithoutPrivilegedTunnelPort() (names []string) {
+	for host := range iterateValues(&s.hostsByName) {
+		if !host.HasPrivilegedTunnelPort {
+			names = append(names, host.Name)
+		}
+	}
+	return names
 }

@@ -47,6 +47,8 @@ type Verdict struct {
 	Version uint64 `json:"version"`
 	// InstalledVersion is that of the machine's table. It is 0 for ReasonDuplicate.
 	InstalledVersion uint64 `json:"installed_version,omitzero"`
+	// WitnessChecksum identifies the table of a diverged switch.
+	WitnessChecksum uint64 `json:"witness_checksum,omitzero"`
 }
 
 // An Observation is a command that commits what a replica learned from switches. It takes no version.
@@ -69,11 +71,6 @@ type machineState struct {
 func (m *machineState) addTombstone(machine Machine, version uint64) {
 	m.tombstones = append(m.tombstones, tombstone{machine, version})
 	m.tombstones = m.tombstones[max(0, len(m.tombstones)-maxTombstoneCount):]
-}
-
-// isRetired reports whether machine was declared stopped after it had received installedVersion.
-func (m *machineState) isRetired(machine Machine, installedVersion uint64) bool {
-	return slices.ContainsFunc(m.tombstones, func(t tombstone) bool { return t.Machine == machine && installedVersion < t.version })
 }
 
 func (m *machineState) deleteVerdicts(matches func(Verdict) bool) {
@@ -120,9 +117,9 @@ func (m *machineState) acceptsVerdict(s *State, verdict Verdict) bool {
 	case ReasonDiverged:
 		return s.IsRegistered(verdict.Machine)
 	case ReasonDuplicate:
-		return s.IsRegistered(verdict.Machine) && s.GetHostByID(verdict.HostID).Version <= verdict.Version
+		return s.IsRegistered(verdict.Machine) && s.GetHostByID(verdict.HostID).EnrolledVersion <= verdict.Version
 	case ReasonUnregistered:
-		isAccountedFor := s.IsRegistered(verdict.Machine) || m.isRetired(verdict.Machine, verdict.InstalledVersion)
+		isAccountedFor := s.IsRegistered(verdict.Machine) || s.IsRetired(verdict.Machine, verdict.InstalledVersion)
 		return !isAccountedFor && addressCount < maxUnregisteredAddressCount && !m.isRevoked(s, verdict.HostID)
 	default:
 		return false
@@ -140,4 +137,36 @@ func (m *machineState) isRevoked(s *State, hostID uint64) bool {
 func (s *State) IsRegistered(machine Machine) bool {
 	host := s.GetHostByID(machine.HostID)
 	return host != nil && host.TunnelAddress == machine.TunnelAddress
+}
+
+// IsRetired reports whether machine is unregistered, and was declared stopped after it had received installedVersion.
+// Only such a machine may be given an empty table. The answer is safe from a state of any age.
+func (s *State) IsRetired(machine Machine, installedVersion uint64) bool {
+	matches := func(t tombstone) bool { return t.Machine == machine && installedVersion < t.version }
+	return !s.IsRegistered(machine) && slices.ContainsFunc(s.metadata.Machines.tombstones, matches)
+}
+
+// IsForgotten reports whether an unregistered machine may have been registered by a version that s lacks. That
+// excludes a host that dials from a wrong address, and a retired machine that has received its empty table.
+func (s *State) IsForgotten(machine Machine, installedVersion uint64, hasEntries bool) bool {
+	if !hasEntries && s.IsRetired(machine, 0) {
+		return false
+	}
+	if s.GetHostByID(machine.HostID) == nil {
+		return hasEntries || len(s.metadata.Restores) > 0
+	}
+	return s.checkVersionExists(installedVersion) != nil
+}
+
+// AcceptsVerdict reports whether an Observation would add verdict.
+func (s *State) AcceptsVerdict(verdict Verdict) bool {
+	return s.metadata.Machines.acceptsVerdict(s, verdict)
+}
+
+// ListVerdicts returns the committed verdicts. The slice is immutable.
+func (s *State) ListVerdicts() []Verdict { return s.metadata.Machines.verdicts }
+
+// IsTakeover reports whether the switch process of a host followed one that never closed its stream.
+func (s *State) IsTakeover(hostID, processID uint64) bool {
+	return processID != 0 && s.metadata.Machines.takeovers[hostID] == processID
 }

@@ -16,7 +16,8 @@ func (m *machineState) toMessage() *machinepb.MachineState {
 	}
 	for _, v := range m.verdicts {
 		message.Verdicts = append(message.Verdicts, &machinepb.Verdict{
-			Machine: encodeMachine(v.Machine), HostName: v.HostName, Reason: v.Reason, Version: v.Version, InstalledVersion: v.InstalledVersion,
+			Machine: encodeMachine(v.Machine), HostName: v.HostName, Reason: v.Reason,
+			Version: v.Version, InstalledVersion: v.InstalledVersion, WitnessChecksum: v.WitnessChecksum,
 		})
 	}
 	for _, hostID := range slices.Sorted(maps.Keys(m.takeovers)) {
@@ -40,7 +41,8 @@ func newMachineState(message *machinepb.MachineState) (m machineState, _ error) 
 			return machineState{}, err
 		}
 		m.verdicts = append(m.verdicts, Verdict{
-			Machine: machine, HostName: v.HostName, Reason: v.Reason, Version: v.Version, InstalledVersion: v.InstalledVersion,
+			Machine: machine, HostName: v.HostName, Reason: v.Reason,
+			Version: v.Version, InstalledVersion: v.InstalledVersion, WitnessChecksum: v.WitnessChecksum,
 		})
 	}
 	for _, takeover := range message.GetTakeovers() {

@@ -21,6 +21,8 @@ func (s *State) AdvanceForRestore(now time.Time) {
 	s.metadata.Version = restore.Version
 	s.metadata.LastID = max(floor, s.metadata.LastID+1)
 	s.metadata.Restores = append(slices.Clone(s.metadata.Restores), restore)
+	// Every host must acknowledge the restore, which replaces a diverged table.
+	s.metadata.Machines.deleteVerdicts(func(v Verdict) bool { return v.Reason == ReasonDiverged })
 	for host := range s.Hosts() {
 		s.spans.addInterval(spanInterval{
 			NetworkID: restoreNetworkID, HostID: host.ID, JoinedAt: restore.Version, LeftAt: restore.Version,
@@ -40,7 +42,7 @@ func (s *State) GetLastRestore() (Restore, bool) {
 	return Restore{}, false
 }
 
-// IsRestoreHeld reports whether a restore awaits its confirmation.
+// IsRestoreHeld reports whether a restore awaits its release.
 func (s *State) IsRestoreHeld() bool {
 	restore, exists := s.GetLastRestore()
 	return exists && !restore.Confirmed

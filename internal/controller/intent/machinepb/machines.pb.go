@@ -195,6 +195,7 @@ type Verdict struct {
 	Reason           string                 `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
 	Version          uint64                 `protobuf:"varint,4,opt,name=version,proto3" json:"version,omitempty"`
 	InstalledVersion uint64                 `protobuf:"varint,5,opt,name=installed_version,json=installedVersion,proto3" json:"installed_version,omitempty"`
+	WitnessChecksum  uint64                 `protobuf:"fixed64,6,opt,name=witness_checksum,json=witnessChecksum,proto3" json:"witness_checksum,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -260,6 +261,13 @@ func (x *Verdict) GetVersion() uint64 {
 func (x *Verdict) GetInstalledVersion() uint64 {
 	if x != nil {
 		return x.InstalledVersion
+	}
+	return 0
+}
+
+func (x *Verdict) GetWitnessChecksum() uint64 {
+	if x != nil {
+		return x.WitnessChecksum
 	}
 	return 0
 }
@@ -332,13 +340,14 @@ const file_internal_controller_intent_machinepb_machines_proto_rawDesc = "" +
 	"\x0etunnel_address\x18\x02 \x01(\tR\rtunnelAddress\"Y\n" +
 	"\tTombstone\x122\n" +
 	"\amachine\x18\x01 \x01(\v2\x18.fabric.machines.MachineR\amachine\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\"\xb9\x01\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\"\xe4\x01\n" +
 	"\aVerdict\x122\n" +
 	"\amachine\x18\x01 \x01(\v2\x18.fabric.machines.MachineR\amachine\x12\x1b\n" +
 	"\thost_name\x18\x02 \x01(\tR\bhostName\x12\x16\n" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\x12\x18\n" +
 	"\aversion\x18\x04 \x01(\x04R\aversion\x12+\n" +
-	"\x11installed_version\x18\x05 \x01(\x04R\x10installedVersion\"B\n" +
+	"\x11installed_version\x18\x05 \x01(\x04R\x10installedVersion\x12)\n" +
+	"\x10witness_checksum\x18\x06 \x01(\x06R\x0fwitnessChecksum\"B\n" +
 	"\bTakeover\x12\x17\n" +
 	"\ahost_id\x18\x01 \x01(\x04R\x06hostId\x12\x1d\n" +
 	"\n" +

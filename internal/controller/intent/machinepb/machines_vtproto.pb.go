@@ -211,6 +211,12 @@ func (m *Verdict) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.WitnessChecksum != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.WitnessChecksum))
+		i--
+		dAtA[i] = 0x31
+	}
 	if m.InstalledVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.InstalledVersion))
 		i--
@@ -377,6 +383,9 @@ func (m *Verdict) SizeVT() (n int) {
 	}
 	if m.InstalledVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.InstalledVersion))
+	}
+	if m.WitnessChecksum != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -926,6 +935,16 @@ func (m *Verdict) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WitnessChecksum", wireType)
+			}
+			m.WitnessChecksum = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.WitnessChecksum = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
