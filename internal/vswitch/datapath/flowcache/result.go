@@ -14,6 +14,8 @@ type Origin struct {
 	DestinationPortID uint64
 	TunnelSource      [4]byte
 	IsTunnel          bool
+	// IsTunnelPortUnprivileged is set if any user of the sending host could have bound the outer source port.
+	IsTunnelPortUnprivileged bool
 }
 
 // A Key has every input of a decision. It is the pointer-free form of flowtable.Flow.
@@ -50,6 +52,7 @@ func decide(table *flowtable.Table, key *Key) (Result, flowtable.Dependencies) {
 	flow.SourcePortID, flow.SourceMAC = key.SourcePortID, key.SourceMAC
 	if key.IsTunnel {
 		flow.TunnelSource, flow.DestinationPortID = netip.AddrFrom4(key.TunnelSource), key.DestinationPortID
+		flow.IsTunnelPortUnprivileged = key.IsTunnelPortUnprivileged
 	}
 	decision := table.Decide(&flow)
 	result := Result{Drop: decision.Drop, IsReverseAllowed: decision.ReverseAllowed}
@@ -57,10 +60,6 @@ func decide(table *flowtable.Table, key *Key) (Result, flowtable.Dependencies) {
 		return result, decision.Dependencies
 	}
 	source, destination := &decision.Source, &decision.Destination
-	if decision.Drop == flowtable.DropNone {
-		reverse := newFlow(key.Reverse())
-		result.IsReverseAllowed = table.Evaluate(destination, source, &reverse).IsAllowed()
-	}
 	result.DestinationPortID = destination.PortID
 	result.SourceTenantID = table.GetTenantID(source.NetworkID)
 	result.DestinationTenantID = result.SourceTenantID

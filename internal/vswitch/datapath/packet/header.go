@@ -12,13 +12,18 @@ const (
 	TCPHeaderSize      = 20
 	UDPHeaderSize      = 8
 	ICMPHeaderSize     = 8
+	// portPairSize is the part of a DCCP, SCTP or UDP-Lite header that the switch reads.
+	portPairSize = 4
 )
 
 // IP protocol numbers.
 const (
-	ProtocolICMP = 1
-	ProtocolTCP  = 6
-	ProtocolUDP  = 17
+	ProtocolICMP    = 1
+	ProtocolTCP     = 6
+	ProtocolUDP     = 17
+	ProtocolDCCP    = 33
+	ProtocolSCTP    = 132
+	ProtocolUDPLite = 136
 )
 
 // TCP flags.
@@ -28,6 +33,7 @@ const (
 	FlagRST = 0x04
 	FlagPSH = 0x08
 	FlagACK = 0x10
+	FlagURG = 0x20
 	flagCWR = 0x80
 )
 
@@ -225,7 +231,7 @@ func (h *Header) parseIPv4(ip []byte) (headerLength int, ok bool) {
 // parsePorts reads at most the first 8 bytes of transport.
 func (t *Transport) parsePorts(transport []byte) {
 	switch t.Protocol {
-	case ProtocolTCP, ProtocolUDP:
+	case ProtocolTCP, ProtocolUDP, ProtocolDCCP, ProtocolSCTP, ProtocolUDPLite:
 		t.SourcePort = byteOrder.Uint16(transport)
 		t.DestinationPort = byteOrder.Uint16(transport[2:])
 	case ProtocolICMP:
@@ -245,6 +251,8 @@ func getTransportHeaderSize(protocol uint8) int {
 		return UDPHeaderSize
 	case ProtocolICMP:
 		return ICMPHeaderSize
+	case ProtocolDCCP, ProtocolSCTP, ProtocolUDPLite:
+		return portPairSize
 	default:
 		return 0
 	}

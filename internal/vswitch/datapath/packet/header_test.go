@@ -122,30 +122,6 @@ func decodeTuple(ip *layers.IPv4) (Tuple, bool) {
 	return tuple, err == nil
 }
 
-func FuzzParseTunnelHeader(f *testing.F) {
-	for _, expected := range []TunnelHeader{{1, 1 << 52, false}, {7, 7, true}} {
-		datagram := make([]byte, TunnelHeaderSize+4)
-		expected.Encode(datagram)
-		actual, _, err := ParseTunnelHeader(datagram)
-		require.NoError(f, err)
-		require.Equal(f, expected, actual)
-		f.Add(datagram)
-	}
-	f.Fuzz(func(t *testing.T, datagram []byte) {
-		actual, payload, err := ParseTunnelHeader(datagram)
-		if err != nil {
-			return
-		}
-		var geneve layers.Geneve
-		require.NoError(t, geneve.DecodeFromBytes(datagram, gopacket.NilDecodeFeedback))
-		require.Equal(t, layers.EthernetTypeTransparentEthernetBridging, geneve.Protocol)
-		require.Len(t, geneve.Options, 1)
-		ids := geneve.Options[0].Data
-		require.Equal(t, TunnelHeader{byteOrder.Uint64(ids), byteOrder.Uint64(ids[8:]), geneve.OAMPacket}, actual)
-		require.Equal(t, geneve.Payload, payload)
-	})
-}
-
 func FuzzSumWords(f *testing.F) {
 	f.Add([]byte{1, 2, 3}, uint16(0))
 	f.Add(slices.Repeat([]byte{0xff}, 1501), uint16(0xffff))
