@@ -7,6 +7,7 @@ import (
 	"math"
 	"net/netip"
 	"os"
+	"path/filepath"
 	"slices"
 	"sync/atomic"
 
@@ -37,6 +38,14 @@ type Node struct {
 	child atomic.Pointer[process.Process]
 }
 
+// NewNode returns a stopped local node that is named after directory and logs there.
+func NewNode(directory, program string, launcher *process.Launcher) *Node {
+	return &Node{
+		Name: filepath.Base(directory), Directory: directory, LogFile: filepath.Join(directory, "output.log"),
+		IsLocal: true, Program: program, launcher: launcher,
+	}
+}
+
 // Start starts the daemon unless it is running. It does not wait until the daemon is ready.
 func (node *Node) Start() error {
 	if !node.IsLocal || node.IsRunning() {
@@ -58,6 +67,15 @@ func (node *Node) Start() error {
 func (node *Node) Kill() error {
 	if child := node.child.Swap(nil); child != nil {
 		return child.Kill()
+	}
+	return nil
+}
+
+// Terminate sends SIGTERM and waits for the exit. It returns an error unless the exit status is 0,
+// and kills the daemon if ctx ends first.
+func (node *Node) Terminate(ctx context.Context) error {
+	if child := node.child.Swap(nil); child != nil {
+		return errors.Join(child.Signal(unix.SIGTERM), child.Wait(ctx), child.Kill())
 	}
 	return nil
 }

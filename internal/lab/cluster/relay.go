@@ -33,12 +33,13 @@ func (cluster *Cluster) startRelays(s *Switch) (addresses []string, err error) {
 		cluster.closers = append(cluster.closers, listener.Close)
 		channel.AddEndpoint(address, os.Getpid)
 		addresses = append(addresses, address.String())
-		go serveRelay(listener, &net.Dialer{LocalAddr: source, Timeout: relayDialTimeout}, replica.StreamAddress)
+		go ServeRelay(listener, &net.Dialer{LocalAddr: source, Timeout: relayDialTimeout}, replica.StreamAddress)
 	}
 	return addresses, nil
 }
 
-func serveRelay(listener net.Listener, dialer *net.Dialer, target netip.AddrPort) {
+// ServeRelay connects each connection that listener accepts to target, until listener is closed.
+func ServeRelay(listener net.Listener, dialer *net.Dialer, target netip.AddrPort) {
 	for {
 		accepted, err := listener.Accept()
 		if err != nil {

@@ -60,12 +60,7 @@ func (cluster *Cluster) defineReplica() (replica *Replica, err error) {
 	}
 	directory, ip := cluster.getReplicaDirectory(index), cluster.layout.getReplicaIP(index)
 	replica = &Replica{
-		Node: &Node{
-			Name: filepath.Base(directory), Directory: directory, LogFile: filepath.Join(directory, "output.log"),
-			IsLocal:  cluster.layout.getReplicaShard(index) == cluster.config.ShardIndex,
-			Program:  filepath.Join(cluster.config.ProgramDirectory, "fabric-controller"),
-			launcher: cluster.replicaLauncher,
-		},
+		Node:              NewNode(directory, filepath.Join(cluster.config.ProgramDirectory, "fabric-controller"), cluster.replicaLauncher),
 		Index:             index,
 		DataDirectory:     filepath.Join(directory, "data"),
 		LogDirectory:      filepath.Join(directory, "data", "raft"),
@@ -74,6 +69,7 @@ func (cluster *Cluster) defineReplica() (replica *Replica, err error) {
 		StreamAddress:     cluster.layout.getStreamAddress(index),
 		MonitoringAddress: netip.AddrPortFrom(cluster.layout.block.GetAddress(index), monitoringPort),
 	}
+	replica.IsLocal = cluster.layout.getReplicaShard(index) == cluster.config.ShardIndex
 	replica.URL = "https://" + replica.APIAddress.String()
 	replica.Arguments = append([]string{
 		"run", "--data-directory", replica.DataDirectory, "--monitoring-address", replica.MonitoringAddress.String(),

@@ -91,13 +91,7 @@ func (cluster *Cluster) defineSwitch(host HostConfig) (err error) {
 	index := len(cluster.Switches)
 	directory, loopbackIP := filepath.Join(cluster.config.Directory, "hosts", host.Name), cluster.layout.getHostLoopbackIP(index)
 	s := &Switch{
-		Node: &Node{
-			Name: host.Name, Directory: directory, LogFile: filepath.Join(directory, "output.log"),
-			IsLocal:     cluster.layout.getHostShard(index) == cluster.config.ShardIndex,
-			Program:     filepath.Join(cluster.config.ProgramDirectory, "fabric-switch"),
-			Environment: []string{"GOMAXPROCS=1"},
-			launcher:    cluster.switchLauncher,
-		},
+		Node:                 NewNode(directory, filepath.Join(cluster.config.ProgramDirectory, "fabric-switch"), cluster.switchLauncher),
 		Index:                index,
 		Rack:                 host.Rack,
 		CredentialsDirectory: filepath.Join(directory, "credentials"),
@@ -105,6 +99,8 @@ func (cluster *Cluster) defineSwitch(host HostConfig) (err error) {
 		SyntheticAddress:     netip.AddrPortFrom(loopbackIP, syntheticPort),
 		SyntheticPeerAddress: cmp.Or(host.SyntheticPeerAddress, netip.AddrPortFrom(loopbackIP, syntheticPeerPort)),
 	}
+	s.Name, s.IsLocal = host.Name, cluster.layout.getHostShard(index) == cluster.config.ShardIndex
+	s.Environment = []string{"GOMAXPROCS=1"}
 	if s.TunnelAddress, err = cluster.layout.getTunnelAddress(index, 0); err != nil {
 		return err
 	}
@@ -121,7 +117,7 @@ func (cluster *Cluster) defineSwitch(host HostConfig) (err error) {
 	}
 	s.Arguments = slices.Concat([]string{
 		"run", "--credentials-directory", s.CredentialsDirectory, "--state-directory", s.StoreDirectory,
-		"--controllers", strings.Join(controllers, ","), "--tunnel-address", s.TunnelAddress.String(),
+		"--controllers", strings.Join(controllers, ","), "--tunnel-address", s.TunnelAddress.String(), "--unprivileged-tunnel",
 		"--synthetic-address", s.SyntheticAddress.String(), "--synthetic-peer-address", s.SyntheticPeerAddress.String(),
 	}, s.Arguments, cluster.config.SwitchArguments)
 	cluster.Switches = append(cluster.Switches, s)

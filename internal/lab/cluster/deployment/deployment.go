@@ -1,0 +1,99 @@
+// Package deployment installs and operates the programs as the manual does: only through their
+// commands, flags and HTTP endpoints, so it works with the programs of any release. It requires a
+// network namespace of its own, which RunIsolated provides without privileges.
+package deployment
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/netip"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+
+	"norvale.example/fabric/internal/lab/cluster"
+	"norvale.example/fabric/internal/lab/cluster/process"
+)
+
+// The programs' default ports, and those of the synthetic ports.
+const (
+	apiPort           = 7443
+	streamPort        = 7445
+	monitoringPort    = 7446
+	genevePort        = 6081
+	syntheticPort     = 7481
+	syntheticPeerPort = 7482
+)
+
+// ReplicaCount is the number of machines that are set aside for replicas.
+const ReplicaCount = 5
+
+// A Deployment is a set of machines. Only its methods that send requests are safe for concurrent use.
+type Deployment struct {
+	// Replicas have no data until Initialize, Join or Restore is called.
+	Replicas [ReplicaCount]*Replica
+	// ProgramDirectory holds fabricctl, and the daemons of machines that are added later.
+	ProgramDirectory string
+
+	directory, token string
+	launcher         *process.Launcher
+	switchCount      int
+	closers          []func() error
+}
+
+// New returns a deployment in which nothing runs yet. The caller must close it.
+func New(directory, programDirectory string) (*Deployment, error) {
+	if err := enableLoopback(); err != nil {
+		return nil, err
+	}
+	d := &Deployment{ProgramDirectory: programDirectory, directory: directory, launcher: process.NewLauncher(process.Scheduling{})}
+	for index := range d.Replicas {
+		ip := netip.AddrFrom4([4]byte{127, 1, 0, byte(index + 1)})
+		d.Replicas[index] = &Replica{Server: d.addServer(fmt.Sprintf("replica-%d", index+1), "fabric-controller", ip)}
+		d.Replicas[index].runFlags = []string{"--data-directory", d.Replicas[index].DataDirectory}
+	}
+	return d, nil
+}
+
+// Close kills all daemons and deletes their data. It keeps their logs.
+func (d *Deployment) Close() (err error) {
+	for _, closeResource := range slices.Backward(d.closers) {
+		err = errors.Join(err, closeResource())
+	}
+	d.launcher.Close()
+	return err
+}
+
+func (d *Deployment) addServer(name, programName string, ip netip.Addr) *Server {
+	server := &Server{
+		Node: cluster.NewNode(filepath.Join(d.directory, name), "", d.launcher), IP: ip,
+		DataDirectory: filepath.Join(d.directory, name, "data"), ProgramDirectory: d.ProgramDirectory,
+		deployment: d, programName: programName,
+	}
+	server.LogFile = filepath.Join(d.directory, name+".log")
+	d.closers = append(d.closers, func() error { return errors.Join(server.Kill(), os.RemoveAll(server.Directory)) })
+	return server
+}
+
+func (d *Deployment) getCAFile() string { return filepath.Join(d.directory, "ca.pem") }
+
+// runCommand runs a program as the administrator of the cluster at url, and returns its standard output.
+func (d *Deployment) runCommand(ctx context.Context, url string, input io.Reader, program string, arguments ...string) ([]byte, error) {
+	var errorOutput bytes.Buffer
+	command := exec.CommandContext(ctx, program, arguments...)
+	command.Env = []string{"FABRIC_URLS=" + url, "FABRIC_TOKEN=" + d.token, "FABRIC_CA_FILE=" + d.getCAFile()}
+	command.Stdin, command.Stderr = input, &errorOutput
+	command.SysProcAttr = &syscall.SysProcAttr{}
+	var output bytes.Buffer
+	command.Stdout = &output
+	if err := runChild(command); err != nil {
+		return output.Bytes(), fmt.Errorf("%s %s: %w: %s", filepath.Base(program), arguments[0], err, strings.TrimSpace(errorOutput.String()))
+	}
+	return output.Bytes(), nil
+}

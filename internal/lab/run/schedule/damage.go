@@ -1,0 +1,170 @@
+package schedule
+
+import (
+	"maps"
+	"math/rand/v2"
+	"path"
+	"slices"
+	"strings"
+
+	"norvale.example/fabric/internal/lab/cluster/deployment"
+)
+
+const (
+	replicaStatePrefix = "raft/"
+	switchStatePrefix  = deployment.StateDirectory + "/"
+)
+
+// Kinds of damage. The first two concern all files of the state, and the others one file.
+const (
+	damageDiskRollback = "disk rollback"
+	damageRestoredCopy = "restored copy"
+	damageOldContent   = "old content"
+	damageLastSector   = "last sector zeroed"
+	damageAnySector    = "sector zeroed"
+	damageTruncation   = "truncation"
+	damageBitFlip      = "bit flip"
+	damageDeletion     = "deletion"
+)
+
+var damageKinds = []choice[string]{
+	{5, damageDiskRollback}, {1, damageRestoredCopy}, {2, damageOldContent}, {3, damageLastSector},
+	{1, damageAnySector}, {4, damageTruncation}, {2, damageBitFlip}, {1, damageDeletion},
+}
+
+// saveDiskImages takes a block-level snapshot of every running machine.
+func (r *run) saveDiskImages() {
+	for _, n := range filterItems(r.listNodes(), (*node).isResponsive) {
+		var err error
+		r.requireSuccess(n.server.Pause())
+		n.image, err = n.server.ReadDisk()
+		r.requireSuccess(err)
+		r.requireSuccess(n.server.Resume())
+	}
+}
+
+// damageFile returns file after damage of the given kind. It requires len(file.Data) > 0.
+func damageFile(random *rand.Rand, kind string, file deployment.File) deployment.File {
+	data := slices.Clone(file.Data)
+	switch kind {
+	case damageLastSector:
+		data = data[:(len(data)-1)/deployment.SectorSize*deployment.SectorSize]
+	case damageAnySector:
+		start := random.IntN(len(data)) / deployment.SectorSize * deployment.SectorSize
+		clear(data[start:min(len(data), start+deployment.SectorSize)])
+	case damageTruncation:
+		// Sizes near either end are the likeliest to look like a valid file.
+		distance := random.IntN(min(len(data), deployment.SectorSize))
+		file.Size = pickItem(random, []int{distance, len(data) - 1 - distance, random.IntN(len(data))})
+		data = data[:file.Size]
+	case damageBitFlip:
+		data[random.IntN(len(data))] ^= 1 << random.IntN(8)
+	}
+	return deployment.File{Data: data, Size: file.Size}
+}
+
+// damageDisk damages a stopped node, most often its largest file. It returns the damaged file or directory.
+func (r *run) damageDisk(n *node, statePrefix string) (kind, target string) {
+	disk, err := n.server.ReadDisk()
+	paths := filterItems(disk.ListPaths(""), func(path string) bool { return len(disk[path].Data) > 0 })
+	if !r.requireSuccess(err) || len(paths) == 0 {
+		return "", ""
+	}
+	kind, target = drawChoice(r.random, damageKinds), pickItem(r.random, paths)
+	if r.drawChance(0.65) {
+		target = slices.MaxFunc(paths, func(a, b string) int { return len(disk[a].Data) - len(disk[b].Data) })
+	}
+	oldFile, hasOldFile := n.image[target]
+	switch {
+	case kind == damageRestoredCopy:
+		r.requireSuccess(n.server.WriteDisk(nil, statePrefix))
+		fallthrough
+	case kind == damageDiskRollback:
+		disk, target = maps.Clone(n.image), statePrefix
+	case kind == damageOldContent && hasOldFile:
+		disk[target] = oldFile
+	case kind == damageOldContent, kind == damageDeletion:
+		kind = damageDeletion
+		delete(disk, target)
+	default:
+		disk[target] = damageFile(r.random, kind, disk[target])
+	}
+	r.logAction("damage by "+kind, "%s of %s, now %d bytes of data", target, n.server.Name, len(disk[target].Data))
+	r.requireSuccess(n.server.WriteDisk(disk, target))
+	n.hasDamagedConfiguration = n.hasDamagedConfiguration || !strings.HasPrefix(target, statePrefix)
+	return kind, target
+}
+
+// damageReplica stops and damages a member, unless that would leave no majority of intact disks.
+func (r *run) damageReplica(member *replica) {
+	if !member.isInstalled || !r.hasIntactMajorityWithout(member) {
+		return
+	}
+	r.stopNodes(stopByKill, member.node)
+	member.isIntact = false
+	kind, _ := r.damageDisk(member.node, replicaStatePrefix)
+	if kind == damageDiskRollback && r.recovery.rollbackStep == 0 {
+		r.recovery.rollbackStep = r.stepIndex
+	}
+	member.image = nil // Old content in a second file could complete a rollback.
+}
+
+func (r *run) damageMachine(m *machine) {
+	r.stopNodes(r.drawStopMethod(), m.node)
+	r.judgeDeliveries()
+	kind, target := r.damageDisk(m.node, switchStatePrefix)
+	if path.Base(target) == "node.pem" {
+		m.hasDamagedCertificate = true // The certificate names the host, so the table has no known owner.
+		m.forgetTable(r.stepIndex)
+	}
+	if target == switchStatePrefix || path.Base(target) == "table" {
+		m.forgetTable(r.stepIndex)
+		if kind == damageDiskRollback || kind == damageOldContent {
+			m.beginExcuse(excuseTableRollback)
+		}
+	}
+}
+
+func (r *run) planReplicaDamage() procedure {
+	member := pickItem(r.random, r.listMembers())
+	return procedure{r.makeChange, func() { r.damageReplica(member) }, func() { r.startNode(member.node) }, r.idleRandomly, r.makeChange}
+}
+
+func (r *run) planSwitchDamage() procedure {
+	m := r.pickMachine()
+	return procedure{func() { r.revokeOn(m) }, func() { r.damageMachine(m) }, r.injectFault, func() { r.bootMachine(m) }, r.makeChange}
+}
+
+// planOutage lets the replicas fail in two groups, so that few of them hold the last commits. One of
+// those is damaged, and the replicas return one at a time, usually the intact holders last.
+func (r *run) planOutage() procedure {
+	var holders []*replica
+	stopRest := func() {
+		holders = filterItems(r.listMembers(), func(member *replica) bool { return member.IsRunning() })
+		nodes := r.listNodes()
+		if r.drawChance(0.4) {
+			nodes = nil
+			for _, holder := range holders {
+				nodes = append(nodes, holder.node)
+			}
+		}
+		r.stopNodes(r.drawStopMethod(), nodes...)
+	}
+	damageHolder := func() {
+		if holder := pickItem(r.random, holders); holder != nil && r.drawChance(0.8) {
+			r.damageReplica(holder)
+		}
+	}
+	startMajority := func() {
+		members := shuffleItems(r.random, r.listMembers())
+		if r.drawChance(0.7) {
+			isLate := func(member *replica) bool { return member.isIntact && slices.Contains(holders, member) }
+			members = append(slices.DeleteFunc(slices.Clone(members), isLate), filterItems(members, isLate)...)
+		}
+		for _, member := range members[:r.getMajoritySize()] {
+			r.startNode(member.node)
+		}
+	}
+	stopMinority := func() { r.stopReplicas(len(r.listMembers()) - r.getMajoritySize()) }
+	return procedure{stopMinority, r.makeChange, r.revokeAny, stopRest, damageHolder, startMajority, r.makeChange, r.endFaults, r.revokeAny}
+}

@@ -1,0 +1,137 @@
+package schedule
+
+import (
+	"context"
+	"fmt"
+	"slices"
+)
+
+// checkSavedWrites compares the ledger with the cluster's history, and judges the deferred leaks.
+func (r *run) checkSavedWrites() {
+	var lost []*write
+	r.waitUntil(checkWritesResume, func(ctx context.Context) error {
+		r.restartMembers()
+		member, err := r.commitMarker(requestTimeout / 3)
+		if err == nil {
+			err = r.callWithTimeout(r.config.Timeout, func(ctx context.Context) (err error) {
+				lost, err = r.listLostWrites(ctx, member)
+				return err
+			})
+		}
+		return err
+	})
+	for _, w := range lost {
+		w.isLost = true
+	}
+	if len(lost) > 0 {
+		r.judgeLostWrites(lost)
+	}
+	hasLostPlacement := slices.ContainsFunc(lost, func(w *write) bool { return w.movesPorts })
+	r.judgeDeferredLeaks(hasLostPlacement)
+	if len(lost) == 0 {
+		r.recovery.rollbackStep = 0
+		return
+	}
+	r.runUntilFailure(r.checkLossIsReported, func() { r.reuseLostVersions(lost) }, r.revokeAny, r.queryPendingVersions, r.judgeDeliveries)
+	r.judgeDeferredLeaks(hasLostPlacement)
+}
+
+// listWitnesses returns the machines whose stores hold a lost version.
+func (r *run) listWitnesses() (witnesses []*machine) {
+	for _, v := range r.oracle.revocations {
+		if v.write.isLost {
+			witnesses = append(witnesses, filterItems(v.holders, func(m *machine) bool {
+				return m.tableLossStep < v.enforcedStep && m.canary != nil
+			})...)
+		}
+	}
+	return witnesses
+}
+
+// judgeLostWrites excuses only the undetectable case of docs/recovery.md: a block-level rollback,
+// while an intact replica and every switch that had the change were unreachable.
+func (r *run) judgeLostWrites(lost []*write) {
+	rollbackStep := r.recovery.rollbackStep
+	description := fmt.Sprintf("the history lacks %d saved changes, such as version %d (%s %.20s through %s)",
+		len(lost), lost[0].version, lost[0].operation.Type, lost[0].operation.Name, lost[0].replica.Name)
+	impaired := filterItems(r.replicas, func(member *replica) bool { return member.impairedStep >= rollbackStep })
+	reachable := filterItems(r.listWitnesses(), func(m *machine) bool { return m.impairedStep < rollbackStep })
+	switch {
+	case rollbackStep == 0:
+		r.reportViolation(checkSavedChanges, "%s", description)
+	case len(impaired) < 2:
+		r.reportViolation(checkSavedChanges, "%s, although only one replica was rolled back and all others were reachable", description)
+	case len(reachable) > 0:
+		r.reportViolation(checkSavedChanges, "%s, although %s had one of them and was reachable", description, reachable[0])
+	default:
+		r.logDetail("excused: %s", description)
+		r.report.Excuses[excuseReplicaRollback] += len(lost)
+		r.recovery.hasLostCommit = true
+	}
+}
+
+// judgeDeferredLeaks excuses a leak only if the cluster cannot know of it after a lost commit: the
+// revocation itself or the location of a port is lost, and the machine never had the revocation.
+func (r *run) judgeDeferredLeaks(hasLostPlacement bool) {
+	for s, l := range r.oracle.deferredLeaks {
+		switch {
+		case s.holdsVersion:
+			r.reportViolation(checkRevokedPackets, "%s gave up a version after a replica's rollback: %s", s.machine.Name, l)
+		case s.revocation.write.isLost || hasLostPlacement:
+			r.report.Excuses[excuseReplicaRollback]++
+		default:
+			r.reportViolation(checkRevokedPackets, "after a replica's rollback (lost_commit=%t): %s", r.recovery.hasLostCommit, l)
+		}
+	}
+	clear(r.oracle.deferredLeaks)
+}
+
+// checkLossIsReported waits for a metric of the alert FabricCommittedChangeLost, if a switch can prove the loss.
+func (r *run) checkLossIsReported() {
+	witnesses := filterItems(r.listWitnesses(), (*machine).isHealthy)
+	if len(witnesses) == 0 {
+		return
+	}
+	r.report.Counts["loss_reports"]++
+	r.waitUntil(checkReporting, func(context.Context) error {
+		r.restartMembers()
+		for _, member := range r.listMembers() {
+			metrics := r.readMetrics(member.node)
+			if metrics["fabric_consensus_diverged_witnesses_total"]+metrics[`fabric_unverified_machines{reason="diverged"}`] > 0 {
+				return nil
+			}
+		}
+		return fmt.Errorf("%s had a lost version, but no replica's metrics show the loss", witnesses[0])
+	})
+}
+
+// reuseLostVersions commits until the new history is longer than the lost one, and lets the switches dial again.
+func (r *run) reuseLostVersions(lost []*write) {
+	for range lost {
+		r.restartMembers()
+		r.findWritableReplica()
+	}
+	r.sleepFor(bootDuration)
+}
+
+// recoverFromLostCommit does what the manual prescribes: it saves a backup and restores it.
+func (r *run) recoverFromLostCommit() {
+	if !r.recovery.hasLostCommit {
+		return
+	}
+	r.oracle.revocations, r.oracle.revokedTokens = nil, nil
+	for _, x := range r.policy.resources {
+		x.createdStep = 0
+	}
+	for _, m := range r.machines {
+		m.declaration = nil
+	}
+	isSaved := r.waitUntil(checkWritesResume, func(context.Context) error {
+		r.restartMembers()
+		return r.saveBackup()
+	})
+	if isSaved {
+		r.restoreBackup()
+		r.recovery.rollbackStep = 0
+	}
+}

@@ -1,0 +1,137 @@
+package schedule
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"time"
+
+	"norvale.example/fabric/internal/lab/cluster/clock"
+	"norvale.example/fabric/internal/lab/cluster/deployment"
+	"norvale.example/fabric/internal/lab/cluster/injection"
+	"norvale.example/fabric/internal/lab/workload"
+)
+
+// Ways to stop a node, besides the power losses workload.DiskTorn and workload.DiskUnsyncedLost.
+const (
+	stopByKill      = "SIGKILL"
+	stopByTerminate = "SIGTERM"
+)
+
+// A node holds what the schedule has done to a replica's or a switch's machine.
+type node struct {
+	server *deployment.Server
+	// isInstalled means that the machine has credentials, which may be damaged.
+	isInstalled                        bool
+	isPaused, isDiskFull, isNotReading bool
+	// hasDamagedConfiguration means that a file is damaged which only a reinstallation repairs.
+	hasDamagedConfiguration bool
+	startTime               time.Duration
+	// impairedStep is the last step during which some other node may have been unable to reach this one.
+	impairedStep int
+	// image is the disk at the start of the episode. It is nil if the machine was installed later.
+	image deployment.DiskImage
+}
+
+func (n *node) isResponsive() bool { return n.server.IsRunning() && !n.isPaused }
+
+func (n *node) isHealthy() bool {
+	return n.isResponsive() && !n.isDiskFull && !n.isNotReading && !n.hasDamagedConfiguration
+}
+
+func (r *run) listNodes() (nodes []*node) {
+	for _, replica := range r.replicas {
+		nodes = append(nodes, replica.node)
+	}
+	for _, m := range r.machines {
+		nodes = append(nodes, m.node)
+	}
+	return filterItems(nodes, func(n *node) bool { return n.isInstalled })
+}
+
+// areConnected reports whether both nodes are healthy and lose no packets between them.
+func (r *run) areConnected(a, b *node) bool {
+	return a.isHealthy() && b.isHealthy() && !slices.ContainsFunc(r.losses, func(loss deployment.Loss) bool {
+		return loss.Source == a.server.IP && loss.Destination == b.server.IP || loss.Source == b.server.IP && loss.Destination == a.server.IP
+	})
+}
+
+func (r *run) recordImpairments() {
+	for _, n := range r.listNodes() {
+		hasLoss := slices.ContainsFunc(r.losses, func(l deployment.Loss) bool { return l.Source == n.server.IP || l.Destination == n.server.IP })
+		if hasLoss || !n.isHealthy() {
+			n.impairedStep = r.stepIndex + 1
+		}
+	}
+}
+
+func (r *run) startNode(n *node) {
+	if !n.isInstalled || n.server.IsRunning() {
+		return
+	}
+	r.checkExits()
+	n.server.ProgramDirectory = pickItem(r.random, r.config.ProgramDirectories)
+	n.startTime, n.isPaused = clock.Now(), false
+	r.logAction("start", "%s from %s", n.server.Name, n.server.ProgramDirectory)
+	r.requireSuccess(n.server.Start())
+	r.ledger.isUnavailable = false
+}
+
+func (r *run) drawStopMethod() string {
+	return pickItem(r.random, []string{stopByKill, stopByKill, stopByTerminate, workload.DiskTorn, workload.DiskUnsyncedLost})
+}
+
+// stopNodes stops the nodes at the same time.
+func (r *run) stopNodes(method string, nodes ...*node) {
+	r.checkExits()
+	nodes = filterItems(nodes, func(n *node) bool { return n.server.IsRunning() })
+	results, seed := make(chan error), r.random.Uint64()
+	for _, n := range nodes {
+		r.logAction("stop "+method, "%s", n.server.Name)
+		go func() { results <- r.stopProcess(n, method, seed) }()
+	}
+	for range nodes {
+		r.requireSuccess(<-results)
+	}
+	for _, n := range nodes {
+		n.isPaused, n.impairedStep = false, r.stepIndex
+	}
+}
+
+func (r *run) stopProcess(n *node, method string, seed uint64) error {
+	if method == stopByTerminate && !n.isPaused {
+		// As under systemd, SIGKILL follows. A daemon that has just started does not handle the signal yet.
+		_ = r.callWithTimeout(requestTimeout, func(ctx context.Context) error { return n.server.Terminate(ctx) })
+		return nil
+	}
+	if err := injection.KillNode(n.server.Directory, method, n.server.Kill); err != nil {
+		return err
+	}
+	return injection.DamageDisk(n.server.Directory, n.server.DataDirectory, method, seed)
+}
+
+func (r *run) eraseNode(n *node) {
+	r.checkExits()
+	if n.isInstalled {
+		r.logAction("erase", "%s", n.server.Name)
+	}
+	r.repairNode(n)
+	*n = node{server: n.server, impairedStep: r.stepIndex}
+	r.requireSuccess(n.server.Erase())
+}
+
+// checkExits reports a panic of any daemon, and the exit of one that has no reason for it.
+func (r *run) checkExits() {
+	checkNode := func(n *node, mayExit bool) {
+		err := n.server.CheckExit()
+		if err != nil && (!mayExit && !n.isDiskFull || strings.Contains(err.Error(), "unexpected exit: exit status 2")) {
+			r.reportViolation(checkNoExit, "%v", err)
+		}
+	}
+	for _, replica := range r.replicas {
+		checkNode(replica.node, !replica.isIntact || r.recovery.rollbackStep != 0)
+	}
+	for _, m := range r.machines {
+		checkNode(m.node, m.hasDamagedCertificate)
+	}
+}

@@ -1,0 +1,246 @@
+package schedule
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/prometheus/procfs"
+
+	"norvale.example/fabric/internal/lab/cluster/clock"
+	"norvale.example/fabric/internal/lab/cluster/synthetic"
+)
+
+const (
+	probeInterval = 100 * time.Millisecond
+	// deliveryDuration is how long a step waits for its probes. A later delivery is judged after the next step.
+	deliveryDuration = 10 * time.Millisecond
+	probeSourcePort  = 40000
+	// tunnelSourcePort is the first of a switch's. A running switch holds it, so the prober uses a raw socket.
+	tunnelSourcePort = 272
+	udpHeaderSize    = 8
+	// A probe's payload is the index of its round and that of its flow.
+	probePayloadSize = 8
+	// A synthetic datagram has a port id and a version before its frame.
+	datagramPrefixSize = 16
+)
+
+// geneveHeader precedes the two port ids of a tunnel packet; see docs/datapath.md.
+var geneveHeader = []byte{5, 0x40, 0x65, 0x58, 0, 0, 0, 0, 0xff, 0x00, 0x81, 4}
+
+// A flow is a UDP packet that exactly one rule allows. peering is nil within a network.
+type flow struct {
+	source, destination, rule, peering *resource
+	// onlyMachine, if set, is the only machine on which the flow is injected.
+	onlyMachine *machine
+	datagram    synthetic.Datagram
+}
+
+func (f *flow) String() string {
+	return fmt.Sprintf("%s to %s by %s", describeTarget(f.source.deletion), describeTarget(f.destination.deletion), f.rule.deletion.Name)
+}
+
+func (f *flow) dependsOn(x *resource) bool {
+	return f.source.belongsTo(x) || f.destination.belongsTo(x) || f.rule == x || f.peering == x
+}
+
+func (f *flow) isActive() bool {
+	return f.source.isActive() && f.destination.isActive() && f.rule.isActive() && (f.peering == nil || f.peering.isActive())
+}
+
+// A round is the injection of all flows on one machine.
+type round struct {
+	sender *machine
+	// bypassesSender means that the prober sent tunnel packets from the sender's address.
+	bypassesSender bool
+	// sequence counts the sender's rounds that do not bypass it.
+	sequence int
+	sendTime time.Duration
+	// overflowCount is the result of countOverflows before the round.
+	overflowCount int
+}
+
+// A delivery is a probe that a machine has delivered to a port.
+type delivery struct {
+	*round
+	flow         *flow
+	receiver     *machine
+	tableVersion uint64
+}
+
+// A prober injects every flow that was ever allowed on every running machine, wherever its ports
+// are or were. It is safe for concurrent use.
+type prober struct {
+	ctx   context.Context
+	tasks *sync.WaitGroup
+	// segments receives the delivered TCP packets, which are no probes.
+	segments chan synthetic.Datagram
+
+	// sendMutex serializes the rounds, and guards the fields up to mutex.
+	sendMutex     sync.Mutex
+	machines      []*machine
+	sequences     map[*machine]int
+	tunnelSockets map[*machine]*net.IPConn
+	sentCount     int
+
+	mutex      sync.Mutex
+	flows      []*flow
+	rounds     []*round
+	deliveries []delivery
+}
+
+func newProber(ctx context.Context, tasks *sync.WaitGroup) *prober {
+	p := &prober{
+		ctx: ctx, tasks: tasks, segments: make(chan synthetic.Datagram, 1024),
+		sequences: map[*machine]int{}, tunnelSockets: map[*machine]*net.IPConn{},
+	}
+	tasks.Go(func() {
+		for clock.Sleep(ctx, probeInterval) == nil {
+			p.sendRounds()
+		}
+	})
+	return p
+}
+
+func (p *prober) addFlows(flows ...*flow) {
+	for _, f := range flows {
+		f.datagram = synthetic.NewUDPDatagram(f.source.port, f.destination.port, probeSourcePort, uint16(*f.rule.rule.PortMin), "")
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.flows = append(p.flows, flows...)
+}
+
+func (p *prober) listFlows() []*flow {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.flows
+}
+
+func (p *prober) addMachine(m *machine) {
+	p.sendMutex.Lock()
+	defer p.sendMutex.Unlock()
+	p.machines = append(p.machines, m)
+	p.tasks.Go(func() { p.receivePackets(m) })
+}
+
+// addTunnelSender makes later rounds also send every flow from the address of m to every other machine.
+func (p *prober) addTunnelSender(m *machine) error {
+	p.sendMutex.Lock()
+	defer p.sendMutex.Unlock()
+	if p.tunnelSockets[m] != nil {
+		return nil
+	}
+	socket, err := net.ListenIP("ip4:udp", &net.IPAddr{IP: m.IP.AsSlice()})
+	if err != nil {
+		return err
+	}
+	context.AfterFunc(p.ctx, func() { socket.Close() })
+	p.tunnelSockets[m] = socket
+	return nil
+}
+
+// probeNow sends a round on every machine and waits briefly for the deliveries.
+func (p *prober) probeNow() {
+	p.sendRounds()
+	_ = clock.Sleep(p.ctx, deliveryDuration)
+}
+
+// takeDeliveries returns the deliveries since its last call.
+func (p *prober) takeDeliveries() []delivery {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	deliveries := p.deliveries
+	p.deliveries = nil
+	return deliveries
+}
+
+func (p *prober) sendRounds() {
+	p.sendMutex.Lock()
+	defer p.sendMutex.Unlock()
+	running, overflowCount := filterItems(p.machines, func(m *machine) bool { return m.IsRunning() }), countOverflows()
+	for _, m := range running {
+		p.sequences[m]++
+		p.sendRound(&round{sender: m, sequence: p.sequences[m], overflowCount: overflowCount}, func(_ *flow, probe synthetic.Datagram) error {
+			return m.Ports.Send(probe)
+		})
+	}
+	for sender, socket := range p.tunnelSockets {
+		for _, receiver := range filterItems(running, func(m *machine) bool { return m.IP != sender.IP && m.original == nil }) {
+			p.sendRound(&round{sender: sender, bypassesSender: true}, func(f *flow, probe synthetic.Datagram) error {
+				packet := encapsulateProbe(probe, f.destination.port.ID, receiver.GetTunnelAddress().Port())
+				_, err := socket.WriteToIP(packet, &net.IPAddr{IP: receiver.IP.AsSlice()})
+				return err
+			})
+		}
+	}
+}
+
+// encapsulateProbe returns a UDP datagram without a checksum.
+func encapsulateProbe(probe synthetic.Datagram, destinationPortID uint64, tunnelPort uint16) []byte {
+	packet := append(make([]byte, udpHeaderSize), geneveHeader...)
+	packet = binary.BigEndian.AppendUint64(packet, probe.PortID)
+	packet = binary.BigEndian.AppendUint64(packet, destinationPortID)
+	packet = append(packet, probe.Append(nil)[datagramPrefixSize:]...)
+	binary.BigEndian.PutUint16(packet, tunnelSourcePort)
+	binary.BigEndian.PutUint16(packet[2:], tunnelPort)
+	binary.BigEndian.PutUint16(packet[4:], uint16(len(packet)))
+	return packet
+}
+
+func (p *prober) sendRound(next *round, send func(*flow, synthetic.Datagram) error) {
+	p.mutex.Lock()
+	roundIndex, flows := len(p.rounds), p.flows
+	next.sendTime = clock.Now()
+	p.rounds = append(p.rounds, next)
+	p.mutex.Unlock()
+	for flowIndex, f := range flows {
+		if f.onlyMachine != nil && (f.onlyMachine != next.sender || next.bypassesSender) {
+			continue
+		}
+		probe := f.datagram
+		probe.Payload = binary.BigEndian.AppendUint64(nil, uint64(roundIndex)<<32|uint64(flowIndex))
+		if send(f, probe) == nil {
+			p.sentCount++
+		}
+	}
+}
+
+func (p *prober) receivePackets(m *machine) {
+	for {
+		datagram, err := m.Ports.Receive(time.Hour)
+		switch {
+		case errors.Is(err, net.ErrClosed):
+			return
+		case datagram.Protocol == synthetic.TCP:
+			select {
+			case p.segments <- datagram:
+			default: // The sender retransmits.
+			}
+		case datagram.Protocol == synthetic.UDP && len(datagram.Payload) == probePayloadSize:
+			roundIndex, flowIndex := binary.BigEndian.Uint32(datagram.Payload), binary.BigEndian.Uint32(datagram.Payload[4:])
+			p.mutex.Lock()
+			d := delivery{round: p.rounds[roundIndex], flow: p.flows[flowIndex], receiver: m, tableVersion: datagram.Version}
+			p.deliveries = append(p.deliveries, d)
+			p.mutex.Unlock()
+		}
+	}
+}
+
+// countOverflows returns the number of packets that the namespace's UDP sockets have dropped. If it
+// cannot be read, the result is constant and excuses nothing.
+func countOverflows() int {
+	self, err := procfs.Self()
+	if err != nil {
+		return 0
+	}
+	statistics, err := self.Snmp()
+	if err != nil || statistics.Udp.InErrors == nil {
+		return 0
+	}
+	return int(*statistics.Udp.InErrors)
+}
