@@ -14,6 +14,7 @@ import (
 
 	"norvale.example/fabric/client"
 	"norvale.example/fabric/internal/lab/cluster/clock"
+	"norvale.example/fabric/internal/lab/cluster/injection"
 	"norvale.example/fabric/internal/lab/cluster/partition"
 	"norvale.example/fabric/internal/lab/cluster/process"
 )
@@ -54,13 +55,18 @@ func Start(ctx context.Context, config Config) (*Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
+	replicaScheduling := process.Scheduling{CPUs: replicaCPUs}
+	switchScheduling := process.Scheduling{CPUs: switchCPUs, NiceIncrement: config.SwitchNiceIncrement}
+	if config.ObserveSyncs {
+		replicaScheduling.PrepareThread, switchScheduling.PrepareThread = injection.ObserveSyncs, injection.ObserveSyncs
+	}
 	cluster := &Cluster{
 		config:          config,
 		peerChannel:     partition.NewTCPChannel(),
 		streamChannel:   partition.NewTCPChannel(),
 		TunnelChannel:   partition.NewUDPChannel(),
-		replicaLauncher: process.NewLauncher(process.Scheduling{CPUs: replicaCPUs}),
-		switchLauncher:  process.NewLauncher(process.Scheduling{CPUs: switchCPUs, NiceIncrement: config.SwitchNiceIncrement}),
+		replicaLauncher: process.NewLauncher(replicaScheduling),
+		switchLauncher:  process.NewLauncher(switchScheduling),
 	}
 	for _, step := range []func(context.Context) error{cluster.openDirectory, cluster.startReplicas, cluster.addSwitches} {
 		if err := step(ctx); err != nil {

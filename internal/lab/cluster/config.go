@@ -17,6 +17,8 @@ const (
 	hostsPerRack        = 40
 	// MaxHostCount leaves a part of the loopback block for changes of tunnel address.
 	MaxHostCount = 50000
+	// DefaultSwitchProcessorCount is the smallest GOMAXPROCS with which a switch runs the same code as on a real host.
+	DefaultSwitchProcessorCount = 2
 )
 
 // A HostConfig describes one host.
@@ -54,6 +56,10 @@ type Config struct {
 	ReplicaArguments, SwitchArguments []string
 	// SwitchNiceIncrement lowers the switches' scheduling priority; see process.Scheduling.
 	SwitchNiceIncrement int
+	// SwitchProcessorCount is the GOMAXPROCS of each switch. The default is DefaultSwitchProcessorCount.
+	SwitchProcessorCount int
+	// ObserveSyncs records what the daemons have synced, which a simulated power loss requires. It slows every sync.
+	ObserveSyncs bool
 	// ReplicaCPUCount, if positive, gives the replicas that many CPUs of their own, as on real hosts.
 	// It is off by default because a small machine has no CPU to spare; see journal/lab-cost.md.
 	ReplicaCPUCount int
@@ -76,6 +82,10 @@ func (config *Config) complete() (err error) {
 	config.ReplicaCount = cmp.Or(config.ReplicaCount, defaultReplicaCount)
 	if count := config.ReplicaCount; count != 1 && count != 3 && count != 5 {
 		return fmt.Errorf("replica count is %d, expected 1, 3 or 5", count)
+	}
+	config.SwitchProcessorCount = cmp.Or(config.SwitchProcessorCount, DefaultSwitchProcessorCount)
+	if config.SwitchProcessorCount < 1 {
+		return fmt.Errorf("switch processor count is %d, expected at least 1", config.SwitchProcessorCount)
 	}
 	if len(config.Hosts) > MaxHostCount {
 		return fmt.Errorf("host count is %d, expected at most %d", len(config.Hosts), MaxHostCount)

@@ -100,7 +100,7 @@ func (cluster *Cluster) defineSwitch(host HostConfig) (err error) {
 		SyntheticPeerAddress: cmp.Or(host.SyntheticPeerAddress, netip.AddrPortFrom(loopbackIP, syntheticPeerPort)),
 	}
 	s.Name, s.IsLocal = host.Name, cluster.layout.getHostShard(index) == cluster.config.ShardIndex
-	s.Environment = []string{"GOMAXPROCS=1"}
+	s.Environment = []string{fmt.Sprintf("GOMAXPROCS=%d", cluster.config.SwitchProcessorCount)}
 	if s.TunnelAddress, err = cluster.layout.getTunnelAddress(index, 0); err != nil {
 		return err
 	}

@@ -8,7 +8,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"net/netip"
 	"os"
 	"os/exec"
@@ -18,6 +17,7 @@ import (
 	"syscall"
 
 	"norvale.example/fabric/internal/lab/cluster"
+	"norvale.example/fabric/internal/lab/cluster/injection"
 	"norvale.example/fabric/internal/lab/cluster/process"
 )
 
@@ -52,7 +52,8 @@ func New(directory, programDirectory string) (*Deployment, error) {
 	if err := enableLoopback(); err != nil {
 		return nil, err
 	}
-	d := &Deployment{ProgramDirectory: programDirectory, directory: directory, launcher: process.NewLauncher(process.Scheduling{})}
+	launcher := process.NewLauncher(process.Scheduling{PrepareThread: injection.ObserveSyncs})
+	d := &Deployment{ProgramDirectory: programDirectory, directory: directory, launcher: launcher}
 	for index := range d.Replicas {
 		ip := netip.AddrFrom4([4]byte{127, 1, 0, byte(index + 1)})
 		d.Replicas[index] = &Replica{Server: d.addServer(fmt.Sprintf("replica-%d", index+1), "fabric-controller", ip)}
@@ -83,17 +84,21 @@ func (d *Deployment) addServer(name, programName string, ip netip.Addr) *Server 
 
 func (d *Deployment) getCAFile() string { return filepath.Join(d.directory, "ca.pem") }
 
-// runCommand runs a program as the administrator of the cluster at url, and returns its standard output.
-func (d *Deployment) runCommand(ctx context.Context, url string, input io.Reader, program string, arguments ...string) ([]byte, error) {
-	var errorOutput bytes.Buffer
+// buildCommand returns a command that acts as the administrator of the cluster at url.
+func (d *Deployment) buildCommand(ctx context.Context, url, input, program string, arguments ...string) *exec.Cmd {
 	command := exec.CommandContext(ctx, program, arguments...)
 	command.Env = []string{"FABRIC_URLS=" + url, "FABRIC_TOKEN=" + d.token, "FABRIC_CA_FILE=" + d.getCAFile()}
-	command.Stdin, command.Stderr = input, &errorOutput
-	command.SysProcAttr = &syscall.SysProcAttr{}
-	var output bytes.Buffer
-	command.Stdout = &output
-	if err := runChild(command); err != nil {
-		return output.Bytes(), fmt.Errorf("%s %s: %w: %s", filepath.Base(program), arguments[0], err, strings.TrimSpace(errorOutput.String()))
+	command.Stdin, command.SysProcAttr = strings.NewReader(input), &syscall.SysProcAttr{}
+	return command
+}
+
+// runCommand returns the command's standard output, also with an error.
+func runCommand(command *exec.Cmd) ([]byte, error) {
+	var output, errorOutput bytes.Buffer
+	command.Stdout, command.Stderr = &output, &errorOutput
+	err := runChild(command)
+	if err != nil {
+		err = fmt.Errorf("%s %s: %w: %s", filepath.Base(command.Path), command.Args[1], err, strings.TrimSpace(errorOutput.String()))
 	}
-	return output.Bytes(), nil
+	return output.Bytes(), err
 }

@@ -3,6 +3,7 @@ package deployment
 import (
 	"bytes"
 	"errors"
+	"io"
 	"io/fs"
 	"maps"
 	"os"
@@ -10,11 +11,15 @@ import (
 	"slices"
 	"strings"
 
-	"norvale.example/fabric/internal/platform/faultinject"
+	"golang.org/x/sys/unix"
+
+	"norvale.example/fabric/internal/lab/cluster/injection"
 )
 
 // SectorSize is the unit that a disk writes or loses.
 const SectorSize = 512
+
+const chunkSize = 64 << 10
 
 // A File is the content of a stored file: Data, followed by zeros up to Size bytes.
 type File struct {
@@ -35,9 +40,9 @@ func (s *Server) ReadDisk() (DiskImage, error) {
 	image, fileSystem := DiskImage{}, os.DirFS(s.DataDirectory)
 	return image, fs.WalkDir(fileSystem, ".", func(path string, entry fs.DirEntry, err error) error {
 		if err == nil && entry.Type().IsRegular() {
-			var content []byte
-			if content, err = fs.ReadFile(fileSystem, path); err == nil {
-				image[path] = File{Data: slices.Clone(trimZeros(content)), Size: len(content)}
+			var file File
+			if file, err = readFile(filepath.Join(s.DataDirectory, path)); err == nil {
+				image[path] = file
 			}
 		}
 		if errors.Is(err, fs.ErrNotExist) {
@@ -61,19 +66,33 @@ func (s *Server) WriteDisk(image DiskImage, prefix string) error {
 			err = errors.Join(err, writeFile(filepath.Join(s.DataDirectory, path), image[path]))
 		}
 	}
-	// Without the images of synced data, a later power loss cannot undo the change.
-	return errors.Join(err, os.RemoveAll(filepath.Join(s.Directory, faultinject.ImageDirectory)))
+	return errors.Join(err, injection.MarkDurable(s.Directory, s.DataDirectory))
 }
 
 func writeFile(path string, file File) error {
 	return errors.Join(os.MkdirAll(filepath.Dir(path), 0o700), os.WriteFile(path, file.Data, 0o600), os.Truncate(path, int64(file.Size)))
 }
 
-// trimZeros skips whole sectors first, because a log segment is mostly preallocated space.
-func trimZeros(content []byte) []byte {
-	var emptySector [SectorSize]byte
-	for bytes.HasSuffix(content, emptySector[:]) {
-		content = content[:len(content)-SectorSize]
+// readFile reads in chunks, because a log segment is mostly preallocated space.
+func readFile(path string) (file File, err error) {
+	source, err := os.Open(path)
+	if err != nil {
+		return file, err
 	}
-	return bytes.TrimRight(content, "\x00")
+	defer source.Close()
+	chunk, zeros := make([]byte, chunkSize), make([]byte, chunkSize)
+	for {
+		length, err := source.Read(chunk)
+		if !bytes.Equal(chunk[:length], zeros[:length]) {
+			file.Data = append(file.Data, make([]byte, file.Size-len(file.Data))...)
+			file.Data = append(file.Data, bytes.TrimRight(chunk[:length], "\x00")...)
+		}
+		file.Size += length
+		if errors.Is(err, io.EOF) {
+			// Cached zeros would no longer count as a hole, which would slow the observation of each later sync.
+			return file, unix.Fadvise(int(source.Fd()), 0, 0, unix.FADV_DONTNEED)
+		} else if err != nil {
+			return file, err
+		}
+	}
 }

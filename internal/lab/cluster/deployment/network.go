@@ -69,6 +69,6 @@ func (d *Deployment) SetLosses(ctx context.Context, losses []Loss) error {
 			loss.Source, loss.Destination, loss.MaxSize, loss.Percent-1)
 	}
 	script.WriteString("}\n}\n")
-	_, err := d.runCommand(ctx, "", strings.NewReader(script.String()), "nft", "--file", "-")
+	_, err := runCommand(d.buildCommand(ctx, "", script.String(), "nft", "--file", "-"))
 	return err
 }

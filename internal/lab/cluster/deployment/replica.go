@@ -1,7 +1,6 @@
 package deployment
 
 import (
-	"bytes"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
@@ -67,7 +66,7 @@ func (r *Replica) NewClient(token string) (*client.Client, error) {
 // RunCLI runs fabricctl against this replica and returns its standard output, also with an error.
 func (r *Replica) RunCLI(ctx context.Context, input []byte, arguments ...string) ([]byte, error) {
 	program := filepath.Join(r.deployment.ProgramDirectory, "fabricctl")
-	return r.deployment.runCommand(ctx, r.getURL(), bytes.NewReader(input), program, arguments...)
+	return runCommand(r.deployment.buildCommand(ctx, r.getURL(), string(input), program, arguments...))
 }
 
 // SendRequest sends an API request as the administrator, and returns the response's body without decoding it.
@@ -86,8 +85,7 @@ func (r *Replica) install(ctx context.Context, url string, arguments ...string) 
 		return err
 	}
 	arguments = append(arguments, "--data-directory", r.DataDirectory, "--name", r.Name, "--address", r.IP.String())
-	_, err := r.deployment.runCommand(ctx, url, nil, r.getProgram(), arguments...)
-	return err
+	return r.runInstaller(ctx, url, "", arguments...)
 }
 
 func (r *Replica) getURL() string { return "https://" + r.getAddress(apiPort).String() }

@@ -11,6 +11,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"slices"
 
 	"github.com/prometheus/common/expfmt"
@@ -18,6 +19,7 @@ import (
 
 	"norvale.example/fabric/client"
 	"norvale.example/fabric/internal/lab/cluster"
+	"norvale.example/fabric/internal/lab/cluster/injection"
 	"norvale.example/fabric/internal/lab/cluster/testbed"
 )
 
@@ -102,6 +104,22 @@ func readResponse(transport http.RoundTripper, request *http.Request) ([]byte, e
 		return nil, &client.Problem{Status: response.StatusCode, Detail: string(body)}
 	}
 	return body, err
+}
+
+// runInstaller runs the machine's program until it exits. A later power loss keeps only what it has synced.
+func (s *Server) runInstaller(ctx context.Context, url, input string, arguments ...string) error {
+	command := s.deployment.buildCommand(ctx, url, input, s.getProgram(), arguments...)
+	command.Env = append(command.Env, injection.GetEnvironment(s.Directory)...)
+	result := make(chan error)
+	go func() {
+		runtime.LockOSThread() // The runtime discards the thread with its filter.
+		err := errors.Join(os.MkdirAll(s.Directory, 0o700), injection.ObserveSyncs())
+		if err == nil {
+			_, err = runCommand(command)
+		}
+		result <- err
+	}()
+	return <-result
 }
 
 func (s *Server) getProgram() string { return filepath.Join(s.ProgramDirectory, s.programName) }

@@ -56,10 +56,9 @@ func (s *Switch) Clone() (clone *Switch, err error) {
 
 // Enroll runs `fabric-switch enroll` against replica.
 func (s *Switch) Enroll(ctx context.Context, replica *Replica, joinToken string) error {
-	_, err := s.deployment.runCommand(ctx, replica.getURL(), strings.NewReader(joinToken), s.getProgram(), "enroll",
+	return s.runInstaller(ctx, replica.getURL(), joinToken, "enroll",
 		"--name", s.HostName, "--tunnel-address", s.IP.String(), "--token-file", "/dev/stdin",
 		"--credentials-directory", filepath.Join(s.DataDirectory, CredentialsDirectory))
-	return err
 }
 
 // GetTunnelAddress returns the address on which the switch receives Geneve packets.

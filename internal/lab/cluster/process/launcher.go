@@ -38,6 +38,8 @@ type Scheduling struct {
 	NiceIncrement int
 	// CPUs is the CPU affinity. It may be nil.
 	CPUs *unix.CPUSet
+	// PrepareThread, if not nil, runs once on each locked thread that starts children. They inherit that thread's state.
+	PrepareThread func() error
 }
 
 // NewLauncher returns a Launcher that the caller must close.
@@ -77,6 +79,9 @@ func (launcher *Launcher) serveRequests(scheduling Scheduling) {
 	// The thread stays locked, so the runtime never reuses it with its changed priority.
 	runtime.LockOSThread()
 	threadErr := scheduling.applyToThread()
+	if threadErr == nil && scheduling.PrepareThread != nil {
+		threadErr = scheduling.PrepareThread()
+	}
 	for {
 		select {
 		case request := <-launcher.requests:

@@ -84,7 +84,10 @@ func (c Campaign) Run(ctx context.Context) error {
 }
 
 func (c Campaign) runSchedule(ctx context.Context, report *Report) error {
-	directory := filepath.Join(c.OutputDirectory, fmt.Sprintf("seed-%d", report.Seed))
+	directory, err := filepath.Abs(filepath.Join(c.OutputDirectory, fmt.Sprintf("seed-%d", report.Seed)))
+	if err != nil {
+		return err
+	}
 	if err := errors.Join(os.RemoveAll(directory), os.Mkdir(directory, 0o700)); err != nil {
 		return err
 	}

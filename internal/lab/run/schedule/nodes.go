@@ -104,6 +104,9 @@ func (r *run) stopProcess(n *node, method string, seed uint64) error {
 		_ = r.callWithTimeout(requestTimeout, func(ctx context.Context) error { return n.server.Terminate(ctx) })
 		return nil
 	}
+	if method == stopByKill || method == stopByTerminate {
+		return n.server.Kill()
+	}
 	if err := injection.KillNode(n.server.Directory, method, n.server.Kill); err != nil {
 		return err
 	}
