@@ -78,8 +78,11 @@ func (c *controller) loadDataDirectory() (err error) {
 	if c.authority, err = pki.LoadAuthority(c.Directory); err != nil {
 		return err
 	}
-	c.credentials, err = pki.LoadCredentials(c.Directory)
-	return err
+	if c.credentials, err = pki.LoadCredentials(c.Directory); err != nil {
+		return err
+	}
+	// Peers know a replica by its certificate, so another's would displace that replica's connections.
+	return c.authority.CheckCredentials(c.credentials, c.settings.getSubject().Identity)
 }
 
 func (c *controller) openListeners() (err error) {

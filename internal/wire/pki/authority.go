@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"net/netip"
 	"net/url"
+	"path/filepath"
 	"time"
 
 	"norvale.example/fabric/internal/platform/wallclock"
@@ -52,6 +53,8 @@ func NewAuthority() (*Authority, error) {
 		return nil, err
 	}
 	template := newTemplate("fabric cluster authority", authorityLifetime)
+	// The authority is never renewed, so it must be valid even if a clock that is far ahead creates it.
+	template.NotBefore = time.Unix(0, 0)
 	template.KeyUsage = x509.KeyUsageCertSign
 	template.IsCA = true
 	template.MaxPathLenZero = true
@@ -107,6 +110,18 @@ func (authority *Authority) SignRequest(requestPEM []byte, subject Subject) (cer
 		return nil, fmt.Errorf("sign certificate of %s %q: %w", subject.Role, subject.Name, err)
 	}
 	return encodePEM("CERTIFICATE", certificate), nil
+}
+
+// CheckCredentials returns an error unless the authority issued credentials to expected.
+func (authority *Authority) CheckCredentials(credentials *Credentials, expected Identity) error {
+	path := filepath.Join(credentials.directory, NodeFileName)
+	if actual := credentials.identity; actual != expected {
+		return fmt.Errorf("%s belongs to %s %q, expected %s %q", path, actual.Role, actual.Name, expected.Role, expected.Name)
+	}
+	if err := credentials.GetCertificate().CheckSignatureFrom(authority.certificate); err != nil {
+		return fmt.Errorf("%s is damaged or belongs to another cluster: %w", path, err)
+	}
+	return nil
 }
 
 // Issue generates a private key and a certificate for subject.

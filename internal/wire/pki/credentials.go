@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync/atomic"
+	"time"
 
 	"norvale.example/fabric/internal/platform/wallclock"
 )
@@ -53,17 +54,37 @@ func (credentials *Credentials) GetCertificate() *x509.Certificate {
 	return credentials.current.Load().Leaf
 }
 
-// NewServerConfig returns the TLS configuration of a replica's listener.
+// NewServerConfig returns the TLS configuration of a replica's listener. Unless clientAuth is tls.NoClientCert,
+// it requires a certificate of the authority. That may be not yet valid: a wrong clock issued it, and a host needs it to get another.
 func (credentials *Credentials) NewServerConfig(clientAuth tls.ClientAuthType) *tls.Config {
 	config := newBaseConfig()
-	config.ClientAuth = clientAuth
 	config.ClientCAs = credentials.roots
-	// Nodes never resume a session, so a ticket for them is wasted work in a reconnect storm.
-	config.SessionTicketsDisabled = clientAuth == tls.RequireAndVerifyClientCert
+	if clientAuth != tls.NoClientCert {
+		// Nodes never resume a session, so a ticket for them is wasted work in a reconnect storm.
+		config.SessionTicketsDisabled = true
+		config.ClientAuth, config.VerifyConnection = tls.RequireAnyClientCert, credentials.verifyClient
+	}
 	config.GetCertificate = func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
 		return credentials.current.Load(), nil
 	}
 	return config
+}
+
+func (credentials *Credentials) verifyClient(state tls.ConnectionState) error {
+	certificate, now := state.PeerCertificates[0], wallclock.Now()
+	if now.Before(certificate.NotBefore) {
+		now = certificate.NotBefore
+	}
+	return credentials.verifyCertificate(certificate, now)
+}
+
+func (credentials *Credentials) verifyCertificate(certificate *x509.Certificate, now time.Time) error {
+	_, err := certificate.Verify(x509.VerifyOptions{
+		Roots:       credentials.roots,
+		CurrentTime: now,
+		KeyUsages:   []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
+	})
+	return err
 }
 
 // NewClientConfig returns the TLS configuration with which a node connects to any replica.

@@ -34,12 +34,12 @@ type Identity struct {
 	ID uint64
 }
 
-// GetPeerIdentity returns the identity in the peer's verified certificate.
+// GetPeerIdentity returns the identity of the peer of a connection that a configuration of Credentials has verified.
 func GetPeerIdentity(state tls.ConnectionState) (Identity, error) {
-	if len(state.VerifiedChains) == 0 {
+	if !state.HandshakeComplete || len(state.PeerCertificates) == 0 {
 		return Identity{}, errors.New("peer presented no verified certificate")
 	}
-	return parseIdentity(state.VerifiedChains[0][0])
+	return parseIdentity(state.PeerCertificates[0])
 }
 
 func (identity Identity) formatURI() *url.URL {

@@ -2,6 +2,7 @@ package pki
 
 import (
 	"context"
+	"crypto/rand"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
@@ -31,6 +32,10 @@ func createAuthority(t *testing.T) *Authority {
 func issueCredentials(t *testing.T, authority *Authority, subject Subject) *Credentials {
 	bundle, err := authority.Issue(subject)
 	require.NoError(t, err)
+	return loadBundle(t, bundle)
+}
+
+func loadBundle(t *testing.T, bundle Bundle) *Credentials {
 	directory := t.TempDir()
 	require.NoError(t, bundle.Save(directory))
 	credentials, err := LoadCredentials(directory)
@@ -103,7 +108,8 @@ func TestSignRequestRejectsMalformedRequest(t *testing.T) {
 func TestRenewalRetriesUntilCertificateIsValid(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		authority, otherAuthority := createAuthority(t), createAuthority(t)
-		credentials := issueCredentials(t, authority, hostSubject)
+		subject := Subject{Identity: hostSubject.Identity, Lifetime: time.Hour}
+		credentials := issueCredentials(t, authority, subject)
 		original := credentials.GetCertificate()
 		attemptCount := 0
 		go credentials.RunRenewal(t.Context(), slog.New(slog.DiscardHandler), func(_ context.Context, requestPEM []byte) ([]byte, error) {
@@ -119,16 +125,55 @@ func TestRenewalRetriesUntilCertificateIsValid(t *testing.T) {
 			return authority.SignRequest(requestPEM, hostSubject)
 		})
 
-		time.Sleep(DefaultLifetime/2 - time.Minute)
+		time.Sleep(subject.Lifetime/2 - time.Minute)
 		require.Same(t, original, credentials.GetCertificate())
 
-		time.Sleep(24 * time.Hour)
+		time.Sleep(2 * time.Minute)
 		synctest.Wait()
 		require.Equal(t, 4, attemptCount)
 		reloaded, err := LoadCredentials(credentials.directory)
 		require.NoError(t, err)
 		require.True(t, reloaded.GetCertificate().Equal(credentials.GetCertificate()))
 		require.True(t, reloaded.GetCertificate().NotAfter.After(original.NotAfter))
+	})
+}
+
+// issueWithClockOffset returns the credentials that an issuer with a wrong clock produces.
+func issueWithClockOffset(t *testing.T, authority *Authority, subject Subject, offset time.Duration) *Credentials {
+	key, keyPEM, err := generateKey()
+	require.NoError(t, err)
+	template := subject.buildTemplate()
+	template.NotBefore, template.NotAfter = template.NotBefore.Add(offset), template.NotAfter.Add(offset)
+	certificate, err := x509.CreateCertificate(rand.Reader, template, authority.certificate, key.Public(), authority.key)
+	require.NoError(t, err)
+	return loadBundle(t, Bundle{AuthorityPEM: authority.certificatePEM, CertificatePEM: encodePEM("CERTIFICATE", certificate), KeyPEM: keyPEM})
+}
+
+func TestServerAcceptsFutureCertificateButNoExpiredOne(t *testing.T) {
+	authority := createAuthority(t)
+	replica := issueCredentials(t, authority, replicaSubject)
+	actual, err := runHandshake(t, issueWithClockOffset(t, authority, hostSubject, 2*DefaultLifetime), replica)
+	require.NoError(t, err)
+	require.Equal(t, hostSubject.Identity, actual)
+
+	_, err = runHandshake(t, issueWithClockOffset(t, authority, hostSubject, -2*DefaultLifetime), replica)
+	require.ErrorContains(t, err, "expired")
+
+	anonymous := issueCredentials(t, authority, hostSubject)
+	anonymous.current.Store(&tls.Certificate{})
+	_, err = runHandshake(t, anonymous, replica)
+	require.ErrorContains(t, err, "didn't provide a certificate")
+}
+
+func TestFutureCertificateIsRenewed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		authority := createAuthority(t)
+		credentials := issueWithClockOffset(t, authority, replicaSubject, DefaultLifetime/2)
+		go credentials.RunRenewal(t.Context(), slog.New(slog.DiscardHandler), func(_ context.Context, requestPEM []byte) ([]byte, error) {
+			return authority.SignRequest(requestPEM, replicaSubject)
+		})
+		synctest.Wait()
+		require.NoError(t, credentials.verifyReplacement(credentials.GetCertificate()))
 	})
 }
 

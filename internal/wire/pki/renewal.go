@@ -12,32 +12,37 @@ import (
 )
 
 const (
-	// maxRenewalCheckInterval bounds how long a step of the wall clock goes unnoticed.
-	maxRenewalCheckInterval = time.Hour
-	minRenewalCheckInterval = 100 * time.Millisecond
-	signingTimeout          = 30 * time.Second
+	// clockCheckInterval bounds how long a step of the wall clock goes unnoticed.
+	clockCheckInterval = time.Second
+	minRenewalInterval = 100 * time.Millisecond
+	maxRenewalInterval = time.Hour
+	signingTimeout     = 30 * time.Second
 )
 
 // A SignFunc returns the node's new certificate for a signing request.
 type SignFunc = func(ctx context.Context, requestPEM []byte) (certificatePEM []byte, err error)
 
 // RunRenewal replaces the key and the certificate whenever half of the certificate's lifetime has
-// passed. It retries failures and returns when ctx is done.
+// passed, or it is not yet valid. It retries failures and returns when ctx is done.
 func (credentials *Credentials) RunRenewal(ctx context.Context, logger *slog.Logger, sign SignFunc) {
+	var retryDelay time.Duration
 	for {
-		certificate := credentials.GetCertificate()
+		certificate, now := credentials.GetCertificate(), wallclock.Now()
 		lifetime := certificate.NotAfter.Sub(certificate.NotBefore) - maxClockSkew
-		if certificate.NotAfter.Sub(wallclock.Now()) <= lifetime/2 {
-			if err := credentials.renewCertificate(ctx, sign); err != nil {
-				logger.Warn("certificate renewal failed", "not_after", certificate.NotAfter, "error", err)
-			} else {
-				logger.Info("certificate renewed", "not_after", credentials.GetCertificate().NotAfter)
-			}
+		maxDelay := min(max(lifetime/32, minRenewalInterval), maxRenewalInterval)
+		// The delay also grows after a success, because by a wrong clock the new certificate can be due at once.
+		retryDelay = min(2*retryDelay+clockCheckInterval, maxDelay)
+		if certificate.NotAfter.Sub(now) > lifetime/2 && !now.Before(certificate.NotBefore) {
+			retryDelay = 0
+		} else if err := credentials.renewCertificate(ctx, sign); err != nil {
+			logger.Warn("certificate renewal failed", "not_before", certificate.NotBefore, "not_after", certificate.NotAfter, "error", err)
+		} else {
+			logger.Info("certificate renewed", "not_after", credentials.GetCertificate().NotAfter)
 		}
 		select {
 		case <-ctx.Done():
 			return
-		case <-time.After(min(max(lifetime/32, minRenewalCheckInterval), maxRenewalCheckInterval)):
+		case <-time.After(max(retryDelay, min(clockCheckInterval, maxDelay))):
 		}
 	}
 }
@@ -76,10 +81,5 @@ func (credentials *Credentials) verifyReplacement(certificate *x509.Certificate)
 	if identity != credentials.identity {
 		return fmt.Errorf("identity is %+v, expected %+v", identity, credentials.identity)
 	}
-	_, err = certificate.Verify(x509.VerifyOptions{
-		Roots:       credentials.roots,
-		CurrentTime: wallclock.Now(),
-		KeyUsages:   []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
-	})
-	return err
+	return credentials.verifyCertificate(certificate, wallclock.Now())
 }
