@@ -12,7 +12,8 @@ import (
 
 func main() {
 	root := &cobra.Command{Use: "fabric-controller", Short: "One replica of the fabric's controller"}
-	directory := root.PersistentFlags().String("data-directory", controller.ServiceDirectory, "directory of the replica's credentials, settings and log")
+	directory := root.PersistentFlags().String("data-directory", controller.ServiceDirectory,
+		"directory of the replica's credentials, settings and log")
 	root.AddCommand(newJoinCommand(directory), newRunCommand(directory))
 	for _, command := range []*cobra.Command{newInitCommand(directory), newRestoreCommand(directory), newAcceptCopyCommand(directory)} {
 		command.PostRunE = func(*cobra.Command, []string) error { return controller.AssignToServiceUser(*directory) }
@@ -34,8 +35,11 @@ func newRunCommand(directory *string) *cobra.Command {
 	}
 	config.Logger = daemon.AddLogFlag(command)
 	flags := command.Flags()
-	flags.StringVar(&config.MonitoringAddress, "monitoring-address", "", "IP:port for /metrics, /livez and /readyz over plain HTTP, without a token")
-	flags.IntVar(&config.TenantRateLimit, "tenant-rate-limit", api.DefaultTenantRateLimit, "transactions per second of a tenant's tokens, unless its quota sets a rate")
-	flags.DurationVar(&config.CertificateLifetime, "certificate-lifetime", pki.DefaultLifetime, "validity of the certificates that this replica signs")
+	flags.StringVar(&config.MonitoringAddress, "monitoring-address", "",
+		"IP:port for /metrics, /livez and /readyz over plain HTTP, without a token")
+	flags.IntVar(&config.TenantRateLimit, "tenant-rate-limit", api.DefaultTenantRateLimit,
+		"transactions per second of a tenant's tokens, unless its quota sets a rate")
+	flags.DurationVar(&config.CertificateLifetime, "certificate-lifetime", pki.DefaultLifetime,
+		"validity of the certificates that this replica signs")
 	return command
 }

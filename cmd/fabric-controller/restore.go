@@ -34,13 +34,21 @@ func newRestoreCommand(directory *string) *cobra.Command {
 }
 
 func newAcceptCopyCommand(directory *string) *cobra.Command {
-	return &cobra.Command{
+	command := &cobra.Command{
 		Use:   "accept-copy",
 		Short: "Declare that a moved or copied data directory is current",
 		Long: "A replica distrusts a copy of its data directory, and rejoins through the other replicas. If a majority of the\n" +
 			"directories was moved, run this on each while its replica is stopped. It is safe only if the replica has not run\n" +
 			"since the copy was made: an older copy can lose saved changes.",
 		Args: cobra.NoArgs,
-		RunE: func(*cobra.Command, []string) error { return controller.AcceptCopy(*directory) },
 	}
+	acceptsDataLoss := command.Flags().Bool("accept-data-loss", false,
+		"also accept a log that may lack its last records; only if no other replica has them")
+	command.RunE = func(*cobra.Command, []string) error {
+		if *acceptsDataLoss {
+			return controller.AcceptLogEnd(*directory)
+		}
+		return controller.AcceptCopy(*directory)
+	}
+	return command
 }

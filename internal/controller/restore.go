@@ -37,9 +37,14 @@ func Restore(directory string, settings Settings, path string) (intent.Restore, 
 }
 
 // AcceptCopy lets the stopped replica in directory keep its Raft id after the directory was moved.
-func AcceptCopy(directory string) error {
+func AcceptCopy(directory string) error { return acceptDirectory(directory, false) }
+
+// AcceptLogEnd is AcceptCopy for a log that may have lost its last records, and with them saved changes.
+func AcceptLogEnd(directory string) error { return acceptDirectory(directory, true) }
+
+func acceptDirectory(directory string, acceptsLogEnd bool) error {
 	if _, err := loadSettings(directory); err != nil {
 		return err
 	}
-	return consensus.AcceptCopy(filepath.Join(directory, ConsensusDirectoryName))
+	return consensus.AcceptCopy(filepath.Join(directory, ConsensusDirectoryName), acceptsLogEnd)
 }

@@ -76,8 +76,7 @@ func (e *engine) runApplyTask(task applyTask) error {
 
 func (e *engine) applyEntry(entry *raftpb.Entry) error {
 	a := &e.applier
-	isMembershipChange := entry.GetType() == raftpb.EntryConfChange
-	if isMembershipChange || len(a.commands) == maxApplyBatchSize {
+	if isMembershipChange(entry) || len(a.commands) == maxApplyBatchSize {
 		e.flushCommands()
 	}
 	a.position = Position{e.epoch, entry.GetTerm(), entry.GetIndex()}
@@ -95,7 +94,7 @@ func (e *engine) applyEntry(entry *raftpb.Entry) error {
 	if content.nonce != e.nonce {
 		content.sequence = 0
 	}
-	if isMembershipChange {
+	if isMembershipChange(entry) {
 		return e.applyMembershipChange(content)
 	}
 	if entry.GetIndex() > e.node.stateIndex {

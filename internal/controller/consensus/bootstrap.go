@@ -46,7 +46,9 @@ func Bootstrap(config BootstrapConfig) error {
 		return fmt.Errorf("%w: %s", ErrExists, config.Directory)
 	}
 	// The id is exact as a JSON number.
-	header := raftstore.Header{ClusterID: 1 + rand.Uint64N(1<<53-1), Epoch: config.Epoch, Term: bootstrapTerm, Index: index, Membership: members}
+	header := raftstore.Header{
+		ClusterID: 1 + rand.Uint64N(1<<53-1), Epoch: config.Epoch, Term: bootstrapTerm, Index: index, Membership: members,
+	}
 	snapshot, err := raftstore.StageSnapshot(directory, func(file io.Writer) error {
 		return raftstore.EncodeSnapshot(file, header, config.State)
 	})
@@ -57,12 +59,13 @@ func Bootstrap(config BootstrapConfig) error {
 }
 
 // AcceptCopy lets a stopped replica keep its Raft id after its data directory was moved or copied
-// to path. It is safe only if the replica has not run since the copy was made.
-func AcceptCopy(path string) error {
+// to path. It is safe only if the replica has not run since the copy was made. acceptsLogEnd also
+// accepts a log that its end mark does not show to be complete, which can lose commits.
+func AcceptCopy(path string, acceptsLogEnd bool) error {
 	directory, err := durable.LockDirectory(path)
 	if err != nil {
 		return err
 	}
 	defer directory.Close()
-	return raftstore.AcceptCopy(directory)
+	return raftstore.AcceptCopy(directory, acceptsLogEnd)
 }

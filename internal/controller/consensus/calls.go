@@ -10,7 +10,9 @@ import (
 )
 
 // handleCall serves the calls of kind on the running engine.
-func handleCall[Request, Response any](n *Node, kind transport.Kind, serve func(*engine, context.Context, string, Request) (Response, error)) {
+func handleCall[Request, Response any](
+	n *Node, kind transport.Kind, serve func(*engine, context.Context, string, Request) (Response, error),
+) {
 	n.config.Transport.HandleCall(kind, func(ctx context.Context, from string, body []byte) ([]byte, error) {
 		var request Request
 		if err := json.Unmarshal(body, &request); err != nil {

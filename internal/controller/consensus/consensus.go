@@ -45,7 +45,9 @@ var (
 	// ErrInvalidMembership means that a membership change was rejected.
 	ErrInvalidMembership = membership.ErrInvalid
 
-	errNoQuorum = errors.New("no contact with a majority of replicas")
+	errMembershipChanged = errors.New("another membership change came first")
+	errLeaderUnreachable = errors.New("cannot send proposals to the leader")
+	errNoQuorum          = errors.New("no contact with a majority of replicas")
 )
 
 type (
@@ -88,7 +90,8 @@ type Config struct {
 	Directory string
 	// Transport must not be running yet, and must keep running until Node.Run has returned.
 	Transport *transport.Transport
-	// Seeds are peer addresses through which to join, beside those of replicas that connect to this one.
+	// Seeds are the peer addresses of the last known members, this one included. It joins through them, and
+	// through replicas that connect to it.
 	Seeds        []string
 	StateMachine StateMachine
 	Logger       *slog.Logger

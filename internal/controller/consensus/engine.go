@@ -71,6 +71,7 @@ type engine struct {
 	verification
 	snapshotTransfer
 	promotion
+	commitWatchdog
 }
 
 func newEngine(n *Node, store *raftstore.Store, contents raftstore.Contents) (*engine, error) {
@@ -212,7 +213,7 @@ func (e *engine) runTicker() {
 func (e *engine) handleTick() {
 	e.advanceVerification()
 	e.tickWriter()
-	e.isForwardingPaused = false
+	e.tickForwarding()
 	e.ticksSinceQuorum++
 	if e.isQuorumLost() {
 		e.failRequests(errNoQuorum)
@@ -222,7 +223,9 @@ func (e *engine) handleTick() {
 		e.refreshRead()
 		e.repeatMembershipChanges()
 	}
+	e.retransmitProposals()
 	e.promoteLearners()
+	e.tickCommitWatchdog()
 	e.tickRaft()
 	e.tickCount++
 }
@@ -237,10 +240,7 @@ func (e *engine) isQuorumLost() bool {
 }
 
 func (e *engine) failRequests(cause error) {
-	for _, p := range e.proposals {
-		e.failProposal(p, cause)
-	}
-	e.unsentProposals = nil
+	e.failProposals(cause)
 	e.failReads(cause)
 }
 
@@ -259,9 +259,4 @@ func (e *engine) waitForWork(wake <-chan struct{}) bool {
 	case <-e.ctx.Done():
 	}
 	return e.ctx.Err() == nil
-}
-
-// newRaftLogger logs the library's messages at debug level. The engine logs the events of interest.
-func newRaftLogger(logger *slog.Logger) raft.Logger {
-	return &raft.DefaultLogger{Logger: slog.NewLogLogger(logger.Handler(), slog.LevelDebug)}
 }

@@ -20,6 +20,8 @@ type entryContent struct {
 	body            []byte
 }
 
+func isMembershipChange(entry *raftpb.Entry) bool { return entry.GetType() == raftpb.EntryConfChange }
+
 func encodeEntry(entryType raftpb.EntryType, content entryContent) (entry *raftpb.Entry, err error) {
 	data := append(make([]byte, 0, entryHeaderSize+len(content.body)), entryFormatVersion)
 	data = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(data, content.nonce), content.sequence)
@@ -33,7 +35,7 @@ func encodeEntry(entryType raftpb.EntryType, content entryContent) (entry *raftp
 
 func decodeEntry(entry *raftpb.Entry) (entryContent, error) {
 	data := entry.Data
-	if entry.GetType() == raftpb.EntryConfChange {
+	if isMembershipChange(entry) {
 		var change raftpb.ConfChange
 		if err := proto.Unmarshal(data, &change); err != nil {
 			return entryContent{}, fmt.Errorf("decode log entry %d: %w", entry.GetIndex(), err)

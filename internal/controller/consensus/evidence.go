@@ -38,12 +38,13 @@ type verification struct {
 // timeout. A sole voter always waits, because its only witnesses are switches.
 func (e *engine) advanceVerification() {
 	if epoch := e.node.witnesses.getLatest().Epoch; epoch > e.epoch {
-		e.stop(newFencedError(epoch))
+		e.stop(newSupersededError(epoch))
 	}
 	e.isVerified = e.isVerified || e.isEvidenceWaitOver()
 	// Raft ignores a campaign while the log's committed membership changes are still being replayed.
 	if e.isVerified && !e.hasCampaigned && (e.leaderID != raft.None || e.applied.Index >= e.state.Commit) {
-		if e.hasCampaigned = true; e.leaderID == raft.None {
+		e.hasCampaigned = true
+		if e.leaderID == raft.None {
 			e.scheduleCampaign()
 		}
 	}
@@ -108,9 +109,10 @@ func (e *engine) getEvidence() evidence {
 func (e *engine) checkEvidence(name string, remote evidence) {
 	switch {
 	case remote.Committed.Epoch > e.epoch:
-		e.stop(newFencedError(remote.Committed.Epoch))
+		e.stop(newSupersededError(remote.Committed.Epoch))
 	case remote.ClusterID != e.clusterID:
 	case remote.Membership.IsRetired(e.id):
+		e.updateRoutes(remote.Membership)
 		e.stop(e.newSuspectError("replica %s reports that Raft id %d was removed", name, e.id))
 	case slices.ContainsFunc(remote.Acknowledgments, e.lacksAcknowledgedState):
 		e.stop(e.newSuspectError("replica %s saw this replica acknowledge state that its disk lacks", name))
@@ -184,12 +186,14 @@ func (e *engine) checkLeaderMessage(message *raftpb.Message) error {
 	switch message.GetType() {
 	case raftpb.MsgHeartbeat:
 		if lastIndex := e.log.getLastIndex(); message.GetCommit() > lastIndex {
-			return e.newSuspectError("the leader saw this replica acknowledge index %d, but its log ends at %d", message.GetCommit(), lastIndex)
+			return e.newSuspectError("the leader saw this replica acknowledge index %d, but its log ends at %d",
+				message.GetCommit(), lastIndex)
 		}
 	case raftpb.MsgApp:
 		isConflicting := func(entry *raftpb.Entry) bool { return conflictsWithCommitted(entry.GetTerm(), entry.GetIndex()) }
 		if conflictsWithCommitted(message.GetLogTerm(), message.GetIndex()) || slices.ContainsFunc(message.Entries, isConflicting) {
-			return errors.Join(ErrDiverged, e.newSuspectError("the leader of term %d lacks entries that this replica saw committed", message.GetTerm()))
+			suspicion := e.newSuspectError("the leader of term %d lacks entries that this replica saw committed", message.GetTerm())
+			return errors.Join(ErrDiverged, suspicion)
 		}
 	}
 	return nil

@@ -85,11 +85,12 @@ func (n *Node) joinThrough(ctx context.Context, address string, request joinRequ
 
 func (e *engine) serveJoin(ctx context.Context, from string, request joinRequest) (joinResponse, error) {
 	if e.epoch < request.MinimumEpoch {
-		err := newFencedError(request.MinimumEpoch)
+		err := newSupersededError(request.MinimumEpoch)
 		e.stop(err)
 		return joinResponse{}, err
 	}
-	err := e.changeMembership(ctx, membership.Join, Member{Name: from, PeerAddress: request.PeerAddress, JoinNonce: request.Nonce})
+	member := Member{Name: from, PeerAddress: request.PeerAddress, JoinNonce: request.Nonce}
+	err := e.changeMembership(ctx, membership.Change{Action: membership.Join, Member: member})
 	if errors.Is(err, ErrUnknownMember) {
 		return joinResponse{Rejection: err.Error()}, nil
 	}

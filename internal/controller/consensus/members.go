@@ -3,6 +3,7 @@ package consensus
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -44,32 +45,63 @@ func (n *Node) AddMember(ctx context.Context, member Member) error {
 	if err != nil {
 		return err
 	}
-	return e.changeMembership(ctx, membership.Add, member)
+	return e.changeMembership(ctx, membership.Change{Action: membership.Add, Member: member})
 }
 
 // RemoveMember removes the replica with name, unless the remaining voters would lack a majority.
 func (n *Node) RemoveMember(ctx context.Context, name string) error {
-	e, member, err := n.findCurrentMember(ctx, name)
+	for {
+		if err := n.attemptRemoval(ctx, name); !errors.Is(err, errMembershipChanged) {
+			return err
+		}
+	}
+}
+
+// attemptRemoval judges a removal against the current membership, and commits it only to that one.
+func (n *Node) attemptRemoval(ctx context.Context, name string) error {
+	if err := n.WaitCurrent(ctx); err != nil {
+		return err
+	}
+	e, err := n.getEngine()
 	if err != nil {
 		return err
 	}
-	remaining := slices.DeleteFunc(n.GetMembership().ListVoters(), func(voter Member) bool { return voter.Name == name })
+	current := n.GetMembership()
+	member, found := current.FindByName(name)
+	if !found {
+		return fmt.Errorf("%w %q", ErrUnknownMember, name)
+	}
+	remaining := slices.DeleteFunc(current.ListVoters(), func(voter Member) bool { return voter.Name == name })
 	if count := len(listUnreachable(ctx, remaining, e.exchangeEvidence)); count > 0 && 2*count >= len(remaining) {
 		return fmt.Errorf("%w: without replica %q, %d of %d voters would be unreachable", ErrInvalidMembership, name, count, len(remaining))
 	}
-	return e.changeMembership(ctx, membership.Remove, member)
+	err = e.changeMembership(ctx, membership.Change{Action: membership.Remove, Member: member, ExpectedIndex: current.Index})
+	// The leader need not tell a removed replica of the commit. That replica learns of it from a peer's evidence.
+	if errors.Is(err, ErrUnknownOutcome) && !e.isLatestMember(name) {
+		return nil
+	}
+	return err
 }
 
-func (n *Node) findCurrentMember(ctx context.Context, name string) (*engine, Member, error) {
-	if err := n.WaitCurrent(ctx); err != nil {
-		return nil, Member{}, err
+func (e *engine) isLatestMember(name string) bool {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	_, found := e.latestMembers.FindByName(name)
+	return found
+}
+
+// isOutdatedChange reports whether entry is a membership change that expects another membership. Raft logs a change
+// only while no other is unapplied, so on the leader e.members is the membership that entry would change.
+func (e *engine) isOutdatedChange(entry *raftpb.Entry) bool {
+	if !isMembershipChange(entry) {
+		return false
 	}
-	member, found := n.GetMembership().FindByName(name)
-	if !found {
-		return nil, Member{}, fmt.Errorf("%w %q", ErrUnknownMember, name)
+	var change membership.Change
+	content, err := decodeEntry(entry)
+	if err != nil || json.Unmarshal(content.body, &change) != nil {
+		return false
 	}
-	e, err := n.getEngine()
-	return e, member, err
+	return change.ExpectedIndex != 0 && change.ExpectedIndex < e.members.Index
 }
 
 // listUnreachable runs call for all members concurrently and returns those for which it failed.
@@ -88,8 +120,8 @@ func listUnreachable(ctx context.Context, members []Member, call func(context.Co
 	return unreachable
 }
 
-func (e *engine) changeMembership(ctx context.Context, action membership.Action, member Member) error {
-	body, err := json.Marshal(membership.Change{Action: action, Member: member})
+func (e *engine) changeMembership(ctx context.Context, change membership.Change) error {
+	body, err := json.Marshal(change)
 	if err == nil {
 		_, err = e.proposeEntry(ctx, raftpb.EntryConfChange, body)
 	}
@@ -112,7 +144,7 @@ func (e *engine) promoteLearners() {
 			learner := e.routes[id]
 			e.workers.Go(func() {
 				// After a failure, a later tick tries again.
-				_ = e.changeMembership(e.ctx, membership.Promote, learner)
+				_ = e.changeMembership(e.ctx, membership.Change{Action: membership.Promote, Member: learner})
 				e.update(func() { e.isPromoting = false })
 			})
 		})

@@ -40,7 +40,7 @@ func TestRemovalMustLeaveMajority(t *testing.T) {
 	})
 }
 
-func TestRestoredClusterFencesFormerMembers(t *testing.T) {
+func TestRestoredClusterSupersedesFormerMembers(t *testing.T) {
 	c := startCluster(t, 3, Config{})
 	c.commitCommands(0, 2)
 	backup := c.getReplica(0).list.Snapshot()
@@ -59,7 +59,7 @@ func TestRestoredClusterFencesFormerMembers(t *testing.T) {
 	c.startReplica(3)
 	c.commitCommands(3, 1)
 	testutil.WaitUntil(t, "only the stopped replica is unreachable", func() bool {
-		unreachable := c.getReplica(3).FenceFormerMembers(t.Context())
+		unreachable := c.getReplica(3).SupersedeFormerMembers(t.Context())
 		return len(unreachable) == 1 && unreachable[0].Name == transporttest.GetName(2)
 	})
 	require.Error(t, c.proposeCommand(c.getReplica(0)))
@@ -72,7 +72,7 @@ func TestRestoredClusterFencesFormerMembers(t *testing.T) {
 	c.waitForRole(2, RoleJoining)
 	c.killReplicas(2)
 
-	// A fenced replica joins the new cluster once that lists it.
+	// A superseded replica joins the new cluster once that lists it.
 	c.retryRequest("replica 0 is added", func(ctx context.Context) error { return c.getReplica(3).AddMember(ctx, c.getMember(0)) })
 	c.waitForConvergence()
 	commands, position := c.getReplica(0).list.getState()

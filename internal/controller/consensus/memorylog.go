@@ -33,6 +33,23 @@ func (l memoryLog) getTerm(index uint64) uint64 {
 	return term
 }
 
+// getEntry returns the entry at index, which must not exceed the last index, or nil if it is compacted.
+func (l memoryLog) getEntry(index uint64) *raftpb.Entry {
+	if entries, err := l.Entries(index, index+1, math.MaxUint64); err == nil {
+		return entries[0]
+	}
+	return nil
+}
+
+// listEntriesAfter returns the entries after index. isComplete is false if some of them are compacted.
+func (l memoryLog) listEntriesAfter(index uint64) (entries []*raftpb.Entry, isComplete bool) {
+	if index >= l.getLastIndex() {
+		return nil, true
+	}
+	entries, err := l.Entries(index+1, l.getLastIndex()+1, math.MaxUint64)
+	return entries, err == nil
+}
+
 // hasConflict reports whether the entry at index is known to have another term.
 func (l memoryLog) hasConflict(term, index uint64) bool {
 	actual := l.getTerm(index)

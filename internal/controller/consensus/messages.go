@@ -36,23 +36,28 @@ func (e *engine) sendMessage(message *raftpb.Message) {
 		e.stepRaft(message)
 		return
 	}
-	if e.isOutdatedCandidacy(message) || e.isRepeatedResponse(message) {
+	if e.isOutdatedCandidacy(message) || e.isDelayedCandidacy(message) || e.isRepeatedResponse(message) {
 		return
 	}
-	send := e.transport.Send
-	switch message.GetType() {
-	case raftpb.MsgApp, raftpb.MsgProp:
-		send = e.transport.SendBulk
-	case raftpb.MsgSnap:
+	if message.GetType() == raftpb.MsgSnap {
 		// The message only tells the follower to fetch a snapshot. Reporting a failure makes Raft
 		// repeat it after each heartbeat, until the follower acknowledges a later index.
 		e.raft.ReportSnapshot(message.GetTo(), raft.SnapshotFailure)
 	}
-	payload, err := proto.MarshalOptions{}.MarshalAppend(binary.BigEndian.AppendUint64(e.sendBuffer[:0], e.clusterID), message)
-	if err != nil || !send(e.routes[message.GetTo()].Name, transport.KindRaft, payload) {
+	if !e.transmitMessage(message, transport.KindRaft) {
 		e.raft.ReportUnreachable(message.GetTo())
 		e.markProposalsUnsent(message)
 	}
+}
+
+// transmitMessage returns false if the transport dropped message.
+func (e *engine) transmitMessage(message *raftpb.Message, kind transport.Kind) bool {
+	send := e.transport.Send
+	if message.GetType() == raftpb.MsgApp || message.GetType() == raftpb.MsgProp {
+		send = e.transport.SendBulk
+	}
+	payload, err := proto.MarshalOptions{}.MarshalAppend(binary.BigEndian.AppendUint64(e.sendBuffer[:0], e.clusterID), message)
+	return err == nil && send(e.routes[message.GetTo()].Name, kind, payload)
 }
 
 // isRepeatedResponse reports whether message repeats an append response of this tick. Raft answers
@@ -68,7 +73,11 @@ func (e *engine) isRepeatedResponse(message *raftpb.Message) bool {
 
 type appendResponse struct{ recipientID, term, index, tickCount uint64 }
 
-func (n *Node) receiveRaftMessage(from string, payload []byte) {
+func (n *Node) newRaftReceiver(handle func(*engine, *raftpb.Message)) func(from string, payload []byte) {
+	return func(from string, payload []byte) { n.receiveRaftMessage(from, payload, handle) }
+}
+
+func (n *Node) receiveRaftMessage(from string, payload []byte, handle func(*engine, *raftpb.Message)) {
 	e := n.engine.Load()
 	if e == nil || len(payload) < clusterIDSize || binary.BigEndian.Uint64(payload) != e.clusterID {
 		return
@@ -80,7 +89,7 @@ func (n *Node) receiveRaftMessage(from string, payload []byte) {
 	}
 	e.update(func() {
 		if e.isVerified && e.checkedPeers[from] && message.GetTo() == e.id {
-			e.handleMessage(message)
+			handle(e, message)
 		}
 	})
 }

@@ -16,13 +16,15 @@ func newMetrics(n *Node) *metrics {
 	const prefix = "fabric_consensus_"
 	factory := promauto.With(n.config.Registerer)
 	newHistogram := func(name, help string) prometheus.Histogram {
-		return factory.NewHistogram(prometheus.HistogramOpts{Name: prefix + name, Help: help, Buckets: prometheus.ExponentialBuckets(125e-6, 2, 17)})
+		buckets := prometheus.ExponentialBuckets(125e-6, 2, 17)
+		return factory.NewHistogram(prometheus.HistogramOpts{Name: prefix + name, Help: help, Buckets: buckets})
 	}
 	newCounter := func(name, help string) prometheus.Counter {
 		return factory.NewCounter(prometheus.CounterOpts{Name: prefix + name, Help: help})
 	}
 	addGauge := func(name, help string, getValue func(Status) uint64) {
-		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + name, Help: help}, func() float64 { return float64(getValue(n.GetStatus())) })
+		options := prometheus.GaugeOpts{Name: prefix + name, Help: help}
+		factory.NewGaugeFunc(options, func() float64 { return float64(getValue(n.GetStatus())) })
 	}
 	addFlag := func(name, help string, isSet func(Status) bool) {
 		addGauge(name, help, func(status Status) uint64 {
@@ -34,10 +36,20 @@ func newMetrics(n *Node) *metrics {
 	}
 	addFlag("has_quorum", "1 if this replica is in contact with a leader and a majority.", func(s Status) bool { return s.HasQuorum })
 	addFlag("is_leader", "1 if this replica is the leader.", func(s Status) bool { return s.Role == RoleLeader })
-	addFlag("storage_failed", "1 if this replica cannot write to its data directory.", func(s Status) bool { return s.Role == RoleStorageFailed })
+	addFlag("storage_failed", "1 if this replica cannot write to its data directory.",
+		func(s Status) bool { return s.Role == RoleStorageFailed })
 	addGauge("term", "The current Raft term.", func(s Status) uint64 { return s.Term })
 	addGauge("commit_index", "The last log index known to be committed.", func(s Status) uint64 { return s.CommitIndex })
 	addGauge("applied_index", "The last log index applied.", func(s Status) uint64 { return s.AppliedIndex })
+	addGauge("voters", "Replicas that count toward a majority.", func(Status) uint64 { return uint64(len(n.GetMembership().ListVoters())) })
+	addGauge("reachable_voters", "Voters from which this replica receives messages, itself included.", func(Status) (count uint64) {
+		for _, voter := range n.GetMembership().ListVoters() {
+			if n.config.Transport.IsResponsive(voter.Name) {
+				count++
+			}
+		}
+		return count
+	})
 	return &metrics{
 		proposalDuration:     newHistogram("proposal_duration_seconds", "Time from a proposal to its local result."),
 		logWriteDuration:     newHistogram("log_write_duration_seconds", "Time to write and sync one group commit."),

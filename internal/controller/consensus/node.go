@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -53,11 +54,12 @@ func New(config Config) (*Node, error) {
 	n.metrics = newMetrics(n)
 
 	peers := config.Transport
-	peers.HandleMessage(transport.KindRaft, n.receiveRaftMessage)
+	peers.HandleMessage(transport.KindRaft, n.newRaftReceiver((*engine).handleMessage))
+	peers.HandleMessage(transport.KindRetransmission, n.newRaftReceiver((*engine).batchRetransmission))
 	peers.HandleMessage(transport.KindResignation, func(from string, _ []byte) { n.handlePeerLoss(from) })
 	peers.OnDisconnect(n.handlePeerLoss)
 	peers.HandleTransfer(transport.KindSnapshot, n.serveSnapshot)
-	peers.HandleCall(transport.KindFence, n.serveFence)
+	peers.HandleCall(transport.KindSupersession, n.serveSupersession)
 	handleCall(n, transport.KindEvidence, (*engine).serveEvidence)
 	handleCall(n, transport.KindJoin, (*engine).serveJoin)
 	return n, nil
@@ -103,12 +105,15 @@ func (n *Node) runEngine(ctx context.Context, hasJoined bool) error {
 		return err
 	}
 	defer store.Close()
+	if err := n.checkContents(contents); err != nil {
+		return errors.Join(err, contents.Snapshot.Close())
+	}
 	e, err := newEngine(n, store, contents)
 	if err != nil {
 		return fatalError{err}
 	}
-	// State that has never been used cannot have been rolled back.
-	e.isVerified = hasJoined || contents.Term == bootstrapTerm
+	// Only a new cluster of one replica has nobody who could contradict its disk.
+	e.isVerified = hasJoined || (contents.Term == bootstrapTerm && !n.hasPeerSeeds())
 	err = e.run(ctx)
 	if suspicion, isSuspect := errors.AsType[*raftstore.SuspectError](err); isSuspect {
 		if markErr := raftstore.MarkSuspect(n.directory, *suspicion); markErr != nil {
@@ -120,6 +125,35 @@ func (n *Node) runEngine(ctx context.Context, hasJoined bool) error {
 		return fatalError{err}
 	}
 	return err
+}
+
+func (n *Node) hasPeerSeeds() bool { return len(n.config.Seeds) > 1 }
+
+// checkContents compares the stored state with the configuration, which has another file as its source.
+func (n *Node) checkContents(contents raftstore.Contents) error {
+	name := n.config.Transport.Name()
+	if owner, found := contents.Snapshot.Membership.FindByID(contents.ID); found && owner.Name != name {
+		return fmt.Errorf("%w: it belongs to replica %q, expected %q", raftstore.ErrCopied, owner.Name, name)
+	}
+	if n.hasPeerSeeds() && contents.Snapshot.Term == bootstrapTerm && !slices.ContainsFunc(contents.Entries, isMembershipChange) {
+		return fmt.Errorf("%w: the log ends before the replicas at %v were added", raftstore.ErrCorrupt, n.config.Seeds)
+	}
+	return nil
+}
+
+// ReadAppliedState calls read while the state machine is at index of the log of clusterID. Both are 0 until it has a state.
+func (n *Node) ReadAppliedState(read func(clusterID, index uint64)) {
+	n.applyMutex.Lock()
+	defer n.applyMutex.Unlock()
+	read(n.stateClusterID, n.stateIndex)
+}
+
+// StopAsDiverged makes Run return ErrDiverged, if the replica is participating. The next start keeps the
+// stored state for the operator and rejoins.
+func (n *Node) StopAsDiverged(reason string) {
+	if e := n.engine.Load(); e != nil {
+		e.stop(errors.Join(ErrDiverged, e.newSuspectError("%s", reason)))
+	}
 }
 
 func (n *Node) setIdleStatus(role Role, cause error) {

@@ -13,6 +13,11 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 )
 
+const forwardingTimeoutTicks = int(2 * time.Second / tickInterval)
+
+// maxProposalMessageSize is the size in bytes from which a message takes no further proposal.
+const maxProposalMessageSize = maxCommandSize / 2
+
 // A proposal waits for its entry to be applied locally.
 type proposal struct {
 	sequence uint64
@@ -22,6 +27,9 @@ type proposal struct {
 	done   chan struct{}
 	result any
 	err    error
+	// The tick of the next retransmission, and the delay before it.
+	retransmissionTick  uint64
+	retransmissionTicks int
 }
 
 type proposalQueue struct {
@@ -29,6 +37,7 @@ type proposalQueue struct {
 	unsentProposals []*proposal
 	// isForwardingPaused is set, until the next tick, when the transport cannot reach the leader.
 	isForwardingPaused bool
+	ticksPaused        int // Consecutive ticks that ended a pause.
 	// lastSequence is atomic so that an entry is encoded outside the mutex.
 	lastSequence atomic.Uint64
 }
@@ -72,16 +81,41 @@ func (e *engine) submitProposals() {
 	}
 	var entries []*raftpb.Entry
 	size := 0
-	for len(e.unsentProposals) > 0 && size < maxCommandSize/2 {
+	for len(e.unsentProposals) > 0 && size < maxProposalMessageSize {
 		if p := e.unsentProposals[0]; e.proposals[p.sequence] != nil {
 			p.term = e.state.Term
+			e.scheduleRetransmission(p)
 			entries, size = append(entries, p.entry), size+len(p.entry.Data)
 		}
 		e.unsentProposals[0], e.unsentProposals = nil, e.unsentProposals[1:]
 	}
 	if len(entries) > 0 {
-		e.sendMessage(&raftpb.Message{Type: raftpb.MsgProp.Enum(), From: &e.id, To: new(e.leaderID), Term: new(e.state.Term), Entries: entries})
+		e.sendMessage(e.newProposalMessage(entries))
 	}
+}
+
+func (e *engine) newProposalMessage(entries []*raftpb.Entry) *raftpb.Message {
+	return &raftpb.Message{Type: raftpb.MsgProp.Enum(), From: &e.id, To: new(e.leaderID), Term: new(e.state.Term), Entries: entries}
+}
+
+// tickForwarding ends the pause of forwarding. If the leader has stayed unreachable for proposals although its
+// heartbeats arrive, it fails them, so that their clients try another replica.
+func (e *engine) tickForwarding() {
+	e.ticksPaused++
+	if !e.isForwardingPaused {
+		e.ticksPaused = 0
+	}
+	e.isForwardingPaused = false
+	if e.ticksPaused > forwardingTimeoutTicks {
+		e.failProposals(errLeaderUnreachable)
+	}
+}
+
+func (e *engine) failProposals(cause error) {
+	for _, p := range e.proposals {
+		e.failProposal(p, cause)
+	}
+	e.unsentProposals = nil
 }
 
 // markProposalsUnsent queues again the proposals of a message that the transport did not accept.
@@ -111,14 +145,16 @@ func (e *engine) requeueLostProposals(appliedTerm uint64) {
 // is in progress. The changes are idempotent.
 func (e *engine) repeatMembershipChanges() {
 	for _, p := range e.proposals {
-		if p.term != 0 && p.entry.GetType() == raftpb.EntryConfChange {
+		if e.isOutdatedChange(p.entry) {
+			e.completeProposal(p.sequence, nil, errMembershipChanged)
+		} else if p.term != 0 && isMembershipChange(p.entry) {
 			e.requeueProposal(p)
 		}
 	}
 }
 
 func (e *engine) requeueProposal(p *proposal) {
-	p.term = 0
+	p.term, p.retransmissionTicks = 0, 0
 	e.unsentProposals = append(e.unsentProposals, p)
 }
 

@@ -26,6 +26,8 @@ type readQueue struct {
 	// isActiveReadSent is cleared to send activeRead again.
 	isActiveReadSent bool
 	ticksSinceQuorum int
+	// confirmedCommit is the local commit index at the last confirmation.
+	confirmedCommit uint64
 }
 
 // WaitCurrent returns when the state machine has applied every entry that was committed before the
@@ -108,7 +110,12 @@ func (e *engine) confirmRead(state raft.ReadState) {
 	}
 	e.activeRead.index = state.Index
 	e.confirmedReads = append(e.confirmedReads, e.activeRead)
-	e.activeRead, e.isActiveReadSent, e.ticksSinceQuorum = nil, false, 0
+	e.activeRead, e.isActiveReadSent = nil, false
+	// A replica that gets the leader's heartbeats but not its entries can answer no request.
+	if e.state.Commit >= state.Index || e.state.Commit > e.confirmedCommit {
+		e.ticksSinceQuorum = 0
+	}
+	e.confirmedCommit = e.state.Commit
 	e.completeReads()
 }
 

@@ -139,7 +139,7 @@ func TestMovedDirectoryNeedsAcceptance(t *testing.T) {
 	c.startReplica(0)
 	c.waitForRole(0, RoleJoining)
 	c.killReplicas(0)
-	require.NoError(t, AcceptCopy(c.getDirectory(0)))
+	require.NoError(t, AcceptCopy(c.getDirectory(0), false))
 	c.startReplica(0)
 	c.waitForConvergence()
 }

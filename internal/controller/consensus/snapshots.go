@@ -24,6 +24,9 @@ const (
 type snapshotTransfer struct {
 	// isFetchingSnapshot is true until the fetched snapshot is discarded or durably installed.
 	isFetchingSnapshot bool
+	// fetchSourceID is the leader that the last fetch called, and cancelFetch ends that call.
+	fetchSourceID uint64
+	cancelFetch   context.CancelFunc
 	// offeredSnapshot is set while Raft decides whether to accept it.
 	offeredSnapshot *raftstore.Snapshot
 }
@@ -31,7 +34,9 @@ type snapshotTransfer struct {
 // captureSnapshot returns the encoder of the applied state. The caller holds node.applyMutex.
 func (e *engine) captureSnapshot() func(io.Writer) error {
 	a := &e.applier
-	header := raftstore.Header{ClusterID: e.clusterID, Epoch: e.epoch, Term: a.position.Term, Index: a.position.Index, Membership: a.members}
+	header := raftstore.Header{
+		ClusterID: e.clusterID, Epoch: e.epoch, Term: a.position.Term, Index: a.position.Index, Membership: a.members,
+	}
 	writeState := e.node.config.StateMachine.Snapshot()
 	return func(destination io.Writer) error { return raftstore.EncodeSnapshot(destination, header, writeState) }
 }
@@ -57,7 +62,8 @@ func (e *engine) saveSnapshotIfDue() {
 		}
 		e.node.applyMutex.Lock()
 		defer e.node.applyMutex.Unlock()
-		if a.isSavingSnapshot = false; e.ctx.Err() == nil {
+		a.isSavingSnapshot = false
+		if e.ctx.Err() == nil {
 			e.saveSnapshotIfDue()
 		}
 	})
@@ -99,16 +105,22 @@ func (n *Node) fetchSnapshot(ctx context.Context, address string) (*raftstore.Sn
 // startSnapshotFetch answers the leader's MsgSnap, which carries no data.
 func (e *engine) startSnapshotFetch(message *raftpb.Message) {
 	if e.isFetchingSnapshot {
+		if message.GetFrom() != e.fetchSourceID {
+			// The former leader may never finish. The new one repeats its message after each heartbeat.
+			e.cancelFetch()
+		}
 		return
 	}
-	e.isFetchingSnapshot = true
+	ctx, cancel := context.WithCancel(e.ctx)
+	e.isFetchingSnapshot, e.fetchSourceID, e.cancelFetch = true, message.GetFrom(), cancel
 	address := e.routes[message.GetFrom()].PeerAddress
 	e.workers.Go(func() {
-		snapshot, err := e.node.fetchSnapshot(e.ctx, address)
+		defer cancel()
+		snapshot, err := e.node.fetchSnapshot(ctx, address)
 		switch {
 		case err != nil:
 			e.logger.Warn("cannot fetch a snapshot from the leader", "error", err)
-			_ = sleep(e.ctx, storageRetryInterval)
+			_ = sleep(ctx, storageRetryInterval)
 		case e.offerSnapshot(message, snapshot):
 			e.logger.Info("received a snapshot from the leader", "index", snapshot.Index)
 			return
@@ -142,5 +154,6 @@ func (e *engine) adoptSnapshot(snapshot *raftstore.Snapshot) error {
 }
 
 func toRaftSnapshot(header raftstore.Header) *raftpb.Snapshot {
-	return &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{Index: &header.Index, Term: &header.Term, ConfState: header.Membership.GetConfState()}}
+	metadata := &raftpb.SnapshotMetadata{Index: &header.Index, Term: &header.Term, ConfState: header.Membership.GetConfState()}
+	return &raftpb.Snapshot{Metadata: metadata}
 }

@@ -56,7 +56,8 @@ func (e *engine) getStatus() Status {
 		HasQuorum: e.leaderID != raft.None && !e.isQuorumLost(),
 	}
 	if e.leaderID == raft.None && e.isOwnLogBehindWitnesses() {
-		status.Detail = fmt.Sprintf("waiting for a replica that holds log index %d, which a witness saw committed", e.node.witnesses.getLatest().Index)
+		status.Detail = fmt.Sprintf("waiting for a replica that holds log index %d, which a witness saw committed",
+			e.node.witnesses.getLatest().Index)
 	}
 	return status
 }

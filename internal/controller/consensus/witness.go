@@ -31,7 +31,7 @@ func (w *witnessSet) getLatest() Position {
 }
 
 // ObserveWitness records that a switch has applied the entry at position, which the caller has
-// authenticated. No candidate that lacks the entry gets this replica's vote, and a later epoch fences
+// authenticated. No candidate that lacks the entry gets this replica's vote, and a later epoch supersedes
 // this replica. It returns ErrDiverged if the cluster has committed another entry instead.
 func (n *Node) ObserveWitness(position Position) error {
 	e := n.engine.Load()

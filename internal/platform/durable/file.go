@@ -7,8 +7,6 @@ import (
 
 	"github.com/google/renameio/v2"
 	"golang.org/x/sys/unix"
-
-	"norvale.example/fabric/internal/platform/faultinject"
 )
 
 // WriteFile atomically and durably replaces the file at path with data.
@@ -34,10 +32,7 @@ func ReplaceFile(path string, mode os.FileMode, write func(*os.File) error) erro
 	if err := pending.CloseAtomicallyReplace(); err != nil {
 		return err
 	}
-	if err := SyncDirectory(directory); err != nil {
-		return err
-	}
-	return faultinject.RecordSync(path)
+	return SyncDirectory(directory)
 }
 
 // SyncData makes the contents and size of file durable.
@@ -45,7 +40,7 @@ func SyncData(file *os.File) error {
 	if err := unix.Fdatasync(int(file.Fd())); err != nil {
 		return fmt.Errorf("fdatasync %s: %w", file.Name(), err)
 	}
-	return faultinject.RecordSync(file.Name())
+	return nil
 }
 
 // SyncDirectory makes the creations, renames and removals in the directory at path durable.

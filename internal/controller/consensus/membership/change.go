@@ -36,6 +36,9 @@ const (
 type Change struct {
 	Action Action `json:"action"`
 	Member Member `json:"member"`
+	// ExpectedIndex, unless 0, is the Index of the only membership that the change may apply to. The leader checks
+	// it before logging the change. Apply does not, so replicas of the previous release get the same result.
+	ExpectedIndex uint64 `json:"expected_index,omitzero"`
 }
 
 // New returns the membership of a new cluster at log index, whose only voter is first.
@@ -75,7 +78,8 @@ func (m *Membership) applyChange(change Change) error {
 		return m.validateMember(*member)
 	case Join:
 		if member.PeerAddress != subject.PeerAddress {
-			return fmt.Errorf("%w %q at %s: that name is registered at %s", ErrUnknownMember, subject.Name, subject.PeerAddress, member.PeerAddress)
+			return fmt.Errorf("%w %q at %s: that name is registered at %s",
+				ErrUnknownMember, subject.Name, subject.PeerAddress, member.PeerAddress)
 		}
 		if member.JoinNonce != subject.JoinNonce {
 			member.ID, member.Voter, member.JoinNonce = m.NextID, false, subject.JoinNonce

@@ -18,7 +18,7 @@ func TestChangesKeepInvariants(t *testing.T) {
 			number := rapid.IntRange(0, 3).Draw(t, "number")
 			member, _ := current.FindByName(fmt.Sprint(number))
 			member.Name, member.PeerAddress, member.JoinNonce = fmt.Sprint(number), fmt.Sprint("host:", number), fmt.Sprint(index)
-			change := Change{rapid.SampledFrom([]Action{Add, Join, Promote, Remove}).Draw(t, "action"), member}
+			change := Change{Action: rapid.SampledFrom([]Action{Add, Join, Promote, Remove}).Draw(t, "action"), Member: member}
 			next, _ := current.Apply(change, index+2)
 			repeated, _ := next.Apply(change, index+3)
 			require.Equal(t, next, repeated)
@@ -36,14 +36,14 @@ func TestChangesKeepInvariants(t *testing.T) {
 func TestInvalidChangesAreRejected(t *testing.T) {
 	current, err := New(Member{Name: "a", PeerAddress: "a:1"}, 1)
 	require.NoError(t, err)
-	current, err = current.Apply(Change{Add, Member{Name: "b", PeerAddress: "b:1"}}, 2)
+	current, err = current.Apply(Change{Action: Add, Member: Member{Name: "b", PeerAddress: "b:1"}}, 2)
 	require.NoError(t, err)
 	for expected, change := range map[string]Change{
-		`replica "a" is the only voter`:  {Remove, Member{Name: "a"}},
-		`unknown replica "c"`:            {Join, Member{Name: "c"}},
-		"that name is registered at b:1": {Join, Member{Name: "b", PeerAddress: "c:1"}},
-		"already has peer address a:1":   {Add, Member{Name: "c", PeerAddress: "a:1"}},
-		"missing port":                   {Add, Member{Name: "c", PeerAddress: "c"}},
+		`replica "a" is the only voter`:  {Action: Remove, Member: Member{Name: "a"}},
+		`unknown replica "c"`:            {Action: Join, Member: Member{Name: "c"}},
+		"that name is registered at b:1": {Action: Join, Member: Member{Name: "b", PeerAddress: "c:1"}},
+		"already has peer address a:1":   {Action: Add, Member: Member{Name: "c", PeerAddress: "a:1"}},
+		"missing port":                   {Action: Add, Member: Member{Name: "c", PeerAddress: "c"}},
 	} {
 		actual, err := current.Apply(change, 3)
 		require.ErrorContains(t, err, expected)

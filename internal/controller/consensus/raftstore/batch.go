@@ -31,14 +31,20 @@ type batch struct {
 	State
 	// resetIndex is the index of the last snapshot that superseded the whole log.
 	resetIndex uint64
+	// requiresEndMark is set in every record that this release writes. The previous release ignores its field.
+	requiresEndMark bool
 	// Each entry replaces the earlier ones with an equal or greater index.
 	entries []*raftpb.Entry
 }
 
 func encodeBatch(b batch) ([]byte, error) {
-	message := &raftpb.Message{From: &b.ID, Term: &b.Term, Vote: &b.Vote, Commit: &b.Commit, Index: &b.resetIndex, Entries: b.entries}
+	message := &raftpb.Message{
+		From: &b.ID, Term: &b.Term, Vote: &b.Vote, Commit: &b.Commit,
+		Index: &b.resetIndex, Reject: &b.requiresEndMark, Entries: b.entries,
+	}
 	for _, a := range b.PeerAcknowledgments {
-		message.Responses = append(message.Responses, &raftpb.Message{From: &a.ID, Term: &a.Term, Vote: &a.Vote, Index: &a.Index, LogTerm: &a.LogTerm})
+		response := &raftpb.Message{From: &a.ID, Term: &a.Term, Vote: &a.Vote, Index: &a.Index, LogTerm: &a.LogTerm}
+		message.Responses = append(message.Responses, response)
 	}
 	return proto.MarshalOptions{}.MarshalAppend([]byte{formatVersion}, message)
 }
@@ -56,9 +62,10 @@ func decodeBatch(record []byte) (batch, error) {
 	}
 	state := State{ID: m.GetFrom(), Term: m.GetTerm(), Vote: m.GetVote(), Commit: m.GetCommit()}
 	for _, a := range m.Responses {
-		state.PeerAcknowledgments = append(state.PeerAcknowledgments, Acknowledgment{a.GetFrom(), a.GetTerm(), a.GetVote(), a.GetIndex(), a.GetLogTerm()})
+		acknowledgment := Acknowledgment{a.GetFrom(), a.GetTerm(), a.GetVote(), a.GetIndex(), a.GetLogTerm()}
+		state.PeerAcknowledgments = append(state.PeerAcknowledgments, acknowledgment)
 	}
-	return batch{State: state, resetIndex: m.GetIndex(), entries: m.Entries}, nil
+	return batch{State: state, resetIndex: m.GetIndex(), requiresEndMark: m.GetReject(), entries: m.Entries}, nil
 }
 
 // mergeBatch applies next to b, whose entries are consecutive and stay so.
@@ -67,6 +74,7 @@ func (b *batch) mergeBatch(next batch) error {
 		b.entries = nil
 	}
 	b.State, b.resetIndex = next.State, next.resetIndex
+	b.requiresEndMark = b.requiresEndMark || next.requiresEndMark
 	for _, entry := range next.entries {
 		if len(b.entries) > 0 {
 			keptCount := max(entry.GetIndex(), b.entries[0].GetIndex()) - b.entries[0].GetIndex()

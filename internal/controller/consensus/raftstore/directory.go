@@ -16,7 +16,7 @@ import (
 type SuspectError struct {
 	FormatVersion int    `json:"format_version"`
 	Reason        string `json:"reason"`
-	// MinimumEpoch keeps a fenced replica from rejoining the cluster that a restore superseded.
+	// MinimumEpoch keeps a replica from rejoining the cluster that a restore superseded.
 	MinimumEpoch uint64 `json:"minimum_epoch"`
 }
 

@@ -3,6 +3,7 @@
 //	identity         lock and file identity (package durable)
 //	state/snapshot   the latest snapshot
 //	state/log/       the entries after it, the term and the vote
+//	state/end-mark   the number of the log's last record (package recordlog)
 //	state/suspect    present if the state must never be used again
 //	suspect-*/       former state directories, kept for the operator
 //
@@ -54,32 +55,37 @@ type Contents struct {
 type Store struct {
 	path string
 
-	logMutex   sync.Mutex
-	log        *recordlog.Log
-	resetIndex uint64
-	marks      []mark
+	logMutex    sync.Mutex
+	log         *recordlog.Log
+	resetIndex  uint64
+	indexBounds []indexBound
 
 	snapshotMutex sync.Mutex
 	snapshotIndex uint64
 }
 
-// A mark says that no record up to sequence holds an entry above highestIndex.
-type mark struct{ sequence, highestIndex uint64 }
+// An indexBound says that no record up to sequence holds an entry above highestIndex.
+type indexBound struct{ sequence, highestIndex uint64 }
 
 // Open recovers the state in directory. It returns a *SuspectError after MarkSuspect.
-func Open(directory *durable.Directory) (*Store, Contents, error) { return openStore(directory, false) }
+func Open(directory *durable.Directory) (*Store, Contents, error) {
+	return openStore(directory, waivers{})
+}
+
+// waivers are the checks that an operator has overruled.
+type waivers struct{ acceptsCopy, acceptsLogEnd bool }
 
 // AcceptCopy makes Open accept a directory that was moved or copied. The operator asserts that the
-// replica has not run since the copy was made.
-func AcceptCopy(directory *durable.Directory) error {
-	store, contents, err := openStore(directory, true)
+// replica has not run since the copy was made. With acceptsLogEnd, the log may also lack its last records.
+func AcceptCopy(directory *durable.Directory, acceptsLogEnd bool) error {
+	store, contents, err := openStore(directory, waivers{acceptsCopy: true, acceptsLogEnd: acceptsLogEnd})
 	if err != nil {
 		return err
 	}
 	return errors.Join(contents.Snapshot.Close(), store.Close())
 }
 
-func openStore(directory *durable.Directory, acceptsCopy bool) (*Store, Contents, error) {
+func openStore(directory *durable.Directory, waived waivers) (*Store, Contents, error) {
 	if err := prepareDirectory(directory); err != nil {
 		return nil, Contents{}, err
 	}
@@ -91,11 +97,14 @@ func openStore(directory *durable.Directory, acceptsCopy bool) (*Store, Contents
 		if err != nil {
 			return err
 		}
-		s.addMark(sequence, next.entries)
+		s.addIndexBound(sequence, next.entries)
 		return merged.mergeBatch(next)
 	})
-	if err == nil && s.log.IsCopy() && !acceptsCopy {
+	if err == nil && s.log.IsCopy() && !waived.acceptsCopy {
 		err = ErrCopied
+	}
+	if err == nil && !waived.acceptsLogEnd {
+		err = s.log.CheckEnd(merged.requiresEndMark)
 	}
 	if err != nil {
 		return nil, Contents{}, err
@@ -127,19 +136,19 @@ func (s *Store) Append(state State, entries []*raftpb.Entry) error {
 	if err != nil {
 		return err
 	}
-	s.addMark(s.log.LastSequence()+1, entries)
+	s.addIndexBound(s.log.LastSequence()+1, entries)
 	return s.log.Append(record)
 }
 
-func (s *Store) addMark(sequence uint64, entries []*raftpb.Entry) {
-	next := mark{sequence: sequence}
-	if len(s.marks) > 0 {
-		next.highestIndex = s.marks[len(s.marks)-1].highestIndex
+func (s *Store) addIndexBound(sequence uint64, entries []*raftpb.Entry) {
+	next := indexBound{sequence: sequence}
+	if len(s.indexBounds) > 0 {
+		next.highestIndex = s.indexBounds[len(s.indexBounds)-1].highestIndex
 	}
 	for _, entry := range entries {
 		next.highestIndex = max(next.highestIndex, entry.GetIndex())
 	}
-	s.marks = append(s.marks, next)
+	s.indexBounds = append(s.indexBounds, next)
 }
 
 // ResetToSnapshot installs a staged snapshot from the leader, which supersedes the whole log.
@@ -182,10 +191,10 @@ func (s *Store) releaseSegments(snapshotIndex uint64) (paths []string, err error
 	s.logMutex.Lock()
 	defer s.logMutex.Unlock()
 	// The entry at snapshotIndex stays: recovery compares its term with the snapshot's.
-	for len(s.marks) > 1 && s.marks[0].highestIndex < snapshotIndex {
-		s.marks = s.marks[1:]
+	for len(s.indexBounds) > 1 && s.indexBounds[0].highestIndex < snapshotIndex {
+		s.indexBounds = s.indexBounds[1:]
 	}
-	return s.log.ReleaseSegments(s.marks[0].sequence)
+	return s.log.ReleaseSegments(s.indexBounds[0].sequence)
 }
 
 // Close releases the log.

@@ -51,7 +51,7 @@ func isTornOrUnused(remainder []byte, offset int64) bool {
 	if len(remainder) <= lengthFieldSize || isZero(remainder[lengthFieldSize:]) {
 		return true
 	}
-	if bytes.LastIndex(remainder, startMarker) > maxEnvelopeOffset {
+	if hasLaterRecord(remainder) {
 		return false // A later record proves that this one was durable.
 	}
 	size := lengthFieldSize + int(binary.LittleEndian.Uint64(remainder)&lengthMask)
@@ -66,6 +66,10 @@ func isTornOrUnused(remainder []byte, offset int64) bool {
 		return size <= maxFrameSize
 	}
 	return remainder[size-1] == 0 || hasZeroSector(remainder[:size], offset)
+}
+
+func hasLaterRecord(remainder []byte) bool {
+	return bytes.LastIndex(remainder, startMarker) > maxEnvelopeOffset
 }
 
 func hasZeroSector(data []byte, offset int64) bool {

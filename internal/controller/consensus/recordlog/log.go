@@ -6,6 +6,8 @@
 // Invariants:
 //   - A record is durable before the next one is written, so only the last can be torn.
 //   - Sequence numbers are consecutive.
+//   - The end mark names a durable record, and names the last one before Append returns. So a log that ends
+//     before its mark has lost a record, however clean its end looks.
 //   - The last record holds the durable.Identity of the segment file that contains it.
 package recordlog
 
@@ -20,7 +22,6 @@ import (
 	"go.uber.org/zap"
 
 	"norvale.example/fabric/internal/platform/durable"
-	"norvale.example/fabric/internal/platform/faultinject"
 )
 
 // ErrCorrupt means that data which may have been acknowledged is damaged or missing.
@@ -40,6 +41,11 @@ type Log struct {
 	tail         *tailFile // nil until a record is appended to the last segment.
 	lastSequence uint64
 	isCopy       bool
+
+	endMark *endMarkWriter // nil until a record is appended.
+	// What Open found.
+	markedSequence uint64
+	hasEndMark     bool
 }
 
 // Create makes an empty log at path, which is inside directory.
@@ -59,6 +65,9 @@ func Open(directory *durable.Directory, path string, visit func(sequence uint64,
 		return nil, err
 	}
 	l := &Log{directory: directory, path: path, segments: segments, lastSequence: max(segments[0].firstSequence, 1) - 1}
+	if err := l.readEndMark(); err != nil {
+		return nil, err
+	}
 	for index := range segments {
 		if err := l.readSegment(&segments[index], index == len(segments)-1, visit); err != nil {
 			return nil, fmt.Errorf("read %s: %w", l.getPath(segments[index]), err)
@@ -76,6 +85,16 @@ func (l *Log) LastSequence() uint64 { return l.lastSequence }
 
 // Append adds record and returns when it is durable.
 func (l *Log) Append(record []byte) error {
+	if err := l.prepareEndMark(); err != nil {
+		return fmt.Errorf("open the end mark of log %s: %w", l.path, err)
+	}
+	if err := l.writeRecord(record); err != nil {
+		return err
+	}
+	return l.endMark.writeSequence(l.lastSequence)
+}
+
+func (l *Log) writeRecord(record []byte) error {
 	if err := l.prepareTail(); err != nil {
 		return fmt.Errorf("open log %s for writing: %w", l.path, err)
 	}
@@ -86,9 +105,6 @@ func (l *Log) Append(record []byte) error {
 	}
 	if err := l.wal.Save(nil, []*raftpb.Entry{entry}); err != nil {
 		return fmt.Errorf("append to log %s: %w", l.path, err)
-	}
-	if err := faultinject.RecordAppendSync(l.getPath(l.getLastSegment())); err != nil {
-		return err
 	}
 	// The library does not report that it has started a new segment.
 	next := segment{number: l.getLastSegment().number + 1, firstSequence: l.lastSequence + 1}
@@ -114,12 +130,12 @@ func (l *Log) ReleaseSegments(sequence uint64) (paths []string, err error) {
 // Close releases the files.
 func (l *Log) Close() error {
 	if l.wal == nil {
-		return l.closeTail()
+		return errors.Join(l.closeTail(), l.closeEndMark())
 	}
 	// The library keeps its file locks if it cannot flush what a failed Append left in its buffer.
 	// That attempt empties the buffer.
 	_ = l.wal.Sync()
-	return errors.Join(l.wal.Close(), l.closeTail())
+	return errors.Join(l.wal.Close(), l.closeTail(), l.closeEndMark())
 }
 
 func (l *Log) getLastSegment() segment { return l.segments[len(l.segments)-1] }

@@ -1,6 +1,7 @@
 package recordlog
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -69,7 +70,7 @@ func (l *Log) readSegment(s *segment, isTail bool, visit func(uint64, []byte) er
 		s.validSize = decoder.LastOffset()
 		writtenIdentity, record, err := readRecord(decoder, l.lastSequence+1)
 		if err != nil {
-			return checkRemainder(file, s.validSize)
+			return checkRemainder(file, s.validSize, l.CheckEnd(true) == nil)
 		}
 		l.lastSequence++
 		l.isCopy = writtenIdentity != identity
@@ -109,7 +110,7 @@ func readRecord(decoder wal.Decoder, sequence uint64) (identity durable.Identity
 }
 
 // checkRemainder accepts the bytes of file from offset on only if they are unused space or a torn write.
-func checkRemainder(file *os.File, offset int64) error {
+func checkRemainder(file *os.File, offset int64, isAfterEndMark bool) error {
 	// The zeros at the end of the segment, usually most of it, are left out.
 	var remainder []byte
 	chunk := make([]byte, 64<<10)
@@ -125,7 +126,9 @@ func checkRemainder(file *os.File, offset int64) error {
 			return err
 		}
 	}
-	if !isTornOrUnused(remainder, offset) {
+	// After the end mark, bytes that complete no record are a torn write even if they are not zeros.
+	isIncomplete := isAfterEndMark && !bytes.Contains(remainder, endMarker) && !hasLaterRecord(remainder)
+	if !isIncomplete && !isTornOrUnused(remainder, offset) {
 		return fmt.Errorf("%w: the record at offset %d is damaged", ErrCorrupt, offset)
 	}
 	return nil

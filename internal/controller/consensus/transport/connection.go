@@ -20,6 +20,7 @@ const (
 	dialTimeout      = time.Second
 	handshakeTimeout = 5 * time.Second
 	retryInterval    = 100 * time.Millisecond
+	probeInterval    = time.Second
 	// After a partition, reconnecting is faster than waiting for TCP's retransmission backoff.
 	retransmissionTimeout = 1500 * time.Millisecond
 )
@@ -77,6 +78,8 @@ func authenticatePeer(ctx context.Context, stream *tls.Conn) (*connection, error
 // dialPeer connects to address and sends the header. An empty expectedName accepts any replica.
 func (t *Transport) dialPeer(ctx context.Context, expectedName, address string, kind Kind) (*connection, error) {
 	dialer := net.Dialer{Timeout: dialTimeout, Control: linux.NewUserTimeoutControl(retransmissionTimeout)}
+	// Probes make retransmissionTimeout also end a call that only waits for the response of a disconnected peer.
+	dialer.KeepAliveConfig = net.KeepAliveConfig{Enable: true, Idle: probeInterval, Interval: probeInterval}
 	if local := t.config.Listener.Addr().(*net.TCPAddr); !local.IP.IsUnspecified() {
 		dialer.LocalAddr = &net.TCPAddr{IP: local.IP}
 	}
@@ -106,7 +109,8 @@ func (c *connection) readHeader() (kind Kind, address string, err error) {
 		return 0, "", err
 	}
 	if version != formatVersion || len(header) == 0 {
-		return 0, "", fmt.Errorf("header of replica %q has format version %d and size %d, expected version %d", c.peerName, version, len(header), formatVersion)
+		return 0, "", fmt.Errorf("header of replica %q has format version %d and size %d, expected version %d",
+			c.peerName, version, len(header), formatVersion)
 	}
 	return Kind(header[0]), string(header[1:]), nil
 }

@@ -5,16 +5,26 @@ import (
 	"crypto/tls"
 	"errors"
 	"net"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
 )
+
+const responsivenessTimeout = 2 * time.Second
 
 // A receiver is one incoming stream.
 type receiver struct {
 	connection *connection
 	address    string // The peer address that the dialer announced.
 	done       chan struct{}
+	startTime  time.Time
+	// lastMessageOffset is the time.Duration from startTime to the last message.
+	lastMessageOffset atomic.Int64
+}
+
+func (r *receiver) getIdleTime() time.Duration {
+	return time.Since(r.startTime) - time.Duration(r.lastMessageOffset.Load())
 }
 
 func (t *Transport) acceptConnections(ctx context.Context) error {
@@ -56,7 +66,8 @@ func (t *Transport) serveConnection(ctx context.Context, stream *tls.Conn) error
 	if kind > bulkStream {
 		return t.serveCall(ctx, connection, kind)
 	}
-	t.serveStream(streamKey{connection.peerName, kind}, &receiver{connection, address, make(chan struct{})})
+	r := &receiver{connection: connection, address: address, done: make(chan struct{}), startTime: time.Now()}
+	t.serveStream(streamKey{connection.peerName, kind}, r)
 	return nil
 }
 
@@ -75,6 +86,7 @@ func (t *Transport) serveStream(key streamKey, r *receiver) {
 		if err != nil {
 			return
 		}
+		r.lastMessageOffset.Store(int64(time.Since(r.startTime)))
 		// A kind without a handler comes from a later release.
 		if handler := t.messageHandlers[Kind(kind)]; handler != nil {
 			handler(key.name, payload)

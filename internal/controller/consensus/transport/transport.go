@@ -31,11 +31,13 @@ const (
 	KindJoin
 	KindSnapshot
 	KindResignation
-	KindFence
+	KindSupersession
 	KindEnforcement
 	KindDiagnostics
 	KindStatus
 	KindFeatureLevel
+	KindRetransmission
+	KindStateSummary
 )
 
 // Config configures a Transport.
@@ -165,6 +167,14 @@ func (t *Transport) sendOnStream(key streamKey, kind Kind, payload []byte) bool 
 	sender := t.senders[key]
 	t.mutex.RUnlock()
 	return sender != nil && sender.enqueueMessage(kind, payload)
+}
+
+// IsResponsive reports whether the replica with name is this one, or has recently sent a priority message.
+func (t *Transport) IsResponsive(name string) bool {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	r := t.receivers[streamKey{name, priorityStream}]
+	return name == t.Name() || r != nil && r.getIdleTime() < responsivenessTimeout
 }
 
 // ListKnownPeers returns the addresses, by name, of the peer set and of every other replica that is

@@ -1,0 +1,132 @@
+package recordlog
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"norvale.example/fabric/internal/platform/durable"
+)
+
+// The end mark is one sector beside the log's directory: endMarkPrefix, the sequence number of a durable record,
+// zeros, and the XXH3 checksum of all that. A disk writes a sector atomically, so a power loss leaves an intact mark.
+const (
+	endMarkName = "end-mark"
+	// The last byte of endMarkPrefix is the format version.
+	endMarkPrefix       = "fabric-end-mark\x01"
+	endMarkChecksumSize = 8
+	// endMarkSyncInterval bounds the rate of the mark's syncs, which delay the log's. See journal/log-end-mark.md.
+	endMarkSyncInterval = 100 * time.Millisecond
+)
+
+// ErrEndUnproven means that the end mark does not show the log to be complete. It wraps ErrCorrupt.
+var ErrEndUnproven = fmt.Errorf("%w: the log may have lost its last records", ErrCorrupt)
+
+func encodeEndMark(sequence uint64) []byte {
+	sector := make([]byte, sectorSize-endMarkChecksumSize, sectorSize)
+	binary.BigEndian.PutUint64(sector[copy(sector, endMarkPrefix):], sequence)
+	return binary.BigEndian.AppendUint64(sector, xxh3.Hash(sector))
+}
+
+func decodeEndMark(sector []byte) (sequence uint64, isIntact bool) {
+	if len(sector) != sectorSize {
+		return 0, false
+	}
+	sequence = binary.BigEndian.Uint64(sector[len(endMarkPrefix):])
+	return sequence, bytes.Equal(sector, encodeEndMark(sequence))
+}
+
+func (l *Log) getEndMarkPath() string { return filepath.Join(filepath.Dir(l.path), endMarkName) }
+
+func (l *Log) readEndMark() error {
+	sector, err := os.ReadFile(l.getEndMarkPath())
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	l.markedSequence, l.hasEndMark = decodeEndMark(sector)
+	return nil
+}
+
+// CheckEnd returns ErrEndUnproven if Open found a log that ends before its mark, or if isMarkRequired and it
+// found no intact mark. A log of the previous release has none. The first Append replaces the mark.
+func (l *Log) CheckEnd(isMarkRequired bool) error {
+	switch {
+	case l.hasEndMark && l.lastSequence < l.markedSequence:
+		return fmt.Errorf("%w: it ends with record %d, expected at least %d", ErrEndUnproven, l.lastSequence, l.markedSequence)
+	case !l.hasEndMark && isMarkRequired:
+		return fmt.Errorf("%w: %s is missing or damaged", ErrEndUnproven, l.getEndMarkPath())
+	default:
+		return nil
+	}
+}
+
+// prepareEndMark ensures that a mark is durable before a record that requires one is written.
+func (l *Log) prepareEndMark() error {
+	if l.endMark != nil {
+		return nil
+	}
+	if l.CheckEnd(true) != nil {
+		if err := durable.WriteFile(l.getEndMarkPath(), encodeEndMark(l.lastSequence), 0o600); err != nil {
+			return err
+		}
+	}
+	file, err := os.OpenFile(l.getEndMarkPath(), os.O_WRONLY, 0)
+	if err != nil {
+		return err
+	}
+	l.endMark = &endMarkWriter{file: file, written: make(chan struct{}, 1), closing: make(chan struct{})}
+	l.endMark.syncer.Go(l.endMark.runSyncs)
+	return nil
+}
+
+// An endMarkWriter overwrites the mark in the page cache, and syncs it in the background.
+type endMarkWriter struct {
+	file             *os.File
+	written, closing chan struct{}
+	syncer           sync.WaitGroup
+	syncErr          atomic.Pointer[error]
+}
+
+func (w *endMarkWriter) writeSequence(sequence uint64) error {
+	if err := w.syncErr.Load(); err != nil {
+		return *err
+	}
+	_, err := w.file.WriteAt(encodeEndMark(sequence), 0)
+	select {
+	case w.written <- struct{}{}:
+	default:
+	}
+	return err
+}
+
+func (w *endMarkWriter) runSyncs() {
+	for range w.written {
+		if err := durable.SyncData(w.file); err != nil {
+			w.syncErr.Store(&err)
+		}
+		select {
+		case <-time.After(endMarkSyncInterval):
+		case <-w.closing:
+		}
+	}
+}
+
+func (l *Log) closeEndMark() error {
+	w := l.endMark
+	if w == nil {
+		return nil
+	}
+	l.endMark = nil
+	close(w.closing)
+	close(w.written)
+	w.syncer.Wait()
+	return w.file.Close()
+}
