@@ -19,22 +19,25 @@ type replicaReport struct {
 	Detail          string `json:"detail"`
 	Term            uint64 `json:"term"`
 	Version         uint64 `json:"version"`
+	StateHash       string `json:"state_hash"`
 	SoftwareVersion string `json:"software_version"`
 }
 
 func (report replicaReport) copyTo(status *client.ReplicaStatus) {
 	status.Role, status.Detail, status.SoftwareVersion = report.Role, report.Detail, report.SoftwareVersion
-	status.Term, status.Version = report.Term, report.Version
+	status.Term, status.Version, status.StateHash = report.Term, report.Version, report.StateHash
 }
 
 func (s *server) getLocalReport() replicaReport {
 	status := s.Replica.Consensus().GetStatus()
+	history := s.Replica.GetHashChain()
 	return replicaReport{
 		FormatVersion:   replicaReportFormatVersion,
 		Role:            string(status.Role),
 		Detail:          status.Detail,
 		Term:            status.Term,
-		Version:         s.Replica.Version(),
+		Version:         history.Version(),
+		StateHash:       history.GetLastHash().String(),
 		SoftwareVersion: s.SoftwareVersion,
 	}
 }

@@ -5,6 +5,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"log/slog"
@@ -46,6 +47,8 @@ type Replica struct {
 	tracker    *enforcement.Tracker
 	reconciler *reconciler.Reconciler
 	witnesses  *witnessCodec
+	agreement  *agreementMonitor
+	machines   *machineMonitor
 
 	mutex          sync.RWMutex
 	state          *intent.State
@@ -68,6 +71,9 @@ func Open(config Config) (*Replica, error) {
 		Credentials: config.Credentials, Logger: config.Logger,
 	})
 	r.tracker = newTracker(r.transport, config)
+	r.agreement = newAgreementMonitor(r)
+	r.registerHostMetrics()
+	r.machines = newMachineMonitor(r)
 	r.reconciler = reconciler.New(reconciler.Config{
 		Source: targetSource{r}, Tracker: r.tracker,
 		TLS:        config.Credentials.NewServerConfig(tls.RequireAndVerifyClientCert),
@@ -102,6 +108,8 @@ func (r *Replica) Run(ctx context.Context) error {
 	services.Go(func() { r.tracker.Run(serviceCtx) })
 	services.Go(func() { r.reconciler.Serve(serviceCtx, r.config.SwitchListener) })
 	services.Go(func() { r.runMaintenance(serviceCtx) })
+	services.Go(func() { r.agreement.run(serviceCtx) })
+	services.Go(func() { r.machines.run(serviceCtx) })
 	return group.Wait()
 }
 
@@ -112,12 +120,14 @@ func (r *Replica) Consensus() *consensus.Node { return r.node }
 func (r *Replica) Transport() *transport.Transport { return r.transport }
 
 // CheckReady returns nil if the replica can serve a linearizable read.
-func (r *Replica) CheckReady(ctx context.Context) error { return r.node.WaitCurrent(ctx) }
+func (r *Replica) CheckReady(ctx context.Context) error {
+	return cmp.Or(r.node.WaitCurrent(ctx), r.agreement.checkAgreement())
+}
 
 // Read calls read with a state that includes every change committed before the call. Commits wait
 // until read returns.
 func (r *Replica) Read(ctx context.Context, read func(*intent.State) error) (err error) {
-	if err = r.node.WaitCurrent(ctx); err == nil {
+	if err = r.CheckReady(ctx); err == nil {
 		r.ReadLocal(func(state *intent.State) { err = read(state) })
 	}
 	return err
@@ -135,6 +145,12 @@ func (r *Replica) Version() uint64 {
 	r.mutex.RLock()
 	defer r.mutex.RUnlock()
 	return r.state.Version()
+}
+
+// GetHashChain returns the last version that this replica has applied, with the hashes up to it.
+func (r *Replica) GetHashChain() (chain intent.HashChain) {
+	r.ReadLocal(func(state *intent.State) { chain = state.HashChain() })
+	return chain
 }
 
 // WaitForVersion returns nil once this replica has applied version.
@@ -156,9 +172,10 @@ func (r *Replica) WaitForVersion(ctx context.Context, version uint64) error {
 
 // Commit returns the version of command once a majority has stored it and this replica has applied it.
 func (r *Replica) Commit(ctx context.Context, command intent.Command) (version uint64, err error) {
-	var featureLevel int
-	r.ReadLocal(func(state *intent.State) { featureLevel = state.FeatureLevel() })
-	encoded, err := command.Encode(featureLevel)
+	if err := r.agreement.checkAgreement(); err != nil {
+		return 0, err
+	}
+	encoded, err := r.encodeCommand(ctx, &command)
 	if err != nil {
 		return 0, err
 	}

@@ -38,6 +38,7 @@ func (m stateMachine) Apply(entries []consensus.Entry) {
 			changes, lastPosition = append(changes, m.compileChange(result.Change)), entries[i].Position
 		}
 	}
+	m.machines.observeState()
 	if len(changes) > 0 {
 		m.announceVersion(lastPosition)
 		m.reconciler.Publish(changes, m.witness)
@@ -118,6 +119,7 @@ func (m stateMachine) Restore(position consensus.Position, snapshot io.Reader) e
 		}
 	}
 	m.state, m.compiler = state, compiled
+	m.machines.observeState()
 	// The streams close first, because their acknowledgments could belong to another history.
 	m.reconciler.ResyncAll(errSnapshotInstalled)
 	m.announceVersion(position)
@@ -130,6 +132,10 @@ func listSegmentHolders(state *intent.State) (hostIDs []uint64) {
 	for _, departure := range state.ListDepartures() {
 		hostIDs = append(hostIDs, departure.HostID)
 	}
+	return append(hostIDs, listHostsWithPorts(state)...)
+}
+
+func listHostsWithPorts(state *intent.State) (hostIDs []uint64) {
 	for host := range state.Hosts() {
 		for range state.HostNetworks(host.ID) {
 			hostIDs = append(hostIDs, host.ID)

@@ -3,7 +3,11 @@ package replica
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"norvale.example/fabric/internal/controller/consensus/transport"
 	"norvale.example/fabric/internal/controller/enforcement"
@@ -43,6 +47,23 @@ func newTracker(peers *transport.Transport, config Config) *enforcement.Tracker 
 		}
 	})
 	return tracker
+}
+
+func (r *Replica) registerHostMetrics() {
+	promauto.With(r.config.Registerer).NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "fabric_disconnected_hosts_with_ports", Help: "Unfenced hosts that have ports and whose switch answers no replica.",
+	}, func() (count float64) {
+		var hostIDs []uint64
+		r.ReadLocal(func(state *intent.State) {
+			hostIDs = slices.DeleteFunc(listHostsWithPorts(state), func(hostID uint64) bool { return state.GetHostByID(hostID).Fenced })
+		})
+		for _, hostID := range hostIDs {
+			if stream, _ := r.tracker.GetStream(hostID); !stream.IsConnected() {
+				count++
+			}
+		}
+		return count
+	})
 }
 
 func (r *Replica) runMaintenance(ctx context.Context) {
