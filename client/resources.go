@@ -187,6 +187,7 @@ type HistoryEntry struct {
 	Actor          string             `json:"actor" doc:"Name of the token. A tenant sees only the role of a token that is not its own."`
 	OperationCount int                `json:"operation_count"`
 	Operations     []OperationSummary `json:"operations" doc:"The first 1000 operations of the transaction."`
+	Tenants        []string           `json:"tenants,omitempty" doc:"Without a tenant filter: every tenant whose history has this entry."`
 }
 
 // An OperationSummary identifies an operation and the resource that it wrote.

@@ -71,7 +71,7 @@ func (s *server) getRestoreReport(r *request) (client.RestoreReport, error) {
 			return client.RestoreReport{}, newProblem(intent.CodeNotFound, "this cluster was not restored from a backup")
 		}
 		tokens, _, err := state.ListTokens(r.actor, intent.Page{})
-		return client.RestoreReport{BackupVersion: restore.BackupVersion, Version: restore.Version, Held: !restore.Confirmed, Tokens: tokens}, err
+		return client.RestoreReport{BackupVersion: restore.BackupVersion, Version: restore.Version, Held: !restore.Released, Tokens: tokens}, err
 	})
 	if err != nil {
 		return report, err

@@ -21,7 +21,7 @@ func TestRolesLimitOperationTypes(t *testing.T) {
 			"port_delete", "rule_put", "rule_delete", "peering_create", "peering_request", "peering_accept", "peering_delete",
 		},
 	} {
-		for operationType := range operationDefinitions {
+		for operationType := range operationDescriptors {
 			expected := CodeForbidden
 			if slices.Contains(allowedTypes, operationType) {
 				expected = CodeInvalid // The required fields are absent.

@@ -11,6 +11,8 @@ import (
 // logarithmic time. It never holds 0.0.0.0 or 255.255.255.255.
 type addressSet struct {
 	ranges btree.Map[uint32, uint32] // First address to last address, inclusive.
+	// duplicateCounts counts the uses of an address beyond the first. It is nil outside a transaction.
+	duplicateCounts map[uint32]int32
 }
 
 // findRange returns the range that contains address.
@@ -30,8 +32,11 @@ func (a *addressSet) findFree(minimum uint32) uint32 {
 	return minimum
 }
 
-// add requires that address is not in the set.
 func (a *addressSet) add(address uint32) {
+	if a.findFree(address) != address {
+		setMapValue(&a.duplicateCounts, address, a.duplicateCounts[address]+1)
+		return
+	}
 	first, last := address, address
 	if precedingFirst, _, found := a.findRange(address - 1); found {
 		first = precedingFirst
@@ -44,6 +49,13 @@ func (a *addressSet) add(address uint32) {
 
 // remove requires that address is in the set.
 func (a *addressSet) remove(address uint32) {
+	if a.duplicateCounts[address] > 0 {
+		addToCount(a.duplicateCounts, address, -1)
+		if len(a.duplicateCounts) == 0 {
+			a.duplicateCounts = nil
+		}
+		return
+	}
 	first, last, _ := a.findRange(address)
 	if address < last {
 		a.ranges.Set(address+1, last)
@@ -62,16 +74,9 @@ func (n *networkIndex) getPortAddressRange() (first, last uint32) {
 	return n.getBaseAddress() + 2, broadcast - 1
 }
 
-// allocateMAC returns a locally administered address that is free in the network. It is derived from
-// portID, so it collides only with explicitly chosen addresses.
-func (s *State) allocateMAC(networkID, portID uint64) [6]byte {
-	for suffix := portID; ; suffix++ {
-		mac := [6]byte{0x06, byte(suffix >> 32)}
-		binary.BigEndian.PutUint32(mac[2:], uint32(suffix))
-		if s.portsByMAC[macKey{networkID, mac}] == nil {
-			return mac
-		}
-	}
+func (n *networkIndex) isPortAddress(address netip.Addr) bool {
+	first, last := n.getPortAddressRange()
+	return address.Is4() && first <= convertToNumber(address) && convertToNumber(address) <= last
 }
 
 func convertToNumber(address netip.Addr) uint32 {

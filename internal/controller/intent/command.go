@@ -106,23 +106,6 @@ func (s *State) Apply(command *Command) (Result, error) {
 	return result, nil
 }
 
-func (s *State) applyOnce(command *Command) (Result, *Error) {
-	if command.IdempotencyKey == "" {
-		return s.applyTransaction(command)
-	}
-	body, err := command.encodeBody()
-	if err != nil {
-		return Result{}, newError(CodeInvalid, "", "encode operations: %v", err)
-	}
-	request := hashRequest(command.Actor.TokenID, command.IdempotencyKey, body)
-	if version, rejection := s.idempotency.findResult(request); version != 0 || rejection != nil {
-		return Result{Version: version}, rejection
-	}
-	result, rejection := s.applyTransaction(command)
-	s.idempotency.addResult(request, result.Version, rejection, command.Time)
-	return result, rejection
-}
-
 func (s *State) applyTransaction(command *Command) (Result, *Error) {
 	transaction := s.beginTransaction(command)
 	if err := transaction.execute(); err != nil {

@@ -97,7 +97,7 @@ type remoteMatch struct {
 func (s *State) getRemoteMatch(rule *Rule) (remoteMatch, bool) {
 	match := remoteMatch{rule.RemoteNetworkID, rule.RemoteCIDR}
 	if rule.RemoteGroup != "" {
-		match.networkID = rule.NetworkID
+		match.networkID = rule.GetRemoteGroupNetworkID()
 	}
 	if match.networkID == 0 {
 		return match, true

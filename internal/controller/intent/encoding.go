@@ -1,8 +1,46 @@
 package intent
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
 
-// Commands and history records are sequences of unsigned varints and length-prefixed byte strings.
+	"google.golang.org/protobuf/proto"
+)
+
+// A storedMessage is a protobuf message of a stored format.
+type storedMessage interface {
+	proto.Message
+	SizeVT() int
+	MarshalToSizedBufferVT([]byte) (int, error)
+	UnmarshalVT([]byte) error
+}
+
+type messagePointer[M any] interface {
+	*M
+	storedMessage
+}
+
+func appendMessage(buffer []byte, message storedMessage) []byte {
+	start, size := len(buffer), message.SizeVT()
+	buffer = slices.Grow(buffer, size)[:start+size]
+	_, _ = message.MarshalToSizedBufferVT(buffer[start:]) // Only a missing required field fails, and proto3 has none.
+	return buffer
+}
+
+// decodeMessage rejects an unknown field, because a replica that dropped it would diverge from the others.
+func decodeMessage[M any, P messagePointer[M]](encoded []byte) (P, error) {
+	message := P(new(M))
+	if err := message.UnmarshalVT(encoded); err != nil {
+		return nil, err
+	}
+	if reflected := message.ProtoReflect(); len(reflected.GetUnknown()) > 0 {
+		return nil, fmt.Errorf("a field of %s needs a later release of this program", reflected.Descriptor().Name())
+	}
+	return message, nil
+}
+
+// Command headers and history records of format 1 are sequences of unsigned varints and length-prefixed byte strings.
 
 func appendString(buffer []byte, value string) []byte {
 	return append(binary.AppendUvarint(buffer, uint64(len(value))), value...)

@@ -18,6 +18,7 @@ const (
 	CodeGone                 ErrorCode = "gone"
 	CodePreconditionFailed   ErrorCode = "precondition_failed"
 	CodeIdempotencyKeyReused ErrorCode = "idempotency_key_reused"
+	CodeRateLimited          ErrorCode = "rate_limited"
 )
 
 // An Error is a rejected command or read. It discloses nothing that the actor may not read.
@@ -34,6 +35,11 @@ func (e *Error) Error() string { return e.Message }
 // newError returns an Error without an operation index. Callers format unvalidated strings with %.256q,
 // because rejections are stored with their idempotency keys.
 func newError(code ErrorCode, field, format string, arguments ...any) *Error {
+	for index, argument := range arguments {
+		if text, isString := argument.(string); isString {
+			arguments[index] = stableString(text)
+		}
+	}
 	return &Error{Code: code, Message: fmt.Sprintf(format, arguments...), OperationIndex: -1, Field: field}
 }
 

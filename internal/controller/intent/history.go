@@ -1,161 +1,164 @@
 package intent
 
 import (
-	"encoding/binary"
+	"iter"
 	"slices"
 	"sort"
-	"time"
 
-	"norvale.example/fabric/client"
+	"norvale.example/fabric/internal/controller/intent/storedpb"
 )
 
+// The retention in bytes. A transaction of one operation takes about 100, and its values about 150.
 const (
-	// maxHistorySize is the retention in bytes. A transaction of one operation takes about 50.
-	maxHistorySize   = 48 << 20
-	historyChunkSize = 128 << 10
-	// maxSummaryCount bounds the operations that one history entry lists.
-	maxSummaryCount = 1000
+	operationWindowSize  = 48 << 20
+	operationArchiveSize = 32 << 20
+	valueWindowSize      = 16 << 20
+	valueArchiveSize     = 16 << 20
+
+	historyChunkSize  = 128 << 10
+	historyOffsetSize = 4
+	historyFormat1    = 1
+	historyFormat2    = 2
 )
 
-type operationSummary struct {
-	operationType    string
-	tenantID         uint64
-	tenantName, name string
-	// isSideEffect marks the change that another tenant's operation made to a peering of this tenant. It is
-	// listed only in this tenant's history.
-	isSideEffect bool
+// A history has two tiers. The window holds every entry of the latest versions. An entry that leaves it is split by
+// tenant into the archive, where tenants compete for space on equal terms. Feature level 1 has only the window.
+type history struct {
+	format        uint32 // Of new entries.
+	chunks        []historyChunk
+	windowSize    int
+	maxWindowSize int
+	archive       historyArchive
+	symbols       []string // The strings that entries of format 1 refer to by index. Append-only.
 }
 
-type historyEntry struct {
-	version               uint64
-	tenantIDs, networkIDs []uint64
-	time                  time.Time
-	actor                 Actor
-	operationCount        int
-	summaries             []operationSummary
+func newHistory(featureLevel, maxWindowSize, maxArchiveSize int) history {
+	h := history{format: historyFormat2, maxWindowSize: maxWindowSize, archive: newHistoryArchive(maxArchiveSize)}
+	if featureLevel < Level2 {
+		h.format = historyFormat1
+	}
+	return h
 }
 
-// A historyChunk holds the encoded entries of consecutive versions. It is append-only, so a snapshot
-// shares its arrays, and it has no pointers for the garbage collector to follow. Its field names are part
-// of the snapshot format.
+// A historyChunk holds the encoded entries of one or more consecutive versions. Its elements are never overwritten,
+// so a snapshot shares its arrays, and it has no pointers for the garbage collector to follow.
 type historyChunk struct {
-	FirstVersion uint64
-	Offsets      []uint32
-	Data         []byte
+	format       uint32
+	firstVersion uint64
+	offsets      []uint32
+	data         []byte
 }
 
-func (c *historyChunk) getSize() int { return len(c.Data) + 4*len(c.Offsets) }
+func (c *historyChunk) getSize() int {
+	return len(c.data) - int(c.offsets[0]) + historyOffsetSize*len(c.offsets)
+}
 
-func (c *historyChunk) getEndVersion() uint64 { return c.FirstVersion + uint64(len(c.Offsets)) }
+func (c *historyChunk) getEndVersion() uint64 { return c.firstVersion + uint64(len(c.offsets)) }
 
 func (c *historyChunk) getRecord(version uint64) historyRecord {
-	return c.Data[c.Offsets[version-c.FirstVersion]:]
-}
-
-// A history holds the most recent entries in version order.
-type history struct {
-	chunks  []historyChunk
-	symbols []string // Operation types and roles; entries store indexes into it. Append-only.
-}
-
-func (h *history) appendSymbol(data []byte, symbol string) []byte {
-	index := slices.Index(h.symbols, symbol)
-	if index < 0 {
-		index = len(h.symbols)
-		h.symbols = append(h.symbols, symbol)
+	index, end := version-c.firstVersion, len(c.data)
+	if version+1 < c.getEndVersion() {
+		end = int(c.offsets[index+1])
 	}
-	return binary.AppendUvarint(data, uint64(index))
+	return historyRecord{version: version, format: c.format, data: c.data[c.offsets[index]:end]}
 }
 
 func (h *history) appendEntry(entry *historyEntry) {
-	chunk := h.prepareChunk(entry.version)
-	chunk.Offsets = append(chunk.Offsets, uint32(len(chunk.Data)))
-	data := appendNumbers(chunk.Data, entry.tenantIDs)
-	data = appendNumbers(data, entry.networkIDs)
-	data = binary.AppendUvarint(data, uint64(entry.time.UnixMilli()))
-	data = appendString(data, entry.actor.Name)
-	data = h.appendSymbol(data, entry.actor.Role)
-	data = binary.AppendUvarint(data, entry.actor.TenantID)
-	data = binary.AppendUvarint(data, uint64(entry.operationCount))
-	data = binary.AppendUvarint(data, uint64(len(entry.summaries)))
-	for _, summary := range entry.summaries {
-		tenantField := summary.tenantID << 1
-		if summary.isSideEffect {
-			tenantField |= 1
+	if h.format == historyFormat1 {
+		h.appendFormat1Entry(entry)
+	} else {
+		h.appendMessage(entry.version, entry.toMessage())
+	}
+}
+
+func (h *history) appendMessage(version uint64, entry *storedpb.HistoryEntry) {
+	for h.windowSize > h.maxWindowSize {
+		h.archiveOldestEntry()
+	}
+	h.appendRecord(version, func(data []byte) []byte { return appendMessage(data, entry) })
+}
+
+func (h *history) needsNewChunk(version uint64) bool {
+	const typicalEntryLimit = 512 // Leaves room for the last entry, so that data is rarely reallocated.
+	if len(h.chunks) == 0 {
+		return true
+	}
+	last := &h.chunks[len(h.chunks)-1]
+	return last.format != h.format || last.getEndVersion() != version || len(last.data) >= historyChunkSize-typicalEntryLimit
+}
+
+func (h *history) appendRecord(version uint64, appendEncoding func([]byte) []byte) {
+	if h.needsNewChunk(version) {
+		h.chunks = append(h.chunks, historyChunk{format: h.format, firstVersion: version, data: make([]byte, 0, historyChunkSize)})
+	}
+	chunk := &h.chunks[len(h.chunks)-1]
+	offset := len(chunk.data)
+	chunk.offsets = append(chunk.offsets, uint32(offset))
+	chunk.data = appendEncoding(chunk.data)
+	h.windowSize += len(chunk.data) - offset + historyOffsetSize
+}
+
+func (h *history) archiveOldestEntry() {
+	chunk := &h.chunks[0]
+	record := chunk.getRecord(chunk.firstVersion)
+	h.archive.addEntry(record.version, h.decodeRecord(record))
+	h.windowSize -= len(record.data) + historyOffsetSize
+	chunk.firstVersion++
+	chunk.offsets = chunk.offsets[1:]
+	if len(chunk.offsets) == 0 {
+		h.chunks = slices.Delete(h.chunks, 0, 1)
+	}
+}
+
+// findEntry returns what is retained of a version's entry, or nil.
+func (h *history) findEntry(version uint64) *storedpb.HistoryEntry {
+	records := h.ascendWindow(version - 1)
+	if len(h.chunks) > 0 && version < h.chunks[0].firstVersion {
+		records = h.archive.iterateAll(HistoryQuery{After: version - 1})
+	}
+	for record := range records {
+		if record.version == version {
+			return h.decodeRecord(record)
 		}
-		data = binary.AppendUvarint(data, tenantField)
-		data = h.appendSymbol(data, summary.operationType)
-		data = appendString(data, summary.tenantName)
-		data = appendString(data, summary.name)
+		break
 	}
-	chunk.Data = data
+	return nil
 }
 
-// prepareChunk returns the chunk for the next entry. Starting a chunk expires those beyond the retention.
-func (h *history) prepareChunk(version uint64) *historyChunk {
-	const typicalEntryLimit = 512 // Leaves room for the last entry, so that Data is rarely reallocated.
-	if count := len(h.chunks); count > 0 {
-		if last := &h.chunks[count-1]; last.getEndVersion() == version && len(last.Data) < historyChunkSize-typicalEntryLimit {
-			return last
+// iterateRecords yields the retained records in the range and direction of query. If tenantID is not 0, it omits the
+// archived records of other tenants.
+func (h *history) iterateRecords(query HistoryQuery, tenantID uint64) iter.Seq[historyRecord] {
+	archived := h.archive.iterateAll(query)
+	if tenantID != 0 {
+		archived = h.archive.iterateTenant(query, tenantID)
+	}
+	if query.Before != 0 {
+		return concatenateSequences(h.descendWindow(query.Before), archived)
+	}
+	return concatenateSequences(archived, h.ascendWindow(query.After))
+}
+
+func (h *history) ascendWindow(after uint64) iter.Seq[historyRecord] {
+	return func(yield func(historyRecord) bool) {
+		first := sort.Search(len(h.chunks), func(index int) bool { return h.chunks[index].getEndVersion()-1 > after })
+		for _, chunk := range h.chunks[first:] {
+			for version := max(after+1, chunk.firstVersion); version < chunk.getEndVersion(); version++ {
+				if !yield(chunk.getRecord(version)) {
+					return
+				}
+			}
 		}
 	}
-	firstRetained := len(h.chunks)
-	for size := 0; firstRetained > 0 && size < maxHistorySize; firstRetained-- {
-		size += h.chunks[firstRetained-1].getSize()
-	}
-	h.chunks = append(slices.Delete(h.chunks, 0, firstRetained),
-		historyChunk{FirstVersion: version, Data: make([]byte, 0, historyChunkSize)})
-	return &h.chunks[len(h.chunks)-1]
 }
 
-func (h *history) findRecord(version uint64) (historyRecord, bool) {
-	index := sort.Search(len(h.chunks), func(index int) bool { return h.chunks[index].getEndVersion() > version })
-	if index == len(h.chunks) || h.chunks[index].FirstVersion > version {
-		return nil, false
-	}
-	return h.chunks[index].getRecord(version), true
-}
-
-// A historyRecord starts with one encoded historyEntry.
-type historyRecord []byte
-
-func (r historyRecord) hasTenant(tenantID uint64) bool {
-	reader := fieldReader{data: r}
-	return slices.Contains(reader.readNumbers(make([]uint64, 0, 8)), tenantID)
-}
-
-func (r historyRecord) listNetworkIDs() []uint64 {
-	reader := fieldReader{data: r}
-	tenantIDs := reader.readNumbers(make([]uint64, 0, 4))
-	return reader.readNumbers(tenantIDs[:0])
-}
-
-// decodeEntry returns a record as viewer may see it. A nonzero tenantID selects that tenant's operations.
-func (h *history) decodeEntry(version uint64, record historyRecord, viewer Actor, tenantID uint64) client.HistoryEntry {
-	reader := fieldReader{data: record}
-	tenantIDs := reader.readNumbers(nil)
-	reader.readNumbers(nil)
-	entry := client.HistoryEntry{
-		Version:    version,
-		Time:       time.UnixMilli(int64(reader.readNumber())).UTC(),
-		Actor:      reader.readString(),
-		Operations: []client.OperationSummary{},
-	}
-	actorRole, actorTenantID := h.symbols[reader.readNumber()], reader.readNumber()
-	if viewer.isTenant() && viewer.TenantID != actorTenantID {
-		entry.Actor = actorRole
-	}
-	entry.OperationCount = int(reader.readNumber())
-	summaryCount := reader.readLength()
-	for range summaryCount {
-		tenantField := reader.readNumber()
-		summary := client.OperationSummary{Type: h.symbols[reader.readNumber()], Tenant: reader.readString(), Name: reader.readString()}
-		if (tenantID == 0 && tenantField&1 == 0) || (tenantID != 0 && tenantField>>1 == tenantID) {
-			entry.Operations = append(entry.Operations, summary)
+func (h *history) descendWindow(before uint64) iter.Seq[historyRecord] {
+	return func(yield func(historyRecord) bool) {
+		for _, chunk := range slices.Backward(h.chunks) {
+			for end := min(before, chunk.getEndVersion()); end > chunk.firstVersion; end-- {
+				if !yield(chunk.getRecord(end - 1)) {
+					return
+				}
+			}
 		}
 	}
-	if tenantID != 0 && (len(tenantIDs) > 1 || len(entry.Operations) < summaryCount) {
-		entry.OperationCount = len(entry.Operations) // The total includes operations of others.
-	}
-	return entry
 }

@@ -1,81 +1,193 @@
 package intent
 
 import (
-	"iter"
+	"bytes"
+	"cmp"
 	"slices"
+	"time"
 
 	"norvale.example/fabric/client"
+	"norvale.example/fabric/internal/controller/intent/storedpb"
 )
 
 // maxHistoryScanCost bounds the time for which one ListHistory call delays Apply to about a millisecond.
-// Skipping a record costs 1, and decoding an operation costs operationDecodeCost.
+// Skipping a record costs 1, and so does decoding bytesPerScanCost bytes.
 const (
-	maxHistoryScanCost  = 50_000
-	operationDecodeCost = 10
+	maxHistoryScanCost = 50_000
+	bytesPerScanCost   = 3
 )
 
 // A HistoryQuery selects history entries.
 type HistoryQuery struct {
-	After  uint64 // Ascend from After+1. 0 starts at the oldest retained version.
-	Before uint64 // If nonzero, descend from Before-1 and ignore After.
-	Tenant string // Optional. A tenant token always gets its own tenant.
-	Limit  int    // Optional.
+	// After ascends from After+1, and fails with CodeGone if a selected entry has expired. 0 starts after the last
+	// expired one.
+	After  uint64
+	Before uint64 // If nonzero, descend from Before-1 through all that is retained, and ignore After.
+	// Tenant is optional, and a tenant token always gets its own. With a nonzero After, it also selects every former
+	// tenant that had the name after that version, so that a watch shows the deletion.
+	Tenant string
+	Limit  int // Optional.
+}
+
+// A historyFilter selects parts of entries. The zero value selects all.
+type historyFilter struct {
+	tenantID uint64 // 0 if no tenant has the name now.
+	name     []byte // If not nil, former tenants with this name are selected too.
+}
+
+func (f historyFilter) selectsAll() bool { return f.tenantID == 0 && f.name == nil }
+
+// mayMatch returns false only if the record has no selected part.
+func (f historyFilter) mayMatch(record historyRecord) bool {
+	return f.selectsAll() || record.hasTenant(f.tenantID) || (f.name != nil && bytes.Contains(record.data, f.name))
+}
+
+func (f historyFilter) matches(part *storedpb.HistoryPart) bool {
+	if part.TenantId == 0 {
+		return f.selectsAll()
+	}
+	return f.selectsAll() || part.TenantId == f.tenantID || (f.name != nil && part.TenantName == string(f.name))
 }
 
 // ListHistory returns some of the selected entries, and in next the last version that it scanned. The work
 // per call is bounded, so fewer than Limit entries do not mean the end: an ascending query is complete when
 // next is at least Version(), and a descending query when next is 0.
 func (s *State) ListHistory(actor Actor, query HistoryQuery) (entries []client.HistoryEntry, next uint64, err error) {
-	tenantID, rejection := s.resolveHistoryTenant(actor, query.Tenant)
+	filter, rejection := s.resolveHistoryFilter(actor, query)
 	if rejection != nil {
 		return nil, 0, rejection
 	}
-	records, end := s.history.descendRecords(query.Before), uint64(0)
+	end := uint64(0)
 	if query.Before == 0 {
-		if rejection := s.checkHistoryRetained(query.After); rejection != nil {
+		end = max(query.After, s.Version())
+		query.After, rejection = s.resolveHistoryStart(filter, min(query.After, s.Version()))
+		if rejection != nil {
 			return nil, 0, rejection
 		}
-		records, end = s.history.ascendRecords(min(query.After, s.Version())), max(query.After, s.Version())
 	}
 	entries = []client.HistoryEntry{}
 	cost := 0
-	for version, record := range records {
+	for record := range s.history.iterateRecords(query, filter.tenantID) {
 		cost++
-		if tenantID == 0 || record.hasTenant(tenantID) {
-			entry := s.history.decodeEntry(version, record, actor, tenantID)
-			entries = append(entries, entry)
-			cost += operationDecodeCost * (1 + len(entry.Operations))
+		if filter.mayMatch(record) {
+			cost += len(record.data) / bytesPerScanCost
+			if entry, matches := formatHistoryEntry(record.version, s.history.decodeRecord(record), actor, filter); matches {
+				entries = append(entries, entry)
+			}
 		}
 		if cost >= maxHistoryScanCost || (query.Limit > 0 && len(entries) == query.Limit) {
-			return entries, version, nil
+			return entries, record.version, nil
 		}
+	}
+	if len(entries) == 0 && filter.tenantID == 0 && !filter.selectsAll() {
+		return nil, 0, newNotFoundError("tenant", "tenant", query.Tenant)
 	}
 	return entries, end, nil
 }
 
-// resolveHistoryTenant returns the tenant id to filter by, or 0 for the history of the whole fabric.
-func (s *State) resolveHistoryTenant(actor Actor, name string) (uint64, *Error) {
-	if name == "" && !actor.isTenant() {
-		return 0, checkProviderRead(actor)
+func (s *State) resolveHistoryFilter(actor Actor, query HistoryQuery) (filter historyFilter, err *Error) {
+	if query.Tenant == "" && !actor.isTenant() {
+		return filter, checkProviderRead(actor)
 	}
-	if name == "" {
-		name = actor.TenantName
+	tenant, err := s.resolveTenant(actor, cmp.Or(query.Tenant, actor.TenantName))
+	followsName := checkProviderRead(actor) == nil && query.After != 0 && query.Before == 0
+	if err != nil && !followsName {
+		return filter, err
 	}
-	tenant, err := s.resolveTenant(actor, name)
-	if err != nil {
-		return 0, err
+	if tenant != nil {
+		filter.tenantID = tenant.ID
 	}
-	return tenant.ID, nil
+	if followsName && (tenant == nil || query.After < s.getCreatedVersionBound(tenant.Tenant)) {
+		filter.name = []byte(query.Tenant)
+	}
+	return filter, nil
 }
 
-func (s *State) checkHistoryRetained(after uint64) *Error {
-	if after == 0 || after >= s.Version() {
-		return nil
+// resolveHistoryStart returns the version after which an ascending query starts, such that it skips no entry.
+func (s *State) resolveHistoryStart(filter historyFilter, after uint64) (uint64, *Error) {
+	archive := &s.history.archive
+	expiredVersion := archive.expiredVersion
+	if filter.tenantID != 0 {
+		expiredVersion = archive.getExpiredVersion(getTenantOwner(filter.tenantID))
+		if filter.name != nil {
+			expiredVersion = max(expiredVersion, s.findArchivedDeletion(filter, after))
+		}
 	}
-	if oldest := s.history.chunks[0].FirstVersion; after+1 < oldest {
-		return newError(CodeGone, "", "the history after version %d has expired: the oldest retained version is %d", after, oldest)
+	if after == 0 {
+		return expiredVersion, nil
 	}
-	return s.checkVersionExists(after)
+	if after < expiredVersion {
+		return 0, newError(CodeGone, "", "the history after version %d has expired: the oldest retained version is %d",
+			after, expiredVersion+1)
+	}
+	return after, s.checkVersionExists(after)
+}
+
+// findArchivedDeletion returns the last version before the window that may have deleted a tenant with the name of
+// filter. That tenant's other entries are not archived. The result is exact only if it exceeds after.
+func (s *State) findArchivedDeletion(filter historyFilter, after uint64) uint64 {
+	archive := &s.history.archive
+	version := archive.getExpiredVersion(providerOwner)
+	for fragment := range iterateFrom(archive.byOwner, HistoryQuery{After: after}, providerOwner) {
+		if fragment.owner != providerOwner {
+			break
+		}
+		record := fragment.getRecord()
+		if bytes.Contains(record.data, filter.name) && slices.ContainsFunc(s.history.decodeRecord(record).Parts, filter.matches) {
+			version = fragment.version
+		}
+	}
+	return version
+}
+
+// formatHistoryEntry returns the selected parts of an entry as viewer may see them, and whether there are any.
+func formatHistoryEntry(version uint64, stored *storedpb.HistoryEntry, viewer Actor, filter historyFilter) (client.HistoryEntry, bool) {
+	entry := client.HistoryEntry{Version: version, Time: time.UnixMilli(stored.UnixMilliseconds).UTC(), Actor: stored.ActorName}
+	if viewer.isTenant() && viewer.TenantID != stored.ActorTenantId {
+		entry.Actor = stored.ActorRole
+	}
+	parts := slices.DeleteFunc(stored.Parts, func(part *storedpb.HistoryPart) bool { return !filter.matches(part) })
+	if !filter.selectsAll() {
+		for _, part := range parts {
+			entry.OperationCount += len(part.Summaries) + int(part.OmittedCount)
+		}
+		entry.Operations = formatSummaries(parts)
+		return entry, len(parts) > 0
+	}
+	for _, part := range parts {
+		// A peering operation is listed once, for the tenant that it was applied to.
+		part.Summaries = slices.DeleteFunc(part.Summaries, func(summary *storedpb.OperationSummary) bool {
+			return summary.Origin == storedpb.Origin_ORIGIN_PEER_OPERATION || summary.Origin == storedpb.Origin_ORIGIN_PEER_REQUEST
+		})
+		if part.TenantName != "" {
+			entry.Tenants = append(entry.Tenants, part.TenantName)
+		}
+	}
+	entry.Tenants = sortUnique(entry.Tenants)
+	entry.Operations = formatSummaries(parts)
+	entry.OperationCount = max(int(stored.OperationCount), len(entry.Operations))
+	return entry, true
+}
+
+// formatSummaries returns the first maxSummaryCount summaries of parts, in the order of the transaction.
+func formatSummaries(parts []*storedpb.HistoryPart) []client.OperationSummary {
+	type tenantSummary struct {
+		*storedpb.OperationSummary
+		tenantName string
+	}
+	var summaries []tenantSummary
+	for _, part := range parts {
+		for _, summary := range part.Summaries {
+			summaries = append(summaries, tenantSummary{summary, part.TenantName})
+		}
+	}
+	slices.SortFunc(summaries, func(a, b tenantSummary) int { return cmp.Compare(a.Index, b.Index) })
+	results := make([]client.OperationSummary, min(len(summaries), maxSummaryCount))
+	for index := range results {
+		summary := summaries[index]
+		results[index] = client.OperationSummary{Type: summary.Type, Tenant: summary.tenantName, Name: summary.Name}
+	}
+	return results
 }
 
 // CheckVersionAccess returns an error unless actor may ask about version. For a tenant token, the versions
@@ -93,32 +205,8 @@ func (s *State) CheckVersionAccess(actor Actor, version uint64) error {
 	if tenant := s.GetTenantByID(actor.TenantID); tenant != nil && tenant.Version == version {
 		return nil
 	}
-	if record, retained := s.history.findRecord(version); !retained || !record.hasTenant(actor.TenantID) {
+	if findPart(s.history.findEntry(version), actor.TenantID) == nil {
 		return newVersionNotFoundError(version)
 	}
 	return nil
-}
-
-func (h *history) ascendRecords(after uint64) iter.Seq2[uint64, historyRecord] {
-	return func(yield func(uint64, historyRecord) bool) {
-		for _, chunk := range h.chunks {
-			for version := max(after+1, chunk.FirstVersion); version < chunk.getEndVersion(); version++ {
-				if !yield(version, chunk.getRecord(version)) {
-					return
-				}
-			}
-		}
-	}
-}
-
-func (h *history) descendRecords(before uint64) iter.Seq2[uint64, historyRecord] {
-	return func(yield func(uint64, historyRecord) bool) {
-		for _, chunk := range slices.Backward(h.chunks) {
-			for end := min(before, chunk.getEndVersion()); end > chunk.FirstVersion; end-- {
-				if !yield(end-1, chunk.getRecord(end-1)) {
-					return
-				}
-			}
-		}
-	}
 }

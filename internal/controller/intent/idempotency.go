@@ -1,124 +1,131 @@
 package intent
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
-	"slices"
-	"time"
+
+	"norvale.example/fabric/client"
 )
 
+// A key is stored under a hash that includes a namespace. Token ids and tenant ids come from one counter, so each
+// is a namespace. These two are beyond its range.
 const (
-	// idempotencyRetention is how long a key is kept, unless the store reaches maxIdempotencyWeight.
-	idempotencyRetention = 15 * time.Minute
-	// minIdempotencyKeyCount keys are kept regardless of age, so that a proposer whose clock jumps forward
-	// cannot expire the keys of requests that are still being retried.
-	minIdempotencyKeyCount = 200_000
-	// maxIdempotencyWeight bounds memory. A key weighs 1, plus rejectionWeight if it stores an error.
-	maxIdempotencyWeight = 1_000_000
-	rejectionWeight      = 4
-	idempotencyChunkSize = 512
+	administratorNamespace = ^uint64(0)
+	requestBodyNamespace   = ^uint64(1)
 )
 
-// A requestHash identifies a request. Two of a million retained keys collide with a probability of
-// 5e-14 per request, and a collision rejects the request unless the body hashes are equal too.
-type requestHash struct{ Key, Body uint64 }
-
-// hashRequest scopes key to the token, so that no client can observe the keys of another.
-func hashRequest(tokenID uint64, key string, body []byte) requestHash {
-	keyHash := sha256.Sum256(append(binary.BigEndian.AppendUint64(make([]byte, 0, 64), tokenID), key...))
-	bodyHash := sha256.Sum256(body)
-	return requestHash{binary.BigEndian.Uint64(keyHash[:]), binary.BigEndian.Uint64(bodyHash[:])}
+// hashKey returns 64 bits. A request's hash equals one of a million retained ones with a probability of 5e-14,
+// and that rejects the request unless the body hashes are equal too.
+func hashKey(namespace uint64, key string) uint64 {
+	return hashBytes(append(binary.BigEndian.AppendUint64(make([]byte, 0, 64), namespace), key...))
 }
 
-type idempotencyEntry struct {
-	Request        requestHash
-	Version        uint64 // 0 for a rejection.
-	RejectionIndex int
+func hashBytes(data []byte) uint64 {
+	hash := sha256.Sum256(data)
+	return binary.BigEndian.Uint64(hash[:])
 }
 
-// An idempotencyChunk is append-only, so a snapshot shares its arrays. Its field names are part of the
-// snapshot format.
-type idempotencyChunk struct {
-	LastTime   int64 // Unix milliseconds.
-	Entries    []idempotencyEntry
-	Rejections []Error
-}
-
-func (c *idempotencyChunk) getWeight() int { return len(c.Entries) + rejectionWeight*len(c.Rejections) }
-
-type entryPosition struct{ chunkNumber, entryIndex uint32 }
-
-// An idempotencyStore is a queue of results with an index by key. It expires a chunk at a time.
-type idempotencyStore struct {
-	chunks           []idempotencyChunk
-	firstChunkNumber uint32
-	positions        map[uint64]entryPosition
-	weight           int
-}
-
-func newIdempotencyStore(chunks []idempotencyChunk) idempotencyStore {
-	store := idempotencyStore{chunks: chunks, positions: make(map[uint64]entryPosition, len(chunks)*idempotencyChunkSize)}
-	for chunkNumber, chunk := range chunks {
-		store.weight += chunk.getWeight()
-		for entryIndex, entry := range chunk.Entries {
-			store.positions[entry.Request.Key] = entryPosition{uint32(chunkNumber), uint32(entryIndex)}
-		}
+// getKeyNamespace is equal for tokens that may read each other's results, so a retry may use a rotated token.
+func (a Actor) getKeyNamespace() uint64 {
+	if a.Role == client.RoleAdministrator {
+		return administratorNamespace
 	}
-	return store
+	return cmp.Or(a.TenantID, a.TokenID)
 }
 
-// findResult returns (0, nil) if the key is unknown.
-func (s *idempotencyStore) findResult(request requestHash) (version uint64, rejection *Error) {
-	position, exists := s.positions[request.Key]
-	if !exists {
-		return 0, nil
-	}
-	chunk := &s.chunks[position.chunkNumber-s.firstChunkNumber]
-	entry := chunk.Entries[position.entryIndex]
-	switch {
-	case entry.Request != request:
-		return 0, newError(CodeIdempotencyKeyReused, "", "the idempotency key was already used with different operations")
-	case entry.Version == 0:
-		return 0, new(chunk.Rejections[entry.RejectionIndex])
-	default:
-		return entry.Version, nil
-	}
+func newKeyReusedError() *Error {
+	return newError(CodeIdempotencyKeyReused, "", "the idempotency key was already used with different operations")
 }
 
-func (s *idempotencyStore) addResult(request requestHash, version uint64, rejection *Error, now time.Time) {
-	if len(s.chunks) == 0 || len(s.chunks[len(s.chunks)-1].Entries) >= idempotencyChunkSize {
-		s.expireChunks(now)
-		s.chunks = append(s.chunks, idempotencyChunk{Entries: make([]idempotencyEntry, 0, idempotencyChunkSize)})
+// applyOnce applies a transaction unless its idempotency key has a result.
+func (s *State) applyOnce(command *Command) (Result, *Error) {
+	if command.IdempotencyKey == "" {
+		return s.applyTransaction(command)
 	}
-	chunkIndex := len(s.chunks) - 1
-	chunk := &s.chunks[chunkIndex]
-	entry := idempotencyEntry{Request: request, Version: version}
+	body, err := command.encodeBody()
+	if err != nil { // A command from the log has an encoded body.
+		return Result{}, newError(CodeInvalid, "", "encode operations: %v", err)
+	}
+	if !s.HasLevel(Level2) {
+		return s.applyOnceAtLevel1(command, hashBytes(body))
+	}
+	// This rejection is not stored, because the retry with a new token must be applied.
+	actor, rejection := s.resolveActor(command.Actor)
 	if rejection != nil {
-		entry.RejectionIndex = len(chunk.Rejections)
-		chunk.Rejections = append(chunk.Rejections, *rejection)
-		s.weight += rejectionWeight
+		return Result{}, rejection
 	}
-	s.positions[request.Key] = entryPosition{s.firstChunkNumber + uint32(chunkIndex), uint32(len(chunk.Entries))}
-	chunk.Entries = append(chunk.Entries, entry)
-	chunk.LastTime = max(chunk.LastTime, now.UnixMilli())
-	s.weight++
+	stored := keyedResult{bodyHash: hashBytes(body), tokenID: actor.TokenID, unixMilliseconds: command.Time.UnixMilli()}
+	first, keyHashes := s.findFirstResult(actor, command.IdempotencyKey, stored.bodyHash)
+	if first != nil {
+		return first.replay(stored.bodyHash)
+	}
+	owner := s.getKeyOwner(actor, command.Operations)
+	if !s.keyedResults.makeRoom(owner, stored.unixMilliseconds) {
+		return Result{}, newError(CodeRateLimited, "", "too many idempotency keys are younger than %d seconds", minKeyRetentionSeconds)
+	}
+	result, rejection := s.applyTransaction(command)
+	if rejection != nil {
+		stored.rejection = new(*rejection)
+	} else if owner == providerKeyOwner {
+		owner = s.getKeyOwner(actor, command.Operations) // The transaction may have created its tenant.
+	}
+	stored.version = result.Version
+	for _, stored.keyHash = range keyHashes {
+		s.keyedResults.addResult(owner, stored)
+	}
+	return result, rejection
 }
 
-// expireChunks enforces the weight limit, and deletes at most two chunks for their age: enough to shrink
-// the store after a burst, without a long pause.
-func (s *idempotencyStore) expireChunks(now time.Time) {
-	cutoff := now.Add(-idempotencyRetention).UnixMilli()
-	for deletedCount := 0; len(s.chunks) > 0; deletedCount++ {
-		oldest := &s.chunks[0]
-		isExpired := oldest.LastTime < cutoff && len(s.positions)-len(oldest.Entries) >= minIdempotencyKeyCount
-		if s.weight-oldest.getWeight() < maxIdempotencyWeight && (!isExpired || deletedCount >= 2) {
-			return
-		}
-		for _, entry := range oldest.Entries {
-			delete(s.positions, entry.Request.Key)
-		}
-		s.weight -= oldest.getWeight()
-		s.chunks = slices.Delete(s.chunks, 0, 1)
-		s.firstChunkNumber++
+// findFirstResult returns the result that answers a request, or else the hashes under which to store its result.
+// Two valid tokens of one namespace may use the same key for different operations. The second is then stored twice:
+// by token, which detects a reuse of the key, and by body, which a retry with a rotated token finds.
+func (s *State) findFirstResult(actor Actor, key string, bodyHash uint64) (first *keyedResult, keyHashes []uint64) {
+	sharedHash, tokenHash := hashKey(actor.getKeyNamespace(), key), hashKey(actor.TokenID, key)
+	requestHash := hashKey(requestBodyNamespace, string(appendNumbers(make([]byte, 0, 24), []uint64{sharedHash, bodyHash})))
+	if first := cmp.Or(s.keyedResults.findResult(tokenHash), s.keyedResults.findResult(requestHash)); first != nil {
+		return first, nil
 	}
+	switch first := s.keyedResults.findResult(sharedHash); {
+	case first == nil:
+		return nil, []uint64{sharedHash}
+	case first.bodyHash == bodyHash || first.tokenID == actor.TokenID || getValue(&s.tokens, first.tokenID) == nil:
+		return first, nil
+	default:
+		return nil, []uint64{tokenHash, requestHash}
+	}
+}
+
+// The keys of one owner compete only with each other for retention. An owner is an id and one of these classes.
+const (
+	keysOfAdministrators = iota // For one tenant, or with id 0 for none.
+	keysOfSeveralTenants        // Of administrators, by the first tenant.
+	keysOfOwnTokens             // Of a tenant's tokens, or of one token of another role.
+	keysOfLevel1
+	keyClassCount
+
+	providerKeyOwner = keysOfAdministrators
+)
+
+// getKeyOwner charges an administrator's key to the tenant of its operations, because a provider's portal sends all
+// tenants' changes with one token.
+func (s *State) getKeyOwner(actor Actor, operations []client.Operation) uint64 {
+	if actor.Role != client.RoleAdministrator {
+		return actor.getKeyNamespace()*keyClassCount + keysOfOwnTokens
+	}
+	firstName, class := "", uint64(keysOfAdministrators)
+	for index := range operations {
+		name := operations[index].Tenant
+		if token := operations[index].Token; token != nil {
+			name = token.Tenant
+		}
+		firstName = cmp.Or(firstName, name)
+		if name != "" && name != firstName {
+			class = keysOfSeveralTenants
+		}
+	}
+	if tenant, exists := s.tenantsByName.Get(firstName); exists {
+		return tenant.ID*keyClassCount + class
+	}
+	return providerKeyOwner
 }

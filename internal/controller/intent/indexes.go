@@ -48,32 +48,6 @@ type macKey struct {
 	mac       [6]byte
 }
 
-// An idSets holds a nonempty set of ids for each key.
-type idSets map[uint64]map[uint64]struct{}
-
-func (s idSets) add(key, id uint64) {
-	if s[key] == nil {
-		s[key] = map[uint64]struct{}{}
-	}
-	s[key][id] = struct{}{}
-}
-
-func (s idSets) remove(key, id uint64) {
-	delete(s[key], id)
-	if len(s[key]) == 0 {
-		delete(s, key)
-	}
-}
-
-// setOrDelete stores value under key, or deletes key if value is nil.
-func setOrDelete[K mapKey, V any](tree *btree.Map[K, *V], key K, value *V) {
-	if value == nil {
-		tree.Delete(key)
-	} else {
-		tree.Set(key, value)
-	}
-}
-
 func (s *State) replaceHost(previous, next *Host) {
 	setOrDelete(&s.hosts, cmp.Or(previous, next).ID, next)
 	if previous == nil {
@@ -82,6 +56,7 @@ func (s *State) replaceHost(previous, next *Host) {
 		s.hostsByName.Set(next.Name, host)
 	} else {
 		delete(s.hostsByAddress, previous.TunnelAddress)
+		addToCount(s.tunnelMTUCounts, previous.TunnelMTU, -1)
 	}
 	if next == nil {
 		delete(s.hostsByID, previous.ID)
@@ -90,6 +65,7 @@ func (s *State) replaceHost(previous, next *Host) {
 	}
 	s.hostsByID[next.ID].Host = next
 	s.hostsByAddress[next.TunnelAddress] = next
+	addToCount(s.tunnelMTUCounts, next.TunnelMTU, +1)
 }
 
 func (s *State) replaceTenant(previous, next *Tenant) {
@@ -114,7 +90,7 @@ func (s *State) replaceNetwork(previous, next *Network) {
 		network := &networkIndex{
 			Network:       next,
 			tenant:        s.tenantsByID[next.TenantID],
-			rules:         btree.NewBTreeGOptions(isRuleLess, btree.Options{NoLocks: true}),
+			rules:         newTree(isRuleLess),
 			bindingCounts: map[uint64]int32{},
 			spanCounts:    map[uint64]int32{},
 		}
@@ -136,7 +112,7 @@ func (s *State) replacePort(previous, next *Port) {
 	if previous != nil {
 		network.portCount--
 		s.formerPortIDs.remove(previous.PreviousHostID, port.ID)
-		delete(s.portsByMAC, macKey{network.ID, previous.MAC})
+		addToCount(s.macCounts, macKey{network.ID, previous.MAC}, -1)
 		for _, address := range previous.Addresses {
 			network.addresses.remove(convertToNumber(address))
 		}
@@ -149,7 +125,7 @@ func (s *State) replacePort(previous, next *Port) {
 		if next.PreviousHostID != 0 {
 			s.formerPortIDs.add(next.PreviousHostID, port.ID)
 		}
-		s.portsByMAC[macKey{network.ID, next.MAC}] = next
+		addToCount(s.macCounts, macKey{network.ID, next.MAC}, +1)
 		for _, address := range next.Addresses {
 			network.addresses.add(convertToNumber(address))
 		}
@@ -242,15 +218,4 @@ func (s *State) countSpanReference(network *networkIndex, hostID uint64, increme
 	if addToCount(network.spanCounts, hostID, increment) {
 		s.changedSpanKeys = append(s.changedSpanKeys, spanKey{network.ID, hostID})
 	}
-}
-
-// addToCount adds increment to counts[key] and reports whether the count was or became zero.
-func addToCount(counts map[uint64]int32, key uint64, increment int32) bool {
-	count := counts[key] + increment
-	if count == 0 {
-		delete(counts, key)
-		return true
-	}
-	counts[key] = count
-	return count == increment
 }

@@ -1,6 +1,8 @@
 package intent
 
 import (
+	"cmp"
+	"fmt"
 	"slices"
 
 	"norvale.example/fabric/client"
@@ -29,7 +31,12 @@ func (c *Command) CheckFeatureLevel(featureLevel int) error {
 		return newLevelError("", "an observation", Level2, featureLevel)
 	}
 	for index := range c.Operations {
-		if err := checkOperationLevel(&c.Operations[index], featureLevel); err != nil {
+		operation := &c.Operations[index]
+		err := checkOperationLevel(operation, featureLevel)
+		if err == nil && operation.Type == client.OperationFeatureLevelSet && c.Actor.Role == client.RoleAdministrator {
+			err = c.checkRaise(operation, featureLevel)
+		}
+		if err != nil {
 			err.OperationIndex = index
 			return err
 		}
@@ -38,14 +45,46 @@ func (c *Command) CheckFeatureLevel(featureLevel int) error {
 }
 
 func checkOperationLevel(operation *client.Operation, featureLevel int) *Error {
-	if operation.Type == client.OperationRestoreRelease {
-		return newLevelError("type", operation.Type, Level2, featureLevel)
+	if level := operationDescriptors[operation.Type].level; level > featureLevel {
+		return newLevelError("type", operation.Type, level, featureLevel)
 	}
 	for _, field := range fieldDescriptors {
 		if field.level > featureLevel && field.isPresent(operation) {
 			return newLevelError(field.path, "the field "+field.path, field.level, featureLevel)
 		}
 	}
+	return nil
+}
+
+// checkRaise refuses a raise that Apply might reject. Its log entry would stop the previous release although the
+// level stayed.
+func (c *Command) checkRaise(operation *client.Operation, featureLevel int) *Error {
+	if err := validateFeatureLevel(operation.FeatureLevel, featureLevel, MaxFeatureLevel); err != nil {
+		return err
+	}
+	if operation.FeatureLevel > featureLevel && (len(c.Operations) > 1 || listPresentFields(operation) != fieldFeatureLevel) {
+		return newError(CodeInvalid, "feature_level", "a transaction that raises the feature level must have no other operation or field")
+	}
+	return nil
+}
+
+func validateFeatureLevel(level, minimum, maximum int) *Error {
+	if level < minimum || level > maximum {
+		return newInvalidError("feature_level", level, fmt.Sprintf("%d to %d", minimum, maximum))
+	}
+	return nil
+}
+
+func (t *transaction) setFeatureLevel(operation *client.Operation) *Error {
+	// The range depends on the entry and not on this release, so that every release that decodes it has one result.
+	maximum := max(t.FeatureLevel(), int(t.command.getFormatVersion(t.FeatureLevel())))
+	if err := cmp.Or(
+		validateFeatureLevel(operation.FeatureLevel, t.FeatureLevel(), maximum),
+		t.command.checkRaise(operation, t.FeatureLevel()),
+	); err != nil {
+		return err
+	}
+	t.metadata.FeatureLevel = operation.FeatureLevel
 	return nil
 }
 

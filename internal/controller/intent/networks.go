@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"net/netip"
 
+	"github.com/tidwall/btree"
+
 	"norvale.example/fabric/client"
 )
 
@@ -12,9 +14,30 @@ const (
 	minMTU, maxMTU         = 576, 65000
 )
 
-func (t *transaction) writeNetwork(previous, next *Network) {
-	writeRecord(t, (*State).replaceNetwork, previous, next)
-	t.markNetworkAffected(cmp.Or(previous, next).ID)
+var networkKind = &recordKind[Network]{
+	name:     "network",
+	section:  getSectionNumber("networks"),
+	getTable: func(s *State) *btree.Map[uint64, *Network] { return &s.networks },
+	identify: func(_ *State, network *Network) recordIdentity {
+		return recordIdentity{network.ID, network.Version, network.TenantID, network.Name}
+	},
+	replace: (*State).replaceNetwork,
+	codec:   newRecordCodec(encodeNetwork, decodeNetwork),
+	isConsistent: func(s *State, network *Network) bool {
+		return s.tenantsByID[network.TenantID] != nil && len(network.CIDRs) == 1 && network.CIDRs[0].IsValid() && network.CIDRs[0].Addr().Is4()
+	},
+	markChanged: func(t *transaction, previous, next *Network) {
+		t.markNetworkAffected(cmp.Or(previous, next).ID)
+		if next == nil {
+			setMapValue(&t.deletedNetworkTenantIDs, previous.ID, previous.TenantID)
+		}
+	},
+	getUsage: func(tenant *tenantIndex, quota client.Quota) (int, int) {
+		return tenant.networks.Len(), quota.MaxNetworks
+	},
+	addToPolicy: func(s *State, _ Actor, tenant *tenantIndex, policy *client.Policy) {
+		policy.Networks = listAll(&tenant.networks, s.formatNetwork)
+	},
 }
 
 func (t *tenantIndex) resolveNetwork(field, name string) (*networkIndex, *Error) {
@@ -35,20 +58,23 @@ func (t *transaction) createNetwork(operation *client.Operation) *Error {
 func (t *transaction) addNetwork(field string, input *client.Network) *Error {
 	cidr, cidrError := parseCIDR(field+".cidr", input.CIDR)
 	network := &Network{ID: t.allocateID(), Version: t.version, TenantID: t.tenant.ID, Name: input.Name, CIDRs: []netip.Prefix{cidr}}
-	if err := cmp.Or(validateName(field+".name", input.Name), cidrError, setNetworkOptions(field, network, input)); err != nil {
+	if err := cmp.Or(validateName(field+".name", input.Name), cidrError, t.setNetworkOptions(field, network, input)); err != nil {
 		return err
 	}
 	if cidr.Bits() > maxNetworkPrefixLength {
 		return newInvalidError(field+".cidr", cidr, "a prefix length of at most 30")
 	}
+	if err := t.ignoreAtLevel1(validateNetworkCIDR(field+".cidr", cidr)); err != nil {
+		return err
+	}
 	if _, exists := t.tenant.networks.Get(input.Name); exists {
 		return newAlreadyExistsError(field+".name", "network", input.Name)
 	}
-	t.writeNetwork(nil, network)
+	networkKind.write(t, nil, network)
 	return nil
 }
 
-func setNetworkOptions(field string, network *Network, input *client.Network) (err *Error) {
+func (t *transaction) setNetworkOptions(field string, network *Network, input *client.Network) (err *Error) {
 	if input.MTU != 0 {
 		if err := validateRange(field+".mtu", input.MTU, minMTU, maxMTU); err != nil {
 			return err
@@ -56,7 +82,7 @@ func setNetworkOptions(field string, network *Network, input *client.Network) (e
 	}
 	network.MTU = uint16(input.MTU)
 	network.DNSServers, err = parseAddresses(field+".dns_servers", input.DNSServers, maxDNSServerCount)
-	return err
+	return cmp.Or(err, t.ignoreAtLevel1(validateServerAddresses(field+".dns_servers", network.DNSServers...)))
 }
 
 func (t *transaction) updateNetwork(operation *client.Operation) *Error {
@@ -69,14 +95,14 @@ func (t *transaction) updateNetwork(operation *client.Operation) *Error {
 	next.Version = t.version
 	if err := cmp.Or(
 		checkPreconditions(operation, "network", network.Name, network.ID, network.Version),
-		setNetworkOptions("network", &next, input),
+		t.setNetworkOptions("network", &next, input),
 	); err != nil {
 		return err
 	}
 	if cidr := network.CIDRs[0].String(); input.CIDR != "" && input.CIDR != cidr {
 		return newInvalidError("network.cidr", input.CIDR, cidr+", because the CIDR of a network is immutable")
 	}
-	t.writeNetwork(network.Network, &next)
+	networkKind.write(t, network.Network, &next)
 	return nil
 }
 
@@ -99,7 +125,7 @@ func (t *transaction) deleteNetwork(operation *client.Operation) *Error {
 // RemoteNetworkID and then match nothing; clearing the field would widen them.
 func (t *transaction) removeNetwork(network *networkIndex) {
 	for _, rule := range network.rules.Items() {
-		t.writeRule(rule, nil)
+		ruleKind.write(t, rule, nil)
 	}
 	for _, peering := range network.peerings.Values() {
 		if peering.Active || peering.AID == network.ID {
@@ -109,7 +135,7 @@ func (t *transaction) removeNetwork(network *networkIndex) {
 		// The requester must not observe the deletion of the request's target.
 		withoutTarget := *peering
 		withoutTarget.BID = 0
-		writeRecord(t, (*State).replacePeering, peering, &withoutTarget)
+		peeringKind.write(t, peering, &withoutTarget)
 	}
-	t.writeNetwork(network.Network, nil)
+	networkKind.write(t, network.Network, nil)
 }

@@ -1,95 +1,137 @@
 package intent
 
 import (
-	"fmt"
-
 	"norvale.example/fabric/client"
 )
 
-type operationDefinition struct {
+// An operationDescriptor defines one type of operation.
+type operationDescriptor struct {
+	level              int // The feature level that introduced it.
 	execute            func(*transaction, *client.Operation) *Error
-	role               string // The role that may execute the operation in addition to administrators.
+	role               string // A role that may execute it in addition to administrators.
 	required, optional fieldSet
+	hasNoPreconditions bool // Otherwise preconditionFields are optional.
+	// validateFromLevel2, if set, rejects input that feature level 1 accepts.
+	validateFromLevel2 func(*client.Operation) *Error
 }
 
-var operationDefinitions = func() map[string]operationDefinition {
-	const administrator, tenant, join = client.RoleAdministrator, client.RoleTenant, client.RoleJoin
+var operationDescriptors = func() map[string]operationDescriptor {
+	const tenant = client.RoleTenant
 	type t = *transaction
-	return map[string]operationDefinition{
-		client.OperationTenantCreate: {t.createTenant, administrator, fieldTenant, preconditionFields | fieldNetworks | fieldQuota},
-		client.OperationTenantUpdate: {t.updateTenant, administrator, fieldTenant | fieldQuota, preconditionFields},
-		client.OperationTenantCheck:  {t.checkTenant, tenant, fieldTenant, preconditionFields},
-		client.OperationTenantDelete: {t.deleteTenant, administrator, fieldTenant, preconditionFields},
-
-		client.OperationNetworkCreate: {t.createNetwork, tenant, fieldTenant | fieldNetwork, preconditionFields},
-		client.OperationNetworkUpdate: {t.updateNetwork, tenant, fieldTenant | fieldNetwork, preconditionFields},
-		client.OperationNetworkDelete: {t.deleteNetwork, tenant, resourceFields, preconditionFields},
-
-		client.OperationPortCreate:  {t.createPort, tenant, fieldTenant | fieldPort, preconditionFields | fieldPortLimits},
-		client.OperationPortDelete:  {t.deletePort, tenant, resourceFields, preconditionFields},
-		client.OperationPortRegroup: {editPort(t.regroupPort), tenant, resourceFields, preconditionFields | fieldGroups},
-		client.OperationPortUpdate: {
-			editPort(t.updatePort), tenant, resourceFields,
-			preconditionFields | fieldMAC | fieldIP | fieldAdditionalIPs | fieldDisabled | fieldLimits,
+	return map[string]operationDescriptor{
+		client.OperationTenantCreate: {
+			level: Level1, execute: t.createTenant, required: fieldTenant, optional: fieldNetworks | fieldQuota,
 		},
-		client.OperationPortMove:          {editPort(t.movePort), administrator, resourceFields | fieldHost, preconditionFields},
-		client.OperationPortUnbind:        {editPort(t.movePort), administrator, resourceFields, preconditionFields},
-		client.OperationMigrationBegin:    {editPort(t.beginMigration), administrator, resourceFields | fieldHost, preconditionFields},
-		client.OperationMigrationComplete: {editPort(t.endMigration), administrator, resourceFields, preconditionFields},
-		client.OperationMigrationAbort:    {editPort(t.endMigration), administrator, resourceFields, preconditionFields},
+		client.OperationTenantUpdate: {level: Level1, execute: t.updateTenant, required: fieldTenant | fieldQuota},
+		client.OperationTenantCheck:  {level: Level1, execute: t.checkTenant, role: tenant, required: fieldTenant},
+		client.OperationTenantDelete: {level: Level1, execute: t.deleteTenant, required: fieldTenant},
 
-		client.OperationRulePut:    {t.putRule, tenant, fieldTenant | fieldRule, preconditionFields | fieldRemoteNetworkName},
-		client.OperationRuleDelete: {t.deleteRule, tenant, resourceFields, preconditionFields},
+		client.OperationNetworkCreate: {level: Level1, execute: t.createNetwork, role: tenant, required: fieldTenant | fieldNetwork},
+		client.OperationNetworkUpdate: {level: Level1, execute: t.updateNetwork, role: tenant, required: fieldTenant | fieldNetwork},
+		client.OperationNetworkDelete: {level: Level1, execute: t.deleteNetwork, role: tenant, required: resourceFields},
 
-		client.OperationPeeringCreate:  {t.createPeering, tenant, peeringFields, preconditionFields},
-		client.OperationPeeringRequest: {t.requestPeering, tenant, peeringFields, preconditionFields},
-		client.OperationPeeringAccept:  {t.acceptPeering, tenant, peeringFields, preconditionFields},
-		client.OperationPeeringDelete:  {t.deletePeering, tenant, peeringFields, preconditionFields},
+		client.OperationPortCreate: {
+			level: Level1, execute: t.createPort, role: tenant, required: fieldTenant | fieldPort, optional: fieldPortLimits,
+		},
+		client.OperationPortDelete: {level: Level1, execute: t.deletePort, role: tenant, required: resourceFields},
+		client.OperationPortRegroup: {
+			level: Level1, execute: editPort(t.regroupPort), role: tenant, required: resourceFields, validateFromLevel2: validateGroupsPresent,
+			optional: fieldGroups,
+		},
+		client.OperationPortUpdate: {
+			level: Level1, execute: editPort(t.updatePort), role: tenant, required: resourceFields,
+			optional: fieldMAC | fieldIP | fieldAdditionalIPs | fieldDisabled | fieldLimits,
+		},
+		client.OperationPortMove:          {level: Level1, execute: editPort(t.movePort), required: resourceFields | fieldHost},
+		client.OperationPortUnbind:        {level: Level1, execute: editPort(t.movePort), required: resourceFields},
+		client.OperationMigrationBegin:    {level: Level1, execute: editPort(t.beginMigration), required: resourceFields | fieldHost},
+		client.OperationMigrationComplete: {level: Level1, execute: editPort(t.endMigration), required: resourceFields},
+		client.OperationMigrationAbort:    {level: Level1, execute: editPort(t.endMigration), required: resourceFields},
 
-		client.OperationHostCreate:       {t.createHost, administrator, fieldName | fieldTunnelAddress, preconditionFields | fieldRack},
-		client.OperationHostEnroll:       {t.enrollHost, join, fieldName, fieldRack | fieldTunnelAddress},
-		client.OperationHostUpdate:       {t.updateHost, administrator, fieldName, preconditionFields | fieldRack | fieldTunnelAddress | fieldFormerMachineStopped | fieldPrivilegedTunnelPort | fieldTunnelMTU},
-		client.OperationHostFence:        {t.setHostFence, administrator, fieldName, preconditionFields},
-		client.OperationHostUnfence:      {t.setHostFence, administrator, fieldName, preconditionFields},
-		client.OperationHostDecommission: {t.decommissionHost, administrator, fieldName, preconditionFields | fieldTunnelAddress},
+		client.OperationRulePut: {
+			level: Level1, execute: t.putRule, role: tenant, required: fieldTenant | fieldRule, validateFromLevel2: validatePortBounds,
+			optional: fieldRemoteNetworkName,
+		},
+		client.OperationRuleDelete: {level: Level1, execute: t.deleteRule, role: tenant, required: resourceFields},
 
-		client.OperationTokenCreate: {t.createToken, administrator, fieldToken, 0},
-		client.OperationTokenDelete: {t.deleteToken, administrator, fieldName, preconditionFields},
+		client.OperationPeeringCreate:  {level: Level1, execute: t.createPeering, role: tenant, required: peeringFields},
+		client.OperationPeeringRequest: {level: Level1, execute: t.requestPeering, role: tenant, required: peeringFields},
+		client.OperationPeeringAccept:  {level: Level1, execute: t.acceptPeering, role: tenant, required: peeringFields},
+		client.OperationPeeringDelete:  {level: Level1, execute: t.deletePeering, role: tenant, required: peeringFields},
 
-		client.OperationFeatureLevelSet: {t.setFeatureLevel, administrator, fieldFeatureLevel, 0},
-		client.OperationRestoreConfirm:  {t.releaseRestore, administrator, 0, fieldDisconnectPorts},
-		client.OperationRestoreRelease:  {t.releaseRestore, administrator, 0, fieldDisconnectPorts},
+		client.OperationHostCreate: {
+			level: Level1, execute: t.createHost, required: fieldName | fieldTunnelAddress, validateFromLevel2: validateTunnel,
+			optional: fieldRack,
+		},
+		client.OperationHostEnroll: {
+			level: Level1, execute: t.enrollHost, role: client.RoleJoin, required: fieldName, hasNoPreconditions: true, validateFromLevel2: validateTunnel,
+			optional: fieldRack | fieldTunnelAddress,
+		},
+		client.OperationHostUpdate: {
+			level: Level1, execute: t.updateHost, required: fieldName, validateFromLevel2: validateTunnel,
+			optional: fieldRack | fieldTunnelAddress | fieldFormerMachineStopped | fieldPrivilegedTunnelPort | fieldTunnelMTU,
+		},
+		client.OperationHostFence:   {level: Level1, execute: t.setHostFence, required: fieldName},
+		client.OperationHostUnfence: {level: Level1, execute: t.setHostFence, required: fieldName},
+		client.OperationHostDecommission: {
+			level: Level1, execute: t.decommissionHost, required: fieldName, optional: fieldTunnelAddress,
+		},
+
+		client.OperationTokenCreate: {level: Level1, execute: t.createToken, required: fieldToken, hasNoPreconditions: true},
+		client.OperationTokenDelete: {level: Level1, execute: t.deleteToken, required: fieldName},
+
+		client.OperationFeatureLevelSet: {
+			level: Level1, execute: t.setFeatureLevel, required: fieldFeatureLevel, hasNoPreconditions: true,
+		},
+		client.OperationRestoreConfirm: {
+			level: Level1, execute: t.releaseRestore, optional: fieldDisconnectPorts, hasNoPreconditions: true,
+		},
+		client.OperationRestoreRelease: {
+			level: Level2, execute: t.releaseRestore, optional: fieldDisconnectPorts, hasNoPreconditions: true,
+		},
 	}
 }()
 
-// executeOperation authorizes an operation, checks its set of fields, resolves its tenant and executes it.
-func (t *transaction) executeOperation(operation *client.Operation) *Error {
-	definition, exists := operationDefinitions[operation.Type]
-	if !exists {
-		return newError(CodeInvalid, "type", "unknown operation type %.256q", operation.Type)
-	}
-	if t.actor.Role != client.RoleAdministrator && t.actor.Role != definition.role {
+// checkOperation authorizes an operation and checks its set of fields.
+func (t *transaction) checkOperation(operation *client.Operation, descriptor *operationDescriptor) *Error {
+	if t.actor.Role != client.RoleAdministrator && (descriptor.role == "" || t.actor.Role != descriptor.role) {
 		return newError(CodeForbidden, "type", "role %q may not execute %s", t.actor.Role, operation.Type)
 	}
 	present := listPresentFields(operation)
-	if missing := definition.required &^ present; missing != 0 {
+	if missing := descriptor.required &^ present; missing != 0 {
 		return newError(CodeInvalid, missing.getFirstName(), "%s requires the field %q", operation.Type, missing.getFirstName())
 	}
-	accepted := definition.required | definition.optional
-	if operation.Type == client.OperationHostDecommission && !t.HasLevel(Level2) {
-		accepted &^= fieldTunnelAddress
+	accepted := t.getAcceptedFields(operation.Type, descriptor.required|descriptor.optional)
+	if !descriptor.hasNoPreconditions {
+		accepted |= preconditionFields
 	}
 	if unused := present &^ accepted; unused != 0 {
 		return newError(CodeInvalid, unused.getFirstName(), "%s does not take the field %q", operation.Type, unused.getFirstName())
 	}
+	if descriptor.validateFromLevel2 == nil {
+		return nil
+	}
+	return t.ignoreAtLevel1(descriptor.validateFromLevel2(operation))
+}
+
+// executeOperation checks an operation, resolves its tenant and executes it.
+func (t *transaction) executeOperation(operation *client.Operation) *Error {
+	descriptor, exists := operationDescriptors[operation.Type]
+	if !exists {
+		return newError(CodeInvalid, "type", "unknown operation type %.256q", operation.Type)
+	}
+	if err := t.checkOperation(operation, &descriptor); err != nil {
+		return err
+	}
 	t.tenant = nil
 	if operation.Tenant != "" && operation.Type != client.OperationTenantCreate {
-		var err *Error
-		if t.tenant, err = t.resolveTenant(t.actor, operation.Tenant); err != nil {
+		tenant, err := t.resolveTenant(t.actor, operation.Tenant)
+		if err != nil {
 			return err
 		}
+		t.tenant = tenant
 	}
-	if err := definition.execute(t, operation); err != nil {
+	if err := descriptor.execute(t, operation); err != nil {
 		return err
 	}
 	t.addSummary(t.tenant, operationSummary{operationType: operation.Type, name: getResourceName(operation)})
@@ -114,12 +156,4 @@ func getResourceName(operation *client.Operation) string {
 	default:
 		return operation.Name
 	}
-}
-
-func (t *transaction) setFeatureLevel(operation *client.Operation) *Error {
-	if level := operation.FeatureLevel; level < t.FeatureLevel() || level > MaxFeatureLevel {
-		return newInvalidError("feature_level", level, fmt.Sprintf("%d to %d", t.FeatureLevel(), MaxFeatureLevel))
-	}
-	t.metadata.FeatureLevel = operation.FeatureLevel
-	return nil
 }

@@ -4,28 +4,67 @@ import (
 	"cmp"
 	"strings"
 
+	"github.com/tidwall/btree"
+
 	"norvale.example/fabric/client"
+	"norvale.example/fabric/internal/controller/intent/storedpb"
 )
+
+var peeringKind = &recordKind[Peering]{
+	name:     "peering",
+	section:  getSectionNumber("peerings"),
+	getTable: func(s *State) *btree.Map[uint64, *Peering] { return &s.peerings },
+	identify: func(s *State, peering *Peering) recordIdentity {
+		return recordIdentity{peering.ID, peering.Version, s.networksByID[peering.AID].TenantID, formatPeeringName(peering.A, peering.B)}
+	},
+	replace: (*State).replacePeering,
+	codec:   newRecordCodec(encodePeering, decodePeering),
+	isConsistent: func(s *State, peering *Peering) bool {
+		return s.networksByID[peering.AID] != nil && (s.networksByID[peering.BID] != nil || !peering.Active)
+	},
+	markChanged: (*transaction).markPeeringChanged,
+	getUsage: func(tenant *tenantIndex, quota client.Quota) (int, int) {
+		return tenant.initiatedPeeringCount, quota.MaxPeerings
+	},
+	addToPolicy: func(s *State, _ Actor, tenant *tenantIndex, policy *client.Policy) {
+		policy.Peerings = listAll(&tenant.peerings, s.formatPeering)
+	},
+}
 
 // formatPeeringName is unambiguous because names contain no spaces.
 func formatPeeringName(a, b string) string { return a + " " + b }
 
+func (t *transaction) markPeeringChanged(previous, next *Peering) {
+	peering := cmp.Or(next, previous)
+	if !peering.Active {
+		return
+	}
+	for _, ids := range [][2]uint64{{peering.AID, peering.BID}, {peering.BID, peering.AID}} {
+		change := t.markNetworkAffected(ids[0])
+		change.PeerIDs = append(change.PeerIDs, ids[1])
+		t.writtenTenantIDs = append(t.writtenTenantIDs, t.networksByID[ids[0]].TenantID)
+	}
+}
+
 // writePeering replaces a peering, and records the write as operationType in the other tenant's history.
 func (t *transaction) writePeering(operationType string, previous, next *Peering) {
-	writeRecord(t, (*State).replacePeering, previous, next)
+	peeringKind.write(t, previous, next)
 	peering := cmp.Or(next, previous)
-	for _, ids := range [][2]uint64{{peering.AID, peering.BID}, {peering.BID, peering.AID}} {
-		network := t.networksByID[ids[0]]
-		if network != nil && network.tenant != t.tenant {
-			t.addSummary(network.tenant, operationSummary{
-				operationType: operationType, name: formatPeeringName(peering.A, peering.B), isSideEffect: true,
-			})
+	for _, networkID := range []uint64{peering.AID, peering.BID} {
+		network := t.networksByID[networkID]
+		if network == nil || network.tenant == t.tenant {
+			continue
 		}
-		if peering.Active {
-			change := t.markNetworkAffected(network.ID)
-			change.PeerIDs = append(change.PeerIDs, ids[1])
-			t.writtenTenantIDs = append(t.writtenTenantIDs, network.TenantID)
+		summary := operationSummary{operationType: operationType, name: formatPeeringName(peering.A, peering.B)}
+		switch isPeeringOperation := t.command.Operations[t.operationIndex].A != ""; {
+		case !peering.Active && networkID == peering.BID:
+			summary.origin = storedpb.Origin_ORIGIN_PEER_REQUEST
+		case isPeeringOperation:
+			summary.origin = storedpb.Origin_ORIGIN_PEER_OPERATION
+		default:
+			summary.origin = storedpb.Origin_ORIGIN_PEER_DELETION
 		}
+		t.addSummary(network.tenant, summary)
 	}
 }
 
@@ -107,6 +146,13 @@ func (t *transaction) requestPeering(operation *client.Operation) *Error {
 	if sides.b != nil {
 		request.BID = sides.b.ID
 	}
+	if previous := sides.outgoing; previous != nil && t.ignoresRepeatedRequests() {
+		// The version stays even if the target changes, which the requester must not learn.
+		request.Version = previous.Version
+		if request.BID == previous.BID {
+			return nil
+		}
+	}
 	t.putPeering(operation.Type, request)
 	return nil
 }
@@ -119,7 +165,7 @@ func (t *transaction) acceptPeering(operation *client.Operation) *Error {
 	if sides.incoming == nil {
 		return newError(CodeNotFound, "b", "network %q has no peering request from %q", operation.A, operation.B)
 	}
-	if err := checkPeeringPreconditions(operation, sides.incoming); err != nil {
+	if err := peeringKind.checkPreconditions(t, operation, sides.incoming); err != nil {
 		return err
 	}
 	return t.activatePeering(operation.Type, sides.b, sides.a)
@@ -133,7 +179,7 @@ func (t *transaction) deletePeering(operation *client.Operation) *Error {
 	if sides.incoming == nil && sides.outgoing == nil {
 		return newError(CodeNotFound, "b", "network %q has no peering or peering request with %q", operation.A, operation.B)
 	}
-	if err := checkPeeringPreconditions(operation, cmp.Or(sides.incoming, sides.outgoing)); err != nil {
+	if err := peeringKind.checkPreconditions(t, operation, cmp.Or(sides.incoming, sides.outgoing)); err != nil {
 		return err
 	}
 	for _, peering := range []*Peering{sides.outgoing, sides.incoming} {
@@ -142,10 +188,6 @@ func (t *transaction) deletePeering(operation *client.Operation) *Error {
 		}
 	}
 	return nil
-}
-
-func checkPeeringPreconditions(operation *client.Operation, peering *Peering) *Error {
-	return checkPreconditions(operation, "peering", formatPeeringName(peering.A, peering.B), peering.ID, peering.Version)
 }
 
 // putPeering stores peering under the id of the request with the same A and B, or under a new id.
@@ -169,7 +211,7 @@ func (t *transaction) activatePeering(operationType string, initiator, acceptor 
 		return err
 	}
 	if reverseRequest, exists := acceptor.tenant.peerings.Get(formatPeeringName(b, a)); exists {
-		writeRecord(t, (*State).replacePeering, reverseRequest, nil)
+		peeringKind.write(t, reverseRequest, nil)
 	}
 	t.putPeering(operationType, &Peering{Version: t.version, A: a, B: b, AID: initiator.ID, BID: acceptor.ID, Active: true})
 	return nil

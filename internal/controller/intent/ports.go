@@ -2,17 +2,57 @@ package intent
 
 import (
 	"cmp"
-	"fmt"
 	"maps"
 	"net/netip"
 	"slices"
 
+	"github.com/tidwall/btree"
+
 	"norvale.example/fabric/client"
 )
 
-func (t *transaction) writePort(previous, next *Port) {
-	writeRecord(t, (*State).replacePort, previous, next)
-	t.markPortChanged(cmp.Or(previous, next))
+var portKind = &recordKind[Port]{
+	name:     "port",
+	section:  getSectionNumber("ports"),
+	getTable: func(s *State) *btree.Map[uint64, *Port] { return &s.ports },
+	identify: func(s *State, port *Port) recordIdentity {
+		return recordIdentity{port.ID, port.Version, s.networksByID[port.NetworkID].TenantID, port.Name}
+	},
+	replace: (*State).replacePort,
+	codec:   newRecordCodec(encodePort, decodePort),
+	isConsistent: func(s *State, port *Port) bool {
+		network := s.networksByID[port.NetworkID]
+		return network != nil && len(port.Addresses) > 0 &&
+			!slices.ContainsFunc(port.Addresses, func(address netip.Addr) bool { return !network.isPortAddress(address) }) &&
+			!slices.ContainsFunc(port.ListHostIDs(), func(id uint64) bool { return s.hostsByID[id] == nil })
+	},
+	markChanged: func(t *transaction, previous, next *Port) {
+		t.markPortChanged(cmp.Or(previous, next))
+		t.markDepartures(previous, next)
+	},
+	listOwned: func(tenant *tenantIndex) []*Port { return tenant.ports.Values() },
+	getUsage:  func(tenant *tenantIndex, quota client.Quota) (int, int) { return tenant.ports.Len(), quota.MaxPorts },
+	addToPolicy: func(s *State, viewer Actor, tenant *tenantIndex, policy *client.Policy) {
+		policy.Ports = listAll(&tenant.ports, func(port *Port) client.Port { return s.formatPort(viewer, port) })
+	},
+}
+
+// listLocations returns the ids, or 0, of all hosts that the port's table entry names. A nil port has none.
+func (p *Port) listLocations() [3]uint64 {
+	if p == nil {
+		return [3]uint64{}
+	}
+	return [3]uint64{p.HostID, p.MigrationHostID, p.PreviousHostID}
+}
+
+// markDepartures records the hosts that lose a role in the port's table entry.
+func (t *transaction) markDepartures(previous, next *Port) {
+	nextLocations := next.listLocations()
+	for index, hostID := range previous.listLocations() {
+		if hostID != 0 && hostID != nextLocations[index] {
+			t.departedHostIDs = append(t.departedHostIDs, hostID)
+		}
+	}
 }
 
 func (t *transaction) markPortChanged(port *Port) {
@@ -49,39 +89,25 @@ func (t *transaction) createPort(operation *client.Operation) *Error {
 		return err
 	}
 	if input.MAC == "" {
-		port.MAC = t.allocateMAC(network.ID, port.ID)
+		port.MAC = t.allocateMAC(network, port.ID)
 	} else if err := t.assignMAC("port.mac", port, input.MAC); err != nil {
 		return err
 	}
-	if err := network.assignAddresses(port, "port.ip", input.IP, "port.additional_ips", input.AdditionalIPs); err != nil {
+	if err := t.assignAddresses(port, "port.ip", input.IP, "port.additional_ips", input.AdditionalIPs); err != nil {
 		return err
 	}
-	t.writePort(nil, port)
+	portKind.write(t, nil, port)
 	return nil
-}
-
-// resolveTargetPort returns the port that the operation names, if its preconditions hold.
-func (t *transaction) resolveTargetPort(operation *client.Operation) (*Port, *Error) {
-	port, exists := t.tenant.ports.Get(operation.Name)
-	if !exists {
-		return nil, newNotFoundError("name", "port", operation.Name)
-	}
-	return port, checkPreconditions(operation, "port", port.Name, port.ID, port.Version)
 }
 
 func (t *transaction) deletePort(operation *client.Operation) *Error {
-	port, err := t.resolveTargetPort(operation)
-	if err != nil {
-		return err
-	}
-	t.writePort(port, nil)
-	return nil
+	return portKind.deleteTarget(t, operation, &t.tenant.ports)
 }
 
 // editPort returns an operation that lets edit modify a shallow copy of the named port, and stores the copy.
 func editPort(edit func(*transaction, *client.Operation, *Port) *Error) func(*transaction, *client.Operation) *Error {
 	return func(t *transaction, operation *client.Operation) *Error {
-		previous, err := t.resolveTargetPort(operation)
+		previous, err := portKind.resolveTarget(t, operation, &t.tenant.ports)
 		if err != nil {
 			return err
 		}
@@ -90,18 +116,16 @@ func editPort(edit func(*transaction, *client.Operation, *Port) *Error) func(*tr
 		if err := edit(t, operation, &next); err != nil {
 			return err
 		}
-		if t.HasLevel(Level2) {
-			next.PreviousHostID = findPreviousHostID(previous, &next)
-		}
-		t.writePort(previous, &next)
+		next.PreviousHostID = t.zeroAtLevel1(findPreviousHostID(previous, &next))
+		portKind.write(t, previous, &next)
 		return nil
 	}
 }
 
-// findPreviousHostID returns the last host that a port has left and is not bound to again, or 0.
+// findPreviousHostID returns the last host that a port has left, unless the port is on it again.
 func findPreviousHostID(previous, next *Port) uint64 {
-	for _, hostID := range [...]uint64{previous.HostID, previous.MigrationHostID, previous.PreviousHostID} {
-		if hostID != 0 && hostID != next.HostID && hostID != next.MigrationHostID {
+	for _, hostID := range [...]uint64{previous.HostID, previous.PreviousHostID} {
+		if hostID != 0 && hostID != next.HostID {
 			return hostID
 		}
 	}
@@ -125,7 +149,7 @@ func (t *transaction) updatePort(operation *client.Operation, port *Port) *Error
 			return err
 		}
 	}
-	return t.networksByID[port.NetworkID].assignAddresses(port, "ip", operation.IP, "additional_ips", operation.AdditionalIPs)
+	return t.assignAddresses(port, "ip", operation.IP, "additional_ips", operation.AdditionalIPs)
 }
 
 // movePort binds the port to exactly the operation's host, or to none. That also ends a migration.
@@ -159,76 +183,5 @@ func (t *transaction) endMigration(operation *client.Operation, port *Port) *Err
 		port.HostID = port.MigrationHostID
 	}
 	port.MigrationHostID = 0
-	return nil
-}
-
-func (t *transaction) assignMAC(field string, port *Port, text string) (err *Error) {
-	if port.MAC, err = parseMAC(field, text); err != nil {
-		return err
-	}
-	if owner := t.portsByMAC[macKey{port.NetworkID, port.MAC}]; owner != nil && owner.ID != port.ID {
-		return newError(CodeStateConflict, field, "%s %s is in use by port %q", field, text, owner.Name)
-	}
-	return nil
-}
-
-// assignAddresses replaces port.Addresses. An empty primaryText keeps the primary address, or allocates one
-// for a new port. Nil additionalTexts keep the additional addresses.
-func (n *networkIndex) assignAddresses(port *Port, primaryField, primaryText, additionalField string, additionalTexts []string) *Error {
-	additional, err := parseAddresses(additionalField, additionalTexts, maxAdditionalIPCount)
-	if err != nil {
-		return err
-	}
-	isNew := len(port.Addresses) == 0
-	if additionalTexts == nil && !isNew {
-		additional = port.Addresses[1:]
-	}
-	var primary netip.Addr
-	switch {
-	case primaryText != "":
-		primary, err = parseAddress(primaryField, primaryText)
-	case isNew:
-		primary, err = n.allocateAddress(primaryField, additional)
-	default:
-		primary = port.Addresses[0]
-	}
-	if err != nil {
-		return err
-	}
-	if slices.Contains(additional, primary) {
-		return newError(CodeInvalid, additionalField, "%s contains the primary address %s", additionalField, primary)
-	}
-	if err := n.checkAddressAvailable(primaryField, primary, port); err != nil {
-		return err
-	}
-	for _, address := range additional {
-		if err := n.checkAddressAvailable(additionalField, address, port); err != nil {
-			return err
-		}
-	}
-	port.Addresses = append([]netip.Addr{primary}, additional...)
-	return nil
-}
-
-// allocateAddress returns the lowest free address that is not in excluded.
-func (n *networkIndex) allocateAddress(field string, excluded []netip.Addr) (netip.Addr, *Error) {
-	first, last := n.getPortAddressRange()
-	for number := n.addresses.findFree(first); number <= last; number = n.addresses.findFree(number + 1) {
-		if address := convertToAddress(number); !slices.Contains(excluded, address) {
-			return address, nil
-		}
-	}
-	return netip.Addr{}, newError(CodeStateConflict, field, "network %q has no free address in %s", n.Name, n.CIDRs[0])
-}
-
-func (n *networkIndex) checkAddressAvailable(field string, address netip.Addr, port *Port) *Error {
-	number := convertToNumber(address)
-	if first, last := n.getPortAddressRange(); number < first || number > last {
-		return newInvalidError(field, address, fmt.Sprintf("%s to %s (network %q is %s with gateway %s)",
-			convertToAddress(first), convertToAddress(last), n.Name, n.CIDRs[0], convertToAddress(first-1)))
-	}
-	if n.addresses.findFree(number) != number && !slices.Contains(port.Addresses, address) {
-		return newError(CodeStateConflict, field, "%s %s is in use by another port of network %q", field, address, n.Name)
-	}
 	return nil
 }

@@ -18,7 +18,9 @@ func dumpState(s *State) []any {
 	dump := []any{
 		s.metadata, s.hosts.Values(), s.tenants.Values(), s.networks.Values(), s.ports.Values(), s.rules.Values(),
 		s.peerings.Values(), s.tokens.Values(), s.spans.open.Items(), s.spans.closed.Items(), s.spans.networksByHost,
-		s.history, s.hostsByName.Keys(), s.hostsByAddress, s.tenantsByName.Keys(), s.portsByMAC,
+		s.history.chunks, s.valueHistory.chunks, s.lastChanges.networks.Items(), s.lastChanges.deletedNetworks,
+		s.lastChanges.departures.Values(), s.formerPortIDs, s.tunnelMTUCounts,
+		s.hostsByName.Keys(), s.hostsByAddress, s.tenantsByName.Keys(), s.macCounts,
 		s.tokensByName.Values(), s.tokensByHash, len(s.hostsByID), len(s.tenantsByID), len(s.networksByID),
 	}
 	for _, host := range s.hostsByName.Values() {
@@ -29,7 +31,7 @@ func dumpState(s *State) []any {
 			tenant.peerings.Values(), tenant.initiatedPeeringCount)
 		for _, network := range tenant.networks.Values() {
 			dump = append(dump, network.Network, network.tenant == tenant, network.portCount,
-				network.addresses.ranges.Keys(), network.addresses.ranges.Values(), network.rules.Items(),
+				network.addresses.duplicateCounts, network.addresses.ranges.Keys(), network.addresses.ranges.Values(), network.rules.Items(),
 				network.peerings.Values(), slices.Collect(s.PeerIDs(network.ID)), network.bindingCounts, network.spanCounts)
 		}
 	}
@@ -114,7 +116,7 @@ func TestDecodersRefuseUnknownFormats(t *testing.T) {
 	require.Error(t, err)
 	snapshot[len(snapshotMagic)]++
 	_, err = DecodeSnapshot(bytes.NewReader(snapshot))
-	require.ErrorContains(t, err, "format version 2, expected 1")
+	require.ErrorContains(t, err, "format version 3, expected 1 to 2")
 	f.metadata.FeatureLevel = MaxFeatureLevel + 1
 	_, err = DecodeSnapshot(bytes.NewReader(encodeSnapshot(t, f.Snapshot())))
 	require.ErrorContains(t, err, "feature level")

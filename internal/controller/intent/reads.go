@@ -15,7 +15,9 @@ type Page struct {
 }
 
 // listPage formats one page of the values of tree. A nil isSelected selects all values.
-func listPage[V, R any](tree *btree.Map[string, V], page Page, isSelected func(V) bool, format func(V) R) (items []R, next string, err error) {
+func listPage[V, R any](
+	tree *btree.Map[string, V], page Page, isSelected func(V) bool, format func(V) R,
+) (items []R, next string, err error) {
 	capacity := tree.Len()
 	if page.Limit > 0 {
 		capacity = min(capacity, page.Limit)
@@ -34,6 +36,24 @@ func listPage[V, R any](tree *btree.Map[string, V], page Page, isSelected func(V
 		return true
 	})
 	return items, next, nil
+}
+
+func listAll[V, R any](tree *btree.Map[string, V], format func(V) R) []R {
+	items, _, _ := listPage(tree, Page{}, nil, format)
+	return items
+}
+
+// GetPolicy returns a tenant and all its resources.
+func (s *State) GetPolicy(actor Actor, tenantName string) (client.Policy, error) {
+	tenant, err := s.resolveTenant(actor, tenantName)
+	if err != nil {
+		return client.Policy{}, err
+	}
+	policy := client.Policy{Version: s.Version()}
+	for _, kind := range recordKinds {
+		kind.extendPolicy(s, actor, tenant, &policy)
+	}
+	return policy, nil
 }
 
 // GetHost returns one host.
@@ -109,7 +129,7 @@ func (s *State) GetNetwork(actor Actor, tenantName, name string) (client.Network
 	if err != nil {
 		return client.Network{}, err
 	}
-	return formatNetwork(network), nil
+	return s.formatNetwork(network), nil
 }
 
 // ListNetworks returns a page of a tenant's networks.
@@ -118,7 +138,7 @@ func (s *State) ListNetworks(actor Actor, tenantName string, page Page) ([]clien
 	if err != nil {
 		return nil, "", err
 	}
-	return listPage(&tenant.networks, page, nil, formatNetwork)
+	return listPage(&tenant.networks, page, nil, s.formatNetwork)
 }
 
 // ResolvePort returns the record of a port that actor may read. The caller must hide its hosts from tenants.
@@ -199,7 +219,7 @@ func (s *State) ListGroups(actor Actor, tenantName string, page Page) ([]client.
 	portCounts := map[groupKey]int{}
 	for rule := range iterateValues(&tenant.rules) {
 		portCounts[groupKey{rule.NetworkID, rule.TargetGroup}] = 0
-		portCounts[groupKey{rule.NetworkID, rule.RemoteGroup}] = 0
+		portCounts[groupKey{rule.GetRemoteGroupNetworkID(), rule.RemoteGroup}] = 0
 	}
 	for port := range iterateValues(&tenant.ports) {
 		for _, name := range port.Groups {
@@ -208,7 +228,7 @@ func (s *State) ListGroups(actor Actor, tenantName string, page Page) ([]client.
 	}
 	var groups btree.Map[string, groupKey]
 	for key := range portCounts {
-		if key.name != "" && isSelected(key.networkID) {
+		if key.name != "" && s.networksByID[key.networkID] != nil && isSelected(key.networkID) {
 			groups.Set(s.networksByID[key.networkID].Name+"/"+key.name, key)
 		}
 	}

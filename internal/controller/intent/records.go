@@ -8,8 +8,8 @@ import (
 	"norvale.example/fabric/client"
 )
 
-// The records in this file are immutable once stored, and their field names are part of the snapshot
-// format. Version is always the version of the last transaction that wrote the record.
+// The records in this file are immutable once stored. Their stored form is in storedpb/records.proto.
+// Version is always the version of the last transaction that wrote the record.
 
 // A Host is a registered machine.
 type Host struct {
@@ -30,6 +30,8 @@ type Tenant struct {
 	ID, Version uint64
 	Name        string
 	Quota       client.Quota
+
+	CreatedVersion uint64 // 0 if the tenant was created at feature level 1.
 }
 
 // A Network is an address space of a tenant. Its name and CIDRs never change.
@@ -56,7 +58,7 @@ type Port struct {
 
 	// Zero at feature level 1.
 	Limits         client.PortLimits
-	PreviousHostID uint64 // The last host that the port left, which may be decommissioned; or 0.
+	PreviousHostID uint64 // The last former HostID, which may be decommissioned; or 0.
 }
 
 // ListHostIDs returns the hosts that the port is bound to: its current host, then its migration host.
@@ -87,6 +89,8 @@ type Rule struct {
 	Egress, Allow          bool
 	IPVersion              uint8
 	Protocol               uint8 // IP protocol number; 0 matches every protocol.
+
+	MovedVersion uint64 // The last version at feature level 2 that changed NetworkID, or 0.
 }
 
 // GetRemoteGroupNetworkID returns the network whose group RemoteGroup names. It differs from NetworkID only
@@ -117,5 +121,5 @@ type Token struct {
 // BackupVersion and Version are discarded.
 type Restore struct {
 	BackupVersion, Version uint64
-	Confirmed              bool // Switches must not be reconciled until an operator confirms.
+	Released               bool // Switches must not be reconciled until an operator releases the restore.
 }

@@ -45,7 +45,7 @@ func (s *State) GetLastRestore() (Restore, bool) {
 // IsRestoreHeld reports whether a restore awaits its release.
 func (s *State) IsRestoreHeld() bool {
 	restore, exists := s.GetLastRestore()
-	return exists && !restore.Confirmed
+	return exists && !restore.Released
 }
 
 func (s *State) checkVersionExists(version uint64) *Error {
@@ -74,6 +74,6 @@ func (t *transaction) releaseRestore(*client.Operation) *Error {
 		return newError(CodeStateConflict, "", "no restore is waiting for confirmation")
 	}
 	t.metadata.Restores = slices.Clone(t.metadata.Restores)
-	t.metadata.Restores[len(t.metadata.Restores)-1].Confirmed = true
+	t.metadata.Restores[len(t.metadata.Restores)-1].Released = true
 	return nil
 }

@@ -3,7 +3,6 @@ package intent
 import (
 	"math"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -32,29 +31,29 @@ func TestIdempotencyKeyReturnsFirstResult(t *testing.T) {
 	require.NotNil(t, otherToken.Change)
 }
 
-func TestIdempotencyStoreKeepsMinimumAfterClockJump(t *testing.T) {
-	store := newIdempotencyStore(nil)
-	const oldKeyCount = minIdempotencyKeyCount + 2*idempotencyChunkSize
+func TestLevel1KeyStoreKeepsMinimumAfterClockJump(t *testing.T) {
+	store := newLevel1KeyStore(nil)
+	const oldKeyCount = minLevel1KeyCount + 2*level1KeyChunkSize
 	for key := range uint64(oldKeyCount) {
-		store.addResult(requestHash{Key: key}, key+1, nil, testTime)
+		store.addResult(format1Request{Key: key}, key+1, nil, testTime)
 	}
 	require.Len(t, store.positions, oldKeyCount)
-	for key := range uint64(4 * idempotencyChunkSize) {
-		store.addResult(requestHash{Key: oldKeyCount + key}, 1, nil, testTime.Add(time.Hour))
+	for key := range uint64(4 * level1KeyChunkSize) {
+		store.addResult(format1Request{Key: oldKeyCount + key}, 1, nil, testTime.Add(time.Hour))
 	}
-	version, _ := store.findResult(requestHash{Key: 0})
-	require.Zero(t, version)
-	version, _ = store.findResult(requestHash{Key: 6 * idempotencyChunkSize})
-	require.EqualValues(t, 6*idempotencyChunkSize+1, version)
+	_, hasFirst := store.positions[0]
+	require.False(t, hasFirst)
+	_, hasLater := store.positions[6*level1KeyChunkSize]
+	require.True(t, hasLater)
 }
 
-func TestIdempotencyStoreIsBounded(t *testing.T) {
-	store := newIdempotencyStore(nil)
-	const capacity = maxIdempotencyWeight / (1 + rejectionWeight)
-	for key := range uint64(capacity + 10*idempotencyChunkSize) {
-		store.addResult(requestHash{Key: key}, 0, &Error{}, testTime)
+func TestLevel1KeyStoreIsBounded(t *testing.T) {
+	store := newLevel1KeyStore(nil)
+	const capacity = maxLevel1KeyWeight / (1 + level1RejectionWeight)
+	for key := range uint64(capacity + 10*level1KeyChunkSize) {
+		store.addResult(format1Request{Key: key}, 0, &Error{}, testTime)
 	}
-	require.InDelta(t, capacity+idempotencyChunkSize, len(store.positions), idempotencyChunkSize)
+	require.InDelta(t, capacity+level1KeyChunkSize, len(store.positions), level1KeyChunkSize)
 }
 
 func TestHistoryIsPagedInBothDirections(t *testing.T) {
@@ -97,18 +96,4 @@ func TestHistoryTruncatesLargeTransactions(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, entries[0].Operations, maxSummaryCount)
 	require.Equal(t, len(operations), entries[0].OperationCount)
-}
-
-func TestExpiredVersionRequiresEveryHostThatExisted(t *testing.T) {
-	f := newFixture(t)
-	f.commit(`type: host_create, name: h5, tunnel_address: 192.0.2.5`)
-	summaries := []operationSummary{{name: strings.Repeat("x", maxHistorySize/8)}}
-	for range 10 {
-		f.metadata.Version++
-		f.history.appendEntry(&historyEntry{version: f.Version(), summaries: summaries})
-	}
-	require.Len(t, f.history.chunks, 9)
-	require.Equal(t, []Requirement{{1, 1}, {2, 1}, {3, 1}, {4, 1}}, f.readRequirements(1))
-	_, _, err := f.ListHistory(f.actor, HistoryQuery{After: 1})
-	requireCode(t, CodeGone, err)
 }

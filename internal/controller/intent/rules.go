@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"math"
 
+	"github.com/tidwall/btree"
+
 	"norvale.example/fabric/client"
 )
 
@@ -15,14 +17,35 @@ var (
 // GetProtocolNumber returns the IP protocol number of a name that rules accept, or 0 for any other name.
 func GetProtocolNumber(name string) uint8 { return protocolNumbers[name] }
 
-// writeRule names two networks if the rule moves from one to another.
-func (t *transaction) writeRule(previous, next *Rule) {
-	writeRecord(t, (*State).replaceRule, previous, next)
+var ruleKind = &recordKind[Rule]{
+	name:     "rule",
+	section:  getSectionNumber("rules"),
+	getTable: func(s *State) *btree.Map[uint64, *Rule] { return &s.rules },
+	identify: func(s *State, rule *Rule) recordIdentity {
+		return recordIdentity{rule.ID, rule.Version, s.networksByID[rule.NetworkID].TenantID, rule.Name}
+	},
+	replace:      (*State).replaceRule,
+	codec:        newRecordCodec(encodeRule, decodeRule),
+	isConsistent: func(s *State, rule *Rule) bool { return s.networksByID[rule.NetworkID] != nil },
+	markChanged:  (*transaction).markRuleChanged,
+	listOwned:    func(tenant *tenantIndex) []*Rule { return tenant.rules.Values() },
+	getUsage:     func(tenant *tenantIndex, quota client.Quota) (int, int) { return tenant.rules.Len(), quota.MaxRules },
+	addToPolicy: func(s *State, _ Actor, tenant *tenantIndex, policy *client.Policy) {
+		policy.Rules = listAll(&tenant.rules, s.formatRule)
+	},
+}
+
+// markRuleChanged affects two networks if the rule moves from one to another. A host that lacks an earlier move
+// still has the rule in a former network, so the version awaits the moves too.
+func (t *transaction) markRuleChanged(previous, next *Rule) {
 	for _, rule := range []*Rule{previous, next} {
 		if rule != nil {
 			change := t.markNetworkAffected(rule.NetworkID)
 			change.RuleIDs = append(change.RuleIDs, rule.ID)
 		}
+	}
+	if previous != nil {
+		t.awaitTenantVersions(t.getMovedVersionBound(previous))
 	}
 }
 
@@ -36,47 +59,28 @@ func (t *transaction) putRule(operation *client.Operation) *Error {
 		return err
 	}
 	rule.NetworkID, rule.Version = network.ID, t.version
-	previous, exists := t.tenant.rules.Get(rule.Name)
-	if exists {
-		rule.ID = previous.ID
-		err = checkPreconditions(operation, "rule", rule.Name, previous.ID, previous.Version)
-	} else {
+	previous := getValue(&t.tenant.rules, rule.Name)
+	switch {
+	case previous == nil:
 		rule.ID = t.allocateID()
-		err = checkPreconditions(operation, "rule", rule.Name, 0, 0)
+	case previous.NetworkID == network.ID:
+		rule.ID, rule.MovedVersion = previous.ID, previous.MovedVersion
+	default:
+		rule.ID, rule.MovedVersion = previous.ID, t.zeroAtLevel1(t.version)
 	}
-	if err != nil {
+	if err := ruleKind.checkPreconditions(t, operation, previous); err != nil {
 		return err
 	}
-	// An unchanged remote network is not checked, so a rule stays editable after that network is gone.
-	if id := rule.RemoteNetworkID; id != 0 && (!exists || previous.RemoteNetworkID != id) && !t.isNetworkVisible(id, network) {
-		return newError(CodeNotFound, "rule.remote_network", "the network with id %d does not exist", id)
+	if err := t.assignRemoteNetwork(previous, rule, operation.RemoteNetworkName); err != nil {
+		return err
 	}
-	if id := rule.RemoteNetworkID; id != 0 && id != network.ID && rule.RemoteGroup != "" {
-		return newError(CodeInvalid, "rule.remote_network",
-			"invalid rule.remote_network %d: expected %d, because remote_group names a group of the rule's own network", id, network.ID)
-	}
-	t.writeRule(previous, rule)
+	ruleKind.write(t, previous, rule)
 	t.writtenRules = append(t.writtenRules, writtenRule{rule, t.operationIndex})
 	return nil
 }
 
-// isNetworkVisible reports whether the actor may name networkID in a rule of ruleNetwork. A tenant token
-// may name only its own networks and the peers of ruleNetwork.
-func (t *transaction) isNetworkVisible(networkID uint64, ruleNetwork *networkIndex) bool {
-	network := t.networksByID[networkID]
-	return network != nil && (!t.actor.isTenant() || network.tenant == t.tenant || t.ArePeered(ruleNetwork.ID, networkID))
-}
-
 func (t *transaction) deleteRule(operation *client.Operation) *Error {
-	rule, exists := t.tenant.rules.Get(operation.Name)
-	if !exists {
-		return newNotFoundError("name", "rule", operation.Name)
-	}
-	if err := checkPreconditions(operation, "rule", rule.Name, rule.ID, rule.Version); err != nil {
-		return err
-	}
-	t.writeRule(rule, nil)
-	return nil
+	return ruleKind.deleteTarget(t, operation, &t.tenant.rules)
 }
 
 // parseRule validates the fields that do not depend on the state.
@@ -115,10 +119,11 @@ func parseRule(input *client.Rule) (*Rule, *Error) {
 
 func setPortRange(rule *Rule, input *client.Rule) *Error {
 	portMin, portMax := 0, math.MaxUint16
-	if rule.HasPortMin = input.PortMin != nil; rule.HasPortMin {
+	rule.HasPortMin, rule.HasPortMax = input.PortMin != nil, input.PortMax != nil
+	if rule.HasPortMin {
 		portMin = *input.PortMin
 	}
-	if rule.HasPortMax = input.PortMax != nil; rule.HasPortMax {
+	if rule.HasPortMax {
 		portMax = *input.PortMax
 	}
 	rule.PortMin, rule.PortMax = uint16(portMin), uint16(portMax)

@@ -1,215 +1,161 @@
 package intent
 
 import (
-	"encoding/gob"
+	"bufio"
+	"bytes"
+	"encoding/binary"
 	"fmt"
 	"io"
 	"iter"
-	"net/netip"
+	"math"
 	"slices"
 
-	"github.com/tidwall/btree"
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"norvale.example/fabric/internal/controller/intent/storedpb"
 )
 
-// An encoded snapshot is snapshotMagic, one byte of format version, and a gob stream: a snapshotHeader, then
-// the sections in the order of Encode. A section is a sequence of batches that ends with an empty batch.
-// The container that stores or transfers the snapshot provides the checksum.
+// An encoded snapshot is snapshotMagic, one byte of format version, and a body. The body of format 2 is a
+// storedpb.Snapshot. The container that stores or transfers the snapshot provides the checksum.
 const (
-	snapshotMagic         = "fabric-intent\n"
-	snapshotFormatVersion = 1
-	recordBatchSize       = 1024
-	chunkBatchSize        = 4
+	snapshotMagic   = "fabric-intent\n"
+	snapshotFormat1 = 1
+	snapshotFormat2 = 2
 )
 
-type snapshotHeader struct {
-	Metadata struct {
-		Version, LastID uint64
-		FeatureLevel    int
-		Restores        []Restore
-	}
-	HistorySymbols []string
-}
+var endSectionNumber = getSectionNumber("end")
 
 // A Snapshot is an immutable copy of a State that shares its memory.
 type Snapshot struct {
-	tables
-	header                         snapshotHeader
-	openIntervals, closedIntervals *btree.BTreeG[spanInterval]
-	historyChunks                  []historyChunk
-	idempotencyChunks              []idempotencyChunk
-	hashChain                      HashChain
+	version       uint64
+	formatVersion byte
+	encodeBody    func(io.Writer) error
 }
 
 // Snapshot captures the state without copying any record. Later writes copy the B-tree nodes that they change.
 func (s *State) Snapshot() *Snapshot {
-	header := snapshotHeader{HistorySymbols: s.history.symbols}
-	header.Metadata.Version, header.Metadata.LastID = s.metadata.Version, s.metadata.LastID
-	header.Metadata.FeatureLevel, header.Metadata.Restores = s.metadata.FeatureLevel, s.metadata.Restores
-	return &Snapshot{
-		tables: tables{
-			hosts: *s.hosts.Copy(), tenants: *s.tenants.Copy(), networks: *s.networks.Copy(), ports: *s.ports.Copy(),
-			rules: *s.rules.Copy(), peerings: *s.peerings.Copy(), tokens: *s.tokens.Copy(),
-		},
-		header:            header,
-		openIntervals:     s.spans.open.Copy(),
-		closedIntervals:   s.spans.closed.Copy(),
-		historyChunks:     slices.Clone(s.history.chunks),
-		idempotencyChunks: slices.Clone(s.idempotency.chunks),
-		hashChain:         s.hashChain,
+	if !s.HasLevel(Level2) {
+		return &Snapshot{s.Version(), snapshotFormat1, s.captureFormat1()}
 	}
+	captured := mapSlice(snapshotSections, func(section snapshotSection) iter.Seq[storedMessage] { return section.capture(s) })
+	return &Snapshot{s.Version(), snapshotFormat2, func(writer io.Writer) error { return encodeSections(writer, captured) }}
 }
 
 // Version returns the version of the captured state.
-func (s *Snapshot) Version() uint64 { return s.header.Metadata.Version }
+func (s *Snapshot) Version() uint64 { return s.version }
 
-// Encode writes the snapshot. It may run concurrently with any method of the State.
+// Encode writes the snapshot in the format of its feature level. It may run concurrently with any method of the State.
 func (s *Snapshot) Encode(writer io.Writer) error {
-	encoder := sectionEncoder{encoder: gob.NewEncoder(writer)}
-	_, encoder.err = writer.Write(append([]byte(snapshotMagic), snapshotFormatVersion))
-	encoder.encodeValue(s.header)
-	encodeSection(&encoder, recordBatchSize, iterateValues(&s.hosts))
-	encodeSection(&encoder, recordBatchSize, iterateValues(&s.tenants))
-	encodeSection(&encoder, recordBatchSize, iterateValues(&s.networks))
-	encodeSection(&encoder, recordBatchSize, iterateValues(&s.ports))
-	encodeSection(&encoder, recordBatchSize, iterateValues(&s.rules))
-	encodeSection(&encoder, recordBatchSize, iterateValues(&s.peerings))
-	encodeSection(&encoder, recordBatchSize, iterateValues(&s.tokens))
-	encodeSection(&encoder, recordBatchSize, s.openIntervals.Scan)
-	encodeSection(&encoder, recordBatchSize, s.closedIntervals.Scan)
-	encodeSection(&encoder, chunkBatchSize, slices.Values(s.historyChunks))
-	encodeSection(&encoder, chunkBatchSize, slices.Values(s.idempotencyChunks))
-	if s.header.Metadata.FeatureLevel >= Level2 {
-		encoder.encodeValue(s.hashChain.encode())
+	_, err := writer.Write(append([]byte(snapshotMagic), s.formatVersion))
+	if err == nil {
+		err = s.encodeBody(writer)
 	}
-	if encoder.err != nil {
-		return fmt.Errorf("encode intent snapshot of version %d: %w", s.Version(), encoder.err)
+	if err != nil {
+		return fmt.Errorf("encode intent snapshot of version %d: %w", s.version, err)
 	}
 	return nil
 }
 
-// A sectionEncoder keeps its first error and then does nothing.
-type sectionEncoder struct {
-	encoder *gob.Encoder
-	err     error
-}
-
-func (e *sectionEncoder) encodeValue(value any) {
-	if e.err == nil {
-		e.err = e.encoder.Encode(value)
-	}
-}
-
-func encodeSection[T any](encoder *sectionEncoder, batchSize int, values iter.Seq[T]) {
-	batch := make([]T, 0, batchSize)
-	for value := range values {
-		if batch = append(batch, value); len(batch) == batchSize {
-			encoder.encodeValue(batch)
-			batch = batch[:0]
+// encodeSections writes captured, which is parallel to snapshotSections.
+func encodeSections(writer io.Writer, captured []iter.Seq[storedMessage]) error {
+	const flushSize = 64 << 10
+	var buffer []byte
+	for index, messages := range captured {
+		for message := range messages {
+			buffer = appendElement(buffer, snapshotSections[index].number, message)
+			if len(buffer) < flushSize {
+				continue
+			}
+			if _, err := writer.Write(buffer); err != nil {
+				return err
+			}
+			buffer = buffer[:0]
 		}
 	}
-	if len(batch) > 0 {
-		encoder.encodeValue(batch)
-	}
-	encoder.encodeValue(batch[:0])
+	_, err := writer.Write(appendElement(buffer, endSectionNumber, &storedpb.End{}))
+	return err
 }
 
-// DecodeSnapshot reads what Snapshot.Encode wrote and rebuilds the indexes. It may read past the end of
+func appendElement(buffer []byte, number protowire.Number, message storedMessage) []byte {
+	buffer = protowire.AppendTag(buffer, number, protowire.BytesType)
+	buffer = protowire.AppendVarint(buffer, uint64(message.SizeVT()))
+	return appendMessage(buffer, message)
+}
+
+type byteReader interface {
+	io.Reader
+	io.ByteReader
+}
+
+// DecodeSnapshot reads a snapshot of any format and rebuilds the indexes. It may read past the end of
 // the snapshot unless reader is an io.ByteReader.
 func DecodeSnapshot(reader io.Reader) (*State, error) {
-	state := NewState()
-	if err := state.loadSnapshot(reader); err != nil {
+	buffered, isBuffered := reader.(byteReader)
+	if !isBuffered {
+		buffered = bufio.NewReader(reader)
+	}
+	state, err := decodeAnyFormat(buffered)
+	if err != nil {
 		return nil, fmt.Errorf("decode intent snapshot: %w", err)
 	}
+	state.changedSpanKeys = nil
 	return state, nil
 }
 
-func (s *State) loadSnapshot(reader io.Reader) error {
+func decodeAnyFormat(reader byteReader) (*State, error) {
 	prefix := make([]byte, len(snapshotMagic)+1)
 	if _, err := io.ReadFull(reader, prefix); err != nil {
-		return err
+		return nil, err
 	}
 	if magic := string(prefix[:len(snapshotMagic)]); magic != snapshotMagic {
-		return fmt.Errorf("magic %q, expected %q", magic, snapshotMagic)
+		return nil, fmt.Errorf("magic %q, expected %q", magic, snapshotMagic)
 	}
-	if formatVersion := prefix[len(snapshotMagic)]; formatVersion != snapshotFormatVersion {
-		return fmt.Errorf("format version %d, expected %d", formatVersion, snapshotFormatVersion)
+	switch formatVersion := prefix[len(snapshotMagic)]; formatVersion {
+	case snapshotFormat1:
+		return decodeFormat1(reader)
+	case snapshotFormat2:
+		return decodeSections(reader)
+	default:
+		return nil, fmt.Errorf("format version %d, expected %d to %d", formatVersion, snapshotFormat1, snapshotFormat2)
 	}
-	decoder := &sectionDecoder{decoder: gob.NewDecoder(reader)}
-	var header snapshotHeader
-	if err := decoder.decoder.Decode(&header); err != nil {
-		return err
-	}
-	if level := header.Metadata.FeatureLevel; level > MaxFeatureLevel {
-		return fmt.Errorf("feature level %d, expected at most %d", level, MaxFeatureLevel)
-	}
-	stored := header.Metadata
-	s.metadata = metadata{Version: stored.Version, LastID: stored.LastID, FeatureLevel: stored.FeatureLevel, Restores: stored.Restores}
-	s.history.symbols = header.HistorySymbols
-
-	s.loadRecords(decoder)
-	s.changedSpanKeys = nil
-	decodeSection(decoder, s.spans.addInterval)
-	decodeSection(decoder, s.spans.addInterval)
-	decodeSection(decoder, func(chunk historyChunk) { s.history.chunks = append(s.history.chunks, chunk) })
-	var idempotencyChunks []idempotencyChunk
-	decodeSection(decoder, func(chunk idempotencyChunk) { idempotencyChunks = append(idempotencyChunks, chunk) })
-	s.idempotency = newIdempotencyStore(idempotencyChunks)
-	var hashes []byte
-	if decoder.err == nil && s.HasLevel(Level2) {
-		decoder.err = decoder.decoder.Decode(&hashes)
-	}
-	if decoder.err == nil {
-		s.hashChain, decoder.err = DecodeHashChain(s.Version(), hashes)
-	}
-	return decoder.err
 }
 
-// loadRecords inserts each record after checking the conditions that its replace method relies on.
-func (s *State) loadRecords(decoder *sectionDecoder) {
-	hasNetwork := func(id uint64) bool { return s.networksByID[id] != nil }
-	decodeSection(decoder, func(host *Host) { s.replaceHost(nil, host) })
-	decodeSection(decoder, func(tenant *Tenant) { s.replaceTenant(nil, tenant) })
-	decodeRecords(decoder, s.replaceNetwork, func(network *Network) bool {
-		return s.tenantsByID[network.TenantID] != nil && len(network.CIDRs) == 1 && network.CIDRs[0].Addr().Is4()
-	})
-	decodeRecords(decoder, s.replacePort, func(port *Port) bool {
-		return hasNetwork(port.NetworkID) && len(port.Addresses) > 0 &&
-			!slices.ContainsFunc(port.Addresses, func(address netip.Addr) bool { return !address.Is4() }) &&
-			!slices.ContainsFunc(port.ListHostIDs(), func(id uint64) bool { return s.hostsByID[id] == nil })
-	})
-	decodeRecords(decoder, s.replaceRule, func(rule *Rule) bool { return hasNetwork(rule.NetworkID) })
-	decodeRecords(decoder, s.replacePeering, func(peering *Peering) bool {
-		return hasNetwork(peering.AID) && (hasNetwork(peering.BID) || !peering.Active)
-	})
-	decodeRecords(decoder, s.replaceToken, func(token *Token) bool {
-		return token.TenantID == 0 || s.tenantsByID[token.TenantID] != nil
-	})
-}
-
-// A sectionDecoder keeps its first error and then does nothing.
-type sectionDecoder struct {
-	decoder *gob.Decoder
-	err     error
-}
-
-func decodeSection[T any](decoder *sectionDecoder, load func(T)) {
-	for decoder.err == nil {
-		var batch []T
-		if decoder.err = decoder.decoder.Decode(&batch); decoder.err != nil || len(batch) == 0 {
-			return
+func decodeSections(reader byteReader) (*State, error) {
+	state := NewStateAtLevel(Level2)
+	var element bytes.Buffer
+	for {
+		number, err := readElement(reader, &element)
+		if err != nil {
+			return nil, err
 		}
-		for _, value := range batch {
-			load(value)
+		if number == endSectionNumber {
+			return state, nil
+		}
+		index := slices.IndexFunc(snapshotSections, func(section snapshotSection) bool { return section.number == number })
+		if index < 0 {
+			return nil, fmt.Errorf("section %d needs a later release of this program", number)
+		}
+		if err := snapshotSections[index].load(state, element.Bytes()); err != nil {
+			return nil, fmt.Errorf("section %d: %w", number, err)
 		}
 	}
 }
 
-func decodeRecords[R any](decoder *sectionDecoder, replace func(previous, next *R), isValid func(*R) bool) {
-	decodeSection(decoder, func(record *R) {
-		if isValid(record) {
-			replace(nil, record)
-		} else {
-			decoder.err = fmt.Errorf("inconsistent record %T%+v", *record, *record)
-		}
-	})
+// readElement replaces the contents of element with the message that appendElement wrote.
+func readElement(reader byteReader, element *bytes.Buffer) (protowire.Number, error) {
+	tag, err := binary.ReadUvarint(reader)
+	if err != nil {
+		return 0, err
+	}
+	size, err := binary.ReadUvarint(reader)
+	if err != nil {
+		return 0, err
+	}
+	number, wireType := protowire.DecodeTag(tag)
+	if wireType != protowire.BytesType || size > math.MaxInt32 {
+		return 0, fmt.Errorf("section %d has wire type %d and size %d, expected a message below 2 GiB", number, wireType, size)
+	}
+	element.Reset()
+	_, err = io.CopyN(element, reader, int64(size))
+	return number, err
 }

@@ -84,5 +84,5 @@ func TestRestoreUsesNewRangesAndRequiresEveryHost(t *testing.T) {
 	f.expectRejection(CodeInvalid, `type: restore_confirm`, `type: invalid`)
 	f.commit(`type: restore_confirm`)
 	restore, _ = f.GetLastRestore()
-	require.True(t, restore.Confirmed)
+	require.True(t, restore.Released)
 }

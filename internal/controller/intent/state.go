@@ -1,7 +1,9 @@
 // Package intent is the replicated state machine that holds the desired state of the fabric.
 //
 // Invariants:
-//   - Apply is deterministic. The package does no I/O of its own and reads no clock.
+//   - Apply is deterministic. The package does no I/O of its own, reads no clock, and depends on no
+//     behavior that differs between Go releases (text.go).
+//   - At feature level 1, results and stored formats are those of the release of that level (level1.go).
 //   - A transaction takes the next version or changes no record.
 //   - Records are immutable. A write replaces the record, so a snapshot shares them with the state.
 //   - Indexes are a function of the records and are maintained only by the replace methods, which
@@ -30,32 +32,39 @@ type tables struct {
 	tokens   btree.Map[uint64, *Token]
 }
 
-// metadata holds the replicated values that are not records. Its field names are part of the snapshot format.
+// metadata holds the replicated values that are not records.
 type metadata struct {
 	Version      uint64
 	LastID       uint64
 	FeatureLevel int
-	Restores     []Restore    // Copied on write.
-	Machines     machineState // Copied on write.
+	// The version and the id counter before the raise to Level2, or 0 without one.
+	LastLevel1Version, LastLevel1ID uint64
+
+	Restores []Restore    // Copied on write.
+	Machines machineState // Copied on write.
 }
 
 // A State is the desired state at one version.
 type State struct {
 	tables
-	metadata    metadata
-	spans       spanSet
-	history     history
-	idempotency idempotencyStore
-	hashChain   HashChain
+	metadata     metadata
+	spans        spanSet
+	lastChanges  lastChanges
+	history      history // Of operations.
+	valueHistory history // Of old and new values.
+	keyedResults keyedResultStore
+	level1Keys   level1KeyStore
+	hashChain    HashChain
 
 	hostsByID       map[uint64]*hostIndex
 	hostsByName     btree.Map[string, *hostIndex]
 	hostsByAddress  map[netip.AddrPort]*Host
+	tunnelMTUCounts map[uint16]int32 // Of hosts.
 	tenantsByID     map[uint64]*tenantIndex
 	tenantsByName   btree.Map[string, *tenantIndex]
 	networksByID    map[uint64]*networkIndex
-	formerPortIDs   idSets // By Port.PreviousHostID.
-	portsByMAC      map[macKey]*Port
+	formerPortIDs   idSets           // By Port.PreviousHostID.
+	macCounts       map[macKey]int32 // A count exceeds 1 only within a transaction.
 	tokensByName    btree.Map[string, *Token]
 	tokensByHash    map[string]*Token
 	changedSpanKeys []spanKey // Memberships whose reference count crossed zero since the last commit.
@@ -67,16 +76,21 @@ func NewState() *State { return NewStateAtLevel(MaxFeatureLevel) }
 // NewStateAtLevel returns the empty state at version 0.
 func NewStateAtLevel(featureLevel int) *State {
 	return &State{
-		metadata:       metadata{FeatureLevel: featureLevel},
-		spans:          newSpanSet(),
-		idempotency:    newIdempotencyStore(nil),
-		hostsByID:      map[uint64]*hostIndex{},
-		hostsByAddress: map[netip.AddrPort]*Host{},
-		tenantsByID:    map[uint64]*tenantIndex{},
-		networksByID:   map[uint64]*networkIndex{},
-		formerPortIDs:  idSets{},
-		portsByMAC:     map[macKey]*Port{},
-		tokensByHash:   map[string]*Token{},
+		metadata:        metadata{FeatureLevel: featureLevel},
+		spans:           newSpanSet(),
+		lastChanges:     newLastChanges(),
+		history:         newHistory(featureLevel, operationWindowSize, operationArchiveSize),
+		valueHistory:    newHistory(featureLevel, valueWindowSize, valueArchiveSize),
+		keyedResults:    keyedResultStore{positions: map[uint64]resultPosition{}},
+		level1Keys:      newLevel1KeyStore(nil),
+		tunnelMTUCounts: map[uint16]int32{},
+		hostsByID:       map[uint64]*hostIndex{},
+		hostsByAddress:  map[netip.AddrPort]*Host{},
+		tenantsByID:     map[uint64]*tenantIndex{},
+		networksByID:    map[uint64]*networkIndex{},
+		formerPortIDs:   idSets{},
+		macCounts:       map[macKey]int32{},
+		tokensByHash:    map[string]*Token{},
 	}
 }
 
@@ -152,17 +166,4 @@ func (s *State) PeerIDs(networkID uint64) iter.Seq[uint64] {
 func (s *State) ArePeered(networkID, peerID uint64) bool {
 	network, peer := s.networksByID[networkID], s.networksByID[peerID]
 	return network != nil && peer != nil && getValue(&network.peers, peer.getBaseAddress()) == peer
-}
-
-type mapKey interface{ uint32 | uint64 | string }
-
-func getValue[K mapKey, V any](tree *btree.Map[K, *V], key K) *V {
-	value, _ := tree.Get(key)
-	return value
-}
-
-func iterateValues[K mapKey, V any](tree *btree.Map[K, V]) iter.Seq[V] {
-	return func(yield func(V) bool) {
-		tree.Scan(func(_ K, value V) bool { return yield(value) })
-	}
 }

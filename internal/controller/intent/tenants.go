@@ -4,12 +4,29 @@ import (
 	"cmp"
 	"fmt"
 	"math"
+	"slices"
+
+	"github.com/tidwall/btree"
 
 	"norvale.example/fabric/client"
 )
 
+var tenantKind = &recordKind[Tenant]{
+	name:     "tenant",
+	section:  getSectionNumber("tenants"),
+	getTable: func(s *State) *btree.Map[uint64, *Tenant] { return &s.tenants },
+	identify: func(_ *State, tenant *Tenant) recordIdentity {
+		return recordIdentity{tenant.ID, tenant.Version, tenant.ID, tenant.Name}
+	},
+	replace: (*State).replaceTenant,
+	codec:   newRecordCodec(encodeTenant, decodeTenant),
+	addToPolicy: func(_ *State, _ Actor, tenant *tenantIndex, policy *client.Policy) {
+		policy.Tenant = formatTenant(tenant)
+	},
+}
+
 func (t *transaction) createTenant(operation *client.Operation) *Error {
-	tenant := &Tenant{ID: t.allocateID(), Version: t.version, Name: operation.Tenant}
+	tenant := &Tenant{ID: t.allocateID(), Version: t.version, Name: operation.Tenant, CreatedVersion: t.zeroAtLevel1(t.version)}
 	if operation.Quota != nil {
 		tenant.Quota = *operation.Quota
 	}
@@ -22,7 +39,7 @@ func (t *transaction) createTenant(operation *client.Operation) *Error {
 	if err := checkPreconditions(operation, "tenant", tenant.Name, 0, 0); err != nil {
 		return err
 	}
-	writeRecord(t, (*State).replaceTenant, nil, tenant)
+	tenantKind.write(t, nil, tenant)
 	t.tenant = t.tenantsByID[tenant.ID]
 	for index := range operation.Networks {
 		if err := t.addNetwork(fmt.Sprintf("networks[%d]", index), &operation.Networks[index]); err != nil {
@@ -33,7 +50,7 @@ func (t *transaction) createTenant(operation *client.Operation) *Error {
 }
 
 func (t *transaction) checkTenant(operation *client.Operation) *Error {
-	return checkPreconditions(operation, "tenant", t.tenant.Name, t.tenant.ID, t.tenant.Version)
+	return tenantKind.checkPreconditions(t, operation, t.tenant.Tenant)
 }
 
 func (t *transaction) updateTenant(operation *client.Operation) *Error {
@@ -42,7 +59,7 @@ func (t *transaction) updateTenant(operation *client.Operation) *Error {
 	}
 	next := *t.tenant.Tenant
 	next.Quota = *operation.Quota
-	writeRecord(t, (*State).replaceTenant, t.tenant.Tenant, &next)
+	tenantKind.write(t, t.tenant.Tenant, &next)
 	return nil
 }
 
@@ -50,16 +67,14 @@ func (t *transaction) deleteTenant(operation *client.Operation) *Error {
 	if err := t.checkTenant(operation); err != nil {
 		return err
 	}
-	for _, port := range t.tenant.ports.Values() {
-		t.writePort(port, nil)
+	for _, kind := range slices.Backward(recordKinds) {
+		kind.deleteOwned(t)
 	}
 	for _, network := range t.tenant.networks.Values() {
 		t.removeNetwork(network)
 	}
-	for _, token := range t.tenant.tokens.Values() {
-		writeRecord(t, (*State).replaceToken, token, nil)
-	}
-	writeRecord(t, (*State).replaceTenant, t.tenant.Tenant, nil)
+	t.awaitTenantVersions(t.version)
+	tenantKind.write(t, t.tenant.Tenant, nil)
 	return nil
 }
 
@@ -84,32 +99,25 @@ func (t *Tenant) getEffectiveQuota() client.Quota {
 	}
 }
 
-type quotaUsage struct {
-	resource     string
-	count, limit int
-}
-
-// getActorUsage returns nil unless the actor is a tenant: quotas do not limit administrators.
-func (t *transaction) getActorUsage() []quotaUsage {
+// getActorUsage returns the count of each of recordKinds, or nil unless the actor is a tenant: quotas do not limit
+// administrators.
+func (t *transaction) getActorUsage() []int {
 	if !t.actor.isTenant() {
 		return nil
 	}
-	tenant := t.tenantsByID[t.actor.TenantID]
-	quota := tenant.getEffectiveQuota()
-	return []quotaUsage{
-		{"networks", tenant.networks.Len(), quota.MaxNetworks},
-		{"ports", tenant.ports.Len(), quota.MaxPorts},
-		{"rules", tenant.rules.Len(), quota.MaxRules},
-		{"peerings", tenant.initiatedPeeringCount, quota.MaxPeerings},
-	}
+	return mapSlice(recordKinds, func(kind kindDescriptor) int {
+		count, _ := kind.getQuotaUsage(t.tenantsByID[t.actor.TenantID])
+		return count
+	})
 }
 
 // checkQuota rejects only growth, so a tenant above a lowered quota can still edit and delete.
-func (t *transaction) checkQuota(previousUsage []quotaUsage) *Error {
-	for index, usage := range t.getActorUsage() {
-		if usage.count > usage.limit && usage.count > previousUsage[index].count {
-			return newError(CodeQuotaExceeded, "", "tenant %q would have %d %s, but its quota max_%s is %d",
-				t.actor.TenantName, usage.count, usage.resource, usage.resource, usage.limit)
+func (t *transaction) checkQuota(previousUsage []int) *Error {
+	for index, previousCount := range previousUsage {
+		kind := recordKinds[index]
+		if count, limit := kind.getQuotaUsage(t.tenantsByID[t.actor.TenantID]); count > limit && count > previousCount {
+			return newError(CodeQuotaExceeded, "", "tenant %q would have %d %ss, but its quota max_%ss is %d",
+				t.actor.TenantName, count, kind.getName(), kind.getName(), limit)
 		}
 	}
 	return nil

@@ -6,12 +6,33 @@ import (
 	"encoding/hex"
 	"slices"
 
+	"github.com/tidwall/btree"
+
 	"norvale.example/fabric/client"
 )
 
+var tokenKind = &recordKind[Token]{
+	name:     "token",
+	section:  getSectionNumber("tokens"),
+	getTable: func(s *State) *btree.Map[uint64, *Token] { return &s.tokens },
+	identify: func(_ *State, token *Token) recordIdentity {
+		return recordIdentity{token.ID, token.Version, token.TenantID, token.Name}
+	},
+	replace: (*State).replaceToken,
+	codec:   newRecordCodec(encodeToken, decodeToken),
+	isConsistent: func(s *State, token *Token) bool {
+		return s.tenantsByID[token.TenantID] != nil || (token.TenantID == 0 && token.Role != client.RoleTenant)
+	},
+	listOwned: func(tenant *tenantIndex) []*Token { return tenant.tokens.Values() },
+}
+
 func (t *transaction) createToken(operation *client.Operation) *Error {
 	input := operation.Token
-	if err := cmp.Or(validateName("token.name", input.Name), validateOptionalName("token.host", input.Host), validateTokenRole(input)); err != nil {
+	if err := cmp.Or(
+		validateName("token.name", input.Name),
+		validateOptionalName("token.host", input.Host),
+		validateTokenRole(input),
+	); err != nil {
 		return err
 	}
 	hash, err := hex.DecodeString(input.SecretHash)
@@ -36,7 +57,7 @@ func (t *transaction) createToken(operation *client.Operation) *Error {
 	if other := t.tokensByHash[token.SecretHash]; other != nil {
 		return newError(CodeStateConflict, "token.secret_hash", "token %q has the same secret", other.Name)
 	}
-	writeRecord(t, (*State).replaceToken, nil, token)
+	tokenKind.write(t, nil, token)
 	return nil
 }
 
@@ -55,14 +76,11 @@ func validateTokenRole(token *client.Token) *Error {
 }
 
 func (t *transaction) deleteToken(operation *client.Operation) *Error {
-	token, exists := t.tokensByName.Get(operation.Name)
-	if !exists {
-		return newNotFoundError("name", "token", operation.Name)
-	}
-	if err := checkPreconditions(operation, "token", token.Name, token.ID, token.Version); err != nil {
+	token, err := tokenKind.resolveTarget(t, operation, &t.tokensByName)
+	if err != nil {
 		return err
 	}
-	writeRecord(t, (*State).replaceToken, token, nil)
+	tokenKind.write(t, token, nil)
 	if token.isPermanentAdministrator() && !slices.ContainsFunc(t.tokens.Values(), (*Token).isPermanentAdministrator) {
 		return newError(CodeStateConflict, "name", "token %q is the last administrator token without an expiry: create another first", token.Name)
 	}

@@ -34,7 +34,7 @@ type transaction struct {
 	actor            Actor
 	version          uint64
 	previousMetadata metadata
-	undoLog          []func()
+	writes           []recordWrite // The undo log.
 
 	operationIndex int
 	tenant         *tenantIndex // Of the current operation; nil if it has none.
@@ -45,7 +45,22 @@ type transaction struct {
 	writtenTenantIDs     []uint64
 	writtenRules         []writtenRule
 	summaries            []operationSummary
-	summaryTenantIDs     []uint64
+	deferredChecks       []deferredCheck
+	namedAddresses       map[namedAddress]struct{} // Built on first use.
+	heldAddresses        []heldAddress
+
+	// These determine the earlier versions that the version awaits.
+	departedHostIDs         []uint64
+	departureVersion        uint64
+	awaitedTenantVersions   map[uint64]uint64
+	deletedNetworkTenantIDs map[uint64]uint64
+}
+
+// A deferredCheck is an error in an intermediate state, which a later operation may resolve.
+type deferredCheck struct {
+	operationIndex int
+	isResolved     func() bool
+	newError       func() *Error
 }
 
 func (s *State) beginTransaction(command *Command) *transaction {
@@ -56,32 +71,61 @@ func (s *State) beginTransaction(command *Command) *transaction {
 }
 
 func (t *transaction) execute() *Error {
-	var err *Error
-	if t.actor, err = t.resolveActor(t.command.Actor); err != nil {
+	actor, err := t.resolveActor(t.command.Actor)
+	if err != nil {
 		return err
 	}
+	t.actor = actor
 	operations := t.command.Operations
 	if count := len(operations); count == 0 || count > MaxOperationCount {
 		return newError(CodeInvalid, "operations", "the transaction has %d operations, expected 1 to %d", count, MaxOperationCount)
 	}
 	previousUsage := t.getActorUsage()
-	for t.operationIndex = range operations {
-		if err := t.executeOperation(&operations[t.operationIndex]); err != nil {
-			err.OperationIndex = t.operationIndex
+	if err := t.executeOperations(); err != nil {
+		return err
+	}
+	// Only the final state is ever installed, so intermediate states may exceed a quota or have conflicts.
+	for _, check := range t.deferredChecks {
+		if !check.isResolved() {
+			err := check.newError()
+			err.OperationIndex = check.operationIndex
 			return err
 		}
 	}
-	// Only the final state is ever installed, so intermediate states may exceed a quota or have conflicts.
 	if err := t.checkQuota(previousUsage); err != nil {
 		return err
 	}
 	return t.checkRuleConflicts()
 }
 
-// writeRecord calls one of the replace methods of State and logs its inverse.
-func writeRecord[R any](t *transaction, replace func(s *State, previous, next *R), previous, next *R) {
-	replace(t.State, previous, next)
-	t.undoLog = append(t.undoLog, func() { replace(t.State, next, previous) })
+func (t *transaction) executeOperations() *Error {
+	defer t.releaseHeldAddresses()
+	for index := range t.command.Operations {
+		t.operationIndex = index
+		if err := t.executeOperation(&t.command.Operations[index]); err != nil {
+			err.OperationIndex = index
+			return err
+		}
+	}
+	return nil
+}
+
+// rejectUnlessResolved rejects the current operation unless isResolved holds in the transaction's final state.
+func (t *transaction) rejectUnlessResolved(isResolved func() bool, newError func() *Error) *Error {
+	if !t.judgesFinalState() {
+		return newError()
+	}
+	t.deferredChecks = append(t.deferredChecks, deferredCheck{t.operationIndex, isResolved, newError})
+	return nil
+}
+
+// writeRecord is recordKind.write.
+func writeRecord[R any](t *transaction, _ func(s *State, previous, next *R), previous, next *R) {
+	for _, kind := range recordKinds {
+		if kind, matches := kind.(*recordKind[R]); matches {
+			kind.write(t, previous, next)
+		}
+	}
 }
 
 func (t *transaction) allocateID() uint64 {
@@ -110,24 +154,25 @@ func (t *transaction) markNetworkAffected(networkID uint64) *NetworkChange {
 func (t *transaction) addSummary(tenant *tenantIndex, summary operationSummary) {
 	if tenant != nil {
 		summary.tenantID, summary.tenantName = tenant.ID, tenant.Name
-		t.summaryTenantIDs = append(t.summaryTenantIDs, tenant.ID)
 	}
-	if len(t.summaries) < maxSummaryCount {
-		t.summaries = append(t.summaries, summary)
-	}
+	t.summaries = append(t.summaries, summary)
 }
 
 func (t *transaction) rollBack() {
-	for _, undo := range slices.Backward(t.undoLog) {
-		undo()
+	for _, write := range slices.Backward(t.writes) {
+		write.kind.undoWrite(t.State, write.previous, write.next)
 	}
 	t.metadata = t.previousMetadata
 	t.changedSpanKeys = nil
 }
 
 func (t *transaction) commit() *Change {
+	if t.previousMetadata.FeatureLevel < Level2 && t.HasLevel(Level2) {
+		t.leaveLevel1()
+	}
 	t.metadata.Version = t.version
-	for _, tenantID := range sortUnique(t.writtenTenantIDs) {
+	t.writtenTenantIDs, t.writtenHostIDs = sortUnique(t.writtenTenantIDs), sortUnique(t.writtenHostIDs)
+	for _, tenantID := range t.writtenTenantIDs {
 		if tenant := t.tenantsByID[tenantID]; tenant != nil {
 			next := *tenant.Tenant
 			next.Version = t.version
@@ -147,12 +192,20 @@ func (t *transaction) commit() *Change {
 			affectedNetworkIDs = append(affectedNetworkIDs, change.NetworkID)
 		}
 	}
-	t.history.appendEntry(&historyEntry{
-		version: t.version, time: t.command.Time, actor: t.actor,
-		tenantIDs: sortUnique(t.summaryTenantIDs), networkIDs: affectedNetworkIDs,
-		operationCount: len(t.command.Operations), summaries: t.summaries,
-	})
-	return &Change{Version: t.version, Networks: t.networkChanges, HostIDs: sortUnique(t.writtenHostIDs)}
+	t.commitHistory(affectedNetworkIDs)
+	return &Change{Version: t.version, Networks: t.networkChanges, HostIDs: t.writtenHostIDs}
+}
+
+func (t *transaction) commitHistory(affectedNetworkIDs []uint64) {
+	entry := historyEntry{
+		version: t.version, time: t.command.Time, actor: t.actor, operationCount: len(t.command.Operations),
+		summaries: t.summaries, networkIDs: affectedNetworkIDs, departureVersion: t.departureVersion,
+	}
+	if t.HasLevel(Level2) {
+		entry.scopes = t.commitLastChanges(t.writtenTenantIDs, affectedNetworkIDs)
+		t.valueHistory.appendMessage(t.version, t.encodeValues())
+	}
+	t.history.appendEntry(&entry)
 }
 
 func (t *transaction) commitSpans() {
@@ -193,9 +246,4 @@ func (t *transaction) listAffectedHosts() []string {
 	}
 	slices.Sort(names)
 	return names
-}
-
-func sortUnique(ids []uint64) []uint64 {
-	slices.Sort(ids)
-	return slices.Compact(ids)
 }

@@ -2,11 +2,10 @@ package intent
 
 import (
 	"fmt"
-	"net"
 	"net/netip"
 	"slices"
+	"strconv"
 	"strings"
-	"unicode"
 	"unicode/utf8"
 )
 
@@ -24,7 +23,7 @@ const (
 // validateName accepts names that are safe as a URL path segment, in "tenant/network" and on a terminal.
 func validateName(field, name string) *Error {
 	hasForbiddenCharacter := strings.ContainsFunc(name, func(character rune) bool {
-		return character == '/' || character == ' ' || character == utf8.RuneError || !unicode.IsPrint(character)
+		return character == '/' || character == ' ' || character == utf8.RuneError || !isPrintable(character)
 	})
 	if name == "" || name == "." || name == ".." || len(name) > maxNameLength || hasForbiddenCharacter {
 		return newInvalidError(field, name,
@@ -75,8 +74,8 @@ func parseGroups(field string, groups []string) ([]string, *Error) {
 }
 
 func parseAddress(field, text string) (netip.Addr, *Error) {
-	address, err := netip.ParseAddr(text)
-	if err != nil || !address.Is4() {
+	address, isValid := scanIPv4(text)
+	if !isValid {
 		return netip.Addr{}, newInvalidError(field, text, "an IPv4 address such as 10.0.0.5")
 	}
 	return address, nil
@@ -101,8 +100,8 @@ func parseAddresses(field string, texts []string, maxCount int) ([]netip.Addr, *
 }
 
 func parseCIDR(field, text string) (netip.Prefix, *Error) {
-	prefix, err := netip.ParsePrefix(text)
-	if err != nil || !prefix.Addr().Is4() {
+	prefix, isValid := scanIPv4Prefix(text)
+	if !isValid {
 		return netip.Prefix{}, newInvalidError(field, text, "an IPv4 prefix such as 10.0.0.0/24")
 	}
 	if prefix != prefix.Masked() {
@@ -112,22 +111,23 @@ func parseCIDR(field, text string) (netip.Prefix, *Error) {
 }
 
 func parseMAC(field, text string) ([6]byte, *Error) {
-	mac, err := net.ParseMAC(text)
-	if err != nil || len(mac) != 6 || mac[0]&1 != 0 || [6]byte(mac) == [6]byte{} {
+	mac, isValid := scanMAC(text)
+	if !isValid || mac[0]&1 != 0 || mac == [6]byte{} {
 		return [6]byte{}, newInvalidError(field, text, "a nonzero unicast MAC address such as 02:00:00:00:00:05")
 	}
-	return [6]byte(mac), nil
+	return mac, nil
 }
 
 func parseTunnelAddress(text string) (netip.AddrPort, *Error) {
-	withPort := text
-	if !strings.Contains(text, ":") {
-		withPort = fmt.Sprintf("%s:%d", text, defaultTunnelPort)
+	addressText, portText, hasPort := strings.Cut(text, ":")
+	if !hasPort {
+		portText = strconv.Itoa(defaultTunnelPort)
 	}
-	endpoint, err := netip.ParseAddrPort(withPort)
-	address := endpoint.Addr()
-	if err != nil || !address.Is4() || address.IsUnspecified() || address.IsMulticast() || endpoint.Port() == 0 {
-		return netip.AddrPort{}, newInvalidError("tunnel_address", text, "a unicast IPv4 address with an optional port, such as 192.0.2.7:6081")
+	address, isValid := scanIPv4(addressText)
+	port, err := strconv.ParseUint(portText, 10, 16)
+	if !isValid || err != nil || address.IsUnspecified() || address.IsMulticast() || port == 0 {
+		const expected = "a unicast IPv4 address with an optional port, such as 192.0.2.7:6081"
+		return netip.AddrPort{}, newInvalidError("tunnel_address", text, expected)
 	}
-	return endpoint, nil
+	return netip.AddrPortFrom(address, uint16(port)), nil
 }

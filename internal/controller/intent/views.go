@@ -1,6 +1,8 @@
 package intent
 
 import (
+	"cmp"
+	"math"
 	"net"
 	"net/netip"
 
@@ -25,10 +27,11 @@ func formatTenant(tenant *tenantIndex) client.Tenant {
 	}
 }
 
-func formatNetwork(network *networkIndex) client.Network {
+func (s *State) formatNetwork(network *networkIndex) client.Network {
 	return client.Network{
 		ID: network.ID, Version: network.Version, Name: network.Name, CIDR: network.CIDRs[0].String(),
 		MTU: int(network.MTU), DNSServers: formatAddresses(network.DNSServers),
+		EffectiveMTU: int(min(cmp.Or(network.MTU, math.MaxUint16), s.getMinTunnelMTU())),
 	}
 }
 
@@ -70,11 +73,8 @@ func (s *State) formatRule(rule *Rule) client.Rule {
 	if rule.RemoteCIDR.IsValid() {
 		result.RemoteCIDR = rule.RemoteCIDR.String()
 	}
-	if rule.HasPortMin {
-		result.PortMin = new(int(rule.PortMin))
-	}
-	if rule.HasPortMax {
-		result.PortMax = new(int(rule.PortMax))
+	if rule.HasPortMin || rule.HasPortMax {
+		result.PortMin, result.PortMax = new(int(rule.PortMin)), new(int(rule.PortMax))
 	}
 	return result
 }

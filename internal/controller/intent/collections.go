@@ -1,0 +1,103 @@
+package intent
+
+import (
+	"cmp"
+	"iter"
+	"slices"
+
+	"github.com/tidwall/btree"
+)
+
+func newTree[T any](isLess func(a, b T) bool) *btree.BTreeG[T] {
+	return btree.NewBTreeGOptions(isLess, btree.Options{NoLocks: true})
+}
+
+func mapSequence[A, B any](values iter.Seq[A], convert func(A) B) iter.Seq[B] {
+	return func(yield func(B) bool) {
+		values(func(value A) bool { return yield(convert(value)) })
+	}
+}
+
+// mapSlice returns nil if values is empty.
+func mapSlice[A, B any](values []A, convert func(A) B) []B {
+	results := slices.Grow([]B(nil), len(values))
+	for _, value := range values {
+		results = append(results, convert(value))
+	}
+	return results
+}
+
+func concatenateSequences[T any](sequences ...iter.Seq[T]) iter.Seq[T] {
+	return func(yield func(T) bool) {
+		for _, sequence := range sequences {
+			for value := range sequence {
+				if !yield(value) {
+					return
+				}
+			}
+		}
+	}
+}
+
+type mapKey interface{ uint32 | uint64 | string }
+
+func getValue[K mapKey, V any](tree *btree.Map[K, *V], key K) *V {
+	value, _ := tree.Get(key)
+	return value
+}
+
+func iterateValues[K mapKey, V any](tree *btree.Map[K, V]) iter.Seq[V] {
+	return func(yield func(V) bool) {
+		tree.Scan(func(_ K, value V) bool { return yield(value) })
+	}
+}
+
+// An idSets holds a nonempty set of ids for each key.
+type idSets map[uint64]map[uint64]struct{}
+
+func (s idSets) add(key, id uint64) {
+	if s[key] == nil {
+		s[key] = map[uint64]struct{}{}
+	}
+	s[key][id] = struct{}{}
+}
+
+func (s idSets) remove(key, id uint64) {
+	delete(s[key], id)
+	if len(s[key]) == 0 {
+		delete(s, key)
+	}
+}
+
+// setOrDelete stores value under key, or deletes key if value is nil.
+func setOrDelete[K mapKey, V any](tree *btree.Map[K, *V], key K, value *V) {
+	if value == nil {
+		tree.Delete(key)
+	} else {
+		tree.Set(key, value)
+	}
+}
+
+func sortUnique[T cmp.Ordered](values []T) []T {
+	slices.Sort(values)
+	return slices.Compact(values)
+}
+
+// addToCount adds increment to counts[key] and reports whether the count was or became zero.
+func addToCount[K comparable](counts map[K]int32, key K, increment int32) bool {
+	count := counts[key] + increment
+	if count == 0 {
+		delete(counts, key)
+		return true
+	}
+	counts[key] = count
+	return count == increment
+}
+
+// setMapValue allocates the map on first use.
+func setMapValue[K comparable, V any](values *map[K]V, key K, value V) {
+	if *values == nil {
+		*values = map[K]V{}
+	}
+	(*values)[key] = value
+}

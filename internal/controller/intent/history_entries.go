@@ -1,0 +1,138 @@
+package intent
+
+import (
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"norvale.example/fabric/client"
+	"norvale.example/fabric/internal/controller/intent/storedpb"
+)
+
+// maxSummaryCount bounds the operations that a history entry stores for each tenant, and that a reply lists.
+const maxSummaryCount = 1000
+
+type operationSummary struct {
+	operationType    string
+	tenantID         uint64
+	tenantName, name string
+	origin           storedpb.Origin
+}
+
+// A historyEntry describes a version independently of the format that stores it.
+type historyEntry struct {
+	version        uint64
+	time           time.Time
+	actor          Actor
+	operationCount int
+	summaries      []operationSummary
+	networkIDs     []uint64 // The affected networks.
+
+	// Format 1 does not store the following.
+	scopes           []tenantScope
+	departureVersion uint64
+}
+
+type tenantScope struct {
+	tenantID uint64
+	scope    *storedpb.Scope
+}
+
+func (e *historyEntry) toMessage() *storedpb.HistoryEntry {
+	builder := entryBuilder{entry: &storedpb.HistoryEntry{
+		UnixMilliseconds: e.time.UnixMilli(), ActorName: e.actor.Name, ActorRole: e.actor.Role, ActorTenantId: e.actor.TenantID,
+		OperationCount: uint32(e.operationCount), DepartureVersion: e.departureVersion,
+	}}
+	for index, summary := range e.summaries {
+		part := builder.getPart(summary.tenantID)
+		part.TenantName = summary.tenantName
+		part.DeletesTenant = part.DeletesTenant || summary.operationType == client.OperationTenantDelete
+		if len(part.Summaries) == maxSummaryCount {
+			part.OmittedCount++
+			continue
+		}
+		part.Summaries = append(part.Summaries,
+			&storedpb.OperationSummary{Index: uint32(index), Type: summary.operationType, Name: summary.name, Origin: summary.origin})
+	}
+	for _, scope := range e.scopes {
+		builder.getPart(scope.tenantID).Scope = scope.scope
+	}
+	return builder.entry
+}
+
+// An entryBuilder adds one part for each tenant to an entry.
+type entryBuilder struct {
+	entry      *storedpb.HistoryEntry
+	laterParts map[uint64]*storedpb.HistoryPart // All but the first part, by tenant id. Most entries need no map.
+}
+
+func (b *entryBuilder) getPart(tenantID uint64) *storedpb.HistoryPart {
+	if len(b.entry.Parts) > 0 && b.entry.Parts[0].TenantId == tenantID {
+		return b.entry.Parts[0]
+	}
+	if part := b.laterParts[tenantID]; part != nil {
+		return part
+	}
+	part := &storedpb.HistoryPart{TenantId: tenantID}
+	if len(b.entry.Parts) == 1 {
+		b.laterParts = map[uint64]*storedpb.HistoryPart{}
+	}
+	if len(b.entry.Parts) > 0 {
+		b.laterParts[tenantID] = part
+	}
+	b.entry.Parts = append(b.entry.Parts, part)
+	if tenantID != 0 {
+		b.entry.TenantIds = append(b.entry.TenantIds, tenantID)
+	}
+	return part
+}
+
+// findPart returns nil if entry is nil or has no part for the tenant.
+func findPart(entry *storedpb.HistoryEntry, tenantID uint64) *storedpb.HistoryPart {
+	for _, part := range entry.GetParts() {
+		if part.TenantId == tenantID {
+			return part
+		}
+	}
+	return nil
+}
+
+// A historyRecord is one encoded entry.
+type historyRecord struct {
+	version uint64
+	format  uint32
+	data    []byte
+}
+
+// hasTenant reads only the list of tenant ids, with which both formats start.
+func (r historyRecord) hasTenant(tenantID uint64) bool {
+	reader := fieldReader{data: r.data}
+	if r.format == historyFormat1 {
+		return slices.Contains(reader.readNumbers(make([]uint64, 0, 8)), tenantID)
+	}
+	const tenantIDsFieldNumber = 1
+	if reader.readNumber() != protowire.EncodeTag(tenantIDsFieldNumber, protowire.BytesType) {
+		return false
+	}
+	size := reader.readLength()
+	reader.data = reader.data[:size]
+	for len(reader.data) > 0 {
+		if reader.readNumber() == tenantID {
+			return true
+		}
+	}
+	return false
+}
+
+// decodeRecord returns a partial entry without parts for a malformed record, so that its version awaits every host.
+func (h *history) decodeRecord(record historyRecord) *storedpb.HistoryEntry {
+	if record.format == historyFormat1 {
+		return h.decodeFormat1Entry(record.data)
+	}
+	entry := new(storedpb.HistoryEntry)
+	if entry.UnmarshalVT(record.data) != nil {
+		return &storedpb.HistoryEntry{IsPartial: true}
+	}
+	return entry
+}

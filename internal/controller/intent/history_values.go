@@ -1,0 +1,77 @@
+package intent
+
+import (
+	"cmp"
+	"slices"
+
+	"norvale.example/fabric/internal/controller/intent/storedpb"
+)
+
+// maxValueSize bounds the old and new values that one version stores for one tenant.
+const maxValueSize = 4 << 20
+
+// A RecordChange is the net effect of one version on one record.
+type RecordChange struct {
+	Kind     string // Such as "port".
+	TenantID uint64 // 0 for a resource of the provider. A peering belongs to the tenant that initiated it.
+	// Before and After point to records such as a Port. Either is nil if the record did not exist.
+	Before, After any
+}
+
+// encodeValues returns the transaction's entry in the history of values. It consumes the undo log.
+func (t *transaction) encodeValues() *storedpb.HistoryEntry {
+	slices.SortStableFunc(t.writes, func(a, b recordWrite) int { return cmp.Compare(a.id, b.id) })
+	builder := entryBuilder{entry: &storedpb.HistoryEntry{}}
+	sizes := map[uint64]int{}
+	for index, write := range t.writes {
+		if index+1 < len(t.writes) && t.writes[index+1].id == write.id {
+			t.writes[index+1].previous = write.previous
+			continue
+		}
+		part := builder.getPart(write.tenantID)
+		part.DeletesTenant = write.tenantID != 0 && t.tenantsByID[write.tenantID] == nil
+		if sizes[write.tenantID] > maxValueSize {
+			part.AreChangesTruncated = true
+			continue
+		}
+		before, after := write.kind.encodeValue(write.previous), write.kind.encodeValue(write.next)
+		if size := len(before) + len(after); size > 0 {
+			sizes[write.tenantID] += size
+			change := &storedpb.RecordChange{Kind: uint32(write.kind.getSectionNumber()), Before: before, After: after}
+			part.Changes = append(part.Changes, change)
+		}
+	}
+	return builder.entry
+}
+
+// ListRecordChanges returns the old and new values of a tenant's records that version wrote, in id order. tenantID 0
+// selects the provider's. The error has CodeGone if some values are not retained. The caller must authorize the
+// read, and hide hosts from tenants.
+func (s *State) ListRecordChanges(version, tenantID uint64) ([]RecordChange, error) {
+	if err := s.checkVersionExists(version); err != nil {
+		return nil, err
+	}
+	notRetained := newError(CodeGone, "", "the values of version %d are not retained", version)
+	part := findPart(s.valueHistory.findEntry(version), tenantID)
+	expiredVersion := s.valueHistory.archive.getExpiredVersion(getTenantOwner(tenantID))
+	if tenantID != 0 && s.tenantsByID[tenantID] == nil {
+		expiredVersion = s.valueHistory.archive.expiredVersion
+	}
+	if part.GetAreChangesTruncated() || (part == nil && version <= max(expiredVersion, s.getLastLevel1Version())) {
+		return nil, notRetained
+	}
+	var changes []RecordChange
+	for _, stored := range part.GetChanges() {
+		index := slices.IndexFunc(recordKinds, func(kind kindDescriptor) bool { return uint32(kind.getSectionNumber()) == stored.Kind })
+		if index < 0 {
+			return nil, notRetained
+		}
+		before, beforeError := recordKinds[index].decodeValue(stored.Before)
+		after, afterError := recordKinds[index].decodeValue(stored.After)
+		if cmp.Or(beforeError, afterError) != nil {
+			return nil, notRetained
+		}
+		changes = append(changes, RecordChange{recordKinds[index].getName(), tenantID, before, after})
+	}
+	return changes, nil
+}

@@ -1,0 +1,207 @@
+package intent
+
+import (
+	"fmt"
+	"iter"
+	"slices"
+
+	"github.com/tidwall/btree"
+
+	"norvale.example/fabric/internal/controller/intent/storedpb"
+)
+
+const (
+	// A key is kept for keyRetentionSeconds. While the store exceeds targetKeyWeight, an owner that has both more than
+	// an equal share of it and more than minOwnerKeyCount keys keeps its oldest ones only for minKeyRetentionSeconds.
+	keyRetentionSeconds    = 15 * 60
+	minKeyRetentionSeconds = 2 * 60
+	targetKeyWeight        = 1_000_000
+	minOwnerKeyCount       = 1000
+	// The latest minKeyCount keys are kept regardless of age, so that a proposer whose clock jumps cannot expire
+	// the keys of requests that are still being retried.
+	minKeyCount = 200_000
+	// maxOwnerKeyWeight bounds memory if time stands still. Beyond it, new keys are refused, and none is evicted early.
+	maxOwnerKeyWeight = 3_000_000
+	// A key weighs 1, which is about bytesPerKeyWeight bytes. A rejection weighs more.
+	bytesPerKeyWeight = 96
+	// maxExpiryCount keys of one owner expire at once: enough to shrink the store after a burst, without a long pause.
+	maxExpiryCount = 16
+)
+
+// A keyedResult is the first result of a request with an idempotency key.
+type keyedResult struct {
+	keyHash, bodyHash uint64
+	tokenID           uint64
+	sequence          uint64 // Counts the results of all owners.
+	unixMilliseconds  int64
+	version           uint64
+	rejection         *Error // Immutable. If nil, version is set.
+}
+
+func (r *keyedResult) getWeight() int {
+	if r.rejection == nil {
+		return 1
+	}
+	return 3 + (len(r.rejection.Message)+len(r.rejection.ConflictsWith))/bytesPerKeyWeight
+}
+
+// replay answers a request that has the key of r.
+func (r *keyedResult) replay(bodyHash uint64) (Result, *Error) {
+	switch {
+	case r.bodyHash != bodyHash:
+		return Result{}, newKeyReusedError()
+	case r.rejection != nil:
+		return Result{}, new(*r.rejection)
+	default:
+		return Result{Version: r.version}, nil
+	}
+}
+
+// A resultQueue holds the results of one owner, oldest first. It is never empty. Its elements are never
+// overwritten, so a snapshot shares its array.
+type resultQueue struct {
+	owner      uint64
+	results    []keyedResult
+	firstIndex int // The number of results that were removed.
+	weight     int
+	// removedWeight is that of the removed results that the array still holds.
+	removedWeight int
+}
+
+type resultPosition struct {
+	owner uint64
+	index int
+}
+
+// A keyedResultStore holds one queue for each owner, and an index by key hash.
+type keyedResultStore struct {
+	queues         btree.Map[uint64, *resultQueue]
+	positions      map[uint64]resultPosition
+	weight         int
+	lastSequence   uint64
+	nextSweptOwner uint64
+}
+
+// findResult returns nil if the key is unknown.
+func (s *keyedResultStore) findResult(keyHash uint64) *keyedResult {
+	position, exists := s.positions[keyHash]
+	if !exists {
+		return nil
+	}
+	queue := getValue(&s.queues, position.owner)
+	return &queue.results[position.index-queue.firstIndex]
+}
+
+// addResult requires that the key is unknown. It assigns the sequence number unless result has one.
+func (s *keyedResultStore) addResult(owner uint64, result keyedResult) {
+	queue, exists := s.queues.Get(owner)
+	if !exists {
+		queue = &resultQueue{owner: owner}
+		s.queues.Set(owner, queue)
+	}
+	if result.sequence == 0 {
+		result.sequence = s.lastSequence + 1
+	}
+	s.lastSequence = max(s.lastSequence, result.sequence)
+	s.positions[result.keyHash] = resultPosition{owner, queue.firstIndex + len(queue.results)}
+	queue.results = append(queue.results, result)
+	queue.weight += result.getWeight()
+	s.weight += result.getWeight()
+}
+
+// makeRoom expires keys of owner, and of all other owners in turn. It reports whether owner may add a key.
+func (s *keyedResultStore) makeRoom(owner uint64, unixMilliseconds int64) bool {
+	var swept *resultQueue
+	s.queues.Ascend(s.nextSweptOwner, func(_ uint64, queue *resultQueue) bool {
+		swept = queue
+		return false
+	})
+	if swept == nil {
+		s.nextSweptOwner = 0
+	} else if s.expireResults(swept, unixMilliseconds) < maxExpiryCount {
+		s.nextSweptOwner = swept.owner + 1
+	}
+	queue, exists := s.queues.Get(owner)
+	if !exists {
+		return true
+	}
+	s.expireResults(queue, unixMilliseconds)
+	return queue.weight < maxOwnerKeyWeight
+}
+
+func (s *keyedResultStore) expireResults(queue *resultQueue, unixMilliseconds int64) (expiredCount int) {
+	for ; expiredCount < maxExpiryCount && len(queue.results) > 0 && s.isOldestExpired(queue, unixMilliseconds); expiredCount++ {
+		weight := queue.results[0].getWeight()
+		delete(s.positions, queue.results[0].keyHash)
+		queue.results = queue.results[1:]
+		queue.firstIndex++
+		queue.removedWeight += weight
+		queue.weight -= weight
+		s.weight -= weight
+	}
+	if len(queue.results) == 0 {
+		s.queues.Delete(queue.owner)
+	} else if queue.removedWeight > queue.weight {
+		queue.results, queue.removedWeight = slices.Clone(queue.results), 0
+	}
+	return expiredCount
+}
+
+func (s *keyedResultStore) isOldestExpired(queue *resultQueue, unixMilliseconds int64) bool {
+	oldest := &queue.results[0]
+	if s.lastSequence-oldest.sequence < minKeyCount {
+		return false
+	}
+	retentionSeconds := int64(keyRetentionSeconds)
+	if s.weight > targetKeyWeight && queue.weight > targetKeyWeight/s.queues.Len() && len(queue.results) > minOwnerKeyCount {
+		retentionSeconds = minKeyRetentionSeconds
+	}
+	// A time in the far future is from a wrong clock, and must not block the queue.
+	ageSeconds := (unixMilliseconds - oldest.unixMilliseconds) / 1000
+	return ageSeconds > retentionSeconds || ageSeconds < -keyRetentionSeconds
+}
+
+func captureKeyedResults(s *State) iter.Seq[*storedpb.KeyedResult] {
+	queues := mapSlice(s.keyedResults.queues.Values(), func(queue *resultQueue) resultQueue { return *queue })
+	return func(yield func(*storedpb.KeyedResult) bool) {
+		for _, queue := range queues {
+			for index := range queue.results {
+				if !yield(encodeKeyedResult(queue.owner, &queue.results[index])) {
+					return
+				}
+			}
+		}
+	}
+}
+
+func encodeKeyedResult(owner uint64, r *keyedResult) *storedpb.KeyedResult {
+	message := &storedpb.KeyedResult{
+		Owner: owner, KeyHash: r.keyHash, BodyHash: r.bodyHash, TokenId: r.tokenID,
+		Sequence: r.sequence, UnixMilliseconds: r.unixMilliseconds, Version: r.version,
+	}
+	if e := r.rejection; e != nil {
+		message.Rejection = &storedpb.Rejection{
+			Code: string(e.Code), Message: e.Message, OperationIndex: int32(e.OperationIndex),
+			Field: e.Field, ConflictsWith: e.ConflictsWith,
+		}
+	}
+	return message
+}
+
+func loadKeyedResult(s *State, m *storedpb.KeyedResult) error {
+	if m.Sequence == 0 || s.keyedResults.findResult(m.KeyHash) != nil {
+		return fmt.Errorf("idempotency key %016x is a duplicate or has no sequence number", m.KeyHash)
+	}
+	result := keyedResult{
+		keyHash: m.KeyHash, bodyHash: m.BodyHash, tokenID: m.TokenId,
+		sequence: m.Sequence, unixMilliseconds: m.UnixMilliseconds, version: m.Version,
+	}
+	if e := m.Rejection; e != nil {
+		result.rejection = &Error{
+			Code: ErrorCode(e.Code), Message: e.Message, OperationIndex: int(e.OperationIndex),
+			Field: e.Field, ConflictsWith: e.ConflictsWith,
+		}
+	}
+	s.keyedResults.addResult(m.Owner, result)
+	return nil
+}

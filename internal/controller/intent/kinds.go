@@ -1,0 +1,170 @@
+package intent
+
+import (
+	"cmp"
+	"fmt"
+	"iter"
+
+	"github.com/tidwall/btree"
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"norvale.example/fabric/client"
+)
+
+// recordKinds lists each kind after the kinds that its records refer to.
+var recordKinds = []kindDescriptor{hostKind, tenantKind, networkKind, portKind, ruleKind, peeringKind, tokenKind}
+
+// A recordKind describes one kind of resource. Writes, their rollback, preconditions, quotas, the deletion of a
+// tenant, snapshots, the history of values and a tenant's policy are derived from it.
+type recordKind[R any] struct {
+	name     string
+	section  protowire.Number // The kind's field of storedpb.Snapshot.
+	getTable func(*State) *btree.Map[uint64, *R]
+	// identify requires that the records that the record refers to exist.
+	identify func(*State, *R) recordIdentity
+	replace  func(s *State, previous, next *R)
+	codec    recordCodec[R]
+
+	// The remaining fields are optional.
+
+	// isConsistent checks the conditions that replace relies on, for a record from a snapshot.
+	isConsistent func(*State, *R) bool
+	// markChanged tells the transaction which table entries a write changes, and which hosts it awaits.
+	markChanged func(t *transaction, previous, next *R)
+	// listOwned returns the records that the deletion of a tenant deletes before its networks.
+	listOwned   func(*tenantIndex) []*R
+	getUsage    func(*tenantIndex, client.Quota) (count, limit int)
+	addToPolicy func(s *State, viewer Actor, tenant *tenantIndex, policy *client.Policy)
+}
+
+type recordIdentity struct {
+	id, version uint64
+	tenantID    uint64 // 0 for a resource of the provider.
+	name        string
+}
+
+// A kindDescriptor is a recordKind of any record type. Each value of type any is a pointer to such a record.
+type kindDescriptor interface {
+	getName() string
+	getSectionNumber() protowire.Number
+	newSection() snapshotSection
+	undoWrite(s *State, previous, next any)
+	encodeValue(record any) []byte
+	decodeValue(encoded []byte) (any, error)
+	deleteOwned(t *transaction)
+	getQuotaUsage(tenant *tenantIndex) (count, limit int)
+	extendPolicy(s *State, viewer Actor, tenant *tenantIndex, policy *client.Policy)
+}
+
+// A recordWrite is one element of a transaction's undo log.
+type recordWrite struct {
+	kind           kindDescriptor
+	id, tenantID   uint64
+	previous, next any
+}
+
+// write substitutes next for previous. A nil previous inserts, and a nil next deletes.
+func (k *recordKind[R]) write(t *transaction, previous, next *R) {
+	identity := k.identify(t.State, cmp.Or(previous, next))
+	k.replace(t.State, previous, next)
+	t.writes = append(t.writes, recordWrite{k, identity.id, identity.tenantID, previous, next})
+	if k.markChanged != nil {
+		k.markChanged(t, previous, next)
+	}
+}
+
+func (k *recordKind[R]) undoWrite(s *State, previous, next any) {
+	k.replace(s, next.(*R), previous.(*R))
+}
+
+// checkPreconditions compares the operation's expectations with record, which is nil if it does not exist.
+func (k *recordKind[R]) checkPreconditions(t *transaction, operation *client.Operation, record *R) *Error {
+	identity := recordIdentity{name: getResourceName(operation)}
+	if record != nil {
+		identity = k.identify(t.State, record)
+	}
+	return checkPreconditions(operation, k.name, identity.name, identity.id, identity.version)
+}
+
+// resolveTarget returns the record that operation.Name selects, if its preconditions hold.
+func (k *recordKind[R]) resolveTarget(t *transaction, operation *client.Operation, byName *btree.Map[string, *R]) (*R, *Error) {
+	record, exists := byName.Get(operation.Name)
+	if !exists {
+		return nil, newNotFoundError("name", k.name, operation.Name)
+	}
+	return record, k.checkPreconditions(t, operation, record)
+}
+
+func (k *recordKind[R]) deleteTarget(t *transaction, operation *client.Operation, byName *btree.Map[string, *R]) *Error {
+	record, err := k.resolveTarget(t, operation, byName)
+	if err == nil {
+		k.write(t, record, nil)
+	}
+	return err
+}
+
+func (k *recordKind[R]) getName() string { return k.name }
+
+func (k *recordKind[R]) getSectionNumber() protowire.Number { return k.section }
+
+// captureRecords returns the current records in id order. Later writes do not change the sequence.
+func (k *recordKind[R]) captureRecords(s *State) iter.Seq[*R] {
+	return iterateValues(k.getTable(s).Copy())
+}
+
+func (k *recordKind[R]) loadRecord(s *State, record *R) error {
+	if (k.isConsistent != nil && !k.isConsistent(s, record)) || getValue(k.getTable(s), k.identify(s, record).id) != nil {
+		return fmt.Errorf("inconsistent %s %+v", k.name, *record)
+	}
+	k.replace(s, nil, record)
+	return nil
+}
+
+func (k *recordKind[R]) newSection() snapshotSection {
+	return snapshotSection{
+		number:  k.section,
+		capture: func(s *State) iter.Seq[storedMessage] { return mapSequence(k.captureRecords(s), k.codec.encode) },
+		load: func(s *State, encoded []byte) error {
+			record, err := k.codec.decode(encoded)
+			if err != nil {
+				return err
+			}
+			return k.loadRecord(s, record)
+		},
+	}
+}
+
+func (k *recordKind[R]) encodeValue(record any) []byte {
+	if record.(*R) == nil {
+		return nil
+	}
+	return appendMessage(nil, k.codec.encode(record.(*R)))
+}
+
+func (k *recordKind[R]) decodeValue(encoded []byte) (any, error) {
+	if len(encoded) == 0 {
+		return nil, nil
+	}
+	return k.codec.decode(encoded)
+}
+
+func (k *recordKind[R]) deleteOwned(t *transaction) {
+	if k.listOwned != nil {
+		for _, record := range k.listOwned(t.tenant) {
+			k.write(t, record, nil)
+		}
+	}
+}
+
+func (k *recordKind[R]) getQuotaUsage(tenant *tenantIndex) (count, limit int) {
+	if k.getUsage == nil {
+		return 0, 0
+	}
+	return k.getUsage(tenant, tenant.getEffectiveQuota())
+}
+
+func (k *recordKind[R]) extendPolicy(s *State, viewer Actor, tenant *tenantIndex, policy *client.Policy) {
+	if k.addToPolicy != nil {
+		k.addToPolicy(s, viewer, tenant, policy)
+	}
+}

@@ -1,0 +1,141 @@
+package intent
+
+import (
+	"iter"
+	"slices"
+
+	"github.com/tidwall/btree"
+
+	"norvale.example/fabric/internal/controller/intent/storedpb"
+)
+
+// A networkVersion is the last version in which a network's tenant changed it.
+type networkVersion struct {
+	tenantID           uint64 // 0 if it is unknown, because the network was deleted at feature level 1.
+	networkID, version uint64
+}
+
+// lastChanges holds what pruning erases from the span intervals, for the versions that await earlier ones.
+// It is empty at feature level 1.
+type lastChanges struct {
+	// networks is ordered by tenant. It includes a deleted network while a host may still hold its segment.
+	networks        *btree.BTreeG[networkVersion]
+	deletedNetworks map[uint64]networkVersion // Index of networks, by network id.
+	// departures holds, by host id, the last version that removed a port's location from the host.
+	departures btree.Map[uint64, uint64]
+}
+
+func newLastChanges() lastChanges {
+	return lastChanges{
+		networks: newTree(func(a, b networkVersion) bool {
+			return a.tenantID < b.tenantID || (a.tenantID == b.tenantID && a.networkID < b.networkID)
+		}),
+		deletedNetworks: map[uint64]networkVersion{},
+	}
+}
+
+func (s *State) setNetworkVersion(last networkVersion) {
+	s.lastChanges.networks.Set(last)
+	if s.networksByID[last.networkID] == nil {
+		s.lastChanges.deletedNetworks[last.networkID] = last
+		s.pruneDeletedNetwork(last.networkID)
+	}
+}
+
+// pruneDeletedNetwork drops the version of a deleted network once no host may hold its segment.
+func (s *State) pruneDeletedNetwork(networkID uint64) {
+	last, isDeleted := s.lastChanges.deletedNetworks[networkID]
+	if !isDeleted {
+		return
+	}
+	for range iterateIntervals(s.spans.closed, networkID) {
+		return
+	}
+	delete(s.lastChanges.deletedNetworks, networkID)
+	s.lastChanges.networks.Delete(last)
+}
+
+// iterateNetworkVersions yields every network that is or may have been the tenant's.
+func (s *State) iterateNetworkVersions(tenantID uint64) iter.Seq[networkVersion] {
+	if !s.HasLevel(Level2) {
+		return slices.Values(append(estimateNetworkVersions(s.tenantsByID[tenantID]), s.estimateDeletedNetworkVersions()...))
+	}
+	iterateOwned := func(ownerID uint64) iter.Seq[networkVersion] {
+		return func(yield func(networkVersion) bool) {
+			s.lastChanges.networks.Ascend(networkVersion{tenantID: ownerID}, func(last networkVersion) bool {
+				return last.tenantID == ownerID && yield(last)
+			})
+		}
+	}
+	return concatenateSequences(iterateOwned(tenantID), iterateOwned(0))
+}
+
+// addEarlierVersions makes scope await the tenant's changes up to version. scope.NetworkIds must be sorted.
+func (s *State) addEarlierVersions(scope *storedpb.Scope, tenantID, version uint64) {
+	for last := range s.iterateNetworkVersions(tenantID) {
+		// Ids ascend, so a network that is older than the tenant is another's.
+		if _, isAffected := slices.BinarySearch(scope.NetworkIds, last.networkID); !isAffected && last.networkID > tenantID {
+			earlier := &storedpb.NetworkVersion{NetworkId: last.networkID, Version: min(version, last.version)}
+			scope.EarlierVersions = append(scope.EarlierVersions, earlier)
+		}
+	}
+}
+
+// awaitTenantVersions makes the version also await the current tenant's changes up to earlierVersion.
+func (t *transaction) awaitTenantVersions(earlierVersion uint64) {
+	if earlierVersion > t.awaitedTenantVersions[t.tenant.ID] {
+		setMapValue(&t.awaitedTenantVersions, t.tenant.ID, earlierVersion)
+	}
+}
+
+// awaitHostIsolation makes a fence or a decommissioning await every switch that may accept the host's packets. A
+// cut-off host still sends from ports that have moved away, and a switch that lacks that move accepts them.
+func (t *transaction) awaitHostIsolation(host *Host) {
+	for networkID := range t.HostNetworks(host.ID) {
+		t.markNetworkAffected(networkID)
+	}
+	for interval := range t.spans.closed.Scan {
+		if interval.HostID == host.ID && interval.NetworkID != restoreNetworkID {
+			t.markNetworkAffected(interval.NetworkID)
+		}
+	}
+	t.departureVersion = max(t.departureVersion, t.getDepartureVersionBound(host))
+}
+
+// commitLastChanges updates lastChanges, and returns the scope of the version for each tenant that it wrote. The
+// affected networks of the other tenants are the provider's scope. Both lists of ids must be sorted.
+func (t *transaction) commitLastChanges(tenantIDs, affectedNetworkIDs []uint64) []tenantScope {
+	for _, hostID := range t.departedHostIDs {
+		if t.hostsByID[hostID] != nil {
+			t.lastChanges.departures.Set(hostID, t.version)
+		}
+	}
+	for _, hostID := range t.writtenHostIDs {
+		if t.hostsByID[hostID] == nil {
+			t.lastChanges.departures.Delete(hostID)
+		}
+	}
+	scopes := mapSlice(tenantIDs, func(tenantID uint64) tenantScope { return tenantScope{tenantID, &storedpb.Scope{}} })
+	var otherNetworkIDs []uint64
+	for _, networkID := range affectedNetworkIDs {
+		tenantID := t.deletedNetworkTenantIDs[networkID]
+		if network := t.networksByID[networkID]; network != nil {
+			tenantID = network.TenantID
+		}
+		if index, isWritten := slices.BinarySearch(tenantIDs, tenantID); isWritten {
+			scopes[index].scope.NetworkIds = append(scopes[index].scope.NetworkIds, networkID)
+			t.setNetworkVersion(networkVersion{tenantID, networkID, t.version})
+		} else {
+			otherNetworkIDs = append(otherNetworkIDs, networkID)
+		}
+	}
+	for _, scope := range scopes {
+		if version := t.awaitedTenantVersions[scope.tenantID]; version != 0 {
+			t.addEarlierVersions(scope.scope, scope.tenantID, version)
+		}
+	}
+	if len(otherNetworkIDs) > 0 {
+		scopes = append(scopes, tenantScope{scope: &storedpb.Scope{NetworkIds: otherNetworkIDs}})
+	}
+	return scopes
+}

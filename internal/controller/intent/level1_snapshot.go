@@ -1,0 +1,139 @@
+package intent
+
+import (
+	"encoding/gob"
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+	"slices"
+)
+
+// The body of snapshot format 1 is a gob stream: a format1Header, then the sections in the order of captureFormat1.
+// A section is a sequence of batches that ends with an empty batch.
+const (
+	recordBatchSize = 1024
+	chunkBatchSize  = 4
+)
+
+type format1Section func(*gob.Encoder) error
+
+// captureFormat1 returns a function that writes the current state.
+func (s *State) captureFormat1() func(io.Writer) error {
+	header := format1Header{HistorySymbols: s.history.symbols, Metadata: format1Metadata{
+		Version: s.Version(), LastID: s.metadata.LastID, FeatureLevel: s.FeatureLevel(),
+		Restores: mapSlice(s.metadata.Restores, func(r Restore) format1Restore {
+			return format1Restore{BackupVersion: r.BackupVersion, Version: r.Version, Confirmed: r.Released}
+		}),
+	}}
+	encodeInterval := func(interval spanInterval) format1SpanInterval { return format1SpanInterval(interval) }
+	historyChunks := mapSlice(s.history.chunks, func(chunk historyChunk) format1HistoryChunk {
+		return format1HistoryChunk{FirstVersion: chunk.firstVersion, Offsets: chunk.offsets, Data: chunk.data}
+	})
+	sections := []format1Section{
+		func(encoder *gob.Encoder) error { return encoder.Encode(header) },
+		newFormat1Section(recordBatchSize, mapSequence(hostKind.captureRecords(s), encodeFormat1Host)),
+		newFormat1Section(recordBatchSize, mapSequence(tenantKind.captureRecords(s), encodeFormat1Tenant)),
+		newFormat1Section(recordBatchSize, mapSequence(networkKind.captureRecords(s), encodeFormat1Network)),
+		newFormat1Section(recordBatchSize, mapSequence(portKind.captureRecords(s), encodeFormat1Port)),
+		newFormat1Section(recordBatchSize, mapSequence(ruleKind.captureRecords(s), encodeFormat1Rule)),
+		newFormat1Section(recordBatchSize, mapSequence(peeringKind.captureRecords(s), encodeFormat1Peering)),
+		newFormat1Section(recordBatchSize, mapSequence(tokenKind.captureRecords(s), encodeFormat1Token)),
+		newFormat1Section(recordBatchSize, mapSequence(s.spans.open.Copy().Scan, encodeInterval)),
+		newFormat1Section(recordBatchSize, mapSequence(s.spans.closed.Copy().Scan, encodeInterval)),
+		newFormat1Section(chunkBatchSize, slices.Values(historyChunks)),
+		newFormat1Section(chunkBatchSize, slices.Values(slices.Clone(s.level1Keys.chunks))),
+	}
+	return func(writer io.Writer) error {
+		encoder := gob.NewEncoder(writer)
+		for _, encodeSection := range sections {
+			if err := encodeSection(encoder); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+}
+
+func newFormat1Section[T any](batchSize int, values iter.Seq[T]) format1Section {
+	return func(encoder *gob.Encoder) error {
+		for batch := range slices.Chunk(slices.Collect(values), batchSize) {
+			if err := encoder.Encode(batch); err != nil {
+				return err
+			}
+		}
+		return encoder.Encode([]T{})
+	}
+}
+
+func decodeFormat1(reader io.Reader) (*State, error) {
+	decoder := &format1Decoder{decoder: gob.NewDecoder(reader), state: NewStateAtLevel(Level1)}
+	var header format1Header
+	if err := decoder.decoder.Decode(&header); err != nil {
+		return nil, err
+	}
+	if level := header.Metadata.FeatureLevel; level != Level1 {
+		return nil, fmt.Errorf("feature level %d, expected %d in format version %d", level, Level1, snapshotFormat1)
+	}
+	s := decoder.state
+	s.metadata.Version, s.metadata.LastID = header.Metadata.Version, header.Metadata.LastID
+	s.metadata.Restores = mapSlice(header.Metadata.Restores, func(r format1Restore) Restore {
+		return Restore{BackupVersion: r.BackupVersion, Version: r.Version, Released: r.Confirmed}
+	})
+	s.history.symbols = header.HistorySymbols
+	s.hashChain, decoder.err = DecodeHashChain(s.Version(), nil)
+
+	decodeFormat1Records(decoder, hostKind, decodeFormat1Host)
+	decodeFormat1Records(decoder, tenantKind, decodeFormat1Tenant)
+	decodeFormat1Records(decoder, networkKind, decodeFormat1Network)
+	decodeFormat1Records(decoder, portKind, decodeFormat1Port)
+	decodeFormat1Records(decoder, ruleKind, decodeFormat1Rule)
+	decodeFormat1Records(decoder, peeringKind, decodeFormat1Peering)
+	decodeFormat1Records(decoder, tokenKind, decodeFormat1Token)
+	for range 2 { // The open intervals, then the closed ones.
+		decodeFormat1Section(decoder, func(interval format1SpanInterval) error {
+			s.spans.addInterval(spanInterval(interval))
+			return nil
+		})
+	}
+	decodeFormat1Section(decoder, func(chunk format1HistoryChunk) error {
+		if len(s.history.chunks) == 0 {
+			s.history.archive.setLevel1ExpiredVersion(chunk.FirstVersion - 1)
+		}
+		return s.history.loadChunk(historyChunk{historyFormat1, chunk.FirstVersion, chunk.Offsets, chunk.Data})
+	})
+	var keyChunks []format1KeyChunk
+	decodeFormat1Section(decoder, func(chunk format1KeyChunk) error {
+		if !chunk.isConsistent() {
+			return errors.New("an idempotency key has no result")
+		}
+		keyChunks = append(keyChunks, chunk)
+		return nil
+	})
+	s.level1Keys = newLevel1KeyStore(keyChunks)
+	return s, decoder.err
+}
+
+// A format1Decoder keeps its first error and then does nothing.
+type format1Decoder struct {
+	decoder *gob.Decoder
+	state   *State
+	err     error
+}
+
+func decodeFormat1Section[T any](decoder *format1Decoder, load func(T) error) {
+	for decoder.err == nil {
+		var batch []T
+		decoder.err = decoder.decoder.Decode(&batch)
+		if len(batch) == 0 {
+			return
+		}
+		for index := 0; index < len(batch) && decoder.err == nil; index++ {
+			decoder.err = load(batch[index])
+		}
+	}
+}
+
+func decodeFormat1Records[F, R any](decoder *format1Decoder, kind *recordKind[R], convert func(*F) *R) {
+	decodeFormat1Section(decoder, func(stored *F) error { return kind.loadRecord(decoder.state, convert(stored)) })
+}

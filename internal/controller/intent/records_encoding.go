@@ -1,0 +1,173 @@
+package intent
+
+import (
+	"math"
+	"net/netip"
+	"time"
+
+	"norvale.example/fabric/client"
+	"norvale.example/fabric/internal/controller/intent/storedpb"
+)
+
+// A recordCodec converts between a record and its message in storedpb/records.proto.
+type recordCodec[R any] struct {
+	encode func(*R) storedMessage
+	decode func(encoded []byte) (*R, error)
+}
+
+func newRecordCodec[R, M any, P messagePointer[M]](encode func(*R) P, decode func(P) *R) recordCodec[R] {
+	return recordCodec[R]{
+		encode: func(record *R) storedMessage { return encode(record) },
+		decode: func(encoded []byte) (*R, error) {
+			message, err := decodeMessage[M, P](encoded)
+			if err != nil {
+				return nil, err
+			}
+			return decode(message), nil
+		},
+	}
+}
+
+func encodeHost(h *Host) *storedpb.Host {
+	return &storedpb.Host{
+		Id: h.ID, Version: h.Version, Name: h.Name, CreatedVersion: h.CreatedVersion, Rack: h.Rack,
+		TunnelIp: h.TunnelAddress.Addr().AsSlice(), TunnelPort: uint32(h.TunnelAddress.Port()), Fenced: h.Fenced,
+		HasPrivilegedTunnelPort: h.HasPrivilegedTunnelPort, TunnelMtu: uint32(h.TunnelMTU), EnrolledVersion: h.EnrolledVersion,
+	}
+}
+
+func decodeHost(m *storedpb.Host) *Host {
+	return &Host{
+		ID: m.Id, Version: m.Version, Name: m.Name, CreatedVersion: m.CreatedVersion, Rack: m.Rack,
+		TunnelAddress: netip.AddrPortFrom(decodeAddress(m.TunnelIp), uint16(m.TunnelPort)), Fenced: m.Fenced,
+		HasPrivilegedTunnelPort: m.HasPrivilegedTunnelPort, TunnelMTU: uint16(m.TunnelMtu), EnrolledVersion: m.EnrolledVersion,
+	}
+}
+
+func encodeTenant(t *Tenant) *storedpb.Tenant {
+	return &storedpb.Tenant{
+		Id: t.ID, Version: t.Version, Name: t.Name, CreatedVersion: t.CreatedVersion,
+		MaxNetworks: uint32(t.Quota.MaxNetworks), MaxPorts: uint32(t.Quota.MaxPorts), MaxRules: uint32(t.Quota.MaxRules),
+		MaxPeerings: uint32(t.Quota.MaxPeerings), ChangesPerSecond: uint32(t.Quota.ChangesPerSecond),
+	}
+}
+
+func decodeTenant(m *storedpb.Tenant) *Tenant {
+	return &Tenant{
+		ID: m.Id, Version: m.Version, Name: m.Name, CreatedVersion: m.CreatedVersion,
+		Quota: client.Quota{
+			MaxNetworks: int(m.MaxNetworks), MaxPorts: int(m.MaxPorts), MaxRules: int(m.MaxRules),
+			MaxPeerings: int(m.MaxPeerings), ChangesPerSecond: int(m.ChangesPerSecond),
+		},
+	}
+}
+
+func encodeNetwork(n *Network) *storedpb.Network {
+	return &storedpb.Network{
+		Id: n.ID, Version: n.Version, Name: n.Name, TenantId: n.TenantID,
+		Cidrs: mapSlice(n.CIDRs, encodePrefix), Mtu: uint32(n.MTU), DnsServers: mapSlice(n.DNSServers, netip.Addr.AsSlice),
+	}
+}
+
+func decodeNetwork(m *storedpb.Network) *Network {
+	return &Network{
+		ID: m.Id, Version: m.Version, Name: m.Name, TenantID: m.TenantId,
+		CIDRs: mapSlice(m.Cidrs, decodePrefix), MTU: uint16(m.Mtu), DNSServers: mapSlice(m.DnsServers, decodeAddress),
+	}
+}
+
+func encodePort(p *Port) *storedpb.Port {
+	return &storedpb.Port{
+		Id: p.ID, Version: p.Version, Name: p.Name, NetworkId: p.NetworkID,
+		HostId: p.HostID, MigrationHostId: p.MigrationHostID, PreviousHostId: p.PreviousHostID,
+		Addresses: mapSlice(p.Addresses, netip.Addr.AsSlice), Groups: p.Groups, Mac: p.MAC[:], Disabled: p.Disabled,
+		MaxBitsPerSecond: p.Limits.BitsPerSecond, MaxPacketsPerSecond: p.Limits.PacketsPerSecond,
+		MaxNewConnectionsPerSecond: p.Limits.NewConnectionsPerSecond, MaxConcurrentConnections: p.Limits.ConcurrentConnections,
+	}
+}
+
+func decodePort(m *storedpb.Port) *Port {
+	port := &Port{
+		ID: m.Id, Version: m.Version, Name: m.Name, NetworkID: m.NetworkId,
+		HostID: m.HostId, MigrationHostID: m.MigrationHostId, PreviousHostID: m.PreviousHostId,
+		Addresses: mapSlice(m.Addresses, decodeAddress), Groups: m.Groups, Disabled: m.Disabled,
+		Limits: client.PortLimits{
+			BitsPerSecond: m.MaxBitsPerSecond, PacketsPerSecond: m.MaxPacketsPerSecond,
+			NewConnectionsPerSecond: m.MaxNewConnectionsPerSecond, ConcurrentConnections: m.MaxConcurrentConnections,
+		},
+	}
+	copy(port.MAC[:], m.Mac)
+	return port
+}
+
+func encodeRule(r *Rule) *storedpb.Rule {
+	message := &storedpb.Rule{
+		Id: r.ID, Version: r.Version, Name: r.Name, NetworkId: r.NetworkID, RemoteNetworkId: r.RemoteNetworkID,
+		TargetGroup: r.TargetGroup, RemoteGroup: r.RemoteGroup, RemoteCidr: encodePrefix(r.RemoteCIDR),
+		Priority: uint32(r.Priority), Egress: r.Egress, Allow: r.Allow,
+		IpVersion: uint32(r.IPVersion), Protocol: uint32(r.Protocol), MovedVersion: r.MovedVersion,
+	}
+	if r.HasPortMin || r.HasPortMax {
+		message.PortRange = &storedpb.PortRange{Min: uint32(r.PortMin), Max: uint32(r.PortMax)}
+	}
+	return message
+}
+
+func decodeRule(m *storedpb.Rule) *Rule {
+	rule := &Rule{
+		ID: m.Id, Version: m.Version, Name: m.Name, NetworkID: m.NetworkId, RemoteNetworkID: m.RemoteNetworkId,
+		TargetGroup: m.TargetGroup, RemoteGroup: m.RemoteGroup, RemoteCIDR: decodePrefix(m.RemoteCidr),
+		Priority: uint16(m.Priority), Egress: m.Egress, Allow: m.Allow, PortMax: math.MaxUint16,
+		IPVersion: uint8(m.IpVersion), Protocol: uint8(m.Protocol), MovedVersion: m.MovedVersion,
+	}
+	if m.PortRange != nil {
+		rule.PortMin, rule.PortMax = uint16(m.PortRange.Min), uint16(m.PortRange.Max)
+		rule.HasPortMin, rule.HasPortMax = true, true
+	}
+	return rule
+}
+
+func encodePeering(p *Peering) *storedpb.Peering {
+	return &storedpb.Peering{Id: p.ID, Version: p.Version, A: p.A, B: p.B, AId: p.AID, BId: p.BID, Active: p.Active}
+}
+
+func decodePeering(m *storedpb.Peering) *Peering {
+	return &Peering{ID: m.Id, Version: m.Version, A: m.A, B: m.B, AID: m.AId, BID: m.BId, Active: m.Active}
+}
+
+func encodeToken(t *Token) *storedpb.Token {
+	message := &storedpb.Token{
+		Id: t.ID, Version: t.Version, Name: t.Name, TenantId: t.TenantID, Role: t.Role, HostName: t.HostName, SecretHash: t.SecretHash,
+	}
+	if !t.ExpiresAt.IsZero() {
+		message.ExpiresAt = &storedpb.Time{UnixSeconds: t.ExpiresAt.Unix(), Nanoseconds: uint32(t.ExpiresAt.Nanosecond())}
+	}
+	return message
+}
+
+func decodeToken(m *storedpb.Token) *Token {
+	token := &Token{
+		ID: m.Id, Version: m.Version, Name: m.Name, TenantID: m.TenantId, Role: m.Role, HostName: m.HostName, SecretHash: m.SecretHash,
+	}
+	if m.ExpiresAt != nil {
+		token.ExpiresAt = time.Unix(m.ExpiresAt.UnixSeconds, int64(m.ExpiresAt.Nanoseconds)).UTC()
+	}
+	return token
+}
+
+// decodeAddress returns the invalid address unless encoded has 4 or 16 bytes.
+func decodeAddress(encoded []byte) netip.Addr {
+	address, _ := netip.AddrFromSlice(encoded)
+	return address
+}
+
+func encodePrefix(prefix netip.Prefix) *storedpb.Prefix {
+	if !prefix.IsValid() {
+		return nil
+	}
+	return &storedpb.Prefix{Address: prefix.Addr().AsSlice(), Length: uint32(prefix.Bits())}
+}
+
+func decodePrefix(m *storedpb.Prefix) netip.Prefix {
+	return netip.PrefixFrom(decodeAddress(m.GetAddress()), int(m.GetLength()))
+}

@@ -1,0 +1,152 @@
+package intent
+
+import (
+	"cmp"
+	"fmt"
+	"iter"
+	"slices"
+
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/reflect/protoreflect"
+
+	"norvale.example/fabric/internal/controller/intent/machinepb"
+	"norvale.example/fabric/internal/controller/intent/storedpb"
+)
+
+// snapshotSections lists the sections in the order in which they are written and loaded.
+var snapshotSections = slices.Concat(
+	[]snapshotSection{defineSection("metadata", captureMetadata, loadMetadata)},
+	mapSlice(recordKinds, kindDescriptor.newSection),
+	[]snapshotSection{
+		defineSection("span_intervals", captureSpanIntervals, loadSpanInterval),
+		defineSection("network_versions", captureNetworkVersions, loadNetworkVersion),
+		defineSection("departures", captureDepartures, loadDeparture),
+		defineSection("keyed_results", captureKeyedResults, loadKeyedResult),
+		defineHistorySection("operation_history", func(s *State) *history { return &s.history }),
+		defineHistorySection("value_history", func(s *State) *history { return &s.valueHistory }),
+		defineSection("machines", captureMachines, loadMachines),
+		defineSection("version_hashes", captureVersionHashes, loadVersionHashes),
+	},
+)
+
+// A snapshotSection stores one part of the state in one field of storedpb.Snapshot.
+type snapshotSection struct {
+	number protowire.Number
+	// capture has exclusive access to the state and must be quick. Later writes must not change its sequence.
+	capture func(*State) iter.Seq[storedMessage]
+	// load adds one element of that sequence to a state.
+	load func(s *State, encoded []byte) error
+}
+
+func getSectionNumber(name protoreflect.Name) protowire.Number {
+	return new(storedpb.Snapshot).ProtoReflect().Descriptor().Fields().ByName(name).Number()
+}
+
+func defineSection[M any, P messagePointer[M]](
+	name protoreflect.Name, capture func(*State) iter.Seq[P], load func(*State, P) error,
+) snapshotSection {
+	return snapshotSection{
+		number: getSectionNumber(name),
+		capture: func(s *State) iter.Seq[storedMessage] {
+			return mapSequence(capture(s), func(message P) storedMessage { return message })
+		},
+		load: func(s *State, encoded []byte) error {
+			message, err := decodeMessage[M, P](encoded)
+			if err != nil {
+				return err
+			}
+			return load(s, message)
+		},
+	}
+}
+
+// encodeLater returns a sequence of one message, which is built when the snapshot is encoded.
+func encodeLater[V, M any](value V, encode func(V) M) iter.Seq[M] {
+	return mapSequence(slices.Values([]V{value}), encode)
+}
+
+func captureMetadata(s *State) iter.Seq[*storedpb.Metadata] {
+	return slices.Values([]*storedpb.Metadata{{
+		Version: s.metadata.Version, LastId: s.metadata.LastID, FeatureLevel: uint32(s.metadata.FeatureLevel),
+		LastLevel1Version: s.metadata.LastLevel1Version, LastLevel1Id: s.metadata.LastLevel1ID,
+		NextSweptKeyOwner: s.keyedResults.nextSweptOwner,
+		Restores: mapSlice(s.metadata.Restores, func(restore Restore) *storedpb.Restore {
+			return &storedpb.Restore{BackupVersion: restore.BackupVersion, Version: restore.Version, Released: restore.Released}
+		}),
+	}})
+}
+
+func loadMetadata(s *State, m *storedpb.Metadata) error {
+	if m.FeatureLevel < Level2 || m.FeatureLevel > MaxFeatureLevel {
+		return fmt.Errorf("feature level %d, expected %d to %d", m.FeatureLevel, Level2, MaxFeatureLevel)
+	}
+	s.metadata = metadata{
+		Version: m.Version, LastID: m.LastId, FeatureLevel: int(m.FeatureLevel),
+		LastLevel1Version: m.LastLevel1Version, LastLevel1ID: m.LastLevel1Id,
+		Restores: mapSlice(m.Restores, func(restore *storedpb.Restore) Restore {
+			return Restore{BackupVersion: restore.BackupVersion, Version: restore.Version, Released: restore.Released}
+		}),
+	}
+	s.keyedResults.nextSweptOwner = m.NextSweptKeyOwner
+	return loadVersionHashes(s, &storedpb.VersionHashes{})
+}
+
+func captureSpanIntervals(s *State) iter.Seq[*storedpb.SpanInterval] {
+	intervals := concatenateSequences(s.spans.open.Copy().Scan, s.spans.closed.Copy().Scan)
+	return mapSequence(intervals, func(interval spanInterval) *storedpb.SpanInterval {
+		message := &storedpb.SpanInterval{NetworkId: interval.NetworkID, HostId: interval.HostID, JoinedAt: interval.JoinedAt}
+		if interval.LeftAt != openIntervalEnd {
+			message.LeftAt = interval.LeftAt
+		}
+		return message
+	})
+}
+
+func loadSpanInterval(s *State, m *storedpb.SpanInterval) error {
+	leftAt := cmp.Or(m.LeftAt, openIntervalEnd)
+	s.spans.addInterval(spanInterval{NetworkID: m.NetworkId, HostID: m.HostId, JoinedAt: m.JoinedAt, LeftAt: leftAt})
+	return nil
+}
+
+func captureNetworkVersions(s *State) iter.Seq[*storedpb.NetworkVersion] {
+	return mapSequence(s.lastChanges.networks.Copy().Scan, func(last networkVersion) *storedpb.NetworkVersion {
+		return &storedpb.NetworkVersion{TenantId: last.tenantID, NetworkId: last.networkID, Version: last.version}
+	})
+}
+
+func loadNetworkVersion(s *State, m *storedpb.NetworkVersion) error {
+	s.setNetworkVersion(networkVersion{tenantID: m.TenantId, networkID: m.NetworkId, version: m.Version})
+	return nil
+}
+
+func captureDepartures(s *State) iter.Seq[*storedpb.Departure] {
+	departures := s.lastChanges.departures.Copy()
+	return func(yield func(*storedpb.Departure) bool) {
+		departures.Scan(func(hostID, version uint64) bool { return yield(&storedpb.Departure{HostId: hostID, Version: version}) })
+	}
+}
+
+func loadDeparture(s *State, m *storedpb.Departure) error {
+	s.lastChanges.departures.Set(m.HostId, m.Version)
+	return nil
+}
+
+func captureMachines(s *State) iter.Seq[*machinepb.MachineState] {
+	return encodeLater(new(s.metadata.Machines), (*machineState).toMessage)
+}
+
+func loadMachines(s *State, m *machinepb.MachineState) (err error) {
+	s.metadata.Machines, err = newMachineState(m)
+	return err
+}
+
+func captureVersionHashes(s *State) iter.Seq[*storedpb.VersionHashes] {
+	return encodeLater(s.hashChain, func(chain HashChain) *storedpb.VersionHashes {
+		return &storedpb.VersionHashes{Hashes: chain.encode()}
+	})
+}
+
+func loadVersionHashes(s *State, m *storedpb.VersionHashes) (err error) {
+	s.hashChain, err = DecodeHashChain(s.Version(), m.Hashes)
+	return err
+}

@@ -1,0 +1,87 @@
+package intent
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"net"
+	"net/netip"
+
+	"norvale.example/fabric/client"
+)
+
+// These checks reject well-formed input that cannot work, or that means more than it states. Level 1 accepts it.
+
+// GatewayMAC is the address that switches answer with for every network's gateway.
+var GatewayMAC = [6]byte{0x06, 0xfa, 0xb1, 0x00, 0x00, 0x01}
+
+const minTunnelMTU = 68 // RFC 791.
+
+// reservedRanges are the IPv4 ranges in which guests cannot use an address as an ordinary unicast address.
+var reservedRanges = []struct {
+	prefix netip.Prefix
+	name   string
+	// canHoldServer is true if a guest can reach a local server, such as a DNS resolver, in the range.
+	canHoldServer bool
+}{
+	{netip.MustParsePrefix("0.0.0.0/8"), "unspecified", false},
+	{netip.MustParsePrefix("127.0.0.0/8"), "loopback", true},
+	{netip.MustParsePrefix("169.254.0.0/16"), "link-local", true},
+	{netip.MustParsePrefix("224.0.0.0/4"), "multicast", false},
+	{netip.MustParsePrefix("240.0.0.0/4"), "reserved", false},
+}
+
+func validateNetworkCIDR(field string, cidr netip.Prefix) *Error {
+	for _, reserved := range reservedRanges {
+		if reserved.prefix.Overlaps(cidr) {
+			return newInvalidError(field, cidr, fmt.Sprintf("a prefix that does not overlap the %s range %s", reserved.name, reserved.prefix))
+		}
+	}
+	return nil
+}
+
+// validateServerAddresses checks the addresses of DNS servers or of a tunnel endpoint.
+func validateServerAddresses(field string, addresses ...netip.Addr) *Error {
+	for _, address := range addresses {
+		for _, reserved := range reservedRanges {
+			if !reserved.canHoldServer && reserved.prefix.Contains(address) {
+				return newInvalidError(field, address, fmt.Sprintf("an address outside the %s range %s", reserved.name, reserved.prefix))
+			}
+		}
+	}
+	return nil
+}
+
+func validatePortMAC(field string, mac [6]byte) *Error {
+	if mac == GatewayMAC {
+		return newInvalidError(field, net.HardwareAddr(GatewayMAC[:]), "an address other than the gateway's")
+	}
+	return nil
+}
+
+func validatePortBounds(operation *client.Operation) *Error {
+	missing, present := "rule.port_max", "rule.port_min"
+	switch rule := operation.Rule; {
+	case (rule.PortMin == nil) == (rule.PortMax == nil):
+		return nil
+	case rule.PortMin == nil:
+		missing, present = present, missing
+	}
+	return newError(CodeInvalid, missing, "%s is missing: %s requires it, with the same value for a single port", missing, present)
+}
+
+// validateGroupsPresent keeps an omission from removing a port from the groups that its deny rules target.
+func validateGroupsPresent(operation *client.Operation) *Error {
+	if operation.Groups == nil {
+		return newError(CodeInvalid, "groups", `%s requires the field "groups": an empty list removes all groups`, operation.Type)
+	}
+	return nil
+}
+
+func validateTunnel(operation *client.Operation) *Error {
+	endpoint, _ := parseTunnelAddress(operation.TunnelAddress) // The operation reports a malformed address.
+	return cmp.Or(
+		validateServerAddresses("tunnel_address", endpoint.Addr()),
+		validateRange("tunnel_mtu", cmp.Or(operation.TunnelMTU, minTunnelMTU), minTunnelMTU, math.MaxUint16),
+	)
+}
