@@ -87,8 +87,8 @@ func TestJoinTokenCannotEnrollAnotherHost(t *testing.T) {
 
 	specific := f.createActor("specific", `role: join, host: h1, expires_at: "2030-01-01T00:00:00Z"`)
 	specific.expectRejection(CodeForbidden, `type: host_enroll, name: h2`)
-	specific.commit(`type: host_enroll, name: h1, tunnel_address: 192.0.2.9`)
-	require.Equal(t, "192.0.2.9:6081", f.GetHostByID(1).TunnelAddress.String())
+	specific.commit(`type: host_enroll, name: h1, rack: r9`)
+	require.Equal(t, "r9", f.GetHostByID(1).Rack)
 }
 
 func TestQuotaRejectsOnlyGrowthByTenants(t *testing.T) {

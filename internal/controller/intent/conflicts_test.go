@@ -1,6 +1,7 @@
 package intent
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"net/netip"
@@ -15,7 +16,8 @@ import (
 func TestConflictIsJudgedOnFinalState(t *testing.T) {
 	f := newFixture(t)
 	putRule := func(name, action string) string {
-		return fmt.Sprintf(`type: rule_put, tenant: acme, rule: {name: %s, network: web, direction: ingress, priority: 5, action: %s}`, name, action)
+		return fmt.Sprintf(`type: rule_put, tenant: acme, rule: {name: %s, network: web, direction: ingress, priority: 5, action: %s}`,
+			name, action)
 	}
 	rejection := f.expectRejection(CodeRuleConflict, putRule("a", "allow"), putRule("b", "deny"))
 	require.Equal(t, "a", rejection.ConflictsWith)
@@ -38,7 +40,7 @@ type modelPacket struct {
 func listMatchingPackets(rule *client.Rule, ownNetworkID uint64, packets []modelPacket) []modelPacket {
 	remoteCIDR, _ := netip.ParsePrefix(rule.RemoteCIDR)
 	return slices.DeleteFunc(slices.Clone(packets), func(packet modelPacket) bool {
-		return (rule.RemoteGroup != "" && packet.networkID != ownNetworkID) ||
+		return (rule.RemoteGroup != "" && packet.networkID != cmp.Or(rule.RemoteNetwork, ownNetworkID)) ||
 			(rule.RemoteNetwork != 0 && packet.networkID != rule.RemoteNetwork) ||
 			(rule.RemoteCIDR != "" && !remoteCIDR.Contains(packet.address)) ||
 			(rule.Protocol != "" && packet.protocol != rule.Protocol) ||
@@ -70,11 +72,11 @@ func generateSmallRule(random *rand.Rand, name string, ownID, otherID uint64) *c
 	}
 	if rule.RemoteGroup = chooseValue(random, "", "", "", "", "x", "y"); rule.RemoteGroup == "" {
 		rule.RemoteCIDR = chooseValue(random, "", "0.0.0.0/0", "10.0.0.0/8", "10.0.0.0/25", "10.0.0.128/25", "10.0.1.0/24", "192.168.0.0/16")
-		rule.RemoteNetwork = chooseValue(random, 0, 0, ownID, otherID)
 	}
+	rule.RemoteNetwork = chooseValue(random, 0, 0, ownID, otherID)
 	if rule.Protocol == "tcp" || rule.Protocol == "udp" {
 		portMin := 1 + random.IntN(3)
-		rule.PortMin, rule.PortMax = chooseValue(random, nil, &portMin), chooseValue(random, nil, new(portMin+random.IntN(2)))
+		rule.PortMin, rule.PortMax = new(chooseValue(random, 0, portMin)), new(chooseValue(random, 65535, portMin+random.IntN(2)))
 	}
 	return rule
 }

@@ -66,7 +66,7 @@ func (s *State) ListHistory(actor Actor, query HistoryQuery) (entries []client.H
 		}
 	}
 	entries = []client.HistoryEntry{}
-	cost := 0
+	cost, visibleVersion := 0, s.GetVisibleVersion(actor)
 	for record := range s.history.iterateRecords(query, filter.tenantID) {
 		cost++
 		if filter.mayMatch(record) {
@@ -74,6 +74,9 @@ func (s *State) ListHistory(actor Actor, query HistoryQuery) (entries []client.H
 			if entry, matches := formatHistoryEntry(record.version, s.history.decodeRecord(record), actor, filter); matches {
 				entries = append(entries, entry)
 			}
+		}
+		if query.Before == 0 && record.version >= visibleVersion {
+			break // Whether more follows must not depend on the records of other tenants.
 		}
 		if cost >= maxHistoryScanCost || (query.Limit > 0 && len(entries) == query.Limit) {
 			return entries, record.version, nil
@@ -188,6 +191,17 @@ func formatSummaries(parts []*storedpb.HistoryPart) []client.OperationSummary {
 		results[index] = client.OperationSummary{Type: summary.Type, Tenant: summary.tenantName, Name: summary.Name}
 	}
 	return results
+}
+
+// GetVisibleVersion returns the version of the state as actor sees it. For a tenant token it does not advance with
+// the changes of other tenants, and the tenant's history has no later entry.
+func (s *State) GetVisibleVersion(actor Actor) uint64 {
+	tenant := s.tenantsByID[actor.TenantID]
+	if tenant == nil {
+		return s.Version()
+	}
+	restore, _ := s.GetLastRestore()
+	return max(tenant.Version, tenant.NotifiedVersion, restore.Version, s.getLastLevel1Version())
 }
 
 // CheckVersionAccess returns an error unless actor may ask about version. For a tenant token, the versions

@@ -108,10 +108,7 @@ func (t *transaction) checkOperation(operation *client.Operation, descriptor *op
 	if unused := present &^ accepted; unused != 0 {
 		return newError(CodeInvalid, unused.getFirstName(), "%s does not take the field %q", operation.Type, unused.getFirstName())
 	}
-	if descriptor.validateFromLevel2 == nil {
-		return nil
-	}
-	return t.ignoreAtLevel1(descriptor.validateFromLevel2(operation))
+	return nil
 }
 
 // executeOperation checks an operation, resolves its tenant and executes it.
@@ -133,6 +130,11 @@ func (t *transaction) executeOperation(operation *client.Operation) *Error {
 	}
 	if err := descriptor.execute(t, operation); err != nil {
 		return err
+	}
+	if descriptor.validateFromLevel2 != nil { // It runs last, so both levels report other errors equally.
+		if err := t.ignoreAtLevel1(descriptor.validateFromLevel2(operation)); err != nil {
+			return err
+		}
 	}
 	t.addSummary(t.tenant, operationSummary{operationType: operation.Type, name: getResourceName(operation)})
 	if t.tenant != nil && operation.Type != client.OperationTenantCheck {

@@ -65,6 +65,7 @@ func (t *transaction) writePeering(operationType string, previous, next *Peering
 			summary.origin = storedpb.Origin_ORIGIN_PEER_DELETION
 		}
 		t.addSummary(network.tenant, summary)
+		t.notifiedTenantIDs = append(t.notifiedTenantIDs, network.TenantID)
 	}
 }
 

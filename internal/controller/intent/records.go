@@ -31,7 +31,8 @@ type Tenant struct {
 	Name        string
 	Quota       client.Quota
 
-	CreatedVersion uint64 // 0 if the tenant was created at feature level 1.
+	CreatedVersion  uint64 // 0 if the tenant was created at feature level 1.
+	NotifiedVersion uint64 // The last version at feature level 2 in which another tenant changed one of its peerings.
 }
 
 // A Network is an address space of a tenant. Its name and CIDRs never change.

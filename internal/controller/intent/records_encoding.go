@@ -46,7 +46,7 @@ func decodeHost(m *storedpb.Host) *Host {
 
 func encodeTenant(t *Tenant) *storedpb.Tenant {
 	return &storedpb.Tenant{
-		Id: t.ID, Version: t.Version, Name: t.Name, CreatedVersion: t.CreatedVersion,
+		Id: t.ID, Version: t.Version, Name: t.Name, CreatedVersion: t.CreatedVersion, NotifiedVersion: t.NotifiedVersion,
 		MaxNetworks: uint32(t.Quota.MaxNetworks), MaxPorts: uint32(t.Quota.MaxPorts), MaxRules: uint32(t.Quota.MaxRules),
 		MaxPeerings: uint32(t.Quota.MaxPeerings), ChangesPerSecond: uint32(t.Quota.ChangesPerSecond),
 	}
@@ -54,7 +54,7 @@ func encodeTenant(t *Tenant) *storedpb.Tenant {
 
 func decodeTenant(m *storedpb.Tenant) *Tenant {
 	return &Tenant{
-		ID: m.Id, Version: m.Version, Name: m.Name, CreatedVersion: m.CreatedVersion,
+		ID: m.Id, Version: m.Version, Name: m.Name, CreatedVersion: m.CreatedVersion, NotifiedVersion: m.NotifiedVersion,
 		Quota: client.Quota{
 			MaxNetworks: int(m.MaxNetworks), MaxPorts: int(m.MaxPorts), MaxRules: int(m.MaxRules),
 			MaxPeerings: int(m.MaxPeerings), ChangesPerSecond: int(m.ChangesPerSecond),

@@ -43,6 +43,7 @@ type transaction struct {
 	networkChangeIndexes map[uint64]int
 	writtenHostIDs       []uint64
 	writtenTenantIDs     []uint64
+	notifiedTenantIDs    []uint64
 	writtenRules         []writtenRule
 	summaries            []operationSummary
 	deferredChecks       []deferredCheck
@@ -172,13 +173,8 @@ func (t *transaction) commit() *Change {
 	}
 	t.metadata.Version = t.version
 	t.writtenTenantIDs, t.writtenHostIDs = sortUnique(t.writtenTenantIDs), sortUnique(t.writtenHostIDs)
-	for _, tenantID := range t.writtenTenantIDs {
-		if tenant := t.tenantsByID[tenantID]; tenant != nil {
-			next := *tenant.Tenant
-			next.Version = t.version
-			t.replaceTenant(tenant.Tenant, &next)
-		}
-	}
+	t.updateTenants(t.writtenTenantIDs, func(tenant *Tenant) { tenant.Version = t.version })
+	t.updateTenants(sortUnique(t.notifiedTenantIDs), func(tenant *Tenant) { tenant.NotifiedVersion = t.zeroAtLevel1(t.version) })
 	t.commitSpans()
 
 	slices.SortFunc(t.networkChanges, func(a, b NetworkChange) int { return cmp.Compare(a.NetworkID, b.NetworkID) })
@@ -194,6 +190,17 @@ func (t *transaction) commit() *Change {
 	}
 	t.commitHistory(affectedNetworkIDs)
 	return &Change{Version: t.version, Networks: t.networkChanges, HostIDs: t.writtenHostIDs}
+}
+
+// updateTenants edits a copy of each listed tenant that still exists.
+func (s *State) updateTenants(tenantIDs []uint64, edit func(*Tenant)) {
+	for _, tenantID := range tenantIDs {
+		if tenant := s.tenantsByID[tenantID]; tenant != nil {
+			next := *tenant.Tenant
+			edit(&next)
+			s.replaceTenant(tenant.Tenant, &next)
+		}
+	}
 }
 
 func (t *transaction) commitHistory(affectedNetworkIDs []uint64) {

@@ -156,6 +156,7 @@ type Tenant struct {
 	MaxRules         uint32                 `protobuf:"varint,7,opt,name=max_rules,json=maxRules,proto3" json:"max_rules,omitempty"`
 	MaxPeerings      uint32                 `protobuf:"varint,8,opt,name=max_peerings,json=maxPeerings,proto3" json:"max_peerings,omitempty"`
 	ChangesPerSecond uint32                 `protobuf:"varint,9,opt,name=changes_per_second,json=changesPerSecond,proto3" json:"changes_per_second,omitempty"`
+	NotifiedVersion  uint64                 `protobuf:"varint,10,opt,name=notified_version,json=notifiedVersion,proto3" json:"notified_version,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -249,6 +250,13 @@ func (x *Tenant) GetMaxPeerings() uint32 {
 func (x *Tenant) GetChangesPerSecond() uint32 {
 	if x != nil {
 		return x.ChangesPerSecond
+	}
+	return 0
+}
+
+func (x *Tenant) GetNotifiedVersion() uint64 {
+	if x != nil {
+		return x.NotifiedVersion
 	}
 	return 0
 }
@@ -1027,7 +1035,7 @@ const file_internal_controller_intent_storedpb_records_proto_rawDesc = "" +
 	"\n" +
 	"tunnel_mtu\x18\n" +
 	" \x01(\rR\ttunnelMtu\x12)\n" +
-	"\x10enrolled_version\x18\v \x01(\x04R\x0fenrolledVersion\"\x9d\x02\n" +
+	"\x10enrolled_version\x18\v \x01(\x04R\x0fenrolledVersion\"\xc8\x02\n" +
 	"\x06Tenant\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x12\n" +
@@ -1037,7 +1045,9 @@ const file_internal_controller_intent_storedpb_records_proto_rawDesc = "" +
 	"\tmax_ports\x18\x06 \x01(\rR\bmaxPorts\x12\x1b\n" +
 	"\tmax_rules\x18\a \x01(\rR\bmaxRules\x12!\n" +
 	"\fmax_peerings\x18\b \x01(\rR\vmaxPeerings\x12,\n" +
-	"\x12changes_per_second\x18\t \x01(\rR\x10changesPerSecond\"\xc4\x01\n" +
+	"\x12changes_per_second\x18\t \x01(\rR\x10changesPerSecond\x12)\n" +
+	"\x10notified_version\x18\n" +
+	" \x01(\x04R\x0fnotifiedVersion\"\xc4\x01\n" +
 	"\aNetwork\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x12\n" +
