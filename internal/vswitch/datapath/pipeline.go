@@ -30,13 +30,16 @@ func (f *frame) getPacketSize() int {
 // rules. trackFrame completes the policy stage with connection state, and applyActions runs the cached actions.
 func (w *worker) processFrame(f *frame) {
 	if err := f.header.Parse(f.data); err != nil {
+		w.trackJoinedSegments()
 		w.handleNonIPv4(f, err)
 		return
 	}
 	// The previous segment has the same origin and tuple and passed under this table, so the verdict is known.
 	if w.tapOutput.appendSegment(f) {
+		w.noteJoinedSegment(f)
 		return
 	}
+	w.trackJoinedSegments()
 	if f.segmentSize > 0 {
 		var ok bool
 		if f.tso, ok = packet.NewTSOFrame(f.data, &f.header, f.segmentSize); !ok {
@@ -83,6 +86,7 @@ func (w *worker) applyActions(f *frame, result *flowcache.Result) {
 
 // flushOutput sends all queued frames. It must precede the reuse of an input buffer, and the end of a batch.
 func (w *worker) flushOutput() {
+	w.trackJoinedSegments()
 	w.ports.flush()
 	w.tunnel.flush()
 }

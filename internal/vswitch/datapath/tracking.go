@@ -2,68 +2,33 @@ package datapath
 
 import (
 	"errors"
-	"net/netip"
-	"time"
-
-	"golang.org/x/sys/unix"
 
 	"norvale.example/fabric/internal/vswitch/datapath/conntrack"
 	"norvale.example/fabric/internal/vswitch/datapath/flowcache"
 	"norvale.example/fabric/internal/vswitch/datapath/fragment"
 	"norvale.example/fabric/internal/vswitch/datapath/migration"
 	"norvale.example/fabric/internal/vswitch/datapath/netio"
+	"norvale.example/fabric/internal/vswitch/datapath/packet"
 	"norvale.example/fabric/internal/wire/flowtable"
 )
 
 var (
-	dropUnexpectedControl = newDropCounter("unexpected_control")
-	dropOrphanFragment    = newDropCounter("orphan_fragment")
+	dropUnexpectedControl   = newDropCounter("unexpected_control")
+	dropOrphanFragment      = newDropCounter("orphan_fragment")
+	dropInvalidReply        = newDropCounter("invalid_reply")
+	dropConnectionRateLimit = newDropCounter("connection_rate_limit")
+	dropConnectionLimit     = newDropCounter("connection_limit")
 )
-
-// trackingState is the part of a Datapath that tracks connections and fragments. All workers share it.
-type trackingState struct {
-	connections *conntrack.Table
-	fragments   fragment.Tracker
-	replicator  *migration.Replicator
-}
 
 // workerTracking is the part of a worker that tracking uses.
 type workerTracking struct {
 	now conntrack.Seconds
-}
-
-func (d *Datapath) openConnections() (err error) {
-	config := conntrack.Config{Path: d.config.ConnectionFile, Capacity: connectionCapacity, PortLimit: portConnectionLimit}
-	d.connections, err = conntrack.Open(config)
-	if errors.Is(err, unix.ENOSPC) || errors.Is(err, unix.EFBIG) {
-		// A switch with a full disk must still forward.
-		d.config.Logger.Error("connections will not survive a restart", "error", err)
-		config.Path = ""
-		d.connections, err = conntrack.Open(config)
-	}
-	d.replicator = migration.NewReplicator(d.connections, conntrack.Now, d.sendControlMessage)
-	return err
-}
-
-func (d *Datapath) closeConnections() error {
-	if d.connections == nil {
-		return nil
-	}
-	d.replicator.Close()
-	return d.connections.Close()
-}
-
-// updateTracking runs in Publish, once table is in force.
-func (d *Datapath) updateTracking(table *flowtable.Table, changedPortIDs []uint64) {
-	for _, portID := range changedPortIDs {
-		d.replicator.UpdatePort(table, portID)
-	}
-}
-
-// addTrackingStatistics adds the counts that no worker holds.
-func (d *Datapath) addTrackingStatistics(statistics *Statistics, totals *counterValues) {
-	statistics.ConnectionCount = d.connections.Len()
-	totals[dropOrphanFragment] += d.fragments.GetDiscardCount(conntrack.Now())
+	// lastJoinedFrame is the last segment that was joined to a tracked one and is not yet recorded, or nil.
+	lastJoinedFrame  []byte
+	lastJoinedOrigin flowcache.Origin
+	// These are reused, because clearing them for each packet is measurable.
+	trackedPacket conntrack.Packet
+	changedEntry  conntrack.Entry
 }
 
 // beginTracking runs at the start of each batch.
@@ -73,98 +38,139 @@ func (w *worker) beginTracking() {
 
 // handleControlMessage handles a message about portID from the switch at source.
 func (w *worker) handleControlMessage(source netio.Address, portID uint64, message []byte) {
-	if !w.datapath.replicator.HandleMessage(source.IP, portID, message) {
+	sender := migration.Source{IP: source.IP, IsPortPrivileged: isPrivilegedTunnelPort(source.Port)}
+	err := w.datapath.replicator.HandleMessage(sender, portID, message)
+	if errors.Is(err, migration.ErrUnprivileged) {
+		w.counters.addTableDrop(flowtable.DropUnprivilegedTunnelPort)
+	} else if err != nil {
 		w.counters.add(dropUnexpectedControl, 1)
 	}
 }
 
 // trackFrame is the policy stage of a frame that has a path. It calls applyActions for each frame that passes.
 func (w *worker) trackFrame(f *frame, result *flowcache.Result) {
-	if f.header.IsFragment() {
-		w.processFragment(f, result)
-	} else {
-		w.applyPolicy(f, result)
+	switch {
+	case f.header.FragmentOffset > 0:
+		w.trackLaterFragment(f, result)
+	case f.header.MoreFragments:
+		w.trackFirstFragment(f, result)
+	case result.Drop != flowtable.DropNone && f.header.IsICMPError():
+		saved := *result // The next lookup may evict the entry.
+		w.applyVerdict(f, &saved, w.judgeICMPError(f))
+	default:
+		w.applyVerdict(f, result, w.trackConnection(f, result))
 	}
 }
 
-// processFragment handles a fragment whose source identity is verified, so that it uses only its own port's quota.
-func (w *worker) processFragment(f *frame, result *flowcache.Result) {
-	tracker := &w.datapath.fragments
-	if f.header.FragmentOffset > 0 {
-		if tracker.AddLater(f.origin, &f.header, f.data, w.now) {
-			w.applyPolicy(f, w.lookUpFlow(f, &f.header.Tuple))
-		}
-		return
+// trackConnection combines the stateless verdicts with connection state.
+func (w *worker) trackConnection(f *frame, result *flowcache.Result) conntrack.Verdict {
+	tracked := &w.trackedPacket
+	tracked.Set(f.origin.SourcePortID, result.DestinationPortID, &f.header.Tuple)
+	tracked.SourceTenantID, tracked.ICMPType = result.SourceTenantID, f.header.ICMPType
+	tracked.IsAllowed, tracked.IsReverseAllowed = result.Drop == flowtable.DropNone, result.IsReverseAllowed
+	tracked.IsToService, tracked.IsSourceLocal, tracked.IsMigrating = result.IsToService, !f.origin.IsTunnel, result.IsMigrating
+	if f.header.Protocol == packet.ProtocolTCP {
+		f.header.ParseTCP(f.data, &tracked.TCP)
 	}
-	w.applyPolicy(f, result)
-	for _, held := range tracker.AddFirst(f.origin, &f.header, w.now) {
+	verdict, isChanged := w.datapath.connections.Track(tracked, w.now, &w.changedEntry)
+	if isChanged && f.origin.IsTunnel {
+		w.datapath.replicator.Replicate(&w.changedEntry, 0)
+	} else if isChanged {
+		w.datapath.replicator.Replicate(&w.changedEntry, f.origin.SourcePortID)
+	}
+	return verdict
+}
+
+func (w *worker) applyVerdict(f *frame, result *flowcache.Result, verdict conntrack.Verdict) {
+	switch verdict {
+	case conntrack.Allowed, conntrack.AllowedAsReply:
+		w.applyActions(f, result)
+	case conntrack.Denied:
+		w.counters.addTableDrop(result.Drop)
+	case conntrack.InvalidReply:
+		w.counters.add(dropInvalidReply, 1)
+	case conntrack.OverRateLimit:
+		w.counters.add(dropConnectionRateLimit, 1)
+	case conntrack.OverConnectionLimit:
+		w.counters.add(dropConnectionLimit, 1)
+	}
+}
+
+// judgeICMPError passes f if it quotes a packet that its destination sent to
+// its source on a tracked connection that the current table allows.
+func (w *worker) judgeICMPError(f *frame) conntrack.Verdict {
+	quoted, ok := f.header.ParseQuoted(f.data)
+	if !ok || quoted.SourceIP != f.header.DestinationIP || quoted.DestinationIP != f.header.SourceIP {
+		return conntrack.Denied
+	}
+	tuple := quoted.Reverse()
+	result := w.lookUpFlow(f, &tuple)
+	key := conntrack.NewKey(f.origin.SourcePortID, result.DestinationPortID, &tuple)
+	if result.IsReverseAllowed && w.datapath.connections.Contains(key.Reverse(), w.now) ||
+		result.Drop == flowtable.DropNone && w.datapath.connections.Contains(key, w.now) {
+		return conntrack.AllowedAsReply
+	}
+	return conntrack.Denied
+}
+
+func describeFragment(f *frame, result *flowcache.Result) fragment.Fragment {
+	return fragment.Fragment{Origin: &f.origin, TenantID: result.SourceTenantID, Header: &f.header, Frame: f.data}
+}
+
+func (w *worker) trackFirstFragment(f *frame, result *flowcache.Result) {
+	first := fragment.First{Transport: f.header.Transport, Verdict: w.trackConnection(f, result)}
+	if f.header.Protocol == packet.ProtocolTCP {
+		first.SequenceBase = w.trackedPacket.TCP.GetEnd() - uint32(f.header.End-f.header.TransportOffset)
+	}
+	heldFrames := w.datapath.fragments.AddFirst(describeFragment(f, result), first, w.now)
+	w.applyVerdict(f, result, first.Verdict)
+	for _, held := range heldFrames {
 		w.processFrame(&frame{data: held, origin: f.origin})
 	}
 }
 
-// applyPolicy combines the stateless verdicts with connection state, and forwards or drops f.
-func (w *worker) applyPolicy(f *frame, result *flowcache.Result) {
-	tracked := conntrack.Packet{
-		Key:      conntrack.Key{SourcePortID: f.origin.SourcePortID, DestinationPortID: result.DestinationPortID, Tuple: f.header.Tuple},
-		TCPFlags: f.header.TCPFlags, ICMPType: f.header.ICMPType,
-		IsAllowed: result.Drop == flowtable.DropNone, IsReverseAllowed: result.IsReverseAllowed,
+// trackLaterFragment judges f by the current rules, so that a revocation also stops the rest of a datagram.
+func (w *worker) trackLaterFragment(f *frame, result *flowcache.Result) {
+	first, found := w.datapath.fragments.AddLater(describeFragment(f, result), w.now)
+	if !found {
+		return
 	}
-	var entry conntrack.Entry
-	passes, isChanged := w.datapath.connections.Track(&tracked, w.now, &entry)
-	if isChanged && result.IsMigrating {
-		w.datapath.replicator.Replicate(&entry)
+	f.header.Transport = first.Transport
+	result = w.lookUpFlow(f, &f.header.Tuple)
+	verdict := first.Verdict
+	switch {
+	case verdict == conntrack.OverRateLimit || verdict == conntrack.OverConnectionLimit:
+	case result.Drop == flowtable.DropNone:
+		verdict = conntrack.Allowed
+	case verdict == conntrack.Allowed || !result.IsReverseAllowed:
+		verdict = conntrack.Denied
 	}
-	if !passes && f.header.IsICMPError() {
-		saved := *result // The next lookup may evict the entry.
-		result, passes = &saved, w.isRelatedError(f)
+	if verdict.Passes() && f.header.Protocol == packet.ProtocolTCP {
+		payloadEnd := f.header.FragmentOffset + f.header.End - f.header.TransportOffset
+		key := conntrack.NewKey(f.origin.SourcePortID, result.DestinationPortID, &f.header.Tuple)
+		w.datapath.connections.ExtendSegment(&key, first.SequenceBase+uint32(payloadEnd), w.now)
 	}
-	if passes {
-		w.applyActions(f, result)
-	} else {
-		w.counters.addTableDrop(result.Drop)
+	w.applyVerdict(f, result, verdict)
+}
+
+// noteJoinedSegment defers the tracking of a segment that continues the previous one, which passed.
+func (w *worker) noteJoinedSegment(f *frame) {
+	w.lastJoinedFrame, w.lastJoinedOrigin = f.data, f.origin
+}
+
+// trackJoinedSegments must precede any output, or the guest could acknowledge data that its entry lacks.
+func (w *worker) trackJoinedSegments() {
+	if w.lastJoinedFrame != nil {
+		w.extendToJoinedSegment()
 	}
 }
 
-// isRelatedError reports whether f quotes a packet that its destination sent to
-// its source on a tracked connection that the current table allows.
-func (w *worker) isRelatedError(f *frame) bool {
-	quoted, ok := f.header.ParseQuoted(f.data)
-	if !ok || quoted.SourceIP != f.header.DestinationIP || quoted.DestinationIP != f.header.SourceIP {
-		return false
-	}
-	tuple := quoted.Reverse()
-	result := w.lookUpFlow(f, &tuple)
-	key := conntrack.Key{SourcePortID: f.origin.SourcePortID, DestinationPortID: result.DestinationPortID, Tuple: tuple}
-	return result.IsReverseAllowed && w.datapath.connections.Contains(key.Reverse(), w.now) ||
-		result.Drop == flowtable.DropNone && w.datapath.connections.Contains(key, w.now)
-}
-
-// A Connection is an entry of the connection table. Both ports of an ICMP echo are its identifier.
-type Connection struct {
-	InitiatorPortID, ResponderPortID uint64
-	Protocol                         uint8
-	Initiator, Responder             netip.AddrPort
-	// State is "unreplied", "established" or "closed".
-	State     string
-	ExpiresIn time.Duration
-}
-
-// ListConnections returns at most limit connections of portID, or of all ports if portID is 0.
-func (d *Datapath) ListConnections(portID uint64, limit int) []Connection {
-	var connections []Connection
-	for entry := range d.connections.Scan(portID, conntrack.Now()) {
-		if len(connections) >= limit {
-			break
-		}
-		connections = append(connections, Connection{
-			InitiatorPortID: entry.SourcePortID,
-			ResponderPortID: entry.DestinationPortID,
-			Protocol:        entry.Protocol,
-			Initiator:       netip.AddrPortFrom(netip.AddrFrom4(entry.SourceIP), entry.SourcePort),
-			Responder:       netip.AddrPortFrom(netip.AddrFrom4(entry.DestinationIP), entry.DestinationPort),
-			State:           entry.State.String(),
-			ExpiresIn:       time.Duration(entry.ExpiresIn) * time.Second,
-		})
-	}
-	return connections
+func (w *worker) extendToJoinedSegment() {
+	var header packet.Header
+	var segment packet.TCPSegment
+	_ = header.Parse(w.lastJoinedFrame) // processFrame has parsed it before.
+	header.ParseTCP(w.lastJoinedFrame, &segment)
+	key := conntrack.NewKey(w.lastJoinedOrigin.SourcePortID, w.lastJoinedOrigin.DestinationPortID, &header.Tuple)
+	w.datapath.connections.ExtendSegment(&key, segment.GetEnd(), w.now)
+	w.lastJoinedFrame = nil
 }

@@ -6,6 +6,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// Seconds is a duration, or a time counted from the boot of the host.
+type Seconds uint32
+
 var bootTime = getBootTime()
 
 // Now returns the time since boot, which is comparable between processes.

@@ -2,7 +2,6 @@ package conntrack
 
 import (
 	"fmt"
-	"net/netip"
 	"os"
 	"path/filepath"
 	"testing"
@@ -23,14 +22,14 @@ func TestConnectionFileOfFormatVersion1(t *testing.T) {
 	copy(contents[len("fabric-conntrack 1 "):], bootID)
 	require.NoError(t, os.WriteFile(path, contents, 0o600))
 
-	table, err := Open(Config{Path: path, Capacity: 2048, PortLimit: 2048})
-	require.NoError(t, err)
+	table := Open(Config{Path: path, Capacity: 2048, PortLimit: 2048})
+	require.NoError(t, table.CheckFile())
 	defer table.Close()
 	var actual []string
 	var lifetimes []Seconds
 	for entry := range table.Scan(0, 0) {
 		actual = append(actual, fmt.Sprintf("%d>%d %d %s:%d>%s:%d %s", entry.SourcePortID, entry.DestinationPortID, entry.Protocol,
-			netip.AddrFrom4(entry.SourceIP), entry.SourcePort, netip.AddrFrom4(entry.DestinationIP), entry.DestinationPort, entry.State))
+			entry.SourceIP.ToAddr(), entry.SourcePort, entry.DestinationIP.ToAddr(), entry.DestinationPort, entry.GetState()))
 		lifetimes = append(lifetimes, entry.ExpiresIn)
 	}
 	require.Equal(t, []string{

@@ -1,160 +1,142 @@
 package conntrack
 
-import "hash/maphash"
+import (
+	"math/bits"
+	"sync"
 
-const (
-	initialBucketCount = 64
-	// sweepStepCount records are checked for expiry per insertion, which bounds the share of expired ones.
-	sweepStepCount = 4
+	"norvale.example/fabric/internal/vswitch/datapath/fairshare"
+	"norvale.example/fabric/internal/vswitch/datapath/packet"
 )
 
-// An account lists the entries that one port initiated, in order of last use.
-type account struct {
-	oldest, newest recordIndex
-	entryCount     int
+// sweepStepCount records are checked for expiry per insertion, which bounds the share of expired ones.
+const sweepStepCount = 4
+
+// A shard holds the connections whose hashes select it. Both directions have the same hash.
+type shard struct {
+	mutex sync.Mutex
+	table *Table
+	// records is the array of all shards. A shard accesses only the elements that owned lists.
+	records []record
+	owned   []recordIndex
+	// buckets grows by linear hashing, so that no insertion rehashes more than a few entries.
+	buckets    []recordIndex
+	freeList   recordIndex
+	sweepIndex int
+	ledger     fairshare.Ledger[portEntries]
 }
 
-func (t *Table) getBucket(key Key) *recordIndex {
-	return &t.buckets[maphash.Comparable(t.seed, key)&uint64(len(t.buckets)-1)]
-}
-
-func (t *Table) find(key Key, now Seconds) recordIndex {
-	index := *t.getBucket(key)
-	for index != noRecord && t.records[index].key != key {
-		index = t.records[index].chainNext
+func (s *shard) getBucket(hash uint32) *recordIndex {
+	mask := uint32(1)<<bits.Len(uint(len(s.buckets))) - 1
+	if int(hash&mask) >= len(s.buckets) {
+		mask >>= 1
 	}
-	if index != noRecord && t.records[index].getExpiry() <= now {
-		t.remove(index)
+	return &s.buckets[hash&mask]
+}
+
+// find returns the live connection that key is a direction of, and the role of key's source. Two
+// ports can ping each other with the same identifier, so for ICMP it finds only the initiator's key.
+func (s *shard) find(key *Key, hash uint32, now Seconds) (recordIndex, role) {
+	for index := *s.getBucket(hash); index != noRecord; {
+		current := &s.records[index]
+		sender := initiator
+		if current.key != *key {
+			if key.Protocol == packet.ProtocolICMP || !current.key.isReverseOf(key) {
+				index = current.chainNext
+				continue
+			}
+			sender = responder
+		}
+		if current.getExpiry() > now {
+			return index, sender
+		}
+		expired := index
+		index = current.chainNext
+		s.remove(expired)
+	}
+	return noRecord, initiator
+}
+
+// insert adds an unanswered entry for key, and evicts another if necessary. The caller must call setExpiry, which
+// makes it valid in the file. It returns noRecord only if other shards own every record.
+func (s *shard) insert(key *Key, hash uint32, tenantID uint64, now Seconds) recordIndex {
+	s.sweep(now)
+	own := s.ledger.GetAccount(key.SourcePortID)
+	if own != nil && own.Value.usage.entryCount.Load() >= int64(s.table.portLimit) {
+		s.remove(selectOldest(own))
+	}
+	if s.freeList == noRecord && !s.acquireRecord() && !s.evictFor(own) {
 		return noRecord
 	}
+	index := s.freeList
+	inserted := &s.records[index]
+	s.freeList = inserted.chainNext
+	*inserted = record{key: *key, hash: hash, createdAt: now}
+	s.link(index, tenantID)
 	return index
 }
 
-// insert adds a record for key. The caller must call update, which makes it valid in the file.
-func (t *Table) insert(key Key, now Seconds) recordIndex {
-	t.sweep(now)
-	own := t.accounts[key.SourcePortID]
-	if own != nil && own.entryCount >= t.portLimit {
-		t.remove(own.oldest)
+func (s *shard) acquireRecord() bool {
+	index := s.table.storage.allocateRecord()
+	if index == noRecord {
+		return false
 	}
-	if t.freeList == noRecord && t.extend() {
-		t.addToFreeList(recordIndex(len(t.records) - 1))
-	}
-	if t.freeList == noRecord {
-		// The sweep position samples the accounts in proportion to their size.
-		victim := t.accounts[t.records[t.sweepIndex].key.SourcePortID]
-		if own != nil && own.entryCount >= victim.entryCount {
-			victim = own
-		}
-		t.remove(victim.oldest)
-	}
-	index := t.freeList
-	inserted := &t.records[index]
-	t.freeList = inserted.chainNext
-	inserted.key, inserted.state = key, 0
-	t.link(index)
-	return index
+	s.owned = append(s.owned, index)
+	s.addToFreeList(index)
+	return true
 }
 
-func (t *Table) update(index recordIndex, state State, expiresAt Seconds) {
-	current := &t.records[index]
-	if current.state == state && current.getExpiry() == expiresAt {
-		return
-	}
-	current.state = state
-	current.expiresAt.Store(uint32(expiresAt))
-	if current.newer != noRecord {
-		owner := t.accounts[current.key.SourcePortID]
-		t.detach(owner, index)
-		t.attach(owner, index)
-	}
-}
-
-func (t *Table) sweep(now Seconds) {
-	for range min(sweepStepCount, len(t.records)-1) {
-		if t.sweepIndex++; int(t.sweepIndex) == len(t.records) {
-			t.sweepIndex = 1
+func (s *shard) sweep(now Seconds) {
+	for range min(sweepStepCount, len(s.owned)) {
+		s.sweepIndex++
+		if s.sweepIndex >= len(s.owned) {
+			s.sweepIndex = 0
 		}
-		if expiresAt := t.records[t.sweepIndex].getExpiry(); expiresAt != 0 && expiresAt <= now {
-			t.remove(t.sweepIndex)
+		index := s.owned[s.sweepIndex]
+		if expiresAt := s.records[index].getExpiry(); expiresAt != 0 && expiresAt <= now {
+			s.remove(index)
 		}
 	}
 }
 
 // link adds a record to its hash chain and its account.
-func (t *Table) link(index recordIndex) {
-	if t.entryCount++; t.entryCount > len(t.buckets)/2 {
-		t.growBuckets()
+func (s *shard) link(index recordIndex, tenantID uint64) {
+	s.addToAccount(index, tenantID)
+	for len(s.buckets) < 2*s.ledger.GetTotalSize() {
+		s.splitBucket()
 	}
-	t.addToChain(index)
-	portID := t.records[index].key.SourcePortID
-	owner := t.accounts[portID]
-	if owner == nil {
-		owner = new(account)
-		t.accounts[portID] = owner
-	}
-	t.attach(owner, index)
+	s.addToChain(index)
 }
 
-func (t *Table) remove(index recordIndex) {
-	removed := &t.records[index]
+func (s *shard) remove(index recordIndex) {
+	removed := &s.records[index]
 	removed.expiresAt.Store(0)
-	link := t.getBucket(removed.key)
+	link := s.getBucket(removed.hash)
 	for *link != index {
-		link = &t.records[*link].chainNext
+		link = &s.records[*link].chainNext
 	}
 	*link = removed.chainNext
-	owner := t.accounts[removed.key.SourcePortID]
-	if t.detach(owner, index); owner.entryCount == 0 {
-		delete(t.accounts, removed.key.SourcePortID)
-	}
-	t.entryCount--
-	t.addToFreeList(index)
+	s.removeFromAccount(index)
+	s.addToFreeList(index)
 }
 
-func (t *Table) addToFreeList(index recordIndex) {
-	t.records[index].chainNext, t.freeList = t.freeList, index
+func (s *shard) addToFreeList(index recordIndex) {
+	s.records[index].chainNext, s.freeList = s.freeList, index
 }
 
-func (t *Table) addToChain(index recordIndex) {
-	bucket := t.getBucket(t.records[index].key)
-	t.records[index].chainNext, *bucket = *bucket, index
+func (s *shard) addToChain(index recordIndex) {
+	bucket := s.getBucket(s.records[index].hash)
+	s.records[index].chainNext, *bucket = *bucket, index
 }
 
-func (t *Table) growBuckets() {
-	previous := t.buckets
-	t.buckets = make([]recordIndex, 2*len(previous))
-	for _, index := range previous {
-		for index != noRecord {
-			next := t.records[index].chainNext
-			t.addToChain(index)
-			index = next
-		}
+// splitBucket appends a bucket, which takes entries from the one whose index lacks the highest bit.
+func (s *shard) splitBucket() {
+	splitIndex := len(s.buckets) - 1<<(bits.Len(uint(len(s.buckets)))-1)
+	index := s.buckets[splitIndex]
+	s.buckets[splitIndex] = noRecord
+	s.buckets = append(s.buckets, noRecord)
+	for index != noRecord {
+		next := s.records[index].chainNext
+		s.addToChain(index)
+		index = next
 	}
-}
-
-func (t *Table) attach(owner *account, index recordIndex) {
-	t.records[index].older, t.records[index].newer = owner.newest, noRecord
-	if owner.newest == noRecord {
-		owner.oldest = index
-	} else {
-		t.records[owner.newest].newer = index
-	}
-	owner.newest = index
-	owner.entryCount++
-}
-
-func (t *Table) detach(owner *account, index recordIndex) {
-	older, newer := t.records[index].older, t.records[index].newer
-	if older == noRecord {
-		owner.oldest = newer
-	} else {
-		t.records[older].newer = newer
-	}
-	if newer == noRecord {
-		owner.newest = older
-	} else {
-		t.records[newer].older = older
-	}
-	owner.entryCount--
 }

@@ -1,12 +1,14 @@
 package conntrack
 
 import (
+	"bufio"
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
 	"os"
-	"sync/atomic"
+	"sync"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -15,107 +17,224 @@ import (
 )
 
 const (
-	// fileMagic ends with the format version. Change it with the layout of record.
-	fileMagic  = "fabric-conntrack 1 "
+	// The first record of the file is its header: fileMagic, which ends with the format version, the boot id and the cluster id.
+	fileMagic  = "fabric-conntrack 2 "
 	bootIDPath = "/proc/sys/kernel/random/boot_id"
-	recordSize = int64(unsafe.Sizeof(record{}))
-	// extentRecordCount is the step in which the file grows.
+	// extentRecordCount is the step in which the file grows. An extent is a multiple of every page size.
 	extentRecordCount = 1024
 )
-
-type recordIndex uint32
-
-// noRecord is the index of the file header, which is fileMagic and the boot id.
-const noRecord recordIndex = 0
-
-type record struct {
-	key Key
-	// expiresAt is 0 in a free record. It is stored after key, and cleared before key is reused.
-	expiresAt atomic.Uint32
-	state     State
-	// Open rebuilds the links and never reads them from the file.
-	chainNext, older, newer recordIndex
-}
-
-func (r *record) getExpiry() Seconds { return Seconds(r.expiresAt.Load()) }
 
 // storage is a dense array of records, so that memory use follows the number of connections.
 // The file is never synced: the page cache outlives the process, and no guest outlives the host.
 type storage struct {
 	records []record
-	file    *os.File
+
+	mutex sync.Mutex
+	// records[:recordCount] have been used. No shard owns those that unowned lists.
+	recordCount int
+	unowned     []recordIndex
+	file        *os.File
+	// fileError says why some or all records are in memory only.
+	fileError       error
+	isTailAnonymous bool
 }
 
-func (s *storage) open(path string, capacity int) error {
-	if path == "" {
-		s.records = linux.AllocateOffHeap[record](capacity + 1)[:1]
-		return nil
-	}
-	var err error
-	if s.file, err = os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600); err != nil {
-		return fmt.Errorf("open connection file: %w", err)
-	}
-	recordCount, err := s.prepareFile()
-	if err == nil {
-		s.records, err = linux.MapFile[record](s.file, capacity+1)
-	}
+// fileHeaders are the headers that a file of this boot and cluster can have. format1 is nil if such a file is discarded.
+type fileHeaders struct {
+	current, format1 []byte
+}
+
+func newFileHeaders(config Config) (headers fileHeaders, err error) {
+	bootID, err := os.ReadFile(bootIDPath)
 	if err != nil {
-		_ = s.file.Close()
-		return fmt.Errorf("open connection file %q: %w", path, err)
+		return headers, err
 	}
-	s.records = s.records[:min(recordCount, capacity+1)]
+	headers.current = binary.BigEndian.AppendUint64(append([]byte(fileMagic), bootID...), config.ClusterID)
+	if !config.DiscardFormat1 {
+		headers.format1 = append([]byte(format1Magic), bootID...)
+	}
+	return headers, nil
+}
+
+func hasHeader(file *os.File, expected []byte) bool {
+	actual := make([]byte, len(expected))
+	_, err := file.ReadAt(actual, 0)
+	return expected != nil && err == nil && bytes.Equal(actual, expected)
+}
+
+func (s *storage) open(config Config) {
+	s.records, s.recordCount = linux.AllocateOffHeap[record](config.Capacity+1), 1
+	if config.Path == "" {
+		return
+	}
+	if err := s.openFile(config); err != nil {
+		s.fileError = fmt.Errorf("open connection file %q: %w", config.Path, err)
+	}
+}
+
+// openFile maps the file. After an error, the records in memory have whatever could be read from it.
+func (s *storage) openFile(config Config) error {
+	headers, err := newFileHeaders(config)
+	if err != nil {
+		return err
+	}
+	file, err := openLocked(config.Path)
+	if err != nil {
+		s.readRecords(config.Path, headers)
+		return err
+	}
+	if !hasHeader(file, headers.current) {
+		defer file.Close()
+		s.readRecords(config.Path, headers)
+		return s.replaceFile(config.Path, headers.current)
+	}
+	if err := s.mapFile(file); err != nil {
+		s.readRecords(config.Path, headers)
+		return errors.Join(err, file.Close())
+	}
 	return nil
 }
 
-// prepareFile locks the file, resets it unless its header is current, and returns its size in records.
-func (s *storage) prepareFile() (int, error) {
-	if err := unix.Flock(int(s.file.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
-		return 0, fmt.Errorf("lock: %w", err)
-	}
-	bootID, err := os.ReadFile(bootIDPath)
+func openLocked(path string) (*os.File, error) {
+	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
-	expected := append([]byte(fileMagic), bootID...)
-	actual := make([]byte, len(expected))
-	if _, err := s.file.ReadAt(actual, 0); err != nil && !errors.Is(err, io.EOF) {
-		return 0, err
+	if err := unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
+		return nil, errors.Join(fmt.Errorf("lock: %w", err), file.Close())
 	}
-	if !bytes.Equal(actual, expected) {
-		if err := s.file.Truncate(0); err != nil {
-			return 0, err
-		}
-		if _, err := s.file.WriteAt(expected, 0); err != nil {
-			return 0, err
-		}
-	}
-	size, err := s.file.Seek(0, io.SeekEnd)
-	if err != nil {
-		return 0, err
-	}
-	recordCount := max(1, int(size/recordSize)/extentRecordCount) * extentRecordCount
-	return recordCount, s.allocateBlocks(0, recordCount)
+	return file, nil
 }
 
-// extend appends a free record. It returns false at the capacity or if the file cannot grow.
-func (s *storage) extend() bool {
-	count := len(s.records)
-	if count == cap(s.records) || s.file != nil && count%extentRecordCount == 0 && s.allocateBlocks(count, extentRecordCount) != nil {
-		return false
+// readRecords copies the readable records of a file of either format to memory.
+func (s *storage) readRecords(path string, headers fileHeaders) {
+	file, err := os.OpenFile(path, os.O_RDONLY|unix.O_NONBLOCK, 0)
+	if err != nil {
+		return
 	}
-	s.records = s.records[:count+1]
-	return true
+	defer file.Close()
+	size, decode := recordSize, (*record).copyFormat2
+	if hasHeader(file, headers.format1) {
+		size, decode = format1RecordSize, (*record).convertFormat1
+	} else if !hasHeader(file, headers.current) {
+		return
+	}
+	reader := bufio.NewReader(io.NewSectionReader(file, int64(size), int64(size*(len(s.records)-1))))
+	for encoded := make([]byte, size); ; s.recordCount++ {
+		if _, err := io.ReadFull(reader, encoded); err != nil {
+			return
+		}
+		decode(&s.records[s.recordCount], encoded)
+	}
+}
+
+// copyFormat2 is for a file that cannot be written, and so may have missed the segments of an earlier process.
+func (r *record) copyFormat2(encoded []byte) {
+	copy(getBytes(unsafe.Slice(r, 1)), encoded)
+	r.forgetWindows()
+}
+
+func getBytes(records []record) []byte {
+	return unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(records))), len(records)*recordSize)
+}
+
+// replaceFile writes the records in memory to a new file, and maps it. A kill leaves either file whole.
+func (s *storage) replaceFile(path string, header []byte) error {
+	file, err := openLocked(path + ".new")
+	if err != nil {
+		return err
+	}
+	contents := getBytes(s.records[:s.recordCount])
+	copy(contents, header)
+	_, err = file.Write(contents)
+	if err == nil {
+		err = file.Truncate(int64(len(contents)))
+	}
+	if err == nil {
+		err = s.mapFile(file)
+	}
+	if err != nil {
+		return errors.Join(err, os.Remove(file.Name()), file.Close())
+	}
+	return os.Rename(file.Name(), path)
+}
+
+// mapFile replaces the records in memory by those of file.
+func (s *storage) mapFile(file *os.File) error {
+	size, err := file.Seek(0, io.SeekEnd)
+	if err != nil {
+		return err
+	}
+	recordCount := max(1, min(int(size/recordSize), len(s.records)))
+	extentCount := (recordCount + extentRecordCount - 1) / extentRecordCount
+	if err := allocateBlocks(file, 0, extentCount*extentRecordCount); err != nil {
+		return err
+	}
+	records, err := linux.MapFile[record](file, len(s.records))
+	if err != nil {
+		return err
+	}
+	linux.FreeOffHeap(s.records)
+	s.records, s.recordCount, s.file = records, recordCount, file
+	return nil
+}
+
+// freeRecord makes a record of the opened file available to any shard.
+func (s *storage) freeRecord(index recordIndex) {
+	if s.records[index].getExpiry() != 0 { // A store would dirty the page.
+		s.records[index].expiresAt.Store(0)
+	}
+	s.unowned = append(s.unowned, index)
+}
+
+// allocateRecord returns a record that no shard owns, or noRecord at the capacity.
+func (s *storage) allocateRecord() recordIndex {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if len(s.unowned) > 0 {
+		index := s.unowned[0]
+		s.unowned = s.unowned[1:]
+		return index
+	}
+	if s.recordCount == len(s.records) || s.recordCount%extentRecordCount == 0 && !s.addExtent() {
+		return noRecord
+	}
+	s.recordCount++
+	return recordIndex(s.recordCount - 1)
+}
+
+// addExtent makes the next records usable. If the file cannot grow, anonymous memory replaces the rest of its mapping.
+func (s *storage) addExtent() bool {
+	if s.file == nil || s.isTailAnonymous {
+		return true
+	}
+	err := allocateBlocks(s.file, s.recordCount, extentRecordCount)
+	if err == nil {
+		return true
+	}
+	s.fileError = fmt.Errorf("extend connection file beyond %d records: %w", s.recordCount, err)
+	tail := getBytes(s.records[s.recordCount:])
+	const flags = unix.MAP_FIXED | unix.MAP_PRIVATE | unix.MAP_ANONYMOUS | unix.MAP_NORESERVE
+	_, err = unix.MmapPtr(-1, 0, unsafe.Pointer(&tail[0]), uintptr(len(tail)), unix.PROT_READ|unix.PROT_WRITE, flags)
+	s.isTailAnonymous = err == nil
+	return s.isTailAnonymous
 }
 
 // allocateBlocks reserves disk space, because a store to a hole on a full disk raises SIGBUS.
-func (s *storage) allocateBlocks(start, count int) error {
+func allocateBlocks(file *os.File, start, count int) error {
 	for {
 		// On tmpfs, the runtime's preemption signal interrupts the call.
-		err := unix.Fallocate(int(s.file.Fd()), 0, int64(start)*recordSize, int64(count)*recordSize)
+		err := unix.Fallocate(int(file.Fd()), 0, int64(start)*recordSize, int64(count)*recordSize)
 		if !errors.Is(err, unix.EINTR) {
 			return err
 		}
 	}
+}
+
+func (s *storage) getFileError() error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.fileError
 }
 
 func (s *storage) close() error {

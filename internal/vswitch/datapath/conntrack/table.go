@@ -1,10 +1,12 @@
-// Package conntrack records who initiated each connection. It stores no verdicts.
+// Package conntrack records who initiated each connection, and follows TCP as Linux
+// nf_conntrack does with nf_conntrack_tcp_loose=0. It stores no verdicts.
 //
 // Invariants:
-//   - Only a packet that policy allows in its own direction creates an entry.
-//   - An entry is charged to its initiator's port. A new entry evicts one of the
-//     same port or, in a full table, one of a port that has more entries.
-//   - A file-backed table is consistent whenever the process is killed.
+//   - A packet that the rules allow in its own direction passes, unless it exceeds a port's Limits.
+//   - Only such a packet creates an entry, and for TCP only a SYN.
+//   - An entry is charged to its initiator's port and tenant. A new entry evicts one of the
+//     same port or, in a full table, one of the largest port of the largest tenant.
+//   - A file-backed table is usable whenever the process is killed.
 //
 // Expiry needs no timer: lookups ignore expired entries, and insertions reclaim them.
 package conntrack
@@ -12,181 +14,177 @@ package conntrack
 import (
 	"hash/maphash"
 	"iter"
-	"sync"
-
-	"norvale.example/fabric/internal/vswitch/datapath/packet"
+	"slices"
 )
 
-// scanBatchSize is the number of records that Scan reads while it holds the lock.
-const scanBatchSize = 1024
+const (
+	maxShardCount = 16
+	// minShardCapacity keeps a shard large enough to be a fair sample of the tenants' shares.
+	minShardCapacity = 4096
+	// scanBatchSize is the number of records that a scan visits while it holds a lock.
+	scanBatchSize = 256
+)
 
-// A Key identifies one direction of a connection.
-type Key struct {
-	SourcePortID, DestinationPortID uint64
-	packet.Tuple
-}
-
-// Reverse returns the key of the opposite direction.
-func (k *Key) Reverse() Key {
-	return Key{k.DestinationPortID, k.SourcePortID, k.Tuple.Reverse()}
-}
-
-// HasPort reports whether either end is portID.
-func (k *Key) HasPort(portID uint64) bool {
-	return k.SourcePortID == portID || k.DestinationPortID == portID
-}
-
-// An Entry is a connection. The source of its Key is the initiator.
-type Entry struct {
-	Key
-	State     State
-	ExpiresIn Seconds
-}
-
-// A Packet is the input of Track.
-type Packet struct {
-	Key
-	TCPFlags, ICMPType uint8
-	// IsAllowed and IsReverseAllowed are the stateless verdicts of the current flow table.
-	IsAllowed, IsReverseAllowed bool
-}
+// UnknownTenantID is charged with the entries whose initiator is not in the flow table.
+const UnknownTenantID = 0
 
 // Config configures a Table.
 type Config struct {
 	// Path names the backing file. If it is empty, the table is in memory only.
 	Path string
+	// ClusterID is stored in the file.
+	ClusterID uint64
+	// DiscardFormat1 resets a file of format 1, which names no cluster, instead of converting it.
+	DiscardFormat1 bool
 	// Capacity limits all entries, and PortLimit those that one port initiated.
 	Capacity, PortLimit int
 }
 
 // A Table is a set of connections. It is safe for concurrent use.
 type Table struct {
-	mutex     sync.Mutex
+	seed      maphash.Seed
+	shards    []shard
 	portLimit int
-	storage
-	// The remaining fields are derived from the records.
-	seed       maphash.Seed
-	buckets    []recordIndex
-	accounts   map[uint64]*account
-	freeList   recordIndex
-	sweepIndex recordIndex
-	entryCount int
+	usages    portUsages
+	storage   storage
 }
 
-// Open returns a table with the entries of config.Path. A file from another boot or format version is reset.
-func Open(config Config) (*Table, error) {
+// Open returns a table with the entries of config.Path. A file of another boot, another cluster or an unknown
+// format is reset. If the file is unusable, the table is in memory only, and CheckFile says why.
+func Open(config Config) *Table {
 	t := &Table{
-		portLimit: config.PortLimit,
 		seed:      maphash.MakeSeed(),
-		buckets:   make([]recordIndex, initialBucketCount),
-		accounts:  make(map[uint64]*account),
+		shards:    make([]shard, min(max(config.Capacity/minShardCapacity, 1), maxShardCount)),
+		portLimit: config.PortLimit,
+		usages:    portUsages{ports: make(map[uint64]*portUsage)},
 	}
-	if err := t.open(config.Path, config.Capacity); err != nil {
-		return nil, err
+	t.storage.open(config)
+	for index := range t.shards {
+		t.shards[index] = shard{table: t, records: t.storage.records, buckets: make([]recordIndex, 1)}
 	}
-	for index := recordIndex(len(t.records) - 1); index > 0; index-- {
-		if t.records[index].expiresAt.Load() == 0 {
-			t.addToFreeList(index)
-		} else {
-			t.link(index)
-		}
-	}
-	return t, nil
+	t.indexRecords()
+	return t
 }
 
-// Close releases the memory and keeps the file. Afterwards only Len and Scan may be called.
+// indexRecords rebuilds the derived fields. It links the records in order of expiry, which is each class's order of use.
+func (t *Table) indexRecords() {
+	var expiriesAndIndexes []uint64
+	for index := recordIndex(1); int(index) < t.storage.recordCount; index++ {
+		current := &t.storage.records[index]
+		if current.getExpiry() == 0 || !isValidState(current.key.Protocol, current.tcpState) {
+			t.storage.freeRecord(index)
+			continue
+		}
+		current.hash = current.key.getHash(t.seed)
+		owner := t.getShard(current.hash)
+		owner.owned = append(owner.owned, index)
+		expiriesAndIndexes = append(expiriesAndIndexes, uint64(current.getExpiry())<<32|uint64(index))
+	}
+	slices.Sort(expiriesAndIndexes)
+	for _, expiryAndIndex := range expiriesAndIndexes {
+		index := recordIndex(expiryAndIndex)
+		t.getShard(t.storage.records[index].hash).link(index, UnknownTenantID)
+	}
+}
+
+// AssignTenants charges each port's entries to the tenant that getTenantID returns for one of them. The file names no tenants.
+func (t *Table) AssignTenants(getTenantID func(*Key) uint64) {
+	for index := range t.shards {
+		s := &t.shards[index]
+		s.mutex.Lock()
+		for owner := range s.ledger.IterateAccounts {
+			s.ledger.SetTenant(owner, getTenantID(&s.records[selectOldest(owner)].key))
+		}
+		s.mutex.Unlock()
+	}
+}
+
+// CheckFile returns an error if entries will not survive a restart although Config.Path is set.
+func (t *Table) CheckFile() error { return t.storage.getFileError() }
+
+// Close releases the memory and keeps the file. Afterwards only Len, Scan and CheckFile may be called.
 func (t *Table) Close() error {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	return t.close()
+	for index := range t.shards {
+		s := &t.shards[index]
+		s.mutex.Lock()
+		s.records, s.owned = nil, nil
+		s.mutex.Unlock()
+	}
+	return t.storage.close()
 }
 
 // Len returns the number of entries, including expired ones that are not yet reclaimed.
-func (t *Table) Len() int {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	return t.entryCount
+func (t *Table) Len() (entryCount int) {
+	for index := range t.shards {
+		s := &t.shards[index]
+		s.mutex.Lock()
+		entryCount += s.ledger.GetTotalSize()
+		s.mutex.Unlock()
+	}
+	return entryCount
 }
 
-// Track reports whether p passes: its own direction is allowed, or its reverse
-// is tracked and allowed. If p creates an entry or changes its State, Track
-// stores the entry in *changed and sets isChanged.
-func (t *Table) Track(p *Packet, now Seconds, changed *Entry) (passes, isChanged bool) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	index, sender := t.resolve(p, now)
-	if index == noRecord {
-		return p.IsAllowed, false
-	}
-	current := &t.records[index]
-	state := current.state.advance(sender, p.TCPFlags)
-	timeout := state.getTimeout(p.Protocol)
-	if isChanged = state != current.state; isChanged {
-		*changed = Entry{current.key, state, timeout}
-	}
-	t.update(index, state, now+timeout)
-	return true, isChanged
+// getShard uses the high bits of hash, because the low ones select the bucket.
+func (t *Table) getShard(hash uint32) *shard {
+	return &t.shards[uint64(hash)*uint64(len(t.shards))>>32]
 }
 
-// resolve finds or creates the allowed connection that p belongs to, and returns which end sent p.
-func (t *Table) resolve(p *Packet, now Seconds) (recordIndex, State) {
-	isICMP := p.Protocol == packet.ProtocolICMP
-	canInitiate := p.IsAllowed && (!isICMP || p.ICMPType == packet.ICMPEchoRequest)
-	if canInitiate {
-		if index := t.find(p.Key, now); index != noRecord {
-			return index, initiatorSent
-		}
-	}
-	reverse := noRecord
-	if !isICMP || p.ICMPType == packet.ICMPEchoReply {
-		reverse = t.find(p.Reverse(), now)
-	}
-	switch {
-	case reverse == noRecord && canInitiate:
-		return t.insert(p.Key, now), initiatorSent
-	case reverse == noRecord:
-		return noRecord, 0
-	case canInitiate && isOpeningSYN(p.TCPFlags) && (!p.IsReverseAllowed || t.records[reverse].state.isClosed()):
-		t.remove(reverse)
-		return t.insert(p.Key, now), initiatorSent
-	case p.IsReverseAllowed:
-		return reverse, responderSent
-	default:
-		// The responder of a revoked connection must not become its initiator, or the revoked direction would pass as replies.
-		return noRecord, 0
-	}
-}
-
-// Contains reports whether the source of key initiated a live connection.
-func (t *Table) Contains(key Key, now Seconds) bool {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	return t.find(key, now) != noRecord
-}
-
-// Import adds an entry from another host, unless the table has one that lives longer.
-func (t *Table) Import(entry Entry, now Seconds) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	index := t.find(entry.Key, now)
-	if index == noRecord {
-		index = t.insert(entry.Key, now)
-	}
-	expiresAt := now + max(1, min(entry.ExpiresIn, entry.State.getTimeout(entry.Protocol)))
-	if expiresAt > t.records[index].getExpiry() {
-		t.update(index, entry.State, expiresAt)
-	}
+func (t *Table) lockShard(key *Key) (locked *shard, hash uint32) {
+	hash = key.getHash(t.seed)
+	locked = t.getShard(hash)
+	locked.mutex.Lock()
+	return locked, hash
 }
 
 // Scan iterates over the live entries of portID, or over all if portID is 0. It
-// does not hold the lock while it yields, and can miss entries created meanwhile.
+// holds no lock while it yields, and can miss entries created meanwhile.
 func (t *Table) Scan(portID uint64, now Seconds) iter.Seq[Entry] {
 	return func(yield func(Entry) bool) {
 		var entries []Entry
-		for start, hasMore := 1, true; hasMore; start += scanBatchSize {
-			entries, hasMore = t.appendEntries(entries[:0], start, portID, now)
+		collectEntry := func(s *shard, index recordIndex) {
+			if current := &s.records[index]; current.getExpiry() > now {
+				entries = append(entries, current.export(now))
+			}
+		}
+		for range t.visitInBatches(portID, collectEntry) {
 			for _, entry := range entries {
 				if !yield(entry) {
+					return
+				}
+			}
+			entries = entries[:0]
+		}
+	}
+}
+
+// RemoveEntries removes the entries of portID for which shouldRemove, which must not call the table, returns true.
+func (t *Table) RemoveEntries(portID uint64, shouldRemove func(*Key) bool) {
+	t.visitAll(portID, func(s *shard, index recordIndex) {
+		if shouldRemove(&s.records[index].key) {
+			s.remove(index)
+		}
+	})
+}
+
+// ForgetWindows makes the TCP entries of portID learn their windows again. It is for a port that was on another host.
+func (t *Table) ForgetWindows(portID uint64) {
+	t.visitAll(portID, func(s *shard, index recordIndex) {
+		if current := &s.records[index]; current.isTCP() {
+			current.forgetWindows()
+		}
+	})
+}
+
+func (t *Table) visitAll(portID uint64, visit func(*shard, recordIndex)) {
+	t.visitInBatches(portID, visit)(func() bool { return true })
+}
+
+// visitInBatches calls visit, under the shard's lock, for each entry of portID or of all ports. It yields after each batch.
+func (t *Table) visitInBatches(portID uint64, visit func(*shard, recordIndex)) func(yield func() bool) {
+	return func(yield func() bool) {
+		for index := range t.shards {
+			for start := 0; t.shards[index].visitBatch(start, portID, visit); start += scanBatchSize {
+				if !yield() {
 					return
 				}
 			}
@@ -194,15 +192,17 @@ func (t *Table) Scan(portID uint64, now Seconds) iter.Seq[Entry] {
 	}
 }
 
-func (t *Table) appendEntries(entries []Entry, start int, portID uint64, now Seconds) (extended []Entry, hasMore bool) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	end := min(start+scanBatchSize, len(t.records))
-	for index := start; index < end; index++ {
-		current := &t.records[index]
-		if current.getExpiry() > now && (portID == 0 || current.key.HasPort(portID)) {
-			entries = append(entries, Entry{current.key, current.state, current.getExpiry() - now})
+// visitBatch returns false if start is beyond the last record.
+func (s *shard) visitBatch(start int, portID uint64, visit func(*shard, recordIndex)) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if start >= len(s.owned) {
+		return false
+	}
+	for _, index := range s.owned[start:min(start+scanBatchSize, len(s.owned))] {
+		if current := &s.records[index]; current.getExpiry() != 0 && (portID == 0 || current.key.HasPort(portID)) {
+			visit(s, index)
 		}
 	}
-	return entries, end < len(t.records)
+	return true
 }

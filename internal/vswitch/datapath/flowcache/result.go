@@ -37,6 +37,8 @@ type Result struct {
 	// Drop is DropNone if the flow's own direction is allowed.
 	Drop             flowtable.DropReason
 	IsReverseAllowed bool
+	// IsToService is set if the deciding ingress rule names destination ports.
+	IsToService bool
 
 	actionCount uint8
 	actions     [maxActionCount]Action
@@ -66,6 +68,7 @@ func decide(table *flowtable.Table, key *Key) (Result, flowtable.Dependencies) {
 	if destination.NetworkID != source.NetworkID {
 		result.DestinationTenantID = table.GetTenantID(destination.NetworkID)
 	}
+	result.IsToService = decision.Ingress.HasPortRange
 	result.IsMigrating = source.BindingCount > 1 || destination.BindingCount > 1
 	result.setActions(table.HostID(), &key.Origin, destination)
 	return result, decision.Dependencies

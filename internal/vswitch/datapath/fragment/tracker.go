@@ -1,16 +1,19 @@
 // Package fragment gives every IPv4 fragment the transport fields of its first
 // fragment, so that port rules apply to all of them without reassembly.
-// A fragment that arrives before the first is held. No verdict is stored.
+// A fragment that arrives before the first is held.
 //
-// All state is bounded per source port, so one port cannot displace another's datagrams.
+// A fragment belongs to a datagram only if it fills a gap in it, as at reassembly. Any other begins
+// a new datagram with the same IP id, and waits for that one's first fragment.
+//
+// Memory is shared by tenant and then by source port. The oldest datagram of the largest user is forgotten first.
 package fragment
 
 import (
-	"maps"
 	"slices"
 	"sync"
 
 	"norvale.example/fabric/internal/vswitch/datapath/conntrack"
+	"norvale.example/fabric/internal/vswitch/datapath/fairshare"
 	"norvale.example/fabric/internal/vswitch/datapath/flowcache"
 	"norvale.example/fabric/internal/vswitch/datapath/packet"
 )
@@ -19,67 +22,55 @@ const (
 	timeout conntrack.Seconds = 30
 	// Limits per source port.
 	maxDatagramCount = 256
-	maxHeldSize      = 256 << 10
-	// maxTotalHeldSize limits all ports together.
-	maxTotalHeldSize = 16 << 20
+	maxPortSize      = 256<<10 + maxDatagramCount*datagramOverhead
+	// maxTotalSize limits all ports together.
+	maxTotalSize = 16 << 20
 )
 
-type datagramKey struct {
-	origin                  flowcache.Origin
-	sourceIP, destinationIP [4]byte
-	id                      uint16
-	protocol                uint8
+// First has what the later fragments of a datagram need from its first.
+type First struct {
+	packet.Transport
+	// Verdict says how the first fragment related to its connection. The rules are evaluated again for each fragment.
+	Verdict conntrack.Verdict
+	// SequenceBase plus an offset in the IP payload is the TCP sequence number of that byte.
+	SequenceBase uint32
 }
 
-type datagram struct {
-	key       datagramKey
-	expiresAt conntrack.Seconds
-	hasFirst  bool
-	transport packet.Transport
-	held      [][]byte
-}
-
-type portState struct {
-	// datagrams is ordered by expiry.
-	datagrams []datagram
-	heldSize  int
-}
+// An account holds a port's datagrams, in order of expiry.
+type account = fairshare.Account[[]*datagram]
 
 // A Tracker is safe for concurrent use. Its zero value is empty.
 type Tracker struct {
 	mutex        sync.Mutex
-	ports        map[uint64]*portState
-	heldSize     int
+	ledger       fairshare.Ledger[[]*datagram]
 	sweptAt      conntrack.Seconds
 	discardCount uint64
 }
 
-// AddFirst records the first fragment of a datagram, and returns the fragments that were held for it.
-func (t *Tracker) AddFirst(origin flowcache.Origin, header *packet.Header, now conntrack.Seconds) [][]byte {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	port, current := t.getDatagram(origin, header, now)
-	current.hasFirst, current.transport = true, header.Transport
-	return t.releaseHeld(port, current)
+// A Fragment is a frame whose source identity is verified, so that it uses only its own port's share.
+type Fragment struct {
+	Origin   *flowcache.Origin
+	TenantID uint64
+	Header   *packet.Header
+	Frame    []byte
 }
 
-// AddLater sets header.Transport of any other fragment. If the first fragment
-// has not arrived, it returns false and holds a copy of frame within the limits.
-func (t *Tracker) AddLater(origin flowcache.Origin, header *packet.Header, frame []byte, now conntrack.Seconds) bool {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	port, current := t.getDatagram(origin, header, now)
-	switch {
-	case current.hasFirst:
-		header.Transport = current.transport
-	case port.heldSize+len(frame) > maxHeldSize || t.heldSize+len(frame) > maxTotalHeldSize:
-		t.discardCount++
-	default:
-		current.held = append(current.held, slices.Clone(frame))
-		port.heldSize += len(frame)
-		t.heldSize += len(frame)
-	}
-	return current.hasFirst
+// AddFirst records the first fragment of a datagram, and returns the fragments that were held for it.
+func (t *Tracker) AddFirst(added Fragment, first First, now conntrack.Seconds) (held [][]byte) {
+	t.updateDatagram(added, now, func(current *datagram) { held = current.begin(added.Header, first) })
+	return held
+}
+
+// AddLater returns the first fragment of any other fragment. If that has not
+// arrived, it returns false and holds a copy of the frame within the limits.
+func (t *Tracker) AddLater(added Fragment, now conntrack.Seconds) (first First, found bool) {
+	t.updateDatagram(added, now, func(current *datagram) {
+		first, found = current.first, current.fillGap(added.Header)
+		if !found && !current.holdFrame(added.Frame) {
+			t.discardCount++
+		}
+	})
+	return first, found
 }
 
 // GetDiscardCount returns the number of fragments that were dropped without their first fragment.
@@ -90,27 +81,39 @@ func (t *Tracker) GetDiscardCount(now conntrack.Seconds) uint64 {
 	return t.discardCount
 }
 
-func (t *Tracker) getDatagram(origin flowcache.Origin, header *packet.Header, now conntrack.Seconds) (*portState, *datagram) {
+// updateDatagram calls update with the datagram of added, which it creates if necessary, and then enforces the limits.
+func (t *Tracker) updateDatagram(added Fragment, now conntrack.Seconds, update func(*datagram)) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
 	t.sweep(now)
-	if t.ports == nil {
-		t.ports = make(map[uint64]*portState)
+	owner := t.ledger.GetAccount(added.Origin.SourcePortID)
+	if owner == nil {
+		owner = t.ledger.OpenAccount(added.TenantID, added.Origin.SourcePortID)
 	}
-	port := t.ports[origin.SourcePortID]
-	if port == nil {
-		port = new(portState)
-		t.ports[origin.SourcePortID] = port
+	header := added.Header
+	key := datagramKey{header.FragmentID, header.Protocol, header.SourceIP, header.DestinationIP, *added.Origin}
+	index, previousSize := len(owner.Value)-1, 0
+	for index >= 0 && owner.Value[index].key != key {
+		index--
 	}
-	key := datagramKey{origin, header.SourceIP, header.DestinationIP, header.FragmentID, header.Protocol}
-	for index := len(port.datagrams) - 1; index >= 0; index-- {
-		if port.datagrams[index].key == key {
-			return port, &port.datagrams[index]
-		}
+	if index >= 0 {
+		previousSize = owner.Value[index].getSize()
+	} else {
+		index = len(owner.Value)
+		owner.Value = append(owner.Value, &datagram{key: key, expiresAt: now + timeout})
 	}
-	if len(port.datagrams) == maxDatagramCount {
-		t.discardOldest(port, maxDatagramCount/4)
+	current := owner.Value[index]
+	update(current)
+	t.ledger.AddSize(owner, current.getSize()-previousSize)
+	if current.isComplete() {
+		t.removeDatagram(owner, index)
 	}
-	port.datagrams = append(port.datagrams, datagram{key: key, expiresAt: now + timeout})
-	return port, &port.datagrams[len(port.datagrams)-1]
+	for len(owner.Value) > maxDatagramCount || owner.Size() > maxPortSize {
+		t.removeDatagram(owner, 0)
+	}
+	for t.ledger.GetTotalSize() > maxTotalSize {
+		t.removeDatagram(t.ledger.SelectVictim(), 0)
+	}
 }
 
 func (t *Tracker) sweep(now conntrack.Seconds) {
@@ -118,29 +121,19 @@ func (t *Tracker) sweep(now conntrack.Seconds) {
 		return
 	}
 	t.sweptAt = now
-	maps.DeleteFunc(t.ports, func(_ uint64, port *portState) bool {
-		expiredCount := 0
-		for expiredCount < len(port.datagrams) && port.datagrams[expiredCount].expiresAt <= now {
-			expiredCount++
+	for owner := range t.ledger.IterateAccounts {
+		for len(owner.Value) > 0 && owner.Value[0].expiresAt <= now {
+			t.removeDatagram(owner, 0)
 		}
-		t.discardOldest(port, expiredCount)
-		return len(port.datagrams) == 0
-	})
+	}
 }
 
-func (t *Tracker) discardOldest(port *portState, count int) {
-	for index := range count {
-		t.discardCount += uint64(len(t.releaseHeld(port, &port.datagrams[index])))
+func (t *Tracker) removeDatagram(owner *account, index int) {
+	removed := owner.Value[index]
+	t.discardCount += uint64(len(removed.held))
+	owner.Value = slices.Delete(owner.Value, index, index+1)
+	t.ledger.AddSize(owner, -removed.getSize())
+	if len(owner.Value) == 0 {
+		t.ledger.CloseAccount(owner)
 	}
-	port.datagrams = slices.Delete(port.datagrams, 0, count)
-}
-
-func (t *Tracker) releaseHeld(port *portState, current *datagram) [][]byte {
-	held := current.held
-	current.held = nil
-	for _, frame := range held {
-		port.heldSize -= len(frame)
-		t.heldSize -= len(frame)
-	}
-	return held
 }

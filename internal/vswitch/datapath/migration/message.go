@@ -2,38 +2,147 @@ package migration
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"norvale.example/fabric/internal/vswitch/datapath/conntrack"
 )
 
+// Integers are big-endian. A message of format 1 without entries is an acknowledgment.
+//
+//	format 1: version(1) entryCount(1) sequence(8), and per entry: key(29) state(1) expiresIn(4)
+//	format 2: version(1) kind(1) sequence(8) tunnelPort(2), and per entry: portIDs(16) addresses(32) ports(4)
+//	          protocol(1) tcpState(1) flags(1) tcpOptions(2) synEnd(4) age(4) expiresIn(4)
 const (
-	formatVersion = 1
+	format1HeaderSize = 10
+	format1EntrySize  = conntrack.Format1KeySize + 5
+	format2HeaderSize = 12
+	format2EntrySize  = 69
 	// maxEntryCount makes a message fit the smallest supported underlay MTU.
-	maxEntryCount = 32
+	maxEntryCount = 16
 )
 
-// A message is a messageHeader followed by EntryCount conntrack.Entry values,
-// big-endian and without padding. A message with no entries is an acknowledgment.
-type messageHeader struct {
-	FormatVersion uint8
-	EntryCount    uint8
-	Sequence      uint64
+// format2Marker is the high half of the sequence numbers of a switch that has format 2.
+// A switch that has only format 1 returns them unread, and draws its own at random.
+const format2Marker = 0xfab1_c002
+
+var byteOrder = binary.BigEndian
+
+type messageKind uint8
+
+const (
+	kindAcknowledgment messageKind = iota
+	kindEntries
+	// kindLastEntries ends a transfer of all entries. Format 1 has kindEntries in its place.
+	kindLastEntries
+	// kindRequest asks for all entries. Its sequence is the cluster id. Format 1 has none.
+	kindRequest
+)
+
+// An update is an entry on its way to another host.
+type update struct {
+	conntrack.Entry
+	// isFromGuest means that the guest of the session's port has just sent a packet through the sending host.
+	isFromGuest bool
 }
 
-func appendMessage(buffer []byte, sequence uint64, entries []conntrack.Entry) []byte {
-	// Append fails only for types of variable size.
-	buffer, _ = binary.Append(buffer, binary.BigEndian, messageHeader{formatVersion, uint8(len(entries)), sequence})
-	buffer, _ = binary.Append(buffer, binary.BigEndian, entries)
+// listFlags returns the bits of the flags byte, from the lowest.
+func (u *update) listFlags() [4]*bool {
+	return [...]*bool{&u.IsReplied, &u.IsCut, &u.HasSYN, &u.isFromGuest}
+}
+
+type message struct {
+	isFormat2 bool
+	kind      messageKind
+	sequence  uint64
+	// tunnelPort is where the sender of a request receives.
+	tunnelPort uint16
+	updates    []update
+}
+
+// isOffer reports whether the message has entries in format 1 only because its sender does not know the receiver's format.
+func (m *message) isOffer() bool {
+	return !m.isFormat2 && m.kind == kindEntries && m.sequence>>32 == format2Marker
+}
+
+func (m *message) encode() []byte {
+	if !m.isFormat2 {
+		buffer := byteOrder.AppendUint64([]byte{1, uint8(len(m.updates))}, m.sequence)
+		for _, current := range m.updates {
+			buffer = byteOrder.AppendUint32(current.AppendFormat1(buffer), uint32(current.ExpiresIn))
+		}
+		return buffer
+	}
+	buffer := byteOrder.AppendUint64([]byte{2, uint8(m.kind)}, m.sequence)
+	buffer = byteOrder.AppendUint16(buffer, m.tunnelPort)
+	for _, current := range m.updates {
+		buffer = current.appendFormat2(buffer)
+	}
 	return buffer
 }
 
-func parseMessage(data []byte) (sequence uint64, entries []conntrack.Entry, ok bool) {
-	var header messageHeader
-	headerSize, err := binary.Decode(data, binary.BigEndian, &header)
-	if err != nil || header.FormatVersion != formatVersion {
-		return 0, nil, false
+func (u *update) appendFormat2(buffer []byte) []byte {
+	var flags uint8
+	for index, isSet := range u.listFlags() {
+		if *isSet {
+			flags |= 1 << index
+		}
 	}
-	entries = make([]conntrack.Entry, header.EntryCount)
-	entriesSize, err := binary.Decode(data[headerSize:], binary.BigEndian, entries)
-	return header.Sequence, entries, err == nil && headerSize+entriesSize == len(data)
+	sourceIP, destinationIP := u.SourceIP.ToAddr().As16(), u.DestinationIP.ToAddr().As16()
+	buffer = byteOrder.AppendUint64(buffer, u.SourcePortID)
+	buffer = byteOrder.AppendUint64(buffer, u.DestinationPortID)
+	buffer = append(append(buffer, sourceIP[:]...), destinationIP[:]...)
+	buffer = byteOrder.AppendUint16(buffer, u.SourcePort)
+	buffer = byteOrder.AppendUint16(buffer, u.DestinationPort)
+	buffer = append(buffer, u.Protocol, uint8(u.TCPState), flags, uint8(u.TCPOptions[0]), uint8(u.TCPOptions[1]))
+	buffer = byteOrder.AppendUint32(buffer, u.SYNEnd)
+	buffer = byteOrder.AppendUint32(buffer, uint32(u.Age))
+	return byteOrder.AppendUint32(buffer, uint32(u.ExpiresIn))
+}
+
+func parseMessage(data []byte) (parsed message, ok bool) {
+	if len(data) < format1HeaderSize {
+		return parsed, false
+	}
+	parsed.sequence = byteOrder.Uint64(data[2:])
+	switch {
+	case data[0] == 1 && len(data) == format1HeaderSize+int(data[1])*format1EntrySize:
+		parsed.kind = min(messageKind(data[1]), kindEntries)
+		parsed.updates, ok = parseUpdates(data[format1HeaderSize:], format1EntrySize, parseFormat1Update)
+	case data[0] == 2 && len(data)%format2EntrySize == format2HeaderSize && messageKind(data[1]) <= kindRequest:
+		parsed.isFormat2, parsed.kind, parsed.tunnelPort = true, messageKind(data[1]), byteOrder.Uint16(data[10:])
+		parsed.updates, ok = parseUpdates(data[format2HeaderSize:], format2EntrySize, parseFormat2Update)
+	}
+	return parsed, ok
+}
+
+func parseUpdates(data []byte, entrySize int, parse func([]byte) update) ([]update, bool) {
+	updates := make([]update, 0, len(data)/entrySize)
+	for encoded := range slices.Chunk(data, entrySize) {
+		parsed := parse(encoded)
+		if !parsed.IsValid() {
+			return nil, false
+		}
+		parsed.ExpiresIn = conntrack.Seconds(byteOrder.Uint32(encoded[entrySize-4:]))
+		updates = append(updates, parsed)
+	}
+	return updates, true
+}
+
+func parseFormat1Update(data []byte) update {
+	return update{Entry: conntrack.DecodeFormat1Entry(data, byteOrder, data[conntrack.Format1KeySize])}
+}
+
+func parseFormat2Update(data []byte) (parsed update) {
+	parsed.Key = conntrack.Key{
+		SourcePortID: byteOrder.Uint64(data), DestinationPortID: byteOrder.Uint64(data[8:]),
+		SourceIP: conntrack.NewAddress([16]byte(data[16:])), DestinationIP: conntrack.NewAddress([16]byte(data[32:])),
+		SourcePort: byteOrder.Uint16(data[48:]), DestinationPort: byteOrder.Uint16(data[50:]), Protocol: data[52],
+	}
+	parsed.TCPState = conntrack.TCPState(data[53])
+	for index, isSet := range parsed.listFlags() {
+		*isSet = data[54]>>index&1 == 1
+	}
+	parsed.TCPOptions = [2]conntrack.TCPOptions{conntrack.TCPOptions(data[55]), conntrack.TCPOptions(data[56])}
+	parsed.SYNEnd, parsed.Age = byteOrder.Uint32(data[57:]), conntrack.Seconds(byteOrder.Uint32(data[61:]))
+	return parsed
 }

@@ -1,16 +1,19 @@
-// Package migration replicates a port's connections between the two hosts that
-// it is bound to during a live migration.
+// Package migration makes a port's connection entries follow it to another host.
 //
-// Each host sends all of the port's entries when the migration begins, and then
-// every new entry and state change. Messages travel as Geneve control packets
-// and are retransmitted until acknowledged, so either host may apply the
-// migration first. A host accepts only entries of the migrating port, and only
-// from that port's other host. An entry is never a verdict, so it cannot admit
-// traffic that the receiver's table denies in both directions.
+// During a live migration the two hosts mirror the entries: each sends all of them, and then every new entry and
+// state change. A host that gets a port also pulls the entries from the port's previous host, which then removes
+// them. Messages travel as Geneve control packets and are retransmitted until acknowledged, so either host may
+// apply a change first.
+//
+// A host imports only entries of a port that it has or has just had, and only from that port's other or previous
+// host, unless that host is fenced. An entry is never a verdict, so it cannot admit traffic that the receiver's
+// table denies in both directions.
 package migration
 
 import (
-	"context"
+	"maps"
+	"net/netip"
+	"slices"
 	"sync"
 	"time"
 
@@ -19,126 +22,198 @@ import (
 	"norvale.example/fabric/internal/wire/flowtable"
 )
 
-// gracePeriod lets a transfer finish after the migration has completed or was aborted.
-const gracePeriod = 30 * time.Second
+const (
+	// gracePeriod lets a transfer finish after its cause has ended.
+	gracePeriod = 30 * time.Second
+	// relayPeriod lets a pull finish after the port has moved on. The table then no longer says whether the peer is fenced.
+	relayPeriod = 2 * time.Second
+	// pullTimeout is about as long as a guest's TCP retransmits.
+	pullTimeout = 15 * time.Minute
+)
 
-// A SendFunc sends a control message about portID. It must be safe for concurrent use.
-type SendFunc func(peer netio.Address, portID uint64, message []byte)
+// Config configures a Replicator.
+type Config struct {
+	Connections *conntrack.Table
+	ClusterID   uint64
+	// TunnelPort is where this host receives.
+	TunnelPort uint16
+	// HasPrivilegedTunnelPort makes this host answer only the requests that have such a source port too.
+	HasPrivilegedTunnelPort bool
+	GetTime                 func() conntrack.Seconds
+	// Send sends a control message about portID. It must be safe for concurrent use.
+	Send func(peer netio.Address, portID uint64, message []byte)
+}
 
-// A Replicator runs one session per migrating local port. It is safe for concurrent use.
+// A Replicator runs one session per port and peer. It is safe for concurrent use.
 type Replicator struct {
-	connections *conntrack.Table
-	getTime     func() conntrack.Seconds
-	send        SendFunc
-	running     sync.WaitGroup
+	config  Config
+	running sync.WaitGroup
 
+	// mutex may be locked while a shard of the connection table is, and never the other way around.
 	mutex    sync.Mutex
-	sessions map[uint64]*session
+	table    *flowtable.Table
+	sessions map[uint64][]*session
+	// previousHosts has every local port, with the tunnel address of its previous host, if any.
+	previousHosts map[uint64]netip.AddrPort
+	// departureTimes has the ports that left, and whose entries no host has taken yet.
+	departureTimes map[uint64]time.Time
+	prunedAt       time.Time
+	isClosed       bool
 }
 
 // NewReplicator returns a Replicator with no sessions.
-func NewReplicator(connections *conntrack.Table, getTime func() conntrack.Seconds, send SendFunc) *Replicator {
-	return &Replicator{connections: connections, getTime: getTime, send: send, sessions: make(map[uint64]*session)}
+func NewReplicator(config Config) *Replicator {
+	return &Replicator{
+		config: config, sessions: make(map[uint64][]*session),
+		previousHosts: make(map[uint64]netip.AddrPort), departureTimes: make(map[uint64]time.Time),
+	}
 }
 
-// Close ends all sessions and waits for them. UpdatePort must not be called afterwards.
+// Close ends all sessions and waits for them. UpdatePorts must not be called afterwards.
 func (r *Replicator) Close() {
 	r.mutex.Lock()
-	for _, current := range r.sessions {
-		current.cancel()
+	r.isClosed = true
+	for _, current := range slices.Concat(slices.Collect(maps.Values(r.sessions))...) {
+		current.end()
 	}
 	r.mutex.Unlock()
 	r.running.Wait()
 }
 
-// UpdatePort starts or ends the session of portID according to table, which is already in force.
-func (r *Replicator) UpdatePort(table *flowtable.Table, portID uint64) {
-	peer, isMigrating := findPeer(table, portID)
+// UpdatePorts starts and ends sessions according to table, which is already in force.
+func (r *Replicator) UpdatePorts(table *flowtable.Table, changedPortIDs []uint64) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	current := r.sessions[portID]
-	switch {
-	case current == nil:
-	case !isMigrating:
-		current.isEnding = true
-		time.AfterFunc(gracePeriod, current.cancel)
-	case current.isEnding || peer.Fenced || current.peer != netio.NewAddress(peer.TunnelAddress):
-		current.cancel()
-		delete(r.sessions, portID)
-	default:
-		return
-	}
-	if isMigrating && !peer.Fenced {
-		r.startSession(portID, netio.NewAddress(peer.TunnelAddress))
+	isFirstTable := r.table == nil
+	r.table = table
+	for _, portID := range changedPortIDs {
+		if endpoint, isLocal := table.GetLocalEndpoint(portID); isLocal {
+			r.updateLocalPort(&endpoint, isFirstTable)
+		} else {
+			r.recordDeparture(portID)
+		}
 	}
 }
 
-// Replicate queues a new or changed entry for the sessions of both of its ports. It does not block.
-func (r *Replicator) Replicate(entry *conntrack.Entry) {
+func (r *Replicator) updateLocalPort(endpoint *flowtable.Endpoint, isFirstTable bool) {
+	portID := endpoint.PortID
+	previous, hasPrevious := endpoint.GetPreviousBinding()
+	isTarget := endpoint.Bindings[0].HostID != r.table.HostID()
+	other := endpoint.Bindings[1] // It is zero unless the port is migrating.
+	if isTarget {
+		other = endpoint.Bindings[0]
+	}
+	knownPrevious, wasLocal := r.previousHosts[portID]
+	r.previousHosts[portID] = previous.TunnelAddress
+	delete(r.departureTimes, portID)
+	hasArrived := !wasLocal || knownPrevious != previous.TunnelAddress
+
+	var mirrored *session
+	for _, current := range slices.Clone(r.sessions[portID]) {
+		if current.isMirroring {
+			mirrored = current
+		}
+		current.updatePeer(other, previous)
+	}
+	if hasArrived && !isFirstTable && mirrored == nil && (hasPrevious || isTarget) {
+		r.running.Go(func() { r.config.Connections.ForgetWindows(portID) })
+	}
+	if isUsable(other) {
+		r.getSession(portID, other).startMirroring(isTarget)
+	}
+	if hasArrived && !isTarget && isUsable(previous) {
+		pulling := r.getSession(portID, previous)
+		pulling.startPull(pulling != mirrored || pulling.isPeerEarlier) // The target of an aborted migration is not earlier.
+	}
+}
+
+func isUsable(binding flowtable.Binding) bool {
+	return binding.TunnelAddress.IsValid() && !binding.Fenced
+}
+
+func (r *Replicator) recordDeparture(portID uint64) {
+	now := time.Now()
+	if now.Sub(r.prunedAt) > pullTimeout {
+		maps.DeleteFunc(r.departureTimes, func(_ uint64, departedAt time.Time) bool { return now.Sub(departedAt) > pullTimeout })
+		r.prunedAt = now
+	}
+	delete(r.previousHosts, portID)
+	r.departureTimes[portID] = now
+	for _, current := range r.sessions[portID] {
+		current.handleDeparture()
+	}
+}
+
+// Replicate queues a new or changed entry for the other hosts of both of its ports. guestPortID is
+// the local port that sent the packet which changed it, or 0. Replicate does not block.
+func (r *Replicator) Replicate(entry *conntrack.Entry, guestPortID uint64) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
 	for _, portID := range [...]uint64{entry.SourcePortID, entry.DestinationPortID} {
-		if current := r.getSession(portID); current != nil {
-			select {
-			case current.changes <- *entry:
-			default: // The next full transfer includes the entry.
+		for _, current := range r.sessions[portID] {
+			if current.isMirroring {
+				current.queueUpdate(update{*entry, portID == guestPortID})
 			}
 		}
 	}
 }
 
-// HandleMessage processes a control message about portID, and reports whether it was valid and authorized.
-func (r *Replicator) HandleMessage(sourceIP [4]byte, portID uint64, message []byte) bool {
-	current := r.getSession(portID)
-	if current == nil || current.peer.IP != sourceIP {
-		return false
-	}
-	sequence, entries, ok := parseMessage(message)
-	if !ok {
-		return false
-	}
-	if len(entries) == 0 {
-		select {
-		case current.acknowledgments <- sequence:
-		default: // The session retransmits and gets another one.
+func (r *Replicator) findSession(portID uint64, peerIP [4]byte) *session {
+	for _, current := range r.sessions[portID] {
+		if current.peer.IP == peerIP {
+			return current
 		}
-		return true
 	}
-	for _, entry := range entries {
-		if !entry.HasPort(portID) {
-			return false
-		}
-		r.connections.Import(entry, r.getTime())
-	}
-	r.send(current.peer, portID, appendMessage(nil, sequence, nil))
-	return true
+	return nil
 }
 
-func (r *Replicator) getSession(portID uint64) *session {
+// getSession finds or starts the session with the host of binding.
+func (r *Replicator) getSession(portID uint64, binding flowtable.Binding) *session {
+	peer := netio.NewAddress(binding.TunnelAddress)
+	current := r.findSession(portID, peer.IP)
+	if current != nil && current.peer != peer {
+		current.end()
+		current = nil
+	}
+	if current == nil {
+		current = startSession(r, portID, peer)
+	}
+	current.isPeerPrivileged = binding.HasPrivilegedTunnelPort
+	return current
+}
+
+func (r *Replicator) isLocal(portID uint64) bool {
+	_, found := r.previousHosts[portID]
+	return found
+}
+
+// releaseEntries removes the entries of a port that left, which would be stale if it returned.
+// It keeps those that the port at their other end needs.
+func (r *Replicator) releaseEntries(portID uint64) {
 	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	return r.sessions[portID]
-}
-
-func (r *Replicator) startSession(portID uint64, peer netio.Address) {
-	ctx, cancel := context.WithCancel(context.Background())
-	started := newSession(r, portID, peer, cancel)
-	r.sessions[portID] = started
-	r.running.Go(func() {
-		started.run(ctx)
+	delete(r.departureTimes, portID)
+	r.mutex.Unlock()
+	r.config.Connections.RemoveEntries(portID, func(key *conntrack.Key) bool {
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
-		if r.sessions[portID] == started {
-			delete(r.sessions, portID)
-		}
+		return !r.needsEntries(key.SourcePortID) && !r.needsEntries(key.DestinationPortID)
 	})
 }
 
-// findPeer returns the binding of a local port to another host.
-func findPeer(table *flowtable.Table, portID uint64) (flowtable.Binding, bool) {
-	endpoint, _ := table.GetLocalEndpoint(portID)
-	for _, binding := range endpoint.Bindings[:endpoint.BindingCount] {
-		if binding.HostID != table.HostID() && binding.TunnelAddress.IsValid() {
-			return binding, true
-		}
+func (r *Replicator) needsEntries(portID uint64) bool {
+	_, awaitsPull := r.departureTimes[portID]
+	return awaitsPull || r.isLocal(portID)
+}
+
+// GetInitiatorTenantID returns the tenant that table gives for the source of key, or conntrack.UnknownTenantID.
+func GetInitiatorTenantID(table *flowtable.Table, key *conntrack.Key) uint64 {
+	source, found := table.GetLocalEndpoint(key.SourcePortID)
+	if !found {
+		destination, _ := table.GetLocalEndpoint(key.DestinationPortID)
+		source, _ = table.FindEndpoint(destination.NetworkID, key.SourceIP.ToAddr())
 	}
-	return flowtable.Binding{}, false
+	if source.PortID != key.SourcePortID {
+		return conntrack.UnknownTenantID
+	}
+	return table.GetTenantID(source.NetworkID)
 }

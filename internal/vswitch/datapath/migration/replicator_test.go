@@ -1,7 +1,7 @@
 package migration
 
 import (
-	"math"
+	"errors"
 	"net/netip"
 	"slices"
 	"sync/atomic"
@@ -18,106 +18,262 @@ import (
 	"norvale.example/fabric/internal/wire/flowtable"
 )
 
-const migratingPortID = 7
+const clientPortID, serverPortID, clusterID, entryCount = 7, 100, 99, 100
 
-var (
-	oldHost = flowtable.Binding{HostID: 1, TunnelAddress: netip.MustParseAddrPort("192.0.2.1:6081")}
-	newHost = flowtable.Binding{HostID: 2, TunnelAddress: netip.MustParseAddrPort("192.0.2.2:6081")}
-)
+type testHost struct {
+	*Replicator
+	binding     flowtable.Binding
+	connections *conntrack.Table
+	table       *flowtable.Table
+	// The host loses one in lossInterval of the messages to it, unless that is 0.
+	lossInterval, receivedCount, unexpectedCount atomic.Int64
+}
 
-// startPair returns the replicators of two hosts. Each loses one in lossInterval of the messages that it sends.
-func startPair(t *testing.T, lossInterval int64) (source, target *Replicator) {
-	var pair [2]*Replicator
-	for index, host := range []flowtable.Binding{oldHost, newHost} {
-		connections, err := conntrack.Open(conntrack.Config{Capacity: 1000, PortLimit: 1000})
-		require.NoError(t, err)
-		var messageCount atomic.Int64
-		pair[index] = NewReplicator(connections, func() conntrack.Seconds { return 1 }, func(_ netio.Address, portID uint64, message []byte) {
-			if messageCount.Add(1)%lossInterval != 0 {
-				pair[1-index].HandleMessage(host.TunnelAddress.Addr().As4(), portID, message)
+// runWithHosts runs test on a virtual clock. The first host has the client, and entryCount of its connections.
+func runWithHosts(t *testing.T, test func(t *testing.T, first, second, third *testHost)) {
+	synctest.Test(t, func(t *testing.T) {
+		hosts := [...]*testHost{{}, {}, {}}
+		for index, host := range hosts {
+			address := netip.AddrPortFrom(netip.AddrFrom4([4]byte{192, 0, 2, byte(index)}), packet.GenevePort)
+			host.binding = flowtable.Binding{HostID: uint64(index + 1), TunnelAddress: address, HasPrivilegedTunnelPort: true}
+			host.connections = conntrack.Open(conntrack.Config{Capacity: 10_000, PortLimit: 10_000})
+			host.table = datapathtest.PutEntries(flowtable.NewTable(host.binding.HostID), 1, datapathtest.NewNetwork(1, "10.0.0.0/24").Encode())
+			host.Replicator = NewReplicator(Config{
+				Connections: host.connections, ClusterID: clusterID, TunnelPort: packet.GenevePort, HasPrivilegedTunnelPort: true,
+				GetTime: func() conntrack.Seconds { return 1 },
+				Send: func(peer netio.Address, portID uint64, data []byte) {
+					hosts[peer.IP[3]].receiveMessage(host, portID, data)
+				},
+			})
+			host.UpdatePorts(host.table, nil)
+			defer host.connections.Close()
+		}
+		for _, host := range hosts {
+			defer host.Close()
+		}
+		hosts[0].bindPort(clientPortID, nil, hosts[0])
+		for sourcePort := range uint16(entryCount) {
+			hosts[0].setEntry(sourcePort, conntrack.TCPEstablished)
+		}
+		test(t, hosts[0], hosts[1], hosts[2])
+	})
+}
+
+func (h *testHost) getSource() Source { return Source{h.binding.TunnelAddress.Addr().As4(), true} }
+
+func (h *testHost) receiveMessage(sender *testHost, portID uint64, data []byte) {
+	count, interval := h.receivedCount.Add(1), h.lossInterval.Load()
+	if (interval == 0 || count%interval != 0) && errors.Is(h.HandleMessage(sender.getSource(), portID, data), ErrUnexpected) {
+		h.unexpectedCount.Add(1)
+	}
+}
+
+// bindPort applies a table in which the port is bound to hosts. previous may be nil.
+func (h *testHost) bindPort(portID uint64, previous *testHost, hosts ...*testHost) {
+	port := datapathtest.NewPort(portID, netip.AddrFrom4([4]byte{10, 0, 0, byte(portID)}).String())
+	for _, host := range hosts {
+		port.Bindings = append(port.Bindings, host.binding)
+	}
+	if previous != nil {
+		port.PreviousBinding = previous.binding
+	}
+	next := datapathtest.PutEntries(h.table, 1, port.Encode())
+	h.UpdatePorts(next, next.ListChangedLocalPorts(h.table))
+	h.table = next
+	synctest.Wait()
+}
+
+func newUpdate(sourcePort uint16, state conntrack.TCPState) update {
+	tuple := packet.Tuple{SourcePort: sourcePort, Protocol: packet.ProtocolTCP}
+	return update{Entry: conntrack.Entry{
+		Key: conntrack.NewKey(clientPortID, serverPortID, &tuple), ExpiresIn: 100, Age: 5,
+		IsReplied: true, TCPState: state, TCPOptions: [2]conntrack.TCPOptions{0x17, 0x38}, HasSYN: true, SYNEnd: 1234,
+	}}
+}
+
+func (h *testHost) setEntry(sourcePort uint16, state conntrack.TCPState) {
+	entry := newUpdate(sourcePort, state).Entry
+	h.connections.Import(&entry, conntrack.ImportSource{}, 1)
+	h.Replicate(&entry, clientPortID)
+}
+
+func (h *testHost) listEntries() []conntrack.Entry { return slices.Collect(h.connections.Scan(0, 1)) }
+
+// requireQuietEnd checks that all sessions end, and that no host dropped a message.
+func requireQuietEnd(t *testing.T, hosts ...*testHost) {
+	time.Sleep(2 * gracePeriod)
+	synctest.Wait()
+	for _, host := range hosts {
+		require.Empty(t, host.sessions)
+		require.Zero(t, host.unexpectedCount.Load())
+	}
+}
+
+func TestMigrationSurvivesLossAndLatePeer(t *testing.T) {
+	runWithHosts(t, func(t *testing.T, source, target, _ *testHost) {
+		expected := source.listEntries()
+		source.lossInterval.Store(5)
+		target.lossInterval.Store(3)
+		// The old host applies both steps before the new host applies the first. Feature level 1 names no previous host.
+		for _, host := range []*testHost{source, target} {
+			require.Zero(t, target.connections.Len())
+			host.bindPort(clientPortID, nil, source, target)
+			host.bindPort(clientPortID, nil, target)
+			time.Sleep(5 * time.Second)
+		}
+		require.ElementsMatch(t, expected, target.listEntries())
+		requireQuietEnd(t, source, target)
+		require.Zero(t, source.connections.Len())
+	})
+}
+
+func TestSuccessiveMigrationsNeedNoTimeoutAndDropNothing(t *testing.T) {
+	for _, hasPreviousBindings := range []bool{false, true} {
+		runWithHosts(t, func(t *testing.T, first, second, third *testHost) {
+			expected, route := first.listEntries(), []*testHost{first, second, third, second, first}
+			for index, target := range route[1:] {
+				var previous *testHost
+				if hasPreviousBindings {
+					previous = route[index]
+				}
+				for _, host := range route[:3] {
+					host.bindPort(clientPortID, nil, route[index], target)
+				}
+				require.ElementsMatch(t, expected, target.listEntries())
+				for _, host := range route[:3] {
+					host.bindPort(clientPortID, previous, target)
+				}
+				if index == 1 {
+					time.Sleep(gracePeriod - time.Second)
+				}
 			}
+			requireQuietEnd(t, first, second, third)
+			require.ElementsMatch(t, expected, first.listEntries())
 		})
 	}
-	t.Cleanup(func() {
-		pair[0].Close()
-		pair[1].Close()
-		require.NoError(t, pair[0].connections.Close())
-		require.NoError(t, pair[1].connections.Close())
-	})
-	return pair[0], pair[1]
 }
 
-func bindPort(replicator *Replicator, hostID uint64, bindings ...flowtable.Binding) {
-	port := datapathtest.NewPort(migratingPortID, "10.0.0.2", bindings...)
-	table := datapathtest.PutEntries(flowtable.NewTable(hostID), 1, datapathtest.NewNetwork(1, "10.0.0.0/24").Encode(), port.Encode())
-	replicator.UpdatePort(table, migratingPortID)
-}
-
-func newEntry(portID uint64, sourcePort uint16) conntrack.Entry {
-	return conntrack.Entry{Key: conntrack.Key{SourcePortID: portID, DestinationPortID: 100, Tuple: packet.Tuple{SourcePort: sourcePort}}, ExpiresIn: 100}
-}
-
-func TestTransferSurvivesLossAndLatePeer(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		source, target := startPair(t, 3)
-		for sourcePort := range uint16(200) {
-			source.connections.Import(newEntry(migratingPortID+uint64(sourcePort%2), sourcePort), 1)
+func TestResetsDuringMigrationStayClosed(t *testing.T) {
+	runWithHosts(t, func(t *testing.T, source, target, _ *testHost) {
+		source.bindPort(clientPortID, nil, source, target)
+		target.bindPort(clientPortID, nil, source, target)
+		target.lossInterval.Store(1)
+		const resetCount = 2*maxQueuedUpdateCount + 10
+		for sourcePort := range uint16(resetCount) {
+			source.setEntry(resetCount-1-sourcePort, conntrack.TCPClosed)
 		}
-		// The old host applies both steps before the new host applies the first.
-		bindPort(source, 1, oldHost, newHost)
-		bindPort(source, 1, newHost)
+		time.Sleep(fullTransferInterval + time.Second)
+		target.lossInterval.Store(0)
 		time.Sleep(time.Second)
-		require.Zero(t, target.connections.Len())
-		bindPort(target, 2, oldHost, newHost)
-		bindPort(target, 2, newHost)
-		time.Sleep(time.Second)
-		require.ElementsMatch(t, slices.Collect(source.connections.Scan(migratingPortID, 1)), slices.Collect(target.connections.Scan(0, 1)))
-
-		time.Sleep(gracePeriod)
-		require.Nil(t, source.getSession(migratingPortID))
-		require.Nil(t, target.getSession(migratingPortID))
-	})
-}
-
-func TestTransferNeedsNoTimeout(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		source, target := startPair(t, math.MaxInt64)
-		source.connections.Import(newEntry(migratingPortID, 1), 1)
-		bindPort(source, 1, oldHost, newHost)
-		synctest.Wait()
-		bindPort(target, 2, oldHost, newHost)
-		synctest.Wait()
-		require.Equal(t, 1, target.connections.Len())
-	})
-}
-
-func TestOnlyTheOtherHostMaySendEntriesOfThePort(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		_, target := startPair(t, math.MaxInt64)
-		sendEntry := func(host flowtable.Binding, portID uint64) bool {
-			message := appendMessage(nil, 1, []conntrack.Entry{newEntry(portID, 1)})
-			return target.HandleMessage(host.TunnelAddress.Addr().As4(), migratingPortID, message)
+		require.Equal(t, resetCount, target.connections.Len())
+		for _, entry := range slices.Concat(source.listEntries(), target.listEntries()) {
+			require.Equal(t, "closed", entry.GetState())
 		}
-		require.False(t, sendEntry(oldHost, migratingPortID), "no migration")
-		bindPort(target, 2, oldHost, newHost)
-		require.False(t, sendEntry(newHost, migratingPortID), "other source address")
-		require.False(t, sendEntry(oldHost, migratingPortID+1), "other port")
-		require.Zero(t, target.connections.Len())
-		require.True(t, sendEntry(oldHost, migratingPortID))
-
-		fenced := oldHost
-		fenced.Fenced = true
-		bindPort(target, 2, fenced, newHost)
-		require.False(t, sendEntry(oldHost, migratingPortID), "fenced host")
 	})
 }
 
-func FuzzParseMessage(f *testing.F) {
-	f.Add(appendMessage(nil, 1, nil))
-	f.Add(appendMessage(nil, 2, []conntrack.Entry{newEntry(1, 2)}))
-	f.Fuzz(func(t *testing.T, message []byte) {
-		if sequence, entries, ok := parseMessage(message); ok {
-			require.Equal(t, message, appendMessage(nil, sequence, entries))
+func TestAbortedTargetKeepsNoEntries(t *testing.T) {
+	runWithHosts(t, func(t *testing.T, source, target, _ *testHost) {
+		source.bindPort(clientPortID, nil, source, target)
+		target.bindPort(clientPortID, nil, source, target)
+		source.bindPort(clientPortID, nil, source)
+		target.bindPort(clientPortID, nil, source)
+		requireQuietEnd(t, source, target)
+		require.Equal(t, entryCount, source.connections.Len())
+		require.Zero(t, target.connections.Len())
+	})
+}
+
+func TestEntriesFollowMoveWhicheverHostAppliesItFirst(t *testing.T) {
+	runWithHosts(t, func(t *testing.T, first, second, _ *testHost) {
+		expected := first.listEntries()
+		second.bindPort(clientPortID, first, second)
+		require.ElementsMatch(t, expected, second.listEntries(), "the previous host is cut off from the controller")
+		require.Equal(t, entryCount, first.connections.Len())
+		first.setEntry(entryCount, conntrack.TCPEstablished)
+		first.bindPort(clientPortID, nil) // Its table does not say where the port went.
+		require.Equal(t, entryCount+1, second.connections.Len())
+		require.Zero(t, first.connections.Len())
+
+		second.bindPort(clientPortID, nil)
+		first.bindPort(clientPortID, second, first)
+		requireQuietEnd(t, first, second)
+		require.Equal(t, entryCount+1, first.connections.Len())
+		require.Zero(t, second.connections.Len())
+	})
+}
+
+func TestBothEndsLeaveOneHost(t *testing.T) {
+	runWithHosts(t, func(t *testing.T, first, second, third *testHost) {
+		first.bindPort(serverPortID, nil, first)
+		first.bindPort(serverPortID, nil)
+		first.bindPort(clientPortID, nil)
+		second.bindPort(clientPortID, first, second)
+		third.bindPort(serverPortID, first, third)
+		require.Equal(t, []int{0, entryCount, entryCount}, []int{first.connections.Len(), second.connections.Len(), third.connections.Len()})
+	})
+}
+
+func TestPullOutlastsOutageAndFollowsNextMove(t *testing.T) {
+	runWithHosts(t, func(t *testing.T, first, second, third *testHost) {
+		first.lossInterval.Store(1)
+		second.bindPort(clientPortID, first, second)
+		time.Sleep(pullTimeout / 2)
+		second.bindPort(clientPortID, nil)
+		third.bindPort(clientPortID, second, third)
+		first.lossInterval.Store(0)
+		requireQuietEnd(t, first, second, third)
+		require.Equal(t, entryCount, third.connections.Len())
+	})
+}
+
+func TestEntriesComeOnlyFromUnfencedHostsOfThePort(t *testing.T) {
+	runWithHosts(t, func(t *testing.T, source, target, stranger *testHost) {
+		source.lossInterval.Store(1)
+		stranger.lossInterval.Store(1)
+		isImported := func(sender Source, portID uint64) bool {
+			previousCount := target.connections.Len()
+			for index, isFormat2 := range []bool{false, true} {
+				sent := newUpdate(uint16(previousCount+index), conntrack.TCPEstablished)
+				sent.SourcePortID = portID
+				_ = target.HandleMessage(sender, clientPortID, (&message{isFormat2: isFormat2, kind: kindEntries, updates: []update{sent}}).encode())
+			}
+			return target.connections.Len() > previousCount
 		}
+		require.False(t, isImported(source.getSource(), clientPortID), "the port is not local")
+		for _, bindPort := range []func(){
+			func() { target.bindPort(clientPortID, nil, source, target) },
+			func() { target.bindPort(clientPortID, source, target) },
+		} {
+			bindPort()
+			require.True(t, isImported(source.getSource(), clientPortID))
+			require.False(t, isImported(stranger.getSource(), clientPortID), "another host")
+			require.False(t, isImported(source.getSource(), clientPortID+1), "another port")
+			require.False(t, isImported(Source{IP: source.getSource().IP}, clientPortID), "an unprivileged user of the host")
+			source.binding.Fenced = true
+			bindPort()
+			require.False(t, isImported(source.getSource(), clientPortID), "a fenced host")
+			source.binding.Fenced = false
+			target.bindPort(clientPortID, nil, source, target)
+		}
+		target.bindPort(clientPortID, source, target)
+		target.bindPort(clientPortID, nil, target)
+		require.False(t, isImported(source.getSource(), clientPortID), "a decommissioned host")
+	})
+}
+
+func TestOnlySwitchesOfTheClusterCanPullOrAcknowledge(t *testing.T) {
+	runWithHosts(t, func(t *testing.T, first, second, _ *testHost) {
+		unprivileged := Source{IP: second.getSource().IP}
+		request := message{isFormat2: true, kind: kindRequest, sequence: clusterID, tunnelPort: packet.GenevePort}
+		require.ErrorIs(t, first.HandleMessage(unprivileged, clientPortID, request.encode()), ErrUnprivileged)
+		require.ErrorIs(t, first.HandleMessage(second.getSource(), 0, request.encode()), ErrUnexpected)
+		request.sequence++
+		require.ErrorIs(t, first.HandleMessage(second.getSource(), clientPortID, request.encode()), ErrUnexpected)
+		synctest.Wait()
+		require.Zero(t, second.receivedCount.Load())
+
+		first.bindPort(clientPortID, nil, first, second)
+		require.ErrorIs(t, first.HandleMessage(unprivileged, clientPortID, new(message).encode()), ErrUnprivileged)
 	})
 }

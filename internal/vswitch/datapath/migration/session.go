@@ -6,86 +6,164 @@ import (
 	"slices"
 	"time"
 
-	"norvale.example/fabric/internal/vswitch/datapath/conntrack"
 	"norvale.example/fabric/internal/vswitch/datapath/netio"
+	"norvale.example/fabric/internal/wire/flowtable"
 )
 
 const (
-	retransmissionTimeout = 10 * time.Millisecond
-	// fullTransferInterval refreshes expiry times, and recovers from a queue overflow or a restarted peer.
-	fullTransferInterval    = 10 * time.Second
-	changeQueueSize         = 4096
+	maxQueuedUpdateCount    = 4096
 	acknowledgmentQueueSize = 16
-	// A session acknowledges startSequence when it starts. A peer that started earlier then retransmits at once.
-	startSequence = 0
 )
 
-// A session sends one port's entries to its other host.
+// A session exchanges one port's entries with one other host. The methods in this file require Replicator.mutex.
 type session struct {
-	replicator      *Replicator
-	portID          uint64
-	peer            netio.Address
-	changes         chan conntrack.Entry
-	acknowledgments chan uint64
-	sequence        uint64
-	cancel          context.CancelFunc
-	// isEnding is set during the grace period, and guarded by Replicator.mutex.
-	isEnding bool
+	replicator *Replicator
+	portID     uint64
+	peer       netio.Address
+	done       <-chan struct{}
+	cancel     context.CancelFunc
+	// These wake the goroutine that runs the session, which owns lastSequence.
+	mirroringStarted, transferNeeded, updatesQueued signal
+	acknowledgments                                 chan uint64
+	lastSequence                                    uint32
+
+	// The remaining fields are guarded by Replicator.mutex.
+	endTimer *time.Timer
+	updates  []update
+	// isMirroring means that the port is bound to both hosts.
+	isMirroring bool
+	// isPulling means that this host awaits all entries, and hasPullProgress that some came since its last request.
+	isPulling, hasPullProgress bool
+	// hasPulled means that this host has ever started a pull, and isRequested that the peer started the last one.
+	hasPulled, isRequested bool
+	// Unless importsEntries is set, the peer's entries are only acknowledged.
+	importsEntries bool
+	// isPeerEarlier means that the peer had the port before this host.
+	isPeerEarlier                    bool
+	isPeerPrivileged, peerHasFormat2 bool
+	// peerHasEntries means that a transfer of all entries was completed.
+	peerHasEntries bool
+	// hasLostMirroredPort means that a migration ended with the port on the peer only.
+	hasLostMirroredPort bool
 }
 
-func newSession(replicator *Replicator, portID uint64, peer netio.Address, cancel context.CancelFunc) *session {
-	return &session{
-		replicator: replicator, portID: portID, peer: peer, cancel: cancel,
-		changes:         make(chan conntrack.Entry, changeQueueSize),
+// A signal is raised at most once until it is received.
+type signal chan struct{}
+
+func (s signal) raise() {
+	select {
+	case s <- struct{}{}:
+	default:
+	}
+}
+
+func startSession(replicator *Replicator, portID uint64, peer netio.Address) *session {
+	ctx, cancel := context.WithCancel(context.Background())
+	started := &session{
+		replicator: replicator, portID: portID, peer: peer, done: ctx.Done(), cancel: cancel,
+		mirroringStarted: make(signal, 1), transferNeeded: make(signal, 1), updatesQueued: make(signal, 1),
 		acknowledgments: make(chan uint64, acknowledgmentQueueSize),
-		sequence:        rand.Uint64(), // A late acknowledgment of an earlier session must not match.
+		lastSequence:    rand.Uint32(), // A late acknowledgment of an earlier session must not match.
+	}
+	replicator.sessions[portID] = append(replicator.sessions[portID], started)
+	replicator.running.Go(started.run)
+	return started
+}
+
+func (s *session) end() {
+	s.cancel()
+	s.cancelEndTimer()
+	sessions := s.replicator.sessions
+	sessions[s.portID] = slices.DeleteFunc(sessions[s.portID], func(other *session) bool { return other == s })
+	if len(sessions[s.portID]) == 0 {
+		delete(sessions, s.portID)
 	}
 }
 
-func (s *session) run(ctx context.Context) {
-	s.replicator.send(s.peer, s.portID, appendMessage(nil, startSequence, nil))
-	fullTransfer := time.NewTimer(0)
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-fullTransfer.C:
-			s.transferEntries(ctx, slices.Collect(s.replicator.connections.Scan(s.portID, s.replicator.getTime())))
-			fullTransfer.Reset(fullTransferInterval)
-		case entry := <-s.changes:
-			entries := []conntrack.Entry{entry}
-			for range len(s.changes) {
-				entries = append(entries, <-s.changes)
-			}
-			s.transferEntries(ctx, entries)
-		}
+func (s *session) cancelEndTimer() {
+	if s.endTimer != nil {
+		s.endTimer.Stop()
+		s.endTimer = nil
 	}
 }
 
-// transferEntries returns when the peer has acknowledged all entries or ctx ends. One message is in flight at a time.
-func (s *session) transferEntries(ctx context.Context, entries []conntrack.Entry) {
-	for chunk := range slices.Chunk(entries, maxEntryCount) {
-		s.sequence++
-		message := appendMessage(nil, s.sequence, chunk)
-		for isAcknowledged := false; !isAcknowledged; isAcknowledged = s.waitForAcknowledgment() {
-			if ctx.Err() != nil {
-				return
-			}
-			s.replicator.send(s.peer, s.portID, message)
+// scheduleEnd replaces the time at which the session ends. A mirroring session has none.
+func (s *session) scheduleEnd(delay time.Duration) {
+	s.cancelEndTimer()
+	if s.isMirroring {
+		return
+	}
+	var timer *time.Timer
+	timer = time.AfterFunc(delay, func() {
+		s.replicator.mutex.Lock()
+		defer s.replicator.mutex.Unlock()
+		if s.endTimer == timer {
+			s.end()
 		}
+	})
+	s.endTimer = timer
+}
+
+// updatePeer applies the other and the previous binding of a local port. Either may be zero.
+func (s *session) updatePeer(other, previous flowtable.Binding) {
+	binding := other
+	if s.peer != netio.NewAddress(other.TunnelAddress) {
+		binding = previous
+		s.stopMirroring()
+	}
+	switch {
+	case s.peer != netio.NewAddress(binding.TunnelAddress):
+		// Below feature level 2, no port has a previous binding, and the source of a completed migration stands in for it.
+		s.importsEntries = s.importsEntries && s.isPeerEarlier && !s.hasPulled && previous.HostID == 0
+		s.isPulling = false
+	case binding.Fenced:
+		s.end()
+	default:
+		s.isPeerPrivileged = binding.HasPrivilegedTunnelPort
 	}
 }
 
-func (s *session) waitForAcknowledgment() bool {
-	timeout := time.After(retransmissionTimeout)
-	for {
-		select {
-		case sequence := <-s.acknowledgments:
-			if sequence == s.sequence || sequence == startSequence {
-				return sequence == s.sequence
-			}
-		case <-timeout:
-			return false
-		}
+func (s *session) startMirroring(isTarget bool) {
+	s.importsEntries, s.isPeerEarlier, s.hasLostMirroredPort = true, isTarget, false
+	if !s.isMirroring {
+		s.isMirroring, s.isRequested = true, false
+		s.cancelEndTimer()
+		s.mirroringStarted.raise()
 	}
+}
+
+func (s *session) stopMirroring() {
+	if s.isMirroring {
+		s.isMirroring = false
+		s.scheduleEnd(gracePeriod)
+	}
+}
+
+func (s *session) startPull(isPeerEarlier bool) {
+	s.importsEntries, s.isPulling, s.hasPulled, s.isPeerEarlier = true, true, true, isPeerEarlier
+	s.hasPullProgress, s.isRequested, s.hasLostMirroredPort = false, false, false
+	s.scheduleEnd(pullTimeout)
+	s.replicator.running.Go(s.requestEntries)
+}
+
+// handleDeparture runs when the port is no longer bound to this host.
+func (s *session) handleDeparture() {
+	s.hasLostMirroredPort = s.isMirroring
+	s.stopMirroring()
+	s.importsEntries = s.isPulling
+	if s.isPulling && !s.isRequested {
+		s.scheduleEnd(relayPeriod)
+	}
+	if s.isRequested {
+		s.transferNeeded.raise() // The peer pulled before this host stopped changing the entries.
+	}
+}
+
+func (s *session) queueUpdate(queued update) {
+	if len(s.updates) == maxQueuedUpdateCount {
+		s.transferNeeded.raise()
+		return
+	}
+	s.updates = append(s.updates, queued)
+	s.updatesQueued.raise()
 }

@@ -1,0 +1,100 @@
+package datapath
+
+import (
+	"net/netip"
+	"time"
+
+	"norvale.example/fabric/internal/vswitch/datapath/conntrack"
+	"norvale.example/fabric/internal/vswitch/datapath/fragment"
+	"norvale.example/fabric/internal/vswitch/datapath/migration"
+	"norvale.example/fabric/internal/wire/flowtable"
+)
+
+// trackingState is the part of a Datapath that tracks connections and fragments. All workers share it.
+type trackingState struct {
+	connections        *conntrack.Table
+	fragments          fragment.Tracker
+	replicator         *migration.Replicator
+	hasAssignedTenants bool
+}
+
+// openConnections never fails: a switch with an unusable connection file must still forward.
+func (d *Datapath) openConnections() error {
+	d.connections = conntrack.Open(conntrack.Config{
+		Path: d.config.ConnectionFile, ClusterID: d.config.ClusterID, DiscardFormat1: !d.config.HasStoredTable,
+		Capacity: connectionCapacity, PortLimit: portConnectionLimit,
+	})
+	if err := d.CheckConnectionFile(); err != nil {
+		d.config.Logger.Error("connections will not survive a restart", "error", err)
+	}
+	d.replicator = migration.NewReplicator(migration.Config{
+		Connections: d.connections, ClusterID: d.config.ClusterID,
+		TunnelPort: d.config.TunnelAddress.Port(), HasPrivilegedTunnelPort: d.config.HasPrivilegedTunnelPort(),
+		GetTime: conntrack.Now, Send: d.sendControlMessage,
+	})
+	return nil
+}
+
+// CheckConnectionFile returns an error if connections will not survive a restart although Config.ConnectionFile is set.
+func (d *Datapath) CheckConnectionFile() error { return d.connections.CheckFile() }
+
+func (d *Datapath) closeConnections() error {
+	if d.connections == nil {
+		return nil
+	}
+	d.replicator.Close()
+	return d.connections.Close()
+}
+
+// updateTracking runs in Publish, once table is in force.
+func (d *Datapath) updateTracking(table *flowtable.Table, changedPortIDs []uint64) {
+	if !d.hasAssignedTenants && len(changedPortIDs) > 0 {
+		d.connections.AssignTenants(func(key *conntrack.Key) uint64 { return migration.GetInitiatorTenantID(table, key) })
+		d.hasAssignedTenants = true
+	}
+	for _, portID := range changedPortIDs {
+		endpoint, _ := table.GetLocalEndpoint(portID) // A port that left has no limits.
+		limits := endpoint.GetLimits()
+		d.connections.SetLimits(portID, conntrack.Limits{
+			NewConnectionsPerSecond: limits.NewConnectionsPerSecond, ConcurrentConnections: limits.ConcurrentConnections,
+		})
+	}
+	d.replicator.UpdatePorts(table, changedPortIDs)
+}
+
+// addTrackingStatistics adds the counts that no worker holds.
+func (d *Datapath) addTrackingStatistics(statistics *Statistics, totals *counterValues) {
+	statistics.ConnectionCount = d.connections.Len()
+	totals[dropOrphanFragment] += d.fragments.GetDiscardCount(conntrack.Now())
+}
+
+// A Connection is an entry of the connection table. Both ports of an ICMP echo are its identifier.
+type Connection struct {
+	InitiatorPortID, ResponderPortID uint64
+	Protocol                         uint8
+	Initiator, Responder             netip.AddrPort
+	// State is "unreplied", "established", "cut" or "closed". TCPState is empty for other protocols.
+	State, TCPState string
+	ExpiresIn       time.Duration
+}
+
+// ListConnections returns at most limit connections of portID, or of all ports if portID is 0.
+func (d *Datapath) ListConnections(portID uint64, limit int) []Connection {
+	var connections []Connection
+	for entry := range d.connections.Scan(portID, conntrack.Now()) {
+		if len(connections) >= limit {
+			break
+		}
+		connections = append(connections, Connection{
+			InitiatorPortID: entry.SourcePortID,
+			ResponderPortID: entry.DestinationPortID,
+			Protocol:        entry.Protocol,
+			Initiator:       netip.AddrPortFrom(entry.SourceIP.ToAddr(), entry.SourcePort),
+			Responder:       netip.AddrPortFrom(entry.DestinationIP.ToAddr(), entry.DestinationPort),
+			State:           entry.GetState(),
+			TCPState:        entry.TCPState.String(),
+			ExpiresIn:       time.Duration(entry.ExpiresIn) * time.Second,
+		})
+	}
+	return connections
+}

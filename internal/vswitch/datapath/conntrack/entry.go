@@ -1,0 +1,141 @@
+package conntrack
+
+// ageTolerance is the error of a comparison between two hosts' ages, each of which is a difference of whole seconds.
+const ageTolerance = 2
+
+// An Entry is a connection without its TCP windows. The source of its Key is the initiator.
+type Entry struct {
+	Key
+	ExpiresIn, Age   Seconds
+	IsReplied, IsCut bool
+	TCPState         TCPState
+	// TCPOptions are those of the initiator and of the responder.
+	TCPOptions [2]TCPOptions
+	// If HasSYN, SYNEnd is the sequence number that follows the initiator's SYN. Entries of format 1 have none.
+	HasSYN bool
+	SYNEnd uint32
+}
+
+// IsValid reports whether the state is possible for the protocol.
+func (e *Entry) IsValid() bool { return isValidState(e.Protocol, e.TCPState) }
+
+// GetState returns "unreplied", "established", "cut" or "closed".
+func (e *Entry) GetState() string {
+	switch {
+	case e.TCPState.isClosed():
+		return "closed"
+	case e.IsCut:
+		return "cut"
+	case e.IsReplied:
+		return "established"
+	default:
+		return "unreplied"
+	}
+}
+
+func (r *record) export(now Seconds) Entry {
+	return Entry{
+		Key: r.key, ExpiresIn: r.getExpiry() - now, Age: r.getAge(now),
+		IsReplied: r.flags.has(isReplied), IsCut: r.flags.has(isCut),
+		TCPState: r.tcpState, TCPOptions: [2]TCPOptions{r.sides[initiator].options, r.sides[responder].options},
+		HasSYN: r.flags.has(hasSYN), SYNEnd: r.synEnd,
+	}
+}
+
+// getAge uses modular arithmetic, because an imported connection can be older than this host's boot.
+func (r *record) getAge(now Seconds) Seconds { return Seconds(max(0, int32(now-r.createdAt))) }
+
+// An ImportSource describes where an imported entry comes from.
+type ImportSource struct {
+	// TenantID is the initiator's.
+	TenantID uint64
+	// IsEarlierHost means that the sender had the port before this host, and so saw the first packets.
+	IsEarlierHost bool
+	// HasUnseenPackets means that the guest sends through the other host, so that the windows here are stale.
+	HasUnseenPackets bool
+}
+
+// Import merges a valid entry from another host. A connection's state only advances, so that
+// copies converge in any order of arrival. A new TCP entry learns its windows from the next segments.
+func (t *Table) Import(entry *Entry, source ImportSource, now Seconds) {
+	s, hash := t.lockShard(&entry.Key)
+	defer s.mutex.Unlock()
+	index, sender := s.find(&entry.Key, hash, now)
+	if index != noRecord && !s.records[index].isSameConnection(entry, sender) {
+		if !s.records[index].isSupersededBy(entry, source, now) {
+			return
+		}
+		s.remove(index)
+		index = noRecord
+	}
+	if index == noRecord {
+		index = s.insert(&entry.Key, hash, source.TenantID, now)
+	}
+	if index == noRecord {
+		return
+	}
+	current := &s.records[index]
+	current.flags |= isReplicated
+	isAdvanced := current.getExpiry() == 0 || entry.TCPState > current.tcpState ||
+		entry.TCPState == current.tcpState && entry.IsReplied && !current.flags.has(isReplied)
+	if isAdvanced {
+		current.adoptEntry(entry, now)
+	} else if source.HasUnseenPackets && current.isTCP() {
+		current.forgetWindows()
+	}
+	expiresAt := now + max(1, min(entry.ExpiresIn, current.getTimeout(current.getClass())))
+	if isAdvanced || entry.TCPState == current.tcpState && expiresAt > current.getExpiry() {
+		s.setExpiry(index, expiresAt)
+	}
+}
+
+func (r *record) isSameConnection(entry *Entry, sender role) bool {
+	if entry.HasSYN && r.flags.has(hasSYN) {
+		return sender == initiator && entry.SYNEnd == r.synEnd
+	}
+	return sender == initiator && !r.isReopenedAs(entry)
+}
+
+func (r *record) isReopenedAs(entry *Entry) bool {
+	return r.tcpState.isClosed() && entry.TCPState == TCPSYNSent && r.key == entry.Key
+}
+
+// isSupersededBy chooses between two different connections that have the same ports.
+func (r *record) isSupersededBy(entry *Entry, source ImportSource, now Seconds) bool {
+	age := r.getAge(now)
+	switch {
+	case !entry.HasSYN && r.isReopenedAs(entry):
+		return true
+	case entry.HasSYN != r.flags.has(hasSYN):
+		return entry.HasSYN // The other entry may have been created by a reply.
+	case !entry.HasSYN:
+		return source.IsEarlierHost
+	case max(age, entry.Age)-min(age, entry.Age) > ageTolerance:
+		return entry.Age < age
+	case entry.TCPState.isClosed() != r.tcpState.isClosed():
+		return r.tcpState.isClosed()
+	default:
+		return source.IsEarlierHost
+	}
+}
+
+// adoptEntry sets the state of r, which has entry's key.
+func (r *record) adoptEntry(entry *Entry, now Seconds) {
+	r.createdAt = now - max(entry.Age, r.getAge(now))
+	if entry.IsReplied {
+		r.flags |= isReplied
+	}
+	if entry.IsCut {
+		r.flags |= isCut
+	}
+	if !r.isTCP() {
+		return
+	}
+	if entry.HasSYN {
+		r.flags |= hasSYN
+		r.synEnd = entry.SYNEnd
+	}
+	r.setTCPState(entry.TCPState)
+	r.sides[initiator].options, r.sides[responder].options = entry.TCPOptions[initiator], entry.TCPOptions[responder]
+	r.forgetWindows()
+}

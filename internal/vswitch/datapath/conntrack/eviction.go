@@ -1,0 +1,131 @@
+package conntrack
+
+import "norvale.example/fabric/internal/vswitch/datapath/fairshare"
+
+const (
+	// A class is evicted from only if it has 1/minClassShareDivisor of its port's entries. Otherwise the
+	// concurrent handshakes of a port that is full of idle connections would evict each other.
+	minClassShareDivisor = 16
+	// A port with floodEntryCount unanswered entries in a shard evicts no answered entry of another port.
+	floodEntryCount = 16
+)
+
+// portEntries lists, by class and in order of last use, the entries of a shard that one port initiated.
+type portEntries struct {
+	lists [classCount]recordList
+	usage *portUsage
+}
+
+type account = fairshare.Account[portEntries]
+
+type recordList struct {
+	oldest, newest recordIndex
+	length         int32
+}
+
+// evictFor frees a record of a full table for the port of own, which is nil if the port has no entry in s.
+func (s *shard) evictFor(own *account) bool {
+	largest := s.ledger.SelectVictim()
+	if largest == nil {
+		return false
+	}
+	victim := selectOldest(largest)
+	if own != nil && s.records[victim].class > classUnanswered && own.Value.lists[classUnanswered].length >= floodEntryCount {
+		victim = own.Value.lists[classUnanswered].oldest
+	}
+	s.remove(victim)
+	return true
+}
+
+// selectOldest returns the least recently used entry of the first class that has its minimum share.
+func selectOldest(owner *account) recordIndex {
+	lists := owner.Value.lists[:]
+	for int(lists[0].length)*minClassShareDivisor < owner.Size() {
+		lists = lists[1:]
+	}
+	return lists[0].oldest
+}
+
+// refresh restarts the idle timeout of an entry.
+func (s *shard) refresh(index recordIndex, now Seconds) {
+	current := &s.records[index]
+	next := current.getClass()
+	if expiresAt := now + current.getTimeout(next); next != current.class || expiresAt != current.getExpiry() {
+		s.setExpiry(index, expiresAt)
+	}
+}
+
+// setExpiry also makes the entry the newest of the class that its state gives.
+func (s *shard) setExpiry(index recordIndex, expiresAt Seconds) {
+	current := &s.records[index]
+	current.expiresAt.Store(uint32(expiresAt))
+	next := current.getClass()
+	if next == current.class && current.newer == noRecord {
+		return
+	}
+	entries := &s.ledger.GetAccount(current.key.SourcePortID).Value
+	if next != current.class {
+		entries.usage.countClass(current.class, -1)
+		entries.usage.countClass(next, 1)
+	}
+	s.detach(&entries.lists[current.class], index)
+	current.class = next
+	s.attach(&entries.lists[next], index)
+}
+
+func (s *shard) addToAccount(index recordIndex, tenantID uint64) {
+	added := &s.records[index]
+	owner := s.ledger.GetAccount(added.key.SourcePortID)
+	if owner == nil {
+		owner = s.ledger.OpenAccount(tenantID, added.key.SourcePortID)
+		owner.Value.usage = s.table.usages.acquire(added.key.SourcePortID)
+	} else if tenantID != UnknownTenantID {
+		s.ledger.SetTenant(owner, tenantID)
+	}
+	added.class = added.getClass()
+	s.attach(&owner.Value.lists[added.class], index)
+	s.countEntry(owner, added.class, 1)
+}
+
+func (s *shard) removeFromAccount(index recordIndex) {
+	removed := &s.records[index]
+	owner := s.ledger.GetAccount(removed.key.SourcePortID)
+	s.detach(&owner.Value.lists[removed.class], index)
+	s.countEntry(owner, removed.class, -1)
+	if owner.Size() == 0 {
+		s.ledger.CloseAccount(owner)
+		s.table.usages.release(removed.key.SourcePortID)
+	}
+}
+
+func (s *shard) countEntry(owner *account, entryClass class, amount int) {
+	s.ledger.AddSize(owner, amount)
+	owner.Value.usage.entryCount.Add(int64(amount))
+	owner.Value.usage.countClass(entryClass, amount)
+}
+
+func (s *shard) attach(list *recordList, index recordIndex) {
+	s.records[index].older, s.records[index].newer = list.newest, noRecord
+	if list.newest == noRecord {
+		list.oldest = index
+	} else {
+		s.records[list.newest].newer = index
+	}
+	list.newest = index
+	list.length++
+}
+
+func (s *shard) detach(list *recordList, index recordIndex) {
+	older, newer := s.records[index].older, s.records[index].newer
+	if older == noRecord {
+		list.oldest = newer
+	} else {
+		s.records[older].newer = newer
+	}
+	if newer == noRecord {
+		list.newest = older
+	} else {
+		s.records[newer].older = older
+	}
+	list.length--
+}

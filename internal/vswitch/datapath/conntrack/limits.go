@@ -1,0 +1,158 @@
+package conntrack
+
+import (
+	"math"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/time/rate"
+)
+
+// maxReclaimCount bounds the expired entries that one packet removes from each list.
+const maxReclaimCount = 4
+
+// Limits bound the connections that a local port initiates. A zero field means no limit.
+type Limits struct {
+	NewConnectionsPerSecond, ConcurrentConnections uint64
+}
+
+type portLimiter struct {
+	Limits
+	// newConnections is nil without a rate limit. It saves up one second's connections.
+	newConnections *rate.Limiter
+	// cleanAt is the last time at which the port had no expired entry.
+	cleanAt atomic.Uint32
+}
+
+// portUsage counts the entries that one port initiated, in all shards.
+type portUsage struct {
+	entryCount, closedCount atomic.Int64
+	limiter                 atomic.Pointer[portLimiter]
+	// referenceCount counts the port's accounts and its limiter. It is guarded by portUsages.mutex.
+	referenceCount int
+}
+
+func (u *portUsage) countClass(entryClass class, amount int) {
+	if entryClass == classClosed {
+		u.closedCount.Add(int64(amount))
+	}
+}
+
+type portUsages struct {
+	// mutex may be locked while a shard is locked.
+	mutex sync.Mutex
+	ports map[uint64]*portUsage
+}
+
+func (u *portUsages) get(portID uint64) *portUsage {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	return u.ports[portID]
+}
+
+func (u *portUsages) acquire(portID uint64) *portUsage {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	usage := u.ports[portID]
+	if usage == nil {
+		usage = new(portUsage)
+		u.ports[portID] = usage
+	}
+	usage.referenceCount++
+	return usage
+}
+
+func (u *portUsages) release(portID uint64) {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	usage := u.ports[portID]
+	usage.referenceCount--
+	if usage.referenceCount == 0 {
+		delete(u.ports, portID)
+	}
+}
+
+// SetLimits replaces the limits of portID. Its existing connections count, and stay. Calls must not be concurrent.
+func (t *Table) SetLimits(portID uint64, limits Limits) {
+	usage := t.usages.acquire(portID)
+	previous := usage.limiter.Load()
+	if previous != nil {
+		t.usages.release(portID)
+	}
+	if limits == (Limits{}) {
+		usage.limiter.Store(nil)
+		t.usages.release(portID)
+		return
+	}
+	limiter := &portLimiter{Limits: limits}
+	if perSecond := limits.NewConnectionsPerSecond; previous != nil && previous.NewConnectionsPerSecond == perSecond {
+		limiter.newConnections = previous.newConnections
+	} else if perSecond > 0 {
+		limiter.newConnections = rate.NewLimiter(rate.Limit(perSecond), int(min(perSecond, math.MaxInt32)))
+	}
+	usage.limiter.Store(limiter)
+}
+
+// admitConnection charges a new connection to the limits of p's source. Only the source's own switch does so.
+func (s *shard) admitConnection(p *Packet) Verdict {
+	if !p.IsSourceLocal {
+		return Allowed
+	}
+	var usage *portUsage
+	if owner := s.ledger.GetAccount(p.SourcePortID); owner != nil {
+		usage = owner.Value.usage
+	} else {
+		usage = s.table.usages.get(p.SourcePortID)
+	}
+	if usage == nil {
+		return Allowed
+	}
+	limiter := usage.limiter.Load()
+	openCount := uint64(max(0, usage.entryCount.Load()-usage.closedCount.Load()))
+	switch {
+	case limiter == nil:
+		return Allowed
+	case limiter.ConcurrentConnections > 0 && openCount >= limiter.ConcurrentConnections:
+		return OverConnectionLimit
+	case limiter.newConnections != nil && !limiter.newConnections.Allow():
+		return OverRateLimit
+	default:
+		return Allowed
+	}
+}
+
+// reclaimExpired removes some expired entries of a port that has limits, and reports whether it found any.
+func (t *Table) reclaimExpired(portID uint64, now Seconds) (hasRemoved bool) {
+	usage := t.usages.get(portID)
+	if usage == nil {
+		return false
+	}
+	limiter := usage.limiter.Load()
+	if limiter == nil || limiter.cleanAt.Load() == uint32(now) {
+		return false
+	}
+	for index := range t.shards {
+		hasRemoved = t.shards[index].reclaimExpired(portID, now) || hasRemoved
+	}
+	if !hasRemoved {
+		limiter.cleanAt.Store(uint32(now))
+	}
+	return hasRemoved
+}
+
+func (s *shard) reclaimExpired(portID uint64, now Seconds) (hasRemoved bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	owner := s.ledger.GetAccount(portID)
+	if owner == nil {
+		return false
+	}
+	for entryClass := range classCount {
+		list := &owner.Value.lists[entryClass]
+		for count := 0; count < maxReclaimCount && list.length > 0 && s.records[list.oldest].getExpiry() <= now; count++ {
+			s.remove(list.oldest)
+			hasRemoved = true
+		}
+	}
+	return hasRemoved
+}

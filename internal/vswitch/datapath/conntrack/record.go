@@ -1,0 +1,118 @@
+package conntrack
+
+import (
+	"structs"
+	"sync/atomic"
+
+	"norvale.example/fabric/internal/vswitch/datapath/packet"
+)
+
+// Idle timeouts.
+const (
+	establishedTCPTimeout Seconds = 24 * 60 * 60
+	answeredTimeout       Seconds = 300
+	defaultTimeout        Seconds = 120
+	resetTimeout          Seconds = 10
+)
+
+const recordSize = 192
+
+type recordIndex uint32
+
+// noRecord is the index of the file header.
+const noRecord recordIndex = 0
+
+// A record is an entry in format 2 of the connection file. The comments give the offsets, which
+// TestRecordLayout pins. Integers have the host's byte order, because the file is valid for one boot.
+type record struct {
+	_         structs.HostLayout
+	key       Key         // 0
+	chainNext recordIndex // 56, derived
+	// expiresAt is 0 in a free record. It is stored after the other fields, and cleared before they are reused.
+	expiresAt    atomic.Uint32 // 60
+	sides        [2]tcpSide    // 64 and 84, indexed by role
+	last         lastSegment   // 104
+	flags        recordFlags   // 120
+	tcpState     TCPState      // 122
+	class        class         // 123, derived
+	hash         uint32        // 124, derived
+	older, newer recordIndex   // 128 and 132, derived
+	createdAt    Seconds       // 136
+	// synEnd follows the initiator's SYN. It tells apart successive connections between the same ports.
+	synEnd uint32 // 140
+	// The rest is zero. It has room for a translated tuple: two addresses, two ports and an allocation id.
+	_ [48]byte // 144
+}
+
+type recordFlags uint16
+
+const (
+	isReplied recordFlags = 1 << iota
+	// isCut means that the rules denied the initiator's direction at the last packet.
+	isCut
+	// isReplicated means that another host may have a copy.
+	isReplicated
+	// hasSYN means that synEnd is known.
+	hasSYN
+	// hasLearnedWindows means that the windows were not followed from the handshake.
+	hasLearnedWindows
+	wasEstablished
+	hasFIN
+	isSimultaneousOpen
+	expectsChallengeACK
+)
+
+func (f recordFlags) has(flag recordFlags) bool { return f&flag != 0 }
+
+// A class orders entries for eviction, from the first to go.
+type class uint8
+
+const (
+	classClosed class = iota
+	// classUnanswered includes TCP until its handshake is complete.
+	classUnanswered
+	classAnswered
+	classEstablishedTCP
+	// classCut is last, because without the entry the responder of a UDP exchange would become its initiator.
+	classCut
+	classCount
+)
+
+func (r *record) getClass() class {
+	switch {
+	case r.tcpState.isClosed():
+		return classClosed
+	case r.flags.has(isCut):
+		return classCut
+	case r.tcpState >= TCPEstablished:
+		return classEstablishedTCP
+	case r.flags.has(isReplied) && !r.isTCP():
+		return classAnswered
+	default:
+		return classUnanswered
+	}
+}
+
+// getTimeout returns the idle timeout. It is the same for all entries of a class, except classClosed.
+func (r *record) getTimeout(current class) Seconds {
+	switch {
+	case current == classEstablishedTCP:
+		return establishedTCPTimeout
+	case current >= classAnswered:
+		return answeredTimeout
+	// The reset of a replicated entry must outlive the copies that still say established.
+	case r.tcpState == TCPClosed && !r.flags.has(isReplicated):
+		return resetTimeout
+	default:
+		return defaultTimeout
+	}
+}
+
+func (r *record) getExpiry() Seconds { return Seconds(r.expiresAt.Load()) }
+
+func (r *record) isTCP() bool { return r.key.Protocol == packet.ProtocolTCP }
+
+// isValidState reports whether a stored or received state is possible for protocol.
+func isValidState(protocol uint8, state TCPState) bool {
+	return state <= TCPClosed && (state != 0) == (protocol == packet.ProtocolTCP)
+}

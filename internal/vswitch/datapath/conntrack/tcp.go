@@ -1,0 +1,143 @@
+package conntrack
+
+import "norvale.example/fabric/internal/vswitch/datapath/packet"
+
+// lastSegment has what later segments are compared with. The kind and the sender are those of the last valid
+// or ignored segment. The other fields are set only by an accepted ACK, or by an ignored transition.
+type lastSegment struct {
+	end, acknowledgment uint32
+	window              uint16
+	kind                segmentKind
+	sender              role
+	// options are those of the last ignored SYN.
+	options TCPOptions
+	_       [3]byte
+}
+
+// beginTCP initializes r from the initiator's SYN.
+func (r *record) beginTCP(segment *packet.TCPSegment) {
+	r.tcpState, r.last.kind = TCPSYNSent, kindSYN
+	r.beginSide(initiator, segment)
+	r.checkWindow(initiator, kindSYN, segment)
+}
+
+// isReopenedBy reports whether a SYN of sender certainly begins another connection.
+func (r *record) isReopenedBy(sender role) bool {
+	wasAbortedBySender := r.last.kind == kindRST && r.last.sender == sender
+	return r.tcpState == TCPTimeWait || r.tcpState == TCPClosed && sender == initiator && (r.flags.has(hasFIN) || wasAbortedBySender)
+}
+
+// trackSegment judges a segment as Linux nf_conntrack does, and updates r.
+func (r *record) trackSegment(sender role, segment *packet.TCPSegment) validity {
+	kind := getSegmentKind(segment.Flags)
+	next, result := r.tcpState.getNext(sender, kind)
+	switch {
+	case result == invalid:
+	case result == ignored && r.answersIgnoredSYN(sender, kind, segment):
+		r.restartFromIgnoredSYN()
+		next, result = TCPSYNReceived, r.checkWindow(sender, kind, segment)
+	case result == ignored:
+		r.recordIgnoredSegment(sender, kind, segment)
+	case kind == kindRST:
+		next, result = r.checkReset(sender, segment)
+	case r.tcpState == TCPLastACK && kind == kindACK && r.flags.has(expectsChallengeACK) && r.followsSYNOfReceiver(sender):
+		r.flags &^= expectsChallengeACK // This ACK answers the SYN and not the FIN (RFC 5961).
+		result = ignored
+	default:
+		if next == TCPSYNSent2 {
+			r.flags |= isSimultaneousOpen
+		} else if next == TCPSYNReceived && kind == kindACK && r.flags.has(isSimultaneousOpen) {
+			next = TCPEstablished
+		}
+		result = r.checkWindow(sender, kind, segment)
+	}
+	if result == accepted {
+		r.last.kind, r.last.sender = kind, sender
+		if next != r.tcpState {
+			r.setTCPState(next)
+		}
+	}
+	return result
+}
+
+func (r *record) setTCPState(state TCPState) {
+	r.tcpState = state
+	if state == TCPEstablished {
+		r.flags |= wasEstablished
+	}
+	if state == TCPFINWait {
+		r.flags |= hasFIN
+	}
+}
+
+func (r *record) followsSYNOfReceiver(sender role) bool {
+	return r.last.kind == kindSYN && r.last.sender != sender
+}
+
+func (r *record) answersIgnoredSYN(sender role, kind segmentKind, segment *packet.TCPSegment) bool {
+	return kind == kindSYNACK && r.followsSYNOfReceiver(sender) && segment.Acknowledgment == r.last.end
+}
+
+// restartFromIgnoredSYN follows two ends that have agreed on a new connection.
+func (r *record) restartFromIgnoredSYN() {
+	r.sides[initiator] = tcpSide{end: r.last.end, maxEnd: r.last.end, maxWindow: max(1, uint32(r.last.window)), options: r.last.options}
+	r.sides[responder] = tcpSide{}
+	r.synEnd = r.last.end
+	r.flags = r.flags&^(hasFIN|expectsChallengeACK|hasLearnedWindows) | hasSYN
+}
+
+func (r *record) recordIgnoredSegment(sender role, kind segmentKind, segment *packet.TCPSegment) {
+	r.last.kind, r.last.sender, r.last.end, r.last.window = kind, sender, segment.GetEnd(), segment.Window
+	switch {
+	case kind == kindSYN:
+		r.last.options = encodeOptions(segment.GetSYNOptions())
+		r.flags &^= isSimultaneousOpen | expectsChallengeACK
+		if r.tcpState == TCPLastACK {
+			r.flags |= expectsChallengeACK
+		}
+	case kind == kindACK && r.tcpState == TCPSYNSent:
+		r.last.acknowledgment = segment.Acknowledgment
+	}
+}
+
+// checkReset returns the state after a reset. Only one that its receiver will accept closes an established connection (RFC 5961).
+func (r *record) checkReset(sender role, segment *packet.TCPSegment) (TCPState, validity) {
+	if r.tcpState > TCPEstablished {
+		return TCPClosed, accepted // The ports may be in use again, with other sequence numbers.
+	}
+	next, receiver, last := TCPClosed, &r.sides[sender.getOpposite()], &r.last
+	// After an ignored SYN, the receiver's acknowledgment may be that of an earlier connection.
+	if receiver.hasAcknowledged && last.kind != kindSYN && !r.isLearning() {
+		isEstablished := r.tcpState == TCPEstablished
+		followsOwnData := last.kind == kindACK && last.sender == sender && segment.Sequence == last.end
+		switch {
+		case packet.IsSequenceAfter(receiver.maxAcknowledgment, segment.Sequence) && (isEstablished || segment.Sequence != 0):
+			return next, invalid
+		case !isEstablished || segment.Sequence == receiver.maxAcknowledgment || followsOwnData:
+			return next, r.checkWindow(sender, kindRST, segment)
+		}
+		next = r.tcpState // The receiver will send a challenge ACK.
+	}
+	if r.resetsIgnoredSegment(segment) {
+		return next, accepted
+	}
+	return next, r.checkWindow(sender, kindRST, segment)
+}
+
+// resetsIgnoredSegment reports whether a reset answers a segment that the windows do not include.
+func (r *record) resetsIgnoredSegment(segment *packet.TCPSegment) bool {
+	last := &r.last
+	if last.kind == kindSYN {
+		return r.flags.has(isReplied) && segment.Acknowledgment == last.end
+	}
+	return last.kind == kindACK && (!r.flags.has(wasEstablished) && segment.Acknowledgment == last.end ||
+		r.tcpState == TCPSYNSent && last.sender == responder && segment.Sequence == last.acknowledgment)
+}
+
+// recordInvalidClose remembers a FIN or reset outside the window, unless it answers one.
+func (r *record) recordInvalidClose(sender role, kind segmentKind) {
+	answersClose := r.last.sender != sender && r.last.kind >= kindFIN
+	if kind >= kindFIN && r.flags.has(wasEstablished) && !answersClose {
+		r.last.kind, r.last.sender = kind, sender
+	}
+}

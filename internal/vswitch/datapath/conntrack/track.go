@@ -1,0 +1,229 @@
+package conntrack
+
+import "norvale.example/fabric/internal/vswitch/datapath/packet"
+
+// maxExtension is the largest distance between the ends of two parts of one segment.
+const maxExtension = 1 << 16
+
+// A Packet is the input of Track. Of a fragmented datagram, only the first fragment is one.
+type Packet struct {
+	Key
+	// TCP is set for TCP, and ICMPType for ICMP.
+	TCP            packet.TCPSegment
+	SourceTenantID uint64
+	ICMPType       uint8
+	// IsAllowed and IsReverseAllowed are the stateless verdicts of the current flow table.
+	IsAllowed, IsReverseAllowed bool
+	// IsToService means that the ingress rule that allows the packet names destination ports.
+	IsToService   bool
+	IsSourceLocal bool
+	// IsMigrating means that either port has two bindings.
+	IsMigrating bool
+}
+
+// A Verdict says why a packet passes or is dropped.
+type Verdict uint8
+
+// The verdicts. The first two pass.
+const (
+	Allowed             Verdict = iota // The rules allow the packet's own direction.
+	AllowedAsReply                     // They allow only the direction of the connection's initiator.
+	Denied                             // They allow neither, or there is no connection.
+	InvalidReply                       // It would be a reply, but for its TCP flags or sequence numbers.
+	OverRateLimit                      // It would exceed Limits.NewConnectionsPerSecond.
+	OverConnectionLimit                // It would exceed Limits.ConcurrentConnections.
+)
+
+// Passes reports whether the packet is forwarded.
+func (v Verdict) Passes() bool { return v <= AllowedAsReply }
+
+// getVerdict returns Allowed if the rules allow p's own direction, and otherwise ifDenied.
+func (p *Packet) getVerdict(ifDenied Verdict) Verdict {
+	if p.IsAllowed {
+		return Allowed
+	}
+	return ifDenied
+}
+
+func (p *Packet) canInitiate() bool {
+	switch p.Protocol {
+	case packet.ProtocolTCP:
+		return getSegmentKind(p.TCP.Flags) == kindSYN
+	case packet.ProtocolICMP:
+		return p.ICMPType == packet.ICMPEchoRequest
+	default:
+		return true
+	}
+}
+
+// Track judges p and updates its connection. If p.IsMigrating, and p creates an entry or changes
+// what the port's other host must know of it, Track stores the entry in *changed and sets isChanged.
+func (t *Table) Track(p *Packet, now Seconds, changed *Entry) (verdict Verdict, isChanged bool) {
+	for {
+		s, hash := t.lockShard(&p.Key)
+		verdict, changedIndex := s.track(p, hash, now)
+		isChanged = changedIndex != noRecord && p.IsMigrating
+		if isChanged {
+			*changed = s.records[changedIndex].export(now)
+		}
+		s.mutex.Unlock()
+		if verdict != OverConnectionLimit || !t.reclaimExpired(p.SourcePortID, now) {
+			return verdict, isChanged
+		}
+	}
+}
+
+func (s *shard) track(p *Packet, hash uint32, now Seconds) (verdict Verdict, changedIndex recordIndex) {
+	index, sender := s.findForPacket(p, hash, now)
+	if index == noRecord {
+		return s.beginConnection(p, hash, now)
+	}
+	current := &s.records[index]
+	isConnectionAllowed := sender == initiator && p.IsAllowed || sender == responder && p.IsReverseAllowed
+	if current.isReplacedBy(p, sender, isConnectionAllowed) {
+		s.remove(index)
+		return s.beginConnection(p, hash, now)
+	}
+	if p.IsMigrating {
+		current.flags |= isReplicated
+	}
+	previous := current.getProgress(sender)
+	switch {
+	case !isConnectionAllowed:
+		verdict = s.trackCutPacket(index, p, sender, now)
+	case current.isTCP():
+		verdict = s.trackTCPPacket(index, p, sender, now)
+	default:
+		current.recordSender(sender)
+		current.flags &^= isCut
+		s.refresh(index, now)
+		verdict = p.getVerdict(AllowedAsReply)
+	}
+	if current.getProgress(sender) == previous {
+		return verdict, noRecord
+	}
+	if current.synEnd != previous.synEnd {
+		current.createdAt = now
+	}
+	return verdict, index
+}
+
+func (s *shard) findForPacket(p *Packet, hash uint32, now Seconds) (recordIndex, role) {
+	switch {
+	case p.Protocol != packet.ProtocolICMP || p.ICMPType == packet.ICMPEchoRequest:
+		return s.find(&p.Key, hash, now)
+	case p.ICMPType == packet.ICMPEchoReply:
+		request := p.Reverse()
+		index, _ := s.find(&request, hash, now)
+		return index, responder
+	default:
+		return noRecord, initiator
+	}
+}
+
+// isReplacedBy reports whether p begins another connection between the same ports.
+func (r *record) isReplacedBy(p *Packet, sender role, isConnectionAllowed bool) bool {
+	canReverse := sender == responder && p.IsAllowed && (!isConnectionAllowed || r.tcpState.isClosed())
+	if r.isTCP() {
+		return p.TCP.Flags&packet.FlagSYN != 0 && p.canInitiate() && (canReverse || r.isReopenedBy(sender))
+	}
+	// A datagram does not say whether it is a request. One to a client's port is taken as a reply, because the
+	// revoked direction would otherwise pass as replies to it.
+	return canReverse && p.canInitiate() && (p.SourcePort == p.DestinationPort || p.IsToService)
+}
+
+func (s *shard) beginConnection(p *Packet, hash uint32, now Seconds) (Verdict, recordIndex) {
+	if !p.IsAllowed || !p.canInitiate() {
+		return p.getVerdict(Denied), noRecord
+	}
+	if verdict := s.admitConnection(p); verdict != Allowed {
+		return verdict, noRecord
+	}
+	index := s.insert(&p.Key, hash, p.SourceTenantID, now)
+	if index == noRecord {
+		return Allowed, noRecord
+	}
+	if created := &s.records[index]; created.isTCP() {
+		created.beginTCP(&p.TCP)
+	}
+	s.refresh(index, now)
+	return Allowed, index
+}
+
+// trackCutPacket keeps the entry of a connection that the rules no longer allow, for as long as either end sends.
+func (s *shard) trackCutPacket(index recordIndex, p *Packet, sender role, now Seconds) Verdict {
+	current := &s.records[index]
+	if p.IsAllowed && current.isTCP() {
+		current.trackSegment(sender, &p.TCP) // The windows must be current if the rule returns.
+	}
+	if current.class != classClosed {
+		current.flags |= isCut
+		s.refresh(index, now)
+	}
+	return p.getVerdict(Denied)
+}
+
+func (s *shard) trackTCPPacket(index recordIndex, p *Packet, sender role, now Seconds) Verdict {
+	current := &s.records[index]
+	if current.tcpState.isClosed() && sender == initiator && p.canInitiate() {
+		// The SYN-ACK will reopen the entry.
+		if verdict := s.admitConnection(p); verdict != Allowed {
+			return verdict
+		}
+	}
+	result := current.trackSegment(sender, &p.TCP)
+	switch {
+	case result == invalid:
+		return p.getVerdict(InvalidReply)
+	case result == ignored:
+		current.recordSender(sender)
+	case current.tcpState == TCPClosed && !current.flags.has(isReplied|isReplicated):
+		s.remove(index) // The connection was refused.
+	default:
+		current.recordSender(sender)
+		current.flags &^= isCut
+		s.refresh(index, now)
+	}
+	return p.getVerdict(AllowedAsReply)
+}
+
+func (r *record) recordSender(sender role) {
+	if sender == responder {
+		r.flags |= isReplied
+	}
+}
+
+// progress has the fields of a record whose changes are replicated.
+type progress struct {
+	synEnd               uint32
+	tcpState             TCPState
+	isReplied, hasWindow bool
+}
+
+func (r *record) getProgress(sender role) progress {
+	return progress{r.synEnd, r.tcpState, r.flags.has(isReplied), r.sides[sender].maxWindow != 0}
+}
+
+// ExtendSegment records that the last TCP segment in the direction of key continues up to sequence number end,
+// in later fragments or in segments that were joined to it. It must precede their delivery.
+func (t *Table) ExtendSegment(key *Key, end uint32, now Seconds) {
+	s, hash := t.lockShard(key)
+	defer s.mutex.Unlock()
+	index, sender := s.find(key, hash, now)
+	if index == noRecord {
+		return
+	}
+	side, other := &s.records[index].sides[sender], &s.records[index].sides[sender.getOpposite()]
+	// A greater distance means that the start of the segment was not accepted.
+	if side.maxWindow != 0 && end-side.end <= maxExtension {
+		side.recordEnd(end, other)
+	}
+}
+
+// Contains reports whether the source of key initiated a live connection.
+func (t *Table) Contains(key Key, now Seconds) bool {
+	s, hash := t.lockShard(&key)
+	defer s.mutex.Unlock()
+	index, sender := s.find(&key, hash, now)
+	return index != noRecord && sender == initiator
+}

@@ -1,0 +1,90 @@
+package fragment
+
+import (
+	"math"
+	"slices"
+
+	"norvale.example/fabric/internal/vswitch/datapath/conntrack"
+	"norvale.example/fabric/internal/vswitch/datapath/flowcache"
+	"norvale.example/fabric/internal/vswitch/datapath/packet"
+)
+
+const (
+	// maxHeldCount bounds the work that one first fragment releases. The largest datagram has 119 fragments at an MTU of 576.
+	maxHeldCount = 128
+	maxGapCount  = maxHeldCount / 2
+	// These approximate the memory of a datagram with its gaps, and that of a held frame beyond its length.
+	datagramOverhead = 448
+	frameOverhead    = 48
+	// unknownEnd is the end of the last gap until the last fragment arrives. No IP payload is that long.
+	unknownEnd = math.MaxUint16
+)
+
+type datagramKey struct {
+	id                      uint16
+	protocol                uint8
+	sourceIP, destinationIP [4]byte
+	origin                  flowcache.Origin
+}
+
+// A gap is a range of offsets in the IP payload that no fragment has covered.
+type gap struct {
+	start, end uint16
+}
+
+type datagram struct {
+	key       datagramKey
+	expiresAt conntrack.Seconds
+	first     First
+	// gaps is empty before the first fragment, and once all have arrived.
+	gaps []gap
+	// held has the frames that wait for the next first fragment.
+	held     [][]byte
+	heldSize int
+}
+
+func (d *datagram) getSize() int { return datagramOverhead + d.heldSize }
+
+func (d *datagram) isComplete() bool { return len(d.gaps) == 0 && len(d.held) == 0 }
+
+// getRange returns the offsets that a fragment covers. The last one covers all that follow it.
+func getRange(header *packet.Header) gap {
+	covered := gap{uint16(header.FragmentOffset), unknownEnd}
+	if header.MoreFragments {
+		covered.end = uint16(header.FragmentOffset+header.End-header.TransportOffset) &^ 7
+	}
+	return covered
+}
+
+// begin replaces any earlier datagram with the same key, and returns the held frames.
+func (d *datagram) begin(header *packet.Header, first First) (held [][]byte) {
+	held = d.held
+	d.first, d.held, d.heldSize = first, nil, 0
+	d.gaps = append(d.gaps[:0], gap{getRange(header).end, unknownEnd})
+	return held
+}
+
+// fillGap reports whether a later fragment lies within a gap, and if so records it.
+func (d *datagram) fillGap(header *packet.Header) bool {
+	covered := getRange(header)
+	index := slices.IndexFunc(d.gaps, func(current gap) bool { return current.start <= covered.start && covered.end <= current.end })
+	if index < 0 {
+		return false
+	}
+	remaining := []gap{{d.gaps[index].start, covered.start}, {covered.end, d.gaps[index].end}}
+	remaining = slices.DeleteFunc(remaining, func(current gap) bool { return current.start == current.end })
+	if len(d.gaps)-1+len(remaining) > maxGapCount {
+		return false
+	}
+	d.gaps = slices.Replace(d.gaps, index, index+1, remaining...)
+	return true
+}
+
+func (d *datagram) holdFrame(frame []byte) bool {
+	if len(d.held) == maxHeldCount {
+		return false
+	}
+	d.held = append(d.held, slices.Clone(frame))
+	d.heldSize += len(frame) + frameOverhead
+	return true
+}

@@ -1,0 +1,134 @@
+package migration
+
+import (
+	"errors"
+	"slices"
+
+	"norvale.example/fabric/internal/vswitch/datapath/conntrack"
+	"norvale.example/fabric/internal/vswitch/datapath/netio"
+	"norvale.example/fabric/internal/wire/flowtable"
+)
+
+// A request starts no session beyond these numbers. Its sender repeats it.
+const (
+	maxSessionPortCount = 4096
+	maxPortSessionCount = 16
+)
+
+// Errors of HandleMessage. They are returned unwrapped.
+var (
+	ErrUnexpected   = errors.New("control message is malformed, or its sender is not a host of the port")
+	ErrUnprivileged = errors.New("control message has an unprivileged source port")
+)
+
+// A Source is the outer source of a control message.
+type Source struct {
+	IP               [4]byte
+	IsPortPrivileged bool
+}
+
+// A reaction is what remains to be done about a message once Replicator.mutex is unlocked.
+type reaction struct {
+	// session is nil unless the message is acknowledged, and table unless its entries are imported.
+	session       *session
+	table         *flowtable.Table
+	isPeerEarlier bool
+}
+
+// HandleMessage processes a control message about portID.
+func (r *Replicator) HandleMessage(source Source, portID uint64, data []byte) error {
+	received, ok := parseMessage(data)
+	if !ok || portID == 0 || slices.ContainsFunc(received.updates, func(u update) bool { return !u.HasPort(portID) }) {
+		return ErrUnexpected
+	}
+	next, err := r.updateSession(source, portID, &received)
+	if next.table != nil {
+		for _, current := range received.updates {
+			r.config.Connections.Import(&current.Entry, conntrack.ImportSource{
+				TenantID: GetInitiatorTenantID(next.table, &current.Key), IsEarlierHost: next.isPeerEarlier, HasUnseenPackets: current.isFromGuest,
+			}, r.config.GetTime())
+		}
+		if received.kind == kindLastEntries {
+			r.finishPull(next.session)
+		}
+	}
+	if next.session != nil && received.isOffer() {
+		next.session.sendMessage(message{isFormat2: true, sequence: startSequence})
+	} else if next.session != nil {
+		next.session.sendMessage(message{isFormat2: received.isFormat2, sequence: received.sequence})
+	}
+	return err
+}
+
+func (r *Replicator) updateSession(source Source, portID uint64, received *message) (reaction, error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	current := r.findSession(portID, source.IP)
+	switch {
+	case current != nil && current.isPeerPrivileged && !source.IsPortPrivileged:
+		return reaction{}, ErrUnprivileged
+	case received.kind == kindRequest:
+		return reaction{}, r.handleRequest(current, source, portID, received)
+	case current == nil && (received.kind == kindAcknowledgment || received.isOffer()):
+		return reaction{}, nil // One host applied a migration before the other. No entry is lost.
+	case current == nil:
+		return reaction{}, ErrUnexpected
+	}
+	if received.isFormat2 || received.isOffer() {
+		current.peerHasFormat2 = true
+	}
+	switch {
+	case received.kind == kindAcknowledgment:
+		select {
+		case current.acknowledgments <- received.sequence:
+		default: // The session retransmits and gets another one.
+		}
+		return reaction{}, nil
+	case received.isOffer() || !current.importsEntries:
+		return reaction{session: current}, nil
+	default:
+		current.hasPullProgress = true
+		return reaction{current, r.table, current.isPeerEarlier}, nil
+	}
+}
+
+// handleRequest answers any switch of the cluster. This host may be cut off from the controller, or may
+// have lost the port's network with the port, so its table cannot say where the port went.
+func (r *Replicator) handleRequest(current *session, source Source, portID uint64, request *message) error {
+	switch {
+	case request.sequence != r.config.ClusterID || r.isClosed:
+		return ErrUnexpected
+	case current != nil:
+	case r.config.HasPrivilegedTunnelPort && !source.IsPortPrivileged:
+		return ErrUnprivileged
+	case len(r.sessions) >= maxSessionPortCount || len(r.sessions[portID]) >= maxPortSessionCount:
+		return ErrUnexpected
+	default:
+		current = startSession(r, portID, netio.Address{IP: source.IP, Port: request.tunnelPort})
+		current.isPeerPrivileged = source.IsPortPrivileged
+	}
+	current.isRequested = true
+	if !current.isPulling {
+		current.scheduleEnd(gracePeriod)
+	}
+	current.transferNeeded.raise()
+	return nil
+}
+
+// finishPull passes the entries on to the hosts that the port has moved or begun to migrate to meanwhile.
+func (r *Replicator) finishPull(finished *session) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if !finished.isPulling {
+		return
+	}
+	finished.isPulling = false
+	if r.isLocal(finished.portID) {
+		finished.scheduleEnd(gracePeriod)
+	}
+	for _, other := range r.sessions[finished.portID] {
+		if other != finished && (other.isRequested || other.isMirroring) {
+			other.transferNeeded.raise()
+		}
+	}
+}

@@ -1,0 +1,157 @@
+package migration
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// The retransmission timeout doubles from the first value to the second.
+	minRetransmissionTimeout = 10 * time.Millisecond
+	maxRetransmissionTimeout = 500 * time.Millisecond
+	// fullTransferInterval refreshes expiry times during a migration, and recovers from a peer that lost its entries.
+	fullTransferInterval = 10 * time.Second
+	// An acknowledgment of startSequence says that a host is ready. A peer that was ready earlier then retransmits at once.
+	startSequence = 0
+)
+
+// run sends entries until the session ends.
+func (s *session) run() {
+	ticker := time.NewTicker(fullTransferInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-s.done:
+			if s.evaluateLocked(func() bool { return s.hasLostMirroredPort && (s.isPeerEarlier || s.peerHasEntries) }) {
+				s.replicator.releaseEntries(s.portID)
+			}
+			return
+		case <-s.mirroringStarted:
+			s.sendMessage(message{sequence: startSequence})
+			s.transferAll()
+		case <-ticker.C:
+			if s.evaluateLocked(func() bool { return s.isMirroring }) {
+				s.transferAll()
+			}
+		case <-s.transferNeeded:
+			s.transferAll()
+		case <-s.updatesQueued:
+			s.transferQueued()
+		}
+	}
+}
+
+func (s *session) evaluateLocked(evaluate func() bool) bool {
+	s.replicator.mutex.Lock()
+	defer s.replicator.mutex.Unlock()
+	return evaluate()
+}
+
+func (s *session) sendMessage(sent message) {
+	s.replicator.config.Send(s.peer, s.portID, sent.encode())
+}
+
+// requestEntries repeats the request, while no entries arrive, until the pull or the session ends.
+func (s *session) requestEntries() {
+	config := &s.replicator.config
+	for timeout := minRetransmissionTimeout; ; timeout = min(2*timeout, maxRetransmissionTimeout) {
+		s.replicator.mutex.Lock()
+		isPulling, hasProgress := s.isPulling, s.hasPullProgress
+		s.hasPullProgress = false
+		s.replicator.mutex.Unlock()
+		if !isPulling {
+			return
+		}
+		if !hasProgress || timeout == minRetransmissionTimeout {
+			s.sendMessage(message{isFormat2: true, kind: kindRequest, sequence: config.ClusterID, tunnelPort: config.TunnelPort})
+		}
+		select {
+		case <-s.done:
+			return
+		case <-time.After(timeout):
+		}
+	}
+}
+
+// transferAll sends every entry of the port. If the peer pulled them and the port has left, it then removes them.
+func (s *session) transferAll() {
+	r := s.replicator
+	isHandover := s.evaluateLocked(func() bool { return s.isRequested && !r.isLocal(s.portID) })
+	var chunk []update
+	for entry := range r.config.Connections.Scan(s.portID, r.config.GetTime()) {
+		if len(chunk) == maxEntryCount {
+			if !s.transferChunk(kindEntries, chunk) {
+				return
+			}
+			chunk = chunk[:0]
+			s.transferQueued()
+		}
+		chunk = append(chunk, update{Entry: entry})
+	}
+	if !s.transferChunk(kindLastEntries, chunk) {
+		return
+	}
+	r.mutex.Lock()
+	s.peerHasEntries = true
+	r.mutex.Unlock()
+	if isHandover {
+		r.releaseEntries(s.portID)
+	}
+}
+
+func (s *session) transferQueued() {
+	s.replicator.mutex.Lock()
+	updates := s.updates
+	s.updates = nil
+	s.replicator.mutex.Unlock()
+	for chunk := range slices.Chunk(updates, maxEntryCount) {
+		if !s.transferChunk(kindEntries, chunk) {
+			return
+		}
+	}
+}
+
+// transferChunk sends one message until it is acknowledged. It returns false if the session ends first.
+func (s *session) transferChunk(kind messageKind, chunk []update) bool {
+	s.lastSequence++
+	sent := message{kind: kind, sequence: format2Marker<<32 | uint64(s.lastSequence), updates: chunk}
+	for timeout := minRetransmissionTimeout; ; timeout = min(2*timeout, maxRetransmissionTimeout) {
+		select {
+		case <-s.done:
+			return false
+		case <-s.mirroringStarted:
+			s.sendMessage(message{sequence: startSequence})
+			s.transferNeeded.raise()
+		default:
+		}
+		sent.isFormat2 = s.evaluateLocked(func() bool { return s.peerHasFormat2 || s.isRequested })
+		if !sent.isFormat2 && len(chunk) == 0 {
+			return true
+		}
+		s.sendMessage(sent)
+		if s.waitForAcknowledgment(sent.sequence, timeout) {
+			return true
+		}
+	}
+}
+
+func (s *session) waitForAcknowledgment(expected uint64, timeout time.Duration) bool {
+	timer := time.NewTimer(timeout)
+	defer timer.Stop()
+	for {
+		select {
+		case <-s.done:
+			return false
+		case sequence := <-s.acknowledgments:
+			if sequence == expected || sequence == startSequence {
+				return sequence == expected
+			}
+		case <-timer.C:
+			// The peer may have been restarted, with any release.
+			s.replicator.mutex.Lock()
+			s.peerHasFormat2 = false
+			s.replicator.mutex.Unlock()
+			return false
+		}
+	}
+}
