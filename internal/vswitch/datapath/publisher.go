@@ -11,6 +11,8 @@ import (
 type forwardingState struct {
 	table *flowtable.Table
 	taps  map[uint64]*tapPort
+	// limiters has the local ports that have a bit or packet limit.
+	limiters map[uint64]portLimiters
 }
 
 type snapshot struct {
@@ -35,10 +37,15 @@ func (p *publisher) acquire() *snapshot {
 	}
 }
 
+func (p *publisher) isCurrent(s *snapshot) bool { return p.current.Load() == s }
+
 func (s *snapshot) release() { s.readers.RUnlock() }
 
 func (p *publisher) setTable(table *flowtable.Table) (previous *flowtable.Table) {
-	return p.replace(func(state *forwardingState) { state.table = table }).table
+	return p.replace(func(state *forwardingState) {
+		state.limiters = updateLimiters(state.limiters, state.table, table)
+		state.table = table
+	}).table
 }
 
 func (p *publisher) setTAPs(taps map[uint64]*tapPort) (previous map[uint64]*tapPort) {

@@ -29,6 +29,7 @@ func (t *tapInput) readFrames(frames []inputFrame) (batch []inputFrame, hasMore 
 	data, segmentSize, ok := packet.StripVirtioHeader(w.tapBuffer[:length])
 	if !ok {
 		w.counters.add(dropInvalidOffload, 1)
+		w.timer.addWork(length)
 		return frames, true
 	}
 	return append(frames, inputFrame{data: data, segmentSize: segmentSize, origin: flowcache.Origin{SourcePortID: t.portID}}), true
@@ -40,18 +41,23 @@ type tapOutput struct {
 	worker    *worker
 	coalescer packet.Coalescer
 	// pendingDevice is the destination of the pendingCount segments in coalescer, or nil.
-	pendingDevice *netio.TAP
-	pendingOrigin flowcache.Origin
-	pendingCount  int
-	tsoHeader     [packet.VirtioHeaderSize]byte
-	plainFrame    []byte
+	pendingDevice  *netio.TAP
+	pendingOrigin  flowcache.Origin
+	pendingLimiter *rateLimiter
+	pendingCount   int
+	tsoHeader      [packet.VirtioHeaderSize]byte
+	plainFrame     []byte
 }
 
 // appendSegment adds f to the pending frame if it is that frame's next segment.
 func (o *tapOutput) appendSegment(f *frame) bool {
-	if o.pendingDevice == nil || f.origin != o.pendingOrigin || !o.coalescer.Append(f.data, &f.header) {
+	if o.pendingDevice == nil || f.origin != o.pendingOrigin || !o.pendingLimiter.isDue(o.worker.timer.now) {
 		return false
 	}
+	if !o.coalescer.Append(f.data, &f.header) {
+		return false
+	}
+	o.worker.consumeRate(o.pendingLimiter, &inputFrame{data: f.data})
 	o.pendingCount++
 	return true
 }
@@ -64,6 +70,7 @@ func (o *tapOutput) addFrame(f *frame, portID uint64) {
 	}
 	device := port.device
 	o.flush()
+	o.pendingLimiter = o.worker.countDelivery(f, portID)
 	switch {
 	// Only the buffers of tunnel packets stay valid until the end of the batch.
 	case f.origin.IsTunnel && o.coalescer.Start(f.data, &f.header):

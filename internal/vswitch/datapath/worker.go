@@ -2,9 +2,11 @@ package datapath
 
 import (
 	"math"
+	"time"
 
 	"norvale.example/fabric/internal/vswitch/datapath/flowcache"
 	"norvale.example/fabric/internal/vswitch/datapath/netio"
+	"norvale.example/fabric/internal/vswitch/datapath/scheduler"
 )
 
 // Poller tokens. The token of a TAP device is its port id.
@@ -13,18 +15,14 @@ const (
 	syntheticToken = math.MaxUint64 - 1
 )
 
-const (
-	// A TAP batch ends after tapBatchCost bytes. Each frame counts tapFrameCost more than its length.
-	tapBatchCost = 512 << 10
-	tapFrameCost = 2 << 10
-)
+// minWakeInterval bounds the rate of wake-ups for frames that a port limit delays.
+const minWakeInterval = time.Millisecond
 
 // A worker forwards the packets of one tunnel socket and some TAP devices.
 type worker struct {
 	workerTracking
-	datapath     *Datapath
-	poller       *netio.Poller
-	tunnelSocket *netio.Socket
+	datapath *Datapath
+	poller   *netio.Poller
 	// receiver holds the datagrams of the last read from any socket.
 	receiver  *netio.Receiver
 	tunnel    encapsulation
@@ -34,9 +32,16 @@ type worker struct {
 	cache     *flowcache.Cache
 	counters  counters
 
-	tunnelShedder, syntheticShedder shedder
-	tapBuffer, replyBuffer          []byte
-	batch                           []inputFrame
+	scheduler *scheduler.Scheduler
+	sources   sourceTable
+	timer     workTimer
+	// isDeliveryAdmitted is set while the worker serves a source of kind toLimitedPort.
+	isDeliveryAdmitted bool
+	// wakeTime is when the poller's timer expires.
+	wakeTime time.Duration
+
+	tapBuffer, splitBuffer, replyBuffer []byte
+	batch                               []inputFrame
 	// A frame that is passed to an interface escapes, so these two are reused.
 	currentFrame, replyFrame frame
 
@@ -46,10 +51,11 @@ type worker struct {
 
 func newWorker(d *Datapath, poller *netio.Poller, tunnelSocket *netio.Socket) *worker {
 	w := &worker{
-		datapath: d, poller: poller, tunnelSocket: tunnelSocket,
+		datapath: d, poller: poller, scheduler: scheduler.New(), timer: workTimer{readClock: readMonotonicClock},
 		receiver: netio.NewReceiver(),
 		cache:    flowcache.New(flowCacheCapacity / d.config.WorkerCount),
 	}
+	w.sources = newSourceTable(w.scheduler)
 	w.tunnel = newGeneveTunnel(w, tunnelSocket)
 	w.tapOutput.worker = w
 	w.ports = &w.tapOutput
@@ -80,56 +86,47 @@ func (w *worker) run(isDedicated bool) error {
 	return w.poller.RunShared(w.processBatch)
 }
 
-func (w *worker) processBatch(token uint64) (hasMore bool) {
+// processBatch empties the readable sockets, and then serves ports for one quantum, all under one table.
+func (w *worker) processBatch(tokens []uint64) (hasMore bool) {
 	w.state = w.datapath.publisher.acquire()
 	w.beginTracking()
-	switch token {
-	case tunnelToken:
-		hasMore = w.readSocket(w.tunnel, w.tunnelSocket, &w.tunnelShedder)
-	case syntheticToken:
-		hasMore = w.readSocket(w.synthetic, w.datapath.syntheticSockets[0], &w.syntheticShedder)
-	default:
-		hasMore = w.readTAP(token)
+	w.timer.update()
+	for _, token := range tokens {
+		switch token {
+		case tunnelToken:
+			hasMore = w.drainSocket(w.tunnel) || hasMore
+		case syntheticToken:
+			hasMore = w.drainSocket(w.synthetic) || hasMore
+		default:
+			w.markDeviceReadable(token)
+		}
 	}
-	w.flushOutput()
+	w.scheduler.ReleaseDelayedPorts(w.timer.now)
+	w.servePorts()
+	w.scheduleWake(w.scheduler.ReleaseDelayedPorts(w.timer.now))
 	w.counters.publish(w.cache.Len())
 	w.state.release()
 	w.state = nil
-	return hasMore
+	w.pruneSources()
+	return hasMore || w.scheduler.HasReadyPort()
+}
+
+// canContinue reports whether the batch has time left. A waiting Publish ends it early.
+func (w *worker) canContinue(deadline time.Duration) bool {
+	return w.timer.now < deadline && w.datapath.publisher.isCurrent(w.state)
+}
+
+// scheduleWake requests a batch soon after dueTime, unless that is 0.
+func (w *worker) scheduleWake(dueTime time.Duration) {
+	wakeTime := max(dueTime, w.timer.now+minWakeInterval)
+	if dueTime != 0 && (w.wakeTime <= w.timer.now || wakeTime < w.wakeTime) {
+		w.wakeTime = wakeTime
+		w.poller.WakeAfter(wakeTime - w.timer.now)
+	}
 }
 
 func (w *worker) processInput(input *inputFrame) {
 	f := &w.currentFrame
 	f.data, f.origin, f.segmentSize = input.data, input.origin, input.segmentSize
 	w.processFrame(f)
-}
-
-func (w *worker) readSocket(reader frameReader, socket *netio.Socket, socketShedder *shedder) (hasMore bool) {
-	w.batch, hasMore = reader.readFrames(w.batch[:0])
-	if hasMore {
-		socketShedder.continueBacklog(len(w.batch), socket.GetQueueState())
-	} else {
-		socketShedder.endBacklog()
-	}
-	for index := range w.batch {
-		if input := &w.batch[index]; socketShedder.admit(input.origin.SourcePortID) {
-			w.processInput(input)
-		} else {
-			w.counters.add(dropOverload, 1)
-		}
-	}
-	return hasMore
-}
-
-func (w *worker) readTAP(portID uint64) (hasMore bool) {
-	reader := tapInput{worker: w, portID: portID, port: w.state.taps[portID]}
-	hasMore = reader.port != nil // The event may be older than the removal of the port.
-	for cost := 0; hasMore && cost < tapBatchCost; cost += tapFrameCost {
-		w.batch, hasMore = reader.readFrames(w.batch[:0])
-		for index := range w.batch {
-			cost += len(w.batch[index].data)
-			w.processInput(&w.batch[index])
-		}
-	}
-	return hasMore
 }

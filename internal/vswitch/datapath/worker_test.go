@@ -9,16 +9,16 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"norvale.example/fabric/internal/testutil"
-	"norvale.example/fabric/internal/vswitch/datapath/netio"
 	"norvale.example/fabric/internal/vswitch/datapath/packet"
 	"norvale.example/fabric/internal/wire/flowtable"
 )
 
-// processNext runs batches of a stopped single-worker host until one has a packet. It does not allocate.
+// processNext runs batches of a stopped single-worker host until it has received a packet and has no work left. It does not allocate.
 func (h *testHost) processNext(token uint64) {
 	worker, deadline := h.workers[0], time.Now().Add(testutil.Timeout)
-	for count := worker.counters.current[receivedPackets]; worker.counters.current[receivedPackets] == count; {
-		if worker.processBatch(token); time.Now().After(deadline) {
+	count := worker.counters.current[receivedPackets]
+	for worker.processBatch([]uint64{token}) || worker.counters.current[receivedPackets] == count {
+		if time.Now().After(deadline) {
 			h.t.Fatalf("no packet arrived within %v", testutil.Timeout)
 		}
 	}
@@ -41,39 +41,6 @@ func TestForwardingDoesNotAllocate(t *testing.T) {
 	counters := f.hosts[1].GetStatistics().Counters
 	require.EqualValues(t, 2*(runCount+1), counters["delivered_packets"])
 	require.EqualValues(t, runCount+1, counters["cache_hits"])
-}
-
-func TestOnlySustainedOverflowIsShed(t *testing.T) {
-	f := newFixture(t, 1)
-	host, socket := f.hosts[0], f.hosts[0].syntheticSockets[0]
-	flood := f.request.BuildUDP(1, deniedPort, make([]byte, 1000))
-	overflowSocket := func() {
-		for dropCount := socket.GetQueueState().DropCount; socket.GetQueueState().DropCount == dropCount; {
-			host.injectFrame(f.client, flood)
-		}
-	}
-	for range 10 {
-		overflowSocket()
-		host.processNext(syntheticToken)
-	}
-	require.Zero(t, host.GetStatistics().Drops["overload"])
-
-	host.workers[0].syntheticShedder.backlogPacketCount = sustainedPacketCount
-	overflowSocket()
-	host.processNext(syntheticToken)
-	drops := host.GetStatistics().Drops
-	require.Positive(t, drops["overload"])
-	require.Positive(t, drops["socket_queue"])
-}
-
-func TestShedderDropsOnlyTheHeavyPort(t *testing.T) {
-	var s shedder
-	s.continueBacklog(sustainedPacketCount, netio.QueueState{})
-	s.continueBacklog(overloadShareCount, netio.QueueState{UsedBytes: 100, CapacityBytes: 100, DropCount: 1})
-	require.Equal(t, []bool{true, false, false, true}, []bool{s.admit(1), s.admit(1), s.admit(1), s.admit(2)})
-	s.endBacklog()
-	s.continueBacklog(overloadShareCount, netio.QueueState{UsedBytes: 100, CapacityBytes: 100, DropCount: 2})
-	require.Equal(t, []bool{true, true}, []bool{s.admit(1), s.admit(1)})
 }
 
 func TestPublishWaitsOnlyForEarlierBatches(t *testing.T) {

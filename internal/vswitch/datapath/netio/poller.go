@@ -12,45 +12,53 @@ import (
 )
 
 const (
-	maxEventCount = 32
-	wakeToken     = 0
-	busyPollTime  = 200 * time.Microsecond
+	initialEventCount = 8
+	wakeToken         = 0
+	busyPollTime      = 200 * time.Microsecond
 )
 
-// A Handler reads at most one batch from the descriptor that was added with
-// token, and reports whether more input may be queued.
-type Handler func(token uint64) (hasMore bool)
+// A Handler does a bounded amount of work, and reports whether more remains. tokens has those of all readable descriptors.
+type Handler func(tokens []uint64) (hasMore bool)
 
-// A Poller serves readable descriptors round-robin, one batch at a time, on one goroutine.
+// A Poller calls a Handler, on one goroutine, while descriptors are readable or the Handler has work.
 type Poller struct {
 	epollFD int
-	// wakeFD is an edge-triggered eventfd that is written and never read.
-	wakeFD    int
-	isStopped atomic.Bool
-	events    [maxEventCount]unix.EpollEvent
+	// wakeFD is an eventfd and timerFD a timerfd. Both are edge-triggered and never read.
+	wakeFD, timerFD int
+	isStopped       atomic.Bool
+	events          []unix.EpollEvent
+	tokens          []uint64
 }
 
 // NewPoller returns a Poller with no descriptors.
 func NewPoller() (*Poller, error) {
-	epollFD, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
-	if err != nil {
-		return nil, fmt.Errorf("create epoll instance: %w", err)
-	}
-	p := &Poller{epollFD: epollFD}
-	if p.wakeFD, err = unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK); err == nil {
-		err = p.addEvents(p.wakeFD, wakeToken, unix.EPOLLIN|unix.EPOLLET)
+	epollFD, epollErr := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	wakeFD, wakeErr := unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK)
+	timerFD, timerErr := unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_CLOEXEC|unix.TFD_NONBLOCK)
+	p := &Poller{epollFD: epollFD, wakeFD: wakeFD, timerFD: timerFD, events: make([]unix.EpollEvent, initialEventCount)}
+	err := errors.Join(epollErr, wakeErr, timerErr)
+	if err == nil {
+		const events = unix.EPOLLIN | unix.EPOLLET
+		err = errors.Join(p.addEvents(wakeFD, wakeToken, events), p.addEvents(timerFD, wakeToken, events))
 	}
 	if err != nil {
 		p.Close()
-		return nil, fmt.Errorf("create eventfd: %w", err)
+		return nil, fmt.Errorf("create poller: %w", err)
 	}
 	return p, nil
 }
 
 // Close releases the Poller. No Run method may be in progress.
 func (p *Poller) Close() {
-	_ = unix.Close(p.wakeFD)
-	_ = unix.Close(p.epollFD)
+	for _, fd := range []int{p.timerFD, p.wakeFD, p.epollFD} {
+		_ = unix.Close(fd)
+	}
+}
+
+// WakeAfter requests a call of the Handler after delay > 0. It replaces the previous request.
+func (p *Poller) WakeAfter(delay time.Duration) {
+	setting := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(delay))}
+	_ = unix.TimerfdSettime(p.timerFD, 0, &setting, nil) // It fails only for an invalid argument.
 }
 
 // Add starts to watch fd. The token must not be 0. Closing fd ends the watch.
@@ -73,19 +81,23 @@ func (p *Poller) Stop() {
 // then wake no other thread, but the rest of the process needs a processor of its own.
 // While packets arrive less than busyPollTime apart, it polls instead of blocking.
 func (p *Poller) RunDedicated(handle Handler) error {
-	for isBusy := false; !p.isStopped.Load(); {
+	for isBusy, hasMore := false, false; !p.isStopped.Load(); {
+		if hasMore {
+			hasMore = p.dispatchEvents(p.pollEvents(), handle)
+			continue
+		}
 		start, count := time.Now(), 0
 		for isBusy && count == 0 && time.Since(start) < busyPollTime {
 			count = p.pollEvents()
 		}
 		for count <= 0 {
 			var err error
-			if count, err = unix.EpollWait(p.epollFD, p.events[:], -1); err != nil && !errors.Is(err, unix.EINTR) {
+			if count, err = unix.EpollWait(p.epollFD, p.events, -1); err != nil && !errors.Is(err, unix.EINTR) {
 				return fmt.Errorf("wait for packets: %w", err)
 			}
 		}
 		isBusy = time.Since(start) < 2*busyPollTime
-		p.dispatchEvents(count, handle)
+		hasMore = p.dispatchEvents(count, handle)
 	}
 	return nil
 }
@@ -118,18 +130,24 @@ func (p *Poller) RunShared(handle Handler) error {
 
 func (p *Poller) pollEvents() int {
 	// With a zero timeout the kernel returns before it checks for signals, so the call cannot fail.
-	count, _, _ := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(p.epollFD), uintptr(unsafe.Pointer(&p.events)), maxEventCount, 0, 0, 0)
+	count, _, _ := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(p.epollFD),
+		uintptr(unsafe.Pointer(&p.events[0])), uintptr(len(p.events)), 0, 0, 0)
 	return int(count)
 }
 
 func (p *Poller) dispatchEvents(count int, handle Handler) (hasMore bool) {
+	p.tokens = p.tokens[:0]
 	for _, event := range p.events[:count] {
-		token := uint64(uint32(event.Pad))<<32 | uint64(uint32(event.Fd))
-		if token != wakeToken && handle(token) {
-			hasMore = true
+		if token := uint64(uint32(event.Pad))<<32 | uint64(uint32(event.Fd)); token != wakeToken {
+			p.tokens = append(p.tokens, token)
 		}
 	}
-	return hasMore || count == maxEventCount
+	// With too few events, a quiet descriptor would wait for several rounds behind the busy ones.
+	isTruncated := count == len(p.events)
+	if isTruncated {
+		p.events = make([]unix.EpollEvent, 2*count)
+	}
+	return handle(p.tokens) || isTruncated
 }
 
 func (p *Poller) addEvents(fd int, token uint64, events uint32) error {

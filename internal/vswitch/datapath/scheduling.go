@@ -1,0 +1,186 @@
+package datapath
+
+import (
+	"time"
+
+	"norvale.example/fabric/internal/vswitch/datapath/flowcache"
+	"norvale.example/fabric/internal/vswitch/datapath/scheduler"
+)
+
+const (
+	// maxDrainTime bounds the time for which one batch reads a socket.
+	maxDrainTime = 2 * scheduler.Quantum
+	// maxPartSegmentCount bounds the work for one frame. It fits 64 KiB at TCP's default segment size of 536 bytes.
+	maxPartSegmentCount = 128
+	// minPartSize bounds the number of parts of one TSO frame.
+	minPartSize = 1 << 10
+)
+
+// drainSocket empties a socket that all ports share, so that a backlog forms in the queues of the ports that cause it.
+func (w *worker) drainSocket(reader frameReader) (hasMore bool) {
+	start := w.timer.now
+	for {
+		w.batch, hasMore = reader.readFrames(w.batch[:0])
+		for frames := w.batch; len(frames) > 0; {
+			count, portID := 1, frames[0].origin.SourcePortID
+			for count < len(frames) && frames[count].origin.SourcePortID == portID {
+				count++
+			}
+			w.acceptFrames(frames[:count], start+scheduler.Quantum)
+			frames = frames[count:]
+		}
+		w.flushOutput()
+		w.timer.update()
+		if !hasMore || !w.canContinue(start+maxDrainTime) {
+			return hasMore
+		}
+	}
+}
+
+// acceptFrames takes consecutive frames of one source from a socket. Until bypassDeadline,
+// those of a tenant without a backlog are processed in the socket's buffer. The rest are queued.
+func (w *worker) acceptFrames(frames []inputFrame, bypassDeadline time.Duration) {
+	from := w.findSource(&frames[0])
+	limiter := w.getLimiter(from)
+	if w.canContinue(bypassDeadline) && w.scheduler.CanBypass(from.Port) {
+		start := w.timer.update()
+		for ; len(frames) > 0 && w.canContinue(bypassDeadline); frames = frames[1:] {
+			w.offerFrame(from, limiter, &frames[0])
+		}
+		w.chargeSource(from, start)
+	}
+	for index := range frames {
+		w.enqueueFrame(from, limiter, &frames[index])
+	}
+}
+
+func (w *worker) markDeviceReadable(portID uint64) {
+	// The event may be older than the removal of the device.
+	if w.state.taps[portID] != nil {
+		w.scheduler.SetReadable(w.findSource(&inputFrame{origin: flowcache.Origin{SourcePortID: portID}}).Port, true)
+	}
+}
+
+func (w *worker) servePorts() {
+	for deadline := w.timer.now + scheduler.Quantum; w.scheduler.HasReadyPort() && w.canContinue(deadline); {
+		start := w.timer.now
+		from := w.scheduler.SelectPort().Owner.(*source)
+		w.serveSource(from, deadline)
+		w.flushOutput()
+		w.chargeSource(from, start)
+	}
+}
+
+// serveSource processes the due frames in the queue of from, and then those of its device.
+func (w *worker) serveSource(from *source, deadline time.Duration) {
+	limiter := w.getLimiter(from)
+	device := tapInput{worker: w, portID: from.key.portID, port: w.state.taps[from.key.portID]}
+	for w.canContinue(deadline) {
+		if from.HasFrames() && w.serveQueue(from, limiter) {
+			continue
+		}
+		hasMore := from.IsReadable() && device.port != nil
+		if hasMore {
+			w.batch, hasMore = device.readFrames(w.batch[:0])
+			for index := range w.batch {
+				w.offerFrame(from, limiter, &w.batch[index])
+			}
+		}
+		if !hasMore {
+			w.scheduler.SetReadable(from.Port, false)
+			return
+		}
+	}
+}
+
+// serveQueue processes or drops the first frame of from. It returns false if limiter delays that frame.
+func (w *worker) serveQueue(from *source, limiter *rateLimiter) bool {
+	if limiter != nil {
+		dueTime, dropReason := limiter.getDueTime()
+		if dueTime-from.GetArrivalTime() > scheduler.MaxDelay {
+			w.scheduler.Dequeue(from.Port)
+			w.counters.add(dropReason, 1)
+			w.timer.addWork(0)
+			return true
+		}
+		if dueTime > w.timer.now {
+			w.scheduler.DelayPort(from.Port, dueTime)
+			return false
+		}
+	}
+	queued := w.scheduler.Dequeue(from.Port)
+	input := inputFrame{data: queued.Data, origin: queued.Origin, segmentSize: queued.SegmentSize}
+	if from.key.kind == fromLocalPort {
+		w.consumeRate(limiter, &input)
+	}
+	w.isDeliveryAdmitted = from.key.kind == toLimitedPort
+	w.processInput(&input)
+	w.isDeliveryAdmitted = false
+	w.timer.addWork(len(input.data))
+	return true
+}
+
+func (w *worker) chargeSource(from *source, start time.Duration) {
+	w.scheduler.Charge(from.Port, w.timer.update()-start)
+}
+
+// offerFrame processes a frame that has just been read, or queues it.
+func (w *worker) offerFrame(from *source, limiter *rateLimiter, input *inputFrame) {
+	if limiter != nil && input.isARP() {
+		// A guest that exceeds its limit must not lose its neighbor entries too.
+		w.processInput(input)
+	} else if w.admitFrame(from, limiter, input) {
+		w.consumeRate(limiter, input)
+		w.processInput(input)
+	}
+	w.timer.addWork(len(input.data))
+}
+
+// admitFrame reports whether input may be processed at once. Otherwise it queues input. limiter may be nil.
+func (w *worker) admitFrame(queue *source, limiter *rateLimiter, input *inputFrame) bool {
+	if input.segmentSize > 0 && w.enqueueParts(queue, limiter, input) {
+		return false
+	}
+	if queue.HasFrames() || !limiter.isDue(w.timer.now) {
+		w.enqueueFrame(queue, limiter, input)
+		return false
+	}
+	return true
+}
+
+// enqueueParts splits a TSO frame that has too many segments, or returns false. The guest chooses the segment size,
+// so one frame can stand for 8,000 packets. Between its parts, the worker can serve other ports.
+func (w *worker) enqueueParts(queue *source, limiter *rateLimiter, input *inputFrame) bool {
+	tso, isValid := input.parseTSO()
+	if !isValid {
+		return false
+	}
+	segmentCount := maxPartSegmentCount
+	if limiter != nil {
+		segmentCount = min(segmentCount, max(limiter.getPartSegmentCount(measureTSO(&tso)), minPartSize/input.segmentSize, 1))
+	}
+	if tso.GetSegmentCount() <= segmentCount {
+		return false
+	}
+	if w.splitBuffer == nil {
+		w.splitBuffer = make([]byte, tapBufferSize)
+	}
+	tso.Split(segmentCount, w.splitBuffer, func(part []byte) {
+		w.enqueueFrame(queue, limiter, &inputFrame{data: part, origin: input.origin, segmentSize: input.segmentSize})
+	})
+	return true
+}
+
+func (w *worker) enqueueFrame(queue *source, limiter *rateLimiter, input *inputFrame) {
+	queued := scheduler.Frame{Data: input.data, Origin: input.origin, SegmentSize: input.segmentSize, ArrivalTime: w.timer.now}
+	isQueued, evictedCount := w.scheduler.Enqueue(queue.Port, &queued)
+	w.counters.add(dropOverload, evictedCount)
+	if isQueued {
+		return
+	}
+	dropReason := dropOverload
+	if !limiter.isDue(w.timer.now) {
+		_, dropReason = limiter.getDueTime()
+	}
+	w.counters.add(dropReason, 1)
+}
