@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -8,6 +9,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 )
 
@@ -58,4 +60,20 @@ func (s cpuSet) pinThread() error {
 		set.Set(cpu)
 	}
 	return unix.SchedSetaffinity(0, &set)
+}
+
+// measureSteal calls run, and returns the time for which the hypervisor withheld CPUs, in percent of the CPU time demanded.
+func measureSteal(run func() error) (float64, error) {
+	proc, err := procfs.NewDefaultFS()
+	if err != nil {
+		return 0, err
+	}
+	initial, initialErr := proc.Stat()
+	runErr := run()
+	final, finalErr := proc.Stat()
+	getDemand := func(cpu procfs.CPUStat) float64 {
+		return cpu.User + cpu.Nice + cpu.System + cpu.IRQ + cpu.SoftIRQ + cpu.Steal
+	}
+	share := (final.CPUTotal.Steal - initial.CPUTotal.Steal) / (getDemand(final.CPUTotal) - getDemand(initial.CPUTotal))
+	return 100 * share, errors.Join(initialErr, runErr, finalErr)
 }

@@ -69,13 +69,17 @@ func (e *environment) startSystem(ctx context.Context, start starter) (subject p
 	if err := assignAddresses(e.guests); err != nil {
 		return nil, err
 	}
-	if e.generator, err = newGenerator(e); err != nil {
+	if e.generator, err = newGenerator(e, e.guests, 0); err != nil {
 		return nil, err
 	}
-	if _, err := e.StartProcess(e.guests[1], "iperf", e.cpus.guests[1].wrapCommand("iperf3", "--server")...); err != nil {
-		return nil, err
+	return subject, e.startTCPServer(ctx, e.guests)
+}
+
+func (e *environment) startTCPServer(ctx context.Context, guests [2]*testbed.Namespace) error {
+	if _, err := e.StartProcess(guests[1], "iperf", e.cpus.guests[1].wrapCommand("iperf3", "--server")...); err != nil {
+		return err
 	}
-	return subject, testbed.Retry(ctx, func() error { return e.guests[0].RunScript("iperf3 --client %s --bytes 1M", guestPorts[1].IP) })
+	return testbed.Retry(ctx, func() error { return guests[0].RunScript("iperf3 --client %s --bytes 1M", guestPorts[1].IP) })
 }
 
 func assignAddresses(guests [2]*testbed.Namespace) (err error) {

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"regexp"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -19,9 +18,6 @@ const (
 	changingTenant = "changing"
 	changeRate     = 300
 )
-
-// pingSummary captures the loss and the mean round-trip time.
-var pingSummary = regexp.MustCompile(`(?s).* ([0-9.]+)% packet loss.*= [0-9.]+/([0-9.]+)/.*`)
 
 type fabricSystem struct {
 	*testbed.Fabric
@@ -39,7 +35,7 @@ func startFabric(ctx context.Context, e *environment) (policySystem, error) {
 		return nil, err
 	}
 	for _, tenant := range []string{measuredTenant, changingTenant} {
-		operations := []client.Operation{{Type: client.OperationTenantCreate, Tenant: tenant, Networks: []client.Network{{Name: "main", CIDR: "10.0.0.0/24"}}}}
+		operations := []client.Operation{newTenantOperation(tenant)}
 		for index, port := range guestPorts {
 			port.Host = e.Hosts[index].Name
 			operations = append(operations, client.Operation{Type: client.OperationPortCreate, Tenant: tenant, Port: &port})
@@ -53,6 +49,11 @@ func startFabric(ctx context.Context, e *environment) (policySystem, error) {
 	}
 	system := &fabricSystem{fabric, e.Hosts}
 	return system, system.attachGuests(ctx, measuredTenant, e.guests)
+}
+
+func newTenantOperation(tenant string) client.Operation {
+	networks := []client.Network{{Name: "main", CIDR: "10.0.0.0/16"}}
+	return client.Operation{Type: client.OperationTenantCreate, Tenant: tenant, Networks: networks}
 }
 
 func (f *fabricSystem) attachGuests(ctx context.Context, tenant string, guests [2]*testbed.Namespace) error {
@@ -126,24 +127,8 @@ func measureUnderChanges(ctx context.Context, f *fabricSystem, measure measureme
 	return err
 }
 
-// measureFairness pings between the other tenant's ports while the first guest floods new flows.
-func (e *environment) measureFairness(ctx context.Context, f *fabricSystem, measured result) (err error) {
-	var guests [2]*testbed.Namespace
-	for index := range guests {
-		if guests[index], err = e.AddNamespace(); err != nil {
-			return err
-		}
-	}
-	if err := errors.Join(f.attachGuests(ctx, changingTenant, guests), assignAddresses(guests)); err != nil {
-		return err
-	}
-	stop := e.generator.start(ctx, load{rate: unlimitedRate})
-	time.Sleep(e.duration)
-	output, pingErr := guests[0].Run("ping", "-q", "-c", "500", "-i", "0.002", guestPorts[1].IP)
-	_, sendErr := stop()
-	_, _, drainErr := e.generator.waitUntilIdle(idleTime)
-	var loss, roundTripTime float64
-	_, parseErr := fmt.Sscan(pingSummary.ReplaceAllString(output, "$1 $2"), &loss, &roundTripTime)
-	measured[floodPingLoss], measured[floodPingTime] = loss, roundTripTime
-	return errors.Join(pingErr, sendErr, drainErr, parseErr)
+func (e *environment) measureChanges(ctx context.Context, f *fabricSystem, measured result) error {
+	return errors.Join(
+		measureUnderChanges(ctx, f, e.measureTCP, measured, tcpUnderChanges),
+		measureUnderChanges(ctx, f, e.measurePacketRate, measured, packetRateUnderChanges))
 }

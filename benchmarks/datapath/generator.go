@@ -13,7 +13,9 @@ import (
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
 
+	"norvale.example/fabric/client"
 	"norvale.example/fabric/internal/lab/cluster/testbed"
+	"norvale.example/fabric/internal/vswitch/datapath/datapathtest"
 	"norvale.example/fabric/internal/vswitch/datapath/packet"
 )
 
@@ -26,12 +28,14 @@ const (
 	sourcePortCount = 60000
 )
 
-// A generator sends 64-byte UDP frames from the first guest, and counts the frames that reach the second.
+// A generator sends 64-byte UDP frames from one guest of a pair, and counts the frames that reach the other.
 type generator struct {
 	env      *environment
 	socket   int
 	frame    []byte
 	receiver *netlink.Handle
+	// senderIndex is 0 for requests, and 1 for the replies to them.
+	senderIndex int
 	// nextFlow is the first flow that no earlier load has used.
 	nextFlow int
 }
@@ -42,32 +46,38 @@ type load struct {
 	flowCount int
 }
 
-func newGenerator(e *environment) (*generator, error) {
-	sourceMAC, sourceErr := net.ParseMAC(guestPorts[0].MAC)
-	destinationMAC, destinationErr := net.ParseMAC(guestPorts[1].MAC)
-	g := &generator{env: e}
-	if err := errors.Join(sourceErr, destinationErr, e.guests[0].Call(g.openSender), e.guests[1].Call(g.openReceiver)); err != nil {
+func newGenerator(e *environment, guests [2]*testbed.Namespace, senderIndex int) (_ *generator, err error) {
+	g := &generator{env: e, senderIndex: senderIndex}
+	g.socket, err = e.openPacketSocket(guests[senderIndex], false)
+	flow, flowErr := newFlow(guestPorts[senderIndex], guestPorts[1-senderIndex])
+	if err := errors.Join(err, flowErr, guests[1-senderIndex].Call(g.openReceiver)); err != nil {
 		return nil, fmt.Errorf("start packet generator: %w", err)
 	}
-	addresses := packet.Addresses{
-		SourceMAC: [6]byte(sourceMAC), DestinationMAC: [6]byte(destinationMAC),
-		SourceIP: netip.MustParseAddr(guestPorts[0].IP).As4(), DestinationIP: netip.MustParseAddr(guestPorts[1].IP).As4(),
-	}
-	g.frame = addresses.AppendUDP(nil, 0, 0, make([]byte, frameSize-udpOffset-packet.UDPHeaderSize))
-	binary.BigEndian.PutUint16(g.frame[udpOffset+6:], 0) // No checksum, so that the ports can change.
+	g.frame = flow.BuildUDP(0, 0, make([]byte, frameSize-udpOffset-packet.UDPHeaderSize))
 	return g, nil
 }
 
-func (g *generator) openSender() error {
-	device, err := net.InterfaceByName(testbed.GuestDevice)
-	if err != nil {
-		return err
+func newFlow(source, destination client.Port) (datapathtest.Flow, error) {
+	sourceMAC, sourceErr := net.ParseMAC(source.MAC)
+	destinationMAC, destinationErr := net.ParseMAC(destination.MAC)
+	if err := errors.Join(sourceErr, destinationErr); err != nil {
+		return datapathtest.Flow{}, err
 	}
-	if g.socket, err = unix.Socket(unix.AF_PACKET, unix.SOCK_RAW|unix.SOCK_CLOEXEC, 0); err != nil {
+	return datapathtest.Flow{
+		SourceMAC: [6]byte(sourceMAC), DestinationMAC: [6]byte(destinationMAC),
+		SourceIP: netip.MustParseAddr(source.IP), DestinationIP: netip.MustParseAddr(destination.IP),
+	}, nil
+}
+
+func (e *environment) openPacketSocket(guest *testbed.Namespace, hasVirtioHeader bool) (socket int, err error) {
+	err = guest.Call(func() (err error) {
+		socket, err = datapathtest.OpenPacketSocket(testbed.GuestDevice, hasVirtioHeader)
 		return err
+	})
+	if err == nil {
+		e.AddCleanup(func() error { return unix.Close(socket) })
 	}
-	g.env.AddCleanup(func() error { return unix.Close(g.socket) })
-	return unix.Bind(g.socket, &unix.SockaddrLinklayer{Ifindex: device.Index})
+	return socket, err
 }
 
 // openReceiver binds the destination ports, so that the guest sends no ICMP errors. Nothing reads them.
@@ -110,50 +120,62 @@ func (g *generator) waitUntilIdle(idleTime time.Duration) (receivedCount int, du
 	return receivedCount, duration, err
 }
 
-// start offers the load until stop is called.
-func (g *generator) start(ctx context.Context, offered load) (stop func() (sentCount int, err error)) {
-	loadCtx, cancel := context.WithCancel(ctx)
+// startSender calls send at rate per second, on the first guest's CPU, until stop is called.
+func (e *environment) startSender(ctx context.Context, rate float64, send func(index int) error) (stop func() (int, error)) {
+	sendCtx, cancel := context.WithCancel(ctx)
 	sentCount, result := 0, make(chan error)
 	go func() {
-		result <- g.env.guests[0].Call(func() (err error) {
-			sentCount, err = g.sendFrames(loadCtx, offered)
+		result <- e.guests[0].Call(func() error {
+			err := e.cpus.guests[0].pinThread()
+			for credit, previous := 0.0, time.Now(); err == nil && sendCtx.Err() == nil; {
+				now := time.Now()
+				credit, previous = min(maxBurstSize, credit+now.Sub(previous).Seconds()*rate), now
+				for ; err == nil && credit >= 1; credit-- {
+					err = send(sentCount)
+					sentCount++
+				}
+			}
 			return err
 		})
 	}()
 	return func() (int, error) {
 		cancel()
 		err := <-result
-		g.nextFlow += cmp.Or(offered.flowCount, sentCount)
 		return sentCount, errors.Join(err, ctx.Err())
 	}
 }
 
-func (g *generator) sendFrames(ctx context.Context, offered load) (sentCount int, err error) {
-	if err := g.env.cpus.guests[0].pinThread(); err != nil {
-		return 0, err
-	}
-	for credit, previous := 0.0, time.Now(); ctx.Err() == nil; {
-		now := time.Now()
-		credit, previous = min(maxBurstSize, credit+now.Sub(previous).Seconds()*offered.rate), now
-		for ; credit >= 1; credit-- {
-			flow := g.nextFlow + sentCount
-			if offered.flowCount > 0 {
-				flow = sentCount % offered.flowCount
-			}
-			if err := g.sendFrame(flow); err != nil {
-				return sentCount, err
-			}
-			sentCount++
+// start offers the load until stop is called.
+func (g *generator) start(ctx context.Context, offered load) (stop func() (sentCount int, err error)) {
+	stopSender := g.env.startSender(ctx, offered.rate, func(index int) error {
+		if offered.flowCount > 0 {
+			return g.sendFrame(index % offered.flowCount)
 		}
+		return g.sendFrame(g.nextFlow + index)
+	})
+	return func() (int, error) {
+		sentCount, err := stopSender()
+		g.nextFlow += cmp.Or(offered.flowCount, sentCount)
+		return sentCount, err
 	}
-	return sentCount, nil
 }
 
 func (g *generator) sendFrame(flow int) error {
-	binary.BigEndian.PutUint16(g.frame[udpOffset:], uint16(1024+flow%sourcePortCount))
-	binary.BigEndian.PutUint16(g.frame[udpOffset+2:], uint16(firstSinkPort+flow/sourcePortCount%sinkPortCount))
+	setFlowPorts(g.frame, flow, g.senderIndex)
+	return writeFrame(g.socket, g.frame)
+}
+
+// setFlowPorts gives a UDP frame the ports of a flow, and removes its checksum.
+func setFlowPorts(frame []byte, flow, senderIndex int) {
+	udp := frame[udpOffset:]
+	binary.BigEndian.PutUint16(udp[2*senderIndex:], uint16(1024+flow%sourcePortCount))
+	binary.BigEndian.PutUint16(udp[2-2*senderIndex:], uint16(firstSinkPort+flow/sourcePortCount%sinkPortCount))
+	binary.BigEndian.PutUint16(udp[6:], 0)
+}
+
+func writeFrame(socket int, frame []byte) error {
 	// ENOBUFS is a full queue, and counts as loss.
-	if _, err := unix.Write(g.socket, g.frame); err != nil && !errors.Is(err, unix.ENOBUFS) {
+	if _, err := unix.Write(socket, frame); err != nil && !errors.Is(err, unix.ENOBUFS) {
 		return fmt.Errorf("send frame: %w", err)
 	}
 	return nil

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -21,6 +22,7 @@ type options struct {
 	programDirectory string
 	duration         time.Duration
 	systemNames      []string
+	groupNames       []string
 	segmentUnderlay  bool
 	workerCount      int
 	cpus             cpuAssignment
@@ -32,7 +34,9 @@ func main() {
 	command.Flags().StringVar(&o.programDirectory, "program-directory", "bin", "directory of fabric-controller and fabric-switch")
 	command.Flags().DurationVar(&o.duration, "duration", time.Second, "length of one trial, in whole seconds")
 	command.Flags().StringSliceVar(&o.systemNames, "systems", []string{fabricName, ovsName, kernelName}, "systems to measure")
-	command.Flags().BoolVar(&o.segmentUnderlay, "segment-underlay", false, "segment in software, so that only 1,500-byte packets cross the underlay")
+	command.Flags().StringSliceVar(&o.groupNames, "groups", groupNames, "groups of rows to measure")
+	command.Flags().BoolVar(&o.segmentUnderlay, "segment-underlay", false,
+		"segment in software, so that only 1,500-byte packets cross the underlay")
 	command.Flags().IntVar(&o.workerCount, "workers", 1, "forwarding threads of each fabric switch")
 	command.RunE = func(command *cobra.Command, _ []string) error { return runBenchmark(command.Context(), &o) }
 	daemon.Main(command)
@@ -44,6 +48,11 @@ func runBenchmark(ctx context.Context, o *options) (err error) {
 	}
 	if o.duration < time.Second || o.duration%time.Second != 0 {
 		return fmt.Errorf("--duration is %v, expected whole seconds", o.duration)
+	}
+	for _, group := range o.groupNames {
+		if !slices.Contains(groupNames, group) {
+			return fmt.Errorf("--groups has %q, expected some of %q", group, groupNames)
+		}
 	}
 	if o.programDirectory, err = filepath.Abs(o.programDirectory); err != nil {
 		return err
@@ -81,5 +90,14 @@ func measureSystem(ctx context.Context, o *options, name string) (measured resul
 	if err != nil {
 		return nil, err
 	}
-	return env.measureAll(ctx, subject)
+	measured = make(result)
+	measured[cpuSteal], err = measureSteal(func() error {
+		for _, group := range o.groupNames {
+			if err := env.measureGroup(ctx, group, subject, measured); err != nil {
+				return fmt.Errorf("%s: %w", group, err)
+			}
+		}
+		return nil
+	})
+	return measured, err
 }

@@ -9,6 +9,8 @@ import (
 	"os"
 	"slices"
 	"time"
+
+	"norvale.example/fabric/internal/lab/cluster/testbed"
 )
 
 const (
@@ -31,42 +33,60 @@ type result map[metric]float64
 
 type measurement func(context.Context) (float64, error)
 
-func (e *environment) measureAll(ctx context.Context, subject policySystem) (measured result, err error) {
-	measured = make(result)
-	if measured[tcpThroughput], err = measureMedian(ctx, trialCount, e.measureTCP); err != nil {
-		return nil, err
-	}
-	if measured[packetRate], err = measureMedian(ctx, trialCount, e.measurePacketRate); err != nil || subject == nil {
-		return measured, err
-	}
+// groupNames lists the groups of rows, in the order of measurement.
+var groupNames = []string{"throughput", "changes", "flows", "limits", "floods"}
+
+// measureGroup measures the rows of a group that apply to subject, which is nil for a system without policy.
+func (e *environment) measureGroup(ctx context.Context, group string, subject policySystem, measured result) error {
 	fabric, isFabric := subject.(*fabricSystem)
-	if isFabric {
-		err = errors.Join(
-			measureUnderChanges(ctx, fabric, e.measureTCP, measured, tcpUnderChanges),
-			measureUnderChanges(ctx, fabric, e.measurePacketRate, measured, packetRateUnderChanges))
+	switch {
+	case group == "throughput":
+		return e.measureThroughput(ctx, subject, measured)
+	case group == "flows" && subject != nil:
+		return e.measureFlows(ctx, subject, measured)
+	case group == "changes" && isFabric:
+		return e.measureChanges(ctx, fabric, measured)
+	case group == "limits" && isFabric:
+		return e.measureLimits(ctx, fabric, measured)
+	case group == "floods" && isFabric:
+		return e.measureFloods(ctx, fabric, os.Stdout)
+	default:
+		return nil
 	}
-	ovs, isOVS := subject.(*ovsSystem)
-	if isOVS {
-		// The next measures are about cache misses and cache size, so each flow needs its own entry.
-		err = ovs.runOnBothHosts("sh", "-ec", "ovs-appctl upcall/disable-megaflows; ovs-appctl upcall/set-flow-limit 200000")
+}
+
+func (e *environment) measureThroughput(ctx context.Context, subject policySystem, measured result) error {
+	measureRow := func(row metric, measure measurement) (err error) {
+		measured[row], err = measureMedian(ctx, trialCount, measure)
+		return err
 	}
-	if err := errors.Join(err, subject.prepareTrial()); err != nil {
-		return nil, err
+	if err := measureRow(packetRate, e.measurePacketRate); err != nil {
+		return err
+	}
+	if _, isOVS := subject.(*ovsSystem); isOVS {
+		return measureRow(tcpWithoutOffloads, e.measureTCP)
+	}
+	return errors.Join(measureRow(tcpThroughput, e.measureTCP),
+		e.setGuestOffloads("off"), measureRow(tcpWithoutOffloads, e.measureTCP), e.setGuestOffloads("on"))
+}
+
+// setGuestOffloads turns checksum offload "on" or "off", and with it TCP segmentation offload.
+func (e *environment) setGuestOffloads(state string) (err error) {
+	for _, guest := range e.guests {
+		err = errors.Join(err, guest.RunScript("ethtool --offload %s tx %s", testbed.GuestDevice, state))
+	}
+	return err
+}
+
+func (e *environment) measureFlows(ctx context.Context, subject policySystem, measured result) (err error) {
+	if err := subject.prepareTrial(); err != nil {
+		return err
 	}
 	if err := e.measureRevocation(ctx, subject, measured); err != nil {
-		return nil, err
+		return err
 	}
-	if measured[newFlowRate], err = e.measureNewFlowRate(ctx, subject); err != nil {
-		return nil, err
-	}
-	if isFabric {
-		return measured, e.measureFairness(ctx, fabric, measured)
-	}
-	if err := ovs.runOnBothHosts("ovs-appctl", "upcall/enable-megaflows"); err != nil {
-		return nil, err
-	}
-	measured[wildcardConnectionRate], err = e.measureNewFlowRate(ctx, subject)
-	return measured, err
+	measured[newFlowRate], err = e.measureNewFlowRate(ctx, subject)
+	return err
 }
 
 func measureMedian(ctx context.Context, count int, measure measurement) (_ float64, err error) {
@@ -83,9 +103,12 @@ func measureMedian(ctx context.Context, count int, measure measurement) (_ float
 
 // measureTCP returns the goodput of one stream in Gbit/s.
 func (e *environment) measureTCP(ctx context.Context) (float64, error) {
+	return runTCPClient(ctx, e.guests[0], e.cpus.guests[0], e.duration)
+}
+
+func runTCPClient(ctx context.Context, guest *testbed.Namespace, cpus cpuSet, duration time.Duration) (float64, error) {
 	time.Sleep(idleTime) // The server reopens its listener between tests.
-	output, err := e.guests[0].Run(e.cpus.guests[0].wrapCommand(
-		"iperf3", "--client", guestPorts[1].IP, "--json", "--time", fmt.Sprint(e.duration.Seconds()))...)
+	output, err := guest.Run(cpus.wrapCommand("iperf3", "--client", guestPorts[1].IP, "--json", "--time", fmt.Sprint(duration.Seconds()))...)
 	if err != nil {
 		return 0, err
 	}
@@ -167,9 +190,11 @@ func (e *environment) measureRevocation(ctx context.Context, subject policySyste
 		size, readErr := readResidentMiB(pid)
 		measured[residentSize], err = max(measured[residentSize], size), errors.Join(err, readErr)
 	}
+	start := time.Now()
 	revocationErr := subject.setSinkRule(ctx, false)
-	leakedCount, duration, countErr := e.generator.waitUntilIdle(2 * time.Second)
-	measured[leakedPackets], measured[leakDuration] = float64(leakedCount), float64(duration.Milliseconds())
+	measured[revocationTime] = getMilliseconds(time.Since(start))
+	leakedCount, _, countErr := e.generator.waitUntilIdle(2 * time.Second)
+	measured[leakedPackets] = float64(leakedCount)
 	_, sendErr := stop()
 	return errors.Join(err, revocationErr, countErr, sendErr, subject.setSinkRule(ctx, true))
 }
@@ -183,3 +208,5 @@ func readResidentMiB(pid int) (float64, error) {
 	_, err = fmt.Sscan(string(content), &virtualPageCount, &residentPageCount)
 	return float64(residentPageCount*os.Getpagesize()) / (1 << 20), err
 }
+
+func getMilliseconds(duration time.Duration) float64 { return 1000 * duration.Seconds() }

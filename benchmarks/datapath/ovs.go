@@ -48,7 +48,7 @@ type ovsSystem struct {
 
 func startOVS(_ context.Context, e *environment) (policySystem, error) {
 	o := &ovsSystem{env: e}
-	return o, errors.Join(o.startHost(0), o.startHost(1))
+	return o, errors.Join(o.startHost(0), o.startHost(1), e.setGuestOffloads("off"))
 }
 
 func (o *ovsSystem) startHost(index int) error {
@@ -63,17 +63,18 @@ func (o *ovsSystem) startHost(index int) error {
 		os.WriteFile(filepath.Join(directory, "flows"), []byte(strings.Join(flows, "\n")), 0o600),
 		host.RunScript("ovsdb-tool create %q", database),
 		e.addGuestVeth(index),
-		e.guests[index].RunScript("ethtool --offload %s tx off", testbed.GuestDevice),
 	); err != nil {
 		return err
 	}
-	if _, err := e.StartProcess(host.Namespace, host.Name, o.wrapCommand(index, "ovsdb-server", database, "--remote=punix:db.sock")...); err != nil {
+	command := o.wrapCommand(index, "ovsdb-server", database, "--remote=punix:db.sock")
+	if _, err := e.StartProcess(host.Namespace, host.Name, command...); err != nil {
 		return err
 	}
 	if _, err := o.runCommand(index, "ovs-vsctl", "--retry", "--no-wait", "init"); err != nil {
 		return err
 	}
-	vswitchd, err := e.StartProcess(host.Namespace, host.Name, e.cpus.switches[index].wrapCommand(o.wrapCommand(index, "ovs-vswitchd", "--pidfile", "--disable-system")...)...)
+	command = o.wrapCommand(index, "ovs-vswitchd", "--pidfile", "--disable-system")
+	vswitchd, err := e.StartProcess(host.Namespace, host.Name, e.cpus.switches[index].wrapCommand(command...)...)
 	if err != nil {
 		return err
 	}
@@ -140,5 +141,9 @@ func (o *ovsSystem) setSinkRule(_ context.Context, isPresent bool) error {
 	if isPresent {
 		return o.runOnBothHosts("ovs-ofctl", "add-flow", "br-int", formatFlow(newSinkRule()))
 	}
-	return o.runOnBothHosts("ovs-ofctl", "--strict", "del-flows", "br-int", formatMatch(newSinkRule()))
+	if err := o.runOnBothHosts("ovs-ofctl", "--strict", "del-flows", "br-int", formatMatch(newSinkRule())); err != nil {
+		return err
+	}
+	// Cached flows change only at revalidation. The first wait can end with a pass that began before the deletion.
+	return o.runOnBothHosts("sh", "-ec", "ovs-appctl revalidator/wait; ovs-appctl revalidator/wait")
 }
