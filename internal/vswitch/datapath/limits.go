@@ -154,7 +154,7 @@ func (w *worker) measureFrame(input *inputFrame) frameCost {
 	if tso, isValid := input.parseTSO(); isValid {
 		return measureTSO(&tso)
 	}
-	extraPacketCount := (len(input.data) - packet.EthernetHeaderSize - 1) / w.datapath.tunnelMTU
+	extraPacketCount := (len(input.data) - packet.EthernetHeaderSize - 1) / w.datapath.GetGuestMTU()
 	return frameCost{bitCount: 8 * len(input.data), packetCount: 1 + extraPacketCount}
 }
 

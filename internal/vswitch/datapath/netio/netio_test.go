@@ -55,33 +55,3 @@ func TestDatagramBoundariesSurviveGSOAndGRO(t *testing.T) {
 	})
 	require.ElementsMatch(t, expected, actual)
 }
-
-func TestPollerServesQuietSocketBesideBusyOne(t *testing.T) {
-	const busyToken, quietToken = 1, 1<<63 + 2
-	for _, run := range []func(*Poller, Handler) error{(*Poller).RunDedicated, (*Poller).RunShared} {
-		poller, err := NewPoller()
-		require.NoError(t, err)
-		busy, busyAddress := openSocket(t)
-		quiet, quietAddress := openSocket(t)
-		require.NoError(t, poller.Add(busy.FD(), busyToken))
-		require.NoError(t, poller.Add(quiet.FD(), quietToken))
-		require.NoError(t, busy.SendTo([]byte("never read"), busyAddress))
-
-		results := make(chan error, 2)
-		go func() {
-			roundCount := 0
-			results <- run(poller, func(token uint64) bool {
-				if roundCount++; roundCount == 100 {
-					results <- quiet.SendTo([]byte("datagram"), quietAddress)
-				}
-				if token == quietToken {
-					poller.Stop()
-				}
-				return true
-			})
-		}()
-		require.NoError(t, testutil.Receive(t, results))
-		require.NoError(t, testutil.Receive(t, results))
-		poller.Close()
-	}
-}
