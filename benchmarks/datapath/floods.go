@@ -47,7 +47,7 @@ var floods = []flood{
 	{label: "Fragments", policy: worstPolicy, newSequence: generateFragments},
 	{label: "65 ports, fragments", policy: worstPolicy, newSequence: generateFragments, portCount: floodPortCount},
 	{label: "gso_size 8", policy: worstPolicy, newSequence: generateTinySegments},
-	{label: "The same and 1 MiB", policy: worstPolicy, newSequence: generatePaddedFrames},
+	{label: "Also 500 kB frames", policy: worstPolicy, newSequence: generatePaddedFrames},
 }
 
 func repeatFrames(frames ...[]byte) frameSequence {
@@ -102,7 +102,7 @@ func generateTinySegments(flow datapathtest.Flow) frameSequence {
 }
 
 func generatePaddedFrames(flow datapathtest.Flow) frameSequence {
-	padded := make([]byte, 1<<20)
+	padded := make([]byte, 500_000) // A packet socket, unlike a macvtap device, refuses 1 MiB.
 	copy(padded, buildLargeSegment(flow, 1000))
 	return repeatFrames(buildLargeSegment(flow, 8), padded)
 }
