@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"runtime"
 	"syscall"
 	"unsafe"
 
@@ -47,19 +46,12 @@ type DirectWriter struct {
 	completion counterFile
 	request    iocb
 	requests   [1]*iocb
-	callKernel func(number, first, second, third uintptr) (uintptr, uintptr, syscall.Errno)
 }
 
 // OpenDirectWriter opens the file at path. It fails unless the kernel reports
 // that the file supports direct I/O of SectorSize bytes.
 func OpenDirectWriter(path string) (*DirectWriter, error) {
-	// io_submit can still wait for the file system, and a raw call that waits
-	// stalls every goroutine at the next garbage collection. Only a process
-	// confined to one processor, for density, accepts that to save the wake-ups.
-	writer := &DirectWriter{callKernel: unix.Syscall}
-	if runtime.GOMAXPROCS(0) == 1 {
-		writer.callKernel = unix.RawSyscall
-	}
+	writer := new(DirectWriter)
 	if err := writer.acquireResources(path); err != nil {
 		writer.Close()
 		return nil, fmt.Errorf("open %s for direct I/O: %w", path, err)
@@ -107,7 +99,8 @@ func (w *DirectWriter) Close() {
 // WriteAt returns once data, of at most MaxWriteSize bytes, is durable.
 func (w *DirectWriter) WriteAt(data []byte, offset int64) (int, error) {
 	w.request.length, w.request.offset = uint64(copy(w.buffer, data)), uint64(offset)
-	if _, _, errno := w.callKernel(unix.SYS_IO_SUBMIT, w.context, 1, uintptr(unsafe.Pointer(&w.requests))); errno != 0 {
+	// io_submit can wait for the file system, and a raw call that waits stalls every goroutine at the next garbage collection.
+	if _, _, errno := unix.Syscall(unix.SYS_IO_SUBMIT, w.context, 1, uintptr(unsafe.Pointer(&w.requests))); errno != 0 {
 		return 0, &os.PathError{Op: "io_submit", Path: w.file.Name(), Err: errno}
 	}
 	if err := w.completion.waitForEvent(); err != nil {
