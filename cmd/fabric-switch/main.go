@@ -86,8 +86,10 @@ func newRunCommand() *cobra.Command {
 	flags.BoolVar(&config.Datapath.EnableTAP, "tap", false, "give every local port a TAP device")
 	flags.BoolVar(&config.Datapath.UseUnprivilegedTunnelPorts, "unprivileged-tunnel", false,
 		"send from unprivileged UDP ports, which lets every user of this host forge tunnel packets (for labs)")
+	flags.BoolVar(&config.Datapath.ClearTunnelDSCP, "clear-tunnel-dscp", false, "send tunnel packets with DSCP 0 instead of the guest's")
 	flags.IntVar(&config.Datapath.WorkerCount, "workers", 1, "number of forwarding threads")
-	flags.IntVar(&config.Datapath.UnderlayMTU, "underlay-mtu", 0, "path MTU between hosts (default: that of the tunnel address's interface)")
+	flags.IntVar(&config.Datapath.UnderlayMTU, "underlay-mtu", 0,
+		"largest packet between hosts (default: the MTU of the tunnel address's device or, on lo, of the routes to the peers)")
 	flags.StringVar(&config.Datapath.ConnectionFile, "connection-file", "", "file that keeps tracked connections across restarts (default with --tap: in --state-directory)")
 	addAddressFlag := func(address *netip.AddrPort, name, usage string) {
 		flags.Func(name, usage, func(text string) error { return address.UnmarshalText([]byte(text)) })

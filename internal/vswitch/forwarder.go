@@ -67,6 +67,7 @@ func (f *forwarder) waitForDevices(ctx context.Context) {
 // listReadinessChecks returns the checks of the host's settings and devices.
 func (f *forwarder) listReadinessChecks() []monitoring.Check {
 	return []monitoring.Check{
+		{Name: "tunnel", Run: func(context.Context) error { return f.datapath.CheckSourcePorts() }},
 		{Name: "devices", Run: func(context.Context) error { return f.datapath.CheckDevices() }},
 	}
 }

@@ -20,10 +20,14 @@ import (
 	"norvale.example/fabric/internal/testutil"
 )
 
+// monitoringAddress is in the namespace of each host.
+const monitoringAddress = "127.0.0.1:7447"
+
 type fixture struct {
 	*testbed.Testbed
 	*testbed.Fabric
-	t *testing.T
+	t      *testing.T
+	config testbed.FabricConfig
 }
 
 type guest struct {
@@ -36,14 +40,21 @@ type guest struct {
 
 // TestRequirements lets `make test` say why the other tests are skipped.
 func TestRequirements(t *testing.T) {
-	if err := testbed.CheckRequirements("udhcpc", "ping", "curl", "iperf3", "ethtool"); err != nil {
+	if err := testbed.CheckRequirements("udhcpc", "ping", "curl", "iperf3", "ethtool", "nft", "setpriv"); err != nil {
 		t.Skipf("SKIPPED the tests with real traffic: %v", err)
 	}
 }
 
 func startFixture(t *testing.T) *fixture {
+	f := newFixture(t)
+	f.startCluster()
+	return f
+}
+
+// newFixture returns two hosts that run no program yet.
+func newFixture(t *testing.T) *fixture {
 	TestRequirements(t)
-	programDirectory := testutil.BuildPrograms(t)
+	t.Parallel()
 	bed, err := testbed.New(t.TempDir())
 	require.NoError(t, err)
 	t.Cleanup(func() {
@@ -55,14 +66,34 @@ func startFixture(t *testing.T) *fixture {
 			}
 		}
 	})
-	fabric, err := bed.StartFabric(t.Context(), testbed.FabricConfig{
-		ProgramDirectory: programDirectory,
+	return &fixture{Testbed: bed, t: t, config: testbed.FabricConfig{
+		ProgramDirectory: testutil.BuildPrograms(t),
 		// One switch gives its workers dedicated threads and the other does not.
 		SwitchPrefixes:  [2][]string{{"env", "GOMAXPROCS=3"}, {"env", "GOMAXPROCS=1"}},
-		SwitchArguments: []string{"--workers", "2"},
-	})
-	require.NoError(t, err)
-	return &fixture{bed, fabric, t}
+		SwitchArguments: []string{"--workers", "2", "--monitoring-address", monitoringAddress},
+	}}
+}
+
+func (f *fixture) startCluster() {
+	var err error
+	f.Fabric, err = f.StartFabric(f.t.Context(), f.config)
+	require.NoError(f.t, err)
+}
+
+func (f *fixture) runOnHost(hostIndex int, format string, arguments ...any) (output string) {
+	f.t.Helper()
+	output, err := f.Hosts[hostIndex].Run("sh", "-ec", fmt.Sprintf(format, arguments...))
+	require.NoError(f.t, err)
+	return output
+}
+
+// movePort binds the port of g, which belongs to the tenant "red", to host. An empty name unbinds it.
+func (f *fixture) movePort(g *guest, host string) {
+	operation := client.Operation{Type: client.OperationPortMove, Tenant: "red", Name: g.Name, Host: host}
+	if host == "" {
+		operation.Type = client.OperationPortUnbind
+	}
+	f.enforceOperations(operation)
 }
 
 func (f *fixture) enforceOperations(operations ...client.Operation) {
@@ -106,12 +137,16 @@ func (f *fixture) startGuestPair() (clientGuest, serverGuest *guest) {
 }
 
 func (f *fixture) getDenialCount(hostIndex int) uint64 {
+	return f.getDropCount(hostIndex, "ingress_denied")
+}
+
+func (f *fixture) getDropCount(hostIndex int, reason string) uint64 {
 	var counters client.HostCounters
 	require.NoError(f.t, testbed.Retry(f.t.Context(), func() (err error) {
 		counters, err = f.Client.GetHostCounters(f.t.Context(), f.Hosts[hostIndex].Name)
 		return err
 	}))
-	return counters.Drops["ingress_denied"]
+	return counters.Drops[reason]
 }
 
 // requireDenial checks that command fails in g, and that a rule on g's host drops its packets.
@@ -134,6 +169,10 @@ func (g *guest) attachToHost(host *testbed.Host) {
 	g.lease = g.runUntilSuccess("udhcpc", "-i", testbed.GuestDevice, "-f", "-q", "-n", "-T", "1", "-s", "testdata/udhcpc.sh")
 }
 
+func (g *guest) detachFromHost() {
+	require.NoError(g.t, g.RunScript("ip link delete %s", testbed.GuestDevice))
+}
+
 // runUntilSuccess tolerates the timeouts of a command on an overloaded machine.
 func (g *guest) runUntilSuccess(command ...string) (output string) {
 	g.t.Helper()
@@ -151,6 +190,15 @@ func (g *guest) listenTCP(port int) (listener net.Listener) {
 	}))
 	g.t.Cleanup(func() { listener.Close() })
 	return listener
+}
+
+func listenUDP(t *testing.T, namespace *testbed.Namespace, port int) (socket *net.UDPConn) {
+	require.NoError(t, namespace.Call(func() (err error) {
+		socket, err = net.ListenUDP("udp4", &net.UDPAddr{Port: port})
+		return err
+	}))
+	t.Cleanup(func() { socket.Close() })
+	return socket
 }
 
 func (g *guest) serveHTTP(port int, body string) {

@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"norvale.example/fabric/client"
-	"norvale.example/fabric/internal/lab/cluster/testbed"
 	"norvale.example/fabric/internal/testutil"
 )
 
@@ -30,6 +29,7 @@ func TestRestartKeepsDevicesAndConnections(t *testing.T) {
 		require.NoError(t, f.StartSwitch(1))
 		requireTransfer(t, serverEnd, clientEnd, 100)
 		requireTransfer(t, clientEnd, serverEnd, 1<<20)
+		obsolete.detachFromHost()
 		f.waitForDeviceRemoval(obsolete, 0)
 	}
 }
@@ -43,13 +43,14 @@ func TestConnectionsSurviveMigration(t *testing.T) {
 	}
 	// The client starts beside the server, so that the first host never sees the connections.
 	f.enforceOperations(newOperation(client.OperationPortMove, f.Hosts[1].Name))
+	clientGuest.detachFromHost()
 	f.waitForDeviceRemoval(clientGuest, 0)
 	clientGuest.attachToHost(f.Hosts[1])
 	earlyClientEnd, earlyServerEnd := clientGuest.connectTCP(serverGuest, 1000)
 	f.enforceOperations(newOperation(client.OperationMigrationBegin, f.Hosts[0].Name))
 	lateClientEnd, lateServerEnd := clientGuest.connectTCP(serverGuest, 1001)
 
-	require.NoError(t, clientGuest.RunScript("ip link delete %s", testbed.GuestDevice))
+	clientGuest.detachFromHost()
 	clientGuest.attachToHost(f.Hosts[0])
 	requireTransfer(t, lateServerEnd, lateClientEnd, 100_000)
 	f.enforceOperations(newOperation(client.OperationMigrationComplete, ""))
@@ -61,6 +62,36 @@ func TestConnectionsSurviveMigration(t *testing.T) {
 	f.waitForDeviceRemoval(clientGuest, 1)
 	requireTransfer(t, earlyServerEnd, earlyClientEnd, 100)
 	requireTransfer(t, earlyClientEnd, earlyServerEnd, 100)
+}
+
+func TestRunningGuestSurvivesUnbindAndMistakenMove(t *testing.T) {
+	f := startFixture(t)
+	clientGuest, serverGuest := f.startGuestPair()
+	f.allowService("red", client.ProtocolICMP, 0)
+	for _, host := range []string{"", f.Hosts[1].Name} {
+		f.movePort(clientGuest, host)
+		expectedCount := serverGuest.getReceivedPacketCount()
+		_, err := clientGuest.Run(buildPing(serverGuest.IP)...)
+		require.Error(t, err)
+		clientGuest.runUntilSuccess("ip", "neighbour", "flush", "all")
+		f.movePort(clientGuest, f.Hosts[0].Name)
+		clientGuest.requirePing("10.0.0.1")
+		require.Equal(t, expectedCount, serverGuest.getReceivedPacketCount(), "a frame from the time without a binding was forwarded")
+		clientGuest.requirePing(serverGuest.IP)
+	}
+
+	// The device also outlasts a restart of the switch, while the guest's own device is down.
+	detached := f.startGuest("red", "detached", "10.0.0.4", 0)
+	clientGuest.runUntilSuccess("ip", "link", "set", "eth0", "down")
+	f.movePort(clientGuest, "")
+	f.movePort(detached, "")
+	require.NoError(t, f.Switches[0].Kill())
+	require.NoError(t, f.StartSwitch(0))
+	detached.detachFromHost()
+	f.waitForDeviceRemoval(detached, 0)
+	f.movePort(clientGuest, f.Hosts[0].Name)
+	clientGuest.runUntilSuccess("ip", "link", "set", "eth0", "up")
+	clientGuest.requirePing(serverGuest.IP)
 }
 
 func TestDeletedDeviceIsRecreated(t *testing.T) {

@@ -77,11 +77,6 @@ func (m *MessageMetadata) SetTOS(tos uint8) {
 	control.data[0] = tos
 }
 
-// GetSegmentSize requires that the received control message is UDP_GRO.
-func (m *MessageMetadata) GetSegmentSize() int {
-	return int(binary.NativeEndian.Uint32(m.controls[0].data[:]))
-}
-
 // GetSegmentSizeAndTOS reads the control messages of a socket that has only UDP_GRO and IP_RECVTOS enabled.
 // The header is from NewHeaderWithTOS. Without GRO, segmentSize is the length of the message.
 func (m *MessageMetadata) GetSegmentSizeAndTOS(header *MessageHeader) (segmentSize int, tos uint8) {

@@ -41,7 +41,9 @@ type Config struct {
 	ConnectionFile string
 	// WorkerCount is the number of forwarding goroutines. Zero means 1.
 	WorkerCount int
-	// UnderlayMTU is the path MTU between hosts. Zero means that of TunnelAddress's interface.
+	// ClearTunnelDSCP sends tunnel packets with DSCP 0. It is for an underlay whose classes guests must not choose.
+	ClearTunnelDSCP bool
+	// UnderlayMTU limits the packets between hosts. Zero means netio.GetUnderlayMTU.
 	UnderlayMTU int
 	Logger      *slog.Logger
 }

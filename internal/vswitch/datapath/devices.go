@@ -2,13 +2,8 @@ package datapath
 
 import (
 	"context"
-	"errors"
-	"fmt"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sys/unix"
-
-	"norvale.example/fabric/internal/vswitch/datapath/netio"
 )
 
 // deviceState is the part of a Datapath that manages devices.
@@ -21,13 +16,11 @@ func (d *Datapath) createTAPManager() error {
 	if !d.config.EnableTAP {
 		return nil
 	}
-	if err := unix.Access(netio.TAPControlPath, unix.R_OK|unix.W_OK); err != nil {
-		return fmt.Errorf("TAP ports need access to %s: %w", netio.TAPControlPath, err)
+	opener, err := newTAPOpener(&d.config)
+	if err != nil {
+		return err
 	}
-	if err := netio.EnableReversePathFilter(); err != nil {
-		return fmt.Errorf("isolate the host from TAP ports: %w", err)
-	}
-	d.taps = newTAPManager(d)
+	d.taps = newTAPManager(d, opener)
 	return nil
 }
 
@@ -49,9 +42,8 @@ func (d *Datapath) updateDevices(changedPortIDs []uint64) {
 }
 
 func (d *Datapath) closeDevices() error {
-	var errs []error
-	for _, port := range d.publisher.setTAPs(nil) {
-		errs = append(errs, port.device.Close())
+	if d.taps == nil {
+		return nil
 	}
-	return errors.Join(errs...)
+	return d.taps.close()
 }

@@ -70,13 +70,14 @@ func startFixture(t *testing.T) *fixture {
 
 func newHost(t testing.TB, hostID uint64, address netip.Addr, workerCount int) *testHost {
 	config := Config{
-		TunnelAddress:        netip.AddrPortFrom(address, packet.GenevePort),
-		SyntheticAddress:     netip.AddrPortFrom(address, 7000),
-		SyntheticPeerAddress: netip.AddrPortFrom(address, 7001),
-		ConnectionFile:       filepath.Join(t.TempDir(), "connections"),
-		WorkerCount:          workerCount,
-		UnderlayMTU:          1500,
-		Logger:               testutil.NewLogger(t),
+		TunnelAddress:              netip.AddrPortFrom(address, packet.GenevePort),
+		SyntheticAddress:           netip.AddrPortFrom(address, 7000),
+		SyntheticPeerAddress:       netip.AddrPortFrom(address, 7001),
+		ConnectionFile:             filepath.Join(t.TempDir(), "connections"),
+		WorkerCount:                workerCount,
+		UseUnprivilegedTunnelPorts: true,
+		UnderlayMTU:                1500,
+		Logger:                     testutil.NewLogger(t),
 	}
 	datapath, err := New(config)
 	require.NoError(t, err)

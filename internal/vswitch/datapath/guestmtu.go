@@ -1,4 +1,62 @@
 package datapath
 
+import (
+	"fmt"
+	"net/netip"
+	"slices"
+
+	"norvale.example/fabric/internal/vswitch/datapath/netio"
+	"norvale.example/fabric/internal/vswitch/datapath/packet"
+	"norvale.example/fabric/internal/wire/flowtable"
+)
+
+// samplePeers stops at either limit, so that its cost does not grow with the table.
+const (
+	maxSampledPeerCount = 16
+	maxSampledPortCount = 1024
+)
+
 // GetGuestMTU returns the largest inner IP packet that fits the host's own link to the underlay.
-func (d *Datapath) GetGuestMTU() int { return d.tunnelMTU }
+func (d *Datapath) GetGuestMTU() int { return int(d.guestMTU.Load()) }
+
+// updateGuestMTU derives the guest MTU from the host's devices and routes, unless Config.UnderlayMTU is set.
+// After an error the previous value stays.
+func (d *Datapath) updateGuestMTU(table *flowtable.Table) (err error) {
+	mtu := d.config.UnderlayMTU
+	if mtu == 0 {
+		mtu, err = netio.GetUnderlayMTU(d.config.TunnelAddress.Addr(), func() []netip.Addr { return samplePeers(table) })
+	}
+	if err != nil {
+		return fmt.Errorf("get underlay MTU: %w", err)
+	}
+	if mtu < minUnderlayMTU {
+		return fmt.Errorf("underlay MTU is %d, expected at least %d", mtu, minUnderlayMTU)
+	}
+	d.guestMTU.Store(int32(min(mtu, maxUnderlayMTU) - packet.TunnelOverhead))
+	return nil
+}
+
+// samplePeers returns the tunnel addresses of the first other hosts in table.
+func samplePeers(table *flowtable.Table) (peers []netip.Addr) {
+	portCount := 0
+	for segment := range table.Segments() {
+		for entry := range segment.All() {
+			if entry.Key().Kind != flowtable.KindPort {
+				continue
+			}
+			decoded, _ := entry.Decode() // A table has only valid entries.
+			port, _ := decoded.(flowtable.Port)
+			for _, binding := range port.Bindings {
+				address := binding.TunnelAddress.Addr()
+				if binding.HostID != table.HostID() && address.Is4() && !slices.Contains(peers, address) {
+					peers = append(peers, address)
+				}
+			}
+			portCount++
+			if portCount == maxSampledPortCount || len(peers) >= maxSampledPeerCount {
+				return peers
+			}
+		}
+	}
+	return peers
+}

@@ -30,7 +30,7 @@ func (d *Datapath) CheckDevices() error {
 	}
 	select {
 	case <-d.taps.hasAdopted:
-		return nil
+		return *d.taps.lastErr.Load()
 	default:
 		return errors.New("the TAP devices have not been created yet")
 	}

@@ -35,7 +35,7 @@ func (w *worker) handlePathDrop(f *frame, reason flowtable.DropReason) {
 }
 
 func (w *worker) newGatewayRequest(f *frame) responder.Request {
-	return responder.Request{Table: w.state.table, PortID: f.origin.SourcePortID, Frame: f.data, MaxMTU: w.datapath.tunnelMTU}
+	return responder.Request{Table: w.state.table, PortID: f.origin.SourcePortID, Frame: f.data, MaxMTU: w.datapath.GetGuestMTU()}
 }
 
 // sendReply delivers reply, which extends replyBuffer, to the sender of request. It returns false for nil.

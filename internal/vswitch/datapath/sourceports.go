@@ -1,11 +1,68 @@
 package datapath
 
-// firstPrivilegedSourcePort starts the sourcePortCount UDP ports from which a switch sends. They are below the ports
-// that bindresvport(3) and NFS choose, and are part of the wire format.
-const firstPrivilegedSourcePort = 272
+import (
+	"errors"
+	"fmt"
+	"net/netip"
+	"os"
+	"strconv"
+	"strings"
+
+	"norvale.example/fabric/internal/vswitch/datapath/netio"
+)
+
+const unprivilegedPortStartPath = "/proc/sys/net/ipv4/ip_unprivileged_port_start"
+
+// The UDP ports from which a switch sends are part of the wire format. IANA has
+// not assigned them, and they are below the ports that bindresvport(3) and NFS choose.
+const (
+	firstPrivilegedSourcePort = 272
+	lastPrivilegedSourcePort  = firstPrivilegedSourcePort + sourcePortCount - 1
+)
 
 // isPrivilegedTunnelPort reports whether only a switch can send from port. Other ports below 1024 do not qualify:
 // a running switch holds these ports, which keeps them from other users whatever the host's settings are.
 func isPrivilegedTunnelPort(port uint16) bool {
-	return port-firstPrivilegedSourcePort < sourcePortCount
+	return firstPrivilegedSourcePort <= port && port <= lastPrivilegedSourcePort
+}
+
+func (d *Datapath) openSourceSockets() error {
+	for index := range uint16(sourcePortCount) {
+		var port uint16
+		if d.config.HasPrivilegedTunnelPort() {
+			port = firstPrivilegedSourcePort + index
+		}
+		socket, err := netio.OpenSendSocket(netip.AddrPortFrom(d.config.TunnelAddress.Addr(), port))
+		if errors.Is(err, os.ErrPermission) {
+			return fmt.Errorf("%w (the tunnel's source ports need CAP_NET_BIND_SERVICE; a lab can pass --unprivileged-tunnel)", err)
+		}
+		if err != nil {
+			return fmt.Errorf("open tunnel source port: %w", err)
+		}
+		d.sourceSockets = append(d.sourceSockets, socket)
+	}
+	if err := d.CheckSourcePorts(); err != nil {
+		d.config.Logger.Error("the host is not ready", "error", err)
+	}
+	return nil
+}
+
+// CheckSourcePorts returns an error while the host lets unprivileged users bind the source ports of a stopped switch.
+func (d *Datapath) CheckSourcePorts() error {
+	if !d.config.HasPrivilegedTunnelPort() {
+		return nil
+	}
+	text, err := os.ReadFile(unprivilegedPortStartPath)
+	if err != nil {
+		return err
+	}
+	firstUnprivilegedPort, err := strconv.Atoi(strings.TrimSpace(string(text)))
+	if err != nil {
+		return fmt.Errorf("parse %s: %w", unprivilegedPortStartPath, err)
+	}
+	if firstUnprivilegedPort <= lastPrivilegedSourcePort {
+		return fmt.Errorf("net.ipv4.ip_unprivileged_port_start is %d, expected at least %d: "+
+			"any user can forge tunnel packets while the switch is stopped", firstUnprivilegedPort, lastPrivilegedSourcePort+1)
+	}
+	return nil
 }

@@ -5,8 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"strconv"
-	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -14,40 +13,61 @@ import (
 	"norvale.example/fabric/internal/wire/flowtable"
 )
 
-const (
-	tapNamePrefix    = "fp"
-	tapRetryInterval = time.Second
-)
-
-// getTAPName returns the name of a port's TAP device. A device name has room for ids below 2^52.
-func getTAPName(portID uint64) string {
-	return tapNamePrefix + strconv.FormatUint(portID, 16)
-}
+// tapCheckInterval is the time between retries, and between checks for departed guests and for a new underlay MTU.
+const tapCheckInterval = time.Second
 
 type tapPort struct {
-	device    *netio.TAP
+	device *netio.TAP
+	// poller is nil until the port is first forwarded.
 	poller    *netio.Poller
 	hasFailed atomic.Bool
 }
 
-// A tapManager keeps one TAP device per local port. It has its own goroutine,
-// because device operations wait for a kernel-wide lock and must not delay a revocation.
+// A tapManager keeps one TAP device per local port. A device also outlasts its port's binding while a guest is attached,
+// because deleting it would delete the guest's macvtap device, which a running VM cannot get back. The manager has its
+// own goroutine, because device operations wait for a kernel-wide lock and must not delay a revocation.
 type tapManager struct {
 	datapath *Datapath
+	opener   *tapOpener
 	changed  chan struct{}
-	// table is the last table that was compared, and pending has the ports that still differ from it.
+	// table is the last table that was compared, and pending has the local ports that still lack a working device.
 	table   *flowtable.Table
 	pending map[uint64]bool
-	ports   map[uint64]*tapPort
-	// hasAdopted is closed once the first table has been reconciled.
+	// ports has the devices of local ports. retained has the other open devices, which are neither read nor written.
+	ports, retained map[uint64]*tapPort
+	// unchecked has the retained devices that are due to be tested for a guest.
+	unchecked map[uint64]bool
+	deviceMTU int
+
+	// deleting has the ids of the ports whose devices are being deleted.
+	deleting      sync.Map
+	deletions     sync.WaitGroup
+	deletionSlots chan struct{}
+
+	// hasAdopted is closed once the first table has been reconciled. From then on, lastErr has the result of the last reconciliation.
 	hasAdopted chan struct{}
+	lastErr    atomic.Pointer[error]
 }
 
-func newTAPManager(d *Datapath) *tapManager {
+func newTAPManager(d *Datapath, opener *tapOpener) *tapManager {
 	return &tapManager{
-		datapath: d, changed: make(chan struct{}, 1), hasAdopted: make(chan struct{}),
-		pending: make(map[uint64]bool), ports: make(map[uint64]*tapPort),
+		datapath: d, opener: opener, changed: make(chan struct{}, 1), hasAdopted: make(chan struct{}),
+		pending: make(map[uint64]bool), unchecked: make(map[uint64]bool),
+		ports: make(map[uint64]*tapPort), retained: make(map[uint64]*tapPort),
+		deletionSlots: make(chan struct{}, maxConcurrentDeletionCount),
 	}
+}
+
+// close leaves the devices in place. No other method may be in progress.
+func (m *tapManager) close() error {
+	m.deletions.Wait()
+	m.datapath.publisher.setTAPs(nil)
+	var errs []error
+	maps.Copy(m.retained, m.ports)
+	for _, port := range m.retained {
+		errs = append(errs, port.device.Close())
+	}
+	return errors.Join(append(errs, m.opener.close())...)
 }
 
 // notify requests a reconciliation. It is safe for concurrent use.
@@ -69,89 +89,194 @@ func (p *tapPort) stopPolling() {
 	_ = p.poller.Remove(p.device.FD()) // It fails only if the device was removed already.
 }
 
-// adoptDevices attaches to the devices of an earlier process, and deletes those whose ports have left.
+// adoptDevices attaches to the devices of an earlier process, and creates the missing ones.
 func (m *tapManager) adoptDevices() {
 	m.reconcile()
 	close(m.hasAdopted)
-	names, err := netio.ListLinks(m.getAlias())
-	if err != nil {
-		m.datapath.config.Logger.Error("cannot look for obsolete TAP devices", "error", err)
-	}
-	for _, name := range names {
-		if portID, err := strconv.ParseUint(strings.TrimPrefix(name, tapNamePrefix), 16, 64); err == nil {
-			m.pending[portID] = true
+}
+
+// adoptRetainedDevices attaches to the devices of an earlier process whose ports have left.
+func (m *tapManager) adoptRetainedDevices() {
+	portIDs, err := m.opener.listOwnPorts(m.table.HostID())
+	for _, portID := range portIDs {
+		if m.ports[portID] == nil {
+			err = errors.Join(err, m.openDevice(portID))
 		}
+	}
+	if err != nil {
+		m.datapath.config.Logger.Error("cannot attach to the TAP devices of former ports", "error", err)
 	}
 }
 
 func (m *tapManager) run(ctx context.Context) {
+	m.adoptRetainedDevices()
+	ticker := time.NewTicker(tapCheckInterval)
+	defer ticker.Stop()
 	for {
-		var retry <-chan time.Time
-		if m.reconcile(); len(m.pending) > 0 {
-			retry = time.After(tapRetryInterval)
-		}
+		m.deleteUnusedDevices()
 		select {
 		case <-ctx.Done():
 			return
 		case <-m.changed:
-		case <-retry:
+		case <-ticker.C:
+			for portID := range m.retained {
+				m.unchecked[portID] = true
+			}
 		}
+		m.reconcile()
 	}
 }
 
+// reconcile makes the workers use exactly the devices of the current table's local ports.
 func (m *tapManager) reconcile() {
 	table := m.datapath.publisher.current.Load().table
 	for _, portID := range table.ListChangedLocalPorts(m.table) {
 		m.pending[portID] = true
 	}
 	m.table = table
+	m.updateMTU()
 	for portID, port := range m.ports {
 		if port.hasFailed.Load() {
-			m.closeDevice(portID)
+			m.stopForwarding(portID)
 			m.pending[portID] = true
 		}
 	}
+	var lastErr error
 	for portID := range m.pending {
+		if _, isDeleting := m.deleting.Load(portID); isDeleting {
+			continue // The end of the deletion causes another reconciliation.
+		}
 		if err := m.reconcilePort(portID); err != nil {
 			m.datapath.config.Logger.Error("cannot update TAP device", "port_id", portID, "error", err)
+			lastErr = fmt.Errorf("port id %d has no TAP device: %w", portID, err)
 		} else {
 			delete(m.pending, portID)
 		}
 	}
+	m.lastErr.Store(&lastErr)
+}
+
+func (m *tapManager) updateMTU() {
+	err := m.datapath.updateGuestMTU(m.table)
+	if mtu := m.datapath.GetGuestMTU(); mtu != m.deviceMTU {
+		m.deviceMTU = mtu
+		for _, devices := range []map[uint64]*tapPort{m.ports, m.retained} {
+			for portID := range devices {
+				err = errors.Join(err, netio.SetLinkMTU(getTAPName(portID), mtu))
+			}
+		}
+	}
+	if err != nil {
+		m.datapath.config.Logger.Warn("cannot update the MTU of guests", "error", err)
+	}
 }
 
 func (m *tapManager) reconcilePort(portID uint64) error {
-	name := getTAPName(portID)
 	if _, isLocal := m.table.GetLocalEndpoint(portID); !isLocal {
-		m.closeDevice(portID)
-		return netio.DeleteLink(name, m.getAlias())
+		m.stopForwarding(portID)
+		return nil
 	}
 	if m.ports[portID] != nil {
 		return nil
 	}
-	device, err := netio.OpenTAP(name)
-	if err != nil {
+	// What the guest sent while its port was elsewhere must not be forwarded now. Reading also reveals a deleted device.
+	if port := m.retained[portID]; port != nil && port.device.DiscardQueuedFrames() != nil {
+		_ = m.releaseDevice(portID).Close() // It has nothing to flush.
+	}
+	if err := m.openDevice(portID); err != nil {
 		return err
 	}
-	port := &tapPort{device: device, poller: m.selectPoller()}
-	m.ports[portID] = port
-	m.datapath.publisher.setTAPs(maps.Clone(m.ports))
-	err = errors.Join(port.poller.Add(device.FD(), portID), netio.ActivateLink(name, m.getAlias(), m.datapath.tunnelMTU))
-	if err != nil {
-		m.closeDevice(portID)
+	return m.startForwarding(portID)
+}
+
+// openDevice adds the device of portID to retained, unless it is there.
+func (m *tapManager) openDevice(portID uint64) error {
+	if m.retained[portID] != nil {
+		return nil
+	}
+	device, err := m.opener.openDevice(getTAPName(portID), m.table.HostID(), m.deviceMTU)
+	if err == nil {
+		m.retainDevice(portID, device)
 	}
 	return err
 }
 
-func (m *tapManager) closeDevice(portID uint64) {
+func (m *tapManager) retainDevice(portID uint64, device *netio.TAP) {
+	m.retained[portID] = &tapPort{device: device}
+	m.unchecked[portID] = true
+}
+
+// releaseDevice removes a device from retained. The caller must close it.
+func (m *tapManager) releaseDevice(portID uint64) *netio.TAP {
+	device := m.retained[portID].device
+	delete(m.retained, portID)
+	m.opener.releaseDevice(getTAPName(portID))
+	return device
+}
+
+// startForwarding moves a device from retained to ports.
+func (m *tapManager) startForwarding(portID uint64) error {
+	port := m.retained[portID]
+	delete(m.retained, portID)
+	port.poller = m.selectPoller()
+	m.ports[portID] = port
+	m.datapath.publisher.setTAPs(maps.Clone(m.ports))
+	err := port.poller.Add(port.device.FD(), portID)
+	if err != nil {
+		m.stopForwarding(portID)
+	}
+	return err
+}
+
+// stopForwarding moves a device, if there is one, from ports to retained. No batch uses it afterwards.
+func (m *tapManager) stopForwarding(portID uint64) {
 	port := m.ports[portID]
 	if port == nil {
 		return
 	}
-	port.stopPolling()
 	delete(m.ports, portID)
 	m.datapath.publisher.setTAPs(maps.Clone(m.ports))
-	_ = port.device.Close() // No batch uses the descriptor any more, and it has nothing to flush.
+	port.stopPolling()
+	m.retainDevice(portID, port.device)
+}
+
+// deleteUnusedDevices deletes the unchecked devices that have no guest. It stops early for a reconciliation, which may create a device.
+func (m *tapManager) deleteUnusedDevices() {
+	if m.table.Version() == 0 {
+		return // The switch awaits a resync, and does not know its ports.
+	}
+	for portID := range m.unchecked {
+		if m.retained[portID] != nil && !m.pending[portID] {
+			m.deleteDeviceIfUnused(portID)
+		}
+		delete(m.unchecked, portID)
+		if len(m.changed) > 0 {
+			return
+		}
+	}
+}
+
+// deleteDeviceIfUnused deletes on another goroutine, because the kernel takes about 50 ms, mostly without its lock.
+func (m *tapManager) deleteDeviceIfUnused(portID uint64) {
+	name := getTAPName(portID)
+	isUnused, err := netio.ClaimUnusedLink(name)
+	if err != nil {
+		m.datapath.config.Logger.Error("cannot test TAP device for a guest", "port_id", portID, "error", err)
+	}
+	if !isUnused {
+		return
+	}
+	device := m.releaseDevice(portID)
+	m.deleting.Store(portID, true)
+	m.deletions.Go(func() {
+		m.deletionSlots <- struct{}{}
+		if err := errors.Join(netio.DeleteLink(name), device.Close()); err != nil {
+			m.datapath.config.Logger.Error("cannot delete TAP device", "port_id", portID, "error", err)
+		}
+		<-m.deletionSlots
+		m.deleting.Delete(portID)
+		m.notify()
+	})
 }
 
 // selectPoller returns the poller of the worker with the fewest devices.
@@ -167,9 +292,4 @@ func (m *tapManager) selectPoller() *netio.Poller {
 		}
 	}
 	return selected
-}
-
-// getAlias returns the device alias that marks this switch as the owner.
-func (m *tapManager) getAlias() string {
-	return fmt.Sprintf("fabric-switch host %d", m.table.HostID())
 }

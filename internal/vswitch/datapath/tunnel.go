@@ -2,57 +2,48 @@ package datapath
 
 import (
 	"errors"
-	"fmt"
 	"net/netip"
 	"slices"
+	"sync/atomic"
 
 	"norvale.example/fabric/internal/vswitch/datapath/flowcache"
 	"norvale.example/fabric/internal/vswitch/datapath/netio"
 	"norvale.example/fabric/internal/vswitch/datapath/packet"
+	"norvale.example/fabric/internal/vswitch/datapath/pathmtu"
+	"norvale.example/fabric/internal/wire/flowtable"
 )
 
 var (
 	dropMalformedTunnel = newDropCounter("malformed_tunnel")
 	dropExceedsMTU      = newDropCounter("exceeds_mtu")
+	dropCongestion      = newDropCounter("congestion_experienced")
 )
+
+// firstNetworkControlTOS is DSCP CS6. From there on, the classes are those of the underlay's routing protocols.
+const firstNetworkControlTOS = 48 << 2
 
 // tunnelState is the part of a Datapath that the tunnels of all workers share.
 type tunnelState struct {
-	// tunnelMTU is the largest inner IP packet that fits the underlay.
-	tunnelMTU int
+	guestMTU atomic.Int32
+	prober   *pathmtu.Prober
 	// Worker i reads tunnelSockets[i].
 	tunnelSockets, sourceSockets []*netio.Socket
 }
 
 func (d *Datapath) openTunnel() (err error) {
-	if d.tunnelSockets, err = netio.Listen(d.config.TunnelAddress, d.config.WorkerCount); err != nil {
+	d.prober = pathmtu.NewProber(probeUnderlay{d}, sourcePortCount)
+	d.tunnelSockets, err = netio.Listen(d.config.TunnelAddress, d.config.WorkerCount)
+	if err != nil {
 		return err
 	}
-	for range sourcePortCount {
-		sockets, err := netio.Listen(netip.AddrPortFrom(d.config.TunnelAddress.Addr(), 0), 1)
-		if err != nil {
-			return err
-		}
-		d.sourceSockets = append(d.sourceSockets, sockets...)
+	if err := d.updateGuestMTU(flowtable.NewTable(0)); err != nil {
+		return err
 	}
-	return d.setTunnelMTU()
-}
-
-func (d *Datapath) setTunnelMTU() (err error) {
-	mtu := d.config.UnderlayMTU
-	if mtu == 0 {
-		if mtu, err = netio.GetInterfaceMTU(d.config.TunnelAddress.Addr()); err != nil {
-			return fmt.Errorf("get underlay MTU: %w", err)
-		}
-	}
-	if mtu < minUnderlayMTU {
-		return fmt.Errorf("underlay MTU is %d, expected at least %d", mtu, minUnderlayMTU)
-	}
-	d.tunnelMTU = min(mtu, maxUnderlayMTU) - packet.TunnelOverhead
-	return nil
+	return d.openSourceSockets()
 }
 
 func (d *Datapath) closeTunnel() error {
+	d.prober.Close()
 	var errs []error
 	for _, socket := range slices.Concat(d.tunnelSockets, d.sourceSockets) {
 		errs = append(errs, socket.Close())
@@ -72,6 +63,7 @@ type geneveTunnel struct {
 	worker *worker
 	socket *netio.Socket
 	sender *netio.Sender
+	paths  [pathCacheSize]*pathmtu.Path
 }
 
 func newGeneveTunnel(w *worker, socket *netio.Socket) *geneveTunnel {
@@ -91,11 +83,16 @@ func (t *geneveTunnel) readFrames(frames []inputFrame) (batch []inputFrame, hasM
 		switch {
 		case err != nil:
 			w.counters.add(dropMalformedTunnel, 1)
+		case header.IsProbe():
+			t.handleProbe(source, payload)
 		case header.IsControl:
 			w.handleControlMessage(source, header.SourcePortID, payload)
+		case !packet.DecapsulateECN(payload, w.receiver.GetTOS()):
+			w.counters.add(dropCongestion, 1)
 		default:
 			frames = append(frames, inputFrame{data: payload, origin: flowcache.Origin{
 				SourcePortID: header.SourcePortID, DestinationPortID: header.DestinationPortID, TunnelSource: source.IP, IsTunnel: true,
+				IsTunnelPortUnprivileged: !isPrivilegedTunnelPort(source.Port),
 			}})
 		}
 	}
@@ -104,17 +101,23 @@ func (t *geneveTunnel) readFrames(frames []inputFrame) (batch []inputFrame, hasM
 
 func (t *geneveTunnel) addFrame(f *frame, result *flowcache.Result, remote netio.Address) {
 	w := t.worker
-	if !w.checkPathMTU(f) {
+	path, mtu := t.getPath(f, remote), w.datapath.GetGuestMTU()
+	if path != nil {
+		mtu = min(mtu, path.GetMTU()-packet.TunnelOverhead)
+	}
+	if f.header.DontFragment && f.getPacketSize() > mtu {
+		w.refuseOversized(f, mtu)
 		return
 	}
+	tos := t.selectOuterTOS(f, remote, path)
 	header := packet.TunnelHeader{SourcePortID: f.origin.SourcePortID, DestinationPortID: result.DestinationPortID}
 	reserve := func(length int) []byte {
 		w.counters.add(tunneledPackets, 1)
-		datagram := t.sender.Reserve(int(result.Hash%sourcePortCount), remote, packet.TunnelHeaderSize+length)
+		datagram := t.sender.ReserveWithTOS(int(result.Hash%sourcePortCount), remote, tos, packet.TunnelHeaderSize+length)
 		header.Encode(datagram)
 		return datagram[packet.TunnelHeaderSize:]
 	}
-	switch mtu := w.datapath.tunnelMTU; {
+	switch {
 	case f.segmentSize > 0:
 		f.tso.SetPacketSize(min(f.getPacketSize(), mtu))
 		f.tso.Segment(reserve)
@@ -126,13 +129,37 @@ func (t *geneveTunnel) addFrame(f *frame, result *flowcache.Result, remote netio
 	}
 }
 
-// checkPathMTU drops f and tells its sender if it exceeds the tunnel MTU and must not be fragmented.
-func (w *worker) checkPathMTU(f *frame) bool {
-	if !f.header.DontFragment || f.getPacketSize() <= w.datapath.tunnelMTU {
-		return true
-	}
+// refuseOversized drops f, and tells its sender the path MTU.
+func (w *worker) refuseOversized(f *frame, mtu int) {
 	request := w.newGatewayRequest(f)
+	request.MaxMTU = mtu
 	w.sendReply(f, request.AnswerOversized(w.replyBuffer, &f.header))
 	w.counters.add(dropExceedsMTU, 1)
-	return false
+}
+
+// selectOuterTOS copies the guest's DSCP, except for network control. It copies the ECN field only
+// for a peer that passes congestion marks on: the normal and the compatibility mode of RFC 6040.
+func (t *geneveTunnel) selectOuterTOS(f *frame, remote netio.Address, path *pathmtu.Path) uint8 {
+	tos := packet.GetTOS(f.data)
+	if tos >= firstNetworkControlTOS || t.worker.datapath.config.ClearTunnelDSCP {
+		tos &= packet.ECNMask
+	}
+	if tos&packet.ECNMask != 0 && !t.isECNPropagated(f, remote, path) {
+		tos &^= packet.ECNMask
+	}
+	return tos
+}
+
+// isECNPropagated reports whether the switch at remote is known to decapsulate ECN, as every
+// switch does that answers probes or has privileged source ports. Loopback marks no packets.
+func (t *geneveTunnel) isECNPropagated(f *frame, remote netio.Address, path *pathmtu.Path) bool {
+	if remote.IsLoopback() || path != nil && path.HasAnswered() {
+		return true
+	}
+	table := t.worker.state.table
+	source, _ := table.GetLocalEndpoint(f.origin.SourcePortID)
+	destination, _ := table.FindEndpoint(source.NetworkID, netip.AddrFrom4(f.header.DestinationIP))
+	return slices.ContainsFunc(destination.Bindings[:destination.BindingCount], func(binding flowtable.Binding) bool {
+		return binding.HasPrivilegedTunnelPort && netio.NewAddress(binding.TunnelAddress) == remote
+	})
 }

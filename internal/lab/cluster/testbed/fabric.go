@@ -28,14 +28,17 @@ type FabricConfig struct {
 	ControllerPrefix []string
 	SwitchPrefixes   [2][]string
 	SwitchArguments  []string
+	// PathPrefix precedes the names of all state files, so that a testbed can hold one cluster after another.
+	PathPrefix string
 }
 
 // A Fabric is one controller replica on the first host, and a switch with TAP ports on each host.
 type Fabric struct {
-	Client   *client.Client
-	Switches [2]*process.Process
-	testbed  *Testbed
-	config   FabricConfig
+	Client     *client.Client
+	Controller *process.Process
+	Switches   [2]*process.Process
+	testbed    *Testbed
+	config     FabricConfig
 }
 
 // StartFabric initializes a cluster and enrolls both hosts with the commands that an operator uses.
@@ -61,9 +64,11 @@ func (f *Fabric) startController(ctx context.Context) error {
 		return err
 	}
 	command := slices.Concat(f.config.ControllerPrefix, []string{program, "run", "--data-directory", directory})
-	if _, err := f.testbed.StartProcess(host.Namespace, "controller", command...); err != nil {
+	controller, err := f.testbed.StartProcess(host.Namespace, "controller", command...)
+	if err != nil {
 		return err
 	}
+	f.Controller = controller
 	token, err := client.ReadTokenFile(filepath.Join(directory, "admin-token"))
 	if err != nil {
 		return err
@@ -141,7 +146,9 @@ func Retry(ctx context.Context, operation func() error) error {
 	return err
 }
 
-func (f *Fabric) getPath(name string) string { return filepath.Join(f.testbed.Directory, name) }
+func (f *Fabric) getPath(name string) string {
+	return filepath.Join(f.testbed.Directory, f.config.PathPrefix+name)
+}
 
 func (f *Fabric) getURL() string {
 	return "https://" + net.JoinHostPort(f.testbed.Hosts[0].IP, "7443")

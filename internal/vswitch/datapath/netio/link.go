@@ -3,8 +3,6 @@ package netio
 import (
 	"errors"
 	"fmt"
-	"net"
-	"net/netip"
 
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
@@ -12,75 +10,118 @@ import (
 
 const (
 	// tapQueueLength is the number of frames that a guest can queue while its worker is busy.
-	tapQueueLength = 4096
+	tapQueueLength = 1024
 	// addressGenerationNone is IN6_ADDR_GEN_MODE_NONE.
 	addressGenerationNone = 1
+	// maxDumpAttemptCount bounds the retries of a listing that a concurrent change interrupted.
+	maxDumpAttemptCount = 10
 )
-
-// GetInterfaceMTU returns the MTU of the interface that has address.
-func GetInterfaceMTU(address netip.Addr) (int, error) {
-	interfaces, err := net.Interfaces()
-	if err != nil {
-		return 0, err
-	}
-	ip := net.IP(address.AsSlice())
-	for _, candidate := range interfaces {
-		subnets, err := candidate.Addrs()
-		if err != nil {
-			return 0, err
-		}
-		for _, subnet := range subnets {
-			// A loopback interface has every address of its subnets.
-			if subnet, ok := subnet.(*net.IPNet); ok && (subnet.IP.Equal(ip) || candidate.Flags&net.FlagLoopback != 0 && subnet.Contains(ip)) {
-				return candidate.MTU, nil
-			}
-		}
-	}
-	return 0, fmt.Errorf("no interface has address %s", address)
-}
 
 // ActivateLink sets the alias and MTU of the named TAP device and brings it up.
 // The host itself neither answers ARP nor takes an IPv6 address on it.
 func ActivateLink(name, alias string, mtu int) error {
-	link, err := netlink.LinkByName(name)
+	link, err := findLink(name)
 	if err != nil {
-		return fmt.Errorf("find device %q: %w", name, err)
+		return err
+	}
+	// A process that was killed after ClaimUnusedLink left its claim, which would keep guests from attaching.
+	if err := DeleteLink(getClaimName(name)); err != nil {
+		return err
 	}
 	ipv6Err := netlink.LinkSetIP6AddrGenMode(link, addressGenerationNone)
 	if errors.Is(ipv6Err, unix.EAFNOSUPPORT) {
 		ipv6Err = nil // The kernel has no IPv6.
 	}
 	err = errors.Join(ipv6Err, netlink.LinkSetAlias(link, alias), netlink.LinkSetMTU(link, mtu),
-		netlink.LinkSetTxQLen(link, tapQueueLength), netlink.LinkSetARPOff(link), netlink.LinkSetUp(link))
+		netlink.LinkSetTxQLen(link, tapQueueLength), netlink.LinkSetARPOff(link), LimitFrameLength(link), netlink.LinkSetUp(link))
 	if err != nil {
 		return fmt.Errorf("configure device %q: %w", name, err)
 	}
 	return nil
 }
 
-// ListLinks returns the names of the devices that have alias.
-func ListLinks(alias string) ([]string, error) {
+// SetLinkMTU sets the MTU of the named device. The kernel lowers that of the devices on top of it.
+func SetLinkMTU(name string, mtu int) error {
+	link, err := findLink(name)
+	if err != nil {
+		return err
+	}
+	if err := netlink.LinkSetMTU(link, mtu); err != nil {
+		return fmt.Errorf("set the MTU of device %q to %d: %w", name, mtu, err)
+	}
+	return nil
+}
+
+// GetLinkAlias returns the alias of the named device.
+func GetLinkAlias(name string) (string, error) {
+	link, err := findLink(name)
+	if err != nil {
+		return "", err
+	}
+	return link.Attrs().Alias, nil
+}
+
+// ListTAPAliases returns the alias of each TAP device, by name.
+func ListTAPAliases() (map[string]string, error) {
 	links, err := netlink.LinkList()
+	for attempt := 1; errors.Is(err, netlink.ErrDumpInterrupted) && attempt < maxDumpAttemptCount; attempt++ {
+		links, err = netlink.LinkList()
+	}
 	if err != nil {
 		return nil, fmt.Errorf("list devices: %w", err)
 	}
-	var names []string
+	aliases := make(map[string]string)
 	for _, link := range links {
-		if link.Attrs().Alias == alias {
-			names = append(names, link.Attrs().Name)
+		if link.Type() == "tuntap" {
+			aliases[link.Attrs().Name] = link.Attrs().Alias
 		}
 	}
-	return names, nil
+	return aliases, nil
 }
 
-// DeleteLink deletes the named device if it exists and has alias.
-func DeleteLink(name, alias string) error {
-	link, err := netlink.LinkByName(name)
-	if err == nil && link.Attrs().Alias == alias {
+// ClaimUnusedLink reports whether the named device is missing or has no device on top of it, in any network
+// namespace. If so, none can be added until DeleteLink or ActivateLink.
+//
+// The kernel lists only the upper devices of the same namespace. But it creates a macvlan device
+// in passthru mode only as the sole upper device, so that is both the test and the lock.
+func ClaimUnusedLink(name string) (isUnused bool, err error) {
+	link, err := findLink(name)
+	if err == nil {
+		attributes := netlink.NewLinkAttrs()
+		attributes.Name, attributes.ParentIndex = getClaimName(name), link.Attrs().Index
+		err = netlink.LinkAdd(&netlink.Macvlan{LinkAttrs: attributes, Mode: netlink.MACVLAN_MODE_PASSTHRU})
+	}
+	switch {
+	case err == nil || isLinkNotFound(err):
+		return true, nil
+	case errors.Is(err, unix.EINVAL) || errors.Is(err, unix.EBUSY):
+		return false, nil
+	default:
+		return false, fmt.Errorf("claim device %q: %w", name, err)
+	}
+}
+
+// getClaimName replaces the two-letter prefix of name, which may have the maximum length.
+func getClaimName(name string) string { return "f_" + name[2:] }
+
+// DeleteLink deletes the named device, if it exists, and the devices on top of it.
+func DeleteLink(name string) error {
+	link, err := findLink(name)
+	if err == nil {
 		err = netlink.LinkDel(link)
 	}
-	if err != nil && !errors.As(err, new(netlink.LinkNotFoundError)) {
+	if err != nil && !isLinkNotFound(err) {
 		return fmt.Errorf("delete device %q: %w", name, err)
 	}
 	return nil
 }
+
+func findLink(name string) (netlink.Link, error) {
+	link, err := netlink.LinkByName(name)
+	if err != nil {
+		return nil, fmt.Errorf("find device %q: %w", name, err)
+	}
+	return link, nil
+}
+
+func isLinkNotFound(err error) bool { return errors.As(err, new(netlink.LinkNotFoundError)) }

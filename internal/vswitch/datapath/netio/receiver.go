@@ -22,6 +22,7 @@ type Receiver struct {
 	headers      [receiveBatchSize]linux.MessageHeader
 	vectors      [receiveBatchSize]unix.Iovec
 	metadata     [receiveBatchSize]linux.MessageMetadata
+	tos          uint8
 }
 
 // NewReceiver returns a Receiver whose buffers become resident as they are used.
@@ -54,7 +55,7 @@ func (r *Receiver) Receive(socket *Socket) (hasMore bool) {
 func (r *Receiver) Datagrams() iter.Seq2[Address, []byte] {
 	return func(yield func(Address, []byte) bool) {
 		for index := range r.messageCount {
-			source, data, segmentSize := r.getMessage(index)
+			source, data, segmentSize := r.selectMessage(index)
 			for ; len(data) > segmentSize; data = data[segmentSize:] {
 				if !yield(source, data[:segmentSize]) {
 					return
@@ -67,19 +68,19 @@ func (r *Receiver) Datagrams() iter.Seq2[Address, []byte] {
 	}
 }
 
-func (r *Receiver) getMessage(index int) (source Address, data []byte, segmentSize int) {
+// GetTOS returns the DSCP and ECN fields of the datagram that Datagrams yielded last.
+func (r *Receiver) GetTOS() uint8 { return r.tos }
+
+func (r *Receiver) selectMessage(index int) (source Address, data []byte, segmentSize int) {
 	header, metadata := &r.headers[index], &r.metadata[index]
 	data = r.buffers[index][:header.Length]
-	segmentSize = len(data)
-	if header.Controllen > 0 { // UDP_GRO is the only control message enabled.
-		segmentSize = metadata.GetSegmentSize()
-	}
+	segmentSize, r.tos = metadata.GetSegmentSizeAndTOS(header)
 	source.IP, source.Port = metadata.GetAddress()
 	return source, data, segmentSize
 }
 
 func (r *Receiver) resetHeaders(count int) {
 	for index := range count {
-		r.headers[index] = r.metadata[index].NewHeader(r.vectors[index : index+1])
+		r.headers[index] = r.metadata[index].NewHeaderWithTOS(r.vectors[index : index+1])
 	}
 }

@@ -27,6 +27,9 @@ func NewAddress(address netip.AddrPort) Address {
 	return Address{address.Addr().As4(), address.Port()}
 }
 
+// IsLoopback reports whether a is in 127.0.0.0/8.
+func (a Address) IsLoopback() bool { return a.IP[0] == 127 }
+
 // A Socket is a non-blocking UDP socket.
 type Socket struct {
 	fd int
@@ -56,6 +59,17 @@ func Listen(address netip.AddrPort, count int) ([]*Socket, error) {
 	return sockets, nil
 }
 
+// OpenSendSocket is like Listen for one socket that is never read.
+func OpenSendSocket(address netip.AddrPort) (*Socket, error) {
+	sockets, err := Listen(address, 1)
+	if err != nil {
+		return nil, err
+	}
+	// Datagrams to the socket then hold almost no memory. The call cannot fail on an open socket.
+	_ = unix.SetsockoptInt(sockets[0].fd, unix.SOL_SOCKET, unix.SO_RCVBUF, 0)
+	return sockets[0], nil
+}
+
 func bindSocket(fd int, address netip.AddrPort, isShared bool) error {
 	if isShared {
 		if err := enableSharing(fd); err != nil {
@@ -70,6 +84,9 @@ func bindSocket(fd int, address netip.AddrPort, isShared bool) error {
 	}
 	if err := unix.SetsockoptInt(fd, unix.SOL_UDP, unix.UDP_GRO, 1); err != nil {
 		return fmt.Errorf("enable UDP_GRO: %w", err)
+	}
+	if err := unix.SetsockoptInt(fd, unix.SOL_IP, unix.IP_RECVTOS, 1); err != nil {
+		return fmt.Errorf("enable IP_RECVTOS: %w", err)
 	}
 	return unix.Bind(fd, &unix.SockaddrInet4{Addr: address.Addr().As4(), Port: int(address.Port())})
 }

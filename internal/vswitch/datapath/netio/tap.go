@@ -1,7 +1,9 @@
 package netio
 
 import (
+	"errors"
 	"fmt"
+	"os"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -27,6 +29,27 @@ func OpenTAP(name string) (*TAP, error) {
 	if err := attachTAP(fd, name); err != nil {
 		_ = unix.Close(fd)
 		return nil, fmt.Errorf("attach to TAP device %q: %w", name, err)
+	}
+	return &TAP{fd}, nil
+}
+
+// InheritTAP returns the TAP whose descriptor an earlier process passed on as file, and closes file.
+// It fails unless the descriptor is still attached to a device that has the file's name.
+func InheritTAP(file *os.File) (*TAP, error) {
+	// An open os.File would wake the runtime's network poller for each frame.
+	defer file.Close()
+	fd, err := unix.FcntlInt(file.Fd(), unix.F_DUPFD_CLOEXEC, 0)
+	if err != nil {
+		return nil, fmt.Errorf("duplicate descriptor %q: %w", file.Name(), err)
+	}
+	var request unix.Ifreq
+	err = errors.Join(unix.IoctlIfreq(fd, unix.TUNGETIFF, &request), unix.SetNonblock(fd, true))
+	if err == nil && request.Name() != file.Name() {
+		err = fmt.Errorf("it was renamed to %q", request.Name())
+	}
+	if err != nil {
+		_ = unix.Close(fd)
+		return nil, fmt.Errorf("inherit TAP device %q: %w", file.Name(), err)
 	}
 	return &TAP{fd}, nil
 }
@@ -63,6 +86,18 @@ func (t *TAP) Read(buffer []byte) (int, error) {
 	default:
 		return 0, errno
 	}
+}
+
+// DiscardQueuedFrames empties the queue. It fails if the device was deleted.
+func (t *TAP) DiscardQueuedFrames() error {
+	var truncated [64]byte
+	for range tapQueueLength {
+		length, err := t.Read(truncated[:])
+		if length == 0 {
+			return err
+		}
+	}
+	return nil
 }
 
 // Write writes one frame, and reports whether the device accepted it.

@@ -2,7 +2,7 @@ package packet
 
 const (
 	probeFormatVersion = 1
-	probeSize          = 12
+	probeSize          = 14
 	// MinProbeLength is the IP length of a probe without padding.
 	MinProbeLength = IPv4HeaderSize + UDPHeaderSize + TunnelHeaderSize + probeSize
 
@@ -11,12 +11,14 @@ const (
 )
 
 // A Probe tests the path between two switches. It is the payload of a control packet whose port ids are 0: the format
-// version, the type, Length and ID, big-endian. A receiver ignores the remaining bytes, so later fields need no new version.
+// version, the type, Length, ID and ReplyPort, big-endian. A receiver ignores the rest, so later fields need no new version.
 type Probe struct {
 	IsReply bool
-	// Length is the IP length of the request, which is padded with zeros. A reply repeats Length and ID, and has no padding.
+	// Length is the IP length of the request, which is padded with zeros. A reply repeats the fields, and has no padding.
 	Length uint16
 	ID     uint64
+	// ReplyPort is the tunnel port of the requesting switch.
+	ReplyPort uint16
 }
 
 // IsProbe reports whether the payload after h is a Probe.
@@ -34,6 +36,7 @@ func (p Probe) Encode() []byte {
 	message[0], message[1] = probeFormatVersion, messageType
 	byteOrder.PutUint16(message[2:], p.Length)
 	byteOrder.PutUint64(message[4:], p.ID)
+	byteOrder.PutUint16(message[12:], p.ReplyPort)
 	return datagram
 }
 
@@ -42,6 +45,9 @@ func ParseProbe(message []byte) (probe Probe, ok bool) {
 	if len(message) < probeSize || message[0] != probeFormatVersion || message[1] > probeReply {
 		return Probe{}, false
 	}
-	probe = Probe{IsReply: message[1] == probeReply, Length: byteOrder.Uint16(message[2:]), ID: byteOrder.Uint64(message[4:])}
+	probe = Probe{
+		IsReply: message[1] == probeReply, Length: byteOrder.Uint16(message[2:]),
+		ID: byteOrder.Uint64(message[4:]), ReplyPort: byteOrder.Uint16(message[12:]),
+	}
 	return probe, probe.Length >= MinProbeLength
 }

@@ -1,0 +1,202 @@
+// Package pathmtu finds the MTU of the underlay path to each peer switch.
+//
+// The kernel knows the route's MTU and what ICMP errors report. A link that drops large frames silently shows only in
+// padded probes, which the peer answers. A path is measured when it is first used, and then repeatedly while it
+// carries large packets, so an idle switch sends nothing. All lengths are those of outer IP packets.
+package pathmtu
+
+import (
+	"context"
+	"math/bits"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"norvale.example/fabric/internal/vswitch/datapath/netio"
+	"norvale.example/fabric/internal/vswitch/datapath/packet"
+)
+
+// MinMTU is assumed to fit every path.
+const MinMTU = 576
+
+const (
+	maxMTU       = 65535
+	roundTimeout = 250 * time.Millisecond
+	// The interval between two measurements of a path grows with the number of busy paths, which bounds the probe rate.
+	minInterval     = time.Second
+	intervalPerPath = 5 * time.Millisecond
+	// A peer that has never answered is probed with exponential backoff, down to one measurement in maxBackoffCount.
+	maxBackoffCount = 32
+	maxPathCount    = 1 << 16
+)
+
+// An Underlay connects a Prober to its peers. It must be safe for concurrent use.
+type Underlay interface {
+	// GetRouteMTU returns the largest packet that the host itself sends to peer without fragmenting it.
+	GetRouteMTU(peer netio.Address) int
+	// SendProbe sends a request from the source port with the given index.
+	SendProbe(peer netio.Address, sourcePortIndex int, request packet.Probe)
+}
+
+// A Path is the route to one peer. It is safe for concurrent use.
+type Path struct {
+	Peer        netio.Address
+	mtu         atomic.Int32
+	hasAnswered atomic.Bool
+	// isMeasuring is set from the start of a measurement until the next may start. Its setter owns the fields below.
+	isMeasuring      atomic.Bool
+	measurementCount int
+	// probedMTUs has the last result for each source port, or 0. With ECMP, each port may take other links.
+	probedMTUs []int
+}
+
+// GetMTU returns the smallest MTU of the path's links. It is 65,535 until the first measurement starts.
+func (p *Path) GetMTU() int { return int(p.mtu.Load()) }
+
+// HasAnswered reports whether the peer has ever answered a probe.
+func (p *Path) HasAnswered() bool { return p.hasAnswered.Load() }
+
+func (p *Path) updateMTU(routeMTU int) {
+	mtu := routeMTU
+	for _, probed := range p.probedMTUs {
+		if probed > 0 {
+			mtu = min(mtu, probed)
+		}
+	}
+	p.mtu.Store(int32(max(mtu, MinMTU)))
+}
+
+// A Prober measures paths. It is safe for concurrent use.
+type Prober struct {
+	underlay        Underlay
+	sourcePortCount int
+	ctx             context.Context
+	cancel          context.CancelFunc
+	running         sync.WaitGroup
+
+	mutex sync.Mutex
+	paths map[netio.Address]*Path
+	// replies has a channel of answered lengths for each path that isMeasuring, by probe id.
+	replies map[uint64]chan int
+}
+
+// NewProber returns a Prober for a switch that sends from sourcePortCount UDP ports. It starts no goroutine.
+func NewProber(underlay Underlay, sourcePortCount int) *Prober {
+	ctx, cancel := context.WithCancel(context.Background())
+	return &Prober{
+		underlay: underlay, sourcePortCount: sourcePortCount, ctx: ctx, cancel: cancel,
+		paths: make(map[netio.Address]*Path), replies: make(map[uint64]chan int),
+	}
+}
+
+// Close ends all measurements and waits for them. No other call may be in progress or follow.
+func (p *Prober) Close() {
+	p.cancel()
+	p.running.Wait()
+}
+
+// GetPath returns the path to peer. For a new path it starts the first measurement.
+func (p *Prober) GetPath(peer netio.Address) *Path {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	path := p.paths[peer]
+	if path == nil {
+		if len(p.paths) == maxPathCount {
+			clear(p.paths)
+		}
+		path = &Path{Peer: peer, probedMTUs: make([]int, p.sourcePortCount)}
+		path.mtu.Store(maxMTU)
+		p.paths[peer] = path
+		p.RefreshPath(path)
+	}
+	return path
+}
+
+// RefreshPath starts a measurement unless the last one is recent. It does not block.
+func (p *Prober) RefreshPath(path *Path) {
+	if !path.isMeasuring.Load() && !path.isMeasuring.Swap(true) {
+		p.running.Go(func() { p.runMeasurement(path) })
+	}
+}
+
+// HandleReply passes a reply to its measurement. Probe ids are random, so only a program that sees a request can forge its reply.
+func (p *Prober) HandleReply(reply packet.Probe) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	select {
+	case p.replies[reply.ID] <- int(reply.Length):
+	default:
+	}
+}
+
+func (p *Prober) runMeasurement(path *Path) {
+	current := measurement{
+		prober: p, path: path, id: rand.Uint64(), replies: make(chan int, 4*intervalCount),
+		sourcePortIndex: path.measurementCount % p.sourcePortCount,
+	}
+	path.measurementCount++
+	p.mutex.Lock()
+	p.replies[current.id] = current.replies
+	interval := max(minInterval, time.Duration(len(p.replies))*intervalPerPath)
+	p.mutex.Unlock()
+
+	current.measurePath()
+	select {
+	case <-time.After(interval):
+	case <-p.ctx.Done():
+	}
+
+	p.mutex.Lock()
+	delete(p.replies, current.id)
+	p.mutex.Unlock()
+	path.isMeasuring.Store(false)
+}
+
+// A measurement probes a path from one source port.
+type measurement struct {
+	prober          *Prober
+	path            *Path
+	id              uint64
+	sourcePortIndex int
+	replies         chan int
+}
+
+func (m *measurement) measurePath() {
+	path, underlay := m.path, m.prober.underlay
+	routeMTU := max(underlay.GetRouteMTU(path.Peer), MinMTU)
+	path.updateMTU(routeMTU)
+	if !path.HasAnswered() && bits.OnesCount(uint(path.measurementCount)) > 1 && path.measurementCount%maxBackoffCount != 0 {
+		return
+	}
+	switch probed := searchMTU(routeMTU, path.GetMTU(), m.runRound); {
+	case probed >= routeMTU:
+		path.probedMTUs[m.sourcePortIndex] = 0 // Only the route limits this port, so a larger route MTU applies at once.
+	case probed > 0:
+		path.probedMTUs[m.sourcePortIndex] = probed
+	}
+	// A probe may have caused an ICMP error, after which the kernel fragments the next ones.
+	path.updateMTU(underlay.GetRouteMTU(path.Peer))
+}
+
+// runRound is a roundFunc. The probes share a route and stay in order, so the answer to the last one ends the round.
+func (m *measurement) runRound(lengths []int) (largestAnswered int) {
+	for _, length := range lengths {
+		m.prober.underlay.SendProbe(m.path.Peer, m.sourcePortIndex, packet.Probe{ID: m.id, Length: uint16(length)})
+	}
+	timeout := time.After(roundTimeout)
+	for {
+		select {
+		case length := <-m.replies:
+			m.path.hasAnswered.Store(true)
+			largestAnswered = max(largestAnswered, length)
+			if length == lengths[len(lengths)-1] {
+				return largestAnswered
+			}
+		case <-timeout:
+			return largestAnswered
+		case <-m.prober.ctx.Done():
+			return 0
+		}
+	}
+}

@@ -1,0 +1,182 @@
+package datapath
+
+import (
+	"errors"
+	"fmt"
+	"strconv"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+
+	"norvale.example/fabric/internal/platform/daemon"
+	"norvale.example/fabric/internal/vswitch/datapath/netio"
+)
+
+const (
+	tapNamePrefix = "fp"
+	// A device's alias names its owner: "fabric-switch cluster C host H", or "fabric-switch host H" in format 1.
+	// The package's postrm script finds the devices by aliasPrefix.
+	aliasPrefix        = "fabric-switch "
+	format1AliasPrefix = aliasPrefix + "host "
+	// maxConcurrentDeletionCount bounds the threads that wait for the kernel. Concurrent deletions share their grace periods.
+	maxConcurrentDeletionCount = 16
+)
+
+// getTAPName returns the name of a port's TAP device. A device name has room for ids below 2^52.
+func getTAPName(portID uint64) string {
+	return tapNamePrefix + strconv.FormatUint(portID, 16)
+}
+
+func parseTAPName(name string) (portID uint64, ok bool) {
+	portID, err := strconv.ParseUint(strings.TrimPrefix(name, tapNamePrefix), 16, 64)
+	return portID, err == nil && name == getTAPName(portID)
+}
+
+// A tapOpener opens and releases TAP devices. A device that it has opened belongs to this cluster, is covered
+// by the host filter, and keeps its carrier while systemd restarts the switch. It is not safe for concurrent use.
+type tapOpener struct {
+	config *Config
+	filter *netio.HostFilter
+	// inherited has the descriptors of the previous process that openDevice has not returned yet, by device name.
+	inherited map[string]*netio.TAP
+}
+
+func newTAPOpener(config *Config) (*tapOpener, error) {
+	if err := unix.Access(netio.TAPControlPath, unix.R_OK|unix.W_OK); err != nil {
+		return nil, fmt.Errorf("TAP ports need access to %s: %w", netio.TAPControlPath, err)
+	}
+	filter, err := netio.OpenHostFilter(fmt.Sprintf("fabric-switch-%s-%d", config.TunnelAddress.Addr(), config.TunnelAddress.Port()))
+	if err != nil {
+		return nil, fmt.Errorf("isolating the host from TAP ports needs CAP_NET_ADMIN and the nftables of Linux 5.12: %w", err)
+	}
+	o := &tapOpener{config: config, filter: filter, inherited: make(map[string]*netio.TAP)}
+	o.inheritDevices()
+	err = o.deleteForeignDevices()
+	if err == nil && config.HasPrivilegedTunnelPort() {
+		err = filter.ReserveSourcePorts(config.TunnelAddress.Addr(), firstPrivilegedSourcePort, lastPrivilegedSourcePort)
+	}
+	if err != nil {
+		return nil, errors.Join(err, o.close())
+	}
+	return o, nil
+}
+
+// close leaves the descriptors in systemd's store.
+func (o *tapOpener) close() error {
+	errs := []error{o.filter.Close()}
+	for _, device := range o.inherited {
+		errs = append(errs, device.Close())
+	}
+	return errors.Join(errs...)
+}
+
+func (o *tapOpener) inheritDevices() {
+	for _, file := range daemon.TakeStoredDescriptors() {
+		device, err := netio.InheritTAP(file)
+		if err == nil {
+			o.inherited[file.Name()] = device
+		} else {
+			o.releaseDevice(file.Name())
+		}
+	}
+}
+
+// deleteForeignDevices deletes the devices of other clusters, which disconnects their guests, because port ids restart in
+// each cluster. It must finish before the first table is stored, which would vouch for the devices of format 1.
+func (o *tapOpener) deleteForeignDevices() error {
+	aliases, err := netio.ListTAPAliases()
+	if err != nil {
+		return err
+	}
+	var group errgroup.Group
+	group.SetLimit(maxConcurrentDeletionCount)
+	for name, alias := range aliases {
+		if !o.isForeign(alias) {
+			continue
+		}
+		device, err := o.attachDevice(name)
+		if errors.Is(err, unix.EBUSY) {
+			continue // Another switch is running with it.
+		}
+		o.config.Logger.Warn("deleting a TAP device that is not known to belong to this cluster", "device", name, "alias", alias)
+		o.releaseDevice(name)
+		group.Go(func() error {
+			if err != nil {
+				return err
+			}
+			return errors.Join(netio.DeleteLink(name), device.Close())
+		})
+	}
+	return group.Wait()
+}
+
+func (o *tapOpener) isForeign(alias string) bool {
+	if strings.HasPrefix(alias, format1AliasPrefix) {
+		return !o.config.HasStoredTable
+	}
+	return strings.HasPrefix(alias, aliasPrefix) && !strings.HasPrefix(alias, o.getClusterAliasPrefix())
+}
+
+func (o *tapOpener) getClusterAliasPrefix() string {
+	return fmt.Sprintf("%scluster %016x host ", aliasPrefix, o.config.ClusterID)
+}
+
+// listOwnPorts returns the ports for which an earlier process of the host left a device.
+func (o *tapOpener) listOwnPorts(hostID uint64) (portIDs []uint64, err error) {
+	aliases, err := netio.ListTAPAliases()
+	host := strconv.FormatUint(hostID, 10)
+	for name, alias := range aliases {
+		isOwn := alias == o.getClusterAliasPrefix()+host || alias == format1AliasPrefix+host || o.inherited[name] != nil
+		if portID, ok := parseTAPName(name); ok && isOwn {
+			portIDs = append(portIDs, portID)
+		}
+	}
+	return portIDs, err
+}
+
+func (o *tapOpener) attachDevice(name string) (*netio.TAP, error) {
+	if device := o.inherited[name]; device != nil {
+		delete(o.inherited, name)
+		return device, nil
+	}
+	return netio.OpenTAP(name)
+}
+
+// openDevice returns the named device, which it creates if necessary.
+func (o *tapOpener) openDevice(name string, hostID uint64, mtu int) (*netio.TAP, error) {
+	device, err := o.attachDevice(name)
+	if err != nil {
+		return nil, err
+	}
+	if err := o.configureDevice(name, hostID, mtu); err != nil {
+		o.releaseDevice(name)
+		return nil, errors.Join(err, device.Close())
+	}
+	if err := daemon.StoreDescriptor(name, device.FD()); err != nil {
+		o.config.Logger.Warn("the TAP device will lose its carrier during a restart", "device", name, "error", err)
+	}
+	return device, nil
+}
+
+func (o *tapOpener) configureDevice(name string, hostID uint64, mtu int) error {
+	alias, err := netio.GetLinkAlias(name)
+	if err != nil {
+		return err
+	}
+	if o.isForeign(alias) {
+		// Its switch was still running at start-up. The next attempt creates a new device.
+		return errors.Join(fmt.Errorf("device %q has the alias %q of another cluster", name, alias), netio.DeleteLink(name))
+	}
+	if err := o.filter.AddDevice(name); err != nil {
+		return err
+	}
+	return netio.ActivateLink(name, o.getClusterAliasPrefix()+strconv.FormatUint(hostID, 10), mtu)
+}
+
+// releaseDevice removes the named device from the host filter and from systemd's store. No frame may be written to it afterwards.
+func (o *tapOpener) releaseDevice(name string) {
+	if err := errors.Join(o.filter.RemoveDevice(name), daemon.RemoveStoredDescriptor(name)); err != nil {
+		o.config.Logger.Error("cannot release TAP device", "device", name, "error", err)
+	}
+}
