@@ -68,6 +68,7 @@ func (f *forwarder) waitForDevices(ctx context.Context) {
 func (f *forwarder) listReadinessChecks() []monitoring.Check {
 	return []monitoring.Check{
 		{Name: "tunnel", Run: func(context.Context) error { return f.datapath.CheckSourcePorts() }},
+		{Name: "connection_file", Run: func(context.Context) error { return f.datapath.CheckConnectionFile() }},
 		{Name: "devices", Run: func(context.Context) error { return f.datapath.CheckDevices() }},
 	}
 }
@@ -94,6 +95,7 @@ func (f *forwarder) ListConnections() client.HostConnections {
 			Initiator:             connection.Initiator.String(),
 			Responder:             connection.Responder.String(),
 			State:                 connection.State,
+			TCPState:              connection.TCPState,
 			ExpiresInMilliseconds: connection.ExpiresIn.Milliseconds(),
 		})
 	}
