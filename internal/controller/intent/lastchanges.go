@@ -16,7 +16,7 @@ type networkVersion struct {
 }
 
 // lastChanges holds what pruning erases from the span intervals, for the versions that await earlier ones.
-// It is empty at feature level 1.
+// Feature level 1 does not store it, so there it serves only reads, and restarts from estimateLastChanges.
 type lastChanges struct {
 	// networks is ordered by tenant. It includes a deleted network while a host may still hold its segment.
 	networks        *btree.BTreeG[networkVersion]
@@ -57,9 +57,6 @@ func (s *State) pruneDeletedNetwork(networkID uint64) {
 
 // iterateNetworkVersions yields every network that is or may have been the tenant's.
 func (s *State) iterateNetworkVersions(tenantID uint64) iter.Seq[networkVersion] {
-	if !s.HasLevel(Level2) {
-		return slices.Values(append(estimateNetworkVersions(s.tenantsByID[tenantID]), s.estimateDeletedNetworkVersions()...))
-	}
 	iterateOwned := func(ownerID uint64) iter.Seq[networkVersion] {
 		return func(yield func(networkVersion) bool) {
 			s.lastChanges.networks.Ascend(networkVersion{tenantID: ownerID}, func(last networkVersion) bool {
@@ -99,7 +96,7 @@ func (t *transaction) awaitHostIsolation(host *Host) {
 			t.markNetworkAffected(interval.NetworkID)
 		}
 	}
-	t.departureVersion = max(t.departureVersion, t.getDepartureVersionBound(host))
+	t.departureVersion = max(t.departureVersion, t.zeroAtLevel1(t.getDepartureVersionBound(host)))
 }
 
 // commitLastChanges updates lastChanges, and returns the scope of the version for each tenant that it wrote. The

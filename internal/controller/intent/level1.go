@@ -83,22 +83,18 @@ func (s *State) getDepartureVersionBound(host *Host) uint64 {
 	return version
 }
 
-// estimateNetworkVersions assumes that a tenant's last change affected all its networks.
-func estimateNetworkVersions(tenant *tenantIndex) []networkVersion {
-	return mapSlice(tenant.networks.Values(), func(network *networkIndex) networkVersion {
-		return networkVersion{tenant.ID, network.ID, tenant.Version}
-	})
-}
-
-// estimateDeletedNetworkVersions returns the deleted networks whose segment a host may still hold.
-func (s *State) estimateDeletedNetworkVersions() []networkVersion {
-	var networkIDs []uint64
+// estimateLastChanges assumes that a tenant's last change affected all its networks, and that a deleted network
+// may have been any tenant's.
+func (s *State) estimateLastChanges() {
+	s.lastChanges = newLastChanges()
+	for network := range s.Networks() {
+		s.setNetworkVersion(networkVersion{network.TenantID, network.ID, s.tenantsByID[network.TenantID].Version})
+	}
 	for interval := range s.spans.closed.Scan {
 		if interval.NetworkID != restoreNetworkID && s.networksByID[interval.NetworkID] == nil {
-			networkIDs = append(networkIDs, interval.NetworkID)
+			s.setNetworkVersion(networkVersion{networkID: interval.NetworkID, version: s.Version()})
 		}
 	}
-	return mapSlice(sortUnique(networkIDs), func(id uint64) networkVersion { return networkVersion{networkID: id, version: s.Version()} })
 }
 
 // leaveLevel1 runs before the commit of the raise, which is the only operation of its transaction. It uses only
@@ -106,12 +102,6 @@ func (s *State) estimateDeletedNetworkVersions() []networkVersion {
 func (s *State) leaveLevel1() {
 	s.metadata.LastLevel1Version, s.metadata.LastLevel1ID = s.Version(), s.metadata.LastID
 	s.history.format, s.valueHistory.format = historyFormat2, historyFormat2
-	versions := s.estimateDeletedNetworkVersions()
-	for tenant := range iterateValues(&s.tenantsByName) {
-		versions = append(versions, estimateNetworkVersions(tenant)...)
-	}
-	for _, last := range versions {
-		s.setNetworkVersion(last)
-	}
+	s.estimateLastChanges()
 	s.importLevel1Keys()
 }

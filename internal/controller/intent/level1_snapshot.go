@@ -111,6 +111,7 @@ func decodeFormat1(reader io.Reader) (*State, error) {
 		return nil
 	})
 	s.level1Keys = newLevel1KeyStore(keyChunks)
+	s.estimateLastChanges()
 	return s, decoder.err
 }
 

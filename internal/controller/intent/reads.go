@@ -49,7 +49,7 @@ func (s *State) GetPolicy(actor Actor, tenantName string) (client.Policy, error)
 	if err != nil {
 		return client.Policy{}, err
 	}
-	policy := client.Policy{Version: s.Version()}
+	policy := client.Policy{Version: s.GetVisibleVersion(actor)}
 	for _, kind := range recordKinds {
 		kind.extendPolicy(s, actor, tenant, &policy)
 	}

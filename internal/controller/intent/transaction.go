@@ -13,6 +13,8 @@ type Change struct {
 	Version  uint64
 	Networks []NetworkChange
 	HostIDs  []uint64 // Hosts that were created, updated, fenced, unfenced or decommissioned.
+	// AwaitsOtherHosts is true if the version requires a recent version of hosts that neither version affects.
+	AwaitsOtherHosts bool
 }
 
 // A NetworkChange lists the records of one network that a version created, updated or deleted, and the net
@@ -189,7 +191,7 @@ func (t *transaction) commit() *Change {
 		}
 	}
 	t.commitHistory(affectedNetworkIDs)
-	return &Change{Version: t.version, Networks: t.networkChanges, HostIDs: t.writtenHostIDs}
+	return &Change{Version: t.version, Networks: t.networkChanges, HostIDs: t.writtenHostIDs, AwaitsOtherHosts: t.departureVersion != 0}
 }
 
 // updateTenants edits a copy of each listed tenant that still exists.
@@ -207,9 +209,9 @@ func (t *transaction) commitHistory(affectedNetworkIDs []uint64) {
 	entry := historyEntry{
 		version: t.version, time: t.command.Time, actor: t.actor, operationCount: len(t.command.Operations),
 		summaries: t.summaries, networkIDs: affectedNetworkIDs, departureVersion: t.departureVersion,
+		scopes: t.commitLastChanges(t.writtenTenantIDs, affectedNetworkIDs),
 	}
 	if t.HasLevel(Level2) {
-		entry.scopes = t.commitLastChanges(t.writtenTenantIDs, affectedNetworkIDs)
 		t.valueHistory.appendMessage(t.version, t.encodeValues())
 	}
 	t.history.appendEntry(&entry)

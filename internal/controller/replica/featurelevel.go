@@ -30,8 +30,8 @@ func (r *Replica) getLocalFeatureLevel() (featureLevel int) {
 	return featureLevel
 }
 
-// CheckFeatureLevel returns an intent.Error unless every replica, and every switch that has a
-// stream, supports level. A switch that connects later refuses the entries that it does not know.
+// CheckFeatureLevel returns an intent.Error unless every replica, and every connected switch, supports
+// level. A switch that connects later keeps its table.
 func (r *Replica) CheckFeatureLevel(ctx context.Context, level int) error {
 	for _, member := range r.node.GetMembers() {
 		supported, err := r.fetchFeatureLevel(ctx, member.Name)
@@ -45,8 +45,9 @@ func (r *Replica) CheckFeatureLevel(ctx context.Context, level int) error {
 	r.mutex.RLock()
 	defer r.mutex.RUnlock()
 	for host := range r.state.Hosts() {
-		if stream, _ := r.tracker.GetStream(host.ID); stream != nil && int(stream.FeatureLevel) < level {
-			return newFeatureLevelError("feature_level=%d, but the switch of host %q supports at most %d", level, host.Name, stream.FeatureLevel)
+		if stream, _ := r.tracker.GetStream(host.ID); stream.IsConnected() && int(stream.FeatureLevel) < level {
+			return newFeatureLevelError("feature_level=%d, but the switch of host %q supports at most %d",
+				level, host.Name, stream.FeatureLevel)
 		}
 	}
 	return nil

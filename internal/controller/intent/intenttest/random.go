@@ -61,7 +61,9 @@ func (g *Generator) generateOperation() client.Operation {
 		{14, client.Operation{
 			Type: client.OperationPortCreate, Tenant: tenant, Port: &client.Port{Name: port, Network: network, Host: host, Groups: groups},
 		}},
-		{8, client.Operation{Type: g.chooseValue(client.OperationPortMove, client.OperationMigrationBegin), Tenant: tenant, Name: port, Host: host}},
+		{8, client.Operation{
+			Type: g.chooseValue(client.OperationPortMove, client.OperationMigrationBegin), Tenant: tenant, Name: port, Host: host,
+		}},
 		{8, client.Operation{
 			Type: g.chooseValue(client.OperationPortDelete, client.OperationPortUnbind,
 				client.OperationMigrationComplete, client.OperationMigrationAbort),
