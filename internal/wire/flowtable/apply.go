@@ -25,6 +25,7 @@ func (t *Table) Apply(delta Delta) (*Table, error) {
 		if err := builder.executeUpdates(string(delta.Updates)); err != nil {
 			return nil, fmt.Errorf("delta to version %d: %w", delta.Version, err)
 		}
+		builder.buildIndexes()
 	}
 	if next.digest != delta.Digest {
 		return nil, fmt.Errorf("%w at version %d: computed %s, expected %s", ErrDigestMismatch, delta.Version, next.digest, delta.Digest)
@@ -45,6 +46,7 @@ func BuildTable(hostID, version uint64, sets ...*EntrySet) *Table {
 			}
 		}
 	}
+	builder.buildIndexes()
 	return table
 }
 
@@ -53,6 +55,7 @@ func BuildTable(hostID, version uint64, sets ...*EntrySet) *Table {
 type tableBuilder struct {
 	table    *Table
 	selected *segment
+	modified []*segment
 }
 
 func newTableBuilder(table *Table) tableBuilder {
@@ -94,8 +97,16 @@ func (b *tableBuilder) selectSegment(networkID uint64) {
 	case installed.revision != b.table.revision:
 		installed = installed.clone(b.table.revision)
 	}
+	b.modified = append(b.modified, installed)
 	b.table.segments.Set(networkID, installed)
 	b.selected = installed
+}
+
+func (b *tableBuilder) buildIndexes() {
+	for _, modified := range b.modified {
+		modified.classifiers[Ingress].buildIndexes()
+		modified.classifiers[Egress].buildIndexes()
+	}
 }
 
 func (b *tableBuilder) removeSegment(networkID uint64) {

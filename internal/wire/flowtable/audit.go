@@ -54,8 +54,11 @@ func (a *segmentAudit) checkSegment() bool {
 		}
 	}
 	indexedRuleCount := 0
-	for _, rules := range slices.Concat(installed.classifiers[Ingress].chunks, installed.classifiers[Egress].chunks) {
-		indexedRuleCount += len(rules.rules)
+	for _, current := range slices.Concat(installed.classifiers[Ingress].chunks, installed.classifiers[Egress].chunks) {
+		if !current.hasValidIndex() {
+			return false
+		}
+		indexedRuleCount += len(current.rules)
 	}
 	return digest == installed.digest && indexedRuleCount == a.ruleCount &&
 		a.addressKeyCount == installed.portsByAddress.Len()+installed.peersByAddress.Len()
@@ -66,12 +69,14 @@ func (a *segmentAudit) checkIndexes(kind Kind, entry Entry) bool {
 	isIndexed := true
 	switch kind {
 	case KindRule:
-		direction, filter, rule, canMatch := indexRule(a.segment.networkID, entry)
+		direction, rule, canMatch := indexRule(a.segment.networkID, entry)
 		if !canMatch {
 			return true
 		}
 		a.ruleCount++
-		return a.segment.classifiers[direction].contains(filter, rule)
+		rules := &a.segment.classifiers[direction]
+		chunkIndex, ruleIndex, found := rules.locateRule(rule)
+		return found && rules.chunks[chunkIndex].rules[ruleIndex] == rule
 	case KindPort:
 		if endpoint := entry.decodeEndpoint(a.segment.networkID); endpoint.isBoundTo(a.table.hostID) {
 			a.localPortCount++

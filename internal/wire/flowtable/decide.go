@@ -94,6 +94,11 @@ func (t *Table) Decide(flow *Flow) (decision Decision) {
 	if decision.Drop != DropNone {
 		return decision
 	}
+	t.applyPolicy(flow, &decision)
+	return decision
+}
+
+func (t *Table) applyPolicy(flow *Flow, decision *Decision) {
 	var source, destination selectorSet
 	source.addEndpoint(&decision.Source)
 	destination.addEndpoint(&decision.Destination)
@@ -105,25 +110,15 @@ func (t *Table) Decide(flow *Flow) (decision Decision) {
 	} else if decision.Ingress.Action == Deny {
 		decision.Drop = DropIngressDenied
 	}
-	return decision
-}
-
-// Evaluate applies only the rules to a flow between two endpoints of t. It
-// reads the flow's IP addresses, Protocol and DestinationPort.
-func (t *Table) Evaluate(sourceEndpoint, destinationEndpoint *Endpoint, flow *Flow) Verdict {
-	var source, destination selectorSet
-	source.addEndpoint(sourceEndpoint)
-	destination.addEndpoint(destinationEndpoint)
-	return t.evaluateRules(&source, &destination, flow, new(int))
 }
 
 func (t *Table) evaluateRules(source, destination *selectorSet, flow *Flow, scannedRuleCount *int) Verdict {
-	egress := ruleQuery{packPacketFields(flow.Protocol, flow.DestinationPort, flow.DestinationIP), source, destination}
-	ingress := ruleQuery{packPacketFields(flow.Protocol, flow.DestinationPort, flow.SourceIP), destination, source}
-	return Verdict{Egress: t.classify(Egress, egress, scannedRuleCount), Ingress: t.classify(Ingress, ingress, scannedRuleCount)}
+	egress := ruleQuery{getPacketFields(flow, flow.DestinationIP), source, destination}
+	ingress := ruleQuery{getPacketFields(flow, flow.SourceIP), destination, source}
+	return Verdict{Egress: t.classify(Egress, &egress, scannedRuleCount), Ingress: t.classify(Ingress, &ingress, scannedRuleCount)}
 }
 
-func (t *Table) classify(direction Direction, query ruleQuery, scannedRuleCount *int) RuleMatch {
+func (t *Table) classify(direction Direction, query *ruleQuery, scannedRuleCount *int) RuleMatch {
 	installed, found := t.segments.Get(query.target.networkID)
 	if !found {
 		return RuleMatch{Action: Deny}

@@ -10,7 +10,7 @@ var IndexCorruptions = map[string]func(*Table){
 	"addresses":   func(t *Table) { getFirstSegment(t).portsByAddress.PopMin() },
 	"peers":       func(t *Table) { getFirstSegment(t).peersByAddress.PopMin() },
 	"rules":       func(t *Table) { getFirstSegment(t).classifiers[Ingress].chunks = nil },
-	"bounds":      func(t *Table) { getFirstSegment(t).classifiers[Ingress].chunks[0].bounds.lower++ },
+	"bounds":      func(t *Table) { getFirstSegment(t).classifiers[Ingress].chunks[0].fields[portField].starts[1]++ },
 	"local ports": func(t *Table) { t.localPorts.PopMin() },
 }
 

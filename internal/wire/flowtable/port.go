@@ -9,6 +9,9 @@ import (
 // MAC is an Ethernet address.
 type MAC [6]byte
 
+// GatewayMAC is the address with which every switch answers for a network's gateway.
+var GatewayMAC = MAC{0x06, 0xfa, 0xb1, 0x00, 0x00, 0x01}
+
 func (m MAC) String() string { return net.HardwareAddr(m[:]).String() }
 
 // MarshalText implements encoding.TextMarshaler.
@@ -154,8 +157,10 @@ func (e *Endpoint) iterateGroups(yield func(string) bool) {
 
 // HasAddress reports whether address is assigned to the port.
 func (e *Endpoint) HasAddress(address netip.Addr) bool {
-	for assigned := range e.iterateAddresses {
-		if assigned == address {
+	var buffer [17]byte
+	encoded := appendAddress(buffer[:0], address)[1:]
+	for items := (decoder{input: e.addresses}); items.input != ""; {
+		if items.readString() == string(encoded) {
 			return true
 		}
 	}

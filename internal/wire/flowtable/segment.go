@@ -31,8 +31,6 @@ func (s *segment) clone(revision uint64) *segment {
 	cloned.copyFrom(&s.EntrySet)
 	cloned.portsByAddress.cloneForWrite()
 	cloned.peersByAddress.cloneForWrite()
-	cloned.classifiers[Ingress].cloneForWrite()
-	cloned.classifiers[Egress].cloneForWrite()
 	return cloned
 }
 
@@ -67,8 +65,8 @@ func (s *segment) visitAddressKeys(entry Entry, visit func(index *tree[Entry], k
 
 func (s *segment) addToIndexes(entry Entry) {
 	if entry.Key().Kind == KindRule {
-		if direction, filter, rule, canMatch := indexRule(s.networkID, entry); canMatch {
-			s.classifiers[direction].insert(filter, rule)
+		if direction, rule, canMatch := indexRule(s.networkID, entry); canMatch {
+			s.classifiers[direction].insert(rule)
 		}
 		return
 	}
@@ -77,8 +75,8 @@ func (s *segment) addToIndexes(entry Entry) {
 
 func (s *segment) removeFromIndexes(entry Entry) {
 	if entry.Key().Kind == KindRule {
-		if direction, filter, rule, canMatch := indexRule(s.networkID, entry); canMatch {
-			s.classifiers[direction].remove(filter, rule)
+		if direction, rule, canMatch := indexRule(s.networkID, entry); canMatch {
+			s.classifiers[direction].remove(rule)
 		}
 		return
 	}

@@ -69,10 +69,8 @@ func (s PolicyShape) drawRule(random *rand.Rand, id uint64) flowtable.Rule {
 	rule := flowtable.Rule{
 		ID: id, Name: fmt.Sprint("rule-", id), Direction: flowtable.Direction(id % 2), Action: flowtable.Allow, Family: flowtable.IPv4,
 		TargetGroup: drawGroup(s.TargetMissShare), RemoteGroup: drawGroup(s.RemoteMissShare),
-		Protocol: 17, PortMin: uint16(1 + random.IntN(20_000)), PortMax: 65535,
+		Protocol: 17, PortMin: uint16(1 + random.IntN(20_000)), PortMax: uint16(40_000 + random.IntN(20_000)), Priority: 1,
 	}
-	// Later chunks then take precedence, so that no match lets a lookup skip them.
-	rule.Priority = rule.PortMin
 	if random.Float64() < s.PortMissShare {
 		rule.PortMax = 29_999
 	}
