@@ -6,6 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"norvale.example/fabric/internal/lab/cluster"
 	"norvale.example/fabric/internal/lab/run/runner"
 )
 
@@ -37,6 +38,8 @@ func newRunCommand() *cobra.Command {
 	flags.StringVar(&config.ProgramDirectory, "program-directory", "", "directory of fabric-controller and fabric-switch (default: that of fabric-lab)")
 	flags.IntVar(&config.ReplicaCPUCount, "replica-cpus", 0, "if positive, reserve this many CPUs for the replicas and a third as many for the lab")
 	flags.IntVar(&config.SwitchNiceIncrement, "switch-nice", 5, "if positive, run the switches under SCHED_BATCH with this much lower priority")
+	flags.IntVar(&config.SwitchProcessorCount, "switch-processors", cluster.DefaultSwitchProcessorCount,
+		"GOMAXPROCS of each switch; 1 needs less CPU, but then no packet is forwarded in parallel with a change")
 	flags.DurationVar(&config.BurstInterval, "burst-interval", 250*time.Millisecond, "send each host's packets, except probes, in one burst per interval; 0 sends each at once")
 	flags.Float64Var(&config.TimeBoundFactor, "time-bound-factor", 1, "multiplies the time bounds of the promises, for overloaded machines")
 	flags.BoolVar(&config.ProfileReplicas, "profile-replicas", false, "write a CPU profile of each replica to the output directory")

@@ -105,7 +105,7 @@ func TestEntriesCarryEveryField(t *testing.T) {
 		{Type: client.OperationMigrationBegin, Tenant: "acme", Name: "p", Host: "h2"},
 		{Type: client.OperationRulePut, Tenant: "acme", Rule: &client.Rule{
 			Name: "out", Network: "web", Direction: "egress", Priority: 9, Action: "allow", TargetGroup: "app",
-			RemoteCIDR: "10.0.1.0/25", RemoteNetwork: 5, Protocol: "udp", PortMin: new(1024),
+			RemoteCIDR: "10.0.1.0/25", RemoteNetwork: 5, Protocol: "udp", PortMin: new(1024), PortMax: new(65535),
 		}},
 		{Type: client.OperationRulePut, Tenant: "acme", Rule: &client.Rule{
 			Name: "in", Network: "web", Direction: "ingress", Priority: 1, Action: "deny", RemoteGroup: "app",

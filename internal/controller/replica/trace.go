@@ -117,6 +117,9 @@ func (r *Replica) traceInstalled(ctx context.Context, actor intent.Actor, hostID
 			result.Host = host.Name
 		}
 	})
+	if actor.TenantID != 0 {
+		result.Version = 0 // Equal versions would reveal that two ports share a host.
+	}
 	return &result
 }
 

@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"io"
-	"runtime"
-	"strconv"
 	"time"
 
 	"norvale.example/fabric/internal/lab/cluster"
@@ -16,9 +14,10 @@ const maxTimeBoundFactor = 1000
 // Config describes a run, or one shard of it.
 type Config struct {
 	WorkloadDirectory, OutputDirectory string
-	// ProgramDirectory, ReplicaCount, ReplicaCPUCount and SwitchNiceIncrement are those of cluster.Config.
-	ProgramDirectory                                   string
-	ReplicaCount, ReplicaCPUCount, SwitchNiceIncrement int
+	// These fields are those of cluster.Config.
+	ProgramDirectory                          string
+	ReplicaCount, ReplicaCPUCount             int
+	SwitchNiceIncrement, SwitchProcessorCount int
 	// StoreDirectory gets a temporary subdirectory with the switches' table stores. The default is
 	// OutputDirectory.
 	StoreDirectory string
@@ -42,6 +41,7 @@ type Config struct {
 // complete fills in the defaults and validates config.
 func (config *Config) complete() (err error) {
 	config.Progress = cmp.Or(config.Progress, io.Discard)
+	config.SwitchProcessorCount = cmp.Or(config.SwitchProcessorCount, cluster.DefaultSwitchProcessorCount)
 	config.TimeBoundFactor = cmp.Or(config.TimeBoundFactor, 1)
 	if isInRange := config.TimeBoundFactor >= 1 && config.TimeBoundFactor <= maxTimeBoundFactor; !isInRange {
 		return fmt.Errorf("time bound factor is %v, expected 1 to %d", config.TimeBoundFactor, maxTimeBoundFactor)
@@ -65,15 +65,4 @@ func (config *Config) getShardCount() int { return max(1, len(config.Addresses))
 
 func (config *Config) scaleTimeout(timeout time.Duration) time.Duration {
 	return time.Duration(float64(timeout) * config.TimeBoundFactor)
-}
-
-// listSettings returns the conditions of the run that its report must state.
-func (config *Config) listSettings() map[string]string {
-	return map[string]string{
-		"burst_interval":        config.BurstInterval.String(),
-		"cpu_count":             strconv.Itoa(runtime.NumCPU()),
-		"replica_cpu_count":     strconv.Itoa(config.ReplicaCPUCount),
-		"store_directory":       cmp.Or(config.StoreDirectory, "output directory"),
-		"switch_nice_increment": strconv.Itoa(config.SwitchNiceIncrement),
-	}
 }

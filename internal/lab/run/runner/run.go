@@ -89,7 +89,7 @@ func Run(ctx context.Context, config Config) (err error) {
 		r.recordFailure(err)
 	}
 	r.manifest.ShardCount, r.manifest.End = config.getShardCount(), clock.Now()
-	r.manifest.TimeBoundFactor, r.manifest.Settings = config.TimeBoundFactor, config.listSettings()
+	r.manifest.TimeBoundFactor, r.manifest.Settings = config.TimeBoundFactor, r.listSettings()
 	return errors.Join(err, r.writer.Close(r.manifest))
 }
 
@@ -133,6 +133,7 @@ func (r *run) startCluster(ctx context.Context) (err error) {
 	config := cluster.Config{
 		Directory: filepath.Join(r.config.OutputDirectory, "cluster"), ProgramDirectory: r.config.ProgramDirectory,
 		ReplicaCount: r.config.ReplicaCount, ReplicaCPUCount: r.config.ReplicaCPUCount, SwitchNiceIncrement: r.config.SwitchNiceIncrement,
+		SwitchProcessorCount: r.config.SwitchProcessorCount, ObserveSyncs: injection.HasPowerLoss(r.workload.Events),
 		Machines: r.shard.machines, ShardIndex: r.config.ShardIndex, TopicLog: r.shard.topicLog,
 	}
 	if err := cluster.Remove(config.Directory); err != nil {

@@ -198,7 +198,7 @@ func (g *generator) buildPortDelete(n *network, name string) client.Operation {
 }
 
 func (n *network) buildPortRegroup(name string, groups ...string) client.Operation {
-	return client.Operation{Type: client.OperationPortRegroup, Tenant: n.Tenant, Name: name, Groups: groups}
+	return client.Operation{Type: client.OperationPortRegroup, Tenant: n.Tenant, Name: name, Groups: append([]string{}, groups...)}
 }
 
 func (n *network) buildRulePut(rule client.Rule) client.Operation {
