@@ -1,10 +1,12 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"strconv"
 	"time"
 )
@@ -21,11 +23,58 @@ type SnapshotOptions struct {
 
 // A RestoreReport describes the latest restore from a backup.
 type RestoreReport struct {
-	BackupVersion uint64       `json:"backup_version" doc:"The last version in the backup. Later versions below version were discarded."`
-	Version       uint64       `json:"version" doc:"The first version of the restored cluster."`
-	Held          bool         `json:"held" doc:"No switch is reconciled until the operation restore_confirm is committed."`
-	Hosts         []HostImpact `json:"hosts" doc:"Every host whose certificate is valid, and what reconciling it now would change."`
-	Tokens        []Token      `json:"tokens" doc:"Every token. One that was revoked after the backup is valid again."`
+	BackupVersion     uint64             `json:"backup_version" doc:"The last version in the backup. Later versions below version were discarded."`
+	Version           uint64             `json:"version" doc:"The first version of the restored cluster."`
+	Held              bool               `json:"held" doc:"No switch is reconciled until the operation restore_release is committed."`
+	Hosts             []HostImpact       `json:"hosts" doc:"Every host whose certificate is valid, and what reconciling it now would change."`
+	DisconnectedPorts []DisconnectedPort `json:"disconnected_ports" doc:"The ports whose guests would lose their network, on the switches that answered."`
+	Tokens            []Token            `json:"tokens" doc:"Every token. One that was revoked after the backup is valid again."`
+}
+
+// Values of DisconnectedPort.Change.
+const (
+	PortChangeRemoved     = "removed"
+	PortChangeMoved       = "moved"
+	PortChangeUnbound     = "unbound"
+	PortChangeReaddressed = "readdressed" // The MAC differs, or an IP address is lost.
+	PortChangeDisabled    = "disabled"
+	PortChangeFenced      = "fenced"
+)
+
+// A DisconnectedPort is a port that works on a switch now, and would not work there in the restored state.
+type DisconnectedPort struct {
+	ID           uint64 `json:"id"`
+	Name         string `json:"name,omitzero" doc:"tenant/port. Absent if the restored state lacks the port, because switches store no port names."`
+	Network      string `json:"network,omitzero" doc:"tenant/network. Absent if the restored state lacks the network."`
+	MAC          string `json:"mac"`
+	IP           string `json:"ip"`
+	Host         string `json:"host" doc:"The host whose switch has the port now."`
+	Change       string `json:"change" enum:"removed,moved,unbound,readdressed,disabled,fenced"`
+	RestoredHost string `json:"restored_host,omitzero" doc:"The port's host in the restored state."`
+}
+
+// String identifies the port and its change.
+func (p DisconnectedPort) String() string {
+	text := fmt.Sprintf("%s (%s, %s) on %s: %s", cmp.Or(p.Name, fmt.Sprint("id ", p.ID)), p.IP, p.MAC, p.Host, p.Change)
+	if p.Change == PortChangeMoved {
+		text += " to " + p.RestoredHost
+	} else if p.Change == PortChangeRemoved && p.Network != "" {
+		text += " from " + p.Network
+	}
+	return text
+}
+
+// IsRestoreRelease reports whether the operation releases a restore, under either of its names.
+func (o Operation) IsRestoreRelease() bool {
+	return o.Type == OperationRestoreRelease || o.Type == OperationRestoreConfirm
+}
+
+// getReleaseTimeout returns how long a replica may query switches before it proposes operations.
+func getReleaseTimeout(operations []Operation) time.Duration {
+	if slices.ContainsFunc(operations, Operation.IsRestoreRelease) {
+		return restoreTimeout
+	}
+	return 0
 }
 
 // A FenceResult lists the replicas of the backed-up cluster that did not confirm that they have stopped.
@@ -49,7 +98,7 @@ func (c *Client) DownloadSnapshot(ctx context.Context, destination io.Writer, op
 	return err
 }
 
-// GetRestoreReport returns what confirming the latest restore would change.
+// GetRestoreReport returns what releasing the latest restore would change.
 func (c *Client) GetRestoreReport(ctx context.Context) (RestoreReport, error) {
 	return call[RestoreReport](ctx, c, request{path: buildPath("restore"), wait: restoreTimeout})
 }

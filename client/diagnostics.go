@@ -33,6 +33,7 @@ type HostDifference struct {
 // as both added and removed.
 type HostImpact struct {
 	Host              string   `json:"host"`
+	Unregistered      bool     `json:"unregistered,omitzero" doc:"The restored state does not register this machine. It keeps its table until it enrolls again or is decommissioned."`
 	Error             string   `json:"error,omitzero" doc:"Why the switch's table could not be read. The other fields are then unknown."`
 	InstalledVersion  uint64   `json:"installed_version,omitzero"`
 	AddedEntryCount   int      `json:"added_entry_count"`

@@ -16,7 +16,8 @@ var hostTable = table[client.HostStatus]{
 	func(host client.HostStatus) []any {
 		return []any{
 			host.Name, host.Rack, host.TunnelAddress, host.PortCount, host.Fenced, host.Connected, host.Replica, host.AppliedVersion,
-			omitZero(host.PendingVersion), omitZero(convertMilliseconds(host.PendingMilliseconds)), strings.TrimSpace(host.Reason + " " + host.Detail),
+			omitZero(host.PendingVersion), omitZero(convertMilliseconds(host.PendingMilliseconds)),
+			strings.TrimSpace(host.Reason + " " + host.Detail),
 		}
 	},
 }
@@ -44,26 +45,45 @@ func (a *application) newHostCommand() *cobra.Command {
 	newSubcommand := func(use, short, operationType string) *cobra.Command {
 		return a.newOperationCommand(use, short, &client.Operation{Type: operationType}, setName)
 	}
-	create := a.newHostWriteCommand("create NAME", "Register a host before it enrolls", client.OperationHostCreate)
+	create := a.newHostWriteCommand("create NAME", "Register a host before it enrolls", &client.Operation{Type: client.OperationHostCreate})
 	markFlagsRequired(create, "tunnel-address")
-	update := a.newHostWriteCommand("update NAME", "Change the tunnel address or rack of a host", client.OperationHostUpdate)
-	update.MarkFlagsOneRequired("tunnel-address", "rack")
-	return newParentCommand("host", "Manage hosts and inspect their switches", create, update,
+	return newParentCommand("host", "Manage hosts and inspect their switches", create,
+		a.newHostUpdateCommand(),
 		a.newHostListCommand(),
 		hostTable.newGetCommand(a, "get NAME", "Show a host", readByName((*client.Client).GetHost)),
 		hostPortTable.newListCommand(a, "ports NAME", "List the ports on a host", readByName((*client.Client).ListHostPorts)),
 		newSubcommand("fence NAME", "Make all other switches drop the packets of a host", client.OperationHostFence),
 		newSubcommand("unfence NAME", "Remove the fence of a host", client.OperationHostUnfence),
-		newSubcommand("decommission NAME", "Assert that a fenced host without ports has stopped, and delete it", client.OperationHostDecommission),
-		newReadCommand(a, "table NAME", "Dump the flow table that a switch forwards by", readByName((*client.Client).GetHostTable), printHostTable),
-		newReadCommand(a, "diff NAME", "Compare a switch's flow table with its target", readByName((*client.Client).GetHostDifference), printHostDifference),
-		newReadCommand(a, "connections NAME", "Dump the connections that a switch tracks", readByName((*client.Client).GetHostConnections), printConnections),
-		newReadCommand(a, "counters NAME", "Show a switch's packet and drop counters", readByName((*client.Client).GetHostCounters), printCounters),
+		a.newHostDecommissionCommand(),
+		newReadCommand(a, "table NAME", "Dump the flow table that a switch forwards by",
+			readByName((*client.Client).GetHostTable), printHostTable),
+		newReadCommand(a, "diff NAME", "Compare a switch's flow table with its target",
+			readByName((*client.Client).GetHostDifference), printHostDifference),
+		newReadCommand(a, "connections NAME", "Dump the connections that a switch tracks",
+			readByName((*client.Client).GetHostConnections), printConnections),
+		newReadCommand(a, "counters NAME", "Show a switch's packet and drop counters",
+			readByName((*client.Client).GetHostCounters), printCounters),
 	)
 }
 
-func (a *application) newHostWriteCommand(use, short, operationType string) *cobra.Command {
-	operation := &client.Operation{Type: operationType}
+func (a *application) newHostUpdateCommand() *cobra.Command {
+	operation := &client.Operation{Type: client.OperationHostUpdate}
+	command := a.newHostWriteCommand("update NAME", "Change the tunnel address or rack of a host", operation)
+	command.Flags().BoolVar(&operation.FormerMachineStopped, "former-machine-stopped", false,
+		"declare that the switch at the former tunnel address has stopped; required to change the address")
+	command.MarkFlagsOneRequired("tunnel-address", "rack")
+	return command
+}
+
+func (a *application) newHostDecommissionCommand() *cobra.Command {
+	operation := &client.Operation{Type: client.OperationHostDecommission}
+	command := a.newOperationCommand("decommission NAME",
+		"Declare that an unregistered machine, or a fenced host without ports, has stopped, and delete it", operation, setName)
+	command.Flags().StringVar(&operation.TunnelAddress, "tunnel-address", "", "`IP[:PORT]` of the machine, if several have the name")
+	return command
+}
+
+func (a *application) newHostWriteCommand(use, short string, operation *client.Operation) *cobra.Command {
 	command := a.newOperationCommand(use, short, operation, setName)
 	command.Flags().StringVar(&operation.TunnelAddress, "tunnel-address", "", "Geneve endpoint as `IP[:PORT]`")
 	command.Flags().StringVar(&operation.Rack, "rack", "", "rack `name`")

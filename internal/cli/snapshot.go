@@ -14,14 +14,17 @@ import (
 
 const restoreProcedure = `a restore creates a new cluster, so it starts on the machine of the first replica:
   1. fabric-controller restore FILE --name NAME --address IP, then fabric-controller run
-  2. fabricctl snapshot fence            stops the former replicas
+  2. fabricctl backup supersede          stops the former replicas
   3. fabric-controller join              on each other replica, with an empty data directory
-  4. fabricctl snapshot restore-status   lists what would change: repeat the revocations made after the backup
-  5. fabricctl snapshot release          reconciles the switches`
+  4. fabricctl backup restore-status     lists what would change: repeat the revocations made after the backup
+  5. fabricctl backup release            reconciles the switches`
 
-var hostImpactTable = table[client.HostImpact]{"HOST INSTALLED_VERSION ADDED_ENTRIES REMOVED_ENTRIES ERROR", func(impact client.HostImpact) []any {
-	return []any{impact.Host, omitZero(impact.InstalledVersion), impact.AddedEntryCount, impact.RemovedEntryCount, impact.Error}
-}}
+var hostImpactTable = table[client.HostImpact]{
+	"HOST INSTALLED_VERSION ADDED_ENTRIES REMOVED_ENTRIES ERROR",
+	func(impact client.HostImpact) []any {
+		return []any{impact.Host, omitZero(impact.InstalledVersion), impact.AddedEntryCount, impact.RemovedEntryCount, impact.Error}
+	},
+}
 
 func (a *application) newSnapshotCommand() *cobra.Command {
 	var options client.SnapshotOptions
@@ -29,7 +32,8 @@ func (a *application) newSnapshotCommand() *cobra.Command {
 		func(i *invocation) (backup.Manifest, error) {
 			return backup.Save(i.arguments[0], func(file io.Writer) error { return i.client.DownloadSnapshot(i.ctx, file, options) })
 		}, printManifest)
-	save.Flags().BoolVar(&options.Stale, "stale", false, "on a replica's machine: accept its state without a quorum, which may lack the latest versions")
+	save.Flags().BoolVar(&options.Stale, "stale", false,
+		"on a replica's machine: accept its state without a quorum, which may lack the latest versions")
 	verify := newReadCommand(a, "verify FILE", "Check a backup without contacting a cluster",
 		func(i *invocation) (backup.Manifest, error) {
 			archive, err := backup.Read(i.arguments[0])
@@ -42,35 +46,49 @@ func (a *application) newSnapshotCommand() *cobra.Command {
 		RunE:               func(*cobra.Command, []string) error { return errors.New("nothing was restored: " + restoreProcedure) },
 	}
 
-	return newParentCommand("snapshot", "Save backups, and finish a restore that fabric-controller restore began", save, verify, restore,
-		a.newCommand("fence", "Permanently stop the replicas of the cluster whose backup was restored", func(i *invocation) error {
-			result, err := i.fenceFormerReplicas()
-			if err != nil {
-				return err
+	status := newReadCommand(a, "restore-status", "Show what releasing a restore would change on the switches",
+		readCluster((*client.Client).GetRestoreReport), printRestoreReport)
+	command := newParentCommand("backup", "Save backups, and finish a restore that fabric-controller restore began",
+		save, verify, restore, a.newSupersedeCommand(), status, a.newReleaseCommand())
+	command.Aliases = []string{"snapshot"}
+	return command
+}
+
+func (a *application) newSupersedeCommand() *cobra.Command {
+	command := a.newCommand("supersede", "Permanently stop the replicas of the cluster whose backup was restored", func(i *invocation) error {
+		result, err := i.supersedeFormerReplicas()
+		if err != nil {
+			return err
+		}
+		return i.printResult(result, func() { i.printLine("former replicas that did not confirm: %d", len(result.Unreachable)) })
+	})
+	command.Aliases = []string{"fence"}
+	return command
+}
+
+func (a *application) newReleaseCommand() *cobra.Command {
+	operation := &client.Operation{Type: client.OperationRestoreRelease}
+	command := a.newOperationCommand("release", "Supersede the former replicas and reconcile the switches with the restored state",
+		operation, func(i *invocation, _ *client.Operation) (err error) {
+			if dryRun, _ := i.flags.GetBool("dry-run"); !dryRun {
+				_, err = i.supersedeFormerReplicas()
 			}
-			return i.printResult(result, func() { i.printLine("former replicas that did not confirm: %d", len(result.Unreachable)) })
-		}),
-		newReadCommand(a, "restore-status", "Show what releasing a restore would change on the switches",
-			readCluster((*client.Client).GetRestoreReport), printRestoreReport),
-		a.newOperationCommand("release", "Fence the former replicas and reconcile the switches with the restored state",
-			&client.Operation{Type: client.OperationRestoreConfirm}, func(i *invocation, _ *client.Operation) (err error) {
-				if dryRun, _ := i.flags.GetBool("dry-run"); !dryRun {
-					_, err = i.fenceFormerReplicas()
-				}
-				return err
-			}),
-	)
+			return err
+		})
+	command.Flags().BoolVar(&operation.DisconnectPorts, "disconnect-ports", false,
+		"release although the ports that restore-status lists lose their network")
+	return command
 }
 
 func printManifest(i *invocation, manifest backup.Manifest) {
 	i.printLine("%s: valid backup of version %d, created at %s", i.arguments[0], manifest.Version, formatCell(manifest.CreatedAt))
 }
 
-// fenceFormerReplicas only warns about an unreachable replica, because its loss is the usual reason for a restore.
-func (i *invocation) fenceFormerReplicas() (client.FenceResult, error) {
+// supersedeFormerReplicas only warns about an unreachable replica, because its loss is the usual reason for a restore.
+func (i *invocation) supersedeFormerReplicas() (client.FenceResult, error) {
 	result, err := i.client.FenceFormerReplicas(i.ctx)
 	for _, replica := range result.Unreachable {
-		fmt.Fprintf(i.warnings, "warning: former replica %q (%s) did not confirm its fencing: make sure that it never runs again\n",
+		fmt.Fprintf(i.warnings, "warning: former replica %q (%s) did not confirm that it has stopped: make sure that it never runs again\n",
 			replica.Name, replica.PeerAddress)
 	}
 	return result, err
@@ -93,6 +111,17 @@ func printRestoreReport(i *invocation, report client.RestoreReport) {
 	}
 	printRules("+", addedRules)
 	printRules("-", removedRules)
+	for _, port := range report.DisconnectedPorts {
+		i.printLine("! port %s", port)
+	}
+	if count := len(report.DisconnectedPorts); count > 0 && report.Held {
+		i.printLine("ports that would lose their network: %d; repeat their changes, or release with --disconnect-ports", count)
+	}
+	for _, impact := range report.Hosts {
+		if impact.Unregistered {
+			i.printLine("! host %s is unregistered: every version is pending until it enrolls again or is decommissioned", impact.Host)
+		}
+	}
 	i.printLine("")
 	i.printLine("switches that would change or did not answer: %d of %d", len(listedHosts), len(report.Hosts))
 	hostImpactTable.printRows(i, listedHosts...)

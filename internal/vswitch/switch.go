@@ -97,6 +97,9 @@ func (h *host) runComponents(ctx context.Context, config Config) (err error) {
 	h.logStart(config)
 	agentConfig := h.buildAgentConfig(config)
 	agentConfig.Timer, agentConfig.Forwarder = timer, packetForwarder
+	if config.Datapath.EnableTAP { // Synthetic ports have no MTU.
+		agentConfig.GetTunnelMTU = packetForwarder.datapath.GetGuestMTU
+	}
 	controlAgent := agent.New(agentConfig)
 	group, ctx := errgroup.WithContext(ctx)
 	// The data path stops last, because the agent publishes to it until Run returns.

@@ -15,8 +15,6 @@ import (
 	"norvale.example/fabric/internal/testutil"
 )
 
-var confirmation = client.Operation{Type: client.OperationRestoreConfirm}
-
 func (f *fixture) saveBackup(apiClient *client.Client, options client.SnapshotOptions) (path string, version uint64) {
 	path = filepath.Join(f.t.TempDir(), "backup.zip")
 	manifest, err := backup.Save(path, func(file io.Writer) error { return apiClient.DownloadSnapshot(f.t.Context(), file, options) })
@@ -24,7 +22,7 @@ func (f *fixture) saveBackup(apiClient *client.Client, options client.SnapshotOp
 	return path, manifest.Version
 }
 
-func TestRestoreIsHeldUntilConfirmed(t *testing.T) {
+func TestRestoreIsHeldUntilReleased(t *testing.T) {
 	f := newFixture(t)
 	path, backupVersion := f.saveBackup(f.Client, client.SnapshotOptions{})
 	discardedVersion := f.commitOperations(f.Client, revocation, f.buildPortCreation("late", 0))
@@ -65,7 +63,7 @@ func TestRestoreIsHeldUntilConfirmed(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, enforcement.Pending, 2)
 
-	f.commitOperations(f.Client, confirmation)
+	f.commitOperations(f.Client, client.Operation{Type: client.OperationRestoreRelease, DisconnectPorts: true})
 	f.waitForEnforcement(f.Client, heldVersion)
 	require.GreaterOrEqual(t, f.deliverPacket(f.Client), heldVersion)
 }
@@ -82,12 +80,12 @@ func TestLostMajorityIsRestoredFromSurvivor(t *testing.T) {
 	result, err := survivor.FenceFormerReplicas(t.Context())
 	require.NoError(t, err)
 	require.Len(t, result.Unreachable, 2)
-	f.commitOperations(survivor, confirmation)
+	f.commitOperations(survivor, client.Operation{Type: client.OperationRestoreConfirm})
 	f.waitForEnforcement(survivor, f.commitOperations(survivor, revocation))
 
-	// The former majority returns while the new cluster is down. The switches fence it.
+	// The former majority returns while the new cluster is down. The switches supersede it.
 	require.NoError(t, errors.Join(f.Replicas[0].Kill(), f.Replicas[1].Start(), f.Replicas[2].Start()))
 	for _, replica := range f.Replicas[1:] {
-		testutil.WaitUntil(t, replica.Name+" is fenced", func() bool { return len(f.listFiles(replica, "state/suspect")) == 1 })
+		testutil.WaitUntil(t, replica.Name+" is superseded", func() bool { return len(f.listFiles(replica, "state/suspect")) == 1 })
 	}
 }

@@ -3,7 +3,6 @@ package api
 import (
 	"net/http"
 
-	"norvale.example/fabric/client"
 	"norvale.example/fabric/internal/controller/backup"
 	"norvale.example/fabric/internal/controller/intent"
 	"norvale.example/fabric/internal/platform/wallclock"
@@ -22,12 +21,12 @@ func (s *server) listBackupRoutes() []route {
 		handler:    newStreamHandler[string]("application/zip", s.serveSnapshot),
 	}, {
 		id: "get_restore", method: http.MethodGet, path: "/v1/restore", roles: administrators,
-		summary: "Report what confirming the latest restore would change",
+		summary: "Report what releasing the latest restore would change",
 		handler: newJSONHandler(s.getRestoreReport),
 	}, {
 		id: "fence_former_replicas", method: http.MethodPost, path: "/v1/restore/fence", roles: administrators,
 		summary: "Permanently stop the replicas of the cluster whose backup was restored",
-		handler: newJSONHandler(s.fenceFormerReplicas),
+		handler: newJSONHandler(s.supersedeFormerReplicas),
 	}}
 }
 
@@ -62,29 +61,4 @@ type downloadWriter struct{ request *request }
 func (w downloadWriter) Write(data []byte) (int, error) {
 	w.request.extendWriteDeadline(0)
 	return w.request.writer.Write(data)
-}
-
-func (s *server) getRestoreReport(r *request) (client.RestoreReport, error) {
-	report, err := readState(s, func(state *intent.State) (client.RestoreReport, error) {
-		restore, exists := state.GetLastRestore()
-		if !exists {
-			return client.RestoreReport{}, newProblem(intent.CodeNotFound, "this cluster was not restored from a backup")
-		}
-		tokens, _, err := state.ListTokens(r.actor, intent.Page{})
-		return client.RestoreReport{BackupVersion: restore.BackupVersion, Version: restore.Version, Held: !restore.Released, Tokens: tokens}, err
-	})
-	if err != nil {
-		return report, err
-	}
-	r.extendWriteDeadline(maxWait)
-	report.Hosts, err = s.Replica.GetRestoreReport(r.Context())
-	return report, err
-}
-
-func (s *server) fenceFormerReplicas(r *request) (result client.FenceResult, _ error) {
-	for _, member := range s.Replica.Consensus().FenceFormerMembers(r.Context()) {
-		result.Unreachable = append(result.Unreachable, toClientReplica(member))
-	}
-	s.Logger.Info("former replicas fenced", "unreachable_count", len(result.Unreachable), "token", r.actor.Name)
-	return result, nil
 }

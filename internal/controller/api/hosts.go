@@ -4,6 +4,9 @@ import (
 	"context"
 	"crypto/sha256"
 	"fmt"
+	"net/http"
+	"slices"
+	"strings"
 
 	"norvale.example/fabric/client"
 	"norvale.example/fabric/internal/controller/intent"
@@ -17,6 +20,13 @@ func (s *server) listHosts(r *request) (client.Page[client.HostStatus], error) {
 		return client.Page[client.HostStatus]{}, err
 	}
 	statuses := s.Replica.GetHostStatuses(r.Context(), page.Items)
+	after := r.getString(afterNameParameter)
+	for _, machine := range s.Replica.ListUnregisteredMachines() {
+		if machine.Name > after && (page.Next == "" || machine.Name <= page.Next) {
+			statuses = append(statuses, machine)
+		}
+	}
+	slices.SortStableFunc(statuses, func(a, b client.HostStatus) int { return strings.Compare(a.Name, b.Name) })
 	return client.Page[client.HostStatus]{Items: statuses, Next: page.Next, Version: page.Version}, nil
 }
 
@@ -24,6 +34,13 @@ func (s *server) getHost(r *request) (client.HostStatus, error) {
 	host, err := readState(s, func(state *intent.State) (client.Host, error) {
 		return state.GetHost(r.actor, r.PathValue("host"))
 	})
+	if err != nil && convertError(err).Status == http.StatusNotFound {
+		for _, machine := range s.Replica.ListUnregisteredMachines() {
+			if machine.Name == r.PathValue("host") {
+				return machine, nil
+			}
+		}
+	}
 	if err != nil {
 		return client.HostStatus{}, err
 	}
@@ -51,7 +68,9 @@ func (s *server) enrollHost(r *request, body *client.EnrollmentRequest) (enrollm
 		Time:  wallclock.Now(),
 		// A retry succeeds, but only for the key that the first attempt presented.
 		IdempotencyKey: fmt.Sprintf("enrollment-%x", sha256.Sum256(signingRequest)),
-		Operations:     []client.Operation{{Type: client.OperationHostEnroll, Name: body.Name, Rack: body.Rack, TunnelAddress: body.TunnelAddress}},
+		Operations: []client.Operation{
+			{Type: client.OperationHostEnroll, Name: body.Name, Rack: body.Rack, TunnelAddress: body.TunnelAddress},
+		},
 	})
 	if err != nil {
 		return enrollment, err

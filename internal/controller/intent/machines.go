@@ -149,7 +149,7 @@ func (s *State) IsRetired(machine Machine, installedVersion uint64) bool {
 // IsForgotten reports whether an unregistered machine may have been registered by a version that s lacks. That
 // excludes a host that dials from a wrong address, and a retired machine that has received its empty table.
 func (s *State) IsForgotten(machine Machine, installedVersion uint64, hasEntries bool) bool {
-	if !hasEntries && s.IsRetired(machine, 0) {
+	if !s.HasLevel(Level2) || s.metadata.Machines.isRevoked(s, machine.HostID) || !hasEntries && s.IsRetired(machine, 0) {
 		return false
 	}
 	if s.GetHostByID(machine.HostID) == nil {

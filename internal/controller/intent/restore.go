@@ -19,6 +19,7 @@ func (s *State) AdvanceForRestore(now time.Time) {
 	floor := uint64(max(now.UnixMicro(), 0))
 	restore := Restore{BackupVersion: s.Version(), Version: max(floor, s.Version()+1)}
 	s.metadata.Version = restore.Version
+	s.hashChain = HashChain{version: restore.Version}
 	s.metadata.LastID = max(floor, s.metadata.LastID+1)
 	s.metadata.Restores = append(slices.Clone(s.metadata.Restores), restore)
 	// Every host must acknowledge the restore, which replaces a diverged table.
@@ -63,10 +64,6 @@ func (s *State) checkVersionExists(version uint64) *Error {
 
 func newVersionNotFoundError(version uint64) *Error {
 	return newError(CodeNotFound, "", "version %d does not exist", version)
-}
-
-func (t *transaction) confirmRestore(operation *client.Operation) *Error {
-	return t.releaseRestore(operation)
 }
 
 func (t *transaction) releaseRestore(*client.Operation) *Error {

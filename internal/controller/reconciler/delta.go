@@ -104,8 +104,11 @@ func (r *Reconciler) recordAcknowledgment(s *session, acknowledgment *protocol.A
 		r.setState(s, enforcement.StreamState_STORE_ERROR, sanitizeText(acknowledgment.StoreError))
 	default:
 		r.setState(s, enforcement.StreamState_APPLYING, "")
-		r.config.Tracker.RecordAcknowledgment(s.host.ID, acknowledgment.Version)
+		if len(r.verdicts[s.host.ID]) == 0 {
+			r.config.Tracker.RecordAcknowledgment(s.host.ID, acknowledgment.Version)
+		}
 	}
+	s.tunnelMTU = acknowledgment.TunnelMtu
 	s.isAwaitingAcknowledgment = false
 	r.scheduler.completeDelta(s, now)
 	return nil

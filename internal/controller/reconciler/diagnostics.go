@@ -4,9 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/netip"
 	"sync"
 	"sync/atomic"
 
+	"norvale.example/fabric/internal/controller/intent"
 	"norvale.example/fabric/internal/wire/protocol"
 )
 
@@ -26,13 +28,23 @@ func (t *diagnosticTable) deliverResponse(response *protocol.DiagnosticResponse)
 }
 
 // QuerySwitch sends request, whose Id it sets, to a switch that is connected to this replica.
-func (r *Reconciler) QuerySwitch(ctx context.Context, hostID uint64, request *protocol.DiagnosticRequest) (*protocol.DiagnosticResponse, error) {
+func (r *Reconciler) QuerySwitch(ctx context.Context, hostID uint64, request *protocol.DiagnosticRequest) (
+	*protocol.DiagnosticResponse, error,
+) {
 	r.mutex.Lock()
 	s := r.attached[hostID]
+	if request.UnregisteredAddress != "" {
+		address, _ := netip.ParseAddrPort(request.UnregisteredAddress) // An invalid address matches no stream.
+		s = r.forgotten[intent.Machine{HostID: hostID, TunnelAddress: address}]
+	}
 	r.mutex.Unlock()
 	if s == nil {
 		return nil, ErrNotConnected
 	}
+	return s.querySwitch(ctx, request)
+}
+
+func (s *session) querySwitch(ctx context.Context, request *protocol.DiagnosticRequest) (*protocol.DiagnosticResponse, error) {
 	request.Id = s.diagnostics.lastID.Add(1)
 	responses := make(chan *protocol.DiagnosticResponse, 1)
 	s.diagnostics.responses.Store(request.Id, responses)

@@ -14,9 +14,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"norvale.example/fabric/internal/controller/enforcement"
+	"norvale.example/fabric/internal/controller/intent"
 	"norvale.example/fabric/internal/testutil"
 	"norvale.example/fabric/internal/wire/flowtable"
 	"norvale.example/fabric/internal/wire/pki"
+	"norvale.example/fabric/internal/wire/protocol"
 	"norvale.example/fabric/internal/wire/protocol/protocoltest"
 )
 
@@ -89,8 +91,27 @@ func (f *fixture) WaitCurrent(context.Context) error {
 	return nil
 }
 
-func (f *fixture) GetConfirmedTime() time.Time { return time.Now() }
-func (f *fixture) ObserveWitness([]byte) error { return nil }
+func (f *fixture) GetConfirmedTime() time.Time                 { return time.Now() }
+func (f *fixture) VerifyWitness(context.Context, []byte) error { return nil }
+
+func (f *fixture) GetRegistration(machine intent.Machine, _ *protocol.Hello) Registration {
+	if machine.HostID == unregisteredHostID || machine.TunnelAddress != tunnelAddress {
+		return Unregistered
+	}
+	return Registered
+}
+
+func (f *fixture) ReportVerdict(verdict intent.Verdict) {
+	f.t.Errorf("unexpected verdict %+v", verdict)
+}
+
+func (f *fixture) ReportTakeover(hostID, _ uint64) {
+	f.t.Errorf("unexpected takeover of host_id=%d", hostID)
+}
+
+func (f *fixture) ForwardQuery(context.Context, string, uint64, *protocol.DiagnosticRequest) (*protocol.DiagnosticResponse, error) {
+	return nil, ErrNotConnected
+}
 
 func (f *fixture) ListSwitchAddresses() map[string]string {
 	return map[string]string{enforcement.LocalReplica: f.address}

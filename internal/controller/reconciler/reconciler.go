@@ -8,13 +8,15 @@
 //     versions are never reordered and a transaction is never split.
 //   - A session has at most one delta in flight and a bounded queue, and no write blocks. So a
 //     slow switch holds bounded memory and delays no other.
-//   - Only the acknowledgment of the delta in flight advances a host's applied version.
+//   - Only the acknowledgment of the delta in flight advances a host's applied version, and not while
+//     the host has a verdict.
 package reconciler
 
 import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"log/slog"
 	"net"
 	"net/netip"
@@ -24,8 +26,10 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"norvale.example/fabric/internal/controller/enforcement"
+	"norvale.example/fabric/internal/controller/intent"
 	"norvale.example/fabric/internal/wire/flowtable"
 	"norvale.example/fabric/internal/wire/pki"
+	"norvale.example/fabric/internal/wire/protocol"
 )
 
 const (
@@ -36,7 +40,10 @@ const (
 	maxQueueSize   = 32 << 20
 )
 
-var errQueueOverflow = errors.New("the switch fell behind by more than the queue limit")
+var (
+	errQueueOverflow  = errors.New("the switch fell behind by more than the queue limit")
+	errResyncRequired = errors.New("a resync is required")
+)
 
 // A Target is what one host's switch must install.
 type Target struct {
@@ -46,7 +53,8 @@ type Target struct {
 	// TunnelAddress is the registered address. It is invalid if the host is not registered.
 	TunnelAddress netip.AddrPort
 	// IsHeld forbids sending any delta, because a restore awaits the operator's release.
-	IsHeld bool
+	IsHeld       bool
+	FeatureLevel int
 }
 
 // Source is the replica whose committed state the reconciler distributes.
@@ -57,8 +65,17 @@ type Source interface {
 	WaitCurrent(ctx context.Context) error
 	// GetConfirmedTime returns an instant before which every committed version has been published.
 	GetConfirmedTime() time.Time
-	// ObserveWitness receives the witness of every Hello. An error refuses the switch.
-	ObserveWitness(witness []byte) error
+	// VerifyWitness returns an error that wraps ErrDiverged if the cluster lacks the witnessed version. It waits for a
+	// quorum only if this replica has not applied that version.
+	VerifyWitness(ctx context.Context, witness []byte) error
+	// GetRegistration judges the machine that sent hello by this replica's state, which may be stale.
+	GetRegistration(machine intent.Machine, hello *protocol.Hello) Registration
+	// ReportVerdict and ReportTakeover commit their arguments in the background. ReportVerdict sets verdict.Version.
+	ReportVerdict(verdict intent.Verdict)
+	ReportTakeover(hostID, processID uint64)
+	// ForwardQuery is QuerySwitch on another replica.
+	ForwardQuery(ctx context.Context, replicaName string, hostID uint64, request *protocol.DiagnosticRequest) (
+		*protocol.DiagnosticResponse, error)
 	// ListSwitchAddresses returns the stream address of each replica, by the tracker's replica names.
 	ListSwitchAddresses() map[string]string
 	// RenewCertificate signs a request of a host that is still registered.
@@ -83,8 +100,11 @@ type Reconciler struct {
 	mutex     sync.Mutex // Also guards the mutable fields of every session.
 	version   uint64     // Of the last published change, or of a later target.
 	witness   []byte
-	sessions  map[*session]struct{} // Every stream that has sent its Hello.
-	attached  map[uint64]*session   // By host id: the stream that may acknowledge for the host.
+	sessions  map[*session]struct{}       // Every stream that has sent its Hello.
+	attached  map[uint64]*session         // By host id: the stream that may acknowledge for the host.
+	forgotten map[intent.Machine]*session // The streams of unregistered machines that keep their tables.
+	processes map[uint64]*processHistory  // By host id.
+	verdicts  map[uint64][]intent.Verdict // Of registered hosts, by id.
 	scheduler scheduler
 	loads     loadTable
 }
@@ -97,6 +117,8 @@ func New(config Config) *Reconciler {
 		handshakes: newHandshakeLimiter(),
 		sessions:   map[*session]struct{}{},
 		attached:   map[uint64]*session{},
+		forgotten:  map[intent.Machine]*session{},
+		processes:  map[uint64]*processHistory{},
 		scheduler:  newScheduler(),
 		loads:      loadTable{},
 	}
@@ -111,6 +133,7 @@ func (r *Reconciler) Serve(ctx context.Context, listener net.Listener) {
 		group.Go(func() { r.runSender(ctx) })
 	}
 	group.Go(func() { r.runMaintenance(ctx) })
+	group.Go(func() { r.runProcessChecks(ctx) })
 	for ctx.Err() == nil {
 		connection, err := listener.Accept()
 		if err == nil {
@@ -165,6 +188,9 @@ func (r *Reconciler) enqueueUpdate(s *session, update *flowtable.Update, dueTime
 func (r *Reconciler) CheckRegistration(hostID uint64, tunnelAddress netip.AddrPort) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	if history := r.processes[hostID]; history != nil && history.tunnelAddress != tunnelAddress {
+		delete(r.processes, hostID)
+	}
 	if s := r.attached[hostID]; s != nil {
 		if err := s.checkRegistration(tunnelAddress); err != nil {
 			r.closeSession(s, err)
@@ -177,7 +203,7 @@ func (r *Reconciler) ResyncAll(cause error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for _, s := range r.attached {
-		r.closeSession(s, cause)
+		r.closeSession(s, fmt.Errorf("%w: %w", errResyncRequired, cause))
 	}
 }
 
@@ -189,8 +215,12 @@ func (r *Reconciler) closeSession(s *session, cause error) {
 			state = enforcement.StreamState_REJECTED
 		}
 		r.setState(s, state, cause.Error())
+		r.recordStreamEnd(s, cause)
 		delete(r.attached, s.host.ID)
 		r.metrics.switches.Set(float64(len(r.attached)))
+	}
+	if r.forgotten[s.getMachine()] == s {
+		delete(r.forgotten, s.getMachine())
 	}
 	delete(r.sessions, s)
 	r.scheduler.removeSession(s)
@@ -206,6 +236,6 @@ func (r *Reconciler) setState(s *session, state enforcement.StreamState, detail 
 	s.state = state
 	r.config.Tracker.SetStream(&enforcement.Stream{
 		HostId: s.host.ID, State: state, Detail: detail,
-		FeatureLevel: s.featureLevel, SoftwareVersion: s.softwareVersion,
+		FeatureLevel: s.featureLevel, SoftwareVersion: s.softwareVersion, ProcessId: s.processID,
 	})
 }

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"norvale.example/fabric/internal/controller/enforcement"
+	"norvale.example/fabric/internal/controller/intent"
 	"norvale.example/fabric/internal/wire/flowtable"
 	"norvale.example/fabric/internal/wire/framing"
 	"norvale.example/fabric/internal/wire/pki"
@@ -28,20 +29,23 @@ const (
 
 // A session is the replica's end of one switch stream.
 type session struct {
-	reconciler      *Reconciler
-	ctx             context.Context
-	cancel          context.CancelCauseFunc
-	connection      *tls.Conn
-	reader          *framing.Reader
-	host            pki.Identity
-	tunnelAddress   netip.AddrPort // The connection's source IP and the port in the Hello.
-	featureLevel    uint32
-	softwareVersion string
-	timerJitter     time.Duration // Spreads the periodic messages of sessions that one change synchronized.
+	reconciler              *Reconciler
+	ctx                     context.Context
+	cancel                  context.CancelCauseFunc
+	connection              *tls.Conn
+	reader                  *framing.Reader
+	host                    pki.Identity
+	tunnelAddress           netip.AddrPort // The connection's source IP and the port in the Hello.
+	featureLevel            uint32
+	softwareVersion         string
+	processID               uint64
+	hasPrivilegedTunnelPort bool
+	acceptTime              time.Time
+	timerJitter             time.Duration // Spreads the periodic messages of sessions that one change synchronized.
 
 	// When the last message was sent and the confirmation that it reported, since processStart.
 	lastSendOffset, lastConfirmedOffset atomic.Int64
-	isRenewing                          atomic.Bool
+	isRenewing, isProbing               atomic.Bool
 	diagnostics                         diagnosticTable
 
 	// The remaining fields are guarded by Reconciler.mutex.
@@ -54,11 +58,17 @@ type session struct {
 	sentVersion              uint64
 	sentTime                 time.Time
 	isAwaitingAcknowledgment bool
+	tunnelMTU                uint32
+	hello                    *protocol.Hello // Retained only for a forgotten machine.
+}
+
+func (s *session) getMachine() intent.Machine {
+	return intent.Machine{HostID: s.host.ID, TunnelAddress: s.tunnelAddress}
 }
 
 func (r *Reconciler) serveConnection(ctx context.Context, tcp *net.TCPConn) {
 	defer tcp.Close()
-	s := &session{reconciler: r, timerJitter: rand.N(heartbeatJitter)}
+	s := &session{reconciler: r, timerJitter: rand.N(heartbeatJitter), acceptTime: time.Now()}
 	s.ctx, s.cancel = context.WithCancelCause(ctx)
 	defer s.cancel(nil)
 	context.AfterFunc(s.ctx, func() { _ = tcp.SetReadDeadline(time.Now()) })
@@ -101,6 +111,7 @@ func (s *session) receiveHello(tcp *net.TCPConn) (*protocol.Hello, error) {
 	}
 	s.tunnelAddress = netip.AddrPortFrom(tcp.RemoteAddr().(*net.TCPAddr).AddrPort().Addr().Unmap(), uint16(hello.TunnelPort))
 	s.featureLevel, s.softwareVersion = hello.FeatureLevel, sanitizeText(hello.SoftwareVersion)
+	s.processID, s.hasPrivilegedTunnelPort = hello.ProcessId, hello.HasPrivilegedTunnelPort
 	return hello, nil
 }
 

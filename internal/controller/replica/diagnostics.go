@@ -53,7 +53,7 @@ func (r *Replica) GetHostTable(ctx context.Context, hostName string) (client.Hos
 	if err != nil {
 		return client.HostTable{}, err
 	}
-	version, installed, err := r.fetchSegments(ctx, host.ID, nil)
+	version, installed, err := r.fetchSegments(ctx, host.ID, "", nil)
 	if err != nil {
 		return client.HostTable{}, err
 	}
@@ -71,32 +71,40 @@ func (r *Replica) GetHostDifference(ctx context.Context, hostName string) (clien
 	if err != nil {
 		return client.HostDifference{}, err
 	}
-	return r.fetchDifference(ctx, host.ID)
+	return r.fetchDifference(ctx, host.ID, "")
 }
 
-func (r *Replica) fetchDifference(ctx context.Context, hostID uint64) (difference client.HostDifference, err error) {
+// fetchDifference queries the host's own machine if unregisteredAddress is empty.
+func (r *Replica) fetchDifference(ctx context.Context, hostID uint64, unregisteredAddress string) (
+	difference client.HostDifference, err error,
+) {
 	var segments []*flowtable.EntrySet
 	r.ReadLocal(func(state *intent.State) {
 		difference.TargetVersion, segments = state.Version(), r.compiler.ListSegments(hostID)
 	})
 	var installed segmentMap
-	if difference.InstalledVersion, installed, err = r.fetchSegments(ctx, hostID, segments); err != nil {
+	difference.InstalledVersion, installed, err = r.fetchSegments(ctx, hostID, unregisteredAddress, segments)
+	if err != nil {
 		return difference, err
 	}
 	target := segmentMap{}
 	for _, segment := range segments {
 		target[segment.NetworkID()] = segment
 	}
-	if difference.Missing, err = r.listEntriesNotIn(target, installed); err == nil {
+	difference.Missing, err = r.listEntriesNotIn(target, installed)
+	if err == nil {
 		difference.Unexpected, err = r.listEntriesNotIn(installed, target)
 	}
 	return difference, err
 }
 
 // fetchSegments returns a switch's table. The switch sends only the segments that are not in known.
-func (r *Replica) fetchSegments(ctx context.Context, hostID uint64, known []*flowtable.EntrySet) (version uint64, installed segmentMap, err error) {
+func (r *Replica) fetchSegments(ctx context.Context, hostID uint64, unregisteredAddress string, known []*flowtable.EntrySet) (
+	version uint64, installed segmentMap, err error,
+) {
 	response, err := r.querySwitch(ctx, hostID, &protocol.DiagnosticRequest{
 		Kind: protocol.DiagnosticKind_DIAGNOSTIC_KIND_TABLE, KnownSegments: protocol.EncodeDigests(slices.Values(known)),
+		UnregisteredAddress: unregisteredAddress,
 	})
 	if err != nil {
 		return 0, nil, err
@@ -126,7 +134,9 @@ func (r *Replica) listEntriesNotIn(segments, excluded segmentMap) ([]client.Tabl
 			if err != nil {
 				return nil, err
 			}
-			entries = append(entries, client.TableEntry{NetworkID: networkID, Network: networkName, Kind: key.Kind.String(), ID: key.ID, Value: value})
+			entries = append(entries, client.TableEntry{
+				NetworkID: networkID, Network: networkName, Kind: key.Kind.String(), ID: key.ID, Value: value,
+			})
 		}
 	}
 	return entries, nil

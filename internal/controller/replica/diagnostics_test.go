@@ -59,7 +59,7 @@ func TestDiagnosticsCompareInstalledAndDesiredStateThroughAnyReplica(t *testing.
 	requireCode(t, intent.CodeInvalid, err)
 }
 
-func TestRestoreHoldsSwitchesUntilConfirmed(t *testing.T) {
+func TestRestoreHoldsSwitchesUntilReleased(t *testing.T) {
 	t.Parallel()
 	buildState := func(transactions ...[]client.Operation) *intent.State {
 		state := intent.NewState()
@@ -83,7 +83,7 @@ func TestRestoreHoldsSwitchesUntilConfirmed(t *testing.T) {
 	var impacts []client.HostImpact
 	testutil.WaitUntil(t, "the report includes h2", func() bool {
 		var err error
-		impacts, err = c.replicas[0].GetRestoreReport(t.Context())
+		impacts, _, err = c.replicas[0].GetRestoreImpact(t.Context())
 		return err == nil && impacts[2].Error == ""
 	})
 	require.Equal(t, client.HostImpact{Host: "h2", InstalledVersion: 2, AddedEntryCount: 1, AddedRules: []string{"red/main/revoked"}}, impacts[2])
@@ -95,7 +95,7 @@ func TestRestoreHoldsSwitchesUntilConfirmed(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, []client.PendingHost{{Host: "h2", Reason: "restore_hold"}}, status.Pending)
 
-	version := c.commit(client.Operation{Type: client.OperationRestoreConfirm})
+	version := c.commit(client.Operation{Type: client.OperationRestoreRelease})
 	require.Zero(t, c.replicas[0].tracker.CountStreams()[enforcement.LocalReplica], "the held stream is still open")
 	s = c.newSwitch("h2")
 	s.Table = installed

@@ -94,6 +94,7 @@ func TestEvacuatedHostStaysPendingAcrossPruningAndRestartUntilDecommissioned(t *
 	c.commit(client.Operation{Type: client.OperationHostFence, Name: "h0"}, client.Operation{Type: client.OperationHostDecommission, Name: "h0"})
 	c.waitForPending(blueVersion)
 	cutOff.Connect(c.members[0].SwitchAddress)
+	cutOff.Synchronize(blueVersion)
 	require.Contains(t, cutOff.ReceiveDisconnect().Reason, "not registered")
 }
 
@@ -122,13 +123,13 @@ func TestOnlyAnUnmodifiedWitnessIsAuthentic(t *testing.T) {
 	c := startCluster(t, 1, nil)
 	c.commit(listTopology()...)
 	witness := c.startSwitch("h0", 0).Witness
-	position, isAuthentic := c.replicas[0].witnesses.decodeWitness(witness)
+	claim, isAuthentic := c.replicas[0].witnesses.decodeClaim(witness)
 	require.True(t, isAuthentic)
-	require.NotZero(t, position.Index)
+	require.NotZero(t, claim.position.Index)
 	for index := range witness {
 		modified := bytes.Clone(witness)
 		modified[index] ^= 1
-		_, isAuthentic = c.replicas[0].witnesses.decodeWitness(modified)
+		_, isAuthentic = c.replicas[0].witnesses.decodeClaim(modified)
 		require.False(t, isAuthentic, "byte %d", index)
 	}
 }

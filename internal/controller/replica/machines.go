@@ -3,6 +3,7 @@ package replica
 import (
 	"context"
 	"maps"
+	"net/netip"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -12,6 +13,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"norvale.example/fabric/internal/controller/intent"
+	"norvale.example/fabric/internal/controller/reconciler"
 	"norvale.example/fabric/internal/wire/protocol"
 )
 
@@ -22,6 +24,8 @@ type machineMonitor struct {
 	replica   *Replica
 	published atomic.Pointer[verdictList]
 	signal    chan struct{}
+	// graceEndTime is when every running switch has had the time to dial.
+	graceEndTime atomic.Pointer[time.Time]
 
 	mutex sync.Mutex // Guards the reports that are not committed yet. It precedes Replica.mutex.
 	// verdicts holds the latest report of each kind about each machine.
@@ -42,8 +46,10 @@ type verdictList struct {
 }
 
 func newMachineMonitor(r *Replica) *machineMonitor {
-	m := &machineMonitor{replica: r, signal: make(chan struct{}, 1), verdicts: map[verdictKey]intent.Verdict{}, takeovers: map[uint64]uint64{}}
+	m := &machineMonitor{replica: r, signal: make(chan struct{}, 1)}
+	m.verdicts, m.takeovers = map[verdictKey]intent.Verdict{}, map[uint64]uint64{}
 	m.published.Store(&verdictList{replaced: make(chan struct{})})
+	m.restartGracePeriod()
 	for _, reason := range []string{intent.ReasonDiverged, intent.ReasonDuplicate, intent.ReasonUnregistered} {
 		promauto.With(r.config.Registerer).NewGaugeFunc(prometheus.GaugeOpts{
 			Name: "fabric_unverified_machines", ConstLabels: prometheus.Labels{"reason": reason},
@@ -74,6 +80,7 @@ func (m *machineMonitor) observeState() {
 		}
 		next.applyTimes[verdict] = applyTime
 	}
+	m.replica.reconciler.SetVerdicts(verdicts)
 	m.published.Store(next)
 	close(previous.replaced)
 }
@@ -105,7 +112,12 @@ func (m *machineMonitor) run(ctx context.Context) {
 		case <-ticks:
 		case <-m.signal:
 		}
-		m.commitObservation(ctx, m.collectReports())
+		m.replica.reconciler.CheckForgottenMachines()
+		switches := m.replica.reconciler.ListSynchronizedSwitches()
+		observation := m.collectReports()
+		observation.Synchronized = m.listSuccessors(switches)
+		m.commitObservation(ctx, observation)
+		m.commitAttributes(ctx, switches)
 	}
 }
 
@@ -122,6 +134,22 @@ func (m *machineMonitor) collectReports() intent.Observation {
 		})
 	})
 	return intent.Observation{Verdicts: slices.Collect(maps.Values(m.verdicts)), Takeovers: maps.Clone(m.takeovers)}
+}
+
+// listSuccessors returns those of switches that have the tunnel address of an unregistered machine.
+func (m *machineMonitor) listSuccessors(switches []reconciler.SwitchAttributes) (machines []intent.Machine) {
+	addresses := map[netip.AddrPort]bool{}
+	for _, verdict := range m.published.Load().verdicts {
+		if verdict.Reason == intent.ReasonUnregistered {
+			addresses[verdict.TunnelAddress] = true
+		}
+	}
+	for _, s := range switches {
+		if addresses[s.TunnelAddress] {
+			machines = append(machines, s.Machine)
+		}
+	}
+	return machines
 }
 
 func (m *machineMonitor) commitObservation(ctx context.Context, observation intent.Observation) {

@@ -5,8 +5,10 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
+	"norvale.example/fabric/internal/controller/consensus"
 	"norvale.example/fabric/internal/controller/consensus/transport"
 	"norvale.example/fabric/internal/controller/enforcement"
 	"norvale.example/fabric/internal/controller/reconciler"
@@ -20,10 +22,14 @@ const queryTimeout = 3 * time.Second
 var ErrHostUnreachable = errors.New("host is unreachable")
 
 // querySwitch sends a diagnostic request through the replica that holds the host's stream.
-func (r *Replica) querySwitch(ctx context.Context, hostID uint64, request *protocol.DiagnosticRequest) (response *protocol.DiagnosticResponse, err error) {
+func (r *Replica) querySwitch(ctx context.Context, hostID uint64, request *protocol.DiagnosticRequest) (
+	response *protocol.DiagnosticResponse, err error,
+) {
 	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
 	defer cancel()
 	switch stream, replicaName := r.tracker.GetStream(hostID); {
+	case request.UnregisteredAddress != "":
+		response, err = r.queryAllReplicas(ctx, hostID, request)
 	case !stream.IsConnected():
 		err = reconciler.ErrNotConnected
 	case replicaName == enforcement.LocalReplica:
@@ -40,8 +46,37 @@ func (r *Replica) querySwitch(ctx context.Context, hostID uint64, request *proto
 	return response, nil
 }
 
+// queryAllReplicas returns the first answer. The trackers do not know which replica holds an unregistered machine's stream.
+func (r *Replica) queryAllReplicas(ctx context.Context, hostID uint64, request *protocol.DiagnosticRequest) (
+	*protocol.DiagnosticResponse, error,
+) {
+	response, err := r.reconciler.QuerySwitch(ctx, hostID, request)
+	if !errors.Is(err, reconciler.ErrNotConnected) {
+		return response, err
+	}
+	peers := slices.DeleteFunc(slices.Clone(r.node.GetMembers()), func(m consensus.Member) bool { return m.Name == r.transport.Name() })
+	responses := make(chan *protocol.DiagnosticResponse, len(peers))
+	for _, peer := range peers {
+		go func() {
+			response, err := r.forwardQuery(ctx, peer.Name, hostID, request)
+			if err != nil {
+				response = nil
+			}
+			responses <- response
+		}()
+	}
+	for range peers {
+		if response := <-responses; response != nil {
+			return response, nil
+		}
+	}
+	return nil, err
+}
+
 // forwardQuery sends the host id as a varint, followed by the request.
-func (r *Replica) forwardQuery(ctx context.Context, replicaName string, hostID uint64, request *protocol.DiagnosticRequest) (*protocol.DiagnosticResponse, error) {
+func (r *Replica) forwardQuery(ctx context.Context, replicaName string, hostID uint64, request *protocol.DiagnosticRequest) (
+	*protocol.DiagnosticResponse, error,
+) {
 	encoded, err := request.MarshalVT()
 	if err != nil {
 		return nil, err

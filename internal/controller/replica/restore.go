@@ -5,49 +5,102 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"norvale.example/fabric/client"
+	"norvale.example/fabric/internal/controller/consensus"
 	"norvale.example/fabric/internal/controller/intent"
 	"norvale.example/fabric/internal/wire/flowtable"
 )
 
-const maxConcurrentQueries = 64
+const (
+	maxConcurrentQueries = 64
+	// dialGracePeriod exceeds the time in which a running switch leaves a stopped replica and reaches a running one.
+	dialGracePeriod = 2 * time.Second
+)
 
-// GetRestoreReport returns, for every host, what reconciling its switch now would change.
-func (r *Replica) GetRestoreReport(ctx context.Context) ([]client.HostImpact, error) {
-	var hosts []*intent.Host
+// SupersedeFormerReplicas permanently stops the replicas of the cluster whose backup was restored. It returns those
+// that did not confirm it.
+func (r *Replica) SupersedeFormerReplicas(ctx context.Context) (unreachable []consensus.Member) {
+	defer r.machines.restartGracePeriod()
+	return r.node.SupersedeFormerMembers(ctx)
+}
+
+func (m *machineMonitor) restartGracePeriod() {
+	m.graceEndTime.Store(new(time.Now().Add(dialGracePeriod)))
+}
+
+// A namedMachine is a host's machine or an unregistered one.
+type namedMachine struct {
+	intent.Machine
+	name           string
+	isUnregistered bool
+}
+
+// GetRestoreImpact returns, for every known machine, what the state differs in from its switch's table. It first gives
+// the running switches time to dial, because a release declares the unregistered ones that have not dialed stopped.
+func (r *Replica) GetRestoreImpact(ctx context.Context) ([]client.HostImpact, []client.DisconnectedPort, error) {
+	select {
+	case <-time.After(time.Until(*r.machines.graceEndTime.Load())):
+	case <-ctx.Done():
+		return nil, nil, ctx.Err()
+	}
+	var machines []namedMachine
 	err := r.Read(ctx, func(state *intent.State) error {
-		hosts = slices.Collect(state.Hosts())
+		machines = listMachines(state)
 		return nil
 	})
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	slices.SortFunc(hosts, func(a, b *intent.Host) int { return cmp.Compare(a.Name, b.Name) })
-	impacts := make([]client.HostImpact, len(hosts))
+	impacts, unexpected := make([]client.HostImpact, len(machines)), make([][]client.TableEntry, len(machines))
 	var group errgroup.Group
 	group.SetLimit(maxConcurrentQueries)
-	for i, host := range hosts {
+	for i, machine := range machines {
 		group.Go(func() error {
-			impacts[i] = r.fetchImpact(ctx, host)
+			impacts[i], unexpected[i] = r.fetchImpact(ctx, machine)
 			return ctx.Err()
 		})
 	}
-	return impacts, group.Wait()
+	if err := group.Wait(); err != nil {
+		return nil, nil, err
+	}
+	return impacts, r.listDisconnectedPorts(machines, impacts, unexpected), nil
 }
 
-func (r *Replica) fetchImpact(ctx context.Context, host *intent.Host) client.HostImpact {
-	difference, err := r.fetchDifference(ctx, host.ID)
+func listMachines(state *intent.State) (machines []namedMachine) {
+	for host := range state.Hosts() {
+		machines = append(machines, namedMachine{Machine: host.GetMachine(), name: host.Name})
+	}
+	for _, verdict := range state.ListVerdicts() {
+		if !state.IsRegistered(verdict.Machine) && verdict.Reason == intent.ReasonUnregistered {
+			machines = append(machines, namedMachine{Machine: verdict.Machine, name: verdict.HostName, isUnregistered: true})
+		}
+	}
+	slices.SortStableFunc(machines, func(a, b namedMachine) int { return cmp.Compare(a.name, b.name) })
+	return machines
+}
+
+// fetchImpact also returns the installed entries that the state lacks.
+func (r *Replica) fetchImpact(ctx context.Context, machine namedMachine) (client.HostImpact, []client.TableEntry) {
+	impact := client.HostImpact{Host: machine.name, Unregistered: machine.isUnregistered}
+	var unregisteredAddress string
+	if machine.isUnregistered {
+		unregisteredAddress = machine.TunnelAddress.String()
+	}
+	difference, err := r.fetchDifference(ctx, machine.HostID, unregisteredAddress)
 	if err != nil {
-		return client.HostImpact{Host: host.Name, Error: err.Error()}
+		impact.Error = err.Error()
+		return impact, nil
 	}
-	return client.HostImpact{
-		Host: host.Name, InstalledVersion: difference.InstalledVersion,
-		AddedEntryCount: len(difference.Missing), RemovedEntryCount: len(difference.Unexpected),
-		AddedRules: listRuleNames(difference.Missing), RemovedRules: listRuleNames(difference.Unexpected),
+	impact.InstalledVersion = difference.InstalledVersion
+	if !machine.isUnregistered { // A release leaves an unregistered machine's table as it is.
+		impact.AddedEntryCount, impact.RemovedEntryCount = len(difference.Missing), len(difference.Unexpected)
+		impact.AddedRules, impact.RemovedRules = listRuleNames(difference.Missing), listRuleNames(difference.Unexpected)
 	}
+	return impact, difference.Unexpected
 }
 
 func listRuleNames(entries []client.TableEntry) (names []string) {

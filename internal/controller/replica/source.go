@@ -10,6 +10,7 @@ import (
 	"norvale.example/fabric/internal/controller/intent"
 	"norvale.example/fabric/internal/controller/reconciler"
 	"norvale.example/fabric/internal/wire/pki"
+	"norvale.example/fabric/internal/wire/protocol"
 )
 
 // targetSource implements reconciler.Source.
@@ -24,6 +25,7 @@ func (s targetSource) ReadTarget(hostID uint64, read func(reconciler.Target) err
 		Segments:      s.compiler.ListSegments(hostID),
 		TunnelAddress: getTunnelAddress(s.state, hostID),
 		IsHeld:        s.state.IsRestoreHeld(),
+		FeatureLevel:  s.state.FeatureLevel(),
 	})
 }
 
@@ -39,12 +41,55 @@ func (s targetSource) WaitCurrent(ctx context.Context) error { return s.node.Wai
 
 func (s targetSource) GetConfirmedTime() time.Time { return s.node.GetConfirmedTime() }
 
-// ObserveWitness ignores a witness that is not authentic, so that a faulty host cannot block elections.
-func (s targetSource) ObserveWitness(witness []byte) error {
-	if position, isAuthentic := s.witnesses.decodeWitness(witness); isAuthentic {
-		return s.node.ObserveWitness(position)
+// VerifyWitness judges a mismatch only by a state that became current after the Hello, because this replica may
+// lag, or have a history that the majority has abandoned.
+func (s targetSource) VerifyWitness(ctx context.Context, witness []byte) error {
+	if s.findDivergence(witness) == nil {
+		return nil
+	}
+	if err := s.WaitCurrent(ctx); err != nil {
+		return err
+	}
+	return s.findDivergence(witness)
+}
+
+func (s targetSource) findDivergence(witness []byte) error {
+	if err := s.observeWitness(witness); err != nil {
+		return fmt.Errorf("%w: %w", reconciler.ErrDiverged, err)
+	}
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	if relation := s.compareWitness(witness); relation == witnessAhead || relation == witnessDiverged {
+		return reconciler.ErrDiverged
 	}
 	return nil
+}
+
+func (s targetSource) GetRegistration(machine intent.Machine, hello *protocol.Hello) reconciler.Registration {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	switch {
+	case s.state.IsRegistered(machine):
+		return reconciler.Registered
+	case s.state.IsRetired(machine, hello.Version):
+		return reconciler.Retired
+	case s.state.IsForgotten(machine, hello.Version, len(hello.Segments) > 0):
+		return reconciler.Forgotten
+	default:
+		return reconciler.Unregistered
+	}
+}
+
+func (s targetSource) ReportVerdict(verdict intent.Verdict) { s.machines.reportVerdict(verdict) }
+
+func (s targetSource) ReportTakeover(hostID, processID uint64) {
+	s.machines.reportTakeover(hostID, processID)
+}
+
+func (s targetSource) ForwardQuery(ctx context.Context, replicaName string, hostID uint64, request *protocol.DiagnosticRequest) (
+	*protocol.DiagnosticResponse, error,
+) {
+	return s.forwardQuery(ctx, replicaName, hostID, request)
 }
 
 func (s targetSource) ListSwitchAddresses() map[string]string {

@@ -79,6 +79,8 @@ type Config struct {
 	SoftwareVersion string
 	// HasPrivilegedTunnelPort is reported in each Hello.
 	HasPrivilegedTunnelPort bool
+	// GetTunnelMTU, if set, returns the largest guest MTU, which each acknowledgment reports.
+	GetTunnelMTU func() int
 
 	Store  Store
 	Stored tablestore.State

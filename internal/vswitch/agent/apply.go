@@ -11,6 +11,9 @@ import (
 // applyDelta builds, persists and publishes the next table. The caller holds the mutex.
 func (a *Agent) applyDelta(message *protocol.Delta, event appliedreport.Event) *protocol.Acknowledgment {
 	acknowledgment := &protocol.Acknowledgment{Version: message.Version}
+	if a.config.GetTunnelMTU != nil {
+		acknowledgment.TunnelMtu = uint32(a.config.GetTunnelMTU())
+	}
 	delta := message.ToTableDelta()
 	table, err := a.state.Table.Apply(delta)
 	if err != nil {

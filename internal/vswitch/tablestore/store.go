@@ -23,11 +23,9 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
-	"syscall"
 	"time"
 
 	"norvale.example/fabric/internal/platform/durable"
-	"norvale.example/fabric/internal/platform/faultinject"
 	"norvale.example/fabric/internal/platform/linux"
 	"norvale.example/fabric/internal/wire/flowtable"
 )
@@ -161,7 +159,7 @@ func (s *Store) recoverFile() (State, error) {
 
 func (s *Store) openFile() (err error) {
 	s.direct, _ = linux.OpenDirectWriter(s.path)
-	s.file, err = os.OpenFile(s.path, os.O_WRONLY|syscall.O_DSYNC, 0)
+	s.file, err = os.OpenFile(s.path, os.O_WRONLY, 0)
 	return err
 }
 
@@ -229,11 +227,12 @@ func (s *Store) writeState(state State, delta *flowtable.Delta) error {
 	return s.appendRecord(&snapshot)
 }
 
-// appendRecord returns once next is durable, because both writers are synchronous.
+// appendRecord returns once next is durable.
 func (s *Store) appendRecord(next *record) error {
 	sectors := appendSectors(s.sectorBuffer[:0], next.encode(), s.endPosition)
 	var writer io.WriterAt = s.file
-	if s.direct != nil && len(sectors) <= linux.MaxWriteSize {
+	isSynchronous := s.direct != nil && len(sectors) <= linux.MaxWriteSize
+	if isSynchronous {
 		writer = s.direct
 	}
 	for len(sectors) > 0 {
@@ -246,7 +245,10 @@ func (s *Store) appendRecord(next *record) error {
 		s.endPosition += uint64(size / sectorSize)
 	}
 	s.snapshotPosition = next.snapshotPosition
-	return faultinject.RecordSync(s.path)
+	if isSynchronous {
+		return nil
+	}
+	return durable.SyncData(s.file)
 }
 
 func writeSectors(file io.WriterAt, sectors []byte, sectorIndex uint64) error {

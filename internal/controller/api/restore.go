@@ -1,0 +1,85 @@
+package api
+
+import (
+	"fmt"
+	"strings"
+
+	"norvale.example/fabric/client"
+	"norvale.example/fabric/internal/controller/intent"
+)
+
+// maxNamedPortCount bounds the ports that the refusal of a release names.
+const maxNamedPortCount = 10
+
+func (s *server) getRestoreReport(r *request) (client.RestoreReport, error) {
+	report, err := readState(s, func(state *intent.State) (client.RestoreReport, error) {
+		restore, exists := state.GetLastRestore()
+		if !exists {
+			return client.RestoreReport{}, newProblem(intent.CodeNotFound, "this cluster was not restored from a backup")
+		}
+		tokens, _, err := state.ListTokens(r.actor, intent.Page{})
+		return client.RestoreReport{
+			BackupVersion: restore.BackupVersion, Version: restore.Version, Held: state.IsRestoreHeld(), Tokens: tokens,
+		}, err
+	})
+	if err != nil {
+		return report, err
+	}
+	r.extendWriteDeadline(maxWait)
+	report.Hosts, report.DisconnectedPorts, err = s.Replica.GetRestoreImpact(r.Context())
+	return report, err
+}
+
+func (s *server) supersedeFormerReplicas(r *request) (result client.FenceResult, _ error) {
+	for _, member := range s.Replica.SupersedeFormerReplicas(r.Context()) {
+		result.Unreachable = append(result.Unreachable, toClientReplica(member))
+	}
+	s.Logger.Info("former replicas superseded", "unreachable_count", len(result.Unreachable), "token", r.actor.Name)
+	return result, nil
+}
+
+// checkRestoreRelease refuses a release that would disconnect a port without the operator's consent. That depends on the
+// switches' tables, so it is decided before the proposal. It rewrites the operation for the committed feature level.
+func (s *server) checkRestoreRelease(r *request, command *intent.Command) error {
+	for index := range command.Operations {
+		operation := &command.Operations[index]
+		if !operation.IsRestoreRelease() || r.actor.Role != client.RoleAdministrator {
+			continue
+		}
+		needsCheck := !operation.DisconnectPorts
+		err := s.Replica.Read(r.Context(), func(state *intent.State) error {
+			needsCheck = needsCheck && state.IsRestoreHeld()
+			if !state.HasLevel(intent.Level2) {
+				operation.Type, operation.DisconnectPorts = client.OperationRestoreConfirm, false
+			}
+			return nil
+		})
+		if err == nil && needsCheck {
+			err = s.checkDisconnectedPorts(r, index)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *server) checkDisconnectedPorts(r *request, operationIndex int) error {
+	r.extendWriteDeadline(2 * maxWait) // For the queries, and for an enforcement wait after them.
+	_, ports, err := s.Replica.GetRestoreImpact(r.Context())
+	if err != nil || len(ports) == 0 {
+		return err
+	}
+	var descriptions []string
+	for _, port := range ports[:min(len(ports), maxNamedPortCount)] {
+		descriptions = append(descriptions, port.String())
+	}
+	if len(ports) > maxNamedPortCount {
+		descriptions = append(descriptions, fmt.Sprintf("%d more in the restore report", len(ports)-maxNamedPortCount))
+	}
+	problem := newProblem(intent.CodeStateConflict,
+		"the release would disconnect ports: %s. Repeat their changes first, or set disconnect_ports (fabricctl: --disconnect-ports)",
+		strings.Join(descriptions, "; "))
+	problem.Field, problem.OperationIndex = "disconnect_ports", &operationIndex
+	return problem
+}

@@ -1,0 +1,148 @@
+package intent
+
+import (
+	"bytes"
+	"net/netip"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"norvale.example/fabric/client"
+)
+
+// A machineFixture is a state with the host "host" at 192.0.2.1.
+type machineFixture struct {
+	*State
+	t       *testing.T
+	machine Machine
+}
+
+func newMachineFixture(t *testing.T, level int) *machineFixture {
+	f := &machineFixture{State: NewStateAtLevel(level), t: t}
+	require.NoError(t, f.execute(client.Operation{Type: client.OperationHostEnroll, Name: "host", TunnelAddress: "192.0.2.1"}))
+	f.machine = f.FindHost("host").GetMachine()
+	return f
+}
+
+func (f *machineFixture) execute(operations ...client.Operation) error {
+	_, err := f.Apply(&Command{Actor: SystemActor, Operations: operations})
+	return err
+}
+
+func (f *machineFixture) decommission(name, address string) error {
+	return f.execute(client.Operation{Type: client.OperationHostFence, Name: name},
+		client.Operation{Type: client.OperationHostDecommission, Name: name, TunnelAddress: address})
+}
+
+// observe passes the observation through the log's encoding.
+func (f *machineFixture) observe(observation Observation) {
+	encoded, err := (&Command{Observation: &observation}).Encode(f.FeatureLevel())
+	require.NoError(f.t, err)
+	command, err := DecodeCommand(encoded)
+	require.NoError(f.t, err)
+	version := f.Version()
+	_, err = f.Apply(command)
+	require.NoError(f.t, err)
+	require.Equal(f.t, version, f.Version())
+}
+
+func (f *machineFixture) addVerdict(machine Machine, reason string) Verdict {
+	verdict := Verdict{Machine: machine, HostName: "host", Reason: reason, Version: f.Version(), InstalledVersion: f.Version()}
+	f.observe(Observation{Verdicts: []Verdict{verdict}})
+	return verdict
+}
+
+func (f *machineFixture) getMachineAtPort(port uint16) Machine {
+	return Machine{HostID: f.machine.HostID, TunnelAddress: netip.AddrPortFrom(f.machine.TunnelAddress.Addr(), port)}
+}
+
+func TestNewTunnelAddressNeedsADeclaration(t *testing.T) {
+	for _, operationType := range []string{client.OperationHostEnroll, client.OperationHostUpdate} {
+		change := client.Operation{Type: operationType, Name: "host", TunnelAddress: "192.0.2.1:7000"}
+		require.NoError(t, newMachineFixture(t, Level1).execute(change))
+		f := newMachineFixture(t, Level2)
+		require.ErrorContains(t, f.execute(change), "former_machine_stopped")
+		require.NoError(t, f.execute(client.Operation{Type: operationType, Name: "host", TunnelAddress: "192.0.2.1:6081"}))
+		require.Empty(t, f.metadata.Machines.tombstones)
+	}
+}
+
+func TestOnlyAnUnregisteredMachineWithAnOlderTableIsRetired(t *testing.T) {
+	f := newMachineFixture(t, Level2)
+	move := func(address string) error {
+		return f.execute(client.Operation{Type: client.OperationHostUpdate, Name: "host", TunnelAddress: address, FormerMachineStopped: true})
+	}
+	require.ErrorContains(t, move(""), "requires")
+	require.NoError(t, move("192.0.2.2"))
+	require.True(t, f.IsRetired(f.machine, f.Version()-1))
+	require.False(t, f.IsRetired(f.machine, f.Version()), "a later version may have registered the machine again")
+	require.False(t, f.IsRetired(f.getMachineAtPort(7000), 1))
+	require.NoError(t, move("192.0.2.1"))
+	require.False(t, f.IsRetired(f.machine, 1))
+}
+
+func TestRejectedTransactionLeavesTombstonesAndVerdicts(t *testing.T) {
+	f := newMachineFixture(t, Level2)
+	verdict := f.addVerdict(f.machine, ReasonDuplicate)
+	move := client.Operation{Type: client.OperationHostUpdate, Name: "host", TunnelAddress: "192.0.2.2", FormerMachineStopped: true}
+	require.Error(t, f.execute(move, client.Operation{Type: client.OperationHostFence, Name: "absent"}))
+	require.Empty(t, f.metadata.Machines.tombstones)
+	require.Equal(t, []Verdict{verdict}, f.ListVerdicts())
+}
+
+func TestEnrollmentEndsADuplicateAndOnlyARestoreEndsADivergence(t *testing.T) {
+	f := newMachineFixture(t, Level2)
+	duplicate, diverged := f.addVerdict(f.machine, ReasonDuplicate), f.addVerdict(f.machine, ReasonDiverged)
+	require.NoError(t, f.execute(client.Operation{Type: client.OperationHostUpdate, Name: "host", Rack: "rack"}))
+	require.Equal(t, []Verdict{duplicate, diverged}, f.ListVerdicts())
+	require.NoError(t, f.execute(client.Operation{Type: client.OperationHostEnroll, Name: "host"}))
+	f.observe(Observation{Verdicts: []Verdict{duplicate, diverged}}) // A delayed proposal.
+	require.Equal(t, []Verdict{diverged}, f.ListVerdicts())
+	f.AdvanceForRestore(time.Unix(1, 0))
+	require.Empty(t, f.ListVerdicts())
+}
+
+func TestTunnelAddressSelectsAmongMachinesWithOneName(t *testing.T) {
+	f := newMachineFixture(t, Level2)
+	forgotten := f.getMachineAtPort(7000)
+	verdict := f.addVerdict(forgotten, ReasonUnregistered)
+	require.ErrorContains(t, f.decommission("host", "192.0.2.9"), "no machine")
+	require.ErrorContains(t, f.decommission("host", "text"), "tunnel_address")
+	require.NoError(t, f.decommission("host", "192.0.2.1:7000"))
+	f.observe(Observation{Verdicts: []Verdict{verdict}}) // A delayed proposal.
+	require.Empty(t, f.ListVerdicts())
+	require.True(t, f.IsRegistered(f.machine))
+	require.True(t, f.IsRetired(forgotten, verdict.InstalledVersion))
+}
+
+func TestOneCertificateAddsFewVerdictsAndNoneOnceRevoked(t *testing.T) {
+	f := newMachineFixture(t, Level2)
+	addVerdicts := func() {
+		for port := range uint16(20) {
+			f.addVerdict(f.getMachineAtPort(7000+port), ReasonUnregistered)
+		}
+	}
+	addVerdicts()
+	require.Len(t, f.ListVerdicts(), maxUnregisteredAddressCount)
+	require.NoError(t, f.decommission("host", ""))
+	require.Len(t, f.ListVerdicts(), maxUnregisteredAddressCount, "only the registered machine was declared stopped")
+	require.NoError(t, f.decommission("host", ""))
+	addVerdicts()
+	require.Empty(t, f.ListVerdicts())
+}
+
+func TestSnapshotKeepsTheMachineState(t *testing.T) {
+	f := newMachineFixture(t, Level2)
+	f.addVerdict(f.getMachineAtPort(7000), ReasonUnregistered)
+	require.NoError(t, f.decommission("host", "192.0.2.1:7000"))
+	diverged := Verdict{Machine: f.machine, HostName: "host", Reason: ReasonDiverged, Version: 2, InstalledVersion: 3, WitnessChecksum: 4}
+	f.observe(Observation{Verdicts: []Verdict{diverged}, Takeovers: map[uint64]uint64{f.machine.HostID: 1<<64 - 1, 99: 1}})
+	var buffer bytes.Buffer
+	require.NoError(t, f.Snapshot().Encode(&buffer))
+	decoded, err := DecodeSnapshot(&buffer)
+	require.NoError(t, err)
+	require.Equal(t, []Verdict{diverged}, decoded.ListVerdicts())
+	require.True(t, decoded.IsRetired(f.getMachineAtPort(7000), 1))
+	require.Equal(t, map[uint64]uint64{f.machine.HostID: 1<<64 - 1}, decoded.metadata.Machines.takeovers)
+}

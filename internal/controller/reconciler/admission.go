@@ -1,0 +1,157 @@
+package reconciler
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/netip"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"norvale.example/fabric/internal/controller/enforcement"
+	"norvale.example/fabric/internal/controller/intent"
+	"norvale.example/fabric/internal/wire/protocol"
+)
+
+// ErrDiverged means that a switch has applied a version that the cluster has lost.
+var ErrDiverged = errors.New("its table has a change that the cluster has lost")
+
+var (
+	errNotRegistered = errors.New("host is not registered")
+	errReplaced      = errors.New("the host opened another stream to this replica")
+	errAhead         = errors.New("the switch is ahead of this replica")
+)
+
+// synchronize admits the switch and sends it the difference between its table and its target.
+func (s *session) synchronize(hello *protocol.Hello) error {
+	r, source := s.reconciler, s.reconciler.config.Source
+	r.mutex.Lock()
+	r.sessions[s] = struct{}{}
+	r.mutex.Unlock()
+	if hello.DigestMismatch {
+		r.metrics.digestMismatches.Inc()
+	}
+	// These two answers need no quorum, so they precede every wait for one.
+	if registration := source.GetRegistration(s.getMachine(), hello); registration == Retired {
+		return s.sendEmptyTable(hello)
+	} else if registration == Registered {
+		s.announceLaterAcknowledgment(hello)
+	}
+	divergence := s.verifyTable(hello)
+	if divergence != nil && !errors.Is(divergence, ErrDiverged) {
+		return divergence
+	}
+	target, err := s.attachToTarget(hello.Version)
+	if errors.Is(err, errNotRegistered) {
+		return s.admitUnregistered(hello, divergence != nil, err)
+	}
+	if err != nil {
+		return err
+	}
+	r.recordProcess(s)
+	if divergence != nil {
+		verdict := s.newVerdict(intent.ReasonDiverged, hello.Version)
+		verdict.WitnessChecksum = xxh3.Hash(hello.Witness)
+		source.ReportVerdict(verdict)
+		return fmt.Errorf("%w: %w", errIncompatible, divergence)
+	}
+	if err := checkCompatibility(hello, target); err != nil {
+		return fmt.Errorf("%w: %w", errIncompatible, err)
+	}
+	if target.IsHeld {
+		s.send(&protocol.ReplicaMessage{Hold: &protocol.Hold{Reason: "a restore awaits its release"}})
+	} else if err := s.sendDifference(hello, target); err != nil {
+		return err
+	}
+	s.send(&protocol.ReplicaMessage{ReplicaList: r.getReplicaList()})
+	return nil
+}
+
+func (s *session) announceLaterAcknowledgment(hello *protocol.Hello) {
+	acknowledged := s.reconciler.config.Tracker.GetAppliedVersion(s.host.ID)
+	if hello.Version != 0 && hello.Version < acknowledged {
+		s.send(&protocol.ReplicaMessage{Outdated: &protocol.Outdated{AcknowledgedVersion: acknowledged}})
+	}
+}
+
+// verifyTable consults the committed verdicts first, because they outlast the hashes that prove a divergence.
+func (s *session) verifyTable(hello *protocol.Hello) error {
+	r := s.reconciler
+	r.mutex.Lock()
+	verdicts := r.verdicts[s.host.ID]
+	r.mutex.Unlock()
+	for _, verdict := range verdicts {
+		if verdict.Reason == intent.ReasonDiverged && verdict.WitnessChecksum == xxh3.Hash(hello.Witness) {
+			return fmt.Errorf("%w: version=%d", ErrDiverged, hello.Version)
+		}
+	}
+	return r.config.Source.VerifyWitness(s.ctx, hello.Witness)
+}
+
+func checkCompatibility(hello *protocol.Hello, target Target) error {
+	switch {
+	case hello.Version > target.Version:
+		return fmt.Errorf("it has version=%d, but the cluster's latest is %d", hello.Version, target.Version)
+	case int(hello.FeatureLevel) < target.FeatureLevel && !target.IsHeld:
+		return fmt.Errorf("it supports feature level %d, but the cluster has level %d: upgrade fabric-switch on this host",
+			hello.FeatureLevel, target.FeatureLevel)
+	default:
+		return hello.CheckFormats()
+	}
+}
+
+// attachToTarget makes s its host's session. It first confirms with a quorum that this replica is
+// current if stale state could refuse the switch wrongly, or give it a table older than one that it
+// has lost.
+func (s *session) attachToTarget(installedVersion uint64) (target Target, err error) {
+	source := s.reconciler.config.Source
+	attach := func(minVersion uint64) error {
+		return source.ReadTarget(s.host.ID, func(current Target) error {
+			target = current
+			if target.Version < minVersion {
+				return errAhead
+			}
+			return s.reconciler.attachSession(s, target)
+		})
+	}
+	hasLatestTable := installedVersion != 0 && installedVersion >= s.reconciler.config.Tracker.GetAppliedVersion(s.host.ID)
+	if hasLatestTable && attach(installedVersion) == nil {
+		return target, nil
+	}
+	if err = source.WaitCurrent(s.ctx); err == nil {
+		err = attach(0)
+	}
+	return target, err
+}
+
+func (r *Reconciler) attachSession(s *session, target Target) error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if err := errors.Join(context.Cause(s.ctx), s.checkRegistration(target.TunnelAddress)); err != nil {
+		return err
+	}
+	if previous := r.attached[s.host.ID]; previous != nil {
+		r.closeSession(previous, errReplaced)
+	}
+	r.attached[s.host.ID] = s
+	r.metrics.switches.Set(float64(len(r.attached)))
+	r.version, r.witness = target.Version, target.Witness
+	s.sentVersion, s.sentTime, s.targetDigest = target.Version, time.Now(), sumDigests(target.Segments)
+	s.isInFlight, s.isHeld = true, target.IsHeld
+	if s.isHeld {
+		r.setState(s, enforcement.StreamState_RESTORE_HOLD, "")
+	}
+	return nil
+}
+
+func (s *session) checkRegistration(registered netip.AddrPort) error {
+	switch {
+	case !registered.IsValid():
+		return fmt.Errorf("%w: name=%q id=%d", errNotRegistered, s.host.Name, s.host.ID)
+	case registered != s.tunnelAddress:
+		return fmt.Errorf("%w with tunnel address %s: name=%q, expected %s", errNotRegistered, s.tunnelAddress, s.host.Name, registered)
+	default:
+		return nil
+	}
+}

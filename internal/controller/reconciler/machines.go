@@ -1,0 +1,131 @@
+package reconciler
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"norvale.example/fabric/internal/controller/enforcement"
+	"norvale.example/fabric/internal/controller/intent"
+	"norvale.example/fabric/internal/wire/protocol"
+)
+
+// A Registration is the relation of a dialing machine to the hosts of a state.
+type Registration int
+
+const (
+	// Registered machines receive their host's table.
+	Registered Registration = iota
+	// Retired machines were declared stopped after they had received their table. They receive an empty one.
+	Retired
+	// Forgotten machines may have been registered by a discarded version. They keep their table, and every version awaits them.
+	Forgotten
+	// Unregistered covers all other machines. They are refused and keep their table.
+	Unregistered
+)
+
+var errRegistrationChanged = errors.New("the machine's registration has changed")
+
+func (s *session) newVerdict(reason string, installedVersion uint64) intent.Verdict {
+	return intent.Verdict{Machine: s.getMachine(), HostName: s.host.Name, Reason: reason, InstalledVersion: installedVersion}
+}
+
+// admitUnregistered answers a machine that a current state does not register. It returns nil to keep the stream open.
+func (s *session) admitUnregistered(hello *protocol.Hello, isDiverged bool, refusal error) error {
+	r, source := s.reconciler, s.reconciler.config.Source
+	registration := source.GetRegistration(s.getMachine(), hello)
+	if registration == Retired {
+		return s.sendEmptyTable(hello)
+	}
+	if registration == Forgotten || isDiverged {
+		source.ReportVerdict(s.newVerdict(intent.ReasonUnregistered, hello.Version))
+	}
+	if registration != Forgotten {
+		return refusal
+	}
+	r.mutex.Lock()
+	if previous := r.forgotten[s.getMachine()]; previous != nil {
+		r.closeSession(previous, errReplaced)
+	}
+	s.hello = hello
+	r.forgotten[s.getMachine()] = s
+	r.mutex.Unlock()
+	s.send(&protocol.ReplicaMessage{Hold: &protocol.Hold{Reason: refusal.Error()}})
+	s.send(&protocol.ReplicaMessage{ReplicaList: r.getReplicaList()})
+	return nil
+}
+
+// sendEmptyTable stops a retired machine from forwarding. It returns the error that ends the stream.
+func (s *session) sendEmptyTable(hello *protocol.Hello) error {
+	refusal := fmt.Errorf("%w: name=%q id=%d: the machine at %s was declared stopped", errNotRegistered, s.host.Name, s.host.ID, s.tunnelAddress)
+	if len(hello.Segments) == 0 {
+		return refusal
+	}
+	var empty Target
+	err := s.reconciler.config.Source.ReadTarget(s.host.ID, func(target Target) error {
+		empty.Version = target.Version
+		return hello.CheckFormats()
+	})
+	if err == nil {
+		err = s.sendDifference(hello, empty)
+	}
+	if err == nil { // Closing before the acknowledgment could reset the connection while the delta is unread.
+		defer time.AfterFunc(responseTimeout, func() { s.cancel(refusal) }).Stop()
+		_, err = s.receiveMessage()
+	}
+	return errors.Join(refusal, err)
+}
+
+// SetVerdicts replaces the committed verdicts. The caller serializes it with Publish.
+func (r *Reconciler) SetVerdicts(verdicts []intent.Verdict) {
+	byHostID := map[uint64][]intent.Verdict{}
+	for _, verdict := range verdicts {
+		if verdict.Reason != intent.ReasonUnregistered {
+			byHostID[verdict.HostID] = append(byHostID[verdict.HostID], verdict)
+		}
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for hostID := range r.verdicts { // Replies from before an enrollment must not bring its verdict back.
+		if history := r.processes[hostID]; history != nil && len(byHostID[hostID]) == 0 {
+			history.processIDs, history.arrivalTime = nil, time.Now()
+		}
+	}
+	r.verdicts = byHostID
+}
+
+// CheckForgottenMachines closes the streams of the machines that are no longer Forgotten, so that they dial again.
+func (r *Reconciler) CheckForgottenMachines() {
+	hellos := map[*session]*protocol.Hello{}
+	r.mutex.Lock()
+	for _, s := range r.forgotten {
+		hellos[s] = s.hello
+	}
+	r.mutex.Unlock()
+	for s, hello := range hellos {
+		if r.config.Source.GetRegistration(s.getMachine(), hello) != Forgotten {
+			s.cancel(errRegistrationChanged)
+		}
+	}
+}
+
+// SwitchAttributes holds what a switch reports about its machine.
+type SwitchAttributes struct {
+	intent.Machine
+	ProcessID               uint64
+	HasPrivilegedTunnelPort bool
+	TunnelMTU               uint32 // 0 if unknown.
+}
+
+// ListSynchronizedSwitches returns the switches that have applied a resync from this replica and still answer.
+func (r *Reconciler) ListSynchronizedSwitches() []SwitchAttributes {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	switches := make([]SwitchAttributes, 0, len(r.attached))
+	for _, s := range r.attached {
+		if s.state == enforcement.StreamState_APPLYING || s.state == enforcement.StreamState_STORE_ERROR {
+			switches = append(switches, SwitchAttributes{s.getMachine(), s.processID, s.hasPrivilegedTunnelPort, s.tunnelMTU})
+		}
+	}
+	return switches
+}

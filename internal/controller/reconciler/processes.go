@@ -1,0 +1,170 @@
+package reconciler
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net/netip"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+
+	"norvale.example/fabric/internal/controller/enforcement"
+	"norvale.example/fabric/internal/controller/intent"
+	"norvale.example/fabric/internal/wire/protocol"
+)
+
+// This file detects clones: two processes with one host's certificate and tunnel address. Replies from processes A, B
+// and A, each requested after the previous one arrived, prove that B ran during A's lifetime. No restart can produce
+// that sequence, however its messages are delayed. A Hello is the reply to the replica's part of the TLS handshake.
+
+const (
+	processCheckInterval = 250 * time.Millisecond
+	probeTimeout         = time.Second
+	// maxProcessCount is the number of consecutive processes that a history remembers.
+	maxProcessCount = 8
+)
+
+// A processHistory holds what this replica has seen of one machine's switch processes. Reconciler.mutex guards it.
+type processHistory struct {
+	tunnelAddress netip.AddrPort
+	processIDs    []uint64  // In the order of their counted replies.
+	arrivalTime   time.Time // Of the last counted reply.
+	// openProcessID is the process whose stream to this replica is open, or ended without that process closing it.
+	openProcessID uint64
+}
+
+// addReply records a reply that was requested at requestTime. It reports whether that proves a clone.
+func (h *processHistory) addReply(processID uint64, requestTime, arrivalTime time.Time) (isDuplicate bool) {
+	index := slices.Index(h.processIDs, processID)
+	if processID == 0 || requestTime.Before(h.arrivalTime) || index >= 0 && index == len(h.processIDs)-1 {
+		return false
+	}
+	h.arrivalTime = arrivalTime
+	if index >= 0 {
+		h.processIDs = []uint64{processID}
+		return true
+	}
+	h.processIDs = append(h.processIDs[max(0, len(h.processIDs)+1-maxProcessCount):], processID)
+	return false
+}
+
+// recordProcess adds the Hello of an attached session to its machine's history.
+func (r *Reconciler) recordProcess(s *session) {
+	r.mutex.Lock()
+	if r.attached[s.host.ID] != s {
+		r.mutex.Unlock()
+		return
+	}
+	history := r.processes[s.host.ID]
+	if history == nil || history.tunnelAddress != s.tunnelAddress {
+		history = &processHistory{tunnelAddress: s.tunnelAddress}
+		r.processes[s.host.ID] = history
+	}
+	isTakeover := history.openProcessID != 0 && history.openProcessID != s.processID
+	history.openProcessID = s.processID
+	r.mutex.Unlock()
+	if isTakeover {
+		r.config.Source.ReportTakeover(s.host.ID, s.processID)
+	}
+	r.recordReply(s, s.processID, s.acceptTime)
+}
+
+// recordReply adds a reply from any process with the identity of s.
+func (r *Reconciler) recordReply(s *session, processID uint64, requestTime time.Time) {
+	r.mutex.Lock()
+	history := r.processes[s.host.ID]
+	isDuplicate := history != nil && history.tunnelAddress == s.tunnelAddress && history.addReply(processID, requestTime, time.Now())
+	r.mutex.Unlock()
+	if isDuplicate {
+		r.config.Source.ReportVerdict(s.newVerdict(intent.ReasonDuplicate, 0))
+	}
+}
+
+// recordStreamEnd forgets the process of an attached session if either side ended the stream deliberately. A TCP
+// reset does not count: a clone that has taken over the address sends one. The caller holds r.mutex.
+func (r *Reconciler) recordStreamEnd(s *session, cause error) {
+	deliberateCauses := []error{io.EOF, io.ErrUnexpectedEOF, syscall.EPIPE, errIncompatible, errResyncRequired}
+	_, isRedirect := errors.AsType[redirectError](cause)
+	isDeliberate := isRedirect || slices.ContainsFunc(deliberateCauses, func(target error) bool { return errors.Is(cause, target) })
+	if history := r.processes[s.host.ID]; history != nil && isDeliberate {
+		history.openProcessID = 0
+	}
+}
+
+// runProcessChecks compares the processes that this replica has seen with the streams of the other replicas.
+func (r *Reconciler) runProcessChecks(ctx context.Context) {
+	var probes sync.WaitGroup
+	defer probes.Wait()
+	var hostIDs []uint64
+	for ticks := time.Tick(processCheckInterval); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticks:
+		}
+		hostIDs = r.appendOpenHostIDs(hostIDs[:0])
+		for _, hostID := range hostIDs {
+			for replicaName, stream := range r.config.Tracker.ListStreams(hostID) {
+				if replicaName == enforcement.LocalReplica || !stream.IsConnected() {
+					continue
+				}
+				if s := r.compareProcess(stream); s != nil && s.isProbing.CompareAndSwap(false, true) {
+					probes.Go(func() { r.probeProcesses(s, replicaName, stream.ProcessId) })
+				}
+			}
+		}
+	}
+}
+
+func (r *Reconciler) appendOpenHostIDs(hostIDs []uint64) []uint64 {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for hostID, history := range r.processes {
+		if history.openProcessID != 0 && len(r.verdicts[hostID]) == 0 {
+			hostIDs = append(hostIDs, hostID)
+		}
+	}
+	return hostIDs
+}
+
+// compareProcess handles another replica's stream. It returns the local session, if that has another process.
+func (r *Reconciler) compareProcess(remote *enforcement.Stream) *session {
+	r.mutex.Lock()
+	s, history := r.attached[remote.HostId], r.processes[remote.HostId]
+	differs := history != nil && history.openProcessID != 0 && history.openProcessID != remote.ProcessId
+	if history != nil && s == nil {
+		history.openProcessID = 0
+	}
+	r.mutex.Unlock()
+	if !differs {
+		return nil
+	}
+	if s == nil {
+		r.config.Source.ReportTakeover(remote.HostId, remote.ProcessId)
+	}
+	return s
+}
+
+// probeProcesses requests a reply from the process of s, from the one at another replica, and from the first again.
+func (r *Reconciler) probeProcesses(s *session, replicaName string, remoteProcessID uint64) {
+	defer s.isProbing.Store(false)
+	type queryFunc = func(context.Context, *protocol.DiagnosticRequest) (*protocol.DiagnosticResponse, error)
+	queryRemote := func(ctx context.Context, request *protocol.DiagnosticRequest) (*protocol.DiagnosticResponse, error) {
+		return r.config.Source.ForwardQuery(ctx, replicaName, s.host.ID, request)
+	}
+	for index, query := range []queryFunc{s.querySwitch, queryRemote, s.querySwitch} {
+		requestTime := time.Now()
+		ctx, cancel := context.WithTimeout(s.ctx, probeTimeout)
+		response, err := query(ctx, &protocol.DiagnosticRequest{Kind: protocol.DiagnosticKind_DIAGNOSTIC_KIND_PROCESS})
+		cancel()
+		if index == 0 && errors.Is(err, context.DeadlineExceeded) {
+			r.config.Source.ReportTakeover(s.host.ID, remoteProcessID)
+		}
+		if err != nil {
+			return
+		}
+		r.recordReply(s, response.ProcessId, requestTime)
+	}
+}

@@ -1,0 +1,89 @@
+package replica
+
+import (
+	"cmp"
+	"net/netip"
+	"slices"
+
+	"norvale.example/fabric/client"
+	"norvale.example/fabric/internal/controller/intent"
+	"norvale.example/fabric/internal/wire/flowtable"
+)
+
+// listDisconnectedPorts returns the installed ports that would not work in the state. unexpected[i] holds the entries
+// of machines[i] that the state lacks. A machine's own table counts if it answered, and any other table if it did not.
+func (r *Replica) listDisconnectedPorts(machines []namedMachine, impacts []client.HostImpact, unexpected [][]client.TableEntry) (
+	ports []client.DisconnectedPort,
+) {
+	indexes := map[intent.Machine]int{}
+	for index, machine := range machines {
+		indexes[machine.Machine] = index
+	}
+	type location struct {
+		portID  uint64
+		machine intent.Machine
+	}
+	judged := map[location]bool{}
+	for tableIndex, entries := range unexpected {
+		for _, entry := range entries {
+			installed, _ := entry.Value.(flowtable.Port) // Another kind of entry has no bindings.
+			for _, binding := range installed.Bindings {
+				key := location{installed.ID, intent.Machine{HostID: binding.HostID, TunnelAddress: binding.TunnelAddress}}
+				index, isKnown := indexes[key.machine]
+				if judged[key] || isKnown && index != tableIndex && impacts[index].Error == "" {
+					continue
+				}
+				judged[key] = true
+				port := client.DisconnectedPort{ID: installed.ID, Network: entry.Network, Host: binding.TunnelAddress.String()}
+				if isKnown {
+					port.Host = machines[index].name
+				}
+				r.ReadLocal(func(state *intent.State) { describePort(&port, state, installed, binding) })
+				if port.Change != "" {
+					ports = append(ports, port)
+				}
+			}
+		}
+	}
+	slices.SortFunc(ports, func(a, b client.DisconnectedPort) int {
+		return cmp.Or(cmp.Compare(a.Host, b.Host), cmp.Compare(a.ID, b.ID))
+	})
+	return ports
+}
+
+func describePort(port *client.DisconnectedPort, state *intent.State, installed flowtable.Port, binding flowtable.Binding) {
+	port.MAC, port.Change = installed.MAC.String(), getPortChange(state, installed, binding)
+	if len(installed.Addresses) > 0 {
+		port.IP = installed.Addresses[0].String()
+	}
+	if restored := state.GetPortByID(installed.ID); restored != nil {
+		port.Name = state.GetTenantByID(state.GetNetworkByID(restored.NetworkID).TenantID).Name + "/" + restored.Name
+		if host := state.GetHostByID(restored.HostID); host != nil {
+			port.RestoredHost = host.Name
+		}
+	}
+}
+
+// getPortChange returns "" if the port keeps working at binding, or does not work there now.
+func getPortChange(state *intent.State, installed flowtable.Port, binding flowtable.Binding) string {
+	restored := state.GetPortByID(installed.ID)
+	isLost := func(address netip.Addr) bool { return !slices.Contains(restored.Addresses, address) }
+	switch {
+	case installed.Disabled || binding.Fenced:
+		return ""
+	case restored == nil:
+		return client.PortChangeRemoved
+	case restored.HostID == 0:
+		return client.PortChangeUnbound
+	case !slices.Contains(restored.ListHostIDs(), binding.HostID), state.GetHostByID(binding.HostID).TunnelAddress != binding.TunnelAddress:
+		return client.PortChangeMoved
+	case restored.MAC != installed.MAC, slices.ContainsFunc(installed.Addresses, isLost):
+		return client.PortChangeReaddressed
+	case restored.Disabled:
+		return client.PortChangeDisabled
+	case state.GetHostByID(binding.HostID).Fenced:
+		return client.PortChangeFenced
+	default:
+		return ""
+	}
+}

@@ -1,0 +1,298 @@
+package recovery_test
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"math"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"norvale.example/fabric/client"
+	"norvale.example/fabric/internal/lab/cluster"
+	"norvale.example/fabric/internal/lab/cluster/clustertest"
+	"norvale.example/fabric/internal/lab/cluster/synthetic"
+	"norvale.example/fabric/internal/testutil"
+)
+
+// A machineFixture has both ports on the host "first", so that one switch's table decides their traffic.
+// The machine "spare" is stopped and not registered.
+type machineFixture struct {
+	*fixture
+	first, spare *cluster.Switch
+	datagram     synthetic.Datagram
+}
+
+func newMachineFixture(t *testing.T, replicaCount int) *machineFixture {
+	t.Parallel()
+	hosts := []cluster.HostConfig{{Name: "first"}, {Name: "spare", Deferred: true}}
+	started := clustertest.Start(t, cluster.Config{ReplicaCount: replicaCount, Hosts: hosts})
+	f := &machineFixture{fixture: &fixture{Cluster: started, t: t}, first: started.Switches[0], spare: started.Switches[1]}
+	rule := client.Rule{Name: ruleName, Network: "main", Direction: client.DirectionIngress, Priority: 1, Action: client.ActionAllow}
+	f.runCLI("tenant", "create", tenantName, "--network", "main=10.0.0.0/24")
+	f.retireHost("spare")
+	f.enforceOperations(client.Operation{Type: client.OperationRulePut, Tenant: tenantName, Rule: &rule},
+		f.buildPortCreation("source", 0), f.buildPortCreation("destination", 0))
+	f.datagram = synthetic.NewUDPDatagram(f.getPort(f.Client, "source"), f.getPort(f.Client, "destination"), 1000, 2000, "payload")
+	f.waitForVerdict(f.first, true)
+	return f
+}
+
+func (f *machineFixture) enforceOperations(operations ...client.Operation) {
+	f.waitForEnforcement(f.Client, f.commitOperations(f.Client, operations...))
+}
+
+func (f *machineFixture) executeProgram(name string, arguments ...string) (output string, err error) {
+	command := exec.Command(filepath.Join(filepath.Dir(f.first.Program), name), arguments...)
+	command.Env = append(os.Environ(), f.GetEnvironment()...)
+	text, err := command.CombinedOutput()
+	if err != nil {
+		err = fmt.Errorf("%w: %s", err, text)
+	}
+	return string(text), err
+}
+
+func (f *machineFixture) runCLI(arguments ...string) (output string) {
+	f.t.Helper()
+	output, err := f.executeProgram("fabricctl", append(arguments, "--timeout", testutil.Timeout.String())...)
+	require.NoError(f.t, err)
+	return output
+}
+
+func (f *machineFixture) retireHost(name string) {
+	f.runCLI("host", "fence", name)
+	f.runCLI("host", "decommission", name)
+}
+
+func (f *machineFixture) enrollMachine(s *cluster.Switch, name string) error {
+	_, err := f.executeProgram("fabric-switch", "enroll",
+		"--name", name, "--tunnel-address", s.TunnelAddress.String(), "--credentials-directory", s.CredentialsDirectory)
+	return err
+}
+
+func (f *machineFixture) movePorts(host string) (version uint64) {
+	move := func(name string) client.Operation {
+		return client.Operation{Type: client.OperationPortMove, Tenant: tenantName, Name: name, Host: host}
+	}
+	return f.commitOperations(f.Client, move("source"), move("destination"))
+}
+
+// startSpare enrolls the spare machine and moves both ports to it.
+func (f *machineFixture) startSpare() (version uint64) {
+	require.NoError(f.t, errors.Join(f.enrollMachine(f.spare, "spare"), f.spare.Start()))
+	return f.movePorts("spare")
+}
+
+// waitForVerdict waits until s delivers one packet between the two ports, or none of 20.
+func (f *machineFixture) waitForVerdict(s *cluster.Switch, isDelivered bool) {
+	f.t.Helper()
+	testutil.WaitUntil(f.t, fmt.Sprintf("%s has is_delivered=%t", s.Name, isDelivered), func() bool {
+		connection, err := s.DialSynthetic()
+		require.NoError(f.t, err)
+		defer connection.Close()
+		for range 20 {
+			if connection.Send(f.datagram) != nil {
+				return false // The switch has not bound its socket yet.
+			}
+		}
+		_, err = connection.Receive(200 * time.Millisecond)
+		return err == nil && isDelivered || errors.Is(err, os.ErrDeadlineExceeded) && !isDelivered
+	})
+}
+
+// restartSwitch returns when s has logged one of messages. modify runs while s is stopped.
+func (f *machineFixture) restartSwitch(s *cluster.Switch, modify func(), messages ...string) {
+	f.t.Helper()
+	require.NoError(f.t, errors.Join(s.Kill(), os.Truncate(s.LogFile, 0)))
+	modify()
+	require.NoError(f.t, s.Start())
+	testutil.WaitUntil(f.t, fmt.Sprintf("%s logs one of %q", s.Name, messages), func() bool {
+		log, _ := os.ReadFile(s.LogFile)
+		return slices.ContainsFunc(messages, func(message string) bool { return strings.Contains(string(log), message) })
+	})
+}
+
+// waitForReason waits until version is pending only on host, for reason.
+func (f *machineFixture) waitForReason(version uint64, host, reason string) {
+	f.t.Helper()
+	testutil.WaitUntil(f.t, host+" is pending with reason "+reason, func() bool {
+		actual, _ := f.Client.GetEnforcement(f.t.Context(), version, client.EnforcementOptions{})
+		require.False(f.t, actual.Enforced)
+		return len(actual.Pending) == 1 && actual.Pending[0].Host == host && actual.Pending[0].Reason == reason
+	})
+}
+
+// waitForRestoreStatus waits until the report contains all of lines.
+func (f *machineFixture) waitForRestoreStatus(lines ...string) {
+	f.t.Helper()
+	testutil.WaitUntil(f.t, fmt.Sprintf("restore-status prints %q", lines), func() bool {
+		output := f.runCLI("snapshot", "restore-status")
+		return !slices.ContainsFunc(lines, func(line string) bool { return !strings.Contains(output, line) })
+	})
+}
+
+func TestSecondMachineNeedsADeclarationAndTheFirstStopsForwarding(t *testing.T) {
+	f := newMachineFixture(t, 1)
+	require.ErrorContains(t, f.enrollMachine(f.spare, "first"), "--former-machine-stopped")
+	f.enforceOperations(f.buildPortCreation("after-failed-enrollment", 0))
+	f.waitForVerdict(f.first, true)
+
+	f.runCLI("host", "update", "first", "--tunnel-address", f.spare.TunnelAddress.String(), "--former-machine-stopped")
+	f.waitForVerdict(f.first, false)
+	require.NoError(t, errors.Join(f.enrollMachine(f.spare, "first"), f.spare.Start()))
+	f.waitForVerdict(f.spare, true)
+	f.enforceOperations(revocation)
+	f.waitForVerdict(f.spare, false)
+}
+
+func TestDecommissionedHostThatBootsForwardsNothing(t *testing.T) {
+	f := newMachineFixture(t, 1)
+	f.restartSwitch(f.first, func() {
+		f.startSpare()
+		f.retireHost("first")
+		f.enforceOperations(revocation)
+	}, "declared stopped", "forwarding by the stored table")
+	f.waitForVerdict(f.first, false)
+	f.restartSwitch(f.first, func() { require.NoError(t, f.Replicas[0].Kill()) }, "forwarding by the stored table")
+	f.waitForVerdict(f.first, false)
+}
+
+func TestRolledBackTableIsWithdrawnByAReplicaWithoutAQuorum(t *testing.T) {
+	f := newMachineFixture(t, 3)
+	path := filepath.Join(f.first.StoreDirectory, "table")
+	oldTable, err := os.ReadFile(path)
+	require.NoError(t, err)
+	f.waitForEnforcement(f.newClient(f.Replicas[0]), f.commitOperations(f.Client, revocation))
+	f.restartSwitch(f.first, func() {
+		require.NoError(t, errors.Join(f.Replicas[1].Kill(), f.Replicas[2].Kill(), os.WriteFile(path, oldTable, 0o600)))
+	}, "discarded the stored table", "forwarding by the stored table")
+	f.waitForVerdict(f.first, false)
+	require.NoError(t, f.Replicas[1].Start())
+	f.enforceOperations(f.buildPortCreation("last", 0))
+}
+
+func TestLostCommitKeepsEveryVersionPendingUntilARestore(t *testing.T) {
+	f := newMachineFixture(t, 1)
+	replica := f.Replicas[0]
+	require.NoError(t, replica.Kill())
+	oldFiles := map[string][]byte{}
+	require.NoError(t, filepath.WalkDir(filepath.Join(replica.LogDirectory, "state"), func(path string, entry fs.DirEntry, err error) error {
+		if err == nil && !entry.IsDir() {
+			oldFiles[path], err = os.ReadFile(path)
+		}
+		return err
+	}))
+	require.NoError(t, replica.Start())
+	lostVersion := f.commitOperations(f.Client, f.buildPortCreation("lost", 0))
+	f.waitForEnforcement(f.Client, lostVersion)
+	require.NoError(t, errors.Join(f.first.Pause(), replica.Kill()))
+	for path, content := range oldFiles { // Like the rollback of a block device, this preserves the files' identities.
+		require.NoError(t, os.WriteFile(path, content, 0o600))
+	}
+	require.NoError(t, replica.Start())
+	require.Equal(t, lostVersion, f.commitOperations(f.Client, revocation))
+	require.NoError(t, f.first.Resume())
+	f.waitForReason(lostVersion, "first", "diverged")
+
+	require.NoError(t, errors.Join(replica.Kill(), replica.Start()))
+	for index := range 5 {
+		unrelated := client.Operation{Type: client.OperationTenantCreate, Tenant: fmt.Sprint("other-", index)}
+		f.waitForReason(f.commitOperations(f.Client, unrelated), "first", "diverged")
+	}
+	f.waitForVerdict(f.first, true)
+
+	path, _ := f.saveBackup(f.Client, client.SnapshotOptions{})
+	f.recreateReplica(replica, "restore", path)
+	f.runCLI("backup", "release", "--disconnect-ports", "--wait")
+	f.waitForVerdict(f.first, false)
+}
+
+func TestMachineEnrolledAfterTheBackupIsPending(t *testing.T) {
+	for name, resolve := range map[string]func(*machineFixture){
+		"until it is decommissioned": func(f *machineFixture) { f.retireHost("spare") },
+		"until it runs with a new enrollment": func(f *machineFixture) {
+			require.NoError(f.t, f.enrollMachine(f.spare, "spare"))
+			f.waitForReason(f.commitOperations(f.Client, f.buildPortCreation("last", 0)), "spare", "unregistered")
+			f.restartSwitch(f.spare, func() {}, "synchronized")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newMachineFixture(t, 1)
+			path, _ := f.saveBackup(f.Client, client.SnapshotOptions{})
+			f.waitForEnforcement(f.Client, f.startSpare())
+			f.recreateReplica(f.Replicas[0], "restore", path)
+			f.waitForRestoreStatus("host spare is unregistered", "on spare: moved to first")
+			require.Regexp(t, `spare .* unregistered`, f.runCLI("host", "list", "--pending"))
+			f.runCLI("snapshot", "release", "--disconnect-ports")
+			version := f.commitOperations(f.Client, revocation)
+			f.waitForReason(version, "spare", "unregistered")
+			require.Contains(t, f.runCLI("pending"), "spare")
+			f.waitForVerdict(f.spare, true)
+
+			resolve(f)
+			f.waitForEnforcement(f.Client, version)
+			f.waitForVerdict(f.spare, false)
+		})
+	}
+}
+
+func TestReleaseNeedsAFlagToDisconnectPorts(t *testing.T) {
+	f := newMachineFixture(t, 1)
+	f.startSpare()
+	path, _ := f.saveBackup(f.Client, client.SnapshotOptions{})
+	move := client.Operation{Type: client.OperationPortMove, Tenant: tenantName, Name: "source", Host: "first"}
+	f.enforceOperations(move, f.buildPortCreation("late", 0))
+	moved, late := f.getPort(f.Client, "source"), f.getPort(f.Client, "late")
+	movedLine := fmt.Sprintf("acme/source (%s, %s) on first: moved to spare", moved.IP, moved.MAC)
+	removedLine := fmt.Sprintf("id %d (%s, %s) on first: removed from acme/main", late.ID, late.IP, late.MAC)
+	f.recreateReplica(f.Replicas[0], "restore", path)
+	f.waitForRestoreStatus(movedLine, removedLine, "would lose their network: 2")
+
+	_, err := f.Client.Commit(t.Context(), client.Operation{Type: client.OperationRestoreConfirm})
+	require.ErrorContains(t, err, movedLine)
+	f.commitOperations(f.Client, move)
+	_, err = f.executeProgram("fabricctl", "snapshot", "release")
+	require.ErrorContains(t, err, removedLine)
+	require.NotContains(t, err.Error(), "acme/source")
+	f.runCLI("snapshot", "release", "--disconnect-ports", "--wait")
+}
+
+func TestRestartsAndReinstallationsLeaveNoHostPending(t *testing.T) {
+	f := newMachineFixture(t, 3)
+	erase := func() { require.NoError(t, os.RemoveAll(f.first.StoreDirectory)) }
+	reinstall := func() {
+		erase()
+		require.NoError(t, errors.Join(os.RemoveAll(f.first.CredentialsDirectory), f.enrollMachine(f.first, "first")))
+	}
+	// Each replica in turn lags, and then reads the Hellos of processes that have exited.
+	for index, modify := range []func(){func() {}, erase, reinstall} {
+		require.NoError(t, f.Replicas[2-index].Pause())
+		f.restartSwitch(f.first, func() {}, "switch started")
+		f.restartSwitch(f.first, modify, "update_bytes")
+		f.restartSwitch(f.first, func() {}, "update_bytes")
+		require.NoError(t, f.Replicas[2-index].Resume())
+		f.enforceOperations(f.buildPortCreation(fmt.Sprint("port-", index), 0))
+		f.waitForVerdict(f.first, true)
+		require.NotContains(t, f.first.ReadLogTail(), "discarded")
+	}
+}
+
+func TestCutOffSwitchStoresItsTableAfterItsDiskRecovers(t *testing.T) {
+	f := newMachineFixture(t, 1)
+	require.NoError(t, f.first.LimitFileSize(0))
+	f.waitForReason(f.commitOperations(f.Client, f.buildPortCreation("last", 0)), "first", "store_error")
+	require.NoError(t, errors.Join(f.Replicas[0].Kill(), f.first.LimitFileSize(math.MaxUint64)))
+	testutil.WaitUntil(t, "the table is stored", func() bool {
+		_, err := os.Stat(filepath.Join(f.first.StoreDirectory, "table"))
+		return err == nil
+	})
+	f.restartSwitch(f.first, func() {}, "forwarding by the stored table")
+	f.waitForVerdict(f.first, true)
+}
