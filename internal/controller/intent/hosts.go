@@ -8,7 +8,7 @@ import (
 )
 
 func (t *transaction) writeHost(previous, next *Host) {
-	writeRecord(t, (*State).replaceHost, previous, next)
+	hostKind.write(t, previous, next)
 	t.writtenHostIDs = append(t.writtenHostIDs, cmp.Or(previous, next).ID)
 }
 
@@ -158,22 +158,9 @@ func (t *transaction) setHostFence(operation *client.Operation) *Error {
 	t.writeHost(host.Host, &next)
 	t.markHostPortsChanged(host)
 	if next.Fenced {
-		t.markHostNetworksAffected(host.ID)
+		t.awaitHostIsolation(host.Host)
 	}
 	return nil
-}
-
-// markHostNetworksAffected names every network that the host may hold a segment of. A cut-off host still sends from
-// ports that have moved away, and a switch that lacks that move accepts them, so the fence is pending there.
-func (t *transaction) markHostNetworksAffected(hostID uint64) {
-	for networkID := range t.HostNetworks(hostID) {
-		t.markNetworkAffected(networkID)
-	}
-	for interval := range t.spans.closed.Scan {
-		if interval.HostID == hostID && interval.NetworkID != restoreNetworkID {
-			t.markNetworkAffected(interval.NetworkID)
-		}
-	}
 }
 
 func (t *transaction) decommissionHost(operation *client.Operation) *Error {
@@ -194,12 +181,12 @@ func (t *transaction) decommissionHost(operation *client.Operation) *Error {
 	}
 	for _, token := range t.tokens.Values() {
 		if token.HostName == host.Name {
-			writeRecord(t, (*State).replaceToken, token, nil)
+			tokenKind.write(t, token, nil)
 		}
 	}
 	if t.HasLevel(Level2) {
 		t.markHostPortsChanged(host)
-		t.markHostNetworksAffected(host.ID)
+		t.awaitHostIsolation(host.Host)
 		t.metadata.Machines.addTombstone(host.GetMachine(), t.version)
 		t.metadata.Machines.deleteVerdicts(func(v Verdict) bool {
 			return v.Machine == host.GetMachine() || v.HostID == host.ID && v.Reason != ReasonUnregistered

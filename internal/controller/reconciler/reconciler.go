@@ -184,6 +184,20 @@ func (r *Reconciler) enqueueUpdate(s *session, update *flowtable.Update, dueTime
 	r.scheduler.requestDelta(s, dueTime)
 }
 
+// RequestDeltas advances every switch to the published version. It is for a version that awaits hosts whose tables
+// it does not change. Other changes overtake these deltas.
+func (r *Reconciler) RequestDeltas() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	now := time.Now()
+	for _, s := range r.attached {
+		if !s.isHeld && s.sentVersion < r.version {
+			r.scheduler.requestDelta(s, now.Add(maxDeferral))
+		}
+	}
+	r.scheduler.wakeSender(now)
+}
+
 // CheckRegistration closes a host's stream unless it was opened for tunnelAddress.
 func (r *Reconciler) CheckRegistration(hostID uint64, tunnelAddress netip.AddrPort) {
 	r.mutex.Lock()

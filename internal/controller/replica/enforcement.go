@@ -22,7 +22,8 @@ type EnforcementQuery struct {
 	// Tenant, if not empty, asks about all changes of that tenant, which Actor must be allowed to read. Version is then
 	// 0 or the last version to consider.
 	Tenant string
-	Actor  intent.Actor
+	// Actor defaults to intent.SystemActor. A tenant's actor awaits only the spans of its own networks.
+	Actor intent.Actor
 	// Host, if not empty, restricts the answer to one host.
 	Host string
 	// Wait is the longest time to wait for the version to be enforced.
@@ -62,10 +63,11 @@ func (r *Replica) resolveRequirements(ctx context.Context, query EnforcementQuer
 func (r *Replica) listRequirements(query EnforcementQuery) (requirements []intent.Requirement, err error) {
 	r.mutex.RLock()
 	defer r.mutex.RUnlock()
+	actor := cmp.Or(query.Actor, intent.SystemActor)
 	if query.Tenant == "" {
-		requirements, err = r.state.ListRequirements(query.Version)
+		requirements, err = r.state.ListVersionRequirements(actor, query.Version)
 	} else {
-		requirements, err = r.state.ListTenantRequirements(query.Actor, query.Tenant)
+		requirements, err = r.state.ListTenantRequirements(actor, query.Tenant)
 		for i := range requirements {
 			requirements[i].Version = min(requirements[i].Version, cmp.Or(query.Version, r.state.Version()))
 		}
