@@ -49,6 +49,14 @@ func (c *Client) ListHistory(ctx context.Context, options HistoryOptions) ([]His
 	return page.Items, err
 }
 
+// GetVersion returns the latest committed version. A watch that starts after it shows only new changes.
+func (c *Client) GetVersion(ctx context.Context) (uint64, error) {
+	r := request{path: buildPath("history")}
+	r.setParameter("before", "1")
+	page, err := call[Page[HistoryEntry]](ctx, c, r)
+	return page.Version, err
+}
+
 // Watch yields every history entry that matches options once, in order, as it is committed. It resumes on
 // another replica when one fails. The sequence ends after the first error.
 func (c *Client) Watch(ctx context.Context, options HistoryOptions) iter.Seq2[HistoryEntry, error] {

@@ -20,21 +20,39 @@ func (a *application) newPendingCommand() *cobra.Command {
 }
 
 func (a *application) newEnforcementCommand() *cobra.Command {
-	var host string
-	command := a.newCommand("enforcement VERSION", "List the switches on which a version is pending", func(i *invocation) error {
+	const summary = "List the switches on which a version, or else any change of the tenant, is pending"
+	var options client.EnforcementOptions
+	command := a.newCommand("enforcement [VERSION]", summary, func(i *invocation) error {
+		options.Wait = i.getWaitDuration()
+		if len(i.arguments) == 0 {
+			return i.showTenantEnforcement(options)
+		}
 		version, err := parseNumber("VERSION", i.arguments[0])
 		if err != nil {
 			return err
 		}
-		enforcement, err := i.client.GetEnforcement(i.ctx, version, client.EnforcementOptions{Wait: i.getWaitDuration(), Host: host})
+		enforcement, err := i.client.GetEnforcement(i.ctx, version, options)
 		if err != nil {
 			return err
 		}
-		return i.reportEnforcement(version, enforcement, enforcement)
+		return i.reportEnforcement(fmt.Sprint("version ", version), enforcement, enforcement)
 	})
+	command.Example = "  fabricctl enforcement 42 --wait\n  fabricctl enforcement --tenant acme"
 	addWaitFlag(command)
-	command.Flags().StringVar(&host, "host", "", "consider only the host with this `name`")
+	command.Flags().StringVar(&options.Host, "host", "", "consider only the host with this `name`")
 	return command
+}
+
+func (i *invocation) showTenantEnforcement(options client.EnforcementOptions) error {
+	tenant, err := i.resolveTenant()
+	if err != nil {
+		return fmt.Errorf("no VERSION is given: %w", err)
+	}
+	enforcement, err := i.client.GetTenantEnforcement(i.ctx, tenant, options)
+	if err != nil {
+		return err
+	}
+	return i.reportEnforcement("policy of tenant "+tenant, enforcement, enforcement)
 }
 
 type traceRow struct {

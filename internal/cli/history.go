@@ -38,11 +38,22 @@ func qualifyName(tenant, name string) string {
 	return strings.Trim(tenant+"/"+name, "/")
 }
 
+func addAllTenantsFlag(command *cobra.Command) {
+	command.Flags().Bool("all-tenants", false, "ignore $FABRIC_TENANT")
+}
+
+func (i *invocation) getTenantFilter() string {
+	if isUnfiltered, _ := i.flags.GetBool("all-tenants"); isUnfiltered && !i.flags.Changed("tenant") {
+		return ""
+	}
+	return i.tenantFlag
+}
+
 func (a *application) newHistoryCommand() *cobra.Command {
 	var options client.HistoryOptions
 	command := historyTable.newListCommand(a, "history", "Show who changed what; by default the newest versions",
 		func(i *invocation) ([]client.HistoryEntry, error) {
-			options.Tenant = i.tenantFlag
+			options.Tenant = i.getTenantFilter()
 			if i.flags.Changed("after") {
 				return i.client.ListHistory(i.ctx, options)
 			}
@@ -58,6 +69,7 @@ func (a *application) newHistoryCommand() *cobra.Command {
 	flags.Uint64Var(&options.Before, "before", 0, "show the newest versions below this `version`")
 	flags.IntVar(&options.Limit, "limit", 20, "maximum `number` of versions")
 	command.MarkFlagsMutuallyExclusive("after", "before")
+	addAllTenantsFlag(command)
 	return command
 }
 
@@ -66,11 +78,12 @@ func (a *application) newWatchCommand() *cobra.Command {
 	command := a.newCommand("watch", "Print one line for each version as it is committed, until interrupted", func(i *invocation) error {
 		if !i.flags.Changed("after") {
 			var err error
-			if after, err = i.readCurrentVersion(); err != nil {
+			after, err = i.client.GetVersion(i.ctx)
+			if err != nil {
 				return err
 			}
 		}
-		for entry, err := range i.client.Watch(i.ctx, client.HistoryOptions{After: after, Tenant: i.tenantFlag}) {
+		for entry, err := range i.client.Watch(i.ctx, client.HistoryOptions{After: after, Tenant: i.getTenantFilter()}) {
 			if err == nil {
 				err = i.printWatchEntry(entry)
 			}
@@ -81,6 +94,7 @@ func (a *application) newWatchCommand() *cobra.Command {
 		return nil
 	})
 	command.Flags().Uint64Var(&after, "after", 0, "start above this `version` (default: the current version)")
+	addAllTenantsFlag(command)
 	return command
 }
 
@@ -91,18 +105,4 @@ func (i *invocation) printWatchEntry(entry client.HistoryEntry) error {
 		return err
 	}
 	return i.output.Flush()
-}
-
-// readCurrentVersion uses the tenant's policy for a tenant token, which may not read the cluster status.
-func (i *invocation) readCurrentVersion() (uint64, error) {
-	identity, err := i.client.GetIdentity(i.ctx)
-	if err != nil {
-		return 0, err
-	}
-	if identity.Tenant != "" {
-		policy, err := i.client.GetPolicy(i.ctx, identity.Tenant)
-		return policy.Version, err
-	}
-	status, err := i.client.GetStatus(i.ctx)
-	return status.Version, err
 }

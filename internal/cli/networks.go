@@ -10,13 +10,34 @@ import (
 	"norvale.example/fabric/client"
 )
 
-var networkTable = table[client.Network]{"NAME ID VERSION CIDR MTU DNS_SERVERS", func(network client.Network) []any {
-	return []any{network.Name, network.ID, network.Version, network.CIDR, omitZero(network.MTU), network.DNSServers}
-}}
+var networkKind = resourceKind[client.Network]{
+	name: "network", summary: "Manage a tenant's networks",
+	list: (*client.Client).ListNetworks, get: (*client.Client).GetNetwork,
+	deletionType: client.OperationNetworkDelete, deletionSummary: "Delete a network that has no ports, with its rules and peerings",
+	table: newTable([]column[client.Network]{
+		{"NAME", func(network client.Network) any { return network.Name }},
+		{"ID", func(network client.Network) any { return network.ID }},
+		{"VERSION", func(network client.Network) any { return network.Version }},
+		{"CIDR", func(network client.Network) any { return network.CIDR }},
+		{"MTU", func(network client.Network) any { return omitZero(network.MTU) }},
+		{"DNS_SERVERS", func(network client.Network) any { return network.DNSServers }},
+		{"EFFECTIVE_MTU", func(network client.Network) any { return omitZero(network.EffectiveMTU) }},
+	}),
+}
 
-var peeringTable = table[client.Peering]{"A B STATE A_ID A_CIDR B_ID B_CIDR", func(peering client.Peering) []any {
-	return []any{peering.A, peering.B, peering.State, peering.AID, peering.ACIDR, omitZero(peering.BID), peering.BCIDR}
-}}
+var peeringKind = resourceKind[client.Peering]{
+	name: "peering", summary: "Connect networks",
+	list: (*client.Client).ListPeerings,
+	table: newTable([]column[client.Peering]{
+		{"A", func(peering client.Peering) any { return peering.A }},
+		{"B", func(peering client.Peering) any { return peering.B }},
+		{"STATE", func(peering client.Peering) any { return peering.State }},
+		{"A_ID", func(peering client.Peering) any { return peering.AID }},
+		{"A_CIDR", func(peering client.Peering) any { return peering.ACIDR }},
+		{"B_ID", func(peering client.Peering) any { return omitZero(peering.BID) }},
+		{"B_CIDR", func(peering client.Peering) any { return peering.BCIDR }},
+	}),
+}
 
 func (a *application) newNetworkCommand() *cobra.Command {
 	network := &client.Network{}
@@ -30,11 +51,7 @@ func (a *application) newNetworkCommand() *cobra.Command {
 		command.Flags().IntVar(&network.MTU, "mtu", 0, "MTU in `bytes` that DHCP announces; 0 derives it from the underlay")
 		command.Flags().StringSliceVar(&network.DNSServers, "dns-servers", nil, "comma-separated `addresses` that DHCP announces")
 	}
-	return newParentCommand("network", "Manage a tenant's networks", create, update,
-		networkTable.newListCommand(a, "list", "List networks", readByTenant((*client.Client).ListNetworks)),
-		networkTable.newGetCommand(a, "get NAME", "Show a network", readByTenantAndName((*client.Client).GetNetwork)),
-		a.newNamedOperationCommand("delete NAME", "Delete a network that has no ports, with its rules and peerings", client.OperationNetworkDelete),
-	)
+	return networkKind.newCommand(a, create, update)
 }
 
 // keepNetworkOptions copies the options without a flag from the current network, because network_update
@@ -55,8 +72,7 @@ func (a *application) newPeeringCommand() *cobra.Command {
 	newSubcommand := func(verb, short, operationType string) *cobra.Command {
 		return a.newOperationCommand(verb+" TENANT/NETWORK PEER_TENANT/NETWORK", short, &client.Operation{Type: operationType}, setPeeringSides)
 	}
-	return newParentCommand("peering", "Connect networks",
-		peeringTable.newListCommand(a, "list", "List peerings and peering requests", readByTenant((*client.Client).ListPeerings)),
+	return peeringKind.newCommand(a,
 		newSubcommand("create", "Peer two networks of one tenant, or any two as an administrator", client.OperationPeeringCreate),
 		newSubcommand("request", "Ask another tenant for a peering", client.OperationPeeringRequest),
 		newSubcommand("accept", "Accept the request of the second network", client.OperationPeeringAccept),

@@ -32,6 +32,10 @@ func (i *invocation) printLine(format string, arguments ...any) {
 	fmt.Fprintln(i.output, replaceControlCharacters(fmt.Sprintf(format, arguments...)))
 }
 
+func (i *invocation) printWarning(message string) {
+	fmt.Fprintln(i.warnings, "warning:", replaceControlCharacters(message))
+}
+
 // replaceControlCharacters keeps text from files and switches from controlling the terminal.
 func replaceControlCharacters(text string) string {
 	return strings.Map(func(character rune) rune {

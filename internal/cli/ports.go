@@ -6,28 +6,58 @@ import (
 	"norvale.example/fabric/client"
 )
 
-var portTable = table[client.Port]{"NAME ID VERSION NETWORK HOST MAC ADDRESSES GROUPS STATE", func(port client.Port) []any {
-	host, state := port.Host, "enabled"
-	if port.MigrationHost != "" {
-		host += "->" + port.MigrationHost
-	}
-	if port.Disabled {
-		state = "disabled"
-	}
-	return []any{port.Name, port.ID, port.Version, port.Network, host, port.MAC, append([]string{port.IP}, port.AdditionalIPs...), port.Groups, state}
-}}
+var portKind = resourceKind[client.Port]{
+	name: "port", summary: "Manage a tenant's ports",
+	list: (*client.Client).ListPorts, get: (*client.Client).GetPort,
+	deletionType: client.OperationPortDelete, deletionSummary: "Delete a port",
+	getNetwork: func(port client.Port) string { return port.Network },
+	table:      portTable,
+}
 
-var groupTable = table[client.Group]{"NAME NETWORK PORTS", func(group client.Group) []any {
-	return []any{group.Name, group.Network, group.PortCount}
-}}
+var portTable = newTable([]column[client.Port]{
+	{"NAME", func(port client.Port) any { return port.Name }},
+	{"ID", func(port client.Port) any { return port.ID }},
+	{"VERSION", func(port client.Port) any { return port.Version }},
+	{"NETWORK", func(port client.Port) any { return port.Network }},
+	{"HOST", formatPortHosts},
+	{"MAC", func(port client.Port) any { return port.MAC }},
+	{"ADDRESSES", func(port client.Port) any { return append([]string{port.IP}, port.AdditionalIPs...) }},
+	{"GROUPS", func(port client.Port) any { return port.Groups }},
+	{"STATE", formatPortState},
+	{"LIMITS", func(port client.Port) any { return formatPortLimits(port.Limits) }},
+})
+
+func formatPortHosts(port client.Port) any {
+	if port.MigrationHost == "" {
+		return port.Host
+	}
+	return port.Host + "->" + port.MigrationHost
+}
+
+func formatPortState(port client.Port) any {
+	if port.Disabled {
+		return "disabled"
+	}
+	return "enabled"
+}
+
+var groupKind = resourceKind[client.Group]{
+	name: "group", summary: "List the groups that a tenant's ports and rules name",
+	list:       (*client.Client).ListGroups,
+	getNetwork: func(group client.Group) string { return group.Network },
+	table: newTable([]column[client.Group]{
+		{"NAME", func(group client.Group) any { return group.Name }},
+		{"NETWORK", func(group client.Group) any { return group.Network }},
+		{"PORTS", func(group client.Group) any { return group.PortCount }},
+	}),
+}
 
 func (a *application) newPortCommand() *cobra.Command {
-	return newParentCommand("port", "Manage a tenant's ports",
-		portTable.newNetworkListCommand(a, "List ports", readByTenant((*client.Client).ListPorts), func(port client.Port) string { return port.Network }),
-		portTable.newGetCommand(a, "get NAME", "Show a port", readByTenantAndName((*client.Client).GetPort)),
+	return portKind.newCommand(a,
 		a.newPortCreateCommand(),
 		a.newPortUpdateCommand(),
 		a.newPortRegroupCommand(),
+		a.newPortLimitsCommand(),
 		a.newOperationCommand("move NAME HOST", "Bind a port to a host, keeping its id and addresses",
 			&client.Operation{Type: client.OperationPortMove}, setTenant, setName, setHost),
 		a.newNamedOperationCommand("unbind NAME", "Detach a port from its host", client.OperationPortUnbind),
@@ -35,7 +65,6 @@ func (a *application) newPortCommand() *cobra.Command {
 			&client.Operation{Type: client.OperationPortUpdate, Disabled: new(true)}, setTenant, setName),
 		a.newOperationCommand("enable NAME", "Enable a disabled port",
 			&client.Operation{Type: client.OperationPortUpdate, Disabled: new(false)}, setTenant, setName),
-		a.newNamedOperationCommand("delete NAME", "Delete a port", client.OperationPortDelete),
 	)
 }
 
@@ -55,7 +84,7 @@ func setHost(i *invocation, operation *client.Operation) error {
 func (a *application) newPortCreateCommand() *cobra.Command {
 	port := &client.Port{}
 	command := a.newOperationCommand("create NAME", "Create a port; an omitted address is allocated",
-		&client.Operation{Type: client.OperationPortCreate, Port: port}, setTenant, bindArguments(&port.Name))
+		&client.Operation{Type: client.OperationPortCreate, Port: port}, setTenant, bindArguments(&port.Name), setInitialLimits)
 	command.Example = "  fabricctl port create web-1 -t acme --network web --host host-0001 --groups frontend --wait"
 	flags := command.Flags()
 	flags.StringVar(&port.Network, "network", "", "`name` of the network")
@@ -63,6 +92,7 @@ func (a *application) newPortCreateCommand() *cobra.Command {
 	flags.StringSliceVar(&port.Groups, "groups", nil, "comma-separated group `names`")
 	flags.BoolVar(&port.Disabled, "disabled", false, "create the port disabled")
 	addAddressFlags(command, &port.MAC, &port.IP, &port.AdditionalIPs)
+	addLimitFlags[client.PortLimits](command, "traffic `limit` (administrators only)")
 	markFlagsRequired(command, "network")
 	return command
 }
@@ -79,11 +109,6 @@ func addAddressFlags(command *cobra.Command, mac, ip *string, additionalIPs *[]s
 	command.Flags().StringVar(mac, "mac", "", "MAC `address`")
 	command.Flags().StringVar(ip, "ip", "", "primary IPv4 `address`")
 	command.Flags().StringSliceVar(additionalIPs, "additional-ips", nil, "comma-separated additional `addresses`; \"\" for none")
-}
-
-func (a *application) newGroupCommand() *cobra.Command {
-	return newParentCommand("group", "List the groups that a tenant's ports and rules name",
-		groupTable.newNetworkListCommand(a, "List groups", readByTenant((*client.Client).ListGroups), func(group client.Group) string { return group.Network }))
 }
 
 func (a *application) newMigrationCommand() *cobra.Command {

@@ -2,7 +2,6 @@ package cli
 
 import (
 	"context"
-	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -67,15 +66,4 @@ func readByTenantAndName[Result any](
 			return method(apiClient, ctx, tenant, i.arguments[0])
 		})(i)
 	}
-}
-
-// newNetworkListCommand returns a list command with the flag --network.
-func (t table[Row]) newNetworkListCommand(a *application, short string, list func(*invocation) ([]Row, error), getNetwork func(Row) string) *cobra.Command {
-	var network string
-	command := t.newListCommand(a, "list", short, func(i *invocation) ([]Row, error) {
-		rows, err := list(i)
-		return slices.DeleteFunc(rows, func(row Row) bool { return network != "" && getNetwork(row) != network }), err
-	})
-	command.Flags().StringVar(&network, "network", "", "list only the network with this `name`")
-	return command
 }

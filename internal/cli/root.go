@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
@@ -55,7 +56,7 @@ func NewCommand() *cobra.Command {
 		}
 	}
 	addGroup("Resources", a.newTenantCommand(), a.newNetworkCommand(), a.newPortCommand(), a.newMigrationCommand(),
-		a.newGroupCommand(), a.newRuleCommand(), a.newPeeringCommand())
+		groupKind.newCommand(a), ruleKind.newCommand(a, a.newRulePutCommand()), a.newPeeringCommand())
 	addGroup("Files", a.newApplyCommand(), a.newDiffCommand(), a.newExportCommand(), a.newTransactionCommand())
 	addGroup("Diagnosis", a.newStatusCommand(), a.newEnforcementCommand(), a.newPendingCommand(), a.newTraceCommand(),
 		a.newHistoryCommand(), a.newWatchCommand(), a.newIdentityCommand())
@@ -83,16 +84,21 @@ type invocation struct {
 	output    *bufio.Writer // Keeps the first write error, which the final Flush reports.
 }
 
-// newCommand returns a command that takes one argument for each word of use after the first.
+// newCommand returns a command that takes one argument for each word of use after the first. A word in brackets
+// is optional.
 func (a *application) newCommand(use, short string, run func(*invocation) error) *cobra.Command {
 	return &cobra.Command{
 		Use:   use,
 		Short: short,
 		Args: func(command *cobra.Command, arguments []string) error {
-			if len(arguments) == strings.Count(use, " ") {
-				return nil
+			maxCount := strings.Count(use, " ")
+			if len(arguments) > maxCount || len(arguments) < maxCount-strings.Count(use, "[") {
+				return fmt.Errorf("wrong number of arguments %q; usage: %s", arguments, command.UseLine())
 			}
-			return fmt.Errorf("wrong number of arguments %q; usage: %s", arguments, command.UseLine())
+			if slices.Contains(arguments, "") {
+				return fmt.Errorf("empty argument in %q; usage: %s", arguments, command.UseLine())
+			}
+			return rejectEmptyFlags(command.Flags())
 		},
 		RunE: func(command *cobra.Command, arguments []string) error {
 			if a.outputFormat != "text" && a.outputFormat != "json" {
@@ -112,6 +118,17 @@ func (a *application) newCommand(use, short string, run func(*invocation) error)
 			return errors.Join(run(i), i.output.Flush())
 		},
 	}
+}
+
+// rejectEmptyFlags keeps an unset shell variable from selecting a default, which could widen a rule or a token,
+// remove a filter, or use other credentials.
+func rejectEmptyFlags(flags *pflag.FlagSet) (err error) {
+	flags.Visit(func(flag *pflag.Flag) {
+		if flag.Value.Type() == "string" && flag.Value.String() == "" {
+			err = fmt.Errorf("invalid --%s: the value is empty; set it or omit the flag", flag.Name)
+		}
+	})
+	return err
 }
 
 // newParentCommand returns a command that also answers to the plural of name, and fails on an unknown subcommand.
@@ -147,9 +164,14 @@ func (i *invocation) resolveTenant() (string, error) {
 func (i *invocation) getWaitDuration() time.Duration {
 	wait, _ := i.flags.GetDuration("wait")
 	if i.flags.Changed("wait") && wait <= 0 {
-		wait, _ = i.flags.GetDuration("timeout")
+		return max(i.getTimeout(), time.Millisecond) // Even with no time to wait, a pending version must fail.
 	}
 	return wait
+}
+
+func (i *invocation) getTimeout() time.Duration {
+	timeout, _ := i.flags.GetDuration("timeout")
+	return timeout
 }
 
 func addWaitFlag(command *cobra.Command) {

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"slices"
 	"strconv"
@@ -10,16 +11,35 @@ import (
 	"github.com/spf13/cobra"
 
 	"norvale.example/fabric/client"
+	"norvale.example/fabric/internal/cli/policyfile"
 )
 
-var ruleTable = table[client.Rule]{"NAME VERSION NETWORK DIRECTION PRIORITY ACTION TARGET_GROUP REMOTE PROTOCOL PORTS", func(rule client.Rule) []any {
-	return []any{
-		rule.Name, rule.Version, rule.Network, rule.Direction, rule.Priority, rule.Action,
-		rule.TargetGroup, listRemoteMatches(rule), rule.Protocol, formatPortRange(rule),
-	}
-}}
+// A namedRule is a rule with the name of its remote network. Its JSON encoding is that of the rule.
+type namedRule struct {
+	client.Rule
+	remoteNetworkName string
+}
 
-func listRemoteMatches(rule client.Rule) (matches []string) {
+var ruleKind = resourceKind[namedRule]{
+	name: "rule", summary: "Manage a tenant's access rules",
+	list: listRules, listOrder: "in evaluation order", get: getRule,
+	deletionType: client.OperationRuleDelete, deletionSummary: "Delete a rule",
+	getNetwork: func(rule namedRule) string { return rule.Network },
+	table: newTable([]column[namedRule]{
+		{"NAME", func(rule namedRule) any { return rule.Name }},
+		{"VERSION", func(rule namedRule) any { return rule.Version }},
+		{"NETWORK", func(rule namedRule) any { return rule.Network }},
+		{"DIRECTION", func(rule namedRule) any { return rule.Direction }},
+		{"PRIORITY", func(rule namedRule) any { return rule.Priority }},
+		{"ACTION", func(rule namedRule) any { return rule.Action }},
+		{"TARGET_GROUP", func(rule namedRule) any { return rule.TargetGroup }},
+		{"REMOTE", func(rule namedRule) any { return listRemoteMatches(rule) }},
+		{"PROTOCOL", func(rule namedRule) any { return rule.Protocol }},
+		{"PORTS", func(rule namedRule) any { return formatPortRange(rule.Rule) }},
+	}),
+}
+
+func listRemoteMatches(rule namedRule) (matches []string) {
 	if rule.RemoteCIDR != "" {
 		matches = append(matches, rule.RemoteCIDR)
 	}
@@ -27,7 +47,7 @@ func listRemoteMatches(rule client.Rule) (matches []string) {
 		matches = append(matches, "group:"+rule.RemoteGroup)
 	}
 	if rule.RemoteNetwork != 0 {
-		matches = append(matches, fmt.Sprintf("network:%d", rule.RemoteNetwork))
+		matches = append(matches, "network:"+rule.remoteNetworkName)
 	}
 	return matches
 }
@@ -56,35 +76,102 @@ func parsePortRange(text string) (portMin, portMax *int, err error) {
 	return &minimum, &maximum, nil
 }
 
-func (a *application) newRuleCommand() *cobra.Command {
-	return newParentCommand("rule", "Manage a tenant's access rules",
-		ruleTable.newNetworkListCommand(a, "List rules in evaluation order", listRulesByPriority, func(rule client.Rule) string { return rule.Network }),
-		ruleTable.newGetCommand(a, "get NAME", "Show a rule", readByTenantAndName((*client.Client).GetRule)),
-		a.newRulePutCommand(),
-		a.newNamedOperationCommand("delete NAME", "Delete a rule", client.OperationRuleDelete),
-	)
+func listRules(apiClient *client.Client, ctx context.Context, tenant string) ([]namedRule, error) {
+	rules, err := apiClient.ListRules(ctx, tenant)
+	if err != nil {
+		return nil, err
+	}
+	slices.SortStableFunc(rules, func(a, b client.Rule) int {
+		return cmp.Or(cmp.Compare(a.Network, b.Network), cmp.Compare(a.Direction, b.Direction), b.Priority-a.Priority)
+	})
+	return addRemoteNetworkNames(ctx, apiClient, tenant, rules...)
 }
 
-func listRulesByPriority(i *invocation) ([]client.Rule, error) {
-	rules, err := readByTenant((*client.Client).ListRules)(i)
-	slices.SortFunc(rules, func(a, b client.Rule) int {
-		return cmp.Or(cmp.Compare(a.Network, b.Network), cmp.Compare(a.Direction, b.Direction), b.Priority-a.Priority, cmp.Compare(a.Name, b.Name))
-	})
-	return rules, err
+func getRule(apiClient *client.Client, ctx context.Context, tenant, name string) (namedRule, error) {
+	rule, err := apiClient.GetRule(ctx, tenant, name)
+	if err != nil {
+		return namedRule{}, err
+	}
+	named, err := addRemoteNetworkNames(ctx, apiClient, tenant, rule)
+	if err != nil {
+		return namedRule{}, err
+	}
+	return named[0], nil
+}
+
+func addRemoteNetworkNames(ctx context.Context, c *client.Client, tenant string, rules ...client.Rule) (named []namedRule, err error) {
+	names := &policyfile.NetworkNames{}
+	if slices.ContainsFunc(rules, func(rule client.Rule) bool { return rule.RemoteNetwork != 0 }) {
+		names, err = readNetworkNames(ctx, c, tenant)
+		if err != nil {
+			return nil, err
+		}
+	}
+	for _, rule := range rules {
+		named = append(named, namedRule{rule, names.FormatRemoteNetwork(rule)})
+	}
+	return named, nil
+}
+
+func readNetworkNames(ctx context.Context, apiClient *client.Client, tenant string) (*policyfile.NetworkNames, error) {
+	networks, err := apiClient.ListNetworks(ctx, tenant)
+	if err != nil {
+		return nil, err
+	}
+	peerings, err := apiClient.ListPeerings(ctx, tenant)
+	return policyfile.NewNetworkNames(tenant, networks, peerings), err
+}
+
+// ruleFlags holds the flags of rule put.
+type ruleFlags struct {
+	rule  policyfile.Rule
+	ports string
+}
+
+func (f *ruleFlags) completeOperation(i *invocation, operation *client.Operation) (err error) {
+	f.rule.Protocol = strings.ToLower(f.rule.Protocol)
+	if f.ports != "" {
+		f.rule.PortMin, f.rule.PortMax, err = parsePortRange(f.ports)
+	}
+	if err != nil || f.rule.RemoteNetwork == "" {
+		return err
+	}
+	names, err := readNetworkNames(i.ctx, i.client, operation.Tenant)
+	if err != nil {
+		return err
+	}
+	if err := names.SetRemoteNetwork(operation, f.rule.RemoteNetwork); err != nil {
+		return fmt.Errorf("invalid --remote-network: %w", err)
+	}
+	return nil
+}
+
+func (f *ruleFlags) reportEmptyGroups(i *invocation, operation *client.Operation) error {
+	references := f.rule.ListGroups(operation.Tenant)
+	if len(references) == 0 {
+		return nil
+	}
+	groups, err := i.client.ListGroups(i.ctx, operation.Tenant)
+	if err != nil {
+		return err
+	}
+	for _, reference := range references {
+		hasMembers := slices.ContainsFunc(groups, func(group client.Group) bool {
+			return group.Network == reference.Network && group.Name == reference.Name && group.PortCount > 0
+		})
+		if !hasMembers {
+			i.printWarning(reference.DescribeEmptyGroup(f.rule.Name))
+		}
+	}
+	return nil
 }
 
 func (a *application) newRulePutCommand() *cobra.Command {
-	rule := &client.Rule{}
-	var ports string
+	var input ruleFlags
+	rule := &input.rule
 	command := a.newOperationCommand("put NAME", "Create or replace a rule; an omitted match flag matches everything",
-		&client.Operation{Type: client.OperationRulePut, Rule: rule}, rejectEmptyMatchFlags, setTenant, bindArguments(&rule.Name),
-		func(i *invocation, _ *client.Operation) (err error) {
-			rule.Protocol = strings.ToLower(rule.Protocol)
-			if i.flags.Changed("ports") {
-				rule.PortMin, rule.PortMax, err = parsePortRange(ports)
-			}
-			return err
-		})
+		&client.Operation{Type: client.OperationRulePut, Rule: &rule.Rule},
+		setTenant, bindArguments(&rule.Name), input.completeOperation, input.reportEmptyGroups)
 	command.Example = "  fabricctl rule put allow-https -t acme --network web --direction ingress --priority 100 \\\n" +
 		"      --action allow --target-group frontend --protocol tcp --ports 443 --wait"
 	flags := command.Flags()
@@ -94,20 +181,10 @@ func (a *application) newRulePutCommand() *cobra.Command {
 	flags.StringVar(&rule.Action, "action", "", "allow or deny")
 	flags.StringVar(&rule.TargetGroup, "target-group", "", "apply only to the ports of this `group`")
 	flags.StringVar(&rule.RemoteCIDR, "remote-cidr", "", "match remote addresses in this `prefix`")
-	flags.StringVar(&rule.RemoteGroup, "remote-group", "", "match remote ports in this `group` of the same network")
-	flags.Uint64Var(&rule.RemoteNetwork, "remote-network", 0, "match remote ports in the network with this `id`")
+	flags.StringVar(&rule.RemoteGroup, "remote-group", "", "match remote ports in this `group` of --remote-network, or else of --network")
+	flags.StringVar(&rule.RemoteNetwork, "remote-network", "", "match remote ports in this `network`: NETWORK, TENANT/NETWORK or an id")
 	flags.StringVar(&rule.Protocol, "protocol", "", "tcp, udp or icmp")
-	flags.StringVar(&ports, "ports", "", "destination port `range` for tcp or udp: PORT or MIN-MAX")
+	flags.StringVar(&input.ports, "ports", "", "destination port `range` for tcp or udp: PORT or MIN-MAX")
 	markFlagsRequired(command, "network", "direction", "priority", "action")
 	return command
-}
-
-// rejectEmptyMatchFlags keeps an unset shell variable from widening a rule.
-func rejectEmptyMatchFlags(i *invocation, _ *client.Operation) error {
-	for _, name := range []string{"target-group", "remote-cidr", "remote-group", "remote-network", "protocol"} {
-		if flag := i.flags.Lookup(name); flag.Changed && flag.Value.String() == flag.DefValue {
-			return fmt.Errorf("invalid --%s %q: omit the flag to match everything", name, flag.Value)
-		}
-	}
-	return nil
 }

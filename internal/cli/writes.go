@@ -81,7 +81,7 @@ func (i *invocation) commitOperations(operations []client.Operation, options cli
 // reportCommit prints result as text or jsonValue as JSON, and returns an error if a wait timed out.
 func (i *invocation) reportCommit(result client.TransactionResult, jsonValue any) error {
 	if result.Enforcement != nil {
-		return i.reportEnforcement(result.Version, *result.Enforcement, jsonValue)
+		return i.reportEnforcement(fmt.Sprint("version ", result.Version), *result.Enforcement, jsonValue)
 	}
 	return i.printResult(jsonValue, func() {
 		if !result.DryRun {
@@ -95,12 +95,16 @@ func (i *invocation) reportCommit(result client.TransactionResult, jsonValue any
 	})
 }
 
-func (i *invocation) reportEnforcement(version uint64, enforcement client.Enforcement, jsonValue any) error {
+// reportEnforcement returns an error if subject, such as "version 7", is pending.
+func (i *invocation) reportEnforcement(subject string, enforcement client.Enforcement, jsonValue any) error {
 	if enforcement.Enforced {
-		return i.printResult(jsonValue, func() { i.printLine("version %d enforced", version) })
+		return i.printResult(jsonValue, func() { i.printLine("%s enforced", subject) })
+	}
+	if enforcement.Local {
+		i.printWarning("no reachable replica has a quorum, so this answer is local to one replica")
 	}
 	if err := i.printResult(jsonValue, func() { pendingHostTable.printRows(i, enforcement.Pending...) }); err != nil {
 		return err
 	}
-	return exitError{fmt.Errorf("version %d is committed but not enforced, pending switches: %d", version, len(enforcement.Pending)), exitCodePending}
+	return exitError{fmt.Errorf("%s is committed but not enforced, pending switches: %d", subject, len(enforcement.Pending)), exitCodePending}
 }

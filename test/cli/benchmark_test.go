@@ -26,7 +26,7 @@ const timedCommands = `status
 whoami
 pending
 history
-history --tenant= --limit 1000 -o json
+history --all-tenants --limit 1000 -o json
 history -t tenant-3999
 replica list
 tenant list
@@ -51,6 +51,7 @@ token list
 token revoke reader
 feature-level set 2
 enforcement 5
+enforcement
 trace port-0 10.0.0.9 --destination-port 443
 network create extra --cidr 10.1.0.0/24
 network update extra --mtu 1400
@@ -103,7 +104,7 @@ func writeLargePolicy(b *testing.B, path string, seed uint64) {
 	}
 	random := rand.New(rand.NewPCG(seed, 0))
 	for index := range 5000 {
-		document.Rules = append(document.Rules, *intenttest.GenerateRule(random, index))
+		document.Rules = append(document.Rules, policyfile.Rule{Rule: *intenttest.GenerateRule(random, index)})
 	}
 	var text strings.Builder
 	require.NoError(b, document.WriteYAML(&text))

@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"norvale.example/fabric/client"
 	"norvale.example/fabric/internal/controller/intent/intenttest"
 )
 
@@ -16,7 +15,7 @@ func BenchmarkLargePolicy(b *testing.B) {
 	document := Document{Header: Header{Tenant: "large"}}
 	random := rand.New(rand.NewPCG(1, 0))
 	for index := range 5000 {
-		document.Rules = append(document.Rules, *intenttest.GenerateRule(random, index))
+		document.Rules = append(document.Rules, Rule{Rule: *intenttest.GenerateRule(random, index)})
 	}
 	var text strings.Builder
 	require.NoError(b, document.WriteYAML(&text))
@@ -29,7 +28,8 @@ func BenchmarkLargePolicy(b *testing.B) {
 		for b.Loop() {
 			var set Set
 			require.NoError(b, set.AddFile("large.yaml", strings.NewReader(text.String())))
-			require.NoError(b, new(Plan).AddPolicy(set.Policies[0], client.Policy{}))
+			_, err := set.BuildPlan(b.Context(), storedPolicy{}, Options{})
+			require.NoError(b, err)
 		}
 	})
 }

@@ -25,60 +25,75 @@ type Document struct {
 	Header
 	Networks []client.Network `json:"networks"`
 	Ports    []client.Port    `json:"ports"`
-	Rules    []client.Rule    `json:"rules"`
+	Rules    []Rule           `json:"rules"`
 	Peerings []client.Peering `json:"peerings"`
 }
 
 // Export returns the document that describes current. Applying it changes nothing.
 func Export(current client.Policy) Document {
-	tenant := current.Tenant.Name
-	peerings := slices.DeleteFunc(slices.Clone(current.Peerings), func(peering client.Peering) bool {
-		return isIncomingRequest(tenant, peering)
-	})
-	return Document{
-		Header:   Header{FormatVersion, tenant, &current.Tenant.Version},
-		Networks: normalizeResources(current.Networks, normalizeNetwork),
-		Ports:    normalizeResources(current.Ports, normalizePort),
-		Rules:    normalizeResources(current.Rules, normalizeRule),
-		Peerings: normalizeResources(peerings, func(peering *client.Peering) string { return normalizePeering(tenant, peering) }),
-	}
+	document := convertPolicy(current, NewNetworkNames(current.Tenant.Name, current.Networks, current.Peerings))
+	clearReadOnlyFields(reflect.ValueOf(&document).Elem())
+	return document
 }
 
-func normalizeResources[Resource any](resources []Resource, normalize func(*Resource) string) []Resource {
-	normalized := append([]Resource{}, resources...)
-	for index := range normalized {
-		normalize(&normalized[index])
+// convertPolicy returns the normalized resources of current, with their ids and versions.
+func convertPolicy(current client.Policy, names *NetworkNames) Document {
+	document := Document{
+		Header:   Header{FormatVersion, names.tenant, &current.Tenant.Version},
+		Networks: current.Networks,
+		Ports:    current.Ports,
+		Rules:    make([]Rule, len(current.Rules)),
+		Peerings: slices.DeleteFunc(slices.Clone(current.Peerings), func(peering client.Peering) bool {
+			return isIncomingRequest(names.tenant, peering)
+		}),
 	}
-	return normalized
+	for index, rule := range current.Rules {
+		document.Rules[index] = Rule{rule, names.FormatRemoteNetwork(rule)}
+	}
+	for _, kind := range kinds {
+		kind.normalizeList(&document)
+	}
+	return document
+}
+
+func clearReadOnlyFields(structValue reflect.Value) {
+	for _, known := range schemas[structValue.Type()] {
+		if known.isReadOnly {
+			structValue.FieldByIndex(known.index).SetZero()
+		} else if known.isResourceList() {
+			for _, resource := range structValue.FieldByIndex(known.index).Seq2() {
+				clearReadOnlyFields(resource)
+			}
+		}
+	}
 }
 
 // WriteYAML writes the document with the field names and order of its JSON encoding. It does not use the YAML
 // library's encoder, which is too slow for thousands of rules (journal/policy-files.md).
 func (d Document) WriteYAML(destination io.Writer) error {
 	writer := bufio.NewWriter(destination)
-	writeMapping(writer, reflect.ValueOf(d.Header), "", "")
-	writeSection(writer, "networks", d.Networks)
-	writeSection(writer, "ports", d.Ports)
-	writeSection(writer, "rules", d.Rules)
-	writeSection(writer, "peerings", d.Peerings)
+	writeMapping(writer, reflect.ValueOf(d), "", "")
 	return writer.Flush()
 }
 
-func writeSection[Resource any](writer io.Writer, name string, resources []Resource) {
-	if len(resources) == 0 {
+func writeList(writer io.Writer, name string, resources reflect.Value) {
+	if resources.Len() == 0 {
 		fmt.Fprintf(writer, "%s: []\n", name)
 		return
 	}
 	fmt.Fprintf(writer, "%s:\n", name)
-	for _, resource := range resources {
-		writeMapping(writer, reflect.ValueOf(resource), "  - ", "    ")
+	for _, resource := range resources.Seq2() {
+		writeMapping(writer, resource, "  - ", "    ")
 	}
 }
 
 func writeMapping(writer io.Writer, structValue reflect.Value, firstPrefix, indentation string) {
 	prefix := firstPrefix
 	for _, known := range schemas[structValue.Type()] {
-		if text := formatField(structValue.FieldByIndex(known.index)); text != "" {
+		value := structValue.FieldByIndex(known.index)
+		if known.isResourceList() {
+			writeList(writer, known.name, value)
+		} else if text := formatField(value); text != "" {
 			fmt.Fprintf(writer, "%s%s: %s\n", prefix, known.name, text)
 			prefix = indentation
 		}
@@ -87,19 +102,29 @@ func writeMapping(writer io.Writer, structValue reflect.Value, firstPrefix, inde
 
 // formatField returns a field's value in YAML flow style, or "" if the field is absent.
 func formatField(value reflect.Value) string {
-	switch {
-	case value.IsZero() || (value.Kind() == reflect.Slice && value.Len() == 0):
+	if value.IsZero() || (value.Kind() == reflect.Slice && value.Len() == 0) {
 		return ""
-	case value.Kind() == reflect.String:
+	}
+	value = reflect.Indirect(value)
+	var elements []string
+	switch value.Kind() {
+	case reflect.String:
 		return quoteIfAmbiguous(value.String())
-	case value.Kind() != reflect.Slice:
-		return fmt.Sprint(reflect.Indirect(value))
+	case reflect.Slice:
+		for index := range value.Len() {
+			elements = append(elements, formatField(value.Index(index)))
+		}
+		return "[" + strings.Join(elements, ", ") + "]"
+	case reflect.Struct:
+		for _, known := range schemas[value.Type()] {
+			if text := formatField(value.FieldByIndex(known.index)); text != "" {
+				elements = append(elements, known.name+": "+text)
+			}
+		}
+		return "{" + strings.Join(elements, ", ") + "}"
+	default:
+		return fmt.Sprint(value)
 	}
-	elements := make([]string, value.Len())
-	for index := range elements {
-		elements[index] = formatField(value.Index(index))
-	}
-	return "[" + strings.Join(elements, ", ") + "]"
 }
 
 var (

@@ -10,8 +10,6 @@ import (
 	"strings"
 
 	"go.yaml.in/yaml/v3"
-
-	"norvale.example/fabric/client"
 )
 
 // The schema of a file is the JSON schema of the API types. The YAML library reads neither their tags nor
@@ -22,7 +20,7 @@ type field struct {
 	node *yaml.Node
 }
 
-func (s source) findField(name string) *yaml.Node {
+func (s *source) findField(name string) *yaml.Node {
 	if index := slices.IndexFunc(s.fields, func(f field) bool { return f.name == name }); index >= 0 {
 		return s.fields[index].node
 	}
@@ -32,21 +30,34 @@ func (s source) findField(name string) *yaml.Node {
 type schemaField struct {
 	name       string
 	index      []int
+	valueType  reflect.Type
 	isRequired bool
+	// isReadOnly marks a field that the controller sets. Files may have it, and it is ignored.
+	isReadOnly bool
 }
 
 func (f schemaField) String() string { return f.name }
 
-var schemas = buildSchemas(Header{}, documentFields{}, client.Network{}, client.Port{}, client.Rule{}, client.Peering{})
+func (f schemaField) isResourceList() bool {
+	return f.valueType.Kind() == reflect.Slice && f.valueType.Elem().Kind() == reflect.Struct
+}
 
-func buildSchemas(structs ...any) map[reflect.Type][]schemaField {
-	result := map[reflect.Type][]schemaField{}
-	for _, value := range structs {
-		structType := reflect.TypeOf(value)
-		for _, structField := range reflect.VisibleFields(structType) {
-			if name, _, isOptional := strings.Cut(structField.Tag.Get("json"), ","); name != "" {
-				result[structType] = append(result[structType], schemaField{name, structField.Index, !isOptional})
-			}
+// schemas holds the fields of Document and of every struct within it.
+var schemas = addSchemas(map[reflect.Type][]schemaField{}, reflect.TypeFor[Document]())
+
+func addSchemas(result map[reflect.Type][]schemaField, valueType reflect.Type) map[reflect.Type][]schemaField {
+	if valueType.Kind() == reflect.Pointer || valueType.Kind() == reflect.Slice {
+		return addSchemas(result, valueType.Elem())
+	}
+	if valueType.Kind() != reflect.Struct || result[valueType] != nil {
+		return result
+	}
+	for _, member := range reflect.VisibleFields(valueType) {
+		name, _, isOptional := strings.Cut(member.Tag.Get("json"), ",")
+		if name != "" {
+			isReadOnly := member.Tag.Get("readOnly") == "true"
+			result[valueType] = append(result[valueType], schemaField{name, member.Index, member.Type, !isOptional && !isReadOnly, isReadOnly})
+			addSchemas(result, member.Type)
 		}
 	}
 	return result
@@ -81,54 +92,65 @@ func listMergedFields(mapping *yaml.Node) (fields []field, err error) {
 
 // decodeMapping stores a mapping in the struct that target points to. An unknown field is an error,
 // because ignoring a misspelled match field would widen a rule.
-func decodeMapping(fileName, path string, node *yaml.Node, target any) (source, error) {
-	mapping := source{file: fileName, line: node.Line, path: path}
-	if resolveAlias(node).Kind != yaml.MappingNode {
-		return mapping, mapping.newError("", "expected a mapping of field names to values")
+func (s *source) decodeMapping(target any) (err error) {
+	mapping := resolveAlias(s.node)
+	if mapping.Kind != yaml.MappingNode {
+		return s.newError("", "expected a mapping of field names to values")
 	}
-	var err error
-	if mapping.fields, err = listFields(resolveAlias(node)); err != nil {
-		return mapping, newSyntaxError(fileName, err)
+	s.fields, err = listFields(mapping)
+	if err != nil {
+		return newSyntaxError(s.file, err)
 	}
 	structValue := reflect.ValueOf(target).Elem()
 	schema := schemas[structValue.Type()]
-	for _, present := range mapping.fields {
+	for _, present := range s.fields {
 		index := slices.IndexFunc(schema, func(known schemaField) bool { return known.name == present.name })
 		if index < 0 {
-			return mapping, mapping.newError(present.name, "unknown field, expected one of %v", schema)
+			return s.newError(present.name, "unknown field, expected one of %v", schema)
 		}
-		if mapping.findField(present.name) != present.node {
-			return mapping, mapping.newError(present.name, "the field is repeated in line %d", present.node.Line)
+		if s.findField(present.name) != present.node {
+			return s.newError(present.name, "the field is repeated in line %d", present.node.Line)
 		}
-		if err := decodeValue(resolveAlias(present.node), structValue.FieldByIndex(schema[index].index)); err != nil {
-			return mapping, mapping.newError(present.name, "%w", err)
+		if err := s.decodeField(schema[index], resolveAlias(present.node), structValue); err != nil {
+			return err
 		}
 	}
 	for _, known := range schema {
-		if value := mapping.findField(known.name); known.isRequired && (value == nil || isNull(value)) {
-			return mapping, mapping.newError(known.name, "the field is required")
+		if value := s.findField(known.name); known.isRequired && (value == nil || isNull(value)) {
+			return s.newError(known.name, "the field is required")
 		}
 	}
-	return mapping, nil
+	return nil
 }
 
-// decodeValue treats an explicit null as an absent field. An empty scalar is an error: a template with an
-// unset variable produces it, and as an absent match field it would match everything.
+// decodeField treats an explicit null as an absent field. An empty value is an error: a template with an unset
+// variable produces it, and as an absent field it would match everything or remove a port from its groups.
+// The lists of resources are left to their kinds.
+func (s *source) decodeField(known schemaField, node *yaml.Node, structValue reflect.Value) error {
+	if known.isReadOnly || known.isResourceList() || isNull(node) && node.Value != "" {
+		return nil
+	}
+	target := structValue.FieldByIndex(known.index)
+	if target.Kind() == reflect.Pointer {
+		target.Set(reflect.New(known.valueType.Elem()))
+		target = target.Elem()
+	}
+	if target.Kind() == reflect.Struct {
+		nested := source{file: s.file, node: node, path: s.path + "." + known.name}
+		return nested.decodeMapping(target.Addr().Interface())
+	}
+	if err := decodeValue(node, target); err != nil {
+		return s.newError(known.name, "%w", err)
+	}
+	return nil
+}
+
 func decodeValue(node *yaml.Node, target reflect.Value) error {
-	isSection := target.Type() == reflect.TypeOf(node)
 	switch {
-	case isNull(node) && (node.Value != "" || isSection || target.Kind() == reflect.Slice):
-		return nil
-	case isSection:
-		target.Set(reflect.ValueOf(node))
-		return nil
-	case target.Kind() == reflect.Pointer:
-		target.Set(reflect.New(target.Type().Elem()))
-		return decodeScalar(node, target.Elem())
 	case target.Kind() != reflect.Slice:
 		return decodeScalar(node, target)
 	case node.Kind != yaml.SequenceNode:
-		return errors.New("expected a list")
+		return errors.New("expected a list, such as [a, b] or []")
 	}
 	target.Set(reflect.MakeSlice(target.Type(), len(node.Content), len(node.Content)))
 	for index, element := range node.Content {
@@ -154,11 +176,15 @@ func decodeScalar(node *yaml.Node, target reflect.Value) error {
 			return fmt.Errorf("invalid value %q, expected true or false", text)
 		}
 	default:
-		number, err := strconv.ParseUint(strings.TrimSuffix(text, ".0"), 10, 63)
+		number, err := parseInteger(text)
 		if err != nil {
 			return fmt.Errorf("invalid value %q, expected a non-negative integer", text)
 		}
 		target.Set(reflect.ValueOf(number).Convert(target.Type()))
 	}
 	return nil
+}
+
+func parseInteger(text string) (uint64, error) {
+	return strconv.ParseUint(strings.TrimSuffix(text, ".0"), 10, 63)
 }

@@ -1,6 +1,7 @@
 package policyfile
 
 import (
+	"context"
 	"os"
 	"path/filepath"
 	"testing"
@@ -12,6 +13,14 @@ import (
 	"norvale.example/fabric/internal/testutil/fixtures"
 )
 
+// A storedPolicy is a Cluster with one tenant.
+type storedPolicy struct {
+	Cluster
+	policy client.Policy
+}
+
+func (s storedPolicy) GetPolicy(context.Context, string) (client.Policy, error) { return s.policy, nil }
+
 func TestExportOfFormatVersion1(t *testing.T) {
 	file, err := os.Open(filepath.Join(fixtures.ExtractFiles(t, 1), "acme.yaml"))
 	require.NoError(t, err)
@@ -20,7 +29,8 @@ func TestExportOfFormatVersion1(t *testing.T) {
 	require.NoError(t, set.AddFile("acme.yaml", file))
 	require.Len(t, set.Policies, 1)
 
-	plan := Plan{Options: Options{Prune: true, IsAdministrator: true}}
-	require.NoError(t, plan.AddPolicy(set.Policies[0], fixtures.ReadResponse[client.Policy](t, 1, "/v1/tenants/acme/policy")))
+	cluster := storedPolicy{policy: fixtures.ReadResponse[client.Policy](t, 1, "/v1/tenants/acme/policy")}
+	plan, err := set.BuildPlan(t.Context(), cluster, Options{Prune: true, IsAdministrator: true, MovePorts: true})
+	require.NoError(t, err)
 	assert.Empty(t, plan.Changes, "difference between the export and the state that it was made from")
 }

@@ -1,16 +1,16 @@
 // Package policyfile reads and writes declarative YAML and JSON policies, and plans the transaction that
-// makes a tenant equal to one. It checks the structure of a file. The controller validates the values, and
+// makes tenants equal to them. It checks the structure of a file. The controller validates the values, and
 // Plan.LocateError maps its errors back to a file, line and field.
+//
+// Each resource kind has one descriptor, in its own file. The fields of a kind are those of its API type.
 package policyfile
 
 import (
 	"cmp"
 	"fmt"
-	"net"
-	"slices"
 	"strings"
 
-	"norvale.example/fabric/client"
+	"go.yaml.in/yaml/v3"
 )
 
 // FormatVersion is the only supported value of the optional field format_version.
@@ -21,18 +21,15 @@ type Policy struct {
 	Tenant          string
 	expectedVersion *uint64
 	source          source // The document with expected_version, or else the first document.
-
-	networks section[client.Network]
-	ports    section[client.Port]
-	rules    section[client.Rule]
-	peerings section[client.Peering]
+	// sections holds a *section for each list that some document declares, even if the list is empty.
+	sections map[string]any
 }
 
-// A section holds the resources of one kind.
+// A section holds the listed resources of one kind.
 type section[Resource any] struct {
-	isDeclared bool // Some document has the list, even if it is empty. Only declared sections are pruned.
-	items      []item[Resource]
-	sources    map[string]source // By item name.
+	items []item[Resource]
+	// indexesByName is nil if no document declares the list.
+	indexesByName map[string]int
 }
 
 type item[Resource any] struct {
@@ -41,75 +38,40 @@ type item[Resource any] struct {
 	source   source
 }
 
-func (s *section[Resource]) isPruned(name string) bool {
-	_, isListed := s.sources[name]
-	return s.isDeclared && !isListed
+// getSection returns an empty section if policy is nil or does not declare the list.
+func getSection[Resource any](policy *Policy) *section[Resource] {
+	if policy != nil {
+		if declared, exists := policy.sections[findListField[Resource]().name]; exists {
+			return declared.(*section[Resource])
+		}
+	}
+	return &section[Resource]{}
+}
+
+// findItem returns nil if the section does not list name.
+func (s *section[Resource]) findItem(name string) *item[Resource] {
+	if index, isListed := s.indexesByName[name]; isListed {
+		return &s.items[index]
+	}
+	return nil
+}
+
+// isOmitted reports whether the list is declared without name, so that pruning deletes that resource.
+func (s *section[Resource]) isOmitted(name string) bool {
+	return s.indexesByName != nil && s.findItem(name) == nil
 }
 
 // A source is the position of one mapping in a file.
 type source struct {
 	file   string
-	line   int
-	path   string // Such as "rules[3]". Empty for a document.
-	fields []field
+	node   *yaml.Node
+	path   string  // Such as "rules[3]". Empty for a document.
+	fields []field // Set by decodeMapping.
 }
 
 // newError returns an error of the form "file:line: path.field: message". fieldName may be empty.
-func (s source) newError(fieldName, format string, arguments ...any) error {
-	line := s.line
-	if node := s.findField(fieldName); node != nil {
-		line = node.Line
-	}
+func (s *source) newError(fieldName, format string, arguments ...any) error {
+	line := cmp.Or(s.findField(fieldName), s.node).Line
 	path := cmp.Or(strings.Trim(s.path+"."+fieldName, "."), "document")
 	return fmt.Errorf("%s:%d: %s: %w", s.file, line, path, fmt.Errorf(format, arguments...))
-}
-
-// Each normalize function clears the read-only fields of a resource and rewrites equivalent spellings, so
-// that equal resources have equal fields. It returns the name that identifies the resource in its section.
-
-func normalizeNetwork(network *client.Network) string {
-	network.ID, network.Version = 0, 0
-	return network.Name
-}
-
-func normalizePort(port *client.Port) string {
-	port.ID, port.Version, port.MigrationHost = 0, 0, ""
-	if mac, err := net.ParseMAC(port.MAC); err == nil {
-		port.MAC = mac.String()
-	}
-	port.Groups = slices.Compact(slices.Sorted(slices.Values(port.Groups)))
-	return port.Name
-}
-
-func normalizeRule(rule *client.Rule) string {
-	rule.ID, rule.Version = 0, 0
-	for _, keyword := range []*string{&rule.Direction, &rule.Action, &rule.Protocol, &rule.AddressFamily} {
-		*keyword = strings.ToLower(*keyword)
-	}
-	if rule.AddressFamily == client.AddressFamilyIPv4 {
-		rule.AddressFamily = ""
-	}
-	return rule.Name
-}
-
-// normalizePeering also orders the sides, so that tenant owns A if it owns either side.
-func normalizePeering(tenant string, peering *client.Peering) string {
-	a, b := min(peering.A, peering.B), max(peering.A, peering.B)
-	if !isOwnedBy(tenant, a) {
-		a, b = b, a
-	}
-	*peering = client.Peering{A: a, B: b, State: strings.ToLower(peering.State)}
-	if peering.State == client.PeeringActive {
-		peering.State = ""
-	}
-	return a + " " + b
-}
-
-func isOwnedBy(tenant, qualifiedNetwork string) bool {
-	return strings.HasPrefix(qualifiedNetwork, tenant+"/")
-}
-
-// isIncomingRequest reports whether peering is another tenant's request, which is not part of tenant's policy.
-func isIncomingRequest(tenant string, peering client.Peering) bool {
-	return peering.State == client.PeeringRequested && !isOwnedBy(tenant, peering.A)
 }

@@ -2,6 +2,7 @@ package policyfile
 
 import (
 	"bytes"
+	"context"
 	_ "embed"
 	"encoding/json"
 	"errors"
@@ -52,16 +53,26 @@ func (c *controller) readPolicy(tenant string) (policy client.Policy) {
 	return policy
 }
 
+func (c *controller) GetPolicy(_ context.Context, tenant string) (client.Policy, error) {
+	return c.readPolicy(tenant), nil
+}
+
+func (c *controller) GetNetwork(_ context.Context, tenant, name string) (client.Network, error) {
+	network, _ := c.state.GetNetwork(intent.SystemActor, tenant, name)
+	return network, nil
+}
+
+func (c *controller) ListHistory(_ context.Context, options client.HistoryOptions) ([]client.HistoryEntry, error) {
+	entries, _, err := c.state.ListHistory(intent.SystemActor, intent.HistoryQuery{Before: options.Before, Limit: options.Limit})
+	return entries, err
+}
+
 func (c *controller) buildPlan(text string, options Options) (*Plan, error) {
 	set := Set{GetDefaultTenant: func() (string, error) { return "acme", nil }}
-	plan := &Plan{Options: options}
-	err := set.AddFile("policy.yaml", strings.NewReader(text))
-	for _, policy := range set.Policies {
-		if err == nil {
-			err = plan.AddPolicy(policy, c.readPolicy(policy.Tenant))
-		}
+	if err := set.AddFile("policy.yaml", strings.NewReader(text)); err != nil {
+		return nil, err
 	}
-	return plan, err
+	return set.BuildPlan(c.t.Context(), c, options)
 }
 
 // applyText returns the changes as "action kind name".
@@ -103,16 +114,18 @@ func TestSpellingsApplyLikeCleanFile(t *testing.T) {
 	replace := func(pairs ...string) string { return strings.NewReplacer(pairs...).Replace(samplePolicy) }
 
 	for name, text := range map[string]string{
-		"CRLF and BOM":      "\ufeff" + replace("\n", "\r\n"),
-		"UTF-16":            utf16,
-		"upper case":        replace("tcp", "TCP", "ingress", "Ingress", "action: allow", "action: ALLOW", `"02:00:00:00:00:0a"`, "02-00-00-00-00-0A"),
-		"quoted values":     replace("5432", `"05432"`, "false", `"False"`),
-		"several documents": "---\n# comment\n---\n" + replace("ports:", "---\n\ufefftenant: acme\nports:", "rules:", "---\nrules:") + "---\n",
-		"decimal point":     replace("1000", "1000.0"),
-		"merge key":         replace("    protocol: tcp", "    <<: {protocol: tcp, priority: 1}"),
-		"explicit defaults": replace("    protocol: tcp", "    protocol: tcp\n    remote_group: null\n    address_family: IPv4\n    id: 99"),
-		"exported YAML":     expected.exportYAML("acme"),
-		"JSON stream":       `{"tenant": "acme"}` + "\r\n" + strings.ReplaceAll(string(exportedJSON), "/", `\/`),
+		"CRLF and BOM":        "\ufeff" + replace("\n", "\r\n"),
+		"UTF-16":              utf16,
+		"upper case":          replace("tcp", "TCP", "ingress", "Ingress", "action: allow", "action: ALLOW", `"02:00:00:00:00:0a"`, "02-00-00-00-00-0A"),
+		"quoted values":       replace("5432", `"05432"`, "false", `"False"`),
+		"several documents":   "---\n# comment\n---\n" + replace("ports:", "---\n\ufefftenant: acme\nports:", "rules:", "---\nrules:") + "---\n",
+		"standard tags":       replace("name: web-1", "name: !!str web-1 # Note! ", "1000", "!!int 1000"),
+		"unqualified peering": replace("acme/", ""),
+		"decimal point":       replace("1000", "1000.0"),
+		"merge key":           replace("    protocol: tcp", "    <<: {protocol: tcp, priority: 1}"),
+		"explicit defaults":   replace("    protocol: tcp", "    protocol: tcp\n    remote_group: null\n    address_family: IPv4\n    id: 99"),
+		"exported YAML":       expected.exportYAML("acme"),
+		"JSON stream":         `{"tenant": "acme"}` + "\r\n" + strings.ReplaceAll(string(exportedJSON), "/", `\/`),
 	} {
 		t.Run(name, func(t *testing.T) {
 			actual := newController(t)
@@ -139,6 +152,18 @@ func TestErrorsNameFileLineAndField(t *testing.T) {
 		{"acme/", "other/", "policy.yaml:29: peerings[0].a: expected a or b to have the form acme/NETWORK"},
 		{"peerings:", "  - {name: x, network: db, direction: ingress, priority: 1000, action: deny}\npeerings:",
 			`policy.yaml:28: rules[1].priority: rule "x" conflicts with rule "allow-postgres"`},
+		{"remote_cidr: ", "remote_cidr: ! ", `policy.yaml:24: unsupported YAML tag "!"`},
+		{"remote_cidr: ", "remote_cidr: &anchor !\n      ", `policy.yaml:24: unsupported YAML tag "!"`},
+		{"remote_cidr: ", "remote_cidr: !", `policy.yaml:24: unsupported YAML tag "!10.0.0.0/24"`},
+		{"remote_cidr: ", "remote_cidr: !!null ", `policy.yaml:24: unsupported YAML tag "!!null"`},
+		{"remote_cidr: ", "! remote_cidr: ", `policy.yaml:24: unsupported YAML tag "!"`},
+		{"[frontend]", "[!Ref Group]", `policy.yaml:12: unsupported YAML tag "!Ref"`},
+		{"[frontend]", "!Not [frontend]", `policy.yaml:12: unsupported YAML tag "!Not"`},
+		{"[frontend]", "", "policy.yaml:12: ports[0].groups: expected a list"},
+		{"remote_cidr: 10.0.0.0/24", "remote_network: 0", "policy.yaml:24: rules[0].remote_network: invalid id 0"},
+		{"remote_cidr: 10.0.0.0/24", "remote_network: absent", "policy.yaml:24: rules[0].remote_network: "},
+		{"disabled: false", "limits: {bits_per_second: 10M}", `policy.yaml:17: ports[1].limits.bits_per_second: invalid value "10M"`},
+		{samplePolicy, "{\n\"rules\": [\n{\"nme\": 1}]}", "policy.yaml:3: rules[0].nme: unknown field"},
 		{samplePolicy, "# only a comment\n", "policy.yaml: the file has no document"},
 		{samplePolicy, "- 1\n", "policy.yaml:1: document: expected a mapping"},
 	} {
@@ -155,7 +180,7 @@ func TestUpdateKeepsUnstatedHostAndAddresses(t *testing.T) {
 networks: [{name: web, mtu: 1400}]
 ports:
   - {name: db-1, network: db, additional_ips: [10.0.1.9], groups: [sql], disabled: true}
-  - {name: web-1, network: web, host: host-0001}`, Options{})
+  - {name: web-1, network: web, host: host-0001}`, Options{MovePorts: true})
 	require.Equal(t, []string{"update network web", "update port db-1", "update port web-1"}, changes)
 	expected[0].AdditionalIPs, expected[0].Groups, expected[0].Disabled = []string{"10.0.1.9"}, []string{"sql"}, true
 	expected[1].Host, expected[1].Groups = "host-0001", []string{}
@@ -212,6 +237,7 @@ func TestPeeringAcrossTenantsNeedsBothFiles(t *testing.T) {
 func FuzzApplyFile(f *testing.F) {
 	f.Add(samplePolicy)
 	f.Add(`{"networks": [{"name": "null", "cidr": "10.0.0.0\/24"}], "ports": [{"name": "007", "network": "null", "groups": ["a,b", "~"]}]}`)
+	f.Add(peeredTenants)
 	f.Fuzz(func(t *testing.T, text string) {
 		c := newController(t)
 		if _, err := c.applyText(text, Options{}); err == nil && c.readPolicy("acme").Tenant.ID != 0 {

@@ -1,0 +1,183 @@
+package cli
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"reflect"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"norvale.example/fabric/client"
+	"norvale.example/fabric/internal/cli/policyfile"
+)
+
+// A policyInput holds the flags that apply and diff share, and the files that they name.
+type policyInput struct {
+	paths   []string
+	options policyfile.Options
+	set     policyfile.Set
+}
+
+func (p *policyInput) addFlags(command *cobra.Command) {
+	flags := command.Flags()
+	flags.StringArrayVarP(&p.paths, "file", "f", nil, "`path` of a YAML or JSON policy file, or - for standard input; repeatable")
+	flags.BoolVar(&p.options.Prune, "prune", false, "delete resources that are missing from a list that the files declare")
+	flags.BoolVar(&p.options.MovePorts, "move-ports", false, "move bound ports to the hosts in the files, which disconnects their running VMs")
+	markFlagsRequired(command, "file")
+}
+
+// loadPlan reads the files, builds their plan and prints its warnings.
+func (i *invocation) loadPlan(input *policyInput) (*policyfile.Plan, error) {
+	input.set.GetDefaultTenant = sync.OnceValues(i.resolveTenant)
+	for _, path := range input.paths {
+		if err := i.readInput(path, input.set.AddFile); err != nil {
+			return nil, err
+		}
+	}
+	for _, desired := range input.set.Policies {
+		if i.flags.Changed("tenant") && desired.Tenant != i.tenantFlag {
+			return nil, fmt.Errorf("the files describe tenant %q, but --tenant is %q", desired.Tenant, i.tenantFlag)
+		}
+	}
+	identity, err := i.client.GetIdentity(i.ctx)
+	if err != nil {
+		return nil, err
+	}
+	input.options.IsAdministrator = identity.Role != client.RoleTenant // A read-only diff shows an administrator's plan.
+	plan, err := input.set.BuildPlan(i.ctx, i.client, input.options)
+	if err != nil {
+		return nil, err
+	}
+	for _, warning := range plan.Warnings {
+		i.printWarning(warning)
+	}
+	return plan, nil
+}
+
+// planOutput is the JSON output of apply and diff. It has no transaction if nothing was sent.
+type planOutput struct {
+	*client.TransactionResult
+	Changes  []policyfile.Change `json:"changes"`
+	Warnings []string            `json:"warnings,omitempty"`
+}
+
+func (i *invocation) printPlan(plan *policyfile.Plan) error {
+	return i.printResult(planOutput{nil, plan.Changes, plan.Warnings}, func() { i.printChanges(plan.Changes) })
+}
+
+func (a *application) newDiffCommand() *cobra.Command {
+	var input policyInput
+	command := a.newCommand("diff", "Show what apply would change; exits with code 2 if there are differences", func(i *invocation) error {
+		plan, err := i.loadPlan(&input)
+		if err != nil {
+			return err
+		}
+		if len(plan.Changes) > 0 {
+			err = exitError{fmt.Errorf("resources that differ: %d", len(plan.Changes)), exitCodeDifferences}
+		}
+		return errors.Join(i.printPlan(plan), err)
+	})
+	input.addFlags(command)
+	return command
+}
+
+func (a *application) newApplyCommand() *cobra.Command {
+	var input policyInput
+	var options client.CommitOptions
+	command := a.newCommand("apply", "Make tenants equal to policy files, in one transaction", func(i *invocation) error {
+		return i.applyPolicies(&input, options)
+	})
+	command.Example = "  fabricctl export -t acme > acme.yaml\n  fabricctl apply -f acme.yaml --prune --wait"
+	input.addFlags(command)
+	command.Flags().BoolVar(&input.options.Force, "force", false, "ignore the expected_version of the files")
+	addCommitFlags(command, &options)
+	command.Flag("wait").Usage = "wait until all changes of the tenants so far are enforced; without a duration, up to --timeout"
+	return command
+}
+
+func (i *invocation) applyPolicies(input *policyInput, options client.CommitOptions) error {
+	plan, err := i.loadPlan(input)
+	if err != nil {
+		return err
+	}
+	wait := i.getWaitDuration()
+	if len(plan.Changes) == 0 && wait == 0 {
+		return i.printPlan(plan)
+	}
+	result := client.TransactionResult{Version: plan.LatestVersion}
+	if len(plan.Changes) > 0 {
+		result, err = i.commitPlan(input, plan, options)
+		if err != nil {
+			return err
+		}
+	}
+	if !i.isJSON() {
+		i.printChanges(plan.Changes)
+	}
+	if wait > 0 {
+		result.Enforcement, err = i.waitForTenants(input.set.Policies, wait)
+		if err != nil {
+			return fmt.Errorf("version %d is committed, but its wait ended: %w", result.Version, err)
+		}
+	}
+	return i.reportCommit(result, planOutput{&result, plan.Changes, plan.Warnings})
+}
+
+// commitPlan repeats a pruning transaction that a concurrent change has outdated, as long as the changes to make stay
+// the same. So it never undoes that change, and does not fail on one that the files do not cover.
+func (i *invocation) commitPlan(input *policyInput, plan *policyfile.Plan, options client.CommitOptions) (client.TransactionResult, error) {
+	deadline := time.Now().Add(i.getTimeout())
+	for {
+		result, err := i.client.CommitWithOptions(i.ctx, plan.Operations, options)
+		// The user's idempotency key now belongs to the rejected operations.
+		if !plan.IsOutdated(err) || options.IdempotencyKey != "" || time.Now().After(deadline) {
+			return result, plan.LocateError(err)
+		}
+		next, planErr := input.set.BuildPlan(i.ctx, i.client, input.options)
+		if planErr != nil || !reflect.DeepEqual(next.Changes, plan.Changes) {
+			return result, plan.LocateError(err)
+		}
+		plan = next
+	}
+}
+
+// waitForTenants covers the tenants' earlier changes too: the files are in force only when those are.
+func (i *invocation) waitForTenants(policies []*policyfile.Policy, wait time.Duration) (*client.Enforcement, error) {
+	deadline := time.Now().Add(wait)
+	total := &client.Enforcement{Enforced: true, Pending: []client.PendingHost{}}
+	for _, policy := range policies {
+		enforcement, err := i.client.GetTenantEnforcement(i.ctx, policy.Tenant, client.EnforcementOptions{Wait: time.Until(deadline)})
+		if err != nil {
+			return nil, err
+		}
+		total.Enforced = total.Enforced && enforcement.Enforced
+		total.Local = total.Local || enforcement.Local
+		total.Pending = append(total.Pending, enforcement.Pending...)
+	}
+	slices.SortStableFunc(total.Pending, func(a, b client.PendingHost) int { return strings.Compare(a.Host, b.Host) })
+	total.Pending = slices.CompactFunc(total.Pending, func(a, b client.PendingHost) bool { return a.Host == b.Host && a.Reason == b.Reason })
+	return total, nil
+}
+
+func (i *invocation) printChanges(changes []policyfile.Change) {
+	if len(changes) == 0 {
+		i.printLine("no changes")
+	}
+	symbols := map[string]string{policyfile.ActionCreate: "+", policyfile.ActionUpdate: "~", policyfile.ActionDelete: "-"}
+	for _, change := range changes {
+		words := []string{symbols[change.Action], change.Kind, qualifyName(change.Tenant, change.Name)}
+		for _, field := range change.Fields {
+			if change.Action == policyfile.ActionUpdate {
+				words = append(words, field.Field+"="+cmp.Or(field.Old, "(absent)")+"->"+cmp.Or(field.New, "(absent)"))
+			} else if field.Field != "name" {
+				words = append(words, field.Field+"="+field.New)
+			}
+		}
+		i.printLine("%s", strings.Join(words, " "))
+	}
+}

@@ -1,0 +1,96 @@
+package policyfile
+
+import (
+	"strings"
+
+	"norvale.example/fabric/client"
+)
+
+var peeringKind = &kind[client.Peering]{
+	name:      "peering",
+	normalize: normalizePeering,
+	listNetworks: func(peering *client.Peering) []networkReference {
+		return []networkReference{{"", peering.A}, {"", peering.B}}
+	},
+	planWrite:    planPeering,
+	planDeletion: planPeeringDeletion,
+}
+
+// normalizePeering orders the sides, so that tenant owns A if it owns either side.
+func normalizePeering(tenant string, peering *client.Peering) string {
+	a, b := qualifyNetworkName(tenant, peering.A), qualifyNetworkName(tenant, peering.B)
+	peering.A, peering.B = min(a, b), max(a, b)
+	if !isOwnedBy(tenant, peering.A) {
+		peering.A, peering.B = peering.B, peering.A
+	}
+	peering.State = strings.ToLower(peering.State)
+	if peering.State == client.PeeringActive {
+		peering.State = ""
+	}
+	return formatPeeringName(peering.A, peering.B)
+}
+
+func formatPeeringName(a, b string) string { return a + " " + b }
+
+// isIncomingRequest reports whether peering is another tenant's request, which is not part of tenant's policy.
+func isIncomingRequest(tenant string, peering client.Peering) bool {
+	return peering.State == client.PeeringRequested && !isOwnedBy(tenant, peering.A)
+}
+
+// findPeerItem returns the entry of the same peering in the other tenant's policy, or nil.
+func (p *tenantPlanner) findPeerItem(peering *client.Peering) *item[client.Peering] {
+	peer, _ := splitNetworkName(p.desired.Tenant, peering.B)
+	return getSection[client.Peering](p.set.policiesByTenant[peer]).findItem(formatPeeringName(peering.B, peering.A))
+}
+
+// claimPeering returns false if the other tenant's part of the plan already creates or deletes the peering.
+func (p *tenantPlanner) claimPeering(peering *client.Peering) bool {
+	p.isChanged = true
+	p.claimedPeerings[formatPeeringName(peering.A, peering.B)] = true
+	return !p.claimedPeerings[formatPeeringName(peering.B, peering.A)]
+}
+
+func planPeering(p *tenantPlanner, c change[client.Peering]) error {
+	tenant, desired := p.desired.Tenant, &c.resource
+	switch {
+	case desired.State != "" && desired.State != client.PeeringRequested:
+		return c.source.newError("state", "invalid value %q, expected active or requested", desired.State)
+	case !isOwnedBy(tenant, desired.A):
+		return c.source.newError("a", "expected a or b to have the form %s/NETWORK", tenant)
+	case c.exists && c.current.State == "":
+		return nil
+	}
+	operation, state := client.Operation{Type: client.OperationPeeringRequest, A: desired.A, B: desired.B}, client.PeeringActive
+	isActiveExpected := desired.State == "" || p.findPeerItem(desired) != nil && !c.exists
+	switch {
+	case isActiveExpected && (p.options.IsAdministrator || isOwnedBy(tenant, desired.B)):
+		if !p.claimPeering(desired) {
+			return nil
+		}
+		operation.Type = client.OperationPeeringCreate
+	case p.incomingRequests[c.name] && (desired.State == "" || !c.exists): // A request accepts the other side's request.
+	case c.exists:
+		return nil
+	default:
+		state = client.PeeringRequested
+	}
+	previousState := c.current.State
+	if p.incomingRequests[c.name] {
+		previousState = client.PeeringRequested
+	}
+	p.addDifference(previousState != "", c.kindName, c.name, []FieldChange{{"state", previousState, state}})
+	p.addOperation(c.source, operation)
+	return nil
+}
+
+func planPeeringDeletion(p *tenantPlanner, current *client.Peering) (operation *client.Operation, err error) {
+	listed := p.findPeerItem(current)
+	if listed != nil && (current.State == "" || listed.resource.State == "") {
+		return nil, listed.source.newError("", "tenant %q does not list this peering, so pruning would delete it", p.desired.Tenant)
+	}
+	// A request belongs to its sender alone.
+	if current.State == client.PeeringRequested || p.claimPeering(current) {
+		operation = &client.Operation{Type: client.OperationPeeringDelete, A: current.A, B: current.B, ExpectedVersion: &current.Version}
+	}
+	return operation, nil
+}

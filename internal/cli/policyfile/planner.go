@@ -1,0 +1,204 @@
+package policyfile
+
+import (
+	"context"
+	"net/http"
+	"slices"
+
+	"norvale.example/fabric/client"
+)
+
+// A Cluster reads the current state. *client.Client implements it.
+type Cluster interface {
+	GetPolicy(ctx context.Context, tenant string) (client.Policy, error)
+	GetNetwork(ctx context.Context, tenant, name string) (client.Network, error)
+	ListHistory(ctx context.Context, options client.HistoryOptions) ([]client.HistoryEntry, error)
+}
+
+// Options controls a Plan.
+type Options struct {
+	// Prune deletes the resources that are missing from a list that the policy declares.
+	Prune bool
+	// Force ignores expected_version.
+	Force bool
+	// MovePorts moves a bound port to the host that the policy names.
+	MovePorts bool
+	// IsAdministrator creates missing tenants, sets limits, and creates peerings with other tenants instead of
+	// requesting them.
+	IsAdministrator bool
+}
+
+// A planner holds what the tenants of one plan share.
+type planner struct {
+	*Plan
+	ctx     context.Context
+	cluster Cluster
+	set     *Set
+	options Options
+	// claimedPeerings holds the active peerings that the plan creates or deletes, by each tenant's name for them.
+	claimedPeerings map[string]bool
+	// networkIDs caches findNetworkID.
+	networkIDs map[string]uint64
+}
+
+// A tenantPlanner plans the changes of one tenant.
+type tenantPlanner struct {
+	*planner
+	desired *Policy
+	// tenant is the zero value if the tenant does not exist.
+	tenant       client.Tenant
+	current      Document
+	networkNames *NetworkNames
+	// incomingRequests holds the names of the peerings that other tenants have requested.
+	incomingRequests map[string]bool
+	// checkedGroups holds the groups that have members or a warning. It is nil until a rule names a group.
+	checkedGroups map[GroupKey]bool
+	isChanged     bool
+}
+
+// planningPhases is the order of a transaction. Each phase covers every kind and every tenant before the next
+// starts, so that a resource can name one of a later tenant.
+var planningPhases = []func(anyKind, *tenantPlanner) error{
+	anyKind.checkNetworksKept,
+	func(k anyKind, p *tenantPlanner) error { return k.planDeletions(p, false) },
+	anyKind.planWrites,
+	func(k anyKind, p *tenantPlanner) error { return k.planDeletions(p, true) },
+}
+
+// BuildPlan returns the transaction that makes the tenants in cluster equal to the set's policies.
+func (s *Set) BuildPlan(ctx context.Context, cluster Cluster, options Options) (*Plan, error) {
+	shared := &planner{&Plan{Changes: []Change{}}, ctx, cluster, s, options, map[string]bool{}, map[string]uint64{}}
+	var tenants []*tenantPlanner
+	for _, desired := range s.Policies {
+		tenant, err := shared.readTenant(desired)
+		if err != nil {
+			return nil, err
+		}
+		tenants = append(tenants, tenant)
+	}
+	for _, planPhase := range planningPhases {
+		for _, kind := range kinds {
+			for _, tenant := range tenants {
+				if err := planPhase(kind, tenant); err != nil {
+					return nil, err
+				}
+			}
+		}
+	}
+	if len(shared.Changes) == 0 {
+		return shared.Plan, nil
+	}
+	return shared.Plan, shared.prependTenantOperations(tenants)
+}
+
+func (p *planner) readTenant(desired *Policy) (*tenantPlanner, error) {
+	current, err := p.cluster.GetPolicy(p.ctx, desired.Tenant)
+	if err != nil && (!client.HasStatus(err, http.StatusNotFound) || !p.options.IsAdministrator) {
+		return nil, err
+	}
+	tenant := &tenantPlanner{
+		planner: p, desired: desired, tenant: current.Tenant, incomingRequests: map[string]bool{},
+		networkNames: NewNetworkNames(desired.Tenant, current.Networks, current.Peerings),
+	}
+	tenant.current = convertPolicy(current, tenant.networkNames)
+	for _, peering := range current.Peerings {
+		if isIncomingRequest(desired.Tenant, peering) {
+			tenant.incomingRequests[formatPeeringName(peering.B, peering.A)] = true
+			p.networkIDs[peering.A] = peering.AID
+		}
+	}
+	p.LatestVersion = max(p.LatestVersion, current.Tenant.Version)
+	if current.Tenant.ID == 0 {
+		tenant.addChange(ActionCreate, "tenant", "", nil)
+	}
+	return tenant, nil
+}
+
+// findNetworkID returns 0 if the network does not exist or the token cannot read it.
+func (p *planner) findNetworkID(qualifiedName string) (uint64, error) {
+	if id, isCached := p.networkIDs[qualifiedName]; isCached {
+		return id, nil
+	}
+	tenant, name := splitNetworkName("", qualifiedName)
+	network, err := p.cluster.GetNetwork(p.ctx, tenant, name)
+	if err != nil && !client.HasStatus(err, http.StatusNotFound) {
+		return 0, err
+	}
+	p.networkIDs[qualifiedName] = network.ID
+	return network.ID, nil
+}
+
+// prependTenantOperations runs last, because a tenant's preconditions depend on whether the plan changes it.
+func (p *planner) prependTenantOperations(tenants []*tenantPlanner) error {
+	operations, sources := p.Operations, p.sources
+	p.Operations, p.sources = nil, nil
+	for _, tenant := range tenants {
+		if err := tenant.addTenantOperations(); err != nil {
+			return err
+		}
+	}
+	p.Operations = append(p.Operations, operations...)
+	p.sources = append(p.sources, sources...)
+	return nil
+}
+
+func (p *tenantPlanner) addTenantOperations() error {
+	var expectedVersion *uint64
+	if !p.options.Force {
+		expectedVersion = p.desired.expectedVersion
+	}
+	if p.tenant.ID == 0 {
+		return p.addTenantCreation(expectedVersion)
+	}
+	if p.isChanged {
+		check := client.Operation{Type: client.OperationTenantCheck, ExpectedID: &p.tenant.ID, ExpectedVersion: expectedVersion}
+		p.addOperation(p.desired.source, check)
+	}
+	if p.options.Prune { // No precondition on a resource detects one that is created concurrently.
+		p.addOperation(source{}, client.Operation{Type: client.OperationTenantCheck, ExpectedVersion: &p.tenant.Version})
+	}
+	return nil
+}
+
+// addTenantCreation keeps expectedVersion, which makes the creation fail, only if the history shows that the file
+// was exported from a tenant that has since been deleted. The version of another cluster or tenant protects nothing.
+func (p *tenantPlanner) addTenantCreation(expectedVersion *uint64) error {
+	creation := client.Operation{Type: client.OperationTenantCreate}
+	if expectedVersion != nil {
+		entries, err := p.cluster.ListHistory(p.ctx, client.HistoryOptions{Before: *expectedVersion + 1, Limit: 1})
+		if err != nil {
+			return err
+		}
+		isOfTenant := func(operation client.OperationSummary) bool { return operation.Tenant == p.desired.Tenant }
+		if len(entries) > 0 && entries[0].Version == *expectedVersion && slices.ContainsFunc(entries[0].Operations, isOfTenant) {
+			creation.ExpectedVersion = expectedVersion
+		}
+	}
+	p.addOperation(p.desired.source, creation)
+	return nil
+}
+
+func (p *tenantPlanner) addOperation(origin source, operation client.Operation) {
+	operation.Tenant = p.desired.Tenant
+	p.Operations = append(p.Operations, operation)
+	p.sources = append(p.sources, origin)
+}
+
+func (p *tenantPlanner) addChange(action, kindName, name string, fields []FieldChange) {
+	p.isChanged = true
+	p.Changes = append(p.Changes, Change{action, kindName, p.desired.Tenant, name, fields})
+}
+
+// addDifference records a creation or an update, and returns false if the resource is unchanged.
+func (p *tenantPlanner) addDifference(exists bool, kindName, name string, fields []FieldChange) bool {
+	if !exists {
+		p.addChange(ActionCreate, kindName, name, fields)
+	} else if len(fields) > 0 {
+		p.addChange(ActionUpdate, kindName, name, fields)
+	}
+	return !exists || len(fields) > 0
+}
+
+func (p *planner) addWarning(warning error) {
+	p.Warnings = append(p.Warnings, warning.Error())
+}

@@ -1,0 +1,112 @@
+package policyfile
+
+import (
+	"cmp"
+	"net"
+	"slices"
+
+	"norvale.example/fabric/client"
+)
+
+var portKind = &kind[client.Port]{
+	name:              "port",
+	normalize:         normalizePort,
+	listNetworks:      func(port *client.Port) []networkReference { return []networkReference{{"network", port.Network}} },
+	compareWriteOrder: func(a, b change[client.Port]) int { return getAllocationRank(&a) - getAllocationRank(&b) },
+	planWrite:         planPort,
+	planDeletion: func(_ *tenantPlanner, port *client.Port) (*client.Operation, error) {
+		return &client.Operation{Type: client.OperationPortDelete, Name: port.Name, ExpectedVersion: &port.Version}, nil
+	},
+}
+
+func normalizePort(_ string, port *client.Port) string {
+	if mac, err := net.ParseMAC(port.MAC); err == nil {
+		port.MAC = mac.String()
+	}
+	port.Groups = slices.Compact(slices.Sorted(slices.Values(port.Groups)))
+	return port.Name
+}
+
+// getAllocationRank puts the ports whose address is allocated last, so that no allocation takes an address that
+// the policy assigns to another port.
+func getAllocationRank(c *change[client.Port]) int {
+	switch {
+	case c.exists:
+		return 0
+	case c.resource.IP != "":
+		return 1
+	case len(c.resource.AdditionalIPs) > 0:
+		return 2
+	default:
+		return 3
+	}
+}
+
+func planPort(p *tenantPlanner, c change[client.Port]) error {
+	desired, current := &c.resource, c.current
+	desired.Limits = p.selectLimits(&c)
+	if !c.exists {
+		c.recordDifference(p)
+		p.addOperation(c.source, client.Operation{Type: client.OperationPortCreate, Port: desired})
+		return nil
+	}
+	if desired.Network != current.Network {
+		return c.source.newError("network", "port %q is in network %q, which cannot change: delete the port first", c.name, current.Network)
+	}
+	desired.Host, desired.MAC, desired.IP = p.selectHost(&c), cmp.Or(desired.MAC, current.MAC), cmp.Or(desired.IP, current.IP)
+	if c.recordDifference(p) {
+		p.addPortUpdates(&c)
+	}
+	return nil
+}
+
+// selectHost keeps a bound port where it is, because its virtual machine may have migrated since the file was written.
+func (p *tenantPlanner) selectHost(c *change[client.Port]) string {
+	listed, current := c.resource.Host, c.current.Host
+	if current == "" || p.options.MovePorts {
+		return cmp.Or(listed, current)
+	}
+	if listed != "" && listed != current {
+		p.addWarning(c.source.newError("host", "port %q stays on host %q: use --move-ports to move it to %q", c.name, current, listed))
+	}
+	return current
+}
+
+// selectLimits returns nil for a port without limits. Only an administrator's file that states them changes them.
+func (p *tenantPlanner) selectLimits(c *change[client.Port]) *client.PortLimits {
+	switch listed := getLimits(&c.resource); {
+	case c.resource.Limits == nil || listed == getLimits(c.current):
+		return c.current.Limits
+	case !p.options.IsAdministrator:
+		p.addWarning(c.source.newError("limits", "the field is ignored, because only an administrator can change it"))
+		return c.current.Limits
+	case listed == client.PortLimits{}:
+		return nil
+	default:
+		return &listed
+	}
+}
+
+func getLimits(port *client.Port) client.PortLimits {
+	return *cmp.Or(port.Limits, &client.PortLimits{})
+}
+
+func (p *tenantPlanner) addPortUpdates(c *change[client.Port]) {
+	desired, current := &c.resource, c.current
+	// Only the first operation has a precondition, because it changes the port's version.
+	update := client.Operation{
+		Type: client.OperationPortUpdate, Name: c.name, ExpectedVersion: &current.Version,
+		MAC: desired.MAC, IP: desired.IP, AdditionalIPs: append([]string{}, desired.AdditionalIPs...), Disabled: &desired.Disabled,
+	}
+	if getLimits(desired) != getLimits(current) {
+		update.Limits = new(getLimits(desired))
+	}
+	p.addOperation(c.source, update)
+	if !slices.Equal(current.Groups, desired.Groups) {
+		groups := append([]string{}, desired.Groups...)
+		p.addOperation(c.source, client.Operation{Type: client.OperationPortRegroup, Name: c.name, Groups: groups})
+	}
+	if current.Host != desired.Host {
+		p.addOperation(c.source, client.Operation{Type: client.OperationPortMove, Name: c.name, Host: desired.Host})
+	}
+}

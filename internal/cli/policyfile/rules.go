@@ -1,0 +1,105 @@
+package policyfile
+
+import (
+	"cmp"
+	"strings"
+
+	"norvale.example/fabric/client"
+)
+
+// A Rule is a rule of the API whose remote network is a name. An id means nothing to another tenant or cluster.
+type Rule struct {
+	client.Rule
+	RemoteNetwork string `json:"remote_network,omitempty"`
+}
+
+var ruleKind = &kind[Rule]{
+	name:      "rule",
+	normalize: normalizeRule,
+	listNetworks: func(rule *Rule) []networkReference {
+		references := []networkReference{{"network", rule.Network}}
+		if _, isID := rule.getListedRemoteID(); rule.RemoteNetwork != "" && !isID {
+			references = append(references, networkReference{"remote_network", rule.RemoteNetwork})
+		}
+		return references
+	},
+	planWrite: planRule,
+	planDeletion: func(_ *tenantPlanner, rule *Rule) (*client.Operation, error) {
+		return &client.Operation{Type: client.OperationRuleDelete, Name: rule.Name, ExpectedVersion: &rule.Version}, nil
+	},
+}
+
+func (r *Rule) getListedRemoteID() (id uint64, isID bool) {
+	return parseNetworkID(strings.TrimPrefix(r.RemoteNetwork, unreachablePrefix))
+}
+
+func normalizeRule(tenant string, rule *Rule) string {
+	for _, keyword := range []*string{&rule.Direction, &rule.Action, &rule.Protocol, &rule.AddressFamily} {
+		*keyword = strings.ToLower(*keyword)
+	}
+	if rule.AddressFamily == client.AddressFamilyIPv4 {
+		rule.AddressFamily = ""
+	}
+	if rule.RemoteNetwork != "" {
+		rule.RemoteNetwork = abbreviateNetworkName(tenant, rule.RemoteNetwork)
+	}
+	return rule.Name
+}
+
+func planRule(p *tenantPlanner, c change[Rule]) error {
+	if !c.exists && strings.HasPrefix(c.resource.RemoteNetwork, unreachablePrefix) {
+		p.addWarning(c.source.newError("remote_network", "rule %q is not created, because its remote network is deleted or not a peer", c.name))
+		return nil
+	}
+	operation := client.Operation{Type: client.OperationRulePut, Rule: &c.resource.Rule, ExpectedVersion: &c.current.Version}
+	if c.resource.RemoteNetwork != "" {
+		if err := p.resolveRemoteNetwork(&c, &operation); err != nil {
+			return err
+		}
+	}
+	p.checkGroupsHaveMembers(&c)
+	if c.recordDifference(p) {
+		p.addOperation(c.source, operation)
+	}
+	return nil
+}
+
+// resolveRemoteNetwork completes operation, and replaces an id in the listed rule with the name that an export has.
+func (p *tenantPlanner) resolveRemoteNetwork(c *change[Rule], operation *client.Operation) error {
+	desired := &c.resource
+	id, isID := desired.getListedRemoteID()
+	if isID && id != 0 && id == c.current.Rule.RemoteNetwork {
+		operation.Rule.RemoteNetwork, desired.RemoteNetwork = id, c.current.RemoteNetwork
+		return nil
+	}
+	if err := p.networkNames.SetRemoteNetwork(operation, desired.RemoteNetwork); err != nil {
+		return c.source.newError("remote_network", "%w", err)
+	}
+	switch resolvedID := operation.Rule.RemoteNetwork; {
+	case resolvedID != 0 && resolvedID == c.current.Rule.RemoteNetwork:
+		desired.RemoteNetwork = c.current.RemoteNetwork
+	case p.networkNames.namesByID[resolvedID] != "":
+		desired.RemoteNetwork = abbreviateNetworkName(p.desired.Tenant, p.networkNames.namesByID[resolvedID])
+	case isID:
+		isPeer, err := p.isListedPeer(desired.Network, resolvedID)
+		if !isPeer {
+			return cmp.Or(err, c.source.newError("remote_network",
+				"id %d is not a network of tenant %q or a peer: write the network's name, as NETWORK or TENANT/NETWORK", id, p.desired.Tenant))
+		}
+	}
+	return nil
+}
+
+// isListedPeer reports whether the policy peers network with the existing network that has peerID.
+func (p *tenantPlanner) isListedPeer(network string, peerID uint64) (bool, error) {
+	for _, listed := range getSection[client.Peering](p.desired).items {
+		if listed.resource.A != qualifyNetworkName(p.desired.Tenant, network) {
+			continue
+		}
+		id, err := p.findNetworkID(listed.resource.B)
+		if err != nil || id != 0 && id == peerID {
+			return err == nil, err
+		}
+	}
+	return false, nil
+}
