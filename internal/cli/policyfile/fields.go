@@ -116,7 +116,7 @@ func (s *source) decodeMapping(target any) (err error) {
 		}
 	}
 	for _, known := range schema {
-		if value := s.findField(known.name); known.isRequired && (value == nil || isNull(value)) {
+		if value := s.findField(known.name); known.isRequired && !known.isResourceList() && (value == nil || isNull(value)) {
 			return s.newError(known.name, "the field is required")
 		}
 	}
