@@ -25,6 +25,9 @@ type Status struct {
 	RuleCount          int             `json:"rule_count"`
 	PeeringCount       int             `json:"peering_count"`
 	RestoreHeld        bool            `json:"restore_held,omitzero" doc:"A backup was restored, and switches are not reconciled until it is released."`
+
+	// HostsWithoutPrivilegedTunnelPort lists the hosts whose tunnel packets switches accept from any UDP port.
+	HostsWithoutPrivilegedTunnelPort []string `json:"hosts_without_privileged_tunnel_port,omitzero"`
 }
 
 // A Replica is a member of the controller cluster. Each address is IP:port.

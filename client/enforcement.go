@@ -14,7 +14,7 @@ const maxWaitPerRequest = time.Second
 type Enforcement struct {
 	Enforced bool          `json:"enforced"`
 	Pending  []PendingHost `json:"pending"`
-	Version  uint64        `json:"version,omitzero" doc:"For a tenant with pending changes: the version up to which they were considered."`
+	Cursor   string        `json:"cursor,omitzero" doc:"For a tenant with pending changes: the parameter that asks about the same changes again."`
 	Local    bool          `json:"local,omitzero" doc:"The replica has no quorum, so it may list switches that are not pending."`
 }
 
@@ -64,8 +64,8 @@ func (c *Client) pollEnforcement(ctx context.Context, path string, options Enfor
 		if remaining <= 0 {
 			return enforcement, err
 		}
-		if enforcement.Version != 0 { // Later changes must not prolong the wait.
-			r.setParameter("version", strconv.FormatUint(enforcement.Version, 10))
+		if enforcement.Cursor != "" { // Later changes must not prolong the wait.
+			r.setParameter("cursor", enforcement.Cursor)
 		}
 	}
 }

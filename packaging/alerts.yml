@@ -1,6 +1,8 @@
-# Example Prometheus alerting rules. docs/monitoring.md gives the first step for each alert.
+# Prometheus alerting rules. docs/monitoring.md gives the first step for each alert.
 groups:
   - name: fabric
+    # The default of one minute would add up to two minutes to each alert.
+    interval: 5s
     rules:
       - alert: FabricNoQuorum
         expr: absent(fabric_consensus_has_quorum == 1)
@@ -18,6 +20,24 @@ groups:
         annotations:
           summary: Replica {{ $labels.instance }} is not in contact with a leader and a majority.
 
+      - alert: FabricReplicaUnreachable
+        expr: max(fabric_consensus_voters - fabric_consensus_reachable_voters) > 0
+        for: 30s
+        labels:
+          severity: warning
+        annotations:
+          summary: A replica cannot reach {{ $value }} of the others. Run fabricctl status.
+
+      - alert: FabricQuorumAtRisk
+        expr: >-
+          max(fabric_consensus_reachable_voters < fabric_consensus_voters and fabric_consensus_is_leader == 1)
+          <= floor(max(fabric_consensus_voters) / 2) + 1
+        for: 30s
+        labels:
+          severity: critical
+        annotations:
+          summary: Only {{ $value }} replicas are reachable. One more failure stops policy changes.
+
       - alert: FabricReplicaStorageFailed
         expr: fabric_consensus_storage_failed == 1
         labels:
@@ -26,11 +46,42 @@ groups:
           summary: Replica {{ $labels.instance }} cannot write its data directory.
 
       - alert: FabricCommittedChangeLost
-        expr: fabric_consensus_diverged_witnesses_total > 0
+        expr: >-
+          fabric_consensus_diverged_witnesses_total > 0
+          or sum without (reason) (fabric_unverified_machines{reason="diverged"}) > 0
         labels:
           severity: critical
         annotations:
           summary: Replica {{ $labels.instance }} was shown a committed version that the cluster lacks.
+
+      - alert: FabricReplicasDiverged
+        expr: fabric_replica_differing_peers > 0
+        labels:
+          severity: critical
+        annotations:
+          summary: The state of replica {{ $labels.instance }} differs from that of another replica.
+
+      - alert: FabricDuplicateHost
+        expr: max(fabric_unverified_machines{reason="duplicate"}) > 0
+        labels:
+          severity: critical
+        annotations:
+          summary: Two machines use the credentials of one host. Run fabricctl host list.
+
+      - alert: FabricUnregisteredMachine
+        expr: max(fabric_unverified_machines{reason="unregistered"}) > 0
+        labels:
+          severity: critical
+        annotations:
+          summary: A machine that the restored backup lacks still forwards packets. Run fabricctl host list.
+
+      - alert: FabricHostDisconnected
+        expr: min(fabric_disconnected_hosts_with_ports and fabric_consensus_has_quorum == 1) > 0
+        for: 30s
+        labels:
+          severity: critical
+        annotations:
+          summary: The switches of {{ $value }} hosts with ports are disconnected. Run fabricctl host list --disconnected.
 
       - alert: FabricChangePending
         expr: max(fabric_oldest_pending_seconds and fabric_consensus_has_quorum == 1) > 2
@@ -54,12 +105,21 @@ groups:
           summary: Switch {{ $labels.instance }} cannot store its flow table.
 
       - alert: FabricAPIOverloaded
-        expr: fabric_api_queued_transactions > 0
-        for: 1m
+        # An overloaded queue is empty for moments, because it sheds whatever has waited for 2 s.
+        expr: fabric_api_queued_transactions > 0 or max_over_time(fabric_api_queued_transactions[20s]) > 0
+        for: 30s
         labels:
           severity: warning
         annotations:
           summary: Transactions are queueing on replica {{ $labels.instance }}.
+
+      - alert: FabricTransactionsFailing
+        expr: sum(rate(fabric_api_requests_total{route="commit_transaction", status=~"5.."}[35s])) > 0
+        for: 40s
+        labels:
+          severity: critical
+        annotations:
+          summary: Transactions keep failing with a server error. Run fabricctl status.
 
       - alert: FabricCertificateExpiring
         expr: (fabric_controller_certificate_expiry_timestamp_seconds or fabric_switch_certificate_expiry_timestamp_seconds) - time() < 14 * 86400

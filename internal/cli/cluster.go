@@ -5,18 +5,27 @@ import (
 	"errors"
 	"fmt"
 	"strconv"
+	"strings"
 
 	"github.com/spf13/cobra"
 
 	"norvale.example/fabric/client"
 )
 
-var replicaTable = table[client.ReplicaStatus]{"NAME API_ADDRESS ROLE VOTER TERM VERSION SWITCHES SOFTWARE DETAIL", func(replica client.ReplicaStatus) []any {
-	return []any{
-		replica.Name, replica.APIAddress, replica.Role, replica.Voter, omitZero(replica.Term), omitZero(replica.Version),
-		replica.SwitchCount, replica.SoftwareVersion, replica.Detail,
-	}
-}}
+// maxPrintedHostCount bounds a list of hosts in the text output of status.
+const maxPrintedHostCount = 10
+
+var replicaTable = newTable([]column[client.ReplicaStatus]{
+	{"NAME", func(replica client.ReplicaStatus) any { return replica.Name }},
+	{"API_ADDRESS", func(replica client.ReplicaStatus) any { return replica.APIAddress }},
+	{"ROLE", func(replica client.ReplicaStatus) any { return replica.Role }},
+	{"VOTER", func(replica client.ReplicaStatus) any { return replica.Voter }},
+	{"TERM", func(replica client.ReplicaStatus) any { return omitZero(replica.Term) }},
+	{"VERSION", func(replica client.ReplicaStatus) any { return omitZero(replica.Version) }},
+	{"SWITCHES", func(replica client.ReplicaStatus) any { return replica.SwitchCount }},
+	{"SOFTWARE", func(replica client.ReplicaStatus) any { return replica.SoftwareVersion }},
+	{"DETAIL", func(replica client.ReplicaStatus) any { return replica.Detail }},
+})
 
 func (a *application) newStatusCommand() *cobra.Command {
 	return a.newCommand("status", "Show the health of the cluster; fails without a quorum", func(i *invocation) error {
@@ -40,6 +49,13 @@ func printStatus(i *invocation, status client.Status) {
 	if status.RestoreHeld {
 		i.printLine("Restore:   switches are not reconciled until `fabricctl snapshot release`")
 	}
+	if hosts := status.HostsWithoutPrivilegedTunnelPort; len(hosts) > 0 {
+		names := strings.Join(hosts[:min(len(hosts), maxPrintedHostCount)], " ")
+		if len(hosts) > maxPrintedHostCount {
+			names += " ..."
+		}
+		i.printLine("Tunnels:   %d hosts without a privileged source port: %s", len(hosts), names)
+	}
 	i.printLine("")
 	replicaTable.printRows(i, status.Replicas...)
 }
@@ -48,6 +64,9 @@ func (a *application) newReplicaCommand() *cobra.Command {
 	return newParentCommand("replica", "List and remove controller replicas",
 		replicaTable.newListCommand(a, "list", "List replicas", func(i *invocation) ([]client.ReplicaStatus, error) {
 			status, err := i.client.GetStatus(i.ctx)
+			if err == nil && !status.Quorum {
+				i.printWarning(client.ErrLocalAnswer.Error())
+			}
 			return status.Replicas, err
 		}),
 		a.newCommand("remove NAME", "Remove a replica from the cluster", func(i *invocation) error {

@@ -2,22 +2,23 @@ package cli
 
 import (
 	"context"
+	"errors"
 
 	"github.com/spf13/cobra"
 
 	"norvale.example/fabric/client"
 )
 
-// newReadCommand returns a command that prints the result of read.
+// newReadCommand returns a command that prints the result of read. It prints a local answer too, and then fails.
 func newReadCommand[Result any](
 	a *application, use, short string, read func(*invocation) (Result, error), printText func(*invocation, Result),
 ) *cobra.Command {
 	return a.newCommand(use, short, func(i *invocation) error {
 		result, err := read(i)
-		if err != nil {
+		if err != nil && !errors.Is(err, client.ErrLocalAnswer) {
 			return err
 		}
-		return i.printResult(result, func() { printText(i, result) })
+		return errors.Join(i.printResult(result, func() { printText(i, result) }), err)
 	})
 }
 

@@ -101,7 +101,7 @@ func (i *invocation) reportEnforcement(subject string, enforcement client.Enforc
 		return i.printResult(jsonValue, func() { i.printLine("%s enforced", subject) })
 	}
 	if enforcement.Local {
-		i.printWarning("no reachable replica has a quorum, so this answer is local to one replica")
+		i.printWarning(client.ErrLocalAnswer.Error())
 	}
 	if err := i.printResult(jsonValue, func() { pendingHostTable.printRows(i, enforcement.Pending...) }); err != nil {
 		return err

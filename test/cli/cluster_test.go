@@ -59,18 +59,24 @@ func (s shell) runFabricctl(words string, extraArguments ...string) string {
 	return s.runProgram("fabricctl", append(strings.Fields(timeoutFlag+" "+words), extraArguments...)...)
 }
 
+// startWatch returns the output of a watch that has printed one line, and so is connected.
+func (s shell) startWatch() (*exec.Cmd, *bufio.Scanner) {
+	var first client.TransactionResult
+	require.NoError(s.t, json.Unmarshal([]byte(s.runFabricctl("tenant create before -o json")), &first))
+	watch := s.newCommand("fabricctl", timeoutFlag, "watch", fmt.Sprint("--after=", first.Version-1))
+	output, err := watch.StdoutPipe()
+	require.NoError(s.t, err)
+	require.NoError(s.t, watch.Start())
+	lines := bufio.NewScanner(output)
+	require.True(s.t, lines.Scan())
+	require.Contains(s.t, lines.Text(), "tenant_create before")
+	return watch, lines
+}
+
 func TestWatchAndWritesContinueOnAnotherReplica(t *testing.T) {
 	c := clustertest.Start(t, cluster.Config{Hosts: cluster.NameHosts(1)})
 	s := newShell(t, c)
-	var first client.TransactionResult
-	require.NoError(t, json.Unmarshal([]byte(s.runFabricctl("tenant create before -o json")), &first))
-	watch := s.newCommand("fabricctl", timeoutFlag, "watch", fmt.Sprint("--after=", first.Version-1))
-	output, err := watch.StdoutPipe()
-	require.NoError(t, err)
-	require.NoError(t, watch.Start())
-	lines := bufio.NewScanner(output)
-	require.True(t, lines.Scan())
-	require.Contains(t, lines.Text(), "tenant_create before")
+	watch, lines := s.startWatch()
 
 	require.NoError(t, c.Replicas[0].Kill())
 	s.runFabricctl("tenant create after")

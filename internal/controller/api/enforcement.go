@@ -29,6 +29,53 @@ func (s *server) getEnforcement(r *request) (enforcement client.Enforcement, err
 	return s.waitForEnforcement(r, query)
 }
 
+// A tenantCursor identifies the changes of one tenant up to one version. It has the id because names are reused.
+type tenantCursor struct{ tenantID, version uint64 }
+
+func (c tenantCursor) String() string { return fmt.Sprintf("%d.%d", c.tenantID, c.version) }
+
+func (s *server) getTenantEnforcement(r *request) (enforcement client.Enforcement, err error) {
+	query, err := r.parseEnforcementQuery()
+	if err != nil {
+		return enforcement, err
+	}
+	cursor, err := s.resolveTenantCursor(r, r.getString(cursorParameter))
+	if err != nil {
+		return enforcement, err
+	}
+	query.Tenant, query.Actor, query.Version = r.PathValue("tenant"), r.actor, cursor.version
+	enforcement, err = s.waitForEnforcement(r, query)
+	if err != nil {
+		return enforcement, err
+	}
+	if !enforcement.Enforced {
+		enforcement.Cursor = cursor.String()
+	}
+	// The answer must not be that of the next tenant with the same name.
+	_, err = s.resolveTenantCursor(r, cursor.String())
+	return enforcement, err
+}
+
+// resolveTenantCursor checks that text is a cursor of the request's tenant. Empty text selects all changes so far.
+func (s *server) resolveTenantCursor(r *request, text string) (tenantCursor, error) {
+	current, err := readState(s, func(state *intent.State) (tenantCursor, error) {
+		tenant, err := state.GetTenant(r.actor, r.PathValue("tenant"))
+		return tenantCursor{tenant.ID, state.Version()}, err
+	})
+	if err != nil || text == "" {
+		return current, err
+	}
+	var cursor tenantCursor
+	_, err = fmt.Sscanf(text, "%d.%d", &cursor.tenantID, &cursor.version)
+	if err != nil || cursor.String() != text {
+		return cursor, newFieldProblem(cursorParameter.name, "invalid value %.100q, expected the cursor of an earlier response", text)
+	}
+	if cursor.tenantID != current.tenantID {
+		return cursor, newProblem(intent.CodeNotFound, "tenant %q with id %d does not exist", r.PathValue("tenant"), cursor.tenantID)
+	}
+	return cursor, nil
+}
+
 func (r *request) parseEnforcementQuery() (replica.EnforcementQuery, error) {
 	wait, err := r.getWait()
 	if err == nil && r.isFromTenant() && r.query.Has(hostParameter.name) {

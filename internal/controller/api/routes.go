@@ -12,6 +12,7 @@ var (
 	waitParameter         = parameter{"wait", "string", "Longest time to wait for enforcement, such as 2s."}
 	dryRunParameter       = parameter{"dry_run", "boolean", "Validate the transaction without committing it."}
 	hostParameter         = parameter{"host", "string", "Consider only this switch."}
+	cursorParameter       = parameter{"cursor", "string", "The cursor of an earlier response: ignore the changes since then."}
 	limitParameter        = parameter{"limit", "integer", "Most items in the page."}
 	afterNameParameter    = parameter{"after", "string", "The next value of the previous page."}
 	afterVersionParameter = parameter{"after", "integer", "Start after this version. Default: at the oldest retained version."}
@@ -35,10 +36,16 @@ func (s *server) listPolicyRoutes() []route {
 		parameters: []parameter{waitParameter, dryRunParameter},
 		handler:    newBodyHandler(s.commitTransaction),
 	}, {
-		id: "get_enforcement", method: http.MethodGet, path: "/v1/versions/{version}/enforcement", roles: readers, consistency: localForOperators,
-		summary:    "List the switches on which a version is pending",
-		parameters: []parameter{waitParameter, hostParameter},
-		handler:    newJSONHandler(s.getEnforcement),
+		id: "get_enforcement", method: http.MethodGet, path: "/v1/versions/{version}/enforcement", roles: readers,
+		consistency: localForOperators,
+		summary:     "List the switches on which a version is pending",
+		parameters:  []parameter{waitParameter, hostParameter},
+		handler:     newJSONHandler(s.getEnforcement),
+	}, {
+		id: "get_tenant_enforcement", method: http.MethodGet, path: "/v1/tenants/{tenant}/enforcement", roles: readers,
+		summary:    "List the switches on which any change of a tenant is pending",
+		parameters: []parameter{waitParameter, hostParameter, cursorParameter},
+		handler:    newJSONHandler(s.getTenantEnforcement),
 	}, {
 		id: "list_history", method: http.MethodGet, path: "/v1/history", roles: readers,
 		summary:    "List who changed what in which version",

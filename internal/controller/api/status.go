@@ -34,6 +34,9 @@ func (s *server) getStatus(r *request) (client.Status, error) {
 	hasQuorum := node.WaitCurrent(ctx) == nil
 	status := s.getLocalStatus()
 	status.Quorum, status.Replicas = hasQuorum, replicas
+	s.Replica.ReadLocal(func(state *intent.State) {
+		status.HostsWithoutPrivilegedTunnelPort = state.ListHostsWithoutPrivilegedTunnelPort()
+	})
 	hosts, err := readPage(s, r, (*intent.State).ListHosts)
 	countHosts(&status, s.Replica.GetHostStatuses(ctx, hosts.Items))
 	calls.Wait()

@@ -86,8 +86,8 @@ func (s *server) commitCommand(ctx context.Context, command intent.Command) (ver
 func (s *server) dryRunCommand(r *request, command intent.Command) (client.TransactionResult, error) {
 	ctx, cancel := context.WithTimeout(r.Context(), quorumTimeout)
 	defer cancel()
-	hosts, err := s.Replica.DryRun(ctx, command)
-	result := client.TransactionResult{Version: s.Replica.Version(), DryRun: true}
+	hosts, version, err := s.Replica.DryRunAtVersion(ctx, command)
+	result := client.TransactionResult{Version: version, DryRun: true}
 	if !r.isFromTenant() {
 		result.AffectedHosts, result.AffectedHostCount = hosts, len(hosts)
 	}

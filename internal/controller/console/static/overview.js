@@ -28,7 +28,7 @@ export async function renderOverview() {
       ["Ports", formatNumber(status.port_count), `${formatNumber(status.rule_count)} rules`],
     ]),
     createSection("Enforcement latency", createLatencyChart(samples),
-      createNote("From the commit on this replica until the last affected connected switch acknowledges it. One sample per second.")),
+      createNote("From the commit on this replica until the last affected switch acknowledges it. One sample per second.")),
     createElement("div", { class: "columns" }, createReplicaSection(status.replicas), createPendingSection(pendingChanges)),
   ];
 }

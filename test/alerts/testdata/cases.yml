@@ -1,0 +1,154 @@
+# Input of `promtool test rules`. Each case lists every alert that fires.
+rule_files: [../../../packaging/alerts.yml]
+evaluation_interval: 5s
+tests:
+  - name: a healthy cluster
+    interval: 5s
+    input_series:
+      - {series: 'fabric_consensus_has_quorum', values: 1x20}
+      - {series: 'fabric_consensus_voters', values: 5x20}
+      - {series: 'fabric_consensus_reachable_voters', values: 5x20}
+      - {series: 'fabric_consensus_is_leader', values: 1x20}
+      - {series: 'fabric_api_queued_transactions', values: 0 900 0x18}
+      - {series: 'fabric_disconnected_hosts_with_ports', values: 0 1 1 0x17}
+      - {series: 'fabric_api_requests_total{route="commit_transaction", status="503"}', values: 0 50x19}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 45s
+        exp_samples: []
+  - name: a single replica
+    interval: 5s
+    input_series:
+      - {series: 'fabric_consensus_has_quorum', values: 1x20}
+      - {series: 'fabric_consensus_voters', values: 1x20}
+      - {series: 'fabric_consensus_reachable_voters', values: 1x20}
+      - {series: 'fabric_consensus_is_leader', values: 1x20}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 1m
+        exp_samples: []
+  - name: one of five replicas is dead
+    interval: 5s
+    input_series:
+      - {series: 'fabric_consensus_has_quorum', values: 1x20}
+      - {series: 'fabric_consensus_voters', values: 5x20}
+      - {series: 'fabric_consensus_reachable_voters', values: 5 4x19}
+      - {series: 'fabric_consensus_is_leader', values: 1x20}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 45s
+        exp_samples:
+          - {labels: '{alertname="FabricReplicaUnreachable"}', value: 1}
+  - name: two of five replicas are dead
+    interval: 5s
+    input_series:
+      - {series: 'fabric_consensus_has_quorum', values: 1x20}
+      - {series: 'fabric_consensus_voters', values: 5x20}
+      - {series: 'fabric_consensus_reachable_voters', values: 5 3x19}
+      - {series: 'fabric_consensus_is_leader', values: 1x20}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 45s
+        exp_samples:
+          - {labels: '{alertname="FabricReplicaUnreachable"}', value: 1}
+          - {labels: '{alertname="FabricQuorumAtRisk"}', value: 1}
+  - name: no quorum
+    interval: 5s
+    input_series:
+      - {series: 'fabric_consensus_has_quorum', values: '0+0x20'}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 70s
+        exp_samples:
+          - {labels: '{alertname="FabricNoQuorum"}', value: 1}
+          - {labels: '{alertname="FabricReplicaWithoutQuorum"}', value: 1}
+  - name: transactions stay queued, except at some scrapes
+    interval: 5s
+    input_series:
+      - {series: 'fabric_consensus_has_quorum', values: 1x20}
+      - {series: 'fabric_api_queued_transactions', values: 1870x3 0 1870x3 0 1870x5}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 1m
+        exp_samples:
+          - {labels: '{alertname="FabricAPIOverloaded"}', value: 1}
+  - name: transactions time out
+    interval: 5s
+    input_series:
+      - {series: 'fabric_consensus_has_quorum', values: 1x20}
+      - {series: 'fabric_api_requests_total{route="commit_transaction", status="503"}', values: 0+10x20}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 1m
+        exp_samples:
+          - {labels: '{alertname="FabricTransactionsFailing"}', value: 1}
+  - name: a host with ports is down
+    interval: 5s
+    input_series:
+      - {series: 'fabric_consensus_has_quorum', values: 1x20}
+      - {series: 'fabric_disconnected_hosts_with_ports', values: 1x20}
+      - {series: 'fabric_oldest_pending_seconds', values: 0+5x20}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 45s
+        exp_samples:
+          - {labels: '{alertname="FabricHostDisconnected"}', value: 1}
+          - {labels: '{alertname="FabricChangePending"}', value: 1}
+  - name: a lost version is proved
+    interval: 5s
+    input_series:
+      - {series: 'fabric_consensus_has_quorum', values: 1x20}
+      - {series: 'fabric_consensus_diverged_witnesses_total', values: 1x20}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 10s
+        exp_samples:
+          - {labels: '{alertname="FabricCommittedChangeLost"}', value: 1}
+  - name: verdicts outlast a restart of the replicas
+    interval: 5s
+    input_series:
+      - {series: 'fabric_consensus_has_quorum', values: 1x20}
+      - {series: 'fabric_unverified_machines{reason="diverged"}', values: 1x20}
+      - {series: 'fabric_unverified_machines{reason="duplicate"}', values: 1x20}
+      - {series: 'fabric_unverified_machines{reason="unregistered"}', values: 1x20}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 10s
+        exp_samples:
+          - {labels: '{alertname="FabricCommittedChangeLost"}', value: 1}
+          - {labels: '{alertname="FabricDuplicateHost"}', value: 1}
+          - {labels: '{alertname="FabricUnregisteredMachine"}', value: 1}
+  - name: states differ
+    interval: 5s
+    input_series:
+      - {series: 'fabric_consensus_has_quorum', values: 1x20}
+      - {series: 'fabric_replica_differing_peers', values: 1x20}
+      - {series: 'fabric_switch_digest_mismatches_total', values: 0 1x19}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 10s
+        exp_samples:
+          - {labels: '{alertname="FabricReplicasDiverged"}', value: 1}
+          - {labels: '{alertname="FabricDigestMismatch"}', value: 1}
+  - name: disks fail
+    interval: 5s
+    input_series:
+      - {series: 'fabric_consensus_has_quorum', values: 1x20}
+      - {series: 'fabric_consensus_storage_failed', values: 1x20}
+      - {series: 'fabric_switch_store_failed', values: 1x20}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 10s
+        exp_samples:
+          - {labels: '{alertname="FabricReplicaStorageFailed"}', value: 1}
+          - {labels: '{alertname="FabricSwitchStoreFailed"}', value: 1}
+  - name: a certificate is not renewed
+    interval: 5s
+    input_series:
+      - {series: 'fabric_consensus_has_quorum', values: 1x750}
+      - {series: 'fabric_switch_certificate_expiry_timestamp_seconds', values: 86400x750}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 61m
+        exp_samples:
+          - {labels: '{alertname="FabricCertificateExpiring"}', value: 1}
