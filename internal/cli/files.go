@@ -1,11 +1,14 @@
 package cli
 
 import (
+	"bytes"
+	"errors"
 	"fmt"
 	"io"
 	"os"
 
 	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
 	"github.com/spf13/cobra"
 
 	"norvale.example/fabric/client"
@@ -44,14 +47,11 @@ func (a *application) newTransactionCommand() *cobra.Command {
 	var options client.CommitOptions
 	command := a.newCommand("transaction", "Commit a JSON file of API operations atomically", func(i *invocation) error {
 		var transaction client.Transaction
-		if err := i.readInput(path, func(fileName string, content io.Reader) error {
-			text, err := policyfile.ReadText(fileName, content)
-			if err != nil {
-				return err
-			}
-			return json.Unmarshal(text, &transaction, client.StrictDecoding)
-		}); err != nil {
-			return fmt.Errorf("read transaction from %q: %w", path, err)
+		err := i.readInput(path, func(fileName string, content io.Reader) error {
+			return readTransaction(fileName, content, &transaction)
+		})
+		if err != nil {
+			return err
 		}
 		result, err := i.commitOperations(transaction.Operations, options)
 		if err != nil {
@@ -63,4 +63,24 @@ func (a *application) newTransactionCommand() *cobra.Command {
 	markFlagsRequired(command, "file")
 	addCommitFlags(command, &options)
 	return command
+}
+
+// readTransaction accepts what the API accepts as a body.
+func readTransaction(fileName string, content io.Reader, transaction *client.Transaction) error {
+	text, err := policyfile.ReadText(fileName, content)
+	if err != nil {
+		return err
+	}
+	err = json.Unmarshal(text, transaction, client.StrictDecoding)
+	if err == nil {
+		return nil
+	}
+	var offset int64
+	if semantic, ok := errors.AsType[*json.SemanticError](err); ok {
+		offset = semantic.ByteOffset
+	} else if syntactic, ok := errors.AsType[*jsontext.SyntacticError](err); ok {
+		offset = syntactic.ByteOffset
+	}
+	line := 1 + bytes.Count(text[:min(int(offset), len(text))], []byte("\n"))
+	return fmt.Errorf("%s:%d: %w", fileName, line, err)
 }

@@ -15,6 +15,7 @@ import (
 
 	"norvale.example/fabric/internal/lab/cluster"
 	"norvale.example/fabric/internal/lab/cluster/clustertest"
+	"norvale.example/fabric/internal/lab/cluster/partition"
 	"norvale.example/fabric/internal/testutil"
 )
 
@@ -80,7 +81,7 @@ func TestPendingIsAnsweredByTheMajority(t *testing.T) {
 	s := newShell(t, c)
 	s.runFabricctl("tenant create acme --network web=10.0.0.0/24")
 	require.NoError(t, c.GetSwitch("host-0000").Kill())
-	PARTITION
+	require.NoError(t, c.Replicas[0].PeerEndpoint.Block(partition.Both))
 	s.runFabricctl("port create web-1 -t acme --network web --host host-0000 --url", strings.Join(c.GetURLs()[1:], ","))
 	require.Contains(t, s.runFabricctl("pending"), "host-0000")
 

@@ -45,11 +45,7 @@ func (c *controller) commit(operations ...client.Operation) error {
 
 // readPolicy returns the zero value for a tenant that does not exist, which is the only possible error.
 func (c *controller) readPolicy(tenant string) (policy client.Policy) {
-	policy.Tenant, _ = c.state.GetTenant(intent.SystemActor, tenant)
-	policy.Networks, _, _ = c.state.ListNetworks(intent.SystemActor, tenant, intent.Page{})
-	policy.Ports, _, _ = c.state.ListPorts(intent.SystemActor, tenant, intent.Page{})
-	policy.Rules, _, _ = c.state.ListRules(intent.SystemActor, tenant, intent.Page{})
-	policy.Peerings, _, _ = c.state.ListPeerings(intent.SystemActor, tenant, intent.Page{})
+	policy, _ = c.state.GetPolicy(intent.SystemActor, tenant)
 	return policy
 }
 
@@ -164,6 +160,8 @@ func TestErrorsNameFileLineAndField(t *testing.T) {
 		{"remote_cidr: 10.0.0.0/24", "remote_network: absent", "policy.yaml:24: rules[0].remote_network: "},
 		{"disabled: false", "limits: {bits_per_second: 10M}", `policy.yaml:17: ports[1].limits.bits_per_second: invalid value "10M"`},
 		{samplePolicy, "{\n\"rules\": [\n{\"nme\": 1}]}", "policy.yaml:3: rules[0].nme: unknown field"},
+		{"tenant: ", "tenant:\u00a0", "policy.yaml:2: mapping values are not allowed"},
+		{"  - name: db\n", "\t- name: db\n", `policy.yaml:3: found character that cannot start any token: "\t- name: db"`},
 		{samplePolicy, "# only a comment\n", "policy.yaml: the file has no document"},
 		{samplePolicy, "- 1\n", "policy.yaml:1: document: expected a mapping"},
 	} {

@@ -2,11 +2,13 @@ package policyfile
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/go-json-experiment/json/jsontext"
@@ -40,13 +42,27 @@ func parseDocuments(fileName string, text []byte) ([]*yaml.Node, error) {
 		roots, err = parseYAML(text)
 	}
 	if err != nil {
-		return nil, newSyntaxError(fileName, err)
+		return nil, newSyntaxError(fileName, quoteInvalidLine(err, text))
 	}
 	roots = slices.DeleteFunc(roots, isNull)
 	if len(roots) == 0 {
 		return nil, fmt.Errorf("%s: the file has no document", fileName)
 	}
 	return roots, nil
+}
+
+// vagueSyntaxError matches the YAML library's errors for a tab, a no-break space or a foreign comment. It omits line 1.
+var vagueSyntaxError = regexp.MustCompile(`^yaml: (?:line (\d+): )?(found character that cannot|mapping values are not allowed)`)
+
+// quoteInvalidLine adds the line to an error whose cause an editor may not show.
+func quoteInvalidLine(err error, text []byte) error {
+	match := vagueSyntaxError.FindStringSubmatch(err.Error())
+	if match == nil {
+		return err
+	}
+	lineNumber, _ := strconv.Atoi(cmp.Or(match[1], "1"))
+	lines := bytes.SplitN(text, []byte("\n"), lineNumber+1)
+	return fmt.Errorf("%w: %.80q", err, lines[min(lineNumber, len(lines))-1])
 }
 
 // newSyntaxError rewrites the parser's "yaml: line 3: message" as "file:3: message".

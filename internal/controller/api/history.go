@@ -24,7 +24,7 @@ type historyCursor struct {
 	server *server
 	secret string
 	query  intent.HistoryQuery
-	// version is the replica's version at the last step.
+	// version is the latest version that the token could see at the last step.
 	version uint64
 	// atEnd is true if the last step left nothing to read.
 	atEnd bool
@@ -55,11 +55,12 @@ func (c *historyCursor) readEntries(limit int) ([]client.HistoryEntry, error) {
 			return nil, err
 		}
 		entries, next, err := state.ListHistory(actor, c.query)
-		c.version = state.Version()
+		c.version = state.GetVisibleVersion(actor)
 		if c.query.Before != 0 {
 			c.query.Before, c.atEnd = next, next == 0
 		} else {
-			c.query.After, c.atEnd = max(c.query.After, next), max(c.query.After, next) >= c.version
+			c.query.After = max(c.query.After, next)
+			c.atEnd = c.query.After >= c.version
 		}
 		return entries, err
 	})
@@ -97,6 +98,7 @@ func (s *server) watchHistory(r *request) error {
 	if err != nil {
 		return err
 	}
+	startVersion := cursor.query.After
 	entries, err := cursor.readEntries(maxHistoryPageSize)
 	if err != nil {
 		return err
@@ -105,7 +107,7 @@ func (s *server) watchHistory(r *request) error {
 	for ; err == nil; entries, err = cursor.readEntries(maxHistoryPageSize) {
 		if len(entries) > 0 || time.Since(lastWriteTime) >= watchProgressInterval {
 			lastWriteTime = time.Now()
-			if r.writeWatchEvents(entries, cursor.query.After) != nil {
+			if r.writeWatchEvents(entries, max(startVersion, min(cursor.query.After, cursor.version))) != nil {
 				break
 			}
 		}

@@ -19,7 +19,7 @@ type problemCode = intent.ErrorCode
 const (
 	codeMethodNotAllowed problemCode = "method_not_allowed"
 	codeTooLarge         problemCode = "too_large"
-	codeRateLimited      problemCode = "rate_limited"
+	codeRateLimited                  = intent.CodeRateLimited
 	codeOverloaded       problemCode = "overloaded"
 	codeInternal         problemCode = "internal"
 	codeNoQuorum         problemCode = "no_quorum"

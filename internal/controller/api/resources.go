@@ -1,8 +1,6 @@
 package api
 
 import (
-	"cmp"
-
 	"norvale.example/fabric/client"
 	"norvale.example/fabric/internal/controller/intent"
 )
@@ -38,7 +36,7 @@ func readPage[Item any](s *server, r *request, list func(*intent.State, intent.A
 	page := intent.Page{After: r.getString(afterNameParameter), Limit: limit, Network: r.getString(networkParameter)}
 	return readState(s, func(state *intent.State) (client.Page[Item], error) {
 		items, next, err := list(state, r.actor, page)
-		return client.Page[Item]{Items: items, Next: next, Version: state.Version()}, err
+		return client.Page[Item]{Items: items, Next: next, Version: state.GetVisibleVersion(r.actor)}, err
 	})
 }
 
@@ -49,16 +47,8 @@ func (s *server) getTenant(r *request) (client.Tenant, error) {
 }
 
 func (s *server) getPolicy(r *request) (client.Policy, error) {
-	tenant := r.PathValue("tenant")
 	return readState(s, func(state *intent.State) (client.Policy, error) {
-		policy := client.Policy{Version: state.Version()}
-		var errs [5]error
-		policy.Tenant, errs[0] = state.GetTenant(r.actor, tenant)
-		policy.Networks, _, errs[1] = state.ListNetworks(r.actor, tenant, intent.Page{})
-		policy.Ports, _, errs[2] = state.ListPorts(r.actor, tenant, intent.Page{})
-		policy.Rules, _, errs[3] = state.ListRules(r.actor, tenant, intent.Page{})
-		policy.Peerings, _, errs[4] = state.ListPeerings(r.actor, tenant, intent.Page{})
-		return policy, cmp.Or(errs[:]...)
+		return state.GetPolicy(r.actor, r.PathValue("tenant"))
 	})
 }
 
