@@ -7,27 +7,37 @@ import (
 )
 
 var peeringKind = &kind[client.Peering]{
-	name:      "peering",
-	normalize: normalizePeering,
-	listNetworks: func(peering *client.Peering) []networkReference {
-		return []networkReference{{"", peering.A}, {"", peering.B}}
-	},
+	name:         "peering",
+	normalize:    normalizePeering,
+	listNetworks: listPeeringNetworks,
 	planWrite:    planPeering,
 	planDeletion: planPeeringDeletion,
 }
 
-// normalizePeering orders the sides, so that tenant owns A if it owns either side.
+// normalizePeering orders the sides, so that tenant owns A if it owns either side. A request between two networks of
+// tenant keeps its direction, although its name does not.
 func normalizePeering(tenant string, peering *client.Peering) string {
-	a, b := qualifyNetworkName(tenant, peering.A), qualifyNetworkName(tenant, peering.B)
-	peering.A, peering.B = min(a, b), max(a, b)
-	if !isOwnedBy(tenant, peering.A) {
-		peering.A, peering.B = peering.B, peering.A
-	}
 	peering.State = strings.ToLower(peering.State)
 	if peering.State == client.PeeringActive {
 		peering.State = ""
 	}
-	return formatPeeringName(peering.A, peering.B)
+	peering.A, peering.B = qualifyNetworkName(tenant, peering.A), qualifyNetworkName(tenant, peering.B)
+	a, b := min(peering.A, peering.B), max(peering.A, peering.B)
+	if !isOwnedBy(tenant, a) {
+		a, b = b, a
+	}
+	if peering.State == "" || !isOwnedBy(tenant, b) {
+		peering.A, peering.B = a, b
+	}
+	return formatPeeringName(a, b)
+}
+
+// listPeeringNetworks omits the target of a request, which need not exist.
+func listPeeringNetworks(peering *client.Peering) []networkReference {
+	if peering.State == client.PeeringRequested {
+		return []networkReference{{"", peering.A}}
+	}
+	return []networkReference{{"", peering.A}, {"", peering.B}}
 }
 
 func formatPeeringName(a, b string) string { return a + " " + b }
@@ -40,6 +50,9 @@ func isIncomingRequest(tenant string, peering client.Peering) bool {
 // findPeerItem returns the entry of the same peering in the other tenant's policy, or nil.
 func (p *tenantPlanner) findPeerItem(peering *client.Peering) *item[client.Peering] {
 	peer, _ := splitNetworkName(p.desired.Tenant, peering.B)
+	if peer == p.desired.Tenant {
+		return nil
+	}
 	return getSection[client.Peering](p.set.policiesByTenant[peer]).findItem(formatPeeringName(peering.B, peering.A))
 }
 

@@ -199,14 +199,16 @@ func drawOperation(t *rapid.T) client.Operation {
 	return operation
 }
 
-func newRandomController(t *testing.T, random *rapid.T) *controller {
+func newRandomController(t *testing.T, random *rapid.T, hasRequests bool) *controller {
 	c := newController(t)
 	for _, tenant := range rapid.Permutation(randomTenants).Draw(random, "creation order") {
 		const networks = `{tenant: %q, networks: [{name: web, cidr: 10.%[2]d.0.0/24}, {name: "4", cidr: 10.%[2]d.1.0/24}]}`
 		c.requireApplied(fmt.Sprintf(networks, tenant, slices.Index(randomTenants, tenant)), administrator)
 	}
 	for range 150 {
-		_ = c.commit(drawOperation(random))
+		if operation := drawOperation(random); hasRequests || operation.Type != client.OperationPeeringRequest {
+			_ = c.commit(operation)
+		}
 	}
 	return c
 }
@@ -219,7 +221,8 @@ func TestExportsReproduceTheirCluster(t *testing.T) {
 		return text
 	}
 	testutil.CheckProperty(t, func(random *rapid.T) {
-		original := newRandomController(t, random)
+		hasRequests := rapid.Bool().Draw(random, "has requests")
+		original := newRandomController(t, random, hasRequests)
 		var exportedJSON strings.Builder
 		for _, tenant := range rapid.Permutation(randomTenants).Draw(random, "file order") {
 			require.NoError(random, json.NewEncoder(&exportedJSON).Encode(Export(original.readPolicy(tenant))))
@@ -230,7 +233,10 @@ func TestExportsReproduceTheirCluster(t *testing.T) {
 		empty.requireApplied(exportedJSON.String(), administrator)
 		require.Equal(random, exportAll(original), exportAll(empty))
 
-		other := newRandomController(t, random)
+		if hasRequests { // A listed request does not end an active peering.
+			return
+		}
+		other := newRandomController(t, random, true)
 		other.requireApplied(exportAll(original), pruningAdministrator)
 		require.Equal(random, exportAll(original), exportAll(other))
 	})
