@@ -2,6 +2,7 @@ package policyfile
 
 import (
 	"fmt"
+	"maps"
 	"reflect"
 	"slices"
 
@@ -98,18 +99,24 @@ func (k *kind[Resource]) decodeSection(policy *Policy, document source) error {
 	return nil
 }
 
-// normalizeList replaces the kind's list with a normalized copy, which keeps the first resource of each name.
+// normalizeList replaces the kind's list with a normalized copy that has each name once, in ascending order.
 func (k *kind[Resource]) normalizeList(document *Document) {
 	list := getList[Resource](document)
-	normalized, names := make([]Resource, 0, len(*list)), make(map[string]bool, len(*list))
-	for _, resource := range *list {
-		name := k.normalize(document.Tenant, &resource)
-		if !names[name] {
-			names[name] = true
-			normalized = append(normalized, resource)
-		}
+	resourcesByName := k.indexResources(document.Tenant, slices.Clone(*list))
+	*list = make([]Resource, 0, len(resourcesByName))
+	for _, name := range slices.Sorted(maps.Keys(resourcesByName)) {
+		*list = append(*list, *resourcesByName[name])
 	}
-	*list = normalized
+}
+
+// indexResources normalizes resources in place, and returns them by name.
+func (k *kind[Resource]) indexResources(tenant string, resources []Resource) map[string]*Resource {
+	resourcesByName := make(map[string]*Resource, len(resources))
+	for index := range resources {
+		name := k.normalize(tenant, &resources[index])
+		resourcesByName[name] = &resources[index]
+	}
+	return resourcesByName
 }
 
 // checkNetworksKept rejects a listed resource that names a network that pruning would delete. Deleting the network
@@ -130,11 +137,7 @@ func (k *kind[Resource]) checkNetworksKept(p *tenantPlanner) error {
 }
 
 func (k *kind[Resource]) planWrites(p *tenantPlanner) error {
-	items, resources := getSection[Resource](p.desired).items, *getList[Resource](&p.current)
-	resourcesByName := make(map[string]*Resource, len(resources))
-	for index := range resources {
-		resourcesByName[k.normalize(p.desired.Tenant, &resources[index])] = &resources[index]
-	}
+	items, resourcesByName := getSection[Resource](p.desired).items, k.indexResources(p.desired.Tenant, *getList[Resource](&p.current))
 	changes, absent := make([]change[Resource], len(items)), new(Resource)
 	for index, listed := range items {
 		current, exists := resourcesByName[listed.name]

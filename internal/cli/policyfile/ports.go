@@ -33,12 +33,14 @@ func getAllocationRank(c *change[client.Port]) int {
 	switch {
 	case c.exists:
 		return 0
-	case c.resource.IP != "":
+	case c.resource.IP != "" && c.resource.MAC != "":
 		return 1
-	case len(c.resource.AdditionalIPs) > 0:
+	case c.resource.IP != "":
 		return 2
-	default:
+	case c.resource.MAC != "" || len(c.resource.AdditionalIPs) > 0:
 		return 3
+	default:
+		return 4
 	}
 }
 
