@@ -41,7 +41,9 @@ func (c *Client) Commit(ctx context.Context, operations ...Operation) (uint64, e
 // is applied at most once. If the wait fails after the commit, the result has the version beside the error.
 func (c *Client) CommitWithOptions(ctx context.Context, operations []Operation, options CommitOptions) (TransactionResult, error) {
 	r := newWriteRequest(buildPath("transactions"), Transaction{Operations: operations}, options.IdempotencyKey)
-	r.setWait(min(options.Wait, maxWaitPerRequest))
+	firstWait := min(options.Wait, maxWaitPerRequest)
+	r.setWait(firstWait)
+	r.wait += getReleaseTimeout(operations)
 	if options.DryRun {
 		r.setParameter("dry_run", "true")
 		r.idempotencyKey = ""
@@ -50,10 +52,10 @@ func (c *Client) CommitWithOptions(ctx context.Context, operations []Operation, 
 	if problem, isProblem := errors.AsType[*Problem](err); isProblem && problem.CommittedVersion != 0 {
 		return TransactionResult{Version: problem.CommittedVersion}, waitError{problem}
 	}
-	if err != nil || result.Enforcement == nil || result.Enforcement.Enforced || options.Wait <= r.wait {
+	if err != nil || result.Enforcement == nil || result.Enforcement.Enforced || options.Wait <= firstWait {
 		return result, err
 	}
-	enforcement, err := c.GetEnforcement(ctx, result.Version, EnforcementOptions{Wait: options.Wait - r.wait})
+	enforcement, err := c.GetEnforcement(ctx, result.Version, EnforcementOptions{Wait: options.Wait - firstWait})
 	switch {
 	case err == nil:
 		result.Enforcement = &enforcement

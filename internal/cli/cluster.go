@@ -47,7 +47,7 @@ func printStatus(i *invocation, status client.Status) {
 	i.printLine("Tenants:   %d (%d networks, %d ports, %d rules, %d peerings)",
 		status.TenantCount, status.NetworkCount, status.PortCount, status.RuleCount, status.PeeringCount)
 	if status.RestoreHeld {
-		i.printLine("Restore:   switches are not reconciled until `fabricctl snapshot release`")
+		i.printLine("Restore:   switches are not reconciled until `fabricctl backup release`")
 	}
 	if hosts := status.HostsWithoutPrivilegedTunnelPort; len(hosts) > 0 {
 		names := strings.Join(hosts[:min(len(hosts), maxPrintedHostCount)], " ")

@@ -89,8 +89,8 @@ diff -f DIRECTORY/5000-changed-rules.yaml
 rule list -t large
 export -t large
 tenant delete large --wait
-snapshot save DIRECTORY/backup.zip
-snapshot verify DIRECTORY/backup.zip`
+backup save DIRECTORY/backup.zip
+backup verify DIRECTORY/backup.zip`
 
 func writeLargePolicy(b *testing.B, path string, seed uint64) {
 	document := policyfile.Document{

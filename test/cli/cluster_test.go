@@ -125,8 +125,8 @@ func TestRestoreIsReviewedBeforeRelease(t *testing.T) {
 	s.runFabricctl("port create web-1 -t acme --network web --host host-0000")
 	s.runFabricctl("rule put revoked -t acme --network web --direction ingress --priority 1 --action allow")
 	path := filepath.Join(t.TempDir(), "backup.zip")
-	saved := s.runFabricctl("snapshot save", path)
-	require.Equal(t, saved, shell{t, s.programDirectory, []string{}}.runFabricctl("snapshot verify", path))
+	saved := s.runFabricctl("backup save", path)
+	require.Equal(t, saved, shell{t, s.programDirectory, []string{}}.runFabricctl("backup verify", path))
 	s.runFabricctl("rule delete revoked -t acme --wait")
 
 	former := c.Replicas[0]
@@ -141,12 +141,12 @@ func TestRestoreIsReviewedBeforeRelease(t *testing.T) {
 	s.environment = append(s.environment, "FABRIC_TOKEN="+token)
 
 	testutil.WaitUntil(t, "the report lists the revoked rule", func() bool {
-		return strings.Contains(s.runFabricctl("snapshot restore-status"), "+ rule acme/web/revoked")
+		return strings.Contains(s.runFabricctl("backup restore-status"), "+ rule acme/web/revoked")
 	})
-	require.Contains(t, s.runFabricctl("status"), "snapshot release")
-	s.runFabricctl("snapshot fence")
-	require.Contains(t, s.runFabricctl("snapshot release --wait"), "enforced")
+	require.Contains(t, s.runFabricctl("status"), "backup release")
+	s.runFabricctl("backup supersede")
+	require.Contains(t, s.runFabricctl("backup release --wait"), "enforced")
 	testutil.WaitUntil(t, "the report lists no change", func() bool {
-		return strings.Contains(s.runFabricctl("snapshot restore-status"), "0 of 1")
+		return strings.Contains(s.runFabricctl("backup restore-status"), "0 of 1")
 	})
 }

@@ -188,7 +188,7 @@ func drawOperation(t *rapid.T) client.Operation {
 	number := rapid.IntRange(2, 250).Draw(t, "number")
 	rule := client.Rule{Name: name, Network: network, Direction: "ingress", Action: "allow", Priority: number}
 	operation := rapid.SampledFrom([]client.Operation{
-		{Type: client.OperationPortCreate, Port: &client.Port{Name: name, Network: network, Host: "host-0000", Groups: []string{name}}},
+		{Type: client.OperationPortCreate, Port: &client.Port{Name: name + network, Network: network, Host: "host-0000", Groups: []string{name}}},
 		{Type: client.OperationPortUpdate, Name: name, Limits: &client.PortLimits{PacketsPerSecond: uint64(number)}, Disabled: new(true)},
 		{Type: client.OperationPortDelete, Name: name},
 		{Type: client.OperationPeeringCreate, A: tenant + "/" + network, B: peer},

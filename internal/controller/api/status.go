@@ -39,6 +39,7 @@ func (s *server) getStatus(r *request) (client.Status, error) {
 	})
 	hosts, err := readPage(s, r, (*intent.State).ListHosts)
 	countHosts(&status, s.Replica.GetHostStatuses(ctx, hosts.Items))
+	status.PendingHostCount += len(s.Replica.ListUnregisteredMachines())
 	calls.Wait()
 	return status, err
 }

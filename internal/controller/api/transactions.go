@@ -62,7 +62,7 @@ func (s *server) checkCommand(r *request, command *intent.Command) error {
 			}
 		}
 	}
-	return nil
+	return s.checkRestoreRelease(r, command)
 }
 
 func getCommandCost(command *intent.Command) int {

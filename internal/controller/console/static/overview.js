@@ -19,7 +19,7 @@ export async function renderOverview() {
   return [
     createElement("h1", {}, "Overview",
       status.quorum ? createBadge("ok", "quorum") : createBadge("error", "no quorum"),
-      status.restore_held ? createBadge("warning", "restore not confirmed") : ""),
+      status.restore_held ? createBadge("warning", "restore not released") : ""),
     createStatistics([
       ["Version", formatNumber(status.version), `on ${status.replica}`],
       ["Median enforcement", lastSample ? formatDuration(lastSample.p50_ms) : "–", `${formatNumber(lastSample?.change_count ?? 0)} changes in the last sample`],
