@@ -47,6 +47,7 @@ func TestResponsesDependOnlyOnTheTenant(t *testing.T) {
 				responses = append(responses, f.sendRequest(random, request))
 			}
 			random.Logf("%s %s %.300s: %d", request.route.method, request.target, request.body, responses[0].status)
+			require.Equal(random, responses[0].body, responses[1].body)
 			require.Equal(random, responses[0], responses[1])
 			if responses[0].status == http.StatusOK || !request.route.allowsRole(client.RoleTenant) {
 				delete(uncovered, request.route.ID)
