@@ -101,3 +101,30 @@ func setMapValue[K comparable, V any](values *map[K]V, key K, value V) {
 	}
 	(*values)[key] = value
 }
+
+// A weightedQueue is a FIFO queue that tracks the total weight of its items. Items are never overwritten, so a
+// snapshot shares their array.
+type weightedQueue[T interface{ getWeight() int }] struct {
+	items      []T
+	firstIndex int // The number of items that were removed.
+	weight     int
+	// removedWeight is that of the removed items that the array may still hold.
+	removedWeight int
+}
+
+func (q *weightedQueue[T]) pushItem(item T) {
+	q.items = append(q.items, item)
+	q.weight += item.getWeight()
+}
+
+func (q *weightedQueue[T]) popItem() T {
+	item := q.items[0]
+	q.items = q.items[1:]
+	q.firstIndex++
+	q.weight -= item.getWeight()
+	q.removedWeight += item.getWeight()
+	if q.removedWeight > q.weight/2 {
+		q.items, q.removedWeight = append(make([]T, 0, len(q.items)*3/2+1), q.items...), 0
+	}
+	return item
+}

@@ -78,7 +78,8 @@ func DecodeCommand(data []byte) (*Command, error) {
 	if err := json.Unmarshal(reader.data, &body, json.RejectUnknownMembers(true)); err != nil {
 		return nil, fmt.Errorf("decode command: %w", err)
 	}
-	command.Operations, command.Prune, command.encodedBody = body.Operations, body.Prune, reader.data
+	command.Operations, command.Prune, command.Observation = body.Operations, body.Prune, body.Observation
+	command.encodedBody = reader.data
 	return command, nil
 }
 

@@ -23,8 +23,10 @@ type fixture struct {
 }
 
 // newFixture returns hosts h1 to h4 with ids 1 to 4, and the tenants acme, globex and initech.
-func newFixture(t *testing.T) *fixture {
-	f := &fixture{NewState(), t, SystemActor}
+func newFixture(t *testing.T) *fixture { return newFixtureAtLevel(t, MaxFeatureLevel) }
+
+func newFixtureAtLevel(t *testing.T, featureLevel int) *fixture {
+	f := &fixture{NewStateAtLevel(featureLevel), t, SystemActor}
 	f.commit(
 		`type: host_create, name: h1, tunnel_address: 192.0.2.1`,
 		`type: host_create, name: h2, tunnel_address: 192.0.2.2`,

@@ -13,7 +13,8 @@ const (
 	operationWindowSize  = 48 << 20
 	operationArchiveSize = 32 << 20
 	valueWindowSize      = 16 << 20
-	valueArchiveSize     = 16 << 20
+	// Values are not archived while no route reads them. journal/history-retention.md has the cost of an archive.
+	valueArchiveSize = 0
 
 	historyChunkSize  = 128 << 10
 	historyOffsetSize = 4
@@ -33,7 +34,7 @@ type history struct {
 }
 
 func newHistory(featureLevel, maxWindowSize, maxArchiveSize int) history {
-	h := history{format: historyFormat2, maxWindowSize: maxWindowSize, archive: newHistoryArchive(maxArchiveSize)}
+	h := history{format: historyFormat2, maxWindowSize: maxWindowSize, archive: historyArchive{maxSize: maxArchiveSize}}
 	if featureLevel < Level2 {
 		h.format = historyFormat1
 	}
@@ -101,7 +102,11 @@ func (h *history) appendRecord(version uint64, appendEncoding func([]byte) []byt
 func (h *history) archiveOldestEntry() {
 	chunk := &h.chunks[0]
 	record := chunk.getRecord(chunk.firstVersion)
-	h.archive.addEntry(record.version, h.decodeRecord(record))
+	if h.archive.maxSize == 0 {
+		h.archive.setDiscardedVersion(record.version)
+	} else {
+		h.archive.addEntry(record.version, h.decodeRecord(record))
+	}
 	h.windowSize -= len(record.data) + historyOffsetSize
 	chunk.firstVersion++
 	chunk.offsets = chunk.offsets[1:]
@@ -110,13 +115,9 @@ func (h *history) archiveOldestEntry() {
 	}
 }
 
-// findEntry returns what is retained of a version's entry, or nil.
-func (h *history) findEntry(version uint64) *storedpb.HistoryEntry {
-	records := h.ascendWindow(version - 1)
-	if len(h.chunks) > 0 && version < h.chunks[0].firstVersion {
-		records = h.archive.iterateAll(HistoryQuery{After: version - 1})
-	}
-	for record := range records {
+// findEntry returns what is retained of a version's entry, or nil. If tenantID is not 0, the parts of other tenants may be missing.
+func (h *history) findEntry(version, tenantID uint64) *storedpb.HistoryEntry {
+	for record := range h.iterateRecords(HistoryQuery{After: version - 1}, tenantID) {
 		if record.version == version {
 			return h.decodeRecord(record)
 		}
@@ -128,14 +129,14 @@ func (h *history) findEntry(version uint64) *storedpb.HistoryEntry {
 // iterateRecords yields the retained records in the range and direction of query. If tenantID is not 0, it omits the
 // archived records of other tenants.
 func (h *history) iterateRecords(query HistoryQuery, tenantID uint64) iter.Seq[historyRecord] {
-	archived := h.archive.iterateAll(query)
-	if tenantID != 0 {
-		archived = h.archive.iterateTenant(query, tenantID)
+	switch {
+	case query.Before != 0:
+		return concatenateSequences(h.descendWindow(query.Before), h.archive.iterateRecords(query, tenantID))
+	case len(h.chunks) > 0 && query.After >= h.chunks[0].firstVersion-1:
+		return h.ascendWindow(query.After)
+	default:
+		return concatenateSequences(h.archive.iterateRecords(query, tenantID), h.ascendWindow(query.After))
 	}
-	if query.Before != 0 {
-		return concatenateSequences(h.descendWindow(query.Before), archived)
-	}
-	return concatenateSequences(archived, h.ascendWindow(query.After))
 }
 
 func (h *history) ascendWindow(after uint64) iter.Seq[historyRecord] {

@@ -1,11 +1,10 @@
 package intent
 
 import (
-	"cmp"
+	"container/heap"
 	"iter"
 	"slices"
-
-	"github.com/tidwall/btree"
+	"sort"
 
 	"norvale.example/fabric/internal/controller/intent/storedpb"
 )
@@ -13,8 +12,8 @@ import (
 const (
 	// providerOwner owns the operations without a tenant, and the deletions of tenants.
 	providerOwner = 0
-	// fragmentOverhead is the memory that the indexes take for each fragment.
-	fragmentOverhead = 96
+	// fragmentOverhead is the memory that a queue takes for each fragment.
+	fragmentOverhead = 64
 	// maxCopiedScopeSize bounds the encoded scope that every fragment of an entry repeats.
 	maxCopiedScopeSize = 256
 )
@@ -33,36 +32,52 @@ func (f archivedFragment) getRecord() historyRecord {
 	return historyRecord{version: f.version, format: historyFormat2, data: slices.Clip(f.entry)}
 }
 
-type ownerSize struct {
-	owner uint64
-	size  int
+func (f archivedFragment) getWeight() int { return len(f.entry) + fragmentOverhead }
+
+// A fragmentQueue holds the fragments of one owner, in version order.
+type fragmentQueue struct {
+	weightedQueue[archivedFragment]
+	owner          uint64
+	expiredVersion uint64 // Of the last evicted fragment.
+	heapIndex      int
+}
+
+// A queueHeap implements heap.Interface with the largest queue first. Its order is total, so that queue does not
+// depend on the order of insertions.
+type queueHeap []*fragmentQueue
+
+func (h *queueHeap) Len() int { return len(*h) }
+
+func (h *queueHeap) Less(i, j int) bool {
+	a, b := (*h)[i], (*h)[j]
+	return a.weight > b.weight || (a.weight == b.weight && a.owner > b.owner)
+}
+
+func (h *queueHeap) Swap(i, j int) {
+	(*h)[i], (*h)[j] = (*h)[j], (*h)[i]
+	(*h)[i].heapIndex, (*h)[j].heapIndex = i, j
+}
+
+func (h *queueHeap) Push(queue any) { *h = append(*h, queue.(*fragmentQueue)) }
+
+func (h *queueHeap) Pop() any {
+	*h = slices.Delete(*h, len(*h)-1, len(*h))
+	return nil
 }
 
 // A historyArchive holds fragments within a size limit. It evicts the oldest fragment of the largest owner, so an
 // owner with less than an equal share of the limit loses nothing.
 type historyArchive struct {
-	byOwner, byVersion *btree.BTreeG[archivedFragment]
-	ownerSizes         map[uint64]int
-	ownersBySize       *btree.BTreeG[ownerSize]
-	size, maxSize      int
+	queues        map[uint64]*fragmentQueue // By owner.
+	queuesBySize  queueHeap
+	size, maxSize int
 
-	expiredVersion       uint64                    // The last version of which anything has expired.
-	level1ExpiredVersion uint64                    // The last version that has expired for all owners.
-	ownerExpiredVersions btree.Map[uint64, uint64] // The last version that has expired for each owner.
+	expiredVersion   uint64 // The last version of which anything has expired.
+	discardedVersion uint64 // The last version that left the window without being archived.
 }
 
-func newHistoryArchive(maxSize int) historyArchive {
-	return historyArchive{
-		byOwner: newTree(func(a, b archivedFragment) bool {
-			return a.owner < b.owner || (a.owner == b.owner && a.version < b.version)
-		}),
-		byVersion: newTree(func(a, b archivedFragment) bool {
-			return a.version < b.version || (a.version == b.version && a.owner < b.owner)
-		}),
-		ownerSizes:   map[uint64]int{},
-		ownersBySize: newTree(func(a, b ownerSize) bool { return a.size < b.size || (a.size == b.size && a.owner < b.owner) }),
-		maxSize:      maxSize,
-	}
+func (a *historyArchive) setDiscardedVersion(version uint64) {
+	a.discardedVersion, a.expiredVersion = version, version
 }
 
 func getPartOwner(part *storedpb.HistoryPart) uint64 {
@@ -109,100 +124,110 @@ func (a *historyArchive) addEntry(version uint64, entry *storedpb.HistoryEntry) 
 		a.insertFragment(archivedFragment{owner, version, appendMessage(nil, entry)})
 	}
 	for a.size > a.maxSize {
-		largest, _ := a.ownersBySize.Max()
-		a.evictOldestFragment(largest.owner)
+		a.evictOldestFragment(a.queuesBySize[0])
 	}
 }
 
-func (a *historyArchive) insertFragment(fragment archivedFragment) {
-	a.byOwner.Set(fragment)
-	a.byVersion.Set(fragment)
-	a.resizeOwner(fragment.owner, len(fragment.entry)+fragmentOverhead)
+func (a *historyArchive) getOrAddQueue(owner uint64) *fragmentQueue {
+	queue := a.queues[owner]
+	if queue == nil {
+		queue = &fragmentQueue{owner: owner, heapIndex: len(a.queuesBySize)}
+		setMapValue(&a.queues, owner, queue)
+		heap.Push(&a.queuesBySize, queue)
+	}
+	return queue
 }
 
-func (a *historyArchive) evictOldestFragment(owner uint64) {
-	fragment, _ := a.findNextFragment(HistoryQuery{}, owner)
-	a.byOwner.Delete(fragment)
-	a.byVersion.Delete(fragment)
-	a.resizeOwner(owner, -len(fragment.entry)-fragmentOverhead)
-	a.ownerExpiredVersions.Set(owner, fragment.version)
+// insertFragment requires that fragment is newer than the others of its owner.
+func (a *historyArchive) insertFragment(fragment archivedFragment) {
+	queue := a.getOrAddQueue(fragment.owner)
+	queue.pushItem(fragment)
+	a.size += fragment.getWeight()
+	heap.Fix(&a.queuesBySize, queue.heapIndex)
+}
+
+func (a *historyArchive) evictOldestFragment(queue *fragmentQueue) {
+	fragment := queue.popItem()
+	a.size -= fragment.getWeight()
+	heap.Fix(&a.queuesBySize, queue.heapIndex)
+	queue.expiredVersion = fragment.version
 	a.expiredVersion = max(a.expiredVersion, fragment.version)
 }
 
 func (a *historyArchive) deleteOwner(owner uint64) {
-	for a.ownerSizes[owner] > 0 {
-		a.evictOldestFragment(owner)
+	queue := a.getOrAddQueue(owner)
+	if len(queue.items) > 0 {
+		a.expiredVersion = max(a.expiredVersion, queue.items[len(queue.items)-1].version)
 	}
-	a.ownerExpiredVersions.Delete(owner)
+	a.size -= queue.weight
+	heap.Remove(&a.queuesBySize, queue.heapIndex)
+	delete(a.queues, owner)
 }
 
-func (a *historyArchive) resizeOwner(owner uint64, increment int) {
-	size := a.ownerSizes[owner]
-	a.ownersBySize.Delete(ownerSize{owner, size})
-	size += increment
-	a.size += increment
-	if size == 0 {
-		delete(a.ownerSizes, owner)
-		return
-	}
-	a.ownerSizes[owner] = size
-	a.ownersBySize.Set(ownerSize{owner, size})
-}
-
+// getExpiredVersion returns the last version that has expired for owner.
 func (a *historyArchive) getExpiredVersion(owner uint64) uint64 {
-	version, _ := a.ownerExpiredVersions.Get(owner)
-	return cmp.Or(version, a.level1ExpiredVersion)
+	if queue := a.queues[owner]; queue != nil {
+		return max(queue.expiredVersion, a.discardedVersion)
+	}
+	return a.discardedVersion
 }
 
-// iterateFrom visits tree in the direction of query. It starts at the first version of query, for owner.
-func iterateFrom(tree *btree.BTreeG[archivedFragment], query HistoryQuery, owner uint64) iter.Seq[archivedFragment] {
-	return func(yield func(archivedFragment) bool) {
+// selectFragments returns the fragments in the range of query. q may be nil.
+func (q *fragmentQueue) selectFragments(query HistoryQuery) []archivedFragment {
+	switch {
+	case q == nil:
+		return nil
+	case query.Before != 0:
+		return q.items[:sort.Search(len(q.items), func(index int) bool { return q.items[index].version >= query.Before })]
+	default:
+		return q.items[sort.Search(len(q.items), func(index int) bool { return q.items[index].version > query.After }):]
+	}
+}
+
+// mergeFragments yields the fragments of queues in the range and direction of query.
+func mergeFragments(queues []*fragmentQueue, query HistoryQuery) iter.Seq[archivedFragment] {
+	splitNext := func(fragments []archivedFragment) (archivedFragment, []archivedFragment) {
 		if query.Before != 0 {
-			tree.Descend(archivedFragment{owner: owner, version: query.Before - 1}, yield)
-		} else {
-			tree.Ascend(archivedFragment{owner: owner, version: query.After + 1}, yield)
+			return fragments[len(fragments)-1], fragments[:len(fragments)-1]
 		}
+		return fragments[0], fragments[1:]
 	}
-}
-
-// findNextFragment returns the owner's first fragment in the range and direction of query.
-func (a *historyArchive) findNextFragment(query HistoryQuery, owner uint64) (archivedFragment, bool) {
-	for fragment := range iterateFrom(a.byOwner, query, owner) {
-		return fragment, fragment.owner == owner
-	}
-	return archivedFragment{}, false
-}
-
-// iterateTenant merges the fragments of a tenant's two owners, which never have the same version.
-func (a *historyArchive) iterateTenant(query HistoryQuery, tenantID uint64) iter.Seq[historyRecord] {
-	return func(yield func(historyRecord) bool) {
-		for isAscending := query.Before == 0; ; {
-			next, exists := a.findNextFragment(query, getTenantOwner(tenantID))
-			request, hasRequest := a.findNextFragment(query, getRequestOwner(tenantID))
-			if hasRequest && (!exists || (request.version < next.version) == isAscending) {
-				next, exists = request, true
+	return func(yield func(archivedFragment) bool) {
+		remaining := newTree(func(a, b []archivedFragment) bool {
+			aNext, _ := splitNext(a)
+			bNext, _ := splitNext(b)
+			if aNext.version == bNext.version {
+				return aNext.owner < bNext.owner
 			}
-			if !exists || !yield(next.getRecord()) {
+			return (aNext.version < bNext.version) == (query.Before == 0)
+		})
+		for _, queue := range queues {
+			if fragments := queue.selectFragments(query); len(fragments) > 0 {
+				remaining.Set(fragments)
+			}
+		}
+		for remaining.Len() > 0 {
+			fragments, _ := remaining.PopMin()
+			next, rest := splitNext(fragments)
+			if len(rest) > 0 {
+				remaining.Set(rest)
+			}
+			if !yield(next) {
 				return
 			}
-			if isAscending {
-				query.After = next.version
-			} else {
-				query.Before = next.version
-			}
 		}
 	}
 }
 
-// iterateAll joins the fragments of each version into one record.
-func (a *historyArchive) iterateAll(query HistoryQuery) iter.Seq[historyRecord] {
-	firstOwner := uint64(0)
-	if query.Before != 0 {
-		firstOwner = ^firstOwner
+// iterateRecords joins the fragments of each version into one record. tenantID 0 selects all owners.
+func (a *historyArchive) iterateRecords(query HistoryQuery, tenantID uint64) iter.Seq[historyRecord] {
+	queues := a.queuesBySize
+	if tenantID != 0 {
+		queues = []*fragmentQueue{a.queues[getTenantOwner(tenantID)], a.queues[getRequestOwner(tenantID)]}
 	}
 	return func(yield func(historyRecord) bool) {
 		var record historyRecord
-		for fragment := range iterateFrom(a.byVersion, query, firstOwner) {
+		for fragment := range mergeFragments(queues, query) {
 			if fragment.version == record.version {
 				record.data = append(record.data, fragment.entry...)
 				continue

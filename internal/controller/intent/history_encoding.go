@@ -1,6 +1,7 @@
 package intent
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"iter"
@@ -18,23 +19,28 @@ func defineHistorySection(name protoreflect.Name, getHistory func(*State) *histo
 }
 
 func (h *history) captureElements() iter.Seq[*storedpb.HistoryElement] {
-	captured := *h
-	captured.archive.ownerExpiredVersions = *h.archive.ownerExpiredVersions.Copy()
+	header := &storedpb.HistoryHeader{
+		Symbols: h.symbols, ExpiredVersion: h.archive.expiredVersion, DiscardedVersion: h.archive.discardedVersion,
+	}
+	queues := mapSlice(h.archive.queuesBySize, func(queue *fragmentQueue) fragmentQueue { return *queue })
 	return concatenateSequences(
-		encodeLater(&captured, encodeHistoryHeader),
+		slices.Values([]*storedpb.HistoryElement{{Element: &storedpb.HistoryElement_Header{Header: header}}}),
 		mapSequence(slices.Values(slices.Clone(h.chunks)), encodeHistoryChunk),
-		mapSequence(h.archive.byVersion.Copy().Scan, encodeArchivedFragment),
+		mapSequence(iterateStoredFragments(queues), encodeArchivedFragment),
 	)
 }
 
-func encodeHistoryHeader(h *history) *storedpb.HistoryElement {
-	header := &storedpb.HistoryHeader{
-		Symbols: h.symbols, ExpiredVersion: h.archive.expiredVersion, Level1ExpiredVersion: h.archive.level1ExpiredVersion,
+// iterateStoredFragments yields, in owner order, each queue's last evicted fragment without its entry, and then its fragments.
+func iterateStoredFragments(queues []fragmentQueue) iter.Seq[archivedFragment] {
+	return func(yield func(archivedFragment) bool) {
+		for _, queue := range slices.SortedFunc(slices.Values(queues), func(a, b fragmentQueue) int { return cmp.Compare(a.owner, b.owner) }) {
+			for _, fragment := range append([]archivedFragment{{owner: queue.owner, version: queue.expiredVersion}}, queue.items...) {
+				if fragment.version != 0 && !yield(fragment) {
+					return
+				}
+			}
+		}
 	}
-	for owner, version := range h.archive.ownerExpiredVersions.Scan {
-		header.ExpiredFragments = append(header.ExpiredFragments, &storedpb.ArchivedFragment{Owner: owner, Version: version})
-	}
-	return &storedpb.HistoryElement{Element: &storedpb.HistoryElement_Header{Header: header}}
 }
 
 func encodeHistoryChunk(chunk historyChunk) *storedpb.HistoryElement {
@@ -50,10 +56,7 @@ func encodeArchivedFragment(fragment archivedFragment) *storedpb.HistoryElement 
 func (h *history) loadElement(element *storedpb.HistoryElement) error {
 	if header := element.GetHeader(); header != nil {
 		h.symbols = header.Symbols
-		h.archive.expiredVersion, h.archive.level1ExpiredVersion = header.ExpiredVersion, header.Level1ExpiredVersion
-		for _, expired := range header.ExpiredFragments {
-			h.archive.ownerExpiredVersions.Set(expired.Owner, expired.Version)
-		}
+		h.archive.expiredVersion, h.archive.discardedVersion = header.ExpiredVersion, header.DiscardedVersion
 		return nil
 	}
 	if chunk := element.GetChunk(); chunk != nil {
@@ -61,10 +64,15 @@ func (h *history) loadElement(element *storedpb.HistoryElement) error {
 	}
 	message := element.GetFragment()
 	fragment := archivedFragment{message.GetOwner(), message.GetVersion(), message.GetEntry()}
-	if _, isDuplicate := h.archive.byOwner.Get(fragment); isDuplicate || fragment.version == 0 {
-		return errors.New("history element is empty or a duplicate")
+	queue := h.archive.getOrAddQueue(fragment.owner)
+	switch {
+	case fragment.version == 0 || len(queue.selectFragments(HistoryQuery{After: fragment.version - 1})) > 0:
+		return errors.New("history element is empty or out of order")
+	case len(fragment.entry) == 0:
+		queue.expiredVersion = fragment.version
+	default:
+		h.archive.insertFragment(fragment)
 	}
-	h.archive.insertFragment(fragment)
 	return nil
 }
 

@@ -57,6 +57,8 @@ func (s *State) ListHistory(actor Actor, query HistoryQuery) (entries []client.H
 	if rejection != nil {
 		return nil, 0, rejection
 	}
+	// An operator who continued from before the tenant's first entry would also get former tenants of that name.
+	needsFirstEntry := query.After == 0 && query.Before == 0 && !actor.isTenant()
 	end := uint64(0)
 	if query.Before == 0 {
 		end = max(query.After, s.Version())
@@ -78,7 +80,7 @@ func (s *State) ListHistory(actor Actor, query HistoryQuery) (entries []client.H
 		if query.Before == 0 && record.version >= visibleVersion {
 			break // Whether more follows must not depend on the records of other tenants.
 		}
-		if cost >= maxHistoryScanCost || (query.Limit > 0 && len(entries) == query.Limit) {
+		if (cost >= maxHistoryScanCost && (len(entries) > 0 || !needsFirstEntry)) || (query.Limit > 0 && len(entries) == query.Limit) {
 			return entries, record.version, nil
 		}
 	}
@@ -117,6 +119,9 @@ func (s *State) resolveHistoryStart(filter historyFilter, after uint64) (uint64,
 		}
 	}
 	if after == 0 {
+		if tenant := s.tenantsByID[filter.tenantID]; tenant != nil && tenant.CreatedVersion > expiredVersion {
+			return tenant.CreatedVersion - 1, nil
+		}
 		return expiredVersion, nil
 	}
 	if after < expiredVersion {
@@ -131,10 +136,7 @@ func (s *State) resolveHistoryStart(filter historyFilter, after uint64) (uint64,
 func (s *State) findArchivedDeletion(filter historyFilter, after uint64) uint64 {
 	archive := &s.history.archive
 	version := archive.getExpiredVersion(providerOwner)
-	for fragment := range iterateFrom(archive.byOwner, HistoryQuery{After: after}, providerOwner) {
-		if fragment.owner != providerOwner {
-			break
-		}
+	for _, fragment := range archive.queues[providerOwner].selectFragments(HistoryQuery{After: after}) {
 		record := fragment.getRecord()
 		if bytes.Contains(record.data, filter.name) && slices.ContainsFunc(s.history.decodeRecord(record).Parts, filter.matches) {
 			version = fragment.version
@@ -219,7 +221,7 @@ func (s *State) CheckVersionAccess(actor Actor, version uint64) error {
 	if tenant := s.GetTenantByID(actor.TenantID); tenant != nil && tenant.Version == version {
 		return nil
 	}
-	if findPart(s.history.findEntry(version), actor.TenantID) == nil {
+	if findPart(s.history.findEntry(version, actor.TenantID), actor.TenantID) == nil {
 		return newVersionNotFoundError(version)
 	}
 	return nil

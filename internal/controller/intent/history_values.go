@@ -52,7 +52,7 @@ func (s *State) ListRecordChanges(version, tenantID uint64) ([]RecordChange, err
 		return nil, err
 	}
 	notRetained := newError(CodeGone, "", "the values of version %d are not retained", version)
-	part := findPart(s.valueHistory.findEntry(version), tenantID)
+	part := findPart(s.valueHistory.findEntry(version, tenantID), tenantID)
 	expiredVersion := s.valueHistory.archive.getExpiredVersion(getTenantOwner(tenantID))
 	if tenantID != 0 && s.tenantsByID[tenantID] == nil {
 		expiredVersion = s.valueHistory.archive.expiredVersion

@@ -61,7 +61,8 @@ func (s *State) applyOnce(command *Command) (Result, *Error) {
 		return first.replay(stored.bodyHash)
 	}
 	owner := s.getKeyOwner(actor, command.Operations)
-	if !s.keyedResults.makeRoom(owner, stored.unixMilliseconds) {
+	hasCapacity := s.keyedResults.reserveCapacity(owner, stored.unixMilliseconds)
+	if !hasCapacity {
 		return Result{}, newError(CodeRateLimited, "", "too many idempotency keys are younger than %d seconds", minKeyRetentionSeconds)
 	}
 	result, rejection := s.applyTransaction(command)
@@ -70,8 +71,9 @@ func (s *State) applyOnce(command *Command) (Result, *Error) {
 	} else if owner == providerKeyOwner {
 		owner = s.getKeyOwner(actor, command.Operations) // The transaction may have created its tenant.
 	}
-	stored.version = result.Version
-	for _, stored.keyHash = range keyHashes {
+	stored.version, stored.isShared = result.Version, len(keyHashes) == 1
+	for _, keyHash := range keyHashes {
+		stored.keyHash = keyHash
 		s.keyedResults.addResult(owner, stored)
 	}
 	return result, rejection
@@ -81,16 +83,21 @@ func (s *State) applyOnce(command *Command) (Result, *Error) {
 // Two valid tokens of one namespace may use the same key for different operations. The second is then stored twice:
 // by token, which detects a reuse of the key, and by body, which a retry with a rotated token finds.
 func (s *State) findFirstResult(actor Actor, key string, bodyHash uint64) (first *keyedResult, keyHashes []uint64) {
-	sharedHash, tokenHash := hashKey(actor.getKeyNamespace(), key), hashKey(actor.TokenID, key)
+	sharedHash := hashKey(actor.getKeyNamespace(), key)
+	shared := s.keyedResults.findResult(sharedHash)
+	if shared == nil && s.keyedResults.unsharedCount == 0 {
+		return nil, []uint64{sharedHash}
+	}
+	tokenHash := hashKey(actor.TokenID, key)
 	requestHash := hashKey(requestBodyNamespace, string(appendNumbers(make([]byte, 0, 24), []uint64{sharedHash, bodyHash})))
 	if first := cmp.Or(s.keyedResults.findResult(tokenHash), s.keyedResults.findResult(requestHash)); first != nil {
 		return first, nil
 	}
-	switch first := s.keyedResults.findResult(sharedHash); {
-	case first == nil:
+	switch {
+	case shared == nil:
 		return nil, []uint64{sharedHash}
-	case first.bodyHash == bodyHash || first.tokenID == actor.TokenID || getValue(&s.tokens, first.tokenID) == nil:
-		return first, nil
+	case shared.bodyHash == bodyHash || shared.tokenID == actor.TokenID || getValue(&s.tokens, shared.tokenID) == nil:
+		return shared, nil
 	default:
 		return nil, []uint64{tokenHash, requestHash}
 	}

@@ -3,7 +3,6 @@ package intent
 import (
 	"fmt"
 	"iter"
-	"slices"
 
 	"github.com/tidwall/btree"
 
@@ -25,7 +24,9 @@ const (
 	// A key weighs 1, which is about bytesPerKeyWeight bytes. A rejection weighs more.
 	bytesPerKeyWeight = 96
 	// maxExpiryCount keys of one owner expire at once: enough to shrink the store after a burst, without a long pause.
-	maxExpiryCount = 16
+	maxExpiryCount = 32
+	// keySweepInterval is odd, because a request can add two keys.
+	keySweepInterval = 7
 )
 
 // A keyedResult is the first result of a request with an idempotency key.
@@ -36,9 +37,10 @@ type keyedResult struct {
 	unixMilliseconds  int64
 	version           uint64
 	rejection         *Error // Immutable. If nil, version is set.
+	isShared          bool   // keyHash is that of the actor's namespace and the key.
 }
 
-func (r *keyedResult) getWeight() int {
+func (r keyedResult) getWeight() int {
 	if r.rejection == nil {
 		return 1
 	}
@@ -57,15 +59,10 @@ func (r *keyedResult) replay(bodyHash uint64) (Result, *Error) {
 	}
 }
 
-// A resultQueue holds the results of one owner, oldest first. It is never empty. Its elements are never
-// overwritten, so a snapshot shares its array.
+// A resultQueue holds the results of one owner. It is never empty.
 type resultQueue struct {
-	owner      uint64
-	results    []keyedResult
-	firstIndex int // The number of results that were removed.
-	weight     int
-	// removedWeight is that of the removed results that the array still holds.
-	removedWeight int
+	weightedQueue[keyedResult]
+	owner uint64
 }
 
 type resultPosition struct {
@@ -78,6 +75,7 @@ type keyedResultStore struct {
 	queues         btree.Map[uint64, *resultQueue]
 	positions      map[uint64]resultPosition
 	weight         int
+	unsharedCount  int
 	lastSequence   uint64
 	nextSweptOwner uint64
 }
@@ -89,7 +87,7 @@ func (s *keyedResultStore) findResult(keyHash uint64) *keyedResult {
 		return nil
 	}
 	queue := getValue(&s.queues, position.owner)
-	return &queue.results[position.index-queue.firstIndex]
+	return &queue.items[position.index-queue.firstIndex]
 }
 
 // addResult requires that the key is unknown. It assigns the sequence number unless result has one.
@@ -103,23 +101,18 @@ func (s *keyedResultStore) addResult(owner uint64, result keyedResult) {
 		result.sequence = s.lastSequence + 1
 	}
 	s.lastSequence = max(s.lastSequence, result.sequence)
-	s.positions[result.keyHash] = resultPosition{owner, queue.firstIndex + len(queue.results)}
-	queue.results = append(queue.results, result)
-	queue.weight += result.getWeight()
+	s.positions[result.keyHash] = resultPosition{owner, queue.firstIndex + len(queue.items)}
+	queue.pushItem(result)
+	if !result.isShared {
+		s.unsharedCount++
+	}
 	s.weight += result.getWeight()
 }
 
-// makeRoom expires keys of owner, and of all other owners in turn. It reports whether owner may add a key.
-func (s *keyedResultStore) makeRoom(owner uint64, unixMilliseconds int64) bool {
-	var swept *resultQueue
-	s.queues.Ascend(s.nextSweptOwner, func(_ uint64, queue *resultQueue) bool {
-		swept = queue
-		return false
-	})
-	if swept == nil {
-		s.nextSweptOwner = 0
-	} else if s.expireResults(swept, unixMilliseconds) < maxExpiryCount {
-		s.nextSweptOwner = swept.owner + 1
+// reserveCapacity expires keys of owner, and of all other owners in turn. It reports whether owner may add a key.
+func (s *keyedResultStore) reserveCapacity(owner uint64, unixMilliseconds int64) bool {
+	if s.lastSequence%keySweepInterval == 0 {
+		s.sweepNextOwner(unixMilliseconds)
 	}
 	queue, exists := s.queues.Get(owner)
 	if !exists {
@@ -129,31 +122,44 @@ func (s *keyedResultStore) makeRoom(owner uint64, unixMilliseconds int64) bool {
 	return queue.weight < maxOwnerKeyWeight
 }
 
-func (s *keyedResultStore) expireResults(queue *resultQueue, unixMilliseconds int64) (expiredCount int) {
-	for ; expiredCount < maxExpiryCount && len(queue.results) > 0 && s.isOldestExpired(queue, unixMilliseconds); expiredCount++ {
-		weight := queue.results[0].getWeight()
-		delete(s.positions, queue.results[0].keyHash)
-		queue.results = queue.results[1:]
-		queue.firstIndex++
-		queue.removedWeight += weight
-		queue.weight -= weight
-		s.weight -= weight
+func (s *keyedResultStore) sweepNextOwner(unixMilliseconds int64) {
+	var swept *resultQueue
+	s.queues.Ascend(s.nextSweptOwner, func(_ uint64, queue *resultQueue) bool {
+		swept = queue
+		return false
+	})
+	if swept == nil {
+		s.nextSweptOwner = 0
+		return
 	}
-	if len(queue.results) == 0 {
+	expiredCount := s.expireResults(swept, unixMilliseconds)
+	if expiredCount < maxExpiryCount {
+		s.nextSweptOwner = swept.owner + 1
+	}
+}
+
+func (s *keyedResultStore) expireResults(queue *resultQueue, unixMilliseconds int64) (expiredCount int) {
+	for ; expiredCount < maxExpiryCount && len(queue.items) > 0 && s.isOldestExpired(queue, unixMilliseconds); expiredCount++ {
+		result := queue.popItem()
+		delete(s.positions, result.keyHash)
+		s.weight -= result.getWeight()
+		if !result.isShared {
+			s.unsharedCount--
+		}
+	}
+	if len(queue.items) == 0 {
 		s.queues.Delete(queue.owner)
-	} else if queue.removedWeight > queue.weight {
-		queue.results, queue.removedWeight = slices.Clone(queue.results), 0
 	}
 	return expiredCount
 }
 
 func (s *keyedResultStore) isOldestExpired(queue *resultQueue, unixMilliseconds int64) bool {
-	oldest := &queue.results[0]
+	oldest := &queue.items[0]
 	if s.lastSequence-oldest.sequence < minKeyCount {
 		return false
 	}
 	retentionSeconds := int64(keyRetentionSeconds)
-	if s.weight > targetKeyWeight && queue.weight > targetKeyWeight/s.queues.Len() && len(queue.results) > minOwnerKeyCount {
+	if s.weight > targetKeyWeight && queue.weight > targetKeyWeight/s.queues.Len() && len(queue.items) > minOwnerKeyCount {
 		retentionSeconds = minKeyRetentionSeconds
 	}
 	// A time in the far future is from a wrong clock, and must not block the queue.
@@ -165,8 +171,8 @@ func captureKeyedResults(s *State) iter.Seq[*storedpb.KeyedResult] {
 	queues := mapSlice(s.keyedResults.queues.Values(), func(queue *resultQueue) resultQueue { return *queue })
 	return func(yield func(*storedpb.KeyedResult) bool) {
 		for _, queue := range queues {
-			for index := range queue.results {
-				if !yield(encodeKeyedResult(queue.owner, &queue.results[index])) {
+			for index := range queue.items {
+				if !yield(encodeKeyedResult(queue.owner, &queue.items[index])) {
 					return
 				}
 			}
@@ -176,7 +182,7 @@ func captureKeyedResults(s *State) iter.Seq[*storedpb.KeyedResult] {
 
 func encodeKeyedResult(owner uint64, r *keyedResult) *storedpb.KeyedResult {
 	message := &storedpb.KeyedResult{
-		Owner: owner, KeyHash: r.keyHash, BodyHash: r.bodyHash, TokenId: r.tokenID,
+		Owner: owner, KeyHash: r.keyHash, BodyHash: r.bodyHash, TokenId: r.tokenID, IsShared: r.isShared,
 		Sequence: r.sequence, UnixMilliseconds: r.unixMilliseconds, Version: r.version,
 	}
 	if e := r.rejection; e != nil {
@@ -193,7 +199,7 @@ func loadKeyedResult(s *State, m *storedpb.KeyedResult) error {
 		return fmt.Errorf("idempotency key %016x is a duplicate or has no sequence number", m.KeyHash)
 	}
 	result := keyedResult{
-		keyHash: m.KeyHash, bodyHash: m.BodyHash, tokenID: m.TokenId,
+		keyHash: m.KeyHash, bodyHash: m.BodyHash, tokenID: m.TokenId, isShared: m.IsShared,
 		sequence: m.Sequence, unixMilliseconds: m.UnixMilliseconds, version: m.Version,
 	}
 	if e := m.Rejection; e != nil {

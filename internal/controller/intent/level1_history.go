@@ -22,13 +22,9 @@ func (h *history) appendFormat1Entry(entry *historyEntry) {
 func (h *history) expireFormat1Chunks() {
 	for len(h.chunks) > 1 && h.windowSize-h.chunks[0].getSize() >= h.maxWindowSize {
 		h.windowSize -= h.chunks[0].getSize()
-		h.archive.setLevel1ExpiredVersion(h.chunks[1].firstVersion - 1)
+		h.archive.setDiscardedVersion(h.chunks[1].firstVersion - 1)
 		h.chunks = slices.Delete(h.chunks, 0, 1)
 	}
-}
-
-func (a *historyArchive) setLevel1ExpiredVersion(version uint64) {
-	a.level1ExpiredVersion, a.expiredVersion = version, version
 }
 
 func (h *history) encodeFormat1Entry(data []byte, entry *historyEntry) []byte {

@@ -98,7 +98,7 @@ func decodeFormat1(reader io.Reader) (*State, error) {
 	}
 	decodeFormat1Section(decoder, func(chunk format1HistoryChunk) error {
 		if len(s.history.chunks) == 0 {
-			s.history.archive.setLevel1ExpiredVersion(chunk.FirstVersion - 1)
+			s.history.archive.setDiscardedVersion(chunk.FirstVersion - 1)
 		}
 		return s.history.loadChunk(historyChunk{historyFormat1, chunk.FirstVersion, chunk.Offsets, chunk.Data})
 	})

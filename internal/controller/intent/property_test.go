@@ -150,3 +150,12 @@ func FuzzApplyCommand(f *testing.F) {
 		}
 	})
 }
+
+func TestCommandsWithoutVersionSurviveTheirEncoding(t *testing.T) {
+	prune, observation := &Prune{FloorVersion: 1, LaggingHosts: map[uint64]uint64{2: 3}}, &Observation{Takeovers: map[uint64]uint64{4: 5}}
+	encoded, err := (&Command{Prune: prune, Observation: observation}).Encode(MaxFeatureLevel)
+	require.NoError(t, err)
+	decoded, err := DecodeCommand(encoded)
+	require.NoError(t, err)
+	require.Equal(t, []any{prune, observation}, []any{decoded.Prune, decoded.Observation})
+}

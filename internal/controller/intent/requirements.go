@@ -22,7 +22,7 @@ func (s *State) ListVersionRequirements(viewer Actor, version uint64) ([]Require
 	if err := s.checkVersionExists(version); err != nil {
 		return nil, err
 	}
-	entry := s.history.findEntry(version)
+	entry := s.history.findEntry(version, viewer.TenantID)
 	if viewer.isTenant() && s.tenantsByID[viewer.TenantID] != nil {
 		scope := findPart(entry, viewer.TenantID).GetScope()
 		if scope == nil && version <= s.getLastLevel1Version() {

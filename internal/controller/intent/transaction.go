@@ -122,15 +122,6 @@ func (t *transaction) rejectUnlessResolved(isResolved func() bool, newError func
 	return nil
 }
 
-// writeRecord is recordKind.write.
-func writeRecord[R any](t *transaction, _ func(s *State, previous, next *R), previous, next *R) {
-	for _, kind := range recordKinds {
-		if kind, matches := kind.(*recordKind[R]); matches {
-			kind.write(t, previous, next)
-		}
-	}
-}
-
 func (t *transaction) allocateID() uint64 {
 	t.metadata.LastID++
 	return t.metadata.LastID

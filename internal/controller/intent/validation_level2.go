@@ -8,12 +8,10 @@ import (
 	"net/netip"
 
 	"norvale.example/fabric/client"
+	"norvale.example/fabric/internal/wire/flowtable"
 )
 
 // These checks reject well-formed input that cannot work, or that means more than it states. Level 1 accepts it.
-
-// GatewayMAC is the address that switches answer with for every network's gateway.
-var GatewayMAC = [6]byte{0x06, 0xfa, 0xb1, 0x00, 0x00, 0x01}
 
 const minTunnelMTU = 68 // RFC 791.
 
@@ -53,8 +51,8 @@ func validateServerAddresses(field string, addresses ...netip.Addr) *Error {
 }
 
 func validatePortMAC(field string, mac [6]byte) *Error {
-	if mac == GatewayMAC {
-		return newInvalidError(field, net.HardwareAddr(GatewayMAC[:]), "an address other than the gateway's")
+	if mac == flowtable.GatewayMAC {
+		return newInvalidError(field, net.HardwareAddr(flowtable.GatewayMAC[:]), "an address other than the gateway's")
 	}
 	return nil
 }

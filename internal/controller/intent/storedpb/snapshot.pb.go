@@ -518,8 +518,10 @@ type KeyedResult struct {
 	Sequence         uint64                 `protobuf:"varint,5,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	UnixMilliseconds int64                  `protobuf:"varint,6,opt,name=unix_milliseconds,json=unixMilliseconds,proto3" json:"unix_milliseconds,omitempty"`
 	// Exactly one of version and rejection is set.
-	Version       uint64     `protobuf:"varint,7,opt,name=version,proto3" json:"version,omitempty"`
-	Rejection     *Rejection `protobuf:"bytes,8,opt,name=rejection,proto3" json:"rejection,omitempty"`
+	Version   uint64     `protobuf:"varint,7,opt,name=version,proto3" json:"version,omitempty"`
+	Rejection *Rejection `protobuf:"bytes,8,opt,name=rejection,proto3" json:"rejection,omitempty"`
+	// Whether key_hash is that of a namespace of tokens and the key.
+	IsShared      bool `protobuf:"varint,9,opt,name=is_shared,json=isShared,proto3" json:"is_shared,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -608,6 +610,13 @@ func (x *KeyedResult) GetRejection() *Rejection {
 		return x.Rejection
 	}
 	return nil
+}
+
+func (x *KeyedResult) GetIsShared() bool {
+	if x != nil {
+		return x.IsShared
+	}
+	return false
 }
 
 type Rejection struct {
@@ -790,10 +799,8 @@ type HistoryHeader struct {
 	Symbols []string `protobuf:"bytes,1,rep,name=symbols,proto3" json:"symbols,omitempty"`
 	// The last version of which anything has expired.
 	ExpiredVersion uint64 `protobuf:"varint,2,opt,name=expired_version,json=expiredVersion,proto3" json:"expired_version,omitempty"`
-	// The last version that expired at feature level 1, for all owners.
-	Level1ExpiredVersion uint64 `protobuf:"varint,3,opt,name=level1_expired_version,json=level1ExpiredVersion,proto3" json:"level1_expired_version,omitempty"`
-	// The last expired fragment of each owner, without its entry.
-	ExpiredFragments []*ArchivedFragment `protobuf:"bytes,4,rep,name=expired_fragments,json=expiredFragments,proto3" json:"expired_fragments,omitempty"`
+	// The last version that left the window without being archived.
+	DiscardedVersion uint64 `protobuf:"varint,3,opt,name=discarded_version,json=discardedVersion,proto3" json:"discarded_version,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -842,18 +849,11 @@ func (x *HistoryHeader) GetExpiredVersion() uint64 {
 	return 0
 }
 
-func (x *HistoryHeader) GetLevel1ExpiredVersion() uint64 {
+func (x *HistoryHeader) GetDiscardedVersion() uint64 {
 	if x != nil {
-		return x.Level1ExpiredVersion
+		return x.DiscardedVersion
 	}
 	return 0
-}
-
-func (x *HistoryHeader) GetExpiredFragments() []*ArchivedFragment {
-	if x != nil {
-		return x.ExpiredFragments
-	}
-	return nil
 }
 
 // A HistoryChunk holds the entries of consecutive versions. Each extends from its offset to the next.
@@ -931,7 +931,7 @@ type ArchivedFragment struct {
 	// Twice the tenant id, plus 1 for the peering requests that the tenant received.
 	Owner   uint64 `protobuf:"varint,1,opt,name=owner,proto3" json:"owner,omitempty"`
 	Version uint64 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
-	// A HistoryEntry.
+	// A HistoryEntry. Empty for the owner's last evicted fragment.
 	Entry         []byte `protobuf:"bytes,3,opt,name=entry,proto3" json:"entry,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1080,7 +1080,7 @@ const file_internal_controller_intent_storedpb_snapshot_proto_rawDesc = "" +
 	"\aleft_at\x18\x04 \x01(\x04R\x06leftAt\">\n" +
 	"\tDeparture\x12\x17\n" +
 	"\ahost_id\x18\x01 \x01(\x04R\x06hostId\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\"\x91\x02\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\"\xae\x02\n" +
 	"\vKeyedResult\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\x04R\x05owner\x12\x19\n" +
 	"\bkey_hash\x18\x02 \x01(\x06R\akeyHash\x12\x1b\n" +
@@ -1089,7 +1089,8 @@ const file_internal_controller_intent_storedpb_snapshot_proto_rawDesc = "" +
 	"\bsequence\x18\x05 \x01(\x04R\bsequence\x12+\n" +
 	"\x11unix_milliseconds\x18\x06 \x01(\x03R\x10unixMilliseconds\x12\x18\n" +
 	"\aversion\x18\a \x01(\x04R\aversion\x126\n" +
-	"\trejection\x18\b \x01(\v2\x18.fabric.stored.RejectionR\trejection\"\x9f\x01\n" +
+	"\trejection\x18\b \x01(\v2\x18.fabric.stored.RejectionR\trejection\x12\x1b\n" +
+	"\tis_shared\x18\t \x01(\bR\bisShared\"\x9f\x01\n" +
 	"\tRejection\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12'\n" +
@@ -1100,12 +1101,11 @@ const file_internal_controller_intent_storedpb_snapshot_proto_rawDesc = "" +
 	"\x06header\x18\x01 \x01(\v2\x1c.fabric.stored.HistoryHeaderH\x00R\x06header\x123\n" +
 	"\x05chunk\x18\x02 \x01(\v2\x1b.fabric.stored.HistoryChunkH\x00R\x05chunk\x12=\n" +
 	"\bfragment\x18\x03 \x01(\v2\x1f.fabric.stored.ArchivedFragmentH\x00R\bfragmentB\t\n" +
-	"\aelement\"\xd6\x01\n" +
+	"\aelement\"\x7f\n" +
 	"\rHistoryHeader\x12\x18\n" +
 	"\asymbols\x18\x01 \x03(\tR\asymbols\x12'\n" +
-	"\x0fexpired_version\x18\x02 \x01(\x04R\x0eexpiredVersion\x124\n" +
-	"\x16level1_expired_version\x18\x03 \x01(\x04R\x14level1ExpiredVersion\x12L\n" +
-	"\x11expired_fragments\x18\x04 \x03(\v2\x1f.fabric.stored.ArchivedFragmentR\x10expiredFragments\"y\n" +
+	"\x0fexpired_version\x18\x02 \x01(\x04R\x0eexpiredVersion\x12+\n" +
+	"\x11discarded_version\x18\x03 \x01(\x04R\x10discardedVersion\"y\n" +
 	"\fHistoryChunk\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12#\n" +
 	"\rfirst_version\x18\x02 \x01(\x04R\ffirstVersion\x12\x18\n" +
@@ -1178,12 +1178,11 @@ var file_internal_controller_intent_storedpb_snapshot_proto_depIdxs = []int32{
 	9,  // 19: fabric.stored.HistoryElement.header:type_name -> fabric.stored.HistoryHeader
 	10, // 20: fabric.stored.HistoryElement.chunk:type_name -> fabric.stored.HistoryChunk
 	11, // 21: fabric.stored.HistoryElement.fragment:type_name -> fabric.stored.ArchivedFragment
-	11, // 22: fabric.stored.HistoryHeader.expired_fragments:type_name -> fabric.stored.ArchivedFragment
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_internal_controller_intent_storedpb_snapshot_proto_init() }

@@ -553,6 +553,16 @@ func (m *KeyedResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsShared {
+		i--
+		if m.IsShared {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.Rejection != nil {
 		size, err := m.Rejection.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -810,20 +820,8 @@ func (m *HistoryHeader) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.ExpiredFragments) > 0 {
-		for iNdEx := len(m.ExpiredFragments) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.ExpiredFragments[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-			i--
-			dAtA[i] = 0x22
-		}
-	}
-	if m.Level1ExpiredVersion != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Level1ExpiredVersion))
+	if m.DiscardedVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DiscardedVersion))
 		i--
 		dAtA[i] = 0x18
 	}
@@ -1246,6 +1244,9 @@ func (m *KeyedResult) SizeVT() (n int) {
 		l = m.Rejection.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.IsShared {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1349,14 +1350,8 @@ func (m *HistoryHeader) SizeVT() (n int) {
 	if m.ExpiredVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ExpiredVersion))
 	}
-	if m.Level1ExpiredVersion != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Level1ExpiredVersion))
-	}
-	if len(m.ExpiredFragments) > 0 {
-		for _, e := range m.ExpiredFragments {
-			l = e.SizeVT()
-			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
+	if m.DiscardedVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.DiscardedVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2823,6 +2818,26 @@ func (m *KeyedResult) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsShared", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsShared = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3301,9 +3316,9 @@ func (m *HistoryHeader) UnmarshalVT(dAtA []byte) error {
 			}
 		case 3:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Level1ExpiredVersion", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field DiscardedVersion", wireType)
 			}
-			m.Level1ExpiredVersion = 0
+			m.DiscardedVersion = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -3313,45 +3328,11 @@ func (m *HistoryHeader) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Level1ExpiredVersion |= uint64(b&0x7F) << shift
+				m.DiscardedVersion |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-		case 4:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ExpiredFragments", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.ExpiredFragments = append(m.ExpiredFragments, &ArchivedFragment{})
-			if err := m.ExpiredFragments[len(m.ExpiredFragments)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
