@@ -21,6 +21,7 @@ const (
 // A tenant's fragments have two owners, so that the peering requests of others cannot displace its own records.
 func getTenantOwner(tenantID uint64) uint64  { return tenantID << 1 }
 func getRequestOwner(tenantID uint64) uint64 { return tenantID<<1 | 1 }
+func getOwnerTenantID(owner uint64) uint64   { return owner >> 1 }
 
 // An archivedFragment is a storedpb.HistoryEntry with the parts of one owner.
 type archivedFragment struct {

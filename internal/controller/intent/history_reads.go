@@ -115,7 +115,7 @@ func (s *State) resolveHistoryStart(filter historyFilter, after uint64) (uint64,
 	if filter.tenantID != 0 {
 		expiredVersion = archive.getExpiredVersion(getTenantOwner(filter.tenantID))
 		if filter.name != nil {
-			expiredVersion = max(expiredVersion, s.findArchivedDeletion(filter, after))
+			expiredVersion = max(expiredVersion, s.findFormerTenantVersion(filter, after))
 		}
 	}
 	if after == 0 {
@@ -131,15 +131,20 @@ func (s *State) resolveHistoryStart(filter historyFilter, after uint64) (uint64,
 	return after, s.checkVersionExists(after)
 }
 
-// findArchivedDeletion returns the last version before the window that may have deleted a tenant with the name of
-// filter. That tenant's other entries are not archived. The result is exact only if it exceeds after.
-func (s *State) findArchivedDeletion(filter historyFilter, after uint64) uint64 {
-	archive := &s.history.archive
-	version := archive.getExpiredVersion(providerOwner)
-	for _, fragment := range archive.queues[providerOwner].selectFragments(HistoryQuery{After: after}) {
-		record := fragment.getRecord()
-		if bytes.Contains(record.data, filter.name) && slices.ContainsFunc(s.history.decodeRecord(record).Parts, filter.matches) {
-			version = fragment.version
+// findFormerTenantVersion returns the last version before the window that may concern a deleted tenant with the name
+// of filter. Only the window serves such a tenant's entries. The result is exact only if it exceeds after.
+func (s *State) findFormerTenantVersion(filter historyFilter, after uint64) (version uint64) {
+	for owner, queue := range s.history.archive.queues {
+		if s.tenantsByID[getOwnerTenantID(owner)] != nil {
+			continue
+		}
+		version = max(version, queue.expiredVersion)
+		for _, fragment := range slices.Backward(queue.selectFragments(HistoryQuery{After: after})) {
+			record := fragment.getRecord()
+			if bytes.Contains(record.data, filter.name) && slices.ContainsFunc(s.history.decodeRecord(record).Parts, filter.matches) {
+				version = max(version, fragment.version)
+				break
+			}
 		}
 	}
 	return version

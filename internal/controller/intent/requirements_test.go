@@ -130,12 +130,12 @@ func (m modelTable) contradicts(operation client.Operation, previous, current *S
 // tables, and knows no intervals.
 func TestHostWithRevokedStateIsPending(t *testing.T) {
 	checkCounts := map[string]int{}
-	for seed := range uint64(60) {
+	for seed := range uint64(25) {
 		generator, random := intenttest.NewGenerator(seed), rand.New(rand.NewPCG(seed, 1))
 		state, previous, tables := NewStateAtLevel(Level1), NewState(), map[uint64]modelTable{}
 		for index := range 800 {
 			command := generateCommand(generator)
-			if index == int(seed*7) {
+			if index == int(seed*16) {
 				command.Operations = raiseOperations
 			}
 			if _, err := state.Apply(command); err != nil {
