@@ -81,7 +81,17 @@ func followTutorial(t *testing.T, packagePath string) {
 	s.copyPackage(packagePath)
 	s.followPage("tutorial.md", map[string]func(string){
 		"Allow traffic": func(output string) { require.Regexp(t, `(?s)blocked.*ingress_denied.*bytes from 10\.0\.0\.20`, output) },
-		"Revoke it":     func(output string) { require.Contains(t, output, "blocked") },
+		"Revoke it": func(output string) {
+			require.Contains(t, output, "blocked")
+			// One port outlasts the switch, and one TAP device belongs to another program.
+			s.runScript("host-1", `ip tuntap add fpf00 mode tap
+				echo '{tenant: other, networks: [{name: a, cidr: 10.0.0.0/24}], ports: [{name: a, network: a, host: host-1}]}' >other.yaml
+				FABRIC_TENANT=other fabricctl apply -f other.yaml --wait`)
+			s.waitForScript("host-1", `test "$(ip link show | grep -c 'alias fabric-switch')" = 3`)
+		},
+		"Clean up": func(string) {
+			require.Equal(t, "fpf00\n", s.runScript("host-1", `ip -brief link show | grep -o '^fp\w*'`))
+		},
 	})
 }
 

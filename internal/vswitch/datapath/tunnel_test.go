@@ -6,10 +6,20 @@ import (
 
 	"github.com/gopacket/gopacket/layers"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/net/ipv4"
 
 	"norvale.example/fabric/internal/testutil"
 	"norvale.example/fabric/internal/vswitch/datapath/datapathtest"
+	"norvale.example/fabric/internal/vswitch/datapath/flowcache"
+	"norvale.example/fabric/internal/vswitch/datapath/netio"
 	"norvale.example/fabric/internal/vswitch/datapath/packet"
+)
+
+// Values of the TOS byte.
+const (
+	ect0                  = 0b10
+	congestionExperienced = 0b11
+	expeditedForwarding   = 46 << 2
 )
 
 func splitFrame(t *testing.T, frame []byte, mtu int) (fragments [][]byte) {
@@ -70,4 +80,77 @@ func TestNewRejectsInvalidConfig(t *testing.T) {
 		_, err := New(config)
 		require.ErrorContains(t, err, expected)
 	}
+}
+
+func buildFrameWithTOS(flow datapathtest.Flow, tos uint8) []byte {
+	frame := flow.BuildUDP(1, allowedPort, nil)
+	frame[packet.EthernetHeaderSize+1] = tos
+	return frame
+}
+
+func TestTunnelCarriesDSCPAndECN(t *testing.T) {
+	f := newFixture(t, 1)
+	for _, test := range []struct {
+		inner, expected uint8
+		clearDSCP       bool
+	}{
+		{inner: expeditedForwarding | ect0, expected: expeditedForwarding | ect0},
+		{inner: congestionExperienced, expected: congestionExperienced},
+		{inner: 0, expected: 0},
+		{inner: firstNetworkControlTOS | ect0, expected: ect0},
+		{inner: expeditedForwarding | ect0, expected: ect0, clearDSCP: true},
+	} {
+		f.hosts[0].config.ClearTunnelDSCP = test.clearDSCP
+		frame := buildFrameWithTOS(f.request, test.inner)
+		f.hosts[0].injectFrame(f.client, frame)
+		f.hosts[0].processNext(syntheticToken)
+		f.hosts[1].processNext(tunnelToken)
+		require.Equal(t, test.expected, f.hosts[1].workers[0].receiver.GetTOS())
+		f.hosts[1].requireDelivery(f.server, frame)
+	}
+}
+
+func TestCongestionMarkReachesTheGuestOrDropsThePacket(t *testing.T) {
+	f := startFixture(t)
+	require.NoError(t, ipv4.NewConn(f.hosts[0].peer).SetTOS(expeditedForwarding|congestionExperienced))
+	f.sendTunnelFrame(buildFrameWithTOS(f.request, 0))
+	f.sendTunnelFrame(buildFrameWithTOS(f.request, ect0))
+	require.EqualValues(t, congestionExperienced, packet.GetTOS(f.hosts[1].receiveDatagram()[syntheticHeaderSize:]))
+	f.hosts[1].waitForDrops("congestion_experienced", 1)
+}
+
+func TestECNIsNotOfferedToAPeerThatMayIgnoreMarks(t *testing.T) {
+	f := newFixture(t, 1)
+	w := f.hosts[0].workers[0]
+	input := frame{data: buildFrameWithTOS(f.request, ect0), origin: flowcache.Origin{SourcePortID: f.client.ID}}
+	require.NoError(t, input.header.Parse(input.data))
+	binding := &f.server.Bindings[0]
+	binding.TunnelAddress = netip.MustParseAddrPort("192.0.2.1:6081") // Nothing is sent.
+	for isUpgraded, expected := range map[bool]uint8{false: 0, true: ect0} {
+		binding.HasPrivilegedTunnelPort = isUpgraded
+		f.putEntries(f.server.Encode())
+		w.state = w.datapath.publisher.current.Load()
+		require.Equal(t, expected, w.tunnel.(*geneveTunnel).selectOuterTOS(&input, netio.NewAddress(binding.TunnelAddress), nil))
+	}
+}
+
+// sendTunnelFrame sends a frame of the client to the server's host, from an unprivileged port of the client's host.
+func (f *fixture) sendTunnelFrame(frame []byte) {
+	header := packet.TunnelHeader{SourcePortID: f.client.ID, DestinationPortID: f.server.ID}
+	f.hosts[0].sendDatagram(f.hosts[1].config.TunnelAddress, encodeTunnel(header, frame))
+}
+
+func TestPrivilegedSourcePortIsRequiredByTheSendersAttribute(t *testing.T) {
+	f := startFixture(t)
+	frame := f.request.BuildUDP(1, allowedPort, nil)
+	// Only the receiver has been upgraded.
+	f.server.Bindings[0].HasPrivilegedTunnelPort = true
+	f.putEntries(f.server.Encode())
+	f.sendTunnelFrame(frame)
+	f.hosts[1].requireDelivery(f.server, frame)
+
+	f.client.Bindings[0].HasPrivilegedTunnelPort = true
+	f.putEntries(f.client.Encode())
+	f.sendTunnelFrame(frame)
+	f.hosts[1].waitForDrops("unprivileged_tunnel_port", 1)
 }

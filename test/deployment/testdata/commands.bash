@@ -5,8 +5,13 @@
 machine_root=/mnt/$HOSTNAME
 
 dpkg() {
+	if [[ $1 == --purge ]]; then
+		"$machine_root/control/postrm" purge
+		return
+	fi
 	[[ $1 == --install ]]
 	local path
+	dpkg-deb --control "$2" "$machine_root/control"
 	dpkg-deb --extract "$2" "$machine_root/unpacked"
 	# Like dpkg, replace each file atomically, because it may be in use.
 	while read -r path; do

@@ -33,7 +33,7 @@ func OpenPacketSocket(deviceName string, hasVirtioHeader bool) (fd int, err erro
 // A nonzero segmentSize requests the segmentation of a TCP frame without options.
 func PrependVirtioHeader(frame []byte, segmentSize uint16) []byte {
 	var header struct {
-		Flags, GSOType uint8
+		Flags, GSOType                                       uint8
 		HeaderLength, GSOSize, ChecksumStart, ChecksumOffset uint16
 	}
 	if segmentSize > 0 {

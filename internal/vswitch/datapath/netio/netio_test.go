@@ -30,18 +30,20 @@ func TestSharedAddressIsExclusive(t *testing.T) {
 	}
 }
 
-func TestDatagramBoundariesSurviveGSOAndGRO(t *testing.T) {
+func TestDatagramBoundariesAndTOSSurviveGSOAndGRO(t *testing.T) {
 	socket, address := openSocket(t)
 	failureCount := 0
 	sender, receiver := NewSender([]*Socket{socket}, func(count int) { failureCount += count }), NewReceiver()
 	defer sender.Close()
 	defer receiver.Close()
 
+	// The TOS changes within a run of equal lengths.
+	getTOS := func(datagram []byte) uint8 { return 1 + datagram[0]/(maxSegmentCount+1) }
 	var expected, actual [][]byte
 	sender.Reserve(0, address, maxDatagramSize+1)
 	for index, length := range append(slices.Repeat([]int{100}, maxSegmentCount+3), 40, 40, 100, 1, 30000, 30000, 30000) {
 		expected = append(expected, bytes.Repeat([]byte{byte(index)}, length))
-		copy(sender.Reserve(0, address, length), expected[index])
+		copy(sender.ReserveWithTOS(0, address, getTOS(expected[index]), length), expected[index])
 	}
 	sender.Flush()
 	require.Equal(t, 1, failureCount)
@@ -49,6 +51,7 @@ func TestDatagramBoundariesSurviveGSOAndGRO(t *testing.T) {
 		receiver.Receive(socket)
 		for source, datagram := range receiver.Datagrams() {
 			require.Equal(t, address, source)
+			require.Equal(t, getTOS(datagram), receiver.GetTOS())
 			actual = append(actual, slices.Clone(datagram))
 		}
 		return len(actual) >= len(expected)
