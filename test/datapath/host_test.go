@@ -96,14 +96,19 @@ func TestGuestDoesNotCarryOverToAnotherCluster(t *testing.T) {
 				f.setFormat1Alias(formerGuest)
 			}
 			f.config.PathPrefix = "second-"
-			f.startCluster()
+			var err error
+			f.Fabric, err = f.CreateFabric(t.Context(), f.config)
+			require.NoError(t, err)
 			f.createTenant("blue", "10.0.0.0/24")
 			port := client.Port{Name: "other", Network: "main", Host: f.Hosts[0].Name}
-			f.enforceOperations(client.Operation{Type: client.OperationPortCreate, Tenant: "blue", Port: &port})
-			port, err := f.Client.GetPort(t.Context(), "blue", port.Name)
+			_, err = f.Client.Commit(t.Context(), client.Operation{Type: client.OperationPortCreate, Tenant: "blue", Port: &port})
+			require.NoError(t, err)
+			port, err = f.Client.GetPort(t.Context(), "blue", port.Name)
 			require.NoError(t, err)
 			require.Equal(t, formerGuest.ID, port.ID)
 
+			require.NoError(t, f.StartSwitch(0))
+			f.waitForReadiness(0, "ok")
 			_, err = formerGuest.Run("ip", "link", "show", testbed.GuestDevice)
 			require.ErrorContains(t, err, "does not exist")
 			formerGuest.attachToHost(f.Hosts[0])

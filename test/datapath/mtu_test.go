@@ -12,8 +12,10 @@ import (
 )
 
 const (
-	// A bridge drops a frame that exceeds the MTU of its output port silently. A router sends an ICMP error.
-	bridgeScript = "ip link add bridge0 up type bridge; ip link set side0 master bridge0; ip link set side1 master bridge0"
+	// A bridge drops a frame that exceeds the MTU of its output port silently, unless br_netfilter fragments it.
+	// A router sends an ICMP error.
+	bridgeScript = `ip link add bridge0 up type bridge; ip link set side0 master bridge0; ip link set side1 master bridge0
+		[ ! -d /proc/sys/net/bridge ] || echo 0 >/proc/sys/net/bridge/bridge-nf-call-iptables`
 	routerScript = `echo 1 >/proc/sys/net/ipv4/ip_forward; echo 1 >/proc/sys/net/ipv4/conf/all/proxy_arp
 		ip address add 192.0.2.254/32 dev lo; ip route add 192.0.2.1 dev side0; ip route add 192.0.2.2 dev side1`
 )

@@ -3,6 +3,7 @@ package testbed
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"net"
 	"net/http"
@@ -41,17 +42,23 @@ type Fabric struct {
 	config     FabricConfig
 }
 
-// StartFabric initializes a cluster and enrolls both hosts with the commands that an operator uses.
+// StartFabric calls CreateFabric and starts both switches.
 func (b *Testbed) StartFabric(ctx context.Context, config FabricConfig) (*Fabric, error) {
+	f, err := b.CreateFabric(ctx, config)
+	if err != nil {
+		return nil, err
+	}
+	return f, errors.Join(f.StartSwitch(0), f.StartSwitch(1))
+}
+
+// CreateFabric initializes a cluster and enrolls both hosts with the commands that an operator uses.
+func (b *Testbed) CreateFabric(ctx context.Context, config FabricConfig) (*Fabric, error) {
 	f := &Fabric{testbed: b, config: config}
 	if err := f.startController(ctx); err != nil {
 		return nil, err
 	}
-	for index, host := range b.Hosts {
+	for _, host := range b.Hosts {
 		if err := f.enrollHost(ctx, host); err != nil {
-			return nil, err
-		}
-		if err := f.StartSwitch(index); err != nil {
 			return nil, err
 		}
 	}
