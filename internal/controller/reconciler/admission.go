@@ -33,10 +33,14 @@ func (s *session) synchronize(hello *protocol.Hello) error {
 		r.metrics.digestMismatches.Inc()
 	}
 	// These two answers need no quorum, so they precede every wait for one.
-	if registration := source.GetRegistration(s.getMachine(), hello); registration == Retired {
+	registration := source.GetRegistration(s.getMachine(), hello)
+	if registration == Retired {
 		return s.sendEmptyTable(hello)
-	} else if registration == Registered {
-		s.announceLaterAcknowledgment(hello)
+	}
+	acknowledgedVersion := r.config.Tracker.GetAppliedVersion(s.host.ID)
+	isOutdated := hello.Version != 0 && hello.Version < acknowledgedVersion
+	if isOutdated && registration == Registered {
+		s.send(&protocol.ReplicaMessage{Outdated: &protocol.Outdated{AcknowledgedVersion: acknowledgedVersion}})
 	}
 	divergence := s.verifyTable(hello)
 	if divergence != nil && !errors.Is(divergence, ErrDiverged) {
@@ -44,7 +48,8 @@ func (s *session) synchronize(hello *protocol.Hello) error {
 	}
 	target, err := s.attachToTarget(hello.Version)
 	if errors.Is(err, errNotRegistered) {
-		return s.admitUnregistered(hello, divergence != nil, err)
+		// A host that only dials from a wrong address has its last acknowledged table.
+		return s.admitUnregistered(hello, divergence != nil || isOutdated && len(hello.Segments) > 0, err)
 	}
 	if err != nil {
 		return err
@@ -66,13 +71,6 @@ func (s *session) synchronize(hello *protocol.Hello) error {
 	}
 	s.send(&protocol.ReplicaMessage{ReplicaList: r.getReplicaList()})
 	return nil
-}
-
-func (s *session) announceLaterAcknowledgment(hello *protocol.Hello) {
-	acknowledged := s.reconciler.config.Tracker.GetAppliedVersion(s.host.ID)
-	if hello.Version != 0 && hello.Version < acknowledged {
-		s.send(&protocol.ReplicaMessage{Outdated: &protocol.Outdated{AcknowledgedVersion: acknowledged}})
-	}
 }
 
 // verifyTable consults the committed verdicts first, because they outlast the hashes that prove a divergence.

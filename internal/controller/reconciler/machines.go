@@ -31,13 +31,14 @@ func (s *session) newVerdict(reason string, installedVersion uint64) intent.Verd
 }
 
 // admitUnregistered answers a machine that a current state does not register. It returns nil to keep the stream open.
-func (s *session) admitUnregistered(hello *protocol.Hello, isDiverged bool, refusal error) error {
+// hasForeignTable means that the acknowledgments of the registered host do not describe the machine's table.
+func (s *session) admitUnregistered(hello *protocol.Hello, hasForeignTable bool, refusal error) error {
 	r, source := s.reconciler, s.reconciler.config.Source
 	registration := source.GetRegistration(s.getMachine(), hello)
 	if registration == Retired {
 		return s.sendEmptyTable(hello)
 	}
-	if registration == Forgotten || isDiverged {
+	if registration == Forgotten || hasForeignTable {
 		source.ReportVerdict(s.newVerdict(intent.ReasonUnregistered, hello.Version))
 	}
 	if registration != Forgotten {

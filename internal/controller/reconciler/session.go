@@ -143,8 +143,11 @@ func (s *session) serve(hello *protocol.Hello) error {
 
 func (s *session) renewCertificate(request *protocol.CertificateRequest) {
 	response := new(protocol.CertificateResponse)
-	var err error
-	if response.CertificatePem, err = s.reconciler.config.Source.RenewCertificate(s.ctx, s.host, request.SigningRequestPem); err != nil {
+	err := errNotRegistered
+	if isForgotten := s.hello != nil; !isForgotten {
+		response.CertificatePem, err = s.reconciler.config.Source.RenewCertificate(s.ctx, s.host, request.SigningRequestPem)
+	}
+	if err != nil {
 		response.Error = err.Error()
 	}
 	s.isRenewing.Store(false)

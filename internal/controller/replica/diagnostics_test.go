@@ -51,6 +51,7 @@ func TestDiagnosticsCompareInstalledAndDesiredStateThroughAnyReplica(t *testing.
 	var blue client.Tenant
 	replica.ReadLocal(func(state *intent.State) { blue, err = state.GetTenant(intent.SystemActor, "blue") })
 	require.NoError(t, err)
+	expected.Version = 0
 	expected.Host, expected.DestinationPort, expected.Ingress = "", "", &client.TraceRule{Action: "allow", Hidden: true}
 	require.Equal(t, expected, *traceFlow(intent.Actor{Role: client.RoleTenant, TenantID: blue.ID, TenantName: "blue"}).Source)
 

@@ -173,7 +173,7 @@ func TestReplicaWithoutAQuorumAnswersOutdatedAndRetiredSwitches(t *testing.T) {
 	require.Less(t, c.replicas[0].tracker.GetAppliedVersion(retired.Table.HostID()), version)
 }
 
-func TestHostAtAWrongAddressKeepsItsTableAndNoVersionPending(t *testing.T) {
+func TestMachineAtAWrongAddressIsAwaitedOnlyOnceAnotherAcknowledgesForIt(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1, nil)
 	c.commit(listTopology()...)
@@ -182,6 +182,14 @@ func TestHostAtAWrongAddressKeepsItsTableAndNoVersionPending(t *testing.T) {
 	c.requireRefusal(s, "not registered")
 	require.Empty(t, c.replicas[0].machines.collectReports().Verdicts)
 	c.waitForPending(c.commit(newAllowRule("blue", "allow")), "h0", "h1")
+
+	version := c.startSwitch("h2", 0).Synchronize(c.commit(newAllowRule("red", "allow"))).Version
+	c.waitForPending(version)
+	c.requireRefusal(s, "not registered")
+	testutil.WaitUntil(t, "the machine is listed", func() bool { return len(c.replicas[0].ListUnregisteredMachines()) == 1 })
+	c.waitForPending(version, "h2")
+	c.commit(client.Operation{Type: client.OperationHostDecommission, Name: "h2", TunnelAddress: s.TunnelAddress.String()})
+	c.waitForPending(version)
 }
 
 func TestRaisingTheLevelCommitsAttributesAndRefusesOldSwitches(t *testing.T) {
