@@ -24,9 +24,9 @@ func newRestoreCommand(directory *string) *cobra.Command {
 		fmt.Fprintf(command.OutOrStdout(), "Restored version %d as version %d. New administrator token: %s\n"+
 			"No switch changes until the restore is released. Next:\n"+
 			"  1. Start this replica with `fabric-controller run`.\n"+
-			"  2. Stop the former replicas with `fabricctl snapshot fence`, and join new ones.\n"+
-			"  3. Review `fabricctl snapshot restore-status`, and repeat revocations made since the backup.\n"+
-			"  4. Run `fabricctl snapshot release`.\n",
+			"  2. Stop the former replicas with `fabricctl backup supersede`, and join new ones.\n"+
+			"  3. Review `fabricctl backup restore-status`, and repeat revocations made since the backup.\n"+
+			"  4. Run `fabricctl backup release`.\n",
 			restore.BackupVersion, restore.Version, filepath.Join(*directory, controller.TokenFileName))
 		return nil
 	}

@@ -82,7 +82,11 @@ func (c *controller) loadDataDirectory() (err error) {
 		return err
 	}
 	// Peers know a replica by its certificate, so another's would displace that replica's connections.
-	return c.authority.CheckCredentials(c.credentials, c.settings.getSubject().Identity)
+	subject := c.settings.getSubject()
+	if err := c.authority.CheckCredentials(c.credentials, subject.Identity); err != nil || c.credentials.HasAddresses(subject) {
+		return err
+	}
+	return c.credentials.RenewCertificate(context.Background(), c.signOwnCertificate)
 }
 
 func (c *controller) openListeners() (err error) {

@@ -3,8 +3,6 @@ package recovery_test
 import (
 	"errors"
 	"math"
-	"net/http"
-	"os"
 	"strings"
 	"testing"
 	"time"
@@ -46,8 +44,7 @@ type rollback struct {
 	hadElection bool
 }
 
-// rollBackRevocation commits a revocation on two replicas, and then rewrites the log of one within its
-// file. Like the rollback of a block device, this preserves the file's identity.
+// rollBackRevocation commits a revocation on two replicas, and then rolls back the disk of one.
 func (f *fixture) rollBackRevocation() (r rollback) {
 	var err error
 	r.holder, err = f.WaitForLeader(f.t.Context())
@@ -55,9 +52,7 @@ func (f *fixture) rollBackRevocation() (r rollback) {
 	r.rolledBack, r.lagging = f.Replicas[(r.holder.Index+1)%3], f.Replicas[(r.holder.Index+2)%3]
 	term := f.waitForRole(r.holder, "leader", "follower").Term
 	require.NoError(f.t, r.rolledBack.Kill())
-	logPath := f.listFiles(r.rolledBack, "state/log/*.wal")[0]
-	oldLog, err := os.ReadFile(logPath)
-	require.NoError(f.t, err)
+	rollBackLog, rollBackEndMark := f.captureFile(r.rolledBack, logPattern), f.captureFile(r.rolledBack, endMarkPattern)
 	f.commitOperations(f.Client, f.buildPortCreation("shared", 0))
 	require.NoError(f.t, errors.Join(r.rolledBack.Start(), f.WaitForVoters(f.t.Context(), r.rolledBack), r.lagging.Kill()))
 
@@ -66,7 +61,9 @@ func (f *fixture) rollBackRevocation() (r rollback) {
 	// The record of this transaction stores the revocation's commit index.
 	f.waitForEnforcement(holderClient, f.commitOperations(holderClient, f.buildPortCreation("last", 0)))
 	r.hadElection = f.waitForRole(r.holder, "leader", "follower").Term != term
-	require.NoError(f.t, errors.Join(r.holder.Kill(), r.rolledBack.Kill(), os.WriteFile(logPath, oldLog, 0o600)))
+	require.NoError(f.t, errors.Join(r.holder.Kill(), r.rolledBack.Kill()))
+	rollBackLog()
+	rollBackEndMark()
 	return r
 }
 
@@ -85,11 +82,8 @@ func TestSwitchesWitnessBlockRollback(t *testing.T) {
 	_, err = lagging.Commit(t.Context(), f.buildPortCreation("refused", 0))
 	require.Error(t, err)
 
-	require.NoError(t, errors.Join(r.holder.Start(), f.WaitForVoters(t.Context(), f.Replicas...)))
-	for _, replica := range f.Replicas {
-		_, err := f.newClient(replica).GetRule(t.Context(), tenantName, ruleName)
-		require.True(t, client.HasStatus(err, http.StatusNotFound), "%s: %v", replica.Name, err)
-	}
+	require.NoError(t, r.holder.Start())
+	f.requireRevocationOnAllReplicas()
 }
 
 func TestUnwitnessedRollbackIsReportedAfterwards(t *testing.T) {

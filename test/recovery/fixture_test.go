@@ -2,12 +2,14 @@
 package recovery_test
 
 import (
+	"context"
 	"crypto/rand"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -30,9 +32,12 @@ type fixture struct {
 	t *testing.T
 }
 
-func newFixture(t *testing.T) *fixture {
+func newFixture(t *testing.T) *fixture { return newFixtureWith(t, cluster.Config{}) }
+
+func newFixtureWith(t *testing.T, config cluster.Config) *fixture {
 	t.Parallel()
-	f := &fixture{Cluster: clustertest.Start(t, cluster.Config{Hosts: cluster.NameHosts(2)}), t: t}
+	config.Hosts = cluster.NameHosts(2)
+	f := &fixture{Cluster: clustertest.Start(t, config), t: t}
 	rule := client.Rule{Name: ruleName, Network: "main", Direction: client.DirectionIngress, Priority: 1, Action: client.ActionAllow}
 	f.waitForEnforcement(f.Client, f.commitOperations(f.Client,
 		client.Operation{Type: client.OperationTenantCreate, Tenant: tenantName, Networks: []client.Network{{Name: "main", CIDR: "10.0.0.0/24"}}},
@@ -112,14 +117,27 @@ func (f *fixture) deliverPacket(apiClient *client.Client) (version uint64) {
 	return version
 }
 
+func (f *fixture) waitForLog(replica *cluster.Replica, text string) {
+	testutil.WaitUntil(f.t, replica.Name+" logs "+text, func() bool { return strings.Contains(replica.ReadLogTail(), text) })
+}
+
+// runController runs a subcommand of fabric-controller on the data directory of replica.
+func (f *fixture) runController(replica *cluster.Replica, arguments ...string) (output string, err error) {
+	ctx, cancel := context.WithTimeout(f.t.Context(), testutil.Timeout)
+	defer cancel()
+	arguments = append(arguments, "--data-directory", replica.DataDirectory)
+	combined, err := exec.CommandContext(ctx, replica.Program, arguments...).CombinedOutput()
+	return string(combined), err
+}
+
 // recreateReplica erases replica, prepares it with a subcommand of fabric-controller and starts it.
 func (f *fixture) recreateReplica(replica *cluster.Replica, arguments ...string) {
 	require.NoError(f.t, replica.Kill())
 	require.NoError(f.t, os.RemoveAll(replica.DataDirectory))
-	arguments = append(arguments, "--data-directory", replica.DataDirectory, "--name", replica.Name,
+	arguments = append(arguments, "--name", replica.Name,
 		"--address", replica.APIAddress.Addr().String(), "--switch-ip", replica.StreamAddress.Addr().String(),
 		"--switch-port", strconv.Itoa(int(replica.StreamAddress.Port())))
-	output, err := exec.Command(replica.Program, arguments...).CombinedOutput()
+	output, err := f.runController(replica, arguments...)
 	require.NoError(f.t, err, "%s", output)
 	require.NoError(f.t, replica.Start())
 	require.NoError(f.t, f.WaitForVoters(f.t.Context(), replica))

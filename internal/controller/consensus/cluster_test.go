@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
@@ -18,8 +19,10 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"norvale.example/fabric/internal/controller/consensus/transport"
 	"norvale.example/fabric/internal/controller/consensus/transport/transporttest"
 	"norvale.example/fabric/internal/testutil"
+	"norvale.example/fabric/internal/wire/pki"
 )
 
 // A commandList is a state machine that records its commands. A command's result is its offset.
@@ -27,6 +30,8 @@ type commandList struct {
 	mutex    sync.Mutex
 	commands []string
 	position Position
+	// isSnapshotEndless makes snapshots consist of white space until it is cleared.
+	isSnapshotEndless atomic.Bool
 }
 
 func (l *commandList) Apply(entries []Entry) {
@@ -40,7 +45,15 @@ func (l *commandList) Apply(entries []Entry) {
 
 func (l *commandList) Snapshot() func(io.Writer) error {
 	commands, _ := l.getState()
-	return func(writer io.Writer) error { return json.NewEncoder(writer).Encode(commands) }
+	return func(writer io.Writer) error {
+		for l.isSnapshotEndless.Load() {
+			if _, err := writer.Write(bytes.Repeat([]byte{' '}, 64<<10)); err != nil {
+				return err
+			}
+			time.Sleep(tickInterval)
+		}
+		return json.NewEncoder(writer).Encode(commands)
+	}
 }
 
 func (l *commandList) Restore(position Position, state io.Reader) error {
@@ -73,13 +86,15 @@ type testCluster struct {
 	template Config
 	replicas [8]atomic.Pointer[testReplica]
 
-	commandCount atomic.Int64
-	outcomes     sync.Map // Command to its offset, or to refusedOffset.
+	isBlocked      atomic.Pointer[func(transfer) bool]
+	commandPadding string
+	commandCount   atomic.Int64
+	outcomes       sync.Map // Command to its offset, or to refusedOffset.
 }
 
 const refusedOffset = -1
 
-func startCluster(t testing.TB, replicaCount int, template Config) *testCluster {
+func bootstrapCluster(t testing.TB, template Config) *testCluster {
 	if test, isTest := t.(*testing.T); isTest {
 		test.Parallel()
 	}
@@ -88,13 +103,22 @@ func startCluster(t testing.TB, replicaCount int, template Config) *testCluster 
 		c.template.WitnessTimeout = 2 * tickInterval
 	}
 	require.NoError(t, Bootstrap(BootstrapConfig{Directory: c.getDirectory(0), Member: c.getMember(0)}))
+	return c
+}
+
+func startCluster(t testing.TB, replicaCount int, template Config) *testCluster {
+	c := bootstrapCluster(t, template)
+	c.startFirstReplicas(replicaCount)
+	return c
+}
+
+func (c *testCluster) startFirstReplicas(replicaCount int) {
 	c.startReplica(0)
 	for index := 1; index < replicaCount; index++ {
 		c.retryRequest("the replica is added", func(ctx context.Context) error { return c.getReplica(0).AddMember(ctx, c.getMember(index)) })
 		c.startReplica(index)
 	}
 	c.waitForConvergence()
-	return c
 }
 
 func (c *testCluster) getMember(index int) Member {
@@ -119,7 +143,10 @@ func (c *testCluster) listRunning() (replicas []*testReplica) {
 func (c *testCluster) startReplica(index int, witnesses ...Position) {
 	replica := &testReplica{list: &commandList{}, done: make(chan struct{})}
 	config := c.template
-	config.Directory, config.Transport, config.StateMachine = c.getDirectory(index), c.peers.NewTransport(index), cmp.Or[StateMachine](config.StateMachine, replica.list)
+	transportConfig := c.peers.NewConfig(index, pki.Identity{Role: pki.RoleReplica, Name: transporttest.GetName(index)})
+	transportConfig.Listener = filteredListener{transportConfig.Listener, c, index}
+	config.Directory, config.Transport = c.getDirectory(index), transport.New(transportConfig)
+	config.StateMachine = cmp.Or[StateMachine](config.StateMachine, replica.list)
 	config.Logger = testutil.NewLogger(c.t).With("replica", index)
 	var err error
 	replica.Node, err = New(config)
@@ -163,7 +190,7 @@ func (c *testCluster) waitForExit(index int) error {
 func (c *testCluster) proposeCommand(replica *testReplica) error {
 	ctx, cancel := context.WithTimeout(context.Background(), 3*time.Second)
 	defer cancel()
-	command := fmt.Sprintf("command-%06d", c.commandCount.Add(1))
+	command := fmt.Sprintf("command-%06d", c.commandCount.Add(1)) + c.commandPadding
 	offset, err := replica.Propose(ctx, []byte(command))
 	switch {
 	case err == nil:
@@ -240,11 +267,22 @@ func (c *testCluster) readLog(index int) []byte {
 	return contents
 }
 
-// overwriteLog keeps the identity of the files, as a rollback of the block device does.
+// overwriteLog keeps the identity of the file.
 func (c *testCluster) overwriteLog(index int, contents []byte) {
 	file, err := os.OpenFile(c.getLogPath(index), os.O_WRONLY, 0)
 	require.NoError(c.t, err)
 	defer file.Close()
 	_, err = file.Write(contents)
 	require.NoError(c.t, err)
+}
+
+// captureDisk returns a function that has the effect of a rollback of the stopped replica's block device.
+func (c *testCluster) captureDisk(index int) (rollBack func()) {
+	log, markPath := c.readLog(index), filepath.Join(c.getDirectory(index), "state", "end-mark")
+	mark, err := os.ReadFile(markPath)
+	require.NoError(c.t, err)
+	return func() {
+		c.overwriteLog(index, log)
+		require.NoError(c.t, os.WriteFile(markPath, mark, 0o600))
+	}
 }

@@ -72,6 +72,7 @@ type engine struct {
 	snapshotTransfer
 	promotion
 	commitWatchdog
+	linkProber
 }
 
 func newEngine(n *Node, store *raftstore.Store, contents raftstore.Contents) (*engine, error) {
@@ -83,6 +84,7 @@ func newEngine(n *Node, store *raftstore.Store, contents raftstore.Contents) (*e
 		writeQueue:    writeQueue{writerWake: make(chan struct{}, 1)},
 		applyQueue:    applyQueue{applierWake: make(chan struct{}, 1)},
 		proposalQueue: proposalQueue{proposals: map[uint64]*proposal{}},
+		linkProber:    linkProber{echoTicks: map[string]uint64{}},
 		verification:  verification{checkedPeers: map[string]bool{}, calledPeers: map[string]bool{}},
 	}
 	e.ctx, e.stop = context.WithCancelCause(context.Background())
@@ -226,6 +228,7 @@ func (e *engine) handleTick() {
 	e.retransmitProposals()
 	e.promoteLearners()
 	e.tickCommitWatchdog()
+	e.tickLinkProber()
 	e.tickRaft()
 	e.tickCount++
 }

@@ -23,6 +23,7 @@ type evidence struct {
 	Committed       Position                   `json:"committed"`
 	Membership      Membership                 `json:"membership"`
 	Acknowledgments []raftstore.Acknowledgment `json:"acknowledgments"`
+	EchoesProbes    bool                       `json:"echoes_probes"`
 }
 
 type verification struct {
@@ -103,6 +104,7 @@ func (e *engine) getEvidence() evidence {
 		Committed:       Position{e.epoch, e.log.getTerm(e.state.Commit), e.state.Commit},
 		Membership:      e.members,
 		Acknowledgments: slices.Clone(e.state.PeerAcknowledgments),
+		EchoesProbes:    true,
 	}
 }
 
@@ -121,6 +123,7 @@ func (e *engine) checkEvidence(name string, remote evidence) {
 			e.logger.Error("a replica has committed an entry that this replica lacks", "peer", name, "error", err)
 		}
 		e.checkedPeers[name] = true
+		e.setEchoesProbes(name, remote.EchoesProbes)
 		e.updateRoutes(remote.Membership)
 		e.advanceVerification()
 		e.learnMembershipCommit(remote)

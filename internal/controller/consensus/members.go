@@ -76,9 +76,12 @@ func (n *Node) attemptRemoval(ctx context.Context, name string) error {
 		return fmt.Errorf("%w: without replica %q, %d of %d voters would be unreachable", ErrInvalidMembership, name, count, len(remaining))
 	}
 	err = e.changeMembership(ctx, membership.Change{Action: membership.Remove, Member: member, ExpectedIndex: current.Index})
-	// The leader need not tell a removed replica of the commit. That replica learns of it from a peer's evidence.
-	if errors.Is(err, ErrUnknownOutcome) && !e.isLatestMember(name) {
-		return nil
+	if errors.Is(err, ErrUnknownOutcome) {
+		// The leader need not tell a removed replica of the commit. That replica learns of it from a peer's evidence.
+		listUnreachable(ctx, remaining, e.exchangeEvidence)
+		if !e.isLatestMember(name) {
+			return nil
+		}
 	}
 	return err
 }

@@ -3,6 +3,7 @@ package consensus
 import (
 	"context"
 	"errors"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -38,6 +39,44 @@ func TestRemovalMustLeaveMajority(t *testing.T) {
 		require.Error(t, err)
 		return errors.Is(err, ErrInvalidMembership)
 	})
+}
+
+func TestConcurrentRemovalsLeaveMajority(t *testing.T) {
+	c := startCluster(t, 5, Config{})
+	c.killReplicas(4)
+	c.commitCommands(0, 1)
+	var removals sync.WaitGroup
+	for index := 1; index <= 3; index++ {
+		removals.Go(func() {
+			for err := ErrRefused; errors.Is(err, ErrRefused) && t.Context().Err() == nil; {
+				err = c.getReplica(0).RemoveMember(t.Context(), transporttest.GetName(index))
+			}
+		})
+	}
+	removals.Wait()
+	c.commitCommands(0, 1)
+	members := c.getReplica(0).GetMembership()
+	require.Contains(t, []int{3, 4}, len(members.ListVoters()))
+	for index := 1; index <= 3; index++ {
+		if _, isMember := members.FindByName(transporttest.GetName(index)); !isMember {
+			require.ErrorIs(t, c.waitForExit(index), ErrRemoved)
+		}
+	}
+}
+
+func TestFollowerConfirmsItsOwnRemovalWithoutTheEntry(t *testing.T) {
+	c := startCluster(t, 3, Config{})
+	leader := c.waitForLeader()
+	follower := (leader + 1) % 3
+	e, name := c.getReplica(follower).engine.Load(), transporttest.GetName(follower)
+	results := make(chan error, 1)
+	// The follower applies nothing until it has heard of its removal from a peer.
+	c.getReplica(follower).ReadAppliedState(func(uint64, uint64) {
+		go func() { results <- c.getReplica(follower).RemoveMember(t.Context(), name) }()
+		testutil.WaitUntil(t, "the follower stops", func() bool { return e.ctx.Err() != nil || len(results) > 0 })
+	})
+	require.NoError(t, testutil.Receive(t, results))
+	require.ErrorIs(t, c.waitForExit(follower), ErrRemoved)
 }
 
 func TestRestoredClusterSupersedesFormerMembers(t *testing.T) {

@@ -33,8 +33,11 @@ func (l memoryLog) getTerm(index uint64) uint64 {
 	return term
 }
 
-// getEntry returns the entry at index, which must not exceed the last index, or nil if it is compacted.
+// getEntry returns the entry at index, or nil if it is compacted or does not exist.
 func (l memoryLog) getEntry(index uint64) *raftpb.Entry {
+	if index > l.getLastIndex() {
+		return nil
+	}
 	if entries, err := l.Entries(index, index+1, math.MaxUint64); err == nil {
 		return entries[0]
 	}

@@ -57,6 +57,8 @@ func New(config Config) (*Node, error) {
 	peers.HandleMessage(transport.KindRaft, n.newRaftReceiver((*engine).handleMessage))
 	peers.HandleMessage(transport.KindRetransmission, n.newRaftReceiver((*engine).batchRetransmission))
 	peers.HandleMessage(transport.KindResignation, func(from string, _ []byte) { n.handlePeerLoss(from) })
+	peers.HandleMessage(transport.KindProbe, n.handleProbe)
+	peers.HandleMessage(transport.KindProbeEcho, n.handleProbeEcho)
 	peers.OnDisconnect(n.handlePeerLoss)
 	peers.HandleTransfer(transport.KindSnapshot, n.serveSnapshot)
 	peers.HandleCall(transport.KindSupersession, n.serveSupersession)

@@ -38,12 +38,12 @@ func copyDirectory(t *testing.T, source, destination string) {
 // is down, and must not form a majority with replica 2.
 func TestWritesWaitForLastHolder(t *testing.T) {
 	t.Parallel()
-	for _, fault := range []string{"empty", "flipped bit", "restored copy", "block rollback"} {
+	for _, fault := range []string{"empty", "flipped bit", "restored copy", "older log", "block rollback"} {
 		t.Run(fault, func(t *testing.T) {
 			c := startCluster(t, 3, Config{})
 			originalID := c.getReplica(1).GetStatus().ID
 			c.killReplicas(1)
-			oldCopy, oldLog := t.TempDir(), c.readLog(1)
+			oldCopy, oldLog, rollBackDisk := t.TempDir(), c.readLog(1), c.captureDisk(1)
 			copyDirectory(t, c.getDirectory(1), oldCopy)
 			c.startReplica(1)
 			c.waitForConvergence()
@@ -62,8 +62,10 @@ func TestWritesWaitForLastHolder(t *testing.T) {
 				c.overwriteLog(1, log)
 			case "restored copy":
 				copyDirectory(t, oldCopy, c.getDirectory(1))
-			case "block rollback":
+			case "older log":
 				c.overwriteLog(1, oldLog)
+			case "block rollback":
+				rollBackDisk()
 				witnesses = append(witnesses, position)
 			}
 			c.startReplica(1)
@@ -95,7 +97,7 @@ func TestStoredPeerEvidenceExposesBlockRollback(t *testing.T) {
 	c := startCluster(t, 3, Config{})
 	originalID := c.getReplica(1).GetStatus().ID
 	c.killReplicas(1)
-	oldLog := c.readLog(1)
+	rollBackDisk := c.captureDisk(1)
 	c.startReplica(1)
 	c.waitForConvergence()
 	// Replica 0 now sees replica 1 acknowledge either the command or a later term.
@@ -108,13 +110,28 @@ func TestStoredPeerEvidenceExposesBlockRollback(t *testing.T) {
 		return isStored
 	})
 	c.killReplicas(0)
-	c.overwriteLog(1, oldLog)
+	rollBackDisk()
 	c.startReplica(0)
 	c.startReplica(2)
 	c.template.WitnessTimeout = testutil.Timeout
 	c.startReplica(1)
 	c.waitForConvergence()
 	require.NotEqual(t, originalID, c.getReplica(1).GetStatus().ID)
+}
+
+func TestFirstReplicaRolledBackToItsCreationRejoins(t *testing.T) {
+	c := bootstrapCluster(t, Config{})
+	rollBackDisk := c.captureDisk(0)
+	c.startFirstReplicas(3)
+	c.commitCommands(0, 3)
+	c.killReplicas(0, 1, 2)
+	rollBackDisk()
+	c.template.Seeds = []string{c.peers.GetAddress(0), c.peers.GetAddress(1), c.peers.GetAddress(2)}
+	c.startReplica(0)
+	c.waitForRole(0, RoleJoining)
+	c.startReplica(1)
+	c.startReplica(2)
+	c.waitForConvergence()
 }
 
 func TestStorageFailureRestartsEngine(t *testing.T) {

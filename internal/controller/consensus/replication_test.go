@@ -108,14 +108,21 @@ func TestMinorityRefusesRequests(t *testing.T) {
 	c.waitForConvergence()
 }
 
-func TestFollowerCatchesUpFromSnapshot(t *testing.T) {
-	c := startCluster(t, 3, Config{SnapshotEntryCount: 4})
+// compactBeyondReplica2 stops replica 2 until it needs a snapshot, and returns its last status.
+func (c *testCluster) compactBeyondReplica2() Status {
 	status := c.getReplica(2).GetStatus()
 	c.killReplicas(2)
-	testutil.WaitUntil(t, "the entries that the follower needs are compacted", func() bool {
+	testutil.WaitUntil(c.t, "the entries that the follower needs are compacted", func() bool {
 		c.commitCommands(0, 4)
-		return min(c.getReplica(0).engine.Load().log.getFirstIndex(), c.getReplica(1).engine.Load().log.getFirstIndex()) > status.CommitIndex+10
+		firstIndex := min(c.getReplica(0).engine.Load().log.getFirstIndex(), c.getReplica(1).engine.Load().log.getFirstIndex())
+		return firstIndex > status.CommitIndex+10
 	})
+	return status
+}
+
+func TestFollowerCatchesUpFromSnapshot(t *testing.T) {
+	c := startCluster(t, 3, Config{SnapshotEntryCount: 4})
+	status := c.compactBeyondReplica2()
 	for range 2 {
 		c.startReplica(2)
 		c.commitCommands(2, 1)

@@ -41,12 +41,12 @@ func (e *engine) tickCommitWatchdog() {
 	}
 	e.ticksSinceCommit++
 	if e.ticksSinceCommit > commitTimeoutTicks+countTransferTicks(e.log.getEntry(e.state.Commit+1)) {
-		e.resignLeadership()
+		e.resignLeadership("no majority stores its entries")
 	}
 }
 
-func (e *engine) resignLeadership() {
-	e.logger.Warn("the leader resigns, because no majority stores its entries", "index", e.state.Commit+1, "term", e.state.Term)
+func (e *engine) resignLeadership(reason string) {
+	e.logger.Warn("the leader resigns", "reason", reason, "term", e.state.Term)
 	e.campaignBackoffEndTick = e.tickCount + campaignBackoffTicks
 	// The library has no call for this. A leader steps down after a whole election timeout without input.
 	for range 2 * electionTicks {

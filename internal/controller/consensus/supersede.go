@@ -49,6 +49,3 @@ func newSupersededError(epoch uint64) error {
 	reason := fmt.Sprintf("superseded by a cluster that was restored from a backup at version %d", epoch)
 	return &raftstore.SuspectError{Reason: reason, MinimumEpoch: epoch}
 }
-
-// FenceFormerMembers is the former name of SupersedeFormerMembers.
-func (n *Node) FenceFormerMembers(ctx context.Context) []Member { return n.SupersedeFormerMembers(ctx) }

@@ -35,6 +35,9 @@ type stateSummary struct {
 	Hash          intent.VersionHash `json:"hash"`
 	// EqualPeers are the voters whose state matched the sender's at the last comparison, the sender included.
 	EqualPeers []string `json:"equal_peers"`
+	// DifferingPeers are the replicas whose own summary showed the sender a difference. While entries arrive,
+	// a replica that has accepted an additional one takes the others for lagging.
+	DifferingPeers []string `json:"differing_peers"`
 }
 
 type comparison int
@@ -151,7 +154,8 @@ func (m *agreementMonitor) exchangeSummaries() {
 	tally := m.compareVoters(local, r.transport.Name(), voters)
 	payload, _ := json.Marshal(stateSummary{ // Integers and validated names always encode.
 		FormatVersion: stateSummaryFormatVersion, ClusterID: local.clusterID, Index: local.index,
-		Version: local.history.Version(), Hash: local.history.GetLastHash(), EqualPeers: tally.equal,
+		Version: local.history.Version(), Hash: local.history.GetLastHash(),
+		EqualPeers: tally.equal, DifferingPeers: tally.provenDiffering,
 	})
 	r.transport.Broadcast(transport.KindStateSummary, payload)
 
@@ -169,6 +173,8 @@ func (m *agreementMonitor) exchangeSummaries() {
 // A voterTally holds names of voters by how their state compares with this replica's.
 type voterTally struct {
 	equal, differing []string
+	// provenDiffering omits the voters that only report a difference, so that a report is never echoed.
+	provenDiffering []string
 	// opposing is the largest group of differing voters that agree with one of them.
 	opposing []string
 }
@@ -181,6 +187,11 @@ func (m *agreementMonitor) compareVoters(local appliedState, localName string, v
 		if peer := m.peers[voter.Name]; peer != nil && time.Since(peer.receiveTime) < stateSummaryTimeout {
 			peer.updateResult(local)
 			result = peer.result
+			if result == statesDiffer {
+				tally.provenDiffering = append(tally.provenDiffering, voter.Name)
+			} else if peer.latest.ClusterID == local.clusterID && slices.Contains(peer.latest.DifferingPeers, localName) {
+				result = statesDiffer
+			}
 		}
 		if result == statesEqual || voter.Name == localName {
 			tally.equal = append(tally.equal, voter.Name)

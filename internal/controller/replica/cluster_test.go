@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -26,13 +27,21 @@ type cluster struct {
 	directories []string
 	replicas    []*Replica
 	stops       []func()
+	// divergedIndexes receives each replica that stops with consensus.ErrDiverged. The test must consume them all.
+	divergedIndexes chan int
 }
+
+type serviceFunc func(context.Context) error
+
+func (f serviceFunc) Run(ctx context.Context) error { return f(ctx) }
 
 // startCluster starts from initial, which may be nil.
 func startCluster(t *testing.T, replicaCount int, initial *intent.State) *cluster {
 	authority, err := pki.NewAuthority()
 	require.NoError(t, err)
 	c := &cluster{t: t, authority: authority, replicas: make([]*Replica, replicaCount), stops: make([]func(), replicaCount)}
+	c.divergedIndexes = make(chan int, replicaCount)
+	t.Cleanup(func() { require.Empty(t, c.divergedIndexes) })
 	block := testutil.ReserveLoopback(t)
 	for index := range replicaCount {
 		ip := block.GetAddress(index).String()
@@ -70,7 +79,14 @@ func (c *cluster) startReplica(index int) {
 		Logger: testutil.NewLogger(c.t),
 	})
 	require.NoError(c.t, err)
-	c.replicas[index], c.stops[index] = opened, transporttest.Run(c.t, opened)
+	c.replicas[index], c.stops[index] = opened, transporttest.Run(c.t, serviceFunc(func(ctx context.Context) error {
+		err := opened.Run(ctx)
+		if errors.Is(err, consensus.ErrDiverged) {
+			c.divergedIndexes <- index
+			return nil
+		}
+		return err
+	}))
 }
 
 // retryUntilAvailable repeats a call that an election or a stalled process made fail.

@@ -189,12 +189,6 @@ func (r *Replica) Commit(ctx context.Context, command intent.Command) (version u
 	return result.(uint64), nil
 }
 
-// DryRun is DryRunAtVersion without the version.
-func (r *Replica) DryRun(ctx context.Context, command intent.Command) (affectedHosts []string, err error) {
-	affectedHosts, _, err = r.DryRunAtVersion(ctx, command)
-	return affectedHosts, err
-}
-
 // DryRunAtVersion validates command against the latest version. It returns the hosts that command would affect, and that version.
 func (r *Replica) DryRunAtVersion(ctx context.Context, command intent.Command) (affectedHosts []string, version uint64, err error) {
 	if err := r.node.WaitCurrent(ctx); err != nil {

@@ -28,13 +28,16 @@ func (m stateMachine) Apply(entries []consensus.Entry) {
 	var lastPosition consensus.Position
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	awaitsOtherHosts := false
 	wasHeld := m.state.IsRestoreHeld()
 	for i, command := range commands {
 		result, err := m.state.Apply(command)
-		if entries[i].Result = result.Version; err != nil {
+		entries[i].Result = result.Version
+		if err != nil {
 			entries[i].Result = err
 		} else if result.Change != nil {
 			m.checkRegistrations(result.Change.HostIDs)
+			awaitsOtherHosts = awaitsOtherHosts || result.Change.AwaitsOtherHosts
 			changes, lastPosition = append(changes, m.compileChange(result.Change)), entries[i].Position
 		}
 	}
@@ -42,6 +45,9 @@ func (m stateMachine) Apply(entries []consensus.Entry) {
 	if len(changes) > 0 {
 		m.announceVersion(lastPosition)
 		m.reconciler.Publish(changes, m.witness)
+	}
+	if awaitsOtherHosts {
+		m.reconciler.RequestDeltas()
 	}
 	if wasHeld && !m.state.IsRestoreHeld() {
 		m.reconciler.ResyncAll(errRestoreReleased)

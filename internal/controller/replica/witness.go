@@ -105,8 +105,3 @@ func (c *witnessCodec) decodeClaim(witness []byte) (claim witnessClaim, isAuthen
 	claim = witnessClaim{position, fields[3], intent.VersionHash(fields[4])}
 	return claim, hmac.Equal(witness, c.encodeClaim(claim))
 }
-
-func (c *witnessCodec) decodeWitness(witness []byte) (position consensus.Position, isAuthentic bool) {
-	claim, isAuthentic := c.decodeClaim(witness)
-	return claim.position, isAuthentic
-}

@@ -6,6 +6,8 @@ import (
 	"crypto/x509"
 	"fmt"
 	"log/slog"
+	"net"
+	"slices"
 	"time"
 
 	"norvale.example/fabric/internal/platform/wallclock"
@@ -34,7 +36,7 @@ func (credentials *Credentials) RunRenewal(ctx context.Context, logger *slog.Log
 		retryDelay = min(2*retryDelay+clockCheckInterval, maxDelay)
 		if certificate.NotAfter.Sub(now) > lifetime/2 && !now.Before(certificate.NotBefore) {
 			retryDelay = 0
-		} else if err := credentials.renewCertificate(ctx, sign); err != nil {
+		} else if err := credentials.RenewCertificate(ctx, sign); err != nil {
 			logger.Warn("certificate renewal failed", "not_before", certificate.NotBefore, "not_after", certificate.NotAfter, "error", err)
 		} else {
 			logger.Info("certificate renewed", "not_after", credentials.GetCertificate().NotAfter)
@@ -47,7 +49,14 @@ func (credentials *Credentials) RunRenewal(ctx context.Context, logger *slog.Log
 	}
 }
 
-func (credentials *Credentials) renewCertificate(ctx context.Context, sign SignFunc) error {
+// HasAddresses reports whether the certificate is valid for exactly the addresses of subject.
+func (credentials *Credentials) HasAddresses(subject Subject) bool {
+	actual, expected := credentials.GetCertificate(), subject.buildTemplate()
+	return slices.Equal(actual.DNSNames, expected.DNSNames) && slices.EqualFunc(actual.IPAddresses, expected.IPAddresses, net.IP.Equal)
+}
+
+// RenewCertificate replaces the key and the certificate now.
+func (credentials *Credentials) RenewCertificate(ctx context.Context, sign SignFunc) error {
 	keyPEM, requestPEM, err := NewSigningRequest()
 	if err != nil {
 		return err

@@ -132,7 +132,7 @@ func openStore(directory *durable.Directory, waived waivers) (*Store, Contents, 
 func (s *Store) Append(state State, entries []*raftpb.Entry) error {
 	s.logMutex.Lock()
 	defer s.logMutex.Unlock()
-	record, err := encodeBatch(batch{State: state, resetIndex: s.resetIndex, entries: entries})
+	record, err := encodeBatch(batch{State: state, resetIndex: s.resetIndex, requiresEndMark: true, entries: entries})
 	if err != nil {
 		return err
 	}

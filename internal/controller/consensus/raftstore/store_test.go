@@ -126,3 +126,16 @@ func TestDamagedOrOutdatedSnapshotIsCorruption(t *testing.T) {
 		require.ErrorIs(t, err, ErrCorrupt)
 	}
 }
+
+func TestMissingEndMarkIsCorruptionUntilAccepted(t *testing.T) {
+	f := newFixture(t)
+	f.appendEntries(2, 2)
+	f.closeStore()
+	require.NoError(t, os.Remove(filepath.Join(f.path, "end-mark")))
+	_, _, err := Open(f.directory)
+	require.ErrorIs(t, err, ErrCorrupt)
+	require.ErrorIs(t, AcceptCopy(f.directory, false), ErrCorrupt)
+	require.NoError(t, AcceptCopy(f.directory, true))
+	_, terms := f.reopenStore()
+	require.Equal(t, []uint64{2}, terms)
+}

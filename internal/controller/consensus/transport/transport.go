@@ -38,6 +38,8 @@ const (
 	KindFeatureLevel
 	KindRetransmission
 	KindStateSummary
+	KindProbe
+	KindProbeEcho
 )
 
 // Config configures a Transport.

@@ -1,0 +1,151 @@
+package consensus
+
+import (
+	"bytes"
+	"errors"
+	"log/slog"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"norvale.example/fabric/internal/testutil"
+)
+
+func TestLeaderThatLosesLargeMessagesResigns(t *testing.T) {
+	t.Parallel()
+	const maxTransferSize = 1400
+	for _, direction := range []string{"outgoing", "incoming"} {
+		t.Run(direction, func(t *testing.T) {
+			c := startCluster(t, 3, Config{})
+			leader := c.waitForLeader()
+			c.blockTransfers(func(t transfer) bool {
+				index := map[string]int{"outgoing": t.sourceIndex, "incoming": t.destinationIndex}[direction]
+				return index == leader && t.size > maxTransferSize
+			})
+			c.commandPadding = strings.Repeat(" ", 8*maxTransferSize)
+			c.commitCommands((leader+1)%3, 3)
+			if direction == "incoming" {
+				testutil.WaitUntil(t, "the former leader has no quorum", func() bool { return !c.getReplica(leader).GetStatus().HasQuorum })
+			}
+			c.unblockTransfers()
+			c.commitCommands(leader, 1)
+			c.waitForConvergence()
+		})
+	}
+}
+
+func TestLeaderThatCannotCommitResigns(t *testing.T) {
+	c := startCluster(t, 3, Config{})
+	e := c.getReplica(c.waitForLeader()).engine.Load()
+	// No append response arrives while the mutex is held.
+	e.update(func() {
+		_ = e.raft.Propose(nil)
+		e.dispatchOutput()
+		for range commitTimeoutTicks + 2 {
+			e.tickCommitWatchdog()
+		}
+		require.NotEqual(t, raft.StateLeader, e.role)
+	})
+	c.commitCommands(0, 1)
+}
+
+func TestResignedLeaderCampaignsOnlyIfNoOtherIsElected(t *testing.T) {
+	c := startCluster(t, 3, Config{})
+	e := c.getReplica(c.waitForLeader()).engine.Load()
+	preVote := &raftpb.Message{Type: raftpb.MsgPreVote.Enum()}
+	e.update(func() {
+		e.resignLeadership("test")
+		require.NotEqual(t, raft.StateLeader, e.role)
+		require.True(t, e.isDelayedCandidacy(preVote))
+		e.ticksWithoutLeader = campaignDelayTicks
+		require.False(t, e.isDelayedCandidacy(preVote))
+	})
+	c.commitCommands(0, 1)
+}
+
+func TestSnapshotFetchFollowsTheLeader(t *testing.T) {
+	c := startCluster(t, 3, Config{SnapshotEntryCount: 4})
+	c.compactBeyondReplica2()
+	leader := c.waitForLeader()
+	list := c.getReplica(leader).list
+	list.isSnapshotEndless.Store(true)
+	defer list.isSnapshotEndless.Store(false)
+	transferStarted := make(chan struct{}, 1)
+	c.blockTransfers(func(t transfer) bool {
+		if t.isResponse && t.size > 10_000 {
+			wakeWorker(transferStarted)
+		}
+		return false
+	})
+	c.startReplica(2)
+	testutil.WaitUntil(t, "the transfer starts, or an election has made it unnecessary", func() bool {
+		return len(transferStarted) > 0 || c.getReplica(leader).GetStatus().Role != RoleLeader
+	})
+	c.blockTransfers(func(t transfer) bool {
+		return (t.sourceIndex == leader || t.destinationIndex == leader) && !t.isResponse
+	})
+	c.commitCommands(1-leader, 1)
+}
+
+func TestDroppedProposalIsRetransmitted(t *testing.T) {
+	c := startCluster(t, 3, Config{})
+	leader := c.waitForLeader()
+	e := c.getReplica((leader + 1) % 3).engine.Load()
+	p := &proposal{sequence: e.lastSequence.Add(1), done: make(chan struct{})}
+	p.entry, _ = encodeEntry(raftpb.EntryNormal, entryContent{e.nonce, p.sequence, []byte("dropped")})
+	// This is the state after a transmission that the transport accepted and the leader never handled.
+	e.update(func() { e.proposals[p.sequence], p.term = p, e.state.Term })
+	testutil.Receive(t, p.done)
+	c.waitForConvergence()
+	if !errors.Is(p.err, errNoQuorum) { // A stalled machine can cost the quorum.
+		require.NoError(t, p.err)
+		require.Equal(t, 0, p.result)
+	}
+}
+
+func TestReorderedTransmissionsCommitOnce(t *testing.T) {
+	c := startCluster(t, 1, Config{})
+	e := c.getReplica(0).engine.Load()
+	first, repeated := (*engine).batchProposal, (*engine).batchRetransmission
+	orders := map[string][]func(*engine, *raftpb.Message){"a": {first, repeated, repeated}, "b": {repeated, repeated, first}}
+	var expected []string
+	for _, isBatchAppended := range []bool{false, true} {
+		for name, order := range orders {
+			expected = append(expected, strings.Repeat(name, 1+len(expected)))
+			content := entryContent{e.nonce, e.lastSequence.Add(1), []byte(expected[len(expected)-1])}
+			e.update(func() {
+				for _, receive := range order {
+					entry, _ := encodeEntry(raftpb.EntryNormal, content)
+					message := e.newProposalMessage([]*raftpb.Entry{entry})
+					message.Index = new(e.applied.Index)
+					receive(e, message)
+					if isBatchAppended {
+						e.appendBatch()
+						e.dispatchOutput()
+					}
+				}
+			})
+			testutil.WaitUntil(t, "the command is applied", func() bool {
+				actual, _ := c.getReplica(0).list.getState()
+				return slices.Contains(actual, string(content.body))
+			})
+		}
+	}
+	c.commitCommands(0, 1)
+	actual, _ := c.getReplica(0).list.getState()
+	require.Equal(t, expected, actual[:len(actual)-1])
+}
+
+func TestRaftLoggerKeepsSeverity(t *testing.T) {
+	var output bytes.Buffer
+	logger := newRaftLogger(slog.New(slog.NewTextHandler(&output, nil)))
+	logger.Infof("value %d", 1)
+	logger.Warningf("value %d", 2)
+	logger.Errorf("value %d", 3)
+	require.Panics(t, func() { logger.Panicf("value %d", 4) })
+	require.Regexp(t, `^.*level=WARN.*value 2.*\n.*level=ERROR.*value 3.*\n.*level=ERROR.*value 4.*\n$`, output.String())
+}

@@ -1,0 +1,93 @@
+package intent
+
+import (
+	"bytes"
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"norvale.example/fabric/client"
+)
+
+func applyLogged(t *testing.T, state *State, operations ...client.Operation) VersionHash {
+	encoded, err := (&Command{Actor: SystemActor, Time: testTime, Operations: operations}).Encode(state.FeatureLevel())
+	require.NoError(t, err)
+	command, err := DecodeCommand(encoded)
+	require.NoError(t, err)
+	_, err = state.Apply(command)
+	require.NoError(t, err)
+	require.Equal(t, state.Version(), state.HashChain().Version())
+	return state.HashChain().GetLastHash()
+}
+
+func reloadThroughSnapshot(t *testing.T, state *State) *State {
+	var encoded bytes.Buffer
+	require.NoError(t, state.Snapshot().Encode(&encoded))
+	reloaded, err := DecodeSnapshot(&encoded)
+	require.NoError(t, err)
+	return reloaded
+}
+
+func listTenantWithPort(tenant string) []client.Operation {
+	return []client.Operation{
+		{Type: client.OperationTenantCreate, Tenant: tenant, Networks: []client.Network{{Name: "web", CIDR: "10.0.0.0/24"}}},
+		{Type: client.OperationPortCreate, Tenant: tenant, Port: &client.Port{Name: "p", Network: "web", MAC: "02:00:00:00:00:01"}},
+	}
+}
+
+func TestVersionHashesStartAtLevel2AndSurviveSnapshots(t *testing.T) {
+	raise := []client.Operation{{Type: client.OperationFeatureLevelSet, FeatureLevel: Level2}}
+	// Replicas of all builds must compute these values.
+	expected := []string{"", "8c9431268cf52f47", "74221e7fbafbb0a4"}
+	for snapshotVersion := range len(expected) {
+		state := NewStateAtLevel(Level1)
+		var actual []string
+		for version, operations := range [][]client.Operation{listTenantWithPort("a"), raise, listTenantWithPort("b")} {
+			if version == snapshotVersion {
+				state = reloadThroughSnapshot(t, state)
+			}
+			actual = append(actual, applyLogged(t, state, operations...).String())
+		}
+		require.Equal(t, expected, actual)
+		require.Equal(t, state.HashChain(), reloadThroughSnapshot(t, state).HashChain())
+	}
+}
+
+func TestVersionHashCoversEarlierEntriesAndResults(t *testing.T) {
+	hashes := map[VersionHash]bool{}
+	for index, firstTenant := range []string{"a", "b", "a"} {
+		state := NewState()
+		applyLogged(t, state, listTenantWithPort(firstTenant)...)
+		if index == 2 {
+			state.metadata.LastID++
+		}
+		hashes[applyLogged(t, state, listTenantWithPort("c")...)] = true
+	}
+	require.Len(t, hashes, 3)
+}
+
+func TestHashChainIsBoundedAndItsCopiesAreImmutable(t *testing.T) {
+	state, command := NewState(), &Command{encodedBody: []byte("{}")}
+	var chain HashChain
+	chain.appendVersion(state, command, &Change{Version: 1})
+	copied, expected := chain, chain.GetLastHash()
+	for version := uint64(2); version <= retainedHashCount+1; version++ {
+		chain.appendVersion(state, command, &Change{Version: version})
+	}
+	require.Equal(t, expected, copied.GetHash(1))
+	for version, isExpired := range map[uint64]bool{1: true, 2: false} {
+		require.Equal(t, isExpired, chain.IsExpired(version), fmt.Sprint("version ", version))
+		require.Equal(t, isExpired, chain.GetHash(version) == 0, fmt.Sprint("version ", version))
+	}
+}
+
+func FuzzDecodeHashChain(f *testing.F) {
+	f.Add(uint64(2), []byte("0123456789abcdef"))
+	f.Fuzz(func(t *testing.T, version uint64, encoded []byte) {
+		if chain, err := DecodeHashChain(version, encoded); err == nil {
+			require.Equal(t, string(encoded), string(chain.encode()))
+			require.Zero(t, chain.GetHash(0))
+		}
+	})
+}
