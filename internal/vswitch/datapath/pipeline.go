@@ -48,10 +48,10 @@ func (w *worker) processFrame(f *frame) {
 		}
 	}
 	result := w.lookUpFlow(f, &f.header.Tuple)
-	if result.HasPath() {
-		w.trackFrame(f, result)
-	} else {
+	if !result.HasPath() {
 		w.handlePathDrop(f, result.Drop)
+	} else if w.admitDelivery(f, result) {
+		w.trackFrame(f, result)
 	}
 }
 

@@ -1,0 +1,80 @@
+package datapath
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"norvale.example/fabric/internal/vswitch/datapath/datapathtest"
+	"norvale.example/fabric/internal/wire/flowtable"
+)
+
+func (s *simulation) setLimits(pair *portPair, port flowtable.Port, limits flowtable.PortLimits) {
+	port.Limits = limits
+	s.putPairEntries(pair, port.Encode())
+}
+
+// runForOneSecond calls send at the start of each simulated millisecond.
+func (s *simulation) runForOneSecond(send func()) {
+	for range 1000 {
+		end := s.readClock() + time.Millisecond
+		send()
+		s.runUntilIdle()
+		s.idleTime += end - s.readClock()
+	}
+}
+
+func TestPortLimitsBoundEachDirection(t *testing.T) {
+	for reason, limits := range map[string]flowtable.PortLimits{
+		"bit_rate_limit":    {BitsPerSecond: 1000 * 8 * 500, PacketsPerSecond: 2000},
+		"packet_rate_limit": {BitsPerSecond: 2000 * 8 * 500, PacketsPerSecond: 1000},
+	} {
+		for index, name := range []string{"sender", "receiver", "receiver of tunnel frames"} {
+			t.Run(fmt.Sprintf("%s of the %s", reason, name), func(t *testing.T) {
+				s := newSimulation(t)
+				pair := s.addPair(10, index/2)
+				limited := []flowtable.Port{pair.sender, pair.receiver, pair.receiver}[index]
+				data := pair.BuildUDP(1, allowedPort, make([]byte, 500-42))
+				s.runForOneSecond(func() {
+					// A tenant's own change to the port must not renew the burst.
+					limited.Groups = []string{fmt.Sprint(s.readClock())}
+					s.setLimits(pair, limited, limits)
+					s.sendFrames(pair, 5, data)
+				})
+				require.InDelta(t, 1050, s.deliveredCounts[pair.receiver.ID], 2, "one second and the burst")
+
+				s.setLimits(pair, limited, flowtable.PortLimits{})
+				s.runForOneSecond(func() { s.sendFrames(pair, 5, data) })
+				deliveredCount := s.deliveredCounts[pair.receiver.ID]
+				require.Greater(t, deliveredCount, 6000)
+				require.Equal(t, map[string]uint64{reason: uint64(10_000 - deliveredCount)}, s.hosts[0].GetStatistics().Drops)
+			})
+		}
+	}
+}
+
+func TestDeniedFramesDoNotUseTheReceiversRate(t *testing.T) {
+	s := newSimulation(t)
+	pair := s.addPair(10, 1)
+	s.setLimits(pair, pair.receiver, flowtable.PortLimits{PacketsPerSecond: 1000})
+	s.runForOneSecond(func() {
+		s.sendFrames(pair, 5, pair.BuildUDP(1, deniedPort, nil))
+		s.sendFrames(pair, 5, pair.BuildUDP(allowedPort, 1, nil)) // It would be allowed as a reply.
+		s.sendFrames(pair, 1, pair.BuildUDP(1, allowedPort, nil))
+	})
+	require.Equal(t, 1000, s.deliveredCounts[pair.receiver.ID])
+}
+
+func TestDelayedFramesObeyRevocation(t *testing.T) {
+	s := newSimulation(t)
+	pair, host := s.addPair(10, 1), s.hosts[0]
+	s.setLimits(pair, pair.receiver, flowtable.PortLimits{PacketsPerSecond: 1000})
+	s.sendFrames(pair, 80, pair.BuildUDP(1, allowedPort, nil))
+	s.runUntilIdle()
+	host.Publish(datapathtest.DeleteEntry(host.table, pair.networkID, allowRule.Encode()))
+	s.runForOneSecond(func() {})
+	require.Equal(t, 51, s.deliveredCounts[pair.receiver.ID])
+	require.Equal(t, map[string]uint64{"ingress_denied": 29}, host.GetStatistics().Drops)
+}
