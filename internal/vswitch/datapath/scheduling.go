@@ -9,7 +9,9 @@ import (
 
 const (
 	// maxDrainTime bounds the time for which one batch reads a socket.
-	maxDrainTime = 2 * scheduler.Quantum
+	maxDrainTime = 3 * scheduler.Quantum
+	// maxBypassTime bounds the part of it in which frames are processed without a copy. One read of 1 MiB fits.
+	maxBypassTime = 2 * scheduler.Quantum
 	// maxPartSegmentCount bounds the work for one frame. It fits 64 KiB at TCP's default segment size of 536 bytes.
 	maxPartSegmentCount = 128
 	// minPartSize bounds the number of parts of one TSO frame.
@@ -26,7 +28,7 @@ func (w *worker) drainSocket(reader frameReader) (hasMore bool) {
 			for count < len(frames) && frames[count].origin.SourcePortID == portID {
 				count++
 			}
-			w.acceptFrames(frames[:count], start+scheduler.Quantum)
+			w.acceptFrames(frames[:count], start+maxBypassTime)
 			frames = frames[count:]
 		}
 		w.flushOutput()

@@ -143,7 +143,7 @@ func TestFloodDelaysAnotherTenantByBoundedWork(t *testing.T) {
 					require.True(t, s.runBatch(), "the flood leaves a backlog")
 					s.runBatch()
 					require.Equal(t, round+1, s.deliveredCounts[victim.receiver.ID])
-					require.Less(t, s.deliveryTimes[victim.receiver.ID]-start, 2*(scheduler.Quantum+clockReadInterval*missCost))
+					require.Less(t, s.deliveryTimes[victim.receiver.ID]-start, maxDrainTime+2*clockReadInterval*missCost)
 				}
 			})
 		}

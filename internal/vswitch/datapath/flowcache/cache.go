@@ -11,6 +11,7 @@
 package flowcache
 
 import (
+	"encoding/binary"
 	"hash/maphash"
 
 	"norvale.example/fabric/internal/platform/linux"
@@ -19,48 +20,84 @@ import (
 
 const initialBucketCount = 64
 
+// A packedKey is a Key without padding, which is hashed and compared in one step.
+type packedKey [5]uint64
+
+func packKey(key *Key) packedKey {
+	join := func(low, high []byte) uint64 {
+		return uint64(binary.LittleEndian.Uint32(low)) | uint64(binary.LittleEndian.Uint32(high))<<32
+	}
+	last := uint64(key.SourcePort) | uint64(key.DestinationPort)<<16 |
+		uint64(binary.LittleEndian.Uint16(key.SourceMAC[4:]))<<32 | uint64(key.Protocol)<<48
+	if key.IsTunnel {
+		last |= 1 << 56
+	}
+	if key.IsTunnelPortUnprivileged {
+		last |= 1 << 57
+	}
+	return packedKey{
+		key.SourcePortID, key.DestinationPortID, join(key.SourceIP[:], key.DestinationIP[:]), join(key.TunnelSource[:], key.SourceMAC[:]), last,
+	}
+}
+
+// An entry has what a hit reads, in two cache lines.
 type entry struct {
-	key  Key
-	next uint32
-	// tableRevision is the table at which dependencies were last found current.
+	key packedKey
+	// tableRevision is the table at which the dependencies were last found current.
 	tableRevision uint64
 	result        Result
-	dependencies  flowtable.Dependencies
+}
+
+// entryMetadata has the rest of an entry.
+type entryMetadata struct {
+	next         uint32
+	dependencies flowtable.Dependencies
 }
 
 // A Cache maps flows to decisions.
 type Cache struct {
 	seed maphash.Seed
-	// buckets and entry.next are indexes of entries. Index 0 is unused and ends a chain.
+	// buckets and entryMetadata.next are indexes of entries. Index 0 is unused and ends a chain.
 	buckets      []uint32
 	entries      []entry
+	metadata     []entryMetadata
 	lastReplaced uint32
 }
 
 // New returns an empty cache for at most capacity > 0 entries.
 func New(capacity int) *Cache {
-	return &Cache{seed: maphash.MakeSeed(), buckets: make([]uint32, initialBucketCount), entries: linux.AllocateOffHeap[entry](capacity + 1)[:1]}
+	return &Cache{
+		seed: maphash.MakeSeed(), buckets: make([]uint32, initialBucketCount),
+		entries: linux.AllocateOffHeap[entry](capacity + 1)[:1], metadata: linux.AllocateOffHeap[entryMetadata](capacity + 1),
+	}
 }
 
 // Close frees the entries.
-func (c *Cache) Close() { linux.FreeOffHeap(c.entries) }
+func (c *Cache) Close() {
+	linux.FreeOffHeap(c.entries)
+	linux.FreeOffHeap(c.metadata)
+}
 
 // Len returns the number of entries, stale ones included.
 func (c *Cache) Len() int { return len(c.entries) - 1 }
 
 // Lookup returns the decision of table for key, valid until the next Lookup.
 func (c *Cache) Lookup(table *flowtable.Table, key *Key) (result *Result, isHit bool) {
-	hash := uint32(maphash.Comparable(c.seed, *key))
-	cached := c.find(hash, key)
-	if cached == nil {
-		cached = c.insert(hash, key)
-	} else if cached.tableRevision == table.Revision() {
-		return &cached.result, true
-	} else {
-		isHit = table.IsCurrent(&cached.dependencies)
-	}
+	packed := packKey(key)
+	hash := uint32(maphash.Comparable(c.seed, packed))
+	index := c.find(hash, &packed)
+	isHit = index != 0
 	if !isHit {
-		cached.result, cached.dependencies = decide(table, key)
+		index = c.insert(hash, &packed)
+	}
+	cached := &c.entries[index]
+	if isHit && cached.tableRevision == table.Revision() {
+		return &cached.result, true
+	}
+	dependencies := &c.metadata[index].dependencies
+	isHit = isHit && table.IsCurrent(dependencies)
+	if !isHit {
+		cached.result, *dependencies = decide(table, key)
 		cached.result.Hash = hash
 	}
 	cached.tableRevision = table.Revision()
@@ -71,16 +108,15 @@ func (c *Cache) getBucket(hash uint32) *uint32 {
 	return &c.buckets[hash&uint32(len(c.buckets)-1)]
 }
 
-func (c *Cache) find(hash uint32, key *Key) *entry {
-	for index := *c.getBucket(hash); index != 0; index = c.entries[index].next {
-		if c.entries[index].key == *key {
-			return &c.entries[index]
-		}
+func (c *Cache) find(hash uint32, key *packedKey) (index uint32) {
+	index = *c.getBucket(hash)
+	for index != 0 && c.entries[index].key != *key {
+		index = c.metadata[index].next
 	}
-	return nil
+	return index
 }
 
-func (c *Cache) insert(hash uint32, key *Key) *entry {
+func (c *Cache) insert(hash uint32, key *packedKey) uint32 {
 	index := uint32(len(c.entries))
 	if len(c.entries) == cap(c.entries) {
 		index = c.evictOldest()
@@ -92,7 +128,7 @@ func (c *Cache) insert(hash uint32, key *Key) *entry {
 	}
 	c.entries[index].key = *key
 	c.addToChain(index, hash)
-	return &c.entries[index]
+	return index
 }
 
 func (c *Cache) evictOldest() (index uint32) {
@@ -100,15 +136,15 @@ func (c *Cache) evictOldest() (index uint32) {
 	c.lastReplaced = index
 	link := c.getBucket(c.entries[index].result.Hash)
 	for *link != index {
-		link = &c.entries[*link].next
+		link = &c.metadata[*link].next
 	}
-	*link = c.entries[index].next
+	*link = c.metadata[index].next
 	return index
 }
 
 func (c *Cache) addToChain(index, hash uint32) {
 	bucket := c.getBucket(hash)
-	c.entries[index].next, *bucket = *bucket, index
+	c.metadata[index].next, *bucket = *bucket, index
 }
 
 func (c *Cache) growBuckets() {

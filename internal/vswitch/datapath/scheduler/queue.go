@@ -10,6 +10,8 @@ import (
 const (
 	// MaxPortQueueSize equals the capacity of a socket, so that a port's queue holds what arrived during a pause of the process.
 	MaxPortQueueSize = 8 << 20
+	// standingQueueSize replaces MaxPortQueueSize after an overflow. A longer queue would only add delay and CPU cache misses.
+	standingQueueSize = 4 * largeChunkSize
 	// MaxQueueSize bounds the queues of all ports together.
 	MaxQueueSize = 16 << 20
 
@@ -124,7 +126,8 @@ func (s *Scheduler) Dequeue(port *Port) Frame {
 }
 
 func (s *Scheduler) reclaimMemory(port *Port, size int) (hasMemory bool, evictedCount int) {
-	if port.queueSize+size > MaxPortQueueSize {
+	if port.queueSize+size > MaxPortQueueSize || port.hasOverflowed && port.queueSize+size > standingQueueSize {
+		port.hasOverflowed = true
 		return false, 0
 	}
 	for s.queuedTenants.totalSize+size > MaxQueueSize {
@@ -159,7 +162,7 @@ func (s *Scheduler) removeFirstChunk(port *Port) {
 	removed := port.head
 	port.head = removed.next
 	if port.head == nil {
-		port.tail = nil
+		port.tail, port.hasOverflowed = nil, false
 	}
 	s.addQueueSize(port, -cap(removed.data))
 	s.chunks.retireChunk(removed)

@@ -19,9 +19,9 @@ import (
 
 const (
 	// Quantum is the time for which a port is served before the next one is selected.
-	Quantum = 500 * time.Microsecond
+	Quantum = 250 * time.Microsecond
 	// maxCharge bounds what a port pays if the thread is descheduled while it serves the port.
-	maxCharge = 2 * Quantum
+	maxCharge = 4 * Quantum
 )
 
 type tenant struct {
@@ -45,6 +45,8 @@ type Port struct {
 	tenant     *tenant
 	head, tail *chunk
 	isReadable bool
+	// hasOverflowed is set from an overflow until the queue is empty.
+	hasOverflowed bool
 	// If isDelayed, the port's frames wait until dueTime.
 	isDelayed bool
 	dueTime   time.Duration

@@ -54,7 +54,7 @@ func TestIdleTenantIsServedNextAndHasNoCredit(t *testing.T) {
 	for ; s.SelectPort() != quiet; waitCount++ {
 		s.Charge(s.SelectPort(), Quantum)
 	}
-	require.InDelta(t, 20, waitCount, 10, "10 tenants catch up with maxCharge")
+	require.InDelta(t, 40, waitCount, 10, "10 tenants catch up with maxCharge")
 }
 
 func TestFullQueuesYieldToAnotherTenantAndPort(t *testing.T) {
