@@ -24,8 +24,8 @@ const (
 
 // A floodPort is a port of the flooding tenant on the first host.
 type floodPort struct {
-	socket int
-	flow   datapathtest.Flow
+	fd   int
+	flow datapathtest.Flow
 }
 
 func formatGroupName(index int) string { return fmt.Sprintf("group-%09d", index) }
@@ -41,12 +41,12 @@ func (e *environment) startFloodPorts(ctx context.Context, f *fabricSystem) (sta
 		return nil, err
 	}
 	for index := range floodPortCount {
-		socket, attachErr := e.attachFloodPort(ctx, f, &ports[index], 0, index)
+		fd, attachErr := e.attachFloodPort(ctx, f, &ports[index], 0, index)
 		flow, flowErr := newFlow(ports[index], *receiver)
 		if err := errors.Join(attachErr, flowErr); err != nil {
 			return nil, err
 		}
-		started = append(started, floodPort{socket, flow})
+		started = append(started, floodPort{fd, flow})
 	}
 	return started, nil
 }
@@ -98,7 +98,7 @@ func (e *environment) attachFloodPort(ctx context.Context, f *fabricSystem, port
 	if err := e.Hosts[hostIndex].AttachGuest(ctx, guest, *port); err != nil {
 		return 0, err
 	}
-	return e.openPacketSocket(guest, true)
+	return e.OpenMacvtap(guest)
 }
 
 // A floodPolicy is a set of rules of the flooding tenant. None matches a flood, so no match ends a lookup early.

@@ -47,7 +47,7 @@ var floods = []flood{
 	{label: "Fragments", policy: worstPolicy, newSequence: generateFragments},
 	{label: "65 ports, fragments", policy: worstPolicy, newSequence: generateFragments, portCount: floodPortCount},
 	{label: "gso_size 8", policy: worstPolicy, newSequence: generateTinySegments},
-	{label: "Also 500 kB frames", policy: worstPolicy, newSequence: generatePaddedFrames},
+	{label: "Also 1 MiB frames", policy: worstPolicy, newSequence: generatePaddedFrames},
 }
 
 func repeatFrames(frames ...[]byte) frameSequence {
@@ -102,8 +102,8 @@ func generateTinySegments(flow datapathtest.Flow) frameSequence {
 }
 
 func generatePaddedFrames(flow datapathtest.Flow) frameSequence {
-	padded := make([]byte, 500_000) // A packet socket, unlike a macvtap device, refuses 1 MiB.
-	copy(padded, buildLargeSegment(flow, 1000))
+	padded := make([]byte, 1<<20)
+	copy(padded, buildLargeSegment(flow, 0))
 	return repeatFrames(buildLargeSegment(flow, 8), padded)
 }
 
@@ -148,7 +148,7 @@ func (f flood) printRow(ctx context.Context, v *victim, ports []floodPort, table
 	start := time.Now()
 	stop := v.env.startSender(ctx, unlimitedRate, func(index int) error {
 		portIndex := index % len(ports)
-		return writeFrame(ports[portIndex].socket, sequences[portIndex](index/len(ports)))
+		return writeFrame(ports[portIndex].fd, sequences[portIndex](index/len(ports)))
 	})
 	time.Sleep(cmp.Or(f.warmUpTime, warmUpTime))
 	cells, serviceErr := v.measureService(ctx)

@@ -46,11 +46,10 @@ type load struct {
 	flowCount int
 }
 
-func newGenerator(e *environment, guests [2]*testbed.Namespace, senderIndex int) (_ *generator, err error) {
+func newGenerator(e *environment, guests [2]*testbed.Namespace, senderIndex int) (*generator, error) {
 	g := &generator{env: e, senderIndex: senderIndex}
-	g.socket, err = e.openPacketSocket(guests[senderIndex], false)
 	flow, flowErr := newFlow(guestPorts[senderIndex], guestPorts[1-senderIndex])
-	if err := errors.Join(err, flowErr, guests[1-senderIndex].Call(g.openReceiver)); err != nil {
+	if err := errors.Join(flowErr, guests[senderIndex].Call(g.openSender), guests[1-senderIndex].Call(g.openReceiver)); err != nil {
 		return nil, fmt.Errorf("start packet generator: %w", err)
 	}
 	g.frame = flow.BuildUDP(0, 0, make([]byte, frameSize-udpOffset-packet.UDPHeaderSize))
@@ -69,15 +68,17 @@ func newFlow(source, destination client.Port) (datapathtest.Flow, error) {
 	}, nil
 }
 
-func (e *environment) openPacketSocket(guest *testbed.Namespace, hasVirtioHeader bool) (socket int, err error) {
-	err = guest.Call(func() (err error) {
-		socket, err = datapathtest.OpenPacketSocket(testbed.GuestDevice, hasVirtioHeader)
+func (g *generator) openSender() error {
+	device, err := net.InterfaceByName(testbed.GuestDevice)
+	if err != nil {
 		return err
-	})
-	if err == nil {
-		e.AddCleanup(func() error { return unix.Close(socket) })
 	}
-	return socket, err
+	g.socket, err = unix.Socket(unix.AF_PACKET, unix.SOCK_RAW|unix.SOCK_CLOEXEC, 0)
+	if err != nil {
+		return err
+	}
+	g.env.AddCleanup(func() error { return unix.Close(g.socket) })
+	return unix.Bind(g.socket, &unix.SockaddrLinklayer{Ifindex: device.Index})
 }
 
 // openReceiver binds the destination ports, so that the guest sends no ICMP errors. Nothing reads them.
@@ -173,9 +174,9 @@ func setFlowPorts(frame []byte, flow, senderIndex int) {
 	binary.BigEndian.PutUint16(udp[6:], 0)
 }
 
-func writeFrame(socket int, frame []byte) error {
+func writeFrame(fd int, frame []byte) error {
 	// ENOBUFS is a full queue, and counts as loss.
-	if _, err := unix.Write(socket, frame); err != nil && !errors.Is(err, unix.ENOBUFS) {
+	if _, err := unix.Write(fd, frame); err != nil && !errors.Is(err, unix.ENOBUFS) {
 		return fmt.Errorf("send frame: %w", err)
 	}
 	return nil

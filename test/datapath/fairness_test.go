@@ -1,6 +1,7 @@
 package datapath_test
 
 import (
+	"fmt"
 	"net"
 	"net/netip"
 	"testing"
@@ -8,7 +9,9 @@ import (
 
 	"github.com/gopacket/gopacket/layers"
 	"github.com/prometheus/procfs"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
 
 	"norvale.example/fabric/client"
@@ -34,34 +37,39 @@ func pauseAllThreads(t *testing.T, pid int) {
 func TestTAPQueueMemoryIsBounded(t *testing.T) {
 	f := startFixture(t)
 	sender, receiver := f.startGuestPair()
-	var socket int
-	require.NoError(t, sender.Call(func() (err error) {
-		socket, err = datapathtest.OpenPacketSocket(testbed.GuestDevice, true)
-		return err
-	}))
-	defer unix.Close(socket)
+	fd, err := f.OpenMacvtap(sender.Namespace)
+	require.NoError(t, err)
 	mac, err := net.ParseMAC(sender.MAC)
 	require.NoError(t, err)
-	flow := datapathtest.Flow{SourceMAC: [6]byte(mac), SourceIP: netip.MustParseAddr(sender.IP), DestinationIP: netip.MustParseAddr(receiver.IP)}
+	flow := datapathtest.Flow{
+		SourceMAC: [6]byte(mac), SourceIP: netip.MustParseAddr(sender.IP), DestinationIP: netip.MustParseAddr(receiver.IP),
+	}
 	segment := flow.BuildTCP(layers.TCP{ACK: true}, make([]byte, 65_000))
 	frame := datapathtest.PrependVirtioHeader(segment, 8)
-	padded := datapathtest.PrependVirtioHeader(append(segment, make([]byte, 400_000)...), 1000)
+	padded := datapathtest.PrependVirtioHeader(append(segment, make([]byte, 1<<20-len(frame))...), 0)
 
 	pauseAllThreads(t, f.Switches[0].PID)
-	countQueued := func(data []byte, count int) (queuedCount int) {
+	sendFrames := func(data []byte, count int) {
 		for range count {
-			if _, err := unix.Write(socket, data); err == nil {
-				queuedCount++
-			} else {
-				require.ErrorIs(t, err, unix.ENOBUFS)
-			}
+			_, err := unix.Write(fd, data)
+			require.NoError(t, err)
 		}
-		return queuedCount
 	}
-	require.Zero(t, countQueued(padded, 20))
-	queuedSize := countQueued(frame, 2000) * len(frame)
-	require.Positive(t, queuedSize)
-	require.LessOrEqual(t, queuedSize, 64<<20)
+	sendFrames(padded, 20)
+	assert.Less(t, getLinkStatistics(t, sender.Namespace, testbed.MacvtapDevice).TxBytes, uint64(len(frame)), "oversized frames are refused")
+	sendFrames(frame, 2000)
+	queuedCount := 2000 - int(getLinkStatistics(t, f.Hosts[0].Namespace, fmt.Sprintf("fp%x", sender.ID)).TxDropped)
+	require.Positive(t, queuedCount)
+	require.LessOrEqual(t, queuedCount*len(frame), 64<<20)
+}
+
+func getLinkStatistics(t *testing.T, namespace *testbed.Namespace, name string) *netlink.LinkStatistics {
+	var link netlink.Link
+	require.NoError(t, namespace.Call(func() (err error) {
+		link, err = netlink.LinkByName(name)
+		return err
+	}))
+	return link.Attrs().Statistics
 }
 
 // The benchmark measures that TCP also reaches the limit. A slow machine cannot fail this lower bound on the time.
