@@ -5,7 +5,7 @@
 "Enforced" rested on acknowledgments by host id. On release 766c48d it was wrong whenever another machine had, or once
 had, that id: a second enrollment under a running host's name, a clone, a decommissioned host that booted, a machine
 that a restore forgot, a table of a lost commit, and a rolled-back table store. `test/recovery/machines_test.go`
-reproduces all but the clone on the real programs.
+reproduces each on the real programs.
 
 ## Decision
 

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io/fs"
 	"math"
+	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -41,7 +42,7 @@ func newMachineFixture(t *testing.T, replicaCount int) *machineFixture {
 	f.enforceOperations(client.Operation{Type: client.OperationRulePut, Tenant: tenantName, Rule: &rule},
 		f.buildPortCreation("source", 0), f.buildPortCreation("destination", 0))
 	f.datagram = synthetic.NewUDPDatagram(f.getPort(f.Client, "source"), f.getPort(f.Client, "destination"), 1000, 2000, "payload")
-	f.waitForVerdict(f.first, true)
+	f.waitForDelivery(f.first, true)
 	return f
 }
 
@@ -90,8 +91,8 @@ func (f *machineFixture) startSpare() (version uint64) {
 	return f.movePorts("spare")
 }
 
-// waitForVerdict waits until s delivers one packet between the two ports, or none of 20.
-func (f *machineFixture) waitForVerdict(s *cluster.Switch, isDelivered bool) {
+// waitForDelivery waits until s delivers one packet between the two ports, or none of 20.
+func (f *machineFixture) waitForDelivery(s *cluster.Switch, isDelivered bool) {
 	f.t.Helper()
 	testutil.WaitUntil(f.t, fmt.Sprintf("%s has is_delivered=%t", s.Name, isDelivered), func() bool {
 		connection, err := s.DialSynthetic()
@@ -142,14 +143,38 @@ func TestSecondMachineNeedsADeclarationAndTheFirstStopsForwarding(t *testing.T) 
 	f := newMachineFixture(t, 1)
 	require.ErrorContains(t, f.enrollMachine(f.spare, "first"), "--former-machine-stopped")
 	f.enforceOperations(f.buildPortCreation("after-failed-enrollment", 0))
-	f.waitForVerdict(f.first, true)
+	f.waitForDelivery(f.first, true)
 
 	f.runCLI("host", "update", "first", "--tunnel-address", f.spare.TunnelAddress.String(), "--former-machine-stopped")
-	f.waitForVerdict(f.first, false)
+	f.waitForDelivery(f.first, false)
 	require.NoError(t, errors.Join(f.enrollMachine(f.spare, "first"), f.spare.Start()))
-	f.waitForVerdict(f.spare, true)
+	f.waitForDelivery(f.spare, true)
 	f.enforceOperations(revocation)
-	f.waitForVerdict(f.spare, false)
+	f.waitForDelivery(f.spare, false)
+}
+
+func TestCloneKeepsItsHostPendingUntilItEnrollsAgain(t *testing.T) {
+	f := newMachineFixture(t, 3)
+	var relays []string // They give the clone's connections the source address of the original.
+	for _, replica := range f.Replicas {
+		listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: f.spare.TunnelAddress.Addr().AsSlice()})
+		require.NoError(t, err)
+		defer listener.Close()
+		dialer := &net.Dialer{LocalAddr: &net.TCPAddr{IP: f.first.TunnelAddress.Addr().AsSlice()}}
+		go cluster.ServeRelay(listener, dialer, replica.StreamAddress)
+		relays = append(relays, listener.Addr().String())
+	}
+	f.spare.Arguments[slices.Index(f.spare.Arguments, "--controllers")+1] = strings.Join(relays, ",")
+	f.spare.Arguments = append(f.spare.Arguments, "--static-controllers", "--credentials-directory", f.first.CredentialsDirectory)
+	require.NoError(t, f.spare.Start())
+	testutil.WaitUntil(t, "the clone is reported", func() bool { return strings.Contains(f.runCLI("host", "list", "--pending"), "duplicate") })
+
+	require.NoError(t, f.spare.Kill())
+	version := f.commitOperations(f.Client, revocation)
+	f.waitForDelivery(f.first, false)
+	f.waitForReason(version, "first", "duplicate")
+	require.NoError(t, f.enrollMachine(f.first, "first"))
+	f.waitForEnforcement(f.Client, version)
 }
 
 func TestDecommissionedHostThatBootsForwardsNothing(t *testing.T) {
@@ -159,9 +184,9 @@ func TestDecommissionedHostThatBootsForwardsNothing(t *testing.T) {
 		f.retireHost("first")
 		f.enforceOperations(revocation)
 	}, "declared stopped", "forwarding by the stored table")
-	f.waitForVerdict(f.first, false)
+	f.waitForDelivery(f.first, false)
 	f.restartSwitch(f.first, func() { require.NoError(t, f.Replicas[0].Kill()) }, "forwarding by the stored table")
-	f.waitForVerdict(f.first, false)
+	f.waitForDelivery(f.first, false)
 }
 
 func TestRolledBackTableIsWithdrawnByAReplicaWithoutAQuorum(t *testing.T) {
@@ -173,7 +198,7 @@ func TestRolledBackTableIsWithdrawnByAReplicaWithoutAQuorum(t *testing.T) {
 	f.restartSwitch(f.first, func() {
 		require.NoError(t, errors.Join(f.Replicas[1].Kill(), f.Replicas[2].Kill(), os.WriteFile(path, oldTable, 0o600)))
 	}, "discarded the stored table", "forwarding by the stored table")
-	f.waitForVerdict(f.first, false)
+	f.waitForDelivery(f.first, false)
 	require.NoError(t, f.Replicas[1].Start())
 	f.enforceOperations(f.buildPortCreation("last", 0))
 }
@@ -206,12 +231,12 @@ func TestLostCommitKeepsEveryVersionPendingUntilARestore(t *testing.T) {
 		unrelated := client.Operation{Type: client.OperationTenantCreate, Tenant: fmt.Sprint("other-", index)}
 		f.waitForReason(f.commitOperations(f.Client, unrelated), "first", "diverged")
 	}
-	f.waitForVerdict(f.first, true)
+	f.waitForDelivery(f.first, true)
 
 	path, _ := f.saveBackup(f.Client, client.SnapshotOptions{})
 	f.recreateReplica(replica, "restore", path)
 	f.runCLI("backup", "release", "--disconnect-ports", "--wait")
-	f.waitForVerdict(f.first, false)
+	f.waitForDelivery(f.first, false)
 }
 
 func TestMachineEnrolledAfterTheBackupIsPending(t *testing.T) {
@@ -234,11 +259,11 @@ func TestMachineEnrolledAfterTheBackupIsPending(t *testing.T) {
 			version := f.commitOperations(f.Client, revocation)
 			f.waitForReason(version, "spare", "unregistered")
 			require.Contains(t, f.runCLI("pending"), "spare")
-			f.waitForVerdict(f.spare, true)
+			f.waitForDelivery(f.spare, true)
 
 			resolve(f)
 			f.waitForEnforcement(f.Client, version)
-			f.waitForVerdict(f.spare, false)
+			f.waitForDelivery(f.spare, false)
 		})
 	}
 }
@@ -279,7 +304,7 @@ func TestRestartsAndReinstallationsLeaveNoHostPending(t *testing.T) {
 		f.restartSwitch(f.first, func() {}, "update_bytes")
 		require.NoError(t, f.Replicas[2-index].Resume())
 		f.enforceOperations(f.buildPortCreation(fmt.Sprint("port-", index), 0))
-		f.waitForVerdict(f.first, true)
+		f.waitForDelivery(f.first, true)
 		require.NotContains(t, f.first.ReadLogTail(), "discarded")
 	}
 }
@@ -294,5 +319,5 @@ func TestCutOffSwitchStoresItsTableAfterItsDiskRecovers(t *testing.T) {
 		return err == nil
 	})
 	f.restartSwitch(f.first, func() {}, "forwarding by the stored table")
-	f.waitForVerdict(f.first, true)
+	f.waitForDelivery(f.first, true)
 }
