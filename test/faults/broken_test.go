@@ -16,8 +16,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"norvale.example/fabric/client"
-	"norvale.example/fabric/internal/lab/check/checker"
 	"norvale.example/fabric/internal/lab/check/report"
 	"norvale.example/fabric/internal/lab/workload"
 	"norvale.example/fabric/internal/testutil"
@@ -36,68 +34,22 @@ type defect struct {
 	profile       string
 	addEvents     func(w *workload.Workload)
 	expectedCheck string
+	// minLatencyWithRejoins replaces expectedCheck for a defect that breaks no promise.
+	minLatencyWithRejoins workload.Milliseconds
+	// stopsCluster means that the run ends only by a timeout of the lab, which therefore is not extended.
+	stopsCluster bool
 }
 
-var defects = []defect{
-	{
-		name: "idempotency keys are ignored", directory: "internal/controller/intent", function: "findResult", code: "return 0, nil",
-		profile: "reuse", expectedCheck: checker.CheckSingleApplication,
-	},
-	{
-		name: "no conflict check", directory: "internal/controller/intent", function: "checkRuleConflicts", code: "return nil",
-		profile: "reuse", addEvents: addConflict, expectedCheck: checker.CheckConflicts,
-	},
-	{
-		name: "no durable write before an acknowledgment", directory: "internal/vswitch/tablestore", function: "appendRecord", code: "return nil",
-		profile: "stale-cache", addEvents: addPowerLossWhileCutOff, expectedCheck: checker.CheckAppliedVersions,
-	},
-	{
-		name: "no revision check on a cache hit", directory: "internal/wire/flowtable", function: "IsCurrent", code: "return true",
-		profile: "stale-cache", expectedCheck: checker.CheckPacketVerdicts,
-	},
-	{
-		name: "the receiver ignores the source port id", directory: "internal/wire/flowtable", function: "resolveTunnelPath",
-		code: `destination, _ := t.GetLocalEndpoint(flow.DestinationPortID)
-			owner, _ := t.FindEndpoint(destination.NetworkID, flow.SourceIP)
-			altered := *flow
-			altered.SourcePortID, flow = owner.PortID, &altered`,
-		profile: "reuse", expectedCheck: checker.CheckIsolation,
-	},
-	{
-		name: "no switch is ever pending", directory: "internal/controller/enforcement", function: "satisfies", code: "return true",
-		profile: "reuse", expectedCheck: checker.CheckEnforcementStatus,
-	},
-	{
-		name: "wipe on reconnect", directory: "internal/vswitch/agent", function: "exchangeMessages",
-		code: `a.mutex.Lock()
-			hostID, version := a.state.Table.HostID(), a.state.Table.Version()
-			if a.isPublished {
-				a.config.Forwarder.Publish(flowtable.BuildTable(hostID, version), appliedreport.Report{Event: appliedreport.Applied, HostID: hostID, Version: version})
-			}
-			a.mutex.Unlock()`,
-		profile: "reuse", expectedCheck: checker.CheckAllowedTraffic,
-	},
-}
-
-func addConflict(w *workload.Workload) {
-	tenant := w.Topology.Tenants[len(w.Topology.Tenants)-1]
-	rule := tenant.Rules[0]
-	rule.Name, rule.Action = "conflicting", client.ActionDeny
-	operation := client.Operation{Type: client.OperationRulePut, Tenant: tenant.Name, Rule: &rule}
-	w.Events = slices.Insert(w.Events, 0, workload.Event{Operation: operation, Expect: workload.ExpectConflict})
-}
-
-// addPowerLossWhileCutOff makes a switch forward by the table that it stored.
-func addPowerLossWhileCutOff(w *workload.Workload) {
-	for _, eventType := range []string{workload.EventHostPartition, workload.EventHostRestart} {
-		operation := client.Operation{Type: eventType, Host: w.Topology.Hosts[0].Name}
-		w.Events = append(w.Events, workload.Event{At: w.Traffic.Duration / 4, Operation: operation, Disk: workload.DiskUnsyncedLost})
+func (d *defect) isShownBy(r *report.Report) bool {
+	if d.expectedCheck == "" {
+		return r.LatencyWithRejoins.P99 >= d.minLatencyWithRejoins
 	}
+	return slices.ContainsFunc(r.Checks, func(c report.Check) bool { return c.Name == d.expectedCheck && c.Status == report.StatusViolated })
 }
 
 func TestChecksCatchBrokenBuilds(t *testing.T) {
 	t.Parallel()
-	programDirectory := testutil.BuildVariant(t, "broken", "-tags", "faultinject", "-overlay", writeOverlay(t))
+	programDirectory := testutil.BuildVariant(t, "broken", "-overlay", writeOverlay(t))
 	for _, d := range defects {
 		t.Run(d.name, func(t *testing.T) {
 			t.Parallel()
@@ -108,13 +60,17 @@ func TestChecksCatchBrokenBuilds(t *testing.T) {
 				if d.addEvents != nil {
 					d.addEvents(w)
 				}
-				actual, err := runWorkload(t, programDirectory, w, defectVariable+"="+d.name)
-				if slices.ContainsFunc(actual.Checks, func(c report.Check) bool { return c.Name == d.expectedCheck && c.Status == report.StatusViolated }) {
-					require.Error(t, err, "fabric-lab run must fail on a violation")
+				factor := timeBoundFactor
+				if d.stopsCluster {
+					factor = "1"
+				}
+				actual, err := runWorkload(t, programDirectory, w, factor, defectVariable+"="+d.name)
+				if d.isShownBy(actual) {
+					require.Equal(t, actual.Passed, err == nil, "fabric-lab run must fail on a violation")
 					return
 				}
 			}
-			t.Fatalf("%s found no violation", d.expectedCheck)
+			t.Fatalf("no report shows the defect; expected_check=%q", d.expectedCheck)
 		})
 	}
 }
@@ -147,7 +103,7 @@ func insertDefect(t *testing.T, d defect, replacements map[string]string) (path 
 		for _, declaration := range file.Decls {
 			if function, isFunction := declaration.(*ast.FuncDecl); isFunction && function.Name.Name == d.function && !strings.HasSuffix(path, "_test.go") {
 				packageEnd, bodyStart := file.Name.End()-file.FileStart, function.Body.Lbrace+1-file.FileStart
-				alias := "osFor" + d.function
+				alias := fmt.Sprint("osForDefect", len(source))
 				return path, fmt.Appendf(nil, `%s; import %s "os"%s if %s.Getenv(%q) == %q { %s }; %s`,
 					source[:packageEnd], alias, source[packageEnd:bodyStart], alias, defectVariable, d.name, d.code, source[bodyStart:])
 			}

@@ -34,7 +34,7 @@ func TestFaultCases(t *testing.T) {
 		seconds    time.Duration
 		needsHooks bool
 	}{
-		{"disks", 16, true},
+		{"disks", 16, false},
 		{"partitions", 16, false},
 		{"random-faults", 8, true},
 		{"reconnect-storm", 5, false},
@@ -49,7 +49,7 @@ func TestFaultCases(t *testing.T) {
 			if c.needsHooks {
 				programDirectory = testutil.BuildVariant(t, "faultinject", "-tags", "faultinject")
 			}
-			actual, err := runWorkload(t, programDirectory, generateWorkload(t, c.profile, c.seconds*time.Second))
+			actual, err := runWorkload(t, programDirectory, generateWorkload(t, c.profile, c.seconds*time.Second), timeBoundFactor)
 			require.NoError(t, err)
 			require.True(t, actual.Passed)
 			require.Positive(t, actual.ChangeCount)
@@ -67,11 +67,11 @@ func generateWorkload(t *testing.T, name string, duration time.Duration) *worklo
 
 // runWorkload returns the report and the result of `fabric-lab run`. If the test fails, it prints the
 // lab's output and the end of each daemon's log.
-func runWorkload(t *testing.T, programDirectory string, w *workload.Workload, environment ...string) (*report.Report, error) {
+func runWorkload(t *testing.T, programDirectory string, w *workload.Workload, factor string, environment ...string) (*report.Report, error) {
 	workloadDirectory, outputDirectory := t.TempDir(), t.TempDir()
 	require.NoError(t, w.Save(workloadDirectory))
 	command := exec.Command(filepath.Join(programDirectory, "fabric-lab"), "run",
-		"--workload", workloadDirectory, "--output-directory", outputDirectory, "--time-bound-factor", timeBoundFactor)
+		"--workload", workloadDirectory, "--output-directory", outputDirectory, "--time-bound-factor", factor)
 	command.Env = append(os.Environ(), environment...)
 	output, runErr := command.CombinedOutput()
 	t.Cleanup(func() {

@@ -2,7 +2,10 @@ package runner
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"runtime"
 	"runtime/debug"
 	"time"
@@ -13,6 +16,7 @@ import (
 	"norvale.example/fabric/internal/lab/cluster"
 	"norvale.example/fabric/internal/lab/cluster/clock"
 	"norvale.example/fabric/internal/lab/cluster/topiclog"
+	"norvale.example/fabric/internal/vswitch/tablestore"
 )
 
 const (
@@ -44,6 +48,7 @@ func (r *run) replayWorkload(ctx context.Context) error {
 		defer debug.SetGCPercent(debug.SetGCPercent(replayGCPercent))
 	}
 	runtime.GC()
+	r.hasStarted.Store(true)
 	r.usage.startPeriod()
 	r.initialCPUTimes = readCPUTimes()
 	if err := r.agreeOnOrigin(ctx); err != nil {
@@ -123,10 +128,20 @@ func (r *run) recordFinalState(ctx context.Context) error {
 	if _, err := topiclog.Share(ctx, r.shard.topicLog, "finished", func() (bool, error) { return true, r.readFinalState(ctx) }); err != nil {
 		return err
 	}
-	if err := r.cluster.CheckExits(); err != nil {
+	if err := errors.Join(r.cluster.CheckExits(), r.checkStoresExist()); err != nil {
 		r.recordFailure(err)
 	}
 	return clock.SleepUntil(ctx, r.trafficEnd+r.config.scaleTimeout(deliveryTimeout))
+}
+
+// checkStoresExist does not rely on what the switches report about their stores.
+func (r *run) checkStoresExist() error {
+	for _, s := range r.injector.ListPresentSwitches() {
+		if _, err := os.Stat(filepath.Join(s.StoreDirectory, tablestore.FileName)); s.IsLocal && err != nil {
+			return fmt.Errorf("%s has stored no table: %w", s.Name, err)
+		}
+	}
+	return nil
 }
 
 func (r *run) readFinalState(ctx context.Context) error {

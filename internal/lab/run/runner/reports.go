@@ -3,6 +3,7 @@ package runner
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net/netip"
 	"time"
 
@@ -50,6 +51,9 @@ func (r *run) receiveReports(ctx context.Context, socket *udpbatch.Socket) {
 	recordReport := func(data []byte, _ netip.AddrPort, arrival time.Duration) {
 		report, err := appliedreport.Parse(data)
 		if host, exists := hostIndexes[report.HostID]; exists && err == nil {
+			if !report.Durable && !r.hasStarted.Load() {
+				r.abort(fmt.Errorf("%s cannot store its table", r.cluster.Switches[host].Name))
+			}
 			r.writer.AddApplied(history.Applied{
 				At: arrival, Version: report.Version, Host: host, Kind: appliedKinds[report.Event], IsVolatile: !report.Durable,
 			})

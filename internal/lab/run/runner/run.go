@@ -12,6 +12,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"norvale.example/fabric/internal/lab/check/history"
@@ -42,6 +43,7 @@ type run struct {
 	writer            *history.Writer
 	manifest          history.Manifest
 	featureLevel      int // Known on shard 0.
+	hasStarted        atomic.Bool
 	initialCPUTimes   cpuTimes
 
 	shard     shard
