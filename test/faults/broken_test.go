@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/tools/imports"
 
 	"norvale.example/fabric/internal/lab/check/report"
 	"norvale.example/fabric/internal/lab/workload"
@@ -102,10 +103,11 @@ func insertDefect(t *testing.T, d defect, replacements map[string]string) (path 
 		require.NoError(t, err)
 		for _, declaration := range file.Decls {
 			if function, isFunction := declaration.(*ast.FuncDecl); isFunction && function.Name.Name == d.function && !strings.HasSuffix(path, "_test.go") {
-				packageEnd, bodyStart := file.Name.End()-file.FileStart, function.Body.Lbrace+1-file.FileStart
-				alias := fmt.Sprint("osForDefect", len(source))
-				return path, fmt.Appendf(nil, `%s; import %s "os"%s if %s.Getenv(%q) == %q { %s }; %s`,
-					source[:packageEnd], alias, source[packageEnd:bodyStart], alias, defectVariable, d.name, d.code, source[bodyStart:])
+				bodyStart := function.Body.Lbrace + 1 - file.FileStart
+				source = fmt.Appendf(nil, "%s if os.Getenv(%q) == %q { %s }; %s", source[:bodyStart], defectVariable, d.name, d.code, source[bodyStart:])
+				source, err = imports.Process(path, source, nil)
+				require.NoError(t, err)
+				return path, source
 			}
 		}
 	}

@@ -57,6 +57,15 @@ func TestFaultCases(t *testing.T) {
 	}
 }
 
+// The same workload must fail on the build without an fsync of the Raft log.
+func TestPowerLossOfAllReplicas(t *testing.T) {
+	t.Parallel()
+	w := generateWorkload(t, "atomicity", 3*time.Second)
+	addPowerLossOfReplicas(w)
+	_, err := runWorkload(t, testutil.BuildPrograms(t), w, timeBoundFactor)
+	require.NoError(t, err)
+}
+
 // generateWorkload returns a profile for 8 hosts, without the criteria that depend on the machine's speed.
 func generateWorkload(t *testing.T, name string, duration time.Duration) *workload.Workload {
 	w, err := profile.Generate(name, profile.Options{Scale: 0.004, Seed: 1, Duration: duration})

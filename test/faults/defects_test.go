@@ -99,8 +99,8 @@ var defects = []defect{
 		profile: "atomicity", expectedCheck: checker.CheckPacketVerdicts,
 	},
 	{
-		name: "a restarted switch resyncs after 1.5 s", directory: "internal/vswitch", function: "loadAgentConfig",
-		code:    "time.Sleep(1500 * time.Millisecond)",
+		name: "a restarted switch resyncs after 1.5 s", directory: "internal/vswitch/agent", function: "applyDelta",
+		code:    "if !a.isPublished { time.Sleep(1500 * time.Millisecond) }",
 		profile: "reference", addEvents: addSwitchRestart, minLatencyWithRejoins: 1000,
 	},
 }
