@@ -190,7 +190,7 @@ var (
 	identifierPatterns = []*regexp.Regexp{
 		regexp.MustCompile(`(version(?:":| is | )|"next":")(\d+)`),
 		regexp.MustCompile(`(id(?:":| is | )|remote_network(?:":| ))(\d+)`),
-		regexp.MustCompile(`("mac":"02:)([\da-f:]+)`),
+		regexp.MustCompile(`("mac":"06:)([\da-f:]+)`),
 	}
 )
 

@@ -58,7 +58,7 @@ var values = map[string][]string{
 	"peer":         {subject + "/b", stranger + "/a", stranger + "/b", partner + "/a", partner + "/hidden"},
 	"cidr":         {"10.0.0.0/24", "10.0.1.0/24", "10.0.2.0/24"},
 	"ip":           {"10.0.0.2", "10.0.0.3", "10.0.0.9", "10.0.1.2", "10.9.0.2", "10.9.0.3", "10.8.0.2"},
-	"mac":          {"06:00:00:00:00:01", "06:00:00:00:00:02"},
+	"mac":          {"02:00:00:00:00:01", "02:00:00:00:00:02"},
 	"action":       {"allow", "deny"},
 	"direction":    {"ingress", "egress"},
 	"precondition": {"", "", "", `,"expected_id":$foreign_id`, `,"expected_version":$foreign_version`, `,"expected_version":$own_version`},

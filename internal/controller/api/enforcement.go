@@ -43,7 +43,7 @@ func (s *server) getTenantEnforcement(r *request) (enforcement client.Enforcemen
 	if err != nil {
 		return enforcement, err
 	}
-	query.Tenant, query.Actor, query.Version = r.PathValue("tenant"), r.actor, cursor.version
+	query.Tenant, query.Version = r.PathValue("tenant"), cursor.version
 	enforcement, err = s.waitForEnforcement(r, query)
 	if err != nil {
 		return enforcement, err
@@ -112,6 +112,7 @@ func (s *server) waitForEnforcement(r *request, query replica.EnforcementQuery) 
 	})
 	defer monitor.Stop()
 
+	query.Actor = r.actor
 	enforcement, err := s.Replica.WaitForEnforcement(ctx, query)
 	if _, tokenErr := s.authenticateLocally(secret); tokenErr != nil {
 		return client.Enforcement{Enforced: enforcement.Enforced}, tokenErr
