@@ -15,7 +15,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-	"pgregory.net/rapid"
 
 	"norvale.example/fabric/client"
 	"norvale.example/fabric/internal/lab/cluster"
@@ -87,7 +86,7 @@ func (f *fabric) listRoutes(t *testing.T) (routes []route) {
 }
 
 // commitOperations commits as the administrator, and waits until every switch has the result.
-func (f *fabric) commitOperations(t *rapid.T, operations ...string) (version uint64, err error) {
+func (f *fabric) commitOperations(t *testing.T, operations ...string) (version uint64, err error) {
 	var decoded []client.Operation
 	require.NoError(t, json.Unmarshal([]byte("["+f.expandVariables(strings.Join(operations, ","))+"]"), &decoded))
 	result, err := f.Client.CommitWithOptions(t.Context(), decoded, client.CommitOptions{Wait: testutil.Timeout})
@@ -95,13 +94,13 @@ func (f *fabric) commitOperations(t *rapid.T, operations ...string) (version uin
 	return result.Version, err
 }
 
-func (f *fabric) requireCommitted(t *rapid.T, operations ...string) uint64 {
+func (f *fabric) requireCommitted(t *testing.T, operations ...string) uint64 {
 	version, err := f.commitOperations(t, operations...)
 	require.NoError(t, err)
 	return version
 }
 
-func (f *fabric) resetTenants(t *rapid.T) {
+func (f *fabric) resetTenants(t *testing.T) {
 	tenants, err := f.Client.ListTenants(t.Context())
 	require.NoError(t, err)
 	for _, tenant := range tenants {
@@ -120,7 +119,7 @@ func (f *fabric) resetTenants(t *rapid.T) {
 	require.NoError(t, err)
 }
 
-func (f *fabric) applyProvision(t *rapid.T, p provision) {
+func (f *fabric) applyProvision(t *testing.T, p provision) {
 	if p.visible != "" {
 		operations := []string{p.visible}
 		if f.isShared {
@@ -160,7 +159,7 @@ func (f *fabric) fetchResponse(t require.TestingT, httpRequest *http.Request) re
 }
 
 // sendRequest returns the normalized response to subject, after every switch has applied its effect.
-func (f *fabric) sendRequest(t *rapid.T, r request) response {
+func (f *fabric) sendRequest(t *testing.T, r request) response {
 	body := strings.NewReader(f.expandVariables(r.body))
 	httpRequest, err := http.NewRequestWithContext(t.Context(), r.route.method, f.GetURLs()[0]+f.expandVariables(r.target), body)
 	require.NoError(t, err)
@@ -173,7 +172,7 @@ func (f *fabric) sendRequest(t *rapid.T, r request) response {
 	return actual
 }
 
-func (f *fabric) recordCommit(t *rapid.T, body string) {
+func (f *fabric) recordCommit(t *testing.T, body string) {
 	var result client.TransactionResult
 	require.NoError(t, json.Unmarshal([]byte(body), &result))
 	if !result.DryRun {

@@ -2,16 +2,16 @@
 package isolation
 
 import (
+	"flag"
+	"fmt"
 	"maps"
 	"net/http"
 	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
-	"pgregory.net/rapid"
 
 	"norvale.example/fabric/client"
-	"norvale.example/fabric/internal/testutil"
 )
 
 const (
@@ -22,8 +22,10 @@ const (
 	// stranger exists only in the shared cluster, with the same resource names and addresses as subject.
 	stranger = "stranger"
 
-	requestsPerRun = 40
+	requestsPerSeed = 150
 )
+
+var seedCount = flag.Uint64("seeds", 12, "number of request sequences")
 
 func TestResponsesDependOnlyOnTheTenant(t *testing.T) {
 	clusters := []*fabric{startFabric(t, false), startFabric(t, true)}
@@ -33,26 +35,30 @@ func TestResponsesDependOnlyOnTheTenant(t *testing.T) {
 	for _, route := range routes {
 		uncovered[route.ID] = true
 	}
-	testutil.CheckProperty(t, func(random *rapid.T) {
-		generator := newGenerator(rapid.Uint64().Draw(random, "seed"), routes)
-		for _, f := range clusters {
-			f.resetTenants(random)
-		}
-		for range requestsPerRun {
-			provision := generator.generateProvision()
-			request := generator.generateRequest()
-			var responses []response
-			for _, f := range clusters {
-				f.applyProvision(random, provision)
-				responses = append(responses, f.sendRequest(random, request))
-			}
-			random.Logf("%s %s %.300s: %d", request.route.method, request.target, request.body, responses[0].status)
-			require.Equal(random, responses[0].body, responses[1].body)
-			require.Equal(random, responses[0], responses[1])
-			if responses[0].status == http.StatusOK || !request.route.allowsRole(client.RoleTenant) {
-				delete(uncovered, request.route.ID)
-			}
-		}
-	})
+	for seed := range *seedCount {
+		isPassed := t.Run(fmt.Sprint("seed_", seed), func(t *testing.T) { compareClusters(t, clusters, newGenerator(seed, routes), uncovered) })
+		require.True(t, isPassed)
+	}
 	require.Empty(t, slices.Sorted(maps.Keys(uncovered)), "routes without a successful request")
+}
+
+// compareClusters sends one sequence of requests to both clusters, and deletes the routes that it covers from uncovered.
+func compareClusters(t *testing.T, clusters []*fabric, generator *generator, uncovered map[string]bool) {
+	for _, f := range clusters {
+		f.resetTenants(t)
+	}
+	for range requestsPerSeed {
+		provision, request := generator.generateProvision(), generator.generateRequest()
+		var responses []response
+		for _, f := range clusters {
+			f.applyProvision(t, provision)
+			responses = append(responses, f.sendRequest(t, request))
+		}
+		t.Logf("%s %s %.300s: %d", request.route.method, request.target, request.body, responses[0].status)
+		require.Equal(t, responses[0].body, responses[1].body)
+		require.Equal(t, responses[0], responses[1])
+		if responses[0].status == http.StatusOK || !request.route.allowsRole(client.RoleTenant) {
+			delete(uncovered, request.route.ID)
+		}
+	}
 }
