@@ -67,7 +67,7 @@ func (a *attempt) exchangeMessages(ctx context.Context) error {
 	defer response.Body.Close()
 	if response.StatusCode != http.StatusOK {
 		a.retryAfter = parseRetryAfter(response.Header.Get("Retry-After"))
-		return readProblem(response)
+		return readProblem(a.baseURL, response)
 	}
 	// The timer runs only during a read, so that a slow consumer does not count against the replica.
 	timer.Stop()
@@ -123,7 +123,7 @@ func parseRetryAfter(value string) time.Duration {
 }
 
 // readProblem converts an error response, also one from a proxy that is not a problem document.
-func readProblem(response *http.Response) error {
+func readProblem(baseURL string, response *http.Response) error {
 	content, err := io.ReadAll(io.LimitReader(response.Body, maxProblemSize))
 	if err != nil {
 		return fmt.Errorf("read response with status %d: %w", response.StatusCode, err)
@@ -131,7 +131,8 @@ func readProblem(response *http.Response) error {
 	problem := &Problem{}
 	if json.Unmarshal(content, problem) != nil || problem.Detail == "" {
 		title := http.StatusText(response.StatusCode)
-		problem = &Problem{Title: title, Detail: fmt.Sprintf("a proxy or another service at %s answered %q", response.Request.URL.Host, title)}
+		detail := fmt.Sprintf("a proxy or another service at %s answered %q", baseURL, title)
+		problem = &Problem{Title: title, Detail: detail}
 	}
 	problem.Status = response.StatusCode
 	return problem

@@ -24,7 +24,7 @@ type Status struct {
 	PortCount          int             `json:"port_count"`
 	RuleCount          int             `json:"rule_count"`
 	PeeringCount       int             `json:"peering_count"`
-	RestoreHeld        bool            `json:"restore_held,omitzero" doc:"A backup was restored, and switches are not reconciled until it is released."`
+	RestoreHeld        bool            `json:"restore_held,omitzero" doc:"Switches are not reconciled until the restore is released."`
 
 	// HostsWithoutPrivilegedTunnelPort lists the hosts whose tunnel packets switches accept from any UDP port.
 	HostsWithoutPrivilegedTunnelPort []string `json:"hosts_without_privileged_tunnel_port,omitzero"`
@@ -44,9 +44,11 @@ const ReplicaRoleUnreachable = "unreachable"
 // ReplicaStatus is a replica and what it reports about itself.
 type ReplicaStatus struct {
 	Replica
-	ID              uint64 `json:"id" doc:"Raft id. It changes when the replica rejoins with a new disk; 0 until it first joins."`
-	Voter           bool   `json:"voter"`
-	Role            string `json:"role" doc:"leader, follower, candidate, learner, verifying, joining, storage_failed, stopped or unreachable."`
+	ID    uint64 `json:"id" doc:"Raft id. It changes when the replica rejoins with a new disk; 0 until it first joins."`
+	Voter bool   `json:"voter"`
+
+	Role string `json:"role" doc:"leader, follower, candidate, learner, verifying, joining, storage_failed, stopped or unreachable."`
+
 	Detail          string `json:"detail,omitzero"`
 	Term            uint64 `json:"term,omitzero"`
 	Version         uint64 `json:"version,omitzero" doc:"The last version that the replica has applied."`

@@ -14,7 +14,7 @@ const maxWaitPerRequest = time.Second
 type Enforcement struct {
 	Enforced bool          `json:"enforced"`
 	Pending  []PendingHost `json:"pending"`
-	Cursor   string        `json:"cursor,omitzero" doc:"For a tenant with pending changes: the parameter that asks about the same changes again."`
+	Cursor   string        `json:"cursor,omitzero" doc:"For a tenant with pending changes: continues the wait for the same changes."`
 	Local    bool          `json:"local,omitzero" doc:"The replica has no quorum, so it may list switches that are not pending."`
 }
 

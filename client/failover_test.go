@@ -23,7 +23,8 @@ const noQuorumProblem = `{"detail":"no quorum","outcome":"refused"}`
 func startHTTP2Server(t *testing.T, address string, handler http.HandlerFunc) (string, *tls.Config) {
 	listener, err := net.Listen("tcp", address)
 	require.NoError(t, err)
-	server := &httptest.Server{Listener: listener, EnableHTTP2: true, Config: &http.Server{Handler: handler, ReadHeaderTimeout: time.Minute}}
+	server := &httptest.Server{Listener: listener, EnableHTTP2: true,
+		Config: &http.Server{Handler: handler, ReadHeaderTimeout: time.Minute}}
 	server.StartTLS()
 	t.Cleanup(server.Close)
 	return listener.Addr().String(), server.Client().Transport.(*http.Transport).TLSClientConfig

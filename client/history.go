@@ -25,7 +25,7 @@ type HistoryOptions struct {
 
 // A WatchEvent is one line of a watch stream.
 type WatchEvent struct {
-	Version uint64        `json:"version" doc:"Every matching entry up to this version has been sent. Resume with it as the after parameter."`
+	Version uint64        `json:"version" doc:"Every matching entry up to this version has been sent. Resume after it."`
 	Entry   *HistoryEntry `json:"entry,omitzero" doc:"Absent in a progress event."`
 }
 

@@ -20,12 +20,12 @@ type Problem struct {
 	Status         int    `json:"status"`
 	Detail         string `json:"detail"`
 	Code           string `json:"code" doc:"Stable name of the problem type."`
-	Outcome        string `json:"outcome,omitzero" enum:"refused,unknown" doc:"With status 503: whether the change was refused or may be committed."`
+	Outcome        string `json:"outcome,omitzero" enum:"refused,unknown" doc:"With status 503: whether the change may be committed."`
 	ConflictsWith  string `json:"conflicts_with,omitzero" doc:"Name of the other rule in a rule conflict."`
-	Field          string `json:"field,omitzero" doc:"The field or parameter at fault; relative to the operation if operation_index is set."`
+	Field          string `json:"field,omitzero" doc:"The field or parameter at fault, within the operation if there is one."`
 	OperationIndex *int   `json:"operation_index,omitzero" doc:"Zero-based index of the rejected operation."`
 
-	CommittedVersion uint64 `json:"committed_version,omitzero" doc:"The transaction is committed as this version, and only its wait failed."`
+	CommittedVersion uint64 `json:"committed_version,omitzero" doc:"The committed version, if only its wait failed."`
 }
 
 func (p *Problem) Error() string {

@@ -17,8 +17,8 @@ type TransactionResult struct {
 	Version           uint64       `json:"version" doc:"The transaction's version. For a dry run, the version that it was checked against."`
 	Enforcement       *Enforcement `json:"enforcement,omitzero" doc:"Present if the request had the wait parameter."`
 	DryRun            bool         `json:"dry_run,omitzero"`
-	AffectedHosts     []string     `json:"affected_hosts,omitzero" doc:"Dry run by an administrator: the switches that the transaction would affect."`
-	AffectedHostCount int          `json:"affected_host_count,omitzero" doc:"Dry run: the number of switches that the transaction would affect."`
+	AffectedHosts     []string     `json:"affected_hosts,omitzero" doc:"Dry run by an administrator: the switches that it would affect."`
+	AffectedHostCount int          `json:"affected_host_count,omitzero" doc:"Dry run: the number of switches that it would affect."`
 }
 
 // CommitOptions modifies CommitWithOptions.

@@ -27,7 +27,8 @@ func (p *policyInput) addFlags(command *cobra.Command) {
 	flags := command.Flags()
 	flags.StringArrayVarP(&p.paths, "file", "f", nil, "`path` of a YAML or JSON policy file, or - for standard input; repeatable")
 	flags.BoolVar(&p.options.Prune, "prune", false, "delete resources that are missing from a list that the files declare")
-	flags.BoolVar(&p.options.MovePorts, "move-ports", false, "move bound ports to the hosts in the files, which disconnects their running VMs")
+	flags.BoolVar(&p.options.MovePorts, "move-ports", false,
+		"move bound ports to the hosts in the files, which disconnects their running VMs")
 	markFlagsRequired(command, "file")
 }
 
@@ -160,7 +161,9 @@ func (i *invocation) waitForTenants(policies []*policyfile.Policy, wait time.Dur
 		total.Pending = append(total.Pending, enforcement.Pending...)
 	}
 	slices.SortStableFunc(total.Pending, func(a, b client.PendingHost) int { return strings.Compare(a.Host, b.Host) })
-	total.Pending = slices.CompactFunc(total.Pending, func(a, b client.PendingHost) bool { return a.Host == b.Host && a.Reason == b.Reason })
+	total.Pending = slices.CompactFunc(total.Pending, func(a, b client.PendingHost) bool {
+		return a.Host == b.Host && a.Reason == b.Reason
+	})
 	return total, nil
 }
 

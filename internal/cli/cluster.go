@@ -81,7 +81,8 @@ func (a *application) newReplicaCommand() *cobra.Command {
 
 func (a *application) newFeatureLevelCommand() *cobra.Command {
 	return newParentCommand("feature-level", "Enable the features of a release after every node is upgraded",
-		a.newOperationCommand("set LEVEL", "Raise the feature level; it cannot be lowered", &client.Operation{Type: client.OperationFeatureLevelSet},
+		a.newOperationCommand("set LEVEL", "Raise the feature level; it cannot be lowered",
+			&client.Operation{Type: client.OperationFeatureLevelSet},
 			func(i *invocation, operation *client.Operation) error {
 				level, err := parseNumber("LEVEL", i.arguments[0])
 				operation.FeatureLevel = int(level)

@@ -41,7 +41,8 @@ func (k resourceKind[Resource]) newCommand(a *application, subcommands ...*cobra
 
 func (k resourceKind[Resource]) newListCommand(a *application) *cobra.Command {
 	var network string
-	command := k.table.newListCommand(a, "list", strings.TrimSpace("List "+k.name+"s "+k.listOrder), func(i *invocation) ([]Resource, error) {
+	summary := strings.TrimSpace("List " + k.name + "s " + k.listOrder)
+	command := k.table.newListCommand(a, "list", summary, func(i *invocation) ([]Resource, error) {
 		resources, err := readByTenant(k.list)(i)
 		return slices.DeleteFunc(resources, func(resource Resource) bool { return network != "" && k.getNetwork(resource) != network }), err
 	})

@@ -86,7 +86,8 @@ func setPortLimits(i *invocation, operation *client.Operation) error {
 	if err != nil {
 		return err
 	}
-	operation.Limits, operation.ExpectedVersion = cmp.Or(port.Limits, &client.PortLimits{}), cmp.Or(operation.ExpectedVersion, &port.Version)
+	operation.Limits = cmp.Or(port.Limits, &client.PortLimits{})
+	operation.ExpectedVersion = cmp.Or(operation.ExpectedVersion, &port.Version)
 	return applyLimitFlags(i, operation.Limits)
 }
 

@@ -38,7 +38,8 @@ func (a *application) newTokenCreateCommand() *cobra.Command {
 		Secret string `json:"secret"`
 	}
 	var lifetime time.Duration
-	command := a.newCommand("create NAME", "Create a token and print its secret, which cannot be read again", func(i *invocation) (err error) {
+	const summary = "Create a token and print its secret, which cannot be read again"
+	command := a.newCommand("create NAME", summary, func(i *invocation) (err error) {
 		issued.Name = i.arguments[0]
 		// An explicit --tenant with another role is sent so that the controller rejects it.
 		if issued.Role == client.RoleTenant || i.flags.Changed("tenant") {
@@ -57,7 +58,8 @@ func (a *application) newTokenCreateCommand() *cobra.Command {
 		}
 		return i.printResult(issued, func() { i.printLine("%s", issued.Secret) })
 	})
-	command.Example = "  fabricctl token create acme-ci --role tenant --tenant acme\n  fabricctl token create rack-7 --role join --lifetime 30m"
+	command.Example = "  fabricctl token create acme-ci --role tenant --tenant acme\n" +
+		"  fabricctl token create rack-7 --role join --lifetime 30m"
 	flags := command.Flags()
 	flags.StringVar(&issued.Role, "role", "", "administrator, read-only, tenant (with --tenant) or join")
 	flags.StringVar(&issued.Host, "host", "", "for the join role: the `name` of the only host that may enroll, even if it is registered")

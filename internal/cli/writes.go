@@ -56,7 +56,8 @@ func (a *application) newOperationCommand(use, short string, operation *client.O
 		return i.reportCommit(result, result)
 	})
 	addCommitFlags(command, &options)
-	command.Flags().Uint64Var(&expectedID, "expected-id", 0, "fail unless the resource has this `id` (for a new network, port or peering: the tenant)")
+	command.Flags().Uint64Var(&expectedID, "expected-id", 0,
+		"fail unless the resource has this `id` (for a new network, port or peering: the tenant)")
 	command.Flags().Uint64Var(&expectedVersion, "expected-version", 0, "fail unless the same resource has this `version`")
 	return command
 }
@@ -68,7 +69,8 @@ func (a *application) newNamedOperationCommand(use, short, operationType string)
 
 func addCommitFlags(command *cobra.Command, options *client.CommitOptions) {
 	addWaitFlag(command)
-	command.Flags().BoolVar(&options.DryRun, "dry-run", false, "validate on the controller and list the affected switches, but change nothing")
+	command.Flags().BoolVar(&options.DryRun, "dry-run", false,
+		"validate on the controller and list the affected switches, but change nothing")
 	command.Flags().StringVar(&options.IdempotencyKey, "idempotency-key", "", "`key` that makes a repeated request return the first result")
 	command.MarkFlagsMutuallyExclusive("wait", "dry-run")
 }
@@ -106,5 +108,6 @@ func (i *invocation) reportEnforcement(subject string, enforcement client.Enforc
 	if err := i.printResult(jsonValue, func() { pendingHostTable.printRows(i, enforcement.Pending...) }); err != nil {
 		return err
 	}
-	return exitError{fmt.Errorf("%s is committed but not enforced, pending switches: %d", subject, len(enforcement.Pending)), exitCodePending}
+	return exitError{fmt.Errorf("%s is committed but not enforced, pending switches: %d", subject, len(enforcement.Pending)),
+		exitCodePending}
 }

@@ -122,7 +122,9 @@ func BenchmarkCommands(b *testing.B) {
 	}
 	c := clustertest.Start(b, cluster.Config{Hosts: hosts})
 	for _, operations := range intenttest.GenerateTopology(size, 1) {
-		operations = slices.DeleteFunc(operations, func(operation client.Operation) bool { return operation.Type == client.OperationHostCreate })
+		operations = slices.DeleteFunc(operations, func(operation client.Operation) bool {
+			return operation.Type == client.OperationHostCreate
+		})
 		_, err := c.Client.CommitWithOptions(b.Context(), operations, client.CommitOptions{Wait: time.Minute})
 		require.NoError(b, err)
 	}

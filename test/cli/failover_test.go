@@ -96,7 +96,8 @@ func TestFollowerIsRemovedThroughItsOwnURL(t *testing.T) {
 	s := newShell(t, c)
 	urls := c.GetURLs()
 	testutil.WaitUntil(t, "no stalled replica prevents the removal", func() bool {
-		output, err := s.newCommand("fabricctl", timeoutFlag, "replica", "remove", "replica-2", "--url", urls[2]+","+urls[0]).CombinedOutput()
+		output, err := s.newCommand("fabricctl", timeoutFlag, "replica", "remove", "replica-2", "--url",
+			urls[2]+","+urls[0]).CombinedOutput()
 		require.NotContains(t, string(output), "HTTP 404")
 		return err == nil
 	})

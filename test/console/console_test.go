@@ -20,13 +20,17 @@ const (
 
 func startCluster(t *testing.T) *cluster.Cluster {
 	fabric := clustertest.Start(t, cluster.Config{
-		Hosts: []cluster.HostConfig{{Name: "host-a", Rack: "rack-1"}, {Name: "host-b", Rack: "rack-1"}, {Name: "host-c", Rack: "<marquee>"}},
+		Hosts: []cluster.HostConfig{{Name: "host-a", Rack: "rack-1"}, {Name: "host-b", Rack: "rack-1"},
+			{Name: "host-c", Rack: "<marquee>"}},
 	})
 	_, err := fabric.Client.Commit(t.Context(),
 		client.Operation{Type: client.OperationTenantCreate, Tenant: "globex"},
-		client.Operation{Type: client.OperationTenantCreate, Tenant: tenantName, Networks: []client.Network{{Name: "main", CIDR: "10.0.0.0/24"}}},
-		client.Operation{Type: client.OperationPortCreate, Tenant: tenantName, Port: &client.Port{Name: "client", Network: "main", Host: "host-a"}},
-		client.Operation{Type: client.OperationPortCreate, Tenant: tenantName, Port: &client.Port{Name: "server", Network: "main", Host: "host-b", IP: "10.0.0.9"}},
+		client.Operation{Type: client.OperationTenantCreate, Tenant: tenantName,
+			Networks: []client.Network{{Name: "main", CIDR: "10.0.0.0/24"}}},
+		client.Operation{Type: client.OperationPortCreate, Tenant: tenantName,
+			Port: &client.Port{Name: "client", Network: "main", Host: "host-a"}},
+		client.Operation{Type: client.OperationPortCreate, Tenant: tenantName,
+			Port: &client.Port{Name: "server", Network: "main", Host: "host-b", IP: "10.0.0.9"}},
 	)
 	require.NoError(t, err)
 	putRule(t, fabric)

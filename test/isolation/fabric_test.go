@@ -29,7 +29,8 @@ const (
 		{"type":"port_create","tenant":"acme","port":{"name":"b","network":"a","host":"$host_1"}},
 		{"type":"tenant_create","tenant":"partner","networks":[{"name":"a","cidr":"10.9.0.0/24"}]},
 		{"type":"port_create","tenant":"partner","port":{"name":"$private_name","network":"a","host":"$host_2"}},
-		{"type":"rule_put","tenant":"partner","rule":{"name":"$private_name","network":"a","direction":"ingress","priority":1,"action":"allow"}},
+		{"type":"rule_put","tenant":"partner",
+		 "rule":{"name":"$private_name","network":"a","direction":"ingress","priority":1,"action":"allow"}},
 		{"type":"peering_create","tenant":"partner","a":"partner/a","b":"acme/a"}`
 	hiddenNetworkCreation = `{"type":"network_create","tenant":"partner","network":{"name":"hidden","cidr":"10.7.0.0/24"}}`
 	strangerCreation      = `
@@ -57,7 +58,8 @@ func startFabric(t *testing.T, isShared bool) *fabric {
 	for index := range 3 {
 		f.variables[fmt.Sprint("host_", index)] = hosts[index%len(hosts)].Name
 	}
-	f.Cluster = clustertest.Start(t, cluster.Config{ReplicaCount: 1, Hosts: hosts, ReplicaArguments: []string{"--tenant-rate-limit=1000000"}})
+	f.Cluster = clustertest.Start(t,
+		cluster.Config{ReplicaCount: 1, Hosts: hosts, ReplicaArguments: []string{"--tenant-rate-limit=1000000"}})
 	authority, err := os.ReadFile(f.CAFile)
 	require.NoError(t, err)
 	f.transport = &http.Transport{TLSClientConfig: &tls.Config{RootCAs: x509.NewCertPool()}}

@@ -36,7 +36,8 @@ func TestResponsesDependOnlyOnTheTenant(t *testing.T) {
 		uncovered[route.ID] = true
 	}
 	for seed := range *seedCount {
-		isPassed := t.Run(fmt.Sprint("seed_", seed), func(t *testing.T) { compareClusters(t, clusters, newGenerator(seed, routes), uncovered) })
+		isPassed := t.Run(fmt.Sprint("seed_", seed),
+			func(t *testing.T) { compareClusters(t, clusters, newGenerator(seed, routes), uncovered) })
 		require.True(t, isPassed)
 	}
 	require.Empty(t, slices.Sorted(maps.Keys(uncovered)), "routes without a successful request")

@@ -56,7 +56,8 @@ func addSchemas(result map[reflect.Type][]schemaField, valueType reflect.Type) m
 		name, _, isOptional := strings.Cut(member.Tag.Get("json"), ",")
 		if name != "" {
 			isReadOnly := member.Tag.Get("readOnly") == "true"
-			result[valueType] = append(result[valueType], schemaField{name, member.Index, member.Type, !isOptional && !isReadOnly, isReadOnly})
+			result[valueType] = append(result[valueType],
+				schemaField{name, member.Index, member.Type, !isOptional && !isReadOnly, isReadOnly})
 			addSchemas(result, member.Type)
 		}
 	}

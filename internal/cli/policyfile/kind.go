@@ -129,7 +129,8 @@ func (k *kind[Resource]) checkNetworksKept(p *tenantPlanner) error {
 		for _, reference := range k.listNetworks(&listed.resource) {
 			tenant, network := splitNetworkName(p.desired.Tenant, reference.network)
 			if getSection[client.Network](p.set.policiesByTenant[tenant]).isOmitted(network) {
-				return listed.source.newError(reference.fieldName, "network %q is not listed in networks, so pruning would delete it", reference.network)
+				return listed.source.newError(reference.fieldName, "network %q is not listed in networks, so pruning would delete it",
+					reference.network)
 			}
 		}
 	}

@@ -90,7 +90,8 @@ func (n *NetworkNames) SetRemoteNetwork(operation *client.Operation, reference s
 	namedID, isKnownName := n.idsByName[qualifiedName]
 	switch id, isID := parseNetworkID(reference); {
 	case isID && isKnownName && id != namedID:
-		return fmt.Errorf("%q is both an id and the name of a network: write %s, or the name of the network with that id", reference, qualifiedName)
+		return fmt.Errorf("%q is both an id and the name of a network: write %s, or the name of the network with that id", reference,
+			qualifiedName)
 	case isID && id == 0:
 		return fmt.Errorf("invalid id 0: %w", client.ErrEmptyMatchField)
 	case isID:

@@ -131,7 +131,8 @@ func TestHostBindsOnlyUnboundPorts(t *testing.T) {
 		client.Operation{Type: client.OperationPortUnbind, Tenant: "acme", Name: "db-1"},
 	))
 	require.Equal(t, []string{"update port db-1"}, c.requireApplied(samplePolicy, administrator))
-	require.Contains(t, c.listWarnings(samplePolicy, administrator)[0], `policy.yaml:10: ports[0].host: port "web-1" stays on host "host-0001"`)
+	require.Contains(t, c.listWarnings(samplePolicy, administrator)[0],
+		`policy.yaml:10: ports[0].host: port "web-1" stays on host "host-0001"`)
 	require.Equal(t, []string{"update port web-1"}, c.requireApplied(samplePolicy, Options{MovePorts: true}))
 }
 
@@ -188,7 +189,8 @@ func drawOperation(t *rapid.T) client.Operation {
 	number := rapid.IntRange(2, 250).Draw(t, "number")
 	rule := client.Rule{Name: name, Network: network, Direction: "ingress", Action: "allow", Priority: number}
 	operation := rapid.SampledFrom([]client.Operation{
-		{Type: client.OperationPortCreate, Port: &client.Port{Name: name + network, Network: network, Host: "host-0000", Groups: []string{name}}},
+		{Type: client.OperationPortCreate,
+			Port: &client.Port{Name: name + network, Network: network, Host: "host-0000", Groups: []string{name}}},
 		{Type: client.OperationPortUpdate, Name: name, Limits: &client.PortLimits{PacketsPerSecond: uint64(number)}, Disabled: new(true)},
 		{Type: client.OperationPortDelete, Name: name},
 		{Type: client.OperationPeeringCreate, A: tenant + "/" + network, B: peer},

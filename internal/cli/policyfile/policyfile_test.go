@@ -110,18 +110,21 @@ func TestSpellingsApplyLikeCleanFile(t *testing.T) {
 	replace := func(pairs ...string) string { return strings.NewReplacer(pairs...).Replace(samplePolicy) }
 
 	for name, text := range map[string]string{
-		"CRLF and BOM":        "\ufeff" + replace("\n", "\r\n"),
-		"UTF-16":              utf16,
-		"upper case":          replace("tcp", "TCP", "ingress", "Ingress", "action: allow", "action: ALLOW", `"02:00:00:00:00:0a"`, "02-00-00-00-00-0A"),
-		"quoted values":       replace("5432", `"05432"`, "false", `"False"`),
-		"several documents":   "---\n# comment\n---\n" + replace("ports:", "---\n\ufefftenant: acme\nports:", "rules:", "---\nrules:") + "---\n",
+		"CRLF and BOM": "\ufeff" + replace("\n", "\r\n"),
+		"UTF-16":       utf16,
+		"upper case": replace("tcp", "TCP", "ingress", "Ingress", "action: allow", "action: ALLOW", `"02:00:00:00:00:0a"`,
+			"02-00-00-00-00-0A"),
+		"quoted values": replace("5432", `"05432"`, "false", `"False"`),
+		"several documents": "---\n# comment\n---\n" + replace("ports:", "---\n\ufefftenant: acme\nports:", "rules:",
+			"---\nrules:") + "---\n",
 		"standard tags":       replace("name: web-1", "name: !!str web-1 # Note! ", "1000", "!!int 1000"),
 		"unqualified peering": replace("acme/", ""),
 		"decimal point":       replace("1000", "1000.0"),
 		"merge key":           replace("    protocol: tcp", "    <<: {protocol: tcp, priority: 1}"),
-		"explicit defaults":   replace("    protocol: tcp", "    protocol: tcp\n    remote_group: null\n    address_family: IPv4\n    id: 99"),
-		"exported YAML":       expected.exportYAML("acme"),
-		"JSON stream":         `{"tenant": "acme"}` + "\r\n" + strings.ReplaceAll(string(exportedJSON), "/", `\/`),
+		"explicit defaults": replace("    protocol: tcp",
+			"    protocol: tcp\n    remote_group: null\n    address_family: IPv4\n    id: 99"),
+		"exported YAML": expected.exportYAML("acme"),
+		"JSON stream":   `{"tenant": "acme"}` + "\r\n" + strings.ReplaceAll(string(exportedJSON), "/", `\/`),
 	} {
 		t.Run(name, func(t *testing.T) {
 			actual := newController(t)
@@ -188,7 +191,8 @@ ports:
 
 func TestAllocationAvoidsAddressesOfLaterPorts(t *testing.T) {
 	c := newController(t)
-	c.requireApplied(`{networks: [{name: n, cidr: 10.0.0.0/24}], ports: [{name: a, network: n}, {name: b, network: n, ip: 10.0.0.2}]}`, Options{})
+	c.requireApplied(`{networks: [{name: n, cidr: 10.0.0.0/24}], ports: [{name: a, network: n}, {name: b, network: n, ip: 10.0.0.2}]}`,
+		Options{})
 	require.Equal(t, "10.0.0.3", c.readPolicy("acme").Ports[0].IP)
 }
 
@@ -208,7 +212,8 @@ func TestConcurrentEditsAreDetected(t *testing.T) {
 	c := newController(t)
 	c.requireApplied(samplePolicy, Options{})
 	exported := c.exportYAML("acme")
-	firstEdit, secondEdit := strings.Replace(exported, "priority: 1000", "priority: 1", 1), strings.Replace(exported, "frontend", "backend", 1)
+	firstEdit := strings.Replace(exported, "priority: 1000", "priority: 1", 1)
+	secondEdit := strings.Replace(exported, "frontend", "backend", 1)
 	c.requireApplied(firstEdit, Options{})
 	_, err := c.applyText(secondEdit, Options{})
 	require.ErrorContains(t, err, `policy.yaml:3: expected_version: tenant "acme" has version 3, but expected_version is 2`)

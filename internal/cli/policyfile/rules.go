@@ -48,7 +48,8 @@ func normalizeRule(tenant string, rule *Rule) string {
 
 func planRule(p *tenantPlanner, c change[Rule]) error {
 	if !c.exists && strings.HasPrefix(c.resource.RemoteNetwork, unreachablePrefix) {
-		p.addWarning(c.source.newError("remote_network", "rule %q is not created, because its remote network is deleted or not a peer", c.name))
+		p.addWarning(c.source.newError("remote_network", "rule %q is not created, because its remote network is deleted or not a peer",
+			c.name))
 		return nil
 	}
 	operation := client.Operation{Type: client.OperationRulePut, Rule: &c.resource.Rule, ExpectedVersion: &c.current.Version}

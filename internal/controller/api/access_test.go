@@ -99,7 +99,8 @@ func (f *fixture) buildBody(routeID, tenant string) any {
 	case "trace_packet":
 		return client.TraceRequest{Port: tenant + "-port", DestinationIP: "10.0.0.2", Protocol: client.ProtocolICMP}
 	case "add_replica":
-		return client.Replica{Name: "spare", APIAddress: address + ":7443", PeerAddress: address + ":7444", SwitchAddress: address + ":7445"}
+		return client.Replica{Name: "spare", APIAddress: address + ":7443", PeerAddress: address + ":7444",
+			SwitchAddress: address + ":7445"}
 	case "enroll_host":
 		hosts, err := f.Client.ListHosts(f.t.Context())
 		require.NoError(f.t, err)
@@ -143,7 +144,8 @@ func TestEveryRouteWithEveryRole(t *testing.T) {
 		}
 		for index, token := range invalidTokens {
 			target, body := f.buildRequest(route, "acme")
-			assert.Equal(t, http.StatusUnauthorized, f.send(token, route.method, target, body).status, "%s with invalid token %d", route.ID, index)
+			assert.Equal(t, http.StatusUnauthorized, f.send(token, route.method, target, body).status, "%s with invalid token %d",
+				route.ID, index)
 		}
 	}
 	require.ElementsMatch(t, slices.Collect(maps.Keys(initialsByRoute)), testedRouteIDs)
@@ -175,7 +177,8 @@ func TestTenantCannotChooseOrSeeHosts(t *testing.T) {
 	f := newFixture(t)
 	tenant := f.NewClient(f.tokens[client.RoleTenant])
 
-	_, err := tenant.Commit(t.Context(), client.Operation{Type: client.OperationPortMove, Tenant: "acme", Name: "acme-port", Host: hostName})
+	_, err := tenant.Commit(t.Context(),
+		client.Operation{Type: client.OperationPortMove, Tenant: "acme", Name: "acme-port", Host: hostName})
 	requireProblem(t, err, "forbidden")
 	_, err = tenant.Commit(t.Context(), client.Operation{
 		Type: client.OperationPortCreate, Tenant: "acme", Port: &client.Port{Name: "second", Network: "acme-network", Host: hostName},
@@ -210,7 +213,8 @@ func TestIdempotencyKeysAreSeparatePerTenant(t *testing.T) {
 func TestTokenOfDeletedTenantIsInvalidForItsSuccessor(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t)
-	f.commit(client.Operation{Type: client.OperationTenantDelete, Tenant: "acme"}, client.Operation{Type: client.OperationTenantCreate, Tenant: "acme"})
+	f.commit(client.Operation{Type: client.OperationTenantDelete, Tenant: "acme"},
+		client.Operation{Type: client.OperationTenantCreate, Tenant: "acme"})
 	require.Equal(t, http.StatusUnauthorized, f.send(f.tokens[client.RoleTenant], http.MethodGet, "/v1/tenants/acme", "").status)
 }
 
@@ -218,7 +222,8 @@ func TestEnrollment(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t)
 	installer := f.NewClient(f.tokens[client.RoleJoin])
-	request := client.EnrollmentRequest{Name: "new", Rack: "rack-1", TunnelAddress: f.Loopback.GetAddress(101).String(), SigningRequest: "invalid"}
+	request := client.EnrollmentRequest{Name: "new", Rack: "rack-1", TunnelAddress: f.Loopback.GetAddress(101).String(),
+		SigningRequest: "invalid"}
 	_, err := installer.Enroll(t.Context(), request)
 	require.Equal(t, "signing_request", requireProblem(t, err, "invalid").Field)
 	_, err = f.Client.GetHost(t.Context(), "new")
@@ -233,7 +238,8 @@ func TestEnrollment(t *testing.T) {
 	require.NoError(t, err, "a retry with the same key")
 
 	directory := t.TempDir()
-	require.NoError(t, pki.Bundle{AuthorityPEM: []byte(enrollment.Authority), CertificatePEM: []byte(enrollment.Certificate), KeyPEM: key}.Save(directory))
+	require.NoError(t, pki.Bundle{AuthorityPEM: []byte(enrollment.Authority), CertificatePEM: []byte(enrollment.Certificate),
+		KeyPEM: key}.Save(directory))
 	credentials, err := pki.LoadCredentials(directory)
 	require.NoError(t, err)
 	host, err := f.Client.GetHost(t.Context(), "new")

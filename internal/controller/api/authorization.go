@@ -35,7 +35,8 @@ func (s *server) authorizeRequest(route *route, r *request) error {
 		}
 	}
 	if !slices.Contains(route.roles, r.actor.Role) {
-		return newProblem(intent.CodeForbidden, "token %q has role %s, expected %s", r.actor.Name, r.actor.Role, strings.Join(route.roles, " or "))
+		return newProblem(intent.CodeForbidden, "token %q has role %s, expected %s", r.actor.Name, r.actor.Role,
+			strings.Join(route.roles, " or "))
 	}
 	return nil
 }

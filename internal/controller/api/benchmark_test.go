@@ -32,7 +32,8 @@ func startBenchmarkCluster(b *testing.B) benchmarkCluster {
 	for index := range benchmarkTenantCount {
 		tenant := fmt.Sprint("tenant-", index)
 		operations = append(operations, client.Operation{
-			Type: client.OperationTenantCreate, Tenant: tenant, Networks: []client.Network{{Name: tenant + "-network", CIDR: "10.0.0.0/24"}},
+			Type: client.OperationTenantCreate, Tenant: tenant, Networks: []client.Network{{Name: tenant + "-network",
+				CIDR: "10.0.0.0/24"}},
 		})
 	}
 	_, err := c.Client.Commit(b.Context(), operations...)
@@ -44,7 +45,8 @@ func startBenchmarkCluster(b *testing.B) benchmarkCluster {
 func (c benchmarkCluster) newCommitter(b *testing.B, useHTTP2 bool) func(ctx context.Context, tenantIndex int) error {
 	transport := newTransport(b, c.Replicas[0].DataDirectory)
 	transport.MaxIdleConnsPerHost, transport.ForceAttemptHTTP2 = 1<<16, useHTTP2
-	apiClient, err := client.New(client.Config{URLs: c.GetURLs()[:1], Token: c.Token, Transport: transport, AttemptTimeout: time.Minute, DisableRetry: true})
+	apiClient, err := client.New(client.Config{URLs: c.GetURLs()[:1], Token: c.Token, Transport: transport, AttemptTimeout: time.Minute,
+		DisableRetry: true})
 	require.NoError(b, err)
 	return func(ctx context.Context, tenantIndex int) error {
 		operations := []client.Operation{newRulePut(fmt.Sprint("tenant-", tenantIndex), "rule", client.ActionAllow)}

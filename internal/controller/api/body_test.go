@@ -28,8 +28,10 @@ func TestDecodeBodyLimits(t *testing.T) {
 		"at the limit":                    {client.RoleTenant, padBody(maxBodySize), tenantMemorySize, ""},
 		"above the limit":                 {client.RoleTenant, padBody(maxBodySize + 1), tenantMemorySize, codeTooLarge},
 		"administrator's higher limit":    {client.RoleAdministrator, padBody(maxBodySize + 1), operatorMemorySize, ""},
-		"braces in strings":               {client.RoleTenant, `{"operations":[{"name":"\"` + strings.Repeat("{", 70_000) + `"}]}`, 1 << 23, ""},
-		"too many objects":                {client.RoleTenant, `{"operations":[{}` + strings.Repeat(",{}", 70_000) + "]}", tenantMemorySize, codeTooLarge},
+		"braces in strings": {client.RoleTenant, `{"operations":[{"name":"\"` + strings.Repeat("{", 70_000) + `"}]}`,
+			1 << 23, ""},
+		"too many objects": {client.RoleTenant, `{"operations":[{}` + strings.Repeat(",{}", 70_000) + "]}",
+			tenantMemorySize, codeTooLarge},
 	} {
 		t.Run(name, func(t *testing.T) {
 			withLength, withoutLength := strings.NewReader(test.body), io.MultiReader(strings.NewReader(test.body))
@@ -73,9 +75,12 @@ func FuzzCountJSONObjects(f *testing.F) {
 
 // Every body is either rejected with a client error, or survives the log encoding and the state machine.
 func FuzzTransactionBody(f *testing.F) {
-	const createTenant = `{"operations":[{"type":"tenant_create","tenant":"t","networks":[{"name":"n","cidr":"10.0.0.0/24"},{"name":"m","cidr":"10.1.0.0/24"}]},`
-	f.Add(createTenant + `{"type":"rule_put","tenant":"t","rule":{"name":"r","network":"n","direction":"ingress","priority":1,"action":"allow","protocol":"tcp","port_min":1,"port_max":2}}]}`)
-	f.Add(createTenant + `{"type":"port_create","tenant":"t","port":{"name":"p","network":"n","mac":"02:00:00:00:00:01","ip":"10.0.0.9","groups":["g"]}}]}`)
+	const createTenant = `{"operations":[{"type":"tenant_create","tenant":"t",` +
+		`"networks":[{"name":"n","cidr":"10.0.0.0/24"},{"name":"m","cidr":"10.1.0.0/24"}]},`
+	f.Add(createTenant + `{"type":"rule_put","tenant":"t","rule":{"name":"r","network":"n","direction":"ingress","priority":1,` +
+		`"action":"allow","protocol":"tcp","port_min":1,"port_max":2}}]}`)
+	f.Add(createTenant + `{"type":"port_create","tenant":"t","port":{"name":"p","network":"n",` +
+		`"mac":"02:00:00:00:00:01","ip":"10.0.0.9","groups":["g"]}}]}`)
 	f.Add(createTenant + `{"type":"peering_create","tenant":"t","a":"t/n","b":"t/m","expected_version":1}]}`)
 	f.Add(`{"operations":[{"type":"token_create","token":{"name":"j","role":"join","expires_at":"2030-01-01T00:00:00Z"}}]}`)
 	f.Add(`{"operations":[{"token":{"expires_at":"never"}},{"disabled":1e999}]}`)
@@ -83,7 +88,8 @@ func FuzzTransactionBody(f *testing.F) {
 		var transaction client.Transaction
 		err := decodeJSON([]byte(body), &transaction)
 		if err == nil {
-			encoded, encodeErr := (&intent.Command{Actor: intent.SystemActor, Operations: transaction.Operations}).Encode(intent.MaxFeatureLevel)
+			encoded, encodeErr := (&intent.Command{Actor: intent.SystemActor,
+				Operations: transaction.Operations}).Encode(intent.MaxFeatureLevel)
 			require.NoError(t, encodeErr)
 			command, decodeErr := intent.DecodeCommand(encoded)
 			require.NoError(t, decodeErr)

@@ -20,9 +20,11 @@ func TestResponseFormats(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t)
 	version := f.commit(newRulePut("acme", "acme-rule", client.ActionAllow)) + 1
-	rule := `{"name":"ssh","network":"acme-network","direction":"ingress","priority":100,"action":"allow","protocol":"tcp","port_min":22,"port_max":22}`
+	rule := `{"name":"ssh","network":"acme-network","direction":"ingress","priority":100,"action":"allow",` +
+		`"protocol":"tcp","port_min":22,"port_max":22}`
 	transaction := `{"operations":[{"type":"rule_put","tenant":"acme","rule":` + rule + `}]}`
-	require.JSONEq(t, fmt.Sprintf(`{"version":%d}`, version), f.send(f.Token, http.MethodPost, "/v1/transactions", "\ufeff"+transaction+"\r\n").body)
+	require.JSONEq(t, fmt.Sprintf(`{"version":%d}`, version),
+		f.send(f.Token, http.MethodPost, "/v1/transactions", "\ufeff"+transaction+"\r\n").body)
 
 	conflict := f.send(f.Token, http.MethodPost, "/v1/transactions", strings.Replace(transaction, "allow", "deny", 1))
 	require.Equal(t, http.StatusConflict, conflict.status)
@@ -36,7 +38,8 @@ func TestResponseFormats(t *testing.T) {
 		"/v1/versions/1/enforcement?wait=10m": `{"enforced":true,"pending":[]}`,
 		"/v1/hosts/hypervisor-1":              `{"name":"hypervisor-1","connected":false,"applied_version":null}`,
 		"/v1/tenants/acme/rules/ssh":          rule,
-		"/v1/tenants/acme/ports/acme-port":    `{"name":"acme-port","network":"acme-network","host":"hypervisor-1","ip":"10.0.0.2","groups":["acme-group"]}`,
+		"/v1/tenants/acme/ports/acme-port": `{"name":"acme-port","network":"acme-network","host":"hypervisor-1",` +
+			`"ip":"10.0.0.2","groups":["acme-group"]}`,
 	} {
 		var expected, actual map[string]any
 		require.NoError(t, json.Unmarshal([]byte(expectedFields), &expected))
@@ -57,13 +60,17 @@ func TestMalformedRequests(t *testing.T) {
 		{"POST /v1/transactions", `{"operations":[{},{"rule":{"port":22}}]}`, "invalid", "operation 1: rule.port: unknown field"},
 		{"POST /v1/transactions", `{"operations":[{"rule":{"Action":"deny"}}]}`, "invalid", "rule.Action: unknown field"},
 		{"POST /v1/transactions", `{"operations":[{"rule":{"action":"deny","action":"allow"}}]}`, "invalid", "duplicate"},
-		{"POST /v1/transactions", `{"operations":[{"rule":{"priority":"1"}}]}`, "invalid", "rule.priority: wrong type, expected an integer"},
+		{"POST /v1/transactions", `{"operations":[{"rule":{"priority":"1"}}]}`, "invalid",
+			"rule.priority: wrong type, expected an integer"},
 		{"POST /v1/transactions", `{"operations":[{"rule":{"port_min":1.5}}]}`, "invalid", "rule.port_min: invalid value 1.5"},
 		{"POST /v1/transactions", "{\"operations\":[{\"name\":\"\xff\"}]}", "invalid", "invalid UTF-8"},
-		{"POST /v1/transactions", `{"operations":[{"rule":{"target_group":""}}]}`, "invalid", "operation 0: rule.target_group: empty value"},
+		{"POST /v1/transactions", `{"operations":[{"rule":{"target_group":""}}]}`, "invalid",
+			"operation 0: rule.target_group: empty value"},
 		{"POST /v1/transactions", `{"operations":[{"rule":{"remote_cidr":""}}]}`, "invalid", "operation 0: rule.remote_cidr: empty value"},
-		{"POST /v1/transactions", `{"operations":[{"rule":{"remote_group":""}}]}`, "invalid", "operation 0: rule.remote_group: empty value"},
-		{"POST /v1/transactions", `{"operations":[{"rule":{"remote_network":0}}]}`, "invalid", "operation 0: rule.remote_network: empty value"},
+		{"POST /v1/transactions", `{"operations":[{"rule":{"remote_group":""}}]}`, "invalid",
+			"operation 0: rule.remote_group: empty value"},
+		{"POST /v1/transactions", `{"operations":[{"rule":{"remote_network":0}}]}`, "invalid",
+			"operation 0: rule.remote_network: empty value"},
 		{"POST /v1/transactions", `{"operations":[{"rule":{"protocol":""}}]}`, "invalid", "operation 0: rule.protocol: empty value"},
 		{"POST /v1/transactions?dryrun=true", `{}`, "invalid", `unknown query parameter "dryrun"`},
 		{"POST /v1/transactions?dry_run=", `{}`, "invalid", "dry_run: empty value"},
@@ -130,7 +137,8 @@ func TestDryRunCommitsNothing(t *testing.T) {
 	dryRun := client.CommitOptions{DryRun: true}
 	result, err := f.Client.CommitWithOptions(t.Context(), []client.Operation{newRulePut("acme", "new", client.ActionAllow)}, dryRun)
 	require.NoError(t, err)
-	require.Equal(t, client.TransactionResult{Version: version, DryRun: true, AffectedHosts: []string{hostName}, AffectedHostCount: 1}, result)
+	require.Equal(t, client.TransactionResult{Version: version, DryRun: true, AffectedHosts: []string{hostName}, AffectedHostCount: 1},
+		result)
 	_, err = f.Client.GetRule(t.Context(), "acme", "new")
 	requireProblem(t, err, "not_found")
 	_, err = f.Client.CommitWithOptions(t.Context(), []client.Operation{newRulePut("acme", "new", client.ActionDeny)}, dryRun)
@@ -212,6 +220,7 @@ func TestMonitoringRoutes(t *testing.T) {
 	require.Equal(t, http.StatusNotFound, f.send(f.Token, http.MethodGet, "/debug/pprof/", "").status)
 	f.send("", http.MethodGet, "/v1/hosts", "")
 	testutil.WaitUntil(t, "the request is counted", func() bool {
-		return strings.Contains(f.send(f.Token, http.MethodGet, "/metrics", "").body, `fabric_api_requests_total{route="list_hosts",status="401"} 1`)
+		return strings.Contains(f.send(f.Token, http.MethodGet, "/metrics", "").body,
+			`fabric_api_requests_total{route="list_hosts",status="401"} 1`)
 	})
 }

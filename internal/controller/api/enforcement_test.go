@@ -16,7 +16,8 @@ import (
 func TestTenantEnforcementCoversEarlierChanges(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t)
-	f.commit(client.Operation{Type: client.OperationNetworkCreate, Tenant: "acme", Network: &client.Network{Name: "new", CIDR: "10.1.0.0/24"}})
+	f.commit(client.Operation{Type: client.OperationNetworkCreate, Tenant: "acme",
+		Network: &client.Network{Name: "new", CIDR: "10.1.0.0/24"}})
 	options := client.EnforcementOptions{Wait: time.Millisecond}
 	enforcement, err := f.Client.GetTenantEnforcement(t.Context(), "acme", options)
 	require.NoError(t, err)

@@ -36,7 +36,8 @@ func newFixture(t testing.TB) *fixture {
 	f.commit(client.Operation{Type: client.OperationHostCreate, Name: hostName, TunnelAddress: f.Loopback.GetAddress(100).String()})
 	for _, tenant := range []string{"acme", "globex"} {
 		f.versions[tenant] = f.commit(
-			client.Operation{Type: client.OperationTenantCreate, Tenant: tenant, Networks: []client.Network{{Name: tenant + "-network", CIDR: "10.0.0.0/24"}}},
+			client.Operation{Type: client.OperationTenantCreate, Tenant: tenant,
+				Networks: []client.Network{{Name: tenant + "-network", CIDR: "10.0.0.0/24"}}},
 			client.Operation{Type: client.OperationPortCreate, Tenant: tenant, Port: &client.Port{
 				Name: tenant + "-port", Network: tenant + "-network", Host: hostName, Groups: []string{tenant + "-group"},
 			}},
@@ -46,7 +47,8 @@ func newFixture(t testing.TB) *fixture {
 		client.RoleAdministrator: f.Token,
 		client.RoleReadOnly:      f.createToken(client.Token{Name: "auditor", Role: client.RoleReadOnly}),
 		client.RoleTenant:        f.createToken(client.Token{Name: "acme-token", Role: client.RoleTenant, Tenant: "acme"}),
-		client.RoleJoin:          f.createToken(client.Token{Name: "installer", Role: client.RoleJoin, ExpiresAt: time.Now().Add(24 * time.Hour)}),
+		client.RoleJoin: f.createToken(client.Token{Name: "installer", Role: client.RoleJoin,
+			ExpiresAt: time.Now().Add(24 * time.Hour)}),
 	}
 	return f
 }

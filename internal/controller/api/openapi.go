@@ -80,7 +80,8 @@ func describeParameters(route route) []*huma.Param {
 		}
 	}
 	for _, p := range route.parameters {
-		parameters = append(parameters, &huma.Param{Name: p.name, In: "query", Description: p.description, Schema: &huma.Schema{Type: p.schemaType}})
+		parameters = append(parameters,
+			&huma.Param{Name: p.name, In: "query", Description: p.description, Schema: &huma.Schema{Type: p.schemaType}})
 	}
 	if route.handler.requestType == reflect.TypeFor[client.Transaction]() {
 		parameters = append(parameters, &huma.Param{

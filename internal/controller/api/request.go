@@ -98,7 +98,8 @@ func (r *request) getWait() (time.Duration, error) {
 	text := r.getString(waitParameter)
 	wait, err := time.ParseDuration(text)
 	if err != nil || wait < 0 || wait > maxWait {
-		return 0, newFieldProblem(waitParameter.name, "invalid value %.100q, expected a duration such as 500ms or 2s, at most %s", text, maxWait)
+		return 0, newFieldProblem(waitParameter.name, "invalid value %.100q, expected a duration such as 500ms or 2s, at most %s", text,
+			maxWait)
 	}
 	if wait > TransferTimeout/2 {
 		r.extendWriteDeadline(wait)

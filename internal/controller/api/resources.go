@@ -20,7 +20,9 @@ func newListHandler[Item any](s *server, list func(*intent.State, intent.Actor, 
 }
 
 // newChildListHandler serves a collection of the resource that the path value parentKey names.
-func newChildListHandler[Item any](s *server, parentKey string, list func(*intent.State, intent.Actor, string, intent.Page) ([]Item, string, error)) handler {
+func newChildListHandler[Item any](
+	s *server, parentKey string, list func(*intent.State, intent.Actor, string, intent.Page) ([]Item, string, error),
+) handler {
 	return newJSONHandler(func(r *request) (client.Page[Item], error) {
 		return readPage(s, r, func(state *intent.State, actor intent.Actor, page intent.Page) ([]Item, string, error) {
 			return list(state, actor, r.PathValue(parentKey), page)
@@ -28,7 +30,9 @@ func newChildListHandler[Item any](s *server, parentKey string, list func(*inten
 	})
 }
 
-func readPage[Item any](s *server, r *request, list func(*intent.State, intent.Actor, intent.Page) ([]Item, string, error)) (client.Page[Item], error) {
+func readPage[Item any](
+	s *server, r *request, list func(*intent.State, intent.Actor, intent.Page) ([]Item, string, error),
+) (client.Page[Item], error) {
 	limit, err := r.getLimit(maxPageSize)
 	if err != nil {
 		return client.Page[Item]{}, err
