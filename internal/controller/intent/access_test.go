@@ -130,7 +130,8 @@ func TestPeeringNeedsConsentOfBothTenants(t *testing.T) {
 	entries, _, err := f.ListHistory(acme.actor, HistoryQuery{After: version - 1})
 	require.NoError(t, err)
 	require.Equal(t, "tenant", entries[0].Actor)
-	require.Equal(t, []client.OperationSummary{{Type: "peering_delete", Tenant: "acme", Name: "acme/web globex/web"}}, entries[0].Operations)
+	require.Equal(t, []client.OperationSummary{{Type: "peering_delete", Tenant: "acme", Name: "acme/web globex/web"}},
+		entries[0].Operations)
 }
 
 func TestPeeringRequestDoesNotRevealOrFollowItsTarget(t *testing.T) {

@@ -42,7 +42,7 @@ func (t *transaction) checkRuleConflicts() *Error {
 		if t.GetRuleByID(rule.ID) != rule {
 			continue // A later operation replaced or deleted it.
 		}
-		if len(t.writtenRules) >= minFilteredRuleCount && !filter.mayConflict(t.State, rule) {
+		if len(t.writtenRules) >= minFilteredRuleCount && !filter.mayConflict(t, rule) {
 			continue
 		}
 		if other := t.findConflictingRule(rule); other != nil {
@@ -57,15 +57,15 @@ func (t *transaction) checkRuleConflicts() *Error {
 }
 
 // findConflictingRule returns the oldest rule that conflicts with rule, or nil.
-func (s *State) findConflictingRule(rule *Rule) (conflicting *Rule) {
-	remote, canMatch := s.getRemoteMatch(rule)
+func (t *transaction) findConflictingRule(rule *Rule) (conflicting *Rule) {
+	remote, canMatch := t.getRemoteMatch(rule)
 	if !canMatch {
 		return nil
 	}
-	s.scanOppositeRules(rule, func(other *Rule) bool {
+	t.scanOppositeRules(rule, func(other *Rule) bool {
 		// Target groups are not compared: a port can join any two groups.
 		if rule.overlapsTransport(other) {
-			if otherRemote, canMatch := s.getRemoteMatch(other); canMatch && remote.overlaps(otherRemote) {
+			if otherRemote, canMatch := t.getRemoteMatch(other); canMatch && remote.overlaps(otherRemote) {
 				conflicting = other
 			}
 		}
@@ -94,7 +94,7 @@ type remoteMatch struct {
 
 // getRemoteMatch returns false if the set is empty. CIDRs are immutable and ids are never reused, so the
 // set never grows and a later change cannot create a conflict between existing rules.
-func (s *State) getRemoteMatch(rule *Rule) (remoteMatch, bool) {
+func (t *transaction) getRemoteMatch(rule *Rule) (remoteMatch, bool) {
 	match := remoteMatch{rule.RemoteNetworkID, rule.RemoteCIDR}
 	if rule.RemoteGroup != "" {
 		match.networkID = rule.GetRemoteGroupNetworkID()
@@ -102,12 +102,17 @@ func (s *State) getRemoteMatch(rule *Rule) (remoteMatch, bool) {
 	if match.networkID == 0 {
 		return match, true
 	}
-	network := s.networksByID[match.networkID]
-	if network == nil || (match.addresses.IsValid() && !match.addresses.Overlaps(network.CIDRs[0])) {
+	var cidr netip.Prefix
+	if network := t.networksByID[match.networkID]; network != nil {
+		cidr = network.CIDRs[0]
+	} else if t.actor.isTenant() { // It must not learn whether the network of a former peer still exists.
+		cidr = rule.PeerCIDR
+	}
+	if !cidr.IsValid() || (match.addresses.IsValid() && !match.addresses.Overlaps(cidr)) {
 		return match, false
 	}
-	if match.addresses.Bits() < network.CIDRs[0].Bits() {
-		match.addresses = network.CIDRs[0]
+	if match.addresses.Bits() < cidr.Bits() {
+		match.addresses = cidr
 	}
 	return match, true
 }

@@ -71,7 +71,8 @@ func generateSmallRule(random *rand.Rand, name string, ownID, otherID uint64) *c
 		TargetGroup: chooseValue(random, "", "x", "y"), Protocol: chooseValue(random, "", "tcp", "tcp", "udp", "icmp"),
 	}
 	if rule.RemoteGroup = chooseValue(random, "", "", "", "", "x", "y"); rule.RemoteGroup == "" {
-		rule.RemoteCIDR = chooseValue(random, "", "0.0.0.0/0", "10.0.0.0/8", "10.0.0.0/25", "10.0.0.128/25", "10.0.1.0/24", "192.168.0.0/16")
+		rule.RemoteCIDR = chooseValue(random, "", "0.0.0.0/0", "10.0.0.0/8", "10.0.0.0/25", "10.0.0.128/25", "10.0.1.0/24",
+			"192.168.0.0/16")
 	}
 	rule.RemoteNetwork = chooseValue(random, 0, 0, ownID, otherID)
 	if rule.Protocol == "tcp" || rule.Protocol == "udp" {

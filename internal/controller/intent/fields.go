@@ -31,13 +31,27 @@ var (
 	fieldExpectedID      = defineField("expected_id", Level1, func(o *client.Operation) bool { return o.ExpectedID != nil })
 	fieldExpectedVersion = defineField("expected_version", Level1, func(o *client.Operation) bool { return o.ExpectedVersion != nil })
 
-	fieldLimits               = defineField("limits", Level2, func(o *client.Operation) bool { return o.Limits != nil })
-	fieldPortLimits           = defineField("port.limits", Level2, func(o *client.Operation) bool { return o.Port != nil && o.Port.Limits != nil })
-	fieldRemoteNetworkName    = defineField("remote_network_name", Level2, func(o *client.Operation) bool { return o.RemoteNetworkName != "" })
-	fieldFormerMachineStopped = defineField("former_machine_stopped", Level2, func(o *client.Operation) bool { return o.FormerMachineStopped })
-	fieldPrivilegedTunnelPort = defineField("privileged_tunnel_port", Level2, func(o *client.Operation) bool { return o.PrivilegedTunnelPort != nil })
-	fieldTunnelMTU            = defineField("tunnel_mtu", Level2, func(o *client.Operation) bool { return o.TunnelMTU != 0 })
-	fieldDisconnectPorts      = defineField("disconnect_ports", Level2, func(o *client.Operation) bool { return o.DisconnectPorts })
+	fieldLimits = defineField("limits", Level2, func(o *client.Operation) bool {
+		return o.Limits != nil
+	})
+	fieldPortLimits = defineField("port.limits", Level2, func(o *client.Operation) bool {
+		return o.Port != nil && o.Port.Limits != nil
+	})
+	fieldRemoteNetworkName = defineField("remote_network_name", Level2, func(o *client.Operation) bool {
+		return o.RemoteNetworkName != ""
+	})
+	fieldFormerMachineStopped = defineField("former_machine_stopped", Level2, func(o *client.Operation) bool {
+		return o.FormerMachineStopped
+	})
+	fieldPrivilegedTunnelPort = defineField("privileged_tunnel_port", Level2, func(o *client.Operation) bool {
+		return o.PrivilegedTunnelPort != nil
+	})
+	fieldTunnelMTU = defineField("tunnel_mtu", Level2, func(o *client.Operation) bool {
+		return o.TunnelMTU != 0
+	})
+	fieldDisconnectPorts = defineField("disconnect_ports", Level2, func(o *client.Operation) bool {
+		return o.DisconnectPorts
+	})
 
 	resourceFields     = fieldTenant | fieldName
 	peeringFields      = fieldTenant | fieldA | fieldB

@@ -33,7 +33,8 @@ func (h *history) captureElements() iter.Seq[*storedpb.HistoryElement] {
 // iterateStoredFragments yields, in owner order, each queue's last evicted fragment without its entry, and then its fragments.
 func iterateStoredFragments(queues []fragmentQueue) iter.Seq[archivedFragment] {
 	return func(yield func(archivedFragment) bool) {
-		for _, queue := range slices.SortedFunc(slices.Values(queues), func(a, b fragmentQueue) int { return cmp.Compare(a.owner, b.owner) }) {
+		compareOwners := func(a, b fragmentQueue) int { return cmp.Compare(a.owner, b.owner) }
+		for _, queue := range slices.SortedFunc(slices.Values(queues), compareOwners) {
 			for _, fragment := range append([]archivedFragment{{owner: queue.owner, version: queue.expiredVersion}}, queue.items...) {
 				if fragment.version != 0 && !yield(fragment) {
 					return

@@ -135,7 +135,8 @@ func TestUnfilteredHistoryNamesPeerOfDeletedNetwork(t *testing.T) {
 		f.commit(deletion)
 		entries := f.readHistory(HistoryQuery{After: 1})
 		require.Len(t, entries[0].Operations, 1)
-		require.Contains(t, entries[1].Operations, client.OperationSummary{Type: "peering_delete", Tenant: "acme", Name: "acme/web globex/web"})
+		require.Contains(t, entries[1].Operations,
+			client.OperationSummary{Type: "peering_delete", Tenant: "acme", Name: "acme/web globex/web"})
 	}
 }
 

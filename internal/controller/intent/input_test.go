@@ -87,6 +87,18 @@ func TestRemoteNetworkNameDisclosesNothingAndMayPrecedeItsPeering(t *testing.T) 
 	require.Equal(t, f.readNetworkID("globex", "web"), rule.RemoteNetwork)
 }
 
+func TestConflictDoesNotRevealDeletionOfFormerPeer(t *testing.T) {
+	f := newFixture(t)
+	acme := f.createTenantActor("acme")
+	f.commit(acmeToGlobex+"peering_create", formatRulePut("peer", "allow", "protocol: tcp")+", remote_network_name: globex/web")
+	f.commit(acmeToGlobex + "peering_delete")
+	putRule := formatRulePut("probe", "deny", "protocol: tcp")
+	expected := acme.expectRejection(CodeRuleConflict, putRule)
+	f.commit(`type: tenant_delete, tenant: globex`)
+	require.Equal(t, expected, acme.expectRejection(CodeRuleConflict, putRule))
+	f.commit(putRule)
+}
+
 func TestAddressesAreJudgedByFinalState(t *testing.T) {
 	f := newFixture(t)
 	const update = `type: port_update, tenant: acme, name: `

@@ -48,7 +48,8 @@ func (t *transaction) checkLevel1RemoteNetwork(previous, rule *Rule) *Error {
 	}
 	if id != rule.NetworkID && rule.RemoteGroup != "" {
 		return newError(CodeInvalid, "rule.remote_network",
-			"invalid rule.remote_network %d: expected %d, because remote_group names a group of the rule's own network", id, rule.NetworkID)
+			"invalid rule.remote_network %d: expected %d, because remote_group names a group of the rule's own network",
+			id, rule.NetworkID)
 	}
 	return nil
 }

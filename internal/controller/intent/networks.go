@@ -24,7 +24,8 @@ var networkKind = &recordKind[Network]{
 	replace: (*State).replaceNetwork,
 	codec:   newRecordCodec(encodeNetwork, decodeNetwork),
 	isConsistent: func(s *State, network *Network) bool {
-		return s.tenantsByID[network.TenantID] != nil && len(network.CIDRs) == 1 && network.CIDRs[0].IsValid() && network.CIDRs[0].Addr().Is4()
+		return s.tenantsByID[network.TenantID] != nil && len(network.CIDRs) == 1 && network.CIDRs[0].IsValid() &&
+			network.CIDRs[0].Addr().Is4()
 	},
 	markChanged: func(t *transaction, previous, next *Network) {
 		t.markNetworkAffected(cmp.Or(previous, next).ID)

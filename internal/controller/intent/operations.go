@@ -35,8 +35,9 @@ var operationDescriptors = func() map[string]operationDescriptor {
 		},
 		client.OperationPortDelete: {level: Level1, execute: t.deletePort, role: tenant, required: resourceFields},
 		client.OperationPortRegroup: {
-			level: Level1, execute: editPort(t.regroupPort), role: tenant, required: resourceFields, validateFromLevel2: validateGroupsPresent,
-			optional: fieldGroups,
+			level: Level1, execute: editPort(t.regroupPort), role: tenant, required: resourceFields,
+			validateFromLevel2: validateGroupsPresent,
+			optional:           fieldGroups,
 		},
 		client.OperationPortUpdate: {
 			level: Level1, execute: editPort(t.updatePort), role: tenant, required: resourceFields,
@@ -64,8 +65,9 @@ var operationDescriptors = func() map[string]operationDescriptor {
 			optional: fieldRack,
 		},
 		client.OperationHostEnroll: {
-			level: Level1, execute: t.enrollHost, role: client.RoleJoin, required: fieldName, hasNoPreconditions: true, validateFromLevel2: validateTunnel,
-			optional: fieldRack | fieldTunnelAddress,
+			level: Level1, execute: t.enrollHost, role: client.RoleJoin, required: fieldName, hasNoPreconditions: true,
+			validateFromLevel2: validateTunnel,
+			optional:           fieldRack | fieldTunnelAddress,
 		},
 		client.OperationHostUpdate: {
 			level: Level1, execute: t.updateHost, required: fieldName, validateFromLevel2: validateTunnel,

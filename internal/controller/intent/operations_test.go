@@ -198,7 +198,8 @@ func TestDeletingRemoteNetworkDoesNotWidenRule(t *testing.T) {
 	f := newFixture(t)
 	remoteID := f.readNetworkID("acme", "db")
 	put := fmt.Sprintf(`type: rule_put, tenant: acme, rule: {name: r, network: web, direction: ingress, action: allow, priority: 1, remote_network: %d}`, remoteID)
-	f.commit(put, `type: network_delete, tenant: acme, name: db`, `type: network_create, tenant: acme, network: {name: db, cidr: 10.0.1.0/29}`)
+	f.commit(put, `type: network_delete, tenant: acme, name: db`,
+		`type: network_create, tenant: acme, network: {name: db, cidr: 10.0.1.0/29}`)
 	rule, err := f.GetRule(f.actor, "acme", "r")
 	require.NoError(t, err)
 	require.Equal(t, remoteID, rule.RemoteNetwork)

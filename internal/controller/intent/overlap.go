@@ -79,14 +79,14 @@ type bucketKey struct {
 	bucket    uint32
 }
 
-// mayConflict returns false only if rule conflicts with no rule in s.
-func (f conflictFilter) mayConflict(s *State, rule *Rule) bool {
+// mayConflict returns false only if rule conflicts with no other rule.
+func (f conflictFilter) mayConflict(t *transaction, rule *Rule) bool {
 	key := bucketKey{rule.NetworkID, rule.getBucket()}
 	tree, isBuilt := f[key]
 	if !isBuilt {
 		var boxes []*matchBox
-		s.scanOppositeRules(rule, func(other *Rule) bool {
-			if remote, canMatch := s.getRemoteMatch(other); canMatch {
+		t.scanOppositeRules(rule, func(other *Rule) bool {
+			if remote, canMatch := t.getRemoteMatch(other); canMatch {
 				boxes = append(boxes, new(newMatchBox(other, remote)))
 			}
 			return true
@@ -94,6 +94,6 @@ func (f conflictFilter) mayConflict(s *State, rule *Rule) bool {
 		tree = buildBoxTree(boxes, 0)
 		f[key] = tree
 	}
-	remote, canMatch := s.getRemoteMatch(rule)
+	remote, canMatch := t.getRemoteMatch(rule)
 	return canMatch && tree.hasOverlap(new(newMatchBox(rule, remote)))
 }

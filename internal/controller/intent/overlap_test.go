@@ -31,13 +31,14 @@ func TestConflictFilterEqualsScan(t *testing.T) {
 	for range 20 {
 		command := &Command{Actor: SystemActor}
 		for index := range 300 {
-			command.Operations = append(command.Operations, newRuleOperation(generateNarrowRule(random, fmt.Sprint(index), ownID, otherID)))
+			command.Operations = append(command.Operations,
+				newRuleOperation(generateNarrowRule(random, fmt.Sprint(index), ownID, otherID)))
 		}
 		transaction, filter := f.beginTransaction(command), conflictFilter{}
 		require.Equal(t, CodeRuleConflict, transaction.execute().Code)
 		for _, written := range transaction.writtenRules {
-			hasConflict := f.findConflictingRule(written.rule) != nil
-			require.Equal(t, hasConflict, filter.mayConflict(f.State, written.rule), "%+v", written.rule)
+			hasConflict := transaction.findConflictingRule(written.rule) != nil
+			require.Equal(t, hasConflict, filter.mayConflict(transaction, written.rule), "%+v", written.rule)
 			outcomeCounts[hasConflict]++
 		}
 		transaction.rollBack()

@@ -167,7 +167,8 @@ func (t *transaction) beginMigration(operation *client.Operation, port *Port) *E
 	case port.HostID == 0:
 		return newError(CodeStateConflict, "name", "port %q is not bound to a host", port.Name)
 	case port.MigrationHostID != 0:
-		return newError(CodeStateConflict, "name", "port %q is already migrating to host %q", port.Name, t.getHostName(port.MigrationHostID))
+		return newError(CodeStateConflict, "name", "port %q is already migrating to host %q",
+			port.Name, t.getHostName(port.MigrationHostID))
 	case port.HostID == hostID:
 		return newError(CodeStateConflict, "host", "port %q is already on host %q", port.Name, operation.Host)
 	}

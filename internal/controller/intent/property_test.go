@@ -31,7 +31,8 @@ func dumpState(s *State) []any {
 			tenant.peerings.Values(), tenant.initiatedPeeringCount)
 		for _, network := range tenant.networks.Values() {
 			dump = append(dump, network.Network, network.tenant == tenant, network.portCount,
-				network.addresses.duplicateCounts, network.addresses.ranges.Keys(), network.addresses.ranges.Values(), network.rules.Items(),
+				network.addresses.duplicateCounts, network.addresses.ranges.Keys(), network.addresses.ranges.Values(),
+				network.rules.Items(),
 				network.peerings.Values(), slices.Collect(s.PeerIDs(network.ID)), network.bindingCounts, network.spanCounts)
 		}
 	}

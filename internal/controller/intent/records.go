@@ -92,6 +92,8 @@ type Rule struct {
 	Protocol               uint8 // IP protocol number; 0 matches every protocol.
 
 	MovedVersion uint64 // The last version at feature level 2 that changed NetworkID, or 0.
+	// PeerCIDR is the CIDR of the remote network if another tenant owns it. It is invalid at feature level 1.
+	PeerCIDR netip.Prefix
 }
 
 // GetRemoteGroupNetworkID returns the network whose group RemoteGroup names. It differs from NetworkID only

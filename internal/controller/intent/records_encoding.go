@@ -105,7 +105,7 @@ func encodeRule(r *Rule) *storedpb.Rule {
 		Id: r.ID, Version: r.Version, Name: r.Name, NetworkId: r.NetworkID, RemoteNetworkId: r.RemoteNetworkID,
 		TargetGroup: r.TargetGroup, RemoteGroup: r.RemoteGroup, RemoteCidr: encodePrefix(r.RemoteCIDR),
 		Priority: uint32(r.Priority), Egress: r.Egress, Allow: r.Allow,
-		IpVersion: uint32(r.IPVersion), Protocol: uint32(r.Protocol), MovedVersion: r.MovedVersion,
+		IpVersion: uint32(r.IPVersion), Protocol: uint32(r.Protocol), MovedVersion: r.MovedVersion, PeerCidr: encodePrefix(r.PeerCIDR),
 	}
 	if r.HasPortMin || r.HasPortMax {
 		message.PortRange = &storedpb.PortRange{Min: uint32(r.PortMin), Max: uint32(r.PortMax)}
@@ -118,7 +118,7 @@ func decodeRule(m *storedpb.Rule) *Rule {
 		ID: m.Id, Version: m.Version, Name: m.Name, NetworkID: m.NetworkId, RemoteNetworkID: m.RemoteNetworkId,
 		TargetGroup: m.TargetGroup, RemoteGroup: m.RemoteGroup, RemoteCIDR: decodePrefix(m.RemoteCidr),
 		Priority: uint16(m.Priority), Egress: m.Egress, Allow: m.Allow, PortMax: math.MaxUint16,
-		IPVersion: uint8(m.IpVersion), Protocol: uint8(m.Protocol), MovedVersion: m.MovedVersion,
+		IPVersion: uint8(m.IpVersion), Protocol: uint8(m.Protocol), MovedVersion: m.MovedVersion, PeerCIDR: decodePrefix(m.PeerCidr),
 	}
 	if m.PortRange != nil {
 		rule.PortMin, rule.PortMax = uint16(m.PortRange.Min), uint16(m.PortRange.Max)

@@ -31,6 +31,11 @@ func (t *transaction) assignRemoteNetwork(previous, rule *Rule, name string) *Er
 		return newError(CodeInvalid, "rule.remote_network",
 			"invalid rule.remote_network: expected a network of tenant %q, because the rule has remote_group", t.tenant.Name)
 	}
+	if network := t.networksByID[id]; network != nil && !isOwned {
+		rule.PeerCIDR = network.CIDRs[0]
+	} else if isUnchanged {
+		rule.PeerCIDR = previous.PeerCIDR
+	}
 	if isUnchanged || t.isRemoteNetworkRelated(rule) {
 		return nil
 	}

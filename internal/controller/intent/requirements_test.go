@@ -159,7 +159,8 @@ func TestHostWithRevokedStateIsPending(t *testing.T) {
 	}
 }
 
-func (m modelTable) requirePendingIfOutdated(t *testing.T, operations []client.Operation, previous, current *State, counts map[string]int) {
+func (m modelTable) requirePendingIfOutdated(t *testing.T, operations []client.Operation, previous, current *State,
+	counts map[string]int) {
 	requirePending := func(kind string, requirements []Requirement) {
 		counts[kind]++
 		isPending := slices.ContainsFunc(requirements, func(r Requirement) bool { return r.HostID == m.hostID && r.Version > m.Version() })

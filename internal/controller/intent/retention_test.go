@@ -11,7 +11,8 @@ import (
 
 func TestIdempotencyKeyReturnsFirstResult(t *testing.T) {
 	f := newFixture(t)
-	const createPort, deletePort = `type: port_create, tenant: acme, port: {name: p2, network: web}`, `type: port_delete, tenant: acme, name: p2`
+	const createPort, deletePort = `type: port_create, tenant: acme, port: {name: p2, network: web}`,
+		`type: port_delete, tenant: acme, name: p2`
 	_, firstRejection := f.Apply(f.newCommand("deletion", deletePort))
 	requireCode(t, CodeNotFound, firstRejection)
 	first, err := f.Apply(f.newCommand("creation", createPort))

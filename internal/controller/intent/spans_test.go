@@ -76,7 +76,8 @@ func TestRestoreUsesNewRangesAndRequiresEveryHost(t *testing.T) {
 	requireCode(t, CodeGone, err)
 
 	version := f.commit(`type: port_create, tenant: acme, port: {name: p2, network: web}`).Version
-	require.Equal(t, []Requirement{{1, version}, {2, restore.Version}, {3, restore.Version}, {4, restore.Version}}, f.readRequirements(version))
+	require.Equal(t, []Requirement{{1, version}, {2, restore.Version}, {3, restore.Version}, {4, restore.Version}},
+		f.readRequirements(version))
 	require.Greater(t, f.readPort("p2").ID, restore.Version)
 	require.Greater(t, later.Version(), version)
 	require.Greater(t, later.metadata.LastID, f.readPort("p2").ID)

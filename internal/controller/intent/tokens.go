@@ -82,7 +82,8 @@ func (t *transaction) deleteToken(operation *client.Operation) *Error {
 	}
 	tokenKind.write(t, token, nil)
 	if token.isPermanentAdministrator() && !slices.ContainsFunc(t.tokens.Values(), (*Token).isPermanentAdministrator) {
-		return newError(CodeStateConflict, "name", "token %q is the last administrator token without an expiry: create another first", token.Name)
+		return newError(CodeStateConflict, "name",
+			"token %q is the last administrator token without an expiry: create another first", token.Name)
 	}
 	return nil
 }

@@ -68,7 +68,8 @@ func parseGroups(field string, groups []string) ([]string, *Error) {
 		}
 	}
 	if size > maxGroupListSize {
-		return nil, newError(CodeInvalid, field, "the names in %s have %d bytes in total, expected at most %d", field, size, maxGroupListSize)
+		return nil, newError(CodeInvalid, field, "the names in %s have %d bytes in total, expected at most %d",
+			field, size, maxGroupListSize)
 	}
 	return unique, nil
 }

@@ -32,7 +32,8 @@ var reservedRanges = []struct {
 func validateNetworkCIDR(field string, cidr netip.Prefix) *Error {
 	for _, reserved := range reservedRanges {
 		if reserved.prefix.Overlaps(cidr) {
-			return newInvalidError(field, cidr, fmt.Sprintf("a prefix that does not overlap the %s range %s", reserved.name, reserved.prefix))
+			return newInvalidError(field, cidr,
+				fmt.Sprintf("a prefix that does not overlap the %s range %s", reserved.name, reserved.prefix))
 		}
 	}
 	return nil

@@ -67,5 +67,6 @@ func (r *Replica) fetchFeatureLevel(ctx context.Context, replicaName string) (in
 }
 
 func newFeatureLevelError(format string, arguments ...any) error {
-	return &intent.Error{Code: intent.CodeStateConflict, OperationIndex: -1, Field: "feature_level", Message: fmt.Sprintf(format, arguments...)}
+	return &intent.Error{Code: intent.CodeStateConflict, OperationIndex: -1, Field: "feature_level",
+		Message: fmt.Sprintf(format, arguments...)}
 }

@@ -527,6 +527,7 @@ type Rule struct {
 	IpVersion     uint32     `protobuf:"varint,13,opt,name=ip_version,json=ipVersion,proto3" json:"ip_version,omitempty"`
 	Protocol      uint32     `protobuf:"varint,14,opt,name=protocol,proto3" json:"protocol,omitempty"`
 	MovedVersion  uint64     `protobuf:"varint,15,opt,name=moved_version,json=movedVersion,proto3" json:"moved_version,omitempty"`
+	PeerCidr      *Prefix    `protobuf:"bytes,16,opt,name=peer_cidr,json=peerCidr,proto3" json:"peer_cidr,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -664,6 +665,13 @@ func (x *Rule) GetMovedVersion() uint64 {
 		return x.MovedVersion
 	}
 	return 0
+}
+
+func (x *Rule) GetPeerCidr() *Prefix {
+	if x != nil {
+		return x.PeerCidr
+	}
+	return nil
 }
 
 type Peering struct {
@@ -1074,7 +1082,7 @@ const file_internal_controller_intent_storedpb_records_proto_rawDesc = "" +
 	"\x13max_bits_per_second\x18\f \x01(\x04R\x10maxBitsPerSecond\x123\n" +
 	"\x16max_packets_per_second\x18\r \x01(\x04R\x13maxPacketsPerSecond\x12B\n" +
 	"\x1emax_new_connections_per_second\x18\x0e \x01(\x04R\x1amaxNewConnectionsPerSecond\x12<\n" +
-	"\x1amax_concurrent_connections\x18\x0f \x01(\x04R\x18maxConcurrentConnections\"\xf0\x03\n" +
+	"\x1amax_concurrent_connections\x18\x0f \x01(\x04R\x18maxConcurrentConnections\"\xa4\x04\n" +
 	"\x04Rule\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x12\n" +
@@ -1095,7 +1103,8 @@ const file_internal_controller_intent_storedpb_records_proto_rawDesc = "" +
 	"\n" +
 	"ip_version\x18\r \x01(\rR\tipVersion\x12\x1a\n" +
 	"\bprotocol\x18\x0e \x01(\rR\bprotocol\x12#\n" +
-	"\rmoved_version\x18\x0f \x01(\x04R\fmovedVersion\"\x8d\x01\n" +
+	"\rmoved_version\x18\x0f \x01(\x04R\fmovedVersion\x122\n" +
+	"\tpeer_cidr\x18\x10 \x01(\v2\x15.fabric.stored.PrefixR\bpeerCidr\"\x8d\x01\n" +
 	"\aPeering\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\f\n" +
@@ -1154,12 +1163,13 @@ var file_internal_controller_intent_storedpb_records_proto_depIdxs = []int32{
 	7, // 0: fabric.stored.Network.cidrs:type_name -> fabric.stored.Prefix
 	7, // 1: fabric.stored.Rule.remote_cidr:type_name -> fabric.stored.Prefix
 	8, // 2: fabric.stored.Rule.port_range:type_name -> fabric.stored.PortRange
-	9, // 3: fabric.stored.Token.expires_at:type_name -> fabric.stored.Time
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	7, // 3: fabric.stored.Rule.peer_cidr:type_name -> fabric.stored.Prefix
+	9, // 4: fabric.stored.Token.expires_at:type_name -> fabric.stored.Time
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_internal_controller_intent_storedpb_records_proto_init() }
