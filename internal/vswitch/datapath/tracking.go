@@ -106,8 +106,10 @@ func (w *worker) judgeICMPError(f *frame) conntrack.Verdict {
 	tuple := quoted.Reverse()
 	result := w.lookUpFlow(f, &tuple)
 	key := conntrack.NewKey(f.origin.SourcePortID, result.DestinationPortID, &tuple)
-	if result.IsReverseAllowed && w.datapath.connections.Contains(key.Reverse(), w.now) ||
-		result.Drop == flowtable.DropNone && w.datapath.connections.Contains(key, w.now) {
+	isICMP := quoted.Protocol == packet.ProtocolICMP
+	canBeRequest, canBeReply := !isICMP || quoted.ICMPType == packet.ICMPEchoRequest, !isICMP || quoted.ICMPType == packet.ICMPEchoReply
+	if canBeRequest && result.IsReverseAllowed && w.datapath.connections.Contains(key.Reverse(), w.now) ||
+		canBeReply && result.Drop == flowtable.DropNone && w.datapath.connections.Contains(key, w.now) {
 		return conntrack.AllowedAsReply
 	}
 	return conntrack.Denied

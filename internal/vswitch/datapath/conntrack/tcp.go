@@ -118,17 +118,27 @@ func (r *record) checkReset(sender role, segment *packet.TCPSegment) (TCPState, 
 		}
 		next = r.tcpState // The receiver will send a challenge ACK.
 	}
-	if r.resetsIgnoredSegment(segment) {
+	switch {
+	case !r.resetsIgnoredSegment(sender, segment):
+		return next, r.checkWindow(sender, kindRST, segment)
+	case segment.Flags&packet.FlagACK == 0 && r.isInexactResetOfHandshake(sender, segment):
+		return next, ignored
+	default:
 		return next, accepted
 	}
-	return next, r.checkWindow(sender, kindRST, segment)
+}
+
+// isInexactResetOfHandshake reports whether a reset after the SYN-ACK has neither number that the initiator expects.
+func (r *record) isInexactResetOfHandshake(sender role, segment *packet.TCPSegment) bool {
+	acknowledgesSYN := segment.Flags&packet.FlagACK != 0 && segment.Acknowledgment == r.sides[initiator].end
+	return r.tcpState == TCPSYNReceived && sender == responder && segment.Sequence != r.sides[responder].end && !acknowledgesSYN
 }
 
 // resetsIgnoredSegment reports whether a reset answers a segment that the windows do not include.
-func (r *record) resetsIgnoredSegment(segment *packet.TCPSegment) bool {
+func (r *record) resetsIgnoredSegment(sender role, segment *packet.TCPSegment) bool {
 	last := &r.last
 	if last.kind == kindSYN {
-		return r.flags.has(isReplied) && segment.Acknowledgment == last.end
+		return r.flags.has(isReplied) && last.sender != sender && segment.Acknowledgment == last.end
 	}
 	return last.kind == kindACK && (!r.flags.has(wasEstablished) && segment.Acknowledgment == last.end ||
 		r.tcpState == TCPSYNSent && last.sender == responder && segment.Sequence == last.acknowledgment)

@@ -92,7 +92,7 @@ func (r *record) checkWindow(sender role, kind segmentKind, segment *packet.TCPS
 	}
 	isSYN := segment.Flags&packet.FlagSYN != 0
 	switch {
-	case isSYN && (side.maxWindow == 0 || r.canRestartHandshake() && packet.IsSequenceAfter(numbers.end, side.end)):
+	case isSYN && (side.maxWindow == 0 || r.isRestartedBySYN(sender, kind, numbers)):
 		r.beginSide(sender, segment)
 		if kind == kindSYN && sender == responder {
 			return accepted
@@ -114,6 +114,10 @@ func (r *record) checkWindow(sender role, kind segmentKind, segment *packet.TCPS
 		!packet.IsSequenceAfter(numbers.sackEnd, other.maxEnd) {
 		other.end = numbers.sackEnd // The end was learned from a retransmission.
 	}
+	if kind == kindRST && r.isInexactResetOfHandshake(sender, segment) {
+		unchanged := *side
+		return max(ignored, checkBounds(&unchanged, other, numbers))
+	}
 	result := checkBounds(side, other, numbers)
 	if result == invalid {
 		r.recordInvalidClose(sender, kind)
@@ -128,8 +132,10 @@ func (r *record) checkWindow(sender role, kind segmentKind, segment *packet.TCPS
 	return accepted
 }
 
-func (r *record) canRestartHandshake() bool {
-	return r.tcpState == TCPSYNSent || r.tcpState == TCPSYNReceived
+func (r *record) isRestartedBySYN(sender role, kind segmentKind, numbers sequenceNumbers) bool {
+	isLater := packet.IsSequenceAfter(numbers.end, r.sides[sender].end)
+	answersSYN := kind == kindSYNACK && numbers.acknowledgment == r.sides[sender.getOpposite()].end
+	return r.tcpState == TCPSYNSent && (isLater || answersSYN) || r.tcpState == TCPSYNReceived && isLater
 }
 
 // sequenceNumbers are those of one segment. sackEnd is at least acknowledgment.

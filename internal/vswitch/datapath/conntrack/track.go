@@ -213,10 +213,14 @@ func (t *Table) ExtendSegment(key *Key, end uint32, now Seconds) {
 	if index == noRecord {
 		return
 	}
-	side, other := &s.records[index].sides[sender], &s.records[index].sides[sender.getOpposite()]
+	current := &s.records[index]
+	side, other, last := &current.sides[sender], &current.sides[sender.getOpposite()], &current.last
 	// A greater distance means that the start of the segment was not accepted.
 	if side.maxWindow != 0 && end-side.end <= maxExtension {
 		side.recordEnd(end, other)
+	}
+	if last.kind == kindACK && last.sender == sender && end-last.end <= maxExtension {
+		last.end = end
 	}
 }
 
