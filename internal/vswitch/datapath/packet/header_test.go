@@ -112,6 +112,8 @@ func decodeTuple(ip *layers.IPv4) (Tuple, bool) {
 		var udp layers.UDP
 		err = udp.DecodeFromBytes(ip.Payload, gopacket.NilDecodeFeedback)
 		tuple.SourcePort, tuple.DestinationPort = uint16(udp.SrcPort), uint16(udp.DstPort)
+	case ip.Protocol == layers.IPProtocolSCTP || ip.Protocol == layers.IPProtocolUDPLite || ip.Protocol == 33:
+		tuple.SourcePort, tuple.DestinationPort = byteOrder.Uint16(ip.Payload), byteOrder.Uint16(ip.Payload[2:])
 	case ip.Protocol == layers.IPProtocolICMPv4:
 		var icmp layers.ICMPv4
 		err = icmp.DecodeFromBytes(ip.Payload, gopacket.NilDecodeFeedback)
