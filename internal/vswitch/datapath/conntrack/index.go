@@ -39,7 +39,7 @@ func (s *shard) find(key *Key, hash uint32, now Seconds) (recordIndex, role) {
 	for index := *s.getBucket(hash); index != noRecord; {
 		current := &s.records[index]
 		sender := initiator
-		if current.key != *key {
+		if !current.key.isEqualTo(key) {
 			if key.Protocol == packet.ProtocolICMP || !current.key.isReverseOf(key) {
 				index = current.chainNext
 				continue

@@ -2,7 +2,7 @@ package conntrack
 
 import (
 	"encoding/binary"
-	"hash/maphash"
+	"math/bits"
 	"net/netip"
 
 	"norvale.example/fabric/internal/vswitch/datapath/packet"
@@ -64,24 +64,36 @@ func (k *Key) HasPort(portID uint64) bool {
 	return k.SourcePortID == portID || k.DestinationPortID == portID
 }
 
+// isEqualTo is faster than ==, whose wide loads stall on the fields that Set has just stored.
+func (k *Key) isEqualTo(other *Key) bool {
+	return k.SourcePort == other.SourcePort && k.SourcePortID == other.SourcePortID && k.SourceIP == other.SourceIP &&
+		k.DestinationPort == other.DestinationPort && k.DestinationPortID == other.DestinationPortID &&
+		k.DestinationIP == other.DestinationIP && k.Protocol == other.Protocol
+}
+
 func (k *Key) isReverseOf(other *Key) bool {
 	return k.SourcePort == other.DestinationPort && k.DestinationPort == other.SourcePort && k.Protocol == other.Protocol &&
 		k.SourcePortID == other.DestinationPortID && k.DestinationPortID == other.SourcePortID &&
 		k.SourceIP == other.DestinationIP && k.DestinationIP == other.SourceIP
 }
 
-// getHash is equal for both directions.
-func (k *Key) getHash(seed maphash.Seed) uint32 {
-	first, second := k.SourceIP, k.DestinationIP
-	firstPort, secondPort := uint64(k.SourcePort), uint64(k.DestinationPort)
-	if first.low > second.low || first.low == second.low && (first.high > second.high || first == second && firstPort > secondPort) {
-		first, second, firstPort, secondPort = second, first, secondPort, firstPort
-	}
-	// The sum and the product determine the unordered pair of port ids.
-	return uint32(maphash.Comparable(seed, [...]uint64{
-		k.SourcePortID + k.DestinationPortID, k.SourcePortID * k.DestinationPortID,
-		first.high, first.low, second.high, second.low, firstPort<<24 | secondPort<<8 | uint64(k.Protocol),
-	}))
+// A hashSeed is random, so that a guest cannot choose keys that collide.
+type hashSeed [4]uint64
+
+// getHash is equal for both directions. hash/maphash was slower: see journal/tcp-tracking.md.
+func (k *Key) getHash(seed *hashSeed) uint32 {
+	sum := seed.hashEnd(k.SourcePortID, k.SourceIP, k.SourcePort) + seed.hashEnd(k.DestinationPortID, k.DestinationIP, k.DestinationPort)
+	return uint32(mixWords(sum, uint64(k.Protocol)^seed[3]))
+}
+
+func (s *hashSeed) hashEnd(portID uint64, address Address, port uint16) uint64 {
+	return mixWords(mixWords(portID^s[0], address.high^s[1])^uint64(port), address.low^s[2])
+}
+
+// mixWords is the folded multiplication of wyhash.
+func mixWords(a, b uint64) uint64 {
+	high, low := bits.Mul64(a, b)
+	return high ^ low
 }
 
 // A role is one end of a connection.

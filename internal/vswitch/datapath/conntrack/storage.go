@@ -27,7 +27,10 @@ const (
 // storage is a dense array of records, so that memory use follows the number of connections.
 // The file is never synced: the page cache outlives the process, and no guest outlives the host.
 type storage struct {
-	records []record
+	records  []record
+	path     string
+	headers  fileHeaders
+	recovery recovery
 
 	mutex sync.Mutex
 	// records[:recordCount] have been used. No shard owns those that unowned lists.
@@ -67,32 +70,32 @@ func (s *storage) open(config Config) {
 	if config.Path == "" {
 		return
 	}
-	if err := s.openFile(config); err != nil {
-		s.fileError = fmt.Errorf("open connection file %q: %w", config.Path, err)
+	s.path = config.Path
+	s.headers, s.fileError = newFileHeaders(config)
+	if s.fileError != nil {
+		return
+	}
+	if err := s.openFile(); err != nil {
+		s.reportFileError(fmt.Errorf("open connection file %q: %w", s.path, err))
 	}
 }
 
 // openFile maps the file. After an error, the records in memory have whatever could be read from it.
-func (s *storage) openFile(config Config) error {
-	headers, err := newFileHeaders(config)
+func (s *storage) openFile() error {
+	file, err := openLocked(s.path)
+	if err == nil && hasHeader(file, s.headers.current) && s.mapFile(file) == nil {
+		return nil
+	}
+	s.readRecords()
 	if err != nil {
 		return err
 	}
-	file, err := openLocked(config.Path)
+	defer file.Close()
+	replacement, err := s.createReplacement(s.recordCount)
 	if err != nil {
-		s.readRecords(config.Path, headers)
 		return err
 	}
-	if !hasHeader(file, headers.current) {
-		defer file.Close()
-		s.readRecords(config.Path, headers)
-		return s.replaceFile(config.Path, headers.current)
-	}
-	if err := s.mapFile(file); err != nil {
-		s.readRecords(config.Path, headers)
-		return errors.Join(err, file.Close())
-	}
-	return nil
+	return s.moveToReplacement(replacement)
 }
 
 func openLocked(path string) (*os.File, error) {
@@ -107,16 +110,16 @@ func openLocked(path string) (*os.File, error) {
 }
 
 // readRecords copies the readable records of a file of either format to memory.
-func (s *storage) readRecords(path string, headers fileHeaders) {
-	file, err := os.OpenFile(path, os.O_RDONLY|unix.O_NONBLOCK, 0)
+func (s *storage) readRecords() {
+	file, err := os.OpenFile(s.path, os.O_RDONLY|unix.O_NONBLOCK, 0)
 	if err != nil {
 		return
 	}
 	defer file.Close()
 	size, decode := recordSize, (*record).copyFormat2
-	if hasHeader(file, headers.format1) {
+	if hasHeader(file, s.headers.format1) {
 		size, decode = format1RecordSize, (*record).convertFormat1
-	} else if !hasHeader(file, headers.current) {
+	} else if !hasHeader(file, s.headers.current) {
 		return
 	}
 	reader := bufio.NewReader(io.NewSectionReader(file, int64(size), int64(size*(len(s.records)-1))))
@@ -138,25 +141,38 @@ func getBytes(records []record) []byte {
 	return unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(records))), len(records)*recordSize)
 }
 
-// replaceFile writes the records in memory to a new file, and maps it. A kill leaves either file whole.
-func (s *storage) replaceFile(path string, header []byte) error {
-	file, err := openLocked(path + ".new")
+// createReplacement returns a new file with room for recordCount records.
+func (s *storage) createReplacement(recordCount int) (*os.File, error) {
+	file, err := openLocked(s.path + ".new")
 	if err != nil {
-		return err
+		return nil, err
 	}
+	if err := errors.Join(file.Truncate(0), allocateBlocks(file, 0, roundToExtents(recordCount))); err != nil {
+		return nil, errors.Join(err, os.Remove(file.Name()), file.Close())
+	}
+	return file, nil
+}
+
+// moveToReplacement writes the records to file, renames it and maps it. A kill leaves either file whole.
+func (s *storage) moveToReplacement(file *os.File) error {
 	contents := getBytes(s.records[:s.recordCount])
-	copy(contents, header)
-	_, err = file.Write(contents)
+	copy(contents, s.headers.current)
+	_, err := file.Write(contents)
 	if err == nil {
-		err = file.Truncate(int64(len(contents)))
+		err = os.Rename(file.Name(), s.path)
 	}
 	if err == nil {
 		err = s.mapFile(file)
 	}
 	if err != nil {
-		return errors.Join(err, os.Remove(file.Name()), file.Close())
+		return errors.Join(err, file.Close())
 	}
-	return os.Rename(file.Name(), path)
+	s.recordCount = len(contents) / recordSize // The rest of the last extent is unused.
+	return nil
+}
+
+func roundToExtents(recordCount int) int {
+	return (recordCount + extentRecordCount - 1) / extentRecordCount * extentRecordCount
 }
 
 // mapFile replaces the records in memory by those of file.
@@ -166,8 +182,7 @@ func (s *storage) mapFile(file *os.File) error {
 		return err
 	}
 	recordCount := max(1, min(int(size/recordSize), len(s.records)))
-	extentCount := (recordCount + extentRecordCount - 1) / extentRecordCount
-	if err := allocateBlocks(file, 0, extentCount*extentRecordCount); err != nil {
+	if err := allocateBlocks(file, 0, roundToExtents(recordCount)); err != nil {
 		return err
 	}
 	records, err := linux.MapFile[record](file, len(s.records))
@@ -175,7 +190,10 @@ func (s *storage) mapFile(file *os.File) error {
 		return err
 	}
 	linux.FreeOffHeap(s.records)
-	s.records, s.recordCount, s.file = records, recordCount, file
+	if s.file != nil {
+		_ = s.file.Close() // It has been replaced.
+	}
+	s.records, s.recordCount, s.file, s.isTailAnonymous = records, recordCount, file, false
 	return nil
 }
 
@@ -212,7 +230,7 @@ func (s *storage) addExtent() bool {
 	if err == nil {
 		return true
 	}
-	s.fileError = fmt.Errorf("extend connection file beyond %d records: %w", s.recordCount, err)
+	s.reportFileError(fmt.Errorf("extend connection file beyond %d records: %w", s.recordCount, err))
 	tail := getBytes(s.records[s.recordCount:])
 	const flags = unix.MAP_FIXED | unix.MAP_PRIVATE | unix.MAP_ANONYMOUS | unix.MAP_NORESERVE
 	_, err = unix.MmapPtr(-1, 0, unsafe.Pointer(&tail[0]), uintptr(len(tail)), unix.PROT_READ|unix.PROT_WRITE, flags)

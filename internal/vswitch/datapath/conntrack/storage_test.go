@@ -12,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"norvale.example/fabric/internal/testutil"
 	"norvale.example/fabric/internal/vswitch/datapath/packet"
 )
 
@@ -108,29 +109,47 @@ func TestFormat1FileOfUnknownClusterIsDiscarded(t *testing.T) {
 	require.Zero(t, openTable(t, config).Len())
 }
 
-func TestUnusableFileLeavesTableInMemory(t *testing.T) {
-	config := newFileConfig(t)
-	writeFile(t, config, format1RecordSize, newFormat1Record(1))
-	require.NoError(t, os.Mkdir(config.Path+".new", 0o700))
-	for path, expectedCount := range map[string]int{config.Path: 1, config.Path + ".new": 0, config.Path + ".missing/file": 0} {
-		config.Path = path
-		table := openTable(t, config)
-		require.ErrorContains(t, table.CheckFile(), path)
-		floodTable(table, 1, 1, 2*extentRecordCount, true)
-		require.Equal(t, expectedCount+2*extentRecordCount, table.Len())
+// requireRecovery checks that table returns to its file while it is in use, and closes it.
+func requireRecovery(t *testing.T, table *Table, config Config) {
+	testutil.WaitUntil(t, "the file is usable", func() bool {
+		floodTable(table, 2, 1, 10, true)
+		return table.CheckFile() == nil
+	})
+	floodTable(table, 3, 1, 2*extentRecordCount, true)
+	expectedCount := table.Len()
+	require.NoError(t, table.Close())
+	require.Equal(t, expectedCount, openTable(t, config).Len())
+}
+
+func TestUnusableFileLeavesTableInMemoryUntilRepaired(t *testing.T) {
+	for suffix, expectedCount := range map[string]int{"": 1, ".new": 0} {
+		config := newFileConfig(t)
+		writeFile(t, config, format1RecordSize, newFormat1Record(1))
+		directory := config.Path + ".new"
+		require.NoError(t, os.Mkdir(directory, 0o700))
+		config.Path += suffix
+		table := Open(config)
+		require.ErrorContains(t, table.CheckFile(), config.Path)
+		floodTable(table, 1, 1, 1500, true)
+		require.Equal(t, expectedCount+1500, table.Len())
+		require.NoError(t, os.Remove(directory))
+		requireRecovery(t, table, config)
 	}
 }
 
 func TestTableOutgrowsFileThatCannotGrow(t *testing.T) {
 	config := newFileConfig(t)
-	table := openTable(t, config)
+	table := Open(config)
 	defer table.storage.file.Close()
+	require.NoError(t, os.Mkdir(config.Path+".new", 0o700))
 	readOnlyFile, err := os.Open(config.Path)
 	require.NoError(t, err)
 	table.storage.file = readOnlyFile
 	floodTable(table, 1, 1, 3*extentRecordCount, true)
 	require.Equal(t, 3*extentRecordCount, countEntries(table, 1))
 	require.ErrorContains(t, table.CheckFile(), "extend connection file beyond 1024 records")
+	require.NoError(t, os.Remove(config.Path+".new"))
+	requireRecovery(t, table, config)
 }
 
 func TestRecordLayout(t *testing.T) {

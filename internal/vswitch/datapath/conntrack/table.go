@@ -12,8 +12,8 @@
 package conntrack
 
 import (
-	"hash/maphash"
 	"iter"
+	"math/rand/v2"
 	"slices"
 )
 
@@ -42,7 +42,7 @@ type Config struct {
 
 // A Table is a set of connections. It is safe for concurrent use.
 type Table struct {
-	seed      maphash.Seed
+	seed      hashSeed
 	shards    []shard
 	portLimit int
 	usages    portUsages
@@ -50,14 +50,17 @@ type Table struct {
 }
 
 // Open returns a table with the entries of config.Path. A file of another boot, another cluster or an unknown
-// format is reset. If the file is unusable, the table is in memory only, and CheckFile says why.
+// format is reset. If the file is unusable, the table is in memory until it is usable, and CheckFile says why.
 func Open(config Config) *Table {
 	t := &Table{
-		seed:      maphash.MakeSeed(),
+		seed:      hashSeed{rand.Uint64(), rand.Uint64(), rand.Uint64(), rand.Uint64()},
 		shards:    make([]shard, min(max(config.Capacity/minShardCapacity, 1), maxShardCount)),
 		portLimit: config.PortLimit,
 		usages:    portUsages{ports: make(map[uint64]*portUsage)},
 	}
+	t.storage.recovery.mutex.Lock() // No retry may begin before the shards exist.
+	defer t.storage.recovery.mutex.Unlock()
+	t.storage.recovery.runExclusively = t.runExclusively
 	t.storage.open(config)
 	for index := range t.shards {
 		t.shards[index] = shard{table: t, records: t.storage.records, buckets: make([]recordIndex, 1)}
@@ -75,7 +78,7 @@ func (t *Table) indexRecords() {
 			t.storage.freeRecord(index)
 			continue
 		}
-		current.hash = current.key.getHash(t.seed)
+		current.hash = current.key.getHash(&t.seed)
 		owner := t.getShard(current.hash)
 		owner.owned = append(owner.owned, index)
 		expiriesAndIndexes = append(expiriesAndIndexes, uint64(current.getExpiry())<<32|uint64(index))
@@ -99,11 +102,24 @@ func (t *Table) AssignTenants(getTenantID func(*Key) uint64) {
 	}
 }
 
+// runExclusively calls moveRecords, which may replace storage.records, while no shard is in use.
+func (t *Table) runExclusively(moveRecords func()) {
+	for index := range t.shards {
+		t.shards[index].mutex.Lock()
+	}
+	moveRecords()
+	for index := range t.shards {
+		t.shards[index].records = t.storage.records
+		t.shards[index].mutex.Unlock()
+	}
+}
+
 // CheckFile returns an error if entries will not survive a restart although Config.Path is set.
 func (t *Table) CheckFile() error { return t.storage.getFileError() }
 
 // Close releases the memory and keeps the file. Afterwards only Len, Scan and CheckFile may be called.
 func (t *Table) Close() error {
+	t.storage.stopRecovery()
 	for index := range t.shards {
 		s := &t.shards[index]
 		s.mutex.Lock()
@@ -130,7 +146,7 @@ func (t *Table) getShard(hash uint32) *shard {
 }
 
 func (t *Table) lockShard(key *Key) (locked *shard, hash uint32) {
-	hash = key.getHash(t.seed)
+	hash = key.getHash(&t.seed)
 	locked = t.getShard(hash)
 	locked.mutex.Lock()
 	return locked, hash

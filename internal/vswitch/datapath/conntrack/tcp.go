@@ -130,8 +130,10 @@ func (r *record) checkReset(sender role, segment *packet.TCPSegment) (TCPState, 
 
 // isInexactResetOfHandshake reports whether a reset after the SYN-ACK has neither number that the initiator expects.
 func (r *record) isInexactResetOfHandshake(sender role, segment *packet.TCPSegment) bool {
-	acknowledgesSYN := segment.Flags&packet.FlagACK != 0 && segment.Acknowledgment == r.sides[initiator].end
-	return r.tcpState == TCPSYNReceived && sender == responder && segment.Sequence != r.sides[responder].end && !acknowledgesSYN
+	receiver := &r.sides[initiator]
+	isExact := segment.Sequence == r.sides[responder].end || receiver.hasAcknowledged && segment.Sequence == receiver.maxAcknowledgment ||
+		segment.Flags&packet.FlagACK != 0 && segment.Acknowledgment == receiver.end
+	return r.tcpState == TCPSYNReceived && sender == responder && !isExact
 }
 
 // resetsIgnoredSegment reports whether a reset answers a segment that the windows do not include.
