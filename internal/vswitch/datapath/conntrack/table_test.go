@@ -238,7 +238,7 @@ func TestHashSpreadsSimilarKeys(t *testing.T) {
 	seed := hashSeed{0x9e3779b97f4a7c15, 0xc2b2ae3d27d4eb4f, 0x165667b19e3779f9, 0x85ebca77c2b2ae63}
 	var bucketCounts [1 << 16]int
 	var shardCounts [maxShardCount]int
-	for flowIndex := range len(bucketCounts) {
+	for flowIndex := range bucketCounts {
 		key := newKey(1, packet.ProtocolUDP, flowIndex&0xff|flowIndex>>8<<16)
 		reverse, hash := key.Reverse(), key.getHash(&seed)
 		require.Equal(t, hash, reverse.getHash(&seed))

@@ -131,8 +131,8 @@ func (r *record) checkReset(sender role, segment *packet.TCPSegment) (TCPState, 
 // isInexactResetOfHandshake reports whether a reset after the SYN-ACK has neither number that the initiator expects.
 func (r *record) isInexactResetOfHandshake(sender role, segment *packet.TCPSegment) bool {
 	receiver := &r.sides[initiator]
-	isExact := segment.Sequence == r.sides[responder].end || receiver.hasAcknowledged && segment.Sequence == receiver.maxAcknowledgment ||
-		segment.Flags&packet.FlagACK != 0 && segment.Acknowledgment == receiver.end
+	matchesReceiver := segment.Acknowledgment == receiver.end || receiver.hasAcknowledged && segment.Sequence == receiver.maxAcknowledgment
+	isExact := segment.Sequence == r.sides[responder].end || segment.Flags&packet.FlagACK != 0 && matchesReceiver
 	return r.tcpState == TCPSYNReceived && sender == responder && !isExact
 }
 
