@@ -38,6 +38,8 @@ were rejected by reasoning. None was measured.
 
 - The first repair of a damaged `addresses.json` reported success, but the agent had started without replica addresses
   and never dialed. The repair now passes them on.
+- The first probe asked another replica for "the host's switch". A lagging replica could answer with the machine at the
+  former address, which made its replacement a duplicate. The probe now names the address.
 - A flipped bit in `node.pem` can leave a well-formed certificate of another host id, for which the store is discarded.
   The switch verifies the signature before it trusts the id. The enrolled tunnel address has a checksum for the same reason.
 

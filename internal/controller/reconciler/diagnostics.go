@@ -33,8 +33,8 @@ func (r *Reconciler) QuerySwitch(ctx context.Context, hostID uint64, request *pr
 ) {
 	r.mutex.Lock()
 	s := r.attached[hostID]
-	if request.UnregisteredAddress != "" {
-		address, _ := netip.ParseAddrPort(request.UnregisteredAddress) // An invalid address matches no stream.
+	if request.TunnelAddress != "" && (s == nil || s.tunnelAddress.String() != request.TunnelAddress) {
+		address, _ := netip.ParseAddrPort(request.TunnelAddress) // An invalid address matches no stream.
 		s = r.forgotten[intent.Machine{HostID: hostID, TunnelAddress: address}]
 	}
 	r.mutex.Unlock()

@@ -152,6 +152,8 @@ func (r *Reconciler) probeProcesses(s *session, replicaName string, remoteProces
 	defer s.isProbing.Store(false)
 	type queryFunc = func(context.Context, *protocol.DiagnosticRequest) (*protocol.DiagnosticResponse, error)
 	queryRemote := func(ctx context.Context, request *protocol.DiagnosticRequest) (*protocol.DiagnosticResponse, error) {
+		// A lagging replica may still serve the machine at the host's former address, which is not a clone.
+		request.TunnelAddress = s.tunnelAddress.String()
 		return r.config.Source.ForwardQuery(ctx, replicaName, s.host.ID, request)
 	}
 	for index, query := range []queryFunc{s.querySwitch, queryRemote, s.querySwitch} {

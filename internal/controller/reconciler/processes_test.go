@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"norvale.example/fabric/internal/wire/protocol"
 )
 
 func TestOnlyOverlappingProcessesAreDuplicates(t *testing.T) {
@@ -30,4 +32,12 @@ func TestOnlyOverlappingProcessesAreDuplicates(t *testing.T) {
 		}
 		require.Equal(t, test.expected, actual, name)
 	}
+}
+
+func TestProbeSkipsTheMachineAtAnotherAddress(t *testing.T) {
+	f := newFixture(t)
+	f.startSwitch(1)
+	request := &protocol.DiagnosticRequest{Kind: protocol.DiagnosticKind_DIAGNOSTIC_KIND_PROCESS, TunnelAddress: "127.0.0.2:6081"}
+	_, err := f.reconciler.QuerySwitch(t.Context(), 1, request)
+	require.Equal(t, ErrNotConnected, err)
 }

@@ -104,7 +104,7 @@ func (r *Replica) fetchSegments(ctx context.Context, hostID uint64, unregistered
 ) {
 	response, err := r.querySwitch(ctx, hostID, &protocol.DiagnosticRequest{
 		Kind: protocol.DiagnosticKind_DIAGNOSTIC_KIND_TABLE, KnownSegments: protocol.EncodeDigests(slices.Values(known)),
-		UnregisteredAddress: unregisteredAddress,
+		TunnelAddress: unregisteredAddress,
 	})
 	if err != nil {
 		return 0, nil, err

@@ -2,16 +2,13 @@ package replica
 
 import (
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"norvale.example/fabric/client"
-	"norvale.example/fabric/internal/controller/compiler"
 	"norvale.example/fabric/internal/controller/enforcement"
 	"norvale.example/fabric/internal/controller/intent"
 	"norvale.example/fabric/internal/testutil"
-	"norvale.example/fabric/internal/wire/flowtable"
 )
 
 func TestDiagnosticsCompareInstalledAndDesiredStateThroughAnyReplica(t *testing.T) {
@@ -62,25 +59,10 @@ func TestDiagnosticsCompareInstalledAndDesiredStateThroughAnyReplica(t *testing.
 
 func TestRestoreHoldsSwitchesUntilReleased(t *testing.T) {
 	t.Parallel()
-	buildState := func(transactions ...[]client.Operation) *intent.State {
-		state := intent.NewState()
-		for _, operations := range transactions {
-			_, err := state.Apply(&intent.Command{Actor: intent.SystemActor, Operations: operations})
-			require.NoError(t, err)
-		}
-		return state
-	}
-	backup := append(listTopology(), newAllowRule("red", "revoked"))
-	lost := buildState(backup, []client.Operation{{Type: client.OperationRuleDelete, Tenant: "red", Name: "revoked"}})
-	restored := buildState(backup)
-	restored.AdvanceForRestore(time.Now())
-	c := startCluster(t, 1, restored)
-
-	s := c.newSwitch("h2")
-	s.Table = flowtable.BuildTable(s.Table.HostID(), lost.Version(), compiler.New(lost).ListSegments(s.Table.HostID())...)
-	installed := s.Table
-	s.Connect(c.members[0].SwitchAddress)
-	answerQueries(t, s)
+	c, lost := startRestoredCluster(t, 1, append(listTopology(), newAllowRule("red", "revoked")),
+		client.Operation{Type: client.OperationRuleDelete, Tenant: "red", Name: "revoked"})
+	answerQueries(t, c.connectLostSwitch(lost, "h2", 0))
+	restoredVersion := c.replicas[0].Version()
 	var impacts []client.HostImpact
 	testutil.WaitUntil(t, "the report includes h2", func() bool {
 		var err error
@@ -91,16 +73,13 @@ func TestRestoreHoldsSwitchesUntilReleased(t *testing.T) {
 	require.Contains(t, impacts[0].Error, "not connected")
 	_, err := c.getEnforcement(0, EnforcementQuery{Version: lost.Version()})
 	requireCode(t, intent.CodeGone, err)
-	c.waitForPending(restored.Version(), "h0", "h1", "h2", "h3")
-	status, err := c.getEnforcement(0, EnforcementQuery{Version: restored.Version(), Host: "h2"})
+	c.waitForPending(restoredVersion, "h0", "h1", "h2", "h3")
+	status, err := c.getEnforcement(0, EnforcementQuery{Version: restoredVersion, Host: "h2"})
 	require.NoError(t, err)
 	require.Equal(t, []client.PendingHost{{Host: "h2", Reason: "restore_hold"}}, status.Pending)
 
 	version := c.commit(client.Operation{Type: client.OperationRestoreRelease})
 	require.Zero(t, c.replicas[0].tracker.CountStreams()[enforcement.LocalReplica], "the held stream is still open")
-	s = c.newSwitch("h2")
-	s.Table = installed
-	s.Connect(c.members[0].SwitchAddress)
-	s.Synchronize(version)
+	c.connectLostSwitch(lost, "h2", 0).Synchronize(version)
 	c.waitForPending(version, "h0", "h1", "h3")
 }

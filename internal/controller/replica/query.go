@@ -28,7 +28,7 @@ func (r *Replica) querySwitch(ctx context.Context, hostID uint64, request *proto
 	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
 	defer cancel()
 	switch stream, replicaName := r.tracker.GetStream(hostID); {
-	case request.UnregisteredAddress != "":
+	case request.TunnelAddress != "":
 		response, err = r.queryAllReplicas(ctx, hostID, request)
 	case !stream.IsConnected():
 		err = reconciler.ErrNotConnected

@@ -908,10 +908,10 @@ type DiagnosticRequest struct {
 	KnownSegments []*SegmentDigest `protobuf:"bytes,3,rep,name=known_segments,json=knownSegments,proto3" json:"known_segments,omitempty"`
 	// TRACE: the packet.
 	Flow *Flow `protobuf:"bytes,4,opt,name=flow,proto3" json:"flow,omitempty"`
-	// Between replicas: selects the unregistered machine at this IP:port instead of the host's own.
-	UnregisteredAddress string `protobuf:"bytes,5,opt,name=unregistered_address,json=unregisteredAddress,proto3" json:"unregistered_address,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Between replicas: selects the host's machine at this IP:port, which may be unregistered.
+	TunnelAddress string `protobuf:"bytes,5,opt,name=tunnel_address,json=tunnelAddress,proto3" json:"tunnel_address,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DiagnosticRequest) Reset() {
@@ -972,9 +972,9 @@ func (x *DiagnosticRequest) GetFlow() *Flow {
 	return nil
 }
 
-func (x *DiagnosticRequest) GetUnregisteredAddress() string {
+func (x *DiagnosticRequest) GetTunnelAddress() string {
 	if x != nil {
-		return x.UnregisteredAddress
+		return x.TunnelAddress
 	}
 	return ""
 }
@@ -1495,13 +1495,13 @@ const file_internal_wire_protocol_stream_proto_rawDesc = "" +
 	"\n" +
 	"Disconnect\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12)\n" +
-	"\x10redirect_address\x18\x02 \x01(\tR\x0fredirectAddress\"\xfd\x01\n" +
+	"\x10redirect_address\x18\x02 \x01(\tR\x0fredirectAddress\"\xf1\x01\n" +
 	"\x11DiagnosticRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x123\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x1f.fabric.protocol.DiagnosticKindR\x04kind\x12E\n" +
 	"\x0eknown_segments\x18\x03 \x03(\v2\x1e.fabric.protocol.SegmentDigestR\rknownSegments\x12)\n" +
-	"\x04flow\x18\x04 \x01(\v2\x15.fabric.protocol.FlowR\x04flow\x121\n" +
-	"\x14unregistered_address\x18\x05 \x01(\tR\x13unregisteredAddress\"\xcc\x02\n" +
+	"\x04flow\x18\x04 \x01(\v2\x15.fabric.protocol.FlowR\x04flow\x12%\n" +
+	"\x0etunnel_address\x18\x05 \x01(\tR\rtunnelAddress\"\xcc\x02\n" +
 	"\x04Flow\x12$\n" +
 	"\x0esource_port_id\x18\x01 \x01(\x04R\fsourcePortId\x12\x1d\n" +
 	"\n" +

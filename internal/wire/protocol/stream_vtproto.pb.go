@@ -798,10 +798,10 @@ func (m *DiagnosticRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.UnregisteredAddress) > 0 {
-		i -= len(m.UnregisteredAddress)
-		copy(dAtA[i:], m.UnregisteredAddress)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.UnregisteredAddress)))
+	if len(m.TunnelAddress) > 0 {
+		i -= len(m.TunnelAddress)
+		copy(dAtA[i:], m.TunnelAddress)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.TunnelAddress)))
 		i--
 		dAtA[i] = 0x2a
 	}
@@ -1532,7 +1532,7 @@ func (m *DiagnosticRequest) SizeVT() (n int) {
 		l = m.Flow.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	l = len(m.UnregisteredAddress)
+	l = len(m.TunnelAddress)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -3704,7 +3704,7 @@ func (m *DiagnosticRequest) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 5:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field UnregisteredAddress", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field TunnelAddress", wireType)
 			}
 			var stringLen uint64
 			for shift := uint(0); ; shift += 7 {
@@ -3732,7 +3732,7 @@ func (m *DiagnosticRequest) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.UnregisteredAddress = string(dAtA[iNdEx:postIndex])
+			m.TunnelAddress = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
