@@ -93,7 +93,8 @@ func (a *application) newHostWriteCommand(use, short string, operation *client.O
 func (a *application) newHostListCommand() *cobra.Command {
 	var rack string
 	var onlyPending, onlyDisconnected bool
-	command := hostTable.newListCommand(a, "list", "List hosts and the state of their switches", func(i *invocation) ([]client.HostStatus, error) {
+	const summary = "List hosts and the state of their switches"
+	command := hostTable.newListCommand(a, "list", summary, func(i *invocation) ([]client.HostStatus, error) {
 		hosts, err := i.client.ListHosts(i.ctx)
 		return slices.DeleteFunc(hosts, func(host client.HostStatus) bool {
 			return (rack != "" && host.Rack != rack) || (onlyPending && host.PendingVersion == 0) || (onlyDisconnected && host.Connected)

@@ -55,7 +55,8 @@ func (a *application) newSnapshotCommand() *cobra.Command {
 }
 
 func (a *application) newSupersedeCommand() *cobra.Command {
-	command := a.newCommand("supersede", "Permanently stop the replicas of the cluster whose backup was restored", func(i *invocation) error {
+	const summary = "Permanently stop the replicas of the cluster whose backup was restored"
+	command := a.newCommand("supersede", summary, func(i *invocation) error {
 		result, err := i.supersedeFormerReplicas()
 		if err != nil {
 			return err

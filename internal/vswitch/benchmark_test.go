@@ -30,10 +30,13 @@ func newMedianTable() (sets []*flowtable.EntrySet) {
 	for networkID := uint64(1); networkID <= 20; networkID++ {
 		entries := []flowtable.Entry{flowtable.Network{ID: networkID}.Encode()}
 		for index := range uint64(27) {
-			entries = append(entries, flowtabletest.NewPort(networkID, networkID*100+index, (networkID*27+index)%benchmarkSwitchCount+1, "web").Encode())
+			entries = append(entries, flowtabletest.NewPort(networkID, networkID*100+index,
+				(networkID*27+index)%benchmarkSwitchCount+1, "web").Encode())
 		}
 		for port := uint16(1); port <= 12; port++ {
-			rule := flowtable.Rule{ID: uint64(port), Name: "service", Priority: port, Family: flowtable.IPv4, RemoteGroup: "web", PortMin: port, PortMax: port}
+			rule := flowtable.Rule{
+				ID: uint64(port), Name: "service", Priority: port, Family: flowtable.IPv4, RemoteGroup: "web", PortMin: port, PortMax: port,
+			}
 			entries = append(entries, rule.Encode())
 		}
 		set, _ := flowtable.NewEntrySet(networkID).Apply(entries, nil)
@@ -43,7 +46,8 @@ func newMedianTable() (sets []*flowtable.EntrySet) {
 }
 
 func startSwitchProcess(b *testing.B, program string, config Config) procfs.Proc {
-	command := exec.Command(program, "run", "--credentials-directory", config.CredentialsDirectory, "--state-directory", config.StateDirectory,
+	command := exec.Command(program, "run", "--credentials-directory", config.CredentialsDirectory,
+		"--state-directory", config.StateDirectory,
 		"--controllers", config.ReplicaAddresses[0], "--tunnel-address", config.Datapath.TunnelAddress.String())
 	command.Env = append(os.Environ(), "GOMAXPROCS=1")
 	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
@@ -119,11 +123,15 @@ func BenchmarkColdSwitches(b *testing.B) {
 	for version := uint64(1); version <= deltaCount; version++ {
 		index := version % uint64(len(sets))
 		var update flowtable.Update
-		sets[index], update = sets[index].Apply([]flowtable.Entry{flowtabletest.NewPort(index+1, (index+1)*100, version, "web").Encode()}, nil)
+		sets[index], update = sets[index].Apply([]flowtable.Entry{
+			flowtabletest.NewPort(index+1, (index+1)*100, version, "web").Encode(),
+		}, nil)
 		digest = digest.Add(update.DigestChange)
 		for _, s := range streams {
 			start := time.Now()
-			require.NoError(b, s.exchangeDelta(flowtable.Delta{BaseVersion: version, Version: version + 1, Digest: digest, Updates: update.Encoded}))
+			require.NoError(b, s.exchangeDelta(flowtable.Delta{
+				BaseVersion: version, Version: version + 1, Digest: digest, Updates: update.Encoded,
+			}))
 			latencies = append(latencies, time.Since(start))
 		}
 	}

@@ -72,7 +72,9 @@ func TestDamagedCredentialsFileStopsNoForwarding(t *testing.T) {
 
 			require.NoError(t, os.WriteFile(path, intact, 0o600))
 			require.EqualValues(t, 6081, replica.synchronizeSwitch(segment).hello.TunnelPort)
-			testutil.WaitUntil(t, "the repair is noticed", func() bool { return strings.Contains(fetchPage(t, readinessURL), "[+] credentials") })
+			testutil.WaitUntil(t, "the repair is noticed", func() bool {
+				return strings.Contains(fetchPage(t, readinessURL), "[+] credentials")
+			})
 		})
 	}
 }

@@ -167,7 +167,9 @@ func TestCloneKeepsItsHostPendingUntilItEnrollsAgain(t *testing.T) {
 	f.spare.Arguments[slices.Index(f.spare.Arguments, "--controllers")+1] = strings.Join(relays, ",")
 	f.spare.Arguments = append(f.spare.Arguments, "--static-controllers", "--credentials-directory", f.first.CredentialsDirectory)
 	require.NoError(t, f.spare.Start())
-	testutil.WaitUntil(t, "the clone is reported", func() bool { return strings.Contains(f.runCLI("host", "list", "--pending"), "duplicate") })
+	testutil.WaitUntil(t, "the clone is reported", func() bool {
+		return strings.Contains(f.runCLI("host", "list", "--pending"), "duplicate")
+	})
 
 	require.NoError(t, f.spare.Kill())
 	version := f.commitOperations(f.Client, revocation)
@@ -208,7 +210,8 @@ func TestLostCommitKeepsEveryVersionPendingUntilARestore(t *testing.T) {
 	replica := f.Replicas[0]
 	require.NoError(t, replica.Kill())
 	oldFiles := map[string][]byte{}
-	require.NoError(t, filepath.WalkDir(filepath.Join(replica.LogDirectory, "state"), func(path string, entry fs.DirEntry, err error) error {
+	stateDirectory := filepath.Join(replica.LogDirectory, "state")
+	require.NoError(t, filepath.WalkDir(stateDirectory, func(path string, entry fs.DirEntry, err error) error {
 		if err == nil && !entry.IsDir() {
 			oldFiles[path], err = os.ReadFile(path)
 		}
@@ -298,11 +301,11 @@ func TestRestartsAndReinstallationsLeaveNoHostPending(t *testing.T) {
 	}
 	// Each replica in turn lags, and then reads the Hellos of processes that have exited.
 	for index, modify := range []func(){func() {}, erase, reinstall} {
-		require.NoError(t, f.Replicas[2-index].Pause())
+		require.NoError(t, f.Replicas[index].Pause())
 		f.restartSwitch(f.first, func() {}, "switch started")
 		f.restartSwitch(f.first, modify, "update_bytes")
 		f.restartSwitch(f.first, func() {}, "update_bytes")
-		require.NoError(t, f.Replicas[2-index].Resume())
+		require.NoError(t, f.Replicas[index].Resume())
 		f.enforceOperations(f.buildPortCreation(fmt.Sprint("port-", index), 0))
 		f.waitForDelivery(f.first, true)
 		require.NotContains(t, f.first.ReadLogTail(), "discarded")

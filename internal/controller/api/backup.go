@@ -37,7 +37,8 @@ func (s *server) serveSnapshot(r *request) error {
 	}
 	// A backup holds the CA's key, and a replica without a quorum cannot know whether the token was revoked.
 	if isStale && !r.isFromLocalMachine() {
-		return newProblem(intent.CodeForbidden, "stale=true is served only to clients on the replica's machine, but the request came from %s", r.RemoteAddr)
+		return newProblem(intent.CodeForbidden,
+			"stale=true is served only to clients on the replica's machine, but the request came from %s", r.RemoteAddr)
 	}
 	// A replica that has a quorum always uses it, so stale cannot bypass a token's revocation there.
 	if !isStale || s.Replica.Consensus().GetStatus().HasQuorum {

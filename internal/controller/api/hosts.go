@@ -78,7 +78,8 @@ func (s *server) enrollHost(r *request, body *client.EnrollmentRequest) (enrollm
 	var host *intent.Host
 	s.Replica.ReadLocal(func(state *intent.State) { host = state.FindHost(body.Name) })
 	if host == nil || host.CreatedVersion > version {
-		return enrollment, newProblem(intent.CodeStateConflict, "host %q was decommissioned after it enrolled in version %d", body.Name, version)
+		return enrollment, newProblem(intent.CodeStateConflict,
+			"host %q was decommissioned after it enrolled in version %d", body.Name, version)
 	}
 	subject.ID = host.ID
 	certificate, err := s.Authority.SignRequest(signingRequest, subject)

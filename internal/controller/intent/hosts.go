@@ -109,7 +109,8 @@ func (t *transaction) updateMachine(host *hostIndex, next *Host, operation *clie
 	if isReplaced && !operation.FormerMachineStopped {
 		return newError(CodeStateConflict, "tunnel_address",
 			"host %q is registered at %s, where a machine may still forward by its table: choose another name, or stop that switch "+
-				"and declare it by host_update with former_machine_stopped (fabricctl host update %s --tunnel-address %s --former-machine-stopped)",
+				"and declare it by host_update with former_machine_stopped "+
+				"(fabricctl host update %s --tunnel-address %s --former-machine-stopped)",
 			host.Name, host.TunnelAddress, host.Name, next.TunnelAddress)
 	}
 	if isReplaced {
@@ -134,7 +135,8 @@ func (t *transaction) enrollHost(operation *client.Operation) *Error {
 	if t.actor.Role == client.RoleJoin {
 		switch allowedName := getValue(&t.tokens, t.actor.TokenID).HostName; {
 		case allowedName == "" && exists:
-			return newError(CodeAlreadyExists, "name", "host %q already exists: enrolling it needs a join token for that host", operation.Name)
+			return newError(CodeAlreadyExists, "name", "host %q already exists: enrolling it needs a join token for that host",
+				operation.Name)
 		case allowedName != "" && allowedName != operation.Name:
 			return newError(CodeForbidden, "name", "the join token is for host %q, not %.256q", allowedName, operation.Name)
 		}

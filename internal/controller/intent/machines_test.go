@@ -71,7 +71,9 @@ func TestNewTunnelAddressNeedsADeclaration(t *testing.T) {
 func TestOnlyAnUnregisteredMachineWithAnOlderTableIsRetired(t *testing.T) {
 	f := newMachineFixture(t, Level2)
 	move := func(address string) error {
-		return f.execute(client.Operation{Type: client.OperationHostUpdate, Name: "host", TunnelAddress: address, FormerMachineStopped: true})
+		return f.execute(client.Operation{
+			Type: client.OperationHostUpdate, Name: "host", TunnelAddress: address, FormerMachineStopped: true,
+		})
 	}
 	require.ErrorContains(t, move(""), "requires")
 	require.NoError(t, move("192.0.2.2"))

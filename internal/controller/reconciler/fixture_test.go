@@ -58,7 +58,9 @@ func newFixture(t *testing.T) *fixture {
 		version: 1, segments: map[uint64]*flowtable.EntrySet{}, catchUp: func() {},
 	}
 	credentials := protocoltest.IssueCredentials(t, authority, pki.Identity{Role: pki.RoleReplica, Name: "replica"})
-	f.reconciler = New(Config{Source: f, Tracker: f.tracker, TLS: credentials.NewServerConfig(tls.RequireAndVerifyClientCert), Logger: testutil.NewLogger(t)})
+	f.reconciler = New(Config{
+		Source: f, Tracker: f.tracker, TLS: credentials.NewServerConfig(tls.RequireAndVerifyClientCert), Logger: testutil.NewLogger(t),
+	})
 	var serving sync.WaitGroup
 	serving.Go(func() { f.reconciler.Serve(t.Context(), listener) })
 	t.Cleanup(serving.Wait)
@@ -130,7 +132,9 @@ func (f *fixture) putRules(networkID, firstID, lastID uint64) (version uint64) {
 	f.version++
 	var entries []flowtable.Entry
 	for id := firstID; id <= lastID; id++ {
-		entries = append(entries, flowtable.Rule{ID: id, Name: fmt.Sprint("version-", f.version), Priority: 1, Family: flowtable.IPv4}.Encode())
+		entries = append(entries, flowtable.Rule{
+			ID: id, Name: fmt.Sprint("version-", f.version), Priority: 1, Family: flowtable.IPv4,
+		}.Encode())
 	}
 	if f.segments[networkID] == nil {
 		f.segments[networkID] = flowtable.NewEntrySet(networkID)
@@ -144,7 +148,9 @@ func (f *fixture) putRules(networkID, firstID, lastID uint64) (version uint64) {
 }
 
 func (f *fixture) newSwitch(hostID uint64) *protocoltest.Switch {
-	return protocoltest.NewSwitch(f.t, f.authority, pki.Identity{Role: pki.RoleHost, Name: fmt.Sprint("host-", hostID), ID: hostID}, tunnelAddress)
+	return protocoltest.NewSwitch(f.t, f.authority, pki.Identity{
+		Role: pki.RoleHost, Name: fmt.Sprint("host-", hostID), ID: hostID,
+	}, tunnelAddress)
 }
 
 func (f *fixture) startSwitch(hostID uint64) *protocoltest.Switch {

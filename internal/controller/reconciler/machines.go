@@ -58,7 +58,8 @@ func (s *session) admitUnregistered(hello *protocol.Hello, hasForeignTable bool,
 
 // sendEmptyTable stops a retired machine from forwarding. It returns the error that ends the stream.
 func (s *session) sendEmptyTable(hello *protocol.Hello) error {
-	refusal := fmt.Errorf("%w: name=%q id=%d: the machine at %s was declared stopped", errNotRegistered, s.host.Name, s.host.ID, s.tunnelAddress)
+	refusal := fmt.Errorf("%w: name=%q id=%d: the machine at %s was declared stopped",
+		errNotRegistered, s.host.Name, s.host.ID, s.tunnelAddress)
 	if len(hello.Segments) == 0 {
 		return refusal
 	}

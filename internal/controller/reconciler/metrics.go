@@ -19,18 +19,23 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		return factory.NewCounter(prometheus.CounterOpts{Name: name, Help: help})
 	}
 	return &metrics{
-		switches:            factory.NewGauge(prometheus.GaugeOpts{Name: "fabric_reconciler_switches", Help: "Switches that this replica serves."}),
-		sentMessages:        newCounter("fabric_reconciler_sent_messages_total", "Messages of all kinds sent to switches."),
-		receivedMessages:    newCounter("fabric_reconciler_received_messages_total", "Messages of all kinds received from switches."),
-		deltas:              newCounter("fabric_reconciler_deltas_total", "Deltas sent, resyncs excluded."),
-		deltaBytes:          newCounter("fabric_reconciler_delta_bytes_total", "Bytes of segment updates sent, resyncs excluded."),
-		acknowledgments:     newCounter("fabric_reconciler_acknowledgments_total", "Acknowledgments received."),
-		resyncs:             newCounter("fabric_reconciler_resyncs_total", "Resyncs sent."),
-		resyncEntries:       newCounter("fabric_reconciler_resync_entries_total", "Entries that resyncs put or deleted."),
-		resyncSentBytes:     newCounter("fabric_reconciler_resync_sent_bytes_total", "Bytes of hash requests and deltas sent for resyncs."),
-		resyncReceivedBytes: newCounter("fabric_reconciler_resync_received_bytes_total", "Bytes of digests and entry hashes received for resyncs."),
-		digestMismatches:    newCounter("fabric_reconciler_digest_mismatches_total", "Streams on which a switch reported that its table did not match its digest."),
-		queueOverflows:      newCounter("fabric_reconciler_queue_overflows_total", "Streams closed because the switch fell too far behind."),
-		redirects:           newCounter("fabric_reconciler_redirects_total", "Switches redirected to a replica with fewer switches."),
+		switches: factory.NewGauge(prometheus.GaugeOpts{
+			Name: "fabric_reconciler_switches", Help: "Switches that this replica serves.",
+		}),
+		sentMessages:     newCounter("fabric_reconciler_sent_messages_total", "Messages of all kinds sent to switches."),
+		receivedMessages: newCounter("fabric_reconciler_received_messages_total", "Messages of all kinds received from switches."),
+		deltas:           newCounter("fabric_reconciler_deltas_total", "Deltas sent, resyncs excluded."),
+		deltaBytes:       newCounter("fabric_reconciler_delta_bytes_total", "Bytes of segment updates sent, resyncs excluded."),
+		acknowledgments:  newCounter("fabric_reconciler_acknowledgments_total", "Acknowledgments received."),
+		resyncs:          newCounter("fabric_reconciler_resyncs_total", "Resyncs sent."),
+		resyncEntries:    newCounter("fabric_reconciler_resync_entries_total", "Entries that resyncs put or deleted."),
+		resyncSentBytes:  newCounter("fabric_reconciler_resync_sent_bytes_total", "Bytes of hash requests and deltas sent for resyncs."),
+		resyncReceivedBytes: newCounter("fabric_reconciler_resync_received_bytes_total",
+			"Bytes of digests and entry hashes received for resyncs."),
+		digestMismatches: newCounter("fabric_reconciler_digest_mismatches_total",
+			"Streams on which a switch reported that its table did not match its digest."),
+		queueOverflows: newCounter("fabric_reconciler_queue_overflows_total",
+			"Streams closed because the switch fell too far behind."),
+		redirects: newCounter("fabric_reconciler_redirects_total", "Switches redirected to a replica with fewer switches."),
 	}
 }

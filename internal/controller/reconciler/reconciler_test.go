@@ -116,7 +116,9 @@ func TestRefusedSwitchGetsNoDelta(t *testing.T) {
 			s := f.newSwitch(test.hostID)
 			s.TunnelAddress = netip.AddrPortFrom(netip.MustParseAddr(test.sourceIP), tunnelAddress.Port())
 			s.Connect(f.address, test.modify)
-			message := s.ReceiveUntil(func(message *protocol.ReplicaMessage) bool { return message.Delta != nil || message.Disconnect != nil })
+			message := s.ReceiveUntil(func(message *protocol.ReplicaMessage) bool {
+				return message.Delta != nil || message.Disconnect != nil
+			})
 			require.Contains(t, message.Disconnect.GetReason(), test.expected)
 			require.Zero(t, f.tracker.GetAppliedVersion(test.hostID))
 		})
@@ -145,7 +147,9 @@ func TestStalledHandshakesDelayNoSwitch(t *testing.T) {
 
 func TestStaleReplicaCatchesUpBeforeServing(t *testing.T) {
 	const hostID, acknowledgedVersion, staleVersion = 1, 3, 4
-	for name, installedVersion := range map[string]uint64{"no table": 0, "rolled back": acknowledgedVersion - 1, "ahead": staleVersion + 1} {
+	for name, installedVersion := range map[string]uint64{
+		"no table": 0, "rolled back": acknowledgedVersion - 1, "ahead": staleVersion + 1,
+	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t)
 			f.tracker.RecordAcknowledgment(hostID, acknowledgedVersion)

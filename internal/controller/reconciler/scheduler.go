@@ -41,7 +41,9 @@ func newScheduler() scheduler {
 		order := a.dueTime.Compare(b.dueTime)
 		return order < 0 || order == 0 && a.host.ID < b.host.ID
 	}
-	return scheduler{ready: btree.NewBTreeGOptions(isEarlier, btree.Options{NoLocks: true}), window: newWindow(), signal: make(chan struct{}, 1)}
+	return scheduler{
+		ready: btree.NewBTreeGOptions(isEarlier, btree.Options{NoLocks: true}), window: newWindow(), signal: make(chan struct{}, 1),
+	}
 }
 
 func (c *scheduler) requestDelta(s *session, dueTime time.Time) {
@@ -49,7 +51,8 @@ func (c *scheduler) requestDelta(s *session, dueTime time.Time) {
 		return
 	}
 	c.removeReady(s)
-	if s.dueTime = dueTime; !s.isInFlight {
+	s.dueTime = dueTime
+	if !s.isInFlight {
 		c.ready.Set(s)
 	}
 }
@@ -93,7 +96,8 @@ func (c *scheduler) takeNext(now time.Time) *session {
 
 func (c *scheduler) completeDelta(s *session, now time.Time) {
 	c.window.completeSlot(&s.slot, now, c.ready.Len() > 0)
-	if s.isInFlight = false; !s.dueTime.IsZero() {
+	s.isInFlight = false
+	if !s.dueTime.IsZero() {
 		c.ready.Set(s)
 	}
 }

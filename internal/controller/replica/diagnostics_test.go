@@ -69,7 +69,9 @@ func TestRestoreHoldsSwitchesUntilReleased(t *testing.T) {
 		impacts, _, err = c.replicas[0].GetRestoreImpact(t.Context())
 		return err == nil && impacts[2].Error == ""
 	})
-	require.Equal(t, client.HostImpact{Host: "h2", InstalledVersion: 2, AddedEntryCount: 1, AddedRules: []string{"red/main/revoked"}}, impacts[2])
+	require.Equal(t, client.HostImpact{
+		Host: "h2", InstalledVersion: 2, AddedEntryCount: 1, AddedRules: []string{"red/main/revoked"},
+	}, impacts[2])
 	require.Contains(t, impacts[0].Error, "not connected")
 	_, err := c.getEnforcement(0, EnforcementQuery{Version: lost.Version()})
 	requireCode(t, intent.CodeGone, err)

@@ -139,7 +139,9 @@ func (r *Replica) listPendingHosts(ctx context.Context, query EnforcementQuery, 
 		for _, requirement := range unsatisfied {
 			if host := state.GetHostByID(requirement.HostID); host != nil && !listed[host.GetMachine()] {
 				stream, _ := r.tracker.GetStream(host.ID)
-				pending = append(pending, client.PendingHost{Host: host.Name, AppliedVersion: versions.getVersion(host.ID), Reason: stream.GetReason()})
+				pending = append(pending, client.PendingHost{
+					Host: host.Name, AppliedVersion: versions.getVersion(host.ID), Reason: stream.GetReason(),
+				})
 			}
 		}
 	})

@@ -91,7 +91,9 @@ func TestEvacuatedHostStaysPendingAcrossPruningAndRestartUntilDecommissioned(t *
 	c.waitForPending(redVersion)
 	c.waitForPending(blueVersion, "h0")
 
-	c.commit(client.Operation{Type: client.OperationHostFence, Name: "h0"}, client.Operation{Type: client.OperationHostDecommission, Name: "h0"})
+	c.commit(client.Operation{Type: client.OperationHostFence, Name: "h0"}, client.Operation{
+		Type: client.OperationHostDecommission, Name: "h0",
+	})
 	c.waitForPending(blueVersion)
 	cutOff.Connect(c.members[0].SwitchAddress)
 	cutOff.Synchronize(blueVersion)

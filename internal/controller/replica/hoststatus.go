@@ -20,7 +20,7 @@ const (
 
 var verdictDetails = map[string]string{
 	intent.ReasonDiverged:     "the switch has applied a change that the cluster has lost: save a backup and restore it",
-	intent.ReasonDuplicate:    "two switch processes ran with this host's credentials and address: stop the clone, then enroll the host again",
+	intent.ReasonDuplicate:    "two switches ran with this host's credentials and address: erase the clone, then enroll again",
 	intent.ReasonUnregistered: "the machine has a certificate of this cluster but no registration: enroll it again, or decommission it",
 }
 
@@ -77,7 +77,8 @@ func (r *Replica) ListUnregisteredMachines() (statuses []client.HostStatus) {
 	for _, verdict := range list.verdicts {
 		if verdict.Reason == intent.ReasonUnregistered {
 			status := client.HostStatus{Host: client.Host{
-				Name: verdict.HostName, TunnelAddress: verdict.TunnelAddress.String(), Fenced: true, ID: verdict.HostID, Version: verdict.Version,
+				Name: verdict.HostName, TunnelAddress: verdict.TunnelAddress.String(), Fenced: true,
+				ID: verdict.HostID, Version: verdict.Version,
 			}}
 			list.describeVerdict(&status, verdict)
 			statuses = append(statuses, status)

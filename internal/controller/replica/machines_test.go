@@ -99,8 +99,9 @@ func TestRestartIsNotADuplicateAndOnlyAnUnclosedStreamSetsTheDetail(t *testing.T
 	t.Parallel()
 	c := startCluster(t, 3, nil)
 	version := c.commit(listTopology()...)
-	c.startProcess("h3", 1, 0).Close()
-	c.waitForHost("h3", "is disconnected", func(status client.HostStatus) bool { return !status.Connected && status.AppliedVersion != nil })
+	closed := c.startProcess("h3", 1, 0)
+	closed.CloseWrite()
+	closed.ReceiveDisconnect()
 	acknowledgeDeltas(t, c.startProcess("h3", 2, 0))
 
 	c.startProcess("h0", 1, 0).Reset()

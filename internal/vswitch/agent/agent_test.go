@@ -29,7 +29,9 @@ func TestDeltaIsSavedThenPublishedThenAcknowledged(t *testing.T) {
 }
 
 func TestFailoverMeetsTheRevocationBound(t *testing.T) {
-	for name, mode := range map[string]replicaMode{"stopped": modeStopped, "paused": modePaused, "partitioned": modePartitioned, "stale": modeStale} {
+	for name, mode := range map[string]replicaMode{
+		"stopped": modeStopped, "paused": modePaused, "partitioned": modePartitioned, "stale": modeStale,
+	} {
 		t.Run(name, func(t *testing.T) {
 			runWithHarness(t, func(t *testing.T, h *harness) {
 				h.startAgent(t)
@@ -115,7 +117,9 @@ func TestOutdatedStreamRestartsOnceItsReplicaIsCurrent(t *testing.T) {
 		h.setAllModes(modeStale)
 		h.advanceClock(2 * time.Second)
 		delta := h.source.AddPorts(0)
-		h.injectMessage(&protocol.ReplicaMessage{Delta: &protocol.Delta{BaseVersion: 1, Version: 2, DigestHigh: delta.Digest.High, DigestLow: delta.Digest.Low}})
+		h.injectMessage(&protocol.ReplicaMessage{
+			Delta: &protocol.Delta{BaseVersion: 1, Version: 2, DigestHigh: delta.Digest.High, DigestLow: delta.Digest.Low},
+		})
 		h.advanceClock(10 * time.Second)
 		require.Len(t, h.hellos, 3, "stale replicas must not be redialed")
 		h.source.AddPorts(1)
@@ -164,7 +168,9 @@ func TestStoreFailureIsReportedWhileDeltasStillApply(t *testing.T) {
 
 		h.storeErr = nil
 		digest := h.source.Entries.Digest()
-		h.injectMessage(&protocol.ReplicaMessage{Delta: &protocol.Delta{BaseVersion: 1, Version: 1, DigestHigh: digest.High, DigestLow: digest.Low}})
+		h.injectMessage(&protocol.ReplicaMessage{
+			Delta: &protocol.Delta{BaseVersion: 1, Version: 1, DigestHigh: digest.High, DigestLow: digest.Low},
+		})
 		require.Empty(t, h.received[0].Acknowledgment.StoreError)
 		require.True(t, h.getLastReport().Durable)
 	})
@@ -209,7 +215,9 @@ func TestDiagnosticRequests(t *testing.T) {
 	runWithHarness(t, func(t *testing.T, h *harness) {
 		h.startAgent(t)
 		sendRequest := func(kind protocol.DiagnosticKind) *protocol.DiagnosticResponse {
-			h.injectMessage(&protocol.ReplicaMessage{DiagnosticRequest: &protocol.DiagnosticRequest{Id: 7, Kind: kind, Flow: new(protocol.Flow)}})
+			h.injectMessage(&protocol.ReplicaMessage{
+				DiagnosticRequest: &protocol.DiagnosticRequest{Id: 7, Kind: kind, Flow: new(protocol.Flow)},
+			})
 			require.EqualValues(t, 7, h.received[0].DiagnosticResponse.Id)
 			return h.received[0].DiagnosticResponse
 		}

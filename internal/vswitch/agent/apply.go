@@ -83,7 +83,9 @@ func (a *Agent) writeStore(write func() error) {
 
 func (a *Agent) publishTable(event appliedreport.Event) {
 	table := a.state.Table
-	a.config.Forwarder.Publish(table, appliedreport.Report{Event: event, Durable: a.storeErr == nil, HostID: table.HostID(), Version: table.Version()})
+	a.config.Forwarder.Publish(table, appliedreport.Report{
+		Event: event, Durable: a.storeErr == nil, HostID: table.HostID(), Version: table.Version(),
+	})
 	a.isPublished = true
 }
 

@@ -105,7 +105,8 @@ func (s *replicaSet) openStream(ctx context.Context) *stream {
 	if now.Before(s.attemptTime) {
 		return nil // A message arrived after the timer expired.
 	}
-	if s.isPostponed = !s.isPostponed && now.Sub(s.attemptTime) > stallThreshold; s.isPostponed {
+	s.isPostponed = !s.isPostponed && now.Sub(s.attemptTime) > stallThreshold
+	if s.isPostponed {
 		s.scheduleAttempt(stallThreshold)
 		return nil
 	}

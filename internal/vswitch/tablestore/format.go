@@ -99,7 +99,8 @@ func (r *record) countSectors() uint64 {
 
 func (r *record) encode() []byte {
 	var header [recordHeaderSize]byte
-	putIntegers(header[:], r.snapshotPosition, r.delta.BaseVersion, r.delta.Version, r.delta.Digest.High, r.delta.Digest.Low, uint64(len(r.witness)))
+	putIntegers(header[:], r.snapshotPosition, r.delta.BaseVersion, r.delta.Version,
+		r.delta.Digest.High, r.delta.Digest.Low, uint64(len(r.witness)))
 	return slices.Concat(header[:], r.witness, r.delta.Updates)
 }
 

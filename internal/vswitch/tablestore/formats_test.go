@@ -41,7 +41,9 @@ func TestTableStoreOfFormatVersion1(t *testing.T) {
 			value, err := entry.Decode()
 			require.NoError(t, err)
 			key := entry.Key()
-			actual.Entries = append(actual.Entries, client.TableEntry{NetworkID: segment.NetworkID(), Kind: key.Kind.String(), ID: key.ID, Value: value})
+			actual.Entries = append(actual.Entries, client.TableEntry{
+				NetworkID: segment.NetworkID(), Kind: key.Kind.String(), ID: key.ID, Value: value,
+			})
 		}
 	}
 	expected := fixtures.ReadResponse[client.HostTable](t, 1, "/v1/hosts/host-1/table")

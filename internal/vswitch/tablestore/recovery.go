@@ -91,7 +91,8 @@ func (r *recovery) verifyHeader(expected fileHeader) error {
 	switch {
 	case !hasExpectedFormats || header.Owner != expected.Owner:
 		return fmt.Errorf("%w: format_version=%d entry_format_version=%d owner=%+v, expected %d, %d and %+v", ErrIncompatible,
-			header.FormatVersion, header.EntryFormatVersion, header.Owner, expected.FormatVersion, expected.EntryFormatVersion, expected.Owner)
+			header.FormatVersion, header.EntryFormatVersion, header.Owner, expected.FormatVersion,
+			expected.EntryFormatVersion, expected.Owner)
 	case header.RingSectorCount != r.sectorCount:
 		return fmt.Errorf("%w: ring has %d sectors, expected %d", ErrDamaged, r.sectorCount, header.RingSectorCount)
 	case header.Identity != expected.Identity:
@@ -159,7 +160,8 @@ func (r *recovery) replayRecords(hostID uint64) (State, error) {
 			return State{}, err
 		}
 		if next.delta.BaseVersion != combined.Version {
-			return State{}, fmt.Errorf("record at position %d has base_version=%d, expected %d", position, next.delta.BaseVersion, combined.Version)
+			return State{}, fmt.Errorf("record at position %d has base_version=%d, expected %d",
+				position, next.delta.BaseVersion, combined.Version)
 		}
 		combined.Version, combined.Digest, witness = next.delta.Version, next.delta.Digest, next.witness
 		combined.Updates = append(combined.Updates, next.delta.Updates...)

@@ -21,7 +21,8 @@ func AnswerTraceRequest(table *flowtable.Table, request *DiagnosticRequest) *Dia
 	fields := request.Flow
 	flow := flowtable.Flow{
 		SourcePortID: fields.GetSourcePortId(), DestinationPortID: fields.GetDestinationPortId(),
-		Protocol: uint8(fields.GetProtocol()), SourcePort: uint16(fields.GetSourcePort()), DestinationPort: uint16(fields.GetDestinationPort()),
+		Protocol: uint8(fields.GetProtocol()), SourcePort: uint16(fields.GetSourcePort()),
+		DestinationPort: uint16(fields.GetDestinationPort()),
 	}
 	copy(flow.SourceMAC[:], fields.GetSourceMac())
 	flow.TunnelSource, _ = netip.AddrFromSlice(fields.GetTunnelSource())

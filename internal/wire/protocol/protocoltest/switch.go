@@ -43,7 +43,9 @@ func IssueCredentials(t testing.TB, authority *pki.Authority, identity pki.Ident
 
 // NewSwitch returns a switch with an empty table and no stream.
 func NewSwitch(t testing.TB, authority *pki.Authority, identity pki.Identity, tunnelAddress netip.AddrPort) *Switch {
-	return &Switch{Table: flowtable.NewTable(identity.ID), TunnelAddress: tunnelAddress, t: t, credentials: IssueCredentials(t, authority, identity)}
+	return &Switch{
+		Table: flowtable.NewTable(identity.ID), TunnelAddress: tunnelAddress, t: t, credentials: IssueCredentials(t, authority, identity),
+	}
 }
 
 // Connect opens a stream and sends the Hello, after modifiers have changed it.
@@ -65,6 +67,9 @@ func (s *Switch) Connect(address string, modifiers ...func(*protocol.Hello)) {
 
 // Close ends the stream.
 func (s *Switch) Close() { s.connection.Close() }
+
+// CloseWrite ends the stream, but leaves the replica's remaining messages readable.
+func (s *Switch) CloseWrite() { require.NoError(s.t, s.connection.CloseWrite()) }
 
 // Reset ends the stream with a TCP reset, as a rebooted machine or a middlebox does.
 func (s *Switch) Reset() {
