@@ -64,7 +64,11 @@ func TestRestartWithoutAReplicaUsesTheStoredTable(t *testing.T) {
 	config.MonitoringAddress = replica.getAddress(1, 9001).String()
 	startSwitch(t, config)
 	waitForReport(t, observer, appliedreport.Report{Event: appliedreport.Restored, Durable: true, HostID: 1, Version: 1})
-	metrics := fetchPage(t, "http://"+config.MonitoringAddress+"/metrics")
+	var metrics string
+	testutil.WaitUntil(t, "the metrics describe the published table", func() bool {
+		metrics = fetchPage(t, "http://"+config.MonitoringAddress+"/metrics")
+		return strings.Contains(metrics, metricPrefix+"applied_version")
+	})
 	for _, expected := range []string{"applied_version 1", "table_entries 800", "synchronized 0", "digest_mismatches_total 0"} {
 		require.Contains(t, metrics, "\n"+metricPrefix+expected+"\n")
 	}
