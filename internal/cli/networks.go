@@ -46,8 +46,8 @@ func (a *application) newNetworkCommand() *cobra.Command {
 	create.Flags().StringVar(&network.CIDR, "cidr", "", "IPv4 `prefix` of the network, such as 10.0.0.0/24")
 	markFlagsRequired(create, "cidr")
 	update := a.newOperationCommand("update NAME", "Change the given DHCP options of a network",
-		&client.Operation{Type: client.OperationNetworkUpdate,
-			Network: network}, setTenant, bindArguments(&network.Name), keepNetworkOptions)
+		&client.Operation{Type: client.OperationNetworkUpdate, Network: network},
+		setTenant, bindArguments(&network.Name), keepNetworkOptions)
 	for _, command := range []*cobra.Command{create, update} {
 		command.Flags().IntVar(&network.MTU, "mtu", 0, "MTU in `bytes` that DHCP announces; 0 derives it from the underlay")
 		command.Flags().StringSliceVar(&network.DNSServers, "dns-servers", nil, "comma-separated `addresses` that DHCP announces")

@@ -108,6 +108,6 @@ func (i *invocation) reportEnforcement(subject string, enforcement client.Enforc
 	if err := i.printResult(jsonValue, func() { pendingHostTable.printRows(i, enforcement.Pending...) }); err != nil {
 		return err
 	}
-	return exitError{fmt.Errorf("%s is committed but not enforced, pending switches: %d", subject, len(enforcement.Pending)),
-		exitCodePending}
+	err := fmt.Errorf("%s is committed but not enforced, pending switches: %d", subject, len(enforcement.Pending))
+	return exitError{err, exitCodePending}
 }

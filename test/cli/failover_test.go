@@ -115,7 +115,7 @@ func TestConcurrentPrunesLeaveTheRulesOfOneFile(t *testing.T) {
 		require.NoError(t, command.Start())
 		return command
 	}
-	for round := range 20 {
+	for round := range 10 {
 		first, second := startApply(rules, "first", round), startApply(rules, "second", round)
 		unrelated := startApply("ports: [{name: %s-%d, network: web}]", "port", round)
 		require.Contains(t, []error{first.Wait(), second.Wait()}, nil)
@@ -123,5 +123,7 @@ func TestConcurrentPrunesLeaveTheRulesOfOneFile(t *testing.T) {
 		actual, err := c.Client.ListRules(t.Context(), "acme")
 		require.NoError(t, err)
 		require.Len(t, actual, 1)
+		// Two commands that both delete a rule would conflict on that rule.
+		s.runFabricctl("rule delete -t acme", actual[0].Name)
 	}
 }

@@ -85,7 +85,7 @@ func (p *tenantPlanner) resolveRemoteNetwork(c *change[Rule], operation *client.
 		isPeer, err := p.isListedPeer(desired.Network, resolvedID)
 		if !isPeer {
 			return cmp.Or(err, c.source.newError("remote_network",
-				"id %d is not a network of tenant %q or a peer: write the network's name, as NETWORK or TENANT/NETWORK", id, p.desired.Tenant))
+				"id %d is not a network of tenant %q or a peer: write its name, as NETWORK or TENANT/NETWORK", id, p.desired.Tenant))
 		}
 	}
 	return nil

@@ -117,7 +117,7 @@ func decodeYAMLStream(text []byte) (roots []*yaml.Node, err error) {
 
 func checkTags(node *yaml.Node) error {
 	if node.Style&yaml.TaggedStyle != 0 && !slices.Contains(neutralTags, node.Tag) {
-		return fmt.Errorf("line %d: unsupported YAML tag %q: policy files have no negation or references; a name with a leading ! needs quotes",
+		return fmt.Errorf("line %d: unsupported YAML tag %q: policy files have no negation or references; quote a leading ! in a name",
 			node.Line, strings.TrimSuffix(node.Tag, bareTagName))
 	}
 	for _, child := range node.Content {

@@ -4,6 +4,9 @@ import (
 	"fmt"
 	"iter"
 	"net/http"
+	"slices"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -87,21 +90,31 @@ func TestWatchShowsTheDeletionOfItsTenant(t *testing.T) {
 	}
 }
 
-// Each commit changes the tenant, so a dry run with a precondition is valid at exactly one version.
+// The rule exists in every second version. A long dry run makes the next commit wait for the state's lock.
 func TestDryRunReportsTheVersionThatItChecked(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t)
-	change := newRulePut("acme", "new", client.ActionAllow)
-	version := f.commit(change)
-	for range 100 {
-		nextVersion := make(chan uint64, 1)
-		go func() { nextVersion <- f.commit(change) }()
-		check := []client.Operation{{Type: client.OperationTenantCheck, Tenant: "acme", ExpectedVersion: &version}}
-		if result, err := f.Client.CommitWithOptions(t.Context(), check, client.CommitOptions{DryRun: true}); err != nil {
-			requireProblem(t, err, "precondition_failed")
-		} else {
-			require.Equal(t, version, result.Version)
+	creation := newRulePut("acme", "new", client.ActionAllow)
+	deletion := client.Operation{Type: client.OperationRuleDelete, Tenant: "acme", Name: "new"}
+	firstVersion := f.commit(creation)
+	var isStopped atomic.Bool
+	var writer sync.WaitGroup
+	defer writer.Wait()
+	defer isStopped.Store(true)
+	writer.Go(func() {
+		for !isStopped.Load() {
+			f.commit(deletion)
+			f.commit(creation)
 		}
-		version = testutil.Receive(t, nextVersion)
+	})
+	operations := slices.Repeat([]client.Operation{deletion, creation}, 1000)
+	for validCount := 0; validCount < 20; {
+		result, err := f.Client.CommitWithOptions(t.Context(), operations, client.CommitOptions{DryRun: true})
+		if err != nil {
+			requireProblem(t, err, "not_found")
+			continue
+		}
+		require.Equal(t, firstVersion%2, result.Version%2)
+		validCount++
 	}
 }
