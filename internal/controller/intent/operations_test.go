@@ -150,7 +150,8 @@ func TestPreconditionsDetectReusedNames(t *testing.T) {
 	f.expectRejection(CodePreconditionFailed, fmt.Sprintf(deletion, replacement.ID, original.Version))
 	f.commit(fmt.Sprintf(deletion, replacement.ID, replacement.Version))
 
-	const creation = `type: rule_put, tenant: acme, expected_id: 0, rule: {name: r, network: web, direction: egress, action: deny, priority: 1}`
+	const creation = `type: rule_put, tenant: acme, expected_id: 0, ` +
+		`rule: {name: r, network: web, direction: egress, action: deny, priority: 1}`
 	version := f.commit(creation).Version
 	f.expectRejection(CodePreconditionFailed, creation)
 
@@ -197,7 +198,7 @@ func TestDecommissionNeedsFencedHostWithoutPorts(t *testing.T) {
 func TestDeletingRemoteNetworkDoesNotWidenRule(t *testing.T) {
 	f := newFixture(t)
 	remoteID := f.readNetworkID("acme", "db")
-	put := fmt.Sprintf(`type: rule_put, tenant: acme, rule: {name: r, network: web, direction: ingress, action: allow, priority: 1, remote_network: %d}`, remoteID)
+	put := formatRulePut("r", "allow", fmt.Sprint("remote_network: ", remoteID))
 	f.commit(put, `type: network_delete, tenant: acme, name: db`,
 		`type: network_create, tenant: acme, network: {name: db, cidr: 10.0.1.0/29}`)
 	rule, err := f.GetRule(f.actor, "acme", "r")
