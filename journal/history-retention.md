@@ -37,3 +37,8 @@ entries while its deletion was still in the window. That case is now a 410.
 Scoping keys to the tenant, or to all administrators, makes a retry survive a token's rotation. But two programs with
 their own tokens may both use the key `1`. So an equal body returns the first result, and a different body is a
 separate request while the first token exists.
+
+## Memory
+
+`BenchmarkSnapshot/1100000_changes` fills every store. The live heap grew from 172 to 311 MiB, the snapshot from 80 to 134 MiB,
+and decoding with compilation from 1.4 to 2.3 s (3 iterations each, on the same busy machine).
