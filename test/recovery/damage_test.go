@@ -95,12 +95,16 @@ func TestDamageToOnlyOtherHolderLosesNoCommit(t *testing.T) {
 
 func TestFirstReplicaWithTruncatedLogRejoins(t *testing.T) {
 	f := newFixture(t)
-	f.commitOperations(f.Client, revocation)
+	version := f.commitOperations(f.Client, revocation)
 	first := f.Replicas[0]
 	require.NoError(t, first.Kill())
 	f.rewriteFiles(first, logPattern, func(log []byte) []byte { return log[:256] })
 	require.NoError(t, first.Start())
-	f.waitForLog(first, "joined the cluster")
+	// A replica that elected itself would save this under a version that the cluster has used.
+	singleAttempt, err := client.New(client.Config{URLs: []string{first.URL}, Token: f.Token, CAFile: f.CAFile, DisableRetry: true})
+	require.NoError(t, err)
+	defer singleAttempt.Close()
+	require.Greater(t, f.commitOperations(singleAttempt, client.Operation{Type: client.OperationTenantCreate, Tenant: "later"}), version)
 	f.requireRevocationOnAllReplicas()
 }
 
