@@ -18,7 +18,8 @@ func addSettingsFlags(command *cobra.Command) *controller.Settings {
 	var settings controller.Settings
 	flags := command.Flags()
 	flags.StringVar(&settings.Name, "name", "", "name of the replica, unique in the cluster (required)")
-	flags.TextVar(&settings.Address, "address", netip.Addr{}, "`IP` address at which clients, replicas and switches reach this replica (required)")
+	flags.TextVar(&settings.Address, "address", netip.Addr{},
+		"`IP` address at which clients, replicas and switches reach this replica (required)")
 	flags.TextVar(&settings.SwitchIP, "switch-ip", netip.Addr{}, "`IP` address for switches, if it differs from --address")
 	flags.Uint16Var(&settings.APIPort, "api-port", controller.DefaultAPIPort, "TCP port of the HTTPS API")
 	flags.Uint16Var(&settings.PeerPort, "peer-port", controller.DefaultPeerPort, "TCP port for other replicas")
@@ -32,7 +33,8 @@ func addSettingsFlags(command *cobra.Command) *controller.Settings {
 func newInitCommand(directory *string) *cobra.Command {
 	command := &cobra.Command{Use: "init", Short: "Create a new cluster with this replica as its only member", Args: cobra.NoArgs}
 	settings := addSettingsFlags(command)
-	authorityDirectory := command.Flags().String("authority-directory", "", "use the ca.pem and ca-key.pem in this directory instead of generating a CA")
+	authorityDirectory := command.Flags().String("authority-directory", "",
+		"use the ca.pem and ca-key.pem in this directory instead of generating a CA")
 	tokenFile := command.Flags().String("token-file", "", "use the administrator token in this file instead of generating one")
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
 		var credentials controller.ClusterCredentials
@@ -75,7 +77,8 @@ func newJoinCommand(directory *string) *cobra.Command {
 		if err := controller.Join(command.Context(), *directory, *settings, cluster); err != nil {
 			return err
 		}
-		fmt.Fprintf(command.OutOrStdout(), "Added replica %s. Start it with `fabric-controller run`; it votes once it has caught up.\n", settings.Name)
+		fmt.Fprintf(command.OutOrStdout(), "Added replica %s. Start it with `fabric-controller run`; it votes once it has caught up.\n",
+			settings.Name)
 		return nil
 	}
 	return command

@@ -57,7 +57,8 @@ type controller struct {
 // Run runs the replica in config.Directory until ctx is done or the replica fails.
 func Run(ctx context.Context, config Config) error {
 	if config.TenantRateLimit < 0 || config.CertificateLifetime < 0 {
-		return fmt.Errorf("tenant rate limit %d and certificate lifetime %s must not be negative", config.TenantRateLimit, config.CertificateLifetime)
+		return fmt.Errorf("tenant rate limit %d and certificate lifetime %s must not be negative",
+			config.TenantRateLimit, config.CertificateLifetime)
 	}
 	c := &controller{Config: config}
 	defer c.closeListeners()
@@ -66,7 +67,8 @@ func Run(ctx context.Context, config Config) error {
 			return err
 		}
 	}
-	c.Logger.Info("replica started", "replica", c.settings.Name, "api_address", c.apiListener.Addr().String(), "software_version", daemon.Version)
+	c.Logger.Info("replica started", "replica", c.settings.Name, "api_address", c.apiListener.Addr().String(), "software_version",
+		daemon.Version)
 	daemon.NotifyReady()
 	return c.runServices(ctx)
 }

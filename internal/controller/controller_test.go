@@ -54,7 +54,9 @@ func TestMinorityRefusesRequestsAndReportsStatus(t *testing.T) {
 	version := createTenant(t, cluster.NewClient(cluster.Token, cluster.Replicas[0]), "acme")
 	require.NoError(t, errors.Join(cluster.Replicas[1].Stop(), cluster.Replicas[2].Stop()))
 
-	minority, err := client.New(client.Config{URLs: []string{cluster.Replicas[0].URL}, Token: cluster.Token, CAFile: cluster.CAFile, DisableRetry: true})
+	minority, err := client.New(client.Config{
+		URLs: []string{cluster.Replicas[0].URL}, Token: cluster.Token, CAFile: cluster.CAFile, DisableRetry: true,
+	})
 	require.NoError(t, err)
 	defer minority.Close()
 	isRefusal := func(_ any, err error) bool {

@@ -40,7 +40,9 @@ func Initialize(directory string, settings Settings, credentials ClusterCredenti
 			return err
 		}
 	}
-	return createCluster(directory, settings, newCluster{ClusterCredentials: credentials, tokenName: initialTokenName, state: intent.NewState()})
+	return createCluster(directory, settings, newCluster{
+		ClusterCredentials: credentials, tokenName: initialTokenName, state: intent.NewState(),
+	})
 }
 
 // A newCluster is the initial content of a cluster that is created or restored.
@@ -112,7 +114,8 @@ func createDataDirectory(directory string, settings Settings) error {
 	}
 	for _, name := range []string{SettingsFileName, ConsensusDirectoryName} {
 		if _, err := os.Stat(filepath.Join(directory, name)); !errors.Is(err, fs.ErrNotExist) {
-			return cmp.Or(err, fmt.Errorf("data directory %q already has %s: use `fabric-controller run`, or an empty directory", directory, name))
+			return cmp.Or(err, fmt.Errorf("data directory %q already has %s: use `fabric-controller run`, or an empty directory",
+				directory, name))
 		}
 	}
 	return os.MkdirAll(directory, 0o700)

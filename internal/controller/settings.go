@@ -51,7 +51,8 @@ type Settings struct {
 func loadSettings(directory string) (Settings, error) {
 	settings, err := durable.ReadJSON[Settings](filepath.Join(directory, SettingsFileName), settingsFormatVersion)
 	if errors.Is(err, fs.ErrNotExist) {
-		return Settings{}, fmt.Errorf("data directory %q has no %s: run `fabric-controller init` or `fabric-controller join` first", directory, SettingsFileName)
+		return Settings{}, fmt.Errorf("data directory %q has no %s: run `fabric-controller init` or `fabric-controller join` first",
+			directory, SettingsFileName)
 	} else if err != nil {
 		return Settings{}, err
 	}
@@ -68,9 +69,12 @@ func (s Settings) validate() error {
 	case s.Name == "":
 		return errors.New("the replica's name is empty")
 	case !s.Address.IsValid() || s.Address.IsUnspecified() || s.Address.IsMulticast():
-		return fmt.Errorf("invalid replica address %s: expected the IP address at which replicas and switches reach this machine", s.Address)
-	case min(s.APIPort, s.PeerPort, s.SwitchPort) == 0 || s.APIPort == s.PeerPort || s.APIPort == s.SwitchPort || s.PeerPort == s.SwitchPort:
-		return fmt.Errorf("invalid API, peer and switch ports %d, %d and %d: expected three different non-zero ports", s.APIPort, s.PeerPort, s.SwitchPort)
+		return fmt.Errorf("invalid replica address %s: expected the IP address at which replicas and switches reach this machine",
+			s.Address)
+	case min(s.APIPort, s.PeerPort, s.SwitchPort) == 0 || s.APIPort == s.PeerPort || s.APIPort == s.SwitchPort ||
+		s.PeerPort == s.SwitchPort:
+		return fmt.Errorf("invalid API, peer and switch ports %d, %d and %d: expected three different non-zero ports",
+			s.APIPort, s.PeerPort, s.SwitchPort)
 	}
 	return nil
 }

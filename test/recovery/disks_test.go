@@ -71,12 +71,16 @@ func TestSwitchesWitnessBlockRollback(t *testing.T) {
 	f := newFixture(t)
 	r := f.rollBackRevocation()
 	require.NoError(t, r.lagging.Start())
-	f.waitForStatus(r.lagging, "has heard from a switch", func(status client.ReplicaStatus) bool { return strings.Contains(status.Detail, "witness") })
+	f.waitForStatus(r.lagging, "has heard from a switch", func(status client.ReplicaStatus) bool {
+		return strings.Contains(status.Detail, "witness")
+	})
 	require.NoError(t, r.rolledBack.Start())
 	if !r.hadElection { // Otherwise the lagging replica's evidence may expose the rollback first.
 		f.waitForRole(r.rolledBack, "candidate", "learner")
 	}
-	lagging, err := client.New(client.Config{URLs: []string{r.lagging.URL}, Token: f.Token, CAFile: f.CAFile, RetryTimeout: 2 * time.Second})
+	lagging, err := client.New(client.Config{
+		URLs: []string{r.lagging.URL}, Token: f.Token, CAFile: f.CAFile, RetryTimeout: 2 * time.Second,
+	})
 	require.NoError(t, err)
 	defer lagging.Close()
 	_, err = lagging.Commit(t.Context(), f.buildPortCreation("refused", 0))

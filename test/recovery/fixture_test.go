@@ -40,7 +40,9 @@ func newFixtureWith(t *testing.T, config cluster.Config) *fixture {
 	f := &fixture{Cluster: clustertest.Start(t, config), t: t}
 	rule := client.Rule{Name: ruleName, Network: "main", Direction: client.DirectionIngress, Priority: 1, Action: client.ActionAllow}
 	f.waitForEnforcement(f.Client, f.commitOperations(f.Client,
-		client.Operation{Type: client.OperationTenantCreate, Tenant: tenantName, Networks: []client.Network{{Name: "main", CIDR: "10.0.0.0/24"}}},
+		client.Operation{
+			Type: client.OperationTenantCreate, Tenant: tenantName, Networks: []client.Network{{Name: "main", CIDR: "10.0.0.0/24"}},
+		},
 		client.Operation{Type: client.OperationRulePut, Tenant: tenantName, Rule: &rule},
 		f.buildPortCreation("source", 0), f.buildPortCreation("destination", 1)))
 	require.NoError(t, f.WaitForVoters(t.Context(), f.Replicas...))
@@ -77,7 +79,9 @@ func (f *fixture) waitForEnforcement(apiClient *client.Client, version uint64) {
 }
 
 // waitForStatus returns the first status of replica, as it reports itself, that satisfies condition.
-func (f *fixture) waitForStatus(replica *cluster.Replica, description string, condition func(client.ReplicaStatus) bool) (own client.ReplicaStatus) {
+func (f *fixture) waitForStatus(
+	replica *cluster.Replica, description string, condition func(client.ReplicaStatus) bool,
+) (own client.ReplicaStatus) {
 	apiClient := f.newClient(replica)
 	testutil.WaitUntil(f.t, replica.Name+" "+description, func() bool {
 		status, _ := apiClient.GetLocalStatus(f.t.Context())
@@ -90,7 +94,9 @@ func (f *fixture) waitForStatus(replica *cluster.Replica, description string, co
 }
 
 func (f *fixture) waitForRole(replica *cluster.Replica, roles ...string) client.ReplicaStatus {
-	return f.waitForStatus(replica, "has role "+roles[0], func(status client.ReplicaStatus) bool { return slices.Contains(roles, status.Role) })
+	return f.waitForStatus(replica, "has role "+roles[0], func(status client.ReplicaStatus) bool {
+		return slices.Contains(roles, status.Role)
+	})
 }
 
 func (f *fixture) getPort(apiClient *client.Client, name string) client.Port {

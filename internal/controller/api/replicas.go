@@ -16,7 +16,9 @@ func (s *server) addReplica(r *request, body *client.Replica) (client.ReplicaAdm
 	ctx, cancel := context.WithTimeout(r.Context(), quorumTimeout)
 	defer cancel()
 	node := s.Replica.Consensus()
-	member := consensus.Member{Name: body.Name, APIAddress: body.APIAddress, PeerAddress: body.PeerAddress, SwitchAddress: body.SwitchAddress}
+	member := consensus.Member{
+		Name: body.Name, APIAddress: body.APIAddress, PeerAddress: body.PeerAddress, SwitchAddress: body.SwitchAddress,
+	}
 	if err := node.AddMember(ctx, member); err != nil {
 		return client.ReplicaAdmission{}, err
 	}
@@ -45,7 +47,8 @@ func (s *server) checkNewReplica(ctx context.Context, replica client.Replica) er
 			continue
 		}
 		if existing.Name == s.Replica.Transport().Name() || s.fetchReport(ctx, existing.Name).Role != client.ReplicaRoleUnreachable {
-			return newProblem(intent.CodeStateConflict, "replica %q is running at %s: stop it first, or choose another name", existing.Name, existing.APIAddress)
+			return newProblem(intent.CodeStateConflict, "replica %q is running at %s: stop it first, or choose another name",
+				existing.Name, existing.APIAddress)
 		}
 	}
 	return nil
@@ -63,5 +66,7 @@ func (s *server) removeReplica(r *request) (struct{}, error) {
 }
 
 func toClientReplica(member consensus.Member) client.Replica {
-	return client.Replica{Name: member.Name, APIAddress: member.APIAddress, PeerAddress: member.PeerAddress, SwitchAddress: member.SwitchAddress}
+	return client.Replica{
+		Name: member.Name, APIAddress: member.APIAddress, PeerAddress: member.PeerAddress, SwitchAddress: member.SwitchAddress,
+	}
 }

@@ -38,7 +38,7 @@ type Manifest struct {
 	CreatedAt     time.Time `json:"created_at"`
 	// Version is the last version that the backup contains.
 	Version uint64 `json:"version"`
-	// Members are the replicas that a restore must fence.
+	// Members are the replicas that a restore supersedes.
 	Members []membership.Member `json:"members"`
 }
 
@@ -60,7 +60,9 @@ func Write(destination io.Writer, manifest Manifest, authority *pki.Authority, s
 	}
 	archive := zip.NewWriter(destination)
 	// A serving replica does this work, so speed matters more than size.
-	archive.RegisterCompressor(zip.Deflate, func(output io.Writer) (io.WriteCloser, error) { return flate.NewWriter(output, flate.BestSpeed) })
+	archive.RegisterCompressor(zip.Deflate, func(output io.Writer) (io.WriteCloser, error) {
+		return flate.NewWriter(output, flate.BestSpeed)
+	})
 	for _, entry := range []struct {
 		name  string
 		write func(io.Writer) error

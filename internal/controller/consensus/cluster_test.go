@@ -115,7 +115,9 @@ func startCluster(t testing.TB, replicaCount int, template Config) *testCluster 
 func (c *testCluster) startFirstReplicas(replicaCount int) {
 	c.startReplica(0)
 	for index := 1; index < replicaCount; index++ {
-		c.retryRequest("the replica is added", func(ctx context.Context) error { return c.getReplica(0).AddMember(ctx, c.getMember(index)) })
+		c.retryRequest("the replica is added", func(ctx context.Context) error {
+			return c.getReplica(0).AddMember(ctx, c.getMember(index))
+		})
 		c.startReplica(index)
 	}
 	c.waitForConvergence()
@@ -238,7 +240,9 @@ func (c *testCluster) waitForConvergence() {
 }
 
 func (c *testCluster) waitForRole(index int, role Role) {
-	testutil.WaitUntil(c.t, fmt.Sprintf("replica %d has role %s", index, role), func() bool { return c.getReplica(index).GetStatus().Role == role })
+	testutil.WaitUntil(c.t, fmt.Sprintf("replica %d has role %s", index, role), func() bool {
+		return c.getReplica(index).GetStatus().Role == role
+	})
 }
 
 func (c *testCluster) waitForLeader() (leaderIndex int) {

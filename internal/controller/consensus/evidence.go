@@ -23,7 +23,10 @@ type evidence struct {
 	Committed       Position                   `json:"committed"`
 	Membership      Membership                 `json:"membership"`
 	Acknowledgments []raftstore.Acknowledgment `json:"acknowledgments"`
+	LastCommand     commandReference           `json:"last_command"`
 	EchoesProbes    bool                       `json:"echoes_probes"`
+	// IsCallerDiverged is set in a response if the request showed other commits than the responder's.
+	IsCallerDiverged bool `json:"is_caller_diverged"`
 }
 
 type verification struct {
@@ -33,6 +36,10 @@ type verification struct {
 	hasCampaigned bool
 	// By name: the peers whose evidence agreed with this log, and those with a call in progress.
 	checkedPeers, calledPeers map[string]bool
+	// divergedPeers have committed other entries than this replica.
+	divergedPeers map[string]bool
+	// recoveredIndex is the last index of the log that the engine started with.
+	recoveredIndex uint64
 }
 
 // advanceVerification ends the wait for evidence when every other voter has given it, or after the
@@ -66,17 +73,24 @@ func (e *engine) isEvidenceWaitOver() bool {
 // replica learns of its removal.
 func (e *engine) requestEvidence() {
 	for name, address := range e.transport.ListKnownPeers() {
-		if e.calledPeers[name] || (e.checkedPeers[name] && e.ticksSinceQuorum < electionTicks) {
-			continue
+		if !e.checkedPeers[name] || e.ticksSinceQuorum >= electionTicks {
+			e.callPeer(name, address)
 		}
-		e.calledPeers[name] = true
-		e.workers.Go(func() {
-			// The transport reports unreachable peers. The delay limits the rate of TLS handshakes.
-			_ = e.exchangeEvidence(e.ctx, Member{Name: name, PeerAddress: address})
-			_ = sleep(e.ctx, retryTicks*tickInterval)
-			e.update(func() { delete(e.calledPeers, name) })
-		})
 	}
+}
+
+// callPeer exchanges evidence in the background, unless a call is in progress.
+func (e *engine) callPeer(name, address string) {
+	if e.calledPeers[name] {
+		return
+	}
+	e.calledPeers[name] = true
+	e.workers.Go(func() {
+		// The transport reports unreachable peers. The delay limits the rate of TLS handshakes.
+		_ = e.exchangeEvidence(e.ctx, Member{Name: name, PeerAddress: address})
+		_ = sleep(e.ctx, retryTicks*tickInterval)
+		e.update(func() { delete(e.calledPeers, name) })
+	})
 }
 
 func (e *engine) exchangeEvidence(ctx context.Context, member Member) error {
@@ -92,8 +106,21 @@ func (e *engine) exchangeEvidence(ctx context.Context, member Member) error {
 }
 
 func (e *engine) serveEvidence(_ context.Context, from string, remote evidence) (evidence, error) {
-	e.update(func() { e.checkEvidence(from, remote) })
-	return e.getEvidence(), nil
+	isCallerDiverged := false
+	e.update(func() {
+		isSameCluster := remote.ClusterID == e.clusterID
+		isCallerDiverged = isSameCluster && e.hasOtherCommits(remote)
+		// A caller with a higher commit index could have diverged too. Its response to this replica's own call tells.
+		isUndecided := isSameCluster && remote.Committed.Index > e.state.Commit && e.hasCommittedNewEntries()
+		if !isUndecided {
+			e.checkEvidence(from, remote)
+		} else if address, isKnown := e.transport.ListKnownPeers()[from]; isKnown {
+			e.callPeer(from, address)
+		}
+	})
+	response := e.getEvidence()
+	response.IsCallerDiverged = isCallerDiverged
+	return response, nil
 }
 
 func (e *engine) getEvidence() evidence {
@@ -104,6 +131,7 @@ func (e *engine) getEvidence() evidence {
 		Committed:       Position{e.epoch, e.log.getTerm(e.state.Commit), e.state.Commit},
 		Membership:      e.members,
 		Acknowledgments: slices.Clone(e.state.PeerAcknowledgments),
+		LastCommand:     e.findLastCommand(),
 		EchoesProbes:    true,
 	}
 }
@@ -116,13 +144,14 @@ func (e *engine) checkEvidence(name string, remote evidence) {
 	case remote.Membership.IsRetired(e.id):
 		e.updateRoutes(remote.Membership)
 		e.stop(e.newSuspectError("replica %s reports that Raft id %d was removed", name, e.id))
-	case slices.ContainsFunc(remote.Acknowledgments, e.lacksAcknowledgedState):
+	case remote.IsCallerDiverged || e.hasOtherCommits(remote):
+		e.excludeDivergedPeer(name)
+	case slices.ContainsFunc(remote.Acknowledgments, e.lacksAcknowledgedState) && !e.hasCommittedNewEntries():
 		e.stop(e.newSuspectError("replica %s saw this replica acknowledge state that its disk lacks", name))
 	default:
-		if err := e.addWitness(remote.Committed); err != nil {
-			e.logger.Error("a replica has committed an entry that this replica lacks", "peer", name, "error", err)
-		}
+		e.node.witnesses.addPosition(remote.Committed)
 		e.checkedPeers[name] = true
+		delete(e.divergedPeers, name)
 		e.setEchoesProbes(name, remote.EchoesProbes)
 		e.updateRoutes(remote.Membership)
 		e.advanceVerification()
@@ -140,6 +169,14 @@ func (e *engine) learnMembershipCommit(remote evidence) {
 		// A heartbeat without a sender advances the commit index and names no leader.
 		e.stepRaft(&raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), Term: new(e.state.Term), Commit: &committed.Index})
 	}
+}
+
+// hasCommittedNewEntries reports whether a majority has committed changes on top of the recovered log. From
+// then on, giving up an outdated log saves no commit, and could leave both histories without a majority.
+func (e *engine) hasCommittedNewEntries() bool {
+	entries, isComplete := e.log.listEntriesAfter(e.recoveredIndex)
+	isCommittedChange := func(entry *raftpb.Entry) bool { return entry.GetIndex() <= e.state.Commit && len(entry.Data) > 0 }
+	return !isComplete || slices.ContainsFunc(entries, isCommittedChange)
 }
 
 // lacksAcknowledgedState reports whether this replica lacks state that it acknowledged. Only a leader of a

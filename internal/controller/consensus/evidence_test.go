@@ -52,7 +52,9 @@ func TestContradictoryLeaderMessagesMakeStateSuspect(t *testing.T) {
 	e := newStoppedEngine(t)
 	checkAppend := func(previousTerm, previousIndex uint64) error {
 		entry := &raftpb.Entry{Term: new(uint64(4)), Index: new(previousIndex + 1)}
-		return e.checkLeaderMessage(&raftpb.Message{Type: raftpb.MsgApp.Enum(), Term: entry.Term, LogTerm: &previousTerm, Index: &previousIndex, Entries: []*raftpb.Entry{entry}})
+		return e.checkLeaderMessage(&raftpb.Message{
+			Type: raftpb.MsgApp.Enum(), Term: entry.Term, LogTerm: &previousTerm, Index: &previousIndex, Entries: []*raftpb.Entry{entry},
+		})
 	}
 	require.NoError(t, checkAppend(3, 3))
 	require.ErrorIs(t, checkAppend(2, 2), ErrDiverged)

@@ -51,12 +51,13 @@ func newMetrics(n *Node) *metrics {
 		return count
 	})
 	return &metrics{
-		proposalDuration:     newHistogram("proposal_duration_seconds", "Time from a proposal to its local result."),
-		logWriteDuration:     newHistogram("log_write_duration_seconds", "Time to write and sync one group commit."),
-		snapshotDuration:     newHistogram("snapshot_duration_seconds", "Time to save a snapshot in the background."),
-		leaderChangeCount:    newCounter("leader_changes_total", "Times that this replica learned of a leader."),
-		joinCount:            newCounter("joins_total", "Times that this replica obtained a new Raft id."),
-		divergedWitnessCount: newCounter("diverged_witnesses_total", "Reports by switches or peers of a committed entry that this cluster lost."),
+		proposalDuration:  newHistogram("proposal_duration_seconds", "Time from a proposal to its local result."),
+		logWriteDuration:  newHistogram("log_write_duration_seconds", "Time to write and sync one group commit."),
+		snapshotDuration:  newHistogram("snapshot_duration_seconds", "Time to save a snapshot in the background."),
+		leaderChangeCount: newCounter("leader_changes_total", "Times that this replica learned of a leader."),
+		joinCount:         newCounter("joins_total", "Times that this replica obtained a new Raft id."),
+		divergedWitnessCount: newCounter("diverged_witnesses_total",
+			"Reports by switches or peers of a committed entry that this cluster lost."),
 	}
 }
 

@@ -150,14 +150,6 @@ func (n *Node) ReadAppliedState(read func(clusterID, index uint64)) {
 	read(n.stateClusterID, n.stateIndex)
 }
 
-// StopAsDiverged makes Run return ErrDiverged, if the replica is participating. The next start keeps the
-// stored state for the operator and rejoins.
-func (n *Node) StopAsDiverged(reason string) {
-	if e := n.engine.Load(); e != nil {
-		e.stop(errors.Join(ErrDiverged, e.newSuspectError("%s", reason)))
-	}
-}
-
 func (n *Node) setIdleStatus(role Role, cause error) {
 	status := Status{Role: role, Detail: cause.Error()}
 	if *n.idleStatus.Swap(&status) != status {

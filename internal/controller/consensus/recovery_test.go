@@ -119,6 +119,31 @@ func TestStoredPeerEvidenceExposesBlockRollback(t *testing.T) {
 	require.NotEqual(t, originalID, c.getReplica(1).GetStatus().ID)
 }
 
+func TestReturningHolderOfLostCommitsLeavesTheMajorityIntact(t *testing.T) {
+	c := startCluster(t, 3, Config{})
+	c.killReplicas(1, 2)
+	rollBackDisk := c.captureDisk(1)
+	for range 3 { // The lost history gets the higher term and the longer log.
+		c.killReplicas(0, 1)
+		c.startReplica(0)
+		c.startReplica(1)
+		c.commitCommands(0, 5)
+	}
+	c.killReplicas(0, 1)
+	rollBackDisk()
+	c.outcomes.Clear()
+	c.startReplica(1)
+	c.startReplica(2)
+	c.commitCommands(1, 1)
+	c.waitForConvergence()
+
+	c.startReplica(0)
+	require.ErrorIs(t, c.waitForExit(0), ErrDiverged)
+	c.startReplica(0)
+	c.commitCommands(0, 1)
+	c.waitForConvergence()
+}
+
 func TestFirstReplicaRolledBackToItsCreationRejoins(t *testing.T) {
 	c := bootstrapCluster(t, Config{})
 	rollBackDisk := c.captureDisk(0)

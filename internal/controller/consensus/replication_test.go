@@ -85,7 +85,9 @@ func TestOutcomesHoldUnderFaults(t *testing.T) {
 		c.commitCommands((index+1)%3, 3)
 		c.startReplica(index)
 		c.commitCommands(index, 1)
-		testutil.WaitUntil(t, "the restarted replica votes", func() bool { return len(c.getReplica(index).GetMembership().ListVoters()) == 3 })
+		testutil.WaitUntil(t, "the restarted replica votes", func() bool {
+			return len(c.getReplica(index).GetMembership().ListVoters()) == 3
+		})
 	}
 	stopLoad()
 	c.waitForConvergence()

@@ -49,7 +49,8 @@ func (e *engine) isReplaying() bool {
 
 func (e *engine) saveSnapshotIfDue() {
 	a := &e.applier
-	isDue := a.entryCount >= e.node.config.SnapshotEntryCount || a.byteCount >= snapshotByteCount || a.bulkByteCount >= bulkSnapshotByteCount
+	isDue := a.entryCount >= e.node.config.SnapshotEntryCount || a.byteCount >= snapshotByteCount ||
+		a.bulkByteCount >= bulkSnapshotByteCount
 	if !isDue || a.isSavingSnapshot || e.isReplaying() {
 		return
 	}

@@ -44,11 +44,16 @@ func (n *Node) ObserveWitness(position Position) error {
 	return e.addWitness(position)
 }
 
-func (e *engine) addWitness(position Position) error {
+// isExcludedByCommits reports whether the committed entries show that the log can never hold position.
+func (e *engine) isExcludedByCommits(position Position) bool {
 	commit := e.state.Commit
 	isReplaced := position.Index <= commit && e.log.hasConflict(position.Term, position.Index)
-	isExcluded := position.Index > commit && position.Term < e.log.getTerm(commit)
-	if position.Epoch == e.epoch && (isReplaced || isExcluded) {
+	isOvertaken := position.Index > commit && position.Term < e.log.getTerm(commit)
+	return position.Epoch == e.epoch && (isReplaced || isOvertaken)
+}
+
+func (e *engine) addWitness(position Position) error {
+	if e.isExcludedByCommits(position) {
 		e.node.metrics.divergedWitnessCount.Inc()
 		return fmt.Errorf("%w: the log lacks the entry with term %d and index %d", ErrDiverged, position.Term, position.Index)
 	}

@@ -260,7 +260,9 @@ func TestLeaderRelaysReportsBetweenFollowers(t *testing.T) {
 }
 
 func FuzzHandleReport(f *testing.F) {
-	f.Add((&Report{HostIds: []uint64{1}, Versions: []uint64{2}, QueryId: 1, Streams: []*Stream{{HostId: 1, State: StreamState_APPLYING}}}).encode())
+	f.Add((&Report{
+		HostIds: []uint64{1}, Versions: []uint64{2}, QueryId: 1, Streams: []*Stream{{HostId: 1, State: StreamState_APPLYING}},
+	}).encode())
 	f.Add((&Report{HostIds: []uint64{1, 2}, Complete: true}).encode())
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		tracker := newNetwork(t).startTracker("a")

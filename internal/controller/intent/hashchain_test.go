@@ -40,7 +40,7 @@ func TestVersionHashesStartAtLevel2AndSurviveSnapshots(t *testing.T) {
 	raise := []client.Operation{{Type: client.OperationFeatureLevelSet, FeatureLevel: Level2}}
 	// Replicas of all builds must compute these values.
 	expected := []string{"", "8c9431268cf52f47", "74221e7fbafbb0a4"}
-	for snapshotVersion := range len(expected) {
+	for snapshotVersion := range expected {
 		state := NewStateAtLevel(Level1)
 		var actual []string
 		for version, operations := range [][]client.Operation{listTenantWithPort("a"), raise, listTenantWithPort("b")} {

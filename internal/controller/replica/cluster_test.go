@@ -45,7 +45,9 @@ func startCluster(t *testing.T, replicaCount int, initial *intent.State) *cluste
 	block := testutil.ReserveLoopback(t)
 	for index := range replicaCount {
 		ip := block.GetAddress(index).String()
-		c.members = append(c.members, consensus.Member{Name: transporttest.GetName(index), APIAddress: ip + ":7443", PeerAddress: ip + ":7444", SwitchAddress: ip + ":7445"})
+		c.members = append(c.members, consensus.Member{
+			Name: transporttest.GetName(index), APIAddress: ip + ":7443", PeerAddress: ip + ":7444", SwitchAddress: ip + ":7445",
+		})
 		c.directories = append(c.directories, t.TempDir())
 	}
 	config := consensus.BootstrapConfig{Directory: c.directories[0], Member: c.members[0]}
@@ -55,11 +57,15 @@ func startCluster(t *testing.T, replicaCount int, initial *intent.State) *cluste
 	require.NoError(t, consensus.Bootstrap(config))
 	c.startReplica(0)
 	for index := 1; index < replicaCount; index++ {
-		testutil.WaitUntil(t, "the replica is added", func() bool { return c.replicas[0].Consensus().AddMember(t.Context(), c.members[index]) == nil })
+		testutil.WaitUntil(t, "the replica is added", func() bool {
+			return c.replicas[0].Consensus().AddMember(t.Context(), c.members[index]) == nil
+		})
 		c.startReplica(index)
 	}
 	for _, replica := range c.replicas {
-		testutil.WaitUntil(t, "all replicas vote", func() bool { return len(replica.Consensus().GetMembership().ListVoters()) == replicaCount })
+		testutil.WaitUntil(t, "all replicas vote", func() bool {
+			return len(replica.Consensus().GetMembership().ListVoters()) == replicaCount
+		})
 	}
 	return c
 }
@@ -110,7 +116,9 @@ func (c *cluster) commit(operations ...client.Operation) uint64 {
 // listTopology returns hosts h0 to h3, tenant blue with ports on h0 and h1, and tenant red with a port on h2.
 func listTopology() (operations []client.Operation) {
 	for index := range 4 {
-		operations = append(operations, client.Operation{Type: client.OperationHostCreate, Name: fmt.Sprint("h", index), TunnelAddress: fmt.Sprint("127.0.0.1:", 6081+index)})
+		operations = append(operations, client.Operation{
+			Type: client.OperationHostCreate, Name: fmt.Sprint("h", index), TunnelAddress: fmt.Sprint("127.0.0.1:", 6081+index),
+		})
 	}
 	for index, tenant := range []string{"blue", "red"} {
 		networks := []client.Network{{Name: "main", CIDR: fmt.Sprintf("10.%d.0.0/24", index)}}
@@ -124,7 +132,9 @@ func listTopology() (operations []client.Operation) {
 }
 
 func newAllowRule(tenant, name string) client.Operation {
-	return client.Operation{Type: client.OperationRulePut, Tenant: tenant, Rule: &client.Rule{Name: name, Network: "main", Direction: "ingress", Priority: 1, Action: "allow"}}
+	return client.Operation{
+		Type: client.OperationRulePut, Tenant: tenant, Rule: &client.Rule{Name: name, Network: "main", Direction: "ingress", Priority: 1, Action: "allow"},
+	}
 }
 
 func newPeering(operationType string) client.Operation {

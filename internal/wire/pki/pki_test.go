@@ -146,7 +146,9 @@ func issueWithClockOffset(t *testing.T, authority *Authority, subject Subject, o
 	template.NotBefore, template.NotAfter = template.NotBefore.Add(offset), template.NotAfter.Add(offset)
 	certificate, err := x509.CreateCertificate(rand.Reader, template, authority.certificate, key.Public(), authority.key)
 	require.NoError(t, err)
-	return loadBundle(t, Bundle{AuthorityPEM: authority.certificatePEM, CertificatePEM: encodePEM("CERTIFICATE", certificate), KeyPEM: keyPEM})
+	return loadBundle(t, Bundle{
+		AuthorityPEM: authority.certificatePEM, CertificatePEM: encodePEM("CERTIFICATE", certificate), KeyPEM: keyPEM,
+	})
 }
 
 func TestServerAcceptsFutureCertificateButNoExpiredOne(t *testing.T) {

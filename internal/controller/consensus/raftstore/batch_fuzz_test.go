@@ -27,6 +27,7 @@ func FuzzRecoverBatches(f *testing.F) {
 		second, secondErr := decodeBatch(secondRecord)
 		var merged batch
 		snapshot := Header{Term: 1, Index: 2}
+
 		if errors.Join(firstErr, secondErr, merged.mergeBatch(first), merged.mergeBatch(second), merged.alignWithSnapshot(snapshot)) != nil {
 			return
 		}

@@ -131,7 +131,7 @@ func TestMissingEndMarkIsCorruptionUntilAccepted(t *testing.T) {
 	f := newFixture(t)
 	f.appendEntries(2, 2)
 	f.closeStore()
-	require.NoError(t, os.Remove(filepath.Join(f.path, "end-mark")))
+	require.NoError(t, os.Remove(filepath.Join(getStatePath(f.directory), "end-mark")))
 	_, _, err := Open(f.directory)
 	require.ErrorIs(t, err, ErrCorrupt)
 	require.ErrorIs(t, AcceptCopy(f.directory, false), ErrCorrupt)
