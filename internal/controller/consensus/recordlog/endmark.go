@@ -100,11 +100,7 @@ func (w *endMarkWriter) writeSequence(sequence uint64) error {
 		return *err
 	}
 	_, err := w.file.WriteAt(encodeEndMark(sequence), 0)
-	select {
-	case w.written <- struct{}{}:
-	default:
-	}
-	return err
+	return errors.Join(err, durable.SyncData(w.file))
 }
 
 func (w *endMarkWriter) runSyncs() {
