@@ -100,7 +100,11 @@ func (w *endMarkWriter) writeSequence(sequence uint64) error {
 		return *err
 	}
 	_, err := w.file.WriteAt(encodeEndMark(sequence), 0)
-	return errors.Join(err, durable.SyncData(w.file))
+	select {
+	case w.written <- struct{}{}:
+	default:
+	}
+	return err
 }
 
 func (w *endMarkWriter) runSyncs() {
