@@ -112,7 +112,8 @@ func (g *generator) drawStep(current state) step {
 		next.frames = [][]byte{direction.BuildUDP(layers.UDPPort(g.ports[sender]), layers.UDPPort(g.ports[1-sender]), payload)}
 	case g.protocol == layers.IPProtocolICMPv4:
 		icmpType := drawElement[uint8](g, echoRequest, echoReply)
-		next.description, next.frames = fmt.Sprint("ICMP type ", icmpType), [][]byte{direction.BuildICMP(icmpType, g.ports[sender], payload)}
+		next.description = fmt.Sprint("ICMP type ", icmpType)
+		next.frames = [][]byte{direction.BuildICMP(icmpType, g.ports[sender], payload)}
 	default:
 		next.frames = [][]byte{direction.BuildIPv4(g.protocol, gopacket.Payload(payload), nil)}
 	}
@@ -207,8 +208,8 @@ func (g *generator) drawSegment(current state, anySender int) step {
 func (g *generator) drawOptions(isSYN bool, sender int) (options []layers.TCPOption) {
 	addOption := func(share float64, kind layers.TCPOptionKind, data ...byte) {
 		if g.Float64() < share {
-			options = append(options, layers.TCPOption{OptionType: layers.TCPOptionKindNop}, layers.TCPOption{OptionType: layers.TCPOptionKindNop},
-				layers.TCPOption{OptionType: kind, OptionData: data})
+			padding := layers.TCPOption{OptionType: layers.TCPOptionKindNop}
+			options = append(options, padding, padding, layers.TCPOption{OptionType: kind, OptionData: data})
 		}
 	}
 	addOption(0.5, layers.TCPOptionKindTimestamps, make([]byte, 8)...)

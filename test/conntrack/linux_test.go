@@ -101,7 +101,9 @@ func (l *linuxFirewall) receivePacket(buffer []byte) []byte {
 func (l *linuxFirewall) getState(f flow) state {
 	query := conntrack.NewFlow(uint8(f.protocol), 0, addresses[client], addresses[server], f.ports[client], f.ports[server], 0, 0)
 	if f.protocol == unix.IPPROTO_ICMP {
-		query.TupleOrig.Proto = conntrack.ProtoTuple{Protocol: unix.IPPROTO_ICMP, ICMPv4: true, ICMPID: f.ports[client], ICMPType: echoRequest}
+		query.TupleOrig.Proto = conntrack.ProtoTuple{
+			Protocol: unix.IPPROTO_ICMP, ICMPv4: true, ICMPID: f.ports[client], ICMPType: echoRequest,
+		}
 	}
 	query.TupleReply = conntrack.Tuple{}
 	entry, err := l.connections.Get(query)

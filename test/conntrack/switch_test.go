@@ -35,7 +35,8 @@ func newPort(guest int) flowtable.Port {
 // newTable allows TCP and UDP up to maxAllowedPort, markers, and the other protocols from the client.
 func newTable() *flowtable.Table {
 	entries := []flowtable.Entry{datapathtest.NewNetwork(1, "10.0.0.0/24").Encode(), newPort(client).Encode(), newPort(server).Encode()}
-	for _, protocol := range []uint8{packet.ProtocolICMP, packet.ProtocolTCP, packet.ProtocolUDP, protocolESP, packet.ProtocolSCTP, markerProtocol} {
+	protocols := []uint8{packet.ProtocolICMP, packet.ProtocolTCP, packet.ProtocolUDP, protocolESP, packet.ProtocolSCTP, markerProtocol}
+	for _, protocol := range protocols {
 		rule := datapathtest.NewIngressRule(uint64(protocol), protocol, 0)
 		if protocol == packet.ProtocolTCP || protocol == packet.ProtocolUDP {
 			rule.PortMin, rule.PortMax = 1, maxAllowedPort
@@ -85,7 +86,8 @@ func (s *switchFirewall) receivePacket(buffer []byte) []byte {
 }
 
 func (s *switchFirewall) getState(f flow) state {
-	clientEnd, serverEnd := netip.AddrPortFrom(addresses[client], f.ports[client]), netip.AddrPortFrom(addresses[server], f.ports[server])
+	clientEnd := netip.AddrPortFrom(addresses[client], f.ports[client])
+	serverEnd := netip.AddrPortFrom(addresses[server], f.ports[server])
 	for _, connection := range s.datapath.ListConnections(0, math.MaxInt) {
 		ends := [...]netip.AddrPort{connection.Initiator, connection.Responder}
 		if connection.Protocol != uint8(f.protocol) || ends != [...]netip.AddrPort{clientEnd, serverEnd} &&

@@ -121,7 +121,8 @@ func TestReplyNeedsTheSamePortsInEveryProtocol(t *testing.T) {
 	f.putEntries(newSourceRule(f.client).Encode())
 	for _, protocol := range []layers.IPProtocol{layers.IPProtocolSCTP, 33, layers.IPProtocolUDPLite} {
 		buildFrame := func(flow datapathtest.Flow, sourcePort, destinationPort uint32) []byte {
-			return flow.BuildIPv4(protocol, gopacket.Payload(binary.BigEndian.AppendUint32(nil, sourcePort<<16|destinationPort)), make([]byte, 28))
+			ports := binary.BigEndian.AppendUint32(nil, sourcePort<<16|destinationPort)
+			return flow.BuildIPv4(protocol, gopacket.Payload(ports), make([]byte, 28))
 		}
 		require.True(t, f.isDelivered(f.client, buildFrame(f.request, 1000, 2000)))
 		require.False(t, f.isDelivered(f.server, buildFrame(f.reply, 2000, 1001)))

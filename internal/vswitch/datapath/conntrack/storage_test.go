@@ -99,7 +99,8 @@ func TestUpgradedEntriesSurviveAndLearnWindows(t *testing.T) {
 	key := newKey(1, packet.ProtocolTCP, 9)
 	require.True(t, trackReply(table, key, 1) && trackRequest(table, key, 1))
 	require.Equal(t, InvalidReply, trackPacket(table, newReply(key).withSegment(ack, 1<<30, clientSequence), 1))
-	require.Equal(t, AllowedAsReply, trackPacket(table, newReply(key).withSegment(ack, 1000<<14, clientSequence), 1), "the scale is unknown")
+	require.Equal(t, AllowedAsReply, trackPacket(table, newReply(key).withSegment(ack, 1000<<14, clientSequence), 1),
+		"the scale is unknown")
 }
 
 func TestFormat1FileOfUnknownClusterIsDiscarded(t *testing.T) {
@@ -163,7 +164,8 @@ func TestRecordLayout(t *testing.T) {
 		SourceIP: [4]byte{10, 0, 0, 2}, DestinationIP: [4]byte{10, 0, 0, 3}, SourcePort: 3, DestinationPort: 4, Protocol: 6,
 	})
 	actual.expiresAt.Store(5)
-	actual.sides[initiator] = tcpSide{end: 6, maxEnd: 7, maxWindow: 8, maxAcknowledgment: 9, hasAcknowledged: true, options: hasWindowScale | 7}
+	actual.sides[initiator] = tcpSide{end: 6, maxEnd: 7, maxWindow: 8, maxAcknowledgment: 9, hasAcknowledged: true}
+	actual.sides[initiator].options = hasWindowScale | 7
 	actual.sides[responder] = tcpSide{end: 10, options: isSACKPermitted}
 	actual.last = lastSegment{end: 11, acknowledgment: 12, window: 13, kind: kindFIN, sender: responder, options: unknownOptions}
 	actual.flags, actual.tcpState, actual.createdAt, actual.synEnd = isReplied, TCPCloseWait, 14, 15

@@ -63,7 +63,7 @@ func Open(config Config) *Table {
 	t.storage.recovery.runExclusively = t.runExclusively
 	t.storage.open(config)
 	for index := range t.shards {
-		t.shards[index] = shard{table: t, records: t.storage.records, buckets: make([]recordIndex, 1)}
+		t.shards[index] = shard{table: t, records: t.storage.records}
 	}
 	t.indexRecords()
 	return t
@@ -82,6 +82,9 @@ func (t *Table) indexRecords() {
 		owner := t.getShard(current.hash)
 		owner.owned = append(owner.owned, index)
 		expiriesAndIndexes = append(expiriesAndIndexes, uint64(current.getExpiry())<<32|uint64(index))
+	}
+	for index := range t.shards {
+		t.shards[index].buckets = make([]recordIndex, 1+2*len(t.shards[index].owned))
 	}
 	slices.Sort(expiriesAndIndexes)
 	for _, expiryAndIndex := range expiriesAndIndexes {

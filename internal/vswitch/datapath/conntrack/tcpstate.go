@@ -21,7 +21,9 @@ const (
 
 // String returns nf_conntrack's name of the state, in lower case.
 func (s TCPState) String() string {
-	return [...]string{"", "syn_sent", "syn_sent2", "syn_recv", "established", "fin_wait", "close_wait", "last_ack", "time_wait", "close"}[s]
+	return [...]string{
+		"", "syn_sent", "syn_sent2", "syn_recv", "established", "fin_wait", "close_wait", "last_ack", "time_wait", "close",
+	}[s]
 }
 
 func (s TCPState) isClosed() bool { return s >= TCPLastACK }

@@ -45,7 +45,8 @@ func (r *Replicator) HandleMessage(source Source, portID uint64, data []byte) er
 	if next.table != nil {
 		for _, current := range received.updates {
 			r.config.Connections.Import(&current.Entry, conntrack.ImportSource{
-				TenantID: GetInitiatorTenantID(next.table, &current.Key), IsEarlierHost: next.isPeerEarlier, HasUnseenPackets: current.isFromGuest,
+				TenantID:      GetInitiatorTenantID(next.table, &current.Key),
+				IsEarlierHost: next.isPeerEarlier, HasUnseenPackets: current.isFromGuest,
 			}, r.config.GetTime())
 		}
 		if received.kind == kindLastEntries {

@@ -37,7 +37,8 @@ func runWithHosts(t *testing.T, test func(t *testing.T, first, second, third *te
 			address := netip.AddrPortFrom(netip.AddrFrom4([4]byte{192, 0, 2, byte(index)}), packet.GenevePort)
 			host.binding = flowtable.Binding{HostID: uint64(index + 1), TunnelAddress: address, HasPrivilegedTunnelPort: true}
 			host.connections = conntrack.Open(conntrack.Config{Capacity: 10_000, PortLimit: 10_000})
-			host.table = datapathtest.PutEntries(flowtable.NewTable(host.binding.HostID), 1, datapathtest.NewNetwork(1, "10.0.0.0/24").Encode())
+			network := datapathtest.NewNetwork(1, "10.0.0.0/24")
+			host.table = datapathtest.PutEntries(flowtable.NewTable(host.binding.HostID), 1, network.Encode())
 			host.Replicator = NewReplicator(Config{
 				Connections: host.connections, ClusterID: clusterID, TunnelPort: packet.GenevePort, HasPrivilegedTunnelPort: true,
 				GetTime: func() conntrack.Seconds { return 1 },
@@ -210,7 +211,8 @@ func TestBothEndsLeaveOneHost(t *testing.T) {
 		first.bindPort(clientPortID, nil)
 		second.bindPort(clientPortID, first, second)
 		third.bindPort(serverPortID, first, third)
-		require.Equal(t, []int{0, entryCount, entryCount}, []int{first.connections.Len(), second.connections.Len(), third.connections.Len()})
+		require.Equal(t, []int{0, entryCount, entryCount},
+			[]int{first.connections.Len(), second.connections.Len(), third.connections.Len()})
 	})
 }
 
@@ -236,7 +238,8 @@ func TestEntriesComeOnlyFromUnfencedHostsOfThePort(t *testing.T) {
 			for index, isFormat2 := range []bool{false, true} {
 				sent := newUpdate(uint16(previousCount+index), conntrack.TCPEstablished)
 				sent.SourcePortID = portID
-				_ = target.HandleMessage(sender, clientPortID, (&message{isFormat2: isFormat2, kind: kindEntries, updates: []update{sent}}).encode())
+				entries := message{isFormat2: isFormat2, kind: kindEntries, updates: []update{sent}}
+				_ = target.HandleMessage(sender, clientPortID, entries.encode())
 			}
 			return target.connections.Len() > previousCount
 		}

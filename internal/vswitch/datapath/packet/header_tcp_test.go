@@ -12,7 +12,11 @@ import (
 func FuzzParseTCP(f *testing.F) {
 	for _, options := range [][]layers.TCPOption{
 		nil,
-		{{OptionType: tcpOptionWindowScale, OptionData: []byte{15}}, {OptionType: tcpOptionNoOperation}, {OptionType: tcpOptionSACKPermitted}},
+		{
+			{OptionType: tcpOptionWindowScale, OptionData: []byte{15}},
+			{OptionType: tcpOptionNoOperation},
+			{OptionType: tcpOptionSACKPermitted},
+		},
 		{{OptionType: tcpOptionSACK, OptionData: []byte{0, 0, 0, 8, 0, 0, 0, 9, 0, 0, 0, 5, 0, 0, 0, 6}}},
 	} {
 		f.Add(testFlow.BuildTCP(layers.TCP{Seq: 1, Ack: 2, Window: 3, SYN: true, Options: options}, []byte("payload")))
