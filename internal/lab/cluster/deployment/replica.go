@@ -7,7 +7,6 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
-	"strings"
 	"time"
 
 	"norvale.example/fabric/client"
@@ -69,14 +68,13 @@ func (r *Replica) RunCLI(ctx context.Context, input []byte, arguments ...string)
 	return runCommand(r.deployment.buildCommand(ctx, r.getURL(), string(input), program, arguments...))
 }
 
-// SendRequest sends an API request as the administrator, and returns the response's body without decoding it.
-func (r *Replica) SendRequest(ctx context.Context, method, path, body string) ([]byte, error) {
-	request, err := http.NewRequestWithContext(ctx, method, r.getURL()+path, strings.NewReader(body))
+// ReadResource sends a GET request as the administrator, and returns the response's body without decoding it.
+func (r *Replica) ReadResource(ctx context.Context, path string) ([]byte, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, r.getURL()+path, nil)
 	if err != nil {
 		return nil, err
 	}
 	request.Header.Set("Authorization", "Bearer "+r.deployment.token)
-	request.Header.Set("Content-Type", "application/json")
 	return readResponse(r.transport, request)
 }
 

@@ -14,11 +14,8 @@ import (
 	"norvale.example/fabric/internal/lab/cluster/testbed"
 )
 
-// Paths within a switch's DataDirectory.
-const (
-	CredentialsDirectory = "credentials"
-	StateDirectory       = "state"
-)
+// StateDirectory is the path of the table store and the connection file within a switch's DataDirectory.
+const StateDirectory = "state"
 
 // A Switch is a machine for fabric-switch.
 type Switch struct {
@@ -55,10 +52,15 @@ func (s *Switch) Clone() (clone *Switch, err error) {
 }
 
 // Enroll runs `fabric-switch enroll` against replica.
-func (s *Switch) Enroll(ctx context.Context, replica *Replica, joinToken string) error {
+func (s *Switch) Enroll(ctx context.Context, replica *Replica, joinToken, credentialsDirectory string) error {
 	return s.runInstaller(ctx, replica.getURL(), joinToken, "enroll",
 		"--name", s.HostName, "--tunnel-address", s.IP.String(), "--token-file", "/dev/stdin",
-		"--credentials-directory", filepath.Join(s.DataDirectory, CredentialsDirectory))
+		"--credentials-directory", credentialsDirectory)
+}
+
+// GetCredentialsDirectory returns the directory from which the switch reads its credentials.
+func (s *Switch) GetCredentialsDirectory() string {
+	return filepath.Join(s.DataDirectory, "credentials")
 }
 
 // GetTunnelAddress returns the address on which the switch receives Geneve packets.
@@ -72,7 +74,7 @@ func (d *Deployment) defineSwitch(hostName string, ip netip.Addr) *Switch {
 		controllers = append(controllers, replica.getAddress(streamPort).String())
 	}
 	s.runFlags = []string{
-		"--credentials-directory", filepath.Join(s.DataDirectory, CredentialsDirectory),
+		"--credentials-directory", s.GetCredentialsDirectory(),
 		"--state-directory", filepath.Join(s.DataDirectory, StateDirectory),
 		"--connection-file", filepath.Join(s.DataDirectory, StateDirectory, "connections"),
 		// A switch that was stopped while every replica that it knows was removed could not find the others.

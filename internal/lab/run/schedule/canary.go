@@ -51,6 +51,9 @@ func (r *run) judgeCanary(d delivery) {
 		r.report.Counts["consecutive_canary_packets"]++
 	case missingCount <= countOverflows()-previous.overflowCount:
 		r.report.Excuses[excuseSocketOverflow] += missingCount
+	case m.hasExcuse(excuseClone):
+		// Once the clone has acknowledged a later version, a replica makes the restarted original discard its table.
+		r.report.Excuses[excuseClone] += missingCount
 	default:
 		r.reportViolation(checkFailStatic, "%s dropped %d packets that every version allows, before version %d", m, missingCount, d.tableVersion)
 	}
@@ -60,11 +63,13 @@ func (r *run) judgeCanary(d delivery) {
 func (r *run) waitForCanaries() {
 	start := clock.Now()
 	r.waitUntil(checkFailStatic, func(context.Context) error {
-		r.prober.probeNow()
 		r.judgeDeliveries()
 		for _, m := range r.machines {
-			if m.canary != nil && m.isResponsive() && r.oracle.deliveryTimes[m.canary.flow] < start {
-				r.sleepFor(probeInterval)
+			switch {
+			case m.canary == nil || !m.isResponsive() || r.oracle.deliveryTimes[m.canary.flow] >= start:
+			case m.hasExcuse(excuseClone) && r.readMetrics(m.node)["fabric_switch_applied_version"] == 0:
+				r.report.Excuses[excuseClone]++
+			default:
 				return fmt.Errorf("%s has an intact table, but does not deliver %s", m, m.canary.flow)
 			}
 		}

@@ -4,8 +4,6 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"fmt"
-	"net/http"
 	"os/exec"
 	"slices"
 	"time"
@@ -28,13 +26,13 @@ func (r *run) makeChange() {
 	})()
 }
 
-// createTenant creates two networks, each with two ports on one host and one port on another.
+// createTenant creates two networks, each with two ports on one host and a third port on any host.
 func (r *run) createTenant() {
 	c := &creation{policy: &r.policy}
 	tenant := c.addTenant("tenant")
 	for range 2 {
 		first := r.pickHostName("")
-		network, ports := c.addNetwork(tenant, first, first, r.pickHostName(first))
+		network, ports := c.addNetwork(tenant, first, first, r.pickHostName(""))
 		c.addRing(network, ports)
 		c.addRing(network, ports)
 	}
@@ -219,12 +217,7 @@ func (r *run) queryTenant() {
 		return
 	}
 	_ = r.callWritable("tenant enforcement", tenant.deletion.Tenant, func(ctx context.Context, member *replica) error {
-		path := fmt.Sprintf("/v1/tenants/%s/enforcement?wait=%s", tenant.deletion.Tenant, enforcementWait)
-		body, err := member.SendRequest(ctx, http.MethodGet, path, "")
-		var enforcement client.Enforcement
-		if err == nil {
-			err = json.Unmarshal(body, &enforcement)
-		}
+		enforcement, err := member.Client.GetTenantEnforcement(ctx, tenant.deletion.Tenant, client.EnforcementOptions{Wait: enforcementWait})
 		if enforcement.Enforced {
 			r.recordEnforced("the tenant's enforcement status", r.listRevocations(tenant)...)
 		}
@@ -246,11 +239,13 @@ func (r *run) queryPendingVersions() {
 }
 
 func (r *run) isReportedEnforced(member *replica, version uint64, hostName string) bool {
-	var enforcement client.Enforcement
-	return member.isResponsive() && r.callWithTimeout(2*enforcementWait, func(ctx context.Context) (err error) {
-		enforcement, err = member.Client.GetEnforcement(ctx, version, client.EnforcementOptions{Host: hostName})
-		return err
-	}) == nil && enforcement.Enforced
+	if !member.isResponsive() {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(r.ctx, 2*enforcementWait)
+	defer cancel()
+	enforcement, err := member.Client.GetEnforcement(ctx, version, client.EnforcementOptions{Host: hostName})
+	return err == nil && enforcement.Enforced
 }
 
 func (r *run) pickPort() *resource {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net/http"
 	"slices"
 
 	"norvale.example/fabric/client"
@@ -243,7 +242,7 @@ func readState(ctx context.Context, member *replica) (map[string]string, error) 
 	}
 	state := map[string]string{}
 	for _, path := range paths {
-		body, requestErr := member.SendRequest(ctx, http.MethodGet, path, "")
+		body, requestErr := member.ReadResource(ctx, path)
 		state[path], err = string(body), errors.Join(err, requestErr)
 	}
 	hosts, hostsErr := member.Client.ListHosts(ctx)

@@ -1,18 +1,23 @@
 package schedule
 
 import (
+	"cmp"
 	"maps"
 	"math/rand/v2"
 	"path"
 	"slices"
 	"strings"
+	"time"
 
+	"norvale.example/fabric/internal/lab/cluster/clock"
 	"norvale.example/fabric/internal/lab/cluster/deployment"
 )
 
 const (
 	replicaStatePrefix = "raft/"
 	switchStatePrefix  = deployment.StateDirectory + "/"
+	// endMarkSyncDuration bounds how long a log's end mark, which is synced in the background, lags on disk.
+	endMarkSyncDuration = time.Second
 )
 
 // Kinds of damage. The first two concern all files of the state, and the others one file.
@@ -34,6 +39,7 @@ var damageKinds = []choice[string]{
 
 // saveDiskImages takes a block-level snapshot of every running machine.
 func (r *run) saveDiskImages() {
+	r.recovery.imageTime = clock.Now()
 	for _, n := range filterItems(r.listNodes(), (*node).isResponsive) {
 		var err error
 		r.requireSuccess(n.server.Pause())
@@ -87,9 +93,11 @@ func (r *run) damageDisk(n *node, statePrefix string) (kind, target string) {
 		kind = damageDeletion
 		delete(disk, target)
 	default:
-		disk[target] = damageFile(r.random, kind, disk[target])
+		damaged := damageFile(r.random, kind, disk[target])
+		r.logDetail("%s had %d bytes of data and now has %d", target, len(disk[target].Data), len(damaged.Data))
+		disk[target] = damaged
 	}
-	r.logAction("damage by "+kind, "%s of %s, now %d bytes of data", target, n.server.Name, len(disk[target].Data))
+	r.logAction("damage by "+kind, "%s of %s", target, n.server.Name)
 	r.requireSuccess(n.server.WriteDisk(disk, target))
 	n.hasDamagedConfiguration = n.hasDamagedConfiguration || !strings.HasPrefix(target, statePrefix)
 	return kind, target
@@ -102,11 +110,21 @@ func (r *run) damageReplica(member *replica) {
 	}
 	r.stopNodes(stopByKill, member.node)
 	member.isIntact = false
-	kind, _ := r.damageDisk(member.node, replicaStatePrefix)
-	if kind == damageDiskRollback && r.recovery.rollbackStep == 0 {
-		r.recovery.rollbackStep = r.stepIndex
+	switch kind, target := r.damageDisk(member.node, replicaStatePrefix); {
+	case kind == damageDiskRollback:
+		r.recordRollback(excuseReplicaRollback, r.recovery.imageTime)
+	case member.powerLossTime != 0 && path.Ext(target) == ".wal":
+		r.recordRollback(excuseUnsyncedEndMark, member.powerLossTime-endMarkSyncDuration)
 	}
 	member.image = nil // Old content in a second file could complete a rollback.
+}
+
+// recordRollback records that a replica may have lost, undetectably, the changes that were saved after start.
+func (r *run) recordRollback(excuse string, start time.Duration) {
+	if r.recovery.rollbackStep == 0 || start < r.recovery.rollbackTime {
+		r.recovery.rollbackExcuse, r.recovery.rollbackTime = excuse, start
+	}
+	r.recovery.rollbackStep = cmp.Or(r.recovery.rollbackStep, r.stepIndex)
 }
 
 func (r *run) damageMachine(m *machine) {

@@ -10,7 +10,7 @@ import (
 )
 
 // silenceDuration is how long a machine must leak nothing to count as having stopped.
-const silenceDuration = 3 * probeInterval
+const silenceDuration = 5 * probeInterval
 
 // checkExcusesEnd checks each excused machine that the cluster is now able to correct or to report.
 // The schedule stands still meanwhile, so the result does not depend on the machine's speed.

@@ -45,8 +45,8 @@ func (r *run) stopReplicas(count int) {
 func (r *run) cutOffMachine(m *machine) {
 	r.logAction("cut off", "%s", m)
 	for _, replica := range r.replicas {
-		r.losses = append(r.losses,
-			deployment.Loss{Source: m.IP, Destination: replica.IP, Percent: 100}, deployment.Loss{Source: replica.IP, Destination: m.IP, Percent: 100})
+		r.losses = append(r.losses, deployment.Loss{Source: m.IP, Destination: replica.IP, Percent: 100})
+		r.losses = append(r.losses, deployment.Loss{Source: replica.IP, Destination: m.IP, Percent: 100})
 	}
 	r.requireSuccess(r.deployment.SetLosses(r.ctx, r.losses))
 }
@@ -58,19 +58,18 @@ func (r *run) impairReplicaLinks() {
 	prefersLeader := r.drawChance(0.6)
 	for _, member := range members {
 		peers = append(peers, member.node)
-		if prefersLeader && r.isLeader(member) {
+		if prefersLeader && member.isResponsive() && r.isLeader(member) {
 			target = member
 		}
 	}
 	r.impairLinks(target.node, peers)
 }
 
-func (r *run) isLeader(member *replica) (isLeader bool) {
-	return member.isResponsive() && r.callWithTimeout(requestTimeout, func(ctx context.Context) error {
-		status, err := member.Client.GetLocalStatus(ctx)
-		isLeader = status.Leader == member.Name
-		return err
-	}) == nil && isLeader
+func (r *run) isLeader(member *replica) bool {
+	ctx, cancel := context.WithTimeout(r.ctx, requestTimeout)
+	defer cancel()
+	status, err := member.Client.GetLocalStatus(ctx)
+	return err == nil && status.Leader == member.Name
 }
 
 // impairLinks drops all, a share or the large ones of the packets between n and some of peers, in one or both directions.
@@ -131,8 +130,9 @@ func (r *run) stopReading() {
 	}
 }
 
+// jumpClock never sets a clock ahead of real time, because a restore refuses a backup from the future.
 func (r *run) jumpClock() {
-	n, offset := r.pickNode(), time.Duration(r.random.IntN(41)-20)*time.Minute
+	n, offset := r.pickNode(), -time.Duration(r.random.IntN(30))*time.Minute
 	r.logAction("clock jump", "%s by %s", n.server.Name, offset)
 	r.requireSuccess(injection.SetClockOffset(n.server.Directory, offset))
 }

@@ -3,124 +3,37 @@ package schedule
 import (
 	"context"
 	"errors"
-	"fmt"
-	"math"
 	"os"
 	"path/filepath"
 	"slices"
 	"time"
 
 	"norvale.example/fabric/client"
-	"norvale.example/fabric/internal/lab/cluster/clock"
-	"norvale.example/fabric/internal/lab/cluster/deployment"
 	"norvale.example/fabric/internal/wire/pki"
 )
 
-// bootDuration covers a switch's wait for a replica before it forwards by its stored table.
-const bootDuration = 1300 * time.Millisecond
+// Ways in which an enrollment ends.
+const (
+	enrollmentComplete = "enroll"
+	// enrollmentRevoked must fail.
+	enrollmentRevoked = "enroll with a revoked token"
+	// enrollmentLost is committed, but the machine does not get the credentials.
+	enrollmentLost = "enroll and lose the result"
+)
 
-// A machine runs a switch. A host is a name in the cluster, and can have had several machines.
-type machine struct {
-	*deployment.Switch
-	*node
-	// hostID is that of the machine's certificate, and registeredStep is when it first got that id.
-	hostID                uint64
-	registeredStep        int
-	hasDamagedCertificate bool
-	// original is the machine of which this one is a clone, or nil.
-	original *machine
-	// isRetired means that the schedule places no more ports on the machine's host.
-	isRetired bool
-	// declaration is the saved change that declared the machine stopped, or nil.
-	declaration *write
-	// excuseEnds holds the time at which each excuse for an outdated table has ended or will end.
-	excuseEnds map[string]time.Duration
-	// tableLossStep is the last step that may have destroyed the stored table.
-	tableLossStep int
-	canary        *canary
-	// localFlows holds the flows that the machine has delivered between two of its own ports.
-	localFlows map[*flow]bool
+func (r *run) attemptEnrollment(m *machine) {
+	_ = r.enrollMachine(m, drawChoice(r.random, []choice[string]{{8, enrollmentComplete}, {1, enrollmentRevoked}, {1, enrollmentLost}}))
 }
 
-func (m *machine) String() string { return fmt.Sprintf("%s (%s, %s)", m.Name, m.HostName, m.IP) }
-
-func (m *machine) beginExcuse(excuse string) { m.excuseEnds[excuse] = math.MaxInt64 }
-
-func (m *machine) endExcuse(excuse string) {
-	m.excuseEnds[excuse] = min(m.excuseEnds[excuse], clock.Now())
-}
-
-func (m *machine) hasExcuse(excuse string) bool { return m.excuseEnds[excuse] == math.MaxInt64 }
-
-func (m *machine) forgetTable(stepIndex int) { m.canary, m.tableLossStep = nil, stepIndex }
-
-// addMachine returns nil if the run has failed.
-func (r *run) addMachine(hostName string) *machine {
-	return r.trackMachine(r.deployment.AddSwitch(hostName))
-}
-
-func (r *run) trackMachine(s *deployment.Switch, err error) *machine {
-	if !r.requireSuccess(err) {
-		return nil
-	}
-	m := &machine{Switch: s, node: &node{server: s.Server}, excuseEnds: map[string]time.Duration{}, localFlows: map[*flow]bool{}}
-	r.machines = append(r.machines, m)
-	r.prober.addMachine(m)
-	return m
-}
-
-func (r *run) listMachines(hostName string) []*machine {
-	return filterItems(r.machines, func(m *machine) bool { return m.HostName == hostName })
-}
-
-func (r *run) listMachinesInService() []*machine {
-	return filterItems(r.machines, func(m *machine) bool { return m.isInstalled && !m.isRetired && m.original == nil })
-}
-
-// pickPreferred returns one of preferred, or any machine that is no clone if preferred is empty.
-func (r *run) pickPreferred(preferred []*machine) *machine {
-	if len(preferred) == 0 {
-		preferred = filterItems(r.machines, func(m *machine) bool { return m.original == nil })
-	}
-	return pickItem(r.random, preferred)
-}
-
-func (r *run) pickMachine() *machine { return r.pickPreferred(r.listMachinesInService()) }
-
-// pickTargetMachine prefers a machine that may miss the next change.
-func (r *run) pickTargetMachine() *machine {
-	return r.pickPreferred(filterItems(r.machines, func(m *machine) bool { return m.isInstalled && m.impairedStep >= r.stepIndex }))
-}
-
-func (r *run) pickHostName(excludedName string) string {
-	return r.pickPreferred(filterItems(r.listMachinesInService(), func(m *machine) bool { return m.HostName != excludedName })).HostName
-}
-
-// bootMachine starts m, and usually lets it reach the point where it forwards.
-func (r *run) bootMachine(m *machine) {
-	if !m.isInstalled || m.IsRunning() {
-		return
-	}
-	r.startNode(m.node)
-	if r.drawChance(0.85) {
-		r.waitForBoot(m)
-	}
-}
-
-func (r *run) waitForBoot(m *machine) {
-	_ = r.pollUntil(m.startTime+bootDuration-clock.Now(), m.CheckReady)
-	r.prober.probeNow()
-}
-
-// enrollMachine enrolls m with a new join token for its host. With revokesToken, that must fail.
-func (r *run) enrollMachine(m *machine, revokesToken bool) error {
+// enrollMachine enrolls m with a new join token for its host.
+func (r *run) enrollMachine(m *machine, kind string) error {
 	secret := client.NewTokenSecret()
 	token := client.Token{
 		Name: r.policy.allocateName("token"), Role: client.RoleJoin, Host: m.HostName,
 		ExpiresAt: time.Now().Add(time.Hour), SecretHash: client.HashTokenSecret(secret),
 	}
 	operations := []client.Operation{{Type: client.OperationTokenCreate, Token: &token}}
-	if revokesToken {
+	if kind == enrollmentRevoked {
 		operations = append(operations, client.Operation{Type: client.OperationTokenDelete, Name: token.Name})
 	}
 	if _, err := r.commitOperations(operations...); err != nil {
@@ -128,14 +41,19 @@ func (r *run) enrollMachine(m *machine, revokesToken bool) error {
 	}
 	// After a decommissioning, the enrollment registers a new host that is not fenced.
 	r.withdrawRevocations(func(v *revocation) bool { return v.fencedHostName == m.HostName })
-	err := r.callWritable("enroll", m.String(), func(ctx context.Context, member *replica) error { return m.Enroll(ctx, member.Replica, secret) })
-	if err != nil {
+	err := r.callWritable(kind, m.String(), func(ctx context.Context, member *replica) error {
+		if kind == enrollmentLost {
+			return m.Enroll(ctx, member.Replica, secret, filepath.Join(m.Directory, token.Name))
+		}
+		return m.Enroll(ctx, member.Replica, secret, m.GetCredentialsDirectory())
+	})
+	if err != nil || kind == enrollmentLost {
 		return err
 	}
-	if revokesToken {
+	if kind == enrollmentRevoked {
 		r.reportViolation(checkRevokedTokens, "%s enrolled with the revoked token %s", m, token.Name)
 	}
-	credentials, err := pki.LoadCredentials(filepath.Join(m.DataDirectory, deployment.CredentialsDirectory))
+	credentials, err := pki.LoadCredentials(m.GetCredentialsDirectory())
 	if !r.requireSuccess(err) {
 		return err
 	}
@@ -160,7 +78,7 @@ func (r *run) eraseMachine(m *machine) {
 func (r *run) reinstallUntilEnrolled(m *machine) {
 	r.waitUntil(checkConvergence, func(context.Context) error {
 		r.eraseMachine(m)
-		return r.enrollMachine(m, false)
+		return r.enrollMachine(m, enrollmentComplete)
 	})
 	r.startNode(m.node)
 }
@@ -175,10 +93,13 @@ func (r *run) planReinstallation() procedure {
 		}
 		r.stopNodes(stopByTerminate, m.node)
 		r.logAction("erase credentials", "%s", m)
-		r.requireSuccess(errors.Join(m.Kill(), os.RemoveAll(filepath.Join(m.DataDirectory, deployment.CredentialsDirectory))))
+		r.requireSuccess(errors.Join(m.Kill(), os.RemoveAll(m.GetCredentialsDirectory())))
 		m.isInstalled, m.hasDamagedConfiguration, m.hasDamagedCertificate = false, false, false
 	}
-	return procedure{eraseFiles, func() { _ = r.enrollMachine(m, r.drawChance(0.2)) }, func() { r.bootMachine(m) }, func() { r.revokeOn(m) }}
+	if r.drawChance(0.25) {
+		return procedure{func() { _ = r.enrollMachine(m, enrollmentLost) }, func() { r.revokeOn(m) }}
+	}
+	return procedure{eraseFiles, func() { r.attemptEnrollment(m) }, func() { r.bootMachine(m) }, func() { r.revokeOn(m) }}
 }
 
 func (r *run) planHostAddition() procedure {
@@ -190,7 +111,7 @@ func (r *run) planHostAddition() procedure {
 			}
 		}
 	}
-	return procedure{func() { _ = r.enrollMachine(m, false) }, func() { r.bootMachine(m) }, moveNetwork}
+	return procedure{func() { r.attemptEnrollment(m) }, func() { r.bootMachine(m) }, moveNetwork}
 }
 
 // planMachineReplacement gives a host another machine at another address. The former one may keep running, or return.
@@ -207,7 +128,7 @@ func (r *run) planMachineReplacement() procedure {
 	}
 	steps := procedure{
 		func() { r.stopNodes(r.drawStopMethod(), former.node) }, declareStopped,
-		func() { _ = r.enrollMachine(successor, r.drawChance(0.1)) }, func() { r.bootMachine(successor) },
+		func() { r.attemptEnrollment(successor) }, func() { r.bootMachine(successor) },
 		func() { r.revokeOn(former) }, func() { r.bootMachine(former) },
 	}
 	// An operator who reuses a name by mistake starts with the enrollment.

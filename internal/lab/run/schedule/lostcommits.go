@@ -48,8 +48,8 @@ func (r *run) listWitnesses() (witnesses []*machine) {
 	return witnesses
 }
 
-// judgeLostWrites excuses only the undetectable case of docs/recovery.md: a block-level rollback,
-// while an intact replica and every switch that had the change were unreachable.
+// judgeLostWrites excuses only the undetectable case of docs/recovery.md: the rollback of a log with its
+// end mark, while an intact replica and every switch that had the change were unreachable.
 func (r *run) judgeLostWrites(lost []*write) {
 	rollbackStep := r.recovery.rollbackStep
 	description := fmt.Sprintf("the history lacks %d saved changes, such as version %d (%s %.20s through %s)",
@@ -57,7 +57,7 @@ func (r *run) judgeLostWrites(lost []*write) {
 	impaired := filterItems(r.replicas, func(member *replica) bool { return member.impairedStep >= rollbackStep })
 	reachable := filterItems(r.listWitnesses(), func(m *machine) bool { return m.impairedStep < rollbackStep })
 	switch {
-	case rollbackStep == 0:
+	case rollbackStep == 0 || lost[0].time < r.recovery.rollbackTime:
 		r.reportViolation(checkSavedChanges, "%s", description)
 	case len(impaired) < 2:
 		r.reportViolation(checkSavedChanges, "%s, although only one replica was rolled back and all others were reachable", description)
@@ -65,7 +65,7 @@ func (r *run) judgeLostWrites(lost []*write) {
 		r.reportViolation(checkSavedChanges, "%s, although %s had one of them and was reachable", description, reachable[0])
 	default:
 		r.logDetail("excused: %s", description)
-		r.report.Excuses[excuseReplicaRollback] += len(lost)
+		r.report.Excuses[r.recovery.rollbackExcuse] += len(lost)
 		r.recovery.hasLostCommit = true
 	}
 }
@@ -78,7 +78,7 @@ func (r *run) judgeDeferredLeaks(hasLostPlacement bool) {
 		case s.holdsVersion:
 			r.reportViolation(checkRevokedPackets, "%s gave up a version after a replica's rollback: %s", s.machine.Name, l)
 		case s.revocation.write.isLost || hasLostPlacement:
-			r.report.Excuses[excuseReplicaRollback]++
+			r.report.Excuses[r.recovery.rollbackExcuse]++
 		default:
 			r.reportViolation(checkRevokedPackets, "after a replica's rollback (lost_commit=%t): %s", r.recovery.hasLostCommit, l)
 		}

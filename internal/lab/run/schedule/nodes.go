@@ -1,7 +1,6 @@
 package schedule
 
 import (
-	"context"
 	"slices"
 	"strings"
 	"time"
@@ -27,6 +26,8 @@ type node struct {
 	// hasDamagedConfiguration means that a file is damaged which only a reinstallation repairs.
 	hasDamagedConfiguration bool
 	startTime               time.Duration
+	// powerLossTime is that of the last stop, or 0 if that was no power loss.
+	powerLossTime time.Duration
 	// impairedStep is the last step during which some other node may have been unable to reach this one.
 	impairedStep int
 	// image is the disk at the start of the episode. It is nil if the machine was installed later.
@@ -51,15 +52,16 @@ func (r *run) listNodes() (nodes []*node) {
 
 // areConnected reports whether both nodes are healthy and lose no packets between them.
 func (r *run) areConnected(a, b *node) bool {
-	return a.isHealthy() && b.isHealthy() && !slices.ContainsFunc(r.losses, func(loss deployment.Loss) bool {
-		return loss.Source == a.server.IP && loss.Destination == b.server.IP || loss.Source == b.server.IP && loss.Destination == a.server.IP
-	})
+	return a.isHealthy() && b.isHealthy() && !slices.ContainsFunc(filterItems(r.losses, a.isAffectedBy), b.isAffectedBy)
+}
+
+func (n *node) isAffectedBy(loss deployment.Loss) bool {
+	return loss.Source == n.server.IP || loss.Destination == n.server.IP
 }
 
 func (r *run) recordImpairments() {
 	for _, n := range r.listNodes() {
-		hasLoss := slices.ContainsFunc(r.losses, func(l deployment.Loss) bool { return l.Source == n.server.IP || l.Destination == n.server.IP })
-		if hasLoss || !n.isHealthy() {
+		if slices.ContainsFunc(r.losses, n.isAffectedBy) || !n.isHealthy() {
 			n.impairedStep = r.stepIndex + 1
 		}
 	}
@@ -77,6 +79,8 @@ func (r *run) startNode(n *node) {
 	r.ledger.isUnavailable = false
 }
 
+func isPowerLoss(method string) bool { return method != stopByKill && method != stopByTerminate }
+
 func (r *run) drawStopMethod() string {
 	return pickItem(r.random, []string{stopByKill, stopByKill, stopByTerminate, workload.DiskTorn, workload.DiskUnsyncedLost})
 }
@@ -88,6 +92,10 @@ func (r *run) stopNodes(method string, nodes ...*node) {
 	results, seed := make(chan error), r.random.Uint64()
 	for _, n := range nodes {
 		r.logAction("stop "+method, "%s", n.server.Name)
+		n.powerLossTime = 0
+		if isPowerLoss(method) {
+			n.powerLossTime = clock.Now()
+		}
 		go func() { results <- r.stopProcess(n, method, seed) }()
 	}
 	for range nodes {
@@ -101,10 +109,10 @@ func (r *run) stopNodes(method string, nodes ...*node) {
 func (r *run) stopProcess(n *node, method string, seed uint64) error {
 	if method == stopByTerminate && !n.isPaused {
 		// As under systemd, SIGKILL follows. A daemon that has just started does not handle the signal yet.
-		_ = r.callWithTimeout(requestTimeout, func(ctx context.Context) error { return n.server.Terminate(ctx) })
+		_ = r.callWithTimeout(requestTimeout, n.server.Terminate)
 		return nil
 	}
-	if method == stopByKill || method == stopByTerminate {
+	if !isPowerLoss(method) {
 		return n.server.Kill()
 	}
 	if err := injection.KillNode(n.server.Directory, method, n.server.Kill); err != nil {
@@ -127,7 +135,8 @@ func (r *run) eraseNode(n *node) {
 func (r *run) checkExits() {
 	checkNode := func(n *node, mayExit bool) {
 		err := n.server.CheckExit()
-		if err != nil && (!mayExit && !n.isDiskFull || strings.Contains(err.Error(), "unexpected exit: exit status 2")) {
+		isPanic := err != nil && strings.Contains(err.Error(), "unexpected exit: exit status 2")
+		if isPanic || err != nil && !mayExit && !n.isDiskFull {
 			r.reportViolation(checkNoExit, "%v", err)
 		}
 	}

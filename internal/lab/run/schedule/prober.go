@@ -17,6 +17,8 @@ import (
 
 const (
 	probeInterval = 100 * time.Millisecond
+	// canaryInterval is shorter than a resync, so that a flush is noticed even if a resync follows at once.
+	canaryInterval = 20 * time.Millisecond
 	// deliveryDuration is how long a step waits for its probes. A later delivery is judged after the next step.
 	deliveryDuration = 10 * time.Millisecond
 	probeSourcePort  = 40000
@@ -56,7 +58,8 @@ func (f *flow) isActive() bool {
 type round struct {
 	sender *machine
 	// bypassesSender means that the prober sent tunnel packets from the sender's address.
-	bypassesSender bool
+	bypassesSender  bool
+	hasOnlyCanaries bool
 	// sequence counts the sender's rounds that do not bypass it.
 	sequence int
 	sendTime time.Duration
@@ -99,8 +102,8 @@ func newProber(ctx context.Context, tasks *sync.WaitGroup) *prober {
 		sequences: map[*machine]int{}, tunnelSockets: map[*machine]*net.IPConn{},
 	}
 	tasks.Go(func() {
-		for clock.Sleep(ctx, probeInterval) == nil {
-			p.sendRounds()
+		for elapsed := canaryInterval; clock.Sleep(ctx, canaryInterval) == nil; elapsed += canaryInterval {
+			p.sendRounds(elapsed%probeInterval != 0)
 		}
 	})
 	return p
@@ -146,7 +149,7 @@ func (p *prober) addTunnelSender(m *machine) error {
 
 // probeNow sends a round on every machine and waits briefly for the deliveries.
 func (p *prober) probeNow() {
-	p.sendRounds()
+	p.sendRounds(false)
 	_ = clock.Sleep(p.ctx, deliveryDuration)
 }
 
@@ -159,15 +162,17 @@ func (p *prober) takeDeliveries() []delivery {
 	return deliveries
 }
 
-func (p *prober) sendRounds() {
+func (p *prober) sendRounds(hasOnlyCanaries bool) {
 	p.sendMutex.Lock()
 	defer p.sendMutex.Unlock()
 	running, overflowCount := filterItems(p.machines, func(m *machine) bool { return m.IsRunning() }), countOverflows()
 	for _, m := range running {
 		p.sequences[m]++
-		p.sendRound(&round{sender: m, sequence: p.sequences[m], overflowCount: overflowCount}, func(_ *flow, probe synthetic.Datagram) error {
-			return m.Ports.Send(probe)
-		})
+		next := &round{sender: m, hasOnlyCanaries: hasOnlyCanaries, sequence: p.sequences[m], overflowCount: overflowCount}
+		p.sendRound(next, func(_ *flow, probe synthetic.Datagram) error { return m.Ports.Send(probe) })
+	}
+	if hasOnlyCanaries {
+		return
 	}
 	for sender, socket := range p.tunnelSockets {
 		for _, receiver := range filterItems(running, func(m *machine) bool { return m.IP != sender.IP && m.original == nil }) {
@@ -199,7 +204,8 @@ func (p *prober) sendRound(next *round, send func(*flow, synthetic.Datagram) err
 	p.rounds = append(p.rounds, next)
 	p.mutex.Unlock()
 	for flowIndex, f := range flows {
-		if f.onlyMachine != nil && (f.onlyMachine != next.sender || next.bypassesSender) {
+		isOwnCanary := f.onlyMachine == next.sender && !next.bypassesSender
+		if !isOwnCanary && (f.onlyMachine != nil || next.hasOnlyCanaries) {
 			continue
 		}
 		probe := f.datagram

@@ -2,13 +2,8 @@ package schedule
 
 import (
 	"context"
-	"os"
-	"path/filepath"
 	"slices"
-	"sync"
-	"time"
 
-	"norvale.example/fabric/internal/lab/cluster/clock"
 	"norvale.example/fabric/internal/lab/cluster/deployment"
 )
 
@@ -21,32 +16,6 @@ type replica struct {
 	isMember, isIntact bool
 	// isFormer means that the replica belongs to a cluster that a restore has replaced.
 	isFormer bool
-}
-
-// A backup describes the latest backup file. It holds every change that was saved before its step and time.
-type backup struct {
-	step int
-	time time.Duration
-}
-
-// recoveryState describes the events that can discard saved changes.
-type recoveryState struct {
-	backup backup
-	// restoreMutex keeps the background writer out of a restore, and guards replica.isFormer.
-	restoreMutex sync.RWMutex
-	// restoreStep is that of the episode's last restore, or 0. The restore discarded the steps after restoredStep.
-	restoreStep, restoredStep int
-	isHeld                    bool
-	// discarded holds the resources whose creation the unreleased restore has discarded.
-	discarded []*resource
-	// rollbackStep is that of the episode's first block-level rollback of a replica, or 0.
-	rollbackStep  int
-	hasLostCommit bool
-}
-
-// isForgotten reports whether a restore of this episode has discarded the registration of m.
-func (state *recoveryState) isForgotten(m *machine) bool {
-	return state.restoredStep < m.registeredStep && m.registeredStep < state.restoreStep
 }
 
 func (r *run) listMembers() []*replica {
@@ -112,118 +81,5 @@ func (r *run) planMembershipChange() procedure {
 		{r.addReplica, r.makeChange, stopMember, removeMember, func() { r.startNode(member.node) }, r.makeChange},
 		{stopMember, r.makeChange, rejoinMember, r.makeChange},
 		{r.addReplica, r.makeChange, r.addReplica, r.makeChange},
-	})
-}
-
-// planRestore saves a backup, runs another procedure, and restores the backup.
-func (r *run) planRestore() procedure {
-	saveBackup := func() { _ = r.saveBackup() }
-	discardedSteps := pickItem(r.random, []func() procedure{
-		r.planChanges, r.planHostAddition, r.planHostAddition, r.planHostRetirement, r.planMachineReplacement, r.planMigration,
-	})()
-	restoreBackup := func() {
-		// After a lost commit, the steps before a backup would not describe its content.
-		if r.recovery.backup.step != 0 && r.recovery.rollbackStep == 0 {
-			r.restoreBackup()
-		}
-	}
-	fenceFormerReplicas := func() {
-		_ = r.callWritable("snapshot fence", "", func(ctx context.Context, member *replica) error {
-			_, err := member.RunCLI(ctx, nil, "snapshot", "fence")
-			return err
-		})
-	}
-	return slices.Concat(procedure{saveBackup}, discardedSteps, procedure{
-		restoreBackup, fenceFormerReplicas, r.addReplica, r.addReplica, r.makeChange, func() { _ = r.releaseRestore() }, r.revokeAny,
-	})
-}
-
-func (r *run) getBackupFile() string { return filepath.Join(r.config.Directory, "backup") }
-
-func (r *run) saveBackup() error {
-	return r.callWritable("snapshot save", "", func(ctx context.Context, member *replica) error {
-		start := clock.Now()
-		if _, err := member.RunCLI(ctx, nil, "snapshot", "save", r.getBackupFile()+".new"); err != nil {
-			return err
-		}
-		r.recovery.backup = backup{step: r.stepIndex, time: start}
-		return os.Rename(r.getBackupFile()+".new", r.getBackupFile())
-	})
-}
-
-// restoreBackup replaces the cluster by one replica with the backup. One former replica may be left running.
-func (r *run) restoreBackup() {
-	r.recovery.restoreMutex.Lock()
-	defer r.recovery.restoreMutex.Unlock()
-	members := shuffleItems(r.random, r.listMembers())
-	restored, survivor := members[0], members[len(members)-1]
-	// A former replica that could be a majority by itself would keep the former cluster alive.
-	hasSurvivor := len(filterItems(members, func(member *replica) bool { return member.isIntact })) >= initialReplicaCount && r.drawChance(0.4)
-	for _, former := range r.replicas {
-		former.isFormer = hasSurvivor && former == survivor
-		if !former.isFormer {
-			r.eraseNode(former.node)
-		}
-		former.isMember, former.isIntact = false, false
-	}
-	r.logAction("restore", "the backup of step %d on %s", r.recovery.backup.step, restored.Name)
-	r.discardSteps(r.recovery.backup)
-	r.requireSuccess(restored.Restore(r.ctx, r.getBackupFile()))
-	restored.isInstalled, restored.isMember, restored.isIntact = true, true, true
-	r.startNode(restored.node)
-}
-
-// discardSteps makes the schedule's records describe the backup.
-func (r *run) discardSteps(b backup) {
-	r.withdrawRevocations(func(v *revocation) bool { return v.write.time > b.time })
-	r.oracle.revokedTokens = slices.DeleteFunc(r.oracle.revokedTokens, func(token revokedToken) bool { return token.write.time > b.time })
-	r.ledger.discardWrites(b.time)
-	if r.recovery.restoreStep == 0 {
-		r.recovery.restoredStep = b.step
-	}
-	r.recovery.restoreStep, r.recovery.isHeld = r.stepIndex, true
-	for _, x := range r.policy.resources {
-		if x.createdStep > b.step {
-			x.createdStep = 0
-			r.recovery.discarded = append(r.recovery.discarded, x)
-		}
-		if x.deletedStep > b.step {
-			x.deletedStep = 0
-		}
-	}
-	for _, m := range r.machines {
-		if m.declaration != nil && m.declaration.time > b.time {
-			m.declaration = nil
-		}
-		if m.canary != nil && m.canary.flow.rule.createdStep > b.step {
-			m.canary = nil
-		}
-	}
-}
-
-// releaseRestore releases the restore, which revokes everything that it has discarded.
-func (r *run) releaseRestore() error {
-	if !r.recovery.isHeld {
-		return nil
-	}
-	return r.callWritable("snapshot release", "", func(ctx context.Context, member *replica) error {
-		for _, m := range filterItems(r.machines, r.recovery.isForgotten) {
-			m.beginExcuse(excuseForgottenMachine)
-		}
-		result, err := runWaitingCommand(ctx, member, nil, "snapshot", "release")
-		if isRefused(err) {
-			result, err = runWaitingCommand(ctx, member, nil, "snapshot", "release", "--disconnect-ports")
-		}
-		if err != nil {
-			return err
-		}
-		v := newDeletion(r.recovery.discarded)
-		v.description, v.resources = "snapshot release", nil
-		r.recovery.isHeld, r.recovery.discarded = false, nil
-		r.addRevocation(v, &write{version: result.Version, time: clock.Now(), replica: member})
-		if result.Enforcement.Enforced {
-			r.recordEnforced("its wait", v)
-		}
-		return nil
 	})
 }

@@ -22,6 +22,7 @@ const (
 	excuseTableRollback    = "table_rolled_back"
 	excuseClone            = "cloned_host"
 	excuseReplicaRollback  = "replica_disk_rolled_back"
+	excuseUnsyncedEndMark  = "log_damaged_after_power_loss"
 	excuseSocketOverflow   = "socket_buffer_overflow"
 )
 

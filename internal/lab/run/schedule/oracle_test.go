@@ -1,0 +1,148 @@
+package schedule
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"norvale.example/fabric/client"
+	"norvale.example/fabric/internal/lab/cluster"
+	"norvale.example/fabric/internal/lab/cluster/clock"
+	"norvale.example/fabric/internal/lab/cluster/deployment"
+)
+
+// A fixture is a run without processes, in which the deletion of the rule of revoked is enforced.
+type fixture struct {
+	*run
+	sender, receiver *machine
+	revoked, allowed *flow
+	deletion         *revocation
+}
+
+func newFixture(t *testing.T) *fixture {
+	f := &fixture{run: &run{config: Config{Log: t.Output()}, report: newReport(1), oracle: newOracle()}}
+	f.ctx, f.cancel = context.WithCancelCause(t.Context())
+	newServer := func(name string) *deployment.Server { return &deployment.Server{Node: &cluster.Node{Name: name}} }
+	f.sender, f.receiver = newMachine(&deployment.Switch{Server: newServer("a")}), newMachine(&deployment.Switch{Server: newServer("b")})
+	for range initialReplicaCount {
+		f.replicas = append(f.replicas, &replica{Replica: &deployment.Replica{Server: newServer("replica")}, node: &node{}})
+	}
+	c := &creation{policy: &f.policy}
+	network, ports := c.addNetwork(c.addTenant("tenant"), "a", "b")
+	c.addRing(network, ports)
+	c.addRing(network, ports)
+	f.revoked, f.allowed = c.flows[0], c.flows[2]
+	f.deletion = newDeletion([]*resource{f.revoked.rule})
+	f.addRevocation(f.deletion, f.ledger.addWrite(f.replicas[0], 7, client.Operation{Type: client.OperationRuleDelete}))
+	f.deletion.enforcedTime, f.deletion.enforcedStep = clock.Now(), 1
+	return f
+}
+
+func (f *fixture) deliverPacket(delivered *flow, sendTime time.Duration) {
+	f.judgeDelivery(delivery{round: &round{sender: f.sender, sendTime: sendTime}, flow: delivered, receiver: f.receiver})
+}
+
+// loseDeletion loses the deletion in the undetectable case.
+func (f *fixture) loseDeletion() {
+	f.stepIndex, f.deletion.write.isLost = 2, true
+	f.replicas[0].impairedStep, f.replicas[1].impairedStep = 2, 2
+	f.recordRollback(excuseReplicaRollback, 0)
+}
+
+func (f *fixture) deliverCanaries(overflowCount int, sequences ...int) {
+	f.allowed.onlyMachine, f.sender.canary = f.sender, &canary{flow: f.allowed}
+	for _, sequence := range sequences {
+		next := &round{sender: f.sender, sequence: sequence, sendTime: clock.Now(), overflowCount: overflowCount}
+		f.judgeDelivery(delivery{round: next, flow: f.allowed, receiver: f.sender})
+	}
+}
+
+func TestOracleVerdicts(t *testing.T) {
+	// A round with this count precedes no overflow, whatever other processes drop during the test.
+	const noOverflow = 1 << 60
+	for _, test := range []struct {
+		name                          string
+		runSteps                      func(*fixture)
+		expectedCheck, expectedExcuse string
+	}{
+		{"a packet of another rule", func(f *fixture) { f.deliverPacket(f.allowed, clock.Now()) }, "", ""},
+		{"a packet sent before the answer", func(f *fixture) { f.deliverPacket(f.revoked, f.deletion.enforcedTime-1) }, "", ""},
+		{"a packet sent after the answer", func(f *fixture) { f.deliverPacket(f.revoked, clock.Now()) }, checkRevokedPackets, ""},
+		{"a pending revocation", func(f *fixture) {
+			f.deletion.enforcedTime = 0
+			f.deliverPacket(f.revoked, clock.Now())
+		}, "", ""},
+		{"both machines are excused", func(f *fixture) {
+			f.sender.beginExcuse(excuseDeclaredStopped)
+			f.receiver.beginExcuse(excuseDeclaredStopped)
+			f.deliverPacket(f.revoked, clock.Now())
+		}, "", excuseDeclaredStopped},
+		{"only the sender is excused", func(f *fixture) {
+			f.sender.beginExcuse(excuseTableRollback)
+			f.deliverPacket(f.revoked, clock.Now())
+		}, checkRevokedPackets, excuseTableRollback},
+		{"an excuse has ended", func(f *fixture) {
+			f.receiver = f.sender
+			f.sender.beginExcuse(excuseTableRollback)
+			f.sender.endExcuse(excuseTableRollback)
+			f.deliverPacket(f.revoked, clock.Now())
+		}, checkRevokedPackets, ""},
+		{"a loss without a rollback", func(f *fixture) { f.judgeLostWrites(f.ledger.writes) }, checkSavedChanges, ""},
+		{"the undetectable loss", func(f *fixture) {
+			f.loseDeletion()
+			f.deliverPacket(f.revoked, clock.Now())
+			f.judgeLostWrites(f.ledger.writes)
+			f.judgeDeferredLeaks(false)
+		}, "", excuseReplicaRollback},
+		{"a loss from before the rolled back image", func(f *fixture) {
+			f.loseDeletion()
+			f.recovery.rollbackTime = f.deletion.write.time + 1
+			f.judgeLostWrites(f.ledger.writes)
+		}, checkSavedChanges, ""},
+		{"a loss with a reachable witness", func(f *fixture) {
+			f.loseDeletion()
+			f.deletion.holders, f.sender.canary = []*machine{f.sender}, &canary{}
+			f.judgeLostWrites(f.ledger.writes)
+		}, checkSavedChanges, ""},
+		{"a switch gives up a lost revocation", func(f *fixture) {
+			f.loseDeletion()
+			f.deletion.holders = []*machine{f.sender, f.receiver}
+			f.deliverPacket(f.revoked, clock.Now())
+			f.judgeDeferredLeaks(false)
+		}, checkRevokedPackets, ""},
+		{"consecutive canaries", func(f *fixture) { f.deliverCanaries(noOverflow, 4, 5, 6) }, "", ""},
+		{"a missing canary", func(f *fixture) { f.deliverCanaries(noOverflow, 4, 6) }, checkFailStatic, ""},
+		{"a missing canary and an overflow", func(f *fixture) { f.deliverCanaries(countOverflows()-1, 4, 6) }, "", excuseSocketOverflow},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			f := newFixture(t)
+			test.runSteps(f)
+			var actualCheck, actualExcuse string
+			if f.report.Violation != nil {
+				actualCheck = f.report.Violation.Check
+			}
+			for excuse := range f.report.Excuses {
+				actualExcuse += excuse
+			}
+			require.Equal(t, test.expectedCheck, actualCheck)
+			require.Equal(t, test.expectedExcuse, actualExcuse)
+		})
+	}
+}
+
+func TestDamageChangesOnlyACopy(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	for _, kind := range []string{damageLastSector, damageAnySector, damageTruncation, damageBitFlip} {
+		for _, size := range []int{1, deployment.SectorSize, deployment.SectorSize + 1, 5000} {
+			original := deployment.File{Data: slices.Repeat([]byte{0xff}, size), Size: 2 * size}
+			actual := damageFile(random, kind, original)
+			require.NotEqual(t, original.Data, actual.Data, "%s, size=%d", kind, size)
+			require.LessOrEqual(t, len(actual.Data), actual.Size)
+			require.Equal(t, slices.Repeat([]byte{0xff}, size), original.Data)
+		}
+	}
+}
