@@ -30,7 +30,8 @@ func main() {
 
 func addHostFlags(command *cobra.Command, credentialsDirectory *string, tunnelAddress *netip.AddrPort) {
 	flags := command.Flags()
-	flags.StringVar(credentialsDirectory, "credentials-directory", "/var/lib/fabric-switch/credentials", "directory of the host's certificate and enrolled addresses")
+	flags.StringVar(credentialsDirectory, "credentials-directory", "/var/lib/fabric-switch/credentials",
+		"directory of the host's certificate and enrolled addresses")
 	flags.Func("tunnel-address", "this host's underlay `IP[:port]` (default port 6081)", func(text string) (err error) {
 		if address, err := netip.ParseAddr(text); err == nil {
 			text = netip.AddrPortFrom(address, packet.GenevePort).String()
@@ -79,9 +80,12 @@ func newRunCommand() *cobra.Command {
 	addHostFlags(command, &config.CredentialsDirectory, &config.Datapath.TunnelAddress)
 	flags := command.Flags()
 	flags.StringVar(&config.StateDirectory, "state-directory", "/var/lib/fabric-switch/state", "directory of the table store")
-	flags.StringSliceVar(&config.ReplicaAddresses, "controllers", nil, "stream `addresses` (host:port) of the replicas (default: those saved by enroll)")
-	flags.BoolVar(&config.UseStaticReplicas, "static-controllers", false, "dial only --controllers and ignore advertised addresses, for replicas behind a proxy")
-	flags.DurationVar(&config.StoredTableTimeout, "stored-table-timeout", time.Second, "how long to wait for a replica before forwarding by the stored table")
+	flags.StringSliceVar(&config.ReplicaAddresses, "controllers", nil,
+		"stream `addresses` (host:port) of the replicas (default: those saved by enroll)")
+	flags.BoolVar(&config.UseStaticReplicas, "static-controllers", false,
+		"dial only --controllers and ignore advertised addresses, for replicas behind a proxy")
+	flags.DurationVar(&config.StoredTableTimeout, "stored-table-timeout", time.Second,
+		"how long to wait for a replica before forwarding by the stored table")
 	flags.StringVar(&config.MonitoringAddress, "monitoring-address", "", "`IP:port` for /metrics, /livez and /readyz over plain HTTP")
 	flags.BoolVar(&config.Datapath.EnableTAP, "tap", false, "give every local port a TAP device")
 	flags.BoolVar(&config.Datapath.UseUnprivilegedTunnelPorts, "unprivileged-tunnel", false,
@@ -90,12 +94,14 @@ func newRunCommand() *cobra.Command {
 	flags.IntVar(&config.Datapath.WorkerCount, "workers", 1, "number of forwarding threads")
 	flags.IntVar(&config.Datapath.UnderlayMTU, "underlay-mtu", 0,
 		"largest packet between hosts (default: the MTU of the tunnel address's device or, on lo, of the routes to the peers)")
-	flags.StringVar(&config.Datapath.ConnectionFile, "connection-file", "", "file that keeps tracked connections across restarts (default with --tap: in --state-directory)")
+	flags.StringVar(&config.Datapath.ConnectionFile, "connection-file", "",
+		"file that keeps tracked connections across restarts (default with --tap: in --state-directory)")
 	addAddressFlag := func(address *netip.AddrPort, name, usage string) {
 		flags.Func(name, usage, func(text string) error { return address.UnmarshalText([]byte(text)) })
 	}
 	addAddressFlag(&config.Datapath.SyntheticAddress, "synthetic-address", "`IP:port` on which to exchange the frames of synthetic ports")
 	addAddressFlag(&config.Datapath.SyntheticPeerAddress, "synthetic-peer-address", "the only `IP:port` with which to exchange them")
-	addAddressFlag(&config.AppliedReportAddress, "applied-report-address", "`IP:port` that gets a UDP datagram when a version is in force, for measurements")
+	addAddressFlag(&config.AppliedReportAddress, "applied-report-address",
+		"`IP:port` that gets a UDP datagram when a version is in force, for measurements")
 	return command
 }

@@ -161,7 +161,9 @@ func (f *fixture) requireDenial(g *guest, hostIndex int, command ...string) {
 }
 
 func (f *fixture) waitForDeviceRemoval(g *guest, hostIndex int) {
-	testutil.WaitUntil(f.t, "the TAP device is deleted", func() bool { return f.Hosts[hostIndex].RunScript("! ip link show fp%x", g.ID) == nil })
+	testutil.WaitUntil(f.t, "the TAP device is deleted", func() bool {
+		return f.Hosts[hostIndex].RunScript("! ip link show fp%x", g.ID) == nil
+	})
 }
 
 func (g *guest) attachToHost(host *testbed.Host) {

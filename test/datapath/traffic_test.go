@@ -80,7 +80,8 @@ func TestRevocationStopsIperfInBothDirections(t *testing.T) {
 	_, err := f.StartProcess(serverGuest.Namespace, "iperf-server", "iperf3", "--server")
 	require.NoError(t, err)
 	serverGuest.runUntilSuccess("sh", "-c", "ss --listening --tcp --numeric | grep -q :5201")
-	_, err = f.StartProcess(clientGuest.Namespace, "iperf-client", "iperf3", "--client", serverGuest.IP, "--bidir", "--bitrate", "50M", "--time", "600")
+	_, err = f.StartProcess(clientGuest.Namespace, "iperf-client",
+		"iperf3", "--client", serverGuest.IP, "--bidir", "--bitrate", "50M", "--time", "600")
 	require.NoError(t, err)
 	getPacketCounts := func() []int {
 		return []int{clientGuest.getReceivedPacketCount(), serverGuest.getReceivedPacketCount()}

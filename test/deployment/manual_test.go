@@ -120,7 +120,8 @@ func followOperations(t *testing.T, packagePath, upgradePath string) {
 			s.stopChanges()
 		},
 		"Back up": func(string) {
-			s.runScript("workstation", "fabricctl rule put after-backup -t probe --network main --direction ingress --priority 200 --action deny --protocol icmp --wait")
+			s.runScript("workstation",
+				"fabricctl rule put after-backup -t probe --network main --direction ingress --priority 200 --action deny --protocol icmp --wait")
 		},
 		"Restore": func(string) {
 			s.waitForVoters("1.0.1", "controller-1 controller-2 controller-4")

@@ -84,7 +84,9 @@ func (f *Fabric) startController(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	transport := &http.Transport{DialContext: host.Dial, TLSClientConfig: &tls.Config{RootCAs: credentials.NewClientConfig().RootCAs}, ForceAttemptHTTP2: true}
+	transport := &http.Transport{
+		DialContext: host.Dial, TLSClientConfig: &tls.Config{RootCAs: credentials.NewClientConfig().RootCAs}, ForceAttemptHTTP2: true,
+	}
 	f.Client, err = client.New(client.Config{
 		URLs: []string{f.getURL()}, Token: token, Transport: transport, RetryTimeout: commandTimeout,
 	})
@@ -95,7 +97,9 @@ func (f *Fabric) startController(ctx context.Context) error {
 }
 
 func (f *Fabric) enrollHost(ctx context.Context, host *Host) error {
-	token, err := f.Client.CreateToken(ctx, client.Token{Name: host.Name, Role: client.RoleJoin, Host: host.Name, ExpiresAt: time.Now().Add(time.Hour)})
+	token, err := f.Client.CreateToken(ctx, client.Token{
+		Name: host.Name, Role: client.RoleJoin, Host: host.Name, ExpiresAt: time.Now().Add(time.Hour),
+	})
 	if err != nil {
 		return err
 	}
@@ -139,7 +143,8 @@ func (h *Host) AttachGuest(ctx context.Context, guest *Namespace, port client.Po
 	if err := Retry(ctx, func() error { return h.RunScript("ip link show dev fp%x up | grep -q .", port.ID) }); err != nil {
 		return err
 	}
-	err := h.RunScript("ip link add link fp%x name %s address %s netns %s type macvlan mode private", port.ID, GuestDevice, port.MAC, guest.GetPath())
+	err := h.RunScript("ip link add link fp%x name %s address %s netns %s type macvlan mode private",
+		port.ID, GuestDevice, port.MAC, guest.GetPath())
 	if err != nil {
 		return err
 	}

@@ -56,7 +56,7 @@ func OpenHostFilter(name string) (*HostFilter, error) {
 			return nil, errors.Join(fmt.Errorf("create nftables table %q: %w", name, err), f.Close())
 		}
 	}
-	rule := append(matchMetadata(expr.MetaKeyPRIORITY, expr.CmpOpEq, encodeGuestFramePriority()...), &expr.Verdict{Kind: expr.VerdictDrop})
+	rule := append(matchMetadata(expr.MetaKeyPRIORITY, encodeGuestFramePriority()...), &expr.Verdict{Kind: expr.VerdictDrop})
 	err = errors.Join(
 		f.addChain(nftables.Chain{
 			Name: "guest-frames", Table: f.ipTable, Hooknum: nftables.ChainHookPrerouting, Priority: nftables.ChainPriorityFirst,
@@ -96,12 +96,13 @@ func (f *HostFilter) RemoveDevice(name string) error {
 // ReserveSourcePorts drops the UDP datagrams from firstPort to lastPort of address that the host routes rather than sends.
 // Masquerading keeps a source port, so a container or a VM behind the host's NAT could otherwise send as the switch.
 func (f *HostFilter) ReserveSourcePorts(address netip.Addr, firstPort, lastPort uint16) error {
+	// Loading the owner ends the rule unless the packet has a local socket.
+	acceptLocal := []expr.Any{&expr.Meta{Key: expr.MetaKeySKUID, Register: 1}, &expr.Verdict{Kind: expr.VerdictAccept}}
 	return f.addChain(nftables.Chain{
 		Name: "tunnel-source", Table: f.ipTable, Hooknum: nftables.ChainHookPostrouting, Priority: nftables.ChainPriorityLast,
-	}, slices.Concat(
-		matchMetadata(expr.MetaKeyIIF, expr.CmpOpNeq, 0, 0, 0, 0),
-		matchMetadata(expr.MetaKeyNFPROTO, expr.CmpOpEq, unix.NFPROTO_IPV4),
-		matchMetadata(expr.MetaKeyL4PROTO, expr.CmpOpEq, unix.IPPROTO_UDP),
+	}, acceptLocal, slices.Concat(
+		matchMetadata(expr.MetaKeyNFPROTO, unix.NFPROTO_IPV4),
+		matchMetadata(expr.MetaKeyL4PROTO, unix.IPPROTO_UDP),
 		[]expr.Any{
 			&expr.Payload{DestRegister: 1, Base: expr.PayloadBaseNetworkHeader, Offset: ipSourceOffset, Len: 4},
 			&expr.Cmp{Register: 1, Op: expr.CmpOpEq, Data: address.AsSlice()},
@@ -112,19 +113,20 @@ func (f *HostFilter) ReserveSourcePorts(address netip.Addr, firstPort, lastPort 
 		}))
 }
 
-// addChain adds a base chain with one rule.
-func (f *HostFilter) addChain(chain nftables.Chain, rule []expr.Any) error {
+func (f *HostFilter) addChain(chain nftables.Chain, rules ...[]expr.Any) error {
 	chain.Type = nftables.ChainTypeFilter
 	f.connection.AddChain(&chain)
-	f.connection.AddRule(&nftables.Rule{Table: chain.Table, Chain: &chain, Exprs: rule})
+	for _, rule := range rules {
+		f.connection.AddRule(&nftables.Rule{Table: chain.Table, Chain: &chain, Exprs: rule})
+	}
 	if err := f.connection.Flush(); err != nil {
 		return fmt.Errorf("add nftables chain %q: %w", chain.Name, err)
 	}
 	return nil
 }
 
-func matchMetadata(key expr.MetaKey, operator expr.CmpOp, value ...byte) []expr.Any {
-	return []expr.Any{&expr.Meta{Key: key, Register: 1}, &expr.Cmp{Register: 1, Op: operator, Data: value}}
+func matchMetadata(key expr.MetaKey, value ...byte) []expr.Any {
+	return []expr.Any{&expr.Meta{Key: key, Register: 1}, &expr.Cmp{Register: 1, Op: expr.CmpOpEq, Data: value}}
 }
 
 func encodeGuestFramePriority() []byte {

@@ -61,7 +61,7 @@ func (r *Request) answerDHCP(buffer, payload []byte) []byte {
 		}
 	}
 	addresses := packet.Addresses{
-		SourceMAC: MAC, DestinationMAC: packet.GetSourceMAC(r.Frame),
+		SourceMAC: flowtable.GatewayMAC, DestinationMAC: packet.GetSourceMAC(r.Frame),
 		SourceIP: [4]byte(offered.gateway), DestinationIP: offered.address.As4(),
 	}
 	if request.IsBroadcast() || replyType == dhcpv4.MessageTypeNak {

@@ -11,9 +11,6 @@ import (
 	"norvale.example/fabric/internal/wire/flowtable"
 )
 
-// MAC is the address of every network's gateway.
-var MAC = [6]byte{0x06, 0xfa, 0xb1, 0x00, 0x00, 0x01}
-
 var broadcastIP = [4]byte{255, 255, 255, 255}
 
 // A Request is a frame that a local port sent.
@@ -38,7 +35,7 @@ func (r *Request) AnswerARP(buffer []byte) []byte {
 		return arp.AppendReply(buffer, target.MAC)
 	}
 	if r.isGateway(sender.NetworkID, arp.TargetIP) {
-		return arp.AppendReply(buffer, MAC)
+		return arp.AppendReply(buffer, flowtable.GatewayMAC)
 	}
 	return nil
 }
@@ -60,7 +57,10 @@ func (r *Request) AnswerIPv4(buffer []byte, header *packet.Header) []byte {
 	case isDHCP && (isToGateway || header.DestinationIP == broadcastIP):
 		return r.answerDHCP(buffer, transport[packet.UDPHeaderSize:])
 	case isPing && isToGateway && sender.HasAddress(netip.AddrFrom4(header.SourceIP)):
-		addresses := packet.Addresses{SourceMAC: MAC, DestinationMAC: sender.MAC, SourceIP: header.DestinationIP, DestinationIP: header.SourceIP}
+		addresses := packet.Addresses{
+			SourceMAC: flowtable.GatewayMAC, DestinationMAC: sender.MAC,
+			SourceIP: header.DestinationIP, DestinationIP: header.SourceIP,
+		}
 		return addresses.AppendEchoReply(buffer, transport)
 	default:
 		return nil
@@ -78,7 +78,10 @@ func (r *Request) AnswerOversized(buffer []byte, header *packet.Header) []byte {
 	if !found {
 		return nil
 	}
-	addresses := packet.Addresses{SourceMAC: MAC, DestinationMAC: sender.MAC, SourceIP: getGatewayIP(subnet).As4(), DestinationIP: header.SourceIP}
+	addresses := packet.Addresses{
+		SourceMAC: flowtable.GatewayMAC, DestinationMAC: sender.MAC,
+		SourceIP: getGatewayIP(subnet).As4(), DestinationIP: header.SourceIP,
+	}
 	return addresses.AppendFragmentationNeeded(buffer, r.Frame, header, r.MaxMTU)
 }
 

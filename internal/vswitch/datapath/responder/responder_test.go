@@ -66,7 +66,7 @@ func exchangeDHCP(t *testing.T, table *flowtable.Table, messageType dhcpv4.Messa
 }
 
 func TestARP(t *testing.T) {
-	for target, expected := range map[string][]byte{"10.0.0.1": MAC[:], "10.0.0.3": neighbor.MAC[:], "10.0.0.2": nil, "10.0.0.9": nil} {
+	for target, expected := range map[string][]byte{"10.0.0.1": flowtable.GatewayMAC[:], "10.0.0.3": neighbor.MAC[:], "10.0.0.2": nil, "10.0.0.9": nil} {
 		var actual []byte
 		if reply := answerFrame(buildTable(0), newFlow("10.0.0.2", target).BuildARPRequest()); reply != nil {
 			arp := datapathtest.GetLayer[*layers.ARP](reply)
@@ -80,7 +80,7 @@ func TestARP(t *testing.T) {
 func TestPing(t *testing.T) {
 	request := newFlow("10.0.0.2", "10.0.0.1").BuildICMP(packet.ICMPEchoRequest, 7, make([]byte, 57))
 	reverse := newFlow("10.0.0.1", "10.0.0.2")
-	reverse.SourceMAC, reverse.DestinationMAC = MAC, guest.MAC
+	reverse.SourceMAC, reverse.DestinationMAC = flowtable.GatewayMAC, guest.MAC
 	table := buildTable(0)
 	require.Equal(t, reverse.BuildICMP(packet.ICMPEchoReply, 7, make([]byte, 57)), answerFrame(table, request))
 	require.Nil(t, answerFrame(table, newFlow("10.0.0.3", "10.0.0.1").BuildICMP(packet.ICMPEchoRequest, 7, nil)), "spoofed source")
@@ -114,7 +114,8 @@ func TestDHCPAcknowledgesOnlyThePortAddress(t *testing.T) {
 // FuzzAnswer checks that gopacket decodes every reply, and that no reply offers another port's address.
 func FuzzAnswer(f *testing.F) {
 	f.Add(buildDHCPFrame(f, dhcpv4.MessageTypeDiscover))
-	f.Add(buildDHCPFrame(f, dhcpv4.MessageTypeInform, dhcpv4.WithBroadcast(true), dhcpv4.WithGeneric(dhcpv4.OptionClientIdentifier, []byte("id"))))
+	f.Add(buildDHCPFrame(f, dhcpv4.MessageTypeInform, dhcpv4.WithBroadcast(true),
+		dhcpv4.WithGeneric(dhcpv4.OptionClientIdentifier, []byte("id"))))
 	f.Add(buildDHCPFrame(f, dhcpv4.MessageTypeRequest, dhcpv4.WithClientIP(guest.Addresses[0].AsSlice())))
 	f.Add(newFlow("10.0.0.2", "10.0.0.1").BuildARPRequest())
 	f.Add(newFlow("10.0.0.2", "10.0.0.1").BuildICMP(packet.ICMPEchoRequest, 1, nil))
