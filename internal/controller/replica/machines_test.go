@@ -5,6 +5,7 @@ import (
 	"net/netip"
 	"testing"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 
 	"norvale.example/fabric/client"
@@ -220,4 +221,19 @@ func TestRaisingTheLevelCommitsAttributesAndRefusesOldSwitches(t *testing.T) {
 	unprivileged.Send(&protocol.SwitchMessage{Acknowledgment: acknowledgment})
 	c.waitForHost("h1", "lacks the attribute", func(status client.HostStatus) bool { return !status.PrivilegedTunnelPort })
 	c.replicas[0].ReadLocal(func(state *intent.State) { require.EqualValues(t, 1400, state.FindHost("h1").TunnelMTU) })
+}
+
+func TestGaugeCountsVerdictsByReason(t *testing.T) {
+	registry := prometheus.NewRegistry()
+	monitor := newMachineMonitor(&Replica{config: Config{Registerer: registry}})
+	diverged, unregistered := intent.Verdict{Reason: intent.ReasonDiverged}, intent.Verdict{Reason: intent.ReasonUnregistered}
+	monitor.published.Store(&verdictList{verdicts: []intent.Verdict{unregistered, diverged, unregistered}})
+	families, err := registry.Gather()
+	require.NoError(t, err)
+	require.Equal(t, "fabric_unverified_machines", families[0].GetName())
+	actual := map[string]float64{}
+	for _, metric := range families[0].Metric {
+		actual[metric.Label[0].GetValue()] = metric.Gauge.GetValue()
+	}
+	require.Equal(t, map[string]float64{"diverged": 1, "duplicate": 0, "unregistered": 2}, actual)
 }
