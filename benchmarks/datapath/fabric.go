@@ -69,6 +69,17 @@ func (f *fabricSystem) attachGuests(ctx context.Context, tenant string, guests [
 	return nil
 }
 
+// setTAPOffloads replaces setGuestOffloads, which has no effect on a macvlan device. The guest's CPU does the work in both cases.
+func (f *fabricSystem) setTAPOffloads(ctx context.Context, state string) error {
+	for index, host := range f.hosts {
+		port, err := f.Client.GetPort(ctx, measuredTenant, guestPorts[index].Name)
+		if err := errors.Join(err, host.RunScript("ethtool --offload fp%x tx %s", port.ID, state)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 func (f *fabricSystem) getPIDs() [2]int { return [2]int{f.Switches[0].PID, f.Switches[1].PID} }
 
 func (f *fabricSystem) countCachedFlows(ctx context.Context) (int, error) {

@@ -66,8 +66,12 @@ func (e *environment) measureThroughput(ctx context.Context, subject policySyste
 	if _, isOVS := subject.(*ovsSystem); isOVS {
 		return measureRow(tcpWithoutOffloads, e.measureTCP)
 	}
+	setOffloads := e.setGuestOffloads
+	if fabric, isFabric := subject.(*fabricSystem); isFabric {
+		setOffloads = func(state string) error { return fabric.setTAPOffloads(ctx, state) }
+	}
 	return errors.Join(measureRow(tcpThroughput, e.measureTCP),
-		e.setGuestOffloads("off"), measureRow(tcpWithoutOffloads, e.measureTCP), e.setGuestOffloads("on"))
+		setOffloads("off"), measureRow(tcpWithoutOffloads, e.measureTCP), setOffloads("on"))
 }
 
 // setGuestOffloads turns checksum offload "on" or "off", and with it TCP segmentation offload.

@@ -66,6 +66,23 @@ func (w *worker) lookUpFlow(f *frame, tuple *packet.Tuple) *flowcache.Result {
 	return result
 }
 
+// prefetchFlows prepares the lookups of at most flowcache.MaxPrefetchCount frames.
+func (w *worker) prefetchFlows(frames []inputFrame) {
+	// Large frames are mostly consecutive segments of one flow.
+	const maxFrameSize = 512
+	if len(frames) < 4 || len(frames[0].data) > maxFrameSize {
+		return
+	}
+	var header packet.Header
+	keys := make([]flowcache.Key, 0, flowcache.MaxPrefetchCount)
+	for index := range frames {
+		if input := &frames[index]; header.Parse(input.data) == nil {
+			keys = append(keys, flowcache.Key{Origin: input.origin, Tuple: header.Tuple, SourceMAC: packet.GetSourceMAC(input.data)})
+		}
+	}
+	w.cache.Prefetch(keys)
+}
+
 // applyActions runs the actions of a frame that passed the policy stage.
 func (w *worker) applyActions(f *frame, result *flowcache.Result) {
 	actions := result.GetActions()

@@ -46,8 +46,12 @@ func (w *worker) acceptFrames(frames []inputFrame, bypassDeadline time.Duration)
 	limiter := w.getLimiter(from)
 	if w.canContinue(bypassDeadline) && w.scheduler.CanBypass(from.Port) {
 		start := w.timer.update()
-		for ; len(frames) > 0 && w.canContinue(bypassDeadline); frames = frames[1:] {
+		for count := 0; len(frames) > 0 && w.canContinue(bypassDeadline); count++ {
+			if count%flowcache.MaxPrefetchCount == 0 {
+				w.prefetchFlows(frames[:min(len(frames), flowcache.MaxPrefetchCount)])
+			}
 			w.offerFrame(from, limiter, &frames[0])
+			frames = frames[1:]
 		}
 		w.chargeSource(from, start)
 	}
@@ -95,7 +99,7 @@ func (w *worker) serveSource(from *source, deadline time.Duration) {
 	}
 }
 
-// serveQueue processes or drops the first frame of from. It returns false if limiter delays that frame.
+// serveQueue processes or drops the first frames of from. It returns false if limiter delays them.
 func (w *worker) serveQueue(from *source, limiter *rateLimiter) bool {
 	if limiter != nil {
 		dueTime, dropReason := limiter.getDueTime()
@@ -110,16 +114,31 @@ func (w *worker) serveQueue(from *source, limiter *rateLimiter) bool {
 			return false
 		}
 	}
-	queued := w.scheduler.Dequeue(from.Port)
-	input := inputFrame{data: queued.Data, origin: queued.Origin, segmentSize: queued.SegmentSize}
-	if from.key.kind == fromLocalPort {
-		w.consumeRate(limiter, &input)
-	}
+	frames := w.dequeueFrames(from, limiter)
+	w.prefetchFlows(frames)
 	w.isDeliveryAdmitted = from.key.kind == toLimitedPort
-	w.processInput(&input)
+	for index := range frames {
+		if from.key.kind == fromLocalPort {
+			w.consumeRate(limiter, &frames[index])
+		}
+		w.processInput(&frames[index])
+	}
 	w.isDeliveryAdmitted = false
-	w.timer.addWork(len(input.data))
+	w.timer.update()
 	return true
+}
+
+// dequeueFrames removes the frames to process together. A limiter admits only one, and a TSO frame is enough work by itself.
+func (w *worker) dequeueFrames(from *source, limiter *rateLimiter) []inputFrame {
+	w.batch = w.batch[:0]
+	for from.HasFrames() && len(w.batch) < flowcache.MaxPrefetchCount {
+		queued := w.scheduler.Dequeue(from.Port)
+		w.batch = append(w.batch, inputFrame{data: queued.Data, origin: queued.Origin, segmentSize: queued.SegmentSize})
+		if limiter != nil || queued.SegmentSize > 0 {
+			break
+		}
+	}
+	return w.batch
 }
 
 func (w *worker) chargeSource(from *source, start time.Duration) {

@@ -6,8 +6,12 @@ import (
 	"norvale.example/fabric/internal/vswitch/datapath/packet"
 )
 
-// tapBufferSize exceeds the largest TSO frame with its headers.
-const tapBufferSize = 65 << 10
+const (
+	// tapBufferSize exceeds the largest TSO frame with its headers.
+	tapBufferSize = 65 << 10
+	// maxPlainFrameCount bounds the writes that a worker has not yet timed.
+	maxPlainFrameCount = 16
+)
 
 // A tapInput is the frameReader of one TAP device.
 type tapInput struct {
@@ -35,6 +39,12 @@ func (t *tapInput) readFrames(frames []inputFrame) (batch []inputFrame, hasMore 
 	return append(frames, inputFrame{data: data, segmentSize: segmentSize, origin: flowcache.Origin{SourcePortID: t.portID}}), true
 }
 
+// A plainFrame is a frame without offloads. It follows the previous one in the buffer.
+type plainFrame struct {
+	device *netio.TAP
+	end    int
+}
+
 // tapOutput writes frames to TAP devices in order. It joins consecutive TCP segments from the tunnel.
 type tapOutput struct {
 	writer    netio.TAPWriter
@@ -46,7 +56,9 @@ type tapOutput struct {
 	pendingLimiter *rateLimiter
 	pendingCount   int
 	tsoHeader      [packet.VirtioHeaderSize]byte
-	plainFrame     []byte
+	// plainFrames wait in plainBuffer. Consecutive writes find the kernel's code in the instruction cache.
+	plainFrames []plainFrame
+	plainBuffer []byte
 }
 
 // appendSegment adds f to the pending frame if it is that frame's next segment.
@@ -69,23 +81,43 @@ func (o *tapOutput) addFrame(f *frame, portID uint64) {
 		return
 	}
 	device := port.device
-	o.flush()
+	o.flushSegments()
 	o.pendingLimiter = o.worker.countDelivery(f, portID)
 	switch {
 	// Only the buffers of tunnel packets stay valid until the end of the batch.
 	case f.origin.IsTunnel && o.coalescer.Start(f.data, &f.header):
+		o.flushPlainFrames()
 		o.pendingDevice, o.pendingOrigin, o.pendingCount = device, f.origin, 1
 	case f.segmentSize > 0:
+		o.flushPlainFrames()
 		o.countWrite(o.writer.Write(device, o.tsoHeader[:], f.tso.PrepareOffload(&o.tsoHeader)), 1)
 	default:
 		// Copying a small frame is cheaper than a vectored write.
 		var plainHeader [packet.VirtioHeaderSize]byte
-		o.plainFrame = append(append(o.plainFrame[:0], plainHeader[:]...), f.data...)
-		o.countWrite(device.Write(o.plainFrame), 1)
+		o.plainBuffer = append(append(o.plainBuffer, plainHeader[:]...), f.data...)
+		o.plainFrames = append(o.plainFrames, plainFrame{device, len(o.plainBuffer)})
+		if len(o.plainFrames) == maxPlainFrameCount {
+			o.flushPlainFrames()
+		}
 	}
 }
 
+// flush needs no order, because at most one of the two kinds of frames waits.
 func (o *tapOutput) flush() {
+	o.flushPlainFrames()
+	o.flushSegments()
+}
+
+func (o *tapOutput) flushPlainFrames() {
+	start := 0
+	for _, plain := range o.plainFrames {
+		o.countWrite(plain.device.Write(o.plainBuffer[start:plain.end]), 1)
+		start = plain.end
+	}
+	o.plainFrames, o.plainBuffer = o.plainFrames[:0], o.plainBuffer[:0]
+}
+
+func (o *tapOutput) flushSegments() {
 	if o.pendingDevice != nil {
 		o.countWrite(o.writer.Write(o.pendingDevice, o.coalescer.Finish()...), o.pendingCount)
 		o.pendingDevice = nil

@@ -20,6 +20,9 @@ import (
 
 const initialBucketCount = 64
 
+// MaxPrefetchCount is the size of a group of lookups. It is small, because a worker does not interrupt a group.
+const MaxPrefetchCount = 8
+
 // A packedKey is a Key without padding, which is hashed and compared in one step.
 type packedKey [5]uint64
 
@@ -62,6 +65,8 @@ type Cache struct {
 	entries      []entry
 	metadata     []entryMetadata
 	lastReplaced uint32
+	// prefetchSum keeps the compiler from removing the loads of Prefetch.
+	prefetchSum uint64
 }
 
 // New returns an empty cache for at most capacity > 0 entries.
@@ -102,6 +107,23 @@ func (c *Cache) Lookup(table *flowtable.Table, key *Key) (result *Result, isHit 
 	}
 	cached.tableRevision = table.Revision()
 	return &cached.result, isHit
+}
+
+// Prefetch loads the entries of at most MaxPrefetchCount keys into the CPU cache. The loads of each loop
+// are independent, so their cache misses overlap, which those of separate lookups do not.
+func (c *Cache) Prefetch(keys []Key) {
+	var storage [MaxPrefetchCount]uint32
+	values := storage[:len(keys)]
+	for index := range keys {
+		values[index] = uint32(maphash.Comparable(c.seed, packKey(&keys[index])))
+	}
+	for index, hash := range values {
+		values[index] = *c.getBucket(hash)
+	}
+	for _, entryIndex := range values {
+		cached := &c.entries[entryIndex]
+		c.prefetchSum += cached.key[0] + uint64(cached.result.actionCount)
+	}
 }
 
 func (c *Cache) getBucket(hash uint32) *uint32 {
