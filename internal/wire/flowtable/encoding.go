@@ -101,13 +101,16 @@ func (d *decoder) readBounded(maximum uint64) uint64 {
 func (d *decoder) readBool() bool     { return d.readBounded(1) == 1 }
 func (d *decoder) readUint16() uint16 { return uint16(d.readBounded(math.MaxUint16)) }
 
-func (d *decoder) readString() string {
-	if input := d.input; input != "" && input[0] < 0x80 && int(input[0]) < len(input) {
-		end := 1 + int(input[0])
-		d.input = input[end:]
-		return input[1:end]
+func (d *decoder) readString() string { return d.readBytes(d.readUvarint()) }
+
+// cutString is readString for long validated lists, which are faster to walk without a decoder in memory.
+func cutString(input string) (value, rest string) {
+	if input != "" && int(input[0]) < min(0x80, len(input)) {
+		return input[1:][:input[0]], input[1:][input[0]:]
 	}
-	return d.readBytes(d.readUvarint())
+	fields := decoder{input: input}
+	value = fields.readString()
+	return value, fields.input
 }
 
 // readCount reads the length of a list whose items take at least one byte each.

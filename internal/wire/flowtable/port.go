@@ -98,8 +98,12 @@ func (d *decoder) readBinding() Binding {
 
 // readEncodedItems returns the encoding of the next count length-prefixed items.
 func (d *decoder) readEncodedItems(count int) string {
-	start := d.input
-	for range count {
+	start, size := d.input, 0
+	for ; count > 0 && size < len(start) && start[size] < 0x80; count-- {
+		size += 1 + int(start[size])
+	}
+	d.readBytes(uint64(size))
+	for range count { // The rest starts with an item whose length takes more than one byte.
 		d.readString()
 	}
 	return start[:len(start)-len(d.input)]

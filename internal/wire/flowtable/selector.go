@@ -46,7 +46,8 @@ func (s *selectorSet) addEndpoint(endpoint *Endpoint) {
 	s.networkID = endpoint.NetworkID
 	s.filter = emptySelectorFilter
 	s.add(newSelector(s.networkID, ""))
-	for group := range endpoint.iterateGroups {
+	for items, group := endpoint.groups, ""; items != ""; {
+		group, items = cutString(items)
 		s.add(newSelector(s.networkID, group))
 	}
 }
