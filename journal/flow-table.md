@@ -14,7 +14,7 @@ entry sets without the indexes.
 
 ## Classifier
 
-Tuple space search. Prefix lengths are rounded down to bytes, and a port range is filed under the common prefix of its
+This first design was [replaced](classifier.md). It used tuple space search. Prefix lengths are rounded down to bytes, and a port range is filed under the common prefix of its
 bounds, rounded down to 4 bits. That gives at most 60 shapes per direction and stores each rule once. Expanding ranges
 into prefixes, or building a decision tree, would make a change cost more than one tree update.
 
