@@ -256,7 +256,7 @@ func (m *tapManager) deleteUnusedDevices() {
 	}
 }
 
-// deleteDeviceIfUnused deletes on another goroutine, because the kernel takes about 50 ms, mostly without its lock.
+// deleteDeviceIfUnused deletes on another goroutine, because the kernel takes about 30 ms, mostly without its lock.
 func (m *tapManager) deleteDeviceIfUnused(portID uint64) {
 	name := getTAPName(portID)
 	isUnused, err := netio.ClaimUnusedLink(name)
