@@ -29,3 +29,6 @@ confirmed that 766c48d accepts them.
 Masquerading keeps a source port if it can, even one that a local socket holds. In a test against 766c48d, a namespace behind the
 host's NAT bound port 272, and its datagram was delivered. A postrouting rule now drops such packets. Its first form tested for an input
 device. By a reading of the kernel's VRF path from memory, not tried, local packets can have one too, so the rule tests for a local socket.
+
+A host that was enrolled in a new cluster, but whose switch had not restarted, still sent the former cluster's packets. Ids and
+addresses repeat, and a test delivered them to the new cluster's tenant. The VNI, which 766c48d ignores, now carries 24 bits of the cluster id.

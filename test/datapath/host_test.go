@@ -95,25 +95,56 @@ func TestGuestDoesNotCarryOverToAnotherCluster(t *testing.T) {
 			if format == "format 1" {
 				f.setFormat1Alias(formerGuest)
 			}
-			f.config.PathPrefix = "second-"
-			var err error
-			f.Fabric, err = f.CreateFabric(t.Context(), f.config)
-			require.NoError(t, err)
-			f.createTenant("blue", "10.0.0.0/24")
-			port := client.Port{Name: "other", Network: "main", Host: f.Hosts[0].Name}
-			_, err = f.Client.Commit(t.Context(), client.Operation{Type: client.OperationPortCreate, Tenant: "blue", Port: &port})
-			require.NoError(t, err)
-			port, err = f.Client.GetPort(t.Context(), "blue", port.Name)
-			require.NoError(t, err)
-			require.Equal(t, formerGuest.ID, port.ID)
-
+			f.createSecondCluster()
+			f.commitPort(client.Port{Name: "other", Network: "main", Host: f.Hosts[0].Name}, formerGuest.ID)
 			require.NoError(t, f.StartSwitch(0))
 			f.waitForReadiness(0, "ok")
-			_, err = formerGuest.Run("ip", "link", "show", testbed.GuestDevice)
+			_, err := formerGuest.Run("ip", "link", "show", testbed.GuestDevice)
 			require.ErrorContains(t, err, "does not exist")
 			formerGuest.attachToHost(f.Hosts[0])
 		})
 	}
+}
+
+func TestSwitchOfTheFormerClusterCannotReachTheNewOne(t *testing.T) {
+	f := startFixture(t)
+	formerClient, formerServer := f.startGuestPair()
+	f.allowService("red", client.ProtocolICMP, 0)
+	require.NoError(t, f.Controller.Kill())
+	require.NoError(t, f.Switches[1].Kill())
+
+	// Both hosts are enrolled again, but the first one's switch is not restarted. Ids and addresses repeat.
+	f.createSecondCluster()
+	f.commitPort(client.Port{Name: "client", Network: "main", Host: f.Hosts[0].Name, IP: formerClient.IP}, formerClient.ID)
+	f.commitPort(client.Port{Name: "server", Network: "main", Host: f.Hosts[1].Name, IP: formerServer.IP}, formerServer.ID)
+	rule := client.Rule{Name: "all", Network: "main", Direction: client.DirectionIngress, Priority: 1, Action: client.ActionAllow}
+	_, err := f.Client.Commit(t.Context(), client.Operation{Type: client.OperationRulePut, Tenant: "blue", Rule: &rule})
+	require.NoError(t, err)
+	require.NoError(t, f.StartSwitch(1))
+	f.waitForReadiness(1, "ok")
+	testutil.WaitUntil(t, "the packet is dropped", func() bool {
+		_, _ = formerClient.Run(buildPing(formerServer.IP, "-W", "0.01")...)
+		require.Zero(t, f.getWrittenFrameCount(formerServer, 1))
+		return f.getDropCount(1, "foreign_cluster") > 0
+	})
+}
+
+// createSecondCluster enrolls both hosts in a new cluster that has the tenant "blue". It starts no switch.
+func (f *fixture) createSecondCluster() {
+	f.config.PathPrefix = "second-"
+	var err error
+	f.Fabric, err = f.CreateFabric(f.t.Context(), f.config)
+	require.NoError(f.t, err)
+	f.createTenant("blue", "10.0.0.0/24")
+}
+
+// commitPort creates a port of the tenant "blue", and does not wait for a switch.
+func (f *fixture) commitPort(port client.Port, expectedID uint64) {
+	_, err := f.Client.Commit(f.t.Context(), client.Operation{Type: client.OperationPortCreate, Tenant: "blue", Port: &port})
+	require.NoError(f.t, err)
+	port, err = f.Client.GetPort(f.t.Context(), "blue", port.Name)
+	require.NoError(f.t, err)
+	require.Equal(f.t, expectedID, port.ID)
 }
 
 // setFormat1Alias makes the device of g on the first host look like one of a release whose aliases name no cluster.

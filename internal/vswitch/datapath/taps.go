@@ -38,6 +38,8 @@ type tapManager struct {
 	// unchecked has the retained devices that are due to be tested for a guest.
 	unchecked map[uint64]bool
 	deviceMTU int
+	// hasMTUError keeps a lasting error from being logged at every check.
+	hasMTUError bool
 
 	// deleting has the ids of the ports whose devices are being deleted.
 	deleting      sync.Map
@@ -166,9 +168,10 @@ func (m *tapManager) updateMTU() {
 			}
 		}
 	}
-	if err != nil {
+	if err != nil && !m.hasMTUError {
 		m.datapath.config.Logger.Warn("cannot update the MTU of guests", "error", err)
 	}
+	m.hasMTUError = err != nil
 }
 
 func (m *tapManager) reconcilePort(portID uint64) error {

@@ -16,6 +16,7 @@ import (
 var (
 	dropMalformedTunnel = newDropCounter("malformed_tunnel")
 	dropExceedsMTU      = newDropCounter("exceeds_mtu")
+	dropForeignCluster  = newDropCounter("foreign_cluster")
 	dropCongestion      = newDropCounter("congestion_experienced")
 )
 
@@ -26,11 +27,14 @@ const firstNetworkControlTOS = 48 << 2
 type tunnelState struct {
 	guestMTU atomic.Int32
 	prober   *pathmtu.Prober
+	// clusterTag marks the packets of this cluster, whose port ids a former cluster on the same hosts also has.
+	clusterTag uint32
 	// Worker i reads tunnelSockets[i].
 	tunnelSockets, sourceSockets []*netio.Socket
 }
 
 func (d *Datapath) openTunnel() (err error) {
+	d.clusterTag = packet.NewClusterTag(d.config.ClusterID)
 	d.prober = pathmtu.NewProber(probeUnderlay{d}, sourcePortCount)
 	d.tunnelSockets, err = netio.Listen(d.config.TunnelAddress, d.config.WorkerCount)
 	if err != nil {
@@ -53,7 +57,7 @@ func (d *Datapath) closeTunnel() error {
 
 func (d *Datapath) sendControlMessage(peer netio.Address, portID uint64, message []byte) {
 	datagram := make([]byte, packet.TunnelHeaderSize, packet.TunnelHeaderSize+len(message))
-	packet.TunnelHeader{SourcePortID: portID, DestinationPortID: portID, IsControl: true}.Encode(datagram)
+	packet.TunnelHeader{SourcePortID: portID, DestinationPortID: portID, IsControl: true, ClusterTag: d.clusterTag}.Encode(datagram)
 	// A failed send is a lost packet, which the replicator retransmits.
 	_ = d.sourceSockets[0].SendTo(append(datagram, message...), peer)
 }
@@ -85,6 +89,8 @@ func (t *geneveTunnel) readFrames(frames []inputFrame) (batch []inputFrame, hasM
 			w.counters.add(dropMalformedTunnel, 1)
 		case header.IsProbe():
 			t.handleProbe(source, payload)
+		case header.ClusterTag != w.datapath.clusterTag && header.ClusterTag != 0:
+			w.counters.add(dropForeignCluster, 1)
 		case header.IsControl:
 			w.handleControlMessage(source, header.SourcePortID, payload)
 		case !packet.DecapsulateECN(payload, w.receiver.GetTOS()):
@@ -110,7 +116,9 @@ func (t *geneveTunnel) addFrame(f *frame, result *flowcache.Result, remote netio
 		return
 	}
 	tos := t.selectOuterTOS(f, remote, path)
-	header := packet.TunnelHeader{SourcePortID: f.origin.SourcePortID, DestinationPortID: result.DestinationPortID}
+	header := packet.TunnelHeader{
+		SourcePortID: f.origin.SourcePortID, DestinationPortID: result.DestinationPortID, ClusterTag: w.datapath.clusterTag,
+	}
 	reserve := func(length int) []byte {
 		w.counters.add(tunneledPackets, 1)
 		datagram := t.sender.ReserveWithTOS(int(result.Hash%sourcePortCount), remote, tos, packet.TunnelHeaderSize+length)

@@ -28,12 +28,17 @@ const (
 )
 
 // A TunnelHeader is a Geneve header (RFC 8926) with the option that
-// has both port ids. They imply the networks, so the network identifier is zero.
+// has both port ids. They imply the networks, so the network identifier (VNI) is free for ClusterTag.
 type TunnelHeader struct {
 	SourcePortID, DestinationPortID uint64
 	// IsControl marks a message between switches. Its payload is not a frame.
 	IsControl bool
+	// ClusterTag is the sender's NewClusterTag, or 0.
+	ClusterTag uint32
 }
+
+// NewClusterTag reduces a cluster id to 24 bits that are not all zero.
+func NewClusterTag(clusterID uint64) uint32 { return uint32(clusterID%(1<<24-1)) + 1 }
 
 // Encode writes the header to buffer[:TunnelHeaderSize].
 func (h TunnelHeader) Encode(buffer []byte) {
@@ -41,7 +46,7 @@ func (h TunnelHeader) Encode(buffer []byte) {
 	if h.IsControl {
 		firstWord |= geneveControlBit
 	}
-	byteOrder.PutUint64(buffer, firstWord<<32)
+	byteOrder.PutUint64(buffer, firstWord<<32|uint64(h.ClusterTag<<8))
 	byteOrder.PutUint32(buffer[8:], geneveOptionHeader)
 	byteOrder.PutUint64(buffer[12:], h.SourcePortID)
 	byteOrder.PutUint64(buffer[20:], h.DestinationPortID)
@@ -70,6 +75,7 @@ func ParseTunnelHeader(datagram []byte) (TunnelHeader, []byte, error) {
 		SourcePortID:      byteOrder.Uint64(portIDs),
 		DestinationPortID: byteOrder.Uint64(portIDs[8:]),
 		IsControl:         firstWord&geneveControlBit != 0,
+		ClusterTag:        byteOrder.Uint32(datagram[4:]) >> 8,
 	}, datagram[size:], nil
 }
 

@@ -72,7 +72,7 @@ func FuzzParseTunnelHeader(f *testing.F) {
 		critical := slices.DeleteFunc(geneve.Options, func(option *layers.GeneveOption) bool { return option.Type < 0x80 })
 		require.Len(t, critical, 1)
 		ids := critical[0].Data
-		require.Equal(t, TunnelHeader{byteOrder.Uint64(ids), byteOrder.Uint64(ids[8:]), geneve.OAMPacket}, actual)
+		require.Equal(t, TunnelHeader{byteOrder.Uint64(ids), byteOrder.Uint64(ids[8:]), geneve.OAMPacket, geneve.VNI}, actual)
 		require.Equal(t, geneve.Payload, payload)
 	})
 }

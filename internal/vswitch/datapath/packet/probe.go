@@ -22,7 +22,9 @@ type Probe struct {
 }
 
 // IsProbe reports whether the payload after h is a Probe.
-func (h TunnelHeader) IsProbe() bool { return h == TunnelHeader{IsControl: true} }
+func (h TunnelHeader) IsProbe() bool {
+	return h.IsControl && h.SourcePortID == 0 && h.DestinationPortID == 0
+}
 
 // Encode returns the UDP payload, the tunnel header included. It requires Length >= MinProbeLength.
 func (p Probe) Encode() []byte {

@@ -19,7 +19,7 @@ func GetTOS(frame []byte) uint8 { return frame[tosOffset] }
 // DecapsulateECN merges the ECN field of outerTOS into frame, which need not be valid (RFC 6040, section 4.2).
 // It returns false if the frame must be dropped, because it met congestion and its transport does not support ECN.
 func DecapsulateECN(frame []byte, outerTOS uint8) bool {
-	// Only ECT(1) and CE, which share the low bit, affect the inner header.
+	// Only ecnCapable1 and ecnCongestionExperienced, which share the low bit, affect the inner header.
 	return outerTOS&ecnCapable1 == 0 || mergeECN(frame, outerTOS&ECNMask)
 }
 
