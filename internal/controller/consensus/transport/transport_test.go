@@ -62,10 +62,11 @@ func TestConnectedReplicaIsKnown(t *testing.T) {
 	stopClient := transporttest.Run(t, client)
 	transporttest.Run(t, server)
 	testutil.WaitUntil(t, "the server knows the client's address", func() bool {
-		return server.ListKnownPeers()[clientName] == client.Address()
+		return server.ListKnownPeers()[clientName] == client.Address() && server.IsResponsive(clientName)
 	})
 	stopClient()
 	testutil.WaitUntil(t, "the server reports the disconnection", hasDisconnected.Load)
+	testutil.WaitUntil(t, "the client is unresponsive", func() bool { return !server.IsResponsive(clientName) })
 }
 
 func TestCalls(t *testing.T) {

@@ -1,0 +1,38 @@
+# The log's end mark
+
+## Problem
+
+A log whose last sector was zeroed looked exactly like a torn write. The replica voted without a record that it
+had acknowledged, formed a majority with a lagging replica, and a saved revocation was lost. Treating every torn
+end as damage is no answer: after a power loss of all replicas, none could vote.
+
+## Options
+
+A separate sector holds the number of the last synced record. A torn write is after the mark, and damage is before it.
+The question was when to sync the mark.
+
+`BenchmarkCommit/rate=300` with `-benchtime 900x`: three replicas on one ext4 disk of an 8-core VM, 15 alternating
+runs. Other work kept the load average near 20, so only the medians mean much. Median and range, in µs:
+
+| Variant | p50 | p99 | CPU per commit |
+| --- | --- | --- | --- |
+| No mark | 1,507 (1,053 to 2,066) | 8,072 (3,195 to 12,739) | 2,029 |
+| Write before the acknowledgment, sync at most every 100 ms | 1,521 (1,019 to 1,857) | 7,209 (2,659 to 10,303) | 2,161 |
+| Sync before the acknowledgment (commit 2cb3fa1) | 2,191 (1,439 to 3,090) | 10,455 (6,887 to 20,984) | 2,277 |
+
+Both variants with a mark also include the leader's probes. Syncing first costs 45% at the median, so the background sync
+stays. Its price is a power loss within 100 ms of a write, followed by damage to that record. Random schedules, which aim
+damage at the only other holder, hit that 3 times in 400.
+
+Not built: two alternating sectors. They would survive a torn sector, which disks do not produce, but damage to
+the newer one would silently roll the mark back.
+
+## Details
+
+- Records say that they need a mark in a protobuf field that 766c48d ignores, so it still opens the directory.
+  Eight replacements in both directions on a running cluster kept every Raft id.
+- The first version never set that flag, and the tests of the log package passed. A test with the real program found it.
+- A damaged mark would end a cluster of one replica, so `accept-copy --accept-data-loss` waives it. Plain
+  `accept-copy` does not, because operators run that for another reason.
+- A first replica whose log has no membership change, while `replica.json` lists peers, is provably outdated. It rejoins
+  instead of waiting 2 s for evidence and then electing itself.

@@ -1,0 +1,33 @@
+# Partial faults of the links between replicas
+
+The figures come from the real programs in a network namespace with nftables rules, one run each, on a busy 8-core VM.
+
+## A leader that loses large packets
+
+Heartbeats have their own connection, so Raft kept a leader whose entries never arrived.
+
+| Option | Result |
+| --- | --- |
+| Send heartbeats on the bulk stream | Not built: a large entry would cause elections. |
+| Resign when an entry stays uncommitted for 3 s | Not enough. A follower's large proposal never reaches the leader, which then looks idle. The test got no commit in 60 s. |
+| Also send a 10 KiB probe every 250 ms, which followers echo | First commit after 2.9 to 3.0 s, for loss toward the leader, from it, and both. No failure and no other leader in the next 12 s. |
+
+The first rule stays for followers whose disks hang. The leader that resigned has the longest log and would win again, so it
+delays its campaigns. Forbidding them would block a cluster in which only it can win.
+
+## A cut between followers
+
+Relaying only after a silent cut is detected would delay waits by the 2 s of that detection. The leader therefore always
+repeats new acknowledgments and stream states, at most every 10 ms. With the cut, a commit and its enforcement wait took 20 ms
+at the median and 43 ms at most, over 258 changes with a new TLS connection for each request.
+
+## A dropped proposal
+
+Deduplication in the state machine would need replicated state and a feature level. Instead a retransmission names its sender's
+applied index, and the leader searches its own log from there. The ordinary path keeps no record. A first transmission can
+still arrive later on an older connection, so the leader drops those that a retransmission may have overtaken.
+
+## Concurrent removals
+
+A precondition in Apply would give replicas of 766c48d another membership. Raft logs one membership change at a
+time, so the leader can check the precondition exactly before logging, and Apply stays as it was.
