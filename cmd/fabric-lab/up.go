@@ -73,7 +73,8 @@ func runCluster(ctx context.Context, config cluster.Config, output io.Writer) er
 	if err := writeDescription(path, started); err != nil {
 		return errors.Join(err, started.Close())
 	}
-	fmt.Fprintf(output, "%d replicas and %d switches are ready; see %s. To use fabricctl:\n", len(started.Replicas), len(started.Switches), path)
+	fmt.Fprintf(output, "%d replicas and %d switches are ready; see %s. To use fabricctl:\n",
+		len(started.Replicas), len(started.Switches), path)
 	fmt.Fprintf(output, "  export FABRIC_URLS=%s\n  export FABRIC_CA_FILE=%q\n  export FABRIC_TOKEN=$(cat %q)\n",
 		strings.Join(started.GetURLs(), ","), started.CAFile, started.GetTokenFile())
 	<-ctx.Done()
@@ -86,7 +87,8 @@ func writeDescription(path string, c *cluster.Cluster) error {
 		description.Controllers = append(description.Controllers, controllerDescription{replica.URL, replica.GetPID()})
 	}
 	for _, s := range c.Switches {
-		description.Switches = append(description.Switches, switchDescription{s.Name, s.GetPID(), s.SyntheticAddress, s.SyntheticPeerAddress})
+		description.Switches = append(description.Switches,
+			switchDescription{s.Name, s.GetPID(), s.SyntheticAddress, s.SyntheticPeerAddress})
 	}
 	return durable.WriteJSON(path, description, 0o600)
 }

@@ -117,7 +117,8 @@ func divideCPUs(replicaCPUCount int) (replicaCPUs, switchCPUs *unix.CPUSet, err 
 	}
 	switchCPUCount := switchCPUs.Count() - replicaCPUCount - replicaCPUCount/3
 	if replicaCPUCount < 0 || switchCPUCount < 1 {
-		return nil, nil, fmt.Errorf("replica CPU count is %d, expected 0 to less than three quarters of %d", replicaCPUCount, switchCPUs.Count())
+		return nil, nil, fmt.Errorf("replica CPU count is %d, expected 0 to less than three quarters of %d",
+			replicaCPUCount, switchCPUs.Count())
 	}
 	for cpu := 0; switchCPUs.Count() > switchCPUCount; cpu++ {
 		if switchCPUs.IsSet(cpu) && replicaCPUs.Count() < replicaCPUCount {

@@ -75,5 +75,6 @@ func (l layout) getTunnelAddress(hostIndex, changeCount int) (netip.AddrPort, er
 	case l.isSharded() && firstTunnelPort+slot < maxPort:
 		return netip.AddrPortFrom(l.config.Machines[l.getHostShard(hostIndex)], uint16(firstTunnelPort+slot)), nil
 	}
-	return netip.AddrPort{}, fmt.Errorf("no tunnel address is left with %d hosts per machine and %d address changes", hostsPerMachine, changeCount)
+	return netip.AddrPort{}, fmt.Errorf("no tunnel address is left with %d hosts per machine and %d address changes",
+		hostsPerMachine, changeCount)
 }

@@ -160,7 +160,8 @@ func (node *Node) startProcess(arguments []string) (*process.Process, error) {
 	}
 	// Of two definitions of a variable, a Go program uses the first.
 	environment := slices.Concat(node.Environment, injection.GetEnvironment(node.Directory), os.Environ())
-	return node.launcher.Start(process.Command{Program: node.Program, Arguments: arguments, Environment: environment, LogFile: node.LogFile})
+	command := process.Command{Program: node.Program, Arguments: arguments, Environment: environment, LogFile: node.LogFile}
+	return node.launcher.Start(command)
 }
 
 func (node *Node) applyFileSizeLimit() error {

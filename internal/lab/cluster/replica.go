@@ -76,7 +76,9 @@ func (cluster *Cluster) defineReplica() (replica *Replica, err error) {
 	}, cluster.config.ReplicaArguments...)
 	replica.PeerEndpoint = replica.addEndpoint(cluster.peerChannel, replica.PeerAddress)
 	replica.StreamEndpoint = replica.addEndpoint(cluster.streamChannel, replica.StreamAddress)
-	replica.statusClient, err = client.New(client.Config{URLs: []string{replica.URL}, Token: cluster.Token, CAFile: cluster.CAFile, DisableRetry: true})
+	replica.statusClient, err = client.New(client.Config{
+		URLs: []string{replica.URL}, Token: cluster.Token, CAFile: cluster.CAFile, DisableRetry: true,
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -126,7 +128,9 @@ func (cluster *Cluster) WaitForVoters(ctx context.Context, replicas ...*Replica)
 	return forEach(replicas, func(replica *Replica) error {
 		return waitUntil(ctx, nodes, func() error {
 			status, err := replica.statusClient.GetStatus(ctx)
-			isVoter := slices.ContainsFunc(status.Replicas, func(member client.ReplicaStatus) bool { return member.Name == replica.Name && member.Voter })
+			isVoter := slices.ContainsFunc(status.Replicas, func(member client.ReplicaStatus) bool {
+				return member.Name == replica.Name && member.Voter
+			})
 			if err == nil && (!isVoter || !status.Quorum) {
 				err = fmt.Errorf("%s has voter=%t, quorum=%t", replica.Name, isVoter, status.Quorum)
 			}

@@ -65,7 +65,8 @@ func (cluster *Cluster) WaitForVersion(ctx context.Context, switches []*Switch, 
 		}
 		lagging := slices.DeleteFunc(slices.Clone(nodes), func(node *Node) bool { return isCurrent[node.Name] })
 		if len(lagging) > 0 {
-			return fmt.Errorf("%d of %d switches, such as %s, are disconnected or below version %d", len(lagging), len(nodes), lagging[0].Name, version)
+			return fmt.Errorf("%d of %d switches, such as %s, are disconnected or below version %d",
+				len(lagging), len(nodes), lagging[0].Name, version)
 		}
 		return nil
 	})

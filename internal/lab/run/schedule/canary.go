@@ -55,7 +55,8 @@ func (r *run) judgeCanary(d delivery) {
 		// Once the clone has acknowledged a later version, a replica makes the restarted original discard its table.
 		r.report.Excuses[excuseClone] += missingCount
 	default:
-		r.reportViolation(checkFailStatic, "%s dropped %d packets that every version allows, before version %d", m, missingCount, d.tableVersion)
+		r.reportViolation(checkFailStatic, "%s dropped %d packets that every version allows, before version %d",
+			m, missingCount, d.tableVersion)
 	}
 }
 

@@ -217,7 +217,8 @@ func (r *run) queryTenant() {
 		return
 	}
 	_ = r.callWritable("tenant enforcement", tenant.deletion.Tenant, func(ctx context.Context, member *replica) error {
-		enforcement, err := member.Client.GetTenantEnforcement(ctx, tenant.deletion.Tenant, client.EnforcementOptions{Wait: enforcementWait})
+		options := client.EnforcementOptions{Wait: enforcementWait}
+		enforcement, err := member.Client.GetTenantEnforcement(ctx, tenant.deletion.Tenant, options)
 		if enforcement.Enforced {
 			r.recordEnforced("the tenant's enforcement status", r.listRevocations(tenant)...)
 		}
@@ -262,7 +263,8 @@ func (r *run) movePort(port *resource, hostName string) {
 	r.withdrawRevocations(func(v *revocation) bool { return v.movedPort == port })
 	operation := client.Operation{Type: client.OperationPortMove, Tenant: port.deletion.Tenant, Name: port.deletion.Name, Host: hostName}
 	v := &revocation{resources: []*resource{port}, movedPort: port, forbids: func(d delivery) bool {
-		isMisplaced := d.flow.source == port && d.sender.HostName != hostName || d.flow.destination == port && d.receiver.HostName != hostName
+		isMisplaced := d.flow.source == port && d.sender.HostName != hostName ||
+			d.flow.destination == port && d.receiver.HostName != hostName
 		return isMisplaced && !port.hasUnknownPlacement
 	}}
 	if err := r.commitRevocation(v, operation); err != nil && !isRefused(err) {

@@ -64,7 +64,7 @@ func (r *run) repairReplicas() {
 			return err
 		}
 		for _, candidate := range r.replicas {
-			isListed := slices.ContainsFunc(status.Replicas, func(listed client.ReplicaStatus) bool { return listed.Name == candidate.Name })
+			isListed := slices.ContainsFunc(status.Replicas, func(s client.ReplicaStatus) bool { return s.Name == candidate.Name })
 			if candidate.isIntact && !isListed {
 				return fmt.Errorf("%s is no longer a member", candidate.Name)
 			}
@@ -170,7 +170,8 @@ func (r *run) waitForHosts() {
 }
 
 func (r *run) decommissionUnregistered(host client.HostStatus) {
-	if slices.ContainsFunc(r.listMachinesInService(), func(m *machine) bool { return m.GetTunnelAddress().String() == host.TunnelAddress }) {
+	hasAddress := func(m *machine) bool { return m.GetTunnelAddress().String() == host.TunnelAddress }
+	if slices.ContainsFunc(r.listMachinesInService(), hasAddress) {
 		return // The machine has enrolled again, which must suffice.
 	}
 	_ = r.callWritable("decommission unregistered", host.Name, func(ctx context.Context, member *replica) error {
@@ -225,7 +226,8 @@ func (r *run) compareReplicas() {
 				}
 				for key := range expected {
 					if actual[key] != expected[key] {
-						return fmt.Errorf("%s is %.200q on %s and %.200q on %s", key, expected[key], members[0].Name, actual[key], member.Name)
+						return fmt.Errorf("%s is %.200q on %s and %.200q on %s",
+							key, expected[key], members[0].Name, actual[key], member.Name)
 					}
 				}
 			}

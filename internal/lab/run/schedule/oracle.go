@@ -171,7 +171,8 @@ func (r *run) judgeDelivery(d delivery) {
 func (r *run) judgeLeak(l leak) (isExcused bool) {
 	isExcused = true
 	for _, m := range l.listOutdatedMachines() {
-		excuses := filterItems(slices.Sorted(maps.Keys(m.excuseEnds)), func(excuse string) bool { return l.sendTime < m.excuseEnds[excuse] })
+		applies := func(excuse string) bool { return l.sendTime < m.excuseEnds[excuse] }
+		excuses := filterItems(slices.Sorted(maps.Keys(m.excuseEnds)), applies)
 		isExcused = isExcused && len(excuses) > 0
 		switch {
 		case len(excuses) > 0:

@@ -85,7 +85,8 @@ func (r *run) restoreBackup() {
 	members := shuffleItems(r.random, r.listMembers())
 	restored, survivor := members[0], members[len(members)-1]
 	// A former replica that could be a majority by itself would keep the former cluster alive.
-	hasSurvivor := len(filterItems(members, func(member *replica) bool { return member.isIntact })) >= initialReplicaCount && r.drawChance(0.4)
+	intactCount := len(filterItems(members, func(member *replica) bool { return member.isIntact }))
+	hasSurvivor := intactCount >= initialReplicaCount && r.drawChance(0.4)
 	for _, former := range r.replicas {
 		former.isFormer = hasSurvivor && former == survivor
 		if !former.isFormer {

@@ -51,9 +51,8 @@ type ledger struct {
 func (l *ledger) addWrite(member *replica, version uint64, operation client.Operation) *write {
 	w := &write{version: version, time: clock.Now(), replica: member}
 	w.operation = client.OperationSummary{Type: operation.Type, Name: operation.Name}
-	w.movesPorts = operation.Host != "" || slices.ContainsFunc([]string{"host_", "peering_create", "tenant_create"}, func(prefix string) bool {
-		return strings.HasPrefix(operation.Type, prefix)
-	})
+	w.movesPorts = operation.Host != "" || strings.HasPrefix(operation.Type, "host_") ||
+		operation.Type == client.OperationPeeringCreate || operation.Type == client.OperationTenantCreate
 	if operation.Rule != nil {
 		w.operation.Name = operation.Rule.Name
 	}
@@ -155,7 +154,8 @@ func (r *run) commitMarker(attemptTimeout time.Duration) (*replica, error) {
 			_, err := r.ledger.commitOperations(ctx, member, r.ledger.drawMarker(r.random)...)
 			if client.HasStatus(err, http.StatusNotFound) { // This is the cluster's first transaction.
 				_, err = r.ledger.commitOperations(ctx, member, client.Operation{
-					Type: client.OperationTenantCreate, Tenant: markerTenant, Networks: []client.Network{{Name: "main", CIDR: "10.0.0.0/24"}},
+					Type: client.OperationTenantCreate, Tenant: markerTenant,
+					Networks: []client.Network{{Name: "main", CIDR: "10.0.0.0/24"}},
 				})
 			}
 			return err
