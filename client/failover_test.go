@@ -214,3 +214,12 @@ func TestRemoveReplicaSucceedsIfItsResponseIsLost(t *testing.T) {
 	err := newTestClient(t, Config{}, respondWith(http.StatusServiceUnavailable, noQuorumProblem), notFound).RemoveReplica(t.Context(), "a")
 	require.True(t, HasStatus(err, http.StatusNotFound), "no attempt can have removed the replica")
 }
+
+func TestNewRouteIsRetriedOnUpgradedReplica(t *testing.T) {
+	c := newTestClient(t, Config{},
+		respondWith(http.StatusNotFound, `{"detail":"no route matches path \"/v1/tenants/acme/enforcement\": see /openapi.json"}`),
+		respondWith(http.StatusOK, `{"enforced":true}`))
+	enforcement, err := c.GetTenantEnforcement(t.Context(), "acme", EnforcementOptions{})
+	require.NoError(t, err)
+	require.True(t, enforcement.Enforced)
+}

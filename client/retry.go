@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"strings"
 	"time"
 
 	"github.com/cenkalti/backoff/v5"
@@ -151,6 +152,8 @@ func isReplicaFailure(err error) bool {
 	switch problem.Status {
 	case http.StatusServiceUnavailable, http.StatusBadGateway, http.StatusGatewayTimeout, http.StatusRequestTimeout:
 		return true
+	case http.StatusNotFound: // During a rolling upgrade, only some replicas have a new route.
+		return strings.HasPrefix(problem.Detail, "no route matches")
 	default:
 		return false
 	}

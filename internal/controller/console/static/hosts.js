@@ -89,8 +89,10 @@ function createRacks(hosts) {
 
 /** @param {PageRequest} request */
 export async function renderHost({ name }) {
-  /** @type {[HostStatus, HostPort[]]} */
-  const [host, ports] = await Promise.all([callApi(["hosts", name]), listItems(["hosts", name, "ports"])]);
+  /** @type {HostStatus} */
+  const host = await callApi(["hosts", name]);
+  /** @type {HostPort[]} */
+  const ports = host.reason === "unregistered" ? [] : await listItems(["hosts", name, "ports"]);
   return [
     createElement("h1", {}, name, createBadge(getHostSeverity(host), describeHost(host)), host.fenced ? createBadge("error", "fenced") : ""),
     createStatistics([
