@@ -105,7 +105,7 @@ groups:
           summary: Switch {{ $labels.instance }} cannot store its flow table.
 
       - alert: FabricAPIOverloaded
-        # An overloaded queue is empty for moments, because it sheds whatever has waited for 2 s.
+        # One scrape that finds the queue empty must not restart the interval.
         expr: fabric_api_queued_transactions > 0 or max_over_time(fabric_api_queued_transactions[20s]) > 0
         for: 30s
         labels:

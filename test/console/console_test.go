@@ -83,7 +83,7 @@ func TestOperatorConsole(t *testing.T) {
 	require.NoError(t, fabric.Replicas[1].Kill())
 	require.NoError(t, fabric.Replicas[2].Kill())
 	b.clickElement("nav [href='#/overview']")
-	b.waitForText("Oldest pending changes", "no quorum", "unreachable", "host-b")
+	b.waitForText("Pending changes known to this replica", "no quorum", "unreachable", "host-b")
 	b.clickElement("#session button")
 	b.waitForElementCount("#sign-in", 1)
 }
