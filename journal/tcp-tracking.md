@@ -18,7 +18,10 @@ The state machine was written from the source of Linux 5.x and later patches, an
   Wrong guesses: that any SYN of the responder restarts its side; that the inexact reset is accepted without closing;
   that a reset of an ignored SYN always needs the ACK flag; that a plain reset may match the initiator's acknowledgment.
   Each failed within 40 seeds.
-- One difference that stays: a fragmented segment beyond the window, whose length the first fragment does not tell.
+- An ignored reset does not count as a reply. Two of seeds 1 to 250 showed that.
+- Seeds 1,001 to 1,250 were then run once, without tuning: 5 of their 25,000 flows differ, all in the state and none first in a verdict.
+  Four have a reset in `syn_recv`, so the inferred rule is not exact. One has a SYN in `time_wait`. These stay, and are documented.
+- A fragmented segment beyond the window also differs, because the first fragment does not tell its length.
 
 ## Datagrams after a revocation
 

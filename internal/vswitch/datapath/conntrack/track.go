@@ -176,7 +176,9 @@ func (s *shard) trackTCPPacket(index recordIndex, p *Packet, sender role, now Se
 	case result == invalid:
 		return p.getVerdict(InvalidReply)
 	case result == ignored:
-		current.recordSender(sender)
+		if p.TCP.Flags&packet.FlagRST == 0 {
+			current.recordSender(sender)
+		}
 	case current.tcpState == TCPClosed && !current.flags.has(isReplied|isReplicated):
 		s.remove(index) // The connection was refused.
 	default:
