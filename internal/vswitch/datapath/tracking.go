@@ -73,6 +73,9 @@ func (w *worker) trackConnection(f *frame, result *flowcache.Result) conntrack.V
 		f.header.ParseTCP(f.data, &tracked.TCP)
 	}
 	verdict, isChanged := w.datapath.connections.Track(tracked, w.now, &w.changedEntry)
+	if result.RecordHint != tracked.RecordHint { // A store would dirty the cache line.
+		result.RecordHint = tracked.RecordHint
+	}
 	if isChanged && f.origin.IsTunnel {
 		w.datapath.replicator.Replicate(&w.changedEntry, 0)
 	} else if isChanged {

@@ -114,6 +114,10 @@ func TestFormat1FileOfUnknownClusterIsDiscarded(t *testing.T) {
 func requireRecovery(t *testing.T, table *Table, config Config) {
 	testutil.WaitUntil(t, "the file is usable", func() bool {
 		floodTable(table, 2, 1, 10, true)
+		p := newReply(newKey(2, packet.ProtocolUDP, 1<<16))
+		table.Track(&p, 2, nil)
+		require.Positive(t, p.RecordHint)
+		table.Prefetch([]uint32{0, p.RecordHint})
 		return table.CheckFile() == nil
 	})
 	floodTable(table, 3, 1, 2*extentRecordCount, true)

@@ -15,6 +15,8 @@ import (
 	"iter"
 	"math/rand/v2"
 	"slices"
+	"sync"
+	"sync/atomic"
 )
 
 const (
@@ -47,6 +49,8 @@ type Table struct {
 	portLimit int
 	usages    portUsages
 	storage   storage
+	// mappingMutex keeps storage.records mapped during Prefetch.
+	mappingMutex sync.RWMutex
 }
 
 // Open returns a table with the entries of config.Path. A file of another boot, another cluster or an unknown
@@ -107,6 +111,8 @@ func (t *Table) AssignTenants(getTenantID func(*Key) uint64) {
 
 // runExclusively calls moveRecords, which may replace storage.records, while no shard is in use.
 func (t *Table) runExclusively(moveRecords func()) {
+	t.mappingMutex.Lock()
+	defer t.mappingMutex.Unlock()
 	for index := range t.shards {
 		t.shards[index].mutex.Lock()
 	}
@@ -115,6 +121,20 @@ func (t *Table) runExclusively(moveRecords func()) {
 		t.shards[index].records = t.storage.records
 		t.shards[index].mutex.Unlock()
 	}
+}
+
+// Prefetch overlaps the cache misses of the records that earlier values of Packet.RecordHint name. A stale hint is harmless.
+func (t *Table) Prefetch(hints []uint32) {
+	if !t.mappingMutex.TryRLock() {
+		return
+	}
+	records := t.storage.records
+	for _, hint := range hints {
+		// The compiler keeps an atomic load whose value is unused. These are in the two cache lines that Track reads.
+		records[hint].expiresAt.Load()
+		atomic.LoadUint32(&records[hint].hash)
+	}
+	t.mappingMutex.RUnlock()
 }
 
 // CheckFile returns an error if entries will not survive a restart although Config.Path is set.

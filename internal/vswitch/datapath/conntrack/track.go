@@ -19,6 +19,8 @@ type Packet struct {
 	IsSourceLocal bool
 	// IsMigrating means that either port has two bindings.
 	IsMigrating bool
+	// RecordHint is set by Track, for Prefetch. It is 0 if the packet found no entry.
+	RecordHint uint32
 }
 
 // A Verdict says why a packet passes or is dropped.
@@ -75,6 +77,7 @@ func (t *Table) Track(p *Packet, now Seconds, changed *Entry) (verdict Verdict, 
 
 func (s *shard) track(p *Packet, hash uint32, now Seconds) (verdict Verdict, changedIndex recordIndex) {
 	index, sender := s.findForPacket(p, hash, now)
+	p.RecordHint = uint32(index)
 	if index == noRecord {
 		return s.beginConnection(p, hash, now)
 	}

@@ -32,6 +32,8 @@ type Result struct {
 	SourceTenantID, DestinationTenantID uint64
 	// Hash is constant for a key during the life of the cache.
 	Hash uint32
+	// RecordHint is the last conntrack.Packet.RecordHint of the flow. It is no part of the decision.
+	RecordHint uint32
 	// IsMigrating is set if either port has two bindings.
 	IsMigrating bool
 	// Drop is DropNone if the flow's own direction is allowed.
