@@ -30,5 +30,9 @@ Masquerading keeps a source port if it can, even one that a local socket holds. 
 host's NAT bound port 272, and its datagram was delivered. A postrouting rule now drops such packets. Its first form tested for an input
 device. By a reading of the kernel's VRF path from memory, not tried, local packets can have one too, so the rule tests for a local socket.
 
+The rule's test then failed in 2 of 5 runs, by losing the guest's own datagram. The rule had the last priority, so the kernel had already
+confirmed the dropped packet's NAT entry, which took one of the eight ports from the switch. The rule now runs just before the confirmation,
+and the test uses 100 flows.
+
 A host that was enrolled in a new cluster, but whose switch had not restarted, still sent the former cluster's packets. Ids and
 addresses repeat, and a test delivered them to the new cluster's tenant. The VNI, which 766c48d ignores, now carries 24 bits of the cluster id.

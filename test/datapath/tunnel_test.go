@@ -93,7 +93,10 @@ func TestMasqueradedContainerCannotUseTheSourcePorts(t *testing.T) {
 		f.sendTunnelPacket(socket, clientGuest, serverGuest)
 		return getKernelCounter(t, f.Hosts[0].Namespace, "IpForwDatagrams") > 0
 	})
-	requireOnlyGuestDatagram(t, clientGuest, serverGuest, service)
+	// These flows use every source port. A NAT entry of the container would make the host translate one of them.
+	for range 100 {
+		requireOnlyGuestDatagram(t, clientGuest, serverGuest, service)
+	}
 }
 
 func TestHostWithUnprivilegedSourcePortsIsNotReady(t *testing.T) {

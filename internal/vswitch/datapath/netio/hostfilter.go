@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 	"net/netip"
 	"slices"
 
@@ -19,6 +20,9 @@ const (
 	guestFramePriority = 0xfab1_0000
 	// tableFlagOwner is NFT_TABLE_F_OWNER (Linux 5.12).
 	tableFlagOwner = 0x2
+	// beforeConfirmationPriority follows source NAT, and precedes the confirmation of a packet's connection. The kernel would
+	// translate the switch's own source port to avoid a confirmed connection.
+	beforeConfirmationPriority = math.MaxInt32 - 1
 	// arpInputHook is NF_ARP_IN.
 	arpInputHook   = 0
 	ipSourceOffset = 12
@@ -99,7 +103,8 @@ func (f *HostFilter) ReserveSourcePorts(address netip.Addr, firstPort, lastPort 
 	// Loading the owner ends the rule unless the packet has a local socket.
 	acceptLocal := []expr.Any{&expr.Meta{Key: expr.MetaKeySKUID, Register: 1}, &expr.Verdict{Kind: expr.VerdictAccept}}
 	return f.addChain(nftables.Chain{
-		Name: "tunnel-source", Table: f.ipTable, Hooknum: nftables.ChainHookPostrouting, Priority: nftables.ChainPriorityLast,
+		Name: "tunnel-source", Table: f.ipTable, Hooknum: nftables.ChainHookPostrouting,
+		Priority: nftables.ChainPriorityRef(beforeConfirmationPriority),
 	}, acceptLocal, slices.Concat(
 		matchMetadata(expr.MetaKeyNFPROTO, unix.NFPROTO_IPV4),
 		matchMetadata(expr.MetaKeyL4PROTO, unix.IPPROTO_UDP),
