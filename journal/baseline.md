@@ -1,6 +1,6 @@
 # Baseline
 
-Commit `71b97e2`, tagged `baseline`, is the first that passes `reference` at scale 1.0 for 60 s with
+Commit `71b97e2` is the first that passes `reference` at scale 1.0 for 60 s with
 2,000 switch processes, 0 violations and the full packet rate.
 
     make build
@@ -50,7 +50,7 @@ product from a gain of the lab.
 The baseline's latency did not reproduce on the otherwise idle machine, with either build. Four alternated
 runs of 15 s (seed 77, one lab build, `--program-directory`) gave these p50 / p99, in ms, with 0 violations:
 
-| `baseline` | `a146fb9` |
+| `71b97e2` | `a146fb9` |
 | --- | --- |
 | 46.6 / 1,505 | 21.5 / 62 |
 | 21.2 / 70 | 22.4 / 71 |

@@ -2,7 +2,7 @@
 
 ## Problem
 
-The first reconciler (tag `baseline`) sent a delta as soon as a switch had none in flight. That met the
+The first reconciler (71b97e2) sent a delta as soon as a switch had none in flight. That met the
 reference target. But a network on all 2,000 hosts that changes 33 times a second asks for 66,000 durable
 writes a second, and the lab's disk does about 25,000. Every switch then always had a delta in flight, the
 disk queue was 2,000 deep, and a change to 10 switches took as long as a wide one.

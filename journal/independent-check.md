@@ -110,7 +110,7 @@ queued requests, and the expiry of history and idempotency keys.
 | `b8851c2`: after a write of unknown outcome, the violations that depend on the model become `could_not_run` | Accepted: the run still fails and the messages remain. A real violation in such a run is not in `violation_count`, so read `passed`. |
 | `4a68a64`: the lab samples its queries from a seeded generator | As strict. The rates are unchanged. |
 | `79abe38`: one more latency figure | Changes no check. |
-| Reconciler, enforcement, replica and consensus since `baseline` | Reading found no safety error. The scheduler can hold a delta for 750 ms while heartbeats say that the replica is current. If it then pauses, the 1.3 s of failover bring a revocation past 2 s. It is shown as pending, so the promise holds. This was not observed. |
+| Reconciler, enforcement, replica and consensus since `71b97e2` | Reading found no safety error. The scheduler can hold a delta for 750 ms while heartbeats say that the replica is current. If it then pauses, the 1.3 s of failover bring a revocation past 2 s. It is shown as pending, so the promise holds. This was not observed. |
 
 ## Final round
 

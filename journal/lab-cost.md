@@ -22,7 +22,7 @@ one time and 61,900 twenty minutes later. Only the alternated runs at the end is
 | Lowest priority | 100 ms | `SCHED_IDLE` | 91,800 | 11,880 violations |
 | The same | 500 ms | `SCHED_IDLE` | 99,400 | 574 violations |
 | Bursts of up to 64, sorted by flow | 250 ms | nice 3 | 97,100 | 20 / 56 |
-| `baseline` (60 s) | 250 ms | nice 5 | 99,900 | 7.9 / 27 |
+| `71b97e2` (60 s) | 250 ms | nice 5 | 99,900 | 7.9 / 27 |
 
 Three consecutive runs of `93b2df6`, at a slower time, changed one option each:
 
