@@ -107,6 +107,18 @@ func TestDroppedProposalIsRetransmitted(t *testing.T) {
 	}
 }
 
+func TestProposalThatCannotBeForwardedIsRefused(t *testing.T) {
+	e := newStoppedEngine(t)
+	p := &proposal{sequence: 1, entry: &raftpb.Entry{}, done: make(chan struct{})}
+	e.proposals = map[uint64]*proposal{p.sequence: p}
+	for range forwardingTimeoutTicks + 1 {
+		require.NoError(t, p.err)
+		e.markProposalsUnsent(e.newProposalMessage(nil))
+		e.tickForwarding()
+	}
+	require.ErrorIs(t, p.err, ErrRefused)
+}
+
 func TestReorderedTransmissionsCommitOnce(t *testing.T) {
 	c := startCluster(t, 1, Config{})
 	e := c.getReplica(0).engine.Load()

@@ -1,6 +1,7 @@
 package pki
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
@@ -14,11 +15,14 @@ import (
 )
 
 const (
-	// clockCheckInterval bounds how long a step of the wall clock goes unnoticed.
-	clockCheckInterval = time.Second
-	minRenewalInterval = 100 * time.Millisecond
-	maxRenewalInterval = time.Hour
-	signingTimeout     = 30 * time.Second
+	// The check intervals bound how long a step of the wall clock goes unnoticed. Only a replica is
+	// unreachable while its certificate is not yet valid.
+	replicaCheckInterval = time.Second
+	hostCheckInterval    = 10 * time.Second
+	firstRetryDelay      = time.Second
+	minRenewalInterval   = 100 * time.Millisecond
+	maxRenewalInterval   = time.Hour
+	signingTimeout       = 30 * time.Second
 )
 
 // A SignFunc returns the node's new certificate for a signing request.
@@ -27,13 +31,17 @@ type SignFunc = func(ctx context.Context, requestPEM []byte) (certificatePEM []b
 // RunRenewal replaces the key and the certificate whenever half of the certificate's lifetime has
 // passed, or it is not yet valid. It retries failures and returns when ctx is done.
 func (credentials *Credentials) RunRenewal(ctx context.Context, logger *slog.Logger, sign SignFunc) {
+	checkInterval := hostCheckInterval
+	if credentials.identity.Role == RoleReplica {
+		checkInterval = replicaCheckInterval
+	}
 	var retryDelay time.Duration
 	for {
 		certificate, now := credentials.GetCertificate(), wallclock.Now()
 		lifetime := certificate.NotAfter.Sub(certificate.NotBefore) - maxClockSkew
 		maxDelay := min(max(lifetime/32, minRenewalInterval), maxRenewalInterval)
 		// The delay also grows after a success, because by a wrong clock the new certificate can be due at once.
-		retryDelay = min(2*retryDelay+clockCheckInterval, maxDelay)
+		retryDelay = min(2*retryDelay+firstRetryDelay, maxDelay)
 		if certificate.NotAfter.Sub(now) > lifetime/2 && !now.Before(certificate.NotBefore) {
 			retryDelay = 0
 		} else if err := credentials.RenewCertificate(ctx, sign); err != nil {
@@ -44,7 +52,7 @@ func (credentials *Credentials) RunRenewal(ctx context.Context, logger *slog.Log
 		select {
 		case <-ctx.Done():
 			return
-		case <-time.After(max(retryDelay, min(clockCheckInterval, maxDelay))):
+		case <-time.After(cmp.Or(retryDelay, min(checkInterval, maxDelay))):
 		}
 	}
 }
