@@ -158,4 +158,8 @@ func TestDataDirectoryErrors(t *testing.T) {
 
 	require.NoError(t, os.WriteFile(filepath.Join(directory, controller.SettingsFileName), []byte(`{"format_version":2}`), 0o600))
 	require.ErrorContains(t, controller.Run(t.Context(), config), "format_version 2, expected 1")
+
+	// An interrupted init or restore leaves the same files.
+	require.NoError(t, os.Remove(filepath.Join(directory, controller.SettingsFileName)))
+	require.ErrorContains(t, initialize(""), "move it and repeat this command")
 }

@@ -112,10 +112,12 @@ func createDataDirectory(directory string, settings Settings) error {
 	if err := settings.validate(); err != nil {
 		return err
 	}
-	for _, name := range []string{SettingsFileName, ConsensusDirectoryName} {
-		if _, err := os.Stat(filepath.Join(directory, name)); !errors.Is(err, fs.ErrNotExist) {
-			return cmp.Or(err, fmt.Errorf("data directory %q already has %s: use `fabric-controller run`, or an empty directory",
-				directory, name))
+	for _, entry := range []struct{ name, advice string }{
+		{SettingsFileName, "use `fabric-controller run`, or an empty directory"},
+		{ConsensusDirectoryName, "without " + SettingsFileName + " the directory cannot run, so move it and repeat this command"},
+	} {
+		if _, err := os.Stat(filepath.Join(directory, entry.name)); !errors.Is(err, fs.ErrNotExist) {
+			return cmp.Or(err, fmt.Errorf("data directory %q already has %s: %s", directory, entry.name, entry.advice))
 		}
 	}
 	return os.MkdirAll(directory, 0o700)
