@@ -205,9 +205,9 @@ func TestRolledBackTableIsWithdrawnByAReplicaWithoutAQuorum(t *testing.T) {
 	f.enforceOperations(f.buildPortCreation("last", 0))
 }
 
-func TestLostCommitKeepsEveryVersionPendingUntilARestore(t *testing.T) {
-	f := newMachineFixture(t, 1)
-	replica := f.Replicas[0]
+// loseCommits rolls the only replica back by commitCount versions that "first" has applied, and then commits the revocation.
+func (f *machineFixture) loseCommits(commitCount int) (revocationVersion uint64) {
+	t, replica := f.t, f.Replicas[0]
 	require.NoError(t, replica.Kill())
 	oldFiles := map[string][]byte{}
 	stateDirectory := filepath.Join(replica.LogDirectory, "state")
@@ -220,6 +220,9 @@ func TestLostCommitKeepsEveryVersionPendingUntilARestore(t *testing.T) {
 	require.NoError(t, replica.Start())
 	lostVersion := f.commitOperations(f.Client, f.buildPortCreation("lost", 0))
 	f.waitForEnforcement(f.Client, lostVersion)
+	for index := range commitCount - 1 {
+		f.enforceOperations(f.buildPortCreation(fmt.Sprint("lost-", index), 0))
+	}
 	require.NoError(t, errors.Join(f.first.Pause(), replica.Kill()))
 	for path, content := range oldFiles { // Like the rollback of a block device, this preserves the files' identities.
 		require.NoError(t, os.WriteFile(path, content, 0o600))
@@ -228,7 +231,34 @@ func TestLostCommitKeepsEveryVersionPendingUntilARestore(t *testing.T) {
 	require.Equal(t, lostVersion, f.commitOperations(f.Client, revocation))
 	require.NoError(t, f.first.Resume())
 	f.waitForReason(lostVersion, "first", "diverged")
+	return lostVersion
+}
 
+func TestDivergedMachineThatIsDeclaredStoppedForwardsNothing(t *testing.T) {
+	t.Run("decommissioned", func(t *testing.T) {
+		f := newMachineFixture(t, 1)
+		version := f.loseCommits(20)
+		f.startSpare()
+		f.retireHost("first")
+		f.waitForEnforcement(f.Client, version)
+		f.waitForDelivery(f.first, false)
+	})
+	t.Run("replaced", func(t *testing.T) {
+		f := newMachineFixture(t, 1)
+		version := f.loseCommits(20)
+		f.runCLI("host", "update", "first", "--tunnel-address", f.spare.TunnelAddress.String(), "--former-machine-stopped")
+		f.waitForDelivery(f.first, false)
+		f.restartSwitch(f.first, func() {}, "host is not registered")
+		f.commitOperations(f.Client, f.buildPortCreation("last", 0))
+		f.waitForReason(version, "first", "diverged")
+		require.NotContains(t, f.runCLI("host", "list", "--pending"), "unregistered")
+	})
+}
+
+func TestLostCommitKeepsEveryVersionPendingUntilARestore(t *testing.T) {
+	f := newMachineFixture(t, 1)
+	replica := f.Replicas[0]
+	f.loseCommits(1)
 	require.NoError(t, errors.Join(replica.Kill(), replica.Start()))
 	for index := range 5 {
 		unrelated := client.Operation{Type: client.OperationTenantCreate, Tenant: fmt.Sprint("other-", index)}

@@ -32,7 +32,7 @@ type Machine struct {
 // GetMachine returns the machine that is registered for the host.
 func (h *Host) GetMachine() Machine { return Machine{HostID: h.ID, TunnelAddress: h.TunnelAddress} }
 
-// A tombstone records that an operator declared a machine stopped in version.
+// A tombstone records that an operator declared a machine stopped while its table preceded version.
 type tombstone struct {
 	Machine
 	version uint64
@@ -68,7 +68,13 @@ type machineState struct {
 	takeovers  map[uint64]uint64 // Copied on write.
 }
 
+// addTombstone also covers the table in the machine's verdicts, whose lost version can exceed version.
 func (m *machineState) addTombstone(machine Machine, version uint64) {
+	for _, verdict := range m.verdicts {
+		if verdict.Machine == machine {
+			version = max(version, verdict.InstalledVersion+1)
+		}
+	}
 	m.tombstones = append(m.tombstones, tombstone{machine, version})
 	m.tombstones = m.tombstones[max(0, len(m.tombstones)-maxTombstoneCount):]
 }
@@ -140,7 +146,7 @@ func (s *State) IsRegistered(machine Machine) bool {
 }
 
 // IsRetired reports whether machine is unregistered, and was declared stopped after it had received installedVersion.
-// Only such a machine may be given an empty table. The answer is safe from a state of any age.
+// Only such a machine may be given an empty table. A stale state is sufficient unless installedVersion exceeds its version.
 func (s *State) IsRetired(machine Machine, installedVersion uint64) bool {
 	matches := func(t tombstone) bool { return t.Machine == machine && installedVersion < t.version }
 	return !s.IsRegistered(machine) && slices.ContainsFunc(s.metadata.Machines.tombstones, matches)

@@ -118,6 +118,16 @@ func TestTunnelAddressSelectsAmongMachinesWithOneName(t *testing.T) {
 	require.True(t, f.IsRetired(forgotten, verdict.InstalledVersion))
 }
 
+func TestDecommissioningCoversATableAheadOfTheCluster(t *testing.T) {
+	f := newMachineFixture(t, Level2)
+	verdict := Verdict{Machine: f.getMachineAtPort(7000), HostName: "host", Reason: ReasonUnregistered, InstalledVersion: 100}
+	f.observe(Observation{Verdicts: []Verdict{verdict}})
+	require.NoError(t, f.decommission("host", "192.0.2.1:7000"))
+	require.False(t, f.AcceptsVerdict(verdict))
+	require.True(t, f.IsRetired(verdict.Machine, 100))
+	require.False(t, f.IsRetired(verdict.Machine, 101))
+}
+
 func TestOneCertificateAddsFewVerdictsAndNoneOnceRevoked(t *testing.T) {
 	f := newMachineFixture(t, Level2)
 	addVerdicts := func() {

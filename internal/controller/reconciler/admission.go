@@ -49,7 +49,7 @@ func (s *session) synchronize(hello *protocol.Hello) error {
 	target, err := s.attachToTarget(hello.Version)
 	if errors.Is(err, errNotRegistered) {
 		// A host that only dials from a wrong address has its last acknowledged table.
-		return s.admitUnregistered(hello, divergence != nil || isOutdated && len(hello.Segments) > 0, err)
+		return s.admitUnregistered(hello, (divergence != nil || isOutdated) && len(hello.Segments) > 0, err)
 	}
 	if err != nil {
 		return err

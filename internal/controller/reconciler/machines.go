@@ -18,6 +18,8 @@ const (
 	Registered Registration = iota
 	// Retired machines were declared stopped after they had received their table. They receive an empty one.
 	Retired
+	// RetiredIfCurrent machines have a table that is ahead of the state, so a later version may have registered them again.
+	RetiredIfCurrent
 	// Forgotten machines may have been registered by a discarded version. They keep their table, and every version awaits them.
 	Forgotten
 	// Unregistered covers all other machines. They are refused and keep their table.
@@ -35,7 +37,7 @@ func (s *session) newVerdict(reason string, installedVersion uint64) intent.Verd
 func (s *session) admitUnregistered(hello *protocol.Hello, hasForeignTable bool, refusal error) error {
 	r, source := s.reconciler, s.reconciler.config.Source
 	registration := source.GetRegistration(s.getMachine(), hello)
-	if registration == Retired {
+	if registration == Retired || registration == RetiredIfCurrent {
 		return s.sendEmptyTable(hello)
 	}
 	if registration == Forgotten || hasForeignTable {
@@ -65,7 +67,7 @@ func (s *session) sendEmptyTable(hello *protocol.Hello) error {
 	}
 	var empty Target
 	err := s.reconciler.config.Source.ReadTarget(s.host.ID, func(target Target) error {
-		empty.Version = target.Version
+		empty.Version = max(target.Version, hello.Version+1)
 		return hello.CheckFormats()
 	})
 	if err == nil {

@@ -128,8 +128,11 @@ func (r *Replica) listPendingHosts(ctx context.Context, query EnforcementQuery, 
 	versions := r.confirmVersions(ctx, hostIDs)
 	unsatisfied := r.tracker.ListUnsatisfied(requirements) // The other replicas may have known more.
 	pending := make([]client.PendingHost, 0, len(unsatisfied))
-	listed := map[intent.Machine]bool{}
+	listed, listedHostIDs := map[intent.Machine]bool{}, map[uint64]bool{}
 	for _, verdict := range r.machines.published.Load().selectVerdicts(query, requirements) {
+		if verdict.Reason != intent.ReasonUnregistered {
+			listedHostIDs[verdict.HostID] = true
+		}
 		if !listed[verdict.Machine] {
 			listed[verdict.Machine] = true
 			pending = append(pending, client.PendingHost{Host: verdict.HostName, Reason: verdict.Reason})
@@ -137,7 +140,7 @@ func (r *Replica) listPendingHosts(ctx context.Context, query EnforcementQuery, 
 	}
 	r.ReadLocal(func(state *intent.State) {
 		for _, requirement := range unsatisfied {
-			if host := state.GetHostByID(requirement.HostID); host != nil && !listed[host.GetMachine()] {
+			if host := state.GetHostByID(requirement.HostID); host != nil && !listed[host.GetMachine()] && !listedHostIDs[host.ID] {
 				stream, _ := r.tracker.GetStream(host.ID)
 				pending = append(pending, client.PendingHost{
 					Host: host.Name, AppliedVersion: versions.getVersion(host.ID), Reason: stream.GetReason(),

@@ -10,6 +10,7 @@ import (
 
 	"norvale.example/fabric/client"
 	"norvale.example/fabric/internal/controller/intent"
+	"norvale.example/fabric/internal/controller/reconciler"
 	"norvale.example/fabric/internal/testutil"
 	"norvale.example/fabric/internal/wire/flowtable"
 	"norvale.example/fabric/internal/wire/protocol"
@@ -173,6 +174,22 @@ func TestReplicaWithoutAQuorumAnswersOutdatedAndRetiredSwitches(t *testing.T) {
 	require.Zero(t, retired.Table.Len())
 	require.Contains(t, retired.ReceiveDisconnect().Reason, "declared stopped")
 	require.Less(t, c.replicas[0].tracker.GetAppliedVersion(retired.Table.HostID()), version)
+}
+
+func TestTableAheadOfTheReplicaIsRetiredOnlyByACurrentState(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, nil)
+	c.commit(listTopology()...)
+	verdict := intent.Verdict{HostName: "h0", Reason: intent.ReasonDiverged, InstalledVersion: 100}
+	c.replicas[0].ReadLocal(func(state *intent.State) { verdict.Machine = state.FindHost("h0").GetMachine() })
+	source := targetSource{c.replicas[0]}
+	source.ReportVerdict(verdict)
+	c.waitForReason("h0", intent.ReasonDiverged)
+	version := c.commit(client.Operation{
+		Type: client.OperationHostUpdate, Name: "h0", TunnelAddress: "127.0.0.1:7000", FormerMachineStopped: true,
+	})
+	require.Equal(t, reconciler.Retired, source.GetRegistration(verdict.Machine, &protocol.Hello{Version: version - 1}))
+	require.Equal(t, reconciler.RetiredIfCurrent, source.GetRegistration(verdict.Machine, &protocol.Hello{Version: 100}))
 }
 
 func TestMachineAtAWrongAddressIsAwaitedOnlyOnceAnotherAcknowledgesForIt(t *testing.T) {

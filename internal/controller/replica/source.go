@@ -72,6 +72,9 @@ func (s targetSource) GetRegistration(machine intent.Machine, hello *protocol.He
 	case s.state.IsRegistered(machine):
 		return reconciler.Registered
 	case s.state.IsRetired(machine, hello.Version):
+		if hello.Version > s.state.Version() {
+			return reconciler.RetiredIfCurrent
+		}
 		return reconciler.Retired
 	case s.state.IsForgotten(machine, hello.Version, len(hello.Segments) > 0):
 		return reconciler.Forgotten
