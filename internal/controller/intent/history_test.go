@@ -245,3 +245,19 @@ func TestSmallHistoryAnswersCompletelyOrFails(t *testing.T) {
 		}
 	})
 }
+
+func TestTenantReadsEveryEntryUpToItsVisibleVersion(t *testing.T) {
+	f := newFixture(t)
+	acme := f.createTenantActor("acme")
+	after := acme.commit(regroupPort).Version
+	var expected []uint64
+	for _, operation := range []string{
+		`type: tenant_check, tenant: acme`, `type: tenant_check, tenant: acme`,
+		globexToAcme + "peering_request", `type: tenant_delete, tenant: globex`,
+	} {
+		expected = append(expected, f.commit(operation).Version)
+		require.Equal(t, expected, listVersions(acme.readHistory(HistoryQuery{After: after})), operation)
+		require.Equal(t, f.Version(), f.GetVisibleVersion(acme.actor), operation)
+	}
+	require.Equal(t, after, f.GetTenantByID(acme.actor.TenantID).Version, "the version that preconditions compare")
+}

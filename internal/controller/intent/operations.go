@@ -139,7 +139,11 @@ func (t *transaction) executeOperation(operation *client.Operation) *Error {
 		}
 	}
 	t.addSummary(t.tenant, operationSummary{operationType: operation.Type, name: getResourceName(operation)})
-	if t.tenant != nil && operation.Type != client.OperationTenantCheck {
+	switch {
+	case t.tenant == nil:
+	case operation.Type == client.OperationTenantCheck:
+		t.notifiedTenantIDs = append(t.notifiedTenantIDs, t.tenant.ID)
+	default:
 		t.writtenTenantIDs = append(t.writtenTenantIDs, t.tenant.ID)
 	}
 	return nil

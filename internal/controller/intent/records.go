@@ -32,7 +32,7 @@ type Tenant struct {
 	Quota       client.Quota
 
 	CreatedVersion  uint64 // 0 if the tenant was created at feature level 1.
-	NotifiedVersion uint64 // The last version at feature level 2 in which another tenant changed one of its peerings.
+	NotifiedVersion uint64 // The last version at feature level 2 with its tenant_check, or with another tenant's change of its peerings.
 }
 
 // A Network is an address space of a tenant. Its name and CIDRs never change.
