@@ -58,7 +58,7 @@ func (s *server) checkCommand(r *request, command *intent.Command) error {
 	for index := range command.Operations {
 		if operation := &command.Operations[index]; operation.Type == client.OperationFeatureLevelSet {
 			if err := s.Replica.CheckFeatureLevel(r.Context(), operation.FeatureLevel); err != nil {
-				return newProblem(intent.CodeStateConflict, "%v", err)
+				return err
 			}
 		}
 	}

@@ -31,8 +31,24 @@ func (r *Replica) getLocalFeatureLevel() (featureLevel int) {
 }
 
 // CheckFeatureLevel returns an intent.Error unless every replica, and every connected switch, supports
-// level. A switch that connects later keeps its table.
+// level. A switch that connects later keeps its table. A committed level needs no check, so the retry of a raise
+// reaches its stored result.
 func (r *Replica) CheckFeatureLevel(ctx context.Context, level int) error {
+	if level <= r.getLocalFeatureLevel() {
+		return nil
+	}
+	refusal := r.checkNodesSupportLevel(ctx, level)
+	if refusal == nil {
+		return nil
+	}
+	// The local level may be stale.
+	if err := r.node.WaitCurrent(ctx); err != nil || level <= r.getLocalFeatureLevel() {
+		return err
+	}
+	return refusal
+}
+
+func (r *Replica) checkNodesSupportLevel(ctx context.Context, level int) error {
 	for _, member := range r.node.GetMembers() {
 		supported, err := r.fetchFeatureLevel(ctx, member.Name)
 		if err != nil {

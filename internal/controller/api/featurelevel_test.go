@@ -1,0 +1,26 @@
+package api_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"norvale.example/fabric/client"
+	"norvale.example/fabric/internal/controller/controllertest"
+	"norvale.example/fabric/internal/controller/intent"
+)
+
+func TestRetryOfFeatureLevelSetReturnsFirstResultWhileReplicaIsStopped(t *testing.T) {
+	t.Parallel()
+	cluster := controllertest.StartCluster(t, 3)
+	administrator := cluster.NewClient(cluster.Token)
+	operations := []client.Operation{{Type: client.OperationFeatureLevelSet, FeatureLevel: intent.MaxFeatureLevel}}
+	options := client.CommitOptions{IdempotencyKey: "raise"}
+	first, err := administrator.CommitWithOptions(t.Context(), operations, options)
+	require.NoError(t, err)
+
+	cluster.Replicas[2].Stop()
+	retry, err := administrator.CommitWithOptions(t.Context(), operations, options)
+	require.NoError(t, err)
+	require.Equal(t, first, retry)
+}
