@@ -73,7 +73,8 @@ func (s *server) resolveTenantCursor(r *request, text string) (tenantCursor, err
 	if cursor.tenantID != current.tenantID {
 		return cursor, newProblem(intent.CodeNotFound, "tenant %q with id %d does not exist", r.PathValue("tenant"), cursor.tenantID)
 	}
-	return cursor, nil
+	// Every host passes the number of a version that a restore discarded, without enforcing its changes.
+	return readState(s, func(state *intent.State) (tenantCursor, error) { return cursor, state.CheckVersionCommitted(cursor.version) })
 }
 
 func (r *request) parseEnforcementQuery() (replica.EnforcementQuery, error) {

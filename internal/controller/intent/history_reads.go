@@ -211,6 +211,14 @@ func (s *State) GetVisibleVersion(actor Actor) uint64 {
 	return max(tenant.Version, tenant.NotifiedVersion, restore.Version, s.getLastLevel1Version())
 }
 
+// CheckVersionCommitted returns an error if version is in the future, or if a restore discarded it.
+func (s *State) CheckVersionCommitted(version uint64) error {
+	if err := s.checkVersionExists(version); err != nil {
+		return err
+	}
+	return nil
+}
+
 // CheckVersionAccess returns an error unless actor may ask about version. For a tenant token, the versions
 // outside its tenant's retained history do not exist, except that of the tenant's last change.
 func (s *State) CheckVersionAccess(actor Actor, version uint64) error {
