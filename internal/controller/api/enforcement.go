@@ -74,7 +74,9 @@ func (s *server) resolveTenantCursor(r *request, text string) (tenantCursor, err
 		return cursor, newProblem(intent.CodeNotFound, "tenant %q with id %d does not exist", r.PathValue("tenant"), cursor.tenantID)
 	}
 	// Every host passes the number of a version that a restore discarded, without enforcing its changes.
-	return readState(s, func(state *intent.State) (tenantCursor, error) { return cursor, state.CheckVersionCommitted(cursor.version) })
+	return readState(s, func(state *intent.State) (tenantCursor, error) {
+		return cursor, state.CheckVersionCommitted(cursor.version)
+	})
 }
 
 func (r *request) parseEnforcementQuery() (replica.EnforcementQuery, error) {

@@ -19,7 +19,7 @@ func TestRetryOfFeatureLevelSetReturnsFirstResultWhileReplicaIsStopped(t *testin
 	first, err := administrator.CommitWithOptions(t.Context(), operations, options)
 	require.NoError(t, err)
 
-	cluster.Replicas[2].Stop()
+	require.NoError(t, cluster.Replicas[2].Stop())
 	retry, err := administrator.CommitWithOptions(t.Context(), operations, options)
 	require.NoError(t, err)
 	require.Equal(t, first, retry)
