@@ -14,6 +14,7 @@ import (
 	"github.com/gopacket/gopacket/layers"
 	"github.com/insomniacslk/dhcp/dhcpv4"
 	"github.com/insomniacslk/dhcp/iana"
+	"golang.org/x/sync/errgroup"
 
 	"norvale.example/fabric/internal/vswitch/datapath/datapathtest"
 	"norvale.example/fabric/internal/vswitch/datapath/packet"
@@ -27,8 +28,9 @@ type frameSequence func(index int) []byte
 
 // A flood is one way in which a tenant loads both switches, as fast as one CPU can send.
 type flood struct {
-	label       string
-	policy      *floodPolicy
+	label  string
+	policy *floodPolicy
+	// newSequence is nil for a TCP stream of the tenant of the other groups of rows.
 	newSequence func(datapathtest.Flow) frameSequence
 	// portCount defaults to 1, and warmUpTime to the constant of that name.
 	portCount  int
@@ -36,6 +38,7 @@ type flood struct {
 }
 
 var floods = []flood{
+	{label: "One TCP stream", policy: &floodPolicy{label: "800 rules"}},
 	{label: "New flows", policy: oneRulePolicy, newSequence: generateNewFlows},
 	{label: "65 ports, full table", policy: oneRulePolicy, newSequence: generateNewFlows, portCount: floodPortCount, warmUpTime: tableFillTime},
 	{label: "New flows", policy: groupPolicy, newSequence: generateNewFlows},
@@ -136,27 +139,38 @@ func (e *environment) measureFloods(ctx context.Context, f *fabricSystem, output
 	return nil
 }
 
-func (f flood) printRow(ctx context.Context, v *victim, ports []floodPort, table io.Writer) error {
-	idleRevocationTime, err := v.measureRevocation(ctx)
-	if err := errors.Join(err, v.establishConnections()); err != nil {
-		return err
+func (f flood) start(ctx context.Context, e *environment, ports []floodPort) (stop func() (sentCount int, err error)) {
+	if f.newSequence == nil {
+		var stream errgroup.Group
+		stream.Go(func() error {
+			_, err := runTCPClient(ctx, e.guests[0], e.cpus.guests[0], 3*e.duration+2*time.Second) // It outlasts measureService.
+			return err
+		})
+		return func() (int, error) { return 0, stream.Wait() }
 	}
 	var sequences []frameSequence
 	for _, port := range ports {
 		sequences = append(sequences, f.newSequence(port.flow))
 	}
-	start := time.Now()
-	stop := v.env.startSender(ctx, unlimitedRate, func(index int) error {
+	return e.startSender(ctx, unlimitedRate, func(index int) error {
 		portIndex := index % len(ports)
 		return writeFrame(ports[portIndex].fd, sequences[portIndex](index/len(ports)))
 	})
+}
+
+func (f flood) printRow(ctx context.Context, v *victim, ports []floodPort, table io.Writer) error {
+	idleRevocationTime, err := v.measureRevocation(ctx)
+	if err := errors.Join(err, v.establishConnections()); err != nil {
+		return err
+	}
+	start := time.Now()
+	stop := f.start(ctx, v.env, ports)
 	time.Sleep(cmp.Or(f.warmUpTime, warmUpTime))
 	cells, serviceErr := v.measureService(ctx)
 	sentCount, sendErr := stop()
 	rate := float64(sentCount) / time.Since(start).Seconds()
-	// A connection is lost if its reply is denied once the backlog is gone.
-	time.Sleep(2 * time.Second)
-	lostCount, replyErr := sendOnAllConnections(v.replies)
+	time.Sleep(time.Second) // The backlog must be gone before the next idle measurement.
+	lostCount, replyErr := countUnusableConnections(v.replies)
 	fmt.Fprintf(table, "%s\t%s\t%.0f\t%s\t%.1f\t%d\n", f.label, f.policy.label, rate, cells, idleRevocationTime, lostCount)
 	return errors.Join(serviceErr, sendErr, replyErr)
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math"
 	"net"
+	"os"
 	"slices"
 	"time"
 
@@ -124,8 +125,20 @@ func sendOnAllConnections(g *generator) (lostCount int, err error) {
 	return victimConnectionCount - (finalCount - initialCount), errors.Join(err, drainErr, finalErr)
 }
 
+// countUnusableConnections repeats a pass that lost frames. A missing entry denies its reply in every pass, and a stall does not.
+func countUnusableConnections(g *generator) (count int, err error) {
+	for range 3 {
+		count, err = sendOnAllConnections(g)
+		if count <= 0 || err != nil {
+			return 0, err
+		}
+		fmt.Fprintf(os.Stderr, "  without a flood, %d of %d frames were lost\n", count, victimConnectionCount)
+	}
+	return count, nil
+}
+
 func (v *victim) establishConnections() error {
-	_, requestErr := sendOnAllConnections(v.requests)
-	_, replyErr := sendOnAllConnections(v.replies)
+	_, requestErr := countUnusableConnections(v.requests)
+	_, replyErr := countUnusableConnections(v.replies)
 	return errors.Join(requestErr, replyErr)
 }

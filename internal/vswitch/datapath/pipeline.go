@@ -6,6 +6,9 @@ import (
 	"norvale.example/fabric/internal/wire/flowtable"
 )
 
+// frameGroupSize is the number of frames whose lookups are prefetched together. A worker does not interrupt a group.
+const frameGroupSize = clockReadInterval
+
 // A frame is one Ethernet frame on its way through a worker.
 type frame struct {
 	data   []byte
@@ -66,21 +69,23 @@ func (w *worker) lookUpFlow(f *frame, tuple *packet.Tuple) *flowcache.Result {
 	return result
 }
 
-// prefetchFlows prepares the lookups of at most flowcache.MaxPrefetchCount frames.
+// prefetchFlows prepares the lookups of at most frameGroupSize frames.
 func (w *worker) prefetchFlows(frames []inputFrame) {
 	// Large frames are mostly consecutive segments of one flow.
 	const maxFrameSize = 512
-	if len(frames) < 4 || len(frames[0].data) > maxFrameSize {
+	if len(frames) < frameGroupSize/2 || len(frames[0].data) > maxFrameSize {
 		return
 	}
 	var header packet.Header
-	keys := make([]flowcache.Key, 0, flowcache.MaxPrefetchCount)
+	keys := make([]flowcache.Key, 0, frameGroupSize)
 	for index := range frames {
 		if input := &frames[index]; header.Parse(input.data) == nil {
 			keys = append(keys, flowcache.Key{Origin: input.origin, Tuple: header.Tuple, SourceMAC: packet.GetSourceMAC(input.data)})
 		}
 	}
-	w.cache.Prefetch(keys)
+	var recordHints [frameGroupSize]uint32
+	w.cache.Prefetch(keys, recordHints[:len(keys)])
+	w.datapath.connections.Prefetch(recordHints[:len(keys)])
 }
 
 // applyActions runs the actions of a frame that passed the policy stage.

@@ -4,14 +4,17 @@ import (
 	"time"
 
 	"norvale.example/fabric/internal/vswitch/datapath/flowcache"
+	"norvale.example/fabric/internal/vswitch/datapath/netio"
 	"norvale.example/fabric/internal/vswitch/datapath/scheduler"
 )
 
 const (
 	// maxDrainTime bounds the time for which one batch reads a socket.
 	maxDrainTime = 3 * scheduler.Quantum
-	// maxBypassTime bounds the part of it in which frames are processed without a copy. One read of 1 MiB fits.
+	// maxBypassTime bounds the part of it in which frames are processed without a copy.
 	maxBypassTime = 2 * scheduler.Quantum
+	// maxSocketDelay is the longest backlog that stays in a socket. It saves a TCP stream the copy to its queue.
+	maxSocketDelay = time.Millisecond
 	// maxPartSegmentCount bounds the work for one frame. It fits 64 KiB at TCP's default segment size of 536 bytes.
 	maxPartSegmentCount = 128
 	// minPartSize bounds the number of parts of one TSO frame.
@@ -19,9 +22,9 @@ const (
 )
 
 // drainSocket empties a socket that all ports share, so that a backlog forms in the queues of the ports that cause it.
-func (w *worker) drainSocket(reader frameReader) (hasMore bool) {
+func (w *worker) drainSocket(reader frameReader, socket *netio.Socket) (hasMore bool) {
 	start := w.timer.now
-	for {
+	for isFirstRead := true; ; isFirstRead = false {
 		w.batch, hasMore = reader.readFrames(w.batch[:0])
 		for frames := w.batch; len(frames) > 0; {
 			count, portID := 1, frames[0].origin.SourcePortID
@@ -33,10 +36,23 @@ func (w *worker) drainSocket(reader frameReader) (hasMore bool) {
 		}
 		w.flushOutput()
 		w.timer.update()
-		if !hasMore || !w.canContinue(start+maxDrainTime) {
+		if !hasMore || !w.canContinue(start+maxDrainTime) || isFirstRead && w.isBacklogShort(socket, w.timer.now-start) {
 			return hasMore
 		}
 	}
+}
+
+// isBacklogShort reports whether the rest of socket takes at most maxSocketDelay, given that the last read took elapsed.
+// If any frame is queued, elapsed may not include its processing.
+func (w *worker) isBacklogShort(socket *netio.Socket, elapsed time.Duration) bool {
+	if w.scheduler.HasFrames() {
+		return false
+	}
+	readSize := 0
+	for index := range w.batch {
+		readSize += len(w.batch[index].data)
+	}
+	return time.Duration(socket.GetQueueState().UsedBytes)*elapsed < time.Duration(readSize)*maxSocketDelay
 }
 
 // acceptFrames takes consecutive frames of one source from a socket. Until bypassDeadline,
@@ -47,8 +63,8 @@ func (w *worker) acceptFrames(frames []inputFrame, bypassDeadline time.Duration)
 	if w.canContinue(bypassDeadline) && w.scheduler.CanBypass(from.Port) {
 		start := w.timer.update()
 		for count := 0; len(frames) > 0 && w.canContinue(bypassDeadline); count++ {
-			if count%flowcache.MaxPrefetchCount == 0 {
-				w.prefetchFlows(frames[:min(len(frames), flowcache.MaxPrefetchCount)])
+			if count%frameGroupSize == 0 {
+				w.prefetchFlows(frames[:min(len(frames), frameGroupSize)])
 			}
 			w.offerFrame(from, limiter, &frames[0])
 			frames = frames[1:]
@@ -131,7 +147,7 @@ func (w *worker) serveQueue(from *source, limiter *rateLimiter) bool {
 // dequeueFrames removes the frames to process together. A limiter admits only one, and a TSO frame is enough work by itself.
 func (w *worker) dequeueFrames(from *source, limiter *rateLimiter) []inputFrame {
 	w.batch = w.batch[:0]
-	for from.HasFrames() && len(w.batch) < flowcache.MaxPrefetchCount {
+	for from.HasFrames() && len(w.batch) < frameGroupSize {
 		queued := w.scheduler.Dequeue(from.Port)
 		w.batch = append(w.batch, inputFrame{data: queued.Data, origin: queued.Origin, segmentSize: queued.SegmentSize})
 		if limiter != nil || queued.SegmentSize > 0 {

@@ -21,8 +21,9 @@ const minWakeInterval = time.Millisecond
 // A worker forwards the packets of one tunnel socket and some TAP devices.
 type worker struct {
 	workerTracking
-	datapath *Datapath
-	poller   *netio.Poller
+	datapath     *Datapath
+	poller       *netio.Poller
+	tunnelSocket *netio.Socket
 	// receiver holds the datagrams of the last read from any socket.
 	receiver  *netio.Receiver
 	tunnel    encapsulation
@@ -51,7 +52,8 @@ type worker struct {
 
 func newWorker(d *Datapath, poller *netio.Poller, tunnelSocket *netio.Socket) *worker {
 	w := &worker{
-		datapath: d, poller: poller, scheduler: scheduler.New(), timer: workTimer{readClock: readMonotonicClock},
+		datapath: d, poller: poller, tunnelSocket: tunnelSocket,
+		scheduler: scheduler.New(), timer: workTimer{readClock: readMonotonicClock},
 		receiver: netio.NewReceiver(),
 		cache:    flowcache.New(flowCacheCapacity / d.config.WorkerCount),
 	}
@@ -94,9 +96,9 @@ func (w *worker) processBatch(tokens []uint64) (hasMore bool) {
 	for _, token := range tokens {
 		switch token {
 		case tunnelToken:
-			hasMore = w.drainSocket(w.tunnel) || hasMore
+			hasMore = w.drainSocket(w.tunnel, w.tunnelSocket) || hasMore
 		case syntheticToken:
-			hasMore = w.drainSocket(w.synthetic) || hasMore
+			hasMore = w.drainSocket(w.synthetic, w.datapath.syntheticSockets[0]) || hasMore
 		default:
 			w.markDeviceReadable(token)
 		}

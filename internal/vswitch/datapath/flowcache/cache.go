@@ -20,9 +20,6 @@ import (
 
 const initialBucketCount = 64
 
-// MaxPrefetchCount is the size of a group of lookups. It is small, because a worker does not interrupt a group.
-const MaxPrefetchCount = 8
-
 // A packedKey is a Key without padding, which is hashed and compared in one step.
 type packedKey [5]uint64
 
@@ -109,20 +106,20 @@ func (c *Cache) Lookup(table *flowtable.Table, key *Key) (result *Result, isHit 
 	return &cached.result, isHit
 }
 
-// Prefetch loads the entries of at most MaxPrefetchCount keys into the CPU cache. The loads of each loop
+// Prefetch loads the entries of keys into the CPU cache. The loads of each loop
 // are independent, so their cache misses overlap, which those of separate lookups do not.
-func (c *Cache) Prefetch(keys []Key) {
-	var storage [MaxPrefetchCount]uint32
-	values := storage[:len(keys)]
+// It sets values[i] to the RecordHint of the entry that most likely has keys[i].
+func (c *Cache) Prefetch(keys []Key, values []uint32) {
 	for index := range keys {
 		values[index] = uint32(maphash.Comparable(c.seed, packKey(&keys[index])))
 	}
 	for index, hash := range values {
 		values[index] = *c.getBucket(hash)
 	}
-	for _, entryIndex := range values {
+	for index, entryIndex := range values {
 		cached := &c.entries[entryIndex]
 		c.prefetchSum += cached.key[0] + uint64(cached.result.actionCount)
+		values[index] = cached.result.RecordHint
 	}
 }
 

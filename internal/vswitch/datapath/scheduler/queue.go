@@ -81,8 +81,11 @@ func (p *chunkPool) recycleChunks() {
 	}
 }
 
-// HasFrames reports whether the port's queue has frames, due or not.
+// HasFrames reports whether the port's queue has frames.
 func (p *Port) HasFrames() bool { return p.head != nil }
+
+// HasFrames reports whether the queue of any port has frames.
+func (s *Scheduler) HasFrames() bool { return s.queuedTenants.totalSize > 0 }
 
 // GetArrivalTime returns that of the first frame. It requires HasFrames.
 func (p *Port) GetArrivalTime() time.Duration {
