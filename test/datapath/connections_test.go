@@ -41,3 +41,42 @@ func TestNoSegmentIsInvalidOnLossyUnderlay(t *testing.T) {
 	requireTransfer(t, clientEnd, serverEnd, 4<<20)
 	require.Zero(t, f.getDropCount(0, "invalid_reply")+f.getDropCount(1, "invalid_reply"))
 }
+
+// The client's sequence numbers advance by more than a window while it is away from the host that keeps its entry.
+func TestConnectionContinuesAfterItsPortReturns(t *testing.T) {
+	const byteCount = 32 << 20
+	for name, isMigration := range map[string]bool{"aborted migration": true, "two moves while the switch is stopped": false} {
+		t.Run(name, func(t *testing.T) {
+			f := startFixture(t)
+			clientGuest, serverGuest := f.startGuestPair()
+			f.allowService("red", client.ProtocolTCP, 1000)
+			clientEnd, serverEnd := clientGuest.connectTCP(serverGuest, 1000)
+			commitOperation := func(operationType, host string) {
+				operation := client.Operation{Type: operationType, Tenant: "red", Name: clientGuest.Name, Host: host}
+				_, err := f.Client.Commit(t.Context(), operation)
+				require.NoError(t, err)
+			}
+			if isMigration {
+				commitOperation(client.OperationMigrationBegin, f.Hosts[1].Name)
+				f.allowService("red", client.ProtocolUDP, 1) // It waits for both switches.
+				requireTransfer(t, serverEnd, clientEnd, 2<<20)
+			} else {
+				require.NoError(t, f.Switches[0].Kill())
+				commitOperation(client.OperationPortMove, f.Hosts[1].Name)
+			}
+			clientGuest.detachFromHost()
+			clientGuest.attachToHost(f.Hosts[1])
+			requireTransfer(t, clientEnd, serverEnd, byteCount)
+			requireTransfer(t, serverEnd, clientEnd, byteCount)
+			clientGuest.detachFromHost()
+			if isMigration {
+				commitOperation(client.OperationMigrationAbort, "")
+			} else {
+				commitOperation(client.OperationPortMove, f.Hosts[0].Name)
+				require.NoError(t, f.StartSwitch(0))
+			}
+			clientGuest.attachToHost(f.Hosts[0])
+			requireTransfer(t, serverEnd, clientEnd, 2<<20)
+		})
+	}
+}

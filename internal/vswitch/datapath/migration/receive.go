@@ -70,6 +70,9 @@ func (r *Replicator) updateSession(source Source, portID uint64, received *messa
 		return reaction{}, ErrUnprivileged
 	case received.kind == kindRequest:
 		return reaction{}, r.handleRequest(current, source, portID, received)
+	case received.isFormat2 && received.kind == kindAcknowledgment && received.sequence == departureSequence:
+		r.handleAnnouncement(source, portID)
+		return reaction{}, nil
 	case current == nil && (received.kind == kindAcknowledgment || received.isOffer()):
 		return reaction{}, nil // One host applied a migration before the other. No entry is lost.
 	case current == nil:
@@ -85,6 +88,8 @@ func (r *Replicator) updateSession(source Source, portID uint64, received *messa
 		default: // The session retransmits and gets another one.
 		}
 		return reaction{}, nil
+	case !received.isOffer() && !current.importsEntries && !r.isLocal(portID):
+		return reaction{}, nil // The peer may be first to apply a migration back to this host, so it must retransmit.
 	case received.isOffer() || !current.importsEntries:
 		return reaction{session: current}, nil
 	default:
@@ -93,11 +98,12 @@ func (r *Replicator) updateSession(source Source, portID uint64, received *messa
 	}
 }
 
-// handleRequest answers any switch of the cluster. This host may be cut off from the controller, or may
-// have lost the port's network with the port, so its table cannot say where the port went.
+// handleRequest answers a switch of the cluster unless the table contradicts it. This host may be cut off from the
+// controller, or may have lost the port's network with the port, so its table cannot always say where the port went.
 func (r *Replicator) handleRequest(current *session, source Source, portID uint64, request *message) error {
+	_, isRefused := r.checkRequester(portID, source.IP)
 	switch {
-	case request.sequence != r.config.ClusterID || r.isClosed:
+	case request.sequence != r.config.ClusterID || r.isClosed || isRefused:
 		return ErrUnexpected
 	case current != nil:
 	case r.config.HasPrivilegedTunnelPort && !source.IsPortPrivileged:

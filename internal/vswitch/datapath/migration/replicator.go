@@ -48,6 +48,7 @@ type Config struct {
 type Replicator struct {
 	config  Config
 	running sync.WaitGroup
+	closed  chan struct{}
 
 	// mutex may be locked while a shard of the connection table is, and never the other way around.
 	mutex    sync.Mutex
@@ -58,13 +59,16 @@ type Replicator struct {
 	// departureTimes has the ports that left, and whose entries no host has taken yet.
 	departureTimes map[uint64]time.Time
 	prunedAt       time.Time
-	isClosed       bool
+	// retainedEntryCount is the number of entries in handovers.
+	handovers          map[uint64]*handover
+	retainedEntryCount int
+	isClosed           bool
 }
 
 // NewReplicator returns a Replicator with no sessions.
 func NewReplicator(config Config) *Replicator {
 	return &Replicator{
-		config: config, sessions: make(map[uint64][]*session),
+		config: config, sessions: make(map[uint64][]*session), handovers: make(map[uint64]*handover), closed: make(chan struct{}),
 		previousHosts: make(map[uint64]netip.AddrPort), departureTimes: make(map[uint64]time.Time),
 	}
 }
@@ -72,6 +76,9 @@ func NewReplicator(config Config) *Replicator {
 // Close ends all sessions and waits for them. UpdatePorts must not be called afterwards.
 func (r *Replicator) Close() {
 	r.mutex.Lock()
+	if !r.isClosed {
+		close(r.closed)
+	}
 	r.isClosed = true
 	for _, current := range slices.Concat(slices.Collect(maps.Values(r.sessions))...) {
 		current.end()
@@ -84,18 +91,17 @@ func (r *Replicator) Close() {
 func (r *Replicator) UpdatePorts(table *flowtable.Table, changedPortIDs []uint64) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	isFirstTable := r.table == nil
 	r.table = table
 	for _, portID := range changedPortIDs {
 		if endpoint, isLocal := table.GetLocalEndpoint(portID); isLocal {
-			r.updateLocalPort(&endpoint, isFirstTable)
+			r.updateLocalPort(&endpoint)
 		} else {
 			r.recordDeparture(portID)
 		}
 	}
 }
 
-func (r *Replicator) updateLocalPort(endpoint *flowtable.Endpoint, isFirstTable bool) {
+func (r *Replicator) updateLocalPort(endpoint *flowtable.Endpoint) {
 	portID := endpoint.PortID
 	previous, hasPrevious := endpoint.GetPreviousBinding()
 	isTarget := endpoint.Bindings[0].HostID != r.table.HostID()
@@ -106,6 +112,8 @@ func (r *Replicator) updateLocalPort(endpoint *flowtable.Endpoint, isFirstTable 
 	knownPrevious, wasLocal := r.previousHosts[portID]
 	r.previousHosts[portID] = previous.TunnelAddress
 	delete(r.departureTimes, portID)
+	r.removeHandover(portID)
+	// Every port of the first table counts: it may have left and returned while the switch was stopped.
 	hasArrived := !wasLocal || knownPrevious != previous.TunnelAddress
 
 	var mirrored *session
@@ -115,8 +123,10 @@ func (r *Replicator) updateLocalPort(endpoint *flowtable.Endpoint, isFirstTable 
 		}
 		current.updatePeer(other, previous)
 	}
-	if hasArrived && !isFirstTable && mirrored == nil && (hasPrevious || isTarget) {
-		r.running.Go(func() { r.config.Connections.ForgetWindows(portID) })
+	// The guest may have sent through the other host before a migration was aborted.
+	isAborted := mirrored != nil && !mirrored.isMirroring && !mirrored.isPeerEarlier
+	if isAborted || hasArrived && mirrored == nil && (hasPrevious || isTarget) {
+		r.forgetWindows(portID)
 	}
 	if isUsable(other) {
 		r.getSession(portID, other).startMirroring(isTarget)
@@ -125,6 +135,10 @@ func (r *Replicator) updateLocalPort(endpoint *flowtable.Endpoint, isFirstTable 
 		pulling := r.getSession(portID, previous)
 		pulling.startPull(pulling != mirrored || pulling.isPeerEarlier) // The target of an aborted migration is not earlier.
 	}
+}
+
+func (r *Replicator) forgetWindows(portID uint64) {
+	r.running.Go(func() { r.config.Connections.ForgetWindows(portID) })
 }
 
 func isUsable(binding flowtable.Binding) bool {
@@ -136,6 +150,9 @@ func (r *Replicator) recordDeparture(portID uint64) {
 	if now.Sub(r.prunedAt) > pullTimeout {
 		maps.DeleteFunc(r.departureTimes, func(_ uint64, departedAt time.Time) bool { return now.Sub(departedAt) > pullTimeout })
 		r.prunedAt = now
+	}
+	if previousHost := r.previousHosts[portID]; previousHost.IsValid() {
+		r.running.Go(func() { r.announceDeparture(portID, netio.NewAddress(previousHost), now) })
 	}
 	delete(r.previousHosts, portID)
 	r.departureTimes[portID] = now

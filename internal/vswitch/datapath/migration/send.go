@@ -3,6 +3,8 @@ package migration
 import (
 	"slices"
 	"time"
+
+	"norvale.example/fabric/internal/vswitch/datapath/conntrack"
 )
 
 const (
@@ -78,7 +80,11 @@ func (s *session) transferAll() {
 	r := s.replicator
 	isHandover := s.evaluateLocked(func() bool { return s.isRequested && !r.isLocal(s.portID) })
 	var chunk []update
-	for entry := range r.config.Connections.Scan(s.portID, r.config.GetTime()) {
+	var released []conntrack.Entry
+	for entry := range r.scanEntries(s.portID, s.peer.IP) {
+		if isHandover && len(released) < maxRetainedEntryCount {
+			released = append(released, entry)
+		}
 		if len(chunk) == maxEntryCount {
 			if !s.transferChunk(kindEntries, chunk) {
 				return
@@ -95,6 +101,7 @@ func (s *session) transferAll() {
 	s.peerHasEntries = true
 	r.mutex.Unlock()
 	if isHandover {
+		r.retainEntries(s.portID, s.peer.IP, released)
 		r.releaseEntries(s.portID)
 	}
 }

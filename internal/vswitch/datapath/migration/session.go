@@ -36,7 +36,7 @@ type session struct {
 	isPulling, hasPullProgress bool
 	// hasPulled means that this host has ever started a pull, and isRequested that the peer started the last one.
 	hasPulled, isRequested bool
-	// Unless importsEntries is set, the peer's entries are only acknowledged.
+	// Unless importsEntries is set, the peer's entries are discarded.
 	importsEntries bool
 	// isPeerEarlier means that the peer had the port before this host.
 	isPeerEarlier                    bool

@@ -1,0 +1,160 @@
+package migration
+
+import (
+	"iter"
+	"slices"
+	"time"
+
+	"norvale.example/fabric/internal/vswitch/datapath/conntrack"
+	"norvale.example/fabric/internal/vswitch/datapath/netio"
+	"norvale.example/fabric/internal/wire/flowtable"
+)
+
+const (
+	// An acknowledgment of departureSequence says that the port has left the sender, and that no host has pulled its entries.
+	departureSequence = 1
+	// The interval between those announcements doubles from the first value to the second.
+	minAnnouncementInterval = time.Second
+	maxAnnouncementInterval = 4 * time.Second
+	// maxRetainedEntryCount bounds the entries of all handovers together.
+	maxRetainedEntryCount = 1 << 18
+)
+
+// A handover retains the entries that were released to a host which the table does not show as the port's.
+// That host may act on an outdated table, and then the port's real host still needs them.
+type handover struct {
+	entries   []conntrack.Entry
+	createdAt conntrack.Seconds
+	// recipientIP does not get the entries again: connections that it has closed since would return.
+	recipientIP [4]byte
+}
+
+// announceDeparture runs until the entries of a port that left at departedAt are pulled. If the port has returned to
+// previousHost while that was cut off from the controller, its table is the same as before and causes no pull.
+func (r *Replicator) announceDeparture(portID uint64, previousHost netio.Address, departedAt time.Time) {
+	announcement := message{isFormat2: true, sequence: departureSequence}
+	for interval := minAnnouncementInterval; time.Since(departedAt) < pullTimeout; interval = min(2*interval, maxAnnouncementInterval) {
+		select {
+		case <-r.closed:
+			return
+		case <-time.After(interval):
+		}
+		r.mutex.Lock()
+		awaitsPull := r.departureTimes[portID].Equal(departedAt)
+		r.mutex.Unlock()
+		if !awaitsPull {
+			return
+		}
+		r.config.Send(previousHost, portID, announcement.encode())
+	}
+}
+
+// handleAnnouncement starts a pull if source is the previous host of a local port. It requires r.mutex.
+func (r *Replicator) handleAnnouncement(source Source, portID uint64) {
+	if !r.isLocal(portID) || r.isClosed {
+		return
+	}
+	endpoint, _ := r.table.GetLocalEndpoint(portID)
+	previous, _ := endpoint.GetPreviousBinding()
+	if !isUsable(previous) || !hasTunnelIP(previous, source.IP) || previous.HasPrivilegedTunnelPort && !source.IsPortPrivileged {
+		return
+	}
+	if current := r.getSession(portID, previous); !current.isPulling && !current.isMirroring {
+		r.forgetWindows(portID)
+		current.startPull(true)
+	}
+}
+
+func hasTunnelIP(binding flowtable.Binding, ip [4]byte) bool {
+	return binding.TunnelAddress.IsValid() && netio.NewAddress(binding.TunnelAddress).IP == ip
+}
+
+// checkRequester compares a host that asks for the entries of portID with the table. It requires r.mutex.
+// Both results are false if the table lacks the port, or may predate a move to that host.
+func (r *Replicator) checkRequester(portID uint64, ip [4]byte) (isConfirmed, isRefused bool) {
+	port := r.findPort(portID)
+	for _, binding := range port.Bindings {
+		if hasTunnelIP(binding, ip) && binding.HostID != r.table.HostID() {
+			return !binding.Fenced, binding.Fenced
+		}
+	}
+	isFenced := port.PreviousBinding.Fenced && hasTunnelIP(port.PreviousBinding, ip)
+	return false, isFenced || len(port.Bindings) > 0 && !r.isLocal(portID)
+}
+
+// findPort returns the zero value if the table lacks portID.
+func (r *Replicator) findPort(portID uint64) (port flowtable.Port) {
+	if r.table == nil {
+		return port
+	}
+	for segment := range r.table.Segments() {
+		if entry, found := segment.Get(flowtable.Key{Kind: flowtable.KindPort, ID: portID}); found {
+			decoded, _ := entry.Decode() // A table has only valid entries.
+			port, _ = decoded.(flowtable.Port)
+			break
+		}
+	}
+	return port
+}
+
+// retainEntries records a handover of entries to recipientIP, for pullTimeout or until the port returns.
+func (r *Replicator) retainEntries(portID uint64, recipientIP [4]byte, entries []conntrack.Entry) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if earlier := r.handovers[portID]; earlier != nil && earlier.recipientIP == recipientIP {
+		return
+	}
+	r.removeHandover(portID)
+	entries = slices.DeleteFunc(entries, func(e conntrack.Entry) bool { return r.isLocal(e.SourcePortID) || r.isLocal(e.DestinationPortID) })
+	isConfirmed, _ := r.checkRequester(portID, recipientIP)
+	if isConfirmed || len(entries) == 0 || r.retainedEntryCount+len(entries) > maxRetainedEntryCount {
+		return
+	}
+	retained := &handover{entries: slices.Clone(entries), createdAt: r.config.GetTime(), recipientIP: recipientIP}
+	r.handovers[portID] = retained
+	r.retainedEntryCount += len(entries)
+	time.AfterFunc(pullTimeout, func() {
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		if r.handovers[portID] == retained {
+			r.removeHandover(portID)
+		}
+	})
+}
+
+// removeHandover requires r.mutex.
+func (r *Replicator) removeHandover(portID uint64) {
+	if removed := r.handovers[portID]; removed != nil {
+		r.retainedEntryCount -= len(removed.entries)
+		removed.entries = nil // Its timer still refers to it.
+		delete(r.handovers, portID)
+	}
+}
+
+// scanEntries yields the entries of portID for the host at peerIP: those in the connection table, then the retained ones.
+func (r *Replicator) scanEntries(portID uint64, peerIP [4]byte) iter.Seq[conntrack.Entry] {
+	return func(yield func(conntrack.Entry) bool) {
+		for entry := range r.config.Connections.Scan(portID, r.config.GetTime()) {
+			if !yield(entry) {
+				return
+			}
+		}
+		var retained handover
+		r.mutex.Lock()
+		if found := r.handovers[portID]; found != nil && found.recipientIP != peerIP {
+			retained = *found
+		}
+		r.mutex.Unlock()
+		elapsed := r.config.GetTime() - retained.createdAt
+		for _, entry := range retained.entries {
+			if entry.ExpiresIn <= elapsed {
+				continue
+			}
+			entry.ExpiresIn -= elapsed
+			entry.Age += elapsed
+			if !yield(entry) {
+				return
+			}
+		}
+	}
+}
