@@ -127,6 +127,7 @@ func TestRestoreIsReviewedBeforeRelease(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "backup.zip")
 	saved := s.runFabricctl("backup save", path)
 	require.Equal(t, saved, shell{t, s.programDirectory, []string{}}.runFabricctl("backup verify", path))
+	require.Equal(t, saved, s.runFabricctl("snapshot verify", path))
 	s.runFabricctl("rule delete revoked -t acme --wait")
 
 	former := c.Replicas[0]
@@ -145,6 +146,7 @@ func TestRestoreIsReviewedBeforeRelease(t *testing.T) {
 	})
 	require.Contains(t, s.runFabricctl("status"), "backup release")
 	s.runFabricctl("backup supersede")
+	s.runFabricctl("snapshot fence")
 	require.Contains(t, s.runFabricctl("backup release --wait"), "enforced")
 	testutil.WaitUntil(t, "the report lists no change", func() bool {
 		return strings.Contains(s.runFabricctl("backup restore-status"), "0 of 1")
