@@ -66,6 +66,7 @@ func (w *worker) trackFrame(f *frame, result *flowcache.Result) {
 func (w *worker) trackConnection(f *frame, result *flowcache.Result) conntrack.Verdict {
 	tracked := &w.trackedPacket
 	tracked.Set(f.origin.SourcePortID, result.DestinationPortID, &f.header.Tuple)
+	tracked.PreviousHint = result.RecordHint
 	tracked.SourceTenantID, tracked.ICMPType = result.SourceTenantID, f.header.ICMPType
 	tracked.IsAllowed, tracked.IsReverseAllowed = result.Drop == flowtable.DropNone, result.IsReverseAllowed
 	tracked.IsToService, tracked.IsSourceLocal, tracked.IsMigrating = result.IsToService, !f.origin.IsTunnel, result.IsMigrating

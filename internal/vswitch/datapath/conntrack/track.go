@@ -19,6 +19,8 @@ type Packet struct {
 	IsSourceLocal bool
 	// IsMigrating means that either port has two bindings.
 	IsMigrating bool
+	// PreviousHint is 0, or the RecordHint of an earlier packet with the same Key. It saves the read of the hash bucket.
+	PreviousHint uint32
 	// RecordHint is set by Track, for Prefetch. It is 0 if the packet found no entry.
 	RecordHint uint32
 }
@@ -112,6 +114,14 @@ func (s *shard) track(p *Packet, hash uint32, now Seconds) (verdict Verdict, cha
 }
 
 func (s *shard) findForPacket(p *Packet, hash uint32, now Seconds) (recordIndex, role) {
+	// The same key selects the same shard, which never gives up a record. The record may have been reused.
+	if index := recordIndex(p.PreviousHint); index != noRecord && p.Protocol != packet.ProtocolICMP && s.records[index].getExpiry() > now {
+		if key := &s.records[index].key; key.isEqualTo(&p.Key) {
+			return index, initiator
+		} else if key.isReverseOf(&p.Key) {
+			return index, responder
+		}
+	}
 	switch {
 	case p.Protocol != packet.ProtocolICMP || p.ICMPType == packet.ICMPEchoRequest:
 		return s.find(&p.Key, hash, now)

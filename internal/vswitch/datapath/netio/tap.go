@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"syscall"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -77,7 +78,8 @@ func (t *TAP) Close() error { return unix.Close(t.fd) }
 
 // Read returns the length of the next frame, or 0 if none is queued. It fails if the device was deleted.
 func (t *TAP) Read(buffer []byte) (int, error) {
-	length, _, errno := unix.RawSyscall(unix.SYS_READ, uintptr(t.fd), uintptr(unsafe.Pointer(&buffer[0])), uintptr(len(buffer)))
+	length, _, errno := syscall.RawSyscall6(unix.SYS_READ, uintptr(t.fd),
+		uintptr(unsafe.Pointer(&buffer[0])), uintptr(len(buffer)), 0, 0, 0)
 	switch errno {
 	case 0:
 		return int(length), nil
@@ -102,7 +104,8 @@ func (t *TAP) DiscardQueuedFrames() error {
 
 // Write writes one frame, and reports whether the device accepted it.
 func (t *TAP) Write(frame []byte) bool {
-	_, _, errno := unix.RawSyscall(unix.SYS_WRITE, uintptr(t.fd), uintptr(unsafe.Pointer(&frame[0])), uintptr(len(frame)))
+	_, _, errno := syscall.RawSyscall6(unix.SYS_WRITE, uintptr(t.fd),
+		uintptr(unsafe.Pointer(&frame[0])), uintptr(len(frame)), 0, 0, 0)
 	return errno == 0
 }
 
@@ -117,6 +120,7 @@ func (w *TAPWriter) Write(tap *TAP, buffers ...[]byte) bool {
 	for _, buffer := range buffers {
 		w.vectors = append(w.vectors, linux.NewVector(buffer))
 	}
-	_, _, errno := unix.RawSyscall(unix.SYS_WRITEV, uintptr(tap.fd), uintptr(unsafe.Pointer(&w.vectors[0])), uintptr(len(w.vectors)))
+	_, _, errno := syscall.RawSyscall6(unix.SYS_WRITEV, uintptr(tap.fd),
+		uintptr(unsafe.Pointer(&w.vectors[0])), uintptr(len(w.vectors)), 0, 0, 0)
 	return errno == 0
 }
