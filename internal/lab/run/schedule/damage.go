@@ -131,10 +131,6 @@ func (r *run) damageMachine(m *machine) {
 	r.stopNodes(r.drawStopMethod(), m.node)
 	r.judgeDeliveries()
 	kind, target := r.damageDisk(m.node, switchStatePrefix)
-	if path.Base(target) == "node.pem" {
-		m.hasDamagedCertificate = true // The certificate names the host, so the table has no known owner.
-		m.forgetTable(r.stepIndex)
-	}
 	if target == switchStatePrefix || path.Base(target) == "table" {
 		m.forgetTable(r.stepIndex)
 		if kind == damageDiskRollback || kind == damageOldContent {

@@ -68,7 +68,6 @@ func (r *run) enrollMachine(m *machine, kind string) error {
 
 func (r *run) eraseMachine(m *machine) {
 	r.eraseNode(m.node)
-	m.hasDamagedCertificate = false
 	m.forgetTable(r.stepIndex)
 	for _, excuse := range []string{excuseDeclaredStopped, excuseForgottenMachine, excuseTableRollback} {
 		m.endExcuse(excuse)
@@ -94,7 +93,7 @@ func (r *run) planReinstallation() procedure {
 		r.stopNodes(stopByTerminate, m.node)
 		r.logAction("erase credentials", "%s", m)
 		r.requireSuccess(errors.Join(m.Kill(), os.RemoveAll(m.GetCredentialsDirectory())))
-		m.isInstalled, m.hasDamagedConfiguration, m.hasDamagedCertificate = false, false, false
+		m.isInstalled, m.hasDamagedConfiguration = false, false
 	}
 	if r.drawChance(0.25) {
 		return procedure{func() { _ = r.enrollMachine(m, enrollmentLost) }, func() { r.revokeOn(m) }}

@@ -4,19 +4,29 @@ import (
 	"context"
 	"fmt"
 	"slices"
+
+	"norvale.example/fabric/internal/lab/cluster/clock"
 )
 
 // checkSavedWrites compares the ledger with the cluster's history, and judges the deferred leaks.
 func (r *run) checkSavedWrites() {
 	var lost []*write
+	isBlocked, start := false, clock.Now()
 	r.waitUntil(checkWritesResume, func(ctx context.Context) error {
 		r.restartMembers()
-		member, err := r.commitMarker(requestTimeout / 3)
+		member, err := r.commitMarker(getAttemptTimeout(start))
 		if err == nil {
-			err = r.callWithTimeout(r.config.Timeout, func(ctx context.Context) (err error) {
+			return r.callWithTimeout(r.config.Timeout, func(ctx context.Context) (err error) {
 				lost, err = r.listLostWrites(ctx, member)
 				return err
 			})
+		}
+		// A candidate gets no vote while it lacks an entry that a switch or a peer has.
+		lost = r.ledger.listOverwritten()
+		isBlocked = len(lost) > 0 && clock.Now()-start > r.config.Timeout/2
+		if isBlocked {
+			r.report.Excuses[excuseBlockedElection]++
+			return nil
 		}
 		return err
 	})
@@ -32,7 +42,10 @@ func (r *run) checkSavedWrites() {
 		r.recovery.rollbackStep = 0
 		return
 	}
-	r.runUntilFailure(r.checkLossIsReported, func() { r.reuseLostVersions(lost) }, r.revokeAny, r.queryPendingVersions, r.judgeDeliveries)
+	r.runUntilFailure(r.checkLossIsReported)
+	if !isBlocked {
+		r.runUntilFailure(func() { r.reuseLostVersions(lost) }, r.revokeAny, r.queryPendingVersions, r.judgeDeliveries)
+	}
 	r.judgeDeferredLeaks(hasLostPlacement)
 }
 
@@ -128,7 +141,14 @@ func (r *run) recoverFromLostCommit() {
 	}
 	isSaved := r.waitUntil(checkWritesResume, func(context.Context) error {
 		r.restartMembers()
-		return r.saveBackup()
+		if r.saveBackup() == nil {
+			return nil
+		}
+		// The backup of a replica without a quorum can hold either history.
+		r.ledger.discardWrites(r.recovery.rollbackTime)
+		member := pickItem(r.random, r.listMembers())
+		r.logAction("snapshot save --stale", "%s", member.Name)
+		return r.saveBackupFrom(r.ctx, member, "--stale")
 	})
 	if isSaved {
 		r.restoreBackup()

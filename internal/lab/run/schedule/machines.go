@@ -17,9 +17,8 @@ type machine struct {
 	*deployment.Switch
 	*node
 	// hostID is that of the machine's certificate, and registeredStep is when it first got that id.
-	hostID                uint64
-	registeredStep        int
-	hasDamagedCertificate bool
+	hostID         uint64
+	registeredStep int
 	// original is the machine of which this one is a clone, or nil.
 	original *machine
 	// isRetired means that the schedule places no more ports on the machine's host.

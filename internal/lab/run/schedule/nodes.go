@@ -136,14 +136,15 @@ func (r *run) checkExits() {
 	checkNode := func(n *node, mayExit bool) {
 		err := n.server.CheckExit()
 		isPanic := err != nil && strings.Contains(err.Error(), "unexpected exit: exit status 2")
-		if isPanic || err != nil && !mayExit && !n.isDiskFull {
+		if isPanic || err != nil && !mayExit {
 			r.reportViolation(checkNoExit, "%v", err)
 		}
 	}
 	for _, replica := range r.replicas {
-		checkNode(replica.node, !replica.isIntact || r.recovery.rollbackStep != 0)
+		checkNode(replica.node, !replica.isIntact || replica.isDiskFull || r.recovery.rollbackStep != 0)
 	}
 	for _, m := range r.machines {
-		checkNode(m.node, m.hasDamagedCertificate)
+		// Without its configuration and without a table, a switch has nothing to forward and no address to dial from.
+		checkNode(m.node, m.hasDamagedConfiguration && m.canary == nil)
 	}
 }

@@ -68,14 +68,16 @@ func (r *run) planRestore() procedure {
 func (r *run) getBackupFile() string { return filepath.Join(r.config.Directory, "backup") }
 
 func (r *run) saveBackup() error {
-	return r.callWritable("snapshot save", "", func(ctx context.Context, member *replica) error {
-		start := clock.Now()
-		if _, err := member.RunCLI(ctx, nil, "snapshot", "save", r.getBackupFile()+".new"); err != nil {
-			return err
-		}
-		r.recovery.backup = backup{step: r.stepIndex, time: start}
-		return os.Rename(r.getBackupFile()+".new", r.getBackupFile())
-	})
+	return r.callWritable("snapshot save", "", func(ctx context.Context, member *replica) error { return r.saveBackupFrom(ctx, member) })
+}
+
+func (r *run) saveBackupFrom(ctx context.Context, member *replica, flags ...string) error {
+	start, newFile := clock.Now(), r.getBackupFile()+".new"
+	if _, err := member.RunCLI(ctx, nil, append([]string{"snapshot", "save", newFile}, flags...)...); err != nil {
+		return err
+	}
+	r.recovery.backup = backup{step: r.stepIndex, time: start}
+	return os.Rename(newFile, r.getBackupFile())
 }
 
 // restoreBackup replaces the cluster by one replica with the backup. One former replica may be left running.

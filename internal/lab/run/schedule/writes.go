@@ -69,6 +69,18 @@ func (l *ledger) listWrites() []*write {
 	return slices.Clone(l.writes)
 }
 
+// listOverwritten returns the saved transactions whose versions were issued again, which proves a lost commit.
+func (l *ledger) listOverwritten() (overwritten []*write) {
+	writesByVersion := map[uint64]*write{}
+	for _, w := range l.listWrites() {
+		if earlier := writesByVersion[w.version]; earlier != nil {
+			overwritten = append(overwritten, earlier)
+		}
+		writesByVersion[w.version] = w
+	}
+	return overwritten
+}
+
 // discardWrites forgets the transactions that were saved after start.
 func (l *ledger) discardWrites(start time.Duration) {
 	l.mutex.Lock()
@@ -130,7 +142,7 @@ func (r *run) hasConnectedMajority() bool {
 	members := r.listMembers()
 	if r.recovery.rollbackStep != 0 {
 		// The rollback may have forked the history, so no particular disk is known to be intact.
-		return r.containsClique(members, len(members))
+		return r.containsClique(members, len(members)) && len(r.ledger.listOverwritten()) == 0
 	}
 	return r.containsClique(filterItems(members, func(member *replica) bool { return member.isIntact }), r.getMajoritySize())
 }
@@ -144,6 +156,11 @@ func (r *run) containsClique(candidates []*replica, size int) bool {
 		}
 	}
 	return false
+}
+
+// getAttemptTimeout grows with the time since the first attempt, so that a slow machine succeeds too.
+func getAttemptTimeout(start time.Duration) time.Duration {
+	return 200*time.Millisecond + (clock.Now()-start)/8
 }
 
 // commitMarker tries the responsive members in random order, and returns the one that saved a transaction.
@@ -176,7 +193,7 @@ func (r *run) findWritableReplica() (writable *replica) {
 	r.random = rand.New(rand.NewPCG(r.random.Uint64(), 0))
 	start := clock.Now()
 	attemptWrite := func(context.Context) (err error) {
-		writable, err = r.commitMarker(min(requestTimeout, 200*time.Millisecond+(clock.Now()-start)/8))
+		writable, err = r.commitMarker(getAttemptTimeout(start))
 		return err
 	}
 	switch {
