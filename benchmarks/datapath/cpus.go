@@ -37,7 +37,8 @@ func assignCPUs() (cpuAssignment, error) {
 	}
 	cpus := slices.Repeat(available, 8)
 	assignment := cpuAssignment{controller: cpus[0:2], switches: [2]cpuSet{cpus[2:4], cpus[4:6]}, guests: [2]cpuSet{cpus[6:7], cpus[7:8]}}
-	return assignment, exec.Command("taskset", "--all-tasks", "--pid", "--cpu-list", assignment.controller.String(), strconv.Itoa(os.Getpid())).Run()
+	return assignment, exec.Command("taskset", "--all-tasks", "--pid", "--cpu-list",
+		assignment.controller.String(), strconv.Itoa(os.Getpid())).Run()
 }
 
 func (s cpuSet) String() string {

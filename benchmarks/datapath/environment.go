@@ -85,7 +85,8 @@ func (e *environment) startTCPServer(ctx context.Context, guests [2]*testbed.Nam
 func assignAddresses(guests [2]*testbed.Namespace) (err error) {
 	for index, guest := range guests {
 		own, other := guestPorts[index], guestPorts[1-index]
-		err = errors.Join(err, guest.RunScript("ip link set %[1]s mtu %d up; ip address add %s/24 dev %[1]s; ip neighbor add %[4]s lladdr %s dev %[1]s",
+		err = errors.Join(err, guest.RunScript(
+			"ip link set %[1]s mtu %d up; ip address add %s/24 dev %[1]s; ip neighbor add %[4]s lladdr %s dev %[1]s",
 			testbed.GuestDevice, guestMTU, own.IP, other.IP, other.MAC))
 	}
 	return err

@@ -40,7 +40,8 @@ type flood struct {
 var floods = []flood{
 	{label: "One TCP stream", policy: &floodPolicy{label: "800 rules"}},
 	{label: "New flows", policy: oneRulePolicy, newSequence: generateNewFlows},
-	{label: "65 ports, full table", policy: oneRulePolicy, newSequence: generateNewFlows, portCount: floodPortCount, warmUpTime: tableFillTime},
+	{label: "65 ports, full table", policy: oneRulePolicy, newSequence: generateNewFlows,
+		portCount: floodPortCount, warmUpTime: tableFillTime},
 	{label: "New flows", policy: groupPolicy, newSequence: generateNewFlows},
 	{label: "New flows", policy: portRangePolicy, newSequence: generateNewFlows},
 	{label: "New flows", policy: worstPolicy, newSequence: generateNewFlows},

@@ -27,7 +27,9 @@ func TestMinimalFramesAreDelivered(t *testing.T) {
 	f := startFixture(t)
 	local := datapathtest.NewPort(3, "10.0.0.4", f.hosts[0].binding)
 	f.putEntries(local.Encode(), datapathtest.NewIngressRule(2, 0, 0).Encode())
-	for protocol, headerSize := range map[layers.IPProtocol]int{packet.ProtocolTCP: 20, packet.ProtocolUDP: 8, packet.ProtocolICMP: 8, layers.IPProtocolGRE: 0} {
+	for protocol, headerSize := range map[layers.IPProtocol]int{
+		packet.ProtocolTCP: 20, packet.ProtocolUDP: 8, packet.ProtocolICMP: 8, layers.IPProtocolGRE: 0,
+	} {
 		for hostIndex, destination := range []flowtable.Port{local, f.server} {
 			frame := datapathtest.NewFlow(f.client, destination).BuildIPv4(protocol, make(gopacket.Payload, headerSize), nil)[:34+headerSize]
 			frame[22], frame[24], frame[25] = 0, 0, 0 // TTL and header checksum.

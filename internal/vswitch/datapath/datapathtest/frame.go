@@ -41,7 +41,9 @@ func (f Flow) BuildICMP(icmpType uint8, identifier uint16, payload []byte) []byt
 
 // BuildIPv4 returns a frame of any IP protocol.
 func (f Flow) BuildIPv4(protocol layers.IPProtocol, transport gopacket.SerializableLayer, payload []byte) []byte {
-	ip := &layers.IPv4{Version: 4, TTL: 64, Id: f.ID, Flags: f.Flags, Protocol: protocol, SrcIP: f.SourceIP.AsSlice(), DstIP: f.DestinationIP.AsSlice()}
+	ip := &layers.IPv4{
+		Version: 4, TTL: 64, Id: f.ID, Flags: f.Flags, Protocol: protocol, SrcIP: f.SourceIP.AsSlice(), DstIP: f.DestinationIP.AsSlice(),
+	}
 	if checksummed, ok := transport.(interface {
 		SetNetworkLayerForChecksum(gopacket.NetworkLayer) error
 	}); ok {

@@ -66,7 +66,9 @@ func exchangeDHCP(t *testing.T, table *flowtable.Table, messageType dhcpv4.Messa
 }
 
 func TestARP(t *testing.T) {
-	for target, expected := range map[string][]byte{"10.0.0.1": flowtable.GatewayMAC[:], "10.0.0.3": neighbor.MAC[:], "10.0.0.2": nil, "10.0.0.9": nil} {
+	for target, expected := range map[string][]byte{
+		"10.0.0.1": flowtable.GatewayMAC[:], "10.0.0.3": neighbor.MAC[:], "10.0.0.2": nil, "10.0.0.9": nil,
+	} {
 		var actual []byte
 		if reply := answerFrame(buildTable(0), newFlow("10.0.0.2", target).BuildARPRequest()); reply != nil {
 			arp := datapathtest.GetLayer[*layers.ARP](reply)
