@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"norvale.example/fabric/client"
+	"norvale.example/fabric/internal/lab/cluster/clock"
 )
 
 const (
@@ -115,7 +116,7 @@ func (r *run) recordDeletion(resources []*resource, err error) {
 
 // commitRevocation commits operations through the API or fabricctl, and waits briefly for their enforcement.
 func (r *run) commitRevocation(v *revocation, operations ...client.Operation) error {
-	usesCLI := r.drawChance(0.3)
+	usesCLI, requestTime := r.drawChance(0.3), clock.Now()
 	v.description = operations[0].Type + " " + describeTarget(operations[0])
 	return r.callWritable(operations[0].Type, describeTarget(operations[0]), func(ctx context.Context, member *replica) (err error) {
 		var result client.TransactionResult
@@ -127,7 +128,7 @@ func (r *run) commitRevocation(v *revocation, operations ...client.Operation) er
 		if err != nil {
 			return err
 		}
-		r.addRevocation(v, r.ledger.addWrite(member, result.Version, operations[0]))
+		r.addRevocation(v, r.ledger.addWrite(member, requestTime, result.Version, operations[0]))
 		if result.Enforcement != nil && result.Enforcement.Enforced {
 			r.recordEnforced("its wait", v)
 		}
@@ -193,6 +194,7 @@ func (r *run) applyPolicyFile(tenant, omittedRule *resource) {
 		}
 	}
 	r.recordDeletion(omitted, r.callWritable("apply", tenant.deletion.Tenant, func(ctx context.Context, member *replica) error {
+		requestTime := clock.Now()
 		file := map[string]any{"tenant": tenant.deletion.Tenant, "rules": rules}
 		result, err := runWaitingCommand(ctx, member, file, "apply", "--file", "-", "--prune")
 		if err != nil {
@@ -201,7 +203,7 @@ func (r *run) applyPolicyFile(tenant, omittedRule *resource) {
 		if len(omitted) > 0 {
 			v := newDeletion(omitted)
 			v.description = "pruning of " + describeTarget(omittedRule.deletion)
-			r.addRevocation(v, r.ledger.addWrite(member, result.Version, omittedRule.deletion))
+			r.addRevocation(v, r.ledger.addWrite(member, requestTime, result.Version, omittedRule.deletion))
 		}
 		if result.Enforcement.Enforced {
 			r.recordEnforced("apply --wait", r.listRevocations(tenant)...)

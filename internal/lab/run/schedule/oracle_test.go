@@ -37,7 +37,7 @@ func newFixture(t *testing.T) *fixture {
 	c.addRing(network, ports)
 	f.revoked, f.allowed = c.flows[0], c.flows[2]
 	f.deletion = newDeletion([]*resource{f.revoked.rule})
-	f.addRevocation(f.deletion, f.ledger.addWrite(f.replicas[0], 7, client.Operation{Type: client.OperationRuleDelete}))
+	f.addRevocation(f.deletion, f.ledger.addWrite(f.replicas[0], 0, 7, client.Operation{Type: client.OperationRuleDelete}))
 	f.deletion.enforcedTime, f.deletion.enforcedStep = clock.Now(), 1
 	return f
 }
@@ -132,6 +132,16 @@ func TestOracleVerdicts(t *testing.T) {
 			require.Equal(t, test.expectedExcuse, actualExcuse)
 		})
 	}
+}
+
+func TestOnlyALaterRequestWithNoHigherVersionProvesALoss(t *testing.T) {
+	f := newFixture(t)
+	saved := f.deletion.write
+	f.ledger.addWrite(saved.replica, saved.time, saved.version-1, client.Operation{})
+	f.ledger.addWrite(saved.replica, saved.time+1, saved.version+1, client.Operation{})
+	require.Empty(t, f.ledger.listOverwritten())
+	f.ledger.addWrite(saved.replica, saved.time+1, saved.version-2, client.Operation{})
+	require.Contains(t, f.ledger.listOverwritten(), saved)
 }
 
 func TestDamageChangesOnlyACopy(t *testing.T) {

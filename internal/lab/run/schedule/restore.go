@@ -68,7 +68,9 @@ func (r *run) planRestore() procedure {
 func (r *run) getBackupFile() string { return filepath.Join(r.config.Directory, "backup") }
 
 func (r *run) saveBackup() error {
-	return r.callWritable("snapshot save", "", func(ctx context.Context, member *replica) error { return r.saveBackupFrom(ctx, member) })
+	return r.callWritable("snapshot save", "", func(ctx context.Context, member *replica) error {
+		return r.saveBackupFrom(ctx, member)
+	})
 }
 
 func (r *run) saveBackupFrom(ctx context.Context, member *replica, flags ...string) error {

@@ -29,9 +29,9 @@ type write struct {
 	version uint64
 	// operation is the transaction's first. Its name is empty if the history need not repeat it.
 	operation client.OperationSummary
-	// time is when the response arrived.
-	time    time.Duration
-	replica *replica
+	// requestTime precedes the request, and time is when the response arrived.
+	requestTime, time time.Duration
+	replica           *replica
 	// movesPorts means that the transaction changes which machines hold a network.
 	movesPorts bool
 	isLost     bool
@@ -48,8 +48,8 @@ type ledger struct {
 	isUnavailable bool
 }
 
-func (l *ledger) addWrite(member *replica, version uint64, operation client.Operation) *write {
-	w := &write{version: version, time: clock.Now(), replica: member}
+func (l *ledger) addWrite(member *replica, requestTime time.Duration, version uint64, operation client.Operation) *write {
+	w := &write{version: version, requestTime: requestTime, time: clock.Now(), replica: member}
 	w.operation = client.OperationSummary{Type: operation.Type, Name: operation.Name}
 	w.movesPorts = operation.Host != "" || strings.HasPrefix(operation.Type, "host_") ||
 		operation.Type == client.OperationPeeringCreate || operation.Type == client.OperationTenantCreate
@@ -69,16 +69,13 @@ func (l *ledger) listWrites() []*write {
 	return slices.Clone(l.writes)
 }
 
-// listOverwritten returns the saved transactions whose versions were issued again, which proves a lost commit.
-func (l *ledger) listOverwritten() (overwritten []*write) {
-	writesByVersion := map[uint64]*write{}
-	for _, w := range l.listWrites() {
-		if earlier := writesByVersion[w.version]; earlier != nil {
-			overwritten = append(overwritten, earlier)
-		}
-		writesByVersion[w.version] = w
-	}
-	return overwritten
+// listOverwritten returns the saved transactions after which a new request got the same or a lower
+// version. That proves a lost commit without a quorum.
+func (l *ledger) listOverwritten() []*write {
+	writes := l.listWrites()
+	return filterItems(writes, func(w *write) bool {
+		return slices.ContainsFunc(writes, func(later *write) bool { return later.requestTime > w.time && later.version <= w.version })
+	})
 }
 
 // discardWrites forgets the transactions that were saved after start.
@@ -89,11 +86,12 @@ func (l *ledger) discardWrites(start time.Duration) {
 }
 
 func (l *ledger) commitOperations(ctx context.Context, member *replica, operations ...client.Operation) (*write, error) {
+	requestTime := clock.Now()
 	version, err := member.Client.Commit(ctx, operations...)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", member.Name, err)
 	}
-	return l.addWrite(member, version, operations[0]), nil
+	return l.addWrite(member, requestTime, version, operations[0]), nil
 }
 
 // buildMarker returns a transaction with a unique name and repeatCount+1 operations that leaves the policy as it is.
