@@ -31,6 +31,8 @@ type Traffic struct {
 	ServicePorts          []uint16           `json:"service_ports"`
 	Phases                []Phase            `json:"phases,omitempty"`
 	ProbeFlows            []ProbeFlow        `json:"probe_flows,omitempty"`
+	// NoisyTenants names the tenants that send expensive API requests throughout the run.
+	NoisyTenants []string `json:"noisy_tenants,omitempty"`
 }
 
 // Values of Phase.DestinationPorts. The default is PortsService.
@@ -87,6 +89,8 @@ type Criteria struct {
 	MaxQuorumRecovery Milliseconds `json:"max_quorum_recovery_ms,omitempty"`
 	// NoFailedChanges requires that every change ends as the workload expects.
 	NoFailedChanges bool `json:"no_failed_changes,omitempty"`
+	// NoRefusedAttempts requires that no attempt of a change is refused or times out.
+	NoRefusedAttempts bool `json:"no_refused_attempts,omitempty"`
 	// NoProbeLoss requires that no probe packet that had to be delivered is lost, even to a full socket.
 	NoProbeLoss bool `json:"no_probe_loss,omitempty"`
 	// MinEstablishedFlowCount is the fewest probe flows that must be delivered in both directions.
@@ -99,4 +103,15 @@ type Criteria struct {
 	MaxPhaseMessageRatio float64 `json:"max_phase_message_ratio,omitempty"`
 	// MaxPhaseLatencyIncrease bounds the p99 enforcement latency during phases minus that outside them.
 	MaxPhaseLatencyIncrease Milliseconds `json:"max_phase_latency_increase_ms,omitempty"`
+}
+
+// FindNoisyTenant returns the named tenant, or nil unless it has the three networks, two ports and one rule that
+// its requests refer to.
+func (t *Topology) FindNoisyTenant(name string) *Tenant {
+	for index := range t.Tenants {
+		if tenant := &t.Tenants[index]; tenant.Name == name && len(tenant.Networks) >= 3 && len(tenant.Ports) >= 2 && len(tenant.Rules) > 0 {
+			return tenant
+		}
+	}
+	return nil
 }

@@ -84,14 +84,15 @@ type checker struct {
 // Check runs all checks on h.
 func Check(h *history.History) *report.Report {
 	c := &checker{History: h, results: map[string]*result{}, report: &report.Report{
-		FormatVersion:   report.FormatVersion,
-		HostCount:       len(h.Workload.Topology.Hosts),
-		ReplicaCount:    h.Manifest.ReplicaCount,
-		ShardCount:      h.Manifest.ShardCount,
-		Duration:        h.Workload.Traffic.Duration,
-		TimeBoundFactor: max(h.Manifest.TimeBoundFactor, 1),
-		Settings:        h.Manifest.Settings,
-		CPUStealShare:   h.Manifest.CPUStealShare,
+		FormatVersion:      report.FormatVersion,
+		HostCount:          len(h.Workload.Topology.Hosts),
+		ReplicaCount:       h.Manifest.ReplicaCount,
+		ShardCount:         h.Manifest.ShardCount,
+		Duration:           h.Workload.Traffic.Duration,
+		TimeBoundFactor:    max(h.Manifest.TimeBoundFactor, 1),
+		Settings:           h.Manifest.Settings,
+		NoisyRequestCounts: h.Manifest.NoisyRequestCounts,
+		CPUStealShare:      h.Manifest.CPUStealShare,
 	}}
 	for _, name := range checkNames {
 		c.results[name] = &result{check: report.Check{Name: name, Status: report.StatusPassed}}

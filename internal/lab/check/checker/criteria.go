@@ -60,6 +60,7 @@ func (c *checker) checkCriteria(changes changeTimes) {
 	checkDuration("the write outage after a quorum's return", r.MaxQuorumRecovery, criteria.MaxQuorumRecovery)
 	checkDuration("the increase of the p99 latency during phases", r.PhaseLatencyIncrease, criteria.MaxPhaseLatencyIncrease)
 	checkCriterion(criteria.NoFailedChanges, r.FailedChangeCount == 0, "the number of failed changes", r.FailedChangeCount, 0)
+	checkCriterion(criteria.NoRefusedAttempts, r.RefusedAttemptCount == 0, "the number of refused attempts", r.RefusedAttemptCount, 0)
 	checkCriterion(criteria.NoProbeLoss, probeLossCount == 0, "the number of lost probe packets", probeLossCount, 0)
 	checkCriterion(criteria.MaxPhaseMessageRatio > 0, r.PhaseMessageRatio > 0 && r.PhaseMessageRatio <= criteria.MaxPhaseMessageRatio,
 		"the ratio of the message rates during and outside phases", r.PhaseMessageRatio, criteria.MaxPhaseMessageRatio)

@@ -35,6 +35,8 @@ type Manifest struct {
 	LostReportCount uint64 `json:"lost_report_count"`
 	// CPUStealShare is the share of CPU time that the hypervisor withheld during the measured period.
 	CPUStealShare float64 `json:"cpu_steal_share"`
+	// NoisyRequestCounts is keyed by pattern and outcome.
+	NoisyRequestCounts map[string]int `json:"noisy_request_counts,omitempty"`
 	// Settings are the conditions of the run that affect its figures. They are copied to the report.
 	Settings map[string]string `json:"settings,omitempty"`
 }

@@ -64,6 +64,9 @@ func (m *Model) Apply(version uint64, operations []client.Operation, identities 
 }
 
 func (tx *transaction) applyOperation(operation *client.Operation) error {
+	if operation.Type == client.OperationTokenCreate {
+		return nil // Tokens do not affect forwarding.
+	}
 	if operation.Tenant == "" {
 		return tx.updateHost(operation)
 	}

@@ -45,6 +45,8 @@ type Report struct {
 	PhaseLatencyIncrease milliseconds `json:"phase_p99_increase_ms,omitempty"`
 	PhaseMessageRatio    float64      `json:"phase_switch_message_ratio,omitempty"`
 
+	NoisyRequestCounts map[string]int `json:"noisy_request_counts,omitempty"` // By pattern and outcome.
+
 	FaultCounts map[string]int       `json:"fault_counts"`
 	Resources   map[string]Resources `json:"resources"` // By role.
 	Checks      []Check              `json:"checks"`

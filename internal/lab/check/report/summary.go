@@ -31,6 +31,13 @@ func (r *Report) WriteSummary(output io.Writer) {
 		fmt.Fprintf(table, "%s\t%d\t%.2f\t%.1f\t%.1f\n", role, resources.NodeCount, resources.TotalCores, resources.MaxPeakRSS, resources.MeanPSS)
 	}
 
+	if len(r.NoisyRequestCounts) > 0 {
+		fmt.Fprintln(table, "\nNOISY REQUESTS\tCOUNT")
+	}
+	for _, name := range slices.Sorted(maps.Keys(r.NoisyRequestCounts)) {
+		fmt.Fprintf(table, "%s\t%d\n", name, r.NoisyRequestCounts[name])
+	}
+
 	fmt.Fprintln(table, "\nSETTING\tVALUE")
 	for _, name := range slices.Sorted(maps.Keys(r.Settings)) {
 		fmt.Fprintf(table, "%s\t%s\n", name, r.Settings[name])

@@ -40,10 +40,11 @@ type Config struct {
 
 // A Driver makes all recorded API calls of a run. It runs on shard 0.
 type Driver struct {
-	config      Config
-	transport   *http.Transport
-	replicas    *replicaPool
-	hostIndexes map[string]int
+	config       Config
+	transport    *http.Transport
+	replicas     *replicaPool
+	hostIndexes  map[string]int
+	noisyTenants []*noisyTenant
 	// steps is parallel to Plan.Steps.
 	steps []stepState
 
@@ -105,6 +106,9 @@ func (driver *Driver) LoadTopology(ctx context.Context) error {
 				creationVersions[portName{operation.Tenant, operation.Port.Name}] = version
 			}
 		}
+	}
+	if err := driver.createNoisyTenants(ctx); err != nil {
+		return fmt.Errorf("create the tokens of noisy tenants: %w", err)
 	}
 	return driver.identifyTopology(ctx, creationVersions)
 }

@@ -39,17 +39,25 @@ func newTransport(caFile string) (*http.Transport, error) {
 	return &http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots}, ForceAttemptHTTP2: true, MaxConnsPerHost: 16}, err
 }
 
-func newReplicaPool(c *cluster.Cluster, transport http.RoundTripper) (*replicaPool, error) {
-	pool := &replicaPool{isUnhealthy: make([]atomic.Bool, len(c.Replicas))}
+func newReplicaClients(c *cluster.Cluster, token string, transport http.RoundTripper) (clients []*client.Client, err error) {
 	for _, url := range c.GetURLs() {
 		replicaClient, err := client.New(client.Config{
-			URLs: []string{url}, Token: c.Token, Transport: transport, DisableRetry: true, AttemptTimeout: maxRequestTimeout,
+			URLs: []string{url}, Token: token, Transport: transport, DisableRetry: true, AttemptTimeout: maxRequestTimeout,
 		})
 		if err != nil {
 			return nil, err
 		}
-		pool.clients = append(pool.clients, replicaClient)
+		clients = append(clients, replicaClient)
 	}
+	return clients, nil
+}
+
+func newReplicaPool(c *cluster.Cluster, transport http.RoundTripper) (*replicaPool, error) {
+	clients, err := newReplicaClients(c, c.Token, transport)
+	if err != nil {
+		return nil, err
+	}
+	pool := &replicaPool{clients: clients, isUnhealthy: make([]atomic.Bool, len(c.Replicas))}
 	pool.healthCheckContext, pool.stopHealthChecks = context.WithCancel(context.Background())
 	return pool, nil
 }

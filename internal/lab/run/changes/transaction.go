@@ -25,6 +25,8 @@ type transaction struct {
 	history.Transaction
 	idempotencyKey string
 	timeoutCount   int
+	// clients, if set, replaces the administrator's.
+	clients []*client.Client
 }
 
 func newTransaction(eventIndex int, operations []client.Operation) *transaction {
@@ -66,8 +68,11 @@ func (driver *Driver) attemptTransaction(ctx context.Context, tx *transaction, r
 	ctx, cancel := driver.withTimeout(ctx, timeout)
 	defer cancel()
 
+	if tx.clients == nil {
+		tx.clients = driver.replicas.clients
+	}
 	start := clock.Now()
-	result, err := driver.replicas.clients[replica].CommitWithOptions(ctx, tx.Operations, client.CommitOptions{IdempotencyKey: tx.idempotencyKey})
+	result, err := tx.clients[replica].CommitWithOptions(ctx, tx.Operations, client.CommitOptions{IdempotencyKey: tx.idempotencyKey})
 	attempt := describeResult(err)
 	attempt.Interval, attempt.Replica, attempt.Version = getIntervalSince(start), replica, result.Version
 	tx.Attempts = append(tx.Attempts, attempt)
