@@ -9,6 +9,7 @@ import (
 type EntrySet struct {
 	networkID uint64
 	digest    Digest
+	size      int
 	entries   [kindCount]tree[Entry]
 	addition  atomic.Pointer[Update] // Cached result of EncodeAddition.
 }
@@ -35,6 +36,9 @@ func (s *EntrySet) Len() (entryCount int) {
 	}
 	return entryCount
 }
+
+// Size returns the sum of the entries' lengths in bytes.
+func (s *EntrySet) Size() int { return s.size }
 
 // Get returns the entry with the given key.
 func (s *EntrySet) Get(key Key) (Entry, bool) { return s.entries[key.Kind].Get(key.ID) }
@@ -77,7 +81,7 @@ func (s *EntrySet) Apply(puts []Entry, deletes []Key) (*EntrySet, Update) {
 
 // copyFrom makes the unpublished set s a modifiable copy of original.
 func (s *EntrySet) copyFrom(original *EntrySet) {
-	s.networkID, s.digest, s.entries = original.networkID, original.digest, original.entries
+	s.networkID, s.digest, s.size, s.entries = original.networkID, original.digest, original.size, original.entries
 	for kind := range s.entries {
 		s.entries[kind].cloneForWrite()
 	}
@@ -91,6 +95,7 @@ func (s *EntrySet) put(entry Entry) Entry {
 		s.digest = s.digest.Subtract(hashEntry(s.networkID, previous))
 	}
 	s.digest = s.digest.Add(hashEntry(s.networkID, entry))
+	s.size += len(entry) - len(previous)
 	return previous
 }
 
@@ -100,5 +105,6 @@ func (s *EntrySet) delete(key Key) Entry {
 	if existed {
 		s.digest = s.digest.Subtract(hashEntry(s.networkID, previous))
 	}
+	s.size -= len(previous)
 	return previous
 }
