@@ -2,6 +2,8 @@ package consensus
 
 import (
 	"fmt"
+	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3"
 )
@@ -44,6 +46,20 @@ func (n *Node) GetStatus() Status {
 	}
 	status.Name = n.config.Transport.Name()
 	return status
+}
+
+// GetQuorumContactTime returns the latest time since which a majority of the voters has sent this replica any message.
+// Unlike GetConfirmedTime, it advances during an election and while the applier lags. It is zero without usable state.
+func (n *Node) GetQuorumContactTime() time.Time {
+	var times []time.Time
+	for _, voter := range n.membership.Load().ListVoters() {
+		times = append(times, n.config.Transport.GetContactTime(voter.Name))
+	}
+	if len(times) == 0 || n.engine.Load() == nil {
+		return time.Time{}
+	}
+	slices.SortFunc(times, time.Time.Compare)
+	return times[(len(times)-1)/2]
 }
 
 func (e *engine) getStatus() Status {

@@ -84,6 +84,56 @@ func (StreamState) EnumDescriptor() ([]byte, []int) {
 	return file_internal_controller_enforcement_exchange_proto_rawDescGZIP(), []int{0}
 }
 
+// DiskState tells whether a switch's table store delays its acknowledgments.
+type DiskState int32
+
+const (
+	DiskState_HEALTHY_DISK DiskState = 0
+	DiskState_SLOW_DISK    DiskState = 1
+	DiskState_STALLED_DISK DiskState = 2
+)
+
+// Enum value maps for DiskState.
+var (
+	DiskState_name = map[int32]string{
+		0: "HEALTHY_DISK",
+		1: "SLOW_DISK",
+		2: "STALLED_DISK",
+	}
+	DiskState_value = map[string]int32{
+		"HEALTHY_DISK": 0,
+		"SLOW_DISK":    1,
+		"STALLED_DISK": 2,
+	}
+)
+
+func (x DiskState) Enum() *DiskState {
+	p := new(DiskState)
+	*p = x
+	return p
+}
+
+func (x DiskState) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (DiskState) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_controller_enforcement_exchange_proto_enumTypes[1].Descriptor()
+}
+
+func (DiskState) Type() protoreflect.EnumType {
+	return &file_internal_controller_enforcement_exchange_proto_enumTypes[1]
+}
+
+func (x DiskState) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use DiskState.Descriptor instead.
+func (DiskState) EnumDescriptor() ([]byte, []int) {
+	return file_internal_controller_enforcement_exchange_proto_rawDescGZIP(), []int{1}
+}
+
 // Report is the only message between the trackers of two replicas.
 type Report struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -349,7 +399,8 @@ type Stream struct {
 	FeatureLevel    uint32                 `protobuf:"varint,4,opt,name=feature_level,json=featureLevel,proto3" json:"feature_level,omitempty"`
 	SoftwareVersion string                 `protobuf:"bytes,5,opt,name=software_version,json=softwareVersion,proto3" json:"software_version,omitempty"`
 	// The random id of the switch process, or 0 if it sent none.
-	ProcessId     uint64 `protobuf:"fixed64,6,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
+	ProcessId     uint64    `protobuf:"fixed64,6,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
+	DiskState     DiskState `protobuf:"varint,7,opt,name=disk_state,json=diskState,proto3,enum=fabric.enforcement.DiskState" json:"disk_state,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -426,6 +477,13 @@ func (x *Stream) GetProcessId() uint64 {
 	return 0
 }
 
+func (x *Stream) GetDiskState() DiskState {
+	if x != nil {
+		return x.DiskState
+	}
+	return DiskState_HEALTHY_DISK
+}
+
 var File_internal_controller_enforcement_exchange_proto protoreflect.FileDescriptor
 
 const file_internal_controller_enforcement_exchange_proto_rawDesc = "" +
@@ -452,7 +510,7 @@ const file_internal_controller_enforcement_exchange_proto_rawDesc = "" +
 	"\tsuspended\x18\x04 \x01(\bR\tsuspended\"L\n" +
 	"\x05Floor\x12)\n" +
 	"\x10membership_index\x18\x01 \x01(\x04R\x0fmembershipIndex\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\"\xdf\x01\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\"\x9d\x02\n" +
 	"\x06Stream\x12\x17\n" +
 	"\ahost_id\x18\x01 \x01(\x04R\x06hostId\x125\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1f.fabric.enforcement.StreamStateR\x05state\x12\x16\n" +
@@ -460,14 +518,20 @@ const file_internal_controller_enforcement_exchange_proto_rawDesc = "" +
 	"\rfeature_level\x18\x04 \x01(\rR\ffeatureLevel\x12)\n" +
 	"\x10software_version\x18\x05 \x01(\tR\x0fsoftwareVersion\x12\x1d\n" +
 	"\n" +
-	"process_id\x18\x06 \x01(\x06R\tprocessId*p\n" +
+	"process_id\x18\x06 \x01(\x06R\tprocessId\x12<\n" +
+	"\n" +
+	"disk_state\x18\a \x01(\x0e2\x1d.fabric.enforcement.DiskStateR\tdiskState*p\n" +
 	"\vStreamState\x12\x10\n" +
 	"\fDISCONNECTED\x10\x00\x12\x10\n" +
 	"\fUNRESPONSIVE\x10\x01\x12\f\n" +
 	"\bREJECTED\x10\x02\x12\x10\n" +
 	"\fRESTORE_HOLD\x10\x03\x12\f\n" +
 	"\bAPPLYING\x10\x04\x12\x0f\n" +
-	"\vSTORE_ERROR\x10\x05B8Z6norvale.example/fabric/internal/controller/enforcementb\x06proto3"
+	"\vSTORE_ERROR\x10\x05*>\n" +
+	"\tDiskState\x12\x10\n" +
+	"\fHEALTHY_DISK\x10\x00\x12\r\n" +
+	"\tSLOW_DISK\x10\x01\x12\x10\n" +
+	"\fSTALLED_DISK\x10\x02B8Z6norvale.example/fabric/internal/controller/enforcementb\x06proto3"
 
 var (
 	file_internal_controller_enforcement_exchange_proto_rawDescOnce sync.Once
@@ -481,26 +545,28 @@ func file_internal_controller_enforcement_exchange_proto_rawDescGZIP() []byte {
 	return file_internal_controller_enforcement_exchange_proto_rawDescData
 }
 
-var file_internal_controller_enforcement_exchange_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_internal_controller_enforcement_exchange_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
 var file_internal_controller_enforcement_exchange_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_internal_controller_enforcement_exchange_proto_goTypes = []any{
 	(StreamState)(0),       // 0: fabric.enforcement.StreamState
-	(*Report)(nil),         // 1: fabric.enforcement.Report
-	(*RelayedStreams)(nil), // 2: fabric.enforcement.RelayedStreams
-	(*Floor)(nil),          // 3: fabric.enforcement.Floor
-	(*Stream)(nil),         // 4: fabric.enforcement.Stream
+	(DiskState)(0),         // 1: fabric.enforcement.DiskState
+	(*Report)(nil),         // 2: fabric.enforcement.Report
+	(*RelayedStreams)(nil), // 3: fabric.enforcement.RelayedStreams
+	(*Floor)(nil),          // 4: fabric.enforcement.Floor
+	(*Stream)(nil),         // 5: fabric.enforcement.Stream
 }
 var file_internal_controller_enforcement_exchange_proto_depIdxs = []int32{
-	4, // 0: fabric.enforcement.Report.streams:type_name -> fabric.enforcement.Stream
-	3, // 1: fabric.enforcement.Report.floor:type_name -> fabric.enforcement.Floor
-	2, // 2: fabric.enforcement.Report.relayed:type_name -> fabric.enforcement.RelayedStreams
-	4, // 3: fabric.enforcement.RelayedStreams.streams:type_name -> fabric.enforcement.Stream
+	5, // 0: fabric.enforcement.Report.streams:type_name -> fabric.enforcement.Stream
+	4, // 1: fabric.enforcement.Report.floor:type_name -> fabric.enforcement.Floor
+	3, // 2: fabric.enforcement.Report.relayed:type_name -> fabric.enforcement.RelayedStreams
+	5, // 3: fabric.enforcement.RelayedStreams.streams:type_name -> fabric.enforcement.Stream
 	0, // 4: fabric.enforcement.Stream.state:type_name -> fabric.enforcement.StreamState
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	1, // 5: fabric.enforcement.Stream.disk_state:type_name -> fabric.enforcement.DiskState
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_internal_controller_enforcement_exchange_proto_init() }
@@ -513,7 +579,7 @@ func file_internal_controller_enforcement_exchange_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_controller_enforcement_exchange_proto_rawDesc), len(file_internal_controller_enforcement_exchange_proto_rawDesc)),
-			NumEnums:      1,
+			NumEnums:      2,
 			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,

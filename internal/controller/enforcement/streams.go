@@ -34,7 +34,12 @@ func newStreamTable() *streamTable {
 func (s *Stream) IsConnected() bool { return s.GetState() >= StreamState_RESTORE_HOLD }
 
 // GetReason returns the API's name for why a version is pending on this stream. s may be nil.
-func (s *Stream) GetReason() string { return strings.ToLower(s.GetState().String()) }
+func (s *Stream) GetReason() string {
+	if s.GetDiskState() != DiskState_HEALTHY_DISK {
+		return strings.ToLower(s.GetDiskState().String())
+	}
+	return strings.ToLower(s.GetState().String())
+}
 
 // SetStream records the state of a switch's stream to this replica.
 func (t *Tracker) SetStream(stream *Stream) {

@@ -23,10 +23,6 @@ type receiver struct {
 	lastMessageOffset atomic.Int64
 }
 
-func (r *receiver) getIdleTime() time.Duration {
-	return time.Since(r.startTime) - time.Duration(r.lastMessageOffset.Load())
-}
-
 func (t *Transport) acceptConnections(ctx context.Context) error {
 	tlsConfig := t.config.Credentials.NewServerConfig(tls.RequireAndVerifyClientCert)
 	logLimiter := rate.Sometimes{Interval: 10 * time.Second}

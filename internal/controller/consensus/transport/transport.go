@@ -15,6 +15,7 @@ import (
 	"maps"
 	"net"
 	"sync"
+	"time"
 
 	"norvale.example/fabric/internal/wire/pki"
 )
@@ -173,10 +174,22 @@ func (t *Transport) sendOnStream(key streamKey, kind Kind, payload []byte) bool 
 
 // IsResponsive reports whether the replica with name is this one, or has recently sent a priority message.
 func (t *Transport) IsResponsive(name string) bool {
+	return time.Since(t.GetContactTime(name)) < responsivenessTimeout
+}
+
+// GetContactTime returns when the last priority message of the replica with name arrived. That is the current time for
+// this replica, and the zero time for one without a stream.
+func (t *Transport) GetContactTime(name string) time.Time {
+	if name == t.Name() {
+		return time.Now()
+	}
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
 	r := t.receivers[streamKey{name, priorityStream}]
-	return name == t.Name() || r != nil && r.getIdleTime() < responsivenessTimeout
+	if r == nil {
+		return time.Time{}
+	}
+	return r.startTime.Add(time.Duration(r.lastMessageOffset.Load()))
 }
 
 // ListKnownPeers returns the addresses, by name, of the peer set and of every other replica that is
