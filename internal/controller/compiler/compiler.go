@@ -94,6 +94,19 @@ func (c *Compiler) compileNetwork(change *intent.NetworkChange) SegmentChange {
 	return result
 }
 
+// GetFanOutSize returns the bytes of the updates that change sends, summed over all hosts. change must be of the state's
+// current version.
+func (c *Compiler) GetFanOutSize(change *SegmentChange) int {
+	size := len(change.Update.Encoded) * (c.state.GetSpanSize(change.NetworkID) - len(change.JoinedHostIDs))
+	if hostCount := len(change.JoinedHostIDs); hostCount > 0 {
+		size += hostCount * len(change.Current.EncodeAddition().Encoded)
+	}
+	if hostCount := len(change.LeftHostIDs); hostCount > 0 {
+		size += hostCount * len(change.Previous.EncodeRemoval().Encoded)
+	}
+	return size
+}
+
 // listEntryChanges encodes the written records that are now in the network, and deletes the others.
 func (c *Compiler) listEntryChanges(network *intent.Network, change *intent.NetworkChange) (puts []flowtable.Entry, deletes []flowtable.Key) {
 	if network == nil {

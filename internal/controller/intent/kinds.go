@@ -67,6 +67,7 @@ type recordWrite struct {
 func (k *recordKind[R]) write(t *transaction, previous, next *R) {
 	identity := k.identify(t.State, cmp.Or(previous, next))
 	k.replace(t.State, previous, next)
+	t.addWork(workPerWrite, 1)
 	t.writes = append(t.writes, recordWrite{k, identity.id, identity.tenantID, previous, next})
 	if k.markChanged != nil {
 		k.markChanged(t, previous, next)
@@ -75,6 +76,7 @@ func (k *recordKind[R]) write(t *transaction, previous, next *R) {
 
 func (k *recordKind[R]) undoWrite(s *State, previous, next any) {
 	k.replace(s, next.(*R), previous.(*R))
+	s.addWork(workPerWrite, 1)
 }
 
 // checkPreconditions compares the operation's expectations with record, which is nil if it does not exist.

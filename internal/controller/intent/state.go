@@ -55,6 +55,7 @@ type State struct {
 	keyedResults keyedResultStore
 	level1Keys   level1KeyStore
 	hashChain    HashChain
+	work         Work
 
 	hostsByID       map[uint64]*hostIndex
 	hostsByName     btree.Map[string, *hostIndex]

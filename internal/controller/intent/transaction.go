@@ -67,6 +67,9 @@ type deferredCheck struct {
 }
 
 func (s *State) beginTransaction(command *Command) *transaction {
+	s.addWork(workPerTransaction, 1)
+	s.addWork(workPerCommandByte, len(command.encodedBody))
+	s.addWork(workPerOperation, len(command.Operations))
 	return &transaction{
 		State: s, command: command, version: s.Version() + 1, previousMetadata: s.metadata,
 		networkChangeIndexes: map[uint64]int{},
@@ -177,6 +180,8 @@ func (t *transaction) commit() *Change {
 		for _, ids := range []*[]uint64{&change.PortIDs, &change.RuleIDs, &change.PeerIDs, &change.JoinedHostIDs, &change.LeftHostIDs} {
 			*ids = sortUnique(*ids)
 		}
+		t.addWork(workPerEntry, 1+len(change.PortIDs)+len(change.RuleIDs)+len(change.PeerIDs))
+		t.addWork(workPerMembership, len(change.JoinedHostIDs)+len(change.LeftHostIDs))
 		if change.Affected {
 			affectedNetworkIDs = append(affectedNetworkIDs, change.NetworkID)
 		}

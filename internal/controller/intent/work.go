@@ -1,0 +1,23 @@
+package intent
+
+// Work is a count of the steps of transactions, each weighted by its approximate CPU time in nanoseconds. It includes
+// the decoding of the command and the compilation of the change. No result of Apply depends on it.
+type Work int64
+
+// The weights were fitted to BenchmarkRequestCost of the compiler.
+const (
+	workPerTransaction Work = 5000
+	workPerCommandByte Work = 12
+	workPerOperation   Work = 1000
+	workPerWrite       Work = 1500 // Of a record, and again for its rollback.
+	workPerAddress     Work = 200  // Added to or removed from an index.
+	workPerEntry       Work = 1500 // A table entry that the compiler encodes or deletes.
+	workPerMembership  Work = 1000 // A host that joins or leaves a span.
+	workPerStep        Work = 50   // One element of a scan, or one lookup in a hash table.
+)
+
+// GetWork returns the total work of Apply and DryRun on this State, whether they accepted or rejected. The difference
+// across one call is the work of that call. The total is not part of a snapshot.
+func (s *State) GetWork() Work { return s.work }
+
+func (s *State) addWork(weight Work, count int) { s.work += weight * Work(count) }
