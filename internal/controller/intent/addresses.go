@@ -2,22 +2,23 @@ package intent
 
 import (
 	"encoding/binary"
+	"math"
 	"net/netip"
 
 	"github.com/tidwall/btree"
 )
 
-// An addressSet holds IPv4 addresses as maximal ranges, so that finding a free address takes
-// logarithmic time. It never holds 0.0.0.0 or 255.255.255.255.
+// An addressSet holds IPv4 or MAC addresses as maximal ranges, so that finding a free address takes
+// logarithmic time. It never holds 0.
 type addressSet struct {
-	ranges btree.Map[uint32, uint32] // First address to last address, inclusive.
+	ranges btree.Map[uint64, uint64] // First address to last address, inclusive.
 	// duplicateCounts counts the uses of an address beyond the first. It is nil outside a transaction.
-	duplicateCounts map[uint32]int32
+	duplicateCounts map[uint64]int32
 }
 
-// findRange returns the range that contains address.
-func (a *addressSet) findRange(address uint32) (first, last uint32, found bool) {
-	a.ranges.Descend(address, func(rangeFirst, rangeLast uint32) bool {
+// findRange returns the last range that starts at or before address, or zeros, and whether it contains address.
+func (a *addressSet) findRange(address uint64) (first, last uint64, found bool) {
+	a.ranges.Descend(address, func(rangeFirst, rangeLast uint64) bool {
 		first, last, found = rangeFirst, rangeLast, address <= rangeLast
 		return false
 	})
@@ -25,20 +26,21 @@ func (a *addressSet) findRange(address uint32) (first, last uint32, found bool) 
 }
 
 // findFree returns the lowest address that is at least minimum and not in the set.
-func (a *addressSet) findFree(minimum uint32) uint32 {
+func (a *addressSet) findFree(minimum uint64) uint64 {
 	if _, last, found := a.findRange(minimum); found {
 		return last + 1
 	}
 	return minimum
 }
 
-func (a *addressSet) add(address uint32) {
-	if a.findFree(address) != address {
+func (a *addressSet) add(address uint64) {
+	first, last := address, address
+	precedingFirst, precedingLast, isUsed := a.findRange(address)
+	if isUsed {
 		setMapValue(&a.duplicateCounts, address, a.duplicateCounts[address]+1)
 		return
 	}
-	first, last := address, address
-	if precedingFirst, _, found := a.findRange(address - 1); found {
+	if precedingLast != 0 && precedingLast == address-1 {
 		first = precedingFirst
 	}
 	if followingLast, found := a.ranges.Delete(address + 1); found {
@@ -48,7 +50,7 @@ func (a *addressSet) add(address uint32) {
 }
 
 // remove requires that address is in the set.
-func (a *addressSet) remove(address uint32) {
+func (a *addressSet) remove(address uint64) {
 	if a.duplicateCounts[address] > 0 {
 		addToCount(a.duplicateCounts, address, -1)
 		if len(a.duplicateCounts) == 0 {
@@ -69,8 +71,8 @@ func (a *addressSet) remove(address uint32) {
 
 // getPortAddressRange returns the addresses that ports may use: all except the network address, the
 // gateway and the broadcast address.
-func (n *networkIndex) getPortAddressRange() (first, last uint32) {
-	broadcast := n.getBaseAddress() | ^uint32(0)>>n.CIDRs[0].Bits()
+func (n *networkIndex) getPortAddressRange() (first, last uint64) {
+	broadcast := n.getBaseAddress() | math.MaxUint32>>n.CIDRs[0].Bits()
 	return n.getBaseAddress() + 2, broadcast - 1
 }
 
@@ -79,13 +81,23 @@ func (n *networkIndex) isPortAddress(address netip.Addr) bool {
 	return address.Is4() && first <= convertToNumber(address) && convertToNumber(address) <= last
 }
 
-func convertToNumber(address netip.Addr) uint32 {
+func convertToNumber(address netip.Addr) uint64 {
 	octets := address.As4()
-	return binary.BigEndian.Uint32(octets[:])
+	return uint64(binary.BigEndian.Uint32(octets[:]))
 }
 
-func convertToAddress(number uint32) netip.Addr {
+func convertToAddress(number uint64) netip.Addr {
 	var octets [4]byte
-	binary.BigEndian.PutUint32(octets[:], number)
+	binary.BigEndian.PutUint32(octets[:], uint32(number))
 	return netip.AddrFrom4(octets)
+}
+
+func convertMACToNumber(mac [6]byte) uint64 {
+	return uint64(binary.BigEndian.Uint16(mac[:]))<<32 | uint64(binary.BigEndian.Uint32(mac[2:]))
+}
+
+func convertToMAC(number uint64) [6]byte {
+	var octets [8]byte
+	binary.BigEndian.PutUint64(octets[:], number)
+	return [6]byte(octets[2:])
 }

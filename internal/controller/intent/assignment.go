@@ -1,7 +1,6 @@
 package intent
 
 import (
-	"encoding/binary"
 	"fmt"
 	"net/netip"
 	"slices"
@@ -21,35 +20,51 @@ func (t *transaction) assignMAC(field string, port *Port, text string) *Error {
 		return err
 	}
 	port.MAC = mac
-	key := macKey{port.NetworkID, mac}
-	if t.macCounts[key] == 0 {
+	network, number := t.networksByID[port.NetworkID], convertMACToNumber(mac)
+	if network.macs.findFree(number) == number {
 		return nil
 	}
 	return t.rejectUnlessResolved(func() bool {
 		final := t.GetPortByID(port.ID)
-		return final == nil || final.MAC != mac || t.macCounts[key] == 1
+		return final == nil || final.MAC != mac || network.macs.duplicateCounts[number] == 0
 	}, func() *Error {
-		return newError(CodeStateConflict, field, "%s %s is in use by port %q", field, text, t.findMACOwnerName(key, port.ID))
+		return newError(CodeStateConflict, field, "%s %s is in use by port %q", field, text, t.findOtherMACOwner(port))
 	})
 }
 
-func (s *State) findMACOwnerName(key macKey, excludedPortID uint64) string {
-	for port := range iterateValues(&s.networksByID[key.networkID].tenant.ports) {
-		if port.ID != excludedPortID && key == (macKey{port.NetworkID, port.MAC}) {
-			return port.Name
+// findOtherMACOwner returns the first name of the other ports with the network and MAC of port. There must be one.
+func (t *transaction) findOtherMACOwner(port *Port) string {
+	var names []string
+	addOwner := func(portID uint64) bool {
+		owner := t.GetPortByID(portID)
+		isOwner := owner != nil && owner.MAC == port.MAC
+		if isOwner && portID != port.ID {
+			names = append(names, owner.Name)
+		}
+		return isOwner
+	}
+	// The transaction has written all owners but at most one, whose id is the rest of the sum.
+	remainingID := t.macOwnerSums[macKey{port.NetworkID, convertMACToNumber(port.MAC)}]
+	for _, portID := range sortUnique(slices.Clone(t.getNetworkChange(port.NetworkID).PortIDs)) {
+		if addOwner(portID) {
+			remainingID -= portID
 		}
 	}
-	return ""
+	addOwner(remainingID)
+	return slices.Min(names)
 }
 
-// allocateMAC returns a locally administered address that is free in the network. It is derived from
-// portID, so it collides only with explicitly chosen addresses.
+// allocateMAC returns the first free locally administered address from the one that contains portID.
 func (t *transaction) allocateMAC(network *networkIndex, portID uint64) [6]byte {
-	for suffix := portID; ; suffix++ {
-		mac := [6]byte{0x06, byte(suffix >> 32)}
-		binary.BigEndian.PutUint32(mac[2:], uint32(suffix))
-		isFree := t.macCounts[macKey{network.ID, mac}] == 0 && !t.isAddressNamed(network, namedAddress{mac: mac})
-		if isFree && t.ignoreAtLevel1(validatePortMAC("", mac)) == nil {
+	const prefix, suffixMask = 0x06 << 40, 1<<40 - 1
+	for number := prefix | portID&suffixMask; ; {
+		number = network.macs.findFree(number)
+		switch mac := convertToMAC(number); {
+		case number > prefix|suffixMask:
+			number = prefix
+		case t.getNamedAddresses(network).macs[number] || t.ignoreAtLevel1(validatePortMAC("", mac)) != nil:
+			t.holdAddress(&network.macs, number)
+		default:
 			return mac
 		}
 	}
@@ -64,6 +79,9 @@ func (t *transaction) assignAddresses(port *Port, primaryField, primaryText, add
 	}
 	isNew := len(port.Addresses) == 0
 	if additionalTexts == nil && !isNew {
+		if primaryText == "" {
+			return nil
+		}
 		additional = port.Addresses[1:]
 	}
 	var primary netip.Addr
@@ -81,6 +99,7 @@ func (t *transaction) assignAddresses(port *Port, primaryField, primaryText, add
 	if slices.Contains(additional, primary) {
 		return newError(CodeInvalid, additionalField, "%s contains the primary address %s", additionalField, primary)
 	}
+	t.addWork(workPerAddress, 1+len(additional))
 	if err := t.checkAddressAvailable(primaryField, primary, port); err != nil {
 		return err
 	}
@@ -119,11 +138,10 @@ func (t *transaction) allocateAddress(network *networkIndex, field string, exclu
 		if slices.Contains(excluded, address) {
 			continue
 		}
-		if !t.isAddressNamed(network, namedAddress{ip: address}) {
+		if !t.getNamedAddresses(network).ips[number] {
 			return address, nil
 		}
-		network.addresses.add(number)
-		t.heldAddresses = append(t.heldAddresses, heldAddress{&network.addresses, number})
+		t.holdAddress(&network.addresses, number)
 	}
 	return netip.Addr{}, newError(CodeStateConflict, field, "network %q has no free address in %s", network.Name, network.CIDRs[0])
 }
@@ -131,7 +149,13 @@ func (t *transaction) allocateAddress(network *networkIndex, field string, exclu
 // A heldAddress counts as used until the last operation, so that further allocations skip it in logarithmic time.
 type heldAddress struct {
 	set    *addressSet
-	number uint32
+	number uint64
+}
+
+func (t *transaction) holdAddress(set *addressSet, number uint64) {
+	t.addWork(workPerAddress, 3) // Found, added and removed.
+	set.add(number)
+	t.heldAddresses = append(t.heldAddresses, heldAddress{set, number})
 }
 
 func (t *transaction) releaseHeldAddresses() {
@@ -140,28 +164,24 @@ func (t *transaction) releaseHeldAddresses() {
 	}
 }
 
-// A namedAddress is either the MAC or one IP address that an operation assigns in a network.
-type namedAddress struct {
-	tenant, network string
-	mac             [6]byte
-	ip              netip.Addr
-}
+type networkName struct{ tenant, network string }
 
-// isAddressNamed reports whether an operation after the transaction's first allocation assigns the address.
-func (t *transaction) isAddressNamed(network *networkIndex, address namedAddress) bool {
+// namedAddresses are the addresses that operations assign in one network.
+type namedAddresses struct{ macs, ips map[uint64]bool }
+
+// getNamedAddresses returns the addresses that the operations after the transaction's first allocation assign.
+func (t *transaction) getNamedAddresses(network *networkIndex) namedAddresses {
 	laterOperations := t.command.Operations[t.operationIndex+1:]
 	if !t.judgesFinalState() || len(laterOperations) == 0 {
-		return false
+		return namedAddresses{}
 	}
 	if t.namedAddresses == nil {
-		t.namedAddresses = map[namedAddress]struct{}{}
+		t.namedAddresses = map[networkName]namedAddresses{}
 		for index := range laterOperations {
 			t.addNamedAddresses(&laterOperations[index])
 		}
 	}
-	address.tenant, address.network = network.tenant.Name, network.Name
-	_, isNamed := t.namedAddresses[address]
-	return isNamed
+	return t.namedAddresses[networkName{network.tenant.Name, network.Name}]
 }
 
 func (t *transaction) addNamedAddresses(operation *client.Operation) {
@@ -172,15 +192,19 @@ func (t *transaction) addNamedAddresses(operation *client.Operation) {
 			input = &client.Port{Network: network, MAC: operation.MAC, IP: operation.IP, AdditionalIPs: operation.AdditionalIPs}
 		}
 	}
-	if input == nil || len(input.AdditionalIPs) > maxAdditionalIPCount {
+	if input == nil || len(input.AdditionalIPs) > maxAdditionalIPCount || len(input.MAC)+len(input.IP)+len(input.AdditionalIPs) == 0 {
 		return
 	}
+	name := networkName{operation.Tenant, input.Network}
+	named := t.namedAddresses[name]
 	if mac, isValid := scanMAC(input.MAC); isValid {
-		t.namedAddresses[namedAddress{tenant: operation.Tenant, network: input.Network, mac: mac}] = struct{}{}
+		setMapValue(&named.macs, convertMACToNumber(mac), true)
 	}
 	for _, text := range append([]string{input.IP}, input.AdditionalIPs...) {
 		if ip, isValid := scanIPv4(text); isValid {
-			t.namedAddresses[namedAddress{tenant: operation.Tenant, network: input.Network, ip: ip}] = struct{}{}
+			setMapValue(&named.ips, convertToNumber(ip), true)
 		}
 	}
+	t.addWork(workPerAddress, 1+len(input.AdditionalIPs))
+	t.namedAddresses[name] = named
 }

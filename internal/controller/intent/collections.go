@@ -39,7 +39,7 @@ func concatenateSequences[T any](sequences ...iter.Seq[T]) iter.Seq[T] {
 	}
 }
 
-type mapKey interface{ uint32 | uint64 | string }
+type mapKey interface{ uint64 | string }
 
 func getValue[K mapKey, V any](tree *btree.Map[K, *V], key K) *V {
 	value, _ := tree.Get(key)
@@ -84,7 +84,7 @@ func sortUnique[T cmp.Ordered](values []T) []T {
 }
 
 // addToCount adds increment to counts[key] and reports whether the count was or became zero.
-func addToCount[K comparable](counts map[K]int32, key K, increment int32) bool {
+func addToCount[K comparable, N int32 | uint64](counts map[K]N, key K, increment N) bool {
 	count := counts[key] + increment
 	if count == 0 {
 		delete(counts, key)

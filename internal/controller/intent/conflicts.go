@@ -5,8 +5,8 @@ import (
 	"slices"
 )
 
-// minFilteredRuleCount is the number of written rules from which a conflictFilter replaces a scan for each rule.
-const minFilteredRuleCount = 64
+// maxScannedRuleCount is the size of the largest bucket that is searched without a conflictIndex.
+const maxScannedRuleCount = 32
 
 type writtenRule struct {
 	rule           *Rule
@@ -25,6 +25,8 @@ func (r *Rule) getBucket() uint32 {
 	return bucket
 }
 
+func (r *Rule) getOppositeBucket() uint32 { return r.getBucket() ^ 1 }
+
 // isRuleLess orders a network's rules so that the candidates for a conflict with one rule are adjacent.
 func isRuleLess(a, b *Rule) bool {
 	if aBucket, bBucket := a.getBucket(), b.getBucket(); aBucket != bBucket {
@@ -36,14 +38,11 @@ func isRuleLess(a, b *Rule) bool {
 // checkRuleConflicts checks the written rules from last to first, so that a conflict between two of them
 // rejects the later operation and names the earlier rule.
 func (t *transaction) checkRuleConflicts() *Error {
-	filter := conflictFilter{}
+	defer t.restoreSuspendedRules()
 	for _, written := range slices.Backward(t.writtenRules) {
 		rule := written.rule
-		if t.GetRuleByID(rule.ID) != rule {
-			continue // A later operation replaced or deleted it.
-		}
-		if len(t.writtenRules) >= minFilteredRuleCount && !filter.mayConflict(t, rule) {
-			continue
+		if t.GetRuleByID(rule.ID) != rule || t.networksByID[rule.NetworkID] == nil {
+			continue // A later operation replaced, deleted or orphaned it.
 		}
 		if other := t.findConflictingRule(rule); other != nil {
 			err := newError(CodeRuleConflict, "rule.priority",
@@ -62,16 +61,27 @@ func (t *transaction) findConflictingRule(rule *Rule) (conflicting *Rule) {
 	if !canMatch {
 		return nil
 	}
-	t.scanOppositeRules(rule, func(other *Rule) bool {
-		// Target groups are not compared: a port can join any two groups.
-		if rule.overlapsTransport(other) {
-			if otherRemote, canMatch := t.getRemoteMatch(other); canMatch && remote.overlaps(otherRemote) {
-				conflicting = other
-			}
+	// Target groups are not compared: a port can join any two groups.
+	isConflicting := func(other *Rule) bool {
+		if !rule.overlapsTransport(other) {
+			return false
 		}
-		return conflicting == nil
+		otherRemote, canMatch := t.getRemoteMatch(other)
+		return canMatch && remote.overlaps(otherRemote)
+	}
+	scannedCount := 0
+	t.scanOppositeRules(rule, func(other *Rule) bool {
+		scannedCount++
+		if isConflicting(other) {
+			conflicting = other
+		}
+		return conflicting == nil && scannedCount <= maxScannedRuleCount
 	})
-	return conflicting
+	t.addWork(workPerBox, scannedCount)
+	if conflicting != nil || scannedCount <= maxScannedRuleCount {
+		return conflicting
+	}
+	return t.searchConflictIndex(rule, newMatchBox(rule, remote), isConflicting)
 }
 
 // scanOppositeRules visits, oldest first, the rules with the network, direction and priority of rule and the other action.
@@ -95,10 +105,7 @@ type remoteMatch struct {
 // getRemoteMatch returns false if the set is empty. CIDRs are immutable and ids are never reused, so the
 // set never grows and a later change cannot create a conflict between existing rules.
 func (t *transaction) getRemoteMatch(rule *Rule) (remoteMatch, bool) {
-	match := remoteMatch{rule.RemoteNetworkID, rule.RemoteCIDR}
-	if rule.RemoteGroup != "" {
-		match.networkID = rule.GetRemoteGroupNetworkID()
-	}
+	match := rule.getStatedRemoteMatch()
 	if match.networkID == 0 {
 		return match, true
 	}
@@ -108,13 +115,26 @@ func (t *transaction) getRemoteMatch(rule *Rule) (remoteMatch, bool) {
 	} else if t.actor.isTenant() { // It must not learn whether the network of a former peer still exists.
 		cidr = rule.PeerCIDR
 	}
-	if !cidr.IsValid() || (match.addresses.IsValid() && !match.addresses.Overlaps(cidr)) {
-		return match, false
+	return match.restrictTo(cidr)
+}
+
+// getStatedRemoteMatch ignores the CIDR of the remote network.
+func (r *Rule) getStatedRemoteMatch() remoteMatch {
+	if r.RemoteGroup != "" {
+		return remoteMatch{r.GetRemoteGroupNetworkID(), r.RemoteCIDR}
 	}
-	if match.addresses.Bits() < cidr.Bits() {
-		match.addresses = cidr
+	return remoteMatch{r.RemoteNetworkID, r.RemoteCIDR}
+}
+
+// restrictTo returns the part of m within cidr, or m and false if there is none.
+func (m remoteMatch) restrictTo(cidr netip.Prefix) (remoteMatch, bool) {
+	if !cidr.IsValid() || (m.addresses.IsValid() && !m.addresses.Overlaps(cidr)) {
+		return m, false
 	}
-	return match, true
+	if m.addresses.Bits() < cidr.Bits() {
+		m.addresses = cidr
+	}
+	return m, true
 }
 
 func (m remoteMatch) overlaps(other remoteMatch) bool {

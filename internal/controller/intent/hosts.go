@@ -15,6 +15,7 @@ func (t *transaction) writeHost(previous, next *Host) {
 // markHostPortsChanged schedules the recompilation of the port entries that carry the host's tunnel address
 // and fence.
 func (t *transaction) markHostPortsChanged(host *hostIndex) {
+	t.addWork(workPerStep, host.ports.Len()+len(t.formerPortIDs[host.ID]))
 	for port := range iterateValues(&host.ports) {
 		t.markPortChanged(port)
 	}
@@ -181,6 +182,7 @@ func (t *transaction) decommissionHost(operation *client.Operation) *Error {
 	case host.ports.Len() > 0:
 		return newError(CodeStateConflict, "name", "host %q still has %d ports", host.Name, host.ports.Len())
 	}
+	t.addWork(workPerStep, t.tokens.Len())
 	for _, token := range t.tokens.Values() {
 		if token.HostName == host.Name {
 			tokenKind.write(t, token, nil)

@@ -2,6 +2,7 @@ package intent
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/tidwall/btree"
 )
@@ -23,6 +24,7 @@ type tenantIndex struct {
 	tokens                btree.Map[string, *Token]
 	peerings              btree.Map[string, *Peering] // Of either side, by formatPeeringName.
 	initiatedPeeringCount int
+	orphanedRuleCount     int // Of rules. It is 0 outside a transaction.
 }
 
 type networkIndex struct {
@@ -30,9 +32,12 @@ type networkIndex struct {
 	tenant    *tenantIndex
 	portCount int
 	addresses addressSet
+	macs      addressSet
 	rules     *btree.BTreeG[*Rule]             // Ordered by isRuleLess.
 	peerings  btree.Map[uint64, *Peering]      // Of either side, requests included.
-	peers     btree.Map[uint32, *networkIndex] // Active peers by base address.
+	peers     btree.Map[uint64, *networkIndex] // Active peers by base address.
+	// conflictIndexes is a cache, by bucket, for the large buckets that a conflict check has searched.
+	conflictIndexes map[uint32]*conflictIndex
 	// bindingCounts is the number of the network's ports on each host.
 	bindingCounts map[uint64]int32
 	// spanCounts is, for each host, how many of this network and its peers have a port on it.
@@ -41,11 +46,18 @@ type networkIndex struct {
 
 func (n *networkIndex) getQualifiedName() string { return n.tenant.Name + "/" + n.Name }
 
-func (n *networkIndex) getBaseAddress() uint32 { return convertToNumber(n.CIDRs[0].Addr()) }
+// getTenantID returns 0 if n is nil.
+func (n *networkIndex) getTenantID() uint64 {
+	if n == nil {
+		return 0
+	}
+	return n.TenantID
+}
+
+func (n *networkIndex) getBaseAddress() uint64 { return convertToNumber(n.CIDRs[0].Addr()) }
 
 type macKey struct {
-	networkID uint64
-	mac       [6]byte
+	networkID, mac uint64
 }
 
 func (s *State) replaceHost(previous, next *Host) {
@@ -87,13 +99,11 @@ func (s *State) replaceNetwork(previous, next *Network) {
 	setOrDelete(&s.networks, cmp.Or(previous, next).ID, next)
 	switch {
 	case previous == nil:
-		network := &networkIndex{
-			Network:       next,
-			tenant:        s.tenantsByID[next.TenantID],
-			rules:         newTree(isRuleLess),
-			bindingCounts: map[uint64]int32{},
-			spanCounts:    map[uint64]int32{},
+		network := s.networksByID[next.ID] // Set by restoreNetworkIndexes.
+		if network == nil {
+			network = &networkIndex{rules: newTree(isRuleLess), bindingCounts: map[uint64]int32{}, spanCounts: map[uint64]int32{}}
 		}
+		network.Network, network.tenant = next, s.tenantsByID[next.TenantID]
 		s.networksByID[next.ID] = network
 		network.tenant.networks.Set(next.Name, network)
 	case next == nil:
@@ -109,35 +119,51 @@ func (s *State) replacePort(previous, next *Port) {
 	network := s.networksByID[port.NetworkID]
 	setOrDelete(&s.ports, port.ID, next)
 	setOrDelete(&network.tenant.ports, port.Name, next)
+	keepsAddresses := previous != nil && next != nil && previous.MAC == next.MAC && slices.Equal(previous.Addresses, next.Addresses)
 	if previous != nil {
 		network.portCount--
-		s.formerPortIDs.remove(previous.PreviousHostID, port.ID)
-		addToCount(s.macCounts, macKey{network.ID, previous.MAC}, -1)
-		for _, address := range previous.Addresses {
-			network.addresses.remove(convertToNumber(address))
-		}
-		for _, hostID := range previous.ListHostIDs() {
-			s.hostsByID[hostID].ports.Delete(port.ID)
+		if !keepsAddresses {
+			s.indexAddresses(network, previous, (*addressSet).remove, -port.ID)
 		}
 	}
 	if next != nil {
 		network.portCount++
-		if next.PreviousHostID != 0 {
-			s.formerPortIDs.add(next.PreviousHostID, port.ID)
-		}
-		addToCount(s.macCounts, macKey{network.ID, next.MAC}, +1)
-		for _, address := range next.Addresses {
-			network.addresses.add(convertToNumber(address))
-		}
-		for _, hostID := range next.ListHostIDs() {
-			s.hostsByID[hostID].ports.Set(port.ID, next)
-			s.countBinding(network, hostID, +1)
+		if !keepsAddresses {
+			s.indexAddresses(network, next, (*addressSet).add, port.ID)
 		}
 	}
-	// Old bindings are released last, so that an unchanged binding does not visit the network's peers.
-	if previous != nil {
+	s.indexLocations(network, previous, next)
+}
+
+func (s *State) indexAddresses(network *networkIndex, port *Port, update func(*addressSet, uint64), ownerIncrement uint64) {
+	s.addWork(workPerAddress, 1+len(port.Addresses))
+	mac := convertMACToNumber(port.MAC)
+	addToCount(s.macOwnerSums, macKey{network.ID, mac}, ownerIncrement)
+	update(&network.macs, mac)
+	for _, address := range port.Addresses {
+		update(&network.addresses, convertToNumber(address))
+	}
+}
+
+func (s *State) indexLocations(network *networkIndex, previous, next *Port) {
+	isMoved := previous.listLocations() != next.listLocations()
+	if previous != nil && isMoved {
+		s.formerPortIDs.remove(previous.PreviousHostID, previous.ID)
 		for _, hostID := range previous.ListHostIDs() {
-			s.countBinding(network, hostID, -1)
+			s.hostsByID[hostID].ports.Delete(previous.ID)
+			s.spanLog.bindings = append(s.spanLog.bindings, bindingChange{network, hostID, -1})
+		}
+	}
+	if next == nil {
+		return
+	}
+	if next.PreviousHostID != 0 {
+		s.formerPortIDs.add(next.PreviousHostID, next.ID)
+	}
+	for _, hostID := range next.ListHostIDs() {
+		s.hostsByID[hostID].ports.Set(next.ID, next)
+		if isMoved {
+			s.spanLog.bindings = append(s.spanLog.bindings, bindingChange{network, hostID, +1})
 		}
 	}
 }
@@ -145,12 +171,17 @@ func (s *State) replacePort(previous, next *Port) {
 func (s *State) replaceRule(previous, next *Rule) {
 	rule := cmp.Or(previous, next)
 	setOrDelete(&s.rules, rule.ID, next)
-	setOrDelete(&s.networksByID[rule.NetworkID].tenant.rules, rule.Name, next)
+	// A rollback may have replaced the tenant's index before it restores the network of an orphaned rule.
+	setOrDelete(&s.tenantsByID[s.networksByID[rule.NetworkID].TenantID].rules, rule.Name, next)
 	if previous != nil {
-		s.networksByID[previous.NetworkID].rules.Delete(previous)
+		network := s.networksByID[previous.NetworkID]
+		network.rules.Delete(previous)
+		s.removeFromConflictIndex(network, previous)
 	}
 	if next != nil {
-		s.networksByID[next.NetworkID].rules.Set(next)
+		network := s.networksByID[next.NetworkID]
+		network.rules.Set(next)
+		s.addToConflictIndex(network, next)
 	}
 }
 
@@ -186,9 +217,7 @@ func (s *State) indexPeer(network, peer *networkIndex, increment int32) {
 	} else {
 		network.peers.Delete(peer.getBaseAddress())
 	}
-	for hostID := range peer.bindingCounts {
-		s.countSpanReference(network, hostID, increment)
-	}
+	s.spanLog.peers = append(s.spanLog.peers, peerChange{network, peer, increment})
 }
 
 func (s *State) replaceToken(previous, next *Token) {
@@ -201,21 +230,5 @@ func (s *State) replaceToken(previous, next *Token) {
 	delete(s.tokensByHash, token.SecretHash)
 	if next != nil {
 		s.tokensByHash[next.SecretHash] = next
-	}
-}
-
-func (s *State) countBinding(network *networkIndex, hostID uint64, increment int32) {
-	if !addToCount(network.bindingCounts, hostID, increment) {
-		return
-	}
-	s.countSpanReference(network, hostID, increment)
-	for peer := range iterateValues(&network.peers) {
-		s.countSpanReference(peer, hostID, increment)
-	}
-}
-
-func (s *State) countSpanReference(network *networkIndex, hostID uint64, increment int32) {
-	if addToCount(network.spanCounts, hostID, increment) {
-		s.changedSpanKeys = append(s.changedSpanKeys, spanKey{network.ID, hostID})
 	}
 }

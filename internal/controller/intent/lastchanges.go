@@ -1,6 +1,7 @@
 package intent
 
 import (
+	"cmp"
 	"iter"
 	"slices"
 
@@ -88,6 +89,7 @@ func (t *transaction) awaitTenantVersions(earlierVersion uint64) {
 // awaitHostIsolation makes a fence or a decommissioning await every switch that may accept the host's packets. A
 // cut-off host still sends from ports that have moved away, and a switch that lacks that move accepts them.
 func (t *transaction) awaitHostIsolation(host *Host) {
+	t.addWork(workPerStep, len(t.spans.networksByHost[host.ID])+t.spans.closed.Len())
 	for networkID := range t.HostNetworks(host.ID) {
 		t.markNetworkAffected(networkID)
 	}
@@ -115,10 +117,7 @@ func (t *transaction) commitLastChanges(tenantIDs, affectedNetworkIDs []uint64) 
 	scopes := mapSlice(tenantIDs, func(tenantID uint64) tenantScope { return tenantScope{tenantID, &storedpb.Scope{}} })
 	var otherNetworkIDs []uint64
 	for _, networkID := range affectedNetworkIDs {
-		tenantID := t.deletedNetworkTenantIDs[networkID]
-		if network := t.networksByID[networkID]; network != nil {
-			tenantID = network.TenantID
-		}
+		tenantID := cmp.Or(t.networksByID[networkID], t.deletedNetworks[networkID]).getTenantID()
 		if index, isWritten := slices.BinarySearch(tenantIDs, tenantID); isWritten {
 			scopes[index].scope.NetworkIds = append(scopes[index].scope.NetworkIds, networkID)
 			t.setNetworkVersion(networkVersion{tenantID, networkID, t.version})

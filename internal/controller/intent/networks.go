@@ -29,9 +29,6 @@ var networkKind = &recordKind[Network]{
 	},
 	markChanged: func(t *transaction, previous, next *Network) {
 		t.markNetworkAffected(cmp.Or(previous, next).ID)
-		if next == nil {
-			setMapValue(&t.deletedNetworkTenantIDs, previous.ID, previous.TenantID)
-		}
 	},
 	getUsage: func(tenant *tenantIndex, quota client.Quota) (int, int) {
 		return tenant.networks.Len(), quota.MaxNetworks
@@ -125,9 +122,6 @@ func (t *transaction) deleteNetwork(operation *client.Operation) *Error {
 // removeNetwork deletes a network without ports. Rules of other networks keep its id as their
 // RemoteNetworkID and then match nothing; clearing the field would widen them.
 func (t *transaction) removeNetwork(network *networkIndex) {
-	for _, rule := range network.rules.Items() {
-		ruleKind.write(t, rule, nil)
-	}
 	for _, peering := range network.peerings.Values() {
 		if peering.Active || peering.AID == network.ID {
 			t.writePeering(client.OperationPeeringDelete, peering, nil)
@@ -139,4 +133,5 @@ func (t *transaction) removeNetwork(network *networkIndex) {
 		peeringKind.write(t, peering, &withoutTarget)
 	}
 	networkKind.write(t, network.Network, nil)
+	t.orphanRules(network)
 }

@@ -18,49 +18,72 @@ func newRuleOperation(rule *client.Rule) client.Operation {
 func generateNarrowRule(random *rand.Rand, name string, ownID, otherID uint64) *client.Rule {
 	rule := generateSmallRule(random, name, ownID, otherID)
 	if random.IntN(100) > 0 {
-		rule.Protocol, rule.PortMin = chooseValue(random, "tcp", "udp"), new(1+random.IntN(60))
+		rule.Protocol, rule.PortMin = chooseValue(random, "tcp", "udp"), new(1+random.IntN(600))
 		rule.PortMax = new(*rule.PortMin + random.IntN(3))
 	}
 	return rule
 }
 
-func TestConflictFilterEqualsScan(t *testing.T) {
+func scanForConflict(t *transaction, rule *Rule) (conflicting *Rule) {
+	remote, canMatch := t.getRemoteMatch(rule)
+	t.scanOppositeRules(rule, func(other *Rule) bool {
+		otherRemote, canOtherMatch := t.getRemoteMatch(other)
+		if canMatch && canOtherMatch && rule.overlapsTransport(other) && remote.overlaps(otherRemote) {
+			conflicting = other
+		}
+		return conflicting == nil
+	})
+	return conflicting
+}
+
+// The index lives through commits, rollbacks, and deletions of the network that its rules refer to.
+func TestConflictIndexEqualsScan(t *testing.T) {
 	f := newFixture(t)
-	ownID, otherID := f.readNetworkID("acme", "web"), f.readNetworkID("acme", "db")
 	random, outcomeCounts := rand.New(rand.NewPCG(1, 0)), map[bool]int{}
-	for range 20 {
+	for range 20_000 {
+		ownID, otherID := f.readNetworkID("acme", "web"), f.readNetworkID("acme", "db")
 		command := &Command{Actor: SystemActor}
-		for index := range 300 {
+		for range 1 + random.IntN(2) {
+			rule := generateNarrowRule(random, fmt.Sprint(random.IntN(800)), ownID, otherID)
+			command.Operations = append(command.Operations, newRuleOperation(rule))
+		}
+		deletesNetwork := random.IntN(5) == 0
+		if deletesNetwork {
 			command.Operations = append(command.Operations,
-				newRuleOperation(generateNarrowRule(random, fmt.Sprint(index), ownID, otherID)))
+				client.Operation{Type: client.OperationNetworkDelete, Tenant: "acme", Name: "db"},
+				client.Operation{Type: client.OperationNetworkCreate, Tenant: "acme", Network: &client.Network{Name: "db", CIDR: "10.0.1.0/29"}})
 		}
-		transaction, filter := f.beginTransaction(command), conflictFilter{}
-		require.Equal(t, CodeRuleConflict, transaction.execute().Code)
+		transaction := f.beginTransaction(command)
+		err := transaction.execute()
 		for _, written := range transaction.writtenRules {
-			hasConflict := transaction.findConflictingRule(written.rule) != nil
-			require.Equal(t, hasConflict, filter.mayConflict(transaction, written.rule), "%+v", written.rule)
-			outcomeCounts[hasConflict]++
+			expected := scanForConflict(transaction, written.rule)
+			require.Same(t, expected, transaction.findConflictingRule(written.rule), "%+v", written.rule)
+			if f.networksByID[ownID].conflictIndexes[written.rule.getOppositeBucket()] != nil {
+				outcomeCounts[expected != nil]++
+			}
 		}
-		transaction.rollBack()
+		transaction.restoreSuspendedRules()
+		if err != nil || (deletesNetwork && random.IntN(200) > 0) {
+			transaction.rollBack()
+		} else {
+			transaction.commit()
+		}
 	}
 	require.Greater(t, min(outcomeCounts[true], outcomeCounts[false]), 1000)
 }
 
-func countScannedBoxes(tree *boxTree, box *matchBox) int {
-	if tree == nil || !tree.bounds.overlaps(box) {
-		return 0
-	}
-	return len(tree.boxes) + countScannedBoxes(tree.left, box) + countScannedBoxes(tree.right, box)
-}
-
-func TestBoxTreeScansFewOfManyDisjointBoxes(t *testing.T) {
-	var boxes []*matchBox
-	for index := range uint64(4096) {
+func TestBoxTreeStaysBalancedUnderSortedInsertions(t *testing.T) {
+	const boxCount = 4096
+	tree, updateStepCount := &boxTree{}, 0
+	for index := range uint64(boxCount) {
 		port, address := index%64, index/64
-		boxes = append(boxes, &matchBox{port, port, address, address})
+		tree.setMembership(&ruleBox{matchBox{port, port, address, address}, index, &Rule{ID: index}}, true, 0, &updateStepCount)
 	}
-	tree := buildBoxTree(boxes, 0)
-	for _, box := range boxes {
-		require.LessOrEqual(t, countScannedBoxes(tree, box), maxLeafBoxCount)
+	require.Less(t, updateStepCount, 600*boxCount)
+	for _, box := range tree.appendBoxes(nil) {
+		search := boxSearch{box: box.matchBox, isAccepted: func(*Rule) bool { return true }}
+		search.visitTree(tree)
+		require.Same(t, box.rule, search.oldest)
+		require.Less(t, search.stepCount, 200)
 	}
 }

@@ -222,7 +222,7 @@ func (t *transaction) activatePeering(operationType string, initiator, acceptor 
 // disjoint, so only the two that are adjacent to candidate in address order need a comparison.
 func (t *transaction) checkPeersDisjoint(network, candidate *networkIndex) *Error {
 	var overlapping *networkIndex
-	comparePeer := func(_ uint32, peer *networkIndex) bool {
+	comparePeer := func(_ uint64, peer *networkIndex) bool {
 		if peer.CIDRs[0].Overlaps(candidate.CIDRs[0]) {
 			overlapping = peer
 		}

@@ -20,7 +20,7 @@ func dumpState(s *State) []any {
 		s.peerings.Values(), s.tokens.Values(), s.spans.open.Items(), s.spans.closed.Items(), s.spans.networksByHost,
 		s.history.chunks, s.valueHistory.chunks, s.lastChanges.networks.Items(), s.lastChanges.deletedNetworks,
 		s.lastChanges.departures.Values(), s.formerPortIDs, s.tunnelMTUCounts,
-		s.hostsByName.Keys(), s.hostsByAddress, s.tenantsByName.Keys(), s.macCounts,
+		s.hostsByName.Keys(), s.hostsByAddress, s.tenantsByName.Keys(), s.macOwnerSums, s.spanLog,
 		s.tokensByName.Values(), s.tokensByHash, len(s.hostsByID), len(s.tenantsByID), len(s.networksByID),
 	}
 	for _, host := range s.hostsByName.Values() {
@@ -28,11 +28,11 @@ func dumpState(s *State) []any {
 	}
 	for _, tenant := range s.tenantsByName.Values() {
 		dump = append(dump, tenant.Tenant, tenant.ports.Values(), tenant.rules.Values(), tenant.tokens.Values(),
-			tenant.peerings.Values(), tenant.initiatedPeeringCount)
+			tenant.peerings.Values(), tenant.initiatedPeeringCount, tenant.orphanedRuleCount)
 		for _, network := range tenant.networks.Values() {
 			dump = append(dump, network.Network, network.tenant == tenant, network.portCount,
 				network.addresses.duplicateCounts, network.addresses.ranges.Keys(), network.addresses.ranges.Values(),
-				network.rules.Items(),
+				network.macs.duplicateCounts, network.macs.ranges.Keys(), network.macs.ranges.Values(), network.rules.Items(),
 				network.peerings.Values(), slices.Collect(s.PeerIDs(network.ID)), network.bindingCounts, network.spanCounts)
 		}
 	}
@@ -92,14 +92,14 @@ func TestSnapshotAndLaterCommandsReproduceState(t *testing.T) {
 func TestAddressSetEqualsMap(t *testing.T) {
 	testutil.CheckProperty(t, func(t *rapid.T) {
 		var set addressSet
-		model := map[uint32]bool{}
-		for _, address := range rapid.SliceOfN(rapid.Uint32Range(1, 10), 30, 30).Draw(t, "toggled addresses") {
+		model := map[uint64]bool{}
+		for _, address := range rapid.SliceOfN(rapid.Uint64Range(1, 10), 30, 30).Draw(t, "toggled addresses") {
 			if model[address] = !model[address]; model[address] {
 				set.add(address)
 			} else {
 				set.remove(address)
 			}
-			for minimum := uint32(1); minimum <= 10; minimum++ {
+			for minimum := uint64(1); minimum <= 10; minimum++ {
 				expected := minimum
 				for model[expected] {
 					expected++

@@ -29,7 +29,9 @@ var ruleKind = &recordKind[Rule]{
 	isConsistent: func(s *State, rule *Rule) bool { return s.networksByID[rule.NetworkID] != nil },
 	markChanged:  (*transaction).markRuleChanged,
 	listOwned:    func(tenant *tenantIndex) []*Rule { return tenant.rules.Values() },
-	getUsage:     func(tenant *tenantIndex, quota client.Quota) (int, int) { return tenant.rules.Len(), quota.MaxRules },
+	getUsage: func(tenant *tenantIndex, quota client.Quota) (int, int) {
+		return tenant.rules.Len() - tenant.orphanedRuleCount, quota.MaxRules
+	},
 	addToPolicy: func(s *State, _ Actor, tenant *tenantIndex, policy *client.Policy) {
 		policy.Rules = listAll(&tenant.rules, s.formatRule)
 	},
@@ -59,6 +61,7 @@ func (t *transaction) putRule(operation *client.Operation) *Error {
 		return err
 	}
 	rule.NetworkID, rule.Version = network.ID, t.version
+	t.deleteOrphanedRule(rule.Name)
 	previous := getValue(&t.tenant.rules, rule.Name)
 	switch {
 	case previous == nil:
@@ -80,6 +83,7 @@ func (t *transaction) putRule(operation *client.Operation) *Error {
 }
 
 func (t *transaction) deleteRule(operation *client.Operation) *Error {
+	t.deleteOrphanedRule(operation.Name)
 	return ruleKind.deleteTarget(t, operation, &t.tenant.rules)
 }
 

@@ -7,7 +7,9 @@
 //   - A transaction takes the next version or changes no record.
 //   - Records are immutable. A write replaces the record, so a snapshot shares them with the state.
 //   - Indexes are a function of the records and are maintained only by the replace methods, which
-//     transactions, their rollback and snapshot loading all use.
+//     transactions, their rollback and snapshot loading all use. Spans (span_counts.go) and the rules of a deleted
+//     network (network_deletion.go) are updated only at commit.
+//   - An operation takes time near-linear in what it changes, and every step is counted (work.go).
 //   - All kinds of record draw their ids from one counter, and a committed id is never reused.
 //
 // A State is not safe for concurrent use. Apply, DryRun, Snapshot and AdvanceForRestore need exclusive
@@ -64,11 +66,11 @@ type State struct {
 	tenantsByID     map[uint64]*tenantIndex
 	tenantsByName   btree.Map[string, *tenantIndex]
 	networksByID    map[uint64]*networkIndex
-	formerPortIDs   idSets           // By Port.PreviousHostID.
-	macCounts       map[macKey]int32 // A count exceeds 1 only within a transaction.
+	formerPortIDs   idSets            // By Port.PreviousHostID.
+	macOwnerSums    map[macKey]uint64 // The sum of the ids of the ports with a MAC. Only a transaction has several.
 	tokensByName    btree.Map[string, *Token]
 	tokensByHash    map[string]*Token
-	changedSpanKeys []spanKey // Memberships whose reference count crossed zero since the last commit.
+	spanLog         spanLog // Empty outside a transaction.
 }
 
 // NewState returns the empty state of a new cluster, which starts at the top feature level.
@@ -90,7 +92,7 @@ func NewStateAtLevel(featureLevel int) *State {
 		tenantsByID:     map[uint64]*tenantIndex{},
 		networksByID:    map[uint64]*networkIndex{},
 		formerPortIDs:   idSets{},
-		macCounts:       map[macKey]int32{},
+		macOwnerSums:    map[macKey]uint64{},
 		tokensByHash:    map[string]*Token{},
 	}
 }
@@ -158,7 +160,7 @@ func (s *State) Rules() iter.Seq[*Rule] { return iterateValues(&s.rules) }
 func (s *State) PeerIDs(networkID uint64) iter.Seq[uint64] {
 	return func(yield func(uint64) bool) {
 		if network := s.networksByID[networkID]; network != nil {
-			network.peers.Scan(func(_ uint32, peer *networkIndex) bool { return yield(peer.ID) })
+			network.peers.Scan(func(_ uint64, peer *networkIndex) bool { return yield(peer.ID) })
 		}
 	}
 }

@@ -3,7 +3,6 @@ package intent
 import (
 	"cmp"
 	"fmt"
-	"math"
 	"slices"
 
 	"github.com/tidwall/btree"
@@ -67,6 +66,7 @@ func (t *transaction) deleteTenant(operation *client.Operation) *Error {
 	if err := t.checkTenant(operation); err != nil {
 		return err
 	}
+	t.deleteOrphanedRules()
 	for _, kind := range slices.Backward(recordKinds) {
 		kind.deleteOwned(t)
 	}
@@ -75,50 +75,5 @@ func (t *transaction) deleteTenant(operation *client.Operation) *Error {
 	}
 	t.awaitTenantVersions(t.version)
 	tenantKind.write(t, t.tenant.Tenant, nil)
-	return nil
-}
-
-func validateQuota(quota client.Quota) *Error {
-	return cmp.Or(
-		validateRange("quota.max_networks", quota.MaxNetworks, 0, math.MaxInt32),
-		validateRange("quota.max_ports", quota.MaxPorts, 0, math.MaxInt32),
-		validateRange("quota.max_rules", quota.MaxRules, 0, math.MaxInt32),
-		validateRange("quota.max_peerings", quota.MaxPeerings, 0, math.MaxInt32),
-		validateRange("quota.changes_per_second", quota.ChangesPerSecond, 0, math.MaxInt32),
-	)
-}
-
-// getEffectiveQuota fills in the defaults, except that of ChangesPerSecond, which the API server configures.
-func (t *Tenant) getEffectiveQuota() client.Quota {
-	return client.Quota{
-		MaxNetworks:      cmp.Or(t.Quota.MaxNetworks, 100),
-		MaxPorts:         cmp.Or(t.Quota.MaxPorts, 20_000),
-		MaxRules:         cmp.Or(t.Quota.MaxRules, 10_000),
-		MaxPeerings:      cmp.Or(t.Quota.MaxPeerings, 1000),
-		ChangesPerSecond: t.Quota.ChangesPerSecond,
-	}
-}
-
-// getActorUsage returns the count of each of recordKinds, or nil unless the actor is a tenant: quotas do not limit
-// administrators.
-func (t *transaction) getActorUsage() []int {
-	if !t.actor.isTenant() {
-		return nil
-	}
-	return mapSlice(recordKinds, func(kind kindDescriptor) int {
-		count, _ := kind.getQuotaUsage(t.tenantsByID[t.actor.TenantID])
-		return count
-	})
-}
-
-// checkQuota rejects only growth, so a tenant above a lowered quota can still edit and delete.
-func (t *transaction) checkQuota(previousUsage []int) *Error {
-	for index, previousCount := range previousUsage {
-		kind := recordKinds[index]
-		if count, limit := kind.getQuotaUsage(t.tenantsByID[t.actor.TenantID]); count > limit && count > previousCount {
-			return newError(CodeQuotaExceeded, "", "tenant %q would have %d %ss, but its quota max_%ss is %d",
-				t.actor.TenantName, count, kind.getName(), kind.getName(), limit)
-		}
-	}
 	return nil
 }

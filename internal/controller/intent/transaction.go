@@ -47,16 +47,18 @@ type transaction struct {
 	writtenTenantIDs     []uint64
 	notifiedTenantIDs    []uint64
 	writtenRules         []writtenRule
+	suspendedRules       []*Rule // Removed from a conflictIndex until the conflict check ends.
 	summaries            []operationSummary
 	deferredChecks       []deferredCheck
-	namedAddresses       map[namedAddress]struct{} // Built on first use.
+	namedAddresses       map[networkName]namedAddresses // Built on first use.
 	heldAddresses        []heldAddress
+	deletedNetworks      map[uint64]*networkIndex
+	orphanedNetworks     []*networkIndex // The deleted networks that may still have rules.
 
 	// These determine the earlier versions that the version awaits.
-	departedHostIDs         []uint64
-	departureVersion        uint64
-	awaitedTenantVersions   map[uint64]uint64
-	deletedNetworkTenantIDs map[uint64]uint64
+	departedHostIDs       []uint64
+	departureVersion      uint64
+	awaitedTenantVersions map[uint64]uint64
 }
 
 // A deferredCheck is an error in an intermediate state, which a later operation may resolve.
@@ -85,6 +87,9 @@ func (t *transaction) execute() *Error {
 	operations := t.command.Operations
 	if count := len(operations); count == 0 || count > MaxOperationCount {
 		return newError(CodeInvalid, "operations", "the transaction has %d operations, expected 1 to %d", count, MaxOperationCount)
+	}
+	if err := t.checkPredictedQuota(); err != nil {
+		return err
 	}
 	previousUsage := t.getActorUsage()
 	if err := t.executeOperations(); err != nil {
@@ -156,14 +161,16 @@ func (t *transaction) addSummary(tenant *tenantIndex, summary operationSummary) 
 }
 
 func (t *transaction) rollBack() {
+	t.restoreNetworkIndexes()
 	for _, write := range slices.Backward(t.writes) {
 		write.kind.undoWrite(t.State, write.previous, write.next)
 	}
 	t.metadata = t.previousMetadata
-	t.changedSpanKeys = nil
+	t.spanLog = spanLog{}
 }
 
 func (t *transaction) commit() *Change {
+	t.deleteOrphanedRules()
 	if t.previousMetadata.FeatureLevel < Level2 && t.HasLevel(Level2) {
 		t.leaveLevel1()
 	}
@@ -211,44 +218,4 @@ func (t *transaction) commitHistory(affectedNetworkIDs []uint64) {
 		t.valueHistory.appendMessage(t.version, t.encodeValues())
 	}
 	t.history.appendEntry(&entry)
-}
-
-func (t *transaction) commitSpans() {
-	for _, key := range t.changedSpanKeys {
-		network := t.networksByID[key.networkID]
-		isMember := network != nil && network.spanCounts[key.hostID] > 0
-		if !t.spans.setMembership(key, isMember, t.version) {
-			continue
-		}
-		if change := t.getNetworkChange(key.networkID); isMember {
-			change.JoinedHostIDs = append(change.JoinedHostIDs, key.hostID)
-		} else {
-			change.LeftHostIDs = append(change.LeftHostIDs, key.hostID)
-		}
-	}
-	t.changedSpanKeys = nil
-}
-
-// listAffectedHosts must run before commit, while the intervals still hold the old spans and the
-// reference counts already hold the new ones.
-func (t *transaction) listAffectedHosts() []string {
-	hostIDs := map[uint64]struct{}{}
-	for _, change := range t.networkChanges {
-		for hostID := range t.SpanHosts(change.NetworkID) {
-			hostIDs[hostID] = struct{}{}
-		}
-		if network := t.networksByID[change.NetworkID]; network != nil {
-			for hostID := range network.spanCounts {
-				hostIDs[hostID] = struct{}{}
-			}
-		}
-	}
-	names := []string{}
-	for hostID := range hostIDs {
-		if host := t.hostsByID[hostID]; host != nil {
-			names = append(names, host.Name)
-		}
-	}
-	slices.Sort(names)
-	return names
 }

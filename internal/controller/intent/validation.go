@@ -59,11 +59,13 @@ func parseGroups(field string, groups []string) ([]string, *Error) {
 		return nil, err
 	}
 	unique, size := slices.Grow([]string(nil), len(groups)), 0
+	isListed := make(map[string]bool, len(groups))
 	for _, group := range groups {
 		if err := validateName(field, group); err != nil {
 			return nil, err
 		}
-		if !slices.Contains(unique, group) {
+		if !isListed[group] {
+			isListed[group] = true
 			unique, size = append(unique, group), size+len(group)
 		}
 	}

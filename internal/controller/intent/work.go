@@ -13,6 +13,8 @@ const (
 	workPerAddress     Work = 200  // Added to or removed from an index.
 	workPerEntry       Work = 1500 // A table entry that the compiler encodes or deletes.
 	workPerMembership  Work = 1000 // A host that joins or leaves a span.
+	workPerSortedItem  Work = 300  // One element of a sort, or one lookup in a tree.
+	workPerBox         Work = 15   // One comparison of two rules.
 	workPerStep        Work = 50   // One element of a scan, or one lookup in a hash table.
 )
 

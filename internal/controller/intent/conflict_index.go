@@ -1,0 +1,113 @@
+package intent
+
+// A conflictIndex holds a box for each rule of one bucket that can match a packet. The box contains the rule's
+// match for every actor and in every later state. It is larger only if the remote network is or was absent.
+type conflictIndex struct {
+	tree  *boxTree
+	boxes map[uint64]*ruleBox // By rule id.
+}
+
+// newRuleBox returns nil if the rule's remote CIDR is outside its remote network.
+func (s *State) newRuleBox(rule *Rule) *ruleBox {
+	match, canMatch := rule.getStatedRemoteMatch(), true
+	if remote := s.networksByID[match.networkID]; remote != nil {
+		match, canMatch = match.restrictTo(remote.CIDRs[0])
+	} else if rule.PeerCIDR.IsValid() {
+		match, canMatch = match.restrictTo(rule.PeerCIDR)
+	}
+	if !canMatch {
+		return nil
+	}
+	return &ruleBox{newMatchBox(rule, match), rule.ID, rule}
+}
+
+func (s *State) addToConflictIndex(network *networkIndex, rule *Rule) {
+	index := network.conflictIndexes[rule.getBucket()]
+	if index == nil {
+		return
+	}
+	if box := s.newRuleBox(rule); box != nil {
+		index.boxes[rule.ID] = box
+		s.updateBoxTree(index.tree, box, true)
+	}
+}
+
+func (s *State) removeFromConflictIndex(network *networkIndex, rule *Rule) {
+	index := network.conflictIndexes[rule.getBucket()]
+	if index == nil {
+		return
+	}
+	s.removeBox(index, rule)
+	if len(index.boxes) == 0 {
+		delete(network.conflictIndexes, rule.getBucket())
+	}
+}
+
+func (s *State) removeBox(index *conflictIndex, rule *Rule) {
+	if box := index.boxes[rule.ID]; box != nil {
+		delete(index.boxes, rule.ID)
+		s.updateBoxTree(index.tree, box, false)
+	}
+}
+
+func (s *State) updateBoxTree(tree *boxTree, box *ruleBox, isMember bool) {
+	stepCount := 0
+	tree.setMembership(box, isMember, 0, &stepCount)
+	s.addWork(workPerBox, stepCount)
+}
+
+// getOrBuildConflictIndex returns the index of the rules that can conflict with rule.
+func (s *State) getOrBuildConflictIndex(rule *Rule) *conflictIndex {
+	network := s.networksByID[rule.NetworkID]
+	if index := network.conflictIndexes[rule.getOppositeBucket()]; index != nil {
+		return index
+	}
+	index := &conflictIndex{boxes: map[uint64]*ruleBox{}}
+	var boxes []*ruleBox
+	s.scanOppositeRules(rule, func(other *Rule) bool {
+		s.addWork(workPerSortedItem, 1)
+		if box := s.newRuleBox(other); box != nil {
+			index.boxes[other.ID] = box
+			boxes = append(boxes, box)
+		}
+		return true
+	})
+	stepCount := 0
+	index.tree = buildBoxTree(boxes, 0, &stepCount)
+	s.addWork(workPerBox, stepCount)
+	setMapValue(&network.conflictIndexes, rule.getOppositeBucket(), index)
+	return index
+}
+
+// searchConflictIndex returns the oldest rule that conflicts with rule, whose match is box, or nil. It shrinks or removes
+// each box that it finds too large, so that a transaction visits that box only once.
+func (t *transaction) searchConflictIndex(rule *Rule, box matchBox, isConflicting func(*Rule) bool) *Rule {
+	index := t.getOrBuildConflictIndex(rule)
+	var falsePositives []*Rule
+	search := boxSearch{box: box, isAccepted: func(other *Rule) bool {
+		if isConflicting(other) {
+			return true
+		}
+		falsePositives = append(falsePositives, other)
+		return false
+	}}
+	search.visitTree(index.tree)
+	t.addWork(workPerBox, search.stepCount)
+	for _, other := range falsePositives {
+		t.removeBox(index, other)
+		if _, canMatch := t.getRemoteMatch(other); canMatch {
+			t.addToConflictIndex(t.networksByID[other.NetworkID], other)
+		} else if t.deletedNetworks[other.RemoteNetworkID] != nil || other.PeerCIDR.IsValid() {
+			// A rollback may restore the network, and for a tenant the network of a former peer always exists.
+			t.suspendedRules = append(t.suspendedRules, other)
+		}
+	}
+	return search.oldest
+}
+
+func (t *transaction) restoreSuspendedRules() {
+	for _, rule := range t.suspendedRules {
+		t.addToConflictIndex(t.networksByID[rule.NetworkID], rule)
+	}
+	t.suspendedRules = nil
+}

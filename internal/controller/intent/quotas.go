@@ -1,0 +1,109 @@
+package intent
+
+import (
+	"cmp"
+	"math"
+
+	"github.com/tidwall/btree"
+
+	"norvale.example/fabric/client"
+)
+
+func validateQuota(quota client.Quota) *Error {
+	return cmp.Or(
+		validateRange("quota.max_networks", quota.MaxNetworks, 0, math.MaxInt32),
+		validateRange("quota.max_ports", quota.MaxPorts, 0, math.MaxInt32),
+		validateRange("quota.max_rules", quota.MaxRules, 0, math.MaxInt32),
+		validateRange("quota.max_peerings", quota.MaxPeerings, 0, math.MaxInt32),
+		validateRange("quota.changes_per_second", quota.ChangesPerSecond, 0, math.MaxInt32),
+	)
+}
+
+// getEffectiveQuota fills in the defaults, except that of ChangesPerSecond, which the API server configures.
+func (t *Tenant) getEffectiveQuota() client.Quota {
+	return client.Quota{
+		MaxNetworks:      cmp.Or(t.Quota.MaxNetworks, 100),
+		MaxPorts:         cmp.Or(t.Quota.MaxPorts, 20_000),
+		MaxRules:         cmp.Or(t.Quota.MaxRules, 10_000),
+		MaxPeerings:      cmp.Or(t.Quota.MaxPeerings, 1000),
+		ChangesPerSecond: t.Quota.ChangesPerSecond,
+	}
+}
+
+// getActorUsage returns the count of each of recordKinds, or nil unless the actor is a tenant: quotas do not limit
+// administrators.
+func (t *transaction) getActorUsage() []int {
+	if !t.actor.isTenant() {
+		return nil
+	}
+	return mapSlice(recordKinds, func(kind kindDescriptor) int {
+		count, _ := kind.getQuotaUsage(t.tenantsByID[t.actor.TenantID])
+		return count
+	})
+}
+
+// checkQuota checks the final state of the transaction.
+func (t *transaction) checkQuota(previousUsage []int) *Error {
+	for index, previousCount := range previousUsage {
+		kind := recordKinds[index]
+		count, limit := kind.getQuotaUsage(t.tenantsByID[t.actor.TenantID])
+		if err := t.checkCount(kind.getName(), previousCount, count, limit); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkCount rejects only growth, so a tenant above a lowered quota can still edit and delete.
+func (t *transaction) checkCount(kind string, previousCount, count, limit int) *Error {
+	if count > limit && count > previousCount {
+		return newError(CodeQuotaExceeded, "", "tenant %q would have %d %ss, but its quota max_%ss is %d",
+			t.actor.TenantName, count, kind, kind, limit)
+	}
+	return nil
+}
+
+// checkPredictedQuota rejects, before any operation runs, a transaction that would exceed a quota if all its operations
+// succeeded. It leaves to checkQuota the counts that names do not determine: peerings, and rules if a network is deleted.
+func (t *transaction) checkPredictedQuota() *Error {
+	if !t.actor.isTenant() || !t.HasLevel(Level2) || len(t.command.Operations) == 1 {
+		return nil
+	}
+	tenant := t.tenantsByID[t.actor.TenantID]
+	deletesNetwork := false
+	for index := range t.command.Operations {
+		deletesNetwork = deletesNetwork || t.command.Operations[index].Type == client.OperationNetworkDelete
+	}
+	err := cmp.Or(
+		checkPredictedCount(t, networkKind, &tenant.networks, client.OperationNetworkCreate, client.OperationNetworkDelete),
+		checkPredictedCount(t, portKind, &tenant.ports, client.OperationPortCreate, client.OperationPortDelete),
+	)
+	if err != nil || deletesNetwork {
+		return err
+	}
+	return checkPredictedCount(t, ruleKind, &tenant.rules, client.OperationRulePut, client.OperationRuleDelete)
+}
+
+func checkPredictedCount[V any](t *transaction, kind kindDescriptor, byName *btree.Map[string, V], putType, deleteType string) *Error {
+	previousCount, limit := kind.getQuotaUsage(t.tenantsByID[t.actor.TenantID])
+	if previousCount+len(t.command.Operations) <= limit {
+		return nil
+	}
+	willExist := map[string]bool{}
+	for index := range t.command.Operations {
+		operation := &t.command.Operations[index]
+		if operation.Tenant == t.actor.TenantName && (operation.Type == putType || operation.Type == deleteType) {
+			willExist[getResourceName(operation)] = operation.Type == putType
+		}
+	}
+	t.addWork(workPerSortedItem, len(willExist))
+	count := previousCount
+	for name, isPut := range willExist {
+		if _, exists := byName.Get(name); isPut && !exists {
+			count++
+		} else if !isPut && exists {
+			count--
+		}
+	}
+	return t.checkCount(kind.getName(), previousCount, count, limit)
+}
