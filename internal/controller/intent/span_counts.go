@@ -103,6 +103,9 @@ func (t *transaction) commitSpans() {
 // listAffectedHosts returns the hosts in the old or new span of the changed networks, for a transaction that will be
 // rolled back. A host that is only in a new span has a new binding, or an old binding of a new peer.
 func (t *transaction) listAffectedHosts() []string {
+	if t.actor.isTenant() { // It may not read hosts.
+		return nil
+	}
 	hostIDs := map[uint64]struct{}{}
 	addHost := func(hostID uint64) {
 		t.addWork(workPerStep, 1)
