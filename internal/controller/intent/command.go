@@ -131,3 +131,13 @@ func (s *State) DryRun(command *Command) ([]string, error) {
 	}
 	return transaction.listAffectedHosts(), nil
 }
+
+// ApplyEntry executes one entry of the log, and returns a version or an error. It passes each command in the entry to
+// apply, which must call Apply with it once and return the results. So apply observes the state at every version.
+func (s *State) ApplyEntry(entry *Command, apply func(*Command) (Result, error)) any {
+	result, err := apply(entry)
+	if err != nil {
+		return err
+	}
+	return result.Version
+}
