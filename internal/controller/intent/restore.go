@@ -20,6 +20,8 @@ func (s *State) AdvanceForRestore(now time.Time) {
 	restore := Restore{BackupVersion: s.Version(), Version: max(floor, s.Version()+1)}
 	s.metadata.Version = restore.Version
 	s.hashChain = HashChain{version: restore.Version}
+	// A session of the backup lacks the later sequence numbers, so it would apply a delayed batch again.
+	s.sessions = newSessionStore()
 	s.metadata.LastID = max(floor, s.metadata.LastID+1)
 	s.metadata.Restores = append(slices.Clone(s.metadata.Restores), restore)
 	// Every host must acknowledge the restore, which replaces a diverged table.

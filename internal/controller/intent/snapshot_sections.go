@@ -26,6 +26,7 @@ var snapshotSections = slices.Concat(
 		defineHistorySection("value_history", func(s *State) *history { return &s.valueHistory }),
 		defineSection("machines", captureMachines, loadMachines),
 		defineSection("version_hashes", captureVersionHashes, loadVersionHashes),
+		defineSection("sessions", captureSessions, loadSession),
 	},
 )
 
@@ -150,3 +151,7 @@ func loadVersionHashes(s *State, m *storedpb.VersionHashes) (err error) {
 	s.hashChain, err = DecodeHashChain(s.Version(), m.Hashes)
 	return err
 }
+
+func captureSessions(s *State) iter.Seq[*storedpb.Session] { return s.sessions.captureSessions() }
+
+func loadSession(s *State, m *storedpb.Session) error { return s.sessions.loadSession(m) }

@@ -58,6 +58,7 @@ type State struct {
 	level1Keys   level1KeyStore
 	hashChain    HashChain
 	work         Work
+	sessions     *sessionStore
 
 	hostsByID       map[uint64]*hostIndex
 	hostsByName     btree.Map[string, *hostIndex]
@@ -86,6 +87,7 @@ func NewStateAtLevel(featureLevel int) *State {
 		valueHistory:    newHistory(featureLevel, valueWindowSize, valueArchiveSize),
 		keyedResults:    keyedResultStore{positions: map[uint64]resultPosition{}},
 		level1Keys:      newLevel1KeyStore(nil),
+		sessions:        newSessionStore(),
 		tunnelMTUCounts: map[uint16]int32{},
 		hostsByID:       map[uint64]*hostIndex{},
 		hostsByAddress:  map[netip.AddrPort]*Host{},

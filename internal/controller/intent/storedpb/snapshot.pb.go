@@ -44,6 +44,7 @@ type Snapshot struct {
 	ValueHistory     []*HistoryElement       `protobuf:"bytes,15,rep,name=value_history,json=valueHistory,proto3" json:"value_history,omitempty"`
 	Machines         *machinepb.MachineState `protobuf:"bytes,16,opt,name=machines,proto3" json:"machines,omitempty"`
 	VersionHashes    *VersionHashes          `protobuf:"bytes,17,opt,name=version_hashes,json=versionHashes,proto3" json:"version_hashes,omitempty"`
+	Sessions         []*Session              `protobuf:"bytes,18,rep,name=sessions,proto3" json:"sessions,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -193,6 +194,13 @@ func (x *Snapshot) GetMachines() *machinepb.MachineState {
 func (x *Snapshot) GetVersionHashes() *VersionHashes {
 	if x != nil {
 		return x.VersionHashes
+	}
+	return nil
+}
+
+func (x *Snapshot) GetSessions() []*Session {
+	if x != nil {
+		return x.Sessions
 	}
 	return nil
 }
@@ -1037,7 +1045,7 @@ var File_internal_controller_intent_storedpb_snapshot_proto protoreflect.FileDes
 
 const file_internal_controller_intent_storedpb_snapshot_proto_rawDesc = "" +
 	"\n" +
-	"2internal/controller/intent/storedpb/snapshot.proto\x12\rfabric.stored\x1a3internal/controller/intent/machinepb/machines.proto\x1a1internal/controller/intent/storedpb/history.proto\x1a1internal/controller/intent/storedpb/records.proto\"\xc6\a\n" +
+	"2internal/controller/intent/storedpb/snapshot.proto\x12\rfabric.stored\x1a3internal/controller/intent/machinepb/machines.proto\x1a1internal/controller/intent/storedpb/history.proto\x1a1internal/controller/intent/storedpb/records.proto\x1a2internal/controller/intent/storedpb/sessions.proto\"\xfa\a\n" +
 	"\bSnapshot\x123\n" +
 	"\bmetadata\x18\x01 \x01(\v2\x17.fabric.stored.MetadataR\bmetadata\x12$\n" +
 	"\x03end\x18\x02 \x01(\v2\x12.fabric.stored.EndR\x03end\x12)\n" +
@@ -1058,7 +1066,8 @@ const file_internal_controller_intent_storedpb_snapshot_proto_rawDesc = "" +
 	"\x11operation_history\x18\x0e \x03(\v2\x1d.fabric.stored.HistoryElementR\x10operationHistory\x12B\n" +
 	"\rvalue_history\x18\x0f \x03(\v2\x1d.fabric.stored.HistoryElementR\fvalueHistory\x129\n" +
 	"\bmachines\x18\x10 \x01(\v2\x1d.fabric.machines.MachineStateR\bmachines\x12C\n" +
-	"\x0eversion_hashes\x18\x11 \x01(\v2\x1c.fabric.stored.VersionHashesR\rversionHashes\"\x9d\x02\n" +
+	"\x0eversion_hashes\x18\x11 \x01(\v2\x1c.fabric.stored.VersionHashesR\rversionHashes\x122\n" +
+	"\bsessions\x18\x12 \x03(\v2\x16.fabric.stored.SessionR\bsessions\"\x9d\x02\n" +
 	"\bMetadata\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x17\n" +
 	"\alast_id\x18\x02 \x01(\x04R\x06lastId\x12#\n" +
@@ -1154,6 +1163,7 @@ var file_internal_controller_intent_storedpb_snapshot_proto_goTypes = []any{
 	(*Token)(nil),                  // 19: fabric.stored.Token
 	(*NetworkVersion)(nil),         // 20: fabric.stored.NetworkVersion
 	(*machinepb.MachineState)(nil), // 21: fabric.machines.MachineState
+	(*Session)(nil),                // 22: fabric.stored.Session
 }
 var file_internal_controller_intent_storedpb_snapshot_proto_depIdxs = []int32{
 	1,  // 0: fabric.stored.Snapshot.metadata:type_name -> fabric.stored.Metadata
@@ -1173,16 +1183,17 @@ var file_internal_controller_intent_storedpb_snapshot_proto_depIdxs = []int32{
 	8,  // 14: fabric.stored.Snapshot.value_history:type_name -> fabric.stored.HistoryElement
 	21, // 15: fabric.stored.Snapshot.machines:type_name -> fabric.machines.MachineState
 	12, // 16: fabric.stored.Snapshot.version_hashes:type_name -> fabric.stored.VersionHashes
-	3,  // 17: fabric.stored.Metadata.restores:type_name -> fabric.stored.Restore
-	7,  // 18: fabric.stored.KeyedResult.rejection:type_name -> fabric.stored.Rejection
-	9,  // 19: fabric.stored.HistoryElement.header:type_name -> fabric.stored.HistoryHeader
-	10, // 20: fabric.stored.HistoryElement.chunk:type_name -> fabric.stored.HistoryChunk
-	11, // 21: fabric.stored.HistoryElement.fragment:type_name -> fabric.stored.ArchivedFragment
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	22, // 17: fabric.stored.Snapshot.sessions:type_name -> fabric.stored.Session
+	3,  // 18: fabric.stored.Metadata.restores:type_name -> fabric.stored.Restore
+	7,  // 19: fabric.stored.KeyedResult.rejection:type_name -> fabric.stored.Rejection
+	9,  // 20: fabric.stored.HistoryElement.header:type_name -> fabric.stored.HistoryHeader
+	10, // 21: fabric.stored.HistoryElement.chunk:type_name -> fabric.stored.HistoryChunk
+	11, // 22: fabric.stored.HistoryElement.fragment:type_name -> fabric.stored.ArchivedFragment
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_internal_controller_intent_storedpb_snapshot_proto_init() }
@@ -1192,6 +1203,7 @@ func file_internal_controller_intent_storedpb_snapshot_proto_init() {
 	}
 	file_internal_controller_intent_storedpb_history_proto_init()
 	file_internal_controller_intent_storedpb_records_proto_init()
+	file_internal_controller_intent_storedpb_sessions_proto_init()
 	file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[8].OneofWrappers = []any{
 		(*HistoryElement_Header)(nil),
 		(*HistoryElement_Chunk)(nil),
