@@ -20,26 +20,29 @@ var (
 // stateMachine implements consensus.StateMachine.
 type stateMachine struct{ *Replica }
 
-// Apply sets each entry's Result to a version or an error. It takes each lock once for the whole
-// batch, because under load every acquisition waits for other goroutines to be scheduled.
+// Apply sets each entry's Result to that of intent.State.ApplyEntry. It takes each lock once for all
+// entries, because under load every acquisition waits for other goroutines to be scheduled.
 func (m stateMachine) Apply(entries []consensus.Entry) {
 	commands := decodeCommands(entries)
 	changes := make([]reconciler.Change, 0, len(entries))
-	var lastPosition consensus.Position
+	var position, lastPosition consensus.Position
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	awaitsOtherHosts := false
 	wasHeld := m.state.IsRestoreHeld()
-	for i, command := range commands {
+	applyTransaction := func(command *intent.Command) (intent.Result, error) {
 		result, err := m.state.Apply(command)
-		entries[i].Result = result.Version
-		if err != nil {
-			entries[i].Result = err
-		} else if result.Change != nil {
+		if err == nil && result.Change != nil {
 			m.checkRegistrations(result.Change.HostIDs)
 			awaitsOtherHosts = awaitsOtherHosts || result.Change.AwaitsOtherHosts
-			changes, lastPosition = append(changes, m.compileChange(result.Change)), entries[i].Position
+			changes = append(changes, m.compileChange(result.Change))
+			lastPosition = position
 		}
+		return result, err
+	}
+	for i, command := range commands {
+		position = entries[i].Position
+		entries[i].Result = m.state.ApplyEntry(command, applyTransaction)
 	}
 	m.machines.observeState()
 	if len(changes) > 0 {
