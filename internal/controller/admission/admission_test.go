@@ -18,13 +18,13 @@ func TestMemoryPoolRefusesLargestOwnerFirst(t *testing.T) {
 		reservedCount++
 	}
 	require.Equal(t, 3, reservedCount)
-	require.False(t, pool.Reserve(2, 71))
-	require.True(t, pool.Reserve(2, 70))
+	require.False(t, pool.Reserve(2, 48))
+	require.True(t, pool.Reserve(2, 46))
 
 	pool.Release(1, 30)
-	pool.Release(2, 70)
+	pool.Release(2, 46)
 	require.Empty(t, pool.sizeByOwner)
-	require.True(t, pool.Reserve(1, 100))
+	require.True(t, pool.Reserve(1, 66))
 }
 
 func TestRateLimiter(t *testing.T) {

@@ -1,7 +1,9 @@
-// Package admission decides which API requests a replica serves now, delays or refuses.
+// Package admission decides which API connections and requests a replica serves now, delays or refuses.
 //
-// It has three independent mechanisms, all local to one replica and safe for concurrent use:
+// Its mechanisms are independent, local to one replica and safe for concurrent use:
+//   - ConnectionPool bounds the open connections, at the expense of the owner that has most.
 //   - RateLimiter enforces each tenant's configured request rate, whatever the load.
 //   - MemoryPool bounds the memory held by requests in progress.
+//   - Throttle charges the work that requests cause, and bounds the share of the tenants that cause most.
 //   - Scheduler bounds the transactions in the commit pipeline, and serves the lightest tenant first.
 package admission

@@ -4,7 +4,7 @@ import "sync"
 
 // A MemoryPool accounts for memory with a dynamic threshold: an owner may reserve more only while the free
 // space is at least headroomFactor times what it already holds. The largest owners are therefore refused
-// first, and space remains for the others.
+// first, and space remains for the others. One reservation must itself leave an eighth of that headroom.
 type MemoryPool struct {
 	headroomFactor int64
 
@@ -22,12 +22,19 @@ func NewMemoryPool(capacity, headroomFactor int64) *MemoryPool {
 func (p *MemoryPool) Reserve(owner uint64, size int64) bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if size > p.freeSize || p.sizeByOwner[owner]*p.headroomFactor > p.freeSize {
+	if size+size*p.headroomFactor/8 > p.freeSize || p.sizeByOwner[owner]*p.headroomFactor > p.freeSize {
 		return false
 	}
 	p.freeSize -= size
 	p.sizeByOwner[owner] += size
 	return true
+}
+
+// GetSize returns the bytes that owner has reserved.
+func (p *MemoryPool) GetSize(owner uint64) int64 {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.sizeByOwner[owner]
 }
 
 // Release returns size bytes that owner has reserved.

@@ -48,7 +48,7 @@ func (r *Replica) Trace(ctx context.Context, actor intent.Actor, tenant string, 
 		trace.Desired = client.TraceResult{Version: traced.version, Verdict: client.VerdictDrop, Reason: reasonUnboundPort}
 		return trace, nil
 	}
-	desired := flowtable.BuildTable(traced.hostID, traced.version, traced.segments...).Decide(&traced.flow)
+	desired := flowtable.DecideByScan(traced.hostID, &traced.flow, traced.segments...)
 	trace.Desired = r.describeDecision(actor, traced.version, protocol.NewDecision(&desired))
 
 	var queries sync.WaitGroup

@@ -1,0 +1,82 @@
+package admission
+
+import (
+	"math"
+	"time"
+)
+
+// A Class is a kind of work. A tenant has one account per class, so its reads never delay its changes.
+type Class int
+
+const (
+	// ClassWrite is the work of the applier: transactions and dry runs.
+	ClassWrite Class = iota
+	// ClassRead is the work of handlers: reading the state, decoding bodies and encoding responses.
+	ClassRead
+	classCount
+)
+
+func (c Class) String() string { return [classCount]string{"write", "read"}[c] }
+
+// An AccountKey identifies the account that pays for work.
+type AccountKey struct {
+	Tenant string
+	Class  Class
+}
+
+// Costs are counted work in units of nominal CPU time. Measured time would charge a tenant for a pause of the
+// garbage collector or of the machine.
+const (
+	// freeCost is the part of each request's cost that is not load. RateLimiter and Scheduler bound that part.
+	freeCost = 40 * time.Microsecond
+	// largeCost separates small requests from large ones.
+	largeCost = 2 * time.Millisecond
+
+	// An account is heavy above heavyLoad, which a steady 0.5% of one core reaches, and idle below idleLoad.
+	heavyLoad         = 10 * time.Millisecond
+	idleLoad          = time.Millisecond
+	costTimeConstant  = 2 * time.Second
+	usageTimeConstant = time.Minute
+	// meanCostWeight is the inverse of the weight that the latest request has in account.meanCost.
+	meanCostWeight = 4
+)
+
+type account struct {
+	key        AccountKey
+	updateTime time.Time
+	// load is the sum and meanCost the moving average of the costs above freeCost. Both decay with costTimeConstant.
+	load, meanCost time.Duration
+	// usage is the sum of all costs. It and refusalCount decay with usageTimeConstant.
+	usage        time.Duration
+	refusalCount float64
+
+	// activeCost is the predicted cost of the activeCount requests in progress.
+	activeCount int
+	activeCost  time.Duration
+	queue       []*Ticket
+}
+
+func getExcessCost(cost time.Duration) time.Duration { return max(cost-freeCost, 0) }
+
+func (a *account) applyDecay(now time.Time) {
+	elapsed := float64(now.Sub(a.updateTime))
+	costDecay, usageDecay := math.Exp(-elapsed/float64(costTimeConstant)), math.Exp(-elapsed/float64(usageTimeConstant))
+	a.load = time.Duration(float64(a.load) * costDecay)
+	if len(a.queue) == 0 { // Waiting does not make a request cheaper.
+		a.meanCost = time.Duration(float64(a.meanCost) * costDecay)
+	}
+	a.usage = time.Duration(float64(a.usage) * usageDecay)
+	a.refusalCount *= usageDecay
+	a.updateTime = now
+}
+
+func (a *account) addCost(cost time.Duration) {
+	a.usage += cost
+	a.load += getExcessCost(cost)
+	a.meanCost += (getExcessCost(cost) - a.meanCost) / meanCostWeight
+}
+
+// predictCost corrects an estimate that is below what the account's recent requests cost.
+func (a *account) predictCost(estimate time.Duration) time.Duration {
+	return max(getExcessCost(estimate), a.meanCost)
+}

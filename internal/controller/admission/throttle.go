@@ -1,0 +1,264 @@
+package admission
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+)
+
+// ErrThrottled means that a request was refused before any of its work was done.
+var ErrThrottled = errors.New("the requests of this tenant exceed its share of the controller's time")
+
+const (
+	// throttleTimeout is the longest time that a request waits.
+	throttleTimeout = 2 * time.Second
+	// dispatchInterval is the time between attempts to admit waiting requests.
+	dispatchInterval = 2 * time.Millisecond
+	// maxActiveCount bounds the requests that a tenant can start before the cost of the first is known.
+	maxActiveCount = 32
+	// contentionPeriod is the time after a light tenant's transaction during which other transactions are paced.
+	contentionPeriod = 2 * time.Second
+	// Every sweepInterval, the accounts with a usage below idleLoad are removed.
+	sweepInterval = 10 * time.Second
+)
+
+// A Throttle admits the small requests of light accounts at once. All other requests pass through a lane, which
+// bounds their share of time and the work ahead of a light request. The account with the lowest load goes first.
+// The zero value is ready to use.
+type Throttle struct {
+	mutex    sync.Mutex
+	accounts map[AccountKey]*account
+	// waitingAccounts holds the accounts whose queue is not empty.
+	waitingAccounts        []*account
+	smallLanes, largeLanes [classCount]lane
+	totalCosts             [classCount]time.Duration
+	lastLightWriteTime     time.Time
+	nextSweepTime          time.Time
+	isDispatchScheduled    bool
+}
+
+// A Request describes work before it is done.
+type Request struct {
+	AccountKey
+	// Estimate is the expected cost.
+	Estimate time.Duration
+	// IsTrusted exempts the request from maxActiveCount.
+	IsTrusted bool
+	// MustNotWait refuses the request unless it can start at once.
+	MustNotWait bool
+}
+
+// MaxEstimate is an estimate above which a request is certain to run alone in its lane.
+const MaxEstimate = 2 * laneWindow
+
+// AddEstimate makes r stand for one more transaction. A trusted batch of ordinary transactions is small at any length.
+func (r *Request) AddEstimate(estimate time.Duration) {
+	if r.IsTrusted {
+		r.Estimate, estimate = max(r.Estimate, freeCost), getExcessCost(estimate)
+	}
+	r.Estimate += estimate
+}
+
+// A Ticket is the permission to do the work of one Request.
+type Ticket struct {
+	request  Request
+	throttle *Throttle
+	owner    *account
+	// lane is nil for a small request of a light account.
+	lane                   *lane
+	cost, previousMeanCost time.Duration
+	// admitted is closed when a ticket that waited is admitted.
+	admitted chan struct{}
+}
+
+// Acquire waits until request may start. It returns ErrThrottled at once if the account's earlier requests would
+// outlast throttleTimeout. The caller must release the ticket after the work has been charged.
+func (t *Throttle) Acquire(ctx context.Context, request Request) (*Ticket, error) {
+	ticket, err := t.admitOrEnqueue(request)
+	if err != nil || ticket.admitted == nil {
+		return ticket, err
+	}
+	select {
+	case <-ticket.admitted:
+		return ticket, nil
+	case <-ctx.Done():
+	case <-time.After(throttleTimeout):
+	}
+	if t.removeFromQueue(ticket) {
+		return nil, ErrThrottled
+	}
+	return ticket, nil
+}
+
+// Release ends the request. It must be called once.
+func (ticket *Ticket) Release() {
+	t := ticket.throttle
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	ticket.owner.activeCount--
+	ticket.owner.activeCost -= ticket.cost
+	if ticket.request.Estimate > largeCost {
+		// The estimate foresaw a high cost, so that cost says nothing about the account's small requests.
+		ticket.owner.meanCost = min(ticket.owner.meanCost, ticket.previousMeanCost)
+	}
+	if ticket.lane != nil {
+		ticket.lane.activeCost -= ticket.cost
+	}
+	if ticket.lane != nil || len(ticket.owner.queue) > 0 {
+		t.dispatchTickets()
+	}
+}
+
+// Charge records the cost of one request. It needs no ticket: a replica also applies what other replicas admitted.
+func (t *Throttle) Charge(key AccountKey, cost time.Duration) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	now := time.Now()
+	owner := t.getAccount(key, now)
+	owner.addCost(cost)
+	t.totalCosts[key.Class] += cost
+	switch paced := t.selectLane(owner, getExcessCost(cost), owner.load); {
+	case paced == nil && key.Class == ClassWrite:
+		t.lastLightWriteTime = now
+	case paced != nil && t.isPaced(key.Class, now):
+		paced.addCost(getExcessCost(cost), now)
+		// Large requests among many small ones are admitted as small, so the lane that admits them must pause too.
+		if admitting := t.selectLane(owner, owner.meanCost, owner.load); admitting != nil && admitting != paced {
+			admitting.addCost(getExcessCost(cost), now)
+		}
+	}
+}
+
+// isPaced lets a bulk load use the whole applier while no light tenant needs it.
+func (t *Throttle) isPaced(class Class, now time.Time) bool {
+	return class == ClassRead || now.Sub(t.lastLightWriteTime) < contentionPeriod
+}
+
+// selectLane returns nil if a request that raises its account's load to load needs no lane.
+func (t *Throttle) selectLane(owner *account, cost, load time.Duration) *lane {
+	switch {
+	case cost > largeCost:
+		return &t.largeLanes[owner.key.Class]
+	case load > heavyLoad:
+		return &t.smallLanes[owner.key.Class]
+	default:
+		return nil
+	}
+}
+
+func (t *Throttle) getAccount(key AccountKey, now time.Time) *account {
+	if t.accounts == nil {
+		t.accounts = map[AccountKey]*account{}
+	}
+	if now.After(t.nextSweepTime) {
+		t.nextSweepTime = now.Add(sweepInterval)
+		maps.DeleteFunc(t.accounts, func(_ AccountKey, candidate *account) bool {
+			candidate.applyDecay(now)
+			return candidate.usage < idleLoad && candidate.activeCount == 0 && len(candidate.queue) == 0
+		})
+	}
+	owner := t.accounts[key]
+	if owner == nil {
+		owner = &account{key: key, updateTime: now}
+		t.accounts[key] = owner
+	}
+	owner.applyDecay(now)
+	return owner
+}
+
+func (t *Throttle) admitOrEnqueue(request Request) (*Ticket, error) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	now := time.Now()
+	owner := t.getAccount(request.AccountKey, now)
+	ticket := &Ticket{request: request, throttle: t, owner: owner}
+	if len(owner.queue) == 0 && t.tryAdmit(ticket, now) {
+		return ticket, nil
+	}
+	expectedDelay := time.Duration(len(owner.queue)) * owner.predictCost(request.Estimate)
+	if t.isPaced(request.Class, now) {
+		expectedDelay *= time.Duration(laneSlowdown * len(t.waitingAccounts))
+	}
+	if request.MustNotWait || expectedDelay > throttleTimeout/2 {
+		owner.refusalCount++
+		return nil, ErrThrottled
+	}
+	if len(owner.queue) == 0 {
+		t.waitingAccounts = append(t.waitingAccounts, owner)
+	}
+	ticket.admitted = make(chan struct{})
+	owner.queue = append(owner.queue, ticket)
+	t.scheduleDispatch()
+	return ticket, nil
+}
+
+func (t *Throttle) tryAdmit(ticket *Ticket, now time.Time) bool {
+	owner := ticket.owner
+	if owner.activeCount >= maxActiveCount && !ticket.request.IsTrusted {
+		return false
+	}
+	ticket.cost, ticket.previousMeanCost = owner.predictCost(ticket.request.Estimate), owner.meanCost
+	ticket.lane = t.selectLane(owner, ticket.cost, owner.load+owner.activeCost+ticket.cost)
+	if ticket.lane != nil {
+		if !ticket.lane.canAdmit(owner, ticket.cost, now) {
+			return false
+		}
+		ticket.lane.activeCost += ticket.cost
+	}
+	owner.activeCount++
+	owner.activeCost += ticket.cost
+	return true
+}
+
+func (t *Throttle) dispatchTickets() {
+	now := time.Now()
+	for _, owner := range t.waitingAccounts {
+		owner.applyDecay(now)
+	}
+	slices.SortStableFunc(t.waitingAccounts, func(a, b *account) int { return cmp.Compare(a.load+a.activeCost, b.load+b.activeCost) })
+	for _, owner := range t.waitingAccounts {
+		for len(owner.queue) > 0 && t.tryAdmit(owner.queue[0], now) {
+			close(owner.queue[0].admitted)
+			owner.queue = owner.queue[1:]
+		}
+	}
+	t.removeDrainedAccounts()
+	t.scheduleDispatch()
+}
+
+func (t *Throttle) removeDrainedAccounts() {
+	t.waitingAccounts = slices.DeleteFunc(t.waitingAccounts, func(owner *account) bool { return len(owner.queue) == 0 })
+}
+
+// scheduleDispatch polls, because lanes open and loads decay without any event.
+func (t *Throttle) scheduleDispatch() {
+	if t.isDispatchScheduled || len(t.waitingAccounts) == 0 {
+		return
+	}
+	t.isDispatchScheduled = true
+	time.AfterFunc(dispatchInterval, func() {
+		t.mutex.Lock()
+		defer t.mutex.Unlock()
+		t.isDispatchScheduled = false
+		t.dispatchTickets()
+	})
+}
+
+// removeFromQueue returns false if ticket has been admitted.
+func (t *Throttle) removeFromQueue(ticket *Ticket) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	owner := ticket.owner
+	index := slices.Index(owner.queue, ticket)
+	if index < 0 {
+		return false
+	}
+	owner.queue = slices.Delete(owner.queue, index, index+1)
+	owner.refusalCount++
+	t.removeDrainedAccounts()
+	return true
+}

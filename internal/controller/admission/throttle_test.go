@@ -1,0 +1,163 @@
+package admission
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+const usualCost = 15 * time.Microsecond
+
+// A simulation runs requests through a Throttle and one applier, on the virtual clock of synctest.
+type simulation struct {
+	Throttle
+	applier chan struct{}
+}
+
+func newSimulation() *simulation { return &simulation{applier: make(chan struct{}, 1)} }
+
+func (s *simulation) runRequest(tenant string, estimate, cost time.Duration) (latency time.Duration, err error) {
+	startTime := time.Now()
+	request := Request{AccountKey: AccountKey{Tenant: tenant}, Estimate: estimate}
+	ticket, err := s.Acquire(context.Background(), request)
+	if err == nil {
+		s.applier <- struct{}{}
+		time.Sleep(cost)
+		s.Charge(request.AccountKey, cost)
+		<-s.applier
+		ticket.Release()
+	}
+	return time.Since(startTime), err
+}
+
+// runQuietTenant sends a usual request every 10 ms, and returns the highest latency.
+func (s *simulation) runQuietTenant(t *testing.T, duration time.Duration) (maxLatency time.Duration) {
+	for endTime := time.Now().Add(duration); time.Now().Before(endTime); time.Sleep(10 * time.Millisecond) {
+		latency, err := s.runRequest("quiet", usualCost, usualCost)
+		assert.NoError(t, err)
+		maxLatency = max(maxLatency, latency)
+	}
+	return maxLatency
+}
+
+func TestHeavyTenantsTogetherGetBoundedShare(t *testing.T) {
+	for name, test := range map[string]struct{ estimate, cost time.Duration }{
+		"large":          {20 * time.Millisecond, 20 * time.Millisecond},
+		"small":          {500 * time.Microsecond, 500 * time.Microsecond},
+		"underestimated": {usualCost, 20 * time.Millisecond},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				s := newSimulation()
+				var senders sync.WaitGroup
+				var isStopped atomic.Bool
+				var servedCounts [20]atomic.Int64
+				for index := range 4 * len(servedCounts) {
+					senders.Go(func() {
+						for ; !isStopped.Load(); time.Sleep(time.Millisecond) {
+							if _, err := s.runRequest(fmt.Sprint("heavy-", index/4), test.estimate, test.cost); err == nil {
+								servedCounts[index/4].Add(1)
+							}
+						}
+					})
+				}
+				s.runQuietTenant(t, 10*time.Second)
+				startCost := s.GetTotalCost(ClassWrite)
+				maxLatency := s.runQuietTenant(t, 10*time.Second)
+				share := (s.GetTotalCost(ClassWrite) - startCost).Seconds() / 10
+				isStopped.Store(true)
+				senders.Wait()
+
+				require.InDelta(t, 1.0/laneSlowdown, share, 0.03)
+				require.LessOrEqual(t, maxLatency, test.cost+laneWindow)
+				for index := range servedCounts {
+					require.InEpsilon(t, servedCounts[0].Load(), servedCounts[index].Load(), 0.3, "tenant %d", index)
+				}
+			})
+		})
+	}
+}
+
+func TestLargeWorkWithinTheShareNeverWaits(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newSimulation()
+		var quiet sync.WaitGroup
+		defer quiet.Wait()
+		quiet.Go(func() { s.runQuietTenant(t, 20*time.Second) })
+		const cost = 150 * time.Millisecond
+		for range 20 {
+			latency, err := s.runRequest("portal", cost, cost)
+			require.NoError(t, err)
+			require.LessOrEqual(t, latency, cost+usualCost)
+			latency, err = s.runRequest("portal", usualCost, usualCost)
+			require.NoError(t, err)
+			require.LessOrEqual(t, latency, 2*usualCost, "a revocation after a large transaction")
+			time.Sleep(time.Second - cost)
+		}
+	})
+}
+
+func TestBulkLoadIsNotPacedWithoutLightTenants(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newSimulation()
+		for range 10 {
+			latency, err := s.runRequest("portal", time.Second, time.Second)
+			require.NoError(t, err)
+			require.Equal(t, time.Second, latency)
+		}
+	})
+}
+
+func TestThrottleRefusesBacklogAtOnceAndKeepsNoIdleAccounts(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var throttle Throttle
+		request := Request{AccountKey: AccountKey{"heavy", ClassRead}, Estimate: time.Second}
+		ticket, err := throttle.Acquire(t.Context(), request)
+		require.NoError(t, err)
+		waiterErr := make(chan error)
+		go func() {
+			_, err := throttle.Acquire(t.Context(), request)
+			waiterErr <- err
+		}()
+		synctest.Wait()
+		startTime := time.Now()
+		_, err = throttle.Acquire(t.Context(), request)
+		require.ErrorIs(t, err, ErrThrottled)
+		require.Zero(t, time.Since(startTime))
+		require.ErrorIs(t, <-waiterErr, ErrThrottled)
+
+		throttle.Charge(request.AccountKey, usageTimeConstant/10)
+		throttle.Charge(AccountKey{"light", ClassWrite}, usualCost)
+		ticket.Release()
+		usages := throttle.ListTopUsage(1)
+		require.Len(t, usages, 1)
+		require.Equal(t, "heavy", usages[0].Tenant)
+		require.InDelta(t, 0.1, usages[0].Shares[ClassRead], 1e-6)
+		require.InEpsilon(t, 2.0/60, usages[0].RefusalsPerSecond, 0.05)
+
+		time.Sleep(20 * usageTimeConstant)
+		throttle.Charge(AccountKey{"other", ClassWrite}, usualCost)
+		require.Len(t, throttle.accounts, 1)
+	})
+}
+
+func TestRequestsOfUnknownCostAreLimitedInNumber(t *testing.T) {
+	var throttle Throttle
+	request := Request{AccountKey: AccountKey{Tenant: "tenant"}, MustNotWait: true}
+	for range maxActiveCount {
+		_, err := throttle.Acquire(t.Context(), request)
+		require.NoError(t, err)
+	}
+	_, err := throttle.Acquire(t.Context(), request)
+	require.ErrorIs(t, err, ErrThrottled)
+	request.IsTrusted = true
+	_, err = throttle.Acquire(t.Context(), request)
+	require.NoError(t, err)
+}

@@ -1,0 +1,67 @@
+package intent
+
+import (
+	"strings"
+
+	"norvale.example/fabric/client"
+)
+
+// MultipleTenants is the payer of an administrator's transaction that names more than one tenant.
+const MultipleTenants = "/multiple"
+
+// GetPayer returns the name of the tenant that pays for the work of operations, or "" if they concern no tenant. An
+// administrator's operations count for the tenant that they name, because a portal has one token for all tenants.
+func (s *State) GetPayer(actor Actor, operations []client.Operation) (tenant string) {
+	if resolved, err := s.resolveActor(actor); err != nil || resolved.isTenant() {
+		return resolved.TenantName
+	}
+	for index := range operations {
+		switch named := operations[index].Tenant; {
+		case tenant == "":
+			tenant = named
+		case named != "" && named != tenant:
+			return MultipleTenants
+		}
+	}
+	return tenant
+}
+
+// CountResources returns the number of a tenant's networks, ports, rules and peerings, or 0 if there is no such tenant.
+func (s *State) CountResources(tenantName string) int {
+	tenant, exists := s.tenantsByName.Get(tenantName)
+	if !exists {
+		return 0
+	}
+	return tenant.networks.Len() + tenant.ports.Len() + tenant.rules.Len() + tenant.peerings.Len()
+}
+
+// CountImpliedRecords estimates how many records an operation deletes or distributes without naming them.
+func (s *State) CountImpliedRecords(actor Actor, operation *client.Operation) int {
+	switch operation.Type {
+	case client.OperationTenantDelete:
+		if _, err := s.resolveTenant(actor, operation.Tenant); err == nil {
+			return s.CountResources(operation.Tenant)
+		}
+	case client.OperationNetworkDelete:
+		return s.countNetworkRecords(actor, operation.Tenant+"/"+operation.Name)
+	case client.OperationPeeringCreate, client.OperationPeeringAccept:
+		return s.countNetworkRecords(actor, operation.A) + s.countNetworkRecords(actor, operation.B)
+	}
+	return 0
+}
+
+// hiddenNetworkRecordCount stands for a network that the actor cannot read, so that a delay does not reveal its size.
+const hiddenNetworkRecordCount = 500
+
+func (s *State) countNetworkRecords(actor Actor, qualifiedName string) int {
+	tenantName, networkName, _ := strings.Cut(qualifiedName, "/")
+	tenant, err := s.resolveTenant(actor, tenantName)
+	if err != nil {
+		return hiddenNetworkRecordCount
+	}
+	network, exists := tenant.networks.Get(networkName)
+	if !exists {
+		return 0
+	}
+	return network.portCount + network.rules.Len()
+}

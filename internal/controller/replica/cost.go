@@ -1,0 +1,46 @@
+package replica
+
+import (
+	"time"
+
+	"norvale.example/fabric/internal/controller/admission"
+	"norvale.example/fabric/internal/controller/compiler"
+	"norvale.example/fabric/internal/controller/intent"
+)
+
+const (
+	// fanOutBytesPerNanosecond is the rate at which the replicas together send updates.
+	fanOutBytesPerNanosecond = 4
+	// costPerAddedByte covers encoding a whole segment, and the time for which it occupies each switch that receives it.
+	costPerAddedByte = 10 * time.Nanosecond
+)
+
+// A costMeter charges tenants for the applier's work. Every replica charges every transaction, so a tenant gains
+// nothing by using several replicas. Replica.mutex guards all fields except throttle.
+type costMeter struct {
+	throttle admission.Throttle
+	// chargedWork is the part of state.GetWork() that has been charged.
+	state       *intent.State
+	chargedWork intent.Work
+	fanOutCost  time.Duration
+}
+
+// addSegment adds the distribution of a segment's change to the next charge.
+func (c *costMeter) addSegment(source *compiler.Compiler, segment *compiler.SegmentChange) {
+	c.fanOutCost += time.Duration(source.GetFanOutSize(segment) / fanOutBytesPerNanosecond)
+	if len(segment.JoinedHostIDs) > 0 {
+		c.fanOutCost += time.Duration(len(segment.Current.EncodeAddition().Encoded)) * costPerAddedByte
+	}
+}
+
+// chargeCommand charges the payer of command for all work since the last call.
+func (c *costMeter) chargeCommand(state *intent.State, command *intent.Command) {
+	if c.state != state {
+		c.state, c.chargedWork = state, 0
+	}
+	cost := time.Duration(state.GetWork()-c.chargedWork) + c.fanOutCost
+	c.chargedWork, c.fanOutCost = state.GetWork(), 0
+	if tenant := state.GetPayer(command.Actor, command.Operations); tenant != "" {
+		c.throttle.Charge(admission.AccountKey{Tenant: tenant, Class: admission.ClassWrite}, cost)
+	}
+}

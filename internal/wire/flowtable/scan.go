@@ -1,0 +1,74 @@
+package flowtable
+
+// DecideByScan returns the decision of the table with sets for a flow from a local port, without building that table.
+// It scans the sets for the few entries that decide, so its memory does not depend on their size.
+func DecideByScan(hostID uint64, flow *Flow, sets ...*EntrySet) Decision {
+	subsets := make([]*EntrySet, len(sets))
+	for index, set := range sets {
+		subsets[index] = set.selectPathEntries(flow)
+	}
+	decision := BuildTable(hostID, 0, subsets...).Decide(flow)
+	if decision.Source.PortID == 0 || decision.Destination.PortID == 0 {
+		return decision
+	}
+	var source, destination selectorSet
+	source.addEndpoint(&decision.Source)
+	destination.addEndpoint(&decision.Destination)
+	reverse := Flow{Protocol: flow.Protocol, DestinationPort: flow.SourcePort}
+	var queries [2][]ruleQuery
+	queries[Egress] = []ruleQuery{
+		{getPacketFields(flow, flow.DestinationIP), &source, &destination},
+		{getPacketFields(&reverse, flow.SourceIP), &destination, &source},
+	}
+	queries[Ingress] = []ruleQuery{
+		{getPacketFields(flow, flow.SourceIP), &destination, &source},
+		{getPacketFields(&reverse, flow.DestinationIP), &source, &destination},
+	}
+	for index, set := range sets {
+		set.copyDecidingRules(queries, subsets[index])
+	}
+	return BuildTable(hostID, 0, subsets...).Decide(flow)
+}
+
+// selectPathEntries returns the subset that resolves the two ports of flow.
+func (s *EntrySet) selectPathEntries(flow *Flow) *EntrySet {
+	subset := NewEntrySet(s.networkID)
+	for _, entry := range s.entries[KindPeer].Scan {
+		subset.put(entry)
+	}
+	for id, entry := range s.entries[KindPort].Scan {
+		if endpoint := entry.decodeEndpoint(s.networkID); id == flow.SourcePortID || endpoint.HasAddress(flow.DestinationIP) {
+			subset.put(entry)
+		}
+	}
+	return subset
+}
+
+// copyDecidingRules adds to subset the rule that decides each query. queries is indexed by Direction.
+func (s *EntrySet) copyDecidingRules(queries [2][]ruleQuery, subset *EntrySet) {
+	decidingRules := map[*ruleQuery]indexedRule{}
+	for _, entry := range s.entries[KindRule].Scan {
+		direction, rule, canMatch := indexRule(s.networkID, entry)
+		for index := range queries[direction] {
+			query := &queries[direction][index]
+			if !canMatch || query.target.networkID != s.networkID || !rule.containsFields(query) || !rule.selects(query) {
+				continue
+			}
+			if deciding, exists := decidingRules[query]; !exists || comparePrecedence(rule, deciding) < 0 {
+				decidingRules[query] = rule
+			}
+		}
+	}
+	for _, rule := range decidingRules {
+		subset.put(rule.entry)
+	}
+}
+
+func (r *indexedRule) containsFields(query *ruleQuery) bool {
+	for field, value := range query.fields {
+		if value < r.bounds[field].lower || value > r.bounds[field].upper {
+			return false
+		}
+	}
+	return true
+}
