@@ -1,5 +1,19 @@
 package client
 
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"slices"
+	"time"
+)
+
+// Values of Problem.Code with which a whole batch is rejected.
+const (
+	CodeUnknownSession = "unknown_session"
+	CodeStaleSequence  = "stale_sequence"
+)
+
 // MaxBatchLength is the largest number of transactions in one batch.
 const MaxBatchLength = 1000
 
@@ -37,4 +51,41 @@ type VersionEnforcement struct {
 	Version     uint64       `json:"version"`
 	Error       *Problem     `json:"error,omitzero"`
 	Enforcement *Enforcement `json:"enforcement,omitzero"`
+}
+
+// ListTenants returns the distinct values of Operation.Tenant, sorted. They include "" if an operation has no tenant.
+func ListTenants(operations []Operation) []string {
+	tenants := make([]string, len(operations))
+	for index := range operations {
+		tenants[index] = operations[index].Tenant
+	}
+	slices.Sort(tenants)
+	return slices.Compact(tenants)
+}
+
+// CreateSession returns the id of a new session. A Queue manages its own.
+func (c *Client) CreateSession(ctx context.Context) (string, error) {
+	session, err := call[Session](ctx, c, request{method: http.MethodPost, path: buildPath("sessions"), isRepeatable: true})
+	return session.ID, err
+}
+
+// CommitBatch applies batch at most once, and returns a result for each transaction. A positive wait delays the results
+// until all of them are enforced, for at most that duration. A session must have one call in progress at a time.
+func (c *Client) CommitBatch(ctx context.Context, batch Batch, wait time.Duration) ([]BatchResult, error) {
+	r := newBatchRequest(batch)
+	r.setWait(wait)
+	return c.sendBatch(ctx, r, len(batch.Transactions))
+}
+
+func newBatchRequest(body any) request {
+	return request{method: http.MethodPost, path: buildPath("batches"), body: body, isBatch: true, isRepeatable: true}
+}
+
+func (c *Client) sendBatch(ctx context.Context, r request, transactionCount int) ([]BatchResult, error) {
+	response, err := call[BatchResults](ctx, c, r)
+	if err == nil && len(response.Results) != transactionCount {
+		return nil, fmt.Errorf("the response has %d results, expected %d: another batch has used the sequence number; %w",
+			len(response.Results), transactionCount, errOutcomeUnknown)
+	}
+	return response.Results, err
 }

@@ -16,7 +16,9 @@ import (
 // newTestClient returns a client of one HTTPS server per handler.
 func newTestClient(t *testing.T, config Config, handlers ...http.HandlerFunc) *Client {
 	for _, handler := range handlers {
-		server := httptest.NewTLSServer(handler)
+		mux := http.NewServeMux()
+		mux.Handle("/v1/", handler) // Readiness probes must not reach it.
+		server := httptest.NewTLSServer(mux)
 		t.Cleanup(server.Close)
 		config.URLs = append(config.URLs, server.URL)
 		config.Transport = server.Client().Transport

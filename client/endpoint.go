@@ -25,6 +25,7 @@ type endpoint struct {
 	lookUpHost func(ctx context.Context, host string) (addresses []string, err error)
 	// hasCustomTransport means that Config.Transport manages addresses and connections.
 	hasCustomTransport bool
+	slowAttempts       slowAttemptSet
 
 	mutex      sync.Mutex
 	httpClient *http.Client

@@ -17,7 +17,7 @@ type request struct {
 	method string // empty means GET
 	path   string
 	query  url.Values
-	body   any
+	body   any // An encodedJSON is sent as it is.
 	// idempotencyKey is set on every request that commits a change.
 	idempotencyKey string
 	// wait is how long the replica was asked to hold the response.
@@ -25,9 +25,31 @@ type request struct {
 	// streaming adds WatchProgressInterval to the time for which the response may make no progress.
 	streaming       bool
 	isSingleAttempt bool
+	isBatch         bool
+	// isRepeatable marks a POST request whose abandoned attempt is harmless, however late a replica handles it.
+	isRepeatable bool
 }
 
-func (r *request) isWrite() bool { return r.idempotencyKey != "" || r.method == http.MethodDelete }
+type encodedJSON []byte
+
+func (r *request) encodeBody() ([]byte, error) {
+	switch body := r.body.(type) {
+	case nil:
+		return nil, nil
+	case encodedJSON:
+		return body, nil
+	default:
+		return json.Marshal(body)
+	}
+}
+
+func (r *request) isWrite() bool {
+	return r.idempotencyKey != "" || r.isBatch || r.method == http.MethodDelete
+}
+
+func (r *request) isHedgeable() bool {
+	return (r.method == "" || r.isRepeatable) && !r.streaming && !r.isSingleAttempt
+}
 
 // newWriteRequest returns a POST request. An empty idempotencyKey is replaced by a random one.
 func newWriteRequest(path string, body any, idempotencyKey string) request {

@@ -11,17 +11,14 @@ import (
 	"time"
 
 	"github.com/cenkalti/backoff/v5"
-	"github.com/go-json-experiment/json"
 )
 
 // send attempts r on one replica after another until readBody accepts a successful response, the error is
 // permanent or the retry timeout expires.
-func (c *Client) send(ctx context.Context, r request, readBody func(io.Reader) error) (err error) {
-	var body []byte
-	if r.body != nil {
-		if body, err = json.Marshal(r.body); err != nil {
-			return fmt.Errorf("encode request to %s: %w", r.path, err)
-		}
+func (c *Client) send(ctx context.Context, r request, readBody func(io.Reader) error) error {
+	body, err := r.encodeBody()
+	if err != nil {
+		return fmt.Errorf("encode request to %s: %w", r.path, err)
 	}
 	schedule := newRetrySchedule(c.config.RetryTimeout + r.wait)
 	isOutcomeUnknown := false
@@ -58,7 +55,10 @@ func (c *Client) runAttempt(ctx context.Context, a *attempt, schedule *retrySche
 	if a.streaming {
 		a.timeout += WatchProgressInterval
 	}
-	err := a.exchangeMessages(ctx)
+	err := c.exchangeWithHedging(ctx, index, a, a.isHedgeable() && schedule.hedgeCount < maxHedgeCount)
+	if errors.Is(err, errReplicaStalled) {
+		schedule.hedgeCount++
+	}
 	if a.retryAfter > 0 {
 		schedule.postponeServer(target.getServerKey(), a.retryAfter)
 	}
@@ -109,6 +109,7 @@ type retrySchedule struct {
 	delays   backoff.ExponentialBackOff
 	// earliestTimes holds the end of each server's Retry-After, which does not delay an attempt on another server.
 	earliestTimes map[string]time.Time
+	hedgeCount    int
 }
 
 func newRetrySchedule(timeout time.Duration) *retrySchedule {
@@ -134,12 +135,7 @@ func (s *retrySchedule) waitForRetry(ctx context.Context, serverKey string) bool
 	if delay > time.Until(s.deadline) || ctx.Err() != nil {
 		return false
 	}
-	select {
-	case <-time.After(delay):
-		return true
-	case <-ctx.Done():
-		return false
-	}
+	return sleepFor(ctx, delay)
 }
 
 // isReplicaFailure reports whether another replica may succeed where one returned err.

@@ -60,7 +60,7 @@ func (c *Client) CommitWithOptions(ctx context.Context, operations []Operation, 
 	case err == nil:
 		result.Enforcement = &enforcement
 	case !isReplicaFailure(err) || ctx.Err() != nil:
-		return result, waitError{fmt.Errorf("version %d is committed, but its wait ended: %w", result.Version, err)}
+		return result, newWaitError(result.Version, err)
 	}
 	return result, nil // If no replica answered at the end of the wait, the version is still pending.
 }
@@ -70,3 +70,7 @@ func (c *Client) CommitWithOptions(ctx context.Context, operations []Operation, 
 type waitError struct{ error }
 
 func (e waitError) Unwrap() []error { return []error{e.error, errOutcomeUnknown} }
+
+func newWaitError(version uint64, cause error) error {
+	return waitError{fmt.Errorf("version %d is committed, but its wait ended: %w", version, cause)}
+}

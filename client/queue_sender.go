@@ -1,0 +1,163 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/go-json-experiment/json/jsontext"
+)
+
+const (
+	// A replica applies a batch without interruption, so these limits bound the delay of other senders.
+	maxQueueBatchLength = 256
+	maxQueueBatchSize   = 512 << 10
+	// refusalRetryDelay is the time between attempts of the transactions that a tenant's limit refused.
+	refusalRetryDelay = 100 * time.Millisecond
+)
+
+// A batchSender is the state of the goroutine that sends a queue's batches, one at a time.
+type batchSender struct {
+	queue     *Queue
+	sessionID string
+	sequence  uint64
+
+	// Two submissions that share a tenant are in submission order in the concatenation of delayed and ready.
+	delayed, ready []*Submission
+	delayedTenants map[string]bool
+	retryTimer     <-chan time.Time // nil if delayed is empty.
+}
+
+func (b *batchSender) sendBatches(ctx context.Context) {
+	for ctx.Err() == nil {
+		b.ready = append(b.ready, b.queue.takeUnsent()...)
+		select {
+		case <-b.retryTimer:
+			b.resumeDelayed()
+		default:
+		}
+		if batch := b.takeBatch(); len(batch) > 0 {
+			b.processBatch(ctx, batch)
+			continue
+		}
+		select {
+		case <-b.retryTimer:
+			b.resumeDelayed()
+		case <-b.queue.submitted:
+		case <-ctx.Done():
+		}
+	}
+	b.queue.failSubmissions(ErrQueueClosed, slices.Concat(b.delayed, b.ready, b.queue.takeUnsent())...)
+}
+
+func (b *batchSender) takeBatch() (batch []*Submission) {
+	size := 0
+	for len(b.ready) > 0 && len(batch) < maxQueueBatchLength {
+		next := b.ready[0]
+		switch {
+		case slices.ContainsFunc(next.tenants, func(tenant string) bool { return b.delayedTenants[tenant] }):
+			b.delayTenants(next.tenants)
+			b.delayed = append(b.delayed, next)
+		case len(batch) > 0 && size+len(next.encoded) > maxQueueBatchSize:
+			return batch
+		default:
+			size += len(next.encoded)
+			batch = append(batch, next)
+		}
+		b.ready[0] = nil
+		b.ready = b.ready[1:]
+	}
+	return batch
+}
+
+func (b *batchSender) delayTenants(tenants []string) {
+	if b.retryTimer == nil {
+		b.retryTimer = time.After(refusalRetryDelay)
+		b.delayedTenants = map[string]bool{}
+	}
+	for _, tenant := range tenants {
+		b.delayedTenants[tenant] = true
+	}
+}
+
+func (b *batchSender) resumeDelayed() {
+	b.ready = slices.Concat(b.delayed, b.ready)
+	b.delayed, b.delayedTenants, b.retryTimer = nil, nil, nil
+}
+
+func (b *batchSender) processBatch(ctx context.Context, batch []*Submission) {
+	results, err := b.commitBatch(ctx, batch)
+	if isUnknownSession(err) && !IsOutcomeUnknown(err) {
+		// Every attempt was refused, so none was applied before the session ended.
+		results, err = b.commitBatch(ctx, batch)
+	}
+	if err != nil {
+		b.queue.failSubmissions(err, batch...)
+		return
+	}
+	var accepted, refused []*Submission
+	for index, s := range batch {
+		switch problem := results[index].Error; {
+		case problem == nil:
+			s.setCommitResult(results[index].Version, nil)
+			accepted = append(accepted, s)
+		case problem.Status == http.StatusTooManyRequests && s.recordRefusal(b.queue.client.config):
+			b.delayTenants(s.tenants)
+			refused = append(refused, s)
+		default:
+			b.queue.failSubmissions(problem, s)
+		}
+	}
+	// A delayed submission that shares a tenant with one in the batch was submitted after it.
+	b.delayed = slices.Insert(b.delayed, 0, refused...)
+	b.queue.finishWhenEnforced(ctx, accepted)
+}
+
+// recordRefusal reports whether s may be sent again.
+func (s *Submission) recordRefusal(config Config) bool {
+	if s.retryDeadline.IsZero() {
+		s.retryDeadline = time.Now().Add(config.RetryTimeout)
+	}
+	return !config.DisableRetry && time.Now().Before(s.retryDeadline)
+}
+
+// commitBatch uses a new sequence number, so no attempt of an earlier batch is applied after this one.
+func (b *batchSender) commitBatch(ctx context.Context, batch []*Submission) (results []BatchResult, err error) {
+	if b.sessionID == "" {
+		b.sessionID, err = b.queue.client.CreateSession(ctx)
+		if err != nil {
+			return nil, err
+		}
+	}
+	b.sequence++
+	r := newBatchRequest(b.encodeBatch(batch))
+	for _, s := range batch {
+		r.wait += s.releaseTimeout
+	}
+	results, err = b.queue.client.sendBatch(ctx, r, len(batch))
+	if isUnknownSession(err) {
+		b.sessionID = ""
+	}
+	return results, err
+}
+
+// encodeBatch returns a Batch without parsing the encoded transactions again.
+func (b *batchSender) encodeBatch(batch []*Submission) encodedJSON {
+	sessionID, _ := jsontext.AppendQuote(nil, b.sessionID) // It was decoded from JSON, so it is valid UTF-8.
+	body := fmt.Appendf(nil, `{"session":%s,"sequence":%d,"transactions":[`, sessionID, b.sequence)
+	for index, s := range batch {
+		if index > 0 {
+			body = append(body, ',')
+		}
+		body = append(body, s.encoded...)
+	}
+	return append(body, "]}"...)
+}
+
+func isUnknownSession(err error) bool {
+	problem, isProblem := errors.AsType[*Problem](err)
+	return isProblem && problem.Code == CodeUnknownSession
+}
