@@ -13,7 +13,7 @@ import (
 
 const maxCommandFormatVersion = 2
 
-// A Command is one entry of the replicated log: a transaction, a Prune or an Observation.
+// A Command is one entry of the replicated log: a transaction, a Prune, an Observation, a new session or a Batch.
 type Command struct {
 	Actor          Actor // Only TokenID and Role are encoded; Apply reads the rest from the token.
 	Time           time.Time
@@ -21,22 +21,27 @@ type Command struct {
 	Operations     []client.Operation
 	Prune          *Prune       // If set, the other fields are ignored and the command takes no version.
 	Observation    *Observation // Like Prune.
+	// SessionNonce, if not empty, creates a session for Actor. It is random, so that no other history has the same session id.
+	SessionNonce string
+	Batch        *Batch
 
 	encodedBody []byte // Set by DecodeCommand.
 }
 
 // commandBody is the part of a command that is equal in all retries of a request.
 type commandBody struct {
-	Operations  []client.Operation `json:"operations,omitzero"`
-	Prune       *Prune             `json:"prune,omitzero"`
-	Observation *Observation       `json:"observation,omitzero"`
+	Operations   []client.Operation `json:"operations,omitzero"`
+	Prune        *Prune             `json:"prune,omitzero"`
+	Observation  *Observation       `json:"observation,omitzero"`
+	SessionNonce string             `json:"session_nonce,omitzero"`
+	Batch        *Batch             `json:"batch,omitzero"`
 }
 
 func (c *Command) encodeBody() ([]byte, error) {
 	if c.encodedBody != nil {
 		return c.encodedBody, nil
 	}
-	return json.Marshal(&commandBody{c.Operations, c.Prune, c.Observation})
+	return json.Marshal(&commandBody{c.Operations, c.Prune, c.Observation, c.SessionNonce, c.Batch})
 }
 
 // Encode returns the command in the log format of the committed featureLevel: a binary header and a JSON body.
@@ -44,6 +49,9 @@ func (c *Command) encodeBody() ([]byte, error) {
 func (c *Command) Encode(featureLevel int) ([]byte, error) {
 	if err := c.CheckFeatureLevel(featureLevel); err != nil {
 		return nil, err
+	}
+	if featureLevel < Level2 && (c.SessionNonce != "" || c.Batch != nil) {
+		return nil, newLevelError("", "a session", Level2, featureLevel)
 	}
 	body, err := c.encodeBody()
 	if err != nil {
@@ -79,6 +87,7 @@ func DecodeCommand(data []byte) (*Command, error) {
 		return nil, fmt.Errorf("decode command: %w", err)
 	}
 	command.Operations, command.Prune, command.Observation = body.Operations, body.Prune, body.Observation
+	command.SessionNonce, command.Batch = body.SessionNonce, body.Batch
 	command.encodedBody = reader.data
 	return command, nil
 }
@@ -89,8 +98,8 @@ type Result struct {
 	Change  *Change // nil for a Prune and for a repeated idempotency key.
 }
 
-// Apply executes a command. A repeated idempotency key returns the first result. That includes a first
-// rejection, so that a delayed duplicate cannot commit a change that the client saw rejected.
+// Apply executes a command other than those of sessions, which need ApplyEntry. A repeated idempotency key returns the first
+// result. That includes a first rejection, so that a delayed duplicate cannot commit a change that the client saw rejected.
 func (s *State) Apply(command *Command) (Result, error) {
 	if command.Prune != nil {
 		s.pruneIntervals(command.Prune)
@@ -130,14 +139,4 @@ func (s *State) DryRun(command *Command) ([]string, error) {
 		return nil, err
 	}
 	return transaction.listAffectedHosts(), nil
-}
-
-// ApplyEntry executes one entry of the log, and returns a version or an error. It passes each command in the entry to
-// apply, which must call Apply with it once and return the results. So apply observes the state at every version.
-func (s *State) ApplyEntry(entry *Command, apply func(*Command) (Result, error)) any {
-	result, err := apply(entry)
-	if err != nil {
-		return err
-	}
-	return result.Version
 }

@@ -1,0 +1,132 @@
+package intent
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"strconv"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+
+	"norvale.example/fabric/client"
+)
+
+// Values of ErrorCode that reject a whole batch.
+const (
+	CodeUnknownSession ErrorCode = client.CodeUnknownSession
+	CodeStaleSequence  ErrorCode = client.CodeStaleSequence
+)
+
+// A Batch is a list of independent transactions in one log entry. It is applied only if its sequence number is the highest
+// that its session has seen, so a delayed attempt can neither repeat a transaction nor follow a later one.
+type Batch struct {
+	SessionID    string             `json:"session"`
+	Sequence     uint64             `json:"sequence"`
+	Transactions []BatchTransaction `json:"transactions"`
+}
+
+// A BatchTransaction has either Operations or the Refusal that the proposing replica decided.
+type BatchTransaction struct {
+	Operations []client.Operation
+	Refusal    *Error
+
+	encoded []byte // The logged bytes, which the version hash covers. Set by decoding.
+}
+
+type batchTransactionBody struct {
+	Operations []client.Operation `json:"operations,omitzero"`
+	Refusal    []byte             `json:"refusal,omitzero"`
+}
+
+// MarshalJSONTo implements json.MarshalerTo.
+func (t *BatchTransaction) MarshalJSONTo(encoder *jsontext.Encoder) error {
+	return json.MarshalEncode(encoder, &batchTransactionBody{t.Operations, encodeOptionalRejection(t.Refusal)})
+}
+
+// UnmarshalJSON implements json.Unmarshaler.
+func (t *BatchTransaction) UnmarshalJSON(encoded []byte) error {
+	var body batchTransactionBody
+	err := json.Unmarshal(encoded, &body, json.RejectUnknownMembers(true))
+	if err != nil {
+		return err
+	}
+	t.Operations, t.encoded = body.Operations, bytes.Clone(encoded)
+	t.Refusal, err = decodeOptionalRejection(body.Refusal)
+	return err
+}
+
+// ApplyEntry executes one entry of the log. It returns an error, or else the id of a new session as a string, the
+// read-only []Outcome of a batch, or the uint64 version of any other command. It passes each of the other commands, and each
+// transaction of a batch, to apply, which must call Apply once and return its results. So apply observes every version.
+func (s *State) ApplyEntry(entry *Command, apply func(*Command) (Result, error)) any {
+	if entry.SessionNonce == "" && entry.Batch == nil {
+		result, err := apply(entry)
+		if err != nil {
+			return err
+		}
+		return result.Version
+	}
+	actor, rejection := s.resolveActor(entry.Actor)
+	if rejection != nil {
+		return rejection
+	}
+	s.sessions.expireSessions(entry.Time)
+	defer s.sessions.enforceSizeLimit()
+	if entry.Batch == nil {
+		return s.createSession(actor, entry)
+	}
+	outcomes, rejection := s.applyBatch(actor, entry, apply)
+	if rejection != nil {
+		return rejection
+	}
+	return outcomes
+}
+
+// getSessionOwnerID is equal for all tokens of a tenant. Tenant ids and token ids come from one counter.
+func (a Actor) getSessionOwnerID() uint64 { return cmp.Or(a.TenantID, a.TokenID) }
+
+// createSession evicts the owner's least recently used session at the limit. A refusal would lock out a tenant whose
+// short-lived programs each leave a session behind.
+func (s *State) createSession(actor Actor, entry *Command) string {
+	maxCount := maxAdministratorSessionCount
+	if actor.isTenant() {
+		maxCount = maxTenantSessionCount
+	}
+	if owner := s.sessions.owners[actor.getSessionOwnerID()]; owner != nil && owner.byLastUse.Len() >= maxCount {
+		s.sessions.evictOldest(owner)
+	}
+	s.metadata.LastID++
+	id := strconv.FormatUint(s.metadata.LastID, 10) + "-" + entry.SessionNonce
+	s.sessions.addSession(&session{id: id, ownerID: actor.getSessionOwnerID(), lastUseMilliseconds: entry.Time.UnixMilli()})
+	return id
+}
+
+func (s *State) applyBatch(actor Actor, entry *Command, apply func(*Command) (Result, error)) ([]Outcome, *Error) {
+	batch := entry.Batch
+	previous := s.sessions.byID[batch.SessionID]
+	if previous == nil || previous.ownerID != actor.getSessionOwnerID() {
+		return nil, newError(CodeUnknownSession, "session", "session %.256q does not exist or has ended", batch.SessionID)
+	}
+	if minimum := max(previous.sequence, 1); batch.Sequence < minimum {
+		return nil, newError(CodeStaleSequence, "sequence", "sequence=%d, expected at least %d", batch.Sequence, minimum)
+	}
+	next := *previous
+	next.lastUseMilliseconds = max(previous.lastUseMilliseconds, entry.Time.UnixMilli())
+	if batch.Sequence > previous.sequence {
+		next.sequence = batch.Sequence
+		next.outcomes = mapSlice(batch.Transactions, func(transaction BatchTransaction) Outcome {
+			if transaction.Refusal != nil {
+				return Outcome{Rejection: transaction.Refusal}
+			}
+			result, err := apply(&Command{
+				Actor: entry.Actor, Time: entry.Time, Operations: transaction.Operations, encodedBody: transaction.encoded,
+			})
+			rejection, _ := errors.AsType[*Error](err) // Every error from a State is an *Error.
+			return Outcome{Version: result.Version, Rejection: rejection}
+		})
+	}
+	s.sessions.removeSession(previous)
+	s.sessions.addSession(&next)
+	return next.outcomes, nil
+}

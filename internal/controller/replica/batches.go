@@ -1,0 +1,36 @@
+package replica
+
+import (
+	"context"
+
+	"norvale.example/fabric/internal/controller/intent"
+)
+
+// CommitSession commits a command that has a SessionNonce, and returns the id of the new session.
+func (r *Replica) CommitSession(ctx context.Context, command intent.Command) (string, error) {
+	return commitEntry[string](ctx, r, &command)
+}
+
+// CommitBatch commits a command that has a Batch. The caller must not modify the outcomes.
+func (r *Replica) CommitBatch(ctx context.Context, command intent.Command) ([]intent.Outcome, error) {
+	return commitEntry[[]intent.Outcome](ctx, r, &command)
+}
+
+// commitEntry returns the result of intent.State.ApplyEntry once a majority has stored command and this replica has applied it.
+func commitEntry[Result any](ctx context.Context, r *Replica, command *intent.Command) (zero Result, err error) {
+	if err := r.agreement.checkAgreement(); err != nil {
+		return zero, err
+	}
+	encoded, err := r.encodeCommand(ctx, command)
+	if err != nil {
+		return zero, err
+	}
+	result, err := r.node.Propose(ctx, encoded)
+	if err != nil {
+		return zero, err
+	}
+	if rejection, isRejected := result.(error); isRejected {
+		return zero, rejection
+	}
+	return result.(Result), nil
+}
