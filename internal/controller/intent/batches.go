@@ -46,7 +46,7 @@ func (t *BatchTransaction) MarshalJSONTo(encoder *jsontext.Encoder) error {
 
 // UnmarshalJSON implements json.Unmarshaler.
 func (t *BatchTransaction) UnmarshalJSON(encoded []byte) error {
-	var body batchTransactionBody
+	body := batchTransactionBody{Operations: allocateOperations(encoded)}
 	err := json.Unmarshal(encoded, &body, json.RejectUnknownMembers(true))
 	if err != nil {
 		return err

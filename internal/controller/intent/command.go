@@ -1,6 +1,7 @@
 package intent
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -82,7 +83,7 @@ func DecodeCommand(data []byte) (*Command, error) {
 	if reader.failed {
 		return nil, errors.New("decode command: truncated header")
 	}
-	var body commandBody
+	body := commandBody{Operations: allocateOperations(reader.data)}
 	if err := json.Unmarshal(reader.data, &body, json.RejectUnknownMembers(true)); err != nil {
 		return nil, fmt.Errorf("decode command: %w", err)
 	}
@@ -90,6 +91,15 @@ func DecodeCommand(data []byte) (*Command, error) {
 	command.SessionNonce, command.Batch = body.SessionNonce, body.Batch
 	command.encodedBody = reader.data
 	return command, nil
+}
+
+// allocateOperations returns an empty slice with the capacity for the operations of an encoded transaction, or nil for any
+// other body. Growing the slice would be over half of what decoding allocates.
+func allocateOperations(body []byte) []client.Operation {
+	if !bytes.HasPrefix(body, []byte(`{"operations":`)) {
+		return nil
+	}
+	return make([]client.Operation, 0, min(bytes.Count(body, []byte(`{"type":`)), MaxOperationCount))
 }
 
 // A Result is the outcome of an accepted command.
