@@ -1,0 +1,71 @@
+# Random schedules with operators and damaged files
+
+## Problem
+
+Release 766c48d passed the lab's fault schedules, and still lost saved changes and answered "enforced" while revoked
+packets passed. Those schedules had no operators and no damaged sectors, and the checker took the affected hosts from
+the product's definition, so it shared the product's mistakes.
+
+## Decisions
+
+| Question | Chosen | Rejected, and why |
+| --- | --- | --- |
+| How to know what is revoked | Every rule opens a UDP port that is used once, so a revocation is a predicate over deliveries that stays true. | A model of the policy at each version, as in `lab/check`. It needs the result of every request and one history. Unknown outcomes, restores and lost commits break both. |
+| Where to inject | Every flow on every machine. | On the machines that have the ports: that is the span again. |
+| Packet loss | nftables in a user and network namespace for each schedule. | `lab/cluster/partition`. It blocks an endpoint from all others, has no sizes or probabilities, and leaves a restarted listener open for 2 ms. |
+| A clone | A second namespace with the same address, and a TCP relay to the replicas. | Another tunnel port: the replicas refuse it, so it would test nothing. |
+| When an excuse ends | The schedule stands still as soon as the cluster could correct the machine, and waits until it has. | A fixed grace period, which fails on a loaded machine. |
+| How to reach deep states | Procedures as an operator runs them, with steps omitted, swapped and interleaved, and choices biased to impaired machines and to the holders of the last commit. | Uniform steps. A lost commit needs about six particular steps in order. This was an estimate, not measured. |
+
+The procedures and weights were written with the known faults in view, so the table below shows that the schedules
+reach those states, not how well they find unknown kinds. The next section is the evidence for that.
+
+Each step has its own random generator, and retries use a separate one. Most seeds then fail at the same step in every
+run. A fenced machine has usually acknowledged the removal of its ports and sends nothing, so the prober also sends
+tunnel packets from its address.
+
+## What they find on 766c48d
+
+334 of seeds 1 to 700 gave a violation with `--timeout 10s`. The steps of these seeds were read to confirm the cause.
+
+| Fault | Seeds |
+| --- | --- |
+| Damage to the end of the only other holder's log loses a commit | 420, 658, 87 |
+| The first replica elects itself after a truncation | 594 (4 of 5 runs), 243 (1 of 5). Both had passed in that campaign, and failed in earlier ones. |
+| Builds by Go 1.26 and 1.27 diverge | 4, with both builds as `--program-directory` |
+| After a disk rollback, a switch gives up the lost revocation | 293, 676 |
+| A second machine enrolls under a running host's name | 92 |
+| A clone is not reported | 3, and 79 others |
+| A decommissioned host boots and forwards over a deleted peering | 27 |
+| A fence after pruning awaits nobody | 2, 64, 256 |
+| `apply --wait` checks only the last version | 531 |
+| A tenant's deletion names no network | 9 |
+| Acknowledgments of a lost history count | 124 |
+| An old table forwards although the one running replica knows better | 77, 113, 153 |
+
+They also found a leader that cannot commit under size-dependent loss (12), switches that exit on a damaged file (119),
+and machines that a restore forgets (148).
+
+## What they found in this release
+
+| Finding | Result |
+| --- | --- |
+| A silently cut-off switch of 766c48d blocked the raise for over 20 s, although it was listed as disconnected. | Fixed. |
+| A switch that started on a full disk never retried its connection file, and stayed unready (seeds 51, 387). | Fixed. |
+| A rolled-back replica that belonged to a new majority discarded its log on a diverged peer's evidence, which left two against two (124). | Fixed. |
+| A power loss and then damage to the last records lost a commit in 3 of 400 schedules. | A limit of the background sync; see log-end-mark.md. Excused for the last second's changes. |
+| After a clone's acknowledgment, the restarted original discarded its table until the resync (1349). | As designed. Counted as `cloned_host`. |
+| After a lost commit, the switches that hold it blocked every election (2184, about 1 run in 30). | As designed. The schedule now restores a stale backup, and counts the excuse. |
+| A switch that had never run exited on a damaged `addresses.json` (2303). | The oracle was wrong: it has no table and no address. It now permits that, and no longer permits an exit on a damaged `node.pem`. |
+
+A wrong guess: the first proof of a lost commit was a version that was returned twice. The first lost versions can belong
+to requests that timed out, so the proof is now a version that fails to increase.
+
+Campaigns on this release, in order: 62 violations in 200 and 63 in 400, before the work on host identity was complete; 2 in
+600; 2 in 900; 0 in 600; 0 in 500. From the third on, each had new seeds. CI's four seeds and the upgrade passed 10 of 10
+times when confined together to one core. 170 schedules at a time exhausted a 32-core machine's threads; about 50 fill it.
+
+## Not covered
+
+Ports are synthetic, so no TAP device is involved. Disks are not slowed. Damage never takes a majority of the disks, and at most
+one former replica survives a restore. A canary is sent every 20 ms, so a shorter flush can go unnoticed.
