@@ -14,6 +14,7 @@ import (
 	"github.com/go-json-experiment/json"
 	"github.com/stretchr/testify/require"
 
+	"norvale.example/fabric/client"
 	"norvale.example/fabric/internal/lab/check/report"
 	"norvale.example/fabric/internal/lab/workload"
 	"norvale.example/fabric/internal/lab/workload/profile"
@@ -64,6 +65,17 @@ func TestPowerLossOfAllReplicas(t *testing.T) {
 	addPowerLossOfReplicas(w)
 	_, err := runWorkload(t, testutil.BuildPrograms(t), w, timeBoundFactor)
 	require.NoError(t, err)
+}
+
+func TestSlowDiskDelaysItsHost(t *testing.T) {
+	t.Parallel()
+	w := generateWorkload(t, "atomicity", 3*time.Second)
+	operation := client.Operation{Type: workload.EventHostDiskSlow, Host: w.Topology.Hosts[0].Name}
+	w.Events = append(w.Events, workload.Event{Operation: operation, Delay: 200})
+	actual, err := runWorkload(t, testutil.BuildPrograms(t), w, timeBoundFactor)
+	require.NoError(t, err)
+	require.GreaterOrEqual(t, actual.Latency.Max, workload.Milliseconds(200))
+	require.Equal(t, actual.Latency.Count, actual.HealthyDiskLatency.Count)
 }
 
 // generateWorkload returns a profile for 8 hosts, without the criteria that depend on the machine's speed.

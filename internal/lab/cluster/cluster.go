@@ -40,6 +40,7 @@ type Cluster struct {
 	layout                          layout
 	peerChannel, streamChannel      *partition.Channel
 	replicaLauncher, switchLauncher *process.Launcher
+	observedLauncher                *process.Launcher // For hosts with ObserveSyncs.
 	// closers release resources after the nodes have exited.
 	closers                      []func() error
 	closeOnce, relayEndpointOnce sync.Once
@@ -60,13 +61,16 @@ func Start(ctx context.Context, config Config) (*Cluster, error) {
 	if config.ObserveSyncs {
 		replicaScheduling.PrepareThread, switchScheduling.PrepareThread = injection.ObserveSyncs, injection.ObserveSyncs
 	}
+	observedScheduling := switchScheduling
+	observedScheduling.PrepareThread = injection.ObserveSyncs
 	cluster := &Cluster{
-		config:          config,
-		peerChannel:     partition.NewTCPChannel(),
-		streamChannel:   partition.NewTCPChannel(),
-		TunnelChannel:   partition.NewUDPChannel(),
-		replicaLauncher: process.NewLauncher(replicaScheduling),
-		switchLauncher:  process.NewLauncher(switchScheduling),
+		config:           config,
+		peerChannel:      partition.NewTCPChannel(),
+		streamChannel:    partition.NewTCPChannel(),
+		TunnelChannel:    partition.NewUDPChannel(),
+		replicaLauncher:  process.NewLauncher(replicaScheduling),
+		switchLauncher:   process.NewLauncher(switchScheduling),
+		observedLauncher: process.NewLauncher(observedScheduling),
 	}
 	for _, step := range []func(context.Context) error{cluster.openDirectory, cluster.startReplicas, cluster.addSwitches} {
 		if err := step(ctx); err != nil {
@@ -82,6 +86,7 @@ func (cluster *Cluster) Close() (err error) {
 		err = forEach(cluster.listNodes(), (*Node).Kill)
 		cluster.replicaLauncher.Close()
 		cluster.switchLauncher.Close()
+		cluster.observedLauncher.Close()
 		for _, closeResource := range cluster.closers {
 			err = errors.Join(err, closeResource())
 		}

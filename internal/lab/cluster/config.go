@@ -30,6 +30,8 @@ type HostConfig struct {
 	SyntheticPeerAddress netip.AddrPort
 	// Partitionable must be set in a sharded cluster if the host's StreamEndpoint is to be blocked.
 	Partitionable bool
+	// ObserveSyncs must be set if the host's syncs are to be delayed.
+	ObserveSyncs bool
 }
 
 // NameHosts returns count hosts named host-0000, host-0001 and so on.

@@ -102,6 +102,9 @@ func (cluster *Cluster) defineSwitch(host HostConfig) (err error) {
 	}
 	s.Name, s.IsLocal = host.Name, cluster.layout.getHostShard(index) == cluster.config.ShardIndex
 	s.Environment = []string{fmt.Sprintf("GOMAXPROCS=%d", cluster.config.SwitchProcessorCount)}
+	if host.ObserveSyncs {
+		s.launcher = cluster.observedLauncher
+	}
 	if s.TunnelAddress, err = cluster.layout.getTunnelAddress(index, 0); err != nil {
 		return err
 	}

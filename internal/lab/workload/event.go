@@ -21,6 +21,7 @@ const (
 	EventHostJoin          = "host_join"           // host
 	EventHostStopReading   = "host_stop_reading"   // host; its controller stream stays open but is not read
 	EventHostResumeReading = "host_resume_reading" // host
+	EventHostDiskSlow      = "host_disk_slow"      // host, delay_ms
 	EventHostDiskFull      = "host_disk_full"      // host
 	EventHostDiskFree      = "host_disk_free"      // host
 	EventHostDiskCopy      = "host_disk_copy"      // host; saves the copy that DiskRestored restores
@@ -100,6 +101,7 @@ type Event struct {
 	Direction string       `json:"direction,omitempty"`
 	Downtime  Milliseconds `json:"downtime_ms,omitempty"`
 	Duration  Milliseconds `json:"duration_ms,omitempty"`
+	Delay     Milliseconds `json:"delay_ms,omitempty"`  // Of each sync; 0 ends the fault.
 	Offset    Milliseconds `json:"offset_ms,omitempty"` // Of the node's wall clock from real time; 0 ends the fault.
 
 	// Replica is ReplicaLeader, ReplicaFollower or an earlier event's Alias. In a change, it selects

@@ -21,7 +21,7 @@ const (
 var (
 	hostEventTypes = []string{
 		EventHostKill, EventHostRestart, EventHostPartition, EventHostHeal, EventHostPause, EventHostResume,
-		EventHostJoin, EventHostStopReading, EventHostResumeReading, EventHostDiskFull, EventHostDiskFree,
+		EventHostJoin, EventHostStopReading, EventHostResumeReading, EventHostDiskFull, EventHostDiskFree, EventHostDiskSlow,
 		EventHostDiskCopy, EventHostClockJump, EventHostFence, EventHostUnfence, EventHostReaddress, EventHostDecommission,
 	}
 	replicaEventTypes = []string{
@@ -85,6 +85,7 @@ func (n names) validateEvent(event *Event) error {
 	return cmp.Or(
 		n.validateTarget(event),
 		checkRange("at_ms", event.At, 0, maxTime),
+		checkRange("delay_ms", event.Delay, 0, maxTime),
 		checkRange("downtime_ms", event.Downtime, 0, maxTime),
 		checkRange("duration_ms", event.Duration, 0, maxTime),
 		checkOption("disk", event.Disk, DiskKept, DiskErased, DiskUnsyncedLost, DiskTorn, DiskBitFlipped, DiskRestored),

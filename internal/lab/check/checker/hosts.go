@@ -53,6 +53,11 @@ func (c *checker) indexHosts() {
 	}
 }
 
+func (h *hostHistory) hasSlowDisk(interval history.Interval) bool {
+	isSlow := func(o outage) bool { return o.Condition == history.ConditionDiskSlow && o.possible.Overlaps(interval) }
+	return slices.ContainsFunc(h.outages, isSlow)
+}
+
 // findReportTime returns the time of the first report from start on that satisfies predicate, or never.
 func (h *hostHistory) findReportTime(start time.Duration, predicate func(history.Applied) bool) time.Duration {
 	for _, applied := range h.reports {

@@ -18,6 +18,8 @@ type propagation struct {
 	first, last time.Duration
 	// lastWithRejoins includes switches that were catching up after an outage.
 	lastWithRejoins time.Duration
+	// lastWithHealthyDisk omits the switches whose disk was slow.
+	lastWithHealthyDisk time.Duration
 	// reachableCount is the number of affected switches that first and last cover.
 	reachableCount int
 }
@@ -27,7 +29,7 @@ type propagation struct {
 // be shown as pending instead, which checkEnforcementStatus verifies.
 func (c *checker) checkPropagation(commit *commit) propagation {
 	result := c.results[CheckPropagation]
-	p := propagation{first: never, last: -never, lastWithRejoins: -never}
+	p := propagation{first: never, last: -never, lastWithRejoins: -never, lastWithHealthyDisk: -never}
 	deadline, strictBound := c.getDeadline(commit.End, revocationBound), c.Workload.Criteria.MaxPropagation
 	if strictBound > 0 && commit.transaction.EventIndex != history.NoEvent {
 		deadline = c.getDeadline(commit.End, strictBound.Duration())
@@ -44,7 +46,9 @@ func (c *checker) checkPropagation(commit *commit) propagation {
 				isRejoining, hostDeadline = true, max(deadline, c.getDeadline(rejoin.Start, catchUpBound))
 			}
 		}
-		if min(applied, unreachable) > hostDeadline {
+		// A switch with a slow disk may be late, and checkEnforcementStatus verifies that it is shown as pending.
+		hasSlowDisk := h.hasSlowDisk(history.Interval{Start: commit.Start, End: applied})
+		if min(applied, unreachable) > hostDeadline && !hasSlowDisk {
 			result.addViolation("version %d was saved at %v, and reachable %s had not applied it by %v", commit.Version, commit.End, c.getHostName(host), hostDeadline)
 		}
 		if unreachable < applied {
@@ -56,9 +60,15 @@ func (c *checker) checkPropagation(commit *commit) propagation {
 			p.first, p.last = min(p.first, applied), max(p.last, applied)
 			p.reachableCount++
 		}
+		if !isRejoining && !hasSlowDisk {
+			p.lastWithHealthyDisk = max(p.lastWithHealthyDisk, applied)
+		}
 	}
 	if p.first == never {
 		p.first, p.last = commit.End, commit.End
+	}
+	if p.lastWithHealthyDisk == -never {
+		p.lastWithHealthyDisk = commit.End
 	}
 	p.lastWithRejoins = max(p.lastWithRejoins, p.last)
 	return p
@@ -86,7 +96,7 @@ func (s samples) summarize() map[string]report.Distribution {
 // measureChanges fills in report.Changes.
 func (c *checker) measureChanges() changeTimes {
 	changes, bySpan, byStage := changeTimes{}, samples{}, samples{}
-	var withRejoins []time.Duration
+	var withRejoins, withHealthyDisks []time.Duration
 	isFullyReachable := map[*commit]bool{}
 	for _, commit := range c.log.commits {
 		p := c.checkPropagation(commit)
@@ -98,6 +108,7 @@ func (c *checker) measureChanges() changeTimes {
 		scheduled, sent := event.At.Duration(), commit.transaction.Attempts[0].Start
 		changes[commit.transaction.EventIndex] = history.Interval{Start: scheduled, End: p.last}
 		withRejoins = append(withRejoins, p.lastWithRejoins-scheduled)
+		withHealthyDisks = append(withHealthyDisks, p.lastWithHealthyDisk-scheduled)
 		bySpan.addSample(getSpanClass(len(commit.affectedHosts)), p.last-scheduled)
 		byStage.addSample("schedule_to_send", sent-scheduled)
 		byStage.addSample("send_to_response", commit.End-sent)
@@ -115,6 +126,7 @@ func (c *checker) measureChanges() changeTimes {
 	}
 	c.report.LatencyBySpan, c.report.LatencyByStage = bySpan.summarize(), byStage.summarize()
 	c.report.LatencyWithRejoins = report.NewDistribution(withRejoins)
+	c.report.HealthyDiskLatency = report.NewDistribution(withHealthyDisks)
 	c.countChanges(changes)
 	c.summarizeLatencies(changes)
 	return changes

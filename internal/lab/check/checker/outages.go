@@ -50,7 +50,7 @@ func (c *checker) listOutages(isReplica bool, nodeCount int) [][]outage {
 
 // blocksControl reports whether o keeps its node from exchanging messages with the replicas.
 func (o *outage) blocksControl() bool {
-	return o.Condition != history.ConditionDiskFull && o.Condition != history.ConditionClockOffset
+	return o.Condition != history.ConditionDiskFull && o.Condition != history.ConditionDiskSlow && o.Condition != history.ConditionClockOffset
 }
 
 // blocksDeltas reports whether o keeps a switch from receiving anything. One that stops reading still

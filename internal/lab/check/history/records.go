@@ -153,6 +153,7 @@ const (
 	ConditionPaused      Condition = "paused"
 	ConditionPartitioned Condition = "partitioned"
 	ConditionNotReading  Condition = "not_reading"
+	ConditionDiskSlow    Condition = "disk_slow"
 	ConditionDiskFull    Condition = "disk_full"
 	ConditionClockOffset Condition = "clock_offset"
 )

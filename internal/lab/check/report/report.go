@@ -68,6 +68,8 @@ type Changes struct {
 	// LatencyWithRejoins also waits for switches that are catching up after a fault.
 	LatencyWithRejoins Distribution            `json:"enforcement_latency_ms_with_rejoining_switches"`
 	LatencyByStage     map[string]Distribution `json:"stage_latency_ms"`
+	// HealthyDiskLatency is Latency without the hosts under host_disk_slow.
+	HealthyDiskLatency Distribution `json:"healthy_disk_enforcement_latency_ms"`
 	// DrainByLabel runs from a label's last at_ms until all its changes are enforced.
 	DrainByLabel   map[string]milliseconds `json:"drain_ms_by_label"`
 	MaxPropagation milliseconds            `json:"max_propagation_ms"` // From a commit to the last reachable switch.

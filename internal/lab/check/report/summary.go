@@ -20,6 +20,9 @@ func (r *Report) WriteSummary(output io.Writer) {
 
 	fmt.Fprintln(table, "\nLATENCY (ms)\tCOUNT\tP50\tP99\tMAX")
 	writeDistributions(table, "", map[string]Distribution{"enforcement": r.Latency})
+	if r.HealthyDiskLatency != r.Latency {
+		writeDistributions(table, "  ", map[string]Distribution{"on healthy disks": r.HealthyDiskLatency})
+	}
 	writeDistributions(table, "  label ", r.LatencyByLabel)
 	writeDistributions(table, "  span ", r.LatencyBySpan)
 	writeDistributions(table, "  stage ", r.LatencyByStage)

@@ -21,6 +21,7 @@ import (
 // Paths within a node's directory.
 const (
 	clockOffsetFile   = "clock-offset"
+	syncDelayFile     = "sync-delay"
 	diskCopyDirectory = "disk-copy"
 	imageDirectory    = "synced-images"
 	// While stallSyncFile exists, syncs block and their data stays out of the images.
@@ -56,6 +57,24 @@ func CheckPrograms(programDirectory string, events []workload.Event) error {
 // SetClockOffset sets the difference between a node's wall clock and real time.
 func SetClockOffset(nodeDirectory string, offset time.Duration) error {
 	return renameio.WriteFile(filepath.Join(nodeDirectory, clockOffsetFile), []byte(offset.String()), 0o644)
+}
+
+// SetSyncDelay makes each sync of a node under ObserveSyncs take longer, including those in progress.
+func SetSyncDelay(nodeDirectory string, delay time.Duration) error {
+	return renameio.WriteFile(filepath.Join(nodeDirectory, syncDelayFile), []byte(delay.String()), 0o644)
+}
+
+func waitForSyncDelay(nodeDirectory string) {
+	const pollInterval = 50 * time.Millisecond
+	for start := time.Now(); ; {
+		text, _ := os.ReadFile(filepath.Join(nodeDirectory, syncDelayFile))
+		delay, _ := time.ParseDuration(string(text)) // Without the file it is 0.
+		remaining := delay - time.Since(start)
+		if remaining <= 0 {
+			return
+		}
+		time.Sleep(min(remaining, pollInterval))
+	}
 }
 
 // SetReading starts or stops a switch's reading of its controller streams.

@@ -64,8 +64,9 @@ func ObserveSyncs() error {
 		return os.NewSyscallError("prctl", err)
 	}
 	program := unix.SockFprog{Len: uint16(len(filter)), Filter: &filter[0]}
-	listener, _, errno := unix.Syscall(unix.SYS_SECCOMP, unix.SECCOMP_SET_MODE_FILTER, unix.SECCOMP_FILTER_FLAG_NEW_LISTENER,
-		uintptr(unsafe.Pointer(&program)))
+	// Like a real sync, a suspended call is not interrupted by the Go runtime's signals.
+	const flags = unix.SECCOMP_FILTER_FLAG_NEW_LISTENER | unix.SECCOMP_FILTER_FLAG_WAIT_KILLABLE_RECV
+	listener, _, errno := unix.Syscall(unix.SYS_SECCOMP, unix.SECCOMP_SET_MODE_FILTER, flags, uintptr(unsafe.Pointer(&program)))
 	if errno != 0 {
 		return os.NewSyscallError("seccomp", errno)
 	}
@@ -99,7 +100,7 @@ func (l syncListener) serveCalls() {
 	}
 }
 
-// isSuspended is false once a signal has interrupted the call, which the thread then repeats, or killed the process.
+// isSuspended is false once the process has been killed.
 func (l syncListener) isSuspended(call *syncCall) bool {
 	return l.control(unix.SECCOMP_IOCTL_NOTIF_ID_VALID, unsafe.Pointer(&call.id))
 }
@@ -119,6 +120,7 @@ func (l syncListener) recordCall(call *syncCall) error {
 	}
 	nodeDirectory := unix.ByteSliceToString(value)
 	faultinject.WaitForRemoval(context.Background(), nodeDirectory, stallSyncFile)
+	waitForSyncDelay(nodeDirectory)
 
 	descriptor, update := call.arguments[0], copyChanges
 	if call.number == unix.SYS_IO_SUBMIT {

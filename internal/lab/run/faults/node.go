@@ -26,7 +26,7 @@ type state struct {
 	disk string
 
 	isPaused, isNotReading, isDiskFull bool
-	clockOffset                        time.Duration
+	clockOffset, syncDelay             time.Duration
 
 	// partition lasts until a heal event. timedPartitionCount counts those that end by themselves.
 	partition           partitionKind
@@ -98,6 +98,10 @@ func (n *node) updateState(change func(*state)) error {
 	if previous.clockOffset != next.clockOffset {
 		errs = append(errs, n.injectFault(history.Fault{Condition: history.ConditionClockOffset, Active: next.clockOffset != 0},
 			func() error { return injection.SetClockOffset(n.Directory, next.clockOffset) }))
+	}
+	if previous.syncDelay != next.syncDelay {
+		errs = append(errs, n.injectFault(history.Fault{Condition: history.ConditionDiskSlow, Active: next.syncDelay != 0},
+			func() error { return injection.SetSyncDelay(n.Directory, next.syncDelay) }))
 	}
 	if previous.isDiskFull != next.isDiskFull {
 		errs = append(errs, n.setDiskFull(next.isDiskFull))

@@ -146,9 +146,10 @@ func (r *run) startCluster(ctx context.Context) (err error) {
 	}
 	r.addCleanup(func() error { return os.RemoveAll(config.StoreDirectory) })
 	isPartitioned := faults.FindHosts(r.workload, workload.EventHostPartition)
+	hasSlowDisk := faults.FindHosts(r.workload, workload.EventHostDiskSlow)
 	for index, host := range r.workload.Topology.Hosts {
 		config.Hosts = append(config.Hosts, cluster.HostConfig{
-			Name: host.Name, Rack: host.Rack, Deferred: true,
+			Name: host.Name, Rack: host.Rack, Deferred: true, ObserveSyncs: hasSlowDisk[host.Name],
 			SyntheticPeerAddress: r.traffic.GetPeerAddress(index), Partitionable: isPartitioned[host.Name],
 		})
 	}

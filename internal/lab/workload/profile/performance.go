@@ -24,6 +24,15 @@ func generateReference(g *generator) {
 	g.addHostChurn()
 }
 
+func generateSlowDisks(g *generator) {
+	generateReference(g)
+	for _, host := range g.drawHosts(g.scaleCount(40, 1)) {
+		event := workload.Event{Delay: 200}
+		event.Host = host
+		g.addFault(0, workload.EventHostDiskSlow, event)
+	}
+}
+
 func generateCeiling(g *generator) {
 	g.addFabric(5)
 	g.addBackgroundChanges("")
