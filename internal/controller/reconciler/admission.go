@@ -138,7 +138,7 @@ func (r *Reconciler) attachSession(s *session, target Target) error {
 	s.sentVersion, s.sentTime, s.targetDigest = target.Version, time.Now(), sumDigests(target.Segments)
 	s.isInFlight, s.isHeld = true, target.IsHeld
 	if s.isHeld {
-		r.setState(s, enforcement.StreamState_RESTORE_HOLD, "")
+		r.setStatus(s, streamStatus{state: enforcement.StreamState_RESTORE_HOLD})
 	}
 	return nil
 }

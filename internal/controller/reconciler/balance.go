@@ -42,22 +42,27 @@ func (r *Reconciler) announceReplicas(announced *protocol.ReplicaList) *protocol
 
 // rebalance redirects a few idle switches to the replica that has the fewest.
 func (r *Reconciler) rebalance() {
-	if _, staleness := r.getStaleness(); staleness > heartbeatInterval {
+	if _, staleness := r.getStaleness(); staleness > maxHeartbeatInterval {
 		return
 	}
 	address, count := planRedirects(r.config.Tracker.CountStreams(), r.config.Source.ListSwitchAddresses())
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	r.metrics.redirects.Add(float64(r.closeSessions(count, (*session).isIdle, redirectError{address})))
+}
+
+// closeSessions closes at most maxCount attached sessions that isSelected accepts.
+func (r *Reconciler) closeSessions(maxCount int, isSelected func(*session) bool, cause error) (closedCount int) {
 	for _, s := range r.attached {
-		if count == 0 {
-			return
+		if closedCount == maxCount {
+			break
 		}
-		if !s.isInFlight && s.dueTime.IsZero() {
-			r.metrics.redirects.Inc()
-			r.closeSession(s, redirectError{address})
-			count--
+		if isSelected(s) {
+			r.closeSession(s, cause)
+			closedCount++
 		}
 	}
+	return closedCount
 }
 
 // planRedirects tolerates a difference of an eighth, so that host churn moves no other switch.

@@ -16,6 +16,7 @@ type Change struct {
 	// The change counts toward the load of the network of its largest delivery.
 	networkID    uint64
 	maxHostCount int
+	byteCount    int // Of all deliveries to all their hosts.
 }
 
 type delivery struct {
@@ -29,6 +30,7 @@ func (c *Change) AddUpdate(update flowtable.Update, hostIDs iter.Seq[uint64], ma
 	c.hostIDs = slices.AppendSeq(slices.Grow(c.hostIDs, maxHostCount), hostIDs)
 	hostCount := len(c.hostIDs) - start
 	c.deliveries = append(c.deliveries, delivery{update, hostCount})
+	c.byteCount += hostCount * len(update.Encoded)
 	if hostCount > c.maxHostCount {
 		c.networkID, c.maxHostCount = update.NetworkID, hostCount
 	}

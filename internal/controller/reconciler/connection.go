@@ -1,12 +1,15 @@
 package reconciler
 
 import (
+	"context"
 	"net"
+	"slices"
 	"sync"
 	"syscall"
 	"time"
 
 	"norvale.example/fabric/internal/platform/linux"
+	"norvale.example/fabric/internal/wire/protocol"
 )
 
 // A queuedConnection is a TCP connection whose Write never blocks. What the socket does not take
@@ -15,9 +18,9 @@ type queuedConnection struct {
 	net.Conn
 	raw syscall.RawConn
 
-	mutex      sync.Mutex
-	queued     []byte
-	isDraining bool
+	mutex   sync.Mutex
+	queued  []byte
+	drained chan struct{} // Nil unless the goroutine runs, which closes it.
 }
 
 func newQueuedConnection(tcp *net.TCPConn) (*queuedConnection, error) {
@@ -33,34 +36,58 @@ func (c *queuedConnection) Write(data []byte) (int, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	writtenCount := 0
-	if !c.isDraining {
+	if c.drained == nil {
 		var err error
 		if writtenCount, err = linux.TryWrite(c.raw, data); err != nil || writtenCount == len(data) {
 			return writtenCount, err
 		}
-		c.isDraining = true
+		c.drained = make(chan struct{})
 		go c.drainQueue()
 	}
 	c.queued = append(c.queued, data[writtenCount:]...)
 	return len(data), nil
 }
 
-// drainQueue closes the connection if the switch does not read the queued bytes in time.
-func (c *queuedConnection) drainQueue() {
-	for {
-		c.mutex.Lock()
-		data := c.queued
-		c.queued, c.isDraining = nil, len(data) > 0
-		c.mutex.Unlock()
-		if len(data) == 0 {
-			return
-		}
-		err := c.SetWriteDeadline(time.Now().Add(responseTimeout))
-		if err == nil {
-			_, err = c.Conn.Write(data)
-		}
-		if err != nil {
-			c.Close()
+// waitUntilDrained returns once the socket has taken the queued bytes or has failed, or ctx ends.
+func (c *queuedConnection) waitUntilDrained(ctx context.Context) {
+	c.mutex.Lock()
+	drained := c.drained
+	c.mutex.Unlock()
+	if drained != nil {
+		select {
+		case <-drained:
+		case <-ctx.Done():
 		}
 	}
+}
+
+// drainQueue closes the connection if the socket takes no chunk within responseTimeout.
+func (c *queuedConnection) drainQueue() {
+	for data := c.takeQueued(); len(data) > 0; data = c.takeQueued() {
+		for chunk := range slices.Chunk(data, protocol.ChunkSize) {
+			err := c.SetWriteDeadline(time.Now().Add(responseTimeout))
+			if err == nil {
+				_, err = c.Conn.Write(chunk)
+			}
+			if err == nil {
+				err = c.SetWriteDeadline(time.Time{}) // An expired deadline would fail a later Write.
+			}
+			if err != nil {
+				c.Close()
+			}
+		}
+	}
+}
+
+// takeQueued ends the draining if no bytes are queued.
+func (c *queuedConnection) takeQueued() []byte {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	data := c.queued
+	c.queued = nil
+	if len(data) == 0 {
+		close(c.drained)
+		c.drained = nil
+	}
+	return data
 }

@@ -20,12 +20,22 @@ var errIncompatible = errors.New("incompatible switch")
 // An outgoingDelta is a delta that has left a session's queue, in reusable buffers.
 type outgoingDelta struct {
 	session *session
+	updates [][]byte // Shared with other sessions. They are copied outside the reconciler's mutex.
+	size    int      // Of updates, in bytes.
 	delta   protocol.Delta
 	message protocol.ReplicaMessage
 	frame   []byte
 }
 
 var outgoingDeltas = sync.Pool{New: func() any { return new(outgoingDelta) }}
+
+func (o *outgoingDelta) release() {
+	clear(o.updates)
+	o.session, o.updates = nil, o.updates[:0]
+	if cap(o.frame) <= maxRetainedBufferSize {
+		outgoingDeltas.Put(o)
+	}
+}
 
 func (r *Reconciler) runSender(ctx context.Context) {
 	for {
@@ -48,12 +58,8 @@ func (r *Reconciler) runSender(ctx context.Context) {
 
 func (r *Reconciler) sendDelta(outgoing *outgoingDelta) {
 	r.metrics.deltas.Inc()
-	r.metrics.deltaBytes.Add(float64(len(outgoing.delta.Updates)))
-	outgoing.message.Delta = &outgoing.delta
-	outgoing.frame = outgoing.session.sendFromBuffer(outgoing.frame, &outgoing.message)
-	if cap(outgoing.frame) <= maxRetainedBufferSize {
-		outgoingDeltas.Put(outgoing)
-	}
+	r.metrics.deltaBytes.Add(float64(outgoing.size))
+	outgoing.session.sendUpdates(outgoing)
 }
 
 // takeNextDelta empties the queue of the next scheduled session, if any. The caller holds r.mutex.
@@ -67,12 +73,10 @@ func (r *Reconciler) takeNextDelta(now time.Time) *outgoingDelta {
 	delta := &outgoing.delta
 	delta.BaseVersion, delta.Version, delta.Witness = s.sentVersion, r.version, r.witness
 	delta.DigestHigh, delta.DigestLow = s.targetDigest.High, s.targetDigest.Low
-	delta.Updates = delta.Updates[:0]
-	for _, update := range s.queue {
-		delta.Updates = append(delta.Updates, update...)
-	}
-	clear(s.queue)
-	s.queue, s.queueSize = s.queue[:0], 0
+	outgoing.updates, s.queue = s.queue, outgoing.updates
+	outgoing.size = s.queueSize
+	s.queueSize, s.maxUpdateSize = 0, 0
+	s.isTransferring = s.needsChunks(outgoing.size)
 	s.sentVersion, s.sentTime, s.isAwaitingAcknowledgment = r.version, now, true
 	return outgoing
 }
@@ -101,15 +105,20 @@ func (r *Reconciler) recordAcknowledgment(s *session, acknowledgment *protocol.A
 	case !s.isAwaitingAcknowledgment || acknowledgment.Version != s.sentVersion:
 		return fmt.Errorf("acknowledgment of version=%d, which is not in flight", acknowledgment.Version)
 	case acknowledgment.StoreError != "":
-		r.setState(s, enforcement.StreamState_STORE_ERROR, sanitizeText(acknowledgment.StoreError))
+		r.setStatus(s, streamStatus{state: enforcement.StreamState_STORE_ERROR, detail: sanitizeText(acknowledgment.StoreError)})
 	default:
-		r.setState(s, enforcement.StreamState_APPLYING, "")
+		diskState := min(classifyDisk(acknowledgment.WriteMilliseconds), enforcement.DiskState_SLOW_DISK) // The write has ended.
+		r.setStatus(s, streamStatus{state: enforcement.StreamState_APPLYING, diskState: diskState})
 		if len(r.verdicts[s.host.ID]) == 0 {
 			r.config.Tracker.RecordAcknowledgment(s.host.ID, acknowledgment.Version)
 		}
 	}
 	s.tunnelMTU = acknowledgment.TunnelMtu
-	s.isAwaitingAcknowledgment = false
+	s.isAwaitingAcknowledgment, s.isTransferring = false, false
+	if s.hasOverflowed {
+		r.closeSession(s, errQueueOverflow)
+		return errQueueOverflow
+	}
 	r.scheduler.completeDelta(s, now)
 	return nil
 }

@@ -8,6 +8,7 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -33,6 +34,8 @@ type fixture struct {
 	address    string
 	tracker    *enforcement.Tracker
 	reconciler *Reconciler
+
+	confirmationAge, contactAge atomic.Int64
 
 	mutex    sync.Mutex
 	version  uint64
@@ -93,7 +96,14 @@ func (f *fixture) WaitCurrent(context.Context) error {
 	return nil
 }
 
-func (f *fixture) GetConfirmedTime() time.Time                 { return time.Now() }
+func (f *fixture) GetConfirmedTime() time.Time {
+	return time.Now().Add(-time.Duration(f.confirmationAge.Load()))
+}
+
+func (f *fixture) GetQuorumContactTime() time.Time {
+	return time.Now().Add(-time.Duration(f.contactAge.Load()))
+}
+
 func (f *fixture) VerifyWitness(context.Context, []byte) error { return nil }
 
 func (f *fixture) GetRegistration(machine intent.Machine, _ *protocol.Hello) Registration {

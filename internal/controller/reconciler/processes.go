@@ -85,7 +85,7 @@ func (r *Reconciler) recordReply(s *session, processID uint64, requestTime time.
 // recordStreamEnd forgets the process of an attached session if either side ended the stream deliberately. A TCP
 // reset does not count: a clone that has taken over the address sends one. The caller holds r.mutex.
 func (r *Reconciler) recordStreamEnd(s *session, cause error) {
-	deliberateCauses := []error{io.EOF, io.ErrUnexpectedEOF, syscall.EPIPE, errIncompatible, errResyncRequired}
+	deliberateCauses := []error{io.EOF, io.ErrUnexpectedEOF, syscall.EPIPE, errIncompatible, errResyncRequired, errStopping}
 	_, isRedirect := errors.AsType[redirectError](cause)
 	isDeliberate := isRedirect || slices.ContainsFunc(deliberateCauses, func(target error) bool { return errors.Is(cause, target) })
 	if history := r.processes[s.host.ID]; history != nil && isDeliberate {

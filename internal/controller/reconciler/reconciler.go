@@ -21,6 +21,7 @@ import (
 	"net"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -35,7 +36,8 @@ import (
 const (
 	senderCount      = 4
 	acceptRetryDelay = 50 * time.Millisecond
-	// A session whose queue exceeds either limit is closed, and its switch resyncs by difference.
+	// A session whose queue exceeds either limit is closed, and its switch resyncs by difference. The size omits the
+	// largest update, which a resync would have to send too.
 	maxQueueLength = 16384
 	maxQueueSize   = 32 << 20
 )
@@ -65,6 +67,8 @@ type Source interface {
 	WaitCurrent(ctx context.Context) error
 	// GetConfirmedTime returns an instant before which every committed version has been published.
 	GetConfirmedTime() time.Time
+	// GetQuorumContactTime returns when the replica last had messages from a majority of the voters.
+	GetQuorumContactTime() time.Time
 	// VerifyWitness returns an error that wraps ErrDiverged if the cluster lacks the witnessed version. It waits for a
 	// quorum only if this replica has not applied that version.
 	VerifyWitness(ctx context.Context, witness []byte) error
@@ -93,9 +97,12 @@ type Config struct {
 
 // A Reconciler serves switch streams.
 type Reconciler struct {
-	config     Config
-	metrics    *metrics
-	handshakes handshakeLimiter
+	config       Config
+	metrics      *metrics
+	handshakes   handshakeLimiter
+	chunkPermits chan struct{}
+	heartbeats   heartbeatPolicy
+	isStopping   atomic.Bool
 
 	mutex     sync.Mutex // Also guards the mutable fields of every session.
 	version   uint64     // Of the last published change, or of a later target.
@@ -105,22 +112,23 @@ type Reconciler struct {
 	forgotten map[intent.Machine]*session // The streams of unregistered machines that keep their tables.
 	processes map[uint64]*processHistory  // By host id.
 	verdicts  map[uint64][]intent.Verdict // Of registered hosts, by id.
-	scheduler scheduler
+	scheduler *scheduler
 	loads     loadTable
 }
 
 // New returns a reconciler without sessions.
 func New(config Config) *Reconciler {
 	return &Reconciler{
-		config:     config,
-		metrics:    newMetrics(config.Registerer),
-		handshakes: newHandshakeLimiter(),
-		sessions:   map[*session]struct{}{},
-		attached:   map[uint64]*session{},
-		forgotten:  map[intent.Machine]*session{},
-		processes:  map[uint64]*processHistory{},
-		scheduler:  newScheduler(),
-		loads:      loadTable{},
+		config:       config,
+		metrics:      newMetrics(config.Registerer),
+		handshakes:   newHandshakeLimiter(),
+		chunkPermits: newChunkPermits(),
+		sessions:     map[*session]struct{}{},
+		attached:     map[uint64]*session{},
+		forgotten:    map[intent.Machine]*session{},
+		processes:    map[uint64]*processHistory{},
+		scheduler:    newScheduler(),
+		loads:        loadTable{},
 	}
 }
 
@@ -136,9 +144,12 @@ func (r *Reconciler) Serve(ctx context.Context, listener net.Listener) {
 	group.Go(func() { r.runProcessChecks(ctx) })
 	for ctx.Err() == nil {
 		connection, err := listener.Accept()
-		if err == nil {
+		switch {
+		case err == nil && r.isStopping.Load():
+			connection.Close()
+		case err == nil:
 			group.Go(func() { r.serveConnection(ctx, connection.(*net.TCPConn)) })
-		} else if ctx.Err() == nil {
+		case ctx.Err() == nil:
 			r.config.Logger.Warn("accept switch connection", "error", err)
 			time.Sleep(acceptRetryDelay)
 		}
@@ -159,29 +170,34 @@ func (r *Reconciler) Publish(changes []Change, witness []byte) {
 
 func (r *Reconciler) enqueueChange(change *Change, now time.Time) {
 	r.config.Tracker.TrackChange(change.Version, change.hostIDs)
-	dueTime := r.loads.addChange(change.networkID, len(change.hostIDs), now)
+	class := r.loads.addChange(change.networkID, len(change.hostIDs), change.byteCount, now)
 	hostIDs := change.hostIDs
 	for i := range change.deliveries {
 		delivery := &change.deliveries[i]
 		for _, hostID := range hostIDs[:delivery.hostCount] {
-			if s := r.attached[hostID]; s != nil && !s.isHeld {
-				r.enqueueUpdate(s, &delivery.update, dueTime)
+			if s := r.attached[hostID]; s != nil && !s.isHeld && !s.hasOverflowed {
+				r.scheduler.requestDelta(s, class, now)
+				r.enqueueUpdate(s, &delivery.update)
 			}
 		}
 		hostIDs = hostIDs[delivery.hostCount:]
 	}
 }
 
-func (r *Reconciler) enqueueUpdate(s *session, update *flowtable.Update, dueTime time.Time) {
+func (r *Reconciler) enqueueUpdate(s *session, update *flowtable.Update) {
 	s.queue = append(s.queue, update.Encoded)
 	s.queueSize += len(update.Encoded)
 	s.targetDigest = s.targetDigest.Add(update.DigestChange)
-	if len(s.queue) > maxQueueLength || s.queueSize > maxQueueSize {
-		r.metrics.queueOverflows.Inc()
-		r.closeSession(s, errQueueOverflow)
+	s.maxUpdateSize = max(s.maxUpdateSize, len(update.Encoded))
+	if len(s.queue) <= maxQueueLength && s.queueSize-s.maxUpdateSize <= maxQueueSize {
 		return
 	}
-	r.scheduler.requestDelta(s, dueTime)
+	r.metrics.queueOverflows.Inc()
+	s.queue, s.hasOverflowed = nil, true
+	// A transfer is completed first. Otherwise a switch on a slow link would restart it indefinitely.
+	if !s.isTransferring {
+		r.closeSession(s, errQueueOverflow)
+	}
 }
 
 // RequestDeltas advances every switch to the published version. It is for a version that awaits hosts whose tables
@@ -192,7 +208,7 @@ func (r *Reconciler) RequestDeltas() {
 	now := time.Now()
 	for _, s := range r.attached {
 		if !s.isHeld && s.sentVersion < r.version {
-			r.scheduler.requestDelta(s, now.Add(maxDeferral))
+			r.scheduler.requestDelta(s, classWide, now)
 		}
 	}
 	r.scheduler.wakeSender(now)
@@ -228,7 +244,7 @@ func (r *Reconciler) closeSession(s *session, cause error) {
 		if errors.Is(cause, errIncompatible) {
 			state = enforcement.StreamState_REJECTED
 		}
-		r.setState(s, state, cause.Error())
+		r.setStatus(s, streamStatus{state: state, detail: cause.Error()})
 		r.recordStreamEnd(s, cause)
 		delete(r.attached, s.host.ID)
 		r.metrics.switches.Set(float64(len(r.attached)))
@@ -242,14 +258,21 @@ func (r *Reconciler) closeSession(s *session, cause error) {
 	s.cancel(cause)
 }
 
-// setState reports a change of an attached session's state to the tracker.
-func (r *Reconciler) setState(s *session, state enforcement.StreamState, detail string) {
-	if s.state == state {
+// A streamStatus is what the tracker knows about a session.
+type streamStatus struct {
+	state     enforcement.StreamState
+	diskState enforcement.DiskState
+	detail    string
+}
+
+// setStatus reports a change of an attached session's state or disk state to the tracker.
+func (r *Reconciler) setStatus(s *session, status streamStatus) {
+	if s.state == status.state && s.diskState == status.diskState {
 		return
 	}
-	s.state = state
+	s.streamStatus = status
 	r.config.Tracker.SetStream(&enforcement.Stream{
-		HostId: s.host.ID, State: state, Detail: detail,
+		HostId: s.host.ID, State: s.state, DiskState: s.diskState, Detail: s.detail,
 		FeatureLevel: s.featureLevel, SoftwareVersion: s.softwareVersion, ProcessId: s.processID,
 	})
 }

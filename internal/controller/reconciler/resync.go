@@ -22,21 +22,22 @@ func (s *session) sendDifference(hello *protocol.Hello, target Target) error {
 	}
 	r := s.reconciler
 	digest := sumDigests(target.Segments)
-	delta := &protocol.Delta{
+	outgoing := &outgoingDelta{delta: protocol.Delta{
 		BaseVersion: hello.Version, Version: target.Version, Witness: target.Witness,
 		DigestHigh: digest.High, DigestLow: digest.Low,
-	}
+	}}
 	for _, update := range append(updates, differences...) {
-		delta.Updates = append(delta.Updates, update.Encoded...)
+		outgoing.updates = append(outgoing.updates, update.Encoded)
+		outgoing.size += len(update.Encoded)
 		r.metrics.resyncEntries.Add(float64(update.EntryCount))
 	}
 	r.metrics.resyncs.Inc()
-	r.metrics.resyncSentBytes.Add(float64(delta.SizeVT()))
+	r.metrics.resyncSentBytes.Add(float64(outgoing.delta.SizeVT() + outgoing.size))
 	r.metrics.resyncReceivedBytes.Add(float64(hello.SizeVT()))
 	r.mutex.Lock()
-	s.isAwaitingAcknowledgment = true
+	s.isAwaitingAcknowledgment, s.isTransferring = true, s.needsChunks(outgoing.size)
 	r.mutex.Unlock()
-	s.send(&protocol.ReplicaMessage{Delta: delta})
+	s.sendUpdates(outgoing)
 	return nil
 }
 

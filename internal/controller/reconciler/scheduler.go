@@ -1,118 +1,163 @@
 package reconciler
 
-import (
-	"time"
-
-	"github.com/tidwall/btree"
-)
+import "time"
 
 const (
-	// A delta that is overdue by maxOverdueDelay is sent even if the window is full. So the scheduler
-	// delays no delta by more than maxDeferral plus maxOverdueDelay.
-	maxOverdueDelay = 250 * time.Millisecond
-	// A delta that is due within lightDeferral may use reservedSlotCount slots beyond the window. So may
-	// any delta of a short backlog, which is too brief to delay another change by much.
-	lightDeferral      = 64 * time.Millisecond
-	reservedSlotCount  = 24
-	shortBacklogLength = 128
+	// The numbers of nearby switches with a delta in flight: of classWide, and of the other (narrow) classes together.
+	wideWindowSize   = 32
+	narrowWindowSize = 96
+	// narrowDeltaRate bounds the narrow deltas per second, which then cost the replica about one core.
+	narrowDeltaRate     = 14_000
+	narrowDeltaInterval = time.Second / narrowDeltaRate
+	// narrowBurstDuration is how much unused rate accumulates.
+	narrowBurstDuration = 40 * time.Millisecond
+	// retryInterval is the time after which a backlog is examined again if no acknowledgment arrives.
+	retryInterval = 2 * time.Millisecond
 	// sessionsPerSender is the backlog that is worth waking another sender for.
 	sessionsPerSender = 8
 )
 
-// A scheduler decides which session gets a delta next: the one with the earliest due time, while the
-// window has a free slot. A backlog then forms here, where a narrow change can overtake a wide one and
-// updates coalesce, and not in the sockets, run queues or disks that switches share.
+// A scheduler decides which session gets a delta next. Each class is a FIFO queue. Narrow deltas are bounded by a rate
+// and a large window, and never wait for wide ones, which share a small window. A backlog then forms here, where a
+// narrow change can overtake a wide one, and not in the sockets, run queues or disks that switches share. The longer
+// the backlog, the more updates coalesce in each delta. Resyncs bypass the scheduler.
 type scheduler struct {
-	ready  *btree.BTreeG[*session] // Due, with no delta in flight.
-	window window
-	signal chan struct{}
+	queues                   [classCount]sessionQueue
+	narrowWindow, wideWindow window
+	nextNarrowTime           time.Time // When the rate allows the next narrow delta.
+	signal                   chan struct{}
+	retryTimer               *time.Timer
+	retryTime                time.Time
 }
 
 // schedulerState is the scheduler's part of a session.
 type schedulerState struct {
-	// dueTime is the earliest of the queued changes, or zero if the session needs no further delta.
-	dueTime    time.Time
+	// isRequested has the classes of the queued changes. The session is in their queues unless a delta is in flight.
+	isRequested [classCount]bool
+	// generation increases to invalidate the session's entries in all queues.
+	generation uint64
 	isInFlight bool // Also true from attachment until the resync is acknowledged.
 	slot       slot
 }
 
-func newScheduler() scheduler {
-	isEarlier := func(a, b *session) bool {
-		order := a.dueTime.Compare(b.dueTime)
-		return order < 0 || order == 0 && a.host.ID < b.host.ID
-	}
-	return scheduler{
-		ready: btree.NewBTreeGOptions(isEarlier, btree.Options{NoLocks: true}), window: newWindow(), signal: make(chan struct{}, 1),
-	}
+func (s *schedulerState) isIdle() bool { return !s.isInFlight && s.isRequested == [classCount]bool{} }
+
+func (s *schedulerState) clearRequests() {
+	s.isRequested = [classCount]bool{}
+	s.generation++
 }
 
-func (c *scheduler) requestDelta(s *session, dueTime time.Time) {
-	if !s.dueTime.IsZero() && !dueTime.Before(s.dueTime) {
-		return
-	}
-	c.removeReady(s)
-	s.dueTime = dueTime
-	if !s.isInFlight {
-		c.ready.Set(s)
-	}
+type queueEntry struct {
+	session    *session
+	generation uint64
+	dueTime    time.Time
 }
 
-func (c *scheduler) removeReady(s *session) {
-	if !s.dueTime.IsZero() && !s.isInFlight {
-		c.ready.Delete(s)
-	}
-	s.dueTime = time.Time{}
-}
+type sessionQueue []queueEntry
 
-func (c *scheduler) findNext(now time.Time) *session {
-	s, exists := c.ready.Min()
-	if !exists {
-		return nil
-	}
-	deferral, extraSlotCount := s.dueTime.Sub(now), 0
-	if deferral <= lightDeferral || c.ready.Len() <= shortBacklogLength {
-		extraSlotCount = reservedSlotCount
-	}
-	if c.window.hasFreeSlot(now, extraSlotCount) || deferral < -maxOverdueDelay {
-		return s
+// findFirst drops the invalid entries at the front, and returns the first valid one or nil.
+func (q *sessionQueue) findFirst() *queueEntry {
+	for len(*q) > 0 {
+		first := &(*q)[0]
+		if first.generation == first.session.generation {
+			return first
+		}
+		first.session = nil
+		*q = (*q)[1:]
 	}
 	return nil
 }
 
+// selectEarlier accepts nil entries.
+func selectEarlier(a, b *queueEntry) *queueEntry {
+	if a == nil || b != nil && b.dueTime.Before(a.dueTime) {
+		return b
+	}
+	return a
+}
+
+func newScheduler() *scheduler {
+	c := &scheduler{
+		narrowWindow: window{capacity: narrowWindowSize * slotWeight},
+		wideWindow:   window{capacity: wideWindowSize * slotWeight},
+		signal:       make(chan struct{}, 1),
+	}
+	c.retryTimer = time.AfterFunc(retryInterval, c.signalSender)
+	return c
+}
+
+func (c *scheduler) requestDelta(s *session, class deltaClass, now time.Time) {
+	if !s.isRequested[class] && !s.isInFlight {
+		c.enqueueSession(s, class, now)
+	}
+	s.isRequested[class] = true
+}
+
+func (c *scheduler) enqueueSession(s *session, class deltaClass, now time.Time) {
+	c.queues[class] = append(c.queues[class], queueEntry{s, s.generation, now.Add(classDeferrals[class])})
+}
+
+// findNext returns the session that may get a delta now and the window for it, or nil.
+func (c *scheduler) findNext(now time.Time) (*session, *window) {
+	narrow := selectEarlier(c.queues[classQuiet].findFirst(), c.queues[classBusy].findFirst())
+	if narrow != nil && !now.Before(c.nextNarrowTime) && c.narrowWindow.hasFreeSlot(now) {
+		return narrow.session, &c.narrowWindow
+	}
+	// While narrow deltas wait, wide ones wait at least as long, and so coalesce as much.
+	wide := c.queues[classWide].findFirst()
+	if wide != nil && selectEarlier(narrow, wide) == wide && c.wideWindow.hasFreeSlot(now) {
+		return wide.session, &c.wideWindow
+	}
+	if (narrow != nil || wide != nil) && !now.Before(c.retryTime) {
+		c.retryTime = now.Add(retryInterval)
+		c.retryTimer.Reset(retryInterval)
+	}
+	return nil, nil
+}
+
 // takeNext returns the session whose delta the caller must send, or nil.
 func (c *scheduler) takeNext(now time.Time) *session {
-	s := c.findNext(now)
+	s, selectedWindow := c.findNext(now)
 	if s == nil {
 		return nil
 	}
-	c.removeReady(s)
+	s.clearRequests()
 	s.isInFlight = true
-	c.window.acquireSlot(&s.slot, now, c.ready.Len() > 0)
-	if c.ready.Len() >= sessionsPerSender {
+	s.slot.acquire(selectedWindow, now)
+	if selectedWindow == &c.narrowWindow {
+		c.nextNarrowTime = now.Add(max(c.nextNarrowTime.Sub(now), -narrowBurstDuration) + narrowDeltaInterval)
+	}
+	if len(c.queues[classQuiet])+len(c.queues[classBusy])+len(c.queues[classWide]) > sessionsPerSender {
 		c.wakeSender(now)
 	}
 	return s
 }
 
 func (c *scheduler) completeDelta(s *session, now time.Time) {
-	c.window.completeSlot(&s.slot, now, c.ready.Len() > 0)
+	s.slot.recordAcknowledgment(now)
 	s.isInFlight = false
-	if !s.dueTime.IsZero() {
-		c.ready.Set(s)
+	for class := range classCount {
+		if s.isRequested[class] {
+			c.enqueueSession(s, class, now)
+		}
 	}
 }
 
 func (c *scheduler) removeSession(s *session) {
-	c.removeReady(s)
-	c.window.releaseSlot(&s.slot)
+	s.clearRequests()
+	s.slot.release()
 }
 
 // wakeSender signals a sender if a delta can be sent now.
 func (c *scheduler) wakeSender(now time.Time) {
-	if c.findNext(now) != nil {
-		select {
-		case c.signal <- struct{}{}:
-		default:
-		}
+	if s, _ := c.findNext(now); s != nil {
+		c.signalSender()
+	}
+}
+
+func (c *scheduler) signalSender() {
+	select {
+	case c.signal <- struct{}{}:
+	default:
 	}
 }

@@ -1,6 +1,7 @@
 package reconciler
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -13,7 +14,7 @@ const simulationStep = 50 * time.Microsecond
 
 // A simulation runs a scheduler on a virtual clock against a model of the switches.
 type simulation struct {
-	scheduler
+	*scheduler
 	loads    loadTable
 	now      time.Time
 	sessions []*session
@@ -21,6 +22,7 @@ type simulation struct {
 	getAcknowledgmentTime func(hostID uint64) time.Time
 	acknowledgments       map[time.Time][]*session
 	sendTimes             map[*session]time.Time
+	deltaCount            int
 }
 
 func newSimulation(hostCount uint64) *simulation {
@@ -45,15 +47,16 @@ func (m *simulation) shareDisk(serviceTime time.Duration) {
 }
 
 func (m *simulation) publishChange(networkID uint64, sessions []*session) {
-	dueTime := m.loads.addChange(networkID, len(sessions), m.now)
+	class := m.loads.addChange(networkID, len(sessions), 0, m.now)
 	for _, s := range sessions {
 		delete(m.sendTimes, s)
-		m.requestDelta(s, dueTime)
+		m.requestDelta(s, class, m.now)
 	}
 }
 
 func (m *simulation) advanceClock() {
 	for s := m.takeNext(m.now); s != nil; s = m.takeNext(m.now) {
+		m.deltaCount++
 		acknowledgmentTime := m.getAcknowledgmentTime(s.host.ID)
 		m.sendTimes[s], m.acknowledgments[acknowledgmentTime] = m.now, append(m.acknowledgments[acknowledgmentTime], s)
 	}
@@ -76,21 +79,46 @@ func (m *simulation) runUntilAcknowledged(sessions []*session) time.Duration {
 
 func TestNarrowChangeOvertakesWideChangeOnSharedDisk(t *testing.T) {
 	const serviceTime = 2 * simulationStep
-	m := newSimulation(1000)
+	m := newSimulation(2000)
 	m.shareDisk(serviceTime)
 	start := m.now
 	m.publishChange(1, m.sessions)
 	m.runUntilAcknowledged(m.sessions[:300])
-	m.publishChange(2, m.sessions[990:])
-	require.Less(t, m.runUntilAcknowledged(m.sessions[990:]), 6*time.Millisecond)
+	m.publishChange(2, m.sessions[1990:])
+	require.Less(t, m.runUntilAcknowledged(m.sessions[1990:]), 6*time.Millisecond)
 	m.runUntilAcknowledged(m.sessions)
-	require.Less(t, m.now.Sub(start), 1050*serviceTime, "the window left the disk idle")
+	require.Less(t, m.now.Sub(start), 2050*serviceTime, "the window left the disk idle")
 }
 
-func TestWindowOpensForIndependentSwitches(t *testing.T) {
-	m := newSimulation(3000)
-	m.publishChange(1, m.sessions)
-	require.Less(t, m.runUntilAcknowledged(m.sessions), 25*time.Millisecond)
+func TestWideChangeKeepsItsRateAtAnyRoundTripWithJitter(t *testing.T) {
+	for _, roundTrip := range []time.Duration{100 * time.Microsecond, time.Millisecond, 5 * time.Millisecond, 10 * time.Millisecond} {
+		m, random := newSimulation(1001), rand.New(rand.NewPCG(1, 1))
+		m.getAcknowledgmentTime = func(uint64) time.Time {
+			return m.now.Add(roundTrip + time.Duration(random.Int64N(int64(roundTrip))).Truncate(simulationStep))
+		}
+		var duration time.Duration
+		for range 5 {
+			m.publishChange(1, m.sessions)
+			duration = m.runUntilAcknowledged(m.sessions)
+		}
+		t.Logf("round_trip=%s duration=%s", roundTrip, duration)
+		require.Less(t, duration, 110*time.Millisecond, "round_trip=%s", roundTrip)
+	}
+}
+
+func TestHighChangeRateCoalescesWithBoundedDelay(t *testing.T) {
+	m, random := newSimulation(667), rand.New(rand.NewPCG(1, 1))
+	for step := range uint64(time.Second / simulationStep) { // 40,000 updates.
+		m.publishChange(step, m.sessions[random.IntN(666):][:2])
+		m.advanceClock()
+	}
+	require.InEpsilon(t, narrowDeltaRate, m.deltaCount, 0.05)
+	require.Less(t, m.runUntilAcknowledged(m.sessions), 40*time.Millisecond)
+}
+
+func TestLargeUpdateIsWide(t *testing.T) {
+	require.Equal(t, classQuiet, loadTable{}.addChange(1, 10, 1000, time.Now()))
+	require.Equal(t, classWide, loadTable{}.addChange(1, 10, 100<<20, time.Now()))
 }
 
 func TestSilentSwitchesDoNotHoldTheWindow(t *testing.T) {
@@ -106,12 +134,11 @@ func TestSilentSwitchesDoNotHoldTheWindow(t *testing.T) {
 }
 
 func TestNarrowChangesCannotStarveWideChange(t *testing.T) {
-	m := newSimulation(2000)
-	m.shareDisk(10 * simulationStep)
-	wide, narrow := m.sessions[:1000], m.sessions[1000:]
+	m := newSimulation(2001)
+	wide, narrow := m.sessions[:1001], m.sessions[1001:]
 	m.publishChange(0, wide)
-	for step := range uint64((maxDeferral+maxOverdueDelay)/simulationStep) + 2 {
-		m.publishChange(1+step, narrow[step%1000:][:1])
+	for step := range uint64(150 * time.Millisecond / simulationStep) {
+		m.publishChange(1+step, narrow[step%100*10:][:10])
 		m.advanceClock()
 	}
 	for _, s := range wide {

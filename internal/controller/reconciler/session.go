@@ -12,7 +12,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"norvale.example/fabric/internal/controller/enforcement"
 	"norvale.example/fabric/internal/controller/intent"
 	"norvale.example/fabric/internal/wire/flowtable"
 	"norvale.example/fabric/internal/wire/framing"
@@ -32,6 +31,7 @@ type session struct {
 	reconciler              *Reconciler
 	ctx                     context.Context
 	cancel                  context.CancelCauseFunc
+	socket                  *queuedConnection
 	connection              *tls.Conn
 	reader                  *framing.Reader
 	host                    pki.Identity
@@ -40,20 +40,27 @@ type session struct {
 	softwareVersion         string
 	processID               uint64
 	hasPrivilegedTunnelPort bool
+	acceptsChunks           bool
+	acceptsHedgeTimeout     bool
 	acceptTime              time.Time
-	timerJitter             time.Duration // Spreads the periodic messages of sessions that one change synchronized.
+	timerJitter             time.Duration // Spreads the empty deltas of sessions that one change synchronized.
 
-	// When the last message was sent and the confirmation that it reported, since processStart.
-	lastSendOffset, lastConfirmedOffset atomic.Int64
-	isRenewing, isProbing               atomic.Bool
-	diagnostics                         diagnosticTable
+	// Since processStart: when a heartbeat is due, the confirmation last reported, and when the socket last took a chunk.
+	heartbeatOffset, lastConfirmedOffset, lastChunkOffset atomic.Int64
+
+	isRenewing, isProbing atomic.Bool
+	diagnostics           diagnosticTable
 
 	// The remaining fields are guarded by Reconciler.mutex.
 	schedulerState
-	state                    enforcement.StreamState
+	streamStatus
 	isHeld                   bool
 	queue                    [][]byte // Encoded updates after sentVersion, shared with other sessions.
 	queueSize                int
+	maxUpdateSize            int              // Of the queue.
+	hasOverflowed            bool             // The queue was dropped, so no further delta may be sent.
+	isTransferring           bool             // The delta in flight has chunks.
+	pendingWriteTime         time.Time        // When the switch last reported that it waits for its disk.
 	targetDigest             flowtable.Digest // Of the table after the queue.
 	sentVersion              uint64
 	sentTime                 time.Time
@@ -68,7 +75,7 @@ func (s *session) getMachine() intent.Machine {
 
 func (r *Reconciler) serveConnection(ctx context.Context, tcp *net.TCPConn) {
 	defer tcp.Close()
-	s := &session{reconciler: r, timerJitter: rand.N(heartbeatJitter), acceptTime: time.Now()}
+	s := &session{reconciler: r, timerJitter: rand.N(emptyDeltaJitter), acceptTime: time.Now()}
 	s.ctx, s.cancel = context.WithCancelCause(ctx)
 	defer s.cancel(nil)
 	context.AfterFunc(s.ctx, func() { _ = tcp.SetReadDeadline(time.Now()) })
@@ -91,6 +98,7 @@ func (s *session) receiveHello(tcp *net.TCPConn) (*protocol.Hello, error) {
 	if err != nil {
 		return nil, err
 	}
+	s.socket = connection
 	if s.connection, err = s.reconciler.handshakes.acceptTLS(connection, s.reconciler.config.TLS); err != nil {
 		return nil, err
 	}
@@ -112,6 +120,7 @@ func (s *session) receiveHello(tcp *net.TCPConn) (*protocol.Hello, error) {
 	s.tunnelAddress = netip.AddrPortFrom(tcp.RemoteAddr().(*net.TCPAddr).AddrPort().Addr().Unmap(), uint16(hello.TunnelPort))
 	s.featureLevel, s.softwareVersion = hello.FeatureLevel, sanitizeText(hello.SoftwareVersion)
 	s.processID, s.hasPrivilegedTunnelPort = hello.ProcessId, hello.HasPrivilegedTunnelPort
+	s.acceptsChunks, s.acceptsHedgeTimeout = hello.AcceptsChunks, hello.AcceptsHedgeTimeout
 	return hello, nil
 }
 
@@ -126,6 +135,8 @@ func (s *session) serve(hello *protocol.Hello) error {
 		case err != nil:
 		case message.Acknowledgment != nil:
 			err = s.reconciler.handleAcknowledgment(s, message.Acknowledgment)
+		case message.PendingWrite != nil:
+			s.reconciler.handlePendingWrite(s, message.PendingWrite)
 		case message.DiagnosticResponse != nil:
 			s.diagnostics.deliverResponse(message.DiagnosticResponse)
 		case message.CertificateRequest != nil:
@@ -133,7 +144,7 @@ func (s *session) serve(hello *protocol.Hello) error {
 				go s.renewCertificate(message.CertificateRequest)
 			}
 		default:
-			err = errors.New("expected an acknowledgment, a diagnostic response or a certificate request")
+			err = errors.New("expected an acknowledgment, a pending write, a diagnostic response or a certificate request")
 		}
 		if err != nil {
 			return err
@@ -183,7 +194,7 @@ func (s *session) send(message *protocol.ReplicaMessage) { s.sendFromBuffer(nil,
 
 // sendFromBuffer is send with a reusable encoding buffer, which it returns.
 func (s *session) sendFromBuffer(buffer []byte, message *protocol.ReplicaMessage) []byte {
-	s.stampStaleness(message)
+	s.stampLiveness(message)
 	s.reconciler.metrics.sentMessages.Inc()
 	buffer, err := framing.AppendMessage(buffer[:0], message)
 	if err == nil {

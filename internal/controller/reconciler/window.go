@@ -1,83 +1,89 @@
 package reconciler
 
-import (
-	"container/list"
-	"time"
-)
+import "time"
 
 const (
-	minWindowSize = 8
-	// windowStep is how much one acknowledgment changes the size.
-	windowStep = 0.5
-	// targetQueueDelay is how much slower than an isolated delta the median delta may be.
-	targetQueueDelay = time.Millisecond
-	// targetQueueLength allows a further delay that is inversely proportional to the size, so that the
-	// windows of replicas whose switches share a bottleneck converge to equal sizes.
-	targetQueueLength = 8
+	// slotWeight is the share of a window that a delta to a nearby switch takes.
+	slotWeight = 64
+	// A switch whose shortest round trip exceeds nearbyRoundTrip takes proportionally less, down to minSlotWeight. So a
+	// window allows the same rate at any distance. Neither jitter nor queueing raises a minimum, so they change no weight.
+	nearbyRoundTrip = 2 * time.Millisecond
+	minSlotWeight   = slotWeight / 8
 	// slotTimeout frees the slot of a switch that is silent or much slower than the others.
 	slotTimeout = 25 * time.Millisecond
-	// The base latency moves toward each sample by one part in baseLatencyDivisor, so it tracks the median.
-	baseLatencyDivisor = 128
 )
 
-// A window bounds the deltas in flight. Like delay-based congestion control, it grows while more
-// concurrency leaves the acknowledgment latency unchanged. It cannot distinguish network jitter from
-// queueing, so jitter keeps it near minWindowSize (journal/many-machines.md).
+// A window bounds the deltas in flight.
 type window struct {
-	size  float64
-	slots list.List // Of *slot, oldest first.
-	// baseLatency is the median latency of the deltas sent with few in flight and none waiting.
-	baseLatency time.Duration
+	capacity, usedWeight int
+	// extraCapacity grows with each timeout, which makes the delay that silent switches cause logarithmic in their number.
+	extraCapacity  int
+	oldest, newest *slot
 }
 
+// A slot is one session's share of a window.
 type slot struct {
-	element    *list.Element // Nil unless the slot is held.
-	startTime  time.Time
-	isIsolated bool
+	window       *window // Of the delta in flight. Nil for a resync.
+	older, newer *slot
+	weight       int // 0 unless the slot is held.
+	startTime    time.Time
+	minRoundTrip time.Duration // 0 until the first acknowledgment.
 }
 
-func newWindow() window { return window{size: minWindowSize, baseLatency: time.Millisecond} }
-
-func (w *window) hasFreeSlot(now time.Time, extraSlotCount int) bool {
-	for w.slots.Len() >= int(w.size)+extraSlotCount {
-		oldest := w.slots.Front().Value.(*slot)
-		if now.Sub(oldest.startTime) < slotTimeout+2*w.baseLatency {
+func (w *window) hasFreeSlot(now time.Time) bool {
+	for w.usedWeight >= w.capacity+w.extraCapacity {
+		if now.Sub(w.oldest.startTime) < slotTimeout {
 			return false
 		}
-		// Growing makes the delay that many silent switches cause logarithmic in their number.
-		w.releaseSlot(oldest)
-		w.size++
+		w.extraCapacity += w.oldest.weight
+		w.oldest.release()
 	}
 	return true
 }
 
-func (w *window) acquireSlot(s *slot, now time.Time, isLimiting bool) {
-	s.isIsolated = !isLimiting && w.slots.Len() < minWindowSize
-	s.element, s.startTime = w.slots.PushBack(s), now
+func (s *slot) acquire(w *window, now time.Time) {
+	s.window, s.startTime = w, now
+	s.weight = max(minSlotWeight, int(slotWeight*nearbyRoundTrip/max(s.minRoundTrip, nearbyRoundTrip)))
+	w.usedWeight += s.weight
+	s.older = w.newest
+	if w.newest != nil {
+		w.newest.newer = s
+	} else {
+		w.oldest = s
+	}
+	w.newest = s
 }
 
-// completeSlot adapts the size to an acknowledgment. isLimiting tells whether deltas are waiting.
-func (w *window) completeSlot(s *slot, now time.Time, isLimiting bool) {
-	if s.startTime.IsZero() {
-		return // A resync takes no slot.
+func (s *slot) recordAcknowledgment(now time.Time) {
+	if s.window == nil {
+		return
 	}
-	w.releaseSlot(s)
-	latency := now.Sub(s.startTime)
-	if latency > w.baseLatency+targetQueueDelay+time.Duration(float64(w.baseLatency)*targetQueueLength/w.size) {
-		w.size = max(minWindowSize, w.size-windowStep)
-	} else if isLimiting {
-		w.size += windowStep
+	if roundTrip := now.Sub(s.startTime); s.minRoundTrip == 0 || roundTrip < s.minRoundTrip {
+		s.minRoundTrip = roundTrip
 	}
-	if s.isIsolated && latency > w.baseLatency {
-		w.baseLatency += w.baseLatency/baseLatencyDivisor + 1
-	} else if s.isIsolated {
-		w.baseLatency -= w.baseLatency / baseLatencyDivisor
+	if hasTimedOut := s.weight == 0; hasTimedOut {
+		s.window.extraCapacity = 0 // The switches are overloaded, not silent.
+	} else {
+		s.window.extraCapacity = max(0, s.window.extraCapacity-s.weight/4)
 	}
+	s.release()
 }
 
-func (w *window) releaseSlot(s *slot) {
-	if s.element != nil {
-		w.slots.Remove(s.element)
-		s.element = nil
+func (s *slot) release() {
+	if s.weight == 0 {
+		return
 	}
+	w := s.window
+	if s.older != nil {
+		s.older.newer = s.newer
+	} else {
+		w.oldest = s.newer
+	}
+	if s.newer != nil {
+		s.newer.older = s.older
+	} else {
+		w.newest = s.older
+	}
+	w.usedWeight -= s.weight
+	s.older, s.newer, s.weight = nil, nil, 0
 }

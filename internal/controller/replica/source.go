@@ -41,6 +41,8 @@ func (s targetSource) WaitCurrent(ctx context.Context) error { return s.node.Wai
 
 func (s targetSource) GetConfirmedTime() time.Time { return s.node.GetConfirmedTime() }
 
+func (s targetSource) GetQuorumContactTime() time.Time { return s.node.GetQuorumContactTime() }
+
 // VerifyWitness judges a mismatch only by a state that became current after the Hello, because this replica may
 // lag, or have a history that the majority has abandoned.
 func (s targetSource) VerifyWitness(ctx context.Context, witness []byte) error {

@@ -108,8 +108,10 @@ type Agent struct {
 	isConfirmed bool
 	// isRebuilt is set from a digest mismatch until the resync that repairs it.
 	isRebuilt bool
-	storeErr  error
-	replicas  replicaSet
+	// writeDuration is that of the latest write of a delta that was not a liveness probe.
+	writeDuration time.Duration
+	storeErr      error
+	replicas      replicaSet
 }
 
 // New returns an agent that has not started.
@@ -127,6 +129,7 @@ func (a *Agent) Run(ctx context.Context) {
 	a.replicas.scheduleAttempt(0)
 	a.goroutines.Go(func() {
 		for a.config.Timer.Wait() {
+			a.reportPendingWrite()
 			a.openNextStream(ctx)
 		}
 	})

@@ -2,6 +2,7 @@ package agent
 
 import (
 	"errors"
+	"time"
 
 	"norvale.example/fabric/internal/wire/appliedreport"
 	"norvale.example/fabric/internal/wire/flowtable"
@@ -34,7 +35,12 @@ func (a *Agent) applyDelta(message *protocol.Delta, event appliedreport.Event) *
 		a.state.Witness = message.Witness
 	}
 	wasDurable := a.storeErr == nil
+	startTime := time.Now()
 	a.persistState(&delta)
+	if !isProbe {
+		a.writeDuration = time.Since(startTime)
+	}
+	acknowledgment.WriteMilliseconds = uint32(a.writeDuration.Milliseconds())
 	if a.storeErr != nil {
 		acknowledgment.StoreError = a.storeErr.Error()
 	}
@@ -68,8 +74,9 @@ func (a *Agent) retryStore() {
 
 // writeStore calls write and records its result.
 func (a *Agent) writeStore(write func() error) {
-	a.status.beginWrite()
+	a.status.setWriteStartTime(time.Now())
 	err := write()
+	a.status.setWriteStartTime(time.Time{})
 	switch {
 	case err != nil && a.storeErr == nil:
 		a.counters[counterStoreFailures].Add(1)

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"net"
@@ -51,7 +52,10 @@ type harness struct {
 	reports  []appliedreport.Report
 	steps    []string
 	storeErr error
-	// duringSave is set before the agent starts.
+	// hedgeTimeout is 0 for replicas of feature level 1.
+	hedgeTimeout time.Duration
+	// byteDelay, the time to transmit one byte to the agent, and duringSave are set before the agent starts.
+	byteDelay  time.Duration
 	duringSave func()
 }
 
@@ -63,6 +67,21 @@ type fakeStream struct {
 	isLost        bool // A partition has dropped packets, and TCP has backed off.
 	heartbeatTime time.Time
 	injected      []*protocol.ReplicaMessage
+}
+
+type slowConnection struct {
+	net.Conn
+	byteDelay time.Duration
+}
+
+func (c slowConnection) Write(data []byte) (int, error) {
+	for index := range data {
+		time.Sleep(c.byteDelay)
+		if _, err := c.Conn.Write(data[index : index+1]); err != nil {
+			return index, err
+		}
+	}
+	return len(data), nil
 }
 
 type virtualTimer struct {
@@ -169,6 +188,9 @@ func (h *harness) dialReplica(ctx context.Context, address string) (net.Conn, er
 		return nil, ctx.Err()
 	default:
 		local, remote := net.Pipe()
+		if h.byteDelay > 0 {
+			remote = slowConnection{remote, h.byteDelay}
+		}
 		go h.serveStream(ctx, remote, &fakeStream{address: address})
 		return local, nil
 	}
@@ -236,6 +258,7 @@ func (h *harness) buildMessage(s *fakeStream) *protocol.ReplicaMessage {
 	if mode == modeStale {
 		message.StalenessMilliseconds = 60_000
 	}
-	s.heartbeatTime = time.Now().Add(heartbeatInterval)
+	message.HedgeTimeoutMilliseconds = uint32(h.hedgeTimeout.Milliseconds())
+	s.heartbeatTime = time.Now().Add(cmp.Or(h.hedgeTimeout/3, heartbeatInterval))
 	return message
 }

@@ -97,7 +97,7 @@ func TestStatusIsAvailableWhileTheDiskStalls(t *testing.T) {
 	runWithHarness(t, func(t *testing.T, h *harness) {
 		var status Status
 		h.duringSave = func() {
-			time.Sleep(storeStallTimeout + time.Second)
+			time.Sleep(protocol.StalledWriteDuration + time.Second)
 			status = h.agent.GetStatus()
 		}
 		h.agent.storeErr = syscall.EIO

@@ -23,6 +23,8 @@ const (
 	// rejoinHedgeDelay replaces hedgeDelay after an outage, when many switches may
 	// return at once and the bound is 5 s instead of 2 s.
 	rejoinHedgeDelay = 1500 * time.Millisecond
+	// transferHedgeDelay replaces hedgeDelay within a message, because a hedge that wins discards the partial download.
+	transferHedgeDelay = time.Second
 	// silenceTimeout closes a stream whose replica is reachable but silent. It is
 	// long because a new handshake would only add to that replica's load.
 	silenceTimeout = 30 * time.Second
@@ -32,6 +34,11 @@ const (
 	// outageThreshold is how long a failover may last before it counts as an outage.
 	// Former members are dialed only then.
 	outageThreshold = 3 * time.Second
+
+	// A hedge is early if the latest message is still fresh. A switch earns one every earlyHedgeInterval and saves up to
+	// earlyHedgeBurst, which bounds the handshakes that packet loss or starved processes can cause.
+	earlyHedgeInterval = 15 * time.Second
+	earlyHedgeBurst    = 4
 
 	minRetryInterval = 100 * time.Millisecond
 	maxRetryInterval = 600 * time.Millisecond // Jitter adds up to half.
@@ -66,6 +73,10 @@ type replicaSet struct {
 	isPostponed bool
 	// freshUntil is when the latest fresh message expires.
 	freshUntil time.Time
+	// hedgeTime is the earliest time to open another stream. hedgeTime <= freshUntil.
+	hedgeTime time.Time
+	// earlyHedgeTime is when the next early hedge is allowed.
+	earlyHedgeTime time.Time
 }
 
 // addReplica returns the replica at address. A new one gets a random index,
@@ -91,10 +102,10 @@ func (s *replicaSet) setMembers(addresses []string) {
 	}
 }
 
-// scheduleAttempt opens another stream after delay, unless some stream is fresh then.
+// scheduleAttempt opens another stream after delay, but not before hedgeTime.
 func (s *replicaSet) scheduleAttempt(delay time.Duration) {
 	now := time.Now()
-	delay = max(delay, s.freshUntil.Sub(now))
+	delay = max(delay, s.hedgeTime.Sub(now))
 	s.attemptTime = now.Add(delay)
 	s.timer.Reset(delay)
 }
@@ -119,6 +130,9 @@ func (s *replicaSet) openStream(ctx context.Context) *stream {
 	if selected == nil {
 		s.scheduleAttempt(s.getIdleDuration(now))
 		return nil
+	}
+	if now.Before(s.freshUntil) {
+		s.earlyHedgeTime = now.Add(max(s.earlyHedgeTime.Sub(now), -(earlyHedgeBurst-1)*earlyHedgeInterval) + earlyHedgeInterval)
 	}
 	s.scheduleAttempt(dialInterval)
 	s.preferred = nil
@@ -172,14 +186,26 @@ func (s *replicaSet) recordProgress(current *stream) {
 	}
 }
 
-// recordMessage notes a message with the given remaining freshness. A fresh
-// message closes all other streams.
-func (s *replicaSet) recordMessage(current *stream, freshness time.Duration) {
+// recordTransfer notes that a part of a message has arrived. Another stream would compete for the same link.
+func (s *replicaSet) recordTransfer(current *stream) {
+	current.deadline = time.Now().Add(silenceTimeout)
+	if !current.isStale {
+		s.scheduleAttempt(transferHedgeDelay)
+	}
+}
+
+// recordMessage notes a message with the given remaining freshness. A fresh message closes all other streams.
+// hedgeTimeout, unless it is 0, is the silence after which to hedge early.
+func (s *replicaSet) recordMessage(current *stream, freshness, hedgeTimeout time.Duration) {
 	now := time.Now()
 	wasStale := current.isStale
 	current.deadline, current.isStale = now.Add(silenceTimeout), freshness <= 0
 	if !current.isStale {
 		s.freshUntil = now.Add(freshness)
+		s.hedgeTime = s.freshUntil
+		if hedgeTimeout > 0 && !now.Before(s.earlyHedgeTime) {
+			s.hedgeTime = now.Add(min(freshness, hedgeTimeout))
+		}
 		for _, known := range s.replicas {
 			if known.stream != nil && known.stream != current {
 				s.closeStream(known.stream, errReplaced)
@@ -205,7 +231,7 @@ func (s *replicaSet) recordFailure(failed *stream, cause error) {
 		failed.replica.retryTime = now
 	}
 	if s.freshUntil.After(now) {
-		s.freshUntil = now
+		s.freshUntil, s.hedgeTime = now, now
 	}
 	s.scheduleAttempt(0)
 }

@@ -6,10 +6,11 @@ import (
 	"time"
 
 	"norvale.example/fabric/internal/wire/flowtable"
+	"norvale.example/fabric/internal/wire/protocol"
 )
 
-// storeStallTimeout is the duration of a write after which the store counts as failed.
-const storeStallTimeout = 2 * time.Second
+// pendingWriteInterval separates the reports of one slow write.
+const pendingWriteInterval = 100 * time.Millisecond
 
 const (
 	counterConnectionAttempts = iota
@@ -60,12 +61,45 @@ type statusRecord struct {
 	synchronizedUntil time.Time
 	storeErr          error
 	writeStartTime    time.Time // Zero unless a write to the store is in progress.
+	waitingStream     *stream   // The stream whose delta is being applied, if its replica accepts a PendingWrite.
 }
 
-func (r *statusRecord) beginWrite() {
+func (r *statusRecord) setWaitingStream(s *stream) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.writeStartTime = time.Now()
+	r.waitingStream = s
+}
+
+// getPendingWrite returns the stream that waits for a write and that write's age, or nil.
+func (r *statusRecord) getPendingWrite() (*stream, time.Duration) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.writeStartTime.IsZero() {
+		return nil, 0
+	}
+	return r.waitingStream, time.Since(r.writeStartTime)
+}
+
+// reportPendingWrite tells the replica why its delta is unacknowledged, for as long as a slow write lasts.
+// The connection timer calls it, which expires during such a write. So a fast write needs no timer.
+func (a *Agent) reportPendingWrite() {
+	for {
+		s, elapsed := a.status.getPendingWrite()
+		if s == nil {
+			return
+		}
+		write := &protocol.PendingWrite{ElapsedMilliseconds: uint32(elapsed.Milliseconds())}
+		if s.sendMessage(&protocol.SwitchMessage{PendingWrite: write}) != nil {
+			return
+		}
+		time.Sleep(pendingWriteInterval)
+	}
+}
+
+func (r *statusRecord) setWriteStartTime(startTime time.Time) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.writeStartTime = startTime
 }
 
 // unlock updates the status and releases a.mutex.
@@ -74,7 +108,7 @@ func (a *Agent) unlock() {
 	r := &a.status
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.table, r.synchronizedUntil, r.writeStartTime = nil, time.Time{}, time.Time{}
+	r.table, r.synchronizedUntil, r.waitingStream = nil, time.Time{}, nil
 	r.storeErr = a.storeErr
 	if a.isPublished {
 		r.table = a.state.Table
@@ -90,7 +124,7 @@ func (a *Agent) GetStatus() Status {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	status := Status{Table: r.table, IsSynchronized: time.Now().Before(r.synchronizedUntil), StoreErr: r.storeErr}
-	if duration := time.Since(r.writeStartTime); !r.writeStartTime.IsZero() && duration > storeStallTimeout {
+	if duration := time.Since(r.writeStartTime); !r.writeStartTime.IsZero() && duration > protocol.StalledWriteDuration {
 		status.StoreErr = fmt.Errorf("a write to the table store has been in progress for %s", duration.Round(time.Second))
 	}
 	return status

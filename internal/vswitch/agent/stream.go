@@ -23,6 +23,7 @@ type stream struct {
 	cancel       context.CancelCauseFunc
 	connection   net.Conn // Set before the Hello. Safe for concurrent writes.
 	certificates chan *protocol.CertificateResponse
+	assembler    protocol.Assembler // Used only by the stream's goroutine.
 
 	// The agent's mutex guards the remaining fields.
 	table          *flowtable.Table // The table that the replica knows.
@@ -66,6 +67,7 @@ func (a *Agent) exchangeMessages(s *stream) (err error) {
 		return err
 	}
 	reader := framing.NewReader(s.connection, protocol.MaxMessageSize)
+	reader.OnPartialFrame = func() { a.updateReplicas(s, a.replicas.recordTransfer) }
 	for {
 		faultinject.WaitBeforeRead(s.ctx)
 		frame, err := reader.ReadFrame()
@@ -76,6 +78,7 @@ func (a *Agent) exchangeMessages(s *stream) (err error) {
 		if err := message.UnmarshalVT(frame); err != nil {
 			return fmt.Errorf("decode replica message: %w", err)
 		}
+		s.assembler.AddMessage(&message)
 		reply, err := a.handleMessage(s, &message)
 		if reply != nil {
 			err = errors.Join(err, s.sendMessage(reply))
@@ -87,12 +90,12 @@ func (a *Agent) exchangeMessages(s *stream) (err error) {
 }
 
 func (a *Agent) sendHello(s *stream) error {
-	a.recordProgress(s)
+	a.updateReplicas(s, a.replicas.recordProgress)
 	// The empty write completes the TLS handshake, during which the table can still change.
 	if _, err := s.connection.Write(nil); err != nil {
 		return err
 	}
-	a.recordProgress(s)
+	a.updateReplicas(s, a.replicas.recordProgress)
 	a.mutex.Lock()
 	s.table = a.state.Table
 	hello := protocol.NewHello(s.table)
@@ -103,11 +106,12 @@ func (a *Agent) sendHello(s *stream) error {
 	return s.sendMessage(&protocol.SwitchMessage{Hello: hello})
 }
 
-func (a *Agent) recordProgress(s *stream) {
+// updateReplicas calls record under the mutex, unless s has been closed.
+func (a *Agent) updateReplicas(s *stream, record func(*stream)) {
 	a.mutex.Lock()
 	defer a.unlock()
 	if s.ctx.Err() == nil {
-		a.replicas.recordProgress(s)
+		record(s)
 	}
 }
 
@@ -125,8 +129,15 @@ func (a *Agent) handleMessage(s *stream, message *protocol.ReplicaMessage) (*pro
 		}
 		return nil, fmt.Errorf("replica closed the stream: %s", disconnect.Reason)
 	}
+	hedgeTimeout := time.Duration(message.HedgeTimeoutMilliseconds) * time.Millisecond
+	if message.Delta != nil && hedgeTimeout > 0 {
+		a.status.setWaitingStream(s)
+	}
+	if s.assembler.HasChunks() {
+		hedgeTimeout = 0 // A hedge that wins would discard the chunks.
+	}
 	// Freshness counts from the end of processing, so that a slow disk is not taken for a silent replica.
-	defer a.replicas.recordMessage(s, message.GetRemainingFreshness())
+	defer a.replicas.recordMessage(s, message.GetRemainingFreshness(), hedgeTimeout)
 	if message.Outdated != nil {
 		a.discardOutdatedTable(s, message.Outdated)
 	}
@@ -162,8 +173,13 @@ func (a *Agent) dispatchMessage(s *stream, message *protocol.ReplicaMessage) (*p
 	case message.DiagnosticRequest != nil:
 		request, table := message.DiagnosticRequest, a.state.Table
 		a.goroutines.Go(func() {
-			// A write error reaches the stream's reader too.
-			_ = s.sendMessage(&protocol.SwitchMessage{DiagnosticResponse: a.answerDiagnosticRequest(table, request)})
+			reply := &protocol.SwitchMessage{DiagnosticResponse: a.answerDiagnosticRequest(table, request)}
+			if size := reply.SizeVT(); size > protocol.MaxMessageSize { // The replica would close the stream.
+				reply.DiagnosticResponse = &protocol.DiagnosticResponse{
+					Id: request.Id, Error: fmt.Sprintf("response has size=%d, expected at most %d", size, protocol.MaxMessageSize),
+				}
+			}
+			_ = s.sendMessage(reply) // A write error reaches the stream's reader too.
 		})
 	case message.CertificateResponse != nil:
 		select {

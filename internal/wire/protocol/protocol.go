@@ -10,6 +10,7 @@
 //	Acknowledgment                   -->
 //	                                 <-- Delta ...         (one in flight at a time)
 //
+// Update chunks precede a Delta whose updates exceed ChunkSize. The switch applies them only with that Delta.
 // A stream has exactly one resync. Either side recovers from any inconsistency by closing it.
 // Both sides ignore unknown fields, so a field that is safe to ignore needs no new Version.
 package protocol
@@ -31,6 +32,9 @@ const (
 	// StalenessLimit is how long a switch stays with a replica after that replica's last known
 	// confirmation by a quorum. The rest of the 2 s revocation bound is left for the failover.
 	StalenessLimit = 1300 * time.Millisecond
+	// A write to the table store counts as slow or stalled from these durations.
+	SlowWriteDuration    = 100 * time.Millisecond
+	StalledWriteDuration = 2 * time.Second
 )
 
 // GetRemainingFreshness returns how long the switch waits for the next message before it leaves
@@ -42,11 +46,13 @@ func (m *ReplicaMessage) GetRemainingFreshness() time.Duration {
 // NewHello returns a Hello with this release's format versions and the digests of table.
 func NewHello(table *flowtable.Table) *Hello {
 	return &Hello{
-		ProtocolVersion:    Version,
-		EntryFormatVersion: flowtable.FormatVersion,
-		FeatureLevel:       FeatureLevel,
-		Version:            table.Version(),
-		Segments:           EncodeDigests(table.Segments()),
+		ProtocolVersion:     Version,
+		EntryFormatVersion:  flowtable.FormatVersion,
+		FeatureLevel:        FeatureLevel,
+		AcceptsChunks:       true,
+		AcceptsHedgeTimeout: true,
+		Version:             table.Version(),
+		Segments:            EncodeDigests(table.Segments()),
 	}
 }
 

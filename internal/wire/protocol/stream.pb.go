@@ -87,6 +87,7 @@ type SwitchMessage struct {
 	Acknowledgment     *Acknowledgment        `protobuf:"bytes,3,opt,name=acknowledgment,proto3" json:"acknowledgment,omitempty"`
 	DiagnosticResponse *DiagnosticResponse    `protobuf:"bytes,4,opt,name=diagnostic_response,json=diagnosticResponse,proto3" json:"diagnostic_response,omitempty"`
 	CertificateRequest *CertificateRequest    `protobuf:"bytes,5,opt,name=certificate_request,json=certificateRequest,proto3" json:"certificate_request,omitempty"`
+	PendingWrite       *PendingWrite          `protobuf:"bytes,6,opt,name=pending_write,json=pendingWrite,proto3" json:"pending_write,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -156,6 +157,13 @@ func (x *SwitchMessage) GetCertificateRequest() *CertificateRequest {
 	return nil
 }
 
+func (x *SwitchMessage) GetPendingWrite() *PendingWrite {
+	if x != nil {
+		return x.PendingWrite
+	}
+	return nil
+}
+
 // ReplicaMessage is a message from a replica to a switch. At most one message field is set.
 // With none it is a heartbeat, which advances no version and gets no reply.
 type ReplicaMessage struct {
@@ -170,8 +178,12 @@ type ReplicaMessage struct {
 	CertificateResponse   *CertificateResponse `protobuf:"bytes,7,opt,name=certificate_response,json=certificateResponse,proto3" json:"certificate_response,omitempty"`
 	Outdated              *Outdated            `protobuf:"bytes,8,opt,name=outdated,proto3" json:"outdated,omitempty"`
 	Hold                  *Hold                `protobuf:"bytes,9,opt,name=hold,proto3" json:"hold,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// A part of the updates of the next Delta, which has the rest. It can end within an update.
+	UpdateChunk []byte `protobuf:"bytes,10,opt,name=update_chunk,json=updateChunk,proto3" json:"update_chunk,omitempty"`
+	// The silence after which the switch should dial another replica too. 0 if the replica has feature level 1.
+	HedgeTimeoutMilliseconds uint32 `protobuf:"varint,11,opt,name=hedge_timeout_milliseconds,json=hedgeTimeoutMilliseconds,proto3" json:"hedge_timeout_milliseconds,omitempty"`
+	unknownFields            protoimpl.UnknownFields
+	sizeCache                protoimpl.SizeCache
 }
 
 func (x *ReplicaMessage) Reset() {
@@ -267,6 +279,20 @@ func (x *ReplicaMessage) GetHold() *Hold {
 	return nil
 }
 
+func (x *ReplicaMessage) GetUpdateChunk() []byte {
+	if x != nil {
+		return x.UpdateChunk
+	}
+	return nil
+}
+
+func (x *ReplicaMessage) GetHedgeTimeoutMilliseconds() uint32 {
+	if x != nil {
+		return x.HedgeTimeoutMilliseconds
+	}
+	return 0
+}
+
 // Hello is the first message of a stream. It describes the table in the switch's memory.
 type Hello struct {
 	state              protoimpl.MessageState `protogen:"open.v1"`
@@ -288,8 +314,12 @@ type Hello struct {
 	ProcessId uint64 `protobuf:"fixed64,10,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
 	// Set if the switch sends every tunnel packet from a privileged UDP port.
 	HasPrivilegedTunnelPort bool `protobuf:"varint,11,opt,name=has_privileged_tunnel_port,json=hasPrivilegedTunnelPort,proto3" json:"has_privileged_tunnel_port,omitempty"`
-	unknownFields           protoimpl.UnknownFields
-	sizeCache               protoimpl.SizeCache
+	// Set if the switch reads update_chunk.
+	AcceptsChunks bool `protobuf:"varint,12,opt,name=accepts_chunks,json=acceptsChunks,proto3" json:"accepts_chunks,omitempty"`
+	// Set if the switch reads hedge_timeout_milliseconds, and so gains from frequent heartbeats.
+	AcceptsHedgeTimeout bool `protobuf:"varint,13,opt,name=accepts_hedge_timeout,json=acceptsHedgeTimeout,proto3" json:"accepts_hedge_timeout,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Hello) Reset() {
@@ -395,6 +425,20 @@ func (x *Hello) GetProcessId() uint64 {
 func (x *Hello) GetHasPrivilegedTunnelPort() bool {
 	if x != nil {
 		return x.HasPrivilegedTunnelPort
+	}
+	return false
+}
+
+func (x *Hello) GetAcceptsChunks() bool {
+	if x != nil {
+		return x.AcceptsChunks
+	}
+	return false
+}
+
+func (x *Hello) GetAcceptsHedgeTimeout() bool {
+	if x != nil {
+		return x.AcceptsHedgeTimeout
 	}
 	return false
 }
@@ -738,9 +782,11 @@ type Acknowledgment struct {
 	// Set if the switch refused the delta and kept its table. The stream ends.
 	Rejection string `protobuf:"bytes,3,opt,name=rejection,proto3" json:"rejection,omitempty"`
 	// The largest guest MTU that the host's tunnel carries. 0 if unknown.
-	TunnelMtu     uint32 `protobuf:"varint,4,opt,name=tunnel_mtu,json=tunnelMtu,proto3" json:"tunnel_mtu,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	TunnelMtu uint32 `protobuf:"varint,4,opt,name=tunnel_mtu,json=tunnelMtu,proto3" json:"tunnel_mtu,omitempty"`
+	// The duration of the switch's latest write to its table store.
+	WriteMilliseconds uint32 `protobuf:"varint,5,opt,name=write_milliseconds,json=writeMilliseconds,proto3" json:"write_milliseconds,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Acknowledgment) Reset() {
@@ -801,6 +847,59 @@ func (x *Acknowledgment) GetTunnelMtu() uint32 {
 	return 0
 }
 
+func (x *Acknowledgment) GetWriteMilliseconds() uint32 {
+	if x != nil {
+		return x.WriteMilliseconds
+	}
+	return 0
+}
+
+// PendingWrite is repeated while a Delta waits for a slow write to the table store. Only a replica that sets
+// hedge_timeout_milliseconds accepts it.
+type PendingWrite struct {
+	state               protoimpl.MessageState `protogen:"open.v1"`
+	ElapsedMilliseconds uint32                 `protobuf:"varint,1,opt,name=elapsed_milliseconds,json=elapsedMilliseconds,proto3" json:"elapsed_milliseconds,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
+}
+
+func (x *PendingWrite) Reset() {
+	*x = PendingWrite{}
+	mi := &file_internal_wire_protocol_stream_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PendingWrite) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PendingWrite) ProtoMessage() {}
+
+func (x *PendingWrite) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_protocol_stream_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PendingWrite.ProtoReflect.Descriptor instead.
+func (*PendingWrite) Descriptor() ([]byte, []int) {
+	return file_internal_wire_protocol_stream_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *PendingWrite) GetElapsedMilliseconds() uint32 {
+	if x != nil {
+		return x.ElapsedMilliseconds
+	}
+	return 0
+}
+
 // ReplicaList has the stream addresses of the cluster's current replicas.
 type ReplicaList struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -811,7 +910,7 @@ type ReplicaList struct {
 
 func (x *ReplicaList) Reset() {
 	*x = ReplicaList{}
-	mi := &file_internal_wire_protocol_stream_proto_msgTypes[10]
+	mi := &file_internal_wire_protocol_stream_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -823,7 +922,7 @@ func (x *ReplicaList) String() string {
 func (*ReplicaList) ProtoMessage() {}
 
 func (x *ReplicaList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_protocol_stream_proto_msgTypes[10]
+	mi := &file_internal_wire_protocol_stream_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -836,7 +935,7 @@ func (x *ReplicaList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaList.ProtoReflect.Descriptor instead.
 func (*ReplicaList) Descriptor() ([]byte, []int) {
-	return file_internal_wire_protocol_stream_proto_rawDescGZIP(), []int{10}
+	return file_internal_wire_protocol_stream_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ReplicaList) GetAddresses() []string {
@@ -858,7 +957,7 @@ type Disconnect struct {
 
 func (x *Disconnect) Reset() {
 	*x = Disconnect{}
-	mi := &file_internal_wire_protocol_stream_proto_msgTypes[11]
+	mi := &file_internal_wire_protocol_stream_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -870,7 +969,7 @@ func (x *Disconnect) String() string {
 func (*Disconnect) ProtoMessage() {}
 
 func (x *Disconnect) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_protocol_stream_proto_msgTypes[11]
+	mi := &file_internal_wire_protocol_stream_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -883,7 +982,7 @@ func (x *Disconnect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Disconnect.ProtoReflect.Descriptor instead.
 func (*Disconnect) Descriptor() ([]byte, []int) {
-	return file_internal_wire_protocol_stream_proto_rawDescGZIP(), []int{11}
+	return file_internal_wire_protocol_stream_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Disconnect) GetReason() string {
@@ -916,7 +1015,7 @@ type DiagnosticRequest struct {
 
 func (x *DiagnosticRequest) Reset() {
 	*x = DiagnosticRequest{}
-	mi := &file_internal_wire_protocol_stream_proto_msgTypes[12]
+	mi := &file_internal_wire_protocol_stream_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -928,7 +1027,7 @@ func (x *DiagnosticRequest) String() string {
 func (*DiagnosticRequest) ProtoMessage() {}
 
 func (x *DiagnosticRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_protocol_stream_proto_msgTypes[12]
+	mi := &file_internal_wire_protocol_stream_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -941,7 +1040,7 @@ func (x *DiagnosticRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiagnosticRequest.ProtoReflect.Descriptor instead.
 func (*DiagnosticRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_protocol_stream_proto_rawDescGZIP(), []int{12}
+	return file_internal_wire_protocol_stream_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *DiagnosticRequest) GetId() uint64 {
@@ -997,7 +1096,7 @@ type Flow struct {
 
 func (x *Flow) Reset() {
 	*x = Flow{}
-	mi := &file_internal_wire_protocol_stream_proto_msgTypes[13]
+	mi := &file_internal_wire_protocol_stream_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1009,7 +1108,7 @@ func (x *Flow) String() string {
 func (*Flow) ProtoMessage() {}
 
 func (x *Flow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_protocol_stream_proto_msgTypes[13]
+	mi := &file_internal_wire_protocol_stream_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1022,7 +1121,7 @@ func (x *Flow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Flow.ProtoReflect.Descriptor instead.
 func (*Flow) Descriptor() ([]byte, []int) {
-	return file_internal_wire_protocol_stream_proto_rawDescGZIP(), []int{13}
+	return file_internal_wire_protocol_stream_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Flow) GetSourcePortId() uint64 {
@@ -1103,7 +1202,7 @@ type Decision struct {
 
 func (x *Decision) Reset() {
 	*x = Decision{}
-	mi := &file_internal_wire_protocol_stream_proto_msgTypes[14]
+	mi := &file_internal_wire_protocol_stream_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1115,7 +1214,7 @@ func (x *Decision) String() string {
 func (*Decision) ProtoMessage() {}
 
 func (x *Decision) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_protocol_stream_proto_msgTypes[14]
+	mi := &file_internal_wire_protocol_stream_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1128,7 +1227,7 @@ func (x *Decision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decision.ProtoReflect.Descriptor instead.
 func (*Decision) Descriptor() ([]byte, []int) {
-	return file_internal_wire_protocol_stream_proto_rawDescGZIP(), []int{14}
+	return file_internal_wire_protocol_stream_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Decision) GetDropReason() string {
@@ -1172,7 +1271,7 @@ type RuleMatch struct {
 
 func (x *RuleMatch) Reset() {
 	*x = RuleMatch{}
-	mi := &file_internal_wire_protocol_stream_proto_msgTypes[15]
+	mi := &file_internal_wire_protocol_stream_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1184,7 +1283,7 @@ func (x *RuleMatch) String() string {
 func (*RuleMatch) ProtoMessage() {}
 
 func (x *RuleMatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_protocol_stream_proto_msgTypes[15]
+	mi := &file_internal_wire_protocol_stream_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1197,7 +1296,7 @@ func (x *RuleMatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RuleMatch.ProtoReflect.Descriptor instead.
 func (*RuleMatch) Descriptor() ([]byte, []int) {
-	return file_internal_wire_protocol_stream_proto_rawDescGZIP(), []int{15}
+	return file_internal_wire_protocol_stream_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RuleMatch) GetNetworkId() uint64 {
@@ -1248,7 +1347,7 @@ type DiagnosticResponse struct {
 
 func (x *DiagnosticResponse) Reset() {
 	*x = DiagnosticResponse{}
-	mi := &file_internal_wire_protocol_stream_proto_msgTypes[16]
+	mi := &file_internal_wire_protocol_stream_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1260,7 +1359,7 @@ func (x *DiagnosticResponse) String() string {
 func (*DiagnosticResponse) ProtoMessage() {}
 
 func (x *DiagnosticResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_protocol_stream_proto_msgTypes[16]
+	mi := &file_internal_wire_protocol_stream_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1273,7 +1372,7 @@ func (x *DiagnosticResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiagnosticResponse.ProtoReflect.Descriptor instead.
 func (*DiagnosticResponse) Descriptor() ([]byte, []int) {
-	return file_internal_wire_protocol_stream_proto_rawDescGZIP(), []int{16}
+	return file_internal_wire_protocol_stream_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *DiagnosticResponse) GetId() uint64 {
@@ -1335,7 +1434,7 @@ type CertificateRequest struct {
 
 func (x *CertificateRequest) Reset() {
 	*x = CertificateRequest{}
-	mi := &file_internal_wire_protocol_stream_proto_msgTypes[17]
+	mi := &file_internal_wire_protocol_stream_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1347,7 +1446,7 @@ func (x *CertificateRequest) String() string {
 func (*CertificateRequest) ProtoMessage() {}
 
 func (x *CertificateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_protocol_stream_proto_msgTypes[17]
+	mi := &file_internal_wire_protocol_stream_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1360,7 +1459,7 @@ func (x *CertificateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CertificateRequest.ProtoReflect.Descriptor instead.
 func (*CertificateRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_protocol_stream_proto_rawDescGZIP(), []int{17}
+	return file_internal_wire_protocol_stream_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CertificateRequest) GetSigningRequestPem() []byte {
@@ -1380,7 +1479,7 @@ type CertificateResponse struct {
 
 func (x *CertificateResponse) Reset() {
 	*x = CertificateResponse{}
-	mi := &file_internal_wire_protocol_stream_proto_msgTypes[18]
+	mi := &file_internal_wire_protocol_stream_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1392,7 +1491,7 @@ func (x *CertificateResponse) String() string {
 func (*CertificateResponse) ProtoMessage() {}
 
 func (x *CertificateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_protocol_stream_proto_msgTypes[18]
+	mi := &file_internal_wire_protocol_stream_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1405,7 +1504,7 @@ func (x *CertificateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CertificateResponse.ProtoReflect.Descriptor instead.
 func (*CertificateResponse) Descriptor() ([]byte, []int) {
-	return file_internal_wire_protocol_stream_proto_rawDescGZIP(), []int{18}
+	return file_internal_wire_protocol_stream_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CertificateResponse) GetCertificatePem() []byte {
@@ -1426,13 +1525,14 @@ var File_internal_wire_protocol_stream_proto protoreflect.FileDescriptor
 
 const file_internal_wire_protocol_stream_proto_rawDesc = "" +
 	"\n" +
-	"#internal/wire/protocol/stream.proto\x12\x0ffabric.protocol\"\xf3\x02\n" +
+	"#internal/wire/protocol/stream.proto\x12\x0ffabric.protocol\"\xb7\x03\n" +
 	"\rSwitchMessage\x12,\n" +
 	"\x05hello\x18\x01 \x01(\v2\x16.fabric.protocol.HelloR\x05hello\x12?\n" +
 	"\fentry_hashes\x18\x02 \x01(\v2\x1c.fabric.protocol.EntryHashesR\ventryHashes\x12G\n" +
 	"\x0eacknowledgment\x18\x03 \x01(\v2\x1f.fabric.protocol.AcknowledgmentR\x0eacknowledgment\x12T\n" +
 	"\x13diagnostic_response\x18\x04 \x01(\v2#.fabric.protocol.DiagnosticResponseR\x12diagnosticResponse\x12T\n" +
-	"\x13certificate_request\x18\x05 \x01(\v2#.fabric.protocol.CertificateRequestR\x12certificateRequest\"\xd2\x04\n" +
+	"\x13certificate_request\x18\x05 \x01(\v2#.fabric.protocol.CertificateRequestR\x12certificateRequest\x12B\n" +
+	"\rpending_write\x18\x06 \x01(\v2\x1d.fabric.protocol.PendingWriteR\fpendingWrite\"\xb3\x05\n" +
 	"\x0eReplicaMessage\x125\n" +
 	"\x16staleness_milliseconds\x18\x01 \x01(\rR\x15stalenessMilliseconds\x12,\n" +
 	"\x05delta\x18\x02 \x01(\v2\x16.fabric.protocol.DeltaR\x05delta\x12O\n" +
@@ -1444,7 +1544,10 @@ const file_internal_wire_protocol_stream_proto_rawDesc = "" +
 	"\x12diagnostic_request\x18\x06 \x01(\v2\".fabric.protocol.DiagnosticRequestR\x11diagnosticRequest\x12W\n" +
 	"\x14certificate_response\x18\a \x01(\v2$.fabric.protocol.CertificateResponseR\x13certificateResponse\x125\n" +
 	"\boutdated\x18\b \x01(\v2\x19.fabric.protocol.OutdatedR\boutdated\x12)\n" +
-	"\x04hold\x18\t \x01(\v2\x15.fabric.protocol.HoldR\x04hold\"\xca\x03\n" +
+	"\x04hold\x18\t \x01(\v2\x15.fabric.protocol.HoldR\x04hold\x12!\n" +
+	"\fupdate_chunk\x18\n" +
+	" \x01(\fR\vupdateChunk\x12<\n" +
+	"\x1ahedge_timeout_milliseconds\x18\v \x01(\rR\x18hedgeTimeoutMilliseconds\"\xa5\x04\n" +
 	"\x05Hello\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x120\n" +
 	"\x14entry_format_version\x18\x02 \x01(\rR\x12entryFormatVersion\x12#\n" +
@@ -1459,7 +1562,9 @@ const file_internal_wire_protocol_stream_proto_rawDesc = "" +
 	"\n" +
 	"process_id\x18\n" +
 	" \x01(\x06R\tprocessId\x12;\n" +
-	"\x1ahas_privileged_tunnel_port\x18\v \x01(\bR\x17hasPrivilegedTunnelPort\"=\n" +
+	"\x1ahas_privileged_tunnel_port\x18\v \x01(\bR\x17hasPrivilegedTunnelPort\x12%\n" +
+	"\x0eaccepts_chunks\x18\f \x01(\bR\racceptsChunks\x122\n" +
+	"\x15accepts_hedge_timeout\x18\r \x01(\bR\x13acceptsHedgeTimeout\"=\n" +
 	"\bOutdated\x121\n" +
 	"\x14acknowledged_version\x18\x01 \x01(\x04R\x13acknowledgedVersion\"\x1e\n" +
 	"\x04Hold\x12\x16\n" +
@@ -1482,14 +1587,17 @@ const file_internal_wire_protocol_stream_proto_rawDesc = "" +
 	"\n" +
 	"digest_low\x18\x04 \x01(\x06R\tdigestLow\x12\x18\n" +
 	"\aupdates\x18\x05 \x01(\fR\aupdates\x12\x18\n" +
-	"\awitness\x18\x06 \x01(\fR\awitness\"\x88\x01\n" +
+	"\awitness\x18\x06 \x01(\fR\awitness\"\xb7\x01\n" +
 	"\x0eAcknowledgment\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1f\n" +
 	"\vstore_error\x18\x02 \x01(\tR\n" +
 	"storeError\x12\x1c\n" +
 	"\trejection\x18\x03 \x01(\tR\trejection\x12\x1d\n" +
 	"\n" +
-	"tunnel_mtu\x18\x04 \x01(\rR\ttunnelMtu\"+\n" +
+	"tunnel_mtu\x18\x04 \x01(\rR\ttunnelMtu\x12-\n" +
+	"\x12write_milliseconds\x18\x05 \x01(\rR\x11writeMilliseconds\"A\n" +
+	"\fPendingWrite\x121\n" +
+	"\x14elapsed_milliseconds\x18\x01 \x01(\rR\x13elapsedMilliseconds\"+\n" +
 	"\vReplicaList\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\"O\n" +
 	"\n" +
@@ -1561,7 +1669,7 @@ func file_internal_wire_protocol_stream_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_protocol_stream_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_wire_protocol_stream_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_internal_wire_protocol_stream_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_internal_wire_protocol_stream_proto_goTypes = []any{
 	(DiagnosticKind)(0),         // 0: fabric.protocol.DiagnosticKind
 	(*SwitchMessage)(nil),       // 1: fabric.protocol.SwitchMessage
@@ -1574,43 +1682,45 @@ var file_internal_wire_protocol_stream_proto_goTypes = []any{
 	(*EntryHashes)(nil),         // 8: fabric.protocol.EntryHashes
 	(*Delta)(nil),               // 9: fabric.protocol.Delta
 	(*Acknowledgment)(nil),      // 10: fabric.protocol.Acknowledgment
-	(*ReplicaList)(nil),         // 11: fabric.protocol.ReplicaList
-	(*Disconnect)(nil),          // 12: fabric.protocol.Disconnect
-	(*DiagnosticRequest)(nil),   // 13: fabric.protocol.DiagnosticRequest
-	(*Flow)(nil),                // 14: fabric.protocol.Flow
-	(*Decision)(nil),            // 15: fabric.protocol.Decision
-	(*RuleMatch)(nil),           // 16: fabric.protocol.RuleMatch
-	(*DiagnosticResponse)(nil),  // 17: fabric.protocol.DiagnosticResponse
-	(*CertificateRequest)(nil),  // 18: fabric.protocol.CertificateRequest
-	(*CertificateResponse)(nil), // 19: fabric.protocol.CertificateResponse
+	(*PendingWrite)(nil),        // 11: fabric.protocol.PendingWrite
+	(*ReplicaList)(nil),         // 12: fabric.protocol.ReplicaList
+	(*Disconnect)(nil),          // 13: fabric.protocol.Disconnect
+	(*DiagnosticRequest)(nil),   // 14: fabric.protocol.DiagnosticRequest
+	(*Flow)(nil),                // 15: fabric.protocol.Flow
+	(*Decision)(nil),            // 16: fabric.protocol.Decision
+	(*RuleMatch)(nil),           // 17: fabric.protocol.RuleMatch
+	(*DiagnosticResponse)(nil),  // 18: fabric.protocol.DiagnosticResponse
+	(*CertificateRequest)(nil),  // 19: fabric.protocol.CertificateRequest
+	(*CertificateResponse)(nil), // 20: fabric.protocol.CertificateResponse
 }
 var file_internal_wire_protocol_stream_proto_depIdxs = []int32{
 	3,  // 0: fabric.protocol.SwitchMessage.hello:type_name -> fabric.protocol.Hello
 	8,  // 1: fabric.protocol.SwitchMessage.entry_hashes:type_name -> fabric.protocol.EntryHashes
 	10, // 2: fabric.protocol.SwitchMessage.acknowledgment:type_name -> fabric.protocol.Acknowledgment
-	17, // 3: fabric.protocol.SwitchMessage.diagnostic_response:type_name -> fabric.protocol.DiagnosticResponse
-	18, // 4: fabric.protocol.SwitchMessage.certificate_request:type_name -> fabric.protocol.CertificateRequest
-	9,  // 5: fabric.protocol.ReplicaMessage.delta:type_name -> fabric.protocol.Delta
-	7,  // 6: fabric.protocol.ReplicaMessage.entry_hash_request:type_name -> fabric.protocol.EntryHashRequest
-	11, // 7: fabric.protocol.ReplicaMessage.replica_list:type_name -> fabric.protocol.ReplicaList
-	12, // 8: fabric.protocol.ReplicaMessage.disconnect:type_name -> fabric.protocol.Disconnect
-	13, // 9: fabric.protocol.ReplicaMessage.diagnostic_request:type_name -> fabric.protocol.DiagnosticRequest
-	19, // 10: fabric.protocol.ReplicaMessage.certificate_response:type_name -> fabric.protocol.CertificateResponse
-	4,  // 11: fabric.protocol.ReplicaMessage.outdated:type_name -> fabric.protocol.Outdated
-	5,  // 12: fabric.protocol.ReplicaMessage.hold:type_name -> fabric.protocol.Hold
-	6,  // 13: fabric.protocol.Hello.segments:type_name -> fabric.protocol.SegmentDigest
-	0,  // 14: fabric.protocol.DiagnosticRequest.kind:type_name -> fabric.protocol.DiagnosticKind
-	6,  // 15: fabric.protocol.DiagnosticRequest.known_segments:type_name -> fabric.protocol.SegmentDigest
-	14, // 16: fabric.protocol.DiagnosticRequest.flow:type_name -> fabric.protocol.Flow
-	16, // 17: fabric.protocol.Decision.egress:type_name -> fabric.protocol.RuleMatch
-	16, // 18: fabric.protocol.Decision.ingress:type_name -> fabric.protocol.RuleMatch
-	6,  // 19: fabric.protocol.DiagnosticResponse.segments:type_name -> fabric.protocol.SegmentDigest
-	15, // 20: fabric.protocol.DiagnosticResponse.decision:type_name -> fabric.protocol.Decision
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	18, // 3: fabric.protocol.SwitchMessage.diagnostic_response:type_name -> fabric.protocol.DiagnosticResponse
+	19, // 4: fabric.protocol.SwitchMessage.certificate_request:type_name -> fabric.protocol.CertificateRequest
+	11, // 5: fabric.protocol.SwitchMessage.pending_write:type_name -> fabric.protocol.PendingWrite
+	9,  // 6: fabric.protocol.ReplicaMessage.delta:type_name -> fabric.protocol.Delta
+	7,  // 7: fabric.protocol.ReplicaMessage.entry_hash_request:type_name -> fabric.protocol.EntryHashRequest
+	12, // 8: fabric.protocol.ReplicaMessage.replica_list:type_name -> fabric.protocol.ReplicaList
+	13, // 9: fabric.protocol.ReplicaMessage.disconnect:type_name -> fabric.protocol.Disconnect
+	14, // 10: fabric.protocol.ReplicaMessage.diagnostic_request:type_name -> fabric.protocol.DiagnosticRequest
+	20, // 11: fabric.protocol.ReplicaMessage.certificate_response:type_name -> fabric.protocol.CertificateResponse
+	4,  // 12: fabric.protocol.ReplicaMessage.outdated:type_name -> fabric.protocol.Outdated
+	5,  // 13: fabric.protocol.ReplicaMessage.hold:type_name -> fabric.protocol.Hold
+	6,  // 14: fabric.protocol.Hello.segments:type_name -> fabric.protocol.SegmentDigest
+	0,  // 15: fabric.protocol.DiagnosticRequest.kind:type_name -> fabric.protocol.DiagnosticKind
+	6,  // 16: fabric.protocol.DiagnosticRequest.known_segments:type_name -> fabric.protocol.SegmentDigest
+	15, // 17: fabric.protocol.DiagnosticRequest.flow:type_name -> fabric.protocol.Flow
+	17, // 18: fabric.protocol.Decision.egress:type_name -> fabric.protocol.RuleMatch
+	17, // 19: fabric.protocol.Decision.ingress:type_name -> fabric.protocol.RuleMatch
+	6,  // 20: fabric.protocol.DiagnosticResponse.segments:type_name -> fabric.protocol.SegmentDigest
+	16, // 21: fabric.protocol.DiagnosticResponse.decision:type_name -> fabric.protocol.Decision
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_protocol_stream_proto_init() }
@@ -1624,7 +1734,7 @@ func file_internal_wire_protocol_stream_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_protocol_stream_proto_rawDesc), len(file_internal_wire_protocol_stream_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -28,6 +28,7 @@ type Switch struct {
 	credentials *pki.Credentials
 	connection  *tls.Conn
 	reader      *framing.Reader
+	assembler   protocol.Assembler
 }
 
 // IssueCredentials returns credentials that authority has signed for identity.
@@ -56,6 +57,7 @@ func (s *Switch) Connect(address string, modifiers ...func(*protocol.Hello)) {
 	require.NoError(s.t, err)
 	s.t.Cleanup(func() { connection.Close() })
 	s.connection, s.reader = connection, framing.NewReader(connection, protocol.MaxMessageSize)
+	s.assembler = protocol.Assembler{}
 	hello := protocol.NewHello(s.Table)
 	hello.Witness, hello.TunnelPort = s.Witness, uint32(s.TunnelAddress.Port())
 	hello.ProcessId = s.ProcessID
@@ -94,6 +96,7 @@ func (s *Switch) Receive() (*protocol.ReplicaMessage, error) {
 	}
 	message := new(protocol.ReplicaMessage)
 	require.NoError(s.t, message.UnmarshalVT(frame))
+	s.assembler.AddMessage(message)
 	switch request := message.DiagnosticRequest; {
 	case message.EntryHashRequest != nil:
 		hashes, err := protocol.NewEntryHashes(s.Table, message.EntryHashRequest)

@@ -1,0 +1,55 @@
+package reconciler
+
+import (
+	"runtime"
+	"time"
+
+	"norvale.example/fabric/internal/wire/protocol"
+)
+
+// newChunkPermits returns the semaphore for encrypting and writing chunks. It leaves most processors to Raft and to
+// small deltas while a large update goes to many switches.
+func newChunkPermits() chan struct{} { return make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/3)) }
+
+// sendUpdates sends outgoing.delta with the concatenation of outgoing.updates, and releases outgoing. It does not block.
+func (s *session) sendUpdates(outgoing *outgoingDelta) {
+	if !s.needsChunks(outgoing.size) {
+		s.sendFinalMessage(outgoing, outgoing.updates)
+		return
+	}
+	go func() {
+		if s.sendChunks(outgoing) {
+			s.sendFinalMessage(outgoing, nil)
+		}
+	}()
+}
+
+func (s *session) needsChunks(size int) bool { return s.acceptsChunks && size > protocol.ChunkSize }
+
+func (s *session) sendFinalMessage(outgoing *outgoingDelta, updates [][]byte) {
+	delta := &outgoing.delta
+	delta.Updates = delta.Updates[:0]
+	for _, update := range updates {
+		delta.Updates = append(delta.Updates, update...)
+	}
+	outgoing.message.Delta = delta
+	outgoing.frame = s.sendFromBuffer(outgoing.frame, &outgoing.message)
+	outgoing.release()
+}
+
+// sendChunks writes each chunk once the socket has taken the previous one. The updates are shared between sessions, so
+// a transfer needs memory for one chunk. It returns false if the session ends first.
+func (s *session) sendChunks(outgoing *outgoingDelta) bool {
+	permits := s.reconciler.chunkPermits
+	for chunk := range protocol.SplitUpdates(outgoing.updates) {
+		permits <- struct{}{}
+		outgoing.frame = s.sendFromBuffer(outgoing.frame, &protocol.ReplicaMessage{UpdateChunk: chunk})
+		<-permits
+		s.socket.waitUntilDrained(s.ctx)
+		if s.ctx.Err() != nil {
+			return false
+		}
+		s.lastChunkOffset.Store(int64(time.Since(processStart)))
+	}
+	return true
+}

@@ -1,0 +1,109 @@
+package agent
+
+import (
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"norvale.example/fabric/internal/wire/protocol"
+)
+
+const testHedgeTimeout = 300 * time.Millisecond
+
+func TestSilentReplicaIsLeftAfterItsHedgeTimeout(t *testing.T) {
+	for _, mode := range []replicaMode{modePaused, modePartitioned} {
+		runWithHarness(t, func(t *testing.T, h *harness) {
+			h.hedgeTimeout = testHedgeTimeout
+			h.startAgent(t)
+			h.advanceClock(time.Minute)
+			require.Len(t, h.hellos, 1)
+			h.modes[h.streams[0].address] = mode
+			h.source.AddPorts(1)
+			h.advanceClock(testHedgeTimeout + 2*replicaTick)
+			require.EqualValues(t, 2, h.getLastReport().Version)
+			require.Len(t, h.streams, 1)
+		})
+	}
+}
+
+func TestRepeatedSilenceCausesBoundedHandshakes(t *testing.T) {
+	runWithHarness(t, func(t *testing.T, h *harness) {
+		h.hedgeTimeout = testHedgeTimeout
+		h.startAgent(t)
+		for range time.Minute / time.Second {
+			h.setAllModes(modePaused)
+			h.advanceClock(time.Second / 2)
+			require.True(t, h.agent.GetStatus().IsSynchronized)
+			h.setAllModes(modeHealthy)
+			h.advanceClock(time.Second / 2)
+		}
+		require.LessOrEqual(t, len(h.hellos), 1+earlyHedgeBurst+int(time.Minute/earlyHedgeInterval))
+	})
+}
+
+func TestSlowResyncIsDownloadedOnceFromOneReplica(t *testing.T) {
+	runWithHarness(t, func(t *testing.T, h *harness) {
+		h.source.AddPorts(100)
+		h.byteDelay = 2 * silenceTimeout / time.Duration(len(h.source.Entries.EncodeAddition().Encoded))
+		h.startAgent(t)
+		h.advanceClock(3 * silenceTimeout)
+		require.Len(t, h.hellos, 1)
+		require.EqualValues(t, 2, h.getLastReport().Version)
+		h.setAllModes(modeStopped)
+		h.advanceClock(time.Second)
+	})
+}
+
+func TestChunksAreAppliedOnlyWithTheirDelta(t *testing.T) {
+	runWithHarness(t, func(t *testing.T, h *harness) {
+		h.startAgent(t)
+		entries := h.source.Entries
+		updates := slices.Concat(entries.EncodeRemoval().Encoded, entries.EncodeAddition().Encoded)
+		sendChunks := func() {
+			for chunk := range slices.Chunk(updates, 7) {
+				h.injectMessage(&protocol.ReplicaMessage{UpdateChunk: chunk})
+			}
+		}
+		sendChunks()
+		require.Len(t, h.reports, 1)
+		h.injectMessage(&protocol.ReplicaMessage{Disconnect: new(protocol.Disconnect)})
+		sendChunks()
+		h.injectMessage(&protocol.ReplicaMessage{
+			Delta: &protocol.Delta{BaseVersion: 1, Version: 2, DigestHigh: entries.Digest().High, DigestLow: entries.Digest().Low},
+		})
+		require.EqualValues(t, 2, h.getLastReport().Version)
+		require.Zero(t, h.agent.GetCounters()["rejected_deltas"])
+	})
+}
+
+func TestStalledWriteIsReportedOnlyToAReplicaThatAcceptsIt(t *testing.T) {
+	const stallDuration = 5 * time.Second
+	for _, hedgeTimeout := range []time.Duration{0, testHedgeTimeout} {
+		runWithHarness(t, func(t *testing.T, h *harness) {
+			var delay atomic.Int64
+			h.hedgeTimeout = hedgeTimeout
+			h.duringSave = func() { time.Sleep(time.Duration(delay.Load())) }
+			h.startAgent(t)
+			// A goroutine that waits for the agent's mutex stops the virtual clock, so the stall avoids the other timers.
+			h.advanceClock(storedTableTimeout)
+			expected := stallDuration
+			if hedgeTimeout == 0 {
+				expected = heartbeatInterval
+			}
+			delay.Store(int64(expected))
+			h.source.AddPorts(1)
+			h.advanceClock(expected / 2)
+			waiting, _ := h.agent.status.getPendingWrite()
+			require.Equal(t, hedgeTimeout > 0, waiting != nil)
+			if hedgeTimeout > 0 {
+				require.Greater(t, h.received[len(h.received)-1].PendingWrite.GetElapsedMilliseconds(), uint32(2000))
+			}
+			h.advanceClock(expected)
+			require.EqualValues(t, expected.Milliseconds(), h.received[len(h.received)-1].Acknowledgment.GetWriteMilliseconds())
+			require.Len(t, h.hellos, 1)
+		})
+	}
+}
