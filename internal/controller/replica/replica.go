@@ -16,6 +16,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 
+	"norvale.example/fabric/internal/controller/admission"
 	"norvale.example/fabric/internal/controller/compiler"
 	"norvale.example/fabric/internal/controller/consensus"
 	"norvale.example/fabric/internal/controller/consensus/transport"
@@ -53,6 +54,7 @@ type Replica struct {
 	mutex          sync.RWMutex
 	state          *intent.State
 	compiler       *compiler.Compiler
+	costs          costMeter
 	witness        []byte        // Of the state's version.
 	versionChanged chan struct{} // Closed and replaced when the version rises.
 }
@@ -116,6 +118,9 @@ func (r *Replica) Run(ctx context.Context) error {
 // Consensus returns the Raft node, for membership and status.
 func (r *Replica) Consensus() *consensus.Node { return r.node }
 
+// Throttle returns the accounts to which the applier charges its work.
+func (r *Replica) Throttle() *admission.Throttle { return &r.costs.throttle }
+
 // Transport returns the connection to the other replicas. Register handlers before Run.
 func (r *Replica) Transport() *transport.Transport { return r.transport }
 
@@ -172,21 +177,7 @@ func (r *Replica) WaitForVersion(ctx context.Context, version uint64) error {
 
 // Commit returns the version of command once a majority has stored it and this replica has applied it.
 func (r *Replica) Commit(ctx context.Context, command intent.Command) (version uint64, err error) {
-	if err := r.agreement.checkAgreement(); err != nil {
-		return 0, err
-	}
-	encoded, err := r.encodeCommand(ctx, &command)
-	if err != nil {
-		return 0, err
-	}
-	result, err := r.node.Propose(ctx, encoded)
-	if err != nil {
-		return 0, err
-	}
-	if rejection, isRejected := result.(error); isRejected {
-		return 0, rejection
-	}
-	return result.(uint64), nil
+	return commitEntry[uint64](ctx, r, &command)
 }
 
 // DryRunAtVersion validates command against the latest version. It returns the hosts that command would affect, and that version.
@@ -197,6 +188,7 @@ func (r *Replica) DryRunAtVersion(ctx context.Context, command intent.Command) (
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	affectedHosts, err = r.state.DryRun(&command)
+	r.costs.chargeCommand(r.state, &command)
 	return affectedHosts, r.state.Version(), err
 }
 

@@ -38,6 +38,7 @@ func (m stateMachine) Apply(entries []consensus.Entry) {
 			changes = append(changes, m.compileChange(result.Change))
 			lastPosition = position
 		}
+		m.costs.chargeCommand(m.state, command)
 		return result, err
 	}
 	for i, command := range commands {
@@ -91,6 +92,7 @@ func (m stateMachine) announceVersion(position consensus.Position) {
 func (m stateMachine) compileChange(change *intent.Change) reconciler.Change {
 	compiled := reconciler.Change{Version: change.Version}
 	for _, segment := range m.compiler.Compile(change) {
+		m.costs.addSegment(m.compiler, &segment)
 		joined, left := segment.JoinedHostIDs, segment.LeftHostIDs
 		if len(left) > 0 {
 			compiled.AddUpdate(segment.Previous.EncodeRemoval(), slices.Values(left), len(left))
