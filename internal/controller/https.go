@@ -8,8 +8,7 @@ import (
 	"net/http"
 	"time"
 
-	"golang.org/x/net/netutil"
-
+	"norvale.example/fabric/internal/controller/admission"
 	"norvale.example/fabric/internal/controller/api"
 )
 
@@ -19,6 +18,8 @@ const (
 	maxHeaderSize           = 16 << 10
 	readHeaderTimeout       = 10 * time.Second
 	idleTimeout             = 5 * time.Minute
+	// maxIdleConnectionCount, per tenant, exceeds the requests that a tenant may have in progress.
+	maxIdleConnectionCount = 2048
 	// drainTimeout is the time that requests in progress get at shutdown.
 	drainTimeout = time.Second
 )
@@ -36,9 +37,10 @@ func (c *controller) serveAPI(ctx context.Context) error {
 		IdleTimeout:       idleTimeout,
 		ErrorLog:          slog.NewLogLogger(c.Logger.Handler(), slog.LevelInfo),
 	}
+	api.LimitConnections(server, admission.NewConnectionPool(maxConnectionCount, maxIdleConnectionCount))
 	defer server.Close()
 	failure := make(chan error, 1)
-	go func() { failure <- server.ServeTLS(netutil.LimitListener(c.apiListener, maxConnectionCount), "", "") }()
+	go func() { failure <- server.ServeTLS(c.apiListener, "", "") }()
 	select {
 	case err := <-failure:
 		return fmt.Errorf("serve the API on %s: %w", c.apiListener.Addr(), err)

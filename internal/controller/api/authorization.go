@@ -19,8 +19,7 @@ func (s *server) authorizeRequest(route *route, r *request) error {
 	var err error
 	confirmed := false
 	if r.actor, err = s.authenticateLocally(secret); err != nil {
-		// Another replica may already have confirmed the token's creation.
-		if r.actor, err = s.authenticateWithQuorum(r.Context(), secret); err != nil {
+		if r.actor, err = s.authenticateUnknownToken(r.Context(), secret); err != nil {
 			return err
 		}
 		confirmed = true
@@ -53,6 +52,15 @@ func (s *server) authenticateLocally(secret string) (intent.Actor, error) {
 	return readState(s, func(state *intent.State) (intent.Actor, error) {
 		return state.Authenticate(secret, wallclock.Now())
 	})
+}
+
+// authenticateUnknownToken asks a quorum, because another replica may already have confirmed the token's creation.
+func (s *server) authenticateUnknownToken(ctx context.Context, secret string) (intent.Actor, error) {
+	if !s.anonymousMemory.Reserve(0, requestMemorySize) {
+		return intent.Actor{}, newMemoryProblem()
+	}
+	defer s.anonymousMemory.Release(0, requestMemorySize)
+	return s.authenticateWithQuorum(ctx, secret)
 }
 
 func (s *server) authenticateWithQuorum(ctx context.Context, secret string) (intent.Actor, error) {

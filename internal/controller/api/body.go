@@ -28,6 +28,12 @@ func (r *request) decodeBody(destination any) error {
 	if err != nil {
 		return err
 	}
+	if len(body) > smallBodySize {
+		if err := r.server.beginRead(r, time.Duration(len(body))*costPerBodyByte); err != nil {
+			return err
+		}
+		defer r.server.finishRead(r, 0)
+	}
 	// An empty object is 2 bytes of JSON and hundreds of bytes once decoded, so the size alone bounds nothing.
 	objectCount := countJSONObjects(body)
 	if maxCount := maxSize / bodySizePerObject; objectCount > maxCount {

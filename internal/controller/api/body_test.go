@@ -38,6 +38,7 @@ func TestDecodeBodyLimits(t *testing.T) {
 			for _, body := range []io.Reader{withLength, withoutLength} {
 				r := request{
 					Request:    httptest.NewRequest(http.MethodPost, "/", body),
+					server:     new(server),
 					writer:     httptest.NewRecorder(),
 					actor:      intent.Actor{Role: test.role},
 					memoryPool: admission.NewMemoryPool(test.memorySize, 0),
@@ -47,7 +48,7 @@ func TestDecodeBodyLimits(t *testing.T) {
 					actualCode = convertError(err).Code
 				}
 				require.EqualValues(t, test.expectedCode, actualCode)
-				r.releaseMemory()
+				r.reduceMemory(0)
 				require.True(t, r.memoryPool.Reserve(0, test.memorySize), "all memory is released")
 			}
 		})

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"fmt"
+	"math"
 	"net/http"
 	"slices"
 	"strings"
@@ -53,6 +54,10 @@ func newSwitchHandler[Response any](query func(ctx context.Context, host string)
 }
 
 func (s *server) tracePacket(r *request, packet *client.TraceRequest) (client.Trace, error) {
+	if err := s.beginResourceRead(r, math.MaxInt); err != nil {
+		return client.Trace{}, err
+	}
+	s.finishRead(r, 0) // A trace is charged in advance, because it waits for switches.
 	return s.Replica.Trace(r.Context(), r.actor, r.PathValue("tenant"), *packet)
 }
 
@@ -63,7 +68,7 @@ func (s *server) enrollHost(r *request, body *client.EnrollmentRequest) (enrollm
 	if _, err := s.Authority.SignRequest(signingRequest, subject); err != nil {
 		return enrollment, newFieldProblem("signing_request", "%v", err)
 	}
-	version, err := s.commitCommand(r.Context(), intent.Command{
+	version, err := s.commitCommand(r, intent.Command{
 		Actor: r.actor,
 		Time:  wallclock.Now(),
 		// A retry succeeds, but only for the key that the first attempt presented.

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"time"
 
+	"norvale.example/fabric/client"
 	"norvale.example/fabric/internal/controller/admission"
 	"norvale.example/fabric/internal/controller/intent"
 )
@@ -44,6 +45,8 @@ const (
 	operatorMemorySize   = 512 << 20
 	tenantMemorySize     = 256 << 20
 	tenantHeadroomFactor = 4
+	// anonymousMemorySize is for requests with an unknown token, while a quorum confirms that it is unknown.
+	anonymousMemorySize = 32 << 20
 
 	// requestMemorySize covers a goroutine, its buffers and bodies of up to smallBodySize.
 	requestMemorySize = 32 << 10
@@ -65,6 +68,7 @@ func getTransferDuration(size int64) time.Duration {
 
 // admitRequest applies the limits that all routes share.
 func (s *server) admitRequest(r *request) error {
+	r.claimConnection()
 	r.memoryPool = s.operatorMemory
 	if r.isFromTenant() {
 		r.memoryPool = s.tenantMemory
@@ -87,8 +91,11 @@ func (s *server) chargeResponse(r *request, size int) error {
 }
 
 // checkTransactionRate applies the rate limit of a tenant token's transactions.
-func (s *server) checkTransactionRate(r *request, cost int) error {
-	if limit := s.getTransactionRateLimit(r); !s.writeLimiter.Take(r.actor.TenantID, limit, cost) {
+func (s *server) checkTransactionRate(r *request, operations []client.Operation) *client.Problem {
+	if !r.isFromTenant() {
+		return nil
+	}
+	if limit := s.getTransactionRateLimit(r); !s.writeLimiter.Take(r.actor.TenantID, limit, getTransactionCost(operations)) {
 		return newProblem(codeRateLimited, "tenant %q exceeds its limit of %d changes per second", r.actor.TenantName, limit)
 	}
 	return nil
@@ -111,14 +118,20 @@ func (s *server) getTransactionRateLimit(r *request) int {
 // reserveMemory adds size to the memory that r holds until it ends.
 func (r *request) reserveMemory(size int64) error {
 	if !r.memoryPool.Reserve(r.actor.TenantID, size) {
-		return newProblem(codeOverloaded, "too many requests are in progress on this replica")
+		return newMemoryProblem()
 	}
 	r.memorySize += size
 	return nil
 }
 
-func (r *request) releaseMemory() {
-	if r.memorySize > 0 {
-		r.memoryPool.Release(r.actor.TenantID, r.memorySize)
+// reduceMemory releases the memory that r holds beyond size.
+func (r *request) reduceMemory(size int64) {
+	if r.memorySize > size {
+		r.memoryPool.Release(r.actor.TenantID, r.memorySize-size)
+		r.memorySize = size
 	}
+}
+
+func newMemoryProblem() error {
+	return newProblem(codeOverloaded, "too many requests are in progress on this replica")
 }

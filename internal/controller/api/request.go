@@ -18,12 +18,16 @@ import (
 // A request is an HTTP request in progress.
 type request struct {
 	*http.Request
+	server *server
 	writer http.ResponseWriter
 	query  url.Values
 	actor  intent.Actor
 
 	memoryPool *admission.MemoryPool
 	memorySize int64
+	// readCost is the work that finishRead will charge. releaseRead is set between beginRead and finishRead.
+	readCost    time.Duration
+	releaseRead func()
 }
 
 func (r *request) isFromTenant() bool {

@@ -1,6 +1,8 @@
 package api
 
 import (
+	"math"
+
 	"norvale.example/fabric/client"
 	"norvale.example/fabric/internal/controller/intent"
 )
@@ -38,6 +40,13 @@ func readPage[Item any](
 		return client.Page[Item]{}, err
 	}
 	page := intent.Page{After: r.getString(afterNameParameter), Limit: limit, Network: r.getString(networkParameter)}
+	scanLimit := limit
+	if page.Network != "" {
+		scanLimit = math.MaxInt
+	}
+	if err := s.beginResourceRead(r, scanLimit); err != nil {
+		return client.Page[Item]{}, err
+	}
 	return readState(s, func(state *intent.State) (client.Page[Item], error) {
 		items, next, err := list(state, r.actor, page)
 		return client.Page[Item]{Items: items, Next: next, Version: state.GetVisibleVersion(r.actor)}, err
@@ -51,6 +60,9 @@ func (s *server) getTenant(r *request) (client.Tenant, error) {
 }
 
 func (s *server) getPolicy(r *request) (client.Policy, error) {
+	if err := s.beginResourceRead(r, math.MaxInt); err != nil {
+		return client.Policy{}, err
+	}
 	return readState(s, func(state *intent.State) (client.Policy, error) {
 		return state.GetPolicy(r.actor, r.PathValue("tenant"))
 	})

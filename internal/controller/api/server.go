@@ -45,23 +45,28 @@ type Config struct {
 
 type server struct {
 	Config
-	scheduler      *admission.Scheduler
-	writeLimiter   admission.RateLimiter
-	requestLimiter admission.RateLimiter
-	operatorMemory *admission.MemoryPool
-	tenantMemory   *admission.MemoryPool
+	throttle        *admission.Throttle
+	scheduler       *admission.Scheduler
+	writeLimiter    admission.RateLimiter
+	requestLimiter  admission.RateLimiter
+	operatorMemory  *admission.MemoryPool
+	tenantMemory    *admission.MemoryPool
+	anonymousMemory *admission.MemoryPool
 }
 
 // NewHandler returns the handler of all routes.
 func NewHandler(config Config) http.Handler {
 	s := &server{
-		Config:         config,
-		scheduler:      admission.NewScheduler(schedulerConfig),
-		operatorMemory: admission.NewMemoryPool(operatorMemorySize, 0),
-		tenantMemory:   admission.NewMemoryPool(tenantMemorySize, tenantHeadroomFactor),
+		Config:          config,
+		throttle:        config.Replica.Throttle(),
+		scheduler:       admission.NewScheduler(schedulerConfig),
+		operatorMemory:  admission.NewMemoryPool(operatorMemorySize, 0),
+		anonymousMemory: admission.NewMemoryPool(anonymousMemorySize, 0),
+		tenantMemory:    admission.NewMemoryPool(tenantMemorySize, tenantHeadroomFactor),
 	}
 	config.Replica.Transport().HandleCall(transport.KindStatus, s.answerStatusCall)
 	metrics := newMetrics(config.Registerer, s.scheduler)
+	config.Registerer.MustRegister(usageCollector{s.throttle})
 	routes := s.listRoutes()
 	mux := http.NewServeMux()
 	methodsByPath := map[string][]string{}
@@ -90,8 +95,8 @@ func NewHandler(config Config) http.Handler {
 func (s *server) newRouteHandler(route route, recordRequest func(status int, duration time.Duration)) http.HandlerFunc {
 	return func(writer http.ResponseWriter, httpRequest *http.Request) {
 		startTime := time.Now()
-		r := &request{Request: httpRequest, writer: writer}
-		defer r.releaseMemory()
+		r := &request{Request: httpRequest, server: s, writer: writer}
+		defer r.reduceMemory(0)
 		status := http.StatusOK
 		if err := s.serveRequest(&route, r); err != nil {
 			problem := convertError(err)
@@ -109,6 +114,8 @@ func (s *server) serveRequest(route *route, r *request) error {
 	if err := s.authorizeRequest(route, r); err != nil {
 		return err
 	}
+	r.readCost = costPerRequest
+	defer s.finishRead(r, 0)
 	if err := r.parseQuery(route.parameters); err != nil {
 		return err
 	}
@@ -117,6 +124,7 @@ func (s *server) serveRequest(route *route, r *request) error {
 		return err
 	}
 	body, err := encodeJSON(response)
+	s.finishRead(r, len(body))
 	if err != nil {
 		return err
 	}

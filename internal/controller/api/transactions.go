@@ -1,7 +1,6 @@
 package api
 
 import (
-	"cmp"
 	"context"
 
 	"norvale.example/fabric/client"
@@ -29,10 +28,13 @@ func (s *server) commitTransaction(r *request, transaction *client.Transaction) 
 	if err := s.checkCommand(r, &command); err != nil {
 		return result, err
 	}
+	if problem := s.checkTransactionRate(r, command.Operations); problem != nil {
+		return result, problem
+	}
 	if dryRun {
 		return s.dryRunCommand(r, command)
 	}
-	result.Version, err = s.commitCommand(r.Context(), command)
+	result.Version, err = s.commitCommand(r, command)
 	if err != nil || !r.query.Has(waitParameter.name) {
 		return result, err
 	}
@@ -53,7 +55,7 @@ func (s *server) checkCommand(r *request, command *intent.Command) error {
 		return newFieldProblem("operations", "has %d elements, expected 1 to %d", count, intent.MaxOperationCount)
 	}
 	if r.isFromTenant() {
-		return s.checkTransactionRate(r, getCommandCost(command))
+		return nil
 	}
 	for index := range command.Operations {
 		if operation := &command.Operations[index]; operation.Type == client.OperationFeatureLevelSet {
@@ -65,25 +67,16 @@ func (s *server) checkCommand(r *request, command *intent.Command) error {
 	return s.checkRestoreRelease(r, command)
 }
 
-func getCommandCost(command *intent.Command) int {
-	return 1 + len(command.Operations)/operationsPerCostUnit
-}
-
-// commitCommand schedules and commits a command. An administrator's command counts toward the load of the
-// tenant in its first operation, because a provider's portal sends all tenants' changes with one token.
-func (s *server) commitCommand(ctx context.Context, command intent.Command) (version uint64, err error) {
-	tenant := cmp.Or(command.Actor.TenantName, command.Operations[0].Tenant)
-	if err := s.scheduler.Acquire(ctx, tenant, getCommandCost(&command)); err != nil {
-		return 0, err
-	}
-	defer s.scheduler.Release()
-	// A client that disconnects cannot withdraw its proposal, so it must not free its slot in the window.
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), quorumTimeout)
-	defer cancel()
-	return s.Replica.Commit(ctx, command)
+func getTransactionCost(operations []client.Operation) int {
+	return 1 + len(operations)/operationsPerCostUnit
 }
 
 func (s *server) dryRunCommand(r *request, command intent.Command) (client.TransactionResult, error) {
+	release, err := s.acquireThrottle(r.Context(), s.estimateTransaction(r, command.Operations))
+	if err != nil {
+		return client.TransactionResult{}, err
+	}
+	defer release()
 	ctx, cancel := context.WithTimeout(r.Context(), quorumTimeout)
 	defer cancel()
 	hosts, version, err := s.Replica.DryRunAtVersion(ctx, command)

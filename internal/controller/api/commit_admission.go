@@ -1,0 +1,150 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"time"
+
+	"norvale.example/fabric/client"
+	"norvale.example/fabric/internal/controller/admission"
+	"norvale.example/fabric/internal/controller/consensus"
+	"norvale.example/fabric/internal/controller/intent"
+)
+
+// Estimates of the applier's work. They only select a lane: the applier charges what it has counted.
+const (
+	costPerOperation     = 6 * time.Microsecond
+	costPerImpliedRecord = 2 * time.Microsecond
+)
+
+// maxApplyDelay bounds the time for which a proposal with an unknown outcome keeps its slot.
+const maxApplyDelay = time.Minute
+
+func (s *server) estimateTransaction(r *request, operations []client.Operation) admission.Request {
+	work := admission.Request{IsTrusted: !r.isFromTenant(), Estimate: time.Duration(len(operations)) * costPerOperation}
+	work.Class = admission.ClassWrite
+	s.Replica.ReadLocal(func(state *intent.State) {
+		work.Tenant = state.GetPayer(r.actor, operations)
+		for index := 0; index < len(operations) && work.Estimate < admission.MaxEstimate; index++ {
+			work.Estimate += time.Duration(state.CountImpliedRecords(r.actor, &operations[index])) * costPerImpliedRecord
+		}
+	})
+	return work
+}
+
+// acquireThrottle never delays work that concerns no tenant, such as fencing a host.
+func (s *server) acquireThrottle(ctx context.Context, work admission.Request) (release func(), err error) {
+	if work.Tenant == "" {
+		return func() {}, nil
+	}
+	ticket, err := s.throttle.Acquire(ctx, work)
+	if err != nil {
+		return nil, newProblem(codeOverloaded, "tenant %.253q: %v", work.Tenant, err)
+	}
+	return ticket.Release, nil
+}
+
+// commitCommand admits and commits a command of r.
+func (s *server) commitCommand(r *request, command intent.Command) (version uint64, err error) {
+	work := s.estimateTransaction(r, command.Operations)
+	releaseThrottle, err := s.acquireThrottle(r.Context(), work)
+	if err != nil {
+		return 0, err
+	}
+	release, err := s.acquireSlot(r.Context(), work.Tenant, getTransactionCost(command.Operations), releaseThrottle)
+	if err != nil {
+		return 0, err
+	}
+	defer func() { release(err) }()
+	// A client that disconnects cannot withdraw its proposal, so it must not free its slot.
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(r.Context()), quorumTimeout)
+	defer cancel()
+	return s.Replica.Commit(ctx, command)
+}
+
+// acquireSlot waits for a slot in the commit pipeline. It takes over the duty to call each of throttleReleases.
+func (s *server) acquireSlot(ctx context.Context, tenant string, cost int, throttleReleases ...func()) (func(commitErr error), error) {
+	err := s.scheduler.Acquire(ctx, tenant, cost)
+	release := func() {
+		if err == nil {
+			s.scheduler.Release()
+		}
+		for _, releaseThrottle := range throttleReleases {
+			releaseThrottle()
+		}
+	}
+	if err != nil {
+		release()
+		return nil, err
+	}
+	return func(commitErr error) {
+		if errors.Is(commitErr, consensus.ErrUnknownOutcome) {
+			go s.releaseWhenApplied(release) // The entry may still be queued.
+		} else {
+			release()
+		}
+	}, nil
+}
+
+// releaseWhenApplied calls release once this replica has applied all committed entries, or has no quorum.
+func (s *server) releaseWhenApplied(release func()) {
+	defer release()
+	ctx, cancel := context.WithTimeout(context.Background(), maxApplyDelay)
+	defer cancel()
+	_ = s.Replica.Consensus().WaitCurrent(ctx) // The slots are released after a failure too.
+}
+
+// admitBatch returns the 429, if any, of each transaction that has operations. All later transactions of a refused
+// one's tenant are refused too. An error refuses the whole batch; otherwise the caller must call release after the commit.
+func (s *server) admitBatch(r *request, transactions [][]client.Operation) (
+	refusals []*client.Problem, release func(commitErr error), err error,
+) {
+	refusals = make([]*client.Problem, len(transactions))
+	workByTenant := map[string]admission.Request{}
+	var rateRefusal *client.Problem
+	for index, operations := range transactions {
+		if len(operations) == 0 {
+			continue
+		}
+		if rateRefusal == nil {
+			rateRefusal = s.checkTransactionRate(r, operations)
+		}
+		refusals[index] = rateRefusal
+		if rateRefusal == nil {
+			work := s.estimateTransaction(r, operations)
+			work.AddEstimate(workByTenant[r.getBatchTenant(operations)].Estimate)
+			workByTenant[r.getBatchTenant(operations)] = work
+		}
+	}
+	throttleReleases, refusalsByTenant := s.acquireBatchThrottles(r.Context(), workByTenant)
+	for index, operations := range transactions {
+		if len(operations) > 0 {
+			refusals[index] = cmp.Or(refusals[index], refusalsByTenant[r.getBatchTenant(operations)])
+		}
+	}
+	release, err = s.acquireSlot(r.Context(), r.actor.TenantName, 1+len(transactions)/operationsPerCostUnit, throttleReleases...)
+	return refusals, release, err
+}
+
+// getBatchTenant returns the tenant within which a batch's transaction keeps its order.
+func (r *request) getBatchTenant(operations []client.Operation) string {
+	return cmp.Or(r.actor.TenantName, operations[0].Tenant)
+}
+
+// acquireBatchThrottles waits only if the batch has one tenant, so that no tenant waits for another.
+func (s *server) acquireBatchThrottles(ctx context.Context, workByTenant map[string]admission.Request) (
+	releases []func(), refusals map[string]*client.Problem,
+) {
+	refusals = map[string]*client.Problem{}
+	for tenant, work := range workByTenant {
+		work.MustNotWait = len(workByTenant) > 1
+		release, err := s.acquireThrottle(ctx, work)
+		if err != nil {
+			refusals[tenant] = convertError(err)
+		} else {
+			releases = append(releases, release)
+		}
+	}
+	return releases, refusals
+}

@@ -1,0 +1,44 @@
+package api
+
+import (
+	"context"
+	"crypto/tls"
+	"net"
+	"net/http"
+	"sync"
+
+	"norvale.example/fabric/internal/controller/admission"
+)
+
+type connectionKey struct{}
+
+// LimitConnections makes every connection of a TLS server a member of pool.
+func LimitConnections(server *http.Server, pool *admission.ConnectionPool) {
+	var connections sync.Map // From net.Conn to *admission.Connection.
+	server.ConnContext = func(ctx context.Context, socket net.Conn) context.Context {
+		// Closing the TLS layer would block while the client does not read.
+		connection := pool.Add(socket.(*tls.Conn).NetConn())
+		connections.Store(socket, connection)
+		return context.WithValue(ctx, connectionKey{}, connection)
+	}
+	server.ConnState = func(socket net.Conn, state http.ConnState) {
+		stored, exists := connections.Load(socket)
+		if !exists {
+			return
+		}
+		connection := stored.(*admission.Connection)
+		if state == http.StateClosed || state == http.StateHijacked {
+			connections.Delete(socket)
+			connection.Remove()
+		} else {
+			connection.SetIdle(state == http.StateIdle)
+		}
+	}
+}
+
+// claimConnection attributes r's connection to its actor.
+func (r *request) claimConnection() {
+	if connection, isLimited := r.Context().Value(connectionKey{}).(*admission.Connection); isLimited {
+		connection.SetOwner(r.actor.TenantID)
+	}
+}

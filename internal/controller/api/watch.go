@@ -1,0 +1,112 @@
+package api
+
+import (
+	"net/http"
+	"time"
+
+	"norvale.example/fabric/client"
+	"norvale.example/fabric/internal/controller/intent"
+)
+
+const (
+	// watchPollInterval makes the cost of a watch independent of the cluster's commit rate.
+	watchPollInterval     = 50 * time.Millisecond
+	watchProgressInterval = client.WatchProgressInterval
+	// watchStalenessLimit ends the streams of a replica that has lost its quorum, so that clients change replica.
+	watchStalenessLimit = 3 * time.Second
+	// watchStepSize is the most entries that a watch reads, and holds in memory, before it writes them.
+	watchStepSize = 100
+	// A tenant's watches poll once more slowly for each watchSlowdownSize of memory that its requests hold.
+	watchSlowdownSize = 32 * requestMemorySize
+	maxWatchSlowdown  = 20
+)
+
+// A watch streams the history to one client.
+type watch struct {
+	*historyCursor
+	request       *request
+	startVersion  uint64
+	lastWriteTime time.Time
+}
+
+// watchHistory ends the stream on any error after the first step. The client learns the cause when it resumes.
+func (s *server) watchHistory(r *request) error {
+	cursor, err := s.newHistoryCursor(r)
+	if err != nil {
+		return err
+	}
+	w := watch{historyCursor: cursor, request: r, startVersion: cursor.query.After}
+	lines, err := w.readLines()
+	if err != nil {
+		return err
+	}
+	for ; err == nil; lines, err = w.readLines() {
+		if w.writeLines(lines) != nil || w.atEnd && !w.waitForNextPoll() {
+			break
+		}
+	}
+	return nil
+}
+
+// readLines returns the next events, if any are due, and reserves their memory.
+func (w *watch) readLines() (lines []byte, err error) {
+	if !w.isIdle() {
+		if err := w.server.beginRead(w.request, 0); err != nil {
+			return nil, err
+		}
+	}
+	defer func() { w.server.finishRead(w.request, len(lines)) }()
+	entries, err := w.readEntries(watchStepSize)
+	if err != nil {
+		return nil, err
+	}
+	var events []client.WatchEvent
+	for _, entry := range entries {
+		events = append(events, client.WatchEvent{Version: entry.Version, Entry: &entry})
+	}
+	if len(events) == 0 && time.Since(w.lastWriteTime) >= watchProgressInterval {
+		events = append(events, client.WatchEvent{Version: max(w.startVersion, min(w.query.After, w.version))})
+	}
+	for _, event := range events {
+		line, err := encodeJSON(event)
+		if err != nil {
+			return nil, err
+		}
+		lines = append(lines, line...)
+	}
+	if len(lines) > smallBodySize {
+		err = w.request.reserveMemory(int64(cap(lines)))
+	}
+	return lines, err
+}
+
+// isIdle reports whether the next step has no entry to read.
+func (w *watch) isIdle() (isIdle bool) {
+	w.server.Replica.ReadLocal(func(state *intent.State) { isIdle = state.GetVisibleVersion(w.request.actor) <= w.query.After })
+	return isIdle
+}
+
+func (w *watch) writeLines(lines []byte) error {
+	if len(lines) == 0 {
+		return nil
+	}
+	r := w.request
+	defer r.reduceMemory(requestMemorySize)
+	w.lastWriteTime = time.Now()
+	r.extendWriteDeadline(watchProgressInterval)
+	if _, err := r.writer.Write(lines); err != nil {
+		return err
+	}
+	return http.NewResponseController(r.writer).Flush()
+}
+
+// waitForNextPoll reports whether the watch continues.
+func (w *watch) waitForNextPoll() bool {
+	slowdown := min(1+w.server.tenantMemory.GetSize(w.request.actor.TenantID)/watchSlowdownSize, maxWatchSlowdown)
+	select {
+	case <-w.request.Context().Done():
+		return false
+	case <-time.After(watchPollInterval * time.Duration(slowdown)):
+		return time.Since(w.server.Replica.Consensus().GetConfirmedTime()) < watchStalenessLimit
+	}
+}
