@@ -41,6 +41,7 @@ const (
 	EventAwaitRecovery    = "controller_await_recovery"   // Delays later replica events until every replica is a ready voter.
 	EventReplicaSelect    = "replica_select"              // replica, alias; only defines the alias
 	EventReplicaKill      = "replica_kill"                // replica, disk? (as in host_kill)
+	EventReplicaTerminate = "replica_terminate"           // replica; SIGTERM, and later replica events wait for the exit
 	EventReplicaRestart   = "replica_restart"             // replica, disk?
 	EventReplicaPause     = "replica_pause"               // replica
 	EventReplicaResume    = "replica_resume"              // replica

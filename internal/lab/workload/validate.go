@@ -26,7 +26,7 @@ var (
 	}
 	replicaEventTypes = []string{
 		EventReplicaSelect, EventReplicaKill, EventReplicaRestart, EventReplicaPause, EventReplicaResume, EventReplicaPartition,
-		EventReplicaHeal, EventReplicaDiskFull, EventReplicaDiskFree, EventReplicaDiskCopy, EventReplicaClockJump,
+		EventReplicaHeal, EventReplicaDiskFull, EventReplicaDiskFree, EventReplicaDiskCopy, EventReplicaClockJump, EventReplicaTerminate,
 	}
 	clusterEventTypes = []string{EventLeaderKill, EventRestartAll, EventLeaderPartition, EventAwaitRecovery}
 	protocols         = []string{client.ProtocolTCP, client.ProtocolUDP, client.ProtocolICMP}

@@ -30,7 +30,7 @@ type Config struct {
 	Cluster  *cluster.Cluster
 	Writer   *history.Writer
 	TopicLog *topiclog.Log
-	// LeaderTimeout bounds the wait of an event that needs a leader or recovered replicas.
+	// LeaderTimeout bounds the wait of an event that needs a leader, recovered replicas or an exit after SIGTERM.
 	LeaderTimeout time.Duration
 	// CommitOperation commits the host operation of an event.
 	CommitOperation func(ctx context.Context, eventIndex int, operation client.Operation) error
@@ -214,6 +214,8 @@ func (injector *Injector) runNodeEvent(ctx context.Context, n *node, event *work
 		return nil
 	case workload.EventHostKill, workload.EventReplicaKill:
 		return n.updateState(func(s *state) { s.isKilled, s.disk = true, cmp.Or(event.Disk, s.disk) })
+	case workload.EventReplicaTerminate:
+		return n.terminateProcess()
 	case workload.EventHostRestart, workload.EventReplicaRestart:
 		return n.restartProcess(event.Disk)
 	case workload.EventRackRestart, workload.EventLeaderKill, workload.EventRestartAll:

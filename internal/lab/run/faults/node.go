@@ -2,6 +2,7 @@ package faults
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"math"
 	"slices"
@@ -22,6 +23,8 @@ type state struct {
 	isAbsent    bool // Not yet joined, or decommissioned.
 	isKilled    bool // Until a restart event.
 	outageCount int  // Overlapping outages that end by themselves.
+	// isTerminating selects SIGTERM instead of SIGKILL.
+	isTerminating bool
 	// disk is what happens to the node's disk before its next start.
 	disk string
 
@@ -122,6 +125,14 @@ func (n *node) restartProcess(disk string) error {
 		n.updateState(func(s *state) { s.isKilled = false }))
 }
 
+// terminateProcess keeps the node down until a restart event.
+func (n *node) terminateProcess() error {
+	return errors.Join(
+		n.updateState(func(s *state) { s.isPaused = false }),
+		n.updateState(func(s *state) { s.isKilled, s.isTerminating = true, true }),
+		n.updateState(func(s *state) { s.isTerminating = false }))
+}
+
 // freeDisk also restarts a replica that has exited because of its full disk.
 func (n *node) freeDisk() error {
 	free := func(s *state) { s.isDiskFull = false }
@@ -153,8 +164,14 @@ func (n *node) killProcess(previous state) error {
 		n.config.Writer.AddRecord(history.Record{Failure: &history.Failure{Message: err.Error()}})
 	}
 	n.config.BeforeKill(n.Node)
-	return n.injectFault(history.Fault{Condition: history.ConditionDown, Active: true},
-		func() error { return injection.KillNode(n.Directory, n.state.disk, n.Kill) })
+	return n.injectFault(history.Fault{Condition: history.ConditionDown, Active: true}, func() error {
+		if !n.state.isTerminating {
+			return injection.KillNode(n.Directory, n.state.disk, n.Kill)
+		}
+		ctx, cancel := context.WithTimeout(context.Background(), n.config.LeaderTimeout)
+		defer cancel()
+		return n.Terminate(ctx)
+	})
 }
 
 func (n *node) startProcess() error {

@@ -9,10 +9,11 @@ type outage struct {
 }
 
 var (
-	hostPause       = outage{startType: workload.EventHostPause, endType: workload.EventHostResume}
-	hostDiskFull    = outage{startType: workload.EventHostDiskFull, endType: workload.EventHostDiskFree}
-	replicaPause    = outage{startType: workload.EventReplicaPause, endType: workload.EventReplicaResume}
-	replicaDiskFull = outage{startType: workload.EventReplicaDiskFull, endType: workload.EventReplicaDiskFree}
+	hostPause          = outage{startType: workload.EventHostPause, endType: workload.EventHostResume}
+	hostDiskFull       = outage{startType: workload.EventHostDiskFull, endType: workload.EventHostDiskFree}
+	replicaPause       = outage{startType: workload.EventReplicaPause, endType: workload.EventReplicaResume}
+	replicaPlannedStop = outage{startType: workload.EventReplicaTerminate, endType: workload.EventReplicaRestart}
+	replicaDiskFull    = outage{startType: workload.EventReplicaDiskFull, endType: workload.EventReplicaDiskFree}
 
 	// A node with one of intactDisks still has everything that it synced.
 	intactDisks  = []string{workload.DiskKept, workload.DiskUnsyncedLost, workload.DiskTorn}

@@ -140,6 +140,21 @@ func generateBurst(g *generator) {
 	}
 }
 
+// generateOrderedStream keeps the network's ports on their hosts and its rule count near the initial one, so that the cost of
+// a change does not depend on the duration.
+func generateOrderedStream(g *generator) {
+	generateReference(g)
+	const portCount, ruleCount = 15, 15
+	n := g.addTenant("stream", networkPlan{"10.0.0.0/20", portCount, ruleCount}).networks[0]
+	for _, at := range g.drawArrivals(0, g.Traffic.Duration, float64(g.scaleCount(5000, 500))) {
+		kinds := []changeKind{{2, (*generator).drawRuleCreate}, {1, (*generator).drawRuleReplace}, {1, (*generator).drawPortRegroup}}
+		if len(n.ListRules(model.Latest)) > ruleCount {
+			kinds[0].draw = (*generator).drawRuleDelete
+		}
+		g.addRandomChange(at, "stream", n, kinds)
+	}
+}
+
 func generateLeaderFailover(g *generator) {
 	g.addBackground()
 	g.addHostChurn()
@@ -147,6 +162,31 @@ func generateLeaderFailover(g *generator) {
 		g.addFault(g.getTime(share), workload.EventLeaderKill, workload.Event{Downtime: g.getTime(0.1)})
 	}
 	g.Criteria.MaxWriteOutage = 1000
+}
+
+func generateSilentFailure(g *generator) {
+	g.addBackground()
+	start := 0.08
+	for _, o := range []outage{replicaPause, buildReplicaPartition(workload.ScopeAll, workload.DirectionBoth)} {
+		for _, selector := range []string{workload.ReplicaLeader, workload.ReplicaFollower} {
+			g.addReplicaOutage(selector, g.getTime(start), g.getTime(start+0.12), o)
+			start += 0.23
+		}
+	}
+}
+
+// generateRollingRestart stops the leader first, so that its successor is stopped too.
+func generateRollingRestart(g *generator) {
+	g.addBackground()
+	var aliases []string
+	for _, selector := range []string{workload.ReplicaLeader, workload.ReplicaFollower, workload.ReplicaFollower} {
+		aliases = append(aliases, g.addReplicaFault(0, workload.EventReplicaSelect, selector, workload.Event{}))
+	}
+	for index, alias := range aliases {
+		start := 0.15 + 0.27*float64(index)
+		g.addFault(g.getTime(start), workload.EventAwaitRecovery, workload.Event{})
+		g.addReplicaOutage(alias, g.getTime(start), g.getTime(start+0.05), replicaPlannedStop)
+	}
 }
 
 // addMassPartition cuts hostCount hosts off from the controller between two shares of the run.
