@@ -18,16 +18,11 @@ type RecordChange struct {
 	Before, After any
 }
 
-// encodeValues returns the transaction's entry in the history of values. It consumes the undo log.
+// encodeValues returns the transaction's entry in the history of values. It requires mergeWrites.
 func (t *transaction) encodeValues() *storedpb.HistoryEntry {
-	slices.SortStableFunc(t.writes, func(a, b recordWrite) int { return cmp.Compare(a.id, b.id) })
 	builder := entryBuilder{entry: &storedpb.HistoryEntry{}}
 	sizes := map[uint64]int{}
-	for index, write := range t.writes {
-		if index+1 < len(t.writes) && t.writes[index+1].id == write.id {
-			t.writes[index+1].previous = write.previous
-			continue
-		}
+	for _, write := range t.writes {
 		part := builder.getPart(write.tenantID)
 		part.DeletesTenant = write.tenantID != 0 && t.tenantsByID[write.tenantID] == nil
 		if sizes[write.tenantID] > maxValueSize {

@@ -36,6 +36,7 @@ type networkIndex struct {
 	rules     *btree.BTreeG[*Rule]             // Ordered by isRuleLess.
 	peerings  btree.Map[uint64, *Peering]      // Of either side, requests included.
 	peers     btree.Map[uint64, *networkIndex] // Active peers by base address.
+	groups    btree.Map[string, groupCounts]
 	// conflictIndexes is a cache, by bucket, for the large buckets that a conflict check has searched.
 	conflictIndexes map[uint32]*conflictIndex
 	// bindingCounts is the number of the network's ports on each host.

@@ -33,6 +33,7 @@ func dumpState(s *State) []any {
 			dump = append(dump, network.Network, network.tenant == tenant, network.portCount,
 				network.addresses.duplicateCounts, network.addresses.ranges.Keys(), network.addresses.ranges.Values(),
 				network.macs.duplicateCounts, network.macs.ranges.Keys(), network.macs.ranges.Values(), network.rules.Items(),
+				network.groups.Keys(), network.groups.Values(),
 				network.peerings.Values(), slices.Collect(s.PeerIDs(network.ID)), network.bindingCounts, network.spanCounts)
 		}
 	}

@@ -111,7 +111,11 @@ func (s *State) GetTenant(actor Actor, tenantName string) (client.Tenant, error)
 // ListTenants returns a page of the tenants that actor may read.
 func (s *State) ListTenants(actor Actor, page Page) ([]client.Tenant, string, error) {
 	if actor.isTenant() {
-		return listPage(&s.tenantsByName, page, func(tenant *tenantIndex) bool { return tenant.ID == actor.TenantID }, formatTenant)
+		var visible btree.Map[string, *tenantIndex]
+		if tenant := s.tenantsByID[actor.TenantID]; tenant != nil {
+			visible.Set(tenant.Name, tenant)
+		}
+		return listPage(&visible, page, nil, formatTenant)
 	}
 	if err := checkProviderRead(actor); err != nil {
 		return nil, "", err
@@ -204,37 +208,6 @@ func (s *State) ListRules(actor Actor, tenantName string, page Page) ([]client.R
 		return nil, "", err
 	}
 	return listPage(&tenant.rules, page, func(rule *Rule) bool { return isSelected(rule.NetworkID) }, s.formatRule)
-}
-
-// ListGroups returns a page of the groups that a tenant's ports and rules name, ordered by "network/name".
-func (s *State) ListGroups(actor Actor, tenantName string, page Page) ([]client.Group, string, error) {
-	tenant, isSelected, err := s.resolveNetworkFilter(actor, tenantName, page)
-	if err != nil {
-		return nil, "", err
-	}
-	type groupKey struct {
-		networkID uint64
-		name      string
-	}
-	portCounts := map[groupKey]int{}
-	for rule := range iterateValues(&tenant.rules) {
-		portCounts[groupKey{rule.NetworkID, rule.TargetGroup}] = 0
-		portCounts[groupKey{rule.GetRemoteGroupNetworkID(), rule.RemoteGroup}] = 0
-	}
-	for port := range iterateValues(&tenant.ports) {
-		for _, name := range port.Groups {
-			portCounts[groupKey{port.NetworkID, name}]++
-		}
-	}
-	var groups btree.Map[string, groupKey]
-	for key := range portCounts {
-		if key.name != "" && s.networksByID[key.networkID] != nil && isSelected(key.networkID) {
-			groups.Set(s.networksByID[key.networkID].Name+"/"+key.name, key)
-		}
-	}
-	return listPage(&groups, page, nil, func(key groupKey) client.Group {
-		return client.Group{Name: key.name, Network: s.networksByID[key.networkID].Name, PortCount: portCounts[key]}
-	})
 }
 
 // ListPeerings returns a page of the peerings and peering requests in which a tenant is either side.

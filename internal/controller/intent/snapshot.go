@@ -99,6 +99,7 @@ func DecodeSnapshot(reader io.Reader) (*State, error) {
 		return nil, fmt.Errorf("decode intent snapshot: %w", err)
 	}
 	state.updateSpanCounts()
+	state.buildGroupIndex()
 	return state, nil
 }
 

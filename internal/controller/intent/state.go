@@ -7,7 +7,7 @@
 //   - A transaction takes the next version or changes no record.
 //   - Records are immutable. A write replaces the record, so a snapshot shares them with the state.
 //   - Indexes are a function of the records and are maintained only by the replace methods, which
-//     transactions, their rollback and snapshot loading all use. Spans (span_counts.go) and the rules of a deleted
+//     transactions, their rollback and snapshot loading all use. Spans (span_counts.go), groups and the rules of a deleted
 //     network (network_deletion.go) are updated only at commit.
 //   - An operation takes time near-linear in what it changes, and every step is counted (work.go).
 //   - All kinds of record draw their ids from one counter, and a committed id is never reused.

@@ -178,7 +178,9 @@ func (t *transaction) commit() *Change {
 	t.writtenTenantIDs, t.writtenHostIDs = sortUnique(t.writtenTenantIDs), sortUnique(t.writtenHostIDs)
 	t.updateTenants(t.writtenTenantIDs, func(tenant *Tenant) { tenant.Version = t.version })
 	t.updateTenants(sortUnique(t.notifiedTenantIDs), func(tenant *Tenant) { tenant.NotifiedVersion = t.zeroAtLevel1(t.version) })
+	t.mergeWrites()
 	t.commitSpans()
+	t.commitGroups()
 
 	slices.SortFunc(t.networkChanges, func(a, b NetworkChange) int { return cmp.Compare(a.NetworkID, b.NetworkID) })
 	var affectedNetworkIDs []uint64
@@ -195,6 +197,25 @@ func (t *transaction) commit() *Change {
 	}
 	t.commitHistory(affectedNetworkIDs)
 	return &Change{Version: t.version, Networks: t.networkChanges, HostIDs: t.writtenHostIDs, AwaitsOtherHosts: t.departureVersion != 0}
+}
+
+// mergeWrites replaces the undo log with the net write of each record, in id order.
+func (t *transaction) mergeWrites() {
+	if len(t.writes) < 2 {
+		return
+	}
+	merged, indexes := t.writes[:0], map[uint64]int{}
+	for _, write := range t.writes {
+		if index, exists := indexes[write.id]; exists {
+			write.previous = merged[index].previous
+			merged[index] = write
+		} else {
+			indexes[write.id] = len(merged)
+			merged = append(merged, write)
+		}
+	}
+	slices.SortFunc(merged, func(a, b recordWrite) int { return cmp.Compare(a.id, b.id) })
+	t.writes = merged
 }
 
 // updateTenants edits a copy of each listed tenant that still exists.
