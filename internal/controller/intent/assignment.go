@@ -186,7 +186,7 @@ func (t *transaction) getNamedAddresses(network *networkIndex) namedAddresses {
 
 func (t *transaction) addNamedAddresses(operation *client.Operation) {
 	input := operation.Port
-	if tenant := getValue(&t.tenantsByName, operation.Tenant); operation.Type == client.OperationPortUpdate && tenant != nil {
+	if tenant := t.tenantsByName.hashed[operation.Tenant]; operation.Type == client.OperationPortUpdate && tenant != nil {
 		if port, exists := tenant.ports.Get(operation.Name); exists {
 			network := t.networksByID[port.NetworkID].Name
 			input = &client.Port{Network: network, MAC: operation.MAC, IP: operation.IP, AdditionalIPs: operation.AdditionalIPs}

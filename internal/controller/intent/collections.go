@@ -128,3 +128,25 @@ func (q *weightedQueue[T]) popItem() T {
 	}
 	return item
 }
+
+// A nameIndex is an ordered map whose lookups use a hash table, because a search in a large tree of strings misses
+// the CPU cache at every comparison.
+type nameIndex[V any] struct {
+	ordered btree.Map[string, *V]
+	hashed  map[string]*V
+}
+
+func (n *nameIndex[V]) Get(name string) (*V, bool) {
+	value := n.hashed[name]
+	return value, value != nil
+}
+
+func (n *nameIndex[V]) Set(name string, value *V) {
+	n.ordered.Set(name, value)
+	setMapValue(&n.hashed, name, value)
+}
+
+func (n *nameIndex[V]) Delete(name string) {
+	n.ordered.Delete(name)
+	delete(n.hashed, name)
+}

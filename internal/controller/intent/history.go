@@ -64,11 +64,11 @@ func (c *historyChunk) getRecord(version uint64) historyRecord {
 	return historyRecord{version: version, format: c.format, data: c.data[c.offsets[index]:end]}
 }
 
-func (h *history) appendEntry(entry *historyEntry) {
+func (h *history) appendEntry(entry *historyEntry, builder *entryBuilder) {
 	if h.format == historyFormat1 {
 		h.appendFormat1Entry(entry)
 	} else {
-		h.appendMessage(entry.version, entry.toMessage())
+		h.appendMessage(entry.version, entry.toMessage(builder))
 	}
 }
 

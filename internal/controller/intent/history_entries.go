@@ -39,8 +39,9 @@ type tenantScope struct {
 	scope    *storedpb.Scope
 }
 
-func (e *historyEntry) toMessage() *storedpb.HistoryEntry {
-	builder := entryBuilder{entry: &storedpb.HistoryEntry{
+// toMessage returns a message that is valid until builder is used again.
+func (e *historyEntry) toMessage(builder *entryBuilder) *storedpb.HistoryEntry {
+	*builder = entryBuilder{entry: storedpb.HistoryEntry{
 		UnixMilliseconds: e.time.UnixMilli(), ActorName: e.actor.Name, ActorRole: e.actor.Role, ActorTenantId: e.actor.TenantID,
 		OperationCount: uint32(e.operationCount), DepartureVersion: e.departureVersion,
 	}}
@@ -52,19 +53,40 @@ func (e *historyEntry) toMessage() *storedpb.HistoryEntry {
 			part.OmittedCount++
 			continue
 		}
-		part.Summaries = append(part.Summaries,
-			&storedpb.OperationSummary{Index: uint32(index), Type: summary.operationType, Name: summary.name, Origin: summary.origin})
+		stored := builder.summaries.appendItem(&part.Summaries)
+		stored.Index, stored.Type, stored.Name, stored.Origin = uint32(index), summary.operationType, summary.name, summary.origin
 	}
 	for _, scope := range e.scopes {
 		builder.getPart(scope.tenantID).Scope = scope.scope
 	}
-	return builder.entry
+	return &builder.entry
 }
 
 // An entryBuilder adds one part for each tenant to an entry.
 type entryBuilder struct {
-	entry      *storedpb.HistoryEntry
+	entry      storedpb.HistoryEntry
 	laterParts map[uint64]*storedpb.HistoryPart // All but the first part, by tenant id. Most entries need no map.
+
+	parts     firstItem[storedpb.HistoryPart]
+	summaries firstItem[storedpb.OperationSummary]
+	changes   firstItem[storedpb.RecordChange]
+	tenantIDs [1]uint64
+}
+
+// A firstItem is the storage of one item and of a list of it. Most entries need no more.
+type firstItem[T any] struct {
+	item T
+	list [1]*T
+}
+
+// appendItem appends a zero item to *list and returns it.
+func (f *firstItem[T]) appendItem(list *[]*T) *T {
+	if f.list[0] == nil && len(*list) == 0 {
+		f.list[0], *list = &f.item, f.list[:]
+		return &f.item
+	}
+	*list = append(*list, new(T))
+	return (*list)[len(*list)-1]
 }
 
 func (b *entryBuilder) getPart(tenantID uint64) *storedpb.HistoryPart {
@@ -74,14 +96,13 @@ func (b *entryBuilder) getPart(tenantID uint64) *storedpb.HistoryPart {
 	if part := b.laterParts[tenantID]; part != nil {
 		return part
 	}
-	part := &storedpb.HistoryPart{TenantId: tenantID}
+	part := b.parts.appendItem(&b.entry.Parts)
+	part.TenantId = tenantID
 	if len(b.entry.Parts) == 1 {
-		b.laterParts = map[uint64]*storedpb.HistoryPart{}
+		b.entry.TenantIds = b.tenantIDs[:0]
+	} else {
+		setMapValue(&b.laterParts, tenantID, part)
 	}
-	if len(b.entry.Parts) > 0 {
-		b.laterParts[tenantID] = part
-	}
-	b.entry.Parts = append(b.entry.Parts, part)
 	if tenantID != 0 {
 		b.entry.TenantIds = append(b.entry.TenantIds, tenantID)
 	}

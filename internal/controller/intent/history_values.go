@@ -20,7 +20,7 @@ type RecordChange struct {
 
 // encodeValues returns the transaction's entry in the history of values. It requires mergeWrites.
 func (t *transaction) encodeValues() *storedpb.HistoryEntry {
-	builder := entryBuilder{entry: &storedpb.HistoryEntry{}}
+	builder, buffer := &t.buffers.entry, t.buffers.values[:0]
 	sizes := map[uint64]int{}
 	for _, write := range t.writes {
 		part := builder.getPart(write.tenantID)
@@ -29,14 +29,16 @@ func (t *transaction) encodeValues() *storedpb.HistoryEntry {
 			part.AreChangesTruncated = true
 			continue
 		}
-		before, after := write.kind.encodeValue(write.previous), write.kind.encodeValue(write.next)
+		before := write.kind.appendValue(buffer, write.previous)
+		after := write.kind.appendValue(before[len(before):], write.next)
+		buffer = after[len(after):]
 		if size := len(before) + len(after); size > 0 {
 			sizes[write.tenantID] += size
-			change := &storedpb.RecordChange{Kind: uint32(write.kind.getSectionNumber()), Before: before, After: after}
-			part.Changes = append(part.Changes, change)
+			change := builder.changes.appendItem(&part.Changes)
+			change.Kind, change.Before, change.After = uint32(write.kind.getSectionNumber()), before, after
 		}
 	}
-	return builder.entry
+	return &builder.entry
 }
 
 // ListRecordChanges returns the old and new values of a tenant's records that version wrote, in id order. tenantID 0

@@ -238,7 +238,7 @@ func (t *transaction) decommissionUnregisteredMachines(operation *client.Operati
 // ListHostsWithoutPrivilegedTunnelPort returns, in order, the names of the hosts whose tunnel packets other
 // switches accept from any UDP source port.
 func (s *State) ListHostsWithoutPrivilegedTunnelPort() (names []string) {
-	for host := range iterateValues(&s.hostsByName) {
+	for host := range iterateValues(&s.hostsByName.ordered) {
 		if !host.HasPrivilegedTunnelPort {
 			names = append(names, host.Name)
 		}

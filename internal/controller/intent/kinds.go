@@ -49,7 +49,7 @@ type kindDescriptor interface {
 	getSectionNumber() protowire.Number
 	newSection() snapshotSection
 	undoWrite(s *State, previous, next any)
-	encodeValue(record any) []byte
+	appendValue(buffer []byte, record any) []byte
 	decodeValue(encoded []byte) (any, error)
 	deleteOwned(t *transaction)
 	getQuotaUsage(tenant *tenantIndex) (count, limit int)
@@ -136,11 +136,11 @@ func (k *recordKind[R]) newSection() snapshotSection {
 	}
 }
 
-func (k *recordKind[R]) encodeValue(record any) []byte {
+func (k *recordKind[R]) appendValue(buffer []byte, record any) []byte {
 	if record.(*R) == nil {
-		return nil
+		return buffer
 	}
-	return appendMessage(nil, k.codec.encode(record.(*R)))
+	return appendMessage(buffer, k.codec.encode(record.(*R)))
 }
 
 func (k *recordKind[R]) decodeValue(encoded []byte) (any, error) {

@@ -114,7 +114,10 @@ func (t *transaction) commitLastChanges(tenantIDs, affectedNetworkIDs []uint64) 
 			t.lastChanges.departures.Delete(hostID)
 		}
 	}
-	scopes := mapSlice(tenantIDs, func(tenantID uint64) tenantScope { return tenantScope{tenantID, &storedpb.Scope{}} })
+	scopes := t.buffers.scopes[:0]
+	for _, tenantID := range tenantIDs {
+		scopes = append(scopes, tenantScope{tenantID, &storedpb.Scope{}})
+	}
 	var otherNetworkIDs []uint64
 	for _, networkID := range affectedNetworkIDs {
 		tenantID := cmp.Or(t.networksByID[networkID], t.deletedNetworks[networkID]).getTenantID()

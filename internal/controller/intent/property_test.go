@@ -20,13 +20,13 @@ func dumpState(s *State) []any {
 		s.peerings.Values(), s.tokens.Values(), s.spans.open.Items(), s.spans.closed.Items(), s.spans.networksByHost,
 		s.history.chunks, s.valueHistory.chunks, s.lastChanges.networks.Items(), s.lastChanges.deletedNetworks,
 		s.lastChanges.departures.Values(), s.formerPortIDs, s.tunnelMTUCounts,
-		s.hostsByName.Keys(), s.hostsByAddress, s.tenantsByName.Keys(), s.macOwnerSums, s.spanLog,
+		s.hostsByName.ordered.Keys(), s.hostsByAddress, s.tenantsByName.ordered.Keys(), s.macOwnerSums, s.spanLog,
 		s.tokensByName.Values(), s.tokensByHash, len(s.hostsByID), len(s.tenantsByID), len(s.networksByID),
 	}
-	for _, host := range s.hostsByName.Values() {
+	for _, host := range s.hostsByName.ordered.Values() {
 		dump = append(dump, host.Host, host.ports.Values())
 	}
-	for _, tenant := range s.tenantsByName.Values() {
+	for _, tenant := range s.tenantsByName.ordered.Values() {
 		dump = append(dump, tenant.Tenant, tenant.ports.Values(), tenant.rules.Values(), tenant.tokens.Values(),
 			tenant.peerings.Values(), tenant.initiatedPeeringCount, tenant.orphanedRuleCount)
 		for _, network := range tenant.networks.Values() {

@@ -48,7 +48,7 @@ func (t *transaction) assignRemoteNetwork(previous, rule *Rule, name string) *Er
 func (t *transaction) findNetworkID(name string) uint64 {
 	owner := t.tenant
 	if tenantName, networkName, isQualified := strings.Cut(name, "/"); isQualified {
-		owner, name = getValue(&t.tenantsByName, tenantName), networkName
+		owner, name = t.tenantsByName.hashed[tenantName], networkName
 	}
 	if owner != nil {
 		if network, exists := owner.networks.Get(name); exists {

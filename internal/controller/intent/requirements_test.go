@@ -109,7 +109,7 @@ func (m modelTable) hasOutdatedSegment(current *State, tenantID uint64) bool {
 
 // contradicts reports whether the table still has what operation, applied to previous, has revoked.
 func (m modelTable) contradicts(operation client.Operation, previous, current *State) bool {
-	tenant := getValue(&previous.tenantsByName, operation.Tenant)
+	tenant := getValue(&previous.tenantsByName.ordered, operation.Tenant)
 	switch operation.Type {
 	case client.OperationTenantDelete:
 		return m.hasOutdatedSegment(current, tenant.ID)

@@ -34,7 +34,7 @@ func (s *State) AdvanceForRestore(now time.Time) {
 	s.history.appendEntry(&historyEntry{
 		version: restore.Version, time: now, actor: SystemActor,
 		operationCount: 1, summaries: []operationSummary{{operationType: restoreOperationType}},
-	})
+	}, new(entryBuilder))
 }
 
 // GetLastRestore returns the most recent restore, if there was one.

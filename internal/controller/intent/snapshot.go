@@ -98,7 +98,7 @@ func DecodeSnapshot(reader io.Reader) (*State, error) {
 	if err != nil {
 		return nil, fmt.Errorf("decode intent snapshot: %w", err)
 	}
-	state.updateSpanCounts()
+	state.updateSpanCounts(nil)
 	state.buildGroupIndex()
 	return state, nil
 }

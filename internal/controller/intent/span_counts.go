@@ -52,8 +52,8 @@ func (s *State) takeSpanLog() spanLog {
 	return log
 }
 
-// updateSpanCounts applies the log, and returns the memberships whose reference count crossed zero.
-func (s *State) updateSpanCounts() (changedKeys []spanKey) {
+// updateSpanCounts applies the log, and appends the memberships whose reference count crossed zero to changedKeys.
+func (s *State) updateSpanCounts(changedKeys []spanKey) []spanKey {
 	countReference := func(network *networkIndex, hostID uint64, increment int32) {
 		s.addWork(workPerStep, 1)
 		if addToCount(network.spanCounts, hostID, increment) {
@@ -81,7 +81,7 @@ func (s *State) updateSpanCounts() (changedKeys []spanKey) {
 }
 
 func (t *transaction) commitSpans() {
-	keys := t.updateSpanCounts()
+	keys := t.updateSpanCounts(t.buffers.spanKeys[:0])
 	slices.SortFunc(keys, func(a, b spanKey) int { // Adjacent keys share the nodes of the interval trees.
 		return cmp.Or(cmp.Compare(a.networkID, b.networkID), cmp.Compare(a.hostID, b.hostID))
 	})

@@ -60,18 +60,19 @@ type State struct {
 	work         Work
 	sessions     *sessionStore
 
-	hostsByID       map[uint64]*hostIndex
-	hostsByName     btree.Map[string, *hostIndex]
-	hostsByAddress  map[netip.AddrPort]*Host
-	tunnelMTUCounts map[uint16]int32 // Of hosts.
-	tenantsByID     map[uint64]*tenantIndex
-	tenantsByName   btree.Map[string, *tenantIndex]
-	networksByID    map[uint64]*networkIndex
-	formerPortIDs   idSets            // By Port.PreviousHostID.
-	macOwnerSums    map[macKey]uint64 // The sum of the ids of the ports with a MAC. Only a transaction has several.
-	tokensByName    btree.Map[string, *Token]
-	tokensByHash    map[string]*Token
-	spanLog         spanLog // Empty outside a transaction.
+	hostsByID         map[uint64]*hostIndex
+	hostsByName       nameIndex[hostIndex]
+	hostsByAddress    map[netip.AddrPort]*Host
+	tunnelMTUCounts   map[uint16]int32 // Of hosts.
+	tenantsByID       map[uint64]*tenantIndex
+	tenantsByName     nameIndex[tenantIndex]
+	networksByID      map[uint64]*networkIndex
+	formerPortIDs     idSets            // By Port.PreviousHostID.
+	macOwnerSums      map[macKey]uint64 // The sum of the ids of the ports with a MAC. Only a transaction has several.
+	tokensByName      btree.Map[string, *Token]
+	tokensByHash      map[string]*Token
+	reusedTransaction *transaction
+	spanLog           spanLog // Empty outside a transaction.
 }
 
 // NewState returns the empty state of a new cluster, which starts at the top feature level.

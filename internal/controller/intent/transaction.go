@@ -42,7 +42,7 @@ type transaction struct {
 	tenant         *tenantIndex // Of the current operation; nil if it has none.
 
 	networkChanges       []NetworkChange
-	networkChangeIndexes map[uint64]int
+	networkChangeIndexes map[uint64]int // Of all but the first.
 	writtenHostIDs       []uint64
 	writtenTenantIDs     []uint64
 	notifiedTenantIDs    []uint64
@@ -59,6 +59,22 @@ type transaction struct {
 	departedHostIDs       []uint64
 	departureVersion      uint64
 	awaitedTenantVersions map[uint64]uint64
+
+	buffers transactionBuffers
+}
+
+// transactionBuffers is the initial storage of a transaction's lists, which is enough for a usual change. Nothing that
+// outlives the transaction may refer to it.
+type transactionBuffers struct {
+	writes                                                [1]recordWrite
+	summaries                                             [1]operationSummary
+	writtenRules                                          [1]writtenRule
+	writtenTenantIDs, departedHostIDs, affectedNetworkIDs [2]uint64
+	bindings                                              [2]bindingChange
+	spanKeys                                              [2]spanKey
+	scopes                                                [1]tenantScope
+	entry                                                 entryBuilder
+	values                                                [256]byte
 }
 
 // A deferredCheck is an error in an intermediate state, which a later operation may resolve.
@@ -72,11 +88,19 @@ func (s *State) beginTransaction(command *Command) *transaction {
 	s.addWork(workPerTransaction, 1)
 	s.addWork(workPerCommandByte, len(command.encodedBody))
 	s.addWork(workPerOperation, len(command.Operations))
-	return &transaction{
-		State: s, command: command, version: s.Version() + 1, previousMetadata: s.metadata,
-		networkChangeIndexes: map[uint64]int{},
+	if s.reusedTransaction == nil {
+		s.reusedTransaction = &transaction{}
 	}
+	t := s.reusedTransaction
+	t.State, t.command, t.version, t.previousMetadata = s, command, s.Version()+1, s.metadata
+	t.writes, t.summaries, t.writtenRules = t.buffers.writes[:0], t.buffers.summaries[:0], t.buffers.writtenRules[:0]
+	t.writtenTenantIDs, t.departedHostIDs = t.buffers.writtenTenantIDs[:0], t.buffers.departedHostIDs[:0]
+	t.spanLog.bindings = t.buffers.bindings[:0]
+	return t
 }
+
+// release ends a commit or a rollback.
+func (t *transaction) release() { *t = transaction{} }
 
 func (t *transaction) execute() *Error {
 	actor, err := t.resolveActor(t.command.Actor)
@@ -111,6 +135,7 @@ func (t *transaction) execute() *Error {
 
 func (t *transaction) executeOperations() *Error {
 	defer t.releaseHeldAddresses()
+	t.writes, t.summaries = slices.Grow(t.writes, len(t.command.Operations)), slices.Grow(t.summaries, len(t.command.Operations))
 	for index := range t.command.Operations {
 		t.operationIndex = index
 		if err := t.executeOperation(&t.command.Operations[index]); err != nil {
@@ -138,9 +163,11 @@ func (t *transaction) allocateID() uint64 {
 // getNetworkChange returns a pointer that is valid until its next call.
 func (t *transaction) getNetworkChange(networkID uint64) *NetworkChange {
 	index, exists := t.networkChangeIndexes[networkID]
-	if !exists {
+	if !exists && (len(t.networkChanges) == 0 || t.networkChanges[0].NetworkID != networkID) {
 		index = len(t.networkChanges)
-		t.networkChangeIndexes[networkID] = index
+		if index > 0 {
+			setMapValue(&t.networkChangeIndexes, networkID, index)
+		}
 		t.networkChanges = append(t.networkChanges, NetworkChange{NetworkID: networkID})
 	}
 	return &t.networkChanges[index]
@@ -161,6 +188,7 @@ func (t *transaction) addSummary(tenant *tenantIndex, summary operationSummary) 
 }
 
 func (t *transaction) rollBack() {
+	defer t.release()
 	t.restoreNetworkIndexes()
 	for _, write := range slices.Backward(t.writes) {
 		write.kind.undoWrite(t.State, write.previous, write.next)
@@ -170,6 +198,7 @@ func (t *transaction) rollBack() {
 }
 
 func (t *transaction) commit() *Change {
+	defer t.release()
 	t.deleteOrphanedRules()
 	if t.previousMetadata.FeatureLevel < Level2 && t.HasLevel(Level2) {
 		t.leaveLevel1()
@@ -183,7 +212,7 @@ func (t *transaction) commit() *Change {
 	t.commitGroups()
 
 	slices.SortFunc(t.networkChanges, func(a, b NetworkChange) int { return cmp.Compare(a.NetworkID, b.NetworkID) })
-	var affectedNetworkIDs []uint64
+	affectedNetworkIDs := t.buffers.affectedNetworkIDs[:0]
 	for index := range t.networkChanges {
 		change := &t.networkChanges[index]
 		for _, ids := range []*[]uint64{&change.PortIDs, &change.RuleIDs, &change.PeerIDs, &change.JoinedHostIDs, &change.LeftHostIDs} {
@@ -238,5 +267,5 @@ func (t *transaction) commitHistory(affectedNetworkIDs []uint64) {
 	if t.HasLevel(Level2) {
 		t.valueHistory.appendMessage(t.version, t.encodeValues())
 	}
-	t.history.appendEntry(&entry)
+	t.history.appendEntry(&entry, &t.buffers.entry)
 }
