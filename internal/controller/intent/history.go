@@ -104,6 +104,9 @@ func (h *history) archiveOldestEntry() {
 	record := chunk.getRecord(chunk.firstVersion)
 	if h.archive.maxSize == 0 {
 		h.archive.setDiscardedVersion(record.version)
+	} else if tenantID := record.getOnlyTenantID(); tenantID != 0 {
+		h.archive.insertFragment(archivedFragment{getTenantOwner(tenantID), record.version, slices.Clone(record.data)})
+		h.archive.evictExcess()
 	} else {
 		h.archive.addEntry(record.version, h.decodeRecord(record))
 	}

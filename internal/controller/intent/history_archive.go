@@ -124,6 +124,10 @@ func (a *historyArchive) addEntry(version uint64, entry *storedpb.HistoryEntry) 
 		}
 		a.insertFragment(archivedFragment{owner, version, appendMessage(nil, entry)})
 	}
+	a.evictExcess()
+}
+
+func (a *historyArchive) evictExcess() {
 	for a.size > a.maxSize {
 		a.evictOldestFragment(a.queuesBySize[0])
 	}

@@ -13,6 +13,9 @@ import (
 // maxSummaryCount bounds the operations that a history entry stores for each tenant, and that a reply lists.
 const maxSummaryCount = 1000
 
+// Field numbers of storedpb.HistoryEntry, and the last one of storedpb.HistoryPart.
+const tenantIDsFieldNumber, partsFieldNumber, deletesTenantFieldNumber = 1, 2, 6
+
 type operationSummary struct {
 	operationType    string
 	tenantID         uint64
@@ -132,7 +135,6 @@ func (r historyRecord) hasTenant(tenantID uint64) bool {
 	if r.format == historyFormat1 {
 		return slices.Contains(reader.readNumbers(make([]uint64, 0, 8)), tenantID)
 	}
-	const tenantIDsFieldNumber = 1
 	if reader.readNumber() != protowire.EncodeTag(tenantIDsFieldNumber, protowire.BytesType) {
 		return false
 	}
@@ -144,6 +146,39 @@ func (r historyRecord) hasTenant(tenantID uint64) bool {
 		}
 	}
 	return false
+}
+
+// getOnlyTenantID returns the tenant of a record of the window that equals its own archived fragment, as most do: it has
+// one part, which does not delete its tenant. It returns 0 for any other record.
+func (r historyRecord) getOnlyTenantID() uint64 {
+	if r.format != historyFormat2 {
+		return 0
+	}
+	part, partCount := findField(r.data, partsFieldNumber)
+	if _, deletionCount := findField(part, deletesTenantFieldNumber); partCount != 1 || deletionCount != 0 {
+		return 0
+	}
+	tenantIDs, _ := findField(r.data, tenantIDsFieldNumber)
+	tenantID, _ := protowire.ConsumeVarint(tenantIDs)
+	return tenantID
+}
+
+// findField returns the last value of a length-delimited field, and how often the field occurs, or -1 if message is malformed.
+func findField(message []byte, fieldNumber protowire.Number) (value []byte, count int) {
+	for len(message) > 0 {
+		number, wireType, size := protowire.ConsumeField(message)
+		if size < 0 {
+			return nil, -1
+		}
+		if number == fieldNumber {
+			count++
+			if wireType == protowire.BytesType {
+				value, _ = protowire.ConsumeBytes(message[protowire.SizeTag(number):])
+			}
+		}
+		message = message[size:]
+	}
+	return value, count
 }
 
 // decodeRecord returns a partial entry without parts for a malformed record, so that its version awaits every host.
