@@ -3,7 +3,7 @@
 //
 // Invariants:
 //   - After Compile has run for every Change, the segments equal those of New on the same state.
-//   - One record is one entry. Groups stay sets and port ranges stay ranges, so the cost of a change
+//   - One record is at most one entry. Groups stay sets and port ranges stay ranges, so the cost of a change
 //     depends on the records that it wrote and only logarithmically on the size of the network.
 //   - Segments are immutable, and all hosts in a span share them and the encoding of each update.
 package compiler
@@ -44,7 +44,9 @@ func New(state *intent.State) *Compiler {
 	c := &Compiler{state: state, segments: map[uint64]segment{}}
 	entries := map[uint64][]flowtable.Entry{}
 	for port := range state.Ports() {
-		entries[port.NetworkID] = append(entries[port.NetworkID], encodePort(state, port))
+		if state.HasTableEntry(port) {
+			entries[port.NetworkID] = append(entries[port.NetworkID], encodePort(state, port))
+		}
 	}
 	for rule := range state.Rules() {
 		entries[rule.NetworkID] = append(entries[rule.NetworkID], encodeRule(rule))
@@ -108,14 +110,16 @@ func (c *Compiler) GetFanOutSize(change *SegmentChange) int {
 }
 
 // listEntryChanges encodes the written records that are now in the network, and deletes the others.
-func (c *Compiler) listEntryChanges(network *intent.Network, change *intent.NetworkChange) (puts []flowtable.Entry, deletes []flowtable.Key) {
+func (c *Compiler) listEntryChanges(
+	network *intent.Network, change *intent.NetworkChange,
+) (puts []flowtable.Entry, deletes []flowtable.Key) {
 	if network == nil {
 		deletes = append(deletes, flowtable.Key{Kind: flowtable.KindNetwork, ID: change.NetworkID})
 	} else if network.Version == c.state.Version() {
 		puts = append(puts, encodeNetwork(network))
 	}
 	for _, id := range change.PortIDs {
-		if port := c.state.GetPortByID(id); port != nil {
+		if port := c.state.GetPortByID(id); port != nil && c.state.HasTableEntry(port) {
 			puts = append(puts, encodePort(c.state, port))
 		} else {
 			deletes = append(deletes, flowtable.Key{Kind: flowtable.KindPort, ID: id})

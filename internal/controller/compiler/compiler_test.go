@@ -90,6 +90,29 @@ func TestIncrementalCompilationEqualsCompilationFromScratch(t *testing.T) {
 	require.Greater(t, comparedSegmentCount, 100)
 }
 
+func TestRaiseRemovesEntriesOfPortsThatWereNeverBound(t *testing.T) {
+	state := intent.NewStateAtLevel(intent.Level1)
+	incremental := New(state)
+	const networkID, portID = 3, 4
+	requireEntryAfter := func(expected bool, operations ...client.Operation) {
+		t.Helper()
+		result, err := state.Apply(&intent.Command{Actor: intent.SystemActor, Operations: operations})
+		require.NoError(t, err)
+		incremental.Compile(result.Change)
+		_, actual := incremental.GetSegment(networkID).Get(flowtable.Key{Kind: flowtable.KindPort, ID: portID})
+		require.Equal(t, expected, actual)
+		require.Equal(t, New(state).GetSegment(networkID).Digest(), incremental.GetSegment(networkID).Digest())
+	}
+	requireEntryAfter(true,
+		client.Operation{Type: client.OperationHostCreate, Name: "h1", TunnelAddress: "192.0.2.1"},
+		client.Operation{Type: client.OperationTenantCreate, Tenant: "acme", Networks: []client.Network{{Name: "web", CIDR: "10.0.0.0/24"}}},
+		client.Operation{Type: client.OperationPortCreate, Tenant: "acme", Port: &client.Port{Name: "p", Network: "web"}})
+	requireEntryAfter(false, client.Operation{Type: client.OperationFeatureLevelSet, FeatureLevel: intent.Level2})
+	requireEntryAfter(false, client.Operation{Type: client.OperationPortRegroup, Tenant: "acme", Name: "p", Groups: []string{"app"}})
+	requireEntryAfter(true, client.Operation{Type: client.OperationPortMove, Tenant: "acme", Name: "p", Host: "h1"})
+	requireEntryAfter(true, client.Operation{Type: client.OperationPortUnbind, Tenant: "acme", Name: "p"})
+}
+
 func TestEntriesCarryEveryField(t *testing.T) {
 	state := intent.NewState()
 	_, err := state.Apply(&intent.Command{Actor: intent.SystemActor, Operations: []client.Operation{

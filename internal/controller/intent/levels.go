@@ -84,7 +84,11 @@ func (t *transaction) setFeatureLevel(operation *client.Operation) *Error {
 	); err != nil {
 		return err
 	}
+	wasLevel1 := !t.HasLevel(Level2)
 	t.metadata.FeatureLevel = operation.FeatureLevel
+	if wasLevel1 {
+		t.markPortsWithoutEntryChanged()
+	}
 	return nil
 }
 

@@ -60,6 +60,23 @@ func (t *transaction) markPortChanged(port *Port) {
 	change.PortIDs = append(change.PortIDs, port.ID)
 }
 
+// HasTableEntry reports whether the port is in its network's segment. From Level2, a port that no administrator has
+// bound is not, so a tenant cannot fill other hosts' tables with it. A port that has left a host keeps its entry,
+// which tells the switches who may still hold its connections.
+func (s *State) HasTableEntry(port *Port) bool {
+	return port.HostID != 0 || port.PreviousHostID != 0 || !s.HasLevel(Level2)
+}
+
+// markPortsWithoutEntryChanged schedules the deletion of the entries that only level 1 has.
+func (t *transaction) markPortsWithoutEntryChanged() {
+	t.addWork(workPerStep, t.ports.Len())
+	for port := range t.Ports() {
+		if !t.HasTableEntry(port) {
+			t.markPortChanged(port)
+		}
+	}
+}
+
 // markFormerPortsChanged schedules the recompilation of the ports whose PreviousHostID is hostID.
 func (t *transaction) markFormerPortsChanged(hostID uint64) {
 	for _, portID := range slices.Sorted(maps.Keys(t.formerPortIDs[hostID])) {
