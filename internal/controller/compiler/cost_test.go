@@ -14,8 +14,8 @@ import (
 )
 
 var (
-	searchScale = flag.Int("search-scale", quotaScale/10, "size of the searched states, in percent of a tenant's default quotas")
-	searchCount = flag.Int("search-count", 60, "requests that the search measures in each state")
+	searchScale = flag.Int("search-scale", quotaScale/20, "size of the searched states, in percent of a tenant's default quotas")
+	searchCount = flag.Int("search-count", 100, "requests that the search measures in each state")
 	searchSeed  = flag.Uint64("search-seed", 1, "seed of the search")
 	searchTime  = flag.Bool("search-time", false, "also maximize measured time, which finds uncounted work but is not reproducible")
 )
@@ -58,7 +58,7 @@ func mutateRequest(random *rand.Rand, request costRequest, state *costState) cos
 	step := chooseItem(random, slices.Sorted(maps.Keys(tenantSteps))...)
 	request.steps = slices.Clone(request.steps)
 	switch choice := random.IntN(7); {
-	case len(request.steps) == 0 || (choice == 0 && len(request.steps) < 4):
+	case choice == 0 && len(request.steps) < 4:
 		request.steps = slices.Insert(request.steps, random.IntN(len(request.steps)+1), step)
 	case choice == 1 && len(request.steps) > 1:
 		request.steps = request.steps[1:]
@@ -82,17 +82,22 @@ func requireLinearCost(t *testing.T, request costRequest, cost requestCost) {
 	}
 }
 
-// The search keeps the best request of each objective, and mutates one of them. With -v it lists them.
+// The search tries each step alone, and then mutates the best request of some objective. With -v it lists the best.
 func TestSearchFindsNoRequestOfSuperlinearCost(t *testing.T) {
 	for layoutIndex, layout := range slices.Sorted(maps.Keys(ruleLayouts)) {
 		state, objectives := newCostState(t, *searchScale, layout), listObjectives()
 		random := rand.New(rand.NewPCG(*searchSeed, uint64(layoutIndex)))
-		bestRequests := slices.Repeat([]costRequest{{repeatCount: 1, mode: modeApply}}, len(objectives))
+		bestRequests := make([]costRequest, len(objectives))
 		bestCosts := make([]*requestCost, len(objectives))
-		for range *searchCount {
+		steps := slices.Sorted(maps.Keys(tenantSteps))
+		for iteration := range *searchCount {
 			request := chooseItem(random, bestRequests...)
-			for range 1 + random.IntN(5) {
-				request = mutateRequest(random, request, state)
+			if iteration < len(steps) {
+				request = costRequest{steps: steps[iteration : iteration+1], repeatCount: state.getSpokeCount(), mode: modeApply}
+			} else {
+				for range 1 + random.IntN(4) {
+					request = mutateRequest(random, request, state)
+				}
 			}
 			cost := state.measureRequest(request)
 			requireLinearCost(t, request, cost)

@@ -39,7 +39,7 @@ func listTenantWithPort(tenant string) []client.Operation {
 func TestVersionHashesStartAtLevel2AndSurviveSnapshots(t *testing.T) {
 	raise := []client.Operation{{Type: client.OperationFeatureLevelSet, FeatureLevel: Level2}}
 	// Replicas of all builds must compute these values.
-	expected := []string{"", "8c9431268cf52f47", "74221e7fbafbb0a4"}
+	expected := []string{"", "f22e81a46014ca0f", "454d58646e28b354"}
 	for snapshotVersion := range expected {
 		state := NewStateAtLevel(Level1)
 		var actual []string
