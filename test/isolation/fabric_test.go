@@ -2,6 +2,7 @@ package isolation
 
 import (
 	"bufio"
+	"crypto/rand"
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/json"
@@ -119,6 +120,20 @@ func (f *fabric) resetTenants(t *testing.T) {
 	}
 	f.subjectToken, err = f.Client.CreateToken(t.Context(), client.Token{Name: subject, Role: client.RoleTenant, Tenant: subject})
 	require.NoError(t, err)
+	f.variables["own_session"], f.variables["foreign_session"] = f.createSession(t, f.subjectToken), "1-"+rand.Text()
+	if f.isShared {
+		token, err := f.Client.CreateToken(t.Context(), client.Token{Name: partner, Role: client.RoleTenant, Tenant: partner})
+		require.NoError(t, err)
+		f.variables["foreign_session"] = f.createSession(t, token)
+	}
+}
+
+func (f *fabric) createSession(t *testing.T, token string) string {
+	tokenClient, err := client.New(client.Config{URLs: f.GetURLs(), Token: token, Transport: f.transport})
+	require.NoError(t, err)
+	id, err := tokenClient.CreateSession(t.Context())
+	require.NoError(t, err)
+	return id
 }
 
 func (f *fabric) applyProvision(t *testing.T, p provision) {
@@ -167,17 +182,23 @@ func (f *fabric) sendRequest(t *testing.T, r request) response {
 	require.NoError(t, err)
 	httpRequest.Header.Set("Authorization", "Bearer "+f.subjectToken)
 	actual := f.fetchResponse(t, httpRequest)
-	if r.route.ID == "commit_transaction" && actual.status == http.StatusOK {
-		f.recordCommit(t, actual.body)
+	if strings.HasPrefix(r.route.ID, "commit_") && actual.status == http.StatusOK {
+		f.recordCommits(t, actual.body)
 	}
 	actual.body = normalizeBody(actual.body)
 	return actual
 }
 
-func (f *fabric) recordCommit(t *testing.T, body string) {
-	var result client.TransactionResult
-	require.NoError(t, json.Unmarshal([]byte(body), &result))
-	if !result.DryRun {
+func (f *fabric) recordCommits(t *testing.T, body string) {
+	var decoded struct {
+		client.TransactionResult
+		client.BatchResults
+	}
+	require.NoError(t, json.Unmarshal([]byte(body), &decoded))
+	for _, result := range append(decoded.Results, client.BatchResult{Version: decoded.Version}) {
+		if decoded.DryRun || result.Version == 0 {
+			continue
+		}
 		f.variables["own_version"] = result.Version
 		enforcement, err := f.Client.GetEnforcement(t.Context(), result.Version, client.EnforcementOptions{Wait: testutil.Timeout})
 		require.NoError(t, err)
@@ -191,6 +212,7 @@ var (
 	identifierPatterns = []*regexp.Regexp{
 		regexp.MustCompile(`(version(?:":| is | )|"next":")(\d+)`),
 		regexp.MustCompile(`(id(?:":| is | )|remote_network(?:":| ))(\d+)`),
+		regexp.MustCompile(`(")(\d+-[A-Z2-7]{26})`), // A session.
 		regexp.MustCompile(`("mac":"06:)([\da-f:]+)`),
 	}
 )

@@ -49,6 +49,7 @@ var values = map[string][]string{
 	"after":   {"0", "a", "$own_version", "$foreign_version"},
 	"before":  {"$own_version", "$foreign_version", "999999999"},
 	"cursor":  {"$foreign_id.$own_version"},
+	"session": {"$own_session", "$own_session", "$foreign_session"},
 	"limit":   {"1", "2", "1000"},
 	"wait":    {"1m"},
 	"dry_run": {"true", "false"},
@@ -110,7 +111,8 @@ var placeholderPattern = regexp.MustCompile(`\{\w+\}`)
 type generator struct {
 	random *rand.Rand
 	// routes repeats each route according to its weight.
-	routes []route
+	routes     []route
+	batchCount int
 }
 
 func newGenerator(seed uint64, routes []route) *generator {
@@ -118,7 +120,7 @@ func newGenerator(seed uint64, routes []route) *generator {
 	for _, r := range routes {
 		weight := 1
 		if r.allowsRole(client.RoleTenant) {
-			weight = max(4, map[string]int{"commit_transaction": 70, "trace_packet": 20, "list_history": 20}[r.ID])
+			weight = max(4, map[string]int{"commit_transaction": 70, "commit_batch": 15, "trace_packet": 20, "list_history": 20}[r.ID])
 		}
 		g.routes = append(g.routes, slices.Repeat([]route{r}, weight)...)
 	}
@@ -160,6 +162,10 @@ func (g *generator) generateProvision() (p provision) {
 	return p
 }
 
+func (g *generator) generateTransaction() string {
+	return `{"operations":[` + g.expandTemplate(subjectOperations...) + g.generatePadding(subject) + "]}"
+}
+
 func (g *generator) generateRequest() request {
 	r := request{route: selectElement(g, g.routes)}
 	query := url.Values{}
@@ -171,7 +177,13 @@ func (g *generator) generateRequest() request {
 	r.target = g.expandTemplate(r.route.path) + "?" + strings.ReplaceAll(query.Encode(), "%24", "$")
 	switch r.route.ID {
 	case "commit_transaction":
-		r.body = `{"operations":[` + g.expandTemplate(subjectOperations...) + g.generatePadding(subject) + "]}"
+		r.body = g.generateTransaction()
+	case "commit_batch":
+		g.batchCount++
+		r.body = fmt.Sprintf(`{"session":"%s","sequence":%d,"transactions":[%s,%s]}`,
+			g.selectValue("session"), g.batchCount, g.generateTransaction(), g.generateTransaction())
+	case "stream_enforcement":
+		r.body = g.expandTemplate(`{"versions":[{version}]}`)
 	case "trace_packet":
 		r.body = g.expandTemplate(`{"port":"{name}","destination_ip":"{ip}","protocol":"icmp"}`)
 	}

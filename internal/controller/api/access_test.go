@@ -22,7 +22,7 @@ import (
 var permittedRoutes = map[string][]string{
 	"a":  {"list_tokens", "add_replica", "remove_replica", "get_snapshot", "get_restore", "fence_former_replicas"},
 	"aj": {"enroll_host"},
-	"at": {"commit_transaction"},
+	"at": {"commit_transaction", "create_session", "commit_batch"},
 	"ar": {
 		"list_hosts", "get_host", "list_host_ports", "get_host_table", "get_host_difference", "get_host_connections",
 		"get_host_counters", "get_status", "list_pending_changes", "list_latency_samples", "get_metrics",
@@ -30,7 +30,7 @@ var permittedRoutes = map[string][]string{
 	"art": {
 		"get_enforcement", "list_history", "watch_history", "get_identity", "trace_packet", "list_tenants", "get_tenant", "get_policy",
 		"list_networks", "get_network", "list_ports", "get_port", "list_rules", "get_rule", "list_groups", "list_peerings",
-		"get_tenant_enforcement",
+		"get_tenant_enforcement", "stream_enforcement",
 	},
 }
 
@@ -40,6 +40,7 @@ var expectedCodes = map[string]string{
 	"get_host_difference":  "host_unreachable",
 	"get_host_connections": "host_unreachable",
 	"get_host_counters":    "host_unreachable",
+	"commit_batch":         "unknown_session",
 	"get_restore":          "not_found",
 	"remove_replica":       "not_found",
 }
@@ -96,6 +97,10 @@ func (f *fixture) buildBody(routeID, tenant string) any {
 	switch routeID {
 	case "commit_transaction":
 		return client.Transaction{Operations: []client.Operation{newRulePut(tenant, tenant+"-rule", client.ActionAllow)}}
+	case "commit_batch":
+		return newBatch("absent", 1, newRulePut(tenant, tenant+"-rule", client.ActionAllow))
+	case "stream_enforcement":
+		return client.VersionList{Versions: []uint64{f.versions[tenant]}}
 	case "trace_packet":
 		return client.TraceRequest{Port: tenant + "-port", DestinationIP: "10.0.0.2", Protocol: client.ProtocolICMP}
 	case "add_replica":

@@ -36,6 +36,8 @@ var statusByCode = map[problemCode]int{
 	intent.CodeAlreadyExists:        http.StatusConflict,
 	intent.CodeRuleConflict:         http.StatusConflict,
 	intent.CodeStateConflict:        http.StatusConflict,
+	intent.CodeUnknownSession:       http.StatusConflict,
+	intent.CodeStaleSequence:        http.StatusConflict,
 	intent.CodeGone:                 http.StatusGone,
 	intent.CodePreconditionFailed:   http.StatusPreconditionFailed,
 	codeTooLarge:                    http.StatusRequestEntityTooLarge,

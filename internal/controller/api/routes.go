@@ -26,7 +26,9 @@ var (
 )
 
 func (s *server) listRoutes() []route {
-	return slices.Concat(s.listPolicyRoutes(), s.listTenantRoutes(), s.listHostRoutes(), s.listClusterRoutes(), s.listBackupRoutes())
+	return slices.Concat(
+		s.listPolicyRoutes(), s.listBatchRoutes(), s.listTenantRoutes(), s.listHostRoutes(), s.listClusterRoutes(), s.listBackupRoutes(),
+	)
 }
 
 func (s *server) listPolicyRoutes() []route {
@@ -64,6 +66,24 @@ func (s *server) listPolicyRoutes() []route {
 		id: "trace_packet", method: http.MethodPost, path: "/v1/tenants/{tenant}/trace", roles: readers,
 		summary: "Give the verdict for a packet, by the desired state and by the installed tables",
 		handler: newBodyHandler(s.tracePacket),
+	}}
+}
+
+func (s *server) listBatchRoutes() []route {
+	return []route{{
+		id: "create_session", method: http.MethodPost, path: "/v1/sessions", roles: writers, consistency: checkedAtCommit,
+		summary: "Create a session, which orders batches",
+		handler: newJSONHandler(s.createSession),
+	}, {
+		id: "commit_batch", method: http.MethodPost, path: "/v1/batches", roles: writers, consistency: checkedAtCommit,
+		summary:    "Apply independent transactions in order, at most once",
+		parameters: []parameter{waitParameter},
+		handler:    s.newBatchHandler(),
+	}, {
+		id: "stream_enforcement", method: http.MethodPost, path: "/v1/enforcement", roles: readers, consistency: localForOperators,
+		summary:    "Stream one line for each version, when it is enforced or the wait ends",
+		parameters: []parameter{waitParameter},
+		handler:    s.newEnforcementStreamHandler(),
 	}}
 }
 

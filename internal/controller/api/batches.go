@@ -1,0 +1,145 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"reflect"
+
+	"github.com/go-json-experiment/json/jsontext"
+
+	"norvale.example/fabric/client"
+	"norvale.example/fabric/internal/controller/intent"
+	"norvale.example/fabric/internal/platform/wallclock"
+)
+
+const maxSessionIDLength = 255
+
+func (s *server) createSession(r *request) (client.Session, error) {
+	ctx, cancel := context.WithTimeout(r.Context(), quorumTimeout)
+	defer cancel()
+	id, err := s.Replica.CommitSession(ctx, intent.Command{Actor: r.actor, Time: wallclock.Now(), SessionNonce: rand.Text()})
+	return client.Session{ID: id}, err
+}
+
+// A batchBody is a client.Batch whose transactions are decoded separately, so that a malformed one rejects only itself.
+type batchBody struct {
+	Session      string           `json:"session"`
+	Sequence     uint64           `json:"sequence"`
+	Transactions []jsontext.Value `json:"transactions"`
+}
+
+func (b *batchBody) validateEnvelope() error {
+	switch {
+	case b.Session == "" || len(b.Session) > maxSessionIDLength:
+		return newFieldProblem("session", "has %d bytes, expected an id from POST /v1/sessions", len(b.Session))
+	case b.Sequence == 0:
+		return newFieldProblem("sequence", "is 0 or absent, expected at least 1")
+	case len(b.Transactions) == 0 || len(b.Transactions) > client.MaxBatchLength:
+		return newFieldProblem("transactions", "has %d elements, expected 1 to %d", len(b.Transactions), client.MaxBatchLength)
+	}
+	return nil
+}
+
+func (s *server) newBatchHandler() handler {
+	result := newBodyHandler(s.commitBatch)
+	result.requestType = reflect.TypeFor[client.Batch]()
+	return result
+}
+
+func (s *server) commitBatch(r *request, body *batchBody) (response client.BatchResults, err error) {
+	wait, err := r.getWait()
+	if err != nil {
+		return response, err
+	}
+	if err := body.validateEnvelope(); err != nil {
+		return response, err
+	}
+	hasWait := r.query.Has(waitParameter.name)
+	if hasWait { // After the commit, an error status would misreport the batch as refused.
+		if err := r.reserveWaitMemory(len(body.Transactions)); err != nil {
+			return response, err
+		}
+	}
+	outcomes, err := s.proposeBatch(r, body)
+	if err != nil {
+		return response, err
+	}
+	response.Results = make([]client.BatchResult, len(outcomes))
+	for index, outcome := range outcomes {
+		response.Results[index].Version = outcome.Version
+		if outcome.Rejection != nil {
+			response.Results[index].Error = convertError(outcome.Rejection)
+		}
+	}
+	if hasWait {
+		s.addEnforcement(r, response.Results, wait)
+	}
+	return response, nil
+}
+
+func (s *server) proposeBatch(r *request, body *batchBody) (outcomes []intent.Outcome, err error) {
+	entry := intent.Command{Actor: r.actor, Time: wallclock.Now()}
+	transactions := make([]intent.BatchTransaction, len(body.Transactions))
+	operationLists := make([][]client.Operation, len(transactions))
+	for index, encoded := range body.Transactions {
+		transactions[index] = s.decodeBatchTransaction(r, entry, encoded)
+		operationLists[index] = transactions[index].Operations
+	}
+	refusals, release, err := s.admitBatch(r, operationLists)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { release(err) }()
+	refuseInOrder(transactions, refusals)
+	entry.Batch = &intent.Batch{SessionID: body.Session, Sequence: body.Sequence, Transactions: transactions}
+	// A client that disconnects cannot withdraw its proposal, so it must not free its slot in the window.
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(r.Context()), quorumTimeout)
+	defer cancel()
+	return s.Replica.CommitBatch(ctx, entry)
+}
+
+// decodeBatchTransaction takes the actor and the time from command.
+func (s *server) decodeBatchTransaction(r *request, command intent.Command, encoded []byte) intent.BatchTransaction {
+	var transaction client.Transaction
+	err := decodeJSON(encoded, &transaction)
+	if err == nil {
+		command.Operations = transaction.Operations
+		err = s.checkCommand(r, &command)
+	}
+	if err != nil {
+		return intent.BatchTransaction{Refusal: newLoggedRefusal(convertError(err))}
+	}
+	return intent.BatchTransaction{Operations: transaction.Operations}
+}
+
+// refuseInOrder applies each refusal to its transaction, and to every later one that shares a tenant with a refused one. So
+// the client can send the refused transactions again without reordering those of any tenant.
+func refuseInOrder(transactions []intent.BatchTransaction, refusals []*client.Problem) {
+	refusalsByTenant := map[string]*client.Problem{}
+	for index, refusal := range refusals {
+		if refusal == nil && len(refusalsByTenant) == 0 {
+			continue
+		}
+		tenants := client.ListTenants(transactions[index].Operations)
+		for _, tenant := range tenants {
+			refusal = cmp.Or(refusal, refusalsByTenant[tenant])
+		}
+		if refusal == nil {
+			continue
+		}
+		for _, tenant := range tenants {
+			refusalsByTenant[tenant] = refusal
+		}
+		transactions[index] = intent.BatchTransaction{Refusal: newLoggedRefusal(refusal)}
+	}
+}
+
+// newLoggedRefusal is the inverse of convertError.
+func newLoggedRefusal(problem *client.Problem) *intent.Error {
+	refusal := &intent.Error{Code: problemCode(problem.Code), Message: problem.Detail, Field: problem.Field, OperationIndex: -1}
+	if problem.OperationIndex != nil {
+		refusal.OperationIndex = *problem.OperationIndex
+	}
+	return refusal
+}
