@@ -15,7 +15,11 @@ import (
 
 const maxSessionIDLength = 255
 
+// createSession counts as one transaction, because it writes a log entry.
 func (s *server) createSession(r *request) (client.Session, error) {
+	if refusal := s.checkTransactionRate(r, nil); refusal != nil {
+		return client.Session{}, refusal
+	}
 	ctx, cancel := context.WithTimeout(r.Context(), quorumTimeout)
 	defer cancel()
 	id, err := s.Replica.CommitSession(ctx, intent.Command{Actor: r.actor, Time: wallclock.Now(), SessionNonce: rand.Text()})
