@@ -25,7 +25,7 @@ var permittedRoutes = map[string][]string{
 	"at": {"commit_transaction", "create_session", "commit_batch"},
 	"ar": {
 		"list_hosts", "get_host", "list_host_ports", "get_host_table", "get_host_difference", "get_host_connections",
-		"get_host_counters", "get_status", "list_pending_changes", "list_latency_samples", "get_metrics",
+		"get_host_counters", "get_status", "list_pending_changes", "list_latency_samples", "list_tenant_usage", "get_metrics",
 	},
 	"art": {
 		"get_enforcement", "list_history", "watch_history", "get_identity", "trace_packet", "list_tenants", "get_tenant", "get_policy",
