@@ -4,6 +4,8 @@ import (
 	"bufio"
 	"encoding/json"
 	"fmt"
+	"sync"
+	"sync/atomic"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -18,11 +20,15 @@ const maxApplyBatchSize = 256
 type applyTask struct {
 	message  *raftpb.Message
 	snapshot *raftstore.Snapshot
+	// getDecoded returns the decoded commands, with the indexes of message.Entries. Only its first call decodes them.
+	getDecoded func() []any
 }
 
 type applyQueue struct {
 	applierWake chan struct{}
 	applyTasks  []applyTask
+	// unfinishedTaskCount includes the tasks that the applier has taken from applyTasks.
+	unfinishedTaskCount atomic.Int64
 }
 
 // An applier tracks the replicated state at the last entry that its engine has processed.
@@ -32,12 +38,32 @@ type applier struct {
 	// commands await the state machine. sequences[i] is the proposal of commands[i], or 0.
 	commands  []Entry
 	sequences []uint64
-	// The amount of log since the last snapshot.
-	entryCount, byteCount, bulkByteCount int
-	isSavingSnapshot                     bool
+	replaySize
+	isSavingSnapshot bool
+}
+
+// queueCommittedEntries handles a MsgStorageApply. An idle applier decodes the entries itself, which saves a wake-up.
+func (e *engine) queueCommittedEntries(message *raftpb.Message) {
+	getDecoded := sync.OnceValue(func() []any { return e.decodeCommands(message.Entries) })
+	if e.unfinishedTaskCount.Load() > 0 {
+		e.workers.Go(func() { getDecoded() })
+	}
+	e.queueApplyTask(applyTask{message: message, getDecoded: getDecoded})
+}
+
+// decodeCommands skips a malformed entry, which applyEntry reports.
+func (e *engine) decodeCommands(entries []*raftpb.Entry) []any {
+	decoded := make([]any, len(entries))
+	for index, entry := range entries {
+		if content, err := decodeEntry(entry); err == nil && !isMembershipChange(entry) {
+			decoded[index] = e.node.config.StateMachine.Decode(content.body)
+		}
+	}
+	return decoded
 }
 
 func (e *engine) queueApplyTask(task applyTask) {
+	e.unfinishedTaskCount.Add(1)
 	e.applyTasks = append(e.applyTasks, task)
 	wakeWorker(e.applierWake)
 }
@@ -53,6 +79,7 @@ func (e *engine) runApplier() {
 				e.stop(fatalError{err})
 				return
 			}
+			e.unfinishedTaskCount.Add(-1)
 		}
 		clear(tasks)
 	}
@@ -64,8 +91,8 @@ func (e *engine) runApplyTask(task applyTask) error {
 	if task.snapshot != nil {
 		return e.restoreSnapshot(task.snapshot)
 	}
-	for _, entry := range task.message.Entries {
-		if err := e.applyEntry(entry); err != nil {
+	for index, decoded := range task.getDecoded() {
+		if err := e.applyEntry(task.message.Entries[index], decoded); err != nil {
 			return err
 		}
 	}
@@ -74,7 +101,7 @@ func (e *engine) runApplyTask(task applyTask) error {
 	return nil
 }
 
-func (e *engine) applyEntry(entry *raftpb.Entry) error {
+func (e *engine) applyEntry(entry *raftpb.Entry, decoded any) error {
 	a := &e.applier
 	if isMembershipChange(entry) || len(a.commands) == maxApplyBatchSize {
 		e.flushCommands()
@@ -98,7 +125,7 @@ func (e *engine) applyEntry(entry *raftpb.Entry) error {
 		return e.applyMembershipChange(content)
 	}
 	if entry.GetIndex() > e.node.stateIndex {
-		a.commands = append(a.commands, Entry{Position: a.position, Command: content.body})
+		a.commands = append(a.commands, Entry{Position: a.position, Command: content.body, Decoded: decoded})
 		a.sequences = append(a.sequences, content.sequence)
 	}
 	return nil
@@ -110,6 +137,9 @@ func (e *engine) flushCommands(responses ...*raftpb.Message) {
 	a := &e.applier
 	if len(a.commands) > 0 {
 		e.node.config.StateMachine.Apply(a.commands)
+	}
+	for index := range a.commands {
+		a.transactionCount += a.commands[index].TransactionCount
 	}
 	e.node.stateIndex = max(e.node.stateIndex, a.position.Index)
 	e.update(func() {
@@ -123,6 +153,9 @@ func (e *engine) flushCommands(responses ...*raftpb.Message) {
 		e.completeReads()
 		for _, response := range responses {
 			e.stepRaft(response)
+		}
+		if !e.hasCampaigned {
+			e.advanceVerification()
 		}
 	})
 	clear(a.commands)
@@ -160,7 +193,7 @@ func (e *engine) restoreSnapshot(snapshot *raftstore.Snapshot) error {
 	defer snapshot.Close()
 	a, n := &e.applier, e.node
 	a.position, a.members = Position{e.epoch, snapshot.Term, snapshot.Index}, snapshot.Membership
-	a.entryCount, a.byteCount, a.bulkByteCount = 0, 0, 0
+	a.replaySize = replaySize{}
 	n.publishMembership(a.members)
 	if n.stateClusterID != e.clusterID || n.stateIndex < snapshot.Index {
 		if snapshot.State.Size() > 0 {

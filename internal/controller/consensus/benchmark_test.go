@@ -17,7 +17,8 @@ import (
 
 type discardingMachine struct{}
 
-func (discardingMachine) Apply([]Entry) {}
+func (discardingMachine) Decode([]byte) any { return nil }
+func (discardingMachine) Apply([]Entry)     {}
 func (discardingMachine) Snapshot() func(io.Writer) error {
 	return func(io.Writer) error { return nil }
 }

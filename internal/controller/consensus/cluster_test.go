@@ -34,12 +34,15 @@ type commandList struct {
 	isSnapshotEndless atomic.Bool
 }
 
+func (l *commandList) Decode(command []byte) any { return string(command) }
+
 func (l *commandList) Apply(entries []Entry) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for index, entry := range entries {
 		entries[index].Result = len(l.commands)
-		l.commands, l.position = append(l.commands, string(entry.Command)), entry.Position
+		entries[index].TransactionCount = bytes.Count(entry.Command, []byte("command-"))
+		l.commands, l.position = append(l.commands, entry.Decoded.(string)), entry.Position
 	}
 }
 

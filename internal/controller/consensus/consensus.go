@@ -11,7 +11,7 @@
 //   - An engine exchanges Raft messages with a peer only after it has checked that peer's evidence
 //     against its own log.
 //   - No vote goes to a candidate whose log ends before an entry that a witness saw committed.
-//   - The state machine only moves forward, and its methods never run concurrently.
+//   - The state machine only moves forward, and its methods other than Decode never run concurrently.
 package consensus
 
 import (
@@ -70,12 +70,18 @@ type Entry struct {
 	Position
 	// Command is immutable and may be retained.
 	Command []byte
+	// Decoded is the result of StateMachine.Decode for Command.
+	Decoded any
 	// Result is set by the state machine, and returned by Propose on the proposing replica.
 	Result any
+	// TransactionCount is set by the state machine. It measures the work of replaying the entry.
+	TransactionCount int
 }
 
 // A StateMachine is the deterministic state that a cluster replicates.
 type StateMachine interface {
+	// Decode parses a command. It must not use the state, because it runs concurrently with all methods.
+	Decode(command []byte) any
 	// Apply executes entries in order. It must not retain the slice.
 	Apply(entries []Entry)
 	// Snapshot captures the current state cheaply. The returned function runs concurrently with Apply.
@@ -100,6 +106,6 @@ type Config struct {
 	// WitnessTimeout is how long a restarted replica waits for unreachable peers, and for switches,
 	// to contradict its disk. It must exceed the switches' redial interval. The default is 2 s.
 	WitnessTimeout time.Duration
-	// SnapshotEntryCount is the number of log entries between snapshots. The default is 50,000.
+	// SnapshotEntryCount is the most log entries between snapshots. Half as many stay in memory after one. The default is 50,000.
 	SnapshotEntryCount int
 }

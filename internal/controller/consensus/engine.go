@@ -18,7 +18,8 @@ import (
 // Timeouts count ticks, which a stalled process skips, so that its own stall does not expire them.
 const (
 	tickInterval = 50 * time.Millisecond
-	// A follower campaigns after electionTicks to 2*electionTicks-1 ticks without a leader.
+	// A follower campaigns after electionTicks to 2*electionTicks-1 ticks without a leader, unless its
+	// failureDetector was faster.
 	electionTicks = 8
 	// Requests and membership changes that Raft may have dropped are repeated every retryTicks.
 	retryTicks = 2
@@ -61,7 +62,12 @@ type engine struct {
 	routes                 map[uint64]Member // By Raft id.
 	tickCount              uint64
 	lastResponse           appendResponse
-	sendBuffer             [64 << 10]byte
+	detector               failureDetector
+	// deferredPreVote is the last request that Raft ignored because this replica still had a leader.
+	deferredPreVote *raftpb.Message
+	// leaderTerm is the last term in which a leader was known.
+	leaderTerm uint64
+	sendBuffer [64 << 10]byte
 
 	writeQueue
 	applyQueue
@@ -178,7 +184,7 @@ func (e *engine) dispatchOutput() {
 			case raftpb.MsgStorageAppend:
 				e.queueWrite(message)
 			case raftpb.MsgStorageApply:
-				e.queueApplyTask(applyTask{message: message})
+				e.queueCommittedEntries(message)
 			case raftpb.MsgVote:
 				// Raft would send it before the term is durable, so that a candidate that crashes
 				// could be elected twice in one term.
@@ -223,13 +229,14 @@ func (e *engine) handleTick() {
 	}
 	if e.tickCount%retryTicks == 0 {
 		e.requestEvidence()
-		e.refreshRead()
 		e.repeatMembershipChanges()
 	}
+	e.refreshRead()
 	e.retransmitProposals()
 	e.promoteLearners()
 	e.tickCommitWatchdog()
 	e.tickLinkProber()
+	e.tickFailureDetector()
 	e.tickRaft()
 	e.tickCount++
 }

@@ -49,6 +49,9 @@ func (e *engine) advanceVerification() {
 		e.stop(newSupersededError(epoch))
 	}
 	e.isVerified = e.isVerified || e.isEvidenceWaitOver()
+	if !e.isVerified && e.tickCount >= evidenceGraceTicks {
+		e.node.witnessGate.open()
+	}
 	// Raft ignores a campaign while the log's committed membership changes are still being replayed.
 	if e.isVerified && !e.hasCampaigned && (e.leaderID != raft.None || e.applied.Index >= e.state.Commit) {
 		e.hasCampaigned = true
@@ -62,10 +65,9 @@ func (e *engine) isEvidenceWaitOver() bool {
 	voters := e.latestMembers.ListVoters()
 	isUnchecked := func(voter Member) bool { return voter.ID != e.id && !e.checkedPeers[voter.Name] }
 	hasAllEvidence := len(voters) > 1 && !slices.ContainsFunc(voters, isUnchecked)
-	// Switches connect while the log is still being read. Peers need a running engine, so half of
-	// the timeout is counted in ticks.
+	// Switches get the whole timeout. Peers need a running engine, so half of it is also counted in ticks.
 	timeout := e.node.config.WitnessTimeout
-	hasExpired := time.Since(e.node.startTime) >= timeout && time.Duration(e.tickCount)*tickInterval >= timeout/2
+	hasExpired := e.node.witnessGate.getOpenDuration() >= timeout && time.Duration(e.tickCount)*tickInterval >= timeout/2
 	return hasAllEvidence || hasExpired
 }
 

@@ -37,9 +37,16 @@ func (e *engine) setLeader(state *raft.SoftState) {
 	if e.role == raft.StateLeader && e.members.IsRetired(e.id) {
 		e.transport.Broadcast(transport.KindResignation, nil)
 	}
-	if state.Lead != e.leaderID && state.Lead != raft.None {
+	if state.Lead != raft.None && e.leaderID == raft.None && e.state.Term == e.leaderTerm {
+		// The suspicion was wrong.
+		e.detector.recordStall(minSuspicionTicks)
+	}
+	if state.Lead != raft.None && e.state.Term > e.leaderTerm {
+		e.leaderTerm = e.state.Term
 		e.logger.Info("leader changed", "leader", e.routes[state.Lead].Name, "term", e.state.Term)
 		e.node.metrics.leaderChangeCount.Inc()
+	}
+	if state.Lead != e.leaderID && state.Lead != raft.None {
 		e.refreshRead()
 		e.isForwardingPaused = false
 	}
@@ -75,8 +82,14 @@ func (e *engine) startCampaign() {
 	}
 }
 
-// campaignIfMoreCurrent saves an election timeout when the first candidate cannot get this vote.
-func (e *engine) campaignIfMoreCurrent(preVote *raftpb.Message) {
+// handlePreVote saves an election timeout in two cases: the candidate has noticed the leader's failure before this
+// replica, or cannot get its vote.
+func (e *engine) handlePreVote(preVote *raftpb.Message) {
+	e.deferredPreVote = nil
+	if e.leaderID != raft.None {
+		e.deferredPreVote = preVote
+	}
+	e.stepRaft(preVote)
 	lastIndex := e.log.getLastIndex()
 	if cmp.Or(cmp.Compare(e.log.getTerm(lastIndex), preVote.GetLogTerm()), cmp.Compare(lastIndex, preVote.GetIndex())) > 0 {
 		e.startCampaign()
@@ -85,19 +98,27 @@ func (e *engine) campaignIfMoreCurrent(preVote *raftpb.Message) {
 
 func (e *engine) replaceLeader(term, leaderID uint64, rank int) {
 	// The first delay lets the leader's last appends arrive, which would restore its lease. The
-	// second lets the other voters forget it too, and staggers the campaigns to avoid a split vote.
+	// second staggers the campaigns to avoid a split vote.
 	_ = sleep(e.ctx, pollInterval)
 	e.update(func() {
 		if e.state.Term == term && e.leaderID == leaderID {
-			_ = e.raft.ForgetLeader()
+			e.forgetLeader()
 		}
 	})
-	_ = sleep(e.ctx, 2*pollInterval+time.Duration(rank)*tickInterval)
+	_ = sleep(e.ctx, time.Duration(rank)*tickInterval)
 	e.update(func() {
 		if e.state.Term == term {
 			e.startCampaign()
 		}
 	})
+}
+
+func (e *engine) forgetLeader() {
+	_ = e.raft.ForgetLeader()
+	e.dispatchOutput()
+	if e.deferredPreVote.GetTerm() > e.state.Term {
+		e.handleMessage(e.deferredPreVote)
+	}
 }
 
 // transferLeadership makes the most current voter the leader, if this replica is the leader.

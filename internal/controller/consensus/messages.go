@@ -107,9 +107,13 @@ func (e *engine) handleMessage(message *raftpb.Message) {
 		return
 	}
 	e.recordAcknowledgment(message)
-	e.stepRaft(message)
+	if message.GetFrom() == e.leaderID {
+		e.detector.recordContact()
+	}
 	if message.GetType() == raftpb.MsgPreVote {
-		e.campaignIfMoreCurrent(message)
+		e.handlePreVote(message)
+	} else {
+		e.stepRaft(message)
 	}
 }
 

@@ -22,13 +22,13 @@ type Node struct {
 	config    Config
 	directory *durable.Directory
 	metrics   *metrics
-	startTime time.Time
 
 	engine        atomic.Pointer[engine] // nil while the stored state is unusable.
 	idleStatus    atomic.Pointer[Status] // The role and detail while engine is nil.
 	membership    atomic.Pointer[Membership]
 	confirmedTime atomic.Pointer[time.Time]
 	witnesses     witnessSet
+	witnessGate   witnessGate
 
 	// applyMutex serializes calls of the state machine. It is taken before an engine's mutex.
 	applyMutex sync.Mutex
@@ -47,7 +47,7 @@ func New(config Config) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	n := &Node{config: config, directory: directory}
+	n := &Node{config: config, directory: directory, witnessGate: witnessGate{opened: make(chan struct{})}}
 	n.idleStatus.Store(&Status{Role: RoleVerifying, Detail: "reading the data directory"})
 	n.membership.Store(&Membership{})
 	n.confirmedTime.Store(&time.Time{})
@@ -72,7 +72,10 @@ func New(config Config) (*Node, error) {
 func (n *Node) Run(ctx context.Context) error {
 	defer n.directory.Close()
 	defer n.idleStatus.Store(&Status{Role: RoleStopped, Detail: "shutting down"})
-	n.startTime = time.Now()
+	defer time.AfterFunc(n.config.WitnessTimeout, n.witnessGate.open).Stop()
+	if !n.hasPeerSeeds() {
+		n.witnessGate.open()
+	}
 	var err error
 	hasJoined := false
 	for ctx.Err() == nil {
@@ -80,6 +83,7 @@ func (n *Node) Run(ctx context.Context) error {
 		switch {
 		case err == nil:
 			err, hasJoined = n.runEngine(ctx, hasJoined), false
+			n.witnessGate.open()
 		case errors.As(err, &fatal):
 			return fatal.error
 		case errors.Is(err, raftstore.ErrUnsupportedFormat):

@@ -122,6 +122,7 @@ func (e *engine) confirmRead(state raft.ReadState) {
 func (e *engine) completeReads() {
 	for len(e.confirmedReads) > 0 && e.confirmedReads[0].index <= e.applied.Index {
 		e.node.confirmedTime.Store(&e.confirmedReads[0].sentTime)
+		e.node.witnessGate.open()
 		close(e.confirmedReads[0].done)
 		e.confirmedReads = slices.Delete(e.confirmedReads, 0, 1)
 	}

@@ -21,6 +21,12 @@ const (
 	bulkEntrySize         = 64 << 10
 )
 
+// snapshotTransactionCount bounds a replay to about the time that decoding a snapshot takes. See journal/restart.md.
+const snapshotTransactionCount = 10_000
+
+// A replaySize is the amount of log since the last snapshot.
+type replaySize struct{ entryCount, transactionCount, byteCount, bulkByteCount int }
+
 type snapshotTransfer struct {
 	// isFetchingSnapshot is true until the fetched snapshot is discarded or durably installed.
 	isFetchingSnapshot bool
@@ -50,11 +56,12 @@ func (e *engine) isReplaying() bool {
 func (e *engine) saveSnapshotIfDue() {
 	a := &e.applier
 	isDue := a.entryCount >= e.node.config.SnapshotEntryCount || a.byteCount >= snapshotByteCount ||
-		a.bulkByteCount >= bulkSnapshotByteCount
+		a.bulkByteCount >= bulkSnapshotByteCount || a.transactionCount >= snapshotTransactionCount
 	if !isDue || a.isSavingSnapshot || e.isReplaying() {
 		return
 	}
-	a.entryCount, a.byteCount, a.bulkByteCount, a.isSavingSnapshot = 0, 0, 0, true
+	a.replaySize = replaySize{}
+	a.isSavingSnapshot = true
 	encode := e.captureSnapshot()
 	e.workers.Go(func() {
 		// Without snapshots the log would grow without bound, so a failure counts as a failed disk.

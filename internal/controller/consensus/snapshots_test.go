@@ -12,12 +12,20 @@ import (
 )
 
 func TestFewLargeEntriesCauseSnapshot(t *testing.T) {
+	requireSnapshotAfter(t, bytes.Repeat([]byte{'x'}, bulkSnapshotByteCount))
+}
+
+func TestEntryWithManyTransactionsCausesSnapshot(t *testing.T) {
+	requireSnapshotAfter(t, bytes.Repeat([]byte("command-"), snapshotTransactionCount))
+}
+
+func requireSnapshotAfter(t *testing.T, command []byte) {
 	registry := prometheus.NewRegistry()
 	c := startCluster(t, 1, Config{})
 	replica := c.getReplica(0)
 	registry.MustRegister(replica.metrics.snapshotDuration)
 	c.retryRequest("a large command commits", func(ctx context.Context) error {
-		_, err := replica.Propose(ctx, bytes.Repeat([]byte{'x'}, bulkSnapshotByteCount))
+		_, err := replica.Propose(ctx, command)
 		return err
 	})
 	testutil.WaitUntil(t, "a snapshot is saved", func() bool {

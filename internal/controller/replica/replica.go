@@ -26,6 +26,9 @@ import (
 	"norvale.example/fabric/internal/wire/pki"
 )
 
+// handoverTimeout bounds how long a stopping replica waits for its switches to move.
+const handoverTimeout = 2 * time.Second
+
 // Config configures a Replica.
 type Config struct {
 	// Consensus needs only Directory, Seeds and tuning fields. Open sets the others.
@@ -94,12 +97,14 @@ func Open(config Config) (*Replica, error) {
 	return r, nil
 }
 
-// Run serves peers and switches until ctx ends or consensus fails.
+// Run serves peers and switches until consensus fails or ctx ends. In that case it first hands over its switches, and
+// then its leadership.
 func (r *Replica) Run(ctx context.Context) error {
-	// The services outlive ctx, because the node transfers its leadership when ctx ends.
 	serviceCtx, stopServices := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopServices()
-	group, nodeCtx := errgroup.WithContext(ctx)
+	nodeCtx, stopNode := context.WithCancel(serviceCtx)
+	defer stopNode()
+	group, nodeCtx := errgroup.WithContext(nodeCtx)
 	group.Go(func() error { return r.transport.Run(serviceCtx) })
 	group.Go(func() error {
 		defer stopServices()
@@ -107,8 +112,19 @@ func (r *Replica) Run(ctx context.Context) error {
 	})
 	var services sync.WaitGroup
 	defer services.Wait()
+	services.Go(func() {
+		defer stopNode()
+		select {
+		case <-ctx.Done():
+			handoverCtx, cancel := context.WithTimeout(nodeCtx, handoverTimeout)
+			defer cancel()
+			r.reconciler.HandOverSwitches(handoverCtx)
+		case <-nodeCtx.Done():
+		}
+	})
 	services.Go(func() { r.tracker.Run(serviceCtx) })
-	services.Go(func() { r.reconciler.Serve(serviceCtx, r.config.SwitchListener) })
+	switchListener := &startupListener{Listener: r.config.SwitchListener, startupDone: r.node.StartupDone()}
+	services.Go(func() { r.reconciler.Serve(serviceCtx, switchListener) })
 	services.Go(func() { r.runMaintenance(serviceCtx) })
 	services.Go(func() { r.agreement.run(serviceCtx) })
 	services.Go(func() { r.machines.run(serviceCtx) })

@@ -23,27 +23,28 @@ type stateMachine struct{ *Replica }
 // Apply sets each entry's Result to that of intent.State.ApplyEntry. It takes each lock once for all
 // entries, because under load every acquisition waits for other goroutines to be scheduled.
 func (m stateMachine) Apply(entries []consensus.Entry) {
-	commands := decodeCommands(entries)
 	changes := make([]reconciler.Change, 0, len(entries))
-	var position, lastPosition consensus.Position
+	var entry *consensus.Entry
+	var lastPosition consensus.Position
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	awaitsOtherHosts := false
 	wasHeld := m.state.IsRestoreHeld()
 	applyTransaction := func(command *intent.Command) (intent.Result, error) {
+		entry.TransactionCount++
 		result, err := m.state.Apply(command)
 		if err == nil && result.Change != nil {
 			m.checkRegistrations(result.Change.HostIDs)
 			awaitsOtherHosts = awaitsOtherHosts || result.Change.AwaitsOtherHosts
 			changes = append(changes, m.compileChange(result.Change))
-			lastPosition = position
+			lastPosition = entry.Position
 		}
 		m.costs.chargeCommand(m.state, command)
 		return result, err
 	}
-	for i, command := range commands {
-		position = entries[i].Position
-		entries[i].Result = m.state.ApplyEntry(command, applyTransaction)
+	for i := range entries {
+		entry = &entries[i]
+		entry.Result = m.state.ApplyEntry(getCommand(entry), applyTransaction)
 	}
 	m.machines.observeState()
 	if len(changes) > 0 {
@@ -58,16 +59,21 @@ func (m stateMachine) Apply(entries []consensus.Entry) {
 	}
 }
 
-func decodeCommands(entries []consensus.Entry) []*intent.Command {
-	commands := make([]*intent.Command, len(entries))
-	for i := range entries {
-		var err error
-		if commands[i], err = intent.DecodeCommand(entries[i].Command); err != nil {
-			// A later release wrote the command. Skipping it would make this replica diverge.
-			panic(fmt.Errorf("log entry %d needs a later release of this program: %w", entries[i].Index, err))
-		}
+// Decode returns an *intent.Command or an error.
+func (stateMachine) Decode(encoded []byte) any {
+	command, err := intent.DecodeCommand(encoded)
+	if err != nil {
+		return err
 	}
-	return commands
+	return command
+}
+
+func getCommand(entry *consensus.Entry) *intent.Command {
+	if err, isError := entry.Decoded.(error); isError {
+		// A later release wrote the command. Skipping it would make this replica diverge.
+		panic(fmt.Errorf("log entry %d needs a later release of this program: %w", entry.Index, err))
+	}
+	return entry.Decoded.(*intent.Command)
 }
 
 func (m stateMachine) checkRegistrations(hostIDs []uint64) {

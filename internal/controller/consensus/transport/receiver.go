@@ -72,6 +72,9 @@ func (t *Transport) serveStream(key streamKey, r *receiver) {
 	t.mutex.Lock()
 	previous := t.receivers[key]
 	t.receivers[key] = r
+	if s := t.senders[key]; s != nil && previous == nil {
+		sendSignal(s.redial) // The peer may just have started.
+	}
 	t.mutex.Unlock()
 	if previous != nil {
 		previous.connection.abort()

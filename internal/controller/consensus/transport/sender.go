@@ -18,6 +18,8 @@ type sender struct {
 	address string
 	stop    context.CancelFunc
 	wake    chan struct{}
+	// redial ends the wait before the next connection attempt.
+	redial chan struct{}
 
 	mutex      sync.Mutex
 	connection *connection // nil while disconnected.
@@ -30,7 +32,7 @@ func (t *Transport) startSender(key streamKey, address string) {
 		return
 	}
 	ctx, stop := context.WithCancel(t.runContext)
-	s := &sender{key: key, address: address, stop: stop, wake: make(chan struct{}, 1)}
+	s := &sender{key: key, address: address, stop: stop, wake: make(chan struct{}, 1), redial: make(chan struct{}, 1)}
 	t.senders[key] = s
 	t.workers.Go(func() { t.runSender(ctx, s) })
 }
@@ -49,6 +51,7 @@ func (t *Transport) runSender(ctx context.Context, s *sender) {
 		wasReachable = err == nil
 		select {
 		case <-retry.C:
+		case <-s.redial:
 		case <-ctx.Done():
 		}
 	}
@@ -106,9 +109,14 @@ func (s *sender) enqueueMessage(kind Kind, payload []byte) bool {
 		return false
 	}
 	s.queue = appendFrame(s.queue, byte(kind), payload)
+	sendSignal(s.wake)
+	return true
+}
+
+// sendSignal fills a channel of capacity 1 without blocking.
+func sendSignal(signal chan<- struct{}) {
 	select {
-	case s.wake <- struct{}{}:
+	case signal <- struct{}{}:
 	default:
 	}
-	return true
 }

@@ -1,0 +1,106 @@
+package consensus
+
+import (
+	"testing"
+	"time"
+
+	metricstest "github.com/prometheus/client_golang/prometheus/testutil"
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"norvale.example/fabric/internal/testutil"
+)
+
+// A detectorDriver runs a failureDetector on a simulated clock.
+type detectorDriver struct {
+	failureDetector
+	now, contactTime time.Time
+}
+
+func (d *detectorDriver) advanceClock(duration time.Duration) (isSuspect bool) {
+	d.now = d.now.Add(duration)
+	return d.recordTick(d.now, d.contactTime)
+}
+
+func (d *detectorDriver) receiveHeartbeats(count int) {
+	for range count {
+		d.contactTime = d.now.Add(time.Millisecond)
+		d.advanceClock(tickInterval)
+	}
+}
+
+// countTicksUntilSuspicion works on a copy of the driver.
+func countTicksUntilSuspicion(d detectorDriver) int {
+	count := 1
+	for !d.advanceClock(tickInterval) {
+		count++
+	}
+	return count + 1
+}
+
+func TestSuspicionTimeoutFollowsRecentStalls(t *testing.T) {
+	d := detectorDriver{now: time.Unix(1, 0)}
+	d.receiveHeartbeats(100)
+	require.Equal(t, minSuspicionTicks, countTicksUntilSuspicion(d))
+
+	for range 3 {
+		require.False(t, d.advanceClock(tickInterval))
+	}
+	d.receiveHeartbeats(1)
+	require.Equal(t, 8, countTicksUntilSuspicion(d), "after a silence of 4 ticks")
+
+	require.False(t, d.advanceClock(time.Minute), "a pause of this process is no failure of the leader")
+	d.receiveHeartbeats(1)
+	require.Equal(t, 2*electionTicks, countTicksUntilSuspicion(d), "after a pause of this process")
+
+	d.receiveHeartbeats(electionTicks * stallDecayTicks)
+	require.Equal(t, minSuspicionTicks, countTicksUntilSuspicion(d))
+}
+
+func TestPreVoteBeforeLeaderLossIsHandledAfterIt(t *testing.T) {
+	c := startCluster(t, 3, Config{})
+	c.updateFollower(func(e *engine) {
+		// The candidate's log is empty, so this replica answers with a campaign of its own.
+		e.node.witnesses.latest = Position{}
+		candidateID := 6 - e.id - e.leaderID
+		e.handleMessage(&raftpb.Message{Type: raftpb.MsgPreVote.Enum(), From: &candidateID, To: &e.id, Term: new(e.state.Term + 1)})
+		e.dispatchOutput()
+		require.Equal(t, raft.StateFollower, e.role)
+		e.forgetLeader()
+		e.dispatchOutput()
+		require.Equal(t, raft.StatePreCandidate, e.role)
+	})
+	c.commitCommands(0, 1)
+}
+
+func TestWrongSuspicionKeepsTheLeaderAndLengthensTheTimeout(t *testing.T) {
+	c := startCluster(t, 3, Config{})
+	c.updateFollower(func(e *engine) {
+		term, leaderID := e.state.Term, e.leaderID
+		changeCount := metricstest.ToFloat64(e.node.metrics.leaderChangeCount)
+		e.forgetLeader()
+		e.startCampaign()
+		e.dispatchOutput()
+		e.handleMessage(&raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), From: &leaderID, To: &e.id, Term: &term})
+		e.dispatchOutput()
+		require.Equal(t, term, e.state.Term)
+		require.Equal(t, leaderID, e.leaderID)
+		require.Equal(t, changeCount, metricstest.ToFloat64(e.node.metrics.leaderChangeCount))
+		require.GreaterOrEqual(t, e.detector.stallTicks, minSuspicionTicks)
+	})
+}
+
+// updateFollower calls change once, under the mutex of an engine that follows a leader and has applied its whole log.
+func (c *testCluster) updateFollower(change func(*engine)) {
+	testutil.WaitUntil(c.t, "a replica follows the leader", func() (isFollowing bool) {
+		e := c.getReplica((c.waitForLeader() + 1) % 3).engine.Load()
+		e.update(func() {
+			isFollowing = e.role == raft.StateFollower && e.leaderID != raft.None && e.raft.BasicStatus().Applied == e.log.getLastIndex()
+			if isFollowing {
+				change(e)
+			}
+		})
+		return isFollowing
+	})
+}

@@ -1,0 +1,35 @@
+package consensus
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"norvale.example/fabric/internal/testutil"
+)
+
+func TestStartupEndsWhenCurrentOrWhenEvidenceIsOverdue(t *testing.T) {
+	c := startCluster(t, 3, Config{})
+	c.commitCommands(0, 1)
+	c.killReplicas(0, 1, 2)
+	c.template.Seeds = []string{c.peers.GetAddress(0), c.peers.GetAddress(1), c.peers.GetAddress(2)}
+	c.template.WitnessTimeout = time.Hour
+	c.startReplica(0)
+	c.startReplica(1)
+	testutil.Receive(t, c.getReplica(0).StartupDone())
+	require.Equal(t, RoleVerifying, c.getReplica(0).GetStatus().Role)
+	c.startReplica(2)
+	testutil.Receive(t, c.getReplica(2).StartupDone())
+	c.waitForConvergence()
+}
+
+func TestWitnessTimeoutStartsWhenSwitchesAreAccepted(t *testing.T) {
+	n := &Node{config: Config{WitnessTimeout: time.Hour}, witnessGate: witnessGate{opened: make(chan struct{})}}
+	e := &engine{node: n, tickCount: uint64(2 * time.Hour / tickInterval)}
+	require.False(t, e.isEvidenceWaitOver())
+	n.witnessGate.open()
+	require.False(t, e.isEvidenceWaitOver())
+	n.witnessGate.openTime = time.Now().Add(-time.Hour)
+	require.True(t, e.isEvidenceWaitOver())
+}
