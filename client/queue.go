@@ -31,8 +31,8 @@ type QueueOptions struct {
 }
 
 // A Queue commits transactions in the order of their submission, each at most once, and many per round trip. A transaction
-// with an unknown outcome takes effect before the later ones, or never. One that its tenant's limit refuses is retried for
-// Config.RetryTimeout, and delays only the later transactions that share a tenant with it.
+// with an unknown outcome takes effect before the later ones, or never. One that its tenant's limit refuses is retried until the
+// tenant has had no commit for Config.RetryTimeout. It delays only the later transactions that share a tenant with it.
 //
 // A Queue is safe for concurrent use. It needs feature level 2.
 type Queue struct {

@@ -58,8 +58,8 @@ func (b *batchSender) takeBatch() (batch []*Submission) {
 	for len(b.ready) > 0 && len(batch) < maxQueueBatchLength {
 		next := b.ready[0]
 		switch {
-		case slices.ContainsFunc(next.tenants, func(tenant string) bool { return b.delayedTenants[tenant] }):
-			b.delayTenants(next.tenants)
+		case next.hasTenantIn(b.delayedTenants):
+			b.delayTenants(next)
 			b.delayed = append(b.delayed, next)
 		case len(batch) > 0 && size+len(next.encoded) > maxQueueBatchSize:
 			return batch
@@ -73,14 +73,22 @@ func (b *batchSender) takeBatch() (batch []*Submission) {
 	return batch
 }
 
-func (b *batchSender) delayTenants(tenants []string) {
+func (b *batchSender) delayTenants(s *Submission) {
 	if b.retryTimer == nil {
 		b.retryTimer = time.After(refusalRetryDelay)
 		b.delayedTenants = map[string]bool{}
 	}
-	for _, tenant := range tenants {
-		b.delayedTenants[tenant] = true
+	s.addTenantsTo(b.delayedTenants)
+}
+
+func (s *Submission) addTenantsTo(set map[string]bool) {
+	for _, tenant := range s.tenants {
+		set[tenant] = true
 	}
+}
+
+func (s *Submission) hasTenantIn(set map[string]bool) bool {
+	return slices.ContainsFunc(s.tenants, func(tenant string) bool { return set[tenant] })
 }
 
 func (b *batchSender) resumeDelayed() {
@@ -99,13 +107,18 @@ func (b *batchSender) processBatch(ctx context.Context, batch []*Submission) {
 		return
 	}
 	var accepted, refused []*Submission
+	admittedTenants := map[string]bool{}
 	for index, s := range batch {
+		if s.hasTenantIn(admittedTenants) { // The timeout must not fail a long backlog that is making progress.
+			s.retryDeadline = time.Time{}
+		}
 		switch problem := results[index].Error; {
 		case problem == nil:
+			s.addTenantsTo(admittedTenants)
 			s.setCommitResult(results[index].Version, nil)
 			accepted = append(accepted, s)
 		case problem.Status == http.StatusTooManyRequests && s.recordRefusal(b.queue.client.config):
-			b.delayTenants(s.tenants)
+			b.delayTenants(s)
 			refused = append(refused, s)
 		default:
 			b.queue.failSubmissions(problem, s)

@@ -122,6 +122,23 @@ func TestRefusedTenantDelaysOnlyTransactionsThatShareTenant(t *testing.T) {
 	})
 }
 
+func TestRateLimitedBacklogOutlastsRetryTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		queue := newScriptedQueue(t, QueueOptions{}, func(_ context.Context, batch Batch) *http.Response {
+			refusals := strings.Repeat(`,{"error":{"status":429}}`, len(batch.Transactions)-1)
+			return newResponse(http.StatusOK, `{"results":[{"version":7}`+refusals+`]}`)
+		})
+		var submissions []*Submission
+		for range 2 * defaultRetryTimeout / refusalRetryDelay {
+			submissions = append(submissions, submitForTenants(t, queue, "a"))
+		}
+		for _, submission := range submissions {
+			_, err := submission.WaitForVersion(t.Context())
+			require.NoError(t, err)
+		}
+	})
+}
+
 func TestFullQueueBlocksAndCloseReportsEachOutcome(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		queue := newScriptedQueue(t, QueueOptions{MaxPendingSize: 3 * submissionBaseSize}, func(ctx context.Context, _ Batch) *http.Response {

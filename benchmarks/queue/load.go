@@ -48,12 +48,28 @@ func createTenants(ctx context.Context, apiClient *client.Client, o options) err
 	return nil
 }
 
+// createLoadToken returns the administrator's token for several tenants, and its own token for a single one.
+func createLoadToken(ctx context.Context, fabric *cluster.Cluster, o options) (string, error) {
+	if o.tenantCount > 1 {
+		return fabric.Token, nil
+	}
+	tenant, quota := formatTenantName(0), &client.Quota{ChangesPerSecond: 2 * o.rate}
+	if _, err := fabric.Client.Commit(ctx, client.Operation{Type: client.OperationTenantUpdate, Tenant: tenant, Quota: quota}); err != nil {
+		return "", err
+	}
+	return fabric.Client.CreateToken(ctx, client.Token{Name: tenant, Role: client.RoleTenant, Tenant: tenant})
+}
+
 // generateLoad replaces rules at a fixed rate, in tenants drawn from a Zipf distribution. Each tenant uses one queue.
 func generateLoad(ctx context.Context, fabric *cluster.Cluster, o options) ([]sample, error) {
+	token, err := createLoadToken(ctx, fabric, o)
+	if err != nil {
+		return nil, err
+	}
 	queues := make([]*client.Queue, o.queueCount)
 	for index := range queues {
 		first := index % len(fabric.Replicas)
-		apiClient, err := fabric.NewClient(fabric.Token, slices.Concat(fabric.Replicas[first:], fabric.Replicas[:first])...)
+		apiClient, err := fabric.NewClient(token, slices.Concat(fabric.Replicas[first:], fabric.Replicas[:first])...)
 		if err != nil {
 			return nil, err
 		}
