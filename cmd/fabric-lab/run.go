@@ -42,6 +42,9 @@ func newRunCommand() *cobra.Command {
 		"GOMAXPROCS of each switch; 1 needs less CPU, but then no packet is forwarded in parallel with a change")
 	flags.DurationVar(&config.BurstInterval, "burst-interval", 250*time.Millisecond, "send each host's packets, except probes, in one burst per interval; 0 sends each at once")
 	flags.Float64Var(&config.TimeBoundFactor, "time-bound-factor", 1, "multiplies the time bounds of the promises, for overloaded machines")
+	// It exercises POST /v1/transactions, but limits a tenant to one change per round trip; see journal/lab-queues.md.
+	flags.BoolVar(&config.SendsOneAtATime, "one-at-a-time", false,
+		"send each change in its own request after its tenant's previous result, instead of through the client's queue")
 	flags.BoolVar(&config.ProfileReplicas, "profile-replicas", false, "write a CPU profile of each replica to the output directory")
 	flags.StringSliceVar(&config.Addresses, "addresses", nil, "IP address or host name of every machine of a sharded run")
 	flags.IntVar(&config.ShardIndex, "shard-index", 0, "index of this machine in --addresses")

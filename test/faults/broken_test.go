@@ -32,9 +32,10 @@ type defect struct {
 	directory, function string
 	code                string
 
-	profile       string
-	addEvents     func(w *workload.Workload)
-	expectedCheck string
+	profile         string
+	addEvents       func(w *workload.Workload)
+	sendsOneAtATime bool
+	expectedCheck   string
 	// minLatencyWithRejoins replaces expectedCheck for a defect that breaks no promise.
 	minLatencyWithRejoins workload.Milliseconds
 	// stopsCluster means that the run ends only by a timeout of the lab, which therefore is not extended.
@@ -61,11 +62,11 @@ func TestChecksCatchBrokenBuilds(t *testing.T) {
 				if d.addEvents != nil {
 					d.addEvents(w)
 				}
-				factor := timeBoundFactor
+				options := runOptions{sendsOneAtATime: d.sendsOneAtATime, defectName: d.name}
 				if d.stopsCluster {
-					factor = "1"
+					options.timeBoundFactor = "1"
 				}
-				actual, err := runWorkload(t, programDirectory, w, factor, defectVariable+"="+d.name)
+				actual, err := runWorkload(t, programDirectory, w, options)
 				if d.isShownBy(actual) {
 					require.Equal(t, actual.Passed, err == nil, "fabric-lab run must fail on a violation")
 					return

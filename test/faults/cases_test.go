@@ -3,6 +3,8 @@
 package faults
 
 import (
+	"cmp"
+	"fmt"
 	"io/fs"
 	"os"
 	"os/exec"
@@ -28,29 +30,47 @@ const timeBoundFactor = "25"
 // maxLogSize limits the part of each daemon's log that a failed test prints.
 const maxLogSize = 4 << 10
 
+// runOptions select the flags and the environment of `fabric-lab run`.
+type runOptions struct {
+	sendsOneAtATime bool
+	timeBoundFactor string // The default is the constant of that name.
+	defectName      string
+}
+
+var (
+	queued     = runOptions{}
+	oneAtATime = runOptions{sendsOneAtATime: true}
+)
+
 func TestFaultCases(t *testing.T) {
 	t.Parallel()
 	for _, c := range []struct {
 		profile    string
 		seconds    time.Duration
 		needsHooks bool
+		options    runOptions
 	}{
-		{"disks", 16, false},
-		{"partitions", 16, false},
-		{"random-faults", 8, true},
-		{"reconnect-storm", 5, false},
-		{"miss-storm", 3, false},
-		{"stale-cache", 3, false},
-		{"atomicity", 3, false},
-		{"reuse", 3, false},
+		{"disks", 16, false, queued},
+		{"partitions", 16, false, queued},
+		{"disks", 16, false, oneAtATime},
+		{"partitions", 16, false, oneAtATime},
+		{"random-faults", 8, true, queued},
+		{"random-faults", 8, true, oneAtATime},
+		{"silent-failure", 6, false, queued},
+		{"reconnect-storm", 5, false, queued},
+		{"rolling-restart", 4, false, queued},
+		{"miss-storm", 3, false, queued},
+		{"stale-cache", 3, false, queued},
+		{"atomicity", 3, false, queued},
+		{"reuse", 3, false, queued},
 	} {
-		t.Run(c.profile, func(t *testing.T) {
+		t.Run(fmt.Sprintf("%s,one_at_a_time=%t", c.profile, c.options.sendsOneAtATime), func(t *testing.T) {
 			t.Parallel()
 			programDirectory := testutil.BuildPrograms(t)
 			if c.needsHooks {
 				programDirectory = testutil.BuildVariant(t, "faultinject", "-tags", "faultinject")
 			}
-			actual, err := runWorkload(t, programDirectory, generateWorkload(t, c.profile, c.seconds*time.Second), timeBoundFactor)
+			actual, err := runWorkload(t, programDirectory, generateWorkload(t, c.profile, c.seconds*time.Second), c.options)
 			require.NoError(t, err)
 			require.True(t, actual.Passed)
 			require.Positive(t, actual.ChangeCount)
@@ -63,8 +83,20 @@ func TestPowerLossOfAllReplicas(t *testing.T) {
 	t.Parallel()
 	w := generateWorkload(t, "atomicity", 3*time.Second)
 	addPowerLossOfReplicas(w)
-	_, err := runWorkload(t, testutil.BuildPrograms(t), w, timeBoundFactor)
+	_, err := runWorkload(t, testutil.BuildPrograms(t), w, queued)
 	require.NoError(t, err)
+}
+
+func TestOrderedStreamKeepsItsOrderThroughFailovers(t *testing.T) {
+	t.Parallel()
+	w := generateWorkload(t, "ordered-stream", 4*time.Second)
+	for index, eventType := range []string{workload.EventLeaderKill, workload.EventLeaderPartition, workload.EventRestartAll} {
+		at := workload.Milliseconds(500 + 1200*index)
+		w.Events = append(w.Events, workload.Event{At: at, Operation: client.Operation{Type: eventType}, Downtime: 100, Duration: 700})
+	}
+	actual, err := runWorkload(t, testutil.BuildPrograms(t), w, queued)
+	require.NoError(t, err)
+	require.Equal(t, "false", actual.Settings["one_at_a_time"])
 }
 
 func TestSlowDiskDelaysItsHost(t *testing.T) {
@@ -72,7 +104,7 @@ func TestSlowDiskDelaysItsHost(t *testing.T) {
 	w := generateWorkload(t, "atomicity", 3*time.Second)
 	operation := client.Operation{Type: workload.EventHostDiskSlow, Host: w.Topology.Hosts[0].Name}
 	w.Events = append(w.Events, workload.Event{Operation: operation, Delay: 200})
-	actual, err := runWorkload(t, testutil.BuildPrograms(t), w, timeBoundFactor)
+	actual, err := runWorkload(t, testutil.BuildPrograms(t), w, queued)
 	require.NoError(t, err)
 	require.GreaterOrEqual(t, actual.Latency.Max, workload.Milliseconds(200))
 	require.Equal(t, actual.Latency.Count, actual.HealthyDiskLatency.Count)
@@ -88,12 +120,13 @@ func generateWorkload(t *testing.T, name string, duration time.Duration) *worklo
 
 // runWorkload returns the report and the result of `fabric-lab run`. If the test fails, it prints the
 // lab's output and the end of each daemon's log.
-func runWorkload(t *testing.T, programDirectory string, w *workload.Workload, factor string, environment ...string) (*report.Report, error) {
+func runWorkload(t *testing.T, programDirectory string, w *workload.Workload, options runOptions) (*report.Report, error) {
 	workloadDirectory, outputDirectory := t.TempDir(), t.TempDir()
 	require.NoError(t, w.Save(workloadDirectory))
 	command := exec.Command(filepath.Join(programDirectory, "fabric-lab"), "run",
-		"--workload", workloadDirectory, "--output-directory", outputDirectory, "--time-bound-factor", factor)
-	command.Env = append(os.Environ(), environment...)
+		"--workload", workloadDirectory, "--output-directory", outputDirectory,
+		"--time-bound-factor", cmp.Or(options.timeBoundFactor, timeBoundFactor), fmt.Sprint("--one-at-a-time=", options.sendsOneAtATime))
+	command.Env = append(os.Environ(), defectVariable+"="+options.defectName)
 	output, runErr := command.CombinedOutput()
 	t.Cleanup(func() {
 		if t.Failed() {

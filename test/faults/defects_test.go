@@ -1,6 +1,7 @@
 package faults
 
 import (
+	"fmt"
 	"slices"
 
 	"norvale.example/fabric/client"
@@ -11,7 +12,23 @@ import (
 var defects = []defect{
 	{
 		name: "idempotency keys are ignored", directory: "internal/controller/intent", function: "findResult", code: "return nil",
-		profile: "reuse", expectedCheck: checker.CheckSingleApplication,
+		profile: "reuse", sendsOneAtATime: true, expectedCheck: checker.CheckSingleApplication,
+	},
+	{
+		name: "a stale batch is applied", directory: "internal/controller/intent", function: "applyBatch",
+		code: `stored := s.sessions.byID[entry.Batch.SessionID]
+			if stored != nil && entry.Batch.Sequence < stored.sequence { stored.sequence = 0 }`,
+		profile: "atomicity", expectedCheck: checker.CheckTenantOrder,
+	},
+	{
+		name: "a duplicate batch is applied", directory: "internal/controller/intent", function: "applyBatch",
+		code: `stored := s.sessions.byID[entry.Batch.SessionID]
+			if stored != nil && entry.Batch.Sequence == stored.sequence { stored.sequence-- }`,
+		profile: "atomicity", expectedCheck: checker.CheckSingleApplication,
+	},
+	{
+		name: "the queue reorders its submissions", directory: "client", function: "takeBatch", code: "slices.Reverse(b.ready)",
+		profile: "stale-cache", addEvents: addSimultaneousRules, expectedCheck: checker.CheckTenantOrder,
 	},
 	{
 		name: "no conflict check", directory: "internal/controller/intent", function: "checkRuleConflicts", code: "return nil",
@@ -111,6 +128,18 @@ func addConflict(w *workload.Workload) {
 	rule.Name, rule.Action = "conflicting", client.ActionDeny
 	operation := client.Operation{Type: client.OperationRulePut, Tenant: tenant.Name, Rule: &rule}
 	w.Events = slices.Insert(w.Events, 0, workload.Event{Operation: operation, Expect: workload.ExpectConflict})
+}
+
+// addSimultaneousRules adds changes that are valid in any order, so that only their versions show a reordering.
+func addSimultaneousRules(w *workload.Workload) {
+	tenant := w.Topology.Tenants[len(w.Topology.Tenants)-1]
+	for index := range 100 {
+		rule := tenant.Rules[0]
+		rule.Name = fmt.Sprint("copy-", index)
+		w.Events = slices.Insert(w.Events, 0, workload.Event{
+			Operation: client.Operation{Type: client.OperationRulePut, Tenant: tenant.Name, Rule: &rule},
+		})
+	}
 }
 
 // addPowerLossWhileCutOff makes a switch forward by the table that it stored.

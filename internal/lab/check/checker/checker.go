@@ -37,6 +37,7 @@ const maxMessageCount = 5
 const (
 	CheckLinearizability   = "durable_ordered_commits/linearizability"
 	CheckVersionOrder      = "durable_ordered_commits/version_order"
+	CheckTenantOrder       = "durable_ordered_commits/tenant_order"
 	CheckSingleApplication = "durable_ordered_commits/single_application"
 	CheckValidCommits      = "durable_ordered_commits/valid_commits"
 	CheckMinorityRefusal   = "durable_ordered_commits/minority_refusal"
@@ -58,7 +59,7 @@ const (
 )
 
 var checkNames = []string{
-	CheckLinearizability, CheckVersionOrder, CheckSingleApplication, CheckValidCommits, CheckMinorityRefusal,
+	CheckLinearizability, CheckVersionOrder, CheckTenantOrder, CheckSingleApplication, CheckValidCommits, CheckMinorityRefusal,
 	CheckConflicts,
 	CheckAppliedVersions, CheckPacketVersions, CheckPacketVerdicts,
 	CheckIsolation, CheckEnforcementStatus, CheckEnforcedVersions, CheckPropagation,
@@ -67,7 +68,9 @@ var checkNames = []string{
 }
 
 // modelFreeChecks need no knowledge of what a version contains.
-var modelFreeChecks = []string{CheckVersionOrder, CheckSingleApplication, CheckMinorityRefusal, CheckCompleteness, CheckCriteria}
+var modelFreeChecks = []string{
+	CheckVersionOrder, CheckTenantOrder, CheckSingleApplication, CheckMinorityRefusal, CheckCompleteness, CheckCriteria,
+}
 
 // A checker holds one history, the indexes derived from it and the report under construction.
 type checker struct {

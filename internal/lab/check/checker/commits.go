@@ -11,6 +11,7 @@ import (
 
 func (c *checker) checkCommits() {
 	c.checkVersionOrder()
+	c.checkTenantOrder()
 	c.checkSingleApplication()
 	c.checkMinorityRefusal()
 }
@@ -24,6 +25,32 @@ func (c *checker) checkVersionOrder() {
 			result.addViolation("version %d was returned for two transactions, at %v and %v", commit.Version, c.log.commits[index-1].End, commit.End)
 		} else if saved := c.log.saved.getVersion(commit.Start - 1); saved > commit.Version {
 			result.addViolation("a transaction sent at %v got version %d, after version %d had been returned", commit.Start, commit.Version, saved)
+		}
+	}
+}
+
+// checkTenantOrder checks that the versions of each tenant's changes rise in file order, and that no batch is accepted
+// after a later one of its session.
+func (c *checker) checkTenantOrder() {
+	result, lastEventIndexes := c.results[CheckTenantOrder], map[string]int{}
+	for _, commit := range c.log.commits {
+		index := commit.transaction.EventIndex
+		event := c.getEvent(index)
+		if event == nil || !event.IsChange() {
+			continue
+		}
+		result.addChecked(1)
+		if lastIndex := lastEventIndexes[event.Tenant]; index < lastIndex {
+			result.addViolation("event %d of tenant %q got version %d, above that of its later event %d",
+				index, event.Tenant, commit.Version, lastIndex)
+		}
+		lastEventIndexes[event.Tenant] = index
+	}
+	for _, batch := range c.StaleBatches {
+		result.addChecked(1)
+		if batch.Outcome == history.OutcomeCommitted {
+			result.addViolation("replica %d accepted a batch of session %q at %v, after the later batch %d",
+				batch.Replica, batch.Session, batch.End, batch.LaterSequence)
 		}
 	}
 }
@@ -100,7 +127,6 @@ func (c *checker) checkConflicts() {
 	for index := range c.Transactions {
 		transaction := &c.Transactions[index]
 		last, event := getLastAttempt(transaction), c.getEvent(transaction.EventIndex)
-		isAnswered := last.Outcome == history.OutcomeCommitted || last.Outcome == history.OutcomeRejected
 		if last.ConflictsWith != "" {
 			result.addChecked(1)
 			if !c.hasConflict(transaction.Operations, last.Interval, last.ConflictsWith) {
@@ -109,7 +135,7 @@ func (c *checker) checkConflicts() {
 				// If several rules conflict, the controller may name any of them.
 				result.addViolation("event %d expects a conflict with rule %q, but conflicts with %q instead", transaction.EventIndex, event.ConflictsWith, last.ConflictsWith)
 			}
-		} else if isAnswered && event != nil && event.Expect == workload.ExpectConflict {
+		} else if last.Outcome.IsFinal() && event != nil && event.Expect == workload.ExpectConflict {
 			result.addViolation("event %d expects a conflict, but was %s without conflicts_with (status %d)", transaction.EventIndex, last.Outcome, last.Status)
 		}
 	}

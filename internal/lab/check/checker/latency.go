@@ -2,6 +2,7 @@ package checker
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"norvale.example/fabric/internal/lab/check/history"
@@ -119,7 +120,7 @@ func (c *checker) measureChanges() changeTimes {
 	for _, answer := range c.Enforcements {
 		if commit := c.log.findCommit(answer.Version); commit != nil && commit.Start > 0 && answer.Enforced && answer.Host == nil {
 			byStage.addSample("send_to_enforced_answer", answer.End-commit.Start)
-			if isFullyReachable[commit] {
+			if isFullyReachable[commit] && !c.awaitsUnreachableHost(commit) {
 				byStage.addSample("send_to_enforced_answer_all_reachable", answer.End-commit.Start)
 			}
 		}
@@ -130,6 +131,16 @@ func (c *checker) measureChanges() changeTimes {
 	c.countChanges(changes)
 	c.summarizeLatencies(changes)
 	return changes
+}
+
+// awaitsUnreachableHost reports whether the enforcement of commit needs a version that a fault keeps from a switch. That
+// includes a switch that left a span earlier and does not know it yet, although commit does not affect it.
+func (c *checker) awaitsUnreachableHost(commit *commit) bool {
+	return slices.ContainsFunc(c.listRequiredVersions(commit), func(required hostVersion) bool {
+		h := &c.hosts[required.host]
+		wait := history.Interval{Start: commit.Start, End: h.applied.getTime(required.version)}
+		return wait.Start < wait.End && (h.getUnreachableTime(wait.Start) < wait.End || slices.ContainsFunc(h.rejoins, wait.Overlaps))
+	})
 }
 
 func getSpanClass(span int) string {
@@ -182,7 +193,7 @@ func (c *checker) countChanges(changes changeTimes) {
 // countRefusals returns the number of attempts before the first definite answer.
 func countRefusals(transaction *history.Transaction) int {
 	for index, attempt := range transaction.Attempts {
-		if attempt.Outcome == history.OutcomeCommitted || attempt.Outcome == history.OutcomeRejected {
+		if attempt.Outcome.IsFinal() {
 			return index
 		}
 	}

@@ -13,6 +13,10 @@ import (
 // linearizabilityTimeout limits Porcupine's search over all keys.
 const linearizabilityTimeout = 2 * time.Minute
 
+// A registerWrite is legal only directly after the key's previous write. The writes of one batch are concurrent, and this
+// keeps the search from trying every subset of them.
+type registerWrite struct{ previousVersion, version uint64 }
+
 // checkLinearizability treats each port and rule that was read as a register. Its state is the version
 // of its last write; a read must return the model's value at that version.
 func (c *checker) checkLinearizability() {
@@ -24,10 +28,15 @@ func (c *checker) checkLinearizability() {
 		read := &c.Reads[index]
 		addOperation(model.Key{Kind: read.Kind, Tenant: read.Tenant, Name: read.Name}, read, read.Interval)
 	}
+	lastWrites := map[model.Key]*commit{}
+	for key := range operations {
+		lastWrites[key] = &commit{}
+	}
 	for _, commit := range c.log.commits {
 		for _, key := range commit.Keys {
-			if keyOperations := operations[key]; len(keyOperations) > 0 && keyOperations[len(keyOperations)-1].Input != commit {
-				addOperation(key, commit, commit.Interval)
+			if previous := lastWrites[key]; previous != nil && previous != commit {
+				addOperation(key, registerWrite{previous.Version, commit.Version}, commit.Interval)
+				lastWrites[key] = commit
 			}
 		}
 	}
@@ -35,8 +44,8 @@ func (c *checker) checkLinearizability() {
 	register := porcupine.Model{
 		Init: func() any { return uint64(0) },
 		Step: func(state, input, _ any) (bool, any) {
-			if write, isWrite := input.(*commit); isWrite {
-				return write.Version > state.(uint64), write.Version
+			if write, isWrite := input.(registerWrite); isWrite {
+				return state == write.previousVersion && write.version > write.previousVersion, write.version
 			}
 			return c.isReadCorrect(input.(*history.Read), state.(uint64)), state
 		},

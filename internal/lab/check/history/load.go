@@ -28,6 +28,7 @@ type History struct {
 	ClockError time.Duration
 
 	Transactions    []Transaction
+	StaleBatches    []StaleBatch
 	PortIdentities  []PortIdentity
 	Reads           []Read
 	Enforcements    []Enforcement
@@ -150,6 +151,7 @@ func (h *History) addRecords(data []byte, origin time.Duration) error {
 			}
 		}
 		appendRecord(&h.Transactions, record.Transaction, origin)
+		appendRecord(&h.StaleBatches, record.StaleBatch, origin)
 		appendRecord(&h.PortIdentities, record.PortIdentity, origin)
 		appendRecord(&h.Reads, record.Read, origin)
 		appendRecord(&h.Enforcements, record.Enforcement, origin)

@@ -65,7 +65,7 @@ func (i *Interval) subtractOrigin(origin time.Duration) {
 // NoEvent is the Transaction.EventIndex of a transaction that is not a line of events.jsonl.
 const NoEvent = -1
 
-// A Transaction is one write with all its attempts, which share an idempotency key.
+// A Transaction is one write with all its attempts, which share an idempotency key or a queue.
 type Transaction struct {
 	EventIndex int                `json:"event_index"`
 	Operations []client.Operation `json:"operations"`
@@ -83,7 +83,10 @@ const (
 	OutcomeUnknown   Outcome = "unknown"   // This attempt may be applied at any later time.
 )
 
-// An Attempt is one HTTP request of a transaction.
+// IsFinal reports whether o is the transaction's result, which no retry changes.
+func (o Outcome) IsFinal() bool { return o == OutcomeCommitted || o == OutcomeRejected }
+
+// An Attempt is one HTTP request of a transaction, or of a batch that holds it.
 type Attempt struct {
 	Interval
 	Replica       int     `json:"replica"`
@@ -92,6 +95,15 @@ type Attempt struct {
 	Version       uint64  `json:"version,omitempty"`
 	ConflictsWith string  `json:"conflicts_with,omitempty"`
 	Error         string  `json:"error,omitempty"`
+}
+
+// A StaleBatch is a copy of a batch that was sent after its session had returned the results of LaterSequence.
+type StaleBatch struct {
+	Interval
+	Replica       int     `json:"replica"`
+	Session       string  `json:"session"`
+	LaterSequence uint64  `json:"later_sequence"`
+	Outcome       Outcome `json:"outcome"` // Of the whole batch.
 }
 
 // A PortIdentity is what the controller assigned to the port that a version created.
@@ -234,6 +246,7 @@ type Failure struct {
 // A Record is one line of the record file. Exactly one field is set.
 type Record struct {
 	Transaction    *Transaction    `json:"transaction,omitempty"`
+	StaleBatch     *StaleBatch     `json:"stale_batch,omitempty"`
 	PortIdentity   *PortIdentity   `json:"port_identity,omitempty"`
 	Read           *Read           `json:"read,omitempty"`
 	Enforcement    *Enforcement    `json:"enforcement,omitempty"`

@@ -3,6 +3,7 @@
 package changes
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/http"
@@ -19,6 +20,7 @@ import (
 	"norvale.example/fabric/internal/lab/cluster/clock"
 	"norvale.example/fabric/internal/lab/cluster/topiclog"
 	"norvale.example/fabric/internal/lab/run/plan"
+	"norvale.example/fabric/internal/lab/workload"
 )
 
 const (
@@ -36,6 +38,8 @@ type Config struct {
 	TopicLog *topiclog.Log
 	// TimeBoundFactor multiplies the request timeouts.
 	TimeBoundFactor float64
+	// SendsOneAtATime gives each change a request of its own, instead of submitting it to a client.Queue.
+	SendsOneAtATime bool
 }
 
 // A Driver makes all recorded API calls of a run. It runs on shard 0.
@@ -43,6 +47,7 @@ type Driver struct {
 	config       Config
 	transport    *http.Transport
 	replicas     *replicaPool
+	queues       *queuePool
 	hostIndexes  map[string]int
 	noisyTenants []*noisyTenant
 	// steps is parallel to Plan.Steps.
@@ -57,6 +62,9 @@ type stepState struct {
 	// hasResult is closed when the transaction is committed or rejected, and isIdentified when the
 	// ports that it created have been read.
 	hasResult, isIdentified chan struct{}
+	// isOrdered is closed when the transaction is in queue. Both are unused if it is sent in a request of its own.
+	isOrdered chan struct{}
+	queue     *changeQueue
 }
 
 // NewDriver returns a Driver that the caller must close.
@@ -71,13 +79,20 @@ func NewDriver(config Config) (*Driver, error) {
 	}
 	driver := &Driver{config: config, transport: transport, replicas: replicas, hostIndexes: config.Plan.Workload.Topology.IndexHosts()}
 	for range config.Plan.Steps {
-		driver.steps = append(driver.steps, stepState{hasResult: make(chan struct{}), isIdentified: make(chan struct{})})
+		driver.steps = append(driver.steps, stepState{
+			hasResult: make(chan struct{}), isIdentified: make(chan struct{}), isOrdered: make(chan struct{}),
+		})
+	}
+	driver.queues, err = newQueuePool(driver)
+	if err != nil {
+		return nil, err
 	}
 	return driver, nil
 }
 
-// Close ends the health checks and closes the connections.
+// Close ends the health checks and closes the queues and the connections.
 func (driver *Driver) Close() error {
+	driver.queues.closeQueues()
 	driver.replicas.stopHealthChecks()
 	driver.transport.CloseIdleConnections()
 	return nil
@@ -126,7 +141,7 @@ func (driver *Driver) CommitHostOperation(ctx context.Context, eventIndex int, o
 }
 
 // ReplayChanges sends each change at its time after origin, or as soon afterwards as its
-// predecessors have a result. It returns when all have one. findReplica resolves Event.Replica.
+// predecessors allow. It returns when all have a result. findReplica resolves Event.Replica.
 func (driver *Driver) ReplayChanges(ctx context.Context, origin time.Duration, findReplica func(ctx context.Context, eventIndex int) (int, bool)) error {
 	timer, err := clock.NewPreciseTimer()
 	if err != nil {
@@ -134,6 +149,7 @@ func (driver *Driver) ReplayChanges(ctx context.Context, origin time.Duration, f
 	}
 	defer timer.Close()
 	group, ctx := errgroup.WithContext(ctx)
+	context.AfterFunc(ctx, driver.queues.closeQueues)
 	group.Go(func() error {
 		sampler := newSampler()
 		for index := range driver.config.Plan.Steps {
@@ -150,9 +166,10 @@ func (driver *Driver) ReplayChanges(ctx context.Context, origin time.Duration, f
 }
 
 func (driver *Driver) runStep(ctx context.Context, index int, queries querySet, findReplica func(context.Context, int) (int, bool)) error {
-	step, state := &driver.config.Plan.Steps[index], driver.steps[index]
-	event := &driver.config.Plan.Workload.Events[step.EventIndex]
-	if err := driver.waitForPredecessors(ctx, step); err != nil {
+	step, state := &driver.config.Plan.Steps[index], &driver.steps[index]
+	event := driver.getEvent(index)
+	tenantQueue, err := driver.waitForPredecessors(ctx, step, event)
+	if err != nil {
 		return err
 	}
 	var calls sync.WaitGroup
@@ -160,16 +177,22 @@ func (driver *Driver) runStep(ctx context.Context, index int, queries querySet, 
 	if queries.readsConcurrently {
 		calls.Go(func() { driver.readFirstKey(ctx, step, driver.replicas.selectReplica(noReplica)) })
 	}
-	replica := driver.replicas.selectReplica(noReplica)
-	if event.Replica != "" {
-		if selected, ok := findReplica(ctx, step.EventIndex); ok {
-			replica = selected
-		}
-	}
 
 	tx := newTransaction(step.EventIndex, event.ListOperations())
 	defer driver.config.Writer.AddRecord(history.Record{Transaction: &tx.Transaction})
-	result, err := driver.commitTransaction(ctx, tx, replica)
+	var result history.Attempt
+	if driver.usesQueue(event) {
+		state.queue = cmp.Or(tenantQueue, driver.queues.selectQueue())
+		result, err = state.queue.commitTransaction(ctx, tx, state.isOrdered)
+	} else {
+		replica := driver.replicas.selectReplica(noReplica)
+		if event.Replica != "" {
+			if selected, ok := findReplica(ctx, step.EventIndex); ok {
+				replica = selected
+			}
+		}
+		result, err = driver.commitTransaction(ctx, tx, replica)
+	}
 	if err != nil {
 		return fmt.Errorf("event %d (%s): %w", step.EventIndex+1, event.Type, err)
 	}
@@ -183,21 +206,42 @@ func (driver *Driver) runStep(ctx context.Context, index int, queries querySet, 
 	return driver.identifyPorts(ctx, step.CreatedPorts, result.Version)
 }
 
-// waitForPredecessors also delays the deletion of a port until its id has been read.
-func (driver *Driver) waitForPredecessors(ctx context.Context, step *plan.Step) error {
+func (driver *Driver) getEvent(stepIndex int) *workload.Event {
+	return &driver.config.Plan.Workload.Events[driver.config.Plan.Steps[stepIndex].EventIndex]
+}
+
+// usesQueue is false for a change that names its replica, because a queue selects its own.
+func (driver *Driver) usesQueue(event *workload.Event) bool {
+	return !driver.config.SendsOneAtATime && event.Replica == ""
+}
+
+// waitForPredecessors waits until each predecessor of step has a result or is in the returned queue, which is nil if all have a
+// result. It also delays the deletion of a port until its id has been read.
+func (driver *Driver) waitForPredecessors(ctx context.Context, step *plan.Step, event *workload.Event) (*changeQueue, error) {
+	var tenantQueue *changeQueue
 	for _, index := range step.Predecessors {
-		if err := waitForClose(ctx, driver.steps[index].hasResult); err != nil {
-			return err
+		state, earlier := &driver.steps[index], driver.getEvent(index)
+		required := state.hasResult
+		if earlier.Tenant == event.Tenant && driver.usesQueue(earlier) && driver.usesQueue(event) {
+			required = state.isOrdered
+		}
+		if err := waitForClose(ctx, required); err != nil {
+			return nil, err
+		}
+		select {
+		case <-state.hasResult:
+		default:
+			tenantQueue = cmp.Or(tenantQueue, state.queue)
 		}
 	}
 	for _, placement := range step.Placements {
 		if placement.Host == plan.NoHost && placement.Port.CreatorIndex >= 0 {
 			if err := waitForClose(ctx, driver.steps[placement.Port.CreatorIndex].isIdentified); err != nil {
-				return err
+				return nil, err
 			}
 		}
 	}
-	return nil
+	return tenantQueue, nil
 }
 
 func waitForClose(ctx context.Context, channel <-chan struct{}) error {

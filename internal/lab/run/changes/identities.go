@@ -79,12 +79,13 @@ func (driver *Driver) identifyPorts(ctx context.Context, ports []*plan.Port, ver
 	return driver.publishIdentities(ports)
 }
 
-// readPort retries until a replica answers, however long the controller is unavailable.
+// readPort retries until a replica answers, however long the controller is unavailable. The port's deletion waits for
+// this read, so it is hedged as the changes are.
 func (driver *Driver) readPort(ctx context.Context, port *plan.Port) (client.Port, error) {
 	for replica := noReplica; ; {
 		replica = driver.replicas.selectReplica(replica)
 		attemptContext, cancel := driver.withTimeout(ctx, baseAttemptTimeout)
-		reply, err := driver.replicas.clients[replica].GetPort(attemptContext, port.Network.Tenant, port.Name)
+		reply, err := driver.replicas.failoverClients[replica].GetPort(attemptContext, port.Network.Tenant, port.Name)
 		cancel()
 		if err == nil || client.HasStatus(err, http.StatusNotFound) || clock.Sleep(ctx, healthCheckInterval) != nil {
 			return reply, err

@@ -72,7 +72,7 @@ func (driver *Driver) startQueries(ctx context.Context, calls *sync.WaitGroup, q
 		calls.Go(func() { driver.readFirstKey(ctx, step, driver.replicas.selectReplica(commit.Replica)) })
 	}
 	if queries.repeatsRequest {
-		calls.Go(func() { driver.attemptTransaction(ctx, tx, driver.replicas.selectReplica(commit.Replica)) })
+		calls.Go(func() { driver.repeatRequest(ctx, tx, driver.replicas.selectReplica(commit.Replica)) })
 	}
 }
 

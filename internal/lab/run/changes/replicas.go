@@ -25,8 +25,10 @@ const (
 // nothing of injected faults: it avoids a replica from a failed request until a readiness check passes.
 type replicaPool struct {
 	// Each of clients makes single attempts on one replica.
-	clients     []*client.Client
-	isUnhealthy []atomic.Bool
+	clients []*client.Client
+	// Each of failoverClients starts on one replica.
+	failoverClients []*client.Client
+	isUnhealthy     []atomic.Bool
 
 	healthCheckContext context.Context
 	stopHealthChecks   context.CancelFunc
@@ -58,6 +60,13 @@ func newReplicaPool(c *cluster.Cluster, transport http.RoundTripper) (*replicaPo
 		return nil, err
 	}
 	pool := &replicaPool{clients: clients, isUnhealthy: make([]atomic.Bool, len(c.Replicas))}
+	for index := range clients {
+		failoverClient, err := newFailoverClient(c, index, transport)
+		if err != nil {
+			return nil, err
+		}
+		pool.failoverClients = append(pool.failoverClients, failoverClient)
+	}
 	pool.healthCheckContext, pool.stopHealthChecks = context.WithCancel(context.Background())
 	return pool, nil
 }

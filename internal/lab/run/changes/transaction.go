@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"github.com/cenkalti/backoff/v5"
@@ -27,6 +28,9 @@ type transaction struct {
 	timeoutCount   int
 	// clients, if set, replaces the administrator's.
 	clients []*client.Client
+	// batch is that of the latest attempt. It is nil unless the transaction is sent through a queue.
+	batch           *sentBatch
+	hasFinalOutcome atomic.Bool
 }
 
 func newTransaction(eventIndex int, operations []client.Operation) *transaction {
@@ -52,7 +56,7 @@ func (driver *Driver) commitTransaction(ctx context.Context, tx *transaction, re
 	}
 	for {
 		attempt := driver.attemptTransaction(ctx, tx, replica)
-		if attempt.Outcome == history.OutcomeCommitted || attempt.Outcome == history.OutcomeRejected {
+		if attempt.Outcome.IsFinal() {
 			return attempt, nil
 		}
 		if err := clock.Sleep(ctx, delays.NextBackOff()); err != nil {
@@ -75,10 +79,18 @@ func (driver *Driver) attemptTransaction(ctx context.Context, tx *transaction, r
 	result, err := tx.clients[replica].CommitWithOptions(ctx, tx.Operations, client.CommitOptions{IdempotencyKey: tx.idempotencyKey})
 	attempt := describeResult(err)
 	attempt.Interval, attempt.Replica, attempt.Version = getIntervalSince(start), replica, result.Version
-	tx.Attempts = append(tx.Attempts, attempt)
-
+	driver.recordAttempt(tx, attempt)
 	if ctx.Err() != nil {
 		tx.timeoutCount++
+	}
+	return attempt
+}
+
+// recordAttempt appends attempt to tx.Attempts, and updates its replica's health and the last version.
+func (driver *Driver) recordAttempt(tx *transaction, attempt history.Attempt) {
+	tx.Attempts = append(tx.Attempts, attempt)
+	if attempt.Outcome.IsFinal() {
+		tx.hasFinalOutcome.Store(true)
 	}
 	if attempt.Status == 0 || attempt.Status >= http.StatusInternalServerError {
 		driver.replicas.markUnhealthy(replica)
@@ -86,7 +98,6 @@ func (driver *Driver) attemptTransaction(ctx context.Context, tx *transaction, r
 	driver.versionMutex.Lock()
 	defer driver.versionMutex.Unlock()
 	driver.lastVersion = max(driver.lastVersion, attempt.Version)
-	return attempt
 }
 
 func describeResult(err error) history.Attempt {

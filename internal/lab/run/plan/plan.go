@@ -47,7 +47,7 @@ type Step struct {
 	// At is the event's time, or that of an earlier event of its tenant if that is later.
 	At time.Duration
 	model.Effect
-	// Predecessors are the indexes of the steps that must have a result before this one is sent.
+	// Predecessors are the indexes of the steps that must be applied before this one. The tenant's previous step is first.
 	Predecessors []int
 	CreatedPorts []*Port
 	// Placements has the new host of each port that the step writes or deletes.

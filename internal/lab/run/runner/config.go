@@ -25,6 +25,8 @@ type Config struct {
 	TimeBoundFactor float64
 	// BurstInterval is that of traffic.Config.
 	BurstInterval time.Duration
+	// SendsOneAtATime is that of changes.Config. Feature level 1 implies it.
+	SendsOneAtATime bool
 	// ProfileReplicas saves a CPU profile of each replica in OutputDirectory.
 	ProfileReplicas bool
 

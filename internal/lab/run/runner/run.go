@@ -167,18 +167,22 @@ func (r *run) loadTopology(ctx context.Context) (err error) {
 	if r.config.ShardIndex != 0 {
 		return r.followIdentities(ctx)
 	}
-	r.changes, err = changes.NewDriver(changes.Config{
-		Plan: r.plan, Cluster: r.cluster, Writer: r.writer, TopicLog: r.shard.topicLog, TimeBoundFactor: r.config.TimeBoundFactor,
-	})
-	if err != nil {
-		return err
-	}
-	r.addCleanup(r.changes.Close)
 	status, err := r.cluster.Client.GetStatus(ctx)
 	if err != nil {
 		return err
 	}
 	r.featureLevel = status.FeatureLevel
+	if r.featureLevel <= 1 { // It has no sessions.
+		r.config.SendsOneAtATime = true
+	}
+	r.changes, err = changes.NewDriver(changes.Config{
+		Plan: r.plan, Cluster: r.cluster, Writer: r.writer, TopicLog: r.shard.topicLog, TimeBoundFactor: r.config.TimeBoundFactor,
+		SendsOneAtATime: r.config.SendsOneAtATime,
+	})
+	if err != nil {
+		return err
+	}
+	r.addCleanup(r.changes.Close)
 	return r.changes.LoadTopology(ctx)
 }
 

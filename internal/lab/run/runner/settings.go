@@ -18,6 +18,7 @@ func (r *run) listSettings() map[string]string {
 		"burst_interval":        config.BurstInterval.String(),
 		"cpu_count":             strconv.Itoa(runtime.NumCPU()),
 		"observed_syncs":        strconv.FormatBool(injection.HasPowerLoss(r.workload.Events)),
+		"one_at_a_time":         strconv.FormatBool(config.SendsOneAtATime),
 		"replica_cpu_count":     strconv.Itoa(config.ReplicaCPUCount),
 		"store_directory":       cmp.Or(config.StoreDirectory, "output directory"),
 		"switch_gomaxprocs":     strconv.Itoa(config.SwitchProcessorCount),
