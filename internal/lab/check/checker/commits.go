@@ -129,9 +129,14 @@ func (c *checker) checkConflicts() {
 		last, event := getLastAttempt(transaction), c.getEvent(transaction.EventIndex)
 		if last.ConflictsWith != "" {
 			result.addChecked(1)
-			if !c.hasConflict(transaction.Operations, last.Interval, last.ConflictsWith) {
+			// A retry returns the stored rejection of an earlier attempt, whose batch may have deleted the rule afterwards.
+			interval := last.Interval
+			if unknownIndex := slices.IndexFunc(transaction.Attempts, isUnknown); unknownIndex >= 0 {
+				interval.Start = transaction.Attempts[unknownIndex].Start
+			}
+			if !c.hasConflict(transaction.Operations, interval, last.ConflictsWith) {
 				result.addViolation("event %d was rejected at %v naming rule %q, which does not conflict with it", transaction.EventIndex, last.End, last.ConflictsWith)
-			} else if event != nil && event.ConflictsWith != "" && !c.hasConflict(transaction.Operations, last.Interval, event.ConflictsWith) {
+			} else if event != nil && event.ConflictsWith != "" && !c.hasConflict(transaction.Operations, interval, event.ConflictsWith) {
 				// If several rules conflict, the controller may name any of them.
 				result.addViolation("event %d expects a conflict with rule %q, but conflicts with %q instead", transaction.EventIndex, event.ConflictsWith, last.ConflictsWith)
 			}

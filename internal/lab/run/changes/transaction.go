@@ -93,7 +93,7 @@ func (driver *Driver) recordAttempt(tx *transaction, attempt history.Attempt) {
 		tx.hasFinalOutcome.Store(true)
 	}
 	if attempt.Status == 0 || attempt.Status >= http.StatusInternalServerError {
-		driver.replicas.markUnhealthy(replica)
+		driver.replicas.markUnhealthy(attempt.Replica)
 	}
 	driver.versionMutex.Lock()
 	defer driver.versionMutex.Unlock()

@@ -13,7 +13,7 @@ import (
 const (
 	tenantZipfExponent = 0.9
 	// maxTenantRate caps a tenant's Zipf share in changes per second, before the shares are normalized
-	// again. A tenant's changes are sent one at a time, so a much higher rate would measure only its queue.
+	// again. With --one-at-a-time, a much higher rate would measure only the tenant's backlog.
 	maxTenantRate = 25
 )
 
