@@ -59,7 +59,7 @@ func NewCommand() *cobra.Command {
 		groupKind.newCommand(a), ruleKind.newCommand(a, a.newRulePutCommand()), a.newPeeringCommand())
 	addGroup("Files", a.newApplyCommand(), a.newDiffCommand(), a.newExportCommand(), a.newTransactionCommand())
 	addGroup("Diagnosis", a.newStatusCommand(), a.newEnforcementCommand(), a.newPendingCommand(), a.newTraceCommand(),
-		a.newHistoryCommand(), a.newWatchCommand(), a.newIdentityCommand())
+		a.newHistoryCommand(), a.newWatchCommand(), a.newTopCommand(), a.newIdentityCommand())
 	addGroup("Administration", a.newHostCommand(), a.newReplicaCommand(), a.newTokenCommand(), a.newSnapshotCommand(),
 		a.newFeatureLevelCommand())
 	return root

@@ -22,8 +22,9 @@ const (
 	maxActiveCount = 32
 	// contentionPeriod is the time after a light tenant's transaction during which other transactions are paced.
 	contentionPeriod = 2 * time.Second
-	// Every sweepInterval, the accounts with a usage below idleLoad are removed.
+	// Every sweepInterval, the accounts with a usage below minUsage are removed.
 	sweepInterval = 10 * time.Second
+	minUsage      = 10 * time.Microsecond
 )
 
 // A Throttle admits the small requests of light accounts at once. All other requests pass through a lane, which
@@ -158,7 +159,7 @@ func (t *Throttle) getAccount(key AccountKey, now time.Time) *account {
 		t.nextSweepTime = now.Add(sweepInterval)
 		maps.DeleteFunc(t.accounts, func(_ AccountKey, candidate *account) bool {
 			candidate.applyDecay(now)
-			return candidate.usage < idleLoad && candidate.activeCount == 0 && len(candidate.queue) == 0
+			return candidate.usage < minUsage && candidate.activeCount == 0 && len(candidate.queue) == 0
 		})
 	}
 	owner := t.accounts[key]

@@ -52,6 +52,8 @@ const (
 	requestMemorySize = 32 << 10
 	smallBodySize     = 16 << 10
 	decodedObjectSize = 512
+	// readResourceSize excludes the strings of a resource, which a response shares with the state.
+	readResourceSize = 256
 )
 
 var schedulerConfig = admission.SchedulerConfig{
@@ -79,15 +81,11 @@ func (s *server) admitRequest(r *request) error {
 	return r.reserveMemory(requestMemorySize)
 }
 
-// chargeResponse accounts for a large response to a read, so that the rate limit also bounds expensive lists.
-func (s *server) chargeResponse(r *request, size int) error {
-	if size <= smallBodySize || r.Method != http.MethodGet {
-		return nil
-	}
-	if r.isFromTenant() {
+// chargeResponse counts a large response to a read toward the rate limit.
+func (s *server) chargeResponse(r *request, size int) {
+	if r.isFromTenant() && r.Method == http.MethodGet {
 		s.requestLimiter.Charge(r.actor.TenantID, s.getRequestRateLimit(r), size/smallBodySize)
 	}
-	return r.reserveMemory(int64(size))
 }
 
 // checkTransactionRate applies the rate limit of a tenant token's transactions.

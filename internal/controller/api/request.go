@@ -25,6 +25,10 @@ type request struct {
 
 	memoryPool *admission.MemoryPool
 	memorySize int64
+	// pathTenant is the existing tenant whose resources the handler lists or traces.
+	pathTenant string
+	// resourceCount is an upper bound on the tenant's resources in the response.
+	resourceCount int
 	// readCost is the work that finishRead will charge. releaseRead is set between beginRead and finishRead.
 	readCost    time.Duration
 	releaseRead func()

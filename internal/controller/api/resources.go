@@ -40,17 +40,26 @@ func readPage[Item any](
 		return client.Page[Item]{}, err
 	}
 	page := intent.Page{After: r.getString(afterNameParameter), Limit: limit, Network: r.getString(networkParameter)}
-	scanLimit := limit
-	if page.Network != "" {
-		scanLimit = math.MaxInt
-	}
-	if err := s.beginResourceRead(r, scanLimit); err != nil {
+	if err := s.beginResourceRead(r, getScanLimit[Item](page)); err != nil {
 		return client.Page[Item]{}, err
 	}
 	return readState(s, func(state *intent.State) (client.Page[Item], error) {
 		items, next, err := list(state, r.actor, page)
 		return client.Page[Item]{Items: items, Next: next, Version: state.GetVisibleVersion(r.actor)}, err
 	})
+}
+
+// getScanLimit returns the most ports and rules that reading page visits.
+func getScanLimit[Item any](page intent.Page) int {
+	switch any((*Item)(nil)).(type) {
+	case *client.Port, *client.Rule, *client.Group:
+		if page.Network != "" {
+			return math.MaxInt
+		}
+		return page.Limit
+	default:
+		return 0
+	}
 }
 
 func (s *server) getTenant(r *request) (client.Tenant, error) {

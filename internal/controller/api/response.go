@@ -1,6 +1,7 @@
 package api
 
 import (
+	"io"
 	"net/http"
 	"strconv"
 
@@ -14,9 +15,15 @@ const (
 	contentTypeNDJSON  = "application/x-ndjson"
 )
 
-// encodeJSON replaces invalid UTF-8, which an error message can quote from a path or a header.
+// encodingOptions replaces invalid UTF-8, which an error message can quote from a path or a header.
+var encodingOptions = jsontext.AllowInvalidUTF8(true)
+
+func writeJSON(writer io.Writer, value any) error {
+	return json.MarshalWrite(writer, value, encodingOptions)
+}
+
 func encodeJSON(value any) ([]byte, error) {
-	body, err := json.Marshal(value, jsontext.AllowInvalidUTF8(true))
+	body, err := json.Marshal(value, encodingOptions)
 	return append(body, '\n'), err
 }
 

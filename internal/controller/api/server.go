@@ -123,17 +123,5 @@ func (s *server) serveRequest(route *route, r *request) error {
 	if err != nil || response == nil {
 		return err
 	}
-	body, err := encodeJSON(response)
-	s.finishRead(r, len(body))
-	if err != nil {
-		return err
-	}
-	if err := s.chargeResponse(r, len(body)); err != nil {
-		return err
-	}
-	if len(body) > smallBodySize {
-		r.extendWriteDeadline(getTransferDuration(int64(len(body))))
-	}
-	writeBody(r.writer, http.StatusOK, contentTypeJSON, body)
-	return nil
+	return s.writeResponse(r, response)
 }

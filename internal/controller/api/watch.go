@@ -50,10 +50,15 @@ func (s *server) watchHistory(r *request) error {
 
 // readLines returns the next events, if any are due, and reserves their memory.
 func (w *watch) readLines() (lines []byte, err error) {
-	if !w.isIdle() {
-		if err := w.server.beginRead(w.request, 0); err != nil {
-			return nil, err
-		}
+	switch {
+	case w.isIdle():
+	case w.atEnd:
+		err = w.server.beginRead(w.request, costPerRequest)
+	default:
+		err = w.server.beginRead(w.request, costPerHistoryStep)
+	}
+	if err != nil {
+		return nil, err
 	}
 	defer func() { w.server.finishRead(w.request, len(lines)) }()
 	entries, err := w.readEntries(watchStepSize)

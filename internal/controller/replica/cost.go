@@ -11,8 +11,9 @@ import (
 const (
 	// fanOutBytesPerNanosecond is the rate at which the replicas together send updates.
 	fanOutBytesPerNanosecond = 4
-	// costPerAddedByte covers encoding a whole segment, and the time for which it occupies each switch that receives it.
-	costPerAddedByte = 10 * time.Nanosecond
+	// These cover encoding a whole segment, and the time for which it occupies a switch that other tenants share.
+	costPerAddedEntry = 4 * time.Microsecond
+	costPerAddedByte  = 10 * time.Nanosecond
 )
 
 // A costMeter charges tenants for the applier's work. Every replica charges every transaction, so a tenant gains
@@ -29,7 +30,8 @@ type costMeter struct {
 func (c *costMeter) addSegment(source *compiler.Compiler, segment *compiler.SegmentChange) {
 	c.fanOutCost += time.Duration(source.GetFanOutSize(segment) / fanOutBytesPerNanosecond)
 	if len(segment.JoinedHostIDs) > 0 {
-		c.fanOutCost += time.Duration(len(segment.Current.EncodeAddition().Encoded)) * costPerAddedByte
+		addition := segment.Current.EncodeAddition()
+		c.fanOutCost += time.Duration(addition.EntryCount)*costPerAddedEntry + time.Duration(len(addition.Encoded))*costPerAddedByte
 	}
 }
 

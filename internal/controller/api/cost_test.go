@@ -1,0 +1,218 @@
+package api_test
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+	"runtime"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/go-json-experiment/json"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"norvale.example/fabric/client"
+	"norvale.example/fabric/internal/testutil"
+)
+
+// newRulePuts returns count rules for acme's network that do not conflict with each other.
+func newRulePuts(network string, count int) (operations []client.Operation) {
+	for index := range count {
+		operation := newRulePut("acme", fmt.Sprint(network, "-", index), client.ActionAllow)
+		operation.Rule.Network, operation.Rule.Priority = network, 1+index
+		operations = append(operations, operation)
+	}
+	return operations
+}
+
+func (f *fixture) createLargeNetwork(ruleCount int) {
+	f.commit(client.Operation{
+		Type: client.OperationNetworkCreate, Tenant: "acme", Network: &client.Network{Name: "large", CIDR: "10.1.0.0/16"},
+	})
+	f.commit(newRulePuts("large", ruleCount)...)
+}
+
+func (f *fixture) getUsage(tenant string) client.TenantUsage {
+	usages, err := f.Client.ListTenantUsage(f.t.Context(), 10)
+	require.NoError(f.t, err)
+	index := slices.IndexFunc(usages, func(usage client.TenantUsage) bool { return usage.Tenant == tenant })
+	if index < 0 {
+		return client.TenantUsage{}
+	}
+	return usages[index]
+}
+
+// getWorkSeconds returns the total work that has been charged in a class.
+func (f *fixture) getWorkSeconds(class string) (seconds float64) {
+	_, value, _ := strings.Cut(f.send(f.Token, http.MethodGet, "/metrics", "").body, `fabric_api_work_seconds_total{class="`+class+`"}`)
+	_, err := fmt.Sscan(value, &seconds)
+	require.NoError(f.t, err)
+	return seconds
+}
+
+func TestShortRequestsAreChargedForTheirWork(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.createLargeNetwork(6000)
+	rules, missing := newRulePuts("acme-network", 1000), newRulePuts("missing", 1)
+	peering := client.Operation{Type: client.OperationPeeringCreate, Tenant: "acme", A: "acme/large", B: "acme/acme-network"}
+	encode := func(operations ...client.Operation) string {
+		return encodeJSON(t, client.Transaction{Operations: operations})
+	}
+	trace := `{"port": "acme-port", "destination_ip": "10.0.0.9", "protocol": "tcp"}`
+	for _, test := range []struct {
+		name, class, method, target, body string
+		expectedStatus                    int
+	}{
+		{"dry run", "write", http.MethodPost, "/v1/transactions?dry_run=true", encode(rules...), http.StatusOK},
+		{"rejection", "write", http.MethodPost, "/v1/transactions", encode(slices.Concat(rules, missing)...), http.StatusNotFound},
+		{"fan-out", "write", http.MethodPost, "/v1/transactions", encode(peering), http.StatusOK},
+		{"policy", "read", http.MethodGet, "/v1/tenants/acme/policy", "", http.StatusOK},
+		{"filter", "read", http.MethodGet, "/v1/tenants/acme/rules?network=acme-network&limit=1", "", http.StatusOK},
+		{"trace", "read", http.MethodPost, "/v1/tenants/acme/trace", trace, http.StatusOK},
+		{"invalid body", "read", http.MethodPost, "/v1/transactions", strings.Repeat(" ", 1<<20), http.StatusBadRequest},
+	} {
+		before := f.getWorkSeconds(test.class)
+		actual := f.send(f.tokens[client.RoleTenant], test.method, test.target, test.body)
+		require.Equal(t, test.expectedStatus, actual.status, "%s: %s", test.name, actual.problem.Detail)
+		assert.Greater(t, f.getWorkSeconds(test.class)-before, 0.001, test.name)
+	}
+	require.Greater(t, f.getUsage("acme").WriteShare, 100*f.getUsage("globex").WriteShare)
+}
+
+func TestAdministratorsWorkIsChargedToItsTenant(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.createLargeNetwork(20_000)
+	require.Greater(t, f.getUsage("acme").WriteShare, 100*f.getUsage("globex").WriteShare)
+	metrics := f.send(f.Token, http.MethodGet, "/metrics", "").body
+	require.Contains(t, metrics, `fabric_api_tenant_work_ratio{class="write",tenant="acme"}`)
+	require.NotContains(t, metrics, "globex")
+}
+
+// openRequest returns a response with an unread body, which is closed when the test ends.
+func (f *fixture) openRequest(method, target, body string) (*http.Response, error) {
+	request, err := http.NewRequestWithContext(f.t.Context(), method, f.Replicas[0].URL+target, strings.NewReader(body))
+	if err != nil {
+		return nil, err
+	}
+	request.Header.Set("Authorization", "Bearer "+f.tokens[client.RoleTenant])
+	return f.transport.RoundTrip(request)
+}
+
+// countThrottledRequests sends 200 requests at once, and counts those that are refused because of their cost.
+func (f *fixture) countThrottledRequests(method, target, body string) int64 {
+	var senders sync.WaitGroup
+	var count atomic.Int64
+	for range 200 {
+		senders.Go(func() {
+			actual, err := f.openRequest(method, target, body)
+			if !assert.NoError(f.t, err) {
+				return
+			}
+			defer actual.Body.Close()
+			content, _ := io.ReadAll(io.LimitReader(actual.Body, 1024))
+			if actual.StatusCode == http.StatusTooManyRequests && strings.Contains(string(content), "exceed its share") {
+				assert.Equal(f.t, "1", actual.Header.Get("Retry-After"))
+				count.Add(1)
+			}
+		})
+	}
+	senders.Wait()
+	return count.Load()
+}
+
+func TestExpensiveRequestsWithinTheRateLimitAreRefused(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.transport.ForceAttemptHTTP2 = true
+	f.createLargeNetwork(9900)
+	deletion := client.Operation{Type: client.OperationNetworkDelete, Tenant: "acme", Name: "large"}
+	deletions := encodeJSON(t, client.Transaction{Operations: []client.Operation{deletion, deletion}})
+	quietBody := encodeJSON(t, client.Transaction{Operations: []client.Operation{newRulePut("globex", "rule", client.ActionAllow)}})
+	for _, test := range []struct{ method, target, body string }{
+		{http.MethodPost, "/v1/transactions", deletions},
+		{http.MethodPost, "/v1/transactions?dry_run=true", deletions},
+		{http.MethodGet, "/v1/tenants/acme/policy", ""},
+	} {
+		testutil.WaitUntil(t, test.target+" is refused", func() bool {
+			assert.Equal(t, http.StatusOK, f.send(f.Token, http.MethodPost, "/v1/transactions", quietBody).status)
+			return f.countThrottledRequests(test.method, test.target, test.body) > 0
+		})
+		require.Equal(t, http.StatusOK, f.send(f.Token, http.MethodGet, "/v1/tenants/globex/policy", "").status)
+	}
+	require.Positive(t, f.getUsage("acme").RefusalsPerSecond)
+	require.Zero(t, f.getUsage("globex").RefusalsPerSecond)
+}
+
+func readMemoryStatistics() (statistics runtime.MemStats) {
+	runtime.GC()
+	runtime.ReadMemStats(&statistics)
+	return statistics
+}
+
+func TestTraceMemoryIsIndependentOfTheTable(t *testing.T) {
+	f := newFixture(t)
+	f.commit(newRulePuts("acme-network", 9900)...)
+	port, err := f.Client.GetPort(t.Context(), "acme", "acme-port")
+	require.NoError(t, err)
+	body := encodeJSON(t, client.TraceRequest{Port: port.Name, DestinationIP: port.IP, Protocol: client.ProtocolTCP})
+	var allocatedSizes []uint64
+	for range 3 {
+		before := readMemoryStatistics().TotalAlloc
+		require.Contains(t, f.send(f.Token, http.MethodPost, "/v1/tenants/acme/trace", body).body, "acme-network-9899")
+		allocatedSizes = append(allocatedSizes, readMemoryStatistics().TotalAlloc-before)
+	}
+	require.Less(t, slices.Min(allocatedSizes), uint64(1<<20))
+}
+
+func TestUnreadWatchesStayWithinTheMemoryBudget(t *testing.T) {
+	f := newFixture(t)
+	f.transport.ForceAttemptHTTP2 = true
+	f.transport.HTTP2 = &http.HTTP2Config{MaxReceiveBufferPerStream: 4096}
+	for index := range 12 {
+		operations := newRulePuts("acme-network", 1000)
+		for _, operation := range operations {
+			operation.Rule.Priority += index
+		}
+		f.commit(operations...)
+	}
+	before := readMemoryStatistics().HeapAlloc
+	status := http.StatusOK
+	for watchCount := 0; watchCount < 600 && status == http.StatusOK; watchCount++ {
+		actual, err := f.openRequest(http.MethodGet, "/v1/watch", "")
+		require.NoError(t, err)
+		defer actual.Body.Close()
+		require.Equal(t, 2, actual.ProtoMajor)
+		status = actual.StatusCode
+	}
+	require.Equal(t, http.StatusTooManyRequests, status)
+	require.Less(t, readMemoryStatistics().HeapAlloc, before+80<<20)
+	otherToken := f.createToken(client.Token{Name: "globex-token", Role: client.RoleTenant, Tenant: "globex"})
+	require.Equal(t, http.StatusOK, f.send(otherToken, http.MethodGet, "/v1/watch", "").status)
+}
+
+func TestLargeResponseIsSentInChunks(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.createLargeNetwork(1)
+	var groups []string
+	for index := range 16 {
+		groups = append(groups, fmt.Sprintf("%0250d", index))
+	}
+	var operations []client.Operation
+	for index := range 1000 {
+		port := &client.Port{Name: fmt.Sprint("port-", index), Network: "large", Groups: groups}
+		operations = append(operations, client.Operation{Type: client.OperationPortCreate, Tenant: "acme", Port: port})
+	}
+	f.commit(operations...)
+	actual := f.send(f.tokens[client.RoleTenant], http.MethodGet, "/v1/tenants/acme/ports?network=large", "")
+	require.Empty(t, actual.header.Get("Content-Length"), "the whole body was encoded in advance")
+	var page client.Page[client.Port]
+	require.NoError(t, json.Unmarshal([]byte(actual.body), &page))
+	require.Len(t, page.Items, 1000)
+}
