@@ -36,10 +36,26 @@ Each SIGKILL followed a change at once, but with three entries it rarely falls i
    with an outdated table takes them from the port's real host. A request that the table contradicts is now refused, and
    entries that go to an unconfirmed host are retained. Refusing every unconfirmed host would break each move of a network's
    last port on a host. **Left:** any hypervisor can still read entries; closing that needs a request signed by the controller.
-6. **Left: 3 of 82 runs after the fixes had a stall** (over 10 s), all in the middle of a migration. In one capture the
-   stream recovered by itself. In another, the retransmissions reached the receiving guest, which counted no checksum error
-   and sent no acknowledgment. The third lasted over 70 s with no denial or `invalid_reply` counted, and was not captured.
-   The checker moves a guest by deleting its device, which a VM does not do. That is the suspected cause, and is not proven.
+6. **3 of 82 runs after the fixes stalled for over 10 s in the middle of a migration. The checker caused it,** as the next section shows.
 
 Findings 1 and 3 have `TestConnectionContinuesAfterItsPortReturns` in test/datapath, and 2, 4 and 5 have tests in
 migration/departure_test.go. Each failed before its fix.
+
+## The stalls were inside the guest
+
+The checker moves a guest by deleting its network device and creating another, which a VM does not do. A second model repeated
+only the first three steps: 15 of 257 migrations stalled, on Linux 7.3 under CPU load.
+
+A TCP socket of the moved guest had kept a route to the deleted device, which the kernel replaces with its blackhole device.
+The socket's packets never left the guest, so no switch could count a drop.
+
+- In a stalled receiver, `nstat` counted one outgoing segment for each retransmission, but a capture in that guest saw none.
+- `perf record -g -e skb:kfree_skb` showed TCP output dropped in `blackhole_neigh_output` and `ip_fragment`, at the times of the
+  backoff: 1, 2, 4 and 8 s apart. The blackhole device's MTU is too small for data, and for an acknowledgment with two SACK blocks.
+- Of the 14 stalled runs with complete counters, 10 had `IpFragFails` in the moved guest, and the other 4 had the uncaptured acknowledgments.
+  A stalled sender recovered after about 13 s. A stalled receiver did not recover while it was observed.
+- **Control:** with the guest's address on a permanent bridge, of which only the port is deleted, 0 of 385 migrations stalled.
+  The slowest step took 2.2 s.
+
+Wrong guesses: a wrong destination MAC from the flow cache, and a stale input route. The capture and `IpInDelivers` refuted them.
+A test that moves a guest under continuous traffic must keep the device that has the guest's address.
