@@ -129,3 +129,6 @@ type ring struct {
 }
 
 func (r *ring) getSectorIndex(position uint64) uint64 { return 1 + position%r.sectorCount }
+
+// countFreeSectors returns how many sectors of deltas fit before a new snapshot is necessary.
+func (r *ring) countFreeSectors() uint64 { return r.snapshotPosition + r.sectorCount/2 - r.endPosition }

@@ -11,18 +11,20 @@
 //     record. An invalid checksum is damage, possibly to an acknowledged record,
 //     so recovery discards the store and never falls back to an earlier version.
 //   - A write never overlaps the newest snapshot or the deltas after it.
-//   - After a failed write the file is removed, because the switch goes on to
+//   - Records are written one at a time, so only the last one can be torn.
+//   - After a failed Save the file is removed, because the switch goes on to
 //     forward by versions that the file lacks.
+//   - A background compaction never changes the stored state, even if it fails.
 package tablestore
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"time"
 
 	"norvale.example/fabric/internal/platform/durable"
@@ -55,12 +57,20 @@ type State struct {
 	Witness []byte
 }
 
-// A Store holds the lock on its directory. It is not safe for concurrent use.
+// A Store holds the lock on its directory. Its methods must not be called concurrently.
 type Store struct {
 	directory *durable.Directory
 	path      string
 	owner     Owner
-	file      *os.File // nil while no table is stored in a writable file.
+	// compactions tracks the goroutines of runCompaction, and startGoroutine starts one.
+	compactions    sync.WaitGroup
+	startGoroutine func(func())
+
+	// mutex guards the fields below against a compaction, and is held during writes to file.
+	mutex sync.Mutex
+	// compaction is the only one that may still write, or nil.
+	compaction *compaction
+	file       *os.File // nil while no table is stored in a writable file.
 	// direct is a cheaper way to write small records. It is nil where the kernel, the
 	// file system or the disk does not support it.
 	direct *linux.DirectWriter
@@ -81,16 +91,20 @@ func Open(directoryPath string, owner Owner) (*Store, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open table store: %w", err)
 	}
-	return &Store{directory: directory, path: filepath.Join(directoryPath, FileName), owner: owner}, nil
+	store := &Store{directory: directory, path: filepath.Join(directoryPath, FileName), owner: owner}
+	store.startGoroutine = store.compactions.Go
+	return store, nil
 }
 
 // Close releases the store.
 func (s *Store) Close() error {
+	s.compactions.Wait()
 	s.closeFile()
 	return s.directory.Close()
 }
 
 func (s *Store) closeFile() {
+	s.compaction = nil
 	if s.direct != nil {
 		s.direct.Close()
 		s.direct = nil
@@ -173,6 +187,12 @@ func (s *Store) buildHeader(file *os.File, ringSectorCount uint64) (fileHeader, 
 
 // Discard removes the stored table.
 func (s *Store) Discard() error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.removeFile()
+}
+
+func (s *Store) removeFile() error {
 	s.closeFile()
 	err := os.Remove(s.path)
 	if err == nil {
@@ -188,6 +208,8 @@ func (s *Store) Discard() error {
 // Save or Load, or is nil if there is no such delta. After an error the store is
 // empty, and a later Save, even of an unchanged state, writes the whole table.
 func (s *Store) Save(state State, delta *flowtable.Delta) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	if s.failure != nil && time.Since(s.failureTime) < retryInterval {
 		return s.failure
 	}
@@ -195,12 +217,16 @@ func (s *Store) Save(state State, delta *flowtable.Delta) error {
 }
 
 // Rewrite is Save without a delta. It writes even if the previous attempt has just failed.
-func (s *Store) Rewrite(state State) error { return s.recordResult(s.writeState(state, nil)) }
+func (s *Store) Rewrite(state State) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.recordResult(s.writeState(state, nil))
+}
 
 func (s *Store) recordResult(err error) error {
 	s.failure = nil
 	if err != nil {
-		s.failure, s.failureTime = errors.Join(err, s.Discard()), time.Now()
+		s.failure, s.failureTime = errors.Join(err, s.removeFile()), time.Now()
 	}
 	return s.failure
 }
@@ -215,16 +241,30 @@ func (s *Store) writeState(state State, delta *flowtable.Delta) error {
 			return nil
 		}
 		next := record{snapshotPosition: s.snapshotPosition, delta: *delta, witness: state.Witness}
-		if s.endPosition+next.countSectors() <= s.snapshotPosition+s.sectorCount/2 {
-			return s.appendRecord(&next)
+		if next.countSectors() <= s.countFreeSectors() {
+			return s.appendDelta(state.Table, &next)
 		}
 	}
+	s.compaction = nil
 	snapshot := record{delta: state.Table.EncodeSnapshot(), witness: state.Witness}
 	if snapshot.countSectors()*minRingFactor > s.sectorCount {
-		return s.replaceFile(&snapshot)
+		return s.replaceFile(snapshot.countSectors(), func(*os.File) (*record, error) { return &snapshot, nil })
 	}
+	return s.appendSnapshot(&snapshot)
+}
+
+// appendDelta saves the record that leads to table.
+func (s *Store) appendDelta(table *flowtable.Table, next *record) error {
+	if err := s.appendRecord(next); err != nil {
+		return err
+	}
+	s.updateCompaction(table, next)
+	return nil
+}
+
+func (s *Store) appendSnapshot(snapshot *record) error {
 	snapshot.snapshotPosition = s.endPosition
-	return s.appendRecord(&snapshot)
+	return s.appendRecord(snapshot)
 }
 
 // appendRecord returns once next is durable.
@@ -254,36 +294,5 @@ func (s *Store) appendRecord(next *record) error {
 func writeSectors(file io.WriterAt, sectors []byte, sectorIndex uint64) error {
 	setChecksums(sectors, sectorIndex)
 	_, err := file.WriteAt(sectors, int64(sectorIndex*sectorSize))
-	return err
-}
-
-func (s *Store) replaceFile(snapshot *record) error {
-	s.closeFile()
-	created := ring{sectorCount: max(minRingSectorCount, snapshot.countSectors()*newRingFactor), endPosition: snapshot.countSectors()}
-	err := durable.ReplaceFile(s.path, 0o600, func(file *os.File) error { return s.initializeFile(file, created, snapshot) })
-	if err == nil {
-		err = s.openFile()
-	}
-	if err == nil {
-		s.ring = created
-	}
-	return err
-}
-
-func (s *Store) initializeFile(file *os.File, created ring, snapshot *record) error {
-	header, err := s.buildHeader(file, created.sectorCount)
-	if err != nil {
-		return err
-	}
-	headerSector := make([]byte, sectorSize)
-	if _, err := binary.Encode(headerSector[checksumSize:], binary.LittleEndian, header); err != nil {
-		return err
-	}
-	err = writeSectors(file, appendSectors(headerSector, snapshot.encode(), 0), 0)
-	const batchSectorCount = 64
-	unused := make([]byte, batchSectorCount*sectorSize)
-	for position := created.endPosition; position < created.sectorCount && err == nil; position += batchSectorCount {
-		err = writeSectors(file, unused[:min(batchSectorCount, created.sectorCount-position)*sectorSize], created.getSectorIndex(position))
-	}
 	return err
 }

@@ -25,6 +25,8 @@ type fixture struct {
 	store     *Store
 	source    *flowtabletest.Source
 	state     State
+	// compactions have started, and wait for runCompactions.
+	compactions []func()
 }
 
 func newFixture(t testing.TB) *fixture {
@@ -42,6 +44,7 @@ func (f *fixture) reopenStore(owner Owner) (_ State, err error) {
 	}
 	f.store, err = Open(f.directory, owner)
 	require.NoError(f, err)
+	f.store.startGoroutine, f.compactions = func(run func()) { f.compactions = append(f.compactions, run) }, nil
 	return f.store.Load()
 }
 
