@@ -2,6 +2,7 @@ package flowtable
 
 import (
 	"iter"
+	"slices"
 	"sync/atomic"
 )
 
@@ -76,9 +77,14 @@ func (t *Table) GetSegment(networkID uint64) *EntrySet {
 
 // EncodeSnapshot returns the delta that turns NewTable into t.
 func (t *Table) EncodeSnapshot() Delta {
-	delta := Delta{Version: t.version, Digest: t.digest}
+	size := 0
 	for set := range t.Segments() {
-		delta.Updates = append(delta.Updates, set.encodeEntries().Encoded...)
+		size += set.estimateEncodedSize()
+	}
+	delta := Delta{Version: t.version, Digest: t.digest}
+	delta.Updates = slices.Grow(delta.Updates, size)
+	for set := range t.Segments() {
+		delta.Updates = set.appendEntries(delta.Updates).buffer
 	}
 	return delta
 }

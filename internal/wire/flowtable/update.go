@@ -42,8 +42,11 @@ type updateEncoder struct {
 }
 
 func (e *updateEncoder) addOpcode(opcode byte) {
+	if e.buffer == nil {
+		e.buffer = make([]byte, 0, typicalEntrySize)
+	}
 	if e.entryCount == 0 {
-		e.buffer = append(make([]byte, 0, typicalEntrySize), opcodeSelectSegment)
+		e.buffer = append(e.buffer, opcodeSelectSegment)
 		e.buffer = binary.AppendUvarint(e.buffer, e.networkID)
 	}
 	e.entryCount++
@@ -77,11 +80,21 @@ func (s *EntrySet) EncodeAddition() Update {
 }
 
 func (s *EntrySet) encodeEntries() Update {
-	encoder := updateEncoder{networkID: s.networkID}
+	encoder := s.appendEntries(make([]byte, 0, s.estimateEncodedSize()))
+	return encoder.finish(s.digest)
+}
+
+func (s *EntrySet) appendEntries(buffer []byte) updateEncoder {
+	encoder := updateEncoder{networkID: s.networkID, buffer: buffer}
 	for entry := range s.All() {
 		encoder.addPut(entry)
 	}
-	return encoder.finish(s.digest)
+	return encoder
+}
+
+// estimateEncodedSize bounds what appendEntries appends. An entry's length takes one byte, and at most one more per 128 bytes.
+func (s *EntrySet) estimateEncodedSize() int {
+	return 1 + binary.MaxVarintLen64 + 2*s.Len() + s.size + s.size/128
 }
 
 // EncodeRemoval returns the update that removes the segment from a switch that holds s.
