@@ -5,14 +5,21 @@ import (
 	"slices"
 )
 
+// auditStepSize entries take about 0.3 ms.
+const auditStepSize = 1000
+
 // Audit recomputes every digest from the stored entries and checks that the
 // lookup indexes hold exactly those entries. It returns ErrDigestMismatch if
 // memory corruption or a defect has made them differ.
-func (t *Table) Audit() error {
+func (t *Table) Audit() error { return t.AuditInSteps(func() {}) }
+
+// AuditInSteps is Audit with a call of pause after every auditStepSize entries or indexed rules.
+func (t *Table) AuditInSteps(pause func()) error {
+	steps := auditSteps{pause: pause}
 	var digest Digest
 	localPortCount := 0
 	for networkID, installed := range t.segments.Scan {
-		audit := segmentAudit{table: t, segment: installed}
+		audit := segmentAudit{table: t, segment: installed, steps: &steps}
 		if networkID != installed.networkID || !audit.checkSegment() {
 			return fmt.Errorf("%w: entries of network %d disagree with its digest or indexes", ErrDigestMismatch, networkID)
 		}
@@ -33,10 +40,24 @@ func (t *Table) Rebuild() *Table {
 	return BuildTable(t.hostID, t.version, slices.Collect(t.Segments())...)
 }
 
+type auditSteps struct {
+	pause     func()
+	workCount int
+}
+
+func (s *auditSteps) addWork(count int) {
+	s.workCount += count
+	if s.workCount >= auditStepSize {
+		s.workCount = 0
+		s.pause()
+	}
+}
+
 // A segmentAudit accumulates what the entries of a segment require of the indexes.
 type segmentAudit struct {
 	table           *Table
 	segment         *segment
+	steps           *auditSteps
 	addressKeyCount int
 	localPortCount  int
 	ruleCount       int
@@ -51,6 +72,7 @@ func (a *segmentAudit) checkSegment() bool {
 				return false
 			}
 			digest = digest.Add(hashEntry(installed.networkID, entry))
+			a.steps.addWork(1)
 		}
 	}
 	indexedRuleCount := 0
@@ -59,6 +81,7 @@ func (a *segmentAudit) checkSegment() bool {
 			return false
 		}
 		indexedRuleCount += len(current.rules)
+		a.steps.addWork(len(current.rules))
 	}
 	return digest == installed.digest && indexedRuleCount == a.ruleCount &&
 		a.addressKeyCount == installed.portsByAddress.Len()+installed.peersByAddress.Len()
