@@ -9,12 +9,16 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"norvale.example/fabric/internal/platform/linux"
 )
 
 const (
 	initialEventCount = 8
 	wakeToken         = 0
 	busyPollTime      = 200 * time.Microsecond
+	// minBusyScore is the number of short waits after which an idle worker starts to poll.
+	minBusyScore = 4
 )
 
 // A Handler does a bounded amount of work, and reports whether more remains. tokens has those of all readable descriptors.
@@ -77,10 +81,25 @@ func (p *Poller) Stop() {
 	p.wake()
 }
 
+// A busyScore counts recent short waits, so that an isolated exchange of a few packets causes no busy polling.
+// After sustained traffic, it survives one long wait.
+type busyScore int
+
+// recordWait reports whether the next wait should start with busy polling.
+func (s *busyScore) recordWait(duration time.Duration) (isBusy bool) {
+	if duration >= 2*busyPollTime {
+		*s /= 2
+		return false
+	}
+	*s = min(*s+1, 2*minBusyScore)
+	return *s >= minBusyScore
+}
+
 // RunDedicated calls handle until Stop, and blocks its thread while idle. Packets
 // then wake no other thread, but the rest of the process needs a processor of its own.
-// While packets arrive less than busyPollTime apart, it polls instead of blocking.
+// While packets keep arriving less than busyPollTime apart, it polls instead of blocking.
 func (p *Poller) RunDedicated(handle Handler) error {
+	var score busyScore
 	for isBusy, hasMore := false, false; !p.isStopped.Load(); {
 		if hasMore {
 			hasMore = p.dispatchEvents(p.pollEvents(), handle)
@@ -92,11 +111,12 @@ func (p *Poller) RunDedicated(handle Handler) error {
 		}
 		for count <= 0 {
 			var err error
-			if count, err = unix.EpollWait(p.epollFD, p.events, -1); err != nil && !errors.Is(err, unix.EINTR) {
+			count, err = linux.WaitForEvents(p.epollFD, p.events)
+			if err != nil {
 				return fmt.Errorf("wait for packets: %w", err)
 			}
 		}
-		isBusy = time.Since(start) < 2*busyPollTime
+		isBusy = score.recordWait(time.Since(start))
 		hasMore = p.dispatchEvents(count, handle)
 	}
 	return nil

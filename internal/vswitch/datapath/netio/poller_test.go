@@ -59,3 +59,19 @@ func TestPollerCallsHandlerForRemainingWorkAndTimers(t *testing.T) {
 		}
 	})
 }
+
+func TestOnlySustainedTrafficCausesBusyPolling(t *testing.T) {
+	const shortWait, longWait = busyPollTime, time.Second
+	var score busyScore
+	for range 100 {
+		for _, duration := range []time.Duration{shortWait, shortWait, longWait} {
+			require.False(t, score.recordWait(duration))
+		}
+	}
+	for range 2 * minBusyScore {
+		score.recordWait(shortWait)
+	}
+	require.True(t, score.recordWait(shortWait))
+	require.False(t, score.recordWait(longWait))
+	require.True(t, score.recordWait(shortWait))
+}
