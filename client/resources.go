@@ -33,6 +33,7 @@ type Tenant struct {
 	PortCount    int    `json:"port_count"`
 	RuleCount    int    `json:"rule_count"`
 	PeeringCount int    `json:"peering_count" doc:"Peerings and peering requests that this tenant initiated."`
+	TableBytes   int    `json:"table_bytes,omitzero" doc:"What its ports and rules take at most in the table of a switch."`
 	ID           uint64 `json:"id"`
 	Version      uint64 `json:"version" doc:"The last version that wrote the tenant or one of its networks, ports, rules or active peerings."`
 }
@@ -44,6 +45,7 @@ type Quota struct {
 	MaxRules         int `json:"max_rules,omitzero"`
 	MaxPeerings      int `json:"max_peerings,omitzero"`
 	ChangesPerSecond int `json:"changes_per_second,omitzero"`
+	MaxTableBytes    int `json:"max_table_bytes,omitzero" doc:"Limits the tenant's table_bytes. Absent for the default, 128 MiB."`
 }
 
 // A Network is an isolated address space. Its first usable address is the gateway.

@@ -52,6 +52,9 @@ var (
 	fieldDisconnectPorts = defineField("disconnect_ports", Level2, func(o *client.Operation) bool {
 		return o.DisconnectPorts
 	})
+	fieldMaxTableBytes = defineField("quota.max_table_bytes", Level2, func(o *client.Operation) bool {
+		return o.Quota != nil && o.Quota.MaxTableBytes != 0
+	})
 
 	resourceFields     = fieldTenant | fieldName
 	peeringFields      = fieldTenant | fieldA | fieldB

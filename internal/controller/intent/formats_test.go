@@ -38,7 +38,7 @@ func buildFormat2State(t *testing.T) *State {
 		`type: host_update, name: h2, tunnel_address: "192.0.2.9:7", former_machine_stopped: true, privileged_tunnel_port: true`,
 		`type: host_update, name: h3, tunnel_mtu: 1430`,
 		`type: tenant_update, tenant: acme, `+
-			`quota: {max_networks: 11, max_ports: 12, max_rules: 13, max_peerings: 14, changes_per_second: 15}`,
+			`quota: {max_networks: 11, max_ports: 12, max_rules: 13, max_peerings: 14, changes_per_second: 15, max_table_bytes: 16000}`,
 		`type: network_update, tenant: acme, network: {name: web, mtu: 1500, dns_servers: [192.0.2.53]}`,
 		`type: port_update, tenant: acme, name: p1, additional_ips: [10.0.0.9], disabled: true, `+
 			`limits: {bits_per_second: 1, packets_per_second: 2, new_connections_per_second: 3, concurrent_connections: 4}`,

@@ -24,13 +24,16 @@ type tenantIndex struct {
 	tokens                btree.Map[string, *Token]
 	peerings              btree.Map[string, *Peering] // Of either side, by formatPeeringName.
 	initiatedPeeringCount int
-	orphanedRuleCount     int // Of rules. It is 0 outside a transaction.
+	tableSize             int // Of ports and rules.
+	// These are the parts of rules and tableSize that are orphaned. They are 0 outside a transaction.
+	orphanedRuleCount, orphanedTableSize int
 }
 
 type networkIndex struct {
 	*Network
 	tenant    *tenantIndex
 	portCount int
+	tableSize int // Of ports and rules.
 	addresses addressSet
 	macs      addressSet
 	rules     *btree.BTreeG[*Rule]             // Ordered by isRuleLess.
@@ -134,6 +137,7 @@ func (s *State) replacePort(previous, next *Port) {
 		}
 	}
 	s.indexLocations(network, previous, next)
+	s.addTableSize(network, next.getTableSize()-previous.getTableSize())
 }
 
 func (s *State) indexAddresses(network *networkIndex, port *Port, update func(*addressSet, uint64), ownerIncrement uint64) {
@@ -177,11 +181,13 @@ func (s *State) replaceRule(previous, next *Rule) {
 	if previous != nil {
 		network := s.networksByID[previous.NetworkID]
 		network.rules.Delete(previous)
+		s.addTableSize(network, -previous.getTableSize())
 		s.removeFromConflictIndex(network, previous)
 	}
 	if next != nil {
 		network := s.networksByID[next.NetworkID]
 		network.rules.Set(next)
+		s.addTableSize(network, next.getTableSize())
 		s.addToConflictIndex(network, next)
 	}
 }

@@ -36,6 +36,17 @@ type format1HistoryChunk struct {
 
 type format1Quota struct{ MaxNetworks, MaxPorts, MaxRules, MaxPeerings, ChangesPerSecond int }
 
+func newFormat1Quota(q client.Quota) format1Quota {
+	return format1Quota{q.MaxNetworks, q.MaxPorts, q.MaxRules, q.MaxPeerings, q.ChangesPerSecond}
+}
+
+func (q format1Quota) toQuota() client.Quota {
+	return client.Quota{
+		MaxNetworks: q.MaxNetworks, MaxPorts: q.MaxPorts, MaxRules: q.MaxRules, MaxPeerings: q.MaxPeerings,
+		ChangesPerSecond: q.ChangesPerSecond,
+	}
+}
+
 type format1Host struct {
 	ID, Version, CreatedVersion uint64
 	Name, Rack                  string
@@ -65,13 +76,13 @@ type format1Tenant struct {
 
 func encodeFormat1Tenant(t *Tenant) *format1Tenant {
 	return &format1Tenant{
-		ID: t.ID, Version: t.Version, Name: t.Name, Quota: format1Quota(t.Quota),
+		ID: t.ID, Version: t.Version, Name: t.Name, Quota: newFormat1Quota(t.Quota),
 	}
 }
 
 func decodeFormat1Tenant(t *format1Tenant) *Tenant {
 	return &Tenant{
-		ID: t.ID, Version: t.Version, Name: t.Name, Quota: client.Quota(t.Quota),
+		ID: t.ID, Version: t.Version, Name: t.Name, Quota: t.Quota.toQuota(),
 	}
 }
 

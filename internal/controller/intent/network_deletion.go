@@ -8,6 +8,7 @@ func (t *transaction) orphanRules(network *networkIndex) {
 	setMapValue(&t.deletedNetworks, network.ID, network)
 	t.orphanedNetworks = append(t.orphanedNetworks, network)
 	network.tenant.orphanedRuleCount += network.rules.Len()
+	network.tenant.orphanedTableSize += network.tableSize
 }
 
 // deleteOrphanedRule frees the name of a rule of the current tenant, if that rule is orphaned.
@@ -34,6 +35,7 @@ func (t *transaction) deleteRulesOfNetwork(network *networkIndex, rules ...*Rule
 	t.networksByID[network.ID] = network
 	for _, rule := range rules {
 		ruleKind.write(t, rule, nil)
+		network.tenant.orphanedTableSize -= rule.getTableSize()
 	}
 	network.tenant.orphanedRuleCount -= len(rules)
 	delete(t.networksByID, network.ID)
@@ -45,6 +47,6 @@ func (t *transaction) deleteRulesOfNetwork(network *networkIndex, rules ...*Rule
 func (t *transaction) restoreNetworkIndexes() {
 	for _, network := range t.deletedNetworks {
 		t.networksByID[network.ID] = network
-		network.tenant.orphanedRuleCount = 0
+		network.tenant.orphanedRuleCount, network.tenant.orphanedTableSize = 0, 0
 	}
 }

@@ -20,9 +20,11 @@ var operationDescriptors = func() map[string]operationDescriptor {
 	type t = *transaction
 	return map[string]operationDescriptor{
 		client.OperationTenantCreate: {
-			level: Level1, execute: t.createTenant, required: fieldTenant, optional: fieldNetworks | fieldQuota,
+			level: Level1, execute: t.createTenant, required: fieldTenant, optional: fieldNetworks | fieldQuota | fieldMaxTableBytes,
 		},
-		client.OperationTenantUpdate: {level: Level1, execute: t.updateTenant, required: fieldTenant | fieldQuota},
+		client.OperationTenantUpdate: {
+			level: Level1, execute: t.updateTenant, required: fieldTenant | fieldQuota, optional: fieldMaxTableBytes,
+		},
 		client.OperationTenantCheck:  {level: Level1, execute: t.checkTenant, role: tenant, required: fieldTenant},
 		client.OperationTenantDelete: {level: Level1, execute: t.deleteTenant, required: fieldTenant},
 

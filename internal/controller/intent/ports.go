@@ -64,8 +64,11 @@ func (t *transaction) markPortChanged(port *Port) {
 // bound is not, so a tenant cannot fill other hosts' tables with it. A port that has left a host keeps its entry,
 // which tells the switches who may still hold its connections.
 func (s *State) HasTableEntry(port *Port) bool {
-	return port.HostID != 0 || port.PreviousHostID != 0 || !s.HasLevel(Level2)
+	return port.wasEverBound() || !s.HasLevel(Level2)
 }
+
+// wasEverBound ignores bindings that ended at feature level 1.
+func (p *Port) wasEverBound() bool { return p.HostID != 0 || p.PreviousHostID != 0 }
 
 // markPortsWithoutEntryChanged schedules the deletion of the entries that only level 1 has.
 func (t *transaction) markPortsWithoutEntryChanged() {

@@ -15,11 +15,13 @@ func validateQuota(quota client.Quota) *Error {
 		validateRange("quota.max_ports", quota.MaxPorts, 0, math.MaxInt32),
 		validateRange("quota.max_rules", quota.MaxRules, 0, math.MaxInt32),
 		validateRange("quota.max_peerings", quota.MaxPeerings, 0, math.MaxInt32),
+		validateRange("quota.max_table_bytes", quota.MaxTableBytes, 0, math.MaxInt32),
 		validateRange("quota.changes_per_second", quota.ChangesPerSecond, 0, math.MaxInt32),
 	)
 }
 
-// getEffectiveQuota fills in the defaults, except that of ChangesPerSecond, which the API server configures.
+// getEffectiveQuota fills in the defaults, except that of ChangesPerSecond, which the API server configures, and
+// that of MaxTableBytes, which a client could not write back at feature level 1.
 func (t *Tenant) getEffectiveQuota() client.Quota {
 	return client.Quota{
 		MaxNetworks:      cmp.Or(t.Quota.MaxNetworks, 100),
@@ -27,31 +29,42 @@ func (t *Tenant) getEffectiveQuota() client.Quota {
 		MaxRules:         cmp.Or(t.Quota.MaxRules, 10_000),
 		MaxPeerings:      cmp.Or(t.Quota.MaxPeerings, 1000),
 		ChangesPerSecond: t.Quota.ChangesPerSecond,
+		MaxTableBytes:    t.Quota.MaxTableBytes,
 	}
 }
 
-// getActorUsage returns the count of each of recordKinds, or nil unless the actor is a tenant: quotas do not limit
-// administrators.
-func (t *transaction) getActorUsage() []int {
+// quotaUsage is what a tenant uses of its quotas.
+type quotaUsage struct {
+	counts    []int // Of each of recordKinds.
+	tableSize int
+}
+
+// getActorUsage returns the zero value unless the actor is a tenant.
+func (t *transaction) getActorUsage() quotaUsage {
+	if !t.actor.isTenant() {
+		return quotaUsage{}
+	}
+	tenant := t.tenantsByID[t.actor.TenantID]
+	counts := mapSlice(recordKinds, func(kind kindDescriptor) int {
+		count, _ := kind.getQuotaUsage(tenant)
+		return count
+	})
+	return quotaUsage{counts, tenant.tableSize}
+}
+
+// checkQuota checks the final state of the transaction. Quotas do not limit administrators.
+func (t *transaction) checkQuota(previousUsage quotaUsage) *Error {
 	if !t.actor.isTenant() {
 		return nil
 	}
-	return mapSlice(recordKinds, func(kind kindDescriptor) int {
-		count, _ := kind.getQuotaUsage(t.tenantsByID[t.actor.TenantID])
-		return count
-	})
-}
-
-// checkQuota checks the final state of the transaction.
-func (t *transaction) checkQuota(previousUsage []int) *Error {
-	for index, previousCount := range previousUsage {
+	for index, previousCount := range previousUsage.counts {
 		kind := recordKinds[index]
 		count, limit := kind.getQuotaUsage(t.tenantsByID[t.actor.TenantID])
 		if err := t.checkCount(kind.getName(), previousCount, count, limit); err != nil {
 			return err
 		}
 	}
-	return nil
+	return t.checkTableQuota(previousUsage.tableSize)
 }
 
 // checkCount rejects only growth, so a tenant above a lowered quota can still edit and delete.

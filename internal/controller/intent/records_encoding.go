@@ -49,6 +49,7 @@ func encodeTenant(t *Tenant) *storedpb.Tenant {
 		Id: t.ID, Version: t.Version, Name: t.Name, CreatedVersion: t.CreatedVersion, NotifiedVersion: t.NotifiedVersion,
 		MaxNetworks: uint32(t.Quota.MaxNetworks), MaxPorts: uint32(t.Quota.MaxPorts), MaxRules: uint32(t.Quota.MaxRules),
 		MaxPeerings: uint32(t.Quota.MaxPeerings), ChangesPerSecond: uint32(t.Quota.ChangesPerSecond),
+		MaxTableBytes: uint32(t.Quota.MaxTableBytes),
 	}
 }
 
@@ -57,7 +58,7 @@ func decodeTenant(m *storedpb.Tenant) *Tenant {
 		ID: m.Id, Version: m.Version, Name: m.Name, CreatedVersion: m.CreatedVersion, NotifiedVersion: m.NotifiedVersion,
 		Quota: client.Quota{
 			MaxNetworks: int(m.MaxNetworks), MaxPorts: int(m.MaxPorts), MaxRules: int(m.MaxRules),
-			MaxPeerings: int(m.MaxPeerings), ChangesPerSecond: int(m.ChangesPerSecond),
+			MaxPeerings: int(m.MaxPeerings), ChangesPerSecond: int(m.ChangesPerSecond), MaxTableBytes: int(m.MaxTableBytes),
 		},
 	}
 }

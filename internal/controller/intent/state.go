@@ -71,6 +71,7 @@ type State struct {
 	macOwnerSums      map[macKey]uint64 // The sum of the ids of the ports with a MAC. Only a transaction has several.
 	tokensByName      btree.Map[string, *Token]
 	tokensByHash      map[string]*Token
+	tableSize         int // Of all ports and rules.
 	reusedTransaction *transaction
 	spanLog           spanLog // Empty outside a transaction.
 }

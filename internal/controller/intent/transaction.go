@@ -130,6 +130,9 @@ func (t *transaction) execute() *Error {
 	if err := t.checkQuota(previousUsage); err != nil {
 		return err
 	}
+	if err := t.checkHostTableSizes(); err != nil {
+		return err
+	}
 	return t.checkRuleConflicts()
 }
 

@@ -16,7 +16,7 @@ const (
 	maxDNSServerCount    = 8
 	defaultTunnelPort    = 6081
 
-	// maxGroupListSize keeps a tenant with the default quota below the 128 MiB that one resync can carry.
+	// maxGroupListSize keeps a tenant with the default count of ports below defaultMaxTableSize.
 	maxGroupListSize = 4096
 )
 

@@ -23,6 +23,7 @@ func formatTenant(tenant *tenantIndex) client.Tenant {
 	return client.Tenant{
 		ID: tenant.ID, Version: tenant.Version, Name: tenant.Name, Quota: tenant.getEffectiveQuota(),
 		NetworkCount: tenant.networks.Len(), PortCount: tenant.ports.Len(), RuleCount: tenant.rules.Len(),
+		TableBytes:   tenant.tableSize,
 		PeeringCount: tenant.initiatedPeeringCount,
 	}
 }

@@ -157,6 +157,7 @@ type Tenant struct {
 	MaxPeerings      uint32                 `protobuf:"varint,8,opt,name=max_peerings,json=maxPeerings,proto3" json:"max_peerings,omitempty"`
 	ChangesPerSecond uint32                 `protobuf:"varint,9,opt,name=changes_per_second,json=changesPerSecond,proto3" json:"changes_per_second,omitempty"`
 	NotifiedVersion  uint64                 `protobuf:"varint,10,opt,name=notified_version,json=notifiedVersion,proto3" json:"notified_version,omitempty"`
+	MaxTableBytes    uint32                 `protobuf:"varint,11,opt,name=max_table_bytes,json=maxTableBytes,proto3" json:"max_table_bytes,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -257,6 +258,13 @@ func (x *Tenant) GetChangesPerSecond() uint32 {
 func (x *Tenant) GetNotifiedVersion() uint64 {
 	if x != nil {
 		return x.NotifiedVersion
+	}
+	return 0
+}
+
+func (x *Tenant) GetMaxTableBytes() uint32 {
+	if x != nil {
+		return x.MaxTableBytes
 	}
 	return 0
 }
@@ -1043,7 +1051,7 @@ const file_internal_controller_intent_storedpb_records_proto_rawDesc = "" +
 	"\n" +
 	"tunnel_mtu\x18\n" +
 	" \x01(\rR\ttunnelMtu\x12)\n" +
-	"\x10enrolled_version\x18\v \x01(\x04R\x0fenrolledVersion\"\xc8\x02\n" +
+	"\x10enrolled_version\x18\v \x01(\x04R\x0fenrolledVersion\"\xf0\x02\n" +
 	"\x06Tenant\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x12\n" +
@@ -1055,7 +1063,8 @@ const file_internal_controller_intent_storedpb_records_proto_rawDesc = "" +
 	"\fmax_peerings\x18\b \x01(\rR\vmaxPeerings\x12,\n" +
 	"\x12changes_per_second\x18\t \x01(\rR\x10changesPerSecond\x12)\n" +
 	"\x10notified_version\x18\n" +
-	" \x01(\x04R\x0fnotifiedVersion\"\xc4\x01\n" +
+	" \x01(\x04R\x0fnotifiedVersion\x12&\n" +
+	"\x0fmax_table_bytes\x18\v \x01(\rR\rmaxTableBytes\"\xc4\x01\n" +
 	"\aNetwork\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x12\n" +

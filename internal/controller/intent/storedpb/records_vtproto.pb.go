@@ -152,6 +152,11 @@ func (m *Tenant) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MaxTableBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxTableBytes))
+		i--
+		dAtA[i] = 0x58
+	}
 	if m.NotifiedVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NotifiedVersion))
 		i--
@@ -935,6 +940,9 @@ func (m *Tenant) SizeVT() (n int) {
 	}
 	if m.NotifiedVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.NotifiedVersion))
+	}
+	if m.MaxTableBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxTableBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1757,6 +1765,25 @@ func (m *Tenant) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.NotifiedVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxTableBytes", wireType)
+			}
+			m.MaxTableBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxTableBytes |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

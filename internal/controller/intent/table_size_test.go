@@ -1,0 +1,87 @@
+package intent
+
+import (
+	"fmt"
+	"math"
+	"net/netip"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"norvale.example/fabric/client"
+	"norvale.example/fabric/internal/wire/flowtable"
+)
+
+func TestTableQuotaLimitsOnlyGrowthOfOwnEntries(t *testing.T) {
+	f := newFixture(t)
+	tenant := f.createTenantActor("acme")
+	f.commit(`type: tenant_update, tenant: acme, quota: {max_table_bytes: 270}`)
+	tenant.commit(formatAllowRule("a", "db"), formatPortCreation("name: unbound, groups: [a, b, c]"))
+	usage, err := reloadState(t, f.State).GetTenant(tenant.actor, "acme")
+	require.NoError(t, err)
+	require.Equal(t, []int{267, 270}, []int{usage.TableBytes, usage.Quota.MaxTableBytes})
+
+	tenant.expectRejection(CodeQuotaExceeded, formatAllowRule("b", "web"))
+	tenant.expectRejection(CodeQuotaExceeded, `type: port_regroup, tenant: acme, name: p1, groups: [app, sql]`)
+	tenant.commit(formatAllowRule("b", "web"), `type: network_delete, tenant: acme, name: db`)
+	f.commit(`type: port_move, tenant: acme, name: unbound, host: h1`)
+	tenant.commit(`type: rule_delete, tenant: acme, name: b`)
+}
+
+func TestFullHostRefusesOnlyNewBindings(t *testing.T) {
+	f := newFixture(t)
+	var groups []string
+	for index := range 16 {
+		groups = append(groups, fmt.Sprintf("%0*d", maxNameLength, index))
+	}
+	// Each host gets over half of its limit, and then the peering puts both segments on both.
+	f.commit(`type: network_create, tenant: globex, network: {name: large, cidr: 10.2.0.0/16}`,
+		`type: network_create, tenant: initech, network: {name: large, cidr: 10.3.0.0/16}`)
+	for tenant, host := range map[string]string{"globex": "h1", "initech": "h2"} {
+		command := &Command{Actor: SystemActor}
+		for index := range 16_000 {
+			command.Operations = append(command.Operations, client.Operation{
+				Type: client.OperationPortCreate, Tenant: tenant,
+				Port: &client.Port{Name: fmt.Sprint(index), Network: "large", Host: host, Groups: groups},
+			})
+		}
+		_, err := f.Apply(command)
+		require.NoError(t, err)
+	}
+	f.commit(`type: peering_create, tenant: globex, a: globex/large, b: initech/large`)
+
+	f.createTenantActor("acme").commit(formatAllowRule("a", "web"), `type: port_regroup, tenant: acme, name: p1, groups: [app, sql]`)
+	require.Contains(t, f.expectRejection(CodeStateConflict, formatPortCreation("name: p2, host: h1")).Message, `table of host "h1"`)
+	f.expectRejection(CodeStateConflict, `type: migration_begin, tenant: acme, name: p1, host: h2`)
+	f.commit(`type: port_move, tenant: acme, name: p1, host: h3`)
+	f.commit(formatPortCreation("name: p2, host: h1"), `type: peering_delete, tenant: globex, a: globex/large, b: initech/large`)
+}
+
+func TestTableSizesBoundTheLargestEntries(t *testing.T) {
+	const id = math.MaxUint64
+	name, prefix := strings.Repeat("n", maxNameLength), netip.MustParsePrefix("10.0.0.0/8")
+	binding := flowtable.Binding{HostID: id, TunnelAddress: netip.MustParseAddrPort("192.0.2.1:65535"), HasPrivilegedTunnelPort: true}
+	port := &Port{HostID: 1, Addresses: slices.Repeat([]netip.Addr{prefix.Addr()}, 1+maxAdditionalIPCount), Groups: []string{name}}
+	rule := &Rule{Name: name, TargetGroup: name, RemoteGroup: name}
+	for entry, size := range map[flowtable.Entry]int{
+		flowtable.Network{
+			ID: id, TenantID: id, MTU: maxMTU, CIDRs: []netip.Prefix{prefix}, DNSServers: port.Addresses[:maxDNSServerCount],
+		}.Encode(): networkEntrySize,
+		flowtable.Peer{NetworkID: id, CIDRs: []netip.Prefix{prefix}}.Encode(): peerEntrySize,
+		flowtable.Port{
+			ID: id, Bindings: []flowtable.Binding{binding, binding}, PreviousBinding: binding, Addresses: port.Addresses, Groups: port.Groups,
+			Limits: flowtable.PortLimits{BitsPerSecond: id, PacketsPerSecond: id, NewConnectionsPerSecond: id, ConcurrentConnections: id},
+		}.Encode(): port.getTableSize(),
+		flowtable.Rule{
+			ID: id, Name: name, TargetGroup: name, RemoteGroup: name, RemoteCIDR: prefix, RemoteNetworkID: id, Protocol: 17,
+			Priority: math.MaxInt16, PortMin: math.MaxUint16, PortMax: math.MaxUint16, IsRemoteGroupInRemoteNetwork: true,
+		}.Encode(): rule.getTableSize(),
+	} {
+		require.LessOrEqual(t, len(entry), size, entry.Key())
+	}
+	port.Groups = slices.Repeat([]string{name[:maxGroupListSize/maxGroupCount]}, maxGroupCount)
+	quota := new(Tenant).getEffectiveQuota()
+	require.Less(t, quota.MaxPorts*port.getTableSize()+quota.MaxRules*rule.getTableSize(), defaultMaxTableSize)
+}
