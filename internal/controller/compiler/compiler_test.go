@@ -65,7 +65,8 @@ func TestIncrementalCompilationEqualsCompilationFromScratch(t *testing.T) {
 		incremental := New(state)
 		deltas := map[uint64]flowtable.Delta{}
 		for step := 1; step <= 400; step++ {
-			if result, err := state.Apply(&intent.Command{Actor: intent.SystemActor, Operations: generator.GenerateTransaction()}); err == nil {
+			result, err := state.Apply(&intent.Command{Actor: intent.SystemActor, Operations: generator.GenerateTransaction()})
+			if err == nil {
 				distributeUpdates(state, incremental.Compile(result.Change), deltas)
 			}
 			if step%50 != 0 {
@@ -105,7 +106,9 @@ func TestRaiseRemovesEntriesOfPortsThatWereNeverBound(t *testing.T) {
 	}
 	requireEntryAfter(true,
 		client.Operation{Type: client.OperationHostCreate, Name: "h1", TunnelAddress: "192.0.2.1"},
-		client.Operation{Type: client.OperationTenantCreate, Tenant: "acme", Networks: []client.Network{{Name: "web", CIDR: "10.0.0.0/24"}}},
+		client.Operation{Type: client.OperationTenantCreate, Tenant: "acme", Networks: []client.Network{
+			{Name: "web", CIDR: "10.0.0.0/24"},
+		}},
 		client.Operation{Type: client.OperationPortCreate, Tenant: "acme", Port: &client.Port{Name: "p", Network: "web"}})
 	requireEntryAfter(false, client.Operation{Type: client.OperationFeatureLevelSet, FeatureLevel: intent.Level2})
 	requireEntryAfter(false, client.Operation{Type: client.OperationPortRegroup, Tenant: "acme", Name: "p", Groups: []string{"app"}})
@@ -139,7 +142,8 @@ func TestEntriesCarryEveryField(t *testing.T) {
 	parseAddress, parsePrefix := netip.MustParseAddr, netip.MustParsePrefix
 	require.Equal(t, []flowtable.Entry{
 		flowtable.Network{
-			ID: 4, TenantID: 3, MTU: 1400, CIDRs: []netip.Prefix{parsePrefix("10.0.0.0/24")}, DNSServers: []netip.Addr{parseAddress("10.0.0.53")},
+			ID: 4, TenantID: 3, MTU: 1400, CIDRs: []netip.Prefix{parsePrefix("10.0.0.0/24")},
+			DNSServers: []netip.Addr{parseAddress("10.0.0.53")},
 		}.Encode(),
 		flowtable.Port{
 			ID: 6, MAC: flowtable.MAC{6, 0, 0, 0, 0, 6}, Disabled: true, Groups: []string{"app"},
@@ -151,11 +155,13 @@ func TestEntriesCarryEveryField(t *testing.T) {
 		}.Encode(),
 		flowtable.Peer{NetworkID: 5, CIDRs: []netip.Prefix{parsePrefix("10.0.1.0/24")}}.Encode(),
 		flowtable.Rule{
-			ID: 7, Name: "out", Direction: flowtable.Egress, Priority: 9, Action: flowtable.Allow, Family: flowtable.IPv4, TargetGroup: "app",
-			RemoteCIDR: parsePrefix("10.0.1.0/25"), RemoteNetworkID: 5, Protocol: 17, PortMin: 1024, PortMax: 65535,
+			ID: 7, Name: "out", Direction: flowtable.Egress, Priority: 9, Action: flowtable.Allow, Family: flowtable.IPv4,
+			TargetGroup: "app",
+			RemoteCIDR:  parsePrefix("10.0.1.0/25"), RemoteNetworkID: 5, Protocol: 17, PortMin: 1024, PortMax: 65535,
 		}.Encode(),
 		flowtable.Rule{
-			ID: 8, Name: "in", Direction: flowtable.Ingress, Priority: 1, Action: flowtable.Deny, Family: flowtable.IPv4, RemoteGroup: "app",
+			ID: 8, Name: "in", Direction: flowtable.Ingress, Priority: 1, Action: flowtable.Deny, Family: flowtable.IPv4,
+			RemoteGroup: "app",
 		}.Encode(),
 	}, slices.Collect(New(state).GetSegment(4).All()))
 }

@@ -108,7 +108,9 @@ func newCostState(tb testing.TB, scale int, ruleLayout string) *costState {
 	// These ports have the MACs that the next ids would get, and every second IP address.
 	nextID := 6 + s.getSpokeCount() + 280*scale
 	commit(generateItems(150*scale, func(i int) operation {
-		return newPortCreation(client.Port{Name: formatName("port", i), Network: "ports", MAC: formatMAC(6, nextID+i), IP: formatIP(11, 2+2*i)})
+		return newPortCreation(client.Port{
+			Name: formatName("port", i), Network: "ports", MAC: formatMAC(6, nextID+i), IP: formatIP(11, 2+2*i),
+		})
 	})...)
 	require.NotNil(tb, s.state.GetPortByID(uint64(nextID-1)))
 	require.Nil(tb, s.state.GetPortByID(uint64(nextID)))

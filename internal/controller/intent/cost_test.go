@@ -11,7 +11,8 @@ import (
 // These tests cover the results of the shortcuts that keep operations cheap. The compiler's tests measure the cost.
 
 func formatAllowRule(name, network string) string {
-	return `type: rule_put, tenant: acme, rule: {name: ` + name + `, network: ` + network + `, direction: ingress, priority: 5, action: allow}`
+	return `type: rule_put, tenant: acme, rule: {name: ` + name + `, network: ` + network +
+		`, direction: ingress, priority: 5, action: allow}`
 }
 
 func formatPortCreation(fields string) string {
@@ -25,7 +26,8 @@ func TestRulesOfDeletedNetworkAreInvisibleToLaterOperations(t *testing.T) {
 	f.commit(`type: tenant_update, tenant: acme, quota: {max_rules: 2}`, formatAllowRule("a", "db"), formatAllowRule("b", "db"))
 	expected := dumpState(reloadState(t, f.State))
 	tenant.expectRejection(CodeNotFound, deleteNetwork, `type: rule_delete, tenant: acme, name: a`)
-	tenant.expectRejection(CodeQuotaExceeded, deleteNetwork, formatAllowRule("a", "web"), formatAllowRule("c", "web"), formatAllowRule("d", "web"))
+	tenant.expectRejection(CodeQuotaExceeded, deleteNetwork,
+		formatAllowRule("a", "web"), formatAllowRule("c", "web"), formatAllowRule("d", "web"))
 	f.expectRejection(CodeNotFound, deleteNetwork, `type: tenant_delete, tenant: acme`, deleteNetwork)
 	require.Equal(t, expected, dumpState(f.State))
 
@@ -58,8 +60,8 @@ func TestMACAllocationSkipsUsedAndNamedAddresses(t *testing.T) {
 	require.Equal(t, []string{"06:00:00:00:00:12", "06:00:00:00:00:13"}, []string{f.readPort("c").MAC, f.readPort("e").MAC})
 
 	const usedMAC = `, mac: "06:00:00:00:00:10"`
-	require.Contains(t, f.expectRejection(CodeStateConflict, formatPortCreation("name: x"+usedMAC), formatPortCreation("name: y"+usedMAC)).Message,
-		`in use by port "b"`)
+	rejection := f.expectRejection(CodeStateConflict, formatPortCreation("name: x"+usedMAC), formatPortCreation("name: y"+usedMAC))
+	require.Contains(t, rejection.Message, `in use by port "b"`)
 }
 
 func TestPagesOfGroupsAreOrderedByQualifiedName(t *testing.T) {

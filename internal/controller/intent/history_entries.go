@@ -13,7 +13,7 @@ import (
 // maxSummaryCount bounds the operations that a history entry stores for each tenant, and that a reply lists.
 const maxSummaryCount = 1000
 
-// Field numbers of storedpb.HistoryEntry, and the last one of storedpb.HistoryPart.
+// Field numbers of storedpb.HistoryEntry, and of HistoryPart.deletes_tenant.
 const tenantIDsFieldNumber, partsFieldNumber, deletesTenantFieldNumber = 1, 2, 6
 
 type operationSummary struct {

@@ -51,7 +51,9 @@ func TestConflictIndexEqualsScan(t *testing.T) {
 		if deletesNetwork {
 			command.Operations = append(command.Operations,
 				client.Operation{Type: client.OperationNetworkDelete, Tenant: "acme", Name: "db"},
-				client.Operation{Type: client.OperationNetworkCreate, Tenant: "acme", Network: &client.Network{Name: "db", CIDR: "10.0.1.0/29"}})
+				client.Operation{
+					Type: client.OperationNetworkCreate, Tenant: "acme", Network: &client.Network{Name: "db", CIDR: "10.0.1.0/29"},
+				})
 		}
 		transaction := f.beginTransaction(command)
 		err := transaction.execute()

@@ -71,7 +71,8 @@ func TestTableSizesBoundTheLargestEntries(t *testing.T) {
 		}.Encode(): networkEntrySize,
 		flowtable.Peer{NetworkID: id, CIDRs: []netip.Prefix{prefix}}.Encode(): peerEntrySize,
 		flowtable.Port{
-			ID: id, Bindings: []flowtable.Binding{binding, binding}, PreviousBinding: binding, Addresses: port.Addresses, Groups: port.Groups,
+			ID: id, Bindings: []flowtable.Binding{binding, binding}, PreviousBinding: binding,
+			Addresses: port.Addresses, Groups: port.Groups,
 			Limits: flowtable.PortLimits{BitsPerSecond: id, PacketsPerSecond: id, NewConnectionsPerSecond: id, ConcurrentConnections: id},
 		}.Encode(): port.getTableSize(),
 		flowtable.Rule{

@@ -4,7 +4,7 @@ package intent
 // the decoding of the command and the compilation of the change. No result of Apply depends on it.
 type Work int64
 
-// The weights were fitted to BenchmarkRequestCost of the compiler.
+// The compiler's BenchmarkRequestCost compares the weighted sum with measured time.
 const (
 	workPerTransaction Work = 5000
 	workPerCommandByte Work = 12
