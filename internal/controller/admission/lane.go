@@ -21,15 +21,26 @@ type lane struct {
 	activeCost time.Duration
 	// openTime is the time at which the work so far is within the lane's share.
 	openTime time.Time
+	// backoffEndTime delays only the requests of flooding accounts.
+	backoffEndTime time.Time
 }
 
 func (l *lane) addCost(cost time.Duration, now time.Time) {
 	l.openTime = now.Add(min(max(l.openTime.Sub(now), -laneBurst)+cost*laneSlowdown, maxLaneDelay))
 }
 
-func (l *lane) canAdmit(owner *account, cost time.Duration, now time.Time) bool {
-	if owner.load < idleLoad {
+// startBackoff follows a request of a flooding account. The more accounts flood, the less they get together, so that
+// the others rarely wait behind one. The measured duration keeps this true on a machine that is slower than nominal.
+func (l *lane) startBackoff(duration time.Duration, floodingCount int) {
+	l.backoffEndTime = time.Now().Add(min(duration*time.Duration(laneSlowdown*floodingCount-1), maxLaneDelay))
+}
+
+func (l *lane) canAdmit(ticket *Ticket, now time.Time) bool {
+	if ticket.isFlooding() && l.backoffEndTime.After(now) {
+		return false
+	}
+	if ticket.owner.load < idleLoad {
 		now = now.Add(laneOverdraft)
 	}
-	return !l.openTime.After(now) && (l.activeCost == 0 || l.activeCost+cost <= laneWindow)
+	return !l.openTime.After(now) && (l.activeCost == 0 || l.activeCost+ticket.cost <= laneWindow)
 }

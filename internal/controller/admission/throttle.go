@@ -20,6 +20,8 @@ const (
 	dispatchInterval = 2 * time.Millisecond
 	// maxActiveCount bounds the requests that a tenant can start before the cost of the first is known.
 	maxActiveCount = 32
+	// floodingRefusalCount is what one refusal decays to in 42 s.
+	floodingRefusalCount = 0.5
 	// contentionPeriod is the time after a light tenant's transaction during which other transactions are paced.
 	contentionPeriod = 2 * time.Second
 	// Every sweepInterval, the accounts with a usage below minUsage are removed.
@@ -47,7 +49,7 @@ type Request struct {
 	AccountKey
 	// Estimate is the expected cost.
 	Estimate time.Duration
-	// IsTrusted exempts the request from maxActiveCount.
+	// IsTrusted exempts the request from maxActiveCount and from the backoff of flooding accounts.
 	IsTrusted bool
 	// MustNotWait refuses the request unless it can start at once.
 	MustNotWait bool
@@ -72,6 +74,7 @@ type Ticket struct {
 	// lane is nil for a small request of a light account.
 	lane                   *lane
 	cost, previousMeanCost time.Duration
+	startTime              time.Time
 	// admitted is closed when a ticket that waited is admitted.
 	admitted chan struct{}
 }
@@ -109,9 +112,26 @@ func (ticket *Ticket) Release() {
 	if ticket.lane != nil {
 		ticket.lane.activeCost -= ticket.cost
 	}
+	if ticket.cost > largeCost && ticket.isFlooding() && t.isPaced(ticket.request.Class, time.Now()) {
+		ticket.lane.startBackoff(time.Since(ticket.startTime), t.countFloodingAccounts())
+	}
 	if ticket.lane != nil || len(ticket.owner.queue) > 0 {
 		t.dispatchTickets()
 	}
+}
+
+// isFlooding reports whether the ticket's sender has recently sent more than it could be served.
+func (ticket *Ticket) isFlooding() bool {
+	return !ticket.request.IsTrusted && ticket.owner.refusalCount > floodingRefusalCount
+}
+
+func (t *Throttle) countFloodingAccounts() (count int) {
+	for _, owner := range t.waitingAccounts {
+		if owner.queue[0].isFlooding() {
+			count++
+		}
+	}
+	return count
 }
 
 // Charge records the cost of one request. It needs no ticket: a replica also applies what other replicas admitted.
@@ -205,11 +225,12 @@ func (t *Throttle) tryAdmit(ticket *Ticket, now time.Time) bool {
 	ticket.cost, ticket.previousMeanCost = owner.predictCost(ticket.request.Estimate), owner.meanCost
 	ticket.lane = t.selectLane(owner, ticket.cost, owner.load+owner.activeCost+ticket.cost)
 	if ticket.lane != nil {
-		if !ticket.lane.canAdmit(owner, ticket.cost, now) {
+		if !ticket.lane.canAdmit(ticket, now) {
 			return false
 		}
 		ticket.lane.activeCost += ticket.cost
 	}
+	ticket.startTime = now
 	owner.activeCount++
 	owner.activeCost += ticket.cost
 	return true

@@ -48,10 +48,13 @@ func (s *simulation) runQuietTenant(t *testing.T, duration time.Duration) (maxLa
 }
 
 func TestHeavyTenantsTogetherGetBoundedShare(t *testing.T) {
-	for name, test := range map[string]struct{ estimate, cost time.Duration }{
-		"large":          {20 * time.Millisecond, 20 * time.Millisecond},
-		"small":          {500 * time.Microsecond, 500 * time.Microsecond},
-		"underestimated": {usualCost, 20 * time.Millisecond},
+	for name, test := range map[string]struct {
+		estimate, cost time.Duration
+		maxShare       float64
+	}{
+		"large":          {20 * time.Millisecond, 20 * time.Millisecond, 0.015},
+		"small":          {500 * time.Microsecond, 500 * time.Microsecond, 0.23},
+		"underestimated": {usualCost, 20 * time.Millisecond, 0.015},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -72,13 +75,18 @@ func TestHeavyTenantsTogetherGetBoundedShare(t *testing.T) {
 				startCost := s.GetTotalCost(ClassWrite)
 				maxLatency := s.runQuietTenant(t, 10*time.Second)
 				share := (s.GetTotalCost(ClassWrite) - startCost).Seconds() / 10
+				const largeRequestCost = 50 * time.Millisecond
+				largeLatency, err := s.runRequest("occasional", largeRequestCost, largeRequestCost)
 				isStopped.Store(true)
 				senders.Wait()
 
-				require.InDelta(t, 1.0/laneSlowdown, share, 0.03)
+				require.Less(t, share, test.maxShare)
+				require.Greater(t, share, test.maxShare/2)
 				require.LessOrEqual(t, maxLatency, test.cost+laneWindow)
+				require.NoError(t, err)
+				require.LessOrEqual(t, largeLatency, largeRequestCost+test.cost+laneWindow)
 				for index := range servedCounts {
-					require.InEpsilon(t, servedCounts[0].Load(), servedCounts[index].Load(), 0.3, "tenant %d", index)
+					require.InDelta(t, servedCounts[0].Load(), servedCounts[index].Load(), 3+0.3*float64(servedCounts[0].Load()), "tenant %d", index)
 				}
 			})
 		})

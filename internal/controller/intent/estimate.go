@@ -35,7 +35,7 @@ func (s *State) CountResources(tenantName string) int {
 	return tenant.networks.Len() + tenant.ports.Len() + tenant.rules.Len() + tenant.peerings.Len()
 }
 
-// CountImpliedRecords estimates how many records an operation deletes or distributes without naming them.
+// CountImpliedRecords estimates how many records and index entries an operation writes or distributes, besides its own.
 func (s *State) CountImpliedRecords(actor Actor, operation *client.Operation) int {
 	switch operation.Type {
 	case client.OperationTenantDelete:
@@ -47,7 +47,11 @@ func (s *State) CountImpliedRecords(actor Actor, operation *client.Operation) in
 	case client.OperationPeeringCreate, client.OperationPeeringAccept:
 		return s.countNetworkRecords(actor, operation.A) + s.countNetworkRecords(actor, operation.B)
 	}
-	return 0
+	count := len(operation.Groups) + len(operation.AdditionalIPs) + len(operation.Networks)
+	if operation.Port != nil {
+		count += len(operation.Port.Groups) + len(operation.Port.AdditionalIPs)
+	}
+	return count
 }
 
 // hiddenNetworkRecordCount stands for a network that the actor cannot read, so that a delay does not reveal its size.
@@ -63,5 +67,5 @@ func (s *State) countNetworkRecords(actor Actor, qualifiedName string) int {
 	if !exists {
 		return 0
 	}
-	return network.portCount + network.rules.Len()
+	return network.portCount + network.rules.Len() + s.GetSpanSize(network.ID)/2
 }
