@@ -23,8 +23,9 @@ type stateMachine struct{ *Replica }
 // Apply sets each entry's Result to that of intent.State.ApplyEntry. It takes each lock once for all
 // entries, because under load every acquisition waits for other goroutines to be scheduled.
 func (m stateMachine) Apply(entries []consensus.Entry) {
-	changes := publisher{machine: m}
+	changes := make([]reconciler.Change, 0, len(entries))
 	var entry *consensus.Entry
+	var lastPosition consensus.Position
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	awaitsOtherHosts := false
@@ -35,7 +36,8 @@ func (m stateMachine) Apply(entries []consensus.Entry) {
 		if err == nil && result.Change != nil {
 			m.checkRegistrations(result.Change.HostIDs)
 			awaitsOtherHosts = awaitsOtherHosts || result.Change.AwaitsOtherHosts
-			changes.addChange(m.compileChange(result.Change), entry.Position)
+			changes = append(changes, m.compileChange(result.Change))
+			lastPosition = entry.Position
 		}
 		m.costs.chargeCommand(m.state, command)
 		return result, err
@@ -45,7 +47,10 @@ func (m stateMachine) Apply(entries []consensus.Entry) {
 		entry.Result = m.state.ApplyEntry(getCommand(entry), applyTransaction)
 	}
 	m.machines.observeState()
-	changes.flushChanges()
+	if len(changes) > 0 {
+		m.announceVersion(lastPosition)
+		m.reconciler.Publish(changes, m.witness)
+	}
 	if awaitsOtherHosts {
 		m.reconciler.RequestDeltas()
 	}
