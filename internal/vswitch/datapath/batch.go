@@ -15,7 +15,7 @@ type inputFrame struct {
 
 // A frameReader receives frames for one worker.
 type frameReader interface {
-	// readFrames appends the frames of one system call to frames, and reports whether more may be queued. It does not
+	// readFrames appends a bounded number of frames to frames, and reports whether more may be queued. It does not
 	// block. It counts what it receives, and what it drops. The data is valid until the worker's next read.
 	readFrames(frames []inputFrame) (batch []inputFrame, hasMore bool)
 }

@@ -104,9 +104,11 @@ func (w *worker) serveSource(from *source, deadline time.Duration) {
 		hasMore := from.IsReadable() && device.port != nil
 		if hasMore {
 			w.batch, hasMore = device.readFrames(w.batch[:0])
+			w.prefetchFlows(w.batch)
 			for index := range w.batch {
 				w.offerFrame(from, limiter, &w.batch[index])
 			}
+			w.timer.finishWork()
 		}
 		if !hasMore {
 			w.scheduler.SetReadable(from.Port, false)

@@ -9,6 +9,8 @@ import (
 const (
 	// tapBufferSize exceeds the largest TSO frame with its headers.
 	tapBufferSize = 65 << 10
+	// tapGroupSize is the number of bytes after which a group takes no further frame.
+	tapGroupSize = 16 << 10
 	// maxPlainFrameCount bounds the writes that a worker has not yet timed.
 	maxPlainFrameCount = 16
 )
@@ -20,23 +22,33 @@ type tapInput struct {
 	port   *tapPort
 }
 
+// readFrames reads one group. A system call displaces the pipeline from the processor's caches and
+// predictors, so a group takes less time than its frames one by one. A TSO frame is enough work to end the group.
 func (t *tapInput) readFrames(frames []inputFrame) (batch []inputFrame, hasMore bool) {
 	w := t.worker
-	length, err := t.port.device.Read(w.tapBuffer)
-	if err != nil {
-		w.datapath.taps.reportFailure(t.port)
+	for count, offset := 0, 0; count < frameGroupSize && offset <= tapGroupSize; count++ {
+		buffer := w.tapBuffer[offset : offset+tapBufferSize]
+		length, err := t.port.device.Read(buffer)
+		if err != nil {
+			w.datapath.taps.reportFailure(t.port)
+		}
+		if length == 0 {
+			return frames, false
+		}
+		offset += length
+		w.counters.add(receivedPackets, 1)
+		data, segmentSize, ok := packet.StripVirtioHeader(buffer[:length:length])
+		if !ok {
+			w.counters.add(dropInvalidOffload, 1)
+			w.timer.addWork(length)
+			continue
+		}
+		frames = append(frames, inputFrame{data: data, segmentSize: segmentSize, origin: flowcache.Origin{SourcePortID: t.portID}})
+		if segmentSize > 0 {
+			break
+		}
 	}
-	if length == 0 {
-		return frames, false
-	}
-	w.counters.add(receivedPackets, 1)
-	data, segmentSize, ok := packet.StripVirtioHeader(w.tapBuffer[:length])
-	if !ok {
-		w.counters.add(dropInvalidOffload, 1)
-		w.timer.addWork(length)
-		return frames, true
-	}
-	return append(frames, inputFrame{data: data, segmentSize: segmentSize, origin: flowcache.Origin{SourcePortID: t.portID}}), true
+	return frames, true
 }
 
 // A plainFrame is a frame without offloads. It follows the previous one in the buffer.

@@ -66,7 +66,7 @@ func newWorker(d *Datapath, poller *netio.Poller, tunnelSocket *netio.Socket) *w
 		w.ports, w.synthetic = ports, ports
 	}
 	if d.config.EnableTAP {
-		w.tapBuffer = make([]byte, tapBufferSize)
+		w.tapBuffer = make([]byte, tapGroupSize+tapBufferSize)
 	}
 	return w
 }

@@ -32,3 +32,10 @@ func (t *workTimer) addWork(frameSize int) {
 		t.update()
 	}
 }
+
+// finishWork makes now include all added work.
+func (t *workTimer) finishWork() {
+	if t.workCount > 0 {
+		t.update()
+	}
+}

@@ -216,6 +216,9 @@ type progress struct {
 }
 
 func (r *record) getProgress(sender role) progress {
+	if !r.isTCP() {
+		return progress{isReplied: r.flags.has(isReplied)} // synEnd is in a cache line that Prefetch does not load.
+	}
 	return progress{r.synEnd, r.tcpState, r.flags.has(isReplied), r.sides[sender].maxWindow != 0}
 }
 

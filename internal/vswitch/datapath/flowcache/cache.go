@@ -40,6 +40,11 @@ func packKey(key *Key) packedKey {
 	}
 }
 
+// isEqualTo is faster than ==, which calls the runtime.
+func (p *packedKey) isEqualTo(other *packedKey) bool {
+	return (p[0]^other[0])|(p[1]^other[1])|(p[2]^other[2])|(p[3]^other[3])|(p[4]^other[4]) == 0
+}
+
 // An entry has what a hit reads, in two cache lines.
 type entry struct {
 	key packedKey
@@ -62,6 +67,10 @@ type Cache struct {
 	entries      []entry
 	metadata     []entryMetadata
 	lastReplaced uint32
+	// prefetchedIndexes[predictionCount:] predict the entries of the next lookups. After them, lastIndex does.
+	prefetchedIndexes []uint32
+	predictionCount   int
+	lastIndex         uint32
 	// prefetchSum keeps the compiler from removing the loads of Prefetch.
 	prefetchSum uint64
 }
@@ -86,12 +95,17 @@ func (c *Cache) Len() int { return len(c.entries) - 1 }
 // Lookup returns the decision of table for key, valid until the next Lookup.
 func (c *Cache) Lookup(table *flowtable.Table, key *Key) (result *Result, isHit bool) {
 	packed := packKey(key)
-	hash := uint32(maphash.Comparable(c.seed, packed))
-	index := c.find(hash, &packed)
+	index := c.predictIndex()
+	hash := c.entries[index].result.Hash
+	if index == 0 || !c.entries[index].key.isEqualTo(&packed) {
+		hash = uint32(maphash.Comparable(c.seed, packed))
+		index = c.find(hash, &packed)
+	}
 	isHit = index != 0
 	if !isHit {
 		index = c.insert(hash, &packed)
 	}
+	c.lastIndex = index
 	cached := &c.entries[index]
 	if isHit && cached.tableRevision == table.Revision() {
 		return &cached.result, true
@@ -106,6 +120,15 @@ func (c *Cache) Lookup(table *flowtable.Table, key *Key) (result *Result, isHit 
 	return &cached.result, isHit
 }
 
+// predictIndex returns the entry that the next lookup probably needs, or 0. A correct prediction saves the hash.
+func (c *Cache) predictIndex() uint32 {
+	if c.predictionCount == len(c.prefetchedIndexes) {
+		return c.lastIndex
+	}
+	c.predictionCount++
+	return c.prefetchedIndexes[c.predictionCount-1]
+}
+
 // Prefetch loads the entries of keys into the CPU cache. The loads of each loop
 // are independent, so their cache misses overlap, which those of separate lookups do not.
 // It sets values[i] to the RecordHint of the entry that most likely has keys[i].
@@ -116,6 +139,7 @@ func (c *Cache) Prefetch(keys []Key, values []uint32) {
 	for index, hash := range values {
 		values[index] = *c.getBucket(hash)
 	}
+	c.prefetchedIndexes, c.predictionCount = append(c.prefetchedIndexes[:0], values...), 0
 	for index, entryIndex := range values {
 		cached := &c.entries[entryIndex]
 		c.prefetchSum += cached.key[0] + uint64(cached.result.actionCount)
@@ -129,7 +153,7 @@ func (c *Cache) getBucket(hash uint32) *uint32 {
 
 func (c *Cache) find(hash uint32, key *packedKey) (index uint32) {
 	index = *c.getBucket(hash)
-	for index != 0 && c.entries[index].key != *key {
+	for index != 0 && !c.entries[index].key.isEqualTo(key) {
 		index = c.metadata[index].next
 	}
 	return index

@@ -21,25 +21,34 @@ func sumWords(data []byte, initial uint16) uint16 {
 		blockSum, blockCarry = bits.Add64(blockSum, binary.LittleEndian.Uint64(block[48:]), blockCarry)
 		blockSum, blockCarry = bits.Add64(blockSum, binary.LittleEndian.Uint64(block[56:]), blockCarry)
 		sum, blockCarry = bits.Add64(sum, blockSum, blockCarry)
-		carry += blockCarry
+		carry, _ = bits.Add64(carry, 0, blockCarry)
 	}
-	sum = sum>>32 + sum&0xffffffff + carry
+	sum = addHalves(sum) + carry
+	for ; len(data) >= 16; data = data[16:] {
+		sum += addHalves(binary.LittleEndian.Uint64(data)) + addHalves(binary.LittleEndian.Uint64(data[8:]))
+	}
 	for ; len(data) >= 4; data = data[4:] {
 		sum += uint64(binary.LittleEndian.Uint32(data))
 	}
 	for index, value := range data {
 		sum += uint64(value) << (8 * index)
 	}
-	for sum > 0xffff {
-		sum = sum>>16 + sum&0xffff
-	}
-	return bits.ReverseBytes16(uint16(sum))
+	return bits.ReverseBytes16(foldSum(sum))
+}
+
+func addHalves(value uint64) uint64 { return value>>32 + value&0xffffffff }
+
+// foldSum returns the one's complement sum of the four words of sum. It has no branch, which would depend on the data.
+// The upper half of a value plus its rotation is the sum of both halves with the end-around carry.
+func foldSum(sum uint64) uint16 {
+	half := uint32((sum + bits.RotateLeft64(sum, 32)) >> 32)
+	return uint16((half + bits.RotateLeft32(half, 16)) >> 16)
 }
 
 // sumPseudoHeader returns the sum of the TCP or UDP pseudo-header for the IPv4 header at the start of ip.
 func sumPseudoHeader(ip []byte, transportLength int) uint16 {
-	sum := transportLength + int(ip[ipProtocolOffset])
-	return sumWords(ip[ipSourceOffset:IPv4HeaderSize], uint16(sum+sum>>16))
+	addresses := byteOrder.Uint64(ip[ipSourceOffset:])
+	return foldSum(addHalves(addresses) + uint64(transportLength) + uint64(ip[ipProtocolOffset]))
 }
 
 // setIPv4Length sets the total length of ipHeader, options included, and recomputes its checksum.

@@ -32,8 +32,8 @@ func (c *Coalescer) Start(frame []byte, header *Header) bool {
 
 // Append adds frame if it is the next segment and has valid checksums.
 func (c *Coalescer) Append(frame []byte, header *Header) bool {
-	next, ok := NewTSOFrame(frame, header, maxIPLength)
-	if !ok || c.isClosed || header.TCPFlags&^FlagPSH != FlagACK || !c.isContinuation(&next) {
+	var next TSOFrame
+	if !next.setFrame(frame, header, maxIPLength) || c.isClosed || header.TCPFlags&^FlagPSH != FlagACK || !c.isContinuation(&next) {
 		return false
 	}
 	// The guest does not verify the checksum of a TSO frame.
@@ -73,17 +73,14 @@ func (c *Coalescer) isContinuation(next *TSOFrame) bool {
 	tcpHeaderLength := first.payloadOffset - first.transportOffset
 	expectedSequence := byteOrder.Uint32(firstTCP[tcpSequenceOffset:]) + uint32(c.tcpLength-tcpHeaderLength)
 	return byteOrder.Uint32(nextTCP[tcpSequenceOffset:]) == expectedSequence &&
-		isRangeEqual(first.frame, next.frame, 0, EthernetHeaderSize+ipLengthOffset) &&
-		isRangeEqual(firstIP, nextIP, ipFragmentOffset, ipChecksumOffset) &&
-		isRangeEqual(firstIP, nextIP, ipSourceOffset, len(firstIP)) &&
-		isRangeEqual(firstTCP, nextTCP, 0, tcpSequenceOffset) &&
-		isRangeEqual(firstTCP, nextTCP, tcpAcknowledgmentOffset, tcpFlagsOffset) &&
-		isRangeEqual(firstTCP, nextTCP, tcpWindowOffset, tcpChecksumOffset) &&
-		isRangeEqual(firstTCP, nextTCP, tcpUrgentOffset, tcpHeaderLength)
-}
-
-func isRangeEqual(a, b []byte, start, end int) bool {
-	return bytes.Equal(a[start:end], b[start:end])
+		[EthernetHeaderSize + ipLengthOffset]byte(first.frame) == [EthernetHeaderSize + ipLengthOffset]byte(next.frame) &&
+		[4]byte(firstIP[ipFragmentOffset:]) == [4]byte(nextIP[ipFragmentOffset:]) && // With the TTL and the protocol.
+		[8]byte(firstIP[ipSourceOffset:]) == [8]byte(nextIP[ipSourceOffset:]) && // Both addresses.
+		(len(firstIP) == IPv4HeaderSize || bytes.Equal(firstIP[IPv4HeaderSize:], nextIP[IPv4HeaderSize:])) &&
+		[portPairSize]byte(firstTCP) == [portPairSize]byte(nextTCP) &&
+		[5]byte(firstTCP[tcpAcknowledgmentOffset:]) == [5]byte(nextTCP[tcpAcknowledgmentOffset:]) && // With the header length.
+		[2]byte(firstTCP[tcpWindowOffset:]) == [2]byte(nextTCP[tcpWindowOffset:]) &&
+		bytes.Equal(firstTCP[tcpUrgentOffset:tcpHeaderLength], nextTCP[tcpUrgentOffset:tcpHeaderLength])
 }
 
 func (f *TSOFrame) hasValidChecksums() bool {

@@ -10,16 +10,24 @@ type TSOFrame struct {
 
 // NewTSOFrame wraps frame, which header describes. It returns false unless the
 // frame is unfragmented TCP with a payload.
-func NewTSOFrame(frame []byte, header *Header, segmentSize int) (TSOFrame, bool) {
+func NewTSOFrame(frame []byte, header *Header, segmentSize int) (tso TSOFrame, isValid bool) {
+	isValid = tso.setFrame(frame, header, segmentSize)
+	return tso, isValid
+}
+
+// setFrame is NewTSOFrame without a copy.
+func (f *TSOFrame) setFrame(frame []byte, header *Header, segmentSize int) bool {
 	if header.Protocol != ProtocolTCP || header.IsFragment() {
-		return TSOFrame{}, false
+		return false
 	}
 	tcpHeaderLength := int(frame[header.TransportOffset+tcpHeaderLengthOffset]>>4) * 4
 	payloadOffset := header.TransportOffset + tcpHeaderLength
 	if tcpHeaderLength < TCPHeaderSize || payloadOffset >= header.End {
-		return TSOFrame{}, false
+		return false
 	}
-	return TSOFrame{frame[:header.End], header.TransportOffset, payloadOffset, min(segmentSize, header.End-payloadOffset)}, true
+	f.frame, f.segmentSize = frame[:header.End], min(segmentSize, header.End-payloadOffset)
+	f.transportOffset, f.payloadOffset = header.TransportOffset, payloadOffset
+	return true
 }
 
 // GetPacketSize returns the IP length of the largest segment.
