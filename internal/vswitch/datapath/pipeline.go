@@ -39,7 +39,12 @@ func (w *worker) processFrame(f *frame) {
 	}
 	// The previous segment has the same origin and tuple and passed under this table, so the verdict is known.
 	if w.tapOutput.appendSegment(f) {
-		w.noteJoinedSegment(f)
+		w.noteJoinedSegment(f, f.origin.DestinationPortID)
+		return
+	}
+	if w.sendRun.appendSegment(f) {
+		w.noteJoinedSegment(f, w.sendRun.result.DestinationPortID)
+		w.applyActions(f, w.sendRun.result)
 		return
 	}
 	w.trackJoinedSegments()

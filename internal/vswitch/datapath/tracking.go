@@ -22,10 +22,12 @@ var (
 
 // workerTracking is the part of a worker that tracking uses.
 type workerTracking struct {
-	now conntrack.Seconds
-	// lastJoinedFrame is the last segment that was joined to a tracked one and is not yet recorded, or nil.
-	lastJoinedFrame  []byte
-	lastJoinedOrigin flowcache.Origin
+	now     conntrack.Seconds
+	sendRun sendRun
+	// If hasJoinedSegment, joinedSegment is the last one that was joined to a tracked one, and is not yet recorded.
+	hasJoinedSegment bool
+	joinedKey        conntrack.Key
+	joinedSegment    packet.TCPSegment
 	// These are reused, because clearing them for each packet is measurable.
 	trackedPacket conntrack.Packet
 	changedEntry  conntrack.Entry
@@ -58,7 +60,11 @@ func (w *worker) trackFrame(f *frame, result *flowcache.Result) {
 		saved := *result // The next lookup may evict the entry.
 		w.applyVerdict(f, &saved, w.judgeICMPError(f))
 	default:
-		w.applyVerdict(f, result, w.trackConnection(f, result))
+		verdict := w.trackConnection(f, result)
+		if verdict == conntrack.Allowed && w.trackedPacket.IsInWindow {
+			w.sendRun.startRun(f, result)
+		}
+		w.applyVerdict(f, result, verdict)
 	}
 }
 
@@ -160,23 +166,21 @@ func (w *worker) trackLaterFragment(f *frame, result *flowcache.Result) {
 }
 
 // noteJoinedSegment defers the tracking of a segment that continues the previous one, which passed.
-func (w *worker) noteJoinedSegment(f *frame) {
-	w.lastJoinedFrame, w.lastJoinedOrigin = f.data, f.origin
+func (w *worker) noteJoinedSegment(f *frame, destinationPortID uint64) {
+	w.hasJoinedSegment = true
+	w.joinedKey.Set(f.origin.SourcePortID, destinationPortID, &f.header.Tuple)
+	f.header.ParseTCP(f.data, &w.joinedSegment)
 }
 
 // trackJoinedSegments must precede any output, or the guest could acknowledge data that its entry lacks.
 func (w *worker) trackJoinedSegments() {
-	if w.lastJoinedFrame != nil {
+	w.sendRun.result = nil
+	if w.hasJoinedSegment {
 		w.extendToJoinedSegment()
 	}
 }
 
 func (w *worker) extendToJoinedSegment() {
-	var header packet.Header
-	var segment packet.TCPSegment
-	_ = header.Parse(w.lastJoinedFrame) // processFrame has parsed it before.
-	header.ParseTCP(w.lastJoinedFrame, &segment)
-	key := conntrack.NewKey(w.lastJoinedOrigin.SourcePortID, w.lastJoinedOrigin.DestinationPortID, &header.Tuple)
-	w.datapath.connections.ExtendSegment(&key, segment.GetEnd(), w.now)
-	w.lastJoinedFrame = nil
+	w.datapath.connections.ExtendSegment(&w.joinedKey, w.joinedSegment.GetEnd(), w.now)
+	w.hasJoinedSegment = false
 }

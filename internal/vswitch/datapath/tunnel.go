@@ -119,9 +119,13 @@ func (t *geneveTunnel) addFrame(f *frame, result *flowcache.Result, remote netio
 	header := packet.TunnelHeader{
 		SourcePortID: f.origin.SourcePortID, DestinationPortID: result.DestinationPortID, ClusterTag: w.datapath.clusterTag,
 	}
+	socketIndex := int(result.Hash % sourcePortCount)
 	reserve := func(length int) []byte {
 		w.counters.add(tunneledPackets, 1)
-		datagram := t.sender.ReserveWithTOS(int(result.Hash%sourcePortCount), remote, tos, packet.TunnelHeaderSize+length)
+		if !t.sender.HasCapacity(socketIndex, packet.TunnelHeaderSize+length) {
+			w.trackJoinedSegments()
+		}
+		datagram := t.sender.ReserveWithTOS(socketIndex, remote, tos, packet.TunnelHeaderSize+length)
 		header.Encode(datagram)
 		return datagram[packet.TunnelHeaderSize:]
 	}

@@ -23,6 +23,8 @@ type Packet struct {
 	PreviousHint uint32
 	// RecordHint is set by Track, for Prefetch. It is 0 if the packet found no entry.
 	RecordHint uint32
+	// IsInWindow is set by Track for an accepted segment of an established TCP connection.
+	IsInWindow bool
 }
 
 // A Verdict says why a packet passes or is dropped.
@@ -79,7 +81,7 @@ func (t *Table) Track(p *Packet, now Seconds, changed *Entry) (verdict Verdict, 
 
 func (s *shard) track(p *Packet, hash uint32, now Seconds) (verdict Verdict, changedIndex recordIndex) {
 	index, sender := s.findForPacket(p, hash, now)
-	p.RecordHint = uint32(index)
+	p.RecordHint, p.IsInWindow = uint32(index), false
 	if index == noRecord {
 		return s.beginConnection(p, hash, now)
 	}
@@ -195,6 +197,7 @@ func (s *shard) trackTCPPacket(index recordIndex, p *Packet, sender role, now Se
 	case current.tcpState == TCPClosed && !current.flags.has(isReplied|isReplicated):
 		s.remove(index) // The connection was refused.
 	default:
+		p.IsInWindow = current.tcpState == TCPEstablished
 		current.recordSender(sender)
 		current.flags &^= isCut
 		s.refresh(index, now)

@@ -28,6 +28,11 @@ type Action struct {
 // GetActions returns the actions in the order of execution. It is empty if the destination has no reachable binding.
 func (r *Result) GetActions() []Action { return r.actions[:r.actionCount] }
 
+// IsOnlyTunneled reports whether the only output is to one other host.
+func (r *Result) IsOnlyTunneled() bool {
+	return r.actionCount == 2 && r.actions[1].Kind == OutputTunnel
+}
+
 // setActions adds an output for every host of destination. A tunnel packet is never tunneled again.
 func (r *Result) setActions(hostID uint64, origin *Origin, destination *flowtable.Endpoint) {
 	actions := append(r.actions[:0], Action{Kind: SetDestinationMAC, MAC: destination.MAC})

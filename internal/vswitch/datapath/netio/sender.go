@@ -69,7 +69,7 @@ func (s *Sender) Reserve(socketIndex int, destination Address, length int) []byt
 // ReserveWithTOS is like Reserve, and sets the DSCP and ECN fields of the datagram's IP header to tos.
 func (s *Sender) ReserveWithTOS(socketIndex int, destination Address, tos uint8, length int) []byte {
 	queue := &s.queues[socketIndex]
-	if s.usedSize+length > len(s.buffer) || len(queue.messages) == maxMessageCount {
+	if !s.HasCapacity(socketIndex, length) {
 		s.Flush()
 	}
 	start, end := s.usedSize, s.usedSize+length
@@ -88,6 +88,11 @@ func (s *Sender) ReserveWithTOS(socketIndex int, destination Address, tos uint8,
 	message.segmentCount++
 	message.totalSize += length
 	return s.buffer[start:end:end]
+}
+
+// HasCapacity reports whether Reserve would queue a datagram of length bytes without a flush.
+func (s *Sender) HasCapacity(socketIndex, length int) bool {
+	return s.usedSize+length <= len(s.buffer) && len(s.queues[socketIndex].messages) < maxMessageCount
 }
 
 // Flush sends all queued datagrams.

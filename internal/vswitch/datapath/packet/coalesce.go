@@ -32,8 +32,11 @@ func (c *Coalescer) Start(frame []byte, header *Header) bool {
 
 // Append adds frame if it is the next segment and has valid checksums.
 func (c *Coalescer) Append(frame []byte, header *Header) bool {
+	if c.isClosed || header.TCPFlags&^FlagPSH != FlagACK {
+		return false
+	}
 	var next TSOFrame
-	if !next.setFrame(frame, header, maxIPLength) || c.isClosed || header.TCPFlags&^FlagPSH != FlagACK || !c.isContinuation(&next) {
+	if !next.setFrame(frame, header, maxIPLength) || !c.first.isContinuedBy(&next, c.tcpLength) {
 		return false
 	}
 	// The guest does not verify the checksum of a TSO frame.
@@ -61,19 +64,19 @@ func (c *Coalescer) getSegmentCount() int {
 	return len(c.buffers) - 1
 }
 
-// isContinuation compares every header field except lengths, checksums, the IP id and the TCP flags.
-func (c *Coalescer) isContinuation(next *TSOFrame) bool {
-	first := &c.first
-	firstIP, firstTCP := first.split()
+// isContinuedBy reports whether next follows the tcpLength bytes that begin with the TCP header of f.
+// It compares every header field except lengths, checksums, the IP id and the TCP flags.
+func (f *TSOFrame) isContinuedBy(next *TSOFrame, tcpLength int) bool {
+	firstIP, firstTCP := f.split()
 	nextIP, nextTCP := next.split()
-	if next.transportOffset != first.transportOffset || next.payloadOffset != first.payloadOffset ||
-		next.segmentSize > first.segmentSize || len(firstIP)+c.tcpLength+next.segmentSize > maxIPLength {
+	if next.transportOffset != f.transportOffset || next.payloadOffset != f.payloadOffset ||
+		next.segmentSize > f.segmentSize || len(firstIP)+tcpLength+next.segmentSize > maxIPLength {
 		return false
 	}
-	tcpHeaderLength := first.payloadOffset - first.transportOffset
-	expectedSequence := byteOrder.Uint32(firstTCP[tcpSequenceOffset:]) + uint32(c.tcpLength-tcpHeaderLength)
+	tcpHeaderLength := f.payloadOffset - f.transportOffset
+	expectedSequence := byteOrder.Uint32(firstTCP[tcpSequenceOffset:]) + uint32(tcpLength-tcpHeaderLength)
 	return byteOrder.Uint32(nextTCP[tcpSequenceOffset:]) == expectedSequence &&
-		[EthernetHeaderSize + ipLengthOffset]byte(first.frame) == [EthernetHeaderSize + ipLengthOffset]byte(next.frame) &&
+		[EthernetHeaderSize + ipLengthOffset]byte(f.frame) == [EthernetHeaderSize + ipLengthOffset]byte(next.frame) &&
 		[4]byte(firstIP[ipFragmentOffset:]) == [4]byte(nextIP[ipFragmentOffset:]) && // With the TTL and the protocol.
 		[8]byte(firstIP[ipSourceOffset:]) == [8]byte(nextIP[ipSourceOffset:]) && // Both addresses.
 		(len(firstIP) == IPv4HeaderSize || bytes.Equal(firstIP[IPv4HeaderSize:], nextIP[IPv4HeaderSize:])) &&
