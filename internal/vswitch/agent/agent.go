@@ -33,6 +33,8 @@ import (
 const (
 	// auditInterval is the mean time between anti-entropy checks.
 	auditInterval = time.Minute
+	// auditPause frees the processor for deltas between the steps of an audit.
+	auditPause = time.Millisecond
 	// storeRetryInterval separates the attempts to write a failed store, which must not depend on deltas.
 	storeRetryInterval = time.Second
 )

@@ -126,7 +126,7 @@ func (a *Agent) discardOutdatedTable(s *stream, outdated *protocol.Outdated) {
 
 // auditTable is the anti-entropy check. It holds the mutex only to start a repair.
 func (a *Agent) auditTable() {
-	if err := a.getTable().Audit(); err != nil {
+	if err := a.getTable().AuditInSteps(func() { time.Sleep(auditPause) }); err != nil {
 		a.mutex.Lock()
 		defer a.unlock()
 		a.rebuildTable(err)
