@@ -12,7 +12,7 @@ import (
 type handshakeLimiter chan struct{}
 
 func newHandshakeLimiter() handshakeLimiter {
-	return make(handshakeLimiter, max(1, runtime.GOMAXPROCS(0)/2))
+	return make(handshakeLimiter, (runtime.GOMAXPROCS(0)+1)/2)
 }
 
 // acceptTLS completes the server's handshake. The connection's Write must not block.

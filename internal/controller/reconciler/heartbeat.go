@@ -20,6 +20,10 @@ const (
 	// for starvationDuration, because handshakes would add to its load.
 	starvationDelay    = 100 * time.Millisecond
 	starvationDuration = 2 * time.Second
+	// The switches lack CPU if more than maxLateShare of about the last lateShareSampleCount acknowledgments took
+	// starvationDelay. The reaction is the same, because each heartbeat wakes a switch.
+	maxLateShare         = 0.15
+	lateShareSampleCount = 128
 	// A replica that has heard from no majority for isolationTimeout reports itself as stale. An election or a lagging
 	// applier does not count, because no other replica would serve the switches better.
 	isolationTimeout = 250 * time.Millisecond
@@ -28,11 +32,20 @@ const (
 	maxReportedStaleness = time.Hour
 )
 
-// A heartbeatPolicy holds what each message tells a switch about the replica. Only the maintenance goroutine updates it.
+// A heartbeatPolicy holds what each message tells a switch about the replica. Reconciler.mutex guards the fields
+// that are not atomic.
 type heartbeatPolicy struct {
 	interval                   atomic.Int64
 	isIsolated                 atomic.Bool
 	lastScanTime, starvedUntil time.Time
+	lateShare                  float64
+}
+
+func (p *heartbeatPolicy) recordRoundTrip(roundTrip time.Duration) {
+	p.lateShare -= p.lateShare / lateShareSampleCount
+	if roundTrip > starvationDelay {
+		p.lateShare += 1.0 / lateShareSampleCount
+	}
 }
 
 func (p *heartbeatPolicy) getInterval() time.Duration {
@@ -45,7 +58,7 @@ func (p *heartbeatPolicy) updateInterval(sessionCount int, now time.Time) {
 	}
 	p.lastScanTime = now
 	interval := time.Duration(sessionCount) * time.Second / maxHeartbeatRate
-	if now.Before(p.starvedUntil) {
+	if now.Before(p.starvedUntil) || p.lateShare > maxLateShare {
 		interval = maxHeartbeatInterval
 	}
 	p.interval.Store(int64(interval))

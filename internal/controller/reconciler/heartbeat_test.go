@@ -42,4 +42,14 @@ func TestHeartbeatIntervalGrowsWithSessionsAndStarvation(t *testing.T) {
 		require.Equal(t, maxHeartbeatInterval, scanAfter(scanInterval, 1))
 	}
 	require.Equal(t, minHeartbeatInterval, scanAfter(scanInterval, 1))
+
+	for latePeriod, expected := range map[int]time.Duration{2: maxHeartbeatInterval, 20: minHeartbeatInterval} {
+		for range 4 * lateShareSampleCount / latePeriod {
+			policy.recordRoundTrip(2 * starvationDelay)
+			for range latePeriod - 1 {
+				policy.recordRoundTrip(time.Millisecond)
+			}
+		}
+		require.Equal(t, expected, scanAfter(scanInterval, 1))
+	}
 }
