@@ -29,6 +29,19 @@ func TestSilentReplicaIsLeftAfterItsHedgeTimeout(t *testing.T) {
 	}
 }
 
+func TestRedirectToASilentReplicaIsHedgedSoon(t *testing.T) {
+	for _, mode := range []replicaMode{modePaused, modePartitioned} {
+		runWithHarness(t, func(t *testing.T, h *harness) {
+			h.startAgent(t)
+			h.modes["d"] = mode
+			h.injectMessage(&protocol.ReplicaMessage{Disconnect: &protocol.Disconnect{RedirectAddress: "d"}})
+			h.source.AddPorts(1)
+			h.advanceClock(redirectHedgeDelay)
+			require.EqualValues(t, 2, h.getLastReport().Version)
+		})
+	}
+}
+
 func TestRepeatedSilenceCausesBoundedHandshakes(t *testing.T) {
 	runWithHarness(t, func(t *testing.T, h *harness) {
 		h.hedgeTimeout = testHedgeTimeout

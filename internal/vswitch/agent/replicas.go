@@ -23,6 +23,9 @@ const (
 	// rejoinHedgeDelay replaces hedgeDelay after an outage, when many switches may
 	// return at once and the bound is 5 s instead of 2 s.
 	rejoinHedgeDelay = 1500 * time.Millisecond
+	// redirectHedgeDelay bounds each of these delays after a redirect, whose target may just have failed. Few switches
+	// are redirected at a time, so their hedges add little load.
+	redirectHedgeDelay = 60 * time.Millisecond
 	// transferHedgeDelay replaces hedgeDelay within a message, because a hedge that wins discards the partial download.
 	transferHedgeDelay = time.Second
 	// silenceTimeout closes a stream whose replica is reachable but silent. It is
@@ -66,6 +69,8 @@ type replicaSet struct {
 	replicas []*replica
 	// preferred, if set, is the next replica to dial.
 	preferred *replica
+	// isRedirected is set from a redirect until the next stream opens.
+	isRedirected bool
 	// timer expires at attemptTime. Fresh messages keep postponing both.
 	timer       Timer
 	attemptTime time.Time
@@ -134,9 +139,12 @@ func (s *replicaSet) openStream(ctx context.Context) *stream {
 	if now.Before(s.freshUntil) {
 		s.earlyHedgeTime = now.Add(max(s.earlyHedgeTime.Sub(now), -(earlyHedgeBurst-1)*earlyHedgeInterval) + earlyHedgeInterval)
 	}
-	s.scheduleAttempt(dialInterval)
-	s.preferred = nil
 	selected.stream = newStream(ctx, selected, now.Add(dialTimeout))
+	if s.isRedirected {
+		selected.stream.maxHedgeDelay = redirectHedgeDelay
+	}
+	s.preferred, s.isRedirected = nil, false
+	s.scheduleAttempt(min(dialInterval, selected.stream.maxHedgeDelay))
 	return selected.stream
 }
 
@@ -179,11 +187,11 @@ func (s *replicaSet) selectReplica(now time.Time) (selected *replica) {
 // recordProgress notes that a stream's replica has answered a step before the first message.
 func (s *replicaSet) recordProgress(current *stream) {
 	current.deadline = time.Now().Add(silenceTimeout)
+	delay := hedgeDelay
 	if !s.freshUntil.IsZero() && time.Since(s.freshUntil) > outageThreshold {
-		s.scheduleAttempt(rejoinHedgeDelay)
-	} else {
-		s.scheduleAttempt(hedgeDelay)
+		delay = rejoinHedgeDelay
 	}
+	s.scheduleAttempt(min(delay, current.maxHedgeDelay))
 }
 
 // recordTransfer notes that a part of a message has arrived. Another stream would compete for the same link.

@@ -28,13 +28,17 @@ type stream struct {
 	// The agent's mutex guards the remaining fields.
 	table          *flowtable.Table // The table that the replica knows.
 	deadline       time.Time        // When the stream counts as silent.
+	maxHedgeDelay  time.Duration    // Until the first message.
 	isStale        bool
 	isSynchronized bool
 }
 
 func newStream(ctx context.Context, target *replica, deadline time.Time) *stream {
 	ctx, cancel := context.WithCancelCause(ctx)
-	return &stream{replica: target, ctx: ctx, cancel: cancel, deadline: deadline, certificates: make(chan *protocol.CertificateResponse, 1)}
+	return &stream{
+		replica: target, ctx: ctx, cancel: cancel, deadline: deadline, maxHedgeDelay: rejoinHedgeDelay,
+		certificates: make(chan *protocol.CertificateResponse, 1),
+	}
 }
 
 func (s *stream) sendMessage(message *protocol.SwitchMessage) error {
@@ -126,6 +130,7 @@ func (a *Agent) handleMessage(s *stream, message *protocol.ReplicaMessage) (*pro
 	if disconnect := message.Disconnect; disconnect != nil {
 		if address := disconnect.RedirectAddress; address != "" && address != s.replica.address && !a.config.UseStaticReplicas {
 			a.replicas.preferred = a.replicas.addReplica(address)
+			a.replicas.isRedirected = true
 		}
 		return nil, fmt.Errorf("replica closed the stream: %s", disconnect.Reason)
 	}
