@@ -32,9 +32,9 @@ func TestStalledDiskIsThePendingReason(t *testing.T) {
 	f.waitForEnforcement(f.Client, version)
 }
 
-// BenchmarkResyncOfLargeTable restarts a switch with an empty store. Its table has 36,000 ports with 4 KiB of group names each.
+// BenchmarkResyncOfLargeTable restarts a switch with an empty store. Its table is about the largest that commits accept.
 func BenchmarkResyncOfLargeTable(b *testing.B) {
-	const tenantCount, batchCount, batchSize = 4, 18, 500
+	const tenantCount, batchCount, batchSize = 4, 16, 490
 	started := clustertest.Start(b, cluster.Config{Hosts: []cluster.HostConfig{{Name: "local"}, {Name: "remote", Deferred: true}}})
 	s := started.Switches[0]
 	commitOperations := func(operations ...client.Operation) uint64 {
