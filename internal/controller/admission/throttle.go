@@ -125,6 +125,16 @@ func (ticket *Ticket) isFlooding() bool {
 	return !ticket.request.IsTrusted && ticket.owner.refusalCount > floodingRefusalCount
 }
 
+// MarkFlooding records that any limit has refused a request sent with one of the tenant's own tokens.
+func (t *Throttle) MarkFlooding(tenant string) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for class := range classCount {
+		owner := t.getAccount(AccountKey{tenant, class}, time.Now())
+		owner.refusalCount = max(owner.refusalCount, 1)
+	}
+}
+
 func (t *Throttle) countFloodingAccounts() (count int) {
 	for _, owner := range t.waitingAccounts {
 		if owner.queue[0].isFlooding() {

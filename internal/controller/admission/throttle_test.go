@@ -169,3 +169,17 @@ func TestRequestsOfUnknownCostAreLimitedInNumber(t *testing.T) {
 	_, err = throttle.Acquire(t.Context(), request)
 	require.NoError(t, err)
 }
+
+func TestRefusalByAnotherLimitStartsTheBackoff(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newSimulation()
+		s.runQuietTenant(t, time.Millisecond)
+		s.MarkFlooding("heavy")
+		const cost = 10 * time.Millisecond
+		_, err := s.runRequest("heavy", cost, cost)
+		require.NoError(t, err)
+		latency, err := s.runRequest("heavy", cost, cost)
+		require.NoError(t, err)
+		require.GreaterOrEqual(t, latency, laneSlowdown*cost)
+	})
+}

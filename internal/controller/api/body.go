@@ -79,7 +79,7 @@ func (r *request) readBody(maxSize int64) ([]byte, error) {
 		if err := r.reserveMemory(expectedSize); err != nil {
 			return nil, err
 		}
-		body.Grow(int(expectedSize))
+		body.Grow(int(max(r.ContentLength, 0)))
 		r.extendReadDeadline(getTransferDuration(expectedSize))
 		_, err = body.ReadFrom(io.LimitReader(r.Body, maxSize-smallBodySize+1))
 	}

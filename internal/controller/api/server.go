@@ -104,6 +104,9 @@ func (s *server) newRouteHandler(route route, recordRequest func(status int, dur
 			if status == http.StatusInternalServerError {
 				s.Logger.Error("request failed", "route", route.id, "token", r.actor.Name, "error", err)
 			}
+			if status == http.StatusTooManyRequests && r.isFromTenant() {
+				s.throttle.MarkFlooding(r.actor.TenantName)
+			}
 			writeProblem(writer, problem)
 		}
 		recordRequest(status, time.Since(startTime))
