@@ -54,6 +54,8 @@ type account struct {
 	activeCount int
 	activeCost  time.Duration
 	queue       []*Ticket
+	// lastUntrustedTime is the time of the last request with one of the tenant's own tokens.
+	lastUntrustedTime time.Time
 }
 
 func getExcessCost(cost time.Duration) time.Duration { return max(cost-freeCost, 0) }

@@ -113,7 +113,7 @@ func (ticket *Ticket) Release() {
 		ticket.lane.activeCost -= ticket.cost
 	}
 	if ticket.cost > largeCost && ticket.isFlooding() && t.isPaced(ticket.request.Class, time.Now()) {
-		ticket.lane.startBackoff(time.Since(ticket.startTime), t.countFloodingAccounts())
+		ticket.lane.startBackoff(time.Since(ticket.startTime), max(t.countFloodingAccounts(), 1))
 	}
 	if ticket.lane != nil || len(ticket.owner.queue) > 0 {
 		t.dispatchTickets()
@@ -207,6 +207,13 @@ func (t *Throttle) admitOrEnqueue(request Request) (*Ticket, error) {
 	now := time.Now()
 	owner := t.getAccount(request.AccountKey, now)
 	ticket := &Ticket{request: request, throttle: t, owner: owner}
+	if !request.IsTrusted {
+		owner.lastUntrustedTime = now
+	} else if request.Estimate <= largeCost && now.Sub(owner.lastUntrustedTime) < usageTimeConstant {
+		// A tenant must not be able to delay the operator's changes to it, such as disabling its ports.
+		owner.activeCount++
+		return ticket, nil
+	}
 	if len(owner.queue) == 0 && t.tryAdmit(ticket, now) {
 		return ticket, nil
 	}

@@ -183,3 +183,19 @@ func TestRefusalByAnotherLimitStartsTheBackoff(t *testing.T) {
 		require.GreaterOrEqual(t, latency, laneSlowdown*cost)
 	})
 }
+
+func TestTenantCannotDelayOperatorsSmallChanges(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var throttle Throttle
+		key := AccountKey{Tenant: "heavy"}
+		_, err := throttle.Acquire(t.Context(), Request{AccountKey: key, Estimate: time.Second})
+		require.NoError(t, err)
+		throttle.Charge(key, time.Second)
+		request := Request{AccountKey: key, Estimate: usualCost, MustNotWait: true}
+		_, err = throttle.Acquire(t.Context(), request)
+		require.ErrorIs(t, err, ErrThrottled)
+		request.IsTrusted = true
+		_, err = throttle.Acquire(t.Context(), request)
+		require.NoError(t, err)
+	})
+}
