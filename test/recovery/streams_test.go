@@ -34,7 +34,7 @@ func TestStalledDiskIsThePendingReason(t *testing.T) {
 
 // BenchmarkResyncOfLargeTable restarts a switch with an empty store. Its table is about the largest that commits accept.
 func BenchmarkResyncOfLargeTable(b *testing.B) {
-	const tenantCount, batchCount, batchSize = 4, 16, 490
+	const tenantCount, batchCount, batchSize = 4, 16, 480
 	started := clustertest.Start(b, cluster.Config{Hosts: []cluster.HostConfig{{Name: "local"}, {Name: "remote", Deferred: true}}})
 	s := started.Switches[0]
 	commitOperations := func(operations ...client.Operation) uint64 {
