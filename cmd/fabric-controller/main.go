@@ -11,6 +11,7 @@ import (
 )
 
 func main() {
+	configureRuntime()
 	root := &cobra.Command{Use: "fabric-controller", Short: "One replica of the fabric's controller"}
 	directory := root.PersistentFlags().String("data-directory", controller.ServiceDirectory,
 		"directory of the replica's credentials, settings and log")

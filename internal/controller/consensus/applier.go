@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -197,9 +198,11 @@ func (e *engine) restoreSnapshot(snapshot *raftstore.Snapshot) error {
 	n.publishMembership(a.members)
 	if n.stateClusterID != e.clusterID || n.stateIndex < snapshot.Index {
 		if snapshot.State.Size() > 0 {
+			startTime := time.Now()
 			if err := n.config.StateMachine.Restore(a.position, bufio.NewReaderSize(snapshot.State, 1<<20)); err != nil {
 				return fmt.Errorf("restore snapshot at index %d: %w", snapshot.Index, err)
 			}
+			e.logger.Info("snapshot loaded", "index", snapshot.Index, "duration", time.Since(startTime))
 		}
 		n.stateClusterID, n.stateIndex = e.clusterID, snapshot.Index
 	}
