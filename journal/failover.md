@@ -1,0 +1,55 @@
+# Failover
+
+## Problem
+
+Raft noticed a paused or disconnected leader after 400 to 750 ms. After a kill, the followers see the closed
+connections up to 75 ms apart, so the first pre-vote often met a follower that still had a leader and ignored it.
+The targets for the slowest change are 150 ms after a kill, 500 ms after a silent failure, and 120 ms during a
+rolling restart.
+
+## Options
+
+A prototype on 766c48d, with 2,000 switches on one processor each, at 1,500 changes/s. Slowest change in ms:
+
+| Variant | Kill | Pause or cut |
+| --- | --- | --- |
+| 766c48d | 203 to 328 | 1,316 to 1,505 |
+| Raft tick of 15 ms, staleness limit of 300 ms, hedging | 166 to 241 | 341 to 487, for 0.7 cores more |
+| Tick of 20 ms and a standby stream per switch | 92 to 240 | 233 to 413, but 1,232 once |
+
+A shorter tick was not adopted. It also shortens the leader's quorum check to 120 ms, less than one TCP retransmission
+timeout, and triples the heartbeats. The tick stays 50 ms, and instead:
+
+- A follower suspects the leader after five ticks without any message, and asks for pre-votes. One follower's lost
+  packet therefore changes nothing. The timeout grows to twice the longest recent stall of the leader or the follower
+  itself, so a machine that is short of CPU falls back to Raft's timeout.
+- A follower keeps a pre-vote that it had to ignore, and answers it when it gives up the leader. The first candidate no
+  longer waits 10 ms for the others.
+- A stopping replica moves its clients, then its switches, then its leadership.
+
+## Results
+
+32 cores, 2,000 switches on two processors each, stores on tmpfs, `sustained` at 1,500/s through the client's queue,
+with the four faults 4 s apart. No run had a violation or a failed change. Both sides have the client's and the
+switches' hedging. Slowest change in ms:
+
+| Build | CPU steal | Median before any fault | Kill | Its return | Follower paused | Leader cut off | Leader paused |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Before (0c655af), one run | 9.9% | 65 | 734 | 299 | 965 | 1,409 | 1,341 |
+| After | 6.1% | 43 | 473 | 608 | 794 | 1,054 | 1,305 |
+| After, `GOGC=300` | 0.3% | 34 | 340 | 723 | 552 | 862 | 492 |
+| After | 0.1% | 29 | 439 | 625 | 585 | 938 | 618 |
+
+**The targets for a kill and a silent failure are missed.** The steal differs too much to state a gain. The runs after
+the change still had the publication in parts that [was then removed](replica-runtime.md). The slow change after the
+killed replica's return is unexplained. A rolling restart under `benchmarks/queue`, with 2,000 switches, no packets and
+1,500 changes/s, had a slowest change of 71 ms and no failure, in one run.
+
+Needless elections, each for ten minutes on 8 cores at a load average near 100:
+
+| Setup | Elections |
+| --- | --- |
+| Real programs, idle, 1% of all packets dropped (5,556) | 0. Six switches changed their replica six times in all. |
+| One process, 9,975 proposals; each read delayed by up to 20 ms, and 1% by 220 ms more | 0 |
+
+The kernel had no netem, so jitter and loss were not applied together to real packets.
