@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -96,6 +97,9 @@ func (f *machineFixture) waitForDelivery(s *cluster.Switch, isDelivered bool) {
 	f.t.Helper()
 	testutil.WaitUntil(f.t, fmt.Sprintf("%s has is_delivered=%t", s.Name, isDelivered), func() bool {
 		connection, err := s.DialSynthetic()
+		if errors.Is(err, syscall.EADDRINUSE) {
+			return false // A child of a parallel test holds the previous socket between fork and exec.
+		}
 		require.NoError(f.t, err)
 		defer connection.Close()
 		for range 20 {
