@@ -39,10 +39,15 @@ switches' hedging. Slowest change in ms:
 | After | 6.1% | 43 | 473 | 608 | 794 | 1,054 | 1,305 |
 | After, `GOGC=300` | 0.3% | 34 | 340 | 723 | 552 | 862 | 492 |
 | After | 0.1% | 29 | 439 | 625 | 585 | 938 | 618 |
+| Final | 0.4% | 3.4 | 243 | 548 | | 818 | |
+| Final, `--switch-processors 1` | 0.1% | 2.9 | 174 | 352 | | 649 | |
 
-**The targets for a kill and a silent failure are missed.** The steal differs too much to state a gain. The runs after
-the change still had the publication in parts that [was then removed](replica-runtime.md). The slow change after the
-killed replica's return is unexplained. A rolling restart under `benchmarks/queue`, with 2,000 switches, no packets and
+**The targets for a kill and a silent failure are missed.** The steal differs too much to state a gain. The rows "After"
+had the publication in parts that [was then removed](replica-runtime.md). "Final" has replicas on eight processors and
+cheaper switches. The slow change after the killed replica's return is unexplained, as is the cost of a cut beyond the
+election, which came about 0.3 s after it.
+
+A rolling restart under `benchmarks/queue`, with 2,000 switches, no packets and
 1,500 changes/s, had a slowest change of 71 ms and no failure, in one run.
 
 Needless elections, each for ten minutes on 8 cores at a load average near 100:

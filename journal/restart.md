@@ -26,4 +26,10 @@ is decoded while the snapshot loads, a peer's connection triggers a redial, and 
 ## Results
 
 The runs of [failover.md](failover.md), after 29,000 changes. The first write took 4,511 ms before (9.9% steal), and
-2,098 ms (6.1%) and 1,418 ms (0.1%) after. **The target is missed.** The case of a million changes was not measured.
+2,098 ms (6.1%) and 1,418 ms (0.1%) after.
+
+With replicas on eight processors and cheaper switches, after 14,000 changes, it took 942 ms, and 906 ms with
+`--switch-processors 1`. Of that, 150 to 200 ms passed before the 20 MiB snapshot was opened, and loading it took 520 to
+630. Those snapshots were 2 to 3 s old, so a restart just before the next one probably misses the target. The slowest
+change, which also waits for its switches' handshakes, took 1,983 and 1,732 ms, with 300 ms of downtime. Loading the
+snapshot on several cores is the next step. The case of a million changes was not measured.
