@@ -32,7 +32,7 @@ type QueueOptions struct {
 
 // A Queue commits transactions in the order of their submission, each at most once, and many per round trip. A transaction
 // with an unknown outcome takes effect before the later ones, or never. One that its tenant's limit refuses is retried until the
-// tenant has had no commit for Config.RetryTimeout. It delays only the later transactions that share a tenant with it.
+// tenant has had no commit for Config.RetryTimeout. It delays only the later transactions that share a tenant or a peering with it.
 //
 // A Queue is safe for concurrent use. It needs feature level 2.
 type Queue struct {
@@ -52,8 +52,9 @@ type Queue struct {
 
 // A Submission is one transaction in a Queue.
 type Submission struct {
-	encoded        []byte // A Transaction.
-	tenants        []string
+	encoded        []byte   // A Transaction.
+	tenants        []string // Includes the keys of peeringSides, which are delayed like tenants.
+	peeringSides   map[string]string
 	releaseTimeout time.Duration
 	memorySize     int64
 	retryDeadline  time.Time // Zero before the first refusal.
@@ -94,6 +95,8 @@ func (q *Queue) Submit(ctx context.Context, operations ...Operation) (*Submissio
 		memorySize: min(int64(submissionBaseSize+len(encoded)), q.options.MaxPendingSize),
 		committed:  make(chan struct{}), finished: make(chan struct{}),
 	}
+	s.peeringSides = getPeeringSides(operations)
+	s.tenants = slices.AppendSeq(s.tenants, maps.Keys(s.peeringSides))
 	if err := q.memory.Acquire(ctx, s.memorySize); err != nil {
 		return nil, err
 	}
@@ -162,7 +165,7 @@ func (q *Queue) finishSubmission(s *Submission) {
 
 func (s *Submission) setCommitResult(version uint64, err error) {
 	s.version, s.commitErr = version, err
-	s.encoded, s.tenants = nil, nil
+	s.encoded, s.tenants, s.peeringSides = nil, nil, nil
 	close(s.committed)
 }
 

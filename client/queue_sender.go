@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"net/http"
 	"slices"
 	"time"
@@ -54,7 +55,7 @@ func (b *batchSender) sendBatches(ctx context.Context) {
 }
 
 func (b *batchSender) takeBatch() (batch []*Submission) {
-	size := 0
+	size, peeringSides := 0, map[string]string{}
 	for len(b.ready) > 0 && len(batch) < maxQueueBatchLength {
 		next := b.ready[0]
 		switch {
@@ -63,7 +64,11 @@ func (b *batchSender) takeBatch() (batch []*Submission) {
 			b.delayed = append(b.delayed, next)
 		case len(batch) > 0 && size+len(next.encoded) > maxQueueBatchSize:
 			return batch
+		case next.hasOppositeSideIn(peeringSides):
+			// A replica refuses by tenant, so in this batch next could pass a refused change of the same peering.
+			return batch
 		default:
+			maps.Copy(peeringSides, next.peeringSides)
 			size += len(next.encoded)
 			batch = append(batch, next)
 		}
@@ -89,6 +94,30 @@ func (s *Submission) addTenantsTo(set map[string]bool) {
 
 func (s *Submission) hasTenantIn(set map[string]bool) bool {
 	return slices.ContainsFunc(s.tenants, func(tenant string) bool { return set[tenant] })
+}
+
+// getPeeringSides maps each peering that operations change to the tenant that changes it. No key is a valid tenant name.
+func getPeeringSides(operations []Operation) (sides map[string]string) {
+	for index := range operations {
+		operation := &operations[index]
+		if operation.B == "" {
+			continue
+		}
+		if sides == nil {
+			sides = map[string]string{}
+		}
+		sides[min(operation.A, operation.B)+"/"+max(operation.A, operation.B)] = operation.Tenant
+	}
+	return sides
+}
+
+func (s *Submission) hasOppositeSideIn(sides map[string]string) bool {
+	for peering, tenant := range s.peeringSides {
+		if otherTenant, exists := sides[peering]; exists && otherTenant != tenant {
+			return true
+		}
+	}
+	return false
 }
 
 func (b *batchSender) resumeDelayed() {

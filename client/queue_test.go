@@ -163,3 +163,34 @@ func TestFullQueueBlocksAndCloseReportsEachOutcome(t *testing.T) {
 		require.ErrorIs(t, err, ErrQueueClosed)
 	})
 }
+
+func TestBothSidesOfPeeringKeepTheirOrderAfterRefusal(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		startTime := time.Now()
+		var committedTenants []string
+		queue := newScriptedQueue(t, QueueOptions{}, func(_ context.Context, batch Batch) *http.Response {
+			var results []string
+			for _, transaction := range batch.Transactions {
+				if tenant := transaction.Operations[0].Tenant; tenant == "a" && time.Since(startTime) < refusalRetryDelay {
+					results = append(results, `{"error":{"status":429}}`)
+				} else {
+					results = append(results, `{"version":7}`)
+					committedTenants = append(committedTenants, tenant)
+				}
+			}
+			return newResponse(http.StatusOK, `{"results":[`+strings.Join(results, ",")+`]}`)
+		})
+		for _, operation := range []Operation{
+			{Type: OperationRuleDelete, Tenant: "c"},
+			{Type: OperationPeeringCreate, Tenant: "a", A: "a/web", B: "b/web"},
+			{Type: OperationPeeringDelete, Tenant: "b", A: "b/web", B: "a/web"},
+			{Type: OperationPeeringDelete, Tenant: "d", A: "d/web", B: "a/web"},
+		} {
+			_, err := queue.Submit(t.Context(), operation)
+			require.NoError(t, err)
+			synctest.Wait() // The sender waits for its session, so all but the first become ready together.
+		}
+		require.NoError(t, queue.Flush(t.Context()))
+		require.Equal(t, []string{"c", "d", "a", "b"}, committedTenants)
+	})
+}
