@@ -13,7 +13,11 @@ import (
 	"norvale.example/fabric/internal/platform/wallclock"
 )
 
-const maxSessionIDLength = 255
+const (
+	maxSessionIDLength = 255
+	// refusalsPerRequest is the number of logged refusals that count as one request toward a tenant token's rate limit.
+	refusalsPerRequest = 8
+)
 
 // createSession counts as one transaction, because it writes a log entry.
 func (s *server) createSession(r *request) (client.Session, error) {
@@ -96,6 +100,7 @@ func (s *server) proposeBatch(r *request, body *batchBody) (outcomes []intent.Ou
 	}
 	defer func() { release(err) }()
 	refuseInOrder(transactions, refusals)
+	s.chargeRefusals(r, transactions)
 	entry.Batch = &intent.Batch{SessionID: body.Session, Sequence: body.Sequence, Transactions: transactions}
 	// A client that disconnects cannot withdraw its proposal, so it must not free its slot in the window.
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(r.Context()), quorumTimeout)
@@ -136,6 +141,19 @@ func refuseInOrder(transactions []intent.BatchTransaction, refusals []*client.Pr
 			refusalsByTenant[tenant] = refusal
 		}
 		transactions[index] = intent.BatchTransaction{Refusal: newLoggedRefusal(refusal)}
+	}
+}
+
+// chargeRefusals bounds the rate at which a tenant adds refusals to the log, because no limit on transactions counts them.
+func (s *server) chargeRefusals(r *request, transactions []intent.BatchTransaction) {
+	refusalCount := 0
+	for index := range transactions {
+		if transactions[index].Refusal != nil {
+			refusalCount++
+		}
+	}
+	if r.isFromTenant() && refusalCount >= refusalsPerRequest {
+		s.requestLimiter.Charge(r.actor.TenantID, s.getRequestRateLimit(r), refusalCount/refusalsPerRequest)
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"net/http"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -208,4 +209,20 @@ func TestQueueHasNoFailureDuringRollingRestart(t *testing.T) {
 		cluster.WaitUntilVoter(replica)
 	}
 	requireConsecutiveVersions(t, submissions)
+}
+
+func TestLoggedRefusalsCountTowardRequestRateLimit(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	require.NoError(t, f.Replicas[0].Stop())
+	f.Replicas[0].Config.TenantRateLimit = 1 // 4 requests per second.
+	f.Replicas[0].Start()
+	token := f.tokens[client.RoleTenant]
+	body := fmt.Sprintf(`{"session":%q,"sequence":1,"transactions":[0%s]}`,
+		createSession(t, f.NewClient(token)), strings.Repeat(",0", client.MaxBatchLength-1))
+	sendBatch := func() int { return f.send(token, http.MethodPost, "/v1/batches", body).status }
+	testutil.WaitUntil(t, "a batch is refused at 2 requests per second", func() bool {
+		time.Sleep(time.Second)
+		return sendBatch() == http.StatusOK && sendBatch() == http.StatusTooManyRequests
+	})
 }
