@@ -17,14 +17,17 @@ func TestOrderedBatches(t *testing.T) {
 			f.addEnforcedCommit(100, revoke)
 		}
 	}
-	// The rule that the rejection names is deleted between the two attempts.
-	addRetriedConflict := func(f *fixture, firstOutcome history.Outcome) {
+	addRejection := func(f *fixture, firstOutcome history.Outcome) {
 		rule := allowRule
 		rule.Name, rule.Action = "deny", client.ActionDeny
 		operation := client.Operation{Type: client.OperationRulePut, Tenant: "red", Rule: &rule}
 		f.addTransaction(workload.Event{Operation: operation, Expect: workload.ExpectConflict},
 			history.Attempt{Interval: newInterval(100, 150), Outcome: firstOutcome},
 			history.Attempt{Interval: newInterval(200, 201), Outcome: history.OutcomeRejected, ConflictsWith: allowRule.Name})
+	}
+	// The rule that the rejection names is deleted between the two attempts.
+	addRetriedConflict := func(f *fixture, firstOutcome history.Outcome) {
+		addRejection(f, firstOutcome)
 		f.addEnforcedCommit(100, revoke)
 	}
 	runCases(t, []historyCase{
@@ -52,6 +55,11 @@ func TestOrderedBatches(t *testing.T) {
 		}},
 		{name: "a rejection names a deleted rule", violated: []string{CheckConflicts}, build: func(f *fixture) {
 			addRetriedConflict(f, history.OutcomeRefused)
+		}},
+		{name: "a rejection names a rule that its batch had already deleted", violated: []string{CheckConflicts}, build: func(f *fixture) {
+			f.addEnforcedCommit(100, revoke)
+			addRejection(f, history.OutcomeUnknown)
+			f.addEnforcedCommit(100, grant)
 		}},
 	})
 }

@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"cmp"
 	"slices"
 
 	"norvale.example/fabric/client"
@@ -124,19 +125,21 @@ func (c *checker) checkConflicts() {
 			}
 		}
 	}
+	commitsByTenant := map[string][]*commit{}
+	for _, commit := range c.log.commits {
+		if event := c.getEvent(commit.transaction.EventIndex); event != nil && event.IsChange() {
+			commitsByTenant[event.Tenant] = append(commitsByTenant[event.Tenant], commit)
+		}
+	}
 	for index := range c.Transactions {
 		transaction := &c.Transactions[index]
 		last, event := getLastAttempt(transaction), c.getEvent(transaction.EventIndex)
 		if last.ConflictsWith != "" {
 			result.addChecked(1)
-			// A retry returns the stored rejection of an earlier attempt, whose batch may have deleted the rule afterwards.
-			interval := last.Interval
-			if unknownIndex := slices.IndexFunc(transaction.Attempts, isUnknown); unknownIndex >= 0 {
-				interval.Start = transaction.Attempts[unknownIndex].Start
-			}
-			if !c.hasConflict(transaction.Operations, interval, last.ConflictsWith) {
+			versions := c.getRejectionVersions(transaction, commitsByTenant)
+			if !c.hasConflict(transaction.Operations, versions, last.ConflictsWith) {
 				result.addViolation("event %d was rejected at %v naming rule %q, which does not conflict with it", transaction.EventIndex, last.End, last.ConflictsWith)
-			} else if event != nil && event.ConflictsWith != "" && !c.hasConflict(transaction.Operations, interval, event.ConflictsWith) {
+			} else if event != nil && event.ConflictsWith != "" && !c.hasConflict(transaction.Operations, versions, event.ConflictsWith) {
 				// If several rules conflict, the controller may name any of them.
 				result.addViolation("event %d expects a conflict with rule %q, but conflicts with %q instead", transaction.EventIndex, event.ConflictsWith, last.ConflictsWith)
 			}
@@ -156,7 +159,7 @@ func (c *checker) listConflicts(version uint64, tenant string, rule *model.Rule)
 // hasConflict reports whether a rule of operations conflicts with the rule ruleName, in some version that
 // was current during interval. The model holds only committed rules, so a conflict among the operations
 // themselves is accepted.
-func (c *checker) hasConflict(operations []client.Operation, interval history.Interval, ruleName string) bool {
+func (c *checker) hasConflict(operations []client.Operation, versions versionRange, ruleName string) bool {
 	for _, operation := range operations {
 		if operation.Rule == nil {
 			continue
@@ -168,11 +171,36 @@ func (c *checker) hasConflict(operations []client.Operation, interval history.In
 		if len(operations) > 1 && rule.Name == ruleName {
 			return true
 		}
-		for version := c.log.saved.getVersion(interval.Start); version <= c.log.proposed.getVersion(interval.End); version++ {
+		for version := versions.lowest; version <= versions.highest; version++ {
 			if slices.Contains(c.listConflicts(version, operation.Tenant, rule), ruleName) {
 				return true
 			}
 		}
 	}
 	return false
+}
+
+// getRejectionVersions returns the versions whose state may have rejected transaction.
+func (c *checker) getRejectionVersions(transaction *history.Transaction, commitsByTenant map[string][]*commit) versionRange {
+	interval := getLastAttempt(transaction).Interval
+	if unknownIndex := slices.IndexFunc(transaction.Attempts, isUnknown); unknownIndex >= 0 {
+		interval.Start = transaction.Attempts[unknownIndex].Start // A retry returns the stored rejection of that attempt.
+	}
+	versions := versionRange{c.log.saved.getVersion(interval.Start), c.log.proposed.getVersion(interval.End)}
+	event := c.getEvent(transaction.EventIndex)
+	if event == nil {
+		return versions
+	}
+	// The transactions of a batch share one interval, so only the tenant's order separates them.
+	commits := commitsByTenant[event.Tenant]
+	nextIndex, _ := slices.BinarySearchFunc(commits, transaction.EventIndex, func(candidate *commit, eventIndex int) int {
+		return cmp.Compare(candidate.transaction.EventIndex, eventIndex)
+	})
+	if nextIndex > 0 {
+		versions.lowest = max(versions.lowest, commits[nextIndex-1].Version)
+	}
+	if nextIndex < len(commits) {
+		versions.highest = min(versions.highest, commits[nextIndex].Version-1)
+	}
+	return versions
 }
