@@ -145,3 +145,17 @@ func TestNarrowChangesCannotStarveWideChange(t *testing.T) {
 		require.False(t, m.sendTimes[s].IsZero())
 	}
 }
+
+func TestNarrowChangesCannotStarveWideChangeOnSaturatedDisk(t *testing.T) {
+	m := newSimulation(2001)
+	m.shareDisk(10 * simulationStep)
+	wide, narrow := m.sessions[:1001], m.sessions[1001:]
+	m.publishChange(0, wide)
+	for step := range uint64(750 * time.Millisecond / simulationStep) {
+		m.publishChange(1+step, narrow[step%1000:][:1])
+		m.advanceClock()
+	}
+	for _, s := range wide {
+		require.False(t, m.sendTimes[s].IsZero())
+	}
+}
