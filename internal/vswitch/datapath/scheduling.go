@@ -15,6 +15,8 @@ const (
 	maxBypassTime = 2 * scheduler.Quantum
 	// maxSocketDelay is the longest backlog that stays in a socket. It saves a TCP stream the copy to its queue.
 	maxSocketDelay = time.Millisecond
+	// maxFrameGap is the time for which a worker polls a busy device before it flushes.
+	maxFrameGap = 8 * time.Microsecond
 	// maxPartSegmentCount bounds the work for one frame. It fits 64 KiB at TCP's default segment size of 536 bytes.
 	maxPartSegmentCount = 128
 	// minPartSize bounds the number of parts of one TSO frame.
@@ -97,6 +99,7 @@ func (w *worker) servePorts() {
 func (w *worker) serveSource(from *source, deadline time.Duration) {
 	limiter := w.getLimiter(from)
 	device := tapInput{worker: w, portID: from.key.portID, port: w.state.taps[from.key.portID]}
+	readCount, lastReadTime := 0, w.timer.now
 	for w.canContinue(deadline) {
 		if from.HasFrames() && w.serveQueue(from, limiter) {
 			continue
@@ -109,6 +112,10 @@ func (w *worker) serveSource(from *source, deadline time.Duration) {
 				w.offerFrame(from, limiter, &w.batch[index])
 			}
 			w.timer.finishWork()
+			if len(w.batch) > 0 {
+				readCount, lastReadTime = readCount+len(w.batch), w.timer.now
+			}
+			hasMore = hasMore || readCount >= frameGroupSize && w.timer.update()-lastReadTime < maxFrameGap
 		}
 		if !hasMore {
 			w.scheduler.SetReadable(from.Port, false)
