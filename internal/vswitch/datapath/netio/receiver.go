@@ -13,8 +13,6 @@ const (
 	receiveBatchSize = 16
 	// receiveBufferSize fits the largest datagram and the largest GRO message.
 	receiveBufferSize = 64 << 10
-	// targetBatchBytes keeps a batch of large messages in the CPU cache, and small enough to process without a copy to a queue.
-	targetBatchBytes = 5 * receiveBufferSize
 )
 
 // A Receiver reads batches of datagrams from any Socket. It is not safe for concurrent use.
@@ -42,28 +40,15 @@ func (r *Receiver) Close() { linux.FreeOffHeap(r.buffers) }
 
 // Receive replaces the current batch with one from socket, and reports whether more datagrams may be queued.
 func (r *Receiver) Receive(socket *Socket) (hasMore bool) {
-	maxCount := r.getNextBatchSize()
 	r.resetHeaders(r.messageCount)
 	count, _, errno := unix.RawSyscall6(unix.SYS_RECVMMSG, uintptr(socket.fd),
-		uintptr(unsafe.Pointer(&r.headers)), uintptr(maxCount), 0, 0, 0)
+		uintptr(unsafe.Pointer(&r.headers)), receiveBatchSize, 0, 0, 0)
 	if errno != 0 {
 		// An unconnected socket reports no ICMP errors, so this is an empty queue.
 		count = 0
 	}
 	r.messageCount = int(count)
-	return r.messageCount == maxCount
-}
-
-// getNextBatchSize returns the number of messages that have targetBatchBytes, at the mean size in the current batch.
-func (r *Receiver) getNextBatchSize() int {
-	byteCount := 0
-	for index := range r.messageCount {
-		byteCount += int(r.headers[index].Length)
-	}
-	if byteCount == 0 {
-		return receiveBatchSize
-	}
-	return min(receiveBatchSize, targetBatchBytes*r.messageCount/byteCount)
+	return r.messageCount == receiveBatchSize
 }
 
 // Datagrams iterates over the current batch. The caller may modify the data, which is valid until the next Receive.
