@@ -67,7 +67,12 @@ var defects = []defect{
 	},
 	{
 		name: "no fsync of the table store", directory: "internal/vswitch/tablestore", function: "appendRecord",
-		code:    "return s.writeRecord(s.file, next, nil)",
+		code: `for sectors := appendSectors(nil, next.encode(), s.endPosition); len(sectors) > 0; s.endPosition++ {
+				_ = writeSectors(s.file, sectors[:sectorSize], s.getSectorIndex(s.endPosition))
+				sectors = sectors[sectorSize:]
+			}
+			s.snapshotPosition = next.snapshotPosition
+			return nil`,
 		profile: "stale-cache", addEvents: addPowerLossWhileCutOff, expectedCheck: checker.CheckAppliedVersions,
 	},
 	{

@@ -5,12 +5,12 @@ import (
 	"io"
 	"net"
 	"os"
-	"runtime"
+	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sys/unix"
 
 	"norvale.example/fabric/internal/testutil"
 )
@@ -67,30 +67,22 @@ func TestTimerUsesTheLatestDelay(t *testing.T) {
 	require.False(t, timer.Wait())
 }
 
-func TestWaitForEventsBlocksNeitherGoroutinesNorGarbageCollection(t *testing.T) {
-	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
-	epollFD, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
-	require.NoError(t, err)
-	defer unix.Close(epollFD)
-	eventFD, err := unix.Eventfd(0, unix.EFD_CLOEXEC)
-	require.NoError(t, err)
-	defer unix.Close(eventFD)
-	expected := unix.EpollEvent{Events: unix.EPOLLIN, Fd: 7}
-	require.NoError(t, unix.EpollCtl(epollFD, unix.EPOLL_CTL_ADD, eventFD, &expected))
-	written := make(chan error, 1)
-	go func() {
-		runtime.GC()
-		_, err := unix.Write(eventFD, bytes.Repeat([]byte{1}, 8))
-		written <- err
-	}()
-	events, count := make([]unix.EpollEvent, 2), 0
-	for count == 0 {
-		count, err = WaitForEvents(epollFD, events)
-		require.NoError(t, err)
+func TestDirectWriter(t *testing.T) {
+	path, zeros, ones := filepath.Join(t.TempDir(), "file"), make([]byte, SectorSize), bytes.Repeat([]byte{1}, SectorSize)
+	require.NoError(t, os.WriteFile(path, slices.Concat(zeros, zeros, zeros), 0o600))
+	writer, err := OpenDirectWriter(path)
+	if err != nil {
+		t.Skip("this machine lacks asynchronous direct I/O:", err)
 	}
-	require.NoError(t, testutil.Receive(t, written))
-	require.Equal(t, []unix.EpollEvent{expected}, events[:count])
+	defer writer.Close()
+	_, err = writer.WriteAt(ones, SectorSize)
+	require.NoError(t, err)
+	actual, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.Equal(t, slices.Concat(zeros, ones, zeros), actual)
 
-	_, err = WaitForEvents(-1, events)
-	require.ErrorIs(t, err, unix.EBADF)
+	_, err = writer.WriteAt(ones, -SectorSize)
+	require.Error(t, err)
+	_, err = writer.WriteAt(make([]byte, 2*MaxWriteSize), 0)
+	require.ErrorIs(t, err, io.ErrShortWrite)
 }

@@ -9,14 +9,32 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// A counterFile is a non-blocking eventfd or timerfd in the network poller.
+type counterFile struct {
+	*os.File
+	raw     syscall.RawConn
+	reader  *transfer
+	counter [8]byte
+}
+
+func (f *counterFile) adoptDescriptor(fd int, name string) (err error) {
+	f.File = os.NewFile(uintptr(fd), name)
+	if f.raw, err = f.SyscallConn(); err == nil {
+		f.reader = newTransfer("read", unix.SYS_READ, f.raw.Read)
+	}
+	return err
+}
+
+func (f *counterFile) waitForEvent() error {
+	_, err := f.reader.transferBytes(f.counter[:])
+	return err
+}
+
 // A Timer is a kernel timer, for a timeout that is postponed
 // again and again. The runtime's threads sleep until a timer's earlier expiry
 // even after a Reset, whereas a postponed kernel timer wakes nothing.
 type Timer struct {
-	file        *os.File
-	raw         syscall.RawConn
-	reader      *transfer
-	expiryCount [8]byte
+	file counterFile
 }
 
 // NewTimer returns a timer that is not armed.
@@ -25,28 +43,21 @@ func NewTimer() (*Timer, error) {
 	if err != nil {
 		return nil, os.NewSyscallError("timerfd_create", err)
 	}
-	file := os.NewFile(uintptr(fd), "timerfd")
-	raw, err := file.SyscallConn()
-	if err != nil {
-		return nil, err
-	}
-	return &Timer{file: file, raw: raw, reader: newTransfer("read", unix.SYS_READ, raw.Read)}, nil
+	timer := new(Timer)
+	return timer, timer.file.adoptDescriptor(fd, "timerfd")
 }
 
 // Reset makes the timer expire once, after delay.
 func (t *Timer) Reset(delay time.Duration) {
 	// Neither call can fail before Close, after which there is nothing to do.
-	_ = t.raw.Control(func(fd uintptr) {
+	_ = t.file.raw.Control(func(fd uintptr) {
 		setting := unix.ItimerSpec{Value: unix.NsecToTimespec(max(delay.Nanoseconds(), 1))} // 0 would disarm it.
 		_, _, _ = unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, fd, 0, uintptr(unsafe.Pointer(&setting)), 0, 0, 0)
 	})
 }
 
 // Wait returns true when the timer expires, or false once it is closed.
-func (t *Timer) Wait() bool {
-	_, err := t.reader.transferBytes(t.expiryCount[:])
-	return err == nil
-}
+func (t *Timer) Wait() bool { return t.file.waitForEvent() == nil }
 
 // Close releases the timer.
 func (t *Timer) Close() { t.file.Close() }

@@ -34,6 +34,7 @@ func (s *Store) replaceFile(snapshotSectorCount uint64, getSnapshot func(*os.Fil
 }
 
 func writeUnusedSectors(file *os.File, created ring) (err error) {
+	const batchSectorCount = 64
 	unused := make([]byte, batchSectorCount*sectorSize)
 	for position := created.endPosition; position < created.sectorCount && err == nil; position += batchSectorCount {
 		err = writeSectors(file, unused[:min(batchSectorCount, created.sectorCount-position)*sectorSize], created.getSectorIndex(position))
@@ -50,9 +51,5 @@ func (s *Store) writeHeaderAndSnapshot(file *os.File, ringSectorCount uint64, sn
 	if _, err := binary.Encode(headerSector[checksumSize:], binary.LittleEndian, header); err != nil {
 		return err
 	}
-	if err := writeSectors(file, headerSector, 0); err != nil {
-		return err
-	}
-	empty := ring{sectorCount: ringSectorCount}
-	return empty.writeRecord(file, snapshot, nil)
+	return writeSectors(file, appendSectors(headerSector, snapshot.encode(), 0), 0)
 }

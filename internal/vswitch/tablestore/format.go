@@ -72,6 +72,19 @@ func countSectors(recordSize uint64) uint64 {
 	return (recordSize + sectorPayloadSize - 1) / sectorPayloadSize
 }
 
+// appendSectors splits an encoded record into labelled sectors without checksums.
+func appendSectors(buffer, encoded []byte, position uint64) []byte {
+	hash := xxh3.Hash(encoded)
+	buffer = slices.Grow(buffer, int(countSectors(uint64(len(encoded))))*sectorSize)
+	for part := range slices.Chunk(encoded, sectorPayloadSize) {
+		var sector [sectorSize]byte
+		putIntegers(sector[checksumSize:], position, uint64(len(encoded)), hash)
+		copy(sector[sectorHeaderSize:], part)
+		buffer = append(buffer, sector[:]...)
+	}
+	return buffer
+}
+
 // A record holds one delta. A snapshot is a delta from the empty table.
 type record struct {
 	// snapshotPosition is where replay starts if this is the newest record.
@@ -84,12 +97,11 @@ func (r *record) countSectors() uint64 {
 	return countSectors(uint64(recordHeaderSize + len(r.witness) + len(r.delta.Updates)))
 }
 
-// encodePrefix returns what precedes the updates in the encoded record.
-func (r *record) encodePrefix() []byte {
+func (r *record) encode() []byte {
 	var header [recordHeaderSize]byte
 	putIntegers(header[:], r.snapshotPosition, r.delta.BaseVersion, r.delta.Version,
 		r.delta.Digest.High, r.delta.Digest.Low, uint64(len(r.witness)))
-	return slices.Concat(header[:], r.witness)
+	return slices.Concat(header[:], r.witness, r.delta.Updates)
 }
 
 func decodeRecord(encoded []byte) (record, error) {

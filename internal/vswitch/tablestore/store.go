@@ -20,6 +20,7 @@ package tablestore
 import (
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"strings"
@@ -27,6 +28,7 @@ import (
 	"time"
 
 	"norvale.example/fabric/internal/platform/durable"
+	"norvale.example/fabric/internal/platform/linux"
 	"norvale.example/fabric/internal/wire/flowtable"
 )
 
@@ -69,6 +71,9 @@ type Store struct {
 	// compaction is the only one that may still write, or nil.
 	compaction *compaction
 	file       *os.File // nil while no table is stored in a writable file.
+	// direct is a cheaper way to write small records. It is nil where the kernel, the
+	// file system or the disk does not support it.
+	direct *linux.DirectWriter
 	ring
 	sectorBuffer [sectorSize]byte
 
@@ -100,6 +105,10 @@ func (s *Store) Close() error {
 
 func (s *Store) closeFile() {
 	s.compaction = nil
+	if s.direct != nil {
+		s.direct.Close()
+		s.direct = nil
+	}
 	if s.file != nil {
 		s.file.Close()
 		s.file, s.ring = nil, ring{}
@@ -163,6 +172,7 @@ func (s *Store) recoverFile() (State, error) {
 }
 
 func (s *Store) openFile() (err error) {
+	s.direct, _ = linux.OpenDirectWriter(s.path)
 	s.file, err = os.OpenFile(s.path, os.O_WRONLY, 0)
 	return err
 }
@@ -259,8 +269,30 @@ func (s *Store) appendSnapshot(snapshot *record) error {
 
 // appendRecord returns once next is durable.
 func (s *Store) appendRecord(next *record) error {
-	if err := s.writeRecord(s.file, next, s.sectorBuffer[:]); err != nil {
-		return err
+	sectors := appendSectors(s.sectorBuffer[:0], next.encode(), s.endPosition)
+	var writer io.WriterAt = s.file
+	isSynchronous := s.direct != nil && len(sectors) <= linux.MaxWriteSize
+	if isSynchronous {
+		writer = s.direct
+	}
+	for len(sectors) > 0 {
+		sectorIndex := s.getSectorIndex(s.endPosition)
+		size := min(len(sectors), int(s.sectorCount+1-sectorIndex)*sectorSize)
+		if err := writeSectors(writer, sectors[:size], sectorIndex); err != nil {
+			return err
+		}
+		sectors = sectors[size:]
+		s.endPosition += uint64(size / sectorSize)
+	}
+	s.snapshotPosition = next.snapshotPosition
+	if isSynchronous {
+		return nil
 	}
 	return durable.SyncData(s.file)
+}
+
+func writeSectors(file io.WriterAt, sectors []byte, sectorIndex uint64) error {
+	setChecksums(sectors, sectorIndex)
+	_, err := file.WriteAt(sectors, int64(sectorIndex*sectorSize))
+	return err
 }
