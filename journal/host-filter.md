@@ -27,3 +27,6 @@ left to clean up. That needs Linux 5.12. google/nftables 0.3.0 ignores table fla
 The ingress chain is 5 to 6% of the receiving worker's profile at 64-byte packets: 2.9 points in `nft_do_chain` and its
 netdev wrapper, and the rest in the hook dispatch. It is paid once per write, so once per coalesced TCP frame. That is the
 whole allowance for the packet path, but every option without a hook on the TAP device leaves a hole.
+
+A later profile, which includes the code that the kernel inlines in its receive function, gives 8%.
+[packet-path-cost.md](packet-path-cost.md) lists the cheaper marks that were considered.

@@ -34,8 +34,7 @@ only the row with 18 runs resolves 5%. Most commits changed several things; the 
 | | with a TAP queue of 4,096 | 18 | -10% | -3% | |
 | 624e67d | Short backlogs stay in the socket, records found by hint | 6 | -6% | -6% | 1.5 to 2.8 |
 
-The target of 5% is missed. The nftables hook alone costs about that much, and TCP without offloads is 11% slower for a reason
-that the profiles did not show. Untried: handing receive buffers to the queues without a copy, and flushing the tunnel less often than once a quantum.
+The target of 5% is missed. [packet-path-cost.md](packet-path-cost.md) has the causes and the later attempts.
 
 Shares of the receiving worker's profile, on a busy 8-vCPU VM:
 
