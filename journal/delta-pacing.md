@@ -60,3 +60,15 @@ The target of 60 is missed. The wrong guess was that the number of deltas satura
 under the rate, and divided it by up to 4 as 3 to 8% of the acknowledgments took over 100 ms. It saved no CPU, so it was dropped.
 
 `peering-hub` ran once, on the build with the throttle and with no baseline: hub 28 / 92 (58 changes), others 4.4 / 21.5.
+
+## Longer slot timeouts
+
+The guess was that the 25 ms timeout takes overloaded switches for silent ones, and opens the window on them. One run each, p99 in ms:
+
+| Variant | `sustained` on tmpfs (steal) | `wide-network` on the shared disk: wide; others (steal) |
+| --- | --- | --- |
+| As shipped | 2,589 with violations (8.0%); 423 (2.2%) | 554; 119 (0.1%) |
+| A timeout of 250 ms and a narrow window of 32 | 682 (4.1%) | 484; 83 (3.9%) |
+| A timeout of 16 mean round trips and a window of 64 | 323 (1.9%) | |
+
+The figures follow the steal more than the variant, and the last one failed the starvation test, so neither was kept.

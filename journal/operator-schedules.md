@@ -69,3 +69,7 @@ times when confined together to one core. 170 schedules at a time exhausted a 32
 
 Ports are synthetic, so no TAP device is involved. Disks are not slowed. Damage never takes a majority of the disks, and at most
 one former replica survives a restore. A canary is sent every 20 ms, so a shorter flush can go unnoticed.
+
+## After the speed work
+
+Commit cd908b2, with batches, pacing and shorter timers, gave 0 violations in 500 further seeds and in 20 upgrades.

@@ -70,9 +70,9 @@ The audit never held the agent's lock, but it held a processor for 19 ms at 30,0
 
 | Store write on disk, three runs | `GOMAXPROCS` | CPU per delta, µs | Wake-ups | Round trip p50, µs |
 | --- | --- | --- | --- | --- |
-| AIO | 2 | 368, 294, 359 | 5 to 6 | 771, 2,710, 727 |
+| AIO (chosen) | 2 | 368, 294, 359 | 5 to 6 | 771, 2,710, 727 |
 | | unset | 447, 367, 318 | 5 to 7 | 3,917, 2,062, 540 |
-| `pwrite` and `fdatasync` (chosen) | 2 | 476, 484, 541 | 11 to 16 | 597, 678, 732 |
+| `pwrite` and `fdatasync` | 2 | 476, 484, 541 | 11 to 16 | 597, 678, 732 |
 | | unset | 657, 428, 529 | 12 to 17 | 931, 674, 674 |
 | The same, releasing the processor for the sync (two runs) | 2 | 386, 529 | 11 to 12 | 1,278, 800 |
 | | unset | 536, 584 | 12 | 774, 1,678 |
@@ -80,6 +80,10 @@ The audit never held the agent's lock, but it held a processor for 19 ms at 30,0
 AIO saved 0.16 ms of process CPU per delta, or 0.5% of a core at 30 deltas a second, and no latency. Commit 708ad67 removes it.
 A lab with many stores on one disk pays that difference. tmpfs never used AIO. Releasing the processor for the sync was expected
 to recover it, and gained nothing.
+
+The removal was a wrong guess from 30 processes. With 2,000 switches on one disk (`wide-network`, 12 s, seed 73, `--replica-cpus 9`, one run
+each), wide changes had a p99 of 3,411 ms without AIO, and 595 missed the 2 s bound. With it they had 554 ms, and 766c48d had 399.
+Commit 580d461 restores it. A fleet has a disk for each host, so the gain is shown only for shared disks and saturated CPUs.
 
 | On tmpfs, one run; `GOMAXPROCS` 2 and unset | CPU per delta, µs | Wake-ups per idle second | CPU per idle second, µs |
 | --- | --- | --- | --- |
