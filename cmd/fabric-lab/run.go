@@ -45,7 +45,11 @@ func newRunCommand() *cobra.Command {
 	// It exercises POST /v1/transactions, but limits a tenant to one change per round trip; see journal/lab-queues.md.
 	flags.BoolVar(&config.SendsOneAtATime, "one-at-a-time", false,
 		"send each change in its own request after its tenant's previous result, instead of through the client's queue")
-	flags.BoolVar(&config.ProfileReplicas, "profile-replicas", false, "write a CPU profile of each replica to the output directory")
+	flags.BoolVar(&config.Profiling.IncludesReplicas, "profile-replicas", false, "write a CPU profile of each replica to the output directory")
+	flags.IntVar(&config.Profiling.SwitchCount, "profile-switches", 0, "write a CPU profile of each of this many switches")
+	flags.BoolVar(&config.Profiling.IncludesLab, "profile-lab", false, "write a CPU profile of this process")
+	flags.DurationVar(&config.Profiling.TraceDuration, "trace-duration", 0,
+		"also write an execution trace of each profiled process, this long and from the middle of the run")
 	flags.StringSliceVar(&config.Addresses, "addresses", nil, "IP address or host name of every machine of a sharded run")
 	flags.IntVar(&config.ShardIndex, "shard-index", 0, "index of this machine in --addresses")
 	flags.StringVar(&config.SecretFile, "secret-file", "", "file with a secret that all shards share")

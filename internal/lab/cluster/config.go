@@ -32,6 +32,8 @@ type HostConfig struct {
 	Partitionable bool
 	// ObserveSyncs must be set if the host's syncs are to be delayed.
 	ObserveSyncs bool
+	// Monitored gives the switch a MonitoringAddress.
+	Monitored bool
 }
 
 // NameHosts returns count hosts named host-0000, host-0001 and so on.

@@ -21,6 +21,8 @@ type Switch struct {
 	Rack                                                  string
 	CredentialsDirectory, StoreDirectory                  string
 	TunnelAddress, SyntheticAddress, SyntheticPeerAddress netip.AddrPort
+	// MonitoringAddress is valid only with HostConfig.Monitored.
+	MonitoringAddress netip.AddrPort
 	// StreamEndpoint connects to the replicas, and TunnelEndpoint to the other switches.
 	StreamEndpoint, TunnelEndpoint *partition.Endpoint
 
@@ -104,6 +106,10 @@ func (cluster *Cluster) defineSwitch(host HostConfig) (err error) {
 	s.Environment = []string{fmt.Sprintf("GOMAXPROCS=%d", cluster.config.SwitchProcessorCount)}
 	if host.ObserveSyncs {
 		s.launcher = cluster.observedLauncher
+	}
+	if host.Monitored {
+		s.MonitoringAddress = netip.AddrPortFrom(loopbackIP, monitoringPort)
+		s.Arguments = append(s.Arguments, "--monitoring-address", s.MonitoringAddress.String())
 	}
 	if s.TunnelAddress, err = cluster.layout.getTunnelAddress(index, 0); err != nil {
 		return err

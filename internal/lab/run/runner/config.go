@@ -27,8 +27,7 @@ type Config struct {
 	BurstInterval time.Duration
 	// SendsOneAtATime is that of changes.Config. Feature level 1 implies it.
 	SendsOneAtATime bool
-	// ProfileReplicas saves a CPU profile of each replica in OutputDirectory.
-	ProfileReplicas bool
+	Profiling       ProfilingConfig
 
 	// Addresses holds the IP address or host name of each shard. It is empty on a single machine.
 	Addresses  []string

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"sync"
@@ -21,7 +22,7 @@ import (
 	"norvale.example/fabric/internal/lab/cluster/clock"
 )
 
-// monitorReplicas samples the metrics of the local replicas, and profiles them on request.
+// monitorReplicas samples the metrics of the local replicas.
 func (r *run) monitorReplicas(ctx context.Context) {
 	r.metrics = map[*cluster.Node]*metricsMonitor{}
 	for _, replica := range r.cluster.Replicas {
@@ -30,9 +31,6 @@ func (r *run) monitorReplicas(ctx context.Context) {
 		}
 		r.metrics[replica.Node] = &metricsMonitor{replica: replica, writer: r.writer}
 		r.startTask(ctx, r.metrics[replica.Node].sampleUntilCanceled)
-		if r.config.ProfileReplicas {
-			r.startTask(ctx, func(ctx context.Context) error { return r.saveProfile(ctx, replica) })
-		}
 	}
 }
 
@@ -64,7 +62,7 @@ func (monitor *metricsMonitor) sampleUntilCanceled(ctx context.Context) error {
 func (monitor *metricsMonitor) takeSample(ctx context.Context) error {
 	replica := monitor.replica
 	pid, start := replica.GetPID(), clock.Now()
-	page, err := readMonitoringPage(ctx, replica, "/metrics")
+	page, err := readMonitoringPage(ctx, replica.MonitoringAddress, "/metrics")
 	monitor.mutex.Lock()
 	defer monitor.mutex.Unlock()
 	if overlapsPrevious := start < monitor.previous.time; err != nil || overlapsPrevious || replica.GetPID() != pid {
@@ -125,18 +123,8 @@ func (s counterSample) subtractSample(previous counterSample, replicaIndex int) 
 	}
 }
 
-func (r *run) saveProfile(ctx context.Context, replica *cluster.Replica) error {
-	seconds := max(1, int(r.workload.Traffic.Duration.Duration().Seconds()))
-	profile, err := readMonitoringPage(ctx, replica, fmt.Sprintf("/debug/pprof/profile?seconds=%d", seconds))
-	if err != nil {
-		r.printProgress("no CPU profile of %s: %v", replica.Name, err)
-		return nil
-	}
-	return os.WriteFile(filepath.Join(r.config.OutputDirectory, replica.Name+".pprof"), profile, 0o644)
-}
-
-func readMonitoringPage(ctx context.Context, replica *cluster.Replica, path string) ([]byte, error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+replica.MonitoringAddress.String()+path, nil)
+func readMonitoringPage(ctx context.Context, address netip.AddrPort, path string) ([]byte, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+address.String()+path, nil)
 	if err != nil {
 		return nil, err
 	}

@@ -58,6 +58,9 @@ func (r *run) replayWorkload(ctx context.Context) error {
 	r.printProgress("replaying %d events and %s of traffic", len(r.workload.Events), r.workload.Traffic.Duration.Duration())
 	r.startPeriodicTask(ctx, sampleInterval, r.overflows.recordOverflows)
 	r.monitorReplicas(ctx)
+	if err := r.startProfiles(ctx); err != nil {
+		return err
+	}
 
 	group, groupContext := errgroup.WithContext(ctx)
 	if r.changes != nil {

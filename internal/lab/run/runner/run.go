@@ -151,6 +151,7 @@ func (r *run) startCluster(ctx context.Context) (err error) {
 		config.Hosts = append(config.Hosts, cluster.HostConfig{
 			Name: host.Name, Rack: host.Rack, Deferred: true, ObserveSyncs: hasSlowDisk[host.Name],
 			SyntheticPeerAddress: r.traffic.GetPeerAddress(index), Partitionable: isPartitioned[host.Name],
+			Monitored: index < r.config.Profiling.SwitchCount,
 		})
 	}
 	if r.cluster, err = cluster.Start(ctx, config); err != nil {

@@ -1,0 +1,80 @@
+package runner
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"net/http"
+	"net/http/pprof"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"time"
+
+	"norvale.example/fabric/internal/lab/cluster/clock"
+)
+
+// ProfilingConfig selects the processes that get a CPU profile, NAME.pprof, in the output directory.
+type ProfilingConfig struct {
+	IncludesReplicas, IncludesLab bool
+	// SwitchCount selects the switches of the topology's first hosts.
+	SwitchCount int
+	// TraceDuration, if positive, adds NAME.trace: an execution trace that starts in the middle of the run.
+	TraceDuration time.Duration
+}
+
+func (r *run) startProfiles(ctx context.Context) error {
+	for _, replica := range r.cluster.Replicas {
+		if replica.IsLocal && r.config.Profiling.IncludesReplicas {
+			r.profileProcess(ctx, replica.Name, replica.MonitoringAddress)
+		}
+	}
+	for _, s := range r.cluster.Switches {
+		if s.IsLocal && s.MonitoringAddress.IsValid() {
+			r.profileProcess(ctx, s.Name, s.MonitoringAddress)
+		}
+	}
+	if !r.config.Profiling.IncludesLab {
+		return nil
+	}
+	address, err := r.serveOwnProfiles()
+	if err == nil {
+		r.profileProcess(ctx, "lab", address)
+	}
+	return err
+}
+
+// serveOwnProfiles lets this process be profiled in the same way as the daemons.
+func (r *run) serveOwnProfiles() (netip.AddrPort, error) {
+	listener, err := net.Listen("tcp4", "127.0.0.1:0")
+	if err != nil {
+		return netip.AddrPort{}, err
+	}
+	r.addCleanup(listener.Close)
+	mux := http.NewServeMux()
+	mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
+	mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
+	go func() { _ = http.Serve(listener, mux) }() // It returns when the listener is closed.
+	return netip.ParseAddrPort(listener.Addr().String())
+}
+
+func (r *run) profileProcess(ctx context.Context, name string, address netip.AddrPort) {
+	savePage := func(delay time.Duration, page, fileName string) {
+		r.startTask(ctx, func(ctx context.Context) error {
+			if err := clock.SleepUntil(ctx, r.manifest.Origin+delay); err != nil {
+				return err
+			}
+			content, err := readMonitoringPage(ctx, address, "/debug/pprof/"+page)
+			if err != nil { // The workload may have killed the process.
+				r.printProgress("cannot write %s: %v", fileName, err)
+				return nil
+			}
+			return os.WriteFile(filepath.Join(r.config.OutputDirectory, fileName), content, 0o644)
+		})
+	}
+	duration := r.workload.Traffic.Duration.Duration()
+	savePage(0, fmt.Sprintf("profile?seconds=%d", max(1, int(duration.Seconds()))), name+".pprof")
+	if traceDuration := r.config.Profiling.TraceDuration; traceDuration > 0 {
+		savePage(duration/2, fmt.Sprintf("trace?seconds=%f", min(traceDuration, duration/2).Seconds()), name+".trace")
+	}
+}
