@@ -2,9 +2,12 @@ package reconciler
 
 import (
 	"context"
+	"errors"
+	"io"
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -21,6 +24,7 @@ type queuedConnection struct {
 	mutex   sync.Mutex
 	queued  []byte
 	drained chan struct{} // Nil unless the goroutine runs, which closes it.
+	isReset atomic.Bool   // A write has failed with ECONNRESET.
 }
 
 func newQueuedConnection(tcp *net.TCPConn) (*queuedConnection, error) {
@@ -32,13 +36,38 @@ func newQueuedConnection(tcp *net.TCPConn) (*queuedConnection, error) {
 	return &queuedConnection{Conn: wrapped, raw: raw}, err
 }
 
+// Read returns io.EOF only if the peer has closed the connection. Linux reports a reset to one system call, so after a
+// write has received it, the socket's reads return 0.
+func (c *queuedConnection) Read(buffer []byte) (int, error) {
+	count, err := c.Conn.Read(buffer)
+	if !errors.Is(err, io.EOF) {
+		return count, err
+	}
+	if drained := c.getDrained(); drained != nil {
+		c.Close()
+		<-drained
+	}
+	if c.isReset.Load() {
+		return count, syscall.ECONNRESET
+	}
+	return count, err
+}
+
+func (c *queuedConnection) recordWriteError(err error) {
+	if errors.Is(err, syscall.ECONNRESET) {
+		c.isReset.Store(true)
+	}
+}
+
 func (c *queuedConnection) Write(data []byte) (int, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	writtenCount := 0
 	if c.drained == nil {
 		var err error
-		if writtenCount, err = linux.TryWrite(c.raw, data); err != nil || writtenCount == len(data) {
+		writtenCount, err = linux.TryWrite(c.raw, data)
+		c.recordWriteError(err)
+		if err != nil || writtenCount == len(data) {
 			return writtenCount, err
 		}
 		c.drained = make(chan struct{})
@@ -48,12 +77,16 @@ func (c *queuedConnection) Write(data []byte) (int, error) {
 	return len(data), nil
 }
 
+// getDrained returns c.drained, after any concurrent Write has ended.
+func (c *queuedConnection) getDrained() <-chan struct{} {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.drained
+}
+
 // waitUntilDrained returns once the socket has taken the queued bytes or has failed, or ctx ends.
 func (c *queuedConnection) waitUntilDrained(ctx context.Context) {
-	c.mutex.Lock()
-	drained := c.drained
-	c.mutex.Unlock()
-	if drained != nil {
+	if drained := c.getDrained(); drained != nil {
 		select {
 		case <-drained:
 		case <-ctx.Done():
@@ -73,6 +106,7 @@ func (c *queuedConnection) drainQueue() {
 				err = c.SetWriteDeadline(time.Time{}) // An expired deadline would fail a later Write.
 			}
 			if err != nil {
+				c.recordWriteError(err)
 				c.Close()
 			}
 		}

@@ -1,6 +1,7 @@
 package reconciler
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -8,6 +9,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/netip"
+	"os"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -86,6 +88,9 @@ func (r *Reconciler) serveConnection(ctx context.Context, tcp *net.TCPConn) {
 		return
 	}
 	err = s.serve(hello)
+	if errors.Is(err, os.ErrDeadlineExceeded) { // The end of s.ctx has interrupted a read.
+		err = cmp.Or(context.Cause(s.ctx), err)
+	}
 	r.mutex.Lock()
 	r.closeSession(s, err)
 	r.mutex.Unlock()
