@@ -55,3 +55,11 @@ another user and was reached through a symbolic link.
   as the removal of a replica (3 s) or one request to `/readyz` (2 s).
 - A broken build that shows no violation runs again with three times the duration, up to 81 s.
 - `TestUnwitnessedRollbackIsReportedAfterwards` skips itself after an election during its setup.
+
+## A reset that looked like a close
+
+`TestRestartIsNotADuplicateAndOnlyAnUnclosedStreamSetsTheDetail` failed one of five CI runs. A 60 s wait in the same package had been seen
+once before and was attributed to load, which was the wrong guess. The log showed `write: connection reset by peer` for the host that never got
+its detail, and `read: connection reset by peer` for the other. Linux reports a reset to one system call. After a heartbeat's write had
+received it, the read returned 0, and the replica counted the stream as closed deliberately. The defect was the product's. The connection now
+remembers a write's reset and reports it to the reader.
