@@ -13,11 +13,13 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// newTestClient returns a client of one HTTPS server per handler.
+// newTestClient returns a client of one HTTPS server per handler. No server is ready, so that the duration of an attempt
+// never selects the next one.
 func newTestClient(t *testing.T, config Config, handlers ...http.HandlerFunc) *Client {
 	for _, handler := range handlers {
 		mux := http.NewServeMux()
-		mux.Handle("/v1/", handler) // Readiness probes must not reach it.
+		mux.Handle("/v1/", handler)
+		mux.Handle("/readyz", respondWith(http.StatusServiceUnavailable, ""))
 		server := httptest.NewTLSServer(mux)
 		t.Cleanup(server.Close)
 		config.URLs = append(config.URLs, server.URL)
