@@ -67,6 +67,27 @@ func TestPeeringAddsAndRemovesSegments(t *testing.T) {
 	c.waitForPending(version, "h0", "h1")
 }
 
+func (c *cluster) pruneUntil(expectedIntervalCount int) {
+	pruner := spanPruner{replica: c.replicas[0]}
+	testutil.WaitUntil(c.t, "the acknowledged intervals are pruned", func() (isPruned bool) {
+		pruner.pruneSpans(c.t.Context())
+		c.replicas[0].ReadLocal(func(state *intent.State) { isPruned = state.GetCounts().ClosedSpanIntervals == expectedIntervalCount })
+		return isPruned
+	})
+}
+
+func TestAcknowledgedIntervalsOfLaggingHostArePruned(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, nil)
+	c.commit(append(listTopology(), client.Operation{Type: client.OperationPortMove, Tenant: "red", Name: "p2", Host: "h0"})...)
+	s := c.startSwitch("h0", 0)
+	s.ApplyUntil(c.commit(client.Operation{Type: client.OperationPortDelete, Tenant: "red", Name: "p2"}))
+	version := c.commit(client.Operation{Type: client.OperationPortDelete, Tenant: "blue", Name: "p0"})
+	s.Acknowledge()
+	c.pruneUntil(1)
+	c.waitForPending(version, "h0", "h1")
+}
+
 func TestEvacuatedHostStaysPendingAcrossPruningAndRestartUntilDecommissioned(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1, nil)
@@ -77,11 +98,7 @@ func TestEvacuatedHostStaysPendingAcrossPruningAndRestartUntilDecommissioned(t *
 		client.Operation{Type: client.OperationPortMove, Tenant: "blue", Name: "p0", Host: "h2"},
 		client.Operation{Type: client.OperationPortMove, Tenant: "blue", Name: "p1", Host: "h2"},
 	))
-	testutil.WaitUntil(t, "only the departure of h0 remains", func() (isPruned bool) {
-		c.replicas[0].pruneSpans(t.Context())
-		c.replicas[0].ReadLocal(func(state *intent.State) { isPruned = len(state.ListDepartures()) == 1 })
-		return isPruned
-	})
+	c.pruneUntil(1) // The departure of h0 remains.
 	c.stops[0]()
 	c.startReplica(0)
 

@@ -3,6 +3,7 @@ package replica
 import (
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"time"
 
@@ -69,12 +70,13 @@ func (r *Replica) registerHostMetrics() {
 func (r *Replica) runMaintenance(ctx context.Context) {
 	membershipTicks, pruneTicks := time.Tick(membershipPollInterval), time.Tick(pruneInterval)
 	var observed *enforcement.View
+	pruner := spanPruner{replica: r}
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case <-pruneTicks:
-			r.pruneSpans(ctx)
+			pruner.pruneSpans(ctx)
 			r.ReadLocal(func(state *intent.State) {
 				r.tracker.RetainHosts(func(hostID uint64) bool { return state.GetHostByID(hostID) != nil })
 			})
@@ -135,8 +137,15 @@ func (r *Replica) confirmVersions(ctx context.Context, hostIDs []uint64) applied
 	return r.tracker.ConfirmVersions(ctx, view, hostIDs)
 }
 
-// pruneSpans makes the leader commit which hosts have acknowledged the removal of their segments.
-func (r *Replica) pruneSpans(ctx context.Context) {
+// A spanPruner makes the leader commit which hosts have acknowledged the removal of their segments.
+type spanPruner struct {
+	replica *Replica
+	// laggingHosts is that of the last committed intent.Prune.
+	laggingHosts map[uint64]uint64
+}
+
+func (p *spanPruner) pruneSpans(ctx context.Context) {
+	r := p.replica
 	if !r.isLeader() {
 		return
 	}
@@ -146,12 +155,15 @@ func (r *Replica) pruneSpans(ctx context.Context) {
 	for _, departure := range r.tracker.ListUnsatisfied(departures) {
 		prune.LaggingHosts[departure.HostID] = r.tracker.GetAppliedVersion(departure.HostID)
 	}
-	if len(prune.LaggingHosts) == len(departures) {
+	// A host that leaves spans often may lag at every check, although it has acknowledged its earlier departures.
+	if len(departures) == 0 || len(prune.LaggingHosts) == len(departures) && maps.Equal(prune.LaggingHosts, p.laggingHosts) {
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, quorumTimeout)
 	defer cancel()
 	if _, err := r.Commit(ctx, intent.Command{Prune: &prune}); err != nil {
 		r.config.Logger.Debug("span pruning failed", "error", err)
+		return
 	}
+	p.laggingHosts = prune.LaggingHosts
 }
