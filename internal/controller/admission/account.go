@@ -60,9 +60,14 @@ type account struct {
 
 func getExcessCost(cost time.Duration) time.Duration { return max(cost-freeCost, 0) }
 
+// getDecayFactor returns the fraction of an exponentially decaying value that remains after elapsed.
+func getDecayFactor(elapsed, timeConstant time.Duration) float64 {
+	return math.Exp(-float64(elapsed) / float64(timeConstant))
+}
+
 func (a *account) applyDecay(now time.Time) {
-	elapsed := float64(now.Sub(a.updateTime))
-	costDecay, usageDecay := math.Exp(-elapsed/float64(costTimeConstant)), math.Exp(-elapsed/float64(usageTimeConstant))
+	elapsed := now.Sub(a.updateTime)
+	costDecay, usageDecay := getDecayFactor(elapsed, costTimeConstant), getDecayFactor(elapsed, usageTimeConstant)
 	a.load = time.Duration(float64(a.load) * costDecay)
 	if len(a.queue) == 0 { // Waiting does not make a request cheaper.
 		a.meanCost = time.Duration(float64(a.meanCost) * costDecay)

@@ -31,8 +31,8 @@ func (l *lane) addCost(cost time.Duration, now time.Time) {
 
 // startBackoff follows a request of a flooding account. The more accounts flood, the less they get together, so that
 // the others rarely wait behind one. The measured duration keeps this true on a machine that is slower than nominal.
-func (l *lane) startBackoff(duration time.Duration, floodingCount int) {
-	l.backoffEndTime = time.Now().Add(min(duration*time.Duration(laneSlowdown*floodingCount-1), maxLaneDelay))
+func (l *lane) startBackoff(duration time.Duration, floodingCount int, now time.Time) {
+	l.backoffEndTime = now.Add(min(duration*time.Duration(laneSlowdown*floodingCount-1), maxLaneDelay))
 }
 
 func (l *lane) canAdmit(ticket *Ticket, now time.Time) bool {

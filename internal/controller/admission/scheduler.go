@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"hash/maphash"
-	"math"
 	"sync"
 	"time"
 
@@ -117,7 +116,7 @@ func (s *Scheduler) admitOrEnqueue(tenant string, cost int) *waiter {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	now := time.Since(s.startTime)
-	decay := math.Exp(float64(slot.updateTime-now) / float64(loadTimeConstant))
+	decay := getDecayFactor(now-slot.updateTime, loadTimeConstant)
 	*slot = load{value: slot.value*decay + float64(cost), updateTime: now}
 
 	if s.activeCount < s.config.Window || slot.value <= s.config.LightLoad && s.activeCount < s.config.LightWindow {

@@ -91,6 +91,10 @@ func (t *Throttle) Acquire(ctx context.Context, request Request) (*Ticket, error
 		return ticket, nil
 	case <-ctx.Done():
 	case <-time.After(throttleTimeout):
+		// After a pause of the process, this timer may fire before that of scheduleDispatch although the lane is open.
+		t.mutex.Lock()
+		t.dispatchTickets()
+		t.mutex.Unlock()
 	}
 	if t.removeFromQueue(ticket) {
 		return nil, ErrThrottled
@@ -112,8 +116,9 @@ func (ticket *Ticket) Release() {
 	if ticket.lane != nil {
 		ticket.lane.activeCost -= ticket.cost
 	}
-	if ticket.cost > largeCost && ticket.isFlooding() && t.isPaced(ticket.request.Class, time.Now()) {
-		ticket.lane.startBackoff(time.Since(ticket.startTime), max(t.countFloodingAccounts(), 1))
+	now := time.Now()
+	if ticket.cost > largeCost && ticket.isFlooding() && t.isPaced(ticket.request.Class, now) {
+		ticket.lane.startBackoff(now.Sub(ticket.startTime), max(t.countFloodingAccounts(), 1), now)
 	}
 	if ticket.lane != nil || len(ticket.owner.queue) > 0 {
 		t.dispatchTickets()
@@ -152,14 +157,15 @@ func (t *Throttle) Charge(key AccountKey, cost time.Duration) {
 	owner := t.getAccount(key, now)
 	owner.addCost(cost)
 	t.totalCosts[key.Class] += cost
-	switch paced := t.selectLane(owner, getExcessCost(cost), owner.load); {
+	excessCost := getExcessCost(cost)
+	switch paced := t.selectLane(owner, excessCost, owner.load); {
 	case paced == nil && key.Class == ClassWrite:
 		t.lastLightWriteTime = now
 	case paced != nil && t.isPaced(key.Class, now):
-		paced.addCost(getExcessCost(cost), now)
+		paced.addCost(excessCost, now)
 		// Large requests among many small ones are admitted as small, so the lane that admits them must pause too.
 		if admitting := t.selectLane(owner, owner.meanCost, owner.load); admitting != nil && admitting != paced {
-			admitting.addCost(getExcessCost(cost), now)
+			admitting.addCost(excessCost, now)
 		}
 	}
 }
