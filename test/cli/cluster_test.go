@@ -144,7 +144,10 @@ func TestRestoreIsReviewedBeforeRelease(t *testing.T) {
 	testutil.WaitUntil(t, "the report lists the revoked rule", func() bool {
 		return strings.Contains(s.runFabricctl("backup restore-status"), "+ rule acme/web/revoked")
 	})
-	require.Contains(t, s.runFabricctl("status"), "backup release")
+	testutil.WaitUntil(t, "status reports a quorum and the held restore", func() bool {
+		output, err := s.newCommand("fabricctl", timeoutFlag, "status").Output()
+		return err == nil && strings.Contains(string(output), "backup release")
+	})
 	s.runFabricctl("backup supersede")
 	s.runFabricctl("snapshot fence")
 	require.Contains(t, s.runFabricctl("backup release --wait"), "enforced")

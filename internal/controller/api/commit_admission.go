@@ -92,7 +92,7 @@ func (s *server) releaseWhenApplied(release func()) {
 	defer release()
 	ctx, cancel := context.WithTimeout(context.Background(), maxApplyDelay)
 	defer cancel()
-	_ = s.Replica.Consensus().WaitCurrent(ctx) // The slots are released after a failure too.
+	_ = s.waitUntilApplied(ctx) // The slots are released after a failure too.
 }
 
 // admitBatch returns the 429, if any, of each transaction that has operations. All later transactions of a refused

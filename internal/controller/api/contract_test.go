@@ -216,7 +216,9 @@ func TestMonitoringRoutes(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t)
 	require.Equal(t, "ok\n", f.send("", http.MethodGet, "/livez", "").body)
-	require.Contains(t, f.send("", http.MethodGet, "/readyz?verbose", "").body, "linearizable_read: ok")
+	testutil.WaitUntil(t, "the readiness check ends within its timeout", func() bool {
+		return strings.Contains(f.send("", http.MethodGet, "/readyz?verbose", "").body, "linearizable_read: ok")
+	})
 	require.Equal(t, http.StatusNotFound, f.send(f.Token, http.MethodGet, "/debug/pprof/", "").status)
 	f.send("", http.MethodGet, "/v1/hosts", "")
 	testutil.WaitUntil(t, "the request is counted", func() bool {

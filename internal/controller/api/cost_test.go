@@ -2,21 +2,31 @@ package api_test
 
 import (
 	"fmt"
-	"io"
+	"net"
 	"net/http"
+	"net/http/httptest"
+	"net/netip"
+	"path/filepath"
 	"runtime"
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/go-json-experiment/json"
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"norvale.example/fabric/client"
+	"norvale.example/fabric/internal/controller"
+	"norvale.example/fabric/internal/controller/admission"
+	"norvale.example/fabric/internal/controller/api"
+	"norvale.example/fabric/internal/controller/consensus"
+	"norvale.example/fabric/internal/controller/replica"
 	"norvale.example/fabric/internal/testutil"
+	"norvale.example/fabric/internal/wire/pki"
 )
 
 // newRulePuts returns count rules for acme's network that do not conflict with each other.
@@ -37,8 +47,9 @@ func (f *fixture) createLargeNetwork(ruleCount int) {
 }
 
 func (f *fixture) getUsage(tenant string) client.TenantUsage {
-	usages, err := f.Client.ListTenantUsage(f.t.Context(), 10)
-	require.NoError(f.t, err)
+	var list client.List[client.TenantUsage]
+	require.NoError(f.t, json.Unmarshal([]byte(f.send(f.Token, http.MethodGet, "/v1/usage", "").body), &list))
+	usages := list.Items
 	index := slices.IndexFunc(usages, func(usage client.TenantUsage) bool { return usage.Tenant == tenant })
 	if index < 0 {
 		return client.TenantUsage{}
@@ -104,46 +115,70 @@ func (f *fixture) openRequest(method, target, body string) (*http.Response, erro
 	return f.transport.RoundTrip(request)
 }
 
-// countThrottledRequests sends 200 requests at once, and counts those that are refused because of their cost.
-func (f *fixture) countThrottledRequests(method, target, body string) int64 {
-	var senders sync.WaitGroup
-	var count atomic.Int64
-	for range 200 {
-		senders.Go(func() {
-			actual, err := f.openRequest(method, target, body)
-			if !assert.NoError(f.t, err) {
-				return
-			}
-			defer actual.Body.Close()
-			content, _ := io.ReadAll(io.LimitReader(actual.Body, 1024))
-			if actual.StatusCode == http.StatusTooManyRequests && strings.Contains(string(content), "exceed its share") {
-				assert.Equal(f.t, "1", actual.Header.Get("Retry-After"))
-				count.Add(1)
-			}
-		})
+// restartWithThrottle restarts the replica behind a test server, and returns the throttle of that server.
+func (f *fixture) restartWithThrottle() *admission.Throttle {
+	member := f.Replicas[0]
+	require.NoError(f.t, member.Stop())
+	directory, logger, registry := member.Config.Directory, member.Config.Logger, prometheus.NewRegistry()
+	authority, err := pki.LoadAuthority(directory)
+	require.NoError(f.t, err)
+	credentials, err := pki.LoadCredentials(directory)
+	require.NoError(f.t, err)
+	openListener := func(port uint16) net.Listener {
+		listener, err := net.ListenTCP("tcp", net.TCPAddrFromAddrPort(netip.AddrPortFrom(member.Settings.Address, port)))
+		require.NoError(f.t, err)
+		return listener
 	}
-	senders.Wait()
-	return count.Load()
+	opened, err := replica.Open(replica.Config{
+		Consensus:   consensus.Config{Directory: filepath.Join(directory, controller.ConsensusDirectoryName)},
+		Credentials: credentials, Authority: authority, Registerer: registry, Logger: logger,
+		PeerListener: openListener(member.Settings.PeerPort), SwitchListener: openListener(member.Settings.SwitchPort),
+	})
+	require.NoError(f.t, err)
+	server := httptest.NewServer(api.NewHandler(api.Config{
+		Replica: opened, TenantRateLimit: api.DefaultTenantRateLimit, Registerer: registry, Logger: logger,
+		Monitoring: http.NotFoundHandler(), Console: http.NotFoundHandler(),
+	}))
+	member.URL = server.URL
+	var running sync.WaitGroup
+	running.Go(func() { f.t.Log("the replica stopped:", opened.Run(f.t.Context())) })
+	f.t.Cleanup(running.Wait)
+	f.t.Cleanup(server.Close)
+	testutil.WaitUntil(f.t, "the replica is ready", func() bool { return opened.CheckReady(f.t.Context()) == nil })
+	return opened.Throttle()
 }
 
 func TestExpensiveRequestsWithinTheRateLimitAreRefused(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t)
-	f.transport.ForceAttemptHTTP2 = true
 	f.createLargeNetwork(9900)
+	throttle := f.restartWithThrottle()
+	// An expensive request of each class stays in progress until the test ends.
+	for _, class := range []admission.Class{admission.ClassWrite, admission.ClassRead} {
+		request := admission.Request{AccountKey: admission.AccountKey{Tenant: "initech", Class: class}, Estimate: time.Second}
+		testutil.WaitUntil(t, "the lane is occupied", func() bool {
+			_, err := throttle.Acquire(t.Context(), request)
+			return err == nil
+		})
+	}
 	deletion := client.Operation{Type: client.OperationNetworkDelete, Tenant: "acme", Name: "large"}
 	deletions := encodeJSON(t, client.Transaction{Operations: []client.Operation{deletion, deletion}})
-	quietBody := encodeJSON(t, client.Transaction{Operations: []client.Operation{newRulePut("globex", "rule", client.ActionAllow)}})
+	responses := make(chan response, 3)
 	for _, test := range []struct{ method, target, body string }{
 		{http.MethodPost, "/v1/transactions", deletions},
 		{http.MethodPost, "/v1/transactions?dry_run=true", deletions},
 		{http.MethodGet, "/v1/tenants/acme/policy", ""},
 	} {
-		testutil.WaitUntil(t, test.target+" is refused", func() bool {
-			assert.Equal(t, http.StatusOK, f.send(f.Token, http.MethodPost, "/v1/transactions", quietBody).status)
-			return f.countThrottledRequests(test.method, test.target, test.body) > 0
-		})
+		go func() { responses <- f.send(f.tokens[client.RoleTenant], test.method, test.target, test.body) }()
+	}
+	quietBody := encodeJSON(t, client.Transaction{Operations: []client.Operation{newRulePut("globex", "rule", client.ActionAllow)}})
+	for range cap(responses) {
+		require.Equal(t, http.StatusOK, f.send(f.Token, http.MethodPost, "/v1/transactions", quietBody).status)
 		require.Equal(t, http.StatusOK, f.send(f.Token, http.MethodGet, "/v1/tenants/globex/policy", "").status)
+		actual := testutil.Receive(t, responses)
+		require.Equal(t, http.StatusTooManyRequests, actual.status)
+		require.Contains(t, actual.problem.Detail, "exceed its share")
+		require.Equal(t, "1", actual.header.Get("Retry-After"))
 	}
 	require.Positive(t, f.getUsage("acme").RefusalsPerSecond)
 	require.Zero(t, f.getUsage("globex").RefusalsPerSecond)

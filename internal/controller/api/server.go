@@ -10,6 +10,7 @@
 package api
 
 import (
+	"context"
 	"log/slog"
 	"net/http"
 	"strings"
@@ -52,6 +53,8 @@ type server struct {
 	operatorMemory  *admission.MemoryPool
 	tenantMemory    *admission.MemoryPool
 	anonymousMemory *admission.MemoryPool
+	// waitUntilApplied returns nil once the replica has applied every committed entry.
+	waitUntilApplied func(context.Context) error
 }
 
 // NewHandler returns the handler of all routes.
@@ -63,6 +66,8 @@ func NewHandler(config Config) http.Handler {
 		operatorMemory:  admission.NewMemoryPool(operatorMemorySize, 0),
 		anonymousMemory: admission.NewMemoryPool(anonymousMemorySize, 0),
 		tenantMemory:    admission.NewMemoryPool(tenantMemorySize, tenantHeadroomFactor),
+
+		waitUntilApplied: config.Replica.Consensus().WaitCurrent,
 	}
 	config.Replica.Transport().HandleCall(transport.KindStatus, s.answerStatusCall)
 	metrics := newMetrics(config.Registerer, s.scheduler)

@@ -1,0 +1,39 @@
+package api
+
+import (
+	"context"
+	"fmt"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"norvale.example/fabric/internal/controller/admission"
+	"norvale.example/fabric/internal/controller/consensus"
+)
+
+func TestProposalWithUnknownOutcomeHoldsItsSlotUntilApplied(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		applied, throttleReleases := make(chan error), make(chan struct{}, 2)
+		s := &server{
+			scheduler:        admission.NewScheduler(admission.SchedulerConfig{Window: 1, QueueLength: 1, QueueTimeout: time.Second}),
+			waitUntilApplied: func(context.Context) error { return <-applied },
+		}
+		release, err := s.acquireSlot(t.Context(), "acme", 1, func() { throttleReleases <- struct{}{} })
+		require.NoError(t, err)
+		release(fmt.Errorf("%w: timeout", consensus.ErrUnknownOutcome))
+		_, err = s.acquireSlot(t.Context(), "acme", 1)
+		require.ErrorIs(t, err, admission.ErrOverloaded)
+		require.Empty(t, throttleReleases)
+
+		close(applied)
+		synctest.Wait()
+		require.Len(t, throttleReleases, 1)
+		for range 2 { // A known outcome frees the slot at once.
+			release, err = s.acquireSlot(t.Context(), "acme", 1)
+			require.NoError(t, err)
+			release(nil)
+		}
+	})
+}
