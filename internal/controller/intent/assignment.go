@@ -58,6 +58,7 @@ func (t *transaction) findOtherMACOwner(port *Port) string {
 func (t *transaction) allocateMAC(network *networkIndex, portID uint64) [6]byte {
 	const prefix, suffixMask = 0x06 << 40, 1<<40 - 1
 	for number := prefix | portID&suffixMask; ; {
+		t.addWork(workPerAddress, 1)
 		number = network.macs.findFree(number)
 		switch mac := convertToMAC(number); {
 		case number > prefix|suffixMask:
@@ -134,6 +135,7 @@ func (t *transaction) checkAddressAvailable(field string, address netip.Addr, po
 func (t *transaction) allocateAddress(network *networkIndex, field string, excluded []netip.Addr) (netip.Addr, *Error) {
 	first, last := network.getPortAddressRange()
 	for number := network.addresses.findFree(first); number <= last; number = network.addresses.findFree(number + 1) {
+		t.addWork(workPerAddress, 1)
 		address := convertToAddress(number)
 		if slices.Contains(excluded, address) {
 			continue

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"flag"
 	"fmt"
+	"maps"
 	"math"
 	"os"
 	"slices"
@@ -50,6 +51,8 @@ func buildFormat2State(t *testing.T) *State {
 		globexToAcme+"peering_create",
 		formatRulePut("peer", "allow", "protocol: icmp")+", remote_network_name: globex/web",
 	)
+	acme.openSession() // It has no batch.
+	acme.commitBatch(acme.newFormat2Batch(acme.openSession()))
 	f.commit(`type: host_fence, name: h1`, `type: tenant_delete, tenant: initech`)
 	_, _ = f.Apply(acme.newCommand("rejected", regroupPort, formatRulePut("conflict", "deny", "protocol: tcp")))
 	_, _ = f.Apply(&Command{Observation: &Observation{
@@ -60,6 +63,22 @@ func buildFormat2State(t *testing.T) *State {
 	f.setHistoryLimits(f.history.windowSize-1, 500)
 	acme.commitWithKey("accepted", regroupPort)
 	return f.State
+}
+
+// newFormat2Batch returns a batch with an accepted, a rejected and a refused transaction.
+func (f *fixture) newFormat2Batch(sessionID string) Command {
+	entry := f.newBatch(sessionID, 7, regroupPort, `type: rule_delete, tenant: acme, name: absent`)
+	entry.Batch.Transactions = append(entry.Batch.Transactions, BatchTransaction{Refusal: newError(CodeRateLimited, "", "refused")})
+	return entry
+}
+
+// describeSessions returns the ids of the sessions, and the answers to a stale and to a repeated batch of the last.
+func (f *fixture) describeSessions() string {
+	sessionIDs := slices.Sorted(maps.Keys(f.sessions.byID))
+	entry := f.newFormat2Batch(sessionIDs[len(sessionIDs)-1])
+	outcomes := mapSlice(f.commitBatch(entry), func(outcome Outcome) string { return fmt.Sprint(outcome.Version, outcome.Rejection) })
+	entry.Batch.Sequence--
+	return fmt.Sprint(sessionIDs, outcomes, f.expectBatchRejection(CodeStaleSequence, entry).Message)
 }
 
 // describeMeaning returns what a state answers. Its members do not depend on the Go names of stored fields.
@@ -87,6 +106,7 @@ func describeMeaning(t *testing.T, s *State) map[string]any {
 	_, rejection := s.Apply(acme.newCommand("rejected", regroupPort, formatRulePut("conflict", "deny", "protocol: tcp")))
 	meaning["retries"] = fmt.Sprint(f.commitWithKey("level 1", putAllowRule).Version, acme.commitWithKey("accepted", regroupPort).Version,
 		requireCode(t, CodeRuleConflict, rejection))
+	meaning["sessions"] = acme.describeSessions()
 	schema := map[protoreflect.FullName]string{}
 	describeSchema(new(storedpb.Snapshot).ProtoReflect().Descriptor(), schema)
 	describeSchema(new(storedpb.HistoryEntry).ProtoReflect().Descriptor(), schema)

@@ -97,6 +97,9 @@ func (t *transaction) commitSpans() {
 		} else {
 			change.LeftHostIDs = append(change.LeftHostIDs, key.hostID)
 		}
+		if !isMember && t.HasLevel(Level2) {
+			t.spans.mergeExcessIntervals(key)
+		}
 	}
 }
 

@@ -14,6 +14,8 @@ const (
 	// restoreNetworkID is a pseudo-network that every version names. A restore makes every host leave its
 	// span, which stands for the unknown segments that the host received in discarded versions.
 	restoreNetworkID = 0
+	// maxClosedIntervalCount bounds the closed intervals of one network and host, from Level2.
+	maxClosedIntervalCount = 4
 )
 
 type spanKey struct{ networkID, hostID uint64 }
@@ -68,6 +70,25 @@ func (s *spanSet) setMembership(key spanKey, isMember bool, version uint64) bool
 	}
 	s.addInterval(interval)
 	return true
+}
+
+// mergeExcessIntervals joins the two newest closed intervals of key if it has too many. That only raises the requirement
+// of the versions between them, to a version below one that the host must apply anyway.
+func (s *spanSet) mergeExcessIntervals(key spanKey) {
+	intervals := make([]spanInterval, 0, maxClosedIntervalCount+1)
+	last := spanInterval{NetworkID: key.networkID, HostID: key.hostID, LeftAt: openIntervalEnd}
+	s.closed.Descend(last, func(interval spanInterval) bool {
+		if interval.NetworkID != key.networkID || interval.HostID != key.hostID {
+			return false
+		}
+		intervals = append(intervals, interval)
+		return len(intervals) <= maxClosedIntervalCount
+	})
+	if len(intervals) > maxClosedIntervalCount {
+		intervals[0].JoinedAt = intervals[1].JoinedAt
+		s.closed.Set(intervals[0])
+		s.closed.Delete(intervals[1])
+	}
 }
 
 func iterateIntervals(tree *btree.BTreeG[spanInterval], networkID uint64) iter.Seq[spanInterval] {

@@ -36,6 +36,23 @@ func TestDepartedHostIsRequiredUntilPruned(t *testing.T) {
 	}
 }
 
+func TestToggledSpanOfLaggingHostKeepsBoundedIntervals(t *testing.T) {
+	f := newFixture(t)
+	requiredVersions := map[uint64]uint64{} // Of h1, by version.
+	for range 50 {
+		left := f.commit(`type: port_move, tenant: acme, name: p1, host: h2`).Version
+		requiredVersions[left], requiredVersions[f.commit(regroupPort).Version] = left, left
+		joined := f.commit(`type: port_move, tenant: acme, name: p1, host: h1`).Version
+		requiredVersions[joined] = joined
+	}
+	require.Equal(t, 2*maxClosedIntervalCount, f.GetCounts().ClosedSpanIntervals)
+	for version, minimum := range requiredVersions {
+		actual := f.readRequirements(version)[0]
+		require.EqualValues(t, 1, actual.HostID)
+		require.Contains(t, []uint64{minimum, version}, actual.Version)
+	}
+}
+
 func TestFenceAffectsNetworksOfPortsThatMovedAway(t *testing.T) {
 	f := newFixture(t)
 	moved := f.commit(`type: port_move, tenant: acme, name: p1, host: h2`).Version
