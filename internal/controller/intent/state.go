@@ -137,6 +137,14 @@ func (s *State) GetNetworkByID(id uint64) *Network { return getValue(&s.networks
 // GetPortByID returns nil if the port does not exist.
 func (s *State) GetPortByID(id uint64) *Port { return getValue(&s.ports, id) }
 
+// FindPort returns nil if the network has no such port.
+func (s *State) FindPort(networkID, portID uint64) *Port {
+	if port := s.GetPortByID(portID); port != nil && port.NetworkID == networkID {
+		return port
+	}
+	return nil
+}
+
 // GetRuleByID returns nil if the rule does not exist.
 func (s *State) GetRuleByID(id uint64) *Rule { return getValue(&s.rules, id) }
 
