@@ -51,7 +51,9 @@ func AddLogFlag(command *cobra.Command) *slog.Logger {
 	flags := flag.NewFlagSet("", flag.ContinueOnError)
 	flags.TextVar(level, "log-level", new(slog.LevelVar), "minimum log `level`: debug, info, warn or error")
 	command.PersistentFlags().AddGoFlagSet(flags)
-	return slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: level}))
+	writer := newLogWriter()
+	go writer.copyRecords(os.Stderr)
+	return slog.New(slog.NewJSONHandler(writer, &slog.HandlerOptions{Level: level}))
 }
 
 // NotifyReady reports readiness to systemd. It has no effect outside a Type=notify unit.
