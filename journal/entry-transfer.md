@@ -5,13 +5,26 @@ Since only a SYN creates a TCP entry, a lost entry breaks its connection, and `p
 ## Push or pull
 
 The previous host cannot push: if the port was its last in the network, its table no longer has the network. It may also be cut off
-from the controller. So the port's entry names its previous host, and the new host pulls. The previous host cannot check the
-requester against its table either. It checks the cluster id and the privileged source port, which trusts the underlay: a machine on it that
-can send from such a port can read a port's tuples, and take those of a port that has left. Signed requests would close that, and were not built.
+from the controller. So the port's entry names its previous host, and the new host pulls.
 
 Asking the other end's switch, which has the entry too, stays rejected: it could then claim that any connection was initiated by the moved port.
 
 The previous host removes what it has handed over. Otherwise a port that returns finds connections that closed meanwhile, with stale windows.
+
+## Who may pull
+
+The first version checked only the cluster id, which is no secret, and a privileged source port. Root on any machine of the underlay could
+read a bound port's entries, which the previous release did not allow. Writing was never open: only the table starts a session that imports.
+
+| Option | Result |
+| --- | --- |
+| Answer only a host that the table names. | Not enough. A host whose last port of a network leaves loses the network, and never learns the new host. A host that is cut off from the controller does not either. Both would lose their connections. |
+| Answer any request that a host certificate signs. | One compromised host could read every port of the cluster. |
+| The table first. A signature only if the port has left for an unknown host, or the switch is not synchronized. | Chosen. A request for a bound port waits until the previous host has applied the move. |
+| The controller signs a grant for each move, or leaves the new address in the previous host's table. | Exact, and not built: the first needs a new exchange with the replicas, and the second a table entry outside every span, with its own expiry. |
+
+Migrations use no requests until they complete, and feature level 1 has none, so a rolling upgrade is unaffected. One goroutine verifies signatures
+from a bounded queue, because a flood of forged ones would otherwise occupy the forwarding workers.
 
 ## Merging
 

@@ -18,6 +18,7 @@ import (
 	"norvale.example/fabric/internal/platform/monitoring"
 	"norvale.example/fabric/internal/vswitch/agent"
 	"norvale.example/fabric/internal/vswitch/datapath"
+	"norvale.example/fabric/internal/vswitch/datapath/migration"
 	"norvale.example/fabric/internal/vswitch/tablestore"
 	"norvale.example/fabric/internal/wire/flowtable"
 )
@@ -90,6 +91,11 @@ func (h *host) runComponents(ctx context.Context, config Config) (err error) {
 		return err
 	}
 	defer timer.Close()
+	var controlAgent *agent.Agent // It is set before the data path receives a packet.
+	config.Datapath.Membership = &migration.Membership{
+		GetCredentials: h.enrollment.getCredentials,
+		IsSynchronized: func() bool { return controlAgent.GetStatus().IsSynchronized },
+	}
 	packetForwarder, err := newForwarder(config)
 	if err != nil {
 		return err
@@ -100,7 +106,7 @@ func (h *host) runComponents(ctx context.Context, config Config) (err error) {
 	if config.Datapath.EnableTAP { // Synthetic ports have no MTU.
 		agentConfig.GetTunnelMTU = packetForwarder.datapath.GetGuestMTU
 	}
-	controlAgent := agent.New(agentConfig)
+	controlAgent = agent.New(agentConfig)
 	group, ctx := errgroup.WithContext(ctx)
 	// The data path stops last, because the agent publishes to it until Run returns.
 	forwardingCtx, stopForwarding := context.WithCancel(context.WithoutCancel(ctx))

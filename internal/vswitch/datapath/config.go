@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"log/slog"
 	"net/netip"
+
+	"norvale.example/fabric/internal/vswitch/datapath/migration"
 )
 
 const (
@@ -29,6 +31,8 @@ type Config struct {
 	UseUnprivilegedTunnelPorts bool
 	// ClusterID identifies the cluster. Devices and connection entries of another cluster are discarded.
 	ClusterID uint64
+	// Membership authenticates the requests for connection entries. It may be nil: see migration.Config.
+	Membership *migration.Membership
 	// HasStoredTable means that the table store had a table of this cluster and host at start-up. Only
 	// then are the devices and connection entries of format 1, which name no cluster, known to be its own.
 	HasStoredTable bool

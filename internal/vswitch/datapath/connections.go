@@ -7,6 +7,7 @@ import (
 	"norvale.example/fabric/internal/vswitch/datapath/conntrack"
 	"norvale.example/fabric/internal/vswitch/datapath/fragment"
 	"norvale.example/fabric/internal/vswitch/datapath/migration"
+	"norvale.example/fabric/internal/vswitch/datapath/netio"
 	"norvale.example/fabric/internal/wire/flowtable"
 )
 
@@ -28,8 +29,8 @@ func (d *Datapath) openConnections() error {
 		d.config.Logger.Error("connections will not survive a restart", "error", err)
 	}
 	d.replicator = migration.NewReplicator(migration.Config{
-		Connections: d.connections, ClusterID: d.config.ClusterID,
-		TunnelPort: d.config.TunnelAddress.Port(), HasPrivilegedTunnelPort: d.config.HasPrivilegedTunnelPort(),
+		Connections: d.connections, ClusterID: d.config.ClusterID, Membership: d.config.Membership,
+		TunnelAddress: netio.NewAddress(d.config.TunnelAddress), HasPrivilegedTunnelPort: d.config.HasPrivilegedTunnelPort(),
 		GetTime: conntrack.Now, Send: d.sendControlMessage,
 	})
 	return nil

@@ -69,19 +69,6 @@ func hasTunnelIP(binding flowtable.Binding, ip [4]byte) bool {
 	return binding.TunnelAddress.IsValid() && netio.NewAddress(binding.TunnelAddress).IP == ip
 }
 
-// checkRequester compares a host that asks for the entries of portID with the table. It requires r.mutex.
-// Both results are false if the table lacks the port, or may predate a move to that host.
-func (r *Replicator) checkRequester(portID uint64, ip [4]byte) (isConfirmed, isRefused bool) {
-	port := r.findPort(portID)
-	for _, binding := range port.Bindings {
-		if hasTunnelIP(binding, ip) && binding.HostID != r.table.HostID() {
-			return !binding.Fenced, binding.Fenced
-		}
-	}
-	isFenced := port.PreviousBinding.Fenced && hasTunnelIP(port.PreviousBinding, ip)
-	return false, isFenced || len(port.Bindings) > 0 && !r.isLocal(portID)
-}
-
 // findPort returns the zero value if the table lacks portID.
 func (r *Replicator) findPort(portID uint64) (port flowtable.Port) {
 	if r.table == nil {
@@ -97,20 +84,20 @@ func (r *Replicator) findPort(portID uint64) (port flowtable.Port) {
 	return port
 }
 
-// retainEntries records a handover of entries to recipientIP, for pullTimeout or until the port returns.
-func (r *Replicator) retainEntries(portID uint64, recipientIP [4]byte, entries []conntrack.Entry) {
+// retainEntries records a handover of entries to recipient, for pullTimeout or until the port returns.
+func (r *Replicator) retainEntries(portID uint64, recipient netio.Address, entries []conntrack.Entry) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if earlier := r.handovers[portID]; earlier != nil && earlier.recipientIP == recipientIP {
+	if earlier := r.handovers[portID]; earlier != nil && earlier.recipientIP == recipient.IP {
 		return
 	}
 	r.removeHandover(portID)
 	entries = slices.DeleteFunc(entries, func(e conntrack.Entry) bool { return r.isLocal(e.SourcePortID) || r.isLocal(e.DestinationPortID) })
-	isConfirmed, _ := r.checkRequester(portID, recipientIP)
-	if isConfirmed || len(entries) == 0 || r.retainedEntryCount+len(entries) > maxRetainedEntryCount {
+	result, _ := r.authorizeRequester(portID, recipient)
+	if result == requesterConfirmed || len(entries) == 0 || r.retainedEntryCount+len(entries) > maxRetainedEntryCount {
 		return
 	}
-	retained := &handover{entries: slices.Clone(entries), createdAt: r.config.GetTime(), recipientIP: recipientIP}
+	retained := &handover{entries: slices.Clone(entries), createdAt: r.config.GetTime(), recipientIP: recipient.IP}
 	r.handovers[portID] = retained
 	r.retainedEntryCount += len(entries)
 	time.AfterFunc(pullTimeout, func() {

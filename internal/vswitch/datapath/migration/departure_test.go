@@ -45,6 +45,7 @@ func TestRequestThatContradictsTheTableIsRefused(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			runWithHosts(t, func(t *testing.T, first, requester, third *testHost) {
 				requester.binding.Fenced = name != "port of another host"
+				first.isCutOff.Store(true)
 				bindPort(first, requester, third)
 				requester.bindPort(clientPortID, first, requester)
 				require.Zero(t, requester.connections.Len())

@@ -12,13 +12,15 @@ import (
 //	format 1: version(1) entryCount(1) sequence(8), and per entry: key(29) state(1) expiresIn(4)
 //	format 2: version(1) kind(1) sequence(8) tunnelPort(2), and per entry: portIDs(16) addresses(32) ports(4)
 //	          protocol(1) tcpState(1) flags(1) tcpOptions(2) synEnd(4) age(4) expiresIn(4)
+//	request:  the header of format 2, and a signature (pki.Credentials.SignMessage) or nothing
 const (
 	format1HeaderSize = 10
 	format1EntrySize  = conntrack.Format1KeySize + 5
 	format2HeaderSize = 12
 	format2EntrySize  = 69
 	// maxEntryCount makes a message fit the smallest supported underlay MTU.
-	maxEntryCount = 16
+	maxEntryCount  = 16
+	maxRequestSize = format2HeaderSize + maxEntryCount*format2EntrySize
 )
 
 // format2Marker is the high half of the sequence numbers of a switch that has format 2.
@@ -56,7 +58,9 @@ type message struct {
 	sequence  uint64
 	// tunnelPort is where the sender of a request receives.
 	tunnelPort uint16
-	updates    []update
+	// Only a request has a signature, and it has no updates.
+	signature []byte
+	updates   []update
 }
 
 // isOffer reports whether the message has entries in format 1 only because its sender does not know the receiver's format.
@@ -77,7 +81,7 @@ func (m *message) encode() []byte {
 	for _, current := range m.updates {
 		buffer = current.appendFormat2(buffer)
 	}
-	return buffer
+	return append(buffer, m.signature...)
 }
 
 func (u *update) appendFormat2(buffer []byte) []byte {
@@ -108,7 +112,10 @@ func parseMessage(data []byte) (parsed message, ok bool) {
 	case data[0] == 1 && len(data) == format1HeaderSize+int(data[1])*format1EntrySize:
 		parsed.kind = min(messageKind(data[1]), kindEntries)
 		parsed.updates, ok = parseUpdates(data[format1HeaderSize:], format1EntrySize, parseFormat1Update)
-	case data[0] == 2 && len(data)%format2EntrySize == format2HeaderSize && messageKind(data[1]) <= kindRequest:
+	case data[0] == 2 && messageKind(data[1]) == kindRequest && len(data) >= format2HeaderSize && len(data) <= maxRequestSize:
+		parsed.isFormat2, parsed.kind, parsed.tunnelPort = true, kindRequest, byteOrder.Uint16(data[10:])
+		parsed.signature, ok = slices.Clone(data[format2HeaderSize:]), true
+	case data[0] == 2 && len(data)%format2EntrySize == format2HeaderSize && messageKind(data[1]) < kindRequest:
 		parsed.isFormat2, parsed.kind, parsed.tunnelPort = true, messageKind(data[1]), byteOrder.Uint16(data[10:])
 		parsed.updates, ok = parseUpdates(data[format2HeaderSize:], format2EntrySize, parseFormat2Update)
 	}

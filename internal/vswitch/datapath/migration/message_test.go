@@ -59,6 +59,7 @@ func TestMigrationWithPeerOfFormat1(t *testing.T) {
 func FuzzParseMessage(f *testing.F) {
 	f.Add(decodeHex(f, format1Message))
 	f.Add(decodeHex(f, format2Message))
+	f.Add(decodeHex(f, "02 03 0000000000000063 17c1 300404000400"))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		parsed, ok := parseMessage(data)
 		if !ok {

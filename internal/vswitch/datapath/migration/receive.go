@@ -9,12 +9,6 @@ import (
 	"norvale.example/fabric/internal/wire/flowtable"
 )
 
-// A request starts no session beyond these numbers. Its sender repeats it.
-const (
-	maxSessionPortCount = 4096
-	maxPortSessionCount = 16
-)
-
 // Errors of HandleMessage. They are returned unwrapped.
 var (
 	ErrUnexpected   = errors.New("control message is malformed, or its sender is not a host of the port")
@@ -68,8 +62,11 @@ func (r *Replicator) updateSession(source Source, portID uint64, received *messa
 	switch {
 	case current != nil && current.isPeerPrivileged && !source.IsPortPrivileged:
 		return reaction{}, ErrUnprivileged
+	case received.kind == kindRequest && received.sequence != r.config.ClusterID:
+		return reaction{}, ErrUnexpected
 	case received.kind == kindRequest:
-		return reaction{}, r.handleRequest(current, source, portID, received)
+		requester := netio.Address{IP: source.IP, Port: received.tunnelPort}
+		return reaction{}, r.handleRequest(request{portID, requester, source.IsPortPrivileged, received.signature}, false)
 	case received.isFormat2 && received.kind == kindAcknowledgment && received.sequence == departureSequence:
 		r.handleAnnouncement(source, portID)
 		return reaction{}, nil
@@ -96,30 +93,6 @@ func (r *Replicator) updateSession(source Source, portID uint64, received *messa
 		current.hasPullProgress = true
 		return reaction{current, r.table, current.isPeerEarlier}, nil
 	}
-}
-
-// handleRequest answers a switch of the cluster unless the table contradicts it. This host may be cut off from the
-// controller, or may have lost the port's network with the port, so its table cannot always say where the port went.
-func (r *Replicator) handleRequest(current *session, source Source, portID uint64, request *message) error {
-	_, isRefused := r.checkRequester(portID, source.IP)
-	switch {
-	case request.sequence != r.config.ClusterID || r.isClosed || isRefused:
-		return ErrUnexpected
-	case current != nil:
-	case r.config.HasPrivilegedTunnelPort && !source.IsPortPrivileged:
-		return ErrUnprivileged
-	case len(r.sessions) >= maxSessionPortCount || len(r.sessions[portID]) >= maxPortSessionCount:
-		return ErrUnexpected
-	default:
-		current = startSession(r, portID, netio.Address{IP: source.IP, Port: request.tunnelPort})
-		current.isPeerPrivileged = source.IsPortPrivileged
-	}
-	current.isRequested = true
-	if !current.isPulling {
-		current.scheduleEnd(gracePeriod)
-	}
-	current.transferNeeded.raise()
-	return nil
 }
 
 // finishPull passes the entries on to the hosts that the port has moved or begun to migrate to meanwhile.

@@ -8,6 +8,9 @@
 // A host imports only entries of a port that it has or has just had, and only from that port's other or previous
 // host, unless that host is fenced. An entry is never a verdict, so it cannot admit traffic that the receiver's
 // table denies in both directions.
+//
+// A host sends entries only to an unfenced host to which its table binds the port. If the port has left and the table does not
+// say where it went, or if the controller is unreachable, it also answers a request that is signed with a certificate of the cluster.
 package migration
 
 import (
@@ -35,9 +38,11 @@ const (
 type Config struct {
 	Connections *conntrack.Table
 	ClusterID   uint64
-	// TunnelPort is where this host receives.
-	TunnelPort uint16
-	// HasPrivilegedTunnelPort makes this host answer only the requests that have such a source port too.
+	// TunnelAddress is where this host receives.
+	TunnelAddress netio.Address
+	// If Membership is nil, this host signs no request, and answers only the requesters that its table confirms.
+	Membership *Membership
+	// HasPrivilegedTunnelPort makes this host require such a source port of the requesters that its table does not confirm.
 	HasPrivilegedTunnelPort bool
 	GetTime                 func() conntrack.Seconds
 	// Send sends a control message about portID. It must be safe for concurrent use.
@@ -62,6 +67,8 @@ type Replicator struct {
 	// retainedEntryCount is the number of entries in handovers.
 	handovers          map[uint64]*handover
 	retainedEntryCount int
+	// verifyRequests runs while unverifiedRequests is not empty.
+	unverifiedRequests []request
 	isClosed           bool
 }
 

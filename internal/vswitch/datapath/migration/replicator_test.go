@@ -16,6 +16,7 @@ import (
 	"norvale.example/fabric/internal/vswitch/datapath/netio"
 	"norvale.example/fabric/internal/vswitch/datapath/packet"
 	"norvale.example/fabric/internal/wire/flowtable"
+	"norvale.example/fabric/internal/wire/pki"
 )
 
 const clientPortID, serverPortID, clusterID, entryCount = 7, 100, 99, 100
@@ -25,6 +26,8 @@ type testHost struct {
 	binding     flowtable.Binding
 	connections *conntrack.Table
 	table       *flowtable.Table
+	isCutOff    atomic.Bool // From the controller.
+	credentials *pki.Credentials
 	// The host loses one in lossInterval of the messages to it, unless that is 0.
 	lossInterval, receivedCount, unexpectedCount atomic.Int64
 }
@@ -33,14 +36,20 @@ type testHost struct {
 func runWithHosts(t *testing.T, test func(t *testing.T, first, second, third *testHost)) {
 	synctest.Test(t, func(t *testing.T) {
 		hosts := [...]*testHost{{}, {}, {}}
+		authority := newAuthority(t)
 		for index, host := range hosts {
 			address := netip.AddrPortFrom(netip.AddrFrom4([4]byte{192, 0, 2, byte(index)}), packet.GenevePort)
 			host.binding = flowtable.Binding{HostID: uint64(index + 1), TunnelAddress: address, HasPrivilegedTunnelPort: true}
 			host.connections = conntrack.Open(conntrack.Config{Capacity: 10_000, PortLimit: 10_000})
 			network := datapathtest.NewNetwork(1, "10.0.0.0/24")
 			host.table = datapathtest.PutEntries(flowtable.NewTable(host.binding.HostID), 1, network.Encode())
+			host.credentials = issueCredentials(t, authority)
 			host.Replicator = NewReplicator(Config{
-				Connections: host.connections, ClusterID: clusterID, TunnelPort: packet.GenevePort, HasPrivilegedTunnelPort: true,
+				Connections: host.connections, ClusterID: clusterID, TunnelAddress: netio.NewAddress(address), HasPrivilegedTunnelPort: true,
+				Membership: &Membership{
+					GetCredentials: func() (*pki.Credentials, error) { return host.credentials, nil },
+					IsSynchronized: func() bool { return !host.isCutOff.Load() },
+				},
 				GetTime: func() conntrack.Seconds { return 1 },
 				Send: func(peer netio.Address, portID uint64, data []byte) {
 					hosts[peer.IP[3]].receiveMessage(host, portID, data)
@@ -188,6 +197,7 @@ func TestAbortedTargetKeepsNoEntries(t *testing.T) {
 func TestEntriesFollowMoveWhicheverHostAppliesItFirst(t *testing.T) {
 	runWithHosts(t, func(t *testing.T, first, second, _ *testHost) {
 		expected := first.listEntries()
+		first.isCutOff.Store(true)
 		second.bindPort(clientPortID, first, second)
 		require.ElementsMatch(t, expected, second.listEntries(), "the previous host is cut off from the controller")
 		require.Equal(t, entryCount, first.connections.Len())
@@ -218,6 +228,7 @@ func TestBothEndsLeaveOneHost(t *testing.T) {
 
 func TestPullOutlastsOutageAndFollowsNextMove(t *testing.T) {
 	runWithHosts(t, func(t *testing.T, first, second, third *testHost) {
+		first.isCutOff.Store(true)
 		first.lossInterval.Store(1)
 		second.bindPort(clientPortID, first, second)
 		time.Sleep(pullTimeout / 2)

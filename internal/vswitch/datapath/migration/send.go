@@ -55,7 +55,6 @@ func (s *session) sendMessage(sent message) {
 
 // requestEntries repeats the request, while no entries arrive, until the pull or the session ends.
 func (s *session) requestEntries() {
-	config := &s.replicator.config
 	for timeout := minRetransmissionTimeout; ; timeout = min(2*timeout, maxRetransmissionTimeout) {
 		s.replicator.mutex.Lock()
 		isPulling, hasProgress := s.isPulling, s.hasPullProgress
@@ -65,7 +64,7 @@ func (s *session) requestEntries() {
 			return
 		}
 		if !hasProgress || timeout == minRetransmissionTimeout {
-			s.sendMessage(message{isFormat2: true, kind: kindRequest, sequence: config.ClusterID, tunnelPort: config.TunnelPort})
+			s.sendMessage(s.replicator.buildRequest(s.portID, s.peer))
 		}
 		select {
 		case <-s.done:
@@ -101,7 +100,7 @@ func (s *session) transferAll() {
 	s.peerHasEntries = true
 	r.mutex.Unlock()
 	if isHandover {
-		r.retainEntries(s.portID, s.peer.IP, released)
+		r.retainEntries(s.portID, s.peer, released)
 		r.releaseEntries(s.portID)
 	}
 }

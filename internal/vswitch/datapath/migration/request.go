@@ -1,0 +1,144 @@
+package migration
+
+import (
+	"fmt"
+
+	"norvale.example/fabric/internal/vswitch/datapath/netio"
+	"norvale.example/fabric/internal/wire/flowtable"
+	"norvale.example/fabric/internal/wire/pki"
+)
+
+// A request is dropped beyond these numbers. Its sender repeats it.
+const (
+	maxSessionPortCount       = 4096
+	maxPortSessionCount       = 16
+	maxUnverifiedRequestCount = 256
+)
+
+// Membership lets the hosts of a cluster transfer entries when the sender's table cannot name the receiver.
+// Its functions must be safe for concurrent use.
+type Membership struct {
+	// GetCredentials returns the host's credentials, which sign and verify requests.
+	GetCredentials func() (*pki.Credentials, error)
+	// IsSynchronized reports whether the controller keeps the host's table current.
+	IsSynchronized func() bool
+}
+
+// A request asks for all entries of a port.
+type request struct {
+	portID uint64
+	// requester has the request's source IP, and the UDP port at which that host receives.
+	requester        netio.Address
+	isPortPrivileged bool
+	signature        []byte
+}
+
+// An authorization is what the table says about a requester.
+type authorization uint8
+
+const (
+	requesterRefused authorization = iota
+	// requesterUnknown means that the table does not say where the port went, or may predate a move to the requester.
+	requesterUnknown
+	// requesterConfirmed means that the table binds the port to the requester, which is not fenced.
+	requesterConfirmed
+)
+
+// formatSignedText names both hosts, so that a captured signature is invalid from or to any other address.
+func (q *request) formatSignedText(receiver netio.Address) []byte {
+	return fmt.Appendf(nil, "fabric connection entry request 2: port %d, from %x:%d, to %x:%d",
+		q.portID, q.requester.IP, q.requester.Port, receiver.IP, receiver.Port)
+}
+
+// buildRequest returns a request to peer. Without usable credentials it is unsigned, and peer answers only if its table confirms this host.
+func (r *Replicator) buildRequest(portID uint64, peer netio.Address) message {
+	built := message{isFormat2: true, kind: kindRequest, sequence: r.config.ClusterID, tunnelPort: r.config.TunnelAddress.Port}
+	if r.config.Membership == nil {
+		return built
+	}
+	if credentials, err := r.config.Membership.GetCredentials(); err == nil {
+		signed := request{portID: portID, requester: r.config.TunnelAddress}
+		built.signature, _ = credentials.SignMessage(signed.formatSignedText(peer))
+	}
+	return built
+}
+
+// authorizeRequester compares a host that asks for the entries of portID with the table. It requires r.mutex.
+// The binding is the requester's if that is confirmed, and otherwise zero.
+func (r *Replicator) authorizeRequester(portID uint64, requester netio.Address) (authorization, flowtable.Binding) {
+	port := r.findPort(portID)
+	for _, binding := range port.Bindings {
+		switch {
+		case !hasTunnelIP(binding, requester.IP) || binding.HostID == r.table.HostID():
+		case binding.Fenced:
+			return requesterRefused, flowtable.Binding{}
+		case binding.TunnelAddress.Port() == requester.Port:
+			return requesterConfirmed, binding
+		}
+	}
+	isFenced := port.PreviousBinding.Fenced && hasTunnelIP(port.PreviousBinding, requester.IP)
+	if isFenced || len(port.Bindings) > 0 && !r.isLocal(portID) {
+		return requesterRefused, flowtable.Binding{}
+	}
+	return requesterUnknown, flowtable.Binding{}
+}
+
+// handleRequest answers a requester that the table confirms. It answers an unknown one only if isVerified, and
+// otherwise queues the request for verifyRequests. It requires r.mutex.
+func (r *Replicator) handleRequest(received request, isVerified bool) error {
+	result, binding := r.authorizeRequester(received.portID, received.requester)
+	needsPrivilegedPort := binding.HasPrivilegedTunnelPort || result == requesterUnknown && r.config.HasPrivilegedTunnelPort
+	switch {
+	case result == requesterRefused || r.isClosed:
+		return ErrUnexpected
+	case needsPrivilegedPort && !received.isPortPrivileged:
+		return ErrUnprivileged
+	case result == requesterConfirmed || isVerified:
+		return r.answerRequest(received)
+	case r.config.Membership != nil && len(received.signature) > 0 && len(r.unverifiedRequests) < maxUnverifiedRequestCount:
+		r.unverifiedRequests = append(r.unverifiedRequests, received)
+		if len(r.unverifiedRequests) == 1 {
+			r.running.Go(r.verifyRequests)
+		}
+	}
+	return nil // The table may confirm the requester when it repeats the request.
+}
+
+// verifyRequests runs until r.unverifiedRequests is empty. A forwarding worker must not spend its time on signatures.
+func (r *Replicator) verifyRequests() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for len(r.unverifiedRequests) > 0 {
+		next := r.unverifiedRequests[0]
+		r.mutex.Unlock()
+		credentials, err := r.config.Membership.GetCredentials()
+		if err == nil {
+			err = credentials.VerifyMessage(next.formatSignedText(r.config.TunnelAddress), next.signature)
+		}
+		isSynchronized := r.config.Membership.IsSynchronized()
+		r.mutex.Lock()
+		// A synchronized host learns of a move by itself, so not even a host of the cluster can read a port that stays.
+		if err == nil && (!isSynchronized || !r.isLocal(next.portID)) {
+			_ = r.handleRequest(next, true) // The requester repeats a request that is not answered.
+		}
+		r.unverifiedRequests = r.unverifiedRequests[1:]
+	}
+	r.unverifiedRequests = nil
+}
+
+func (r *Replicator) answerRequest(received request) error {
+	current := r.findSession(received.portID, received.requester.IP)
+	if current == nil {
+		if len(r.sessions) >= maxSessionPortCount || len(r.sessions[received.portID]) >= maxPortSessionCount {
+			return ErrUnexpected
+		}
+		current = startSession(r, received.portID, received.requester)
+		current.isPeerPrivileged = received.isPortPrivileged
+	}
+	current.isRequested = true
+	if !current.isPulling {
+		current.scheduleEnd(gracePeriod)
+	}
+	current.transferNeeded.raise()
+	return nil
+}
