@@ -9,6 +9,7 @@ import (
 	"io"
 	"os"
 	"sync"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -76,8 +77,9 @@ func (s *storage) open(config Config) {
 		return
 	}
 	if err := s.openFile(); err != nil {
-		s.reportFileError(fmt.Errorf("open connection file %q: %w", s.path, err))
+		s.fileError = fmt.Errorf("open connection file %q: %w", s.path, err)
 	}
+	time.AfterFunc(retryInterval, s.checkFile)
 }
 
 // openFile maps the file. After an error, the records in memory have whatever could be read from it.
@@ -230,7 +232,7 @@ func (s *storage) addExtent() bool {
 	if err == nil {
 		return true
 	}
-	s.reportFileError(fmt.Errorf("extend connection file beyond %d records: %w", s.recordCount, err))
+	s.fileError = fmt.Errorf("extend connection file beyond %d records: %w", s.recordCount, err)
 	tail := getBytes(s.records[s.recordCount:])
 	const flags = unix.MAP_FIXED | unix.MAP_PRIVATE | unix.MAP_ANONYMOUS | unix.MAP_NORESERVE
 	_, err = unix.MmapPtr(-1, 0, unsafe.Pointer(&tail[0]), uintptr(len(tail)), unix.PROT_READ|unix.PROT_WRITE, flags)

@@ -142,6 +142,19 @@ func TestUnusableFileLeavesTableInMemoryUntilRepaired(t *testing.T) {
 	}
 }
 
+func TestDeletedFileIsRecreatedWithItsEntries(t *testing.T) {
+	config := newFileConfig(t)
+	table := Open(config)
+	floodTable(table, 1, 1, 100, true)
+	require.NoError(t, os.Remove(config.Path))
+	testutil.WaitUntil(t, "the file exists", func() bool {
+		_, err := os.Stat(config.Path)
+		return err == nil
+	})
+	require.NoError(t, table.Close()) // It waits for the copy.
+	require.Equal(t, 100, openTable(t, config).Len())
+}
+
 func TestTableOutgrowsFileThatCannotGrow(t *testing.T) {
 	config := newFileConfig(t)
 	table := Open(config)
@@ -149,7 +162,9 @@ func TestTableOutgrowsFileThatCannotGrow(t *testing.T) {
 	require.NoError(t, os.Mkdir(config.Path+".new", 0o700))
 	readOnlyFile, err := os.Open(config.Path)
 	require.NoError(t, err)
+	table.storage.mutex.Lock()
 	table.storage.file = readOnlyFile
+	table.storage.mutex.Unlock()
 	floodTable(table, 1, 1, 3*extentRecordCount, true)
 	require.Equal(t, 3*extentRecordCount, countEntries(table, 1))
 	require.ErrorContains(t, table.CheckFile(), "extend connection file beyond 1024 records")
