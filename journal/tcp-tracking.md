@@ -20,7 +20,15 @@ The state machine was written from the source of Linux 5.x and later patches, an
   Each failed within 40 seeds.
 - An ignored reset does not count as a reply. Two of seeds 1 to 250 showed that.
 - Seeds 1,001 to 1,250 were then run once, without tuning: 5 of their 25,000 flows differ, all in the state and none first in a verdict.
-  Four have a reset in `syn_recv`, so the inferred rule is not exact. One has a SYN in `time_wait`. These stay, and are documented.
+  Four have a reset in `syn_recv`, so the inferred rule was not exact. One has a SYN in `time_wait`.
+- Guessing from random flows had been the wrong method. A matrix of sequence numbers against acknowledgments, after each of about 15 short handshakes, gave
+  the rule at once. The reset closes if its sequence number is the responder's next. With the ACK flag it also closes if it acknowledges all of the initiator's data or an
+  ignored SYN, repeats the responder's highest acknowledgment, or is its first. A match with the initiator's acknowledgment, which we had accepted, does not count.
+- The SYN in `time_wait` follows from the source of 6.12. A SYN-ACK that answers an ignored SYN clears the record of the FINs before its window is checked.
+  If it is then invalid, the state stays, and a later SYN is ignored. The switch now does the same for the initiator. It deliberately does not for the responder,
+  whose SYN would pass as a reply.
+- The reset rule is not in every build of 7.3.0: on a second one, 260 seeds of about 660 failed. The test now probes the kernel for it, and otherwise
+  sends no such reset.
 - A fragmented segment beyond the window also differs, because the first fragment does not tell its length.
 
 ## Datagrams after a revocation

@@ -60,10 +60,21 @@ func runStep(target firewall, f flow, next step) (result outcome) {
 	}
 }
 
-// isReversingSYN describes the only deliberate difference that the generator reaches: see TestDeliberateDifferences.
+// isReversingSYN describes a deliberate difference that the generator reaches: see TestDeliberateDifferences.
 func isReversingSYN(f flow, before state, next step) bool {
 	return next.isSYN && f.ports[1-next.sender] <= maxAllowedPort && before.initiator == addresses[1-next.sender].String() &&
 		(before.name == "close" || before.name == "last_ack")
+}
+
+// isIgnoredReversingSYN describes the same difference in time_wait, where it depends on a flag that an invalid SYN-ACK clears.
+// Linux then passes the responder's SYN as a reply, and the switch still judges it as a new connection.
+func isIgnoredReversingSYN(f flow, next step, expected, actual outcome) bool {
+	var asNewConnection outcome
+	if f.ports[1-next.sender] <= maxAllowedPort {
+		asNewConnection = outcome{expected.passedLength, state{addresses[next.sender].String(), "syn_sent"}}
+	}
+	isIgnored := expected.passedLength > 0 && expected.state == state{addresses[1-next.sender].String(), "time_wait"}
+	return next.isSYN && isIgnored && actual == asNewConnection
 }
 
 func TestRandomSequencesEqualLinux(t *testing.T) {
@@ -84,13 +95,14 @@ func TestRandomSequencesEqualLinux(t *testing.T) {
 	}
 }
 
-func compareFlow(t *testing.T, linux, fabric firewall, g *generator, counts map[bool]map[string]int) {
+func compareFlow(t *testing.T, linux *linuxFirewall, fabric firewall, g *generator, counts map[bool]map[string]int) {
 	var current state
 	var history []string
 	startTime := time.Now()
 	for len(history) < stepCount {
 		next := g.drawStep(current)
-		if isReversingSYN(g.flow, current, next) {
+		isResetOfHandshake := next.isReset && current == state{addresses[1-next.sender].String(), "syn_recv"}
+		if isReversingSYN(g.flow, current, next) || isResetOfHandshake && !linux.ignoresInexactResets {
 			continue
 		}
 		expected, actual := runStep(linux, g.flow, next), runStep(fabric, g.flow, next)
@@ -99,6 +111,10 @@ func compareFlow(t *testing.T, linux, fabric firewall, g *generator, counts map[
 			return
 		}
 		history = append(history, fmt.Sprintf("from %s: %s -> %v", addresses[next.sender], next.description, expected))
+		if isIgnoredReversingSYN(g.flow, next, expected, actual) {
+			t.Logf("flow %v ends at a deliberate difference: the responder's SYN in time_wait", g.flow)
+			return
+		}
 		if expected != actual {
 			t.Fatalf("flow %v: the switch's last outcome is %v, and those of Linux are:\n%s", g.flow, actual, strings.Join(history, "\n"))
 		}

@@ -37,10 +37,10 @@ type flow struct {
 
 // A step is one datagram, which is several frames if it is fragmented.
 type step struct {
-	sender      int
-	description string
-	frames      [][]byte
-	isSYN       bool
+	sender         int
+	description    string
+	frames         [][]byte
+	isSYN, isReset bool
 }
 
 func getDirection(sender int) datapathtest.Flow {
@@ -54,7 +54,7 @@ func (f flow) buildSegment(sender int, flags string, header layers.TCP, payloadL
 		*flag = strings.ContainsRune(flags, rune("SAFRPUE"[index]))
 	}
 	return step{
-		sender: sender, isSYN: header.SYN && !header.ACK && !header.FIN && !header.RST,
+		sender: sender, isSYN: header.SYN && !header.ACK && !header.FIN && !header.RST, isReset: header.RST,
 		frames: [][]byte{getDirection(sender).BuildTCP(header, make([]byte, payloadLength))},
 		description: fmt.Sprintf("%s seq=%d ack=%d window=%d length=%d %v",
 			flags, header.Seq, header.Ack, header.Window, payloadLength, header.Options),

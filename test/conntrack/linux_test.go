@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/gopacket/gopacket/layers"
 	"github.com/stretchr/testify/require"
 	"github.com/ti-mo/conntrack"
 	"github.com/vishvananda/netlink"
@@ -39,6 +40,8 @@ type linuxFirewall struct {
 	t           *testing.T
 	device      *os.File
 	connections *conntrack.Conn
+	// ignoresInexactResets differs between builds of Linux 7.3. The switch always ignores them.
+	ignoresInexactResets bool
 }
 
 // TestRequirements lets `make test` say why the other tests are skipped.
@@ -83,6 +86,11 @@ func startLinux(t *testing.T) *linuxFirewall {
 		ip route add 10.0.0.0/24 dev guests
 		nft --file %q
 		echo 0 > /proc/sys/net/netfilter/nf_conntrack_tcp_loose`, rulesetPath))
+	probe := flow{layers.IPProtocolTCP, [...]uint16{maxAllowedPort + 1, 80}}
+	runStep(started, probe, probe.buildSegment(client, "S", layers.TCP{Seq: 1000, Window: 8000}, 0))
+	runStep(started, probe, probe.buildSegment(server, "SA", layers.TCP{Seq: 5000, Ack: 1001}, 0))
+	afterReset := runStep(started, probe, probe.buildSegment(server, "R", layers.TCP{Seq: 5000}, 0))
+	started.ignoresInexactResets = afterReset.name == "syn_recv"
 	return started
 }
 

@@ -136,6 +136,9 @@ func (r *record) adoptEntry(entry *Entry, now Seconds) {
 		r.synEnd = entry.SYNEnd
 	}
 	r.setTCPState(entry.TCPState)
+	if entry.TCPState > TCPFINWait && entry.TCPState <= TCPTimeWait {
+		r.flags |= hasFIN
+	}
 	r.sides[initiator].options, r.sides[responder].options = entry.TCPOptions[initiator], entry.TCPOptions[responder]
 	r.forgetWindows()
 }

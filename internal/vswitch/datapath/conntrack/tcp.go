@@ -23,8 +23,11 @@ func (r *record) beginTCP(segment *packet.TCPSegment) {
 
 // isReopenedBy reports whether a SYN of sender certainly begins another connection.
 func (r *record) isReopenedBy(sender role) bool {
+	if sender == responder {
+		return r.tcpState == TCPTimeWait // Even without hasFIN: the SYN must not pass as a reply.
+	}
 	wasAbortedBySender := r.last.kind == kindRST && r.last.sender == sender
-	return r.tcpState == TCPTimeWait || r.tcpState == TCPClosed && sender == initiator && (r.flags.has(hasFIN) || wasAbortedBySender)
+	return r.tcpState >= TCPTimeWait && (r.flags.has(hasFIN) || wasAbortedBySender)
 }
 
 // trackSegment judges a segment as Linux nf_conntrack does, and updates r.
@@ -121,19 +124,26 @@ func (r *record) checkReset(sender role, segment *packet.TCPSegment) (TCPState, 
 	switch {
 	case !r.resetsIgnoredSegment(sender, segment):
 		return next, r.checkWindow(sender, kindRST, segment)
-	case segment.Flags&packet.FlagACK == 0 && r.isInexactResetOfHandshake(sender, segment):
+	case r.isInexactResetOfHandshake(sender, segment):
 		return next, ignored
 	default:
 		return next, accepted
 	}
 }
 
-// isInexactResetOfHandshake reports whether a reset after the SYN-ACK has neither number that the initiator expects.
+// isInexactResetOfHandshake reports whether the responder's reset in TCPSYNReceived has neither its next sequence
+// number, nor an acknowledgment that answers a SYN or agrees with its earlier ones.
 func (r *record) isInexactResetOfHandshake(sender role, segment *packet.TCPSegment) bool {
-	receiver := &r.sides[initiator]
-	matchesReceiver := segment.Acknowledgment == receiver.end || receiver.hasAcknowledged && segment.Sequence == receiver.maxAcknowledgment
-	isExact := segment.Sequence == r.sides[responder].end || segment.Flags&packet.FlagACK != 0 && matchesReceiver
-	return r.tcpState == TCPSYNReceived && sender == responder && !isExact
+	side := &r.sides[responder]
+	if r.tcpState != TCPSYNReceived || sender != responder || segment.Sequence == side.end {
+		return false
+	}
+	if segment.Flags&packet.FlagACK == 0 {
+		return true
+	}
+	acknowledgment := segment.Acknowledgment
+	answersSYN := acknowledgment == r.sides[initiator].end || r.followsSYNOfReceiver(sender) && acknowledgment == r.last.end
+	return !answersSYN && side.hasAcknowledged && acknowledgment != side.maxAcknowledgment
 }
 
 // resetsIgnoredSegment reports whether a reset answers a segment that the windows do not include.
