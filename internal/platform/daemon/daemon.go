@@ -51,6 +51,8 @@ func AddLogFlag(command *cobra.Command) *slog.Logger {
 	flags := flag.NewFlagSet("", flag.ContinueOnError)
 	flags.TextVar(level, "log-level", new(slog.LevelVar), "minimum log `level`: debug, info, warn or error")
 	command.PersistentFlags().AddGoFlagSet(flags)
+	// Without a handler, a write to standard error ends the process once its reader has exited.
+	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
 	writer := newLogWriter()
 	go writer.copyRecords(os.Stderr)
 	return slog.New(slog.NewJSONHandler(writer, &slog.HandlerOptions{Level: level}))
