@@ -100,10 +100,10 @@ func TestReplaceAndRemoveReplica(t *testing.T) {
 	require.NoError(t, cluster.Replicas[1].Stop())
 	replacement := cluster.AddReplica("replica-1")
 	survivors := cluster.NewClient(cluster.Token, replacement, cluster.Replicas[2])
-	// A retry after an attempt that succeeded finds no such replica.
-	if err := survivors.RemoveReplica(t.Context(), "replica-0"); !client.HasStatus(err, http.StatusNotFound) {
-		require.NoError(t, err)
-	}
+	// A removal is rejected while a remaining voter is stalled. After one that succeeded, there is no such replica.
+	testutil.WaitUntil(t, "the replica is removed", func() bool {
+		return client.HasStatus(survivors.RemoveReplica(t.Context(), "replica-0"), http.StatusNotFound)
+	})
 	createTenant(t, survivors, "acme")
 	testutil.WaitUntil(t, "two replicas remain", func() bool {
 		status, err := survivors.GetStatus(t.Context())

@@ -85,8 +85,8 @@ func TestDamageToOnlyOtherHolderLosesNoCommit(t *testing.T) {
 				f.rewriteFiles(damaged, pattern, change)
 			}
 
-			require.NoError(t, errors.Join(damaged.Start(), lagging.Start()))
-			f.waitForLog(damaged, `"role":"joining"`)
+			require.NoError(t, errors.Join(os.Truncate(damaged.LogFile, 0), damaged.Start(), lagging.Start()))
+			f.waitForLog(damaged.Node, `"role":"joining"`)
 			require.NoError(t, holder.Start())
 			f.requireRevocationOnAllReplicas()
 		})

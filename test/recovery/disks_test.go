@@ -40,27 +40,21 @@ func TestFullDisksOfMajorityRefuseWritesAndRecover(t *testing.T) {
 // A rollback is a stopped cluster in which only holder has the last commits.
 type rollback struct {
 	holder, rolledBack, lagging *cluster.Replica
-	// hadElection means that the last commits have a term that the other two replicas do not know.
-	hadElection bool
 }
 
 // rollBackRevocation commits a revocation on two replicas, and then rolls back the disk of one.
 func (f *fixture) rollBackRevocation() (r rollback) {
-	var err error
-	r.holder, err = f.WaitForLeader(f.t.Context())
-	require.NoError(f.t, err)
-	r.rolledBack, r.lagging = f.Replicas[(r.holder.Index+1)%3], f.Replicas[(r.holder.Index+2)%3]
-	term := f.waitForRole(r.holder, "leader", "follower").Term
+	r = rollback{holder: f.Replicas[0], rolledBack: f.Replicas[1], lagging: f.Replicas[2]}
 	require.NoError(f.t, r.rolledBack.Kill())
 	rollBackLog, rollBackEndMark := f.captureFile(r.rolledBack, logPattern), f.captureFile(r.rolledBack, endMarkPattern)
 	f.commitOperations(f.Client, f.buildPortCreation("shared", 0))
-	require.NoError(f.t, errors.Join(r.rolledBack.Start(), f.WaitForVoters(f.t.Context(), r.rolledBack), r.lagging.Kill()))
+	// The two never run together, so the lagging replica has no evidence of the rollback.
+	require.NoError(f.t, errors.Join(r.lagging.Kill(), r.rolledBack.Start()))
 
 	holderClient := f.newClient(r.holder)
 	f.commitOperations(holderClient, revocation)
 	// The record of this transaction stores the revocation's commit index.
 	f.waitForEnforcement(holderClient, f.commitOperations(holderClient, f.buildPortCreation("last", 0)))
-	r.hadElection = f.waitForRole(r.holder, "leader", "follower").Term != term
 	require.NoError(f.t, errors.Join(r.holder.Kill(), r.rolledBack.Kill()))
 	rollBackLog()
 	rollBackEndMark()
@@ -75,9 +69,7 @@ func TestSwitchesWitnessBlockRollback(t *testing.T) {
 		return strings.Contains(status.Detail, "witness")
 	})
 	require.NoError(t, r.rolledBack.Start())
-	if !r.hadElection { // Otherwise the lagging replica's evidence may expose the rollback first.
-		f.waitForRole(r.rolledBack, "candidate", "learner")
-	}
+	f.waitForRole(r.rolledBack, "candidate", "learner")
 	lagging, err := client.New(client.Config{
 		URLs: []string{r.lagging.URL}, Token: f.Token, CAFile: f.CAFile, RetryTimeout: 2 * time.Second,
 	})
@@ -93,11 +85,11 @@ func TestSwitchesWitnessBlockRollback(t *testing.T) {
 func TestUnwitnessedRollbackIsReportedAfterwards(t *testing.T) {
 	f := newFixture(t)
 	r := f.rollBackRevocation()
-	if r.hadElection {
-		t.Skip("an election during the setup lets the two replicas reuse the term of the lost commits")
-	}
 	require.NoError(t, errors.Join(f.Switches[0].Kill(), f.Switches[1].Kill(), r.lagging.Start(), r.rolledBack.Start()))
 	f.commitOperations(f.Client, f.buildPortCreation("diverged", 0))
+	// A read shows that a replica knows of the commit.
+	f.getPort(f.newClient(r.lagging), "diverged")
+	f.getPort(f.newClient(r.rolledBack), "diverged")
 
 	require.NoError(t, r.holder.Start())
 	testutil.WaitUntil(t, "the holder exits", func() bool { return !r.holder.IsRunning() })

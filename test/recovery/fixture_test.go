@@ -4,6 +4,7 @@ package recovery_test
 import (
 	"context"
 	"crypto/rand"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -123,8 +124,13 @@ func (f *fixture) deliverPacket(apiClient *client.Client) (version uint64) {
 	return version
 }
 
-func (f *fixture) waitForLog(replica *cluster.Replica, text string) {
-	testutil.WaitUntil(f.t, replica.Name+" logs "+text, func() bool { return strings.Contains(replica.ReadLogTail(), text) })
+// waitForLog waits until the output of node contains one of messages.
+func (f *fixture) waitForLog(node *cluster.Node, messages ...string) {
+	f.t.Helper()
+	testutil.WaitUntil(f.t, fmt.Sprintf("%s logs one of %q", node.Name, messages), func() bool {
+		log, _ := os.ReadFile(node.LogFile)
+		return slices.ContainsFunc(messages, func(message string) bool { return strings.Contains(string(log), message) })
+	})
 }
 
 // runController runs a subcommand of fabric-controller on the data directory of replica.

@@ -118,10 +118,7 @@ func (f *machineFixture) restartSwitch(s *cluster.Switch, modify func(), message
 	require.NoError(f.t, errors.Join(s.Kill(), os.Truncate(s.LogFile, 0)))
 	modify()
 	require.NoError(f.t, s.Start())
-	testutil.WaitUntil(f.t, fmt.Sprintf("%s logs one of %q", s.Name, messages), func() bool {
-		log, _ := os.ReadFile(s.LogFile)
-		return slices.ContainsFunc(messages, func(message string) bool { return strings.Contains(string(log), message) })
-	})
+	f.waitForLog(s.Node, messages...)
 }
 
 // waitForReason waits until version is pending only on host, for reason.
@@ -189,7 +186,7 @@ func TestDecommissionedHostThatBootsForwardsNothing(t *testing.T) {
 		f.startSpare()
 		f.retireHost("first")
 		f.enforceOperations(revocation)
-	}, "declared stopped", "forwarding by the stored table")
+	}, "declared stopped")
 	f.waitForDelivery(f.first, false)
 	f.restartSwitch(f.first, func() { require.NoError(t, f.Replicas[0].Kill()) }, "forwarding by the stored table")
 	f.waitForDelivery(f.first, false)
@@ -251,6 +248,7 @@ func TestDivergedMachineThatIsDeclaredStoppedForwardsNothing(t *testing.T) {
 		f := newMachineFixture(t, 1)
 		version := f.loseCommits(20)
 		f.runCLI("host", "update", "first", "--tunnel-address", f.spare.TunnelAddress.String(), "--former-machine-stopped")
+		f.waitForLog(f.first.Node, "declared stopped")
 		f.waitForDelivery(f.first, false)
 		f.restartSwitch(f.first, func() {}, "host is not registered")
 		f.commitOperations(f.Client, f.buildPortCreation("last", 0))

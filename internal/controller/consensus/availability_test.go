@@ -40,9 +40,8 @@ func TestLeaderThatLosesLargeMessagesResigns(t *testing.T) {
 
 func TestLeaderThatCannotCommitResigns(t *testing.T) {
 	c := startCluster(t, 3, Config{})
-	e := c.getReplica(c.waitForLeader()).engine.Load()
 	// No append response arrives while the mutex is held.
-	e.update(func() {
+	c.updateEngine(raft.StateLeader, func(e *engine) {
 		_ = e.raft.Propose(nil)
 		e.dispatchOutput()
 		for range commitTimeoutTicks + 2 {
@@ -55,9 +54,8 @@ func TestLeaderThatCannotCommitResigns(t *testing.T) {
 
 func TestResignedLeaderCampaignsOnlyIfNoOtherIsElected(t *testing.T) {
 	c := startCluster(t, 3, Config{})
-	e := c.getReplica(c.waitForLeader()).engine.Load()
 	preVote := &raftpb.Message{Type: raftpb.MsgPreVote.Enum()}
-	e.update(func() {
+	c.updateEngine(raft.StateLeader, func(e *engine) {
 		e.resignLeadership("test")
 		require.NotEqual(t, raft.StateLeader, e.role)
 		require.True(t, e.isDelayedCandidacy(preVote))
@@ -101,7 +99,8 @@ func TestDroppedProposalIsRetransmitted(t *testing.T) {
 	e.update(func() { e.proposals[p.sequence], p.term = p, e.state.Term })
 	testutil.Receive(t, p.done)
 	c.waitForConvergence()
-	if !errors.Is(p.err, errNoQuorum) { // A stalled machine can cost the quorum.
+	// A stalled machine can cost the quorum or the connection.
+	if !errors.Is(p.err, errNoQuorum) && !errors.Is(p.err, errLeaderUnreachable) {
 		require.NoError(t, p.err)
 		require.Equal(t, 0, p.result)
 	}
@@ -149,7 +148,7 @@ func TestReorderedTransmissionsCommitOnce(t *testing.T) {
 	}
 	c.commitCommands(0, 1)
 	actual, _ := c.getReplica(0).list.getState()
-	require.Equal(t, expected, actual[:len(actual)-1])
+	require.Equal(t, expected, actual[:slices.IndexFunc(actual, func(command string) bool { return strings.HasPrefix(command, "command-") })])
 }
 
 func TestRaftLoggerKeepsSeverity(t *testing.T) {

@@ -18,6 +18,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3"
 
 	"norvale.example/fabric/internal/controller/consensus/transport"
 	"norvale.example/fabric/internal/controller/consensus/transport/transporttest"
@@ -101,6 +102,10 @@ func bootstrapCluster(t testing.TB, template Config) *testCluster {
 	if test, isTest := t.(*testing.T); isTest {
 		test.Parallel()
 	}
+	return newTestCluster(t, template)
+}
+
+func newTestCluster(t testing.TB, template Config) *testCluster {
 	c := &testCluster{t: t, peers: transporttest.NewCluster(t), root: t.TempDir(), template: template}
 	if template.WitnessTimeout == 0 {
 		c.template.WitnessTimeout = 2 * tickInterval
@@ -124,6 +129,9 @@ func (c *testCluster) startFirstReplicas(replicaCount int) {
 		c.startReplica(index)
 	}
 	c.waitForConvergence()
+	for index := range replicaCount {
+		c.waitUntilStored(index)
+	}
 }
 
 func (c *testCluster) getMember(index int) Member {
@@ -258,6 +266,31 @@ func (c *testCluster) waitForLeader() (leaderIndex int) {
 		return false
 	})
 	return leaderIndex
+}
+
+// updateEngine calls change once, under the mutex of an engine that has role, knows the leader and has applied its whole log.
+func (c *testCluster) updateEngine(role raft.StateType, change func(*engine)) {
+	testutil.WaitUntil(c.t, "a current replica has role "+role.String(), func() bool {
+		return slices.ContainsFunc(c.listRunning(), func(replica *testReplica) (isMatch bool) {
+			e := replica.engine.Load()
+			e.update(func() {
+				isMatch = e.role == role && e.leaderID != raft.None && e.raft.BasicStatus().Applied == e.log.getLastIndex()
+				if isMatch {
+					change(e)
+				}
+			})
+			return isMatch
+		})
+	})
+}
+
+// waitUntilStored waits until a replica has no state that killing it would discard.
+func (c *testCluster) waitUntilStored(index int) {
+	testutil.WaitUntil(c.t, fmt.Sprintf("replica %d has stored its state", index), func() (isStored bool) {
+		e := c.getReplica(index).engine.Load()
+		e.update(func() { isStored = !e.hasUnsavedState && !e.activeWrite.isRequired && !e.nextWrite.isRequired })
+		return isStored
+	})
 }
 
 func (c *testCluster) getLogPath(index int) string {

@@ -8,8 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
-
-	"norvale.example/fabric/internal/testutil"
 )
 
 // A detectorDriver runs a failureDetector on a simulated clock.
@@ -60,7 +58,7 @@ func TestSuspicionTimeoutFollowsRecentStalls(t *testing.T) {
 
 func TestPreVoteBeforeLeaderLossIsHandledAfterIt(t *testing.T) {
 	c := startCluster(t, 3, Config{})
-	c.updateFollower(func(e *engine) {
+	c.updateEngine(raft.StateFollower, func(e *engine) {
 		// The candidate's log is empty, so this replica answers with a campaign of its own.
 		e.node.witnesses.latest = Position{}
 		candidateID := 6 - e.id - e.leaderID
@@ -76,7 +74,7 @@ func TestPreVoteBeforeLeaderLossIsHandledAfterIt(t *testing.T) {
 
 func TestWrongSuspicionKeepsTheLeaderAndLengthensTheTimeout(t *testing.T) {
 	c := startCluster(t, 3, Config{})
-	c.updateFollower(func(e *engine) {
+	c.updateEngine(raft.StateFollower, func(e *engine) {
 		term, leaderID := e.state.Term, e.leaderID
 		changeCount := metricstest.ToFloat64(e.node.metrics.leaderChangeCount)
 		e.forgetLeader()
@@ -91,16 +89,12 @@ func TestWrongSuspicionKeepsTheLeaderAndLengthensTheTimeout(t *testing.T) {
 	})
 }
 
-// updateFollower calls change once, under the mutex of an engine that follows a leader and has applied its whole log.
-func (c *testCluster) updateFollower(change func(*engine)) {
-	testutil.WaitUntil(c.t, "a replica follows the leader", func() (isFollowing bool) {
-		e := c.getReplica((c.waitForLeader() + 1) % 3).engine.Load()
-		e.update(func() {
-			isFollowing = e.role == raft.StateFollower && e.leaderID != raft.None && e.raft.BasicStatus().Applied == e.log.getLastIndex()
-			if isFollowing {
-				change(e)
-			}
-		})
-		return isFollowing
+func TestReelectionOfTheSameLeaderIsCounted(t *testing.T) {
+	c := startCluster(t, 3, Config{})
+	c.updateEngine(raft.StateFollower, func(e *engine) {
+		changeCount := metricstest.ToFloat64(e.node.metrics.leaderChangeCount)
+		e.handleMessage(&raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), From: new(e.leaderID), To: &e.id, Term: new(e.state.Term + 1)})
+		e.dispatchOutput()
+		require.Equal(t, changeCount+1, metricstest.ToFloat64(e.node.metrics.leaderChangeCount))
 	})
 }

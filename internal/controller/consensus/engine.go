@@ -91,14 +91,13 @@ func newEngine(n *Node, store *raftstore.Store, contents raftstore.Contents) (*e
 		applyQueue:    applyQueue{applierWake: make(chan struct{}, 1)},
 		proposalQueue: proposalQueue{proposals: map[uint64]*proposal{}},
 		linkProber:    linkProber{echoTicks: map[string]uint64{}},
-		verification:  verification{checkedPeers: map[string]bool{}, calledPeers: map[string]bool{}, divergedPeers: map[string]bool{}},
+		verification:  newVerification(contents),
 	}
 	e.ctx, e.stop = context.WithCancelCause(context.Background())
 	hardState := &raftpb.HardState{Term: &contents.Term, Vote: &contents.Vote, Commit: &contents.Commit}
 	if err := errors.Join(e.adoptSnapshot(contents.Snapshot), e.log.Append(contents.Entries), e.log.SetHardState(hardState)); err != nil {
 		return nil, err
 	}
-	e.recoveredIndex = e.log.getLastIndex()
 	n.publishMembership(e.members)
 	var err error
 	e.raft, err = raft.NewRawNode(&raft.Config{
@@ -178,6 +177,10 @@ func (e *engine) dispatchOutput() {
 		}
 		if ready.SoftState != nil {
 			e.setLeader(ready.SoftState)
+		}
+		// A follower that missed the reelection of its leader sees only the term change.
+		if e.leaderID != raft.None && e.state.Term > e.leaderTerm {
+			e.recordElection()
 		}
 		for _, message := range ready.Messages {
 			switch message.GetType() {

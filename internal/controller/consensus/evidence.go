@@ -40,6 +40,19 @@ type verification struct {
 	divergedPeers map[string]bool
 	// recoveredIndex is the last index of the log that the engine started with.
 	recoveredIndex uint64
+	// recoveredChangeIndex is that log's last committed membership change. Until it is replayed, not all voters are known.
+	recoveredChangeIndex uint64
+}
+
+func newVerification(contents raftstore.Contents) verification {
+	v := verification{checkedPeers: map[string]bool{}, calledPeers: map[string]bool{}, divergedPeers: map[string]bool{}}
+	v.recoveredIndex = contents.Snapshot.Index + uint64(len(contents.Entries))
+	for _, entry := range contents.Entries {
+		if isMembershipChange(entry) && entry.GetIndex() <= contents.Commit {
+			v.recoveredChangeIndex = entry.GetIndex()
+		}
+	}
+	return v
 }
 
 // advanceVerification ends the wait for evidence when every other voter has given it, or after the
@@ -64,7 +77,7 @@ func (e *engine) advanceVerification() {
 func (e *engine) isEvidenceWaitOver() bool {
 	voters := e.latestMembers.ListVoters()
 	isUnchecked := func(voter Member) bool { return voter.ID != e.id && !e.checkedPeers[voter.Name] }
-	hasAllEvidence := len(voters) > 1 && !slices.ContainsFunc(voters, isUnchecked)
+	hasAllEvidence := e.applied.Index >= e.recoveredChangeIndex && len(voters) > 1 && !slices.ContainsFunc(voters, isUnchecked)
 	// Switches get the whole timeout. Peers need a running engine, so half of it is also counted in ticks.
 	timeout := e.node.config.WitnessTimeout
 	hasExpired := e.node.witnessGate.getOpenDuration() >= timeout && time.Duration(e.tickCount)*tickInterval >= timeout/2

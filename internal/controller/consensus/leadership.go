@@ -41,16 +41,17 @@ func (e *engine) setLeader(state *raft.SoftState) {
 		// The suspicion was wrong.
 		e.detector.recordStall(minSuspicionTicks)
 	}
-	if state.Lead != raft.None && e.state.Term > e.leaderTerm {
-		e.leaderTerm = e.state.Term
-		e.logger.Info("leader changed", "leader", e.routes[state.Lead].Name, "term", e.state.Term)
-		e.node.metrics.leaderChangeCount.Inc()
-	}
 	if state.Lead != e.leaderID && state.Lead != raft.None {
 		e.refreshRead()
 		e.isForwardingPaused = false
 	}
 	e.role, e.leaderID = state.RaftState, state.Lead
+}
+
+func (e *engine) recordElection() {
+	e.leaderTerm = e.state.Term
+	e.logger.Info("leader changed", "leader", e.routes[e.leaderID].Name, "term", e.state.Term)
+	e.node.metrics.leaderChangeCount.Inc()
 }
 
 // handlePeerLoss starts an election without the election timeout if the leader has closed its

@@ -45,18 +45,19 @@ func TestConcurrentRemovalsLeaveMajority(t *testing.T) {
 	c := startCluster(t, 5, Config{})
 	c.killReplicas(4)
 	c.commitCommands(0, 1)
-	var removals sync.WaitGroup
-	for index := 1; index <= 3; index++ {
-		removals.Go(func() {
-			for err := ErrRefused; errors.Is(err, ErrRefused) && t.Context().Err() == nil; {
-				err = c.getReplica(0).RemoveMember(t.Context(), transporttest.GetName(index))
-			}
-		})
-	}
-	removals.Wait()
+	// A stall makes a removal fail or leaves its outcome unknown, so all three are repeated together.
+	testutil.WaitUntil(t, "a third removal is rejected", func() bool {
+		var removals sync.WaitGroup
+		errs := make([]error, 3)
+		for offset := range errs {
+			removals.Go(func() { errs[offset] = c.getReplica(0).RemoveMember(t.Context(), transporttest.GetName(1+offset)) })
+		}
+		removals.Wait()
+		return errors.Is(errors.Join(errs...), ErrInvalidMembership) && len(c.getReplica(0).GetMembership().ListVoters()) <= 3
+	})
 	c.commitCommands(0, 1)
 	members := c.getReplica(0).GetMembership()
-	require.Contains(t, []int{3, 4}, len(members.ListVoters()))
+	require.Len(t, members.ListVoters(), 3)
 	for index := 1; index <= 3; index++ {
 		if _, isMember := members.FindByName(transporttest.GetName(index)); !isMember {
 			require.ErrorIs(t, c.waitForExit(index), ErrRemoved)
@@ -65,18 +66,33 @@ func TestConcurrentRemovalsLeaveMajority(t *testing.T) {
 }
 
 func TestFollowerConfirmsItsOwnRemovalWithoutTheEntry(t *testing.T) {
-	c := startCluster(t, 3, Config{})
-	leader := c.waitForLeader()
-	follower := (leader + 1) % 3
-	e, name := c.getReplica(follower).engine.Load(), transporttest.GetName(follower)
-	results := make(chan error, 1)
-	// The follower applies nothing until it has heard of its removal from a peer.
-	c.getReplica(follower).ReadAppliedState(func(uint64, uint64) {
-		go func() { results <- c.getReplica(follower).RemoveMember(t.Context(), name) }()
-		testutil.WaitUntil(t, "the follower stops", func() bool { return e.ctx.Err() != nil || len(results) > 0 })
+	t.Parallel()
+	testutil.WaitUntil(t, "a removal meets neither an election nor a loss of the quorum", func() bool {
+		c := newTestCluster(t, Config{})
+		c.startFirstReplicas(3)
+		index := (c.waitForLeader() + 1) % 3
+		follower := c.getReplica(index)
+		e := follower.engine.Load()
+		var term uint64
+		results := make(chan error, 1)
+		// The follower applies nothing until it has heard of its removal from a peer. After an election, its read could not end.
+		follower.ReadAppliedState(func(_, appliedIndex uint64) {
+			term = e.log.getTerm(appliedIndex)
+			go func() { results <- follower.RemoveMember(t.Context(), transporttest.GetName(index)) }()
+			testutil.WaitUntil(t, "the follower stops", func() bool {
+				return e.ctx.Err() != nil || len(results) > 0 || e.getStatus().Term > term
+			})
+		})
+		err := testutil.Receive(t, results)
+		if errors.Is(err, errNoQuorum) || errors.Is(err, errLeaderUnreachable) {
+			follower.cancel()
+			_ = c.waitForExit(index) // The removal may have committed.
+			return false
+		}
+		require.NoError(t, err)
+		require.ErrorIs(t, c.waitForExit(index), ErrRemoved)
+		return e.getStatus().Term == term
 	})
-	require.NoError(t, testutil.Receive(t, results))
-	require.ErrorIs(t, c.waitForExit(follower), ErrRemoved)
 }
 
 func TestRestoredClusterSupersedesFormerMembers(t *testing.T) {

@@ -31,7 +31,6 @@ func (l filteredListener) Accept() (net.Conn, error) {
 	}
 	connection := &filteredConnection{Conn: socket, listener: l}
 	for index := range l.cluster.replicas {
-
 		if netip.MustParseAddrPort(l.cluster.peers.GetAddress(index)).Addr() == netip.MustParseAddrPort(socket.RemoteAddr().String()).Addr() {
 			connection.remoteIndex = index
 		}

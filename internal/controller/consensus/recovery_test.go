@@ -104,11 +104,7 @@ func TestStoredPeerEvidenceExposesBlockRollback(t *testing.T) {
 	c.killReplicas(2)
 	c.commitCommands(0, 1)
 	c.killReplicas(1)
-	testutil.WaitUntil(t, "replica 0 has stored its evidence", func() (isStored bool) {
-		e := c.getReplica(0).engine.Load()
-		e.update(func() { isStored = !e.hasUnsavedState && !e.activeWrite.isRequired })
-		return isStored
-	})
+	c.waitUntilStored(0)
 	c.killReplicas(0)
 	rollBackDisk()
 	c.startReplica(0)

@@ -5,7 +5,9 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
 
+	"norvale.example/fabric/internal/controller/consensus/raftstore"
 	"norvale.example/fabric/internal/testutil"
 )
 
@@ -31,5 +33,17 @@ func TestWitnessTimeoutStartsWhenSwitchesAreAccepted(t *testing.T) {
 	n.witnessGate.open()
 	require.False(t, e.isEvidenceWaitOver())
 	n.witnessGate.openTime = time.Now().Add(-time.Hour)
+	require.True(t, e.isEvidenceWaitOver())
+}
+
+func TestEvidenceIsIncompleteUntilMembershipChangesAreReplayed(t *testing.T) {
+	change := &raftpb.Entry{Type: raftpb.EntryConfChange.Enum(), Index: new(uint64(5))}
+	contents := raftstore.Contents{State: raftstore.State{Commit: 5}, Snapshot: &raftstore.Snapshot{}, Entries: []*raftpb.Entry{change}}
+	e := &engine{node: &Node{config: Config{WitnessTimeout: time.Hour}}, id: 1, verification: newVerification(contents)}
+	e.latestMembers.Members = []Member{{Name: "local", ID: 1, Voter: true}, {Name: "peer", ID: 2, Voter: true}}
+	e.checkedPeers["peer"] = true
+	e.applied.Index = 4
+	require.False(t, e.isEvidenceWaitOver())
+	e.applied.Index = 5
 	require.True(t, e.isEvidenceWaitOver())
 }

@@ -62,6 +62,7 @@ func TestConnectedReplicaIsKnown(t *testing.T) {
 	stopClient := transporttest.Run(t, client)
 	transporttest.Run(t, server)
 	testutil.WaitUntil(t, "the server knows the client's address", func() bool {
+		client.Broadcast(transport.KindStatus, nil)
 		return server.ListKnownPeers()[clientName] == client.Address() && server.IsResponsive(clientName)
 	})
 	stopClient()
