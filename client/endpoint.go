@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	connectTimeout = 2 * time.Second
+	defaultConnectTimeout = 2 * time.Second
 	// idleConnectionTimeout is shorter than a replica's, so that the client is the side that closes.
 	idleConnectionTimeout = 4 * time.Minute
 )
@@ -23,6 +23,8 @@ type endpoint struct {
 	url        string
 	tlsConfig  *tls.Config
 	lookUpHost func(ctx context.Context, host string) (addresses []string, err error)
+	// connectTimeout bounds a dial, and a TLS handshake.
+	connectTimeout time.Duration
 	// hasCustomTransport means that Config.Transport manages addresses and connections.
 	hasCustomTransport bool
 	slowAttempts       slowAttemptSet
@@ -34,7 +36,10 @@ type endpoint struct {
 }
 
 func newEndpoint(url string, tlsConfig *tls.Config, customTransport http.RoundTripper) *endpoint {
-	e := &endpoint{url: url, tlsConfig: tlsConfig, lookUpHost: net.DefaultResolver.LookupHost, hasCustomTransport: customTransport != nil}
+	e := &endpoint{
+		url: url, tlsConfig: tlsConfig, lookUpHost: net.DefaultResolver.LookupHost,
+		connectTimeout: defaultConnectTimeout, hasCustomTransport: customTransport != nil,
+	}
 	if e.hasCustomTransport {
 		e.httpClient = &http.Client{Transport: customTransport}
 	} else {
@@ -47,11 +52,11 @@ func (e *endpoint) newHTTPClient() *http.Client {
 	return &http.Client{Transport: &http.Transport{
 		DialContext:         e.dialFirstReachable,
 		TLSClientConfig:     e.tlsConfig.Clone(),
-		TLSHandshakeTimeout: connectTimeout,
+		TLSHandshakeTimeout: e.connectTimeout,
 		IdleConnTimeout:     idleConnectionTimeout,
 		ForceAttemptHTTP2:   true,
 		// Pings close the connection to a replica that has become unreachable.
-		HTTP2: &http.HTTP2Config{SendPingTimeout: connectTimeout, PingTimeout: defaultAttemptTimeout},
+		HTTP2: &http.HTTP2Config{SendPingTimeout: e.connectTimeout, PingTimeout: defaultAttemptTimeout},
 	}}
 }
 
@@ -110,7 +115,7 @@ func (e *endpoint) dialFirstReachable(ctx context.Context, network, hostAndPort 
 	if err != nil {
 		return nil, err
 	}
-	dialer := net.Dialer{Timeout: connectTimeout}
+	dialer := net.Dialer{Timeout: e.connectTimeout}
 	var errs []error
 	for _, address := range e.updateAddresses(resolved) {
 		connection, err := dialer.DialContext(ctx, network, net.JoinHostPort(address, port))

@@ -15,6 +15,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"norvale.example/fabric/internal/testutil"
 )
 
 const noQuorumProblem = `{"detail":"no quorum","outcome":"refused"}`
@@ -46,13 +48,21 @@ func TestOneDNSNameFailsOverBetweenItsAddresses(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			address, tlsConfig := startHTTP2Server(t, "127.0.0.3:0", respondWith(http.StatusOK, `{"items":[{"version":7}]}`))
-			_, port, _ := strings.Cut(address, ":")
-			startFirst(t, "127.0.0.2:"+port)
-			c, err := New(Config{URLs: []string{"https://example.com:" + port}, TLSConfig: tlsConfig, RetryTimeout: time.Minute})
+			block := testutil.ReserveLoopback(t)
+			addresses := []string{block.GetAddress(0).String(), block.GetAddress(1).String()}
+			startFirst(t, addresses[0]+":7443")
+			_, tlsConfig := startHTTP2Server(t, addresses[1]+":7443", respondWith(http.StatusOK, `{"items":[{"version":7}]}`))
+			c, err := New(Config{
+				URLs: []string{"https://example.com:7443"}, TLSConfig: tlsConfig, AttemptTimeout: testutil.Timeout, RetryTimeout: testutil.Timeout,
+			})
 			require.NoError(t, err)
 			defer c.Close()
-			c.endpoints[0].lookUpHost = func(context.Context, string) ([]string, error) { return []string{"127.0.0.2", "127.0.0.3"}, nil }
+			target := c.endpoints[0]
+			target.lookUpHost = func(context.Context, string) ([]string, error) { return addresses, nil }
+			if name != "paused" { // After a local answer, the second address gets only one attempt.
+				target.connectTimeout = testutil.Timeout
+				target.httpClient = target.newHTTPClient()
+			}
 
 			changes, err := c.ListPendingChanges(t.Context())
 			require.NoError(t, err)

@@ -59,7 +59,8 @@ func (e *engine) tickFailureDetector() {
 	if !isFollowing {
 		e.detector.silentTicks = 0
 	}
-	if e.detector.recordTick(time.Now(), e.transport.GetContactTime(e.routes[e.leaderID].Name)) {
+	isSuspect := e.detector.recordTick(time.Now(), e.transport.GetContactTime(e.routes[e.leaderID].Name))
+	if isSuspect && e.backoff.getFactor() == 1 {
 		e.scheduleCampaign()
 	}
 }

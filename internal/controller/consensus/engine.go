@@ -19,7 +19,7 @@ import (
 const (
 	tickInterval = 50 * time.Millisecond
 	// A follower campaigns after electionTicks to 2*electionTicks-1 ticks without a leader, unless its
-	// failureDetector was faster.
+	// failureDetector was faster. An electionBackoff multiplies both timeouts.
 	electionTicks = 8
 	// Requests and membership changes that Raft may have dropped are repeated every retryTicks.
 	retryTicks = 2
@@ -63,6 +63,7 @@ type engine struct {
 	tickCount              uint64
 	lastResponse           appendResponse
 	detector               failureDetector
+	backoff                electionBackoff
 	// deferredPreVote is the last request that Raft ignored because this replica still had a leader.
 	deferredPreVote *raftpb.Message
 	// leaderTerm is the last term in which a leader was known.

@@ -14,7 +14,12 @@ import (
 	"norvale.example/fabric/internal/controller/consensus/transport"
 )
 
-const evidenceTimeout = 3 * time.Second
+const (
+	evidenceTimeout = 3 * time.Second
+	// A checked peer is called again after recheckDelayFactor times the duration of the last call. Each call costs a TLS
+	// handshake, which would otherwise keep replicas that lost their quorum for lack of CPU from regaining it.
+	recheckDelayFactor = 8
+)
 
 // evidence is what one replica knows that could show another's disk to be out of date. It is both
 // the request and the response of an exchange.
@@ -36,6 +41,7 @@ type verification struct {
 	hasCampaigned bool
 	// By name: the peers whose evidence agreed with this log, and those with a call in progress.
 	checkedPeers, calledPeers map[string]bool
+	recheckTimes              map[string]time.Time
 	// divergedPeers have committed other entries than this replica.
 	divergedPeers map[string]bool
 	// recoveredIndex is the last index of the log that the engine started with.
@@ -45,7 +51,10 @@ type verification struct {
 }
 
 func newVerification(contents raftstore.Contents) verification {
-	v := verification{checkedPeers: map[string]bool{}, calledPeers: map[string]bool{}, divergedPeers: map[string]bool{}}
+	v := verification{
+		checkedPeers: map[string]bool{}, calledPeers: map[string]bool{}, divergedPeers: map[string]bool{},
+		recheckTimes: map[string]time.Time{},
+	}
 	v.recoveredIndex = contents.Snapshot.Index + uint64(len(contents.Entries))
 	for _, entry := range contents.Entries {
 		if isMembershipChange(entry) && entry.GetIndex() <= contents.Commit {
@@ -88,7 +97,7 @@ func (e *engine) isEvidenceWaitOver() bool {
 // replica learns of its removal.
 func (e *engine) requestEvidence() {
 	for name, address := range e.transport.ListKnownPeers() {
-		if !e.checkedPeers[name] || e.ticksSinceQuorum >= electionTicks {
+		if !e.checkedPeers[name] || (e.ticksSinceQuorum >= electionTicks && time.Now().After(e.recheckTimes[name])) {
 			e.callPeer(name, address)
 		}
 	}
@@ -101,8 +110,12 @@ func (e *engine) callPeer(name, address string) {
 	}
 	e.calledPeers[name] = true
 	e.workers.Go(func() {
-		// The transport reports unreachable peers. The delay limits the rate of TLS handshakes.
-		_ = e.exchangeEvidence(e.ctx, Member{Name: name, PeerAddress: address})
+		startTime := time.Now()
+		// The transport reports unreachable peers.
+		if e.exchangeEvidence(e.ctx, Member{Name: name, PeerAddress: address}) == nil {
+			recheckTime := time.Now().Add(recheckDelayFactor * time.Since(startTime))
+			e.update(func() { e.recheckTimes[name] = recheckTime })
+		}
 		_ = sleep(e.ctx, retryTicks*tickInterval)
 		e.update(func() { delete(e.calledPeers, name) })
 	})

@@ -18,13 +18,20 @@ const (
 	transferTimeout = time.Second
 )
 
+// tickRaft advances Raft's clock at the rate of the backoff, which leaves the rate of heartbeats unchanged.
 func (e *engine) tickRaft() {
+	if e.leaderID != raft.None {
+		e.backoff.recordTickWithLeader()
+	}
 	switch {
 	case !e.isVerified:
-	case e.role == raft.StateLeader || !e.isSoleVoter():
-		e.raft.Tick()
-	default:
+	case e.role != raft.StateLeader && e.isSoleVoter():
 		e.startCampaign()
+	case e.tickCount%uint64(e.backoff.getFactor()) == 0:
+		e.raft.Tick()
+	case e.role == raft.StateLeader:
+		// Raft accepts a local message only from one of its local senders.
+		e.stepRaft(&raftpb.Message{Type: raftpb.MsgBeat.Enum(), From: new(raft.LocalAppendThread)})
 	}
 }
 

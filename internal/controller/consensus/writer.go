@@ -32,6 +32,9 @@ type writeQueue struct {
 }
 
 func (e *engine) setHardState(state *raftpb.HardState) {
+	if state.GetTerm() != e.state.Term {
+		e.backoff.recordNewTerm()
+	}
 	if state.GetTerm() != e.state.Term || state.GetVote() != e.state.Vote {
 		e.requireWrite()
 	}
