@@ -3,7 +3,6 @@ package replica
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"slices"
 	"time"
 
@@ -12,7 +11,6 @@ import (
 	"norvale.example/fabric/client"
 	"norvale.example/fabric/internal/controller/consensus"
 	"norvale.example/fabric/internal/controller/intent"
-	"norvale.example/fabric/internal/wire/flowtable"
 )
 
 const (
@@ -55,19 +53,34 @@ func (r *Replica) GetRestoreImpact(ctx context.Context) ([]client.HostImpact, []
 	if err != nil {
 		return nil, nil, err
 	}
-	impacts, unexpected := make([]client.HostImpact, len(machines)), make([][]client.TableEntry, len(machines))
+	impacts, tables := make([]client.HostImpact, len(machines)), make([]hostTables, len(machines))
 	var group errgroup.Group
 	group.SetLimit(maxConcurrentQueries)
 	for i, machine := range machines {
 		group.Go(func() error {
-			impacts[i], unexpected[i] = r.fetchImpact(ctx, machine)
+			impacts[i], tables[i] = r.fetchImpact(ctx, machine)
 			return ctx.Err()
 		})
 	}
 	if err := group.Wait(); err != nil {
 		return nil, nil, err
 	}
-	return impacts, r.listDisconnectedPorts(machines, impacts, unexpected), nil
+	isInstalled := map[uint64]bool{}
+	for i := range tables {
+		for networkID := range tables[i].installed {
+			isInstalled[networkID] = isInstalled[networkID] || !machines[i].isUnregistered
+		}
+	}
+	for i := range impacts {
+		if impacts[i].Error != "" || impacts[i].Unregistered {
+			continue
+		}
+		impacts[i].AddedRules, impacts[i].RemovedRules, err = r.listRuleChanges(tables[i], isInstalled)
+		if err != nil {
+			return nil, nil, err
+		}
+	}
+	return impacts, r.listDisconnectedPorts(machines, impacts, tables), nil
 }
 
 func listMachines(state *intent.State) (machines []namedMachine) {
@@ -83,31 +96,21 @@ func listMachines(state *intent.State) (machines []namedMachine) {
 	return machines
 }
 
-// fetchImpact also returns the installed entries that the state lacks.
-func (r *Replica) fetchImpact(ctx context.Context, machine namedMachine) (client.HostImpact, []client.TableEntry) {
+// fetchImpact sets all fields but the rules.
+func (r *Replica) fetchImpact(ctx context.Context, machine namedMachine) (client.HostImpact, hostTables) {
 	impact := client.HostImpact{Host: machine.name, Unregistered: machine.isUnregistered}
 	var unregisteredAddress string
 	if machine.isUnregistered {
 		unregisteredAddress = machine.TunnelAddress.String()
 	}
-	difference, err := r.fetchDifference(ctx, machine.HostID, unregisteredAddress)
+	tables, err := r.fetchTables(ctx, machine.HostID, unregisteredAddress)
 	if err != nil {
 		impact.Error = err.Error()
-		return impact, nil
+		return impact, hostTables{}
 	}
-	impact.InstalledVersion = difference.InstalledVersion
+	impact.InstalledVersion = tables.difference.InstalledVersion
 	if !machine.isUnregistered { // A release leaves an unregistered machine's table as it is.
-		impact.AddedEntryCount, impact.RemovedEntryCount = len(difference.Missing), len(difference.Unexpected)
-		impact.AddedRules, impact.RemovedRules = listRuleNames(difference.Missing), listRuleNames(difference.Unexpected)
+		impact.AddedEntryCount, impact.RemovedEntryCount = len(tables.difference.Missing), len(tables.difference.Unexpected)
 	}
-	return impact, difference.Unexpected
-}
-
-func listRuleNames(entries []client.TableEntry) (names []string) {
-	for _, entry := range entries {
-		if rule, isRule := entry.Value.(flowtable.Rule); isRule {
-			names = append(names, cmp.Or(entry.Network, fmt.Sprintf("network-%d", entry.NetworkID))+"/"+rule.Name)
-		}
-	}
-	return names
+	return impact, tables
 }

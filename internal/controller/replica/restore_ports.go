@@ -10,9 +10,9 @@ import (
 	"norvale.example/fabric/internal/wire/flowtable"
 )
 
-// listDisconnectedPorts returns the installed ports that would not work in the state. unexpected[i] holds the entries
-// of machines[i] that the state lacks. A machine's own table counts if it answered, and any other table if it did not.
-func (r *Replica) listDisconnectedPorts(machines []namedMachine, impacts []client.HostImpact, unexpected [][]client.TableEntry) (
+// listDisconnectedPorts returns the installed ports that would not work in the state. tables[i] belongs to
+// machines[i]. A machine's own table counts if it answered, and any other table if it did not.
+func (r *Replica) listDisconnectedPorts(machines []namedMachine, impacts []client.HostImpact, tables []hostTables) (
 	ports []client.DisconnectedPort,
 ) {
 	indexes := map[intent.Machine]int{}
@@ -24,8 +24,8 @@ func (r *Replica) listDisconnectedPorts(machines []namedMachine, impacts []clien
 		machine intent.Machine
 	}
 	judged := map[location]bool{}
-	for tableIndex, entries := range unexpected {
-		for _, entry := range entries {
+	for tableIndex := range tables {
+		for _, entry := range tables[tableIndex].difference.Unexpected {
 			installed, _ := entry.Value.(flowtable.Port) // Another kind of entry has no bindings.
 			for _, binding := range installed.Bindings {
 				key := location{installed.ID, intent.Machine{HostID: binding.HostID, TunnelAddress: binding.TunnelAddress}}
@@ -38,7 +38,9 @@ func (r *Replica) listDisconnectedPorts(machines []namedMachine, impacts []clien
 				if isKnown {
 					port.Host = machines[index].name
 				}
-				r.ReadLocal(func(state *intent.State) { describePort(&port, state, installed, binding) })
+				r.ReadLocal(func(state *intent.State) {
+					describePort(&port, state, state.FindPort(entry.NetworkID, installed.ID), installed, binding)
+				})
 				if port.Change != "" {
 					ports = append(ports, port)
 				}
@@ -51,12 +53,12 @@ func (r *Replica) listDisconnectedPorts(machines []namedMachine, impacts []clien
 	return ports
 }
 
-func describePort(port *client.DisconnectedPort, state *intent.State, installed flowtable.Port, binding flowtable.Binding) {
-	port.MAC, port.Change = installed.MAC.String(), getPortChange(state, installed, binding)
+func describePort(port *client.DisconnectedPort, state *intent.State, restored *intent.Port, installed flowtable.Port, binding flowtable.Binding) {
+	port.MAC, port.Change = installed.MAC.String(), getPortChange(state, restored, installed, binding)
 	if len(installed.Addresses) > 0 {
 		port.IP = installed.Addresses[0].String()
 	}
-	if restored := state.GetPortByID(installed.ID); restored != nil {
+	if restored != nil {
 		port.Name = state.GetTenantByID(state.GetNetworkByID(restored.NetworkID).TenantID).Name + "/" + restored.Name
 		if host := state.GetHostByID(restored.HostID); host != nil {
 			port.RestoredHost = host.Name
@@ -65,8 +67,7 @@ func describePort(port *client.DisconnectedPort, state *intent.State, installed 
 }
 
 // getPortChange returns "" if the port keeps working at binding, or does not work there now.
-func getPortChange(state *intent.State, installed flowtable.Port, binding flowtable.Binding) string {
-	restored := state.GetPortByID(installed.ID)
+func getPortChange(state *intent.State, restored *intent.Port, installed flowtable.Port, binding flowtable.Binding) string {
 	isLost := func(address netip.Addr) bool { return !slices.Contains(restored.Addresses, address) }
 	switch {
 	case installed.Disabled || binding.Fenced:

@@ -41,6 +41,7 @@ const (
 	KindStateSummary
 	KindProbe
 	KindProbeEcho
+	KindPreparation
 )
 
 // Config configures a Transport.
