@@ -10,19 +10,21 @@ import (
 func TestPendingReasonNamesTheDisk(t *testing.T) {
 	f := newFixture(t)
 	s := f.startSwitch(1)
-	waitForReason := func(expected string) {
+	// A report of a pending write expires, so the switch repeats it.
+	waitForReason := func(expected string, write *protocol.PendingWrite) {
 		testutil.WaitUntil(t, "the reason is "+expected, func() bool {
+			if write != nil {
+				s.Send(&protocol.SwitchMessage{PendingWrite: write})
+			}
 			stream, _ := f.tracker.GetStream(1)
 			return stream.GetReason() == expected
 		})
 	}
 	version := s.ApplyUntil(f.putRules(1, 1, 1)).Version
-	s.Send(&protocol.SwitchMessage{PendingWrite: &protocol.PendingWrite{ElapsedMilliseconds: 300}})
-	waitForReason("slow_disk")
-	s.Send(&protocol.SwitchMessage{PendingWrite: &protocol.PendingWrite{ElapsedMilliseconds: 3000}})
-	waitForReason("stalled_disk")
+	waitForReason("slow_disk", &protocol.PendingWrite{ElapsedMilliseconds: 300})
+	waitForReason("stalled_disk", &protocol.PendingWrite{ElapsedMilliseconds: 3000})
 	s.Send(&protocol.SwitchMessage{Acknowledgment: &protocol.Acknowledgment{Version: version, WriteMilliseconds: 4000}})
-	waitForReason("slow_disk")
+	waitForReason("slow_disk", nil)
 	s.Synchronize(f.putRules(1, 1, 1))
-	waitForReason("applying")
+	waitForReason("applying", nil)
 }
