@@ -42,12 +42,12 @@ No run lost or reordered a saved change, delivered a revoked or foreign datagram
 
 ## Findings
 
-| | Finding | State at 95460da |
+| | Finding | State at 7e7620b |
 | --- | --- | --- |
 | 1 | **A renamed TAP device leaves the host filter.** Its nftables chain is bound by name, and the switch writes through its descriptor. On Linux 7.3, 5 of 5 guest datagrams reached a socket of the host while the switch was ready. | Open |
-| 2 | **`restore-status` lists unchanged rules** as added or removed when a host would gain or lose a whole network. The manual then tells the operator to repeat a revocation that never happened. | Open |
+| 2 | **`restore-status` lists unchanged rules** as added or removed when a host would gain or lose a whole network. The manual then tells the operator to repeat a revocation that never happened. | Fixed by 7e7620b and checked again, also with rules that did change |
 | 3 | With a full log pipe, a switch enforced nothing after a replica's death, and two live replicas committed nothing. | Fixed by 312875d and checked again |
-| 4 | When the log's reader exits, both daemons die of SIGPIPE at their next record. | Open |
+| 4 | When the log's reader exits, both daemons die of SIGPIPE at their next record. | Fixed by 03afae1 and checked again |
 | 5 | A deleted connection file was not created again, and the switch stayed ready. Truncating it ends the switch with SIGBUS. | Deletion fixed by 6514139 and checked again; truncation documented |
 | 6 | A port that moves to a stopped switch and then to a third one loses its connection entries, which its first host still has. Replies are dropped. | Open |
 | 7 | A switch whose state directory is deleted writes to the unlinked table. Once it needs a new file, it stays at `store_error`. | Open |
