@@ -29,6 +29,7 @@ The state machine was written from the source of Linux 5.x and later patches, an
   whose SYN would pass as a reply.
 - The reset rule is not in every build of 7.3.0: on a second one, 260 seeds of about 660 failed. The test now probes the kernel for it, and otherwise
   sends no such reset.
+- Seeds 7,001 to 7,250 were then run without tuning, on a kernel with the rule: 1 of 25,000 flows differs, at the responder's deliberate SYN.
 - A fragmented segment beyond the window also differs, because the first fragment does not tell its length.
 
 ## Datagrams after a revocation
