@@ -13,7 +13,7 @@ import (
 	"norvale.example/fabric/internal/wire/flowtable"
 )
 
-// tapCheckInterval is the time between retries, and between checks for departed guests and for a new underlay MTU.
+// tapCheckInterval is the time between retries, and between checks for departed guests, devices that are down and a new underlay MTU.
 const tapCheckInterval = time.Second
 
 type tapPort struct {
@@ -124,8 +124,20 @@ func (m *tapManager) run(ctx context.Context) {
 			for portID := range m.retained {
 				m.unchecked[portID] = true
 			}
+			m.restoreLinks()
 		}
 		m.reconcile()
+	}
+}
+
+// restoreLinks brings up the devices of local ports that another program, such as a network manager, has set down.
+func (m *tapManager) restoreLinks() {
+	names, err := netio.SetLinksUp(func(name string) bool {
+		portID, ok := parseTAPName(name)
+		return ok && m.ports[portID] != nil
+	})
+	if len(names) > 0 || err != nil {
+		m.datapath.config.Logger.Warn("bringing up TAP devices that were set down", "devices", names, "error", err)
 	}
 }
 

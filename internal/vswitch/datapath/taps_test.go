@@ -104,6 +104,19 @@ func TestMissingDeviceFailsReadinessUntilItCanBeOpened(t *testing.T) {
 	})
 }
 
+func TestDeviceThatWasSetDownComesUp(t *testing.T) {
+	runWithTAPHost(t, func(host *testHost) {
+		host.putEntries(host.newLocalPortEntry(1))
+		host.waitForDeviceCount(1)
+		require.NoError(t, netlink.LinkSetDown(&netlink.Device{LinkAttrs: netlink.LinkAttrs{Name: "fp1"}}))
+		testutil.WaitUntil(t, "the device is up", func() bool {
+			device, err := net.InterfaceByName("fp1")
+			require.NoError(t, err)
+			return device.Flags&net.FlagUp != 0
+		})
+	})
+}
+
 func TestRefusedGSOMessageIsSentAsFragments(t *testing.T) {
 	runWithTAPHost(t, func(host *testHost) {
 		require.NoError(t, netio.SetLinkMTU("lo", 1300))

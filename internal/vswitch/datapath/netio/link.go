@@ -3,6 +3,7 @@ package netio
 import (
 	"errors"
 	"fmt"
+	"net"
 
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
@@ -38,6 +39,18 @@ func ActivateLink(name, alias string, mtu int) error {
 		return fmt.Errorf("configure device %q: %w", name, err)
 	}
 	return nil
+}
+
+// SetLinksUp brings up the selected devices that are down, and returns their names.
+func SetLinksUp(isSelected func(name string) bool) (names []string, err error) {
+	devices, err := net.Interfaces()
+	for _, device := range devices {
+		if device.Flags&net.FlagUp == 0 && isSelected(device.Name) {
+			names = append(names, device.Name)
+			err = errors.Join(err, netlink.LinkSetUp(&netlink.Device{LinkAttrs: netlink.LinkAttrs{Index: device.Index}}))
+		}
+	}
+	return names, err
 }
 
 // SetLinkMTU sets the MTU of the named device. The kernel lowers that of the devices on top of it.
