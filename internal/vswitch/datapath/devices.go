@@ -4,6 +4,8 @@ import (
 	"context"
 
 	"golang.org/x/sync/errgroup"
+
+	"norvale.example/fabric/internal/vswitch/datapath/netio"
 )
 
 // deviceState is the part of a Datapath that manages devices.
@@ -32,6 +34,7 @@ func (d *Datapath) startDevices(ctx context.Context, group *errgroup.Group) {
 	// Attach first, so that tunnel packets that were queued during a restart find their devices.
 	d.taps.adoptDevices()
 	group.Go(func() error { d.taps.run(ctx); return nil })
+	group.Go(func() error { return netio.WatchLinks(ctx, d.taps.notifyLinkChange) })
 }
 
 // updateDevices runs in Publish, once the table is in force.

@@ -29,7 +29,8 @@ type tapPort struct {
 type tapManager struct {
 	datapath *Datapath
 	opener   *tapOpener
-	changed  chan struct{}
+	// changed requests reconcile, and linksChanged requests checkLinks.
+	changed, linksChanged chan struct{}
 	// table is the last table that was compared, and pending has the local ports that still lack a working device.
 	table   *flowtable.Table
 	pending map[uint64]bool
@@ -53,7 +54,7 @@ type tapManager struct {
 
 func newTAPManager(d *Datapath, opener *tapOpener) *tapManager {
 	return &tapManager{
-		datapath: d, opener: opener, changed: make(chan struct{}, 1), hasAdopted: make(chan struct{}),
+		datapath: d, opener: opener, changed: make(chan struct{}, 1), linksChanged: make(chan struct{}, 1), hasAdopted: make(chan struct{}),
 		pending: make(map[uint64]bool), unchecked: make(map[uint64]bool),
 		ports: make(map[uint64]*tapPort), retained: make(map[uint64]*tapPort),
 		deletionSlots: make(chan struct{}, maxConcurrentDeletionCount),
@@ -73,14 +74,16 @@ func (m *tapManager) close() error {
 }
 
 // notify requests a reconciliation. It is safe for concurrent use.
-func (m *tapManager) notify() {
+func (m *tapManager) notify() { sendSignal(m.changed) }
+
+func sendSignal(signal chan<- struct{}) {
 	select {
-	case m.changed <- struct{}{}:
+	case signal <- struct{}{}:
 	default:
 	}
 }
 
-// reportFailure makes the manager replace a device that another program deleted. A worker calls it during a batch.
+// reportFailure makes the manager replace a device that another program deleted or changed. It is safe for concurrent use.
 func (m *tapManager) reportFailure(port *tapPort) {
 	port.stopPolling()
 	port.hasFailed.Store(true)
@@ -119,25 +122,35 @@ func (m *tapManager) run(ctx context.Context) {
 		select {
 		case <-ctx.Done():
 			return
+		case <-m.linksChanged:
+			m.checkLinks()
+			continue // A failed attempt to open a device also changes a link.
 		case <-m.changed:
 		case <-ticker.C:
 			for portID := range m.retained {
 				m.unchecked[portID] = true
 			}
-			m.restoreLinks()
+			m.checkLinks()
 		}
 		m.reconcile()
 	}
 }
 
-// restoreLinks brings up the devices of local ports that another program, such as a network manager, has set down.
-func (m *tapManager) restoreLinks() {
-	names, err := netio.SetLinksUp(func(name string) bool {
-		portID, ok := parseTAPName(name)
-		return ok && m.ports[portID] != nil
-	})
-	if len(names) > 0 || err != nil {
-		m.datapath.config.Logger.Warn("bringing up TAP devices that were set down", "devices", names, "error", err)
+// notifyLinkChange is safe for concurrent use.
+func (m *tapManager) notifyLinkChange() { sendSignal(m.linksChanged) }
+
+// checkLinks restores the devices that another program has set down or renamed. The host filter finds a device by its name.
+func (m *tapManager) checkLinks() {
+	activeNames, err := netio.ListActiveLinks()
+	if err != nil {
+		m.datapath.config.Logger.Warn("cannot list devices", "error", err)
+		return
+	}
+	for portID, port := range m.ports {
+		// A concurrent change can hide a device from the list, so forwarding stops only after an error.
+		if name := getTAPName(portID); !activeNames[name] && netio.RestoreLink(port.device, name) != nil {
+			m.reportFailure(port)
+		}
 	}
 }
 
@@ -199,6 +212,9 @@ func (m *tapManager) reconcilePort(portID uint64) error {
 		_ = m.releaseDevice(portID).Close() // It has nothing to flush.
 	}
 	if err := m.openDevice(portID); err != nil {
+		return err
+	}
+	if err := netio.RestoreLink(m.retained[portID].device, getTAPName(portID)); err != nil {
 		return err
 	}
 	return m.startForwarding(portID)

@@ -104,16 +104,24 @@ func TestMissingDeviceFailsReadinessUntilItCanBeOpened(t *testing.T) {
 	})
 }
 
-func TestDeviceThatWasSetDownComesUp(t *testing.T) {
+func TestDeviceIsRestoredAfterAnotherProgramChangesIt(t *testing.T) {
 	runWithTAPHost(t, func(host *testHost) {
 		host.putEntries(host.newLocalPortEntry(1))
 		host.waitForDeviceCount(1)
-		require.NoError(t, netlink.LinkSetDown(&netlink.Device{LinkAttrs: netlink.LinkAttrs{Name: "fp1"}}))
-		testutil.WaitUntil(t, "the device is up", func() bool {
-			device, err := net.InterfaceByName("fp1")
+		link, err := netlink.LinkByName("fp1")
+		require.NoError(t, err)
+		isRestored := func() bool {
+			device, err := net.InterfaceByIndex(link.Attrs().Index)
 			require.NoError(t, err)
-			return device.Flags&net.FlagUp != 0
+			return device.Name == "fp1" && device.Flags&net.FlagUp != 0
+		}
+		require.NoError(t, netlink.LinkSetDown(link))
+		testutil.WaitUntil(t, "the device is up", isRestored)
+		// Before Linux 6.2 only a device that is down can be renamed, and the switch may bring it up first.
+		testutil.WaitUntil(t, "the device is renamed", func() bool {
+			return errors.Join(netlink.LinkSetDown(link), netlink.LinkSetName(link, "renamed")) == nil
 		})
+		testutil.WaitUntil(t, "the device has its name", isRestored)
 	})
 }
 

@@ -1,10 +1,12 @@
 package netio
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"net"
 
+	rawnetlink "github.com/mdlayher/netlink"
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
 )
@@ -41,16 +43,56 @@ func ActivateLink(name, alias string, mtu int) error {
 	return nil
 }
 
-// SetLinksUp brings up the selected devices that are down, and returns their names.
-func SetLinksUp(isSelected func(name string) bool) (names []string, err error) {
+// ListActiveLinks returns the names of the devices that are up.
+func ListActiveLinks() (map[string]bool, error) {
 	devices, err := net.Interfaces()
+	names := make(map[string]bool)
 	for _, device := range devices {
-		if device.Flags&net.FlagUp == 0 && isSelected(device.Name) {
-			names = append(names, device.Name)
-			err = errors.Join(err, netlink.LinkSetUp(&netlink.Device{LinkAttrs: netlink.LinkAttrs{Index: device.Index}}))
+		if device.Flags&net.FlagUp != 0 {
+			names[device.Name] = true
 		}
 	}
 	return names, err
+}
+
+// RestoreLink gives the device of tap its name, and brings it up. If the name is taken, the device stays down and accepts no frame.
+func RestoreLink(tap *TAP, name string) error {
+	var request unix.Ifreq
+	if err := unix.IoctlIfreq(tap.fd, unix.TUNGETIFF, &request); err != nil {
+		return fmt.Errorf("get the current name of device %q: %w", name, err)
+	}
+	link, err := findLink(request.Name())
+	if err == nil && request.Name() != name {
+		err = errors.Join(netlink.LinkSetDown(link), netlink.LinkSetName(link, name))
+	}
+	if err == nil {
+		err = netlink.LinkSetUp(link)
+	}
+	if err != nil {
+		return fmt.Errorf("restore device %q, now called %q: %w", name, request.Name(), err)
+	}
+	return nil
+}
+
+// WatchLinks calls onChange after each change of a device, until ctx ends.
+func WatchLinks(ctx context.Context, onChange func()) error {
+	socket, err := rawnetlink.Dial(unix.NETLINK_ROUTE, &rawnetlink.Config{Groups: unix.RTMGRP_LINK})
+	if err != nil {
+		return fmt.Errorf("subscribe to device changes: %w", err)
+	}
+	defer socket.Close()
+	defer context.AfterFunc(ctx, func() { _ = socket.Close() })()
+	for {
+		// ENOBUFS stands for dropped notifications.
+		_, err := socket.Receive()
+		if ctx.Err() != nil {
+			return nil
+		}
+		if err != nil && !errors.Is(err, unix.ENOBUFS) {
+			return fmt.Errorf("receive device changes: %w", err)
+		}
+		onChange()
+	}
 }
 
 // SetLinkMTU sets the MTU of the named device. The kernel lowers that of the devices on top of it.
