@@ -70,6 +70,10 @@ func TestRunningGuestSurvivesUnbindAndMistakenMove(t *testing.T) {
 	f.allowService("red", client.ProtocolICMP, 0)
 	for _, host := range []string{"", f.Hosts[1].Name} {
 		f.movePort(clientGuest, host)
+		// A descheduled worker could otherwise read the frame only after the port's return. The port id is the device's epoll token.
+		testutil.WaitUntil(t, "no worker polls the device", func() bool {
+			return f.runOnHost(0, "grep -sE 'data: +%x ' /proc/%d/fdinfo/* || true", clientGuest.ID, f.Switches[0].PID) == ""
+		})
 		expectedCount := serverGuest.getReceivedPacketCount()
 		_, err := clientGuest.Run(buildPing(serverGuest.IP)...)
 		require.Error(t, err)
