@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"net/netip"
 	"os"
-	"runtime/debug"
+	"runtime"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -15,14 +15,8 @@ import (
 	"norvale.example/fabric/internal/vswitch/datapath/packet"
 )
 
-// garbageCollectionPercent also halves the runtime's minimum heap of 4 MiB,
-// which would otherwise be most of a switch's memory.
-const garbageCollectionPercent = 50
-
 func main() {
-	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(garbageCollectionPercent)
-	}
+	defer runtime.KeepAlive(configureGarbageCollector())
 	root := &cobra.Command{Use: "fabric-switch", Short: "The virtual switch of one host"}
 	root.AddCommand(newEnrollCommand(), newRunCommand())
 	daemon.Main(root)
