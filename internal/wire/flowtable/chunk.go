@@ -15,6 +15,15 @@ type chunk struct {
 	isIndexed bool
 	fields    [fieldCount]fieldIndex
 	octets    []ruleOctet
+	// selectors has the target and the remote selector of each rule.
+	selectors [][2]sharedSelector
+}
+
+// A sharedSelector has the rules that use a selector, from one rule to the end of its word in a ruleSet.
+// A false positive of a filter then costs one exact test for each word, however many rules name that group.
+type sharedSelector struct {
+	selector selector
+	ruleBits uint64
 }
 
 // A ruleSet has one bit for each rule of a chunk.
@@ -28,8 +37,7 @@ type fieldIndex struct {
 
 // A ruleOctet holds where the selectors of eight rules are in a selectorFilter.
 type ruleOctet struct {
-	targetMasks, remoteMasks             [8]uint32
-	targetWordIndexes, remoteWordIndexes [8]uint8
+	targetIndexes, remoteIndexes [8]uint16
 }
 
 func (c *chunk) buildIndex() {
@@ -39,10 +47,26 @@ func (c *chunk) buildIndex() {
 	c.octets = make([]ruleOctet, (len(c.rules)+7)/8)
 	for index := range c.rules {
 		octet := &c.octets[index/8]
-		octet.targetWordIndexes[index%8], octet.targetMasks[index%8] = c.rules[index].target.getFilterBits()
-		octet.remoteWordIndexes[index%8], octet.remoteMasks[index%8] = c.rules[index].remote.getFilterBits()
+		octet.targetIndexes[index%8] = c.rules[index].target.getFilterIndex()
+		octet.remoteIndexes[index%8] = c.rules[index].remote.getFilterIndex()
+	}
+	c.selectors = make([][2]sharedSelector, len(c.rules))
+	for index := len(c.rules) - 1; index >= 0; index-- {
+		later := c.selectors[index+1 : min((index/64+1)*64, len(c.rules))]
+		for side, current := range [2]selector{c.rules[index].target, c.rules[index].remote} {
+			c.selectors[index][side] = sharedSelector{current, 1<<(index%64) | findRuleBits(later, side, current)}
+		}
 	}
 	c.isIndexed = true
+}
+
+func findRuleBits(selectors [][2]sharedSelector, side int, shared selector) uint64 {
+	for index := range selectors {
+		if candidate := &selectors[index][side]; candidate.selector == shared {
+			return candidate.ruleBits
+		}
+	}
+	return 0
 }
 
 func (c *chunk) buildFieldIndex(field int) fieldIndex {
@@ -74,9 +98,10 @@ func (c *chunk) buildFieldIndex(field int) fieldIndex {
 func (c *chunk) hasValidIndex() bool {
 	expected := chunk{rules: c.rules}
 	expected.buildIndex()
-	return slices.Equal(c.octets, expected.octets) && slices.EqualFunc(c.fields[:], expected.fields[:], func(a, b fieldIndex) bool {
+	areFieldsEqual := slices.EqualFunc(c.fields[:], expected.fields[:], func(a, b fieldIndex) bool {
 		return slices.Equal(a.starts, b.starts) && slices.Equal(a.rules, b.rules)
 	})
+	return areFieldsEqual && slices.Equal(c.octets, expected.octets) && slices.Equal(c.selectors, expected.selectors)
 }
 
 // findRules is a binary search without a branch on the data, which a tenant could make unpredictable.
@@ -89,13 +114,19 @@ func (f *fieldIndex) findRules(value uint32) *ruleSet {
 	return &f.rules[index]
 }
 
-// findRule returns the first rule that matches, or nil.
-func (c *chunk) findRule(query *ruleQuery, scannedRuleCount *int) *indexedRule {
+// matchFields sets matches to the rules whose numeric fields include those of query.
+func (c *chunk) matchFields(query *ruleQuery, matches *ruleSet) {
 	byPort := c.fields[portField].findRules(query.fields[portField])
 	byProtocol := c.fields[protocolField].findRules(query.fields[protocolField])
 	byAddress := c.fields[addressField].findRules(query.fields[addressField])
-	for wordIndex := range byPort {
-		candidates := byPort[wordIndex] & byProtocol[wordIndex] & byAddress[wordIndex]
+	for wordIndex := range matches {
+		matches[wordIndex] = byPort[wordIndex] & byProtocol[wordIndex] & byAddress[wordIndex]
+	}
+}
+
+// findRule returns the first of matches that selects both ports, or nil.
+func (c *chunk) findRule(query *ruleQuery, matches *ruleSet, scannedRuleCount *int) *indexedRule {
+	for wordIndex, candidates := range matches {
 		if candidates == 0 {
 			continue
 		}
@@ -103,11 +134,27 @@ func (c *chunk) findRule(query *ruleQuery, scannedRuleCount *int) *indexedRule {
 		candidates >>= firstOctet % 8 * 8
 		octets := c.octets[firstOctet:][:(bits.Len64(candidates)+7)/8]
 		*scannedRuleCount += bits.Len64(candidates)
-		candidates &= filterOctets(octets, &query.target.filter, &query.remote.filter)
-		for ; candidates != 0; candidates &= candidates - 1 {
-			if rule := &c.rules[8*firstOctet+bits.TrailingZeros64(candidates)]; rule.selects(query) {
-				return rule
-			}
+		candidates &= filterOctets(octets, query.target.filter, query.remote.filter)
+		if rule := c.testCandidates(query, 64*wordIndex, candidates<<(firstOctet%8*8)); rule != nil {
+			return rule
+		}
+	}
+	return nil
+}
+
+// testCandidates returns the first rule that selects both ports. Bit 0 of candidates is the rule at firstIndex.
+func (c *chunk) testCandidates(query *ruleQuery, firstIndex int, candidates uint64) *indexedRule {
+	for candidates != 0 {
+		index := firstIndex + bits.TrailingZeros64(candidates)
+		switch target, remote := &c.selectors[index][0], &c.selectors[index][1]; {
+		case !query.remote.contains(remote.selector):
+			candidates &^= remote.ruleBits
+		case !query.target.contains(target.selector):
+			candidates &^= target.ruleBits
+		case c.rules[index].selects(query):
+			return &c.rules[index]
+		default:
+			candidates &= candidates - 1
 		}
 	}
 	return nil
@@ -119,8 +166,7 @@ func filterOctets(octets []ruleOctet, target, remote *selectorFilter) (passing u
 	for index := len(octets) - 1; index >= 0; index-- {
 		o := &octets[index]
 		getBit := func(rule int) uint64 {
-			absentBits := target[o.targetWordIndexes[rule]]&o.targetMasks[rule] | remote[o.remoteWordIndexes[rule]]&o.remoteMasks[rule]
-			return (uint64(absentBits) - 1) >> 63
+			return uint64(target[o.targetIndexes[rule]]) & uint64(remote[o.remoteIndexes[rule]])
 		}
 		passing = 2*(2*(2*(2*passing+getBit(7))+getBit(6))+getBit(5)) + getBit(4)
 		passing = 2*(2*(2*(2*passing+getBit(3))+getBit(2))+getBit(1)) + getBit(0)

@@ -92,10 +92,17 @@ type ruleQuery struct {
 
 // findRule returns the deciding rule, or nil, and the number of rules whose selectors it tested.
 func (c *classifier) findRule(query *ruleQuery) (rule *indexedRule, scannedRuleCount int) {
-	for _, current := range c.chunks {
-		if rule = current.findRule(query, &scannedRuleCount); rule != nil {
-			break
+	// A search mostly waits for its own loads, so the processor overlaps those of consecutive chunks.
+	var matches [8]ruleSet
+	for chunks := range slices.Chunk(c.chunks, len(matches)) {
+		for index, current := range chunks {
+			current.matchFields(query, &matches[index])
+		}
+		for index, current := range chunks {
+			if rule = current.findRule(query, &matches[index], &scannedRuleCount); rule != nil {
+				return rule, scannedRuleCount
+			}
 		}
 	}
-	return rule, scannedRuleCount
+	return nil, scannedRuleCount
 }

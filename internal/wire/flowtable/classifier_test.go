@@ -55,7 +55,7 @@ func drawPolicyShape(random *rand.Rand) PolicyShape {
 	drawShare := func() float64 { return []float64{0, 0, 0, 0.5, 0.9, 0.99, 1}[random.IntN(7)] }
 	return PolicyShape{
 		TargetMissShare: drawShare(), RemoteMissShare: drawShare(), PortMissShare: drawShare(), ProtocolMissShare: drawShare(),
-		IsPeered: random.IntN(4) > 0,
+		AbsentGroupCount: []int{0, 0, 1, 8, 64}[random.IntN(5)], IsPeered: random.IntN(4) > 0,
 	}
 }
 

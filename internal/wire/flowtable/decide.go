@@ -99,12 +99,12 @@ func (t *Table) Decide(flow *Flow) (decision Decision) {
 }
 
 func (t *Table) applyPolicy(flow *Flow, decision *Decision) {
-	var source, destination selectorSet
-	source.addEndpoint(&decision.Source)
-	destination.addEndpoint(&decision.Destination)
+	pair := acquireSelectorPair(&decision.Source, &decision.Destination)
+	defer pair.release()
+	source, destination := &pair.source, &pair.destination
 	reverse := Flow{SourceIP: flow.DestinationIP, DestinationIP: flow.SourceIP, Protocol: flow.Protocol, DestinationPort: flow.SourcePort}
-	decision.Verdict = t.evaluateRules(&source, &destination, flow, &decision.ScannedRuleCount)
-	decision.ReverseAllowed = t.evaluateRules(&destination, &source, &reverse, &decision.ScannedRuleCount).IsAllowed()
+	decision.Verdict = t.evaluateRules(source, destination, flow, &decision.ScannedRuleCount)
+	decision.ReverseAllowed = t.evaluateRules(destination, source, &reverse, &decision.ScannedRuleCount).IsAllowed()
 	if decision.Egress.Action == Deny {
 		decision.Drop = DropEgressDenied
 	} else if decision.Ingress.Action == Deny {

@@ -11,18 +11,18 @@ func DecideByScan(hostID uint64, flow *Flow, sets ...*EntrySet) Decision {
 	if decision.Source.PortID == 0 || decision.Destination.PortID == 0 {
 		return decision
 	}
-	var source, destination selectorSet
-	source.addEndpoint(&decision.Source)
-	destination.addEndpoint(&decision.Destination)
+	pair := acquireSelectorPair(&decision.Source, &decision.Destination)
+	defer pair.release()
+	source, destination := &pair.source, &pair.destination
 	reverse := Flow{Protocol: flow.Protocol, DestinationPort: flow.SourcePort}
 	var queries [2][]ruleQuery
 	queries[Egress] = []ruleQuery{
-		{getPacketFields(flow, flow.DestinationIP), &source, &destination},
-		{getPacketFields(&reverse, flow.SourceIP), &destination, &source},
+		{getPacketFields(flow, flow.DestinationIP), source, destination},
+		{getPacketFields(&reverse, flow.SourceIP), destination, source},
 	}
 	queries[Ingress] = []ruleQuery{
-		{getPacketFields(flow, flow.SourceIP), &destination, &source},
-		{getPacketFields(&reverse, flow.DestinationIP), &source, &destination},
+		{getPacketFields(flow, flow.SourceIP), destination, source},
+		{getPacketFields(&reverse, flow.DestinationIP), source, destination},
 	}
 	for index, set := range sets {
 		set.copyDecidingRules(queries, subsets[index])

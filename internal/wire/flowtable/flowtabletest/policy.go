@@ -1,6 +1,7 @@
 package flowtabletest
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"net/netip"
@@ -19,6 +20,8 @@ const (
 // a port may have. Each share is the probability that a rule's field does not match the flow.
 type PolicyShape struct {
 	TargetMissShare, RemoteMissShare, PortMissShare, ProtocolMissShare float64
+	// AbsentGroupCount is the number of groups that neither port has. 0 means about a million.
+	AbsentGroupCount int
 	// IsPeered puts the ports in two networks, as of two tenants, that each have MaxRuleCount rules.
 	IsPeered bool
 }
@@ -62,7 +65,7 @@ func formatGroupName(index int) string { return fmt.Sprintf("group-%09d", index)
 func (s PolicyShape) drawRule(random *rand.Rand, id uint64) flowtable.Rule {
 	drawGroup := func(missShare float64) string {
 		if random.Float64() < missShare {
-			return formatGroupName(maxGroupCount + random.IntN(1<<20))
+			return formatGroupName(maxGroupCount + random.IntN(cmp.Or(s.AbsentGroupCount, 1<<20)))
 		}
 		return formatGroupName(random.IntN(maxGroupCount))
 	}
