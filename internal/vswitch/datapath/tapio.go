@@ -12,7 +12,7 @@ const (
 	// tapGroupSize is the number of bytes after which a group takes no further frame.
 	tapGroupSize = 16 << 10
 	// maxPlainFrameCount bounds the writes that a worker has not yet timed.
-	maxPlainFrameCount = 16
+	maxPlainFrameCount = 64
 )
 
 // A tapInput is the frameReader of one TAP device.
@@ -51,12 +51,6 @@ func (t *tapInput) readFrames(frames []inputFrame) (batch []inputFrame, hasMore 
 	return frames, true
 }
 
-// A plainFrame is a frame without offloads. It follows the previous one in the buffer.
-type plainFrame struct {
-	device *netio.TAP
-	end    int
-}
-
 // tapOutput writes frames to TAP devices in order. It joins consecutive TCP segments from the tunnel.
 type tapOutput struct {
 	writer    netio.TAPWriter
@@ -68,9 +62,8 @@ type tapOutput struct {
 	pendingLimiter *rateLimiter
 	pendingCount   int
 	tsoHeader      [packet.VirtioHeaderSize]byte
-	// plainFrames wait in plainBuffer. Consecutive writes find the kernel's code in the instruction cache.
-	plainFrames []plainFrame
-	plainBuffer []byte
+	// plainFrames has the frames without offloads.
+	plainFrames netio.TAPBatch
 }
 
 // appendSegment adds f to the pending frame if it is that frame's next segment.
@@ -106,9 +99,8 @@ func (o *tapOutput) addFrame(f *frame, portID uint64) {
 	default:
 		// Copying a small frame is cheaper than a vectored write.
 		var plainHeader [packet.VirtioHeaderSize]byte
-		o.plainBuffer = append(append(o.plainBuffer, plainHeader[:]...), f.data...)
-		o.plainFrames = append(o.plainFrames, plainFrame{device, len(o.plainBuffer)})
-		if len(o.plainFrames) == maxPlainFrameCount {
+		o.plainFrames.Add(device, plainHeader[:], f.data)
+		if o.plainFrames.Len() == maxPlainFrameCount {
 			o.flushPlainFrames()
 		}
 	}
@@ -121,12 +113,9 @@ func (o *tapOutput) flush() {
 }
 
 func (o *tapOutput) flushPlainFrames() {
-	start := 0
-	for _, plain := range o.plainFrames {
-		o.countWrite(plain.device.Write(o.plainBuffer[start:plain.end]), 1)
-		start = plain.end
-	}
-	o.plainFrames, o.plainBuffer = o.plainFrames[:0], o.plainBuffer[:0]
+	writtenCount, refusedCount := o.plainFrames.Flush()
+	o.countWrite(true, writtenCount)
+	o.countWrite(false, refusedCount)
 }
 
 func (o *tapOutput) flushSegments() {

@@ -38,6 +38,8 @@ type worker struct {
 	timer     workTimer
 	// isDeliveryAdmitted is set while the worker serves a source of kind toLimitedPort.
 	isDeliveryAdmitted bool
+	// turnFrameCount is the number of frames processed since the worker last selected a source.
+	turnFrameCount int
 	// wakeTime is when the poller's timer expires.
 	wakeTime time.Duration
 
@@ -88,7 +90,7 @@ func (w *worker) run(isDedicated bool) error {
 	return w.poller.RunShared(w.processBatch)
 }
 
-// processBatch empties the readable sockets, and then serves ports for one quantum, all under one table.
+// processBatch empties the readable sockets, and then serves ports for one or two quanta, all under one table.
 func (w *worker) processBatch(tokens []uint64) (hasMore bool) {
 	w.state = w.datapath.publisher.acquire()
 	w.beginTracking()
@@ -128,6 +130,7 @@ func (w *worker) scheduleWake(dueTime time.Duration) {
 }
 
 func (w *worker) processInput(input *inputFrame) {
+	w.turnFrameCount++
 	f := &w.currentFrame
 	f.data, f.origin, f.segmentSize = input.data, input.origin, input.segmentSize
 	w.processFrame(f)

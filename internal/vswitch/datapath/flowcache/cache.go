@@ -18,7 +18,11 @@ import (
 	"norvale.example/fabric/internal/wire/flowtable"
 )
 
-const initialBucketCount = 64
+const (
+	initialBucketCount = 64
+	// Up to maxSparseBucketCount, few buckets have a second entry, which Prefetch would miss.
+	maxSparseBucketCount = 1 << 17
+)
 
 // A packedKey is a Key without padding, which is hashed and compared in one step.
 type packedKey [5]uint64
@@ -164,7 +168,7 @@ func (c *Cache) insert(hash uint32, key *packedKey) uint32 {
 	if len(c.entries) == cap(c.entries) {
 		index = c.evictOldest()
 	} else {
-		if 2*c.Len() >= len(c.buckets) {
+		if len(c.buckets) <= max(2*c.Len(), min(16*c.Len(), maxSparseBucketCount/2)) {
 			c.growBuckets()
 		}
 		c.entries = c.entries[:index+1]

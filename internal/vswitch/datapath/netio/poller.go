@@ -16,7 +16,7 @@ import (
 const (
 	initialEventCount = 8
 	wakeToken         = 0
-	busyPollTime      = 200 * time.Microsecond
+	busyPollTime      = 400 * time.Microsecond
 	// minBusyScore is the number of short waits after which an idle worker starts to poll.
 	minBusyScore = 4
 )
@@ -87,7 +87,7 @@ type busyScore int
 
 // recordWait reports whether the next wait should start with busy polling.
 func (s *busyScore) recordWait(duration time.Duration) (isBusy bool) {
-	if duration >= 2*busyPollTime {
+	if duration >= busyPollTime {
 		*s /= 2
 		return false
 	}

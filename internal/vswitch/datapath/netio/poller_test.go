@@ -61,7 +61,7 @@ func TestPollerCallsHandlerForRemainingWorkAndTimers(t *testing.T) {
 }
 
 func TestOnlySustainedTrafficCausesBusyPolling(t *testing.T) {
-	const shortWait, longWait = busyPollTime, time.Second
+	const shortWait, longWait = busyPollTime / 2, time.Second
 	var score busyScore
 	for range 100 {
 		for _, duration := range []time.Duration{shortWait, shortWait, longWait} {

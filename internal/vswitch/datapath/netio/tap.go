@@ -102,11 +102,40 @@ func (t *TAP) DiscardQueuedFrames() error {
 	return nil
 }
 
-// Write writes one frame, and reports whether the device accepted it.
-func (t *TAP) Write(frame []byte) bool {
-	_, _, errno := syscall.RawSyscall6(unix.SYS_WRITE, uintptr(t.fd),
-		uintptr(unsafe.Pointer(&frame[0])), uintptr(len(frame)), 0, 0, 0)
-	return errno == 0
+// A TAPBatch holds copies of frames for any TAPs. Consecutive writes find the kernel's code in
+// the instruction cache, and need few returns, each of which is mispredicted after a system call.
+type TAPBatch struct {
+	buffer []byte
+	frames []batchedFrame
+}
+
+// A batchedFrame follows the previous one in the buffer.
+type batchedFrame struct{ fd, end int }
+
+// Add queues the concatenation of header and frame. The TAP must stay open until Flush.
+func (b *TAPBatch) Add(tap *TAP, header, frame []byte) {
+	b.buffer = append(append(b.buffer, header...), frame...)
+	b.frames = append(b.frames, batchedFrame{tap.fd, len(b.buffer)})
+}
+
+// Len returns the number of queued frames.
+func (b *TAPBatch) Len() int { return len(b.frames) }
+
+// Flush writes the queued frames in order.
+func (b *TAPBatch) Flush() (writtenCount, refusedCount int) {
+	start := 0
+	for _, frame := range b.frames {
+		_, _, errno := syscall.RawSyscall6(unix.SYS_WRITE, uintptr(frame.fd),
+			uintptr(unsafe.Pointer(&b.buffer[start])), uintptr(frame.end-start), 0, 0, 0)
+		if errno == 0 {
+			writtenCount++
+		} else {
+			refusedCount++
+		}
+		start = frame.end
+	}
+	b.buffer, b.frames = b.buffer[:0], b.frames[:0]
+	return writtenCount, refusedCount
 }
 
 // A TAPWriter writes scattered frames to any TAP. It is not safe for concurrent use.
