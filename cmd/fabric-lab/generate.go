@@ -35,6 +35,8 @@ func newGenerateCommand() *cobra.Command {
 	flags.Int64Var(&options.Seed, "seed", 1, "seed of all random choices")
 	flags.DurationVar(&options.Duration, "duration", 0, "length of the run (default: the profile's)")
 	flags.Float64Var(&options.ChangeRate, "change-rate", 0, "changes per second (default: the profile's)")
+	flags.Float64Var(&options.PacketRate, "packet-rate", 0, "background packets per second (default: the profile's)")
+	flags.BoolVar(&options.OmitsHostChurn, "no-host-churn", false, "leave out the host fault of every second")
 	flags.StringVar(&outputDirectory, "output-directory", "", "directory of the workload files")
 	requireFlags(command, "output-directory")
 	return command

@@ -2,21 +2,28 @@ package main
 
 import (
 	"errors"
+	"os"
+	"os/exec"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"norvale.example/fabric/internal/lab/cluster"
+	"norvale.example/fabric/internal/lab/cluster/deployment"
 	"norvale.example/fabric/internal/lab/run/runner"
 )
 
 func newRunCommand() *cobra.Command {
 	var config runner.Config
+	var isIsolated bool
 	command := &cobra.Command{
 		Use:   "run --workload DIR --output-directory DIR",
 		Short: "Replay a workload on a new cluster, check its history and write report.json",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
+			if config.NeedsNamespace() && !isIsolated {
+				return repeatInNamespace(command)
+			}
 			config.Progress = command.ErrOrStderr()
 			err := runner.Run(command.Context(), config)
 			switch {
@@ -35,8 +42,11 @@ func newRunCommand() *cobra.Command {
 	flags.StringVar(&config.OutputDirectory, "output-directory", "", "directory of the report, the history and the daemons' logs")
 	flags.IntVar(&config.ReplicaCount, "replicas", 3, "number of controller replicas: 1, 3 or 5")
 	flags.StringVar(&config.StoreDirectory, "store-directory", "", "existing directory for the switches' table stores, such as a tmpfs (default: the output directory)")
+	flags.StringVar(&config.ClusterDirectory, "cluster-directory", "",
+		"directory of the Raft logs and the daemons' output, which a run replaces (default: cluster in the output directory)")
 	flags.StringVar(&config.ProgramDirectory, "program-directory", "", "directory of fabric-controller and fabric-switch (default: that of fabric-lab)")
 	flags.IntVar(&config.ReplicaCPUCount, "replica-cpus", 0, "if positive, reserve this many CPUs for the replicas and a third as many for the lab")
+	flags.IntVar(&config.SwitchCPUCount, "switch-cpus", 0, "if positive, confine all switches to this many CPUs")
 	flags.IntVar(&config.SwitchNiceIncrement, "switch-nice", 5, "if positive, run the switches under SCHED_BATCH with this much lower priority")
 	flags.IntVar(&config.SwitchProcessorCount, "switch-processors", cluster.DefaultSwitchProcessorCount,
 		"GOMAXPROCS of each switch; 1 needs less CPU, but then no packet is forwarded in parallel with a change")
@@ -45,6 +55,13 @@ func newRunCommand() *cobra.Command {
 	// It exercises POST /v1/transactions, but limits a tenant to one change per round trip; see journal/lab-queues.md.
 	flags.BoolVar(&config.SendsOneAtATime, "one-at-a-time", false,
 		"send each change in its own request after its tenant's previous result, instead of through the client's queue")
+	// It saves most of a large run's fixed time, and is off because it checks less; see journal/lab-cost.md.
+	flags.IntVar(&config.FinalTableCount, "final-tables", 0,
+		"if positive, compare only about this many final tables, and those of all hosts with a fault")
+	flags.DurationVar(&config.Impairment.Jitter, "jitter", 0, "delay each TCP segment to or from a replica by a random time up to this")
+	flags.Float64Var(&config.Impairment.LossPercent, "loss-percent", 0, "drop this percentage of the TCP segments to or from a replica")
+	flags.BoolVar(&isIsolated, "isolated", false, "this process has a new network namespace")
+	cobra.CheckErr(flags.MarkHidden("isolated"))
 	flags.BoolVar(&config.Profiling.IncludesReplicas, "profile-replicas", false, "write a CPU profile of each replica to the output directory")
 	flags.IntVar(&config.Profiling.SwitchCount, "profile-switches", 0, "write a CPU profile of each of this many switches")
 	flags.BoolVar(&config.Profiling.IncludesLab, "profile-lab", false, "write a CPU profile of this process")
@@ -52,7 +69,22 @@ func newRunCommand() *cobra.Command {
 		"also write an execution trace of each profiled process, this long and from the middle of the run")
 	flags.StringSliceVar(&config.Addresses, "addresses", nil, "IP address or host name of every machine of a sharded run")
 	flags.IntVar(&config.ShardIndex, "shard-index", 0, "index of this machine in --addresses")
+	flags.BoolVar(&config.HasDedicatedMachines, "dedicated-machines", false,
+		"run only the API client on the first machine, and only a replica on each of the next")
 	flags.StringVar(&config.SecretFile, "secret-file", "", "file with a secret that all shards share")
 	requireFlags(command, "workload", "output-directory")
 	return command
+}
+
+// repeatInNamespace runs this command line in new user and network namespaces.
+func repeatInNamespace(command *cobra.Command) error {
+	executable, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	child := exec.CommandContext(command.Context(), executable, os.Args[1:]...)
+	child.Args = append(child.Args, "--isolated")
+	child.Stdout, child.Stderr = command.OutOrStdout(), command.ErrOrStderr()
+	child.Cancel = func() error { return child.Process.Signal(os.Interrupt) }
+	return deployment.RunIsolated(child)
 }

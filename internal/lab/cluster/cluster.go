@@ -52,7 +52,7 @@ func Start(ctx context.Context, config Config) (*Cluster, error) {
 	if err := config.complete(); err != nil {
 		return nil, err
 	}
-	replicaCPUs, switchCPUs, err := divideCPUs(config.ReplicaCPUCount)
+	replicaCPUs, switchCPUs, err := config.divideCPUs()
 	if err != nil {
 		return nil, err
 	}

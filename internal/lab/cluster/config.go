@@ -13,7 +13,8 @@ import (
 )
 
 const (
-	defaultReplicaCount = 3
+	// DefaultReplicaCount is the size of a typical cluster.
+	DefaultReplicaCount = 3
 	hostsPerRack        = 40
 	// MaxHostCount leaves a part of the loopback block for changes of tunnel address.
 	MaxHostCount = 50000
@@ -67,10 +68,14 @@ type Config struct {
 	// ReplicaCPUCount, if positive, gives the replicas that many CPUs of their own, as on real hosts.
 	// It is off by default because a small machine has no CPU to spare; see journal/lab-cost.md.
 	ReplicaCPUCount int
+	// SwitchCPUCount, if positive, confines all switches to that many CPUs.
+	SwitchCPUCount int
 
 	// Machines holds the address of each shard. It is empty if the cluster runs on one machine.
 	Machines   []netip.Addr
 	ShardIndex int
+	// DedicatedShardCount is 0, or 1 + ReplicaCount if the API client and each replica have a shard without switches.
+	DedicatedShardCount int
 	// TopicLog connects the shards. It is required if Machines is set.
 	TopicLog *topiclog.Log
 }
@@ -83,13 +88,16 @@ func GetDefaultProgramDirectory() (string, error) {
 
 // complete fills in the defaults and validates config.
 func (config *Config) complete() (err error) {
-	config.ReplicaCount = cmp.Or(config.ReplicaCount, defaultReplicaCount)
+	config.ReplicaCount = cmp.Or(config.ReplicaCount, DefaultReplicaCount)
 	if count := config.ReplicaCount; count != 1 && count != 3 && count != 5 {
 		return fmt.Errorf("replica count is %d, expected 1, 3 or 5", count)
 	}
 	config.SwitchProcessorCount = cmp.Or(config.SwitchProcessorCount, DefaultSwitchProcessorCount)
 	if config.SwitchProcessorCount < 1 {
 		return fmt.Errorf("switch processor count is %d, expected at least 1", config.SwitchProcessorCount)
+	}
+	if count := config.DedicatedShardCount; count > 0 && len(config.Machines) <= count {
+		return fmt.Errorf("address count is %d, expected more than the %d dedicated machines", len(config.Machines), count)
 	}
 	if len(config.Hosts) > MaxHostCount {
 		return fmt.Errorf("host count is %d, expected at most %d", len(config.Hosts), MaxHostCount)
@@ -109,26 +117,29 @@ func (config *Config) complete() (err error) {
 	return nil
 }
 
-// divideCPUs gives the replicas the first replicaCPUCount CPUs of this process, leaves a third as
-// many to the lab, and gives the rest to the switches. It returns nil sets for 0.
-func divideCPUs(replicaCPUCount int) (replicaCPUs, switchCPUs *unix.CPUSet, err error) {
-	if replicaCPUCount == 0 {
-		return nil, nil, nil
-	}
+// divideCPUs gives the replicas the first ReplicaCPUCount CPUs of this process, and leaves a third as many to the lab.
+// The switches get the rest, or the last SwitchCPUCount of them. A nil set is no restriction.
+func (config *Config) divideCPUs() (replicaCPUs, switchCPUs *unix.CPUSet, err error) {
 	replicaCPUs, switchCPUs = &unix.CPUSet{}, &unix.CPUSet{}
 	if err := unix.SchedGetaffinity(0, switchCPUs); err != nil {
 		return nil, nil, os.NewSyscallError("sched_getaffinity", err)
 	}
-	switchCPUCount := switchCPUs.Count() - replicaCPUCount - replicaCPUCount/3
-	if replicaCPUCount < 0 || switchCPUCount < 1 {
+	remainingCount := switchCPUs.Count() - config.ReplicaCPUCount - config.ReplicaCPUCount/3
+	if config.ReplicaCPUCount < 0 || remainingCount < 1 {
 		return nil, nil, fmt.Errorf("replica CPU count is %d, expected 0 to less than three quarters of %d",
-			replicaCPUCount, switchCPUs.Count())
+			config.ReplicaCPUCount, switchCPUs.Count())
 	}
-	for cpu := 0; switchCPUs.Count() > switchCPUCount; cpu++ {
-		if switchCPUs.IsSet(cpu) && replicaCPUs.Count() < replicaCPUCount {
+	if config.SwitchCPUCount < 0 || config.SwitchCPUCount > remainingCount {
+		return nil, nil, fmt.Errorf("switch CPU count is %d, expected 0 to %d", config.SwitchCPUCount, remainingCount)
+	}
+	for cpu := 0; switchCPUs.Count() > cmp.Or(config.SwitchCPUCount, remainingCount); cpu++ {
+		if switchCPUs.IsSet(cpu) && replicaCPUs.Count() < config.ReplicaCPUCount {
 			replicaCPUs.Set(cpu)
 		}
 		switchCPUs.Clear(cpu)
+	}
+	if config.ReplicaCPUCount == 0 {
+		replicaCPUs = nil
 	}
 	return replicaCPUs, switchCPUs, nil
 }

@@ -20,6 +20,12 @@ const (
 	maxPort           = 16384
 )
 
+// On a single machine, all connections of clients, switches and other replicas go to a replica's port in this range.
+const (
+	FirstReplicaPort = apiPort
+	LastReplicaPort  = firstStreamPort
+)
+
 // maxReplicaCount is the number of loopback addresses that are set aside for replicas.
 const maxReplicaCount = 31
 
@@ -38,7 +44,7 @@ func (l layout) hasMachinePerReplica() bool { return len(l.config.Machines) >= l
 
 func (l layout) getReplicaShard(replicaIndex int) int {
 	if l.hasMachinePerReplica() {
-		return replicaIndex
+		return min(1, l.config.DedicatedShardCount) + replicaIndex
 	}
 	return 0
 }
@@ -46,7 +52,7 @@ func (l layout) getReplicaShard(replicaIndex int) int {
 // getReplicaIP returns the address of the API and of the peer connections. No two replicas share it.
 func (l layout) getReplicaIP(replicaIndex int) netip.Addr {
 	if l.hasMachinePerReplica() {
-		return l.config.Machines[replicaIndex]
+		return l.config.Machines[l.getReplicaShard(replicaIndex)]
 	}
 	return l.block.GetAddress(replicaIndex)
 }
@@ -58,7 +64,13 @@ func (l layout) getStreamAddress(replicaIndex int) netip.AddrPort {
 	return netip.AddrPortFrom(l.getReplicaIP(replicaIndex), firstStreamPort)
 }
 
-func (l layout) getHostShard(hostIndex int) int { return hostIndex % max(1, len(l.config.Machines)) }
+func (l layout) getHostShardCount() int {
+	return max(1, len(l.config.Machines)) - l.config.DedicatedShardCount
+}
+
+func (l layout) getHostShard(hostIndex int) int {
+	return l.config.DedicatedShardCount + hostIndex%l.getHostShardCount()
+}
 
 func (l layout) getHostLoopbackIP(hostIndex int) netip.Addr {
 	return l.block.GetAddress(maxReplicaCount + hostIndex)
@@ -66,7 +78,7 @@ func (l layout) getHostLoopbackIP(hostIndex int) netip.Addr {
 
 // getTunnelAddress returns a host's address after changeCount changes of address.
 func (l layout) getTunnelAddress(hostIndex, changeCount int) (netip.AddrPort, error) {
-	machineCount := max(1, len(l.config.Machines))
+	machineCount := l.getHostShardCount()
 	hostsPerMachine := (len(l.config.Hosts) + machineCount - 1) / machineCount
 	slot := hostIndex/machineCount + changeCount*hostsPerMachine
 	switch {

@@ -4,16 +4,21 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"net/netip"
 	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"norvale.example/fabric/client"
+	"norvale.example/fabric/internal/lab/cluster/clock"
 	"norvale.example/fabric/internal/lab/cluster/partition"
 )
+
+const minSnapshotInterval = 500 * time.Millisecond
 
 // A Replica is one fabric-controller process.
 type Replica struct {
@@ -137,4 +142,35 @@ func (cluster *Cluster) WaitForVoters(ctx context.Context, replicas ...*Replica)
 			return err
 		})
 	})
+}
+
+// WaitForSnapshot returns when a replica has created the temporary file of a new snapshot. It needs a single machine.
+func (cluster *Cluster) WaitForSnapshot(ctx context.Context) error {
+	if cluster.layout.isSharded() {
+		return errors.New("a sharded cluster cannot wait for a snapshot")
+	}
+	listFiles := func() (paths []string) {
+		for _, replica := range cluster.Replicas {
+			_ = filepath.WalkDir(replica.LogDirectory, func(path string, _ fs.DirEntry, _ error) error {
+				if strings.Contains(filepath.Base(path), "snapshot-") {
+					paths = append(paths, path)
+				}
+				return nil // The replica may remove files during the walk.
+			})
+		}
+		return paths
+	}
+	// The replicas write their snapshots at about the same time, so one that begins soon after another's does not count.
+	for lastSeen := clock.Now(); ; {
+		if err := clock.Sleep(ctx, minPollInterval); err != nil {
+			return fmt.Errorf("no replica began a snapshot: %w", err)
+		}
+		if len(listFiles()) == 0 {
+			continue
+		}
+		if clock.Now()-lastSeen > minSnapshotInterval {
+			return nil
+		}
+		lastSeen = clock.Now()
+	}
 }

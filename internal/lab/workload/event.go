@@ -39,6 +39,7 @@ const (
 	EventRestartAll       = "controller_restart_all"      // downtime_ms, disk?
 	EventLeaderPartition  = "controller_leader_partition" // duration_ms
 	EventAwaitRecovery    = "controller_await_recovery"   // Delays later replica events until every replica is a ready voter.
+	EventAwaitSnapshot    = "controller_await_snapshot"   // Delays later replica events until a replica begins a snapshot.
 	EventReplicaSelect    = "replica_select"              // replica, alias; only defines the alias
 	EventReplicaKill      = "replica_kill"                // replica, disk? (as in host_kill)
 	EventReplicaTerminate = "replica_terminate"           // replica; SIGTERM, and later replica events wait for the exit

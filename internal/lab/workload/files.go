@@ -2,7 +2,6 @@ package workload
 
 import (
 	"bytes"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -12,6 +11,7 @@ import (
 	jsonv2 "github.com/go-json-experiment/json"
 
 	"norvale.example/fabric/client"
+	"norvale.example/fabric/internal/lab/workload/jsonlines"
 )
 
 const (
@@ -58,20 +58,9 @@ func Load(directory string) (*Workload, error) {
 	return w, nil
 }
 
-func (w *Workload) decodeEvents(data []byte) error {
-	lineNumber := 0
-	for line := range bytes.Lines(data) {
-		lineNumber++
-		if len(bytes.TrimSpace(line)) == 0 {
-			continue
-		}
-		var event Event
-		if err := jsonv2.Unmarshal(line, &event, strictRules); err != nil {
-			return fmt.Errorf("line %d: %w", lineNumber, err)
-		}
-		w.Events = append(w.Events, event)
-	}
-	return nil
+func (w *Workload) decodeEvents(data []byte) (err error) {
+	w.Events, err = jsonlines.Decode[Event](data, func(line []byte, event any) error { return jsonv2.Unmarshal(line, event, strictRules) })
+	return err
 }
 
 // Save writes w to directory, which it creates if necessary.
@@ -88,12 +77,9 @@ func (w *Workload) Save(directory string) error {
 }
 
 func writeLines[T any](path string, values ...T) error {
-	var buffer bytes.Buffer
-	encoder := json.NewEncoder(&buffer)
-	for index := range values {
-		if err := encoder.Encode(&values[index]); err != nil {
-			return fmt.Errorf("encode %s: %w", path, err)
-		}
+	data, err := jsonlines.Encode(values)
+	if err != nil {
+		return fmt.Errorf("encode %s: %w", path, err)
 	}
-	return os.WriteFile(path, buffer.Bytes(), 0o644)
+	return os.WriteFile(path, data, 0o644)
 }

@@ -33,6 +33,17 @@ type Traffic struct {
 	ProbeFlows            []ProbeFlow        `json:"probe_flows,omitempty"`
 	// NoisyTenants names the tenants that send expensive API requests throughout the run.
 	NoisyTenants []string `json:"noisy_tenants,omitempty"`
+	// UnrecordedChanges may be nil.
+	UnrecordedChanges *UnrecordedChanges `json:"unrecorded_changes,omitempty"`
+}
+
+// UnrecordedChanges are drawn during the run, for loads whose events and history would not fit in memory. They belong to
+// tenants of their own, which are deleted at End. The history has only their number.
+type UnrecordedChanges struct {
+	End               Milliseconds `json:"end_ms"`
+	ChangesPerSecond  float64      `json:"changes_per_second"`
+	SessionCount      int          `json:"session_count"`
+	TenantsPerSession int          `json:"tenants_per_session"`
 }
 
 // Values of Phase.DestinationPorts. The default is PortsService.

@@ -16,6 +16,9 @@ const (
 	maxTime      Milliseconds = 24 * 60 * 60 * 1000
 	maxRate      float64      = 100_000_000
 	maxFlowCount int          = 50_000_000
+
+	maxSessionCount      = 5000
+	maxTenantsPerSession = 5000
 )
 
 var (
@@ -28,7 +31,7 @@ var (
 		EventReplicaSelect, EventReplicaKill, EventReplicaRestart, EventReplicaPause, EventReplicaResume, EventReplicaPartition,
 		EventReplicaHeal, EventReplicaDiskFull, EventReplicaDiskFree, EventReplicaDiskCopy, EventReplicaClockJump, EventReplicaTerminate,
 	}
-	clusterEventTypes = []string{EventLeaderKill, EventRestartAll, EventLeaderPartition, EventAwaitRecovery}
+	clusterEventTypes = []string{EventLeaderKill, EventRestartAll, EventLeaderPartition, EventAwaitRecovery, EventAwaitSnapshot}
 	protocols         = []string{client.ProtocolTCP, client.ProtocolUDP, client.ProtocolICMP}
 )
 
@@ -137,6 +140,9 @@ func validateChange(event *Event) error {
 }
 
 func (n names) validateTraffic(traffic *Traffic) error {
+	if err := validateUnrecordedChanges(traffic.UnrecordedChanges); err != nil {
+		return fmt.Errorf("unrecorded_changes: %w", err)
+	}
 	for protocol, share := range traffic.ProtocolShares {
 		if err := cmp.Or(checkChoice("key", protocol, protocols...), checkRange(protocol, share, 0, 1)); err != nil {
 			return fmt.Errorf("protocol_shares: %w", err)
@@ -173,6 +179,18 @@ func (n names) validatePhase(phase Phase) error {
 		checkInterval(phase.Start, phase.End),
 		checkRange("new_flows_per_second", phase.NewFlowsPerSecond, 0, maxRate),
 		checkOption("destination_ports", phase.DestinationPorts, PortsService, PortsUniform),
+	)
+}
+
+func validateUnrecordedChanges(changes *UnrecordedChanges) error {
+	if changes == nil {
+		return nil
+	}
+	return cmp.Or(
+		checkInterval(0, changes.End),
+		checkRange("changes_per_second", changes.ChangesPerSecond, 1, maxRate),
+		checkRange("session_count", changes.SessionCount, 1, maxSessionCount),
+		checkRange("tenants_per_session", changes.TenantsPerSession, 1, maxTenantsPerSession),
 	)
 }
 

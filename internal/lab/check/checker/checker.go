@@ -96,6 +96,7 @@ func Check(h *history.History) *report.Report {
 		Settings:           h.Manifest.Settings,
 		NoisyRequestCounts: h.Manifest.NoisyRequestCounts,
 		CPUStealShare:      h.Manifest.CPUStealShare,
+		ClockError:         workload.ToMilliseconds(h.ClockError / 2),
 	}}
 	for _, name := range checkNames {
 		c.results[name] = &result{check: report.Check{Name: name, Status: report.StatusPassed}}
@@ -112,7 +113,7 @@ func Check(h *history.History) *report.Report {
 	var group sync.WaitGroup
 	for _, check := range []func(){
 		c.checkLinearizability, c.checkConflicts, c.checkEnforcementStatus, c.checkFinalTables, c.checkProbeVerdicts,
-		c.measureResyncs, c.measureResources, func() { c.checkPackets(changes) },
+		c.measureResyncs, c.measureResources, c.measureMemory, c.countElections, func() { c.checkPackets(changes) },
 	} {
 		group.Go(check)
 	}

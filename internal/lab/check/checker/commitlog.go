@@ -95,6 +95,9 @@ func (c *checker) replayCommits() {
 		saved = append(saved, observation{commit.End, commit.Version})
 		proposed = append(proposed, observation{latestStart, commit.Version})
 	}
+	for _, commits := range c.UnrecordedCommits {
+		proposed = append(proposed, observation{commits.Start, commits.HighestVersion})
+	}
 	c.log.saved, c.log.proposed = newProgress(saved), newProgress(proposed)
 }
 

@@ -62,6 +62,9 @@ func (c *checker) checkSingleApplication() {
 	result := c.results[CheckSingleApplication]
 	result.addChecked(len(c.Transactions))
 	var unknownCount uint64
+	for _, commits := range c.UnrecordedCommits {
+		unknownCount += uint64(commits.Count)
+	}
 	for index := range c.Transactions {
 		transaction := &c.Transactions[index]
 		if commit := newCommit(transaction); commit != nil {

@@ -64,8 +64,8 @@ func (p *packetChecker) checkDelivery(delivery *history.Delivery) {
 // hasSameTunnelIP reports whether a receiver cannot tell two hosts apart. The hosts of one shard share
 // their machine's IP address, unless the run has only one shard.
 func (p *packetChecker) hasSameTunnelIP(a, b int) bool {
-	shardCount := p.Manifest.ShardCount
-	return a == b || shardCount > 1 && a%shardCount == b%shardCount
+	hostShardCount := p.Manifest.ShardCount - p.Manifest.DedicatedShardCount
+	return a == b || p.Manifest.ShardCount > 1 && a%hostShardCount == b%hostShardCount
 }
 
 // mayBeTracked reports whether a packet of the reverse connection may have reached the sender of a reply

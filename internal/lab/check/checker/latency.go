@@ -2,6 +2,7 @@ package checker
 
 import (
 	"fmt"
+	"net/http"
 	"slices"
 	"time"
 
@@ -112,23 +113,32 @@ func (c *checker) measureChanges() changeTimes {
 		withHealthyDisks = append(withHealthyDisks, p.lastWithHealthyDisk-scheduled)
 		bySpan.addSample(getSpanClass(len(commit.affectedHosts)), p.last-scheduled)
 		byStage.addSample("schedule_to_send", sent-scheduled)
+		byStage.addSample("schedule_to_submit", sent-scheduled-commit.transaction.QueueDelay)
 		byStage.addSample("send_to_response", commit.End-sent)
 		byStage.addSample("send_to_first_switch", p.first-sent)
 		byStage.addSample("first_to_last_switch", p.last-p.first)
 		c.report.MaxPropagation = max(c.report.MaxPropagation, workload.ToMilliseconds(p.last-commit.End))
 	}
+	answersByLabel := samples{}
+	var answers []time.Duration
 	for _, answer := range c.Enforcements {
 		if commit := c.log.findCommit(answer.Version); commit != nil && commit.Start > 0 && answer.Enforced && answer.Host == nil {
 			byStage.addSample("send_to_enforced_answer", answer.End-commit.Start)
 			if isFullyReachable[commit] && !c.awaitsUnreachableHost(commit) {
 				byStage.addSample("send_to_enforced_answer_all_reachable", answer.End-commit.Start)
+				if event := c.getEvent(commit.transaction.EventIndex); event != nil {
+					answers = append(answers, answer.End-event.At.Duration())
+					answersByLabel.addSample(event.Label, answer.End-event.At.Duration())
+				}
 			}
 		}
 	}
 	c.report.LatencyBySpan, c.report.LatencyByStage = bySpan.summarize(), byStage.summarize()
+	c.report.AnswerLatency, c.report.AnswerLatencyByLabel = report.NewDistribution(answers), answersByLabel.summarize()
 	c.report.LatencyWithRejoins = report.NewDistribution(withRejoins)
 	c.report.HealthyDiskLatency = report.NewDistribution(withHealthyDisks)
 	c.countChanges(changes)
+	c.countLoad()
 	c.summarizeLatencies(changes)
 	return changes
 }
@@ -188,6 +198,21 @@ func (c *checker) countChanges(changes changeTimes) {
 	}
 	r.OfferedChangeRate = float64(r.ChangeCount) / duration.Seconds()
 	r.AchievedChangeRate = float64(r.ChangeCount-r.FailedChangeCount) / lastResponse.Seconds()
+}
+
+// countLoad counts the unrecorded changes, and the refusals for overload.
+func (c *checker) countLoad() {
+	for _, commits := range c.UnrecordedCommits {
+		c.report.UnrecordedChangeCount += commits.Count
+		c.report.ThrottledCount += commits.ThrottledCount
+	}
+	for index := range c.Transactions {
+		for _, attempt := range c.Transactions[index].Attempts {
+			if attempt.Status == http.StatusTooManyRequests && c.Transactions[index].EventIndex != history.NoEvent {
+				c.report.ThrottledCount++
+			}
+		}
+	}
 }
 
 // countRefusals returns the number of attempts before the first definite answer.

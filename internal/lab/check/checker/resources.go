@@ -1,8 +1,13 @@
 package checker
 
 import (
+	"maps"
+	"slices"
+	"time"
+
 	"norvale.example/fabric/internal/lab/check/history"
 	"norvale.example/fabric/internal/lab/check/report"
+	"norvale.example/fabric/internal/lab/workload"
 )
 
 const bytesPerMebibyte = 1 << 20
@@ -50,5 +55,41 @@ func (c *checker) measureResources() {
 		} else if fault.Disk != "" {
 			c.report.FaultCounts[role+"_disk_"+fault.Disk]++
 		}
+	}
+}
+
+// measureMemory merges the shards' memory samples.
+func (c *checker) measureMemory() {
+	c.report.Memory = map[string][]report.MemorySample{}
+	for _, role := range []string{history.RoleReplica, history.RoleSwitch} {
+		totals := map[time.Duration]history.Memory{}
+		for _, sample := range c.Memory {
+			if total := totals[sample.Elapsed]; sample.Role == role && sample.NodeCount > 0 {
+				total.NodeCount += sample.NodeCount
+				total.TotalRSS += sample.TotalRSS
+				total.MaxRSS = max(total.MaxRSS, sample.MaxRSS)
+				totals[sample.Elapsed] = total
+			}
+		}
+		for _, elapsed := range slices.Sorted(maps.Keys(totals)) {
+			total := totals[elapsed]
+			c.report.Memory[role] = append(c.report.Memory[role], report.MemorySample{
+				At:      workload.ToMilliseconds(elapsed),
+				MeanRSS: float64(total.TotalRSS/total.NodeCount) / bytesPerMebibyte,
+				MaxRSS:  float64(total.MaxRSS) / bytesPerMebibyte,
+			})
+		}
+	}
+}
+
+// countElections ignores term 0, which a replica reports until it has read its log.
+func (c *checker) countElections() {
+	var terms []uint64
+	for _, counters := range c.Counters {
+		terms = append(terms, counters.StartTerm, counters.EndTerm)
+	}
+	terms = slices.DeleteFunc(terms, func(term uint64) bool { return term == 0 })
+	if len(terms) > 0 {
+		c.report.ElectionCount = slices.Max(terms) - slices.Min(terms)
 	}
 }

@@ -11,6 +11,7 @@ import (
 func (c *checker) measureResyncs() {
 	for _, counters := range c.Counters {
 		if counters.End > 0 {
+			c.report.ResyncCount += counters.ResyncCount
 			c.report.ResyncEntryCount += counters.ResyncEntryCount
 			c.report.ResyncByteCount += counters.ResyncByteCount
 		}

@@ -42,6 +42,7 @@ func (c *checker) checkFinalTables() {
 		case c.hosts[host].getUnreachableTime(c.Manifest.End) != never:
 		case table == nil:
 			result.markIncomplete("the table of %s was not recorded", c.getHostName(host))
+		case table.IsSkipped:
 		case table.Error != "":
 			result.markIncomplete("the table of %s could not be read: %s", c.getHostName(host), table.Error)
 		default:

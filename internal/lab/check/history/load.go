@@ -1,7 +1,6 @@
 package history
 
 import (
-	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -14,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"norvale.example/fabric/internal/lab/workload"
+	"norvale.example/fabric/internal/lab/workload/jsonlines"
 )
 
 // UnknownPacket is the Delivery.Packet, in a History, of a packet that no shard injected.
@@ -23,7 +23,7 @@ const UnknownPacket PacketID = math.MaxUint64
 // Injection.Flow is an index in Flows, and Delivery.Packet is an index in Injections.
 type History struct {
 	Workload *workload.Workload
-	Manifest Manifest // Of shard 0.
+	Manifest Manifest // Of shard 0, with the total LostReportCount and the highest CPUStealShare.
 	// ClockError bounds the error of the difference between times recorded by two shards.
 	ClockError time.Duration
 
@@ -39,6 +39,9 @@ type History struct {
 	Usages          []Usage
 	Counters        []Counters
 	Failures        []Failure
+	Memory          []Memory
+
+	UnrecordedCommits []UnrecordedCommits
 
 	Flows      []Flow
 	Injections []Injection
@@ -76,8 +79,10 @@ func Load(outputDirectories ...string) (*History, error) {
 	if err := group.Wait(); err != nil {
 		return nil, err
 	}
-	for _, s := range shards {
+	for _, s := range shards[1:] {
 		h.ClockError = max(h.ClockError, 2*s.ClockError)
+		h.Manifest.LostReportCount += s.LostReportCount
+		h.Manifest.CPUStealShare = max(h.Manifest.CPUStealShare, s.CPUStealShare)
 	}
 	for index := range h.Deliveries {
 		h.Deliveries[index].Packet = resolvePacket(h.Deliveries[index].Packet, firstInjections)
@@ -138,13 +143,11 @@ func decodeFiles(shards []shard, name string, decode func(data []byte, origin ti
 }
 
 func (h *History) addRecords(data []byte, origin time.Duration) error {
-	lineNumber := 0
-	for line := range bytes.Lines(data) {
-		lineNumber++
-		var record Record
-		if err := json.Unmarshal(line, &record); err != nil {
-			return fmt.Errorf("line %d: %w", lineNumber, err)
-		}
+	records, err := jsonlines.Decode[Record](data, json.Unmarshal)
+	if err != nil {
+		return err
+	}
+	for _, record := range records {
 		if record.Transaction != nil {
 			for index := range record.Transaction.Attempts {
 				record.Transaction.Attempts[index].subtractOrigin(origin)
@@ -162,6 +165,8 @@ func (h *History) addRecords(data []byte, origin time.Duration) error {
 		appendRecord(&h.Usages, record.Usage, origin)
 		appendRecord(&h.Counters, record.Counters, origin)
 		appendRecord(&h.Failures, record.Failure, origin)
+		appendRecord(&h.Memory, record.Memory, origin)
+		appendRecord(&h.UnrecordedCommits, record.UnrecordedCommits, origin)
 	}
 	return nil
 }

@@ -85,7 +85,7 @@ const (
 	AppliedRestored                 // The stored table, without a controller.
 )
 
-// An Applied is a switch's report that it forwards by a version. At is its time of arrival.
+// An Applied is a switch's report that it forwards by a version. At is its time of arrival on the switch's machine.
 type Applied struct {
 	At      time.Duration
 	Version uint64

@@ -1,8 +1,8 @@
 // Package history stores what the lab sent, received and injected during a run. It holds raw
 // observations only; package checker judges them.
 //
-// Each machine of a run is a shard and writes its own directory. Shard 0 makes all API calls and
-// receives all applied reports, so every latency is measured on one clock.
+// Each machine of a run is a shard and writes its own directory. Shard 0 makes all API calls.
+// Each shard records the packets and the applied reports of its own switches.
 //
 // All times are offsets from an arbitrary origin on the recording shard's monotonic clock. Load
 // converts them to offsets from the start of the events (Manifest.Origin). A host is identified by
@@ -24,6 +24,8 @@ type Manifest struct {
 	ShardIndex    int `json:"shard_index"`
 	ShardCount    int `json:"shard_count"`
 	ReplicaCount  int `json:"replica_count"`
+	// DedicatedShardCount is the number of shards, from shard 0 on, that run no switches.
+	DedicatedShardCount int `json:"dedicated_shard_count,omitempty"`
 	// Origin is at_ms=0 on this shard's clock, and differs from shard 0's by at most ClockError.
 	Origin     time.Duration `json:"origin_ns"`
 	ClockError time.Duration `json:"clock_error_ns"`
@@ -70,6 +72,16 @@ type Transaction struct {
 	EventIndex int                `json:"event_index"`
 	Operations []client.Operation `json:"operations"`
 	Attempts   []Attempt          `json:"attempts"`
+	// QueueDelay is the time from the submission to a queue until the first attempt.
+	QueueDelay time.Duration `json:"queue_delay_ns,omitempty"`
+}
+
+// UnrecordedCommits counts changes of workload.UnrecordedChanges that were committed during an interval.
+type UnrecordedCommits struct {
+	Interval
+	Count          int    `json:"count"`
+	HighestVersion uint64 `json:"highest_version"`
+	ThrottledCount int    `json:"throttled_count,omitempty"` // Responses with status 429.
 }
 
 // An Outcome is what a client learned from an attempt.
@@ -197,10 +209,11 @@ type SocketOverflow struct {
 
 // A Table is a switch's installed table, read after the last transaction.
 type Table struct {
-	Host     int              `json:"host"`
-	Version  uint64           `json:"version"`
-	Segments []SegmentSummary `json:"segments"`
-	Error    string           `json:"error,omitempty"` // Why the table could not be read.
+	Host      int              `json:"host"`
+	Version   uint64           `json:"version"`
+	Segments  []SegmentSummary `json:"segments"`
+	Error     string           `json:"error,omitempty"`   // Why the table could not be read.
+	IsSkipped bool             `json:"skipped,omitempty"` // The table is not in the sample that the run was asked to read.
 }
 
 // A SegmentSummary identifies the entries of one network; see model.Segment.
@@ -228,6 +241,15 @@ type Usage struct {
 	ThreadCount int           `json:"thread_count"`
 }
 
+// A Memory is the resident memory, in bytes, of one shard's running daemons of one role.
+type Memory struct {
+	Elapsed   time.Duration `json:"elapsed_ns"` // Nominal, and equal on all shards.
+	Role      string        `json:"role"`
+	NodeCount int           `json:"node_count"`
+	TotalRSS  int           `json:"total_rss_bytes"`
+	MaxRSS    int           `json:"max_rss_bytes"`
+}
+
 // Counters are the increases of one replica's metrics during an interval.
 type Counters struct {
 	Interval
@@ -235,6 +257,10 @@ type Counters struct {
 	SwitchMessageCount uint64 `json:"switch_message_count"` // Sent to and received from switches.
 	ResyncEntryCount   uint64 `json:"resync_entry_count"`
 	ResyncByteCount    uint64 `json:"resync_byte_count"`
+	ResyncCount        uint64 `json:"resync_count"`
+	// These are the Raft terms at the two ends of the interval.
+	StartTerm uint64 `json:"start_term"`
+	EndTerm   uint64 `json:"end_term"`
 }
 
 // A Failure is an event that invalidates the run, such as a daemon that exited by itself or a fault
@@ -257,4 +283,7 @@ type Record struct {
 	Usage          *Usage          `json:"usage,omitempty"`
 	Counters       *Counters       `json:"counters,omitempty"`
 	Failure        *Failure        `json:"failure,omitempty"`
+	Memory         *Memory         `json:"memory,omitempty"`
+
+	UnrecordedCommits *UnrecordedCommits `json:"unrecorded_commits,omitempty"`
 }

@@ -30,7 +30,9 @@ type Report struct {
 	ShardCount      int          `json:"shard_count"`
 	Duration        milliseconds `json:"duration_ms"`
 	TimeBoundFactor float64      `json:"time_bound_factor"`
-	CPUStealShare   float64      `json:"cpu_steal_share"` // On the machine of shard 0.
+	CPUStealShare   float64      `json:"cpu_steal_share"` // On the machine with the most.
+	// ClockError bounds the error of each enforcement latency in a sharded run.
+	ClockError milliseconds `json:"clock_error_ms"`
 	// Settings holds the conditions of the run, among them each setting of a daemon that differs from the package's.
 	Settings map[string]string `json:"settings,omitempty"`
 
@@ -41,15 +43,17 @@ type Report struct {
 	InstalledEntryCount int          `json:"installed_entry_count"`
 	MaxWriteOutage      milliseconds `json:"max_write_outage_ms"`    // From a leader's death to the next commit.
 	MaxQuorumRecovery   milliseconds `json:"max_quorum_recovery_ms"` // From a quorum's return to the next commit.
+	ElectionCount       uint64       `json:"election_count"`         // The increase of the Raft term.
 	// These compare the time during traffic phases with the rest of the run.
 	PhaseLatencyIncrease milliseconds `json:"phase_p99_increase_ms,omitempty"`
 	PhaseMessageRatio    float64      `json:"phase_switch_message_ratio,omitempty"`
 
 	NoisyRequestCounts map[string]int `json:"noisy_request_counts,omitempty"` // By pattern and outcome.
 
-	FaultCounts map[string]int       `json:"fault_counts"`
-	Resources   map[string]Resources `json:"resources"` // By role.
-	Checks      []Check              `json:"checks"`
+	FaultCounts map[string]int            `json:"fault_counts"`
+	Resources   map[string]Resources      `json:"resources"` // By role.
+	Memory      map[string][]MemorySample `json:"memory"`    // By role.
+	Checks      []Check                   `json:"checks"`
 }
 
 // Changes are the figures of the workload's changes.
@@ -60,11 +64,17 @@ type Changes struct {
 	RefusedAttemptCount int     `json:"refused_attempt_count"` // Refused, or with an unknown outcome.
 	OfferedChangeRate   float64 `json:"offered_changes_per_second"`
 	AchievedChangeRate  float64 `json:"achieved_changes_per_second"`
+	// UnrecordedChangeCount is not part of the figures above.
+	UnrecordedChangeCount int `json:"unrecorded_change_count"`
+	ThrottledCount        int `json:"throttled_count"` // Refusals with status 429, also of unrecorded changes.
 
 	// Latency runs from at_ms until the last affected reachable switch has applied the change.
 	Latency        Distribution            `json:"enforcement_latency_ms"`
 	LatencyByLabel map[string]Distribution `json:"enforcement_latency_ms_by_label"`
 	LatencyBySpan  map[string]Distribution `json:"enforcement_latency_ms_by_span"`
+	// AnswerLatency runs from at_ms until the API says "enforced", for the changes that await no switch with a fault.
+	AnswerLatency        Distribution            `json:"enforced_answer_ms"`
+	AnswerLatencyByLabel map[string]Distribution `json:"enforced_answer_ms_by_label"`
 	// LatencyWithRejoins also waits for switches that are catching up after a fault.
 	LatencyWithRejoins Distribution            `json:"enforcement_latency_ms_with_rejoining_switches"`
 	LatencyByStage     map[string]Distribution `json:"stage_latency_ms"`
@@ -83,6 +93,8 @@ type Rejoins struct {
 	CatchUp    Distribution `json:"catch_up_ms"`
 	// MaxFaultRemoval is the longest time that the lab took to end a fault. CatchUp includes it.
 	MaxFaultRemoval milliseconds `json:"max_fault_removal_ms"`
+	// ResyncCount is the number of times that a switch has connected to a replica again.
+	ResyncCount uint64 `json:"resync_count"`
 	// ResyncEntryCount and ResyncByteCount were sent in resyncs, according to the replicas' metrics.
 	ResyncEntryCount uint64 `json:"resync_entry_count"`
 	ResyncByteCount  uint64 `json:"resync_byte_count"`
@@ -125,6 +137,13 @@ type Resources struct {
 	MaxPeakRSS     float64 `json:"max_peak_rss_mib"`
 	MeanPSS        float64 `json:"mean_pss_mib"`
 	MaxThreadCount int     `json:"max_thread_count"`
+}
+
+// A MemorySample is the resident memory of the running daemons of one role.
+type MemorySample struct {
+	At      milliseconds `json:"at_ms"`
+	MeanRSS float64      `json:"mean_rss_mib"`
+	MaxRSS  float64      `json:"max_rss_mib"`
 }
 
 // A Status is the verdict of a check.

@@ -26,12 +26,22 @@ func (r *Report) WriteSummary(output io.Writer) {
 	writeDistributions(table, "  label ", r.LatencyByLabel)
 	writeDistributions(table, "  span ", r.LatencyBySpan)
 	writeDistributions(table, "  stage ", r.LatencyByStage)
+	writeDistributions(table, "", map[string]Distribution{"answer": r.AnswerLatency})
+	writeDistributions(table, "  answer ", r.AnswerLatencyByLabel)
 	writeDistributions(table, "", map[string]Distribution{"enforcement with rejoining switches": r.LatencyWithRejoins, "catch-up": r.CatchUp})
 
 	fmt.Fprintln(table, "\nROLE\tNODES\tTOTAL CORES\tMAX RSS (MiB)\tMEAN PSS (MiB)")
 	for _, role := range slices.Sorted(maps.Keys(r.Resources)) {
 		resources := r.Resources[role]
 		fmt.Fprintf(table, "%s\t%d\t%.2f\t%.1f\t%.1f\n", role, resources.NodeCount, resources.TotalCores, resources.MaxPeakRSS, resources.MeanPSS)
+	}
+
+	for _, role := range slices.Sorted(maps.Keys(r.Memory)) {
+		fmt.Fprintf(table, "mean RSS of a %s over time (MiB):", role)
+		for _, sample := range r.Memory[role] {
+			fmt.Fprintf(table, " %.1f", sample.MeanRSS)
+		}
+		fmt.Fprintln(table)
 	}
 
 	if len(r.NoisyRequestCounts) > 0 {
@@ -47,6 +57,15 @@ func (r *Report) WriteSummary(output io.Writer) {
 	}
 
 	fmt.Fprintf(table, "\nhosts: %d, with %d installed entries; CPU steal: %.1f%%\n", r.HostCount, r.InstalledEntryCount, 100*r.CPUStealShare)
+	if r.ShardCount > 1 {
+		fmt.Fprintf(table, "clock error (ms): %.2f\n", r.ClockError)
+	}
+	fmt.Fprintf(table, "elections: %d\nresyncs: %d\n", r.ElectionCount, r.ResyncCount)
+	fmt.Fprintf(table, "write outage (ms): %.0f\nquorum recovery (ms): %.0f\n", r.MaxWriteOutage, r.MaxQuorumRecovery)
+	fmt.Fprintf(table, "refused attempts: %d\nstatus 429: %d\n", r.RefusedAttemptCount, r.ThrottledCount)
+	if r.UnrecordedChangeCount > 0 {
+		fmt.Fprintf(table, "unrecorded changes: %d\n", r.UnrecordedChangeCount)
+	}
 	fmt.Fprintf(table, "changes: %d (%d failed, %d missed), %.0f/s of %.0f/s offered\n",
 		r.ChangeCount, r.FailedChangeCount, r.MissedChangeCount, r.AchievedChangeRate, r.OfferedChangeRate)
 	fmt.Fprintf(table, "packets: %d, background %.0f/s of %.0f/s offered", r.CheckedPacketCount, r.AchievedPacketRate, r.OfferedPacketRate)

@@ -49,7 +49,7 @@ type Deployment struct {
 
 // New returns a deployment in which nothing runs yet. The caller must close it.
 func New(directory, programDirectory string) (*Deployment, error) {
-	if err := enableLoopback(); err != nil {
+	if err := EnableLoopback(); err != nil {
 		return nil, err
 	}
 	launcher := process.NewLauncher(process.Scheduling{PrepareThread: injection.ObserveSyncs})

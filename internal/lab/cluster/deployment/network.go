@@ -38,9 +38,9 @@ func runChild(command *exec.Cmd) error {
 	return command.Run()
 }
 
-// enableLoopback fails unless the calling thread's namespace is new, so that SetLosses never
-// replaces the firewall of a real machine.
-func enableLoopback() error {
+// EnableLoopback fails unless the calling thread's namespace is new, so that the lab never
+// changes the firewall or the routes of a real machine.
+func EnableLoopback() error {
 	device, err := netlink.LinkByName("lo")
 	if err != nil {
 		return fmt.Errorf("find the loopback device: %w", err)

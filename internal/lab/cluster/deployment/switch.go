@@ -48,7 +48,7 @@ func (s *Switch) Clone() (clone *Switch, err error) {
 	if err := clone.WriteDisk(image, ""); err != nil {
 		return nil, err
 	}
-	return clone, clone.namespace.Call(func() error { return errors.Join(enableLoopback(), clone.openPorts(), clone.startRelays()) })
+	return clone, clone.namespace.Call(func() error { return errors.Join(EnableLoopback(), clone.openPorts(), clone.startRelays()) })
 }
 
 // Enroll runs `fabric-switch enroll` against replica.

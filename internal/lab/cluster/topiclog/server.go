@@ -12,8 +12,8 @@ import (
 	"norvale.example/fabric/internal/lab/cluster/clock"
 )
 
-// sendIntervalPerShard limits the server to 10,000 writes per second, whatever the number of shards.
-const sendIntervalPerShard = 100 * time.Microsecond
+// sendIntervalPerShard limits the server to 2,000 writes per second, whatever the number of shards.
+const sendIntervalPerShard = 500 * time.Microsecond
 
 // A request asks for the server's clock reading or, if Subscribe is set, for all entries from
 // FirstIndex on. A subscription lasts until the connection ends.

@@ -48,7 +48,7 @@ func (subscriber *Subscriber) Run(ctx context.Context) error {
 		connection, err := backoff.Retry(ctx, func() (net.Conn, error) {
 			connection, err := dialer.DialContext(ctx, "tcp4", subscriber.Address.String())
 			if _, ok := errors.AsType[*tls.CertificateVerificationError](err); ok {
-				err = backoff.Permanent(errors.New("its workload, addresses, replica count or secret file differ from this shard's"))
+				err = backoff.Permanent(errors.New("its workload, addresses, layout or secret file differ from this shard's"))
 			}
 			return connection, err
 		}, backoff.WithBackOff(backoff.NewConstantBackOff(dialInterval)), backoff.WithMaxElapsedTime(timeout))

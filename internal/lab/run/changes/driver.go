@@ -34,7 +34,7 @@ type Config struct {
 	Plan    *plan.Plan
 	Cluster *cluster.Cluster
 	Writer  *history.Writer
-	// TopicLog receives the port identities; see ReceiveIdentities.
+	// TopicLog receives the port identities; see ReceiveIdentities. It is nil on a single machine.
 	TopicLog *topiclog.Log
 	// TimeBoundFactor multiplies the request timeouts.
 	TimeBoundFactor float64

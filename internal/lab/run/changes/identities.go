@@ -31,6 +31,9 @@ func ReceiveIdentities(ctx context.Context, topicLog *topiclog.Log, p *plan.Plan
 }
 
 func (driver *Driver) publishIdentities(ports []*plan.Port) error {
+	if driver.config.TopicLog == nil {
+		return nil
+	}
 	batch := make(identityBatch, len(ports))
 	for _, port := range ports {
 		if identity := port.Identity.Load(); identity != nil {

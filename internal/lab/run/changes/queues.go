@@ -11,6 +11,7 @@ import (
 	"norvale.example/fabric/client"
 	"norvale.example/fabric/internal/lab/check/history"
 	"norvale.example/fabric/internal/lab/cluster"
+	"norvale.example/fabric/internal/lab/cluster/clock"
 )
 
 const (
@@ -79,6 +80,7 @@ func (queue *changeQueue) commitTransaction(ctx context.Context, tx *transaction
 	if err := queue.recorder.expectTransaction(tx); err != nil {
 		return history.Attempt{}, err
 	}
+	submissionTime := clock.Now()
 	submission, err := queue.Submit(ctx, tx.Operations...)
 	if err != nil {
 		return history.Attempt{}, err
@@ -94,5 +96,6 @@ func (queue *changeQueue) commitTransaction(ctx context.Context, tx *transaction
 	if count := len(tx.Attempts); count == 0 || tx.Attempts[count-1].Version != version || tx.Attempts[count-1].Error != result.Error {
 		return result, fmt.Errorf("the queue returned version=%d and error=%q, which no response to the transaction had", version, result.Error)
 	}
+	tx.QueueDelay = tx.Attempts[0].Start - submissionTime
 	return result, nil
 }

@@ -95,9 +95,13 @@ func (driver *Driver) recordAttempt(tx *transaction, attempt history.Attempt) {
 	if attempt.Status == 0 || attempt.Status >= http.StatusInternalServerError {
 		driver.replicas.markUnhealthy(attempt.Replica)
 	}
+	driver.observeVersion(attempt.Version)
+}
+
+func (driver *Driver) observeVersion(version uint64) {
 	driver.versionMutex.Lock()
 	defer driver.versionMutex.Unlock()
-	driver.lastVersion = max(driver.lastVersion, attempt.Version)
+	driver.lastVersion = max(driver.lastVersion, version)
 }
 
 func describeResult(err error) history.Attempt {

@@ -70,6 +70,10 @@ func (injector *Injector) selectReplica(ctx context.Context, event *workload.Eve
 		ctx, cancel := context.WithTimeout(ctx, injector.config.LeaderTimeout)
 		defer cancel()
 		return selection{Target: noReplica}, injector.config.Cluster.WaitForVoters(ctx, injector.config.Cluster.Replicas...)
+	case workload.EventAwaitSnapshot:
+		ctx, cancel := context.WithTimeout(ctx, (injector.config.Workload.Traffic.Duration - event.At).Duration())
+		defer cancel()
+		return selection{Target: noReplica}, injector.config.Cluster.WaitForSnapshot(ctx)
 	case workload.EventRestartAll:
 		return selection{Target: noReplica, Leader: getIndex(injector.config.Cluster.FindLeader(ctx))}, nil
 	}

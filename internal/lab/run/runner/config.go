@@ -2,11 +2,14 @@ package runner
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"io"
+	"path/filepath"
 	"time"
 
 	"norvale.example/fabric/internal/lab/cluster"
+	"norvale.example/fabric/internal/lab/cluster/impairment"
 )
 
 const maxTimeBoundFactor = 1000
@@ -15,23 +18,31 @@ const maxTimeBoundFactor = 1000
 type Config struct {
 	WorkloadDirectory, OutputDirectory string
 	// These fields are those of cluster.Config.
-	ProgramDirectory                          string
-	ReplicaCount, ReplicaCPUCount             int
-	SwitchNiceIncrement, SwitchProcessorCount int
+	ProgramDirectory                              string
+	ReplicaCount, ReplicaCPUCount, SwitchCPUCount int
+	SwitchNiceIncrement, SwitchProcessorCount     int
 	// StoreDirectory gets a temporary subdirectory with the switches' table stores. The default is
 	// OutputDirectory.
 	StoreDirectory string
+	// ClusterDirectory holds the Raft logs, the credentials and the output of the daemons. The default is in OutputDirectory.
+	ClusterDirectory string
 	// TimeBoundFactor multiplies the time bounds of the checks and the lab's timeouts. The default is 1.
 	TimeBoundFactor float64
 	// BurstInterval is that of traffic.Config.
 	BurstInterval time.Duration
 	// SendsOneAtATime is that of changes.Config. Feature level 1 implies it.
 	SendsOneAtATime bool
-	Profiling       ProfilingConfig
+	// FinalTableCount, if positive, limits the final comparison to the tables of about that many hosts, and of those with a fault.
+	FinalTableCount int
+	// Impairment applies to all connections of the replicas during the replay.
+	Impairment impairment.Config
+	Profiling  ProfilingConfig
 
 	// Addresses holds the IP address or host name of each shard. It is empty on a single machine.
 	Addresses  []string
 	ShardIndex int
+	// HasDedicatedMachines gives the API client shard 0 and each replica one of the next shards, all without switches.
+	HasDedicatedMachines bool
 	// SecretFile authenticates the shards to each other. Without it, knowing the workload suffices.
 	SecretFile string
 
@@ -42,6 +53,7 @@ type Config struct {
 // complete fills in the defaults and validates config.
 func (config *Config) complete() (err error) {
 	config.Progress = cmp.Or(config.Progress, io.Discard)
+	config.ClusterDirectory = cmp.Or(config.ClusterDirectory, filepath.Join(config.OutputDirectory, "cluster"))
 	config.SwitchProcessorCount = cmp.Or(config.SwitchProcessorCount, cluster.DefaultSwitchProcessorCount)
 	config.TimeBoundFactor = cmp.Or(config.TimeBoundFactor, 1)
 	if isInRange := config.TimeBoundFactor >= 1 && config.TimeBoundFactor <= maxTimeBoundFactor; !isInRange {
@@ -56,6 +68,9 @@ func (config *Config) complete() (err error) {
 	if len(config.Addresses) == 1 {
 		config.Addresses = nil
 	}
+	if config.NeedsNamespace() && len(config.Addresses) > 0 {
+		return errors.New("jitter and loss need a single machine")
+	}
 	if config.ProgramDirectory == "" {
 		config.ProgramDirectory, err = cluster.GetDefaultProgramDirectory()
 	}
@@ -63,6 +78,16 @@ func (config *Config) complete() (err error) {
 }
 
 func (config *Config) getShardCount() int { return max(1, len(config.Addresses)) }
+
+func (config *Config) getDedicatedShardCount() int {
+	if !config.HasDedicatedMachines {
+		return 0
+	}
+	return 1 + cmp.Or(config.ReplicaCount, cluster.DefaultReplicaCount)
+}
+
+// NeedsNamespace reports whether Run must be called in a process that deployment.RunIsolated started.
+func (config *Config) NeedsNamespace() bool { return config.Impairment != impairment.Config{} }
 
 func (config *Config) scaleTimeout(timeout time.Duration) time.Duration {
 	return time.Duration(float64(timeout) * config.TimeBoundFactor)

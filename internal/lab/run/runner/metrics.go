@@ -85,6 +85,7 @@ type counterSample struct {
 	time                                            time.Duration
 	pid                                             int
 	messageCount, resyncEntryCount, resyncByteCount uint64
+	resyncCount, term                               uint64
 }
 
 func parseCounters(page []byte, pid int) (counterSample, error) {
@@ -107,19 +108,24 @@ func parseCounters(page []byte, pid int) (counterSample, error) {
 		messageCount:     sumMetrics("fabric_reconciler_sent_messages_total", "fabric_reconciler_received_messages_total"),
 		resyncEntryCount: sumMetrics("fabric_reconciler_resync_entries_total"),
 		resyncByteCount:  sumMetrics("fabric_reconciler_resync_sent_bytes_total"),
+		resyncCount:      sumMetrics("fabric_reconciler_resyncs_total"),
+		term:             sumMetrics("fabric_consensus_term"),
 	}
 	return sample, err
 }
 
 func (s counterSample) subtractSample(previous counterSample, replicaIndex int) *history.Counters {
 	if s.pid != previous.pid {
-		previous = counterSample{time: previous.time}
+		previous = counterSample{time: previous.time, term: previous.term}
 	}
 	return &history.Counters{
 		Interval: history.Interval{Start: previous.time, End: s.time}, Replica: replicaIndex,
 		SwitchMessageCount: s.messageCount - previous.messageCount,
 		ResyncEntryCount:   s.resyncEntryCount - previous.resyncEntryCount,
 		ResyncByteCount:    s.resyncByteCount - previous.resyncByteCount,
+		ResyncCount:        s.resyncCount - previous.resyncCount,
+		StartTerm:          previous.term,
+		EndTerm:            s.term,
 	}
 }
 

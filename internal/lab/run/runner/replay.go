@@ -1,6 +1,7 @@
 package runner
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,11 +9,13 @@ import (
 	"path/filepath"
 	"runtime"
 	"runtime/debug"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"norvale.example/fabric/client"
+	"norvale.example/fabric/internal/lab/check/history"
 	"norvale.example/fabric/internal/lab/cluster"
 	"norvale.example/fabric/internal/lab/cluster/clock"
 	"norvale.example/fabric/internal/lab/cluster/topiclog"
@@ -58,6 +61,7 @@ func (r *run) replayWorkload(ctx context.Context) error {
 	r.printProgress("replaying %d events and %s of traffic", len(r.workload.Events), r.workload.Traffic.Duration.Duration())
 	r.startPeriodicTask(ctx, sampleInterval, r.overflows.recordOverflows)
 	r.monitorReplicas(ctx)
+	r.monitorMemory(ctx)
 	if err := r.startProfiles(ctx); err != nil {
 		return err
 	}
@@ -69,6 +73,7 @@ func (r *run) replayWorkload(ctx context.Context) error {
 			r.manifest.NoisyRequestCounts = r.changes.SendNoise(groupContext, origin)
 			return nil
 		})
+		group.Go(func() error { return r.changes.SendUnrecordedChanges(groupContext, origin) })
 		group.Go(func() error { return r.changes.ReplayChanges(groupContext, origin, r.injector.FindReplica) })
 	}
 	var changeTimer *time.Timer
@@ -161,7 +166,27 @@ func (r *run) readFinalState(ctx context.Context) error {
 	if err := r.changes.ReadBackChanges(ctx); err != nil {
 		return err
 	}
-	return r.changes.RecordTables(ctx, switches)
+	return r.changes.RecordTables(ctx, slices.DeleteFunc(switches, r.newTableFilter()))
+}
+
+// newTableFilter returns a predicate for the switches whose final table is not read. It records each of those.
+func (r *run) newTableFilter() func(*cluster.Switch) bool {
+	stride, hasFault := 1, map[string]bool{}
+	if r.config.FinalTableCount > 0 {
+		stride = max(1, len(r.cluster.Switches)/r.config.FinalTableCount)
+	}
+	for index := range r.workload.Events {
+		if event := &r.workload.Events[index]; !event.IsChange() {
+			hasFault[cmp.Or(event.Host, event.Rack)] = true
+		}
+	}
+	return func(s *cluster.Switch) bool {
+		isSkipped := s.Index%stride != 0 && !hasFault[s.Name] && !hasFault[s.Rack]
+		if isSkipped {
+			r.writer.AddRecord(history.Record{Table: &history.Table{Host: s.Index, IsSkipped: true}})
+		}
+		return isSkipped
+	}
 }
 
 func (r *run) commitHostOperation(ctx context.Context, eventIndex int, operation client.Operation) error {

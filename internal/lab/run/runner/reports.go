@@ -18,23 +18,15 @@ var appliedKinds = map[appliedreport.Event]history.AppliedKind{
 	appliedreport.Restored:     history.AppliedRestored,
 }
 
-// recordReports directs every switch's applied reports to shard 0, which records them with their
-// time of arrival.
+// recordReports records the applied reports of this shard's switches with their time of arrival.
 func (r *run) recordReports(ctx context.Context) error {
-	address := netip.MustParseAddrPort("127.0.0.1:0")
-	if len(r.shard.machines) > 0 {
-		address = netip.AddrPortFrom(r.shard.machines[0], reportPort)
+	socket, err := udpbatch.Listen(netip.MustParseAddrPort("127.0.0.1:0"))
+	if err != nil {
+		return err
 	}
-	if r.config.ShardIndex == 0 {
-		socket, err := udpbatch.Listen(address)
-		if err != nil {
-			return err
-		}
-		address = socket.Address
-		r.receiveReports(ctx, socket)
-	}
+	r.receiveReports(ctx, socket)
 	for _, s := range r.cluster.Switches {
-		s.Arguments = append(s.Arguments, "--applied-report-address", address.String())
+		s.Arguments = append(s.Arguments, "--applied-report-address", socket.Address.String())
 	}
 	return nil
 }

@@ -1,7 +1,7 @@
 // Package runner runs a workload on a cluster of the real daemons and records its history.
 //
 // Every shard starts its own nodes and runs its own share of the traffic and the faults. Shard 0
-// also makes all API calls and receives all applied reports, so each latency is taken on its clock.
+// also makes all API calls.
 package runner
 
 import (
@@ -18,6 +18,7 @@ import (
 	"norvale.example/fabric/internal/lab/check/history"
 	"norvale.example/fabric/internal/lab/cluster"
 	"norvale.example/fabric/internal/lab/cluster/clock"
+	"norvale.example/fabric/internal/lab/cluster/impairment"
 	"norvale.example/fabric/internal/lab/cluster/injection"
 	"norvale.example/fabric/internal/lab/run/changes"
 	"norvale.example/fabric/internal/lab/run/faults"
@@ -53,6 +54,7 @@ type run struct {
 	overflows *overflowMonitor
 	usage     *usageMonitor
 	metrics   map[*cluster.Node]*metricsMonitor
+	link      *impairment.Link // Nil without an impairment.
 	// changes is nil except on shard 0.
 	changes *changes.Driver
 
@@ -74,16 +76,17 @@ func Run(ctx context.Context, config Config) (err error) {
 		return err
 	}
 	startupTimer := time.AfterFunc(startupTimeout, func() { r.abort(fmt.Errorf("start-up took more than %s", startupTimeout)) })
-	err = runStages(ctx, r.connectShards, r.startCluster, r.recordReports, r.loadTopology, r.startSwitches)
+	err = runStages(ctx, r.prepareImpairment, r.connectShards, r.startCluster, r.recordReports, r.loadTopology, r.startSwitches)
 	startupTimer.Stop()
 	if err == nil {
-		if err = runStages(ctx, r.replayWorkload, r.recordFinalState); err != nil {
+		if err = runStages(ctx, r.replayWithImpairment, r.recordFinalState); err != nil {
 			err = fmt.Errorf("%w: %w", ErrAborted, err)
 		}
 	}
 	if err != nil {
 		r.abort(err)
 	}
+	r.printProgress("stopping the cluster")
 	for _, cleanup := range slices.Backward(r.cleanups) {
 		err = errors.Join(err, cleanup())
 	}
@@ -91,6 +94,7 @@ func Run(ctx context.Context, config Config) (err error) {
 		r.recordFailure(err)
 	}
 	r.manifest.ShardCount, r.manifest.End = config.getShardCount(), clock.Now()
+	r.manifest.DedicatedShardCount = config.getDedicatedShardCount()
 	r.manifest.TimeBoundFactor, r.manifest.Settings = config.TimeBoundFactor, r.listSettings()
 	return errors.Join(err, r.writer.Close(r.manifest))
 }
@@ -126,17 +130,19 @@ func (r *run) loadWorkload() (err error) {
 func (r *run) startCluster(ctx context.Context) (err error) {
 	r.printProgress("starting the replicas and enrolling %d hosts", len(r.workload.Topology.Hosts))
 	r.traffic, err = traffic.NewDriver(traffic.Config{
-		Plan: r.plan, Writer: r.writer, ShardCount: r.config.getShardCount(), BurstInterval: r.config.BurstInterval,
+		Plan: r.plan, Writer: r.writer, BurstInterval: r.config.BurstInterval,
+		ShardCount: max(1, r.config.getShardCount()-r.config.getDedicatedShardCount()),
 	})
 	if err != nil {
 		return err
 	}
 	r.addCleanup(r.traffic.Close)
 	config := cluster.Config{
-		Directory: filepath.Join(r.config.OutputDirectory, "cluster"), ProgramDirectory: r.config.ProgramDirectory,
+		Directory: r.config.ClusterDirectory, ProgramDirectory: r.config.ProgramDirectory,
 		ReplicaCount: r.config.ReplicaCount, ReplicaCPUCount: r.config.ReplicaCPUCount, SwitchNiceIncrement: r.config.SwitchNiceIncrement,
 		SwitchProcessorCount: r.config.SwitchProcessorCount, ObserveSyncs: injection.HasPowerLoss(r.workload.Events),
 		Machines: r.shard.machines, ShardIndex: r.config.ShardIndex, TopicLog: r.shard.topicLog,
+		DedicatedShardCount: r.config.getDedicatedShardCount(), SwitchCPUCount: r.config.SwitchCPUCount,
 	}
 	if err := cluster.Remove(config.Directory); err != nil {
 		return err
@@ -176,10 +182,14 @@ func (r *run) loadTopology(ctx context.Context) (err error) {
 	if r.featureLevel <= 1 { // It has no sessions.
 		r.config.SendsOneAtATime = true
 	}
-	r.changes, err = changes.NewDriver(changes.Config{
-		Plan: r.plan, Cluster: r.cluster, Writer: r.writer, TopicLog: r.shard.topicLog, TimeBoundFactor: r.config.TimeBoundFactor,
+	config := changes.Config{
+		Plan: r.plan, Cluster: r.cluster, Writer: r.writer, TimeBoundFactor: r.config.TimeBoundFactor,
 		SendsOneAtATime: r.config.SendsOneAtATime,
-	})
+	}
+	if len(r.shard.machines) > 0 {
+		config.TopicLog = r.shard.topicLog
+	}
+	r.changes, err = changes.NewDriver(config)
 	if err != nil {
 		return err
 	}

@@ -2,7 +2,9 @@ package runner
 
 import (
 	"cmp"
+	"fmt"
 	"os"
+	"reflect"
 	"runtime"
 	"slices"
 	"strconv"
@@ -24,6 +26,14 @@ func (r *run) listSettings() map[string]string {
 		"switch_gomaxprocs":     strconv.Itoa(config.SwitchProcessorCount),
 		"switch_nice_increment": strconv.Itoa(config.SwitchNiceIncrement),
 		"switch_omitted_flags":  "--connection-file --monitoring-address --tap",
+	}
+	for name, value := range map[string]any{
+		"dedicated_machines": config.HasDedicatedMachines, "final_table_count": config.FinalTableCount,
+		"jitter": config.Impairment.Jitter, "loss_percent": config.Impairment.LossPercent, "switch_cpu_count": config.SwitchCPUCount,
+	} {
+		if !reflect.ValueOf(value).IsZero() {
+			settings[name] = fmt.Sprint(value)
+		}
 	}
 	// The daemons inherit these variables of the Go runtime.
 	for _, name := range []string{"GODEBUG", "GOGC", "GOMAXPROCS", "GOMEMLIMIT"} {

@@ -19,11 +19,8 @@ import (
 	"norvale.example/fabric/internal/lab/run/changes"
 )
 
-// The ports on which shard 0 listens.
-const (
-	topicLogPort = 7490
-	reportPort   = 7491
-)
+// topicLogPort is the port on which shard 0 listens.
+const topicLogPort = 7490
 
 // disconnectTimeout is how long shard 0 waits for the other shards to learn that the run has finished.
 const disconnectTimeout = 30 * time.Second
@@ -93,7 +90,8 @@ func (r *run) newShardTLSConfig() (config *tls.Config, err error) {
 		return nil, err
 	}
 	hash := sha256.New()
-	if err := json.NewEncoder(hash).Encode([]any{bytes.TrimSpace(secret), r.shard.machines, r.config.ReplicaCount, r.workload}); err != nil {
+	inputs := []any{bytes.TrimSpace(secret), r.shard.machines, r.config.ReplicaCount, r.config.HasDedicatedMachines, r.workload}
+	if err := json.NewEncoder(hash).Encode(inputs); err != nil {
 		return nil, err
 	}
 	return topiclog.NewTLSConfig(hash.Sum(nil))

@@ -35,7 +35,7 @@ const (
 type Config struct {
 	Plan       *plan.Plan
 	Writer     *history.Writer
-	ShardCount int
+	ShardCount int // Of the shards that run switches.
 	// BurstInterval is the longest time for which a host's packets, except probes, are collected and
 	// then sent together. Waking a switch costs far more than a packet; see journal/lab-cost.md.
 	BurstInterval time.Duration
@@ -93,6 +93,9 @@ func (driver *Driver) AddSwitch(host int, syntheticAddress netip.AddrPort) {
 
 // SendPackets injects and receives packets for the traffic's duration from origin.
 func (driver *Driver) SendPackets(ctx context.Context, origin time.Duration) error {
+	if len(slices.Concat(driver.burstSlots...)) == 0 {
+		return nil // This shard has no switch.
+	}
 	var group errgroup.Group
 	for _, w := range driver.workers {
 		group.Go(w.processBatches)

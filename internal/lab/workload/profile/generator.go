@@ -46,7 +46,7 @@ func newGenerator(options Options) *generator {
 		PortZipfExponent:      0.9,
 		FlowZipfExponent:      1,
 		ActiveFlowCount:       g.scaleCount(200_000, 500),
-		PacketsPerSecond:      float64(g.scaleCount(100_000, 500)),
+		PacketsPerSecond:      cmp.Or(options.PacketRate, float64(g.scaleCount(100_000, 500))),
 		NewFlowsPerSecond:     float64(g.scaleCount(5000, 50)),
 		CrossTenantProbeShare: 0.05,
 		ProtocolShares:        map[string]float64{client.ProtocolTCP: 0.75, client.ProtocolUDP: 0.2, client.ProtocolICMP: 0.05},

@@ -41,7 +41,7 @@ func generateCeiling(g *generator) {
 
 // addHostChurn reboots or partitions one host every second, with at most a quarter of the hosts faulty.
 func (g *generator) addHostChurn() {
-	recoveryTimes := map[string]milliseconds{}
+	recoveryTimes, eventCount := map[string]milliseconds{}, len(g.Events)
 	for at := milliseconds(500); at < g.Traffic.Duration; at += 1000 {
 		for host, recoveryTime := range recoveryTimes {
 			if recoveryTime < at {
@@ -58,8 +58,12 @@ func (g *generator) addHostChurn() {
 		recoveryTimes[host] = min(at+g.drawTime(1000, 8000), g.Traffic.Duration)
 		g.addHostOutage(host, at, recoveryTimes[host], drawElement(g, []outage{
 			buildHostReboot(workload.DiskKept), buildHostReboot(workload.DiskKept), buildHostReboot(workload.DiskErased),
-			buildHostPartition(workload.ScopeController, ""), buildHostPartition(workload.ScopeController, ""), buildHostPartition(workload.ScopeAll, ""),
+			buildHostPartition(workload.ScopeController, ""), buildHostPartition(workload.ScopeController, ""),
+			buildHostPartition(workload.ScopeAll, ""),
 		}))
+	}
+	if g.OmitsHostChurn {
+		g.Events = g.Events[:eventCount] // The faults were drawn so that later draws stay the same.
 	}
 }
 

@@ -28,6 +28,9 @@ type Options struct {
 	Seed       int64
 	Duration   time.Duration // 0 selects the profile's default.
 	ChangeRate float64       // Background changes per second, not scaled. 0 selects the profile's default.
+	PacketRate float64       // Background packets per second, likewise.
+	// OmitsHostChurn removes the host fault of every second, and keeps all other events.
+	OmitsHostChurn bool
 }
 
 // A Profile is a named family of workloads.
@@ -58,6 +61,10 @@ func List() []Profile {
 		{"rejoin-some", "300 switches are cut off for 10 s and return at once", 25, 300, generateRejoinSome},
 		{"rejoin-all", "all switches are cut off for 10 s and return at once", 25, 300, generateRejoinAll},
 		{"controller-restart", "all replicas are killed and restarted", 25, 300, generateControllerRestart},
+		{"snapshot-restart", "all replicas restart just before a snapshot, at 1,500 changes/s", 45, 1500, generateSnapshotRestart},
+		{"long-log-restart", "snapshot-restart after a million changes", 90, 1500, generateLongLogRestart},
+		{"overload", "600 clients offer 60,000 changes/s", 600, 300, generateOverload},
+		{"soak", "reference beside 15,000 changes/s, over 5 million in all", 345, 300, generateSoak},
 		{"ceiling", "reference at five times its size and change rate", 60, 1500, generateCeiling},
 		{"reconnect-storm", "300 switches return after 60 s, and the leader dies during their resync", 75, 300, generateReconnectStorm},
 		{"miss-storm", "a rack restarts into 50,000 new flows/s", 30, 300, generateMissStorm},
