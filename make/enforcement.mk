@@ -1,9 +1,15 @@
 .PHONY: benchmark-enforcement benchmark-roofline
 
-# ROWS selects rows of docs/performance.md by name. The default is all of them.
+# ROWS selects rows of docs/performance.md by name. The default is all of them. The script lists its further variables.
 benchmark-enforcement: build
 	scripts/benchmark-enforcement bin out/enforcement $(or $(SEED),11) $(ROWS)
 
+# With PROFILE, it replays 20 s of that profile's changes instead of timing the disk and fixed spans.
 benchmark-roofline:
-	mkdir -p out
-	go run ./benchmarks/roofline -directory out
+	go build -o out/roofline ./benchmarks/roofline
+ifdef PROFILE
+	go run ./cmd/fabric-lab generate $(PROFILE) --seed $(or $(SEED),11) --scale $(or $(SCALE),1) --duration 20s --output-directory out/workload
+	scripts/replay-roofline out/roofline out/workload out
+else
+	out/roofline -directory out
+endif

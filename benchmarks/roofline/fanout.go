@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"io"
+	"iter"
 	"math/rand/v2"
 	"net"
 	"os"
@@ -21,14 +22,14 @@ const (
 	startTimeout  = time.Minute
 )
 
-// runResponder echoes messages until the coordinator exits. A message whose first byte is 1 is
+// runResponder echoes messages until the coordinator exits. A message of kindDelta is
 // answered after a durable write.
 func runResponder(address, directory string) error {
 	writer, err := newSectorWriter(directory, true)
 	if err != nil {
 		return err
 	}
-	connection, err := net.Dial("tcp", address)
+	connection, err := dialUntilListening(address)
 	if err != nil {
 		return err
 	}
@@ -36,7 +37,7 @@ func runResponder(address, directory string) error {
 		if _, err := io.ReadFull(connection, message); err != nil {
 			return nil
 		}
-		if message[0] == 1 {
+		if message[0] == kindDelta {
 			err = writer.writeSector()
 		}
 		if err == nil {
@@ -46,6 +47,12 @@ func runResponder(address, directory string) error {
 	return err
 }
 
+func buildResponderCommand(coordinatorAddress, directory string) *exec.Cmd {
+	command := exec.Command("/proc/self/exe", "-respond-to", coordinatorAddress, "-directory", directory)
+	command.Env, command.Stderr = []string{"GOMAXPROCS=1"}, os.Stderr
+	return command
+}
+
 func startResponders(directory string, count int) (connections []net.Conn, err error) {
 	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	if err != nil {
@@ -53,9 +60,7 @@ func startResponders(directory string, count int) (connections []net.Conn, err e
 	}
 	defer listener.Close()
 	for range count {
-		command := exec.Command("/proc/self/exe", "-respond-to", listener.Addr().String(), "-directory", directory)
-		command.Env, command.Stderr = []string{"GOMAXPROCS=1"}, os.Stderr
-		if err := command.Start(); err != nil {
+		if err := buildResponderCommand(listener.Addr().String(), directory).Start(); err != nil {
 			return nil, err
 		}
 		if err := listener.SetDeadline(time.Now().Add(startTimeout)); err != nil {
@@ -93,11 +98,15 @@ func measureFanOut(directory string, processCount int) error {
 	return nil
 }
 
-// exchangeMessages divides connections among up to maxSenderCount goroutines.
-func exchangeMessages(connections []net.Conn, writeCount byte) error {
+// divideConnections returns the share of each sending goroutine.
+func divideConnections(connections []net.Conn) iter.Seq[[]net.Conn] {
 	const maxSenderCount, minShare = 12, 5
+	return slices.Chunk(connections, max(minShare, len(connections)/maxSenderCount+1))
+}
+
+func exchangeMessages(connections []net.Conn, writeCount byte) error {
 	var group errgroup.Group
-	for share := range slices.Chunk(connections, max(minShare, len(connections)/maxSenderCount+1)) {
+	for share := range divideConnections(connections) {
 		group.Go(func() error {
 			message := [messageSize]byte{writeCount}
 			for _, connection := range share {
