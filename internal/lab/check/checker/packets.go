@@ -3,12 +3,12 @@ package checker
 import (
 	"fmt"
 	"net/netip"
-	"runtime"
 	"sync"
 	"time"
 
 	"norvale.example/fabric/internal/lab/check/history"
 	"norvale.example/fabric/internal/lab/check/model"
+	"norvale.example/fabric/internal/lab/workload/parallel"
 )
 
 // A packetOutcome is what happened to an injected packet.
@@ -79,16 +79,10 @@ func (c *checker) checkPackets(changes changeTimes) {
 }
 
 func runInParallel(count int, process func(index int)) {
-	var group sync.WaitGroup
-	workerCount := runtime.GOMAXPROCS(0)
-	for worker := range workerCount {
-		group.Go(func() {
-			for index := count * worker / workerCount; index < count*(worker+1)/workerCount; index++ {
-				process(index)
-			}
-		})
-	}
-	group.Wait()
+	_ = parallel.ForEach(count, func(index int) error {
+		process(index)
+		return nil
+	})
 }
 
 func (p *packetChecker) indexDeliveries() {

@@ -25,15 +25,26 @@ func NewPreciseTimer() (*PreciseTimer, error) {
 
 // SleepUntil returns nil at deadline, or the cause of ctx if that ends first.
 func (timer *PreciseTimer) SleepUntil(ctx context.Context, deadline time.Duration) error {
-	const preciseDuration = 20 * time.Millisecond
+	const (
+		preciseDuration = 20 * time.Millisecond
+		// Waking an idle processor takes up to spinDuration, so a long sleep ends that much early. Short sleeps do not,
+		// or frequent deadlines would occupy a processor.
+		spinDuration, minSleepWithSpin = 250 * time.Microsecond, 500 * time.Microsecond
+	)
 	err := SleepUntil(ctx, deadline-preciseDuration)
 	remaining := deadline - Now()
 	if err != nil || remaining <= 0 {
 		return err
 	}
+	if remaining > minSleepWithSpin {
+		remaining -= spinDuration
+	}
 	timer.kernelTimer.Reset(remaining)
 	if !timer.kernelTimer.Wait() {
 		return os.ErrClosed
+	}
+	for Now() < deadline {
+		continue
 	}
 	return nil
 }

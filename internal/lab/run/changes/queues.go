@@ -73,19 +73,17 @@ func (pool *queuePool) selectQueue() (selected *changeQueue) {
 	return selected
 }
 
-// commitTransaction closes isOrdered once tx is in the queue. It returns when tx is committed or rejected, or the queue is closed.
-func (queue *changeQueue) commitTransaction(ctx context.Context, tx *transaction, isOrdered chan<- struct{}) (history.Attempt, error) {
+// submitTransaction must be followed by waitForResult, unless it fails.
+func (queue *changeQueue) submitTransaction(ctx context.Context, tx *transaction, encoding string) (*client.Submission, error) {
 	queue.pendingCount.Add(1)
+	queue.recorder.expectTransaction(tx, encoding)
+	tx.submissionTime = clock.Now()
+	return queue.Submit(ctx, tx.Operations...)
+}
+
+// waitForResult returns when tx is committed or rejected, or the queue is closed.
+func (queue *changeQueue) waitForResult(ctx context.Context, tx *transaction, submission *client.Submission) (history.Attempt, error) {
 	defer queue.pendingCount.Add(-1)
-	if err := queue.recorder.expectTransaction(tx); err != nil {
-		return history.Attempt{}, err
-	}
-	submissionTime := clock.Now()
-	submission, err := queue.Submit(ctx, tx.Operations...)
-	if err != nil {
-		return history.Attempt{}, err
-	}
-	close(isOrdered)
 	// The recorder writes tx.Attempts until the submission has a result.
 	version, err := submission.WaitForVersion(context.WithoutCancel(ctx))
 	result := describeResult(err)
@@ -96,6 +94,6 @@ func (queue *changeQueue) commitTransaction(ctx context.Context, tx *transaction
 	if count := len(tx.Attempts); count == 0 || tx.Attempts[count-1].Version != version || tx.Attempts[count-1].Error != result.Error {
 		return result, fmt.Errorf("the queue returned version=%d and error=%q, which no response to the transaction had", version, result.Error)
 	}
-	tx.QueueDelay = tx.Attempts[0].Start - submissionTime
+	tx.QueueDelay = tx.Attempts[0].Start - tx.submissionTime
 	return result, nil
 }

@@ -2,7 +2,6 @@ package changes
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -48,15 +47,10 @@ func newBatchRecorder(driver *Driver) *batchRecorder {
 }
 
 // expectTransaction must precede the submission of tx.
-func (recorder *batchRecorder) expectTransaction(tx *transaction) error {
-	encoded, err := json.Marshal(&client.Transaction{Operations: tx.Operations})
-	if err != nil {
-		return err
-	}
+func (recorder *batchRecorder) expectTransaction(tx *transaction, encoding string) {
 	recorder.mutex.Lock()
 	defer recorder.mutex.Unlock()
-	recorder.unsent[string(encoded)] = append(recorder.unsent[string(encoded)], tx)
-	return nil
+	recorder.unsent[encoding] = append(recorder.unsent[encoding], tx)
 }
 
 // RoundTrip implements http.RoundTripper.
@@ -64,15 +58,18 @@ func (recorder *batchRecorder) RoundTrip(request *http.Request) (*http.Response,
 	if request.URL.Path != "/v1/batches" {
 		return recorder.driver.transport.RoundTrip(request)
 	}
-	batch, err := recorder.identifyBatch(request)
-	if err != nil {
-		return nil, errors.Join(err, request.Body.Close())
-	}
+	// The batch is decoded during the round trip, so that it delays neither this request nor the next.
+	getBatch := sync.OnceValues(func() (*sentBatch, error) { return recorder.identifyBatch(request) })
+	go func() { _, _ = getBatch() }()
 	var isConnected atomic.Bool
 	trace := &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { isConnected.Store(true) }}
 	replica, start := slices.Index(recorder.urls, "https://"+request.URL.Host), clock.Now()
 	response, body, err := recorder.fetchResponse(request.WithContext(httptrace.WithClientTrace(request.Context(), trace)))
 	interval := getIntervalSince(start)
+	batch, batchErr := getBatch()
+	if batchErr != nil {
+		return nil, batchErr
+	}
 
 	var attempts []history.Attempt
 	if err == nil {

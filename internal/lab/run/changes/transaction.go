@@ -30,6 +30,7 @@ type transaction struct {
 	clients []*client.Client
 	// batch is that of the latest attempt. It is nil unless the transaction is sent through a queue.
 	batch           *sentBatch
+	submissionTime  time.Duration
 	hasFinalOutcome atomic.Bool
 }
 

@@ -3,23 +3,21 @@ package jsonlines
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/json"
 	"fmt"
-	"runtime"
 	"slices"
-	"sync"
+
+	"norvale.example/fabric/internal/lab/workload/parallel"
 )
 
 // Encode returns one line for each of values.
 func Encode[T any](values []T) ([]byte, error) {
-	parts := make([][]byte, runtime.GOMAXPROCS(0))
-	err := processParts(len(parts), len(values), func(partIndex, index int) error {
-		line, err := json.Marshal(&values[index])
-		parts[partIndex] = append(append(parts[partIndex], line...), '\n')
+	lines := make([][]byte, len(values)+1) // The last is empty.
+	err := parallel.ForEach(len(values), func(index int) (err error) {
+		lines[index], err = json.Marshal(&values[index])
 		return err
 	})
-	return slices.Concat(parts...), err
+	return bytes.Join(lines, []byte("\n")), err
 }
 
 // Decode returns the value of each line that is not blank. An error names the first invalid line.
@@ -37,28 +35,10 @@ func Decode[T any](data []byte, unmarshal func(line []byte, value any) error) ([
 		}
 	}
 	values := slices.Grow([]T(nil), len(lines))[:len(lines)]
-	return values, processParts(runtime.GOMAXPROCS(0), len(lines), func(_, index int) error {
+	return values, parallel.ForEach(len(lines), func(index int) error {
 		if err := unmarshal(lines[index].text, &values[index]); err != nil {
 			return fmt.Errorf("line %d: %w", lines[index].number, err)
 		}
 		return nil
 	})
-}
-
-// processParts divides the indexes below count among partCount goroutines, and returns the error of the lowest index.
-func processParts(partCount, count int, process func(partIndex, index int) error) error {
-	errs := make([]error, partCount)
-	var group sync.WaitGroup
-	for partIndex := range partCount {
-		group.Go(func() {
-			for index := count * partIndex / partCount; index < count*(partIndex+1)/partCount; index++ {
-				if err := process(partIndex, index); err != nil {
-					errs[partIndex] = err
-					return
-				}
-			}
-		})
-	}
-	group.Wait()
-	return cmp.Or(errs...)
 }
