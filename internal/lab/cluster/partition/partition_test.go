@@ -5,6 +5,7 @@ import (
 	"net"
 	"net/netip"
 	"os"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -120,7 +121,14 @@ func TestUDPBlockDropsDatagrams(t *testing.T) {
 		sender, err := net.Dial("udp4", address.String())
 		require.NoError(t, err)
 		t.Cleanup(func() { sender.Close() })
-		endpoint := NewUDPChannel().AddEndpoint(address, os.Getpid)
+		// While an endpoint has a process, its timer keeps setting the TTL of all UDP sockets, also of later tests.
+		var pid atomic.Int64
+		pid.Store(int64(os.Getpid()))
+		endpoint := NewUDPChannel().AddEndpoint(address, func() int { return int(pid.Load()) })
+		t.Cleanup(func() {
+			pid.Store(0)
+			require.NoError(t, endpoint.Unblock(Both)) // It waits for an installation in progress.
+		})
 
 		require.NoError(t, endpoint.Block(direction))
 		sendByte(t, sender)
