@@ -82,6 +82,8 @@ func TestInvalidArgumentsAreNamed(t *testing.T) {
 		"has no complete history": {"check", t.TempDir()},
 		"topology.json":           {"run", "--workload", t.TempDir(), "--output-directory", directory},
 		"replica count is 2":      slices.Concat(run, []string{"--replicas", "2"}),
+		"switch CPU count is -1":  slices.Concat(run, []string{"--switch-cpus", "-1"}),
+		"4 dedicated machines":    slices.Concat(run, []string{"--dedicated-machines"}),
 		"shard index is 1":        slices.Concat(run, []string{"--shard-index", "1"}),
 		"both have the address":   slices.Concat(run, []string{"--addresses", "127.0.0.1,127.0.0.1"}),
 	} {

@@ -70,6 +70,11 @@ func TestFewerShardsThanReplicasRunReference(t *testing.T) {
 	runShards(t, 2, "--workload", directory, "--replicas", "5", relaxedTimeBounds)
 }
 
+func TestDedicatedMachinesReplayEveryEventType(t *testing.T) {
+	t.Parallel()
+	runShards(t, 6, "--workload", allEventsWorkload, "--dedicated-machines", relaxedTimeBounds)
+}
+
 // TestShardedWorkload runs a workload of any size with exact time bounds.
 func TestShardedWorkload(t *testing.T) {
 	if *shardedWorkload == "" {

@@ -59,7 +59,7 @@ func (s *unrecordedSession) sendChanges(ctx context.Context, origin time.Duratio
 	load := s.driver.config.Plan.Workload.Traffic.UnrecordedChanges
 	meanInterval := float64(time.Second) * float64(load.SessionCount) / load.ChangesPerSecond
 	end := origin + load.End.Duration()
-	for dueTime, roundTime := origin, origin; max(roundTime, clock.Now()) < end; roundTime = max(dueTime, roundTime+minRoundInterval) {
+	for dueTime, roundTime := origin, origin; roundTime < end; roundTime = max(dueTime, roundTime+minRoundInterval, clock.Now()) {
 		if err := clock.SleepUntil(ctx, roundTime); err != nil {
 			return err
 		}

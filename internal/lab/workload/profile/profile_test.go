@@ -2,6 +2,7 @@ package profile
 
 import (
 	"math"
+	"slices"
 	"testing"
 	"time"
 
@@ -82,6 +83,17 @@ func TestReferenceHasTheReferenceSizeAndLoad(t *testing.T) {
 	assert.Greater(t, maxTenantCount, changeCount/20)
 	assert.Equal(t, 60, typeCounts[workload.EventHostKill]+typeCounts[workload.EventHostPartition])
 	assert.Len(t, typeCounts, 10+1+4, "ten operations, expected conflicts and four host events")
+}
+
+func TestOmittingHostChurnKeepsTheChanges(t *testing.T) {
+	options := Options{Scale: 0.004, Seed: 7, Duration: 4 * time.Second}
+	expected, err := Generate("wide-network", options)
+	require.NoError(t, err)
+	expected.Events = slices.DeleteFunc(expected.Events, func(event workload.Event) bool { return !event.IsChange() })
+	options.OmitsHostChurn = true
+	actual, err := Generate("wide-network", options)
+	require.NoError(t, err)
+	require.Equal(t, expected, actual)
 }
 
 func TestGenerateRejectsInvalidOptions(t *testing.T) {
