@@ -53,7 +53,7 @@ type schedulerTest struct {
 }
 
 func newSchedulerTest(t *testing.T) schedulerTest {
-	scheduler := NewScheduler(SchedulerConfig{Window: 1, LightWindow: 2, LightLoad: 5, QueueLength: 2, QueueTimeout: time.Second})
+	scheduler := NewScheduler(SchedulerConfig{Window: 1, CostWindow: 1000, LightWindow: 2, LightLoad: 5, QueueLength: 2, QueueTimeout: time.Second})
 	var tenants []string
 	usedSlots := map[uint64]bool{}
 	for index := 0; len(tenants) < 3; index++ {
@@ -83,14 +83,30 @@ func TestSchedulerAdmitsLightTenantPastBacklog(t *testing.T) {
 		secondLight := s.startAcquire(t.Context(), s.light, 1)
 		require.Equal(t, 2, s.GetQueueLength())
 
-		s.Release()
-		s.Release()
+		s.Release(100)
+		s.Release(1)
 		require.NoError(t, <-secondLight)
 		require.Empty(t, heavy)
-		s.Release()
+		s.Release(1)
 		require.NoError(t, <-heavy)
-		s.Release()
+		s.Release(1)
 		require.Zero(t, s.activeCount)
+		require.Zero(t, s.activeCost)
+	})
+}
+
+func TestSchedulerBoundsTheCostInProgress(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newSchedulerTest(t)
+		s.config.Window, s.config.LightWindow = 10, 10
+		require.NoError(t, s.Acquire(t.Context(), s.heavy, 1000))
+		first, second := s.startAcquire(t.Context(), s.heavy, 10), s.startAcquire(t.Context(), s.heavy, 10)
+		require.NoError(t, s.Acquire(t.Context(), s.light, 1))
+		s.Release(100)
+		require.Equal(t, 2, s.GetQueueLength())
+		s.Release(1000)
+		require.NoError(t, <-first)
+		require.NoError(t, <-second)
 	})
 }
 
@@ -105,9 +121,9 @@ func TestSchedulerShedsHeaviestTenantAtOnce(t *testing.T) {
 		require.ErrorIs(t, s.Acquire(t.Context(), s.heavy, 1), ErrOverloaded)
 		require.Zero(t, time.Since(startTime))
 
-		s.Release()
+		s.Release(100)
 		require.NoError(t, <-firstMedium)
-		s.Release()
+		s.Release(10)
 		require.NoError(t, <-secondMedium)
 	})
 }

@@ -23,9 +23,9 @@ const (
 
 // SchedulerConfig holds the limits of a Scheduler.
 type SchedulerConfig struct {
-	// Window is the number of transactions in progress at which new ones start to wait.
-	Window int
-	// LightWindow replaces Window for a tenant whose load is at most LightLoad.
+	// Window is the number of proposals in progress, and CostWindow their total cost, at which new ones start to wait.
+	Window, CostWindow int
+	// LightWindow replaces both for a tenant whose load is at most LightLoad.
 	LightWindow int
 	// LightLoad is a cost per second.
 	LightLoad float64
@@ -45,6 +45,7 @@ type Scheduler struct {
 	mutex       sync.Mutex
 	loads       [loadSlotCount]load
 	activeCount int
+	activeCost  int
 	sequence    uint64
 	queue       *btree.BTreeG[*waiter]
 }
@@ -56,6 +57,7 @@ type load struct {
 
 type waiter struct {
 	load     float64
+	cost     int
 	sequence uint64
 	// decision receives one value, from whoever removes the waiter from the queue.
 	decision chan error
@@ -73,7 +75,7 @@ func NewScheduler(config SchedulerConfig) *Scheduler {
 }
 
 // Acquire blocks until a transaction of tenant may be proposed. If it returns nil, the caller must call
-// Release. Otherwise it returns ErrOverloaded or the error of ctx.
+// Release with the same cost. Otherwise it returns ErrOverloaded or the error of ctx.
 func (s *Scheduler) Acquire(ctx context.Context, tenant string, cost int) error {
 	queued := s.admitOrEnqueue(tenant, cost)
 	if queued == nil {
@@ -91,16 +93,21 @@ func (s *Scheduler) Acquire(ctx context.Context, tenant string, cost int) error 
 }
 
 // Release ends a transaction that Acquire admitted.
-func (s *Scheduler) Release() {
+func (s *Scheduler) Release(cost int) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.activeCount <= s.config.Window {
-		if lightest, ok := s.queue.PopMin(); ok {
-			lightest.decision <- nil
-			return
-		}
-	}
 	s.activeCount--
+	s.activeCost -= cost
+	for s.isWindowOpen() && s.queue.Len() > 0 {
+		lightest, _ := s.queue.PopMin()
+		s.activeCount++
+		s.activeCost += lightest.cost
+		lightest.decision <- nil
+	}
+}
+
+func (s *Scheduler) isWindowOpen() bool {
+	return s.activeCount < s.config.Window && s.activeCost < s.config.CostWindow
 }
 
 // GetQueueLength returns the number of waiting transactions.
@@ -119,12 +126,13 @@ func (s *Scheduler) admitOrEnqueue(tenant string, cost int) *waiter {
 	decay := getDecayFactor(now-slot.updateTime, loadTimeConstant)
 	*slot = load{value: slot.value*decay + float64(cost), updateTime: now}
 
-	if s.activeCount < s.config.Window || slot.value <= s.config.LightLoad && s.activeCount < s.config.LightWindow {
+	if s.isWindowOpen() || slot.value <= s.config.LightLoad && s.activeCount < s.config.LightWindow {
 		s.activeCount++
+		s.activeCost += cost
 		return nil
 	}
 	s.sequence++
-	queued := &waiter{load: slot.value, sequence: s.sequence, decision: make(chan error, 1)}
+	queued := &waiter{load: slot.value, cost: cost, sequence: s.sequence, decision: make(chan error, 1)}
 	s.queue.Set(queued)
 	if s.queue.Len() > s.config.QueueLength {
 		heaviest, _ := s.queue.PopMax()

@@ -21,15 +21,17 @@ const (
 // maxApplyDelay bounds the time for which a proposal with an unknown outcome keeps its slot.
 const maxApplyDelay = time.Minute
 
-func (s *server) estimateTransaction(r *request, operations []client.Operation) admission.Request {
+func (s *server) estimateTransaction(r *request, operations []client.Operation) (work admission.Request) {
+	s.Replica.ReadLocal(func(state *intent.State) { work = r.estimateOperations(state, operations) })
+	return work
+}
+
+func (r *request) estimateOperations(state *intent.State, operations []client.Operation) admission.Request {
 	work := admission.Request{IsTrusted: !r.isFromTenant(), Estimate: time.Duration(len(operations)) * costPerOperation}
-	work.Class = admission.ClassWrite
-	s.Replica.ReadLocal(func(state *intent.State) {
-		work.Tenant = state.GetPayer(r.actor, operations)
-		for index := 0; index < len(operations) && work.Estimate < admission.MaxEstimate; index++ {
-			work.Estimate += time.Duration(state.CountImpliedRecords(r.actor, &operations[index])) * costPerImpliedRecord
-		}
-	})
+	work.Tenant, work.Class = state.GetPayer(r.actor, operations), admission.ClassWrite
+	for index := 0; index < len(operations) && work.Estimate < admission.MaxEstimate; index++ {
+		work.Estimate += time.Duration(state.CountImpliedRecords(r.actor, &operations[index])) * costPerImpliedRecord
+	}
 	return work
 }
 
@@ -68,7 +70,7 @@ func (s *server) acquireSlot(ctx context.Context, tenant string, cost int, throt
 	err := s.scheduler.Acquire(ctx, tenant, cost)
 	release := func() {
 		if err == nil {
-			s.scheduler.Release()
+			s.scheduler.Release(cost)
 		}
 		for _, releaseThrottle := range throttleReleases {
 			releaseThrottle()
@@ -101,9 +103,10 @@ func (s *server) admitBatch(r *request, transactions [][]client.Operation) (
 	refusals []*client.Problem, release func(commitErr error), err error,
 ) {
 	refusals = make([]*client.Problem, len(transactions))
-	workByTenant := map[string]admission.Request{}
 	var rateRefusal *client.Problem
+	cost := 0
 	for index, operations := range transactions {
+		cost += getTransactionCost(operations)
 		if len(operations) == 0 {
 			continue
 		}
@@ -111,20 +114,37 @@ func (s *server) admitBatch(r *request, transactions [][]client.Operation) (
 			rateRefusal = s.checkTransactionRate(r, operations)
 		}
 		refusals[index] = rateRefusal
-		if rateRefusal == nil {
-			work := s.estimateTransaction(r, operations)
-			work.AddEstimate(workByTenant[r.getBatchTenant(operations)].Estimate)
-			workByTenant[r.getBatchTenant(operations)] = work
-		}
 	}
+	workByTenant := s.estimateBatch(r, transactions, refusals)
 	throttleReleases, refusalsByTenant := s.acquireBatchThrottles(r.Context(), workByTenant)
 	for index, operations := range transactions {
 		if len(operations) > 0 {
 			refusals[index] = cmp.Or(refusals[index], refusalsByTenant[r.getBatchTenant(operations)])
 		}
 	}
-	release, err = s.acquireSlot(r.Context(), r.actor.TenantName, 1+len(transactions)/operationsPerCostUnit, throttleReleases...)
+	var soleTenant string
+	if len(workByTenant) == 1 {
+		for tenant := range workByTenant {
+			soleTenant = tenant
+		}
+	}
+	release, err = s.acquireSlot(r.Context(), cmp.Or(r.actor.TenantName, soleTenant), cost, throttleReleases...)
 	return refusals, release, err
+}
+
+// estimateBatch takes the state's lock once, because each acquisition can wait for the applier.
+func (s *server) estimateBatch(r *request, transactions [][]client.Operation, refusals []*client.Problem) map[string]admission.Request {
+	workByTenant := map[string]admission.Request{}
+	s.Replica.ReadLocal(func(state *intent.State) {
+		for index, operations := range transactions {
+			if len(operations) > 0 && refusals[index] == nil {
+				tenant, work := r.getBatchTenant(operations), r.estimateOperations(state, operations)
+				work.AddEstimate(workByTenant[tenant].Estimate)
+				workByTenant[tenant] = work
+			}
+		}
+	})
+	return workByTenant
 }
 
 // getBatchTenant returns the tenant within which a batch's transaction keeps its order.

@@ -16,8 +16,9 @@ import (
 func TestProposalWithUnknownOutcomeHoldsItsSlotUntilApplied(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		applied, throttleReleases := make(chan error), make(chan struct{}, 2)
+		config := admission.SchedulerConfig{Window: 1, CostWindow: 1, QueueLength: 1, QueueTimeout: time.Second}
 		s := &server{
-			scheduler:        admission.NewScheduler(admission.SchedulerConfig{Window: 1, QueueLength: 1, QueueTimeout: time.Second}),
+			scheduler:        admission.NewScheduler(config),
 			waitUntilApplied: func(context.Context) error { return <-applied },
 		}
 		release, err := s.acquireSlot(t.Context(), "acme", 1, func() { throttleReleases <- struct{}{} })

@@ -58,6 +58,7 @@ const (
 
 var schedulerConfig = admission.SchedulerConfig{
 	Window:       128,
+	CostWindow:   1500,
 	LightWindow:  512,
 	LightLoad:    10,
 	QueueLength:  4096,
@@ -73,7 +74,7 @@ func (s *server) admitRequest(r *request) error {
 	r.claimConnection()
 	r.memoryPool = s.operatorMemory
 	if r.isFromTenant() {
-		r.memoryPool = s.tenantMemory
+		r.memoryPool, r.transactionRateLimit = s.tenantMemory, s.getTransactionRateLimit(r)
 		if limit := s.getRequestRateLimit(r); !s.requestLimiter.Take(r.actor.TenantID, limit, 1) {
 			return newProblem(codeRateLimited, "tenant %q exceeds its limit of %d requests per second", r.actor.TenantName, limit)
 		}
@@ -93,14 +94,14 @@ func (s *server) checkTransactionRate(r *request, operations []client.Operation)
 	if !r.isFromTenant() {
 		return nil
 	}
-	if limit := s.getTransactionRateLimit(r); !s.writeLimiter.Take(r.actor.TenantID, limit, getTransactionCost(operations)) {
+	if limit := r.transactionRateLimit; !s.writeLimiter.Take(r.actor.TenantID, limit, getTransactionCost(operations)) {
 		return newProblem(codeRateLimited, "tenant %q exceeds its limit of %d changes per second", r.actor.TenantName, limit)
 	}
 	return nil
 }
 
 func (s *server) getRequestRateLimit(r *request) int {
-	return requestsPerTransaction * max(s.getTransactionRateLimit(r), s.TenantRateLimit)
+	return requestsPerTransaction * max(r.transactionRateLimit, s.TenantRateLimit)
 }
 
 func (s *server) getTransactionRateLimit(r *request) int {

@@ -22,6 +22,8 @@ type request struct {
 	writer http.ResponseWriter
 	query  url.Values
 	actor  intent.Actor
+	// transactionRateLimit is set for a tenant token.
+	transactionRateLimit int
 
 	memoryPool *admission.MemoryPool
 	memorySize int64
