@@ -67,6 +67,7 @@ func newRunCommand() *cobra.Command {
 		Short: "Forward packets by the controller's policy",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
+			configureScheduler(command.Context(), max(config.Datapath.WorkerCount, 1), config.Logger)
 			return vswitch.Run(command.Context(), config)
 		},
 	}
