@@ -42,17 +42,17 @@ type SegmentChange struct {
 // New compiles state from scratch.
 func New(state *intent.State) *Compiler {
 	c := &Compiler{state: state, segments: map[uint64]segment{}}
-	entries := map[uint64][]flowtable.Entry{}
-	for port := range state.Ports() {
-		if state.HasTableEntry(port) {
-			entries[port.NetworkID] = append(entries[port.NetworkID], encodePort(state, port))
-		}
-	}
-	for rule := range state.Rules() {
-		entries[rule.NetworkID] = append(entries[rule.NetworkID], encodeRule(rule))
-	}
+	var puts []flowtable.Entry
 	for network := range state.Networks() {
-		puts := append(entries[network.ID], encodeNetwork(network))
+		puts = append(puts[:0], encodeNetwork(network))
+		for port := range state.NetworkPorts(network.ID) {
+			if state.HasTableEntry(port) {
+				puts = append(puts, encodePort(state, port))
+			}
+		}
+		for rule := range state.NetworkRules(network.ID) {
+			puts = append(puts, encodeRule(rule))
+		}
 		for peerID := range state.PeerIDs(network.ID) {
 			puts = append(puts, encodePeer(state.GetNetworkByID(peerID)))
 		}
@@ -67,12 +67,12 @@ func New(state *intent.State) *Compiler {
 func (c *Compiler) Compile(change *intent.Change) []SegmentChange {
 	results := make([]SegmentChange, len(change.Networks))
 	for index := range change.Networks {
-		results[index] = c.compileNetwork(&change.Networks[index])
+		results[index] = c.compileNetwork(change, &change.Networks[index])
 	}
 	return results
 }
 
-func (c *Compiler) compileNetwork(change *intent.NetworkChange) SegmentChange {
+func (c *Compiler) compileNetwork(whole *intent.Change, change *intent.NetworkChange) SegmentChange {
 	network := c.state.GetNetworkByID(change.NetworkID)
 	previous, exists := c.segments[change.NetworkID]
 	if !exists {
@@ -86,7 +86,7 @@ func (c *Compiler) compileNetwork(change *intent.NetworkChange) SegmentChange {
 	if !change.Affected {
 		return result
 	}
-	result.Current, result.Update = previous.entries.Apply(c.listEntryChanges(network, change))
+	result.Current, result.Update = previous.entries.Apply(c.listEntryChanges(network, whole, change))
 	if network == nil {
 		delete(c.segments, change.NetworkID)
 	} else {
@@ -111,7 +111,7 @@ func (c *Compiler) GetFanOutSize(change *SegmentChange) int {
 
 // listEntryChanges encodes the written records that are now in the network, and deletes the others.
 func (c *Compiler) listEntryChanges(
-	network *intent.Network, change *intent.NetworkChange,
+	network *intent.Network, whole *intent.Change, change *intent.NetworkChange,
 ) (puts []flowtable.Entry, deletes []flowtable.Key) {
 	if network == nil {
 		deletes = append(deletes, flowtable.Key{Kind: flowtable.KindNetwork, ID: change.NetworkID})
@@ -119,7 +119,7 @@ func (c *Compiler) listEntryChanges(
 		puts = append(puts, encodeNetwork(network))
 	}
 	for _, id := range change.PortIDs {
-		if port := c.state.GetPortByID(id); port != nil && c.state.HasTableEntry(port) {
+		if port := c.state.FindPort(change.NetworkID, id); port != nil && c.state.HasTableEntry(port) {
 			puts = append(puts, encodePort(c.state, port))
 		} else {
 			deletes = append(deletes, flowtable.Key{Kind: flowtable.KindPort, ID: id})
@@ -133,7 +133,7 @@ func (c *Compiler) listEntryChanges(
 		}
 	}
 	for _, id := range change.RuleIDs {
-		if rule := c.state.GetRuleByID(id); rule != nil && rule.NetworkID == change.NetworkID {
+		if rule := whole.FindRule(id); rule != nil && rule.NetworkID == change.NetworkID {
 			puts = append(puts, encodeRule(rule))
 		} else {
 			deletes = append(deletes, flowtable.Key{Kind: flowtable.KindRule, ID: id})
@@ -149,7 +149,7 @@ func (c *Compiler) GetSegment(networkID uint64) *flowtable.EntrySet {
 
 // ListSegments returns the target table of a host, in network id order.
 func (c *Compiler) ListSegments(hostID uint64) []*flowtable.EntrySet {
-	networkIDs := slices.Sorted(c.state.HostNetworks(hostID))
+	networkIDs := slices.Collect(c.state.HostNetworks(hostID))
 	sets := make([]*flowtable.EntrySet, len(networkIDs))
 	for index, networkID := range networkIDs {
 		sets[index] = c.GetSegment(networkID)

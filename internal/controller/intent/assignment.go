@@ -25,7 +25,7 @@ func (t *transaction) assignMAC(field string, port *Port, text string) *Error {
 		return nil
 	}
 	return t.rejectUnlessResolved(func() bool {
-		final := t.GetPortByID(port.ID)
+		final := t.FindPort(port.NetworkID, port.ID)
 		return final == nil || final.MAC != mac || network.macs.duplicateCounts[number] == 0
 	}, func() *Error {
 		return newError(CodeStateConflict, field, "%s %s is in use by port %q", field, text, t.findOtherMACOwner(port))
@@ -36,7 +36,7 @@ func (t *transaction) assignMAC(field string, port *Port, text string) *Error {
 func (t *transaction) findOtherMACOwner(port *Port) string {
 	var names []string
 	addOwner := func(portID uint64) bool {
-		owner := t.GetPortByID(portID)
+		owner := t.FindPort(port.NetworkID, portID)
 		isOwner := owner != nil && owner.MAC == port.MAC
 		if isOwner && portID != port.ID {
 			names = append(names, owner.Name)
@@ -44,7 +44,7 @@ func (t *transaction) findOtherMACOwner(port *Port) string {
 		return isOwner
 	}
 	// The transaction has written all owners but at most one, whose id is the rest of the sum.
-	remainingID := t.macOwnerSums[macKey{port.NetworkID, convertMACToNumber(port.MAC)}]
+	remainingID, _ := t.networksByID[port.NetworkID].macOwnerSums.Get(convertMACToNumber(port.MAC))
 	for _, portID := range sortUnique(slices.Clone(t.getNetworkChange(port.NetworkID).PortIDs)) {
 		if addOwner(portID) {
 			remainingID -= portID
@@ -124,7 +124,7 @@ func (t *transaction) checkAddressAvailable(field string, address netip.Addr, po
 		return nil
 	}
 	return t.rejectUnlessResolved(func() bool {
-		final := t.GetPortByID(port.ID)
+		final := t.FindPort(port.NetworkID, port.ID)
 		return final == nil || !slices.Contains(final.Addresses, address) || network.addresses.duplicateCounts[number] == 0
 	}, func() *Error {
 		return newError(CodeStateConflict, field, "%s %s is in use by another port of network %q", field, address, network.Name)

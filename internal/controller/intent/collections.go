@@ -27,16 +27,48 @@ func mapSlice[A, B any](values []A, convert func(A) B) []B {
 	return results
 }
 
-func concatenateSequences[T any](sequences ...iter.Seq[T]) iter.Seq[T] {
-	return func(yield func(T) bool) {
-		for _, sequence := range sequences {
-			for value := range sequence {
+// flattenSequence concatenates the sequences into which expand turns each of sources.
+func flattenSequence[A, B any](sources iter.Seq[A], expand func(A) iter.Seq[B]) iter.Seq[B] {
+	return func(yield func(B) bool) {
+		for source := range sources {
+			for value := range expand(source) {
 				if !yield(value) {
 					return
 				}
 			}
 		}
 	}
+}
+
+func concatenateSequences[T any](sequences ...iter.Seq[T]) iter.Seq[T] {
+	return flattenSequence(slices.Values(sequences), func(sequence iter.Seq[T]) iter.Seq[T] { return sequence })
+}
+
+// sortLater returns a sequence that sorts values by id when it is iterated.
+func sortLater[T any](values iter.Seq[T], getID func(T) uint64) iter.Seq[T] {
+	return func(yield func(T) bool) {
+		slices.Values(slices.SortedFunc(values, func(a, b T) int { return cmp.Compare(getID(a), getID(b)) }))(yield)
+	}
+}
+
+// insertSorted merges additions into values, in place if they fit. Both must be sorted.
+func insertSorted[T any](values, additions []T, compare func(a, b T) int) []T {
+	end := len(values)
+	values = append(values, additions...)
+	for index := len(additions) - 1; index >= 0; index-- {
+		start, _ := slices.BinarySearchFunc(values[:end], additions[index], compare)
+		copy(values[start+index+1:], values[start:end])
+		values[start+index], end = additions[index], start
+	}
+	return values
+}
+
+// shrinkSlice copies values if their array is mostly unused.
+func shrinkSlice[T any](values []T) []T {
+	if cap(values) > 4*len(values)+4 {
+		return append([]T(nil), values...)
+	}
+	return values
 }
 
 type mapKey interface{ uint64 | string }
@@ -49,23 +81,6 @@ func getValue[K mapKey, V any](tree *btree.Map[K, *V], key K) *V {
 func iterateValues[K mapKey, V any](tree *btree.Map[K, V]) iter.Seq[V] {
 	return func(yield func(V) bool) {
 		tree.Scan(func(_ K, value V) bool { return yield(value) })
-	}
-}
-
-// An idSets holds a nonempty set of ids for each key.
-type idSets map[uint64]map[uint64]struct{}
-
-func (s idSets) add(key, id uint64) {
-	if s[key] == nil {
-		s[key] = map[uint64]struct{}{}
-	}
-	s[key][id] = struct{}{}
-}
-
-func (s idSets) remove(key, id uint64) {
-	delete(s[key], id)
-	if len(s[key]) == 0 {
-		delete(s, key)
 	}
 }
 
@@ -83,15 +98,12 @@ func sortUnique[T cmp.Ordered](values []T) []T {
 	return slices.Compact(values)
 }
 
-// addToCount adds increment to counts[key] and reports whether the count was or became zero.
-func addToCount[K comparable, N int32 | uint64](counts map[K]N, key K, increment N) bool {
-	count := counts[key] + increment
-	if count == 0 {
+// addToCount adds increment to counts[key], and deletes a count of zero.
+func addToCount[K comparable](counts map[K]int32, key K, increment int32) {
+	counts[key] += increment
+	if counts[key] == 0 {
 		delete(counts, key)
-		return true
 	}
-	counts[key] = count
-	return count == increment
 }
 
 // setMapValue allocates the map on first use.

@@ -41,7 +41,7 @@ func (t *transaction) checkRuleConflicts() *Error {
 	defer t.restoreSuspendedRules()
 	for _, written := range slices.Backward(t.writtenRules) {
 		rule := written.rule
-		if t.GetRuleByID(rule.ID) != rule || t.networksByID[rule.NetworkID] == nil {
+		if network := t.networksByID[rule.NetworkID]; network == nil || getValue(&network.tenant.rules, rule.Name) != rule {
 			continue // A later operation replaced, deleted or orphaned it.
 		}
 		if other := t.findConflictingRule(rule); other != nil {

@@ -67,5 +67,5 @@ func (s *State) countNetworkRecords(actor Actor, qualifiedName string) int {
 	if !exists {
 		return 0
 	}
-	return network.portCount + network.rules.Len() + s.GetSpanSize(network.ID)/2
+	return network.ports.Len() + network.rules.Len() + s.GetSpanSize(network.ID)/2
 }

@@ -45,11 +45,13 @@ func (s *State) countRuleGroups(rule *Rule, increment int32) {
 }
 
 func (s *State) buildGroupIndex() {
-	for port := range s.Ports() {
-		s.countPortGroups(port, +1)
-	}
-	for rule := range s.Rules() {
-		s.countRuleGroups(rule, +1)
+	for networkID := range s.networksByID {
+		for port := range s.NetworkPorts(networkID) {
+			s.countPortGroups(port, +1)
+		}
+		for rule := range s.NetworkRules(networkID) {
+			s.countRuleGroups(rule, +1)
+		}
 	}
 }
 

@@ -87,7 +87,7 @@ func appendHashedResults(input []byte, state *State, change *Change) []byte {
 			input = appendNumbers(input, ids)
 		}
 		for _, portID := range network.PortIDs {
-			if port := state.GetPortByID(portID); port != nil {
+			if port := state.FindPort(network.NetworkID, portID); port != nil {
 				input = appendHashedAddresses(input, port)
 			}
 		}

@@ -15,11 +15,12 @@ func (t *transaction) writeHost(previous, next *Host) {
 // markHostPortsChanged schedules the recompilation of the port entries that carry the host's tunnel address
 // and fence.
 func (t *transaction) markHostPortsChanged(host *hostIndex) {
-	t.addWork(workPerStep, host.ports.Len()+len(t.formerPortIDs[host.ID]))
-	for port := range iterateValues(&host.ports) {
-		t.markPortChanged(port)
+	for _, ports := range []*portSet{&host.ports, cmp.Or(t.formerPorts[host.ID], new(portSet))} {
+		t.addWork(workPerStep, ports.Len())
+		for portID, networkID := range ports.Scan {
+			t.markPortChanged(networkID, portID)
+		}
 	}
-	t.markFormerPortsChanged(host.ID)
 }
 
 // resolveOptionalHostID returns 0 for an empty name.
@@ -39,16 +40,16 @@ func (s *State) getHostName(hostID uint64) string {
 	if hostID == 0 {
 		return ""
 	}
-	return s.hostsByID[hostID].Name
+	return s.GetHostByID(hostID).Name
 }
 
 // resolveTargetHost returns the host that the operation names, if its preconditions hold.
 func (t *transaction) resolveTargetHost(operation *client.Operation) (*hostIndex, *Error) {
-	host, exists := t.hostsByName.Get(operation.Name)
-	if !exists {
+	host := t.FindHost(operation.Name)
+	if host == nil {
 		return nil, newNotFoundError("name", "host", operation.Name)
 	}
-	return host, checkPreconditions(operation, "host", host.Name, host.ID, host.Version)
+	return t.hostsByID[host.ID], checkPreconditions(operation, "host", host.Name, host.ID, host.Version)
 }
 
 func (t *transaction) createHost(operation *client.Operation) *Error {

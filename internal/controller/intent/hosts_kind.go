@@ -1,16 +1,17 @@
 package intent
 
-import "github.com/tidwall/btree"
+import "iter"
 
 var hostKind = &recordKind[Host]{
-	name:     "host",
-	section:  getSectionNumber("hosts"),
-	getTable: func(s *State) *btree.Map[uint64, *Host] { return &s.hosts },
+	name:           "host",
+	section:        getSectionNumber("hosts"),
+	captureRecords: func(s *State) iter.Seq[*Host] { return iterateValues(s.hosts.Copy()) },
 	identify: func(_ *State, host *Host) recordIdentity {
 		return recordIdentity{host.ID, host.Version, 0, host.Name}
 	},
-	replace: (*State).replaceHost,
-	codec:   newRecordCodec(encodeHost, decodeHost),
+	replace:      (*State).replaceHost,
+	codec:        newRecordCodec(encodeHost, decodeHost),
+	isConsistent: func(s *State, host *Host) bool { return s.hostsByID[host.ID] == nil },
 }
 
 // getMinTunnelMTU returns the largest guest MTU that every host's tunnel is known to carry, or 0 if none is known.

@@ -11,9 +11,12 @@ import (
 // inserts and a nil next deletes, so swapping the arguments undoes a call. A record is deleted only after
 // the records that refer to it.
 
+// A portSet maps the id of a port to that of its network.
+type portSet = btree.Map[uint64, uint64]
+
 type hostIndex struct {
 	*Host
-	ports btree.Map[uint64, *Port] // Includes the ports that are migrating to the host.
+	ports portSet // Includes the ports that are migrating to the host.
 }
 
 type tenantIndex struct {
@@ -32,20 +35,18 @@ type tenantIndex struct {
 type networkIndex struct {
 	*Network
 	tenant    *tenantIndex
-	portCount int
+	ports     btree.Map[uint64, *Port]
 	tableSize int // Of ports and rules.
 	addresses addressSet
 	macs      addressSet
-	rules     *btree.BTreeG[*Rule]             // Ordered by isRuleLess.
-	peerings  btree.Map[uint64, *Peering]      // Of either side, requests included.
-	peers     btree.Map[uint64, *networkIndex] // Active peers by base address.
-	groups    btree.Map[string, groupCounts]
+	// macOwnerSums holds the sum of the ids of the ports with each MAC. Only a transaction has several.
+	macOwnerSums btree.Map[uint64, uint64]
+	rules        *btree.BTreeG[*Rule]        // Ordered by isRuleLess.
+	peerings     btree.Map[uint64, *Peering] // Of either side, requests included.
+	peers        btree.Map[uint64, uint64]   // The ids of active peers, by base address.
+	groups       btree.Map[string, groupCounts]
 	// conflictIndexes is a cache, by bucket, for the large buckets that a conflict check has searched.
 	conflictIndexes map[uint32]*conflictIndex
-	// bindingCounts is the number of the network's ports on each host.
-	bindingCounts map[uint64]int32
-	// spanCounts is, for each host, how many of this network and its peers have a port on it.
-	spanCounts map[uint64]int32
 }
 
 func (n *networkIndex) getQualifiedName() string { return n.tenant.Name + "/" + n.Name }
@@ -58,18 +59,12 @@ func (n *networkIndex) getTenantID() uint64 {
 	return n.TenantID
 }
 
-func (n *networkIndex) getBaseAddress() uint64 { return convertToNumber(n.CIDRs[0].Addr()) }
-
-type macKey struct {
-	networkID, mac uint64
-}
+func (n *Network) getBaseAddress() uint64 { return convertToNumber(n.CIDRs[0].Addr()) }
 
 func (s *State) replaceHost(previous, next *Host) {
 	setOrDelete(&s.hosts, cmp.Or(previous, next).ID, next)
 	if previous == nil {
-		host := &hostIndex{}
-		s.hostsByID[next.ID] = host
-		s.hostsByName.Set(next.Name, host)
+		s.hostsByID[next.ID] = &hostIndex{}
 	} else {
 		delete(s.hostsByAddress, previous.TunnelAddress)
 		addToCount(s.tunnelMTUCounts, previous.TunnelMTU, -1)
@@ -80,12 +75,12 @@ func (s *State) replaceHost(previous, next *Host) {
 		return
 	}
 	s.hostsByID[next.ID].Host = next
+	s.hostsByName.Set(next.Name, next)
 	s.hostsByAddress[next.TunnelAddress] = next
 	addToCount(s.tunnelMTUCounts, next.TunnelMTU, +1)
 }
 
 func (s *State) replaceTenant(previous, next *Tenant) {
-	setOrDelete(&s.tenants, cmp.Or(previous, next).ID, next)
 	switch {
 	case previous == nil:
 		tenant := &tenantIndex{Tenant: next}
@@ -105,7 +100,7 @@ func (s *State) replaceNetwork(previous, next *Network) {
 	case previous == nil:
 		network := s.networksByID[next.ID] // Set by restoreNetworkIndexes.
 		if network == nil {
-			network = &networkIndex{rules: newTree(isRuleLess), bindingCounts: map[uint64]int32{}, spanCounts: map[uint64]int32{}}
+			network = &networkIndex{rules: newTree(isRuleLess)}
 		}
 		network.Network, network.tenant = next, s.tenantsByID[next.TenantID]
 		s.networksByID[next.ID] = network
@@ -121,72 +116,94 @@ func (s *State) replaceNetwork(previous, next *Network) {
 func (s *State) replacePort(previous, next *Port) {
 	port := cmp.Or(previous, next)
 	network := s.networksByID[port.NetworkID]
-	setOrDelete(&s.ports, port.ID, next)
+	setOrDelete(&network.ports, port.ID, next)
 	setOrDelete(&network.tenant.ports, port.Name, next)
 	keepsAddresses := previous != nil && next != nil && previous.MAC == next.MAC && slices.Equal(previous.Addresses, next.Addresses)
 	if previous != nil {
-		network.portCount--
+		s.portCount--
 		if !keepsAddresses {
 			s.indexAddresses(network, previous, (*addressSet).remove, -port.ID)
 		}
 	}
 	if next != nil {
-		network.portCount++
+		s.portCount++
 		if !keepsAddresses {
 			s.indexAddresses(network, next, (*addressSet).add, port.ID)
 		}
 	}
-	s.indexLocations(network, previous, next)
+	if previous.listLocations() != next.listLocations() {
+		s.indexLocations(previous, next)
+		s.logBindings(previous, -1)
+		s.logBindings(next, +1)
+	}
 	s.addTableSize(network, next.getTableSize()-previous.getTableSize())
 }
 
 func (s *State) indexAddresses(network *networkIndex, port *Port, update func(*addressSet, uint64), ownerIncrement uint64) {
 	s.addWork(workPerAddress, 1+len(port.Addresses))
 	mac := convertMACToNumber(port.MAC)
-	addToCount(s.macOwnerSums, macKey{network.ID, mac}, ownerIncrement)
+	sum, _ := network.macOwnerSums.Get(mac)
+	if sum+ownerIncrement == 0 {
+		network.macOwnerSums.Delete(mac)
+	} else {
+		network.macOwnerSums.Set(mac, sum+ownerIncrement)
+	}
 	update(&network.macs, mac)
 	for _, address := range port.Addresses {
 		update(&network.addresses, convertToNumber(address))
 	}
 }
 
-func (s *State) indexLocations(network *networkIndex, previous, next *Port) {
-	isMoved := previous.listLocations() != next.listLocations()
-	if previous != nil && isMoved {
-		s.formerPortIDs.remove(previous.PreviousHostID, previous.ID)
+func (s *State) indexLocations(previous, next *Port) {
+	if previous != nil {
 		for _, hostID := range previous.ListHostIDs() {
 			s.hostsByID[hostID].ports.Delete(previous.ID)
-			s.spanLog.bindings = append(s.spanLog.bindings, bindingChange{network, hostID, -1})
+		}
+		if former := s.formerPorts[previous.PreviousHostID]; former != nil {
+			former.Delete(previous.ID)
+			if former.Len() == 0 {
+				delete(s.formerPorts, previous.PreviousHostID)
+			}
 		}
 	}
 	if next == nil {
 		return
 	}
-	if next.PreviousHostID != 0 {
-		s.formerPortIDs.add(next.PreviousHostID, next.ID)
-	}
 	for _, hostID := range next.ListHostIDs() {
-		s.hostsByID[hostID].ports.Set(next.ID, next)
-		if isMoved {
-			s.spanLog.bindings = append(s.spanLog.bindings, bindingChange{network, hostID, +1})
+		s.hostsByID[hostID].ports.Set(next.ID, next.NetworkID)
+	}
+	if next.PreviousHostID != 0 {
+		if s.formerPorts[next.PreviousHostID] == nil {
+			s.formerPorts[next.PreviousHostID] = new(portSet)
+		}
+		s.formerPorts[next.PreviousHostID].Set(next.ID, next.NetworkID)
+	}
+}
+
+// logBindings ignores a nil port.
+func (s *State) logBindings(port *Port, increment int32) {
+	if port != nil {
+		for _, hostID := range port.ListHostIDs() {
+			s.spanLog.bindings = append(s.spanLog.bindings, countChange{port.NetworkID, hostID, increment})
 		}
 	}
 }
 
 func (s *State) replaceRule(previous, next *Rule) {
 	rule := cmp.Or(previous, next)
-	setOrDelete(&s.rules, rule.ID, next)
 	// A rollback may have replaced the tenant's index before it restores the network of an orphaned rule.
 	setOrDelete(&s.tenantsByID[s.networksByID[rule.NetworkID].TenantID].rules, rule.Name, next)
 	if previous != nil {
 		network := s.networksByID[previous.NetworkID]
 		network.rules.Delete(previous)
+		s.ruleCount--
 		s.addTableSize(network, -previous.getTableSize())
 		s.removeFromConflictIndex(network, previous)
 	}
 	if next != nil {
 		network := s.networksByID[next.NetworkID]
 		network.rules.Set(next)
+		s.ruleCount++
 		s.addTableSize(network, next.getTableSize())
 		s.addToConflictIndex(network, next)
 	}
@@ -220,11 +237,11 @@ func (s *State) indexPeering(peering, value *Peering, increment int32) {
 
 func (s *State) indexPeer(network, peer *networkIndex, increment int32) {
 	if increment > 0 {
-		network.peers.Set(peer.getBaseAddress(), peer)
+		network.peers.Set(peer.getBaseAddress(), peer.ID)
 	} else {
 		network.peers.Delete(peer.getBaseAddress())
 	}
-	s.spanLog.peers = append(s.spanLog.peers, peerChange{network, peer, increment})
+	s.spanLog.peers = append(s.spanLog.peers, countChange{network.ID, peer.ID, increment})
 }
 
 func (s *State) replaceToken(previous, next *Token) {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"iter"
+	"slices"
 
 	"github.com/tidwall/btree"
 	"google.golang.org/protobuf/encoding/protowire"
@@ -17,18 +18,19 @@ var recordKinds = []kindDescriptor{hostKind, tenantKind, networkKind, portKind, 
 // A recordKind describes one kind of resource. Writes, their rollback, preconditions, quotas, the deletion of a
 // tenant, snapshots, the history of values and a tenant's policy are derived from it.
 type recordKind[R any] struct {
-	name     string
-	section  protowire.Number // The kind's field of storedpb.Snapshot.
-	getTable func(*State) *btree.Map[uint64, *R]
+	name    string
+	section protowire.Number // The kind's field of storedpb.Snapshot.
+	// captureRecords returns the current records. Later writes do not change the sequence.
+	captureRecords func(*State) iter.Seq[*R]
 	// identify requires that the records that the record refers to exist.
 	identify func(*State, *R) recordIdentity
 	replace  func(s *State, previous, next *R)
 	codec    recordCodec[R]
+	// isConsistent checks the conditions that replace relies on, for a record from a snapshot. One is that the record is new.
+	isConsistent func(*State, *R) bool
 
 	// The remaining fields are optional.
 
-	// isConsistent checks the conditions that replace relies on, for a record from a snapshot.
-	isConsistent func(*State, *R) bool
 	// markChanged tells the transaction which table entries a write changes, and which hosts it awaits.
 	markChanged func(t *transaction, previous, next *R)
 	// listOwned returns the records that the deletion of a tenant deletes before its networks.
@@ -109,13 +111,17 @@ func (k *recordKind[R]) getName() string { return k.name }
 
 func (k *recordKind[R]) getSectionNumber() protowire.Number { return k.section }
 
-// captureRecords returns the current records in id order. Later writes do not change the sequence.
-func (k *recordKind[R]) captureRecords(s *State) iter.Seq[*R] {
-	return iterateValues(k.getTable(s).Copy())
+// captureOwnedRecords implements captureRecords for a kind that only tenants index.
+func captureOwnedRecords[R any](s *State, getIndex func(*tenantIndex) *btree.Map[string, *R]) iter.Seq[*R] {
+	indexes := make([]*btree.Map[string, *R], 0, len(s.tenantsByID))
+	for tenant := range iterateValues(&s.tenantsByName.ordered) {
+		indexes = append(indexes, getIndex(tenant).Copy())
+	}
+	return flattenSequence(slices.Values(indexes), iterateValues)
 }
 
 func (k *recordKind[R]) loadRecord(s *State, record *R) error {
-	if (k.isConsistent != nil && !k.isConsistent(s, record)) || getValue(k.getTable(s), k.identify(s, record).id) != nil {
+	if !k.isConsistent(s, record) {
 		return fmt.Errorf("inconsistent %s %+v", k.name, *record)
 	}
 	k.replace(s, nil, record)

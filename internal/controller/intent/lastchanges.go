@@ -46,10 +46,7 @@ func (s *State) setNetworkVersion(last networkVersion) {
 // pruneDeletedNetwork drops the version of a deleted network once no host may hold its segment.
 func (s *State) pruneDeletedNetwork(networkID uint64) {
 	last, isDeleted := s.lastChanges.deletedNetworks[networkID]
-	if !isDeleted {
-		return
-	}
-	for range iterateIntervals(s.spans.closed, networkID) {
+	if !isDeleted || s.spans.withClosedIntervals[networkID] != nil {
 		return
 	}
 	delete(s.lastChanges.deletedNetworks, networkID)
@@ -89,13 +86,13 @@ func (t *transaction) awaitTenantVersions(earlierVersion uint64) {
 // awaitHostIsolation makes a fence or a decommissioning await every switch that may accept the host's packets. A
 // cut-off host still sends from ports that have moved away, and a switch that lacks that move accepts them.
 func (t *transaction) awaitHostIsolation(host *Host) {
-	t.addWork(workPerStep, len(t.spans.networksByHost[host.ID])+t.spans.closed.Len())
+	t.addWork(workPerStep, len(t.spans.networksByHost[host.ID])+len(t.spans.withClosedIntervals))
 	for networkID := range t.HostNetworks(host.ID) {
 		t.markNetworkAffected(networkID)
 	}
-	for interval := range t.spans.closed.Scan {
-		if interval.HostID == host.ID && interval.NetworkID != restoreNetworkID {
-			t.markNetworkAffected(interval.NetworkID)
+	for networkID, span := range t.spans.withClosedIntervals {
+		if networkID != restoreNetworkID && span.hasClosedInterval(host.ID) {
+			t.markNetworkAffected(networkID)
 		}
 	}
 	t.departureVersion = max(t.departureVersion, t.zeroAtLevel1(t.getDepartureVersionBound(host)))

@@ -91,9 +91,9 @@ func (s *State) estimateLastChanges() {
 	for network := range s.Networks() {
 		s.setNetworkVersion(networkVersion{network.TenantID, network.ID, s.tenantsByID[network.TenantID].Version})
 	}
-	for interval := range s.spans.closed.Scan {
-		if interval.NetworkID != restoreNetworkID && s.networksByID[interval.NetworkID] == nil {
-			s.setNetworkVersion(networkVersion{networkID: interval.NetworkID, version: s.Version()})
+	for networkID := range s.spans.withClosedIntervals {
+		if networkID != restoreNetworkID && s.networksByID[networkID] == nil {
+			s.setNetworkVersion(networkVersion{networkID: networkID, version: s.Version()})
 		}
 	}
 }

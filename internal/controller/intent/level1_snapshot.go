@@ -26,6 +26,9 @@ func (s *State) captureFormat1() func(io.Writer) error {
 			return format1Restore{BackupVersion: r.BackupVersion, Version: r.Version, Confirmed: r.Released}
 		}),
 	}}
+	openIntervals, closedIntervals := s.spans.captureIntervals()
+	ports := sortLater(portKind.captureRecords(s), func(port *Port) uint64 { return port.ID })
+	rules := sortLater(ruleKind.captureRecords(s), func(rule *Rule) uint64 { return rule.ID })
 	encodeInterval := func(interval spanInterval) format1SpanInterval { return format1SpanInterval(interval) }
 	historyChunks := mapSlice(s.history.chunks, func(chunk historyChunk) format1HistoryChunk {
 		return format1HistoryChunk{FirstVersion: chunk.firstVersion, Offsets: chunk.offsets, Data: chunk.data}
@@ -35,12 +38,12 @@ func (s *State) captureFormat1() func(io.Writer) error {
 		newFormat1Section(recordBatchSize, mapSequence(hostKind.captureRecords(s), encodeFormat1Host)),
 		newFormat1Section(recordBatchSize, mapSequence(tenantKind.captureRecords(s), encodeFormat1Tenant)),
 		newFormat1Section(recordBatchSize, mapSequence(networkKind.captureRecords(s), encodeFormat1Network)),
-		newFormat1Section(recordBatchSize, mapSequence(portKind.captureRecords(s), encodeFormat1Port)),
-		newFormat1Section(recordBatchSize, mapSequence(ruleKind.captureRecords(s), encodeFormat1Rule)),
+		newFormat1Section(recordBatchSize, mapSequence(ports, encodeFormat1Port)),
+		newFormat1Section(recordBatchSize, mapSequence(rules, encodeFormat1Rule)),
 		newFormat1Section(recordBatchSize, mapSequence(peeringKind.captureRecords(s), encodeFormat1Peering)),
 		newFormat1Section(recordBatchSize, mapSequence(tokenKind.captureRecords(s), encodeFormat1Token)),
-		newFormat1Section(recordBatchSize, mapSequence(s.spans.open.Copy().Scan, encodeInterval)),
-		newFormat1Section(recordBatchSize, mapSequence(s.spans.closed.Copy().Scan, encodeInterval)),
+		newFormat1Section(recordBatchSize, mapSequence(openIntervals, encodeInterval)),
+		newFormat1Section(recordBatchSize, mapSequence(closedIntervals, encodeInterval)),
 		newFormat1Section(chunkBatchSize, slices.Values(historyChunks)),
 		newFormat1Section(chunkBatchSize, slices.Values(slices.Clone(s.level1Keys.chunks))),
 	}

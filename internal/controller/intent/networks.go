@@ -2,9 +2,8 @@ package intent
 
 import (
 	"cmp"
+	"iter"
 	"net/netip"
-
-	"github.com/tidwall/btree"
 
 	"norvale.example/fabric/client"
 )
@@ -15,17 +14,17 @@ const (
 )
 
 var networkKind = &recordKind[Network]{
-	name:     "network",
-	section:  getSectionNumber("networks"),
-	getTable: func(s *State) *btree.Map[uint64, *Network] { return &s.networks },
+	name:           "network",
+	section:        getSectionNumber("networks"),
+	captureRecords: func(s *State) iter.Seq[*Network] { return iterateValues(s.networks.Copy()) },
 	identify: func(_ *State, network *Network) recordIdentity {
 		return recordIdentity{network.ID, network.Version, network.TenantID, network.Name}
 	},
 	replace: (*State).replaceNetwork,
 	codec:   newRecordCodec(encodeNetwork, decodeNetwork),
 	isConsistent: func(s *State, network *Network) bool {
-		return s.tenantsByID[network.TenantID] != nil && len(network.CIDRs) == 1 && network.CIDRs[0].IsValid() &&
-			network.CIDRs[0].Addr().Is4()
+		return s.networksByID[network.ID] == nil && s.tenantsByID[network.TenantID] != nil &&
+			len(network.CIDRs) == 1 && network.CIDRs[0].IsValid() && network.CIDRs[0].Addr().Is4()
 	},
 	markChanged: func(t *transaction, previous, next *Network) {
 		t.markNetworkAffected(cmp.Or(previous, next).ID)
@@ -112,8 +111,8 @@ func (t *transaction) deleteNetwork(operation *client.Operation) *Error {
 	if err := checkPreconditions(operation, "network", network.Name, network.ID, network.Version); err != nil {
 		return err
 	}
-	if network.portCount > 0 {
-		return newError(CodeStateConflict, "name", "network %q still has %d ports", network.Name, network.portCount)
+	if network.ports.Len() > 0 {
+		return newError(CodeStateConflict, "name", "network %q still has %d ports", network.Name, network.ports.Len())
 	}
 	t.removeNetwork(network)
 	return nil

@@ -2,25 +2,25 @@ package intent
 
 import (
 	"cmp"
+	"iter"
 	"strings"
-
-	"github.com/tidwall/btree"
 
 	"norvale.example/fabric/client"
 	"norvale.example/fabric/internal/controller/intent/storedpb"
 )
 
 var peeringKind = &recordKind[Peering]{
-	name:     "peering",
-	section:  getSectionNumber("peerings"),
-	getTable: func(s *State) *btree.Map[uint64, *Peering] { return &s.peerings },
+	name:           "peering",
+	section:        getSectionNumber("peerings"),
+	captureRecords: func(s *State) iter.Seq[*Peering] { return iterateValues(s.peerings.Copy()) },
 	identify: func(s *State, peering *Peering) recordIdentity {
 		return recordIdentity{peering.ID, peering.Version, s.networksByID[peering.AID].TenantID, formatPeeringName(peering.A, peering.B)}
 	},
 	replace: (*State).replacePeering,
 	codec:   newRecordCodec(encodePeering, decodePeering),
 	isConsistent: func(s *State, peering *Peering) bool {
-		return s.networksByID[peering.AID] != nil && (s.networksByID[peering.BID] != nil || !peering.Active)
+		return getValue(&s.peerings, peering.ID) == nil &&
+			s.networksByID[peering.AID] != nil && (s.networksByID[peering.BID] != nil || !peering.Active)
 	},
 	markChanged: (*transaction).markPeeringChanged,
 	getUsage: func(tenant *tenantIndex, quota client.Quota) (int, int) {
@@ -222,8 +222,8 @@ func (t *transaction) activatePeering(operationType string, initiator, acceptor 
 // disjoint, so only the two that are adjacent to candidate in address order need a comparison.
 func (t *transaction) checkPeersDisjoint(network, candidate *networkIndex) *Error {
 	var overlapping *networkIndex
-	comparePeer := func(_ uint64, peer *networkIndex) bool {
-		if peer.CIDRs[0].Overlaps(candidate.CIDRs[0]) {
+	comparePeer := func(_, peerID uint64) bool {
+		if peer := t.networksByID[peerID]; peer.CIDRs[0].Overlaps(candidate.CIDRs[0]) {
 			overlapping = peer
 		}
 		return false

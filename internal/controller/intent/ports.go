@@ -2,7 +2,7 @@ package intent
 
 import (
 	"cmp"
-	"maps"
+	"iter"
 	"net/netip"
 	"slices"
 
@@ -12,9 +12,11 @@ import (
 )
 
 var portKind = &recordKind[Port]{
-	name:     "port",
-	section:  getSectionNumber("ports"),
-	getTable: func(s *State) *btree.Map[uint64, *Port] { return &s.ports },
+	name:    "port",
+	section: getSectionNumber("ports"),
+	captureRecords: func(s *State) iter.Seq[*Port] {
+		return captureOwnedRecords(s, func(tenant *tenantIndex) *btree.Map[string, *Port] { return &tenant.ports })
+	},
 	identify: func(s *State, port *Port) recordIdentity {
 		return recordIdentity{port.ID, port.Version, s.networksByID[port.NetworkID].TenantID, port.Name}
 	},
@@ -23,11 +25,13 @@ var portKind = &recordKind[Port]{
 	isConsistent: func(s *State, port *Port) bool {
 		network := s.networksByID[port.NetworkID]
 		return network != nil && len(port.Addresses) > 0 &&
+			getValue(&network.ports, port.ID) == nil && getValue(&network.tenant.ports, port.Name) == nil &&
 			!slices.ContainsFunc(port.Addresses, func(address netip.Addr) bool { return !network.isPortAddress(address) }) &&
 			!slices.ContainsFunc(port.ListHostIDs(), func(id uint64) bool { return s.hostsByID[id] == nil })
 	},
 	markChanged: func(t *transaction, previous, next *Port) {
-		t.markPortChanged(cmp.Or(previous, next))
+		port := cmp.Or(previous, next)
+		t.markPortChanged(port.NetworkID, port.ID)
 		t.markDepartures(previous, next)
 	},
 	listOwned: func(tenant *tenantIndex) []*Port { return tenant.ports.Values() },
@@ -55,9 +59,9 @@ func (t *transaction) markDepartures(previous, next *Port) {
 	}
 }
 
-func (t *transaction) markPortChanged(port *Port) {
-	change := t.markNetworkAffected(port.NetworkID)
-	change.PortIDs = append(change.PortIDs, port.ID)
+func (t *transaction) markPortChanged(networkID, portID uint64) {
+	change := t.markNetworkAffected(networkID)
+	change.PortIDs = append(change.PortIDs, portID)
 }
 
 // HasTableEntry reports whether the port is in its network's segment. From Level2, a port that no administrator has
@@ -72,18 +76,11 @@ func (p *Port) wasEverBound() bool { return p.HostID != 0 || p.PreviousHostID !=
 
 // markPortsWithoutEntryChanged schedules the deletion of the entries that only level 1 has.
 func (t *transaction) markPortsWithoutEntryChanged() {
-	t.addWork(workPerStep, t.ports.Len())
+	t.addWork(workPerStep, t.portCount)
 	for port := range t.Ports() {
 		if !t.HasTableEntry(port) {
-			t.markPortChanged(port)
+			t.markPortChanged(port.NetworkID, port.ID)
 		}
-	}
-}
-
-// markFormerPortsChanged schedules the recompilation of the ports whose PreviousHostID is hostID.
-func (t *transaction) markFormerPortsChanged(hostID uint64) {
-	for _, portID := range slices.Sorted(maps.Keys(t.formerPortIDs[hostID])) {
-		t.markPortChanged(t.GetPortByID(portID))
 	}
 }
 

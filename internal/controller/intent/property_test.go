@@ -3,6 +3,7 @@ package intent
 import (
 	"bytes"
 	"fmt"
+	"maps"
 	"slices"
 	"testing"
 
@@ -16,25 +17,30 @@ import (
 // dumpState returns every record and index in a form that does not depend on the shape of the B-trees.
 func dumpState(s *State) []any {
 	dump := []any{
-		s.metadata, s.hosts.Values(), s.tenants.Values(), s.networks.Values(), s.ports.Values(), s.rules.Values(),
-		s.peerings.Values(), s.tokens.Values(), s.spans.open.Items(), s.spans.closed.Items(), s.spans.networksByHost,
+		s.metadata, s.hosts.Values(), s.networks.Values(), s.GetCounts(), s.tableSize, s.peerings.Values(), s.tokens.Values(),
+		slices.Collect(concatenateSequences(s.spans.captureIntervals())), s.spans.networksByHost, s.spans.departuresByHost,
+		len(s.spans.byNetwork), len(s.spans.withClosedIntervals),
 		s.history.chunks, s.valueHistory.chunks, s.lastChanges.networks.Items(), s.lastChanges.deletedNetworks,
-		s.lastChanges.departures.Values(), s.formerPortIDs, s.tunnelMTUCounts,
-		s.hostsByName.ordered.Keys(), s.hostsByAddress, s.tenantsByName.ordered.Keys(), s.macOwnerSums, s.spanLog,
-		s.tokensByName.Values(), s.tokensByHash, len(s.hostsByID), len(s.tenantsByID), len(s.networksByID),
+		s.lastChanges.departures.Values(), s.tunnelMTUCounts,
+		s.hostsByName.ordered.Values(), s.hostsByAddress, s.tenantsByName.ordered.Keys(), s.spanLog,
+		s.tokensByName.Values(), s.tokensByHash, len(s.hostsByID), len(s.networksByID),
 	}
-	for _, host := range s.hostsByName.ordered.Values() {
-		dump = append(dump, host.Host, host.ports.Values())
+	for host := range s.Hosts() {
+		index := s.hostsByID[host.ID]
+		dump = append(dump, index.Host, maps.Collect(index.ports.Scan))
+	}
+	for _, hostID := range slices.Sorted(maps.Keys(s.formerPorts)) {
+		dump = append(dump, hostID, maps.Collect(s.formerPorts[hostID].Scan))
 	}
 	for _, tenant := range s.tenantsByName.ordered.Values() {
-		dump = append(dump, tenant.Tenant, tenant.ports.Values(), tenant.rules.Values(), tenant.tokens.Values(),
-			tenant.peerings.Values(), tenant.initiatedPeeringCount, tenant.orphanedRuleCount)
+		dump = append(dump, tenant.Tenant, tenant.ports.Values(), tenant.rules.Values(), tenant.tokens.Values(), tenant.tableSize,
+			tenant.peerings.Values(), tenant.initiatedPeeringCount, tenant.orphanedRuleCount, s.tenantsByID[tenant.ID] == tenant)
 		for _, network := range tenant.networks.Values() {
-			dump = append(dump, network.Network, network.tenant == tenant, network.portCount,
-				network.addresses.duplicateCounts, network.addresses.ranges.Keys(), network.addresses.ranges.Values(),
-				network.macs.duplicateCounts, network.macs.ranges.Keys(), network.macs.ranges.Values(), network.rules.Items(),
-				network.groups.Keys(), network.groups.Values(),
-				network.peerings.Values(), slices.Collect(s.PeerIDs(network.ID)), network.bindingCounts, network.spanCounts)
+			dump = append(dump, network.Network, network.tenant == tenant, s.networksByID[network.ID] == network, network.ports.Values(),
+				network.addresses.duplicateCounts, maps.Collect(network.addresses.ranges.Scan), network.tableSize,
+				network.macs.duplicateCounts, maps.Collect(network.macs.ranges.Scan), maps.Collect(network.macOwnerSums.Scan),
+				network.rules.Items(), maps.Collect(network.groups.Scan), network.peerings.Values(),
+				slices.Collect(s.PeerIDs(network.ID)), slices.Concat(s.spans.getMembers(network.ID)))
 		}
 	}
 	return dump

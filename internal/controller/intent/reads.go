@@ -65,7 +65,7 @@ func (s *State) GetHost(actor Actor, name string) (client.Host, error) {
 	if !exists {
 		return client.Host{}, newNotFoundError("", "host", name)
 	}
-	return formatHost(host), nil
+	return s.formatHost(host), nil
 }
 
 // ListHosts returns a page of hosts.
@@ -73,7 +73,7 @@ func (s *State) ListHosts(actor Actor, page Page) ([]client.Host, string, error)
 	if err := checkProviderRead(actor); err != nil {
 		return nil, "", err
 	}
-	return listPage(&s.hostsByName.ordered, page, nil, formatHost)
+	return listPage(&s.hostsByName.ordered, page, nil, s.formatHost)
 }
 
 // ListHostPorts returns a page of the ports that are bound or migrating to a host.
@@ -83,7 +83,8 @@ func (s *State) ListHostPorts(actor Actor, hostName string, page Page) ([]client
 		return nil, "", err
 	}
 	var ports btree.Map[string, *Port]
-	for port := range iterateValues(&s.hostsByID[host.ID].ports) {
+	for portID, networkID := range s.hostsByID[host.ID].ports.Scan {
+		port := s.FindPort(networkID, portID)
 		ports.Set(s.networksByID[port.NetworkID].tenant.Name+"/"+port.Name, port)
 	}
 	return listPage(&ports, page, nil, func(port *Port) client.HostPort {

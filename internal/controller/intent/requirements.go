@@ -84,13 +84,14 @@ func (s *State) listScopeRequirements(scope *storedpb.Scope, version uint64) []R
 
 // appendSpanRequirements appends the hosts that may hold the network's segment in a state before version.
 func (s *State) appendSpanRequirements(requirements []Requirement, networkID, version uint64) []Requirement {
-	requirements = slices.Grow(requirements, s.GetSpanSize(networkID))
-	for interval := range iterateIntervals(s.spans.open, networkID) {
-		if interval.JoinedAt <= version {
-			requirements = append(requirements, Requirement{interval.HostID, version})
+	members := s.spans.getMembers(networkID)
+	requirements = slices.Grow(requirements, len(members))
+	for _, member := range members {
+		if member.joinedAt <= version {
+			requirements = append(requirements, Requirement{member.hostID, version})
 		}
 	}
-	for interval := range iterateIntervals(s.spans.closed, networkID) {
+	for _, interval := range s.spans.getClosedIntervals(networkID) {
 		if interval.JoinedAt <= version && s.hostsByID[interval.HostID] != nil {
 			requirements = append(requirements, Requirement{interval.HostID, min(version, interval.LeftAt)})
 		}
@@ -105,9 +106,16 @@ func (s *State) listEarlierHolders(version uint64) (requirements []Requirement) 
 		return nil
 	}
 	versionsByHost := map[uint64]uint64{}
-	for interval := range concatenateSequences(s.spans.open.Scan, s.spans.closed.Scan) {
-		if interval.JoinedAt < version {
-			versionsByHost[interval.HostID] = max(versionsByHost[interval.HostID], min(version, interval.LeftAt))
+	for _, span := range s.spans.byNetwork {
+		for _, member := range span.members {
+			if member.joinedAt < version {
+				versionsByHost[member.hostID] = version
+			}
+		}
+		for _, interval := range span.closed {
+			if interval.JoinedAt < version {
+				versionsByHost[interval.HostID] = max(versionsByHost[interval.HostID], min(version, interval.LeftAt))
+			}
 		}
 	}
 	for host := range s.Hosts() {
@@ -116,18 +124,6 @@ func (s *State) listEarlierHolders(version uint64) (requirements []Requirement) 
 		}
 	}
 	return requirements
-}
-
-// ListDepartures returns, for each host with closed intervals, the last version at which it left a span.
-func (s *State) ListDepartures() []Requirement {
-	var departures []Requirement
-	s.spans.closed.Scan(func(interval spanInterval) bool {
-		if s.hostsByID[interval.HostID] != nil {
-			departures = append(departures, Requirement{interval.HostID, interval.LeftAt})
-		}
-		return true
-	})
-	return mergeRequirements(departures)
 }
 
 // mergeRequirements sorts by host and keeps the highest version of each host.

@@ -114,11 +114,13 @@ func (m modelTable) contradicts(operation client.Operation, previous, current *S
 	case client.OperationTenantDelete:
 		return m.hasOutdatedSegment(current, tenant.ID)
 	case client.OperationRuleDelete:
-		rule := m.GetRuleByID(getValue(&tenant.rules, operation.Name).ID)
-		return rule != nil && m.holdsNetwork(rule.NetworkID)
+		ruleID := getValue(&tenant.rules, operation.Name).ID
+		return slices.ContainsFunc(slices.Collect(ruleKind.captureRecords(m.State)), func(rule *Rule) bool {
+			return rule.ID == ruleID && m.holdsNetwork(rule.NetworkID)
+		})
 	case client.OperationHostFence, client.OperationHostDecommission:
 		host := m.GetHostByID(previous.FindHost(operation.Name).ID)
-		return host != nil && !host.Fenced && slices.ContainsFunc(m.ports.Values(), func(port *Port) bool {
+		return host != nil && !host.Fenced && slices.ContainsFunc(slices.Collect(m.Ports()), func(port *Port) bool {
 			return m.holdsNetwork(port.NetworkID) && (slices.Contains(port.ListHostIDs(), host.ID) || port.PreviousHostID == host.ID)
 		})
 	default:
@@ -166,7 +168,7 @@ func (m modelTable) requirePendingIfOutdated(t *testing.T, operations []client.O
 		isPending := slices.ContainsFunc(requirements, func(r Requirement) bool { return r.HostID == m.hostID && r.Version > m.Version() })
 		require.True(t, isPending, "%s: host %d has version %d of %d", kind, m.hostID, m.Version(), current.Version())
 	}
-	for tenant := range iterateValues(&current.tenants) {
+	for tenant := range iterateValues(&current.tenantsByName.ordered) {
 		if m.hasOutdatedSegment(current, tenant.ID) {
 			requirements, _ := current.ListTenantRequirements(SystemActor, tenant.Name)
 			requirePending("tenant", requirements)

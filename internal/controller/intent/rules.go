@@ -2,6 +2,7 @@ package intent
 
 import (
 	"cmp"
+	"iter"
 	"math"
 
 	"github.com/tidwall/btree"
@@ -18,17 +19,22 @@ var (
 func GetProtocolNumber(name string) uint8 { return protocolNumbers[name] }
 
 var ruleKind = &recordKind[Rule]{
-	name:     "rule",
-	section:  getSectionNumber("rules"),
-	getTable: func(s *State) *btree.Map[uint64, *Rule] { return &s.rules },
+	name:    "rule",
+	section: getSectionNumber("rules"),
+	captureRecords: func(s *State) iter.Seq[*Rule] {
+		return captureOwnedRecords(s, func(tenant *tenantIndex) *btree.Map[string, *Rule] { return &tenant.rules })
+	},
 	identify: func(s *State, rule *Rule) recordIdentity {
 		return recordIdentity{rule.ID, rule.Version, s.networksByID[rule.NetworkID].TenantID, rule.Name}
 	},
-	replace:      (*State).replaceRule,
-	codec:        newRecordCodec(encodeRule, decodeRule),
-	isConsistent: func(s *State, rule *Rule) bool { return s.networksByID[rule.NetworkID] != nil },
-	markChanged:  (*transaction).markRuleChanged,
-	listOwned:    func(tenant *tenantIndex) []*Rule { return tenant.rules.Values() },
+	replace: (*State).replaceRule,
+	codec:   newRecordCodec(encodeRule, decodeRule),
+	isConsistent: func(s *State, rule *Rule) bool {
+		network := s.networksByID[rule.NetworkID]
+		return network != nil && getValue(&network.tenant.rules, rule.Name) == nil
+	},
+	markChanged: (*transaction).markRuleChanged,
+	listOwned:   func(tenant *tenantIndex) []*Rule { return tenant.rules.Values() },
 	getUsage: func(tenant *tenantIndex, quota client.Quota) (int, int) {
 		return tenant.rules.Len() - tenant.orphanedRuleCount, quota.MaxRules
 	},

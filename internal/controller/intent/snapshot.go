@@ -98,7 +98,7 @@ func DecodeSnapshot(reader io.Reader) (*State, error) {
 	if err != nil {
 		return nil, fmt.Errorf("decode intent snapshot: %w", err)
 	}
-	state.updateSpanCounts(nil)
+	(&transaction{State: state, version: state.Version()}).updateSpans() // Only the counts change.
 	state.buildGroupIndex()
 	return state, nil
 }

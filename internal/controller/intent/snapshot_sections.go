@@ -93,7 +93,7 @@ func loadMetadata(s *State, m *storedpb.Metadata) error {
 }
 
 func captureSpanIntervals(s *State) iter.Seq[*storedpb.SpanInterval] {
-	intervals := concatenateSequences(s.spans.open.Copy().Scan, s.spans.closed.Copy().Scan)
+	intervals := concatenateSequences(s.spans.captureIntervals())
 	return mapSequence(intervals, func(interval spanInterval) *storedpb.SpanInterval {
 		message := &storedpb.SpanInterval{NetworkId: interval.NetworkID, HostId: interval.HostID, JoinedAt: interval.JoinedAt}
 		if interval.LeftAt != openIntervalEnd {

@@ -8,98 +8,127 @@ import (
 // Writes only log their effect on spans, and commit applies the net effect. So operations that cancel each other,
 // rejected transactions and dry runs never walk a span.
 
-// A bindingChange adds increment ports of network to a host.
-type bindingChange = countChange[uint64]
-
-// A peerChange adds a peer to network if increment is 1, and removes it if increment is -1.
-type peerChange = countChange[*networkIndex]
-
-type countChange[T comparable] struct {
-	network   *networkIndex
-	target    T
-	increment int32
+// A countChange adds increment to a count that relates a network to a host or to a peer.
+type countChange struct {
+	networkID, targetID uint64
+	increment           int32
 }
 
-// A spanLog holds the changes that bindingCounts and spanCounts do not include yet.
+// A spanLog holds the changes that the spans do not include yet.
 type spanLog struct {
-	bindings []bindingChange
-	peers    []peerChange
+	bindings []countChange // Of the ports on a host.
+	peers    []countChange
 }
 
-// sumChanges merges the changes of each network and target in place, and drops those that sum to zero.
-func sumChanges[T comparable](changes []countChange[T], getID func(T) uint64) []countChange[T] {
-	slices.SortFunc(changes, func(a, b countChange[T]) int {
-		return cmp.Or(cmp.Compare(a.network.ID, b.network.ID), cmp.Compare(getID(a.target), getID(b.target)))
+// sumChanges sorts changes, merges those of each network and target in place, and drops those that sum to zero.
+func sumChanges(changes []countChange) []countChange {
+	slices.SortFunc(changes, func(a, b countChange) int {
+		if a.networkID != b.networkID {
+			return cmp.Compare(a.networkID, b.networkID)
+		}
+		return cmp.Compare(a.targetID, b.targetID)
 	})
 	sums := changes[:0]
 	for _, change := range changes {
-		if last := len(sums) - 1; last >= 0 && sums[last].network == change.network && sums[last].target == change.target {
+		if last := len(sums) - 1; last >= 0 && sums[last].networkID == change.networkID && sums[last].targetID == change.targetID {
 			sums[last].increment += change.increment
 		} else {
 			sums = append(sums, change)
 		}
 	}
-	return slices.DeleteFunc(sums, func(sum countChange[T]) bool { return sum.increment == 0 })
+	return slices.DeleteFunc(sums, func(sum countChange) bool { return sum.increment == 0 })
 }
 
 // takeSpanLog empties the log and returns its net changes.
 func (s *State) takeSpanLog() spanLog {
-	log := spanLog{
-		bindings: sumChanges(s.spanLog.bindings, func(hostID uint64) uint64 { return hostID }),
-		peers:    sumChanges(s.spanLog.peers, func(peer *networkIndex) uint64 { return peer.ID }),
-	}
+	log := spanLog{bindings: sumChanges(s.spanLog.bindings), peers: sumChanges(s.spanLog.peers)}
 	s.spanLog = spanLog{}
 	return log
 }
 
-// updateSpanCounts applies the log, and appends the memberships whose reference count crossed zero to changedKeys.
-func (s *State) updateSpanCounts(changedKeys []spanKey) []spanKey {
-	countReference := func(network *networkIndex, hostID uint64, increment int32) {
-		s.addWork(workPerStep, 1)
-		if addToCount(network.spanCounts, hostID, increment) {
-			changedKeys = append(changedKeys, spanKey{network.ID, hostID})
-		}
-	}
-	// Changed peers count with their old bindings, and then changed bindings count with the new peers.
-	log := s.takeSpanLog()
+// appendReferenceChanges appends the effect of log on the reference counts. Changed peers count with their old bindings,
+// and changed bindings count with the new peers.
+func (s *State) appendReferenceChanges(changes []countChange, log spanLog) []countChange {
+	maxCount := 0
 	for _, change := range log.peers {
-		for hostID := range change.target.bindingCounts {
-			countReference(change.network, hostID, change.increment)
+		maxCount += s.GetSpanSize(change.targetID)
+	}
+	changes = slices.Grow(changes, maxCount)
+	for _, change := range log.peers {
+		for _, member := range s.spans.getMembers(change.targetID) {
+			if member.portCount > 0 {
+				changes = append(changes, countChange{change.networkID, member.hostID, change.increment})
+			}
 		}
 	}
 	for _, change := range log.bindings {
-		if !addToCount(change.network.bindingCounts, change.target, change.increment) {
+		member := findMember(s.spans.getMembers(change.networkID), change.targetID)
+		if member != nil && member.portCount != 0 && member.portCount+change.increment != 0 {
 			continue
 		}
 		sign := int32(cmp.Compare(change.increment, 0))
-		countReference(change.network, change.target, sign)
-		for _, peer := range change.network.peers.Scan {
-			countReference(peer, change.target, sign)
+		changes = append(changes, countChange{change.networkID, change.targetID, sign})
+		for peerID := range s.PeerIDs(change.networkID) {
+			changes = append(changes, countChange{peerID, change.targetID, sign})
 		}
 	}
-	return changedKeys
+	s.addWork(workPerBox, len(changes))
+	return changes
 }
 
-func (t *transaction) commitSpans() {
-	keys := t.updateSpanCounts(t.buffers.spanKeys[:0])
-	slices.SortFunc(keys, func(a, b spanKey) int { // Adjacent keys share the nodes of the interval trees.
-		return cmp.Or(cmp.Compare(a.networkID, b.networkID), cmp.Compare(a.hostID, b.hostID))
-	})
-	for _, key := range keys {
-		network := t.networksByID[key.networkID]
-		isMember := network != nil && network.spanCounts[key.hostID] > 0
-		if !t.spans.setMembership(key, isMember, t.version) {
+// updateSpans applies the log.
+func (t *transaction) updateSpans() {
+	if len(t.spanLog.bindings) == 0 && len(t.spanLog.peers) == 0 {
+		t.spanLog = spanLog{}
+		return
+	}
+	log := t.takeSpanLog()
+	changes := sumChanges(t.appendReferenceChanges(t.buffers.references[:0], log))
+	for len(changes) > 0 {
+		count := 1
+		for count < len(changes) && changes[count].networkID == changes[0].networkID {
+			count++
+		}
+		t.updateMembers(t.spans.getWritableSpan(changes[0].networkID), changes[:count])
+		changes = changes[count:]
+	}
+	for _, change := range log.bindings {
+		if member := findMember(t.spans.getWritableSpan(change.networkID).members, change.targetID); member != nil {
+			member.portCount += change.increment
+		}
+	}
+}
+
+// updateMembers applies the changes of one span's reference counts, which are sorted by host.
+func (t *transaction) updateMembers(span *span, changes []countChange) {
+	joined, left := t.joinedMembers[:0], t.closedIntervals[:0]
+	for _, change := range changes {
+		member := findMember(span.members, change.targetID)
+		if member == nil {
+			joined = append(joined, spanMember{hostID: change.targetID, joinedAt: t.version, referenceCount: change.increment})
 			continue
 		}
-		change := t.getNetworkChange(key.networkID)
-		if isMember {
-			change.JoinedHostIDs = append(change.JoinedHostIDs, key.hostID)
-		} else {
-			change.LeftHostIDs = append(change.LeftHostIDs, key.hostID)
+		member.referenceCount += change.increment
+		if member.referenceCount == 0 {
+			left = append(left, spanInterval{span.networkID, member.hostID, member.joinedAt, t.version})
 		}
-		if !isMember && t.HasLevel(Level2) {
-			t.spans.mergeExcessIntervals(key)
-		}
+	}
+	t.joinedMembers, t.closedIntervals = joined, left
+	t.addWork(workPerSpan, 1)
+	t.addWork(workPerMembership, len(joined)+len(left))
+	if len(joined) > 0 {
+		t.spans.addMembers(span, joined...)
+		t.getNetworkChange(span.networkID).JoinedHostIDs = mapSlice(joined, func(member spanMember) uint64 { return member.hostID })
+	}
+	if len(left) == 0 {
+		return
+	}
+	t.addWork(workPerArrayElement, len(span.members)+len(span.closed))
+	t.spans.removeMembers(span, left)
+	t.spans.addClosedIntervals(span, left...)
+	t.getNetworkChange(span.networkID).LeftHostIDs = mapSlice(left, func(interval spanInterval) uint64 { return interval.HostID })
+	if t.HasLevel(Level2) {
+		span.mergeExcessIntervals()
 	}
 }
 
@@ -119,23 +148,26 @@ func (t *transaction) listAffectedHosts() []string {
 			addHost(hostID)
 		}
 	}
-	log, isPeerAdded := t.takeSpanLog(), map[*networkIndex]bool{}
+	log, isPeerAdded := t.takeSpanLog(), map[uint64]bool{}
 	for _, change := range log.peers {
-		if change.increment > 0 && !isPeerAdded[change.target] {
-			isPeerAdded[change.target] = true
-			for hostID := range change.target.bindingCounts {
-				addHost(hostID)
+		if change.increment < 0 || isPeerAdded[change.targetID] {
+			continue
+		}
+		isPeerAdded[change.targetID] = true
+		for _, member := range t.spans.getMembers(change.targetID) {
+			if member.portCount > 0 {
+				addHost(member.hostID)
 			}
 		}
 	}
 	for _, change := range log.bindings {
 		if change.increment > 0 {
-			addHost(change.target)
+			addHost(change.targetID)
 		}
 	}
 	names := make([]string, 0, len(hostIDs))
 	for hostID := range hostIDs {
-		if host := t.hostsByID[hostID]; host != nil {
+		if host := t.GetHostByID(hostID); host != nil {
 			names = append(names, host.Name)
 		}
 	}

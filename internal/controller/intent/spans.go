@@ -1,11 +1,10 @@
 package intent
 
 import (
+	"cmp"
 	"iter"
-	"maps"
 	"math"
-
-	"github.com/tidwall/btree"
+	"slices"
 )
 
 const (
@@ -14,11 +13,7 @@ const (
 	// restoreNetworkID is a pseudo-network that every version names. A restore makes every host leave its
 	// span, which stands for the unknown segments that the host received in discarded versions.
 	restoreNetworkID = 0
-	// maxClosedIntervalCount bounds the closed intervals of one network and host, from Level2.
-	maxClosedIntervalCount = 4
 )
-
-type spanKey struct{ networkID, hostID uint64 }
 
 // A spanInterval states that a host's table holds a network's segment in the versions from JoinedAt up
 // to, but excluding, LeftAt.
@@ -27,83 +22,136 @@ type spanInterval struct {
 	JoinedAt, LeftAt  uint64
 }
 
-func isIntervalLess(a, b spanInterval) bool {
-	if a.NetworkID != b.NetworkID {
-		return a.NetworkID < b.NetworkID
+// A spanMember is an open interval.
+type spanMember struct {
+	hostID, joinedAt uint64
+	portCount        int32 // Of the network's ports on the host.
+	referenceCount   int32 // How many of the network and its peers have a port on the host.
+}
+
+func compareMembers(a, b spanMember) int { return cmp.Compare(a.hostID, b.hostID) }
+
+// A span holds the committed intervals of one network, in arrays without pointers.
+type span struct {
+	networkID uint64
+	members   []spanMember   // Ordered by compareMembers.
+	closed    []spanInterval // Ordered by compareClosedIntervals.
+	isShared  bool           // A snapshot or a fork may refer to the arrays.
+}
+
+// share returns a copy that later writes do not change.
+func (s *span) share() span {
+	s.isShared = true
+	return *s
+}
+
+// cloneForWrite must precede a write to the arrays.
+func (s *span) cloneForWrite() {
+	if s.isShared {
+		s.members, s.closed, s.isShared = slices.Clone(s.members), slices.Clone(s.closed), false
 	}
-	if a.HostID != b.HostID {
-		return a.HostID < b.HostID
+}
+
+// findMember returns nil if the host is not a member.
+func findMember(members []spanMember, hostID uint64) *spanMember {
+	if index, exists := slices.BinarySearchFunc(members, spanMember{hostID: hostID}, compareMembers); exists {
+		return &members[index]
 	}
-	return a.LeftAt < b.LeftAt
+	return nil
 }
 
 // A spanSet holds the committed spans. A closed interval stays until a Prune command states that its
 // host has applied LeftAt, because until then the host may still forward by the segment.
 type spanSet struct {
-	open, closed   *btree.BTreeG[spanInterval]
-	networksByHost idSets // Index of open.
+	byNetwork map[uint64]*span // Of the spans that have an interval.
+
+	withClosedIntervals map[uint64]*span
+	networksByHost      map[uint64][]uint64 // The sorted networks of each host's open intervals.
+	departuresByHost    map[uint64]uint64   // The highest LeftAt of each host's closed intervals.
 }
 
 func newSpanSet() spanSet {
-	return spanSet{open: newTree(isIntervalLess), closed: newTree(isIntervalLess), networksByHost: idSets{}}
+	return spanSet{map[uint64]*span{}, map[uint64]*span{}, map[uint64][]uint64{}, map[uint64]uint64{}}
 }
 
-func (s *spanSet) addInterval(interval spanInterval) {
-	if interval.LeftAt != openIntervalEnd {
-		s.closed.Set(interval)
-		return
+func (s *spanSet) getMembers(networkID uint64) []spanMember {
+	if span := s.byNetwork[networkID]; span != nil {
+		return span.members
 	}
-	s.open.Set(interval)
-	s.networksByHost.add(interval.HostID, interval.NetworkID)
+	return nil
 }
 
-// setMembership opens or closes the interval of key at version, and reports whether that was a change.
-func (s *spanSet) setMembership(key spanKey, isMember bool, version uint64) bool {
-	if _, wasMember := s.networksByHost[key.hostID][key.networkID]; wasMember == isMember {
-		return false
+func (s *spanSet) getWritableSpan(networkID uint64) *span {
+	writable := s.byNetwork[networkID]
+	if writable == nil {
+		writable = &span{networkID: networkID}
+		s.byNetwork[networkID] = writable
 	}
-	interval := spanInterval{NetworkID: key.networkID, HostID: key.hostID, JoinedAt: version, LeftAt: openIntervalEnd}
-	if !isMember {
-		interval, _ = s.open.Delete(interval)
-		interval.LeftAt = version
-		s.networksByHost.remove(key.hostID, key.networkID)
-	}
-	s.addInterval(interval)
-	return true
+	writable.cloneForWrite()
+	return writable
 }
 
-// mergeExcessIntervals joins the two newest closed intervals of key if it has too many. That only raises the requirement
-// of the versions between them, to a version below one that the host must apply anyway.
-func (s *spanSet) mergeExcessIntervals(key spanKey) {
-	intervals := make([]spanInterval, 0, maxClosedIntervalCount+1)
-	last := spanInterval{NetworkID: key.networkID, HostID: key.hostID, LeftAt: openIntervalEnd}
-	s.closed.Descend(last, func(interval spanInterval) bool {
-		if interval.NetworkID != key.networkID || interval.HostID != key.hostID {
-			return false
+func (s *spanSet) deleteIfEmpty(span *span) {
+	if len(span.members) == 0 && len(span.closed) == 0 {
+		delete(s.byNetwork, span.networkID)
+	}
+}
+
+// addMembers requires that members are sorted and new.
+func (s *spanSet) addMembers(span *span, members ...spanMember) {
+	span.members = insertSorted(span.members, members, compareMembers)
+	for _, member := range members {
+		networkIDs := s.networksByHost[member.hostID]
+		index, _ := slices.BinarySearch(networkIDs, span.networkID)
+		s.networksByHost[member.hostID] = slices.Insert(networkIDs, index, span.networkID)
+	}
+}
+
+// removeMembers removes the members without references, which are the hosts of intervals.
+func (s *spanSet) removeMembers(span *span, intervals []spanInterval) {
+	span.members = shrinkSlice(slices.DeleteFunc(span.members, func(member spanMember) bool { return member.referenceCount == 0 }))
+	for _, interval := range intervals {
+		networkIDs := s.networksByHost[interval.HostID]
+		if len(networkIDs) == 1 {
+			delete(s.networksByHost, interval.HostID)
+			continue
 		}
-		intervals = append(intervals, interval)
-		return len(intervals) <= maxClosedIntervalCount
-	})
-	if len(intervals) > maxClosedIntervalCount {
-		intervals[0].JoinedAt = intervals[1].JoinedAt
-		s.closed.Set(intervals[0])
-		s.closed.Delete(intervals[1])
+		index, _ := slices.BinarySearch(networkIDs, span.networkID)
+		s.networksByHost[interval.HostID] = slices.Delete(networkIDs, index, index+1)
 	}
 }
 
-func iterateIntervals(tree *btree.BTreeG[spanInterval], networkID uint64) iter.Seq[spanInterval] {
-	return func(yield func(spanInterval) bool) {
-		tree.Ascend(spanInterval{NetworkID: networkID}, func(interval spanInterval) bool {
-			return interval.NetworkID == networkID && yield(interval)
+// addInterval leaves the counts of a new member to updateSpans.
+func (s *spanSet) addInterval(interval spanInterval) {
+	span := s.getWritableSpan(interval.NetworkID)
+	if interval.LeftAt != openIntervalEnd {
+		s.addClosedIntervals(span, interval)
+	} else if findMember(span.members, interval.HostID) == nil {
+		s.addMembers(span, spanMember{hostID: interval.HostID, joinedAt: interval.JoinedAt})
+	}
+}
+
+// captureIntervals returns the current intervals, ordered by network, host and LeftAt. Later writes do not change them.
+func (s *spanSet) captureIntervals() (open, closed iter.Seq[spanInterval]) {
+	spans := make([]span, 0, len(s.byNetwork))
+	for _, span := range s.byNetwork {
+		spans = append(spans, span.share())
+	}
+	sorted := sortLater(slices.Values(spans), func(s span) uint64 { return s.networkID })
+	iterateOpen := func(s span) iter.Seq[spanInterval] {
+		return mapSequence(slices.Values(s.members), func(member spanMember) spanInterval {
+			return spanInterval{s.networkID, member.hostID, member.joinedAt, openIntervalEnd}
 		})
 	}
+	iterateClosed := func(s span) iter.Seq[spanInterval] { return slices.Values(s.closed) }
+	return flattenSequence(sorted, iterateOpen), flattenSequence(sorted, iterateClosed)
 }
 
 // SpanHosts iterates, in id order, over the hosts with a port in the network or in one of its peers.
 func (s *State) SpanHosts(networkID uint64) iter.Seq[uint64] {
 	return func(yield func(uint64) bool) {
-		for interval := range iterateIntervals(s.spans.open, networkID) {
-			if !yield(interval.HostID) {
+		for _, member := range s.spans.getMembers(networkID) {
+			if !yield(member.hostID) {
 				return
 			}
 		}
@@ -111,35 +159,9 @@ func (s *State) SpanHosts(networkID uint64) iter.Seq[uint64] {
 }
 
 // GetSpanSize returns the number of hosts that SpanHosts yields.
-func (s *State) GetSpanSize(networkID uint64) int {
-	if network := s.networksByID[networkID]; network != nil {
-		return len(network.spanCounts)
-	}
-	return 0
-}
+func (s *State) GetSpanSize(networkID uint64) int { return len(s.spans.getMembers(networkID)) }
 
-// HostNetworks iterates, in no particular order, over the networks whose span contains the host.
+// HostNetworks iterates, in id order, over the networks whose span contains the host.
 func (s *State) HostNetworks(hostID uint64) iter.Seq[uint64] {
-	return maps.Keys(s.spans.networksByHost[hostID])
-}
-
-// A Prune reports applied versions, so that the state can delete acknowledged closed intervals.
-type Prune struct {
-	// FloorVersion has been applied by every host that is not in LaggingHosts.
-	FloorVersion uint64 `json:"floor_version"`
-	// LaggingHosts maps a host id to its applied version, which is 0 if unknown.
-	LaggingHosts map[uint64]uint64 `json:"lagging_hosts"`
-}
-
-func (s *State) pruneIntervals(prune *Prune) {
-	for _, interval := range s.spans.closed.Items() {
-		appliedVersion, isLagging := prune.LaggingHosts[interval.HostID]
-		if !isLagging {
-			appliedVersion = prune.FloorVersion
-		}
-		if appliedVersion >= interval.LeftAt || s.hostsByID[interval.HostID] == nil {
-			s.spans.closed.Delete(interval)
-			s.pruneDeletedNetwork(interval.NetworkID)
-		}
-	}
+	return slices.Values(s.spans.networksByHost[hostID])
 }

@@ -23,13 +23,10 @@ import (
 	"github.com/tidwall/btree"
 )
 
-// tables holds the records by id.
+// tables holds records by id. Ports and rules are only in the indexes of their tenant.
 type tables struct {
 	hosts    btree.Map[uint64, *Host]
-	tenants  btree.Map[uint64, *Tenant]
 	networks btree.Map[uint64, *Network]
-	ports    btree.Map[uint64, *Port]
-	rules    btree.Map[uint64, *Rule]
 	peerings btree.Map[uint64, *Peering]
 	tokens   btree.Map[uint64, *Token]
 }
@@ -60,20 +57,20 @@ type State struct {
 	work         Work
 	sessions     *sessionStore
 
-	hostsByID         map[uint64]*hostIndex
-	hostsByName       nameIndex[hostIndex]
-	hostsByAddress    map[netip.AddrPort]*Host
-	tunnelMTUCounts   map[uint16]int32 // Of hosts.
-	tenantsByID       map[uint64]*tenantIndex
-	tenantsByName     nameIndex[tenantIndex]
-	networksByID      map[uint64]*networkIndex
-	formerPortIDs     idSets            // By Port.PreviousHostID.
-	macOwnerSums      map[macKey]uint64 // The sum of the ids of the ports with a MAC. Only a transaction has several.
-	tokensByName      btree.Map[string, *Token]
-	tokensByHash      map[string]*Token
-	tableSize         int // Of all ports and rules.
-	reusedTransaction *transaction
-	spanLog           spanLog // Empty outside a transaction.
+	hostsByID            map[uint64]*hostIndex
+	hostsByName          nameIndex[Host]
+	hostsByAddress       map[netip.AddrPort]*Host
+	tunnelMTUCounts      map[uint16]int32 // Of hosts.
+	tenantsByID          map[uint64]*tenantIndex
+	tenantsByName        nameIndex[tenantIndex]
+	networksByID         map[uint64]*networkIndex
+	formerPorts          map[uint64]*portSet // By Port.PreviousHostID.
+	tokensByName         btree.Map[string, *Token]
+	tokensByHash         map[string]*Token
+	tableSize            int // Of all ports and rules.
+	portCount, ruleCount int
+	reusedTransaction    *transaction
+	spanLog              spanLog // Empty outside a transaction.
 }
 
 // NewState returns the empty state of a new cluster, which starts at the top feature level.
@@ -95,8 +92,7 @@ func NewStateAtLevel(featureLevel int) *State {
 		hostsByAddress:  map[netip.AddrPort]*Host{},
 		tenantsByID:     map[uint64]*tenantIndex{},
 		networksByID:    map[uint64]*networkIndex{},
-		formerPortIDs:   idSets{},
-		macOwnerSums:    map[macKey]uint64{},
+		formerPorts:     map[uint64]*portSet{},
 		tokensByHash:    map[string]*Token{},
 	}
 }
@@ -119,42 +115,56 @@ type Counts struct {
 // GetCounts returns the number of records of each kind.
 func (s *State) GetCounts() Counts {
 	return Counts{
-		Hosts: s.hosts.Len(), Tenants: s.tenants.Len(), Networks: s.networks.Len(),
-		Ports: s.ports.Len(), Rules: s.rules.Len(), Peerings: s.peerings.Len(),
-		ClosedSpanIntervals: s.spans.closed.Len(),
+		Hosts: s.hosts.Len(), Tenants: len(s.tenantsByID), Networks: s.networks.Len(),
+		Ports: s.portCount, Rules: s.ruleCount, Peerings: s.peerings.Len(),
+		ClosedSpanIntervals: s.spans.countClosedIntervals(),
 	}
 }
 
 // GetHostByID returns nil if the host does not exist or was decommissioned.
-func (s *State) GetHostByID(id uint64) *Host { return getValue(&s.hosts, id) }
-
-// GetTenantByID returns nil if the tenant does not exist.
-func (s *State) GetTenantByID(id uint64) *Tenant { return getValue(&s.tenants, id) }
-
-// GetNetworkByID returns nil if the network does not exist.
-func (s *State) GetNetworkByID(id uint64) *Network { return getValue(&s.networks, id) }
-
-// GetPortByID returns nil if the port does not exist.
-func (s *State) GetPortByID(id uint64) *Port { return getValue(&s.ports, id) }
-
-// FindPort returns nil if the network has no such port.
-func (s *State) FindPort(networkID, portID uint64) *Port {
-	if port := s.GetPortByID(portID); port != nil && port.NetworkID == networkID {
-		return port
-	}
-	return nil
-}
-
-// GetRuleByID returns nil if the rule does not exist.
-func (s *State) GetRuleByID(id uint64) *Rule { return getValue(&s.rules, id) }
-
-// FindHost returns the host with the given name, or nil.
-func (s *State) FindHost(name string) *Host {
-	if host, exists := s.hostsByName.Get(name); exists {
+func (s *State) GetHostByID(id uint64) *Host {
+	if host := s.hostsByID[id]; host != nil {
 		return host.Host
 	}
 	return nil
 }
+
+// GetTenantByID returns nil if the tenant does not exist.
+func (s *State) GetTenantByID(id uint64) *Tenant {
+	if tenant := s.tenantsByID[id]; tenant != nil {
+		return tenant.Tenant
+	}
+	return nil
+}
+
+// GetNetworkByID returns nil if the network does not exist.
+func (s *State) GetNetworkByID(id uint64) *Network {
+	if network := s.networksByID[id]; network != nil {
+		return network.Network
+	}
+	return nil
+}
+
+// GetPortByID is FindPort for a port of any network. It searches every network.
+func (s *State) GetPortByID(id uint64) *Port {
+	for networkID := range s.networksByID {
+		if port := s.FindPort(networkID, id); port != nil {
+			return port
+		}
+	}
+	return nil
+}
+
+// FindPort returns nil if the network has no such port.
+func (s *State) FindPort(networkID, portID uint64) *Port {
+	if network := s.networksByID[networkID]; network != nil {
+		return getValue(&network.ports, portID)
+	}
+	return nil
+}
+
+// FindHost returns the host with the given name, or nil.
+func (s *State) FindHost(name string) *Host { return s.hostsByName.hashed[name] }
 
 // Hosts iterates over all hosts in id order.
 func (s *State) Hosts() iter.Seq[*Host] { return iterateValues(&s.hosts) }
@@ -162,23 +172,36 @@ func (s *State) Hosts() iter.Seq[*Host] { return iterateValues(&s.hosts) }
 // Networks iterates over all networks in id order.
 func (s *State) Networks() iter.Seq[*Network] { return iterateValues(&s.networks) }
 
-// Ports iterates over all ports in id order.
-func (s *State) Ports() iter.Seq[*Port] { return iterateValues(&s.ports) }
+// Ports iterates over all ports, ordered by the names of their tenants and by their own.
+func (s *State) Ports() iter.Seq[*Port] {
+	return flattenSequence(iterateValues(&s.tenantsByName.ordered), func(t *tenantIndex) iter.Seq[*Port] { return iterateValues(&t.ports) })
+}
 
-// Rules iterates over all rules in id order.
-func (s *State) Rules() iter.Seq[*Rule] { return iterateValues(&s.rules) }
+// NetworkPorts iterates, in id order, over the ports of a network that exists.
+func (s *State) NetworkPorts(networkID uint64) iter.Seq[*Port] {
+	return iterateValues(&s.networksByID[networkID].ports)
+}
+
+// NetworkRules iterates over the rules of a network that exists.
+func (s *State) NetworkRules(networkID uint64) iter.Seq[*Rule] {
+	return s.networksByID[networkID].rules.Scan
+}
 
 // PeerIDs iterates over the networks that have an active peering with networkID.
 func (s *State) PeerIDs(networkID uint64) iter.Seq[uint64] {
 	return func(yield func(uint64) bool) {
 		if network := s.networksByID[networkID]; network != nil {
-			network.peers.Scan(func(_ uint64, peer *networkIndex) bool { return yield(peer.ID) })
+			network.peers.Scan(func(_, peerID uint64) bool { return yield(peerID) })
 		}
 	}
 }
 
 // ArePeered reports whether both networks exist and have an active peering.
 func (s *State) ArePeered(networkID, peerID uint64) bool {
-	network, peer := s.networksByID[networkID], s.networksByID[peerID]
-	return network != nil && peer != nil && getValue(&network.peers, peer.getBaseAddress()) == peer
+	network, peer := s.networksByID[networkID], s.GetNetworkByID(peerID)
+	if network == nil || peer == nil {
+		return false
+	}
+	id, _ := network.peers.Get(peer.getBaseAddress())
+	return id == peerID
 }

@@ -70,7 +70,7 @@ func (t *transaction) checkHostTableSizes() *Error {
 	var hostIDs []uint64
 	for _, change := range t.spanLog.bindings {
 		if change.increment > 0 {
-			hostIDs = append(hostIDs, change.target)
+			hostIDs = append(hostIDs, change.targetID)
 		}
 	}
 	for _, hostID := range sortUnique(hostIDs) {
@@ -94,15 +94,15 @@ func (s *State) getHostTableSize(host *hostIndex) (size int) {
 		}
 	}
 	s.addWork(workPerStep, host.ports.Len())
-	for port := range iterateValues(&host.ports) {
-		if hasPort[port.NetworkID] {
+	for networkID := range iterateValues(&host.ports) {
+		if hasPort[networkID] {
 			continue
 		}
-		hasPort[port.NetworkID] = true
-		network := s.networksByID[port.NetworkID]
+		hasPort[networkID] = true
+		network := s.networksByID[networkID]
 		addSegment(network)
-		for peer := range iterateValues(&network.peers) {
-			addSegment(peer)
+		for peerID := range iterateValues(&network.peers) {
+			addSegment(s.networksByID[peerID])
 		}
 	}
 	return size

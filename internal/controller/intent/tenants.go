@@ -3,17 +3,22 @@ package intent
 import (
 	"cmp"
 	"fmt"
+	"iter"
 	"slices"
-
-	"github.com/tidwall/btree"
 
 	"norvale.example/fabric/client"
 )
 
 var tenantKind = &recordKind[Tenant]{
-	name:     "tenant",
-	section:  getSectionNumber("tenants"),
-	getTable: func(s *State) *btree.Map[uint64, *Tenant] { return &s.tenants },
+	name:    "tenant",
+	section: getSectionNumber("tenants"),
+	captureRecords: func(s *State) iter.Seq[*Tenant] {
+		tenants := mapSlice(s.tenantsByName.ordered.Values(), func(tenant *tenantIndex) *Tenant { return tenant.Tenant })
+		return sortLater(slices.Values(tenants), func(tenant *Tenant) uint64 { return tenant.ID })
+	},
+	isConsistent: func(s *State, tenant *Tenant) bool {
+		return s.tenantsByID[tenant.ID] == nil && s.tenantsByName.hashed[tenant.Name] == nil
+	},
 	identify: func(_ *State, tenant *Tenant) recordIdentity {
 		return recordIdentity{tenant.ID, tenant.Version, tenant.ID, tenant.Name}
 	},

@@ -4,24 +4,24 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"encoding/hex"
+	"iter"
 	"slices"
-
-	"github.com/tidwall/btree"
 
 	"norvale.example/fabric/client"
 )
 
 var tokenKind = &recordKind[Token]{
-	name:     "token",
-	section:  getSectionNumber("tokens"),
-	getTable: func(s *State) *btree.Map[uint64, *Token] { return &s.tokens },
+	name:           "token",
+	section:        getSectionNumber("tokens"),
+	captureRecords: func(s *State) iter.Seq[*Token] { return iterateValues(s.tokens.Copy()) },
 	identify: func(_ *State, token *Token) recordIdentity {
 		return recordIdentity{token.ID, token.Version, token.TenantID, token.Name}
 	},
 	replace: (*State).replaceToken,
 	codec:   newRecordCodec(encodeToken, decodeToken),
 	isConsistent: func(s *State, token *Token) bool {
-		return s.tenantsByID[token.TenantID] != nil || (token.TenantID == 0 && token.Role != client.RoleTenant)
+		return getValue(&s.tokens, token.ID) == nil &&
+			(s.tenantsByID[token.TenantID] != nil || (token.TenantID == 0 && token.Role != client.RoleTenant))
 	},
 	listOwned: func(tenant *tenantIndex) []*Token { return tenant.tokens.Values() },
 }

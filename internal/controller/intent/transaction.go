@@ -13,8 +13,18 @@ type Change struct {
 	Version  uint64
 	Networks []NetworkChange
 	HostIDs  []uint64 // Hosts that were created, updated, fenced, unfenced or decommissioned.
+	Rules    []*Rule  // The written rules that exist.
 	// AwaitsOtherHosts is true if the version requires a recent version of hosts that neither version affects.
 	AwaitsOtherHosts bool
+}
+
+// FindRule returns nil unless the version created or updated the rule.
+func (c *Change) FindRule(id uint64) *Rule {
+	index, exists := slices.BinarySearchFunc(c.Rules, id, func(rule *Rule, id uint64) int { return cmp.Compare(rule.ID, id) })
+	if !exists {
+		return nil
+	}
+	return c.Rules[index]
 }
 
 // A NetworkChange lists the records of one network that a version created, updated or deleted, and the net
@@ -54,6 +64,9 @@ type transaction struct {
 	heldAddresses        []heldAddress
 	deletedNetworks      map[uint64]*networkIndex
 	orphanedNetworks     []*networkIndex // The deleted networks that may still have rules.
+	// These are reused for each span.
+	joinedMembers   []spanMember
+	closedIntervals []spanInterval
 
 	// These determine the earlier versions that the version awaits.
 	departedHostIDs       []uint64
@@ -70,8 +83,9 @@ type transactionBuffers struct {
 	summaries                                             [1]operationSummary
 	writtenRules                                          [1]writtenRule
 	writtenTenantIDs, departedHostIDs, affectedNetworkIDs [2]uint64
-	bindings                                              [2]bindingChange
-	spanKeys                                              [2]spanKey
+	bindings, references                                  [2]countChange
+	joinedMembers                                         [1]spanMember
+	closedIntervals                                       [1]spanInterval
 	scopes                                                [1]tenantScope
 	entry                                                 entryBuilder
 	values                                                [256]byte
@@ -95,6 +109,7 @@ func (s *State) beginTransaction(command *Command) *transaction {
 	t.State, t.command, t.version, t.previousMetadata = s, command, s.Version()+1, s.metadata
 	t.writes, t.summaries, t.writtenRules = t.buffers.writes[:0], t.buffers.summaries[:0], t.buffers.writtenRules[:0]
 	t.writtenTenantIDs, t.departedHostIDs = t.buffers.writtenTenantIDs[:0], t.buffers.departedHostIDs[:0]
+	t.joinedMembers, t.closedIntervals = t.buffers.joinedMembers[:0], t.buffers.closedIntervals[:0]
 	t.spanLog.bindings = t.buffers.bindings[:0]
 	return t
 }
@@ -211,24 +226,36 @@ func (t *transaction) commit() *Change {
 	t.updateTenants(t.writtenTenantIDs, func(tenant *Tenant) { tenant.Version = t.version })
 	t.updateTenants(sortUnique(t.notifiedTenantIDs), func(tenant *Tenant) { tenant.NotifiedVersion = t.zeroAtLevel1(t.version) })
 	t.mergeWrites()
-	t.commitSpans()
+	t.updateSpans()
 	t.commitGroups()
 
 	slices.SortFunc(t.networkChanges, func(a, b NetworkChange) int { return cmp.Compare(a.NetworkID, b.NetworkID) })
 	affectedNetworkIDs := t.buffers.affectedNetworkIDs[:0]
 	for index := range t.networkChanges {
 		change := &t.networkChanges[index]
-		for _, ids := range []*[]uint64{&change.PortIDs, &change.RuleIDs, &change.PeerIDs, &change.JoinedHostIDs, &change.LeftHostIDs} {
+		for _, ids := range []*[]uint64{&change.PortIDs, &change.RuleIDs, &change.PeerIDs} {
 			*ids = sortUnique(*ids)
 		}
 		t.addWork(workPerEntry, 1+len(change.PortIDs)+len(change.RuleIDs)+len(change.PeerIDs))
-		t.addWork(workPerMembership, len(change.JoinedHostIDs)+len(change.LeftHostIDs))
 		if change.Affected {
 			affectedNetworkIDs = append(affectedNetworkIDs, change.NetworkID)
 		}
 	}
 	t.commitHistory(affectedNetworkIDs)
-	return &Change{Version: t.version, Networks: t.networkChanges, HostIDs: t.writtenHostIDs, AwaitsOtherHosts: t.departureVersion != 0}
+	return &Change{
+		Version: t.version, Networks: t.networkChanges, HostIDs: t.writtenHostIDs, Rules: t.listFinalRules(),
+		AwaitsOtherHosts: t.departureVersion != 0,
+	}
+}
+
+// listFinalRules requires mergeWrites.
+func (t *transaction) listFinalRules() (rules []*Rule) {
+	for _, write := range t.writes {
+		if rule, _ := write.next.(*Rule); rule != nil {
+			rules = append(rules, rule)
+		}
+	}
+	return rules
 }
 
 // mergeWrites replaces the undo log with the net write of each record, in id order.
@@ -256,7 +283,7 @@ func (s *State) updateTenants(tenantIDs []uint64, edit func(*Tenant)) {
 		if tenant := s.tenantsByID[tenantID]; tenant != nil {
 			next := *tenant.Tenant
 			edit(&next)
-			s.replaceTenant(tenant.Tenant, &next)
+			tenant.Tenant = &next
 		}
 	}
 }

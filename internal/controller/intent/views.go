@@ -11,10 +11,10 @@ import (
 
 // The format functions convert records to API resources that share no mutable memory with the state.
 
-func formatHost(host *hostIndex) client.Host {
+func (s *State) formatHost(host *Host) client.Host {
 	return client.Host{
 		ID: host.ID, Version: host.Version, Name: host.Name, Rack: host.Rack,
-		TunnelAddress: host.TunnelAddress.String(), Fenced: host.Fenced, PortCount: host.ports.Len(),
+		TunnelAddress: host.TunnelAddress.String(), Fenced: host.Fenced, PortCount: s.hostsByID[host.ID].ports.Len(),
 		PrivilegedTunnelPort: host.HasPrivilegedTunnelPort, TunnelMTU: int(host.TunnelMTU),
 	}
 }

@@ -6,16 +6,18 @@ type Work int64
 
 // The compiler's BenchmarkRequestCost compares the weighted sum with measured time.
 const (
-	workPerTransaction Work = 5000
-	workPerCommandByte Work = 12
-	workPerOperation   Work = 1000
-	workPerWrite       Work = 1500 // Of a record, and again for its rollback.
-	workPerAddress     Work = 200  // Added to or removed from an index.
-	workPerEntry       Work = 1500 // A table entry that the compiler encodes or deletes.
-	workPerMembership  Work = 1000 // A host that joins or leaves a span.
-	workPerSortedItem  Work = 300  // One element of a sort, or one lookup in a tree.
-	workPerBox         Work = 15   // One comparison of two rules.
-	workPerStep        Work = 50   // One element of a scan, or one lookup in a hash table.
+	workPerTransaction  Work = 5000
+	workPerCommandByte  Work = 12
+	workPerOperation    Work = 1000
+	workPerWrite        Work = 1500 // Of a record, and again for its rollback.
+	workPerAddress      Work = 200  // Added to or removed from an index.
+	workPerEntry        Work = 1500 // A table entry that the compiler encodes or deletes.
+	workPerSpan         Work = 1000 // A span whose reference counts change.
+	workPerMembership   Work = 200  // A host that joins or leaves a span.
+	workPerSortedItem   Work = 300  // One element of a sort, or one lookup in a tree.
+	workPerBox          Work = 15   // One comparison of two rules.
+	workPerStep         Work = 50   // One element of a scan, or one lookup in a hash table.
+	workPerArrayElement Work = 3    // One element of a scan that follows no pointer.
 )
 
 // GetWork returns the total work of Apply and DryRun on this State, whether they accepted or rejected. The difference
