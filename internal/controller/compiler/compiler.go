@@ -86,7 +86,11 @@ func (c *Compiler) compileNetwork(whole *intent.Change, change *intent.NetworkCh
 	if !change.Affected {
 		return result
 	}
-	result.Current, result.Update = previous.entries.Apply(c.listEntryChanges(network, whole, change))
+	if prepared, _ := whole.Compiled.(preparedSegments); prepared[change.NetworkID].hasBase(previous.entries) {
+		result.Current, result.Update = prepared[change.NetworkID].Current, prepared[change.NetworkID].Update
+	} else {
+		result.Current, result.Update = previous.entries.Apply(c.listEntryChanges(network, whole, change))
+	}
 	if network == nil {
 		delete(c.segments, change.NetworkID)
 	} else {
@@ -115,7 +119,7 @@ func (c *Compiler) listEntryChanges(
 ) (puts []flowtable.Entry, deletes []flowtable.Key) {
 	if network == nil {
 		deletes = append(deletes, flowtable.Key{Kind: flowtable.KindNetwork, ID: change.NetworkID})
-	} else if network.Version == c.state.Version() {
+	} else if network.Version == whole.Version {
 		puts = append(puts, encodeNetwork(network))
 	}
 	for _, id := range change.PortIDs {

@@ -238,6 +238,8 @@ const (
 	modeApply  = "apply"
 	modeReject = "reject" // An invalid operation ends the transaction.
 	modeDryRun = "dry-run"
+	// modePrepared is modeApply after a preparation, whose cost is not measured.
+	modePrepared = "prepared"
 )
 
 // A costRequest is a transaction that repeats its steps.
@@ -317,6 +319,11 @@ func (s *costState) measureRequest(request costRequest) requestCost {
 	_, err := s.state.Apply(&intent.Command{Actor: s.actor, Operations: setTenant([]operation{{Type: client.OperationTenantCheck}})})
 	require.NoError(s.tb, err) // This allocates the history's buffers.
 	_, _ = s.state.DryRun(decode())
+	if request.mode == modePrepared {
+		command := decode()
+		prepareCommand(command, s.Compiler)
+		decode = func() *intent.Command { return command }
+	}
 
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()

@@ -164,18 +164,23 @@ func BenchmarkRequestCost(b *testing.B) {
 	for _, scale := range []int{quotaScale / 10, quotaScale} {
 		state := newCostState(b, scale, "ports")
 		for _, request := range listScaledRequests(state) {
-			b.Run(fmt.Sprintf("%s/%d", strings.Join(request.steps, "+"), scale), func(b *testing.B) {
-				var durations []time.Duration
-				var cost requestCost
-				for b.Loop() {
-					cost = state.measureRequest(request)
-					durations = append(durations, cost.duration)
-				}
-				slices.Sort(durations)
-				b.ReportMetric(float64(durations[len(durations)/2]), "ns/op")
-				b.ReportMetric(float64(cost.work), "work/op")
-				b.ReportMetric(float64(cost.allocatedSize), "allocated-B/op")
-			})
+			state.runBenchmark(b, request)
 		}
 	}
+}
+
+func (s *costState) runBenchmark(b *testing.B, request costRequest) {
+	b.Run(fmt.Sprintf("%s/%d/%s", strings.Join(request.steps, "+"), s.scale, request.mode), func(b *testing.B) {
+		var durations []time.Duration
+		var cost requestCost
+		for b.Loop() {
+			cost = s.measureRequest(request)
+			durations = append(durations, cost.duration)
+		}
+		require.NoError(b, cost.err)
+		slices.Sort(durations)
+		b.ReportMetric(float64(durations[len(durations)/2]), "ns/op")
+		b.ReportMetric(float64(cost.work), "work/op")
+		b.ReportMetric(float64(cost.allocatedSize), "allocated-B/op")
+	})
 }

@@ -31,7 +31,16 @@ type BatchTransaction struct {
 	Operations []client.Operation
 	Refusal    *Error
 
-	encoded []byte // The logged bytes, which the version hash covers. Set by decoding.
+	encoded []byte   // The logged bytes, which the version hash covers. Set by decoding.
+	command *Command // Set by ListLargeTransactions.
+}
+
+// getCommand returns the transaction as a command with the header of entry.
+func (t *BatchTransaction) getCommand(entry *Command) *Command {
+	if t.command != nil {
+		return t.command
+	}
+	return &Command{Actor: entry.Actor, Time: entry.Time, Operations: t.Operations, encodedBody: t.encoded}
 }
 
 type batchTransactionBody struct {
@@ -119,9 +128,7 @@ func (s *State) applyBatch(actor Actor, entry *Command, apply func(*Command) (Re
 			if transaction.Refusal != nil {
 				return Outcome{Rejection: transaction.Refusal}
 			}
-			result, err := apply(&Command{
-				Actor: entry.Actor, Time: entry.Time, Operations: transaction.Operations, encodedBody: transaction.encoded,
-			})
+			result, err := apply(transaction.getCommand(entry))
 			rejection, _ := errors.AsType[*Error](err) // Every error from a State is an *Error.
 			return Outcome{Version: result.Version, Rejection: rejection}
 		})

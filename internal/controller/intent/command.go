@@ -14,7 +14,7 @@ import (
 
 const maxCommandFormatVersion = 2
 
-// A Command is one entry of the replicated log: a transaction, a Prune, an Observation, a new session or a Batch.
+// A Command is one entry of the replicated log: a transaction, a Prune, an Observation, a Reservation, a new session or a Batch.
 type Command struct {
 	Actor          Actor // Only TokenID and Role are encoded; Apply reads the rest from the token.
 	Time           time.Time
@@ -22,11 +22,14 @@ type Command struct {
 	Operations     []client.Operation
 	Prune          *Prune       // If set, the other fields are ignored and the command takes no version.
 	Observation    *Observation // Like Prune.
+	Reservation    *Reservation // Like Prune.
 	// SessionNonce, if not empty, creates a session for Actor. It is random, so that no other history has the same session id.
 	SessionNonce string
 	Batch        *Batch
 
-	encodedBody []byte // Set by DecodeCommand.
+	encodedBody []byte       // Set by DecodeCommand.
+	bodyHash    uint64       // Set by DecodeCommand if there is an IdempotencyKey.
+	preparation *preparation // Set by Prepare.
 }
 
 // commandBody is the part of a command that is equal in all retries of a request.
@@ -34,6 +37,7 @@ type commandBody struct {
 	Operations   []client.Operation `json:"operations,omitzero"`
 	Prune        *Prune             `json:"prune,omitzero"`
 	Observation  *Observation       `json:"observation,omitzero"`
+	Reservation  *Reservation       `json:"reservation,omitzero"`
 	SessionNonce string             `json:"session_nonce,omitzero"`
 	Batch        *Batch             `json:"batch,omitzero"`
 }
@@ -42,10 +46,10 @@ func (c *Command) encodeBody() ([]byte, error) {
 	if c.encodedBody != nil {
 		return c.encodedBody, nil
 	}
-	return json.Marshal(&commandBody{c.Operations, c.Prune, c.Observation, c.SessionNonce, c.Batch})
+	return json.Marshal(&commandBody{c.Operations, c.Prune, c.Observation, c.Reservation, c.SessionNonce, c.Batch})
 }
 
-// Encode returns the command in the log format of the committed featureLevel: a binary header and a JSON body.
+// Encode returns the command in the log format of the committed featureLevel: a binary header and a JSON body, which may be compressed.
 // It returns the *Error of CheckFeatureLevel for a command that must not be proposed at featureLevel.
 func (c *Command) Encode(featureLevel int) ([]byte, error) {
 	if err := c.CheckFeatureLevel(featureLevel); err != nil {
@@ -58,6 +62,9 @@ func (c *Command) Encode(featureLevel int) ([]byte, error) {
 	if err != nil {
 		return nil, fmt.Errorf("encode command: %w", err)
 	}
+	if featureLevel >= Level2 {
+		body = compressBody(body)
+	}
 	const headerCapacity = 48
 	data := make([]byte, 0, headerCapacity+len(c.IdempotencyKey)+len(body))
 	data = binary.AppendUvarint(data, c.getFormatVersion(featureLevel))
@@ -68,28 +75,41 @@ func (c *Command) Encode(featureLevel int) ([]byte, error) {
 	return append(data, body...), nil
 }
 
-// DecodeCommand is the inverse of Encode. The command refers to data, and must not be modified. An
-// unknown field is an error, because a replica that ignored it would diverge from the others.
-func DecodeCommand(data []byte) (*Command, error) {
+func decodeHeader(data []byte) (command *Command, body []byte, err error) {
 	reader := fieldReader{data: data}
 	if formatVersion := reader.readNumber(); formatVersion < 1 || formatVersion > maxCommandFormatVersion {
-		return nil, fmt.Errorf("decode command: format version %d, expected 1 to %d", formatVersion, maxCommandFormatVersion)
+		return nil, nil, fmt.Errorf("format version %d, expected 1 to %d", formatVersion, maxCommandFormatVersion)
 	}
-	command := &Command{
+	command = &Command{
 		Actor:          Actor{TokenID: reader.readNumber(), Role: reader.readString()},
 		Time:           time.UnixMilli(int64(reader.readNumber())),
 		IdempotencyKey: reader.readString(),
 	}
 	if reader.failed {
-		return nil, errors.New("decode command: truncated header")
+		return nil, nil, errors.New("truncated header")
 	}
-	body := commandBody{Operations: allocateOperations(reader.data)}
-	if err := json.Unmarshal(reader.data, &body, json.RejectUnknownMembers(true)); err != nil {
+	return command, reader.data, nil
+}
+
+// DecodeCommand is the inverse of Encode. The command refers to data, and must not be modified. An
+// unknown field is an error, because a replica that ignored it would diverge from the others.
+func DecodeCommand(data []byte) (*Command, error) {
+	command, loggedBody, err := decodeHeader(data)
+	if err == nil {
+		command.encodedBody, err = decompressBody(loggedBody)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("decode command: %w", err)
+	}
+	body := commandBody{Operations: allocateOperations(command.encodedBody)}
+	if err := json.Unmarshal(command.encodedBody, &body, json.RejectUnknownMembers(true)); err != nil {
 		return nil, fmt.Errorf("decode command: %w", err)
 	}
 	command.Operations, command.Prune, command.Observation = body.Operations, body.Prune, body.Observation
-	command.SessionNonce, command.Batch = body.SessionNonce, body.Batch
-	command.encodedBody = reader.data
+	command.Reservation, command.SessionNonce, command.Batch = body.Reservation, body.SessionNonce, body.Batch
+	if command.IdempotencyKey != "" {
+		command.bodyHash = hashBytes(command.encodedBody)
+	}
 	return command, nil
 }
 
@@ -119,6 +139,10 @@ func (s *State) Apply(command *Command) (Result, error) {
 		s.metadata.Machines.applyObservation(s, command.Observation)
 		return Result{Version: s.Version()}, nil
 	}
+	if command.Reservation != nil {
+		s.reserveIDs(command.Reservation)
+		return Result{Version: s.Version()}, nil
+	}
 	result, err := s.applyOnce(command)
 	if err != nil {
 		return Result{}, err
@@ -127,24 +151,42 @@ func (s *State) Apply(command *Command) (Result, error) {
 }
 
 func (s *State) applyTransaction(command *Command) (Result, *Error) {
-	transaction := s.beginTransaction(command)
-	if err := transaction.execute(); err != nil {
-		transaction.rollBack()
+	transaction, err := s.writeRecords(command)
+	if err != nil {
 		return Result{}, err
 	}
-	change := transaction.commit()
-	s.hashChain.appendVersion(s, command, change)
+	change := transaction.publishVersion()
 	return Result{Version: change.Version, Change: change}, nil
 }
 
+// writeRecords returns a transaction that awaits publishVersion, or changes nothing.
+func (s *State) writeRecords(command *Command) (*transaction, *Error) {
+	if prepared := s.takePreparation(command); prepared != nil {
+		if prepared.rejection != nil {
+			return nil, prepared.rejection
+		}
+		prepared.transaction.moveToState(s)
+		return prepared.transaction, nil
+	}
+	transaction := s.beginTransaction(command)
+	if err := transaction.execute(); err != nil {
+		transaction.rollBack()
+		return nil, err
+	}
+	transaction.finishWrites()
+	return transaction, nil
+}
+
 // DryRun validates a transaction like Apply, changes nothing, and returns the sorted names of the hosts in
-// the old or new span of the networks that it names.
+// the old or new span of the networks that it names. A fork must be discarded afterwards.
 func (s *State) DryRun(command *Command) ([]string, error) {
 	if err := command.CheckFeatureLevel(s.FeatureLevel()); err != nil {
 		return nil, err
 	}
 	transaction := s.beginTransaction(command)
-	defer transaction.rollBack()
+	if s.fork == nil {
+		defer transaction.rollBack()
+	}
 	if err := transaction.execute(); err != nil {
 		return nil, err
 	}

@@ -1,5 +1,7 @@
 package intent
 
+import "cmp"
+
 // A conflictIndex holds a box for each rule of one bucket that can match a packet. The box contains the rule's
 // match for every actor and in every later state. It is larger only if the remote network is or was absent.
 type conflictIndex struct {
@@ -10,7 +12,7 @@ type conflictIndex struct {
 // newRuleBox returns nil if the rule's remote CIDR is outside its remote network.
 func (s *State) newRuleBox(rule *Rule) *ruleBox {
 	match, canMatch := rule.getStatedRemoteMatch(), true
-	if remote := s.networksByID[match.networkID]; remote != nil {
+	if remote := s.GetNetworkByID(match.networkID); remote != nil {
 		match, canMatch = match.restrictTo(remote.CIDRs[0])
 	} else if rule.PeerCIDR.IsValid() {
 		match, canMatch = match.restrictTo(rule.PeerCIDR)
@@ -56,15 +58,13 @@ func (s *State) updateBoxTree(tree *boxTree, box *ruleBox, isMember bool) {
 	s.addWork(workPerBox, stepCount)
 }
 
-// getOrBuildConflictIndex returns the index of the rules that can conflict with rule.
-func (s *State) getOrBuildConflictIndex(rule *Rule) *conflictIndex {
-	network := s.networksByID[rule.NetworkID]
-	if index := network.conflictIndexes[rule.getOppositeBucket()]; index != nil {
+func (s *State) getOrBuildConflictIndex(network *networkIndex, bucket uint32) *conflictIndex {
+	if index := network.conflictIndexes[bucket]; index != nil {
 		return index
 	}
 	index := &conflictIndex{boxes: map[uint64]*ruleBox{}}
 	var boxes []*ruleBox
-	s.scanOppositeRules(rule, func(other *Rule) bool {
+	network.scanBucket(bucket, func(other *Rule) bool {
 		s.addWork(workPerSortedItem, 1)
 		if box := s.newRuleBox(other); box != nil {
 			index.boxes[other.ID] = box
@@ -75,14 +75,38 @@ func (s *State) getOrBuildConflictIndex(rule *Rule) *conflictIndex {
 	stepCount := 0
 	index.tree = buildBoxTree(boxes, 0, &stepCount)
 	s.addWork(workPerBox, stepCount)
-	setMapValue(&network.conflictIndexes, rule.getOppositeBucket(), index)
+	setMapValue(&network.conflictIndexes, bucket, index)
 	return index
+}
+
+// rebuildConflictIndexes gives a fork's network the indexes that its origin has, so that the applier need not build them again.
+func (s *State) rebuildConflictIndexes(networkID uint64) {
+	network := s.networksByID[networkID]
+	if network == nil {
+		return
+	}
+	for bucket := range network.conflictIndexes {
+		if len(s.getOrBuildConflictIndex(network, bucket).boxes) == 0 {
+			delete(network.conflictIndexes, bucket)
+		}
+	}
+}
+
+// inheritConflictIndexes takes over the indexes of origin that a fork has not rebuilt, because the network is unchanged.
+// n may be nil.
+func (n *networkIndex) inheritConflictIndexes(origin *networkIndex) {
+	if n == nil {
+		return
+	}
+	for bucket, index := range n.conflictIndexes {
+		n.conflictIndexes[bucket] = cmp.Or(index, origin.conflictIndexes[bucket])
+	}
 }
 
 // searchConflictIndex returns the oldest rule that conflicts with rule, whose match is box, or nil. It shrinks or removes
 // each box that it finds too large, so that a transaction visits that box only once.
 func (t *transaction) searchConflictIndex(rule *Rule, box matchBox, isConflicting func(*Rule) bool) *Rule {
-	index := t.getOrBuildConflictIndex(rule)
+	index := t.getOrBuildConflictIndex(t.networksByID[rule.NetworkID], rule.getOppositeBucket())
 	var falsePositives []*Rule
 	search := boxSearch{box: box, isAccepted: func(other *Rule) bool {
 		if isConflicting(other) {

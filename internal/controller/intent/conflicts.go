@@ -70,7 +70,7 @@ func (t *transaction) findConflictingRule(rule *Rule) (conflicting *Rule) {
 		return canMatch && remote.overlaps(otherRemote)
 	}
 	scannedCount := 0
-	t.scanOppositeRules(rule, func(other *Rule) bool {
+	t.networksByID[rule.NetworkID].scanBucket(rule.getOppositeBucket(), func(other *Rule) bool {
 		scannedCount++
 		if isConflicting(other) {
 			conflicting = other
@@ -84,11 +84,10 @@ func (t *transaction) findConflictingRule(rule *Rule) (conflicting *Rule) {
 	return t.searchConflictIndex(rule, newMatchBox(rule, remote), isConflicting)
 }
 
-// scanOppositeRules visits, oldest first, the rules with the network, direction and priority of rule and the other action.
-func (s *State) scanOppositeRules(rule *Rule, visit func(*Rule) bool) {
-	opposite := &Rule{Priority: rule.Priority, Egress: rule.Egress, Allow: !rule.Allow}
-	bucket := opposite.getBucket()
-	s.networksByID[rule.NetworkID].rules.Ascend(opposite, func(other *Rule) bool { return other.getBucket() == bucket && visit(other) })
+// scanBucket visits the rules of one bucket, oldest first.
+func (n *networkIndex) scanBucket(bucket uint32, visit func(*Rule) bool) {
+	first := &Rule{Priority: uint16(bucket >> 2), Egress: bucket&2 != 0, Allow: bucket&1 != 0}
+	n.rules.Ascend(first, func(other *Rule) bool { return other.getBucket() == bucket && visit(other) })
 }
 
 func (r *Rule) overlapsTransport(other *Rule) bool {
@@ -110,7 +109,7 @@ func (t *transaction) getRemoteMatch(rule *Rule) (remoteMatch, bool) {
 		return match, true
 	}
 	var cidr netip.Prefix
-	if network := t.networksByID[match.networkID]; network != nil {
+	if network := t.GetNetworkByID(match.networkID); network != nil {
 		cidr = network.CIDRs[0]
 	} else if t.actor.isTenant() { // It must not learn whether the network of a former peer still exists.
 		cidr = rule.PeerCIDR

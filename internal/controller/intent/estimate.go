@@ -47,6 +47,10 @@ func (s *State) CountImpliedRecords(actor Actor, operation *client.Operation) in
 	case client.OperationPeeringCreate, client.OperationPeeringAccept:
 		return s.countNetworkRecords(actor, operation.A) + s.countNetworkRecords(actor, operation.B)
 	}
+	return countListItems(operation)
+}
+
+func countListItems(operation *client.Operation) int {
 	count := len(operation.Groups) + len(operation.AdditionalIPs) + len(operation.Networks)
 	if operation.Port != nil {
 		count += len(operation.Port.Groups) + len(operation.Port.AdditionalIPs)

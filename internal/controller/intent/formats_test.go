@@ -51,6 +51,7 @@ func buildFormat2State(t *testing.T) *State {
 		globexToAcme+"peering_create",
 		formatRulePut("peer", "allow", "protocol: icmp")+", remote_network_name: globex/web",
 	)
+	_, _ = f.Apply(&Command{Reservation: &Reservation{TenantID: acme.actor.TenantID, Count: 5}})
 	acme.openSession() // It has no batch.
 	acme.commitBatch(acme.newFormat2Batch(acme.openSession()))
 	f.commit(`type: host_fence, name: h1`, `type: tenant_delete, tenant: initech`)
@@ -106,6 +107,7 @@ func describeMeaning(t *testing.T, s *State) map[string]any {
 	_, rejection := s.Apply(acme.newCommand("rejected", regroupPort, formatRulePut("conflict", "deny", "protocol: tcp")))
 	meaning["retries"] = fmt.Sprint(f.commitWithKey("level 1", putAllowRule).Version, acme.commitWithKey("accepted", regroupPort).Version,
 		requireCode(t, CodeRuleConflict, rejection))
+	meaning["reserved ids"] = fmt.Sprint(s.getReservedIDs(tenant.ID))
 	meaning["sessions"] = acme.describeSessions()
 	schema := map[protoreflect.FullName]string{}
 	describeSchema(new(storedpb.Snapshot).ProtoReflect().Descriptor(), schema)

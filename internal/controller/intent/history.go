@@ -68,15 +68,15 @@ func (h *history) appendEntry(entry *historyEntry, builder *entryBuilder) {
 	if h.format == historyFormat1 {
 		h.appendFormat1Entry(entry)
 	} else {
-		h.appendMessage(entry.version, entry.toMessage(builder))
+		h.appendEncoding(entry.version, func(data []byte) []byte { return appendMessage(data, entry.toMessage(builder)) })
 	}
 }
 
-func (h *history) appendMessage(version uint64, entry *storedpb.HistoryEntry) {
+func (h *history) appendEncoding(version uint64, encode func([]byte) []byte) {
 	for h.windowSize > h.maxWindowSize {
 		h.archiveOldestEntry()
 	}
-	h.appendRecord(version, func(data []byte) []byte { return appendMessage(data, entry) })
+	h.appendRecord(version, encode)
 }
 
 func (h *history) needsNewChunk(version uint64) bool {

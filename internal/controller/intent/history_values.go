@@ -30,7 +30,9 @@ func (t *transaction) encodeValues() *storedpb.HistoryEntry {
 			continue
 		}
 		before := write.kind.appendValue(buffer, write.previous)
+		write.kind.replaceVersion(write.next, t.version, pendingVersion)
 		after := write.kind.appendValue(before[len(before):], write.next)
+		write.kind.replaceVersion(write.next, pendingVersion, t.version)
 		buffer = after[len(after):]
 		if size := len(before) + len(after); size > 0 {
 			sizes[write.tenantID] += size
@@ -68,6 +70,7 @@ func (s *State) ListRecordChanges(version, tenantID uint64) ([]RecordChange, err
 		if cmp.Or(beforeError, afterError) != nil {
 			return nil, notRetained
 		}
+		recordKinds[index].replaceVersion(after, pendingVersion, version)
 		changes = append(changes, RecordChange{recordKinds[index].getName(), tenantID, before, after})
 	}
 	return changes, nil

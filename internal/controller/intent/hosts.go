@@ -49,7 +49,7 @@ func (t *transaction) resolveTargetHost(operation *client.Operation) (*hostIndex
 	if host == nil {
 		return nil, newNotFoundError("name", "host", operation.Name)
 	}
-	return t.hostsByID[host.ID], checkPreconditions(operation, "host", host.Name, host.ID, host.Version)
+	return t.hostsByID[host.ID], t.checkPreconditions(operation, "host", host.Name, host.ID, host.Version)
 }
 
 func (t *transaction) createHost(operation *client.Operation) *Error {
@@ -60,7 +60,7 @@ func (t *transaction) createHost(operation *client.Operation) *Error {
 	if err := cmp.Or(
 		validateName("name", host.Name),
 		validateOptionalName("rack", host.Rack),
-		checkPreconditions(operation, "host", host.Name, 0, 0),
+		t.checkPreconditions(operation, "host", host.Name, 0, 0),
 		t.assignTunnelAddress(host, operation.TunnelAddress),
 	); err != nil {
 		return err
@@ -227,7 +227,7 @@ func (t *transaction) selectUnregisteredMachines(operation *client.Operation) (s
 
 func (t *transaction) decommissionUnregisteredMachines(operation *client.Operation, verdicts []Verdict) *Error {
 	for _, verdict := range verdicts {
-		if err := checkPreconditions(operation, "host", verdict.HostName, verdict.HostID, verdict.Version); err != nil {
+		if err := t.checkPreconditions(operation, "host", verdict.HostName, verdict.HostID, verdict.Version); err != nil {
 			return err
 		}
 		t.metadata.Machines.addTombstone(verdict.Machine, t.version)

@@ -47,15 +47,19 @@ func (s *State) applyOnce(command *Command) (Result, *Error) {
 	if err != nil { // A command from the log has an encoded body.
 		return Result{}, newError(CodeInvalid, "", "encode operations: %v", err)
 	}
+	bodyHash := command.bodyHash
+	if bodyHash == 0 {
+		bodyHash = hashBytes(body)
+	}
 	if !s.HasLevel(Level2) {
-		return s.applyOnceAtLevel1(command, hashBytes(body))
+		return s.applyOnceAtLevel1(command, bodyHash)
 	}
 	// This rejection is not stored, because the retry with a new token must be applied.
 	actor, rejection := s.resolveActor(command.Actor)
 	if rejection != nil {
 		return Result{}, rejection
 	}
-	stored := keyedResult{bodyHash: hashBytes(body), tokenID: actor.TokenID, unixMilliseconds: command.Time.UnixMilli()}
+	stored := keyedResult{bodyHash: bodyHash, tokenID: actor.TokenID, unixMilliseconds: command.Time.UnixMilli()}
 	first, keyHashes := s.findFirstResult(actor, command.IdempotencyKey, stored.bodyHash)
 	if first != nil {
 		return first.replay(stored.bodyHash)

@@ -30,6 +30,8 @@ type tenantIndex struct {
 	tableSize             int // Of ports and rules.
 	// These are the parts of rules and tableSize that are orphaned. They are 0 outside a transaction.
 	orphanedRuleCount, orphanedTableSize int
+	// revision counts the writes to tokens and peerings, which need not replace Tenant.
+	revision uint64
 }
 
 type networkIndex struct {
@@ -45,7 +47,7 @@ type networkIndex struct {
 	peerings     btree.Map[uint64, *Peering] // Of either side, requests included.
 	peers        btree.Map[uint64, uint64]   // The ids of active peers, by base address.
 	groups       btree.Map[string, groupCounts]
-	// conflictIndexes is a cache, by bucket, for the large buckets that a conflict check has searched.
+	// conflictIndexes is a cache, by bucket, for the large buckets that a conflict check has searched. A fork starts with nil values.
 	conflictIndexes map[uint32]*conflictIndex
 }
 
@@ -83,9 +85,7 @@ func (s *State) replaceHost(previous, next *Host) {
 func (s *State) replaceTenant(previous, next *Tenant) {
 	switch {
 	case previous == nil:
-		tenant := &tenantIndex{Tenant: next}
-		s.tenantsByID[next.ID] = tenant
-		s.tenantsByName.Set(next.Name, tenant)
+		s.setTenantIndex(&tenantIndex{Tenant: next})
 	case next == nil:
 		delete(s.tenantsByID, previous.ID)
 		s.tenantsByName.Delete(previous.Name)
@@ -94,8 +94,17 @@ func (s *State) replaceTenant(previous, next *Tenant) {
 	}
 }
 
-func (s *State) replaceNetwork(previous, next *Network) {
+func (s *State) setTenantIndex(tenant *tenantIndex) {
+	setMapValue(&s.tenantsByID, tenant.ID, tenant)
+	s.tenantsByName.Set(tenant.Name, tenant)
+}
+
+func (s *State) storeNetwork(previous, next *Network) {
 	setOrDelete(&s.networks, cmp.Or(previous, next).ID, next)
+}
+
+func (s *State) replaceNetwork(previous, next *Network) {
+	s.storeNetwork(previous, next)
 	switch {
 	case previous == nil:
 		network := s.networksByID[next.ID] // Set by restoreNetworkIndexes.
@@ -131,8 +140,8 @@ func (s *State) replacePort(previous, next *Port) {
 			s.indexAddresses(network, next, (*addressSet).add, port.ID)
 		}
 	}
+	s.indexLocations(previous, next)
 	if previous.listLocations() != next.listLocations() {
-		s.indexLocations(previous, next)
 		s.logBindings(previous, -1)
 		s.logBindings(next, +1)
 	}
@@ -155,6 +164,9 @@ func (s *State) indexAddresses(network *networkIndex, port *Port, update func(*a
 }
 
 func (s *State) indexLocations(previous, next *Port) {
+	if s.fork != nil || previous.listLocations() == next.listLocations() {
+		return
+	}
 	if previous != nil {
 		for _, hostID := range previous.ListHostIDs() {
 			s.hostsByID[hostID].ports.Delete(previous.ID)
@@ -209,8 +221,12 @@ func (s *State) replaceRule(previous, next *Rule) {
 	}
 }
 
-func (s *State) replacePeering(previous, next *Peering) {
+func (s *State) storePeering(previous, next *Peering) {
 	setOrDelete(&s.peerings, cmp.Or(previous, next).ID, next)
+}
+
+func (s *State) replacePeering(previous, next *Peering) {
+	s.storePeering(previous, next)
 	if previous != nil {
 		s.indexPeering(previous, nil, -1)
 	}
@@ -227,6 +243,7 @@ func (s *State) indexPeering(peering, value *Peering, increment int32) {
 		if network != nil {
 			setOrDelete(&network.peerings, peering.ID, value)
 			setOrDelete(&network.tenant.peerings, formatPeeringName(peering.A, peering.B), value)
+			network.tenant.revision++
 		}
 	}
 	if peering.Active {
@@ -250,6 +267,7 @@ func (s *State) replaceToken(previous, next *Token) {
 	setOrDelete(&s.tokensByName, token.Name, next)
 	if token.TenantID != 0 {
 		setOrDelete(&s.tenantsByID[token.TenantID].tokens, token.Name, next)
+		s.tenantsByID[token.TenantID].revision++
 	}
 	delete(s.tokensByHash, token.SecretHash)
 	if next != nil {

@@ -33,6 +33,10 @@ type recordKind[R any] struct {
 
 	// markChanged tells the transaction which table entries a write changes, and which hosts it awaits.
 	markChanged func(t *transaction, previous, next *R)
+	// getVersionFields returns the fields, or nil, that a transaction of a fork can set to its version.
+	getVersionFields func(*R) [2]*uint64
+	// updateSharedIndexes is the part of replace that concerns indexes outside the tenant.
+	updateSharedIndexes func(s *State, previous, next *R)
 	// listOwned returns the records that the deletion of a tenant deletes before its networks.
 	listOwned   func(*tenantIndex) []*R
 	getUsage    func(*tenantIndex, client.Quota) (count, limit int)
@@ -51,6 +55,8 @@ type kindDescriptor interface {
 	getSectionNumber() protowire.Number
 	newSection() snapshotSection
 	undoWrite(s *State, previous, next any)
+	installWrite(t *transaction, previous, next any)
+	replaceVersion(record any, previous, next uint64)
 	appendValue(buffer []byte, record any) []byte
 	decodeValue(encoded []byte) (any, error)
 	deleteOwned(t *transaction)
@@ -81,13 +87,35 @@ func (k *recordKind[R]) undoWrite(s *State, previous, next any) {
 	s.addWork(workPerWrite, 1)
 }
 
+// installWrite completes a write of a prepared transaction.
+func (k *recordKind[R]) installWrite(t *transaction, previous, next any) {
+	k.replaceVersion(next, pendingVersion, t.version)
+	if k.updateSharedIndexes != nil && previous != next {
+		k.updateSharedIndexes(t.State, previous.(*R), next.(*R))
+		t.addWork(workPerSortedItem, 1)
+	}
+}
+
+// replaceVersion modifies a record that no reader can reach yet. It ignores nil.
+func (k *recordKind[R]) replaceVersion(record any, previous, next uint64) {
+	typed, _ := record.(*R)
+	if typed == nil || k.getVersionFields == nil {
+		return
+	}
+	for _, field := range k.getVersionFields(typed) {
+		if field != nil && *field == previous {
+			*field = next
+		}
+	}
+}
+
 // checkPreconditions compares the operation's expectations with record, which is nil if it does not exist.
 func (k *recordKind[R]) checkPreconditions(t *transaction, operation *client.Operation, record *R) *Error {
 	identity := recordIdentity{name: getResourceName(operation)}
 	if record != nil {
 		identity = k.identify(t.State, record)
 	}
-	return checkPreconditions(operation, k.name, identity.name, identity.id, identity.version)
+	return t.checkPreconditions(operation, k.name, identity.name, identity.id, identity.version)
 }
 
 // resolveTarget returns the record that operation.Name selects, if its preconditions hold.

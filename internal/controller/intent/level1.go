@@ -42,7 +42,7 @@ func (t *transaction) zeroAtLevel1(value uint64) uint64 {
 // checkLevel1RemoteNetwork lets an administrator name any network, and nobody a group of another network.
 func (t *transaction) checkLevel1RemoteNetwork(previous, rule *Rule) *Error {
 	id := rule.RemoteNetworkID
-	isVisible := t.isRemoteNetworkRelated(rule) || (!t.actor.isTenant() && t.networksByID[id] != nil)
+	isVisible := t.isRemoteNetworkRelated(rule) || (!t.actor.isTenant() && t.GetNetworkByID(id) != nil)
 	if !isVisible && (previous == nil || previous.RemoteNetworkID != id) {
 		return newRemoteNetworkNotFoundError(id)
 	}

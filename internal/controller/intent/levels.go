@@ -30,6 +30,9 @@ func (c *Command) CheckFeatureLevel(featureLevel int) error {
 	if c.Observation != nil && featureLevel < Level2 {
 		return newLevelError("", "an observation", Level2, featureLevel)
 	}
+	if c.Reservation != nil && featureLevel < Level2 {
+		return newLevelError("", "a reservation", Level2, featureLevel)
+	}
 	for index := range c.Operations {
 		operation := &c.Operations[index]
 		err := checkOperationLevel(operation, featureLevel)

@@ -26,6 +26,8 @@ var networkKind = &recordKind[Network]{
 		return s.networksByID[network.ID] == nil && s.tenantsByID[network.TenantID] != nil &&
 			len(network.CIDRs) == 1 && network.CIDRs[0].IsValid() && network.CIDRs[0].Addr().Is4()
 	},
+	getVersionFields:    func(network *Network) [2]*uint64 { return [2]*uint64{&network.Version} },
+	updateSharedIndexes: (*State).storeNetwork,
 	markChanged: func(t *transaction, previous, next *Network) {
 		t.markNetworkAffected(cmp.Or(previous, next).ID)
 	},
@@ -91,7 +93,7 @@ func (t *transaction) updateNetwork(operation *client.Operation) *Error {
 	next := *network.Network
 	next.Version = t.version
 	if err := cmp.Or(
-		checkPreconditions(operation, "network", network.Name, network.ID, network.Version),
+		t.checkPreconditions(operation, "network", network.Name, network.ID, network.Version),
 		t.setNetworkOptions("network", &next, input),
 	); err != nil {
 		return err
@@ -108,11 +110,16 @@ func (t *transaction) deleteNetwork(operation *client.Operation) *Error {
 	if err != nil {
 		return err
 	}
-	if err := checkPreconditions(operation, "network", network.Name, network.ID, network.Version); err != nil {
+	if err := t.checkPreconditions(operation, "network", network.Name, network.ID, network.Version); err != nil {
 		return err
 	}
 	if network.ports.Len() > 0 {
 		return newError(CodeStateConflict, "name", "network %q still has %d ports", network.Name, network.ports.Len())
+	}
+	for peering := range iterateValues(&network.peerings) {
+		if t.networksByID[peering.AID] == nil || (peering.BID != 0 && t.networksByID[peering.BID] == nil) {
+			return t.requireWholeState()
+		}
 	}
 	t.removeNetwork(network)
 	return nil

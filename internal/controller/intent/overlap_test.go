@@ -26,7 +26,7 @@ func generateNarrowRule(random *rand.Rand, name string, ownID, otherID uint64) *
 
 func scanForConflict(t *transaction, rule *Rule) (conflicting *Rule) {
 	remote, canMatch := t.getRemoteMatch(rule)
-	t.scanOppositeRules(rule, func(other *Rule) bool {
+	t.networksByID[rule.NetworkID].scanBucket(rule.getOppositeBucket(), func(other *Rule) bool {
 		otherRemote, canOtherMatch := t.getRemoteMatch(other)
 		if canMatch && canOtherMatch && rule.overlapsTransport(other) && remote.overlaps(otherRemote) {
 			conflicting = other
@@ -68,7 +68,8 @@ func TestConflictIndexEqualsScan(t *testing.T) {
 		if err != nil || (deletesNetwork && random.IntN(200) > 0) {
 			transaction.rollBack()
 		} else {
-			transaction.commit()
+			transaction.finishWrites()
+			transaction.publishVersion()
 		}
 	}
 	require.Greater(t, min(outcomeCounts[true], outcomeCounts[false]), 1000)

@@ -22,7 +22,9 @@ var peeringKind = &recordKind[Peering]{
 		return getValue(&s.peerings, peering.ID) == nil &&
 			s.networksByID[peering.AID] != nil && (s.networksByID[peering.BID] != nil || !peering.Active)
 	},
-	markChanged: (*transaction).markPeeringChanged,
+	getVersionFields:    func(peering *Peering) [2]*uint64 { return [2]*uint64{&peering.Version} },
+	updateSharedIndexes: (*State).storePeering,
+	markChanged:         (*transaction).markPeeringChanged,
 	getUsage: func(tenant *tenantIndex, quota client.Quota) (int, int) {
 		return tenant.initiatedPeeringCount, quota.MaxPeerings
 	},
@@ -102,6 +104,9 @@ func (t *transaction) resolvePeeringSides(operation *client.Operation) (*peering
 	a, err := t.tenant.resolveNetwork("a", aNetwork)
 	if err != nil {
 		return nil, err
+	}
+	if t.fork != nil && bTenant != t.tenant.Name {
+		return nil, t.requireWholeState()
 	}
 	sides := &peeringSides{
 		a:        a,
@@ -221,18 +226,20 @@ func (t *transaction) activatePeering(operationType string, initiator, acceptor 
 // checkPeersDisjoint returns an error if candidate overlaps a peer of network. The peers are mutually
 // disjoint, so only the two that are adjacent to candidate in address order need a comparison.
 func (t *transaction) checkPeersDisjoint(network, candidate *networkIndex) *Error {
-	var overlapping *networkIndex
+	var overlappingID uint64
 	comparePeer := func(_, peerID uint64) bool {
-		if peer := t.networksByID[peerID]; peer.CIDRs[0].Overlaps(candidate.CIDRs[0]) {
-			overlapping = peer
+		if t.GetNetworkByID(peerID).CIDRs[0].Overlaps(candidate.CIDRs[0]) {
+			overlappingID = peerID
 		}
 		return false
 	}
 	network.peers.Ascend(candidate.getBaseAddress(), comparePeer)
 	network.peers.Descend(candidate.getBaseAddress(), comparePeer)
-	switch {
-	case overlapping == nil:
+	switch overlapping := t.networksByID[overlappingID]; {
+	case overlappingID == 0:
 		return nil
+	case overlapping == nil:
+		return t.requireWholeState()
 	case t.actor.isTenant() && network.tenant != t.tenant:
 		return newError(CodeStateConflict, "b", "network %q (%s) overlaps another peer of %q",
 			candidate.getQualifiedName(), candidate.CIDRs[0], network.getQualifiedName())

@@ -29,6 +29,8 @@ var portKind = &recordKind[Port]{
 			!slices.ContainsFunc(port.Addresses, func(address netip.Addr) bool { return !network.isPortAddress(address) }) &&
 			!slices.ContainsFunc(port.ListHostIDs(), func(id uint64) bool { return s.hostsByID[id] == nil })
 	},
+	getVersionFields:    func(port *Port) [2]*uint64 { return [2]*uint64{&port.Version} },
+	updateSharedIndexes: (*State).indexLocations,
 	markChanged: func(t *transaction, previous, next *Port) {
 		port := cmp.Or(previous, next)
 		t.markPortChanged(port.NetworkID, port.ID)

@@ -8,9 +8,12 @@ import (
 
 // checkPreconditions compares the operation's expectations with a resource. id and version are 0 if the
 // resource does not exist.
-func checkPreconditions(operation *client.Operation, kind, name string, id, version uint64) *Error {
+func (t *transaction) checkPreconditions(operation *client.Operation, kind, name string, id, version uint64) *Error {
 	if expected := operation.ExpectedID; expected != nil && *expected != id {
 		return newPreconditionError(kind, name, "id", id, *expected)
+	}
+	if operation.ExpectedVersion != nil && version == pendingVersion {
+		return t.requireWholeState()
 	}
 	if expected := operation.ExpectedVersion; expected != nil && *expected != version {
 		return newPreconditionError(kind, name, "version", version, *expected)

@@ -15,7 +15,7 @@ func (t *transaction) assignRemoteNetwork(previous, rule *Rule, name string) *Er
 		if rule.RemoteNetworkID != 0 {
 			return newError(CodeInvalid, "remote_network_name", "remote_network_name and rule.remote_network are mutually exclusive")
 		}
-		rule.RemoteNetworkID = t.findNetworkID(name)
+		rule.RemoteNetworkID = t.findNetworkID(t.networksByID[rule.NetworkID], name)
 	}
 	id := rule.RemoteNetworkID
 	if id == 0 {
@@ -31,7 +31,7 @@ func (t *transaction) assignRemoteNetwork(previous, rule *Rule, name string) *Er
 		return newError(CodeInvalid, "rule.remote_network",
 			"invalid rule.remote_network: expected a network of tenant %q, because the rule has remote_group", t.tenant.Name)
 	}
-	if network := t.networksByID[id]; network != nil && !isOwned {
+	if network := t.GetNetworkByID(id); network != nil && !isOwned {
 		rule.PeerCIDR = network.CIDRs[0]
 	} else if isUnchanged {
 		rule.PeerCIDR = previous.PeerCIDR
@@ -44,10 +44,13 @@ func (t *transaction) assignRemoteNetwork(previous, rule *Rule, name string) *Er
 		func() *Error { return t.newUnrelatedNetworkError(id, name) })
 }
 
-// findNetworkID resolves "network", which is of the current tenant, or "tenant/network".
-func (t *transaction) findNetworkID(name string) uint64 {
+// findNetworkID resolves "network", which is of the current tenant, or "tenant/network", for a rule of local.
+func (t *transaction) findNetworkID(local *networkIndex, name string) uint64 {
 	owner := t.tenant
 	if tenantName, networkName, isQualified := strings.Cut(name, "/"); isQualified {
+		if t.fork != nil && tenantName != t.tenant.Name {
+			return t.findPeerID(local, name)
+		}
 		owner, name = t.tenantsByName.hashed[tenantName], networkName
 	}
 	if owner != nil {
@@ -58,15 +61,30 @@ func (t *transaction) findNetworkID(name string) uint64 {
 	return absentNetworkID
 }
 
+// findPeerID lets a fork, which has no other tenant's names, resolve those of active peers.
+func (t *transaction) findPeerID(local *networkIndex, name string) uint64 {
+	localName := local.getQualifiedName()
+	if outgoing := getValue(&t.tenant.peerings, formatPeeringName(localName, name)); outgoing != nil && outgoing.Active {
+		return outgoing.BID
+	}
+	if incoming := getValue(&t.tenant.peerings, formatPeeringName(name, localName)); incoming != nil && incoming.Active {
+		return incoming.AID
+	}
+	t.fork.isInsufficient = true
+	return absentNetworkID
+}
+
 // isRemoteNetworkRelated reports whether the rule's remote network has its tenant, or is a peer of its network.
 func (s *State) isRemoteNetworkRelated(rule *Rule) bool {
-	network, remote := s.networksByID[rule.NetworkID], s.networksByID[rule.RemoteNetworkID]
-	return network != nil && remote != nil && (remote.tenant == network.tenant || s.ArePeered(network.ID, remote.ID))
+	network, remote := s.networksByID[rule.NetworkID], s.GetNetworkByID(rule.RemoteNetworkID)
+	return network != nil && remote != nil && (remote.TenantID == network.TenantID || s.ArePeered(network.ID, remote.ID))
 }
 
 // newUnrelatedNetworkError tells only an administrator that the network exists.
 func (t *transaction) newUnrelatedNetworkError(id uint64, name string) *Error {
 	switch network := t.networksByID[id]; {
+	case t.fork != nil && !t.actor.isTenant():
+		return t.requireWholeState()
 	case network != nil && !t.actor.isTenant():
 		return newError(CodeInvalid, "rule.remote_network",
 			"invalid rule.remote_network %d (%s): expected a network of the rule's tenant, or a peer of the rule's network",

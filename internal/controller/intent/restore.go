@@ -22,6 +22,7 @@ func (s *State) AdvanceForRestore(now time.Time) {
 	s.hashChain = HashChain{version: restore.Version}
 	// A session of the backup lacks the later sequence numbers, so it would apply a delayed batch again.
 	s.sessions = newSessionStore()
+	s.reservedIDs.Clear() // The lost cluster may have used them.
 	s.metadata.LastID = max(floor, s.metadata.LastID+1)
 	s.metadata.Restores = append(slices.Clone(s.metadata.Restores), restore)
 	// Every host must acknowledge the restore, which replaces a diverged table.

@@ -33,8 +33,9 @@ var ruleKind = &recordKind[Rule]{
 		network := s.networksByID[rule.NetworkID]
 		return network != nil && getValue(&network.tenant.rules, rule.Name) == nil
 	},
-	markChanged: (*transaction).markRuleChanged,
-	listOwned:   func(tenant *tenantIndex) []*Rule { return tenant.rules.Values() },
+	getVersionFields: func(rule *Rule) [2]*uint64 { return [2]*uint64{&rule.Version, &rule.MovedVersion} },
+	markChanged:      (*transaction).markRuleChanged,
+	listOwned:        func(tenant *tenantIndex) []*Rule { return tenant.rules.Values() },
 	getUsage: func(tenant *tenantIndex, quota client.Quota) (int, int) {
 		return tenant.rules.Len() - tenant.orphanedRuleCount, quota.MaxRules
 	},

@@ -27,6 +27,7 @@ var snapshotSections = slices.Concat(
 		defineSection("machines", captureMachines, loadMachines),
 		defineSection("version_hashes", captureVersionHashes, loadVersionHashes),
 		defineSection("sessions", captureSessions, loadSession),
+		defineSection("reserved_ids", captureReservedIDs, loadReservedIDs),
 	},
 )
 

@@ -10,7 +10,8 @@
 //     transactions, their rollback and snapshot loading all use. Spans (span_counts.go), groups and the rules of a deleted
 //     network (network_deletion.go) are updated only at commit.
 //   - An operation takes time near-linear in what it changes, and every step is counted (work.go).
-//   - All kinds of record draw their ids from one counter, and a committed id is never reused.
+//   - All kinds of record draw their ids from one counter, and a committed id is never reused (ids.go).
+//   - A transaction has the same result whether or not it was prepared on a fork (fork.go, preparation.go).
 //
 // A State is not safe for concurrent use. Apply, DryRun, Snapshot and AdvanceForRestore need exclusive
 // access; all other methods may run concurrently with each other. Every error from a State is an *Error.
@@ -18,7 +19,9 @@ package intent
 
 import (
 	"iter"
+	"maps"
 	"net/netip"
+	"sync"
 
 	"github.com/tidwall/btree"
 )
@@ -56,6 +59,10 @@ type State struct {
 	hashChain    HashChain
 	work         Work
 	sessions     *sessionStore
+	reservedIDs  btree.Map[uint64, idRange] // By tenant id.
+
+	fork      *forkContext // nil unless the state is a fork.
+	forkMutex sync.Mutex
 
 	hostsByID            map[uint64]*hostIndex
 	hostsByName          nameIndex[Host]
@@ -126,6 +133,9 @@ func (s *State) GetHostByID(id uint64) *Host {
 	if host := s.hostsByID[id]; host != nil {
 		return host.Host
 	}
+	if host := getValue(&s.hosts, id); host != nil {
+		return s.fork.observeHost(host.Name, host)
+	}
 	return nil
 }
 
@@ -141,6 +151,9 @@ func (s *State) GetTenantByID(id uint64) *Tenant {
 func (s *State) GetNetworkByID(id uint64) *Network {
 	if network := s.networksByID[id]; network != nil {
 		return network.Network
+	}
+	if s.fork != nil {
+		return s.fork.observeNetwork(id)
 	}
 	return nil
 }
@@ -164,13 +177,21 @@ func (s *State) FindPort(networkID, portID uint64) *Port {
 }
 
 // FindHost returns the host with the given name, or nil.
-func (s *State) FindHost(name string) *Host { return s.hostsByName.hashed[name] }
+func (s *State) FindHost(name string) *Host {
+	if s.fork != nil {
+		return s.fork.observeHost(name, getValue(&s.hostsByName.ordered, name))
+	}
+	return s.hostsByName.hashed[name]
+}
 
 // Hosts iterates over all hosts in id order.
 func (s *State) Hosts() iter.Seq[*Host] { return iterateValues(&s.hosts) }
 
 // Networks iterates over all networks in id order.
 func (s *State) Networks() iter.Seq[*Network] { return iterateValues(&s.networks) }
+
+// NetworkIDs iterates, in no particular order, over the ids of all networks, or of the tenant's if s is a fork.
+func (s *State) NetworkIDs() iter.Seq[uint64] { return maps.Keys(s.networksByID) }
 
 // Ports iterates over all ports, ordered by the names of their tenants and by their own.
 func (s *State) Ports() iter.Seq[*Port] {

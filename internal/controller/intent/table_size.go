@@ -1,6 +1,9 @@
 package intent
 
-import "cmp"
+import (
+	"cmp"
+	"slices"
+)
 
 // A table size is an upper bound in bytes on encoded entries. It is defined on records, so that results of Apply do
 // not depend on the entry format.
@@ -60,10 +63,17 @@ func (t *transaction) checkTableQuota(previousSize int) *Error {
 		t.actor.TenantName, size, limit))
 }
 
+// getTotalTableSize returns the size of a table with every segment.
+func (s *State) getTotalTableSize() int {
+	return s.tableSize + networkEntrySize*s.networks.Len() + 2*peerEntrySize*s.peerings.Len()
+}
+
 // checkHostTableSizes rejects a transaction that adds a port to a host whose table would exceed maxHostTableSize.
 func (t *transaction) checkHostTableSizes() *Error {
-	totalSize := t.tableSize + networkEntrySize*t.networks.Len() + 2*peerEntrySize*t.peerings.Len()
-	if totalSize <= maxHostTableSize || !t.HasLevel(Level2) {
+	if t.fork != nil {
+		t.fork.addsBindings = slices.ContainsFunc(t.spanLog.bindings, func(change countChange) bool { return change.increment > 0 })
+	}
+	if t.getTotalTableSize() <= maxHostTableSize || !t.HasLevel(Level2) {
 		return nil
 	}
 	t.spanLog = t.takeSpanLog()
@@ -74,6 +84,9 @@ func (t *transaction) checkHostTableSizes() *Error {
 		}
 	}
 	for _, hostID := range sortUnique(hostIDs) {
+		if err := t.requireWholeState(); err != nil {
+			return err
+		}
 		host := t.hostsByID[hostID]
 		if size := t.getHostTableSize(host); size > maxHostTableSize {
 			return newError(CodeStateConflict, "",

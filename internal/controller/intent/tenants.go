@@ -40,7 +40,7 @@ func (t *transaction) createTenant(operation *client.Operation) *Error {
 	if _, exists := t.tenantsByName.Get(tenant.Name); exists {
 		return newAlreadyExistsError("tenant", "tenant", tenant.Name)
 	}
-	if err := checkPreconditions(operation, "tenant", tenant.Name, 0, 0); err != nil {
+	if err := t.checkPreconditions(operation, "tenant", tenant.Name, 0, 0); err != nil {
 		return err
 	}
 	tenantKind.write(t, nil, tenant)

@@ -16,6 +16,8 @@ type Change struct {
 	Rules    []*Rule  // The written rules that exist.
 	// AwaitsOtherHosts is true if the version requires a recent version of hosts that neither version affects.
 	AwaitsOtherHosts bool
+	// Compiled is for the compiler, which may set it between Prepare and Apply.
+	Compiled any
 }
 
 // FindRule returns nil unless the version created or updated the rule.
@@ -39,14 +41,15 @@ type NetworkChange struct {
 }
 
 // A transaction writes records directly into the state and keeps an undo log. Versions of tenants, span
-// intervals and the history change only in commit, which cannot fail.
+// intervals and the history change only in publishVersion, which cannot fail.
 type transaction struct {
 	*State
-	command          *Command
-	actor            Actor
-	version          uint64
-	previousMetadata metadata
-	writes           []recordWrite // The undo log.
+	command             *Command
+	actor               Actor
+	version             uint64
+	previousMetadata    metadata
+	writes              []recordWrite // The undo log.
+	previousReservedIDs map[uint64]idRange
 
 	operationIndex int
 	tenant         *tenantIndex // Of the current operation; nil if it has none.
@@ -73,6 +76,10 @@ type transaction struct {
 	departureVersion      uint64
 	awaitedTenantVersions map[uint64]uint64
 
+	// The results of finishWrites.
+	change        *Change
+	encodedValues []byte
+
 	buffers transactionBuffers
 }
 
@@ -88,7 +95,7 @@ type transactionBuffers struct {
 	closedIntervals                                       [1]spanInterval
 	scopes                                                [1]tenantScope
 	entry                                                 entryBuilder
-	values                                                [256]byte
+	values, encodedValues                                 [256]byte
 }
 
 // A deferredCheck is an error in an intermediate state, which a later operation may resolve.
@@ -173,11 +180,6 @@ func (t *transaction) rejectUnlessResolved(isResolved func() bool, newError func
 	return nil
 }
 
-func (t *transaction) allocateID() uint64 {
-	t.metadata.LastID++
-	return t.metadata.LastID
-}
-
 // getNetworkChange returns a pointer that is valid until its next call.
 func (t *transaction) getNetworkChange(networkID uint64) *NetworkChange {
 	index, exists := t.networkChangeIndexes[networkID]
@@ -212,40 +214,54 @@ func (t *transaction) rollBack() {
 		write.kind.undoWrite(t.State, write.previous, write.next)
 	}
 	t.metadata = t.previousMetadata
+	for tenantID, ids := range t.previousReservedIDs {
+		t.setReservedIDs(tenantID, ids)
+	}
 	t.spanLog = spanLog{}
 }
 
-func (t *transaction) commit() *Change {
-	defer t.release()
+// finishWrites is the part of a commit that a fork can do.
+func (t *transaction) finishWrites() {
 	t.deleteOrphanedRules()
+	t.writtenTenantIDs, t.writtenHostIDs = sortUnique(t.writtenTenantIDs), sortUnique(t.writtenHostIDs)
+	t.mergeWrites()
+	t.commitGroups()
+	for index := range t.networkChanges {
+		change := &t.networkChanges[index]
+		change.PortIDs, change.RuleIDs, change.PeerIDs = sortUnique(change.PortIDs), sortUnique(change.RuleIDs), sortUnique(change.PeerIDs)
+		t.addWork(workPerEntry, 1+len(change.PortIDs)+len(change.RuleIDs)+len(change.PeerIDs))
+	}
+	if t.HasLevel(Level2) {
+		t.encodedValues = appendMessage(t.buffers.encodedValues[:0], t.encodeValues())
+	}
+	t.change = &Change{
+		Version: t.version, Networks: t.networkChanges, HostIDs: t.writtenHostIDs, Rules: t.listFinalRules(),
+		AwaitsOtherHosts: t.departureVersion != 0,
+	}
+}
+
+// publishVersion is the rest of a commit.
+func (t *transaction) publishVersion() *Change {
+	defer t.release()
 	if t.previousMetadata.FeatureLevel < Level2 && t.HasLevel(Level2) {
 		t.leaveLevel1()
 	}
 	t.metadata.Version = t.version
-	t.writtenTenantIDs, t.writtenHostIDs = sortUnique(t.writtenTenantIDs), sortUnique(t.writtenHostIDs)
 	t.updateTenants(t.writtenTenantIDs, func(tenant *Tenant) { tenant.Version = t.version })
 	t.updateTenants(sortUnique(t.notifiedTenantIDs), func(tenant *Tenant) { tenant.NotifiedVersion = t.zeroAtLevel1(t.version) })
-	t.mergeWrites()
 	t.updateSpans()
-	t.commitGroups()
 
 	slices.SortFunc(t.networkChanges, func(a, b NetworkChange) int { return cmp.Compare(a.NetworkID, b.NetworkID) })
 	affectedNetworkIDs := t.buffers.affectedNetworkIDs[:0]
 	for index := range t.networkChanges {
-		change := &t.networkChanges[index]
-		for _, ids := range []*[]uint64{&change.PortIDs, &change.RuleIDs, &change.PeerIDs} {
-			*ids = sortUnique(*ids)
-		}
-		t.addWork(workPerEntry, 1+len(change.PortIDs)+len(change.RuleIDs)+len(change.PeerIDs))
-		if change.Affected {
+		if change := &t.networkChanges[index]; change.Affected {
 			affectedNetworkIDs = append(affectedNetworkIDs, change.NetworkID)
 		}
 	}
 	t.commitHistory(affectedNetworkIDs)
-	return &Change{
-		Version: t.version, Networks: t.networkChanges, HostIDs: t.writtenHostIDs, Rules: t.listFinalRules(),
-		AwaitsOtherHosts: t.departureVersion != 0,
-	}
+	t.change.Version, t.change.Networks = t.version, t.networkChanges
+	t.hashChain.appendVersion(t.State, t.command, t.change)
+	return t.change
 }
 
 // listFinalRules requires mergeWrites.
@@ -277,13 +293,15 @@ func (t *transaction) mergeWrites() {
 	t.writes = merged
 }
 
-// updateTenants edits a copy of each listed tenant that still exists.
+// updateTenants edits a copy of each listed tenant that still exists, and drops the reserved ids of the others.
 func (s *State) updateTenants(tenantIDs []uint64, edit func(*Tenant)) {
 	for _, tenantID := range tenantIDs {
 		if tenant := s.tenantsByID[tenantID]; tenant != nil {
 			next := *tenant.Tenant
 			edit(&next)
 			tenant.Tenant = &next
+		} else {
+			s.reservedIDs.Delete(tenantID)
 		}
 	}
 }
@@ -295,7 +313,7 @@ func (t *transaction) commitHistory(affectedNetworkIDs []uint64) {
 		scopes: t.commitLastChanges(t.writtenTenantIDs, affectedNetworkIDs),
 	}
 	if t.HasLevel(Level2) {
-		t.valueHistory.appendMessage(t.version, t.encodeValues())
+		t.valueHistory.appendEncoding(t.version, func(data []byte) []byte { return append(data, t.encodedValues...) })
 	}
 	t.history.appendEntry(&entry, &t.buffers.entry)
 }

@@ -84,10 +84,10 @@ func (s *State) formatRule(rule *Rule) client.Rule {
 func (s *State) formatPeering(peering *Peering) client.Peering {
 	result := client.Peering{
 		ID: peering.ID, Version: peering.Version, A: peering.A, B: peering.B, State: client.PeeringRequested,
-		AID: peering.AID, ACIDR: s.networksByID[peering.AID].CIDRs[0].String(),
+		AID: peering.AID, ACIDR: s.GetNetworkByID(peering.AID).CIDRs[0].String(),
 	}
 	if peering.Active {
-		result.State, result.BID, result.BCIDR = client.PeeringActive, peering.BID, s.networksByID[peering.BID].CIDRs[0].String()
+		result.State, result.BID, result.BCIDR = client.PeeringActive, peering.BID, s.GetNetworkByID(peering.BID).CIDRs[0].String()
 	}
 	return result
 }

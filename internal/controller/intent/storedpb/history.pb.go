@@ -493,7 +493,7 @@ type RecordChange struct {
 	Kind uint32 `protobuf:"varint,1,opt,name=kind,proto3" json:"kind,omitempty"`
 	// Empty if the version created the record.
 	Before []byte `protobuf:"bytes,2,opt,name=before,proto3" json:"before,omitempty"`
-	// Empty if the version deleted the record.
+	// Empty if the version deleted the record. In a record of a tenant, 2^64-1 stands for this version.
 	After         []byte `protobuf:"bytes,3,opt,name=after,proto3" json:"after,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

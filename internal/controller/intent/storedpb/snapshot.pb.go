@@ -45,6 +45,7 @@ type Snapshot struct {
 	Machines         *machinepb.MachineState `protobuf:"bytes,16,opt,name=machines,proto3" json:"machines,omitempty"`
 	VersionHashes    *VersionHashes          `protobuf:"bytes,17,opt,name=version_hashes,json=versionHashes,proto3" json:"version_hashes,omitempty"`
 	Sessions         []*Session              `protobuf:"bytes,18,rep,name=sessions,proto3" json:"sessions,omitempty"`
+	ReservedIds      []*ReservedIds          `protobuf:"bytes,19,rep,name=reserved_ids,json=reservedIds,proto3" json:"reserved_ids,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -201,6 +202,13 @@ func (x *Snapshot) GetVersionHashes() *VersionHashes {
 func (x *Snapshot) GetSessions() []*Session {
 	if x != nil {
 		return x.Sessions
+	}
+	return nil
+}
+
+func (x *Snapshot) GetReservedIds() []*ReservedIds {
+	if x != nil {
+		return x.ReservedIds
 	}
 	return nil
 }
@@ -1041,11 +1049,72 @@ func (x *VersionHashes) GetHashes() []byte {
 	return nil
 }
 
+// ReservedIds are the ids from first up to, but excluding, end. The tenant's next records get them.
+type ReservedIds struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	TenantId      uint64                 `protobuf:"varint,1,opt,name=tenant_id,json=tenantId,proto3" json:"tenant_id,omitempty"`
+	First         uint64                 `protobuf:"varint,2,opt,name=first,proto3" json:"first,omitempty"`
+	End           uint64                 `protobuf:"varint,3,opt,name=end,proto3" json:"end,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReservedIds) Reset() {
+	*x = ReservedIds{}
+	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReservedIds) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReservedIds) ProtoMessage() {}
+
+func (x *ReservedIds) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReservedIds.ProtoReflect.Descriptor instead.
+func (*ReservedIds) Descriptor() ([]byte, []int) {
+	return file_internal_controller_intent_storedpb_snapshot_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *ReservedIds) GetTenantId() uint64 {
+	if x != nil {
+		return x.TenantId
+	}
+	return 0
+}
+
+func (x *ReservedIds) GetFirst() uint64 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
+func (x *ReservedIds) GetEnd() uint64 {
+	if x != nil {
+		return x.End
+	}
+	return 0
+}
+
 var File_internal_controller_intent_storedpb_snapshot_proto protoreflect.FileDescriptor
 
 const file_internal_controller_intent_storedpb_snapshot_proto_rawDesc = "" +
 	"\n" +
-	"2internal/controller/intent/storedpb/snapshot.proto\x12\rfabric.stored\x1a3internal/controller/intent/machinepb/machines.proto\x1a1internal/controller/intent/storedpb/history.proto\x1a1internal/controller/intent/storedpb/records.proto\x1a2internal/controller/intent/storedpb/sessions.proto\"\xfa\a\n" +
+	"2internal/controller/intent/storedpb/snapshot.proto\x12\rfabric.stored\x1a3internal/controller/intent/machinepb/machines.proto\x1a1internal/controller/intent/storedpb/history.proto\x1a1internal/controller/intent/storedpb/records.proto\x1a2internal/controller/intent/storedpb/sessions.proto\"\xb9\b\n" +
 	"\bSnapshot\x123\n" +
 	"\bmetadata\x18\x01 \x01(\v2\x17.fabric.stored.MetadataR\bmetadata\x12$\n" +
 	"\x03end\x18\x02 \x01(\v2\x12.fabric.stored.EndR\x03end\x12)\n" +
@@ -1067,7 +1136,8 @@ const file_internal_controller_intent_storedpb_snapshot_proto_rawDesc = "" +
 	"\rvalue_history\x18\x0f \x03(\v2\x1d.fabric.stored.HistoryElementR\fvalueHistory\x129\n" +
 	"\bmachines\x18\x10 \x01(\v2\x1d.fabric.machines.MachineStateR\bmachines\x12C\n" +
 	"\x0eversion_hashes\x18\x11 \x01(\v2\x1c.fabric.stored.VersionHashesR\rversionHashes\x122\n" +
-	"\bsessions\x18\x12 \x03(\v2\x16.fabric.stored.SessionR\bsessions\"\x9d\x02\n" +
+	"\bsessions\x18\x12 \x03(\v2\x16.fabric.stored.SessionR\bsessions\x12=\n" +
+	"\freserved_ids\x18\x13 \x03(\v2\x1a.fabric.stored.ReservedIdsR\vreservedIds\"\x9d\x02\n" +
 	"\bMetadata\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x17\n" +
 	"\alast_id\x18\x02 \x01(\x04R\x06lastId\x12#\n" +
@@ -1125,7 +1195,11 @@ const file_internal_controller_intent_storedpb_snapshot_proto_rawDesc = "" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05entry\x18\x03 \x01(\fR\x05entry\"'\n" +
 	"\rVersionHashes\x12\x16\n" +
-	"\x06hashes\x18\x01 \x01(\fR\x06hashesB<Z:norvale.example/fabric/internal/controller/intent/storedpbb\x06proto3"
+	"\x06hashes\x18\x01 \x01(\fR\x06hashes\"R\n" +
+	"\vReservedIds\x12\x1b\n" +
+	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\x12\x14\n" +
+	"\x05first\x18\x02 \x01(\x04R\x05first\x12\x10\n" +
+	"\x03end\x18\x03 \x01(\x04R\x03endB<Z:norvale.example/fabric/internal/controller/intent/storedpbb\x06proto3"
 
 var (
 	file_internal_controller_intent_storedpb_snapshot_proto_rawDescOnce sync.Once
@@ -1139,7 +1213,7 @@ func file_internal_controller_intent_storedpb_snapshot_proto_rawDescGZIP() []byt
 	return file_internal_controller_intent_storedpb_snapshot_proto_rawDescData
 }
 
-var file_internal_controller_intent_storedpb_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_internal_controller_intent_storedpb_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_internal_controller_intent_storedpb_snapshot_proto_goTypes = []any{
 	(*Snapshot)(nil),               // 0: fabric.stored.Snapshot
 	(*Metadata)(nil),               // 1: fabric.stored.Metadata
@@ -1154,46 +1228,48 @@ var file_internal_controller_intent_storedpb_snapshot_proto_goTypes = []any{
 	(*HistoryChunk)(nil),           // 10: fabric.stored.HistoryChunk
 	(*ArchivedFragment)(nil),       // 11: fabric.stored.ArchivedFragment
 	(*VersionHashes)(nil),          // 12: fabric.stored.VersionHashes
-	(*Host)(nil),                   // 13: fabric.stored.Host
-	(*Tenant)(nil),                 // 14: fabric.stored.Tenant
-	(*Network)(nil),                // 15: fabric.stored.Network
-	(*Port)(nil),                   // 16: fabric.stored.Port
-	(*Rule)(nil),                   // 17: fabric.stored.Rule
-	(*Peering)(nil),                // 18: fabric.stored.Peering
-	(*Token)(nil),                  // 19: fabric.stored.Token
-	(*NetworkVersion)(nil),         // 20: fabric.stored.NetworkVersion
-	(*machinepb.MachineState)(nil), // 21: fabric.machines.MachineState
-	(*Session)(nil),                // 22: fabric.stored.Session
+	(*ReservedIds)(nil),            // 13: fabric.stored.ReservedIds
+	(*Host)(nil),                   // 14: fabric.stored.Host
+	(*Tenant)(nil),                 // 15: fabric.stored.Tenant
+	(*Network)(nil),                // 16: fabric.stored.Network
+	(*Port)(nil),                   // 17: fabric.stored.Port
+	(*Rule)(nil),                   // 18: fabric.stored.Rule
+	(*Peering)(nil),                // 19: fabric.stored.Peering
+	(*Token)(nil),                  // 20: fabric.stored.Token
+	(*NetworkVersion)(nil),         // 21: fabric.stored.NetworkVersion
+	(*machinepb.MachineState)(nil), // 22: fabric.machines.MachineState
+	(*Session)(nil),                // 23: fabric.stored.Session
 }
 var file_internal_controller_intent_storedpb_snapshot_proto_depIdxs = []int32{
 	1,  // 0: fabric.stored.Snapshot.metadata:type_name -> fabric.stored.Metadata
 	2,  // 1: fabric.stored.Snapshot.end:type_name -> fabric.stored.End
-	13, // 2: fabric.stored.Snapshot.hosts:type_name -> fabric.stored.Host
-	14, // 3: fabric.stored.Snapshot.tenants:type_name -> fabric.stored.Tenant
-	15, // 4: fabric.stored.Snapshot.networks:type_name -> fabric.stored.Network
-	16, // 5: fabric.stored.Snapshot.ports:type_name -> fabric.stored.Port
-	17, // 6: fabric.stored.Snapshot.rules:type_name -> fabric.stored.Rule
-	18, // 7: fabric.stored.Snapshot.peerings:type_name -> fabric.stored.Peering
-	19, // 8: fabric.stored.Snapshot.tokens:type_name -> fabric.stored.Token
+	14, // 2: fabric.stored.Snapshot.hosts:type_name -> fabric.stored.Host
+	15, // 3: fabric.stored.Snapshot.tenants:type_name -> fabric.stored.Tenant
+	16, // 4: fabric.stored.Snapshot.networks:type_name -> fabric.stored.Network
+	17, // 5: fabric.stored.Snapshot.ports:type_name -> fabric.stored.Port
+	18, // 6: fabric.stored.Snapshot.rules:type_name -> fabric.stored.Rule
+	19, // 7: fabric.stored.Snapshot.peerings:type_name -> fabric.stored.Peering
+	20, // 8: fabric.stored.Snapshot.tokens:type_name -> fabric.stored.Token
 	4,  // 9: fabric.stored.Snapshot.span_intervals:type_name -> fabric.stored.SpanInterval
-	20, // 10: fabric.stored.Snapshot.network_versions:type_name -> fabric.stored.NetworkVersion
+	21, // 10: fabric.stored.Snapshot.network_versions:type_name -> fabric.stored.NetworkVersion
 	5,  // 11: fabric.stored.Snapshot.departures:type_name -> fabric.stored.Departure
 	6,  // 12: fabric.stored.Snapshot.keyed_results:type_name -> fabric.stored.KeyedResult
 	8,  // 13: fabric.stored.Snapshot.operation_history:type_name -> fabric.stored.HistoryElement
 	8,  // 14: fabric.stored.Snapshot.value_history:type_name -> fabric.stored.HistoryElement
-	21, // 15: fabric.stored.Snapshot.machines:type_name -> fabric.machines.MachineState
+	22, // 15: fabric.stored.Snapshot.machines:type_name -> fabric.machines.MachineState
 	12, // 16: fabric.stored.Snapshot.version_hashes:type_name -> fabric.stored.VersionHashes
-	22, // 17: fabric.stored.Snapshot.sessions:type_name -> fabric.stored.Session
-	3,  // 18: fabric.stored.Metadata.restores:type_name -> fabric.stored.Restore
-	7,  // 19: fabric.stored.KeyedResult.rejection:type_name -> fabric.stored.Rejection
-	9,  // 20: fabric.stored.HistoryElement.header:type_name -> fabric.stored.HistoryHeader
-	10, // 21: fabric.stored.HistoryElement.chunk:type_name -> fabric.stored.HistoryChunk
-	11, // 22: fabric.stored.HistoryElement.fragment:type_name -> fabric.stored.ArchivedFragment
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	23, // 17: fabric.stored.Snapshot.sessions:type_name -> fabric.stored.Session
+	13, // 18: fabric.stored.Snapshot.reserved_ids:type_name -> fabric.stored.ReservedIds
+	3,  // 19: fabric.stored.Metadata.restores:type_name -> fabric.stored.Restore
+	7,  // 20: fabric.stored.KeyedResult.rejection:type_name -> fabric.stored.Rejection
+	9,  // 21: fabric.stored.HistoryElement.header:type_name -> fabric.stored.HistoryHeader
+	10, // 22: fabric.stored.HistoryElement.chunk:type_name -> fabric.stored.HistoryChunk
+	11, // 23: fabric.stored.HistoryElement.fragment:type_name -> fabric.stored.ArchivedFragment
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_internal_controller_intent_storedpb_snapshot_proto_init() }
@@ -1215,7 +1291,7 @@ func file_internal_controller_intent_storedpb_snapshot_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_controller_intent_storedpb_snapshot_proto_rawDesc), len(file_internal_controller_intent_storedpb_snapshot_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,141 @@
+package intent
+
+import (
+	"maps"
+
+	"github.com/tidwall/btree"
+
+	"norvale.example/fabric/client"
+)
+
+// A fork is a State that holds a copy-on-write copy of one tenant, and the immutable records of all hosts and networks.
+// One goroutine may use it without the lock of its origin, for reads of that tenant and for one DryRun or Prepare.
+
+// A forkContext records what a fork has assumed about its origin.
+type forkContext struct {
+	tenant      *Tenant
+	revision    uint64
+	reservedIDs idRange
+	networks    *btree.Map[uint64, *Network]
+	// The records outside the tenant that the fork has read.
+	observedHosts    map[string]*Host // By name; nil if the host was absent.
+	observedNetworks map[uint64]bool  // Whether the network existed.
+	addsBindings     bool
+	// isInsufficient means that a result depended on something that the fork lacks.
+	isInsufficient bool
+}
+
+// ForkTenant returns a fork, or nil if the tenant does not exist. It takes time linear in the tenant's networks.
+func (s *State) ForkTenant(name string) *State {
+	original, exists := s.tenantsByName.Get(name)
+	if !exists {
+		return nil
+	}
+	// A copy marks its original as shared. Only writers and other copies read those marks.
+	s.forkMutex.Lock()
+	defer s.forkMutex.Unlock()
+	fork := &State{
+		tables:   tables{*s.hosts.Copy(), *s.networks.Copy(), *s.peerings.Copy(), *s.tokens.Copy()},
+		metadata: s.metadata, tableSize: s.tableSize, tunnelMTUCounts: maps.Clone(s.tunnelMTUCounts),
+		spans: newSpanSet(), reservedIDs: *s.reservedIDs.Copy(),
+		hostsByName:  nameIndex[Host]{ordered: *s.hostsByName.ordered.Copy()},
+		networksByID: make(map[uint64]*networkIndex, original.networks.Len()),
+		fork: &forkContext{
+			tenant: original.Tenant, revision: original.revision, reservedIDs: s.getReservedIDs(original.ID), networks: s.networks.Copy(),
+		},
+	}
+	tenant := new(*original)
+	tenant.networks, tenant.ports, tenant.rules = btree.Map[string, *networkIndex]{}, *original.ports.Copy(), *original.rules.Copy()
+	tenant.tokens, tenant.peerings = *original.tokens.Copy(), *original.peerings.Copy()
+	fork.setTenantIndex(tenant)
+	for network := range iterateValues(&original.networks) {
+		fork.networksByID[network.ID] = network.copyForTenant(tenant)
+		if span := s.spans.byNetwork[network.ID]; span != nil {
+			fork.spans.byNetwork[network.ID] = new(span.share())
+		}
+	}
+	return fork
+}
+
+// copyForTenant adds a copy of n to tenant.
+func (n *networkIndex) copyForTenant(tenant *tenantIndex) *networkIndex {
+	copied := &networkIndex{
+		Network: n.Network, tenant: tenant, tableSize: n.tableSize, ports: *n.ports.Copy(), rules: n.rules.Copy(),
+		addresses: addressSet{ranges: *n.addresses.ranges.Copy()}, macs: addressSet{ranges: *n.macs.ranges.Copy()},
+		macOwnerSums: *n.macOwnerSums.Copy(), peerings: *n.peerings.Copy(), peers: *n.peers.Copy(), groups: *n.groups.Copy(),
+	}
+	for bucket := range n.conflictIndexes {
+		setMapValue(&copied.conflictIndexes, bucket, nil)
+	}
+	tenant.networks.Set(n.Name, copied)
+	return copied
+}
+
+// findOnlyTenant returns nil if the transaction may write outside one existing tenant.
+func (s *State) findOnlyTenant(command *Command) *tenantIndex {
+	actor, err := s.resolveActor(command.Actor)
+	if err != nil || actor.isTenant() || len(command.Operations) == 0 {
+		return s.tenantsByID[actor.TenantID]
+	}
+	name := command.Operations[0].Tenant // An operation on a resource of the provider is invalid if it names a tenant.
+	for index := range command.Operations {
+		operation := &command.Operations[index]
+		if operation.Tenant != name || operation.Type == client.OperationTenantCreate || operation.Type == client.OperationTenantDelete {
+			return nil
+		}
+	}
+	return s.tenantsByName.hashed[name]
+}
+
+// ForkForTransaction returns a fork that can execute command, or nil.
+func (s *State) ForkForTransaction(command *Command) *State {
+	if tenant := s.findOnlyTenant(command); tenant != nil {
+		return s.ForkTenant(tenant.Name)
+	}
+	return nil
+}
+
+// IsInsufficient reports whether s is a fork whose results are void, because they need the whole state.
+func (s *State) IsInsufficient() bool { return s.fork != nil && s.fork.isInsufficient }
+
+// requireWholeState returns an error, which only ends the transaction, if s is a fork.
+func (s *State) requireWholeState() *Error {
+	if s.fork == nil {
+		return nil
+	}
+	s.fork.isInsufficient = true
+	return newError(CodeStateConflict, "", "the transaction depends on the state outside tenant %q", s.fork.tenant.Name)
+}
+
+func (f *forkContext) observeHost(name string, host *Host) *Host {
+	setMapValue(&f.observedHosts, name, host)
+	return host
+}
+
+// observeNetwork returns a network of another tenant, or nil. Only its id, name and CIDRs may be used.
+func (f *forkContext) observeNetwork(id uint64) *Network {
+	network := getValue(f.networks, id)
+	if network != nil && network.TenantID == f.tenant.ID {
+		return nil // The fork has deleted it.
+	}
+	setMapValue(&f.observedNetworks, id, network != nil)
+	return network
+}
+
+// matchesState reports whether all that the fork has read is the same in s.
+func (f *forkContext) matchesState(s *State) bool {
+	if tenant := s.tenantsByID[f.tenant.ID]; tenant == nil || tenant.Tenant != f.tenant || tenant.revision != f.revision {
+		return false
+	}
+	for name, host := range f.observedHosts {
+		if s.FindHost(name) != host {
+			return false
+		}
+	}
+	for id, existed := range f.observedNetworks {
+		if existed != (s.networksByID[id] != nil) {
+			return false
+		}
+	}
+	return s.getReservedIDs(f.tenant.ID) == f.reservedIDs
+}

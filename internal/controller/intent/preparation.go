@@ -1,0 +1,144 @@
+package intent
+
+import (
+	"math"
+
+	"norvale.example/fabric/client"
+)
+
+const (
+	// pendingVersion stands for the version of a transaction in its prepared records, and in its history of values.
+	pendingVersion = math.MaxUint64
+	// minLargeWriteCount writes occupy the applier for about half a millisecond.
+	minLargeWriteCount = 128
+)
+
+// A preparation is the outcome of a transaction on a fork. It is only a cache: Apply has the same result without it.
+type preparation struct {
+	fork        *State
+	tableGrowth int
+	rejection   *Error
+	transaction *transaction // It awaits publishVersion, unless rejection is set.
+}
+
+// ListLargeTransactions returns the transactions of a log entry that are worth a fork. For a network_delete it calls
+// countRules, which returns the result of State.CountRules.
+func (c *Command) ListLargeTransactions(countRules func(tenant, network string) int) (transactions []*Command) {
+	if isLargeTransaction(c.Operations, countRules) {
+		return []*Command{c}
+	}
+	for index := 0; c.Batch != nil && index < len(c.Batch.Transactions); index++ {
+		if transaction := &c.Batch.Transactions[index]; isLargeTransaction(transaction.Operations, countRules) {
+			transaction.command = transaction.getCommand(c)
+			transactions = append(transactions, transaction.command)
+		}
+	}
+	return transactions
+}
+
+func isLargeTransaction(operations []client.Operation, countRules func(tenant, network string) int) bool {
+	count := len(operations)
+	for index := 0; index < len(operations) && count < minLargeWriteCount; index++ {
+		operation := &operations[index]
+		count += countListItems(operation) / 8
+		if operation.Type == client.OperationNetworkDelete {
+			count += countRules(operation.Tenant, operation.Name)
+		}
+	}
+	return count >= minLargeWriteCount
+}
+
+// CountRules returns the number of rules in a network, or 0 if there is no such network.
+func (s *State) CountRules(tenantName, networkName string) int {
+	if tenant, exists := s.tenantsByName.Get(tenantName); exists {
+		if network, exists := tenant.networks.Get(networkName); exists {
+			return network.rules.Len()
+		}
+	}
+	return 0
+}
+
+// Prepare executes command on s, which must be a new result of ForkForTransaction, and stores the outcome in command for one
+// call of Apply. If it accepts the transaction, it returns the Change that Apply will complete with the version and the spans.
+func (s *State) Prepare(command *Command) *Change {
+	command.preparation = nil
+	if !s.HasLevel(Level2) {
+		return nil
+	}
+	previousSize := s.getTotalTableSize()
+	t := s.beginTransaction(command)
+	t.version = pendingVersion
+	rejection := t.execute()
+	if s.IsInsufficient() || s.metadata.LastID != t.previousMetadata.LastID {
+		return nil
+	}
+	command.preparation = &preparation{s, s.getTotalTableSize() - previousSize, rejection, t}
+	if rejection != nil {
+		return nil
+	}
+	t.finishWrites()
+	s.spanLog = s.takeSpanLog()
+	for _, change := range t.networkChanges {
+		s.rebuildConflictIndexes(change.NetworkID)
+	}
+	return t.change
+}
+
+// GetPreparedRejection returns the error of the transaction at the version of its fork, or nil.
+func (c *Command) GetPreparedRejection() error {
+	if c.preparation == nil || c.preparation.rejection == nil {
+		return nil
+	}
+	return c.preparation.rejection
+}
+
+// IsPreparationOutdated reports whether Apply would have to discard what Prepare has stored in command.
+func (s *State) IsPreparationOutdated(command *Command) bool {
+	p := command.preparation
+	if p == nil {
+		return false
+	}
+	_, err := s.resolveActor(command.Actor)
+	needsHostTableCheck := p.fork.fork.addsBindings && s.getTotalTableSize()+p.tableGrowth > maxHostTableSize
+	return err != nil || needsHostTableCheck || !p.fork.fork.matchesState(s)
+}
+
+// takePreparation returns nil unless command has a valid preparation.
+func (s *State) takePreparation(command *Command) *preparation {
+	p := command.preparation
+	if p == nil || s.IsPreparationOutdated(command) {
+		return nil
+	}
+	command.preparation = nil
+	s.addWork(workPerTransaction, 1)
+	s.addWork(workPerStep, len(command.Operations))
+	return p
+}
+
+// moveToState replaces a tenant of s with that of the transaction's fork, as if the transaction had run on s.
+func (t *transaction) moveToState(s *State) {
+	fork := t.State
+	t.State, t.version = s, s.Version()+1
+	tenantID := fork.fork.tenant.ID
+	previous, next := s.tenantsByID[tenantID], fork.tenantsByID[tenantID]
+	s.setTenantIndex(next)
+	s.portCount += next.ports.Len() - previous.ports.Len()
+	s.ruleCount += next.rules.Len() - previous.rules.Len()
+	s.tableSize += next.tableSize - previous.tableSize
+	for network := range iterateValues(&previous.networks) {
+		fork.networksByID[network.ID].inheritConflictIndexes(network)
+		delete(s.networksByID, network.ID)
+	}
+	for id, network := range fork.networksByID {
+		s.networksByID[id] = network
+	}
+	s.addWork(workPerStep, len(t.writes)+2*len(fork.networksByID))
+	for _, write := range t.writes {
+		write.kind.installWrite(t, write.previous, write.next)
+	}
+	for id, version := range t.awaitedTenantVersions {
+		t.awaitedTenantVersions[id] = min(version, t.version)
+	}
+	s.spanLog = fork.spanLog
+	s.setReservedIDs(tenantID, fork.getReservedIDs(tenantID))
+}
