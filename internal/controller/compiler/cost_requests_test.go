@@ -329,7 +329,7 @@ func (s *costState) measureRequest(request costRequest) requestCost {
 	defer runtime.UnlockOSThread()
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
-	cost := requestCost{requestSize: len(encoded)}
+	cost := requestCost{requestSize: intent.GetUncompressedSize(encoded)}
 	startTime, startWork := readThreadCPUTime(s.tb), s.state.GetWork()
 	var result intent.Result
 	if request.mode == modeDryRun {

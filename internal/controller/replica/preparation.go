@@ -56,7 +56,7 @@ func (r *Replica) dryRunOnFork(command *intent.Command) (fork *intent.State, aff
 
 // chargeParallelWork charges work that takes a core, but not the applier.
 func (r *Replica) chargeParallelWork(tenant string, work intent.Work) {
-	r.Throttle().Charge(admission.AccountKey{Tenant: tenant, Class: admission.ClassRead}, time.Duration(work))
+	r.Throttle().Charge(admission.AccountKey{Tenant: tenant, Class: admission.ClassWrite}, time.Duration(work))
 }
 
 func (r *Replica) countRules(tenant, network string) (count int) {
