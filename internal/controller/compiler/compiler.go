@@ -9,7 +9,9 @@
 package compiler
 
 import (
+	"runtime"
 	"slices"
+	"sync"
 
 	"norvale.example/fabric/internal/controller/intent"
 	"norvale.example/fabric/internal/wire/flowtable"
@@ -41,25 +43,41 @@ type SegmentChange struct {
 
 // New compiles state from scratch.
 func New(state *intent.State) *Compiler {
-	c := &Compiler{state: state, segments: map[uint64]segment{}}
-	var puts []flowtable.Entry
-	for network := range state.Networks() {
-		puts = append(puts[:0], encodeNetwork(network))
-		for port := range state.NetworkPorts(network.ID) {
-			if state.HasTableEntry(port) {
-				puts = append(puts, encodePort(state, port))
+	networks := slices.Collect(state.Networks())
+	sets := make([]*flowtable.EntrySet, len(networks))
+	var workers sync.WaitGroup
+	workerCount := runtime.GOMAXPROCS(0)
+	for worker := range min(workerCount, len(networks)) {
+		workers.Go(func() {
+			var entries []flowtable.Entry
+			for index := worker; index < len(networks); index += workerCount {
+				entries = appendAllEntries(entries[:0], state, networks[index])
+				sets[index], _ = flowtable.NewEntrySet(networks[index].ID).Apply(entries, nil)
 			}
-		}
-		for rule := range state.NetworkRules(network.ID) {
-			puts = append(puts, encodeRule(rule))
-		}
-		for peerID := range state.PeerIDs(network.ID) {
-			puts = append(puts, encodePeer(state.GetNetworkByID(peerID)))
-		}
-		set, _ := flowtable.NewEntrySet(network.ID).Apply(puts, nil)
-		c.segments[network.ID] = segment{network.TenantID, set}
+		})
+	}
+	workers.Wait()
+	c := &Compiler{state: state, segments: make(map[uint64]segment, len(networks))}
+	for index, network := range networks {
+		c.segments[network.ID] = segment{network.TenantID, sets[index]}
 	}
 	return c
+}
+
+func appendAllEntries(entries []flowtable.Entry, state *intent.State, network *intent.Network) []flowtable.Entry {
+	entries = append(entries, encodeNetwork(network))
+	for port := range state.NetworkPorts(network.ID) {
+		if state.HasTableEntry(port) {
+			entries = append(entries, encodePort(state, port))
+		}
+	}
+	for rule := range state.NetworkRules(network.ID) {
+		entries = append(entries, encodeRule(rule))
+	}
+	for peerID := range state.PeerIDs(network.ID) {
+		entries = append(entries, encodePeer(state.GetNetworkByID(peerID)))
+	}
+	return entries
 }
 
 // Compile applies the change that produced the state's current version. It returns one SegmentChange for

@@ -136,10 +136,12 @@ func (q *weightedQueue[T]) popItem() T {
 	q.weight -= item.getWeight()
 	q.removedWeight += item.getWeight()
 	if q.removedWeight > q.weight/2 {
-		q.items, q.removedWeight = append(make([]T, 0, len(q.items)*3/2+1), q.items...), 0
+		q.items, q.removedWeight = copyWithHeadroom(q.items), 0
 	}
 	return item
 }
+
+func copyWithHeadroom[T any](items []T) []T { return append(make([]T, 0, len(items)*3/2+1), items...) }
 
 // A nameIndex is an ordered map whose lookups use a hash table, because a search in a large tree of strings misses
 // the CPU cache at every comparison.

@@ -22,7 +22,11 @@ type messagePointer[M any] interface {
 }
 
 func appendMessage(buffer []byte, message storedMessage) []byte {
-	start, size := len(buffer), message.SizeVT()
+	return appendSizedMessage(buffer, message, message.SizeVT())
+}
+
+func appendSizedMessage(buffer []byte, message storedMessage, size int) []byte {
+	start := len(buffer)
 	buffer = slices.Grow(buffer, size)[:start+size]
 	_, _ = message.MarshalToSizedBufferVT(buffer[start:]) // Only a missing required field fails, and proto3 has none.
 	return buffer

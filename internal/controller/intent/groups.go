@@ -44,29 +44,17 @@ func (s *State) countRuleGroups(rule *Rule, increment int32) {
 	}
 }
 
-func (s *State) buildGroupIndex() {
-	for networkID := range s.networksByID {
-		for port := range s.NetworkPorts(networkID) {
-			s.countPortGroups(port, +1)
+// countGroups counts the write of a record of any kind.
+func (s *State) countGroups(previousRecord, nextRecord any) {
+	switch previous := previousRecord.(type) {
+	case *Port:
+		if next := nextRecord.(*Port); previous == nil || next == nil || !slices.Equal(previous.Groups, next.Groups) {
+			s.countPortGroups(next, +1)
+			s.countPortGroups(previous, -1)
 		}
-		for rule := range s.NetworkRules(networkID) {
-			s.countRuleGroups(rule, +1)
-		}
-	}
-}
-
-func (t *transaction) commitGroups() {
-	for _, write := range t.writes {
-		switch previous := write.previous.(type) {
-		case *Port:
-			if next := write.next.(*Port); previous == nil || next == nil || !slices.Equal(previous.Groups, next.Groups) {
-				t.countPortGroups(next, +1)
-				t.countPortGroups(previous, -1)
-			}
-		case *Rule:
-			t.countRuleGroups(write.next.(*Rule), +1)
-			t.countRuleGroups(previous, -1)
-		}
+	case *Rule:
+		s.countRuleGroups(nextRecord.(*Rule), +1)
+		s.countRuleGroups(previous, -1)
 	}
 }
 

@@ -105,7 +105,7 @@ func (h *history) archiveOldestEntry() {
 	if h.archive.maxSize == 0 {
 		h.archive.setDiscardedVersion(record.version)
 	} else if tenantID := record.getOnlyTenantID(); tenantID != 0 {
-		h.archive.insertFragment(archivedFragment{getTenantOwner(tenantID), record.version, slices.Clone(record.data)})
+		h.archive.insertFragment(getTenantOwner(tenantID), record.version, record.data)
 		h.archive.evictExcess()
 	} else {
 		h.archive.addEntry(record.version, h.decodeRecord(record))

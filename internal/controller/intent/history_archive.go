@@ -4,7 +4,6 @@ import (
 	"container/heap"
 	"iter"
 	"slices"
-	"sort"
 
 	"norvale.example/fabric/internal/controller/intent/storedpb"
 )
@@ -13,7 +12,7 @@ const (
 	// providerOwner owns the operations without a tenant, and the deletions of tenants.
 	providerOwner = 0
 	// fragmentOverhead is the memory that a queue takes for each fragment.
-	fragmentOverhead = 64
+	fragmentOverhead = 40
 	// maxCopiedScopeSize bounds the encoded scope that every fragment of an entry repeats.
 	maxCopiedScopeSize = 256
 )
@@ -22,26 +21,6 @@ const (
 func getTenantOwner(tenantID uint64) uint64  { return tenantID << 1 }
 func getRequestOwner(tenantID uint64) uint64 { return tenantID<<1 | 1 }
 func getOwnerTenantID(owner uint64) uint64   { return owner >> 1 }
-
-// An archivedFragment is a storedpb.HistoryEntry with the parts of one owner.
-type archivedFragment struct {
-	owner, version uint64
-	entry          []byte
-}
-
-func (f archivedFragment) getRecord() historyRecord {
-	return historyRecord{version: f.version, format: historyFormat2, data: slices.Clip(f.entry)}
-}
-
-func (f archivedFragment) getWeight() int { return len(f.entry) + fragmentOverhead }
-
-// A fragmentQueue holds the fragments of one owner, in version order.
-type fragmentQueue struct {
-	weightedQueue[archivedFragment]
-	owner          uint64
-	expiredVersion uint64 // Of the last evicted fragment.
-	heapIndex      int
-}
 
 // A queueHeap implements heap.Interface with the largest queue first. Its order is total, so that queue does not
 // depend on the order of insertions.
@@ -66,8 +45,8 @@ func (h *queueHeap) Pop() any {
 	return nil
 }
 
-// A historyArchive holds fragments within a size limit. It evicts the oldest fragment of the largest owner, so an
-// owner with less than an equal share of the limit loses nothing.
+// A historyArchive holds fragments within a size limit. A fragment is a storedpb.HistoryEntry with the parts of one owner. The
+// oldest fragment of the largest owner is evicted, so an owner with less than an equal share of the limit loses nothing.
 type historyArchive struct {
 	queues        map[uint64]*fragmentQueue // By owner.
 	queuesBySize  queueHeap
@@ -122,7 +101,7 @@ func (a *historyArchive) addEntry(version uint64, entry *storedpb.HistoryEntry) 
 		if !isLarge || owner == actorOwner {
 			entry.WholeScope = wholeScope
 		}
-		a.insertFragment(archivedFragment{owner, version, appendMessage(nil, entry)})
+		a.insertFragment(owner, version, appendMessage(nil, entry))
 	}
 	a.evictExcess()
 }
@@ -143,19 +122,17 @@ func (a *historyArchive) getOrAddQueue(owner uint64) *fragmentQueue {
 	return queue
 }
 
-// insertFragment requires that fragment is newer than the others of its owner.
-func (a *historyArchive) insertFragment(fragment archivedFragment) {
-	queue := a.getOrAddQueue(fragment.owner)
-	queue.pushItem(fragment)
-	a.size += fragment.getWeight()
+// insertFragment requires that version is above the others of owner. It copies entry.
+func (a *historyArchive) insertFragment(owner, version uint64, entry []byte) {
+	queue := a.getOrAddQueue(owner)
+	a.size += queue.pushFragment(version, entry).getWeight()
 	heap.Fix(&a.queuesBySize, queue.heapIndex)
 }
 
 func (a *historyArchive) evictOldestFragment(queue *fragmentQueue) {
-	fragment := queue.popItem()
+	fragment := queue.popFragment()
 	a.size -= fragment.getWeight()
 	heap.Fix(&a.queuesBySize, queue.heapIndex)
-	queue.expiredVersion = fragment.version
 	a.expiredVersion = max(a.expiredVersion, fragment.version)
 }
 
@@ -177,47 +154,34 @@ func (a *historyArchive) getExpiredVersion(owner uint64) uint64 {
 	return a.discardedVersion
 }
 
-// selectFragments returns the fragments in the range of query. q may be nil.
-func (q *fragmentQueue) selectFragments(query HistoryQuery) []archivedFragment {
-	switch {
-	case q == nil:
-		return nil
-	case query.Before != 0:
-		return q.items[:sort.Search(len(q.items), func(index int) bool { return q.items[index].version >= query.Before })]
-	default:
-		return q.items[sort.Search(len(q.items), func(index int) bool { return q.items[index].version > query.After }):]
-	}
-}
-
 // mergeFragments yields the fragments of queues in the range and direction of query.
-func mergeFragments(queues []*fragmentQueue, query HistoryQuery) iter.Seq[archivedFragment] {
-	splitNext := func(fragments []archivedFragment) (archivedFragment, []archivedFragment) {
-		if query.Before != 0 {
-			return fragments[len(fragments)-1], fragments[:len(fragments)-1]
-		}
-		return fragments[0], fragments[1:]
+func mergeFragments(queues []*fragmentQueue, query HistoryQuery) iter.Seq[historyRecord] {
+	type cursor struct {
+		queue     *fragmentQueue
+		next      fragmentPosition
+		remaining []fragmentPosition
 	}
-	return func(yield func(archivedFragment) bool) {
-		remaining := newTree(func(a, b []archivedFragment) bool {
-			aNext, _ := splitNext(a)
-			bNext, _ := splitNext(b)
-			if aNext.version == bNext.version {
-				return aNext.owner < bNext.owner
+	return func(yield func(historyRecord) bool) {
+		cursors := newTree(func(a, b cursor) bool {
+			if a.next.version == b.next.version {
+				return a.queue.owner < b.queue.owner
 			}
-			return (aNext.version < bNext.version) == (query.Before == 0)
+			return (a.next.version < b.next.version) == (query.Before == 0)
 		})
-		for _, queue := range queues {
-			if fragments := queue.selectFragments(query); len(fragments) > 0 {
-				remaining.Set(fragments)
+		addCursor := func(queue *fragmentQueue, positions []fragmentPosition) {
+			if last := len(positions) - 1; last >= 0 && query.Before != 0 {
+				cursors.Set(cursor{queue, positions[last], positions[:last]})
+			} else if last >= 0 {
+				cursors.Set(cursor{queue, positions[0], positions[1:]})
 			}
 		}
-		for remaining.Len() > 0 {
-			fragments, _ := remaining.PopMin()
-			next, rest := splitNext(fragments)
-			if len(rest) > 0 {
-				remaining.Set(rest)
-			}
-			if !yield(next) {
+		for _, queue := range queues {
+			addCursor(queue, queue.selectFragments(query))
+		}
+		for cursors.Len() > 0 {
+			first, _ := cursors.PopMin()
+			addCursor(first.queue, first.remaining)
+			if !yield(first.queue.getRecord(first.next)) {
 				return
 			}
 		}
@@ -234,13 +198,13 @@ func (a *historyArchive) iterateRecords(query HistoryQuery, tenantID uint64) ite
 		var record historyRecord
 		for fragment := range mergeFragments(queues, query) {
 			if fragment.version == record.version {
-				record.data = append(record.data, fragment.entry...)
+				record.data = append(record.data, fragment.data...)
 				continue
 			}
 			if record.version != 0 && !yield(record) {
 				return
 			}
-			record = fragment.getRecord()
+			record = fragment
 		}
 		if record.version != 0 {
 			yield(record)

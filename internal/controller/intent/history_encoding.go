@@ -1,7 +1,6 @@
 package intent
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"iter"
@@ -26,17 +25,23 @@ func (h *history) captureElements() iter.Seq[*storedpb.HistoryElement] {
 	return concatenateSequences(
 		slices.Values([]*storedpb.HistoryElement{{Element: &storedpb.HistoryElement_Header{Header: header}}}),
 		mapSequence(slices.Values(slices.Clone(h.chunks)), encodeHistoryChunk),
-		mapSequence(iterateStoredFragments(queues), encodeArchivedFragment),
+		encodeFragments(queues),
 	)
 }
 
-// iterateStoredFragments yields, in owner order, each queue's last evicted fragment without its entry, and then its fragments.
-func iterateStoredFragments(queues []fragmentQueue) iter.Seq[archivedFragment] {
-	return func(yield func(archivedFragment) bool) {
-		compareOwners := func(a, b fragmentQueue) int { return cmp.Compare(a.owner, b.owner) }
-		for _, queue := range slices.SortedFunc(slices.Values(queues), compareOwners) {
-			for _, fragment := range append([]archivedFragment{{owner: queue.owner, version: queue.expiredVersion}}, queue.items...) {
-				if fragment.version != 0 && !yield(fragment) {
+// encodeFragments yields, in owner order, each queue's last evicted fragment without its entry, and then its fragments.
+func encodeFragments(queues []fragmentQueue) iter.Seq[*storedpb.HistoryElement] {
+	return func(yield func(*storedpb.HistoryElement) bool) {
+		fragment := new(storedpb.ArchivedFragment)
+		element := &storedpb.HistoryElement{Element: &storedpb.HistoryElement_Fragment{Fragment: fragment}}
+		for queue := range sortLater(slices.Values(queues), func(queue fragmentQueue) uint64 { return queue.owner }) {
+			fragment.Owner, fragment.Version, fragment.Entry = queue.owner, queue.expiredVersion, nil
+			if fragment.Version != 0 && !yield(element) {
+				return
+			}
+			for _, position := range queue.items {
+				fragment.Version, fragment.Entry = position.version, queue.getRecord(position).data
+				if !yield(element) {
 					return
 				}
 			}
@@ -49,11 +54,6 @@ func encodeHistoryChunk(chunk historyChunk) *storedpb.HistoryElement {
 	return &storedpb.HistoryElement{Element: &storedpb.HistoryElement_Chunk{Chunk: message}}
 }
 
-func encodeArchivedFragment(fragment archivedFragment) *storedpb.HistoryElement {
-	message := &storedpb.ArchivedFragment{Owner: fragment.owner, Version: fragment.version, Entry: fragment.entry}
-	return &storedpb.HistoryElement{Element: &storedpb.HistoryElement_Fragment{Fragment: message}}
-}
-
 func (h *history) loadElement(element *storedpb.HistoryElement) error {
 	if header := element.GetHeader(); header != nil {
 		h.symbols = header.Symbols
@@ -63,16 +63,15 @@ func (h *history) loadElement(element *storedpb.HistoryElement) error {
 	if chunk := element.GetChunk(); chunk != nil {
 		return h.loadChunk(historyChunk{chunk.Format, chunk.FirstVersion, chunk.Offsets, chunk.Data})
 	}
-	message := element.GetFragment()
-	fragment := archivedFragment{message.GetOwner(), message.GetVersion(), message.GetEntry()}
-	queue := h.archive.getOrAddQueue(fragment.owner)
-	switch {
-	case fragment.version == 0 || len(queue.selectFragments(HistoryQuery{After: fragment.version - 1})) > 0:
+	fragment := element.GetFragment()
+	queue := h.archive.getOrAddQueue(fragment.GetOwner())
+	switch version := fragment.GetVersion(); {
+	case version == 0 || len(queue.selectFragments(HistoryQuery{After: version - 1})) > 0:
 		return errors.New("history element is empty or out of order")
-	case len(fragment.entry) == 0:
-		queue.expiredVersion = fragment.version
+	case len(fragment.Entry) == 0:
+		queue.expiredVersion = version
 	default:
-		h.archive.insertFragment(fragment)
+		h.archive.insertFragment(fragment.Owner, version, fragment.Entry)
 	}
 	return nil
 }

@@ -163,7 +163,7 @@ func (r historyRecord) getOnlyTenantID() uint64 {
 	return tenantID
 }
 
-// findField returns the last value of a length-delimited field, and how often the field occurs, or -1 if message is malformed.
+// findField returns the encoding of the last value of a field, and how often the field occurs, or -1 if message is malformed.
 func findField(message []byte, fieldNumber protowire.Number) (value []byte, count int) {
 	for len(message) > 0 {
 		number, wireType, size := protowire.ConsumeField(message)
@@ -172,8 +172,10 @@ func findField(message []byte, fieldNumber protowire.Number) (value []byte, coun
 		}
 		if number == fieldNumber {
 			count++
+			_, _, tagSize := protowire.ConsumeTag(message)
+			value = message[tagSize:size]
 			if wireType == protowire.BytesType {
-				value, _ = protowire.ConsumeBytes(message[protowire.SizeTag(number):])
+				value, _ = protowire.ConsumeBytes(value)
 			}
 		}
 		message = message[size:]

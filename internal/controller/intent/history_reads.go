@@ -140,7 +140,7 @@ func (s *State) findFormerTenantVersion(filter historyFilter, after uint64) (ver
 		}
 		version = max(version, queue.expiredVersion)
 		for _, fragment := range slices.Backward(queue.selectFragments(HistoryQuery{After: after})) {
-			record := fragment.getRecord()
+			record := queue.getRecord(fragment)
 			if bytes.Contains(record.data, filter.name) && slices.ContainsFunc(s.history.decodeRecord(record).Parts, filter.matches) {
 				version = max(version, fragment.version)
 				break

@@ -29,9 +29,9 @@ func (t *transaction) encodeValues() *storedpb.HistoryEntry {
 			part.AreChangesTruncated = true
 			continue
 		}
-		before := write.kind.appendValue(buffer, write.previous)
+		before := write.kind.appendValue(buffer, write.previous, t.messageBuffers)
 		write.kind.replaceVersion(write.next, t.version, pendingVersion)
-		after := write.kind.appendValue(before[len(before):], write.next)
+		after := write.kind.appendValue(before[len(before):], write.next, t.messageBuffers)
 		write.kind.replaceVersion(write.next, pendingVersion, t.version)
 		buffer = after[len(after):]
 		if size := len(before) + len(after); size > 0 {

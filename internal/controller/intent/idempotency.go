@@ -59,7 +59,7 @@ func (s *State) applyOnce(command *Command) (Result, *Error) {
 	if rejection != nil {
 		return Result{}, rejection
 	}
-	stored := keyedResult{bodyHash: bodyHash, tokenID: actor.TokenID, unixMilliseconds: command.Time.UnixMilli()}
+	stored := keyedResult{keyRecord: keyRecord{bodyHash: bodyHash, tokenID: actor.TokenID, unixMilliseconds: command.Time.UnixMilli()}}
 	first, keyHashes := s.findFirstResult(actor, command.IdempotencyKey, stored.bodyHash)
 	if first != nil {
 		return first.replay(stored.bodyHash)

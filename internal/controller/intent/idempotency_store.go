@@ -31,21 +31,22 @@ const (
 
 // A keyedResult is the first result of a request with an idempotency key.
 type keyedResult struct {
+	keyRecord
+	rejection *Error // Immutable. If nil, version is set.
+}
+
+// A keyRecord has no pointers, so the garbage collector does not scan the queues.
+type keyRecord struct {
 	keyHash, bodyHash uint64
 	tokenID           uint64
 	sequence          uint64 // Counts the results of all owners.
 	unixMilliseconds  int64
 	version           uint64
-	rejection         *Error // Immutable. If nil, version is set.
-	isShared          bool   // keyHash is that of the actor's namespace and the key.
+	rejectionWeight   int32
+	isShared          bool // keyHash is that of the actor's namespace and the key.
 }
 
-func (r keyedResult) getWeight() int {
-	if r.rejection == nil {
-		return 1
-	}
-	return 3 + (len(r.rejection.Message)+len(r.rejection.ConflictsWith))/bytesPerKeyWeight
-}
+func (r keyRecord) getWeight() int { return 1 + int(r.rejectionWeight) }
 
 // replay answers a request that has the key of r.
 func (r *keyedResult) replay(bodyHash uint64) (Result, *Error) {
@@ -61,7 +62,7 @@ func (r *keyedResult) replay(bodyHash uint64) (Result, *Error) {
 
 // A resultQueue holds the results of one owner. It is never empty.
 type resultQueue struct {
-	weightedQueue[keyedResult]
+	weightedQueue[keyRecord]
 	owner uint64
 }
 
@@ -74,6 +75,7 @@ type resultPosition struct {
 type keyedResultStore struct {
 	queues         btree.Map[uint64, *resultQueue]
 	positions      map[uint64]resultPosition
+	rejections     btree.Map[uint64, *Error] // By key hash.
 	weight         int
 	unsharedCount  int
 	lastSequence   uint64
@@ -87,7 +89,7 @@ func (s *keyedResultStore) findResult(keyHash uint64) *keyedResult {
 		return nil
 	}
 	queue := getValue(&s.queues, position.owner)
-	return &queue.items[position.index-queue.firstIndex]
+	return &keyedResult{queue.items[position.index-queue.firstIndex], getValue(&s.rejections, keyHash)}
 }
 
 // addResult requires that the key is unknown. It assigns the sequence number unless result has one.
@@ -102,7 +104,11 @@ func (s *keyedResultStore) addResult(owner uint64, result keyedResult) {
 	}
 	s.lastSequence = max(s.lastSequence, result.sequence)
 	s.positions[result.keyHash] = resultPosition{owner, queue.firstIndex + len(queue.items)}
-	queue.pushItem(result)
+	if rejection := result.rejection; rejection != nil {
+		s.rejections.Set(result.keyHash, rejection)
+		result.rejectionWeight = 2 + int32((len(rejection.Message)+len(rejection.ConflictsWith))/bytesPerKeyWeight)
+	}
+	queue.pushItem(result.keyRecord)
 	if !result.isShared {
 		s.unsharedCount++
 	}
@@ -142,6 +148,9 @@ func (s *keyedResultStore) expireResults(queue *resultQueue, unixMilliseconds in
 	for ; expiredCount < maxExpiryCount && len(queue.items) > 0 && s.isOldestExpired(queue, unixMilliseconds); expiredCount++ {
 		result := queue.popItem()
 		delete(s.positions, result.keyHash)
+		if result.rejectionWeight > 0 {
+			s.rejections.Delete(result.keyHash)
+		}
 		s.weight -= result.getWeight()
 		if !result.isShared {
 			s.unsharedCount--
@@ -169,10 +178,13 @@ func (s *keyedResultStore) isOldestExpired(queue *resultQueue, unixMilliseconds 
 
 func captureKeyedResults(s *State) iter.Seq[*storedpb.KeyedResult] {
 	queues := mapSlice(s.keyedResults.queues.Values(), func(queue *resultQueue) resultQueue { return *queue })
+	rejections := s.keyedResults.rejections.Copy()
 	return func(yield func(*storedpb.KeyedResult) bool) {
+		message := new(storedpb.KeyedResult)
 		for _, queue := range queues {
 			for index := range queue.items {
-				if !yield(encodeKeyedResult(queue.owner, &queue.items[index])) {
+				encodeKeyedResult(message, queue.owner, &queue.items[index], rejections)
+				if !yield(message) {
 					return
 				}
 			}
@@ -180,28 +192,28 @@ func captureKeyedResults(s *State) iter.Seq[*storedpb.KeyedResult] {
 	}
 }
 
-func encodeKeyedResult(owner uint64, r *keyedResult) *storedpb.KeyedResult {
-	message := &storedpb.KeyedResult{
+func encodeKeyedResult(message *storedpb.KeyedResult, owner uint64, r *keyRecord, rejections *btree.Map[uint64, *Error]) {
+	*message = storedpb.KeyedResult{
 		Owner: owner, KeyHash: r.keyHash, BodyHash: r.bodyHash, TokenId: r.tokenID, IsShared: r.isShared,
 		Sequence: r.sequence, UnixMilliseconds: r.unixMilliseconds, Version: r.version,
 	}
-	if e := r.rejection; e != nil {
+	if r.rejectionWeight > 0 {
+		e := getValue(rejections, r.keyHash)
 		message.Rejection = &storedpb.Rejection{
 			Code: string(e.Code), Message: e.Message, OperationIndex: int32(e.OperationIndex),
 			Field: e.Field, ConflictsWith: e.ConflictsWith,
 		}
 	}
-	return message
 }
 
 func loadKeyedResult(s *State, m *storedpb.KeyedResult) error {
 	if m.Sequence == 0 || s.keyedResults.findResult(m.KeyHash) != nil {
 		return fmt.Errorf("idempotency key %016x is a duplicate or has no sequence number", m.KeyHash)
 	}
-	result := keyedResult{
+	result := keyedResult{keyRecord: keyRecord{
 		keyHash: m.KeyHash, bodyHash: m.BodyHash, tokenID: m.TokenId, isShared: m.IsShared,
 		sequence: m.Sequence, unixMilliseconds: m.UnixMilliseconds, version: m.Version,
-	}
+	}}
 	if e := m.Rejection; e != nil {
 		result.rejection = &Error{
 			Code: ErrorCode(e.Code), Message: e.Message, OperationIndex: int(e.OperationIndex),

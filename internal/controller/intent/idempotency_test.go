@@ -59,14 +59,14 @@ func TestKeyRetention(t *testing.T) {
 	} {
 		store := &NewState().keyedResults
 		for key := range uint64(test.keyCount) {
-			store.addResult(owner, keyedResult{keyHash: key, version: 1})
+			store.addResult(owner, keyedResult{keyRecord: keyRecord{keyHash: key, version: 1}})
 		}
 		store.lastSequence += uint64(test.laterKeyCount)
 		store.weight += test.addedWeight
 		getValue(&store.queues, owner).weight += test.addedWeight
 		for key := range uint64(4 * keySweepInterval) {
 			require.True(t, store.reserveCapacity(otherOwner, test.ageSeconds*1000))
-			store.addResult(otherOwner, keyedResult{keyHash: 1e9 + key, version: 1})
+			store.addResult(otherOwner, keyedResult{keyRecord: keyRecord{keyHash: 1e9 + key, version: 1}})
 		}
 		require.Equal(t, test.isKept, store.findResult(0) != nil, name)
 	}

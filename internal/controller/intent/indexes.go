@@ -163,8 +163,9 @@ func (s *State) indexAddresses(network *networkIndex, port *Port, update func(*a
 	}
 }
 
+// indexLocations does nothing in a fork or a shard, which have no indexes of hosts.
 func (s *State) indexLocations(previous, next *Port) {
-	if s.fork != nil || previous.listLocations() == next.listLocations() {
+	if s.hostsByID == nil || previous.listLocations() == next.listLocations() {
 		return
 	}
 	if previous != nil {

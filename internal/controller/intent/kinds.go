@@ -57,7 +57,7 @@ type kindDescriptor interface {
 	undoWrite(s *State, previous, next any)
 	installWrite(t *transaction, previous, next any)
 	replaceVersion(record any, previous, next uint64)
-	appendValue(buffer []byte, record any) []byte
+	appendValue(buffer []byte, record any, messages *messageBuffers) []byte
 	decodeValue(encoded []byte) (any, error)
 	deleteOwned(t *transaction)
 	getQuotaUsage(tenant *tenantIndex) (count, limit int)
@@ -153,13 +153,20 @@ func (k *recordKind[R]) loadRecord(s *State, record *R) error {
 		return fmt.Errorf("inconsistent %s %+v", k.name, *record)
 	}
 	k.replace(s, nil, record)
+	s.countGroups((*R)(nil), record)
 	return nil
 }
 
 func (k *recordKind[R]) newSection() snapshotSection {
 	return snapshotSection{
-		number:  k.section,
-		capture: func(s *State) iter.Seq[storedMessage] { return mapSequence(k.captureRecords(s), k.codec.encode) },
+		number: k.section,
+		capture: func(s *State) iter.Seq[storedMessage] {
+			records := k.captureRecords(s)
+			return func(yield func(storedMessage) bool) {
+				buffers := new(messageBuffers)
+				records(func(record *R) bool { return yield(k.codec.encode(record, buffers)) })
+			}
+		},
 		load: func(s *State, encoded []byte) error {
 			record, err := k.codec.decode(encoded)
 			if err != nil {
@@ -170,11 +177,11 @@ func (k *recordKind[R]) newSection() snapshotSection {
 	}
 }
 
-func (k *recordKind[R]) appendValue(buffer []byte, record any) []byte {
+func (k *recordKind[R]) appendValue(buffer []byte, record any, messages *messageBuffers) []byte {
 	if record.(*R) == nil {
 		return buffer
 	}
-	return appendMessage(buffer, k.codec.encode(record.(*R)))
+	return appendMessage(buffer, k.codec.encode(record.(*R), messages))
 }
 
 func (k *recordKind[R]) decodeValue(encoded []byte) (any, error) {

@@ -112,8 +112,13 @@ func (t *transaction) commitLastChanges(tenantIDs, affectedNetworkIDs []uint64) 
 		}
 	}
 	scopes := t.buffers.scopes[:0]
-	for _, tenantID := range tenantIDs {
-		scopes = append(scopes, tenantScope{tenantID, &storedpb.Scope{}})
+	t.buffers.scope.NetworkIds = t.buffers.scopeNetworkIDs[:0]
+	for index, tenantID := range tenantIDs {
+		scope := &t.buffers.scope
+		if index > 0 {
+			scope = new(storedpb.Scope)
+		}
+		scopes = append(scopes, tenantScope{tenantID, scope})
 	}
 	var otherNetworkIDs []uint64
 	for _, networkID := range affectedNetworkIDs {

@@ -68,7 +68,9 @@ func newLevel1KeyStore(chunks []format1KeyChunk) level1KeyStore {
 }
 
 func (c *format1KeyChunk) getResult(entry format1Key) keyedResult {
-	result := keyedResult{keyHash: entry.Request.Key, bodyHash: entry.Request.Body, unixMilliseconds: c.LastTime, version: entry.Version}
+	result := keyedResult{keyRecord: keyRecord{
+		keyHash: entry.Request.Key, bodyHash: entry.Request.Body, unixMilliseconds: c.LastTime, version: entry.Version,
+	}}
 	if entry.Version == 0 {
 		result.rejection = new(Error(c.Rejections[entry.RejectionIndex]))
 	}

@@ -115,6 +115,7 @@ func decodeFormat1(reader io.Reader) (*State, error) {
 	})
 	s.level1Keys = newLevel1KeyStore(keyChunks)
 	s.estimateLastChanges()
+	s.countSpanReferences()
 	return s, decoder.err
 }
 

@@ -27,7 +27,7 @@ var portKind = &recordKind[Port]{
 		return network != nil && len(port.Addresses) > 0 &&
 			getValue(&network.ports, port.ID) == nil && getValue(&network.tenant.ports, port.Name) == nil &&
 			!slices.ContainsFunc(port.Addresses, func(address netip.Addr) bool { return !network.isPortAddress(address) }) &&
-			!slices.ContainsFunc(port.ListHostIDs(), func(id uint64) bool { return s.hostsByID[id] == nil })
+			!slices.ContainsFunc(port.ListHostIDs(), func(id uint64) bool { return getValue(&s.hosts, id) == nil })
 	},
 	getVersionFields:    func(port *Port) [2]*uint64 { return [2]*uint64{&port.Version} },
 	updateSharedIndexes: (*State).indexLocations,

@@ -89,7 +89,7 @@ func TestForkAnswersLikeItsOriginAtTheTimeOfTheFork(t *testing.T) {
 	comparedCount := 0
 	for _, level := range []int{Level1, Level2} {
 		random, state := rand.New(rand.NewPCG(1, 0)), NewStateAtLevel(level)
-		for range 500 {
+		for range 700 {
 			command := generateLongCommand(t, random, state)
 			fork := state.ForkForTransaction(&command)
 			if fork == nil {
@@ -135,6 +135,7 @@ func TestPreparationIsOutdatedOnlyByWhatItRead(t *testing.T) {
 		f := newFixture(t)
 		f.commit(acmeToGlobex+"peering_create", formatAllowRule("peer", "web")+", remote_network_name: globex/web")
 		f.commit(acmeToGlobex + "peering_delete")
+		f.createActor("other", "role: administrator")
 		command := f.createActor("portal", "role: administrator").prepareCommand(formatPortCreation("name: p2, host: h2"),
 			`type: rule_put, tenant: acme, rule: {name: r, network: web, direction: ingress, priority: 5, action: deny, `+
 				`remote_cidr: 10.9.0.0/24}`)

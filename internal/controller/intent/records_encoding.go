@@ -3,6 +3,7 @@ package intent
 import (
 	"math"
 	"net/netip"
+	"slices"
 	"time"
 
 	"norvale.example/fabric/client"
@@ -11,13 +12,22 @@ import (
 
 // A recordCodec converts between a record and its message in storedpb/records.proto.
 type recordCodec[R any] struct {
-	encode func(*R) storedMessage
+	// encode returns a message that is valid until buffers is used again.
+	encode func(record *R, buffers *messageBuffers) storedMessage
 	decode func(encoded []byte) (*R, error)
 }
 
-func newRecordCodec[R, M any, P messagePointer[M]](encode func(*R) P, decode func(P) *R) recordCodec[R] {
+// messageBuffers holds the messages of the frequent kinds, so that encoding them allocates nothing.
+type messageBuffers struct {
+	port                 storedpb.Port
+	rule                 storedpb.Rule
+	portRange            storedpb.PortRange
+	remoteCIDR, peerCIDR storedpb.Prefix
+}
+
+func newRecordCodec[R, M any, P messagePointer[M]](encode func(*R, *messageBuffers) P, decode func(P) *R) recordCodec[R] {
 	return recordCodec[R]{
-		encode: func(record *R) storedMessage { return encode(record) },
+		encode: func(record *R, buffers *messageBuffers) storedMessage { return encode(record, buffers) },
 		decode: func(encoded []byte) (*R, error) {
 			message, err := decodeMessage[M, P](encoded)
 			if err != nil {
@@ -28,7 +38,7 @@ func newRecordCodec[R, M any, P messagePointer[M]](encode func(*R) P, decode fun
 	}
 }
 
-func encodeHost(h *Host) *storedpb.Host {
+func encodeHost(h *Host, _ *messageBuffers) *storedpb.Host {
 	return &storedpb.Host{
 		Id: h.ID, Version: h.Version, Name: h.Name, CreatedVersion: h.CreatedVersion, Rack: h.Rack,
 		TunnelIp: h.TunnelAddress.Addr().AsSlice(), TunnelPort: uint32(h.TunnelAddress.Port()), Fenced: h.Fenced,
@@ -44,7 +54,7 @@ func decodeHost(m *storedpb.Host) *Host {
 	}
 }
 
-func encodeTenant(t *Tenant) *storedpb.Tenant {
+func encodeTenant(t *Tenant, _ *messageBuffers) *storedpb.Tenant {
 	return &storedpb.Tenant{
 		Id: t.ID, Version: t.Version, Name: t.Name, CreatedVersion: t.CreatedVersion, NotifiedVersion: t.NotifiedVersion,
 		MaxNetworks: uint32(t.Quota.MaxNetworks), MaxPorts: uint32(t.Quota.MaxPorts), MaxRules: uint32(t.Quota.MaxRules),
@@ -63,10 +73,11 @@ func decodeTenant(m *storedpb.Tenant) *Tenant {
 	}
 }
 
-func encodeNetwork(n *Network) *storedpb.Network {
+func encodeNetwork(n *Network, _ *messageBuffers) *storedpb.Network {
 	return &storedpb.Network{
 		Id: n.ID, Version: n.Version, Name: n.Name, TenantId: n.TenantID,
-		Cidrs: mapSlice(n.CIDRs, encodePrefix), Mtu: uint32(n.MTU), DnsServers: mapSlice(n.DNSServers, netip.Addr.AsSlice),
+		Cidrs: mapSlice(n.CIDRs, func(cidr netip.Prefix) *storedpb.Prefix { return encodePrefix(cidr, new(storedpb.Prefix)) }),
+		Mtu:   uint32(n.MTU), DnsServers: mapSlice(n.DNSServers, netip.Addr.AsSlice),
 	}
 }
 
@@ -77,14 +88,19 @@ func decodeNetwork(m *storedpb.Network) *Network {
 	}
 }
 
-func encodePort(p *Port) *storedpb.Port {
-	return &storedpb.Port{
+func encodePort(p *Port, buffers *messageBuffers) *storedpb.Port {
+	addresses := slices.Grow(buffers.port.Addresses[:0], len(p.Addresses))[:len(p.Addresses)]
+	for index, address := range p.Addresses {
+		addresses[index] = appendAddress(addresses[index][:0], address)
+	}
+	buffers.port = storedpb.Port{
 		Id: p.ID, Version: p.Version, Name: p.Name, NetworkId: p.NetworkID,
 		HostId: p.HostID, MigrationHostId: p.MigrationHostID, PreviousHostId: p.PreviousHostID,
-		Addresses: mapSlice(p.Addresses, netip.Addr.AsSlice), Groups: p.Groups, Mac: p.MAC[:], Disabled: p.Disabled,
+		Addresses: addresses, Groups: p.Groups, Mac: p.MAC[:], Disabled: p.Disabled,
 		MaxBitsPerSecond: p.Limits.BitsPerSecond, MaxPacketsPerSecond: p.Limits.PacketsPerSecond,
 		MaxNewConnectionsPerSecond: p.Limits.NewConnectionsPerSecond, MaxConcurrentConnections: p.Limits.ConcurrentConnections,
 	}
+	return &buffers.port
 }
 
 func decodePort(m *storedpb.Port) *Port {
@@ -101,15 +117,18 @@ func decodePort(m *storedpb.Port) *Port {
 	return port
 }
 
-func encodeRule(r *Rule) *storedpb.Rule {
-	message := &storedpb.Rule{
+func encodeRule(r *Rule, buffers *messageBuffers) *storedpb.Rule {
+	message := &buffers.rule
+	*message = storedpb.Rule{
 		Id: r.ID, Version: r.Version, Name: r.Name, NetworkId: r.NetworkID, RemoteNetworkId: r.RemoteNetworkID,
-		TargetGroup: r.TargetGroup, RemoteGroup: r.RemoteGroup, RemoteCidr: encodePrefix(r.RemoteCIDR),
+		TargetGroup: r.TargetGroup, RemoteGroup: r.RemoteGroup, RemoteCidr: encodePrefix(r.RemoteCIDR, &buffers.remoteCIDR),
 		Priority: uint32(r.Priority), Egress: r.Egress, Allow: r.Allow,
-		IpVersion: uint32(r.IPVersion), Protocol: uint32(r.Protocol), MovedVersion: r.MovedVersion, PeerCidr: encodePrefix(r.PeerCIDR),
+		IpVersion: uint32(r.IPVersion), Protocol: uint32(r.Protocol), MovedVersion: r.MovedVersion,
+		PeerCidr: encodePrefix(r.PeerCIDR, &buffers.peerCIDR),
 	}
 	if r.HasPortMin || r.HasPortMax {
-		message.PortRange = &storedpb.PortRange{Min: uint32(r.PortMin), Max: uint32(r.PortMax)}
+		message.PortRange = &buffers.portRange
+		message.PortRange.Min, message.PortRange.Max = uint32(r.PortMin), uint32(r.PortMax)
 	}
 	return message
 }
@@ -128,7 +147,7 @@ func decodeRule(m *storedpb.Rule) *Rule {
 	return rule
 }
 
-func encodePeering(p *Peering) *storedpb.Peering {
+func encodePeering(p *Peering, _ *messageBuffers) *storedpb.Peering {
 	return &storedpb.Peering{Id: p.ID, Version: p.Version, A: p.A, B: p.B, AId: p.AID, BId: p.BID, Active: p.Active}
 }
 
@@ -136,7 +155,7 @@ func decodePeering(m *storedpb.Peering) *Peering {
 	return &Peering{ID: m.Id, Version: m.Version, A: m.A, B: m.B, AID: m.AId, BID: m.BId, Active: m.Active}
 }
 
-func encodeToken(t *Token) *storedpb.Token {
+func encodeToken(t *Token, _ *messageBuffers) *storedpb.Token {
 	message := &storedpb.Token{
 		Id: t.ID, Version: t.Version, Name: t.Name, TenantId: t.TenantID, Role: t.Role, HostName: t.HostName, SecretHash: t.SecretHash,
 	}
@@ -162,11 +181,18 @@ func decodeAddress(encoded []byte) netip.Addr {
 	return address
 }
 
-func encodePrefix(prefix netip.Prefix) *storedpb.Prefix {
+func appendAddress(buffer []byte, address netip.Addr) []byte {
+	octets := address.As16()
+	return append(buffer, octets[len(octets)-address.BitLen()/8:]...)
+}
+
+// encodePrefix returns message with the value of prefix, or nil if prefix is invalid.
+func encodePrefix(prefix netip.Prefix, message *storedpb.Prefix) *storedpb.Prefix {
 	if !prefix.IsValid() {
 		return nil
 	}
-	return &storedpb.Prefix{Address: prefix.Addr().AsSlice(), Length: uint32(prefix.Bits())}
+	message.Address, message.Length = appendAddress(message.Address[:0], prefix.Addr()), uint32(prefix.Bits())
+	return message
 }
 
 func decodePrefix(m *storedpb.Prefix) netip.Prefix {

@@ -30,8 +30,9 @@ var ruleKind = &recordKind[Rule]{
 	replace: (*State).replaceRule,
 	codec:   newRecordCodec(encodeRule, decodeRule),
 	isConsistent: func(s *State, rule *Rule) bool {
-		network := s.networksByID[rule.NetworkID]
-		return network != nil && getValue(&network.tenant.rules, rule.Name) == nil
+		network, groupNetwork := s.networksByID[rule.NetworkID], s.networksByID[rule.GetRemoteGroupNetworkID()]
+		return network != nil && getValue(&network.tenant.rules, rule.Name) == nil &&
+			(rule.RemoteGroup == "" || groupNetwork == nil || groupNetwork.tenant == network.tenant)
 	},
 	getVersionFields: func(rule *Rule) [2]*uint64 { return [2]*uint64{&rule.Version, &rule.MovedVersion} },
 	markChanged:      (*transaction).markRuleChanged,

@@ -2,7 +2,6 @@ package intent
 
 import (
 	"bufio"
-	"bytes"
 	"encoding/binary"
 	"fmt"
 	"io"
@@ -78,8 +77,8 @@ func encodeSections(writer io.Writer, captured []iter.Seq[storedMessage]) error 
 
 func appendElement(buffer []byte, number protowire.Number, message storedMessage) []byte {
 	buffer = protowire.AppendTag(buffer, number, protowire.BytesType)
-	buffer = protowire.AppendVarint(buffer, uint64(message.SizeVT()))
-	return appendMessage(buffer, message)
+	size := message.SizeVT()
+	return appendSizedMessage(protowire.AppendVarint(buffer, uint64(size)), message, size)
 }
 
 type byteReader interface {
@@ -92,14 +91,12 @@ type byteReader interface {
 func DecodeSnapshot(reader io.Reader) (*State, error) {
 	buffered, isBuffered := reader.(byteReader)
 	if !isBuffered {
-		buffered = bufio.NewReader(reader)
+		buffered = bufio.NewReaderSize(reader, 64<<10)
 	}
 	state, err := decodeAnyFormat(buffered)
 	if err != nil {
 		return nil, fmt.Errorf("decode intent snapshot: %w", err)
 	}
-	(&transaction{State: state, version: state.Version()}).updateSpans() // Only the counts change.
-	state.buildGroupIndex()
 	return state, nil
 }
 
@@ -121,29 +118,8 @@ func decodeAnyFormat(reader byteReader) (*State, error) {
 	}
 }
 
-func decodeSections(reader byteReader) (*State, error) {
-	state := NewStateAtLevel(Level2)
-	var element bytes.Buffer
-	for {
-		number, err := readElement(reader, &element)
-		if err != nil {
-			return nil, err
-		}
-		if number == endSectionNumber {
-			return state, nil
-		}
-		index := slices.IndexFunc(snapshotSections, func(section snapshotSection) bool { return section.number == number })
-		if index < 0 {
-			return nil, fmt.Errorf("section %d needs a later release of this program", number)
-		}
-		if err := snapshotSections[index].load(state, element.Bytes()); err != nil {
-			return nil, fmt.Errorf("section %d: %w", number, err)
-		}
-	}
-}
-
 // readElement replaces the contents of element with the message that appendElement wrote.
-func readElement(reader byteReader, element *bytes.Buffer) (protowire.Number, error) {
+func readElement(reader byteReader, element *[]byte) (protowire.Number, error) {
 	tag, err := binary.ReadUvarint(reader)
 	if err != nil {
 		return 0, err
@@ -156,7 +132,13 @@ func readElement(reader byteReader, element *bytes.Buffer) (protowire.Number, er
 	if wireType != protowire.BytesType || size > math.MaxInt32 {
 		return 0, fmt.Errorf("section %d has wire type %d and size %d, expected a message below 2 GiB", number, wireType, size)
 	}
-	element.Reset()
-	_, err = io.CopyN(element, reader, int64(size))
+	// The buffer grows with the bytes that arrive, so a false size allocates little.
+	const maxReadSize = 1 << 20
+	for *element = (*element)[:0]; len(*element) < int(size) && err == nil; {
+		start := len(*element)
+		end := min(int(size), start+maxReadSize)
+		*element = slices.Grow(*element, end-start)[:end]
+		_, err = io.ReadFull(reader, (*element)[start:])
+	}
 	return number, err
 }

@@ -35,13 +35,18 @@ var snapshotSections = slices.Concat(
 type snapshotSection struct {
 	number protowire.Number
 	// capture has exclusive access to the state and must be quick. Later writes must not change its sequence.
+	// A message of the sequence may be overwritten by the next.
 	capture func(*State) iter.Seq[storedMessage]
 	// load adds one element of that sequence to a state.
 	load func(s *State, encoded []byte) error
 }
 
 func getSectionNumber(name protoreflect.Name) protowire.Number {
-	return new(storedpb.Snapshot).ProtoReflect().Descriptor().Fields().ByName(name).Number()
+	return getFieldNumber(new(storedpb.Snapshot), name)
+}
+
+func getFieldNumber(message storedMessage, name protoreflect.Name) protowire.Number {
+	return message.ProtoReflect().Descriptor().Fields().ByName(name).Number()
 }
 
 func defineSection[M any, P messagePointer[M]](

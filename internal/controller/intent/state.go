@@ -76,6 +76,7 @@ type State struct {
 	tokensByHash         map[string]*Token
 	tableSize            int // Of all ports and rules.
 	portCount, ruleCount int
+	messageBuffers       *messageBuffers
 	reusedTransaction    *transaction
 	spanLog              spanLog // Empty outside a transaction.
 }

@@ -3,6 +3,8 @@ package intent
 import (
 	"cmp"
 	"slices"
+
+	"norvale.example/fabric/internal/controller/intent/storedpb"
 )
 
 // MaxOperationCount is the largest number of operations in one transaction.
@@ -94,6 +96,8 @@ type transactionBuffers struct {
 	joinedMembers                                         [1]spanMember
 	closedIntervals                                       [1]spanInterval
 	scopes                                                [1]tenantScope
+	scope                                                 storedpb.Scope
+	scopeNetworkIDs                                       [2]uint64
 	entry                                                 entryBuilder
 	values, encodedValues                                 [256]byte
 }
@@ -110,7 +114,7 @@ func (s *State) beginTransaction(command *Command) *transaction {
 	s.addWork(workPerCommandByte, len(command.encodedBody))
 	s.addWork(workPerOperation, len(command.Operations))
 	if s.reusedTransaction == nil {
-		s.reusedTransaction = &transaction{}
+		s.reusedTransaction, s.messageBuffers = new(transaction), new(messageBuffers)
 	}
 	t := s.reusedTransaction
 	t.State, t.command, t.version, t.previousMetadata = s, command, s.Version()+1, s.metadata
@@ -225,7 +229,9 @@ func (t *transaction) finishWrites() {
 	t.deleteOrphanedRules()
 	t.writtenTenantIDs, t.writtenHostIDs = sortUnique(t.writtenTenantIDs), sortUnique(t.writtenHostIDs)
 	t.mergeWrites()
-	t.commitGroups()
+	for _, write := range t.writes {
+		t.countGroups(write.previous, write.next)
+	}
 	for index := range t.networkChanges {
 		change := &t.networkChanges[index]
 		change.PortIDs, change.RuleIDs, change.PeerIDs = sortUnique(change.PortIDs), sortUnique(change.RuleIDs), sortUnique(change.PeerIDs)

@@ -1,0 +1,57 @@
+package intent
+
+import "sort"
+
+// A fragmentPosition locates a fragment among all bytes that were ever appended to its queue.
+type fragmentPosition struct {
+	version    uint64
+	start, end int
+}
+
+func (p fragmentPosition) getWeight() int { return p.end - p.start + fragmentOverhead }
+
+// A fragmentQueue holds the fragments of one owner in version order, in two arrays without pointers. Their elements are never
+// overwritten, so a snapshot shares them.
+type fragmentQueue struct {
+	weightedQueue[fragmentPosition]
+	data           []byte
+	dataStart      int // The position of data[0].
+	owner          uint64
+	expiredVersion uint64 // Of the last evicted fragment.
+	heapIndex      int
+}
+
+// pushFragment copies entry.
+func (q *fragmentQueue) pushFragment(version uint64, entry []byte) fragmentPosition {
+	start := q.dataStart + len(q.data)
+	position := fragmentPosition{version, start, start + len(entry)}
+	q.data = append(q.data, entry...)
+	q.pushItem(position)
+	return position
+}
+
+func (q *fragmentQueue) popFragment() fragmentPosition {
+	position := q.popItem()
+	q.data, q.dataStart, q.expiredVersion = q.data[position.end-q.dataStart:], position.end, position.version
+	if q.removedWeight == 0 { // The positions have moved to a new array.
+		q.data = copyWithHeadroom(q.data)
+	}
+	return position
+}
+
+func (q *fragmentQueue) getRecord(position fragmentPosition) historyRecord {
+	start, end := position.start-q.dataStart, position.end-q.dataStart
+	return historyRecord{version: position.version, format: historyFormat2, data: q.data[start:end:end]}
+}
+
+// selectFragments returns the fragments in the range of query. q may be nil.
+func (q *fragmentQueue) selectFragments(query HistoryQuery) []fragmentPosition {
+	switch {
+	case q == nil:
+		return nil
+	case query.Before != 0:
+		return q.items[:sort.Search(len(q.items), func(index int) bool { return q.items[index].version >= query.Before })]
+	default:
+		return q.items[sort.Search(len(q.items), func(index int) bool { return q.items[index].version > query.After }):]
+	}
+}
