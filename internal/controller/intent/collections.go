@@ -55,11 +55,13 @@ func sortLater[T any](values iter.Seq[T], getID func(T) uint64) iter.Seq[T] {
 func insertSorted[T any](values, additions []T, compare func(a, b T) int) []T {
 	end := len(values)
 	values = append(values, additions...)
-	for index := len(additions) - 1; index >= 0; index-- {
+	index := len(additions) - 1
+	for ; index >= 0 && end > 0; index-- {
 		start, _ := slices.BinarySearchFunc(values[:end], additions[index], compare)
 		copy(values[start+index+1:], values[start:end])
 		values[start+index], end = additions[index], start
 	}
+	copy(values, additions[:index+1])
 	return values
 }
 

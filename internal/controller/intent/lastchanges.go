@@ -86,8 +86,10 @@ func (t *transaction) awaitTenantVersions(earlierVersion uint64) {
 // awaitHostIsolation makes a fence or a decommissioning await every switch that may accept the host's packets. A
 // cut-off host still sends from ports that have moved away, and a switch that lacks that move accepts them.
 func (t *transaction) awaitHostIsolation(host *Host) {
-	t.addWork(workPerStep, len(t.spans.networksByHost[host.ID])+len(t.spans.withClosedIntervals))
+	t.addWork(workPerStep, len(t.spans.withClosedIntervals))
+	// This combines committed bindings with current peerings, but both sides of a changed peering are affected anyway.
 	for networkID := range t.HostNetworks(host.ID) {
+		t.addWork(workPerStep, 1)
 		t.markNetworkAffected(networkID)
 	}
 	for networkID, span := range t.spans.withClosedIntervals {

@@ -93,9 +93,7 @@ func (t *transaction) updateSpans() {
 		changes = changes[count:]
 	}
 	for _, change := range log.bindings {
-		if member := findMember(t.spans.getWritableSpan(change.networkID).members, change.targetID); member != nil {
-			member.portCount += change.increment
-		}
+		t.spans.addPorts(change)
 	}
 }
 
@@ -117,14 +115,14 @@ func (t *transaction) updateMembers(span *span, changes []countChange) {
 	t.addWork(workPerSpan, 1)
 	t.addWork(workPerMembership, len(joined)+len(left))
 	if len(joined) > 0 {
-		t.spans.addMembers(span, joined...)
+		span.members = insertSorted(span.members, joined, compareMembers)
 		t.getNetworkChange(span.networkID).JoinedHostIDs = mapSlice(joined, func(member spanMember) uint64 { return member.hostID })
 	}
 	if len(left) == 0 {
 		return
 	}
 	t.addWork(workPerArrayElement, len(span.members)+len(span.closed))
-	t.spans.removeMembers(span, left)
+	span.members = shrinkSlice(slices.DeleteFunc(span.members, func(member spanMember) bool { return member.referenceCount == 0 }))
 	t.spans.addClosedIntervals(span, left...)
 	t.getNetworkChange(span.networkID).LeftHostIDs = mapSlice(left, func(interval spanInterval) uint64 { return interval.HostID })
 	if t.HasLevel(Level2) {

@@ -66,7 +66,7 @@ type spanSet struct {
 	byNetwork map[uint64]*span // Of the spans that have an interval.
 
 	withClosedIntervals map[uint64]*span
-	networksByHost      map[uint64][]uint64 // The sorted networks of each host's open intervals.
+	networksByHost      map[uint64][]uint64 // The sorted networks that have a port on each host.
 	departuresByHost    map[uint64]uint64   // The highest LeftAt of each host's closed intervals.
 }
 
@@ -97,27 +97,22 @@ func (s *spanSet) deleteIfEmpty(span *span) {
 	}
 }
 
-// addMembers requires that members are sorted and new.
-func (s *spanSet) addMembers(span *span, members ...spanMember) {
-	span.members = insertSorted(span.members, members, compareMembers)
-	for _, member := range members {
-		networkIDs := s.networksByHost[member.hostID]
-		index, _ := slices.BinarySearch(networkIDs, span.networkID)
-		s.networksByHost[member.hostID] = slices.Insert(networkIDs, index, span.networkID)
+// addPorts applies the change of a binding after that of the reference counts.
+func (s *spanSet) addPorts(change countChange) {
+	member := findMember(s.getWritableSpan(change.networkID).members, change.targetID)
+	if member != nil {
+		member.portCount += change.increment
 	}
-}
-
-// removeMembers removes the members without references, which are the hosts of intervals.
-func (s *spanSet) removeMembers(span *span, intervals []spanInterval) {
-	span.members = shrinkSlice(slices.DeleteFunc(span.members, func(member spanMember) bool { return member.referenceCount == 0 }))
-	for _, interval := range intervals {
-		networkIDs := s.networksByHost[interval.HostID]
-		if len(networkIDs) == 1 {
-			delete(s.networksByHost, interval.HostID)
-			continue
-		}
-		index, _ := slices.BinarySearch(networkIDs, span.networkID)
-		s.networksByHost[interval.HostID] = slices.Delete(networkIDs, index, index+1)
+	networkIDs := s.networksByHost[change.targetID]
+	index, wasBound := slices.BinarySearch(networkIDs, change.networkID)
+	switch isBound := member != nil && member.portCount > 0; {
+	case isBound == wasBound:
+	case isBound:
+		s.networksByHost[change.targetID] = slices.Insert(networkIDs, index, change.networkID)
+	case len(networkIDs) == 1:
+		delete(s.networksByHost, change.targetID)
+	default:
+		s.networksByHost[change.targetID] = slices.Delete(networkIDs, index, index+1)
 	}
 }
 
@@ -127,7 +122,7 @@ func (s *spanSet) addInterval(interval spanInterval) {
 	if interval.LeftAt != openIntervalEnd {
 		s.addClosedIntervals(span, interval)
 	} else if findMember(span.members, interval.HostID) == nil {
-		s.addMembers(span, spanMember{hostID: interval.HostID, joinedAt: interval.JoinedAt})
+		span.members = insertSorted(span.members, []spanMember{{hostID: interval.HostID, joinedAt: interval.JoinedAt}}, compareMembers)
 	}
 }
 
@@ -163,5 +158,9 @@ func (s *State) GetSpanSize(networkID uint64) int { return len(s.spans.getMember
 
 // HostNetworks iterates, in id order, over the networks whose span contains the host.
 func (s *State) HostNetworks(hostID uint64) iter.Seq[uint64] {
-	return slices.Values(s.spans.networksByHost[hostID])
+	networkIDs := slices.Clone(s.spans.networksByHost[hostID])
+	for _, networkID := range networkIDs {
+		networkIDs = slices.AppendSeq(networkIDs, s.PeerIDs(networkID))
+	}
+	return slices.Values(sortUnique(networkIDs))
 }

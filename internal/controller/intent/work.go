@@ -13,7 +13,7 @@ const (
 	workPerAddress      Work = 200  // Added to or removed from an index.
 	workPerEntry        Work = 1500 // A table entry that the compiler encodes or deletes.
 	workPerSpan         Work = 1000 // A span whose reference counts change.
-	workPerMembership   Work = 200  // A host that joins or leaves a span.
+	workPerMembership   Work = 50   // A host that joins or leaves a span.
 	workPerSortedItem   Work = 300  // One element of a sort, or one lookup in a tree.
 	workPerBox          Work = 15   // One comparison of two rules.
 	workPerStep         Work = 50   // One element of a scan, or one lookup in a hash table.
