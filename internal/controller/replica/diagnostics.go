@@ -71,31 +71,8 @@ func (r *Replica) GetHostDifference(ctx context.Context, hostName string) (clien
 	if err != nil {
 		return client.HostDifference{}, err
 	}
-	return r.fetchDifference(ctx, host.ID, "")
-}
-
-// fetchDifference queries the host's own machine if unregisteredAddress is empty.
-func (r *Replica) fetchDifference(ctx context.Context, hostID uint64, unregisteredAddress string) (
-	difference client.HostDifference, err error,
-) {
-	var segments []*flowtable.EntrySet
-	r.ReadLocal(func(state *intent.State) {
-		difference.TargetVersion, segments = state.Version(), r.compiler.ListSegments(hostID)
-	})
-	var installed segmentMap
-	difference.InstalledVersion, installed, err = r.fetchSegments(ctx, hostID, unregisteredAddress, segments)
-	if err != nil {
-		return difference, err
-	}
-	target := segmentMap{}
-	for _, segment := range segments {
-		target[segment.NetworkID()] = segment
-	}
-	difference.Missing, err = r.listEntriesNotIn(target, installed)
-	if err == nil {
-		difference.Unexpected, err = r.listEntriesNotIn(installed, target)
-	}
-	return difference, err
+	tables, err := r.fetchTables(ctx, host.ID, "")
+	return tables.difference, err
 }
 
 // fetchSegments returns a switch's table. The switch sends only the segments that are not in known.
