@@ -105,7 +105,7 @@ func (s *keyedResultStore) addResult(owner uint64, result keyedResult) {
 	s.lastSequence = max(s.lastSequence, result.sequence)
 	s.positions[result.keyHash] = resultPosition{owner, queue.firstIndex + len(queue.items)}
 	if rejection := result.rejection; rejection != nil {
-		s.rejections.Set(result.keyHash, rejection)
+		setOrDelete(&s.rejections, result.keyHash, rejection)
 		result.rejectionWeight = 2 + int32((len(rejection.Message)+len(rejection.ConflictsWith))/bytesPerKeyWeight)
 	}
 	queue.pushItem(result.keyRecord)
@@ -149,7 +149,7 @@ func (s *keyedResultStore) expireResults(queue *resultQueue, unixMilliseconds in
 		result := queue.popItem()
 		delete(s.positions, result.keyHash)
 		if result.rejectionWeight > 0 {
-			s.rejections.Delete(result.keyHash)
+			setOrDelete(&s.rejections, result.keyHash, nil)
 		}
 		s.weight -= result.getWeight()
 		if !result.isShared {
