@@ -48,6 +48,12 @@ func isLargeTransaction(operations []client.Operation, countRules func(tenant, n
 	return count >= minLargeWriteCount
 }
 
+// IsPreparable reports whether a replica will try to execute the transaction on a fork.
+func (s *State) IsPreparable(actor Actor, operations []client.Operation) bool {
+	return s.HasLevel(Level2) && isLargeTransaction(operations, s.CountRules) &&
+		s.findOnlyTenant(&Command{Actor: actor, Operations: operations}) != nil
+}
+
 // CountRules returns the number of rules in a network, or 0 if there is no such network.
 func (s *State) CountRules(tenantName, networkName string) int {
 	if tenant, exists := s.tenantsByName.Get(tenantName); exists {
