@@ -29,7 +29,7 @@ func (c *controller) serveAPI(ctx context.Context) error {
 	server := &http.Server{
 		Handler:           c.apiHandler,
 		TLSConfig:         c.credentials.NewServerConfig(tls.NoClientCert),
-		HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: maxStreamsPerConnection},
+		HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: maxStreamsPerConnection, MaxReceiveBufferPerStream: api.StreamWindowSize},
 		MaxHeaderBytes:    maxHeaderSize,
 		ReadHeaderTimeout: readHeaderTimeout,
 		ReadTimeout:       api.TransferTimeout,

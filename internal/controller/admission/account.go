@@ -9,19 +9,23 @@ import (
 type Class int
 
 const (
-	// ClassWrite is the work of the applier: transactions and dry runs.
+	// ClassWrite is the work for which other tenants' changes wait: that of the applier and of shared switches.
 	ClassWrite Class = iota
-	// ClassRead is the work of handlers: reading the state, decoding bodies and encoding responses.
+	// ClassRead is the work of the handlers that read the state.
 	ClassRead
+	// ClassPreparation is the work on a transaction that runs in parallel with the applier, such as decoding its body.
+	ClassPreparation
 	classCount
 )
 
-func (c Class) String() string { return [classCount]string{"write", "read"}[c] }
+func (c Class) String() string { return [classCount]string{"write", "read", "preparation"}[c] }
 
 // An AccountKey identifies the account that pays for work.
 type AccountKey struct {
 	Tenant string
 	Class  Class
+	// IsTrusted selects the account of the operators' work on Tenant, so that the tenant's own requests cannot delay that work.
+	IsTrusted bool
 }
 
 // Costs are counted work in units of nominal CPU time. Measured time would charge a tenant for a pause of the
@@ -44,7 +48,7 @@ const (
 type account struct {
 	key        AccountKey
 	updateTime time.Time
-	// load is the sum and meanCost the moving average of the costs above freeCost. Both decay with costTimeConstant.
+	// load is the sum and meanCost the moving average of the results of getLoadCost. Both decay with costTimeConstant.
 	load, meanCost time.Duration
 	// usage is the sum of all costs. It and refusalCount decay with usageTimeConstant.
 	usage        time.Duration
@@ -54,8 +58,8 @@ type account struct {
 	activeCount int
 	activeCost  time.Duration
 	queue       []*Ticket
-	// lastUntrustedTime is the time of the last request with one of the tenant's own tokens.
-	lastUntrustedTime time.Time
+	// isFlooding is the tenant's state at updateTime. It is false for a trusted account.
+	isFlooding bool
 }
 
 func getExcessCost(cost time.Duration) time.Duration { return max(cost-freeCost, 0) }
@@ -69,7 +73,9 @@ func (a *account) applyDecay(now time.Time) {
 	elapsed := now.Sub(a.updateTime)
 	costDecay, usageDecay := getDecayFactor(elapsed, costTimeConstant), getDecayFactor(elapsed, usageTimeConstant)
 	a.load = time.Duration(float64(a.load) * costDecay)
-	if len(a.queue) == 0 { // Waiting does not make a request cheaper.
+	if a.isFlooding { // Neither refusals nor waiting make a request cheaper.
+		a.meanCost = time.Duration(float64(a.meanCost) * usageDecay)
+	} else if len(a.queue) == 0 {
 		a.meanCost = time.Duration(float64(a.meanCost) * costDecay)
 	}
 	a.usage = time.Duration(float64(a.usage) * usageDecay)
@@ -77,13 +83,21 @@ func (a *account) applyDecay(now time.Time) {
 	a.updateTime = now
 }
 
+// getLoadCost returns the part of one request's cost that is paced. No request of a flooding account is free.
+func (a *account) getLoadCost(cost time.Duration) time.Duration {
+	if a.isFlooding {
+		return max(cost, freeCost)
+	}
+	return getExcessCost(cost)
+}
+
 func (a *account) addCost(cost time.Duration) {
 	a.usage += cost
-	a.load += getExcessCost(cost)
-	a.meanCost += (getExcessCost(cost) - a.meanCost) / meanCostWeight
+	a.load += a.getLoadCost(cost)
+	a.meanCost += (a.getLoadCost(cost) - a.meanCost) / meanCostWeight
 }
 
 // predictCost corrects an estimate that is below what the account's recent requests cost.
 func (a *account) predictCost(estimate time.Duration) time.Duration {
-	return max(getExcessCost(estimate), a.meanCost)
+	return max(a.getLoadCost(estimate), a.meanCost)
 }

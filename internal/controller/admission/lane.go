@@ -15,32 +15,64 @@ const (
 	maxLaneDelay = 5 * time.Second
 )
 
-// A lane paces requests of one class and size with the generic cell rate algorithm. Small requests have their
-// own lane, because a large one is followed by a long pause.
+// maxFloodingSlowdowns is the inverse of the least share of a lane of flooding accounts, by class and size. Other tenants' changes
+// wait for large writes, so these get less time than the 99th percentile can show.
+var maxFloodingSlowdowns = [classCount][sizeCount]int{
+	ClassWrite:       {sizeSmall: 20, sizeLarge: 400},
+	ClassRead:        {sizeSmall: 20, sizeLarge: 100},
+	ClassPreparation: {sizeSmall: 20, sizeLarge: 100},
+}
+
+// A requestSize says whether the cost of a request exceeds largeCost.
+type requestSize int
+
+const (
+	sizeSmall requestSize = iota
+	sizeLarge
+	sizeCount
+)
+
+// A laneKey identifies a lane. Small requests have their own, because a large one is followed by a long pause. Flooding accounts
+// have their own, so that they leave the share of the others unused.
+type laneKey struct {
+	class      Class
+	size       requestSize
+	isFlooding bool
+}
+
+// getSlowdown returns the inverse of the lane's share while floodingCount tenants flood. One such tenant keeps the usual
+// share, so that it recovers as soon as its demand fits that share.
+func (k laneKey) getSlowdown(floodingCount int) int {
+	if !k.isFlooding {
+		return laneSlowdown
+	}
+	if k.size == sizeLarge {
+		floodingCount *= floodingCount
+	}
+	return min(laneSlowdown*max(floodingCount, 1), maxFloodingSlowdowns[k.class][k.size])
+}
+
+// A lane paces requests with the generic cell rate algorithm.
 type lane struct {
+	laneKey
 	activeCost time.Duration
 	// openTime is the time at which the work so far is within the lane's share.
 	openTime time.Time
-	// backoffEndTime delays only the requests of flooding accounts.
-	backoffEndTime time.Time
 }
 
-func (l *lane) addCost(cost time.Duration, now time.Time) {
-	l.openTime = now.Add(min(max(l.openTime.Sub(now), -laneBurst)+cost*laneSlowdown, maxLaneDelay))
+func (l *lane) addCost(cost time.Duration, floodingCount int, now time.Time) {
+	pause := cost * time.Duration(l.getSlowdown(floodingCount))
+	l.openTime = now.Add(min(max(l.openTime.Sub(now), -laneBurst)+pause, maxLaneDelay))
 }
 
-// startBackoff follows a request of a flooding account. The more accounts flood, the less they get together, so that
-// the others rarely wait behind one. The measured duration keeps this true on a machine that is slower than nominal.
-func (l *lane) startBackoff(duration time.Duration, floodingCount int, now time.Time) {
-	l.backoffEndTime = now.Add(min(duration*time.Duration(laneSlowdown*floodingCount-1), maxLaneDelay))
+// getDelay returns the time until the lane's share admits a request of owner. It is not positive if it does so now.
+func (l *lane) getDelay(owner *account, now time.Time) time.Duration {
+	if owner.load < idleLoad && !l.isFlooding {
+		now = now.Add(laneOverdraft)
+	}
+	return l.openTime.Sub(now)
 }
 
 func (l *lane) canAdmit(ticket *Ticket, now time.Time) bool {
-	if ticket.isFlooding() && l.backoffEndTime.After(now) {
-		return false
-	}
-	if ticket.owner.load < idleLoad {
-		now = now.Add(laneOverdraft)
-	}
-	return !l.openTime.After(now) && (l.activeCost == 0 || l.activeCost+ticket.cost <= laneWindow)
+	return l.getDelay(ticket.owner, now) <= 0 && (l.activeCost == 0 || l.activeCost+ticket.cost <= laneWindow)
 }

@@ -6,7 +6,7 @@ import "sync"
 // space is at least headroomFactor times what it already holds. The largest owners are therefore refused
 // first, and space remains for the others. One reservation must itself leave an eighth of that headroom.
 type MemoryPool struct {
-	headroomFactor int64
+	headroomFactor float64
 
 	mutex       sync.Mutex
 	freeSize    int64
@@ -14,7 +14,7 @@ type MemoryPool struct {
 }
 
 // NewMemoryPool returns a pool of capacity bytes. With a headroomFactor of 0, one owner may fill it.
-func NewMemoryPool(capacity, headroomFactor int64) *MemoryPool {
+func NewMemoryPool(capacity int64, headroomFactor float64) *MemoryPool {
 	return &MemoryPool{headroomFactor: headroomFactor, freeSize: capacity, sizeByOwner: map[uint64]int64{}}
 }
 
@@ -22,7 +22,7 @@ func NewMemoryPool(capacity, headroomFactor int64) *MemoryPool {
 func (p *MemoryPool) Reserve(owner uint64, size int64) bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if size+size*p.headroomFactor/8 > p.freeSize || p.sizeByOwner[owner]*p.headroomFactor > p.freeSize {
+	if max(float64(size)*(1+p.headroomFactor/8), float64(p.sizeByOwner[owner])*p.headroomFactor) > float64(p.freeSize) {
 		return false
 	}
 	p.freeSize -= size

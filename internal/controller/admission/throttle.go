@@ -20,8 +20,6 @@ const (
 	dispatchInterval = 2 * time.Millisecond
 	// maxActiveCount bounds the requests that a tenant can start before the cost of the first is known.
 	maxActiveCount = 32
-	// floodingRefusalCount is what one refusal decays to in 42 s.
-	floodingRefusalCount = 0.5
 	// contentionPeriod is the time after a light tenant's transaction during which other transactions are paced.
 	contentionPeriod = 2 * time.Second
 	// Every sweepInterval, the accounts with a usage below minUsage are removed.
@@ -30,18 +28,19 @@ const (
 )
 
 // A Throttle admits the small requests of light accounts at once. All other requests pass through a lane, which
-// bounds their share of time and the work ahead of a light request. The account with the lowest load goes first.
+// bounds their share of time and the work ahead of a light request. The account with the lowest usage goes first.
 // The zero value is ready to use.
 type Throttle struct {
 	mutex    sync.Mutex
 	accounts map[AccountKey]*account
 	// waitingAccounts holds the accounts whose queue is not empty.
-	waitingAccounts        []*account
-	smallLanes, largeLanes [classCount]lane
-	totalCosts             [classCount]time.Duration
-	lastLightWriteTime     time.Time
-	nextSweepTime          time.Time
-	isDispatchScheduled    bool
+	waitingAccounts     []*account
+	lanes               map[laneKey]*lane
+	floodingEndTimes    map[string]time.Time
+	totalCosts          [classCount]time.Duration
+	lastLightWriteTime  time.Time
+	nextSweepTime       time.Time
+	isDispatchScheduled bool
 }
 
 // A Request describes work before it is done.
@@ -49,8 +48,6 @@ type Request struct {
 	AccountKey
 	// Estimate is the expected cost.
 	Estimate time.Duration
-	// IsTrusted exempts the request from maxActiveCount and from the backoff of flooding accounts.
-	IsTrusted bool
 	// MustNotWait refuses the request unless it can start at once.
 	MustNotWait bool
 }
@@ -74,13 +71,12 @@ type Ticket struct {
 	// lane is nil for a small request of a light account.
 	lane                   *lane
 	cost, previousMeanCost time.Duration
-	startTime              time.Time
 	// admitted is closed when a ticket that waited is admitted.
 	admitted chan struct{}
 }
 
-// Acquire waits until request may start. It returns ErrThrottled at once if the account's earlier requests would
-// outlast throttleTimeout. The caller must release the ticket after the work has been charged.
+// Acquire waits until request may start. It returns ErrThrottled at once if the pause of its lane or the account's earlier
+// requests would outlast throttleTimeout. The caller must release the ticket after the work has been charged.
 func (t *Throttle) Acquire(ctx context.Context, request Request) (*Ticket, error) {
 	ticket, err := t.admitOrEnqueue(request)
 	if err != nil || ticket.admitted == nil {
@@ -116,37 +112,9 @@ func (ticket *Ticket) Release() {
 	if ticket.lane != nil {
 		ticket.lane.activeCost -= ticket.cost
 	}
-	now := time.Now()
-	if ticket.cost > largeCost && ticket.isFlooding() && t.isPaced(ticket.request.Class, now) {
-		ticket.lane.startBackoff(now.Sub(ticket.startTime), max(t.countFloodingAccounts(), 1), now)
-	}
 	if ticket.lane != nil || len(ticket.owner.queue) > 0 {
 		t.dispatchTickets()
 	}
-}
-
-// isFlooding reports whether the ticket's sender has recently sent more than it could be served.
-func (ticket *Ticket) isFlooding() bool {
-	return !ticket.request.IsTrusted && ticket.owner.refusalCount > floodingRefusalCount
-}
-
-// MarkFlooding records that any limit has refused a request sent with one of the tenant's own tokens.
-func (t *Throttle) MarkFlooding(tenant string) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	for class := range classCount {
-		owner := t.getAccount(AccountKey{tenant, class}, time.Now())
-		owner.refusalCount = max(owner.refusalCount, 1)
-	}
-}
-
-func (t *Throttle) countFloodingAccounts() (count int) {
-	for _, owner := range t.waitingAccounts {
-		if owner.queue[0].isFlooding() {
-			count++
-		}
-	}
-	return count
 }
 
 // Charge records the cost of one request. It needs no ticket: a replica also applies what other replicas admitted.
@@ -157,42 +125,45 @@ func (t *Throttle) Charge(key AccountKey, cost time.Duration) {
 	owner := t.getAccount(key, now)
 	owner.addCost(cost)
 	t.totalCosts[key.Class] += cost
-	excessCost := getExcessCost(cost)
-	switch paced := t.selectLane(owner, excessCost, owner.load); {
+	loadCost, floodingCount := owner.getLoadCost(cost), len(t.floodingEndTimes)
+	switch paced := t.selectLane(owner, loadCost, owner.load); {
 	case paced == nil && key.Class == ClassWrite:
 		t.lastLightWriteTime = now
-	case paced != nil && t.isPaced(key.Class, now):
-		paced.addCost(excessCost, now)
+	case paced != nil && t.isPaced(owner, now):
+		paced.addCost(loadCost, floodingCount, now)
 		// Large requests among many small ones are admitted as small, so the lane that admits them must pause too.
-		if admitting := t.selectLane(owner, owner.meanCost, owner.load); admitting != nil && admitting != paced {
-			admitting.addCost(excessCost, now)
+		if admitting := t.selectLane(owner, owner.meanCost, owner.load); admitting != nil && admitting.size < paced.size {
+			admitting.addCost(loadCost, floodingCount, now)
 		}
 	}
 }
 
 // isPaced lets a bulk load use the whole applier while no light tenant needs it.
-func (t *Throttle) isPaced(class Class, now time.Time) bool {
-	return class == ClassRead || now.Sub(t.lastLightWriteTime) < contentionPeriod
+func (t *Throttle) isPaced(owner *account, now time.Time) bool {
+	return owner.key.Class == ClassRead || owner.isFlooding || now.Sub(t.lastLightWriteTime) < contentionPeriod
 }
 
 // selectLane returns nil if a request that raises its account's load to load needs no lane.
 func (t *Throttle) selectLane(owner *account, cost, load time.Duration) *lane {
-	switch {
-	case cost > largeCost:
-		return &t.largeLanes[owner.key.Class]
-	case load > heavyLoad:
-		return &t.smallLanes[owner.key.Class]
-	default:
+	key := laneKey{class: owner.key.Class, isFlooding: owner.isFlooding}
+	if cost > largeCost {
+		key.size = sizeLarge
+	} else if load <= idleLoad || load <= heavyLoad && !owner.isFlooding {
 		return nil
 	}
+	if t.lanes[key] == nil {
+		t.lanes[key] = &lane{laneKey: key}
+	}
+	return t.lanes[key]
 }
 
 func (t *Throttle) getAccount(key AccountKey, now time.Time) *account {
 	if t.accounts == nil {
-		t.accounts = map[AccountKey]*account{}
+		t.accounts, t.lanes = map[AccountKey]*account{}, map[laneKey]*lane{}
 	}
 	if now.After(t.nextSweepTime) {
 		t.nextSweepTime = now.Add(sweepInterval)
+		maps.DeleteFunc(t.floodingEndTimes, func(_ string, endTime time.Time) bool { return !endTime.After(now) })
 		maps.DeleteFunc(t.accounts, func(_ AccountKey, candidate *account) bool {
 			candidate.applyDecay(now)
 			return candidate.usage < minUsage && candidate.activeCount == 0 && len(candidate.queue) == 0
@@ -203,8 +174,13 @@ func (t *Throttle) getAccount(key AccountKey, now time.Time) *account {
 		owner = &account{key: key, updateTime: now}
 		t.accounts[key] = owner
 	}
-	owner.applyDecay(now)
+	t.updateAccount(owner, now)
 	return owner
+}
+
+func (t *Throttle) updateAccount(owner *account, now time.Time) {
+	owner.isFlooding = !owner.key.IsTrusted && t.floodingEndTimes[owner.key.Tenant].After(now)
+	owner.applyDecay(now)
 }
 
 func (t *Throttle) admitOrEnqueue(request Request) (*Ticket, error) {
@@ -213,21 +189,14 @@ func (t *Throttle) admitOrEnqueue(request Request) (*Ticket, error) {
 	now := time.Now()
 	owner := t.getAccount(request.AccountKey, now)
 	ticket := &Ticket{request: request, throttle: t, owner: owner}
-	if !request.IsTrusted {
-		owner.lastUntrustedTime = now
-	} else if request.Estimate <= largeCost && now.Sub(owner.lastUntrustedTime) < usageTimeConstant {
-		// A tenant must not be able to delay the operator's changes to it, such as disabling its ports.
-		owner.activeCount++
-		return ticket, nil
-	}
 	if len(owner.queue) == 0 && t.tryAdmit(ticket, now) {
 		return ticket, nil
 	}
-	expectedDelay := time.Duration(len(owner.queue)) * owner.predictCost(request.Estimate)
-	if t.isPaced(request.Class, now) {
-		expectedDelay *= time.Duration(laneSlowdown * len(t.waitingAccounts))
+	t.assignLane(ticket)
+	if ticket.exceedsShare(now) {
+		t.markFlooding(request.Tenant, now)
 	}
-	if request.MustNotWait || expectedDelay > throttleTimeout/2 {
+	if request.MustNotWait || t.isTimeoutExpected(ticket, now) {
 		owner.refusalCount++
 		return nil, ErrThrottled
 	}
@@ -240,20 +209,32 @@ func (t *Throttle) admitOrEnqueue(request Request) (*Ticket, error) {
 	return ticket, nil
 }
 
+func (t *Throttle) isTimeoutExpected(ticket *Ticket, now time.Time) bool {
+	queueDelay := time.Duration(len(ticket.owner.queue)) * ticket.cost
+	if t.isPaced(ticket.owner, now) {
+		queueDelay *= time.Duration(laneSlowdown * len(t.waitingAccounts))
+	}
+	return queueDelay > throttleTimeout/2 || ticket.lane != nil && ticket.lane.getDelay(ticket.owner, now) > throttleTimeout
+}
+
+func (t *Throttle) assignLane(ticket *Ticket) {
+	owner := ticket.owner
+	ticket.cost, ticket.previousMeanCost = owner.predictCost(ticket.request.Estimate), owner.meanCost
+	ticket.lane = t.selectLane(owner, ticket.cost, owner.load+owner.activeCost+ticket.cost)
+}
+
 func (t *Throttle) tryAdmit(ticket *Ticket, now time.Time) bool {
 	owner := ticket.owner
 	if owner.activeCount >= maxActiveCount && !ticket.request.IsTrusted {
 		return false
 	}
-	ticket.cost, ticket.previousMeanCost = owner.predictCost(ticket.request.Estimate), owner.meanCost
-	ticket.lane = t.selectLane(owner, ticket.cost, owner.load+owner.activeCost+ticket.cost)
+	t.assignLane(ticket)
 	if ticket.lane != nil {
 		if !ticket.lane.canAdmit(ticket, now) {
 			return false
 		}
 		ticket.lane.activeCost += ticket.cost
 	}
-	ticket.startTime = now
 	owner.activeCount++
 	owner.activeCost += ticket.cost
 	return true
@@ -262,9 +243,9 @@ func (t *Throttle) tryAdmit(ticket *Ticket, now time.Time) bool {
 func (t *Throttle) dispatchTickets() {
 	now := time.Now()
 	for _, owner := range t.waitingAccounts {
-		owner.applyDecay(now)
+		t.updateAccount(owner, now)
 	}
-	slices.SortStableFunc(t.waitingAccounts, func(a, b *account) int { return cmp.Compare(a.load+a.activeCost, b.load+b.activeCost) })
+	slices.SortStableFunc(t.waitingAccounts, func(a, b *account) int { return cmp.Compare(a.usage+a.activeCost, b.usage+b.activeCost) })
 	for _, owner := range t.waitingAccounts {
 		for len(owner.queue) > 0 && t.tryAdmit(owner.queue[0], now) {
 			close(owner.queue[0].admitted)

@@ -52,9 +52,9 @@ func TestHeavyTenantsTogetherGetBoundedShare(t *testing.T) {
 		estimate, cost time.Duration
 		maxShare       float64
 	}{
-		"large":          {20 * time.Millisecond, 20 * time.Millisecond, 0.015},
-		"small":          {500 * time.Microsecond, 500 * time.Microsecond, 0.23},
-		"underestimated": {usualCost, 20 * time.Millisecond, 0.015},
+		"large":          {20 * time.Millisecond, 20 * time.Millisecond, 0.007},
+		"small":          {500 * time.Microsecond, 500 * time.Microsecond, 0.06},
+		"underestimated": {usualCost, 20 * time.Millisecond, 0.007},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -126,7 +126,7 @@ func TestBulkLoadIsNotPacedWithoutLightTenants(t *testing.T) {
 func TestThrottleRefusesBacklogAtOnceAndKeepsNoIdleAccounts(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var throttle Throttle
-		request := Request{AccountKey: AccountKey{"heavy", ClassRead}, Estimate: time.Second}
+		request := Request{AccountKey: AccountKey{Tenant: "heavy", Class: ClassRead}, Estimate: time.Second}
 		ticket, err := throttle.Acquire(t.Context(), request)
 		require.NoError(t, err)
 		waiterErr := make(chan error)
@@ -142,7 +142,7 @@ func TestThrottleRefusesBacklogAtOnceAndKeepsNoIdleAccounts(t *testing.T) {
 		require.ErrorIs(t, <-waiterErr, ErrThrottled)
 
 		throttle.Charge(request.AccountKey, usageTimeConstant/10)
-		throttle.Charge(AccountKey{"light", ClassWrite}, usualCost)
+		throttle.Charge(AccountKey{Tenant: "light"}, usualCost)
 		ticket.Release()
 		usages := throttle.ListTopUsage(1)
 		require.Len(t, usages, 1)
@@ -151,7 +151,7 @@ func TestThrottleRefusesBacklogAtOnceAndKeepsNoIdleAccounts(t *testing.T) {
 		require.InEpsilon(t, 2.0/60, usages[0].RefusalsPerSecond, 0.05)
 
 		time.Sleep(20 * usageTimeConstant)
-		throttle.Charge(AccountKey{"other", ClassWrite}, usualCost)
+		throttle.Charge(AccountKey{Tenant: "other"}, usualCost)
 		require.Len(t, throttle.accounts, 1)
 	})
 }
@@ -170,17 +170,26 @@ func TestRequestsOfUnknownCostAreLimitedInNumber(t *testing.T) {
 	require.NoError(t, err)
 }
 
-func TestRefusalByAnotherLimitStartsTheBackoff(t *testing.T) {
+func TestFloodingTenantsShareLessAndRecover(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newSimulation()
-		s.runQuietTenant(t, time.Millisecond)
-		s.MarkFlooding("heavy")
-		const cost = 10 * time.Millisecond
+		for _, tenant := range []string{"heavy", "second", "third", "fourth"} {
+			s.MarkFlooding(tenant)
+		}
+		const cost = 50 * time.Millisecond
 		_, err := s.runRequest("heavy", cost, cost)
 		require.NoError(t, err)
 		latency, err := s.runRequest("heavy", cost, cost)
-		require.NoError(t, err)
-		require.GreaterOrEqual(t, latency, laneSlowdown*cost)
+		require.ErrorIs(t, err, ErrThrottled)
+		require.Zero(t, latency, "the refusal does not wait for the timeout")
+		for _, tenant := range []string{"other", "heavy"} {
+			for range 2 {
+				latency, err = s.runRequest(tenant, cost, cost)
+				require.NoError(t, err)
+				require.Equal(t, cost, latency, tenant)
+			}
+			time.Sleep(floodingPeriod)
+		}
 	})
 }
 

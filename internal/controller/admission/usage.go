@@ -15,7 +15,10 @@ type Usage struct {
 	RefusalsPerSecond float64
 }
 
-func (u Usage) getTotalShare() float64 { return u.Shares[ClassWrite] + u.Shares[ClassRead] }
+// GetWriteShare returns the share of all work on transactions.
+func (u Usage) GetWriteShare() float64 { return u.Shares[ClassWrite] + u.Shares[ClassPreparation] }
+
+func (u Usage) getTotalShare() float64 { return u.GetWriteShare() + u.Shares[ClassRead] }
 
 // ListTopUsage returns at most limit tenants, in descending order of their total share.
 func (t *Throttle) ListTopUsage(limit int) []Usage {

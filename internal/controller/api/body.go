@@ -15,6 +15,7 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	"norvale.example/fabric/client"
+	"norvale.example/fabric/internal/controller/admission"
 	"norvale.example/fabric/internal/controller/intent"
 )
 
@@ -28,16 +29,22 @@ func (r *request) decodeBody(destination any) error {
 	if err != nil {
 		return err
 	}
+	// An empty object is 2 bytes of JSON and hundreds of bytes once decoded, so the size alone bounds nothing.
+	objectCount, maxObjectCount := countJSONObjects(body), maxSize/bodySizePerObject
 	if len(body) > smallBodySize {
-		if err := r.server.beginRead(r, time.Duration(len(body))*costPerBodyByte); err != nil {
+		cost := time.Duration(len(body))*costPerBodyByte + time.Duration(min(objectCount, maxObjectCount))*costPerBodyObject
+		if err := r.server.beginWork(r, cost); err != nil {
 			return err
 		}
-		defer r.server.finishRead(r, 0)
+		if r.class != admission.ClassPreparation { // A transaction keeps its ticket for as long as it is in memory.
+			defer r.server.finishWork(r, 0)
+		}
 	}
-	// An empty object is 2 bytes of JSON and hundreds of bytes once decoded, so the size alone bounds nothing.
-	objectCount := countJSONObjects(body)
-	if maxCount := maxSize / bodySizePerObject; objectCount > maxCount {
-		return newProblem(codeTooLarge, "the request body has %d JSON objects, expected at most %d", objectCount, maxCount)
+	if objectCount > maxObjectCount {
+		return newProblem(codeTooLarge, "the request body has %d JSON objects, expected at most %d", objectCount, maxObjectCount)
+	}
+	if r.isFromTenant() { // The throttle admits larger bodies one at a time, which bounds their memory.
+		objectCount = min(objectCount, int64(admission.MaxEstimate/costPerBodyObject/2))
 	}
 	if decodedSize := objectCount * decodedObjectSize; decodedSize > smallBodySize {
 		if err := r.reserveMemory(decodedSize); err != nil {

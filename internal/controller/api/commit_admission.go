@@ -27,8 +27,8 @@ func (s *server) estimateTransaction(r *request, operations []client.Operation) 
 }
 
 func (r *request) estimateOperations(state *intent.State, operations []client.Operation) admission.Request {
-	work := admission.Request{IsTrusted: !r.isFromTenant(), Estimate: time.Duration(len(operations)) * costPerOperation}
-	work.Tenant, work.Class = state.GetPayer(r.actor, operations), admission.ClassWrite
+	work := admission.Request{Estimate: time.Duration(len(operations)) * costPerOperation}
+	work.Tenant, work.Class, work.IsTrusted = state.GetPayer(r.actor, operations), admission.ClassWrite, !r.isFromTenant()
 	for index := 0; index < len(operations) && work.Estimate < admission.MaxEstimate; index++ {
 		work.Estimate += time.Duration(state.CountImpliedRecords(r.actor, &operations[index])) * costPerImpliedRecord
 	}
@@ -49,6 +49,7 @@ func (s *server) acquireThrottle(ctx context.Context, work admission.Request) (r
 
 // commitCommand admits and commits a command of r.
 func (s *server) commitCommand(r *request, command intent.Command) (version uint64, err error) {
+	defer s.finishPreparation(r)
 	work := s.estimateTransaction(r, command.Operations)
 	releaseThrottle, err := s.acquireThrottle(r.Context(), work)
 	if err != nil {
@@ -63,6 +64,12 @@ func (s *server) commitCommand(r *request, command intent.Command) (version uint
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(r.Context()), quorumTimeout)
 	defer cancel()
 	return s.Replica.Commit(ctx, command)
+}
+
+// finishPreparation releases what r needs only until its commit, because the wait for enforcement can take minutes.
+func (s *server) finishPreparation(r *request) {
+	s.finishWork(r, 0)
+	r.reduceMemory(requestMemorySize)
 }
 
 // acquireSlot waits for a slot in the commit pipeline. It takes over the duty to call each of throttleReleases.
@@ -128,8 +135,14 @@ func (s *server) admitBatch(r *request, transactions [][]client.Operation) (
 			soleTenant = tenant
 		}
 	}
-	release, err = s.acquireSlot(r.Context(), cmp.Or(r.actor.TenantName, soleTenant), cost, throttleReleases...)
-	return refusals, release, err
+	if r.isFromTenant() && (rateRefusal != nil || len(refusalsByTenant) > 0) {
+		s.throttle.MarkFlooding(r.actor.TenantName)
+	}
+	releaseSlot, err := s.acquireSlot(r.Context(), cmp.Or(r.actor.TenantName, soleTenant), cost, throttleReleases...)
+	return refusals, func(commitErr error) {
+		releaseSlot(commitErr)
+		s.finishWork(r, 0)
+	}, err
 }
 
 // estimateBatch takes the state's lock once, because each acquisition can wait for the applier.

@@ -85,7 +85,7 @@ func TestShortRequestsAreChargedForTheirWork(t *testing.T) {
 		{"policy", "read", http.MethodGet, "/v1/tenants/acme/policy", "", http.StatusOK},
 		{"filter", "read", http.MethodGet, "/v1/tenants/acme/rules?network=acme-network&limit=1", "", http.StatusOK},
 		{"trace", "read", http.MethodPost, "/v1/tenants/acme/trace", trace, http.StatusOK},
-		{"invalid body", "read", http.MethodPost, "/v1/transactions", strings.Repeat(" ", 1<<20), http.StatusBadRequest},
+		{"invalid body", "preparation", http.MethodPost, "/v1/transactions", strings.Repeat(" ", 1<<20), http.StatusBadRequest},
 	} {
 		before := f.getWorkSeconds(test.class)
 		actual := f.send(f.tokens[client.RoleTenant], test.method, test.target, test.body)
@@ -153,10 +153,14 @@ func TestExpensiveRequestsWithinTheRateLimitAreRefused(t *testing.T) {
 	f := newFixture(t)
 	f.createLargeNetwork(9900)
 	throttle := f.restartWithThrottle()
-	// An expensive request of each class stays in progress until the test ends.
-	for _, class := range []admission.Class{admission.ClassWrite, admission.ClassRead} {
-		request := admission.Request{AccountKey: admission.AccountKey{Tenant: "initech", Class: class}, Estimate: time.Second}
+	// An expensive request of each class stays in progress until the test ends, also among those of flooding tenants.
+	for _, account := range []admission.AccountKey{
+		{Tenant: "initech", Class: admission.ClassWrite}, {Tenant: "initech", Class: admission.ClassWrite, IsTrusted: true},
+		{Tenant: "initech", Class: admission.ClassRead}, {Tenant: "initech", Class: admission.ClassRead, IsTrusted: true},
+	} {
+		request := admission.Request{AccountKey: account, Estimate: time.Second}
 		testutil.WaitUntil(t, "the lane is occupied", func() bool {
+			throttle.MarkFlooding("initech")
 			_, err := throttle.Acquire(t.Context(), request)
 			return err == nil
 		})

@@ -66,7 +66,7 @@ func (s *server) listHistory(r *request) (page client.Page[client.HistoryEntry],
 	if err != nil {
 		return page, err
 	}
-	if err := s.beginRead(r, time.Duration(limit)*costPerHistoryEntry); err != nil {
+	if err := s.beginWork(r, time.Duration(limit)*costPerHistoryEntry); err != nil {
 		return page, err
 	}
 	for operationCount := 0; !cursor.atEnd && len(page.Items) < limit && operationCount < maxPageSize; {

@@ -16,6 +16,9 @@ const (
 	DefaultTenantRateLimit = 500
 	// TransferTimeout is the read and write timeout that the HTTP server must have.
 	TransferTimeout = time.Minute
+	// StreamWindowSize is the receive window that the HTTP server must give an HTTP/2 stream. It bounds the part of a refused body
+	// that the replica receives, and leaves most of the connection's window to other streams.
+	StreamWindowSize = 256 << 10
 	// minTransferRate, in bytes per second, extends TransferTimeout for a large body.
 	minTransferRate = 32 << 10
 
@@ -42,9 +45,12 @@ const (
 
 // The memory that requests in progress may hold, and estimates of what they hold.
 const (
-	operatorMemorySize   = 512 << 20
-	tenantMemorySize     = 256 << 20
-	tenantHeadroomFactor = 4
+	operatorMemorySize = 512 << 20
+	// The garbage collector doubles tenantMemorySize. One tenant can reserve 40% of it.
+	tenantMemorySize     = 128 << 20
+	tenantHeadroomFactor = 1.5
+	// floodingMemorySize is for the requests of flooding tenants that have a large body.
+	floodingMemorySize = 3 * maxBodySize
 	// anonymousMemorySize is for requests with an unknown token, while a quorum confirms that it is unknown.
 	anonymousMemorySize = 32 << 20
 
@@ -77,6 +83,9 @@ func (s *server) admitRequest(r *request) error {
 		r.memoryPool, r.transactionRateLimit = s.tenantMemory, s.getTransactionRateLimit(r)
 		if limit := s.getRequestRateLimit(r); !s.requestLimiter.Take(r.actor.TenantID, limit, 1) {
 			return newProblem(codeRateLimited, "tenant %q exceeds its limit of %d requests per second", r.actor.TenantName, limit)
+		}
+		if s.throttle.IsFlooding(r.actor.TenantName) {
+			return s.admitFloodingRequest(r)
 		}
 	}
 	return r.reserveMemory(requestMemorySize)

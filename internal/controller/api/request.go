@@ -25,15 +25,17 @@ type request struct {
 	// transactionRateLimit is set for a tenant token.
 	transactionRateLimit int
 
+	// class is that of the handler's own work.
+	class      admission.Class
 	memoryPool *admission.MemoryPool
 	memorySize int64
 	// pathTenant is the existing tenant whose resources the handler lists or traces.
 	pathTenant string
 	// resourceCount is an upper bound on the tenant's resources in the response.
 	resourceCount int
-	// readCost is the work that finishRead will charge. releaseRead is set between beginRead and finishRead.
-	readCost    time.Duration
-	releaseRead func()
+	// workCost is the work that finishWork will charge. releaseWork is set between beginWork and finishWork.
+	workCost    time.Duration
+	releaseWork func()
 }
 
 func (r *request) isFromTenant() bool {

@@ -1,15 +1,9 @@
 package api
 
-import (
-	"net/http"
-	"time"
-)
+import "net/http"
 
-const (
-	// responseChunkSize is the most of an encoded response that a request holds in memory.
-	responseChunkSize  = 1 << 20
-	chunkRetryInterval = 100 * time.Millisecond
-)
+// responseChunkSize is the most of an encoded response that a request holds in memory.
+const responseChunkSize = 1 << 20
 
 // A chunkWriter sends a response in chunks. Each is admitted and charged like a request, and no slot of the throttle
 // is held while the client reads.
@@ -41,7 +35,7 @@ func (w *chunkWriter) Write(data []byte) (int, error) {
 	err := w.flushBuffer(false)
 	// The status has been sent, so the next chunk can be delayed but not refused.
 	r := w.request
-	for err == nil && r.server.acquireRead(r, responseChunkSize*costPerResponseByte) != nil {
+	for err == nil && r.server.acquireWork(r, responseChunkSize*costPerResponseByte) != nil {
 		err = r.waitAfterRefusal()
 	}
 	return len(data), err
@@ -49,7 +43,7 @@ func (w *chunkWriter) Write(data []byte) (int, error) {
 
 func (w *chunkWriter) flushBuffer(isLast bool) error {
 	r, size := w.request, len(w.buffer)
-	r.server.finishRead(r, size)
+	r.server.finishWork(r, size)
 	if size > smallBodySize {
 		r.server.chargeResponse(r, size)
 		r.extendWriteDeadline(getTransferDuration(int64(size)))
@@ -71,12 +65,4 @@ func (w *chunkWriter) flushBuffer(isLast bool) error {
 	_, err := r.writer.Write(w.buffer)
 	w.buffer = w.buffer[:0]
 	return err
-}
-
-func (r *request) waitAfterRefusal() error {
-	select {
-	case <-r.Context().Done():
-	case <-time.After(chunkRetryInterval):
-	}
-	return r.Context().Err()
 }

@@ -4,6 +4,7 @@ import (
 	"reflect"
 
 	"norvale.example/fabric/client"
+	"norvale.example/fabric/internal/controller/admission"
 )
 
 // A route declares one method and path.
@@ -40,6 +41,14 @@ const (
 	// checkedAtCommit does not confirm, because the state machine checks the token.
 	checkedAtCommit
 )
+
+// getClass returns the class of the work of the route's handler.
+func (r *route) getClass() admission.Class {
+	if r.consistency == checkedAtCommit {
+		return admission.ClassPreparation
+	}
+	return admission.ClassRead
+}
 
 // A parameter is a query parameter.
 type parameter struct {

@@ -50,6 +50,8 @@ type server struct {
 	scheduler       *admission.Scheduler
 	writeLimiter    admission.RateLimiter
 	requestLimiter  admission.RateLimiter
+	refusalLimiter  admission.RateLimiter
+	floodingMemory  *admission.MemoryPool
 	operatorMemory  *admission.MemoryPool
 	tenantMemory    *admission.MemoryPool
 	anonymousMemory *admission.MemoryPool
@@ -64,6 +66,7 @@ func NewHandler(config Config) http.Handler {
 		throttle:        config.Replica.Throttle(),
 		scheduler:       admission.NewScheduler(schedulerConfig),
 		operatorMemory:  admission.NewMemoryPool(operatorMemorySize, 0),
+		floodingMemory:  admission.NewMemoryPool(floodingMemorySize, 1),
 		anonymousMemory: admission.NewMemoryPool(anonymousMemorySize, 0),
 		tenantMemory:    admission.NewMemoryPool(tenantMemorySize, tenantHeadroomFactor),
 
@@ -100,7 +103,7 @@ func NewHandler(config Config) http.Handler {
 func (s *server) newRouteHandler(route route, recordRequest func(status int, duration time.Duration)) http.HandlerFunc {
 	return func(writer http.ResponseWriter, httpRequest *http.Request) {
 		startTime := time.Now()
-		r := &request{Request: httpRequest, server: s, writer: writer}
+		r := &request{Request: httpRequest, server: s, writer: writer, class: route.getClass()}
 		defer r.reduceMemory(0)
 		status := http.StatusOK
 		if err := s.serveRequest(&route, r); err != nil {
@@ -110,7 +113,7 @@ func (s *server) newRouteHandler(route route, recordRequest func(status int, dur
 				s.Logger.Error("request failed", "route", route.id, "token", r.actor.Name, "error", err)
 			}
 			if status == http.StatusTooManyRequests && r.isFromTenant() {
-				s.throttle.MarkFlooding(r.actor.TenantName)
+				s.recordRefusal(r)
 			}
 			writeProblem(writer, problem)
 		}
@@ -122,8 +125,8 @@ func (s *server) serveRequest(route *route, r *request) error {
 	if err := s.authorizeRequest(route, r); err != nil {
 		return err
 	}
-	r.readCost = costPerRequest
-	defer s.finishRead(r, 0)
+	r.workCost = costPerRequest
+	defer s.finishWork(r, 0)
 	if err := r.parseQuery(route.parameters); err != nil {
 		return err
 	}

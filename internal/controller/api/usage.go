@@ -33,7 +33,7 @@ func (s *server) listTenantUsage(r *request) (list client.List[client.TenantUsag
 	}
 	for _, usage := range s.throttle.ListTopUsage(limit) {
 		list.Items = append(list.Items, client.TenantUsage{
-			Tenant: usage.Tenant, WriteShare: usage.Shares[admission.ClassWrite], ReadShare: usage.Shares[admission.ClassRead],
+			Tenant: usage.Tenant, WriteShare: usage.GetWriteShare(), ReadShare: usage.Shares[admission.ClassRead],
 			RefusalsPerSecond: usage.RefusalsPerSecond,
 		})
 	}
@@ -57,7 +57,7 @@ func (usageCollector) Describe(descriptions chan<- *prometheus.Desc) {
 
 func (c usageCollector) Collect(samples chan<- prometheus.Metric) {
 	usages := c.throttle.ListTopUsage(usageMetricTenantCount)
-	for _, class := range []admission.Class{admission.ClassWrite, admission.ClassRead} {
+	for _, class := range []admission.Class{admission.ClassWrite, admission.ClassRead, admission.ClassPreparation} {
 		samples <- prometheus.MustNewConstMetric(workDescription, prometheus.CounterValue,
 			c.throttle.GetTotalCost(class).Seconds(), class.String())
 		for _, usage := range usages {

@@ -53,14 +53,14 @@ func (w *watch) readLines() (lines []byte, err error) {
 	switch {
 	case w.isIdle():
 	case w.atEnd:
-		err = w.server.beginRead(w.request, costPerRequest)
+		err = w.server.beginWork(w.request, costPerRequest)
 	default:
-		err = w.server.beginRead(w.request, costPerHistoryStep)
+		err = w.server.beginWork(w.request, costPerHistoryStep)
 	}
 	if err != nil {
 		return nil, err
 	}
-	defer func() { w.server.finishRead(w.request, len(lines)) }()
+	defer func() { w.server.finishWork(w.request, len(lines)) }()
 	entries, err := w.readEntries(watchStepSize)
 	if err != nil {
 		return nil, err

@@ -3,6 +3,7 @@ package replica
 import (
 	"time"
 
+	"norvale.example/fabric/client"
 	"norvale.example/fabric/internal/controller/admission"
 	"norvale.example/fabric/internal/controller/compiler"
 	"norvale.example/fabric/internal/controller/intent"
@@ -42,7 +43,16 @@ func (c *costMeter) chargeCommand(state *intent.State, command *intent.Command) 
 	}
 	cost := time.Duration(state.GetWork()-c.chargedWork) + c.fanOutCost
 	c.chargedWork, c.fanOutCost = state.GetWork(), 0
-	if tenant := state.GetPayer(command.Actor, command.Operations); tenant != "" {
-		c.throttle.Charge(admission.AccountKey{Tenant: tenant, Class: admission.ClassWrite}, cost)
+	c.chargeAccount(admission.ClassWrite, command.Actor, state.GetPayer(command.Actor, command.Operations), cost)
+}
+
+// chargePreparation charges payer for work on a transaction of actor that ran in parallel with the applier. It needs no lock.
+func (c *costMeter) chargePreparation(actor intent.Actor, payer string, work intent.Work) {
+	c.chargeAccount(admission.ClassPreparation, actor, payer, time.Duration(work))
+}
+
+func (c *costMeter) chargeAccount(class admission.Class, actor intent.Actor, payer string, cost time.Duration) {
+	if payer != "" {
+		c.throttle.Charge(admission.AccountKey{Tenant: payer, Class: class, IsTrusted: actor.Role != client.RoleTenant}, cost)
 	}
 }
