@@ -1,45 +1,48 @@
 package api
 
 import (
-	"cmp"
+	"bytes"
 	"net/http"
 	"reflect"
+	"slices"
 	"time"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
 
 	"norvale.example/fabric/client"
 	"norvale.example/fabric/internal/controller/intent"
 	"norvale.example/fabric/internal/controller/replica"
 )
 
-// versionWaitMemorySize covers the goroutine that waits for one version.
-const versionWaitMemorySize = 8 << 10
+const (
+	// versionWaitMemorySize covers the requirements of a version that affects 500 hosts.
+	versionWaitMemorySize = 8 << 10
+	// maxAccessChecksPerLock bounds the time for which the applier waits.
+	maxAccessChecksPerLock = 64
+)
 
 func (r *request) reserveWaitMemory(versionCount int) error {
 	return r.reserveMemory(int64(versionCount) * versionWaitMemorySize)
 }
 
-// startVersionWaits returns a channel that receives one element for each version, as soon as its own wait ends.
-func (s *server) startVersionWaits(r *request, versions []uint64, wait time.Duration) <-chan client.VersionEnforcement {
-	results := make(chan client.VersionEnforcement, len(versions))
-	for _, version := range versions {
-		go func() { results <- s.waitForVersion(r, version, wait) }()
+// checkVersionAccess separates the versions that the actor of r may read from the others.
+func (s *server) checkVersionAccess(r *request, versions []uint64) (readable []uint64, refusals []replica.VersionResult) {
+	if !r.isFromTenant() {
+		return versions, nil
 	}
-	return results
-}
-
-func (s *server) waitForVersion(r *request, version uint64, wait time.Duration) client.VersionEnforcement {
-	var enforcement client.Enforcement
-	var err error
-	if r.isFromTenant() {
-		s.Replica.ReadLocal(func(state *intent.State) { err = state.CheckVersionAccess(r.actor, version) })
+	for chunk := range slices.Chunk(versions, maxAccessChecksPerLock) {
+		s.Replica.ReadLocal(func(state *intent.State) {
+			for _, version := range chunk {
+				if err := state.CheckVersionAccess(r.actor, version); err != nil {
+					refusals = append(refusals, replica.VersionResult{Version: version, Err: err})
+				} else {
+					readable = append(readable, version)
+				}
+			}
+		})
 	}
-	if err == nil {
-		enforcement, err = s.waitForEnforcement(r, replica.EnforcementQuery{Version: version, Wait: wait})
-	}
-	if err != nil {
-		return client.VersionEnforcement{Version: version, Error: convertError(err)}
-	}
-	return client.VersionEnforcement{Version: version, Enforcement: &enforcement}
+	return readable, refusals
 }
 
 // addEnforcement sets the Enforcement of each accepted result. A version whose wait fails is reported as not enforced.
@@ -52,11 +55,11 @@ func (s *server) addEnforcement(r *request, results []client.BatchResult, wait t
 			indexes[result.Version] = index
 		}
 	}
-	lines := s.startVersionWaits(r, versions, wait)
-	for range versions {
-		line := <-lines
-		results[indexes[line.Version]].Enforcement = cmp.Or(line.Enforcement, &client.Enforcement{})
-	}
+	s.waitForVersions(r, replica.EnforcementQuery{Wait: wait}, versions, func(finished []replica.VersionResult) {
+		for _, result := range finished {
+			results[indexes[result.Version]].Enforcement = &result.Enforcement
+		}
+	})
 }
 
 func (s *server) newEnforcementStreamHandler() handler {
@@ -80,15 +83,26 @@ func (s *server) streamEnforcement(r *request) error {
 	if err := r.reserveWaitMemory(len(body.Versions)); err != nil {
 		return err
 	}
-	lines := s.startVersionWaits(r, body.Versions, wait)
-	controller := http.NewResponseController(r.writer)
-	// A write fails only if the client has disconnected, which ends the waits.
-	for range body.Versions {
-		line, _ := encodeJSON(<-lines) // It has only strings, integers and booleans.
-		_, _ = r.writer.Write(line)
-		if len(lines) == 0 {
-			_ = controller.Flush()
-		}
+	readable, refusals := s.checkVersionAccess(r, body.Versions)
+	if len(refusals) > 0 {
+		r.writeEnforcementLines(refusals)
 	}
+	s.waitForVersions(r, replica.EnforcementQuery{Wait: wait}, readable, r.writeEnforcementLines)
 	return nil
+}
+
+func (r *request) writeEnforcementLines(results []replica.VersionResult) {
+	var lines bytes.Buffer
+	encoder := jsontext.NewEncoder(&lines, encodingOptions)
+	for index := range results {
+		result := &results[index]
+		line := client.VersionEnforcement{Version: result.Version, Enforcement: &result.Enforcement}
+		if result.Err != nil {
+			line.Enforcement, line.Error = nil, convertError(result.Err)
+		}
+		_ = json.MarshalEncode(encoder, &line) // It has only strings, integers and booleans.
+	}
+	// A write fails only if the client has disconnected, which ends the waits.
+	_, _ = r.writer.Write(lines.Bytes())
+	_ = http.NewResponseController(r.writer).Flush()
 }

@@ -103,8 +103,16 @@ func (s *server) waitForCommittedVersion(r *request, version uint64, wait time.D
 	return nil, problem
 }
 
-// waitForEnforcement ends with the token's error as soon as the token is revoked or expires.
-func (s *server) waitForEnforcement(r *request, query replica.EnforcementQuery) (client.Enforcement, error) {
+func (s *server) waitForEnforcement(r *request, query replica.EnforcementQuery) (enforcement client.Enforcement, err error) {
+	s.waitForVersions(r, query, []uint64{query.Version}, func(results []replica.VersionResult) {
+		enforcement, err = results[0].Enforcement, results[0].Err
+	})
+	return enforcement, err
+}
+
+// waitForVersions is Replica.WaitForVersions for the actor of r. It ends with the token's error as soon as the token is revoked or
+// expires.
+func (s *server) waitForVersions(r *request, query replica.EnforcementQuery, versions []uint64, report func([]replica.VersionResult)) {
 	ctx, cancel := context.WithCancel(r.Context())
 	defer cancel()
 	secret := r.getBearerToken()
@@ -116,11 +124,21 @@ func (s *server) waitForEnforcement(r *request, query replica.EnforcementQuery) 
 	defer monitor.Stop()
 
 	query.Actor = r.actor
-	enforcement, err := s.Replica.WaitForEnforcement(ctx, query)
-	if _, tokenErr := s.authenticateLocally(secret); tokenErr != nil {
-		return client.Enforcement{Enforced: enforcement.Enforced}, tokenErr
-	}
+	s.Replica.WaitForVersions(ctx, query, versions, func(results []replica.VersionResult) {
+		_, tokenErr := s.authenticateLocally(secret)
+		for index := range results {
+			s.restrictResult(r, &results[index], tokenErr)
+		}
+		report(results)
+	})
+}
+
+// restrictResult reduces result to what the actor of r may see.
+func (s *server) restrictResult(r *request, result *replica.VersionResult, tokenErr error) {
+	enforcement := &result.Enforcement
 	switch {
+	case tokenErr != nil:
+		enforcement.Pending, result.Err = nil, tokenErr
 	case len(enforcement.Pending) == 0:
 	case r.isFromTenant():
 		// Even the number of hosts would describe the placement of a peered tenant's ports.
@@ -128,7 +146,6 @@ func (s *server) waitForEnforcement(r *request, query replica.EnforcementQuery) 
 	default:
 		enforcement.Local = !s.Replica.Consensus().GetStatus().HasQuorum
 	}
-	return enforcement, err
 }
 
 // waitUntilTokenInvalid also returns when ctx ends.

@@ -10,7 +10,6 @@
 package enforcement
 
 import (
-	"context"
 	"math/rand/v2"
 	"sync"
 	"time"
@@ -49,12 +48,6 @@ type host struct {
 	isLocal        bool // Its stream to this replica has StreamState_APPLYING.
 	backlog        []backlogEntry
 	waiters        map[*waiter]struct{}
-}
-
-// A waiter is registered with the host of its first unsatisfied requirement only.
-type waiter struct {
-	requirements []intent.Requirement
-	done         chan struct{}
 }
 
 // NewTracker returns a tracker that knows no applied version.
@@ -177,48 +170,4 @@ func (t *Tracker) ListUnsatisfied(requirements []intent.Requirement) (unsatisfie
 
 func (h *host) satisfies(requirement intent.Requirement) bool {
 	return h.appliedVersion >= requirement.Version || h.isRemoved
-}
-
-// WaitUntilSatisfied reports whether all requirements were satisfied before ctx ended.
-func (t *Tracker) WaitUntilSatisfied(ctx context.Context, requirements []intent.Requirement) bool {
-	w := &waiter{requirements: requirements, done: make(chan struct{})}
-	t.mutex.Lock()
-	isDone := t.advanceWaiter(w)
-	t.mutex.Unlock()
-	if isDone {
-		return true
-	}
-	select {
-	case <-w.done:
-		return true
-	case <-ctx.Done():
-	}
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if len(w.requirements) == 0 {
-		return true
-	}
-	delete(t.getOrAddHost(w.requirements[0].HostID).waiters, w)
-	return false
-}
-
-func (t *Tracker) advanceWaiter(w *waiter) (isDone bool) {
-	for ; len(w.requirements) > 0; w.requirements = w.requirements[1:] {
-		if h := t.getOrAddHost(w.requirements[0].HostID); !h.satisfies(w.requirements[0]) {
-			h.waiters[w] = struct{}{}
-			return false
-		}
-	}
-	close(w.done)
-	return true
-}
-
-func (t *Tracker) resumeWaiters(h *host) (isAnyDone bool) {
-	for w := range h.waiters {
-		if h.satisfies(w.requirements[0]) {
-			delete(h.waiters, w)
-			isAnyDone = t.advanceWaiter(w) || isAnyDone
-		}
-	}
-	return isAnyDone
 }

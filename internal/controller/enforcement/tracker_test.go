@@ -41,21 +41,23 @@ func TestWaitEndsWhenEveryHostHasAppliedOrIsRemoved(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		tracker := newNetwork(t).startTracker("a")
 		requirements := []intent.Requirement{{HostID: 1, Version: 5}, {HostID: 2, Version: 3}, {HostID: 3, Version: 5}}
-		results := make(chan bool, 1)
-		go func() { results <- tracker.WaitUntilSatisfied(t.Context(), requirements) }()
+		satisfied, stopWaits := tracker.StartWaits(requirements, requirements[:2])
+		defer stopWaits()
 		tracker.RecordAcknowledgment(2, 3)
 		tracker.RecordAcknowledgment(2, 1)
 		tracker.RecordAcknowledgment(1, 4)
 		require.Len(t, tracker.ListUnsatisfied(requirements), 2)
+		require.Empty(t, satisfied)
 		tracker.RecordAcknowledgment(1, 6)
+		require.Equal(t, 1, <-satisfied)
 
-		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
-		defer cancel()
-		require.False(t, tracker.WaitUntilSatisfied(ctx, requirements))
-		require.Empty(t, results)
+		stopped, stopOtherWait := tracker.StartWaits(requirements)
+		stopOtherWait()
+		require.Empty(t, satisfied)
 		require.Len(t, tracker.hosts[3].waiters, 1)
 		tracker.RemoveHost(3)
-		require.True(t, <-results)
+		require.Equal(t, 0, <-satisfied)
+		require.Empty(t, stopped)
 	})
 }
 
@@ -168,10 +170,8 @@ func TestDecommissionedHostIsNotReportedAndIsFreed(t *testing.T) {
 		_, a, b := startTrackers(t)
 		a.RecordAcknowledgment(1, 5)
 		a.takeUnsentReport()
-		results := make(chan bool)
-		go func() {
-			results <- a.WaitUntilSatisfied(t.Context(), []intent.Requirement{{HostID: 2, Version: 6}, {HostID: 1, Version: 6}})
-		}()
+		satisfied, stopWaits := a.StartWaits([]intent.Requirement{{HostID: 2, Version: 6}, {HostID: 1, Version: 6}})
+		defer stopWaits()
 		a.RemoveHost(1)
 		a.ResendState()
 		synctest.Wait()
@@ -180,7 +180,7 @@ func TestDecommissionedHostIsNotReportedAndIsFreed(t *testing.T) {
 		isRegistered := func(hostID uint64) bool { return hostID != 1 }
 		a.RetainHosts(isRegistered)
 		a.RecordAcknowledgment(2, 6)
-		require.True(t, <-results)
+		require.Len(t, satisfied, 1)
 		a.RetainHosts(isRegistered)
 		require.NotContains(t, a.hosts, uint64(1))
 	})

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -30,56 +29,24 @@ type EnforcementQuery struct {
 	Wait time.Duration
 }
 
-// WaitForEnforcement returns the affected hosts that are not known to have applied a version, and the machines
-// whose verdicts keep it pending. For a version that this replica has applied it needs no quorum. A future version is
-// an intent.Error with CodeNotFound, and one that a restore discarded has CodeGone.
-func (r *Replica) WaitForEnforcement(ctx context.Context, query EnforcementQuery) (client.Enforcement, error) {
-	requirements, err := r.resolveRequirements(ctx, query)
-	if err != nil {
-		return client.Enforcement{}, err
-	}
-	waitCtx, cancel := context.WithTimeout(ctx, query.Wait)
-	defer cancel()
-	if r.tracker.WaitUntilSatisfied(waitCtx, requirements) && r.waitUntilVerified(waitCtx, query, requirements) {
-		return client.Enforcement{Enforced: true, Pending: []client.PendingHost{}}, nil
-	}
-	pending := r.listPendingHosts(ctx, query, requirements)
-	return client.Enforcement{Enforced: len(pending) == 0, Pending: pending}, nil
-}
-
-func (r *Replica) resolveRequirements(ctx context.Context, query EnforcementQuery) ([]intent.Requirement, error) {
-	// The local state may be too old to have the version, the tenant or the host.
-	if query.Tenant == "" || query.Version != 0 && query.Version <= r.Version() {
-		if requirements, err := r.listRequirements(query); err == nil {
-			return requirements, nil
-		}
-	}
-	if err := r.node.WaitCurrent(ctx); err != nil {
-		return nil, err
-	}
-	return r.listRequirements(query)
-}
-
-func (r *Replica) listRequirements(query EnforcementQuery) (requirements []intent.Requirement, err error) {
-	r.mutex.RLock()
-	defer r.mutex.RUnlock()
+func listRequirements(state *intent.State, query EnforcementQuery) (requirements []intent.Requirement, err error) {
 	actor := cmp.Or(query.Actor, intent.SystemActor)
 	if query.Tenant == "" {
-		requirements, err = r.state.ListVersionRequirements(actor, query.Version)
+		requirements, err = state.ListVersionRequirements(actor, query.Version)
 	} else {
-		requirements, err = r.state.ListTenantRequirements(actor, query.Tenant)
+		requirements, err = state.ListTenantRequirements(actor, query.Tenant)
 		for i := range requirements {
-			requirements[i].Version = min(requirements[i].Version, cmp.Or(query.Version, r.state.Version()))
+			requirements[i].Version = min(requirements[i].Version, cmp.Or(query.Version, state.Version()))
 		}
 	}
 	if err != nil || query.Host == "" {
 		return requirements, err
 	}
-	host, err := findHost(r.state, query.Host)
+	host, err := findHost(state, query.Host)
 	if err == nil {
 		return slices.DeleteFunc(requirements, func(requirement intent.Requirement) bool { return requirement.HostID != host.ID }), nil
 	}
-	if slices.ContainsFunc(r.state.ListVerdicts(), func(verdict intent.Verdict) bool { return verdict.HostName == query.Host }) {
+	if slices.ContainsFunc(state.ListVerdicts(), func(verdict intent.Verdict) bool { return verdict.HostName == query.Host }) {
 		return nil, nil
 	}
 	return nil, err
@@ -98,21 +65,6 @@ func (l *verdictList) selectVerdicts(query EnforcementQuery, requirements []inte
 	return selected
 }
 
-// waitUntilVerified reports whether no verdict kept the query pending at some time before ctx ended.
-func (r *Replica) waitUntilVerified(ctx context.Context, query EnforcementQuery, requirements []intent.Requirement) bool {
-	for {
-		list := r.machines.published.Load()
-		if len(list.selectVerdicts(query, requirements)) == 0 {
-			return true
-		}
-		select {
-		case <-list.replaced:
-		case <-ctx.Done():
-			return false
-		}
-	}
-}
-
 func findHost(state *intent.State, name string) (*intent.Host, error) {
 	if host := state.FindHost(name); host != nil {
 		return host, nil
@@ -120,13 +72,10 @@ func findHost(state *intent.State, name string) (*intent.Host, error) {
 	return nil, fmt.Errorf("%w: name=%q", ErrUnknownHost, name)
 }
 
-func (r *Replica) listPendingHosts(ctx context.Context, query EnforcementQuery, requirements []intent.Requirement) []client.PendingHost {
-	var hostIDs []uint64
-	for _, requirement := range r.tracker.ListUnsatisfied(requirements) {
-		hostIDs = append(hostIDs, requirement.HostID)
-	}
-	versions := r.confirmVersions(ctx, hostIDs)
-	unsatisfied := r.tracker.ListUnsatisfied(requirements) // The other replicas may have known more.
+func (r *Replica) listPendingHosts(
+	query EnforcementQuery, requirements []intent.Requirement, versions appliedVersions,
+) []client.PendingHost {
+	unsatisfied := r.tracker.ListUnsatisfied(requirements)
 	pending := make([]client.PendingHost, 0, len(unsatisfied))
 	listed, listedHostIDs := map[intent.Machine]bool{}, map[uint64]bool{}
 	for _, verdict := range r.machines.published.Load().selectVerdicts(query, requirements) {

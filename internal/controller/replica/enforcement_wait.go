@@ -1,0 +1,184 @@
+package replica
+
+import (
+	"context"
+	"maps"
+	"slices"
+
+	"norvale.example/fabric/client"
+	"norvale.example/fabric/internal/controller/intent"
+)
+
+// One acquisition of Replica.mutex resolves versions until either limit is reached, because the applier waits meanwhile.
+const (
+	maxVersionsPerLock     = 64
+	maxRequirementsPerLock = 4096
+)
+
+// A VersionResult has either the enforcement of one version or an error.
+type VersionResult struct {
+	Version     uint64
+	Enforcement client.Enforcement
+	Err         error
+}
+
+// An enforcementWait follows many versions on one goroutine.
+type enforcementWait struct {
+	replica       *Replica
+	query         EnforcementQuery
+	reportResults func([]VersionResult)
+	versions      []awaitedVersion
+	finishedCount int
+	unreported    []VersionResult
+}
+
+type awaitedVersion struct {
+	VersionResult
+	requirements           []intent.Requirement
+	isResolved, isFinished bool
+}
+
+// WaitForEnforcement returns the affected hosts that are not known to have applied a version, and the machines
+// whose verdicts keep it pending. For a version that this replica has applied it needs no quorum. A future version is
+// an intent.Error with CodeNotFound, and one that a restore discarded has CodeGone.
+func (r *Replica) WaitForEnforcement(ctx context.Context, query EnforcementQuery) (enforcement client.Enforcement, err error) {
+	r.WaitForVersions(ctx, query, []uint64{query.Version}, func(results []VersionResult) {
+		enforcement, err = results[0].Enforcement, results[0].Err
+	})
+	return enforcement, err
+}
+
+// WaitForVersions is WaitForEnforcement for each of versions instead of query.Version. It passes every result to reportResults
+// as soon as it is known, and then returns. reportResults may modify and retain its argument.
+func (r *Replica) WaitForVersions(ctx context.Context, query EnforcementQuery, versions []uint64, reportResults func([]VersionResult)) {
+	w := enforcementWait{replica: r, query: query, reportResults: reportResults, versions: make([]awaitedVersion, len(versions))}
+	for index, version := range versions {
+		w.versions[index].Version = version
+	}
+	w.resolveRequirements(ctx)
+	w.waitUntilEnforced(ctx)
+	if w.finishedCount < len(w.versions) {
+		w.finishPendingVersions(ctx)
+	}
+}
+
+func (w *enforcementWait) resolveRequirements(ctx context.Context) {
+	r, query := w.replica, w.query
+	mayUseLocalState := query.Tenant == "" || query.Version != 0 && query.Version <= r.Version()
+	if mayUseLocalState && w.resolveLocally() {
+		return
+	}
+	// The local state may be too old to have the version, the tenant or the host.
+	quorumErr := r.node.WaitCurrent(ctx)
+	if quorumErr == nil {
+		w.resolveLocally()
+	}
+	for index := range w.versions {
+		version := &w.versions[index]
+		if version.isResolved {
+			continue
+		}
+		if quorumErr != nil {
+			version.Err = quorumErr
+		}
+		w.finishVersion(version)
+	}
+}
+
+func (w *enforcementWait) resolveLocally() (areAllResolved bool) {
+	for remaining := w.versions; len(remaining) > 0; {
+		w.replica.ReadLocal(func(state *intent.State) { remaining = w.resolvePrefix(state, remaining) })
+	}
+	return !slices.ContainsFunc(w.versions, func(version awaitedVersion) bool { return !version.isResolved })
+}
+
+func (w *enforcementWait) resolvePrefix(state *intent.State, versions []awaitedVersion) (remaining []awaitedVersion) {
+	query, requirementCount := w.query, 0
+	for index := range versions {
+		if index == maxVersionsPerLock || requirementCount >= maxRequirementsPerLock {
+			return versions[index:]
+		}
+		if version := &versions[index]; !version.isResolved {
+			query.Version = version.Version
+			version.requirements, version.Err = listRequirements(state, query)
+			version.isResolved = version.Err == nil
+			requirementCount += len(version.requirements)
+		}
+	}
+	return nil
+}
+
+// waitUntilEnforced returns when every version is finished and reported, or after query.Wait.
+func (w *enforcementWait) waitUntilEnforced(ctx context.Context) {
+	requirementLists := make([][]intent.Requirement, len(w.versions))
+	for index := range w.versions {
+		requirementLists[index] = w.versions[index].requirements
+	}
+	satisfiedIndexes, stopWaits := w.replica.tracker.StartWaits(requirementLists...)
+	defer stopWaits()
+	ctx, cancel := context.WithTimeout(ctx, w.query.Wait)
+	defer cancel()
+	var satisfied []*awaitedVersion
+	for {
+		for len(satisfiedIndexes) > 0 {
+			satisfied = append(satisfied, &w.versions[<-satisfiedIndexes])
+		}
+		verdicts := w.replica.machines.published.Load()
+		satisfied = slices.DeleteFunc(satisfied, func(version *awaitedVersion) bool { return w.finishIfVerified(version, verdicts) })
+		w.flushResults()
+		if w.finishedCount == len(w.versions) {
+			return
+		}
+		select {
+		case index := <-satisfiedIndexes:
+			satisfied = append(satisfied, &w.versions[index])
+		case <-verdicts.replaced:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// finishIfVerified takes a version whose requirements are satisfied.
+func (w *enforcementWait) finishIfVerified(version *awaitedVersion, verdicts *verdictList) (isFinished bool) {
+	if !version.isFinished && len(verdicts.selectVerdicts(w.query, version.requirements)) == 0 {
+		version.Enforcement = client.Enforcement{Enforced: true, Pending: []client.PendingHost{}}
+		w.finishVersion(version)
+	}
+	return version.isFinished
+}
+
+// finishPendingVersions confirms the applied versions of all pending hosts with one query to the other replicas.
+func (w *enforcementWait) finishPendingVersions(ctx context.Context) {
+	r := w.replica
+	var pendingVersions []*awaitedVersion
+	pendingHostIDs := map[uint64]struct{}{}
+	for index := range w.versions {
+		if version := &w.versions[index]; !version.isFinished {
+			pendingVersions = append(pendingVersions, version)
+			for _, requirement := range r.tracker.ListUnsatisfied(version.requirements) {
+				pendingHostIDs[requirement.HostID] = struct{}{}
+			}
+		}
+	}
+	confirmed := r.confirmVersions(ctx, slices.Sorted(maps.Keys(pendingHostIDs)))
+	for _, version := range pendingVersions {
+		pending := r.listPendingHosts(w.query, version.requirements, confirmed)
+		version.Enforcement = client.Enforcement{Enforced: len(pending) == 0, Pending: pending}
+		w.finishVersion(version)
+		w.flushResults() // A result may list thousands of hosts.
+	}
+}
+
+func (w *enforcementWait) finishVersion(version *awaitedVersion) {
+	w.unreported = append(w.unreported, version.VersionResult)
+	*version = awaitedVersion{isFinished: true}
+	w.finishedCount++
+}
+
+func (w *enforcementWait) flushResults() {
+	if len(w.unreported) > 0 {
+		w.reportResults(w.unreported)
+		w.unreported = nil
+	}
+}
