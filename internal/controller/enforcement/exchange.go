@@ -6,6 +6,8 @@ import (
 	"maps"
 	"slices"
 	"time"
+
+	"golang.org/x/time/rate"
 )
 
 const (
@@ -15,6 +17,9 @@ const (
 	maxReportDelay    = 10 * time.Millisecond
 	keepaliveInterval = 500 * time.Millisecond
 	reportTimeout     = 4 * keepaliveInterval
+	// Beyond maxReportRate per second, the acknowledgments of several changes share a report.
+	maxReportRate  = 1000
+	maxReportBurst = 32
 	// resendInterval bounds how long a replica lacks the versions of a report that it discarded.
 	resendInterval = 5 * time.Second
 )
@@ -42,6 +47,7 @@ func (r *Report) encode() []byte {
 // Run sends reports to the other replicas and samples the latency, until ctx ends.
 func (t *Tracker) Run(ctx context.Context) {
 	keepaliveTicks, resendTicks, sampleTicks := time.Tick(keepaliveInterval), time.Tick(resendInterval), time.Tick(sampleInterval)
+	limiter := rate.NewLimiter(maxReportRate, maxReportBurst)
 	for {
 		select {
 		case <-ctx.Done():
@@ -58,7 +64,9 @@ func (t *Tracker) Run(ctx context.Context) {
 			t.takeLatencySample()
 			continue
 		}
-		t.transport.Broadcast(t.takeUnsentReport())
+		if limiter.Wait(ctx) == nil {
+			t.transport.Broadcast(t.takeUnsentReport())
+		}
 	}
 }
 

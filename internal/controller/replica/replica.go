@@ -58,6 +58,7 @@ type Replica struct {
 	state          *intent.State
 	compiler       *compiler.Compiler
 	costs          costMeter
+	publisher      publisher
 	witness        []byte        // Of the state's version.
 	versionChanged chan struct{} // Closed and replaced when the version rises.
 }
@@ -80,10 +81,11 @@ func Open(config Config) (*Replica, error) {
 	r.registerHostMetrics()
 	r.machines = newMachineMonitor(r)
 	r.reconciler = reconciler.New(reconciler.Config{
-		Source: targetSource{r}, Tracker: r.tracker,
+		Source: publishedSource{targetSource{r}}, Tracker: r.tracker,
 		TLS:        config.Credentials.NewServerConfig(tls.RequireAndVerifyClientCert),
 		Registerer: config.Registerer, Logger: config.Logger,
 	})
+	r.publisher.reconciler = r.reconciler
 	r.transport.HandleCall(transport.KindDiagnostics, r.handleForwardedQuery)
 	r.transport.HandleCall(transport.KindFeatureLevel, handleFeatureLevelCall)
 

@@ -23,7 +23,7 @@ type stateMachine struct{ *Replica }
 // Apply sets each entry's Result to that of intent.State.ApplyEntry. It takes each lock once for all
 // entries, because under load every acquisition waits for other goroutines to be scheduled.
 func (m stateMachine) Apply(entries []consensus.Entry) {
-	changes := make([]reconciler.Change, 0, len(entries))
+	changes := make([]reconciler.Change, 0, countTransactions(entries))
 	var entry *consensus.Entry
 	var lastPosition consensus.Position
 	m.mutex.Lock()
@@ -49,10 +49,7 @@ func (m stateMachine) Apply(entries []consensus.Entry) {
 	m.machines.observeState()
 	if len(changes) > 0 {
 		m.announceVersion(lastPosition)
-		m.reconciler.Publish(changes, m.witness)
-	}
-	if awaitsOtherHosts {
-		m.reconciler.RequestDeltas()
+		m.publisher.publishChanges(changes, m.witness, awaitsOtherHosts)
 	}
 	if wasHeld && !m.state.IsRestoreHeld() {
 		m.reconciler.ResyncAll(errRestoreReleased)
@@ -74,6 +71,17 @@ func getCommand(entry *consensus.Entry) *intent.Command {
 		panic(fmt.Errorf("log entry %d needs a later release of this program: %w", entry.Index, err))
 	}
 	return entry.Decoded.(*intent.Command)
+}
+
+func countTransactions(entries []consensus.Entry) (count int) {
+	for i := range entries {
+		if batch := getCommand(&entries[i]).Batch; batch != nil {
+			count += len(batch.Transactions)
+		} else {
+			count++
+		}
+	}
+	return count
 }
 
 func (m stateMachine) checkRegistrations(hostIDs []uint64) {
@@ -130,6 +138,7 @@ func (m stateMachine) Restore(position consensus.Position, snapshot io.Reader) e
 	compiled := compiler.New(state)
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	m.publisher.waitUntilPublished()
 	for host := range m.state.Hosts() {
 		if state.GetHostByID(host.ID) == nil {
 			m.tracker.RemoveHost(host.ID)
