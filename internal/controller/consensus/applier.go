@@ -14,8 +14,8 @@ import (
 	"norvale.example/fabric/internal/controller/consensus/raftstore"
 )
 
-// maxApplyBatchSize bounds how long the first command of a batch waits for the last.
-const maxApplyBatchSize = 256
+// maxApplyBatchSize, in bytes, bounds how long a command's result, its switches and the state's readers wait for later commands.
+const maxApplyBatchSize = 8 << 10
 
 // An applyTask is either a MsgStorageApply or a snapshot to restore.
 type applyTask struct {
@@ -39,6 +39,7 @@ type applier struct {
 	// commands await the state machine. sequences[i] is the proposal of commands[i], or 0.
 	commands  []Entry
 	sequences []uint64
+	batchSize int // Of commands, in bytes.
 	replaySize
 	isSavingSnapshot bool
 }
@@ -104,7 +105,7 @@ func (e *engine) runApplyTask(task applyTask) error {
 
 func (e *engine) applyEntry(entry *raftpb.Entry, decoded any) error {
 	a := &e.applier
-	if isMembershipChange(entry) || len(a.commands) == maxApplyBatchSize {
+	if isMembershipChange(entry) || a.batchSize > 0 && a.batchSize+len(entry.Data) > maxApplyBatchSize {
 		e.flushCommands()
 	}
 	a.position = Position{e.epoch, entry.GetTerm(), entry.GetIndex()}
@@ -128,6 +129,7 @@ func (e *engine) applyEntry(entry *raftpb.Entry, decoded any) error {
 	if entry.GetIndex() > e.node.stateIndex {
 		a.commands = append(a.commands, Entry{Position: a.position, Command: content.body, Decoded: decoded})
 		a.sequences = append(a.sequences, content.sequence)
+		a.batchSize += len(entry.Data)
 	}
 	return nil
 }
@@ -160,7 +162,7 @@ func (e *engine) flushCommands(responses ...*raftpb.Message) {
 		}
 	})
 	clear(a.commands)
-	a.commands, a.sequences = a.commands[:0], a.sequences[:0]
+	a.commands, a.sequences, a.batchSize = a.commands[:0], a.sequences[:0], 0
 }
 
 func (e *engine) applyMembershipChange(content entryContent) error {
