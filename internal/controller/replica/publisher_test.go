@@ -1,0 +1,50 @@
+package replica
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"norvale.example/fabric/client"
+	"norvale.example/fabric/internal/controller/intent"
+	"norvale.example/fabric/internal/controller/reconciler"
+)
+
+// commitRuleBatch commits count transactions of tenant in one log entry.
+func (c *cluster) commitRuleBatch(tenant string, count int) (versions []uint64) {
+	ctx, replica := c.t.Context(), c.replicas[0]
+	sessionID, err := retryUntilAvailable(c.t, func() (string, error) {
+		return replica.CommitSession(ctx, intent.Command{Actor: intent.SystemActor, SessionNonce: "nonce"})
+	})
+	require.NoError(c.t, err)
+	batch := &intent.Batch{SessionID: sessionID, Sequence: 1, Transactions: make([]intent.BatchTransaction, count)}
+	for index := range count {
+		batch.Transactions[index].Operations = []client.Operation{newAllowRule(tenant, fmt.Sprintf("rule-%s-%d", sessionID, index))}
+	}
+	outcomes, err := retryUntilAvailable(c.t, func() ([]intent.Outcome, error) {
+		return replica.CommitBatch(ctx, intent.Command{Actor: intent.SystemActor, Batch: batch})
+	})
+	require.NoError(c.t, err)
+	for _, outcome := range outcomes {
+		require.Nil(c.t, outcome.Rejection)
+		versions = append(versions, outcome.Version)
+	}
+	return versions
+}
+
+func TestTargetFollowsThePublicationOfItsChanges(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, nil)
+	c.commit(listTopology()...)
+	replica, s := c.replicas[0], c.startSwitch("h0", 0)
+	for range 5 {
+		c.commitRuleBatch("blue", 8*minBackgroundChangeCount)
+		require.NoError(t, publishedSource{targetSource{replica}}.ReadTarget(s.Table.HostID(), func(target reconciler.Target) error {
+			assert.Len(t, replica.tracker.ListPendingChanges(1000), int(target.Version), "h1 has acknowledged no version")
+			return nil
+		}))
+		s.Synchronize(replica.Version())
+	}
+}
