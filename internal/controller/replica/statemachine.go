@@ -3,19 +3,14 @@ package replica
 import (
 	"errors"
 	"fmt"
-	"io"
 	"slices"
 
-	"norvale.example/fabric/internal/controller/compiler"
 	"norvale.example/fabric/internal/controller/consensus"
 	"norvale.example/fabric/internal/controller/intent"
 	"norvale.example/fabric/internal/controller/reconciler"
 )
 
-var (
-	errSnapshotInstalled = errors.New("the replica installed a snapshot")
-	errRestoreReleased   = errors.New("the restore was released")
-)
+var errRestoreReleased = errors.New("the restore was released")
 
 // stateMachine implements consensus.StateMachine.
 type stateMachine struct{ *Replica }
@@ -126,47 +121,4 @@ func (m stateMachine) compileChange(change *intent.Change) reconciler.Change {
 		}, m.state.GetSpanSize(segment.NetworkID))
 	}
 	return compiled
-}
-
-func (m stateMachine) Snapshot() func(io.Writer) error { return m.CaptureSnapshot().Encode }
-
-func (m stateMachine) Restore(position consensus.Position, snapshot io.Reader) error {
-	state, err := intent.DecodeSnapshot(snapshot)
-	if err != nil {
-		return err
-	}
-	compiled := compiler.New(state)
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	m.publisher.waitUntilPublished()
-	for host := range m.state.Hosts() {
-		if state.GetHostByID(host.ID) == nil {
-			m.tracker.RemoveHost(host.ID)
-		}
-	}
-	m.state, m.compiler = state, compiled
-	m.machines.observeState()
-	// The streams close first, because their acknowledgments could belong to another history.
-	m.reconciler.ResyncAll(errSnapshotInstalled)
-	m.announceVersion(position)
-	m.tracker.TrackChange(state.Version(), listSegmentHolders(state))
-	return nil
-}
-
-// listSegmentHolders returns the hosts whose switch must hold, or may still hold, some segment.
-func listSegmentHolders(state *intent.State) (hostIDs []uint64) {
-	for _, departure := range state.ListDepartures() {
-		hostIDs = append(hostIDs, departure.HostID)
-	}
-	return append(hostIDs, listHostsWithPorts(state)...)
-}
-
-func listHostsWithPorts(state *intent.State) (hostIDs []uint64) {
-	for host := range state.Hosts() {
-		for range state.HostNetworks(host.ID) {
-			hostIDs = append(hostIDs, host.ID)
-			break
-		}
-	}
-	return hostIDs
 }
