@@ -2,6 +2,7 @@ package intent
 
 import (
 	"maps"
+	"slices"
 
 	"github.com/tidwall/btree"
 
@@ -69,6 +70,26 @@ func (n *networkIndex) copyForTenant(tenant *tenantIndex) *networkIndex {
 	}
 	tenant.networks.Set(n.Name, copied)
 	return copied
+}
+
+// ForkHistory returns a State on which only actor's ListHistory may be called, without the lock of s. It returns nil unless
+// actor is a tenant that exists.
+func (s *State) ForkHistory(actor Actor) *State {
+	tenant := s.tenantsByID[actor.TenantID]
+	if tenant == nil {
+		return nil
+	}
+	fork := &State{metadata: s.metadata, history: s.history}
+	fork.setTenantIndex(&tenantIndex{Tenant: tenant.Tenant})
+	fork.history.chunks = slices.Clone(s.history.chunks)
+	archive := &fork.history.archive
+	archive.queues, archive.queuesBySize = nil, nil
+	for _, owner := range []uint64{getTenantOwner(tenant.ID), getRequestOwner(tenant.ID)} {
+		if queue := s.history.archive.queues[owner]; queue != nil {
+			setMapValue(&archive.queues, owner, new(*queue))
+		}
+	}
+	return fork
 }
 
 // findOnlyTenant returns nil if the transaction may write outside one existing tenant.

@@ -51,7 +51,7 @@ func (c HashChain) IsExpired(version uint64) bool { return version+retainedHashC
 func (c HashChain) GetLastHash() VersionHash { return c.GetHash(c.version) }
 
 // appendVersion adds the version that command has just committed to state.
-func (c *HashChain) appendVersion(state *State, command *Command, change *Change) {
+func (c *HashChain) appendVersion(state *State, command *Command, change *Change, addressHash uint64) {
 	previous := c.GetLastHash()
 	if change.Version != c.version+1 {
 		c.hashes = nil
@@ -64,6 +64,7 @@ func (c *HashChain) appendVersion(state *State, command *Command, change *Change
 	input := binary.BigEndian.AppendUint64(buffer[:0], uint64(previous))
 	input = appendHashedEntry(input, command)
 	input = appendHashedResults(input, state, change)
+	input = binary.BigEndian.AppendUint64(input, addressHash)
 	c.hashes = append(c.hashes, VersionHash(max(xxh3.Hash(input), 1)))
 	c.hashes = c.hashes[max(0, len(c.hashes)-retainedHashCount):]
 }
@@ -86,22 +87,22 @@ func appendHashedResults(input []byte, state *State, change *Change) []byte {
 		for _, ids := range [...][]uint64{network.PortIDs, network.RuleIDs, network.PeerIDs, network.JoinedHostIDs, network.LeftHostIDs} {
 			input = appendNumbers(input, ids)
 		}
-		for _, portID := range network.PortIDs {
-			if port := state.FindPort(network.NetworkID, portID); port != nil {
-				input = appendHashedAddresses(input, port)
-			}
-		}
 	}
 	return input
 }
 
-func appendHashedAddresses(input []byte, port *Port) []byte {
-	input = append(input, port.MAC[:]...)
-	for _, address := range port.Addresses {
-		bytes := address.As16()
-		input = append(input, bytes[:]...)
+// hashAddresses covers the MAC and IP addresses of the written ports. It requires mergeWrites.
+func (t *transaction) hashAddresses() uint64 {
+	input := make([]byte, 0, 64)
+	for _, write := range t.writes {
+		if port, _ := write.next.(*Port); port != nil {
+			input = append(input, port.MAC[:]...)
+			for _, address := range port.Addresses {
+				input = appendAddress(input, address)
+			}
+		}
 	}
-	return input
+	return xxh3.Hash(input)
 }
 
 // encode returns the chain's snapshot section: the hashes, oldest first and big-endian. It is empty below Level2.

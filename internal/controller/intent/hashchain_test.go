@@ -39,7 +39,7 @@ func listTenantWithPort(tenant string) []client.Operation {
 func TestVersionHashesStartAtLevel2AndSurviveSnapshots(t *testing.T) {
 	raise := []client.Operation{{Type: client.OperationFeatureLevelSet, FeatureLevel: Level2}}
 	// Replicas of all builds must compute these values.
-	expected := []string{"", "f22e81a46014ca0f", "454d58646e28b354"}
+	expected := []string{"", "2cbb491ea7ba6726", "e32fe396478dea0f"}
 	for snapshotVersion := range expected {
 		state := NewStateAtLevel(Level1)
 		var actual []string
@@ -70,10 +70,10 @@ func TestVersionHashCoversEarlierEntriesAndResults(t *testing.T) {
 func TestHashChainIsBoundedAndItsCopiesAreImmutable(t *testing.T) {
 	state, command := NewState(), &Command{encodedBody: []byte("{}")}
 	var chain HashChain
-	chain.appendVersion(state, command, &Change{Version: 1})
+	chain.appendVersion(state, command, &Change{Version: 1}, 0)
 	copied, expected := chain, chain.GetLastHash()
 	for version := uint64(2); version <= retainedHashCount+1; version++ {
-		chain.appendVersion(state, command, &Change{Version: version})
+		chain.appendVersion(state, command, &Change{Version: version}, 0)
 	}
 	require.Equal(t, expected, copied.GetHash(1))
 	for version, isExpired := range map[uint64]bool{1: true, 2: false} {

@@ -42,27 +42,36 @@ type tenantScope struct {
 	scope    *storedpb.Scope
 }
 
-// toMessage returns a message that is valid until builder is used again.
+// toMessage completes a builder that has the summaries of e.
 func (e *historyEntry) toMessage(builder *entryBuilder) *storedpb.HistoryEntry {
-	*builder = entryBuilder{entry: storedpb.HistoryEntry{
-		UnixMilliseconds: e.time.UnixMilli(), ActorName: e.actor.Name, ActorRole: e.actor.Role, ActorTenantId: e.actor.TenantID,
-		OperationCount: uint32(e.operationCount), DepartureVersion: e.departureVersion,
-	}}
-	for index, summary := range e.summaries {
-		part := builder.getPart(summary.tenantID)
+	message := &builder.entry
+	message.UnixMilliseconds, message.DepartureVersion = e.time.UnixMilli(), e.departureVersion
+	message.ActorName, message.ActorRole, message.ActorTenantId = e.actor.Name, e.actor.Role, e.actor.TenantID
+	message.OperationCount = uint32(e.operationCount)
+	for _, scope := range e.scopes {
+		builder.getPart(scope.tenantID).Scope = scope.scope
+	}
+	return message
+}
+
+func newEntryBuilder(summaries []operationSummary) *entryBuilder {
+	builder := new(entryBuilder)
+	builder.addSummaries(summaries)
+	return builder
+}
+
+func (b *entryBuilder) addSummaries(summaries []operationSummary) {
+	for index, summary := range summaries {
+		part := b.getPart(summary.tenantID)
 		part.TenantName = summary.tenantName
 		part.DeletesTenant = part.DeletesTenant || summary.operationType == client.OperationTenantDelete
 		if len(part.Summaries) == maxSummaryCount {
 			part.OmittedCount++
 			continue
 		}
-		stored := builder.summaries.appendItem(&part.Summaries)
+		stored := b.summaries.appendItem(&part.Summaries)
 		stored.Index, stored.Type, stored.Name, stored.Origin = uint32(index), summary.operationType, summary.name, summary.origin
 	}
-	for _, scope := range e.scopes {
-		builder.getPart(scope.tenantID).Scope = scope.scope
-	}
-	return &builder.entry
 }
 
 // An entryBuilder adds one part for each tenant to an entry.

@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -260,4 +261,24 @@ func TestTenantReadsEveryEntryUpToItsVisibleVersion(t *testing.T) {
 		require.Equal(t, f.Version(), f.GetVisibleVersion(acme.actor), operation)
 	}
 	require.Equal(t, after, f.GetTenantByID(acme.actor.TenantID).Version, "the version that preconditions compare")
+}
+
+func TestForkedHistoryKeepsItsEntries(t *testing.T) {
+	f := newFixture(t)
+	f.setHistoryLimits(500, 2000)
+	acme := f.createTenantActor("acme")
+	for range 20 {
+		query := HistoryQuery{Before: math.MaxUint64}
+		fork, expected := f.ForkHistory(acme.actor), acme.readHistory(query)
+		var writer sync.WaitGroup
+		writer.Go(func() {
+			for _, operation := range []string{regroupPort, globexToAcme + "peering_request", globexToAcme + "peering_delete"} {
+				f.commit(operation)
+			}
+		})
+		actual, err := listWholeHistory(fork, acme.actor, query)
+		writer.Wait()
+		require.NoError(t, err)
+		require.Equal(t, expected, actual)
+	}
 }

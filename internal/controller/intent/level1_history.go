@@ -89,7 +89,7 @@ func (h *history) decodeFormat1Entry(data []byte) *storedpb.HistoryEntry {
 	if reader.failed {
 		return &storedpb.HistoryEntry{IsPartial: true}
 	}
-	message := entry.toMessage(new(entryBuilder))
+	message := entry.toMessage(newEntryBuilder(entry.summaries))
 	message.IsPartial, message.WholeScope = true, &storedpb.Scope{NetworkIds: entry.networkIDs}
 	for _, part := range message.Parts {
 		if len(message.Parts) == 1 || (entry.actor.isTenant() && part.TenantId == entry.actor.TenantID) {

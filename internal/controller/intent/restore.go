@@ -32,10 +32,11 @@ func (s *State) AdvanceForRestore(now time.Time) {
 			NetworkID: restoreNetworkID, HostID: host.ID, JoinedAt: restore.Version, LeftAt: restore.Version,
 		})
 	}
+	summaries := []operationSummary{{operationType: restoreOperationType}}
 	s.history.appendEntry(&historyEntry{
 		version: restore.Version, time: now, actor: SystemActor,
-		operationCount: 1, summaries: []operationSummary{{operationType: restoreOperationType}},
-	}, new(entryBuilder))
+		operationCount: 1, summaries: summaries,
+	}, newEntryBuilder(summaries))
 }
 
 // GetLastRestore returns the most recent restore, if there was one.

@@ -81,6 +81,7 @@ type transaction struct {
 	// The results of finishWrites.
 	change        *Change
 	encodedValues []byte
+	addressHash   uint64
 
 	buffers transactionBuffers
 }
@@ -239,6 +240,9 @@ func (t *transaction) finishWrites() {
 	}
 	if t.HasLevel(Level2) {
 		t.encodedValues = appendMessage(t.buffers.encodedValues[:0], t.encodeValues())
+		t.addressHash = t.hashAddresses()
+		t.buffers.entry = entryBuilder{}
+		t.buffers.entry.addSummaries(t.summaries)
 	}
 	t.change = &Change{
 		Version: t.version, Networks: t.networkChanges, HostIDs: t.writtenHostIDs, Rules: t.listFinalRules(),
@@ -266,7 +270,7 @@ func (t *transaction) publishVersion() *Change {
 	}
 	t.commitHistory(affectedNetworkIDs)
 	t.change.Version, t.change.Networks = t.version, t.networkChanges
-	t.hashChain.appendVersion(t.State, t.command, t.change)
+	t.hashChain.appendVersion(t.State, t.command, t.change, t.addressHash)
 	return t.change
 }
 

@@ -80,7 +80,8 @@ func newPreparer(r *Replica) *preparer {
 // the final answer to command, which has had no effect.
 func (p *preparer) prepareProposal(ctx context.Context, command *intent.Command, encoded []byte) error {
 	transactions := command.ListLargeTransactions(p.countRules)
-	if len(transactions) == 0 || p.getLocalFeatureLevel() < intent.Level2 {
+	isSmall := len(transactions) == 0 && intent.GetUncompressedSize(encoded) <= maxDecodeAheadSize
+	if isSmall || p.getLocalFeatureLevel() < intent.Level2 {
 		return nil
 	}
 	for range maxPreparationAttempts {
