@@ -22,6 +22,9 @@ func commitEntry[Result any](ctx context.Context, r *Replica, command *intent.Co
 		return zero, err
 	}
 	encoded, err := r.encodeCommand(ctx, command)
+	if err == nil {
+		err = r.preparer.prepareProposal(ctx, command, encoded)
+	}
 	if err != nil {
 		return zero, err
 	}

@@ -53,6 +53,7 @@ type Replica struct {
 	witnesses  *witnessCodec
 	agreement  *agreementMonitor
 	machines   *machineMonitor
+	preparer   *preparer
 
 	mutex          sync.RWMutex
 	state          *intent.State
@@ -80,6 +81,7 @@ func Open(config Config) (*Replica, error) {
 	r.agreement = newAgreementMonitor(r)
 	r.registerHostMetrics()
 	r.machines = newMachineMonitor(r)
+	r.preparer = newPreparer(r)
 	r.reconciler = reconciler.New(reconciler.Config{
 		Source: publishedSource{targetSource{r}}, Tracker: r.tracker,
 		TLS:        config.Credentials.NewServerConfig(tls.RequireAndVerifyClientCert),
@@ -202,6 +204,10 @@ func (r *Replica) Commit(ctx context.Context, command intent.Command) (version u
 func (r *Replica) DryRunAtVersion(ctx context.Context, command intent.Command) (affectedHosts []string, version uint64, err error) {
 	if err := r.node.WaitCurrent(ctx); err != nil {
 		return nil, 0, err
+	}
+	fork, affectedHosts, err := r.dryRunOnFork(&command)
+	if fork != nil {
+		return affectedHosts, fork.Version(), err
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()

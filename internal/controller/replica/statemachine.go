@@ -2,7 +2,6 @@ package replica
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 
 	"norvale.example/fabric/internal/controller/consensus"
@@ -39,7 +38,7 @@ func (m stateMachine) Apply(entries []consensus.Entry) {
 	}
 	for i := range entries {
 		entry = &entries[i]
-		entry.Result = m.state.ApplyEntry(getCommand(entry), applyTransaction)
+		entry.Result = m.state.ApplyEntry(getEntryCommand(entry), applyTransaction)
 	}
 	m.machines.observeState()
 	if len(changes) > 0 {
@@ -51,27 +50,12 @@ func (m stateMachine) Apply(entries []consensus.Entry) {
 	}
 }
 
-// Decode returns an *intent.Command or an error.
-func (stateMachine) Decode(encoded []byte) any {
-	command, err := intent.DecodeCommand(encoded)
-	if err != nil {
-		return err
-	}
-	return command
-}
-
-func getCommand(entry *consensus.Entry) *intent.Command {
-	if err, isError := entry.Decoded.(error); isError {
-		// A later release wrote the command. Skipping it would make this replica diverge.
-		panic(fmt.Errorf("log entry %d needs a later release of this program: %w", entry.Index, err))
-	}
-	return entry.Decoded.(*intent.Command)
-}
+func (m stateMachine) Decode(encoded []byte) any { return m.preparer.decodeEntry(encoded) }
 
 func countTransactions(entries []consensus.Entry) (count int) {
 	for i := range entries {
-		if batch := getCommand(&entries[i]).Batch; batch != nil {
-			count += len(batch.Transactions)
+		if command, _ := entries[i].Decoded.(*intent.Command); command != nil && command.Batch != nil {
+			count += len(command.Batch.Transactions)
 		} else {
 			count++
 		}
