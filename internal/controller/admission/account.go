@@ -33,8 +33,8 @@ type AccountKey struct {
 const (
 	// freeCost is the part of each request's cost that is not load. RateLimiter and Scheduler bound that part.
 	freeCost = 40 * time.Microsecond
-	// largeCost separates small requests from large ones.
-	largeCost = 2 * time.Millisecond
+	// LargeCost separates small requests from large ones.
+	LargeCost = 2 * time.Millisecond
 
 	// An account is heavy above heavyLoad, which a steady 0.5% of one core reaches, and idle below idleLoad.
 	heavyLoad         = 10 * time.Millisecond
@@ -53,6 +53,8 @@ type account struct {
 	// usage is the sum of all costs. It and refusalCount decay with usageTimeConstant.
 	usage        time.Duration
 	refusalCount float64
+	// stallCost is the part of usage that RecordApplierCost found in stalls.
+	stallCost time.Duration
 
 	// activeCost is the predicted cost of the activeCount requests in progress.
 	activeCount int
@@ -79,6 +81,7 @@ func (a *account) applyDecay(now time.Time) {
 		a.meanCost = time.Duration(float64(a.meanCost) * costDecay)
 	}
 	a.usage = time.Duration(float64(a.usage) * usageDecay)
+	a.stallCost = time.Duration(float64(a.stallCost) * usageDecay)
 	a.refusalCount *= usageDecay
 	a.updateTime = now
 }

@@ -2,14 +2,36 @@ package admission
 
 import "time"
 
-// floodingPeriod is the time for which a tenant floods after it has sent more than it could be served.
-const floodingPeriod = 10 * time.Second
+const (
+	// floodingPeriod is the time for which a tenant floods after it has sent more than it could be served.
+	floodingPeriod = 10 * time.Second
+	// A stall is a transaction that occupies the applier for over minStallCost. Beyond stallAllowance, a tenant's stalls get
+	// 1/maxStallSlowdown of the time, which other tenants' 99th percentile does not show.
+	minStallCost     = 20 * time.Millisecond
+	stallAllowance   = 300 * time.Millisecond
+	maxStallSlowdown = 400
+)
+
+// RecordApplierCost must precede Charge for the same transaction. A tenant whose own tokens cause repeated stalls floods.
+func (t *Throttle) RecordApplierCost(key AccountKey, cost time.Duration) {
+	if cost <= minStallCost || key.IsTrusted {
+		return
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	now := time.Now()
+	owner := t.getAccount(key, now)
+	if owner.stallCost > stallAllowance {
+		t.markFlooding(key.Tenant, now.Add(min(cost*maxStallSlowdown, maxStallDelay)))
+	}
+	owner.stallCost += min(cost, stallAllowance)
+}
 
 // MarkFlooding records that any limit has refused a request sent with one of the tenant's own tokens.
 func (t *Throttle) MarkFlooding(tenant string) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.markFlooding(tenant, time.Now())
+	t.markFlooding(tenant, time.Now().Add(floodingPeriod))
 }
 
 // IsFlooding reports whether the tenant's own tokens have recently sent more than they could be served.
@@ -19,11 +41,13 @@ func (t *Throttle) IsFlooding(tenant string) bool {
 	return t.floodingEndTimes[tenant].After(time.Now())
 }
 
-func (t *Throttle) markFlooding(tenant string, now time.Time) {
+func (t *Throttle) markFlooding(tenant string, endTime time.Time) {
 	if t.floodingEndTimes == nil {
 		t.floodingEndTimes = map[string]time.Time{}
 	}
-	t.floodingEndTimes[tenant] = now.Add(floodingPeriod)
+	if endTime.After(t.floodingEndTimes[tenant]) {
+		t.floodingEndTimes[tenant] = endTime
+	}
 }
 
 // exceedsShare reports whether the ticket waits because a tenant's own tokens have helped to use up the share of its lane.

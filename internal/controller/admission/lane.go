@@ -6,24 +6,27 @@ const (
 	// laneSlowdown is the inverse of the share of time that one lane may use.
 	laneSlowdown = 5
 	// laneWindow bounds the predicted cost in progress in one lane, unless it is that of a single request.
-	laneWindow = 2 * largeCost
+	laneWindow = 2 * LargeCost
 	// laneBurst is the unused time that a lane may use later.
 	laneBurst = 500 * time.Millisecond
 	// laneOverdraft is the future time that a lane may use for idle accounts.
 	laneOverdraft = 500 * time.Millisecond
 	// maxLaneDelay keeps one huge transaction of an administrator from closing a lane for long.
 	maxLaneDelay = 5 * time.Second
+	// maxStallDelay replaces maxLaneDelay for the large writes of flooding accounts. Their slowdown is at least their cost in units
+	// of stallCostUnit, because both the number of changes that wait for one and their delay grow with its cost.
+	maxStallDelay = time.Minute
+	stallCostUnit = 250 * time.Microsecond
 )
 
-// maxFloodingSlowdowns is the inverse of the least share of a lane of flooding accounts, by class and size. Other tenants' changes
-// wait for large writes, so these get less time than the 99th percentile can show.
+// maxFloodingSlowdowns is the inverse of the least share of a lane of flooding accounts, by class and size.
 var maxFloodingSlowdowns = [classCount][sizeCount]int{
-	ClassWrite:       {sizeSmall: 20, sizeLarge: 400},
+	ClassWrite:       {sizeSmall: 20, sizeLarge: maxStallSlowdown},
 	ClassRead:        {sizeSmall: 20, sizeLarge: 100},
 	ClassPreparation: {sizeSmall: 20, sizeLarge: 100},
 }
 
-// A requestSize says whether the cost of a request exceeds largeCost.
+// A requestSize says whether the cost of a request exceeds LargeCost.
 type requestSize int
 
 const (
@@ -61,8 +64,11 @@ type lane struct {
 }
 
 func (l *lane) addCost(cost time.Duration, floodingCount int, now time.Time) {
-	pause := cost * time.Duration(l.getSlowdown(floodingCount))
-	l.openTime = now.Add(min(max(l.openTime.Sub(now), -laneBurst)+pause, maxLaneDelay))
+	slowdown, maxDelay := time.Duration(l.getSlowdown(floodingCount)), maxLaneDelay
+	if l.laneKey == (laneKey{ClassWrite, sizeLarge, true}) {
+		slowdown, maxDelay = max(slowdown, min(cost/stallCostUnit, maxStallSlowdown)), maxStallDelay
+	}
+	l.openTime = now.Add(min(max(l.openTime.Sub(now), -laneBurst)+cost*slowdown, maxDelay))
 }
 
 // getDelay returns the time until the lane's share admits a request of owner. It is not positive if it does so now.

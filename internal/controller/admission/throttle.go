@@ -105,7 +105,7 @@ func (ticket *Ticket) Release() {
 	defer t.mutex.Unlock()
 	ticket.owner.activeCount--
 	ticket.owner.activeCost -= ticket.cost
-	if ticket.request.Estimate > largeCost {
+	if ticket.request.Estimate > LargeCost {
 		// The estimate foresaw a high cost, so that cost says nothing about the account's small requests.
 		ticket.owner.meanCost = min(ticket.owner.meanCost, ticket.previousMeanCost)
 	}
@@ -146,7 +146,7 @@ func (t *Throttle) isPaced(owner *account, now time.Time) bool {
 // selectLane returns nil if a request that raises its account's load to load needs no lane.
 func (t *Throttle) selectLane(owner *account, cost, load time.Duration) *lane {
 	key := laneKey{class: owner.key.Class, isFlooding: owner.isFlooding}
-	if cost > largeCost {
+	if cost > LargeCost {
 		key.size = sizeLarge
 	} else if load <= idleLoad || load <= heavyLoad && !owner.isFlooding {
 		return nil
@@ -194,7 +194,7 @@ func (t *Throttle) admitOrEnqueue(request Request) (*Ticket, error) {
 	}
 	t.assignLane(ticket)
 	if ticket.exceedsShare(now) {
-		t.markFlooding(request.Tenant, now)
+		t.markFlooding(request.Tenant, now.Add(floodingPeriod))
 	}
 	if request.MustNotWait || t.isTimeoutExpected(ticket, now) {
 		owner.refusalCount++

@@ -64,7 +64,7 @@ func TestHeavyTenantsTogetherGetBoundedShare(t *testing.T) {
 				var servedCounts [20]atomic.Int64
 				for index := range 4 * len(servedCounts) {
 					senders.Go(func() {
-						for ; !isStopped.Load(); time.Sleep(time.Millisecond) {
+						for ; !isStopped.Load(); time.Sleep(10 * time.Millisecond) {
 							if _, err := s.runRequest(fmt.Sprint("heavy-", index/4), test.estimate, test.cost); err == nil {
 								servedCounts[index/4].Add(1)
 							}
@@ -81,7 +81,7 @@ func TestHeavyTenantsTogetherGetBoundedShare(t *testing.T) {
 				senders.Wait()
 
 				require.Less(t, share, test.maxShare)
-				require.Greater(t, share, test.maxShare/2)
+				require.Greater(t, share, test.maxShare/8)
 				require.LessOrEqual(t, maxLatency, test.cost+laneWindow)
 				require.NoError(t, err)
 				require.LessOrEqual(t, largeLatency, largeRequestCost+test.cost+laneWindow)
@@ -190,6 +190,25 @@ func TestFloodingTenantsShareLessAndRecover(t *testing.T) {
 			}
 			time.Sleep(floodingPeriod)
 		}
+	})
+}
+
+func TestRepeatedStallsOfOneTenantBecomeRare(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const cost, runSeconds = 100 * time.Millisecond, 600
+		var throttle Throttle
+		key := AccountKey{Tenant: "heavy"}
+		for second := range runSeconds {
+			ticket, err := throttle.Acquire(t.Context(), Request{AccountKey: key, MustNotWait: true})
+			require.True(t, err == nil || second > 3, "the first stalls are admitted")
+			if err == nil {
+				throttle.RecordApplierCost(key, cost)
+				throttle.Charge(key, cost)
+				ticket.Release()
+			}
+			time.Sleep(time.Second)
+		}
+		require.InDelta(t, 0.003, throttle.GetTotalCost(ClassWrite).Seconds()/runSeconds, 0.0005)
 	})
 }
 

@@ -21,9 +21,25 @@ const (
 // maxApplyDelay bounds the time for which a proposal with an unknown outcome keeps its slot.
 const maxApplyDelay = time.Minute
 
-func (s *server) estimateTransaction(r *request, operations []client.Operation) (work admission.Request) {
-	s.Replica.ReadLocal(func(state *intent.State) { work = r.estimateOperations(state, operations) })
-	return work
+// admitTransaction waits until operations may be committed or tried. The caller must call release afterwards.
+func (s *server) admitTransaction(r *request, operations []client.Operation) (payer string, release func(), err error) {
+	var work admission.Request
+	var isPreparable bool
+	s.Replica.ReadLocal(func(state *intent.State) {
+		work, isPreparable = r.estimateOperations(state, operations), state.IsPreparable(r.actor, operations)
+	})
+	if isPreparable {
+		if r.workCost <= admission.LargeCost { // Otherwise the ticket of the body covers the preparation.
+			s.finishWork(r, 0)
+			r.pathTenant = work.Tenant
+			if err := s.acquireWork(r, work.Estimate); err != nil {
+				return "", nil, err
+			}
+		}
+		work.Estimate = 0 // The throttle predicts the applier's part from the tenant's earlier charges.
+	}
+	release, err = s.acquireThrottle(r.Context(), work)
+	return work.Tenant, release, err
 }
 
 func (r *request) estimateOperations(state *intent.State, operations []client.Operation) admission.Request {
@@ -50,12 +66,11 @@ func (s *server) acquireThrottle(ctx context.Context, work admission.Request) (r
 // commitCommand admits and commits a command of r.
 func (s *server) commitCommand(r *request, command intent.Command) (version uint64, err error) {
 	defer s.finishPreparation(r)
-	work := s.estimateTransaction(r, command.Operations)
-	releaseThrottle, err := s.acquireThrottle(r.Context(), work)
+	payer, releaseThrottle, err := s.admitTransaction(r, command.Operations)
 	if err != nil {
 		return 0, err
 	}
-	release, err := s.acquireSlot(r.Context(), work.Tenant, getTransactionCost(command.Operations), releaseThrottle)
+	release, err := s.acquireSlot(r.Context(), payer, getTransactionCost(command.Operations), releaseThrottle)
 	if err != nil {
 		return 0, err
 	}

@@ -29,7 +29,7 @@ type request struct {
 	class      admission.Class
 	memoryPool *admission.MemoryPool
 	memorySize int64
-	// pathTenant is the existing tenant whose resources the handler lists or traces.
+	// pathTenant is the existing tenant whose resources the handler lists, traces or prepares changes of.
 	pathTenant string
 	// resourceCount is an upper bound on the tenant's resources in the response.
 	resourceCount int

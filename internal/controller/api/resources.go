@@ -43,10 +43,19 @@ func readPage[Item any](
 	if err := s.beginResourceRead(r, getScanLimit[Item](page)); err != nil {
 		return client.Page[Item]{}, err
 	}
-	return readState(s, func(state *intent.State) (client.Page[Item], error) {
+	return readTenant(s, r, func(state *intent.State) (client.Page[Item], error) {
 		items, next, err := list(state, r.actor, page)
 		return client.Page[Item]{Items: items, Next: next, Version: state.GetVisibleVersion(r.actor)}, err
 	})
+}
+
+// readTenant is readState after beginResourceRead. A long read does not delay the applier.
+func readTenant[Result any](s *server, r *request, read func(*intent.State) (Result, error)) (result Result, err error) {
+	if r.resourceCount == 0 {
+		return readState(s, read)
+	}
+	s.Replica.ReadTenant(r.pathTenant, r.actor, func(state *intent.State) { result, err = read(state) })
+	return result, err
 }
 
 // getScanLimit returns the most ports and rules that reading page visits.
@@ -72,7 +81,7 @@ func (s *server) getPolicy(r *request) (client.Policy, error) {
 	if err := s.beginResourceRead(r, math.MaxInt); err != nil {
 		return client.Policy{}, err
 	}
-	return readState(s, func(state *intent.State) (client.Policy, error) {
+	return readTenant(s, r, func(state *intent.State) (client.Policy, error) {
 		return state.GetPolicy(r.actor, r.PathValue("tenant"))
 	})
 }

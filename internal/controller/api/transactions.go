@@ -72,7 +72,7 @@ func getTransactionCost(operations []client.Operation) int {
 }
 
 func (s *server) dryRunCommand(r *request, command intent.Command) (client.TransactionResult, error) {
-	release, err := s.acquireThrottle(r.Context(), s.estimateTransaction(r, command.Operations))
+	_, release, err := s.admitTransaction(r, command.Operations)
 	if err != nil {
 		return client.TransactionResult{}, err
 	}

@@ -41,18 +41,21 @@ func (c *costMeter) chargeCommand(state *intent.State, command *intent.Command) 
 	if c.state != state {
 		c.state, c.chargedWork = state, 0
 	}
-	cost := time.Duration(state.GetWork()-c.chargedWork) + c.fanOutCost
+	applierCost := time.Duration(state.GetWork() - c.chargedWork)
+	cost := applierCost + c.fanOutCost
 	c.chargedWork, c.fanOutCost = state.GetWork(), 0
-	c.chargeAccount(admission.ClassWrite, command.Actor, state.GetPayer(command.Actor, command.Operations), cost)
+	if payer := state.GetPayer(command.Actor, command.Operations); payer != "" {
+		account := newAccountKey(admission.ClassWrite, command.Actor, payer)
+		c.throttle.RecordApplierCost(account, applierCost)
+		c.throttle.Charge(account, cost)
+	}
 }
 
 // chargePreparation charges payer for work on a transaction of actor that ran in parallel with the applier. It needs no lock.
 func (c *costMeter) chargePreparation(actor intent.Actor, payer string, work intent.Work) {
-	c.chargeAccount(admission.ClassPreparation, actor, payer, time.Duration(work))
+	c.throttle.Charge(newAccountKey(admission.ClassPreparation, actor, payer), time.Duration(work))
 }
 
-func (c *costMeter) chargeAccount(class admission.Class, actor intent.Actor, payer string, cost time.Duration) {
-	if payer != "" {
-		c.throttle.Charge(admission.AccountKey{Tenant: payer, Class: class, IsTrusted: actor.Role != client.RoleTenant}, cost)
-	}
+func newAccountKey(class admission.Class, actor intent.Actor, payer string) admission.AccountKey {
+	return admission.AccountKey{Tenant: payer, Class: class, IsTrusted: actor.Role != client.RoleTenant}
 }
