@@ -33,6 +33,8 @@ type Traffic struct {
 	ProbeFlows            []ProbeFlow        `json:"probe_flows,omitempty"`
 	// NoisyTenants names the tenants that send expensive API requests throughout the run.
 	NoisyTenants []string `json:"noisy_tenants,omitempty"`
+	// ApplyingTenant names a tenant that replaces all rules of its first network every second.
+	ApplyingTenant string `json:"applying_tenant,omitempty"`
 	// UnrecordedChanges may be nil.
 	UnrecordedChanges *UnrecordedChanges `json:"unrecorded_changes,omitempty"`
 }
@@ -98,6 +100,11 @@ type Criteria struct {
 	MaxWriteOutage Milliseconds `json:"max_write_outage_ms,omitempty"`
 	// MaxQuorumRecovery bounds the time from the return of a quorum until the next commit.
 	MaxQuorumRecovery Milliseconds `json:"max_quorum_recovery_ms,omitempty"`
+	// MaxLatency bounds the enforcement latency of every change, and MaxApplyLatency that of Traffic.ApplyingTenant's replacements.
+	MaxLatency      Milliseconds `json:"max_latency_ms,omitempty"`
+	MaxApplyLatency Milliseconds `json:"max_apply_latency_ms,omitempty"`
+	// MaxReplicaGrowth bounds the peak RSS of a replica minus its RSS after the topology was loaded, in MiB.
+	MaxReplicaGrowth float64 `json:"max_replica_growth_mib,omitempty"`
 	// NoFailedChanges requires that every change ends as the workload expects.
 	NoFailedChanges bool `json:"no_failed_changes,omitempty"`
 	// NoRefusedAttempts requires that no attempt of a change is refused or times out.

@@ -33,6 +33,8 @@ func (c *checker) checkCompleteness() {
 // checkCriteria checks the workload's own criteria, except MaxPropagation.
 func (c *checker) checkCriteria(changes changeTimes) {
 	c.measureWriteOutages()
+	c.measureApplies()
+	c.measureReplicaGrowth()
 	criteria, r, result := c.Workload.Criteria, c.report, c.results[CheckCriteria]
 	checkCriterion := func(isSet, isMet bool, name string, actual, limit any) {
 		if isSet {
@@ -59,6 +61,10 @@ func (c *checker) checkCriteria(changes changeTimes) {
 	checkDuration("the write outage after a leader's death", r.MaxWriteOutage, criteria.MaxWriteOutage)
 	checkDuration("the write outage after a quorum's return", r.MaxQuorumRecovery, criteria.MaxQuorumRecovery)
 	checkDuration("the increase of the p99 latency during phases", r.PhaseLatencyIncrease, criteria.MaxPhaseLatencyIncrease)
+	checkDuration("the latency of the slowest change", r.Latency.Max, criteria.MaxLatency)
+	checkDuration("the latency of the slowest apply", r.ApplyLatency.Max, criteria.MaxApplyLatency)
+	checkCriterion(criteria.MaxReplicaGrowth > 0, r.ReplicaGrowth <= criteria.MaxReplicaGrowth,
+		"the growth of a replica in MiB", r.ReplicaGrowth, criteria.MaxReplicaGrowth)
 	checkCriterion(criteria.NoFailedChanges, r.FailedChangeCount == 0, "the number of failed changes", r.FailedChangeCount, 0)
 	checkCriterion(criteria.NoRefusedAttempts, r.RefusedAttemptCount == 0, "the number of refused attempts", r.RefusedAttemptCount, 0)
 	checkCriterion(criteria.NoProbeLoss, probeLossCount == 0, "the number of lost probe packets", probeLossCount, 0)

@@ -215,14 +215,17 @@ func (c *checker) countLoad() {
 	}
 }
 
-// countRefusals returns the number of attempts before the first definite answer.
-func countRefusals(transaction *history.Transaction) int {
-	for index, attempt := range transaction.Attempts {
+// countRefusals returns the number of attempts before the first definite answer, except those that the client hedged.
+func countRefusals(transaction *history.Transaction) (count int) {
+	for _, attempt := range transaction.Attempts {
 		if attempt.Outcome.IsFinal() {
-			return index
+			break
+		}
+		if isHedged := attempt.IsCanceled && attempt.End-attempt.Start < revocationBound; !isHedged {
+			count++
 		}
 	}
-	return len(transaction.Attempts)
+	return count
 }
 
 func (c *checker) summarizeLatencies(changes changeTimes) {

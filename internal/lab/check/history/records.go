@@ -76,12 +76,14 @@ type Transaction struct {
 	QueueDelay time.Duration `json:"queue_delay_ns,omitempty"`
 }
 
-// UnrecordedCommits counts changes of workload.UnrecordedChanges that were committed during an interval.
+// UnrecordedCommits counts changes that were committed during an interval, and alter no packet's verdict and no final table.
 type UnrecordedCommits struct {
 	Interval
 	Count          int    `json:"count"`
 	HighestVersion uint64 `json:"highest_version"`
 	ThrottledCount int    `json:"throttled_count,omitempty"` // Responses with status 429.
+	// ApplyHosts is set for a replacement by workload.Traffic.ApplyingTenant. It holds the indexes of the affected hosts.
+	ApplyHosts []int `json:"apply_hosts,omitempty"`
 }
 
 // An Outcome is what a client learned from an attempt.
@@ -107,6 +109,8 @@ type Attempt struct {
 	Version       uint64  `json:"version,omitempty"`
 	ConflictsWith string  `json:"conflicts_with,omitempty"`
 	Error         string  `json:"error,omitempty"`
+	// IsCanceled is true if the client ended the request before a response.
+	IsCanceled bool `json:"is_canceled,omitempty"`
 }
 
 // A StaleBatch is a copy of a batch that was sent after its session had returned the results of LaterSequence.

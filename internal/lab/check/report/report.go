@@ -50,6 +50,9 @@ type Report struct {
 
 	NoisyRequestCounts map[string]int `json:"noisy_request_counts,omitempty"` // By pattern and outcome.
 
+	// ReplicaGrowth is the highest peak RSS of a replica minus the highest RSS at the start of the measured period.
+	ReplicaGrowth float64 `json:"replica_growth_mib"`
+
 	FaultCounts map[string]int            `json:"fault_counts"`
 	Resources   map[string]Resources      `json:"resources"` // By role.
 	Memory      map[string][]MemorySample `json:"memory"`    // By role.
@@ -80,6 +83,8 @@ type Changes struct {
 	LatencyByStage     map[string]Distribution `json:"stage_latency_ms"`
 	// HealthyDiskLatency is Latency without the hosts under host_disk_slow.
 	HealthyDiskLatency Distribution `json:"healthy_disk_enforcement_latency_ms"`
+	// ApplyLatency runs from the scheduled start of a replacement by the applying tenant until it is enforced.
+	ApplyLatency Distribution `json:"apply_latency_ms,omitzero"`
 	// DrainByLabel runs from a label's last at_ms until all its changes are enforced.
 	DrainByLabel   map[string]milliseconds `json:"drain_ms_by_label"`
 	MaxPropagation milliseconds            `json:"max_propagation_ms"` // From a commit to the last reachable switch.

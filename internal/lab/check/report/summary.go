@@ -24,6 +24,9 @@ func (r *Report) WriteSummary(output io.Writer) {
 		writeDistributions(table, "  ", map[string]Distribution{"on healthy disks": r.HealthyDiskLatency})
 	}
 	writeDistributions(table, "  label ", r.LatencyByLabel)
+	if r.ApplyLatency.Count > 0 {
+		writeDistributions(table, "  label ", map[string]Distribution{"apply": r.ApplyLatency})
+	}
 	writeDistributions(table, "  span ", r.LatencyBySpan)
 	writeDistributions(table, "  stage ", r.LatencyByStage)
 	writeDistributions(table, "", map[string]Distribution{"answer": r.AnswerLatency})
@@ -43,6 +46,8 @@ func (r *Report) WriteSummary(output io.Writer) {
 		}
 		fmt.Fprintln(table)
 	}
+
+	fmt.Fprintf(table, "replica growth (MiB): %.0f\n", r.ReplicaGrowth)
 
 	if len(r.NoisyRequestCounts) > 0 {
 		fmt.Fprintln(table, "\nNOISY REQUESTS\tCOUNT")

@@ -3,14 +3,17 @@ package changes
 import (
 	"bytes"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/go-json-experiment/json"
+	"golang.org/x/sync/errgroup"
 
 	"norvale.example/fabric/client"
 	"norvale.example/fabric/internal/lab/check/history"
@@ -27,28 +30,30 @@ const (
 // A noisyTenant sends expensive requests with its own token and connections.
 type noisyTenant struct {
 	*workload.Tenant
-	driver    *Driver
-	token     string
-	transport *http.Transport
-	clients   []*client.Client // By replica.
+	driver      *Driver
+	token       string
+	transport   *http.Transport
+	clients     []*client.Client // By replica.
+	patternName string
+	senders     []noiseRequest
+	// sendsIdempotencyKeys makes every replica store each rejection.
+	sendsIdempotencyKeys bool
 
-	peeringMutex sync.Mutex
-	isPeered     bool
+	// toggleMutex guards isToggled and undoOperations, which restore the topology after unrecorded changes.
+	toggleMutex    sync.Mutex
+	isToggled      bool
+	undoOperations []client.Operation
 }
 
-func (driver *Driver) createNoisyTenants(ctx context.Context) (err error) {
-	w := driver.config.Plan.Workload
-	for _, name := range w.Traffic.NoisyTenants {
-		tenant := &noisyTenant{Tenant: w.Topology.FindNoisyTenant(name), driver: driver, token: client.NewTokenSecret()}
-		if tenant.Tenant == nil {
-			return fmt.Errorf("traffic.json: noisy_tenants has %q, expected a tenant with 3 networks, 2 ports and a rule", name)
-		}
-		token := client.Token{Name: name, Role: client.RoleTenant, Tenant: name, SecretHash: client.HashTokenSecret(tenant.token)}
-		if _, err := driver.commitRequired(ctx, history.NoEvent, []client.Operation{{Type: client.OperationTokenCreate, Token: &token}}); err != nil {
-			return err
-		}
-		tenant.transport = driver.transport.Clone()
-		if tenant.clients, err = newReplicaClients(driver.config.Cluster, tenant.token, tenant.transport); err != nil {
+func (driver *Driver) createNoisyTenants(ctx context.Context) error {
+	traffic := &driver.config.Plan.Workload.Traffic
+	names := traffic.NoisyTenants
+	if traffic.ApplyingTenant != "" {
+		names = append(slices.Clone(names), traffic.ApplyingTenant)
+	}
+	for _, name := range names {
+		tenant, err := driver.createNoisyTenant(ctx, name)
+		if err != nil {
 			return err
 		}
 		driver.noisyTenants = append(driver.noisyTenants, tenant)
@@ -56,35 +61,72 @@ func (driver *Driver) createNoisyTenants(ctx context.Context) (err error) {
 	return nil
 }
 
-// SendNoise has each noisy tenant repeat one of noisePatterns for the traffic's duration from origin. It returns
-// the number of requests by pattern and outcome.
-func (driver *Driver) SendNoise(ctx context.Context, origin time.Duration) map[string]int {
+func (driver *Driver) createNoisyTenant(ctx context.Context, name string) (*noisyTenant, error) {
+	tenant := &noisyTenant{Tenant: driver.config.Plan.Workload.Topology.FindNoisyTenant(name), driver: driver, token: client.NewTokenSecret()}
+	if tenant.Tenant == nil {
+		return nil, fmt.Errorf("traffic.json names tenant %q, expected a tenant with 3 networks, 2 ports and a rule", name)
+	}
+	token := client.Token{Name: name, Role: client.RoleTenant, Tenant: name, SecretHash: client.HashTokenSecret(tenant.token)}
+	_, err := driver.commitRequired(ctx, history.NoEvent, []client.Operation{{Type: client.OperationTokenCreate, Token: &token}})
+	if err != nil {
+		return nil, err
+	}
+	tenant.transport = driver.transport.Clone()
+	tenant.clients, err = newReplicaClients(driver.config.Cluster, tenant.token, tenant.transport)
+	if err != nil || name == driver.config.Plan.Workload.Traffic.ApplyingTenant {
+		return tenant, err
+	}
+	// The bodies are encoded before the measured period, because that takes seconds of CPU time.
+	pattern := noisePatterns[len(driver.noisyTenants)%len(noisePatterns)]
+	tenant.patternName = pattern.name
+	for index := range sendersPerNoisyTenant {
+		tenant.senders = append(tenant.senders, pattern.prepare(tenant, (len(driver.noisyTenants)+index)%len(tenant.clients)))
+	}
+	return tenant, nil
+}
+
+// SendNoise runs the noisy tenants and the applying tenant for the traffic's duration from origin. It returns the number
+// of noisy requests by pattern and outcome.
+func (driver *Driver) SendNoise(ctx context.Context, origin time.Duration) (map[string]int, error) {
 	end := origin + driver.config.Plan.Workload.Traffic.Duration.Duration()
 	noiseContext, cancel := context.WithTimeout(ctx, end-clock.Now())
 	defer cancel()
-	var senders sync.WaitGroup
+	var senders errgroup.Group
 	var mutex sync.Mutex
 	counts := map[string]int{}
-	for index := range sendersPerNoisyTenant * len(driver.noisyTenants) {
-		tenantIndex := index / sendersPerNoisyTenant
-		tenant, pattern := driver.noisyTenants[tenantIndex], noisePatterns[tenantIndex%len(noisePatterns)]
+	for _, tenant := range driver.noisyTenants {
 		defer tenant.transport.CloseIdleConnections()
-		senders.Go(func() {
-			sendRequest := pattern.prepare(tenant, index%len(tenant.clients))
-			for delay := origin - clock.Now(); clock.Sleep(noiseContext, delay) == nil && noiseContext.Err() == nil; {
-				outcome := describeResult(sendRequest(noiseContext)).Outcome
-				delay = noisyRetryDelay
-				if outcome == history.OutcomeCommitted {
-					outcome, delay = "accepted", 0
-				}
-				mutex.Lock()
-				counts[pattern.name+" "+string(outcome)]++
-				mutex.Unlock()
-			}
-		})
+		if len(tenant.senders) == 0 {
+			senders.Go(func() error { return tenant.sendApplies(ctx, origin, end) })
+		}
+		for _, sendRequest := range tenant.senders {
+			senders.Go(func() error {
+				repeatRequest(noiseContext, origin, sendRequest, func(outcome history.Outcome) {
+					mutex.Lock()
+					defer mutex.Unlock()
+					counts[tenant.patternName+" "+string(outcome)]++
+				})
+				return nil
+			})
+		}
 	}
-	senders.Wait()
-	return counts
+	if err := senders.Wait(); err != nil {
+		return counts, err
+	}
+	return counts, driver.undoUnrecordedNoise(ctx, end)
+}
+
+func repeatRequest(ctx context.Context, origin time.Duration, sendRequest noiseRequest, countOutcome func(history.Outcome)) {
+	for delay := origin - clock.Now(); clock.Sleep(ctx, delay) == nil && ctx.Err() == nil; {
+		outcome := describeResult(sendRequest(ctx)).Outcome
+		delay = 0
+		if outcome == history.OutcomeCommitted {
+			outcome = "accepted"
+		} else if outcome != history.OutcomeRejected {
+			delay = noisyRetryDelay
+		}
+		countOutcome(outcome)
+	}
 }
 
 // openResponse returns the unread body of a response with status 200.
@@ -94,6 +136,9 @@ func (t *noisyTenant) openResponse(ctx context.Context, replica int, method, pat
 		return nil, err
 	}
 	request.Header.Set("Authorization", "Bearer "+t.token)
+	if t.sendsIdempotencyKeys {
+		request.Header.Set("Idempotency-Key", rand.Text())
+	}
 	response, err := t.transport.RoundTrip(request)
 	if err != nil {
 		return nil, err

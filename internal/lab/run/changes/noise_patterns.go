@@ -3,7 +3,6 @@ package changes
 import (
 	"context"
 	"crypto/tls"
-	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -11,8 +10,10 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+
 	"norvale.example/fabric/client"
-	"norvale.example/fabric/internal/lab/check/history"
 )
 
 // The sizes are for each sender.
@@ -23,8 +24,8 @@ const (
 
 type noiseRequest = func(ctx context.Context) error
 
-// noisePatterns are the most expensive known uses of a tenant token. Only the last commits anything: the other
-// transactions are rejected after all their work.
+// noisePatterns are the most expensive known uses of a tenant token. Only the last four commit changes: the other
+// transactions are rejected after all their work. The last two expect a second network that is on most hosts.
 var noisePatterns = []struct {
 	name    string
 	prepare func(t *noisyTenant, replica int) noiseRequest
@@ -40,7 +41,17 @@ var noisePatterns = []struct {
 	{"other_reads", (*noisyTenant).prepareOtherReads},
 	{"unread_watches", (*noisyTenant).prepareUnreadWatches},
 	{"idle_connections", (*noisyTenant).prepareIdleConnections},
+	{"port_groups", (*noisyTenant).preparePortGroups},
+	{"stored_rejections", (*noisyTenant).prepareStoredRejections},
+	{"serial_transactions", (*noisyTenant).prepareSerialTransaction},
+	{"small_rejections", func(t *noisyTenant, replica int) noiseRequest { return t.prepareRejected(replica, nil) }},
+	{"sessions", (*noisyTenant).prepareSessions},
+	{"batches", (*noisyTenant).prepareBatches},
+	{"enforcement_streams", (*noisyTenant).prepareEnforcementStreams},
 	{"peering_fan_out", (*noisyTenant).preparePeeringToggle},
+	{"rule_replacement", (*noisyTenant).prepareRuleReplacement},
+	{"wide_peerings", (*noisyTenant).prepareWidePeerings},
+	{"wide_rule_changes", (*noisyTenant).prepareWideRuleChanges},
 }
 
 func (t *noisyTenant) getPath(suffix string) string {
@@ -64,9 +75,13 @@ func (t *noisyTenant) buildRulePut(name, action string, port int) client.Operati
 	}}
 }
 
+func (t *noisyTenant) buildConflict() []client.Operation {
+	return []client.Operation{t.buildRulePut("allow", client.ActionAllow, 1), t.buildRulePut("deny", client.ActionDeny, 1)}
+}
+
 // prepareRejected appends two rules that conflict, which is the last check of a transaction.
 func (t *noisyTenant) prepareRejected(replica int, operations []client.Operation) noiseRequest {
-	operations = append(operations, t.buildRulePut("allow", client.ActionAllow, 1), t.buildRulePut("deny", client.ActionDeny, 1))
+	operations = append(operations, t.buildConflict()...)
 	return t.prepareRequest(replica, "/v1/transactions", client.Transaction{Operations: operations})
 }
 
@@ -88,13 +103,17 @@ func (t *noisyTenant) prepareAlternatingPeerings(replica int) noiseRequest {
 }
 
 func (t *noisyTenant) preparePortsOverQuota(replica int) noiseRequest {
+	return t.prepareRejected(replica, t.buildPortCreations(32_000, nil))
+}
+
+func (t *noisyTenant) buildPortCreations(count int, groups []string) []client.Operation {
 	network := &client.Network{Name: "large", CIDR: "172.16.0.0/16"}
 	operations := []client.Operation{{Type: client.OperationNetworkCreate, Tenant: t.Name, Network: network}}
-	for index := range 32_000 {
-		port := &client.Port{Name: fmt.Sprint("p", index), Network: network.Name}
+	for index := range count {
+		port := &client.Port{Name: fmt.Sprint("p", index), Network: network.Name, Groups: groups}
 		operations = append(operations, client.Operation{Type: client.OperationPortCreate, Tenant: t.Name, Port: port})
 	}
-	return t.prepareRejected(replica, operations)
+	return operations
 }
 
 func (t *noisyTenant) prepareTrace(replica int) noiseRequest {
@@ -103,8 +122,11 @@ func (t *noisyTenant) prepareTrace(replica int) noiseRequest {
 }
 
 func (t *noisyTenant) prepareOtherReads(replica int) noiseRequest {
-	paths := []string{"/v1/history", "/v1/identity", "/v1/tenants"}
-	for _, suffix := range []string{"", "/networks", "/ports", "/rules", "/groups", "/peerings", "/enforcement"} {
+	paths := []string{"/v1/history", "/v1/identity", "/v1/tenants", "/v1/versions/1/enforcement"}
+	for _, suffix := range []string{
+		"", "/networks", "/ports", "/rules", "/groups", "/peerings", "/enforcement",
+		"/networks/" + t.Networks[0].Name, "/ports/" + t.Ports[0].Name, "/rules/" + t.Rules[0].Name,
+	} {
 		paths = append(paths, t.getPath(suffix))
 	}
 	requestCount := 0
@@ -142,29 +164,54 @@ func (t *noisyTenant) prepareIdleConnections(replica int) noiseRequest {
 	return holdResources(idleConnectionCount, func(ctx context.Context) (io.Closer, error) { return dialer.DialContext(ctx, "tcp", address) })
 }
 
-// preparePeeringToggle makes the hosts of the second network install and remove the rules of the first.
-func (t *noisyTenant) preparePeeringToggle(replica int) noiseRequest {
-	return func(ctx context.Context) error {
-		t.peeringMutex.Lock()
-		defer t.peeringMutex.Unlock()
-		tx := newTransaction(history.NoEvent, []client.Operation{t.buildPeering(t.isPeered)})
-		tx.clients = t.clients
-		// The checker needs the outcome even if the noise has ended.
-		ctx, cancel := t.driver.withTimeout(context.WithoutCancel(ctx), maxRequestTimeout)
-		defer cancel()
-		attempt := t.driver.attemptTransaction(ctx, tx, replica)
-		if attempt.Outcome == history.OutcomeRefused {
-			return errors.New(attempt.Error)
-		}
-		var err error
-		if attempt.Outcome == history.OutcomeUnknown {
-			attempt, err = t.driver.commitTransaction(ctx, tx, replica)
-		}
-		t.driver.config.Writer.AddRecord(history.Record{Transaction: &tx.Transaction})
-		if attempt.Outcome != history.OutcomeCommitted {
-			return errors.Join(err, &client.Problem{Status: attempt.Status})
-		}
-		t.isPeered = !t.isPeered
-		return nil
+// prepareStoredRejections makes every replica decode and execute the transaction.
+func (t *noisyTenant) prepareStoredRejections(replica int) noiseRequest {
+	t.sendsIdempotencyKeys = true
+	return t.preparePortGroups(replica)
+}
+
+// preparePortGroups sets the most groups that a port can have, which costs the most for each byte of a body.
+func (t *noisyTenant) preparePortGroups(replica int) noiseRequest {
+	var groups []string
+	for index := range 256 {
+		groups = append(groups, fmt.Sprint("g", index))
 	}
+	return t.prepareRejected(replica, t.buildPortCreations(2000, groups))
+}
+
+// prepareSerialTransaction names another tenant, so the transaction cannot run in parallel with the applier.
+func (t *noisyTenant) prepareSerialTransaction(replica int) noiseRequest {
+	request := client.Operation{Type: client.OperationPeeringRequest, Tenant: t.Name, A: t.Name + "/large", B: "other/network"}
+	return t.prepareRejected(replica, append(t.buildPortCreations(19_000, nil), request))
+}
+
+func (t *noisyTenant) prepareSessions(replica int) noiseRequest {
+	return t.prepareRequest(replica, "/v1/sessions", struct{}{})
+}
+
+// prepareBatches sends full batches of rejected transactions, each in a new session.
+func (t *noisyTenant) prepareBatches(replica int) noiseRequest {
+	transactions := slices.Repeat([]client.Transaction{{Operations: t.buildConflict()}}, client.MaxBatchLength)
+	encoded, _ := json.Marshal(transactions) // The API's types always encode.
+	return func(ctx context.Context) error {
+		response, err := t.openResponse(ctx, replica, http.MethodPost, "/v1/sessions", nil)
+		if err != nil {
+			return err
+		}
+		defer response.Close()
+		var session client.Session
+		if err := json.UnmarshalRead(response, &session); err != nil {
+			return err
+		}
+		batch := map[string]any{"session": session.ID, "sequence": 1, "transactions": jsontext.Value(encoded)}
+		return t.prepareRequest(replica, "/v1/batches", batch)(ctx)
+	}
+}
+
+func (t *noisyTenant) prepareEnforcementStreams(replica int) noiseRequest {
+	versions := make([]uint64, client.MaxBatchLength)
+	for index := range versions {
+		versions[index] = 1 + uint64(index)%t.driver.GetLastVersion()
+	}
+	return t.prepareRequest(replica, "/v1/enforcement", map[string]any{"versions": versions})
 }

@@ -69,9 +69,9 @@ func (r *run) replayWorkload(ctx context.Context) error {
 	group, groupContext := errgroup.WithContext(ctx)
 	if r.changes != nil {
 		r.startTask(ctx, r.changes.PollHosts)
-		group.Go(func() error {
-			r.manifest.NoisyRequestCounts = r.changes.SendNoise(groupContext, origin)
-			return nil
+		group.Go(func() (err error) {
+			r.manifest.NoisyRequestCounts, err = r.changes.SendNoise(groupContext, origin)
+			return err
 		})
 		group.Go(func() error { return r.changes.SendUnrecordedChanges(groupContext, origin) })
 		group.Go(func() error { return r.changes.ReplayChanges(groupContext, origin, r.injector.FindReplica) })

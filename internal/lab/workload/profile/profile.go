@@ -51,6 +51,7 @@ func List() []Profile {
 		{"peering-hub", "changes to a network with 300 peers, and to those peers", 60, 270, generatePeeringHub},
 		{"many-rules", "rule changes in networks of 5,000 and of 50 rules, each on 100 hosts", 60, 270, generateManyRules},
 		{"noisy-tenants", "reference beside 20 tenants that send the most expensive API requests", 60, 300, generateNoisyTenants},
+		{"large-applies", "reference beside a tenant that applies and prunes 5,000 rules every second", 60, 300, generateLargeApplies},
 		{"slow-disks", "reference with 200 ms syncs on 2% of the hosts", 60, 300, generateSlowDisks},
 		{"burst", "10,000 changes/s for 2 s from 300 tenants", 20, 300, generateBurst},
 		{"sustained", "10,000 changes/s throughout", 20, 10_000, (*generator).addBackground},
