@@ -6,7 +6,6 @@ import (
 	"sync"
 	"time"
 
-	"norvale.example/fabric/internal/controller/admission"
 	"norvale.example/fabric/internal/controller/compiler"
 	"norvale.example/fabric/internal/controller/consensus/transport"
 	"norvale.example/fabric/internal/controller/intent"
@@ -47,16 +46,11 @@ func (r *Replica) dryRunOnFork(command *intent.Command) (fork *intent.State, aff
 		return nil, nil, nil
 	}
 	affectedHosts, err = fork.DryRun(command)
-	r.chargeParallelWork(fork.GetPayer(command.Actor, command.Operations), fork.GetWork())
+	r.costs.chargePreparation(command.Actor, fork.GetPayer(command.Actor, command.Operations), fork.GetWork())
 	if fork.IsInsufficient() {
 		return nil, nil, nil
 	}
 	return fork, affectedHosts, err
-}
-
-// chargeParallelWork charges work that takes a core, but not the applier.
-func (r *Replica) chargeParallelWork(tenant string, work intent.Work) {
-	r.Throttle().Charge(admission.AccountKey{Tenant: tenant, Class: admission.ClassWrite}, time.Duration(work))
 }
 
 func (r *Replica) countRules(tenant, network string) (count int) {
@@ -177,7 +171,7 @@ func (p *preparer) prepareCommand(ctx context.Context, encoded []byte) (command 
 			fork, payer = p.compiler.Fork(transaction), state.GetPayer(transaction.Actor, transaction.Operations[:1])
 		})
 		if fork != nil {
-			p.chargeParallelWork(payer, fork.Prepare(transaction))
+			p.costs.chargePreparation(transaction.Actor, payer, fork.Prepare(transaction))
 		}
 	}
 	return command, transactions, nil
