@@ -79,7 +79,7 @@ func TestShortRequestsAreChargedForTheirWork(t *testing.T) {
 		name, class, method, target, body string
 		expectedStatus                    int
 	}{
-		{"dry run", "write", http.MethodPost, "/v1/transactions?dry_run=true", encode(rules...), http.StatusOK},
+		{"dry run", "preparation", http.MethodPost, "/v1/transactions?dry_run=true", encode(rules...), http.StatusOK},
 		{"rejection", "write", http.MethodPost, "/v1/transactions", encode(slices.Concat(rules, missing)...), http.StatusNotFound},
 		{"fan-out", "write", http.MethodPost, "/v1/transactions", encode(peering), http.StatusOK},
 		{"policy", "read", http.MethodGet, "/v1/tenants/acme/policy", "", http.StatusOK},

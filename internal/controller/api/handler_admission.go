@@ -13,6 +13,7 @@ const (
 	costPerRequest      = 30 * time.Microsecond
 	costPerReadResource = 500 * time.Nanosecond
 	costPerHistoryEntry = time.Microsecond
+	costPerVersionQuery = 5 * time.Microsecond
 	// costPerHistoryStep is that of the longest scan that one call of ListHistory makes.
 	costPerHistoryStep  = time.Millisecond
 	costPerResponseByte = 4 * time.Nanosecond
@@ -49,6 +50,12 @@ func (s *server) beginResourceRead(r *request, limit int) error {
 		}
 	})
 	return s.beginWork(r, time.Duration(r.resourceCount)*costPerReadResource)
+}
+
+// admitVersionQueries charges a query for the enforcement of many versions in advance, because it waits for switches.
+func (s *server) admitVersionQueries(r *request, versionCount int) error {
+	defer s.finishWork(r, 0)
+	return s.beginWork(r, time.Duration(versionCount)*costPerVersionQuery)
 }
 
 // finishWork charges the work of r since the last call, which includes encoding responseSize bytes.

@@ -38,23 +38,41 @@ func (s *server) newHistoryCursor(r *request) (*historyCursor, error) {
 }
 
 // readEntries checks the token in each step, so a watch shows no version after the token's revocation.
-func (c *historyCursor) readEntries(limit int) ([]client.HistoryEntry, error) {
+func (c *historyCursor) readEntries(limit int) (entries []client.HistoryEntry, err error) {
 	c.query.Limit = limit
-	return readState(c.server, func(state *intent.State) ([]client.HistoryEntry, error) {
-		actor, err := state.Authenticate(c.secret, wallclock.Now())
+	var readFork func()
+	c.server.Replica.ReadLocal(func(state *intent.State) {
+		var actor intent.Actor
+		actor, err = state.Authenticate(c.secret, wallclock.Now())
 		if err != nil {
-			return nil, err
+			return
 		}
-		entries, next, err := state.ListHistory(actor, c.query)
-		c.version = state.GetVisibleVersion(actor)
-		if c.query.Before != 0 {
-			c.query.Before, c.atEnd = next, next == 0
-		} else {
-			c.query.After = max(c.query.After, next)
-			c.atEnd = c.query.After >= c.version
+		// A tenant reads a fork, so that decoding its large entries does not delay the applier. An idle watch needs none.
+		if state.GetVisibleVersion(actor) > c.query.After {
+			if fork := state.ForkHistory(actor); fork != nil {
+				readFork = func() { entries, err = c.listEntries(fork, actor) }
+				return
+			}
 		}
-		return entries, err
+		entries, err = c.listEntries(state, actor)
 	})
+	if readFork != nil {
+		readFork()
+	}
+	return entries, err
+}
+
+// listEntries advances the cursor.
+func (c *historyCursor) listEntries(state *intent.State, actor intent.Actor) ([]client.HistoryEntry, error) {
+	entries, next, err := state.ListHistory(actor, c.query)
+	c.version = state.GetVisibleVersion(actor)
+	if c.query.Before != 0 {
+		c.query.Before, c.atEnd = next, next == 0
+	} else {
+		c.query.After = max(c.query.After, next)
+		c.atEnd = c.query.After >= c.version
+	}
+	return entries, err
 }
 
 func (s *server) listHistory(r *request) (page client.Page[client.HistoryEntry], err error) {

@@ -50,7 +50,7 @@ const (
 	tenantMemorySize     = 128 << 20
 	tenantHeadroomFactor = 1.5
 	// floodingMemorySize is for the requests of flooding tenants that have a large body.
-	floodingMemorySize = 3 * maxBodySize
+	floodingMemorySize = 4 * maxBodySize
 	// anonymousMemorySize is for requests with an unknown token, while a quorum confirms that it is unknown.
 	anonymousMemorySize = 32 << 20
 
