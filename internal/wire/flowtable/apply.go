@@ -12,25 +12,63 @@ var (
 	ErrDigestMismatch  = errors.New("table digest mismatch")
 )
 
+var errInvalidInstruction = fmt.Errorf("%w: an instruction is truncated or has an invalid operand", ErrMalformed)
+
+const (
+	// updatePartSize is how many bytes of a large sequence of updates are copied at a time.
+	updatePartSize = 64 << 10
+	// maxInstructionSize is far above the size of any entry that a request can create.
+	maxInstructionSize = 16 << 20
+)
+
 // Apply returns the table that results from delta. It does not retain delta.Updates.
-func (t *Table) Apply(delta Delta) (*Table, error) {
-	if delta.BaseVersion != t.version || delta.Version < t.version {
-		return nil, fmt.Errorf("%w: table version=%d, delta base_version=%d version=%d",
-			ErrVersionMismatch, t.version, delta.BaseVersion, delta.Version)
-	}
-	next := *t
-	next.version = delta.Version
-	if len(delta.Updates) > 0 {
-		builder := newTableBuilder(&next)
-		if err := builder.executeUpdates(string(delta.Updates)); err != nil {
-			return nil, fmt.Errorf("delta to version %d: %w", delta.Version, err)
+func (t *Table) Apply(delta Delta) (*Table, error) { return t.BeginDelta().Finish(delta) }
+
+// A DeltaApplier applies a delta whose updates arrive in parts, without retaining them.
+type DeltaApplier struct {
+	next *Table
+	// builder is set by the first update, so a delta without updates keeps the table's revision.
+	builder tableBuilder
+	// partial is the start of an instruction that continues in the next part.
+	partial string
+	err     error
+}
+
+// BeginDelta returns a DeltaApplier for a delta that follows t.
+func (t *Table) BeginDelta() *DeltaApplier { return &DeltaApplier{next: new(*t)} }
+
+// AddUpdates applies the next part of the updates, which may end anywhere. Finish reports any error.
+func (a *DeltaApplier) AddUpdates(updates []byte) {
+	for len(updates) > 0 && a.err == nil {
+		if a.builder.table == nil {
+			a.builder = newTableBuilder(a.next)
 		}
-		builder.buildIndexes()
+		size := min(len(updates), updatePartSize)
+		a.partial, a.err = a.builder.executeUpdates(a.partial + string(updates[:size]))
+		updates = updates[size:]
+	}
+}
+
+// Finish returns the resulting table. delta.Updates is the last part of the updates. The applier is unusable afterwards.
+func (a *DeltaApplier) Finish(delta Delta) (*Table, error) {
+	next := a.next
+	if delta.BaseVersion != next.version || delta.Version < next.version {
+		return nil, fmt.Errorf("%w: table version=%d, delta base_version=%d version=%d",
+			ErrVersionMismatch, next.version, delta.BaseVersion, delta.Version)
+	}
+	a.AddUpdates(delta.Updates)
+	if a.err == nil && a.partial != "" {
+		a.err = errInvalidInstruction
+	}
+	if a.err != nil {
+		return nil, fmt.Errorf("delta to version %d: %w", delta.Version, a.err)
 	}
 	if next.digest != delta.Digest {
 		return nil, fmt.Errorf("%w at version %d: computed %s, expected %s", ErrDigestMismatch, delta.Version, next.digest, delta.Digest)
 	}
-	return &next, nil
+	a.builder.buildIndexes()
+	next.version = delta.Version
+	return next, nil
 }
 
 // BuildTable returns the table of hostID that consists of sets. It omits malformed entries.
@@ -65,41 +103,58 @@ func newTableBuilder(table *Table) tableBuilder {
 	return tableBuilder{table: table}
 }
 
-func (b *tableBuilder) executeUpdates(updates string) error {
-	instructions := decoder{input: updates}
-	for instructions.input != "" {
-		switch opcode := instructions.readUvarint(); {
-		case opcode == opcodeSelectSegment:
-			b.selectSegment(instructions.readUvarint())
-		case opcode == opcodeRemoveSegment:
-			b.removeSegment(instructions.readUvarint())
-		case opcode == opcodeDeleteEntry && b.selected != nil:
-			b.deleteEntry(instructions.readKey())
-		case opcode == opcodePutEntry && b.selected != nil:
-			// The copy keeps one long-lived entry from retaining the whole delta.
-			entry := Entry(strings.Clone(instructions.readString()))
-			if err := entry.validate(); err != nil {
-				return fmt.Errorf("network %d: %w", b.selected.networkID, err)
-			}
-			b.putEntry(entry)
-		default:
-			return fmt.Errorf("%w: unexpected opcode %d", ErrMalformed, opcode)
+// executeUpdates returns the rest of updates from the first instruction that it cannot decode.
+func (b *tableBuilder) executeUpdates(updates string) (rest string, err error) {
+	for updates != "" {
+		input := decoder{input: updates}
+		next := input.readInstruction()
+		if input.failure != "" {
+			break
 		}
+		if err := b.executeInstruction(next); err != nil {
+			return "", err
+		}
+		updates = input.input
 	}
-	return instructions.finish()
+	if len(updates) > maxInstructionSize {
+		return "", errInvalidInstruction
+	}
+	return updates, nil
+}
+
+func (b *tableBuilder) executeInstruction(next instruction) error {
+	switch {
+	case next.opcode == opcodeSelectSegment:
+		b.selectSegment(next.networkID)
+	case next.opcode == opcodeRemoveSegment:
+		b.removeSegment(next.networkID)
+	case next.opcode == opcodeDeleteEntry && b.selected != nil:
+		b.deleteEntry(next.key)
+	case next.opcode == opcodePutEntry && b.selected != nil:
+		if err := next.entry.validate(); err != nil {
+			return fmt.Errorf("network %d: %w", b.selected.networkID, err)
+		}
+		// The copy keeps one long-lived entry from retaining the whole part.
+		b.putEntry(Entry(strings.Clone(string(next.entry))))
+	default:
+		return fmt.Errorf("%w: unexpected opcode %d", ErrMalformed, next.opcode)
+	}
+	return nil
 }
 
 func (b *tableBuilder) selectSegment(networkID uint64) {
 	installed, found := b.table.segments.Get(networkID)
 	switch {
 	case !found:
-		installed = newSegment(networkID, b.table.revision)
+		b.selected = newSegment(networkID, b.table.revision)
 	case installed.revision != b.table.revision:
-		installed = installed.clone(b.table.revision)
+		b.selected = installed.clone(b.table.revision)
+	default:
+		b.selected = installed
+		return
 	}
-	b.modified = append(b.modified, installed)
-	b.table.segments.Set(networkID, installed)
-	b.selected = installed
+	b.modified = append(b.modified, b.selected)
+	b.table.segments.Set(networkID, b.selected)
 }
 
 func (b *tableBuilder) buildIndexes() {
@@ -128,8 +183,7 @@ func (b *tableBuilder) removeSegment(networkID uint64) {
 
 func (b *tableBuilder) putEntry(entry Entry) {
 	previousDigest := b.selected.digest
-	b.retireEntry(b.selected.put(entry), previousDigest)
-	b.selected.addToIndexes(entry)
+	b.recordChange(b.selected.put(entry), entry, previousDigest)
 	if entry.Key().Kind != KindPort {
 		return
 	}
@@ -141,18 +195,14 @@ func (b *tableBuilder) putEntry(entry Entry) {
 
 func (b *tableBuilder) deleteEntry(key Key) {
 	previousDigest := b.selected.digest
-	b.retireEntry(b.selected.delete(key), previousDigest)
+	b.recordChange(b.selected.delete(key), "", previousDigest)
 }
 
-// retireEntry completes a put or delete on the selected segment, which had
-// previousDigest before it and has lost entry (or "").
-func (b *tableBuilder) retireEntry(entry Entry, previousDigest Digest) {
+// recordChange completes a put or delete on the selected segment, which had previousDigest before it. Either entry may be "".
+func (b *tableBuilder) recordChange(removed, added Entry, previousDigest Digest) {
 	b.table.digest = b.table.digest.Subtract(previousDigest).Add(b.selected.digest)
-	if entry == "" {
-		return
-	}
-	b.selected.removeFromIndexes(entry)
-	if key := entry.Key(); key.Kind == KindPort {
+	b.selected.updateIndexes(removed, added)
+	if key := removed.Key(); removed != "" && key.Kind == KindPort {
 		b.removeLocalPort(b.selected.networkID, key.ID)
 	}
 }

@@ -15,13 +15,7 @@ type EntrySet struct {
 }
 
 // NewEntrySet returns the empty segment of a network.
-func NewEntrySet(networkID uint64) *EntrySet {
-	set := &EntrySet{networkID: networkID}
-	for kind := range set.entries {
-		set.entries[kind] = newTree[Entry]()
-	}
-	return set
-}
+func NewEntrySet(networkID uint64) *EntrySet { return &EntrySet{networkID: networkID} }
 
 // NetworkID returns the id of the segment's network.
 func (s *EntrySet) NetworkID() uint64 { return s.networkID }

@@ -7,14 +7,16 @@ func (t *Table) ReplaceStoredEntry(networkID uint64, key Key, entry Entry) {
 
 // IndexCorruptions holds, by index name, a function that removes one item from that index of network 1.
 var IndexCorruptions = map[string]func(*Table){
-	"addresses":   func(t *Table) { getFirstSegment(t).portsByAddress.PopMin() },
-	"peers":       func(t *Table) { getFirstSegment(t).peersByAddress.PopMin() },
+	"addresses":   func(t *Table) { deleteFirstKey(&getFirstSegment(t).portsByAddress) },
+	"peers":       func(t *Table) { deleteFirstKey(&getFirstSegment(t).peersByAddress) },
 	"rules":       func(t *Table) { getFirstSegment(t).classifiers[Ingress].chunks = nil },
 	"bounds":      func(t *Table) { getFirstSegment(t).classifiers[Ingress].chunks[0].fields[portField].starts[1]++ },
-	"local ports": func(t *Table) { t.localPorts.PopMin() },
+	"local ports": func(t *Table) { deleteFirstKey(&t.localPorts) },
 }
 
 func getFirstSegment(t *Table) *segment {
 	installed, _ := t.segments.Get(1)
 	return installed
 }
+
+func deleteFirstKey[V any](index *tree[V]) { index.Delete(index.Keys()[0]) }

@@ -1,6 +1,7 @@
 package flowtable
 
 import (
+	"cmp"
 	"encoding/binary"
 	"net/netip"
 )
@@ -17,13 +18,7 @@ type segment struct {
 }
 
 func newSegment(networkID, revision uint64) *segment {
-	created := &segment{
-		revision:       revision,
-		portsByAddress: newTree[Entry](),
-		peersByAddress: newTree[Entry](),
-	}
-	created.copyFrom(NewEntrySet(networkID))
-	return created
+	return &segment{EntrySet: EntrySet{networkID: networkID}, revision: revision}
 }
 
 func (s *segment) clone(revision uint64) *segment {
@@ -63,41 +58,48 @@ func (s *segment) visitAddressKeys(entry Entry, visit func(index *tree[Entry], k
 	}
 }
 
-func (s *segment) addToIndexes(entry Entry) {
-	if entry.Key().Kind == KindRule {
-		if direction, rule, canMatch := indexRule(s.networkID, entry); canMatch {
-			s.classifiers[direction].insert(rule)
-		}
+// updateIndexes replaces removed with added, which has the same key. Either entry may be "".
+func (s *segment) updateIndexes(removed, added Entry) {
+	if cmp.Or(removed, added).Key().Kind == KindRule {
+		s.updateClassifier(removed, (*classifier).remove)
+		s.updateClassifier(added, (*classifier).insert)
 		return
 	}
-	s.visitAddressKeys(entry, func(index *tree[Entry], key uint64) { index.Set(key, entry) })
-}
-
-func (s *segment) removeFromIndexes(entry Entry) {
-	if entry.Key().Kind == KindRule {
-		if direction, rule, canMatch := indexRule(s.networkID, entry); canMatch {
-			s.classifiers[direction].remove(rule)
-		}
+	// Adding first overwrites the addresses that remain, which is cheaper than deleting them.
+	if added != "" {
+		s.visitAddressKeys(added, func(index *tree[Entry], key uint64) { index.Set(key, added) })
+	}
+	if removed == "" || removed == added {
 		return
 	}
-	s.visitAddressKeys(entry, func(index *tree[Entry], key uint64) {
-		// An earlier instruction of the same update may have reassigned the address.
-		if owner, _ := index.Get(key); owner == entry {
+	s.visitAddressKeys(removed, func(index *tree[Entry], key uint64) {
+		// An earlier instruction of the same update may have reassigned the address too.
+		if owner, _ := index.Get(key); owner == removed {
 			index.Delete(key)
 		}
 	})
 }
 
+func (s *segment) updateClassifier(entry Entry, update func(*classifier, indexedRule)) {
+	if entry == "" {
+		return
+	}
+	if direction, rule, canMatch := indexRule(s.networkID, entry); canMatch {
+		update(&s.classifiers[direction], rule)
+	}
+}
+
 // findPeer returns the id of the peered network whose CIDRs contain address.
 func (s *segment) findPeer(address netip.Addr) (networkID uint64, found bool) {
-	s.peersByAddress.Descend(getAddressKey(address), func(_ uint64, entry Entry) bool {
-		key, fields := entry.open()
-		for range fields.readCount() {
-			if fields.readPrefix().Contains(address) {
-				networkID, found = key.ID, true
-			}
+	entry, found := s.peersByAddress.GetFloor(getAddressKey(address))
+	if !found {
+		return 0, false
+	}
+	key, fields := entry.open()
+	for range fields.readCount() {
+		if fields.readPrefix().Contains(address) {
+			return key.ID, true
 		}
-		return false
-	})
-	return networkID, found
+	}
+	return 0, false
 }

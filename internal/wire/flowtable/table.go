@@ -2,7 +2,6 @@ package flowtable
 
 import (
 	"iter"
-	"slices"
 	"sync/atomic"
 )
 
@@ -36,7 +35,7 @@ type LocalPort struct {
 
 // NewTable returns a host's table at version 0, which forwards nothing.
 func NewTable(hostID uint64) *Table {
-	return &Table{hostID: hostID, revision: lastRevision.Add(1), segments: newTree[*segment](), localPorts: newTree[localPortEntry]()}
+	return &Table{hostID: hostID, revision: lastRevision.Add(1)}
 }
 
 // HostID returns the id of the host that the table belongs to.
@@ -60,6 +59,14 @@ func (t *Table) Len() (entryCount int) {
 	return entryCount
 }
 
+// Size returns the sum of the entries' lengths in bytes.
+func (t *Table) Size() (size int) {
+	for set := range t.Segments() {
+		size += set.Size()
+	}
+	return size
+}
+
 // Segments iterates over the segments in network id order.
 func (t *Table) Segments() iter.Seq[*EntrySet] {
 	return func(yield func(*EntrySet) bool) {
@@ -73,20 +80,6 @@ func (t *Table) GetSegment(networkID uint64) *EntrySet {
 		return &installed.EntrySet
 	}
 	return nil
-}
-
-// EncodeSnapshot returns the delta that turns NewTable into t.
-func (t *Table) EncodeSnapshot() Delta {
-	size := 0
-	for set := range t.Segments() {
-		size += set.estimateEncodedSize()
-	}
-	delta := Delta{Version: t.version, Digest: t.digest}
-	delta.Updates = slices.Grow(delta.Updates, size)
-	for set := range t.Segments() {
-		delta.Updates = set.appendEntries(delta.Updates).buffer
-	}
-	return delta
 }
 
 // GetNetwork returns the header entry of a network's segment.

@@ -15,6 +15,27 @@ const (
 	opcodeDeleteEntry          // Key, for the selected segment.
 )
 
+// An instruction is an opcode and the one operand that belongs to it.
+type instruction struct {
+	opcode    uint64
+	networkID uint64
+	entry     Entry
+	key       Key
+}
+
+func (d *decoder) readInstruction() instruction {
+	decoded := instruction{opcode: d.readUvarint()}
+	switch decoded.opcode {
+	case opcodeSelectSegment, opcodeRemoveSegment:
+		decoded.networkID = d.readUvarint()
+	case opcodePutEntry:
+		decoded.entry = Entry(d.readString())
+	case opcodeDeleteEntry:
+		decoded.key = d.readKey()
+	}
+	return decoded
+}
+
 // An Update is an encoded change to one segment.
 type Update struct {
 	NetworkID uint64
@@ -80,19 +101,14 @@ func (s *EntrySet) EncodeAddition() Update {
 }
 
 func (s *EntrySet) encodeEntries() Update {
-	encoder := s.appendEntries(make([]byte, 0, s.estimateEncodedSize()))
-	return encoder.finish(s.digest)
-}
-
-func (s *EntrySet) appendEntries(buffer []byte) updateEncoder {
-	encoder := updateEncoder{networkID: s.networkID, buffer: buffer}
+	encoder := updateEncoder{networkID: s.networkID, buffer: make([]byte, 0, s.estimateEncodedSize())}
 	for entry := range s.All() {
 		encoder.addPut(entry)
 	}
-	return encoder
+	return encoder.finish(s.digest)
 }
 
-// estimateEncodedSize bounds what appendEntries appends. An entry's length takes one byte, and at most one more per 128 bytes.
+// estimateEncodedSize bounds the result of encodeEntries. An entry's length takes one byte, and at most one more per 128 bytes.
 func (s *EntrySet) estimateEncodedSize() int {
 	return 1 + binary.MaxVarintLen64 + 2*s.Len() + s.size + s.size/128
 }
