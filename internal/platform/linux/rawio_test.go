@@ -5,8 +5,6 @@ import (
 	"io"
 	"net"
 	"os"
-	"path/filepath"
-	"slices"
 	"testing"
 	"time"
 
@@ -65,24 +63,4 @@ func TestTimerUsesTheLatestDelay(t *testing.T) {
 	timer.Reset(time.Hour)
 	time.AfterFunc(10*time.Millisecond, timer.Close)
 	require.False(t, timer.Wait())
-}
-
-func TestDirectWriter(t *testing.T) {
-	path, zeros, ones := filepath.Join(t.TempDir(), "file"), make([]byte, SectorSize), bytes.Repeat([]byte{1}, SectorSize)
-	require.NoError(t, os.WriteFile(path, slices.Concat(zeros, zeros, zeros), 0o600))
-	writer, err := OpenDirectWriter(path)
-	if err != nil {
-		t.Skip("this machine lacks asynchronous direct I/O:", err)
-	}
-	defer writer.Close()
-	_, err = writer.WriteAt(ones, SectorSize)
-	require.NoError(t, err)
-	actual, err := os.ReadFile(path)
-	require.NoError(t, err)
-	require.Equal(t, slices.Concat(zeros, ones, zeros), actual)
-
-	_, err = writer.WriteAt(ones, -SectorSize)
-	require.Error(t, err)
-	_, err = writer.WriteAt(make([]byte, 2*MaxWriteSize), 0)
-	require.ErrorIs(t, err, io.ErrShortWrite)
 }

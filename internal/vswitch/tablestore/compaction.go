@@ -2,37 +2,60 @@ package tablestore
 
 import (
 	"errors"
-	"os"
+	"math/rand/v2"
 
 	"norvale.example/fabric/internal/platform/durable"
 	"norvale.example/fabric/internal/wire/flowtable"
 )
 
-// A compaction starts when less than 1/compactionDivisor of the ring is free for deltas.
-// 1/minRingFactor + 1/compactionDivisor < 1/2, so the snapshot with those deltas fits into the other half.
-const compactionDivisor = 12
-
 var errCompactionCanceled = errors.New("compaction is canceled")
 
-// A compaction encodes a snapshot, and prepares a larger file if necessary, while Save goes on appending deltas.
-// A Save waits only for its final write. A Save that exhausts the ring cancels it and writes a snapshot itself.
-type compaction struct {
-	table *flowtable.Table
-	// tail combines the records saved after table. Store.mutex guards it.
-	tail record
+// A compactionPolicy sizes rings, in sectors.
+type compactionPolicy struct {
+	minDeltaCapacity uint64
+	// maxLockedSectorCount is the largest snapshot that a compaction writes to the ring, for which a Save may have to wait.
+	// A larger one goes to a new file.
+	maxLockedSectorCount uint64
 }
 
-// updateCompaction follows each saved delta, which has led to table.
-func (s *Store) updateCompaction(table *flowtable.Table, saved *record) {
+var defaultCompactionPolicy = compactionPolicy{minDeltaCapacity: 1024, maxLockedSectorCount: 4096}
+
+// getDeltaCapacity returns how many sectors of deltas a new ring holds after its snapshot.
+func (p compactionPolicy) getDeltaCapacity(snapshotSectorCount uint64) uint64 {
+	return p.minDeltaCapacity + snapshotSectorCount/2
+}
+
+// canReuseRing reports whether snapshot leaves at least half the capacity of a new ring.
+func (p compactionPolicy) canReuseRing(ringSectorCount uint64, snapshot *record) bool {
+	return snapshot.countSectors()+p.getDeltaCapacity(snapshot.countSectors())/2 <= ringSectorCount/2
+}
+
+// A compaction writes a snapshot while Save goes on appending deltas. A Save waits only for its final write.
+// A Save that exhausts the ring cancels it and writes a snapshot itself.
+type compaction struct {
+	state State
+	// tail combines the records saved after state. Store.mutex guards it.
+	tail record
+	// isLocked is set once the compaction's goroutine holds Store.mutex.
+	isLocked bool
+}
+
+// scheduleCompaction follows a snapshot. Switches that apply the same changes would all compact during the same one without the jitter.
+func (s *Store) scheduleCompaction() {
+	freeSectorCount := s.countFreeSectors()
+	s.compactionPosition = s.endPosition + freeSectorCount*3/8 + rand.Uint64N(freeSectorCount*3/8+1)
+}
+
+// updateCompaction follows each saved delta, which has led to state.
+func (s *Store) updateCompaction(state State, saved *flowtable.Delta) {
 	switch {
 	case s.compaction != nil:
 		tail := &s.compaction.tail
-		updates := append(tail.delta.Updates, saved.delta.Updates...)
-		*tail = *saved
-		tail.delta.Updates = updates
-	case s.countFreeSectors() < s.sectorCount/compactionDivisor:
-		started := &compaction{table: table, tail: *saved}
-		started.tail.delta.Updates = nil
+		tail.delta.Version, tail.delta.Digest, tail.witness = saved.Version, saved.Digest, state.Witness
+		tail.delta.Updates = append(tail.delta.Updates, saved.Updates...)
+	case s.endPosition > s.compactionPosition:
+		unchanged := flowtable.Delta{BaseVersion: saved.Version, Version: saved.Version, Digest: saved.Digest}
+		started := &compaction{state: state, tail: record{delta: unchanged, witness: state.Witness}}
 		s.compaction = started
 		ringSectorCount := s.sectorCount
 		s.startGoroutine(func() { s.runCompaction(started, ringSectorCount) })
@@ -42,36 +65,57 @@ func (s *Store) updateCompaction(table *flowtable.Table, saved *record) {
 // runCompaction reports no error, because the stored state is intact after any. The Save that has to write the snapshot
 // instead reports it: the next one after a failed final write, and otherwise the one that exhausts the ring.
 func (s *Store) runCompaction(c *compaction, ringSectorCount uint64) {
-	snapshot := record{delta: c.table.EncodeSnapshot()}
-	isLocked := false
-	// lockStore also brings the snapshot up to date.
-	lockStore := func() error {
-		s.mutex.Lock()
-		if s.compaction != c {
-			s.mutex.Unlock()
-			return errCompactionCanceled
-		}
-		s.compaction, isLocked = nil, true
-		snapshot.delta.Version, snapshot.delta.Digest, snapshot.witness = c.tail.delta.Version, c.tail.delta.Digest, c.tail.witness
-		snapshot.delta.Updates = append(snapshot.delta.Updates, c.tail.delta.Updates...)
-		return nil
-	}
 	var err error
-	if snapshot.countSectors()*minRingFactor > ringSectorCount {
-		err = s.replaceFile(snapshot.countSectors(), func(file *os.File) (*record, error) {
-			if err := durable.SyncData(file); err != nil {
-				return nil, err
-			}
-			return &snapshot, lockStore()
-		})
-	} else if lockStore() == nil {
-		err = s.appendSnapshot(&snapshot)
+	snapshot := newSnapshotRecord(c.state)
+	if snapshot.countSectors() <= s.maxLockedSectorCount && s.canReuseRing(ringSectorCount, snapshot) {
+		err = s.compactInRing(c)
+	} else {
+		err = s.replaceFile(snapshot, func(pending *pendingFile) error { return s.appendTail(c, pending) })
 	}
-	if !isLocked {
+	if !c.isLocked {
 		return
 	}
-	if err != nil {
+	if err != nil && !errors.Is(err, errCompactionCanceled) {
 		s.closeFile()
 	}
 	s.mutex.Unlock()
+}
+
+// beginFinalWrite locks the store until runCompaction returns, so that the tail is complete.
+func (s *Store) beginFinalWrite(c *compaction) error {
+	s.mutex.Lock()
+	c.isLocked = true
+	if s.compaction != c {
+		return errCompactionCanceled
+	}
+	s.compaction = nil
+	return nil
+}
+
+// compactInRing writes the snapshot and the tail as one record, because the snapshot alone would undo acknowledged versions.
+func (s *Store) compactInRing(c *compaction) error {
+	updates := c.state.Table.EncodeSnapshot().Updates
+	if err := s.beginFinalWrite(c); err != nil {
+		return err
+	}
+	snapshot := c.tail
+	snapshot.delta.BaseVersion = 0
+	snapshot.delta.Updates = append(updates, c.tail.delta.Updates...)
+	if snapshot.countSectors() > s.sectorCount/2 {
+		return errCompactionCanceled // The next delta starts another compaction.
+	}
+	return s.appendSnapshot(&snapshot)
+}
+
+func (s *Store) appendTail(c *compaction, pending *pendingFile) error {
+	if err := durable.SyncData(pending.file); err != nil {
+		return err
+	}
+	if err := s.beginFinalWrite(c); err != nil {
+		return err
+	}
+	if c.tail.countSectors() > pending.countFreeSectors() {
+		return errCompactionCanceled
+	}
+	return writeRecord(pending, &pending.ring, &c.tail, nil)
 }

@@ -27,7 +27,7 @@ func (f *fixture) runCompactions() {
 
 // requireImage checks that a crash that leaves image loses nothing.
 func (f *fixture) requireImage(image []byte) {
-	actual, _, err := recoverTable(image, decodeHeader(f, image))
+	actual, _, err := recoverImage(image, decodeHeader(f, image))
 	require.NoError(f, err)
 	require.Equal(f, f.state.Table.EncodeSnapshot(), actual.Table.EncodeSnapshot())
 	require.Equal(f, f.state.Witness, actual.Witness)
@@ -36,9 +36,9 @@ func (f *fixture) requireImage(image []byte) {
 func TestCompactionIncludesLaterDeltasAndMayBeTorn(t *testing.T) {
 	f := newFixture(t)
 	require.NoError(t, f.savePorts(300))
-	for laterDeltaCount := range 6 {
+	for round := 0; f.store.snapshotPosition <= 2*f.store.sectorCount; round++ {
 		f.startCompaction(0)
-		for range laterDeltaCount {
+		for range round % 6 {
 			require.NoError(t, f.savePorts(2))
 		}
 		before, endPosition := f.readFile(), f.store.endPosition
@@ -51,12 +51,22 @@ func TestCompactionIncludesLaterDeltasAndMayBeTorn(t *testing.T) {
 		}
 		f.requireRecovery()
 	}
-	require.Greater(t, f.store.snapshotPosition, 2*f.store.sectorCount)
+}
+
+// newCompactingFixture has a pending compaction, which writes either a new file or to the ring.
+func newCompactingFixture(t *testing.T, needsNewFile bool) *fixture {
+	f := newFixture(t)
+	if needsNewFile {
+		f.store.maxLockedSectorCount = 0
+	}
+	f.startCompaction(0)
+	return f
 }
 
 func TestCompactionEnlargesTheFile(t *testing.T) {
 	f := newFixture(t)
-	f.startCompaction(200)
+	require.NoError(t, f.savePorts(0))
+	f.startCompaction(750)
 	require.NoError(t, f.savePorts(50))
 	require.EqualValues(t, minRingSectorCount, f.store.sectorCount)
 	f.runCompactions()
@@ -66,15 +76,39 @@ func TestCompactionEnlargesTheFile(t *testing.T) {
 	f.requireRecovery()
 }
 
+func TestLargeSnapshotGoesToANewFile(t *testing.T) {
+	for laterDeltaCount := range 3 {
+		f := newCompactingFixture(t, true)
+		for range laterDeltaCount {
+			require.NoError(t, f.savePorts(1))
+		}
+		f.runCompactions()
+		require.Equal(t, ring{sectorCount: minRingSectorCount, endPosition: 2}, f.store.ring)
+		f.requireRecovery()
+	}
+}
+
+func TestCompactionWhoseTailDoesNotFitIsRepeated(t *testing.T) {
+	f := newCompactingFixture(t, true)
+	f.store.minDeltaCapacity = 2
+	require.NoError(t, f.savePorts(100))
+	expected := f.readFile()
+	f.runCompactions()
+	require.Equal(t, expected, f.readFile())
+	require.NoError(t, f.savePorts(1))
+	f.runCompactions()
+	require.Less(t, f.store.sectorCount, uint64(minRingSectorCount))
+	f.requireRecovery()
+}
+
 func TestCanceledCompactionWritesNothing(t *testing.T) {
 	for name, cancel := range map[string]func(*fixture) error{
 		"rewrite":        func(f *fixture) error { return f.store.Rewrite(f.state) },
-		"exhausted ring": func(f *fixture) error { return f.savePorts(600) },
+		"exhausted ring": func(f *fixture) error { return f.savePorts(1200) },
 		"discard":        func(f *fixture) error { return f.store.Discard() },
 	} {
-		for _, portCount := range []int{0, 200} {
-			f := newFixture(t)
-			f.startCompaction(portCount)
+		for _, needsNewFile := range []bool{false, true} {
+			f := newCompactingFixture(t, needsNewFile)
 			require.NoError(t, cancel(f), name)
 			expected, expectedErr := os.ReadFile(f.store.path)
 			f.runCompactions()
@@ -100,7 +134,7 @@ func TestFailedCompactionKeepsTheStoredTable(t *testing.T) {
 
 func TestSavesAreDurableDuringConcurrentCompactions(t *testing.T) {
 	f, random := newFixture(t), rand.New(rand.NewPCG(1, 2))
-	f.store.startGoroutine = f.store.compactions.Go
+	f.store.startGoroutine = f.store.goroutines.Go
 	for index := range 600 {
 		require.NoError(t, f.savePorts(random.IntN(12)))
 		if index%30 == 0 {

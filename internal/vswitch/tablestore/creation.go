@@ -2,54 +2,77 @@ package tablestore
 
 import (
 	"encoding/binary"
+	"io"
 	"os"
 
 	"norvale.example/fabric/internal/platform/durable"
 )
 
-// replaceFile creates a file whose ring is sized for a snapshot of snapshotSectorCount sectors. It calls getSnapshot
-// after it has written the unused sectors, and needs s.mutex only from then on. The snapshot may have become longer.
-func (s *Store) replaceFile(snapshotSectorCount uint64, getSnapshot func(*os.File) (*record, error)) error {
-	created := ring{sectorCount: max(minRingSectorCount, snapshotSectorCount*newRingFactor), endPosition: snapshotSectorCount}
+// maxUnsyncedSize bounds the data of a new file behind which the sync of a delta can queue.
+const maxUnsyncedSize = 16 << 20
+
+// A pendingFile is a store file that has not yet replaced the current one.
+type pendingFile struct {
+	file *os.File
+	ring
+	unsyncedSize int
+}
+
+// WriteAt implements io.WriterAt.
+func (p *pendingFile) WriteAt(data []byte, offset int64) (int, error) {
+	count, err := p.file.WriteAt(data, offset)
+	p.unsyncedSize += count
+	if err == nil && p.unsyncedSize >= maxUnsyncedSize {
+		p.unsyncedSize = 0
+		err = durable.SyncData(p.file)
+	}
+	return count, err
+}
+
+// replaceFile creates a file that starts with snapshot, and calls finish before it renames that file.
+// It needs s.mutex only from then on.
+func (s *Store) replaceFile(snapshot *record, finish func(*pendingFile) error) error {
+	snapshotSectorCount := snapshot.countSectors()
+	pending := &pendingFile{ring: ring{sectorCount: 2 * (snapshotSectorCount + s.getDeltaCapacity(snapshotSectorCount))}}
 	err := durable.ReplaceFile(s.path, 0o600, func(file *os.File) error {
-		if err := writeUnusedSectors(file, created); err != nil {
+		pending.file = file
+		if err := s.writeHeader(pending); err != nil {
 			return err
 		}
-		snapshot, err := getSnapshot(file)
-		if err != nil {
+		if err := writeRecord(pending, &pending.ring, snapshot, nil); err != nil {
 			return err
 		}
-		created.endPosition = snapshot.countSectors()
-		return s.writeHeaderAndSnapshot(file, created.sectorCount, snapshot)
+		if err := writeUnusedSectors(pending, pending.ring); err != nil {
+			return err
+		}
+		return finish(pending)
 	})
 	if err != nil {
 		return err
 	}
-	s.closeFile()
-	if err := s.openFile(); err != nil {
-		return err
+	if replaced := s.file; replaced != nil {
+		s.goroutines.Go(func() { replaced.Close() }) // That frees its blocks, which takes long for a large file.
 	}
-	s.ring = created
-	return nil
+	return s.openFile(pending.ring)
 }
 
-func writeUnusedSectors(file *os.File, created ring) (err error) {
-	const batchSectorCount = 64
+func (s *Store) writeHeader(pending *pendingFile) error {
+	header, err := s.buildHeader(pending.file, pending.sectorCount)
+	if err != nil {
+		return err
+	}
+	sector := make([]byte, sectorSize)
+	if _, err := binary.Encode(sector[checksumSize:], binary.LittleEndian, header); err != nil {
+		return err
+	}
+	return writeSectors(pending, sector, 0)
+}
+
+func writeUnusedSectors(file io.WriterAt, created ring) (err error) {
+	const batchSectorCount = 128
 	unused := make([]byte, batchSectorCount*sectorSize)
 	for position := created.endPosition; position < created.sectorCount && err == nil; position += batchSectorCount {
 		err = writeSectors(file, unused[:min(batchSectorCount, created.sectorCount-position)*sectorSize], created.getSectorIndex(position))
 	}
 	return err
-}
-
-func (s *Store) writeHeaderAndSnapshot(file *os.File, ringSectorCount uint64, snapshot *record) error {
-	header, err := s.buildHeader(file, ringSectorCount)
-	if err != nil {
-		return err
-	}
-	headerSector := make([]byte, sectorSize)
-	if _, err := binary.Encode(headerSector[checksumSize:], binary.LittleEndian, header); err != nil {
-		return err
-	}
-	return writeSectors(file, appendSectors(headerSector, snapshot.encode(), 0), 0)
 }

@@ -60,29 +60,16 @@ type recordLabel struct {
 	// position counts the sectors written to the ring before the record.
 	position uint64
 	size     uint64
-	// hash distinguishes a torn record from the one that took its position after recovery.
-	hash uint64
+	// nonce distinguishes a torn record from the one that took its position after recovery.
+	nonce uint64
 }
 
 func getLabel(sector []byte) recordLabel {
-	return recordLabel{position: getInteger(sector, 1), size: getInteger(sector, 2), hash: getInteger(sector, 3)}
+	return recordLabel{position: getInteger(sector, 1), size: getInteger(sector, 2), nonce: getInteger(sector, 3)}
 }
 
 func countSectors(recordSize uint64) uint64 {
 	return (recordSize + sectorPayloadSize - 1) / sectorPayloadSize
-}
-
-// appendSectors splits an encoded record into labelled sectors without checksums.
-func appendSectors(buffer, encoded []byte, position uint64) []byte {
-	hash := xxh3.Hash(encoded)
-	buffer = slices.Grow(buffer, int(countSectors(uint64(len(encoded))))*sectorSize)
-	for part := range slices.Chunk(encoded, sectorPayloadSize) {
-		var sector [sectorSize]byte
-		putIntegers(sector[checksumSize:], position, uint64(len(encoded)), hash)
-		copy(sector[sectorHeaderSize:], part)
-		buffer = append(buffer, sector[:]...)
-	}
-	return buffer
 }
 
 // A record holds one delta. A snapshot is a delta from the empty table.
@@ -91,19 +78,32 @@ type record struct {
 	snapshotPosition uint64
 	delta            flowtable.Delta
 	witness          []byte
+	// table, if set, is encoded before delta.Updates while the record is written. That takes tableSize bytes.
+	table     *flowtable.Table
+	tableSize int
 }
 
-func (r *record) countSectors() uint64 {
-	return countSectors(uint64(recordHeaderSize + len(r.witness) + len(r.delta.Updates)))
+func newSnapshotRecord(state State) *record {
+	table := state.Table
+	return &record{
+		delta: flowtable.Delta{Version: table.Version(), Digest: table.Digest()}, witness: state.Witness,
+		table: table, tableSize: table.ComputeSnapshotSize(),
+	}
 }
 
-func (r *record) encode() []byte {
-	var header [recordHeaderSize]byte
+func (r *record) getSize() uint64 {
+	return uint64(recordHeaderSize + len(r.witness) + r.tableSize + len(r.delta.Updates))
+}
+
+func (r *record) countSectors() uint64 { return countSectors(r.getSize()) }
+
+func (r *record) encodeHeader() (header [recordHeaderSize]byte) {
 	putIntegers(header[:], r.snapshotPosition, r.delta.BaseVersion, r.delta.Version,
 		r.delta.Digest.High, r.delta.Digest.Low, uint64(len(r.witness)))
-	return slices.Concat(header[:], r.witness, r.delta.Updates)
+	return header
 }
 
+// decodeRecord accepts any start of a record that includes the witness.
 func decodeRecord(encoded []byte) (record, error) {
 	if len(encoded) < recordHeaderSize || getInteger(encoded, 5) > uint64(len(encoded)-recordHeaderSize) {
 		return record{}, fmt.Errorf("record of %d bytes is truncated", len(encoded))

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -19,15 +20,30 @@ var (
 	ErrIncompatible = errors.New("table store has another format, host or cluster")
 )
 
-// A recovery reads the contents of a store file.
+// errIncomplete is the only error that a torn write causes.
+var errIncomplete = errors.New("record is incomplete")
+
+// readSectorCount is the size of one read, and of one part of a record. The first part must hold the witness.
+const readSectorCount = 256
+
+// A recovery reads a store file, with memory that does not depend on its size.
 type recovery struct {
-	contents []byte
+	file io.ReaderAt
 	ring
+	// batch holds the sectors from batchIndex on, whose checksums are valid.
+	batch      []byte
+	batchIndex uint64
+	// lastPosition and previousPosition are the two highest record positions in any sector's label.
+	lastPosition, previousPosition uint64
+	part                           []byte
 }
 
-// recoverTable replays contents, whose header must equal expected.
-func recoverTable(contents []byte, expected fileHeader) (State, ring, error) {
-	r := recovery{contents: contents}
+// recoverTable replays file, whose header must equal expected.
+func recoverTable(file io.ReaderAt, fileSize int64, expected fileHeader) (State, ring, error) {
+	if fileSize < 2*sectorSize {
+		return State{}, ring{}, fmt.Errorf("%w: file has only %d bytes", ErrDamaged, fileSize)
+	}
+	r := recovery{file: file, ring: ring{sectorCount: uint64(fileSize/sectorSize - 1)}, batch: make([]byte, 0, readSectorCount*sectorSize)}
 	if err := r.verifySectors(); err != nil {
 		return State{}, ring{}, fmt.Errorf("%w: %w", ErrDamaged, err)
 	}
@@ -68,25 +84,56 @@ func parseHeader(sector []byte) (header fileHeader, err error) {
 	return header, err
 }
 
-func (r *recovery) getSector(sectorIndex uint64) []byte {
-	return r.contents[sectorIndex*sectorSize:][:sectorSize]
+// readSector returns a sector that is valid until the next call.
+func (r *recovery) readSector(sectorIndex uint64) ([]byte, error) {
+	if sectorIndex < r.batchIndex || sectorIndex >= r.batchIndex+uint64(len(r.batch)/sectorSize) {
+		if err := r.readBatch(sectorIndex); err != nil {
+			return nil, err
+		}
+	}
+	return r.batch[(sectorIndex-r.batchIndex)*sectorSize:][:sectorSize], nil
 }
 
-func (r *recovery) verifySectors() error {
-	if len(r.contents) < 2*sectorSize {
-		return fmt.Errorf("file has only %d bytes", len(r.contents))
+func (r *recovery) readBatch(sectorIndex uint64) error {
+	r.batchIndex = sectorIndex
+	r.batch = r.batch[:min(readSectorCount, r.sectorCount+1-sectorIndex)*sectorSize]
+	if _, err := r.file.ReadAt(r.batch, int64(sectorIndex*sectorSize)); err != nil {
+		return err
 	}
-	r.sectorCount = uint64(len(r.contents)/sectorSize - 1)
-	for sectorIndex := range r.sectorCount + 1 {
-		if !hasValidChecksum(r.getSector(sectorIndex), sectorIndex) {
+	for sector := range slices.Chunk(r.batch, sectorSize) {
+		if !hasValidChecksum(sector, sectorIndex) {
 			return fmt.Errorf("checksum mismatch in sector %d", sectorIndex)
+		}
+		sectorIndex++
+	}
+	return nil
+}
+
+// verifySectors also finds the last two records.
+func (r *recovery) verifySectors() error {
+	for index := range r.sectorCount {
+		sector, err := r.readSector(1 + index)
+		if err != nil {
+			return err
+		}
+		switch position := getLabel(sector).position; {
+		case position > math.MaxInt64:
+			return fmt.Errorf("sector %d has position=%d", 1+index, position)
+		case position > r.lastPosition:
+			r.lastPosition, r.previousPosition = position, r.lastPosition
+		case position < r.lastPosition:
+			r.previousPosition = max(r.previousPosition, position)
 		}
 	}
 	return nil
 }
 
 func (r *recovery) verifyHeader(expected fileHeader) error {
-	header, err := parseHeader(r.getSector(0))
+	sector, err := r.readSector(0)
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrDamaged, err)
+	}
+	header, err := parseHeader(sector)
 	hasExpectedFormats := header.FormatVersion == expected.FormatVersion && header.EntryFormatVersion == expected.EntryFormatVersion
 	switch {
 	case !hasExpectedFormats || header.Owner != expected.Owner:
@@ -102,48 +149,66 @@ func (r *recovery) verifyHeader(expected fileHeader) error {
 	}
 }
 
-// readRecord returns the record that starts at position, if all its sectors were written.
-func (r *recovery) readRecord(position uint64) (record, error) {
-	label := getLabel(r.getSector(r.getSectorIndex(position)))
-	if label.position != position || label.size > r.sectorCount*sectorPayloadSize {
-		return record{}, fmt.Errorf("no record starts at position %d", position)
+// readRecord returns the record that starts at position without its updates, and the position after it.
+// It passes the updates to addUpdates in parts.
+func (r *recovery) readRecord(position uint64, addUpdates func([]byte)) (decoded record, endPosition uint64, err error) {
+	sector, err := r.readSector(r.getSectorIndex(position))
+	if err != nil {
+		return record{}, 0, err
 	}
-	encoded := make([]byte, 0, countSectors(label.size)*sectorPayloadSize)
-	for offset := range countSectors(label.size) {
-		sector := r.getSector(r.getSectorIndex(position + offset))
-		if getLabel(sector) != label {
-			return record{}, fmt.Errorf("record at position %d lacks sector %d", position, offset)
+	label := getLabel(sector)
+	if label.position != position || label.size == 0 || label.size > r.sectorCount*sectorPayloadSize {
+		return record{}, 0, fmt.Errorf("%w: none starts at position %d", errIncomplete, position)
+	}
+	part, err := r.readPart(label, 0)
+	if err == nil {
+		decoded, err = decodeRecord(part)
+	}
+	if err != nil {
+		return record{}, 0, err
+	}
+	addUpdates(decoded.delta.Updates)
+	decoded.witness, decoded.delta.Updates = slices.Clone(decoded.witness), nil
+	for offset := uint64(readSectorCount); offset < countSectors(label.size); offset += readSectorCount {
+		part, err := r.readPart(label, offset)
+		if err != nil {
+			return record{}, 0, err
 		}
-		encoded = append(encoded, sector[sectorHeaderSize:]...)
+		addUpdates(part)
 	}
-	return decodeRecord(encoded[:label.size])
+	return decoded, position + countSectors(label.size), nil
 }
 
-// findLastPosition returns the highest record position below limit in any sector's label.
-func (r *recovery) findLastPosition(limit uint64) (last uint64) {
-	for sectorIndex := range r.sectorCount {
-		if position := getLabel(r.getSector(1 + sectorIndex)).position; position < limit {
-			last = max(last, position)
+// readPart returns the payload of up to readSectorCount sectors of a record. It is valid until the next call.
+func (r *recovery) readPart(label recordLabel, firstOffset uint64) ([]byte, error) {
+	r.part = r.part[:0]
+	for offset := firstOffset; offset < min(firstOffset+readSectorCount, countSectors(label.size)); offset++ {
+		sector, err := r.readSector(r.getSectorIndex(label.position + offset))
+		if err != nil {
+			return nil, err
 		}
+		if getLabel(sector) != label {
+			return nil, fmt.Errorf("%w: position %d lacks sector %d", errIncomplete, label.position, offset)
+		}
+		r.part = append(r.part, sector[sectorHeaderSize:][:min(sectorPayloadSize, label.size-offset*sectorPayloadSize)]...)
 	}
-	return last
+	return r.part, nil
 }
 
 // locateRecords sets the ring's positions from the newest complete record.
 func (r *recovery) locateRecords() error {
-	startedPosition := r.findLastPosition(1 << 63)
-	position := startedPosition
-	newest, err := r.readRecord(position)
-	if err != nil {
+	ignoreUpdates := func([]byte) {}
+	newest, endPosition, err := r.readRecord(r.lastPosition, ignoreUpdates)
+	if errors.Is(err, errIncomplete) {
 		// Only the write in progress can be torn, so its predecessor must be complete.
-		position = r.findLastPosition(startedPosition)
-		if newest, err = r.readRecord(position); err != nil {
-			return err
-		}
+		newest, endPosition, err = r.readRecord(r.previousPosition, ignoreUpdates)
 	}
-	r.snapshotPosition, r.endPosition = newest.snapshotPosition, position+newest.countSectors()
-	if r.endPosition < startedPosition {
-		return fmt.Errorf("records between positions %d and %d are missing", r.endPosition, startedPosition)
+	if err != nil {
+		return err
+	}
+	r.snapshotPosition, r.endPosition = newest.snapshotPosition, endPosition
+	if r.endPosition < r.lastPosition {
+		return fmt.Errorf("records between positions %d and %d are missing", r.endPosition, r.lastPosition)
 	}
 	return nil
 }
@@ -152,21 +217,19 @@ func (r *recovery) replayRecords(hostID uint64) (State, error) {
 	if err := r.locateRecords(); err != nil {
 		return State{}, err
 	}
-	var combined flowtable.Delta
-	var witness []byte
+	applier := flowtable.NewTable(hostID).BeginDelta()
+	var last record
 	for position := r.snapshotPosition; position < r.endPosition; {
-		next, err := r.readRecord(position)
+		next, endPosition, err := r.readRecord(position, applier.AddUpdates)
 		if err != nil {
 			return State{}, err
 		}
-		if next.delta.BaseVersion != combined.Version {
+		if next.delta.BaseVersion != last.delta.Version {
 			return State{}, fmt.Errorf("record at position %d has base_version=%d, expected %d",
-				position, next.delta.BaseVersion, combined.Version)
+				position, next.delta.BaseVersion, last.delta.Version)
 		}
-		combined.Version, combined.Digest, witness = next.delta.Version, next.delta.Digest, next.witness
-		combined.Updates = append(combined.Updates, next.delta.Updates...)
-		position += next.countSectors()
+		last, position = next, endPosition
 	}
-	table, err := flowtable.NewTable(hostID).Apply(combined)
-	return State{Table: table, Witness: slices.Clone(witness)}, err
+	table, err := applier.Finish(flowtable.Delta{Version: last.delta.Version, Digest: last.delta.Digest})
+	return State{Table: table, Witness: last.witness}, err
 }

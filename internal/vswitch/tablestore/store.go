@@ -20,7 +20,6 @@ package tablestore
 import (
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"path/filepath"
 	"strings"
@@ -36,11 +35,8 @@ const (
 	// FileName names the store file within its directory.
 	FileName = "table"
 
-	minRingSectorCount = 255
-	// A new ring is newRingFactor times the size of its snapshot, and is replaced
-	// when it is less than minRingFactor times the size of a later one.
-	newRingFactor = 6
-	minRingFactor = 3
+	// deltaBufferSize holds the sectors of a typical delta.
+	deltaBufferSize = 8 * sectorSize
 	// retryInterval limits how often a failed store tries to write a new file.
 	retryInterval = time.Second
 )
@@ -62,20 +58,20 @@ type Store struct {
 	directory *durable.Directory
 	path      string
 	owner     Owner
-	// compactions tracks the goroutines of runCompaction, and startGoroutine starts one.
-	compactions    sync.WaitGroup
+	compactionPolicy
+	// goroutines are those that Close waits for. startGoroutine starts that of a compaction.
+	goroutines     sync.WaitGroup
 	startGoroutine func(func())
 
 	// mutex guards the fields below against a compaction, and is held during writes to file.
 	mutex sync.Mutex
 	// compaction is the only one that may still write, or nil.
 	compaction *compaction
-	file       *os.File // nil while no table is stored in a writable file.
-	// direct is a cheaper way to write small records. It is nil where the kernel, the
-	// file system or the disk does not support it.
-	direct *linux.DirectWriter
+	// compactionPosition is the end position above which a compaction starts.
+	compactionPosition uint64
+	file               *os.File // nil while no table is stored in a writable file.
 	ring
-	sectorBuffer [sectorSize]byte
+	deltaBuffer []byte
 
 	// readOnlyTable is the table in a file that Load could not open for writing.
 	readOnlyTable *flowtable.Table
@@ -91,24 +87,23 @@ func Open(directoryPath string, owner Owner) (*Store, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open table store: %w", err)
 	}
-	store := &Store{directory: directory, path: filepath.Join(directoryPath, FileName), owner: owner}
-	store.startGoroutine = store.compactions.Go
+	store := &Store{
+		directory: directory, path: filepath.Join(directoryPath, FileName), owner: owner,
+		compactionPolicy: defaultCompactionPolicy, deltaBuffer: linux.AllocateAligned(deltaBufferSize),
+	}
+	store.startGoroutine = store.goroutines.Go
 	return store, nil
 }
 
 // Close releases the store.
 func (s *Store) Close() error {
-	s.compactions.Wait()
+	s.goroutines.Wait()
 	s.closeFile()
 	return s.directory.Close()
 }
 
 func (s *Store) closeFile() {
 	s.compaction = nil
-	if s.direct != nil {
-		s.direct.Close()
-		s.direct = nil
-	}
 	if s.file != nil {
 		s.file.Close()
 		s.file, s.ring = nil, ring{}
@@ -147,7 +142,7 @@ func (s *Store) recoverFile() (State, error) {
 		return State{}, err
 	}
 	defer file.Close()
-	contents, err := os.ReadFile(s.path)
+	info, err := file.Stat()
 	if err != nil {
 		return State{}, err
 	}
@@ -155,25 +150,23 @@ func (s *Store) recoverFile() (State, error) {
 	if err != nil {
 		return State{}, err
 	}
-	state, recovered, err := recoverTable(contents, expected)
+	state, recovered, err := recoverTable(file, info.Size(), expected)
 	if err != nil {
 		return State{}, err
 	}
 	// A killed process can leave its last record or rename in the page cache only.
 	syncErr := errors.Join(durable.SyncData(file), durable.SyncDirectory(s.directory.Path()))
-	switch {
-	case syncErr != nil: // The table is intact. The next Save writes a new file, or reports the failure.
-	case s.openFile() != nil:
+	// After syncErr the table is intact. The next Save writes a new file, or reports the failure.
+	if syncErr == nil && s.openFile(recovered) != nil {
 		s.readOnlyTable = state.Table
-	default:
-		s.ring = recovered
 	}
 	return state, nil
 }
 
-func (s *Store) openFile() (err error) {
-	s.direct, _ = linux.OpenDirectWriter(s.path)
-	s.file, err = os.OpenFile(s.path, os.O_WRONLY, 0)
+func (s *Store) openFile(contents ring) (err error) {
+	s.ring = contents
+	s.scheduleCompaction()
+	s.file, err = linux.OpenForSectorWrites(s.path)
 	return err
 }
 
@@ -242,57 +235,36 @@ func (s *Store) writeState(state State, delta *flowtable.Delta) error {
 		}
 		next := record{snapshotPosition: s.snapshotPosition, delta: *delta, witness: state.Witness}
 		if next.countSectors() <= s.countFreeSectors() {
-			return s.appendDelta(state.Table, &next)
+			return s.appendDelta(state, &next)
 		}
 	}
 	s.compaction = nil
-	snapshot := record{delta: state.Table.EncodeSnapshot(), witness: state.Witness}
-	if snapshot.countSectors()*minRingFactor > s.sectorCount {
-		return s.replaceFile(snapshot.countSectors(), func(*os.File) (*record, error) { return &snapshot, nil })
+	snapshot := newSnapshotRecord(state)
+	if s.file != nil && s.canReuseRing(s.sectorCount, snapshot) {
+		return s.appendSnapshot(snapshot)
 	}
-	return s.appendSnapshot(&snapshot)
+	return s.replaceFile(snapshot, func(*pendingFile) error { return nil })
 }
 
-// appendDelta saves the record that leads to table.
-func (s *Store) appendDelta(table *flowtable.Table, next *record) error {
+// appendDelta saves the record that leads to state.
+func (s *Store) appendDelta(state State, next *record) error {
 	if err := s.appendRecord(next); err != nil {
 		return err
 	}
-	s.updateCompaction(table, next)
+	s.updateCompaction(state, &next.delta)
 	return nil
 }
 
 func (s *Store) appendSnapshot(snapshot *record) error {
 	snapshot.snapshotPosition = s.endPosition
+	defer s.scheduleCompaction()
 	return s.appendRecord(snapshot)
 }
 
 // appendRecord returns once next is durable.
 func (s *Store) appendRecord(next *record) error {
-	sectors := appendSectors(s.sectorBuffer[:0], next.encode(), s.endPosition)
-	var writer io.WriterAt = s.file
-	isSynchronous := s.direct != nil && len(sectors) <= linux.MaxWriteSize
-	if isSynchronous {
-		writer = s.direct
-	}
-	for len(sectors) > 0 {
-		sectorIndex := s.getSectorIndex(s.endPosition)
-		size := min(len(sectors), int(s.sectorCount+1-sectorIndex)*sectorSize)
-		if err := writeSectors(writer, sectors[:size], sectorIndex); err != nil {
-			return err
-		}
-		sectors = sectors[size:]
-		s.endPosition += uint64(size / sectorSize)
-	}
-	s.snapshotPosition = next.snapshotPosition
-	if isSynchronous {
-		return nil
+	if err := writeRecord(s.file, &s.ring, next, s.deltaBuffer); err != nil {
+		return err
 	}
 	return durable.SyncData(s.file)
-}
-
-func writeSectors(file io.WriterAt, sectors []byte, sectorIndex uint64) error {
-	setChecksums(sectors, sectorIndex)
-	_, err := file.WriteAt(sectors, int64(sectorIndex*sectorSize))
-	return err
 }

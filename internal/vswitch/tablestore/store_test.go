@@ -6,7 +6,9 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -18,6 +20,15 @@ import (
 )
 
 var testOwner = Owner{ClusterID: 7, HostID: 1}
+
+// testPolicy makes rings fill quickly. A table of one sector gets minRingSectorCount sectors.
+var testPolicy = compactionPolicy{minDeltaCapacity: 63, maxLockedSectorCount: 100}
+
+const minRingSectorCount = 128
+
+func recoverImage(image []byte, expected fileHeader) (State, ring, error) {
+	return recoverTable(bytes.NewReader(image), int64(len(image)), expected)
+}
 
 type fixture struct {
 	testing.TB
@@ -44,6 +55,7 @@ func (f *fixture) reopenStore(owner Owner) (_ State, err error) {
 	}
 	f.store, err = Open(f.directory, owner)
 	require.NoError(f, err)
+	f.store.compactionPolicy = testPolicy
 	f.store.startGoroutine, f.compactions = func(run func()) { f.compactions = append(f.compactions, run) }, nil
 	return f.store.Load()
 }
@@ -114,7 +126,7 @@ func TestTornWriteRecoversThePreviousVersionAnywhereInTheRing(t *testing.T) {
 		f.state.Table = table
 		require.NoError(t, f.store.Save(f.state, &delta))
 		images := listTornImages(before, f.readFile())
-		actual, _, err := recoverTable(images[int(delta.Version)%len(images)], decodeHeader(t, before))
+		actual, _, err := recoverImage(images[int(delta.Version)%len(images)], decodeHeader(t, before))
 		require.NoError(t, err)
 		require.Equal(t, delta.BaseVersion, actual.Table.Version())
 		f.requireRecovery()
@@ -146,6 +158,30 @@ func TestFileGrowsWithTheTable(t *testing.T) {
 	require.Greater(t, f.store.sectorCount, uint64(minRingSectorCount))
 }
 
+func countAllocatedBytes(run func()) int {
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	run()
+	runtime.ReadMemStats(&after)
+	return int(after.TotalAlloc - before.TotalAlloc)
+}
+
+func TestLargeTableIsWrittenInBatchesAcrossTheEndOfTheRing(t *testing.T) {
+	var entries []flowtable.Entry
+	for portID := range uint64(1000) {
+		entries = append(entries, flowtabletest.NewPort(1, 1+portID, 1, strings.Repeat("g", 4000)).Encode())
+	}
+	set, _ := flowtable.NewEntrySet(1).Apply(entries, nil)
+	f := newFixture(t)
+	for version := range uint64(4) {
+		f.state = State{Table: flowtable.BuildTable(testOwner.HostID, 1+version, set), Witness: []byte("witness")}
+		allocatedSize := countAllocatedBytes(func() { require.NoError(t, f.store.Save(f.state, nil)) })
+		require.Less(t, allocatedSize, set.Size()/2)
+		f.requireRecovery()
+	}
+	require.Greater(t, f.store.endPosition, f.store.sectorCount)
+}
+
 func TestDamageNeverRecoversAnEarlierVersion(t *testing.T) {
 	f := newFixture(t)
 	require.NoError(t, f.savePorts(1))
@@ -170,7 +206,7 @@ func TestDamageNeverRecoversAnEarlierVersion(t *testing.T) {
 		images[fmt.Sprint("flipped bit at offset ", offset)] = image
 	}
 	for name, image := range images {
-		_, _, err := recoverTable(image, decodeHeader(t, intact))
+		_, _, err := recoverImage(image, decodeHeader(t, intact))
 		require.ErrorIs(t, err, ErrDamaged, name)
 	}
 	require.NoError(t, os.WriteFile(f.store.path, images["truncated"], 0o600))
@@ -236,7 +272,7 @@ func FuzzRecoverTable(f *testing.F) {
 		image := slices.Clone(intact)
 		copy(image[sectorSize:], sectors)
 		setChecksums(image, 0)
-		if state, _, err := recoverTable(image, decodeHeader(t, intact)); err != nil {
+		if state, _, err := recoverImage(image, decodeHeader(t, intact)); err != nil {
 			require.ErrorIs(t, err, ErrDamaged)
 		} else {
 			require.NoError(t, state.Table.Audit())
