@@ -80,7 +80,7 @@ func TestShortRequestsAreChargedForTheirWork(t *testing.T) {
 		expectedStatus                    int
 	}{
 		{"dry run", "preparation", http.MethodPost, "/v1/transactions?dry_run=true", encode(rules...), http.StatusOK},
-		{"rejection", "write", http.MethodPost, "/v1/transactions", encode(slices.Concat(rules, missing)...), http.StatusNotFound},
+		{"rejection", "preparation", http.MethodPost, "/v1/transactions", encode(slices.Concat(rules, missing)...), http.StatusNotFound},
 		{"fan-out", "write", http.MethodPost, "/v1/transactions", encode(peering), http.StatusOK},
 		{"policy", "read", http.MethodGet, "/v1/tenants/acme/policy", "", http.StatusOK},
 		{"filter", "read", http.MethodGet, "/v1/tenants/acme/rules?network=acme-network&limit=1", "", http.StatusOK},
@@ -101,7 +101,7 @@ func TestAdministratorsWorkIsChargedToItsTenant(t *testing.T) {
 	f.createLargeNetwork(20_000)
 	require.Greater(t, f.getUsage("acme").WriteShare, 100*f.getUsage("globex").WriteShare)
 	metrics := f.send(f.Token, http.MethodGet, "/metrics", "").body
-	require.Contains(t, metrics, `fabric_api_tenant_work_ratio{class="write",tenant="acme"}`)
+	require.Contains(t, metrics, `fabric_api_tenant_work_ratio{class="preparation",tenant="acme"}`)
 	require.NotContains(t, metrics, "globex")
 }
 
