@@ -10,7 +10,7 @@ var IndexCorruptions = map[string]func(*Table){
 	"addresses":   func(t *Table) { deleteFirstKey(&getFirstSegment(t).portsByAddress) },
 	"peers":       func(t *Table) { deleteFirstKey(&getFirstSegment(t).peersByAddress) },
 	"rules":       func(t *Table) { getFirstSegment(t).classifiers[Ingress].chunks = nil },
-	"bounds":      func(t *Table) { getFirstSegment(t).classifiers[Ingress].chunks[0].fields[portField].starts[1]++ },
+	"bounds":      func(t *Table) { getFirstSegment(t).classifiers[Ingress].chunks[0].rules[0].bounds[portField].lower++ },
 	"local ports": func(t *Table) { deleteFirstKey(&t.localPorts) },
 }
 
