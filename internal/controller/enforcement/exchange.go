@@ -15,8 +15,8 @@ const (
 	// maxReportDelay is how long an acknowledgment waits for the other local switches of its
 	// change, so that a change normally costs one report from each replica.
 	maxReportDelay    = 10 * time.Millisecond
-	keepaliveInterval = 500 * time.Millisecond
-	reportTimeout     = 4 * keepaliveInterval
+	keepaliveInterval = 50 * time.Millisecond
+	reportTimeout     = 2 * time.Second
 	// Beyond maxReportRate per second, the acknowledgments of several changes share a report.
 	maxReportRate  = 1000
 	maxReportBurst = 32

@@ -2,6 +2,7 @@ package enforcement
 
 import (
 	"slices"
+	"time"
 
 	"norvale.example/fabric/internal/controller/intent"
 )
@@ -74,11 +75,16 @@ func (t *Tracker) mergeVersions(received peerReport) (isConsumed bool) {
 	if uint64(t.history.GetHash(anchorVersion)) != report.AnchorHash {
 		return true
 	}
+	hasAdvanced := false
 	for i, hostID := range report.HostIds {
 		if version := report.Versions[i]; version > t.getAppliedVersion(hostID) {
 			t.advanceHost(t.getOrAddHost(hostID), version)
 			t.relayVersion(hostID, version)
+			hasAdvanced = true
 		}
+	}
+	if hasAdvanced {
+		t.streams[streamSource{replicaName: received.replicaName}].lastAdvanceTime = time.Now()
 	}
 	t.handleQueryFields(received)
 	return true

@@ -21,9 +21,10 @@ var localSource = streamSource{replicaName: LocalReplica}
 
 // A streamTable holds the switch streams of one replica.
 type streamTable struct {
-	byHostID       map[uint64]*Stream
-	lastReportTime time.Time
-	isSuspended    bool // The replica is silent, so its streams count as disconnected.
+	byHostID        map[uint64]*Stream
+	lastReportTime  time.Time
+	lastAdvanceTime time.Time // When a report last raised an applied version.
+	isSuspended     bool      // The replica is silent, so its streams count as disconnected.
 }
 
 func newStreamTable() *streamTable {

@@ -33,19 +33,21 @@ func (r *Reconciler) announceReplicas(announced *protocol.ReplicaList) *protocol
 		r.mutex.Lock()
 		sessions := slices.Collect(maps.Values(r.attached))
 		r.mutex.Unlock()
-		for _, s := range sessions {
-			s.send(&protocol.ReplicaMessage{ReplicaList: current})
-		}
+		broadcastMessage(sessions, &protocol.ReplicaMessage{ReplicaList: current})
 	}
 	return current
 }
 
 // rebalance redirects a few idle switches to the replica that has the fewest.
 func (r *Reconciler) rebalance() {
-	if _, staleness := r.getStaleness(); staleness > maxHeartbeatInterval {
+	if _, staleness := r.getStaleness(); staleness > heartbeatInterval {
 		return
 	}
-	address, count := planRedirects(r.config.Tracker.CountStreams(), r.config.Source.ListSwitchAddresses())
+	streamCounts := r.config.Tracker.CountStreams()
+	for _, replicaName := range r.config.Tracker.ListSilentReplicas(time.Now()) {
+		delete(streamCounts, replicaName)
+	}
+	address, count := planRedirects(streamCounts, r.config.Source.ListSwitchAddresses())
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.metrics.redirects.Add(float64(r.closeSessions(count, (*session).isIdle, redirectError{address})))

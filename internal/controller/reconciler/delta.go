@@ -113,7 +113,6 @@ func (r *Reconciler) recordAcknowledgment(s *session, acknowledgment *protocol.A
 			r.config.Tracker.RecordAcknowledgment(s.host.ID, acknowledgment.Version)
 		}
 	}
-	r.heartbeats.recordRoundTrip(now.Sub(s.sentTime))
 	s.tunnelMTU = acknowledgment.TunnelMtu
 	s.isAwaitingAcknowledgment, s.isTransferring = false, false
 	if s.hasOverflowed {

@@ -18,6 +18,7 @@ var errStopping = errors.New("the replica is stopping")
 // still get deltas. It returns once none is attached, no other replica is active, or ctx ends.
 func (r *Reconciler) HandOverSwitches(ctx context.Context) {
 	r.isStopping.Store(true)
+	r.closeStandbys()
 	ticks := time.Tick(handoverInterval)
 	for len(r.config.Tracker.CountStreams()) > 1 && r.closeHandoverBatch() {
 		select {

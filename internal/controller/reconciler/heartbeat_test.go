@@ -2,7 +2,6 @@ package reconciler
 
 import (
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -15,7 +14,7 @@ func TestOnlyAnIsolatedReplicaReportsItselfStaleEarly(t *testing.T) {
 	f.confirmationAge.Store(int64(age))
 	s := f.startSwitch(1)
 	require.False(t, f.reconciler.updateIsolation())
-	require.False(t, f.reconciler.heartbeats.isIsolated.Load())
+	require.False(t, f.reconciler.isIsolated.Load())
 
 	f.contactAge.Store(int64(age))
 	s.ReceiveUntil(func(message *protocol.ReplicaMessage) bool { return message.GetRemainingFreshness() <= 0 })
@@ -27,29 +26,16 @@ func TestFirstHeartbeatIsDueAtProcessStart(t *testing.T) {
 	require.True(t, new(session).needsHeartbeat(0, maxReportedStaleness))
 }
 
-func TestHeartbeatIntervalGrowsWithSessionsAndStarvation(t *testing.T) {
-	var policy heartbeatPolicy
-	now := time.Unix(1, 0)
-	scanAfter := func(delay time.Duration, sessionCount int) time.Duration {
-		now = now.Add(delay)
-		policy.updateInterval(sessionCount, now)
-		return policy.getInterval()
-	}
-	require.Equal(t, minHeartbeatInterval, scanAfter(scanInterval, 1000))
-	require.Equal(t, 300*time.Millisecond, scanAfter(scanInterval, 3000))
-	require.Equal(t, maxHeartbeatInterval, scanAfter(2*starvationDelay, 1))
-	for range starvationDuration/scanInterval - 1 {
-		require.Equal(t, maxHeartbeatInterval, scanAfter(scanInterval, 1))
-	}
-	require.Equal(t, minHeartbeatInterval, scanAfter(scanInterval, 1))
+func TestRequestedHeartbeatIsDueAtOnce(t *testing.T) {
+	f := newFixture(t)
+	s := &session{reconciler: f.reconciler}
+	offset, staleness := f.reconciler.getStaleness()
+	s.stampLiveness(new(protocol.ReplicaMessage))
+	require.False(t, s.needsHeartbeat(offset, staleness))
+	s.requestHeartbeat()
+	require.True(t, s.needsHeartbeat(offset, staleness))
 
-	for latePeriod, expected := range map[int]time.Duration{2: maxHeartbeatInterval, 20: minHeartbeatInterval} {
-		for range 4 * lateShareSampleCount / latePeriod {
-			policy.recordRoundTrip(2 * starvationDelay)
-			for range latePeriod - 1 {
-				policy.recordRoundTrip(time.Millisecond)
-			}
-		}
-		require.Equal(t, expected, scanAfter(scanInterval, 1))
-	}
+	connected := f.startSwitch(1)
+	connected.Send(new(protocol.SwitchMessage))
+	f.waitForAppliedVersion(1, connected.Synchronize(f.putRules(1, 1, 1)).Version)
 }

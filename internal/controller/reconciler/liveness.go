@@ -11,7 +11,7 @@ import (
 
 const (
 	// One scan serves all sessions, so a delta resets no timer.
-	scanInterval = 10 * time.Millisecond
+	scanInterval = 20 * time.Millisecond
 	// A session that was sent no delta for emptyDeltaInterval gets an empty one, which advances
 	// its version and shows that the switch still answers.
 	emptyDeltaInterval = 2500 * time.Millisecond
@@ -25,17 +25,16 @@ var processStart = time.Now()
 
 func (r *Reconciler) runMaintenance(ctx context.Context) {
 	scanTicks, balanceTicks, decayTicks := time.Tick(scanInterval), time.Tick(balanceInterval), time.Tick(loadTimeConstant)
+	stallTicks := time.Tick(stallCheckInterval)
 	var announced *protocol.ReplicaList
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case <-scanTicks:
-			var heartbeat protocol.ReplicaMessage
-			var frame []byte
-			for _, s := range r.scanSessions() {
-				frame = s.sendFromBuffer(frame, &heartbeat)
-			}
+			broadcastMessage(r.scanSessions(), new(protocol.ReplicaMessage))
+		case <-stallTicks:
+			r.reportStalledStreams()
 		case now := <-decayTicks:
 			r.mutex.Lock()
 			r.loads.deleteDecayed(now)
@@ -54,7 +53,6 @@ func (r *Reconciler) scanSessions() (heartbeatSessions []*session) {
 	now := processStart.Add(offset)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.heartbeats.updateInterval(len(r.sessions), now)
 	for s := range r.sessions {
 		if isNewlyIsolated || s.needsHeartbeat(offset, staleness) {
 			heartbeatSessions = append(heartbeatSessions, s)

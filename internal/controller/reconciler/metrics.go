@@ -6,7 +6,7 @@ import (
 )
 
 type metrics struct {
-	switches                                                     prometheus.Gauge
+	switches, standbys                                           prometheus.Gauge
 	sentMessages, receivedMessages                               prometheus.Counter
 	deltas, deltaBytes, acknowledgments                          prometheus.Counter
 	resyncs, resyncEntries, resyncSentBytes, resyncReceivedBytes prometheus.Counter
@@ -21,6 +21,9 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 	return &metrics{
 		switches: factory.NewGauge(prometheus.GaugeOpts{
 			Name: "fabric_reconciler_switches", Help: "Switches that this replica serves.",
+		}),
+		standbys: factory.NewGauge(prometheus.GaugeOpts{
+			Name: "fabric_reconciler_standby_connections", Help: "Switches that are ready to fail over to this replica without a handshake.",
 		}),
 		sentMessages:     newCounter("fabric_reconciler_sent_messages_total", "Messages of all kinds sent to switches."),
 		receivedMessages: newCounter("fabric_reconciler_received_messages_total", "Messages of all kinds received from switches."),

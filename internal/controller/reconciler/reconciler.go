@@ -101,7 +101,7 @@ type Reconciler struct {
 	metrics      *metrics
 	handshakes   handshakeLimiter
 	chunkPermits chan struct{}
-	heartbeats   heartbeatPolicy
+	isIsolated   atomic.Bool
 	isStopping   atomic.Bool
 
 	mutex     sync.Mutex // Also guards the mutable fields of every session.
@@ -109,6 +109,7 @@ type Reconciler struct {
 	witness   []byte
 	sessions  map[*session]struct{}       // Every stream that has sent its Hello.
 	attached  map[uint64]*session         // By host id: the stream that may acknowledge for the host.
+	standbys  map[uint64]*session         // By host id: the connection that awaits a Hello.
 	forgotten map[intent.Machine]*session // The streams of unregistered machines that keep their tables.
 	processes map[uint64]*processHistory  // By host id.
 	verdicts  map[uint64][]intent.Verdict // Of registered hosts, by id.
@@ -125,6 +126,7 @@ func New(config Config) *Reconciler {
 		chunkPermits: newChunkPermits(),
 		sessions:     map[*session]struct{}{},
 		attached:     map[uint64]*session{},
+		standbys:     map[uint64]*session{},
 		forgotten:    map[intent.Machine]*session{},
 		processes:    map[uint64]*processHistory{},
 		scheduler:    newScheduler(),

@@ -189,7 +189,7 @@ func TestHeldSwitchGetsHeartbeatsButNoDelta(t *testing.T) {
 	s.Connect(f.address)
 	f.waitForState(1, enforcement.StreamState_RESTORE_HOLD)
 	f.putRules(1, 1, 1)
-	for range (emptyDeltaInterval+emptyDeltaJitter)/minHeartbeatInterval + 4 {
+	for range (emptyDeltaInterval+emptyDeltaJitter)/heartbeatInterval + 4 {
 		message, err := s.Receive()
 		require.NoError(t, err)
 		require.Nil(t, message.Delta)

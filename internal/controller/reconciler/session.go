@@ -43,7 +43,6 @@ type session struct {
 	processID               uint64
 	hasPrivilegedTunnelPort bool
 	acceptsChunks           bool
-	acceptsHedgeTimeout     bool
 	acceptTime              time.Time
 	timerJitter             time.Duration // Spreads the empty deltas of sessions that one change synchronized.
 
@@ -67,6 +66,7 @@ type session struct {
 	sentVersion              uint64
 	sentTime                 time.Time
 	isAwaitingAcknowledgment bool
+	stallReportTime          time.Time // When a standby was last told that its host's stream is stalled.
 	tunnelMTU                uint32
 	hello                    *protocol.Hello // Retained only for a forgotten machine.
 }
@@ -98,7 +98,8 @@ func (r *Reconciler) serveConnection(ctx context.Context, tcp *net.TCPConn) {
 }
 
 func (s *session) receiveHello(tcp *net.TCPConn) (*protocol.Hello, error) {
-	defer time.AfterFunc(responseTimeout, func() { s.cancel(context.DeadlineExceeded) }).Stop()
+	timeout := time.AfterFunc(responseTimeout, func() { s.cancel(context.DeadlineExceeded) })
+	defer timeout.Stop()
 	connection, err := newQueuedConnection(tcp)
 	if err != nil {
 		return nil, err
@@ -115,6 +116,10 @@ func (s *session) receiveHello(tcp *net.TCPConn) (*protocol.Hello, error) {
 	}
 	s.reader = framing.NewReader(s.connection, protocol.MaxMessageSize)
 	message, err := s.receiveMessage()
+	if err == nil && message.Standby != nil {
+		timeout.Stop()
+		message, err = s.serveStandby()
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -125,7 +130,7 @@ func (s *session) receiveHello(tcp *net.TCPConn) (*protocol.Hello, error) {
 	s.tunnelAddress = netip.AddrPortFrom(tcp.RemoteAddr().(*net.TCPAddr).AddrPort().Addr().Unmap(), uint16(hello.TunnelPort))
 	s.featureLevel, s.softwareVersion = hello.FeatureLevel, sanitizeText(hello.SoftwareVersion)
 	s.processID, s.hasPrivilegedTunnelPort = hello.ProcessId, hello.HasPrivilegedTunnelPort
-	s.acceptsChunks, s.acceptsHedgeTimeout = hello.AcceptsChunks, hello.AcceptsHedgeTimeout
+	s.acceptsChunks = hello.AcceptsChunks
 	return hello, nil
 }
 
@@ -148,8 +153,10 @@ func (s *session) serve(hello *protocol.Hello) error {
 			if s.isRenewing.CompareAndSwap(false, true) {
 				go s.renewCertificate(message.CertificateRequest)
 			}
+		case message.SizeVT() == 0:
+			s.requestHeartbeat()
 		default:
-			err = errors.New("expected an acknowledgment, a pending write, a diagnostic response or a certificate request")
+			err = errors.New("expected an acknowledgment, a pending write, a diagnostic response or a request")
 		}
 		if err != nil {
 			return err
@@ -209,6 +216,13 @@ func (s *session) sendFromBuffer(buffer []byte, message *protocol.ReplicaMessage
 		s.cancel(err)
 	}
 	return buffer
+}
+
+func broadcastMessage(sessions []*session, message *protocol.ReplicaMessage) {
+	var frame []byte
+	for _, s := range sessions {
+		frame = s.sendFromBuffer(frame, message)
+	}
 }
 
 func sanitizeText(text string) string {

@@ -4,6 +4,7 @@
 // table, persists it, publishes it and acknowledges it. When that stream's
 // replica becomes silent or stale, the agent opens streams to other replicas
 // without closing it. The first stream to deliver a fresh message remains.
+// An idle standby connection to a second replica saves that failover its handshake.
 //
 // Invariants:
 //   - The published version never decreases, and no failure withdraws a table. Only a replica's
@@ -122,6 +123,7 @@ func New(config Config) *Agent {
 	a.processID = 1 + rand.Uint64N(math.MaxUint64)
 	a.storeRetry = time.NewTimer(storeRetryInterval)
 	a.storeRetry.Stop()
+	a.replicas.standbyState = newStandbyState()
 	a.replicas.setMembers(config.ReplicaAddresses)
 	return a
 }
@@ -144,6 +146,8 @@ func (a *Agent) Run(ctx context.Context) {
 			a.publishStoredTable()
 		case <-a.storeRetry.C:
 			a.retryStore()
+		case <-a.replicas.standbyTimer.C:
+			a.openStandby(ctx)
 		case <-auditTicks:
 			a.auditTable()
 		}
@@ -168,7 +172,11 @@ func (a *Agent) openNextStream(ctx context.Context) {
 	defer a.unlock()
 	if opened := a.replicas.openStream(ctx); opened != nil {
 		a.counters[counterConnectionAttempts].Add(1)
-		a.goroutines.Go(func() { a.runStream(opened) })
+		if opened.isStandbyReady {
+			a.goroutines.Go(func() { _ = a.sendHello(opened) }) // A write error reaches the stream's reader too.
+		} else {
+			a.goroutines.Go(func() { a.runStream(opened, a.sendHello) })
+		}
 	}
 }
 

@@ -1,7 +1,6 @@
 package agent
 
 import (
-	"cmp"
 	"context"
 	"log/slog"
 	"net"
@@ -43,17 +42,19 @@ type harness struct {
 	agent *Agent
 
 	// The test's goroutine holds the mutex except during advanceClock.
-	mutex    sync.Mutex
-	source   *flowtabletest.Source
-	modes    map[string]replicaMode
-	streams  []*fakeStream
-	hellos   []*protocol.Hello
-	received []*protocol.SwitchMessage
-	reports  []appliedreport.Report
-	steps    []string
-	storeErr error
-	// hedgeTimeout is 0 for replicas of feature level 1.
-	hedgeTimeout time.Duration
+	mutex     sync.Mutex
+	source    *flowtabletest.Source
+	modes     map[string]replicaMode
+	streams   []*fakeStream
+	standbys  []*fakeStream
+	dialCount int
+	hellos    []*protocol.Hello
+	received  []*protocol.SwitchMessage
+	reports   []appliedreport.Report
+	steps     []string
+	storeErr  error
+	// featureLevel is 0 for replicas of the previous release.
+	featureLevel uint32
 	// byteDelay, the time to transmit one byte to the agent, and duringSave are set before the agent starts.
 	byteDelay  time.Duration
 	duringSave func()
@@ -64,6 +65,7 @@ type fakeStream struct {
 	address       string
 	version       uint64
 	isSynced      bool
+	isStandby     bool
 	isLost        bool // A partition has dropped packets, and TCP has backed off.
 	heartbeatTime time.Time
 	injected      []*protocol.ReplicaMessage
@@ -179,7 +181,7 @@ func (h *harness) GetCounters() client.HostCounters {
 
 func (h *harness) dialReplica(ctx context.Context, address string) (net.Conn, error) {
 	var mode replicaMode
-	h.runLocked(func() { mode = h.modes[address] })
+	h.runLocked(func() { mode, h.dialCount = h.modes[address], h.dialCount+1 })
 	switch mode {
 	case modeStopped:
 		return nil, syscall.ECONNREFUSED
@@ -197,7 +199,11 @@ func (h *harness) dialReplica(ctx context.Context, address string) (net.Conn, er
 }
 
 func (h *harness) serveStream(ctx context.Context, connection net.Conn, s *fakeStream) {
-	defer h.runLocked(func() { h.streams = slices.DeleteFunc(h.streams, func(other *fakeStream) bool { return other == s }) })
+	isSame := func(other *fakeStream) bool { return other == s }
+	defer h.runLocked(func() {
+		h.streams, h.standbys = slices.DeleteFunc(h.streams, isSame), slices.DeleteFunc(h.standbys, isSame)
+	})
+	startSender := sync.OnceFunc(func() { go h.sendMessages(ctx, connection, s) })
 	reader := framing.NewReader(connection, protocol.MaxMessageSize)
 	for {
 		message := new(protocol.SwitchMessage)
@@ -209,7 +215,14 @@ func (h *harness) serveStream(ctx context.Context, connection net.Conn, s *fakeS
 			switch {
 			case message.Hello != nil:
 				s.version, h.hellos, h.streams = message.Hello.Version, append(h.hellos, message.Hello), append(h.streams, s)
-				go h.sendMessages(ctx, connection, s)
+				s.isStandby, h.standbys = false, slices.DeleteFunc(h.standbys, isSame)
+				startSender()
+			case message.Standby != nil:
+				s.isStandby, h.standbys = true, append(h.standbys, s)
+				s.injected = append(s.injected, &protocol.ReplicaMessage{StandbyStatus: new(protocol.StandbyStatus)})
+				startSender()
+			case message.SizeVT() == 0:
+				s.heartbeatTime = time.Time{}
 			case message.Acknowledgment != nil:
 				h.steps = append(h.steps, "acknowledge")
 			}
@@ -242,6 +255,8 @@ func (h *harness) buildMessage(s *fakeStream) *protocol.ReplicaMessage {
 		return nil
 	case len(s.injected) > 0:
 		message, s.injected = s.injected[0], s.injected[1:]
+	case s.isStandby:
+		return nil
 	case mode == modeRefusing:
 		message.Disconnect = &protocol.Disconnect{Reason: "refused"}
 	case mode == modeHealthy && (!s.isSynced || s.version < h.source.Version):
@@ -258,7 +273,7 @@ func (h *harness) buildMessage(s *fakeStream) *protocol.ReplicaMessage {
 	if mode == modeStale {
 		message.StalenessMilliseconds = 60_000
 	}
-	message.HedgeTimeoutMilliseconds = uint32(h.hedgeTimeout.Milliseconds())
-	s.heartbeatTime = time.Now().Add(cmp.Or(h.hedgeTimeout/3, heartbeatInterval))
+	message.FeatureLevel = h.featureLevel
+	s.heartbeatTime = time.Now().Add(heartbeatInterval)
 	return message
 }

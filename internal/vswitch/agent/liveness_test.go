@@ -11,24 +11,6 @@ import (
 	"norvale.example/fabric/internal/wire/protocol"
 )
 
-const testHedgeTimeout = 300 * time.Millisecond
-
-func TestSilentReplicaIsLeftAfterItsHedgeTimeout(t *testing.T) {
-	for _, mode := range []replicaMode{modePaused, modePartitioned} {
-		runWithHarness(t, func(t *testing.T, h *harness) {
-			h.hedgeTimeout = testHedgeTimeout
-			h.startAgent(t)
-			h.advanceClock(time.Minute)
-			require.Len(t, h.hellos, 1)
-			h.modes[h.streams[0].address] = mode
-			h.source.AddPorts(1)
-			h.advanceClock(testHedgeTimeout + 2*replicaTick)
-			require.EqualValues(t, 2, h.getLastReport().Version)
-			require.Len(t, h.streams, 1)
-		})
-	}
-}
-
 func TestRedirectToASilentReplicaIsHedgedSoon(t *testing.T) {
 	for _, mode := range []replicaMode{modePaused, modePartitioned} {
 		runWithHarness(t, func(t *testing.T, h *harness) {
@@ -40,21 +22,6 @@ func TestRedirectToASilentReplicaIsHedgedSoon(t *testing.T) {
 			require.EqualValues(t, 2, h.getLastReport().Version)
 		})
 	}
-}
-
-func TestRepeatedSilenceCausesBoundedHandshakes(t *testing.T) {
-	runWithHarness(t, func(t *testing.T, h *harness) {
-		h.hedgeTimeout = testHedgeTimeout
-		h.startAgent(t)
-		for range time.Minute / time.Second {
-			h.setAllModes(modePaused)
-			h.advanceClock(time.Second / 2)
-			require.True(t, h.agent.GetStatus().IsSynchronized)
-			h.setAllModes(modeHealthy)
-			h.advanceClock(time.Second / 2)
-		}
-		require.LessOrEqual(t, len(h.hellos), 1+earlyHedgeBurst+int(time.Minute/earlyHedgeInterval))
-	})
 }
 
 func TestSlowResyncIsDownloadedOnceFromOneReplica(t *testing.T) {
@@ -94,24 +61,24 @@ func TestChunksAreAppliedOnlyWithTheirDelta(t *testing.T) {
 
 func TestStalledWriteIsReportedOnlyToAReplicaThatAcceptsIt(t *testing.T) {
 	const stallDuration = 5 * time.Second
-	for _, hedgeTimeout := range []time.Duration{0, testHedgeTimeout} {
+	for _, featureLevel := range []uint32{0, protocol.FeatureLevel} {
 		runWithHarness(t, func(t *testing.T, h *harness) {
 			var delay atomic.Int64
-			h.hedgeTimeout = hedgeTimeout
+			h.featureLevel = featureLevel
 			h.duringSave = func() { time.Sleep(time.Duration(delay.Load())) }
 			h.startAgent(t)
 			// A goroutine that waits for the agent's mutex stops the virtual clock, so the stall avoids the other timers.
-			h.advanceClock(storedTableTimeout)
+			h.advanceClock(max(storedTableTimeout, 2*minStandbyDelay))
 			expected := stallDuration
-			if hedgeTimeout == 0 {
+			if featureLevel == 0 {
 				expected = heartbeatInterval
 			}
 			delay.Store(int64(expected))
 			h.source.AddPorts(1)
 			h.advanceClock(expected / 2)
 			waiting, _ := h.agent.status.getPendingWrite()
-			require.Equal(t, hedgeTimeout > 0, waiting != nil)
-			if hedgeTimeout > 0 {
+			require.Equal(t, featureLevel > 0, waiting != nil)
+			if featureLevel > 0 {
 				require.Greater(t, h.received[len(h.received)-1].PendingWrite.GetElapsedMilliseconds(), uint32(2000))
 			}
 			h.advanceClock(expected)

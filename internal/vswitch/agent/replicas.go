@@ -38,11 +38,6 @@ const (
 	// Former members are dialed only then.
 	outageThreshold = 3 * time.Second
 
-	// A hedge is early if the latest message is still fresh. A switch earns one every earlyHedgeInterval and saves up to
-	// earlyHedgeBurst, which bounds the handshakes that packet loss or starved processes can cause.
-	earlyHedgeInterval = 15 * time.Second
-	earlyHedgeBurst    = 4
-
 	minRetryInterval = 100 * time.Millisecond
 	maxRetryInterval = 600 * time.Millisecond // Jitter adds up to half.
 )
@@ -60,6 +55,8 @@ type replica struct {
 	lastUseTime time.Time
 	retryTime   time.Time
 	backoff     backoff.ExponentialBackOff
+	// lastContactTime is when the latest standby was opened or the latest stream ended.
+	lastContactTime time.Time
 	// lastFailure suppresses repeated log lines.
 	lastFailure string
 }
@@ -80,8 +77,7 @@ type replicaSet struct {
 	freshUntil time.Time
 	// hedgeTime is the earliest time to open another stream. hedgeTime <= freshUntil.
 	hedgeTime time.Time
-	// earlyHedgeTime is when the next early hedge is allowed.
-	earlyHedgeTime time.Time
+	standbyState
 }
 
 // addReplica returns the replica at address. A new one gets a random index,
@@ -115,7 +111,7 @@ func (s *replicaSet) scheduleAttempt(delay time.Duration) {
 	s.timer.Reset(delay)
 }
 
-// openStream returns a stream for the caller to run, or nil if none is due.
+// openStream returns a new stream or the ready standby for the caller to start, or nil if none is due.
 func (s *replicaSet) openStream(ctx context.Context) *stream {
 	now := time.Now()
 	if now.Before(s.attemptTime) {
@@ -136,10 +132,11 @@ func (s *replicaSet) openStream(ctx context.Context) *stream {
 		s.scheduleAttempt(s.getIdleDuration(now))
 		return nil
 	}
-	if now.Before(s.freshUntil) {
-		s.earlyHedgeTime = now.Add(max(s.earlyHedgeTime.Sub(now), -(earlyHedgeBurst-1)*earlyHedgeInterval) + earlyHedgeInterval)
+	selected.stream = s.takeStandby(selected)
+	if selected.stream == nil {
+		selected.stream = newStream(ctx, selected)
 	}
-	selected.stream = newStream(ctx, selected, now.Add(dialTimeout))
+	selected.stream.deadline = now.Add(dialTimeout)
 	if s.isRedirected {
 		selected.stream.maxHedgeDelay = redirectHedgeDelay
 	}
@@ -170,14 +167,15 @@ func (s *replicaSet) getIdleDuration(now time.Time) time.Duration {
 	return duration
 }
 
-// selectReplica returns the preferred replica, or else the least recently used available one.
+// selectReplica returns an available replica: the preferred one, that of the standby, or else the least recently used one.
 func (s *replicaSet) selectReplica(now time.Time) (selected *replica) {
 	for _, candidate := range s.replicas {
 		switch {
 		case now.Before(s.getAvailableTime(candidate)):
 		case candidate == s.preferred:
 			return candidate
-		case selected == nil || candidate.lastUseTime.Before(selected.lastUseTime):
+		case s.hasReadyStandby(selected):
+		case selected == nil || s.hasReadyStandby(candidate) || candidate.lastUseTime.Before(selected.lastUseTime):
 			selected = candidate
 		}
 	}
@@ -203,17 +201,13 @@ func (s *replicaSet) recordTransfer(current *stream) {
 }
 
 // recordMessage notes a message with the given remaining freshness. A fresh message closes all other streams.
-// hedgeTimeout, unless it is 0, is the silence after which to hedge early.
-func (s *replicaSet) recordMessage(current *stream, freshness, hedgeTimeout time.Duration) {
+func (s *replicaSet) recordMessage(current *stream, freshness time.Duration) {
 	now := time.Now()
 	wasStale := current.isStale
 	current.deadline, current.isStale = now.Add(silenceTimeout), freshness <= 0
 	if !current.isStale {
 		s.freshUntil = now.Add(freshness)
 		s.hedgeTime = s.freshUntil
-		if hedgeTimeout > 0 && !now.Before(s.earlyHedgeTime) {
-			s.hedgeTime = now.Add(min(freshness, hedgeTimeout))
-		}
 		for _, known := range s.replicas {
 			if known.stream != nil && known.stream != current {
 				s.closeStream(known.stream, errReplaced)
@@ -228,6 +222,7 @@ func (s *replicaSet) recordMessage(current *stream, freshness, hedgeTimeout time
 func (s *replicaSet) closeStream(closed *stream, cause error) {
 	closed.cancel(cause)
 	closed.replica.stream, closed.replica.lastUseTime = nil, time.Now()
+	closed.replica.lastContactTime = closed.replica.lastUseTime
 }
 
 // recordFailure closes a stream that ended by itself, and tries another replica at once.

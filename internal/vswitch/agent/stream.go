@@ -31,12 +31,14 @@ type stream struct {
 	maxHedgeDelay  time.Duration    // Until the first message.
 	isStale        bool
 	isSynchronized bool
+	isExtended     bool // See protocol.ReplicaMessage.IsExtended.
+	isStandbyReady bool // The replica has confirmed the stream as a standby.
 }
 
-func newStream(ctx context.Context, target *replica, deadline time.Time) *stream {
+func newStream(ctx context.Context, target *replica) *stream {
 	ctx, cancel := context.WithCancelCause(ctx)
 	return &stream{
-		replica: target, ctx: ctx, cancel: cancel, deadline: deadline, maxHedgeDelay: rejoinHedgeDelay,
+		replica: target, ctx: ctx, cancel: cancel, maxHedgeDelay: rejoinHedgeDelay,
 		certificates: make(chan *protocol.CertificateResponse, 1),
 	}
 }
@@ -45,10 +47,13 @@ func (s *stream) sendMessage(message *protocol.SwitchMessage) error {
 	return framing.WriteMessage(s.connection, message)
 }
 
-func (a *Agent) runStream(s *stream) {
-	err := a.exchangeMessages(s)
+func (a *Agent) runStream(s *stream, sendFirstMessage func(*stream) error) {
+	err := a.exchangeMessages(s, sendFirstMessage)
 	a.mutex.Lock()
 	defer a.unlock()
+	if s == a.replicas.standby {
+		a.replicas.closeStandby()
+	}
 	if s.ctx.Err() == nil {
 		a.replicas.recordFailure(s, err)
 	}
@@ -62,12 +67,12 @@ func (a *Agent) runStream(s *stream) {
 	}
 }
 
-func (a *Agent) exchangeMessages(s *stream) (err error) {
+func (a *Agent) exchangeMessages(s *stream, sendFirstMessage func(*stream) error) (err error) {
 	if s.connection, err = a.config.Dial(s.ctx, s.replica.address); err != nil {
 		return err
 	}
 	context.AfterFunc(s.ctx, func() { s.connection.Close() })
-	if err := a.sendHello(s); err != nil {
+	if err := sendFirstMessage(s); err != nil {
 		return err
 	}
 	reader := framing.NewReader(s.connection, protocol.MaxMessageSize)
@@ -110,11 +115,11 @@ func (a *Agent) sendHello(s *stream) error {
 	return s.sendMessage(&protocol.SwitchMessage{Hello: hello})
 }
 
-// updateReplicas calls record under the mutex, unless s has been closed.
+// updateReplicas calls record under the mutex, unless s is the standby or has been closed.
 func (a *Agent) updateReplicas(s *stream, record func(*stream)) {
 	a.mutex.Lock()
 	defer a.unlock()
-	if s.ctx.Err() == nil {
+	if s.ctx.Err() == nil && s != a.replicas.standby {
 		record(s)
 	}
 }
@@ -127,6 +132,9 @@ func (a *Agent) handleMessage(s *stream, message *protocol.ReplicaMessage) (*pro
 	if err := s.ctx.Err(); err != nil {
 		return nil, err
 	}
+	if message.StandbyStatus != nil || s.table == nil {
+		return nil, a.handleStandbyStatus(s, message.StandbyStatus)
+	}
 	if disconnect := message.Disconnect; disconnect != nil {
 		if address := disconnect.RedirectAddress; address != "" && address != s.replica.address && !a.config.UseStaticReplicas {
 			a.replicas.preferred = a.replicas.addReplica(address)
@@ -134,15 +142,12 @@ func (a *Agent) handleMessage(s *stream, message *protocol.ReplicaMessage) (*pro
 		}
 		return nil, fmt.Errorf("replica closed the stream: %s", disconnect.Reason)
 	}
-	hedgeTimeout := time.Duration(message.HedgeTimeoutMilliseconds) * time.Millisecond
-	if message.Delta != nil && hedgeTimeout > 0 {
+	s.isExtended = message.IsExtended()
+	if message.Delta != nil && s.isExtended {
 		a.status.setWaitingStream(s)
 	}
-	if s.assembler.HasChunks() {
-		hedgeTimeout = 0 // A hedge that wins would discard the chunks.
-	}
 	// Freshness counts from the end of processing, so that a slow disk is not taken for a silent replica.
-	defer a.replicas.recordMessage(s, message.GetRemainingFreshness(), hedgeTimeout)
+	defer a.replicas.recordMessage(s, message.GetRemainingFreshness())
 	if message.Outdated != nil {
 		a.discardOutdatedTable(s, message.Outdated)
 	}
@@ -209,6 +214,8 @@ func (a *Agent) handleDelta(s *stream, delta *protocol.Delta, isFresh bool) (*pr
 	if !s.isSynchronized {
 		s.isSynchronized, s.replica.lastFailure = true, ""
 		s.replica.backoff.Reset()
+		a.replicas.standbyBackoff.Reset()
+		a.replicas.scheduleStandby()
 		a.counters[counterResyncs].Add(1)
 		a.config.Logger.Info("synchronized", "replica", s.replica.address, "version", delta.Version, "update_bytes", len(delta.Updates))
 	}

@@ -2,6 +2,8 @@
 // frame, over mutual TLS.
 //
 //	switch                               replica
+//	Standby                          -->                   (only on a connection opened in advance)
+//	                                 <-- StandbyStatus ...
 //	Hello (version, segment digests) -->
 //	                                 <-- Outdated          (only if the host acknowledged a later version)
 //	                                 <-- EntryHashRequest  (only if a segment differs)
@@ -43,16 +45,18 @@ func (m *ReplicaMessage) GetRemainingFreshness() time.Duration {
 	return StalenessLimit - time.Duration(m.StalenessMilliseconds)*time.Millisecond
 }
 
+// IsExtended reports whether the sender accepts a Standby, a PendingWrite and a heartbeat request.
+func (m *ReplicaMessage) IsExtended() bool { return m.FeatureLevel >= 2 }
+
 // NewHello returns a Hello with this release's format versions and the digests of table.
 func NewHello(table *flowtable.Table) *Hello {
 	return &Hello{
-		ProtocolVersion:     Version,
-		EntryFormatVersion:  flowtable.FormatVersion,
-		FeatureLevel:        FeatureLevel,
-		AcceptsChunks:       true,
-		AcceptsHedgeTimeout: true,
-		Version:             table.Version(),
-		Segments:            EncodeDigests(table.Segments()),
+		ProtocolVersion:    Version,
+		EntryFormatVersion: flowtable.FormatVersion,
+		FeatureLevel:       FeatureLevel,
+		AcceptsChunks:      true,
+		Version:            table.Version(),
+		Segments:           EncodeDigests(table.Segments()),
 	}
 }
 

@@ -79,7 +79,8 @@ func (DiagnosticKind) EnumDescriptor() ([]byte, []int) {
 	return file_internal_wire_protocol_stream_proto_rawDescGZIP(), []int{0}
 }
 
-// SwitchMessage is a message from a switch to a replica. Exactly one field is set.
+// SwitchMessage is a message from a switch to a replica. At most one field is set.
+// With none it requests a heartbeat, which only a replica of feature level 2 accepts.
 type SwitchMessage struct {
 	state              protoimpl.MessageState `protogen:"open.v1"`
 	Hello              *Hello                 `protobuf:"bytes,1,opt,name=hello,proto3" json:"hello,omitempty"`
@@ -88,6 +89,7 @@ type SwitchMessage struct {
 	DiagnosticResponse *DiagnosticResponse    `protobuf:"bytes,4,opt,name=diagnostic_response,json=diagnosticResponse,proto3" json:"diagnostic_response,omitempty"`
 	CertificateRequest *CertificateRequest    `protobuf:"bytes,5,opt,name=certificate_request,json=certificateRequest,proto3" json:"certificate_request,omitempty"`
 	PendingWrite       *PendingWrite          `protobuf:"bytes,6,opt,name=pending_write,json=pendingWrite,proto3" json:"pending_write,omitempty"`
+	Standby            *Standby               `protobuf:"bytes,7,opt,name=standby,proto3" json:"standby,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -164,6 +166,13 @@ func (x *SwitchMessage) GetPendingWrite() *PendingWrite {
 	return nil
 }
 
+func (x *SwitchMessage) GetStandby() *Standby {
+	if x != nil {
+		return x.Standby
+	}
+	return nil
+}
+
 // ReplicaMessage is a message from a replica to a switch. At most one message field is set.
 // With none it is a heartbeat, which advances no version and gets no reply.
 type ReplicaMessage struct {
@@ -180,10 +189,11 @@ type ReplicaMessage struct {
 	Hold                  *Hold                `protobuf:"bytes,9,opt,name=hold,proto3" json:"hold,omitempty"`
 	// A part of the updates of the next Delta, which has the rest. It can end within an update.
 	UpdateChunk []byte `protobuf:"bytes,10,opt,name=update_chunk,json=updateChunk,proto3" json:"update_chunk,omitempty"`
-	// The silence after which the switch should dial another replica too. 0 if the replica has feature level 1.
-	HedgeTimeoutMilliseconds uint32 `protobuf:"varint,11,opt,name=hedge_timeout_milliseconds,json=hedgeTimeoutMilliseconds,proto3" json:"hedge_timeout_milliseconds,omitempty"`
-	unknownFields            protoimpl.UnknownFields
-	sizeCache                protoimpl.SizeCache
+	// The highest feature level that the replica supports. 0 stands for 1.
+	FeatureLevel  uint32         `protobuf:"varint,11,opt,name=feature_level,json=featureLevel,proto3" json:"feature_level,omitempty"`
+	StandbyStatus *StandbyStatus `protobuf:"bytes,12,opt,name=standby_status,json=standbyStatus,proto3" json:"standby_status,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReplicaMessage) Reset() {
@@ -286,11 +296,102 @@ func (x *ReplicaMessage) GetUpdateChunk() []byte {
 	return nil
 }
 
-func (x *ReplicaMessage) GetHedgeTimeoutMilliseconds() uint32 {
+func (x *ReplicaMessage) GetFeatureLevel() uint32 {
 	if x != nil {
-		return x.HedgeTimeoutMilliseconds
+		return x.FeatureLevel
 	}
 	return 0
+}
+
+func (x *ReplicaMessage) GetStandbyStatus() *StandbyStatus {
+	if x != nil {
+		return x.StandbyStatus
+	}
+	return nil
+}
+
+// Standby is the first message of a connection that stays idle until the switch needs it and sends a Hello.
+// A replica of feature level 1 closes the connection.
+type Standby struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Standby) Reset() {
+	*x = Standby{}
+	mi := &file_internal_wire_protocol_stream_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Standby) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Standby) ProtoMessage() {}
+
+func (x *Standby) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_protocol_stream_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Standby.ProtoReflect.Descriptor instead.
+func (*Standby) Descriptor() ([]byte, []int) {
+	return file_internal_wire_protocol_stream_proto_rawDescGZIP(), []int{2}
+}
+
+// StandbyStatus confirms a Standby. It is repeated with is_stream_stalled.
+type StandbyStatus struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Set if the replica that holds the host's stream seems to have failed.
+	IsStreamStalled bool `protobuf:"varint,1,opt,name=is_stream_stalled,json=isStreamStalled,proto3" json:"is_stream_stalled,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *StandbyStatus) Reset() {
+	*x = StandbyStatus{}
+	mi := &file_internal_wire_protocol_stream_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StandbyStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StandbyStatus) ProtoMessage() {}
+
+func (x *StandbyStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_protocol_stream_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StandbyStatus.ProtoReflect.Descriptor instead.
+func (*StandbyStatus) Descriptor() ([]byte, []int) {
+	return file_internal_wire_protocol_stream_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *StandbyStatus) GetIsStreamStalled() bool {
+	if x != nil {
+		return x.IsStreamStalled
+	}
+	return false
 }
 
 // Hello is the first message of a stream. It describes the table in the switch's memory.
@@ -316,15 +417,13 @@ type Hello struct {
 	HasPrivilegedTunnelPort bool `protobuf:"varint,11,opt,name=has_privileged_tunnel_port,json=hasPrivilegedTunnelPort,proto3" json:"has_privileged_tunnel_port,omitempty"`
 	// Set if the switch reads update_chunk.
 	AcceptsChunks bool `protobuf:"varint,12,opt,name=accepts_chunks,json=acceptsChunks,proto3" json:"accepts_chunks,omitempty"`
-	// Set if the switch reads hedge_timeout_milliseconds, and so gains from frequent heartbeats.
-	AcceptsHedgeTimeout bool `protobuf:"varint,13,opt,name=accepts_hedge_timeout,json=acceptsHedgeTimeout,proto3" json:"accepts_hedge_timeout,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Hello) Reset() {
 	*x = Hello{}
-	mi := &file_internal_wire_protocol_stream_proto_msgTypes[2]
+	mi := &file_internal_wire_protocol_stream_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -336,7 +435,7 @@ func (x *Hello) String() string {
 func (*Hello) ProtoMessage() {}
 
 func (x *Hello) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_protocol_stream_proto_msgTypes[2]
+	mi := &file_internal_wire_protocol_stream_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -349,7 +448,7 @@ func (x *Hello) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hello.ProtoReflect.Descriptor instead.
 func (*Hello) Descriptor() ([]byte, []int) {
-	return file_internal_wire_protocol_stream_proto_rawDescGZIP(), []int{2}
+	return file_internal_wire_protocol_stream_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Hello) GetProtocolVersion() uint32 {
@@ -436,13 +535,6 @@ func (x *Hello) GetAcceptsChunks() bool {
 	return false
 }
 
-func (x *Hello) GetAcceptsHedgeTimeout() bool {
-	if x != nil {
-		return x.AcceptsHedgeTimeout
-	}
-	return false
-}
-
 // Outdated answers a Hello whose table precedes a version that the host has acknowledged.
 type Outdated struct {
 	state               protoimpl.MessageState `protogen:"open.v1"`
@@ -453,7 +545,7 @@ type Outdated struct {
 
 func (x *Outdated) Reset() {
 	*x = Outdated{}
-	mi := &file_internal_wire_protocol_stream_proto_msgTypes[3]
+	mi := &file_internal_wire_protocol_stream_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -465,7 +557,7 @@ func (x *Outdated) String() string {
 func (*Outdated) ProtoMessage() {}
 
 func (x *Outdated) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_protocol_stream_proto_msgTypes[3]
+	mi := &file_internal_wire_protocol_stream_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -478,7 +570,7 @@ func (x *Outdated) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outdated.ProtoReflect.Descriptor instead.
 func (*Outdated) Descriptor() ([]byte, []int) {
-	return file_internal_wire_protocol_stream_proto_rawDescGZIP(), []int{3}
+	return file_internal_wire_protocol_stream_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Outdated) GetAcknowledgedVersion() uint64 {
@@ -498,7 +590,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_internal_wire_protocol_stream_proto_msgTypes[4]
+	mi := &file_internal_wire_protocol_stream_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -510,7 +602,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_protocol_stream_proto_msgTypes[4]
+	mi := &file_internal_wire_protocol_stream_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -523,7 +615,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_internal_wire_protocol_stream_proto_rawDescGZIP(), []int{4}
+	return file_internal_wire_protocol_stream_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Hold) GetReason() string {
@@ -544,7 +636,7 @@ type SegmentDigest struct {
 
 func (x *SegmentDigest) Reset() {
 	*x = SegmentDigest{}
-	mi := &file_internal_wire_protocol_stream_proto_msgTypes[5]
+	mi := &file_internal_wire_protocol_stream_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -556,7 +648,7 @@ func (x *SegmentDigest) String() string {
 func (*SegmentDigest) ProtoMessage() {}
 
 func (x *SegmentDigest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_protocol_stream_proto_msgTypes[5]
+	mi := &file_internal_wire_protocol_stream_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -569,7 +661,7 @@ func (x *SegmentDigest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SegmentDigest.ProtoReflect.Descriptor instead.
 func (*SegmentDigest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_protocol_stream_proto_rawDescGZIP(), []int{5}
+	return file_internal_wire_protocol_stream_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SegmentDigest) GetNetworkId() uint64 {
@@ -603,7 +695,7 @@ type EntryHashRequest struct {
 
 func (x *EntryHashRequest) Reset() {
 	*x = EntryHashRequest{}
-	mi := &file_internal_wire_protocol_stream_proto_msgTypes[6]
+	mi := &file_internal_wire_protocol_stream_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -615,7 +707,7 @@ func (x *EntryHashRequest) String() string {
 func (*EntryHashRequest) ProtoMessage() {}
 
 func (x *EntryHashRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_protocol_stream_proto_msgTypes[6]
+	mi := &file_internal_wire_protocol_stream_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -628,7 +720,7 @@ func (x *EntryHashRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryHashRequest.ProtoReflect.Descriptor instead.
 func (*EntryHashRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_protocol_stream_proto_rawDescGZIP(), []int{6}
+	return file_internal_wire_protocol_stream_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *EntryHashRequest) GetNetworkIds() []uint64 {
@@ -648,7 +740,7 @@ type EntryHashes struct {
 
 func (x *EntryHashes) Reset() {
 	*x = EntryHashes{}
-	mi := &file_internal_wire_protocol_stream_proto_msgTypes[7]
+	mi := &file_internal_wire_protocol_stream_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -660,7 +752,7 @@ func (x *EntryHashes) String() string {
 func (*EntryHashes) ProtoMessage() {}
 
 func (x *EntryHashes) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_protocol_stream_proto_msgTypes[7]
+	mi := &file_internal_wire_protocol_stream_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -673,7 +765,7 @@ func (x *EntryHashes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryHashes.ProtoReflect.Descriptor instead.
 func (*EntryHashes) Descriptor() ([]byte, []int) {
-	return file_internal_wire_protocol_stream_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_protocol_stream_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *EntryHashes) GetSegments() [][]byte {
@@ -701,7 +793,7 @@ type Delta struct {
 
 func (x *Delta) Reset() {
 	*x = Delta{}
-	mi := &file_internal_wire_protocol_stream_proto_msgTypes[8]
+	mi := &file_internal_wire_protocol_stream_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -713,7 +805,7 @@ func (x *Delta) String() string {
 func (*Delta) ProtoMessage() {}
 
 func (x *Delta) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_protocol_stream_proto_msgTypes[8]
+	mi := &file_internal_wire_protocol_stream_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -726,7 +818,7 @@ func (x *Delta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delta.ProtoReflect.Descriptor instead.
 func (*Delta) Descriptor() ([]byte, []int) {
-	return file_internal_wire_protocol_stream_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_protocol_stream_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Delta) GetBaseVersion() uint64 {
@@ -791,7 +883,7 @@ type Acknowledgment struct {
 
 func (x *Acknowledgment) Reset() {
 	*x = Acknowledgment{}
-	mi := &file_internal_wire_protocol_stream_proto_msgTypes[9]
+	mi := &file_internal_wire_protocol_stream_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -803,7 +895,7 @@ func (x *Acknowledgment) String() string {
 func (*Acknowledgment) ProtoMessage() {}
 
 func (x *Acknowledgment) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_protocol_stream_proto_msgTypes[9]
+	mi := &file_internal_wire_protocol_stream_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -816,7 +908,7 @@ func (x *Acknowledgment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Acknowledgment.ProtoReflect.Descriptor instead.
 func (*Acknowledgment) Descriptor() ([]byte, []int) {
-	return file_internal_wire_protocol_stream_proto_rawDescGZIP(), []int{9}
+	return file_internal_wire_protocol_stream_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Acknowledgment) GetVersion() uint64 {
@@ -854,8 +946,7 @@ func (x *Acknowledgment) GetWriteMilliseconds() uint32 {
 	return 0
 }
 
-// PendingWrite is repeated while a Delta waits for a slow write to the table store. Only a replica that sets
-// hedge_timeout_milliseconds accepts it.
+// PendingWrite is repeated while a Delta waits for a slow write to the table store. Only a replica of feature level 2 accepts it.
 type PendingWrite struct {
 	state               protoimpl.MessageState `protogen:"open.v1"`
 	ElapsedMilliseconds uint32                 `protobuf:"varint,1,opt,name=elapsed_milliseconds,json=elapsedMilliseconds,proto3" json:"elapsed_milliseconds,omitempty"`
@@ -865,7 +956,7 @@ type PendingWrite struct {
 
 func (x *PendingWrite) Reset() {
 	*x = PendingWrite{}
-	mi := &file_internal_wire_protocol_stream_proto_msgTypes[10]
+	mi := &file_internal_wire_protocol_stream_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -877,7 +968,7 @@ func (x *PendingWrite) String() string {
 func (*PendingWrite) ProtoMessage() {}
 
 func (x *PendingWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_protocol_stream_proto_msgTypes[10]
+	mi := &file_internal_wire_protocol_stream_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -890,7 +981,7 @@ func (x *PendingWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingWrite.ProtoReflect.Descriptor instead.
 func (*PendingWrite) Descriptor() ([]byte, []int) {
-	return file_internal_wire_protocol_stream_proto_rawDescGZIP(), []int{10}
+	return file_internal_wire_protocol_stream_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *PendingWrite) GetElapsedMilliseconds() uint32 {
@@ -910,7 +1001,7 @@ type ReplicaList struct {
 
 func (x *ReplicaList) Reset() {
 	*x = ReplicaList{}
-	mi := &file_internal_wire_protocol_stream_proto_msgTypes[11]
+	mi := &file_internal_wire_protocol_stream_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -922,7 +1013,7 @@ func (x *ReplicaList) String() string {
 func (*ReplicaList) ProtoMessage() {}
 
 func (x *ReplicaList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_protocol_stream_proto_msgTypes[11]
+	mi := &file_internal_wire_protocol_stream_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -935,7 +1026,7 @@ func (x *ReplicaList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaList.ProtoReflect.Descriptor instead.
 func (*ReplicaList) Descriptor() ([]byte, []int) {
-	return file_internal_wire_protocol_stream_proto_rawDescGZIP(), []int{11}
+	return file_internal_wire_protocol_stream_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ReplicaList) GetAddresses() []string {
@@ -957,7 +1048,7 @@ type Disconnect struct {
 
 func (x *Disconnect) Reset() {
 	*x = Disconnect{}
-	mi := &file_internal_wire_protocol_stream_proto_msgTypes[12]
+	mi := &file_internal_wire_protocol_stream_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -969,7 +1060,7 @@ func (x *Disconnect) String() string {
 func (*Disconnect) ProtoMessage() {}
 
 func (x *Disconnect) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_protocol_stream_proto_msgTypes[12]
+	mi := &file_internal_wire_protocol_stream_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -982,7 +1073,7 @@ func (x *Disconnect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Disconnect.ProtoReflect.Descriptor instead.
 func (*Disconnect) Descriptor() ([]byte, []int) {
-	return file_internal_wire_protocol_stream_proto_rawDescGZIP(), []int{12}
+	return file_internal_wire_protocol_stream_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Disconnect) GetReason() string {
@@ -1015,7 +1106,7 @@ type DiagnosticRequest struct {
 
 func (x *DiagnosticRequest) Reset() {
 	*x = DiagnosticRequest{}
-	mi := &file_internal_wire_protocol_stream_proto_msgTypes[13]
+	mi := &file_internal_wire_protocol_stream_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1027,7 +1118,7 @@ func (x *DiagnosticRequest) String() string {
 func (*DiagnosticRequest) ProtoMessage() {}
 
 func (x *DiagnosticRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_protocol_stream_proto_msgTypes[13]
+	mi := &file_internal_wire_protocol_stream_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1040,7 +1131,7 @@ func (x *DiagnosticRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiagnosticRequest.ProtoReflect.Descriptor instead.
 func (*DiagnosticRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_protocol_stream_proto_rawDescGZIP(), []int{13}
+	return file_internal_wire_protocol_stream_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *DiagnosticRequest) GetId() uint64 {
@@ -1096,7 +1187,7 @@ type Flow struct {
 
 func (x *Flow) Reset() {
 	*x = Flow{}
-	mi := &file_internal_wire_protocol_stream_proto_msgTypes[14]
+	mi := &file_internal_wire_protocol_stream_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1108,7 +1199,7 @@ func (x *Flow) String() string {
 func (*Flow) ProtoMessage() {}
 
 func (x *Flow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_protocol_stream_proto_msgTypes[14]
+	mi := &file_internal_wire_protocol_stream_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1121,7 +1212,7 @@ func (x *Flow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Flow.ProtoReflect.Descriptor instead.
 func (*Flow) Descriptor() ([]byte, []int) {
-	return file_internal_wire_protocol_stream_proto_rawDescGZIP(), []int{14}
+	return file_internal_wire_protocol_stream_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Flow) GetSourcePortId() uint64 {
@@ -1202,7 +1293,7 @@ type Decision struct {
 
 func (x *Decision) Reset() {
 	*x = Decision{}
-	mi := &file_internal_wire_protocol_stream_proto_msgTypes[15]
+	mi := &file_internal_wire_protocol_stream_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1214,7 +1305,7 @@ func (x *Decision) String() string {
 func (*Decision) ProtoMessage() {}
 
 func (x *Decision) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_protocol_stream_proto_msgTypes[15]
+	mi := &file_internal_wire_protocol_stream_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1227,7 +1318,7 @@ func (x *Decision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decision.ProtoReflect.Descriptor instead.
 func (*Decision) Descriptor() ([]byte, []int) {
-	return file_internal_wire_protocol_stream_proto_rawDescGZIP(), []int{15}
+	return file_internal_wire_protocol_stream_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Decision) GetDropReason() string {
@@ -1271,7 +1362,7 @@ type RuleMatch struct {
 
 func (x *RuleMatch) Reset() {
 	*x = RuleMatch{}
-	mi := &file_internal_wire_protocol_stream_proto_msgTypes[16]
+	mi := &file_internal_wire_protocol_stream_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1283,7 +1374,7 @@ func (x *RuleMatch) String() string {
 func (*RuleMatch) ProtoMessage() {}
 
 func (x *RuleMatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_protocol_stream_proto_msgTypes[16]
+	mi := &file_internal_wire_protocol_stream_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1296,7 +1387,7 @@ func (x *RuleMatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RuleMatch.ProtoReflect.Descriptor instead.
 func (*RuleMatch) Descriptor() ([]byte, []int) {
-	return file_internal_wire_protocol_stream_proto_rawDescGZIP(), []int{16}
+	return file_internal_wire_protocol_stream_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RuleMatch) GetNetworkId() uint64 {
@@ -1347,7 +1438,7 @@ type DiagnosticResponse struct {
 
 func (x *DiagnosticResponse) Reset() {
 	*x = DiagnosticResponse{}
-	mi := &file_internal_wire_protocol_stream_proto_msgTypes[17]
+	mi := &file_internal_wire_protocol_stream_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1359,7 +1450,7 @@ func (x *DiagnosticResponse) String() string {
 func (*DiagnosticResponse) ProtoMessage() {}
 
 func (x *DiagnosticResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_protocol_stream_proto_msgTypes[17]
+	mi := &file_internal_wire_protocol_stream_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1372,7 +1463,7 @@ func (x *DiagnosticResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiagnosticResponse.ProtoReflect.Descriptor instead.
 func (*DiagnosticResponse) Descriptor() ([]byte, []int) {
-	return file_internal_wire_protocol_stream_proto_rawDescGZIP(), []int{17}
+	return file_internal_wire_protocol_stream_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *DiagnosticResponse) GetId() uint64 {
@@ -1434,7 +1525,7 @@ type CertificateRequest struct {
 
 func (x *CertificateRequest) Reset() {
 	*x = CertificateRequest{}
-	mi := &file_internal_wire_protocol_stream_proto_msgTypes[18]
+	mi := &file_internal_wire_protocol_stream_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1446,7 +1537,7 @@ func (x *CertificateRequest) String() string {
 func (*CertificateRequest) ProtoMessage() {}
 
 func (x *CertificateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_protocol_stream_proto_msgTypes[18]
+	mi := &file_internal_wire_protocol_stream_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1459,7 +1550,7 @@ func (x *CertificateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CertificateRequest.ProtoReflect.Descriptor instead.
 func (*CertificateRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_protocol_stream_proto_rawDescGZIP(), []int{18}
+	return file_internal_wire_protocol_stream_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *CertificateRequest) GetSigningRequestPem() []byte {
@@ -1479,7 +1570,7 @@ type CertificateResponse struct {
 
 func (x *CertificateResponse) Reset() {
 	*x = CertificateResponse{}
-	mi := &file_internal_wire_protocol_stream_proto_msgTypes[19]
+	mi := &file_internal_wire_protocol_stream_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1491,7 +1582,7 @@ func (x *CertificateResponse) String() string {
 func (*CertificateResponse) ProtoMessage() {}
 
 func (x *CertificateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_protocol_stream_proto_msgTypes[19]
+	mi := &file_internal_wire_protocol_stream_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1504,7 +1595,7 @@ func (x *CertificateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CertificateResponse.ProtoReflect.Descriptor instead.
 func (*CertificateResponse) Descriptor() ([]byte, []int) {
-	return file_internal_wire_protocol_stream_proto_rawDescGZIP(), []int{19}
+	return file_internal_wire_protocol_stream_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *CertificateResponse) GetCertificatePem() []byte {
@@ -1525,14 +1616,15 @@ var File_internal_wire_protocol_stream_proto protoreflect.FileDescriptor
 
 const file_internal_wire_protocol_stream_proto_rawDesc = "" +
 	"\n" +
-	"#internal/wire/protocol/stream.proto\x12\x0ffabric.protocol\"\xb7\x03\n" +
+	"#internal/wire/protocol/stream.proto\x12\x0ffabric.protocol\"\xeb\x03\n" +
 	"\rSwitchMessage\x12,\n" +
 	"\x05hello\x18\x01 \x01(\v2\x16.fabric.protocol.HelloR\x05hello\x12?\n" +
 	"\fentry_hashes\x18\x02 \x01(\v2\x1c.fabric.protocol.EntryHashesR\ventryHashes\x12G\n" +
 	"\x0eacknowledgment\x18\x03 \x01(\v2\x1f.fabric.protocol.AcknowledgmentR\x0eacknowledgment\x12T\n" +
 	"\x13diagnostic_response\x18\x04 \x01(\v2#.fabric.protocol.DiagnosticResponseR\x12diagnosticResponse\x12T\n" +
 	"\x13certificate_request\x18\x05 \x01(\v2#.fabric.protocol.CertificateRequestR\x12certificateRequest\x12B\n" +
-	"\rpending_write\x18\x06 \x01(\v2\x1d.fabric.protocol.PendingWriteR\fpendingWrite\"\xb3\x05\n" +
+	"\rpending_write\x18\x06 \x01(\v2\x1d.fabric.protocol.PendingWriteR\fpendingWrite\x122\n" +
+	"\astandby\x18\a \x01(\v2\x18.fabric.protocol.StandbyR\astandby\"\xe1\x05\n" +
 	"\x0eReplicaMessage\x125\n" +
 	"\x16staleness_milliseconds\x18\x01 \x01(\rR\x15stalenessMilliseconds\x12,\n" +
 	"\x05delta\x18\x02 \x01(\v2\x16.fabric.protocol.DeltaR\x05delta\x12O\n" +
@@ -1546,8 +1638,12 @@ const file_internal_wire_protocol_stream_proto_rawDesc = "" +
 	"\boutdated\x18\b \x01(\v2\x19.fabric.protocol.OutdatedR\boutdated\x12)\n" +
 	"\x04hold\x18\t \x01(\v2\x15.fabric.protocol.HoldR\x04hold\x12!\n" +
 	"\fupdate_chunk\x18\n" +
-	" \x01(\fR\vupdateChunk\x12<\n" +
-	"\x1ahedge_timeout_milliseconds\x18\v \x01(\rR\x18hedgeTimeoutMilliseconds\"\xa5\x04\n" +
+	" \x01(\fR\vupdateChunk\x12#\n" +
+	"\rfeature_level\x18\v \x01(\rR\ffeatureLevel\x12E\n" +
+	"\x0estandby_status\x18\f \x01(\v2\x1e.fabric.protocol.StandbyStatusR\rstandbyStatus\"\t\n" +
+	"\aStandby\";\n" +
+	"\rStandbyStatus\x12*\n" +
+	"\x11is_stream_stalled\x18\x01 \x01(\bR\x0fisStreamStalled\"\xf1\x03\n" +
 	"\x05Hello\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x120\n" +
 	"\x14entry_format_version\x18\x02 \x01(\rR\x12entryFormatVersion\x12#\n" +
@@ -1563,8 +1659,7 @@ const file_internal_wire_protocol_stream_proto_rawDesc = "" +
 	"process_id\x18\n" +
 	" \x01(\x06R\tprocessId\x12;\n" +
 	"\x1ahas_privileged_tunnel_port\x18\v \x01(\bR\x17hasPrivilegedTunnelPort\x12%\n" +
-	"\x0eaccepts_chunks\x18\f \x01(\bR\racceptsChunks\x122\n" +
-	"\x15accepts_hedge_timeout\x18\r \x01(\bR\x13acceptsHedgeTimeout\"=\n" +
+	"\x0eaccepts_chunks\x18\f \x01(\bR\racceptsChunks\"=\n" +
 	"\bOutdated\x121\n" +
 	"\x14acknowledged_version\x18\x01 \x01(\x04R\x13acknowledgedVersion\"\x1e\n" +
 	"\x04Hold\x12\x16\n" +
@@ -1669,58 +1764,62 @@ func file_internal_wire_protocol_stream_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_protocol_stream_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_wire_protocol_stream_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_internal_wire_protocol_stream_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_internal_wire_protocol_stream_proto_goTypes = []any{
 	(DiagnosticKind)(0),         // 0: fabric.protocol.DiagnosticKind
 	(*SwitchMessage)(nil),       // 1: fabric.protocol.SwitchMessage
 	(*ReplicaMessage)(nil),      // 2: fabric.protocol.ReplicaMessage
-	(*Hello)(nil),               // 3: fabric.protocol.Hello
-	(*Outdated)(nil),            // 4: fabric.protocol.Outdated
-	(*Hold)(nil),                // 5: fabric.protocol.Hold
-	(*SegmentDigest)(nil),       // 6: fabric.protocol.SegmentDigest
-	(*EntryHashRequest)(nil),    // 7: fabric.protocol.EntryHashRequest
-	(*EntryHashes)(nil),         // 8: fabric.protocol.EntryHashes
-	(*Delta)(nil),               // 9: fabric.protocol.Delta
-	(*Acknowledgment)(nil),      // 10: fabric.protocol.Acknowledgment
-	(*PendingWrite)(nil),        // 11: fabric.protocol.PendingWrite
-	(*ReplicaList)(nil),         // 12: fabric.protocol.ReplicaList
-	(*Disconnect)(nil),          // 13: fabric.protocol.Disconnect
-	(*DiagnosticRequest)(nil),   // 14: fabric.protocol.DiagnosticRequest
-	(*Flow)(nil),                // 15: fabric.protocol.Flow
-	(*Decision)(nil),            // 16: fabric.protocol.Decision
-	(*RuleMatch)(nil),           // 17: fabric.protocol.RuleMatch
-	(*DiagnosticResponse)(nil),  // 18: fabric.protocol.DiagnosticResponse
-	(*CertificateRequest)(nil),  // 19: fabric.protocol.CertificateRequest
-	(*CertificateResponse)(nil), // 20: fabric.protocol.CertificateResponse
+	(*Standby)(nil),             // 3: fabric.protocol.Standby
+	(*StandbyStatus)(nil),       // 4: fabric.protocol.StandbyStatus
+	(*Hello)(nil),               // 5: fabric.protocol.Hello
+	(*Outdated)(nil),            // 6: fabric.protocol.Outdated
+	(*Hold)(nil),                // 7: fabric.protocol.Hold
+	(*SegmentDigest)(nil),       // 8: fabric.protocol.SegmentDigest
+	(*EntryHashRequest)(nil),    // 9: fabric.protocol.EntryHashRequest
+	(*EntryHashes)(nil),         // 10: fabric.protocol.EntryHashes
+	(*Delta)(nil),               // 11: fabric.protocol.Delta
+	(*Acknowledgment)(nil),      // 12: fabric.protocol.Acknowledgment
+	(*PendingWrite)(nil),        // 13: fabric.protocol.PendingWrite
+	(*ReplicaList)(nil),         // 14: fabric.protocol.ReplicaList
+	(*Disconnect)(nil),          // 15: fabric.protocol.Disconnect
+	(*DiagnosticRequest)(nil),   // 16: fabric.protocol.DiagnosticRequest
+	(*Flow)(nil),                // 17: fabric.protocol.Flow
+	(*Decision)(nil),            // 18: fabric.protocol.Decision
+	(*RuleMatch)(nil),           // 19: fabric.protocol.RuleMatch
+	(*DiagnosticResponse)(nil),  // 20: fabric.protocol.DiagnosticResponse
+	(*CertificateRequest)(nil),  // 21: fabric.protocol.CertificateRequest
+	(*CertificateResponse)(nil), // 22: fabric.protocol.CertificateResponse
 }
 var file_internal_wire_protocol_stream_proto_depIdxs = []int32{
-	3,  // 0: fabric.protocol.SwitchMessage.hello:type_name -> fabric.protocol.Hello
-	8,  // 1: fabric.protocol.SwitchMessage.entry_hashes:type_name -> fabric.protocol.EntryHashes
-	10, // 2: fabric.protocol.SwitchMessage.acknowledgment:type_name -> fabric.protocol.Acknowledgment
-	18, // 3: fabric.protocol.SwitchMessage.diagnostic_response:type_name -> fabric.protocol.DiagnosticResponse
-	19, // 4: fabric.protocol.SwitchMessage.certificate_request:type_name -> fabric.protocol.CertificateRequest
-	11, // 5: fabric.protocol.SwitchMessage.pending_write:type_name -> fabric.protocol.PendingWrite
-	9,  // 6: fabric.protocol.ReplicaMessage.delta:type_name -> fabric.protocol.Delta
-	7,  // 7: fabric.protocol.ReplicaMessage.entry_hash_request:type_name -> fabric.protocol.EntryHashRequest
-	12, // 8: fabric.protocol.ReplicaMessage.replica_list:type_name -> fabric.protocol.ReplicaList
-	13, // 9: fabric.protocol.ReplicaMessage.disconnect:type_name -> fabric.protocol.Disconnect
-	14, // 10: fabric.protocol.ReplicaMessage.diagnostic_request:type_name -> fabric.protocol.DiagnosticRequest
-	20, // 11: fabric.protocol.ReplicaMessage.certificate_response:type_name -> fabric.protocol.CertificateResponse
-	4,  // 12: fabric.protocol.ReplicaMessage.outdated:type_name -> fabric.protocol.Outdated
-	5,  // 13: fabric.protocol.ReplicaMessage.hold:type_name -> fabric.protocol.Hold
-	6,  // 14: fabric.protocol.Hello.segments:type_name -> fabric.protocol.SegmentDigest
-	0,  // 15: fabric.protocol.DiagnosticRequest.kind:type_name -> fabric.protocol.DiagnosticKind
-	6,  // 16: fabric.protocol.DiagnosticRequest.known_segments:type_name -> fabric.protocol.SegmentDigest
-	15, // 17: fabric.protocol.DiagnosticRequest.flow:type_name -> fabric.protocol.Flow
-	17, // 18: fabric.protocol.Decision.egress:type_name -> fabric.protocol.RuleMatch
-	17, // 19: fabric.protocol.Decision.ingress:type_name -> fabric.protocol.RuleMatch
-	6,  // 20: fabric.protocol.DiagnosticResponse.segments:type_name -> fabric.protocol.SegmentDigest
-	16, // 21: fabric.protocol.DiagnosticResponse.decision:type_name -> fabric.protocol.Decision
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	5,  // 0: fabric.protocol.SwitchMessage.hello:type_name -> fabric.protocol.Hello
+	10, // 1: fabric.protocol.SwitchMessage.entry_hashes:type_name -> fabric.protocol.EntryHashes
+	12, // 2: fabric.protocol.SwitchMessage.acknowledgment:type_name -> fabric.protocol.Acknowledgment
+	20, // 3: fabric.protocol.SwitchMessage.diagnostic_response:type_name -> fabric.protocol.DiagnosticResponse
+	21, // 4: fabric.protocol.SwitchMessage.certificate_request:type_name -> fabric.protocol.CertificateRequest
+	13, // 5: fabric.protocol.SwitchMessage.pending_write:type_name -> fabric.protocol.PendingWrite
+	3,  // 6: fabric.protocol.SwitchMessage.standby:type_name -> fabric.protocol.Standby
+	11, // 7: fabric.protocol.ReplicaMessage.delta:type_name -> fabric.protocol.Delta
+	9,  // 8: fabric.protocol.ReplicaMessage.entry_hash_request:type_name -> fabric.protocol.EntryHashRequest
+	14, // 9: fabric.protocol.ReplicaMessage.replica_list:type_name -> fabric.protocol.ReplicaList
+	15, // 10: fabric.protocol.ReplicaMessage.disconnect:type_name -> fabric.protocol.Disconnect
+	16, // 11: fabric.protocol.ReplicaMessage.diagnostic_request:type_name -> fabric.protocol.DiagnosticRequest
+	22, // 12: fabric.protocol.ReplicaMessage.certificate_response:type_name -> fabric.protocol.CertificateResponse
+	6,  // 13: fabric.protocol.ReplicaMessage.outdated:type_name -> fabric.protocol.Outdated
+	7,  // 14: fabric.protocol.ReplicaMessage.hold:type_name -> fabric.protocol.Hold
+	4,  // 15: fabric.protocol.ReplicaMessage.standby_status:type_name -> fabric.protocol.StandbyStatus
+	8,  // 16: fabric.protocol.Hello.segments:type_name -> fabric.protocol.SegmentDigest
+	0,  // 17: fabric.protocol.DiagnosticRequest.kind:type_name -> fabric.protocol.DiagnosticKind
+	8,  // 18: fabric.protocol.DiagnosticRequest.known_segments:type_name -> fabric.protocol.SegmentDigest
+	17, // 19: fabric.protocol.DiagnosticRequest.flow:type_name -> fabric.protocol.Flow
+	19, // 20: fabric.protocol.Decision.egress:type_name -> fabric.protocol.RuleMatch
+	19, // 21: fabric.protocol.Decision.ingress:type_name -> fabric.protocol.RuleMatch
+	8,  // 22: fabric.protocol.DiagnosticResponse.segments:type_name -> fabric.protocol.SegmentDigest
+	18, // 23: fabric.protocol.DiagnosticResponse.decision:type_name -> fabric.protocol.Decision
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_protocol_stream_proto_init() }
@@ -1734,7 +1833,7 @@ func file_internal_wire_protocol_stream_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_protocol_stream_proto_rawDesc), len(file_internal_wire_protocol_stream_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   20,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

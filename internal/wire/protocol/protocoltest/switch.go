@@ -52,12 +52,30 @@ func NewSwitch(t testing.TB, authority *pki.Authority, identity pki.Identity, tu
 // Connect opens a stream and sends the Hello, after modifiers have changed it.
 func (s *Switch) Connect(address string, modifiers ...func(*protocol.Hello)) {
 	s.t.Helper()
+	s.dialReplica(address)
+	s.SendHello(modifiers...)
+}
+
+// OpenStandby returns once the replica has confirmed a standby connection.
+func (s *Switch) OpenStandby(address string) {
+	s.t.Helper()
+	s.dialReplica(address)
+	s.Send(&protocol.SwitchMessage{Standby: new(protocol.Standby)})
+	s.ReceiveUntil(func(message *protocol.ReplicaMessage) bool { return message.StandbyStatus != nil })
+}
+
+func (s *Switch) dialReplica(address string) {
+	s.t.Helper()
 	dialer := &net.Dialer{LocalAddr: &net.TCPAddr{IP: s.TunnelAddress.Addr().AsSlice()}}
 	connection, err := tls.DialWithDialer(dialer, "tcp", address, s.credentials.NewClientConfig())
 	require.NoError(s.t, err)
 	s.t.Cleanup(func() { connection.Close() })
 	s.connection, s.reader = connection, framing.NewReader(connection, protocol.MaxMessageSize)
 	s.assembler = protocol.Assembler{}
+}
+
+// SendHello sends the Hello, after modifiers have changed it.
+func (s *Switch) SendHello(modifiers ...func(*protocol.Hello)) {
 	hello := protocol.NewHello(s.Table)
 	hello.Witness, hello.TunnelPort = s.Witness, uint32(s.TunnelAddress.Port())
 	hello.ProcessId = s.ProcessID

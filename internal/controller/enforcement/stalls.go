@@ -1,0 +1,42 @@
+package enforcement
+
+import "time"
+
+// stallTimeout covers a lost keepalive, which TCP repairs one round trip after the next one.
+const stallTimeout = 3 * keepaliveInterval
+
+func (table *streamTable) isSilent(now time.Time) bool {
+	return now.Sub(table.lastReportTime) > stallTimeout
+}
+
+// ListSilentReplicas returns the replicas whose streams still count although their reports are overdue at now.
+func (t *Tracker) ListSilentReplicas(now time.Time) (replicaNames []string) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for name, table := range t.iterateActiveTables() {
+		if name != LocalReplica && table.isSilent(now) {
+			replicaNames = append(replicaNames, name)
+		}
+	}
+	return replicaNames
+}
+
+// ListStalledHosts returns the hosts that may have to leave another replica at now. These are all hosts of a silent replica,
+// and the overdue hosts of one that reports no acknowledgments. An overloaded replica still reports some.
+func (t *Tracker) ListStalledHosts(now time.Time) (hostIDs []uint64) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for name, table := range t.iterateActiveTables() {
+		isSilent := table.isSilent(now)
+		if name == LocalReplica || !isSilent && now.Sub(table.lastAdvanceTime) <= stallTimeout {
+			continue
+		}
+		for hostID, stream := range table.byHostID {
+			_, pendingAge := t.getOrAddHost(hostID).getOldestPending()
+			if stream.State == StreamState_APPLYING && (isSilent || pendingAge > stallTimeout) {
+				hostIDs = append(hostIDs, hostID)
+			}
+		}
+	}
+	return hostIDs
+}

@@ -1,0 +1,40 @@
+package enforcement
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestAllHostsOfASilentReplicaAreStalled(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n, a, b := startTrackers(t)
+		connectHosts(a, 1, 2)
+		connectHosts(b, 3)
+		advanceTime(time.Minute)
+		require.Empty(t, b.ListStalledHosts(time.Now()))
+
+		n.setUnreachable("b")
+		partitionTime := time.Now()
+		advanceTime(stallTimeout + keepaliveInterval)
+		require.ElementsMatch(t, []uint64{1, 2}, b.ListStalledHosts(time.Now()))
+		require.Equal(t, []string{"a"}, b.ListSilentReplicas(time.Now()))
+		require.Empty(t, b.ListStalledHosts(partitionTime))
+	})
+}
+
+func TestOverdueHostIsStalledOnlyIfItsReplicaReportsNoAcknowledgment(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, a, b := startTrackers(t)
+		connectHosts(a, 1, 2, 3)
+		a.TrackChange(5, []uint64{1, 2})
+		b.TrackChange(5, []uint64{1, 2})
+		advanceTime(stallTimeout + keepaliveInterval)
+		require.ElementsMatch(t, []uint64{1, 2}, b.ListStalledHosts(time.Now()))
+		a.RecordAcknowledgment(1, 5)
+		advanceTime(maxReportDelay)
+		require.Empty(t, b.ListStalledHosts(time.Now()))
+	})
+}

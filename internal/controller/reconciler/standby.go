@@ -1,0 +1,77 @@
+package reconciler
+
+import (
+	"time"
+
+	"norvale.example/fabric/internal/wire/protocol"
+)
+
+// A standby is a connection that a switch opens in advance. A failover then needs no handshake. It needs no frequent
+// heartbeats either, because the replicas watch each other and report a failure on the standbys (journal/standby-connections.md).
+
+const (
+	stallCheckInterval = 40 * time.Millisecond
+	// stallReportInterval separates the reports to one standby.
+	stallReportInterval = 250 * time.Millisecond
+)
+
+// serveStandby returns the message that ends the standby.
+func (s *session) serveStandby() (*protocol.SwitchMessage, error) {
+	r := s.reconciler
+	if err := r.addStandby(s); err != nil {
+		return nil, err
+	}
+	s.send(&protocol.ReplicaMessage{StandbyStatus: new(protocol.StandbyStatus)})
+	message, err := s.receiveMessage()
+	r.removeStandby(s)
+	s.requestHeartbeat()
+	return message, err
+}
+
+func (r *Reconciler) addStandby(s *session) error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.isStopping.Load() {
+		return errStopping
+	}
+	if previous := r.standbys[s.host.ID]; previous != nil {
+		previous.cancel(errReplaced)
+	}
+	r.standbys[s.host.ID] = s
+	r.metrics.standbys.Set(float64(len(r.standbys)))
+	return nil
+}
+
+func (r *Reconciler) removeStandby(s *session) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.standbys[s.host.ID] == s {
+		delete(r.standbys, s.host.ID)
+		r.metrics.standbys.Set(float64(len(r.standbys)))
+	}
+}
+
+func (r *Reconciler) closeStandbys() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, s := range r.standbys {
+		s.cancel(errStopping)
+	}
+}
+
+// reportStalledStreams judges the other replicas as of the last contact with a majority. So a replica that was itself
+// paused or isolated accuses no other.
+func (r *Reconciler) reportStalledStreams() {
+	hostIDs := r.config.Tracker.ListStalledHosts(r.config.Source.GetQuorumContactTime())
+	var standbys []*session
+	now := time.Now()
+	r.mutex.Lock()
+	for _, hostID := range hostIDs {
+		if s := r.standbys[hostID]; s != nil && now.Sub(s.stallReportTime) >= stallReportInterval {
+			s.stallReportTime = now
+			standbys = append(standbys, s)
+		}
+	}
+	r.mutex.Unlock()
+	broadcastMessage(standbys, &protocol.ReplicaMessage{StandbyStatus: &protocol.StandbyStatus{IsStreamStalled: true}})
+}
