@@ -77,6 +77,7 @@ func (r *Reconciler) takeNextDelta(now time.Time) *outgoingDelta {
 	outgoing.size = s.queueSize
 	s.queueSize, s.maxUpdateSize = 0, 0
 	s.isTransferring = s.needsChunks(outgoing.size)
+	s.slot.isProbe = s.sentVersion == r.version
 	s.sentVersion, s.sentTime, s.isAwaitingAcknowledgment = r.version, now, true
 	return outgoing
 }

@@ -4,13 +4,17 @@ import "time"
 
 const (
 	// The numbers of nearby switches with a delta in flight: of classWide, and of the other (narrow) classes together.
-	wideWindowSize   = 32
-	narrowWindowSize = 96
+	wideWindowSize   = 24
+	narrowWindowSize = 72
 	// narrowDeltaRate bounds the narrow deltas per second, which then cost the replica about one core.
 	narrowDeltaRate     = 14_000
 	narrowDeltaInterval = time.Second / narrowDeltaRate
 	// narrowBurstDuration is how much unused rate accumulates.
 	narrowBurstDuration = 40 * time.Millisecond
+	// Narrow deltas that have waited for overloadDelay show an overload. An older wide delta then takes their slot, except at
+	// every narrowTurnPeriod-th turn.
+	overloadDelay    = 25 * time.Millisecond
+	narrowTurnPeriod = 4
 	// retryInterval is the time after which a backlog is examined again if no acknowledgment arrives.
 	retryInterval = 2 * time.Millisecond
 	// sessionsPerSender is the backlog that is worth waking another sender for.
@@ -18,13 +22,14 @@ const (
 )
 
 // A scheduler decides which session gets a delta next. Each class is a FIFO queue. Narrow deltas are bounded by a rate
-// and a large window, and never wait for wide ones, which share a small window. A backlog then forms here, where a
+// and a large window, and precede wide ones, which share a small window. A backlog then forms here, where a
 // narrow change can overtake a wide one, and not in the sockets, run queues or disks that switches share. The longer
 // the backlog, the more updates coalesce in each delta. Resyncs bypass the scheduler.
 type scheduler struct {
 	queues                   [classCount]sessionQueue
 	narrowWindow, wideWindow window
 	nextNarrowTime           time.Time // When the rate allows the next narrow delta.
+	narrowTurnCount          uint
 	signal                   chan struct{}
 	retryTimer               *time.Timer
 	retryTime                time.Time
@@ -100,12 +105,16 @@ func (c *scheduler) enqueueSession(s *session, class deltaClass, now time.Time) 
 // findNext returns the session that may get a delta now and the window for it, or nil.
 func (c *scheduler) findNext(now time.Time) (*session, *window) {
 	narrow := selectEarlier(c.queues[classQuiet].findFirst(), c.queues[classBusy].findFirst())
+	wide := c.queues[classWide].findFirst()
+	isWideEarlier := wide != nil && selectEarlier(narrow, wide) == wide
 	if narrow != nil && !now.Before(c.nextNarrowTime) && c.narrowWindow.hasFreeSlot(now) {
+		if isWideEarlier && now.Sub(narrow.dueTime) > overloadDelay && c.narrowTurnCount%narrowTurnPeriod != 0 {
+			return wide.session, &c.narrowWindow
+		}
 		return narrow.session, &c.narrowWindow
 	}
 	// While narrow deltas wait, wide ones wait at least as long, and so coalesce as much.
-	wide := c.queues[classWide].findFirst()
-	if wide != nil && selectEarlier(narrow, wide) == wide && c.wideWindow.hasFreeSlot(now) {
+	if isWideEarlier && c.wideWindow.hasFreeSlot(now) {
 		return wide.session, &c.wideWindow
 	}
 	if (narrow != nil || wide != nil) && !now.Before(c.retryTime) {
@@ -125,6 +134,7 @@ func (c *scheduler) takeNext(now time.Time) *session {
 	s.isInFlight = true
 	s.slot.acquire(selectedWindow, now)
 	if selectedWindow == &c.narrowWindow {
+		c.narrowTurnCount++
 		c.nextNarrowTime = now.Add(max(c.nextNarrowTime.Sub(now), -narrowBurstDuration) + narrowDeltaInterval)
 	}
 	if len(c.queues[classQuiet])+len(c.queues[classBusy])+len(c.queues[classWide]) > sessionsPerSender {

@@ -116,6 +116,23 @@ func TestHighChangeRateCoalescesWithBoundedDelay(t *testing.T) {
 	require.Less(t, m.runUntilAcknowledged(m.sessions), 40*time.Millisecond)
 }
 
+func TestSaturatedSwitchesHaveABoundedNumberOfDeltasInFlight(t *testing.T) {
+	m := newSimulation(2000)
+	m.shareDisk(2 * time.Millisecond)
+	m.publishChange(1, m.sessions)
+	m.runUntilAcknowledged(m.sessions[:1000])
+	for _, s := range m.sessions[1000:] {
+		m.runUntilAcknowledged([]*session{s})
+		inFlightCount := 0
+		for _, other := range m.sessions {
+			if other.isInFlight {
+				inFlightCount++
+			}
+		}
+		require.LessOrEqual(t, inFlightCount, wideWindowSize)
+	}
+}
+
 func TestLargeUpdateIsWide(t *testing.T) {
 	require.Equal(t, classQuiet, loadTable{}.addChange(1, 10, 1000, time.Now()))
 	require.Equal(t, classWide, loadTable{}.addChange(1, 10, 100<<20, time.Now()))
@@ -130,7 +147,7 @@ func TestSilentSwitchesDoNotHoldTheWindow(t *testing.T) {
 		return m.now.Add(time.Millisecond)
 	}
 	m.publishChange(1, m.sessions)
-	require.Less(t, m.runUntilAcknowledged(m.sessions[2999:]), 10*slotTimeout)
+	require.Less(t, m.runUntilAcknowledged(m.sessions[2999:]), 10*minSlotTimeout)
 }
 
 func TestNarrowChangesCannotStarveWideChange(t *testing.T) {

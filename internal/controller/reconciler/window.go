@@ -7,10 +7,13 @@ const (
 	slotWeight = 64
 	// A switch whose shortest round trip exceeds nearbyRoundTrip takes proportionally less, down to minSlotWeight. So a
 	// window allows the same rate at any distance. Neither jitter nor queueing raises a minimum, so they change no weight.
-	nearbyRoundTrip = 2 * time.Millisecond
-	minSlotWeight   = slotWeight / 8
-	// slotTimeout frees the slot of a switch that is silent or much slower than the others.
-	slotTimeout = 25 * time.Millisecond
+	nearbyRoundTrip = 1500 * time.Microsecond
+	minSlotWeight   = slotWeight / 10
+	// A switch that is silent or much slower than the others loses its slot after slotTimeoutFactor mean round trips.
+	// A fixed timeout would open the window on switches that are all slow because they share a saturated resource.
+	slotTimeoutFactor    = 4
+	minSlotTimeout       = 15 * time.Millisecond
+	roundTripSampleCount = 32
 )
 
 // A window bounds the deltas in flight.
@@ -18,6 +21,7 @@ type window struct {
 	capacity, usedWeight int
 	// extraCapacity grows with each timeout, which makes the delay that silent switches cause logarithmic in their number.
 	extraCapacity  int
+	meanRoundTrip  time.Duration
 	oldest, newest *slot
 }
 
@@ -27,12 +31,13 @@ type slot struct {
 	older, newer *slot
 	weight       int // 0 unless the slot is held.
 	startTime    time.Time
+	isProbe      bool          // The delta advances no version, so its round trip lacks the write to the switch's disk.
 	minRoundTrip time.Duration // 0 until the first acknowledgment.
 }
 
 func (w *window) hasFreeSlot(now time.Time) bool {
 	for w.usedWeight >= w.capacity+w.extraCapacity {
-		if now.Sub(w.oldest.startTime) < slotTimeout {
+		if now.Sub(w.oldest.startTime) < max(minSlotTimeout, slotTimeoutFactor*w.meanRoundTrip) {
 			return false
 		}
 		w.extraCapacity += w.oldest.weight
@@ -54,11 +59,19 @@ func (s *slot) acquire(w *window, now time.Time) {
 	w.newest = s
 }
 
+// recordRoundTrip clips each sample, so that a few slow switches hardly change the mean.
+func (w *window) recordRoundTrip(roundTrip time.Duration) {
+	sample := min(roundTrip, slotTimeoutFactor*w.meanRoundTrip+nearbyRoundTrip)
+	w.meanRoundTrip += (sample - w.meanRoundTrip) / roundTripSampleCount
+}
+
 func (s *slot) recordAcknowledgment(now time.Time) {
 	if s.window == nil {
 		return
 	}
-	if roundTrip := now.Sub(s.startTime); s.minRoundTrip == 0 || roundTrip < s.minRoundTrip {
+	roundTrip := now.Sub(s.startTime)
+	s.window.recordRoundTrip(roundTrip)
+	if !s.isProbe && (s.minRoundTrip == 0 || roundTrip < s.minRoundTrip) {
 		s.minRoundTrip = roundTrip
 	}
 	if hasTimedOut := s.weight == 0; hasTimedOut {
