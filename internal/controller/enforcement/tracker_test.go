@@ -253,6 +253,7 @@ func TestLeaderRelaysReportsBetweenFollowers(t *testing.T) {
 		advanceTime(maxReportDelay)
 		require.EqualValues(t, 5, b.GetAppliedVersion(1))
 
+		advanceTime(maxReportDelay) // Past a keepalive, which would end the suspension.
 		leader.SuspendReplica("a")
 		advanceTime(maxReportDelay)
 		require.Equal(t, "disconnected", getReason(b, 1))
