@@ -95,68 +95,37 @@ func (s *busyScore) recordWait(duration time.Duration) (isBusy bool) {
 	return *s >= minBusyScore
 }
 
-// RunDedicated calls handle until Stop. The rest of the process needs a processor of its own.
-//
-// Under light load it waits in the runtime's network poller, so that a packet wakes one thread. The return from
-// a blocking system call would also wake the runtime's monitor thread, several times. Under sustained load it polls
-// outside the network poller, where each packet would wake an idle thread.
+// RunDedicated calls handle until Stop, and blocks its thread while idle. Packets
+// then wake no other thread, but the rest of the process needs a processor of its own.
+// While packets keep arriving less than busyPollTime apart, it polls instead of blocking.
 func (p *Poller) RunDedicated(handle Handler) error {
-	load := loadEstimate{idleSince: time.Now()}
-	for !p.isStopped.Load() {
-		hasMore := false
-		err := p.runInNetworkPoller(func() (isDone bool) {
-			// A second round is cheaper than leaving the network poller.
-			hasMore = p.runRound(handle, &load, false) && p.runRound(handle, &load, true)
-			return hasMore || load.shouldPoll()
-		})
-		if err != nil {
-			return err
+	var score busyScore
+	for isBusy, hasMore := false, false; !p.isStopped.Load(); {
+		if hasMore {
+			hasMore = p.dispatchEvents(p.pollEvents(), handle)
+			continue
 		}
-		linux.WakeSpareThread()
-		for (hasMore || load.shouldPoll()) && !p.isStopped.Load() {
-			hasMore = p.runRound(handle, &load, hasMore)
+		start, count := time.Now(), 0
+		for isBusy && count == 0 && time.Since(start) < busyPollTime {
+			count = p.pollEvents()
 		}
+		for count <= 0 {
+			var err error
+			count, err = linux.WaitForEvents(p.epollFD, p.events)
+			if err != nil {
+				return fmt.Errorf("wait for packets: %w", err)
+			}
+		}
+		isBusy = score.recordWait(time.Since(start))
+		hasMore = p.dispatchEvents(count, handle)
 	}
 	return nil
 }
-
-// runRound calls handle if there are events, or if it had more work after the last round.
-func (p *Poller) runRound(handle Handler, load *loadEstimate, hadMore bool) (hasMore bool) {
-	count := p.pollEvents()
-	if !hadMore {
-		if count == 0 {
-			return false
-		}
-		load.isBusy = load.score.recordWait(time.Since(load.idleSince))
-	}
-	hasMore = p.dispatchEvents(count, handle)
-	load.idleSince = time.Now()
-	return hasMore
-}
-
-// A loadEstimate decides whether a worker without work polls or sleeps.
-type loadEstimate struct {
-	score     busyScore
-	isBusy    bool
-	idleSince time.Time
-}
-
-func (e *loadEstimate) shouldPoll() bool { return e.isBusy && time.Since(e.idleSince) < busyPollTime }
 
 // RunShared calls handle until Stop, and waits in the runtime's network poller
 // after every round. Other goroutines that wait for I/O on the same processor
 // are therefore delayed by at most one round, also under a flood.
 func (p *Poller) RunShared(handle Handler) error {
-	return p.runInNetworkPoller(func() (isDone bool) {
-		if p.dispatchEvents(p.pollEvents(), handle) {
-			p.wake()
-		}
-		return false
-	})
-}
-
-// runInNetworkPoller calls serve at once and after each new event, until it is done or Stop is called.
-func (p *Poller) runInNetworkPoller(serve func() (isDone bool)) error {
 	fd, err := unix.FcntlInt(uintptr(p.epollFD), unix.F_DUPFD_CLOEXEC, 0)
 	if err == nil {
 		err = unix.SetNonblock(fd, true) // os.NewFile polls only non-blocking descriptors.
@@ -171,7 +140,12 @@ func (p *Poller) runInNetworkPoller(serve func() (isDone bool)) error {
 		return err
 	}
 	// One Read call spans all rounds, because each new call would discard a pending edge.
-	return connection.Read(func(uintptr) bool { return serve() || p.isStopped.Load() })
+	return connection.Read(func(uintptr) bool {
+		if p.dispatchEvents(p.pollEvents(), handle) {
+			p.wake()
+		}
+		return p.isStopped.Load()
+	})
 }
 
 func (p *Poller) pollEvents() int {
