@@ -17,7 +17,7 @@ const (
 	maxSocketDelay = time.Millisecond
 	// maxFrameGap is the time for which a worker polls a busy device before it flushes.
 	maxFrameGap = 8 * time.Microsecond
-	// minBulkFrameCount is the number of frames that doubles a port's turn. Each flush ends GSO messages,
+	// minBulkFrameCount is the number of frames from a device that doubles its turn. Each flush ends GSO messages,
 	// which costs both hosts, and a port with expensive frames does not reach the count.
 	minBulkFrameCount = 32
 	// maxPartSegmentCount bounds the work for one frame. It fits 64 KiB at TCP's default segment size of 536 bytes.
@@ -103,8 +103,7 @@ func (w *worker) serveSource(from *source, deadline time.Duration) {
 	limiter := w.getLimiter(from)
 	device := tapInput{worker: w, portID: from.key.portID, port: w.state.taps[from.key.portID]}
 	readCount, lastReadTime := 0, w.timer.now
-	w.turnFrameCount = 0
-	for w.canContinue(deadline) || w.turnFrameCount >= minBulkFrameCount && w.canContinue(deadline+scheduler.Quantum) {
+	for w.canContinue(deadline) || readCount >= minBulkFrameCount && w.canContinue(deadline+scheduler.Quantum) {
 		if from.HasFrames() && w.serveQueue(from, limiter) {
 			continue
 		}

@@ -12,7 +12,7 @@ const (
 	// tapGroupSize is the number of bytes after which a group takes no further frame.
 	tapGroupSize = 16 << 10
 	// maxPlainFrameCount bounds the writes that a worker has not yet timed.
-	maxPlainFrameCount = 64
+	maxPlainFrameCount = 32
 )
 
 // A tapInput is the frameReader of one TAP device.

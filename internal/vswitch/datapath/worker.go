@@ -38,8 +38,6 @@ type worker struct {
 	timer     workTimer
 	// isDeliveryAdmitted is set while the worker serves a source of kind toLimitedPort.
 	isDeliveryAdmitted bool
-	// turnFrameCount is the number of frames processed since the worker last selected a source.
-	turnFrameCount int
 	// wakeTime is when the poller's timer expires.
 	wakeTime time.Duration
 
@@ -130,7 +128,6 @@ func (w *worker) scheduleWake(dueTime time.Duration) {
 }
 
 func (w *worker) processInput(input *inputFrame) {
-	w.turnFrameCount++
 	f := &w.currentFrame
 	f.data, f.origin, f.segmentSize = input.data, input.origin, input.segmentSize
 	w.processFrame(f)

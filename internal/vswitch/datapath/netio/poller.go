@@ -16,9 +16,12 @@ import (
 const (
 	initialEventCount = 8
 	wakeToken         = 0
-	busyPollTime      = 400 * time.Microsecond
-	// minBusyScore is the number of short waits after which an idle worker starts to poll.
-	minBusyScore = 4
+	// maxShortWait is the longest gap between packets that counts as sustained traffic.
+	maxShortWait = 400 * time.Microsecond
+	// From minBusyScore on, an idle worker polls for pollTimePerScore for each point. The longest time,
+	// 1 ms, spans the gaps of a paced TCP stream. Waking the receiver in each took a tenth of the sender's time.
+	minBusyScore, maxBusyScore = 8, 32
+	pollTimePerScore           = time.Millisecond / maxBusyScore
 )
 
 // A Handler does a bounded amount of work, and reports whether more remains. tokens has those of all readable descriptors.
@@ -85,28 +88,31 @@ func (p *Poller) Stop() {
 // After sustained traffic, it survives one long wait.
 type busyScore int
 
-// recordWait reports whether the next wait should start with busy polling.
-func (s *busyScore) recordWait(duration time.Duration) (isBusy bool) {
-	if duration >= busyPollTime {
+// recordWait returns the time for which the next wait should poll.
+func (s *busyScore) recordWait(duration time.Duration) (pollTime time.Duration) {
+	if duration > maxShortWait {
 		*s /= 2
-		return false
+	} else {
+		*s = min(*s+1, maxBusyScore)
 	}
-	*s = min(*s+1, 2*minBusyScore)
-	return *s >= minBusyScore
+	if *s < minBusyScore {
+		return 0
+	}
+	return time.Duration(*s) * pollTimePerScore
 }
 
 // RunDedicated calls handle until Stop, and blocks its thread while idle. Packets
 // then wake no other thread, but the rest of the process needs a processor of its own.
-// While packets keep arriving less than busyPollTime apart, it polls instead of blocking.
+// While packets keep arriving less than maxShortWait apart, it polls instead of blocking.
 func (p *Poller) RunDedicated(handle Handler) error {
 	var score busyScore
-	for isBusy, hasMore := false, false; !p.isStopped.Load(); {
+	for pollTime, hasMore := time.Duration(0), false; !p.isStopped.Load(); {
 		if hasMore {
 			hasMore = p.dispatchEvents(p.pollEvents(), handle)
 			continue
 		}
 		start, count := time.Now(), 0
-		for isBusy && count == 0 && time.Since(start) < busyPollTime {
+		for count == 0 && time.Since(start) < pollTime {
 			count = p.pollEvents()
 		}
 		for count <= 0 {
@@ -116,7 +122,7 @@ func (p *Poller) RunDedicated(handle Handler) error {
 				return fmt.Errorf("wait for packets: %w", err)
 			}
 		}
-		isBusy = score.recordWait(time.Since(start))
+		pollTime = score.recordWait(time.Since(start))
 		hasMore = p.dispatchEvents(count, handle)
 	}
 	return nil

@@ -61,17 +61,18 @@ func TestPollerCallsHandlerForRemainingWorkAndTimers(t *testing.T) {
 }
 
 func TestOnlySustainedTrafficCausesBusyPolling(t *testing.T) {
-	const shortWait, longWait = busyPollTime / 2, time.Second
+	const shortWait, longWait = maxShortWait, time.Second
 	var score busyScore
 	for range 100 {
 		for _, duration := range []time.Duration{shortWait, shortWait, longWait} {
-			require.False(t, score.recordWait(duration))
+			require.Zero(t, score.recordWait(duration))
 		}
 	}
-	for range 2 * minBusyScore {
+	for range 100 {
 		score.recordWait(shortWait)
 	}
-	require.True(t, score.recordWait(shortWait))
-	require.False(t, score.recordWait(longWait))
-	require.True(t, score.recordWait(shortWait))
+	require.Equal(t, time.Millisecond, score.recordWait(shortWait))
+	require.Positive(t, score.recordWait(longWait))
+	score.recordWait(longWait)
+	require.Zero(t, score.recordWait(longWait))
 }
