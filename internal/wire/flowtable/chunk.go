@@ -6,15 +6,20 @@ import (
 	"slices"
 )
 
-// A chunk holds consecutive rules and their index. It is immutable once isIndexed is set.
+// A chunk holds consecutive rules and their index. It is immutable once isFrozen is set.
 //
 // The numeric fields use the bit vector scheme: the rules' bounds divide a field's values into intervals, and each
 // interval has the set of rules that include it. The rules in all three sets then have their selectors tested.
 type chunk struct {
-	rules     []indexedRule
-	isIndexed bool
-	fields    [fieldCount]fieldIndex
-	octets    []ruleOctet
+	rules    []indexedRule
+	isFrozen bool
+	// chunkIndex is nil for at most maxUnindexedRuleCount rules.
+	*chunkIndex
+}
+
+type chunkIndex struct {
+	fields [fieldCount]fieldIndex
+	octets []ruleOctet
 	// selectors has the target and the remote selector of each rule.
 	selectors [][2]sharedSelector
 }
@@ -41,6 +46,11 @@ type ruleOctet struct {
 }
 
 func (c *chunk) buildIndex() {
+	c.isFrozen = true
+	if len(c.rules) <= maxUnindexedRuleCount {
+		return
+	}
+	c.chunkIndex = new(chunkIndex)
 	for field := range c.fields {
 		c.fields[field] = c.buildFieldIndex(field)
 	}
@@ -57,7 +67,6 @@ func (c *chunk) buildIndex() {
 			c.selectors[index][side] = sharedSelector{current, 1<<(index%64) | findRuleBits(later, side, current)}
 		}
 	}
-	c.isIndexed = true
 }
 
 func findRuleBits(selectors [][2]sharedSelector, side int, shared selector) uint64 {
@@ -98,6 +107,9 @@ func (c *chunk) buildFieldIndex(field int) fieldIndex {
 func (c *chunk) hasValidIndex() bool {
 	expected := chunk{rules: c.rules}
 	expected.buildIndex()
+	if c.chunkIndex == nil || expected.chunkIndex == nil {
+		return c.chunkIndex == expected.chunkIndex
+	}
 	areFieldsEqual := slices.EqualFunc(c.fields[:], expected.fields[:], func(a, b fieldIndex) bool {
 		return slices.Equal(a.starts, b.starts) && slices.Equal(a.rules, b.rules)
 	})
@@ -112,6 +124,19 @@ func (f *fieldIndex) findRules(value uint32) *ruleSet {
 		index += count >> 1 &^ isBelow
 	}
 	return &f.rules[index]
+}
+
+// scanRules returns the first rule that matches, or nil. It needs no index.
+func (c *chunk) scanRules(query *ruleQuery) (match *indexedRule, scannedRuleCount int) {
+	for index := range c.rules {
+		if rule := &c.rules[index]; rule.containsFields(query) {
+			scannedRuleCount++
+			if rule.selects(query) {
+				return rule, scannedRuleCount
+			}
+		}
+	}
+	return nil, scannedRuleCount
 }
 
 // matchFields sets matches to the rules whose numeric fields include those of query.
@@ -134,7 +159,7 @@ func (c *chunk) findRule(query *ruleQuery, matches *ruleSet, scannedRuleCount *i
 		candidates >>= firstOctet % 8 * 8
 		octets := c.octets[firstOctet:][:(bits.Len64(candidates)+7)/8]
 		*scannedRuleCount += bits.Len64(candidates)
-		candidates &= filterOctets(octets, query.target.filter, query.remote.filter)
+		candidates &= filterOctets(octets, &query.target.getIndex().filter, &query.remote.getIndex().filter)
 		if rule := c.testCandidates(query, 64*wordIndex, candidates<<(firstOctet%8*8)); rule != nil {
 			return rule
 		}

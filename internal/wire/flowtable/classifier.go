@@ -19,6 +19,8 @@ type classifier struct {
 const (
 	minChunkSize = 112
 	maxChunkSize = 256
+	// Up to maxUnindexedRuleCount < minChunkSize rules, a scan is as fast as an index, which each change would have to build.
+	maxUnindexedRuleCount = 64
 )
 
 // locateRule returns where a rule is or belongs.
@@ -39,7 +41,7 @@ func (c *classifier) getWritableChunk(index int) *chunk {
 	if len(c.chunks) == 0 {
 		c.chunks = []*chunk{{}}
 	}
-	if shared := c.chunks[index]; shared.isIndexed {
+	if shared := c.chunks[index]; shared.isFrozen {
 		c.chunks[index] = &chunk{rules: append(make([]indexedRule, 0, len(shared.rules)+1), shared.rules...)}
 	}
 	return c.chunks[index]
@@ -77,7 +79,7 @@ func (c *classifier) buildIndexes() {
 		return
 	}
 	for _, current := range c.chunks {
-		if !current.isIndexed {
+		if !current.isFrozen {
 			current.buildIndex()
 		}
 	}
@@ -92,6 +94,9 @@ type ruleQuery struct {
 
 // findRule returns the deciding rule, or nil, and the number of rules whose selectors it tested.
 func (c *classifier) findRule(query *ruleQuery) (rule *indexedRule, scannedRuleCount int) {
+	if len(c.chunks) == 1 && c.chunks[0].chunkIndex == nil {
+		return c.chunks[0].scanRules(query)
+	}
 	// A search mostly waits for its own loads, so the processor overlaps those of consecutive chunks.
 	var matches [8]ruleSet
 	for chunks := range slices.Chunk(c.chunks, len(matches)) {

@@ -99,9 +99,11 @@ func (t *Table) Decide(flow *Flow) (decision Decision) {
 }
 
 func (t *Table) applyPolicy(flow *Flow, decision *Decision) {
-	pair := acquireSelectorPair(&decision.Source, &decision.Destination)
-	defer pair.release()
-	source, destination := &pair.source, &pair.destination
+	source, destination := new(selectorSet), new(selectorSet)
+	source.addEndpoint(&decision.Source)
+	defer source.release()
+	destination.addEndpoint(&decision.Destination)
+	defer destination.release()
 	reverse := Flow{SourceIP: flow.DestinationIP, DestinationIP: flow.SourceIP, Protocol: flow.Protocol, DestinationPort: flow.SourcePort}
 	decision.Verdict = t.evaluateRules(source, destination, flow, &decision.ScannedRuleCount)
 	decision.ReverseAllowed = t.evaluateRules(destination, source, &reverse, &decision.ScannedRuleCount).IsAllowed()

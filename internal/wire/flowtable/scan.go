@@ -11,9 +11,11 @@ func DecideByScan(hostID uint64, flow *Flow, sets ...*EntrySet) Decision {
 	if decision.Source.PortID == 0 || decision.Destination.PortID == 0 {
 		return decision
 	}
-	pair := acquireSelectorPair(&decision.Source, &decision.Destination)
-	defer pair.release()
-	source, destination := &pair.source, &pair.destination
+	source, destination := new(selectorSet), new(selectorSet)
+	source.addEndpoint(&decision.Source)
+	defer source.release()
+	destination.addEndpoint(&decision.Destination)
+	defer destination.release()
 	reverse := Flow{Protocol: flow.Protocol, DestinationPort: flow.SourcePort}
 	var queries [2][]ruleQuery
 	queries[Egress] = []ruleQuery{

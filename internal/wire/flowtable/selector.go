@@ -1,6 +1,9 @@
 package flowtable
 
-import "hash/maphash"
+import (
+	"hash/maphash"
+	"slices"
+)
 
 // A selector identifies a group of a network, or the whole network, by a keyed 64-bit hash. 0 selects every port.
 type selector uint64
@@ -9,8 +12,10 @@ type selector uint64
 var selectorSeed = maphash.MakeSeed()
 
 const (
-	maxGroupCount     = 256
-	selectorSlotCount = 4 * maxGroupCount
+	maxGroupCount = 256
+	// maxListedSelectorCount fills two cache lines.
+	maxListedSelectorCount = 16
+	selectorSlotCount      = 4 * maxGroupCount
 	// selectorFilterSize lets 1.6% of the other selectors pass, for a port with maxGroupCount groups.
 	selectorFilterSize = 16 << 10
 )
@@ -26,54 +31,19 @@ type selectorFilter [1 << 16]uint8
 
 func (s selector) getFilterIndex() uint16 { return uint16(s>>16) % selectorFilterSize }
 
-// A selectorSet holds the selectors of one port, as an open-addressed hash table and a Bloom filter.
+// A selectorSet holds the selectors of one port. Most ports and policies are so small that a list is faster
+// than the index, above all with cold caches.
 type selectorSet struct {
-	networkID       uint64
-	filter          *selectorFilter
-	usedSlotIndexes []uint16
-	slots           [selectorSlotCount]selector
+	networkID uint64
+	// listed[:listedCount] has all selectors while index is nil.
+	listedCount int
+	index       *selectorIndex
+	listed      [maxListedSelectorCount]selector
 }
 
-// A selectorPair holds the sets of a flow's two ports. Pairs are reused, so that a miss
-// touches memory in proportion to the groups of its ports.
-type selectorPair struct {
-	source, destination selectorSet
-}
-
-// idleSelectorPairs is not a sync.Pool, because that would make a switch with few misses allocate after garbage collections.
-var idleSelectorPairs = make(chan *selectorPair, 64)
-
-func newSelectorPair() *selectorPair {
-	filters := make([]uint8, selectorFilterSize+len(selectorFilter{}))
-	pair := new(selectorPair)
-	pair.source.filter, pair.destination.filter = (*selectorFilter)(filters), (*selectorFilter)(filters[selectorFilterSize:])
-	return pair
-}
-
-func acquireSelectorPair(source, destination *Endpoint) (pair *selectorPair) {
-	select {
-	case pair = <-idleSelectorPairs:
-	default:
-		pair = newSelectorPair()
-	}
-	pair.source.addEndpoint(source)
-	pair.destination.addEndpoint(destination)
-	return pair
-}
-
-func (p *selectorPair) release() {
-	p.source.removeAll()
-	p.destination.removeAll()
-	select {
-	case idleSelectorPairs <- p:
-	default:
-	}
-}
-
-// addEndpoint requires an empty set.
+// addEndpoint requires an empty set. The caller must call release.
 func (s *selectorSet) addEndpoint(endpoint *Endpoint) {
 	s.networkID = endpoint.NetworkID
-	s.filter[selector(0).getFilterIndex()] = 1
 	s.add(newSelector(s.networkID, ""))
 	for items, group := endpoint.groups, ""; items != ""; {
 		group, items = cutString(items)
@@ -82,26 +52,83 @@ func (s *selectorSet) addEndpoint(endpoint *Endpoint) {
 }
 
 func (s *selectorSet) add(added selector) {
-	slotIndex := s.findSlot(added)
-	s.slots[slotIndex] = added
-	s.filter[added.getFilterIndex()] = 1
-	s.usedSlotIndexes = append(s.usedSlotIndexes, slotIndex)
-}
-
-func (s *selectorSet) removeAll() {
-	for _, slotIndex := range s.usedSlotIndexes {
-		s.filter[s.slots[slotIndex].getFilterIndex()] = 0
-		s.slots[slotIndex] = 0
+	if s.index == nil && s.listedCount < len(s.listed) {
+		s.listed[s.listedCount] = added
+		s.listedCount++
+	} else {
+		s.getIndex().add(added)
 	}
-	s.usedSlotIndexes = s.usedSlotIndexes[:0]
 }
 
 func (s *selectorSet) contains(member selector) bool {
-	return member == 0 || s.slots[s.findSlot(member)] == member
+	if s.index == nil {
+		return member == 0 || slices.Contains(s.listed[:s.listedCount], member)
+	}
+	return member == 0 || s.index.slots[s.index.findSlot(member)] == member
+}
+
+func (s *selectorSet) getIndex() *selectorIndex {
+	if s.index == nil {
+		s.index = acquireSelectorIndex(s)
+	}
+	return s.index
+}
+
+// release ends the use of the set.
+func (s *selectorSet) release() {
+	if s.index == nil {
+		return
+	}
+	s.index.removeAll()
+	select {
+	case idleSelectorIndexes <- s.index:
+	default:
+	}
+}
+
+// A selectorIndex holds selectors as an open-addressed hash table and a Bloom filter.
+// Indexes are reused, so that a miss touches memory only in proportion to the groups of its ports.
+type selectorIndex struct {
+	usedSlotCount   int
+	usedSlotIndexes [maxGroupCount + 1]uint16
+	slots           [selectorSlotCount]selector
+	filter          selectorFilter
+}
+
+// idleSelectorIndexes is not a sync.Pool, because that would make a switch with few misses allocate after garbage collections.
+var idleSelectorIndexes = make(chan *selectorIndex, 64)
+
+func acquireSelectorIndex(set *selectorSet) (index *selectorIndex) {
+	select {
+	case index = <-idleSelectorIndexes:
+	default:
+		index = new(selectorIndex)
+	}
+	index.filter[selector(0).getFilterIndex()] = 1
+	for _, listed := range set.listed[:set.listedCount] {
+		index.add(listed)
+	}
+	return index
+}
+
+func (s *selectorIndex) add(added selector) {
+	slotIndex := s.findSlot(added)
+	s.slots[slotIndex] = added
+	s.filter[added.getFilterIndex()] = 1
+	s.usedSlotIndexes[s.usedSlotCount] = slotIndex
+	s.usedSlotCount++
+}
+
+func (s *selectorIndex) removeAll() {
+	for _, slotIndex := range s.usedSlotIndexes[:s.usedSlotCount] {
+		s.filter[s.slots[slotIndex].getFilterIndex()] = 0
+		s.slots[slotIndex] = 0
+	}
+	s.usedSlotCount = 0
 }
 
 // findSlot returns the index of the slot that has member, or else of the empty one that would.
-func (s *selectorSet) findSlot(member selector) uint16 {
+func (s *selectorIndex) findSlot(member selector) uint16 {
 	for index := uint16(member); ; index++ {
 		if slot := s.slots[index%selectorSlotCount]; slot == member || slot == 0 {
 			return index % selectorSlotCount
