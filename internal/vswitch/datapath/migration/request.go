@@ -2,6 +2,7 @@ package migration
 
 import (
 	"fmt"
+	"slices"
 
 	"norvale.example/fabric/internal/vswitch/datapath/netio"
 	"norvale.example/fabric/internal/wire/flowtable"
@@ -95,13 +96,24 @@ func (r *Replicator) handleRequest(received request, isVerified bool) error {
 		return ErrUnprivileged
 	case result == requesterConfirmed || isVerified:
 		return r.answerRequest(received)
-	case r.config.Membership != nil && len(received.signature) > 0 && len(r.unverifiedRequests) < maxUnverifiedRequestCount:
-		r.unverifiedRequests = append(r.unverifiedRequests, received)
-		if len(r.unverifiedRequests) == 1 {
-			r.running.Go(r.verifyRequests)
-		}
+	case r.config.Membership != nil && len(received.signature) > 0:
+		r.queueVerification(received)
 	}
 	return nil // The table may confirm the requester when it repeats the request.
+}
+
+// queueVerification ignores a repetition, so that a host that is short of CPU time does not get more work. It requires r.mutex.
+func (r *Replicator) queueVerification(received request) {
+	isQueued := slices.ContainsFunc(r.unverifiedRequests, func(queued request) bool {
+		return queued.portID == received.portID && queued.requester == received.requester && slices.Equal(queued.signature, received.signature)
+	})
+	if isQueued || len(r.unverifiedRequests) == maxUnverifiedRequestCount {
+		return
+	}
+	r.unverifiedRequests = append(r.unverifiedRequests, received)
+	if len(r.unverifiedRequests) == 1 {
+		r.running.Go(r.verifyRequests)
+	}
 }
 
 // verifyRequests runs until r.unverifiedRequests is empty. A forwarding worker must not spend its time on signatures.

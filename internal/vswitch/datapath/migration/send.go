@@ -55,6 +55,7 @@ func (s *session) sendMessage(sent message) {
 
 // requestEntries repeats the request, while no entries arrive, until the pull or the session ends.
 func (s *session) requestEntries() {
+	var sent message
 	for timeout := minRetransmissionTimeout; ; timeout = min(2*timeout, maxRetransmissionTimeout) {
 		s.replicator.mutex.Lock()
 		isPulling, hasProgress := s.isPulling, s.hasPullProgress
@@ -64,7 +65,11 @@ func (s *session) requestEntries() {
 			return
 		}
 		if !hasProgress || timeout == minRetransmissionTimeout {
-			s.sendMessage(s.replicator.buildRequest(s.portID, s.peer))
+			// The quick repetitions reuse the signature. The later ones may need a renewed certificate.
+			if len(sent.signature) == 0 || timeout == maxRetransmissionTimeout {
+				sent = s.replicator.buildRequest(s.portID, s.peer)
+			}
+			s.sendMessage(sent)
 		}
 		select {
 		case <-s.done:
