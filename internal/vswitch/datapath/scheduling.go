@@ -13,6 +13,9 @@ const (
 	maxDrainTime = 3 * scheduler.Quantum
 	// maxBypassTime bounds the part of it in which frames are processed without a copy.
 	maxBypassTime = 2 * scheduler.Quantum
+	// These bound the work that an otherwise idle worker does for one socket without the scheduler.
+	maxUnscheduledTime       = scheduler.Quantum
+	maxUnscheduledFrameCount = 32
 	// maxSocketDelay is the longest backlog that stays in a socket. It saves a TCP stream the copy to its queue.
 	maxSocketDelay = time.Millisecond
 	// maxFrameGap is the time for which a worker polls a busy device before it flushes.
@@ -31,7 +34,11 @@ func (w *worker) drainSocket(reader frameReader, socket *netio.Socket) (hasMore 
 	start := w.timer.now
 	for isFirstRead := true; ; isFirstRead = false {
 		w.batch, hasMore = reader.readFrames(w.batch[:0])
-		for frames := w.batch; len(frames) > 0; {
+		frames := w.batch
+		if isFirstRead && !hasMore {
+			frames = w.processUnscheduled(frames, start+maxUnscheduledTime)
+		}
+		for len(frames) > 0 {
 			count, portID := 1, frames[0].origin.SourcePortID
 			for count < len(frames) && frames[count].origin.SourcePortID == portID {
 				count++
@@ -45,6 +52,23 @@ func (w *worker) drainSocket(reader frameReader, socket *netio.Socket) (hasMore 
 			return hasMore
 		}
 	}
+}
+
+// processUnscheduled processes a few frames that compete with no others, until deadline, and returns the rest. They
+// are charged to no port: with cold caches, finding and charging their sources takes as long as their lookups.
+func (w *worker) processUnscheduled(frames []inputFrame, deadline time.Duration) []inputFrame {
+	if len(frames) > maxUnscheduledFrameCount || w.scheduler.HasFrames() || w.scheduler.HasReadyPort() {
+		return frames
+	}
+	for ; len(frames) > 0 && w.canContinue(deadline); frames = frames[1:] {
+		input := &frames[0]
+		if input.segmentSize > 0 || w.state.limiters[input.origin.SourcePortID].send != nil {
+			break
+		}
+		w.processInput(input)
+		w.timer.addWork(len(input.data))
+	}
+	return frames
 }
 
 // isBacklogShort reports whether the rest of socket takes at most maxSocketDelay, given that the last read took elapsed.

@@ -209,3 +209,19 @@ func TestSourcesAreBounded(t *testing.T) {
 	s.runBatch()
 	require.Empty(t, s.worker.sources.byKey)
 }
+
+func TestOnlyBoundedWorkOfAnIdleWorkerIsUnscheduled(t *testing.T) {
+	s := newSimulation(t)
+	pair := s.addPair(10, 1)
+	s.sendFrames(pair, maxUnscheduledFrameCount, pair.BuildUDP(0, allowedPort, nil))
+	require.False(t, s.runBatch())
+	require.Equal(t, maxUnscheduledFrameCount, s.deliveredCounts[pair.receiver.ID])
+	require.Empty(t, s.worker.sources.byKey)
+
+	for sourcePort := range layers.UDPPort(maxUnscheduledFrameCount) {
+		s.sendFrames(pair, 1, pair.BuildUDP(1+sourcePort, allowedPort, nil))
+	}
+	require.True(t, s.runBatch(), "expensive frames are queued")
+	s.runUntilIdle()
+	require.Equal(t, 2*maxUnscheduledFrameCount, s.deliveredCounts[pair.receiver.ID])
+}
