@@ -102,7 +102,12 @@ func TestUnverifiedRequestsAreBoundedAndDelayNoConfirmedRequester(t *testing.T) 
 			return true
 		}
 		sent := third.buildRequest(clientPortID, second.config.TunnelAddress)
+		first.receiveMessage(third, clientPortID, sent.encode())
+		first.receiveMessage(third, clientPortID, sent.encode())
+		synctest.Wait()
+		require.Len(t, first.unverifiedRequests, 1, "a repetition is not queued")
 		for range 2 * maxUnverifiedRequestCount {
+			sent = third.buildRequest(clientPortID, second.config.TunnelAddress) // Each signature is different.
 			first.receiveMessage(third, clientPortID, sent.encode())
 		}
 		synctest.Wait()
