@@ -80,6 +80,9 @@ func (s *server) streamEnforcement(r *request) error {
 	if count := len(body.Versions); count == 0 || count > client.MaxBatchLength {
 		return newFieldProblem("versions", "has %d elements, expected 1 to %d", count, client.MaxBatchLength)
 	}
+	if err := s.admitVersionQueries(r, len(body.Versions)); err != nil {
+		return err
+	}
 	if err := r.reserveWaitMemory(len(body.Versions)); err != nil {
 		return err
 	}
