@@ -10,13 +10,13 @@ import (
 )
 
 // applyDelta builds, persists and publishes the next table. The caller holds the mutex.
-func (a *Agent) applyDelta(message *protocol.Delta, event appliedreport.Event) *protocol.Acknowledgment {
+func (a *Agent) applyDelta(assembler *deltaAssembler, message *protocol.Delta, event appliedreport.Event) *protocol.Acknowledgment {
 	acknowledgment := &protocol.Acknowledgment{Version: message.Version}
 	if a.config.GetTunnelMTU != nil {
 		acknowledgment.TunnelMtu = uint32(a.config.GetTunnelMTU())
 	}
 	delta := message.ToTableDelta()
-	table, err := a.state.Table.Apply(delta)
+	table, wholeDelta, err := assembler.finish(a.state.Table, delta)
 	if err != nil {
 		a.counters[counterRejectedDeltas].Add(1)
 		if errors.Is(err, flowtable.ErrDigestMismatch) {
@@ -26,7 +26,7 @@ func (a *Agent) applyDelta(message *protocol.Delta, event appliedreport.Event) *
 		return acknowledgment
 	}
 	// A liveness probe keeps the table's identity, on which other streams depend.
-	isProbe := delta.Version == delta.BaseVersion && len(delta.Updates) == 0
+	isProbe := delta.Version == delta.BaseVersion && table.Revision() == a.state.Table.Revision()
 	if !isProbe {
 		a.state.Table = table
 		a.counters[counterAppliedDeltas].Add(1)
@@ -36,7 +36,7 @@ func (a *Agent) applyDelta(message *protocol.Delta, event appliedreport.Event) *
 	}
 	wasDurable := a.storeErr == nil
 	startTime := time.Now()
-	a.persistState(&delta)
+	a.persistState(wholeDelta)
 	if !isProbe {
 		a.writeDuration = time.Since(startTime)
 	}

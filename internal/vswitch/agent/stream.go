@@ -23,12 +23,12 @@ type stream struct {
 	cancel       context.CancelCauseFunc
 	connection   net.Conn // Set before the Hello. Safe for concurrent writes.
 	certificates chan *protocol.CertificateResponse
-	assembler    protocol.Assembler // Used only by the stream's goroutine.
 
 	// The agent's mutex guards the remaining fields.
 	table          *flowtable.Table // The table that the replica knows.
 	deadline       time.Time        // When the stream counts as silent.
 	maxHedgeDelay  time.Duration    // Until the first message.
+	assembler      deltaAssembler
 	isStale        bool
 	isSynchronized bool
 	isExtended     bool // See protocol.ReplicaMessage.IsExtended.
@@ -87,7 +87,6 @@ func (a *Agent) exchangeMessages(s *stream, sendFirstMessage func(*stream) error
 		if err := message.UnmarshalVT(frame); err != nil {
 			return fmt.Errorf("decode replica message: %w", err)
 		}
-		s.assembler.AddMessage(&message)
 		reply, err := a.handleMessage(s, &message)
 		if reply != nil {
 			err = errors.Join(err, s.sendMessage(reply))
@@ -166,6 +165,9 @@ func (a *Agent) handleMessage(s *stream, message *protocol.ReplicaMessage) (*pro
 }
 
 func (a *Agent) dispatchMessage(s *stream, message *protocol.ReplicaMessage) (*protocol.SwitchMessage, error) {
+	if len(message.UpdateChunk) > 0 {
+		s.assembler.addChunk(s.table, message.UpdateChunk)
+	}
 	switch {
 	case message.Delta != nil:
 		return a.handleDelta(s, message.Delta, message.GetRemainingFreshness() > 0)
@@ -205,7 +207,8 @@ func (a *Agent) handleDelta(s *stream, delta *protocol.Delta, isFresh bool) (*pr
 	if !s.isSynchronized {
 		event = appliedreport.Synchronized
 	}
-	reply := &protocol.SwitchMessage{Acknowledgment: a.applyDelta(delta, event)}
+	updateSize := s.assembler.size + len(delta.Updates)
+	reply := &protocol.SwitchMessage{Acknowledgment: a.applyDelta(&s.assembler, delta, event)}
 	if rejection := reply.Acknowledgment.Rejection; rejection != "" {
 		return reply, fmt.Errorf("delta rejected: %s", rejection)
 	}
@@ -217,7 +220,7 @@ func (a *Agent) handleDelta(s *stream, delta *protocol.Delta, isFresh bool) (*pr
 		a.replicas.standbyBackoff.Reset()
 		a.replicas.scheduleStandby()
 		a.counters[counterResyncs].Add(1)
-		a.config.Logger.Info("synchronized", "replica", s.replica.address, "version", delta.Version, "update_bytes", len(delta.Updates))
+		a.config.Logger.Info("synchronized", "replica", s.replica.address, "version", delta.Version, "update_bytes", updateSize)
 	}
 	return reply, nil
 }

@@ -1,0 +1,55 @@
+package agent
+
+import (
+	"slices"
+
+	"norvale.example/fabric/internal/wire/flowtable"
+)
+
+// minRetainedSize is the size up to which a delta is retained for the store, however small the table is.
+const minRetainedSize = 1 << 20
+
+// A deltaAssembler applies the update chunks of one stream as they arrive, so that building a table overlaps its
+// transfer and needs little memory besides that table.
+type deltaAssembler struct {
+	// applier is nil unless a delta from base is partly received.
+	applier *flowtable.DeltaApplier
+	base    *flowtable.Table
+	// chunks are retained while size <= maxRetainedSize. Beyond that, the new table costs the store at most twice as much as the delta.
+	chunks                [][]byte
+	size, maxRetainedSize int
+}
+
+func (a *deltaAssembler) hasChunks() bool { return a.applier != nil }
+
+// addChunk takes the next chunk of a delta from base.
+func (a *deltaAssembler) addChunk(base *flowtable.Table, chunk []byte) {
+	if !a.hasChunks() {
+		*a = deltaAssembler{applier: base.BeginDelta(), base: base, maxRetainedSize: max(minRetainedSize, base.Size())}
+	}
+	a.applier.AddUpdates(chunk)
+	a.size += len(chunk)
+	a.chunks = append(a.chunks, chunk)
+	if a.size > a.maxRetainedSize {
+		a.chunks = nil
+	}
+}
+
+// finish returns the table after the chunks and last. wholeDelta includes the chunks, and is nil if they were not retained.
+func (a *deltaAssembler) finish(base *flowtable.Table, last flowtable.Delta) (_ *flowtable.Table, wholeDelta *flowtable.Delta, _ error) {
+	if !a.hasChunks() {
+		table, err := base.Apply(last)
+		return table, &last, err
+	}
+	received := *a
+	*a = deltaAssembler{}
+	if received.base != base {
+		return nil, nil, errTableChanged
+	}
+	table, err := received.applier.Finish(last)
+	if err != nil || received.chunks == nil {
+		return table, nil, err
+	}
+	last.Updates = slices.Concat(append(received.chunks, last.Updates)...)
+	return table, &last, nil
+}
