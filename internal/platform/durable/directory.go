@@ -53,6 +53,20 @@ func LockDirectory(path string) (*Directory, error) {
 	return &Directory{path: path, identityFile: file}, nil
 }
 
+// Recreate creates and locks the directory again if it was removed. It must not run concurrently with Close or GetIdentity.
+func (d *Directory) Recreate() error {
+	if !IsRemoved(d.identityFile) {
+		return nil
+	}
+	created, err := LockDirectory(d.path)
+	if err != nil {
+		return err
+	}
+	d.identityFile.Close()
+	d.identityFile = created.identityFile
+	return nil
+}
+
 // Path returns the directory's path.
 func (d *Directory) Path() string { return d.path }
 

@@ -29,23 +29,23 @@ func (p *pendingFile) WriteAt(data []byte, offset int64) (int, error) {
 	return count, err
 }
 
-// replaceFile creates a file that starts with snapshot, and calls finish before it renames that file.
-// It needs s.mutex only from then on.
+// replaceFile creates a file that starts with snapshot, and calls finish after the large writes.
+// It needs s.mutex only from the return of finish on.
 func (s *Store) replaceFile(snapshot *record, finish func(*pendingFile) error) error {
 	snapshotSectorCount := snapshot.countSectors()
 	pending := &pendingFile{ring: ring{sectorCount: 2 * (snapshotSectorCount + s.getDeltaCapacity(snapshotSectorCount))}}
 	err := durable.ReplaceFile(s.path, 0o600, func(file *os.File) error {
 		pending.file = file
-		if err := s.writeHeader(pending); err != nil {
-			return err
-		}
 		if err := writeRecord(pending, &pending.ring, snapshot, nil); err != nil {
 			return err
 		}
 		if err := writeUnusedSectors(pending, pending.ring); err != nil {
 			return err
 		}
-		return finish(pending)
+		if err := finish(pending); err != nil {
+			return err
+		}
+		return s.writeHeader(pending)
 	})
 	if err != nil {
 		return err

@@ -229,6 +229,9 @@ func (s *Store) writeState(state State, delta *flowtable.Delta) error {
 		return nil
 	}
 	s.readOnlyTable = nil
+	if s.file != nil && durable.IsRemoved(s.file) {
+		s.closeFile()
+	}
 	if s.file != nil && delta != nil {
 		if delta.Version == delta.BaseVersion && len(delta.Updates) == 0 {
 			return nil
@@ -242,6 +245,9 @@ func (s *Store) writeState(state State, delta *flowtable.Delta) error {
 	snapshot := newSnapshotRecord(state)
 	if s.file != nil && s.canReuseRing(s.sectorCount, snapshot) {
 		return s.appendSnapshot(snapshot)
+	}
+	if err := s.directory.Recreate(); err != nil {
+		return err
 	}
 	return s.replaceFile(snapshot, func(*pendingFile) error { return nil })
 }

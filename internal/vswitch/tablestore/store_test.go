@@ -8,7 +8,6 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -167,12 +166,7 @@ func countAllocatedBytes(run func()) int {
 }
 
 func TestLargeTableIsWrittenInBatchesAcrossTheEndOfTheRing(t *testing.T) {
-	var entries []flowtable.Entry
-	for portID := range uint64(1000) {
-		entries = append(entries, flowtabletest.NewPort(1, 1+portID, 1, strings.Repeat("g", 4000)).Encode())
-	}
-	set, _ := flowtable.NewEntrySet(1).Apply(entries, nil)
-	f := newFixture(t)
+	f, set := newFixture(t), newLargePorts(1000)
 	for version := range uint64(4) {
 		f.state = State{Table: flowtable.BuildTable(testOwner.HostID, 1+version, set), Witness: []byte("witness")}
 		allocatedSize := countAllocatedBytes(func() { require.NoError(t, f.store.Save(f.state, nil)) })
@@ -243,6 +237,18 @@ func TestFailedWriteInvalidatesTheStoreUntilASaveSucceeds(t *testing.T) {
 	f.store.failureTime = time.Time{}
 	require.NoError(t, f.store.Save(f.state, unchanged))
 	f.requireRecovery()
+}
+
+func TestRemovedStoreIsWrittenAndLockedAgain(t *testing.T) {
+	for _, name := range []string{FileName, "."} {
+		f := newFixture(t)
+		require.NoError(t, f.savePorts(1))
+		require.NoError(t, os.RemoveAll(filepath.Join(f.directory, name)))
+		require.NoError(t, f.savePorts(1))
+		_, err := Open(f.directory, testOwner)
+		require.ErrorIs(t, err, durable.ErrLocked)
+		f.requireRecovery()
+	}
 }
 
 func TestStoreIsExclusiveAndRemovesTemporaryFiles(t *testing.T) {

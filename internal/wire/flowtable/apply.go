@@ -44,7 +44,11 @@ func (a *DeltaApplier) AddUpdates(updates []byte) {
 			a.builder = newTableBuilder(a.next)
 		}
 		size := min(len(updates), updatePartSize)
-		a.partial, a.err = a.builder.executeUpdates(a.partial + string(updates[:size]))
+		var part strings.Builder
+		part.Grow(len(a.partial) + size)
+		part.WriteString(a.partial)
+		part.Write(updates[:size])
+		a.partial, a.err = a.builder.executeUpdates(part.String())
 		updates = updates[size:]
 	}
 }
