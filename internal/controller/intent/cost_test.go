@@ -1,6 +1,7 @@
 package intent
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -83,4 +84,20 @@ func TestPagesOfGroupsAreOrderedByQualifiedName(t *testing.T) {
 		}
 		require.Equal(t, expected, actual)
 	}
+}
+
+func TestQueriesOfAVersionDecodeNoOperations(t *testing.T) {
+	f := newFixture(t)
+	acme := f.createTenantActor("acme")
+	countAllocations := func(version uint64) float64 {
+		return testing.AllocsPerRun(10, func() {
+			require.NoError(t, f.CheckVersionAccess(acme.actor, version))
+			for _, viewer := range []Actor{acme.actor, SystemActor} {
+				requirements, err := f.ListVersionRequirements(viewer, version)
+				require.True(t, err == nil && slices.Equal(requirements, []Requirement{{1, version}}))
+			}
+		})
+	}
+	small, large := f.commit(regroupPort).Version, f.commit(slices.Repeat([]string{regroupPort}, maxSummaryCount)...).Version
+	require.Less(t, countAllocations(large), 2*countAllocations(small))
 }

@@ -118,15 +118,28 @@ func (h *history) archiveOldestEntry() {
 	}
 }
 
-// findEntry returns what is retained of a version's entry, or nil. If tenantID is not 0, the parts of other tenants may be missing.
-func (h *history) findEntry(version, tenantID uint64) *storedpb.HistoryEntry {
-	for record := range h.iterateRecords(HistoryQuery{After: version - 1}, tenantID) {
-		if record.version == version {
-			return h.decodeRecord(record)
-		}
-		break
+// findRecord returns what is retained of a version's entry. If tenantID is not 0, the parts of other tenants may be missing.
+func (h *history) findRecord(version, tenantID uint64) (record historyRecord, exists bool) {
+	index := sort.Search(len(h.chunks), func(index int) bool { return h.chunks[index].getEndVersion() > version })
+	if index < len(h.chunks) && h.chunks[index].firstVersion <= version {
+		return h.chunks[index].getRecord(version), true
 	}
-	return nil
+	for record := range h.archive.iterateRecords(HistoryQuery{After: version - 1}, tenantID) {
+		return record, record.version == version
+	}
+	return historyRecord{}, false
+}
+
+// findScopes returns a version's entry without its summaries, or nil. If tenantID is not 0, the parts of other tenants may be missing.
+func (h *history) findScopes(version, tenantID uint64) *storedpb.HistoryEntry {
+	record, exists := h.findRecord(version, tenantID)
+	if !exists {
+		return nil
+	}
+	if record.format == historyFormat2 {
+		record.data = appendScopeFields(make([]byte, 0, 64), record.data, tenantID)
+	}
+	return h.decodeRecord(record)
 }
 
 // iterateRecords yields the retained records in the range and direction of query. If tenantID is not 0, it omits the

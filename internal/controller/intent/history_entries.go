@@ -1,10 +1,7 @@
 package intent
 
 import (
-	"slices"
 	"time"
-
-	"google.golang.org/protobuf/encoding/protowire"
 
 	"norvale.example/fabric/client"
 	"norvale.example/fabric/internal/controller/intent/storedpb"
@@ -12,9 +9,6 @@ import (
 
 // maxSummaryCount bounds the operations that a history entry stores for each tenant, and that a reply lists.
 const maxSummaryCount = 1000
-
-// Field numbers of storedpb.HistoryEntry, and of HistoryPart.deletes_tenant.
-const tenantIDsFieldNumber, partsFieldNumber, deletesTenantFieldNumber = 1, 2, 6
 
 type operationSummary struct {
 	operationType    string
@@ -129,77 +123,4 @@ func findPart(entry *storedpb.HistoryEntry, tenantID uint64) *storedpb.HistoryPa
 		}
 	}
 	return nil
-}
-
-// A historyRecord is one encoded entry.
-type historyRecord struct {
-	version uint64
-	format  uint32
-	data    []byte
-}
-
-// hasTenant reads only the list of tenant ids, with which both formats start.
-func (r historyRecord) hasTenant(tenantID uint64) bool {
-	reader := fieldReader{data: r.data}
-	if r.format == historyFormat1 {
-		return slices.Contains(reader.readNumbers(make([]uint64, 0, 8)), tenantID)
-	}
-	if reader.readNumber() != protowire.EncodeTag(tenantIDsFieldNumber, protowire.BytesType) {
-		return false
-	}
-	size := reader.readLength()
-	reader.data = reader.data[:size]
-	for len(reader.data) > 0 {
-		if reader.readNumber() == tenantID {
-			return true
-		}
-	}
-	return false
-}
-
-// getOnlyTenantID returns the tenant of a record of the window that equals its own archived fragment, as most do: it has
-// one part, which does not delete its tenant. It returns 0 for any other record.
-func (r historyRecord) getOnlyTenantID() uint64 {
-	if r.format != historyFormat2 {
-		return 0
-	}
-	part, partCount := findField(r.data, partsFieldNumber)
-	if _, deletionCount := findField(part, deletesTenantFieldNumber); partCount != 1 || deletionCount != 0 {
-		return 0
-	}
-	tenantIDs, _ := findField(r.data, tenantIDsFieldNumber)
-	tenantID, _ := protowire.ConsumeVarint(tenantIDs)
-	return tenantID
-}
-
-// findField returns the encoding of the last value of a field, and how often the field occurs, or -1 if message is malformed.
-func findField(message []byte, fieldNumber protowire.Number) (value []byte, count int) {
-	for len(message) > 0 {
-		number, wireType, size := protowire.ConsumeField(message)
-		if size < 0 {
-			return nil, -1
-		}
-		if number == fieldNumber {
-			count++
-			_, _, tagSize := protowire.ConsumeTag(message)
-			value = message[tagSize:size]
-			if wireType == protowire.BytesType {
-				value, _ = protowire.ConsumeBytes(value)
-			}
-		}
-		message = message[size:]
-	}
-	return value, count
-}
-
-// decodeRecord returns a partial entry without parts for a malformed record, so that its version awaits every host.
-func (h *history) decodeRecord(record historyRecord) *storedpb.HistoryEntry {
-	if record.format == historyFormat1 {
-		return h.decodeFormat1Entry(record.data)
-	}
-	entry := new(storedpb.HistoryEntry)
-	if entry.UnmarshalVT(record.data) != nil {
-		return &storedpb.HistoryEntry{IsPartial: true}
-	}
-	return entry
 }

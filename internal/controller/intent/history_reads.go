@@ -234,7 +234,7 @@ func (s *State) CheckVersionAccess(actor Actor, version uint64) error {
 	if tenant := s.GetTenantByID(actor.TenantID); tenant != nil && tenant.Version == version {
 		return nil
 	}
-	if findPart(s.history.findEntry(version, actor.TenantID), actor.TenantID) == nil {
+	if record, exists := s.history.findRecord(version, actor.TenantID); !exists || !record.hasTenant(actor.TenantID) {
 		return newVersionNotFoundError(version)
 	}
 	return nil

@@ -51,7 +51,10 @@ func (s *State) ListRecordChanges(version, tenantID uint64) ([]RecordChange, err
 		return nil, err
 	}
 	notRetained := newError(CodeGone, "", "the values of version %d are not retained", version)
-	part := findPart(s.valueHistory.findEntry(version, tenantID), tenantID)
+	var part *storedpb.HistoryPart
+	if record, exists := s.valueHistory.findRecord(version, tenantID); exists {
+		part = findPart(s.valueHistory.decodeRecord(record), tenantID)
+	}
 	expiredVersion := s.valueHistory.archive.getExpiredVersion(getTenantOwner(tenantID))
 	if tenantID != 0 && s.tenantsByID[tenantID] == nil {
 		expiredVersion = s.valueHistory.archive.expiredVersion

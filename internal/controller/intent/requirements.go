@@ -22,8 +22,8 @@ func (s *State) ListVersionRequirements(viewer Actor, version uint64) ([]Require
 	if err := s.checkVersionExists(version); err != nil {
 		return nil, err
 	}
-	entry := s.history.findEntry(version, viewer.TenantID)
 	if viewer.isTenant() && s.tenantsByID[viewer.TenantID] != nil {
+		entry := s.history.findScopes(version, viewer.TenantID)
 		scope := findPart(entry, viewer.TenantID).GetScope()
 		if scope == nil && version <= s.getLastLevel1Version() {
 			scope = entry.GetWholeScope()
@@ -32,10 +32,11 @@ func (s *State) ListVersionRequirements(viewer Actor, version uint64) ([]Require
 			scope = &storedpb.Scope{}
 			s.addEarlierVersions(scope, viewer.TenantID, version)
 		}
-		return mergeRequirements(s.listScopeRequirements(scope, version)), nil
+		return s.listScopeRequirements(scope, version, 0), nil
 	}
+	entry := s.history.findScopes(version, 0)
 	if scope := getWholeScope(entry); scope != nil {
-		return mergeRequirements(append(s.listScopeRequirements(scope, version), s.listEarlierHolders(entry.DepartureVersion)...)), nil
+		return s.listScopeRequirements(scope, version, entry.DepartureVersion), nil
 	}
 	var requirements []Requirement
 	for host := range s.Hosts() {
@@ -54,7 +55,7 @@ func (s *State) ListTenantRequirements(actor Actor, tenantName string) ([]Requir
 	}
 	scope := &storedpb.Scope{}
 	s.addEarlierVersions(scope, tenant.ID, tenant.Version)
-	return mergeRequirements(s.listScopeRequirements(scope, s.Version())), nil
+	return s.listScopeRequirements(scope, s.Version(), 0), nil
 }
 
 // getWholeScope returns the union of the scopes of a version, or nil if entry is nil or does not determine it.
@@ -70,33 +71,60 @@ func getWholeScope(entry *storedpb.HistoryEntry) *storedpb.Scope {
 	return scope
 }
 
-// listScopeRequirements may list a host several times. It reorders scope.NetworkIds.
-func (s *State) listScopeRequirements(scope *storedpb.Scope, version uint64) []Requirement {
-	requirements := s.appendSpanRequirements(nil, restoreNetworkID, version)
+// listScopeRequirements reorders scope.NetworkIds.
+func (s *State) listScopeRequirements(scope *storedpb.Scope, version, departureVersion uint64) []Requirement {
+	set := requirementSet{requirements: s.listEarlierHolders(departureVersion)}
+	s.addSpanRequirements(&set, restoreNetworkID, version)
 	for _, networkID := range sortUnique(scope.NetworkIds) {
-		requirements = s.appendSpanRequirements(requirements, networkID, version)
+		s.addSpanRequirements(&set, networkID, version)
 	}
 	for _, earlier := range scope.EarlierVersions {
-		requirements = s.appendSpanRequirements(requirements, earlier.NetworkId, earlier.Version)
+		s.addSpanRequirements(&set, earlier.NetworkId, earlier.Version)
 	}
-	return requirements
+	return mergeRequirements(set.requirements)
 }
 
-// appendSpanRequirements appends the hosts that may hold the network's segment in a state before version.
-func (s *State) appendSpanRequirements(requirements []Requirement, networkID, version uint64) []Requirement {
-	members := s.spans.getMembers(networkID)
-	requirements = slices.Grow(requirements, len(members))
-	for _, member := range members {
+// A requirementSet takes memory in proportion to the hosts, however many spans they share.
+type requirementSet struct {
+	requirements []Requirement
+	sortedCount  int // The length of the prefix that mergeRequirements has produced.
+	nextIndex    int // Where the next host of an equal span is.
+}
+
+func (r *requirementSet) addRequirement(hostID, version uint64) {
+	index, exists := r.nextIndex, r.nextIndex < r.sortedCount && r.requirements[r.nextIndex].HostID == hostID
+	if !exists && r.sortedCount > 0 {
+		compareHost := func(other Requirement, hostID uint64) int { return cmp.Compare(other.HostID, hostID) }
+		index, exists = slices.BinarySearchFunc(r.requirements[:r.sortedCount], hostID, compareHost)
+	}
+	if exists {
+		r.requirements[index].Version, r.nextIndex = max(r.requirements[index].Version, version), index+1
+	} else {
+		r.requirements = append(r.requirements, Requirement{hostID, version})
+	}
+}
+
+// addSpanRequirements adds the hosts that may hold the network's segment in a state before version.
+func (s *State) addSpanRequirements(set *requirementSet, networkID, version uint64) {
+	span := s.spans.byNetwork[networkID]
+	if span == nil {
+		return
+	}
+	if len(set.requirements) > 2*set.sortedCount {
+		set.requirements = mergeRequirements(set.requirements)
+		set.sortedCount = len(set.requirements)
+	}
+	set.requirements = slices.Grow(set.requirements, len(span.members))
+	for _, member := range span.members {
 		if member.joinedAt <= version {
-			requirements = append(requirements, Requirement{member.hostID, version})
+			set.addRequirement(member.hostID, version)
 		}
 	}
-	for _, interval := range s.spans.getClosedIntervals(networkID) {
+	for _, interval := range span.closed {
 		if interval.JoinedAt <= version && s.hostsByID[interval.HostID] != nil {
-			requirements = append(requirements, Requirement{interval.HostID, min(version, interval.LeftAt)})
+			set.addRequirement(interval.HostID, min(version, interval.LeftAt))
 		}
 	}
-	return requirements
 }
 
 // listEarlierHolders requires version of every host that may hold any segment in an earlier state. The other hosts

@@ -86,8 +86,7 @@ func decodeSections(reader byteReader) (*State, error) {
 		case number == keyedResultsSectionNumber:
 			loader.keys.addElement(number, element)
 		case networkFieldNumbers[number] != 0:
-			value, _ := findField(element, networkFieldNumbers[number])
-			networkID, _ := protowire.ConsumeVarint(value)
+			networkID := findNumber(element, networkFieldNumbers[number])
 			if network := loader.networksByID[networkID]; network != nil {
 				loader.shards[scrambleID(network.TenantID)%shardCount].addElement(number, element)
 			} else {

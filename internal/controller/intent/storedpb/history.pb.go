@@ -203,14 +203,14 @@ type HistoryPart struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	TenantId   uint64                 `protobuf:"varint,1,opt,name=tenant_id,json=tenantId,proto3" json:"tenant_id,omitempty"`
 	TenantName string                 `protobuf:"bytes,2,opt,name=tenant_name,json=tenantName,proto3" json:"tenant_name,omitempty"`
-	Summaries  []*OperationSummary    `protobuf:"bytes,3,rep,name=summaries,proto3" json:"summaries,omitempty"`
+	// Absent in an entry of feature level 1. It is encoded before the summaries, so that a reader can stop there.
+	Scope *Scope `protobuf:"bytes,3,opt,name=scope,proto3" json:"scope,omitempty"`
 	// The number of the tenant's operations that have no summary.
-	OmittedCount uint32 `protobuf:"varint,4,opt,name=omitted_count,json=omittedCount,proto3" json:"omitted_count,omitempty"`
-	// Absent in an entry of feature level 1.
-	Scope               *Scope          `protobuf:"bytes,5,opt,name=scope,proto3" json:"scope,omitempty"`
-	DeletesTenant       bool            `protobuf:"varint,6,opt,name=deletes_tenant,json=deletesTenant,proto3" json:"deletes_tenant,omitempty"`
-	Changes             []*RecordChange `protobuf:"bytes,7,rep,name=changes,proto3" json:"changes,omitempty"`
-	AreChangesTruncated bool            `protobuf:"varint,8,opt,name=are_changes_truncated,json=areChangesTruncated,proto3" json:"are_changes_truncated,omitempty"`
+	OmittedCount        uint32              `protobuf:"varint,4,opt,name=omitted_count,json=omittedCount,proto3" json:"omitted_count,omitempty"`
+	Summaries           []*OperationSummary `protobuf:"bytes,5,rep,name=summaries,proto3" json:"summaries,omitempty"`
+	DeletesTenant       bool                `protobuf:"varint,6,opt,name=deletes_tenant,json=deletesTenant,proto3" json:"deletes_tenant,omitempty"`
+	Changes             []*RecordChange     `protobuf:"bytes,7,rep,name=changes,proto3" json:"changes,omitempty"`
+	AreChangesTruncated bool                `protobuf:"varint,8,opt,name=are_changes_truncated,json=areChangesTruncated,proto3" json:"are_changes_truncated,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -259,9 +259,9 @@ func (x *HistoryPart) GetTenantName() string {
 	return ""
 }
 
-func (x *HistoryPart) GetSummaries() []*OperationSummary {
+func (x *HistoryPart) GetScope() *Scope {
 	if x != nil {
-		return x.Summaries
+		return x.Scope
 	}
 	return nil
 }
@@ -273,9 +273,9 @@ func (x *HistoryPart) GetOmittedCount() uint32 {
 	return 0
 }
 
-func (x *HistoryPart) GetScope() *Scope {
+func (x *HistoryPart) GetSummaries() []*OperationSummary {
 	if x != nil {
-		return x.Scope
+		return x.Summaries
 	}
 	return nil
 }
@@ -575,10 +575,10 @@ const file_internal_controller_intent_storedpb_history_proto_rawDesc = "" +
 	"\vHistoryPart\x12\x1b\n" +
 	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\x12\x1f\n" +
 	"\vtenant_name\x18\x02 \x01(\tR\n" +
-	"tenantName\x12=\n" +
-	"\tsummaries\x18\x03 \x03(\v2\x1f.fabric.stored.OperationSummaryR\tsummaries\x12#\n" +
-	"\romitted_count\x18\x04 \x01(\rR\fomittedCount\x12*\n" +
-	"\x05scope\x18\x05 \x01(\v2\x14.fabric.stored.ScopeR\x05scope\x12%\n" +
+	"tenantName\x12*\n" +
+	"\x05scope\x18\x03 \x01(\v2\x14.fabric.stored.ScopeR\x05scope\x12#\n" +
+	"\romitted_count\x18\x04 \x01(\rR\fomittedCount\x12=\n" +
+	"\tsummaries\x18\x05 \x03(\v2\x1f.fabric.stored.OperationSummaryR\tsummaries\x12%\n" +
 	"\x0edeletes_tenant\x18\x06 \x01(\bR\rdeletesTenant\x125\n" +
 	"\achanges\x18\a \x03(\v2\x1b.fabric.stored.RecordChangeR\achanges\x122\n" +
 	"\x15are_changes_truncated\x18\b \x01(\bR\x13areChangesTruncated\"\x7f\n" +
@@ -632,8 +632,8 @@ var file_internal_controller_intent_storedpb_history_proto_goTypes = []any{
 var file_internal_controller_intent_storedpb_history_proto_depIdxs = []int32{
 	2, // 0: fabric.stored.HistoryEntry.parts:type_name -> fabric.stored.HistoryPart
 	4, // 1: fabric.stored.HistoryEntry.whole_scope:type_name -> fabric.stored.Scope
-	3, // 2: fabric.stored.HistoryPart.summaries:type_name -> fabric.stored.OperationSummary
-	4, // 3: fabric.stored.HistoryPart.scope:type_name -> fabric.stored.Scope
+	4, // 2: fabric.stored.HistoryPart.scope:type_name -> fabric.stored.Scope
+	3, // 3: fabric.stored.HistoryPart.summaries:type_name -> fabric.stored.OperationSummary
 	6, // 4: fabric.stored.HistoryPart.changes:type_name -> fabric.stored.RecordChange
 	0, // 5: fabric.stored.OperationSummary.origin:type_name -> fabric.stored.Origin
 	5, // 6: fabric.stored.Scope.earlier_versions:type_name -> fabric.stored.NetworkVersion
