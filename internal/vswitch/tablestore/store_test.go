@@ -59,8 +59,9 @@ func (f *fixture) reopenStore(owner Owner) (_ State, err error) {
 	return f.store.Load()
 }
 
-func (f *fixture) savePorts(portCount int) error {
-	delta := f.source.AddPorts(portCount)
+func (f *fixture) savePorts(portCount int) error { return f.saveDelta(f.source.AddPorts(portCount)) }
+
+func (f *fixture) saveDelta(delta flowtable.Delta) error {
 	table, err := f.state.Table.Apply(delta)
 	require.NoError(f, err)
 	f.state = State{Table: table, Witness: fmt.Append(nil, "witness ", delta.Version)}
