@@ -3,6 +3,9 @@ package main
 import (
 	"os"
 	"runtime"
+	"runtime/debug"
+
+	"golang.org/x/sys/unix"
 )
 
 // maxProcessorCount bounds the default of GOMAXPROCS. One goroutine applies all changes, and further processors only
@@ -10,7 +13,20 @@ import (
 const maxProcessorCount = 8
 
 func configureRuntime() {
+	requestHugePages()
 	if os.Getenv("GOMAXPROCS") == "" && runtime.GOMAXPROCS(0) > maxProcessorCount {
 		runtime.GOMAXPROCS(maxProcessorCount)
 	}
+}
+
+// requestHugePages asks for transparent huge pages for the start of the heap, which Go leaves to the system's default.
+// The chunks are never touched, and the advice stays with their addresses, which the allocator reuses first.
+func requestHugePages() {
+	const chunkCount, chunkSize = 12, 64 << 20
+	gcPercent := debug.SetGCPercent(-1)
+	for range chunkCount {
+		_ = unix.Madvise(make([]byte, chunkSize), unix.MADV_HUGEPAGE) // It fails only if the kernel has no such pages.
+	}
+	debug.SetGCPercent(gcPercent)
+	debug.FreeOSMemory()
 }
