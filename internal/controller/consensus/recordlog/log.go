@@ -106,6 +106,9 @@ func (l *Log) writeRecord(record []byte) error {
 	if err := l.wal.Save(nil, []*raftpb.Entry{entry}); err != nil {
 		return fmt.Errorf("append to log %s: %w", l.path, err)
 	}
+	if l.tail.usedSize < wal.SegmentSizeBytes {
+		return nil
+	}
 	// The library does not report that it has started a new segment.
 	next := segment{number: l.getLastSegment().number + 1, firstSequence: l.lastSequence + 1}
 	_, err := os.Stat(l.getPath(next))

@@ -31,6 +31,7 @@ type connection struct {
 	*tls.Conn
 	reader   *framing.Reader
 	peerName string
+	socket   *outgoingSocket // nil for an accepted connection.
 	// abort closes the socket without TLS's closing write, which could block.
 	abort context.CancelFunc
 }
@@ -83,14 +84,19 @@ func (t *Transport) dialPeer(ctx context.Context, expectedName, address string, 
 	if local := t.config.Listener.Addr().(*net.TCPAddr); !local.IP.IsUnspecified() {
 		dialer.LocalAddr = &net.TCPAddr{IP: local.IP}
 	}
-	socket, err := dialer.DialContext(ctx, "tcp", address)
+	tcp, err := dialer.DialContext(ctx, "tcp", address)
 	if err != nil {
 		return nil, err
+	}
+	socket, err := newOutgoingSocket(tcp.(*net.TCPConn))
+	if err != nil {
+		return nil, errors.Join(err, tcp.Close())
 	}
 	connection, err := authenticatePeer(ctx, tls.Client(socket, t.config.Credentials.NewClientConfig()))
 	if err != nil {
 		return nil, err
 	}
+	connection.socket = socket
 	if expectedName != "" && connection.peerName != expectedName {
 		err = fmt.Errorf("replica at %s has name %q, expected %q", address, connection.peerName, expectedName)
 	} else {

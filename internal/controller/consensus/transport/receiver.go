@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"norvale.example/fabric/internal/platform/linux"
 )
 
 const responsivenessTimeout = 2 * time.Second
@@ -34,7 +36,7 @@ func (t *Transport) acceptConnections(ctx context.Context) error {
 		switch {
 		case err == nil:
 			t.workers.Go(func() {
-				if err := t.serveConnection(ctx, tls.Server(socket, tlsConfig)); err != nil && ctx.Err() == nil {
+				if err := t.serveConnection(ctx, socket, tlsConfig); err != nil && ctx.Err() == nil {
 					logFailure(err)
 				}
 			})
@@ -49,8 +51,14 @@ func (t *Transport) acceptConnections(ctx context.Context) error {
 	}
 }
 
-func (t *Transport) serveConnection(ctx context.Context, stream *tls.Conn) error {
-	connection, err := authenticatePeer(ctx, stream)
+func (t *Transport) serveConnection(ctx context.Context, socket net.Conn, tlsConfig *tls.Config) (err error) {
+	if tcp, isTCP := socket.(*net.TCPConn); isTCP {
+		socket, err = linux.WrapSocket(tcp)
+		if err != nil {
+			return errors.Join(err, tcp.Close())
+		}
+	}
+	connection, err := authenticatePeer(ctx, tls.Server(socket, tlsConfig))
 	if err != nil {
 		return err
 	}

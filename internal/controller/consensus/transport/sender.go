@@ -10,9 +10,12 @@ const (
 	// A stream whose queue exceeds maxQueueSize bytes reconnects, which discards the queue.
 	maxQueueSize          = maxFrameSize
 	maxRetainedBufferSize = 1 << 20
+	// maxDirectSize bounds the payload that the caller encrypts and writes itself, possibly under its own lock.
+	maxDirectSize = 8 << 10
 )
 
-// A sender maintains one outgoing stream. Messages queued during a write share the next write.
+// A sender maintains one outgoing stream. On an idle stream the caller writes a small message itself, which saves a
+// wake-up. The sender's goroutine writes the others, and those queued during a write share the next write.
 type sender struct {
 	key     streamKey
 	address string
@@ -24,6 +27,10 @@ type sender struct {
 	mutex      sync.Mutex
 	connection *connection // nil while disconnected.
 	queue      []byte
+	// unsent is the encrypted rest of a direct write. It precedes queue.
+	unsent []byte
+	// isBusy is set until the goroutine has written unsent and queue.
+	isBusy bool
 }
 
 // startSender starts the sender for key unless it exists. The caller holds t.mutex.
@@ -81,36 +88,65 @@ func (t *Transport) serveSender(s *sender, connection *connection) {
 		case <-s.wake:
 		}
 		s.mutex.Lock()
-		batch, s.queue = s.queue, batch[:0]
+		unsent := s.unsent
+		batch, s.queue, s.unsent = s.queue, batch[:0], nil
+		s.isBusy = true
 		s.mutex.Unlock()
+		if len(unsent) > 0 {
+			if _, err := connection.socket.Write(unsent); err != nil {
+				return
+			}
+		}
 		if _, err := connection.Write(batch); err != nil {
 			return
 		}
 		if cap(batch) > maxRetainedBufferSize {
 			batch = nil
 		}
+		s.mutex.Lock()
+		s.isBusy = len(s.queue) > 0
+		s.mutex.Unlock()
 	}
 }
 
 func (s *sender) setConnection(connection *connection) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.connection, s.queue = connection, nil
+	s.connection, s.queue, s.unsent, s.isBusy = connection, nil, nil, false
 }
 
 func (s *sender) enqueueMessage(kind Kind, payload []byte) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.connection != nil && len(s.queue) > maxQueueSize {
-		s.connection.abort()
-		s.connection = nil
+		s.abortConnection()
 	}
 	if s.connection == nil {
 		return false
 	}
 	s.queue = appendFrame(s.queue, byte(kind), payload)
-	sendSignal(s.wake)
+	if !s.isBusy && len(payload) <= maxDirectSize {
+		s.writeDirectly()
+	}
+	if len(s.queue) > 0 || len(s.unsent) > 0 {
+		s.isBusy = true
+		sendSignal(s.wake)
+	}
 	return true
+}
+
+func (s *sender) writeDirectly() {
+	var err error
+	s.unsent, err = s.connection.writeWithoutBlocking(s.queue)
+	s.queue = s.queue[:0]
+	if err != nil {
+		s.abortConnection()
+	}
+}
+
+func (s *sender) abortConnection() {
+	s.connection.abort()
+	s.connection = nil
 }
 
 // sendSignal fills a channel of capacity 1 without blocking.

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"io"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -100,4 +101,47 @@ func TestCalls(t *testing.T) {
 	host := transport.New(cluster.NewConfig(2, pki.Identity{Role: pki.RoleHost, Name: "host", ID: 1}))
 	request := transport.Request{Address: server.Address(), Kind: transport.KindStatus, Body: []byte("request")}
 	require.Error(t, host.CallTransfer(t.Context(), request, io.Discard), "call with a host certificate")
+}
+
+// The receiver stops reading, so that a direct write meets a full socket.
+func TestMessagesStayInOrderWhenTheSocketIsFull(t *testing.T) {
+	const messageCount = 3000
+	_, client, server := newPair(t)
+	var connectCount, gapCount, lastReceived atomic.Uint64
+	var readGate sync.RWMutex
+	client.OnConnect(func(string) { connectCount.Add(1) })
+	server.HandleMessage(transport.KindStatus, func(_ string, payload []byte) {
+		readGate.RLock()
+		defer readGate.RUnlock()
+		received := binary.BigEndian.Uint64(payload)
+		if lastReceived.Swap(received) != received-1 {
+			gapCount.Add(1)
+		}
+	})
+	transporttest.Run(t, client)
+	transporttest.Run(t, server)
+	var sequence uint64
+	// A stall can make TCP's user timeout end a connection whose receiver does not read.
+	testutil.WaitUntil(t, "one connection has carried all messages of a round", func() bool {
+		firstSequence, firstGapCount := sequence, gapCount.Load()
+		sendMessage := func(size int) {
+			payload := make([]byte, size)
+			binary.BigEndian.PutUint64(payload, sequence+1)
+			if client.Send(serverName, transport.KindStatus, payload) {
+				sequence++
+			}
+		}
+		readGate.Lock()
+		for index := range messageCount {
+			sendMessage(5000 + index)
+		}
+		readGate.Unlock()
+		isComplete := sequence == firstSequence+messageCount
+		testutil.WaitUntil(t, "the stream is drained", func() bool {
+			sendMessage(20_000)
+			return !isComplete || lastReceived.Load() >= firstSequence+messageCount
+		})
+		return isComplete && gapCount.Load() == firstGapCount
+	})
+	require.Less(t, gapCount.Load(), connectCount.Load())
 }
