@@ -60,11 +60,14 @@ func (l *commandList) Snapshot() func(io.Writer) error {
 	}
 }
 
-func (l *commandList) Restore(position Position, state io.Reader) error {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	l.commands, l.position = nil, position
-	return json.NewDecoder(state).Decode(&l.commands)
+func (l *commandList) LoadSnapshot(position Position, state io.Reader) (install func(), err error) {
+	var commands []string
+	err = json.NewDecoder(state).Decode(&commands)
+	return func() {
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		l.commands, l.position = commands, position
+	}, err
 }
 
 func (l *commandList) getState() ([]string, Position) {

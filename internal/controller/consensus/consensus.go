@@ -11,7 +11,7 @@
 //   - An engine exchanges Raft messages with a peer only after it has checked that peer's evidence
 //     against its own log.
 //   - No vote goes to a candidate whose log ends before an entry that a witness saw committed.
-//   - The state machine only moves forward, and its methods other than Decode never run concurrently.
+//   - The state machine only moves forward, and the calls that use its state never run concurrently.
 package consensus
 
 import (
@@ -86,8 +86,9 @@ type StateMachine interface {
 	Apply(entries []Entry)
 	// Snapshot captures the current state cheaply. The returned function runs concurrently with Apply.
 	Snapshot() func(io.Writer) error
-	// Restore replaces the state with a later one. It is not called for an empty initial state.
-	Restore(position Position, state io.Reader) error
+	// LoadSnapshot decodes a later state, unless that is an empty initial one. Like Decode, it must not use the current state.
+	// The returned function, which may never be called, replaces that state.
+	LoadSnapshot(position Position, state io.Reader) (install func(), err error)
 }
 
 // Config configures a Node.

@@ -11,10 +11,13 @@ const (
 	minSuspicionTicks = 5
 	// The longest recent stall counts one tick less after every stallDecayTicks.
 	stallDecayTicks = int(time.Second / tickInterval)
+	// A delay of minPauseDuration or more is a pause of the process or its machine, and no sign of a lack of CPU.
+	minPauseDuration = time.Second
 )
 
 // A failureDetector finds a paused or disconnected leader before Raft's election timeout. A suspicion only starts a
-// pre-vote, so a leader is replaced only if a majority suspects it at once. See journal/failover.md.
+// pre-vote, so a leader is replaced only if a majority suspects it at once. On the leader it watches the majority
+// instead, whose members suspect nothing if only their own messages are lost. See journal/failover.md.
 type failureDetector struct {
 	// silentTicks counts the ticks since the leader's last message.
 	silentTicks int
@@ -41,8 +44,8 @@ func (d *failureDetector) recordTick(now, contactTime time.Time) (isSuspect bool
 	if contactTime.After(d.tickTime) {
 		d.recordContact()
 	}
-	if !d.tickTime.IsZero() {
-		d.recordStall(int(now.Sub(d.tickTime).Round(tickInterval)/tickInterval) + 1)
+	if delay := now.Sub(d.tickTime); delay < minPauseDuration {
+		d.recordStall(int(delay.Round(tickInterval)/tickInterval) + 1)
 	}
 	d.tickTime = now
 	d.ticksSinceDecay++
@@ -55,12 +58,19 @@ func (d *failureDetector) recordTick(now, contactTime time.Time) (isSuspect bool
 }
 
 func (e *engine) tickFailureDetector() {
-	isFollowing := e.role == raft.StateFollower && e.leaderID != raft.None
-	if !isFollowing {
+	contactTime := e.transport.GetContactTime(e.routes[e.leaderID].Name)
+	if e.role == raft.StateLeader {
+		contactTime = getQuorumContactTime(e.transport, e.members.ListVoters())
+	}
+	if e.leaderID == raft.None {
 		e.detector.silentTicks = 0
 	}
-	isSuspect := e.detector.recordTick(time.Now(), e.transport.GetContactTime(e.routes[e.leaderID].Name))
-	if isSuspect && e.backoff.getFactor() == 1 {
+	isSuspect := e.detector.recordTick(time.Now(), contactTime)
+	switch {
+	case !isSuspect || e.backoff.getFactor() > 1:
+	case e.role == raft.StateLeader:
+		e.stepDown("it hears from no majority")
+	default:
 		e.scheduleCampaign()
 	}
 }

@@ -50,7 +50,11 @@ func TestSuspicionTimeoutFollowsRecentStalls(t *testing.T) {
 
 	require.False(t, d.advanceClock(time.Minute), "a pause of this process is no failure of the leader")
 	d.receiveHeartbeats(1)
-	require.Equal(t, 2*electionTicks, countTicksUntilSuspicion(d), "after a pause of this process")
+	require.Equal(t, 8, countTicksUntilSuspicion(d), "after a pause of this process")
+
+	require.False(t, d.advanceClock(minPauseDuration/2))
+	d.receiveHeartbeats(1)
+	require.Equal(t, 2*electionTicks, countTicksUntilSuspicion(d), "after a stall of this process")
 
 	d.receiveHeartbeats(electionTicks * stallDecayTicks)
 	require.Equal(t, minSuspicionTicks, countTicksUntilSuspicion(d))
@@ -97,4 +101,17 @@ func TestReelectionOfTheSameLeaderIsCounted(t *testing.T) {
 		e.dispatchOutput()
 		require.Equal(t, changeCount+1, metricstest.ToFloat64(e.node.metrics.leaderChangeCount))
 	})
+}
+
+func TestLeaderThatHearsFromNoMajorityStepsDown(t *testing.T) {
+	c := startCluster(t, 3, Config{})
+	c.updateEngine(raft.StateLeader, func(e *engine) {
+		members := e.members
+		defer func() { e.members = members }()
+		e.members.Members = []Member{{Name: e.transport.Name(), Voter: true}, {Name: "silent", Voter: true}}
+		e.detector, e.backoff = failureDetector{silentTicks: minSuspicionTicks - 1}, electionBackoff{}
+		e.tickFailureDetector()
+		require.Equal(t, raft.StateFollower, e.role)
+	})
+	c.commitCommands(0, 1)
 }

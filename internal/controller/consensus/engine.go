@@ -47,8 +47,11 @@ type engine struct {
 	stop    context.CancelCauseFunc
 	workers sync.WaitGroup
 
-	intake  intake
-	applier applier // Guarded by node.applyMutex.
+	intake intake
+	// Guarded by node.applyMutex.
+	applier          applier
+	snapshotPauseEnd time.Time
+	initialLoad      snapshotLoad
 
 	mutex sync.Mutex
 	raft  *raft.RawNode
@@ -124,6 +127,7 @@ func newEngine(n *Node, store *raftstore.Store, contents raftstore.Contents) (*e
 // run makes the engine serve its node, and returns the reason for which it stopped.
 func (e *engine) run(ctx context.Context) error {
 	e.node.engine.Store(e)
+	e.node.engineGate.open()
 	e.node.idleStatus.Store(&Status{Role: RoleStopped, Detail: "waiting for the disk"})
 	e.workers.Go(e.runWriter)
 	e.workers.Go(e.runApplier)

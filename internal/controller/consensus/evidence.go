@@ -75,7 +75,7 @@ func (e *engine) advanceVerification() {
 		e.node.witnessGate.open()
 	}
 	// Raft ignores a campaign while the log's committed membership changes are still being replayed.
-	if e.isVerified && !e.hasCampaigned && (e.leaderID != raft.None || e.applied.Index >= e.state.Commit) {
+	if e.isVerified && !e.hasCampaigned && (e.leaderID != raft.None || e.applied.Index >= e.recoveredChangeIndex) {
 		e.hasCampaigned = true
 		if e.leaderID == raft.None {
 			e.scheduleCampaign()

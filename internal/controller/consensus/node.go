@@ -28,7 +28,12 @@ type Node struct {
 	membership    atomic.Pointer[Membership]
 	confirmedTime atomic.Pointer[time.Time]
 	witnesses     witnessSet
-	witnessGate   witnessGate
+	// witnessGate tells when a restarted replica must accept all switches. Until then their handshakes would only delay
+	// its recovery. It opens when the replica is current, when a voter's evidence is overdue, when the stored state is
+	// unusable, or after Config.WitnessTimeout. The wait for witnesses starts then, so the gate does not shorten it.
+	witnessGate gate
+	// engineGate opens when the first engine has started.
+	engineGate gate
 
 	// applyMutex serializes calls of the state machine. It is taken before an engine's mutex.
 	applyMutex sync.Mutex
@@ -47,7 +52,7 @@ func New(config Config) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	n := &Node{config: config, directory: directory, witnessGate: witnessGate{opened: make(chan struct{})}}
+	n := &Node{config: config, directory: directory, witnessGate: newGate(), engineGate: newGate()}
 	n.idleStatus.Store(&Status{Role: RoleVerifying, Detail: "reading the data directory"})
 	n.membership.Store(&Membership{})
 	n.confirmedTime.Store(&time.Time{})
@@ -106,7 +111,7 @@ func isStateUnusable(err error) bool {
 
 // runEngine runs one engine on the stored state. hasJoined means that this process just created it.
 func (n *Node) runEngine(ctx context.Context, hasJoined bool) error {
-	store, contents, err := raftstore.Open(n.directory)
+	store, contents, load, err := n.openStore()
 	if err != nil {
 		return err
 	}
@@ -118,6 +123,7 @@ func (n *Node) runEngine(ctx context.Context, hasJoined bool) error {
 	if err != nil {
 		return fatalError{err}
 	}
+	e.initialLoad = load
 	// Only a new cluster of one replica has nobody who could contradict its disk.
 	e.isVerified = hasJoined || (contents.Term == bootstrapTerm && !n.hasPeerSeeds())
 	err = e.run(ctx)

@@ -48,7 +48,7 @@ func (n *Node) Propose(ctx context.Context, command []byte) (result any, err err
 	if len(command) > maxCommandSize {
 		return nil, fmt.Errorf("%w: command has %d bytes, expected at most %d", ErrRefused, len(command), maxCommandSize)
 	}
-	e, err := n.getEngine()
+	e, err := n.waitForEngine(ctx)
 	if err != nil {
 		return nil, err
 	}

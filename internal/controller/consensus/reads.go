@@ -33,7 +33,7 @@ type readQueue struct {
 // WaitCurrent returns when the state machine has applied every entry that was committed before the
 // call. An error wraps ErrRefused.
 func (n *Node) WaitCurrent(ctx context.Context) error {
-	e, err := n.getEngine()
+	e, err := n.waitForEngine(ctx)
 	if err != nil {
 		return err
 	}
@@ -121,7 +121,9 @@ func (e *engine) confirmRead(state raft.ReadState) {
 
 func (e *engine) completeReads() {
 	for len(e.confirmedReads) > 0 && e.confirmedReads[0].index <= e.applied.Index {
-		e.node.confirmedTime.Store(&e.confirmedReads[0].sentTime)
+		if e.node.confirmedTime.Swap(&e.confirmedReads[0].sentTime).IsZero() {
+			e.logger.Info("replica is current", "index", e.applied.Index)
+		}
 		e.node.witnessGate.open()
 		close(e.confirmedReads[0].done)
 		e.confirmedReads = slices.Delete(e.confirmedReads, 0, 1)

@@ -46,9 +46,13 @@ func (e *engine) tickCommitWatchdog() {
 }
 
 func (e *engine) resignLeadership(reason string) {
-	e.logger.Warn("the leader resigns", "reason", reason, "term", e.state.Term)
 	e.campaignBackoffEndTick = e.tickCount + campaignBackoffTicks
 	e.ticksWithoutLeader = 0
+	e.stepDown(reason)
+}
+
+func (e *engine) stepDown(reason string) {
+	e.logger.Warn("the leader resigns", "reason", reason, "term", e.state.Term)
 	// The library has no call for this. A leader steps down after a whole election timeout without input.
 	for range 2 * electionTicks {
 		if e.raft.BasicStatus().RaftState == raft.StateLeader {

@@ -12,17 +12,17 @@ import (
 	"norvale.example/fabric/internal/controller/consensus/transport"
 )
 
-// A snapshot is also due after snapshotByteCount bytes of entries, or after bulkSnapshotByteCount bytes
-// of entries of at least bulkEntrySize. Those hold hundreds of operations each, so their number does not
-// bound the time of a replay.
+// See journal/restart.md for these bounds on the log between two snapshots.
 const (
-	snapshotByteCount     = 32 << 20
-	bulkSnapshotByteCount = 4 << 20
-	bulkEntrySize         = 64 << 10
+	snapshotByteCount = 32 << 20
+	// snapshotTransactionCount bounds a replay to about the time that decoding a snapshot takes.
+	snapshotTransactionCount = 15_000
+	// After a snapshot, busySnapshotTransactionCount applies instead, for snapshotPauseFactor times its duration.
+	// Otherwise a busy replica would write one snapshot after another.
+	busySnapshotTransactionCount = 2 * snapshotTransactionCount
+	snapshotPauseFactor          = 15
+	bulkEntrySize                = 64 << 10
 )
-
-// snapshotTransactionCount bounds a replay to about the time that decoding a snapshot takes. See journal/restart.md.
-const snapshotTransactionCount = 10_000
 
 // A replaySize is the amount of log since the last snapshot.
 type replaySize struct{ entryCount, transactionCount, byteCount, bulkByteCount int }
@@ -56,7 +56,8 @@ func (e *engine) isReplaying() bool {
 func (e *engine) saveSnapshotIfDue() {
 	a := &e.applier
 	isDue := a.entryCount >= e.node.config.SnapshotEntryCount || a.byteCount >= snapshotByteCount ||
-		a.bulkByteCount >= bulkSnapshotByteCount || a.transactionCount >= snapshotTransactionCount
+		a.transactionCount >= busySnapshotTransactionCount ||
+		(a.transactionCount >= snapshotTransactionCount && time.Now().After(e.snapshotPauseEnd))
 	if !isDue || a.isSavingSnapshot || e.isReplaying() {
 		return
 	}
@@ -64,6 +65,7 @@ func (e *engine) saveSnapshotIfDue() {
 	a.isSavingSnapshot = true
 	encode := e.captureSnapshot()
 	e.workers.Go(func() {
+		startTime := time.Now()
 		// Without snapshots the log would grow without bound, so a failure counts as a failed disk.
 		if err := e.saveSnapshot(encode); err != nil {
 			e.stop(err)
@@ -71,6 +73,7 @@ func (e *engine) saveSnapshotIfDue() {
 		e.node.applyMutex.Lock()
 		defer e.node.applyMutex.Unlock()
 		a.isSavingSnapshot = false
+		e.snapshotPauseEnd = time.Now().Add(snapshotPauseFactor * time.Since(startTime))
 		if e.ctx.Err() == nil {
 			e.saveSnapshotIfDue()
 		}

@@ -11,10 +11,6 @@ import (
 	"norvale.example/fabric/internal/testutil"
 )
 
-func TestFewLargeEntriesCauseSnapshot(t *testing.T) {
-	requireSnapshotAfter(t, bytes.Repeat([]byte{'x'}, bulkSnapshotByteCount))
-}
-
 func TestEntryWithManyTransactionsCausesSnapshot(t *testing.T) {
 	requireSnapshotAfter(t, bytes.Repeat([]byte("command-"), snapshotTransactionCount))
 }

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"context"
 	"sync"
 	"time"
 )
@@ -8,16 +9,16 @@ import (
 // evidenceGraceTicks is how long a restarted engine expects all other voters' evidence before it turns to the switches.
 const evidenceGraceTicks = 4
 
-// A witnessGate tells when a restarted replica must accept all switches. Until then their handshakes would only delay
-// its recovery. The gate opens when the replica is current, when a voter's evidence is overdue, when the stored state is
-// unusable, or after Config.WitnessTimeout. The wait for witnesses starts then, so the gate does not shorten it.
-type witnessGate struct {
+// A gate opens once.
+type gate struct {
 	once     sync.Once
 	opened   chan struct{}
 	openTime time.Time // Valid after opened is closed.
 }
 
-func (g *witnessGate) open() {
+func newGate() gate { return gate{opened: make(chan struct{})} }
+
+func (g *gate) open() {
 	g.once.Do(func() {
 		g.openTime = time.Now()
 		close(g.opened)
@@ -25,7 +26,7 @@ func (g *witnessGate) open() {
 }
 
 // getOpenDuration returns 0 while the gate is closed.
-func (g *witnessGate) getOpenDuration() time.Duration {
+func (g *gate) getOpenDuration() time.Duration {
 	select {
 	case <-g.opened:
 		return time.Since(g.openTime)
@@ -36,3 +37,16 @@ func (g *witnessGate) getOpenDuration() time.Duration {
 
 // StartupDone returns a channel that is closed when the replica must accept switches without delay.
 func (n *Node) StartupDone() <-chan struct{} { return n.witnessGate.opened }
+
+// waitForEngine is getEngine for a client's request. While a starting replica reads its disk, it waits, because a refused
+// client would return only after a second.
+func (n *Node) waitForEngine(ctx context.Context) (*engine, error) {
+	if n.engine.Load() == nil {
+		select {
+		case <-n.engineGate.opened:
+		case <-n.witnessGate.opened:
+		case <-ctx.Done():
+		}
+	}
+	return n.getEngine()
+}

@@ -1,7 +1,10 @@
 package consensus
 
 import (
+	"os"
+	"path/filepath"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -27,7 +30,7 @@ func TestStartupEndsWhenCurrentOrWhenEvidenceIsOverdue(t *testing.T) {
 }
 
 func TestWitnessTimeoutStartsWhenSwitchesAreAccepted(t *testing.T) {
-	n := &Node{config: Config{WitnessTimeout: time.Hour}, witnessGate: witnessGate{opened: make(chan struct{})}}
+	n := &Node{config: Config{WitnessTimeout: time.Hour}, witnessGate: newGate()}
 	e := &engine{node: n, tickCount: uint64(2 * time.Hour / tickInterval)}
 	require.False(t, e.isEvidenceWaitOver())
 	n.witnessGate.open()
@@ -46,4 +49,32 @@ func TestEvidenceIsIncompleteUntilMembershipChangesAreReplayed(t *testing.T) {
 	require.False(t, e.isEvidenceWaitOver())
 	e.applied.Index = 5
 	require.True(t, e.isEvidenceWaitOver())
+}
+
+func TestRequestsAwaitTheEndOfTheStartup(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := &Node{witnessGate: newGate(), engineGate: newGate()}
+		expected := &engine{}
+		time.AfterFunc(time.Second, func() {
+			n.engine.Store(expected)
+			n.engineGate.open()
+		})
+		actual, err := n.waitForEngine(t.Context())
+		require.NoError(t, err)
+		require.Same(t, expected, actual)
+	})
+}
+
+func TestSnapshotBesideAnUnusableLogIsNotInstalled(t *testing.T) {
+	c := startCluster(t, 1, Config{SnapshotEntryCount: 4})
+	testutil.WaitUntil(t, "a snapshot is saved", func() bool {
+		c.commitCommands(0, 4)
+		return c.getReplica(0).engine.Load().log.getFirstIndex() > 4
+	})
+	c.killReplicas(0)
+	require.NoError(t, os.Remove(filepath.Join(c.getDirectory(0), "state", "end-mark")))
+	c.startReplica(0)
+	c.waitForRole(0, RoleJoining)
+	commands, _ := c.getReplica(0).list.getState()
+	require.Empty(t, commands)
 }

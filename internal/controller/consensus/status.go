@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3"
+
+	"norvale.example/fabric/internal/controller/consensus/transport"
 )
 
 // A Role is a replica's part in consensus.
@@ -51,12 +53,19 @@ func (n *Node) GetStatus() Status {
 // GetQuorumContactTime returns the latest time since which a majority of the voters has sent this replica any message.
 // Unlike GetConfirmedTime, it advances during an election and while the applier lags. It is zero without usable state.
 func (n *Node) GetQuorumContactTime() time.Time {
-	var times []time.Time
-	for _, voter := range n.membership.Load().ListVoters() {
-		times = append(times, n.config.Transport.GetContactTime(voter.Name))
-	}
-	if len(times) == 0 || n.engine.Load() == nil {
+	if n.engine.Load() == nil {
 		return time.Time{}
+	}
+	return getQuorumContactTime(n.config.Transport, n.membership.Load().ListVoters())
+}
+
+func getQuorumContactTime(peers *transport.Transport, voters []Member) time.Time {
+	if len(voters) == 0 {
+		return time.Time{}
+	}
+	var times []time.Time
+	for _, voter := range voters {
+		times = append(times, peers.GetContactTime(voter.Name))
 	}
 	slices.SortFunc(times, time.Time.Compare)
 	return times[(len(times)-1)/2]

@@ -13,12 +13,16 @@ var errSnapshotInstalled = errors.New("the replica installed a snapshot")
 
 func (m stateMachine) Snapshot() func(io.Writer) error { return m.CaptureSnapshot().Encode }
 
-func (m stateMachine) Restore(position consensus.Position, snapshot io.Reader) error {
+func (m stateMachine) LoadSnapshot(position consensus.Position, snapshot io.Reader) (install func(), err error) {
 	state, err := intent.DecodeSnapshot(snapshot)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	compiled := compiler.New(state)
+	return func() { m.installState(position, state, compiled) }, nil
+}
+
+func (m stateMachine) installState(position consensus.Position, state *intent.State, compiled *compiler.Compiler) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.publisher.waitUntilPublished()
@@ -33,7 +37,6 @@ func (m stateMachine) Restore(position consensus.Position, snapshot io.Reader) e
 	m.reconciler.ResyncAll(errSnapshotInstalled)
 	m.announceVersion(position)
 	m.tracker.TrackChange(state.Version(), listSegmentHolders(state))
-	return nil
 }
 
 // listSegmentHolders returns the hosts whose switch must hold, or may still hold, some segment.

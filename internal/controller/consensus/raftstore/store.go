@@ -13,6 +13,7 @@
 package raftstore
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -67,9 +68,10 @@ type Store struct {
 // An indexBound says that no record up to sequence holds an entry above highestIndex.
 type indexBound struct{ sequence, highestIndex uint64 }
 
-// Open recovers the state in directory. It returns a *SuspectError after MarkSuspect.
-func Open(directory *durable.Directory) (*Store, Contents, error) {
-	return openStore(directory, waivers{})
+// Open recovers the state in directory. It returns a *SuspectError after MarkSuspect. It passes an intact snapshot
+// to onSnapshot before it reads the log, and closes that snapshot if it then fails.
+func Open(directory *durable.Directory, onSnapshot func(*Snapshot)) (*Store, Contents, error) {
+	return openStore(directory, waivers{}, onSnapshot)
 }
 
 // waivers are the checks that an operator has overruled.
@@ -78,20 +80,14 @@ type waivers struct{ acceptsCopy, acceptsLogEnd bool }
 // AcceptCopy makes Open accept a directory that was moved or copied. The operator asserts that the
 // replica has not run since the copy was made. With acceptsLogEnd, the log may also lack its last records.
 func AcceptCopy(directory *durable.Directory, acceptsLogEnd bool) error {
-	store, contents, err := openStore(directory, waivers{acceptsCopy: true, acceptsLogEnd: acceptsLogEnd})
+	store, contents, err := openStore(directory, waivers{acceptsCopy: true, acceptsLogEnd: acceptsLogEnd}, func(*Snapshot) {})
 	if err != nil {
 		return err
 	}
 	return errors.Join(contents.Snapshot.Close(), store.Close())
 }
 
-func openStore(directory *durable.Directory, waived waivers) (*Store, Contents, error) {
-	if err := prepareDirectory(directory); err != nil {
-		return nil, Contents{}, err
-	}
-	s := &Store{path: getStatePath(directory)}
-	var merged batch
-	var err error
+func (s *Store) readLog(directory *durable.Directory, waived waivers) (merged batch, err error) {
 	s.log, err = recordlog.Open(directory, filepath.Join(s.path, logName), func(sequence uint64, record []byte) error {
 		next, err := decodeBatch(record)
 		if err != nil {
@@ -106,12 +102,23 @@ func openStore(directory *durable.Directory, waived waivers) (*Store, Contents, 
 	if err == nil && !waived.acceptsLogEnd {
 		err = s.log.CheckEnd(merged.requiresEndMark)
 	}
-	if err != nil {
+	return merged, err
+}
+
+func openStore(directory *durable.Directory, waived waivers, onSnapshot func(*Snapshot)) (*Store, Contents, error) {
+	if err := prepareDirectory(directory); err != nil {
 		return nil, Contents{}, err
 	}
-	snapshot, err := openSnapshot(filepath.Join(s.path, snapshotName))
+	s := &Store{path: getStatePath(directory)}
+	snapshot, snapshotErr := openSnapshot(filepath.Join(s.path, snapshotName))
+	if snapshotErr != nil {
+		_, err := s.readLog(directory, waived)
+		return nil, Contents{}, cmp.Or(err, snapshotErr)
+	}
+	onSnapshot(snapshot)
+	merged, err := s.readLog(directory, waived)
 	if err != nil {
-		return nil, Contents{}, err
+		return nil, Contents{}, errors.Join(err, snapshot.Close())
 	}
 	if err = merged.alignWithSnapshot(snapshot.Header); err == nil {
 		// The record stores the outcome of recovery and shows that the disk is writable. A killed
