@@ -231,7 +231,9 @@ func (e *engine) handleTick() {
 	e.advanceVerification()
 	e.tickWriter()
 	e.tickForwarding()
-	e.ticksSinceQuorum++
+	if isAwaitingReplay := e.isVerified && !e.hasCampaigned; !isAwaitingReplay {
+		e.ticksSinceQuorum++
+	}
 	if e.isQuorumLost() {
 		e.failRequests(errNoQuorum)
 	}

@@ -74,8 +74,9 @@ func (e *engine) advanceVerification() {
 	if !e.isVerified && e.tickCount >= evidenceGraceTicks {
 		e.node.witnessGate.open()
 	}
-	// Raft ignores a campaign while the log's committed membership changes are still being replayed.
-	if e.isVerified && !e.hasCampaigned && (e.leaderID != raft.None || e.applied.Index >= e.recoveredChangeIndex) {
+	// Raft ignores a campaign while the log's committed membership changes are still being replayed. No write could
+	// be answered during the rest of the replay either, and a witness that arrives then can still prevent the election.
+	if e.isVerified && !e.hasCampaigned && (e.leaderID != raft.None || e.applied.Index >= e.state.Commit) {
 		e.hasCampaigned = true
 		if e.leaderID == raft.None {
 			e.scheduleCampaign()

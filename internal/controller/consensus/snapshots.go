@@ -81,12 +81,14 @@ func (e *engine) saveSnapshotIfDue() {
 }
 
 func (e *engine) saveSnapshot(encode func(io.Writer) error) error {
-	defer observeDuration(e.node.metrics.snapshotDuration, time.Now())
+	startTime := time.Now()
+	defer observeDuration(e.node.metrics.snapshotDuration, startTime)
 	snapshot, err := raftstore.StageSnapshot(e.node.directory, encode)
 	if err != nil {
 		return err
 	}
 	defer snapshot.Close()
+	e.logger.Info("snapshot written", "index", snapshot.Index, "bytes", snapshot.State.Size(), "duration", time.Since(startTime))
 	e.update(func() { e.log.compactBefore(snapshot.Index, e.node.config.SnapshotEntryCount/2, snapshotByteCount/2) })
 	return e.store.InstallSnapshot(snapshot)
 }
