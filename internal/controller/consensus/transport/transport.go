@@ -42,6 +42,7 @@ const (
 	KindProbe
 	KindProbeEcho
 	KindPreparation
+	KindFloodingTenants
 )
 
 // Config configures a Transport.
