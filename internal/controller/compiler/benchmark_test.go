@@ -34,7 +34,9 @@ func newPipeline(b *testing.B, size intenttest.Size) *pipeline {
 
 func (p *pipeline) encodeEntry(operations ...client.Operation) []byte {
 	p.commandCount++
-	command := intent.Command{Actor: intent.SystemActor, Time: time.Now(), IdempotencyKey: strconv.Itoa(p.commandCount), Operations: operations}
+	command := intent.Command{
+		Actor: intent.SystemActor, Time: time.Now(), IdempotencyKey: strconv.Itoa(p.commandCount), Operations: operations,
+	}
 	data, err := command.Encode(intent.MaxFeatureLevel)
 	if err != nil {
 		p.b.Fatal(err)

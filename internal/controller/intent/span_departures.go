@@ -16,13 +16,6 @@ func compareClosedIntervals(a, b spanInterval) int {
 	return cmp.Compare(a.LeftAt, b.LeftAt)
 }
 
-func (s *spanSet) getClosedIntervals(networkID uint64) []spanInterval {
-	if span := s.withClosedIntervals[networkID]; span != nil {
-		return span.closed
-	}
-	return nil
-}
-
 func (s *spanSet) countClosedIntervals() (count int) {
 	for _, span := range s.withClosedIntervals {
 		count += len(span.closed)

@@ -152,7 +152,9 @@ func (p *preparer) handlePreparationCall(ctx context.Context, _ string, encoded 
 }
 
 // prepareCommand returns the decoded command and its large transactions.
-func (p *preparer) prepareCommand(ctx context.Context, encoded []byte) (command *intent.Command, transactions []*intent.Command, err error) {
+func (p *preparer) prepareCommand(ctx context.Context, encoded []byte) (
+	command *intent.Command, transactions []*intent.Command, err error,
+) {
 	command = p.takeCommand(encoded)
 	if command == nil {
 		command, err = intent.DecodeCommand(encoded)
