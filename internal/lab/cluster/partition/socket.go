@@ -16,23 +16,24 @@ import (
 // A socket is a duplicate of an IPv4 socket of another process.
 type socket struct {
 	descriptor int
+	number     int // The descriptor in its own process.
 	local      netip.AddrPort
 }
 
 // listSockets yields the IPv4 sockets of process pid that have socketType. Each is valid for one
-// iteration. It yields nothing if pid is 0 or the process has exited.
-func listSockets(pid, socketType int) iter.Seq2[socket, error] {
+// iteration. It yields nothing if pid is 0 or the process has exited. If numbers are given, it visits only those descriptors.
+func listSockets(pid, socketType int, numbers ...int) iter.Seq2[socket, error] {
 	return func(yield func(socket, error) bool) {
 		if pid == 0 {
 			return
 		}
-		err := visitDescriptors(pid, func(descriptor int) bool {
+		err := visitDescriptors(pid, numbers, func(descriptor, number int) bool {
 			actualType, err := unix.GetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_TYPE)
 			if err != nil || actualType != socketType {
 				return true
 			}
 			local := convertAddress(unix.Getsockname(descriptor))
-			return !local.IsValid() || yield(socket{descriptor: descriptor, local: local}, nil)
+			return !local.IsValid() || yield(socket{descriptor: descriptor, number: number, local: local}, nil)
 		})
 		if err != nil && !isExiting(pid) {
 			yield(socket{}, fmt.Errorf("list sockets of pid %d: %w", pid, err))
@@ -47,14 +48,16 @@ func isExiting(pid int) bool {
 	return err != nil || bytes.HasPrefix(memoryStatus, []byte("0 "))
 }
 
-// visitDescriptors calls visit with a duplicate of each descriptor of process pid, until it returns false.
-func visitDescriptors(pid int, visit func(descriptor int) bool) error {
+// visitDescriptors calls visit with a duplicate of each of numbers, or else of each descriptor of process pid, until it returns false.
+func visitDescriptors(pid int, numbers []int, visit func(descriptor, number int) bool) error {
 	pidfd, err := unix.PidfdOpen(pid, 0)
 	if err != nil {
 		return os.NewSyscallError("pidfd_open", err)
 	}
 	defer unix.Close(pidfd)
-	numbers, err := listDescriptorNumbers(pid)
+	if len(numbers) == 0 {
+		numbers, err = listDescriptorNumbers(pid)
+	}
 	if err != nil {
 		return err
 	}
@@ -68,7 +71,7 @@ func visitDescriptors(pid int, visit func(descriptor int) bool) error {
 		} else if err != nil {
 			return fmt.Errorf("pidfd_getfd, which needs permission to ptrace child processes: %w", err)
 		}
-		shouldContinue := visit(descriptor)
+		shouldContinue := visit(descriptor, number)
 		unix.Close(descriptor)
 		if !shouldContinue {
 			break

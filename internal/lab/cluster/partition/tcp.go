@@ -6,6 +6,8 @@ import (
 	"slices"
 
 	"golang.org/x/sys/unix"
+
+	"norvale.example/fabric/internal/lab/workload/parallel"
 )
 
 // blockingMinTTL exceeds the default TTL, so a socket that requires it drops every segment (RFC 5082).
@@ -32,23 +34,35 @@ func installTCPFilters(endpoints []*Endpoint, changed endpointSet) error {
 	})
 
 	blockedPrefixes := aggregatePrefixes(blockedSources)
-	for _, endpoint := range affected {
-		if err := endpoint.filterListener(blockedPrefixes); err != nil {
-			return err
-		}
+	err := parallel.ForEach(len(affected), func(index int) error { return affected[index].filterListener(blockedPrefixes) })
+	if err != nil {
+		return err
 	}
-	for _, endpoint := range affected {
-		if err := endpoint.filterConnections(remotes, changed); err != nil {
-			return err
-		}
+	// Finding the sockets takes far longer than updating them. Finding all first makes the change nearly atomic.
+	numbers := make([][]int, len(affected))
+	err = parallel.ForEach(len(affected), func(index int) error {
+		return affected[index].visitConnections(remotes, changed, nil, func(s socket, _ *Endpoint) error {
+			numbers[index] = append(numbers[index], s.number)
+			return nil
+		})
+	})
+	if err != nil {
+		return err
 	}
-	return nil
+	return parallel.ForEach(len(affected), func(index int) error {
+		if len(numbers[index]) == 0 {
+			return nil
+		}
+		return affected[index].visitConnections(remotes, changed, numbers[index], affected[index].filterConnection)
+	})
 }
 
-// filterConnections updates the endpoint's connections that have a changed end. remotes maps a
-// listening address, or a source IP address with port 0, to its endpoint.
-func (endpoint *Endpoint) filterConnections(remotes map[netip.AddrPort]*Endpoint, changed endpointSet) error {
-	for socket, err := range listSockets(endpoint.getPID(), unix.SOCK_STREAM) {
+// visitConnections visits the endpoint's connections that have a changed end. remotes maps a listening address,
+// or a source IP address with port 0, to its endpoint. numbers is that of listSockets.
+func (endpoint *Endpoint) visitConnections(
+	remotes map[netip.AddrPort]*Endpoint, changed endpointSet, numbers []int, visit func(s socket, remote *Endpoint) error,
+) error {
+	for socket, err := range listSockets(endpoint.getPID(), unix.SOCK_STREAM, numbers...) {
 		if err != nil {
 			return err
 		}
@@ -60,15 +74,19 @@ func (endpoint *Endpoint) filterConnections(remotes map[netip.AddrPort]*Endpoint
 		if remote == nil || !changed[endpoint] && !changed[remote] {
 			continue
 		}
-		minTTL := 0
-		if endpoint.blocked&Inbound != 0 || remote.blocked&Outbound != 0 {
-			minTTL = blockingMinTTL
-		}
-		if err := unix.SetsockoptInt(socket.descriptor, unix.IPPROTO_IP, unix.IP_MINTTL, minTTL); err != nil {
-			return os.NewSyscallError("setsockopt IP_MINTTL", err)
+		if err := visit(socket, remote); err != nil {
+			return err
 		}
 	}
 	return nil
+}
+
+func (endpoint *Endpoint) filterConnection(s socket, remote *Endpoint) error {
+	minTTL := 0
+	if endpoint.blocked&Inbound != 0 || remote.blocked&Outbound != 0 {
+		minTTL = blockingMinTTL
+	}
+	return os.NewSyscallError("setsockopt IP_MINTTL", unix.SetsockoptInt(s.descriptor, unix.IPPROTO_IP, unix.IP_MINTTL, minTTL))
 }
 
 func removePort(address netip.AddrPort) netip.AddrPort { return netip.AddrPortFrom(address.Addr(), 0) }
