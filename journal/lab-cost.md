@@ -83,3 +83,40 @@ none to reserve.
 | Replicas | 22% |
 | Lab | 11% |
 | Other jobs, kernel threads and the rest | 18% |
+
+## The sender
+
+A change's latency starts at its scheduled time, so the lab's own delay counts. Each change woke an idle processor, started a
+goroutine, grew its stack and was encoded twice, and each batch was decoded before it was sent. Now the timer wakes 250 µs early
+and spins, its goroutine submits the change, the recorder's key is encoded before the replay, and a batch is decoded during its round
+trip. These were not measured apart. One run each of `reference` for 8 s on 32 cores, with the same daemons; p50 / p99 in ms:
+
+| Lab | Schedule to submit | Schedule to request | Enforcement | CPU steal |
+| --- | --- | --- | --- | --- |
+| Before | 0.19 / 0.47 | 0.30 / 0.86 | 3.0 / 4.8 | 0.1% |
+| After | 0.01 / 0.31 | 0.19 / 0.82 | 3.0 / 5.2 | 0.6% |
+
+The guess was that the lab caused a p99 of 1.4 ms until the request. Much of that stage is in the client's queue, and the
+enforcement latency shows no gain. The effect on 766c48d was not measured. At 20,000 changes/s the lab uses 2.4 cores; it used 3.3 in
+an earlier run with older daemons.
+
+At that rate, schedule to submit still had a p99 of 137 ms. One of its waits was the lab's own: a port's deletion, and with it the
+tenant's later changes, waited until the lab had read the port's id. That wait now remains only for allocated addresses and reused
+names, and the checker infers the other ids from deliveries. Its gain is unmeasured.
+
+## Loads beyond the lab's memory
+
+Ten minutes of overload are 24 million changes. Generating, planning and checking take about 50 µs for each, and each holds
+kilobytes. So `overload`, `soak` and `long-log-restart` draw most changes during the run and record only their number, while
+`reference`'s changes and packets are checked beside them. Their state is stationary, so growth of memory is a leak.
+
+## Fixed time of a run
+
+Reading the final tables of `wide-network`, 11.7 million entries, took most of a run of 81 s. The benchmark rows read 100 of them and
+those of all faulty hosts, and JSON is decoded on all processors. A run at 2,000 switches then takes 15 s beyond its duration, and
+`wide-network` 26 s. The rows keep the history on tmpfs, so that its writeback cannot delay the Raft logs; that effect was not measured.
+
+## Jitter without netem
+
+The kernel had no netem, and a TCP relay loses no segments. `--jitter` routes the replicas' segments through a TUN device in a
+namespace of its own, at a cost of 2.7 cores with 2,000 switches.

@@ -39,3 +39,13 @@ packets/s were sent in time, changes queued behind their tenant's earlier ones (
 1,230 missed), and the slowest catch-up took 4.8 s of the 5 s allowed.
 
 `reference` at scale 0.05 also passed for 10 s with 64 shards on loopback addresses.
+
+## Dedicated machines
+
+With a replica, switches, the client and all applied reports on machine 0, a latency included the report's trip through
+that machine's saturated link. A prototype on 107 machines, running 766c48d's daemons on `wide-network`, had a p99 of 472 ms for
+wide changes in that layout, 516 ms with dedicated machines alone, and 234 to 555 ms with local timestamps too. So the gain is within the
+variation between runs, and is unmeasured for this implementation, which has run only in network namespaces.
+
+The prototype sent the timestamped reports to machine 0 in batches. Here each shard records its own, as it does its packets. That needs
+no further connection, and the checker already allowed for the clock error. The price is that this error now applies to latencies.

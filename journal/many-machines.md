@@ -112,14 +112,3 @@ log write took 6.3 ms, against 0.6 and 0.7 ms on the other replicas. The switche
 
 `reference` for 10 s then had p50 11.7 ms, p99 24.4 ms, a maximum of 57 ms, no leader change and 0 violations,
 which is about the same as without the limit. A slow disk on the leader was not tested.
-
-## Second campaign: about 100 small machines
-
-### Questions
-
-One machine shares its CPUs, its disk and a round trip of 0.1 ms among all nodes, and cannot hold 10,000 switches.
-
-1. With 20 switches per machine and a round trip of milliseconds, does pacing keep `wide-network` within 150 ms for wide changes
-   and 35 ms for the other tenants?
-2. Does `ceiling` stay within 70 ms?
-3. How much of each is the network, according to the roofline on the same machines?

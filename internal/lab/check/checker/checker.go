@@ -102,6 +102,7 @@ func Check(h *history.History) *report.Report {
 		c.results[name] = &result{check: report.Check{Name: name, Status: report.StatusPassed}}
 	}
 	c.replayCommits()
+	c.inferPortIDs()
 	c.indexReplicas()
 	c.indexHosts()
 

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 )
 
@@ -220,6 +221,10 @@ func (d *packetDecoder) readDelivery() Delivery {
 func (h *History) addPackets(data []byte, origin time.Duration) error {
 	d := packetDecoder{data: data, lastTime: -origin}
 	firstFlow := len(h.Flows)
+	// Growing these slices would take longer than decoding.
+	const typicalBytesPerPacket = 24
+	h.Injections = slices.Grow(h.Injections, len(data)/typicalBytesPerPacket)
+	h.Deliveries = slices.Grow(h.Deliveries, len(data)/typicalBytesPerPacket)
 	for len(d.data) > 0 {
 		switch tag := d.readValue(); tag {
 		case tagFlow:

@@ -4,7 +4,7 @@
 // It is deliberately simple, and shares no code with the controller or the switch: rules are
 // scanned linearly, and spans and segments are computed from scratch.
 //
-// Any number of goroutines may read a Model while Apply is not running.
+// Any number of goroutines may read a Model while neither Apply nor SetPortID is running.
 package model
 
 import (
@@ -85,6 +85,12 @@ func (m *Model) GetHostState(version uint64, host int) HostState {
 // GetPort returns the port that has or had the given id, or nil.
 func (m *Model) GetPort(id uint64) *Port {
 	return m.portsByID[id]
+}
+
+// SetPortID gives a port without an id one that no other port has.
+func (m *Model) SetPortID(port *Port, id uint64) {
+	port.ID = id
+	m.portsByID[id] = port
 }
 
 // FindPort returns the port that has the given names at version, or nil.

@@ -19,8 +19,11 @@ func (t *timeline[T]) setValue(version uint64, value T) {
 
 // getValue returns the value at version, or the zero value if none was set yet or t is nil.
 func (t *timeline[T]) getValue(version uint64) (value T) {
-	if t == nil {
+	if t == nil || len(t.values) == 0 {
 		return value
+	}
+	if version == Latest {
+		return t.values[len(t.values)-1]
 	}
 	if count := sort.Search(len(t.versions), func(index int) bool { return t.versions[index] > version }); count > 0 {
 		return t.values[count-1]

@@ -72,6 +72,9 @@ func (driver *Driver) identifyPorts(ctx context.Context, ports []*plan.Port, ver
 	}
 	for _, port := range ports {
 		reply, err := driver.readPort(ctx, port)
+		if client.HasStatus(err, http.StatusNotFound) && port.IsDeletionSent.Load() {
+			continue
+		}
 		if err == nil {
 			err = driver.recordIdentity(port, reply, version)
 		}
@@ -82,7 +85,7 @@ func (driver *Driver) identifyPorts(ctx context.Context, ports []*plan.Port, ver
 	return driver.publishIdentities(ports)
 }
 
-// readPort retries until a replica answers, however long the controller is unavailable. The port's deletion waits for
+// readPort retries until a replica answers, however long the controller is unavailable. The port's deletion may wait for
 // this read, so it is hedged as the changes are.
 func (driver *Driver) readPort(ctx context.Context, port *plan.Port) (client.Port, error) {
 	for replica := noReplica; ; {

@@ -79,6 +79,7 @@ func (recorder *batchRecorder) RoundTrip(request *http.Request) (*http.Response,
 	}
 	for index, tx := range batch.transactions {
 		attempts[index].Interval, attempts[index].Replica = interval, replica
+		attempts[index].IsCanceled = err != nil && request.Context().Err() != nil
 		tx.batch = batch
 		recorder.driver.recordAttempt(tx, attempts[index])
 	}

@@ -86,7 +86,7 @@ func (driver *Driver) ReplayChanges(ctx context.Context, origin time.Duration, f
 }
 
 // releaseChange submits c if it uses a queue and isReached is true for everything that it depends on.
-// Each predecessor must have a result or be in the queue that c joins. A port's deletion also needs the read of its id.
+// Each predecessor must have a result or be in the queue that c joins. A port's deletion may also need its read.
 func (driver *Driver) releaseChange(ctx context.Context, c *change, isReached func(<-chan struct{}) bool) (err error) {
 	var tenantQueue *changeQueue
 	for _, index := range c.Predecessors {
@@ -103,10 +103,14 @@ func (driver *Driver) releaseChange(ctx context.Context, c *change, isReached fu
 		}
 	}
 	for _, placement := range c.Placements {
-		creatorIndex := placement.Port.CreatorIndex
-		if placement.Host == plan.NoHost && creatorIndex >= 0 && !isReached(driver.steps[creatorIndex].isIdentified) {
+		port := placement.Port
+		if placement.Host != plan.NoHost || port.CreatorIndex < 0 {
+			continue
+		}
+		if port.NeedsRead && !isReached(driver.steps[port.CreatorIndex].isIdentified) {
 			return context.Cause(ctx)
 		}
+		port.IsDeletionSent.Store(true)
 	}
 	if driver.usesQueue(c.event) {
 		c.queue = cmp.Or(tenantQueue, driver.queues.selectQueue())

@@ -27,7 +27,7 @@ const topologyVersion = 1
 const NoHost = -1
 
 // A Plan is the expected course of a run. Every shard computes an equal one. Apart from the ports'
-// identities it is immutable.
+// atomic fields it is immutable.
 type Plan struct {
 	Workload *workload.Workload
 	Model    *model.Model
@@ -66,6 +66,11 @@ type Port struct {
 	Index int // In Plan.Ports.
 	// CreatorIndex is the index of the step that creates the port, or -1 for the topology.
 	CreatorIndex int
+	// NeedsRead means that the port must be read before its deletion: the controller allocates an address, or a later read could
+	// return another port of the same name. The checker infers the id of any other port.
+	NeedsRead bool
+	// IsDeletionSent is set before the deletion can take effect.
+	IsDeletionSent atomic.Bool
 	// Identity is nil until the lab has read it from the API.
 	Identity atomic.Pointer[synthetic.Identity]
 }
@@ -94,7 +99,17 @@ func New(w *workload.Workload) (*Plan, error) {
 			lastSteps[r] = index
 		}
 	}
+	p.markRequiredReads()
 	return p, nil
+}
+
+func (p *Plan) markRequiredReads() {
+	isReused := make(map[[2]string]bool, len(p.Ports))
+	for _, port := range slices.Backward(p.Ports) {
+		name := [2]string{port.Network.Tenant, port.Name}
+		port.NeedsRead = isReused[name] || !port.IP.IsValid() || port.MAC == [6]byte{}
+		isReused[name] = true
+	}
 }
 
 // GetVersion returns the model version that includes every step up to and including time at.

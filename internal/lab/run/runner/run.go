@@ -15,6 +15,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"norvale.example/fabric/internal/lab/check/history"
 	"norvale.example/fabric/internal/lab/cluster"
 	"norvale.example/fabric/internal/lab/cluster/clock"
@@ -76,7 +78,7 @@ func Run(ctx context.Context, config Config) (err error) {
 		return err
 	}
 	startupTimer := time.AfterFunc(startupTimeout, func() { r.abort(fmt.Errorf("start-up took more than %s", startupTimeout)) })
-	err = runStages(ctx, r.prepareImpairment, r.connectShards, r.startCluster, r.recordReports, r.loadTopology, r.startSwitches)
+	err = runStages(ctx, r.prepareImpairment, r.connectShards, r.prepareReplay)
 	startupTimer.Stop()
 	if err == nil {
 		if err = runStages(ctx, r.replayWithImpairment, r.recordFinalState); err != nil {
@@ -126,9 +128,8 @@ func (r *run) loadWorkload() (err error) {
 	return err
 }
 
-// startCluster starts the replicas and enrolls the hosts.
-func (r *run) startCluster(ctx context.Context) (err error) {
-	r.printProgress("starting the replicas and enrolling %d hosts", len(r.workload.Topology.Hosts))
+// prepareReplay draws the flows while the cluster starts.
+func (r *run) prepareReplay(ctx context.Context) (err error) {
 	r.traffic, err = traffic.NewDriver(traffic.Config{
 		Plan: r.plan, Writer: r.writer, BurstInterval: r.config.BurstInterval,
 		ShardCount: max(1, r.config.getShardCount()-r.config.getDedicatedShardCount()),
@@ -137,6 +138,14 @@ func (r *run) startCluster(ctx context.Context) (err error) {
 		return err
 	}
 	r.addCleanup(r.traffic.Close)
+	var flows errgroup.Group
+	flows.Go(r.traffic.PrepareFlows)
+	return errors.Join(runStages(ctx, r.startCluster, r.recordReports, r.loadTopology, r.startSwitches), flows.Wait())
+}
+
+// startCluster starts the replicas and enrolls the hosts.
+func (r *run) startCluster(ctx context.Context) (err error) {
+	r.printProgress("starting the replicas and enrolling %d hosts", len(r.workload.Topology.Hosts))
 	config := cluster.Config{
 		Directory: r.config.ClusterDirectory, ProgramDirectory: r.config.ProgramDirectory,
 		ReplicaCount: r.config.ReplicaCount, ReplicaCPUCount: r.config.ReplicaCPUCount, SwitchNiceIncrement: r.config.SwitchNiceIncrement,

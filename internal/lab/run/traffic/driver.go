@@ -55,18 +55,13 @@ type Driver struct {
 	acknowledgedSockets map[socketKey]struct{}
 }
 
-// NewDriver prepares the flows and opens the synthetic peer sockets.
+// NewDriver opens the synthetic peer sockets.
 func NewDriver(config Config) (*Driver, error) {
-	probes, err := listProbes(config.Plan)
-	if err != nil {
-		return nil, err
-	}
 	w := config.Plan.Workload
 	driver := &Driver{
 		config: config, hosts: make([]*localHost, len(w.Topology.Hosts)),
 		burstSlots: make([][]*localHost, max(1, config.BurstInterval/tickInterval)), acknowledgedSockets: map[socketKey]struct{}{},
 	}
-	driver.generator = newGenerator(config.Plan, probes, driver.emitPacket)
 	for range min(1+int(estimatePeakRate(&w.Traffic))/config.ShardCount/maxWorkerPacketRate, runtime.GOMAXPROCS(0)) {
 		socket, err := udpbatch.Listen(netip.MustParseAddrPort("127.0.0.1:0"))
 		if err != nil {
@@ -75,6 +70,15 @@ func NewDriver(config Config) (*Driver, error) {
 		driver.workers = append(driver.workers, newWorker(socket, config.Writer))
 	}
 	return driver, nil
+}
+
+// PrepareFlows must return before SendPackets is called. It may run concurrently with the other methods.
+func (driver *Driver) PrepareFlows() error {
+	probes, err := listProbes(driver.config.Plan)
+	if err == nil {
+		driver.generator = newGenerator(driver.config.Plan, probes, driver.emitPacket)
+	}
+	return err
 }
 
 // GetPeerAddress returns the synthetic peer address for the switch of host.

@@ -64,7 +64,7 @@ func List() []Profile {
 		{"controller-restart", "all replicas are killed and restarted", 25, 300, generateControllerRestart},
 		{"snapshot-restart", "all replicas restart just before a snapshot, at 1,500 changes/s", 45, 1500, generateSnapshotRestart},
 		{"long-log-restart", "snapshot-restart after a million changes", 90, 1500, generateLongLogRestart},
-		{"overload", "600 clients offer 60,000 changes/s", 600, 300, generateOverload},
+		{"overload", "600 clients offer 40,000 changes/s", 600, 40_000, generateOverload},
 		{"soak", "reference beside 15,000 changes/s, over 5 million in all", 345, 300, generateSoak},
 		{"ceiling", "reference at five times its size and change rate", 60, 1500, generateCeiling},
 		{"reconnect-storm", "300 switches return after 60 s, and the leader dies during their resync", 75, 300, generateReconnectStorm},
