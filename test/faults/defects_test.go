@@ -67,12 +67,7 @@ var defects = []defect{
 	},
 	{
 		name: "no fsync of the table store", directory: "internal/vswitch/tablestore", function: "appendRecord",
-		code: `for sectors := appendSectors(nil, next.encode(), s.endPosition); len(sectors) > 0; s.endPosition++ {
-				_ = writeSectors(s.file, sectors[:sectorSize], s.getSectorIndex(s.endPosition))
-				sectors = sectors[sectorSize:]
-			}
-			s.snapshotPosition = next.snapshotPosition
-			return nil`,
+		code:    "return writeRecord(s.file, &s.ring, next, s.deltaBuffer)",
 		profile: "stale-cache", addEvents: addPowerLossWhileCutOff, expectedCheck: checker.CheckAppliedVersions,
 	},
 	{
