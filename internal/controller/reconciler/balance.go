@@ -38,7 +38,7 @@ func (r *Reconciler) announceReplicas(announced *protocol.ReplicaList) *protocol
 	return current
 }
 
-// rebalance redirects a few idle switches to the replica that has the fewest.
+// rebalance redirects a few switches to the replica that has the fewest.
 func (r *Reconciler) rebalance() {
 	if _, staleness := r.getStaleness(); staleness > heartbeatInterval {
 		return
@@ -48,23 +48,36 @@ func (r *Reconciler) rebalance() {
 		delete(streamCounts, replicaName)
 	}
 	address, count := planRedirects(streamCounts, r.config.Source.ListSwitchAddresses())
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	r.metrics.redirects.Add(float64(r.closeSessions(count, (*session).isIdle, redirectError{address})))
+	r.redirectSwitches(count, address)
 }
 
-// closeSessions closes at most maxCount attached sessions that isSelected accepts.
-func (r *Reconciler) closeSessions(maxCount int, isSelected func(*session) bool, cause error) (closedCount int) {
+// redirectSwitches leaves a switch of feature level 2 its stream until the replica at address can take over.
+func (r *Reconciler) redirectSwitches(maxCount int, address string) {
+	var advised []*session
+	r.mutex.Lock()
+	for _, s := range r.selectSessions(maxCount, func(s *session) bool { return s.featureLevel >= 2 || s.isIdle() }) {
+		r.metrics.redirects.Inc()
+		if s.featureLevel >= 2 {
+			advised = append(advised, s)
+		} else {
+			r.closeSession(s, redirectError{address})
+		}
+	}
+	r.mutex.Unlock()
+	broadcastMessage(advised, &protocol.ReplicaMessage{PreferredAddress: address})
+}
+
+// selectSessions returns at most maxCount attached sessions that isSelected accepts.
+func (r *Reconciler) selectSessions(maxCount int, isSelected func(*session) bool) (selected []*session) {
 	for _, s := range r.attached {
-		if closedCount == maxCount {
+		if len(selected) == maxCount {
 			break
 		}
 		if isSelected(s) {
-			r.closeSession(s, cause)
-			closedCount++
+			selected = append(selected, s)
 		}
 	}
-	return closedCount
+	return selected
 }
 
 // planRedirects tolerates a difference of an eighth, so that host churn moves no other switch.

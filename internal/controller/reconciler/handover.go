@@ -33,7 +33,10 @@ func (r *Reconciler) HandOverSwitches(ctx context.Context) {
 func (r *Reconciler) closeHandoverBatch() bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	closedCount := r.closeSessions(handoverBatchSize, (*session).isIdle, errStopping)
-	r.closeSessions(handoverBatchSize-closedCount, func(*session) bool { return true }, errStopping)
+	batch := r.selectSessions(handoverBatchSize, (*session).isIdle)
+	batch = append(batch, r.selectSessions(handoverBatchSize-len(batch), func(s *session) bool { return !s.isIdle() })...)
+	for _, s := range batch {
+		r.closeSession(s, errStopping)
+	}
 	return len(r.attached) > 0
 }

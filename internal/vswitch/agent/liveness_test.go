@@ -11,19 +11,6 @@ import (
 	"norvale.example/fabric/internal/wire/protocol"
 )
 
-func TestRedirectToASilentReplicaIsHedgedSoon(t *testing.T) {
-	for _, mode := range []replicaMode{modePaused, modePartitioned} {
-		runWithHarness(t, func(t *testing.T, h *harness) {
-			h.startAgent(t)
-			h.modes["d"] = mode
-			h.injectMessage(&protocol.ReplicaMessage{Disconnect: &protocol.Disconnect{RedirectAddress: "d"}})
-			h.source.AddPorts(1)
-			h.advanceClock(redirectHedgeDelay)
-			require.EqualValues(t, 2, h.getLastReport().Version)
-		})
-	}
-}
-
 func TestSlowResyncIsDownloadedOnceFromOneReplica(t *testing.T) {
 	runWithHarness(t, func(t *testing.T, h *harness) {
 		h.source.AddPorts(100)

@@ -23,9 +23,6 @@ const (
 	// rejoinHedgeDelay replaces hedgeDelay after an outage, when many switches may
 	// return at once and the bound is 5 s instead of 2 s.
 	rejoinHedgeDelay = 1500 * time.Millisecond
-	// redirectHedgeDelay bounds each of these delays after a redirect, whose target may just have failed. Few switches
-	// are redirected at a time, so their hedges add little load.
-	redirectHedgeDelay = 60 * time.Millisecond
 	// transferHedgeDelay replaces hedgeDelay within a message, because a hedge that wins discards the partial download.
 	transferHedgeDelay = time.Second
 	// silenceTimeout closes a stream whose replica is reachable but silent. It is
@@ -66,8 +63,6 @@ type replicaSet struct {
 	replicas []*replica
 	// preferred, if set, is the next replica to dial.
 	preferred *replica
-	// isRedirected is set from a redirect until the next stream opens.
-	isRedirected bool
 	// timer expires at attemptTime. Fresh messages keep postponing both.
 	timer       Timer
 	attemptTime time.Time
@@ -137,11 +132,8 @@ func (s *replicaSet) openStream(ctx context.Context) *stream {
 		selected.stream = newStream(ctx, selected)
 	}
 	selected.stream.deadline = now.Add(dialTimeout)
-	if s.isRedirected {
-		selected.stream.maxHedgeDelay = redirectHedgeDelay
-	}
-	s.preferred, s.isRedirected = nil, false
-	s.scheduleAttempt(min(dialInterval, selected.stream.maxHedgeDelay))
+	s.preferred = nil
+	s.scheduleAttempt(dialInterval)
 	return selected.stream
 }
 
@@ -189,7 +181,7 @@ func (s *replicaSet) recordProgress(current *stream) {
 	if !s.freshUntil.IsZero() && time.Since(s.freshUntil) > outageThreshold {
 		delay = rejoinHedgeDelay
 	}
-	s.scheduleAttempt(min(delay, current.maxHedgeDelay))
+	s.scheduleAttempt(delay)
 }
 
 // recordTransfer notes that a part of a message has arrived. Another stream would compete for the same link.

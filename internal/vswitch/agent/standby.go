@@ -19,12 +19,18 @@ const (
 	heartbeatRequestTimeout = 100 * time.Millisecond
 )
 
+var errRebalanced = errors.New("rebalanced to another replica")
+
 // standbyState is the part of a replicaSet that keeps an idle connection to a second replica.
 type standbyState struct {
 	// standby has sent no Hello, and is not its replica's stream. It may be nil.
 	standby        *stream
 	standbyTimer   *time.Timer
 	standbyBackoff backoff.ExponentialBackOff
+	// hasRetried is set if the latest failed attempt was followed by another at once.
+	hasRetried bool
+	// redirectTarget, if set, gets the next standby.
+	redirectTarget *replica
 }
 
 func newStandbyState() standbyState {
@@ -50,6 +56,33 @@ func (s *standbyState) closeStandby() {
 	s.scheduleStandby()
 }
 
+// recordStandbyFailure follows every second failed attempt with one to the next replica, so that one stopped replica
+// delays no standby. A ready standby fails together with many others, which must not all be replaced at once.
+func (s *standbyState) recordStandbyFailure() {
+	wasReady := s.standby.isStandbyReady
+	s.closeStandby()
+	s.hasRetried = !wasReady && !s.hasRetried
+	if s.hasRetried {
+		s.standbyTimer.Reset(0)
+	}
+}
+
+// recordResync schedules a standby. Few switches are redirected at a time, so they need no delay.
+func (s *standbyState) recordResync(current *stream) {
+	s.standbyBackoff.Reset()
+	if current.isRedirectTarget {
+		s.standbyTimer.Reset(0)
+	} else {
+		s.scheduleStandby()
+	}
+}
+
+// startRedirect moves the standby to address. The stream follows if that replica is current.
+func (s *replicaSet) startRedirect(address string) {
+	s.redirectTarget = s.addReplica(address)
+	s.standbyTimer.Reset(0)
+}
+
 // takeStandby returns the standby if it is ready and connected to target. Otherwise it returns nil.
 func (s *standbyState) takeStandby(target *replica) (taken *stream) {
 	if s.standby == nil || s.standby.replica != target {
@@ -72,20 +105,31 @@ func (s *replicaSet) selectStandbyReplica() (selected *replica) {
 	return selected
 }
 
-// openStandby replaces a standby that is missing or has not become ready.
+// openStandby replaces a standby that is missing, has not become ready or is redirected.
 func (a *Agent) openStandby(ctx context.Context) {
 	a.mutex.Lock()
 	defer a.unlock()
 	replicas := &a.replicas
-	if replicas.standby != nil && replicas.standby.isStandbyReady {
+	target := replicas.redirectTarget
+	replicas.redirectTarget = nil
+	isRedirect := target != nil && target.stream == nil
+	if !isRedirect && replicas.standby != nil && replicas.standby.isStandbyReady {
 		return
 	}
 	replicas.closeStandby()
-	current, target := replicas.getSynchronizedStream(), replicas.selectStandbyReplica()
-	if current == nil || !current.isExtended || target == nil {
+	if !isRedirect {
+		target = replicas.selectStandbyReplica()
+	}
+	current := replicas.getSynchronizedStream()
+	if current == nil || !current.isExtended {
+		replicas.standbyTimer.Stop() // Until the next resync.
+		return
+	}
+	if target == nil {
 		return
 	}
 	opened := newStream(ctx, target)
+	opened.isRedirectTarget = isRedirect
 	replicas.standby = opened
 	target.lastContactTime = time.Now()
 	a.goroutines.Go(func() { a.runStream(opened, (*stream).sendStandby) })
@@ -95,23 +139,35 @@ func (s *stream) sendStandby() error {
 	return s.sendMessage(&protocol.SwitchMessage{Standby: new(protocol.Standby)})
 }
 
-// handleStandbyStatus treats a reported stall as a suspicion, which any fresh message on the current stream ends.
-func (a *Agent) handleStandbyStatus(s *stream, status *protocol.StandbyStatus) error {
+func (a *Agent) handleStandbyStatus(s *stream, message *protocol.ReplicaMessage) error {
 	replicas := &a.replicas
-	if status == nil {
+	if message.StandbyStatus == nil {
 		return errors.New("expected only standby statuses before the Hello")
 	}
 	if s != replicas.standby { // The status has crossed the Hello.
 		return nil
 	}
+	isConfirmation := !s.isStandbyReady
 	s.isStandbyReady = true
+	replicas.hasRetried, replicas.redirectTarget = false, nil
 	replicas.standbyTimer.Stop()
 	replicas.standbyBackoff.Reset()
-	current, hedgeTime := replicas.getSynchronizedStream(), time.Now().Add(heartbeatRequestTimeout)
-	if status.IsStreamStalled && current != nil && current.isExtended && hedgeTime.Before(replicas.hedgeTime) {
-		replicas.hedgeTime = hedgeTime
-		replicas.scheduleAttempt(0)
-		a.goroutines.Go(func() { _ = current.sendMessage(new(protocol.SwitchMessage)) }) // A write error reaches the stream's reader too.
+	switch current := replicas.getSynchronizedStream(); {
+	case current == nil || !current.isExtended:
+	case message.StandbyStatus.IsStreamStalled:
+		a.requestHeartbeat(current)
+	case isConfirmation && s.isRedirectTarget && message.GetRemainingFreshness() > 0:
+		replicas.recordFailure(current, errRebalanced)
 	}
 	return nil
+}
+
+// requestHeartbeat schedules a hedge, which any fresh message cancels.
+func (a *Agent) requestHeartbeat(current *stream) {
+	hedgeTime := time.Now().Add(heartbeatRequestTimeout)
+	if hedgeTime.Before(a.replicas.hedgeTime) {
+		a.replicas.hedgeTime = hedgeTime
+		a.replicas.scheduleAttempt(0)
+		a.goroutines.Go(func() { _ = current.sendMessage(new(protocol.SwitchMessage)) }) // A write error reaches the stream's reader too.
+	}
 }

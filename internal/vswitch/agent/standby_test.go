@@ -86,10 +86,31 @@ func TestFailedStandbyIsReplaced(t *testing.T) {
 			h.setAllModes(mode)
 			h.modes[current], h.modes[failed] = modeHealthy, modeStopped
 			h.advanceClock(time.Minute)
-			require.Less(t, h.dialCount, 12)
+			require.Less(t, h.dialCount, 16)
 			h.modes[failed] = modeHealthy
 			h.requireStandbyAfter(t, 4*maxStandbyDelay)
 			require.Len(t, h.hellos, 1)
+		})
+	}
+}
+
+func TestRedirectMovesTheStreamOnlyToACurrentReplica(t *testing.T) {
+	for mode, standbyDelay := range map[replicaMode]time.Duration{
+		modeHealthy: replicaTick, modeStopped: replicaTick, modePaused: 2 * minStandbyDelay, modePartitioned: 2 * minStandbyDelay,
+		modeStale: 0,
+	} {
+		runWithStandby(t, func(t *testing.T, h *harness) {
+			expected := h.streams[0].address
+			if mode == modeHealthy {
+				expected = "d"
+			}
+			h.modes["d"] = mode
+			h.injectMessage(&protocol.ReplicaMessage{PreferredAddress: "d"})
+			if mode != modeStale {
+				h.requireStandbyAfter(t, standbyDelay)
+			}
+			require.Equal(t, expected, h.streams[0].address)
+			require.Equal(t, mode == modeHealthy, len(h.hellos) > 1)
 		})
 	}
 }

@@ -25,22 +25,19 @@ type stream struct {
 	certificates chan *protocol.CertificateResponse
 
 	// The agent's mutex guards the remaining fields.
-	table          *flowtable.Table // The table that the replica knows.
-	deadline       time.Time        // When the stream counts as silent.
-	maxHedgeDelay  time.Duration    // Until the first message.
-	assembler      deltaAssembler
-	isStale        bool
-	isSynchronized bool
-	isExtended     bool // See protocol.ReplicaMessage.IsExtended.
-	isStandbyReady bool // The replica has confirmed the stream as a standby.
+	table            *flowtable.Table // The table that the replica knows.
+	deadline         time.Time        // When the stream counts as silent.
+	assembler        deltaAssembler
+	isStale          bool
+	isSynchronized   bool
+	isExtended       bool // See protocol.ReplicaMessage.IsExtended.
+	isRedirectTarget bool // The stream was opened as the standby to a preferred address.
+	isStandbyReady   bool // The replica has confirmed the stream as a standby.
 }
 
 func newStream(ctx context.Context, target *replica) *stream {
 	ctx, cancel := context.WithCancelCause(ctx)
-	return &stream{
-		replica: target, ctx: ctx, cancel: cancel, maxHedgeDelay: rejoinHedgeDelay,
-		certificates: make(chan *protocol.CertificateResponse, 1),
-	}
+	return &stream{replica: target, ctx: ctx, cancel: cancel, certificates: make(chan *protocol.CertificateResponse, 1)}
 }
 
 func (s *stream) sendMessage(message *protocol.SwitchMessage) error {
@@ -52,7 +49,7 @@ func (a *Agent) runStream(s *stream, sendFirstMessage func(*stream) error) {
 	a.mutex.Lock()
 	defer a.unlock()
 	if s == a.replicas.standby {
-		a.replicas.closeStandby()
+		a.replicas.recordStandbyFailure()
 	}
 	if s.ctx.Err() == nil {
 		a.replicas.recordFailure(s, err)
@@ -132,12 +129,11 @@ func (a *Agent) handleMessage(s *stream, message *protocol.ReplicaMessage) (*pro
 		return nil, err
 	}
 	if message.StandbyStatus != nil || s.table == nil {
-		return nil, a.handleStandbyStatus(s, message.StandbyStatus)
+		return nil, a.handleStandbyStatus(s, message)
 	}
 	if disconnect := message.Disconnect; disconnect != nil {
 		if address := disconnect.RedirectAddress; address != "" && address != s.replica.address && !a.config.UseStaticReplicas {
 			a.replicas.preferred = a.replicas.addReplica(address)
-			a.replicas.isRedirected = true
 		}
 		return nil, fmt.Errorf("replica closed the stream: %s", disconnect.Reason)
 	}
@@ -182,6 +178,10 @@ func (a *Agent) dispatchMessage(s *stream, message *protocol.ReplicaMessage) (*p
 	case len(message.ReplicaList.GetAddresses()) > 0 && !a.config.UseStaticReplicas:
 		a.replicas.setMembers(message.ReplicaList.Addresses)
 		a.config.SaveReplicaAddresses(message.ReplicaList.Addresses)
+	case message.PreferredAddress != "" && a.config.UseStaticReplicas:
+		return nil, errRebalanced
+	case message.PreferredAddress != "":
+		a.replicas.startRedirect(message.PreferredAddress)
 	case message.DiagnosticRequest != nil:
 		request, table := message.DiagnosticRequest, a.state.Table
 		a.goroutines.Go(func() {
@@ -217,8 +217,7 @@ func (a *Agent) handleDelta(s *stream, delta *protocol.Delta, isFresh bool) (*pr
 	if !s.isSynchronized {
 		s.isSynchronized, s.replica.lastFailure = true, ""
 		s.replica.backoff.Reset()
-		a.replicas.standbyBackoff.Reset()
-		a.replicas.scheduleStandby()
+		a.replicas.recordResync(s)
 		a.counters[counterResyncs].Add(1)
 		a.config.Logger.Info("synchronized", "replica", s.replica.address, "version", delta.Version, "update_bytes", updateSize)
 	}

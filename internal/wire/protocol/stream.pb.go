@@ -192,8 +192,10 @@ type ReplicaMessage struct {
 	// The highest feature level that the replica supports. 0 stands for 1.
 	FeatureLevel  uint32         `protobuf:"varint,11,opt,name=feature_level,json=featureLevel,proto3" json:"feature_level,omitempty"`
 	StandbyStatus *StandbyStatus `protobuf:"bytes,12,opt,name=standby_status,json=standbyStatus,proto3" json:"standby_status,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Asks a switch of feature level 2 to move to this replica once that has confirmed a standby and is current.
+	PreferredAddress string `protobuf:"bytes,13,opt,name=preferred_address,json=preferredAddress,proto3" json:"preferred_address,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ReplicaMessage) Reset() {
@@ -308,6 +310,13 @@ func (x *ReplicaMessage) GetStandbyStatus() *StandbyStatus {
 		return x.StandbyStatus
 	}
 	return nil
+}
+
+func (x *ReplicaMessage) GetPreferredAddress() string {
+	if x != nil {
+		return x.PreferredAddress
+	}
+	return ""
 }
 
 // Standby is the first message of a connection that stays idle until the switch needs it and sends a Hello.
@@ -1624,7 +1633,7 @@ const file_internal_wire_protocol_stream_proto_rawDesc = "" +
 	"\x13diagnostic_response\x18\x04 \x01(\v2#.fabric.protocol.DiagnosticResponseR\x12diagnosticResponse\x12T\n" +
 	"\x13certificate_request\x18\x05 \x01(\v2#.fabric.protocol.CertificateRequestR\x12certificateRequest\x12B\n" +
 	"\rpending_write\x18\x06 \x01(\v2\x1d.fabric.protocol.PendingWriteR\fpendingWrite\x122\n" +
-	"\astandby\x18\a \x01(\v2\x18.fabric.protocol.StandbyR\astandby\"\xe1\x05\n" +
+	"\astandby\x18\a \x01(\v2\x18.fabric.protocol.StandbyR\astandby\"\x8e\x06\n" +
 	"\x0eReplicaMessage\x125\n" +
 	"\x16staleness_milliseconds\x18\x01 \x01(\rR\x15stalenessMilliseconds\x12,\n" +
 	"\x05delta\x18\x02 \x01(\v2\x16.fabric.protocol.DeltaR\x05delta\x12O\n" +
@@ -1640,7 +1649,8 @@ const file_internal_wire_protocol_stream_proto_rawDesc = "" +
 	"\fupdate_chunk\x18\n" +
 	" \x01(\fR\vupdateChunk\x12#\n" +
 	"\rfeature_level\x18\v \x01(\rR\ffeatureLevel\x12E\n" +
-	"\x0estandby_status\x18\f \x01(\v2\x1e.fabric.protocol.StandbyStatusR\rstandbyStatus\"\t\n" +
+	"\x0estandby_status\x18\f \x01(\v2\x1e.fabric.protocol.StandbyStatusR\rstandbyStatus\x12+\n" +
+	"\x11preferred_address\x18\r \x01(\tR\x10preferredAddress\"\t\n" +
 	"\aStandby\";\n" +
 	"\rStandbyStatus\x12*\n" +
 	"\x11is_stream_stalled\x18\x01 \x01(\bR\x0fisStreamStalled\"\xf1\x03\n" +
