@@ -49,9 +49,8 @@ func listSegmentHolders(state *intent.State) (hostIDs []uint64) {
 
 func listHostsWithPorts(state *intent.State) (hostIDs []uint64) {
 	for host := range state.Hosts() {
-		for range state.HostNetworks(host.ID) {
+		if state.HasPortOnHost(host.ID) {
 			hostIDs = append(hostIDs, host.ID)
-			break
 		}
 	}
 	return hostIDs
