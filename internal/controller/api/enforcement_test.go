@@ -90,7 +90,7 @@ func TestWatchShowsTheDeletionOfItsTenant(t *testing.T) {
 	}
 }
 
-// The rule exists in every second version. A long dry run makes the next commit wait for the state's lock.
+// The rule exists in every second version. A short dry run holds the state's lock, and a long one runs on a fork.
 func TestDryRunReportsTheVersionThatItChecked(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t)
@@ -107,8 +107,9 @@ func TestDryRunReportsTheVersionThatItChecked(t *testing.T) {
 			f.commit(creation)
 		}
 	})
-	operations := slices.Repeat([]client.Operation{deletion, creation}, 1000)
-	for validCount := 0; validCount < 20; {
+	for validCount := 0; validCount < 40; {
+		pairCount := []int{10, 150}[validCount%2]
+		operations := slices.Repeat([]client.Operation{deletion, creation}, pairCount)
 		result, err := f.Client.CommitWithOptions(t.Context(), operations, client.CommitOptions{DryRun: true})
 		if err != nil {
 			requireProblem(t, err, "not_found")
