@@ -53,18 +53,25 @@ func newTracker(peers *transport.Transport, config Config) *enforcement.Tracker 
 func (r *Replica) registerHostMetrics() {
 	promauto.With(r.config.Registerer).NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "fabric_disconnected_hosts_with_ports", Help: "Unfenced hosts that have ports and whose switch answers no replica.",
-	}, func() (count float64) {
-		var hostIDs []uint64
-		r.ReadLocal(func(state *intent.State) {
-			hostIDs = slices.DeleteFunc(listHostsWithPorts(state), func(hostID uint64) bool { return state.GetHostByID(hostID).Fenced })
-		})
-		for _, hostID := range hostIDs {
-			if stream, _ := r.tracker.GetStream(hostID); !stream.IsConnected() {
-				count++
-			}
+	}, r.countDisconnectedHostsWithPorts)
+}
+
+// countDisconnectedHostsWithPorts reads the networks of disconnected hosts only, one host at a time, because the applier waits.
+func (r *Replica) countDisconnectedHostsWithPorts() (count float64) {
+	var hosts []*intent.Host
+	r.ReadLocal(func(state *intent.State) { hosts = slices.Collect(state.Hosts()) })
+	for _, host := range hosts {
+		if stream, _ := r.tracker.GetStream(host.ID); host.Fenced || stream.IsConnected() {
+			continue
 		}
-		return count
-	})
+		r.ReadLocal(func(state *intent.State) {
+			for range state.HostNetworks(host.ID) {
+				count++
+				break
+			}
+		})
+	}
+	return count
 }
 
 func (r *Replica) runMaintenance(ctx context.Context) {
