@@ -108,9 +108,6 @@ func (e *engine) applyEntry(entry *raftpb.Entry, decoded any) error {
 	}
 	a.position = Position{e.epoch, entry.GetTerm(), entry.GetIndex()}
 	a.entryCount, a.byteCount = a.entryCount+1, a.byteCount+len(entry.Data)
-	if len(entry.Data) >= bulkEntrySize {
-		a.bulkByteCount += len(entry.Data)
-	}
 	if len(entry.Data) == 0 {
 		return nil
 	}

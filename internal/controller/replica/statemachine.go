@@ -9,6 +9,9 @@ import (
 	"norvale.example/fabric/internal/controller/reconciler"
 )
 
+// operationsPerTransaction is the number of operations in a large transaction that take as long to replay as a small one.
+const operationsPerTransaction = 2
+
 var errRestoreReleased = errors.New("the restore was released")
 
 // stateMachine implements consensus.StateMachine.
@@ -25,7 +28,7 @@ func (m stateMachine) Apply(entries []consensus.Entry) {
 	awaitsOtherHosts := false
 	wasHeld := m.state.IsRestoreHeld()
 	applyTransaction := func(command *intent.Command) (intent.Result, error) {
-		entry.TransactionCount++
+		entry.TransactionCount += 1 + len(command.Operations)/operationsPerTransaction
 		result, err := m.state.Apply(command)
 		if err == nil && result.Change != nil {
 			m.checkRegistrations(result.Change.HostIDs)
