@@ -57,12 +57,17 @@ func (f *fixture) getUsage(tenant string) client.TenantUsage {
 	return usages[index]
 }
 
-// getWorkSeconds returns the total work that has been charged in a class.
-func (f *fixture) getWorkSeconds(class string) (seconds float64) {
-	_, value, _ := strings.Cut(f.send(f.Token, http.MethodGet, "/metrics", "").body, `fabric_api_work_seconds_total{class="`+class+`"}`)
-	_, err := fmt.Sscan(value, &seconds)
-	require.NoError(f.t, err)
-	return seconds
+// getWorkSeconds returns the total work that has been charged in classes.
+func (f *fixture) getWorkSeconds(classes ...string) (totalSeconds float64) {
+	metrics := f.send(f.Token, http.MethodGet, "/metrics", "").body
+	for _, class := range classes {
+		_, value, _ := strings.Cut(metrics, `fabric_api_work_seconds_total{class="`+class+`"}`)
+		var seconds float64
+		_, err := fmt.Sscan(value, &seconds)
+		require.NoError(f.t, err)
+		totalSeconds += seconds
+	}
+	return totalSeconds
 }
 
 func TestShortRequestsAreChargedForTheirWork(t *testing.T) {

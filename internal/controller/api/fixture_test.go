@@ -34,6 +34,11 @@ func newFixture(t testing.TB) *fixture {
 	f := &fixture{Cluster: controllertest.StartCluster(t, 1), t: t, versions: map[string]uint64{}}
 	f.transport = newTransport(t, f.Replicas[0].Config.Directory)
 	f.commit(client.Operation{Type: client.OperationHostCreate, Name: hostName, TunnelAddress: f.Loopback.GetAddress(100).String()})
+	f.createTenants()
+	return f
+}
+
+func (f *fixture) createTenants() {
 	for _, tenant := range []string{"acme", "globex"} {
 		f.versions[tenant] = f.commit(
 			client.Operation{Type: client.OperationTenantCreate, Tenant: tenant,
@@ -50,7 +55,6 @@ func newFixture(t testing.TB) *fixture {
 		client.RoleJoin: f.createToken(client.Token{Name: "installer", Role: client.RoleJoin,
 			ExpiresAt: time.Now().Add(24 * time.Hour)}),
 	}
-	return f
 }
 
 func newTransport(t testing.TB, dataDirectory string) *http.Transport {

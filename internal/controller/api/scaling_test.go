@@ -3,13 +3,18 @@ package api_test
 import (
 	"fmt"
 	"net/http"
-	"strings"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/go-json-experiment/json"
 	"github.com/stretchr/testify/require"
 
 	"norvale.example/fabric/client"
+	"norvale.example/fabric/internal/controller/controllertest"
+	"norvale.example/fabric/internal/lab/cluster"
+	"norvale.example/fabric/internal/lab/cluster/clustertest"
+	"norvale.example/fabric/internal/testutil"
 )
 
 // addResources adds scale times 100 hosts, tenants and tokens, and as many ports and rules of acme.
@@ -26,36 +31,71 @@ func (f *fixture) addResources(scale int) {
 			client.Operation{Type: client.OperationTokenCreate, Token: token},
 			client.Operation{Type: client.OperationPortCreate, Tenant: "acme", Port: port})
 	}
-	f.commit(operations...)
+	f.versions["acme"] = f.commit(operations...)
 }
 
-// BenchmarkRoutes times the reads that need no switch, at two sizes. It reports the fastest request, because the mean
-// includes the pauses of the throttle.
-func BenchmarkRoutes(b *testing.B) {
-	paths := strings.Fields("identity status pending latency usage history watch tokens tenants versions/3/enforcement hosts")
-	paths = append(paths, "hosts/"+hostName, "hosts/"+hostName+"/ports", "tenants/acme")
-	const suffixes = "policy networks networks/large ports ports/item-0 rules rules/large-0 groups peerings enforcement trace"
-	for suffix := range strings.FieldsSeq(suffixes) {
-		paths = append(paths, "tenants/acme/"+suffix)
+// startProcessFixture is newFixture with the real programs, and with a switch.
+func startProcessFixture(b *testing.B) *fixture {
+	started := clustertest.Start(b, cluster.Config{ReplicaCount: 1, Hosts: []cluster.HostConfig{{Name: hostName}}})
+	f := &fixture{t: b, versions: map[string]uint64{}, transport: newTransport(b, started.Replicas[0].DataDirectory)}
+	f.Cluster = &controllertest.Cluster{
+		Replicas: []*controllertest.Replica{{URL: started.Replicas[0].URL}},
+		Token:    started.Token, Client: started.Client, Loopback: testutil.ReserveLoopback(b),
 	}
+	f.createTenants()
+	return f
+}
+
+// buildSizedRequest is buildRequest for acme, with size items in the body if it has a list.
+func (f *fixture) buildSizedRequest(route documentedRoute, token string, size int) (target, body string) {
+	target, body = f.buildRequest(route, "acme")
+	switch route.ID {
+	case "commit_transaction":
+		body = encodeJSON(f.t, client.Transaction{Operations: newRulePuts("large", size)})
+	case "commit_batch":
+		session := client.Session{ID: "refused"}
+		require.NoError(f.t, json.Unmarshal([]byte(f.send(token, http.MethodPost, "/v1/sessions", "").body), &session))
+		body = encodeJSON(f.t, newBatch(session.ID, 1, newRulePuts("large", size)...))
+	case "stream_enforcement":
+		body = encodeJSON(f.t, client.VersionList{Versions: slices.Repeat([]uint64{f.versions["acme"]}, size)})
+	case "trace_packet":
+		body = encodeJSON(f.t, client.TraceRequest{Port: "item-0", DestinationIP: "10.1.0.3", Protocol: client.ProtocolTCP})
+	}
+	return target, body
+}
+
+// BenchmarkRoutes times every route at two sizes of the state and of the request. It reports the fastest request, because the
+// mean includes the pauses of the throttle.
+func BenchmarkRoutes(b *testing.B) {
 	for _, scale := range []int{1, 10} {
-		f := newFixture(b)
+		f := startProcessFixture(b)
 		f.addResources(scale)
-		for _, path := range paths {
-			method, body := http.MethodGet, ""
-			if strings.HasSuffix(path, "trace") {
-				method, body = http.MethodPost, `{"port": "item-0", "destination_ip": "10.1.0.3", "protocol": "tcp"}`
-			}
-			b.Run(fmt.Sprintf("%s/scale=%d", path, scale), func(b *testing.B) {
+		for _, route := range f.listDocumentedRoutes() {
+			b.Run(fmt.Sprintf("%s/scale=%d", route.ID, scale), func(b *testing.B) {
 				minDuration := time.Hour
 				for b.Loop() {
-					startTime := time.Now()
-					status := f.send(f.Token, method, "/v1/"+path, body).status
-					minDuration = min(minDuration, time.Since(startTime))
-					require.Equal(b, http.StatusOK, status)
+					minDuration = min(minDuration, f.timeRoute(route, 100*scale))
 				}
 				b.ReportMetric(float64(minDuration.Microseconds()), "min-µs")
 			})
 		}
 	}
+}
+
+func (f *fixture) timeRoute(route documentedRoute, size int) time.Duration {
+	target, body := f.buildSizedRequest(route, f.Token, size)
+	switch route.ID {
+	case "add_replica":
+		defer f.send(f.Token, http.MethodDelete, "/v1/replicas/spare", "")
+	case "remove_replica":
+		f.send(f.Token, http.MethodPost, "/v1/replicas", encodeJSON(f.t, f.buildBody("add_replica", "acme")))
+		target = "/v1/replicas/spare"
+	}
+	startTime := time.Now()
+	actual := f.send(f.Token, route.method, target, body)
+	duration := time.Since(startTime)
+	if route.ID != "get_restore" { // The cluster was never restored.
+		require.Equal(f.t, http.StatusOK, actual.status, actual.body)
+	}
+	return duration
 }
