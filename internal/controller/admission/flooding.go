@@ -5,6 +5,9 @@ import "time"
 const (
 	// floodingPeriod is the time for which a tenant floods after it has sent more than it could be served.
 	floodingPeriod = 10 * time.Second
+	// The tenants that do not flood may use 1/totalSlowdown of a core in all lanes together, and totalOverdraft of future time.
+	totalSlowdown  = 4
+	totalOverdraft = time.Second
 	// A stall is a transaction that occupies the applier for over minStallCost. Beyond stallAllowance, a tenant's stalls get
 	// 1/maxStallSlowdown of the time, which other tenants' 99th percentile does not show.
 	minStallCost     = 20 * time.Millisecond
@@ -48,6 +51,18 @@ func (t *Throttle) markFlooding(tenant string, endTime time.Time) {
 	if endTime.After(t.floodingEndTimes[tenant]) {
 		t.floodingEndTimes[tenant] = endTime
 	}
+}
+
+// addTotalCost makes each tenant flood that adds to a paced lane while the share of all lanes together is used up.
+func (t *Throttle) addTotalCost(owner *account, cost time.Duration, now time.Time) {
+	if owner.key.IsTrusted || owner.isFlooding {
+		return
+	}
+	delay := max(t.totalOpenTime.Sub(now), 0)
+	if delay > totalOverdraft && owner.load-cost > heavyLoad {
+		t.markFlooding(owner.key.Tenant, now.Add(floodingPeriod))
+	}
+	t.totalOpenTime = now.Add(min(delay+cost*totalSlowdown, 2*totalOverdraft))
 }
 
 // exceedsShare reports whether the ticket waits because a tenant's own tokens have helped to use up the share of its lane.

@@ -39,6 +39,7 @@ type Throttle struct {
 	floodingEndTimes    map[string]time.Time
 	totalCosts          [classCount]time.Duration
 	lastLightWriteTime  time.Time
+	totalOpenTime       time.Time
 	nextSweepTime       time.Time
 	isDispatchScheduled bool
 }
@@ -131,6 +132,7 @@ func (t *Throttle) Charge(key AccountKey, cost time.Duration) {
 		t.lastLightWriteTime = now
 	case paced != nil && t.isPaced(owner, now):
 		paced.addCost(loadCost, floodingCount, now)
+		t.addTotalCost(owner, loadCost, now)
 		// Large requests among many small ones are admitted as small, so the lane that admits them must pause too.
 		if admitting := t.selectLane(owner, owner.meanCost, owner.load); admitting != nil && admitting.size < paced.size {
 			admitting.addCost(loadCost, floodingCount, now)
@@ -230,7 +232,7 @@ func (t *Throttle) tryAdmit(ticket *Ticket, now time.Time) bool {
 	}
 	t.assignLane(ticket)
 	if ticket.lane != nil {
-		if !ticket.lane.canAdmit(ticket, now) {
+		if !ticket.lane.canAdmit(ticket, now) || t.mustYield(ticket.lane) {
 			return false
 		}
 		ticket.lane.activeCost += ticket.cost
@@ -238,6 +240,15 @@ func (t *Throttle) tryAdmit(ticket *Ticket, now time.Time) bool {
 	owner.activeCount++
 	owner.activeCost += ticket.cost
 	return true
+}
+
+// mustYield keeps the large request of a flooding account from running beside that of another account.
+func (t *Throttle) mustYield(l *lane) bool {
+	if !l.isFlooding || l.size != sizeLarge {
+		return false
+	}
+	other := t.lanes[laneKey{class: l.class, size: sizeLarge}]
+	return other != nil && other.activeCost > 0
 }
 
 func (t *Throttle) dispatchTickets() {

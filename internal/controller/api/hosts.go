@@ -57,6 +57,7 @@ func (s *server) tracePacket(r *request, packet *client.TraceRequest) (client.Tr
 	if err := s.beginResourceRead(r, math.MaxInt); err != nil {
 		return client.Trace{}, err
 	}
+	r.workCost += costPerTrace
 	s.finishWork(r, 0) // A trace is charged in advance, because it waits for switches.
 	return s.Replica.Trace(r.Context(), r.actor, r.PathValue("tenant"), *packet)
 }
