@@ -1,6 +1,6 @@
 // Package admission decides which API connections and requests a replica serves now, delays or refuses.
 //
-// Its mechanisms are independent, local to one replica and safe for concurrent use:
+// Its mechanisms are independent, decide for one replica, and are safe for concurrent use:
 //   - ConnectionPool bounds the open connections, at the expense of the owner that has most.
 //   - RateLimiter enforces each tenant's configured request rate, whatever the load.
 //   - MemoryPool bounds the memory held by requests in progress.

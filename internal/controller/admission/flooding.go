@@ -4,7 +4,8 @@ import "time"
 
 const (
 	// floodingPeriod is the time for which a tenant floods after it has sent more than it could be served.
-	floodingPeriod = 10 * time.Second
+	floodingPeriod         = 10 * time.Second
+	floodingReportInterval = time.Second
 	// The tenants that do not flood may use 1/totalSlowdown of a core in all lanes together, and totalOverdraft of future time.
 	totalSlowdown  = 4
 	totalOverdraft = time.Second
@@ -44,13 +45,30 @@ func (t *Throttle) IsFlooding(tenant string) bool {
 	return t.floodingEndTimes[tenant].After(time.Now())
 }
 
+// AdoptFlooding records a call of ReportFlooding on another replica.
+func (t *Throttle) AdoptFlooding(tenant string) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.extendFlooding(tenant, time.Now().Add(floodingPeriod))
+}
+
 func (t *Throttle) markFlooding(tenant string, endTime time.Time) {
+	isExtended := t.extendFlooding(tenant, endTime)
+	if isExtended && t.ReportFlooding != nil {
+		go t.ReportFlooding(tenant)
+	}
+}
+
+// extendFlooding returns false, and changes nothing, if endTime adds less than floodingReportInterval.
+func (t *Throttle) extendFlooding(tenant string, endTime time.Time) bool {
+	if endTime.Sub(t.floodingEndTimes[tenant]) < floodingReportInterval {
+		return false
+	}
 	if t.floodingEndTimes == nil {
 		t.floodingEndTimes = map[string]time.Time{}
 	}
-	if endTime.After(t.floodingEndTimes[tenant]) {
-		t.floodingEndTimes[tenant] = endTime
-	}
+	t.floodingEndTimes[tenant] = endTime
+	return true
 }
 
 // addTotalCost makes each tenant flood that adds to a paced lane while the share of all lanes together is used up.
@@ -66,8 +84,12 @@ func (t *Throttle) addTotalCost(owner *account, cost time.Duration, now time.Tim
 }
 
 // exceedsShare reports whether the ticket waits because a tenant's own tokens have helped to use up the share of its lane.
-// A sender that awaits each response is never refused, so only this shows that it floods.
+// A sender that awaits each response is never refused, so only this shows that it floods. Ordinary requests do not
+// count, so a tenant that returns below its rate limits recovers.
 func (ticket *Ticket) exceedsShare(now time.Time) bool {
 	owner := ticket.owner
-	return !owner.key.IsTrusted && (owner.isFlooding || owner.load > heavyLoad) && ticket.lane != nil && ticket.lane.getDelay(owner, now) > 0
+	if owner.key.IsTrusted || ticket.lane == nil || ticket.cost <= freeCost {
+		return false
+	}
+	return (owner.isFlooding || owner.load > heavyLoad) && ticket.lane.getDelay(owner, now) > 0
 }

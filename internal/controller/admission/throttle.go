@@ -31,6 +31,9 @@ const (
 // bounds their share of time and the work ahead of a light request. The account with the lowest usage goes first.
 // The zero value is ready to use.
 type Throttle struct {
+	// ReportFlooding, if set before the first use, is called about once a second for each tenant that floods this replica.
+	ReportFlooding func(tenant string)
+
 	mutex    sync.Mutex
 	accounts map[AccountKey]*account
 	// waitingAccounts holds the accounts whose queue is not empty.

@@ -135,7 +135,7 @@ func (r *Replica) describeDecision(actor intent.Actor, version uint64, decision 
 		result.Egress = describeRule(decision.Egress, findVisibleTenant(state, actor, decision.Egress.NetworkId))
 		tenant := findVisibleTenant(state, actor, decision.Ingress.NetworkId)
 		result.Ingress = describeRule(decision.Ingress, tenant)
-		if port := state.GetPortByID(decision.DestinationPortId); port != nil && tenant != nil {
+		if port := state.FindPort(decision.Ingress.NetworkId, decision.DestinationPortId); port != nil && tenant != nil {
 			result.DestinationPort = tenant.Name + "/" + port.Name
 		}
 	})

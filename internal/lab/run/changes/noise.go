@@ -129,15 +129,19 @@ func repeatRequest(ctx context.Context, origin time.Duration, sendRequest noiseR
 	}
 }
 
-// openResponse returns the unread body of a response with status 200.
-func (t *noisyTenant) openResponse(ctx context.Context, replica int, method, path string, body []byte) (io.ReadCloser, error) {
+// openResponse returns the unread body of a response with status 200. key is the idempotency key, if any.
+func (t *noisyTenant) openResponse(ctx context.Context, replica int, path, key string, body []byte) (io.ReadCloser, error) {
+	method := http.MethodGet
+	if body != nil {
+		method = http.MethodPost
+	}
 	request, err := http.NewRequestWithContext(ctx, method, t.driver.config.Cluster.Replicas[replica].URL+path, bytes.NewReader(body))
 	if err != nil {
 		return nil, err
 	}
 	request.Header.Set("Authorization", "Bearer "+t.token)
-	if t.sendsIdempotencyKeys {
-		request.Header.Set("Idempotency-Key", rand.Text())
+	if key != "" {
+		request.Header.Set("Idempotency-Key", key)
 	}
 	response, err := t.transport.RoundTrip(request)
 	if err != nil {
@@ -151,13 +155,16 @@ func (t *noisyTenant) openResponse(ctx context.Context, replica int, method, pat
 
 // prepareRequest encodes body once and decodes no response, so that a request costs the lab less than the replica.
 func (t *noisyTenant) prepareRequest(replica int, path string, body any) noiseRequest {
-	method, encoded := http.MethodGet, []byte(nil)
+	var encoded []byte
 	if body != nil {
-		method = http.MethodPost
-		encoded, _ = json.Marshal(body) // The API's types always encode.
+		encoded = encodeNoiseBody(body)
 	}
 	return func(ctx context.Context) error {
-		response, err := t.openResponse(ctx, replica, method, path, encoded)
+		var key string
+		if t.sendsIdempotencyKeys {
+			key = rand.Text()
+		}
+		response, err := t.openResponse(ctx, replica, path, key, encoded)
 		if err != nil {
 			return err
 		}
@@ -165,4 +172,18 @@ func (t *noisyTenant) prepareRequest(replica int, path string, body any) noiseRe
 		_, err = io.Copy(io.Discard, response)
 		return err
 	}
+}
+
+func (t *noisyTenant) fetchResult(ctx context.Context, replica int, path, key string, body []byte, result any) error {
+	response, err := t.openResponse(ctx, replica, path, key, body)
+	if err != nil {
+		return err
+	}
+	defer response.Close()
+	return json.UnmarshalRead(response, result)
+}
+
+func encodeNoiseBody(body any) []byte {
+	encoded, _ := json.Marshal(body) // The API's types always encode.
+	return encoded
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"slices"
 	"time"
 
@@ -74,6 +75,10 @@ func (t *noisyTenant) prepareToggle(replica int, change, undo []client.Operation
 	if !isRecorded {
 		t.undoOperations = undo
 	}
+	// A request that is refused must not cost the lab an encoding.
+	bodies := map[bool][]byte{
+		false: encodeNoiseBody(client.Transaction{Operations: change}), true: encodeNoiseBody(client.Transaction{Operations: undo}),
+	}
 	return func(noiseContext context.Context) error {
 		t.toggleMutex.Lock()
 		defer t.toggleMutex.Unlock()
@@ -84,7 +89,7 @@ func (t *noisyTenant) prepareToggle(replica int, change, undo []client.Operation
 		// The checker needs the outcome even if the noise has ended.
 		ctx, cancel := t.driver.withTimeout(context.WithoutCancel(noiseContext), maxRequestTimeout)
 		defer cancel()
-		attempt := t.driver.attemptTransaction(ctx, tx, replica)
+		attempt := t.attemptEncoded(ctx, tx, replica, bodies[t.isToggled])
 		if attempt.Outcome == history.OutcomeRefused {
 			return errors.New(attempt.Error)
 		}
@@ -104,6 +109,19 @@ func (t *noisyTenant) prepareToggle(replica int, change, undo []client.Operation
 		t.isToggled = !t.isToggled
 		return nil
 	}
+}
+
+// attemptEncoded is Driver.attemptTransaction for a transaction that is already encoded.
+func (t *noisyTenant) attemptEncoded(ctx context.Context, tx *transaction, replica int, body []byte) history.Attempt {
+	var result client.TransactionResult
+	start := clock.Now()
+	attempt := describeResult(t.fetchResult(ctx, replica, "/v1/transactions", tx.idempotencyKey, body, &result))
+	if attempt.Outcome == history.OutcomeRefused && attempt.Status != http.StatusTooManyRequests {
+		attempt.Outcome = history.OutcomeUnknown
+	}
+	attempt.Interval, attempt.Replica, attempt.Version = getIntervalSince(start), replica, result.Version
+	t.driver.recordAttempt(tx, attempt)
+	return attempt
 }
 
 func (t *noisyTenant) newToggleTransaction(change, undo []client.Operation) *transaction {

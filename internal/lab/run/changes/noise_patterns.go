@@ -5,13 +5,9 @@ import (
 	"crypto/tls"
 	"fmt"
 	"io"
-	"net/http"
 	"net/url"
 	"slices"
 	"strings"
-
-	"github.com/go-json-experiment/json"
-	"github.com/go-json-experiment/json/jsontext"
 
 	"norvale.example/fabric/client"
 )
@@ -154,7 +150,7 @@ func holdResources(count int, open func(context.Context) (io.Closer, error)) noi
 
 func (t *noisyTenant) prepareUnreadWatches(replica int) noiseRequest {
 	return holdResources(unreadWatchCount, func(ctx context.Context) (io.Closer, error) {
-		return t.openResponse(ctx, replica, http.MethodGet, "/v1/watch?after=0", nil)
+		return t.openResponse(ctx, replica, "/v1/watch?after=0", "", nil)
 	})
 }
 
@@ -192,19 +188,14 @@ func (t *noisyTenant) prepareSessions(replica int) noiseRequest {
 // prepareBatches sends full batches of rejected transactions, each in a new session.
 func (t *noisyTenant) prepareBatches(replica int) noiseRequest {
 	transactions := slices.Repeat([]client.Transaction{{Operations: t.buildConflict()}}, client.MaxBatchLength)
-	encoded, _ := json.Marshal(transactions) // The API's types always encode.
+	encoded := encodeNoiseBody(transactions)
 	return func(ctx context.Context) error {
-		response, err := t.openResponse(ctx, replica, http.MethodPost, "/v1/sessions", nil)
-		if err != nil {
-			return err
-		}
-		defer response.Close()
 		var session client.Session
-		if err := json.UnmarshalRead(response, &session); err != nil {
+		if err := t.fetchResult(ctx, replica, "/v1/sessions", "", []byte{}, &session); err != nil {
 			return err
 		}
-		batch := map[string]any{"session": session.ID, "sequence": 1, "transactions": jsontext.Value(encoded)}
-		return t.prepareRequest(replica, "/v1/batches", batch)(ctx)
+		batch := slices.Concat(fmt.Appendf(nil, `{"session":%q,"sequence":1,"transactions":`, session.ID), encoded, []byte("}"))
+		return t.fetchResult(ctx, replica, "/v1/batches", "", batch, &struct{}{})
 	}
 }
 
