@@ -128,6 +128,7 @@ func (w *worker) scheduleWake(dueTime time.Duration) {
 }
 
 func (w *worker) processInput(input *inputFrame) {
+	w.poller.CountBytes(len(input.data))
 	f := &w.currentFrame
 	f.data, f.origin, f.segmentSize = input.data, input.origin, input.segmentSize
 	w.processFrame(f)

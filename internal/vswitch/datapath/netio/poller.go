@@ -22,6 +22,8 @@ const (
 	// 1 ms, spans the gaps of a paced TCP stream. Waking the receiver in each took a tenth of the sender's time.
 	minBusyScore, maxBusyScore = 8, 32
 	pollTimePerScore           = time.Millisecond / maxBusyScore
+	// minBulkByteCount is enough work to justify a wake-up. TCP's initial window exceeds it, so pauses do not limit a transfer.
+	minBulkByteCount = 8 << 10
 )
 
 // A Handler does a bounded amount of work, and reports whether more remains. tokens has those of all readable descriptors.
@@ -35,6 +37,8 @@ type Poller struct {
 	isStopped       atomic.Bool
 	events          []unix.EpollEvent
 	tokens          []uint64
+	// byteCount is the work since the thread last had a chance to pause.
+	byteCount int
 }
 
 // NewPoller returns a Poller with no descriptors.
@@ -104,8 +108,12 @@ func (s *busyScore) recordWait(duration time.Duration) (pollTime time.Duration) 
 // RunDedicated calls handle until Stop, and blocks its thread while idle. Packets
 // then wake no other thread, but the rest of the process needs a processor of its own.
 // While packets keep arriving less than maxShortWait apart, it polls instead of blocking.
+// While its thread is starved of CPU time, it pauses after light work.
 func (p *Poller) RunDedicated(handle Handler) error {
 	var score busyScore
+	var meter linux.RunDelayMeter
+	defer meter.Close()
+	pauses := moderator{measureDelay: meter.MeasureDelay}
 	for pollTime, hasMore := time.Duration(0), false; !p.isStopped.Load(); {
 		if hasMore {
 			hasMore = p.dispatchEvents(p.pollEvents(), handle)
@@ -114,6 +122,9 @@ func (p *Poller) RunDedicated(handle Handler) error {
 		start, count := time.Now(), 0
 		for count == 0 && time.Since(start) < pollTime {
 			count = p.pollEvents()
+		}
+		if count == 0 && pollTime == 0 {
+			p.pauseAfterLightWork(pauses.getPause(start))
 		}
 		for count <= 0 {
 			var err error
@@ -126,6 +137,16 @@ func (p *Poller) RunDedicated(handle Handler) error {
 		hasMore = p.dispatchEvents(count, handle)
 	}
 	return nil
+}
+
+// CountBytes records the size of a frame that the Handler has processed.
+func (p *Poller) CountBytes(byteCount int) { p.byteCount += byteCount }
+
+func (p *Poller) pauseAfterLightWork(pause time.Duration) {
+	if pause > 0 && p.byteCount < minBulkByteCount {
+		linux.SleepOnThread(pause)
+	}
+	p.byteCount = 0
 }
 
 // RunShared calls handle until Stop, and waits in the runtime's network poller

@@ -2,6 +2,7 @@ package linux
 
 import (
 	"syscall"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -20,7 +21,9 @@ func exitSystemCall()
 // It releases the goroutine's processor at once. unix.EpollWait keeps it for
 // up to 10 ms, during which the runtime's monitor thread wakes about 60 times.
 func WaitForEvents(epollFD int, events []unix.EpollEvent) (int, error) {
-	count, errno := callEpollWait(uintptr(epollFD), uintptr(unsafe.Pointer(&events[0])), uintptr(len(events)))
+	const noTimeout = ^uintptr(0)
+	count, errno := callBlocking(unix.SYS_EPOLL_PWAIT,
+		uintptr(epollFD), uintptr(unsafe.Pointer(&events[0])), uintptr(len(events)), noTimeout)
 	switch errno {
 	case 0:
 		return int(count), nil
@@ -31,15 +34,21 @@ func WaitForEvents(epollFD int, events []unix.EpollEvent) (int, error) {
 	}
 }
 
-// callEpollWait may neither grow the stack nor call the race detector while it has no processor.
+// SleepOnThread is nanosleep(2), and releases the processor as WaitForEvents does. A signal
+// ends it early. Unlike time.Sleep, it wakes no other thread.
+func SleepOnThread(duration time.Duration) {
+	timeout := unix.NsecToTimespec(int64(duration))
+	_, _ = callBlocking(unix.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&timeout)), 0, 0, 0)
+}
+
+// callBlocking may neither grow the stack nor call the race detector while it has no processor.
 //
 //go:nosplit
 //go:norace
 //go:uintptrescapes
-func callEpollWait(epollFD, events, eventCount uintptr) (uintptr, syscall.Errno) {
-	const noTimeout = ^uintptr(0)
+func callBlocking(number, first, second, third, fourth uintptr) (uintptr, syscall.Errno) {
 	enterBlockingSystemCall()
-	count, _, errno := syscall.RawSyscall6(unix.SYS_EPOLL_PWAIT, epollFD, events, eventCount, noTimeout, 0, 0)
+	result, _, errno := syscall.RawSyscall6(number, first, second, third, fourth, 0, 0)
 	exitSystemCall()
-	return count, errno
+	return result, errno
 }
