@@ -61,3 +61,18 @@ messages gave 35. Archiving an entry of one tenant without decoding it gave the 
 CPU time fell by only 15%: 32.6 and 32.4 µs against 27.2 and 28.0, from profiles of four simultaneous runs on an overloaded machine.
 The guess that allocations dominate was wrong. The profile is flat, and much of it is lookups that miss the CPU cache: JSON decoding 13%,
 compilation 13%, the idempotency store 11% and spans 9%.
+
+## The layout of the state
+
+The figures above predate this section and `prepared-transactions.md`.
+
+| Change | Its own gain |
+| --- | --- |
+| A span is two sorted arrays, instead of two B-trees and three maps | 90 peerings with a network on every host: from 160–260 ms to 37, on the loaded machine |
+| A host lists only the networks with a port on it, and their peers are derived | The same request: from 37 ms to 8 |
+| No global trees of ports, rules and tenants | With the first row, the reference state shrinks from 74 MiB to 67. Capturing a snapshot now visits every tenant: 1 ms instead of 0.1. |
+| Ports, rules, keys and archived fragments are encoded through reused messages | With a reused scope, 23 allocations for a usual change instead of 29 |
+| Idempotency keys and the history's archive are arrays without pointers | Not measured by itself |
+| Eight goroutines load ports and rules, one loads the keys, and all cores compile | See below |
+
+The profile of a usual change is still flat, and consists of cache misses in maps and trees.
