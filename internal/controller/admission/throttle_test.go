@@ -193,6 +193,33 @@ func TestFloodingTenantsShareLessAndRecover(t *testing.T) {
 	})
 }
 
+func TestTenantWithinTheShareOfEachLaneFloodsByTheirSum(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var reportCount atomic.Int64
+		throttle := Throttle{ReportFlooding: func(string) { reportCount.Add(1) }}
+		chargeClasses := func(classes ...Class) {
+			for range 100 {
+				throttle.Charge(AccountKey{Tenant: "quiet"}, usualCost)
+				for _, class := range classes {
+					throttle.Charge(AccountKey{Tenant: "heavy", Class: class}, 15*time.Millisecond)
+				}
+				time.Sleep(100 * time.Millisecond)
+			}
+		}
+		chargeClasses(ClassPreparation)
+		throttle.AdoptFlooding("remote")
+		synctest.Wait()
+		require.False(t, throttle.IsFlooding("heavy"))
+		require.True(t, throttle.IsFlooding("remote"))
+		require.Zero(t, reportCount.Load(), "an adopted report is not repeated")
+
+		chargeClasses(ClassPreparation, ClassRead, ClassWrite)
+		require.True(t, throttle.IsFlooding("heavy"))
+		require.False(t, throttle.IsFlooding("quiet"))
+		require.EqualValues(t, 1, reportCount.Load())
+	})
+}
+
 func TestRepeatedStallsOfOneTenantBecomeRare(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const cost, runSeconds = 100 * time.Millisecond, 600

@@ -43,6 +43,10 @@ func (r *request) decodeBody(destination any) error {
 	if objectCount > maxObjectCount {
 		return newProblem(codeTooLarge, "the request body has %d JSON objects, expected at most %d", objectCount, maxObjectCount)
 	}
+	if transaction, isTransaction := destination.(*client.Transaction); isTransaction && len(body) > smallBodySize {
+		// Growing the slice would allocate five times its final size.
+		transaction.Operations = make([]client.Operation, 0, min(int(objectCount), bytes.Count(body, []byte(`"type"`))))
+	}
 	if r.isFromTenant() { // The throttle admits larger bodies one at a time, which bounds their memory.
 		objectCount = min(objectCount, int64(admission.MaxEstimate/costPerBodyObject/2))
 	}

@@ -93,6 +93,9 @@ func (s *server) listHistory(r *request) (page client.Page[client.HistoryEntry],
 			return page, err
 		}
 		page.Items = append(page.Items, entries...)
+		if !cursor.atEnd && len(page.Items) < limit {
+			r.workCost += costPerHistoryStep
+		}
 		for _, entry := range entries {
 			operationCount += len(entry.Operations)
 		}

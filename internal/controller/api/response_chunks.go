@@ -3,7 +3,7 @@ package api
 import "net/http"
 
 // responseChunkSize is the most of an encoded response that a request holds in memory.
-const responseChunkSize = 1 << 20
+const responseChunkSize = 128 << 10
 
 // A chunkWriter sends a response in chunks. Each is admitted and charged like a request, and no slot of the throttle
 // is held while the client reads.
