@@ -53,6 +53,8 @@ type account struct {
 	// usage is the sum of all costs. It and refusalCount decay with usageTimeConstant.
 	usage        time.Duration
 	refusalCount float64
+	// requestCount decays with costTimeConstant.
+	requestCount float64
 	// stallCost is the part of usage that RecordApplierCost found in stalls.
 	stallCost time.Duration
 
@@ -82,6 +84,7 @@ func (a *account) applyDecay(now time.Time) {
 	}
 	a.usage = time.Duration(float64(a.usage) * usageDecay)
 	a.stallCost = time.Duration(float64(a.stallCost) * usageDecay)
+	a.requestCount *= costDecay
 	a.refusalCount *= usageDecay
 	a.updateTime = now
 }

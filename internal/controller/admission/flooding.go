@@ -9,6 +9,8 @@ const (
 	// The tenants that do not flood may use 1/totalSlowdown of a core in all lanes together, and totalOverdraft of future time.
 	totalSlowdown  = 4
 	totalOverdraft = time.Second
+	// Above heavyRequestRate per second, a tenant's requests add to that total: the share of one lane at its rate limit.
+	heavyRequestRate = 100
 	// A stall is a transaction that occupies the applier for over minStallCost. Beyond stallAllowance, a tenant's stalls get
 	// 1/maxStallSlowdown of the time, which other tenants' 99th percentile does not show.
 	minStallCost     = 20 * time.Millisecond
@@ -71,13 +73,27 @@ func (t *Throttle) extendFlooding(tenant string, endTime time.Time) bool {
 	return true
 }
 
-// addTotalCost makes each tenant flood that adds to a paced lane while the share of all lanes together is used up.
-func (t *Throttle) addTotalCost(owner *account, cost time.Duration, now time.Time) {
+// CountRequest records a request with one of the tenant's own tokens, and returns IsFlooding. Tenants that each stay within their
+// rate limit could otherwise saturate a replica together.
+func (t *Throttle) CountRequest(tenant string, rateLimit int) (isFlooding bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	now := time.Now()
+	owner := t.getAccount(AccountKey{Tenant: tenant, Class: ClassRead}, now)
+	owner.requestCount++
+	if owner.requestCount > heavyRequestRate*costTimeConstant.Seconds() {
+		t.addTotalCost(owner, time.Second/laneSlowdown/time.Duration(rateLimit), true, now)
+	}
+	return owner.isFlooding
+}
+
+// addTotalCost makes a tenant flood that was already heavy, if the share of all lanes together is used up.
+func (t *Throttle) addTotalCost(owner *account, cost time.Duration, wasHeavy bool, now time.Time) {
 	if owner.key.IsTrusted || owner.isFlooding {
 		return
 	}
 	delay := max(t.totalOpenTime.Sub(now), 0)
-	if delay > totalOverdraft && owner.load-cost > heavyLoad {
+	if delay > totalOverdraft && wasHeavy {
 		t.markFlooding(owner.key.Tenant, now.Add(floodingPeriod))
 	}
 	t.totalOpenTime = now.Add(min(delay+cost*totalSlowdown, 2*totalOverdraft))

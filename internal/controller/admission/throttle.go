@@ -135,7 +135,7 @@ func (t *Throttle) Charge(key AccountKey, cost time.Duration) {
 		t.lastLightWriteTime = now
 	case paced != nil && t.isPaced(owner, now):
 		paced.addCost(loadCost, floodingCount, now)
-		t.addTotalCost(owner, loadCost, now)
+		t.addTotalCost(owner, loadCost, owner.load-loadCost > heavyLoad, now)
 		// Large requests among many small ones are admitted as small, so the lane that admits them must pause too.
 		if admitting := t.selectLane(owner, owner.meanCost, owner.load); admitting != nil && admitting.size < paced.size {
 			admitting.addCost(loadCost, floodingCount, now)

@@ -220,6 +220,25 @@ func TestTenantWithinTheShareOfEachLaneFloodsByTheirSum(t *testing.T) {
 	})
 }
 
+func TestTenantsFloodOnlyIfSeveralReachTheirRateLimit(t *testing.T) {
+	for tenantCount, expected := range map[int]bool{1: false, 20: true} {
+		synctest.Test(t, func(t *testing.T) {
+			const rateLimit = 500
+			var throttle Throttle
+			hasFlooded := false
+			for range 5 * rateLimit {
+				for index := range tenantCount {
+					isFlooding := throttle.CountRequest(fmt.Sprint(index), rateLimit)
+					hasFlooded = hasFlooded || isFlooding
+				}
+				time.Sleep(time.Second / rateLimit)
+			}
+			require.Equal(t, expected, hasFlooded)
+			require.False(t, throttle.CountRequest("quiet", rateLimit))
+		})
+	}
+}
+
 func TestRepeatedStallsOfOneTenantBecomeRare(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const cost, runSeconds = 100 * time.Millisecond, 600

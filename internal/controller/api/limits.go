@@ -84,7 +84,7 @@ func (s *server) admitRequest(r *request) error {
 		if limit := s.getRequestRateLimit(r); !s.requestLimiter.Take(r.actor.TenantID, limit, 1) {
 			return newProblem(codeRateLimited, "tenant %q exceeds its limit of %d requests per second", r.actor.TenantName, limit)
 		}
-		if s.throttle.IsFlooding(r.actor.TenantName) {
+		if s.throttle.CountRequest(r.actor.TenantName, s.getRequestRateLimit(r)) {
 			return s.admitFloodingRequest(r)
 		}
 	}
