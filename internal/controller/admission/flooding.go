@@ -9,8 +9,10 @@ const (
 	// The tenants that do not flood may use 1/totalSlowdown of a core in all lanes together, and totalOverdraft of future time.
 	totalSlowdown  = 4
 	totalOverdraft = time.Second
-	// Above heavyRequestRate per second, a tenant's requests add to that total: the share of one lane at its rate limit.
+	// Above heavyRequestRate per second, each request of a tenant adds heavyRequestCost to that total, or less if its rate limit
+	// would then exceed the share of one lane.
 	heavyRequestRate = 100
+	heavyRequestCost = 100 * time.Microsecond
 	// A stall is a transaction that occupies the applier for over minStallCost. Beyond stallAllowance, a tenant's stalls get
 	// 1/maxStallSlowdown of the time, which other tenants' 99th percentile does not show.
 	minStallCost     = 20 * time.Millisecond
@@ -82,7 +84,7 @@ func (t *Throttle) CountRequest(tenant string, rateLimit int) (isFlooding bool) 
 	owner := t.getAccount(AccountKey{Tenant: tenant, Class: ClassRead}, now)
 	owner.requestCount++
 	if owner.requestCount > heavyRequestRate*costTimeConstant.Seconds() {
-		t.addTotalCost(owner, time.Second/laneSlowdown/time.Duration(rateLimit), true, now)
+		t.addTotalCost(owner, min(heavyRequestCost, time.Second/laneSlowdown/time.Duration(rateLimit)), true, now)
 	}
 	return owner.isFlooding
 }
