@@ -51,3 +51,26 @@ That loop makes 120,000 loads, so three loads per cycle at 2.6 GHz would take 15
 A group is a keyed 64-bit hash of its network and name. Comparing names after each hit would touch every matching rule's
 entry. The key is random for each process, and the network is also compared by id. A collision could therefore only confuse two
 groups of one network, with a probability of 2^-64 for each pair.
+
+## Second round
+
+The benchmark was one shape: two peered policies whose rules all match the target and miss the remote group. A VM's CPU alternated between
+two speeds, presumably with the use of its other hyperthread. Means of 8,000 misses, in µs:
+
+| Design | Instructions for a rule | Three alternated runs |
+| --- | --- | --- |
+| 682998c | 12 | 37, 43, 55 |
+| One hash function and a byte for each filter bit, 8 KiB for each port | 6 | 35, 36, 52 |
+| The same with 16 KiB (chosen) | 6 | 32, 33, 52 |
+
+On a fully loaded VM, single steps gave: the byte filter on the stack 68 to 71; with the searches of 8 chunks overlapped and the
+selectors stored apart from the rules 55 to 65; with reused filters, whose type needs no mask or bounds check, 47 to 65.
+
+- Half the instructions were expected to halve the time. But 1.6% of the groups now pass the filter, and the interval searches and
+  the hashing of 512 names did not change. **The worst case is still about 50 µs on a shared core.**
+- One false positive would make a policy slow whose rules all name that group. So each rule lists the others among its 64 with
+  the same group, and one exact test removes them all. The search now includes such policies.
+- Exact group numbers for each segment would remove the false positives and the hashing. They need a dictionary that changes with the rules. Not built.
+
+Up to 64 rules of a direction now have no index, and up to 15 groups of a port no filter. Most networks are that small. Building their
+index took 30 µs with cold caches, on every host of the network.

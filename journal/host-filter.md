@@ -30,3 +30,10 @@ whole allowance for the packet path, but every option without a hook on the TAP 
 
 A later profile, which includes the code that the kernel inlines in its receive function, gives 8%.
 [packet-path-cost.md](packet-path-cost.md) lists the cheaper marks that were considered.
+
+## A renamed device
+
+The independent check found that the ingress chain follows the device's name on a recent kernel. After `ip link set fp1 name x` the switch
+kept writing unmarked frames. A mark that is tied to the device needs `act_skbedit`, which this kernel lacks, or eBPF and another
+capability. So the switch subscribes to link changes and restores the name, or leaves the device down if the name is taken. A window
+remains until it reacts. Only a holder of `CAP_NET_ADMIN` can open it.

@@ -3,7 +3,8 @@
 ## Problem
 
 Against 766c48d, commit 624e67d lost 6 to 10% of the packet rate, 2 to 6% of TCP and 11% of TCP without guest offloads.
-The allowance is 5%. After this work the means are -5.2%, -8.9% and -8.3%, so it is still missed. The method changed (below),
+The allowance is 5%. After this work the means are -5.2%, -8.9% and -8.3%, so it was still missed.
+[A third round](#third-round-the-length-of-a-turn) found the cause. The method changed (below),
 and 624e67d was not run again with it. The runs therefore do not show the total gain, and only the profiles do.
 
 ## Profiles
@@ -74,3 +75,47 @@ It is kept for the results on dedicated CPUs.
 - A cheaper mark: classic BPF cannot set the priority, and eBPF needs another capability.
 - io_uring could share the system call entry and file lookup, about 10% of the receiver, but has its own cost per request,
   and hosts can disable it. It is the largest untried item.
+
+## Third round: the length of a turn
+
+Profiles on dedicated CPUs showed almost the same costs per byte as 766c48d. The difference was in batching. 766c48d read 150 to 240
+frames from a device before it flushed, and a turn of 250 µs has about 90. Each flush ends the GSO messages, and for TCP each message is
+one write and one ACK. Also, about a tenth of a sender's time went into wake-ups, while the receiver slept after 200 µs of polling.
+
+Means against 766c48d in the same series, four builds at once. A standard error is 2 to 5 points, and VMs differ more than that:
+on VM A the unchanged build was already at +2%, -2% and -2% (4 runs). So only rows of one series compare.
+
+| Series, VM, runs | Build | Packet rate | TCP | No offloads |
+| --- | --- | --- | --- | --- |
+| 3, B, 8 | Unchanged packet path | -5% | -5% | -5% |
+| | Polling for 1 ms | -4% | 0% | -11% |
+| | The same, sleeping in Go's network poller | -5% | -1% | -7% |
+| 4, A, 7 | TAP queue of 4,096 frames, as in 766c48d | +1% | -4% | +3% |
+| | A turn ends only with a full GSO message; polling for 500 µs | 0% | +1% | +7% |
+| | All turns 500 µs, 64 writes in a row | +6% | -3% | +7% |
+| 5, C, 10 | 5445f6d: any turn doubles after 32 frames; polling for 400 µs; network poller | -1% | -7% | -2% |
+| 6, A, 5 (3.5% steal) | a84c289 (chosen): only a device's turn doubles; polling grows to 1 ms | +10% | +4% | +3% |
+| | and TSO frames count as 16 | +10% | +2% | +3% |
+| | or a frame gap of 20 µs and a socket backlog of 2 ms | +10% | +3% | +1% |
+
+From series 4 on, the builds also write small frames in one loop, with one return less, and have sparser cache buckets. The profile
+suggests about 1% for each. They were not timed alone.
+
+Doubling every turn raised a victim's round trip p99 to 2.9 to 6.7 ms (at 2.2% steal), because a round trip waits for four turns. So
+queued frames keep the short turn.
+
+Summing a segment's payload before its copy instead of after gained nothing. io_uring was again not built: a host can disable it, so
+it would be a second implementation of every TAP call.
+
+## Throughput during another tenant's changes
+
+The cause was the garbage collector. With `GOGC=50` a small switch collects after each MiB, and a change to a full chunk of rules
+allocates tens of KiB. TCP at 300 changes/s, in percent of idle, as medians of 15 pairs:
+
+| Variant | Result |
+| --- | --- |
+| Unchanged, in two series | 87, 89 |
+| Stores on tmpfs | 91 |
+| `GOGC=800`; the same on tmpfs | 99; 96 |
+| A ballast that adds 4 MiB between collections (chosen), in two variants | 97, 98 |
+| 8 MiB | 99 |
