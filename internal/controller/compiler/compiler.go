@@ -9,6 +9,7 @@
 package compiler
 
 import (
+	"cmp"
 	"runtime"
 	"slices"
 	"sync"
@@ -21,6 +22,8 @@ import (
 type Compiler struct {
 	state    *intent.State
 	segments map[uint64]segment
+	// backgroundTask owns segments while it runs.
+	backgroundTask sync.WaitGroup
 }
 
 type segment struct {
@@ -35,10 +38,16 @@ type SegmentChange struct {
 	Affected bool
 	// Previous and Current are never nil. The segment of a network that does not exist is empty.
 	Previous, Current *flowtable.EntrySet
-	// Update is for the hosts that stay in the span. It is empty if no entry changed.
-	Update flowtable.Update
+	// Update is for StayingHostIDs, which are listed only if Affected. It is empty if no entry changed.
+	Update         flowtable.Update
+	StayingHostIDs []uint64
 	// JoinedHostIDs need Current.EncodeAddition(), and LeftHostIDs need Previous.EncodeRemoval().
 	JoinedHostIDs, LeftHostIDs []uint64
+
+	// The input of UpdateSegments.
+	puts      []flowtable.Entry
+	deletes   []flowtable.Key
+	isDeleted bool
 }
 
 // New compiles state from scratch.
@@ -83,45 +92,92 @@ func appendAllEntries(entries []flowtable.Entry, state *intent.State, network *i
 // Compile applies the change that produced the state's current version. It returns one SegmentChange for
 // each element of change.Networks.
 func (c *Compiler) Compile(change *intent.Change) []SegmentChange {
+	results := c.ReadChange(change)
+	c.UpdateSegments(results)
+	return results
+}
+
+// ReadChange is the part of Compile that reads the state. It may overlap UpdateSegments for earlier versions, unless
+// change.Compiled is set.
+func (c *Compiler) ReadChange(change *intent.Change) []SegmentChange {
 	results := make([]SegmentChange, len(change.Networks))
 	for index := range change.Networks {
-		results[index] = c.compileNetwork(change, &change.Networks[index])
+		c.readNetworkChange(&results[index], change, &change.Networks[index])
 	}
 	return results
 }
 
-func (c *Compiler) compileNetwork(whole *intent.Change, change *intent.NetworkChange) SegmentChange {
-	network := c.state.GetNetworkByID(change.NetworkID)
-	previous, exists := c.segments[change.NetworkID]
-	if !exists {
-		previous.entries = flowtable.NewEntrySet(change.NetworkID)
-	}
-	result := SegmentChange{
-		NetworkID: change.NetworkID, TenantID: previous.tenantID, Affected: change.Affected,
-		Previous: previous.entries, Current: previous.entries,
-		JoinedHostIDs: change.JoinedHostIDs, LeftHostIDs: change.LeftHostIDs,
-	}
+func (c *Compiler) readNetworkChange(result *SegmentChange, whole *intent.Change, change *intent.NetworkChange) {
+	result.NetworkID, result.Affected = change.NetworkID, change.Affected
+	result.JoinedHostIDs, result.LeftHostIDs = change.JoinedHostIDs, change.LeftHostIDs
 	if !change.Affected {
-		return result
+		return
 	}
-	if prepared, _ := whole.Compiled.(preparedSegments); prepared[change.NetworkID].hasBase(previous.entries) {
-		result.Current, result.Update = prepared[change.NetworkID].Current, prepared[change.NetworkID].Update
-	} else {
-		result.Current, result.Update = previous.entries.Apply(c.listEntryChanges(network, whole, change))
+	result.StayingHostIDs = make([]uint64, 0, c.state.GetSpanSize(change.NetworkID))
+	for hostID := range c.state.SpanHosts(change.NetworkID) {
+		if _, hasJoined := slices.BinarySearch(change.JoinedHostIDs, hostID); !hasJoined {
+			result.StayingHostIDs = append(result.StayingHostIDs, hostID)
+		}
 	}
+	network := c.state.GetNetworkByID(change.NetworkID)
 	if network == nil {
-		delete(c.segments, change.NetworkID)
+		result.isDeleted = true
 	} else {
 		result.TenantID = network.TenantID
-		c.segments[network.ID] = segment{network.TenantID, result.Current}
 	}
-	return result
+	allPrepared, _ := whole.Compiled.(preparedSegments)
+	if prepared := allPrepared[change.NetworkID]; prepared != nil && prepared.hasBase(c.getSegmentOrEmpty(change.NetworkID).entries) {
+		result.Current, result.Update = prepared.Current, prepared.Update
+	} else {
+		result.puts, result.deletes = c.listEntryChanges(network, whole, change)
+	}
 }
 
-// GetFanOutSize returns the bytes of the updates that change sends, summed over all hosts. change must be of the state's
-// current version.
-func (c *Compiler) GetFanOutSize(change *SegmentChange) int {
-	size := len(change.Update.Encoded) * (c.state.GetSpanSize(change.NetworkID) - len(change.JoinedHostIDs))
+func (c *Compiler) getSegmentOrEmpty(networkID uint64) segment {
+	if existing, exists := c.segments[networkID]; exists {
+		return existing
+	}
+	return segment{entries: flowtable.NewEntrySet(networkID)}
+}
+
+// UpdateSegments completes the results of ReadChange, in version order. It does not read the state.
+func (c *Compiler) UpdateSegments(changes []SegmentChange) {
+	for index := range changes {
+		c.updateSegment(&changes[index])
+	}
+}
+
+func (c *Compiler) updateSegment(change *SegmentChange) {
+	previous := c.getSegmentOrEmpty(change.NetworkID)
+	change.Previous, change.TenantID = previous.entries, cmp.Or(change.TenantID, previous.tenantID)
+	if !change.Affected {
+		change.Current = previous.entries
+		return
+	}
+	if isPrepared := change.Current != nil; !isPrepared {
+		change.Current, change.Update = previous.entries.Apply(change.puts, change.deletes)
+		change.puts, change.deletes = nil, nil
+	}
+	if change.isDeleted {
+		delete(c.segments, change.NetworkID)
+	} else {
+		c.segments[change.NetworkID] = segment{change.TenantID, change.Current}
+	}
+}
+
+// StartBackgroundTask needs the state's lock exclusively. It runs task after the previous one, and task may call UpdateSegments
+// without that lock. Every method that returns segments waits for it.
+func (c *Compiler) StartBackgroundTask(task func()) {
+	c.WaitForBackgroundTask()
+	c.backgroundTask.Go(task)
+}
+
+// WaitForBackgroundTask returns when the last task of StartBackgroundTask has.
+func (c *Compiler) WaitForBackgroundTask() { c.backgroundTask.Wait() }
+
+// GetFanOutSize returns the bytes of the updates that change sends, summed over all hosts.
+func (*Compiler) GetFanOutSize(change *SegmentChange) int {
+	size := len(change.Update.Encoded) * len(change.StayingHostIDs)
 	if hostCount := len(change.JoinedHostIDs); hostCount > 0 {
 		size += hostCount * len(change.Current.EncodeAddition().Encoded)
 	}
@@ -166,11 +222,13 @@ func (c *Compiler) listEntryChanges(
 
 // GetSegment returns the segment of a network, or nil if the network does not exist.
 func (c *Compiler) GetSegment(networkID uint64) *flowtable.EntrySet {
+	c.WaitForBackgroundTask()
 	return c.segments[networkID].entries
 }
 
 // ListSegments returns the target table of a host, in network id order.
 func (c *Compiler) ListSegments(hostID uint64) []*flowtable.EntrySet {
+	c.WaitForBackgroundTask()
 	networkIDs := slices.Collect(c.state.HostNetworks(hostID))
 	sets := make([]*flowtable.EntrySet, len(networkIDs))
 	for index, networkID := range networkIDs {

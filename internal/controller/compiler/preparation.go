@@ -8,9 +8,9 @@ import (
 // preparedSegments is the value of intent.Change.Compiled, by network id.
 type preparedSegments map[uint64]*SegmentChange
 
-// hasBase reports whether s, which may be nil, is a change of entries. A fence changes segments without changing their tenant.
+// hasBase reports whether s is a change of entries. A fence changes segments without changing their tenant.
 func (s *SegmentChange) hasBase(entries *flowtable.EntrySet) bool {
-	return s != nil && (s.Previous == entries || s.Previous.Len()+entries.Len() == 0)
+	return s.Previous == entries || s.Previous.Len()+entries.Len() == 0
 }
 
 // Fork returns a Compiler of the result of intent.State.ForkForTransaction, or nil. It needs no lock afterwards.
@@ -19,6 +19,7 @@ func (c *Compiler) Fork(command *intent.Command) *Compiler {
 	if state == nil {
 		return nil
 	}
+	c.WaitForBackgroundTask()
 	fork := &Compiler{state: state, segments: map[uint64]segment{}}
 	for networkID := range state.NetworkIDs() {
 		fork.segments[networkID] = c.segments[networkID]

@@ -30,16 +30,21 @@ type costMeter struct {
 	// chargedWork is the part of state.GetWork() that has been charged.
 	state       *intent.State
 	chargedWork intent.Work
-	fanOutCost  time.Duration
-	networkIDs  []uint64
 }
 
-// addSegment adds the distribution of a segment's change to the next charge.
-func (c *costMeter) addSegment(source *compiler.Compiler, segment *compiler.SegmentChange) {
+// A commandCharge is the cost of one transaction. Its account has no tenant if nobody pays.
+type commandCharge struct {
+	account                 admission.AccountKey
+	applierCost, fanOutCost time.Duration
+	hostCount               int // Of the widest affected network.
+}
+
+// addSegment adds the distribution of a segment's change.
+func (c *commandCharge) addSegment(source *compiler.Compiler, segment *compiler.SegmentChange) {
 	c.fanOutCost += time.Duration(source.GetFanOutSize(segment) / fanOutBytesPerNanosecond)
 	c.fanOutCost += time.Duration(len(segment.JoinedHostIDs)+len(segment.LeftHostIDs)) * costPerSpanChange
 	if segment.Affected {
-		c.networkIDs = append(c.networkIDs, segment.NetworkID)
+		c.hostCount = max(c.hostCount, len(segment.StayingHostIDs)+len(segment.JoinedHostIDs))
 	}
 	if len(segment.JoinedHostIDs) > 0 {
 		addition := segment.Current.EncodeAddition()
@@ -47,29 +52,30 @@ func (c *costMeter) addSegment(source *compiler.Compiler, segment *compiler.Segm
 	}
 }
 
-// chargeCommand charges the payer of command for all work since the last call.
-func (c *costMeter) chargeCommand(state *intent.State, command *intent.Command) {
+// measureCommand attributes all work on state since the last call to the payer of command.
+func (c *costMeter) measureCommand(state *intent.State, command *intent.Command) commandCharge {
 	if c.state != state {
 		c.state, c.chargedWork = state, 0
 	}
-	applierCost := time.Duration(state.GetWork() - c.chargedWork)
-	cost := applierCost + c.fanOutCost
-	c.chargedWork, c.fanOutCost = state.GetWork(), 0
-	if payer := state.GetPayer(command.Actor, command.Operations); payer != "" {
-		account := newAccountKey(admission.ClassWrite, command.Actor, payer)
-		c.throttle.RecordApplierCost(account, applierCost)
-		c.throttle.Charge(account, cost+c.getHostCost(account))
+	charge := commandCharge{
+		account:     newAccountKey(admission.ClassWrite, command.Actor, state.GetPayer(command.Actor, command.Operations)),
+		applierCost: time.Duration(state.GetWork() - c.chargedWork),
 	}
-	c.networkIDs = c.networkIDs[:0]
+	c.chargedWork = state.GetWork()
+	return charge
 }
 
-func (c *costMeter) getHostCost(account admission.AccountKey) time.Duration {
+// submitCharge needs no lock.
+func (c *costMeter) submitCharge(charge commandCharge) {
+	if charge.account.Tenant != "" {
+		c.throttle.RecordApplierCost(charge.account, charge.applierCost)
+		c.throttle.Charge(charge.account, charge.applierCost+charge.fanOutCost+c.getHostCost(charge.account, charge.hostCount))
+	}
+}
+
+func (c *costMeter) getHostCost(account admission.AccountKey, hostCount int) time.Duration {
 	if account.IsTrusted {
 		return 0
-	}
-	hostCount := 0
-	for _, networkID := range c.networkIDs {
-		hostCount = max(hostCount, c.state.GetSpanSize(networkID))
 	}
 	if c.throttle.IsFlooding(account.Tenant) {
 		return time.Duration(hostCount) * costPerFloodedHost

@@ -1,45 +1,123 @@
 package replica
 
 import (
-	"sync"
+	"slices"
+	"time"
 
+	"norvale.example/fabric/internal/controller/compiler"
+	"norvale.example/fabric/internal/controller/intent"
 	"norvale.example/fabric/internal/controller/reconciler"
 )
 
-// minBackgroundChangeCount is the number of changes whose publication takes longer than waking another thread.
-const minBackgroundChangeCount = 8
+const (
+	// minBackgroundChangeCount is the number of changes whose publication takes longer than waking another thread.
+	minBackgroundChangeCount = 8
+	// maxDeferredCost is the applier's time for an operator's transaction that may be charged after its result is returned.
+	maxDeferredCost = time.Millisecond
+)
 
-// A publisher passes changes to the reconciler in version order, while the applier continues with the next ones.
-// Its callers hold Replica.mutex.
-type publisher struct {
+// A publisher is the second stage of the applier. It does the work that needs no state: it updates the segments, charges the
+// payers and passes the changes to the reconciler, in version order. Its callers hold Replica.mutex.
+//
+// It runs as the compiler's background task. So a reader of the segments, such as a new session of the reconciler, waits until all
+// versions of the state are published.
+type publisher struct{ replica *Replica }
+
+func (p publisher) waitUntilPublished() { p.replica.compiler.WaitForBackgroundTask() }
+
+// A publication holds the transactions of one call of stateMachine.Apply.
+type publication struct {
+	compiler   *compiler.Compiler
+	costs      *costMeter
 	reconciler *reconciler.Reconciler
-	inProgress sync.WaitGroup // At most one publication.
+
+	uncompiled       []appliedTransaction
+	compiled         []reconciler.Change
+	awaitsOtherHosts bool
+	// hasUrgentCharge means that admission must know a cost in uncompiled before its sender's next request.
+	hasUrgentCharge bool
 }
 
-// publishChanges needs Replica.mutex exclusively. awaitsOtherHosts is that of any intent.Change behind changes.
-func (p *publisher) publishChanges(changes []reconciler.Change, witness []byte, awaitsOtherHosts bool) {
-	publish := func() {
-		p.reconciler.Publish(changes, witness)
-		if awaitsOtherHosts {
-			p.reconciler.RequestDeltas()
+type appliedTransaction struct {
+	version  uint64 // 0 if it changed nothing.
+	segments []compiler.SegmentChange
+	charge   commandCharge
+}
+
+func (p publisher) newPublication(transactionCount int) *publication {
+	r := p.replica
+	return &publication{
+		compiler: r.compiler, costs: &r.costs, reconciler: r.reconciler, uncompiled: make([]appliedTransaction, 0, transactionCount),
+	}
+}
+
+// addTransaction requires that change is nil, or produced the state's current version.
+func (p *publication) addTransaction(change *intent.Change, charge commandCharge) {
+	transaction := appliedTransaction{charge: charge}
+	if change != nil {
+		if change.Compiled != nil {
+			p.compileOnApplier()
 		}
+		transaction.version, transaction.segments = change.Version, p.compiler.ReadChange(change)
+		p.awaitsOtherHosts = p.awaitsOtherHosts || change.AwaitsOtherHosts
 	}
-	p.waitUntilPublished()
-	if len(changes) < minBackgroundChangeCount {
-		publish()
-	} else {
-		p.inProgress.Go(publish)
+	p.uncompiled = append(p.uncompiled, transaction)
+	p.hasUrgentCharge = p.hasUrgentCharge || !charge.account.IsTrusted || charge.applierCost > maxDeferredCost
+}
+
+// publishChanges must be the last call. witness is that of the state's version.
+func (p *publication) publishChanges(witness []byte) {
+	if p.hasUrgentCharge {
+		p.compileOnApplier()
+	}
+	if len(p.compiled)+len(p.uncompiled) >= minBackgroundChangeCount {
+		p.compiler.StartBackgroundTask(func() { p.compileAndSend(witness) })
+		return
+	}
+	p.compiler.WaitForBackgroundTask()
+	p.compileAndSend(witness)
+}
+
+func (p *publication) compileOnApplier() {
+	p.compiler.WaitForBackgroundTask()
+	p.compileTransactions()
+}
+
+func (p *publication) compileAndSend(witness []byte) {
+	p.compileTransactions()
+	if len(p.compiled) > 0 {
+		p.reconciler.Publish(p.compiled, witness)
+	}
+	if p.awaitsOtherHosts {
+		p.reconciler.RequestDeltas()
 	}
 }
 
-func (p *publisher) waitUntilPublished() { p.inProgress.Wait() }
+func (p *publication) compileTransactions() {
+	p.compiled = slices.Grow(p.compiled, len(p.uncompiled))
+	for _, transaction := range p.uncompiled {
+		p.compiler.UpdateSegments(transaction.segments)
+		change := reconciler.Change{Version: transaction.version}
+		for index := range transaction.segments {
+			transaction.charge.addSegment(p.compiler, &transaction.segments[index])
+			addUpdates(&change, &transaction.segments[index])
+		}
+		if transaction.version != 0 {
+			p.compiled = append(p.compiled, change)
+		}
+		p.costs.submitCharge(transaction.charge)
+	}
+	p.uncompiled = p.uncompiled[:0]
+}
 
-// publishedSource gives the reconciler a target only after all changes up to it, which a new session would otherwise receive again.
-type publishedSource struct{ targetSource }
-
-func (s publishedSource) ReadTarget(hostID uint64, read func(reconciler.Target) error) error {
-	return s.targetSource.ReadTarget(hostID, func(target reconciler.Target) error {
-		s.publisher.waitUntilPublished()
-		return read(target)
-	})
+func addUpdates(change *reconciler.Change, segment *compiler.SegmentChange) {
+	if left := segment.LeftHostIDs; len(left) > 0 {
+		change.AddUpdate(segment.Previous.EncodeRemoval(), slices.Values(left), len(left))
+	}
+	if joined := segment.JoinedHostIDs; len(joined) > 0 {
+		change.AddUpdate(segment.Current.EncodeAddition(), slices.Values(joined), len(joined))
+	}
+	if staying := segment.StayingHostIDs; segment.Affected {
+		change.AddUpdate(segment.Update, slices.Values(staying), len(staying))
+	}
 }

@@ -41,7 +41,7 @@ func TestTargetFollowsThePublicationOfItsChanges(t *testing.T) {
 	replica, s := c.replicas[0], c.startSwitch("h0", 0)
 	for range 5 {
 		c.commitRuleBatch("blue", 8*minBackgroundChangeCount)
-		require.NoError(t, publishedSource{targetSource{replica}}.ReadTarget(s.Table.HostID(), func(target reconciler.Target) error {
+		require.NoError(t, targetSource{replica}.ReadTarget(s.Table.HostID(), func(target reconciler.Target) error {
 			assert.Len(t, replica.tracker.ListPendingChanges(1000), int(target.Version), "h1 has acknowledged no version")
 			return nil
 		}))

@@ -83,11 +83,11 @@ func Open(config Config) (*Replica, error) {
 	r.machines = newMachineMonitor(r)
 	r.preparer = newPreparer(r)
 	r.reconciler = reconciler.New(reconciler.Config{
-		Source: publishedSource{targetSource{r}}, Tracker: r.tracker,
+		Source: targetSource{r}, Tracker: r.tracker,
 		TLS:        config.Credentials.NewServerConfig(tls.RequireAndVerifyClientCert),
 		Registerer: config.Registerer, Logger: config.Logger,
 	})
-	r.publisher.reconciler = r.reconciler
+	r.publisher = publisher{r}
 	r.transport.HandleCall(transport.KindDiagnostics, r.handleForwardedQuery)
 	r.transport.HandleCall(transport.KindFeatureLevel, handleFeatureLevelCall)
 
@@ -212,7 +212,7 @@ func (r *Replica) DryRunAtVersion(ctx context.Context, command intent.Command) (
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	affectedHosts, err = r.state.DryRun(&command)
-	r.costs.chargeCommand(r.state, &command)
+	r.costs.submitCharge(r.costs.measureCommand(r.state, &command))
 	return affectedHosts, r.state.Version(), err
 }
 

@@ -26,7 +26,7 @@ func newOfflineStateMachine(b *testing.B) stateMachine {
 	r := &Replica{witnesses: newWitnessCodec(authority), state: intent.NewState(), versionChanged: make(chan struct{})}
 	r.compiler, r.tracker, r.machines = compiler.New(r.state), enforcement.NewTracker(nil, nil), newMachineMonitor(r)
 	r.reconciler = reconciler.New(reconciler.Config{Tracker: r.tracker})
-	r.publisher.reconciler = r.reconciler
+	r.publisher = publisher{r}
 	return stateMachine{r}
 }
 
