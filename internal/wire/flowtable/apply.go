@@ -163,8 +163,7 @@ func (b *tableBuilder) selectSegment(networkID uint64) {
 
 func (b *tableBuilder) buildIndexes() {
 	for _, modified := range b.modified {
-		modified.classifiers[Ingress].buildIndexes()
-		modified.classifiers[Egress].buildIndexes()
+		modified.finishClassifiers()
 	}
 }
 
@@ -206,8 +205,8 @@ func (b *tableBuilder) deleteEntry(key Key) {
 func (b *tableBuilder) recordChange(removed, added Entry, previousDigest Digest) {
 	b.table.digest = b.table.digest.Subtract(previousDigest).Add(b.selected.digest)
 	b.selected.updateIndexes(removed, added)
-	if key := removed.Key(); removed != "" && key.Kind == KindPort {
-		b.removeLocalPort(b.selected.networkID, key.ID)
+	if removed != "" && removed.Key().Kind == KindPort {
+		b.removeLocalPort(b.selected.networkID, removed.Key().ID)
 	}
 }
 

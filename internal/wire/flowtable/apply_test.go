@@ -65,3 +65,27 @@ func TestAllocationsOfAChangeDoNotFollowTheSegmentSize(t *testing.T) {
 		require.Less(t, allocationCount, 50.0)
 	}
 }
+
+// newRuleReplacement deletes the first count rules of a table from newUniformTable, and adds as many.
+func newRuleReplacement(table *Table, count uint64) Delta {
+	var puts []Entry
+	var deletes []Key
+	for id := uint64(1); id <= count; id++ {
+		puts, deletes = append(puts, newServiceRule(1_000_000+id, uint16(id))), append(deletes, Key{Kind: KindRule, ID: id})
+	}
+	_, update := table.GetSegment(1).Apply(puts, deletes)
+	return Delta{BaseVersion: 1, Version: 1, Digest: table.Digest().Add(update.DigestChange), Updates: update.Encoded}
+}
+
+func TestClassifiersHoldTheRulesAfterAnyNumberOfChanges(t *testing.T) {
+	for _, ruleCount := range []uint64{0, 65, 256, 257, 1000} {
+		table := newUniformTable(1, 0, ruleCount)
+		for _, count := range []uint64{1, 50, 100, 257, 1000} {
+			next, err := table.Apply(newRuleReplacement(table, count))
+			require.NoError(t, err)
+			require.NoError(t, putEntries(t, next, newServiceRule(1, 1)).Audit())
+			require.NoError(t, next.Audit())
+		}
+		require.NoError(t, table.Audit())
+	}
+}

@@ -12,7 +12,8 @@ import (
 
 func newServiceRule(id uint64, port uint16) Entry {
 	return Rule{
-		ID: id, Name: "service", Priority: uint16(id * 7919), Family: IPv4, Protocol: 6, RemoteGroup: "web", PortMin: port, PortMax: port,
+		ID: id, Name: "service", Priority: uint16(id / 3 * 7919), Action: Action(id % 2), Family: IPv4,
+		Protocol: 6, RemoteGroup: "web", PortMin: port, PortMax: port,
 	}.Encode()
 }
 
@@ -80,5 +81,16 @@ func BenchmarkApplySnapshot(b *testing.B) {
 				require.NoError(b, err)
 			}
 		})
+	}
+}
+
+func BenchmarkReplaceAllRules(b *testing.B) {
+	const ruleCount = 5000
+	table := newUniformTable(1, 100, ruleCount)
+	delta := newRuleReplacement(table, ruleCount)
+	b.ReportAllocs()
+	for b.Loop() {
+		_, err := table.Apply(delta)
+		require.NoError(b, err)
 	}
 }

@@ -15,6 +15,9 @@ type segment struct {
 	// peersByAddress is keyed by the first address of each CIDR. The CIDRs are disjoint.
 	peersByAddress tree[Entry]
 	classifiers    [2]classifier // By Direction.
+	// ruleChangeCount and needsRebuild describe the delta that creates this revision.
+	ruleChangeCount int32
+	needsRebuild    bool
 }
 
 func newSegment(networkID, revision uint64) *segment {
@@ -78,15 +81,6 @@ func (s *segment) updateIndexes(removed, added Entry) {
 			index.Delete(key)
 		}
 	})
-}
-
-func (s *segment) updateClassifier(entry Entry, update func(*classifier, indexedRule)) {
-	if entry == "" {
-		return
-	}
-	if direction, rule, canMatch := indexRule(s.networkID, entry); canMatch {
-		update(&s.classifiers[direction], rule)
-	}
 }
 
 // findPeer returns the id of the peered network whose CIDRs contain address.
