@@ -56,6 +56,8 @@ The serial time includes decoding. Neither includes queuing the updates for the 
   on a loaded machine, against 1.5 and 5.8 after both moved to the fork.
 - A second reservation between preparation and commit changes the ids. The first validation missed that. It was found by reading, and the property test now interleaves reservations.
 - A fork crashed on listing a peering with another tenant. The property test that compares a fork's answers with its origin's found that.
+- Every large transaction of a batch was prepared. An independent check sent 900 deletions of one network of 4,900 rules in 62 KB, and each replica
+  grew by over 500 MiB. Only the first transaction of a tenant can use its preparation, so only that one gets one.
 - A costlier request than any transaction was a query of 1,000 versions. Each decoded a whole history entry under the read lock, and other tenants' median rose to 1 s.
   A part now stores its scope before its summaries, and a query stops there.
 
@@ -69,4 +71,4 @@ Admission charges these as the applier's work, and paces them:
   or an `expected_version` of a record that it wrote itself;
 - a transaction whose tenant changed after its last preparation. The proposer prepares up to three times. Holding back the tenant's other writes
   was rejected, because a batch of several tenants would then wait for one of them;
-- a batch of small transactions, and changes of spans.
+- all but the first transaction of each tenant in a batch, and changes of spans.

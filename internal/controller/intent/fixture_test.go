@@ -99,6 +99,10 @@ func (f *fixture) readPort(name string) client.Port {
 	return port
 }
 
+func (f *fixture) findPortRecord(name string) *Port {
+	return getValue(&f.tenantsByName.hashed["acme"].ports, name)
+}
+
 func (f *fixture) readNetworkID(tenant, name string) uint64 {
 	f.t.Helper()
 	network, err := f.GetNetwork(f.actor, tenant, name)

@@ -88,7 +88,7 @@ func describeMeaning(t *testing.T, s *State) map[string]any {
 	actor, err := s.Authenticate("acme-token", testTime)
 	require.NoError(t, err)
 	acme := &fixture{s, t, actor}
-	tenant, port := s.tenantsByID[actor.TenantID], s.GetPortByID(f.readPort("p1").ID)
+	tenant, port := s.tenantsByID[actor.TenantID], f.findPortRecord("p1")
 	meaning := map[string]any{
 		"history": f.readHistory(HistoryQuery{Before: math.MaxUint64}), "verdicts": s.ListVerdicts(),
 		"hash": s.HashChain().GetLastHash().String(), "tenant requirements": fmt.Sprint(f.readTenantRequirements("acme")),

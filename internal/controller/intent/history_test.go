@@ -182,8 +182,8 @@ func TestExpiredVersionRequiresEveryHostThatExisted(t *testing.T) {
 
 func TestHistoryStoresNetOldAndNewValues(t *testing.T) {
 	f := newFixture(t)
-	tenantID, portID := f.createTenantActor("acme").actor.TenantID, f.readPort("p1").ID
-	before := f.GetPortByID(portID)
+	tenantID := f.createTenantActor("acme").actor.TenantID
+	before := f.findPortRecord("p1")
 	version := f.commit(
 		`type: port_regroup, tenant: acme, name: p1, groups: [db]`,
 		`type: port_create, tenant: acme, port: {name: transient, network: web}`,
@@ -191,7 +191,7 @@ func TestHistoryStoresNetOldAndNewValues(t *testing.T) {
 		`type: port_delete, tenant: acme, name: transient`,
 		`type: network_delete, tenant: globex, name: web`,
 	).Version
-	after := f.GetPortByID(portID)
+	after := f.findPortRecord("p1")
 	f.commit(`type: port_delete, tenant: acme, name: p1`)
 	f.State = reloadState(t, f.State)
 	for index, expected := range []RecordChange{{"port", tenantID, before, after}, {"port", tenantID, after, nil}} {

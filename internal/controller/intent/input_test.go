@@ -179,7 +179,7 @@ func TestPreviousHostFollowsMovesAndRecompilesWithItsHost(t *testing.T) {
 		{"migration_begin, host: h3", 1}, {"migration_abort", 1}, {"migration_begin, host: h3", 1}, {"migration_complete", 2},
 	} {
 		f.commit(`tenant: acme, name: p1, type: ` + step.operation)
-		require.Equal(t, step.expected, f.GetPortByID(portID).PreviousHostID, step.operation)
+		require.Equal(t, step.expected, f.findPortRecord("p1").PreviousHostID, step.operation)
 	}
 	f.pruneSpans(nil)
 	const readdress = "host_update, tunnel_address: 192.0.2.9, former_machine_stopped: true"

@@ -2,6 +2,7 @@ package intent
 
 import (
 	"math"
+	"slices"
 
 	"norvale.example/fabric/client"
 )
@@ -11,6 +12,8 @@ const (
 	pendingVersion = math.MaxUint64
 	// minLargeWriteCount writes occupy the applier for about half a millisecond.
 	minLargeWriteCount = 128
+	// listItemsPerWrite groups or addresses cost about as much as one write.
+	listItemsPerWrite = 8
 )
 
 // A preparation is the outcome of a transaction on a fork. It is only a cache: Apply has the same result without it.
@@ -21,28 +24,46 @@ type preparation struct {
 	transaction *transaction // It awaits publishVersion, unless rejection is set.
 }
 
-// ListLargeTransactions returns the transactions of a log entry that are worth a fork. For a network_delete it calls
-// countRules, which returns the result of State.CountRules.
-func (c *Command) ListLargeTransactions(countRules func(tenant, network string) int) (transactions []*Command) {
-	if isLargeTransaction(c.Operations, countRules) {
+// A RuleCounter returns the result of State.CountRules.
+type RuleCounter func(actor Actor, tenant, network string) int
+
+// ListLargeTransactions returns the transactions of a log entry that are worth a fork. In a batch that is at most the first
+// transaction of each tenant, because it outdates the preparation of any later one.
+func (c *Command) ListLargeTransactions(countRules RuleCounter) (transactions []*Command) {
+	if isLargeTransaction(c.Actor, c.Operations, countRules) {
 		return []*Command{c}
 	}
-	for index := 0; c.Batch != nil && index < len(c.Batch.Transactions); index++ {
-		if transaction := &c.Batch.Transactions[index]; isLargeTransaction(transaction.Operations, countRules) {
+	isLarge := func(transaction BatchTransaction) bool {
+		return isLargeTransaction(c.Actor, transaction.Operations, countRules)
+	}
+	if c.Batch == nil || !slices.ContainsFunc(c.Batch.Transactions, isLarge) {
+		return nil
+	}
+	hasTransaction := map[string]bool{} // By tenant name.
+	for index := range c.Batch.Transactions {
+		transaction := &c.Batch.Transactions[index]
+		if len(transaction.Operations) == 0 || hasTransaction[transaction.Operations[0].Tenant] {
+			continue
+		}
+		hasTransaction[transaction.Operations[0].Tenant] = true
+		if isLarge(*transaction) {
 			transaction.command = transaction.getCommand(c)
 			transactions = append(transactions, transaction.command)
+		}
+		if c.Actor.isTenant() { // All its transactions fork its own tenant, whichever they name.
+			break
 		}
 	}
 	return transactions
 }
 
-func isLargeTransaction(operations []client.Operation, countRules func(tenant, network string) int) bool {
+func isLargeTransaction(actor Actor, operations []client.Operation, countRules RuleCounter) bool {
 	count := len(operations)
 	for index := 0; index < len(operations) && count < minLargeWriteCount; index++ {
 		operation := &operations[index]
-		count += countListItems(operation) / 8
+		count += countListItems(operation) / listItemsPerWrite
 		if operation.Type == client.OperationNetworkDelete {
-			count += countRules(operation.Tenant, operation.Name)
+			count += countRules(actor, operation.Tenant, operation.Name)
 		}
 	}
 	return count >= minLargeWriteCount
@@ -50,13 +71,14 @@ func isLargeTransaction(operations []client.Operation, countRules func(tenant, n
 
 // IsPreparable reports whether a replica will try to execute the transaction on a fork.
 func (s *State) IsPreparable(actor Actor, operations []client.Operation) bool {
-	return s.HasLevel(Level2) && isLargeTransaction(operations, s.CountRules) &&
+	return s.HasLevel(Level2) && isLargeTransaction(actor, operations, s.CountRules) &&
 		s.findOnlyTenant(&Command{Actor: actor, Operations: operations}) != nil
 }
 
-// CountRules returns the number of rules in a network, or 0 if there is no such network.
-func (s *State) CountRules(tenantName, networkName string) int {
-	if tenant, exists := s.tenantsByName.Get(tenantName); exists {
+// CountRules returns the number of rules in a network, or 0 if actor can read no such network.
+func (s *State) CountRules(actor Actor, tenantName, networkName string) int {
+	actor, _ = s.resolveActor(actor) // An unknown token has no role, and can read no tenant.
+	if tenant, err := s.resolveTenant(actor, tenantName); err == nil {
 		if network, exists := tenant.networks.Get(networkName); exists {
 			return network.rules.Len()
 		}

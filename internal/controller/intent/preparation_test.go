@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"sync"
 	"testing"
 
@@ -142,6 +143,25 @@ func TestPreparationIsOutdatedOnlyByWhatItRead(t *testing.T) {
 		f.commit(intervening)
 		require.Equal(t, expected, f.IsPreparationOutdated(command), intervening)
 	}
+}
+
+func TestBatchPreparesAtMostTheFirstTransactionOfEachTenant(t *testing.T) {
+	f := newFixture(t)
+	for index := range minLargeWriteCount {
+		rule := formatAllowRule(fmt.Sprint("r", index), "web")
+		f.commit(rule, strings.Replace(rule, "acme", "globex", 1))
+	}
+	const deleteAcme, deleteGlobex = `type: network_delete, tenant: acme, name: web`, `type: network_delete, tenant: globex, name: web`
+	listPrepared := func(sender *fixture, operations ...string) []string {
+		entry := sender.newBatch("session", 1, operations...)
+		entry.Actor = sender.actor
+		return mapSlice(entry.ListLargeTransactions(f.CountRules), func(command *Command) string { return command.Operations[0].Tenant })
+	}
+	require.Equal(t, []string{"acme", "globex"}, listPrepared(f, deleteAcme, deleteAcme, deleteGlobex, deleteGlobex))
+	require.Equal(t, []string{"globex"}, listPrepared(f, regroupPort, deleteAcme, deleteGlobex))
+	acme := f.createTenantActor("acme")
+	require.Equal(t, []string{"acme"}, listPrepared(acme, deleteAcme, deleteAcme, deleteGlobex))
+	require.Empty(t, listPrepared(acme, deleteGlobex), "the size of another tenant's network has no effect")
 }
 
 func TestRestoreDiscardsReservedIDs(t *testing.T) {

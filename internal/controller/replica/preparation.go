@@ -53,8 +53,8 @@ func (r *Replica) dryRunOnFork(command *intent.Command) (fork *intent.State, aff
 	return fork, affectedHosts, err
 }
 
-func (r *Replica) countRules(tenant, network string) (count int) {
-	r.ReadLocal(func(state *intent.State) { count = state.CountRules(tenant, network) })
+func (r *Replica) countRules(actor intent.Actor, tenant, network string) (count int) {
+	r.ReadLocal(func(state *intent.State) { count = state.CountRules(actor, tenant, network) })
 	return count
 }
 
@@ -167,6 +167,9 @@ func (p *preparer) prepareCommand(ctx context.Context, encoded []byte) (
 	}
 	transactions = command.ListLargeTransactions(p.countRules)
 	for _, transaction := range transactions {
+		if ctx.Err() != nil {
+			break
+		}
 		var fork *compiler.Compiler
 		var payer string
 		p.ReadLocal(func(state *intent.State) {
