@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"context"
 	"errors"
 	"os"
 	"strings"
@@ -17,7 +18,9 @@ func readTimerSlack(t *testing.T, threadID string) string {
 }
 
 func TestOnlyTheMonitorThreadKeepsTheTimerSlack(t *testing.T) {
-	err := SetMonitorTimerSlack(t.Context(), time.Millisecond)
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel() // The test calls restoreTimerSlack itself.
+	err := SetMonitorTimerSlack(ctx, time.Millisecond)
 	if errors.Is(err, os.ErrPermission) {
 		t.Skip(err)
 	}

@@ -47,7 +47,7 @@ func BenchmarkLargestTable(b *testing.B) {
 func BenchmarkChurn(b *testing.B) {
 	const networkCount, entryCount = 50, 200
 	f, random := newFixture(b), rand.New(rand.NewPCG(1, 2))
-	f.store.compactionPolicy, f.store.startGoroutine = defaultCompactionPolicy, f.store.goroutines.Go
+	f.store.compactionPolicy, f.store.startGoroutine = newCompactionPolicy(), f.store.goroutines.Go
 	var keys [networkCount][entryCount]flowtable.Key
 	var lastID uint64
 	for b.Loop() {

@@ -16,9 +16,14 @@ type compactionPolicy struct {
 	// maxLockedSectorCount is the largest snapshot that a compaction writes to the ring, for which a Save may have to wait.
 	// A larger one goes to a new file.
 	maxLockedSectorCount uint64
+	// startPercent is how much of the capacity deltas take before a compaction starts.
+	startPercent uint64
 }
 
-var defaultCompactionPolicy = compactionPolicy{minDeltaCapacity: 1024, maxLockedSectorCount: 4096}
+// newCompactionPolicy draws startPercent, or else switches that apply the same changes would all compact during the same one.
+func newCompactionPolicy() compactionPolicy {
+	return compactionPolicy{minDeltaCapacity: 1024, maxLockedSectorCount: 4096, startPercent: 50 + rand.Uint64N(30)}
+}
 
 // getDeltaCapacity returns how many sectors of deltas a new ring holds after its snapshot.
 func (p compactionPolicy) getDeltaCapacity(snapshotSectorCount uint64) uint64 {
@@ -40,10 +45,9 @@ type compaction struct {
 	isLocked bool
 }
 
-// scheduleCompaction follows a snapshot. Switches that apply the same changes would all compact during the same one without the jitter.
+// scheduleCompaction follows a snapshot.
 func (s *Store) scheduleCompaction() {
-	freeSectorCount := s.countFreeSectors()
-	s.compactionPosition = s.endPosition + freeSectorCount*3/8 + rand.Uint64N(freeSectorCount*3/8+1)
+	s.compactionPosition = s.endPosition + s.countFreeSectors()*s.startPercent/100
 }
 
 // updateCompaction follows each saved delta, which has led to state.

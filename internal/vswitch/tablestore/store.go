@@ -89,7 +89,7 @@ func Open(directoryPath string, owner Owner) (*Store, error) {
 	}
 	store := &Store{
 		directory: directory, path: filepath.Join(directoryPath, FileName), owner: owner,
-		compactionPolicy: defaultCompactionPolicy, deltaBuffer: linux.AllocateAligned(deltaBufferSize),
+		compactionPolicy: newCompactionPolicy(), deltaBuffer: linux.AllocateAligned(deltaBufferSize),
 	}
 	store.startGoroutine = store.goroutines.Go
 	return store, nil

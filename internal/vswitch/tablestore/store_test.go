@@ -21,7 +21,7 @@ import (
 var testOwner = Owner{ClusterID: 7, HostID: 1}
 
 // testPolicy makes rings fill quickly. A table of one sector gets minRingSectorCount sectors.
-var testPolicy = compactionPolicy{minDeltaCapacity: 63, maxLockedSectorCount: 100}
+var testPolicy = compactionPolicy{minDeltaCapacity: 63, maxLockedSectorCount: 100, startPercent: 60}
 
 const minRingSectorCount = 128
 
