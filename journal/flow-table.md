@@ -41,3 +41,31 @@ take under 0.3 s (one run each). The [independent check](independent-check.md) f
 A digest is a sum of 128-bit XXH3 hashes, so a change updates it in constant time on both sides. A resync sends 8
 bytes of hash and the key for every entry of a segment that differs. For a 10,000-port network that is over 100 kB per
 reconnecting switch; hashing ranges of keys first would reduce it and was not built.
+
+## A tree with one allocation per node
+
+A switch applies a delta with cold caches, so its cost is the number of allocations and pointers. `tidwall/btree` takes four
+allocations to copy a branch and two for a leaf, and a lookup follows four pointers on each level. No setting changes that,
+so the package has its own B+ tree with fixed arrays, which a seeded test compares with a map.
+
+`go test ./internal/wire/flowtable -run '^$' -bench ColdApply`, three alternating runs on busy cores, for a change of one port:
+
+| Variant | 30 ports, µs | Allocations | 10,000 ports, µs | Allocations; bytes |
+| --- | --- | --- | --- | --- |
+| Before | 15, 12, 15 | 24 | 25, 39, 28 | 49; 6,501 |
+| A port's addresses are overwritten instead of deleted and inserted | 17, 10, 19 | 22 | 30, 16, 22 | 42; 4,264 |
+| And the new tree (chosen) | 8, 8, 7 | 11 | 7, 11, 12 | 14; 2,746 |
+
+## Many rules in one delta
+
+Versions apply in order, so another tenant's delta waits for a large one. Each inserted or removed rule moved half a chunk. After 64 changes
+and a sixteenth of the segment's rules, a delta now stops that, and sorts the rules once at its end.
+
+| `BenchmarkReplaceAllRules`: 5,000 deletions and 5,000 additions | ms | MB allocated |
+| --- | --- | --- |
+| Before | 19, 21, 24 | 6.5 |
+| One rebuild | 12, 12, 12 | 2.5 |
+| And a one-byte path in `readBounded` (dropped) | 12, 13, 12 | 2.5 |
+| Under a higher load: before; one rebuild with integer sort keys (chosen) | 25, 29, 36; 13, 14, 15 | 6.5; 2.4 |
+
+`BenchmarkApplySnapshot` builds the largest tables of a host in 0.6 s (780,000 ports) and 1.7 s (1,250,000 rules), one run each.

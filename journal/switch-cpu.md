@@ -5,8 +5,8 @@
 With `GOMAXPROCS=2`, which selects the same code as on a real host, 2,000 switches took 19 cores under `reference`.
 The delta that filled the store's ring also waited for a snapshot, and sometimes for a new file.
 
-All figures are from an 8-core VM that other jobs kept at a load average of 20 to 170. CPU times are noisy and latencies
-mean little. Nothing here was measured at full scale, and the packet rate under load was not timed.
+Unless stated, figures are from an 8-core VM that other jobs kept at a load average of 20 to 170. CPU times are noisy and latencies
+mean little. The packet rate under load was not timed.
 
 ## Where the time went
 
@@ -47,7 +47,7 @@ A heartbeat costs what it did.
 
 ## Compaction
 
-The file format is unchanged. When a twelfth of the ring is left, a goroutine encodes the snapshot, and prepares a larger file if
+[table-store.md](table-store.md#large-tables-and-compaction) has the later design. The file format is unchanged. When a twelfth of the ring is left, a goroutine encodes the snapshot, and prepares a larger file if
 necessary. It then locks the store, appends the updates saved meanwhile, and writes one record. A delta waits only for that
 write. One that exhausts the ring still writes a snapshot itself.
 
@@ -70,7 +70,7 @@ The audit never held the agent's lock, but it held a processor for 19 ms at 30,0
 
 | Store write on disk, three runs | `GOMAXPROCS` | CPU per delta, µs | Wake-ups | Round trip p50, µs |
 | --- | --- | --- | --- | --- |
-| AIO (chosen) | 2 | 368, 294, 359 | 5 to 6 | 771, 2,710, 727 |
+| AIO | 2 | 368, 294, 359 | 5 to 6 | 771, 2,710, 727 |
 | | unset | 447, 367, 318 | 5 to 7 | 3,917, 2,062, 540 |
 | `pwrite` and `fdatasync` | 2 | 476, 484, 541 | 11 to 16 | 597, 678, 732 |
 | | unset | 657, 428, 529 | 12 to 17 | 931, 674, 674 |
@@ -84,6 +84,7 @@ to recover it, and gained nothing.
 The removal was a wrong guess from 30 processes. With 2,000 switches on one disk (`wide-network`, 12 s, seed 73, `--replica-cpus 9`, one run
 each), wide changes had a p99 of 3,411 ms without AIO, and 595 missed the 2 s bound. With it they had 554 ms, and 766c48d had 399.
 Commit 580d461 restores it. A fleet has a disk for each host, so the gain is shown only for shared disks and saturated CPUs.
+It was [removed for good](#aio-again) once the monitor thread was quiet.
 
 | On tmpfs, one run; `GOMAXPROCS` 2 and unset | CPU per delta, µs | Wake-ups per idle second | CPU per idle second, µs |
 | --- | --- | --- | --- |
@@ -92,3 +93,77 @@ Commit 580d461 restores it. A fleet has a disk for each host, so the gain is sho
 | `time.Timer` | 200, 226 | 11.5, 11.0 | 424, 538 |
 
 Neither gains anything per delta. Each halves the wake-ups per heartbeat, and both have other users in the controller or the lab, so they stay.
+
+## The monitor thread's timer slack
+
+In a `perf` profile of `wide-network`, the runtime's monitor thread and the calls that wake it were still a fifth of a switch's CPU time.
+Each store write and each return of the worker from `epoll_wait` woke it two or three times.
+
+Runs on a busy machine cannot be compared with each other. So each table below is from one run in which the hosts were divided among
+the variants: `wide-network` with 100 hosts and stores on tmpfs, in ms of CPU and wake-ups per switch and second.
+
+| Variant | CPU | Wake-ups |
+| --- | --- | --- |
+| Before, `GOMAXPROCS` 2; 64 | 11.9; 12.1 | 210; 195 |
+| `GOMAXPROCS=1` | 9.9 | 136 |
+| A timer slack of 10 ms for the monitor thread | 10.0 | 142 |
+| 50 ms (chosen) | 9.4 | 104 |
+
+| With that slack | CPU | Wake-ups |
+| --- | --- | --- |
+| Before | 11.0 | 114 |
+| The [new tree](flow-table.md#a-tree-with-one-allocation-per-node) and the [larger ring](table-store.md#large-tables-and-compaction) (chosen) | 10.2 | 109 |
+| And an idle worker waits in the network poller | 10.5 | 105 |
+
+The price: during a slow store write no thread polls the network until the monitor does, so `/metrics` and the report of a
+pending write can be 100 ms late. Packets are not affected, because the worker has its own thread. A blocked system call also
+keeps its processor for longer, so the switch runs with four processors besides the workers'.
+
+| Rejected | Why |
+| --- | --- |
+| A raw system call for the write | A stalled disk would stop the workers at the next garbage collection. |
+| The same only on tmpfs | It would gain nothing on a real host. |
+| `SCHED_IDLE` for the monitor | It takes the scheduler's lock, so a starved monitor would stall the process. Not tried. |
+| The slack for all threads | A thread that steals work sleeps for 3 µs while it holds a processor, and timers would be late. |
+| `AllThreadsSyscall`, and a reset on the other threads, which needs no `CAP_SYS_NICE` | Threads that the monitor creates later inherit its slack, and nothing could reset them. |
+
+## AIO again
+
+`wide-network` with 2,000 switches on one disk and 32 cores, 8 s, seed 73, `--replica-cpus 9`, one run each, p50 / p99 in ms.
+All have the timer slack and the closed-loop pacing. The steal makes these figures good only for comparison.
+
+| Store write | Wide | Others | Switch cores | Steal |
+| --- | --- | --- | --- | --- |
+| AIO | 174 / 248 | 46 / 111 | 12.0, and 0.8 in kernel workers | 12.6% |
+| `pwrite` with `O_DIRECT`, and `fdatasync` (chosen) | 160 / 293 | 34 / 127 | 14.4 | 13.0% |
+| The same without `O_DIRECT` | 308 / 435 | 111 / 205 | 13.8 | 8.7% |
+
+AIO saves about a tenth of the CPU time of such a lab, and no latency that one run can show. Commit dc97a2e removes it.
+The earlier collapse to 3,411 ms probably came from the monitor, which polled for 10 ms of every sync, and from windows that opened under load.
+The two were not separated. With 100 hosts, buffered writes cost the same as direct ones, which suggested dropping `O_DIRECT` too. That was wrong.
+
+## What is left
+
+On tmpfs for 52 s, with 3.9% steal, a switch of that workload used 6.1 ms a second for about 22 deltas, or about 180 µs for each.
+
+| Part | Share |
+| --- | --- |
+| Packets | 27% |
+| The kernel's part of one `epoll_wait`, `read`, `pwrite` and acknowledgment: the roofline, about 40 µs | 15% |
+| `Table.Apply` | 13% |
+| The monitor thread, with the calls that wake it | 11% |
+| Go's scheduler | 6% |
+| TLS, framing and decoding | 8% |
+| The applied report, which only the lab enables | 5% |
+| Compaction; garbage collection; audit | 3%; 2%; 2% |
+
+The guess was that one switch in a garbage collection or a compaction sets the latency of each wide change. In the same run, a quarter of
+the hosts each had no garbage collection, no compaction, or huge pages for the program's text. The table shows the median over changes of
+the time in ms after the first switch. The latency is the rate of the fan-out, so none of these variants was kept.
+
+| Hosts | CPU | Half of them | 99% | All |
+| --- | --- | --- | --- | --- |
+| As shipped | 6.1 | 13 | 27 | 29 |
+| No garbage collection | 6.7 | 13 | 27 | 29 |
+| No compaction | 6.0 | 13 | 27 | 31 |
+| `MADV_COLLAPSE` on the text | 6.2 | 13 | 27 | 29 |

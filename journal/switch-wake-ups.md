@@ -31,7 +31,7 @@ A Go timer that is postponed by every message still wakes the poller and the mon
 
 ## Decision
 
-The AIO was later removed and restored: see [switch-cpu.md](switch-cpu.md).
+The AIO was later removed: see [switch-cpu.md](switch-cpu.md).
 
 The raw blocking write is the cheapest: AIO completes on a kernel worker, and kernel threads used roughly 100 µs more
 per delta in the one run where that could be read. It was rejected because a switch would forward no packet while its

@@ -27,3 +27,31 @@ combine into a record that looks complete.
 next process would otherwise acknowledge that version without writing anything.
 
 The way the write is issued is in [switch-wake-ups.md](switch-wake-ups.md).
+
+## Large tables and compaction
+
+A resync of 128 MiB held the table four times, and wrote a file six times its size. `Load` read that whole file, and a delta waited
+for the whole write of a compaction. A table of median size was compacted about every 100 deltas. The format is unchanged:
+766c48d and this design took turns on one store, through 12,500 deltas.
+
+| Change | Reason |
+| --- | --- |
+| A random nonce replaces the hash in each sector | Recovery only compares it. A record can now be written while it is encoded. |
+| Chunks from the replica, and sectors from the file, are applied as they arrive | No copy of the whole delta is needed. One that exceeds the table is stored as a snapshot. |
+| A ring is three times the snapshot, plus 1 MiB | Half the writes for a large table, and at least 500 sectors of deltas before a new ring is compacted. |
+| A snapshot above 2 MiB is compacted into a new file | A delta then waits for one small write and the rename. |
+| Each switch draws its threshold | The hosts of a wide network would compact during the same change. |
+
+| Largest table, 8 busy cores | Before | After |
+| --- | --- | --- |
+| `BenchmarkResyncOfLargeTable`: time | 3.2 s | 3.0 and 1.7 s |
+| Peak RSS | 529 MiB | 215 and 214 MiB |
+| `BenchmarkLargestTable/Save` | | 0.7 s and 0.6 MB allocated; `dd` writes that file in 0.3 s |
+
+In `BenchmarkChurn`, a table of 10,000 entries has a live heap of 1.78 MiB after 500,000 replacements and 1.85 MiB after 5 million.
+
+## A removed store
+
+After `rm -r` of the state directory, writes went to the unlinked file and were acknowledged as durable. Each `Save` now reads the
+link count first, and creates the directory and the file again. That is 2% of a switch's CPU time. A check once a second would be free,
+but would leave a second of false acknowledgments.
