@@ -58,6 +58,8 @@ The serial time includes decoding. Neither includes queuing the updates for the 
 - A fork crashed on listing a peering with another tenant. The property test that compares a fork's answers with its origin's found that.
 - Every large transaction of a batch was prepared. An independent check sent 900 deletions of one network of 4,900 rules in 62 KB, and each replica
   grew by over 500 MiB. Only the first transaction of a tenant can use its preparation, so only that one gets one.
+- A tenant's revision counter could return to an old value, because the rollback of its deletion builds a new index. An outdated preparation
+  then matched, and replicas diverged. An independent check found it. The validation now also compares the index's identity.
 - A costlier request than any transaction was a query of 1,000 versions. Each decoded a whole history entry under the read lock, and other tenants' median rose to 1 s.
   A part now stores its scope before its summaries, and a query stops there.
 

@@ -14,6 +14,8 @@ import (
 
 // A forkContext records what a fork has assumed about its origin.
 type forkContext struct {
+	// origin is only compared. The rollback of a tenant's deletion builds a new index, whose revision starts again.
+	origin      *tenantIndex
 	tenant      *Tenant
 	revision    uint64
 	reservedIDs idRange
@@ -42,7 +44,8 @@ func (s *State) ForkTenant(name string) *State {
 		hostsByName:  nameIndex[Host]{ordered: *s.hostsByName.ordered.Copy()},
 		networksByID: make(map[uint64]*networkIndex, original.networks.Len()),
 		fork: &forkContext{
-			tenant: original.Tenant, revision: original.revision, reservedIDs: s.getReservedIDs(original.ID), networks: s.networks.Copy(),
+			origin: original, tenant: original.Tenant, revision: original.revision,
+			reservedIDs: s.getReservedIDs(original.ID), networks: s.networks.Copy(),
 		},
 	}
 	tenant := new(*original)
@@ -145,7 +148,7 @@ func (f *forkContext) observeNetwork(id uint64) *Network {
 
 // matchesState reports whether all that the fork has read is the same in s.
 func (f *forkContext) matchesState(s *State) bool {
-	if tenant := s.tenantsByID[f.tenant.ID]; tenant == nil || tenant.Tenant != f.tenant || tenant.revision != f.revision {
+	if tenant := s.tenantsByID[f.tenant.ID]; tenant != f.origin || tenant.Tenant != f.tenant || tenant.revision != f.revision {
 		return false
 	}
 	for name, host := range f.observedHosts {
