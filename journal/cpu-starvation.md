@@ -2,33 +2,49 @@
 
 ## Problem
 
-One earlier run with saturated CPUs had a catch-up of 9.5 s and lost allowed packets. **The slow catch-up reproduces and is not fixed.**
+One earlier run with saturated CPUs had a catch-up of 9.5 s and lost allowed packets. `wide-network` with 200,000 packets/s and
+8 CPUs for 2,000 switches reproduced the slow catch-up. That is now the benchmark row `wide-network-8-cpus-200k`.
+Running switches applied nothing for up to 12 s, and a restarted one logged its start only after the traffic had ended.
+Every lost packet had a counted socket overflow, and no safety check failed.
 
-## Runs
+All runs below are single runs of 10 to 12 s on 32 cores, with stores on tmpfs.
 
-`wide-network` for 10 s with its host restarts, `packets_per_second` 200,000 in `traffic.json`, 2,000 switches, 32 cores:
-`taskset -c 0-19 fabric-lab run --replica-cpus 9 --store-directory /dev/shm ...` leaves the switches 8 CPUs.
-All five runs failed the propagation bound and the 1% bound on socket overflows. Four failed the catch-up bound.
+## Wrong guesses
 
-| Variant | Slowest change | Slowest catch-up | Allowed packets lost |
-| --- | --- | --- | --- |
-| 8 CPUs | 9.9 s | 8.8 s | 3.2% |
-| One processor per switch, beside the next run | 7.3 s | 9.0 s | 5.0% |
-| One change a second, heartbeats every 500 ms | 2.5 s | 3.4 s | 13.0% |
-| With d93191a's cheaper wake-ups, and heartbeats that back off | 10.0 s | 9.2 s | 3.7% |
-| The same on 11 CPUs, with [throttled deltas](delta-pacing.md) | 10.6 s | 9.1 s | 13.0% |
+| Guess | Test | Slowest change | Slowest catch-up | Allowed packets lost |
+| --- | --- | --- | --- | --- |
+| None | | 9.9 s, 12.7 s | 8.8 s, 9.9 s | 3.2%, 7.8% |
+| Two processors cost too much | One processor per switch | 7.3 s | 9.0 s | 5.0% |
+| Deltas are the load | One change a second | 2.5 s | 3.4 s | 13.0% |
+| Heartbeats are the load | Heartbeats that back off | 10.0 s | 9.2 s | 3.7% |
+| The worker starves its own agent | The worker's thread at nice 19 | 17.8 s | 9.6 s | 3.3% |
 
-## What is known
+The last row delivered almost no packet during the run, and the CPUs were still saturated. A descheduled worker holds
+the table's read lock and a Go processor, so publications and garbage collections presumably waited for it.
 
-- The packets alone saturate 8 CPUs, as the third row shows. No pacing of deltas can pass this workload.
-- In the first run the slowest host logged its start only after the traffic had ended, and synchronized 67 ms later. The time went into starting
-  the process, not into the protocol. A switch's fair share is 4 ms of CPU a second.
-- Every lost packet is explained by a counted socket overflow or an injected fault. The earlier losses without a counted drop did not recur.
-- No check of commits, versions, isolation or enforcement status failed, and the final tables were right.
-- There was no reconnect storm: 2,033 to 2,464 resyncs for 2,000 switches.
+## Cause
 
-## What is not known
+A congestion collapse. Linux shares CPU time among threads, not processes. With thousands of runnable threads, each gets a few
+milliseconds a second. That is enough for a packet or a heartbeat, but a garbage collection or a start then takes seconds.
+A profile of all switches had the agents at 32%, the workers at 29%, the Go runtime's monitor threads at 19% and the collectors at 11%.
 
-Some running switches applied nothing until the traffic ended. One garbage collection or index build would take seconds at their share, but
-a starvation of the agent by the packet worker is not ruled out. The next step is a trace of such a switch. Neither the previous release nor
-8 CPUs at the usual 100,000 packets/s were run.
+So no thread starved another of its own process. Three sources kept the run queues long, and none of them slowed down as the queues grew:
+
+1. The monitor thread polls, at first every 20 µs, for as long as any thread that holds a processor waits for a CPU.
+2. A replica took a switch that did not answer within 25 ms for a silent one, and sent a delta to the next.
+3. A worker becomes runnable again at its next packet.
+
+## Fix
+
+Each source now yields: the monitor has a [timer slack](switch-cpu.md), the slot timeout [follows the mean round trip](delta-pacing.md),
+and a worker that waits long for a CPU pauses between small batches. These experiments selected them. All have a slack of 20 ms,
+`GOGC` between 100 and 200, and raw store writes. Steal was at most 0.1%.
+
+| Addition | Wide changes, p99 | Others, p99 | Slowest catch-up | Allowed packets lost | Violations |
+| --- | --- | --- | --- | --- | --- |
+| The slot timeout, with windows of 12 and 24 | 3,107 ms | 1,566 ms | 6.4 s | 3.1% | 345 |
+| The worker waits in Go's network poller | 3,933 ms | 1,553 ms | 8.1 s | 0.2% | 437 |
+| Both | 2,127 ms | 827 ms | 4.2 s | 0 | 6 |
+| The slot timeout and the worker's pause (chosen) | 1,830 ms | 648 ms | 2.6 s | 0 | 0 |
+
+Waiting in the network poller was rejected, because packets would wait for the write to the store.

@@ -1,4 +1,4 @@
-# Leaving a silent replica after 300 ms
+# Leaving a failed replica: standby connections
 
 ## Problem
 
@@ -10,12 +10,13 @@ A paused or isolated replica delayed changes by 1.3 to 1.5 s, the staleness limi
 | --- | --- | --- |
 | A staleness limit of 300 ms (prototype) | 341 to 487 ms | A slow election or applier would make every switch dial every replica. |
 | A standby stream (prototype) | 233 to 413 ms, once 1,232 | Twice the connections. |
-| A separate silence timeout, and replicas that report their isolation | Below | Chosen. |
+| A separate silence timeout, and replicas that report their isolation | 581 to 708 ms | Built in f997c92, and replaced. |
+| An idle standby connection, on which another replica reports the stall | Below | Chosen. |
+
+## Frequent heartbeats
 
 Each message promises the next, so a replica can lengthen the interval when it or its switches lack CPU. The timeout is three intervals,
 because TCP repairs a lost heartbeat only after the next one. A token bucket on each switch bounds false alarms.
-
-## Runs
 
 `silent-failure`, 32 cores, tmpfs, one run each, 0 violations. The slowest change, in ms, for: leader paused, follower paused, leader cut off,
 follower cut off.
@@ -37,3 +38,22 @@ With every TCP packet delayed by 0 to 20 ms and 1% dropped (through a TUN device
 over about 90 s. There was no election and no violation. Ten minutes were not run.
 
 A restarted replica sent no heartbeat for 500 ms, because a zero send time meant the start of the process. Sessions now store when one is due.
+
+## Standby connections
+
+A scheduler trace showed that a heartbeat costs an idle switch 65 µs, or 1.3 cores for 2,000 switches at 100 ms. Heartbeats were also
+22% of the replicas' CPU time in `reference`. And a failover still needed 667 handshakes at once.
+
+Three replicas can watch each other for almost nothing, so they now exchange a report every 50 ms. A switch keeps an idle, authenticated
+connection to a second replica, which says when the first is silent or reports no acknowledgments. Heartbeats are back at 500 ms.
+The adaptive interval and the token bucket are gone. The cost is twice the connections.
+
+- The standby has no Hello, so the replica holds no table state for it, and no rule about acknowledgments changes.
+- A stall report is only a suspicion. The switch asks its replica for a heartbeat and waits 100 ms, so a lossy link between replicas moves nobody.
+- A replica judges its peers as of its own last contact with a majority. Otherwise a paused replica would accuse them when it resumes.
+- A replica that is cut off from only some of its switches is not detected. Those leave after 1.3 s.
+
+The first version had a slowest change of 1,256 ms for a paused leader, although all switches but one moved after 296 ms. That one had
+been redirected twice in the seconds before, and presumably had no standby: a redirect consumed it, and each failed attempt quadrupled the delay.
+Switches were also redirected to replicas that were starting or stopping. A redirect now only moves the standby. The stream follows if that
+replica is current, and the next standby is opened at once. That also removed the special hedge after 60 ms.
