@@ -8,7 +8,7 @@ downloaded from every replica at once. A large delta was copied under the reconc
 ## Design
 
 - Chunks are plain byte ranges of the updates, and the `Delta` after them commits them. Applying each chunk to a private table would save
-  a copy, but needs chunks that end between instructions, and the store needs the whole delta anyway. That was not built.
+  a copy, but needs chunks that end between instructions, and the store needs the whole delta anyway. It was [built later](table-store.md#large-tables-and-compaction).
 - The replica writes a chunk once the socket has taken the last one, from updates that all sessions share. A third of its processors may do so at a time.
 - Any bytes of a partial frame postpone the switch's hedge and timeout, also from a replica that sends no chunks.
 - A queue overflow during a transfer closes the stream only after the acknowledgment. Otherwise a slow link would never finish.

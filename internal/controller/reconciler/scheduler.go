@@ -4,9 +4,11 @@ import "time"
 
 const (
 	// The numbers of nearby switches with a delta in flight: of classWide, and of the other (narrow) classes together.
-	wideWindowSize   = 24
-	narrowWindowSize = 72
-	// narrowDeltaRate bounds the narrow deltas per second, which then cost the replica about one core.
+	wideWindowSize   = 16
+	narrowWindowSize = 48
+	// Above narrowDeltaRate per second, the narrow window shrinks to excessWindowSize. So only switches that
+	// answer at once get more deltas, and the others get larger ones.
+	excessWindowSize    = 16
 	narrowDeltaRate     = 14_000
 	narrowDeltaInterval = time.Second / narrowDeltaRate
 	// narrowBurstDuration is how much unused rate accumulates.
@@ -21,14 +23,14 @@ const (
 	sessionsPerSender = 8
 )
 
-// A scheduler decides which session gets a delta next. Each class is a FIFO queue. Narrow deltas are bounded by a rate
-// and a large window, and precede wide ones, which share a small window. A backlog then forms here, where a
+// A scheduler decides which session gets a delta next. Each class is a FIFO queue. Narrow deltas are bounded by
+// a large window, and precede wide ones, which share a small window. A backlog then forms here, where a
 // narrow change can overtake a wide one, and not in the sockets, run queues or disks that switches share. The longer
 // the backlog, the more updates coalesce in each delta. Resyncs bypass the scheduler.
 type scheduler struct {
 	queues                   [classCount]sessionQueue
 	narrowWindow, wideWindow window
-	nextNarrowTime           time.Time // When the rate allows the next narrow delta.
+	nextNarrowTime           time.Time // When the next narrow delta is within narrowDeltaRate.
 	narrowTurnCount          uint
 	signal                   chan struct{}
 	retryTimer               *time.Timer
@@ -104,17 +106,19 @@ func (c *scheduler) enqueueSession(s *session, class deltaClass, now time.Time) 
 
 // findNext returns the session that may get a delta now and the window for it, or nil.
 func (c *scheduler) findNext(now time.Time) (*session, *window) {
+	c.narrowWindow.expireSlots(now)
+	c.wideWindow.expireSlots(now)
 	narrow := selectEarlier(c.queues[classQuiet].findFirst(), c.queues[classBusy].findFirst())
 	wide := c.queues[classWide].findFirst()
 	isWideEarlier := wide != nil && selectEarlier(narrow, wide) == wide
-	if narrow != nil && !now.Before(c.nextNarrowTime) && c.narrowWindow.hasFreeSlot(now) {
+	if narrow != nil && c.canSendNarrow(now) {
 		if isWideEarlier && now.Sub(narrow.dueTime) > overloadDelay && c.narrowTurnCount%narrowTurnPeriod != 0 {
 			return wide.session, &c.narrowWindow
 		}
 		return narrow.session, &c.narrowWindow
 	}
 	// While narrow deltas wait, wide ones wait at least as long, and so coalesce as much.
-	if isWideEarlier && c.wideWindow.hasFreeSlot(now) {
+	if isWideEarlier && c.wideWindow.hasFreeSlot() {
 		return wide.session, &c.wideWindow
 	}
 	if (narrow != nil || wide != nil) && !now.Before(c.retryTime) {
@@ -122,6 +126,13 @@ func (c *scheduler) findNext(now time.Time) (*session, *window) {
 		c.retryTimer.Reset(retryInterval)
 	}
 	return nil, nil
+}
+
+func (c *scheduler) canSendNarrow(now time.Time) bool {
+	if now.Before(c.nextNarrowTime) {
+		return c.narrowWindow.usedWeight < excessWindowSize*slotWeight
+	}
+	return c.narrowWindow.hasFreeSlot()
 }
 
 // takeNext returns the session whose delta the caller must send, or nil.
@@ -135,7 +146,8 @@ func (c *scheduler) takeNext(now time.Time) *session {
 	s.slot.acquire(selectedWindow, now)
 	if selectedWindow == &c.narrowWindow {
 		c.narrowTurnCount++
-		c.nextNarrowTime = now.Add(max(c.nextNarrowTime.Sub(now), -narrowBurstDuration) + narrowDeltaInterval)
+		unusedDuration := min(max(now.Sub(c.nextNarrowTime), 0), narrowBurstDuration)
+		c.nextNarrowTime = now.Add(narrowDeltaInterval - unusedDuration)
 	}
 	if len(c.queues[classQuiet])+len(c.queues[classBusy])+len(c.queues[classWide]) > sessionsPerSender {
 		c.wakeSender(now)

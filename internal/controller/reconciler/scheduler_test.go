@@ -107,13 +107,19 @@ func TestWideChangeKeepsItsRateAtAnyRoundTripWithJitter(t *testing.T) {
 }
 
 func TestHighChangeRateCoalescesWithBoundedDelay(t *testing.T) {
-	m, random := newSimulation(667), rand.New(rand.NewPCG(1, 1))
-	for step := range uint64(time.Second / simulationStep) { // 40,000 updates.
-		m.publishChange(step, m.sessions[random.IntN(666):][:2])
-		m.advanceClock()
+	for roundTrip, expectedRate := range map[time.Duration]int{2 * time.Millisecond: narrowDeltaRate, 800 * time.Microsecond: 20_000} {
+		m, random := newSimulation(667), rand.New(rand.NewPCG(1, 1))
+		m.getAcknowledgmentTime = func(uint64) time.Time { return m.now.Add(roundTrip) }
+		for _, s := range m.sessions {
+			s.slot.minRoundTrip = simulationStep
+		}
+		for step := range uint64(time.Second / simulationStep) { // 40,000 updates.
+			m.publishChange(step, m.sessions[random.IntN(666):][:2])
+			m.advanceClock()
+		}
+		require.InEpsilon(t, expectedRate, m.deltaCount, 0.05)
+		require.Less(t, m.runUntilAcknowledged(m.sessions), 40*time.Millisecond)
 	}
-	require.InEpsilon(t, narrowDeltaRate, m.deltaCount, 0.05)
-	require.Less(t, m.runUntilAcknowledged(m.sessions), 40*time.Millisecond)
 }
 
 func TestSaturatedSwitchesHaveABoundedNumberOfDeltasInFlight(t *testing.T) {

@@ -7,8 +7,8 @@ const (
 	slotWeight = 64
 	// A switch whose shortest round trip exceeds nearbyRoundTrip takes proportionally less, down to minSlotWeight. So a
 	// window allows the same rate at any distance. Neither jitter nor queueing raises a minimum, so they change no weight.
-	nearbyRoundTrip = 1500 * time.Microsecond
-	minSlotWeight   = slotWeight / 10
+	nearbyRoundTrip = time.Millisecond
+	minSlotWeight   = slotWeight / 16
 	// A switch that is silent or much slower than the others loses its slot after slotTimeoutFactor mean round trips.
 	// A fixed timeout would open the window on switches that are all slow because they share a saturated resource.
 	slotTimeoutFactor    = 4
@@ -35,15 +35,14 @@ type slot struct {
 	minRoundTrip time.Duration // 0 until the first acknowledgment.
 }
 
-func (w *window) hasFreeSlot(now time.Time) bool {
-	for w.usedWeight >= w.capacity+w.extraCapacity {
-		if now.Sub(w.oldest.startTime) < max(minSlotTimeout, slotTimeoutFactor*w.meanRoundTrip) {
-			return false
-		}
+func (w *window) hasFreeSlot() bool { return w.usedWeight < w.capacity+w.extraCapacity }
+
+func (w *window) expireSlots(now time.Time) {
+	timeout := max(minSlotTimeout, slotTimeoutFactor*w.meanRoundTrip)
+	for w.oldest != nil && now.Sub(w.oldest.startTime) >= timeout {
 		w.extraCapacity += w.oldest.weight
 		w.oldest.release()
 	}
-	return true
 }
 
 func (s *slot) acquire(w *window, now time.Time) {
