@@ -13,11 +13,13 @@ const (
 	// would then exceed the share of one lane.
 	heavyRequestRate = 100
 	heavyRequestCost = 100 * time.Microsecond
+	// The lanes are contended while contendedAccountCount accounts wait that do not flood.
+	contendedAccountCount = 3
 	// A stall is a transaction that occupies the applier for over minStallCost. Beyond stallAllowance, a tenant's stalls get
 	// 1/maxStallSlowdown of the time, which other tenants' 99th percentile does not show.
 	minStallCost     = 20 * time.Millisecond
 	stallAllowance   = 300 * time.Millisecond
-	maxStallSlowdown = 400
+	maxStallSlowdown = 1000
 )
 
 // RecordApplierCost must precede Charge for the same transaction. A tenant whose own tokens cause repeated stalls floods.
@@ -99,6 +101,22 @@ func (t *Throttle) addTotalCost(owner *account, cost time.Duration, wasHeavy boo
 		t.markFlooding(owner.key.Tenant, now.Add(floodingPeriod))
 	}
 	t.totalOpenTime = now.Add(min(delay+cost*totalSlowdown, 2*totalOverdraft))
+}
+
+// addsToContention reports whether a tenant's own token asks for more expensive work while others wait for their first. When many
+// tenants start at once, that shows the flooding ones before they have used up any share.
+func (t *Throttle) addsToContention(ticket *Ticket) bool {
+	owner := ticket.owner
+	if owner.key.IsTrusted || ticket.cost <= LargeCost || len(owner.queue) == 0 && owner.load+owner.activeCost <= heavyLoad {
+		return false
+	}
+	waitingCount := 0
+	for _, other := range t.waitingAccounts {
+		if other != owner && !other.isFlooding {
+			waitingCount++
+		}
+	}
+	return waitingCount >= contendedAccountCount
 }
 
 // exceedsShare reports whether the ticket waits because a tenant's own tokens have helped to use up the share of its lane.

@@ -15,15 +15,15 @@ const (
 	maxLaneDelay = 5 * time.Second
 	// maxStallDelay replaces maxLaneDelay for the large writes of flooding accounts. Their slowdown is at least their cost in units
 	// of stallCostUnit, because both the number of changes that wait for one and their delay grow with its cost.
-	maxStallDelay = time.Minute
+	maxStallDelay = 2 * time.Minute
 	stallCostUnit = 250 * time.Microsecond
 )
 
 // maxFloodingSlowdowns is the inverse of the least share of a lane of flooding accounts, by class and size.
 var maxFloodingSlowdowns = [classCount][sizeCount]int{
-	ClassWrite:       {sizeSmall: 20, sizeLarge: maxStallSlowdown},
-	ClassRead:        {sizeSmall: 20, sizeLarge: 100},
-	ClassPreparation: {sizeSmall: 20, sizeLarge: 100},
+	ClassWrite:       {sizeSmall: 40, sizeLarge: maxStallSlowdown},
+	ClassRead:        {sizeSmall: 40, sizeLarge: 100},
+	ClassPreparation: {sizeSmall: 40, sizeLarge: 100},
 }
 
 // A requestSize says whether the cost of a request exceeds LargeCost.

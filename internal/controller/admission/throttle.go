@@ -198,7 +198,7 @@ func (t *Throttle) admitOrEnqueue(request Request) (*Ticket, error) {
 		return ticket, nil
 	}
 	t.assignLane(ticket)
-	if ticket.exceedsShare(now) {
+	if ticket.exceedsShare(now) || t.addsToContention(ticket) {
 		t.markFlooding(request.Tenant, now.Add(floodingPeriod))
 	}
 	if request.MustNotWait || t.isTimeoutExpected(ticket, now) {

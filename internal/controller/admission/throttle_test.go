@@ -81,7 +81,7 @@ func TestHeavyTenantsTogetherGetBoundedShare(t *testing.T) {
 				senders.Wait()
 
 				require.Less(t, share, test.maxShare)
-				require.Greater(t, share, test.maxShare/8)
+				require.GreaterOrEqual(t, share, test.maxShare/8)
 				require.LessOrEqual(t, maxLatency, test.cost+laneWindow)
 				require.NoError(t, err)
 				require.LessOrEqual(t, largeLatency, largeRequestCost+test.cost+laneWindow)
@@ -239,6 +239,23 @@ func TestTenantsFloodOnlyIfSeveralReachTheirRateLimit(t *testing.T) {
 	}
 }
 
+func TestSecondLargeRequestFloodsOnlyUnderContention(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var throttle Throttle
+		var senders sync.WaitGroup
+		defer time.Sleep(2 * throttleTimeout)
+		defer senders.Wait()
+		for _, tenant := range []string{"first", "first", "second", "third", "fourth", "fifth", "fifth"} {
+			senders.Go(func() {
+				_, _ = throttle.Acquire(t.Context(), Request{AccountKey: AccountKey{Tenant: tenant}, Estimate: MaxEstimate})
+			})
+			synctest.Wait()
+		}
+		require.Len(t, throttle.floodingEndTimes, 1)
+		require.True(t, throttle.IsFlooding("fifth"))
+	})
+}
+
 func TestRepeatedStallsOfOneTenantBecomeRare(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const cost, runSeconds = 100 * time.Millisecond, 600
@@ -254,7 +271,7 @@ func TestRepeatedStallsOfOneTenantBecomeRare(t *testing.T) {
 			}
 			time.Sleep(time.Second)
 		}
-		require.InDelta(t, 0.003, throttle.GetTotalCost(ClassWrite).Seconds()/runSeconds, 0.0005)
+		require.InDelta(t, 0.0015, throttle.GetTotalCost(ClassWrite).Seconds()/runSeconds, 0.0005)
 	})
 }
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"norvale.example/fabric/client"
@@ -36,11 +37,15 @@ func (s *server) admitTransaction(r *request, operations []client.Operation) (pa
 				return "", nil, err
 			}
 		}
-		work.Estimate = 0 // The throttle predicts the applier's part from the tenant's earlier charges.
+		if !slices.ContainsFunc(operations, isPeeringOperation) { // Spans, and records of other tenants, change on the applier.
+			work.Estimate = 0 // The throttle predicts the applier's part from the tenant's earlier charges.
+		}
 	}
 	release, err = s.acquireThrottle(r.Context(), work)
 	return work.Tenant, release, err
 }
+
+func isPeeringOperation(operation client.Operation) bool { return operation.A != "" }
 
 func (r *request) estimateOperations(state *intent.State, operations []client.Operation) admission.Request {
 	work := admission.Request{Estimate: time.Duration(len(operations)) * costPerOperation}

@@ -14,6 +14,8 @@ const (
 	costPerReadResource = 500 * time.Nanosecond
 	costPerHistoryEntry = time.Microsecond
 	costPerVersionQuery = 5 * time.Microsecond
+	// costPerSession covers a log entry on every replica.
+	costPerSession = time.Millisecond
 	// costPerTrace covers the queries to two switches, which may pass through other replicas.
 	costPerTrace = time.Millisecond
 	// costPerHistoryStep is that of the longest scan that one call of ListHistory makes.

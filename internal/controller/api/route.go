@@ -2,6 +2,7 @@ package api
 
 import (
 	"reflect"
+	"time"
 
 	"norvale.example/fabric/client"
 	"norvale.example/fabric/internal/controller/admission"
@@ -18,6 +19,8 @@ type route struct {
 	// parameters lists the query parameters. Any other is an error.
 	parameters []parameter
 	handler    handler
+	// cost is charged for each request, in addition to costPerRequest.
+	cost time.Duration
 }
 
 // Values of route.roles.

@@ -75,6 +75,7 @@ func (s *server) listBatchRoutes() []route {
 		id: "create_session", method: http.MethodPost, path: "/v1/sessions", roles: writers, consistency: checkedAtCommit,
 		summary: "Create a session, which orders batches",
 		handler: newJSONHandler(s.createSession),
+		cost:    costPerSession,
 	}, {
 		id: "commit_batch", method: http.MethodPost, path: "/v1/batches", roles: writers, consistency: checkedAtCommit,
 		summary:    "Apply independent transactions in order, at most once",

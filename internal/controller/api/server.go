@@ -126,7 +126,7 @@ func (s *server) serveRequest(route *route, r *request) error {
 	if err := s.authorizeRequest(route, r); err != nil {
 		return err
 	}
-	r.workCost = costPerRequest
+	r.workCost = costPerRequest + route.cost
 	defer s.finishWork(r, 0)
 	if err := r.parseQuery(route.parameters); err != nil {
 		return err
