@@ -127,5 +127,6 @@ func (ticket *Ticket) exceedsShare(now time.Time) bool {
 	if owner.key.IsTrusted || ticket.lane == nil || ticket.cost <= freeCost {
 		return false
 	}
-	return (owner.isFlooding || owner.load > heavyLoad) && ticket.lane.getDelay(owner, now) > 0
+	// The work in progress is not yet charged, so a saturated lane can appear open by up to one window.
+	return (owner.isFlooding || owner.load > heavyLoad) && ticket.lane.getDelay(owner, now) > -laneWindow*laneSlowdown
 }

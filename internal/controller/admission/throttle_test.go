@@ -49,12 +49,12 @@ func (s *simulation) runQuietTenant(t *testing.T, duration time.Duration) (maxLa
 
 func TestHeavyTenantsTogetherGetBoundedShare(t *testing.T) {
 	for name, test := range map[string]struct {
-		estimate, cost time.Duration
-		maxShare       float64
+		estimate, cost     time.Duration
+		minShare, maxShare float64
 	}{
-		"large":          {20 * time.Millisecond, 20 * time.Millisecond, 0.007},
-		"small":          {500 * time.Microsecond, 500 * time.Microsecond, 0.06},
-		"underestimated": {usualCost, 20 * time.Millisecond, 0.007},
+		"large":          {20 * time.Millisecond, 20 * time.Millisecond, 0, 0.007},
+		"small":          {500 * time.Microsecond, 500 * time.Microsecond, 0.02, 0.04},
+		"underestimated": {usualCost, 20 * time.Millisecond, 0, 0.007},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -72,6 +72,9 @@ func TestHeavyTenantsTogetherGetBoundedShare(t *testing.T) {
 					})
 				}
 				s.runQuietTenant(t, 10*time.Second)
+				for index := range servedCounts { // Before its cost is known, a tenant's share depends on the order of arrival.
+					servedCounts[index].Store(0)
+				}
 				startCost := s.GetTotalCost(ClassWrite)
 				maxLatency := s.runQuietTenant(t, 10*time.Second)
 				share := (s.GetTotalCost(ClassWrite) - startCost).Seconds() / 10
@@ -81,7 +84,7 @@ func TestHeavyTenantsTogetherGetBoundedShare(t *testing.T) {
 				senders.Wait()
 
 				require.Less(t, share, test.maxShare)
-				require.GreaterOrEqual(t, share, test.maxShare/8)
+				require.GreaterOrEqual(t, share, test.minShare)
 				require.LessOrEqual(t, maxLatency, test.cost+laneWindow)
 				require.NoError(t, err)
 				require.LessOrEqual(t, largeLatency, largeRequestCost+test.cost+laneWindow)
@@ -271,7 +274,7 @@ func TestRepeatedStallsOfOneTenantBecomeRare(t *testing.T) {
 			}
 			time.Sleep(time.Second)
 		}
-		require.InDelta(t, 0.0015, throttle.GetTotalCost(ClassWrite).Seconds()/runSeconds, 0.0005)
+		require.InDelta(t, 0.003, throttle.GetTotalCost(ClassWrite).Seconds()/runSeconds, 0.0005)
 	})
 }
 

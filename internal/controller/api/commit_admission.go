@@ -28,6 +28,9 @@ func (s *server) admitTransaction(r *request, operations []client.Operation) (pa
 	var isPreparable bool
 	s.Replica.ReadLocal(func(state *intent.State) {
 		work, isPreparable = r.estimateOperations(state, operations), state.IsPreparable(r.actor, operations)
+		if isPreparable { // A fork may rebuild the indexes of the whole tenant.
+			work.Estimate += time.Duration(state.CountResources(work.Tenant)) * costPerReadResource
+		}
 	})
 	if isPreparable {
 		if r.workCost <= admission.LargeCost { // Otherwise the ticket of the body covers the preparation.
