@@ -64,9 +64,11 @@ func TestHeavyTenantsTogetherGetBoundedShare(t *testing.T) {
 				var servedCounts [20]atomic.Int64
 				for index := range 4 * len(servedCounts) {
 					senders.Go(func() {
-						for ; !isStopped.Load(); time.Sleep(10 * time.Millisecond) {
+						for !isStopped.Load() {
 							if _, err := s.runRequest(fmt.Sprint("heavy-", index/4), test.estimate, test.cost); err == nil {
 								servedCounts[index/4].Add(1)
+							} else {
+								time.Sleep(50 * time.Millisecond)
 							}
 						}
 					})
