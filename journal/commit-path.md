@@ -15,7 +15,7 @@ passes through seven to eleven goroutines, and CPU per commit falls 17-fold when
 - A proposal names the one term whose leader may append it. Once the proposer applies an entry of a
   later term without having seen its own, it repeats the proposal, so an election costs a client time but
   rarely an unknown outcome.
-- A closed leader connection starts an election after 15 ms. Silent loss takes 400 to 750 ms.
+- [failover.md](failover.md) has the timers of elections.
 
 ## Changes and their gains
 
@@ -54,3 +54,33 @@ A wrong guess: writing zeros ahead was expected to halve fdatasync, because `fal
 whose first write changes metadata. In isolation it gained nothing (median 0.31 ms either way). The
 development VM's ext4 has no journal, which may be why. It was kept for the 17% lower median at
 10,000/s, where most writes enter a new block. A journaling file system was not measured.
+
+## The common case
+
+Merged execution traces of three replicas under `reference` showed 220 to 330 µs for each hop of a commit. A sender
+goroutine waited 30 to 170 µs to run, the second follower's longest. The log's `stat` after each sync took 55 µs. All
+code ran five to seven times slower than under load, with cold caches.
+
+`reference` for 8 s, 32 cores, 2,000 switches, stores on tmpfs. Three alternating runs, p50 / p99 of the whole
+enforcement in ms. CPU steal was 1.1% in the first cell and at most 0.5% in the others.
+
+| Variant | First | Second | Third | Replicas' cores |
+| --- | --- | --- | --- | --- |
+| Neither | 3.46 / 6.77 | 2.94 / 5.41 | 2.83 / 5.32 | 2.28 to 2.49 |
+| The caller writes small messages, and peers read by raw system calls | 3.01 / 5.87 | 2.75 / 5.21 | 2.71 / 5.48 | 2.18 to 2.40 |
+| Huge pages for the heap | 2.99 / 5.27 | 2.69 / 4.98 | 2.60 / 4.85 | 2.19 to 2.32 |
+| Both (chosen) | 2.73 / 5.36 | 2.64 / 5.39 | 2.38 / 4.42 | 1.91 to 2.13 |
+
+So the earlier verdict on direct writes was wrong for the whole job, which waits for the slowest replica and not only for
+the proposer. The write never blocks: the sender goroutine takes what the socket refuses, and all large messages.
+Huge pages matter only where the system's setting is `madvise`, as it was here. All rows omit the `stat`, whose own gain
+was not measured.
+
+**The target of 2 / 4 is missed.** A hop now takes 20 to 100 µs plus about 100 µs in Raft, and the sync 250 to 500 µs. The rest is
+HTTP/2 and the handler (0.6 ms in a trace), the applier (0.3) and the switches (0.5 from the first to the last).
+
+| Rejected | Evidence |
+| --- | --- |
+| `O_DIRECT` or `O_DSYNC` for the log | Medians of 239 to 301 µs, against 231 to 322 for a write and `fdatasync`. |
+| Smaller pages in the log's page cache | Zeros written 4 KiB at a time: 231 and 264 µs, against 252 and 322. |
+| A follower infers the commit | Not built. With direct writes, a follower's applier started only 115 µs after the leader's in a trace, and the leader's switches must wait anyway. |

@@ -58,3 +58,22 @@ Needless elections, each for ten minutes on 8 cores at a load average near 100:
 | One process, 9,975 proposals; each read delayed by up to 20 ms, and 1% by 220 ms more | 0 |
 
 The kernel had no netem, so jitter and loss were not applied together to real packets.
+
+## Elections that never ended
+
+At a load average of 150, with the race detector, most tests of a cluster timed out after 60 s. A message took 1 to 2 s, so
+every round of votes outlasted the timeout of 400 to 750 ms. Without a quorum, each replica also made a TLS handshake with
+each peer every 200 ms for evidence. A slow disk has the same effect, because a round needs two syncs in series.
+
+Raft's clock now runs at half the rate after each election beyond the second in a row, down to an eighth. Heartbeats keep their
+rate. A peer that was already checked is called again only after eight times the last call's duration.
+
+| The leader is killed while every log write takes 600 ms | Next commit, three runs |
+| --- | --- |
+| Fixed timeouts | None within 60 s |
+| With the backoff | 5.5, 6.1 and 5.5 s |
+
+A longer fixed timeout was rejected, because it only moves the limit and slows every failover that the detector misses.
+
+The same review found that a restarted replica counted the voters of a partly replayed log, so in a young cluster it could end its
+wait for evidence without one voter's. It now first replays the membership changes.
