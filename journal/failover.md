@@ -27,7 +27,7 @@ timeout, and triples the heartbeats. The tick stays 50 ms, and instead:
   longer waits 10 ms for the others.
 - A stopping replica moves its clients, then its switches, then its leadership.
 
-## Results
+## First results
 
 32 cores, 2,000 switches on two processors each, stores on tmpfs, `sustained` at 1,500/s through the client's queue,
 with the four faults 4 s apart. No run had a violation or a failed change. Both sides have the client's and the
@@ -42,9 +42,9 @@ switches' hedging. Slowest change in ms:
 | Final | 0.4% | 3.4 | 243 | 548 | | 818 | |
 | Final, `--switch-processors 1` | 0.1% | 2.9 | 174 | 352 | | 649 | |
 
-**The targets for a kill and a silent failure are missed.** The steal differs too much to state a gain. The rows "After"
+These builds missed the targets for a kill and a silent failure. The steal differs too much to state a gain. The rows "After"
 had the publication in parts that [was then removed](replica-runtime.md). "Final" has replicas on eight processors and
-cheaper switches. The slow change after the killed replica's return is unexplained, as is the cost of a cut beyond the
+cheaper switches. The slow change after the killed replica's return was unexplained, as was the cost of a cut beyond the
 election, which came about 0.3 s after it.
 
 A rolling restart under `benchmarks/queue`, with 2,000 switches, no packets and
@@ -58,6 +58,34 @@ Needless elections, each for ten minutes on 8 cores at a load average near 100:
 | One process, 9,975 proposals; each read delayed by up to 20 ms, and 1% by 220 ms more | 0 |
 
 The kernel had no netem, so jitter and loss were not applied together to real packets.
+
+## Second round
+
+Each change's times were merged with the logs of all replicas and switches. 32 cores, 2,000 switches, stores on tmpfs,
+1,500 changes/s. Each row is one run of `silent-failure` whose faults were replaced by these, about 5 s apart. No run had a
+violation or a failed change. Slowest change in ms:
+
+| Build | CPU steal | Two kills | Their returns | Leader paused | Follower paused | Leader cut off | Follower cut off | SIGTERM and return |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Huge pages, a faster applier and start | 0.5% | 120, 156 | 69, 66 | 343 | | 584 | 499 | 69 |
+| And standby connections | 10.8% | 151, 144 | 142, 82 | 1,256 | | 574 | | 73 |
+| And the fixes below | 0.4% | 81, 106 | 30, 103 | 353 | 332 | 354 | 298 | 39 |
+
+The last row meets the targets. Its lab also installs a partition faster, in 200 ms instead of 300. The rows differ in more than one change.
+
+- After a kill, the kernel takes 50 to 95 ms to close the sockets, and closed the peers' last in three of the four cases examined. The
+  election takes about 13 ms. Duplicating the peers' descriptors so that they close first was rejected: the switches would still wait.
+- The cut seemed to cost 250 ms more than a pause. The first guess, the lab's slow installation, was wrong. One follower had been paused
+  3 s earlier, had taken that for a lack of CPU, and had fallen back to Raft's timeout. A delay of a second or more no longer counts.
+- The slow changes after a return came from switches that were rebalanced to a replica that was still replaying. The 1,256 was one
+  switch, presumably without a standby after such a move. A switch now moves only when its target is current.
+- That replay took 2.6 s, because compression had hidden large transactions from a bound in bytes. Their operations now count.
+- A leader whose input alone was lost kept its followers until Raft's quorum check, 400 to 800 ms. It now applies the followers' timeout to
+  the majority. That case was not timed.
+- The return of a paused leader delayed one batch by 180 ms, which is unexplained.
+
+`reference --scale 0.01 --duration 10m --no-host-churn` with `--jitter 20ms --loss-percent 1`, on 8 shared cores, had no election and
+one suspicion. Its 20 switches changed their replica six times in all.
 
 ## Elections that never ended
 

@@ -21,11 +21,10 @@ const (
 	// Otherwise a busy replica would write one snapshot after another.
 	busySnapshotTransactionCount = 2 * snapshotTransactionCount
 	snapshotPauseFactor          = 15
-	bulkEntrySize                = 64 << 10
 )
 
 // A replaySize is the amount of log since the last snapshot.
-type replaySize struct{ entryCount, transactionCount, byteCount, bulkByteCount int }
+type replaySize struct{ entryCount, transactionCount, byteCount int }
 
 type snapshotTransfer struct {
 	// isFetchingSnapshot is true until the fetched snapshot is discarded or durably installed.

@@ -12,10 +12,7 @@ import (
 )
 
 func TestEntryWithManyTransactionsCausesSnapshot(t *testing.T) {
-	requireSnapshotAfter(t, bytes.Repeat([]byte("command-"), snapshotTransactionCount))
-}
-
-func requireSnapshotAfter(t *testing.T, command []byte) {
+	command := bytes.Repeat([]byte("command-"), snapshotTransactionCount)
 	registry := prometheus.NewRegistry()
 	c := startCluster(t, 1, Config{})
 	replica := c.getReplica(0)
