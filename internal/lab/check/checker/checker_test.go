@@ -88,6 +88,16 @@ func TestDurableOrderedCommits(t *testing.T) {
 			f.version++
 			prependAttempt(f.addEnforcedCommit(200, grant), history.OutcomeUnknown, 50)
 		}},
+		{name: "an unrecorded commit fills a gap", build: func(f *fixture) {
+			f.version++
+			f.UnrecordedCommits = []history.UnrecordedCommits{{Interval: newInterval(50, 60), Count: 1, HighestVersion: f.version}}
+			f.addEnforcedCommit(200, grant)
+		}},
+		{name: "a later unrecorded commit fills no gap", violated: []string{CheckSingleApplication}, build: func(f *fixture) {
+			f.version++
+			f.addEnforcedCommit(200, grant)
+			f.UnrecordedCommits = []history.UnrecordedCommits{{Interval: newInterval(300, 310), Count: 1, HighestVersion: f.version + 1}}
+		}},
 		{name: "a retry returns another version", violated: []string{CheckSingleApplication}, build: func(f *fixture) {
 			transaction := f.addEnforcedCommit(100, grant)
 			transaction.Attempts = append(transaction.Attempts, history.Attempt{Interval: newInterval(110, 112), Outcome: history.OutcomeCommitted, Version: 3})

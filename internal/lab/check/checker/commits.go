@@ -62,9 +62,6 @@ func (c *checker) checkSingleApplication() {
 	result := c.results[CheckSingleApplication]
 	result.addChecked(len(c.Transactions))
 	var unknownCount uint64
-	for _, commits := range c.UnrecordedCommits {
-		unknownCount += uint64(commits.Count)
-	}
 	for index := range c.Transactions {
 		transaction := &c.Transactions[index]
 		if commit := newCommit(transaction); commit != nil {
@@ -79,8 +76,25 @@ func (c *checker) checkSingleApplication() {
 			result.markIncomplete("the outcome of event %d is still unknown at %v: %s", transaction.EventIndex, last.End, last.Error)
 		}
 	}
-	for index := 1; index < len(c.log.commits); index++ {
-		previous, next := c.log.commits[index-1].Version, c.log.commits[index].Version
+	c.checkVersionGaps(unknownCount)
+}
+
+// checkVersionGaps checks that the commits without a known version suffice for the gaps between the known versions.
+func (c *checker) checkVersionGaps(unknownCount uint64) {
+	result := c.results[CheckSingleApplication]
+	var versions []uint64
+	for _, commit := range c.log.commits {
+		versions = append(versions, commit.Version)
+	}
+	for _, commits := range c.UnrecordedCommits {
+		if commits.Count > 0 {
+			versions = append(versions, commits.HighestVersion)
+			unknownCount += uint64(commits.Count - 1)
+		}
+	}
+	slices.Sort(versions)
+	for index := 1; index < len(versions); index++ {
+		previous, next := versions[index-1], versions[index]
 		if gap := max(next-previous, 1) - 1; gap > unknownCount {
 			result.addViolation("no transaction received the versions between %d and %d", previous, next)
 		} else {
