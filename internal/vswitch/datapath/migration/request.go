@@ -105,7 +105,8 @@ func (r *Replicator) handleRequest(received request, isVerified bool) error {
 // queueVerification ignores a repetition, so that a host that is short of CPU time does not get more work. It requires r.mutex.
 func (r *Replicator) queueVerification(received request) {
 	isQueued := slices.ContainsFunc(r.unverifiedRequests, func(queued request) bool {
-		return queued.portID == received.portID && queued.requester == received.requester && slices.Equal(queued.signature, received.signature)
+		return queued.portID == received.portID && queued.requester == received.requester &&
+			slices.Equal(queued.signature, received.signature)
 	})
 	if isQueued || len(r.unverifiedRequests) == maxUnverifiedRequestCount {
 		return
