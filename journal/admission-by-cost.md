@@ -72,9 +72,6 @@ attempts were cancelled, which violates the profile's criterion. So the targets 
 far above the backoff's share, probably because other limits refused their senders first. Any 429 now starts the backoff; that
 change is not measured.
 
-## What remains
+## What followed
 
-A transaction is not preemptible. One of 4 MiB occupies the applier for 65 to 230 ms of CPU time, and each replica can admit one
-at the same moment. Admission only makes that rare.
-
-A peering toggle of a large network still delays the other tenants of the switches that install it.
+[Flooding tenants](flooding-tenants.md) replaced the backoff, and large reads and transactions left the lock.
