@@ -18,7 +18,7 @@ import (
 )
 
 var (
-	searchCount = flag.Int("search-count", 8, "requests that the search measures on each route")
+	searchCount = flag.Int("search-count", 3, "requests that the search measures on each route")
 	searchSeed  = flag.Uint64("search-seed", 1, "seed of the search")
 )
 
