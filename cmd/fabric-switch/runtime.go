@@ -30,7 +30,7 @@ func configureScheduler(ctx context.Context, workerCount int, logger *slog.Logge
 		return
 	}
 	if os.Getenv("GOMAXPROCS") == "" {
-		runtime.GOMAXPROCS(workerCount + controlProcessorCount)
+		runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), workerCount+controlProcessorCount))
 	}
 	if err := daemon.SetMonitorTimerSlack(ctx, monitorTimerSlack); err != nil {
 		logger.Info("each wake-up will use more CPU time", "error", err)
