@@ -105,3 +105,6 @@ A longer fixed timeout was rejected, because it only moves the limit and slows e
 
 The same review found that a restarted replica counted the voters of a partly replayed log, so in a young cluster it could end its
 wait for evidence without one voter's. It now first replays the membership changes.
+
+Tests with random stalls of the engine found one more fault. A replica that had just stopped as diverged still answered a call for
+evidence, without comparing the logs. The caller presumably took its commits for a witness: it never voted again. A stopped engine now refuses the call.

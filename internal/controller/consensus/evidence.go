@@ -136,7 +136,7 @@ func (e *engine) exchangeEvidence(ctx context.Context, member Member) error {
 
 func (e *engine) serveEvidence(_ context.Context, from string, remote evidence) (evidence, error) {
 	isCallerDiverged := false
-	e.update(func() {
+	isRunning := e.update(func() {
 		isSameCluster := remote.ClusterID == e.clusterID
 		isCallerDiverged = isSameCluster && e.hasOtherCommits(remote)
 		// A caller with a higher commit index could have diverged too. Its response to this replica's own call tells.
@@ -147,6 +147,10 @@ func (e *engine) serveEvidence(_ context.Context, from string, remote evidence) 
 			e.callPeer(from, address)
 		}
 	})
+	if !isRunning {
+		// Without the comparison, the caller would take commits of a diverged history for a witness, and never vote again.
+		return evidence{}, errStopped
+	}
 	response := e.getEvidence()
 	response.IsCallerDiverged = isCallerDiverged
 	return response, nil

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"context"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -65,4 +66,12 @@ func TestContradictoryLeaderMessagesMakeStateSuspect(t *testing.T) {
 	}
 	require.NoError(t, checkHeartbeat(4))
 	require.True(t, isStateUnusable(checkHeartbeat(5)))
+}
+
+func TestStoppingEngineGivesNoEvidence(t *testing.T) {
+	e := newStoppedEngine(t)
+	e.ctx, e.stop = context.WithCancelCause(t.Context())
+	e.stop(ErrDiverged)
+	_, err := e.serveEvidence(t.Context(), "peer", evidence{Committed: Position{Term: 1, Index: 2}})
+	require.ErrorIs(t, err, errStopped)
 }
