@@ -112,8 +112,8 @@ func newCostState(tb testing.TB, scale int, ruleLayout string) *costState {
 			Name: formatName("port", i), Network: "ports", MAC: formatMAC(6, nextID+i), IP: formatIP(11, 2+2*i),
 		})
 	})...)
-	require.NotNil(tb, s.state.GetPortByID(uint64(nextID-1)))
-	require.Nil(tb, s.state.GetPortByID(uint64(nextID)))
+	require.NotNil(tb, s.state.FindPort(4, uint64(nextID-1)))
+	require.Nil(tb, s.state.FindPort(4, uint64(nextID)))
 	var err error
 	s.actor, err = s.state.Authenticate(noisyTenant, time.Time{})
 	require.NoError(tb, err)
