@@ -97,6 +97,7 @@ on VM A the unchanged build was already at +2%, -2% and -2% (4 runs). So only ro
 | 6, A, 5 (3.5% steal) | a84c289 (chosen): only a device's turn doubles; polling grows to 1 ms | +10% | +4% | +3% |
 | | and TSO frames count as 16 | +10% | +2% | +3% |
 | | or a frame gap of 20 µs and a socket backlog of 2 ms | +10% | +3% | +1% |
+| 7, D, 12 | 8fe3c63 | +1% | -3% | -2% |
 
 From series 4 on, the builds also write small frames in one loop, with one return less, and have sparser cache buckets. The profile
 suggests about 1% for each. They were not timed alone.
@@ -119,3 +120,7 @@ allocates tens of KiB. TCP at 300 changes/s, in percent of idle, as medians of 1
 | `GOGC=800`; the same on tmpfs | 99; 96 |
 | A ballast that adds 4 MiB between collections (chosen), in two variants | 97, 98 |
 | 8 MiB | 99 |
+
+With the ballast, 5445f6d's code had 96% (packet rate 92%) on another VM, but 8fe3c63 only 87% (84%) on a third. In between, the store's
+write became blocking, and a mistake raised `GOMAXPROCS` to 5 on 2 CPUs, so that idle collector threads could displace the worker.
+The mistake is corrected. The row was not run again, so neither cause is established.
