@@ -72,3 +72,41 @@ The guess was that the 25 ms timeout takes overloaded switches for silent ones, 
 | A timeout of 16 mean round trips and a window of 64 | 323 (1.9%) | |
 
 The figures follow the steal more than the variant, and the last one failed the starvation test, so neither was kept.
+
+That guess was right, but the switches' other costs hid it.
+
+## A closed loop
+
+[CPU starvation](cpu-starvation.md) showed that the timeout matters once the switches are cheaper. It is now four mean round trips, with samples
+clipped so that a few slow disks do not raise it. The starvation test had passed only because the windows opened. Wide deltas now take three
+of four narrow turns during an overload instead.
+
+The rows below also have [slow heartbeats](standby-connections.md) and a [cheaper switch](switch-cpu.md), whose gains were not separated.
+They are single runs of 8 to 15 s with 0 violations: p50 / p99 in ms, and steal.
+
+| Workload | Windows of 24 and 72, 14,000 deltas/s | Windows of 12 and 24, 9,000 deltas/s |
+| --- | --- | --- |
+| `wide-network`: wide; others | 26 / 47; 3.3 / 13.5 (0.1%) | 31 / 45; 3.0 / 11.6 (0.1%) |
+| on the shared disk | 37 / 77; 5.0 / 26 (3.5%) | 33 / 45; 3.2 / 11.8 (0.2%) |
+| with 8 CPUs for the switches | 95 / 298; 8.5 / 36 (0.0%) | 90 / 290; 5.7 / 23 (0.0%) |
+| `peering-hub`: hub; others | 15 / 24; 2.9 / 11.4 (0.1%) | 19 / 27; 3.1 / 13.3 (0.1%) |
+| `sustained` at 10,000/s | 34 / 92 (0.1%); 46 / 199 (5.9%) | 62 / 89 (0.7%); 60 / 92 (0.6%) |
+
+Half the window costs a fifth of the median and no p99, so the windows are now 16 and 48. Their rate at a distance is unchanged.
+
+`sustained` ran exactly at the rate limit in both columns. Without that limit, and with a narrow window of 16, it had 25 / 69 at 1.7% steal.
+A window of 16 alone would be too small for switches with jitter, so it applies only above the rate. 24,000 deltas/s with a window of 32
+had 43 / 183, and one sender that acknowledgments only wake had 51 / 127 on `wide-network`. Both ran at 7% steal, and show nothing.
+
+## What a delta costs
+
+| End | Steps | CPU time |
+| --- | --- | --- |
+| Replica | One write, which on loopback includes the switch's receive path and wake-up; one wake-up and two reads for the acknowledgment | About 55 µs, of which the write is 30. Go's scheduler adds up to 20. |
+| Switch | One wake-up, two reads, the table, a write and a sync, a timer reset, the acknowledgment | 65 µs for a mere heartbeat, with cold caches |
+
+Encryption is about 1% of a replica's time. Most of the rest is the kernel's, so only fewer messages can save much.
+
+A wide change is complete after one pass through the queue, and the last switch is only 2 to 3 ms behind the 99th percentile of switches.
+Its p99 is therefore one pass, 21 to 27 ms, plus the tail of the commit. The API response alone has a p99 of 10 to 11 ms on `wide-network`
+and 8 on `peering-hub`, so no pacing can give other tenants their 10 and 6 ms. A trace at 11% steal had log syncs of 3 to 5 ms.
