@@ -48,3 +48,15 @@ and a worker that waits long for a CPU pauses between small batches. These exper
 | The slot timeout and the worker's pause (chosen) | 1,830 ms | 648 ms | 2.6 s | 0 | 0 |
 
 Waiting in the network poller was rejected, because packets would wait for the write to the store.
+
+## Result
+
+The row with the shipped settings, 10 s, one seed. The two variants with a pause alternated.
+
+| The worker pauses | Wide changes, p99 in ms | Slowest change | Slowest catch-up | Violations | Steal |
+| --- | --- | --- | --- | --- | --- |
+| Never (one earlier run) | 3,082 | 3.1 s | 5.9 s | 576 | 0.5% |
+| From a delay of 4 ms, for up to 100 ms (shipped) | 1,396; 1,228; 623 | 1.4 s | 2.1; 1.4; 0.4 s | 0 | Up to 1.2% |
+| From 1 ms, for up to 180 ms | 1,328; 575; 745 | 1.4 s | 1.5; 0.6; 0.9 s | 0 | Up to 7.0% |
+
+Control work has no priority over packets. A load that saturates the CPUs even in full batches would still delay it.
