@@ -37,7 +37,8 @@ second decides the p99 of a short run.
 | With reports, charged hosts and less allocation (6da4c29); cheaper noise in the lab | 25 | 3.2, 3.0, 3.2 | 223, 96, 63 | 362, 260, 199 | 188, 199, 202 |
 | The same, with 1% for small requests and 10 times the charge for a request rate | 25 | 3.1, 2.9, 3.1 | 58, 65, 58 | 190, 186, 203 | 220, 253, 228 |
 
-The last row was not kept, because a tenant would flood at an eighth of its rate limit. The small lanes went from 5% to 2.5% instead.
+The last row was not kept, because a tenant would flood at an eighth of its rate limit. Instead, the small lanes went from 5% to 2.5% and
+large writes from 0.25% to 0.1%, sessions are charged, and contention marks tenants sooner. No row above includes these changes.
 
 `large-applies`, for 16 s with profiling, gave 3.0 / 37 / 122 and applies of at most 336 ms; `reference` had 2.8 / 9.1 on that machine. The applier
 was no longer the main cause. Each of 100 switches needed about 15 ms for the delta, and in the lab they share CPUs with all other switches.
@@ -54,5 +55,5 @@ The largest table that a binding accepts, on 8 cores at load 24, one restart eac
 
 ## What remains
 
-A transaction that names another tenant cannot be prepared. One of 19,000 ports holds the applier for 100 to 300 ms, and admission only makes
+A transaction that names another tenant cannot be prepared. One of 19,000 ports is the likely cause of single pauses of 100 to 300 ms, and admission only makes
 that rare. A tenant's first expensive request cannot be told from a legitimate one.
