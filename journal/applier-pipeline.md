@@ -1,4 +1,4 @@
-# The applier at 20,000 changes a second
+# The applier under load, and the path of a single change
 
 ## Problem
 
@@ -23,7 +23,7 @@ waited for the applier to finish all committed batches.
 | No snapshots and `GOGC=300`, as an experiment | None: 17,000/s, and twice the memory. Both had been suspected, because they overlap the slowest changes. They take 24% of a replica's CPU, but on other cores. |
 | One lock per batch in admission, the lock released after each 8 KiB of commands, and `Publish` on a second goroutine | 17,700/s at 4.6% steal, without snapshots. Not measured separately. |
 | Spans in sorted arrays, fewer trees, huge pages and the other work up to 193b878 | 18,400/s at 7.4% steal. The applier still ran for 80 to 93% of the time. |
-| Segment updates, encodings and operators' charges on the second goroutine too (28a15a7) | The applier's CPU time per change fell from 41 to 28 µs in `BenchmarkApplier`. The second stage takes 15. |
+| Segment updates, encodings and operators' charges on the second goroutine too (28a15a7) | The applier's CPU time per change fell from 41 to 28 µs in `BenchmarkApplier`. The second stage takes 15. That is one pair of profiles on a loaded machine; the step has no full-scale run of its own. |
 
 The second stage is one task deep and takes a whole batch. An earlier attempt, which kept the lock until the last part was
 published, had been slower than none (replica-runtime.md). Now only a reader of the segments waits for the task. Fewer than 8 changes stay on
@@ -36,7 +36,10 @@ second, so its figures do not show this, and the gain was not measured.
 
 Huge pages alone made `BenchmarkApplier` 3%, 5% and 17% faster in three pairs on a loaded machine.
 
-# A single change
+Nothing slows the cluster to its slowest replica: a commit needs only the proposer's applier. Under a lasting overload a slower replica
+could fall behind until its switches leave it. That follows from the code, and was not measured.
+
+## A single change
 
 Merged execution traces of the three replicas during `reference` gave this path, in µs. Tracing lengthens each step.
 
