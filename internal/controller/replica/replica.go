@@ -54,6 +54,7 @@ type Replica struct {
 	agreement  *agreementMonitor
 	machines   *machineMonitor
 	preparer   *preparer
+	pacer      batchPacer
 
 	mutex          sync.RWMutex
 	state          *intent.State
@@ -78,6 +79,7 @@ func Open(config Config) (*Replica, error) {
 		Credentials: config.Credentials, Logger: config.Logger,
 	})
 	r.tracker = newTracker(r.transport, config)
+	r.pacer.getPeerLag = r.tracker.GetPeerLag
 	r.agreement = newAgreementMonitor(r)
 	r.registerHostMetrics()
 	r.machines = newMachineMonitor(r)
