@@ -123,7 +123,6 @@ func (t *Tracker) takeUnsentReport() []byte {
 		}
 	}
 	t.setAnchor(report)
-	report.ReplicaVersion = t.history.Version()
 	payload := report.encode()
 	*report = Report{HostIds: report.HostIds[:0], Versions: report.Versions[:0]}
 	return payload

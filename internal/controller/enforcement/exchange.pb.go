@@ -154,11 +154,9 @@ type Report struct {
 	AnchorVersion uint64 `protobuf:"varint,9,opt,name=anchor_version,json=anchorVersion,proto3" json:"anchor_version,omitempty"`
 	AnchorHash    uint64 `protobuf:"fixed64,10,opt,name=anchor_hash,json=anchorHash,proto3" json:"anchor_hash,omitempty"`
 	// From the leader: what the other replicas reported about their streams.
-	Relayed []*RelayedStreams `protobuf:"bytes,11,rep,name=relayed,proto3" json:"relayed,omitempty"`
-	// The last version that the sender has applied, or 0 in a query, a reply or a report of the previous release.
-	ReplicaVersion uint64 `protobuf:"varint,12,opt,name=replica_version,json=replicaVersion,proto3" json:"replica_version,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	Relayed       []*RelayedStreams `protobuf:"bytes,11,rep,name=relayed,proto3" json:"relayed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
@@ -266,13 +264,6 @@ func (x *Report) GetRelayed() []*RelayedStreams {
 		return x.Relayed
 	}
 	return nil
-}
-
-func (x *Report) GetReplicaVersion() uint64 {
-	if x != nil {
-		return x.ReplicaVersion
-	}
-	return 0
 }
 
 // RelayedStreams repeats the streams and complete fields of the reports of replica_name.
@@ -497,7 +488,7 @@ var File_internal_controller_enforcement_exchange_proto protoreflect.FileDescrip
 
 const file_internal_controller_enforcement_exchange_proto_rawDesc = "" +
 	"\n" +
-	".internal/controller/enforcement/exchange.proto\x12\x12fabric.enforcement\"\xce\x03\n" +
+	".internal/controller/enforcement/exchange.proto\x12\x12fabric.enforcement\"\xa5\x03\n" +
 	"\x06Report\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x19\n" +
 	"\bhost_ids\x18\x02 \x03(\x04R\ahostIds\x12\x1a\n" +
@@ -511,8 +502,7 @@ const file_internal_controller_enforcement_exchange_proto_rawDesc = "" +
 	"\vanchor_hash\x18\n" +
 	" \x01(\x06R\n" +
 	"anchorHash\x12<\n" +
-	"\arelayed\x18\v \x03(\v2\".fabric.enforcement.RelayedStreamsR\arelayed\x12'\n" +
-	"\x0freplica_version\x18\f \x01(\x04R\x0ereplicaVersion\"\xa3\x01\n" +
+	"\arelayed\x18\v \x03(\v2\".fabric.enforcement.RelayedStreamsR\arelayed\"\xa3\x01\n" +
 	"\x0eRelayedStreams\x12!\n" +
 	"\freplica_name\x18\x01 \x01(\tR\vreplicaName\x124\n" +
 	"\astreams\x18\x02 \x03(\v2\x1a.fabric.enforcement.StreamR\astreams\x12\x1a\n" +

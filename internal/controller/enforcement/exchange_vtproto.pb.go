@@ -49,11 +49,6 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.ReplicaVersion != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReplicaVersion))
-		i--
-		dAtA[i] = 0x60
-	}
 	if len(m.Relayed) > 0 {
 		for iNdEx := len(m.Relayed) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Relayed[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -408,9 +403,6 @@ func (m *Report) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
-	}
-	if m.ReplicaVersion != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReplicaVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -882,25 +874,6 @@ func (m *Report) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 12:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ReplicaVersion", wireType)
-			}
-			m.ReplicaVersion = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.ReplicaVersion |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -24,7 +24,6 @@ type streamTable struct {
 	byHostID        map[uint64]*Stream
 	lastReportTime  time.Time
 	lastAdvanceTime time.Time // When a report last raised an applied version.
-	replicaVersion  uint64    // The last that the replica has applied, or 0 if unknown.
 	isSuspended     bool      // The replica is silent, so its streams count as disconnected.
 }
 
@@ -132,9 +131,6 @@ func (t *Tracker) mergeDirectStreams(replicaName string, report *Report) {
 	source := streamSource{replicaName: replicaName}
 	wasActive := t.isActive(source)
 	t.mergeStreams(source, report.Streams, report.Complete)
-	if report.ReplicaVersion != 0 {
-		t.streams[source].replicaVersion = report.ReplicaVersion
-	}
 	if report.Complete || !wasActive {
 		streams := slices.Collect(maps.Values(t.streams[source].byHostID))
 		t.relayStreams(&RelayedStreams{ReplicaName: replicaName, Streams: streams, Complete: true})

@@ -13,8 +13,6 @@ func (r *Replica) CommitSession(ctx context.Context, command intent.Command) (st
 
 // CommitBatch commits a command that has a Batch. The caller must not modify the outcomes.
 func (r *Replica) CommitBatch(ctx context.Context, command intent.Command) ([]intent.Outcome, error) {
-	release := r.pacer.admitBatch(len(command.Batch.Transactions))
-	defer release()
 	return commitEntry[[]intent.Outcome](ctx, r, &command)
 }
 

@@ -54,7 +54,6 @@ type Replica struct {
 	agreement  *agreementMonitor
 	machines   *machineMonitor
 	preparer   *preparer
-	pacer      batchPacer
 
 	mutex          sync.RWMutex
 	state          *intent.State
@@ -79,7 +78,6 @@ func Open(config Config) (*Replica, error) {
 		Credentials: config.Credentials, Logger: config.Logger,
 	})
 	r.tracker = newTracker(r.transport, config)
-	r.pacer.getPeerLag = r.tracker.GetPeerLag
 	r.agreement = newAgreementMonitor(r)
 	r.registerHostMetrics()
 	r.machines = newMachineMonitor(r)
