@@ -62,14 +62,30 @@ func (monitor *overflowMonitor) recordOverflows() error {
 	interval.End = clock.Now()
 	hosts := monitor.mapSocketsToHosts()
 	for _, socket := range sockets {
-		ip, _ := netip.AddrFromSlice(socket.LocalAddr)
-		host, isMonitored := hosts[netip.AddrPortFrom(ip, uint16(socket.LocalPort))]
+		host, isMonitored := hosts[newSocketAddress(socket.LocalAddr, socket.LocalPort)]
 		if previous := monitor.dropCounts[socket.Inode]; isMonitored && *socket.Drops > previous {
 			monitor.dropCounts[socket.Inode] = *socket.Drops
 			monitor.writer.AddRecord(history.Record{SocketOverflow: &history.SocketOverflow{Interval: interval, Host: host, DropCount: *socket.Drops - previous}})
 		}
 	}
 	return err
+}
+
+// countQueuedBytes returns the memory that unread datagrams occupy in the monitored sockets.
+func (monitor *overflowMonitor) countQueuedBytes() (byteCount uint64, err error) {
+	sockets, err := listUDPSockets()
+	hosts := monitor.mapSocketsToHosts()
+	for _, socket := range sockets {
+		if _, isMonitored := hosts[newSocketAddress(socket.LocalAddr, socket.LocalPort)]; isMonitored {
+			byteCount += socket.RxQueue
+		}
+	}
+	return byteCount, err
+}
+
+func newSocketAddress(ip []byte, port uint64) netip.AddrPort {
+	address, _ := netip.AddrFromSlice(ip)
+	return netip.AddrPortFrom(address, uint16(port))
 }
 
 func (monitor *overflowMonitor) mapSocketsToHosts() map[netip.AddrPort]int {

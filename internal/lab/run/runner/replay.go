@@ -140,6 +140,9 @@ func (r *run) recordFinalState(ctx context.Context) error {
 	if _, err := topiclog.Share(ctx, r.shard.topicLog, "finished", func() (bool, error) { return true, r.readFinalState(ctx) }); err != nil {
 		return err
 	}
+	if err := waitForEmptyQueues(ctx, backlogTimeout, r.sampleBacklog); err != nil {
+		r.printProgress("packets that are still queued count as undelivered: %v", err)
+	}
 	if err := errors.Join(r.cluster.CheckExits(), r.checkStoresExist()); err != nil {
 		r.recordFailure(err)
 	}
