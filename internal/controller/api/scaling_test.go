@@ -26,7 +26,7 @@ func (f *fixture) addResources(scale int) {
 		token := &client.Token{Name: name, Role: client.RoleReadOnly, SecretHash: client.HashTokenSecret(name)}
 		port := &client.Port{Name: name, Network: "large", Host: hostName, Groups: []string{name}}
 		operations = append(operations,
-			client.Operation{Type: client.OperationHostCreate, Name: name, TunnelAddress: fmt.Sprintf("127.200.%d.%d", index/250, 1+index%250)},
+			client.Operation{Type: client.OperationHostCreate, Name: name, TunnelAddress: f.Loopback.GetAddress(1000 + index).String()},
 			client.Operation{Type: client.OperationTenantCreate, Tenant: name},
 			client.Operation{Type: client.OperationTokenCreate, Token: token},
 			client.Operation{Type: client.OperationPortCreate, Tenant: "acme", Port: port})
