@@ -37,7 +37,9 @@ second, so its figures do not show this, and the gain was not measured.
 Huge pages alone made `BenchmarkApplier` 3%, 5% and 17% faster in three pairs on a loaded machine.
 
 Nothing slows the cluster to its slowest replica: a commit needs only the proposer's applier. Under a lasting overload a slower replica
-could fall behind until its switches leave it. That follows from the code, and was not measured.
+could fall behind until its switches leave it. That follows from the code, and was not measured. Commit 0d2a2ba is an unmeasured
+alternative, which the next commit reverts: an overloaded replica delays each long batch by up to 250 ms while a peer lags by more than
+10,000 versions.
 
 ## A single change
 
