@@ -44,7 +44,7 @@ for the whole write of a compaction. A table of median size was compacted about 
 
 | Largest table, 8 busy cores | Before | After |
 | --- | --- | --- |
-| `BenchmarkResyncOfLargeTable`: time | 3.2 s | 3.0 and 1.7 s |
+| Resync of an empty store, in the predecessor of `BenchmarkResyncOfLargestTable` | 3.2 s | 3.0 and 1.7 s |
 | Peak RSS | 529 MiB | 215 and 214 MiB |
 | `BenchmarkLargestTable/Save` | | 0.7 s and 0.6 MB allocated; `dd` writes that file in 0.3 s |
 
