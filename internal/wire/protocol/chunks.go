@@ -1,9 +1,6 @@
 package protocol
 
-import (
-	"iter"
-	"slices"
-)
+import "iter"
 
 // ChunkSize is the largest update chunk that a replica sends, in bytes. With its header it fills four TLS records.
 const ChunkSize = 64<<10 - 64
@@ -30,20 +27,3 @@ func SplitUpdates(updates [][]byte) iter.Seq[[]byte] {
 		}
 	}
 }
-
-// An Assembler joins the update chunks of one stream with the Delta that follows them.
-type Assembler struct{ chunks [][]byte }
-
-// AddMessage retains message.UpdateChunk, and prepends the retained chunks to the updates of message.Delta.
-func (a *Assembler) AddMessage(message *ReplicaMessage) {
-	if len(message.UpdateChunk) > 0 {
-		a.chunks = append(a.chunks, message.UpdateChunk)
-	}
-	if message.Delta != nil && a.HasChunks() {
-		message.Delta.Updates = slices.Concat(append(a.chunks, message.Delta.Updates)...)
-		a.chunks = nil
-	}
-}
-
-// HasChunks reports whether a delta is partly received.
-func (a *Assembler) HasChunks() bool { return len(a.chunks) > 0 }

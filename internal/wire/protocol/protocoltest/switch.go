@@ -28,7 +28,7 @@ type Switch struct {
 	credentials *pki.Credentials
 	connection  *tls.Conn
 	reader      *framing.Reader
-	assembler   protocol.Assembler
+	assembler   chunkAssembler
 }
 
 // IssueCredentials returns credentials that authority has signed for identity.
@@ -71,7 +71,7 @@ func (s *Switch) dialReplica(address string) {
 	require.NoError(s.t, err)
 	s.t.Cleanup(func() { connection.Close() })
 	s.connection, s.reader = connection, framing.NewReader(connection, protocol.MaxMessageSize)
-	s.assembler = protocol.Assembler{}
+	s.assembler = chunkAssembler{}
 }
 
 // SendHello sends the Hello, after modifiers have changed it.
@@ -114,7 +114,7 @@ func (s *Switch) Receive() (*protocol.ReplicaMessage, error) {
 	}
 	message := new(protocol.ReplicaMessage)
 	require.NoError(s.t, message.UnmarshalVT(frame))
-	s.assembler.AddMessage(message)
+	s.assembler.addMessage(message)
 	switch request := message.DiagnosticRequest; {
 	case message.EntryHashRequest != nil:
 		hashes, err := protocol.NewEntryHashes(s.Table, message.EntryHashRequest)
