@@ -81,10 +81,11 @@ func (s *server) admitRequest(r *request) error {
 	r.memoryPool = s.operatorMemory
 	if r.isFromTenant() {
 		r.memoryPool, r.transactionRateLimit = s.tenantMemory, s.getTransactionRateLimit(r)
-		if limit := s.getRequestRateLimit(r); !s.requestLimiter.Take(r.actor.TenantID, limit, 1) {
+		limit := s.getRequestRateLimit(r)
+		if !s.requestLimiter.Take(r.actor.TenantID, limit, 1) {
 			return newProblem(codeRateLimited, "tenant %q exceeds its limit of %d requests per second", r.actor.TenantName, limit)
 		}
-		if s.throttle.CountRequest(r.actor.TenantName, s.getRequestRateLimit(r)) {
+		if s.throttle.CountRequest(r.actor.TenantName, limit) {
 			return s.admitFloodingRequest(r)
 		}
 	}

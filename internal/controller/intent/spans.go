@@ -156,6 +156,9 @@ func (s *State) SpanHosts(networkID uint64) iter.Seq[uint64] {
 // GetSpanSize returns the number of hosts that SpanHosts yields.
 func (s *State) GetSpanSize(networkID uint64) int { return len(s.spans.getMembers(networkID)) }
 
+// HasPortOnHost reports whether any port is bound to the host, in constant time.
+func (s *State) HasPortOnHost(hostID uint64) bool { return len(s.spans.networksByHost[hostID]) > 0 }
+
 // HostNetworks iterates, in id order, over the networks whose span contains the host.
 func (s *State) HostNetworks(hostID uint64) iter.Seq[uint64] {
 	networkIDs := slices.Clone(s.spans.networksByHost[hostID])

@@ -56,7 +56,7 @@ func (r *Replica) registerHostMetrics() {
 	}, r.countDisconnectedHostsWithPorts)
 }
 
-// countDisconnectedHostsWithPorts reads the networks of disconnected hosts only, one host at a time, because the applier waits.
+// countDisconnectedHostsWithPorts looks up disconnected hosts only, one host at a time, because the applier waits.
 func (r *Replica) countDisconnectedHostsWithPorts() (count float64) {
 	var hosts []*intent.Host
 	r.ReadLocal(func(state *intent.State) { hosts = slices.Collect(state.Hosts()) })
@@ -65,9 +65,8 @@ func (r *Replica) countDisconnectedHostsWithPorts() (count float64) {
 			continue
 		}
 		r.ReadLocal(func(state *intent.State) {
-			for range state.HostNetworks(host.ID) {
+			if state.HasPortOnHost(host.ID) {
 				count++
-				break
 			}
 		})
 	}
