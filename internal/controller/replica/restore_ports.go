@@ -53,7 +53,9 @@ func (r *Replica) listDisconnectedPorts(machines []namedMachine, impacts []clien
 	return ports
 }
 
-func describePort(port *client.DisconnectedPort, state *intent.State, restored *intent.Port, installed flowtable.Port, binding flowtable.Binding) {
+func describePort(
+	port *client.DisconnectedPort, state *intent.State, restored *intent.Port, installed flowtable.Port, binding flowtable.Binding,
+) {
 	port.MAC, port.Change = installed.MAC.String(), getPortChange(state, restored, installed, binding)
 	if len(installed.Addresses) > 0 {
 		port.IP = installed.Addresses[0].String()

@@ -13,8 +13,9 @@ const (
 	logWriteTimeout = 20 * time.Millisecond
 )
 
-// A logWriter keeps a stalled log reader from stopping the process. While the output accepts data, Write is
-// synchronous, so a crash loses no record. Otherwise records are queued, and those beyond logQueueLength are counted and dropped.
+// A logWriter keeps a stalled log reader from stopping the process. While no other record is pending, Write waits up to
+// logWriteTimeout for the output, so a later crash does not lose the record. Otherwise records are queued, and those beyond
+// logQueueLength are counted and dropped.
 type logWriter struct {
 	queue                      chan logRecord
 	pendingCount, droppedCount atomic.Int64

@@ -106,7 +106,9 @@ func (t *tree[V]) Set(key uint64, value V) (previous V, existed bool) {
 	previousCount := t.count
 	previous, sibling, siblingKey := t.setBelow(&t.root, key, value, true)
 	if sibling != nil {
-		t.root = &node[child]{ownerID: t.ownerID, count: 2, keys: [nodeCapacity]uint64{0, siblingKey}, values: [nodeCapacity]child{t.root, sibling}}
+		t.root = &node[child]{
+			ownerID: t.ownerID, count: 2, keys: [nodeCapacity]uint64{0, siblingKey}, values: [nodeCapacity]child{t.root, sibling},
+		}
 	}
 	return previous, t.count == previousCount
 }
