@@ -1,6 +1,7 @@
 package schedule
 
 import (
+	"reflect"
 	"slices"
 	"strings"
 	"time"
@@ -26,8 +27,9 @@ type node struct {
 	// hasDamagedConfiguration means that a file is damaged which only a reinstallation repairs.
 	hasDamagedConfiguration bool
 	startTime               time.Duration
-	// powerLossTime is that of the last stop, or 0 if that was no power loss.
-	powerLossTime time.Duration
+	// powerLossTime is that of the power loss that left powerLossImage, or 0 if a later process has changed the disk.
+	powerLossTime  time.Duration
+	powerLossImage deployment.DiskImage
 	// impairedStep is the last step during which some other node may have been unable to reach this one.
 	impairedStep int
 	// image is the disk at the start of the episode. It is nil if the machine was installed later.
@@ -92,7 +94,6 @@ func (r *run) stopNodes(method string, nodes ...*node) {
 	results, seed := make(chan error), r.random.Uint64()
 	for _, n := range nodes {
 		r.logAction("stop "+method, "%s", n.server.Name)
-		n.powerLossTime = 0
 		if isPowerLoss(method) {
 			n.powerLossTime = clock.Now()
 		}
@@ -103,6 +104,21 @@ func (r *run) stopNodes(method string, nodes ...*node) {
 	}
 	for _, n := range nodes {
 		n.isPaused, n.impairedStep = false, r.stepIndex
+		r.updatePowerLoss(n, method)
+	}
+}
+
+// updatePowerLoss keeps an earlier power loss of n only if the process that has just stopped changed no file.
+func (r *run) updatePowerLoss(n *node, stopMethod string) {
+	if n.powerLossTime == 0 {
+		return
+	}
+	disk, err := n.server.ReadDisk()
+	r.requireSuccess(err)
+	if isPowerLoss(stopMethod) {
+		n.powerLossImage = disk
+	} else if !reflect.DeepEqual(disk, n.powerLossImage) {
+		n.powerLossTime, n.powerLossImage = 0, nil
 	}
 }
 
