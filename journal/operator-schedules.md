@@ -73,3 +73,9 @@ one former replica survives a restore. A canary is sent every 20 ms, so a shorte
 ## After the speed work
 
 Commit cd908b2, with batches, pacing and shorter timers, gave 0 violations in 500 further seeds and in 20 upgrades.
+
+Commit 94da39b, with prepared transactions and standby connections, gave 1 violation in 500 further seeds. In seed 91072 one replica was
+down, and the other two lost power 10 ms after a commit. One of them was started, killed 3 ms later, and then had its last sector zeroed. It
+formed a majority with the replica that had been down, and the change was lost. The third replica was running and had the entry, but had
+not stored its commit. That is the limit in log-end-mark.md, and a real loss. The oracle had forgotten the power loss because the last stop was a kill.
+It now keeps a power loss while later processes change no file. An independent review confirmed the diagnosis, and that nothing else is excused.
