@@ -159,16 +159,6 @@ func (s *State) GetNetworkByID(id uint64) *Network {
 	return nil
 }
 
-// GetPortByID is FindPort for a port of any network. It searches every network.
-func (s *State) GetPortByID(id uint64) *Port {
-	for networkID := range s.networksByID {
-		if port := s.FindPort(networkID, id); port != nil {
-			return port
-		}
-	}
-	return nil
-}
-
 // FindPort returns nil if the network has no such port.
 func (s *State) FindPort(networkID, portID uint64) *Port {
 	if network := s.networksByID[networkID]; network != nil {
