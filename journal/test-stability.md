@@ -63,3 +63,26 @@ once before and was attributed to load, which was the wrong guess. The log showe
 its detail, and `read: connection reset by peer` for the other. Linux reports a reset to one system call. After a heartbeat's write had
 received it, the read returned 0, and the replica counted the stream as closed deliberately. The defect was the product's. The connection now
 remembers a write's reset and reports it to the reader.
+
+## After the speed work
+
+The tests that came with standby connections, prepared transactions, flooding lanes and the new table store were read in the same way.
+All packages were then repeated for 45 minutes on eight cores, at load averages of 10 to 100, while the code was still changing.
+
+One run failed. `TestOnlyTenantTokensPayForTheHostsOfAWideNetwork` registered hosts at fixed addresses in 127.200.0.0/16, and the
+fixture's own host has an address in a random one of 254 blocks. The two collided when the fixture drew block 200.
+`TestSearchFindsNoRouteWithUnchargedWork` used the same helper. The addresses now come from the fixture's block.
+
+| Tests | Passed runs |
+| --- | --- |
+| Each unit package except `compiler` and `intent`, with `-race -shuffle on` | 14 to 18; 6 for `runner` |
+| `compiler`, `intent` | 6 each, and the fork and preparation tests of `intent` once with `-race` |
+| `controller`, `api`, `consensus`, `replica`, with stalls of 0.2 to 2.5 s injected into the consensus engine | 4 each |
+| `admission`, `enforcement` | 400 each |
+| The standby, stall and redirect tests of `agent`, which depend on backoff jitter | 300 |
+| The new tests with sockets in `reconciler`, `transport`, `replica`, `consensus`, with `-race` | 120, 40, 30, 30 |
+| `test/recovery`, `test/schedules`, `test/lab`, `test/faults` | 9, 9, 8, 7 |
+| Each other system test package | 5 or 6 |
+
+Some tests of `intent` now use a fork beside its origin, but `make test` runs that package without the race detector. In CI, only the
+tests of the packages above it, such as `replica` and `api`, check forks for data races.
