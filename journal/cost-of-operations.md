@@ -73,6 +73,6 @@ The figures above predate this section and `prepared-transactions.md`.
 | No global trees of ports, rules and tenants | With the first row, the reference state shrinks from 74 MiB to 67. Capturing a snapshot now visits every tenant: 1 ms instead of 0.1. |
 | Ports, rules, keys and archived fragments are encoded through reused messages | With a reused scope, 23 allocations for a usual change instead of 29 |
 | Idempotency keys and the history's archive are arrays without pointers | Not measured by itself |
-| Eight goroutines load ports and rules, one loads the keys, and all cores compile | See below |
+| Eight goroutines load ports and rules, one loads the keys, and all cores compile | The reference state loads and compiles in 188 ms, and in 848 after 1.1 million changes: one run on 32 cores. The serial version was not timed beside it. |
 
 The profile of a usual change is still flat, and consists of cache misses in maps and trees.
