@@ -50,3 +50,11 @@ A queue length in the switch's metrics would be more direct, but the lab's switc
 - The run with 5,475 packets and those with 250 switches were not analysed, so this cause is only presumed for them.
 - Each shard waits only for its own switches. Packets for a shard that has already stopped can still count as `lost`.
 - A switch counts an overflow of its scheduler queues as `overload`. The checker does not read that counter, and would report those packets as `lost`.
+
+## The soak
+
+`soak` at 94da39b (seed 311, 15,000 changes/s, 0.3% steal) failed `allowed_traffic` with 114,893 packets, while the switches used 15.7 of
+their 16 CPUs. All belong to one flow of 7,400 packets/s. Its transit time rose for 16 s to 15.8 s, no packet of the next 15 s arrived, and then all did.
+That matches a port's queue that overflows and admits nothing until it has drained. The switch counts such drops as `overload`, but the
+lab does not read that counter, so this cause is inferred. It is not fixed. Two questions are open: why that switch forwarded only a few
+thousand packets a second, and whether the queue should limit a frame's age rather than only its bytes.
