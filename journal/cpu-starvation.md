@@ -60,3 +60,6 @@ The row with the shipped settings, 10 s, one seed. The two variants with a pause
 | From 1 ms, for up to 180 ms | 1,328; 575; 745 | 1.4 s | 1.5; 0.6; 0.9 s | 0 | Up to 7.0% |
 
 Control work has no priority over packets. A load that saturates the CPUs even in full batches would still delay it.
+
+Three further seeds (901 to 903, 12 s) kept the time bounds, with a slowest change of 1.0 s and catch-up of 0.6 s.
+**Seed 902 failed `fail_static/allowed_traffic` with 3,887 violations.** Its history was not kept, and the cause is unknown.
