@@ -63,3 +63,7 @@ Control work has no priority over packets. A load that saturates the CPUs even i
 
 Three further seeds (901 to 903, 12 s) kept the time bounds, with a slowest change of 1.0 s and catch-up of 0.6 s.
 **Seed 902 failed `fail_static/allowed_traffic` with 3,887 violations.** Its history was not kept, and the cause is unknown.
+
+Seed 902 then failed both of its repetitions on another VM, at f2a6b09 and without steal. The first lost 107,906 allowed packets to counted socket
+overflows. The second lost 147,075 without one, although the lab now waits for queued packets, and its slowest change took 2.9 s. The slowest
+catch-ups were 1.9 and 1.6 s. So catch-up has held in every run since the changes above, and the loss of packets and the 2 s bound are not fixed.
