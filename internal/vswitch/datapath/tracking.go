@@ -76,6 +76,7 @@ func (w *worker) trackConnection(f *frame, result *flowcache.Result) conntrack.V
 	tracked.SourceTenantID, tracked.ICMPType = result.SourceTenantID, f.header.ICMPType
 	tracked.IsAllowed, tracked.IsReverseAllowed = result.Drop == flowtable.DropNone, result.IsReverseAllowed
 	tracked.IsToService, tracked.IsSourceLocal, tracked.IsMigrating = result.IsToService, !f.origin.IsTunnel, result.IsMigrating
+	tracked.IsDestinationMigrating = result.IsDestinationMigrating
 	if f.header.Protocol == packet.ProtocolTCP {
 		f.header.ParseTCP(f.data, &tracked.TCP)
 	}

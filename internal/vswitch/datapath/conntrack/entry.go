@@ -8,7 +8,9 @@ type Entry struct {
 	Key
 	ExpiresIn, Age   Seconds
 	IsReplied, IsCut bool
-	TCPState         TCPState
+	// IsProvisional means that the initiator may really be the responder: see isProvisional.
+	IsProvisional bool
+	TCPState      TCPState
 	// TCPOptions are those of the initiator and of the responder.
 	TCPOptions [2]TCPOptions
 	// If HasSYN, SYNEnd is the sequence number that follows the initiator's SYN. Entries of format 1 have none.
@@ -36,7 +38,7 @@ func (e *Entry) GetState() string {
 func (r *record) export(now Seconds) Entry {
 	return Entry{
 		Key: r.key, ExpiresIn: r.getExpiry() - now, Age: r.getAge(now),
-		IsReplied: r.flags.has(isReplied), IsCut: r.flags.has(isCut),
+		IsReplied: r.flags.has(isReplied), IsCut: r.flags.has(isCut), IsProvisional: r.flags.has(isProvisional),
 		TCPState: r.tcpState, TCPOptions: [2]TCPOptions{r.sides[initiator].options, r.sides[responder].options},
 		HasSYN: r.flags.has(hasSYN), SYNEnd: r.synEnd,
 	}
@@ -76,6 +78,11 @@ func (t *Table) Import(entry *Entry, source ImportSource, now Seconds) {
 	}
 	current := &s.records[index]
 	current.flags |= isReplicated
+	if !entry.IsProvisional {
+		current.flags &^= isProvisional
+	} else if current.getExpiry() == 0 {
+		current.flags |= isProvisional
+	}
 	isAdvanced := current.getExpiry() == 0 || entry.TCPState > current.tcpState ||
 		entry.TCPState == current.tcpState && entry.IsReplied && !current.flags.has(isReplied)
 	if isAdvanced {
@@ -108,6 +115,11 @@ func (r *record) isSupersededBy(entry *Entry, source ImportSource, now Seconds) 
 		return true
 	case entry.HasSYN != r.flags.has(hasSYN):
 		return entry.HasSYN // The other entry may have been created by a reply.
+	// A reply is no older than its request.
+	case r.flags.has(isProvisional) && !entry.IsProvisional && age <= entry.Age+ageTolerance:
+		return true
+	case entry.IsProvisional && !r.flags.has(isProvisional) && entry.Age <= age+ageTolerance:
+		return false
 	case !entry.HasSYN:
 		return source.IsEarlierHost
 	case max(age, entry.Age)-min(age, entry.Age) > ageTolerance:

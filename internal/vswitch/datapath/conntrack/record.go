@@ -60,6 +60,9 @@ const (
 	hasFIN
 	isSimultaneousOpen
 	expectsChallengeACK
+	// isProvisional means that a tunnel packet to a migrating port created the entry, and that the guest has not answered it
+	// here. If the guest runs on the other host, that packet may be a reply that overtook the entry of its request.
+	isProvisional
 )
 
 func (f recordFlags) has(flag recordFlags) bool { return f&flag != 0 }

@@ -17,8 +17,8 @@ type Packet struct {
 	// IsToService means that the ingress rule that allows the packet names destination ports.
 	IsToService   bool
 	IsSourceLocal bool
-	// IsMigrating means that either port has two bindings.
-	IsMigrating bool
+	// IsMigrating means that either port has two bindings, and IsDestinationMigrating that the destination has.
+	IsMigrating, IsDestinationMigrating bool
 	// PreviousHint is 0, or the RecordHint of an earlier packet with the same Key. It saves the read of the hash bucket.
 	PreviousHint uint32
 	// RecordHint is set by Track, for Prefetch. It is 0 if the packet found no entry.
@@ -95,6 +95,9 @@ func (s *shard) track(p *Packet, hash uint32, now Seconds) (verdict Verdict, cha
 		current.flags |= isReplicated
 	}
 	previous := current.getProgress(sender)
+	if previous.isProvisional && sender == responder && p.IsSourceLocal {
+		current.flags &^= isProvisional
+	}
 	switch {
 	case !isConnectionAllowed:
 		verdict = s.trackCutPacket(index, p, sender, now)
@@ -160,6 +163,8 @@ func (s *shard) beginConnection(p *Packet, hash uint32, now Seconds) (Verdict, r
 	}
 	if created := &s.records[index]; created.isTCP() {
 		created.beginTCP(&p.TCP)
+	} else if p.IsDestinationMigrating && !p.IsSourceLocal {
+		created.flags |= isProvisional
 	}
 	s.refresh(index, now)
 	return Allowed, index
@@ -213,16 +218,17 @@ func (r *record) recordSender(sender role) {
 
 // progress has the fields of a record whose changes are replicated.
 type progress struct {
-	synEnd               uint32
-	tcpState             TCPState
-	isReplied, hasWindow bool
+	synEnd                              uint32
+	tcpState                            TCPState
+	isReplied, hasWindow, isProvisional bool
 }
 
 func (r *record) getProgress(sender role) progress {
 	if !r.isTCP() {
-		return progress{isReplied: r.flags.has(isReplied)} // synEnd is in a cache line that Prefetch does not load.
+		// synEnd is in a cache line that Prefetch does not load.
+		return progress{isReplied: r.flags.has(isReplied), isProvisional: r.flags.has(isProvisional)}
 	}
-	return progress{r.synEnd, r.tcpState, r.flags.has(isReplied), r.sides[sender].maxWindow != 0}
+	return progress{r.synEnd, r.tcpState, r.flags.has(isReplied), r.sides[sender].maxWindow != 0, false}
 }
 
 // ExtendSegment records that the last TCP segment in the direction of key continues up to sequence number end,

@@ -47,9 +47,9 @@ type update struct {
 	isFromGuest bool
 }
 
-// listFlags returns the bits of the flags byte, from the lowest.
-func (u *update) listFlags() [4]*bool {
-	return [...]*bool{&u.IsReplied, &u.IsCut, &u.HasSYN, &u.isFromGuest}
+// listFlags returns the bits of the flags byte, from the lowest. A switch ignores the bits that it does not know.
+func (u *update) listFlags() [5]*bool {
+	return [...]*bool{&u.IsReplied, &u.IsCut, &u.HasSYN, &u.isFromGuest, &u.IsProvisional}
 }
 
 type message struct {

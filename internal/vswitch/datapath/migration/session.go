@@ -140,7 +140,10 @@ func (s *session) stopMirroring() {
 }
 
 func (s *session) startPull(isPeerEarlier bool) {
-	s.importsEntries, s.isPulling, s.hasPulled, s.isPeerEarlier = true, true, true, isPeerEarlier
+	if !s.isMirroring { // The two hosts of a migration must agree on which is earlier.
+		s.isPeerEarlier = isPeerEarlier
+	}
+	s.importsEntries, s.isPulling, s.hasPulled = true, true, true
 	s.hasPullProgress, s.isRequested, s.hasLostMirroredPort = false, false, false
 	s.scheduleEnd(pullTimeout)
 	s.replicator.running.Go(s.requestEntries)
