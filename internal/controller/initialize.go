@@ -36,9 +36,12 @@ func Initialize(directory string, settings Settings, credentials ClusterCredenti
 		return fmt.Errorf("the administrator token has %d characters, expected at least %d", len(credentials.Token), minTokenLength)
 	}
 	if credentials.Authority == nil {
-		if credentials.Authority, err = pki.NewAuthority(); err != nil {
-			return err
-		}
+		credentials.Authority, err = pki.NewAuthority()
+	} else {
+		credentials.Authority, err = credentials.Authority.AssignClusterID()
+	}
+	if err != nil {
+		return err
 	}
 	return createCluster(directory, settings, newCluster{
 		ClusterCredentials: credentials, tokenName: initialTokenName, state: intent.NewState(),

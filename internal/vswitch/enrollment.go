@@ -2,7 +2,6 @@ package vswitch
 
 import (
 	"context"
-	"crypto/x509"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -49,13 +48,7 @@ func loadHostCredentials(directory string) (*pki.Credentials, error) {
 	if role := credentials.Identity().Role; role != pki.RoleHost {
 		return nil, fmt.Errorf("%w: the certificate in %s has role %q, expected %q", errNotAHost, directory, role, pki.RoleHost)
 	}
-	certificate := credentials.GetCertificate()
-	_, err = certificate.Verify(x509.VerifyOptions{
-		Roots:       credentials.NewClientConfig().RootCAs,
-		CurrentTime: certificate.NotAfter, // Expiry is not damage.
-		KeyUsages:   []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
-	})
-	if err != nil {
+	if err := credentials.CheckIssuer(); err != nil {
 		return nil, fmt.Errorf("verify %s with %s in %s: %w", pki.NodeFileName, pki.AuthorityFileName, directory, err)
 	}
 	return credentials, nil

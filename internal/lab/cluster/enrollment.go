@@ -23,7 +23,7 @@ func (cluster *Cluster) addSwitches(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("register hosts: %w", err)
 	}
-	authority, err := pki.LoadAuthority(cluster.getSecretDirectory())
+	authority, err := cluster.shareAuthority(ctx)
 	if err != nil {
 		return err
 	}

@@ -58,3 +58,20 @@ func (cluster *Cluster) loadOrCreateSecrets() (secrets, error) {
 	}
 	return secrets{AuthorityPEM: authority.CertificatePEM(), AuthorityKeyPEM: authority.KeyPEM(), Token: token}, nil
 }
+
+// shareAuthority returns the authority of the first replica, which has the cluster id that init assigned.
+func (cluster *Cluster) shareAuthority(ctx context.Context) (*pki.Authority, error) {
+	const topic = "authority"
+	if !cluster.Replicas[0].IsLocal {
+		shared, err := topiclog.Receive[secrets](ctx, cluster.config.TopicLog, topic)
+		if err != nil {
+			return nil, err
+		}
+		return pki.ParseAuthority(shared.AuthorityPEM, shared.AuthorityKeyPEM)
+	}
+	authority, err := pki.LoadAuthority(cluster.Replicas[0].DataDirectory)
+	if err != nil {
+		return nil, err
+	}
+	return authority, cluster.config.TopicLog.Publish(topic, secrets{AuthorityPEM: authority.CertificatePEM(), AuthorityKeyPEM: authority.KeyPEM()})
+}

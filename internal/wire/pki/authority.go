@@ -1,6 +1,7 @@
 package pki
 
 import (
+	"bytes"
 	"cmp"
 	"crypto/ecdsa"
 	"crypto/hmac"
@@ -35,6 +36,7 @@ type Authority struct {
 	keyScalar      []byte
 	certificatePEM []byte
 	keyPEM         []byte
+	clusterID      string
 }
 
 // Subject describes a certificate to issue.
@@ -79,13 +81,28 @@ func ParseAuthority(certificatePEM, keyPEM []byte) (*Authority, error) {
 	if err != nil {
 		return nil, fmt.Errorf("parse authority: %w", err)
 	}
-	return &Authority{certificate: pair.Leaf, key: key, keyScalar: keyScalar, certificatePEM: certificatePEM, keyPEM: keyPEM}, nil
+	if err := checkSelfSignature(pair.Leaf); err != nil {
+		return nil, fmt.Errorf("parse authority: %s is damaged: %w", AuthorityFileName, err)
+	}
+	return &Authority{
+		certificate: pair.Leaf, key: key, keyScalar: keyScalar,
+		certificatePEM: certificatePEM, keyPEM: keyPEM, clusterID: parseClusterID(keyPEM),
+	}, nil
+}
+
+// checkSelfSignature accepts any intermediate CA, whose issuer's key is unknown.
+func checkSelfSignature(certificate *x509.Certificate) error {
+	hasOtherIssuerKey := len(certificate.AuthorityKeyId) > 0 && !bytes.Equal(certificate.AuthorityKeyId, certificate.SubjectKeyId)
+	if hasOtherIssuerKey || !bytes.Equal(certificate.RawIssuer, certificate.RawSubject) {
+		return nil
+	}
+	return certificate.CheckSignature(certificate.SignatureAlgorithm, certificate.RawTBSCertificate, certificate.Signature)
 }
 
 // CertificatePEM returns the certificate that nodes and API clients trust.
 func (authority *Authority) CertificatePEM() []byte { return authority.certificatePEM }
 
-// KeyPEM returns the authority's private key.
+// KeyPEM returns the authority's private key and its cluster id, if any.
 func (authority *Authority) KeyPEM() []byte { return authority.keyPEM }
 
 // DeriveSecret returns a 32-byte secret for purpose that is equal on all replicas.
@@ -105,7 +122,11 @@ func (authority *Authority) SignRequest(requestPEM []byte, subject Subject) (cer
 	if _, err := parseIdentity(template); err != nil {
 		return nil, err
 	}
-	certificate, err := x509.CreateCertificate(rand.Reader, template, authority.certificate, request.PublicKey, authority.key)
+	if template.NotAfter.After(authority.certificate.NotAfter) {
+		template.NotAfter = authority.certificate.NotAfter // The certificate is unusable from then on, and its expiry is monitored.
+	}
+	parent := authority.addClusterID(template, subject.Role)
+	certificate, err := x509.CreateCertificate(rand.Reader, template, parent, request.PublicKey, authority.key)
 	if err != nil {
 		return nil, fmt.Errorf("sign certificate of %s %q: %w", subject.Role, subject.Name, err)
 	}
@@ -118,8 +139,17 @@ func (authority *Authority) CheckCredentials(credentials *Credentials, expected 
 	if actual := credentials.identity; actual != expected {
 		return fmt.Errorf("%s belongs to %s %q, expected %s %q", path, actual.Role, actual.Name, expected.Role, expected.Name)
 	}
-	if err := credentials.GetCertificate().CheckSignatureFrom(authority.certificate); err != nil {
+	certificate, issuer := credentials.GetCertificate(), authority.certificate
+	if err := certificate.CheckSignatureFrom(issuer); err != nil {
 		return fmt.Errorf("%s is damaged or belongs to another cluster: %w", path, err)
+	}
+	// The signed certificate has a copy of what the authority puts into others.
+	if !bytes.Equal(certificate.RawIssuer, issuer.RawSubject) || !bytes.Equal(certificate.AuthorityKeyId, issuer.SubjectKeyId) {
+		return fmt.Errorf("%s is damaged: it has subject %q and key identifier %x, but %s was issued by %q and %x",
+			AuthorityFileName, issuer.Subject, issuer.SubjectKeyId, path, certificate.Issuer, certificate.AuthorityKeyId)
+	}
+	if err := checkClusterID(certificate, authority.clusterID); err != nil {
+		return fmt.Errorf("%s is damaged or %s belongs to another cluster: %w", AuthorityKeyFileName, path, err)
 	}
 	return nil
 }

@@ -1,8 +1,10 @@
 package pki
 
 import (
+	"cmp"
 	"crypto/tls"
 	"crypto/x509"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -17,6 +19,7 @@ import (
 type Credentials struct {
 	directory string
 	identity  Identity
+	clusterID string
 	roots     *x509.CertPool
 	current   atomic.Pointer[tls.Certificate]
 }
@@ -41,7 +44,7 @@ func LoadCredentials(directory string) (*Credentials, error) {
 	if err != nil {
 		return nil, fmt.Errorf("load credentials from %s: %w", nodePath, err)
 	}
-	credentials := &Credentials{directory: directory, identity: identity, roots: roots}
+	credentials := &Credentials{directory: directory, identity: identity, clusterID: getClusterID(pair.Leaf), roots: roots}
 	credentials.current.Store(&pair)
 	return credentials, nil
 }
@@ -84,6 +87,17 @@ func (credentials *Credentials) verifyCertificate(certificate *x509.Certificate,
 		CurrentTime: now,
 		KeyUsages:   []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
 	})
+	return cmp.Or(err, checkClusterID(certificate, credentials.clusterID))
+}
+
+// CheckIssuer returns an error unless the trusted authority has signed the node's certificate. Either may have expired.
+func (credentials *Credentials) CheckIssuer() error {
+	certificate := credentials.GetCertificate()
+	err := credentials.verifyCertificate(certificate, certificate.NotAfter)
+	// At that time only the authority can have expired, which package x509 reports after it has verified the signature.
+	if invalid, ok := errors.AsType[x509.CertificateInvalidError](err); ok && invalid.Reason == x509.Expired && invalid.Cert != certificate {
+		return nil
+	}
 	return err
 }
 
@@ -92,6 +106,9 @@ func (credentials *Credentials) NewClientConfig() *tls.Config {
 	config := newBaseConfig()
 	config.RootCAs = credentials.roots
 	config.ServerName = ServerName
+	config.VerifyConnection = func(state tls.ConnectionState) error {
+		return checkClusterID(state.PeerCertificates[0], credentials.clusterID)
+	}
 	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
 		return credentials.current.Load(), nil
 	}
