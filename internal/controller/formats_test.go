@@ -2,6 +2,7 @@ package controller_test
 
 import (
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -15,31 +16,35 @@ import (
 	"norvale.example/fabric/internal/wire/pki"
 )
 
-func assertListMatchesFixture[Item any](t *testing.T, path string, actual []Item, err error) {
+func assertListMatchesFixture[Item any](t *testing.T, formatVersion int, path string, actual []Item, err error) {
 	t.Helper()
 	require.NoError(t, err)
-	fixtures.AssertIncludes(t, fixtures.ReadResponse[client.List[any]](t, 1, path).Items, actual, path)
+	fixtures.AssertIncludes(t, fixtures.ReadResponse[client.List[any]](t, formatVersion, path).Items, actual, path)
 }
 
-func assertResourcesMatchFixture(t *testing.T, api *client.Client) {
+func assertResourcesMatchFixture(t *testing.T, formatVersion int, api *client.Client) {
 	for _, tenant := range []string{"acme", "globex"} {
-		expected := fixtures.ReadResponse[map[string]any](t, 1, "/v1/tenants/"+tenant+"/policy")
+		expected := fixtures.ReadResponse[map[string]any](t, formatVersion, "/v1/tenants/"+tenant+"/policy")
 		delete(expected, "version") // A restore advances it.
 		actual, err := api.GetPolicy(t.Context(), tenant)
 		require.NoError(t, err)
 		fixtures.AssertIncludes(t, expected, actual, tenant)
 		groups, err := api.ListGroups(t.Context(), tenant)
-		assertListMatchesFixture(t, "/v1/tenants/"+tenant+"/groups", groups, err)
+		assertListMatchesFixture(t, formatVersion, "/v1/tenants/"+tenant+"/groups", groups, err)
 	}
 	tenants, err := api.ListTenants(t.Context())
-	assertListMatchesFixture(t, "/v1/tenants", tenants, err)
+	assertListMatchesFixture(t, formatVersion, "/v1/tenants", tenants, err)
 	hosts, err := api.ListHosts(t.Context())
 	require.NoError(t, err)
-	fixtures.AssertIncludes(t, fixtures.ReadResponse[client.List[client.Host]](t, 1, "/v1/hosts").Items, hosts, "hosts")
+	fixtures.AssertIncludes(t, fixtures.ReadResponse[client.List[client.Host]](t, formatVersion, "/v1/hosts").Items, hosts, "hosts")
 }
 
-func TestReplicaDirectoryOfFormatVersion1(t *testing.T) {
-	directory := filepath.Join(fixtures.ExtractFiles(t, 1), "replica")
+func TestReplicaDirectoryOfEachRelease(t *testing.T) {
+	fixtures.RunForEachVersion(t, checkReleasedReplicaDirectory)
+}
+
+func checkReleasedReplicaDirectory(t *testing.T, formatVersion int) {
+	directory := filepath.Join(fixtures.ExtractFiles(t, formatVersion), "replica")
 	api := controllertest.StartFromDirectory(t, directory, fixtures.AdministratorToken, func(settings controller.Settings) {
 		// The replica moves to the address that this test has reserved.
 		settingsPath := filepath.Join(directory, controller.SettingsFileName)
@@ -58,16 +63,18 @@ func TestReplicaDirectoryOfFormatVersion1(t *testing.T) {
 		require.NoError(t, controller.AcceptCopy(directory))
 	}).Client
 
-	assertResourcesMatchFixture(t, api)
+	assertResourcesMatchFixture(t, formatVersion, api)
 	tokens, err := api.ListTokens(t.Context())
-	assertListMatchesFixture(t, "/v1/tokens", tokens, err)
+	assertListMatchesFixture(t, formatVersion, "/v1/tokens", tokens, err)
 	history, err := api.ListHistory(t.Context(), client.HistoryOptions{})
-	assertListMatchesFixture(t, "/v1/history", history, err)
+	assertListMatchesFixture(t, formatVersion, "/v1/history", history, err)
 
 	repeatTransaction := func(key string) (client.TransactionResult, error) {
-		operations := fixtures.ReadInput[client.Transaction](t, key).Operations
+		operations := fixtures.ReadInput[client.Transaction](t, formatVersion, key).Operations
 		return api.CommitWithOptions(t.Context(), operations, client.CommitOptions{IdempotencyKey: key})
 	}
+	// From format version 2, a switch's first connection commits its host's attributes.
+	history = slices.DeleteFunc(history, func(entry client.HistoryEntry) bool { return len(entry.Operations) == 1 })
 	for index, key := range []string{"in-snapshot", "in-log"} {
 		result, err := repeatTransaction(key)
 		require.NoError(t, err)
@@ -80,14 +87,18 @@ func TestReplicaDirectoryOfFormatVersion1(t *testing.T) {
 	assert.Equal(t, "revoked", problem.ConflictsWith)
 }
 
-func TestBackupOfFormatVersion1(t *testing.T) {
+func TestBackupOfEachRelease(t *testing.T) {
+	fixtures.RunForEachVersion(t, checkReleasedBackup)
+}
+
+func checkReleasedBackup(t *testing.T, formatVersion int) {
 	directory := t.TempDir()
 	cluster := controllertest.StartFromDirectory(t, directory, fixtures.AdministratorToken, func(settings controller.Settings) {
-		_, err := controller.Restore(directory, settings, filepath.Join(fixtures.ExtractFiles(t, 1), "backup"))
+		_, err := controller.Restore(directory, settings, filepath.Join(fixtures.ExtractFiles(t, formatVersion), "backup"))
 		require.NoError(t, err)
 	})
-	assertResourcesMatchFixture(t, cluster.Client)
+	assertResourcesMatchFixture(t, formatVersion, cluster.Client)
 	status, err := cluster.Client.GetStatus(t.Context())
 	require.NoError(t, err)
-	assert.Equal(t, 1, status.FeatureLevel)
+	assert.Equal(t, formatVersion, status.FeatureLevel)
 }

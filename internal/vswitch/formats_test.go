@@ -11,8 +11,12 @@ import (
 	"norvale.example/fabric/internal/wire/pki"
 )
 
-func TestCredentialsOfFormatVersion1(t *testing.T) {
-	directory := filepath.Join(fixtures.ExtractFiles(t, 1), "switch", "credentials")
+func TestCredentialsOfEachRelease(t *testing.T) {
+	fixtures.RunForEachVersion(t, checkReleasedCredentials)
+}
+
+func checkReleasedCredentials(t *testing.T, formatVersion int) {
+	directory := filepath.Join(fixtures.ExtractFiles(t, formatVersion), "switch", "credentials")
 	credentials, err := pki.LoadCredentials(directory)
 	require.NoError(t, err)
 	assert.Equal(t, pki.Identity{Role: pki.RoleHost, Name: "host-1", ID: 2}, credentials.Identity())

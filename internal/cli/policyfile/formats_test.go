@@ -21,15 +21,19 @@ type storedPolicy struct {
 
 func (s storedPolicy) GetPolicy(context.Context, string) (client.Policy, error) { return s.policy, nil }
 
-func TestExportOfFormatVersion1(t *testing.T) {
-	file, err := os.Open(filepath.Join(fixtures.ExtractFiles(t, 1), "acme.yaml"))
+func TestExportOfEachRelease(t *testing.T) {
+	fixtures.RunForEachVersion(t, checkReleasedExport)
+}
+
+func checkReleasedExport(t *testing.T, formatVersion int) {
+	file, err := os.Open(filepath.Join(fixtures.ExtractFiles(t, formatVersion), "acme.yaml"))
 	require.NoError(t, err)
 	defer file.Close()
 	var set Set
 	require.NoError(t, set.AddFile("acme.yaml", file))
 	require.Len(t, set.Policies, 1)
 
-	cluster := storedPolicy{policy: fixtures.ReadResponse[client.Policy](t, 1, "/v1/tenants/acme/policy")}
+	cluster := storedPolicy{policy: fixtures.ReadResponse[client.Policy](t, formatVersion, "/v1/tenants/acme/policy")}
 	plan, err := set.BuildPlan(t.Context(), cluster, Options{Prune: true, IsAdministrator: true, MovePorts: true})
 	require.NoError(t, err)
 	assert.Empty(t, plan.Changes, "difference between the export and the state that it was made from")

@@ -20,7 +20,7 @@ import (
 
 // scripts/write-level1-trace compiles this file in the release of feature level 1, so it uses only what both have.
 
-var traceOutputPath = flag.String("trace-output", "", "write the trace of feature level 1 to this file")
+var traceOutputPath = flag.String("trace-output", "", "write the trace of the selected test to this file")
 
 // In these templates, <a|b> chooses one alternative, and $X stands for an entry of traceMacros.
 var traceTemplates = strings.Split(`"type":"host_<create|enroll|enroll|update>","name":"$H","tunnel_address":"$U"<|,"rack":"r">
@@ -55,7 +55,11 @@ var traceMacros = strings.NewReplacer(
 var traceChoice = regexp.MustCompile(`<[^<>]*>`)
 
 func generateTraceOperation(random *rand.Rand) string {
-	text := traceMacros.Replace(traceTemplates[random.IntN(len(traceTemplates))])
+	return expandRandomTemplate(random, traceTemplates)
+}
+
+func expandRandomTemplate(random *rand.Rand, templates []string) string {
+	text := traceMacros.Replace(templates[random.IntN(len(templates))])
 	if random.IntN(20) == 0 {
 		text += `,"expected_<id|version>":<0|3>`
 	}
@@ -150,11 +154,15 @@ func TestLevel1ResultsAndSnapshotsEqualThoseOfItsRelease(t *testing.T) {
 		}
 		fmt.Fprintf(&actual, "seed=%d version=%d sha256=%x\n", seed, state.Version(), trace.Sum(nil))
 	}
+	requireRecordedTrace(t, "testdata/level1-trace.txt", actual.String())
+}
+
+func requireRecordedTrace(t *testing.T, path, actual string) {
 	if *traceOutputPath != "" {
-		require.NoError(t, os.WriteFile(*traceOutputPath, []byte(actual.String()), 0o644))
+		require.NoError(t, os.WriteFile(*traceOutputPath, []byte(actual), 0o644))
 		return
 	}
-	expected, err := os.ReadFile("testdata/level1-trace.txt")
+	expected, err := os.ReadFile(path)
 	require.NoError(t, err)
-	require.Equal(t, string(expected), actual.String())
+	require.Equal(t, string(expected), actual)
 }

@@ -13,9 +13,13 @@ import (
 	"norvale.example/fabric/internal/testutil/fixtures"
 )
 
-func TestTableStoreOfFormatVersion1(t *testing.T) {
+func TestTableStoreOfEachRelease(t *testing.T) {
+	fixtures.RunForEachVersion(t, checkReleasedTableStore)
+}
+
+func checkReleasedTableStore(t *testing.T, formatVersion int) {
 	const clusterIDOffset, identityOffset, hostID = 24, 40, 2
-	path := filepath.Join(fixtures.ExtractFiles(t, 1), "switch", "state", FileName)
+	path := filepath.Join(fixtures.ExtractFiles(t, formatVersion), "switch", "state", FileName)
 	contents, err := os.ReadFile(path)
 	require.NoError(t, err)
 	store, err := Open(filepath.Dir(path), Owner{ClusterID: binary.LittleEndian.Uint64(contents[clusterIDOffset:]), HostID: hostID})
@@ -34,7 +38,7 @@ func TestTableStoreOfFormatVersion1(t *testing.T) {
 
 	state, err := store.Load()
 	require.NoError(t, err)
-	assert.Len(t, state.Witness, 41)
+	assert.Len(t, state.Witness, map[int]int{1: 41, 2: 57}[formatVersion])
 	actual := client.HostTable{Version: state.Table.Version(), Digest: state.Table.Digest().String()}
 	for segment := range state.Table.Segments() {
 		for entry := range segment.All() {
@@ -46,7 +50,7 @@ func TestTableStoreOfFormatVersion1(t *testing.T) {
 			})
 		}
 	}
-	expected := fixtures.ReadResponse[client.HostTable](t, 1, "/v1/hosts/host-1/table")
+	expected := fixtures.ReadResponse[client.HostTable](t, formatVersion, "/v1/hosts/host-1/table")
 	for index := range expected.Entries {
 		expected.Entries[index].Network = "" // Only the controller knows the name.
 	}

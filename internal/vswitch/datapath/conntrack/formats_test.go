@@ -1,6 +1,7 @@
 package conntrack
 
 import (
+	"encoding/binary"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -12,8 +13,12 @@ import (
 	"norvale.example/fabric/internal/testutil/fixtures"
 )
 
-func TestConnectionFileOfFormatVersion1(t *testing.T) {
-	path := filepath.Join(fixtures.ExtractFiles(t, 1), "switch", "connections")
+func TestConnectionFileOfEachRelease(t *testing.T) {
+	fixtures.RunForEachVersion(t, checkReleasedConnectionFile)
+}
+
+func checkReleasedConnectionFile(t *testing.T, formatVersion int) {
+	path := filepath.Join(fixtures.ExtractFiles(t, formatVersion), "switch", "connections")
 	contents, err := os.ReadFile(path)
 	require.NoError(t, err)
 	// Open resets the file of another boot.
@@ -22,7 +27,11 @@ func TestConnectionFileOfFormatVersion1(t *testing.T) {
 	copy(contents[len("fabric-conntrack 1 "):], bootID)
 	require.NoError(t, os.WriteFile(path, contents, 0o600))
 
-	table := Open(Config{Path: path, Capacity: 2048, PortLimit: 2048})
+	var clusterID uint64
+	if formatVersion >= 2 {
+		clusterID = binary.BigEndian.Uint64(contents[len("fabric-conntrack 2 ")+len(bootID):])
+	}
+	table := Open(Config{Path: path, ClusterID: clusterID, Capacity: 2048, PortLimit: 2048})
 	require.NoError(t, table.CheckFile())
 	defer table.Close()
 	var actual []string
