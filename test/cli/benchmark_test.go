@@ -49,7 +49,7 @@ host decommission spare
 token create reader --role read-only
 token list
 token revoke reader
-feature-level set 2
+feature-level set 3
 enforcement 5
 enforcement
 trace port-0 10.0.0.9 --destination-port 443

@@ -40,7 +40,10 @@ func (t *BatchTransaction) getCommand(entry *Command) *Command {
 	if t.command != nil {
 		return t.command
 	}
-	return &Command{Actor: entry.Actor, Time: entry.Time, Operations: t.Operations, encodedBody: t.encoded}
+	return &Command{
+		Actor: entry.Actor, Time: entry.Time, Operations: t.Operations,
+		encodedBody: t.encoded, loggedFormatVersion: entry.loggedFormatVersion,
+	}
 }
 
 type batchTransactionBody struct {

@@ -12,7 +12,7 @@ import (
 	"norvale.example/fabric/client"
 )
 
-const maxCommandFormatVersion = 2
+const maxCommandFormatVersion = MaxFeatureLevel
 
 // A Command is one entry of the replicated log: a transaction, a Prune, an Observation, a Reservation, a new session or a Batch.
 type Command struct {
@@ -30,6 +30,8 @@ type Command struct {
 	encodedBody []byte       // Set by DecodeCommand.
 	bodyHash    uint64       // Set by DecodeCommand if there is an IdempotencyKey.
 	preparation *preparation // Set by Prepare.
+
+	loggedFormatVersion uint64 // Set by DecodeCommand.
 }
 
 // commandBody is the part of a command that is equal in all retries of a request.
@@ -77,13 +79,16 @@ func (c *Command) Encode(featureLevel int) ([]byte, error) {
 
 func decodeHeader(data []byte) (command *Command, body []byte, err error) {
 	reader := fieldReader{data: data}
-	if formatVersion := reader.readNumber(); formatVersion < 1 || formatVersion > maxCommandFormatVersion {
+	formatVersion := reader.readNumber()
+	if formatVersion < 1 || formatVersion > maxCommandFormatVersion {
 		return nil, nil, fmt.Errorf("format version %d, expected 1 to %d", formatVersion, maxCommandFormatVersion)
 	}
 	command = &Command{
 		Actor:          Actor{TokenID: reader.readNumber(), Role: reader.readString()},
 		Time:           time.UnixMilli(int64(reader.readNumber())),
 		IdempotencyKey: reader.readString(),
+
+		loggedFormatVersion: formatVersion,
 	}
 	if reader.failed {
 		return nil, nil, errors.New("truncated header")

@@ -3,7 +3,6 @@ package intent
 import (
 	"cmp"
 	"fmt"
-	"slices"
 
 	"norvale.example/fabric/client"
 )
@@ -14,8 +13,9 @@ import (
 const (
 	Level1 = 1
 	Level2 = 2
+	Level3 = 3
 	// MaxFeatureLevel is the highest feature level that this release implements.
-	MaxFeatureLevel = Level2
+	MaxFeatureLevel = Level3
 )
 
 // HasLevel reports whether the committed feature level is at least level.
@@ -105,11 +105,15 @@ func newLevelError(field, feature string, requiredLevel, featureLevel int) *Erro
 // the new format, on which a replica of the previous release stops. That replica would reject a raise that
 // it can decode, continue, and number the later versions differently.
 func (c *Command) getFormatVersion(featureLevel int) uint64 {
-	raisesLevel := func(operation client.Operation) bool {
-		return operation.Type == client.OperationFeatureLevelSet && operation.FeatureLevel == Level2
+	maxLevel := MaxFeatureLevel
+	if c.loggedFormatVersion != 0 {
+		// The release that logged the command rejected a higher level. An entry of format 1 may raise to Level2.
+		maxLevel = max(Level2, int(c.loggedFormatVersion))
 	}
-	if featureLevel >= Level2 || c.Actor.Role == client.RoleAdministrator && slices.ContainsFunc(c.Operations, raisesLevel) {
-		return 2
+	for index := 0; index < len(c.Operations) && featureLevel < maxLevel && c.Actor.Role == client.RoleAdministrator; index++ {
+		if operation := &c.Operations[index]; operation.Type == client.OperationFeatureLevelSet && operation.FeatureLevel <= maxLevel {
+			featureLevel = max(featureLevel, operation.FeatureLevel)
+		}
 	}
-	return 1
+	return uint64(featureLevel)
 }

@@ -105,3 +105,25 @@ func TestStateAfterRaiseDoesNotDependOnRestarts(t *testing.T) {
 		require.Equal(t, encodeSnapshot(t, running.Snapshot()), encodeSnapshot(t, restarted.Snapshot()))
 	})
 }
+
+func TestRaiseToLevel3(t *testing.T) {
+	const raiseToLevel3 = `type: feature_level_set, feature_level: 3`
+	for _, level := range []int{Level1, Level2} {
+		f := newFixtureAtLevel(t, level)
+		first := f.commitWithKey("before", regroupPort)
+		encoded, err := (&Command{Actor: SystemActor, Operations: f.newCommand("", raiseToLevel3).Operations}).Encode(level)
+		require.NoError(t, err)
+		require.EqualValues(t, Level3, encoded[0], "the format that stops the earlier releases")
+
+		encoded[0] = byte(level)
+		loggedByEarlierRelease, err := DecodeCommand(encoded)
+		require.NoError(t, err)
+		_, err = f.Apply(loggedByEarlierRelease)
+		require.Contains(t, requireCode(t, CodeInvalid, err).Message, fmt.Sprintf("expected %d to %d", level, level))
+
+		f.commit(raiseToLevel3)
+		f.State = reloadState(t, f.State)
+		require.Equal(t, Level3, f.FeatureLevel())
+		require.Equal(t, Result{Version: first.Version}, f.commitWithKey("before", regroupPort))
+	}
+}

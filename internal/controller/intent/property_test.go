@@ -135,7 +135,7 @@ func TestDecodersRefuseUnknownFormats(t *testing.T) {
 	require.ErrorContains(t, err, "labels")
 	command[0]++
 	_, err = DecodeCommand(command)
-	require.ErrorContains(t, err, "format version 3, expected 1 to 2")
+	require.ErrorContains(t, err, "format version 4, expected 1 to 3")
 }
 
 func FuzzApplyCommand(f *testing.F) {
