@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
 	"net/http/httptrace"
 	"strconv"
@@ -91,6 +92,7 @@ func (a *attempt) newHTTPRequest(ctx context.Context, reportProgress func()) (*h
 		return nil, err
 	}
 	httpRequest.URL.RawQuery = a.query.Encode()
+	maps.Copy(httpRequest.Header, a.header)
 	httpRequest.Header.Set("Authorization", a.authorization)
 	if a.idempotencyKey != "" {
 		httpRequest.Header.Set("Idempotency-Key", a.idempotencyKey)

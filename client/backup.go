@@ -3,11 +3,17 @@ package client
 import (
 	"cmp"
 	"context"
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/hex"
 	"fmt"
 	"io"
 	"net/http"
+	"os"
+	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 )
 
@@ -19,6 +25,19 @@ type SnapshotOptions struct {
 	// Stale accepts the state of a replica that has no quorum. It may lack the latest versions.
 	// The client must run on that replica's machine.
 	Stale bool
+	// DataDirectory is that replica's data directory, which the client must be able to read for Stale.
+	// Empty means $FABRIC_DATA_DIRECTORY, or else /var/lib/fabric-controller.
+	DataDirectory string
+}
+
+// DirectoryProofHeader carries the result of ComputeDirectoryProof in a request for a stale backup.
+const DirectoryProofHeader = "Fabric-Directory-Proof"
+
+// ComputeDirectoryProof shows that the holder of token can read ca-key.pem, whose content is authorityKeyFile.
+func ComputeDirectoryProof(authorityKeyFile []byte, token string) string {
+	mac := hmac.New(sha256.New, []byte(token))
+	mac.Write(authorityKeyFile)
+	return hex.EncodeToString(mac.Sum(nil))
 }
 
 // A RestoreReport describes the latest restore from a backup.
@@ -86,6 +105,14 @@ type FenceResult struct {
 func (c *Client) DownloadSnapshot(ctx context.Context, destination io.Writer, options SnapshotOptions) error {
 	r := request{path: buildPath("snapshot"), streaming: true}
 	r.setParameter("stale", strconv.FormatBool(options.Stale))
+	var proofErr error // A replica with a quorum needs no proof.
+	if options.Stale {
+		directory := cmp.Or(options.DataDirectory, os.Getenv("FABRIC_DATA_DIRECTORY"), "/var/lib/fabric-controller")
+		var keyFile []byte
+		if keyFile, proofErr = os.ReadFile(filepath.Join(directory, "ca-key.pem")); proofErr == nil {
+			r.header = http.Header{DirectoryProofHeader: {ComputeDirectoryProof(keyFile, strings.TrimSpace(c.config.Token))}}
+		}
+	}
 	// A retry would append to the partial copy, so an error in the body is kept from send.
 	var copyErr error
 	err := c.send(ctx, r, func(body io.Reader) error {
@@ -94,6 +121,9 @@ func (c *Client) DownloadSnapshot(ctx context.Context, destination io.Writer, op
 	})
 	if copyErr != nil {
 		return fmt.Errorf("download snapshot: %w", copyErr)
+	}
+	if proofErr != nil && HasStatus(err, http.StatusForbidden) {
+		return fmt.Errorf("%w; %w", err, proofErr)
 	}
 	return err
 }
@@ -104,6 +134,22 @@ func (c *Client) GetRestoreReport(ctx context.Context) (RestoreReport, error) {
 }
 
 // FenceFormerReplicas permanently stops the replicas of the cluster whose backup was restored.
+// It fails with status 409, and stops none, if that cluster has a quorum.
 func (c *Client) FenceFormerReplicas(ctx context.Context) (FenceResult, error) {
-	return call[FenceResult](ctx, c, request{method: http.MethodPost, path: buildPath("restore", "fence"), wait: restoreTimeout})
+	return c.FenceFormerReplicasWithOptions(ctx, FenceOptions{})
+}
+
+// FenceOptions configure FenceFormerReplicasWithOptions.
+type FenceOptions struct {
+	// Force also stops a former cluster that has a quorum, which discards its changes since the backup.
+	Force bool
+}
+
+// FenceFormerReplicasWithOptions is FenceFormerReplicas with options.
+func (c *Client) FenceFormerReplicasWithOptions(ctx context.Context, options FenceOptions) (FenceResult, error) {
+	r := request{method: http.MethodPost, path: buildPath("restore", "fence"), wait: restoreTimeout}
+	if options.Force {
+		r.setParameter("force", "true")
+	}
+	return call[FenceResult](ctx, c, r)
 }

@@ -17,6 +17,7 @@ type request struct {
 	method string // empty means GET
 	path   string
 	query  url.Values
+	header http.Header
 	body   any // An encodedJSON is sent as it is.
 	// idempotencyKey is set on every request that commits a change.
 	idempotencyKey string

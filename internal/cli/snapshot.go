@@ -34,6 +34,8 @@ func (a *application) newSnapshotCommand() *cobra.Command {
 		}, printManifest)
 	save.Flags().BoolVar(&options.Stale, "stale", false,
 		"on a replica's machine: accept its state without a quorum, which may lack the latest versions")
+	save.Flags().StringVar(&options.DataDirectory, "data-directory", "",
+		"for --stale: the replica's `directory`, which must be readable ($FABRIC_DATA_DIRECTORY, or /var/lib/fabric-controller)")
 	verify := newReadCommand(a, "verify FILE", "Check a backup without contacting a cluster",
 		func(i *invocation) (backup.Manifest, error) {
 			archive, err := backup.Read(i.arguments[0])
@@ -56,13 +58,19 @@ func (a *application) newSnapshotCommand() *cobra.Command {
 
 func (a *application) newSupersedeCommand() *cobra.Command {
 	const summary = "Permanently stop the replicas of the cluster whose backup was restored"
+	var options client.FenceOptions
 	command := a.newCommand("supersede", summary, func(i *invocation) error {
-		result, err := i.supersedeFormerReplicas()
+		result, err := i.supersedeFormerReplicas(options)
 		if err != nil {
 			return err
 		}
-		return i.printResult(result, func() { i.printLine("former replicas that did not confirm: %d", len(result.Unreachable)) })
+		return i.printResult(result, func() {
+			i.printLine("former replicas that did not confirm: %d", len(result.Unreachable))
+			i.printLine("this covers the replicas in the backup, and those that a reachable one of them knows")
+		})
 	})
+	command.Flags().BoolVar(&options.Force, "force", false,
+		"also stop a former cluster that has a quorum, which discards its changes since the backup")
 	command.Aliases = []string{"fence"}
 	return command
 }
@@ -70,15 +78,26 @@ func (a *application) newSupersedeCommand() *cobra.Command {
 func (a *application) newReleaseCommand() *cobra.Command {
 	operation := &client.Operation{Type: client.OperationRestoreRelease}
 	command := a.newOperationCommand("release", "Supersede the former replicas and reconcile the switches with the restored state",
-		operation, func(i *invocation, _ *client.Operation) (err error) {
-			if dryRun, _ := i.flags.GetBool("dry-run"); !dryRun {
-				_, err = i.supersedeFormerReplicas()
-			}
-			return err
-		})
+		operation, prepareRelease)
 	command.Flags().BoolVar(&operation.DisconnectPorts, "disconnect-ports", false,
 		"release although the ports that restore-status lists lose their network")
 	return command
+}
+
+// prepareRelease supersedes the former replicas, but not for a release that the controller would refuse.
+func prepareRelease(i *invocation, operation *client.Operation) error {
+	if dryRun, _ := i.flags.GetBool("dry-run"); dryRun {
+		return nil
+	}
+	if _, err := i.client.CommitWithOptions(i.ctx, []client.Operation{*operation}, client.CommitOptions{DryRun: true}); err != nil {
+		// After a release, the commit returns either the refusal or the first result of --idempotency-key.
+		if status, statusErr := i.client.GetStatus(i.ctx); statusErr == nil && status.Quorum && !status.RestoreHeld {
+			return nil
+		}
+		return err
+	}
+	_, err := i.supersedeFormerReplicas(client.FenceOptions{})
+	return err
 }
 
 func printManifest(i *invocation, manifest backup.Manifest) {
@@ -86,8 +105,8 @@ func printManifest(i *invocation, manifest backup.Manifest) {
 }
 
 // supersedeFormerReplicas only warns about an unreachable replica, because its loss is the usual reason for a restore.
-func (i *invocation) supersedeFormerReplicas() (client.FenceResult, error) {
-	result, err := i.client.FenceFormerReplicas(i.ctx)
+func (i *invocation) supersedeFormerReplicas(options client.FenceOptions) (client.FenceResult, error) {
+	result, err := i.client.FenceFormerReplicasWithOptions(i.ctx, options)
 	for _, replica := range result.Unreachable {
 		fmt.Fprintf(i.warnings, "warning: former replica %q (%s) did not confirm that it has stopped: make sure that it never runs again\n",
 			replica.Name, replica.PeerAddress)

@@ -11,6 +11,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"os"
 	"path/filepath"
 	"slices"
 	"time"
@@ -46,6 +47,8 @@ type controller struct {
 	settings    Settings
 	authority   *pki.Authority
 	credentials *pki.Credentials
+	// authorityKeyFile is the content of the CA's key file.
+	authorityKeyFile []byte
 
 	apiListener, peerListener, switchListener, monitoringListener net.Listener
 
@@ -78,6 +81,9 @@ func (c *controller) loadDataDirectory() (err error) {
 		return err
 	}
 	if c.authority, err = pki.LoadAuthority(c.Directory); err != nil {
+		return err
+	}
+	if c.authorityKeyFile, err = os.ReadFile(filepath.Join(c.Directory, pki.AuthorityKeyFileName)); err != nil {
 		return err
 	}
 	if c.credentials, err = pki.LoadCredentials(c.Directory); err != nil {
@@ -144,6 +150,7 @@ func (c *controller) openReplica() (err error) {
 		Replica:             c.replica,
 		Authority:           c.authority,
 		CertificateLifetime: c.CertificateLifetime,
+		AuthorityKeyFile:    c.authorityKeyFile,
 		TenantRateLimit:     cmp.Or(c.TenantRateLimit, api.DefaultTenantRateLimit),
 		SoftwareVersion:     daemon.Version,
 		Monitoring:          c.monitoringHandler,

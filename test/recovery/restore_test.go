@@ -75,7 +75,7 @@ func TestLostMajorityIsRestoredFromSurvivor(t *testing.T) {
 	survivor := f.newClient(f.Replicas[0])
 	lastVersion := f.commitOperations(survivor, f.buildPortCreation("last", 0))
 	require.NoError(t, errors.Join(f.Replicas[1].Kill(), f.Replicas[2].Kill()))
-	path, backupVersion := f.saveBackup(survivor, client.SnapshotOptions{Stale: true})
+	path, backupVersion := f.saveBackup(survivor, client.SnapshotOptions{Stale: true, DataDirectory: f.Replicas[0].DataDirectory})
 	require.Equal(t, lastVersion, backupVersion)
 
 	f.recreateReplica(f.Replicas[0], "restore", path)

@@ -1,8 +1,11 @@
 package api
 
 import (
+	"context"
+	"crypto/hmac"
 	"net/http"
 
+	"norvale.example/fabric/client"
 	"norvale.example/fabric/internal/controller/backup"
 	"norvale.example/fabric/internal/controller/intent"
 	"norvale.example/fabric/internal/platform/wallclock"
@@ -10,23 +13,27 @@ import (
 
 var staleParameter = parameter{
 	"stale", "boolean",
-	"Accept the state of a replica that has no quorum. It may lack the latest versions. Only for clients on the replica's machine.",
+	"Accept the state of a replica that has no quorum. It may lack the latest versions. Only for clients on the replica's machine " +
+		"that send the header " + client.DirectoryProofHeader + ".",
 }
+
+var forceParameter = parameter{"force", "boolean", "Also stop a former cluster that has a quorum."}
 
 func (s *server) listBackupRoutes() []route {
 	return []route{{
 		id: "get_snapshot", method: http.MethodGet, path: "/v1/snapshot", roles: administrators, consistency: localForOperators,
 		summary:    "Download a backup, which includes the CA's private key",
 		parameters: []parameter{staleParameter},
-		handler:    newStreamHandler[string]("application/zip", s.serveSnapshot),
+		handler:    newStreamHandler[string]("application/zip", s.serveSnapshot), allowsSuperseded: true,
 	}, {
 		id: "get_restore", method: http.MethodGet, path: "/v1/restore", roles: administrators,
 		summary: "Report what releasing the latest restore would change",
 		handler: newJSONHandler(s.getRestoreReport),
 	}, {
 		id: "fence_former_replicas", method: http.MethodPost, path: "/v1/restore/fence", roles: administrators,
-		summary: "Permanently stop the replicas of the cluster whose backup was restored",
-		handler: newJSONHandler(s.supersedeFormerReplicas),
+		summary:    "Permanently stop the replicas of the cluster whose backup was restored",
+		parameters: []parameter{forceParameter},
+		handler:    newJSONHandler(s.supersedeFormerReplicas),
 	}}
 }
 
@@ -42,9 +49,12 @@ func (s *server) serveSnapshot(r *request) error {
 	}
 	// A replica that has a quorum always uses it, so stale cannot bypass a token's revocation there.
 	if !isStale || s.Replica.Consensus().GetStatus().HasQuorum {
-		if _, err := s.authenticateWithQuorum(r.Context(), r.getBearerToken()); err != nil {
-			return err
-		}
+		_, err = s.authenticateWithQuorum(r.Context(), r.getBearerToken())
+	} else {
+		err = s.prepareStaleSnapshot(r)
+	}
+	if err != nil {
+		return err
 	}
 	snapshot := s.Replica.CaptureSnapshot()
 	s.Logger.Info("backup requested", "version", snapshot.Version(), "token", r.actor.Name)
@@ -54,6 +64,26 @@ func (s *server) serveSnapshot(r *request) error {
 		panic(http.ErrAbortHandler)
 	}
 	return nil
+}
+
+// prepareStaleSnapshot returns nil when the state has every commit that the replica knows, and the client may read it.
+func (s *server) prepareStaleSnapshot(r *request) error {
+	expectedProof := client.ComputeDirectoryProof(s.AuthorityKeyFile, r.getBearerToken())
+	if !hmac.Equal([]byte(r.Header.Get(client.DirectoryProofHeader)), []byte(expectedProof)) {
+		return newProblem(intent.CodeForbidden, "without a quorum, stale=true needs read access to the replica's data directory "+
+			"(fabricctl: --data-directory), but the header %s is missing or wrong", client.DirectoryProofHeader)
+	}
+	ctx, cancel := context.WithTimeout(r.Context(), quorumTimeout)
+	defer cancel()
+	if err := s.Replica.Consensus().WaitReplayed(ctx); err != nil {
+		return err
+	}
+	// The replay may have deleted the token.
+	actor, err := s.authenticateLocally(r.getBearerToken())
+	if err == nil && actor.TokenID != r.actor.TokenID {
+		return newProblem(intent.CodeUnauthenticated, "token %q was deleted", r.actor.Name)
+	}
+	return err
 }
 
 // A downloadWriter applies the transfer timeout to each write instead of the whole response.

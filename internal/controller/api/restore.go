@@ -1,10 +1,12 @@
 package api
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 
 	"norvale.example/fabric/client"
+	"norvale.example/fabric/internal/controller/consensus"
 	"norvale.example/fabric/internal/controller/intent"
 )
 
@@ -31,7 +33,18 @@ func (s *server) getRestoreReport(r *request) (client.RestoreReport, error) {
 }
 
 func (s *server) supersedeFormerReplicas(r *request) (result client.FenceResult, _ error) {
-	for _, member := range s.Replica.SupersedeFormerReplicas(r.Context()) {
+	isForced, err := r.getBoolean(forceParameter)
+	if err != nil {
+		return result, err
+	}
+	unreachable, err := s.Replica.SupersedeFormerReplicas(r.Context(), isForced)
+	if errors.Is(err, consensus.ErrFormerQuorum) {
+		return result, newProblem(intent.CodeStateConflict, "%v, so nothing was stopped. To stop it permanently and discard its "+
+			"changes since the backup, set force (fabricctl backup supersede --force). Never do that in a rehearsal", err)
+	} else if err != nil {
+		return result, err
+	}
+	for _, member := range unreachable {
 		result.Unreachable = append(result.Unreachable, toClientReplica(member))
 	}
 	s.Logger.Info("former replicas superseded", "unreachable_count", len(result.Unreachable), "token", r.actor.Name)

@@ -21,6 +21,8 @@ type route struct {
 	handler    handler
 	// cost is charged for each request, in addition to costPerRequest.
 	cost time.Duration
+	// allowsSuperseded exempts the route from the 503 with which a superseded replica answers.
+	allowsSuperseded bool
 }
 
 // Values of route.roles.

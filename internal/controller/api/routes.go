@@ -198,7 +198,7 @@ func (s *server) listClusterRoutes() []route {
 	}, {
 		id: "get_metrics", method: http.MethodGet, path: "/metrics", roles: operators, consistency: localForOperators,
 		summary: "Get the replica's Prometheus metrics",
-		handler: newStreamHandler[string]("text/plain", s.serveMetrics),
+		handler: newStreamHandler[string]("text/plain", s.serveMetrics), allowsSuperseded: true,
 	}, {
 		id: "list_tokens", method: http.MethodGet, path: "/v1/tokens", roles: administrators,
 		summary:    "List tokens, without their secrets",

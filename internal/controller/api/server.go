@@ -32,6 +32,8 @@ type Config struct {
 	// Authority signs the certificates of enrolling hosts.
 	Authority           *pki.Authority
 	CertificateLifetime time.Duration
+	// AuthorityKeyFile is the content of the CA's key file in the data directory.
+	AuthorityKeyFile []byte
 	// TenantRateLimit is the transactions per second of a tenant whose quota sets no rate.
 	TenantRateLimit int
 	// SoftwareVersion is reported in the cluster status and the OpenAPI document.
@@ -123,6 +125,9 @@ func (s *server) newRouteHandler(route route, recordRequest func(status int, dur
 }
 
 func (s *server) serveRequest(route *route, r *request) error {
+	if err := s.Replica.Consensus().CheckSupersession(); err != nil && !route.allowsSuperseded {
+		return err
+	}
 	if err := s.authorizeRequest(route, r); err != nil {
 		return err
 	}

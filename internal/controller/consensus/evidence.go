@@ -32,6 +32,8 @@ type evidence struct {
 	EchoesProbes    bool                       `json:"echoes_probes"`
 	// IsCallerDiverged is set in a response if the request showed other commits than the responder's.
 	IsCallerDiverged bool `json:"is_caller_diverged"`
+	// HasQuorumContact is set in a response. It keeps a restored cluster from superseding one that works.
+	HasQuorumContact *bool `json:"has_quorum_contact,omitzero"`
 }
 
 type verification struct {
@@ -68,7 +70,7 @@ func newVerification(contents raftstore.Contents) verification {
 // timeout. A sole voter always waits, because its only witnesses are switches.
 func (e *engine) advanceVerification() {
 	if epoch := e.node.witnesses.getLatest().Epoch; epoch > e.epoch {
-		e.stop(newSupersededError(epoch))
+		e.stopSuperseded(epoch)
 	}
 	e.isVerified = e.isVerified || e.isEvidenceWaitOver()
 	if !e.isVerified && e.tickCount >= evidenceGraceTicks {
@@ -153,6 +155,7 @@ func (e *engine) serveEvidence(_ context.Context, from string, remote evidence) 
 	}
 	response := e.getEvidence()
 	response.IsCallerDiverged = isCallerDiverged
+	response.HasQuorumContact = new(e.node.hasQuorumContact())
 	return response, nil
 }
 
@@ -172,7 +175,7 @@ func (e *engine) getEvidence() evidence {
 func (e *engine) checkEvidence(name string, remote evidence) {
 	switch {
 	case remote.Committed.Epoch > e.epoch:
-		e.stop(newSupersededError(remote.Committed.Epoch))
+		e.stopSuperseded(remote.Committed.Epoch)
 	case remote.ClusterID != e.clusterID:
 	case remote.Membership.IsRetired(e.id):
 		e.updateRoutes(remote.Membership)

@@ -39,7 +39,10 @@ func (n *Node) joinCluster(ctx context.Context, cause error) error {
 	}
 	logLimiter := rate.Sometimes{Interval: 10 * time.Second}
 	for {
-		request.MinimumEpoch = max(request.MinimumEpoch, n.witnesses.getLatest().Epoch)
+		var err error
+		if request.MinimumEpoch, err = n.synchronizeMinimumEpoch(request.MinimumEpoch); err != nil {
+			logLimiter.Do(func() { n.config.Logger.Error("cannot store the minimum epoch", "error", err) })
+		}
 		addresses := slices.AppendSeq(slices.Clone(n.config.Seeds), maps.Values(transport.ListKnownPeers()))
 		slices.Sort(addresses)
 		for _, address := range slices.Compact(addresses) {
@@ -85,9 +88,8 @@ func (n *Node) joinThrough(ctx context.Context, address string, request joinRequ
 
 func (e *engine) serveJoin(ctx context.Context, from string, request joinRequest) (joinResponse, error) {
 	if e.epoch < request.MinimumEpoch {
-		err := newSupersededError(request.MinimumEpoch)
-		e.stop(err)
-		return joinResponse{}, err
+		e.stopSuperseded(request.MinimumEpoch)
+		return joinResponse{}, newSupersededError(request.MinimumEpoch)
 	}
 	member := Member{Name: from, PeerAddress: request.PeerAddress, JoinNonce: request.Nonce}
 	err := e.changeMembership(ctx, membership.Change{Action: membership.Join, Member: member})

@@ -39,6 +39,8 @@ type Node struct {
 	applyMutex sync.Mutex
 	// The state machine outlives engines, so it can be ahead of one that replays the log.
 	stateClusterID, stateIndex uint64
+	stateEpoch                 atomic.Pointer[uint64]      // nil until the state machine has a state.
+	lastCommit                 atomic.Pointer[commitPoint] // nil until the first engine starts.
 }
 
 // A fatalError ends Run.
@@ -65,6 +67,7 @@ func New(config Config) (*Node, error) {
 	peers.HandleMessage(transport.KindProbe, n.handleProbe)
 	peers.HandleMessage(transport.KindProbeEcho, n.handleProbeEcho)
 	peers.OnDisconnect(n.handlePeerLoss)
+	peers.OnUnexpectedName(n.compareEpochs)
 	peers.HandleTransfer(transport.KindSnapshot, n.serveSnapshot)
 	peers.HandleCall(transport.KindSupersession, n.serveSupersession)
 	handleCall(n, transport.KindEvidence, (*engine).serveEvidence)
@@ -126,7 +129,9 @@ func (n *Node) runEngine(ctx context.Context, hasJoined bool) error {
 	e.initialLoad = load
 	// Only a new cluster of one replica has nobody who could contradict its disk.
 	e.isVerified = hasJoined || (contents.Term == bootstrapTerm && !n.hasPeerSeeds())
+	e.recordCommit()
 	err = e.run(ctx)
+	e.recordCommit()
 	if suspicion, isSuspect := errors.AsType[*raftstore.SuspectError](err); isSuspect {
 		if markErr := raftstore.MarkSuspect(n.directory, *suspicion); markErr != nil {
 			n.config.Logger.Error("cannot mark the stored state as suspect", "error", markErr)
@@ -150,7 +155,7 @@ func (n *Node) checkContents(contents raftstore.Contents) error {
 	if n.hasPeerSeeds() && contents.Snapshot.Term == bootstrapTerm && !slices.ContainsFunc(contents.Entries, isMembershipChange) {
 		return fmt.Errorf("%w: the log ends before the replicas at %v were added", raftstore.ErrCorrupt, n.config.Seeds)
 	}
-	return nil
+	return n.checkEpoch(contents.Snapshot.Epoch)
 }
 
 // ReadAppliedState calls read while the state machine is at index of the log of clusterID. Both are 0 until it has a state.

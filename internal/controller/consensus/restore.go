@@ -61,6 +61,7 @@ func (e *engine) restoreSnapshot(snapshot *raftstore.Snapshot) error {
 		}
 		install()
 		n.stateClusterID, n.stateIndex = e.clusterID, snapshot.Index
+		n.stateEpoch.Store(new(e.epoch))
 	}
 	e.update(func() {
 		for _, p := range e.proposals {

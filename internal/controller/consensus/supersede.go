@@ -3,46 +3,226 @@ package consensus
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
 
 	"norvale.example/fabric/internal/controller/consensus/raftstore"
 	"norvale.example/fabric/internal/controller/consensus/transport"
 )
 
+// quorumContactTimeout is how long a replica counts as part of a working cluster after its last contact with a majority.
+const quorumContactTimeout = 2 * time.Second
+
+// ErrFormerQuorum means that the cluster whose backup was restored still works.
+var ErrFormerQuorum = errors.New("the former cluster has a quorum")
+
+type supersessionRequest struct {
+	Epoch uint64 `json:"epoch"`
+	// IsForced also stops a replica that has a quorum.
+	IsForced bool `json:"is_forced"`
+}
+
+type supersessionResponse struct {
+	// Members are those that the stopped replica knows. Without an engine, it gave no evidence that names them.
+	Members []Member `json:"members"`
+}
+
+// A formerCluster collects the replicas of the cluster whose backup was restored.
+type formerCluster struct {
+	current Membership
+	// members has those of the backup and those added later, without any whose address the current cluster uses.
+	members []Member
+}
+
+func (f *formerCluster) isAddressReused(former Member) bool {
+	hasSameAddress := func(member Member) bool { return member.ID != 0 && member.PeerAddress == former.PeerAddress }
+	return slices.ContainsFunc(f.current.Members, hasSameAddress)
+}
+
+func (f *formerCluster) addMembers(members []Member) {
+	for _, member := range members {
+		hasSameAddress := func(known Member) bool { return known.PeerAddress == member.PeerAddress }
+		if !f.isAddressReused(member) && !slices.ContainsFunc(f.members, hasSameAddress) {
+			f.members = append(f.members, member)
+		}
+	}
+}
+
+// callMembers runs call for each member, including those that a call returns. It returns those for which it failed.
+func (f *formerCluster) callMembers(ctx context.Context, call func(Member) ([]Member, error)) (failed []Member) {
+	var mutex sync.Mutex
+	for calledCount := 0; calledCount < len(f.members); {
+		uncalled := f.members[calledCount:]
+		calledCount = len(f.members)
+		failed = append(failed, listUnreachable(ctx, uncalled, func(_ context.Context, member Member) error {
+			members, err := call(member)
+			mutex.Lock()
+			defer mutex.Unlock()
+			f.addMembers(members)
+			return err
+		})...)
+	}
+	return failed
+}
+
 // SupersedeFormerMembers permanently stops the replicas of the cluster whose backup this cluster was
 // restored from. It returns those that did not confirm it and whose address is not in use here.
-func (n *Node) SupersedeFormerMembers(ctx context.Context) (unreachable []Member) {
-	current := n.GetMembership()
-	former := slices.DeleteFunc(slices.Clone(current.FormerMembers), func(former Member) bool {
-		hasSameAddress := func(member Member) bool { return member.ID != 0 && member.PeerAddress == former.PeerAddress }
-		return slices.ContainsFunc(current.Members, hasSameAddress)
+// Unless isForced, it stops none and returns ErrFormerQuorum if one has a quorum. That is decided
+// for all of them first, because a superseded replica supersedes its peers.
+func (n *Node) SupersedeFormerMembers(ctx context.Context, isForced bool) (unreachable []Member, _ error) {
+	e, err := n.getEngine()
+	if err != nil {
+		return nil, err
+	}
+	former := formerCluster{current: n.GetMembership()}
+	former.addMembers(former.current.FormerMembers)
+	var quorumMember atomic.Pointer[Member]
+	// A former cluster that dials an address of this one is stopped by that contact anyway.
+	var isAddressShared atomic.Bool
+	former.callMembers(ctx, func(member Member) ([]Member, error) {
+		remote, err := n.fetchEvidence(ctx, member.PeerAddress)
+		if err != nil || remote.ClusterID == e.clusterID {
+			return nil, err
+		}
+		if slices.ContainsFunc(remote.Membership.Members, former.isAddressReused) {
+			isAddressShared.Store(true)
+		} else if n.hasRemoteQuorum(ctx, member.PeerAddress, remote) {
+			quorumMember.Store(&member)
+		}
+		return remote.Membership.Members, nil
 	})
-	e := n.engine.Load()
-	if e == nil {
-		return former
+	request := supersessionRequest{Epoch: e.epoch, IsForced: isForced || isAddressShared.Load()}
+	if member := quorumMember.Load(); member != nil && !request.IsForced {
+		return nil, fmt.Errorf("%w with replica %q (%s)", ErrFormerQuorum, member.Name, member.PeerAddress)
+	}
+	return former.callMembers(ctx, func(member Member) ([]Member, error) {
+		ctx, cancel := context.WithTimeout(ctx, 2*evidenceTimeout) // The replica may ask its peers first.
+		defer cancel()
+		var response supersessionResponse
+		err := n.callReplica(ctx, transport.Request{Address: member.PeerAddress, Kind: transport.KindSupersession}, request, &response)
+		return response.Members, err
+	}), nil
+}
+
+// fetchEvidence asks whichever replica is at address. The request names no cluster, so it has no effect there.
+func (n *Node) fetchEvidence(ctx context.Context, address string) (remote evidence, err error) {
+	ctx, cancel := context.WithTimeout(ctx, evidenceTimeout)
+	defer cancel()
+	err = n.callReplica(ctx, transport.Request{Address: address, Kind: transport.KindEvidence}, evidence{}, &remote)
+	return remote, err
+}
+
+// hasRemoteQuorum judges a replica of an earlier release, whose evidence lacks the field, by the role in its status report.
+func (n *Node) hasRemoteQuorum(ctx context.Context, address string, remote evidence) bool {
+	if remote.HasQuorumContact != nil {
+		return *remote.HasQuorumContact
 	}
 	ctx, cancel := context.WithTimeout(ctx, evidenceTimeout)
 	defer cancel()
-	return listUnreachable(ctx, former, func(ctx context.Context, member Member) error {
-		call := transport.Request{Address: member.PeerAddress, Kind: transport.KindSupersession}
-		return n.callReplica(ctx, call, Position{Epoch: e.epoch}, &struct{}{})
-	})
+	var report struct {
+		Role Role `json:"role"`
+	}
+	err := n.callReplica(ctx, transport.Request{Address: address, Kind: transport.KindStatus}, nil, &report)
+	return err != nil || report.Role == RoleLeader || report.Role == RoleFollower
 }
 
-// serveSupersession answers when this replica has given up its state, also if its disk had failed.
-func (n *Node) serveSupersession(ctx context.Context, _ string, request []byte) ([]byte, error) {
-	var position Position
-	if err := json.Unmarshal(request, &position); err != nil {
+// hasQuorumContact is also true during an election, unlike Status.HasQuorum. The caller does not hold the engine's mutex.
+func (n *Node) hasQuorumContact() bool {
+	return n.GetStatus().HasQuorum || time.Since(n.GetQuorumContactTime()) < quorumContactTimeout
+}
+
+// serveSupersession answers when this replica has stopped, and would stay stopped after a restart.
+func (n *Node) serveSupersession(ctx context.Context, _ string, body []byte) ([]byte, error) {
+	var request supersessionRequest
+	if err := json.Unmarshal(body, &request); err != nil {
 		return nil, err
 	}
-	n.witnesses.addPosition(position)
-	for n.GetStatus().Role != RoleJoining {
+	if epoch := n.stateEpoch.Load(); epoch != nil && *epoch >= request.Epoch {
+		return nil, fmt.Errorf("the replica has epoch %d, which epoch %d does not supersede", *epoch, request.Epoch)
+	}
+	if !request.IsForced && (n.hasQuorumContact() || n.hasPeerWithQuorum(ctx, request.Epoch)) {
+		return nil, ErrFormerQuorum
+	}
+	n.witnesses.addPosition(Position{Epoch: request.Epoch})
+	if err := raftstore.StoreMinimumEpoch(n.directory, request.Epoch); err != nil {
+		return nil, err
+	}
+	for n.engine.Load() != nil {
 		if err := sleep(ctx, pollInterval); err != nil {
 			return nil, err
 		}
 	}
-	return []byte("{}"), nil
+	return json.Marshal(supersessionResponse{n.listKnownMembers()})
+}
+
+// listKnownMembers returns the members, or only their last known addresses if the replica has no usable state.
+func (n *Node) listKnownMembers() []Member {
+	members := n.GetMembers()
+	if len(members) == 0 {
+		for _, address := range n.config.Seeds {
+			members = append(members, Member{PeerAddress: address})
+		}
+	}
+	return members
+}
+
+// hasPeerWithQuorum reports whether a cluster before epoch works without this replica, which would supersede it.
+func (n *Node) hasPeerWithQuorum(ctx context.Context, epoch uint64) bool {
+	var isFound atomic.Bool
+	listUnreachable(ctx, n.listKnownMembers(), func(ctx context.Context, member Member) error {
+		remote, err := n.fetchEvidence(ctx, member.PeerAddress)
+		if err == nil && remote.Committed.Epoch < epoch && n.hasRemoteQuorum(ctx, member.PeerAddress, remote) {
+			isFound.Store(true)
+		}
+		return err
+	})
+	return isFound.Load()
+}
+
+// compareEpochs handles a replica that has a peer's address but another name. It may belong to a restored cluster.
+func (n *Node) compareEpochs(ctx context.Context, address string) {
+	if remote, err := n.fetchEvidence(ctx, address); err == nil {
+		n.witnesses.addPosition(Position{Epoch: remote.Committed.Epoch})
+	}
+}
+
+// checkEpoch returns an error if stored state of epoch is superseded, or if the marker cannot be read.
+func (n *Node) checkEpoch(epoch uint64) error {
+	minimumEpoch, err := raftstore.LoadMinimumEpoch(n.directory)
+	if minimumEpoch > epoch {
+		return newSupersededError(minimumEpoch)
+	}
+	return err
+}
+
+// synchronizeMinimumEpoch returns the highest of knownEpoch, the witnesses' epoch and the stored one, and stores it.
+// A joining replica calls it before each attempt, so a failed write is repeated.
+func (n *Node) synchronizeMinimumEpoch(knownEpoch uint64) (uint64, error) {
+	storedEpoch, err := raftstore.LoadMinimumEpoch(n.directory)
+	n.witnesses.addPosition(Position{Epoch: max(storedEpoch, knownEpoch)})
+	epoch := n.witnesses.getLatest().Epoch
+	if err == nil && epoch > storedEpoch {
+		err = raftstore.StoreMinimumEpoch(n.directory, epoch)
+	}
+	return epoch, err
+}
+
+// CheckSupersession returns an error that wraps ErrRefused if a restore has discarded the state machine's history.
+func (n *Node) CheckSupersession() error {
+	if epoch, latest := n.stateEpoch.Load(), n.witnesses.getLatest().Epoch; epoch != nil && *epoch < latest {
+		return fmt.Errorf("%w: replica %q: %w", ErrRefused, n.config.Transport.Name(), newSupersededError(latest))
+	}
+	return nil
+}
+
+// stopSuperseded stops the engine because a cluster with the later epoch exists.
+func (e *engine) stopSuperseded(epoch uint64) {
+	e.node.witnesses.addPosition(Position{Epoch: epoch})
+	e.stop(newSupersededError(epoch))
 }
 
 func newSupersededError(epoch uint64) error {

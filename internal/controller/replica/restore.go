@@ -20,10 +20,10 @@ const (
 )
 
 // SupersedeFormerReplicas permanently stops the replicas of the cluster whose backup was restored. It returns those
-// that did not confirm it.
-func (r *Replica) SupersedeFormerReplicas(ctx context.Context) (unreachable []consensus.Member) {
+// that did not confirm it. Unless isForced, it fails with consensus.ErrFormerQuorum if that cluster still works.
+func (r *Replica) SupersedeFormerReplicas(ctx context.Context, isForced bool) (unreachable []consensus.Member, _ error) {
 	defer r.machines.restartGracePeriod()
-	return r.node.SupersedeFormerMembers(ctx)
+	return r.node.SupersedeFormerMembers(ctx, isForced)
 }
 
 func (m *machineMonitor) restartGracePeriod() {

@@ -99,6 +99,9 @@ func (t *Transport) dialPeer(ctx context.Context, expectedName, address string, 
 	connection.socket = socket
 	if expectedName != "" && connection.peerName != expectedName {
 		err = fmt.Errorf("replica at %s has name %q, expected %q", address, connection.peerName, expectedName)
+		for _, callback := range t.mismatchCallbacks {
+			callback(ctx, address)
+		}
 	} else {
 		err = connection.writeFrame(formatVersion, append([]byte{byte(kind)}, t.config.Address...))
 	}

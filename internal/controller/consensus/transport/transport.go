@@ -63,6 +63,7 @@ type Transport struct {
 	transferHandlers    map[Kind]TransferHandler
 	connectCallbacks    []func(name string)
 	disconnectCallbacks []func(name string)
+	mismatchCallbacks   []func(ctx context.Context, address string)
 	workers             sync.WaitGroup
 
 	mutex      sync.RWMutex
@@ -104,6 +105,12 @@ func (t *Transport) HandleMessage(kind Kind, handler func(from string, payload [
 // Messages sent earlier may have been lost.
 func (t *Transport) OnConnect(callback func(name string)) {
 	t.connectCallbacks = append(t.connectCallbacks, callback)
+}
+
+// OnUnexpectedName registers a callback for each dial that reaches another replica than the expected one. The dial
+// fails after the callback has returned.
+func (t *Transport) OnUnexpectedName(callback func(ctx context.Context, address string)) {
+	t.mismatchCallbacks = append(t.mismatchCallbacks, callback)
 }
 
 // OnDisconnect registers a callback for each time that the priority stream from a peer ends.

@@ -148,7 +148,7 @@ func (r *run) recoverFromLostCommit() {
 		r.ledger.discardWrites(r.recovery.rollbackTime)
 		member := pickItem(r.random, r.listMembers())
 		r.logAction("snapshot save --stale", "%s", member.Name)
-		return r.saveBackupFrom(r.ctx, member, "--stale")
+		return r.saveBackupFrom(r.ctx, member, "--stale", "--data-directory", member.DataDirectory)
 	})
 	if isSaved {
 		r.restoreBackup()

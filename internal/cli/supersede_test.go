@@ -1,0 +1,154 @@
+package cli_test
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"norvale.example/fabric/internal/controller"
+	"norvale.example/fabric/internal/controller/controllertest"
+	"norvale.example/fabric/internal/testutil"
+)
+
+func (f *fixture) saveBackup() (path string) {
+	path = filepath.Join(f.t.TempDir(), "backup")
+	f.requireSuccess("backup save " + path)
+	return path
+}
+
+// restoreBackup starts a cluster from the backup at path, at an address that f does not use.
+func (f *fixture) restoreBackup(path string) *fixture {
+	directory := f.t.TempDir()
+	return wrapCluster(f.t, controllertest.StartFromDirectory(f.t, directory, f.Token, func(settings controller.Settings) {
+		_, err := controller.Restore(directory, settings, path)
+		require.NoError(f.t, err)
+	}))
+}
+
+func (f *fixture) waitForFailure(expectedMessage, commandLine string) {
+	f.t.Helper()
+	testutil.WaitUntil(f.t, fmt.Sprintf("%q fails with %q", commandLine, expectedMessage), func() bool {
+		_, err := f.executeCommand(commandLine+" --timeout 1ms", "")
+		return err != nil && strings.Contains(err.Error(), expectedMessage)
+	})
+}
+
+// forceSupersession repeats the command, because a replica on an overloaded machine may answer too late.
+func (f *fixture) forceSupersession(expectedUnconfirmed ...string) {
+	testutil.WaitUntil(f.t, fmt.Sprintf("exactly %q did not confirm", expectedUnconfirmed), func() bool {
+		output := f.requireSuccess("backup supersede --force")
+		isOmitted := func(name string) bool { return !strings.Contains(output, strconv.Quote(name)) }
+		return strings.Contains(output, fmt.Sprint("did not confirm: ", len(expectedUnconfirmed))) &&
+			!slices.ContainsFunc(expectedUnconfirmed, isOmitted)
+	})
+}
+
+func getConsensusPath(replica *controllertest.Replica, name string) string {
+	return filepath.Join(replica.Config.Directory, controller.ConsensusDirectoryName, name)
+}
+
+func TestRehearsalDoesNotStopClusterWithQuorum(t *testing.T) {
+	production := newFixture(t, 3)
+	rehearsal := production.restoreBackup(production.saveBackup())
+	rehearsal.waitForFailure("has a quorum", "backup supersede")
+	rehearsal.waitForFailure("has a quorum", "backup release")
+	production.requireSuccess("tenant create acme")
+}
+
+func TestRehearsalDoesNotStopClusterThroughReplicaWithoutState(t *testing.T) {
+	production := newFixture(t, 1)
+	path := production.saveBackup()
+	production.url = production.AddReplica("second").URL
+	production.AddReplica("third")
+	first := production.Replicas[0]
+	testutil.WaitUntil(t, "the first replica has stored its peers", func() bool {
+		settings, _ := os.ReadFile(filepath.Join(first.Config.Directory, controller.SettingsFileName))
+		return strings.Contains(string(settings), production.Replicas[2].Settings.Address.String())
+	})
+	require.NoError(t, first.Stop())
+	require.NoError(t, os.Mkdir(getConsensusPath(first, "state/suspect"), 0o700)) // Reading it fails.
+	first.Start()
+	production.requireSuccess("tenant create before")
+	_, _ = production.restoreBackup(path).executeCommand("backup supersede", "")
+	markers, err := filepath.Glob(getConsensusPath(first, "minimum-epoch-*"))
+	require.NoError(t, err)
+	require.Empty(t, markers)
+	production.requireSuccess("tenant create after")
+}
+
+func TestRefusedReleaseSupersedesNothing(t *testing.T) {
+	former := newFixture(t, 1)
+	restored := former.restoreBackup(former.saveBackup())
+	require.NoError(t, former.Replicas[0].Stop())
+	output, err := restored.executeCommand("backup release --expected-id 12345", "")
+	require.Error(t, err)
+	require.NotContains(t, output, "did not confirm")
+}
+
+func TestSupersessionSurvivesFailedWriteAndRestart(t *testing.T) {
+	former := newFixture(t, 1)
+	replica := former.Replicas[0]
+	restored := former.restoreBackup(former.saveBackup())
+	former.requireSuccess("tenant create discarded")
+	// As on a full disk, the file with the reason cannot be written.
+	reasonPath := getConsensusPath(replica, "state/suspect")
+	require.NoError(t, os.Mkdir(reasonPath, 0o700))
+	restored.forceSupersession()
+	require.NoError(t, replica.Stop())
+	require.NoError(t, os.Remove(reasonPath))
+	replica.Start()
+	former.waitForFailure("HTTP 503", "tenant list")
+	former.requireFailure("HTTP 503", "tenant create acme --timeout 4s")
+
+	// The manual's procedure for a cluster that was superseded by mistake.
+	require.NoError(t, replica.Stop())
+	markers, err := filepath.Glob(getConsensusPath(replica, "minimum-epoch-*"))
+	require.NoError(t, err)
+	for _, path := range append(markers, reasonPath) {
+		require.NoError(t, os.RemoveAll(path))
+	}
+	replica.Start()
+	former.requireSuccess("tenant get discarded")
+}
+
+func TestSupersededReplicaRefusesRequests(t *testing.T) {
+	former := newFixture(t, 1)
+	former.restoreBackup(former.saveBackup()).forceSupersession()
+	for _, commandLine := range []string{"enforcement 1", "pending", "status"} {
+		former.requireFailure("superseded by a cluster", commandLine+" --timeout 1ms")
+	}
+}
+
+func TestSupersedeFindsReplicasAddedAfterBackup(t *testing.T) {
+	former := newFixture(t, 1)
+	path := former.saveBackup()
+	former.AddReplica("running")
+	require.NoError(t, former.AddReplica("stopped").Stop())
+	restored := former.restoreBackup(path)
+	restored.forceSupersession("stopped")
+	restored.forceSupersession("stopped") // Replicas that are already superseded name it too.
+}
+
+func TestReplicaRestoredUnderAnotherNameSupersedesItsCallers(t *testing.T) {
+	f := newFixture(t, 1)
+	path := f.saveBackup()
+	later := []*controllertest.Replica{f.AddReplica("second"), f.AddReplica("third")}
+	first := f.Replicas[0]
+	require.NoError(t, first.Stop())
+	first.Settings.Name, first.Config.Directory = "spare", t.TempDir()
+	_, err := controller.Restore(first.Config.Directory, first.Settings, path)
+	require.NoError(t, err)
+	first.Start()
+	for _, replica := range later {
+		testutil.WaitUntil(t, replica.Settings.Name+" is superseded", func() bool {
+			reason, _ := os.ReadFile(getConsensusPath(replica, "state/suspect"))
+			return strings.Contains(string(reason), "superseded")
+		})
+	}
+}
