@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"errors"
 
 	"norvale.example/fabric/client"
 	"norvale.example/fabric/internal/controller/intent"
@@ -35,6 +36,11 @@ func (s *server) commitTransaction(r *request, transaction *client.Transaction) 
 		return s.dryRunCommand(r, command)
 	}
 	result.Version, err = s.commitCommand(r, command)
+	if rejection, isRejection := errors.AsType[*intent.Error](err); isRejection && r.isFromTenant() && command.IdempotencyKey != "" {
+		// The state stores the rejection with its key.
+		const rejectionBytesPerTransaction = 256
+		s.writeLimiter.Charge(r.actor.TenantID, r.transactionRateLimit, len(rejection.Message)/rejectionBytesPerTransaction)
+	}
 	if err != nil || !r.query.Has(waitParameter.name) {
 		return result, err
 	}

@@ -1,6 +1,9 @@
 package intent
 
-import "fmt"
+import (
+	"fmt"
+	"strings"
+)
 
 // An ErrorCode classifies an Error. The values appear in API replies.
 type ErrorCode string
@@ -31,6 +34,15 @@ type Error struct {
 }
 
 func (e *Error) Error() string { return e.Message }
+
+// truncateMessage omits the middle of a message above maxStoredMessageSize, where it quotes an invalid value.
+func (e *Error) truncateMessage() {
+	const ellipsis = "..."
+	const partSize = (maxStoredMessageSize - len(ellipsis)) / 2
+	if size := len(e.Message); size > maxStoredMessageSize {
+		e.Message = strings.ToValidUTF8(e.Message[:partSize]+ellipsis+e.Message[size-partSize:], "")
+	}
+}
 
 // newError returns an Error without an operation index. Callers format unvalidated strings with %.256q,
 // because rejections are stored with their idempotency keys.

@@ -61,15 +61,26 @@ func (s *State) applyOnce(command *Command) (Result, *Error) {
 	}
 	stored := keyedResult{keyRecord: keyRecord{bodyHash: bodyHash, tokenID: actor.TokenID, unixMilliseconds: command.Time.UnixMilli()}}
 	first, keyHashes := s.findFirstResult(actor, command.IdempotencyKey, stored.bodyHash)
+	if first == nil || first.bodyHash != bodyHash {
+		first = cmp.Or(s.findLevel1Result(actor, command.IdempotencyKey, bodyHash), first)
+	}
 	if first != nil {
 		return first.replay(stored.bodyHash)
 	}
 	owner := s.getKeyOwner(actor, command.Operations)
-	hasCapacity := s.keyedResults.reserveCapacity(owner, stored.unixMilliseconds)
+	hasCapacity := s.keyedResults.reserveCapacity(owner, expiryParameters{stored.unixMilliseconds, s.FeatureLevel()})
 	if !hasCapacity {
 		return Result{}, newError(CodeRateLimited, "", "too many idempotency keys are younger than %d seconds", minKeyRetentionSeconds)
 	}
 	result, rejection := s.applyTransaction(command)
+	if rejection != nil && s.HasLevel(Level3) {
+		rejection.truncateMessage()
+		// A rejection that is not stored must not be final, because a delayed duplicate may commit.
+		if s.keyedResults.hasExcessRejections(getValue(&s.keyedResults.queues, owner)) {
+			return Result{}, newError(CodeRateLimited, "",
+				"too many requests with an idempotency key were rejected in the last %d seconds, and this one is invalid too", keyRetentionSeconds)
+		}
+	}
 	if rejection != nil {
 		stored.rejection = new(*rejection)
 	} else if owner == providerKeyOwner {

@@ -12,6 +12,7 @@ import (
 const (
 	// A key is kept for keyRetentionSeconds. While the store exceeds targetKeyWeight, an owner that has both more than
 	// an equal share of it and more than minOwnerKeyCount keys keeps its oldest ones only for minKeyRetentionSeconds.
+	// From Level3, that comparison leaves out the weight of rejections.
 	keyRetentionSeconds    = 15 * 60
 	minKeyRetentionSeconds = 2 * 60
 	targetKeyWeight        = 1_000_000
@@ -23,6 +24,11 @@ const (
 	maxOwnerKeyWeight = 3_000_000
 	// A key weighs 1, which is about bytesPerKeyWeight bytes. A rejection weighs more.
 	bytesPerKeyWeight = 96
+	// From Level3, while all rejections exceed maxRejectionWeight, an owner above minOwnerRejectionWeight stores no further one.
+	maxRejectionWeight      = (80 << 20) / bytesPerKeyWeight
+	minOwnerRejectionWeight = 100
+	// maxStoredMessageSize holds a message with two names of the maximum length.
+	maxStoredMessageSize = 640
 	// maxExpiryCount keys of one owner expire at once: enough to shrink the store after a burst, without a long pause.
 	maxExpiryCount = 32
 	// keySweepInterval is odd, because a request can add two keys.
@@ -115,20 +121,31 @@ func (s *keyedResultStore) addResult(owner uint64, result keyedResult) {
 	s.weight += result.getWeight()
 }
 
+// expiryParameters are the time of the command that is being applied, and the committed feature level.
+type expiryParameters struct {
+	unixMilliseconds int64
+	featureLevel     int
+}
+
+// hasExcessRejections reports whether the owner of queue, which may be nil, has reached its limit of rejections.
+func (s *keyedResultStore) hasExcessRejections(queue *resultQueue) bool {
+	return queue != nil && queue.weight-len(queue.items) > minOwnerRejectionWeight && s.weight-len(s.positions) > maxRejectionWeight
+}
+
 // reserveCapacity expires keys of owner, and of all other owners in turn. It reports whether owner may add a key.
-func (s *keyedResultStore) reserveCapacity(owner uint64, unixMilliseconds int64) bool {
+func (s *keyedResultStore) reserveCapacity(owner uint64, expiry expiryParameters) bool {
 	if s.lastSequence%keySweepInterval == 0 {
-		s.sweepNextOwner(unixMilliseconds)
+		s.sweepNextOwner(expiry)
 	}
 	queue, exists := s.queues.Get(owner)
 	if !exists {
 		return true
 	}
-	s.expireResults(queue, unixMilliseconds)
+	s.expireResults(queue, expiry)
 	return queue.weight < maxOwnerKeyWeight
 }
 
-func (s *keyedResultStore) sweepNextOwner(unixMilliseconds int64) {
+func (s *keyedResultStore) sweepNextOwner(expiry expiryParameters) {
 	var swept *resultQueue
 	s.queues.Ascend(s.nextSweptOwner, func(_ uint64, queue *resultQueue) bool {
 		swept = queue
@@ -138,14 +155,14 @@ func (s *keyedResultStore) sweepNextOwner(unixMilliseconds int64) {
 		s.nextSweptOwner = 0
 		return
 	}
-	expiredCount := s.expireResults(swept, unixMilliseconds)
+	expiredCount := s.expireResults(swept, expiry)
 	if expiredCount < maxExpiryCount {
 		s.nextSweptOwner = swept.owner + 1
 	}
 }
 
-func (s *keyedResultStore) expireResults(queue *resultQueue, unixMilliseconds int64) (expiredCount int) {
-	for ; expiredCount < maxExpiryCount && len(queue.items) > 0 && s.isOldestExpired(queue, unixMilliseconds); expiredCount++ {
+func (s *keyedResultStore) expireResults(queue *resultQueue, expiry expiryParameters) (expiredCount int) {
+	for ; expiredCount < maxExpiryCount && len(queue.items) > 0 && s.isOldestExpired(queue, expiry); expiredCount++ {
 		result := queue.popItem()
 		delete(s.positions, result.keyHash)
 		if result.rejectionWeight > 0 {
@@ -162,17 +179,23 @@ func (s *keyedResultStore) expireResults(queue *resultQueue, unixMilliseconds in
 	return expiredCount
 }
 
-func (s *keyedResultStore) isOldestExpired(queue *resultQueue, unixMilliseconds int64) bool {
+func (s *keyedResultStore) isOldestExpired(queue *resultQueue, expiry expiryParameters) bool {
 	oldest := &queue.items[0]
-	if s.lastSequence-oldest.sequence < minKeyCount {
+	isAmongLatest, storeWeight, ownerWeight := s.lastSequence-oldest.sequence < minKeyCount, s.weight, queue.weight
+	if expiry.featureLevel >= Level3 {
+		// An owner at its limit of rejections adds no sequence numbers, and would stay there in an idle cluster.
+		isAmongLatest = isAmongLatest && !s.hasExcessRejections(queue)
+		storeWeight, ownerWeight = len(s.positions), len(queue.items)
+	}
+	if isAmongLatest {
 		return false
 	}
 	retentionSeconds := int64(keyRetentionSeconds)
-	if s.weight > targetKeyWeight && queue.weight > targetKeyWeight/s.queues.Len() && len(queue.items) > minOwnerKeyCount {
+	if storeWeight > targetKeyWeight && ownerWeight > targetKeyWeight/s.queues.Len() && len(queue.items) > minOwnerKeyCount {
 		retentionSeconds = minKeyRetentionSeconds
 	}
 	// A time in the far future is from a wrong clock, and must not block the queue.
-	ageSeconds := (unixMilliseconds - oldest.unixMilliseconds) / 1000
+	ageSeconds := (expiry.unixMilliseconds - oldest.unixMilliseconds) / 1000
 	return ageSeconds > retentionSeconds || ageSeconds < -keyRetentionSeconds
 }
 

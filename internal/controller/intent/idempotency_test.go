@@ -22,7 +22,7 @@ func (f *fixture) commitWithKey(key string, operations ...string) Result {
 
 func TestFloodOfKeysDoesNotEvictKeysOfOtherTenants(t *testing.T) {
 	for _, sharesToken := range []bool{false, true} {
-		f := newFixture(t)
+		f := newFixtureAtLevel(t, Level2)
 		acme, globex := f.createTenantActor("acme"), f.createTenantActor("globex")
 		if sharesToken {
 			acme = f.createActor("portal", "role: administrator")
@@ -65,7 +65,7 @@ func TestKeyRetention(t *testing.T) {
 		store.weight += test.addedWeight
 		getValue(&store.queues, owner).weight += test.addedWeight
 		for key := range uint64(4 * keySweepInterval) {
-			require.True(t, store.reserveCapacity(otherOwner, test.ageSeconds*1000))
+			require.True(t, store.reserveCapacity(otherOwner, expiryParameters{test.ageSeconds * 1000, Level2}))
 			store.addResult(otherOwner, keyedResult{keyRecord: keyRecord{keyHash: 1e9 + key, version: 1}})
 		}
 		require.Equal(t, test.isKept, store.findResult(0) != nil, name)

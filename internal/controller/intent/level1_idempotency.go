@@ -1,6 +1,7 @@
 package intent
 
 import (
+	"cmp"
 	"slices"
 	"time"
 )
@@ -107,6 +108,42 @@ func (s *State) importLevel1Keys() {
 		}
 	}
 	s.level1Keys = newLevel1KeyStore(nil)
+}
+
+// A level1Token may have keys of Level1, whose hashes include the token's id instead of its namespace.
+type level1Token struct{ keyNamespace, tokenID uint64 }
+
+func compareKeyNamespaces(a, b level1Token) int { return cmp.Compare(a.keyNamespace, b.keyNamespace) }
+
+func (s *State) listLevel1Tokens() (tokens []level1Token) {
+	for _, token := range s.tokens.Values() {
+		if !s.HasLevel(Level2) || token.ID <= s.metadata.LastLevel1ID {
+			actor := Actor{TokenID: token.ID, Role: token.Role, TenantID: token.TenantID}
+			tokens = append(tokens, level1Token{keyNamespace: actor.getKeyNamespace(), tokenID: token.ID})
+		}
+	}
+	slices.SortStableFunc(tokens, compareKeyNamespaces)
+	return tokens
+}
+
+// findLevel1Result returns the result that another token of the actor's namespace got for key at Level1, or nil.
+// As at later levels, a valid token's key does not bind other tokens to its operations.
+func (s *State) findLevel1Result(actor Actor, key string, bodyHash uint64) (first *keyedResult) {
+	if getValue(&s.keyedResults.queues, keysOfLevel1) == nil {
+		return nil
+	}
+	tokens, namespace := s.metadata.Level1Tokens, actor.getKeyNamespace()
+	index, _ := slices.BinarySearchFunc(tokens, level1Token{keyNamespace: namespace}, compareKeyNamespaces)
+	for ; index < len(tokens) && tokens[index].keyNamespace == namespace; index++ {
+		result := s.keyedResults.findResult(hashKey(tokens[index].tokenID, key))
+		if result != nil && result.bodyHash == bodyHash {
+			return result
+		}
+		if result != nil && getValue(&s.tokens, tokens[index].tokenID) == nil {
+			first = result
+		}
+	}
+	return first
 }
 
 func (s *level1KeyStore) addResult(request format1Request, version uint64, rejection *Error, now time.Time) {

@@ -88,6 +88,9 @@ func (t *transaction) setFeatureLevel(operation *client.Operation) *Error {
 		return err
 	}
 	wasLevel1 := !t.HasLevel(Level2)
+	if !t.HasLevel(Level3) && operation.FeatureLevel >= Level3 {
+		t.metadata.Level1Tokens = t.listLevel1Tokens()
+	}
 	t.metadata.FeatureLevel = operation.FeatureLevel
 	if wasLevel1 {
 		t.markPortsWithoutEntryChanged()

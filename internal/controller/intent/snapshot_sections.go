@@ -77,6 +77,9 @@ func captureMetadata(s *State) iter.Seq[*storedpb.Metadata] {
 		Version: s.metadata.Version, LastId: s.metadata.LastID, FeatureLevel: uint32(s.metadata.FeatureLevel),
 		LastLevel1Version: s.metadata.LastLevel1Version, LastLevel1Id: s.metadata.LastLevel1ID,
 		NextSweptKeyOwner: s.keyedResults.nextSweptOwner,
+		Level1Tokens: mapSlice(s.metadata.Level1Tokens, func(token level1Token) *storedpb.Level1Token {
+			return &storedpb.Level1Token{KeyNamespace: token.keyNamespace, TokenId: token.tokenID}
+		}),
 		Restores: mapSlice(s.metadata.Restores, func(restore Restore) *storedpb.Restore {
 			return &storedpb.Restore{BackupVersion: restore.BackupVersion, Version: restore.Version, Released: restore.Released}
 		}),
@@ -90,6 +93,9 @@ func loadMetadata(s *State, m *storedpb.Metadata) error {
 	s.metadata = metadata{
 		Version: m.Version, LastID: m.LastId, FeatureLevel: int(m.FeatureLevel),
 		LastLevel1Version: m.LastLevel1Version, LastLevel1ID: m.LastLevel1Id,
+		Level1Tokens: mapSlice(m.Level1Tokens, func(token *storedpb.Level1Token) level1Token {
+			return level1Token{keyNamespace: token.KeyNamespace, tokenID: token.TokenId}
+		}),
 		Restores: mapSlice(m.Restores, func(restore *storedpb.Restore) Restore {
 			return Restore{BackupVersion: restore.BackupVersion, Version: restore.Version, Released: restore.Released}
 		}),

@@ -41,6 +41,8 @@ type metadata struct {
 	FeatureLevel int
 	// The version and the id counter before the raise to Level2, or 0 without one.
 	LastLevel1Version, LastLevel1ID uint64
+	// Level1Tokens is set by the raise to Level3, in the order of key namespaces.
+	Level1Tokens []level1Token
 
 	Restores []Restore    // Copied on write.
 	Machines machineState // Copied on write.

@@ -223,8 +223,10 @@ type Metadata struct {
 	LastLevel1Id      uint64                 `protobuf:"varint,6,opt,name=last_level1_id,json=lastLevel1Id,proto3" json:"last_level1_id,omitempty"`
 	// The owner whose idempotency keys are checked for expiry next.
 	NextSweptKeyOwner uint64 `protobuf:"varint,7,opt,name=next_swept_key_owner,json=nextSweptKeyOwner,proto3" json:"next_swept_key_owner,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// From feature level 3.
+	Level1Tokens  []*Level1Token `protobuf:"bytes,8,rep,name=level1_tokens,json=level1Tokens,proto3" json:"level1_tokens,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Metadata) Reset() {
@@ -306,6 +308,66 @@ func (x *Metadata) GetNextSweptKeyOwner() uint64 {
 	return 0
 }
 
+func (x *Metadata) GetLevel1Tokens() []*Level1Token {
+	if x != nil {
+		return x.Level1Tokens
+	}
+	return nil
+}
+
+// A token that may have idempotency keys of feature level 1.
+type Level1Token struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	KeyNamespace  uint64                 `protobuf:"varint,1,opt,name=key_namespace,json=keyNamespace,proto3" json:"key_namespace,omitempty"`
+	TokenId       uint64                 `protobuf:"varint,2,opt,name=token_id,json=tokenId,proto3" json:"token_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Level1Token) Reset() {
+	*x = Level1Token{}
+	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Level1Token) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Level1Token) ProtoMessage() {}
+
+func (x *Level1Token) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Level1Token.ProtoReflect.Descriptor instead.
+func (*Level1Token) Descriptor() ([]byte, []int) {
+	return file_internal_controller_intent_storedpb_snapshot_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Level1Token) GetKeyNamespace() uint64 {
+	if x != nil {
+		return x.KeyNamespace
+	}
+	return 0
+}
+
+func (x *Level1Token) GetTokenId() uint64 {
+	if x != nil {
+		return x.TokenId
+	}
+	return 0
+}
+
 type End struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -314,7 +376,7 @@ type End struct {
 
 func (x *End) Reset() {
 	*x = End{}
-	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[2]
+	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -326,7 +388,7 @@ func (x *End) String() string {
 func (*End) ProtoMessage() {}
 
 func (x *End) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[2]
+	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -339,7 +401,7 @@ func (x *End) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use End.ProtoReflect.Descriptor instead.
 func (*End) Descriptor() ([]byte, []int) {
-	return file_internal_controller_intent_storedpb_snapshot_proto_rawDescGZIP(), []int{2}
+	return file_internal_controller_intent_storedpb_snapshot_proto_rawDescGZIP(), []int{3}
 }
 
 type Restore struct {
@@ -353,7 +415,7 @@ type Restore struct {
 
 func (x *Restore) Reset() {
 	*x = Restore{}
-	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[3]
+	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -365,7 +427,7 @@ func (x *Restore) String() string {
 func (*Restore) ProtoMessage() {}
 
 func (x *Restore) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[3]
+	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -378,7 +440,7 @@ func (x *Restore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restore.ProtoReflect.Descriptor instead.
 func (*Restore) Descriptor() ([]byte, []int) {
-	return file_internal_controller_intent_storedpb_snapshot_proto_rawDescGZIP(), []int{3}
+	return file_internal_controller_intent_storedpb_snapshot_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Restore) GetBackupVersion() uint64 {
@@ -415,7 +477,7 @@ type SpanInterval struct {
 
 func (x *SpanInterval) Reset() {
 	*x = SpanInterval{}
-	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[4]
+	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -427,7 +489,7 @@ func (x *SpanInterval) String() string {
 func (*SpanInterval) ProtoMessage() {}
 
 func (x *SpanInterval) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[4]
+	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -440,7 +502,7 @@ func (x *SpanInterval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpanInterval.ProtoReflect.Descriptor instead.
 func (*SpanInterval) Descriptor() ([]byte, []int) {
-	return file_internal_controller_intent_storedpb_snapshot_proto_rawDescGZIP(), []int{4}
+	return file_internal_controller_intent_storedpb_snapshot_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SpanInterval) GetNetworkId() uint64 {
@@ -482,7 +544,7 @@ type Departure struct {
 
 func (x *Departure) Reset() {
 	*x = Departure{}
-	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[5]
+	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -494,7 +556,7 @@ func (x *Departure) String() string {
 func (*Departure) ProtoMessage() {}
 
 func (x *Departure) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[5]
+	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -507,7 +569,7 @@ func (x *Departure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Departure.ProtoReflect.Descriptor instead.
 func (*Departure) Descriptor() ([]byte, []int) {
-	return file_internal_controller_intent_storedpb_snapshot_proto_rawDescGZIP(), []int{5}
+	return file_internal_controller_intent_storedpb_snapshot_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Departure) GetHostId() uint64 {
@@ -544,7 +606,7 @@ type KeyedResult struct {
 
 func (x *KeyedResult) Reset() {
 	*x = KeyedResult{}
-	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[6]
+	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -556,7 +618,7 @@ func (x *KeyedResult) String() string {
 func (*KeyedResult) ProtoMessage() {}
 
 func (x *KeyedResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[6]
+	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -569,7 +631,7 @@ func (x *KeyedResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyedResult.ProtoReflect.Descriptor instead.
 func (*KeyedResult) Descriptor() ([]byte, []int) {
-	return file_internal_controller_intent_storedpb_snapshot_proto_rawDescGZIP(), []int{6}
+	return file_internal_controller_intent_storedpb_snapshot_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *KeyedResult) GetOwner() uint64 {
@@ -648,7 +710,7 @@ type Rejection struct {
 
 func (x *Rejection) Reset() {
 	*x = Rejection{}
-	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[7]
+	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -660,7 +722,7 @@ func (x *Rejection) String() string {
 func (*Rejection) ProtoMessage() {}
 
 func (x *Rejection) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[7]
+	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -673,7 +735,7 @@ func (x *Rejection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rejection.ProtoReflect.Descriptor instead.
 func (*Rejection) Descriptor() ([]byte, []int) {
-	return file_internal_controller_intent_storedpb_snapshot_proto_rawDescGZIP(), []int{7}
+	return file_internal_controller_intent_storedpb_snapshot_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Rejection) GetCode() string {
@@ -725,7 +787,7 @@ type HistoryElement struct {
 
 func (x *HistoryElement) Reset() {
 	*x = HistoryElement{}
-	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[8]
+	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -737,7 +799,7 @@ func (x *HistoryElement) String() string {
 func (*HistoryElement) ProtoMessage() {}
 
 func (x *HistoryElement) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[8]
+	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -750,7 +812,7 @@ func (x *HistoryElement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryElement.ProtoReflect.Descriptor instead.
 func (*HistoryElement) Descriptor() ([]byte, []int) {
-	return file_internal_controller_intent_storedpb_snapshot_proto_rawDescGZIP(), []int{8}
+	return file_internal_controller_intent_storedpb_snapshot_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *HistoryElement) GetElement() isHistoryElement_Element {
@@ -823,7 +885,7 @@ type HistoryHeader struct {
 
 func (x *HistoryHeader) Reset() {
 	*x = HistoryHeader{}
-	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[9]
+	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -835,7 +897,7 @@ func (x *HistoryHeader) String() string {
 func (*HistoryHeader) ProtoMessage() {}
 
 func (x *HistoryHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[9]
+	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -848,7 +910,7 @@ func (x *HistoryHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryHeader.ProtoReflect.Descriptor instead.
 func (*HistoryHeader) Descriptor() ([]byte, []int) {
-	return file_internal_controller_intent_storedpb_snapshot_proto_rawDescGZIP(), []int{9}
+	return file_internal_controller_intent_storedpb_snapshot_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *HistoryHeader) GetSymbols() []string {
@@ -886,7 +948,7 @@ type HistoryChunk struct {
 
 func (x *HistoryChunk) Reset() {
 	*x = HistoryChunk{}
-	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[10]
+	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -898,7 +960,7 @@ func (x *HistoryChunk) String() string {
 func (*HistoryChunk) ProtoMessage() {}
 
 func (x *HistoryChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[10]
+	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -911,7 +973,7 @@ func (x *HistoryChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryChunk.ProtoReflect.Descriptor instead.
 func (*HistoryChunk) Descriptor() ([]byte, []int) {
-	return file_internal_controller_intent_storedpb_snapshot_proto_rawDescGZIP(), []int{10}
+	return file_internal_controller_intent_storedpb_snapshot_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *HistoryChunk) GetFormat() uint32 {
@@ -955,7 +1017,7 @@ type ArchivedFragment struct {
 
 func (x *ArchivedFragment) Reset() {
 	*x = ArchivedFragment{}
-	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[11]
+	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -967,7 +1029,7 @@ func (x *ArchivedFragment) String() string {
 func (*ArchivedFragment) ProtoMessage() {}
 
 func (x *ArchivedFragment) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[11]
+	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -980,7 +1042,7 @@ func (x *ArchivedFragment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchivedFragment.ProtoReflect.Descriptor instead.
 func (*ArchivedFragment) Descriptor() ([]byte, []int) {
-	return file_internal_controller_intent_storedpb_snapshot_proto_rawDescGZIP(), []int{11}
+	return file_internal_controller_intent_storedpb_snapshot_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ArchivedFragment) GetOwner() uint64 {
@@ -1014,7 +1076,7 @@ type VersionHashes struct {
 
 func (x *VersionHashes) Reset() {
 	*x = VersionHashes{}
-	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[12]
+	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1026,7 +1088,7 @@ func (x *VersionHashes) String() string {
 func (*VersionHashes) ProtoMessage() {}
 
 func (x *VersionHashes) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[12]
+	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1039,7 +1101,7 @@ func (x *VersionHashes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionHashes.ProtoReflect.Descriptor instead.
 func (*VersionHashes) Descriptor() ([]byte, []int) {
-	return file_internal_controller_intent_storedpb_snapshot_proto_rawDescGZIP(), []int{12}
+	return file_internal_controller_intent_storedpb_snapshot_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *VersionHashes) GetHashes() []byte {
@@ -1061,7 +1123,7 @@ type ReservedIds struct {
 
 func (x *ReservedIds) Reset() {
 	*x = ReservedIds{}
-	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[13]
+	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1073,7 +1135,7 @@ func (x *ReservedIds) String() string {
 func (*ReservedIds) ProtoMessage() {}
 
 func (x *ReservedIds) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[13]
+	mi := &file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1086,7 +1148,7 @@ func (x *ReservedIds) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReservedIds.ProtoReflect.Descriptor instead.
 func (*ReservedIds) Descriptor() ([]byte, []int) {
-	return file_internal_controller_intent_storedpb_snapshot_proto_rawDescGZIP(), []int{13}
+	return file_internal_controller_intent_storedpb_snapshot_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ReservedIds) GetTenantId() uint64 {
@@ -1137,7 +1199,7 @@ const file_internal_controller_intent_storedpb_snapshot_proto_rawDesc = "" +
 	"\bmachines\x18\x10 \x01(\v2\x1d.fabric.machines.MachineStateR\bmachines\x12C\n" +
 	"\x0eversion_hashes\x18\x11 \x01(\v2\x1c.fabric.stored.VersionHashesR\rversionHashes\x122\n" +
 	"\bsessions\x18\x12 \x03(\v2\x16.fabric.stored.SessionR\bsessions\x12=\n" +
-	"\freserved_ids\x18\x13 \x03(\v2\x1a.fabric.stored.ReservedIdsR\vreservedIds\"\x9d\x02\n" +
+	"\freserved_ids\x18\x13 \x03(\v2\x1a.fabric.stored.ReservedIdsR\vreservedIds\"\xde\x02\n" +
 	"\bMetadata\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x17\n" +
 	"\alast_id\x18\x02 \x01(\x04R\x06lastId\x12#\n" +
@@ -1145,7 +1207,11 @@ const file_internal_controller_intent_storedpb_snapshot_proto_rawDesc = "" +
 	"\brestores\x18\x04 \x03(\v2\x16.fabric.stored.RestoreR\brestores\x12.\n" +
 	"\x13last_level1_version\x18\x05 \x01(\x04R\x11lastLevel1Version\x12$\n" +
 	"\x0elast_level1_id\x18\x06 \x01(\x04R\flastLevel1Id\x12/\n" +
-	"\x14next_swept_key_owner\x18\a \x01(\x04R\x11nextSweptKeyOwner\"\x05\n" +
+	"\x14next_swept_key_owner\x18\a \x01(\x04R\x11nextSweptKeyOwner\x12?\n" +
+	"\rlevel1_tokens\x18\b \x03(\v2\x1a.fabric.stored.Level1TokenR\flevel1Tokens\"M\n" +
+	"\vLevel1Token\x12#\n" +
+	"\rkey_namespace\x18\x01 \x01(\x04R\fkeyNamespace\x12\x19\n" +
+	"\btoken_id\x18\x02 \x01(\x04R\atokenId\"\x05\n" +
 	"\x03End\"f\n" +
 	"\aRestore\x12%\n" +
 	"\x0ebackup_version\x18\x01 \x01(\x04R\rbackupVersion\x12\x18\n" +
@@ -1213,63 +1279,65 @@ func file_internal_controller_intent_storedpb_snapshot_proto_rawDescGZIP() []byt
 	return file_internal_controller_intent_storedpb_snapshot_proto_rawDescData
 }
 
-var file_internal_controller_intent_storedpb_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_internal_controller_intent_storedpb_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_internal_controller_intent_storedpb_snapshot_proto_goTypes = []any{
 	(*Snapshot)(nil),               // 0: fabric.stored.Snapshot
 	(*Metadata)(nil),               // 1: fabric.stored.Metadata
-	(*End)(nil),                    // 2: fabric.stored.End
-	(*Restore)(nil),                // 3: fabric.stored.Restore
-	(*SpanInterval)(nil),           // 4: fabric.stored.SpanInterval
-	(*Departure)(nil),              // 5: fabric.stored.Departure
-	(*KeyedResult)(nil),            // 6: fabric.stored.KeyedResult
-	(*Rejection)(nil),              // 7: fabric.stored.Rejection
-	(*HistoryElement)(nil),         // 8: fabric.stored.HistoryElement
-	(*HistoryHeader)(nil),          // 9: fabric.stored.HistoryHeader
-	(*HistoryChunk)(nil),           // 10: fabric.stored.HistoryChunk
-	(*ArchivedFragment)(nil),       // 11: fabric.stored.ArchivedFragment
-	(*VersionHashes)(nil),          // 12: fabric.stored.VersionHashes
-	(*ReservedIds)(nil),            // 13: fabric.stored.ReservedIds
-	(*Host)(nil),                   // 14: fabric.stored.Host
-	(*Tenant)(nil),                 // 15: fabric.stored.Tenant
-	(*Network)(nil),                // 16: fabric.stored.Network
-	(*Port)(nil),                   // 17: fabric.stored.Port
-	(*Rule)(nil),                   // 18: fabric.stored.Rule
-	(*Peering)(nil),                // 19: fabric.stored.Peering
-	(*Token)(nil),                  // 20: fabric.stored.Token
-	(*NetworkVersion)(nil),         // 21: fabric.stored.NetworkVersion
-	(*machinepb.MachineState)(nil), // 22: fabric.machines.MachineState
-	(*Session)(nil),                // 23: fabric.stored.Session
+	(*Level1Token)(nil),            // 2: fabric.stored.Level1Token
+	(*End)(nil),                    // 3: fabric.stored.End
+	(*Restore)(nil),                // 4: fabric.stored.Restore
+	(*SpanInterval)(nil),           // 5: fabric.stored.SpanInterval
+	(*Departure)(nil),              // 6: fabric.stored.Departure
+	(*KeyedResult)(nil),            // 7: fabric.stored.KeyedResult
+	(*Rejection)(nil),              // 8: fabric.stored.Rejection
+	(*HistoryElement)(nil),         // 9: fabric.stored.HistoryElement
+	(*HistoryHeader)(nil),          // 10: fabric.stored.HistoryHeader
+	(*HistoryChunk)(nil),           // 11: fabric.stored.HistoryChunk
+	(*ArchivedFragment)(nil),       // 12: fabric.stored.ArchivedFragment
+	(*VersionHashes)(nil),          // 13: fabric.stored.VersionHashes
+	(*ReservedIds)(nil),            // 14: fabric.stored.ReservedIds
+	(*Host)(nil),                   // 15: fabric.stored.Host
+	(*Tenant)(nil),                 // 16: fabric.stored.Tenant
+	(*Network)(nil),                // 17: fabric.stored.Network
+	(*Port)(nil),                   // 18: fabric.stored.Port
+	(*Rule)(nil),                   // 19: fabric.stored.Rule
+	(*Peering)(nil),                // 20: fabric.stored.Peering
+	(*Token)(nil),                  // 21: fabric.stored.Token
+	(*NetworkVersion)(nil),         // 22: fabric.stored.NetworkVersion
+	(*machinepb.MachineState)(nil), // 23: fabric.machines.MachineState
+	(*Session)(nil),                // 24: fabric.stored.Session
 }
 var file_internal_controller_intent_storedpb_snapshot_proto_depIdxs = []int32{
 	1,  // 0: fabric.stored.Snapshot.metadata:type_name -> fabric.stored.Metadata
-	2,  // 1: fabric.stored.Snapshot.end:type_name -> fabric.stored.End
-	14, // 2: fabric.stored.Snapshot.hosts:type_name -> fabric.stored.Host
-	15, // 3: fabric.stored.Snapshot.tenants:type_name -> fabric.stored.Tenant
-	16, // 4: fabric.stored.Snapshot.networks:type_name -> fabric.stored.Network
-	17, // 5: fabric.stored.Snapshot.ports:type_name -> fabric.stored.Port
-	18, // 6: fabric.stored.Snapshot.rules:type_name -> fabric.stored.Rule
-	19, // 7: fabric.stored.Snapshot.peerings:type_name -> fabric.stored.Peering
-	20, // 8: fabric.stored.Snapshot.tokens:type_name -> fabric.stored.Token
-	4,  // 9: fabric.stored.Snapshot.span_intervals:type_name -> fabric.stored.SpanInterval
-	21, // 10: fabric.stored.Snapshot.network_versions:type_name -> fabric.stored.NetworkVersion
-	5,  // 11: fabric.stored.Snapshot.departures:type_name -> fabric.stored.Departure
-	6,  // 12: fabric.stored.Snapshot.keyed_results:type_name -> fabric.stored.KeyedResult
-	8,  // 13: fabric.stored.Snapshot.operation_history:type_name -> fabric.stored.HistoryElement
-	8,  // 14: fabric.stored.Snapshot.value_history:type_name -> fabric.stored.HistoryElement
-	22, // 15: fabric.stored.Snapshot.machines:type_name -> fabric.machines.MachineState
-	12, // 16: fabric.stored.Snapshot.version_hashes:type_name -> fabric.stored.VersionHashes
-	23, // 17: fabric.stored.Snapshot.sessions:type_name -> fabric.stored.Session
-	13, // 18: fabric.stored.Snapshot.reserved_ids:type_name -> fabric.stored.ReservedIds
-	3,  // 19: fabric.stored.Metadata.restores:type_name -> fabric.stored.Restore
-	7,  // 20: fabric.stored.KeyedResult.rejection:type_name -> fabric.stored.Rejection
-	9,  // 21: fabric.stored.HistoryElement.header:type_name -> fabric.stored.HistoryHeader
-	10, // 22: fabric.stored.HistoryElement.chunk:type_name -> fabric.stored.HistoryChunk
-	11, // 23: fabric.stored.HistoryElement.fragment:type_name -> fabric.stored.ArchivedFragment
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	3,  // 1: fabric.stored.Snapshot.end:type_name -> fabric.stored.End
+	15, // 2: fabric.stored.Snapshot.hosts:type_name -> fabric.stored.Host
+	16, // 3: fabric.stored.Snapshot.tenants:type_name -> fabric.stored.Tenant
+	17, // 4: fabric.stored.Snapshot.networks:type_name -> fabric.stored.Network
+	18, // 5: fabric.stored.Snapshot.ports:type_name -> fabric.stored.Port
+	19, // 6: fabric.stored.Snapshot.rules:type_name -> fabric.stored.Rule
+	20, // 7: fabric.stored.Snapshot.peerings:type_name -> fabric.stored.Peering
+	21, // 8: fabric.stored.Snapshot.tokens:type_name -> fabric.stored.Token
+	5,  // 9: fabric.stored.Snapshot.span_intervals:type_name -> fabric.stored.SpanInterval
+	22, // 10: fabric.stored.Snapshot.network_versions:type_name -> fabric.stored.NetworkVersion
+	6,  // 11: fabric.stored.Snapshot.departures:type_name -> fabric.stored.Departure
+	7,  // 12: fabric.stored.Snapshot.keyed_results:type_name -> fabric.stored.KeyedResult
+	9,  // 13: fabric.stored.Snapshot.operation_history:type_name -> fabric.stored.HistoryElement
+	9,  // 14: fabric.stored.Snapshot.value_history:type_name -> fabric.stored.HistoryElement
+	23, // 15: fabric.stored.Snapshot.machines:type_name -> fabric.machines.MachineState
+	13, // 16: fabric.stored.Snapshot.version_hashes:type_name -> fabric.stored.VersionHashes
+	24, // 17: fabric.stored.Snapshot.sessions:type_name -> fabric.stored.Session
+	14, // 18: fabric.stored.Snapshot.reserved_ids:type_name -> fabric.stored.ReservedIds
+	4,  // 19: fabric.stored.Metadata.restores:type_name -> fabric.stored.Restore
+	2,  // 20: fabric.stored.Metadata.level1_tokens:type_name -> fabric.stored.Level1Token
+	8,  // 21: fabric.stored.KeyedResult.rejection:type_name -> fabric.stored.Rejection
+	10, // 22: fabric.stored.HistoryElement.header:type_name -> fabric.stored.HistoryHeader
+	11, // 23: fabric.stored.HistoryElement.chunk:type_name -> fabric.stored.HistoryChunk
+	12, // 24: fabric.stored.HistoryElement.fragment:type_name -> fabric.stored.ArchivedFragment
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_internal_controller_intent_storedpb_snapshot_proto_init() }
@@ -1280,7 +1348,7 @@ func file_internal_controller_intent_storedpb_snapshot_proto_init() {
 	file_internal_controller_intent_storedpb_history_proto_init()
 	file_internal_controller_intent_storedpb_records_proto_init()
 	file_internal_controller_intent_storedpb_sessions_proto_init()
-	file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[8].OneofWrappers = []any{
+	file_internal_controller_intent_storedpb_snapshot_proto_msgTypes[9].OneofWrappers = []any{
 		(*HistoryElement_Header)(nil),
 		(*HistoryElement_Chunk)(nil),
 		(*HistoryElement_Fragment)(nil),
@@ -1291,7 +1359,7 @@ func file_internal_controller_intent_storedpb_snapshot_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_controller_intent_storedpb_snapshot_proto_rawDesc), len(file_internal_controller_intent_storedpb_snapshot_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
