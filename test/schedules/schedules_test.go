@@ -63,21 +63,36 @@ func TestSchedulesFindNoViolation(t *testing.T) {
 	requireNoViolation(t, runLab(t, "schedules", "--seed", "1", "--count", "4", "--parallel", "4"))
 }
 
-func TestPreviousRelease(t *testing.T) {
-	t.Parallel()
-	releaseDirectory := filepath.Join(testutil.GetModuleRoot(t), "out", "test-bin", "release")
-	output, err := exec.Command(filepath.Join(testutil.GetModuleRoot(t), "scripts", "build-release"), releaseDirectory).CombinedOutput()
+func buildRelease(t *testing.T, commit string) (programDirectory string) {
+	programDirectory = filepath.Join(testutil.GetModuleRoot(t), "out", "test-bin", "release-"+commit)
+	script := filepath.Join(testutil.GetModuleRoot(t), "scripts", "build-release")
+	output, err := exec.Command(script, programDirectory, commit).CombinedOutput()
 	if exit, ok := errors.AsType[*exec.ExitError](err); ok && exit.ExitCode() == exitCodeNoHistory {
 		t.Skipf("%s", output)
 	}
 	require.NoError(t, err, "%s", output)
+	return programDirectory
+}
+
+func requireLosslessUpgrade(t *testing.T, releaseDirectory, refusedOperationType string) {
+	summary := runLab(t, "upgrade", "--release-directory", releaseDirectory)
+	requireNoViolation(t, summary, "connections", "tcp_segments")
+	require.Positive(t, summary.Actions["refusal of "+refusedOperationType])
+	require.Equal(t, 1, summary.Actions["feature-level set"])
+}
+
+func TestUpgradeFromFeatureLevel2KeepsEveryConnection(t *testing.T) {
+	t.Parallel()
+	requireLosslessUpgrade(t, buildRelease(t, "a8ef4fa"), "feature_level_set")
+}
+
+func TestPreviousRelease(t *testing.T) {
+	t.Parallel()
+	releaseDirectory := buildRelease(t, "766c48d")
 
 	t.Run("upgrade keeps every connection", func(t *testing.T) {
 		t.Parallel()
-		summary := runLab(t, "upgrade", "--release-directory", releaseDirectory)
-		requireNoViolation(t, summary, "connections", "tcp_segments")
-		require.Positive(t, summary.Actions["refusal of port_update"])
-		require.Equal(t, 1, summary.Actions["feature-level set"])
+		requireLosslessUpgrade(t, releaseDirectory, "port_update")
 	})
 
 	t.Run("schedules find its revoked packets", func(t *testing.T) {

@@ -11,14 +11,15 @@ import (
 )
 
 // targetFeatureLevel is the level that the upgrade enables.
-const targetFeatureLevel = 2
+const targetFeatureLevel = 3
 
 // An upgrade is the state of upgradeCluster.
 type upgrade struct {
 	*run
 	connections []*connection
-	// limitedPort is an operation that sets a field of the target level.
-	limitedPort client.Operation
+	// limitedPort is an operation that sets a field of feature level 2.
+	limitedPort         client.Operation
+	releaseFeatureLevel int
 }
 
 // upgradeCluster replaces the release's programs node by node as docs/operations.md says, and raises the
@@ -68,6 +69,11 @@ func (u *upgrade) startTraffic() {
 			Type: client.OperationPortUpdate, Tenant: markerTenant, Name: port.Name, Limits: &client.PortLimits{PacketsPerSecond: 100000},
 		}
 	}
+	u.waitUntil(checkConvergence, func(ctx context.Context) error {
+		status, err := u.listMembers()[0].Client.GetStatus(ctx)
+		u.releaseFeatureLevel = status.FeatureLevel
+		return err
+	})
 	u.connections = u.openConnections()
 }
 
@@ -91,7 +97,9 @@ func (u *upgrade) restartNode(n *node) {
 func (u *upgrade) checkRefusals() {
 	u.waitForHostsConnected()
 	for _, member := range u.listMembers() {
-		u.checkRefusal(member, u.limitedPort, "limits")
+		if u.releaseFeatureLevel < 2 {
+			u.checkRefusal(member, u.limitedPort, "limits")
+		}
 		u.checkRefusal(member, client.Operation{Type: client.OperationFeatureLevelSet, FeatureLevel: targetFeatureLevel}, "level")
 	}
 }
