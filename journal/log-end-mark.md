@@ -20,9 +20,9 @@ runs. Other work kept the load average near 20, so only the medians mean much. M
 | Write before the acknowledgment, sync at most every 100 ms | 1,521 (1,019 to 1,857) | 7,209 (2,659 to 10,303) | 2,161 |
 | Sync before the acknowledgment (commit 2cb3fa1) | 2,191 (1,439 to 3,090) | 10,455 (6,887 to 20,984) | 2,277 |
 
-Both variants with a mark also include the leader's probes. Syncing first costs 45% at the median, so the background sync
-stays. Its price is a power loss within 100 ms of a write, followed by damage to that record. Random schedules, which aim
-damage at the only other holder, hit that 3 times in 400.
+Both variants with a mark also include the leader's probes. Syncing first costs 45% at the median. The background sync
+loses a commit if a power loss within 100 ms of a write is followed by damage to that record. Random schedules, which aim
+damage at the only other holder, hit that 3 times in 400, so the mark is synced first (`bugs/unsynced-end-mark.md`).
 
 Not built: two alternating sectors. They would survive a torn sector, which disks do not produce, but damage to
 the newer one would silently roll the mark back.

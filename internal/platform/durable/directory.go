@@ -17,6 +17,9 @@ const identityFileName = "identity"
 // ErrLocked means that another process holds the directory.
 var ErrLocked = errors.New("directory is in use by another process")
 
+// ErrDetached means that a restart would not find the data that is written to an open file.
+var ErrDetached = errors.New("file was removed, renamed or replaced while it was open")
+
 // An Identity distinguishes a file from its copies. It survives writes, renames and reboots.
 type Identity [16]byte
 
@@ -53,10 +56,27 @@ func LockDirectory(path string) (*Directory, error) {
 	return &Directory{path: path, identityFile: file}, nil
 }
 
-// Recreate creates and locks the directory again if it was removed. It must not run concurrently with Close or GetIdentity.
+// CheckPath returns ErrDetached if the directory was removed, renamed or replaced since it was locked.
+func (d *Directory) CheckPath() error { return CheckPath(d.identityFile) }
+
+// CheckPath returns ErrDetached if the path by which file was opened no longer leads to it.
+func CheckPath(file *os.File) error {
+	opened, err := file.Stat()
+	if err != nil {
+		return err
+	}
+	named, err := os.Stat(file.Name())
+	if errors.Is(err, os.ErrNotExist) || (err == nil && !os.SameFile(opened, named)) {
+		return fmt.Errorf("%s: %w", file.Name(), ErrDetached)
+	}
+	return err
+}
+
+// Recreate creates and locks the directory again if it is detached. It must not run concurrently with Close,
+// CheckPath or GetIdentity.
 func (d *Directory) Recreate() error {
-	if !IsRemoved(d.identityFile) {
-		return nil
+	if err := d.CheckPath(); !errors.Is(err, ErrDetached) {
+		return err
 	}
 	created, err := LockDirectory(d.path)
 	if err != nil {

@@ -7,6 +7,8 @@ import (
 	"path/filepath"
 	"strings"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"norvale.example/fabric/internal/controller/consensus/recordlog"
 	"norvale.example/fabric/internal/platform/durable"
 	"norvale.example/fabric/internal/platform/wallclock"
@@ -41,6 +43,11 @@ func HasState(directory *durable.Directory) bool {
 // Create stores the initial state of the replica with id, and consumes the staged snapshot. Existing
 // state is renamed, never deleted.
 func Create(directory *durable.Directory, id uint64, snapshot *Snapshot) error {
+	return replaceState(directory, State{ID: id}, nil, snapshot)
+}
+
+func replaceState(directory *durable.Directory, state State, entries []*raftpb.Entry, snapshot *Snapshot) (err error) {
+	defer func() { err = wrapStorageError(err) }()
 	defer snapshot.Discard()
 	path, err := os.MkdirTemp(directory.Path(), temporaryPrefix)
 	if err != nil {
@@ -51,7 +58,7 @@ func Create(directory *durable.Directory, id uint64, snapshot *Snapshot) error {
 	if store.log, err = recordlog.Create(directory, filepath.Join(path, logName)); err != nil {
 		return err
 	}
-	if err = store.Append(State{ID: id}, nil); err == nil {
+	if err = store.Append(state, entries); err == nil {
 		err = store.InstallSnapshot(snapshot)
 	}
 	if err := errors.Join(err, store.Close()); err != nil {

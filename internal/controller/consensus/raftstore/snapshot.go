@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"syscall"
 
 	"github.com/zeebo/xxh3"
 
@@ -71,11 +72,23 @@ func (s *Snapshot) Discard() {
 	os.Remove(s.file.Name())
 }
 
-// StageSnapshot durably stores the encoded snapshot that write produces in a temporary file.
+// ErrStorage marks a failure of the local disk in an operation that can also fail because of a peer.
+var ErrStorage = errors.New("cannot write to the data directory")
+
+// wrapStorageError adds ErrStorage to the error of a system call.
+func wrapStorageError(err error) error {
+	if _, isErrno := errors.AsType[syscall.Errno](err); isErrno {
+		return fmt.Errorf("%w: %w", ErrStorage, err)
+	}
+	return err
+}
+
+// StageSnapshot durably stores the encoded snapshot that write produces in a temporary file. A failure of
+// that file wraps ErrStorage.
 func StageSnapshot(directory *durable.Directory, write func(io.Writer) error) (*Snapshot, error) {
 	file, err := os.CreateTemp(directory.Path(), temporaryPrefix+"snapshot-")
 	if err != nil {
-		return nil, err
+		return nil, wrapStorageError(err)
 	}
 	snapshot := &Snapshot{file: file}
 	buffered := bufio.NewWriterSize(syncingWriter{file}, snapshotBufferSize)
@@ -83,7 +96,7 @@ func StageSnapshot(directory *durable.Directory, write func(io.Writer) error) (*
 		err = buffered.Flush()
 	}
 	if err == nil {
-		err = snapshot.verifyContents()
+		err = wrapStorageError(snapshot.verifyContents())
 	}
 	if err != nil {
 		snapshot.Discard()
@@ -97,10 +110,10 @@ type syncingWriter struct{ file *os.File }
 
 func (w syncingWriter) Write(data []byte) (int, error) {
 	count, err := w.file.Write(data)
-	if err != nil {
-		return count, err
+	if err == nil {
+		err = durable.SyncData(w.file)
 	}
-	return count, durable.SyncData(w.file)
+	return count, wrapStorageError(err)
 }
 
 func openSnapshot(path string) (*Snapshot, error) {
@@ -137,14 +150,19 @@ func (s *Snapshot) verifyContents() error {
 	if !bytes.Equal(checksum, hash.Sum(nil)) {
 		return fmt.Errorf("%w: snapshot has checksum %x, expected %x", ErrCorrupt, hash.Sum(nil), checksum)
 	}
-	encoded, err := framing.NewReader(io.NewSectionReader(s.file, 0, size), maxHeaderSize).ReadFrame()
+	stateOffset, err := s.decodeFrom(io.NewSectionReader(s.file, 0, size))
 	if err != nil {
 		return err
 	}
-	if err := json.Unmarshal(encoded, &s.Header); err != nil {
-		return err
-	}
-	stateOffset := int64(framing.HeaderSize + len(encoded))
 	s.State = io.NewSectionReader(s.file, stateOffset, size-stateOffset)
 	return checkFormatVersion(s.FormatVersion)
+}
+
+// decodeFrom reads the header at the start of source, and returns its encoded size.
+func (h *Header) decodeFrom(source io.Reader) (size int64, err error) {
+	encoded, err := framing.NewReader(source, maxHeaderSize).ReadFrame()
+	if err != nil {
+		return 0, err
+	}
+	return int64(framing.HeaderSize + len(encoded)), json.Unmarshal(encoded, h)
 }

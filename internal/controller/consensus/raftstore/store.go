@@ -55,6 +55,8 @@ type Contents struct {
 // A Store is safe for concurrent use. After Append fails, it must be closed and opened again.
 type Store struct {
 	path string
+	// directory is nil while Create fills a temporary path.
+	directory *durable.Directory
 
 	logMutex    sync.Mutex
 	log         *recordlog.Log
@@ -109,7 +111,7 @@ func openStore(directory *durable.Directory, waived waivers, onSnapshot func(*Sn
 	if err := prepareDirectory(directory); err != nil {
 		return nil, Contents{}, err
 	}
-	s := &Store{path: getStatePath(directory)}
+	s := &Store{path: getStatePath(directory), directory: directory}
 	snapshot, snapshotErr := openSnapshot(filepath.Join(s.path, snapshotName))
 	if snapshotErr != nil {
 		_, err := s.readLog(directory, waived)
@@ -144,7 +146,12 @@ func (s *Store) Append(state State, entries []*raftpb.Entry) error {
 		return err
 	}
 	s.addIndexBound(s.log.LastSequence()+1, entries)
-	return s.log.Append(record)
+	if err := s.log.Append(record); err != nil || s.directory == nil {
+		return err
+	}
+	// Without the snapshot or the directory's identity, Open would not recover the record.
+	_, err = os.Stat(filepath.Join(s.path, snapshotName))
+	return cmp.Or(err, s.directory.CheckPath())
 }
 
 func (s *Store) addIndexBound(sequence uint64, entries []*raftpb.Entry) {

@@ -7,9 +7,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"sync"
-	"sync/atomic"
-	"time"
 
 	"github.com/zeebo/xxh3"
 
@@ -23,8 +20,6 @@ const (
 	// The last byte of endMarkPrefix is the format version.
 	endMarkPrefix       = "fabric-end-mark\x01"
 	endMarkChecksumSize = 8
-	// endMarkSyncInterval bounds the rate of the mark's syncs, which delay the log's. See journal/log-end-mark.md.
-	endMarkSyncInterval = 100 * time.Millisecond
 )
 
 // ErrEndUnproven means that the end mark does not show the log to be complete. It wraps ErrCorrupt.
@@ -82,51 +77,22 @@ func (l *Log) prepareEndMark() error {
 	if err != nil {
 		return err
 	}
-	l.endMark = &endMarkWriter{file: file, written: make(chan struct{}, 1), closing: make(chan struct{})}
-	l.endMark.syncer.Go(l.endMark.runSyncs)
+	l.endMark = file
 	return nil
 }
 
-// An endMarkWriter overwrites the mark in the page cache, and syncs it in the background.
-type endMarkWriter struct {
-	file             *os.File
-	written, closing chan struct{}
-	syncer           sync.WaitGroup
-	syncErr          atomic.Pointer[error]
-}
-
-func (w *endMarkWriter) writeSequence(sequence uint64) error {
-	if err := w.syncErr.Load(); err != nil {
-		return *err
+// storeEndMark must follow the sync of the last record. Otherwise a power loss could leave the mark ahead of the log.
+func (l *Log) storeEndMark() error {
+	if _, err := l.endMark.WriteAt(encodeEndMark(l.lastSequence), 0); err != nil {
+		return err
 	}
-	_, err := w.file.WriteAt(encodeEndMark(sequence), 0)
-	select {
-	case w.written <- struct{}{}:
-	default:
-	}
-	return err
-}
-
-func (w *endMarkWriter) runSyncs() {
-	for range w.written {
-		if err := durable.SyncData(w.file); err != nil {
-			w.syncErr.Store(&err)
-		}
-		select {
-		case <-time.After(endMarkSyncInterval):
-		case <-w.closing:
-		}
-	}
+	return errors.Join(durable.SyncData(l.endMark), durable.CheckPath(l.endMark))
 }
 
 func (l *Log) closeEndMark() error {
-	w := l.endMark
-	if w == nil {
-		return nil
+	if file := l.endMark; file != nil {
+		l.endMark = nil
+		return file.Close()
 	}
-	l.endMark = nil
-	close(w.closing)
-	close(w.written)
-	w.syncer.Wait()
-	return w.file.Close()
+	return nil
 }

@@ -6,8 +6,8 @@
 // Invariants:
 //   - A record is durable before the next one is written, so only the last can be torn.
 //   - Sequence numbers are consecutive.
-//   - The end mark names a durable record, and names the last one before Append returns. So a log that ends
-//     before its mark has lost a record, however clean its end looks.
+//   - The end mark names a durable record, and durably names the last one before Append returns. So a log that
+//     ends before its mark has lost a record, however clean its end looks.
 //   - The last record holds the durable.Identity of the segment file that contains it.
 package recordlog
 
@@ -42,7 +42,7 @@ type Log struct {
 	lastSequence uint64
 	isCopy       bool
 
-	endMark *endMarkWriter // nil until a record is appended.
+	endMark *os.File // nil until a record is appended.
 	// What Open found.
 	markedSequence uint64
 	hasEndMark     bool
@@ -83,7 +83,7 @@ func (l *Log) IsCopy() bool { return l.isCopy }
 // LastSequence returns the sequence number of the last record. The first record has number 1.
 func (l *Log) LastSequence() uint64 { return l.lastSequence }
 
-// Append adds record and returns when it is durable.
+// Append adds record and returns when it is durable. It fails if a file that Open would need is no longer at its path.
 func (l *Log) Append(record []byte) error {
 	if err := l.prepareEndMark(); err != nil {
 		return fmt.Errorf("open the end mark of log %s: %w", l.path, err)
@@ -91,23 +91,32 @@ func (l *Log) Append(record []byte) error {
 	if err := l.writeRecord(record); err != nil {
 		return err
 	}
-	return l.endMark.writeSequence(l.lastSequence)
+	for _, s := range l.segments[:len(l.segments)-1] {
+		if _, err := os.Stat(l.getPath(s)); err != nil {
+			return err
+		}
+	}
+	return l.storeEndMark()
 }
 
 func (l *Log) writeRecord(record []byte) error {
 	if err := l.prepareTail(); err != nil {
 		return fmt.Errorf("open log %s for writing: %w", l.path, err)
 	}
-	l.lastSequence++
-	entry := &raftpb.Entry{Index: &l.lastSequence, Data: encodeEnvelope(l.lastSequence, l.tail.identity, record)}
+	sequence := l.lastSequence + 1
+	entry := &raftpb.Entry{Index: &sequence, Data: encodeEnvelope(sequence, l.tail.identity, record)}
 	if err := l.tail.reserveSpace(len(entry.Data)); err != nil {
 		return err
 	}
+	if err := l.prepareNextSegment(); err != nil {
+		return fmt.Errorf("reopen log %s: %w", l.path, err)
+	}
+	l.lastSequence = sequence
 	if err := l.wal.Save(nil, []*raftpb.Entry{entry}); err != nil {
 		return fmt.Errorf("append to log %s: %w", l.path, err)
 	}
-	if l.tail.usedSize < wal.SegmentSizeBytes {
-		return nil
+	if err := durable.CheckPath(l.tail.File); err != nil || l.tail.usedSize < wal.SegmentSizeBytes {
+		return err
 	}
 	// The library does not report that it has started a new segment.
 	next := segment{number: l.getLastSegment().number + 1, firstSequence: l.lastSequence + 1}
@@ -123,6 +132,9 @@ func (l *Log) writeRecord(record []byte) error {
 // exceed LastSequence. It returns their paths, oldest first. The caller deletes them in that order,
 // without delaying Append.
 func (l *Log) ReleaseSegments(sequence uint64) (paths []string, err error) {
+	if l.wal == nil {
+		return nil, fmt.Errorf("log %s is not open for writing", l.path)
+	}
 	for len(l.segments) > 1 && l.segments[1].firstSequence < sequence {
 		paths = append(paths, l.getPath(l.segments[0]))
 		l.segments = l.segments[1:]
@@ -131,15 +143,7 @@ func (l *Log) ReleaseSegments(sequence uint64) (paths []string, err error) {
 }
 
 // Close releases the files.
-func (l *Log) Close() error {
-	if l.wal == nil {
-		return errors.Join(l.closeTail(), l.closeEndMark())
-	}
-	// The library keeps its file locks if it cannot flush what a failed Append left in its buffer.
-	// That attempt empties the buffer.
-	_ = l.wal.Sync()
-	return errors.Join(l.wal.Close(), l.closeTail(), l.closeEndMark())
-}
+func (l *Log) Close() error { return errors.Join(l.closeWriter(), l.closeTail(), l.closeEndMark()) }
 
 func (l *Log) getLastSegment() segment { return l.segments[len(l.segments)-1] }
 

@@ -1,10 +1,8 @@
 package recordlog
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
-	"io"
 	"os"
 
 	"go.etcd.io/etcd/client/pkg/v3/fileutil"
@@ -66,13 +64,22 @@ func (l *Log) readSegment(s *segment, isTail bool, visit func(uint64, []byte) er
 	if err := skipSegmentHeader(decoder, s.number); err != nil {
 		return err
 	}
+	var previousIdentity *durable.Identity
+	// The records of a copy have the original's identity, which is unknown until one has been read.
+	isSegmentIdentity := func(written durable.Identity) bool {
+		return written == identity || (l.isCopy && (previousIdentity == nil || written == *previousIdentity))
+	}
 	for {
 		s.validSize = decoder.LastOffset()
 		writtenIdentity, record, err := readRecord(decoder, l.lastSequence+1)
+		if isIOError(err) {
+			return err
+		}
 		if err != nil {
-			return checkRemainder(file, s.validSize, l.CheckEnd(true) == nil)
+			return remainder{s.validSize, l.CheckEnd(true) == nil, isSegmentIdentity}.checkContents(file)
 		}
 		l.lastSequence++
+		previousIdentity = &writtenIdentity
 		l.isCopy = writtenIdentity != identity
 		if err := visit(l.lastSequence, record); err != nil {
 			return err
@@ -88,7 +95,9 @@ func skipSegmentHeader(decoder wal.Decoder, segmentNumber uint64) error {
 	}
 	for _, expectedType := range expectedTypes {
 		var frame walpb.Record
-		if err := decoder.Decode(&frame); err != nil || frame.GetType() != expectedType {
+		if err := decoder.Decode(&frame); isIOError(err) {
+			return err
+		} else if err != nil || frame.GetType() != expectedType {
 			return fmt.Errorf("%w: invalid segment header", ErrCorrupt)
 		}
 		decoder.UpdateCRC(frame.GetCrc())
@@ -107,29 +116,4 @@ func readRecord(decoder wal.Decoder, sequence uint64) (identity durable.Identity
 		return identity, nil, ErrCorrupt
 	}
 	return decodeEnvelope(entry.Data, sequence)
-}
-
-// checkRemainder accepts the bytes of file from offset on only if they are unused space or a torn write.
-func checkRemainder(file *os.File, offset int64, isAfterEndMark bool) error {
-	// The zeros at the end of the segment, usually most of it, are left out.
-	var remainder []byte
-	chunk := make([]byte, 64<<10)
-	for size := 0; ; size += len(chunk) {
-		count, err := file.ReadAt(chunk, offset+int64(size))
-		if !isZero(chunk[:count]) {
-			remainder = append(append(remainder, make([]byte, size-len(remainder))...), chunk[:count]...)
-		}
-		if errors.Is(err, io.EOF) {
-			break
-		}
-		if err != nil {
-			return err
-		}
-	}
-	// After the end mark, bytes that complete no record are a torn write even if they are not zeros.
-	isIncomplete := isAfterEndMark && !bytes.Contains(remainder, endMarker) && !hasLaterRecord(remainder)
-	if !isIncomplete && !isTornOrUnused(remainder, offset) {
-		return fmt.Errorf("%w: the record at offset %d is damaged", ErrCorrupt, offset)
-	}
-	return nil
 }

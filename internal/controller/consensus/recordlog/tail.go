@@ -1,12 +1,9 @@
 package recordlog
 
 import (
-	"errors"
 	"os"
 
 	"go.etcd.io/etcd/server/v3/storage/wal"
-	"go.etcd.io/etcd/server/v3/storage/wal/walpb"
-	"go.uber.org/zap"
 
 	"norvale.example/fabric/internal/platform/durable"
 )
@@ -26,6 +23,8 @@ type tailFile struct {
 	identity durable.Identity
 	// The library has written nothing from usedSize on. Blocks before writtenSize are allocated.
 	usedSize, writtenSize int64
+	// isNextAllocated is set once the library is known to have preallocated the next segment.
+	isNextAllocated bool
 }
 
 func (l *Log) prepareTail() error {
@@ -44,13 +43,7 @@ func (l *Log) prepareTail() error {
 	if _, err := file.WriteAt(zeros[:lengthFieldSize], l.getLastSegment().validSize); err != nil {
 		return err
 	}
-	if l.wal, err = wal.Open(zap.NewNop(), l.path, &walpb.Snapshot{Index: &l.lastSequence}); err != nil {
-		return err
-	}
-	if _, _, _, err := l.wal.ReadAll(); !errors.Is(err, wal.ErrSnapshotNotFound) {
-		return err
-	}
-	return nil
+	return l.openWriter()
 }
 
 func (l *Log) closeTail() error {

@@ -1,13 +1,11 @@
 package schedule
 
 import (
-	"cmp"
 	"maps"
 	"math/rand/v2"
 	"path"
 	"slices"
 	"strings"
-	"time"
 
 	"norvale.example/fabric/internal/lab/cluster/clock"
 	"norvale.example/fabric/internal/lab/cluster/deployment"
@@ -16,8 +14,6 @@ import (
 const (
 	replicaStatePrefix = "raft/"
 	switchStatePrefix  = deployment.StateDirectory + "/"
-	// endMarkSyncDuration bounds how long a log's end mark, which is synced in the background, lags on disk.
-	endMarkSyncDuration = time.Second
 )
 
 // Kinds of damage. The first two concern all files of the state, and the others one file.
@@ -110,21 +106,17 @@ func (r *run) damageReplica(member *replica) {
 	}
 	r.stopNodes(stopByKill, member.node)
 	member.isIntact = false
-	switch kind, target := r.damageDisk(member.node, replicaStatePrefix); {
-	case kind == damageDiskRollback:
-		r.recordRollback(excuseReplicaRollback, r.recovery.imageTime)
-	case member.powerLossTime != 0 && path.Ext(target) == ".wal":
-		r.recordRollback(excuseUnsyncedEndMark, member.powerLossTime-endMarkSyncDuration)
+	if kind, _ := r.damageDisk(member.node, replicaStatePrefix); kind == damageDiskRollback {
+		r.recordRollback()
 	}
 	member.image = nil // Old content in a second file could complete a rollback.
 }
 
-// recordRollback records that a replica may have lost, undetectably, the changes that were saved after start.
-func (r *run) recordRollback(excuse string, start time.Duration) {
-	if r.recovery.rollbackStep == 0 || start < r.recovery.rollbackTime {
-		r.recovery.rollbackExcuse, r.recovery.rollbackTime = excuse, start
+// recordRollback records that a replica may have lost, undetectably, the changes that were saved after its image.
+func (r *run) recordRollback() {
+	if r.recovery.rollbackStep == 0 {
+		r.recovery.rollbackStep, r.recovery.rollbackTime, r.recovery.damageTime = r.stepIndex, r.recovery.imageTime, clock.Now()
 	}
-	r.recovery.rollbackStep = cmp.Or(r.recovery.rollbackStep, r.stepIndex)
 }
 
 func (r *run) damageMachine(m *machine) {

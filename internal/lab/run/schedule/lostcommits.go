@@ -69,16 +69,23 @@ func (r *run) judgeLostWrites(lost []*write) {
 		len(lost), lost[0].version, lost[0].operation.Type, lost[0].operation.Name, lost[0].replica.Name)
 	impaired := filterItems(r.replicas, func(member *replica) bool { return member.impairedStep >= rollbackStep })
 	reachable := filterItems(r.listWitnesses(), func(m *machine) bool { return m.impairedStep < rollbackStep })
+	// The replica that returned a version knows its commit for as long as its process runs.
+	hasReachableHolder := func(w *write) bool {
+		return w.time <= r.recovery.damageTime && w.replica.isInstalled &&
+			w.replica.unreachableStep < rollbackStep && w.replica.startTime <= w.requestTime
+	}
 	switch {
 	case rollbackStep == 0 || lost[0].time < r.recovery.rollbackTime:
 		r.reportViolation(checkSavedChanges, "%s", description)
 	case len(impaired) < 2:
 		r.reportViolation(checkSavedChanges, "%s, although only one replica was rolled back and all others were reachable", description)
+	case slices.ContainsFunc(lost, hasReachableHolder):
+		r.reportViolation(checkSavedChanges, "%s, although a replica that had returned one of them was reachable", description)
 	case len(reachable) > 0:
 		r.reportViolation(checkSavedChanges, "%s, although %s had one of them and was reachable", description, reachable[0])
 	default:
 		r.logDetail("excused: %s", description)
-		r.report.Excuses[r.recovery.rollbackExcuse] += len(lost)
+		r.report.Excuses[excuseReplicaRollback] += len(lost)
 		r.recovery.hasLostCommit = true
 	}
 }
@@ -91,7 +98,7 @@ func (r *run) judgeDeferredLeaks(hasLostPlacement bool) {
 		case s.holdsVersion:
 			r.reportViolation(checkRevokedPackets, "%s gave up a version after a replica's rollback: %s", s.machine.Name, l)
 		case s.revocation.write.isLost || hasLostPlacement:
-			r.report.Excuses[r.recovery.rollbackExcuse]++
+			r.report.Excuses[excuseReplicaRollback]++
 		default:
 			r.reportViolation(checkRevokedPackets, "after a replica's rollback (lost_commit=%t): %s", r.recovery.hasLostCommit, l)
 		}

@@ -1,7 +1,6 @@
 package schedule
 
 import (
-	"reflect"
 	"slices"
 	"strings"
 	"time"
@@ -27,9 +26,8 @@ type node struct {
 	// hasDamagedConfiguration means that a file is damaged which only a reinstallation repairs.
 	hasDamagedConfiguration bool
 	startTime               time.Duration
-	// powerLossTime is that of the power loss that left powerLossImage, or 0 if a later process has changed the disk.
-	powerLossTime  time.Duration
-	powerLossImage deployment.DiskImage
+	// unreachableStep is impairedStep without a full disk, with which a replica still gives its evidence.
+	unreachableStep int
 	// impairedStep is the last step during which some other node may have been unable to reach this one.
 	impairedStep int
 	// image is the disk at the start of the episode. It is nil if the machine was installed later.
@@ -63,7 +61,11 @@ func (n *node) isAffectedBy(loss deployment.Loss) bool {
 
 func (r *run) recordImpairments() {
 	for _, n := range r.listNodes() {
-		if slices.ContainsFunc(r.losses, n.isAffectedBy) || !n.isHealthy() {
+		isUnreachable := slices.ContainsFunc(r.losses, n.isAffectedBy) || !n.isResponsive() || n.hasDamagedConfiguration
+		if isUnreachable {
+			n.unreachableStep = r.stepIndex + 1
+		}
+		if isUnreachable || !n.isHealthy() {
 			n.impairedStep = r.stepIndex + 1
 		}
 	}
@@ -94,31 +96,13 @@ func (r *run) stopNodes(method string, nodes ...*node) {
 	results, seed := make(chan error), r.random.Uint64()
 	for _, n := range nodes {
 		r.logAction("stop "+method, "%s", n.server.Name)
-		if isPowerLoss(method) {
-			n.powerLossTime = clock.Now()
-		}
 		go func() { results <- r.stopProcess(n, method, seed) }()
 	}
 	for range nodes {
 		r.requireSuccess(<-results)
 	}
 	for _, n := range nodes {
-		n.isPaused, n.impairedStep = false, r.stepIndex
-		r.updatePowerLoss(n, method)
-	}
-}
-
-// updatePowerLoss keeps an earlier power loss of n only if the process that has just stopped changed no file.
-func (r *run) updatePowerLoss(n *node, stopMethod string) {
-	if n.powerLossTime == 0 {
-		return
-	}
-	disk, err := n.server.ReadDisk()
-	r.requireSuccess(err)
-	if isPowerLoss(stopMethod) {
-		n.powerLossImage = disk
-	} else if !reflect.DeepEqual(disk, n.powerLossImage) {
-		n.powerLossTime, n.powerLossImage = 0, nil
+		n.isPaused, n.impairedStep, n.unreachableStep = false, r.stepIndex, r.stepIndex
 	}
 }
 
@@ -143,7 +127,7 @@ func (r *run) eraseNode(n *node) {
 		r.logAction("erase", "%s", n.server.Name)
 	}
 	r.repairNode(n)
-	*n = node{server: n.server, impairedStep: r.stepIndex}
+	*n = node{server: n.server, impairedStep: r.stepIndex, unreachableStep: r.stepIndex}
 	r.requireSuccess(n.server.Erase())
 }
 

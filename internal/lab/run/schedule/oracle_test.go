@@ -50,7 +50,8 @@ func (f *fixture) deliverPacket(delivered *flow, sendTime time.Duration) {
 func (f *fixture) loseDeletion() {
 	f.stepIndex, f.deletion.write.isLost = 2, true
 	f.replicas[0].impairedStep, f.replicas[1].impairedStep = 2, 2
-	f.recordRollback(excuseReplicaRollback, 0)
+	f.replicas[0].unreachableStep, f.replicas[1].unreachableStep = 2, 2
+	f.recordRollback()
 }
 
 func (f *fixture) deliverCanaries(overflowCount int, sequences ...int) {
@@ -101,6 +102,11 @@ func TestOracleVerdicts(t *testing.T) {
 		{"a loss from before the rolled back image", func(f *fixture) {
 			f.loseDeletion()
 			f.recovery.rollbackTime = f.deletion.write.time + 1
+			f.judgeLostWrites(f.ledger.writes)
+		}, checkSavedChanges, ""},
+		{"a loss although the replica that returned the version only had a full disk", func(f *fixture) {
+			f.loseDeletion()
+			f.replicas[0].isInstalled, f.replicas[0].unreachableStep = true, 0
 			f.judgeLostWrites(f.ledger.writes)
 		}, checkSavedChanges, ""},
 		{"a loss with a reachable witness", func(f *fixture) {

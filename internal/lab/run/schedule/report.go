@@ -22,7 +22,6 @@ const (
 	excuseTableRollback    = "table_rolled_back"
 	excuseClone            = "cloned_host"
 	excuseReplicaRollback  = "replica_disk_rolled_back"
-	excuseUnsyncedEndMark  = "log_damaged_after_power_loss"
 	excuseBlockedElection  = "election_blocked_after_lost_commit"
 	excuseSocketOverflow   = "socket_buffer_overflow"
 )

@@ -30,11 +30,10 @@ type recoveryState struct {
 	// imageTime is when the nodes' images were taken.
 	imageTime time.Duration
 	// rollbackStep is the episode's first step that rolled back both a log and its end mark, or 0.
-	// rollbackExcuse then covers the loss of changes that were saved after rollbackTime.
-	rollbackStep   int
-	rollbackExcuse string
-	rollbackTime   time.Duration
-	hasLostCommit  bool
+	// excuseReplicaRollback then covers the loss of changes that were saved after rollbackTime. That step ran at damageTime.
+	rollbackStep             int
+	rollbackTime, damageTime time.Duration
+	hasLostCommit            bool
 }
 
 // isForgotten reports whether a restore of this episode has discarded the registration of m.
