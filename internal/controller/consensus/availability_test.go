@@ -42,9 +42,11 @@ func TestLeaderThatCannotCommitResigns(t *testing.T) {
 	c := startCluster(t, 3, Config{})
 	// No append response arrives while the mutex is held.
 	c.updateEngine(raft.StateLeader, func(e *engine) {
+		e.commitTimeout = watchdogTimeout{}
 		_ = e.raft.Propose(nil)
 		e.dispatchOutput()
-		for range commitTimeoutTicks + 2 {
+		clear(e.followers) // Their joins were recent transfers.
+		for range commitTimeoutTicks + 2*e.getWriteTicks() + 2 {
 			e.tickCommitWatchdog()
 		}
 		require.NotEqual(t, raft.StateLeader, e.role)

@@ -10,6 +10,7 @@ import (
 func TestTimeoutsGrowWithRepeatedElectionsAndShrinkUnderALeader(t *testing.T) {
 	var backoff electionBackoff
 	for _, expected := range []int{1, 1, 2, 4, 8, 8} {
+		backoff.recordTickWithLeader()
 		backoff.recordNewTerm()
 		require.Equal(t, expected, backoff.getFactor())
 	}
@@ -20,6 +21,16 @@ func TestTimeoutsGrowWithRepeatedElectionsAndShrinkUnderALeader(t *testing.T) {
 		}
 	}
 	require.Zero(t, backoff)
+}
+
+func TestTimeoutsGrowFurtherWhileElectionsFail(t *testing.T) {
+	var backoff electionBackoff
+	for _, expected := range []int{1, 1, 2, 4, 8, 16, 32, 64, 64} {
+		backoff.recordNewTerm()
+		require.Equal(t, expected, backoff.getFactor())
+	}
+	backoff.recordTickWithLeader()
+	require.Equal(t, 8, backoff.getFactor())
 }
 
 func TestLeaderAwaitsItsQuorumLongerAfterRepeatedElections(t *testing.T) {

@@ -62,7 +62,8 @@ type engine struct {
 	applied  Position
 	// members matches Raft's configuration. latestMembers can come from a peer.
 	members, latestMembers Membership
-	routes                 map[uint64]Member // By Raft id.
+	routes                 map[uint64]Member         // By Raft id.
+	followers              map[uint64]*followerState // By Raft id.
 	tickCount              uint64
 	lastResponse           appendResponse
 	detector               failureDetector
@@ -71,7 +72,9 @@ type engine struct {
 	deferredPreVote *raftpb.Message
 	// leaderTerm is the last term in which a leader was known.
 	leaderTerm uint64
-	sendBuffer [64 << 10]byte
+	// previousSnapshotIndex is that of the last snapshot that this engine saved.
+	previousSnapshotIndex uint64
+	sendBuffer            [64 << 10]byte
 
 	writeQueue
 	applyQueue
@@ -90,7 +93,7 @@ func newEngine(n *Node, store *raftstore.Store, contents raftstore.Contents) (*e
 		node: n, transport: n.config.Transport, logger: n.config.Logger, store: store,
 		log: memoryLog{raft.NewMemoryStorage()},
 		id:  contents.ID, clusterID: contents.Snapshot.ClusterID, epoch: contents.Snapshot.Epoch,
-		nonce: rand.Uint64(), state: contents.State,
+		nonce: rand.Uint64(), state: contents.State, followers: map[uint64]*followerState{},
 		writeQueue:    writeQueue{writerWake: make(chan struct{}, 1)},
 		applyQueue:    applyQueue{applierWake: make(chan struct{}, 1)},
 		proposalQueue: proposalQueue{proposals: map[uint64]*proposal{}},
@@ -138,6 +141,10 @@ func (e *engine) run(ctx context.Context) error {
 		e.stop(errStopped)
 	case <-e.ctx.Done():
 	}
+	// The wait for the workers below lasts as long as the disk hangs.
+	if cause := context.Cause(e.ctx); errors.Is(cause, errDiskTimeout) {
+		e.node.setIdleStatus(RoleStorageFailed, cause)
+	}
 	e.node.engine.Store(nil)
 	// No update starts a worker after this critical section.
 	e.mutex.Lock()
@@ -149,6 +156,9 @@ func (e *engine) run(ctx context.Context) error {
 	e.workers.Wait()
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
+	if e.fetchedSnapshot != nil {
+		e.fetchedSnapshot.Close() // The next raftstore.Open deletes it.
+	}
 	for _, task := range e.applyTasks {
 		if task.snapshot != nil {
 			task.snapshot.Close()
@@ -244,6 +254,7 @@ func (e *engine) handleTick() {
 	e.refreshRead()
 	e.retransmitProposals()
 	e.promoteLearners()
+	e.tickSnapshotTransfer()
 	e.tickCommitWatchdog()
 	e.tickLinkProber()
 	e.tickFailureDetector()

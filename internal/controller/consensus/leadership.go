@@ -8,7 +8,6 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
-	"go.etcd.io/raft/v3/tracker"
 
 	"norvale.example/fabric/internal/controller/consensus/transport"
 )
@@ -27,12 +26,21 @@ func (e *engine) tickRaft() {
 	case !e.isVerified:
 	case e.role != raft.StateLeader && e.isSoleVoter():
 		e.startCampaign()
-	case e.tickCount%uint64(e.backoff.getFactor()) == 0:
+	case e.tickCount%uint64(e.getTimeoutFactor()) == 0:
 		e.raft.Tick()
 	case e.role == raft.StateLeader:
 		// Raft accepts a local message only from one of its local senders.
 		e.stepRaft(&raftpb.Message{Type: raftpb.MsgBeat.Enum(), From: new(raft.LocalAppendThread)})
 	}
+}
+
+// getTimeoutFactor lets an election outlast three writes to a disk like the local one: the candidate's, one that the
+// voter has begun earlier, and the vote.
+func (e *engine) getTimeoutFactor() int {
+	if e.state.Term == e.leaderTerm {
+		return e.backoff.getFactor()
+	}
+	return max(e.backoff.getFactor(), 3*e.getWriteTicks()/electionTicks)
 }
 
 func (e *engine) isSoleVoter() bool {
@@ -130,18 +138,25 @@ func (e *engine) forgetLeader() {
 	}
 }
 
-// transferLeadership makes the most current voter the leader, if this replica is the leader.
+// selectSuccessor returns raft.None if no other voter replicates. Among equal logs, the latest response decides.
+func (e *engine) selectSuccessor() uint64 {
+	candidates := slices.DeleteFunc(e.members.ListVoters(), func(voter Member) bool { return voter.ID == e.id || !e.isReplicating(voter.ID) })
+	if len(candidates) == 0 {
+		return raft.None
+	}
+	return slices.MaxFunc(candidates, func(a, b Member) int {
+		return cmp.Or(cmp.Compare(e.getProgress(a.ID).Match, e.getProgress(b.ID).Match),
+			cmp.Compare(e.getFollower(a.ID).activityEndTick, e.getFollower(b.ID).activityEndTick))
+	}).ID
+}
+
+// transferLeadership makes the most current of the responding voters the leader, if this replica is the leader.
 func (e *engine) transferLeadership() {
-	var successorID, successorIndex uint64
+	var successorID uint64
 	e.update(func() {
-		if e.role != raft.StateLeader {
-			return
+		if e.role == raft.StateLeader {
+			successorID = e.selectSuccessor()
 		}
-		e.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-			if id != e.id && !progress.IsLearner && progress.State == tracker.StateReplicate && progress.Match > successorIndex {
-				successorID, successorIndex = id, progress.Match
-			}
-		})
 	})
 	if successorID == raft.None {
 		return

@@ -5,12 +5,12 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
-	"go.etcd.io/raft/v3/tracker"
 
 	"norvale.example/fabric/internal/controller/consensus/membership"
 	"norvale.example/fabric/internal/controller/consensus/raftstore"
@@ -33,6 +33,7 @@ func (n *Node) publishMembership(members Membership) {
 func (e *engine) setMembers(members Membership) {
 	e.members = members
 	e.updateRoutes(members)
+	maps.DeleteFunc(e.followers, func(id uint64, _ *followerState) bool { return members.IsRetired(id) })
 	e.state.PeerAcknowledgments = slices.DeleteFunc(e.state.PeerAcknowledgments, func(a raftstore.Acknowledgment) bool {
 		return members.IsRetired(a.ID)
 	})
@@ -131,26 +132,37 @@ func (e *engine) changeMembership(ctx context.Context, change membership.Change)
 	return err
 }
 
-type promotion struct {
-	isPromoting bool
-	// A learner has caught up when it has stored the leader's commit index of the previous tick.
-	promotionIndex uint64
+type promotion struct{ isPromoting bool }
+
+// A catchUpRound ends when a learner has stored the commit index of the round's start.
+type catchUpRound struct{ index, startTick, maxTicks uint64 }
+
+// recordProgress reports whether the learner has caught up, which is when a round was short. The limit doubles with each
+// round, so a learner whose disk or link keeps it a constant time behind also reaches it.
+func (r *catchUpRound) recordProgress(matchIndex, commitIndex, tickCount uint64) (isCaughtUp bool) {
+	if matchIndex < r.index {
+		return false
+	}
+	isCaughtUp = matchIndex >= commitIndex || (r.index != 0 && tickCount-r.startTick <= r.maxTicks)
+	if !isCaughtUp {
+		r.maxTicks = max(2*r.maxTicks, electionTicks)
+	}
+	r.index, r.startTick = commitIndex, tickCount
+	return isCaughtUp
 }
 
 func (e *engine) promoteLearners() {
-	if e.role == raft.StateLeader {
-		e.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-			if e.isPromoting || !progress.IsLearner || progress.State != tracker.StateReplicate || progress.Match < e.promotionIndex {
-				return
-			}
+	for _, member := range e.members.Members {
+		if e.role != raft.StateLeader || e.isPromoting || member.Voter || !e.isReplicating(member.ID) {
+			continue
+		}
+		if e.getFollower(member.ID).round.recordProgress(e.getProgress(member.ID).Match, e.state.Commit, e.tickCount) {
 			e.isPromoting = true
-			learner := e.routes[id]
 			e.workers.Go(func() {
 				// After a failure, a later tick tries again.
-				_ = e.changeMembership(e.ctx, membership.Change{Action: membership.Promote, Member: learner})
+				_ = e.changeMembership(e.ctx, membership.Change{Action: membership.Promote, Member: member})
 				e.update(func() { e.isPromoting = false })
 			})
-		})
+		}
 	}
-	e.promotionIndex = e.state.Commit
 }

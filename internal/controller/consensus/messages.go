@@ -6,6 +6,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
 	"google.golang.org/protobuf/proto"
 
 	"norvale.example/fabric/internal/controller/consensus/transport"
@@ -14,6 +15,9 @@ import (
 // On the wire, a Raft message follows the id of the sender's cluster. Calls are JSON. The format
 // version of the peer connection covers both.
 const clusterIDSize = 8
+
+// maxProbingAppendSize limits, in bytes, an append message to a follower whose log end is unknown.
+const maxProbingAppendSize = 1 << 10
 
 // updateRoutes makes the replicas of e.members and of the latest known membership reachable. A
 // replica that has missed changes must answer a leader that its own log does not list yet.
@@ -43,6 +47,11 @@ func (e *engine) sendMessage(message *raftpb.Message) {
 		// The message only tells the follower to fetch a snapshot. Reporting a failure makes Raft
 		// repeat it after each heartbeat, until the follower acknowledges a later index.
 		e.raft.ReportSnapshot(message.GetTo(), raft.SnapshotFailure)
+	}
+	if message.GetType() == raftpb.MsgApp && e.getProgress(message.GetTo()).State == tracker.StateProbe &&
+		proto.Size(message) > maxProbingAppendSize {
+		// Raft repeats this message after each heartbeat response. An empty one finds the log end as well.
+		message.Entries = nil
 	}
 	if !e.transmitMessage(message, transport.KindRaft) {
 		e.raft.ReportUnreachable(message.GetTo())
@@ -103,10 +112,11 @@ func (e *engine) handleMessage(message *raftpb.Message) {
 		return
 	}
 	if message.GetType() == raftpb.MsgSnap && message.GetSnapshot().GetMetadata().GetIndex() > e.state.Commit {
-		e.startSnapshotFetch(message)
+		e.handleSnapshotMessage(message)
 		return
 	}
 	e.recordAcknowledgment(message)
+	e.recordResponse(message)
 	if message.GetFrom() == e.leaderID {
 		e.detector.recordContact()
 	}

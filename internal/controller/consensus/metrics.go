@@ -42,14 +42,8 @@ func newMetrics(n *Node) *metrics {
 	addGauge("commit_index", "The last log index known to be committed.", func(s Status) uint64 { return s.CommitIndex })
 	addGauge("applied_index", "The last log index applied.", func(s Status) uint64 { return s.AppliedIndex })
 	addGauge("voters", "Replicas that count toward a majority.", func(Status) uint64 { return uint64(len(n.GetMembership().ListVoters())) })
-	addGauge("reachable_voters", "Voters from which this replica receives messages, itself included.", func(Status) (count uint64) {
-		for _, voter := range n.GetMembership().ListVoters() {
-			if n.config.Transport.IsResponsive(voter.Name) {
-				count++
-			}
-		}
-		return count
-	})
+	addGauge("reachable_voters", "Voters from which this replica receives messages, itself included. A leader counts only those that replicate.",
+		func(Status) uint64 { return n.countReachableVoters() })
 	return &metrics{
 		proposalDuration:  newHistogram("proposal_duration_seconds", "Time from a proposal to its local result."),
 		logWriteDuration:  newHistogram("log_write_duration_seconds", "Time to write and sync one group commit."),

@@ -1,6 +1,8 @@
 package consensus
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -20,6 +22,9 @@ type linkProber struct {
 	echoTicks map[string]uint64
 	// probeStartTick counts as an echo from every peer.
 	probeStartTick uint64
+	echoTimeout    watchdogTimeout
+	// longestSilence is that of a majority, in ticks, during the current period of echoTimeout.
+	longestSilence int
 }
 
 func (n *Node) handleProbe(from string, payload []byte) {
@@ -28,7 +33,17 @@ func (n *Node) handleProbe(from string, payload []byte) {
 
 func (n *Node) handleProbeEcho(from string, _ []byte) {
 	if e := n.engine.Load(); e != nil {
-		e.update(func() { e.echoTicks[from] = e.tickCount })
+		e.update(func() {
+			member, _ := e.members.FindByName(from)
+			e.echoTicks[from], e.getFollower(member.ID).probeIndex = e.tickCount, 0
+		})
+	}
+}
+
+// recordProbeProgress counts the first acknowledgment of index as an echo if a probe waits behind that entry.
+func (e *engine) recordProbeProgress(id, index uint64) {
+	if index <= e.getFollower(id).probeIndex && index > e.getProgress(id).Match {
+		e.echoTicks[e.routes[id].Name] = e.tickCount
 	}
 }
 
@@ -41,22 +56,47 @@ func (e *engine) setEchoesProbes(name string, echoesProbes bool) {
 }
 
 func (e *engine) tickLinkProber() {
-	// A probe waits behind a large entry, for which the commit watchdog is responsible.
-	if e.role != raft.StateLeader || countTransferTicks(e.log.getEntry(e.state.Commit+1)) > int(probeIntervalTicks) {
+	if e.role != raft.StateLeader {
 		e.probeStartTick = e.tickCount
 		return
 	}
-	voters, silentCount := e.members.ListVoters(), 0
+	// A probe waits behind a large entry, for which the commit watchdog is responsible.
+	if countTransferTicks(e.log.getEntry(e.state.Commit+1)) > int(probeIntervalTicks) {
+		e.probeStartTick = e.tickCount
+	}
+	var silences []int
 	for _, member := range e.members.Members {
-		echoTick, echoesProbes := e.echoTicks[member.Name]
-		if echoesProbes && e.tickCount%probeIntervalTicks == 0 {
-			e.transport.SendBulk(member.Name, transport.KindProbe, probePayload[:])
-		}
-		if echoesProbes && member.Voter && e.tickCount-max(echoTick, e.probeStartTick) > uint64(commitTimeoutTicks) {
-			silentCount++
+		if silentTicks := e.probeMember(member); member.Voter {
+			silences = append(silences, silentTicks)
 		}
 	}
-	if 2*silentCount >= len(voters) {
+	slices.Sort(silences)
+	majoritySilence := silences[len(silences)/2]
+	e.longestSilence = max(e.longestSilence, majoritySilence)
+	switch timeoutTicks := e.echoTimeout.getTicks(); {
+	case majoritySilence > timeoutTicks:
+		e.echoTimeout.recordExpiry()
 		e.resignLeadership("no majority echoes its probes")
+	case (e.tickCount-e.probeStartTick+1)%uint64(timeoutTicks) == 0:
+		e.echoTimeout.recordDuration(e.longestSilence)
+		e.longestSilence = 0
 	}
+}
+
+// probeMember sends a probe if one is due. It returns for how many ticks the member's bulk streams have shown no progress.
+func (e *engine) probeMember(member Member) (silentTicks int) {
+	follower := e.getFollower(member.ID)
+	follower.backlogTime = e.transport.SampleBacklogProgress(member.Name)
+	echoTick, echoesProbes := e.echoTicks[member.Name]
+	if !echoesProbes || member.ID == e.id {
+		return 0
+	}
+	// A probe or its echo waits behind these bytes, or shares the link with them.
+	idleDuration := min(time.Since(follower.backlogTime), time.Since(follower.snapshotTime))
+	if e.tickCount%probeIntervalTicks == 0 && e.probeStartTick != e.tickCount && idleDuration > time.Second {
+		e.transport.SendBulk(member.Name, transport.KindProbe, probePayload[:])
+		follower.probeIndex = cmp.Or(follower.probeIndex, e.log.getLastIndex())
+	}
+	idleDuration = min(idleDuration, time.Since(e.transport.GetBulkReceiveTime(member.Name)))
+	return min(int(e.tickCount-max(echoTick, e.probeStartTick)), int(idleDuration/tickInterval))
 }

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -10,9 +11,11 @@ import (
 )
 
 const (
-	// A leader resigns if an entry stays uncommitted for commitTimeoutTicks, plus the time to transfer it.
+	// A leader resigns if an entry makes no progress for commitTimeoutTicks, plus the time to transfer and to store it.
 	commitTimeoutTicks = int(3 * time.Second / tickInterval)
-	// For campaignBackoffTicks after that, it campaigns only after campaignDelayTicks without a leader.
+	// Each resignation doubles that timeout, at most maxTimeoutDoublingCount times.
+	maxTimeoutDoublingCount = 5
+	// For campaignBackoffTicks after a resignation, it campaigns only after campaignDelayTicks without a leader.
 	campaignBackoffTicks = uint64(10 * time.Minute / tickInterval)
 	campaignDelayTicks   = 5 * electionTicks
 	// minBytesPerTick is the slowest transfer of an entry that counts as progress: about 10 Mbit/s.
@@ -25,6 +28,23 @@ type commitWatchdog struct {
 	watchedCommit                        uint64
 	ticksSinceCommit, ticksWithoutLeader int
 	campaignBackoffEndTick               uint64
+	commitTimeout                        watchdogTimeout
+}
+
+// A watchdogTimeout doubles when it expires. It shrinks only after a fast response, because time alone makes no slow
+// disk or link faster.
+type watchdogTimeout struct{ doublingCount int }
+
+func (w *watchdogTimeout) getTicks() int { return commitTimeoutTicks << w.doublingCount }
+
+func (w *watchdogTimeout) recordExpiry() {
+	w.doublingCount = min(w.doublingCount+1, maxTimeoutDoublingCount)
+}
+
+func (w *watchdogTimeout) recordDuration(tickCount int) {
+	if 8*tickCount < w.getTicks() {
+		w.doublingCount = max(w.doublingCount-1, 0)
+	}
 }
 
 func countTransferTicks(entry *raftpb.Entry) int { return len(entry.GetData()) / minBytesPerTick }
@@ -34,15 +54,31 @@ func (e *engine) tickCommitWatchdog() {
 	if e.leaderID != raft.None {
 		e.ticksWithoutLeader = 0
 	}
+	if e.role == raft.StateLeader && e.state.Commit > e.watchedCommit {
+		e.commitTimeout.recordDuration(e.ticksSinceCommit)
+	}
 	isWaiting := e.role == raft.StateLeader && e.state.Commit == e.watchedCommit && e.state.Commit < e.log.getLastIndex()
 	if !isWaiting || e.isSoleVoter() {
 		e.watchedCommit, e.ticksSinceCommit = e.state.Commit, 0
 		return
 	}
 	e.ticksSinceCommit++
-	if e.ticksSinceCommit > commitTimeoutTicks+countTransferTicks(e.log.getEntry(e.state.Commit+1)) {
+	// An entry waits for a follower's current write, and then for its own.
+	timeoutTicks := e.commitTimeout.getTicks() + countTransferTicks(e.log.getEntry(e.state.Commit+1)) + 2*e.getWriteTicks()
+	if e.ticksSinceCommit > timeoutTicks && !e.hasTransferProgress(time.Duration(timeoutTicks)*tickInterval) {
+		e.commitTimeout.recordExpiry()
 		e.resignLeadership("no majority stores its entries")
 	}
+}
+
+// hasTransferProgress reports whether a voter that lacks the first uncommitted entry has received a part of its
+// backlog or of a snapshot within timeout.
+func (e *engine) hasTransferProgress(timeout time.Duration) bool {
+	return slices.ContainsFunc(e.members.ListVoters(), func(voter Member) bool {
+		follower := e.getFollower(voter.ID)
+		return e.isActive(voter.ID) && e.getProgress(voter.ID).Match <= e.state.Commit &&
+			min(time.Since(follower.backlogTime), time.Since(follower.snapshotTime)) < timeout
+	})
 }
 
 func (e *engine) resignLeadership(reason string) {

@@ -3,6 +3,7 @@ package consensus
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -29,6 +30,10 @@ func (e *engine) retransmitProposals() {
 		if p.term == e.state.Term && p.retransmissionTick <= e.tickCount && p.entry.GetType() == raftpb.EntryNormal {
 			overdue = append(overdue, p)
 		}
+	}
+	// While a slow link works off its backlog, the first copy is probably still in it.
+	if len(e.proposals) == 0 || time.Since(e.transport.SampleBacklogProgress(e.routes[e.leaderID].Name)) < time.Second {
+		return
 	}
 	if len(overdue) == 0 || e.leaderID == raft.None {
 		return

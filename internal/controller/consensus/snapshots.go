@@ -1,15 +1,12 @@
 package consensus
 
 import (
-	"context"
-	"errors"
 	"io"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
 	"norvale.example/fabric/internal/controller/consensus/raftstore"
-	"norvale.example/fabric/internal/controller/consensus/transport"
 )
 
 // See journal/restart.md for these bounds on the log between two snapshots.
@@ -25,16 +22,6 @@ const (
 
 // A replaySize is the amount of log since the last snapshot.
 type replaySize struct{ entryCount, transactionCount, byteCount int }
-
-type snapshotTransfer struct {
-	// isFetchingSnapshot is true until the fetched snapshot is discarded or durably installed.
-	isFetchingSnapshot bool
-	// fetchSourceID is the leader that the last fetch called, and cancelFetch ends that call.
-	fetchSourceID uint64
-	cancelFetch   context.CancelFunc
-	// offeredSnapshot is set while Raft decides whether to accept it.
-	offeredSnapshot *raftstore.Snapshot
-}
 
 // captureSnapshot returns the encoder of the applied state. The caller holds node.applyMutex.
 func (e *engine) captureSnapshot() func(io.Writer) error {
@@ -88,74 +75,12 @@ func (e *engine) saveSnapshot(encode func(io.Writer) error) error {
 	}
 	defer snapshot.Close()
 	e.logger.Info("snapshot written", "index", snapshot.Index, "bytes", snapshot.State.Size(), "duration", time.Since(startTime))
-	e.update(func() { e.log.compactBefore(snapshot.Index, e.node.config.SnapshotEntryCount/2, snapshotByteCount/2) })
-	return e.store.InstallSnapshot(snapshot)
-}
-
-// serveSnapshot streams the current state, which includes the caller's latest membership change.
-func (n *Node) serveSnapshot(_ context.Context, _ string, _ []byte, response io.Writer) error {
-	e, err := n.getEngine()
-	if err != nil {
-		return err
-	}
-	n.applyMutex.Lock()
-	if e.isReplaying() {
-		n.applyMutex.Unlock()
-		return errors.New("replica is replaying its log")
-	}
-	encode := e.captureSnapshot()
-	n.applyMutex.Unlock()
-	return encode(response)
-}
-
-func (n *Node) fetchSnapshot(ctx context.Context, address string) (*raftstore.Snapshot, error) {
-	return raftstore.StageSnapshot(n.directory, func(file io.Writer) error {
-		return n.config.Transport.CallTransfer(ctx, transport.Request{Address: address, Kind: transport.KindSnapshot}, file)
-	})
-}
-
-// startSnapshotFetch answers the leader's MsgSnap, which carries no data.
-func (e *engine) startSnapshotFetch(message *raftpb.Message) {
-	if e.isFetchingSnapshot {
-		if message.GetFrom() != e.fetchSourceID {
-			// The former leader may never finish. The new one repeats its message after each heartbeat.
-			e.cancelFetch()
-		}
-		return
-	}
-	ctx, cancel := context.WithCancel(e.ctx)
-	e.isFetchingSnapshot, e.fetchSourceID, e.cancelFetch = true, message.GetFrom(), cancel
-	address := e.routes[message.GetFrom()].PeerAddress
-	e.workers.Go(func() {
-		defer cancel()
-		snapshot, err := e.node.fetchSnapshot(ctx, address)
-		switch {
-		case err != nil:
-			e.logger.Warn("cannot fetch a snapshot from the leader", "error", err)
-			_ = sleep(ctx, storageRetryInterval)
-		case e.offerSnapshot(message, snapshot):
-			e.logger.Info("received a snapshot from the leader", "index", snapshot.Index)
-			return
-		default:
-			snapshot.Discard()
-		}
-		e.update(func() { e.isFetchingSnapshot = false })
-	})
-}
-
-// offerSnapshot steps message with the fetched snapshot, which may be later than the one announced.
-func (e *engine) offerSnapshot(message *raftpb.Message, snapshot *raftstore.Snapshot) (isAccepted bool) {
-	if snapshot.ClusterID != e.clusterID || snapshot.Term > message.GetTerm() {
-		return false
-	}
-	message.Snapshot = toRaftSnapshot(snapshot.Header)
 	e.update(func() {
-		e.offeredSnapshot = snapshot
-		e.stepRaft(message)
-		e.dispatchOutput()
-		isAccepted, e.offeredSnapshot = e.offeredSnapshot == nil, nil
+		e.log.compactBefore(min(snapshot.Index, e.getCatchUpIndex()), e.node.config.SnapshotEntryCount/2, snapshotByteCount/2)
+		e.log.compactBefore(snapshot.Index, maxCatchUpEntryCount, maxCatchUpByteCount)
+		e.previousSnapshotIndex = snapshot.Index
 	})
-	return isAccepted
+	return e.store.InstallSnapshot(snapshot)
 }
 
 // adoptSnapshot makes snapshot the start of the log in memory, and queues it for the state machine.

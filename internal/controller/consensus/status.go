@@ -13,7 +13,7 @@ import (
 // A Role is a replica's part in consensus.
 type Role string
 
-// The roles. A replica neither votes nor answers in the last four.
+// The roles. A replica neither stores entries nor answers in the last four.
 const (
 	RoleLeader    Role = "leader"
 	RoleFollower  Role = "follower"
@@ -83,6 +83,9 @@ func (e *engine) getStatus() Status {
 	if e.leaderID == raft.None && e.isOwnLogBehindWitnesses() {
 		status.Detail = fmt.Sprintf("waiting for a replica that holds log index %d, which a witness saw committed",
 			e.node.witnesses.getLatest().Index)
+	}
+	if e.stagingErr != nil {
+		status.Role, status.Detail = RoleStorageFailed, e.stagingErr.Error()
 	}
 	return status
 }

@@ -13,6 +13,8 @@ import (
 // writeTimeout bounds the memory of a leader whose disk hangs while its followers keep committing.
 const writeTimeout = 30 * time.Second
 
+var errDiskTimeout = fmt.Errorf("a disk operation took more than %s", writeTimeout)
+
 // A write is one group commit: everything that was queued during the previous one.
 type write struct {
 	isRequired bool
@@ -29,6 +31,15 @@ type writeQueue struct {
 	// not need them to be durable, so they wait for the next write or an idle tick.
 	hasUnsavedState bool
 	ticksSinceWrite int // Since the start of the last write.
+	lastWriteTicks  int // The duration of the last completed write.
+}
+
+// getWriteTicks returns how long a write to the local disk currently takes.
+func (q *writeQueue) getWriteTicks() int {
+	if q.activeWrite.isRequired {
+		return max(q.lastWriteTicks, q.ticksSinceWrite)
+	}
+	return q.lastWriteTicks
 }
 
 func (e *engine) setHardState(state *raftpb.HardState) {
@@ -53,7 +64,7 @@ func (e *engine) tickWriter() {
 	}
 	e.ticksSinceWrite++
 	if e.activeWrite.isRequired && e.ticksSinceWrite > int(writeTimeout/tickInterval) {
-		e.stop(fmt.Errorf("a log write took more than %s", writeTimeout))
+		e.stop(errDiskTimeout)
 	}
 }
 
@@ -135,7 +146,7 @@ func (e *engine) storeWrite(w write, state raftstore.State) error {
 
 func (e *engine) completeWrite() {
 	completed := e.activeWrite
-	e.activeWrite = write{}
+	e.activeWrite, e.lastWriteTicks = write{}, e.ticksSinceWrite
 	if completed.snapshot != nil {
 		e.isFetchingSnapshot = false
 	}

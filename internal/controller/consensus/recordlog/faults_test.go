@@ -7,7 +7,6 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
-	"strconv"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -26,28 +25,11 @@ func (f *fixture) openForAppend() *Log {
 	return log
 }
 
-// replaceDescriptors redirects this process's descriptors of path to /dev/null, which accepts writes and fails fdatasync.
-func replaceDescriptors(t *testing.T, path string) {
-	null, err := os.OpenFile(os.DevNull, os.O_RDWR, 0)
-	require.NoError(t, err)
-	defer null.Close()
-	expected, err := os.Stat(path)
-	require.NoError(t, err)
-	links, err := filepath.Glob("/proc/self/fd/*")
-	require.NoError(t, err)
-	for _, link := range links {
-		if actual, err := os.Stat(link); err == nil && os.SameFile(expected, actual) {
-			descriptor, _ := strconv.Atoi(filepath.Base(link))
-			require.NoError(t, unix.Dup3(int(null.Fd()), descriptor, unix.O_CLOEXEC))
-		}
-	}
-}
-
 func TestAppendAwaitsSyncOfEndMark(t *testing.T) {
 	f := newFixture(t, 100)
 	log := f.openForAppend()
 	require.NoError(t, log.prepareEndMark())
-	replaceDescriptors(t, f.getEndMarkPath())
+	testutil.RedirectDescriptors(t, f.getEndMarkPath(), os.DevNull)
 	require.ErrorIs(t, log.Append([]byte("next")), unix.EINVAL)
 }
 
@@ -126,7 +108,7 @@ func TestCloseReleasesLocksAfterFailedSync(t *testing.T) {
 	f := newFixture(t, 2500, 2500)
 	log := f.openForAppend()
 	require.NoError(t, log.Append(f.records[0]))
-	replaceDescriptors(t, f.listSegments()[1])
+	testutil.RedirectDescriptors(t, f.listSegments()[1], os.DevNull)
 	require.ErrorIs(t, log.Append([]byte("next")), unix.EINVAL)
 	defer runtime.KeepAlive(log.wal) // A finalizer would also release the locks.
 	log.Close()

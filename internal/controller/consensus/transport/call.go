@@ -19,7 +19,8 @@ const (
 )
 
 const (
-	maxChunkSize = 256 << 10
+	// MaxChunkSize is small enough for a frame to cross a link of 10 kbit/s within callIdleTimeout.
+	MaxChunkSize = 16_000
 	// callIdleTimeout bounds the wait for each frame of a response.
 	callIdleTimeout = 15 * time.Second
 )
@@ -122,7 +123,7 @@ func (t *Transport) serveCall(ctx context.Context, connection *connection, kind 
 type responseWriter struct{ connection *connection }
 
 func (w responseWriter) Write(data []byte) (int, error) {
-	for chunk := range slices.Chunk(data, maxChunkSize) {
+	for chunk := range slices.Chunk(data, MaxChunkSize) {
 		if err := w.connection.SetWriteDeadline(time.Now().Add(callIdleTimeout)); err != nil {
 			return 0, err
 		}

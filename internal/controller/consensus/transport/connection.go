@@ -29,6 +29,7 @@ const (
 // is the header: its tag is the format version, its body a Kind and the dialer's peer address.
 type connection struct {
 	*tls.Conn
+	input    *progressReader
 	reader   *framing.Reader
 	peerName string
 	socket   *outgoingSocket // nil for an accepted connection.
@@ -73,7 +74,8 @@ func authenticatePeer(ctx context.Context, stream *tls.Conn) (*connection, error
 		abort()
 		return nil, err
 	}
-	return &connection{Conn: stream, reader: framing.NewReader(stream, maxFrameSize), peerName: identity.Name, abort: abort}, nil
+	input := &progressReader{source: stream}
+	return &connection{Conn: stream, input: input, reader: framing.NewReader(input, maxFrameSize), peerName: identity.Name, abort: abort}, nil
 }
 
 // dialPeer connects to address and sends the header. An empty expectedName accepts any replica.

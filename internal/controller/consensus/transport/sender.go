@@ -30,7 +30,8 @@ type sender struct {
 	// unsent is the encrypted rest of a direct write. It precedes queue.
 	unsent []byte
 	// isBusy is set until the goroutine has written unsent and queue.
-	isBusy bool
+	isBusy  bool
+	backlog backlogSample
 }
 
 // startSender starts the sender for key unless it exists. The caller holds t.mutex.
@@ -113,6 +114,7 @@ func (s *sender) setConnection(connection *connection) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.connection, s.queue, s.unsent, s.isBusy = connection, nil, nil, false
+	s.backlog = backlogSample{}
 }
 
 func (s *sender) enqueueMessage(kind Kind, payload []byte) bool {

@@ -1,0 +1,67 @@
+package consensus
+
+import (
+	"math"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3"
+)
+
+// countTicksUntilResignation runs the commit watchdog on an entry that no follower stores, for at most maxCount ticks.
+func (c *testCluster) countTicksUntilResignation(maxCount int, prepare func(*engine)) (count int) {
+	c.updateEngine(raft.StateLeader, func(e *engine) {
+		e.tickCommitWatchdog()
+		clear(e.followers)
+		prepare(e)
+		_ = e.raft.Propose(nil)
+		e.dispatchOutput()
+		for ; e.role == raft.StateLeader && count < maxCount; count++ {
+			e.tickCommitWatchdog()
+		}
+		require.True(c.t, e.role == raft.StateLeader || e.commitTimeout.getTicks() > commitTimeoutTicks)
+	})
+	return count
+}
+
+func TestLeaderAwaitsTwoWritesToADiskLikeItsOwn(t *testing.T) {
+	c := startCluster(t, 3, Config{})
+	require.Greater(t, c.countTicksUntilResignation(math.MaxInt, func(e *engine) { e.lastWriteTicks = 70 }), commitTimeoutTicks+2*70)
+}
+
+func TestSnapshotProgressPostponesResignation(t *testing.T) {
+	c := startCluster(t, 3, Config{})
+	const maxCount = 100 * commitTimeoutTicks
+	require.Equal(t, maxCount, c.countTicksUntilResignation(maxCount, func(e *engine) {
+		*e.getFollower(e.id%3 + 1) = followerState{activityEndTick: e.tickCount + 1, snapshotTime: time.Now().Add(time.Hour)}
+	}))
+}
+
+func TestWatchdogTimeoutShrinksOnlyAfterFastResponses(t *testing.T) {
+	var timeout watchdogTimeout
+	timeout.recordExpiry()
+	timeout.recordExpiry()
+	for range 100 {
+		timeout.recordDuration(commitTimeoutTicks)
+	}
+	require.Equal(t, 4*commitTimeoutTicks, timeout.getTicks())
+	for range 3 {
+		timeout.recordDuration(1)
+	}
+	require.Equal(t, commitTimeoutTicks, timeout.getTicks())
+}
+
+func TestLearnerWithAConstantLagCatchesUp(t *testing.T) {
+	// One entry commits in each tick.
+	for _, lagTicks := range []uint64{0, 2, 20, 200} {
+		var round catchUpRound
+		for tick := uint64(1000); !round.recordProgress(tick-lagTicks, tick, tick); tick++ {
+			require.Less(t, tick, 1000+10*lagTicks)
+		}
+	}
+	var round catchUpRound
+	for tick := range uint64(1000) {
+		require.False(t, round.recordProgress(5, 10, tick), "the learner stores nothing")
+	}
+}

@@ -1,0 +1,185 @@
+package consensus
+
+import (
+	"context"
+	"errors"
+	"io"
+	"math"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"norvale.example/fabric/internal/controller/consensus/raftstore"
+	"norvale.example/fabric/internal/controller/consensus/transport"
+)
+
+const (
+	// A fetch gets fetchGraceTicks to complete after its source has lost the leadership. Each cancellation doubles that.
+	fetchGraceTicks = uint64(2 * time.Second / tickInterval)
+	// These bound the log that a leader keeps in memory for a follower that fetches a snapshot.
+	maxCatchUpEntryCount = 1 << 20
+	maxCatchUpByteCount  = 8 * snapshotByteCount
+)
+
+// A snapshotTransfer is a follower's side of catching up by a snapshot.
+type snapshotTransfer struct {
+	// isFetchingSnapshot is true during a fetch, and from Raft's acceptance of its result until that is durably installed.
+	isFetchingSnapshot bool
+	// fetchSource is the leader that the last fetch called, and cancelFetch ends that call.
+	fetchSource Member
+	cancelFetch context.CancelFunc
+	// sourceTick is when the last MsgSnap of fetchSource arrived.
+	sourceTick         uint64
+	canceledFetchCount int
+	// announcedIndex is that of the last MsgSnap. The snapshot is needed until the commit index reaches it.
+	announcedIndex uint64
+	// stagingErr is why the local disk could not store the needed snapshot.
+	stagingErr error
+	// fetchedSnapshot is staged and awaits the next MsgSnap, which may come from the leader of a later term.
+	fetchedSnapshot *raftstore.Snapshot
+	// offeredSnapshot is set while Raft decides whether to accept it.
+	offeredSnapshot *raftstore.Snapshot
+}
+
+// serveSnapshot streams the current state, which includes the caller's latest membership change.
+func (n *Node) serveSnapshot(_ context.Context, from string, _ []byte, response io.Writer) error {
+	e, err := n.getEngine()
+	if err != nil {
+		return err
+	}
+	n.applyMutex.Lock()
+	if e.isReplaying() {
+		n.applyMutex.Unlock()
+		return errors.New("replica is replaying its log")
+	}
+	encode, index := e.captureSnapshot(), e.applier.position.Index
+	caller, _ := e.applier.members.FindByName(from)
+	n.applyMutex.Unlock()
+	recordProgress := func() {
+		e.mutex.Lock()
+		defer e.mutex.Unlock()
+		follower := e.getFollower(caller.ID)
+		follower.snapshotIndex, follower.snapshotTime = index, time.Now()
+	}
+	return encode(progressWriter{response, recordProgress})
+}
+
+// A progressWriter calls onProgress after each part of at most transport.MaxChunkSize bytes.
+type progressWriter struct {
+	destination io.Writer
+	onProgress  func()
+}
+
+func (w progressWriter) Write(data []byte) (writtenCount int, _ error) {
+	for writtenCount < len(data) {
+		count, err := w.destination.Write(data[writtenCount:min(len(data), writtenCount+transport.MaxChunkSize)])
+		if writtenCount += count; err != nil {
+			return writtenCount, err
+		}
+		w.onProgress()
+	}
+	return writtenCount, nil
+}
+
+// getCatchUpIndex returns the lowest index from which an active follower will continue after its snapshot. Compacting
+// beyond it during a long transfer would make the follower need one snapshot after another.
+func (e *engine) getCatchUpIndex() uint64 {
+	index := uint64(math.MaxUint64)
+	for id, follower := range e.followers {
+		matchIndex := e.getProgress(id).Match
+		if matchIndex >= e.previousSnapshotIndex && matchIndex >= follower.snapshotIndex {
+			follower.snapshotIndex = 0 // It has caught up.
+		}
+		if follower.snapshotIndex != 0 && e.isActive(id) {
+			index = min(index, max(follower.snapshotIndex, matchIndex))
+		}
+	}
+	return index
+}
+
+func (n *Node) fetchSnapshot(ctx context.Context, address string) (*raftstore.Snapshot, error) {
+	return raftstore.StageSnapshot(n.directory, func(file io.Writer) error {
+		return n.config.Transport.CallTransfer(ctx, transport.Request{Address: address, Kind: transport.KindSnapshot}, file)
+	})
+}
+
+// handleSnapshotMessage answers a MsgSnap, which carries no data. The leader repeats it after each heartbeat.
+func (e *engine) handleSnapshotMessage(message *raftpb.Message) {
+	if message.GetTerm() < e.state.Term {
+		return
+	}
+	e.announcedIndex = message.GetSnapshot().GetMetadata().GetIndex()
+	switch {
+	case e.fetchedSnapshot != nil:
+		e.offerSnapshot(message)
+	case !e.isFetchingSnapshot:
+		e.startSnapshotFetch(e.routes[message.GetFrom()])
+	case message.GetFrom() == e.fetchSource.ID:
+		e.sourceTick = e.tickCount
+	case e.tickCount > e.sourceTick+fetchGraceTicks<<e.canceledFetchCount:
+		e.cancelFetch() // The former leader may never finish.
+	}
+}
+
+func (e *engine) startSnapshotFetch(source Member) {
+	ctx, cancel := context.WithCancel(e.ctx)
+	e.isFetchingSnapshot, e.fetchSource, e.cancelFetch, e.sourceTick = true, source, cancel, e.tickCount
+	e.workers.Go(func() {
+		defer cancel()
+		snapshot, err := e.node.fetchSnapshot(ctx, source.PeerAddress)
+		e.recordFetchResult(snapshot, err)
+		if err != nil {
+			e.logger.Warn("cannot fetch a snapshot from the leader", "error", err)
+			_ = sleep(ctx, storageRetryInterval)
+			e.update(func() { e.isFetchingSnapshot = false })
+		}
+	})
+}
+
+// recordFetchResult also takes snapshot if the engine has stopped, which then discards it.
+func (e *engine) recordFetchResult(snapshot *raftstore.Snapshot, err error) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	switch {
+	case err == nil:
+		e.fetchedSnapshot, e.isFetchingSnapshot, e.stagingErr, e.canceledFetchCount = snapshot, false, nil, 0
+	case errors.Is(err, raftstore.ErrStorage):
+		e.stagingErr = err
+	case errors.Is(err, context.Canceled):
+		e.canceledFetchCount++
+	}
+}
+
+// offerSnapshot steps message with the fetched snapshot, which may differ from the one announced. A snapshot holds only
+// committed state, so any leader of its term or a later one can stand for it.
+func (e *engine) offerSnapshot(message *raftpb.Message) {
+	snapshot := e.fetchedSnapshot
+	if snapshot.ClusterID == e.clusterID && snapshot.Term <= message.GetTerm() && e.checkedPeers[e.fetchSource.Name] {
+		message.Snapshot, e.offeredSnapshot = toRaftSnapshot(snapshot.Header), snapshot
+		e.stepRaft(message)
+		e.dispatchOutput()
+		if e.offeredSnapshot == nil {
+			e.logger.Info("received a snapshot from the leader", "index", snapshot.Index)
+			e.fetchedSnapshot, e.isFetchingSnapshot = nil, true
+		}
+		e.offeredSnapshot = nil
+	}
+	e.discardFetchedSnapshot()
+}
+
+// tickSnapshotTransfer ends a transfer that another leader's log has made unnecessary.
+func (e *engine) tickSnapshotTransfer() {
+	if e.state.Commit >= e.announcedIndex {
+		e.stagingErr = nil
+		e.discardFetchedSnapshot()
+	}
+}
+
+// discardFetchedSnapshot deletes the file in the background, because the caller holds the mutex.
+func (e *engine) discardFetchedSnapshot() {
+	if snapshot := e.fetchedSnapshot; snapshot != nil {
+		e.logger.Info("discarding a fetched snapshot", "index", snapshot.Index)
+		e.fetchedSnapshot = nil
+		e.workers.Go(snapshot.Discard)
+	}
+}
