@@ -30,9 +30,27 @@ func (p compactionPolicy) getDeltaCapacity(snapshotSectorCount uint64) uint64 {
 	return p.minDeltaCapacity + snapshotSectorCount/2
 }
 
-// canReuseRing reports whether snapshot leaves at least half the capacity of a new ring.
+// canReuseRing reports whether snapshot leaves at least half the capacity of a new ring, and the ring is at most a third larger than one.
 func (p compactionPolicy) canReuseRing(ringSectorCount uint64, snapshot *record) bool {
-	return snapshot.countSectors()+p.getDeltaCapacity(snapshot.countSectors())/2 <= ringSectorCount/2
+	sectorCount := snapshot.countSectors()
+	return sectorCount+p.getDeltaCapacity(sectorCount)/2 <= ringSectorCount/2 && ringSectorCount <= p.countRingSectors(sectorCount)*4/3
+}
+
+// countRingSectors returns the size of a new ring.
+func (p compactionPolicy) countRingSectors(snapshotSectorCount uint64) uint64 {
+	return 2 * (snapshotSectorCount + p.getDeltaCapacity(snapshotSectorCount))
+}
+
+// estimateRingSectors omits the framing of the entries, whose size takes a pass over the table.
+func (p compactionPolicy) estimateRingSectors(table *flowtable.Table) uint64 {
+	return p.countRingSectors(countSectors(uint64(table.Size())))
+}
+
+// hasTableShrunk reports whether a ring for table would be a quarter smaller than for the largest one since the last snapshot.
+func (s *Store) hasTableShrunk(table *flowtable.Table) bool {
+	sectorCount := s.estimateRingSectors(table)
+	s.peakSectorCount = max(s.peakSectorCount, sectorCount)
+	return s.peakSectorCount > sectorCount*4/3
 }
 
 // A compaction writes a snapshot while Save goes on appending deltas. A Save waits only for its final write.
@@ -57,7 +75,8 @@ func (s *Store) updateCompaction(state State, saved *flowtable.Delta) {
 		tail := &s.compaction.tail
 		tail.delta.Version, tail.delta.Digest, tail.witness = saved.Version, saved.Digest, state.Witness
 		tail.delta.Updates = append(tail.delta.Updates, saved.Updates...)
-	case s.endPosition > s.compactionPosition:
+	case s.endPosition > s.compactionPosition || s.hasTableShrunk(state.Table):
+		s.peakSectorCount = s.estimateRingSectors(state.Table)
 		unchanged := flowtable.Delta{BaseVersion: saved.Version, Version: saved.Version, Digest: saved.Digest}
 		started := &compaction{state: state, tail: record{delta: unchanged, witness: state.Witness}}
 		s.compaction = started

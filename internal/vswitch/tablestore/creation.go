@@ -32,8 +32,7 @@ func (p *pendingFile) WriteAt(data []byte, offset int64) (int, error) {
 // replaceFile creates a file that starts with snapshot, and calls finish after the large writes.
 // It needs s.mutex only from the return of finish on.
 func (s *Store) replaceFile(snapshot *record, finish func(*pendingFile) error) error {
-	snapshotSectorCount := snapshot.countSectors()
-	pending := &pendingFile{ring: ring{sectorCount: 2 * (snapshotSectorCount + s.getDeltaCapacity(snapshotSectorCount))}}
+	pending := &pendingFile{ring: ring{sectorCount: s.countRingSectors(snapshot.countSectors())}}
 	err := durable.ReplaceFile(s.path, 0o600, func(file *os.File) error {
 		pending.file = file
 		if err := writeRecord(pending, &pending.ring, snapshot, nil); err != nil {

@@ -12,12 +12,26 @@ import (
 	"norvale.example/fabric/internal/wire/flowtable"
 )
 
-func TestReadOnlyFileIsLoadedAndReplacedByTheNextVersion(t *testing.T) {
-	// Root ignores file modes unless it drops its capabilities. The locked thread ends with the test.
+// dropCapabilities makes file modes apply to root too. The locked thread ends with the test.
+func dropCapabilities(t *testing.T) {
 	runtime.LockOSThread()
 	var none [2]unix.CapUserData
 	require.NoError(t, unix.Capset(&unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3}, &none[0]))
+}
 
+func TestUnreadableFileIsKept(t *testing.T) {
+	dropCapabilities(t)
+	f := newFixture(t)
+	require.NoError(t, f.savePorts(1))
+	require.NoError(t, os.Chmod(f.store.path, 0))
+	_, err := f.reopenStore(testOwner)
+	require.ErrorIs(t, err, os.ErrPermission)
+	require.NoError(t, os.Chmod(f.store.path, 0o600))
+	f.requireRecovery()
+}
+
+func TestReadOnlyFileIsLoadedAndReplacedByTheNextVersion(t *testing.T) {
+	dropCapabilities(t)
 	directory := t.TempDir()
 	for version := range uint64(3) {
 		store, err := Open(directory, Owner{HostID: 1})

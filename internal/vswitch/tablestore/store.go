@@ -14,6 +14,8 @@
 //   - Records are written one at a time, so only the last one can be torn.
 //   - After a failed Save the file is removed, because the switch goes on to
 //     forward by versions that the file lacks.
+//   - Each Save, even a failed one, is followed by a version mark in other
+//     directories. Load discards a file that precedes a mark.
 //   - A background compaction never changes the stored state, even if it fails.
 package tablestore
 
@@ -24,6 +26,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"syscall"
 	"time"
 
 	"norvale.example/fabric/internal/platform/durable"
@@ -39,6 +42,9 @@ const (
 	deltaBufferSize = 8 * sectorSize
 	// retryInterval limits how often a failed store tries to write a new file.
 	retryInterval = time.Second
+	// Load repeats a failed system call for about a second.
+	readAttemptCount  = 5
+	readRetryInterval = 250 * time.Millisecond
 )
 
 // Owner identifies the switch that a store belongs to.
@@ -58,6 +64,7 @@ type Store struct {
 	directory *durable.Directory
 	path      string
 	owner     Owner
+	marks     markSet
 	compactionPolicy
 	// goroutines are those that Close waits for. startGoroutine starts that of a compaction.
 	goroutines     sync.WaitGroup
@@ -69,7 +76,9 @@ type Store struct {
 	compaction *compaction
 	// compactionPosition is the end position above which a compaction starts.
 	compactionPosition uint64
-	file               *os.File // nil while no table is stored in a writable file.
+	// peakSectorCount is the size of a ring for the largest table since the last snapshot, or that of the loaded ring.
+	peakSectorCount uint64
+	file            *os.File // nil while no table is stored in a writable file.
 	ring
 	deltaBuffer []byte
 
@@ -81,8 +90,8 @@ type Store struct {
 }
 
 // Open creates directoryPath if necessary and locks it. It fails with
-// durable.ErrLocked if another process holds the store.
-func Open(directoryPath string, owner Owner) (*Store, error) {
+// durable.ErrLocked if another process holds the store. Each of markDirectories gets a version mark.
+func Open(directoryPath string, owner Owner, markDirectories ...string) (*Store, error) {
 	directory, err := durable.LockDirectory(directoryPath)
 	if err != nil {
 		return nil, fmt.Errorf("open table store: %w", err)
@@ -90,6 +99,7 @@ func Open(directoryPath string, owner Owner) (*Store, error) {
 	store := &Store{
 		directory: directory, path: filepath.Join(directoryPath, FileName), owner: owner,
 		compactionPolicy: newCompactionPolicy(), deltaBuffer: linux.AllocateAligned(deltaBufferSize),
+		marks: markSet{directories: markDirectories, owner: owner},
 	}
 	store.startGoroutine = store.goroutines.Go
 	return store, nil
@@ -112,18 +122,32 @@ func (s *Store) closeFile() {
 
 // Load returns the stored state, or the table of version 0 if
 // there is none. The state is usable even with an error, which says why the
-// file was discarded.
+// file was not used. Only a file that could not be read is kept.
 func (s *Store) Load() (State, error) {
 	s.removeTemporaryFiles()
 	state, err := s.recoverFile()
+	for attemptCount := 1; isReadError(err) && attemptCount < readAttemptCount; attemptCount++ {
+		time.Sleep(readRetryInterval)
+		state, err = s.recoverFile()
+	}
 	if err == nil {
 		return state, nil
 	}
 	empty := State{Table: flowtable.NewTable(s.owner.HostID)}
-	if errors.Is(err, os.ErrNotExist) {
+	switch {
+	case errors.Is(err, os.ErrNotExist):
 		return empty, nil
+	case isReadError(err):
+		return empty, err
+	default:
+		return empty, errors.Join(err, s.removeFile())
 	}
-	return empty, errors.Join(err, s.Discard())
+}
+
+// isReadError reports whether err is that of a system call, which says nothing about the file's contents.
+func isReadError(err error) bool {
+	_, isErrno := errors.AsType[syscall.Errno](err)
+	return isErrno && !errors.Is(err, os.ErrNotExist)
 }
 
 // removeTemporaryFiles frees the space of replacements that a crash interrupted.
@@ -154,13 +178,14 @@ func (s *Store) recoverFile() (State, error) {
 	if err != nil {
 		return State{}, err
 	}
+	s.peakSectorCount = recovered.sectorCount
 	// A killed process can leave its last record or rename in the page cache only.
 	syncErr := errors.Join(durable.SyncData(file), durable.SyncDirectory(s.directory.Path()))
 	// After syncErr the table is intact. The next Save writes a new file, or reports the failure.
 	if syncErr == nil && s.openFile(recovered) != nil {
 		s.readOnlyTable = state.Table
 	}
-	return state, nil
+	return state, s.marks.checkVersion(state.Table.Version(), s.file != nil)
 }
 
 func (s *Store) openFile(contents ring) (err error) {
@@ -178,10 +203,11 @@ func (s *Store) buildHeader(file *os.File, ringSectorCount uint64) (fileHeader, 
 	}, err
 }
 
-// Discard removes the stored table.
+// Discard removes the stored table, and invalidates its copies until the next Save.
 func (s *Store) Discard() error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	s.marks.writeVersion(noValidVersion, false)
 	return s.removeFile()
 }
 
@@ -203,6 +229,7 @@ func (s *Store) removeFile() error {
 func (s *Store) Save(state State, delta *flowtable.Delta) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	defer s.markVersion(state)
 	if s.failure != nil && time.Since(s.failureTime) < retryInterval {
 		return s.failure
 	}
@@ -213,7 +240,13 @@ func (s *Store) Save(state State, delta *flowtable.Delta) error {
 func (s *Store) Rewrite(state State) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	defer s.markVersion(state)
 	return s.recordResult(s.writeState(state, nil))
+}
+
+// markVersion follows the write, so that a crash cannot leave a mark ahead of a store that has every version in force.
+func (s *Store) markVersion(state State) {
+	s.marks.writeVersion(state.Table.Version(), s.failure == nil)
 }
 
 func (s *Store) recordResult(err error) error {
@@ -241,7 +274,7 @@ func (s *Store) writeState(state State, delta *flowtable.Delta) error {
 			return s.appendDelta(state, &next)
 		}
 	}
-	s.compaction = nil
+	s.compaction, s.peakSectorCount = nil, s.estimateRingSectors(state.Table)
 	snapshot := newSnapshotRecord(state)
 	if s.file != nil && s.canReuseRing(s.sectorCount, snapshot) {
 		return s.appendSnapshot(snapshot)

@@ -1,0 +1,114 @@
+package tablestore
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"time"
+
+	"norvale.example/fabric/internal/platform/durable"
+)
+
+const (
+	// MarkFileName names a version mark within its directory.
+	MarkFileName = "table-version"
+
+	// A mark holds a checksum, the format version, the owner and a table version.
+	markSize          = checksumSize + 4*8
+	markFormatVersion = 1
+	// markSyncDelay is how long a mark may lag on disk while the store itself is durable. A lagging mark is safe.
+	markSyncDelay = time.Second
+	// noValidVersion marks every stored table as outdated.
+	noValidVersion = math.MaxUint64
+)
+
+// ErrOutdated means that the switch has, or may have, forwarded by a later version than the stored one.
+var ErrOutdated = errors.New("table store is outdated")
+
+// A markSet records the latest version outside the store's directory, where a rollback or failure of the store does
+// not affect it. A mark that is missing, damaged or another owner's proves nothing, and a failed write stops no delta.
+type markSet struct {
+	directories     []string
+	owner           Owner
+	version         uint64 // Of the last call of writeVersion.
+	isSyncScheduled atomic.Bool
+}
+
+func (m *markSet) encodeMark(version uint64) []byte {
+	mark := make([]byte, markSize)
+	putIntegers(mark[checksumSize:], markFormatVersion, m.owner.ClusterID, m.owner.HostID, version)
+	setChecksums(mark, 0)
+	return mark
+}
+
+func (m *markSet) decodeMark(mark []byte) (version uint64, isValid bool) {
+	if len(mark) != markSize {
+		return 0, false
+	}
+	version = getInteger(mark, 4)
+	return version, string(mark) == string(m.encodeMark(version))
+}
+
+// checkVersion returns ErrOutdated if a mark has a later version than the store. A store that is not writable could not
+// have been removed after a failed write, so it also needs a mark that would have recorded that write.
+func (m *markSet) checkVersion(storedVersion uint64, isStoreWritable bool) error {
+	isProven := isStoreWritable || len(m.directories) == 0
+	for _, directory := range m.directories {
+		mark, _ := os.ReadFile(filepath.Join(directory, MarkFileName))
+		version, isValid := m.decodeMark(mark)
+		if isValid && version > storedVersion {
+			return fmt.Errorf("%w: it has version=%d, but %s has a later one", ErrOutdated, storedVersion, filepath.Join(directory, MarkFileName))
+		}
+		isProven = isProven || isValid && writeMark(directory, mark) == nil
+	}
+	if !isProven {
+		return fmt.Errorf("%w: neither it nor a file %s is writable, so version=%d may not be the latest", ErrOutdated, MarkFileName, storedVersion)
+	}
+	return nil
+}
+
+// writeVersion syncs the marks at once if they are the only record of version, and otherwise in the background.
+func (m *markSet) writeVersion(version uint64, isStored bool) {
+	if version == m.version {
+		return
+	}
+	m.version = version
+	for _, directory := range m.directories {
+		_ = writeMark(directory, m.encodeMark(version)) // See markSet.
+	}
+	if !isStored {
+		m.syncMarks()
+	} else if m.isSyncScheduled.CompareAndSwap(false, true) {
+		time.AfterFunc(markSyncDelay, func() {
+			defer m.isSyncScheduled.Store(false)
+			m.syncMarks()
+		})
+	}
+}
+
+// writeMark overwrites the file in place, which needs no free space.
+func writeMark(directory string, mark []byte) error {
+	file, err := os.OpenFile(filepath.Join(directory, MarkFileName), os.O_WRONLY|os.O_CREATE, 0o600)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	if _, err := file.Write(mark); err != nil {
+		return err
+	}
+	if info, err := file.Stat(); err != nil || info.Size() == markSize {
+		return err
+	}
+	return file.Truncate(markSize)
+}
+
+func (m *markSet) syncMarks() {
+	for _, directory := range m.directories {
+		if file, err := os.Open(filepath.Join(directory, MarkFileName)); err == nil {
+			_ = errors.Join(durable.SyncData(file), durable.SyncDirectory(directory), file.Close()) // See markSet.
+		}
+	}
+}
