@@ -47,6 +47,7 @@ type RestoreReport struct {
 	Held              bool               `json:"held" doc:"No switch is reconciled until the operation restore_release is committed."`
 	Hosts             []HostImpact       `json:"hosts" doc:"Every host whose certificate is valid, and what reconciling it now would change."`
 	DisconnectedPorts []DisconnectedPort `json:"disconnected_ports" doc:"The ports whose guests would lose their network, on the switches that answered."`
+	AddedRules        []string           `json:"added_rules,omitzero" doc:"While held: each rule of a network that no answering switch holds, as tenant/network/rule. It may have been revoked after the backup."`
 	Tokens            []Token            `json:"tokens" doc:"Every token. One that was revoked after the backup is valid again."`
 }
 

@@ -116,7 +116,7 @@ func (i *invocation) supersedeFormerReplicas(options client.FenceOptions) (clien
 
 func printRestoreReport(i *invocation, report client.RestoreReport) {
 	i.printLine("backup of version %d restored as version %d, released: %t", report.BackupVersion, report.Version, !report.Held)
-	var addedRules, removedRules []string
+	addedRules, removedRules := slices.Clone(report.AddedRules), []string(nil)
 	var listedHosts []client.HostImpact
 	for _, impact := range report.Hosts {
 		addedRules, removedRules = append(addedRules, impact.AddedRules...), append(removedRules, impact.RemovedRules...)

@@ -25,7 +25,7 @@ func Restore(directory string, settings Settings, path string) (intent.Restore, 
 		return intent.Restore{}, fmt.Errorf("the clock reads %s, before the backup's creation at %s: correct the clock first",
 			now.Format(time.RFC3339), archive.CreatedAt.Format(time.RFC3339))
 	}
-	archive.State.AdvanceForRestore(now)
+	archive.State.AdvanceForRestoreAfter(now, now.Sub(archive.CreatedAt))
 	restore, _ := archive.State.GetLastRestore()
 	return restore, createCluster(directory, settings, newCluster{
 		ClusterCredentials: ClusterCredentials{Authority: archive.Authority, Token: client.NewTokenSecret()},

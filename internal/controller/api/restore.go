@@ -3,6 +3,7 @@ package api
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"norvale.example/fabric/client"
@@ -28,7 +29,7 @@ func (s *server) getRestoreReport(r *request) (client.RestoreReport, error) {
 		return report, err
 	}
 	r.extendWriteDeadline(maxWait)
-	report.Hosts, report.DisconnectedPorts, err = s.Replica.GetRestoreImpact(r.Context())
+	err = s.Replica.CompareRestore(r.Context(), &report)
 	return report, err
 }
 
@@ -59,16 +60,16 @@ func (s *server) checkRestoreRelease(r *request, command *intent.Command) error 
 		if !operation.IsRestoreRelease() || r.actor.Role != client.RoleAdministrator {
 			continue
 		}
-		needsCheck := !operation.DisconnectPorts
+		isHeld, mayDisconnect := false, operation.DisconnectPorts
 		err := s.Replica.Read(r.Context(), func(state *intent.State) error {
-			needsCheck = needsCheck && state.IsRestoreHeld()
+			isHeld = state.IsRestoreHeld()
 			if !state.HasLevel(intent.Level2) {
 				operation.Type, operation.DisconnectPorts = client.OperationRestoreConfirm, false
 			}
 			return nil
 		})
-		if err == nil && needsCheck {
-			err = s.checkDisconnectedPorts(r, index)
+		if err == nil && isHeld {
+			err = s.checkDisconnectedPorts(r, index, mayDisconnect)
 		}
 		if err != nil {
 			return err
@@ -77,10 +78,11 @@ func (s *server) checkRestoreRelease(r *request, command *intent.Command) error 
 	return nil
 }
 
-func (s *server) checkDisconnectedPorts(r *request, operationIndex int) error {
+// checkDisconnectedPorts reads the tables even if mayDisconnect, because they can reveal unregistered machines.
+func (s *server) checkDisconnectedPorts(r *request, operationIndex int, mayDisconnect bool) error {
 	r.extendWriteDeadline(2 * maxWait) // For the queries, and for an enforcement wait after them.
-	_, ports, err := s.Replica.GetRestoreImpact(r.Context())
-	if err != nil || len(ports) == 0 {
+	hosts, ports, err := s.Replica.GetRestoreImpact(r.Context())
+	if err != nil || mayDisconnect {
 		return err
 	}
 	var descriptions []string
@@ -89,6 +91,12 @@ func (s *server) checkDisconnectedPorts(r *request, operationIndex int) error {
 	}
 	if len(ports) > maxNamedPortCount {
 		descriptions = append(descriptions, fmt.Sprintf("%d more in the restore report", len(ports)-maxNamedPortCount))
+	}
+	if index := slices.IndexFunc(hosts, func(host client.HostImpact) bool { return host.BlocksRelease }); index >= 0 {
+		descriptions = append(descriptions, fmt.Sprintf("possibly those of %s, whose switch is connected but did not send its table", hosts[index].Host))
+	}
+	if len(descriptions) == 0 {
+		return nil
 	}
 	problem := newProblem(intent.CodeStateConflict,
 		"the release would disconnect ports: %s. Repeat their changes first, or set disconnect_ports (fabricctl: --disconnect-ports)",

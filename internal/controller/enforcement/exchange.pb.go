@@ -28,7 +28,7 @@ const (
 	StreamState_DISCONNECTED StreamState = 0
 	// A delta is overdue.
 	StreamState_UNRESPONSIVE StreamState = 1
-	// The last stream ended because one side did not support the other's message.
+	// The last stream ended because one side did not support the other's message, or the certificate had expired.
 	StreamState_REJECTED StreamState = 2
 	// A restore awaits the operator's confirmation.
 	StreamState_RESTORE_HOLD StreamState = 3
@@ -399,8 +399,16 @@ type Stream struct {
 	FeatureLevel    uint32                 `protobuf:"varint,4,opt,name=feature_level,json=featureLevel,proto3" json:"feature_level,omitempty"`
 	SoftwareVersion string                 `protobuf:"bytes,5,opt,name=software_version,json=softwareVersion,proto3" json:"software_version,omitempty"`
 	// The random id of the switch process, or 0 if it sent none.
-	ProcessId     uint64    `protobuf:"fixed64,6,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
-	DiskState     DiskState `protobuf:"varint,7,opt,name=disk_state,json=diskState,proto3,enum=fabric.enforcement.DiskState" json:"disk_state,omitempty"`
+	ProcessId uint64    `protobuf:"fixed64,6,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
+	DiskState DiskState `protobuf:"varint,7,opt,name=disk_state,json=diskState,proto3,enum=fabric.enforcement.DiskState" json:"disk_state,omitempty"`
+	// As in the switch's Hello.
+	InstallationId uint64 `protobuf:"fixed64,8,opt,name=installation_id,json=installationId,proto3" json:"installation_id,omitempty"`
+	// The switch process ran after this version was committed.
+	ContactVersion uint64 `protobuf:"varint,9,opt,name=contact_version,json=contactVersion,proto3" json:"contact_version,omitempty"`
+	// With DISCONNECTED: one side ended the stream deliberately.
+	IsClosed bool `protobuf:"varint,10,opt,name=is_closed,json=isClosed,proto3" json:"is_closed,omitempty"`
+	// The version in the switch's Hello.
+	HelloVersion  uint64 `protobuf:"varint,11,opt,name=hello_version,json=helloVersion,proto3" json:"hello_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -484,6 +492,34 @@ func (x *Stream) GetDiskState() DiskState {
 	return DiskState_HEALTHY_DISK
 }
 
+func (x *Stream) GetInstallationId() uint64 {
+	if x != nil {
+		return x.InstallationId
+	}
+	return 0
+}
+
+func (x *Stream) GetContactVersion() uint64 {
+	if x != nil {
+		return x.ContactVersion
+	}
+	return 0
+}
+
+func (x *Stream) GetIsClosed() bool {
+	if x != nil {
+		return x.IsClosed
+	}
+	return false
+}
+
+func (x *Stream) GetHelloVersion() uint64 {
+	if x != nil {
+		return x.HelloVersion
+	}
+	return 0
+}
+
 var File_internal_controller_enforcement_exchange_proto protoreflect.FileDescriptor
 
 const file_internal_controller_enforcement_exchange_proto_rawDesc = "" +
@@ -510,7 +546,7 @@ const file_internal_controller_enforcement_exchange_proto_rawDesc = "" +
 	"\tsuspended\x18\x04 \x01(\bR\tsuspended\"L\n" +
 	"\x05Floor\x12)\n" +
 	"\x10membership_index\x18\x01 \x01(\x04R\x0fmembershipIndex\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\"\x9d\x02\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\"\xb1\x03\n" +
 	"\x06Stream\x12\x17\n" +
 	"\ahost_id\x18\x01 \x01(\x04R\x06hostId\x125\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1f.fabric.enforcement.StreamStateR\x05state\x12\x16\n" +
@@ -520,7 +556,12 @@ const file_internal_controller_enforcement_exchange_proto_rawDesc = "" +
 	"\n" +
 	"process_id\x18\x06 \x01(\x06R\tprocessId\x12<\n" +
 	"\n" +
-	"disk_state\x18\a \x01(\x0e2\x1d.fabric.enforcement.DiskStateR\tdiskState*p\n" +
+	"disk_state\x18\a \x01(\x0e2\x1d.fabric.enforcement.DiskStateR\tdiskState\x12'\n" +
+	"\x0finstallation_id\x18\b \x01(\x06R\x0einstallationId\x12'\n" +
+	"\x0fcontact_version\x18\t \x01(\x04R\x0econtactVersion\x12\x1b\n" +
+	"\tis_closed\x18\n" +
+	" \x01(\bR\bisClosed\x12#\n" +
+	"\rhello_version\x18\v \x01(\x04R\fhelloVersion*p\n" +
 	"\vStreamState\x12\x10\n" +
 	"\fDISCONNECTED\x10\x00\x12\x10\n" +
 	"\fUNRESPONSIVE\x10\x01\x12\f\n" +

@@ -307,6 +307,32 @@ func (m *Stream) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HelloVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HelloVersion))
+		i--
+		dAtA[i] = 0x58
+	}
+	if m.IsClosed {
+		i--
+		if m.IsClosed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
+	}
+	if m.ContactVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ContactVersion))
+		i--
+		dAtA[i] = 0x48
+	}
+	if m.InstallationId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.InstallationId))
+		i--
+		dAtA[i] = 0x41
+	}
 	if m.DiskState != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DiskState))
 		i--
@@ -478,6 +504,18 @@ func (m *Stream) SizeVT() (n int) {
 	}
 	if m.DiskState != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.DiskState))
+	}
+	if m.InstallationId != 0 {
+		n += 9
+	}
+	if m.ContactVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ContactVersion))
+	}
+	if m.IsClosed {
+		n += 2
+	}
+	if m.HelloVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.HelloVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1317,6 +1355,74 @@ func (m *Stream) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.DiskState |= DiskState(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InstallationId", wireType)
+			}
+			m.InstallationId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.InstallationId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ContactVersion", wireType)
+			}
+			m.ContactVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ContactVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsClosed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsClosed = bool(v != 0)
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HelloVersion", wireType)
+			}
+			m.HelloVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HelloVersion |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -125,6 +125,7 @@ func (t *Tracker) storeStream(table *streamTable, stream *Stream) {
 	} else {
 		table.byHostID[stream.HostId] = stream
 	}
+	t.updateUnclosedStream(stream)
 }
 
 func (t *Tracker) mergeDirectStreams(replicaName string, report *Report) {

@@ -48,6 +48,7 @@ type host struct {
 	isLocal        bool // Its stream to this replica has StreamState_APPLYING.
 	backlog        []backlogEntry
 	waiters        map[*waiter]struct{}
+	unclosedStream *Stream
 }
 
 // NewTracker returns a tracker that knows no applied version.

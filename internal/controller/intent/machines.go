@@ -4,6 +4,7 @@ import (
 	"maps"
 	"net/netip"
 	"slices"
+	"strconv"
 )
 
 const (
@@ -31,6 +32,9 @@ type Machine struct {
 
 // GetMachine returns the machine that is registered for the host.
 func (h *Host) GetMachine() Machine { return Machine{HostID: h.ID, TunnelAddress: h.TunnelAddress} }
+
+// FormatPlaceholderName returns the name of an unregistered machine that has not presented its certificate.
+func (m Machine) FormatPlaceholderName() string { return "unknown-" + strconv.FormatUint(m.HostID, 10) }
 
 // A tombstone records that an operator declared a machine stopped while its table preceded version.
 type tombstone struct {
@@ -89,6 +93,7 @@ func (m *machineState) deleteVerdicts(matches func(Verdict) bool) {
 func (m *machineState) applyObservation(s *State, observation *Observation) {
 	for _, verdict := range observation.Verdicts {
 		if m.acceptsVerdict(s, verdict) {
+			m.deleteVerdicts(func(known Verdict) bool { return s.replacesPlaceholder(verdict, known) })
 			m.verdicts = append(slices.Clip(m.verdicts), verdict)
 		}
 	}
@@ -112,7 +117,7 @@ func (m *machineState) applyObservation(s *State, observation *Observation) {
 func (m *machineState) acceptsVerdict(s *State, verdict Verdict) bool {
 	addressCount := 0
 	for _, known := range m.verdicts {
-		if known.HostID == verdict.HostID && known.Reason == verdict.Reason {
+		if known.HostID == verdict.HostID && known.Reason == verdict.Reason && !s.replacesPlaceholder(verdict, known) {
 			if known.Reason != ReasonUnregistered || known.Machine == verdict.Machine {
 				return false
 			}
@@ -132,6 +137,12 @@ func (m *machineState) acceptsVerdict(s *State, verdict Verdict) bool {
 	}
 }
 
+// replacesPlaceholder reports whether verdict supplies the name that known lacks.
+func (s *State) replacesPlaceholder(verdict, known Verdict) bool {
+	return s.HasLevel(Level3) && known.Machine == verdict.Machine && known.Reason == verdict.Reason &&
+		known.HostName == known.FormatPlaceholderName() && verdict.HostName != known.HostName
+}
+
 // isRevoked reports whether the host was decommissioned, so that its certificate must not make versions pending
 // from any address. While a restore is held, another machine with that certificate may not have dialed yet.
 func (m *machineState) isRevoked(s *State, hostID uint64) bool {
@@ -146,10 +157,17 @@ func (s *State) IsRegistered(machine Machine) bool {
 }
 
 // IsRetired reports whether machine is unregistered, and was declared stopped after it had received installedVersion.
-// Only such a machine may be given an empty table. A stale state is sufficient unless installedVersion exceeds its version.
+// Such a machine may be given an empty table. A stale state is sufficient unless installedVersion exceeds its version.
 func (s *State) IsRetired(machine Machine, installedVersion uint64) bool {
 	matches := func(t tombstone) bool { return t.Machine == machine && installedVersion < t.version }
 	return !s.IsRegistered(machine) && slices.ContainsFunc(s.metadata.Machines.tombstones, matches)
+}
+
+// IsDecommissioned reports whether machine has the certificate of a decommissioned host, and no version awaits it. No
+// verdict can list it and no later version registers its id, so it may be given an empty table at any address and version.
+func (s *State) IsDecommissioned(machine Machine) bool {
+	isAwaited := slices.ContainsFunc(s.ListVerdicts(), func(v Verdict) bool { return v.Machine == machine })
+	return !isAwaited && s.metadata.Machines.isRevoked(s, machine.HostID)
 }
 
 // IsForgotten reports whether an unregistered machine may have been registered by a version that s lacks. That

@@ -10,20 +10,25 @@ import (
 // restoreOperationType appears only in the history.
 const restoreOperationType = "snapshot_restore"
 
-// AdvanceForRestore turns a decoded backup into the first state of a restored cluster.
+// AdvanceForRestore is AdvanceForRestoreAfter for a backup that was created at now.
+func (s *State) AdvanceForRestore(now time.Time) { s.AdvanceForRestoreAfter(now, 0) }
+
+// AdvanceForRestoreAfter turns a decoded backup of age backupAge into the first state of a restored cluster.
 //
 // The version and the id counter jump to the number of microseconds since the Unix epoch. Both grow by
 // less than one per microsecond, so neither the lost cluster nor an earlier restore of the same backup
-// has used the new range, provided that now is later than the time of every earlier restore.
-func (s *State) AdvanceForRestore(now time.Time) {
+// has used the new range, provided that now is later than the time of every restore that the backup lacks.
+// A counter that an earlier restore has put ahead of the clock advances by backupAge instead.
+func (s *State) AdvanceForRestoreAfter(now time.Time, backupAge time.Duration) {
 	floor := uint64(max(now.UnixMicro(), 0))
-	restore := Restore{BackupVersion: s.Version(), Version: max(floor, s.Version()+1)}
+	minIncrease := uint64(max(backupAge.Microseconds(), 1))
+	restore := Restore{BackupVersion: s.Version(), Version: max(floor, s.Version()+minIncrease)}
 	s.metadata.Version = restore.Version
 	s.hashChain = HashChain{version: restore.Version}
 	// A session of the backup lacks the later sequence numbers, so it would apply a delayed batch again.
 	s.sessions = newSessionStore()
 	s.reservedIDs.Clear() // The lost cluster may have used them.
-	s.metadata.LastID = max(floor, s.metadata.LastID+1)
+	s.metadata.LastID = max(floor, s.metadata.LastID+minIncrease)
 	s.metadata.Restores = append(slices.Clone(s.metadata.Restores), restore)
 	// Every host must acknowledge the restore, which replaces a diverged table.
 	s.metadata.Machines.deleteVerdicts(func(v Verdict) bool { return v.Reason == ReasonDiverged })

@@ -1,16 +1,16 @@
 package reconciler
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"net/netip"
-	"time"
 
 	"github.com/zeebo/xxh3"
 
-	"norvale.example/fabric/internal/controller/enforcement"
 	"norvale.example/fabric/internal/controller/intent"
+	"norvale.example/fabric/internal/platform/wallclock"
 	"norvale.example/fabric/internal/wire/protocol"
 )
 
@@ -46,24 +46,27 @@ func (s *session) synchronize(hello *protocol.Hello) error {
 	if divergence != nil && !errors.Is(divergence, ErrDiverged) {
 		return divergence
 	}
+	if err := s.reportCopy(); err != nil {
+		return err
+	}
 	target, err := s.attachToTarget(hello.Version)
 	if errors.Is(err, errNotRegistered) {
 		// A host that only dials from a wrong address has its last acknowledged table.
 		return s.admitUnregistered(hello, (divergence != nil || isOutdated) && len(hello.Segments) > 0, err)
 	}
-	if err != nil {
-		return err
-	}
-	r.recordProcess(s)
 	if divergence != nil {
 		verdict := s.newVerdict(intent.ReasonDiverged, hello.Version)
 		verdict.WitnessChecksum = xxh3.Hash(hello.Witness)
 		source.ReportVerdict(verdict)
-		return fmt.Errorf("%w: %w", errIncompatible, divergence)
 	}
-	if err := checkCompatibility(hello, target); err != nil {
+	if err != nil {
+		return err
+	}
+	r.recordProcess(s)
+	if err := cmp.Or(divergence, checkCompatibility(hello, target)); err != nil {
 		return fmt.Errorf("%w: %w", errIncompatible, err)
 	}
+	s.startLivenessChecks()
 	if target.IsHeld {
 		s.send(&protocol.ReplicaMessage{Hold: &protocol.Hold{Reason: "a restore awaits its release"}})
 	} else if err := s.sendDifference(hello, target); err != nil {
@@ -91,12 +94,19 @@ func checkCompatibility(hello *protocol.Hello, target Target) error {
 	switch {
 	case hello.Version > target.Version:
 		return fmt.Errorf("it has version=%d, but the cluster's latest is %d", hello.Version, target.Version)
-	case int(hello.FeatureLevel) < target.FeatureLevel && !target.IsHeld:
-		return fmt.Errorf("it supports feature level %d, but the cluster has level %d: upgrade fabric-switch on this host",
-			hello.FeatureLevel, target.FeatureLevel)
-	default:
+	case target.IsHeld:
 		return hello.CheckFormats()
+	default:
+		return cmp.Or(checkFeatureLevel(hello.FeatureLevel, target.FeatureLevel), hello.CheckFormats())
 	}
+}
+
+func checkFeatureLevel(switchLevel uint32, clusterLevel int) error {
+	if int(switchLevel) < clusterLevel {
+		return fmt.Errorf("it supports feature level %d, but the cluster has level %d: upgrade fabric-switch on this host",
+			switchLevel, clusterLevel)
+	}
+	return nil
 }
 
 // attachToTarget makes s its host's session. It first confirms with a quorum that this replica is
@@ -114,8 +124,10 @@ func (s *session) attachToTarget(installedVersion uint64) (target Target, err er
 		})
 	}
 	hasLatestTable := installedVersion != 0 && installedVersion >= s.reconciler.config.Tracker.GetAppliedVersion(s.host.ID)
-	if hasLatestTable && attach(installedVersion) == nil {
-		return target, nil
+	if hasLatestTable {
+		if err = attach(installedVersion); err == nil || errors.Is(err, errCertificateExpired) {
+			return target, err
+		}
 	}
 	if err = source.WaitCurrent(s.ctx); err == nil {
 		err = attach(0)
@@ -126,7 +138,7 @@ func (s *session) attachToTarget(installedVersion uint64) (target Target, err er
 func (r *Reconciler) attachSession(s *session, target Target) error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if err := errors.Join(context.Cause(s.ctx), s.checkRegistration(target.TunnelAddress)); err != nil {
+	if err := cmp.Or(context.Cause(s.ctx), s.checkRegistration(target.TunnelAddress), s.checkCertificate(wallclock.Now())); err != nil {
 		return err
 	}
 	if previous := r.attached[s.host.ID]; previous != nil {
@@ -135,11 +147,8 @@ func (r *Reconciler) attachSession(s *session, target Target) error {
 	r.attached[s.host.ID] = s
 	r.metrics.switches.Set(float64(len(r.attached)))
 	r.version, r.witness = target.Version, target.Witness
-	s.sentVersion, s.sentTime, s.targetDigest = target.Version, time.Now(), sumDigests(target.Segments)
+	s.sentVersion, s.contactVersion, s.targetDigest = target.Version, target.Version, sumDigests(target.Segments)
 	s.isInFlight, s.isHeld = true, target.IsHeld
-	if s.isHeld {
-		r.setStatus(s, streamStatus{state: enforcement.StreamState_RESTORE_HOLD})
-	}
 	return nil
 }
 

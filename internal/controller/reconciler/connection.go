@@ -5,21 +5,22 @@ import (
 	"errors"
 	"io"
 	"net"
-	"slices"
+	"os"
 	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
 
 	"norvale.example/fabric/internal/platform/linux"
-	"norvale.example/fabric/internal/wire/protocol"
 )
 
 // A queuedConnection is a TCP connection whose Write never blocks. What the socket does not take
 // at once is queued, and a goroutine that exists only for that time writes it.
 type queuedConnection struct {
 	net.Conn
+	tcp *net.TCPConn
 	raw syscall.RawConn
+	transferProgress
 
 	mutex   sync.Mutex
 	queued  []byte
@@ -33,13 +34,14 @@ func newQueuedConnection(tcp *net.TCPConn) (*queuedConnection, error) {
 		return nil, err
 	}
 	raw, err := tcp.SyscallConn()
-	return &queuedConnection{Conn: wrapped, raw: raw}, err
+	return &queuedConnection{Conn: wrapped, tcp: tcp, raw: raw}, err
 }
 
 // Read returns io.EOF only if the peer has closed the connection. Linux reports a reset to one system call, so after a
 // write has received it, the socket's reads return 0.
 func (c *queuedConnection) Read(buffer []byte) (int, error) {
 	count, err := c.Conn.Read(buffer)
+	c.readOffset.Store(int64(time.Since(processStart)))
 	if !errors.Is(err, io.EOF) {
 		return count, err
 	}
@@ -62,6 +64,7 @@ func (c *queuedConnection) recordWriteError(err error) {
 func (c *queuedConnection) Write(data []byte) (int, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	c.writtenCount.Add(uint64(len(data)))
 	writtenCount := 0
 	if c.drained == nil {
 		var err error
@@ -94,23 +97,29 @@ func (c *queuedConnection) waitUntilDrained(ctx context.Context) {
 	}
 }
 
-// drainQueue closes the connection if the socket takes no chunk within responseTimeout.
 func (c *queuedConnection) drainQueue() {
 	for data := c.takeQueued(); len(data) > 0; data = c.takeQueued() {
-		for chunk := range slices.Chunk(data, protocol.ChunkSize) {
-			err := c.SetWriteDeadline(time.Now().Add(responseTimeout))
-			if err == nil {
-				_, err = c.Conn.Write(chunk)
-			}
-			if err == nil {
-				err = c.SetWriteDeadline(time.Time{}) // An expired deadline would fail a later Write.
-			}
-			if err != nil {
-				c.recordWriteError(err)
-				c.Close()
-			}
+		if err := c.writeAll(data); err != nil {
+			c.recordWriteError(err)
+			c.Close()
 		}
 	}
+}
+
+// writeAll fails if the peer acknowledges no byte within responseTimeout.
+func (c *queuedConnection) writeAll(data []byte) error {
+	for len(data) > 0 {
+		acknowledgedCount := c.acknowledgedCount.Load()
+		if err := c.SetWriteDeadline(time.Now().Add(responseTimeout)); err != nil {
+			return err
+		}
+		count, err := c.Conn.Write(data)
+		if err != nil && (!errors.Is(err, os.ErrDeadlineExceeded) || c.acknowledgedCount.Load() == acknowledgedCount) {
+			return err
+		}
+		data = data[count:]
+	}
+	return c.SetWriteDeadline(time.Time{}) // An expired deadline would fail a later Write.
 }
 
 // takeQueued ends the draining if no bytes are queued.

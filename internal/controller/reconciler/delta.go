@@ -108,14 +108,15 @@ func (r *Reconciler) recordAcknowledgment(s *session, acknowledgment *protocol.A
 	case acknowledgment.StoreError != "":
 		r.setStatus(s, streamStatus{state: enforcement.StreamState_STORE_ERROR, detail: sanitizeText(acknowledgment.StoreError)})
 	default:
+		s.contactVersion = acknowledgment.Version
 		diskState := min(classifyDisk(acknowledgment.WriteMilliseconds), enforcement.DiskState_SLOW_DISK) // The write has ended.
 		r.setStatus(s, streamStatus{state: enforcement.StreamState_APPLYING, diskState: diskState})
 		if len(r.verdicts[s.host.ID]) == 0 {
 			r.config.Tracker.RecordAcknowledgment(s.host.ID, acknowledgment.Version)
 		}
 	}
-	s.tunnelMTU = acknowledgment.TunnelMtu
-	s.isAwaitingAcknowledgment, s.isTransferring = false, false
+	s.tunnelMTU, s.replyTime = acknowledgment.TunnelMtu, now
+	s.isAwaitingAcknowledgment, s.isTransferring, s.isSynchronized = false, false, true
 	if s.hasOverflowed {
 		r.closeSession(s, errQueueOverflow)
 		return errQueueOverflow

@@ -15,7 +15,7 @@ import (
 // ErrNotConnected means that the host has no stream to this replica.
 var ErrNotConnected = errors.New("the switch is not connected")
 
-// A diagnosticTable matches the responses of one switch with their requests.
+// A diagnosticTable matches the responses of one switch with their requests. Id 0 is that of a liveness probe.
 type diagnosticTable struct {
 	lastID    atomic.Uint64
 	responses sync.Map // Request id to chan *protocol.DiagnosticResponse.

@@ -117,6 +117,11 @@ func (f *fixture) ReportVerdict(verdict intent.Verdict) {
 	f.t.Errorf("unexpected verdict %+v", verdict)
 }
 
+func (f *fixture) CommitVerdicts(_ context.Context, verdicts ...intent.Verdict) error {
+	f.t.Errorf("unexpected verdicts %+v", verdicts)
+	return nil
+}
+
 func (f *fixture) ReportTakeover(hostID, _ uint64) {
 	f.t.Errorf("unexpected takeover of host_id=%d", hostID)
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"norvale.example/fabric/internal/controller/enforcement"
+	"norvale.example/fabric/internal/platform/wallclock"
 	"norvale.example/fabric/internal/wire/protocol"
 )
 
@@ -13,7 +14,7 @@ const (
 	// One scan serves all sessions, so a delta resets no timer.
 	scanInterval = 20 * time.Millisecond
 	// A session that was sent no delta for emptyDeltaInterval gets an empty one, which advances
-	// its version and shows that the switch still answers.
+	// its version and shows that the switch still answers. A held session gets a probe instead.
 	emptyDeltaInterval = 2500 * time.Millisecond
 	emptyDeltaJitter   = 500 * time.Millisecond
 	// unresponsiveAge is the time without progress of a delta after which a switch counts as not connected.
@@ -32,7 +33,11 @@ func (r *Reconciler) runMaintenance(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case <-scanTicks:
-			broadcastMessage(r.scanSessions(), new(protocol.ReplicaMessage))
+			heartbeatSessions, probeSessions := r.scanSessions()
+			broadcastMessage(heartbeatSessions, new(protocol.ReplicaMessage))
+			// A switch of feature level 1 answers this kind with an error, which proves as much.
+			probe := &protocol.DiagnosticRequest{Kind: protocol.DiagnosticKind_DIAGNOSTIC_KIND_PROCESS}
+			broadcastMessage(probeSessions, &protocol.ReplicaMessage{DiagnosticRequest: probe})
 		case <-stallTicks:
 			r.reportStalledStreams()
 		case now := <-decayTicks:
@@ -46,41 +51,69 @@ func (r *Reconciler) runMaintenance(ctx context.Context) {
 	}
 }
 
-// scanSessions applies the timeouts of all sessions, and returns those that need a heartbeat.
-func (r *Reconciler) scanSessions() (heartbeatSessions []*session) {
+// scanSessions applies the timeouts of all sessions, and returns those that need a heartbeat or a probe.
+func (r *Reconciler) scanSessions() (heartbeatSessions, probeSessions []*session) {
 	isNewlyIsolated := r.updateIsolation()
 	offset, staleness := r.getStaleness()
-	now := processStart.Add(offset)
+	now, wallTime := processStart.Add(offset), wallclock.Now()
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	r.expireRejections(now)
 	for s := range r.sessions {
 		if isNewlyIsolated || s.needsHeartbeat(offset, staleness) {
 			heartbeatSessions = append(heartbeatSessions, s)
 		}
-		if isAttached := !s.sentTime.IsZero(); isAttached && !s.isHeld {
+		switch isAdmitted := !s.sentTime.IsZero(); {
+		case !isAdmitted:
+		case wallTime.After(*s.expiryTime.Load()) && (s.isHeld || r.attached[s.host.ID] == s):
+			r.closeSession(s, errStreamExpired)
+		case s.isInFlight:
 			r.checkDeltaAge(s, now)
+		case now.Sub(s.sentTime) <= emptyDeltaInterval+s.timerJitter:
+		case s.isHeld:
+			s.sentTime, s.isInFlight = now, true
+			probeSessions = append(probeSessions, s)
+		default:
+			r.scheduler.requestDelta(s, classWide, now)
 		}
 	}
 	r.scheduler.wakeSender(now)
-	return heartbeatSessions
+	return heartbeatSessions, probeSessions
 }
 
-func (r *Reconciler) checkDeltaAge(s *session, now time.Time) {
-	age := now.Sub(s.sentTime)
-	if !s.isInFlight {
-		if age > emptyDeltaInterval+s.timerJitter {
-			r.scheduler.requestDelta(s, classWide, now)
-		}
-		return
+// startLivenessChecks follows the admission of a session, which is then either held or sent a delta.
+func (s *session) startLivenessChecks() {
+	r, now := s.reconciler, time.Now()
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	s.sentTime, s.replyTime, s.isInFlight = now, now, !s.isHeld
+	r.reportProgress(s)
+}
+
+// handleDiagnosticResponse also takes the response as the answer to the probe of a held session.
+func (s *session) handleDiagnosticResponse(response *protocol.DiagnosticResponse) {
+	r := s.reconciler
+	r.mutex.Lock()
+	if s.isHeld {
+		s.replyTime, s.isInFlight = time.Now(), false
+		r.reportProgress(s)
 	}
-	age = min(age, now.Sub(processStart)-time.Duration(s.lastChunkOffset.Load()))
+	r.mutex.Unlock()
+	s.diagnostics.deliverResponse(response)
+}
+
+// checkDeltaAge applies the timeouts of the delta or probe in flight. They count from its last progress.
+func (r *Reconciler) checkDeltaAge(s *session, now time.Time) {
+	age := min(now.Sub(s.sentTime), now.Sub(processStart)-time.Duration(s.lastChunkOffset.Load()))
+	idleDuration := min(age, s.socket.getIdleDuration(now))
 	switch isWriting := now.Sub(s.pendingWriteTime) < unresponsiveAge; {
-	case age <= unresponsiveAge:
-	case isWriting:
+	case isWriting && age > unresponsiveAge:
 		r.setStatus(s, streamStatus{state: enforcement.StreamState_UNRESPONSIVE, diskState: s.diskState})
-	case age <= responseTimeout:
+	case idleDuration <= unresponsiveAge:
+		r.reportProgress(s)
+	case idleDuration <= responseTimeout:
 		r.setStatus(s, streamStatus{state: enforcement.StreamState_UNRESPONSIVE})
 	default:
-		r.closeSession(s, fmt.Errorf("version %d was not acknowledged within %s", s.sentVersion, responseTimeout))
+		r.closeSession(s, fmt.Errorf("the switch did not answer for %s", responseTimeout))
 	}
 }

@@ -3,10 +3,12 @@ package reconciler
 import (
 	"errors"
 	"fmt"
+	"net/netip"
 	"time"
 
 	"norvale.example/fabric/internal/controller/enforcement"
 	"norvale.example/fabric/internal/controller/intent"
+	"norvale.example/fabric/internal/platform/wallclock"
 	"norvale.example/fabric/internal/wire/protocol"
 )
 
@@ -43,16 +45,17 @@ func (s *session) admitUnregistered(hello *protocol.Hello, hasForeignTable bool,
 	if registration == Forgotten || hasForeignTable {
 		source.ReportVerdict(s.newVerdict(intent.ReasonUnregistered, hello.Version))
 	}
-	if registration != Forgotten {
+	if registration != Forgotten || s.checkCertificate(wallclock.Now()) != nil {
 		return refusal
 	}
 	r.mutex.Lock()
 	if previous := r.forgotten[s.getMachine()]; previous != nil {
 		r.closeSession(previous, errReplaced)
 	}
-	s.hello = hello
+	s.hello, s.isHeld = hello, true
 	r.forgotten[s.getMachine()] = s
 	r.mutex.Unlock()
+	s.startLivenessChecks()
 	s.send(&protocol.ReplicaMessage{Hold: &protocol.Hold{Reason: refusal.Error()}})
 	s.send(&protocol.ReplicaMessage{ReplicaList: r.getReplicaList()})
 	return nil
@@ -71,11 +74,13 @@ func (s *session) sendEmptyTable(hello *protocol.Hello) error {
 		return hello.CheckFormats()
 	})
 	if err == nil {
+		s.startLivenessChecks()
 		err = s.sendDifference(hello, empty)
 	}
-	if err == nil { // Closing before the acknowledgment could reset the connection while the delta is unread.
-		defer time.AfterFunc(responseTimeout, func() { s.cancel(refusal) }).Stop()
-		_, err = s.receiveMessage()
+	// Closing before the acknowledgment could reset the connection while the delta is unread.
+	var message *protocol.SwitchMessage
+	for err == nil && message.GetAcknowledgment() == nil {
+		message, err = s.receiveMessage()
 	}
 	return errors.Join(refusal, err)
 }
@@ -127,9 +132,21 @@ func (r *Reconciler) ListSynchronizedSwitches() []SwitchAttributes {
 	defer r.mutex.Unlock()
 	switches := make([]SwitchAttributes, 0, len(r.attached))
 	for _, s := range r.attached {
-		if s.state == enforcement.StreamState_APPLYING || s.state == enforcement.StreamState_STORE_ERROR {
+		if s.isSynchronized && s.state >= enforcement.StreamState_APPLYING {
 			switches = append(switches, SwitchAttributes{s.getMachine(), s.processID, s.hasPrivilegedTunnelPort, s.tunnelMTU})
 		}
 	}
 	return switches
+}
+
+// ListSuccessors returns the registered machines whose switch has answered after the time that times has for its address.
+func (r *Reconciler) ListSuccessors(times map[netip.AddrPort]time.Time) (machines []intent.Machine) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, s := range r.attached {
+		if minTime, exists := times[s.tunnelAddress]; exists && s.replyTime.After(minTime) {
+			machines = append(machines, s.getMachine())
+		}
+	}
+	return machines
 }

@@ -82,15 +82,33 @@ func (r *Reconciler) recordReply(s *session, processID uint64, requestTime time.
 	}
 }
 
-// recordStreamEnd forgets the process of an attached session if either side ended the stream deliberately. A TCP
+// reportCopy commits a verdict if s comes from another installation than a process that never closed its stream. That
+// process may be cut off and still forward, so s must not acknowledge first. A later enrollment refutes the verdict.
+func (s *session) reportCopy() error {
+	config := s.reconciler.config
+	unclosed := config.Tracker.GetUnclosedStream(s.host.ID)
+	isCopy := s.installationID != 0 && unclosed.GetInstallationId() != 0 && unclosed.InstallationId != s.installationID
+	if !isCopy {
+		return nil
+	}
+	verdict := s.newVerdict(intent.ReasonDuplicate, 0)
+	verdict.Version = unclosed.ContactVersion
+	return config.Source.CommitVerdicts(s.ctx, verdict)
+}
+
+// recordStreamEnd forgets the process of an attached session if it ended the stream, or was told to. A TCP
 // reset does not count: a clone that has taken over the address sends one. The caller holds r.mutex.
-func (r *Reconciler) recordStreamEnd(s *session, cause error) {
-	deliberateCauses := []error{io.EOF, io.ErrUnexpectedEOF, syscall.EPIPE, errIncompatible, errResyncRequired, errStopping}
+func (r *Reconciler) recordStreamEnd(s *session, cause error) (isDeliberate bool) {
+	deliberateCauses := []error{io.EOF, io.ErrUnexpectedEOF, syscall.EPIPE}
+	if s.state != enforcement.StreamState_UNRESPONSIVE {
+		deliberateCauses = append(deliberateCauses, errIncompatible, errResyncRequired, errStopping)
+	}
 	_, isRedirect := errors.AsType[redirectError](cause)
-	isDeliberate := isRedirect || slices.ContainsFunc(deliberateCauses, func(target error) bool { return errors.Is(cause, target) })
+	isDeliberate = isRedirect || slices.ContainsFunc(deliberateCauses, func(target error) bool { return errors.Is(cause, target) })
 	if history := r.processes[s.host.ID]; history != nil && isDeliberate {
 		history.openProcessID = 0
 	}
+	return isDeliberate
 }
 
 // runProcessChecks compares the processes that this replica has seen with the streams of the other replicas.

@@ -74,9 +74,11 @@ type Source interface {
 	VerifyWitness(ctx context.Context, witness []byte) error
 	// GetRegistration judges the machine that sent hello by this replica's state, which may be stale.
 	GetRegistration(machine intent.Machine, hello *protocol.Hello) Registration
-	// ReportVerdict and ReportTakeover commit their arguments in the background. ReportVerdict sets verdict.Version.
+	// ReportVerdict and ReportTakeover commit their arguments in the background. verdict.Version defaults to the latest.
 	ReportVerdict(verdict intent.Verdict)
 	ReportTakeover(hostID, processID uint64)
+	// CommitVerdicts is ReportVerdict, but returns nil only once the state has or refuses each verdict.
+	CommitVerdicts(ctx context.Context, verdicts ...intent.Verdict) error
 	// ForwardQuery is QuerySwitch on another replica.
 	ForwardQuery(ctx context.Context, replicaName string, hostID uint64, request *protocol.DiagnosticRequest) (
 		*protocol.DiagnosticResponse, error)
@@ -103,6 +105,7 @@ type Reconciler struct {
 	chunkPermits chan struct{}
 	isIsolated   atomic.Bool
 	isStopping   atomic.Bool
+	connections  sync.Map // The keys are the open *queuedConnection values.
 
 	mutex     sync.Mutex // Also guards the mutable fields of every session.
 	version   uint64     // Of the last published change, or of a later target.
@@ -115,10 +118,13 @@ type Reconciler struct {
 	verdicts  map[uint64][]intent.Verdict // Of registered hosts, by id.
 	scheduler *scheduler
 	loads     loadTable
+	// rejectionTimes holds, by host id, when each rejection that the tracker shows was last repeated.
+	rejectionTimes map[uint64]time.Time
 }
 
 // New returns a reconciler without sessions.
 func New(config Config) *Reconciler {
+	config.TLS = pki.WithoutExpiryCheck(config.TLS)
 	return &Reconciler{
 		config:       config,
 		metrics:      newMetrics(config.Registerer),
@@ -131,6 +137,8 @@ func New(config Config) *Reconciler {
 		processes:    map[uint64]*processHistory{},
 		scheduler:    newScheduler(),
 		loads:        loadTable{},
+
+		rejectionTimes: map[uint64]time.Time{},
 	}
 }
 
@@ -144,6 +152,7 @@ func (r *Reconciler) Serve(ctx context.Context, listener net.Listener) {
 	}
 	group.Go(func() { r.runMaintenance(ctx) })
 	group.Go(func() { r.runProcessChecks(ctx) })
+	group.Go(func() { r.runProgressPolls(ctx) })
 	for ctx.Err() == nil {
 		connection, err := listener.Accept()
 		switch {
@@ -230,6 +239,17 @@ func (r *Reconciler) CheckRegistration(hostID uint64, tunnelAddress netip.AddrPo
 	}
 }
 
+// CheckFeatureLevel rejects the attached switches that do not support the cluster's new level.
+func (r *Reconciler) CheckFeatureLevel(level int) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, s := range r.attached {
+		if err := checkFeatureLevel(s.featureLevel, level); err != nil && !s.isHeld {
+			r.closeSession(s, fmt.Errorf("%w: %w", errIncompatible, err))
+		}
+	}
+}
+
 // ResyncAll closes every attached stream. It is for targets that changed other than by Publish.
 func (r *Reconciler) ResyncAll(cause error) {
 	r.mutex.Lock()
@@ -241,15 +261,18 @@ func (r *Reconciler) ResyncAll(cause error) {
 
 // closeSession ends s's right to acknowledge at once. Its goroutine then closes the connection.
 func (r *Reconciler) closeSession(s *session, cause error) {
-	if r.attached[s.host.ID] == s {
-		state := enforcement.StreamState_DISCONNECTED
-		if errors.Is(cause, errIncompatible) {
-			state = enforcement.StreamState_REJECTED
-		}
-		r.setStatus(s, streamStatus{state: state, detail: cause.Error()})
-		r.recordStreamEnd(s, cause)
+	status := streamStatus{detail: cause.Error()}
+	if isRejection(cause) {
+		status.state = enforcement.StreamState_REJECTED
+	}
+	switch attached := r.attached[s.host.ID]; {
+	case attached == s:
+		status.isClosed = r.recordStreamEnd(s, cause)
+		r.setStatus(s, status)
 		delete(r.attached, s.host.ID)
 		r.metrics.switches.Set(float64(len(r.attached)))
+	case attached == nil && errors.Is(cause, errCertificateExpired):
+		r.reportStatus(s, status)
 	}
 	if r.forgotten[s.getMachine()] == s {
 		delete(r.forgotten, s.getMachine())
@@ -258,23 +281,4 @@ func (r *Reconciler) closeSession(s *session, cause error) {
 	r.scheduler.removeSession(s)
 	s.queue = nil
 	s.cancel(cause)
-}
-
-// A streamStatus is what the tracker knows about a session.
-type streamStatus struct {
-	state     enforcement.StreamState
-	diskState enforcement.DiskState
-	detail    string
-}
-
-// setStatus reports a change of an attached session's state or disk state to the tracker.
-func (r *Reconciler) setStatus(s *session, status streamStatus) {
-	if s.state == status.state && s.diskState == status.diskState {
-		return
-	}
-	s.streamStatus = status
-	r.config.Tracker.SetStream(&enforcement.Stream{
-		HostId: s.host.ID, State: s.state, DiskState: s.diskState, Detail: s.detail,
-		FeatureLevel: s.featureLevel, SoftwareVersion: s.softwareVersion, ProcessId: s.processID,
-	})
 }

@@ -71,7 +71,7 @@ func (s *session) compareEntries(segments []*flowtable.EntrySet) ([]flowtable.Up
 		request.NetworkIds = append(request.NetworkIds, segment.NetworkID())
 	}
 	s.send(&protocol.ReplicaMessage{EntryHashRequest: request})
-	message, err := s.receiveMessage()
+	message, err := s.receiveEntryHashes()
 	if err != nil {
 		return nil, err
 	}
@@ -88,4 +88,16 @@ func (s *session) compareEntries(segments []*flowtable.EntrySet) ([]flowtable.Up
 		}
 	}
 	return updates, nil
+}
+
+func (s *session) receiveEntryHashes() (*protocol.SwitchMessage, error) {
+	for {
+		message, err := s.receiveMessage()
+		if err != nil || message.EntryHashes != nil {
+			return message, err
+		}
+		if err := s.handleMessage(message); err != nil {
+			return nil, err
+		}
+	}
 }

@@ -1,6 +1,10 @@
 package reconciler
 
-import "time"
+import (
+	"time"
+
+	"norvale.example/fabric/internal/controller/enforcement"
+)
 
 const (
 	// The numbers of nearby switches with a delta in flight: of classWide, and of the other (narrow) classes together.
@@ -21,6 +25,9 @@ const (
 	retryInterval = 2 * time.Millisecond
 	// sessionsPerSender is the backlog that is worth waking another sender for.
 	sessionsPerSender = 8
+	// A switch that reports a slow disk, or whose last delta took slowRoundTrip, is outside the windows. It limits its own
+	// rate, and enough of them would otherwise raise the slot timeout and hold every slot.
+	slowRoundTrip = 500 * time.Millisecond
 )
 
 // A scheduler decides which session gets a delta next. Each class is a FIFO queue. Narrow deltas are bounded by
@@ -29,6 +36,7 @@ const (
 // the backlog, the more updates coalesce in each delta. Resyncs bypass the scheduler.
 type scheduler struct {
 	queues                   [classCount]sessionQueue
+	slowQueue                sessionQueue
 	narrowWindow, wideWindow window
 	nextNarrowTime           time.Time // When the next narrow delta is within narrowDeltaRate.
 	narrowTurnCount          uint
@@ -43,7 +51,8 @@ type schedulerState struct {
 	isRequested [classCount]bool
 	// generation increases to invalidate the session's entries in all queues.
 	generation uint64
-	isInFlight bool // Also true from attachment until the resync is acknowledged.
+	isInFlight bool // Also true from attachment until the resync is acknowledged, and while a probe is unanswered.
+	isSlow     bool
 	slot       slot
 }
 
@@ -101,11 +110,18 @@ func (c *scheduler) requestDelta(s *session, class deltaClass, now time.Time) {
 }
 
 func (c *scheduler) enqueueSession(s *session, class deltaClass, now time.Time) {
-	c.queues[class] = append(c.queues[class], queueEntry{s, s.generation, now.Add(classDeferrals[class])})
+	queue := &c.queues[class]
+	if s.isSlow {
+		queue = &c.slowQueue
+	}
+	*queue = append(*queue, queueEntry{s, s.generation, now.Add(classDeferrals[class])})
 }
 
-// findNext returns the session that may get a delta now and the window for it, or nil.
+// findNext returns the session that may get a delta now and the window for it, or nil. A slow session has no window.
 func (c *scheduler) findNext(now time.Time) (*session, *window) {
+	if slow := c.slowQueue.findFirst(); slow != nil {
+		return slow.session, nil
+	}
 	c.narrowWindow.expireSlots(now)
 	c.wideWindow.expireSlots(now)
 	narrow := selectEarlier(c.queues[classQuiet].findFirst(), c.queues[classBusy].findFirst())
@@ -156,7 +172,14 @@ func (c *scheduler) takeNext(now time.Time) *session {
 }
 
 func (c *scheduler) completeDelta(s *session, now time.Time) {
-	s.slot.recordAcknowledgment(now)
+	if isResync := s.slot.startTime.IsZero(); !isResync && !s.slot.isProbe {
+		s.isSlow = now.Sub(s.slot.startTime) >= slowRoundTrip
+	}
+	if s.isSlow = s.isSlow || s.diskState != enforcement.DiskState_HEALTHY_DISK; s.isSlow {
+		s.slot.discardSample()
+	} else {
+		s.slot.recordAcknowledgment(now)
+	}
 	s.isInFlight = false
 	for class := range classCount {
 		if s.isRequested[class] {

@@ -22,7 +22,7 @@ import (
 )
 
 const (
-	// responseTimeout bounds the wait for a handshake, a Hello, entry hashes and an acknowledgment.
+	// responseTimeout bounds the wait for a handshake and a Hello, and the time without progress of any later exchange.
 	responseTimeout = 30 * time.Second
 	// maxTextLength bounds the text from a switch that the replicas keep.
 	maxTextLength = 256
@@ -41,6 +41,8 @@ type session struct {
 	featureLevel            uint32
 	softwareVersion         string
 	processID               uint64
+	installationID          uint64
+	helloVersion            uint64
 	hasPrivilegedTunnelPort bool
 	acceptsChunks           bool
 	acceptTime              time.Time
@@ -51,11 +53,13 @@ type session struct {
 
 	isRenewing, isProbing atomic.Bool
 	diagnostics           diagnosticTable
+	expiryTime            atomic.Pointer[time.Time] // Of the handshake's certificate, or of the last one that this stream renewed.
 
 	// The remaining fields are guarded by Reconciler.mutex.
 	schedulerState
 	streamStatus
-	isHeld                   bool
+	isHeld                   bool     // The session gets probes instead of deltas.
+	isSynchronized           bool     // The resync was acknowledged.
 	queue                    [][]byte // Encoded updates after sentVersion, shared with other sessions.
 	queueSize                int
 	maxUpdateSize            int              // Of the queue.
@@ -64,7 +68,9 @@ type session struct {
 	pendingWriteTime         time.Time        // When the switch last reported that it waits for its disk.
 	targetDigest             flowtable.Digest // Of the table after the queue.
 	sentVersion              uint64
-	sentTime                 time.Time
+	sentTime                 time.Time // Of the last delta or probe. Zero until the session is admitted.
+	replyTime                time.Time // Of the admission, or of the last answer to a delta or probe.
+	contactVersion           uint64    // See enforcement.Stream.
 	isAwaitingAcknowledgment bool
 	stallReportTime          time.Time // When a standby was last told that its host's stream is stalled.
 	tunnelMTU                uint32
@@ -83,6 +89,7 @@ func (r *Reconciler) serveConnection(ctx context.Context, tcp *net.TCPConn) {
 	context.AfterFunc(s.ctx, func() { _ = tcp.SetReadDeadline(time.Now()) })
 
 	hello, err := s.receiveHello(tcp)
+	defer r.connections.Delete(s.socket)
 	if err != nil {
 		r.config.Logger.Debug("switch handshake failed", "address", tcp.RemoteAddr(), "error", err)
 		return
@@ -105,6 +112,7 @@ func (s *session) receiveHello(tcp *net.TCPConn) (*protocol.Hello, error) {
 		return nil, err
 	}
 	s.socket = connection
+	s.reconciler.connections.Store(connection, nil)
 	if s.connection, err = s.reconciler.handshakes.acceptTLS(connection, s.reconciler.config.TLS); err != nil {
 		return nil, err
 	}
@@ -114,6 +122,7 @@ func (s *session) receiveHello(tcp *net.TCPConn) (*protocol.Hello, error) {
 	if s.host.Role != pki.RoleHost {
 		return nil, fmt.Errorf("certificate has role=%q, expected %q", s.host.Role, pki.RoleHost)
 	}
+	s.expiryTime.Store(new(s.connection.ConnectionState().PeerCertificates[0].NotAfter))
 	s.reader = framing.NewReader(s.connection, protocol.MaxMessageSize)
 	message, err := s.receiveMessage()
 	if err == nil && message.Standby != nil {
@@ -130,7 +139,7 @@ func (s *session) receiveHello(tcp *net.TCPConn) (*protocol.Hello, error) {
 	s.tunnelAddress = netip.AddrPortFrom(tcp.RemoteAddr().(*net.TCPAddr).AddrPort().Addr().Unmap(), uint16(hello.TunnelPort))
 	s.featureLevel, s.softwareVersion = hello.FeatureLevel, sanitizeText(hello.SoftwareVersion)
 	s.processID, s.hasPrivilegedTunnelPort = hello.ProcessId, hello.HasPrivilegedTunnelPort
-	s.acceptsChunks = hello.AcceptsChunks
+	s.acceptsChunks, s.installationID, s.helloVersion = hello.AcceptsChunks, hello.InstallationId, hello.Version
 	return hello, nil
 }
 
@@ -141,22 +150,8 @@ func (s *session) serve(hello *protocol.Hello) error {
 	}
 	for {
 		message, err := s.receiveMessage()
-		switch {
-		case err != nil:
-		case message.Acknowledgment != nil:
-			err = s.reconciler.handleAcknowledgment(s, message.Acknowledgment)
-		case message.PendingWrite != nil:
-			s.reconciler.handlePendingWrite(s, message.PendingWrite)
-		case message.DiagnosticResponse != nil:
-			s.diagnostics.deliverResponse(message.DiagnosticResponse)
-		case message.CertificateRequest != nil:
-			if s.isRenewing.CompareAndSwap(false, true) {
-				go s.renewCertificate(message.CertificateRequest)
-			}
-		case message.SizeVT() == 0:
-			s.requestHeartbeat()
-		default:
-			err = errors.New("expected an acknowledgment, a pending write, a diagnostic response or a request")
+		if err == nil {
+			err = s.handleMessage(message)
 		}
 		if err != nil {
 			return err
@@ -164,17 +159,24 @@ func (s *session) serve(hello *protocol.Hello) error {
 	}
 }
 
-func (s *session) renewCertificate(request *protocol.CertificateRequest) {
-	response := new(protocol.CertificateResponse)
-	err := errNotRegistered
-	if isForgotten := s.hello != nil; !isForgotten {
-		response.CertificatePem, err = s.reconciler.config.Source.RenewCertificate(s.ctx, s.host, request.SigningRequestPem)
+func (s *session) handleMessage(message *protocol.SwitchMessage) error {
+	switch {
+	case message.Acknowledgment != nil:
+		return s.reconciler.handleAcknowledgment(s, message.Acknowledgment)
+	case message.PendingWrite != nil:
+		s.reconciler.handlePendingWrite(s, message.PendingWrite)
+	case message.DiagnosticResponse != nil:
+		s.handleDiagnosticResponse(message.DiagnosticResponse)
+	case message.CertificateRequest != nil:
+		if s.isRenewing.CompareAndSwap(false, true) {
+			go s.renewCertificate(message.CertificateRequest)
+		}
+	case message.SizeVT() == 0:
+		s.requestHeartbeat()
+	default:
+		return errors.New("expected an acknowledgment, a pending write, a diagnostic response or a request")
 	}
-	if err != nil {
-		response.Error = err.Error()
-	}
-	s.isRenewing.Store(false)
-	s.send(&protocol.ReplicaMessage{CertificateResponse: response})
+	return nil
 }
 
 func (s *session) sendDisconnect(cause error) {
@@ -183,7 +185,7 @@ func (s *session) sendDisconnect(cause error) {
 	if redirect, isRedirect := errors.AsType[redirectError](cause); isRedirect {
 		disconnect.RedirectAddress = redirect.address
 	}
-	if errors.Is(cause, errIncompatible) || errors.Is(cause, errNotRegistered) || errors.Is(cause, errQueueOverflow) {
+	if isRejection(cause) || errors.Is(cause, errNotRegistered) || errors.Is(cause, errQueueOverflow) {
 		logger.Warn("switch stream refused", "host", s.host.Name, "error", cause)
 	} else {
 		logger.Debug("switch stream ended", "host", s.host.Name, "error", cause)
@@ -214,6 +216,9 @@ func (s *session) sendFromBuffer(buffer []byte, message *protocol.ReplicaMessage
 	}
 	if err != nil {
 		s.cancel(err)
+	}
+	if message.Delta != nil || message.UpdateChunk != nil || message.EntryHashRequest != nil {
+		s.socket.awaitWrittenBytes()
 	}
 	return buffer
 }

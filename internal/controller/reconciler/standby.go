@@ -3,6 +3,7 @@ package reconciler
 import (
 	"time"
 
+	"norvale.example/fabric/internal/platform/wallclock"
 	"norvale.example/fabric/internal/wire/protocol"
 )
 
@@ -18,9 +19,14 @@ const (
 // serveStandby returns the message that ends the standby.
 func (s *session) serveStandby() (*protocol.SwitchMessage, error) {
 	r := s.reconciler
+	if err := s.checkCertificate(wallclock.Now()); err != nil {
+		return nil, err
+	}
 	if err := r.addStandby(s); err != nil {
 		return nil, err
 	}
+	// The switch then opens another one with its current certificate.
+	defer time.AfterFunc(s.expiryTime.Load().Sub(wallclock.Now()), func() { s.cancel(errStreamExpired) }).Stop()
 	s.send(&protocol.ReplicaMessage{StandbyStatus: new(protocol.StandbyStatus)})
 	message, err := s.receiveMessage()
 	r.removeStandby(s)

@@ -27,7 +27,7 @@ type window struct {
 
 // A slot is one session's share of a window.
 type slot struct {
-	window       *window // Of the delta in flight. Nil for a resync.
+	window       *window // Of the delta in flight. Nil for a resync and for a slow session.
 	older, newer *slot
 	weight       int // 0 unless the slot is held.
 	startTime    time.Time
@@ -47,6 +47,9 @@ func (w *window) expireSlots(now time.Time) {
 
 func (s *slot) acquire(w *window, now time.Time) {
 	s.window, s.startTime = w, now
+	if w == nil {
+		return
+	}
 	s.weight = max(minSlotWeight, int(slotWeight*nearbyRoundTrip/max(s.minRoundTrip, nearbyRoundTrip)))
 	w.usedWeight += s.weight
 	s.older = w.newest
@@ -77,6 +80,14 @@ func (s *slot) recordAcknowledgment(now time.Time) {
 		s.window.extraCapacity = 0 // The switches are overloaded, not silent.
 	} else {
 		s.window.extraCapacity = max(0, s.window.extraCapacity-s.weight/4)
+	}
+	s.release()
+}
+
+// discardSample is recordAcknowledgment for a round trip that must not affect the other switches.
+func (s *slot) discardSample() {
+	if s.window != nil {
+		s.window.extraCapacity = 0
 	}
 	s.release()
 }

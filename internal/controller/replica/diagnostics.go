@@ -71,7 +71,7 @@ func (r *Replica) GetHostDifference(ctx context.Context, hostName string) (clien
 	if err != nil {
 		return client.HostDifference{}, err
 	}
-	tables, err := r.fetchTables(ctx, host.ID, "")
+	tables, err := r.fetchTables(ctx, host.ID)
 	return tables.difference, err
 }
 

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"net/netip"
@@ -13,7 +14,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"norvale.example/fabric/internal/controller/intent"
-	"norvale.example/fabric/internal/controller/reconciler"
 	"norvale.example/fabric/internal/wire/protocol"
 )
 
@@ -26,6 +26,7 @@ type machineMonitor struct {
 	signal    chan struct{}
 	// graceEndTime is when every running switch has had the time to dial.
 	graceEndTime atomic.Pointer[time.Time]
+	tables       tableCollector
 
 	mutex sync.Mutex // Guards the reports that are not committed yet. It precedes Replica.mutex.
 	// verdicts holds the latest report of each kind about each machine.
@@ -50,6 +51,7 @@ func newMachineMonitor(r *Replica) *machineMonitor {
 	m.verdicts, m.takeovers = map[verdictKey]intent.Verdict{}, map[uint64]uint64{}
 	m.published.Store(&verdictList{replaced: make(chan struct{})})
 	m.restartGracePeriod()
+	m.tables = tableCollector{replica: r, requests: make(chan chan<- collectedTables)}
 	for _, reason := range []string{intent.ReasonDiverged, intent.ReasonDuplicate, intent.ReasonUnregistered} {
 		promauto.With(r.config.Registerer).NewGaugeFunc(prometheus.GaugeOpts{
 			Name: "fabric_unverified_machines", ConstLabels: prometheus.Labels{"reason": reason},
@@ -86,13 +88,35 @@ func (m *machineMonitor) observeState() {
 }
 
 func (m *machineMonitor) reportVerdict(verdict intent.Verdict) {
-	verdict.Version = m.replica.Version()
+	verdict.Version = cmp.Or(verdict.Version, m.replica.Version())
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.verdicts[verdictKey{verdict.Machine, verdict.Reason}] = verdict
 	select {
 	case m.signal <- struct{}{}:
 	default:
+	}
+}
+
+// commitVerdicts returns nil once the state has or refuses each of verdicts.
+func (m *machineMonitor) commitVerdicts(ctx context.Context, verdicts []intent.Verdict) error {
+	for _, verdict := range verdicts {
+		m.reportVerdict(verdict)
+	}
+	for ticks := time.Tick(machineCheckInterval); ; {
+		list, isIncomplete := m.published.Load(), false
+		m.replica.ReadLocal(func(state *intent.State) {
+			isIncomplete = state.HasLevel(intent.Level2) && slices.ContainsFunc(verdicts, state.AcceptsVerdict)
+		})
+		if !isIncomplete {
+			return nil
+		}
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-list.replaced:
+		case <-ticks:
+		}
 	}
 }
 
@@ -105,6 +129,9 @@ func (m *machineMonitor) reportTakeover(hostID, processID uint64) {
 }
 
 func (m *machineMonitor) run(ctx context.Context) {
+	var collection sync.WaitGroup
+	defer collection.Wait()
+	collection.Go(func() { m.tables.run(ctx) })
 	for ticks := time.Tick(machineCheckInterval); ; {
 		select {
 		case <-ctx.Done():
@@ -115,7 +142,7 @@ func (m *machineMonitor) run(ctx context.Context) {
 		m.replica.reconciler.CheckForgottenMachines()
 		switches := m.replica.reconciler.ListSynchronizedSwitches()
 		observation := m.collectReports()
-		observation.Synchronized = m.listSuccessors(switches)
+		observation.Synchronized = m.listSuccessors()
 		m.commitObservation(ctx, observation)
 		m.commitAttributes(ctx, switches)
 	}
@@ -136,20 +163,15 @@ func (m *machineMonitor) collectReports() intent.Observation {
 	return intent.Observation{Verdicts: slices.Collect(maps.Values(m.verdicts)), Takeovers: maps.Clone(m.takeovers)}
 }
 
-// listSuccessors returns those of switches that have the tunnel address of an unregistered machine.
-func (m *machineMonitor) listSuccessors(switches []reconciler.SwitchAttributes) (machines []intent.Machine) {
-	addresses := map[netip.AddrPort]bool{}
-	for _, verdict := range m.published.Load().verdicts {
+// listSuccessors returns the machines that have answered from the tunnel address of an unregistered one since its verdict.
+func (m *machineMonitor) listSuccessors() []intent.Machine {
+	list, applyTimes := m.published.Load(), map[netip.AddrPort]time.Time{}
+	for _, verdict := range list.verdicts {
 		if verdict.Reason == intent.ReasonUnregistered {
-			addresses[verdict.TunnelAddress] = true
+			applyTimes[verdict.TunnelAddress] = list.applyTimes[verdict]
 		}
 	}
-	for _, s := range switches {
-		if addresses[s.TunnelAddress] {
-			machines = append(machines, s.Machine)
-		}
-	}
-	return machines
+	return m.replica.reconciler.ListSuccessors(applyTimes)
 }
 
 func (m *machineMonitor) commitObservation(ctx context.Context, observation intent.Observation) {

@@ -5,72 +5,90 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
-	"norvale.example/fabric/internal/controller/consensus"
+	"google.golang.org/protobuf/proto"
+
 	"norvale.example/fabric/internal/controller/consensus/transport"
 	"norvale.example/fabric/internal/controller/enforcement"
 	"norvale.example/fabric/internal/controller/reconciler"
 	"norvale.example/fabric/internal/wire/protocol"
 )
 
-// queryTimeout bounds a request to a switch or to another replica.
-const queryTimeout = 3 * time.Second
+const (
+	// queryTimeout bounds a request to a silent switch or to another replica.
+	queryTimeout = 3 * time.Second
+	// maxQueryDuration bounds a request to a switch that stays connected.
+	maxQueryDuration = 30 * time.Second
+)
 
 // ErrHostUnreachable means that a host's switch did not answer a diagnostic request.
 var ErrHostUnreachable = errors.New("host is unreachable")
 
-// querySwitch sends a diagnostic request through the replica that holds the host's stream.
-func (r *Replica) querySwitch(ctx context.Context, hostID uint64, request *protocol.DiagnosticRequest) (
-	response *protocol.DiagnosticResponse, err error,
-) {
-	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
+// querySwitch sends a diagnostic request on every stream of the machine, because all but one may be half-open. It
+// waits for queryTimeout, and beyond that while the switch stays connected, as it does during a long upload.
+func (r *Replica) querySwitch(ctx context.Context, hostID uint64, request *protocol.DiagnosticRequest) (*protocol.DiagnosticResponse, error) {
+	ctx, cancel := context.WithTimeout(ctx, maxQueryDuration)
 	defer cancel()
-	switch stream, replicaName := r.tracker.GetStream(hostID); {
-	case request.TunnelAddress != "":
-		response, err = r.queryAllReplicas(ctx, hostID, request)
-	case !stream.IsConnected():
-		err = reconciler.ErrNotConnected
-	case replicaName == enforcement.LocalReplica:
-		response, err = r.reconciler.QuerySwitch(ctx, hostID, request)
-	default:
-		response, err = r.forwardQuery(ctx, replicaName, hostID, request)
+	replicaNames := r.listQueriedReplicas(hostID, request)
+	results := make(chan queryResult, len(replicaNames))
+	for _, replicaName := range replicaNames {
+		go func() { results <- r.queryThroughReplica(ctx, replicaName, hostID, request) }()
 	}
-	if err == nil && response.Error != "" {
-		err = fmt.Errorf("the switch answered %q", response.Error)
-	}
-	if err != nil {
-		return nil, fmt.Errorf("%w: %w", ErrHostUnreachable, err)
-	}
-	return response, nil
-}
-
-// queryAllReplicas returns the first answer. The trackers do not know which replica holds an unregistered machine's stream.
-func (r *Replica) queryAllReplicas(ctx context.Context, hostID uint64, request *protocol.DiagnosticRequest) (
-	*protocol.DiagnosticResponse, error,
-) {
-	response, err := r.reconciler.QuerySwitch(ctx, hostID, request)
-	if !errors.Is(err, reconciler.ErrNotConnected) {
-		return response, err
-	}
-	peers := slices.DeleteFunc(slices.Clone(r.node.GetMembers()), func(m consensus.Member) bool { return m.Name == r.transport.Name() })
-	responses := make(chan *protocol.DiagnosticResponse, len(peers))
-	for _, peer := range peers {
-		go func() {
-			response, err := r.forwardQuery(ctx, peer.Name, hostID, request)
-			if err != nil {
-				response = nil
+	err, ticks := reconciler.ErrNotConnected, time.Tick(queryTimeout)
+	for pendingCount := len(replicaNames); pendingCount > 0; {
+		select {
+		case result := <-results:
+			if result.err == nil {
+				return result.response, nil
 			}
-			responses <- response
-		}()
-	}
-	for range peers {
-		if response := <-responses; response != nil {
-			return response, nil
+			err, pendingCount = result.err, pendingCount-1
+		case <-ticks:
+			if request.TunnelAddress != "" || !r.isConnected(hostID) {
+				err, pendingCount = context.DeadlineExceeded, 0
+			}
 		}
 	}
-	return nil, err
+	return nil, fmt.Errorf("%w: %w", ErrHostUnreachable, err)
+}
+
+func (r *Replica) isConnected(hostID uint64) bool {
+	stream, _ := r.tracker.GetStream(hostID)
+	return stream.IsConnected()
+}
+
+// listQueriedReplicas returns tracker names. The trackers do not know which replica holds an unregistered machine's stream.
+func (r *Replica) listQueriedReplicas(hostID uint64, request *protocol.DiagnosticRequest) (replicaNames []string) {
+	if request.TunnelAddress != "" {
+		return slices.Collect(maps.Keys(r.tracker.CountStreams()))
+	}
+	for name, stream := range r.tracker.ListStreams(hostID) {
+		if stream.IsConnected() {
+			replicaNames = append(replicaNames, name)
+		}
+	}
+	return replicaNames
+}
+
+type queryResult struct {
+	response *protocol.DiagnosticResponse
+	err      error
+}
+
+func (r *Replica) queryThroughReplica(ctx context.Context, replicaName string, hostID uint64, request *protocol.DiagnosticRequest) (
+	result queryResult,
+) {
+	if replicaName == enforcement.LocalReplica {
+		result.response, result.err = r.reconciler.QuerySwitch(ctx, hostID, proto.CloneOf(request))
+	} else {
+		result.response, result.err = r.forwardQuery(ctx, replicaName, hostID, request)
+	}
+	if result.err == nil && result.response.Error != "" {
+		result.err = fmt.Errorf("the switch answered %q", result.response.Error)
+	}
+	return result
 }
 
 // forwardQuery sends the host id as a varint, followed by the request.

@@ -6,8 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"norvale.example/fabric/client"
 	"norvale.example/fabric/internal/controller/consensus"
 	"norvale.example/fabric/internal/controller/intent"
@@ -37,15 +35,40 @@ type namedMachine struct {
 	isUnregistered bool
 }
 
-// GetRestoreImpact returns, for every known machine, what the state differs in from its switch's table. It first gives
-// the running switches time to dial, because a release declares the unregistered ones that have not dialed stopped.
+// GetRestoreImpact returns the hosts and the ports of CompareRestore.
 func (r *Replica) GetRestoreImpact(ctx context.Context) ([]client.HostImpact, []client.DisconnectedPort, error) {
+	var report client.RestoreReport
+	err := r.CompareRestore(ctx, &report)
+	return report.Hosts, report.DisconnectedPorts, err
+}
+
+// CompareRestore adds to report what the state differs in from the table of every known machine. While the restore is
+// held, it first commits a verdict for each unregistered machine that those tables name.
+func (r *Replica) CompareRestore(ctx context.Context, report *client.RestoreReport) error {
+	// A release declares stopped the unregistered machines that have not dialed, so the running ones get time for that.
 	select {
 	case <-time.After(time.Until(*r.machines.graceEndTime.Load())):
 	case <-ctx.Done():
-		return nil, nil, ctx.Err()
+		return ctx.Err()
 	}
-	var machines []namedMachine
+	for {
+		machines, tables, err := r.compareMachines(ctx, report)
+		if err != nil {
+			return err
+		}
+		verdicts := r.listUndialedMachines(machines, tables)
+		if len(verdicts) == 0 {
+			report.DisconnectedPorts = r.listDisconnectedPorts(machines, report.Hosts, tables)
+			return r.addRuleChanges(report, tables)
+		}
+		if err := r.machines.commitVerdicts(ctx, verdicts); err != nil {
+			return err
+		}
+	}
+}
+
+// compareMachines sets report.Hosts except for their rules. That list and both results have the same order.
+func (r *Replica) compareMachines(ctx context.Context, report *client.RestoreReport) (machines []namedMachine, _ []hostTables, _ error) {
 	err := r.Read(ctx, func(state *intent.State) error {
 		machines = listMachines(state)
 		return nil
@@ -53,34 +76,31 @@ func (r *Replica) GetRestoreImpact(ctx context.Context) ([]client.HostImpact, []
 	if err != nil {
 		return nil, nil, err
 	}
-	impacts, tables := make([]client.HostImpact, len(machines)), make([]hostTables, len(machines))
-	var group errgroup.Group
-	group.SetLimit(maxConcurrentQueries)
-	for i, machine := range machines {
-		group.Go(func() error {
-			impacts[i], tables[i] = r.fetchImpact(ctx, machine)
-			return ctx.Err()
-		})
-	}
-	if err := group.Wait(); err != nil {
+	collected, err := r.machines.tables.getTables(ctx)
+	if err != nil {
 		return nil, nil, err
 	}
-	isInstalled := map[uint64]bool{}
-	for i := range tables {
-		for networkID := range tables[i].installed {
-			isInstalled[networkID] = isInstalled[networkID] || !machines[i].isUnregistered
+	report.Hosts = make([]client.HostImpact, len(machines))
+	tables := make([]hostTables, len(machines))
+	for i, machine := range machines {
+		table, impact := collected[machine.Machine], &report.Hosts[i]
+		impact.Host, impact.Unregistered, impact.InstalledVersion = machine.name, machine.isUnregistered, table.version
+		if table.err != nil {
+			impact.Error = table.err.Error()
 		}
-	}
-	for i := range impacts {
-		if impacts[i].Error != "" || impacts[i].Unregistered {
+		tables[i] = r.readTarget(machine.HostID)
+		if table.segments == nil {
+			impact.BlocksRelease = !machine.isUnregistered && r.isConnected(machine.HostID)
 			continue
 		}
-		impacts[i].AddedRules, impacts[i].RemovedRules, err = r.listRuleChanges(tables[i], isInstalled)
-		if err != nil {
+		if err := r.compareInstalled(&tables[i], table.version, table.segments); err != nil {
 			return nil, nil, err
 		}
+		if !machine.isUnregistered { // A release leaves an unregistered machine's table as it is.
+			impact.AddedEntryCount, impact.RemovedEntryCount = len(tables[i].difference.Missing), len(tables[i].difference.Unexpected)
+		}
 	}
-	return impacts, r.listDisconnectedPorts(machines, impacts, tables), nil
+	return machines, tables, nil
 }
 
 func listMachines(state *intent.State) (machines []namedMachine) {
@@ -94,23 +114,4 @@ func listMachines(state *intent.State) (machines []namedMachine) {
 	}
 	slices.SortStableFunc(machines, func(a, b namedMachine) int { return cmp.Compare(a.name, b.name) })
 	return machines
-}
-
-// fetchImpact sets all fields but the rules.
-func (r *Replica) fetchImpact(ctx context.Context, machine namedMachine) (client.HostImpact, hostTables) {
-	impact := client.HostImpact{Host: machine.name, Unregistered: machine.isUnregistered}
-	var unregisteredAddress string
-	if machine.isUnregistered {
-		unregisteredAddress = machine.TunnelAddress.String()
-	}
-	tables, err := r.fetchTables(ctx, machine.HostID, unregisteredAddress)
-	if err != nil {
-		impact.Error = err.Error()
-		return impact, hostTables{}
-	}
-	impact.InstalledVersion = tables.difference.InstalledVersion
-	if !machine.isUnregistered { // A release leaves an unregistered machine's table as it is.
-		impact.AddedEntryCount, impact.RemovedEntryCount = len(tables.difference.Missing), len(tables.difference.Unexpected)
-	}
-	return impact, tables
 }

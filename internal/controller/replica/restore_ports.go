@@ -71,6 +71,7 @@ func describePort(
 // getPortChange returns "" if the port keeps working at binding, or does not work there now.
 func getPortChange(state *intent.State, restored *intent.Port, installed flowtable.Port, binding flowtable.Binding) string {
 	isLost := func(address netip.Addr) bool { return !slices.Contains(restored.Addresses, address) }
+	host := findBindingHost(state, restored, binding)
 	switch {
 	case installed.Disabled || binding.Fenced:
 		return ""
@@ -78,15 +79,29 @@ func getPortChange(state *intent.State, restored *intent.Port, installed flowtab
 		return client.PortChangeRemoved
 	case restored.HostID == 0:
 		return client.PortChangeUnbound
-	case !slices.Contains(restored.ListHostIDs(), binding.HostID), state.GetHostByID(binding.HostID).TunnelAddress != binding.TunnelAddress:
+	case host == nil:
 		return client.PortChangeMoved
 	case restored.MAC != installed.MAC, slices.ContainsFunc(installed.Addresses, isLost):
 		return client.PortChangeReaddressed
 	case restored.Disabled:
 		return client.PortChangeDisabled
-	case state.GetHostByID(binding.HostID).Fenced:
+	case host.Fenced:
 		return client.PortChangeFenced
 	default:
 		return ""
 	}
+}
+
+// findBindingHost returns the host of restored, which may be nil, at the binding's address. The ids differ if the
+// machine has enrolled again.
+func findBindingHost(state *intent.State, restored *intent.Port, binding flowtable.Binding) *intent.Host {
+	if restored == nil {
+		return nil
+	}
+	for _, hostID := range restored.ListHostIDs() {
+		if host := state.GetHostByID(hostID); host.TunnelAddress == binding.TunnelAddress {
+			return host
+		}
+	}
+	return nil
 }

@@ -73,7 +73,7 @@ func (s targetSource) GetRegistration(machine intent.Machine, hello *protocol.He
 	switch {
 	case s.state.IsRegistered(machine):
 		return reconciler.Registered
-	case s.state.IsRetired(machine, hello.Version):
+	case s.state.IsRetired(machine, hello.Version), s.state.IsDecommissioned(machine) && !s.isFromLaterRestore(hello.Witness):
 		if hello.Version > s.state.Version() {
 			return reconciler.RetiredIfCurrent
 		}
@@ -86,6 +86,10 @@ func (s targetSource) GetRegistration(machine intent.Machine, hello *protocol.He
 }
 
 func (s targetSource) ReportVerdict(verdict intent.Verdict) { s.machines.reportVerdict(verdict) }
+
+func (s targetSource) CommitVerdicts(ctx context.Context, verdicts ...intent.Verdict) error {
+	return s.machines.commitVerdicts(ctx, verdicts)
+}
 
 func (s targetSource) ReportTakeover(hostID, processID uint64) {
 	s.machines.reportTakeover(hostID, processID)

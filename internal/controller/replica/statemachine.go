@@ -23,7 +23,7 @@ func (m stateMachine) Apply(entries []consensus.Entry) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	publication := m.publisher.newPublication(countTransactions(entries))
-	previousVersion, wasHeld := m.state.Version(), m.state.IsRestoreHeld()
+	previousVersion, previousLevel, wasHeld := m.state.Version(), m.state.FeatureLevel(), m.state.IsRestoreHeld()
 	applyTransaction := func(command *intent.Command) (intent.Result, error) {
 		entry.TransactionCount += 1 + len(command.Operations)/operationsPerTransaction
 		result, err := m.state.Apply(command)
@@ -39,6 +39,9 @@ func (m stateMachine) Apply(entries []consensus.Entry) {
 		entry.Result = m.state.ApplyEntry(getEntryCommand(entry), applyTransaction)
 	}
 	m.machines.observeState()
+	if level := m.state.FeatureLevel(); level != previousLevel {
+		m.reconciler.CheckFeatureLevel(level)
+	}
 	if m.state.Version() != previousVersion {
 		m.announceVersion(lastPosition)
 	}

@@ -2,10 +2,11 @@ package replica
 
 import (
 	"context"
+	"maps"
+	"slices"
 
 	"norvale.example/fabric/client"
 	"norvale.example/fabric/internal/controller/intent"
-	"norvale.example/fabric/internal/wire/flowtable"
 )
 
 // hostTables holds a switch's table, the table that the state assigns to it, and their difference.
@@ -14,24 +15,33 @@ type hostTables struct {
 	difference        client.HostDifference
 }
 
-// fetchTables queries the machine at unregisteredAddress, or the host's own if that is empty.
-func (r *Replica) fetchTables(ctx context.Context, hostID uint64, unregisteredAddress string) (tables hostTables, err error) {
-	var segments []*flowtable.EntrySet
-	difference := &tables.difference
-	r.ReadLocal(func(state *intent.State) {
-		difference.TargetVersion, segments = state.Version(), r.compiler.ListSegments(hostID)
-	})
-	difference.InstalledVersion, tables.installed, err = r.fetchSegments(ctx, hostID, unregisteredAddress, segments)
-	if err != nil {
-		return hostTables{}, err
-	}
-	tables.target = segmentMap{}
-	for _, segment := range segments {
-		tables.target[segment.NetworkID()] = segment
-	}
-	difference.Missing, err = r.listEntriesNotIn(tables.target, tables.installed)
+func (r *Replica) fetchTables(ctx context.Context, hostID uint64) (hostTables, error) {
+	tables := r.readTarget(hostID)
+	version, installed, err := r.fetchSegments(ctx, hostID, "", slices.Collect(maps.Values(tables.target)))
 	if err == nil {
-		difference.Unexpected, err = r.listEntriesNotIn(tables.installed, tables.target)
+		err = r.compareInstalled(&tables, version, installed)
 	}
 	return tables, err
+}
+
+// readTarget returns tables without the installed one.
+func (r *Replica) readTarget(hostID uint64) hostTables {
+	tables := hostTables{target: segmentMap{}}
+	r.ReadLocal(func(state *intent.State) {
+		tables.difference.TargetVersion = state.Version()
+		for _, segment := range r.compiler.ListSegments(hostID) {
+			tables.target[segment.NetworkID()] = segment
+		}
+	})
+	return tables
+}
+
+func (r *Replica) compareInstalled(tables *hostTables, version uint64, installed segmentMap) (err error) {
+	difference := &tables.difference
+	difference.InstalledVersion, tables.installed = version, installed
+	difference.Missing, err = r.listEntriesNotIn(tables.target, installed)
+	if err == nil {
+		difference.Unexpected, err = r.listEntriesNotIn(installed, tables.target)
+	}
+	return err
 }

@@ -70,6 +70,13 @@ func (r *Replica) compareWitness(witness []byte) witnessRelation {
 	}
 }
 
+// isFromLaterRestore reports whether a cluster that has superseded this one issued witness. It requires r.mutex.
+func (r *Replica) isFromLaterRestore(witness []byte) bool {
+	claim, isAuthentic := r.witnesses.decodeClaim(witness)
+	own, _ := r.witnesses.decodeClaim(r.witness)
+	return isAuthentic && claim.position.Epoch > own.position.Epoch
+}
+
 type witnessCodec struct {
 	mutex sync.Mutex
 	mac   hash.Hash

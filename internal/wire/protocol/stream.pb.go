@@ -426,8 +426,10 @@ type Hello struct {
 	HasPrivilegedTunnelPort bool `protobuf:"varint,11,opt,name=has_privileged_tunnel_port,json=hasPrivilegedTunnelPort,proto3" json:"has_privileged_tunnel_port,omitempty"`
 	// Set if the switch reads update_chunk.
 	AcceptsChunks bool `protobuf:"varint,12,opt,name=accepts_chunks,json=acceptsChunks,proto3" json:"accepts_chunks,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Constant across restarts, and different in a copy of the credentials directory. 0 if unknown.
+	InstallationId uint64 `protobuf:"fixed64,13,opt,name=installation_id,json=installationId,proto3" json:"installation_id,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Hello) Reset() {
@@ -544,6 +546,13 @@ func (x *Hello) GetAcceptsChunks() bool {
 	return false
 }
 
+func (x *Hello) GetInstallationId() uint64 {
+	if x != nil {
+		return x.InstallationId
+	}
+	return 0
+}
+
 // Outdated answers a Hello whose table precedes a version that the host has acknowledged.
 type Outdated struct {
 	state               protoimpl.MessageState `protogen:"open.v1"`
@@ -589,7 +598,7 @@ func (x *Outdated) GetAcknowledgedVersion() uint64 {
 	return 0
 }
 
-// Hold takes the place of the resync on a stream that stays open only for diagnostic requests.
+// Hold takes the place of the resync on a stream that stays open only for diagnostic and certificate requests.
 type Hold struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Reason        string                 `protobuf:"bytes,1,opt,name=reason,proto3" json:"reason,omitempty"`
@@ -1653,7 +1662,7 @@ const file_internal_wire_protocol_stream_proto_rawDesc = "" +
 	"\x11preferred_address\x18\r \x01(\tR\x10preferredAddress\"\t\n" +
 	"\aStandby\";\n" +
 	"\rStandbyStatus\x12*\n" +
-	"\x11is_stream_stalled\x18\x01 \x01(\bR\x0fisStreamStalled\"\xf1\x03\n" +
+	"\x11is_stream_stalled\x18\x01 \x01(\bR\x0fisStreamStalled\"\x9a\x04\n" +
 	"\x05Hello\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x120\n" +
 	"\x14entry_format_version\x18\x02 \x01(\rR\x12entryFormatVersion\x12#\n" +
@@ -1669,7 +1678,8 @@ const file_internal_wire_protocol_stream_proto_rawDesc = "" +
 	"process_id\x18\n" +
 	" \x01(\x06R\tprocessId\x12;\n" +
 	"\x1ahas_privileged_tunnel_port\x18\v \x01(\bR\x17hasPrivilegedTunnelPort\x12%\n" +
-	"\x0eaccepts_chunks\x18\f \x01(\bR\racceptsChunks\"=\n" +
+	"\x0eaccepts_chunks\x18\f \x01(\bR\racceptsChunks\x12'\n" +
+	"\x0finstallation_id\x18\r \x01(\x06R\x0einstallationId\"=\n" +
 	"\bOutdated\x121\n" +
 	"\x14acknowledged_version\x18\x01 \x01(\x04R\x13acknowledgedVersion\"\x1e\n" +
 	"\x04Hold\x12\x16\n" +

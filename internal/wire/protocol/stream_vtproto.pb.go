@@ -375,6 +375,12 @@ func (m *Hello) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.InstallationId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.InstallationId))
+		i--
+		dAtA[i] = 0x69
+	}
 	if m.AcceptsChunks {
 		i--
 		if m.AcceptsChunks {
@@ -1565,6 +1571,9 @@ func (m *Hello) SizeVT() (n int) {
 	}
 	if m.AcceptsChunks {
 		n += 2
+	}
+	if m.InstallationId != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3140,6 +3149,16 @@ func (m *Hello) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AcceptsChunks = bool(v != 0)
+		case 13:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InstallationId", wireType)
+			}
+			m.InstallationId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.InstallationId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

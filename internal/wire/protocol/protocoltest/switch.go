@@ -33,7 +33,16 @@ type Switch struct {
 
 // IssueCredentials returns credentials that authority has signed for identity.
 func IssueCredentials(t testing.TB, authority *pki.Authority, identity pki.Identity) *pki.Credentials {
-	bundle, err := authority.Issue(pki.Subject{Identity: identity})
+	return issueCredentials(t, authority, pki.Subject{Identity: identity})
+}
+
+// ReplaceCertificate gives the next connections a certificate that expires after lifetime, which may be negative.
+func (s *Switch) ReplaceCertificate(authority *pki.Authority, lifetime time.Duration) {
+	s.credentials = issueCredentials(s.t, authority, pki.Subject{Identity: s.credentials.Identity(), Lifetime: lifetime})
+}
+
+func issueCredentials(t testing.TB, authority *pki.Authority, subject pki.Subject) *pki.Credentials {
+	bundle, err := authority.Issue(subject)
 	require.NoError(t, err)
 	directory := t.TempDir()
 	require.NoError(t, bundle.Save(directory))

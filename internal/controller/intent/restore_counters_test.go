@@ -1,0 +1,31 @@
+package intent
+
+import (
+	"net/netip"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestRestoreSkipsTheRangeOfAnEarlierRestoreOnAFastClock(t *testing.T) {
+	now, s := time.Unix(1_800_000_000, 0), NewState()
+	s.AdvanceForRestore(now.Add(time.Hour))
+	expected := s.Version() + uint64(time.Minute.Microseconds())
+	s.AdvanceForRestoreAfter(now.Add(time.Minute), time.Minute)
+	require.GreaterOrEqual(t, s.Version(), expected)
+	require.GreaterOrEqual(t, s.metadata.LastID, expected)
+}
+
+func TestDialingMachineReplacesItsPlaceholderNameFromLevel3(t *testing.T) {
+	machine := Machine{HostID: 9, TunnelAddress: netip.MustParseAddrPort("192.0.2.1:6081")}
+	for level, expected := range map[int]string{Level2: "unknown-9", Level3: "late"} {
+		s := NewStateAtLevel(level)
+		for _, name := range []string{"unknown-9", "late", "unknown-9"} {
+			_, err := s.Apply(&Command{Observation: &Observation{Verdicts: []Verdict{{Machine: machine, HostName: name, Reason: ReasonUnregistered}}}})
+			require.NoError(t, err)
+		}
+		require.Len(t, s.ListVerdicts(), 1)
+		require.Equal(t, expected, s.ListVerdicts()[0].HostName)
+	}
+}

@@ -1,0 +1,52 @@
+package reconciler
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"norvale.example/fabric/internal/controller/enforcement"
+	"norvale.example/fabric/internal/testutil"
+	"norvale.example/fabric/internal/wire/protocol"
+)
+
+const shortCertificateLifetime = 5 * time.Second
+
+func hasDeltaOrDisconnect(message *protocol.ReplicaMessage) bool {
+	return message.Delta != nil || message.Disconnect != nil
+}
+
+func TestExpiredCertificateIsReportedAndDisplacesNoStream(t *testing.T) {
+	f := newFixture(t)
+	expired := f.newSwitch(1)
+	expired.ReplaceCertificate(f.authority, -time.Hour)
+	expired.Connect(f.address)
+	require.Contains(t, expired.ReceiveUntil(hasDeltaOrDisconnect).Disconnect.GetReason(), "expired")
+	require.Contains(t, f.waitForState(1, enforcement.StreamState_REJECTED).Detail, "expired")
+
+	valid := f.startSwitch(1)
+	expired.Connect(f.address)
+	require.Nil(t, expired.ReceiveUntil(hasDeltaOrDisconnect).Delta)
+	f.waitForAppliedVersion(1, valid.Synchronize(f.putRules(1, 1, 1)).Version)
+}
+
+func TestStandbyAndStreamEndWithTheirCertificate(t *testing.T) {
+	f := newFixture(t)
+	standby, attached := f.newSwitch(1), f.newSwitch(2)
+	standby.ReplaceCertificate(f.authority, shortCertificateLifetime)
+	standby.OpenStandby(f.address)
+	attached.ReplaceCertificate(f.authority, shortCertificateLifetime)
+	attached.Connect(f.address)
+	expiryTime := time.Now().Add(shortCertificateLifetime)
+	testutil.WaitUntil(t, "the certificates have expired", func() bool { return time.Now().After(expiryTime) })
+
+	standby.SendHello()
+	for message, err := standby.Receive(); err == nil; message, err = standby.Receive() {
+		require.Nil(t, message.Delta)
+	}
+	attached.Send(&protocol.SwitchMessage{CertificateRequest: new(protocol.CertificateRequest)})
+	for message, err := attached.Receive(); err == nil; message, err = attached.Receive() {
+		require.Empty(t, message.CertificateResponse.GetCertificatePem())
+	}
+}

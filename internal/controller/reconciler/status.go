@@ -1,0 +1,66 @@
+package reconciler
+
+import (
+	"errors"
+	"time"
+
+	"norvale.example/fabric/internal/controller/enforcement"
+)
+
+// rejectionLifetime is how long a host counts as rejected after its last attempt. A running switch dials every second.
+const rejectionLifetime = 5 * time.Second
+
+// A streamStatus is what the tracker knows about a session.
+type streamStatus struct {
+	state     enforcement.StreamState
+	diskState enforcement.DiskState
+	detail    string
+	isClosed  bool // See enforcement.Stream.
+}
+
+func isRejection(cause error) bool {
+	return errors.Is(cause, errIncompatible) || errors.Is(cause, errCertificateExpired)
+}
+
+// setStatus reports a change of an attached session's state or disk state to the tracker. It ignores other sessions.
+func (r *Reconciler) setStatus(s *session, status streamStatus) {
+	if (s.state != status.state || s.diskState != status.diskState) && r.attached[s.host.ID] == s {
+		r.reportStatus(s, status)
+	}
+}
+
+func (r *Reconciler) reportStatus(s *session, status streamStatus) {
+	s.streamStatus = status
+	if s.state == enforcement.StreamState_REJECTED {
+		r.rejectionTimes[s.host.ID] = time.Now()
+	} else {
+		delete(r.rejectionTimes, s.host.ID)
+	}
+	r.config.Tracker.SetStream(&enforcement.Stream{
+		HostId: s.host.ID, State: s.state, DiskState: s.diskState, Detail: s.detail, IsClosed: s.isClosed,
+		FeatureLevel: s.featureLevel, SoftwareVersion: s.softwareVersion, ProcessId: s.processID,
+		InstallationId: s.installationID, ContactVersion: s.contactVersion, HelloVersion: s.helloVersion,
+	})
+}
+
+// reportProgress shows a session as connected while its delta or probe makes progress. A switch that has rejected its
+// previous resync stays rejected, because it will probably reject this one too.
+func (r *Reconciler) reportProgress(s *session) {
+	if s.state > enforcement.StreamState_UNRESPONSIVE {
+		return
+	}
+	if s.isHeld {
+		r.setStatus(s, streamStatus{state: enforcement.StreamState_RESTORE_HOLD})
+	} else if _, isRejected := r.rejectionTimes[s.host.ID]; !isRejected {
+		r.setStatus(s, streamStatus{state: enforcement.StreamState_APPLYING, diskState: s.diskState})
+	}
+}
+
+func (r *Reconciler) expireRejections(now time.Time) {
+	for hostID, rejectionTime := range r.rejectionTimes {
+		if now.Sub(rejectionTime) > rejectionLifetime {
+			delete(r.rejectionTimes, hostID)
+			r.config.Tracker.SetStream(&enforcement.Stream{HostId: hostID})
+		}
+	}
+}

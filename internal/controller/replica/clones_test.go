@@ -1,0 +1,76 @@
+package replica
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"norvale.example/fabric/client"
+	"norvale.example/fabric/internal/controller/intent"
+	"norvale.example/fabric/internal/testutil"
+	"norvale.example/fabric/internal/wire/protocol"
+	"norvale.example/fabric/internal/wire/protocol/protocoltest"
+)
+
+// startInstallation returns a process of host h2 that has acknowledged its resync, once every replica knows its stream.
+func (c *cluster) startInstallation(installationID, processID uint64, replicaIndex int) *protocoltest.Switch {
+	s := c.newSwitch("h2")
+	s.ProcessID = processID
+	s.Connect(c.members[replicaIndex].SwitchAddress, func(hello *protocol.Hello) { hello.InstallationId = installationID })
+	s.Synchronize(1)
+	c.waitForStream(s, true)
+	return s
+}
+
+func (c *cluster) waitForStream(s *protocoltest.Switch, expected bool) {
+	for _, replica := range c.replicas {
+		testutil.WaitUntil(c.t, "the replica knows whether the process has a stream", func() bool {
+			actual := false
+			for _, stream := range replica.tracker.ListStreams(s.Table.HostID()) {
+				actual = actual || stream.ProcessId == s.ProcessID
+			}
+			return actual == expected
+		})
+	}
+}
+
+func TestCopyNeverAcknowledgesForAProcessWithAnUnclosedStream(t *testing.T) {
+	for name, test := range map[string]struct {
+		replicaIndex int
+		cutOff       func(*cluster, *protocoltest.Switch)
+	}{
+		"same replica":    {1, func(*cluster, *protocoltest.Switch) {}},
+		"another replica": {0, func(*cluster, *protocoltest.Switch) {}},
+		"ended stream": {0, func(c *cluster, s *protocoltest.Switch) {
+			s.Reset()
+			c.waitForStream(s, false)
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startCluster(t, 3, nil)
+			c.commit(listTopology()...)
+			original := c.startInstallation(1, 1, 1)
+			test.cutOff(c, original)
+			version := c.commit(newAllowRule("red", "allow"))
+			clone := c.startInstallation(2, 2, test.replicaIndex)
+			clone.ApplyUntil(c.commit(newAllowRule("red", "later"))) // The replica has handled the first acknowledgment.
+			require.Less(t, c.replicas[test.replicaIndex].tracker.GetAppliedVersion(original.Table.HostID()), version)
+			c.waitForReason("h2", intent.ReasonDuplicate)
+		})
+	}
+}
+
+func TestCrashReinstallationAndMoveAreNoClones(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, nil)
+	c.commit(listTopology()...)
+	c.startInstallation(1, 1, 0).Reset()
+	c.startInstallation(1, 2, 0).Reset()
+	c.commit(client.Operation{Type: client.OperationHostEnroll, Name: "h2"})
+	stopped := c.startInstallation(2, 3, 0)
+	stopped.CloseWrite()
+	stopped.ReceiveDisconnect()
+	acknowledgeDeltas(t, c.startInstallation(3, 4, 0))
+	c.waitForPending(c.commit(newAllowRule("red", "allow")))
+}

@@ -1,0 +1,46 @@
+package replica
+
+import (
+	"net/netip"
+
+	"norvale.example/fabric/internal/controller/intent"
+	"norvale.example/fabric/internal/wire/flowtable"
+)
+
+// maxVerdictCount bounds what the table of one faulty switch can add to the state.
+const maxVerdictCount = 4096
+
+// listUndialedMachines returns a verdict for each machine that only a port's binding in another machine's table reveals.
+// It may be cut off and still forward. tables[i] belongs to machines[i].
+func (r *Replica) listUndialedMachines(machines []namedMachine, tables []hostTables) (verdicts []intent.Verdict) {
+	hasRegisteredSwitch, installedVersions := map[netip.AddrPort]bool{}, map[intent.Machine]uint64{}
+	for i, machine := range machines {
+		if !machine.isUnregistered && tables[i].installed != nil {
+			hasRegisteredSwitch[machine.TunnelAddress] = true
+		}
+		for _, entry := range tables[i].difference.Unexpected {
+			port, _ := entry.Value.(flowtable.Port) // Another kind of entry has no bindings.
+			for _, binding := range port.Bindings {
+				named := intent.Machine{HostID: binding.HostID, TunnelAddress: binding.TunnelAddress}
+				installedVersions[named] = max(installedVersions[named], tables[i].difference.InstalledVersion)
+			}
+		}
+	}
+	r.ReadLocal(func(state *intent.State) {
+		for machine, installedVersion := range installedVersions {
+			if !state.IsRestoreHeld() || !state.HasLevel(intent.Level2) || len(state.ListVerdicts())+len(verdicts) >= maxVerdictCount {
+				return
+			}
+			verdict := intent.Verdict{
+				Machine: machine, HostName: machine.FormatPlaceholderName(), Reason: intent.ReasonUnregistered, InstalledVersion: installedVersion,
+			}
+			if host := state.GetHostByID(machine.HostID); host != nil {
+				verdict.HostName = host.Name
+			}
+			if !hasRegisteredSwitch[machine.TunnelAddress] && state.AcceptsVerdict(verdict) {
+				verdicts = append(verdicts, verdict)
+			}
+		}
+	})
+	return verdicts
+}

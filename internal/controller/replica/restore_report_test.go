@@ -1,0 +1,123 @@
+package replica
+
+import (
+	"context"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"norvale.example/fabric/client"
+	"norvale.example/fabric/internal/testutil"
+	"norvale.example/fabric/internal/wire/protocol"
+)
+
+var lateHostOperations = []client.Operation{
+	{Type: client.OperationHostCreate, Name: "late", TunnelAddress: "127.0.0.1:7000"},
+	{Type: client.OperationPortMove, Tenant: "blue", Name: "p1", Host: "late"},
+}
+
+func hasHold(message *protocol.ReplicaMessage) bool { return message.Hold != nil }
+
+// waitForReport returns the first report of replica 0 in which the named hosts have answered.
+func (c *cluster) waitForReport(hostNames ...string) (impacts []client.HostImpact, ports []client.DisconnectedPort) {
+	testutil.WaitUntil(c.t, "the switches answer", func() bool {
+		var err error
+		impacts, ports, err = c.replicas[0].GetRestoreImpact(c.t.Context())
+		return err == nil && !slices.ContainsFunc(impacts, func(impact client.HostImpact) bool {
+			return impact.Error != "" && slices.Contains(hostNames, impact.Host)
+		})
+	})
+	return impacts, ports
+}
+
+func TestRestoreReportsTheRulesOfANetworkWhoseSwitchesAreDown(t *testing.T) {
+	t.Parallel()
+	c, lost := startRestoredCluster(t, 1, append(listTopology(), newAllowRule("red", "revoked"), newAllowRule("blue", "unchanged")),
+		client.Operation{Type: client.OperationRuleDelete, Tenant: "red", Name: "revoked"})
+	answerQueries(t, c.connectLostSwitch(lost, "h0", 0))
+	impacts, _ := c.waitForReport("h0")
+	require.Empty(t, impacts[1].AddedRules, "h0 holds the network of h1")
+	require.Equal(t, []string{"red/main/revoked"}, impacts[2].AddedRules)
+}
+
+func TestMachineThatOnlyAnotherTableNamesIsAwaitedUntilItsDecommissioning(t *testing.T) {
+	t.Parallel()
+	c, lost := startRestoredCluster(t, 1, listTopology(), lateHostOperations...)
+	answerQueries(t, c.connectLostSwitch(lost, "h0", 0))
+	impacts, _ := c.waitForReport("h0")
+	machines := c.replicas[0].ListUnregisteredMachines()
+	require.Len(t, machines, 1)
+	require.Equal(t, "127.0.0.1:7000", machines[0].TunnelAddress)
+	require.Equal(t, machines[0].Name, impacts[4].Host)
+	require.True(t, impacts[4].Unregistered)
+
+	c.commit(client.Operation{Type: client.OperationHostDecommission, Name: machines[0].Name})
+	c.waitForReport("h0")
+	require.Empty(t, c.replicas[0].ListUnregisteredMachines())
+}
+
+func TestEnrollingAgainAndRepeatingTheMoveEndsTheWarnings(t *testing.T) {
+	t.Parallel()
+	c, lost := startRestoredCluster(t, 1, listTopology(), lateHostOperations...)
+	answerQueries(t, c.connectLostSwitch(lost, "h0", 0))
+	_, ports := c.waitForReport("h0")
+	require.Len(t, ports, 1)
+
+	c.commit(lateHostOperations...)
+	successor := c.newSwitch("late")
+	successor.Connect(c.members[0].SwitchAddress)
+	answerQueries(t, successor)
+	testutil.WaitUntil(t, "no machine is unregistered", func() bool { return len(c.replicas[0].ListUnregisteredMachines()) == 0 })
+	_, ports = c.waitForReport("h0", "late")
+	require.Empty(t, ports)
+	require.Empty(t, c.replicas[0].ListUnregisteredMachines())
+}
+
+func TestQueryReachesASwitchThatHasAHalfOpenStream(t *testing.T) {
+	t.Parallel()
+	c, lost := startRestoredCluster(t, 3, listTopology(), lateHostOperations...)
+	c.connectLostSwitch(lost, "h0", 0).ReceiveUntil(hasHold)
+	answerQueries(t, c.connectLostSwitch(lost, "h0", 1))
+	hostID, replica := lost.FindHost("h0").ID, c.replicas[0]
+	for range 20 {
+		testutil.WaitUntil(t, "the second stream is known", func() bool { return replica.tracker.ListStreams(hostID)[c.members[1].Name] != nil })
+		_, err := replica.querySwitch(t.Context(), hostID, &protocol.DiagnosticRequest{Kind: protocol.DiagnosticKind_DIAGNOSTIC_KIND_PROCESS})
+		require.NoError(t, err)
+	}
+}
+
+func TestRetriesWithAShortTimeoutShareOneRestoreReport(t *testing.T) {
+	t.Parallel()
+	c, lost := startRestoredCluster(t, 1, listTopology(), lateHostOperations...)
+	c.connectLostSwitch(lost, "h0", 0).ReceiveUntil(hasHold) // It stays silent.
+	testutil.WaitUntil(t, "a retry gets the report", func() bool {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		_, _, err := c.replicas[0].GetRestoreImpact(ctx)
+		return err == nil
+	})
+}
+
+func TestRestoreReportsTheRulesOfANetworkWithoutHosts(t *testing.T) {
+	t.Parallel()
+	unbind := client.Operation{Type: client.OperationPortUnbind, Tenant: "red", Name: "p2"}
+	c, _ := startRestoredCluster(t, 1, append(listTopology(), newAllowRule("red", "revoked"), unbind), lateHostOperations...)
+	var report client.RestoreReport
+	testutil.WaitUntil(t, "the report is complete", func() bool { return c.replicas[0].CompareRestore(t.Context(), &report) == nil })
+	require.Equal(t, []string{"red/main/revoked"}, report.AddedRules)
+}
+
+func TestRestoreReportKeepsThePortsOfASwitchThatBecameSilent(t *testing.T) {
+	t.Parallel()
+	c, lost := startRestoredCluster(t, 1, listTopology(), lateHostOperations...)
+	s := c.connectLostSwitch(lost, "h0", 0)
+	answerQueries(t, s)
+	_, expected := c.waitForReport("h0")
+	s.Close()
+	c.waitForStream(s, false)
+	impacts, actual := c.waitForReport()
+	require.NotEmpty(t, impacts[0].Error)
+	require.Equal(t, expected, actual)
+}

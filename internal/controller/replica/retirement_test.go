@@ -1,0 +1,76 @@
+package replica
+
+import (
+	"net/netip"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"norvale.example/fabric/client"
+	"norvale.example/fabric/internal/controller/intent"
+	"norvale.example/fabric/internal/controller/reconciler"
+	"norvale.example/fabric/internal/testutil"
+	"norvale.example/fabric/internal/wire/flowtable"
+	"norvale.example/fabric/internal/wire/flowtable/flowtabletest"
+	"norvale.example/fabric/internal/wire/protocol"
+	"norvale.example/fabric/internal/wire/protocol/protocoltest"
+)
+
+// decommissionSwitch returns the stopped switch of the decommissioned host h3, with entries in a table of installedVersion.
+func (c *cluster) decommissionSwitch(installedVersion uint64) *protocoltest.Switch {
+	c.commit(listTopology()...)
+	s, source := c.startSwitch("h3", 0), flowtabletest.NewSource()
+	s.Close()
+	source.AddPorts(2)
+	s.Table = flowtable.BuildTable(s.Table.HostID(), installedVersion, source.Entries)
+	c.commit(client.Operation{Type: client.OperationHostFence, Name: "h3"}, client.Operation{Type: client.OperationHostDecommission, Name: "h3"})
+	return s
+}
+
+func TestEveryMachineOfADecommissionedHostGetsAnEmptyTable(t *testing.T) {
+	for name, test := range map[string]struct {
+		installedVersion    uint64
+		tunnelPort          uint16
+		certificateLifetime time.Duration
+	}{
+		"another address":             {1, 7000, time.Hour},
+		"lost version":                {2, 6084, time.Hour},
+		"version ahead of the latest": {1 << 50, 6084, time.Hour},
+		"expired certificate":         {1, 6084, -time.Hour},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startCluster(t, 1, nil)
+			s := c.decommissionSwitch(test.installedVersion)
+			s.TunnelAddress = netip.AddrPortFrom(s.TunnelAddress.Addr(), test.tunnelPort)
+			s.ReplaceCertificate(c.authority, test.certificateLifetime)
+			s.Connect(c.members[0].SwitchAddress)
+			s.Synchronize(test.installedVersion + 1)
+			require.Zero(t, s.Table.Len())
+		})
+	}
+}
+
+func TestFormerClusterDoesNotRetireATableOfItsSuccessor(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, nil)
+	s, codec := c.decommissionSwitch(1<<50), c.replicas[0].witnesses
+	claim, _ := codec.decodeClaim(s.Witness)
+	claim.position.Epoch++
+	hello := protocol.NewHello(s.Table)
+	hello.Witness = codec.encodeClaim(claim)
+	machine := intent.Machine{HostID: s.Table.HostID(), TunnelAddress: s.TunnelAddress}
+	require.Equal(t, reconciler.Unregistered, targetSource{c.replicas[0]}.GetRegistration(machine, hello))
+}
+
+func TestForgottenMachineWithAnExpiredCertificateIsAwaited(t *testing.T) {
+	t.Parallel()
+	update := client.Operation{Type: client.OperationHostUpdate, Name: "h2", TunnelAddress: "127.0.0.1:7000", FormerMachineStopped: true}
+	c, lost := startRestoredCluster(t, 1, listTopology(), update)
+	s := c.newSwitch("h2")
+	s.Table, s.TunnelAddress = flowtable.BuildTable(s.Table.HostID(), lost.Version()), lost.FindHost("h2").TunnelAddress
+	s.ReplaceCertificate(c.authority, -time.Hour)
+	c.requireRefusal(s, "not registered")
+	testutil.WaitUntil(t, "the machine is listed", func() bool { return len(c.replicas[0].ListUnregisteredMachines()) == 1 })
+}

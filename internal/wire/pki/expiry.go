@@ -1,0 +1,40 @@
+package pki
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/pem"
+	"errors"
+	"time"
+
+	"norvale.example/fabric/internal/platform/wallclock"
+)
+
+// WithoutExpiryCheck returns a copy of a result of NewServerConfig that also identifies a client whose certificate has
+// expired. The caller must compare the certificate's NotAfter before it grants anything.
+func WithoutExpiryCheck(config *tls.Config) *tls.Config {
+	relaxed := config.Clone()
+	relaxed.VerifyConnection = func(state tls.ConnectionState) error {
+		// The signature covers the encoded certificate, which the copy shares.
+		unexpired := *state.PeerCertificates[0]
+		unexpired.NotAfter = wallclock.Now().Add(authorityLifetime)
+		if unexpired.NotAfter.After(state.PeerCertificates[0].NotAfter) {
+			state.PeerCertificates = []*x509.Certificate{&unexpired}
+		}
+		return config.VerifyConnection(state)
+	}
+	return relaxed
+}
+
+// ParseExpiryTime returns the NotAfter of the first certificate in certificatePEM.
+func ParseExpiryTime(certificatePEM []byte) (time.Time, error) {
+	block, _ := pem.Decode(certificatePEM)
+	if block == nil {
+		return time.Time{}, errors.New("certificatePEM contains no PEM block")
+	}
+	certificate, err := x509.ParseCertificate(block.Bytes)
+	if err != nil {
+		return time.Time{}, err
+	}
+	return certificate.NotAfter, nil
+}
