@@ -75,6 +75,8 @@ func newRunCommand() *cobra.Command {
 	addHostFlags(command, &config.CredentialsDirectory, &config.Datapath.TunnelAddress)
 	flags := command.Flags()
 	flags.StringVar(&config.StateDirectory, "state-directory", "/var/lib/fabric-switch/state", "directory of the table store")
+	flags.StringVar(&config.RuntimeDirectory, "runtime-directory", os.Getenv("RUNTIME_DIRECTORY"),
+		"existing directory in memory that records the latest version while the disk is read-only ($RUNTIME_DIRECTORY)")
 	flags.StringSliceVar(&config.ReplicaAddresses, "controllers", nil,
 		"stream `addresses` (host:port) of the replicas (default: those saved by enroll)")
 	flags.BoolVar(&config.UseStaticReplicas, "static-controllers", false,

@@ -107,7 +107,7 @@ func loadAddresses(config Config, enrolled *enrollment, table *flowtable.Table) 
 		return nil, errors.Join(enrolled.addressesErr, missing)
 	}
 	if len(set.replicas) == 0 {
-		config.Logger.Error("no replica address is known; restart with --controllers or enroll again")
+		config.Logger.Error("no replica address is known; restore addresses.json, restart with --controllers or enroll again")
 	}
 	return set, nil
 }

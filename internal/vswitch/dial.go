@@ -1,13 +1,18 @@
 package vswitch
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"net"
 	"net/netip"
+	"syscall"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"norvale.example/fabric/internal/platform/linux"
+	"norvale.example/fabric/internal/vswitch/agent"
 	"norvale.example/fabric/internal/wire/pki"
 )
 
@@ -17,24 +22,58 @@ import (
 const unreachableTimeout = 4 * time.Second
 
 // newDialer returns agent.Config.Dial. Replicas accept a host only from its registered tunnelIP.
-func newDialer(tunnelIP netip.Addr, getCredentials func() (*pki.Credentials, error)) func(context.Context, string) (net.Conn, error) {
+func newDialer(tunnelIP netip.Addr, getCredentials func() (*pki.Credentials, error)) func(context.Context, string) (agent.Connection, error) {
 	dialer := net.Dialer{
 		LocalAddr:       &net.TCPAddr{IP: tunnelIP.AsSlice()},
 		KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: unreachableTimeout / 2, Interval: time.Second},
 		Control:         linux.NewUserTimeoutControl(unreachableTimeout),
 	}
-	return func(ctx context.Context, address string) (net.Conn, error) {
+	return func(ctx context.Context, address string) (agent.Connection, error) {
 		credentials, err := getCredentials()
 		if err != nil {
 			return nil, err
 		}
 		connection, err := dialer.DialContext(ctx, "tcp", address)
-		if err == nil {
-			connection, err = linux.WrapSocket(connection.(*net.TCPConn))
-		}
 		if err != nil {
 			return nil, err
 		}
-		return tls.Client(connection, credentials.NewClientConfig()), nil
+		tcp := connection.(*net.TCPConn)
+		wrapped, wrapErr := linux.WrapSocket(tcp)
+		raw, err := tcp.SyscallConn()
+		if err := cmp.Or(wrapErr, err); err != nil {
+			tcp.Close()
+			return nil, err
+		}
+		return &replicaConnection{Conn: tls.Client(wrapped, credentials.NewClientConfig()), raw: raw}, nil
 	}
+}
+
+// A replicaConnection implements agent.Connection.
+type replicaConnection struct {
+	*tls.Conn
+	raw syscall.RawConn
+	// Of the previous call of GetProgressTimes.
+	statistics                      unix.TCPInfo
+	receiveTime, acknowledgmentTime time.Time
+}
+
+// GetReplicaID does not use the name, which a restored cluster's replica can share with a former one.
+func (c *replicaConnection) GetReplicaID() string {
+	return string(c.ConnectionState().PeerCertificates[0].RawSubjectPublicKeyInfo)
+}
+
+func (c *replicaConnection) GetProgressTimes() (receiveTime, acknowledgmentTime time.Time) {
+	now := time.Now() // A delay before the system call must not look like later progress.
+	if current, err := linux.GetTCPInfo(c.raw); err == nil {
+		if current.Bytes_received != c.statistics.Bytes_received {
+			c.receiveTime = now.Add(-time.Duration(current.Last_data_recv) * time.Millisecond)
+		} else if current.Rcv_ooopack != c.statistics.Rcv_ooopack { // Segments arrive behind a lost one.
+			c.receiveTime = now
+		}
+		if current.Bytes_acked != c.statistics.Bytes_acked {
+			c.acknowledgmentTime = now.Add(-time.Duration(current.Last_ack_recv) * time.Millisecond)
+		}
+		c.statistics = *current
+	}
+	return c.receiveTime, c.acknowledgmentTime
 }

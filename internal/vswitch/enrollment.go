@@ -11,6 +11,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"norvale.example/fabric/internal/platform/durable"
 	"norvale.example/fabric/internal/vswitch/agent"
 	"norvale.example/fabric/internal/vswitch/tablestore"
 	"norvale.example/fabric/internal/wire/pki"
@@ -27,16 +28,16 @@ type enrollment struct {
 	credentialsErr error
 	addresses      addressFile
 	addressesErr   error
+	installationID uint64 // 0 if the directory cannot be examined.
 }
 
 func readEnrollment(directory string) *enrollment {
 	e := new(enrollment)
 	e.credentials, e.credentialsErr = loadHostCredentials(directory)
 	e.addresses, e.addressesErr = readAddressFile(directory)
+	e.installationID, _ = durable.GetDirectoryID(directory)
 	return e
 }
-
-func (e *enrollment) getDamage() error { return errors.Join(e.credentialsErr, e.addressesErr) }
 
 // loadHostCredentials verifies the certificate's signature. A flipped bit could otherwise name another owner, for
 // which the table store would be discarded.
@@ -91,7 +92,20 @@ func (m *enrollmentMonitor) getCredentials() (*pki.Credentials, error) {
 	return latest.credentials, latest.credentialsErr
 }
 
-func (m *enrollmentMonitor) checkFiles(context.Context) error { return m.latest.Load().getDamage() }
+func (m *enrollmentMonitor) getInstallationID() uint64 { return m.latest.Load().installationID }
+
+func (m *enrollmentMonitor) checkFiles(context.Context) error {
+	latest := m.latest.Load()
+	return errors.Join(latest.credentialsErr, m.checkAddresses(latest))
+}
+
+// checkAddresses accepts a missing address file only if a flag names the replicas.
+func (m *enrollmentMonitor) checkAddresses(e *enrollment) error {
+	if e.addressesErr == nil && m.usesEnrolledReplicas && len(e.addresses.Controllers) == 0 {
+		return fmt.Errorf("%s in %s is missing or names no replica", addressFileName, m.directory)
+	}
+	return e.addressesErr
+}
 
 // waitForRepair returns once isRepaired accepts the directory or ctx ends. It fails if the directory gets
 // the certificate of another owner, which needs a new process.
@@ -110,7 +124,7 @@ func (m *enrollmentMonitor) waitForRepair(ctx context.Context, isRepaired func(*
 			return fmt.Errorf("%s now has the certificate of another host or cluster: restart the switch", m.directory)
 		}
 		m.latest.Store(next)
-		if next.getDamage() == nil {
+		if m.checkFiles(ctx) == nil {
 			m.logger.Info("the credentials directory is repaired")
 		}
 	}
@@ -122,7 +136,7 @@ func (m *enrollmentMonitor) run(ctx context.Context, controlAgent *agent.Agent) 
 	if err := m.checkFiles(ctx); err != nil {
 		m.logger.Error("the credentials directory is damaged; repair it or enroll again", "error", err)
 	}
-	lacksReplicas := m.usesEnrolledReplicas && m.latest.Load().addressesErr != nil
+	lacksReplicas := m.usesEnrolledReplicas && m.checkAddresses(m.latest.Load()) != nil
 	err := m.waitForRepair(ctx, func(e *enrollment) bool { return e.credentialsErr == nil })
 	if err != nil || ctx.Err() != nil {
 		return err
@@ -130,7 +144,7 @@ func (m *enrollmentMonitor) run(ctx context.Context, controlAgent *agent.Agent) 
 	var renewal sync.WaitGroup
 	defer renewal.Wait()
 	renewal.Go(func() { m.latest.Load().credentials.RunRenewal(ctx, m.logger, controlAgent.SignCertificate) })
-	err = m.waitForRepair(ctx, func(e *enrollment) bool { return e.addressesErr == nil })
+	err = m.waitForRepair(ctx, func(e *enrollment) bool { return m.checkAddresses(e) == nil })
 	if lacksReplicas && ctx.Err() == nil {
 		controlAgent.AddReplicas(m.latest.Load().addresses.Controllers)
 	}

@@ -80,10 +80,9 @@ type fakeStream struct {
 	hello  *protocol.Hello
 }
 
-// synchronizeSwitch accepts streams until one has acknowledged the table of version 1 that consists of sets.
-func (r *fakeReplica) synchronizeSwitch(sets ...*flowtable.EntrySet) *fakeStream {
+// acceptStream returns the next stream that sends a Hello.
+func (r *fakeReplica) acceptStream() *fakeStream {
 	require.NoError(r, r.listener.SetDeadline(time.Now().Add(testutil.Timeout)))
-	delta := flowtable.BuildTable(0, 1, sets...).EncodeSnapshot()
 	for {
 		accepted, err := r.listener.Accept()
 		require.NoError(r, err)
@@ -91,12 +90,21 @@ func (r *fakeReplica) synchronizeSwitch(sets ...*flowtable.EntrySet) *fakeStream
 		connection := tls.Server(accepted, r.tlsConfig)
 		s := &fakeStream{Conn: connection, reader: framing.NewReader(connection, protocol.MaxMessageSize)}
 		if message, err := s.readMessage(); err == nil {
-			s.hello, delta.BaseVersion = message.Hello, message.Hello.Version
-			if s.exchangeDelta(delta) == nil {
-				return s
-			}
+			s.hello = message.Hello
+			return s
 		}
 	}
+}
+
+// synchronizeSwitch accepts streams until one has acknowledged the table of version 1 that consists of sets.
+func (r *fakeReplica) synchronizeSwitch(sets ...*flowtable.EntrySet) (s *fakeStream) {
+	delta := flowtable.BuildTable(0, 1, sets...).EncodeSnapshot()
+	testutil.WaitUntil(r, "a stream acknowledges the table", func() bool {
+		s = r.acceptStream()
+		delta.BaseVersion = s.hello.Version
+		return s.exchangeDelta(delta) == nil
+	})
+	return s
 }
 
 func (s *fakeStream) readMessage() (*protocol.SwitchMessage, error) {

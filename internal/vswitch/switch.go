@@ -27,6 +27,8 @@ import (
 type Config struct {
 	CredentialsDirectory string
 	StateDirectory       string
+	// RuntimeDirectory is optional. It holds a version mark that a failed disk does not affect.
+	RuntimeDirectory string
 	// ReplicaAddresses and Datapath.TunnelAddress default to the values that Enroll saved.
 	ReplicaAddresses   []string
 	Datapath           datapath.Config
@@ -55,7 +57,11 @@ func Run(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
-	store, err := tablestore.Open(config.StateDirectory, owner)
+	markDirectories := []string{config.CredentialsDirectory}
+	if config.RuntimeDirectory != "" {
+		markDirectories = append(markDirectories, config.RuntimeDirectory)
+	}
+	store, err := tablestore.Open(config.StateDirectory, owner, markDirectories...)
 	if err != nil {
 		return err
 	}
@@ -141,6 +147,7 @@ func (h *host) buildAgentConfig(config Config) agent.Config {
 		UseStaticReplicas:       config.UseStaticReplicas,
 		SaveReplicaAddresses:    h.addresses.saveReplicas,
 		Dial:                    newDialer(config.Datapath.TunnelAddress.Addr(), h.enrollment.getCredentials),
+		GetInstallationID:       h.enrollment.getInstallationID,
 		TunnelPort:              config.Datapath.TunnelAddress.Port(),
 		HasPrivilegedTunnelPort: config.Datapath.HasPrivilegedTunnelPort(),
 		SoftwareVersion:         daemon.Version,

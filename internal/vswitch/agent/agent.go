@@ -12,7 +12,7 @@
 //   - A version is acknowledged without an error only after it is durable and no
 //     packet is forwarded by an earlier one.
 //   - A stream applies deltas only while the table is the one that its replica knows.
-//   - There is at most one stream per replica.
+//   - There is at most one answering stream per replica, however many addresses it has.
 package agent
 
 import (
@@ -65,23 +65,34 @@ type Timer interface {
 	Close()
 }
 
+// A Connection leads to a replica.
+type Connection interface {
+	net.Conn
+	// GetReplicaID returns a nonempty value that is equal for all addresses of one replica. It follows the first write.
+	GetReplicaID() string
+	// GetProgressTimes returns when bytes last arrived and were last acknowledged, below TLS. Calls must not overlap.
+	GetProgressTimes() (receiveTime, acknowledgmentTime time.Time)
+}
+
 // Config holds an agent's dependencies.
 type Config struct {
 	// ReplicaAddresses are the stream addresses to use until a replica lists the members.
 	ReplicaAddresses []string
-	// UseStaticReplicas ignores member lists and the addresses of redirects.
+	// UseStaticReplicas dials no address that only a member list or a redirect names.
 	UseStaticReplicas bool
 	// SaveReplicaAddresses receives each list of members.
 	SaveReplicaAddresses func(addresses []string)
 	// Dial connects to a replica. It leaves the TLS handshake to the first write.
 	// The connection fails within seconds if the replica's machine becomes unreachable.
-	Dial func(ctx context.Context, address string) (net.Conn, error)
+	Dial func(ctx context.Context, address string) (Connection, error)
 	// Timer schedules connection attempts. Run closes it.
 	Timer           Timer
 	TunnelPort      uint16
 	SoftwareVersion string
 	// HasPrivilegedTunnelPort is reported in each Hello.
 	HasPrivilegedTunnelPort bool
+	// GetInstallationID, if set, returns that field of each Hello.
+	GetInstallationID func() uint64
 	// GetTunnelMTU, if set, returns the largest guest MTU, which each acknowledgment reports.
 	GetTunnelMTU func() int
 
@@ -119,7 +130,7 @@ type Agent struct {
 
 // New returns an agent that has not started.
 func New(config Config) *Agent {
-	a := &Agent{config: config, state: config.Stored, replicas: replicaSet{timer: config.Timer}}
+	a := &Agent{config: config, state: config.Stored, replicas: replicaSet{timer: config.Timer, isStatic: config.UseStaticReplicas}}
 	a.processID = 1 + rand.Uint64N(math.MaxUint64)
 	a.storeRetry = time.NewTimer(storeRetryInterval)
 	a.storeRetry.Stop()

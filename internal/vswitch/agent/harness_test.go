@@ -1,11 +1,15 @@
 package agent
 
 import (
+	"bytes"
+	"cmp"
 	"context"
+	"encoding/binary"
 	"log/slog"
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"testing/synctest"
@@ -58,6 +62,10 @@ type harness struct {
 	// byteDelay, the time to transmit one byte to the agent, and duringSave are set before the agent starts.
 	byteDelay  time.Duration
 	duringSave func()
+	// uploadDelay is added to each write of the agent, and dialDelay to each connection attempt.
+	uploadDelay, dialDelay time.Duration
+	// aliases maps the address of a proxy, or a DNS name, to that of a replica.
+	aliases map[string]string
 }
 
 // A fakeStream is the replica's end of a stream.
@@ -84,6 +92,43 @@ func (c slowConnection) Write(data []byte) (int, error) {
 		}
 	}
 	return len(data), nil
+}
+
+// A fakeConnection is the agent's end. Like TLS, it returns no byte of a record before the last one has arrived.
+type fakeConnection struct {
+	net.Conn
+	harness     *harness
+	replicaID   string
+	record      bytes.Buffer
+	receiveTime atomic.Int64
+}
+
+func (c *fakeConnection) GetReplicaID() string { return c.replicaID }
+
+func (c *fakeConnection) GetProgressTimes() (receiveTime, acknowledgmentTime time.Time) {
+	return time.Unix(0, c.receiveTime.Load()), time.Time{}
+}
+
+func (c *fakeConnection) Read(buffer []byte) (int, error) {
+	if c.record.Len() > 0 {
+		return c.record.Read(buffer)
+	}
+	for c.record.Len() < framing.HeaderSize || c.record.Len() < framing.HeaderSize+int(binary.BigEndian.Uint32(c.record.Bytes())) {
+		count, err := c.Conn.Read(buffer)
+		if err != nil {
+			return 0, err
+		}
+		c.record.Write(buffer[:count])
+		c.receiveTime.Store(time.Now().UnixNano())
+	}
+	return c.record.Read(buffer)
+}
+
+func (c *fakeConnection) Write(data []byte) (int, error) {
+	var delay time.Duration
+	c.harness.runLocked(func() { delay = c.harness.uploadDelay })
+	time.Sleep(delay)
+	return c.Conn.Write(data)
 }
 
 type virtualTimer struct {
@@ -179,9 +224,18 @@ func (h *harness) GetCounters() client.HostCounters {
 	return client.HostCounters{Counters: map[string]uint64{"received_packets": 5}}
 }
 
-func (h *harness) dialReplica(ctx context.Context, address string) (net.Conn, error) {
+func (h *harness) dialReplica(ctx context.Context, address string) (Connection, error) {
 	var mode replicaMode
-	h.runLocked(func() { mode, h.dialCount = h.modes[address], h.dialCount+1 })
+	var delay time.Duration
+	h.runLocked(func() {
+		address = cmp.Or(h.aliases[address], address)
+		mode, delay, h.dialCount = h.modes[address], h.dialDelay, h.dialCount+1
+	})
+	select {
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	case <-time.After(delay):
+	}
 	switch mode {
 	case modeStopped:
 		return nil, syscall.ECONNREFUSED
@@ -194,7 +248,7 @@ func (h *harness) dialReplica(ctx context.Context, address string) (net.Conn, er
 			remote = slowConnection{remote, h.byteDelay}
 		}
 		go h.serveStream(ctx, remote, &fakeStream{address: address})
-		return local, nil
+		return &fakeConnection{Conn: local, harness: h, replicaID: address}, nil
 	}
 }
 

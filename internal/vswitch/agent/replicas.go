@@ -23,7 +23,7 @@ const (
 	// rejoinHedgeDelay replaces hedgeDelay after an outage, when many switches may
 	// return at once and the bound is 5 s instead of 2 s.
 	rejoinHedgeDelay = 1500 * time.Millisecond
-	// transferHedgeDelay replaces hedgeDelay within a message, because a hedge that wins discards the partial download.
+	// transferHedgeDelay replaces hedgeDelay during a transfer, because a hedge that wins discards it.
 	transferHedgeDelay = time.Second
 	// silenceTimeout closes a stream whose replica is reachable but silent. It is
 	// long because a new handshake would only add to that replica's load.
@@ -56,6 +56,7 @@ type replica struct {
 	lastContactTime time.Time
 	// lastFailure suppresses repeated log lines.
 	lastFailure string
+	attemptState
 }
 
 // A replicaSet decides when to open a stream, and to which replica. The agent's mutex guards it.
@@ -72,18 +73,34 @@ type replicaSet struct {
 	freshUntil time.Time
 	// hedgeTime is the earliest time to open another stream. hedgeTime <= freshUntil.
 	hedgeTime time.Time
+	// extendedHedgeDelay replaces transferHedgeDelay from a discarded transfer until the next delta. Otherwise it is 0.
+	extendedHedgeDelay time.Duration
+	isStatic           bool
+	memberCount        int // 0 until a replica has listed the members.
 	standbyState
+}
+
+func newReplica(address string) *replica {
+	return &replica{address: address, isMember: true, backoff: backoff.ExponentialBackOff{
+		InitialInterval: minRetryInterval, MaxInterval: maxRetryInterval, Multiplier: 2, RandomizationFactor: 0.5,
+	}}
+}
+
+// findReplica returns nil for an unknown address.
+func (s *replicaSet) findReplica(address string) *replica {
+	if index := slices.IndexFunc(s.replicas, func(known *replica) bool { return known.address == address }); index >= 0 {
+		return s.replicas[index]
+	}
+	return nil
 }
 
 // addReplica returns the replica at address. A new one gets a random index,
 // which spreads the switches evenly.
 func (s *replicaSet) addReplica(address string) *replica {
-	if index := slices.IndexFunc(s.replicas, func(known *replica) bool { return known.address == address }); index >= 0 {
-		return s.replicas[index]
+	if known := s.findReplica(address); known != nil {
+		return known
 	}
-	added := &replica{address: address, isMember: true, backoff: backoff.ExponentialBackOff{
-		InitialInterval: minRetryInterval, MaxInterval: maxRetryInterval, Multiplier: 2, RandomizationFactor: 0.5,
-	}}
+	added := newReplica(address)
 	s.replicas = slices.Insert(s.replicas, rand.N(len(s.replicas)+1), added)
 	return added
 }
@@ -117,11 +134,12 @@ func (s *replicaSet) openStream(ctx context.Context) *stream {
 		s.scheduleAttempt(stallThreshold)
 		return nil
 	}
-	for _, known := range s.replicas {
-		if known.stream != nil && !now.Before(known.stream.deadline) {
-			s.closeStream(known.stream, errSilent)
-		}
+	if stallTime := s.pollTransfers(); now.Before(stallTime) {
+		s.scheduleAttempt(stallTime.Sub(now))
+		return nil
 	}
+	s.expireStreams(now)
+	s.addSpares()
 	selected := s.selectReplica(now)
 	if selected == nil {
 		s.scheduleAttempt(s.getIdleDuration(now))
@@ -143,10 +161,10 @@ func (s *replicaSet) getAvailableTime(target *replica) time.Time {
 	switch {
 	case target.stream != nil:
 		return target.stream.deadline
-	case !target.isMember && target != s.preferred && formerMemberTime.After(target.retryTime):
+	case !target.isMember && target != s.preferred && formerMemberTime.After(target.getRetryTime()):
 		return formerMemberTime
 	default:
-		return target.retryTime
+		return target.getRetryTime()
 	}
 }
 
@@ -176,7 +194,7 @@ func (s *replicaSet) selectReplica(now time.Time) (selected *replica) {
 
 // recordProgress notes that a stream's replica has answered a step before the first message.
 func (s *replicaSet) recordProgress(current *stream) {
-	current.deadline = time.Now().Add(silenceTimeout)
+	current.recordAnswer(time.Now())
 	delay := hedgeDelay
 	if !s.freshUntil.IsZero() && time.Since(s.freshUntil) > outageThreshold {
 		delay = rejoinHedgeDelay
@@ -184,27 +202,16 @@ func (s *replicaSet) recordProgress(current *stream) {
 	s.scheduleAttempt(delay)
 }
 
-// recordTransfer notes that a part of a message has arrived. Another stream would compete for the same link.
-func (s *replicaSet) recordTransfer(current *stream) {
-	current.deadline = time.Now().Add(silenceTimeout)
-	if !current.isStale {
-		s.scheduleAttempt(transferHedgeDelay)
-	}
-}
-
 // recordMessage notes a message with the given remaining freshness. A fresh message closes all other streams.
 func (s *replicaSet) recordMessage(current *stream, freshness time.Duration) {
 	now := time.Now()
 	wasStale := current.isStale
-	current.deadline, current.isStale = now.Add(silenceTimeout), freshness <= 0
+	current.recordAnswer(now)
+	current.hasMessage, current.isStale = true, freshness <= 0
 	if !current.isStale {
 		s.freshUntil = now.Add(freshness)
 		s.hedgeTime = s.freshUntil
-		for _, known := range s.replicas {
-			if known.stream != nil && known.stream != current {
-				s.closeStream(known.stream, errReplaced)
-			}
-		}
+		s.closeOtherStreams(current)
 	}
 	if !wasStale || !current.isStale {
 		s.scheduleAttempt(0)
@@ -233,8 +240,12 @@ func (s *replicaSet) recordFailure(failed *stream, cause error) {
 
 // getSynchronizedStream returns a stream that has completed its resync, or nil.
 func (s *replicaSet) getSynchronizedStream() *stream {
+	return s.findStream(func(candidate *stream) bool { return candidate.isSynchronized })
+}
+
+func (s *replicaSet) findStream(matches func(*stream) bool) *stream {
 	for _, known := range s.replicas {
-		if known.stream != nil && known.stream.isSynchronized {
+		if known.stream != nil && matches(known.stream) {
 			return known.stream
 		}
 	}

@@ -40,7 +40,7 @@ func (a *Agent) answerDiagnosticRequest(table *flowtable.Table, request *protoco
 // SignCertificate is a pki.SignFunc that asks the connected replica. Calls must not overlap.
 func (a *Agent) SignCertificate(ctx context.Context, requestPEM []byte) (certificatePEM []byte, err error) {
 	a.mutex.Lock()
-	s := a.replicas.getSynchronizedStream()
+	s := a.replicas.findStream(func(candidate *stream) bool { return candidate.isSynchronized || candidate.isHeld })
 	a.mutex.Unlock()
 	if s == nil {
 		return nil, errors.New("no replica is connected")

@@ -98,7 +98,8 @@ func (s *standbyState) takeStandby(target *replica) (taken *stream) {
 // selectStandbyReplica returns the member without a stream that has had no connection for longest, or nil.
 func (s *replicaSet) selectStandbyReplica() (selected *replica) {
 	for _, candidate := range s.replicas {
-		if candidate.isMember && candidate.stream == nil && (selected == nil || candidate.lastContactTime.Before(selected.lastContactTime)) {
+		isEligible := candidate.isMember && !candidate.isSpare && candidate.stream == nil
+		if isEligible && (selected == nil || candidate.lastContactTime.Before(selected.lastContactTime)) {
 			selected = candidate
 		}
 	}
@@ -156,7 +157,7 @@ func (a *Agent) handleStandbyStatus(s *stream, message *protocol.ReplicaMessage)
 	case current == nil || !current.isExtended:
 	case message.StandbyStatus.IsStreamStalled:
 		a.requestHeartbeat(current)
-	case isConfirmation && s.isRedirectTarget && message.GetRemainingFreshness() > 0:
+	case isConfirmation && s.isRedirectTarget && message.GetRemainingFreshness() > 0 && !current.pollTransfer():
 		replicas.recordFailure(current, errRebalanced)
 	}
 	return nil

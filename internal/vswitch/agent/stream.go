@@ -21,13 +21,20 @@ type stream struct {
 	replica      *replica
 	ctx          context.Context
 	cancel       context.CancelCauseFunc
-	connection   net.Conn // Set before the Hello. Safe for concurrent writes.
+	connection   Connection // Set before the Hello. Safe for concurrent writes.
 	certificates chan *protocol.CertificateResponse
 
 	// The agent's mutex guards the remaining fields.
 	table            *flowtable.Table // The table that the replica knows.
 	deadline         time.Time        // When the stream counts as silent.
+	answerTime       time.Time        // Of the last message, or of the last step before the first.
+	progressTime     time.Time        // answerTime, or the later progress of a transfer.
+	replicaID        string           // Empty until the Hello.
 	assembler        deltaAssembler
+	isConnected      bool // The dial has succeeded.
+	hasMessage       bool // The replica has answered the Hello.
+	isUploading      bool // The replica has requested entry hashes, and sent no difference yet.
+	isHeld           bool
 	isStale          bool
 	isSynchronized   bool
 	isExtended       bool // See protocol.ReplicaMessage.IsExtended.
@@ -40,6 +47,10 @@ func newStream(ctx context.Context, target *replica) *stream {
 	return &stream{replica: target, ctx: ctx, cancel: cancel, certificates: make(chan *protocol.CertificateResponse, 1)}
 }
 
+func (s *stream) recordAnswer(now time.Time) {
+	s.answerTime, s.progressTime, s.deadline = now, now, now.Add(silenceTimeout)
+}
+
 func (s *stream) sendMessage(message *protocol.SwitchMessage) error {
 	return framing.WriteMessage(s.connection, message)
 }
@@ -50,6 +61,9 @@ func (a *Agent) runStream(s *stream, sendFirstMessage func(*stream) error) {
 	defer a.unlock()
 	if s == a.replicas.standby {
 		a.replicas.recordStandbyFailure()
+	}
+	if s == s.replica.slowAttempt {
+		s.replica.cancelSlowAttempt(errSilent)
 	}
 	if s.ctx.Err() == nil {
 		a.replicas.recordFailure(s, err)
@@ -69,11 +83,13 @@ func (a *Agent) exchangeMessages(s *stream, sendFirstMessage func(*stream) error
 		return err
 	}
 	context.AfterFunc(s.ctx, func() { s.connection.Close() })
+	a.mutex.Lock()
+	a.replicas.recordConnection(s)
+	a.unlock()
 	if err := sendFirstMessage(s); err != nil {
 		return err
 	}
 	reader := framing.NewReader(s.connection, protocol.MaxMessageSize)
-	reader.OnPartialFrame = func() { a.updateReplicas(s, a.replicas.recordTransfer) }
 	for {
 		faultinject.WaitBeforeRead(s.ctx)
 		frame, err := reader.ReadFrame()
@@ -100,7 +116,11 @@ func (a *Agent) sendHello(s *stream) error {
 	if _, err := s.connection.Write(nil); err != nil {
 		return err
 	}
-	a.updateReplicas(s, a.replicas.recordProgress)
+	replicaID := s.connection.GetReplicaID()
+	a.updateReplicas(s, func(*stream) { a.replicas.identifyReplica(s, replicaID) })
+	if err := s.ctx.Err(); err != nil {
+		return err
+	}
 	a.mutex.Lock()
 	s.table = a.state.Table
 	hello := protocol.NewHello(s.table)
@@ -108,6 +128,9 @@ func (a *Agent) sendHello(s *stream) error {
 	a.mutex.Unlock()
 	hello.SoftwareVersion, hello.TunnelPort = a.config.SoftwareVersion, uint32(a.config.TunnelPort)
 	hello.ProcessId, hello.HasPrivilegedTunnelPort = a.processID, a.config.HasPrivilegedTunnelPort
+	if a.config.GetInstallationID != nil {
+		hello.InstallationId = a.config.GetInstallationID()
+	}
 	return s.sendMessage(&protocol.SwitchMessage{Hello: hello})
 }
 
@@ -167,20 +190,25 @@ func (a *Agent) dispatchMessage(s *stream, message *protocol.ReplicaMessage) (*p
 	switch {
 	case message.Delta != nil:
 		return a.handleDelta(s, message.Delta, message.GetRemainingFreshness() > 0)
+	case len(message.UpdateChunk) > 0 && s.isExtended:
+		return new(protocol.SwitchMessage), nil // A proxy hides the download's progress from the replica.
 	case message.Hold != nil:
+		s.isHeld = true
 		a.config.Logger.Warn("the replica sends no deltas; keeping the table", "replica", s.replica.address, "reason", message.Hold.Reason)
 	case message.EntryHashRequest != nil:
 		hashes, err := protocol.NewEntryHashes(s.table, message.EntryHashRequest)
 		if err != nil {
 			return nil, err
 		}
-		return &protocol.SwitchMessage{EntryHashes: hashes}, nil
-	case len(message.ReplicaList.GetAddresses()) > 0 && !a.config.UseStaticReplicas:
+		// The heartbeats must be read during the upload. A write error reaches the stream's reader too.
+		s.isUploading = true
+		a.goroutines.Go(func() { _ = s.sendMessage(&protocol.SwitchMessage{EntryHashes: hashes}) })
+	case message.ReplicaList != nil && a.config.UseStaticReplicas:
+		a.replicas.memberCount = len(message.ReplicaList.Addresses)
+	case len(message.ReplicaList.GetAddresses()) > 0:
 		a.replicas.setMembers(message.ReplicaList.Addresses)
 		a.config.SaveReplicaAddresses(message.ReplicaList.Addresses)
-	case message.PreferredAddress != "" && a.config.UseStaticReplicas:
-		return nil, errRebalanced
-	case message.PreferredAddress != "":
+	case message.PreferredAddress != "" && (!a.config.UseStaticReplicas || a.replicas.findReplica(message.PreferredAddress) != nil):
 		a.replicas.startRedirect(message.PreferredAddress)
 	case message.DiagnosticRequest != nil:
 		request, table := message.DiagnosticRequest, a.state.Table
@@ -212,11 +240,13 @@ func (a *Agent) handleDelta(s *stream, delta *protocol.Delta, isFresh bool) (*pr
 	if rejection := reply.Acknowledgment.Rejection; rejection != "" {
 		return reply, fmt.Errorf("delta rejected: %s", rejection)
 	}
-	s.table = a.state.Table
+	s.table, s.isUploading, a.replicas.extendedHedgeDelay = a.state.Table, false, 0
 	a.isConfirmed = a.isConfirmed || isFresh
+	if isFresh {
+		s.replica.backoff.Reset()
+	}
 	if !s.isSynchronized {
 		s.isSynchronized, s.replica.lastFailure = true, ""
-		s.replica.backoff.Reset()
 		a.replicas.recordResync(s)
 		a.counters[counterResyncs].Add(1)
 		a.config.Logger.Info("synchronized", "replica", s.replica.address, "version", delta.Version, "update_bytes", updateSize)

@@ -54,9 +54,6 @@ func WriteMessage(writer io.Writer, message Message) error {
 
 // A Reader splits a stream into frames. It is not safe for concurrent use.
 type Reader struct {
-	// OnPartialFrame, if set, is called after each read that adds bytes to a frame without completing it.
-	OnPartialFrame func()
-
 	source         io.Reader
 	maxPayloadSize int
 	buffer         []byte // buffer[start:end] is read from source and not yet returned.
@@ -93,9 +90,6 @@ func (r *Reader) ReadFrame() ([]byte, error) {
 		var count int
 		count, err = r.source.Read(r.buffer[r.end:])
 		r.end += count
-		if r.OnPartialFrame != nil && count > 0 && !r.hasFrame() {
-			r.OnPartialFrame()
-		}
 	}
 }
 

@@ -1,0 +1,55 @@
+package vswitch
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"norvale.example/fabric/internal/vswitch/tablestore"
+	"norvale.example/fabric/internal/wire/flowtable"
+	"norvale.example/fabric/internal/wire/protocol"
+)
+
+// runUntilVersion runs a switch until it has acknowledged version, and returns its Hello.
+func (r *fakeReplica) runUntilVersion(t *testing.T, config Config, version uint64) *protocol.Hello {
+	defer startSwitch(t, config)()
+	s := r.acceptStream()
+	require.NoError(t, s.exchangeDelta(flowtable.Delta{BaseVersion: s.hello.Version, Version: version}))
+	return s.hello
+}
+
+func TestStateDirectoryThatWasMovedBackIsDiscarded(t *testing.T) {
+	replica := newFakeReplica(t)
+	config := replica.newHostConfig(1)
+	replica.runUntilVersion(t, config, 1)
+	require.NoError(t, os.Rename(config.StateDirectory, config.StateDirectory+".old"))
+	replica.runUntilVersion(t, config, 2)
+	require.NoError(t, os.RemoveAll(config.StateDirectory))
+	require.NoError(t, os.Rename(config.StateDirectory+".old", config.StateDirectory))
+	require.Zero(t, replica.runUntilVersion(t, config, 2).Version)
+}
+
+func TestOldContentInTheTableFileIsDiscarded(t *testing.T) {
+	replica := newFakeReplica(t)
+	config := replica.newHostConfig(1)
+	replica.runUntilVersion(t, config, 1)
+	path := filepath.Join(config.StateDirectory, tablestore.FileName)
+	content, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.EqualValues(t, 1, replica.runUntilVersion(t, config, 2).Version)
+	require.NoError(t, os.WriteFile(path, content, 0o600))
+	require.Zero(t, replica.runUntilVersion(t, config, 2).Version)
+}
+
+func TestInstallationIDDiffersOnlyInACopy(t *testing.T) {
+	replica := newFakeReplica(t)
+	config := replica.newHostConfig(1)
+	expected := replica.runUntilVersion(t, config, 1).InstallationId
+	require.Equal(t, expected, replica.runUntilVersion(t, config, 1).InstallationId)
+	original := os.DirFS(config.CredentialsDirectory)
+	config.CredentialsDirectory = t.TempDir()
+	require.NoError(t, os.CopyFS(config.CredentialsDirectory, original))
+	require.NotEqual(t, expected, replica.runUntilVersion(t, config, 1).InstallationId)
+}
