@@ -39,6 +39,7 @@ type BatchResult struct {
 	Version     uint64       `json:"version,omitzero"`
 	Error       *Problem     `json:"error,omitzero"`
 	Enforcement *Enforcement `json:"enforcement,omitzero" doc:"Present with a version if the request had the wait parameter."`
+	WaitError   *Problem     `json:"wait_error,omitzero" doc:"Why the wait for a committed version ended early."`
 }
 
 // A VersionList is the body of POST /v1/enforcement.

@@ -4,13 +4,17 @@ import (
 	"context"
 	"slices"
 	"strings"
+	"time"
 
 	"norvale.example/fabric/internal/controller/intent"
 	"norvale.example/fabric/internal/platform/wallclock"
 )
 
-// authorizeRequest sets r.actor, applies the actor's limits and checks its role. When it returns nil, the
-// local state is as current as the route's consistency requires.
+// optionalQuorumTimeout outlasts an election. After it, a route with localWithoutQuorum answers from the local state.
+const optionalQuorumTimeout = time.Second
+
+// authorizeRequest sets r.actor, applies the actor's limits and checks its role. When it returns nil for a route without
+// a body, the local state is as current as the route's consistency requires. For other routes, receiveBody ensures that.
 func (s *server) authorizeRequest(route *route, r *request) error {
 	secret := r.getBearerToken()
 	if secret == "" {
@@ -27,9 +31,8 @@ func (s *server) authorizeRequest(route *route, r *request) error {
 	if err := s.admitRequest(r); err != nil {
 		return err
 	}
-	needsQuorum := route.consistency == linearizable || route.consistency == localForOperators && r.isFromTenant()
-	if needsQuorum && !confirmed {
-		if _, err := s.authenticateWithQuorum(r.Context(), secret); err != nil {
+	if !confirmed && route.handler.requestType == nil {
+		if err := s.updateActor(r); err != nil {
 			return err
 		}
 	}
@@ -38,6 +41,59 @@ func (s *server) authorizeRequest(route *route, r *request) error {
 			strings.Join(route.roles, " or "))
 	}
 	return nil
+}
+
+// updateActor replaces r.actor if the local state was stale and the secret now belongs to another token.
+func (s *server) updateActor(r *request) error {
+	if isConfirmed, err := s.confirmState(r); !isConfirmed {
+		return err
+	}
+	actor, err := s.authenticateLocally(r.getBearerToken())
+	if err != nil || actor.TokenID == r.actor.TokenID {
+		return err
+	}
+	r.reduceMemory(0)
+	r.actor = actor
+	return s.admitRequest(r)
+}
+
+// confirmState makes the local state as current as r.consistency requires, and reports whether a quorum confirmed it.
+func (s *server) confirmState(r *request) (isConfirmed bool, err error) {
+	switch {
+	case r.consistency == checkedAtCommit, r.consistency == localForOperators && !r.isFromTenant():
+		return false, nil
+	case r.consistency == localWithoutQuorum && !r.isFromTenant():
+		r.isUnconfirmed = !s.Replica.Consensus().GetStatus().HasQuorum || s.waitForQuorum(r.Context(), optionalQuorumTimeout) != nil
+		if r.isUnconfirmed {
+			return false, s.Replica.CheckAgreement()
+		}
+		return true, nil
+	default:
+		err := s.waitForQuorum(r.Context(), quorumTimeout)
+		return err == nil, err
+	}
+}
+
+// receiveBody decodes the body and authenticates r again, because the client decides when the body arrives.
+func (r *request) receiveBody(destination any) error {
+	if err := r.decodeBody(destination); err != nil {
+		return err
+	}
+	return r.server.confirmToken(r)
+}
+
+// confirmToken is checkToken on a state that is as current as r.consistency requires.
+func (s *server) confirmToken(r *request) error {
+	if _, err := s.confirmState(r); err != nil {
+		return err
+	}
+	return s.checkToken(r)
+}
+
+// checkToken returns an error if the token that authorized r is revoked or expired in the local state.
+func (s *server) checkToken(r *request) (err error) {
+	s.Replica.ReadLocal(func(state *intent.State) { err = state.CheckToken(r.actor, wallclock.Now()) })
+	return err
 }
 
 func (r *request) getBearerToken() string {
@@ -64,12 +120,20 @@ func (s *server) authenticateUnknownToken(ctx context.Context, secret string) (i
 }
 
 func (s *server) authenticateWithQuorum(ctx context.Context, secret string) (intent.Actor, error) {
-	ctx, cancel := context.WithTimeout(ctx, quorumTimeout)
-	defer cancel()
-	if err := s.Replica.Consensus().WaitCurrent(ctx); err != nil {
-		return intent.Actor{}, newRefusal(err)
+	if err := s.waitForQuorum(ctx, quorumTimeout); err != nil {
+		return intent.Actor{}, err
 	}
 	return s.authenticateLocally(secret)
+}
+
+// waitForQuorum returns nil once the local state includes every committed change, unless that state is disputed.
+func (s *server) waitForQuorum(ctx context.Context, timeout time.Duration) error {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	if err := s.Replica.CheckReady(ctx); err != nil {
+		return newRefusal(err)
+	}
+	return nil
 }
 
 // readState calls read with the local state locked.

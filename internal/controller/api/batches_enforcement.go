@@ -45,7 +45,7 @@ func (s *server) checkVersionAccess(r *request, versions []uint64) (readable []u
 	return readable, refusals
 }
 
-// addEnforcement sets the Enforcement of each accepted result. A version whose wait fails is reported as not enforced.
+// addEnforcement sets the Enforcement of each accepted result. A version whose wait fails also gets a WaitError.
 func (s *server) addEnforcement(r *request, results []client.BatchResult, wait time.Duration) {
 	var versions []uint64
 	indexes := map[uint64]int{}
@@ -57,7 +57,11 @@ func (s *server) addEnforcement(r *request, results []client.BatchResult, wait t
 	}
 	s.waitForVersions(r, replica.EnforcementQuery{Wait: wait}, versions, func(finished []replica.VersionResult) {
 		for _, result := range finished {
-			results[indexes[result.Version]].Enforcement = &result.Enforcement
+			batchResult := &results[indexes[result.Version]]
+			batchResult.Enforcement = &result.Enforcement
+			if result.Err != nil {
+				batchResult.WaitError = convertError(result.Err)
+			}
 		}
 	})
 }
@@ -74,7 +78,7 @@ func (s *server) streamEnforcement(r *request) error {
 		return err
 	}
 	var body client.VersionList
-	if err := r.decodeBody(&body); err != nil {
+	if err := r.receiveBody(&body); err != nil {
 		return err
 	}
 	if count := len(body.Versions); count == 0 || count > client.MaxBatchLength {

@@ -140,10 +140,11 @@ func (f *fixture) restartWithThrottle() *admission.Throttle {
 		PeerListener: openListener(member.Settings.PeerPort), SwitchListener: openListener(member.Settings.SwitchPort),
 	})
 	require.NoError(f.t, err)
-	server := httptest.NewServer(api.NewHandler(api.Config{
+	f.replica, f.handler = opened, api.NewHandler(api.Config{
 		Replica: opened, TenantRateLimit: api.DefaultTenantRateLimit, Registerer: registry, Logger: logger,
-		Monitoring: http.NotFoundHandler(), Console: http.NotFoundHandler(),
-	}))
+		Monitoring: http.NotFoundHandler(), Console: http.NotFoundHandler(), Authority: authority,
+	})
+	server := httptest.NewServer(f.handler)
 	member.URL = server.URL
 	var running sync.WaitGroup
 	running.Go(func() { f.t.Log("the replica stopped:", opened.Run(f.t.Context())) })

@@ -115,22 +115,28 @@ func (s *server) waitForEnforcement(r *request, query replica.EnforcementQuery) 
 func (s *server) waitForVersions(r *request, query replica.EnforcementQuery, versions []uint64, report func([]replica.VersionResult)) {
 	ctx, cancel := context.WithCancel(r.Context())
 	defer cancel()
-	secret := r.getBearerToken()
 	// Most waits end before the first check, and start no goroutine.
 	monitor := time.AfterFunc(tokenCheckInterval, func() {
-		s.waitUntilTokenInvalid(ctx, secret)
+		s.waitUntilTokenInvalid(ctx, r)
 		cancel()
 	})
 	defer monitor.Stop()
 
 	query.Actor = r.actor
 	s.Replica.WaitForVersions(ctx, query, versions, func(results []replica.VersionResult) {
-		_, tokenErr := s.authenticateLocally(secret)
+		tokenErr, isLocal := s.checkToken(r), s.isAnswerLocal(r)
 		for index := range results {
+			results[index].Enforcement.Local = isLocal
 			s.restrictResult(r, &results[index], tokenErr)
 		}
 		report(results)
 	})
+}
+
+// isAnswerLocal reports whether an answer to r may lack acknowledgments or verdicts that a majority knows.
+func (s *server) isAnswerLocal(r *request) bool {
+	node := s.Replica.Consensus()
+	return !node.GetStatus().HasQuorum || r.isUnconfirmed && node.GetConfirmedTime().Before(r.startTime)
 }
 
 // restrictResult reduces result to what the actor of r may see.
@@ -143,17 +149,15 @@ func (s *server) restrictResult(r *request, result *replica.VersionResult, token
 	case r.isFromTenant():
 		// Even the number of hosts would describe the placement of a peered tenant's ports.
 		enforcement.Pending = []client.PendingHost{{Reason: "pending"}}
-	default:
-		enforcement.Local = !s.Replica.Consensus().GetStatus().HasQuorum
 	}
 }
 
 // waitUntilTokenInvalid also returns when ctx ends.
-func (s *server) waitUntilTokenInvalid(ctx context.Context, secret string) {
+func (s *server) waitUntilTokenInvalid(ctx context.Context, r *request) {
 	ticker := time.NewTicker(tokenCheckInterval)
 	defer ticker.Stop()
 	for {
-		if _, err := s.authenticateLocally(secret); err != nil {
+		if s.checkToken(r) != nil {
 			return
 		}
 		select {

@@ -13,6 +13,7 @@ import (
 
 	"norvale.example/fabric/client"
 	"norvale.example/fabric/internal/controller/controllertest"
+	"norvale.example/fabric/internal/controller/replica"
 	"norvale.example/fabric/internal/wire/pki"
 )
 
@@ -26,6 +27,9 @@ type fixture struct {
 	tokens map[string]string
 	// versions holds the version that created each tenant.
 	versions map[string]uint64
+	// replica and handler are set by restartWithThrottle.
+	replica *replica.Replica
+	handler http.Handler
 }
 
 const hostName = "hypervisor-1"

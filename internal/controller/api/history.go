@@ -13,7 +13,7 @@ import (
 // A historyCursor reads the history in steps, each of which holds the state lock for a bounded time.
 type historyCursor struct {
 	server *server
-	secret string
+	actor  intent.Actor
 	query  intent.HistoryQuery
 	// version is the latest version that the token could see at the last step.
 	version uint64
@@ -22,7 +22,7 @@ type historyCursor struct {
 }
 
 func (s *server) newHistoryCursor(r *request) (*historyCursor, error) {
-	cursor := &historyCursor{server: s, secret: r.getBearerToken(), query: intent.HistoryQuery{Tenant: r.getString(tenantParameter)}}
+	cursor := &historyCursor{server: s, actor: r.actor, query: intent.HistoryQuery{Tenant: r.getString(tenantParameter)}}
 	var afterErr, beforeErr error
 	cursor.query.After, afterErr = r.getVersion(afterVersionParameter)
 	cursor.query.Before, beforeErr = r.getVersion(beforeParameter)
@@ -42,9 +42,8 @@ func (c *historyCursor) readEntries(limit int) (entries []client.HistoryEntry, e
 	c.query.Limit = limit
 	var readFork func()
 	c.server.Replica.ReadLocal(func(state *intent.State) {
-		var actor intent.Actor
-		actor, err = state.Authenticate(c.secret, wallclock.Now())
-		if err != nil {
+		actor := c.actor
+		if err = state.CheckToken(actor, wallclock.Now()); err != nil {
 			return
 		}
 		// A tenant reads a fork, so that decoding its large entries does not delay the applier. An idle watch needs none.

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"fmt"
@@ -59,7 +60,8 @@ func (s *server) tracePacket(r *request, packet *client.TraceRequest) (client.Tr
 	}
 	r.workCost += costPerTrace
 	s.finishWork(r, 0) // A trace is charged in advance, because it waits for switches.
-	return s.Replica.Trace(r.Context(), r.actor, r.PathValue("tenant"), *packet)
+	trace, err := s.Replica.Trace(r.Context(), r.actor, r.PathValue("tenant"), *packet)
+	return trace, cmp.Or(s.checkToken(r), err)
 }
 
 func (s *server) enrollHost(r *request, body *client.EnrollmentRequest) (enrollment client.Enrollment, err error) {
@@ -81,11 +83,9 @@ func (s *server) enrollHost(r *request, body *client.EnrollmentRequest) (enrollm
 	if err != nil {
 		return enrollment, err
 	}
-	var host *intent.Host
-	s.Replica.ReadLocal(func(state *intent.State) { host = state.FindHost(body.Name) })
-	if host == nil || host.CreatedVersion > version {
-		return enrollment, newProblem(intent.CodeStateConflict,
-			"host %q was decommissioned after it enrolled in version %d", body.Name, version)
+	host, err := readState(s, func(state *intent.State) (*intent.Host, error) { return state.GetEnrolledHost(r.actor, body.Name, version) })
+	if err != nil {
+		return enrollment, err
 	}
 	subject.ID = host.ID
 	certificate, err := s.Authority.SignRequest(signingRequest, subject)

@@ -13,6 +13,9 @@ func (s *server) addReplica(r *request, body *client.Replica) (client.ReplicaAdm
 	if err := s.checkNewReplica(r.Context(), *body); err != nil {
 		return client.ReplicaAdmission{}, err
 	}
+	if err := s.confirmToken(r); err != nil { // checkNewReplica can wait for statusTimeout.
+		return client.ReplicaAdmission{}, err
+	}
 	ctx, cancel := context.WithTimeout(r.Context(), quorumTimeout)
 	defer cancel()
 	node := s.Replica.Consensus()
@@ -23,6 +26,11 @@ func (s *server) addReplica(r *request, body *client.Replica) (client.ReplicaAdm
 		return client.ReplicaAdmission{}, err
 	}
 	s.Logger.Info("replica added", "replica", body.Name, "peer_address", body.PeerAddress, "token", r.actor.Name)
+	// The log does not authorize a membership change, so a revocation may have been committed just before it.
+	if err := s.checkToken(r); err != nil {
+		return client.ReplicaAdmission{}, newProblem(intent.CodeUnauthenticated,
+			"replica %q was added, but gets no credentials: %v", body.Name, err)
+	}
 	admission := client.ReplicaAdmission{Authority: string(s.Authority.CertificatePEM()), AuthorityKey: string(s.Authority.KeyPEM())}
 	for _, member := range node.GetMembers() {
 		admission.PeerAddresses = append(admission.PeerAddresses, member.PeerAddress)

@@ -22,6 +22,11 @@ type request struct {
 	writer http.ResponseWriter
 	query  url.Values
 	actor  intent.Actor
+
+	startTime   time.Time
+	consistency consistency
+	// isUnconfirmed means that a route with localWithoutQuorum found no quorum.
+	isUnconfirmed bool
 	// transactionRateLimit is set for a tenant token.
 	transactionRateLimit int
 

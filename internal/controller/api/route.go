@@ -43,6 +43,8 @@ const (
 	linearizable consistency = iota
 	// localForOperators confirms only for tenant tokens, so operators can use the route without a quorum.
 	localForOperators
+	// localWithoutQuorum is localForOperators, but also confirms for operators while the replica has a quorum.
+	localWithoutQuorum
 	// checkedAtCommit does not confirm, because the state machine checks the token.
 	checkedAtCommit
 )
@@ -84,7 +86,7 @@ func newJSONHandler[Response any](serve func(*request) (Response, error)) handle
 func newBodyHandler[Body, Response any](serve func(*request, *Body) (Response, error)) handler {
 	result := newJSONHandler(func(r *request) (response Response, err error) {
 		var body Body
-		if err := r.decodeBody(&body); err != nil {
+		if err := r.receiveBody(&body); err != nil {
 			return response, err
 		}
 		return serve(r, &body)

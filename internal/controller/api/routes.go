@@ -40,7 +40,7 @@ func (s *server) listPolicyRoutes() []route {
 		handler:    newBodyHandler(s.commitTransaction),
 	}, {
 		id: "get_enforcement", method: http.MethodGet, path: "/v1/versions/{version}/enforcement", roles: readers,
-		consistency: localForOperators,
+		consistency: localWithoutQuorum,
 		summary:     "List the switches on which a version is pending",
 		parameters:  []parameter{waitParameter, hostParameter},
 		handler:     newJSONHandler(s.getEnforcement),
@@ -82,7 +82,7 @@ func (s *server) listBatchRoutes() []route {
 		parameters: []parameter{waitParameter},
 		handler:    s.newBatchHandler(),
 	}, {
-		id: "stream_enforcement", method: http.MethodPost, path: "/v1/enforcement", roles: readers, consistency: localForOperators,
+		id: "stream_enforcement", method: http.MethodPost, path: "/v1/enforcement", roles: readers, consistency: localWithoutQuorum,
 		summary:    "Stream one line for each version, when it is enforced or the wait ends",
 		parameters: []parameter{waitParameter},
 		handler:    s.newEnforcementStreamHandler(),

@@ -105,8 +105,9 @@ func NewHandler(config Config) http.Handler {
 
 func (s *server) newRouteHandler(route route, recordRequest func(status int, duration time.Duration)) http.HandlerFunc {
 	return func(writer http.ResponseWriter, httpRequest *http.Request) {
-		startTime := time.Now()
-		r := &request{Request: httpRequest, server: s, writer: writer, class: route.getClass()}
+		r := &request{
+			Request: httpRequest, server: s, writer: writer, startTime: time.Now(), consistency: route.consistency, class: route.getClass(),
+		}
 		defer r.reduceMemory(0)
 		status := http.StatusOK
 		if err := s.serveRequest(&route, r); err != nil {
@@ -120,7 +121,7 @@ func (s *server) newRouteHandler(route route, recordRequest func(status int, dur
 			}
 			writeProblem(writer, problem)
 		}
-		recordRequest(status, time.Since(startTime))
+		recordRequest(status, time.Since(r.startTime))
 	}
 }
 
@@ -139,6 +140,11 @@ func (s *server) serveRequest(route *route, r *request) error {
 	response, err := route.handler.serve(r)
 	if err != nil || response == nil {
 		return err
+	}
+	if route.method == http.MethodGet { // A handler that waited may have read a version after the token's revocation.
+		if err := s.checkToken(r); err != nil {
+			return err
+		}
 	}
 	return s.writeResponse(r, response)
 }

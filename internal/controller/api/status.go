@@ -23,7 +23,6 @@ func (s *server) getStatus(r *request) (client.Status, error) {
 	}
 	ctx, cancel := context.WithTimeout(r.Context(), statusTimeout)
 	defer cancel()
-	node := s.Replica.Consensus()
 	replicas := s.listReplicas()
 	var calls sync.WaitGroup
 	for index := range replicas {
@@ -31,7 +30,7 @@ func (s *server) getStatus(r *request) (client.Status, error) {
 			calls.Go(func() { s.fetchReport(ctx, replica.Name).copyTo(replica) })
 		}
 	}
-	hasQuorum := node.WaitCurrent(ctx) == nil
+	hasQuorum := s.Replica.CheckReady(ctx) == nil
 	status := s.getLocalStatus()
 	status.Quorum, status.Replicas = hasQuorum, replicas
 	s.Replica.ReadLocal(func(state *intent.State) {
@@ -93,7 +92,7 @@ func countHosts(status *client.Status, hosts []client.HostStatus) {
 func (s *server) listPendingChanges(r *request) (client.PendingChangeList, error) {
 	ctx, cancel := context.WithTimeout(r.Context(), pendingListTimeout)
 	defer cancel()
-	isLocal := s.Replica.Consensus().WaitCurrent(ctx) != nil
+	isLocal := s.Replica.CheckReady(ctx) != nil
 	return client.PendingChangeList{Items: s.Replica.ListPendingChanges(), Local: isLocal}, nil
 }
 

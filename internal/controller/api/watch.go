@@ -112,6 +112,6 @@ func (w *watch) waitForNextPoll() bool {
 	case <-w.request.Context().Done():
 		return false
 	case <-time.After(watchPollInterval * time.Duration(slowdown)):
-		return time.Since(w.server.Replica.Consensus().GetConfirmedTime()) < watchStalenessLimit
+		return time.Since(w.server.Replica.Consensus().GetConfirmedTime()) < watchStalenessLimit && w.server.Replica.CheckAgreement() == nil
 	}
 }

@@ -22,13 +22,41 @@ func (a Actor) isTenant() bool { return a.Role == client.RoleTenant }
 // Authenticate returns the actor of the token with the given secret.
 func (s *State) Authenticate(secret string, now time.Time) (Actor, error) {
 	token := s.tokensByHash[client.HashTokenSecret(secret)]
-	if token == nil {
-		return Actor{}, newUnknownTokenError()
-	}
-	if !token.ExpiresAt.IsZero() && !now.Before(token.ExpiresAt) {
-		return Actor{}, newError(CodeUnauthenticated, "", "token %q expired at %s", token.Name, token.ExpiresAt.Format(time.RFC3339))
+	if err := checkTokenValid(token, now); err != nil {
+		return Actor{}, err
 	}
 	return s.getTokenActor(token), nil
+}
+
+// CheckToken returns an error if the token of actor is revoked or expired, even if a later token has the same secret.
+func (s *State) CheckToken(actor Actor, now time.Time) error {
+	return checkTokenValid(getValue(&s.tokens, actor.TokenID), now)
+}
+
+func checkTokenValid(token *Token, now time.Time) error {
+	if token == nil {
+		return newUnknownTokenError()
+	}
+	if !token.ExpiresAt.IsZero() && !now.Before(token.ExpiresAt) {
+		return newError(CodeUnauthenticated, "", "token %q expired at %s", token.Name, token.ExpiresAt.Format(time.RFC3339))
+	}
+	return nil
+}
+
+// GetEnrolledHost returns the host that actor has enrolled under name in version. It authorizes the enrollment again: version may
+// be the stored result of another request, because a sender can make the 64-bit hashes of two of its bodies equal.
+func (s *State) GetEnrolledHost(actor Actor, name string, version uint64) (*Host, error) {
+	host, token := s.FindHost(name), getValue(&s.tokens, actor.TokenID)
+	switch {
+	case token == nil:
+		return nil, newUnknownTokenError()
+	case host == nil || host.CreatedVersion > version:
+		return nil, newError(CodeStateConflict, "", "host %q was decommissioned after it enrolled in version %d", name, version)
+	case token.Role == client.RoleAdministrator, token.HostName == name, token.HostName == "" && host.CreatedVersion == version:
+		return host, nil
+	default:
+		return nil, newKeyReusedError()
+	}
 }
 
 // resolveActor authenticates the actor of a command again: its token may have been revoked since the proposal.

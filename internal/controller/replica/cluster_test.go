@@ -29,6 +29,8 @@ type cluster struct {
 	stops       []func()
 	// divergedIndexes receives each replica that stops with consensus.ErrDiverged. The test must consume them all.
 	divergedIndexes chan int
+	// beforeRun, if set, receives each replica that startReplica opens.
+	beforeRun func(*Replica, Config)
 }
 
 type serviceFunc func(context.Context) error
@@ -85,6 +87,9 @@ func (c *cluster) startReplica(index int) {
 		Logger: testutil.NewLogger(c.t),
 	})
 	require.NoError(c.t, err)
+	if c.beforeRun != nil {
+		c.beforeRun(opened, opened.config)
+	}
 	c.replicas[index], c.stops[index] = opened, transporttest.Run(c.t, serviceFunc(func(ctx context.Context) error {
 		err := opened.Run(ctx)
 		if errors.Is(err, consensus.ErrDiverged) {

@@ -171,6 +171,9 @@ func (w *enforcementWait) finishPendingVersions(ctx context.Context) {
 }
 
 func (w *enforcementWait) finishVersion(version *awaitedVersion) {
+	if err := w.replica.CheckAgreement(); err != nil {
+		version.VersionResult = VersionResult{Version: version.Version, Err: err}
+	}
 	w.unreported = append(w.unreported, version.VersionResult)
 	*version = awaitedVersion{isFinished: true}
 	w.finishedCount++

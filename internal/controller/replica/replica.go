@@ -149,6 +149,9 @@ func (r *Replica) CheckReady(ctx context.Context) error {
 	return cmp.Or(r.node.WaitCurrent(ctx), r.agreement.checkAgreement())
 }
 
+// CheckAgreement returns a consensus.ErrRefused while the replicas' states differ and no majority confirms this one's.
+func (r *Replica) CheckAgreement() error { return r.agreement.checkAgreement() }
+
 // Read calls read with a state that includes every change committed before the call. Commits wait
 // until read returns.
 func (r *Replica) Read(ctx context.Context, read func(*intent.State) error) (err error) {
@@ -202,7 +205,7 @@ func (r *Replica) Commit(ctx context.Context, command intent.Command) (version u
 
 // DryRunAtVersion validates command against the latest version. It returns the hosts that command would affect, and that version.
 func (r *Replica) DryRunAtVersion(ctx context.Context, command intent.Command) (affectedHosts []string, version uint64, err error) {
-	if err := r.node.WaitCurrent(ctx); err != nil {
+	if err := r.CheckReady(ctx); err != nil {
 		return nil, 0, err
 	}
 	fork, affectedHosts, err := r.dryRunOnFork(&command)

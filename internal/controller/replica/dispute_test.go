@@ -1,0 +1,61 @@
+package replica_test
+
+import (
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"norvale.example/fabric/internal/controller/api"
+	"norvale.example/fabric/internal/controller/replica"
+	"norvale.example/fabric/internal/testutil"
+)
+
+func TestDisputedReplicaRefusesReads(t *testing.T) {
+	t.Parallel()
+	var server *httptest.Server
+	causeDispute := replica.StartReplicaPair(t, "secret", func(opened *replica.Replica, config replica.Config) {
+		server = httptest.NewServer(api.NewHandler(api.Config{
+			Replica: opened, Authority: config.Authority, Registerer: prometheus.NewRegistry(), Logger: config.Logger,
+			Monitoring: http.NotFoundHandler(), Console: http.NotFoundHandler(),
+		}))
+		t.Cleanup(server.Close)
+	})
+	sendRequest := func(method, target, body string) *http.Response {
+		request, err := http.NewRequestWithContext(t.Context(), method, server.URL+target, strings.NewReader(body))
+		require.NoError(t, err)
+		request.Header.Set("Authorization", "Bearer secret")
+		response, err := (&http.Client{Timeout: testutil.Timeout}).Do(request)
+		require.NoError(t, err)
+		t.Cleanup(func() { response.Body.Close() })
+		return response
+	}
+	var watch *http.Response
+	testutil.WaitUntil(t, "a watch starts", func() bool {
+		watch = sendRequest(http.MethodGet, "/v1/watch", "")
+		return watch.StatusCode == http.StatusOK
+	})
+
+	causeDispute()
+	for _, target := range []string{"/v1/tenants/blue/rules", "/v1/snapshot", "/v1/tenants/blue/enforcement", "/v1/versions/1/enforcement"} {
+		assert.Equal(t, http.StatusServiceUnavailable, sendRequest(http.MethodGet, target, "").StatusCode, target)
+	}
+	for target, body := range map[string]string{
+		"/v1/transactions?dry_run=true": `{"operations":[{"type":"tenant_check","tenant":"blue"}]}`,
+		"/v1/enforcement":               `{"versions":[1]}`,
+	} {
+		assert.Equal(t, http.StatusServiceUnavailable, sendRequest(http.MethodPost, target, body).StatusCode, target)
+	}
+	for target, expected := range map[string]string{"/v1/pending": `"local":true`, "/v1/status": `"quorum":false`} {
+		body, err := io.ReadAll(sendRequest(http.MethodGet, target, "").Body)
+		require.NoError(t, err)
+		assert.Contains(t, string(body), expected)
+	}
+	_, err := io.Copy(io.Discard, watch.Body)
+	require.NoError(t, err, "the watch ends")
+}
