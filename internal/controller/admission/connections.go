@@ -7,7 +7,7 @@ import (
 	"sync"
 )
 
-// The owner of a connection is a tenant's id or one of these.
+// The owner of a connection is a tenant's id, the id of a read-only or join token, or one of these.
 const (
 	OwnerOperators uint64 = 0
 	OwnerAnonymous uint64 = math.MaxUint64

@@ -116,10 +116,6 @@ func (s *server) authenticateUnknownToken(ctx context.Context, secret string) (i
 		return intent.Actor{}, newMemoryProblem()
 	}
 	defer s.anonymousMemory.Release(0, requestMemorySize)
-	return s.authenticateWithQuorum(ctx, secret)
-}
-
-func (s *server) authenticateWithQuorum(ctx context.Context, secret string) (intent.Actor, error) {
 	if err := s.waitForQuorum(ctx, quorumTimeout); err != nil {
 		return intent.Actor{}, err
 	}

@@ -168,3 +168,17 @@ func TestBatchWaitReportsTheRevocationOfItsToken(t *testing.T) {
 	require.Contains(t, actual, fmt.Sprintf(`{"version":%d,"enforcement":{"enforced":false,"pending":[]},"wait_error":{`, rule.Version))
 	require.Contains(t, actual, "unauthenticated")
 }
+
+func TestTokenExpiredBeforeTheBodyArrivesIsRefused(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.restartWithThrottle()
+	token := &client.Token{
+		Name: "expiring", Role: client.RoleAdministrator, SecretHash: client.HashTokenSecret("secret"), ExpiresAt: time.Now().Add(time.Second),
+	}
+	f.sendOperations(client.Operation{Type: client.OperationTokenCreate, Token: token})
+	body := hookReader{strings.NewReader(encodeJSON(t, f.buildBody("commit_transaction", "acme"))), func() {
+		testutil.WaitUntil(t, "the token has expired", func() bool { return time.Now().After(token.ExpiresAt) })
+	}}
+	require.Equal(t, http.StatusUnauthorized, f.callHandler(t.Context(), "secret", http.MethodPost, "/v1/transactions", body).Code)
+}

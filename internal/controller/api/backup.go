@@ -49,7 +49,8 @@ func (s *server) serveSnapshot(r *request) error {
 	}
 	// A replica that has a quorum always uses it, so stale cannot bypass a token's revocation there.
 	if !isStale || s.Replica.Consensus().GetStatus().HasQuorum {
-		_, err = s.authenticateWithQuorum(r.Context(), r.getBearerToken())
+		r.consistency = linearizable
+		err = s.confirmToken(r)
 	} else {
 		err = s.prepareStaleSnapshot(r)
 	}
@@ -78,12 +79,7 @@ func (s *server) prepareStaleSnapshot(r *request) error {
 	if err := s.Replica.Consensus().WaitReplayed(ctx); err != nil {
 		return err
 	}
-	// The replay may have deleted the token.
-	actor, err := s.authenticateLocally(r.getBearerToken())
-	if err == nil && actor.TokenID != r.actor.TokenID {
-		return newProblem(intent.CodeUnauthenticated, "token %q was deleted", r.actor.Name)
-	}
-	return err
+	return s.checkToken(r) // The replay may have deleted the token.
 }
 
 // A downloadWriter applies the transfer timeout to each write instead of the whole response.

@@ -15,16 +15,8 @@ import (
 	"norvale.example/fabric/internal/controller/replica"
 )
 
-const (
-	// versionWaitMemorySize covers the requirements of a version that affects 500 hosts.
-	versionWaitMemorySize = 8 << 10
-	// maxAccessChecksPerLock bounds the time for which the applier waits.
-	maxAccessChecksPerLock = 64
-)
-
-func (r *request) reserveWaitMemory(versionCount int) error {
-	return r.reserveMemory(int64(versionCount) * versionWaitMemorySize)
-}
+// maxAccessChecksPerLock bounds the time for which the applier waits.
+const maxAccessChecksPerLock = 64
 
 // checkVersionAccess separates the versions that the actor of r may read from the others.
 func (s *server) checkVersionAccess(r *request, versions []uint64) (readable []uint64, refusals []replica.VersionResult) {
@@ -73,12 +65,12 @@ func (s *server) newEnforcementStreamHandler() handler {
 }
 
 func (s *server) streamEnforcement(r *request) error {
-	wait, err := r.getWait()
-	if err != nil {
-		return err
-	}
 	var body client.VersionList
 	if err := r.receiveBody(&body); err != nil {
+		return err
+	}
+	wait, err := r.getWait()
+	if err != nil {
 		return err
 	}
 	if count := len(body.Versions); count == 0 || count > client.MaxBatchLength {

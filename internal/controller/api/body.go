@@ -75,32 +75,41 @@ func countJSONObjects(body []byte) (count int64) {
 	return count
 }
 
-// readBody reads the body, and reserves memory before it reads more than smallBodySize.
+// readBody reads the body. Beyond smallBodySize it reserves memory, but never more than twice what has arrived.
 func (r *request) readBody(maxSize int64) ([]byte, error) {
 	if r.ContentLength > maxSize {
 		return nil, newProblem(codeTooLarge, "the request body has %d bytes, expected at most %d", r.ContentLength, maxSize)
 	}
-	body := bytes.NewBuffer(make([]byte, 0, min(r.ContentLength, smallBodySize)+bytes.MinRead))
-	_, err := body.ReadFrom(io.LimitReader(r.Body, smallBodySize))
-	if err == nil && body.Len() == smallBodySize {
-		expectedSize := r.ContentLength
-		if expectedSize < 0 {
-			expectedSize = maxSize
+	expectedSize := r.ContentLength
+	if expectedSize < 0 {
+		expectedSize = maxSize
+	}
+	// The buffer has one more byte, so that a full buffer means a longer body.
+	body := make([]byte, 0, min(expectedSize, smallBodySize)+1)
+	for reservedSize := int64(0); ; {
+		readSize, err := r.Body.Read(body[len(body):cap(body)])
+		body = body[:len(body)+readSize]
+		switch size := int64(len(body)); {
+		case size > expectedSize:
+			return nil, newProblem(codeTooLarge, "the request body exceeds the limit of %d bytes", expectedSize)
+		case errors.Is(err, io.EOF):
+			if reservedSize > 0 {
+				r.clearReadDeadline()
+			}
+			return body, nil
+		case err != nil:
+			return nil, newProblem(intent.CodeInvalid, "read request body: %v", err)
+		case len(body) == cap(body):
+			nextSize := min(2*size, expectedSize)
+			if err := r.reserveMemory(nextSize - reservedSize); err != nil {
+				return nil, err
+			}
+			if reservedSize == 0 {
+				r.extendReadDeadline(getTransferDuration(expectedSize))
+			}
+			body, reservedSize = append(make([]byte, 0, nextSize+1), body...), nextSize
 		}
-		if err := r.reserveMemory(expectedSize); err != nil {
-			return nil, err
-		}
-		body.Grow(int(max(r.ContentLength, 0)))
-		r.extendReadDeadline(getTransferDuration(expectedSize))
-		_, err = body.ReadFrom(io.LimitReader(r.Body, maxSize-smallBodySize+1))
 	}
-	if err != nil {
-		return nil, newProblem(intent.CodeInvalid, "read request body: %v", err)
-	}
-	if int64(body.Len()) > maxSize {
-		return nil, newProblem(codeTooLarge, "the request body exceeds the limit of %d bytes", maxSize)
-	}
-	return body.Bytes(), nil
 }
 
 // decodeJSON rejects unknown, duplicate and differently cased field names, invalid UTF-8 and trailing data.

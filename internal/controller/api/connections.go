@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"sync"
 
+	"norvale.example/fabric/client"
 	"norvale.example/fabric/internal/controller/admission"
 )
 
@@ -36,9 +37,13 @@ func LimitConnections(server *http.Server, pool *admission.ConnectionPool) {
 	}
 }
 
-// claimConnection attributes r's connection to its actor.
+// claimConnection attributes r's connection to its actor. All administrator tokens count as one.
 func (r *request) claimConnection() {
 	if connection, isLimited := r.Context().Value(connectionKey{}).(*admission.Connection); isLimited {
-		connection.SetOwner(r.actor.TenantID)
+		owner := r.getOwnerID()
+		if r.actor.Role == client.RoleAdministrator {
+			owner = admission.OwnerOperators
+		}
+		connection.SetOwner(owner)
 	}
 }

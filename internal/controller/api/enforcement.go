@@ -122,7 +122,7 @@ func (s *server) waitForVersions(r *request, query replica.EnforcementQuery, ver
 	})
 	defer monitor.Stop()
 
-	query.Actor = r.actor
+	query.Actor, query.Meter = r.actor, &queryMeter{r, time.Duration(len(versions)) * costPerVersionQuery}
 	s.Replica.WaitForVersions(ctx, query, versions, func(results []replica.VersionResult) {
 		tokenErr, isLocal := s.checkToken(r), s.isAnswerLocal(r)
 		for index := range results {

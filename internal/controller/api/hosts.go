@@ -83,7 +83,9 @@ func (s *server) enrollHost(r *request, body *client.EnrollmentRequest) (enrollm
 	if err != nil {
 		return enrollment, err
 	}
-	host, err := readState(s, func(state *intent.State) (*intent.Host, error) { return state.GetEnrolledHost(r.actor, body.Name, version) })
+	host, err := readState(s, func(state *intent.State) (*intent.Host, error) {
+		return state.GetEnrolledHost(r.actor, body.Name, version)
+	})
 	if err != nil {
 		return enrollment, err
 	}

@@ -45,10 +45,15 @@ const (
 
 // The memory that requests in progress may hold, and estimates of what they hold.
 const (
-	operatorMemorySize = 512 << 20
+	// operatorMemorySize is for administrator tokens. One can reserve all of it but operatorReserveSize.
+	operatorMemorySize  = 512<<20 + operatorReserveSize
+	operatorReserveSize = 32 << 20
+	// unprivilegedMemorySize is for read-only and join tokens, which must not be able to prevent their own revocation.
+	unprivilegedMemorySize = 256<<20 + operatorReserveSize
 	// The garbage collector doubles tenantMemorySize. One tenant can reserve 40% of it.
 	tenantMemorySize     = 128 << 20
 	tenantHeadroomFactor = 1.5
+	tenantReserveSize    = 16 << 20
 	// floodingMemorySize is for the requests of flooding tenants that have a large body.
 	floodingMemorySize = 4 * maxBodySize
 	// anonymousMemorySize is for requests with an unknown token, while a quorum confirms that it is unknown.
@@ -78,7 +83,10 @@ func getTransferDuration(size int64) time.Duration {
 // admitRequest applies the limits that all routes share.
 func (s *server) admitRequest(r *request) error {
 	r.claimConnection()
-	r.memoryPool = s.operatorMemory
+	r.memoryPool = s.unprivilegedMemory
+	if r.actor.Role == client.RoleAdministrator {
+		r.memoryPool = s.operatorMemory
+	}
 	if r.isFromTenant() {
 		r.memoryPool, r.transactionRateLimit = s.tenantMemory, s.getTransactionRateLimit(r)
 		limit := s.getRequestRateLimit(r)
@@ -126,7 +134,11 @@ func (s *server) getTransactionRateLimit(r *request) int {
 
 // reserveMemory adds size to the memory that r holds until it ends.
 func (r *request) reserveMemory(size int64) error {
-	if !r.memoryPool.Reserve(r.actor.TenantID, size) {
+	reserve := r.memoryPool.Reserve
+	if r.memorySize+size <= requestMemorySize {
+		reserve = r.memoryPool.ReserveRequest
+	}
+	if !reserve(r.getOwnerID(), size) {
 		return newMemoryProblem()
 	}
 	r.memorySize += size
@@ -136,7 +148,7 @@ func (r *request) reserveMemory(size int64) error {
 // reduceMemory releases the memory that r holds beyond size.
 func (r *request) reduceMemory(size int64) {
 	if r.memorySize > size {
-		r.memoryPool.Release(r.actor.TenantID, r.memorySize-size)
+		r.memoryPool.Release(r.getOwnerID(), r.memorySize-size)
 		r.memorySize = size
 	}
 }

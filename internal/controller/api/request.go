@@ -34,6 +34,8 @@ type request struct {
 	class      admission.Class
 	memoryPool *admission.MemoryPool
 	memorySize int64
+	// awaitedVersionCount is the argument of reserveWaitMemory.
+	awaitedVersionCount int64
 	// pathTenant is the existing tenant whose resources the handler lists, traces or prepares changes of.
 	pathTenant string
 	// resourceCount is an upper bound on the tenant's resources in the response.
@@ -46,6 +48,9 @@ type request struct {
 func (r *request) isFromTenant() bool {
 	return r.actor.Role == client.RoleTenant
 }
+
+// getOwnerID returns the id of r's tenant, or of its token if it has none. Both come from one counter.
+func (r *request) getOwnerID() uint64 { return cmp.Or(r.actor.TenantID, r.actor.TokenID) }
 
 // isFromLocalMachine reports whether the connection's remote IP is a loopback address or equals its local IP.
 func (r *request) isFromLocalMachine() bool {
@@ -107,7 +112,8 @@ func (r *request) getLimit(maxLimit int) (int, error) {
 	return limit, nil
 }
 
-// getWait returns the wait parameter, and extends the response's deadline if the wait needs that.
+// getWait returns the wait parameter, and extends the response's deadline if the wait needs that. It must follow the
+// reading of the body, which sets that deadline too.
 func (r *request) getWait() (time.Duration, error) {
 	if !r.query.Has(waitParameter.name) {
 		return 0, nil
@@ -118,7 +124,7 @@ func (r *request) getWait() (time.Duration, error) {
 		return 0, newFieldProblem(waitParameter.name, "invalid value %.100q, expected a duration such as 500ms or 2s, at most %s", text,
 			maxWait)
 	}
-	if wait > TransferTimeout/2 {
+	if time.Since(r.startTime)+wait > TransferTimeout/2 {
 		r.extendWriteDeadline(wait)
 	}
 	return wait, nil
@@ -135,6 +141,11 @@ func (r *request) extendReadDeadline(delay time.Duration) {
 	// This fails only on a closed connection, which the next read reports.
 	_ = http.NewResponseController(r.writer).SetReadDeadline(time.Now().Add(delay + TransferTimeout))
 	r.extendWriteDeadline(delay + TransferTimeout)
+}
+
+// clearReadDeadline follows the end of the body. net/http then reads to detect a disconnection, and a timeout would cancel the request.
+func (r *request) clearReadDeadline() {
+	_ = http.NewResponseController(r.writer).SetReadDeadline(time.Time{}) // This fails only on a closed connection.
 }
 
 // getVersion returns a version parameter, which defaults to 0.

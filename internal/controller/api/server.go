@@ -48,15 +48,16 @@ type Config struct {
 
 type server struct {
 	Config
-	throttle        *admission.Throttle
-	scheduler       *admission.Scheduler
-	writeLimiter    admission.RateLimiter
-	requestLimiter  admission.RateLimiter
-	refusalLimiter  admission.RateLimiter
-	floodingMemory  *admission.MemoryPool
-	operatorMemory  *admission.MemoryPool
-	tenantMemory    *admission.MemoryPool
-	anonymousMemory *admission.MemoryPool
+	throttle           *admission.Throttle
+	scheduler          *admission.Scheduler
+	writeLimiter       admission.RateLimiter
+	requestLimiter     admission.RateLimiter
+	refusalLimiter     admission.RateLimiter
+	floodingMemory     *admission.MemoryPool
+	operatorMemory     *admission.MemoryPool
+	unprivilegedMemory *admission.MemoryPool
+	tenantMemory       *admission.MemoryPool
+	anonymousMemory    *admission.MemoryPool
 	// waitUntilApplied returns nil once the replica has applied every committed entry.
 	waitUntilApplied func(context.Context) error
 }
@@ -64,13 +65,14 @@ type server struct {
 // NewHandler returns the handler of all routes.
 func NewHandler(config Config) http.Handler {
 	s := &server{
-		Config:          config,
-		throttle:        config.Replica.Throttle(),
-		scheduler:       admission.NewScheduler(schedulerConfig),
-		operatorMemory:  admission.NewMemoryPool(operatorMemorySize, 0),
-		floodingMemory:  admission.NewMemoryPool(floodingMemorySize, 1),
-		anonymousMemory: admission.NewMemoryPool(anonymousMemorySize, 0),
-		tenantMemory:    admission.NewMemoryPool(tenantMemorySize, tenantHeadroomFactor),
+		Config:             config,
+		throttle:           config.Replica.Throttle(),
+		scheduler:          admission.NewScheduler(schedulerConfig),
+		operatorMemory:     admission.NewMemoryPoolWithReserve(operatorMemorySize, 0, operatorReserveSize),
+		unprivilegedMemory: admission.NewMemoryPoolWithReserve(unprivilegedMemorySize, 0, operatorReserveSize),
+		floodingMemory:     admission.NewMemoryPool(floodingMemorySize, 1),
+		anonymousMemory:    admission.NewMemoryPool(anonymousMemorySize, 0),
+		tenantMemory:       admission.NewMemoryPoolWithReserve(tenantMemorySize, tenantHeadroomFactor, tenantReserveSize),
 
 		waitUntilApplied: config.Replica.Consensus().WaitCurrent,
 	}

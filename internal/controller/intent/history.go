@@ -4,8 +4,6 @@ import (
 	"iter"
 	"slices"
 	"sort"
-
-	"norvale.example/fabric/internal/controller/intent/storedpb"
 )
 
 // The retention in bytes. A transaction of one operation takes about 100, and its values about 150.
@@ -128,18 +126,6 @@ func (h *history) findRecord(version, tenantID uint64) (record historyRecord, ex
 		return record, record.version == version
 	}
 	return historyRecord{}, false
-}
-
-// findScopes returns a version's entry without its summaries, or nil. If tenantID is not 0, the parts of other tenants may be missing.
-func (h *history) findScopes(version, tenantID uint64) *storedpb.HistoryEntry {
-	record, exists := h.findRecord(version, tenantID)
-	if !exists {
-		return nil
-	}
-	if record.format == historyFormat2 {
-		record.data = appendScopeFields(make([]byte, 0, 64), record.data, tenantID)
-	}
-	return h.decodeRecord(record)
 }
 
 // iterateRecords yields the retained records in the range and direction of query. If tenantID is not 0, it omits the

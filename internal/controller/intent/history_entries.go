@@ -27,8 +27,9 @@ type historyEntry struct {
 	networkIDs     []uint64 // The affected networks.
 
 	// Format 1 does not store the following.
-	scopes           []tenantScope
-	departureVersion uint64
+	scopes                  []tenantScope
+	departureVersion        uint64
+	hasPeeringRequestScopes bool
 }
 
 type tenantScope struct {
@@ -41,7 +42,7 @@ func (e *historyEntry) toMessage(builder *entryBuilder) *storedpb.HistoryEntry {
 	message := &builder.entry
 	message.UnixMilliseconds, message.DepartureVersion = e.time.UnixMilli(), e.departureVersion
 	message.ActorName, message.ActorRole, message.ActorTenantId = e.actor.Name, e.actor.Role, e.actor.TenantID
-	message.OperationCount = uint32(e.operationCount)
+	message.OperationCount, message.HasPeeringRequestScopes = uint32(e.operationCount), e.hasPeeringRequestScopes
 	for _, scope := range e.scopes {
 		builder.getPart(scope.tenantID).Scope = scope.scope
 	}

@@ -193,6 +193,10 @@ func (t *transaction) deletePeering(operation *client.Operation) *Error {
 			t.writePeering(operation.Type, peering, nil)
 		}
 	}
+	// The other side may have replaced an active peering with a request, and a switch may still have that peering.
+	if t.HasLevel(Level3) {
+		t.markNetworkAffected(sides.a.ID)
+	}
 	return nil
 }
 

@@ -19,43 +19,88 @@ func (s *State) ListRequirements(version uint64) ([]Requirement, error) {
 // ListVersionRequirements is ListRequirements for the part of version that concerns viewer. For a tenant token that is
 // its own networks, so that its answer does not depend on the hosts of others. It does not authorize the read.
 func (s *State) ListVersionRequirements(viewer Actor, version uint64) ([]Requirement, error) {
+	requirements, _, err := s.MeasureVersionRequirements(viewer, version)
+	return requirements, err
+}
+
+// A requirementReader counts the work of one read, which must not write to the State.
+type requirementReader struct {
+	*State
+	readWork Work
+}
+
+// MeasureVersionRequirements is ListVersionRequirements that also returns its work.
+func (s *State) MeasureVersionRequirements(viewer Actor, version uint64) (requirements []Requirement, work Work, err error) {
 	if err := s.checkVersionExists(version); err != nil {
-		return nil, err
+		return nil, 0, err
 	}
+	var tenantID uint64
 	if viewer.isTenant() && s.tenantsByID[viewer.TenantID] != nil {
-		entry := s.history.findScopes(version, viewer.TenantID)
-		scope := findPart(entry, viewer.TenantID).GetScope()
-		if scope == nil && version <= s.getLastLevel1Version() {
-			scope = entry.GetWholeScope()
-		}
-		if scope == nil {
-			scope = &storedpb.Scope{}
-			s.addEarlierVersions(scope, viewer.TenantID, version)
-		}
-		return s.listScopeRequirements(scope, version, 0), nil
+		tenantID = viewer.TenantID
 	}
-	entry := s.history.findScopes(version, 0)
-	if scope := getWholeScope(entry); scope != nil {
-		return s.listScopeRequirements(scope, version, entry.DepartureVersion), nil
+	reader := requirementReader{State: s}
+	if scope, departureVersion := reader.findScope(version, tenantID); scope != nil {
+		requirements = reader.listScopeRequirements(scope, version, departureVersion)
+		return requirements, reader.readWork, nil
 	}
-	var requirements []Requirement
 	for host := range s.Hosts() {
 		if host.CreatedVersion <= version {
 			requirements = append(requirements, Requirement{host.ID, version})
 		}
 	}
-	return requirements, nil
+	return requirements, reader.readWork + workPerArrayElement*Work(s.hosts.Len()), nil
+}
+
+// findScope returns the scope of version for one tenant. With tenantID 0 it returns the whole scope, or nil if that is unknown.
+func (r *requirementReader) findScope(version, tenantID uint64) (scope *storedpb.Scope, departureVersion uint64) {
+	var entry *storedpb.HistoryEntry
+	record, exists := r.history.findRecord(version, tenantID)
+	if exists {
+		entry = r.decodeScopes(record, tenantID)
+	}
+	if tenantID == 0 {
+		scope, departureVersion = getWholeScope(entry), entry.GetDepartureVersion()
+	} else if scope = findPart(entry, tenantID).GetScope(); scope == nil && version <= r.getLastLevel1Version() {
+		scope = entry.GetWholeScope()
+	}
+	switch {
+	case scope == nil && tenantID != 0:
+		scope = &storedpb.Scope{}
+		r.addEarlierVersions(scope, tenantID, version)
+	case scope == nil || entry.HasPeeringRequestScopes:
+	case tenantID == 0 && entry.IsPartial && version <= r.history.archive.expiredVersion:
+		scope = nil // An expired fragment may have had a peering_delete.
+	default:
+		r.addPeeringDeletions(scope, record, tenantID)
+	}
+	return scope, departureVersion
+}
+
+// decodeScopes returns an entry without its summaries. If tenantID is not 0, the parts of other tenants may be missing.
+func (r *requirementReader) decodeScopes(record historyRecord, tenantID uint64) *storedpb.HistoryEntry {
+	if record.format == historyFormat2 {
+		record.data = appendScopeFields(make([]byte, 0, 64), record.data, tenantID)
+	}
+	r.readWork += workPerDecodedRecord + workPerHistoryByte*Work(len(record.data))
+	return r.history.decodeRecord(record)
 }
 
 // ListTenantRequirements returns, in host id order, what must be applied for all of a tenant's changes so far to be enforced.
 func (s *State) ListTenantRequirements(actor Actor, tenantName string) ([]Requirement, error) {
+	requirements, _, err := s.MeasureTenantRequirements(actor, tenantName, s.Version())
+	return requirements, err
+}
+
+// MeasureTenantRequirements is ListTenantRequirements for the changes up to lastVersion. It also returns its work.
+func (s *State) MeasureTenantRequirements(actor Actor, tenantName string, lastVersion uint64) ([]Requirement, Work, error) {
 	tenant, err := s.resolveTenant(actor, tenantName)
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
-	scope := &storedpb.Scope{}
-	s.addEarlierVersions(scope, tenant.ID, tenant.Version)
-	return s.listScopeRequirements(scope, s.Version(), 0), nil
+	reader, scope := requirementReader{State: s}, &storedpb.Scope{}
+	s.addEarlierVersions(scope, tenant.ID, min(tenant.Version, lastVersion))
+	requirements := reader.listScopeRequirements(scope, min(s.Version(), lastVersion), 0)
+	return requirements, reader.readWork, nil
 }
 
 // getWholeScope returns the union of the scopes of a version, or nil if entry is nil or does not determine it.
@@ -71,16 +116,18 @@ func getWholeScope(entry *storedpb.HistoryEntry) *storedpb.Scope {
 	return scope
 }
 
-// listScopeRequirements reorders scope.NetworkIds.
-func (s *State) listScopeRequirements(scope *storedpb.Scope, version, departureVersion uint64) []Requirement {
-	set := requirementSet{requirements: s.listEarlierHolders(departureVersion)}
-	s.addSpanRequirements(&set, restoreNetworkID, version)
+// listScopeRequirements modifies scope.
+func (r *requirementReader) listScopeRequirements(scope *storedpb.Scope, version, departureVersion uint64) []Requirement {
+	set := requirementSet{requirements: r.listEarlierHolders(departureVersion)}
+	r.addSpanRequirements(&set, restoreNetworkID, version)
 	for _, networkID := range sortUnique(scope.NetworkIds) {
-		s.addSpanRequirements(&set, networkID, version)
+		r.addSpanRequirements(&set, networkID, version)
 	}
+	r.narrowEarlierVersions(scope.EarlierVersions)
 	for _, earlier := range scope.EarlierVersions {
-		s.addSpanRequirements(&set, earlier.NetworkId, earlier.Version)
+		r.addSpanRequirements(&set, earlier.NetworkId, earlier.Version)
 	}
+	r.readWork += workPerStep * Work(len(scope.NetworkIds)+len(scope.EarlierVersions))
 	return mergeRequirements(set.requirements)
 }
 
@@ -105,11 +152,12 @@ func (r *requirementSet) addRequirement(hostID, version uint64) {
 }
 
 // addSpanRequirements adds the hosts that may hold the network's segment in a state before version.
-func (s *State) addSpanRequirements(set *requirementSet, networkID, version uint64) {
-	span := s.spans.byNetwork[networkID]
+func (r *requirementReader) addSpanRequirements(set *requirementSet, networkID, version uint64) {
+	span := r.spans.byNetwork[networkID]
 	if span == nil {
 		return
 	}
+	r.readWork += workPerArrayElement * Work(len(span.members)+len(span.closed))
 	if len(set.requirements) > 2*set.sortedCount {
 		set.requirements = mergeRequirements(set.requirements)
 		set.sortedCount = len(set.requirements)
@@ -121,7 +169,7 @@ func (s *State) addSpanRequirements(set *requirementSet, networkID, version uint
 		}
 	}
 	for _, interval := range span.closed {
-		if interval.JoinedAt <= version && s.hostsByID[interval.HostID] != nil {
+		if interval.JoinedAt <= version && r.hostsByID[interval.HostID] != nil {
 			set.addRequirement(interval.HostID, min(version, interval.LeftAt))
 		}
 	}

@@ -320,7 +320,7 @@ func (t *transaction) commitHistory(affectedNetworkIDs []uint64) {
 	entry := historyEntry{
 		version: t.version, time: t.command.Time, actor: t.actor, operationCount: len(t.command.Operations),
 		summaries: t.summaries, networkIDs: affectedNetworkIDs, departureVersion: t.departureVersion,
-		scopes: t.commitLastChanges(t.writtenTenantIDs, affectedNetworkIDs),
+		scopes: t.commitLastChanges(t.writtenTenantIDs, affectedNetworkIDs), hasPeeringRequestScopes: t.HasLevel(Level3),
 	}
 	if t.HasLevel(Level2) {
 		t.valueHistory.appendEncoding(t.version, func(data []byte) []byte { return append(data, t.encodedValues...) })

@@ -20,6 +20,14 @@ const (
 	workPerArrayElement Work = 3    // One element of a scan that follows no pointer.
 )
 
+// The weights of reads of the history.
+const (
+	workPerSkippedRecord Work = 20
+	workPerDecodedRecord Work = 500
+	workPerHistoryByte   Work = 7
+	searchedBytesPerWork      = 4
+)
+
 // GetWork returns the total work of Apply and DryRun on this State, whether they accepted or rejected. The difference
 // across one call is the work of that call. The total is not part of a snapshot.
 func (s *State) GetWork() Work { return s.work }

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -27,21 +28,32 @@ type EnforcementQuery struct {
 	Host string
 	// Wait is the longest time to wait for the version to be enforced.
 	Wait time.Duration
+	// Meter, if set, accounts for the query's cost.
+	Meter QueryMeter
 }
 
-func listRequirements(state *intent.State, query EnforcementQuery) (requirements []intent.Requirement, err error) {
+// A QueryMeter is called without a lock, so it may delay its query.
+type QueryMeter interface {
+	// ChargeWork follows each read of the state.
+	ChargeWork(ctx context.Context, cost time.Duration)
+	// SetRequirementCount reports what the query holds in memory while it waits.
+	SetRequirementCount(count int)
+}
+
+func listRequirements(state *intent.State, query EnforcementQuery) (requirements []intent.Requirement, work intent.Work, err error) {
 	actor := cmp.Or(query.Actor, intent.SystemActor)
 	if query.Tenant == "" {
-		requirements, err = state.ListVersionRequirements(actor, query.Version)
+		requirements, work, err = state.MeasureVersionRequirements(actor, query.Version)
 	} else {
-		requirements, err = state.ListTenantRequirements(actor, query.Tenant)
-		for i := range requirements {
-			requirements[i].Version = min(requirements[i].Version, cmp.Or(query.Version, state.Version()))
-		}
+		requirements, work, err = state.MeasureTenantRequirements(actor, query.Tenant, cmp.Or(query.Version, state.Version()))
 	}
-	if err != nil || query.Host == "" {
-		return requirements, err
+	if err == nil && query.Host != "" {
+		requirements, err = selectHostRequirements(state, query, requirements)
 	}
+	return requirements, work, err
+}
+
+func selectHostRequirements(state *intent.State, query EnforcementQuery, requirements []intent.Requirement) ([]intent.Requirement, error) {
 	host, err := findHost(state, query.Host)
 	if err == nil {
 		return slices.DeleteFunc(requirements, func(requirement intent.Requirement) bool { return requirement.HostID != host.ID }), nil

@@ -4,15 +4,17 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"time"
 
 	"norvale.example/fabric/client"
 	"norvale.example/fabric/internal/controller/intent"
 )
 
-// One acquisition of Replica.mutex resolves versions until either limit is reached, because the applier waits meanwhile.
+// One acquisition of Replica.mutex resolves versions until any limit is reached, because the applier waits meanwhile.
 const (
 	maxVersionsPerLock     = 64
 	maxRequirementsPerLock = 4096
+	maxWorkPerLock         = intent.Work(500 * time.Microsecond)
 )
 
 // A VersionResult has either the enforcement of one version or an error.
@@ -65,13 +67,13 @@ func (r *Replica) WaitForVersions(ctx context.Context, query EnforcementQuery, v
 func (w *enforcementWait) resolveRequirements(ctx context.Context) {
 	r, query := w.replica, w.query
 	mayUseLocalState := query.Tenant == "" || query.Version != 0 && query.Version <= r.Version()
-	if mayUseLocalState && w.resolveLocally() {
+	if mayUseLocalState && w.resolveLocally(ctx) {
 		return
 	}
 	// The local state may be too old to have the version, the tenant or the host.
 	quorumErr := r.node.WaitCurrent(ctx)
 	if quorumErr == nil {
-		w.resolveLocally()
+		w.resolveLocally(ctx)
 	}
 	for index := range w.versions {
 		version := &w.versions[index]
@@ -85,34 +87,51 @@ func (w *enforcementWait) resolveRequirements(ctx context.Context) {
 	}
 }
 
-func (w *enforcementWait) resolveLocally() (areAllResolved bool) {
+func (w *enforcementWait) resolveLocally(ctx context.Context) (areAllResolved bool) {
 	for remaining := w.versions; len(remaining) > 0; {
-		w.replica.ReadLocal(func(state *intent.State) { remaining = w.resolvePrefix(state, remaining) })
+		var work intent.Work
+		w.replica.ReadLocal(func(state *intent.State) { remaining, work = w.resolvePrefix(state, remaining) })
+		if w.query.Meter != nil {
+			w.query.Meter.ChargeWork(ctx, time.Duration(work))
+		}
+		if ctx.Err() != nil { // The meter no longer delays the query.
+			for index := range remaining {
+				remaining[index].isResolved, remaining[index].Err = false, ctx.Err()
+			}
+			break
+		}
 	}
 	return !slices.ContainsFunc(w.versions, func(version awaitedVersion) bool { return !version.isResolved })
 }
 
-func (w *enforcementWait) resolvePrefix(state *intent.State, versions []awaitedVersion) (remaining []awaitedVersion) {
+func (w *enforcementWait) resolvePrefix(state *intent.State, versions []awaitedVersion) (remaining []awaitedVersion, totalWork intent.Work) {
 	query, requirementCount := w.query, 0
 	for index := range versions {
-		if index == maxVersionsPerLock || requirementCount >= maxRequirementsPerLock {
-			return versions[index:]
+		if index == maxVersionsPerLock || requirementCount >= maxRequirementsPerLock || totalWork >= maxWorkPerLock {
+			return versions[index:], totalWork
 		}
 		if version := &versions[index]; !version.isResolved {
 			query.Version = version.Version
-			version.requirements, version.Err = listRequirements(state, query)
+			var work intent.Work
+			version.requirements, work, version.Err = listRequirements(state, query)
+			totalWork += work
 			version.isResolved = version.Err == nil
 			requirementCount += len(version.requirements)
 		}
 	}
-	return nil
+	return nil, totalWork
 }
 
 // waitUntilEnforced returns when every version is finished and reported, or after query.Wait.
 func (w *enforcementWait) waitUntilEnforced(ctx context.Context) {
 	requirementLists := make([][]intent.Requirement, len(w.versions))
+	requirementCount := 0
 	for index := range w.versions {
 		requirementLists[index] = w.versions[index].requirements
+		requirementCount += cap(requirementLists[index])
+	}
+	if w.query.Meter != nil {
+		w.query.Meter.SetRequirementCount(requirementCount)
 	}
 	satisfiedIndexes, stopWaits := w.replica.tracker.StartWaits(requirementLists...)
 	defer stopWaits()

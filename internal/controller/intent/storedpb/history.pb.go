@@ -93,9 +93,11 @@ type HistoryEntry struct {
 	// If set, the scopes of the parts may be incomplete: the entry is a fragment, or is from feature level 1.
 	IsPartial bool `protobuf:"varint,9,opt,name=is_partial,json=isPartial,proto3" json:"is_partial,omitempty"`
 	// For a partial entry: the scope of the whole version, if it is known.
-	WholeScope    *Scope `protobuf:"bytes,10,opt,name=whole_scope,json=wholeScope,proto3" json:"whole_scope,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	WholeScope *Scope `protobuf:"bytes,10,opt,name=whole_scope,json=wholeScope,proto3" json:"whole_scope,omitempty"`
+	// Set from feature level 3. Otherwise the scopes lack the network of a peering_delete that deleted only a request.
+	HasPeeringRequestScopes bool `protobuf:"varint,11,opt,name=has_peering_request_scopes,json=hasPeeringRequestScopes,proto3" json:"has_peering_request_scopes,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *HistoryEntry) Reset() {
@@ -196,6 +198,13 @@ func (x *HistoryEntry) GetWholeScope() *Scope {
 		return x.WholeScope
 	}
 	return nil
+}
+
+func (x *HistoryEntry) GetHasPeeringRequestScopes() bool {
+	if x != nil {
+		return x.HasPeeringRequestScopes
+	}
+	return false
 }
 
 // A HistoryPart is what a version means for one tenant or, with tenant_id 0, for the provider.
@@ -554,7 +563,7 @@ var File_internal_controller_intent_storedpb_history_proto protoreflect.FileDesc
 
 const file_internal_controller_intent_storedpb_history_proto_rawDesc = "" +
 	"\n" +
-	"1internal/controller/intent/storedpb/history.proto\x12\rfabric.stored\"\x9e\x03\n" +
+	"1internal/controller/intent/storedpb/history.proto\x12\rfabric.stored\"\xdb\x03\n" +
 	"\fHistoryEntry\x12\x1d\n" +
 	"\n" +
 	"tenant_ids\x18\x01 \x03(\x04R\ttenantIds\x120\n" +
@@ -571,7 +580,8 @@ const file_internal_controller_intent_storedpb_history_proto_rawDesc = "" +
 	"is_partial\x18\t \x01(\bR\tisPartial\x125\n" +
 	"\vwhole_scope\x18\n" +
 	" \x01(\v2\x14.fabric.stored.ScopeR\n" +
-	"wholeScope\"\xed\x02\n" +
+	"wholeScope\x12;\n" +
+	"\x1ahas_peering_request_scopes\x18\v \x01(\bR\x17hasPeeringRequestScopes\"\xed\x02\n" +
 	"\vHistoryPart\x12\x1b\n" +
 	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\x12\x1f\n" +
 	"\vtenant_name\x18\x02 \x01(\tR\n" +

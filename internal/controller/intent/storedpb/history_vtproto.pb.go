@@ -48,6 +48,16 @@ func (m *HistoryEntry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasPeeringRequestScopes {
+		i--
+		if m.HasPeeringRequestScopes {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x58
+	}
 	if m.WholeScope != nil {
 		size, err := m.WholeScope.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -508,6 +518,9 @@ func (m *HistoryEntry) SizeVT() (n int) {
 	if m.WholeScope != nil {
 		l = m.WholeScope.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.HasPeeringRequestScopes {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -977,6 +990,26 @@ func (m *HistoryEntry) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasPeeringRequestScopes", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasPeeringRequestScopes = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,0 +1,46 @@
+package api
+
+import (
+	"context"
+	"time"
+)
+
+const (
+	// versionWaitMemorySize covers the requirements of a version that affects 500 hosts. It is reserved until they are known.
+	versionWaitMemorySize = 8 << 10
+	// These cover the wait for a version whose requirements are known.
+	awaitedVersionSize, requirementSize = 512, 64
+	// minPacedQueryCost is the least unforeseen cost of reading requirements that passes through the throttle.
+	minPacedQueryCost = 100 * time.Microsecond
+)
+
+func (r *request) reserveWaitMemory(versionCount int) error {
+	r.awaitedVersionCount = int64(versionCount)
+	return r.reserveMemory(r.awaitedVersionCount * versionWaitMemorySize)
+}
+
+// A queryMeter implements replica.QueryMeter.
+type queryMeter struct {
+	*request
+	// prepaidCost is the cost that the charges of ordinary queries and transactions include.
+	prepaidCost time.Duration
+}
+
+// ChargeWork delays the query instead of refusing it, because a part of its response may have been sent.
+func (m *queryMeter) ChargeWork(ctx context.Context, cost time.Duration) {
+	cost, m.prepaidCost = cost-m.prepaidCost, max(m.prepaidCost-cost, 0)
+	m.workCost += max(cost, 0)
+	if cost < minPacedQueryCost {
+		return
+	}
+	for m.server.acquireWork(m.request, cost) != nil && ctx.Err() == nil {
+		_ = m.waitAfterRefusal() // ctx ends with the request.
+	}
+	m.server.finishWork(m.request, 0)
+}
+
+// SetRequirementCount releases the part of reserveWaitMemory's reservation that the wait does not need.
+func (m *queryMeter) SetRequirementCount(count int) {
+	unusedSize := m.awaitedVersionCount*(versionWaitMemorySize-awaitedVersionSize) - int64(count)*requirementSize
+	m.reduceMemory(m.memorySize - unusedSize)
+}

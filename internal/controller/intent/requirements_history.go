@@ -1,0 +1,134 @@
+package intent
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+	"strings"
+
+	"norvale.example/fabric/client"
+	"norvale.example/fabric/internal/controller/intent/storedpb"
+)
+
+// A stored scope cannot change, because it is a result of Apply. So reads correct it from the history.
+
+// maxNarrowingWork bounds the scans of the history for one scope.
+const maxNarrowingWork Work = 4_000_000
+
+// A narrowingGroup holds the earlier versions of a scope that have one tenant and one version, by network id.
+type narrowingGroup struct {
+	tenantID, version uint64
+	earlierVersions   map[uint64]*storedpb.NetworkVersion
+}
+
+// narrowEarlierVersions lowers each version to its network's last change at or below it. addEarlierVersions knows only the latest
+// change, so for a network that changed later it gives a version that may not have affected that network.
+func (r *requirementReader) narrowEarlierVersions(earlierVersions []*storedpb.NetworkVersion) {
+	var groups []*narrowingGroup
+	var groupsByKey map[[2]uint64]*narrowingGroup
+	for _, earlier := range earlierVersions {
+		if r.spans.byNetwork[earlier.NetworkId] == nil {
+			continue
+		}
+		tenantID := cmp.Or(r.networksByID[earlier.NetworkId].getTenantID(), r.lastChanges.deletedNetworks[earlier.NetworkId].tenantID)
+		last, _ := r.lastChanges.networks.Get(networkVersion{tenantID: tenantID, networkID: earlier.NetworkId})
+		if tenantID == 0 || last.version <= earlier.Version {
+			continue
+		}
+		key := [2]uint64{tenantID, earlier.Version}
+		if groupsByKey[key] == nil {
+			groups = append(groups, &narrowingGroup{tenantID: tenantID, version: earlier.Version})
+			setMapValue(&groupsByKey, key, groups[len(groups)-1])
+		}
+		setMapValue(&groupsByKey[key].earlierVersions, earlier.NetworkId, earlier)
+	}
+	maxWork := r.readWork + maxNarrowingWork
+	for _, group := range groups {
+		unscannedVersion := r.findLastChanges(group, maxWork)
+		for _, earlier := range group.earlierVersions {
+			earlier.Version = min(earlier.Version, unscannedVersion)
+		}
+	}
+}
+
+// findLastChanges sets, and removes from group, each earlier version for which it finds a change. It returns the highest version
+// that it has not ruled out for the others.
+func (r *requirementReader) findLastChanges(group *narrowingGroup, maxWork Work) (unscannedVersion uint64) {
+	archive := &r.history.archive
+	expiredVersion := archive.expiredVersion // The archive has no queues of a deleted tenant.
+	if r.tenantsByID[group.tenantID] != nil {
+		expiredVersion = max(archive.getExpiredVersion(getTenantOwner(group.tenantID)), archive.getExpiredVersion(getRequestOwner(group.tenantID)))
+	}
+	for record := range r.history.iterateRecords(HistoryQuery{Before: group.version + 1}, group.tenantID) {
+		if len(group.earlierVersions) == 0 || r.readWork >= maxWork || record.version <= expiredVersion {
+			return max(record.version, expiredVersion)
+		}
+		r.readWork += workPerSkippedRecord
+		if !record.hasTenant(group.tenantID) {
+			continue
+		}
+		entry := r.decodeScopes(record, group.tenantID)
+		part := findPart(entry, group.tenantID)
+		if part == nil { // The record is malformed.
+			return record.version
+		}
+		for _, networkID := range cmp.Or(part.Scope, entry.WholeScope).GetNetworkIds() {
+			if earlier := group.earlierVersions[networkID]; earlier != nil {
+				earlier.Version = record.version
+				delete(group.earlierVersions, networkID)
+			}
+		}
+	}
+	return expiredVersion
+}
+
+// addPeeringDeletions makes scope await the earlier changes of each network for which record has a peering_delete. Below Level3, the
+// deletion of a request did not affect its network, although the end of a peering with the same names may be pending.
+// tenantID 0 selects all parts of record.
+func (r *requirementReader) addPeeringDeletions(scope *storedpb.Scope, record historyRecord, tenantID uint64) {
+	mayOmitSummaries := len(record.data) > maxSummaryCount
+	r.readWork += Work(len(record.data) / searchedBytesPerWork)
+	if record.format != historyFormat1 && !mayOmitSummaries && !bytes.Contains(record.data, []byte(client.OperationPeeringDelete)) {
+		return
+	}
+	r.readWork += workPerHistoryByte * Work(len(record.data))
+	scope.NetworkIds = sortUnique(scope.NetworkIds)
+	for _, part := range r.history.decodeRecord(record).Parts {
+		if part.TenantId == 0 || tenantID != 0 && part.TenantId != tenantID {
+			continue
+		}
+		missingIDs, isIncomplete := r.listUnaffectedPeeringNetworks(part, scope), part.OmittedCount > 0
+		if len(missingIDs) == 0 && !isIncomplete {
+			continue
+		}
+		candidates := &storedpb.Scope{NetworkIds: scope.NetworkIds}
+		r.addEarlierVersions(candidates, part.TenantId, record.version)
+		for _, earlier := range candidates.EarlierVersions {
+			// A deleted network may have had the name.
+			if isIncomplete || missingIDs[earlier.NetworkId] || r.networksByID[earlier.NetworkId] == nil {
+				scope.EarlierVersions = append(scope.EarlierVersions, earlier)
+			}
+		}
+	}
+}
+
+// listUnaffectedPeeringNetworks returns the ids of the networks that part names as side a of a peering_delete, and that scope lacks.
+// A name that no network has now gives 0.
+func (s *State) listUnaffectedPeeringNetworks(part *storedpb.HistoryPart, scope *storedpb.Scope) (networkIDs map[uint64]bool) {
+	for _, summary := range part.Summaries {
+		if summary.Type != client.OperationPeeringDelete || summary.Origin != storedpb.Origin_ORIGIN_OPERATION {
+			continue
+		}
+		name, _, _ := strings.Cut(strings.TrimPrefix(summary.Name, part.TenantName+"/"), " ")
+		var networkID uint64
+		if tenant := s.tenantsByID[part.TenantId]; tenant != nil {
+			if network, exists := tenant.networks.Get(name); exists {
+				networkID = network.ID
+			}
+		}
+		if _, isAffected := slices.BinarySearch(scope.NetworkIds, networkID); !isAffected {
+			setMapValue(&networkIDs, networkID, true)
+		}
+	}
+	return networkIDs
+}

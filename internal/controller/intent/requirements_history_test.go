@@ -1,0 +1,56 @@
+package intent
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+func formatNetworkRulePut(name, network string) string {
+	return fmt.Sprintf(`type: rule_put, tenant: acme, rule: {name: %s, network: %s, direction: ingress, priority: 1, action: allow}`,
+		name, network)
+}
+
+func TestDeletionOfAPeeringRequestAwaitsTheEndOfThePeering(t *testing.T) {
+	const deletion = `type: peering_delete, tenant: acme, a: acme/db, b: globex/web`
+	for level := Level1; level <= MaxFeatureLevel; level++ {
+		for _, paddingCount := range []int{0, maxSummaryCount} {
+			f := newFixtureAtLevel(t, level)
+			tenant := f.createTenantActor("acme")
+			f.commit(`type: port_create, tenant: globex, port: {name: p, network: web, host: h2}`,
+				`type: peering_create, tenant: acme, a: acme/db, b: globex/web`)
+			endVersion := f.commit(`type: peering_delete, tenant: globex, a: globex/web, b: acme/db`).Version
+			f.commit(`type: peering_request, tenant: globex, a: globex/web, b: acme/db`)
+			version := tenant.commit(append(slices.Repeat([]string{`type: tenant_check, tenant: acme`}, paddingCount), deletion)...).Version
+			for _, viewer := range []Actor{SystemActor, tenant.actor} {
+				requirements, err := f.ListVersionRequirements(viewer, version)
+				require.NoError(t, err)
+				assert.Contains(t, requirements, Requirement{2, endVersion}, "level %d, %d other operations", level, paddingCount)
+				if paddingCount == 0 {
+					assert.Len(t, requirements, 1, "h1 holds only another network")
+				}
+			}
+		}
+	}
+}
+
+func TestMovedRuleDoesNotAwaitChangesAfterTheMove(t *testing.T) {
+	f := newFixture(t)
+	f.commit(`type: network_create, tenant: acme, network: {name: third, cidr: 10.0.2.0/24}`)
+	thirdVersion := f.commit(`type: port_create, tenant: acme, port: {name: p3, network: third, host: h3}`).Version
+	f.commit(formatNetworkRulePut("moved", "web"))
+	moveVersion := f.commit(formatNetworkRulePut("moved", "db")).Version
+	f.commit(formatNetworkRulePut("later", "third"), formatNetworkRulePut("other", "web"))
+	version := f.commit(`type: rule_delete, tenant: acme, name: moved`).Version
+	require.Equal(t, []Requirement{{1, moveVersion}, {3, thirdVersion}}, f.readRequirements(version))
+
+	// An expired entry may have changed any network.
+	f.history.archive.maxSize = 0
+	for f.history.chunks[0].firstVersion < moveVersion {
+		f.history.archiveOldestEntry()
+	}
+	require.Equal(t, []Requirement{{1, moveVersion}, {3, moveVersion - 1}}, f.readRequirements(version))
+}
