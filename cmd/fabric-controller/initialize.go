@@ -30,9 +30,17 @@ func addSettingsFlags(command *cobra.Command) *controller.Settings {
 	return &settings
 }
 
+// addFirstReplicaFlags is addSettingsFlags for the first replica of a cluster.
+func addFirstReplicaFlags(command *cobra.Command) *controller.Settings {
+	settings := addSettingsFlags(command)
+	command.Flags().IntVar(&settings.ExpectedReplicaCount, "expected-replicas", 0,
+		"refuse reads and writes until this `number` of replicas votes, so that a rollback of this disk cannot fork the cluster")
+	return settings
+}
+
 func newInitCommand(directory *string) *cobra.Command {
 	command := &cobra.Command{Use: "init", Short: "Create a new cluster with this replica as its only member", Args: cobra.NoArgs}
-	settings := addSettingsFlags(command)
+	settings := addFirstReplicaFlags(command)
 	authorityDirectory := command.Flags().String("authority-directory", "",
 		"use the ca.pem and ca-key.pem in this directory instead of generating a CA")
 	tokenFile := command.Flags().String("token-file", "", "use the administrator token in this file instead of generating one")

@@ -15,7 +15,7 @@ func newRestoreCommand(directory *string) *cobra.Command {
 		Short: "Create a new cluster from a backup, with this replica as its only member",
 		Args:  cobra.ExactArgs(1),
 	}
-	settings := addSettingsFlags(command)
+	settings := addFirstReplicaFlags(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		restore, err := controller.Restore(*directory, *settings, arguments[0])
 		if err != nil {

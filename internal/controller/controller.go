@@ -133,7 +133,10 @@ func (c *controller) openReplica() (err error) {
 		Help: "When the replica's certificate expires.",
 	}, func() float64 { return float64(c.credentials.GetCertificate().NotAfter.Unix()) }))
 	c.replica, err = replica.Open(replica.Config{
-		Consensus:           consensus.Config{Directory: filepath.Join(c.Directory, ConsensusDirectoryName), Seeds: c.settings.Seeds},
+		Consensus: consensus.Config{
+			Directory: filepath.Join(c.Directory, ConsensusDirectoryName), Seeds: c.settings.Seeds,
+			ExpectedVoterCount: c.settings.ExpectedReplicaCount, CompletionIndex: c.settings.CompletionIndex,
+		},
 		Credentials:         c.credentials,
 		Authority:           c.authority,
 		CertificateLifetime: c.CertificateLifetime,
@@ -145,7 +148,7 @@ func (c *controller) openReplica() (err error) {
 	if err != nil {
 		return err
 	}
-	c.monitoringHandler = monitoring.NewHandler(registry, monitoring.Check{Name: "linearizable_read", Run: c.replica.CheckReady})
+	c.monitoringHandler = monitoring.NewHandler(registry, monitoring.Check{Name: "linearizable_read", Run: c.checkReady})
 	c.apiHandler = api.NewHandler(api.Config{
 		Replica:             c.replica,
 		Authority:           c.authority,
@@ -159,6 +162,10 @@ func (c *controller) openReplica() (err error) {
 		Logger:              c.Logger,
 	})
 	return nil
+}
+
+func (c *controller) checkReady(ctx context.Context) error {
+	return cmp.Or(c.replica.CheckReady(ctx), c.replica.Consensus().CheckCompletion(ctx))
 }
 
 func (c *controller) runServices(ctx context.Context) error {
@@ -191,9 +198,10 @@ func (c *controller) signOwnCertificate(_ context.Context, requestPEM []byte) ([
 }
 
 // maintainSeeds copies the members' peer addresses into the settings file, where a replica that has lost its
-// consensus directory finds them.
+// consensus directory finds them. It also stores when the cluster reached its expected size.
 func (c *controller) maintainSeeds(ctx context.Context) {
 	settings := c.settings
+	var saveErr error
 	for ticks := time.Tick(seedUpdateInterval); ctx.Err() == nil; {
 		select {
 		case <-ctx.Done():
@@ -203,12 +211,18 @@ func (c *controller) maintainSeeds(ctx context.Context) {
 		for _, member := range c.replica.Consensus().GetMembers() {
 			seeds = append(seeds, member.PeerAddress)
 		}
-		if len(seeds) == 0 || slices.Equal(seeds, settings.Seeds) {
+		completionIndex := settings.CompletionIndex
+		if settings.ExpectedReplicaCount > 1 && completionIndex == 0 {
+			completionIndex = c.replica.Consensus().GetCompletionIndex()
+		}
+		if len(seeds) == 0 || (slices.Equal(seeds, settings.Seeds) && completionIndex == settings.CompletionIndex && saveErr == nil) {
 			continue
 		}
-		settings.Seeds = seeds
-		if err := settings.save(c.Directory); err != nil {
+		settings.Seeds, settings.CompletionIndex = seeds, completionIndex
+		err := settings.save(c.Directory)
+		if err != nil && saveErr == nil {
 			c.Logger.Warn("cannot save the peer addresses", "seeds", seeds, "error", err)
 		}
+		saveErr = err
 	}
 }

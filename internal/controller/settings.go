@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 
 	"norvale.example/fabric/internal/controller/consensus"
+	"norvale.example/fabric/internal/controller/consensus/membership"
 	"norvale.example/fabric/internal/platform/durable"
 	"norvale.example/fabric/internal/wire/pki"
 )
@@ -46,6 +47,10 @@ type Settings struct {
 	DNSNames []string `json:"dns_names"`
 	// Seeds are the peer addresses of the last known members.
 	Seeds []string `json:"seeds"`
+	// ExpectedReplicaCount, if above 1, makes the first replica refuse requests until the cluster has had that many voters.
+	ExpectedReplicaCount int `json:"expected_replicas,omitzero"`
+	// CompletionIndex is the log index at which it had them, or 0.
+	CompletionIndex uint64 `json:"completion_index,omitzero"`
 }
 
 func loadSettings(directory string) (Settings, error) {
@@ -71,6 +76,9 @@ func (s Settings) validate() error {
 	case !s.Address.IsValid() || s.Address.IsUnspecified() || s.Address.IsMulticast():
 		return fmt.Errorf("invalid replica address %s: expected the IP address at which replicas and switches reach this machine",
 			s.Address)
+	case s.ExpectedReplicaCount < 0 || s.ExpectedReplicaCount > membership.MaxMemberCount:
+		return fmt.Errorf("invalid expected replica count %d: expected at most %d, and not negative", s.ExpectedReplicaCount,
+			membership.MaxMemberCount)
 	case min(s.APIPort, s.PeerPort, s.SwitchPort) == 0 || s.APIPort == s.PeerPort || s.APIPort == s.SwitchPort ||
 		s.PeerPort == s.SwitchPort:
 		return fmt.Errorf("invalid API, peer and switch ports %d, %d and %d: expected three different non-zero ports",

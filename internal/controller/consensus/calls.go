@@ -9,20 +9,14 @@ import (
 	"norvale.example/fabric/internal/controller/consensus/transport"
 )
 
-// handleCall serves the calls of kind on the running engine.
-func handleCall[Request, Response any](
-	n *Node, kind transport.Kind, serve func(*engine, context.Context, string, Request) (Response, error),
-) {
+// handleCall serves the calls of kind, whose request and response are JSON.
+func handleCall[Request, Response any](n *Node, kind transport.Kind, serve func(context.Context, string, Request) (Response, error)) {
 	n.config.Transport.HandleCall(kind, func(ctx context.Context, from string, body []byte) ([]byte, error) {
 		var request Request
 		if err := json.Unmarshal(body, &request); err != nil {
 			return nil, fmt.Errorf("decode request: %w", err)
 		}
-		e, err := n.getEngine()
-		if err != nil {
-			return nil, err
-		}
-		response, err := serve(e, ctx, from, request)
+		response, err := serve(ctx, from, request)
 		if err != nil {
 			return nil, err
 		}

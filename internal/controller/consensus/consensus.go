@@ -107,6 +107,10 @@ type Config struct {
 	// WitnessTimeout is how long a restarted replica waits for unreachable peers, and for switches,
 	// to contradict its disk. It must exceed the switches' redial interval. The default is 2 s.
 	WitnessTimeout time.Duration
+	// ExpectedVoterCount, if above 1, makes Propose fail until the cluster has had that many voters.
+	ExpectedVoterCount int
+	// CompletionIndex is the result of GetCompletionIndex in an earlier run, or 0. With it, voters may be removed again.
+	CompletionIndex uint64
 	// SnapshotEntryCount is the most log entries between snapshots. Half as many stay in memory after one. The default is 50,000.
 	SnapshotEntryCount int
 }

@@ -23,6 +23,19 @@ func (e *engine) findLastCommand() commandReference {
 	return commandReference{}
 }
 
+// getMembershipEndIndex returns the last index, up to maxIndex, at which no entry has changed e.members. It is 0 for
+// stored evidence, whose log may have gaps.
+func (e *engine) getMembershipEndIndex(maxIndex uint64) uint64 {
+	if e.raft == nil {
+		return 0
+	}
+	entries, _ := e.log.listEntriesAfter(max(e.applied.Index, e.members.Index, e.log.getFirstIndex()-1))
+	if offset := slices.IndexFunc(entries, isMembershipChange); offset >= 0 {
+		return min(maxIndex, entries[offset].GetIndex()-1)
+	}
+	return maxIndex
+}
+
 // hasOtherCommits reports whether remote has committed an entry at an index where this replica has committed
 // another. Only the replica with the higher commit index can tell.
 func (e *engine) hasOtherCommits(remote evidence) bool {
@@ -31,7 +44,13 @@ func (e *engine) hasOtherCommits(remote evidence) bool {
 	hasOtherCommand := entry != nil && command.Index <= e.state.Commit && getProposalID(entry) != proposalID{
 		command.Nonce, command.Sequence,
 	}
-	return hasOtherCommand || e.isExcludedByCommits(remote.Committed)
+	// Two histories of one term can differ in nothing but a membership change.
+	lacksChange := func(membership Membership, endIndex, changeIndex uint64) bool {
+		return membership.Index < changeIndex && changeIndex <= endIndex
+	}
+	hasOtherMembers := lacksChange(remote.Membership, remote.MembershipEndIndex, e.members.Index) ||
+		lacksChange(e.members, e.getMembershipEndIndex(e.state.Commit), remote.Membership.Index)
+	return hasOtherCommand || hasOtherMembers || e.isExcludedByCommits(remote.Committed)
 }
 
 // excludeDivergedPeer ends all Raft traffic with a peer that has committed other entries, so that a minority

@@ -94,7 +94,7 @@ func newEngine(n *Node, store *raftstore.Store, contents raftstore.Contents) (*e
 		log: memoryLog{raft.NewMemoryStorage()},
 		id:  contents.ID, clusterID: contents.Snapshot.ClusterID, epoch: contents.Snapshot.Epoch,
 		nonce: rand.Uint64(), state: contents.State, followers: map[uint64]*followerState{},
-		writeQueue:    writeQueue{writerWake: make(chan struct{}, 1)},
+		writeQueue:    writeQueue{writerWake: make(chan struct{}, 1), storedCommit: contents.Commit},
 		applyQueue:    applyQueue{applierWake: make(chan struct{}, 1)},
 		proposalQueue: proposalQueue{proposals: map[uint64]*proposal{}},
 		linkProber:    linkProber{echoTicks: map[string]uint64{}},
@@ -130,6 +130,7 @@ func newEngine(n *Node, store *raftstore.Store, contents raftstore.Contents) (*e
 // run makes the engine serve its node, and returns the reason for which it stopped.
 func (e *engine) run(ctx context.Context) error {
 	e.node.engine.Store(e)
+	e.node.lastEngine.Store(e)
 	e.node.engineGate.open()
 	e.node.idleStatus.Store(&Status{Role: RoleStopped, Detail: "waiting for the disk"})
 	e.workers.Go(e.runWriter)

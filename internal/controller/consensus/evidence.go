@@ -34,11 +34,27 @@ type evidence struct {
 	IsCallerDiverged bool `json:"is_caller_diverged"`
 	// HasQuorumContact is set in a response. It keeps a restored cluster from superseding one that works.
 	HasQuorumContact *bool `json:"has_quorum_contact,omitzero"`
+	// MembershipEndIndex is the last committed index at which Membership is known to be current.
+	MembershipEndIndex uint64 `json:"membership_end_index,omitzero"`
+	// LogEnd is the last entry, committed or not.
+	LogEnd Position `json:"log_end,omitzero"`
+	// UnstoredCommitCount is by how much the commit index on disk is below Committed.
+	UnstoredCommitCount uint64 `json:"unstored_commit_count,omitzero"`
+	// AcceptsIdle is set in a request if the caller understands IsIdle. An earlier release does not.
+	AcceptsIdle bool `json:"accepts_idle,omitzero"`
+	// IsIdle is set in the response of a replica without an engine. With IsReadingDisk, its evidence is yet to come.
+	IsIdle        bool `json:"is_idle,omitzero"`
+	IsReadingDisk bool `json:"is_reading_disk,omitzero"`
+	// ProbedMembers is set in a request. The response names those that the responder cannot work with in UnusableNames.
+	ProbedMembers []Member `json:"probed_members,omitzero"`
+	UnusableNames []string `json:"unusable_names,omitzero"`
 }
 
 type verification struct {
 	// isVerified is false while a restarted engine waits for evidence, without taking part in Raft.
 	isVerified bool
+	// isFirstStart means that the disk shows no run since Bootstrap, and that no peer is configured.
+	isFirstStart bool
 	// hasCampaigned is set once the engine has scheduled its first campaign.
 	hasCampaigned bool
 	// By name: the peers whose evidence agreed with this log, and those with a call in progress.
@@ -46,6 +62,8 @@ type verification struct {
 	recheckTimes              map[string]time.Time
 	// divergedPeers have committed other entries than this replica.
 	divergedPeers map[string]bool
+	// peerLogs holds what each peer last reported about its log, by name.
+	peerLogs map[string]peerLog
 	// recoveredIndex is the last index of the log that the engine started with.
 	recoveredIndex uint64
 	// recoveredChangeIndex is that log's last committed membership change. Until it is replayed, not all voters are known.
@@ -55,7 +73,7 @@ type verification struct {
 func newVerification(contents raftstore.Contents) verification {
 	v := verification{
 		checkedPeers: map[string]bool{}, calledPeers: map[string]bool{}, divergedPeers: map[string]bool{},
-		recheckTimes: map[string]time.Time{},
+		recheckTimes: map[string]time.Time{}, peerLogs: map[string]peerLog{},
 	}
 	v.recoveredIndex = contents.Snapshot.Index + uint64(len(contents.Entries))
 	for _, entry := range contents.Entries {
@@ -93,7 +111,9 @@ func (e *engine) isEvidenceWaitOver() bool {
 	// Switches get the whole timeout. Peers need a running engine, so half of it is also counted in ticks.
 	timeout := e.node.config.WitnessTimeout
 	hasExpired := e.node.witnessGate.getOpenDuration() >= timeout && time.Duration(e.tickCount)*tickInterval >= timeout/2
-	return hasAllEvidence || hasExpired
+	// A disk can be rolled back to before its first start too. The replicas that joined since then dial this one.
+	isNewCluster := e.isFirstStart && e.tickCount >= firstStartTicks && len(e.transport.ListKnownPeers()) == 0
+	return hasAllEvidence || hasExpired || isNewCluster
 }
 
 // requestEvidence calls the unchecked peers. Without a quorum it calls all of them, which is how a
@@ -127,16 +147,31 @@ func (e *engine) callPeer(name, address string) {
 func (e *engine) exchangeEvidence(ctx context.Context, member Member) error {
 	ctx, cancel := context.WithTimeout(ctx, evidenceTimeout)
 	defer cancel()
-	call := transport.Request{Name: member.Name, Address: member.PeerAddress, Kind: transport.KindEvidence}
-	var remote evidence
-	err := e.node.callReplica(ctx, call, e.getEvidence(), &remote)
-	if err == nil {
-		e.update(func() { e.checkEvidence(member.Name, remote) })
-	}
+	_, err := e.exchangeAndProbe(ctx, member, nil)
 	return err
 }
 
-func (e *engine) serveEvidence(_ context.Context, from string, remote evidence) (evidence, error) {
+// exchangeAndProbe exchanges evidence with member, and returns the names in probed that member cannot work with.
+// It fails unless member runs an engine.
+func (e *engine) exchangeAndProbe(ctx context.Context, member Member, probed []Member) (unusableNames []string, _ error) {
+	call := transport.Request{Name: member.Name, Address: member.PeerAddress, Kind: transport.KindEvidence}
+	request := e.getEvidence()
+	request.AcceptsIdle, request.ProbedMembers = true, probed
+	var remote evidence
+	err := e.node.callReplica(ctx, call, request, &remote)
+	switch {
+	case err != nil:
+		e.update(func() { e.recordPeerLog(member.Name, evidence{}) })
+	case remote.IsIdle:
+		e.update(func() { e.checkIdleEvidence(member.Name, remote) })
+		err = errStopped
+	default:
+		e.update(func() { e.checkEvidence(member.Name, remote) })
+	}
+	return remote.UnusableNames, err
+}
+
+func (e *engine) serveEvidence(ctx context.Context, from string, remote evidence) (evidence, error) {
 	isCallerDiverged := false
 	isRunning := e.update(func() {
 		isSameCluster := remote.ClusterID == e.clusterID
@@ -145,6 +180,8 @@ func (e *engine) serveEvidence(_ context.Context, from string, remote evidence) 
 		isUndecided := isSameCluster && remote.Committed.Index > e.state.Commit && e.hasCommittedNewEntries()
 		if !isUndecided {
 			e.checkEvidence(from, remote)
+		} else if caller, isMember := remote.Membership.FindByName(from); isMember {
+			e.callPeer(from, caller.PeerAddress)
 		} else if address, isKnown := e.transport.ListKnownPeers()[from]; isKnown {
 			e.callPeer(from, address)
 		}
@@ -156,12 +193,14 @@ func (e *engine) serveEvidence(_ context.Context, from string, remote evidence) 
 	response := e.getEvidence()
 	response.IsCallerDiverged = isCallerDiverged
 	response.HasQuorumContact = new(e.node.hasQuorumContact())
+	response.UnusableNames = e.listUnusableNames(ctx, remote.ProbedMembers)
 	return response, nil
 }
 
 func (e *engine) getEvidence() evidence {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
+	lastIndex := e.log.getLastIndex()
 	return evidence{
 		ClusterID:       e.clusterID,
 		Committed:       Position{e.epoch, e.log.getTerm(e.state.Commit), e.state.Commit},
@@ -169,6 +208,10 @@ func (e *engine) getEvidence() evidence {
 		Acknowledgments: slices.Clone(e.state.PeerAcknowledgments),
 		LastCommand:     e.findLastCommand(),
 		EchoesProbes:    true,
+		LogEnd:          Position{e.epoch, e.log.getTerm(lastIndex), lastIndex},
+
+		MembershipEndIndex:  e.getMembershipEndIndex(e.state.Commit),
+		UnstoredCommitCount: e.state.Commit - e.storedCommit,
 	}
 }
 
@@ -176,7 +219,23 @@ func (e *engine) checkEvidence(name string, remote evidence) {
 	switch {
 	case remote.Committed.Epoch > e.epoch:
 		e.stopSuperseded(remote.Committed.Epoch)
-	case remote.ClusterID != e.clusterID:
+	case remote.ClusterID == e.clusterID && e.compareHistories(name, remote) && name != e.transport.Name():
+		e.updateRoutes(remote.Membership)
+		e.recordPeerLog(name, remote)
+		e.checkedPeers[name] = true
+		delete(e.divergedPeers, name)
+		e.setEchoesProbes(name, remote.EchoesProbes)
+		e.advanceVerification()
+		e.learnMembershipCommit(remote)
+	}
+}
+
+// compareHistories makes a peer of this cluster a witness if its evidence agrees with this replica's log.
+// Otherwise it excludes the peer or stops the engine.
+func (e *engine) compareHistories(name string, remote evidence) (isConsistent bool) {
+	switch {
+	case e.lacksOwnMembershipChange(remote):
+		e.stopAsOutdatedSoleVoter(name, remote)
 	case remote.Membership.IsRetired(e.id):
 		e.updateRoutes(remote.Membership)
 		e.stop(e.newSuspectError("replica %s reports that Raft id %d was removed", name, e.id))
@@ -186,13 +245,9 @@ func (e *engine) checkEvidence(name string, remote evidence) {
 		e.stop(e.newSuspectError("replica %s saw this replica acknowledge state that its disk lacks", name))
 	default:
 		e.node.witnesses.addPosition(remote.Committed)
-		e.checkedPeers[name] = true
-		delete(e.divergedPeers, name)
-		e.setEchoesProbes(name, remote.EchoesProbes)
-		e.updateRoutes(remote.Membership)
-		e.advanceVerification()
-		e.learnMembershipCommit(remote)
+		return true
 	}
+	return false
 }
 
 // learnMembershipCommit takes over a peer's commit index if the leader failed before it announced

@@ -1,7 +1,6 @@
 package consensus
 
 import (
-	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -34,9 +33,7 @@ func TestLeaderThatServedARemovalAwaitsNoEchoFromItself(t *testing.T) {
 	c := startCluster(t, 3, Config{})
 	c.killReplicas(2)
 	for index := range 2 {
-		testutil.WaitUntil(t, "the removal is rejected", func() bool {
-			return errors.Is(c.getReplica(index).RemoveMember(t.Context(), transporttest.GetName(1-index)), ErrInvalidMembership)
-		})
+		c.requireRejectedRemoval(index, 1-index)
 	}
 	c.updateEngine(raft.StateLeader, func(e *engine) {
 		clear(e.followers)

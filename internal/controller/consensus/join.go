@@ -31,34 +31,55 @@ type joinResponse struct {
 
 // joinCluster obtains a new Raft id and a snapshot, because of cause. The other replicas commit the
 // retirement of the old id without this one, so their majority holds every entry that it lost.
-func (n *Node) joinCluster(ctx context.Context, cause error) error {
+// While no majority admits the replica, it tries to repair a corrupt state instead. hasJoined is false if it did.
+func (n *Node) joinCluster(ctx context.Context, cause error) (hasJoined bool, _ error) {
 	transport := n.config.Transport
 	request := joinRequest{PeerAddress: transport.Address(), Nonce: rand.Text()}
 	if suspicion, isSuspect := errors.AsType[*raftstore.SuspectError](cause); isSuspect {
 		request.MinimumEpoch = suspicion.MinimumEpoch
 	}
 	logLimiter := rate.Sometimes{Interval: 10 * time.Second}
+	mayRepair := errors.Is(cause, raftstore.ErrCorrupt) && !errors.Is(cause, errLogEndsEarly)
+	repairTime := time.Now().Add(repairInterval)
 	for {
-		var err error
+		err := n.directory.Recreate()
+		if err != nil {
+			return false, err
+		}
 		if request.MinimumEpoch, err = n.synchronizeMinimumEpoch(request.MinimumEpoch); err != nil {
 			logLimiter.Do(func() { n.config.Logger.Error("cannot store the minimum epoch", "error", err) })
 		}
-		addresses := slices.AppendSeq(slices.Clone(n.config.Seeds), maps.Values(transport.ListKnownPeers()))
-		slices.Sort(addresses)
-		for _, address := range slices.Compact(addresses) {
-			if address == transport.Address() {
-				continue
-			}
+		role, reason := RoleJoining, cause
+		for _, address := range n.listPeerAddresses() {
 			err := n.joinThrough(ctx, address, request)
 			if _, isFatal := errors.AsType[fatalError](err); err == nil || isFatal {
-				return err
+				return err == nil, err
 			}
 			logLimiter.Do(func() { n.config.Logger.Warn("cannot join the cluster yet", "error", err) })
+			if errors.Is(err, raftstore.ErrStorage) {
+				role, reason = RoleStorageFailed, err
+				break
+			}
+		}
+		n.setIdleStatus(role, reason)
+		if mayRepair && time.Now().After(repairTime) {
+			if err = n.repairState(ctx); err == nil {
+				return false, nil
+			}
+			n.config.Logger.Warn("cannot repair the stored state", "error", err)
+			repairTime = time.Now().Add(repairInterval)
 		}
 		if err := sleep(ctx, joinRetryInterval); err != nil {
-			return err
+			return false, err
 		}
 	}
+}
+
+// listPeerAddresses returns the seeds and the addresses of the known peers, without this replica's.
+func (n *Node) listPeerAddresses() []string {
+	addresses := slices.AppendSeq(slices.Clone(n.config.Seeds), maps.Values(n.config.Transport.ListKnownPeers()))
+	slices.Sort(addresses)
+	return slices.DeleteFunc(slices.Compact(addresses), func(address string) bool { return address == n.config.Transport.Address() })
 }
 
 func (n *Node) joinThrough(ctx context.Context, address string, request joinRequest) error {
@@ -86,13 +107,17 @@ func (n *Node) joinThrough(ctx context.Context, address string, request joinRequ
 	return nil
 }
 
-func (e *engine) serveJoin(ctx context.Context, from string, request joinRequest) (joinResponse, error) {
+func (n *Node) serveJoin(ctx context.Context, from string, request joinRequest) (joinResponse, error) {
+	e, err := n.getEngine()
+	if err != nil {
+		return joinResponse{}, err
+	}
 	if e.epoch < request.MinimumEpoch {
 		e.stopSuperseded(request.MinimumEpoch)
 		return joinResponse{}, newSupersededError(request.MinimumEpoch)
 	}
 	member := Member{Name: from, PeerAddress: request.PeerAddress, JoinNonce: request.Nonce}
-	err := e.changeMembership(ctx, membership.Change{Action: membership.Join, Member: member})
+	err = e.changeMembership(ctx, membership.Change{Action: membership.Join, Member: member})
 	if errors.Is(err, ErrUnknownMember) {
 		return joinResponse{Rejection: err.Error()}, nil
 	}

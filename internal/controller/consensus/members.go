@@ -26,6 +26,7 @@ func (n *Node) GetMembers() []Member { return n.membership.Load().Members }
 // publishMembership ignores the earlier memberships that an engine passes while it replays the log.
 func (n *Node) publishMembership(members Membership) {
 	if members.Index > n.membership.Load().Index {
+		n.recordCompletion(members)
 		n.membership.Store(&members)
 	}
 }
@@ -73,7 +74,7 @@ func (n *Node) attemptRemoval(ctx context.Context, name string) error {
 		return fmt.Errorf("%w %q", ErrUnknownMember, name)
 	}
 	remaining := slices.DeleteFunc(current.ListVoters(), func(voter Member) bool { return voter.Name == name })
-	if count := len(listUnreachable(ctx, remaining, e.exchangeEvidence)); count > 0 && 2*count >= len(remaining) {
+	if count := e.countUnusableVoters(ctx, remaining); count > 0 && 2*count >= len(remaining) {
 		return fmt.Errorf("%w: without replica %q, %d of %d voters would be unreachable", ErrInvalidMembership, name, count, len(remaining))
 	}
 	err = e.changeMembership(ctx, membership.Change{Action: membership.Remove, Member: member, ExpectedIndex: current.Index})
@@ -81,10 +82,13 @@ func (n *Node) attemptRemoval(ctx context.Context, name string) error {
 		// The leader need not tell a removed replica of the commit. That replica learns of it from a peer's evidence.
 		listUnreachable(ctx, remaining, e.exchangeEvidence)
 		if !e.isLatestMember(name) {
-			return nil
+			err = nil
 		}
 	}
-	return err
+	if err != nil || !member.Voter {
+		return err
+	}
+	return e.waitUntilMembershipStored(ctx)
 }
 
 func (e *engine) isLatestMember(name string) bool {

@@ -34,11 +34,7 @@ func TestReplaceLeaderUnderLoad(t *testing.T) {
 func TestRemovalMustLeaveMajority(t *testing.T) {
 	c := startCluster(t, 3, Config{})
 	c.killReplicas(2)
-	testutil.WaitUntil(t, "the removal is rejected", func() bool {
-		err := c.getReplica(0).RemoveMember(t.Context(), transporttest.GetName(1))
-		require.Error(t, err)
-		return errors.Is(err, ErrInvalidMembership)
-	})
+	c.requireRejectedRemoval(0, 1)
 }
 
 func TestConcurrentRemovalsLeaveMajority(t *testing.T) {

@@ -23,6 +23,7 @@ const maxProbingAppendSize = 1 << 10
 // replica that has missed changes must answer a leader that its own log does not list yet.
 func (e *engine) updateRoutes(known Membership) {
 	if known.Index > e.latestMembers.Index {
+		e.forgetReplacedPeers(known)
 		e.latestMembers = known
 	}
 	e.routes = map[uint64]Member{}
@@ -33,6 +34,18 @@ func (e *engine) updateRoutes(known Membership) {
 	delete(e.routes, raft.None)
 	delete(addresses, e.transport.Name())
 	e.transport.SetPeers(addresses)
+}
+
+// forgetReplacedPeers keeps a new data directory from inheriting what is known about its predecessor of the same name.
+func (e *engine) forgetReplacedPeers(next Membership) {
+	for _, member := range e.latestMembers.Members {
+		if member.ID != raft.None && next.IsRetired(member.ID) {
+			delete(e.checkedPeers, member.Name)
+			delete(e.divergedPeers, member.Name)
+			delete(e.echoTicks, member.Name)
+			delete(e.peerLogs, member.Name)
+		}
+	}
 }
 
 func (e *engine) sendMessage(message *raftpb.Message) {

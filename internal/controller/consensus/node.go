@@ -28,6 +28,9 @@ type Node struct {
 	membership    atomic.Pointer[Membership]
 	confirmedTime atomic.Pointer[time.Time]
 	witnesses     witnessSet
+	// lastEngine gives the evidence while engine is nil. Before the first engine, it holds only the readable stored state.
+	lastEngine      atomic.Pointer[engine]
+	completionIndex atomic.Uint64
 	// witnessGate tells when a restarted replica must accept all switches. Until then their handshakes would only delay
 	// its recovery. It opens when the replica is current, when a voter's evidence is overdue, when the stored state is
 	// unusable, or after Config.WitnessTimeout. The wait for witnesses starts then, so the gate does not shorten it.
@@ -42,6 +45,9 @@ type Node struct {
 	stateEpoch                 atomic.Pointer[uint64]      // nil until the state machine has a state.
 	lastCommit                 atomic.Pointer[commitPoint] // nil until the first engine starts.
 }
+
+// errLogEndsEarly is corruption that no checksum shows, so that no repair applies to it.
+var errLogEndsEarly = fmt.Errorf("%w: the log ends", raftstore.ErrCorrupt)
 
 // A fatalError ends Run.
 type fatalError struct{ error }
@@ -70,8 +76,8 @@ func New(config Config) (*Node, error) {
 	peers.OnUnexpectedName(n.compareEpochs)
 	peers.HandleTransfer(transport.KindSnapshot, n.serveSnapshot)
 	peers.HandleCall(transport.KindSupersession, n.serveSupersession)
-	handleCall(n, transport.KindEvidence, (*engine).serveEvidence)
-	handleCall(n, transport.KindJoin, (*engine).serveJoin)
+	handleCall(n, transport.KindEvidence, n.serveEvidence)
+	handleCall(n, transport.KindJoin, n.serveJoin)
 	return n, nil
 }
 
@@ -98,10 +104,10 @@ func (n *Node) Run(ctx context.Context) error {
 			return err
 		case isStateUnusable(err):
 			n.setIdleStatus(RoleJoining, err)
-			err, hasJoined = n.joinCluster(ctx, err), true
+			hasJoined, err = n.joinCluster(ctx, err)
 		default:
 			n.setIdleStatus(RoleStorageFailed, err)
-			err = sleep(ctx, storageRetryInterval)
+			err = n.waitForStorageRetry(ctx)
 		}
 	}
 	return nil
@@ -114,7 +120,12 @@ func isStateUnusable(err error) bool {
 
 // runEngine runs one engine on the stored state. hasJoined means that this process just created it.
 func (n *Node) runEngine(ctx context.Context, hasJoined bool) error {
+	if err := n.directory.Recreate(); err != nil {
+		return err
+	}
+	finishOpening := n.watchOpening()
 	store, contents, load, err := n.openStore()
+	finishOpening(err != nil)
 	if err != nil {
 		return err
 	}
@@ -127,8 +138,7 @@ func (n *Node) runEngine(ctx context.Context, hasJoined bool) error {
 		return fatalError{err}
 	}
 	e.initialLoad = load
-	// Only a new cluster of one replica has nobody who could contradict its disk.
-	e.isVerified = hasJoined || (contents.Term == bootstrapTerm && !n.hasPeerSeeds())
+	e.isVerified, e.isFirstStart = hasJoined, contents.Term == bootstrapTerm && !n.hasPeerSeeds()
 	e.recordCommit()
 	err = e.run(ctx)
 	e.recordCommit()
@@ -139,6 +149,7 @@ func (n *Node) runEngine(ctx context.Context, hasJoined bool) error {
 	}
 	if errors.Is(err, ErrDiverged) {
 		// The state machine holds entries that the cluster lacks, and only a restart clears it.
+		n.lastEngine.Store(nil)
 		return fatalError{err}
 	}
 	return err
@@ -153,7 +164,7 @@ func (n *Node) checkContents(contents raftstore.Contents) error {
 		return fmt.Errorf("%w: it belongs to replica %q, expected %q", raftstore.ErrCopied, owner.Name, name)
 	}
 	if n.hasPeerSeeds() && contents.Snapshot.Term == bootstrapTerm && !slices.ContainsFunc(contents.Entries, isMembershipChange) {
-		return fmt.Errorf("%w: the log ends before the replicas at %v were added", raftstore.ErrCorrupt, n.config.Seeds)
+		return fmt.Errorf("%w before the replicas at %v were added", errLogEndsEarly, n.config.Seeds)
 	}
 	return n.checkEpoch(contents.Snapshot.Epoch)
 }

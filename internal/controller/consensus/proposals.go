@@ -49,7 +49,7 @@ func (n *Node) Propose(ctx context.Context, command []byte) (result any, err err
 		return nil, fmt.Errorf("%w: command has %d bytes, expected at most %d", ErrRefused, len(command), maxCommandSize)
 	}
 	e, err := n.waitForEngine(ctx)
-	if err != nil {
+	if err := cmp.Or(err, n.CheckCompletion(ctx)); err != nil {
 		return nil, err
 	}
 	defer observeDuration(n.metrics.proposalDuration, time.Now())

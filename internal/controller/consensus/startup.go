@@ -9,6 +9,9 @@ import (
 // evidenceGraceTicks is how long a restarted engine expects all other voters' evidence before it turns to the switches.
 const evidenceGraceTicks = 4
 
+// firstStartTicks is how long the first engine of a new cluster waits for peers, which redial every 100 ms. Requests outlast it.
+const firstStartTicks = 12
+
 // A gate opens once.
 type gate struct {
 	once     sync.Once

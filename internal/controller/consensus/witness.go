@@ -72,9 +72,9 @@ func (e *engine) isOwnLogBehindWitnesses() bool {
 	return e.isBehindWitnesses(e.log.getTerm(lastIndex), lastIndex)
 }
 
-// isOutdatedCandidacy reports whether message asks for a vote that must not be given. With intact
-// disks such a candidate could not win anyway.
+// isOutdatedCandidacy reports whether message asks for a vote that must not be given, or not yet. With intact
+// disks a candidate that is behind the witnesses could not win anyway.
 func (e *engine) isOutdatedCandidacy(message *raftpb.Message) bool {
 	isCandidacy := message.GetType() == raftpb.MsgVote || message.GetType() == raftpb.MsgPreVote
-	return isCandidacy && e.isBehindWitnesses(message.GetLogTerm(), message.GetIndex())
+	return isCandidacy && (e.isBehindWitnesses(message.GetLogTerm(), message.GetIndex()) || e.awaitsLongerLog(message))
 }

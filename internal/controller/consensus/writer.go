@@ -18,6 +18,7 @@ var errDiskTimeout = fmt.Errorf("a disk operation took more than %s", writeTimeo
 // A write is one group commit: everything that was queued during the previous one.
 type write struct {
 	isRequired bool
+	commit     uint64
 	snapshot   *raftstore.Snapshot // If not nil, it is installed before entries.
 	entries    []*raftpb.Entry
 	messages   []*raftpb.Message // Sent when the write is durable.
@@ -30,8 +31,9 @@ type writeQueue struct {
 	// hasUnsavedState means that the commit index or a peer's acknowledgment has changed. Raft does
 	// not need them to be durable, so they wait for the next write or an idle tick.
 	hasUnsavedState bool
-	ticksSinceWrite int // Since the start of the last write.
-	lastWriteTicks  int // The duration of the last completed write.
+	ticksSinceWrite int    // Since the start of the last write.
+	storedCommit    uint64 // The commit index of the last completed write.
+	lastWriteTicks  int    // The duration of the last completed write.
 }
 
 // getWriteTicks returns how long a write to the local disk currently takes.
@@ -129,6 +131,7 @@ func (e *engine) beginWrite() (write, raftstore.State) {
 	if e.activeWrite.isRequired {
 		e.hasUnsavedState, e.ticksSinceWrite = false, 0
 	}
+	e.activeWrite.commit = e.state.Commit
 	state := e.state
 	state.PeerAcknowledgments = slices.Clone(state.PeerAcknowledgments)
 	return e.activeWrite, state
@@ -147,6 +150,7 @@ func (e *engine) storeWrite(w write, state raftstore.State) error {
 func (e *engine) completeWrite() {
 	completed := e.activeWrite
 	e.activeWrite, e.lastWriteTicks = write{}, e.ticksSinceWrite
+	e.storedCommit = completed.commit
 	if completed.snapshot != nil {
 		e.isFetchingSnapshot = false
 	}

@@ -7,8 +7,8 @@ import (
 	"slices"
 )
 
-// maxMemberCount leaves room to add replacements to a cluster of five.
-const maxMemberCount = 7
+// MaxMemberCount leaves room to add replacements to a cluster of five.
+const MaxMemberCount = 7
 
 // The errors of a rejected change.
 var (
@@ -102,8 +102,8 @@ func (m *Membership) validateMember(member Member) error {
 	if _, _, err := net.SplitHostPort(member.PeerAddress); err != nil {
 		return fmt.Errorf("%w: peer address of replica %q: %w", ErrInvalid, member.Name, err)
 	}
-	if len(m.Members) > maxMemberCount {
-		return fmt.Errorf("%w: %d replicas, expected at most %d", ErrInvalid, len(m.Members), maxMemberCount)
+	if len(m.Members) > MaxMemberCount {
+		return fmt.Errorf("%w: %d replicas, expected at most %d", ErrInvalid, len(m.Members), MaxMemberCount)
 	}
 	for _, other := range m.Members {
 		if other.Name != member.Name && other.PeerAddress == member.PeerAddress {

@@ -52,6 +52,9 @@ func ReadPartialContents(directory *durable.Directory) (contents PartialContents
 				merged.entries = nil
 			}
 		}
+		if isEndUnknown {
+			next.Commit = merged.Commit // A later commit index may refer to entries that replaced the known ones.
+		}
 		return merged.mergeBatch(next)
 	})
 	contents.State, contents.Entries = merged.State, merged.entries

@@ -76,9 +76,15 @@ func (t *Transport) serveConnection(ctx context.Context, socket net.Conn, tlsCon
 }
 
 func (t *Transport) serveStream(key streamKey, r *receiver) {
-	defer t.removeReceiver(key, r)
 	t.mutex.Lock()
 	previous := t.receivers[key]
+	// A replaced replica that still runs has its successor's name. Its stream is accepted only while that of the member
+	// is absent, in case the peer set is outdated.
+	if expected := t.addresses[key.name]; previous != nil && previous.address == expected && r.address != expected {
+		t.mutex.Unlock()
+		return
+	}
+	defer t.removeReceiver(key, r)
 	t.receivers[key] = r
 	if s := t.senders[key]; s != nil && previous == nil {
 		sendSignal(s.redial) // The peer may just have started.

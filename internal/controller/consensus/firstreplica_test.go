@@ -1,0 +1,57 @@
+package consensus
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"norvale.example/fabric/internal/controller/consensus/transport/transporttest"
+	"norvale.example/fabric/internal/testutil"
+)
+
+func TestRolledBackFirstReplicaCommitsNothingBelowTheExpectedVoterCount(t *testing.T) {
+	c := bootstrapCluster(t, Config{ExpectedVoterCount: 3})
+	rollBackDisk := c.captureDisk(0)
+	c.startFirstReplicas(3)
+	c.commitCommands(0, 1)
+	c.template.CompletionIndex = c.getReplica(0).GetCompletionIndex()
+	c.killReplicas(0, 1, 2)
+	rollBackDisk()
+	c.startReplica(0)
+	c.waitForRole(0, RoleLeader)
+	require.ErrorIs(t, c.proposeCommand(c.getReplica(0)), ErrRefused)
+}
+
+func TestCompleteClusterMayShrinkBelowTheExpectedVoterCount(t *testing.T) {
+	c := startCluster(t, 2, Config{ExpectedVoterCount: 2, SnapshotEntryCount: 4})
+	testutil.WaitUntil(t, "replica 1 is removed", func() bool {
+		return errors.Is(c.getReplica(0).RemoveMember(t.Context(), transporttest.GetName(1)), ErrUnknownMember)
+	})
+	require.ErrorIs(t, c.waitForExit(1), ErrRemoved)
+	c.commitCommands(0, 20)
+	c.template.CompletionIndex = c.getReplica(0).GetCompletionIndex()
+	c.killReplicas(0)
+	c.startReplica(0)
+	c.commitCommands(0, 1)
+}
+
+func TestFirstStartWaitsForPeers(t *testing.T) {
+	c := startCluster(t, 1, Config{WitnessTimeout: time.Hour})
+	e := c.getReplica(0).engine.Load()
+	e.update(func() { require.GreaterOrEqual(t, e.tickCount, uint64(firstStartTicks)) })
+}
+
+func TestWaitForLongerLogIsBounded(t *testing.T) {
+	e := &engine{verification: verification{peerLogs: map[string]peerLog{}}}
+	e.latestMembers.Members = []Member{{Name: "holder", ID: 2, Voter: true}}
+	preVote := &raftpb.Message{LogTerm: new(uint64(2)), Index: new(uint64(9))}
+	for ; e.tickCount <= longerLogWaitTicks; e.tickCount++ {
+		e.recordPeerLog("holder", evidence{})
+		require.False(t, e.awaitsLongerLog(preVote))
+		e.recordPeerLog("holder", evidence{LogEnd: Position{Term: 3, Index: 5}})
+		require.Equal(t, e.tickCount < longerLogWaitTicks, e.awaitsLongerLog(preVote))
+	}
+}

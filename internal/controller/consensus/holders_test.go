@@ -1,0 +1,178 @@
+package consensus
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
+	"golang.org/x/sys/unix"
+
+	"norvale.example/fabric/internal/testutil"
+)
+
+// rollBackLastCommand leaves all replicas stopped but replica 0, which has stored the commit of a command.
+// Replica 1 has lost that command in a rollback, and replica 2 never had it.
+func (c *testCluster) rollBackLastCommand() {
+	c.killReplicas(1, 2)
+	rollBackDisk := c.captureDisk(1)
+	c.startReplica(1)
+	c.commitCommands(0, 2)
+	c.killReplicas(1)
+	c.waitUntilStored(0)
+	rollBackDisk()
+}
+
+// requireEvidenceAgainstRollback starts replicas 1 and 2, and waits until replica 0 has kept them from electing a leader.
+func (c *testCluster) requireEvidenceAgainstRollback() {
+	c.startReplica(2)
+	testutil.WaitUntil(c.t, "replica 2 knows of the commit", func() bool {
+		status := c.getReplica(2).GetStatus()
+		return status.ID != 0 && status.Detail != ""
+	})
+	c.startReplica(1)
+	c.waitForRole(1, RoleJoining)
+}
+
+func TestHolderWithoutEngineGivesEvidence(t *testing.T) {
+	t.Parallel()
+	t.Run("failed storage", func(t *testing.T) {
+		c := startCluster(t, 3, Config{})
+		c.rollBackLastCommand()
+		repair := c.failStorage(0)
+		c.requireEvidenceAgainstRollback()
+		repair()
+		c.waitForConvergence()
+	})
+	t.Run("joining", func(t *testing.T) {
+		c := startCluster(t, 3, Config{})
+		c.rollBackLastCommand()
+		c.killReplicas(0)
+		require.NoError(t, os.Chmod(filepath.Join(c.getDirectory(0), "identity"), 0o400))
+		c.startReplica(0)
+		c.waitForRole(0, RoleJoining)
+		c.requireEvidenceAgainstRollback()
+		c.killReplicas(0)
+		require.NoError(t, AcceptCopy(c.getDirectory(0), false))
+		c.startReplica(0)
+		c.waitForConvergence()
+	})
+}
+
+// isVoteWithheld reports whether the replica with index would drop a pre-vote for a log like its own.
+func (c *testCluster) isVoteWithheld(index int) (isWithheld bool) {
+	if e := c.getReplica(index).engine.Load(); e != nil {
+		e.update(func() {
+			lastIndex := e.log.getLastIndex()
+			isWithheld = !e.isAdmissible(&raftpb.Message{Type: raftpb.MsgPreVote.Enum(), LogTerm: new(e.log.getTerm(lastIndex)), Index: &lastIndex})
+		})
+	}
+	return isWithheld
+}
+
+func TestFirstElectionAwaitsHolderThatReadsItsDisk(t *testing.T) {
+	c := startCluster(t, 3, Config{})
+	c.rollBackLastCommand()
+	c.killReplicas(0)
+	// Reading a named pipe blocks until it is written.
+	markPath, savedPath := filepath.Join(c.getDirectory(0), "state", "end-mark"), filepath.Join(c.root, "end-mark")
+	require.NoError(t, os.Rename(markPath, savedPath))
+	require.NoError(t, unix.Mkfifo(markPath, 0o600))
+	pipe, err := os.OpenFile(markPath, os.O_RDWR, 0)
+	require.NoError(t, err)
+	defer pipe.Close()
+	defer os.Remove(markPath)
+	c.startReplica(0)
+	c.startReplica(1)
+	testutil.WaitUntil(t, "the rolled-back replica withholds its vote", func() bool { return c.isVoteWithheld(1) })
+}
+
+func TestFirstElectionAwaitsReachableLongerLog(t *testing.T) {
+	c := startCluster(t, 5, Config{})
+	c.killReplicas(1, 2, 3, 4)
+	// Replica 0 gets one more entry. No evidence shows that entry to be committed.
+	holder := c.getReplica(0).engine.Load()
+	testutil.WaitUntil(t, "replica 0 has no leader", func() bool { return c.getReplica(0).GetStatus().Leader == "" })
+	holder.update(func() {
+		term, lastIndex := holder.state.Term, holder.log.getLastIndex()
+		holder.stepRaft(&raftpb.Message{
+			Type: raftpb.MsgApp.Enum(), From: new(holder.id + 1), Term: &term, LogTerm: new(holder.log.getTerm(lastIndex)), Index: &lastIndex,
+			Entries: []*raftpb.Entry{{Term: &term, Index: new(lastIndex + 1)}},
+		})
+	})
+	c.startReplica(1)
+	testutil.WaitUntil(t, "the restarted replica withholds its vote", func() bool { return c.isVoteWithheld(1) })
+	c.killReplicas(0)
+	for index := 2; index < 5; index++ {
+		c.startReplica(index)
+	}
+	c.commitCommands(1, 1)
+}
+
+func TestDeletedDirectoryStopsAcknowledgingAndRejoins(t *testing.T) {
+	c := startCluster(t, 3, Config{})
+	c.killReplicas(2)
+	// A rename is atomic, so no write of the replica can interfere with the deletion.
+	deletedPath := filepath.Join(c.root, "deleted")
+	require.NoError(t, os.Rename(c.getDirectory(1), deletedPath))
+	require.NoError(t, os.RemoveAll(deletedPath))
+	testutil.WaitUntil(t, "replica 1 has noticed the deletion", func() bool {
+		require.Error(t, c.proposeCommand(c.getReplica(0)))
+		return c.getReplica(1).GetStatus().Role == RoleJoining
+	})
+	c.startReplica(2)
+	c.waitForConvergence()
+}
+
+func TestDamageBeforeLaterCommitsIsRepairedWithoutQuorum(t *testing.T) {
+	t.Parallel()
+	for _, target := range []string{"log", "snapshot"} {
+		t.Run(target, func(t *testing.T) {
+			c := startCluster(t, 3, Config{})
+			c.commandPadding = "old-record"
+			c.commitCommands(1, 1)
+			c.commandPadding = ""
+			c.commitCommands(1, 1)
+			c.waitForConvergence()
+			c.waitUntilStored(1)
+			c.waitUntilStored(2)
+			c.killReplicas(2)
+			c.commitCommands(1, 1)
+			originalID := c.getReplica(1).GetStatus().ID
+			c.killReplicas(0, 1)
+			if target == "log" {
+				log := c.readLog(1)
+				log[bytes.Index(log, []byte("old-record"))] ^= 1
+				c.overwriteLog(1, log)
+			} else {
+				path := filepath.Join(c.getDirectory(1), "state", "snapshot")
+				snapshot, err := os.ReadFile(path)
+				require.NoError(t, err)
+				snapshot[len(snapshot)-1] ^= 1
+				require.NoError(t, os.WriteFile(path, snapshot, 0o600))
+			}
+			c.startReplica(1)
+			c.startReplica(2)
+			c.waitForConvergence()
+			require.Equal(t, originalID, c.getReplica(1).GetStatus().ID)
+		})
+	}
+}
+
+func TestForkedFirstReplicaStopsWhenItReachesTheMajority(t *testing.T) {
+	c := bootstrapCluster(t, Config{})
+	rollBackDisk := c.captureDisk(0)
+	c.startFirstReplicas(3)
+	c.killReplicas(0, 1, 2)
+	rollBackDisk()
+	c.startReplica(0)
+	c.commitCommands(0, 20)
+	c.outcomes.Clear()
+	c.startReplica(1)
+	c.startReplica(2)
+	require.ErrorIs(t, c.waitForExit(0), ErrDiverged)
+	c.startReplica(0)
+	c.waitForConvergence()
+}

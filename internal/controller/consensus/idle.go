@@ -1,0 +1,115 @@
+package consensus
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"norvale.example/fabric/internal/controller/consensus/raftstore"
+)
+
+// A replica is idle while it runs no engine. It still tells its peers which commits it has seen.
+
+// slowOpenDuration is how long opening the store may take before the evidence is read separately, without any sync.
+const slowOpenDuration = time.Second
+
+func (n *Node) serveEvidence(ctx context.Context, from string, remote evidence) (evidence, error) {
+	e, err := n.getEngine()
+	if err == nil {
+		return e.serveEvidence(ctx, from, remote)
+	}
+	last := n.lastEngine.Load()
+	switch {
+	case !remote.AcceptsIdle:
+		return evidence{}, err
+	case last == nil:
+		return evidence{IsIdle: true, IsReadingDisk: n.idleStatus.Load().Role == RoleVerifying}, nil
+	}
+	response := last.getEvidence()
+	last.mutex.Lock()
+	defer last.mutex.Unlock()
+	response.IsIdle, response.IsCallerDiverged = true, remote.ClusterID == last.clusterID && last.hasOtherCommits(remote)
+	return response, nil
+}
+
+// checkIdleEvidence is checkEvidence for a peer without an engine. Its disk may be a copy or damaged, so it can
+// contradict this replica's disk but not confirm it.
+func (e *engine) checkIdleEvidence(name string, remote evidence) {
+	e.recordPeerLog(name, evidence{IsReadingDisk: remote.IsReadingDisk})
+	if remote.ClusterID == e.clusterID && remote.Committed.Epoch == e.epoch && e.compareHistories(name, remote) {
+		e.learnMembershipCommit(remote)
+	}
+}
+
+// watchOpening covers the time in which the store is opened. The returned function ends it, and ensures that
+// the replica has all the evidence that can be read if hasFailed.
+func (n *Node) watchOpening() (finish func(hasFailed bool)) {
+	loadEvidence := sync.OnceFunc(n.loadStoredEvidence)
+	slowTimer := time.AfterFunc(slowOpenDuration, loadEvidence)
+	hangTimer := time.AfterFunc(writeTimeout, func() { n.setIdleStatus(RoleStorageFailed, errDiskTimeout) })
+	return func(hasFailed bool) {
+		defer hangTimer.Stop()
+		if !slowTimer.Stop() || hasFailed {
+			loadEvidence()
+		}
+	}
+}
+
+// loadStoredEvidence sets lastEngine from the readable part of the stored state, unless it is set.
+func (n *Node) loadStoredEvidence() {
+	if n.lastEngine.Load() != nil {
+		return
+	}
+	contents, err := raftstore.ReadPartialContents(n.directory)
+	if err != nil {
+		return // The error of raftstore.Open reports the cause.
+	}
+	e := &engine{log: memoryLog{raft.NewMemoryStorage()}, clusterID: contents.Header.ClusterID, epoch: contents.Header.Epoch}
+	e.state = contents.State
+	var start raftstore.Header
+	if contents.IsSnapshotIntact {
+		start, e.members = contents.Header, contents.Header.Membership
+	}
+	entries := slices.DeleteFunc(contents.Entries, func(entry *raftpb.Entry) bool {
+		return entry.GetIndex() <= start.Index || entry.GetIndex() > contents.Commit
+	})
+	if len(entries) > 0 && entries[0].GetIndex() > start.Index+1 {
+		start = raftstore.Header{Index: entries[0].GetIndex() - 1}
+	}
+	// The log is empty and the entries follow start, so neither call can fail.
+	_, _ = e.log.ApplySnapshot(toRaftSnapshot(start)), e.log.Append(entries)
+	e.id, e.state.Commit = contents.ID, e.log.getLastIndex()
+	n.lastEngine.Store(e)
+}
+
+// waitForStorageRetry returns after storageRetryInterval. Meanwhile it asks the peers whether the replica was removed,
+// which it would otherwise learn only once its disk works.
+func (n *Node) waitForStorageRetry(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, storageRetryInterval)
+	defer cancel()
+	var isRemoved atomic.Bool
+	var calls sync.WaitGroup
+	if last, peers := n.lastEngine.Load(), n.config.Transport; last != nil {
+		for _, address := range n.listPeerAddresses() {
+			calls.Go(func() {
+				remote, err := n.fetchEvidence(ctx, address)
+				self, _ := remote.Membership.FindByName(peers.Name())
+				if err == nil && remote.ClusterID == last.clusterID && remote.Membership.IsRetired(last.id) && self.PeerAddress != peers.Address() {
+					isRemoved.Store(true)
+				}
+			})
+		}
+	}
+	calls.Wait()
+	if isRemoved.Load() {
+		return fatalError{fmt.Errorf("%w: it was removed or replaced while its disk had failed", ErrRemoved)}
+	}
+	<-ctx.Done()
+	return nil
+}
