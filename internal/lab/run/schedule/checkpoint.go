@@ -134,6 +134,7 @@ func (r *run) repairHosts() {
 	r.waitForHosts()
 	r.judgeDeliveries()
 	for _, m := range r.machines {
+		m.hasOldTable = false
 		for excuse := range m.excuseEnds {
 			m.endExcuse(excuse)
 		}

@@ -9,6 +9,7 @@ import (
 
 	"norvale.example/fabric/internal/lab/cluster/clock"
 	"norvale.example/fabric/internal/lab/cluster/deployment"
+	"norvale.example/fabric/internal/vswitch/tablestore"
 )
 
 const (
@@ -125,9 +126,19 @@ func (r *run) damageMachine(m *machine) {
 	kind, target := r.damageDisk(m.node, switchStatePrefix)
 	if target == switchStatePrefix || path.Base(target) == "table" {
 		m.forgetTable(r.stepIndex)
-		if kind == damageDiskRollback || kind == damageOldContent {
-			m.beginExcuse(excuseTableRollback)
-		}
+		m.hasOldTable = m.hasOldTable || kind == damageDiskRollback || kind == damageOldContent
+	}
+	r.excuseUnmarkedRollback(m)
+}
+
+// excuseUnmarkedRollback excuses an old table only if the version mark that would reveal it is as old, missing or possibly damaged.
+func (r *run) excuseUnmarkedRollback(m *machine) {
+	markPath := path.Join(path.Base(m.GetCredentialsDirectory()), tablestore.MarkFileName)
+	disk, err := m.server.ReadDisk()
+	mark := disk[markPath].Data
+	if r.requireSuccess(err) && m.hasOldTable && (m.hasDamagedConfiguration || len(mark) == 0 || slices.Equal(mark, m.image[markPath].Data)) {
+		m.beginExcuse(excuseTableRollback)
+		m.hasOldTable = false
 	}
 }
 

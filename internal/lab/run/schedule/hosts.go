@@ -93,6 +93,7 @@ func (r *run) planReinstallation() procedure {
 		r.stopNodes(stopByTerminate, m.node)
 		r.logAction("erase credentials", "%s", m)
 		r.requireSuccess(errors.Join(m.Kill(), os.RemoveAll(m.GetCredentialsDirectory())))
+		r.excuseUnmarkedRollback(m)
 		m.isInstalled, m.hasDamagedConfiguration = false, false
 	}
 	if r.drawChance(0.25) {

@@ -29,7 +29,9 @@ type machine struct {
 	excuseEnds map[string]time.Duration
 	// tableLossStep is the last step that may have destroyed the stored table.
 	tableLossStep int
-	canary        *canary
+	// hasOldTable means that the store got older content in this episode.
+	hasOldTable bool
+	canary      *canary
 	// localFlows holds the flows that the machine has delivered between two of its own ports.
 	localFlows map[*flow]bool
 }
