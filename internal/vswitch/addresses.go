@@ -77,6 +77,8 @@ func writeAddressFile(directory string, file addressFile) error {
 type addressSet struct {
 	tunnelAddress netip.AddrPort
 	replicas      []string
+	// formerReplicas are those of replicas that only the enrollment names.
+	formerReplicas []string
 
 	config Config
 	saved  addressFile // The file in the state directory.
@@ -100,6 +102,10 @@ func loadAddresses(config Config, enrolled *enrollment, table *flowtable.Table) 
 		set.replicas = enrolled.addresses.Controllers
 	}
 	if !config.UseStaticReplicas {
+		if len(saved.Controllers) > 0 && len(config.ReplicaAddresses) == 0 {
+			isMember := func(address string) bool { return slices.Contains(saved.Controllers, address) }
+			set.formerReplicas = slices.DeleteFunc(slices.Clone(set.replicas), isMember)
+		}
 		set.replicas = slices.Concat(set.replicas, saved.Controllers)
 	}
 	if !set.tunnelAddress.IsValid() || len(set.replicas) == 0 && table.Version() == 0 {
@@ -129,7 +135,9 @@ func (s *addressSet) saveReplicas(addresses []string) {
 	isNew := func(address string) bool {
 		return !slices.Contains(s.config.ReplicaAddresses, address) && !slices.Contains(s.saved.Controllers, address)
 	}
-	if cmp.Or(s.config.Datapath.TunnelAddress, s.saved.TunnelAddress) == s.tunnelAddress && !slices.ContainsFunc(addresses, isNew) {
+	isRemoved := func(address string) bool { return !slices.Contains(addresses, address) }
+	isUnchanged := !slices.ContainsFunc(addresses, isNew) && !slices.ContainsFunc(s.saved.Controllers, isRemoved)
+	if isUnchanged && cmp.Or(s.config.Datapath.TunnelAddress, s.saved.TunnelAddress) == s.tunnelAddress {
 		return
 	}
 	file := addressFile{TunnelAddress: s.tunnelAddress, Controllers: addresses}

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"norvale.example/fabric/internal/wire/appliedreport"
+	"norvale.example/fabric/internal/wire/flowtable"
 )
 
 func TestRestoredAddressFileNeedsNoRestart(t *testing.T) {
@@ -25,4 +26,17 @@ func TestRestoredAddressFileNeedsNoRestart(t *testing.T) {
 	require.Contains(t, fetchPage(t, "http://"+config.MonitoringAddress+"/readyz?verbose"), "[-] credentials")
 	require.NoError(t, os.Rename(path+".old", path))
 	replica.synchronizeSwitch(segment)
+}
+
+func TestRemovedReplicaIsAFormerMemberAfterARestart(t *testing.T) {
+	config, _ := newFakeReplica(t).newEnrolledConfig()
+	config.StateDirectory = t.TempDir()
+	enrolled := readEnrollment(config.CredentialsDirectory)
+	addresses, err := loadAddresses(config, enrolled, flowtable.NewTable(1))
+	require.NoError(t, err)
+	addresses.saveReplicas([]string{enrolled.addresses.Controllers[0], "b:1"})
+	addresses.saveReplicas([]string{"b:1"})
+	addresses, err = loadAddresses(config, enrolled, flowtable.NewTable(1))
+	require.NoError(t, err)
+	require.Equal(t, enrolled.addresses.Controllers, addresses.formerReplicas)
 }

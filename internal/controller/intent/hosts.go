@@ -65,8 +65,26 @@ func (t *transaction) createHost(operation *client.Operation) *Error {
 	); err != nil {
 		return err
 	}
+	t.resumeFormerID(host)
 	t.writeHost(nil, host)
 	return nil
+}
+
+// resumeFormerID gives a new host the id of the unregistered machine that it registers during a restore's hold. With
+// another id its switch would discard its table, and get none until the release.
+func (t *transaction) resumeFormerID(host *Host) {
+	if !t.HasLevel(Level3) || !t.IsRestoreHeld() {
+		return
+	}
+	restore, _ := t.GetLastRestore()
+	for _, v := range t.ListVerdicts() {
+		isNamed := v.TunnelAddress == host.TunnelAddress && (v.HostName == host.Name || v.HostName == v.FormatPlaceholderName())
+		isUnused := v.HostID < min(restore.Version, host.ID) && t.GetHostByID(v.HostID) == nil
+		if v.Reason == ReasonUnregistered && isNamed && isUnused && !t.metadata.Machines.hasTombstone(v.HostID) {
+			host.ID, t.resumedHostIDs = v.HostID, append(t.resumedHostIDs, v.HostID)
+			return
+		}
+	}
 }
 
 func (t *transaction) assignTunnelAddress(host *Host, text string) (err *Error) {

@@ -146,8 +146,11 @@ func (s *State) replacesPlaceholder(verdict, known Verdict) bool {
 // isRevoked reports whether the host was decommissioned, so that its certificate must not make versions pending
 // from any address. While a restore is held, another machine with that certificate may not have dialed yet.
 func (m *machineState) isRevoked(s *State, hostID uint64) bool {
-	hasTombstone := slices.ContainsFunc(m.tombstones, func(t tombstone) bool { return t.HostID == hostID })
-	return hasTombstone && s.GetHostByID(hostID) == nil && !s.IsRestoreHeld()
+	return m.hasTombstone(hostID) && s.GetHostByID(hostID) == nil && !s.IsRestoreHeld()
+}
+
+func (m *machineState) hasTombstone(hostID uint64) bool {
+	return slices.ContainsFunc(m.tombstones, func(t tombstone) bool { return t.HostID == hostID })
 }
 
 // IsRegistered reports whether machine has the current tunnel address of an existing host.

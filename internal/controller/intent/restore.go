@@ -33,15 +33,20 @@ func (s *State) AdvanceForRestoreAfter(now time.Time, backupAge time.Duration) {
 	// Every host must acknowledge the restore, which replaces a diverged table.
 	s.metadata.Machines.deleteVerdicts(func(v Verdict) bool { return v.Reason == ReasonDiverged })
 	for host := range s.Hosts() {
-		s.spans.addInterval(spanInterval{
-			NetworkID: restoreNetworkID, HostID: host.ID, JoinedAt: restore.Version, LeftAt: restore.Version,
-		})
+		s.awaitRestoreOnHost(host.ID)
 	}
 	summaries := []operationSummary{{operationType: restoreOperationType}}
 	s.history.appendEntry(&historyEntry{
 		version: restore.Version, time: now, actor: SystemActor,
 		operationCount: 1, summaries: summaries,
 	}, newEntryBuilder(summaries))
+}
+
+// awaitRestoreOnHost makes every version from the last restore on await the host, whose table is unknown.
+func (s *State) awaitRestoreOnHost(hostID uint64) {
+	if restore, _ := s.GetLastRestore(); s.GetHostByID(hostID) != nil {
+		s.spans.addInterval(spanInterval{NetworkID: restoreNetworkID, HostID: hostID, JoinedAt: restore.Version, LeftAt: restore.Version})
+	}
 }
 
 // GetLastRestore returns the most recent restore, if there was one.

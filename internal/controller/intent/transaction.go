@@ -59,6 +59,7 @@ type transaction struct {
 	networkChanges       []NetworkChange
 	networkChangeIndexes map[uint64]int // Of all but the first.
 	writtenHostIDs       []uint64
+	resumedHostIDs       []uint64 // See resumeFormerID.
 	writtenTenantIDs     []uint64
 	notifiedTenantIDs    []uint64
 	writtenRules         []writtenRule
@@ -257,6 +258,9 @@ func (t *transaction) publishVersion() *Change {
 		t.leaveLevel1()
 	}
 	t.metadata.Version = t.version
+	for _, hostID := range t.resumedHostIDs {
+		t.awaitRestoreOnHost(hostID)
+	}
 	t.updateTenants(t.writtenTenantIDs, func(tenant *Tenant) { tenant.Version = t.version })
 	t.updateTenants(sortUnique(t.notifiedTenantIDs), func(tenant *Tenant) { tenant.NotifiedVersion = t.zeroAtLevel1(t.version) })
 	t.updateSpans()

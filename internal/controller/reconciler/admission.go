@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
@@ -63,8 +64,11 @@ func (s *session) synchronize(hello *protocol.Hello) error {
 		return err
 	}
 	r.recordProcess(s)
+	if hello.CertificateRequest != nil {
+		s.renewCertificate(hello.CertificateRequest)
+	}
 	if err := cmp.Or(divergence, checkCompatibility(hello, target)); err != nil {
-		return fmt.Errorf("%w: %w", errIncompatible, err)
+		return fmt.Errorf("%w: %w; its certificate expires at %s", errIncompatible, err, s.expiryTime.Load().Format(time.RFC3339))
 	}
 	s.startLivenessChecks()
 	if target.IsHeld {

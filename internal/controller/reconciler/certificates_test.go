@@ -50,3 +50,14 @@ func TestStandbyAndStreamEndWithTheirCertificate(t *testing.T) {
 		require.Empty(t, message.CertificateResponse.GetCertificatePem())
 	}
 }
+
+func TestRejectedSwitchRenewsItsCertificate(t *testing.T) {
+	f := newFixture(t)
+	s := f.newSwitch(1)
+	s.Connect(f.address, func(hello *protocol.Hello) {
+		hello.Version, hello.CertificateRequest = 9, &protocol.CertificateRequest{SigningRequestPem: []byte("request")}
+	})
+	message := s.ReceiveUntil(func(message *protocol.ReplicaMessage) bool { return message.CertificateResponse != nil })
+	require.Equal(t, "request for host-1", string(message.CertificateResponse.CertificatePem))
+	require.Contains(t, f.waitForState(1, enforcement.StreamState_REJECTED).Detail, "its certificate expires at")
+}

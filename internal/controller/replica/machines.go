@@ -27,6 +27,7 @@ type machineMonitor struct {
 	// graceEndTime is when every running switch has had the time to dial.
 	graceEndTime atomic.Pointer[time.Time]
 	tables       tableCollector
+	featureLevel int // Of the last observed state. Replica.mutex guards it.
 
 	mutex sync.Mutex // Guards the reports that are not committed yet. It precedes Replica.mutex.
 	// verdicts holds the latest report of each kind about each machine.
@@ -70,6 +71,10 @@ func newMachineMonitor(r *Replica) *machineMonitor {
 
 // observeState publishes the state's verdicts. The caller holds Replica.mutex exclusively.
 func (m *machineMonitor) observeState() {
+	if level := m.replica.state.FeatureLevel(); level != m.featureLevel { // Level 1 refuses unregistered machines.
+		m.featureLevel = level
+		m.restartGracePeriod()
+	}
 	previous, verdicts := m.published.Load(), m.replica.state.ListVerdicts()
 	if slices.Equal(previous.verdicts, verdicts) {
 		return
@@ -138,6 +143,9 @@ func (m *machineMonitor) run(ctx context.Context) {
 			return
 		case <-ticks:
 		case <-m.signal:
+		}
+		if time.Since(m.replica.node.GetConfirmedTime()) > protocol.StalenessLimit { // Only a current replica judges a machine.
+			m.restartGracePeriod()
 		}
 		m.replica.reconciler.CheckForgottenMachines()
 		switches := m.replica.reconciler.ListSynchronizedSwitches()

@@ -51,6 +51,7 @@ func (r *Replica) CompareRestore(ctx context.Context, report *client.RestoreRepo
 	case <-ctx.Done():
 		return ctx.Err()
 	}
+	r.machines.commitObservation(ctx, intent.Observation{Synchronized: r.machines.listSuccessors()})
 	for {
 		machines, tables, err := r.compareMachines(ctx, report)
 		if err != nil {

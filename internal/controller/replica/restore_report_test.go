@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"norvale.example/fabric/client"
+	"norvale.example/fabric/internal/controller/intent"
 	"norvale.example/fabric/internal/testutil"
 	"norvale.example/fabric/internal/wire/protocol"
 )
@@ -120,4 +121,24 @@ func TestRestoreReportKeepsThePortsOfASwitchThatBecameSilent(t *testing.T) {
 	impacts, actual := c.waitForReport()
 	require.NotEmpty(t, impacts[0].Error)
 	require.Equal(t, expected, actual)
+}
+
+func TestMachineThatEnrollsDuringTheHoldKeepsItsIDAndAwaitsTheRestore(t *testing.T) {
+	t.Parallel()
+	c, lost := startRestoredCluster(t, 1, listTopology(), lateHostOperations...)
+	answerQueries(t, c.connectLostSwitch(lost, "h0", 0))
+	c.waitForReport("h0")
+	version := c.commit(lateHostOperations[0])
+	require.Equal(t, lost.FindHost("late").ID, c.newSwitch("late").Table.HostID())
+	answerQueries(t, c.connectLostSwitch(lost, "late", 0))
+	testutil.WaitUntil(t, "no machine is unregistered", func() bool { return len(c.replicas[0].ListUnregisteredMachines()) == 0 })
+	c.waitForPending(version, "h0", "h1", "h2", "h3", "late")
+}
+
+func TestRaisingTheLevelGivesRefusedMachinesTimeToDial(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, intent.NewStateAtLevel(intent.Level1))
+	expected := time.Now().Add(dialGracePeriod)
+	c.commit(client.Operation{Type: client.OperationFeatureLevelSet, FeatureLevel: intent.Level2})
+	require.False(t, c.replicas[0].machines.graceEndTime.Load().Before(expected))
 }

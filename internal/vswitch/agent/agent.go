@@ -78,6 +78,8 @@ type Connection interface {
 type Config struct {
 	// ReplicaAddresses are the stream addresses to use until a replica lists the members.
 	ReplicaAddresses []string
+	// FormerReplicaAddresses are those of ReplicaAddresses that the last list of members lacked.
+	FormerReplicaAddresses []string
 	// UseStaticReplicas dials no address that only a member list or a redirect names.
 	UseStaticReplicas bool
 	// SaveReplicaAddresses receives each list of members.
@@ -126,6 +128,9 @@ type Agent struct {
 	writeDuration time.Duration
 	storeErr      error
 	replicas      replicaSet
+	// refusalTime is when a replica last refused a Hello. helloRenewal, if set, is then repeated in each Hello.
+	refusalTime  time.Time
+	helloRenewal *renewal
 }
 
 // New returns an agent that has not started.
@@ -136,6 +141,10 @@ func New(config Config) *Agent {
 	a.storeRetry.Stop()
 	a.replicas.standbyState = newStandbyState()
 	a.replicas.setMembers(config.ReplicaAddresses)
+	for _, address := range config.FormerReplicaAddresses {
+		a.replicas.addReplica(address).isMember = false
+	}
+	a.replicas.startTime = time.Now()
 	return a
 }
 

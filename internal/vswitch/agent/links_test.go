@@ -123,3 +123,26 @@ func TestHeldStreamRenewsTheCertificate(t *testing.T) {
 		require.NotNil(t, h.received[len(h.received)-1].CertificateRequest)
 	})
 }
+
+func TestRefusedSwitchRenewsItsCertificateWithAHello(t *testing.T) {
+	runWithHarness(t, func(t *testing.T, h *harness) {
+		h.setAllModes(modeRefusing)
+		h.startAgent(t)
+		go func() { _, _ = h.agent.SignCertificate(t.Context(), []byte("request")) }()
+		h.advanceClock(time.Second)
+		require.Equal(t, "request", string(h.hellos[len(h.hellos)-1].CertificateRequest.GetSigningRequestPem()))
+	})
+}
+
+func TestRestartedSwitchDialsAFormerMemberOnlyInAnOutage(t *testing.T) {
+	runWithHarness(t, func(t *testing.T, h *harness) {
+		config := h.agent.config
+		config.FormerReplicaAddresses = []string{"b", "c"}
+		h.agent, h.modes["a"] = New(config), modeStopped
+		h.startAgent(t)
+		h.advanceClock(outageThreshold / 2)
+		require.Empty(t, h.hellos)
+		h.advanceClock(outageThreshold)
+		require.True(t, h.agent.GetStatus().IsSynchronized)
+	})
+}

@@ -71,6 +71,7 @@ type replicaSet struct {
 	isPostponed bool
 	// freshUntil is when the latest fresh message expires.
 	freshUntil time.Time
+	startTime  time.Time
 	// hedgeTime is the earliest time to open another stream. hedgeTime <= freshUntil.
 	hedgeTime time.Time
 	// extendedHedgeDelay replaces transferHedgeDelay from a discarded transfer until the next delta. Otherwise it is 0.
@@ -157,7 +158,7 @@ func (s *replicaSet) openStream(ctx context.Context) *stream {
 
 // getAvailableTime returns when target may be dialed, unless its stream makes progress first.
 func (s *replicaSet) getAvailableTime(target *replica) time.Time {
-	formerMemberTime := s.freshUntil.Add(outageThreshold)
+	formerMemberTime := getLaterTime(s.freshUntil, s.startTime).Add(outageThreshold)
 	switch {
 	case target.stream != nil:
 		return target.stream.deadline

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"time"
 
 	"norvale.example/fabric/internal/wire/flowtable"
 	"norvale.example/fabric/internal/wire/protocol"
@@ -37,31 +38,53 @@ func (a *Agent) answerDiagnosticRequest(table *flowtable.Table, request *protoco
 	return response
 }
 
-// SignCertificate is a pki.SignFunc that asks the connected replica. Calls must not overlap.
+// A renewal is one request for a certificate.
+type renewal struct {
+	request   *protocol.CertificateRequest
+	responses chan *protocol.CertificateResponse
+}
+
+// SignCertificate is a pki.SignFunc that asks the connected replica, or those that refuse the switch. Calls must not overlap.
 func (a *Agent) SignCertificate(ctx context.Context, requestPEM []byte) (certificatePEM []byte, err error) {
-	a.mutex.Lock()
-	s := a.replicas.findStream(func(candidate *stream) bool { return candidate.isSynchronized || candidate.isHeld })
-	a.mutex.Unlock()
-	if s == nil {
+	pending := &renewal{&protocol.CertificateRequest{SigningRequestPem: requestPEM}, make(chan *protocol.CertificateResponse, 1)}
+	defer a.endRenewal()
+	streamCtx := ctx
+	switch s, isRefused := a.beginRenewal(pending); {
+	case s != nil:
+		if err := s.sendMessage(&protocol.SwitchMessage{CertificateRequest: pending.request}); err != nil {
+			return nil, err
+		}
+		streamCtx = s.ctx
+	case !isRefused:
 		return nil, errors.New("no replica is connected")
-	}
-	select {
-	case <-s.certificates: // The late response to an earlier request.
-	default:
-	}
-	request := &protocol.CertificateRequest{SigningRequestPem: requestPEM}
-	if err := s.sendMessage(&protocol.SwitchMessage{CertificateRequest: request}); err != nil {
-		return nil, err
 	}
 	select {
 	case <-ctx.Done():
 		return nil, ctx.Err()
-	case <-s.ctx.Done():
-		return nil, context.Cause(s.ctx)
-	case response := <-s.certificates:
+	case <-streamCtx.Done():
+		return nil, context.Cause(streamCtx)
+	case response := <-pending.responses:
 		if response.Error != "" {
-			return nil, fmt.Errorf("replica %s refused to sign: %s", s.replica.address, response.Error)
+			return nil, fmt.Errorf("the replica refused to sign: %s", response.Error)
 		}
 		return response.CertificatePem, nil
 	}
+}
+
+// beginRenewal returns the stream on which to send pending. If there is none, the next Hellos carry it.
+func (a *Agent) beginRenewal(pending *renewal) (_ *stream, isRefused bool) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if s := a.replicas.findStream(func(candidate *stream) bool { return candidate.isSynchronized || candidate.isHeld }); s != nil {
+		s.renewal = pending
+		return s, false
+	}
+	a.helloRenewal = pending
+	return nil, time.Since(a.refusalTime) < outageThreshold
+}
+
+func (a *Agent) endRenewal() {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.helloRenewal = nil
 }

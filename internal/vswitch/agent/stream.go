@@ -18,13 +18,13 @@ var errTableChanged = errors.New("the table has changed since the replica learne
 
 // A stream is one connection attempt to a replica and the exchange that follows it.
 type stream struct {
-	replica      *replica
-	ctx          context.Context
-	cancel       context.CancelCauseFunc
-	connection   Connection // Set before the Hello. Safe for concurrent writes.
-	certificates chan *protocol.CertificateResponse
+	replica    *replica
+	ctx        context.Context
+	cancel     context.CancelCauseFunc
+	connection Connection // Set before the Hello. Safe for concurrent writes.
 
 	// The agent's mutex guards the remaining fields.
+	renewal          *renewal         // The latest one sent on this stream, or nil.
 	table            *flowtable.Table // The table that the replica knows.
 	deadline         time.Time        // When the stream counts as silent.
 	answerTime       time.Time        // Of the last message, or of the last step before the first.
@@ -44,7 +44,7 @@ type stream struct {
 
 func newStream(ctx context.Context, target *replica) *stream {
 	ctx, cancel := context.WithCancelCause(ctx)
-	return &stream{replica: target, ctx: ctx, cancel: cancel, certificates: make(chan *protocol.CertificateResponse, 1)}
+	return &stream{replica: target, ctx: ctx, cancel: cancel}
 }
 
 func (s *stream) recordAnswer(now time.Time) {
@@ -125,6 +125,9 @@ func (a *Agent) sendHello(s *stream) error {
 	s.table = a.state.Table
 	hello := protocol.NewHello(s.table)
 	hello.Witness, hello.DigestMismatch = a.state.Witness, a.isRebuilt
+	if s.renewal = a.helloRenewal; s.renewal != nil {
+		hello.CertificateRequest = s.renewal.request
+	}
 	a.mutex.Unlock()
 	hello.SoftwareVersion, hello.TunnelPort = a.config.SoftwareVersion, uint32(a.config.TunnelPort)
 	hello.ProcessId, hello.HasPrivilegedTunnelPort = a.processID, a.config.HasPrivilegedTunnelPort
@@ -157,6 +160,9 @@ func (a *Agent) handleMessage(s *stream, message *protocol.ReplicaMessage) (*pro
 	if disconnect := message.Disconnect; disconnect != nil {
 		if address := disconnect.RedirectAddress; address != "" && address != s.replica.address && !a.config.UseStaticReplicas {
 			a.replicas.preferred = a.replicas.addReplica(address)
+		}
+		if !s.isSynchronized {
+			a.refusalTime = time.Now()
 		}
 		return nil, fmt.Errorf("replica closed the stream: %s", disconnect.Reason)
 	}
@@ -221,9 +227,9 @@ func (a *Agent) dispatchMessage(s *stream, message *protocol.ReplicaMessage) (*p
 			}
 			_ = s.sendMessage(reply) // A write error reaches the stream's reader too.
 		})
-	case message.CertificateResponse != nil:
+	case message.CertificateResponse != nil && s.renewal != nil:
 		select {
-		case s.certificates <- message.CertificateResponse:
+		case s.renewal.responses <- message.CertificateResponse:
 		default:
 		}
 	}

@@ -428,8 +428,10 @@ type Hello struct {
 	AcceptsChunks bool `protobuf:"varint,12,opt,name=accepts_chunks,json=acceptsChunks,proto3" json:"accepts_chunks,omitempty"`
 	// Constant across restarts, and different in a copy of the credentials directory. 0 if unknown.
 	InstallationId uint64 `protobuf:"fixed64,13,opt,name=installation_id,json=installationId,proto3" json:"installation_id,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Set if a renewal is due and replicas refuse the switch's streams. A registered host gets the response before any refusal.
+	CertificateRequest *CertificateRequest `protobuf:"bytes,14,opt,name=certificate_request,json=certificateRequest,proto3" json:"certificate_request,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Hello) Reset() {
@@ -551,6 +553,13 @@ func (x *Hello) GetInstallationId() uint64 {
 		return x.InstallationId
 	}
 	return 0
+}
+
+func (x *Hello) GetCertificateRequest() *CertificateRequest {
+	if x != nil {
+		return x.CertificateRequest
+	}
+	return nil
 }
 
 // Outdated answers a Hello whose table precedes a version that the host has acknowledged.
@@ -1662,7 +1671,7 @@ const file_internal_wire_protocol_stream_proto_rawDesc = "" +
 	"\x11preferred_address\x18\r \x01(\tR\x10preferredAddress\"\t\n" +
 	"\aStandby\";\n" +
 	"\rStandbyStatus\x12*\n" +
-	"\x11is_stream_stalled\x18\x01 \x01(\bR\x0fisStreamStalled\"\x9a\x04\n" +
+	"\x11is_stream_stalled\x18\x01 \x01(\bR\x0fisStreamStalled\"\xf0\x04\n" +
 	"\x05Hello\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x120\n" +
 	"\x14entry_format_version\x18\x02 \x01(\rR\x12entryFormatVersion\x12#\n" +
@@ -1679,7 +1688,8 @@ const file_internal_wire_protocol_stream_proto_rawDesc = "" +
 	" \x01(\x06R\tprocessId\x12;\n" +
 	"\x1ahas_privileged_tunnel_port\x18\v \x01(\bR\x17hasPrivilegedTunnelPort\x12%\n" +
 	"\x0eaccepts_chunks\x18\f \x01(\bR\racceptsChunks\x12'\n" +
-	"\x0finstallation_id\x18\r \x01(\x06R\x0einstallationId\"=\n" +
+	"\x0finstallation_id\x18\r \x01(\x06R\x0einstallationId\x12T\n" +
+	"\x13certificate_request\x18\x0e \x01(\v2#.fabric.protocol.CertificateRequestR\x12certificateRequest\"=\n" +
 	"\bOutdated\x121\n" +
 	"\x14acknowledged_version\x18\x01 \x01(\x04R\x13acknowledgedVersion\"\x1e\n" +
 	"\x04Hold\x12\x16\n" +
@@ -1828,18 +1838,19 @@ var file_internal_wire_protocol_stream_proto_depIdxs = []int32{
 	7,  // 14: fabric.protocol.ReplicaMessage.hold:type_name -> fabric.protocol.Hold
 	4,  // 15: fabric.protocol.ReplicaMessage.standby_status:type_name -> fabric.protocol.StandbyStatus
 	8,  // 16: fabric.protocol.Hello.segments:type_name -> fabric.protocol.SegmentDigest
-	0,  // 17: fabric.protocol.DiagnosticRequest.kind:type_name -> fabric.protocol.DiagnosticKind
-	8,  // 18: fabric.protocol.DiagnosticRequest.known_segments:type_name -> fabric.protocol.SegmentDigest
-	17, // 19: fabric.protocol.DiagnosticRequest.flow:type_name -> fabric.protocol.Flow
-	19, // 20: fabric.protocol.Decision.egress:type_name -> fabric.protocol.RuleMatch
-	19, // 21: fabric.protocol.Decision.ingress:type_name -> fabric.protocol.RuleMatch
-	8,  // 22: fabric.protocol.DiagnosticResponse.segments:type_name -> fabric.protocol.SegmentDigest
-	18, // 23: fabric.protocol.DiagnosticResponse.decision:type_name -> fabric.protocol.Decision
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	21, // 17: fabric.protocol.Hello.certificate_request:type_name -> fabric.protocol.CertificateRequest
+	0,  // 18: fabric.protocol.DiagnosticRequest.kind:type_name -> fabric.protocol.DiagnosticKind
+	8,  // 19: fabric.protocol.DiagnosticRequest.known_segments:type_name -> fabric.protocol.SegmentDigest
+	17, // 20: fabric.protocol.DiagnosticRequest.flow:type_name -> fabric.protocol.Flow
+	19, // 21: fabric.protocol.Decision.egress:type_name -> fabric.protocol.RuleMatch
+	19, // 22: fabric.protocol.Decision.ingress:type_name -> fabric.protocol.RuleMatch
+	8,  // 23: fabric.protocol.DiagnosticResponse.segments:type_name -> fabric.protocol.SegmentDigest
+	18, // 24: fabric.protocol.DiagnosticResponse.decision:type_name -> fabric.protocol.Decision
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_protocol_stream_proto_init() }
