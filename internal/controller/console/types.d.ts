@@ -31,7 +31,10 @@ interface Tenant { name: string; network_count: number; port_count: number; rule
 
 interface Network { name: string; cidr: string; id: number }
 
-interface Port { name: string; network: string; host?: string; mac: string; ip: string; groups?: string[]; disabled?: boolean }
+interface Port {
+  name: string; network: string; host?: string; migration_host?: string;
+  mac: string; ip: string; additional_ips?: string[]; groups?: string[]; disabled?: boolean;
+}
 
 interface HostPort extends Port { tenant: string }
 
@@ -41,7 +44,7 @@ interface Rule {
   protocol?: string; port_min?: number; port_max?: number;
 }
 
-interface Peering { a: string; b: string; state: string }
+interface Peering { a: string; b: string; a_id?: number; b_id?: number; state: string }
 
 interface Policy { tenant: Tenant; networks: Network[]; ports: Port[]; rules: Rule[]; peerings: Peering[] }
 
@@ -63,6 +66,9 @@ type Severity = "ok" | "info" | "warning" | "error" | "neutral";
 /** Maps each column's heading to the function that returns its cell. */
 type Columns<Row> = Record<string, (row: Row) => Content>;
 
-interface PageRequest { identity: Identity; name: string; query: URLSearchParams }
+interface PageRequest { identity: Identity; name: string; query: URLSearchParams; view: ViewState }
 
-interface ConsolePage { render(request: PageRequest): Promise<Content[]>; refreshes?: boolean }
+/** What a page keeps across its refreshes. */
+interface ViewState { tables: Record<string, { rowCount: number; filterText: string }>; counters?: HostCounters | string }
+
+interface ConsolePage { render(request: PageRequest): Promise<Content[]>; isStatic?: boolean }

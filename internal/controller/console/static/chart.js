@@ -35,7 +35,7 @@ function getExponent(milliseconds) {
 /** @param {LatencySample[]} samples Oldest first, each with at least one change. */
 export function createLatencyChart(samples) {
   if (samples.length === 0) {
-    return createNote("No change was enforced in the last 10 minutes.");
+    return createNote("This replica has no sample. It keeps those of the last 10 minutes, and none from before its start.");
   }
   const times = samples.map((sample) => Date.parse(sample.time));
   const endTime = Math.max(...times);

@@ -1,7 +1,5 @@
 // Element constructors. A string always becomes a text node or an attribute value, never markup.
 
-const ROWS_PER_PAGE = 100;
-
 /**
  * @template {Element} Result
  * @param {Result} element
@@ -88,49 +86,4 @@ export function createForm(submitLabel, fields, handleSubmit) {
     handleSubmit(Object.fromEntries([...new FormData(form)].map(([name, value]) => [name, String(value).trim()])));
   });
   return form;
-}
-
-/**
- * Creates a table that shows its rows one page at a time.
- * @template Row
- * @param {Row[]} rows
- * @param {Columns<Row>} columns
- * @param {string} emptyText
- * @returns {HTMLElement}
- */
-export function createTable(rows, columns, emptyText = "None.") {
-  if (rows.length === 0) {
-    return createNote(emptyText);
-  }
-  const headings = createElement("tr", {}, ...Object.keys(columns).map((heading) => createElement("th", {}, heading)));
-  const body = createElement("tbody");
-  const moreButton = createElement("button");
-  const appendPage = () => {
-    for (const row of rows.slice(body.rows.length, body.rows.length + ROWS_PER_PAGE)) {
-      body.append(createElement("tr", {}, ...Object.values(columns).map((getCell) => createElement("td", {}, getCell(row)))));
-    }
-    moreButton.textContent = `Show more (${rows.length - body.rows.length} remaining)`;
-    moreButton.hidden = body.rows.length === rows.length;
-  };
-  moreButton.addEventListener("click", appendPage);
-  appendPage();
-  return createElement("div", { class: "table" }, createElement("table", {}, createElement("thead", {}, headings), body), moreButton);
-}
-
-/**
- * Creates a section with a table and a filter on the rows' field values.
- * @template {object} Row
- * @param {string} title
- * @param {Row[]} rows
- * @param {Columns<Row>} columns
- */
-export function createFilteredSection(title, rows, columns) {
-  const filter = createElement("input", { type: "search", placeholder: "Filter", "aria-label": `Filter ${title}` });
-  const content = createElement("div", { class: "filtered" }, createTable(rows, columns));
-  filter.addEventListener("input", () => {
-    const text = filter.value.trim().toLowerCase();
-    const matches = rows.filter((row) => Object.values(row).join(" ").toLowerCase().includes(text));
-    content.replaceChildren(createTable(matches, columns, "No row matches the filter."));
-  });
-  return createSection(`${title} (${rows.length})`, filter, content);
 }

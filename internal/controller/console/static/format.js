@@ -1,8 +1,20 @@
 const countFormat = new Intl.NumberFormat("en");
 const durationFormat = new Intl.NumberFormat("en", { maximumSignificantDigits: 3 });
+const nameCollator = new Intl.Collator("en", { numeric: true });
 
-/** Orders names so that port-2 precedes port-10. */
-export const compareNames = new Intl.Collator("en", { numeric: true }).compare;
+/**
+ * Orders names so that port-2 precedes port-10. Only identical names are equal.
+ * @param {string} a
+ * @param {string} b
+ */
+export function compareNames(a, b) {
+  return nameCollator.compare(a, b) || Number(a > b) - Number(a < b);
+}
+
+/** @param {Port} port */
+export function formatAddresses(port) {
+  return [port.ip, ...port.additional_ips ?? []].join(", ");
+}
 
 /** @param {number | null | undefined} value */
 export function formatNumber(value) {

@@ -1,11 +1,11 @@
 // The pages of all hosts by rack, and of one host.
 
 import { callApi, listItems } from "./api.js";
-import {
-  createBadge, createElement, createFilteredSection, createLegend, createLink, createNote, createSection, createStatistics, createTable, fillElement,
-} from "./dom.js";
-import { compareNames, formatDuration, formatError, formatNumber } from "./format.js";
+import { createBadge, createElement, createLegend, createLink, createNote, createSection, createStatistics, fillElement } from "./dom.js";
+import { compareNames, formatAddresses, formatDuration, formatError, formatNumber } from "./format.js";
+import { createFilteredSection, createTable, getTableState } from "./table.js";
 
+const COUNTER_TIMEOUT_MS = 300;
 const SLOW_LAG_MS = 100;
 /** The time within which a revocation must reach every reachable switch. */
 const OVERDUE_LAG_MS = 2000;
@@ -15,7 +15,7 @@ const HOST_STATES = [
   ["ok", "current"],
   ["info", "applying"],
   ["warning", `pending over ${formatDuration(SLOW_LAG_MS)}`],
-  ["error", `pending over ${formatDuration(OVERDUE_LAG_MS)}`],
+  ["error", `fenced, or pending over ${formatDuration(OVERDUE_LAG_MS)}`],
   ["neutral", "disconnected, nothing pending"],
 ];
 
@@ -35,6 +35,9 @@ export function getLagSeverity(lagMilliseconds) {
  * @returns {Severity}
  */
 function getHostSeverity(host) {
+  if (host.fenced) {
+    return "error";
+  }
   if (host.pending_version) {
     return getLagSeverity(host.pending_ms ?? 0);
   }
@@ -43,16 +46,27 @@ function getHostSeverity(host) {
 
 /** @param {HostStatus} host */
 function describeHost(host) {
+  const prefix = host.fenced ? "fenced, " : "";
   if (host.pending_version) {
-    return `${host.reason}, pending for ${formatDuration(host.pending_ms ?? 0)}`;
+    return `${prefix}${host.reason}, pending for ${formatDuration(host.pending_ms ?? 0)}`;
   }
-  return host.connected ? "current" : "disconnected";
+  return prefix + (host.connected ? "current" : "disconnected");
 }
 
-export async function renderHosts() {
+/** @param {Port} port */
+export function createHostLinks(port) {
+  if (!port.host) {
+    return "unbound";
+  }
+  const migrationTarget = port.migration_host ? [" → ", createLink("hosts", port.migration_host)] : [];
+  return createElement("span", {}, createLink("hosts", port.host), ...migrationTarget);
+}
+
+/** @param {PageRequest} request */
+export async function renderHosts({ view }) {
   /** @type {HostStatus[]} */
   const hosts = await listItems(["hosts"]);
-  const lagging = hosts.filter((host) => !host.connected || (host.pending_ms ?? 0) > SLOW_LAG_MS)
+  const lagging = hosts.filter((host) => host.fenced || !host.connected || (host.pending_ms ?? 0) > SLOW_LAG_MS)
     .sort((a, b) => (b.pending_ms ?? 0) - (a.pending_ms ?? 0));
   return [
     createElement("h1", {}, "Hosts"),
@@ -60,14 +74,14 @@ export async function renderHosts() {
       createLegend(HOST_STATES.map(([severity, label]) =>
         [severity, `${formatNumber(hosts.filter((host) => getHostSeverity(host) === severity).length)} ${label}`])),
       createRacks(hosts)),
-    createSection("Lagging or disconnected", createTable(lagging, {
+    createSection("Lagging, disconnected or fenced", createTable(lagging, {
       Host: (host) => createLink("hosts", host.name),
       Rack: (host) => host.rack ?? "",
       State: (host) => createBadge(getHostSeverity(host), describeHost(host)),
       "Applied version": (host) => formatNumber(host.applied_version),
       "Oldest pending version": (host) => host.pending_version ? formatNumber(host.pending_version) : "",
       Ports: (host) => formatNumber(host.port_count),
-    })),
+    }, "None.", getTableState(view, "Lagging"))),
   ];
 }
 
@@ -88,7 +102,7 @@ function createRacks(hosts) {
 }
 
 /** @param {PageRequest} request */
-export async function renderHost({ name }) {
+export async function renderHost({ name, view }) {
   /** @type {HostStatus} */
   const host = await callApi(["hosts", name]);
   /** @type {HostPort[]} */
@@ -100,29 +114,36 @@ export async function renderHost({ name }) {
       ["Replica", host.replica ?? "none", host.software_version ? `switch build ${host.software_version}` : ""],
       ["Tunnel address", host.tunnel_address, host.rack ?? ""],
     ]),
-    createCounterSections(name),
-    createFilteredSection("Ports", ports, {
+    await createCounterSections(view, name),
+    createFilteredSection(view, "Ports", ports, {
       Tenant: (port) => createLink("tenants", port.tenant),
       Name: (port) => port.name,
       Network: (port) => port.network,
-      IP: (port) => port.ip,
+      IP: formatAddresses,
+      Host: createHostLinks,
     }),
   ];
 }
 
 /**
- * Fills in the counters when the switch answers, so that a silent switch does not delay the page.
+ * Shows the switch's latest answer. A late one appears with the next refresh, so that a silent switch does not delay the page.
+ * @param {ViewState} view
  * @param {string} hostName
  */
-function createCounterSections(hostName) {
-  const container = createElement("div", { class: "columns" });
+async function createCounterSections(view, hostName) {
+  /** @type {Promise<HostCounters>} */
+  const response = callApi(["hosts", hostName, "counters"]);
+  await Promise.race([
+    response.catch(formatError).then((result) => view.counters = result),
+    new Promise((resolve) => setTimeout(resolve, COUNTER_TIMEOUT_MS)),
+  ]);
+  const result = view.counters ?? "The switch has not answered yet.";
+  if (typeof result === "string") {
+    return createSection("Counters", createNote(result));
+  }
   /** @param {Record<string, number>} values */
   const createCounterTable = (values) =>
     createTable(Object.keys(values).sort(), { Name: (name) => name, Count: (name) => formatNumber(values[name]) });
-  /** @type {Promise<HostCounters>} */
-  const response = callApi(["hosts", hostName, "counters"]);
-  response.then(
-    ({ counters, drops }) => container.append(createSection("Counters", createCounterTable(counters)), createSection("Drops", createCounterTable(drops))),
-    (error) => container.append(createSection("Counters", createNote(formatError(error)))));
-  return container;
+  return createElement("div", { class: "columns" },
+    createSection("Counters", createCounterTable(result.counters)), createSection("Drops", createCounterTable(result.drops)));
 }

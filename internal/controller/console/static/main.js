@@ -9,16 +9,18 @@ import { renderTenant, renderTenants } from "./tenants.js";
 import { renderTrace } from "./trace.js";
 
 const REFRESH_INTERVAL_MS = 2000;
+/** Content that no refresh has confirmed for this long is marked as outdated. */
+const MAX_CONTENT_AGE_MS = 5000;
 
 /** @type {Map<string, ConsolePage>} */
 const PAGES = new Map([
-  ["overview", { render: renderOverview, refreshes: true }],
-  ["hosts", { render: renderHosts, refreshes: true }],
+  ["overview", { render: renderOverview }],
+  ["hosts", { render: renderHosts }],
   ["hosts/NAME", { render: renderHost }],
   ["tenants", { render: renderTenants }],
   ["tenants/NAME", { render: renderTenant }],
   ["policy", { render: (request) => renderTenant({ ...request, name: request.identity.tenant ?? "" }) }],
-  ["trace", { render: renderTrace }],
+  ["trace", { render: renderTrace, isStatic: true }],
 ]);
 
 const [navigation, session, alert, main] =
@@ -27,11 +29,27 @@ const [navigation, session, alert, main] =
 /** Identifies the latest call of showPage. The results of earlier calls are discarded. */
 let latestRenderId = 0;
 let refreshTimer = 0;
+let expiryTimer = 0;
+/**
+ * When the replica last confirmed the content of main. It is undefined if main has no content of the current address.
+ * @type {Date | undefined}
+ */
+let confirmationTime;
+/** The token is from the sign-in form and has not been accepted yet. */
+let isTokenUnconfirmed = false;
 
 /** @param {string} token */
 function changeToken(token) {
   setToken(token);
-  showPage();
+  isTokenUnconfirmed = true;
+  openPage();
+}
+
+function openPage() {
+  clearTimeout(expiryTimer);
+  confirmationTime = undefined;
+  main.replaceChildren();
+  showPage({ tables: {} });
 }
 
 /** @param {string} errorMessage */
@@ -44,8 +62,9 @@ function showSignIn(errorMessage) {
   navigation.replaceChildren();
   session.replaceChildren();
   alert.textContent = errorMessage;
+  clearTimeout(expiryTimer);
+  main.classList.remove("outdated");
   main.replaceChildren(section);
-  delete main.dataset.location;
   input.focus();
 }
 
@@ -68,61 +87,99 @@ function showHeader(identity, requestedCollection) {
   return selected;
 }
 
-async function showPage() {
+/**
+ * Replaces the content of main, and keeps the focus, the caret and the scroll positions of its tables.
+ * @param {Content[]} content
+ */
+function replaceContent(content) {
+  const focused = document.activeElement;
+  const scrollPositions = [...main.querySelectorAll(".table")].map((table) => ({ left: table.scrollLeft, top: table.scrollTop }));
+  main.replaceChildren(...content);
+  main.querySelectorAll(".table").forEach((table, index) => table.scrollTo(scrollPositions[index]));
+  if (focused instanceof HTMLInputElement) {
+    const input = [...main.querySelectorAll("input")].find((candidate) => candidate.ariaLabel === focused.ariaLabel);
+    input?.focus({ preventScroll: true });
+    input?.setSelectionRange(focused.selectionStart, focused.selectionEnd);
+  }
+}
+
+function markCurrent() {
+  confirmationTime = new Date();
+  alert.textContent = "";
+  main.classList.remove("outdated");
+  clearTimeout(expiryTimer);
+  expiryTimer = setTimeout(() => markOutdated("The page has not been refreshed."), MAX_CONTENT_AGE_MS);
+}
+
+/** @param {string} cause */
+function markOutdated(cause) {
+  clearTimeout(expiryTimer);
+  main.classList.add("outdated");
+  const time = confirmationTime?.toLocaleTimeString("en-GB");
+  alert.textContent = time ? `This page is from ${time} and may be outdated. ${cause}` : cause;
+}
+
+/** Reports whether the user has selected text in main, which a refresh would deselect. */
+function hasSelectedText() {
+  const selection = getSelection();
+  return selection !== null && !selection.isCollapsed && main.contains(selection.anchorNode);
+}
+
+/** @param {ViewState} view */
+async function showPage(view) {
   const renderId = ++latestRenderId;
   clearTimeout(refreshTimer);
   if (!getToken()) {
     showSignIn("");
     return;
   }
-  const address = location.hash;
-  let page;
   try {
-    const [path, query] = address.split("?");
+    const [path, query] = location.hash.split("?");
     const [, collection = "", name = ""] = path.split("/").map(decodeURIComponent);
     /** @type {Identity} */
     const identity = await callApi(["identity"]);
     if (renderId !== latestRenderId) {
       return;
     }
-    page = PAGES.get(showHeader(identity, collection) + (name ? "/NAME" : ""));
+    isTokenUnconfirmed = false;
+    const page = PAGES.get(showHeader(identity, collection) + (name ? "/NAME" : ""));
     if (!page) {
       throw new Error(`There is no page ${path}.`);
     }
-    const content = await page.render({ identity, name, query: new URLSearchParams(query) });
-    if (renderId === latestRenderId) {
-      alert.textContent = "";
-      main.replaceChildren(...content);
-      main.dataset.location = address;
+    if (page.isStatic && confirmationTime) {
+      markCurrent();
+    } else if (!hasSelectedText()) {
+      const content = await page.render({ identity, name, query: new URLSearchParams(query), view });
+      if (renderId === latestRenderId) {
+        replaceContent(content);
+        markCurrent();
+      }
     }
   } catch (error) {
     if (renderId === latestRenderId) {
-      showError(error, address);
+      showError(error);
     }
   }
-  if (renderId === latestRenderId && getToken() && (page?.refreshes || alert.textContent)) {
+  if (renderId === latestRenderId && getToken()) {
     // A hidden tab gets no animation frames, so it stops polling.
-    refreshTimer = setTimeout(() => requestAnimationFrame(() => renderId === latestRenderId && showPage()), REFRESH_INTERVAL_MS);
+    refreshTimer = setTimeout(() => requestAnimationFrame(() => renderId === latestRenderId && showPage(view)), REFRESH_INTERVAL_MS);
   }
 }
 
-/**
- * @param {unknown} error
- * @param {string} address The page that failed. If it is displayed, its last content stays.
- */
-function showError(error, address) {
+/** @param {unknown} error */
+function showError(error) {
   const isSigningIn = !session.hasChildNodes();
   if (error instanceof ApiError && (error.status === 401 || error.status === 403 && isSigningIn)) {
+    if (!isTokenUnconfirmed) {
+      // The address holds names that the next user may not be allowed to read. A mistyped token keeps a shared link.
+      history.replaceState(null, "", "#/");
+    }
     setToken("");
     showSignIn(formatError(error));
     return;
   }
-  alert.textContent = formatError(error);
-  if (main.dataset.location !== address) {
-    main.replaceChildren();
-    main.dataset.location = address;
-  }
+  markOutdated(formatError(error));
 }
 
-addEventListener("hashchange", showPage);
-showPage();
+addEventListener("hashchange", openPage);
+openPage();

@@ -2,9 +2,10 @@
 
 import { callApi, listItems } from "./api.js";
 import { createLatencyChart } from "./chart.js";
-import { createBadge, createElement, createLink, createNote, createSection, createStatistics, createTable } from "./dom.js";
+import { createBadge, createElement, createLink, createNote, createSection, createStatistics } from "./dom.js";
 import { formatDuration, formatNumber } from "./format.js";
 import { getLagSeverity } from "./hosts.js";
+import { createTable } from "./table.js";
 
 const MAX_PENDING_ROWS = 10;
 
@@ -48,11 +49,13 @@ function createReplicaSection(replicas) {
 /** @param {PendingChangeList} changes */
 function createPendingSection(changes) {
   const title = changes.local ? "Pending changes known to this replica" : "Oldest pending changes";
+  const omittedCount = changes.items.length - MAX_PENDING_ROWS;
   return createSection(title, createTable(changes.items.slice(0, MAX_PENDING_ROWS), {
     Version: (change) => formatNumber(change.version),
     Age: (change) => createBadge(getLagSeverity(change.age_ms), formatDuration(change.age_ms)),
     "Pending on": (change) => createElement("span", { class: "links" },
       ...change.pending_hosts.map((name) => createLink("hosts", name)),
       change.pending_host_count > change.pending_hosts.length ? `and ${change.pending_host_count - change.pending_hosts.length} more` : ""),
-  }, changes.local ? "Unknown: this replica has no quorum." : "Every change is enforced."));
+  }, changes.local ? "Unknown: this replica has no quorum." : "Every change is enforced."),
+  omittedCount > 0 ? createNote(`At least ${omittedCount} later changes are pending too. Hosts lists every host with a pending change.`) : "");
 }

@@ -1,16 +1,19 @@
 // The pages of all tenants, and of one tenant's networks, rules, ports and peerings.
 
 import { callApi, listItems } from "./api.js";
-import { createBadge, createElement, createFilteredSection, createLink } from "./dom.js";
-import { compareNames, formatNumber } from "./format.js";
+import { createBadge, createElement, createLink } from "./dom.js";
+import { compareNames, formatAddresses, formatNumber } from "./format.js";
+import { createHostLinks } from "./hosts.js";
+import { createFilteredSection } from "./table.js";
 import { getTraceLocation } from "./trace.js";
 
-export async function renderTenants() {
+/** @param {PageRequest} request */
+export async function renderTenants({ view }) {
   /** @type {Tenant[]} */
   const tenants = await listItems(["tenants"]);
   return [
     createElement("h1", {}, "Tenants"),
-    createFilteredSection("Tenants by number of ports", tenants.sort((a, b) => b.port_count - a.port_count), {
+    createFilteredSection(view, "Tenants by number of ports", tenants.sort((a, b) => b.port_count - a.port_count), {
       Name: (tenant) => createLink("tenants", tenant.name),
       Networks: (tenant) => formatNumber(tenant.network_count),
       Ports: (tenant) => formatNumber(tenant.port_count),
@@ -21,32 +24,32 @@ export async function renderTenants() {
 }
 
 /** @param {PageRequest} request */
-export async function renderTenant({ identity, name }) {
+export async function renderTenant({ identity, name, view }) {
   /** @type {Policy} */
   const policy = await callApi(["tenants", name, "policy"]);
   for (const resources of [policy.networks, policy.ports]) {
     resources.sort((a, b) => compareNames(a.name, b.name));
   }
   /** @type {Columns<Port>} */
-  const hostColumn = identity.tenant ? {} : { Host: (port) => port.host ? createLink("hosts", port.host) : "unbound" };
+  const hostColumn = identity.tenant ? {} : { Host: createHostLinks };
   return [
     createElement("h1", {}, name, createBadge("neutral", `version ${formatNumber(policy.tenant.version)}`)),
     createElement("div", { class: "columns" },
-      createFilteredSection("Networks", policy.networks, {
+      createFilteredSection(view, "Networks", policy.networks, {
         Name: (network) => network.name,
         CIDR: (network) => network.cidr,
         ID: (network) => String(network.id),
       }),
-      createFilteredSection("Peerings", policy.peerings, {
+      createFilteredSection(view, "Peerings", policy.peerings, {
         A: (peering) => peering.a,
         B: (peering) => peering.b,
         State: (peering) => createBadge(peering.state === "active" ? "ok" : "warning", peering.state),
       })),
-    createRuleSection(policy.rules),
-    createFilteredSection("Ports", policy.ports, {
+    createRuleSection(view, policy),
+    createFilteredSection(view, "Ports", policy.ports, {
       Name: (port) => port.disabled ? `${port.name} (disabled)` : port.name,
       Network: (port) => port.network,
-      IP: (port) => port.ip,
+      IP: formatAddresses,
       MAC: (port) => port.mac,
       Groups: (port) => port.groups?.join(", ") ?? "",
       ...hostColumn,
@@ -57,25 +60,49 @@ export async function renderTenant({ identity, name }) {
 
 /**
  * Lists the rules of each network and direction in the order of evaluation.
- * @param {Rule[]} rules
+ * @param {ViewState} view
+ * @param {Policy} policy
  */
-function createRuleSection(rules) {
+function createRuleSection(view, policy) {
+  const { rules } = policy;
+  const describeRemoteNetwork = createNetworkFormatter(policy);
   rules.sort((a, b) => compareNames(a.network, b.network) || compareNames(b.direction, a.direction) || b.priority - a.priority);
-  return createFilteredSection("Rules", rules, {
+  return createFilteredSection(view, "Rules", rules, {
     Name: (rule) => rule.name,
     Network: (rule) => rule.network,
     Direction: (rule) => rule.direction,
     Priority: (rule) => String(rule.priority),
     Action: (rule) => createBadge(rule.action === "allow" ? "ok" : "error", rule.action),
     Target: (rule) => rule.target_group ? `group ${rule.target_group}` : "all ports",
-    Remote: describeRemote,
+    Remote: (rule) => describeRemote(rule, describeRemoteNetwork(rule)),
     Protocol: describeProtocol,
   });
 }
 
-/** @param {Rule} rule */
-function describeRemote(rule) {
-  const parts = [rule.remote_cidr, rule.remote_group && `group ${rule.remote_group}`, rule.remote_network && `network ${rule.remote_network}`];
+/**
+ * Returns a function that names a rule's remote network. It is unreachable unless it is the rule's network or an active peer of that.
+ * @param {Policy} policy
+ * @returns {(rule: Rule) => string}
+ */
+function createNetworkFormatter(policy) {
+  const peerings = policy.peerings.filter((peering) => peering.state === "active");
+  const peeredIds = new Set(peerings.flatMap((peering) => [`${peering.a_id} ${peering.b_id}`, `${peering.b_id} ${peering.a_id}`]));
+  const sides = peerings.flatMap((peering) => [{ id: peering.a_id, name: peering.a }, { id: peering.b_id, name: peering.b }]);
+  const namesById = new Map([...sides, ...policy.networks].map(({ id, name }) => [id, name]));
+  const idsByName = new Map(policy.networks.map(({ id, name }) => [name, id]));
+  return ({ network, remote_network: remoteId }) => {
+    const networkId = idsByName.get(network);
+    const isReachable = remoteId === networkId || peeredIds.has(`${networkId} ${remoteId}`);
+    return remoteId ? `${isReachable ? "" : "unreachable "}network ${namesById.get(remoteId) ?? remoteId}` : "";
+  };
+}
+
+/**
+ * @param {Rule} rule
+ * @param {string} remoteNetwork
+ */
+function describeRemote(rule, remoteNetwork) {
+  const parts = [rule.remote_cidr, rule.remote_group && `group ${rule.remote_group}`, remoteNetwork];
   return parts.filter(Boolean).join(" in ") || "any";
 }
 

@@ -1,8 +1,11 @@
 // The trace page. The form's values are in the page's address, so a trace can be shared as a link.
 
 import { callApi } from "./api.js";
-import { createBadge, createElement, createField, createForm, createLink, createSection, createTable } from "./dom.js";
+import { createBadge, createElement, createField, createForm, createLink, createSection } from "./dom.js";
 import { formatError, formatNumber } from "./format.js";
+import { createTable } from "./table.js";
+
+const MAX_PORT = 65535;
 
 /** @type {Record<string, Severity | undefined>} */
 const SEVERITY_BY_VERDICT = { deliver: "ok", drop: "error" };
@@ -25,16 +28,21 @@ export async function renderTrace({ identity, query }) {
   protocol.value = initial.protocol;
 
   const output = createElement("div", { id: "trace-result" }, initial.destination_ip ? await runTrace(initial) : "");
+  let latestTraceId = 0;
   const form = createForm("Trace", [
     createField("Tenant", createInput("tenant")),
     createField("Sending port", createInput("port")),
     createField("Destination IP", createInput("destination_ip")),
     createField("Protocol", protocol),
-    createField("Destination port", createInput("destination_port", { type: "number", min: 0, max: 65535 })),
+    createField("Destination port", createInput("destination_port", { type: "number", min: 0, max: MAX_PORT })),
   ], async (values) => {
     history.replaceState(null, "", getTraceLocation(values));
     output.replaceChildren();
-    output.replaceChildren(await runTrace(values));
+    const traceId = ++latestTraceId;
+    const result = await runTrace(values);
+    if (traceId === latestTraceId) {
+      output.replaceChildren(result);
+    }
   });
   return [createElement("h1", {}, "Trace"), createSection("First packet of a connection", form), output];
 }
@@ -42,22 +50,36 @@ export async function renderTrace({ identity, query }) {
 /** @param {Record<string, string>} values */
 async function runTrace(values) {
   try {
-    return createVerdictSection(await callApi(["tenants", values.tenant, "trace"], {
+    const destinationPort = values.protocol === "icmp" ? undefined : parsePort(values.destination_port);
+    const packet = `${values.tenant}/${values.port} to ${values.destination_ip}, ${values.protocol}`;
+    const title = destinationPort === undefined ? `Verdict for ${packet}` : `Verdict for ${packet} port ${destinationPort}`;
+    return createVerdictSection(title, await callApi(["tenants", values.tenant, "trace"], {
       port: values.port,
       destination_ip: values.destination_ip,
       protocol: values.protocol,
-      destination_port: values.protocol === "icmp" ? undefined : Number(values.destination_port),
+      destination_port: destinationPort,
     }));
   } catch (error) {
     return createElement("p", { role: "alert" }, formatError(error));
   }
 }
 
-/** @param {Trace} trace */
-function createVerdictSection(trace) {
+/** @param {string} text */
+function parsePort(text) {
+  if (!/^\d+$/.test(text) || Number(text) > MAX_PORT) {
+    throw new Error(`Invalid destination port "${text}": expected 0 to ${MAX_PORT}.`);
+  }
+  return Number(text);
+}
+
+/**
+ * @param {string} title
+ * @param {Trace} trace
+ */
+function createVerdictSection(title, trace) {
   const rows = Object.entries({ "Desired state": trace.desired, "Sending switch": trace.source, "Receiving switch": trace.destination })
     .flatMap(([table, result]) => result ? [{ table, ...result }] : []);
-  return createSection("Verdict", createTable(rows, {
+  return createSection(title, createTable(rows, {
     Table: (row) => row.table,
     Host: (row) => row.host ? createLink("hosts", row.host) : "",
     Version: (row) => formatNumber(row.version),
