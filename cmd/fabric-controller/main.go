@@ -2,21 +2,31 @@
 package main
 
 import (
+	"errors"
+
 	"github.com/spf13/cobra"
 
 	"norvale.example/fabric/internal/controller"
 	"norvale.example/fabric/internal/controller/api"
+	"norvale.example/fabric/internal/controller/consensus"
 	"norvale.example/fabric/internal/platform/daemon"
 	"norvale.example/fabric/internal/wire/pki"
 )
+
+// A removalError has the exit code after which the packaged unit does not restart the replica.
+type removalError struct{ error }
+
+func (removalError) ExitCode() int { return 3 }
 
 func main() {
 	configureRuntime()
 	root := &cobra.Command{Use: "fabric-controller", Short: "One replica of the fabric's controller"}
 	directory := root.PersistentFlags().String("data-directory", controller.ServiceDirectory,
 		"directory of the replica's credentials, settings and log")
-	root.AddCommand(newJoinCommand(directory), newRunCommand(directory))
-	for _, command := range []*cobra.Command{newInitCommand(directory), newRestoreCommand(directory), newAcceptCopyCommand(directory)} {
+	root.AddCommand(newRunCommand(directory))
+	for _, command := range []*cobra.Command{
+		newInitCommand(directory), newJoinCommand(directory), newRestoreCommand(directory), newAcceptCopyCommand(directory),
+	} {
 		command.PostRunE = func(*cobra.Command, []string) error { return controller.AssignToServiceUser(*directory) }
 		root.AddCommand(command)
 	}
@@ -31,7 +41,11 @@ func newRunCommand(directory *string) *cobra.Command {
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			config.Directory = *directory
-			return controller.Run(command.Context(), config)
+			err := controller.Run(command.Context(), config)
+			if errors.Is(err, consensus.ErrRemoved) {
+				return removalError{err}
+			}
+			return err
 		},
 	}
 	config.Logger = daemon.AddLogFlag(command)

@@ -10,6 +10,7 @@ import (
 
 	"norvale.example/fabric/internal/controller/admission"
 	"norvale.example/fabric/internal/controller/api"
+	"norvale.example/fabric/internal/platform/daemon"
 )
 
 const (
@@ -40,7 +41,7 @@ func (c *controller) serveAPI(ctx context.Context) error {
 	api.LimitConnections(server, admission.NewConnectionPool(maxConnectionCount, maxIdleConnectionCount))
 	defer server.Close()
 	failure := make(chan error, 1)
-	go func() { failure <- server.ServeTLS(c.apiListener, "", "") }()
+	go func() { failure <- server.ServeTLS(daemon.RetryAccepts(c.apiListener), "", "") }()
 	select {
 	case err := <-failure:
 		return fmt.Errorf("serve the API on %s: %w", c.apiListener.Addr(), err)

@@ -5,8 +5,10 @@ import (
 	"io/fs"
 	"os"
 	"os/user"
+	"path/filepath"
 	"strconv"
-	"syscall"
+
+	"norvale.example/fabric/internal/platform/durable"
 )
 
 const (
@@ -16,14 +18,14 @@ const (
 )
 
 // AssignToServiceUser gives the packaged service's data directory to its user
-// after root has run init, restore or accept-copy. It does nothing for another
+// after root has run init, join, restore or accept-copy. It does nothing for another
 // directory, another caller or a machine without the package.
 //
 // systemd would change the owner too, but a change of owner makes the log look
 // like a restored copy. Only the caller knows that it is current.
 func AssignToServiceUser(directory string) error {
 	account, err := user.Lookup(serviceUserName)
-	if directory != ServiceDirectory || os.Geteuid() != 0 || err != nil {
+	if !durable.IsSameFile(directory, ServiceDirectory) || os.Geteuid() != 0 || err != nil {
 		return nil
 	}
 	userID, userErr := strconv.Atoi(account.Uid)
@@ -31,22 +33,12 @@ func AssignToServiceUser(directory string) error {
 	if err := errors.Join(userErr, groupErr); err != nil {
 		return err
 	}
-	// The second pass covers the files that AcceptCopy creates.
-	return errors.Join(changeOwner(directory, userID, groupID), AcceptCopy(directory), changeOwner(directory, userID, groupID))
-}
-
-// changeOwner skips the files that userID already owns, which keeps their ctime.
-func changeOwner(directory string, userID, groupID int) error {
-	root, err := os.OpenRoot(directory)
-	if err != nil {
+	if err := durable.ChangeOwner(directory, userID, groupID); err != nil {
 		return err
 	}
-	defer root.Close()
-	return fs.WalkDir(root.FS(), ".", func(path string, _ fs.DirEntry, walkErr error) error {
-		info, err := root.Lstat(path)
-		if err = errors.Join(walkErr, err); err != nil || int(info.Sys().(*syscall.Stat_t).Uid) == userID {
-			return err
-		}
-		return root.Lchown(path, userID, groupID)
-	})
+	if _, err := os.Stat(filepath.Join(directory, ConsensusDirectoryName)); errors.Is(err, fs.ErrNotExist) {
+		return nil // A replica that has only joined has no log.
+	}
+	// The second pass covers the files that AcceptCopy creates.
+	return errors.Join(AcceptCopy(directory), durable.ChangeOwner(directory, userID, groupID))
 }

@@ -2,13 +2,19 @@ package vswitch
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/netip"
+	"os"
+	"syscall"
 
 	"norvale.example/fabric/client"
 	"norvale.example/fabric/internal/platform/durable"
 	"norvale.example/fabric/internal/wire/pki"
 )
+
+// serviceDirectory is the StateDirectory of the packaged systemd unit.
+const serviceDirectory = "/var/lib/fabric-switch"
 
 // EnrollConfig describes a host that joins the fabric.
 type EnrollConfig struct {
@@ -41,5 +47,19 @@ func Enroll(ctx context.Context, api *client.Client, config EnrollConfig) (hostI
 		return 0, err
 	}
 	bundle := pki.Bundle{AuthorityPEM: []byte(enrollment.Authority), CertificatePEM: []byte(enrollment.Certificate), KeyPEM: keyPEM}
-	return enrollment.HostID, bundle.Save(config.CredentialsDirectory)
+	return enrollment.HostID, errors.Join(bundle.Save(config.CredentialsDirectory), assignToDirectoryOwner(config.CredentialsDirectory))
+}
+
+// assignToDirectoryOwner gives the files that root has written to the owner of the credentials directory or, if that is in the packaged
+// service's directory, to the service. systemd changes owners only if the latter has another one.
+func assignToDirectoryOwner(directory string) error {
+	ownedPath := directory
+	if parent := directory + "/.."; durable.IsSameFile(parent, serviceDirectory) {
+		ownedPath = parent
+	}
+	var status syscall.Stat_t
+	if err := syscall.Stat(ownedPath, &status); err != nil || os.Geteuid() != 0 || status.Uid == 0 {
+		return err
+	}
+	return durable.ChangeOwner(directory, int(status.Uid), int(status.Gid))
 }

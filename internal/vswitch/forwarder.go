@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"norvale.example/fabric/client"
+	"norvale.example/fabric/internal/platform/daemon"
 	"norvale.example/fabric/internal/platform/linux"
 	"norvale.example/fabric/internal/platform/monitoring"
 	"norvale.example/fabric/internal/vswitch/datapath"
@@ -19,6 +20,9 @@ const maxListedConnectionCount = 10_000
 
 // storedTablePublicationTimeout is the time that a booting host may need to publish its table after Config.StoredTableTimeout.
 const storedTablePublicationTimeout = 10 * time.Second
+
+// firstSynchronizationTimeout is the time that a host without a stored table waits for a replica, which may be booting too.
+const firstSynchronizationTimeout = 30 * time.Second
 
 // A forwarder adapts the data path to agent.Forwarder.
 type forwarder struct {
@@ -36,6 +40,8 @@ func newForwarder(config Config) (*forwarder, error) {
 	created := &forwarder{datapath: packetPath, firstTableTimeout: config.StoredTableTimeout}
 	if config.Datapath.HasStoredTable {
 		created.firstTableTimeout += storedTablePublicationTimeout
+	} else {
+		created.firstTableTimeout += firstSynchronizationTimeout
 	}
 	if config.AppliedReportAddress.IsValid() {
 		source := &net.UDPAddr{IP: config.Datapath.TunnelAddress.Addr().AsSlice()}
@@ -61,13 +67,14 @@ func (f *forwarder) run(ctx context.Context) error {
 // waitForDevices returns once the ports of the first table have their devices, so that guests can start.
 // It also returns if no table is put in force in time, as on a new host that reaches no replica.
 func (f *forwarder) waitForDevices(ctx context.Context) {
+	daemon.ExtendStartTimeout(f.firstTableTimeout)
 	f.datapath.WaitForDevices(ctx, f.firstTableTimeout)
 }
 
 // listReadinessChecks returns the checks of the host's settings and devices.
 func (f *forwarder) listReadinessChecks() []monitoring.Check {
 	return []monitoring.Check{
-		{Name: "tunnel", Run: func(context.Context) error { return f.datapath.CheckSourcePorts() }},
+		{Name: "tunnel", Run: func(context.Context) error { return f.datapath.CheckTunnel() }},
 		{Name: "connection_file", Run: func(context.Context) error { return f.datapath.CheckConnectionFile() }},
 		{Name: "devices", Run: func(context.Context) error { return f.datapath.CheckDevices() }},
 	}

@@ -3,8 +3,11 @@ package vswitch
 import (
 	"context"
 	"errors"
+	"net"
 	"net/http"
 	"strings"
+	"syscall"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -12,7 +15,10 @@ import (
 	"norvale.example/fabric/internal/vswitch/agent"
 )
 
-const metricPrefix = "fabric_switch_"
+const (
+	metricPrefix        = "fabric_switch_"
+	listenRetryInterval = time.Second
+)
 
 // A collector builds the metrics on each scrape, so an unmonitored switch holds none.
 type collector struct {
@@ -35,6 +41,24 @@ func newMonitoringHandler(source *collector) http.Handler {
 		{Name: "credentials", Run: source.enrollment.checkFiles},
 	}
 	return monitoring.NewHandler(registry, append(checks, source.forwarder.listReadinessChecks()...)...)
+}
+
+// isAddressUnavailable reports whether any local user, or a link without carrier, can cause err. Neither may stop forwarding.
+func isAddressUnavailable(err error) bool {
+	return errors.Is(err, syscall.EADDRINUSE) || errors.Is(err, syscall.EADDRNOTAVAIL)
+}
+
+// serveMonitoring serves handler until ctx ends. If listener is nil, it first waits until it can listen on address.
+func serveMonitoring(ctx context.Context, address string, listener net.Listener, handler http.Handler) error {
+	for listener == nil {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-time.After(listenRetryInterval):
+		}
+		listener, _ = net.Listen("tcp", address) // The first error was logged.
+	}
+	return monitoring.Serve(ctx, listener, handler)
 }
 
 // Describe sends nothing, which registers an unchecked collector.

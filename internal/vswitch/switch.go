@@ -8,14 +8,12 @@ import (
 	"log/slog"
 	"net"
 	"net/netip"
-	"path/filepath"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"norvale.example/fabric/internal/platform/daemon"
 	"norvale.example/fabric/internal/platform/linux"
-	"norvale.example/fabric/internal/platform/monitoring"
 	"norvale.example/fabric/internal/vswitch/agent"
 	"norvale.example/fabric/internal/vswitch/datapath"
 	"norvale.example/fabric/internal/vswitch/datapath/migration"
@@ -77,7 +75,7 @@ func Run(ctx context.Context, config Config) error {
 	config.Datapath.TunnelAddress, config.Datapath.Logger = addresses.tunnelAddress, config.Logger
 	config.Datapath.ClusterID, config.Datapath.HasStoredTable = owner.ClusterID, stored.Table.Version() != 0
 	if config.Datapath.EnableTAP && config.Datapath.ConnectionFile == "" {
-		config.Datapath.ConnectionFile = filepath.Join(config.StateDirectory, "connections")
+		config.Datapath.ConnectionFile = prepareConnectionFile(sharedMemoryDirectory, config, owner)
 	}
 	h := host{enrollment: newEnrollmentMonitor(config, enrolled, owner), addresses: addresses, store: store, stored: stored}
 	return h.runComponents(ctx, config)
@@ -87,10 +85,13 @@ func (h *host) runComponents(ctx context.Context, config Config) (err error) {
 	var monitoringListener net.Listener
 	if config.MonitoringAddress != "" {
 		monitoringListener, err = net.Listen("tcp", config.MonitoringAddress)
-		if err != nil {
+		if err == nil {
+			defer monitoringListener.Close()
+		} else if isAddressUnavailable(err) {
+			config.Logger.Error("cannot listen on --monitoring-address yet", "error", err)
+		} else {
 			return fmt.Errorf("--monitoring-address: %w", err)
 		}
-		defer monitoringListener.Close()
 	}
 	timer, err := linux.NewTimer()
 	if err != nil {
@@ -123,9 +124,9 @@ func (h *host) runComponents(ctx context.Context, config Config) (err error) {
 		return nil
 	})
 	group.Go(func() error { return h.enrollment.run(ctx, controlAgent) })
-	if monitoringListener != nil {
+	if config.MonitoringAddress != "" {
 		handler := newMonitoringHandler(&collector{controlAgent, packetForwarder, h.enrollment})
-		group.Go(func() error { return monitoring.Serve(ctx, monitoringListener, handler) })
+		group.Go(func() error { return serveMonitoring(ctx, config.MonitoringAddress, monitoringListener, handler) })
 	}
 	packetForwarder.waitForDevices(ctx)
 	daemon.NotifyReady()

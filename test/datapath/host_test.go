@@ -81,6 +81,7 @@ func TestSwitchChangesNoSettingOfTheHost(t *testing.T) {
 	f.startCluster()
 	f.startGuestPair()
 	require.NoError(t, f.Switches[0].Kill())
+	f.runOnHost(0, "nft delete table inet fabric-switch-%s", f.Hosts[0].IP) // Only the reservation of the source ports remains.
 	require.Equal(t, expected, f.runOnHost(0, listSettings))
 }
 

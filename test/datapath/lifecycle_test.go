@@ -106,3 +106,17 @@ func TestDeletedDeviceIsRecreated(t *testing.T) {
 	g.attachToHost(f.Hosts[0])
 	g.requirePing("10.0.0.1")
 }
+
+func TestDeviceOfFormerHostIDIsDeletedAfterItsGuest(t *testing.T) {
+	f := startFixture(t)
+	g, _ := f.startGuestPair()
+	require.NoError(t, f.Switches[0].Kill())
+	f.runOnHost(0, `ip link set fp%x alias "$(ip link show fp%[1]x | grep -o 'fabric-switch .*')99"`, g.ID)
+	_, err := f.Client.Commit(t.Context(), client.Operation{Type: client.OperationPortDelete, Tenant: "red", Name: g.Name})
+	require.NoError(t, err)
+	f.runOnHost(0, "rm -r %s/%s-state", f.Directory, f.Hosts[0].Name)
+	require.NoError(t, f.StartSwitch(0))
+	f.waitForReadiness(0, "ok")
+	g.detachFromHost()
+	f.waitForDeviceRemoval(g, 0)
+}

@@ -46,12 +46,18 @@ func newServiceManager(f *fixture) *serviceManager {
 }
 
 // startSwitch returns once the switch has reported readiness.
-func (m *serviceManager) startSwitch() {
+func (m *serviceManager) startSwitch(arguments ...string) {
+	m.launchSwitch(arguments...)
+	m.waitForReadyState()
+}
+
+func (m *serviceManager) launchSwitch(arguments ...string) {
 	host, names := m.Hosts[0], slices.Collect(maps.Keys(m.stored))
 	prefix := filepath.Join(m.Directory, host.Name)
 	command := exec.Command("sh", "-c", `LISTEN_PID=$$ exec "$@"`, "sh", "nsenter", "--net="+host.GetPath(),
 		filepath.Join(m.config.ProgramDirectory, "fabric-switch"), "run", "--tap",
-		"--credentials-directory", prefix+"-credentials", "--state-directory", prefix+"-state")
+		"--credentials-directory", prefix+"-credentials", "--state-directory", prefix+"-state", "--connection-file", prefix+"-connections")
+	command.Args = append(command.Args, arguments...)
 	command.Env = append(os.Environ(),
 		"NOTIFY_SOCKET=@notify", fmt.Sprint("LISTEN_FDS=", len(names)), "LISTEN_FDNAMES="+strings.Join(names, ":"))
 	for _, name := range names {
@@ -60,6 +66,9 @@ func (m *serviceManager) startSwitch() {
 	command.Stderr = m.t.Output()
 	require.NoError(m.t, command.Start())
 	m.command = command
+}
+
+func (m *serviceManager) waitForReadyState() {
 	for m.handleNotification() != "READY=1" {
 	}
 }
@@ -132,5 +141,5 @@ func TestRestartUnderSystemdKeepsTheCarrier(t *testing.T) {
 	g.detachFromHost()
 	f.movePort(g, "")
 	require.Equal(t, "FDSTOREREMOVE=1", manager.handleNotification())
-	require.Empty(t, manager.stored)
+	require.Equal(t, []string{"tunnel"}, slices.Collect(maps.Keys(manager.stored)))
 }

@@ -79,20 +79,7 @@ func TestMasqueradedContainerCannotUseTheSourcePorts(t *testing.T) {
 	clientGuest, serverGuest := f.startGuestPair()
 	f.allowService("red", client.ProtocolUDP, servicePort)
 	service := listenUDP(t, serverGuest.Namespace, servicePort)
-	container, err := f.AddNamespace()
-	require.NoError(t, err)
-	f.runOnHost(0, `ip link add container up type veth peer name eth0 netns %s
-		ip address add 198.51.100.1/24 dev container
-		echo 1 >/proc/sys/net/ipv4/ip_forward
-		nft 'add table nat; add chain nat out { type nat hook postrouting priority 100; }; add rule nat out iif container masquerade'`,
-		container.GetPath())
-	require.NoError(t, container.RunScript(
-		"ip address add 198.51.100.2/24 dev eth0; ip link set eth0 up; ip route add default via 198.51.100.1"))
-	socket := listenUDP(t, container, firstSourcePort)
-	testutil.WaitUntil(t, "the host routes the container's packet", func() bool {
-		f.sendTunnelPacket(socket, clientGuest, serverGuest)
-		return getKernelCounter(t, f.Hosts[0].Namespace, "IpForwDatagrams") > 0
-	})
+	f.routeTunnelPacket(listenUDP(t, f.addContainer(0), firstSourcePort), clientGuest, serverGuest)
 	// These flows use every source port. A NAT entry of the container would make the host translate one of them.
 	for range 100 {
 		requireOnlyGuestDatagram(t, clientGuest, serverGuest, service)

@@ -11,6 +11,7 @@ import (
 	"os"
 	"os/signal"
 	"syscall"
+	"time"
 
 	systemd "github.com/coreos/go-systemd/v22/daemon"
 	"github.com/spf13/cobra"
@@ -62,4 +63,12 @@ func AddLogFlag(command *cobra.Command) *slog.Logger {
 func NotifyReady() {
 	// systemd reports a lost notification itself, as a start timeout.
 	_, _ = systemd.SdNotify(false, systemd.SdNotifyReady)
+}
+
+// defaultStartTimeout is systemd's DefaultTimeoutStartSec.
+const defaultStartTimeout = 90 * time.Second
+
+// ExtendStartTimeout makes systemd allow for a wait of duration before NotifyReady, in addition to its default timeout.
+func ExtendStartTimeout(duration time.Duration) {
+	_ = sendNotification(fmt.Sprint("EXTEND_TIMEOUT_USEC=", (duration+defaultStartTimeout).Microseconds()), nil) // As in NotifyReady.
 }

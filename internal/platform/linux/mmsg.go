@@ -18,7 +18,11 @@ type MessageMetadata struct {
 	address unix.RawSockaddrInet4
 	// controls holds a segment size and a TOS, or else one timestamp, which extends into the second element.
 	controls [2]controlMessage
+	// A received message can also have IP_PKTINFO, and then extends into this field.
+	_ [packetInfoSpace]byte
 }
+
+const packetInfoSpace = unix.SizeofCmsghdr + 2*unix.SizeofPtr
 
 // A controlMessage has the size of a control message with at most 4 bytes of data, padding included.
 type controlMessage struct {
@@ -77,19 +81,30 @@ func (m *MessageMetadata) SetTOS(tos uint8) {
 	control.data[0] = tos
 }
 
-// GetSegmentSizeAndTOS reads the control messages of a socket that has only UDP_GRO and IP_RECVTOS enabled.
-// The header is from NewHeaderWithTOS. Without GRO, segmentSize is the length of the message.
-func (m *MessageMetadata) GetSegmentSizeAndTOS(header *MessageHeader) (segmentSize int, tos uint8) {
+// NewReceiveHeader is like NewHeader, but the header has room for UDP_GRO, IP_PKTINFO and IP_TOS.
+func (m *MessageMetadata) NewReceiveHeader(vectors []unix.Iovec) MessageHeader {
+	header := m.NewHeader(vectors)
+	header.SetControllen(int(unsafe.Sizeof(m.controls)) + packetInfoSpace)
+	return header
+}
+
+// ParseControlMessages requires a header from NewReceiveHeader. Without GRO, segmentSize is the length
+// of the message. Without IP_PKTINFO, deviceIndex is 0.
+func (m *MessageMetadata) ParseControlMessages(header *MessageHeader) (segmentSize int, tos uint8, deviceIndex int) {
 	segmentSize = int(header.Length)
-	for index := range uintptr(header.Controllen) / unsafe.Sizeof(controlMessage{}) {
-		control := &m.controls[index]
-		if control.Level == unix.SOL_UDP {
+	for offset := 0; offset < int(header.Controllen); {
+		control := (*controlMessage)(unsafe.Add(unsafe.Pointer(&m.controls), offset))
+		switch {
+		case control.Level == unix.SOL_UDP:
 			segmentSize = int(binary.NativeEndian.Uint32(control.data[:]))
-		} else {
+		case control.Type == unix.IP_PKTINFO:
+			deviceIndex = int(binary.NativeEndian.Uint32(control.data[:]))
+		default:
 			tos = control.data[0]
 		}
+		offset += unix.CmsgSpace(int(control.Len) - unix.SizeofCmsghdr)
 	}
-	return segmentSize, tos
+	return segmentSize, tos, deviceIndex
 }
 
 // GetTimestamp requires that the received control message is SCM_TIMESTAMPNS.

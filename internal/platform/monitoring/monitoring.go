@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
+	"log"
 	"net"
 	"net/http"
 	"net/http/pprof"
@@ -15,6 +17,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"norvale.example/fabric/internal/platform/daemon"
 )
 
 const (
@@ -73,8 +77,9 @@ func newHealthHandler(checks ...Check) http.Handler {
 // Serve serves handler on listener until ctx is done, and then returns nil.
 func Serve(ctx context.Context, listener net.Listener, handler http.Handler) error {
 	server := &http.Server{Handler: handler, ReadHeaderTimeout: readTimeout, IdleTimeout: idleTimeout}
+	server.ErrorLog = log.New(io.Discard, "", 0) // The default would write plain text into a log of JSON lines.
 	defer context.AfterFunc(ctx, func() { server.Close() })()
-	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+	if err := server.Serve(daemon.RetryAccepts(listener)); !errors.Is(err, http.ErrServerClosed) {
 		return fmt.Errorf("serve monitoring endpoint on %s: %w", listener.Addr(), err)
 	}
 	return nil

@@ -10,9 +10,10 @@ import (
 )
 
 const (
-	maxWorkerCount = 64
-	minUnderlayMTU = 1280
-	maxUnderlayMTU = 65535
+	maxWorkerCount     = 64
+	minUnderlayMTU     = 1280
+	defaultUnderlayMTU = 1500
+	maxUnderlayMTU     = 65535
 
 	// flowCacheCapacity is divided among the workers. An entry is one direction of a connection.
 	flowCacheCapacity   = 1 << 18
@@ -49,7 +50,9 @@ type Config struct {
 	ClearTunnelDSCP bool
 	// UnderlayMTU limits the packets between hosts. Zero means netio.GetUnderlayMTU.
 	UnderlayMTU int
-	Logger      *slog.Logger
+	// UnderlayDevices, if not empty, replaces the routes as the source of the devices that may carry tunnel packets.
+	UnderlayDevices []string
+	Logger          *slog.Logger
 }
 
 // HasPrivilegedTunnelPort reports whether every tunnel packet of a Datapath with this Config has a privileged source port.

@@ -13,11 +13,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"runtime"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
 
+	"norvale.example/fabric/internal/platform/daemon"
 	"norvale.example/fabric/internal/vswitch/datapath/netio"
 	"norvale.example/fabric/internal/wire/flowtable"
 )
@@ -30,6 +32,9 @@ type Datapath struct {
 	deviceState
 	// syntheticSockets has at most one element.
 	syntheticSockets []*netio.Socket
+
+	// storedFiles has the descriptors from systemd's store that New has not yet used, by name.
+	storedFiles map[string]*os.File
 
 	publisher publisher
 	hasTable  chan struct{}
@@ -46,7 +51,11 @@ func New(config Config) (*Datapath, error) {
 		return nil, err
 	}
 	config.WorkerCount = max(config.WorkerCount, 1)
-	d := &Datapath{config: config, hasTable: make(chan struct{})}
+	d := &Datapath{config: config, hasTable: make(chan struct{}), storedFiles: make(map[string]*os.File)}
+	for _, file := range daemon.TakeStoredDescriptors() {
+		d.storedFiles[file.Name()] = file
+		defer file.Close()
+	}
 	for _, step := range []func() error{d.openTunnel, d.openSyntheticSocket, d.openConnections, d.createWorkers, d.createTAPManager} {
 		if err := step(); err != nil {
 			return nil, errors.Join(err, d.Close())
@@ -57,6 +66,9 @@ func New(config Config) (*Datapath, error) {
 
 // Run forwards packets from the first Publish until ctx ends, and then calls Close.
 func (d *Datapath) Run(ctx context.Context) error {
+	if d.taps != nil && d.config.HasPrivilegedTunnelPort() {
+		defer d.maintainReservation()()
+	}
 	select {
 	case <-ctx.Done():
 		return d.Close()

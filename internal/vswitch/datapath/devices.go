@@ -10,20 +10,21 @@ import (
 
 // deviceState is the part of a Datapath that manages devices.
 type deviceState struct {
-	// taps is nil unless Config.EnableTAP is set.
-	taps *tapManager
+	// Both are nil unless Config.EnableTAP is set.
+	taps     *tapManager
+	underlay *underlayFilter
 }
 
 func (d *Datapath) createTAPManager() error {
 	if !d.config.EnableTAP {
 		return nil
 	}
-	opener, err := newTAPOpener(&d.config)
+	opener, err := newTAPOpener(&d.config, d.storedFiles)
 	if err != nil {
 		return err
 	}
-	d.taps = newTAPManager(d, opener)
-	return nil
+	d.taps, d.underlay = newTAPManager(d, opener), &underlayFilter{config: &d.config}
+	return d.underlay.loadPaths()
 }
 
 // startDevices runs in Run, after the first Publish and before the workers start.
@@ -35,6 +36,7 @@ func (d *Datapath) startDevices(ctx context.Context, group *errgroup.Group) {
 	d.taps.adoptDevices()
 	group.Go(func() error { d.taps.run(ctx); return nil })
 	group.Go(func() error { return netio.WatchLinks(ctx, d.taps.notifyLinkChange) })
+	d.underlay.followRoutes(ctx, group)
 }
 
 // updateDevices runs in Publish, once the table is in force.

@@ -1,6 +1,8 @@
 package datapath
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 	"net/netip"
 	"slices"
@@ -33,6 +35,17 @@ func (d *Datapath) updateGuestMTU(table *flowtable.Table) (err error) {
 		return fmt.Errorf("underlay MTU is %d, expected at least %d", mtu, minUnderlayMTU)
 	}
 	d.guestMTU.Store(int32(min(mtu, maxUnderlayMTU) - packet.TunnelOverhead))
+	return nil
+}
+
+// initializeGuestMTU uses the MTU of the previous process or of Ethernet while the underlay is down, because local ports work without it.
+func (d *Datapath) initializeGuestMTU() error {
+	err := d.updateGuestMTU(flowtable.NewTable(0))
+	if !errors.Is(err, netio.ErrUnderlayDown) {
+		return err
+	}
+	d.config.Logger.Error("the host is not ready", "error", err)
+	d.guestMTU.Store(int32(cmp.Or(netio.GetTAPMTU(aliasPrefix), defaultUnderlayMTU-packet.TunnelOverhead)))
 	return nil
 }
 

@@ -49,12 +49,15 @@ func (t *geneveTunnel) getPath(f *frame, remote netio.Address) *pathmtu.Path {
 
 // handleProbe answers any sender, because the peer may have a later table. A reply is never larger than its request.
 func (t *geneveTunnel) handleProbe(source netio.Address, message []byte) {
+	d, deviceIndex := t.worker.datapath, t.worker.receiver.GetDeviceIndex()
 	probe, ok := packet.ParseProbe(message)
 	switch {
 	case !ok:
 		t.worker.counters.add(dropUnexpectedControl, 1)
 	case probe.IsReply:
-		t.worker.datapath.prober.HandleReply(probe)
+		if d.prober.HandleReply(probe) {
+			d.underlay.recordProbeReply(deviceIndex)
+		}
 	default:
 		probe.IsReply = true
 		reply := probe.Encode()

@@ -7,6 +7,8 @@ import (
 	"os"
 	"strconv"
 	"strings"
+	"sync"
+	"time"
 
 	"norvale.example/fabric/internal/vswitch/datapath/netio"
 )
@@ -45,6 +47,38 @@ func (d *Datapath) openSourceSockets() error {
 		d.config.Logger.Error("the host is not ready", "error", err)
 	}
 	return nil
+}
+
+// NewSourcePortReservation returns the reservation that keeps guests behind the host's NAT from sending as its switch.
+func NewSourcePortReservation(tunnelIP netip.Addr) netio.PortReservation {
+	return netio.PortReservation{Address: tunnelIP, FirstPort: firstPrivilegedSourcePort, LastPort: lastPrivilegedSourcePort}
+}
+
+// maintainReservation restores the persistent reservation after a firewall has flushed it, for the last time in stop.
+func (d *Datapath) maintainReservation() (stop func()) {
+	reservation, stopped := NewSourcePortReservation(d.config.TunnelAddress.Addr()), make(chan struct{})
+	var running sync.WaitGroup
+	running.Go(func() {
+		if err := reservation.DeleteTranslations(); err != nil {
+			d.config.Logger.Warn("the host may translate the tunnel's source ports", "error", err)
+		}
+		for isStopped, hasError := false, false; !isStopped; {
+			select {
+			case <-stopped:
+				isStopped = true
+			case <-time.After(tapCheckInterval):
+			}
+			err := reservation.Persist()
+			if err != nil && !hasError {
+				d.config.Logger.Warn("the tunnel's source ports will not stay reserved during a restart", "error", err)
+			}
+			hasError = err != nil
+		}
+	})
+	return func() {
+		close(stopped)
+		running.Wait()
+	}
 }
 
 // CheckSourcePorts returns an error while the host lets unprivileged users bind the source ports of a stopped switch.

@@ -3,6 +3,7 @@ package datapath
 import (
 	"errors"
 	"fmt"
+	"os"
 	"strconv"
 	"strings"
 
@@ -42,7 +43,7 @@ type tapOpener struct {
 	inherited map[string]*netio.TAP
 }
 
-func newTAPOpener(config *Config) (*tapOpener, error) {
+func newTAPOpener(config *Config, storedFiles map[string]*os.File) (*tapOpener, error) {
 	if err := unix.Access(netio.TAPControlPath, unix.R_OK|unix.W_OK); err != nil {
 		return nil, fmt.Errorf("TAP ports need access to %s: %w", netio.TAPControlPath, err)
 	}
@@ -51,10 +52,11 @@ func newTAPOpener(config *Config) (*tapOpener, error) {
 		return nil, fmt.Errorf("isolating the host from TAP ports needs CAP_NET_ADMIN and the nftables of Linux 5.12: %w", err)
 	}
 	o := &tapOpener{config: config, filter: filter, inherited: make(map[string]*netio.TAP)}
-	o.inheritDevices()
+	o.inheritDevices(storedFiles)
 	err = o.deleteForeignDevices()
 	if err == nil && config.HasPrivilegedTunnelPort() {
-		err = filter.ReserveSourcePorts(config.TunnelAddress.Addr(), firstPrivilegedSourcePort, lastPrivilegedSourcePort)
+		reservation := NewSourcePortReservation(config.TunnelAddress.Addr())
+		err = errors.Join(filter.ReserveSourcePorts(reservation), reservation.Persist())
 	}
 	if err != nil {
 		return nil, errors.Join(err, o.close())
@@ -71,8 +73,8 @@ func (o *tapOpener) close() error {
 	return errors.Join(errs...)
 }
 
-func (o *tapOpener) inheritDevices() {
-	for _, file := range daemon.TakeStoredDescriptors() {
+func (o *tapOpener) inheritDevices(storedFiles map[string]*os.File) {
+	for _, file := range storedFiles {
 		device, err := netio.InheritTAP(file)
 		if err == nil {
 			o.inherited[file.Name()] = device
@@ -122,17 +124,20 @@ func (o *tapOpener) getClusterAliasPrefix() string {
 	return fmt.Sprintf("%scluster %016x host ", aliasPrefix, o.config.ClusterID)
 }
 
-// listOwnPorts returns the ports for which an earlier process of the host left a device.
-func (o *tapOpener) listOwnPorts(hostID uint64) (portIDs []uint64, err error) {
+// listOwnPorts returns the ports for which an earlier process of the host left a device. orphanIDs are those whose
+// device has another host id of the cluster, as after the machine was retired and enrolled again.
+func (o *tapOpener) listOwnPorts(hostID uint64) (portIDs, orphanIDs []uint64, err error) {
 	aliases, err := netio.ListTAPAliases()
 	host := strconv.FormatUint(hostID, 10)
 	for name, alias := range aliases {
 		isOwn := alias == o.getClusterAliasPrefix()+host || alias == format1AliasPrefix+host || o.inherited[name] != nil
 		if portID, ok := parseTAPName(name); ok && isOwn {
 			portIDs = append(portIDs, portID)
+		} else if ok && strings.HasPrefix(alias, o.getClusterAliasPrefix()) {
+			orphanIDs = append(orphanIDs, portID)
 		}
 	}
-	return portIDs, err
+	return portIDs, orphanIDs, err
 }
 
 func (o *tapOpener) attachDevice(name string) (*netio.TAP, error) {

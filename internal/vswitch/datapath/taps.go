@@ -5,9 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"norvale.example/fabric/internal/vswitch/datapath/netio"
 	"norvale.example/fabric/internal/wire/flowtable"
@@ -38,6 +41,8 @@ type tapManager struct {
 	ports, retained map[uint64]*tapPort
 	// unchecked has the retained devices that are due to be tested for a guest.
 	unchecked map[uint64]bool
+	// orphanIDs are the ports whose devices have another host id. They stay closed: a stopped switch may share the namespace.
+	orphanIDs []uint64
 	deviceMTU int
 	// hasMTUError keeps a lasting error from being logged at every check.
 	hasMTUError bool
@@ -97,12 +102,14 @@ func (p *tapPort) stopPolling() {
 // adoptDevices attaches to the devices of an earlier process, and creates the missing ones.
 func (m *tapManager) adoptDevices() {
 	m.reconcile()
+	m.coverDevices()
 	close(m.hasAdopted)
 }
 
 // adoptRetainedDevices attaches to the devices of an earlier process whose ports have left.
 func (m *tapManager) adoptRetainedDevices() {
-	portIDs, err := m.opener.listOwnPorts(m.table.HostID())
+	portIDs, orphanIDs, err := m.opener.listOwnPorts(m.table.HostID())
+	m.orphanIDs = orphanIDs
 	for _, portID := range portIDs {
 		if m.ports[portID] == nil {
 			err = errors.Join(err, m.openDevice(portID))
@@ -131,6 +138,7 @@ func (m *tapManager) run(ctx context.Context) {
 				m.unchecked[portID] = true
 			}
 			m.checkLinks()
+			m.deleteUnusedOrphans()
 		}
 		m.reconcile()
 	}
@@ -141,6 +149,7 @@ func (m *tapManager) notifyLinkChange() { sendSignal(m.linksChanged) }
 
 // checkLinks restores the devices that another program has set down or renamed. The host filter finds a device by its name.
 func (m *tapManager) checkLinks() {
+	m.coverDevices()
 	activeNames, err := netio.ListActiveLinks()
 	if err != nil {
 		m.datapath.config.Logger.Warn("cannot list devices", "error", err)
@@ -151,6 +160,17 @@ func (m *tapManager) checkLinks() {
 		if name := getTAPName(portID); !activeNames[name] && netio.RestoreLink(port.device, name) != nil {
 			m.reportFailure(port)
 		}
+	}
+	for portID := range m.retained {
+		if !activeNames[getTAPName(portID)] {
+			m.unchecked[portID] = true // deleteDeviceIfUnused restores it.
+		}
+	}
+}
+
+func (m *tapManager) coverDevices() {
+	if err := m.opener.filter.CoverDevices(m.opener.getClusterAliasPrefix()); err != nil {
+		m.datapath.config.Logger.Warn("frames of a renamed TAP device may reach the host", "error", err)
 	}
 }
 
@@ -207,14 +227,16 @@ func (m *tapManager) reconcilePort(portID uint64) error {
 	if m.ports[portID] != nil {
 		return nil
 	}
-	// What the guest sent while its port was elsewhere must not be forwarded now. Reading also reveals a deleted device.
+	// Reading reveals a deleted device.
 	if port := m.retained[portID]; port != nil && port.device.DiscardQueuedFrames() != nil {
 		_ = m.releaseDevice(portID).Close() // It has nothing to flush.
 	}
 	if err := m.openDevice(portID); err != nil {
 		return err
 	}
-	if err := netio.RestoreLink(m.retained[portID].device, getTAPName(portID)); err != nil {
+	// What the guest sent while its port was elsewhere must not be forwarded now. An inherited descriptor has kept its queue too.
+	device := m.retained[portID].device
+	if err := errors.Join(device.DiscardQueuedFrames(), netio.RestoreLink(device, getTAPName(portID))); err != nil {
 		return err
 	}
 	return m.startForwarding(portID)
@@ -287,21 +309,42 @@ func (m *tapManager) deleteUnusedDevices() {
 	}
 }
 
-// deleteDeviceIfUnused deletes on another goroutine, because the kernel takes about 30 ms, mostly without its lock.
+// deleteUnusedOrphans deletes the orphans that have no guest, and forgets those that a process holds.
+func (m *tapManager) deleteUnusedOrphans() {
+	m.orphanIDs = slices.DeleteFunc(m.orphanIDs, func(portID uint64) bool {
+		if m.ports[portID] != nil || m.retained[portID] != nil || !netio.IsDetachedTAP(getTAPName(portID)) {
+			return true
+		}
+		isUnused := m.claimDevice(portID)
+		if isUnused {
+			m.deleteDevice(portID, func() error { return nil })
+		}
+		return isUnused
+	})
+}
+
 func (m *tapManager) deleteDeviceIfUnused(portID uint64) {
-	name := getTAPName(portID)
-	isUnused, err := netio.ClaimUnusedLink(name)
+	// The claim finds the device by its name. EBADFD means that the device was deleted.
+	err := netio.RestoreLink(m.retained[portID].device, getTAPName(portID))
+	if (err == nil || errors.Is(err, unix.EBADFD)) && m.claimDevice(portID) {
+		m.deleteDevice(portID, m.releaseDevice(portID).Close)
+	}
+}
+
+func (m *tapManager) claimDevice(portID uint64) (isUnused bool) {
+	isUnused, err := netio.ClaimUnusedLink(getTAPName(portID))
 	if err != nil {
 		m.datapath.config.Logger.Error("cannot test TAP device for a guest", "port_id", portID, "error", err)
 	}
-	if !isUnused {
-		return
-	}
-	device := m.releaseDevice(portID)
+	return isUnused
+}
+
+// deleteDevice deletes on another goroutine, because the kernel takes about 30 ms, mostly without its lock.
+func (m *tapManager) deleteDevice(portID uint64, closeDevice func() error) {
 	m.deleting.Store(portID, true)
 	m.deletions.Go(func() {
 		m.deletionSlots <- struct{}{}
-		if err := errors.Join(netio.DeleteLink(name), device.Close()); err != nil {
+		if err := errors.Join(netio.DeleteLink(getTAPName(portID)), closeDevice()); err != nil {
 			m.datapath.config.Logger.Error("cannot delete TAP device", "port_id", portID, "error", err)
 		}
 		<-m.deletionSlots

@@ -117,10 +117,7 @@ func TestDeviceIsRestoredAfterAnotherProgramChangesIt(t *testing.T) {
 		}
 		require.NoError(t, netlink.LinkSetDown(link))
 		testutil.WaitUntil(t, "the device is up", isRestored)
-		// Before Linux 6.2 only a device that is down can be renamed, and the switch may bring it up first.
-		testutil.WaitUntil(t, "the device is renamed", func() bool {
-			return errors.Join(netlink.LinkSetDown(link), netlink.LinkSetName(link, "renamed")) == nil
-		})
+		renameLink(t, "fp1", "renamed")
 		testutil.WaitUntil(t, "the device has its name", isRestored)
 	})
 }

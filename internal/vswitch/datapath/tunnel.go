@@ -1,11 +1,13 @@
 package datapath
 
 import (
+	"cmp"
 	"errors"
 	"net/netip"
 	"slices"
 	"sync/atomic"
 
+	"norvale.example/fabric/internal/platform/daemon"
 	"norvale.example/fabric/internal/vswitch/datapath/flowcache"
 	"norvale.example/fabric/internal/vswitch/datapath/netio"
 	"norvale.example/fabric/internal/vswitch/datapath/packet"
@@ -23,6 +25,9 @@ var (
 // firstNetworkControlTOS is DSCP CS6. From there on, the classes are those of the underlay's routing protocols.
 const firstNetworkControlTOS = 48 << 2
 
+// tunnelDescriptorName names the first tunnel socket in systemd's descriptor store.
+const tunnelDescriptorName = "tunnel"
+
 // tunnelState is the part of a Datapath that the tunnels of all workers share.
 type tunnelState struct {
 	guestMTU atomic.Int32
@@ -36,14 +41,42 @@ type tunnelState struct {
 func (d *Datapath) openTunnel() (err error) {
 	d.clusterTag = packet.NewClusterTag(d.config.ClusterID)
 	d.prober = pathmtu.NewProber(probeUnderlay{d}, sourcePortCount)
-	d.tunnelSockets, err = netio.Listen(d.config.TunnelAddress, d.config.WorkerCount)
+	options := netio.ListenOptions{
+		AllowsAbsentAddress: d.config.EnableTAP, ReportsDevice: d.config.EnableTAP, Inherited: d.inheritTunnelSocket(),
+	}
+	d.tunnelSockets, err = options.Listen(d.config.TunnelAddress, d.config.WorkerCount)
 	if err != nil {
 		return err
 	}
-	if err := d.updateGuestMTU(flowtable.NewTable(0)); err != nil {
+	if options.Inherited == nil {
+		if err := daemon.StoreDescriptor(tunnelDescriptorName, d.tunnelSockets[0].FD()); err != nil {
+			d.config.Logger.Warn("another user can bind the tunnel port during a restart", "error", err)
+		}
+	}
+	if err := d.initializeGuestMTU(); err != nil {
 		return err
 	}
 	return d.openSourceSockets()
+}
+
+// inheritTunnelSocket returns the socket with which systemd has kept the tunnel address from other users, or nil.
+func (d *Datapath) inheritTunnelSocket() *netio.Socket {
+	file := d.storedFiles[tunnelDescriptorName]
+	if file == nil {
+		return nil
+	}
+	delete(d.storedFiles, tunnelDescriptorName)
+	socket, err := netio.InheritSocket(file, d.config.TunnelAddress)
+	if err != nil {
+		d.config.Logger.Info("releasing the stored tunnel socket", "error", errors.Join(err, daemon.RemoveStoredDescriptor(tunnelDescriptorName)))
+	}
+	return socket
+}
+
+// CheckTunnel returns an error while the host lacks the tunnel address, or CheckSourcePorts fails.
+func (d *Datapath) CheckTunnel() error {
+	_, err := netio.FindAddressLink(d.config.TunnelAddress.Addr())
+	return cmp.Or(d.CheckSourcePorts(), err)
 }
 
 func (d *Datapath) closeTunnel() error {
@@ -89,6 +122,9 @@ func (t *geneveTunnel) readFrames(frames []inputFrame) (batch []inputFrame, hasM
 			w.counters.add(dropMalformedTunnel, 1)
 		case header.IsProbe():
 			t.handleProbe(source, payload)
+		case !w.datapath.underlay.acceptsSource(source, w.receiver.GetDeviceIndex()):
+			w.counters.add(dropForeignDevice, 1)
+			t.probeSender(source, header.DestinationPortID, payload)
 		case header.ClusterTag != w.datapath.clusterTag && header.ClusterTag != 0:
 			w.counters.add(dropForeignCluster, 1)
 		case header.IsControl:

@@ -119,6 +119,7 @@ func (f *Fabric) StartSwitch(hostIndex int) (err error) {
 	f.Switches[hostIndex], err = f.testbed.StartProcess(host.Namespace, host.Name, slices.Concat(f.config.SwitchPrefixes[hostIndex], []string{
 		filepath.Join(f.config.ProgramDirectory, "fabric-switch"), "run", "--tap",
 		"--credentials-directory", f.getPath(host.Name + "-credentials"), "--state-directory", f.getPath(host.Name + "-state"),
+		"--connection-file", f.getPath(host.Name + "-connections"),
 	}, f.config.SwitchArguments)...)
 	return err
 }

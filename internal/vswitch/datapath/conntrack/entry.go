@@ -60,8 +60,11 @@ type ImportSource struct {
 // Import merges a valid entry from another host. A connection's state only advances, so that
 // copies converge in any order of arrival. A new TCP entry learns its windows from the next segments.
 func (t *Table) Import(entry *Entry, source ImportSource, now Seconds) {
-	s, hash := t.lockShard(&entry.Key)
-	defer s.mutex.Unlock()
+	s, hash := t.findShard(&entry.Key)
+	s.accessRecords(func() { s.importEntry(entry, hash, source, now) })
+}
+
+func (s *shard) importEntry(entry *Entry, hash uint32, source ImportSource, now Seconds) {
 	index, sender := s.find(&entry.Key, hash, now)
 	if index != noRecord && !s.records[index].isSameConnection(entry, sender) {
 		if !s.records[index].isSupersededBy(entry, source, now) {

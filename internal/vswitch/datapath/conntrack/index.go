@@ -112,6 +112,9 @@ func (s *shard) remove(index recordIndex) {
 	removed.expiresAt.Store(0)
 	link := s.getBucket(removed.hash)
 	for *link != index {
+		if *link == noRecord {
+			panic(errBrokenChain)
+		}
 		link = &s.records[*link].chainNext
 	}
 	*link = removed.chainNext

@@ -74,6 +74,8 @@ func (u *portUsages) release(portID uint64) {
 
 // SetLimits replaces the limits of portID. Its existing connections count, and stay. Calls must not be concurrent.
 func (t *Table) SetLimits(portID uint64, limits Limits) {
+	t.mappingMutex.RLock() // abandonFile resets the reference counts.
+	defer t.mappingMutex.RUnlock()
 	usage := t.usages.acquire(portID)
 	previous := usage.limiter.Load()
 	if previous != nil {
@@ -132,7 +134,8 @@ func (t *Table) reclaimExpired(portID uint64, now Seconds) (hasRemoved bool) {
 		return false
 	}
 	for index := range t.shards {
-		hasRemoved = t.shards[index].reclaimExpired(portID, now) || hasRemoved
+		s := &t.shards[index]
+		s.accessRecords(func() { hasRemoved = s.reclaimExpired(s.ledger.GetAccount(portID), now) || hasRemoved })
 	}
 	if !hasRemoved {
 		limiter.cleanAt.Store(uint32(now))
@@ -140,10 +143,7 @@ func (t *Table) reclaimExpired(portID uint64, now Seconds) (hasRemoved bool) {
 	return hasRemoved
 }
 
-func (s *shard) reclaimExpired(portID uint64, now Seconds) (hasRemoved bool) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	owner := s.ledger.GetAccount(portID)
+func (s *shard) reclaimExpired(owner *account, now Seconds) (hasRemoved bool) {
 	if owner == nil {
 		return false
 	}

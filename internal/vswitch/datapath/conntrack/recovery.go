@@ -3,7 +3,10 @@ package conntrack
 import (
 	"fmt"
 	"os"
+	"path/filepath"
+	"slices"
 	"sync"
+	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -17,6 +20,7 @@ type recovery struct {
 	mutex          sync.Mutex
 	isStopped      bool
 	runExclusively func(moveRecords func())
+	abandonFile    func()
 }
 
 func (s *storage) stopRecovery() {
@@ -34,6 +38,15 @@ func (s *storage) checkFile() {
 	}
 	defer time.AfterFunc(retryInterval, s.checkFile)
 	s.mutex.Lock()
+	file, isTailAnonymous, recordCount := s.file, s.isTailAnonymous, s.recordCount
+	s.mutex.Unlock()
+	if file != nil && !isTailAnonymous {
+		s.checkSize(file, recordCount)
+	}
+	if s.fault.Load() != nil {
+		s.recovery.abandonFile()
+	}
+	s.mutex.Lock()
 	file, hasFailed, recordCount := s.file, s.fileError != nil, s.recordCount
 	s.mutex.Unlock()
 	holdsLock := file != nil && !isDeleted(file)
@@ -47,14 +60,44 @@ func (s *storage) checkFile() {
 	}
 }
 
-func isDeleted(file *os.File) bool {
+// checkSize reports a truncation as a fault. One within the last used page raises no SIGBUS.
+func (s *storage) checkSize(file *os.File, recordCount int) {
+	if info, err := file.Stat(); err == nil && info.Size() < int64(recordCount)*recordSize {
+		s.fault.Store(new(fmt.Errorf("connection file %q was truncated to %d bytes", s.path, info.Size())))
+	}
+}
+
+// getDirectoryOwner returns the user id of the directory of path or, if that is missing, of the process.
+func getDirectoryOwner(path string) int {
 	var status unix.Stat_t
-	return unix.Fstat(int(file.Fd()), &status) == nil && status.Nlink == 0
+	if unix.Stat(filepath.Dir(path), &status) != nil {
+		return os.Geteuid()
+	}
+	return int(status.Uid)
+}
+
+// restoreDirectory creates a deleted directory again. It refuses one that another user has created in its place.
+func (s *storage) restoreDirectory() error {
+	if err := os.MkdirAll(filepath.Dir(s.path), 0o700); err != nil {
+		return err
+	}
+	if owner := getDirectoryOwner(s.path); !slices.Contains([]int{s.directoryOwner, os.Geteuid(), 0}, owner) {
+		return fmt.Errorf("its directory has user id %d, expected %d", owner, s.directoryOwner)
+	}
+	return nil
+}
+
+func isDeleted(file *os.File) bool {
+	info, err := file.Stat()
+	return err == nil && info.Sys().(*syscall.Stat_t).Nlink == 0
 }
 
 // restoreFile stops forwarding only for the copy, and only once the disk has granted the space.
 func (s *storage) restoreFile(holdsLock bool, recordCount int) error {
 	if !holdsLock {
+		if err := s.restoreDirectory(); err != nil {
+			return err
+		}
 		previous, err := openLocked(s.path)
 		if err != nil {
 			return err

@@ -9,6 +9,7 @@ import (
 	"io"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 	"unsafe"
 
@@ -32,6 +33,10 @@ type storage struct {
 	path     string
 	headers  fileHeaders
 	recovery recovery
+	// fault is set from a failed access to the mapped file until Table.abandonFile. The records may be inconsistent meanwhile.
+	fault atomic.Pointer[error]
+	// directoryOwner is the user id of the file's directory at open.
+	directoryOwner int
 
 	mutex sync.Mutex
 	// records[:recordCount] have been used. No shard owns those that unowned lists.
@@ -71,7 +76,7 @@ func (s *storage) open(config Config) {
 	if config.Path == "" {
 		return
 	}
-	s.path = config.Path
+	s.path, s.directoryOwner = config.Path, getDirectoryOwner(config.Path)
 	s.headers, s.fileError = newFileHeaders(config)
 	if s.fileError != nil {
 		return
@@ -158,8 +163,10 @@ func (s *storage) createReplacement(recordCount int) (*os.File, error) {
 // moveToReplacement writes the records to file, renames it and maps it. A kill leaves either file whole.
 func (s *storage) moveToReplacement(file *os.File) error {
 	contents := getBytes(s.records[:s.recordCount])
-	copy(contents, s.headers.current)
 	_, err := file.Write(contents)
+	if err == nil {
+		_, err = file.WriteAt(s.headers.current, 0)
+	}
 	if err == nil {
 		err = os.Rename(file.Name(), s.path)
 	}
@@ -228,6 +235,7 @@ func (s *storage) addExtent() bool {
 	if s.file == nil || s.isTailAnonymous {
 		return true
 	}
+	s.checkSize(s.file, s.recordCount) // The new extent would hide a truncation.
 	err := allocateBlocks(s.file, s.recordCount, extentRecordCount)
 	if err == nil {
 		return true

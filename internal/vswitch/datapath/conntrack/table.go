@@ -64,17 +64,20 @@ func Open(config Config) *Table {
 	}
 	t.storage.recovery.mutex.Lock() // No retry may begin before the shards exist.
 	defer t.storage.recovery.mutex.Unlock()
-	t.storage.recovery.runExclusively = t.runExclusively
+	t.storage.recovery.runExclusively, t.storage.recovery.abandonFile = t.runExclusively, t.abandonFile
 	t.storage.open(config)
 	for index := range t.shards {
-		t.shards[index] = shard{table: t, records: t.storage.records}
+		t.shards[index] = shard{table: t}
 	}
-	t.indexRecords()
+	if !t.storage.catchFault(func() { t.indexRecords(nil) }) {
+		t.abandonFile()
+	}
 	return t
 }
 
 // indexRecords rebuilds the derived fields. It links the records in order of expiry, which is each class's order of use.
-func (t *Table) indexRecords() {
+// tenantIDs has the known tenants, by port id.
+func (t *Table) indexRecords(tenantIDs map[uint64]uint64) {
 	var expiriesAndIndexes []uint64
 	for index := recordIndex(1); int(index) < t.storage.recordCount; index++ {
 		current := &t.storage.records[index]
@@ -88,12 +91,14 @@ func (t *Table) indexRecords() {
 		expiriesAndIndexes = append(expiriesAndIndexes, uint64(current.getExpiry())<<32|uint64(index))
 	}
 	for index := range t.shards {
+		t.shards[index].records = t.storage.records
 		t.shards[index].buckets = make([]recordIndex, 1+2*len(t.shards[index].owned))
 	}
 	slices.Sort(expiriesAndIndexes)
 	for _, expiryAndIndex := range expiriesAndIndexes {
 		index := recordIndex(expiryAndIndex)
-		t.getShard(t.storage.records[index].hash).link(index, UnknownTenantID)
+		current := &t.storage.records[index]
+		t.getShard(current.hash).link(index, tenantIDs[current.key.SourcePortID])
 	}
 }
 
@@ -101,11 +106,11 @@ func (t *Table) indexRecords() {
 func (t *Table) AssignTenants(getTenantID func(*Key) uint64) {
 	for index := range t.shards {
 		s := &t.shards[index]
-		s.mutex.Lock()
-		for owner := range s.ledger.IterateAccounts {
-			s.ledger.SetTenant(owner, getTenantID(&s.records[selectOldest(owner)].key))
-		}
-		s.mutex.Unlock()
+		s.accessRecords(func() {
+			for owner := range s.ledger.IterateAccounts {
+				s.ledger.SetTenant(owner, getTenantID(&s.records[selectOldest(owner)].key))
+			}
+		})
 	}
 }
 
@@ -129,11 +134,13 @@ func (t *Table) Prefetch(hints []uint32) {
 		return
 	}
 	records := t.storage.records
-	for _, hint := range hints {
-		// The compiler keeps an atomic load whose value is unused. These are in the two cache lines that Track reads.
-		records[hint].expiresAt.Load()
-		atomic.LoadUint32(&records[hint].hash)
-	}
+	t.storage.catchFault(func() {
+		for _, hint := range hints {
+			// The compiler keeps an atomic load whose value is unused. These are in the two cache lines that Track reads.
+			records[hint].expiresAt.Load()
+			atomic.LoadUint32(&records[hint].hash)
+		}
+	})
 	t.mappingMutex.RUnlock()
 }
 
@@ -141,15 +148,15 @@ func (t *Table) Prefetch(hints []uint32) {
 func (t *Table) CheckFile() error { return t.storage.getFileError() }
 
 // Close releases the memory and keeps the file. Afterwards only Len, Scan and CheckFile may be called.
-func (t *Table) Close() error {
+func (t *Table) Close() (err error) {
 	t.storage.stopRecovery()
-	for index := range t.shards {
-		s := &t.shards[index]
-		s.mutex.Lock()
-		s.records, s.owned = nil, nil
-		s.mutex.Unlock()
-	}
-	return t.storage.close()
+	t.runExclusively(func() {
+		for index := range t.shards {
+			t.shards[index].owned = nil
+		}
+		err = t.storage.close()
+	})
+	return err
 }
 
 // Len returns the number of entries, including expired ones that are not yet reclaimed.
@@ -168,11 +175,9 @@ func (t *Table) getShard(hash uint32) *shard {
 	return &t.shards[uint64(hash)*uint64(len(t.shards))>>32]
 }
 
-func (t *Table) lockShard(key *Key) (locked *shard, hash uint32) {
+func (t *Table) findShard(key *Key) (found *shard, hash uint32) {
 	hash = key.getHash(&t.seed)
-	locked = t.getShard(hash)
-	locked.mutex.Lock()
-	return locked, hash
+	return t.getShard(hash), hash
 }
 
 // Scan iterates over the live entries of portID, or over all if portID is 0. It
@@ -198,8 +203,10 @@ func (t *Table) Scan(portID uint64, now Seconds) iter.Seq[Entry] {
 
 // RemoveEntries removes the entries of portID for which shouldRemove, which must not call the table, returns true.
 func (t *Table) RemoveEntries(portID uint64, shouldRemove func(*Key) bool) {
+	var key Key
 	t.visitAll(portID, func(s *shard, index recordIndex) {
-		if shouldRemove(&s.records[index].key) {
+		key = s.records[index].key // A fault must not occur in shouldRemove.
+		if shouldRemove(&key) {
 			s.remove(index)
 		}
 	})
@@ -232,16 +239,16 @@ func (t *Table) visitInBatches(portID uint64, visit func(*shard, recordIndex)) f
 }
 
 // visitBatch returns false if start is beyond the last record.
-func (s *shard) visitBatch(start int, portID uint64, visit func(*shard, recordIndex)) bool {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if start >= len(s.owned) {
-		return false
-	}
-	for _, index := range s.owned[start:min(start+scanBatchSize, len(s.owned))] {
-		if current := &s.records[index]; current.getExpiry() != 0 && (portID == 0 || current.key.HasPort(portID)) {
-			visit(s, index)
+func (s *shard) visitBatch(start int, portID uint64, visit func(*shard, recordIndex)) (hasRecords bool) {
+	s.accessRecords(func() {
+		if hasRecords = start < len(s.owned); !hasRecords {
+			return
 		}
-	}
-	return true
+		for _, index := range s.owned[start:min(start+scanBatchSize, len(s.owned))] {
+			if current := &s.records[index]; current.getExpiry() != 0 && (portID == 0 || current.key.HasPort(portID)) {
+				visit(s, index)
+			}
+		}
+	})
+	return hasRecords
 }

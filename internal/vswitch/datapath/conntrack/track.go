@@ -65,14 +65,16 @@ func (p *Packet) canInitiate() bool {
 // Track judges p and updates its connection. If p.IsMigrating, and p creates an entry or changes
 // what the port's other host must know of it, Track stores the entry in *changed and sets isChanged.
 func (t *Table) Track(p *Packet, now Seconds, changed *Entry) (verdict Verdict, isChanged bool) {
+	s, hash := t.findShard(&p.Key)
 	for {
-		s, hash := t.lockShard(&p.Key)
-		verdict, changedIndex := s.track(p, hash, now)
-		isChanged = changedIndex != noRecord && p.IsMigrating
-		if isChanged {
-			*changed = s.records[changedIndex].export(now)
-		}
-		s.mutex.Unlock()
+		s.accessRecords(func() {
+			var changedIndex recordIndex
+			verdict, changedIndex = s.track(p, hash, now)
+			isChanged = changedIndex != noRecord && p.IsMigrating
+			if isChanged {
+				*changed = s.records[changedIndex].export(now)
+			}
+		})
 		if verdict != OverConnectionLimit || !t.reclaimExpired(p.SourcePortID, now) {
 			return verdict, isChanged
 		}
@@ -234,8 +236,11 @@ func (r *record) getProgress(sender role) progress {
 // ExtendSegment records that the last TCP segment in the direction of key continues up to sequence number end,
 // in later fragments or in segments that were joined to it. It must precede their delivery.
 func (t *Table) ExtendSegment(key *Key, end uint32, now Seconds) {
-	s, hash := t.lockShard(key)
-	defer s.mutex.Unlock()
+	s, hash := t.findShard(key)
+	s.accessRecords(func() { s.extendSegment(key, hash, end, now) })
+}
+
+func (s *shard) extendSegment(key *Key, hash, end uint32, now Seconds) {
 	index, sender := s.find(key, hash, now)
 	if index == noRecord {
 		return
@@ -252,9 +257,11 @@ func (t *Table) ExtendSegment(key *Key, end uint32, now Seconds) {
 }
 
 // Contains reports whether the source of key initiated a live connection.
-func (t *Table) Contains(key Key, now Seconds) bool {
-	s, hash := t.lockShard(&key)
-	defer s.mutex.Unlock()
-	index, sender := s.find(&key, hash, now)
-	return index != noRecord && sender == initiator
+func (t *Table) Contains(key Key, now Seconds) (isFound bool) {
+	s, hash := t.findShard(&key)
+	s.accessRecords(func() {
+		index, sender := s.find(&key, hash, now)
+		isFound = index != noRecord && sender == initiator
+	})
+	return isFound
 }

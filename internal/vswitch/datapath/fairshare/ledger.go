@@ -19,6 +19,9 @@ type Account[T any] struct {
 // Size returns the sum of the amounts that were added to the account.
 func (a *Account[T]) Size() int { return a.size }
 
+// GetIDs returns the port and the tenant of an open account.
+func (a *Account[T]) GetIDs() (portID, tenantID uint64) { return a.id, a.parent.id }
+
 // A Ledger is a set of accounts. Its operations take logarithmic time. Its zero value is empty,
 // and it is not safe for concurrent use.
 type Ledger[T any] struct {

@@ -4,11 +4,12 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"maps"
 	"math"
-	"net/netip"
 	"slices"
 
 	"github.com/google/nftables"
+	"github.com/google/nftables/binaryutil"
 	"github.com/google/nftables/expr"
 	"github.com/mdlayher/netlink"
 	"golang.org/x/sys/unix"
@@ -37,6 +38,9 @@ const (
 type HostFilter struct {
 	connection           *nftables.Conn
 	deviceTable, ipTable *nftables.Table
+	// Each of deviceSets has the indexes in coveredDevices.
+	deviceSets     []*nftables.Set
+	coveredDevices map[int]bool
 }
 
 // OpenHostFilter creates the tables, which are all called name.
@@ -50,7 +54,7 @@ func OpenHostFilter(name string) (*HostFilter, error) {
 		return nil, fmt.Errorf("open nftables socket: %w", err)
 	}
 	f := &HostFilter{
-		connection:  connection,
+		connection: connection, coveredDevices: make(map[int]bool),
 		deviceTable: &nftables.Table{Name: name, Family: nftables.TableFamilyNetdev},
 		ipTable:     &nftables.Table{Name: name, Family: nftables.TableFamilyINet},
 	}
@@ -60,14 +64,7 @@ func OpenHostFilter(name string) (*HostFilter, error) {
 			return nil, errors.Join(fmt.Errorf("create nftables table %q: %w", name, err), f.Close())
 		}
 	}
-	rule := append(matchMetadata(expr.MetaKeyPRIORITY, encodeGuestFramePriority()...), &expr.Verdict{Kind: expr.VerdictDrop})
-	err = errors.Join(
-		f.addChain(nftables.Chain{
-			Name: "guest-frames", Table: f.ipTable, Hooknum: nftables.ChainHookPrerouting, Priority: nftables.ChainPriorityFirst,
-		}, rule),
-		f.addChain(nftables.Chain{
-			Name: "guest-frames", Table: arpTable, Hooknum: nftables.ChainHookRef(arpInputHook), Priority: nftables.ChainPriorityFirst,
-		}, rule))
+	err = errors.Join(f.addDropChain(f.ipTable, nftables.ChainHookPrerouting), f.addDropChain(arpTable, nftables.ChainHookRef(arpInputHook)))
 	if err != nil {
 		return nil, errors.Join(err, f.Close())
 	}
@@ -97,34 +94,63 @@ func (f *HostFilter) RemoveDevice(name string) error {
 	return nil
 }
 
-// ReserveSourcePorts drops the UDP datagrams from firstPort to lastPort of address that the host routes rather than sends.
-// Masquerading keeps a source port, so a container or a VM behind the host's NAT could otherwise send as the switch.
-func (f *HostFilter) ReserveSourcePorts(address netip.Addr, firstPort, lastPort uint16) error {
-	// Loading the owner ends the rule unless the packet has a local socket.
-	acceptLocal := []expr.Any{&expr.Meta{Key: expr.MetaKeySKUID, Register: 1}, &expr.Verdict{Kind: expr.VerdictAccept}}
-	return f.addChain(nftables.Chain{
-		Name: "tunnel-source", Table: f.ipTable, Hooknum: nftables.ChainHookPostrouting,
-		Priority: nftables.ChainPriorityRef(beforeConfirmationPriority),
-	}, acceptLocal, slices.Concat(
-		matchMetadata(expr.MetaKeyNFPROTO, unix.NFPROTO_IPV4),
-		matchMetadata(expr.MetaKeyL4PROTO, unix.IPPROTO_UDP),
-		[]expr.Any{
-			&expr.Payload{DestRegister: 1, Base: expr.PayloadBaseNetworkHeader, Offset: ipSourceOffset, Len: 4},
-			&expr.Cmp{Register: 1, Op: expr.CmpOpEq, Data: address.AsSlice()},
-			&expr.Payload{DestRegister: 1, Base: expr.PayloadBaseTransportHeader, Len: 2},
-			&expr.Cmp{Register: 1, Op: expr.CmpOpGte, Data: binary.BigEndian.AppendUint16(nil, firstPort)},
-			&expr.Cmp{Register: 1, Op: expr.CmpOpLte, Data: binary.BigEndian.AppendUint16(nil, lastPort)},
-			&expr.Verdict{Kind: expr.VerdictDrop},
-		}))
+// CoverDevices drops the frames of the TAP devices whose alias has aliasPrefix, and of the devices on top of them, by device index.
+// On recent kernels the chain of AddDevice follows the name, so it does not mark the frames of a renamed device.
+func (f *HostFilter) CoverDevices(aliasPrefix string) error {
+	current, err := listGuestDevices(aliasPrefix)
+	if err != nil {
+		return err
+	}
+	for _, index := range slices.AppendSeq(slices.Collect(maps.Keys(current)), maps.Keys(f.coveredDevices)) {
+		if current[index] == f.coveredDevices[index] {
+			continue
+		}
+		updateSet := f.connection.SetDeleteElements
+		if current[index] {
+			updateSet = f.connection.SetAddElements
+		}
+		for _, set := range f.deviceSets {
+			err = errors.Join(err, updateSet(set, []nftables.SetElement{{Key: binary.NativeEndian.AppendUint32(nil, uint32(index))}}))
+		}
+		if err := errors.Join(err, f.connection.Flush()); err != nil {
+			return fmt.Errorf("update the nftables sets for device index %d: %w", index, err)
+		}
+		f.coveredDevices[index] = current[index]
+	}
+	f.coveredDevices = current
+	return nil
+}
+
+// addDropChain drops the frames that are marked or come from a covered device.
+func (f *HostFilter) addDropChain(table *nftables.Table, hook *nftables.ChainHook) error {
+	set := &nftables.Set{Table: table, Name: "guest-devices", KeyType: nftables.TypeIFIndex, KeyByteOrder: binaryutil.NativeEndian}
+	if err := f.connection.AddSet(set, nil); err != nil {
+		return err
+	}
+	f.deviceSets = append(f.deviceSets, set)
+	drop := &expr.Verdict{Kind: expr.VerdictDrop}
+	return f.addChain(nftables.Chain{Name: "guest-frames", Table: table, Hooknum: hook, Priority: nftables.ChainPriorityFirst},
+		append(matchMetadata(expr.MetaKeyPRIORITY, encodeGuestFramePriority()...), drop),
+		[]expr.Any{&expr.Meta{Key: expr.MetaKeyIIF, Register: 1}, &expr.Lookup{SourceRegister: 1, SetName: set.Name, SetID: set.ID}, drop})
+}
+
+// ReserveSourcePorts enforces reservation in the filter's own table, which no other program can flush.
+func (f *HostFilter) ReserveSourcePorts(reservation PortReservation) error {
+	return reservation.addChain(f.connection, f.ipTable)
 }
 
 func (f *HostFilter) addChain(chain nftables.Chain, rules ...[]expr.Any) error {
+	return commitChain(f.connection, chain, rules...)
+}
+
+// commitChain adds chain to the transaction of connection, and commits it.
+func commitChain(connection *nftables.Conn, chain nftables.Chain, rules ...[]expr.Any) error {
 	chain.Type = nftables.ChainTypeFilter
-	f.connection.AddChain(&chain)
+	connection.AddChain(&chain)
 	for _, rule := range rules {
-		f.connection.AddRule(&nftables.Rule{Table: chain.Table, Chain: &chain, Exprs: rule})
+		connection.AddRule(&nftables.Rule{Table: chain.Table, Chain: &chain, Exprs: rule})
 	}
-	if err := f.connection.Flush(); err != nil {
+	if err := connection.Flush(); err != nil {
 		return fmt.Errorf("add nftables chain %q: %w", chain.Name, err)
 	}
 	return nil

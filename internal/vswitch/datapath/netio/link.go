@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"strings"
 
 	rawnetlink "github.com/mdlayher/netlink"
 	"github.com/vishvananda/netlink"
@@ -76,13 +77,19 @@ func RestoreLink(tap *TAP, name string) error {
 
 // WatchLinks calls onChange after each change of a device, until ctx ends.
 func WatchLinks(ctx context.Context, onChange func()) error {
-	socket, err := rawnetlink.Dial(unix.NETLINK_ROUTE, &rawnetlink.Config{Groups: unix.RTMGRP_LINK})
+	return watchGroups(ctx, unix.RTMGRP_LINK, onChange)
+}
+
+// watchGroups also calls onChange once it has subscribed, for the changes before that.
+func watchGroups(ctx context.Context, groups uint32, onChange func()) error {
+	socket, err := rawnetlink.Dial(unix.NETLINK_ROUTE, &rawnetlink.Config{Groups: groups})
 	if err != nil {
 		return fmt.Errorf("subscribe to device changes: %w", err)
 	}
 	defer socket.Close()
 	defer context.AfterFunc(ctx, func() { _ = socket.Close() })()
 	for {
+		onChange()
 		// ENOBUFS stands for dropped notifications.
 		_, err := socket.Receive()
 		if ctx.Err() != nil {
@@ -91,7 +98,6 @@ func WatchLinks(ctx context.Context, onChange func()) error {
 		if err != nil && !errors.Is(err, unix.ENOBUFS) {
 			return fmt.Errorf("receive device changes: %w", err)
 		}
-		onChange()
 	}
 }
 
@@ -116,14 +122,46 @@ func GetLinkAlias(name string) (string, error) {
 	return link.Attrs().Alias, nil
 }
 
-// ListTAPAliases returns the alias of each TAP device, by name.
-func ListTAPAliases() (map[string]string, error) {
+func listLinks() ([]netlink.Link, error) {
 	links, err := netlink.LinkList()
 	for attempt := 1; errors.Is(err, netlink.ErrDumpInterrupted) && attempt < maxDumpAttemptCount; attempt++ {
 		links, err = netlink.LinkList()
 	}
 	if err != nil {
 		return nil, fmt.Errorf("list devices: %w", err)
+	}
+	return links, nil
+}
+
+// listGuestDevices returns the indexes of the TAP devices whose alias has aliasPrefix, and of the macvlan and macvtap devices on them.
+func listGuestDevices(aliasPrefix string) (map[int]bool, error) {
+	links, err := listLinks()
+	indexes := make(map[int]bool)
+	for _, link := range links {
+		if link.Type() == "tuntap" && strings.HasPrefix(link.Attrs().Alias, aliasPrefix) {
+			indexes[link.Attrs().Index] = true
+		}
+	}
+	for _, link := range links {
+		// With a namespace id, ParentIndex is an index of that namespace.
+		if attributes := link.Attrs(); attributes.NetNsID < 0 && indexes[attributes.ParentIndex] {
+			indexes[attributes.Index] = true
+		}
+	}
+	return indexes, err
+}
+
+// IsDetachedTAP reports whether the named TAP device exists and has no carrier, as when no process holds it.
+func IsDetachedTAP(name string) bool {
+	link, err := findLink(name)
+	return err == nil && link.Attrs().RawFlags&unix.IFF_LOWER_UP == 0
+}
+
+// ListTAPAliases returns the alias of each TAP device, by name.
+func ListTAPAliases() (map[string]string, error) {
+	links, err := listLinks()
+	if err != nil {
+		return nil, err
 	}
 	aliases := make(map[string]string)
 	for _, link := range links {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/netip"
 	"slices"
+	"strings"
 
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
@@ -13,21 +14,49 @@ import (
 
 const ethernetMTU = 1500
 
-// GetUnderlayMTU returns the MTU of the device that has address. A loopback or dummy device carries no packets to
-// other hosts. Then it returns the smallest MTU of the routes to the peers or, without any, of all routes.
-func GetUnderlayMTU(address netip.Addr, listPeers func() []netip.Addr) (int, error) {
+// ErrUnderlayDown means that the host lacks its tunnel address or its routes, as while its link has no carrier.
+var ErrUnderlayDown = errors.New("the underlay is down")
+
+// FindAddressLink returns the device that has address.
+func FindAddressLink(address netip.Addr) (netlink.Link, error) {
 	route, err := getRoute(address, netlink.RouteGetOptions{FIBMatch: true})
-	if err != nil {
-		return 0, err
+	if route.Type != unix.RTN_LOCAL {
+		return nil, fmt.Errorf("%w: %w", ErrUnderlayDown, cmp.Or(err, fmt.Errorf("no device has the address %s", address)))
 	}
 	link, err := netlink.LinkByIndex(route.LinkIndex)
 	if err != nil {
-		return 0, fmt.Errorf("find the device with address %s: %w", address, err)
+		return nil, fmt.Errorf("find the device with address %s: %w", address, err)
+	}
+	return link, nil
+}
+
+// GetTAPMTU returns the MTU of a TAP device whose alias has aliasPrefix, or 0.
+func GetTAPMTU(aliasPrefix string) int {
+	links, _ := listLinks()
+	for _, link := range links {
+		if strings.HasPrefix(link.Attrs().Alias, aliasPrefix) {
+			return link.Attrs().MTU
+		}
+	}
+	return 0
+}
+
+// GetUnderlayMTU returns the MTU of the device that has address. A loopback or dummy device carries no packets to
+// other hosts. Then it returns the smallest MTU of the routes to the peers or, without any, of all routes.
+func GetUnderlayMTU(address netip.Addr, listPeers func() []netip.Addr) (int, error) {
+	link, err := FindAddressLink(address)
+	if err != nil {
+		return 0, err
 	}
 	if address.IsLoopback() || canReachPeers(link) {
 		return link.Attrs().MTU, nil
 	}
-	if mtu := getSmallestMTU(listPeerRoutes(address, listPeers())); mtu > 0 {
+	peers := listPeers()
+	peerRoutes := listPeerRoutes(address, peers)
+	if len(peers) > 0 && len(peerRoutes) == 0 {
+		return 0, fmt.Errorf("%w: no route leads to any of the peers %s", ErrUnderlayDown, peers)
+	}
+	if mtu := getSmallestMTU(peerRoutes); mtu > 0 {
 		return mtu, nil
 	}
 	routes, err := netlink.RouteList(nil, netlink.FAMILY_V4)

@@ -23,6 +23,7 @@ type Receiver struct {
 	vectors      [receiveBatchSize]unix.Iovec
 	metadata     [receiveBatchSize]linux.MessageMetadata
 	tos          uint8
+	deviceIndex  int
 }
 
 // NewReceiver returns a Receiver whose buffers become resident as they are used.
@@ -71,16 +72,19 @@ func (r *Receiver) Datagrams() iter.Seq2[Address, []byte] {
 // GetTOS returns the DSCP and ECN fields of the datagram that Datagrams yielded last.
 func (r *Receiver) GetTOS() uint8 { return r.tos }
 
+// GetDeviceIndex returns the device on which that datagram arrived. It requires ListenOptions.ReportsDevice.
+func (r *Receiver) GetDeviceIndex() int { return r.deviceIndex }
+
 func (r *Receiver) selectMessage(index int) (source Address, data []byte, segmentSize int) {
 	header, metadata := &r.headers[index], &r.metadata[index]
 	data = r.buffers[index][:header.Length]
-	segmentSize, r.tos = metadata.GetSegmentSizeAndTOS(header)
+	segmentSize, r.tos, r.deviceIndex = metadata.ParseControlMessages(header)
 	source.IP, source.Port = metadata.GetAddress()
 	return source, data, segmentSize
 }
 
 func (r *Receiver) resetHeaders(count int) {
 	for index := range count {
-		r.headers[index] = r.metadata[index].NewHeaderWithTOS(r.vectors[index : index+1])
+		r.headers[index] = r.metadata[index].NewReceiveHeader(r.vectors[index : index+1])
 	}
 }

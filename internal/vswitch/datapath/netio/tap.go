@@ -35,25 +35,22 @@ func OpenTAP(name string) (*TAP, error) {
 }
 
 // InheritTAP returns the TAP whose descriptor an earlier process passed on as file, and closes file.
-// It fails unless the descriptor is still attached to a device that has the file's name.
+// It gives the device the file's name, and fails if the device was deleted.
 func InheritTAP(file *os.File) (*TAP, error) {
-	// An open os.File would wake the runtime's network poller for each frame.
-	defer file.Close()
-	fd, err := unix.FcntlInt(file.Fd(), unix.F_DUPFD_CLOEXEC, 0)
+	fd, err := takeDescriptor(file)
 	if err != nil {
-		return nil, fmt.Errorf("duplicate descriptor %q: %w", file.Name(), err)
+		return nil, err
 	}
-	var request unix.Ifreq
-	err = errors.Join(unix.IoctlIfreq(fd, unix.TUNGETIFF, &request), unix.SetNonblock(fd, true))
-	if err == nil && request.Name() != file.Name() {
-		err = fmt.Errorf("it was renamed to %q", request.Name())
-	}
-	if err != nil {
-		_ = unix.Close(fd)
+	tap := &TAP{fd}
+	if err := errors.Join(setOwner(fd), RestoreLink(tap, file.Name())); err != nil {
+		_ = tap.Close()
 		return nil, fmt.Errorf("inherit TAP device %q: %w", file.Name(), err)
 	}
-	return &TAP{fd}, nil
+	return tap, nil
 }
+
+// setOwner keeps other users from attaching to the device while no process holds it.
+func setOwner(fd int) error { return unix.IoctlSetInt(fd, unix.TUNSETOWNER, os.Geteuid()) }
 
 func attachTAP(fd int, name string) error {
 	request, err := unix.NewIfreq(name)
@@ -65,6 +62,9 @@ func attachTAP(fd int, name string) error {
 		return err
 	}
 	if err := unix.IoctlSetInt(fd, unix.TUNSETOFFLOAD, unix.TUN_F_CSUM|unix.TUN_F_TSO4); err != nil {
+		return err
+	}
+	if err := setOwner(fd); err != nil {
 		return err
 	}
 	return unix.IoctlSetInt(fd, unix.TUNSETPERSIST, 1)

@@ -120,14 +120,16 @@ func (p *Prober) RefreshPath(path *Path) {
 	}
 }
 
-// HandleReply passes a reply to its measurement. Probe ids are random, so only a program that sees a request can forge its reply.
-func (p *Prober) HandleReply(reply packet.Probe) {
+// HandleReply passes a reply to its measurement, if there is one. Probe ids are random, so only a program that sees a request
+// can forge its reply.
+func (p *Prober) HandleReply(reply packet.Probe) (isExpected bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	select {
 	case p.replies[reply.ID] <- int(reply.Length):
 	default:
 	}
+	return p.replies[reply.ID] != nil
 }
 
 func (p *Prober) runMeasurement(path *Path) {

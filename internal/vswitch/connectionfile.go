@@ -1,0 +1,68 @@
+package vswitch
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"syscall"
+
+	"github.com/zeebo/xxh3"
+
+	"norvale.example/fabric/internal/platform/durable"
+	"norvale.example/fabric/internal/vswitch/tablestore"
+)
+
+const (
+	sharedMemoryDirectory = "/dev/shm"
+	connectionFileName    = "connections"
+)
+
+// prepareConnectionFile returns the default connection file, which is below tmpfsDirectory, because a worker that writes to a mapped
+// file waits for its disk. It moves the file of an earlier release there from the state directory.
+func prepareConnectionFile(tmpfsDirectory string, config Config, owner tablestore.Owner) string {
+	formerPath := filepath.Join(config.StateDirectory, connectionFileName)
+	absolutePath, _ := filepath.Abs(formerPath) // The owner alone also identifies a switch.
+	prefix := fmt.Sprintf("fabric-switch-%016x-", xxh3.HashString(fmt.Sprint(absolutePath, owner.ClusterID, owner.HostID)))
+	directory, err := openPrivateDirectory(tmpfsDirectory, prefix)
+	if err == nil {
+		err = moveFile(formerPath, filepath.Join(directory, connectionFileName))
+	}
+	if err != nil {
+		config.Logger.Error("the connection file stays in the state directory, where a stalled disk stops forwarding", "error", err)
+		return formerPath
+	}
+	return filepath.Join(directory, connectionFileName)
+}
+
+// openPrivateDirectory finds or creates a directory of this user whose name has prefix. Its random suffix keeps other users from taking the name.
+func openPrivateDirectory(parent, prefix string) (string, error) {
+	candidates, _ := filepath.Glob(filepath.Join(parent, prefix+"*")) // The pattern is valid.
+	for _, path := range candidates {
+		if info, err := os.Lstat(path); err == nil && info.IsDir() && int(info.Sys().(*syscall.Stat_t).Uid) == os.Geteuid() {
+			return path, nil
+		}
+	}
+	return os.MkdirTemp(parent, prefix)
+}
+
+// moveFile does nothing if source does not exist.
+func moveFile(source, destination string) error {
+	input, err := os.Open(source)
+	if errors.Is(err, os.ErrNotExist) {
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	defer input.Close()
+	err = durable.ReplaceFile(destination, 0o600, func(output *os.File) error {
+		_, err := io.Copy(output, input)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return os.Remove(source)
+}

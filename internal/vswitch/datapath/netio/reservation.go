@@ -1,0 +1,85 @@
+package netio
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"slices"
+
+	"github.com/google/nftables"
+	"github.com/google/nftables/expr"
+	"github.com/vishvananda/netlink"
+	"golang.org/x/sys/unix"
+)
+
+const reservationChainName = "tunnel-source"
+
+// A PortReservation drops the UDP datagrams from FirstPort to LastPort of Address that the host routes rather than sends.
+// Masquerading keeps a source port, so a container or a VM behind the host's NAT could otherwise send as the switch.
+type PortReservation struct {
+	Address             netip.Addr
+	FirstPort, LastPort uint16
+}
+
+// Persist enforces r in an nftables table that outlives the process. It changes nothing if the table has its rules.
+// The package's postrm script finds the table by its name.
+func (r PortReservation) Persist() error {
+	connection := new(nftables.Conn)
+	table := &nftables.Table{Name: "fabric-switch-" + r.Address.String(), Family: nftables.TableFamilyINet}
+	if rules, _ := connection.GetRules(table, &nftables.Chain{Name: reservationChainName}); len(rules) == len(r.buildRules()) {
+		return nil
+	}
+	connection.DelTable(connection.AddTable(table))
+	return r.addChain(connection, connection.AddTable(table))
+}
+
+func (r PortReservation) addChain(connection *nftables.Conn, table *nftables.Table) error {
+	return commitChain(connection, nftables.Chain{
+		Name: reservationChainName, Table: table, Hooknum: nftables.ChainHookPostrouting,
+		Priority: nftables.ChainPriorityRef(beforeConfirmationPriority),
+	}, r.buildRules()...)
+}
+
+func (r PortReservation) buildRules() [][]expr.Any {
+	// Loading the owner ends the rule unless the packet has a local socket.
+	acceptLocal := []expr.Any{&expr.Meta{Key: expr.MetaKeySKUID, Register: 1}, &expr.Verdict{Kind: expr.VerdictAccept}}
+	return [][]expr.Any{acceptLocal, slices.Concat(
+		matchMetadata(expr.MetaKeyNFPROTO, unix.NFPROTO_IPV4),
+		matchMetadata(expr.MetaKeyL4PROTO, unix.IPPROTO_UDP),
+		[]expr.Any{
+			&expr.Payload{DestRegister: 1, Base: expr.PayloadBaseNetworkHeader, Offset: ipSourceOffset, Len: 4},
+			&expr.Cmp{Register: 1, Op: expr.CmpOpEq, Data: r.Address.AsSlice()},
+			&expr.Payload{DestRegister: 1, Base: expr.PayloadBaseTransportHeader, Len: 2},
+			&expr.Cmp{Register: 1, Op: expr.CmpOpGte, Data: binary.BigEndian.AppendUint16(nil, r.FirstPort)},
+			&expr.Cmp{Register: 1, Op: expr.CmpOpLte, Data: binary.BigEndian.AppendUint16(nil, r.LastPort)},
+			&expr.Verdict{Kind: expr.VerdictDrop},
+		})}
+}
+
+// DeleteTranslations deletes the kernel's NAT entries from or to the reserved ports. An entry from before the reservation
+// makes the kernel translate the switch's own source port, in an entry that the switch's packets then keep alive.
+func (r PortReservation) DeleteTranslations() error {
+	for range maxDumpAttemptCount {
+		deletedCount, err := netlink.ConntrackDeleteFilters(netlink.ConntrackTable, unix.AF_INET, r)
+		if deletedCount == 0 && !errors.Is(err, netlink.ErrDumpInterrupted) {
+			if err != nil {
+				return fmt.Errorf("delete the NAT entries of %s: %w", r.Address, err)
+			}
+			break
+		}
+	}
+	return nil
+}
+
+// MatchConntrackFlow implements netlink.CustomConntrackFilter.
+func (r PortReservation) MatchConntrackFlow(flow *netlink.ConntrackFlow) bool {
+	isReserved := func(ip net.IP, port uint16) bool {
+		return ip.Equal(r.Address.AsSlice()) && r.FirstPort <= port && port <= r.LastPort
+	}
+	original, reply := &flow.Forward, &flow.Reverse
+	isTranslated := !original.SrcIP.Equal(reply.DstIP) || original.SrcPort != reply.DstPort
+	return original.Protocol == unix.IPPROTO_UDP && isTranslated &&
+		(isReserved(original.SrcIP, original.SrcPort) || isReserved(reply.DstIP, reply.DstPort))
+}

@@ -1,0 +1,98 @@
+package datapath
+
+import (
+	"errors"
+	"net"
+	"net/netip"
+	"os"
+	"os/exec"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"github.com/vishvananda/netlink"
+
+	"norvale.example/fabric/internal/testutil"
+	"norvale.example/fabric/internal/vswitch/datapath/datapathtest"
+	"norvale.example/fabric/internal/vswitch/datapath/netio"
+	"norvale.example/fabric/internal/vswitch/datapath/packet"
+	"norvale.example/fabric/internal/wire/flowtable"
+)
+
+func runScript(t *testing.T, script string) string {
+	output, err := exec.Command("sh", "-ec", script).CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	return string(output)
+}
+
+// renameLink retries, because before Linux 6.2 only a device that is down can be renamed, and the switch may bring it up first.
+func renameLink(t *testing.T, name, newName string) {
+	link, err := netlink.LinkByName(name)
+	require.NoError(t, err)
+	testutil.WaitUntil(t, "the device is renamed", func() bool {
+		return errors.Join(netlink.LinkSetDown(link), netlink.LinkSetName(link, newName)) == nil
+	})
+}
+
+func TestDeviceHasAnOwner(t *testing.T) {
+	runWithTAPHost(t, func(host *testHost) {
+		host.putEntries(host.newLocalPortEntry(1))
+		host.waitForDeviceCount(1)
+		require.Contains(t, runScript(t, "ip -details link show fp1"), " user ")
+	})
+}
+
+func TestRenamedDeviceOfUnboundPortIsRestored(t *testing.T) {
+	runWithTAPHost(t, func(host *testHost) {
+		host.putEntries(host.newLocalPortEntry(1))
+		host.waitForDeviceCount(1)
+		runScript(t, "ip link add link fp1 name guest type macvlan")
+		host.deleteEntry(host.newLocalPortEntry(1))
+		host.waitForDeviceCount(0)
+		renameLink(t, "fp1", "renamed")
+		host.waitForLink("fp1", true)
+		host.waitForLink("guest", true)
+	})
+}
+
+func TestFramesOfRenamedDeviceDoNotReachHost(t *testing.T) {
+	runWithTAPHost(t, func(*testHost) {
+		// The switch does not know this device, so it keeps its new name.
+		filter, err := netio.OpenHostFilter("test")
+		require.NoError(t, err)
+		defer filter.Close()
+		device, err := netio.OpenTAP("tap0")
+		require.NoError(t, err)
+		require.NoError(t, errors.Join(filter.AddDevice("tap0"), netio.ActivateLink("tap0", "test", 1500)))
+		runScript(t, `ip link set tap0 address 02:00:00:00:00:01; ip link add link tap0 name guest address 02:00:00:00:00:02 type macvtap
+			ip address add 192.0.2.1/32 dev lo; for path in /proc/sys/net/ipv4/conf/*/rp_filter; do echo 0 >$path; done`)
+		require.NoError(t, filter.CoverDevices("test"))
+		renameLink(t, "tap0", "renamed")
+		runScript(t, "ip link set renamed up; ip link set guest up")
+		socket, err := net.ListenUDP("udp4", &net.UDPAddr{Port: 9})
+		require.NoError(t, err)
+		for _, mac := range []flowtable.MAC{{2, 5: 1}, {2, 5: 2}} {
+			flow := datapathtest.Flow{
+				SourceMAC: flowtable.MAC{2, 5: 3}, DestinationMAC: mac,
+				SourceIP: netip.MustParseAddr("192.0.2.2"), DestinationIP: netip.MustParseAddr("192.0.2.1"),
+			}
+			require.True(t, new(netio.TAPWriter).Write(device, make([]byte, packet.VirtioHeaderSize), flow.BuildUDP(9, 9, []byte("guest"))))
+		}
+		require.NoError(t, socket.SetReadDeadline(time.Now().Add(50*time.Millisecond)))
+		_, err = socket.Read(make([]byte, 100))
+		require.ErrorIs(t, err, os.ErrDeadlineExceeded)
+	})
+}
+
+func TestUnderlayMTUIsUnknownWhileUnderlayIsDown(t *testing.T) {
+	runWithTAPHost(t, func(*testHost) {
+		runScript(t, "ip link add management type veth; ip link set management up; ip address add 198.51.100.1/24 dev management")
+		for _, script := range []string{"ip route add default dev management", "ip route delete default; ip address add 192.0.2.1/32 dev lo"} {
+			runScript(t, script)
+			_, err := netio.GetUnderlayMTU(netip.MustParseAddr("192.0.2.1"), func() []netip.Addr {
+				return []netip.Addr{netip.MustParseAddr("192.0.2.2")}
+			})
+			require.Error(t, err, script)
+		}
+	})
+}

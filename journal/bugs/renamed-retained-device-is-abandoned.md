@@ -1,0 +1,11 @@
+# renamed-retained-device-is-abandoned
+
+A renamed device of an unbound port was abandoned.
+
+- **Status:** fixed
+- **Found by:** an independent check of the packet path.
+- **Symptom:** The port returned to a new device, and its guest had no network.
+- **Cause:** Only the devices of bound ports were restored, and a missing name counted as an unused device.
+- **Fix:** Retained and inherited devices get their name back too, before the test for a guest.
+- **Cost:** None.
+- **Test:** `TestRenamedDeviceOfUnboundPortIsRestored` (the name never returned).
