@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"flag"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -77,6 +78,27 @@ func isIgnoredReversingSYN(f flow, next step, expected, actual outcome) bool {
 	return next.isSYN && isIgnored && actual == asNewConnection
 }
 
+// findStateDifference names the deliberate difference that explains why a segment that passed both firewalls led to different
+// states, or returns "". passed has the earlier steps that passed.
+func findStateDifference(passed []step, next step, before state, expected, actual outcome) string {
+	hasSent := func(sender int, matches func(step) bool) bool {
+		return slices.ContainsFunc(passed, func(earlier step) bool { return earlier.sender == sender && matches(earlier) })
+	}
+	switch header := &next.header; {
+	case expected.passedLength == 0 || expected.passedLength != actual.passedLength || expected.initiator != actual.initiator:
+	case header.FIN && actual.state == before && expected.name == "last_ack" && hasSent(next.sender, func(s step) bool { return s.header.FIN }):
+		return "a second FIN of one end"
+	case expected.state != before:
+	case header.RST && before.name == "established" && actual.name == "close" &&
+		hasSent(next.sender, func(s step) bool { return s.end == header.Seq }):
+		return "a reset at its sender's next sequence number"
+	case header.SYN && header.ACK && before.initiator == addresses[1-next.sender].String() && actual.name == "syn_recv" &&
+		hasSent(1-next.sender, func(s step) bool { return s.isSYN && s.end == header.Ack }):
+		return "a SYN-ACK that does not directly follow its SYN"
+	}
+	return ""
+}
+
 func TestRandomSequencesEqualLinux(t *testing.T) {
 	TestRequirements(t)
 	// counts has the numbers of packets that were dropped and that passed, by the state that they met.
@@ -98,6 +120,7 @@ func TestRandomSequencesEqualLinux(t *testing.T) {
 func compareFlow(t *testing.T, linux *linuxFirewall, fabric firewall, g *generator, counts map[bool]map[string]int) {
 	var current state
 	var history []string
+	var passed []step
 	startTime := time.Now()
 	for len(history) < stepCount {
 		next := g.drawStep(current)
@@ -116,10 +139,17 @@ func compareFlow(t *testing.T, linux *linuxFirewall, fabric firewall, g *generat
 			return
 		}
 		if expected != actual {
+			if difference := findStateDifference(passed, next, current, expected, actual); difference != "" {
+				t.Logf("flow %v ends at a deliberate difference: %s", g.flow, difference)
+				return
+			}
 			t.Fatalf("flow %v: the switch's last outcome is %v, and those of Linux are:\n%s", g.flow, actual, strings.Join(history, "\n"))
 		}
 		counts[expected.passedLength > 0][current.name]++
 		current = expected.state
+		if expected.passedLength > 0 {
+			passed = append(passed, next)
+		}
 	}
 }
 

@@ -41,6 +41,9 @@ type step struct {
 	description    string
 	frames         [][]byte
 	isSYN, isReset bool
+	// A TCP segment has its header, and the sequence number that follows it.
+	header layers.TCP
+	end    uint32
 }
 
 func getDirection(sender int) datapathtest.Flow {
@@ -55,6 +58,7 @@ func (f flow) buildSegment(sender int, flags string, header layers.TCP, payloadL
 	}
 	return step{
 		sender: sender, isSYN: header.SYN && !header.ACK && !header.FIN && !header.RST, isReset: header.RST,
+		header: header, end: header.Seq + uint32(payloadLength+strings.Count(flags, "S")+strings.Count(flags, "F")),
 		frames: [][]byte{getDirection(sender).BuildTCP(header, make([]byte, payloadLength))},
 		description: fmt.Sprintf("%s seq=%d ack=%d window=%d length=%d %v",
 			flags, header.Seq, header.Ack, header.Window, payloadLength, header.Options),

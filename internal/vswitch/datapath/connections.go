@@ -1,7 +1,9 @@
 package datapath
 
 import (
+	"maps"
 	"net/netip"
+	"slices"
 	"time"
 
 	"norvale.example/fabric/internal/vswitch/datapath/conntrack"
@@ -17,10 +19,15 @@ type trackingState struct {
 	fragments          fragment.Tracker
 	replicator         *migration.Replicator
 	hasAssignedTenants bool
+	// limitedPortIDs has the local ports with a limit of concurrent connections. It is guarded by Datapath.mutex.
+	limitedPortIDs map[uint64]bool
+	// pathsChanged requests exemptUnreachableEntries.
+	pathsChanged chan struct{}
 }
 
 // openConnections never fails: a switch with an unusable connection file must still forward.
 func (d *Datapath) openConnections() error {
+	d.limitedPortIDs, d.pathsChanged = make(map[uint64]bool), make(chan struct{}, 1)
 	d.connections = conntrack.Open(conntrack.Config{
 		Path: d.config.ConnectionFile, ClusterID: d.config.ClusterID, DiscardFormat1: !d.config.HasStoredTable,
 		Capacity: connectionCapacity, PortLimit: portConnectionLimit,
@@ -56,11 +63,40 @@ func (d *Datapath) updateTracking(table *flowtable.Table, changedPortIDs []uint6
 	for _, portID := range changedPortIDs {
 		endpoint, _ := table.GetLocalEndpoint(portID) // A port that left has no limits.
 		limits := endpoint.GetLimits()
+		delete(d.limitedPortIDs, portID)
+		if limits.ConcurrentConnections > 0 {
+			d.limitedPortIDs[portID] = true
+		}
 		d.connections.SetLimits(portID, conntrack.Limits{
 			NewConnectionsPerSecond: limits.NewConnectionsPerSecond, ConcurrentConnections: limits.ConcurrentConnections,
 		})
 	}
 	d.replicator.UpdatePorts(table, changedPortIDs)
+	if len(d.limitedPortIDs) > 0 {
+		sendSignal(d.pathsChanged)
+	}
+}
+
+// exemptUnreachableEntries keeps a peer that is deleted, disabled, unbound or unpeered from using up a port's concurrent connections.
+func (d *Datapath) exemptUnreachableEntries() {
+	d.mutex.Lock()
+	table, portIDs := d.publisher.current.Load().table, slices.Collect(maps.Keys(d.limitedPortIDs))
+	d.mutex.Unlock()
+	for _, portID := range portIDs {
+		source, _ := table.GetLocalEndpoint(portID)
+		reachablePortIDs := make(map[conntrack.Address]uint64)
+		d.connections.ExemptEntries(portID, func(key *conntrack.Key) bool {
+			reachableID, isKnown := reachablePortIDs[key.DestinationIP]
+			if !isKnown {
+				destination, _ := table.FindEndpoint(source.NetworkID, key.DestinationIP.ToAddr())
+				if destination.BindingCount > 0 && !destination.Disabled && !source.Disabled {
+					reachableID = destination.PortID
+				}
+				reachablePortIDs[key.DestinationIP] = reachableID
+			}
+			return reachableID != key.DestinationPortID
+		})
+	}
 }
 
 // addTrackingStatistics adds the counts that no worker holds.

@@ -76,6 +76,7 @@ func (d *Datapath) Run(ctx context.Context) error {
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	d.startDevices(ctx, group)
+	group.Go(func() error { return runOnSignal(ctx, d.pathsChanged, d.exemptUnreachableEntries) })
 	isDedicated := runtime.GOMAXPROCS(0) > len(d.workers)
 	for _, current := range d.workers {
 		group.Go(func() error { return current.run(isDedicated) })

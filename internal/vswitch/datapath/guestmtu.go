@@ -34,7 +34,10 @@ func (d *Datapath) updateGuestMTU(table *flowtable.Table) (err error) {
 	if mtu < minUnderlayMTU {
 		return fmt.Errorf("underlay MTU is %d, expected at least %d", mtu, minUnderlayMTU)
 	}
-	d.guestMTU.Store(int32(min(mtu, maxUnderlayMTU) - packet.TunnelOverhead))
+	guestMTU := int32(min(mtu, maxUnderlayMTU) - packet.TunnelOverhead)
+	if previous := d.guestMTU.Swap(guestMTU); previous < guestMTU {
+		d.prober.ForgetMTU(int(previous) + packet.TunnelOverhead)
+	}
 	return nil
 }
 

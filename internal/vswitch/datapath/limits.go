@@ -95,14 +95,23 @@ func (w *worker) getLimiter(queue *source) *rateLimiter {
 
 // consumeRate counts input against limiter, which may be nil.
 func (w *worker) consumeRate(limiter *rateLimiter, input *inputFrame) {
-	if limiter == nil {
-		return
+	if limiter != nil {
+		limiter.consumeCost(w.measureFrame(input), w.timer.now)
 	}
-	cost := w.measureFrame(input)
-	limiter.mutex.Lock()
-	defer limiter.mutex.Unlock()
-	limiter.bits.Consume(cost.bitCount, w.timer.now)
-	limiter.packets.Consume(cost.packetCount, w.timer.now)
+}
+
+// chargeSender counts what the path's MTU adds to the cost with which f was admitted.
+func (w *worker) chargeSender(f *frame, cost frameCost) {
+	if limiter := w.state.limiters[f.origin.SourcePortID].send; limiter != nil {
+		limiter.consumeCost(cost, w.timer.now)
+	}
+}
+
+func (l *rateLimiter) consumeCost(cost frameCost, now time.Duration) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.bits.Consume(cost.bitCount, now)
+	l.packets.Consume(cost.packetCount, now)
 }
 
 // admitDelivery reports whether the limits of f's destination let it proceed to the policy stage. Otherwise it queues f,

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/gopacket/gopacket/layers"
 	"github.com/stretchr/testify/require"
 
 	"norvale.example/fabric/internal/vswitch/datapath/datapathtest"
@@ -77,4 +78,15 @@ func TestDelayedFramesObeyRevocation(t *testing.T) {
 	s.runForOneSecond(func() {})
 	require.Equal(t, 51, s.deliveredCounts[pair.receiver.ID])
 	require.Equal(t, map[string]uint64{"ingress_denied": 29}, host.GetStatistics().Drops)
+}
+
+func TestPacketLimitCountsSegmentsThatFitTheTunnel(t *testing.T) {
+	s := newSimulation(t)
+	pair := s.addPair(10, 0)
+	pair.receiver.Bindings = []flowtable.Binding{s.hosts[1].binding}
+	s.putPairEntries(pair, pair.receiver.Encode(), serviceRule.Encode())
+	s.setLimits(pair, pair.sender, flowtable.PortLimits{PacketsPerSecond: 1000})
+	data := pair.BuildTCP(layers.TCP{DstPort: serviceTCPPort, ACK: true}, make([]byte, 65000))
+	s.runForOneSecond(func() { s.socket = append(s.socket, inputFrame{data: data, origin: pair.origin, segmentSize: 32500}) })
+	require.InDelta(t, 1050, s.hosts[0].GetStatistics().Counters["tunneled_packets"], 50)
 }

@@ -96,3 +96,25 @@ func TestUnderlayMTUIsUnknownWhileUnderlayIsDown(t *testing.T) {
 		}
 	})
 }
+
+func TestUnresolvedNeighborsDoNotFillSourceSockets(t *testing.T) {
+	runWithTAPHost(t, func(*testHost) {
+		runScript(t, "ip link add uplink up type veth peer name peer; ip link set peer up; ip address add 192.0.2.1/24 dev uplink")
+		socket, err := netio.OpenSendSocket(netip.MustParseAddrPort("192.0.2.1:272"))
+		require.NoError(t, err)
+		for index := range 60 * 100 {
+			require.NoError(t, socket.SendTo(make([]byte, 1200), netio.Address{IP: [4]byte{192, 0, 2, byte(2 + index%60)}, Port: 9}))
+		}
+	})
+}
+
+func TestPathFollowsIncreaseOfTheUnderlayMTU(t *testing.T) {
+	f := newFixture(t, 1)
+	host := f.hosts[0]
+	path := host.prober.GetPath(netio.NewAddress(f.hosts[1].binding.TunnelAddress))
+	testutil.WaitUntil(t, "the path has the host's MTU", func() bool { return path.GetMTU() == 1500 })
+	host.prober.Close()
+	host.config.UnderlayMTU = 9000
+	require.NoError(t, host.updateGuestMTU(host.table))
+	require.GreaterOrEqual(t, path.GetMTU(), 9000)
+}

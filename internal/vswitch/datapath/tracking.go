@@ -104,6 +104,7 @@ func (w *worker) applyVerdict(f *frame, result *flowcache.Result, verdict conntr
 		w.counters.add(dropConnectionRateLimit, 1)
 	case conntrack.OverConnectionLimit:
 		w.counters.add(dropConnectionLimit, 1)
+		sendSignal(w.datapath.pathsChanged) // Entries may have been imported since the last table.
 	}
 }
 

@@ -167,9 +167,16 @@ func (t *geneveTunnel) addFrame(f *frame, result *flowcache.Result, remote netio
 	}
 	switch {
 	case f.segmentSize > 0:
-		f.tso.SetPacketSize(min(f.getPacketSize(), mtu))
+		if f.getPacketSize() > mtu {
+			admitted := measureTSO(&f.tso)
+			f.tso.SetPacketSize(mtu)
+			actual := measureTSO(&f.tso)
+			w.chargeSender(f, frameCost{actual.bitCount - admitted.bitCount, actual.packetCount - admitted.packetCount})
+		}
 		f.tso.Segment(reserve)
 	case f.getPacketSize() > mtu:
+		size := f.getPacketSize()
+		w.chargeSender(f, frameCost{packetCount: (size-1)/mtu - (size-1)/max(mtu, w.datapath.GetGuestMTU())})
 		packet.Fragment(f.data, &f.header, mtu, reserve)
 	default:
 		// The limit cuts only Ethernet padding.

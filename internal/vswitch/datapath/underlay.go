@@ -6,7 +6,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -14,9 +13,6 @@ import (
 	"norvale.example/fabric/internal/vswitch/datapath/packet"
 	"norvale.example/fabric/internal/wire/flowtable"
 )
-
-// reloadPauseFactor bounds the share of CPU time that a large, changing routing table takes.
-const reloadPauseFactor = 20
 
 var dropForeignDevice = newDropCounter("foreign_device")
 
@@ -38,28 +34,19 @@ func (f *underlayFilter) loadPaths() error {
 }
 
 func (f *underlayFilter) followRoutes(ctx context.Context, group *errgroup.Group) {
-	changed := make(chan struct{}, 1)
+	changed, hasError := make(chan struct{}, 1), false
 	group.Go(func() error { return netio.WatchRoutes(ctx, func() { sendSignal(changed) }) })
 	group.Go(func() error {
-		for {
-			select {
-			case <-ctx.Done():
-				return nil
-			case <-changed:
-			}
-			start := time.Now()
+		return runOnSignal(ctx, changed, func() {
 			err := f.loadPaths()
-			pause := reloadPauseFactor * time.Since(start)
 			if err != nil {
-				f.config.Logger.Warn("cannot update the underlay devices", "error", err)
-				pause = tapCheckInterval
 				sendSignal(changed)
 			}
-			select {
-			case <-ctx.Done():
-			case <-time.After(min(pause, tapCheckInterval)):
+			if err != nil && !hasError {
+				f.config.Logger.Warn("cannot update the underlay devices", "error", err)
 			}
-		}
+			hasError = err != nil
+		})
 	})
 }
 

@@ -16,6 +16,8 @@ type Entry struct {
 	// If HasSYN, SYNEnd is the sequence number that follows the initiator's SYN. Entries of format 1 have none.
 	HasSYN bool
 	SYNEnd uint32
+	// HasFIN says whether the initiator and the responder are known to have sent a FIN.
+	HasFIN [2]bool
 }
 
 // IsValid reports whether the state is possible for the protocol.
@@ -40,7 +42,7 @@ func (r *record) export(now Seconds) Entry {
 		Key: r.key, ExpiresIn: r.getExpiry() - now, Age: r.getAge(now),
 		IsReplied: r.flags.has(isReplied), IsCut: r.flags.has(isCut), IsProvisional: r.flags.has(isProvisional),
 		TCPState: r.tcpState, TCPOptions: [2]TCPOptions{r.sides[initiator].options, r.sides[responder].options},
-		HasSYN: r.flags.has(hasSYN), SYNEnd: r.synEnd,
+		HasSYN: r.flags.has(hasSYN), SYNEnd: r.synEnd, HasFIN: [2]bool{r.flags.has(hasInitiatorFIN), r.flags.has(hasResponderFIN)},
 	}
 }
 
@@ -81,6 +83,11 @@ func (s *shard) importEntry(entry *Entry, hash uint32, source ImportSource, now 
 	}
 	current := &s.records[index]
 	current.flags |= isReplicated
+	for sender, hasSent := range entry.HasFIN {
+		if hasSent {
+			current.flags |= getFINFlag(role(sender))
+		}
+	}
 	if !entry.IsProvisional {
 		current.flags &^= isProvisional
 	} else if current.getExpiry() == 0 {

@@ -23,9 +23,28 @@ type recordList struct {
 	length         int32
 }
 
-// evictFor frees a record of a full table for the port of own, which is nil if the port has no entry in s.
-func (s *shard) evictFor(own *account) bool {
-	largest := s.ledger.SelectVictim()
+// reclaimAnyExpired removes expired entries of all ports: enough to pay for the visit of each account.
+func (s *shard) reclaimAnyExpired(now Seconds) (hasRemoved bool) {
+	if s.cleanAt == now {
+		return false
+	}
+	visitedCount := 0
+	for owner := range s.ledger.IterateAccounts {
+		visitedCount++
+		for ; visitedCount > 0 && s.reclaimExpired(owner, now); visitedCount-- {
+			hasRemoved = true
+		}
+		if visitedCount == 0 {
+			return true
+		}
+	}
+	s.cleanAt = now
+	return hasRemoved
+}
+
+// evictFor frees a record of a full table for portID.
+func (s *shard) evictFor(portID uint64) bool {
+	own, largest := s.ledger.GetAccount(portID), s.ledger.SelectVictim()
 	if largest == nil {
 		return false
 	}
@@ -50,7 +69,7 @@ func selectOldest(owner *account) recordIndex {
 func (s *shard) refresh(index recordIndex, now Seconds) {
 	current := &s.records[index]
 	next := current.getClass()
-	if expiresAt := now + current.getTimeout(next); next != current.class || expiresAt != current.getExpiry() {
+	if expiresAt := now + current.getTimeout(next); next != current.class || expiresAt != current.getExpiry() || current.flags.has(isUncounted) {
 		s.setExpiry(index, expiresAt)
 	}
 }
@@ -59,6 +78,9 @@ func (s *shard) refresh(index recordIndex, now Seconds) {
 func (s *shard) setExpiry(index recordIndex, expiresAt Seconds) {
 	current := &s.records[index]
 	current.expiresAt.Store(uint32(expiresAt))
+	if current.flags.has(isUncounted) {
+		s.revokeExemption(current)
+	}
 	next := current.getClass()
 	if next == current.class && current.newer == noRecord {
 		return
@@ -82,6 +104,7 @@ func (s *shard) addToAccount(index recordIndex, tenantID uint64) {
 	} else if tenantID != UnknownTenantID {
 		s.ledger.SetTenant(owner, tenantID)
 	}
+	added.flags &^= isUncounted
 	added.class = added.getClass()
 	s.attach(&owner.Value.lists[added.class], index)
 	s.countEntry(owner, added.class, 1)
@@ -89,6 +112,9 @@ func (s *shard) addToAccount(index recordIndex, tenantID uint64) {
 
 func (s *shard) removeFromAccount(index recordIndex) {
 	removed := &s.records[index]
+	if removed.flags.has(isUncounted) {
+		s.revokeExemption(removed)
+	}
 	owner := s.ledger.GetAccount(removed.key.SourcePortID)
 	s.detach(&owner.Value.lists[removed.class], index)
 	s.countEntry(owner, removed.class, -1)

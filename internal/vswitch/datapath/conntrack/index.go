@@ -22,7 +22,9 @@ type shard struct {
 	buckets    []recordIndex
 	freeList   recordIndex
 	sweepIndex int
-	ledger     fairshare.Ledger[portEntries]
+	// cleanAt is the last time at which no account had an expired entry.
+	cleanAt Seconds
+	ledger  fairshare.Ledger[portEntries]
 }
 
 func (s *shard) getBucket(hash uint32) *recordIndex {
@@ -61,10 +63,10 @@ func (s *shard) find(key *Key, hash uint32, now Seconds) (recordIndex, role) {
 func (s *shard) insert(key *Key, hash uint32, tenantID uint64, now Seconds) recordIndex {
 	s.sweep(now)
 	own := s.ledger.GetAccount(key.SourcePortID)
-	if own != nil && own.Value.usage.entryCount.Load() >= int64(s.table.portLimit) {
+	if own != nil && own.Value.usage.entryCount.Load() >= int64(s.table.portLimit) && !s.reclaimExpired(own, now) {
 		s.remove(selectOldest(own))
 	}
-	if s.freeList == noRecord && !s.acquireRecord() && !s.evictFor(own) {
+	if s.freeList == noRecord && !s.acquireRecord() && !s.reclaimAnyExpired(now) && !s.evictFor(key.SourcePortID) {
 		return noRecord
 	}
 	index := s.freeList

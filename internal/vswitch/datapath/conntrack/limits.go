@@ -26,6 +26,7 @@ type portLimiter struct {
 
 // portUsage counts the entries that one port initiated, in all shards.
 type portUsage struct {
+	// closedCount includes the entries that are isUncounted.
 	entryCount, closedCount atomic.Int64
 	limiter                 atomic.Pointer[portLimiter]
 	// referenceCount counts the port's accounts and its limiter. It is guarded by portUsages.mutex.
@@ -93,6 +94,33 @@ func (t *Table) SetLimits(portID uint64, limits Limits) {
 		limiter.newConnections = rate.NewLimiter(rate.Limit(perSecond), int(min(perSecond, math.MaxInt32)))
 	}
 	usage.limiter.Store(limiter)
+}
+
+// ExemptEntries stops counting the entries that portID initiated and that isUnreachable selects against its concurrent connections,
+// until their next packet. No FIN or reset of theirs is tracked meanwhile. isUnreachable must not call the table.
+func (t *Table) ExemptEntries(portID uint64, isUnreachable func(*Key) bool) {
+	for shardIndex := range t.shards {
+		s := &t.shards[shardIndex]
+		s.accessRecords(func() {
+			owner := s.ledger.GetAccount(portID)
+			if owner == nil {
+				return
+			}
+			for _, list := range owner.Value.lists[classClosed+1:] {
+				for index := list.oldest; index != noRecord; index = s.records[index].newer {
+					if current := &s.records[index]; !current.flags.has(isUncounted) && isUnreachable(&current.key) {
+						current.flags |= isUncounted
+						owner.Value.usage.closedCount.Add(1)
+					}
+				}
+			}
+		})
+	}
+}
+
+func (s *shard) revokeExemption(current *record) {
+	current.flags &^= isUncounted
+	s.ledger.GetAccount(current.key.SourcePortID).Value.usage.closedCount.Add(-1)
 }
 
 // admitConnection charges a new connection to the limits of p's source. Only the source's own switch does so.

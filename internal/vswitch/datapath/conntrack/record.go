@@ -40,8 +40,10 @@ type record struct {
 	createdAt    Seconds       // 136
 	// synEnd follows the initiator's SYN. It tells apart successive connections between the same ports.
 	synEnd uint32 // 140
-	// The rest is zero. It has room for a translated tuple: two addresses, two ports and an allocation id.
-	_ [48]byte // 144
+	// pendingSYN is the initiator's last SYN until a SYN-ACK has answered it.
+	pendingSYN pendingSYN // 144
+	// The rest is zero.
+	_ [40]byte // 152
 }
 
 type recordFlags uint16
@@ -63,7 +65,14 @@ const (
 	// isProvisional means that a tunnel packet to a migrating port created the entry, and that the guest has not answered it
 	// here. If the guest runs on the other host, that packet may be a reply that overtook the entry of its request.
 	isProvisional
+	// These say who has sent a FIN. An entry of an earlier release has neither.
+	hasInitiatorFIN
+	hasResponderFIN
+	// isUncounted is derived: see Table.ExemptEntries.
+	isUncounted
 )
+
+func getFINFlag(sender role) recordFlags { return hasInitiatorFIN << sender }
 
 func (f recordFlags) has(flag recordFlags) bool { return f&flag != 0 }
 

@@ -14,9 +14,22 @@ type lastSegment struct {
 	_       [3]byte
 }
 
+// A pendingSYN outlasts the late segments of an earlier connection between the same ports, which overwrite lastSegment.
+type pendingSYN struct {
+	end     uint32
+	window  uint16
+	options TCPOptions
+	isSet   bool
+}
+
+func newPendingSYN(segment *packet.TCPSegment) pendingSYN {
+	return pendingSYN{segment.GetEnd(), segment.Window, encodeOptions(segment.GetSYNOptions()), true}
+}
+
 // beginTCP initializes r from the initiator's SYN.
 func (r *record) beginTCP(segment *packet.TCPSegment) {
 	r.tcpState, r.last.kind = TCPSYNSent, kindSYN
+	r.pendingSYN = newPendingSYN(segment)
 	r.beginSide(initiator, segment)
 	r.checkWindow(initiator, kindSYN, segment)
 }
@@ -30,10 +43,15 @@ func (r *record) isReopenedBy(sender role) bool {
 	return r.tcpState >= TCPTimeWait && (r.flags.has(hasFIN) || wasAbortedBySender)
 }
 
-// trackSegment judges a segment as Linux nf_conntrack does, and updates r.
+// trackSegment judges a segment as Linux nf_conntrack does, and updates r. docs/connections.md lists the differences.
 func (r *record) trackSegment(sender role, segment *packet.TCPSegment) validity {
 	kind := getSegmentKind(segment.Flags)
 	next, result := r.tcpState.getNext(sender, kind)
+	if kind == kindFIN && r.flags&(hasInitiatorFIN|hasResponderFIN) == getFINFlag(sender) && r.tcpState >= TCPFINWait {
+		next = r.tcpState // A retransmission is not the second FIN.
+	} else if kind <= kindSYNACK && result != invalid {
+		r.followHandshake(sender, kind, segment)
+	}
 	switch {
 	case result == invalid:
 	case result == ignored && r.answersIgnoredSYN(sender, kind, segment):
@@ -56,11 +74,28 @@ func (r *record) trackSegment(sender role, segment *packet.TCPSegment) validity 
 	}
 	if result == accepted {
 		r.last.kind, r.last.sender = kind, sender
+		if kind == kindFIN {
+			r.flags |= getFINFlag(sender)
+		} else if kind == kindSYNACK {
+			r.pendingSYN.isSet = false
+		}
 		if next != r.tcpState {
 			r.setTCPState(next)
 		}
 	}
 	return result
+}
+
+// followHandshake makes a SYN the last segment again when its SYN-ACK arrives, whatever came between them.
+func (r *record) followHandshake(sender role, kind segmentKind, segment *packet.TCPSegment) {
+	switch pending := &r.pendingSYN; {
+	case kind == kindSYN && sender == initiator:
+		if segment.GetEnd() != r.synEnd || r.tcpState.isClosed() {
+			*pending = newPendingSYN(segment)
+		}
+	case kind == kindSYNACK && sender == responder && r.tcpState >= TCPEstablished && pending.isSet && segment.Acknowledgment == pending.end:
+		r.last.kind, r.last.sender, r.last.end, r.last.window, r.last.options = kindSYN, initiator, pending.end, pending.window, pending.options
+	}
 }
 
 func (r *record) setTCPState(state TCPState) {
@@ -86,7 +121,7 @@ func (r *record) restartFromIgnoredSYN() {
 	r.sides[initiator] = tcpSide{end: r.last.end, maxEnd: r.last.end, maxWindow: max(1, uint32(r.last.window)), options: r.last.options}
 	r.sides[responder] = tcpSide{}
 	r.synEnd = r.last.end
-	r.flags = r.flags&^(hasFIN|expectsChallengeACK|hasLearnedWindows) | hasSYN
+	r.flags = r.flags&^(hasFIN|hasInitiatorFIN|hasResponderFIN|expectsChallengeACK|hasLearnedWindows) | hasSYN
 }
 
 func (r *record) recordIgnoredSegment(sender role, kind segmentKind, segment *packet.TCPSegment) {
@@ -112,7 +147,8 @@ func (r *record) checkReset(sender role, segment *packet.TCPSegment) (TCPState, 
 	// After an ignored SYN, the receiver's acknowledgment may be that of an earlier connection.
 	if receiver.hasAcknowledged && last.kind != kindSYN && !r.isLearning() {
 		isEstablished := r.tcpState == TCPEstablished
-		followsOwnData := last.kind == kindACK && last.sender == sender && segment.Sequence == last.end
+		// The receiver accepts a reset that follows the sender's data, also before it has acknowledged that data.
+		followsOwnData := segment.Sequence == r.sides[sender].end || last.kind == kindACK && last.sender == sender && segment.Sequence == last.end
 		switch {
 		case packet.IsSequenceAfter(receiver.maxAcknowledgment, segment.Sequence) && (isEstablished || segment.Sequence != 0):
 			return next, invalid

@@ -41,6 +41,8 @@ type datagram struct {
 	// held has the frames that wait for the next first fragment.
 	held     [][]byte
 	heldSize int
+	// distance counts the fragments of later datagrams between the same addresses that have passed since the last of this one.
+	distance int
 }
 
 func (d *datagram) getSize() int { return datagramOverhead + d.heldSize }

@@ -20,6 +20,9 @@ import (
 
 const (
 	timeout conntrack.Seconds = 30
+	// maxDistance is Linux's ipfrag_max_dist. A held fragment that has fallen further behind has lost its first
+	// fragment. It would otherwise be delivered with the next datagram that has its id, which the guest cannot detect.
+	maxDistance = 64
 	// Limits per source port.
 	maxDatagramCount = 256
 	maxPortSize      = 256<<10 + maxDatagramCount*datagramOverhead
@@ -57,18 +60,22 @@ type Fragment struct {
 
 // AddFirst records the first fragment of a datagram, and returns the fragments that were held for it.
 func (t *Tracker) AddFirst(added Fragment, first First, now conntrack.Seconds) (held [][]byte) {
-	t.updateDatagram(added, now, func(current *datagram) { held = current.begin(added.Header, first) })
+	t.updateDatagram(added, now, func(current *datagram) bool {
+		held = current.begin(added.Header, first)
+		return true
+	})
 	return held
 }
 
 // AddLater returns the first fragment of any other fragment. If that has not
 // arrived, it returns false and holds a copy of the frame within the limits.
 func (t *Tracker) AddLater(added Fragment, now conntrack.Seconds) (first First, found bool) {
-	t.updateDatagram(added, now, func(current *datagram) {
+	t.updateDatagram(added, now, func(current *datagram) bool {
 		first, found = current.first, current.fillGap(added.Header)
 		if !found && !current.holdFrame(added.Frame) {
 			t.discardCount++
 		}
+		return found
 	})
 	return first, found
 }
@@ -82,7 +89,7 @@ func (t *Tracker) GetDiscardCount(now conntrack.Seconds) uint64 {
 }
 
 // updateDatagram calls update with the datagram of added, which it creates if necessary, and then enforces the limits.
-func (t *Tracker) updateDatagram(added Fragment, now conntrack.Seconds, update func(*datagram)) {
+func (t *Tracker) updateDatagram(added Fragment, now conntrack.Seconds, update func(*datagram) (hasPassed bool)) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.sweep(now)
@@ -103,8 +110,12 @@ func (t *Tracker) updateDatagram(added Fragment, now conntrack.Seconds, update f
 		owner.Value = append(owner.Value, &datagram{key: key, expiresAt: now + timeout})
 	}
 	current := owner.Value[index]
-	update(current)
+	current.distance = 0
+	hasPassed := update(current)
 	t.ledger.AddSize(owner, current.getSize()-previousSize)
+	if hasPassed {
+		index -= t.overtakeDatagrams(owner, index)
+	}
 	if current.isComplete() {
 		t.removeDatagram(owner, index)
 	}
@@ -114,6 +125,22 @@ func (t *Tracker) updateDatagram(added Fragment, now conntrack.Seconds, update f
 	for t.ledger.GetTotalSize() > maxTotalSize {
 		t.removeDatagram(t.ledger.SelectVictim(), 0)
 	}
+}
+
+// overtakeDatagrams adds a fragment of the datagram at index to the distance of the earlier ones, and discards what they hold beyond maxDistance.
+func (t *Tracker) overtakeDatagrams(owner *account, index int) (removedCount int) {
+	key := &owner.Value[index].key
+	for index--; index >= 0; index-- {
+		earlier := owner.Value[index]
+		if len(earlier.held) == 0 || earlier.key.sourceIP != key.sourceIP || earlier.key.destinationIP != key.destinationIP {
+			continue
+		}
+		if earlier.distance++; earlier.distance > maxDistance {
+			t.removeDatagram(owner, index)
+			removedCount++
+		}
+	}
+	return removedCount
 }
 
 func (t *Tracker) sweep(now conntrack.Seconds) {

@@ -101,3 +101,16 @@ func TestFirstFragmentReleasesBoundedWork(t *testing.T) {
 	require.Len(t, tracker.AddFirst(newFragment(1, 7, 0, 2), First{}, 1), maxHeldCount)
 	require.EqualValues(t, 5, tracker.GetDiscardCount(1))
 }
+
+func TestFragmentWithoutItsFirstDoesNotJoinLaterDatagram(t *testing.T) {
+	for laterCount, expectedCount := range map[uint16]int{30: 1, 40: 0} {
+		var tracker Tracker
+		tracker.AddLater(newFragment(1, 0, 1, 2), 1)
+		for id := range laterCount {
+			tracker.AddFirst(newFragment(1, 1+id, 0, 2), First{}, 1)
+			tracker.AddLater(newFragment(1, 1+id, 1, 2), 1)
+		}
+		require.Len(t, tracker.AddFirst(newFragment(1, 0, 0, 2), First{}, 1), expectedCount)
+		require.EqualValues(t, 1-expectedCount, tracker.GetDiscardCount(1))
+	}
+}

@@ -16,6 +16,10 @@ import (
 // Without CAP_NET_ADMIN, net.core.rmem_max and wmem_max limit it.
 const socketBufferSize = 4 << 20
 
+// sendSocketBufferSize, which the kernel doubles, suffices for 5,000 hosts that are down. A socket is charged with the packets
+// that wait for ARP, by default 208 KiB for each such host, and a full one would refuse the packets for all other hosts.
+const sendSocketBufferSize = 512 << 20
+
 // minDatagramMemory is less than the kernel charges for any queued datagram.
 const minDatagramMemory = 128
 
@@ -128,6 +132,8 @@ func OpenSendSocket(address netip.AddrPort) (*Socket, error) {
 	}
 	// Datagrams to the socket then hold almost no memory. The call cannot fail on an open socket.
 	_ = unix.SetsockoptInt(sockets[0].fd, unix.SOL_SOCKET, unix.SO_RCVBUF, 0)
+	// Without CAP_NET_ADMIN, the buffer stays as Listen has set it.
+	_ = unix.SetsockoptInt(sockets[0].fd, unix.SOL_SOCKET, unix.SO_SNDBUFFORCE, sendSocketBufferSize)
 	return sockets[0], nil
 }
 

@@ -2,13 +2,14 @@
 //
 // The kernel knows the route's MTU and what ICMP errors report. A link that drops large frames silently shows only in
 // padded probes, which the peer answers. A path is measured when it is first used, and then repeatedly while it
-// carries large packets, so an idle switch sends nothing. All lengths are those of outer IP packets.
+// carries large packets, so an idle switch soon sends nothing. All lengths are those of outer IP packets.
 package pathmtu
 
 import (
 	"context"
 	"math/bits"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -108,15 +109,32 @@ func (p *Prober) GetPath(peer netio.Address) *Path {
 		path = &Path{Peer: peer, probedMTUs: make([]int, p.sourcePortCount)}
 		path.mtu.Store(maxMTU)
 		p.paths[peer] = path
-		p.RefreshPath(path)
+		p.startMeasurements(path, 1)
 	}
 	return path
 }
 
-// RefreshPath starts a measurement unless the last one is recent. It does not block.
-func (p *Prober) RefreshPath(path *Path) {
+// RefreshPath starts a measurement from each source port in turn, unless one is running or recent. It does not block.
+// A flow whose packets are lost sends too few of them to start the measurements one by one.
+func (p *Prober) RefreshPath(path *Path) { p.startMeasurements(path, p.sourcePortCount) }
+
+func (p *Prober) startMeasurements(path *Path, count int) {
 	if !path.isMeasuring.Load() && !path.isMeasuring.Swap(true) {
-		p.running.Go(func() { p.runMeasurement(path) })
+		p.running.Go(func() {
+			for index := 0; index < count && p.ctx.Err() == nil; index++ {
+				p.runMeasurement(path)
+			}
+			path.isMeasuring.Store(false)
+		})
+	}
+}
+
+// ForgetMTU lifts the limit of the paths that have mtu, until their next measurement. It is for the former MTU of the host's own device.
+func (p *Prober) ForgetMTU(mtu int) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, path := range p.paths {
+		path.mtu.CompareAndSwap(int32(mtu), maxMTU)
 	}
 }
 
@@ -152,7 +170,6 @@ func (p *Prober) runMeasurement(path *Path) {
 	p.mutex.Lock()
 	delete(p.replies, current.id)
 	p.mutex.Unlock()
-	path.isMeasuring.Store(false)
 }
 
 // A measurement probes a path from one source port.
@@ -182,7 +199,13 @@ func (m *measurement) measurePath() {
 }
 
 // runRound is a roundFunc. The probes share a route and stay in order, so the answer to the last one ends the round.
+//
+// The last probe has MinMTU, and the round proves no limit without its answer. A narrow link passes it after any other.
+// A full queue, which also drops by size, has no room for it after the largest probe that fits.
 func (m *measurement) runRound(lengths []int) (largestAnswered int) {
+	if lengths[len(lengths)-1] != MinMTU {
+		lengths = append(slices.Clip(lengths), MinMTU)
+	}
 	for _, length := range lengths {
 		m.prober.underlay.SendProbe(m.path.Peer, m.sourcePortIndex, packet.Probe{ID: m.id, Length: uint16(length)})
 	}
@@ -196,6 +219,9 @@ func (m *measurement) runRound(lengths []int) (largestAnswered int) {
 				return largestAnswered
 			}
 		case <-timeout:
+			if largestAnswered < lengths[0] {
+				return 0
+			}
 			return largestAnswered
 		case <-m.prober.ctx.Done():
 			return 0

@@ -18,12 +18,25 @@ type fakeUnderlay struct {
 	routeMTU   int
 	linkMTUs   [2]int
 	probeCount int
+	// If queueSpace is set, a queue takes that many bytes at one time.
+	queueSpace, queuedSize int
+	queuedAt               time.Time
 }
 
 func (u *fakeUnderlay) GetRouteMTU(netio.Address) int { return u.routeMTU }
 
 func (u *fakeUnderlay) SendProbe(_ netio.Address, sourcePortIndex int, request packet.Probe) {
 	u.probeCount++
+	if u.queueSpace > 0 {
+		if !u.queuedAt.Equal(time.Now()) {
+			u.queuedAt, u.queuedSize = time.Now(), 0
+		}
+		if u.queuedSize+int(request.Length) <= u.queueSpace {
+			u.queuedSize += int(request.Length)
+			time.AfterFunc(time.Millisecond, func() { u.prober.HandleReply(request) })
+		}
+		return
+	}
 	if int(request.Length) <= u.linkMTUs[sourcePortIndex] {
 		u.prober.HandleReply(request)
 	}
@@ -51,7 +64,7 @@ func TestProberFollowsTheNarrowestRoute(t *testing.T) {
 		underlay := newFakeUnderlay(t, 9000)
 		require.Equal(t, 9000, underlay.sendLargePackets(10*time.Second))
 		time.Sleep(time.Hour)
-		require.Equal(t, 2*10, underlay.probeCount, "two probes a second, and none while idle")
+		require.Equal(t, 2*11, underlay.probeCount, "two probes a second up to the last source port, and none while idle")
 		underlay.linkMTUs[1] = 1500
 		require.Equal(t, 1500, underlay.sendLargePackets(2*time.Second))
 		underlay.routeMTU = 1400
@@ -106,4 +119,22 @@ func TestLossIsNotMistakenForASmallerMTU(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestFullQueueIsNotMistakenForASmallerMTU(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		underlay := newFakeUnderlay(t, 9000)
+		for _, underlay.queueSpace = range []int{700, 1220, 5000} {
+			require.Equal(t, 9000, underlay.sendLargePackets(time.Minute))
+		}
+	})
+}
+
+func TestOneLargePacketMeasuresEverySourcePort(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		underlay := newFakeUnderlay(t, 9000)
+		underlay.sendLargePackets(0)
+		underlay.linkMTUs[0] = 1500
+		require.Equal(t, 1500, underlay.sendLargePackets(time.Millisecond))
+	})
 }

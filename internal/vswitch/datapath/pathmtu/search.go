@@ -6,7 +6,7 @@ const (
 	// intervalCount is the number of parts into which a round divides the remaining range.
 	intervalCount = 8
 	// confirmationCount is the number of rounds in which a new MTU must pass while one byte more does not.
-	// Congestion drops those two probes alike, so it is not mistaken for a smaller MTU.
+	// Random loss drops those two probes alike, so it is not mistaken for a smaller MTU.
 	confirmationCount = 5
 	maxRoundCount     = 24
 	// maxSilentRoundCount ends the search for a peer that is down, or too old to answer.

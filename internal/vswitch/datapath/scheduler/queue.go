@@ -12,6 +12,8 @@ const (
 	MaxPortQueueSize = 8 << 20
 	// standingQueueSize replaces MaxPortQueueSize after an overflow. A longer queue would only add delay and CPU cache misses.
 	standingQueueSize = 4 * largeChunkSize
+	// maxOverflowDelay is the time in which a queue may drain from MaxPortQueueSize to standingQueueSize.
+	maxOverflowDelay = 500 * time.Millisecond
 	// MaxQueueSize bounds the queues of all ports together.
 	MaxQueueSize = 16 << 20
 
@@ -93,8 +95,37 @@ func (p *Port) GetArrivalTime() time.Duration {
 }
 
 // Enqueue copies frame to the queue of port, unless the port uses more than its share of the memory.
-// To make room it may evict the oldest frames of other ports that do, and returns their number.
+// To make room it may evict the oldest frames of other ports that do, or frames of its own overflowed queue, and returns their number.
 func (s *Scheduler) Enqueue(port *Port, frame *Frame) (isQueued bool, evictedCount int) {
+	var sampledCount int
+	if port.hasOverflowed && port.queueSize > standingQueueSize && frame.ArrivalTime-port.GetArrivalTime() > maxOverflowDelay {
+		sampledCount = s.downsampleQueue(port)
+	}
+	isQueued, evictedCount = s.appendFrame(port, frame)
+	return isQueued, sampledCount + evictedCount
+}
+
+// downsampleQueue shrinks a queue to standingQueueSize, and spreads the loss evenly. The port would otherwise lose every
+// frame for as long as a slow worker needs to drain it.
+func (s *Scheduler) downsampleQueue(port *Port) (evictedCount int) {
+	stride := 1 + 2*port.queueSize/standingQueueSize
+	var kept []Frame
+	for ; port.HasFrames(); evictedCount++ {
+		if frame := s.Dequeue(port); evictedCount%stride == 0 {
+			kept = append(kept, frame)
+		}
+	}
+	port.hasOverflowed = true
+	for index := range kept {
+		// No other port loses a frame, because this one has just freed more than it takes.
+		if isQueued, _ := s.appendFrame(port, &kept[index]); isQueued {
+			evictedCount--
+		}
+	}
+	return evictedCount
+}
+
+func (s *Scheduler) appendFrame(port *Port, frame *Frame) (isQueued bool, evictedCount int) {
 	if port.tail == nil || !port.tail.canStore(len(frame.Data)) {
 		size := largeChunkSize
 		if port.tail == nil && len(frame.Data)+descriptorSize <= smallChunkSize {

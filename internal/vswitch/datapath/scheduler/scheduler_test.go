@@ -134,3 +134,26 @@ func TestShaperDoesNotRoundAtHighRates(t *testing.T) {
 	}
 	require.Equal(t, 1280*time.Microsecond-BurstTime, shaper.GetDueTime())
 }
+
+func TestSlowWorkerLosesFramesEvenly(t *testing.T) {
+	const duration, arrivalInterval, serviceInterval = 20 * time.Second, 50 * time.Microsecond, time.Millisecond
+	s := New()
+	port, frame := addPorts(s, 1, 1)[0], Frame{Data: make([]byte, 60)}
+	frameCount, lastArrivalTime := 0, time.Duration(0)
+	for now := time.Duration(0); now < duration || port.HasFrames(); now += arrivalInterval {
+		if frame.ArrivalTime = now; now < duration {
+			isQueued, evictedCount := s.Enqueue(port, &frame)
+			if frameCount -= evictedCount; isQueued {
+				frameCount++
+			}
+		}
+		if now%serviceInterval == 0 {
+			arrivalTime := s.Dequeue(port).ArrivalTime
+			s.Charge(port, time.Microsecond)
+			require.Less(t, arrivalTime-lastArrivalTime, time.Second, "every frame of an interval was lost")
+			frameCount, lastArrivalTime = frameCount-1, arrivalTime
+		}
+	}
+	require.Less(t, duration-lastArrivalTime, time.Second, "every frame of the last interval was lost")
+	require.Zero(t, frameCount)
+}
