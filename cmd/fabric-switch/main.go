@@ -18,15 +18,18 @@ import (
 func main() {
 	defer runtime.KeepAlive(configureGarbageCollector())
 	root := &cobra.Command{Use: "fabric-switch", Short: "The virtual switch of one host"}
-	root.AddCommand(newEnrollCommand(), newRunCommand())
+	root.AddCommand(newEnrollCommand(), newRunCommand(), newReservePortsCommand())
 	daemon.Main(root)
 }
 
-func addHostFlags(command *cobra.Command, credentialsDirectory *string, tunnelAddress *netip.AddrPort) {
-	flags := command.Flags()
-	flags.StringVar(credentialsDirectory, "credentials-directory", "/var/lib/fabric-switch/credentials",
+func addCredentialsFlag(command *cobra.Command, credentialsDirectory *string) {
+	command.Flags().StringVar(credentialsDirectory, "credentials-directory", "/var/lib/fabric-switch/credentials",
 		"directory of the host's certificate and enrolled addresses")
-	flags.Func("tunnel-address", "this host's underlay `IP[:port]` (default port 6081)", func(text string) (err error) {
+}
+
+func addHostFlags(command *cobra.Command, credentialsDirectory *string, tunnelAddress *netip.AddrPort) {
+	addCredentialsFlag(command, credentialsDirectory)
+	command.Flags().Func("tunnel-address", "this host's underlay `IP[:port]` (default port 6081)", func(text string) (err error) {
 		if address, err := netip.ParseAddr(text); err == nil {
 			text = netip.AddrPortFrom(address, packet.GenevePort).String()
 		}
@@ -57,6 +60,18 @@ func newEnrollCommand() *cobra.Command {
 		fmt.Fprintf(command.OutOrStdout(), "Enrolled host %s with id %d. Start it with `fabric-switch run`.\n", config.Name, hostID)
 		return nil
 	}
+	return command
+}
+
+func newReservePortsCommand() *cobra.Command {
+	var credentialsDirectory string
+	command := &cobra.Command{
+		Use:   "reserve-ports",
+		Short: "Keep guests behind this host's NAT from the tunnel's source ports before the switch has started",
+		Args:  cobra.NoArgs,
+		RunE:  func(*cobra.Command, []string) error { return vswitch.ReserveSourcePorts(credentialsDirectory) },
+	}
+	addCredentialsFlag(command, &credentialsDirectory)
 	return command
 }
 
@@ -91,8 +106,10 @@ func newRunCommand() *cobra.Command {
 	flags.IntVar(&config.Datapath.WorkerCount, "workers", 1, "number of forwarding threads")
 	flags.IntVar(&config.Datapath.UnderlayMTU, "underlay-mtu", 0,
 		"largest packet between hosts (default: the MTU of the tunnel address's device or, on lo, of the routes to the peers)")
+	flags.StringSliceVar(&config.Datapath.UnderlayDevices, "underlay-devices", nil,
+		"with --tap, the only `devices` besides the tunnel address's that may carry tunnel packets (default: from routes and probes)")
 	flags.StringVar(&config.Datapath.ConnectionFile, "connection-file", "",
-		"file that keeps tracked connections across restarts (default with --tap: in --state-directory)")
+		"file that keeps tracked connections across restarts (default with --tap: in /dev/shm)")
 	addAddressFlag := func(address *netip.AddrPort, name, usage string) {
 		flags.Func(name, usage, func(text string) error { return address.UnmarshalText([]byte(text)) })
 	}

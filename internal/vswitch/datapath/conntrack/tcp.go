@@ -74,9 +74,10 @@ func (r *record) trackSegment(sender role, segment *packet.TCPSegment) validity 
 	}
 	if result == accepted {
 		r.last.kind, r.last.sender = kind, sender
-		if kind == kindFIN {
+		switch kind {
+		case kindFIN:
 			r.flags |= getFINFlag(sender)
-		} else if kind == kindSYNACK {
+		case kindSYNACK:
 			r.pendingSYN.isSet = false
 		}
 		if next != r.tcpState {
