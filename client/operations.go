@@ -73,6 +73,8 @@ type Operation struct {
 
 	Limits *PortLimits `json:"limits,omitzero" doc:"Replaces all limits of the port. An empty object removes them. Administrators only."`
 
+	UpdateFields []string `json:"update_fields,omitzero" doc:"In tenant_update, network_update and port_update: change only these fields of quota, network or limits."`
+
 	RemoteNetworkName string `json:"remote_network_name,omitempty" doc:"Sets rule.remote_network by name: network or tenant/network."`
 
 	A string `json:"a,omitempty" doc:"tenant/network, owned by the operation's tenant."`

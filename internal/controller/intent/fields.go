@@ -55,6 +55,7 @@ var (
 	fieldMaxTableBytes = defineField("quota.max_table_bytes", Level2, func(o *client.Operation) bool {
 		return o.Quota != nil && o.Quota.MaxTableBytes != 0
 	})
+	fieldUpdateFields = defineField("update_fields", Level3, func(o *client.Operation) bool { return o.UpdateFields != nil })
 
 	resourceFields     = fieldTenant | fieldName
 	peeringFields      = fieldTenant | fieldA | fieldB

@@ -90,6 +90,9 @@ func (t *transaction) updateNetwork(operation *client.Operation) *Error {
 	if err != nil {
 		return err
 	}
+	if input, err = selectNetworkOptions(operation, network); err != nil {
+		return err
+	}
 	next := *network.Network
 	next.Version = t.version
 	if err := cmp.Or(

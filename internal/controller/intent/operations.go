@@ -23,13 +23,15 @@ var operationDescriptors = func() map[string]operationDescriptor {
 			level: Level1, execute: t.createTenant, required: fieldTenant, optional: fieldNetworks | fieldQuota | fieldMaxTableBytes,
 		},
 		client.OperationTenantUpdate: {
-			level: Level1, execute: t.updateTenant, required: fieldTenant | fieldQuota, optional: fieldMaxTableBytes,
+			level: Level1, execute: t.updateTenant, required: fieldTenant | fieldQuota, optional: fieldMaxTableBytes | fieldUpdateFields,
 		},
 		client.OperationTenantCheck:  {level: Level1, execute: t.checkTenant, role: tenant, required: fieldTenant},
 		client.OperationTenantDelete: {level: Level1, execute: t.deleteTenant, required: fieldTenant},
 
 		client.OperationNetworkCreate: {level: Level1, execute: t.createNetwork, role: tenant, required: fieldTenant | fieldNetwork},
-		client.OperationNetworkUpdate: {level: Level1, execute: t.updateNetwork, role: tenant, required: fieldTenant | fieldNetwork},
+		client.OperationNetworkUpdate: {
+			level: Level1, execute: t.updateNetwork, role: tenant, required: fieldTenant | fieldNetwork, optional: fieldUpdateFields,
+		},
 		client.OperationNetworkDelete: {level: Level1, execute: t.deleteNetwork, role: tenant, required: resourceFields},
 
 		client.OperationPortCreate: {
@@ -43,7 +45,7 @@ var operationDescriptors = func() map[string]operationDescriptor {
 		},
 		client.OperationPortUpdate: {
 			level: Level1, execute: editPort(t.updatePort), role: tenant, required: resourceFields,
-			optional: fieldMAC | fieldIP | fieldAdditionalIPs | fieldDisabled | fieldLimits,
+			optional: fieldMAC | fieldIP | fieldAdditionalIPs | fieldDisabled | fieldLimits | fieldUpdateFields,
 		},
 		client.OperationPortMove:          {level: Level1, execute: editPort(t.movePort), required: resourceFields | fieldHost},
 		client.OperationPortUnbind:        {level: Level1, execute: editPort(t.movePort), required: resourceFields},

@@ -185,6 +185,9 @@ func (t *transaction) deletePeering(operation *client.Operation) *Error {
 	if sides.incoming == nil && sides.outgoing == nil {
 		return newError(CodeNotFound, "b", "network %q has no peering or peering request with %q", operation.A, operation.B)
 	}
+	if expected := operation.ExpectedVersion; t.HasLevel(Level3) && expected != nil && sides.outgoing != nil && *expected == sides.outgoing.Version {
+		sides.incoming = nil // Of two mutual requests, the precondition selects the tenant's own.
+	}
 	if err := peeringKind.checkPreconditions(t, operation, cmp.Or(sides.incoming, sides.outgoing)); err != nil {
 		return err
 	}

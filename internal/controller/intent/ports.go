@@ -157,7 +157,11 @@ func (t *transaction) regroupPort(operation *client.Operation, port *Port) (err 
 }
 
 func (t *transaction) updatePort(operation *client.Operation, port *Port) *Error {
-	if err := t.assignLimits("limits", port, operation.Limits); err != nil {
+	limits, err := selectUpdatedFields(operation, port.Limits, operation.Limits)
+	if err != nil {
+		return err
+	}
+	if err := t.assignLimits("limits", port, limits); err != nil {
 		return err
 	}
 	if operation.Disabled != nil {

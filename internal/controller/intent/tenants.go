@@ -58,11 +58,15 @@ func (t *transaction) checkTenant(operation *client.Operation) *Error {
 }
 
 func (t *transaction) updateTenant(operation *client.Operation) *Error {
-	if err := cmp.Or(t.checkTenant(operation), validateQuota(*operation.Quota)); err != nil {
+	quota, err := selectUpdatedFields(operation, t.tenant.Quota, operation.Quota)
+	if err != nil {
+		return err
+	}
+	if err := cmp.Or(t.checkTenant(operation), validateQuota(*quota)); err != nil {
 		return err
 	}
 	next := *t.tenant.Tenant
-	next.Quota = *operation.Quota
+	next.Quota = *quota
 	tenantKind.write(t, t.tenant.Tenant, &next)
 	return nil
 }

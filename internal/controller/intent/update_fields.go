@@ -1,0 +1,52 @@
+package intent
+
+import (
+	"net/netip"
+	"reflect"
+	"slices"
+	"strings"
+
+	"norvale.example/fabric/client"
+)
+
+// networkOptions are the fields of a network that network_update changes.
+type networkOptions struct {
+	MTU        int      `json:"mtu"`
+	DNSServers []string `json:"dns_servers"`
+}
+
+// selectUpdatedFields returns current with the fields of input that the operation's update_fields names by their JSON
+// names. Without update_fields it returns input.
+func selectUpdatedFields[Value any](operation *client.Operation, current Value, input *Value) (*Value, *Error) {
+	if operation.UpdateFields == nil {
+		return input, nil
+	}
+	if input == nil || len(operation.UpdateFields) == 0 {
+		return nil, newError(CodeInvalid, "update_fields", "update_fields needs at least one name, and the object that has those fields")
+	}
+	var names []string
+	for field := range reflect.TypeFor[Value]().Fields() {
+		name, _, _ := strings.Cut(field.Tag.Get("json"), ",")
+		names = append(names, name)
+	}
+	for _, name := range operation.UpdateFields {
+		index := slices.Index(names, name)
+		if index < 0 {
+			return nil, newInvalidError("update_fields", name, "one of "+strings.Join(names, ", "))
+		}
+		reflect.ValueOf(&current).Elem().Field(index).Set(reflect.ValueOf(input).Elem().Field(index))
+	}
+	return &current, nil
+}
+
+// selectNetworkOptions is selectUpdatedFields for a network.
+func selectNetworkOptions(operation *client.Operation, network *networkIndex) (*client.Network, *Error) {
+	input := *operation.Network
+	current := networkOptions{int(network.MTU), mapSlice(network.DNSServers, netip.Addr.String)}
+	options, err := selectUpdatedFields(operation, current, &networkOptions{input.MTU, input.DNSServers})
+	if err != nil {
+		return nil, err
+	}
+	input.MTU, input.DNSServers = options.MTU, options.DNSServers
+	return &input, nil
+}
