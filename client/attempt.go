@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"net/http/httptrace"
 	"strconv"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -22,6 +23,8 @@ const (
 	WatchProgressInterval = 2 * time.Second
 )
 
+var errNoResponse = errors.New("no response")
+
 // An attempt is one HTTP exchange with one replica.
 type attempt struct {
 	request
@@ -32,9 +35,13 @@ type attempt struct {
 	httpClient    *http.Client
 	// timeout is the longest time without a transferred byte.
 	timeout time.Duration
+	window  *repetitionWindow
+	upload  uploadMonitor
 
 	// isConnected means that the request may have reached the replica.
 	isConnected atomic.Bool
+	// isRepeated means that the transport sent the request again by itself, and hid the failure of the first copy.
+	isSent, isRepeated atomic.Bool
 	// isBodyInterrupted is true even if readBody accepted the partial response.
 	isBodyInterrupted bool
 	retryAfter        time.Duration
@@ -48,7 +55,7 @@ func (f readerFunc) Read(buffer []byte) (int, error) { return f(buffer) }
 func (a *attempt) exchangeMessages(ctx context.Context) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	timer := time.AfterFunc(a.timeout, func() { cancel(fmt.Errorf("no response within %s", a.timeout)) })
+	timer := time.AfterFunc(a.timeout, func() { cancel(fmt.Errorf("%w within %s", errNoResponse, a.timeout)) })
 	defer timer.Stop()
 	explainError := func(err error) error {
 		if cause := context.Cause(ctx); cause != nil { // The HTTP/2 transport reports only "context canceled".
@@ -57,11 +64,7 @@ func (a *attempt) exchangeMessages(ctx context.Context) error {
 		return err
 	}
 
-	httpRequest, err := a.newHTTPRequest(ctx, func() { timer.Reset(a.timeout) })
-	if err != nil {
-		return err
-	}
-	response, err := a.httpClient.Do(httpRequest)
+	response, err := a.sendRequest(ctx, func() { timer.Reset(a.timeout) })
 	if err != nil {
 		return explainError(err)
 	}
@@ -84,10 +87,41 @@ func (a *attempt) exchangeMessages(ctx context.Context) error {
 	}))
 }
 
+func (a *attempt) hasLargeBody() bool { return len(a.encodedBody) > uploadChunkSize }
+
+// sendRequest calls reportProgress whenever the transport takes, or the server acknowledges, a part of the body.
+func (a *attempt) sendRequest(ctx context.Context, reportProgress func()) (*http.Response, error) {
+	trace := &httptrace.ClientTrace{
+		GotConn: func(info httptrace.GotConnInfo) {
+			a.isConnected.Store(true)
+			a.isRepeated.Store(a.isSent.Load())
+			a.upload.setConnection(info.Conn)
+		},
+		WroteHeaders: func() { a.isSent.Store(true) },
+	}
+	reportRead := reportProgress
+	if a.hasLargeBody() {
+		trace.WroteRequest = func(httptrace.WroteRequestInfo) { a.upload.recordWrite() }
+		reportRead = func() {
+			reportProgress()
+			a.upload.recordWrite()
+		}
+		var monitor sync.WaitGroup
+		defer monitor.Wait()
+		monitorCtx, stopMonitor := context.WithCancel(ctx)
+		defer stopMonitor()
+		monitor.Go(func() { a.upload.watchProgress(monitorCtx, reportProgress) })
+	}
+	httpRequest, err := a.newHTTPRequest(httptrace.WithClientTrace(ctx, trace), reportRead)
+	if err != nil {
+		return nil, err
+	}
+	return a.httpClient.Do(httpRequest)
+}
+
 // newHTTPRequest returns a request that calls reportProgress whenever the transport takes a part of its body.
 func (a *attempt) newHTTPRequest(ctx context.Context, reportProgress func()) (*http.Request, error) {
-	trace := &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { a.isConnected.Store(true) }}
-	httpRequest, err := http.NewRequestWithContext(httptrace.WithClientTrace(ctx, trace), a.method, a.baseURL+a.path, nil)
+	httpRequest, err := http.NewRequestWithContext(ctx, a.method, a.baseURL+a.path, nil)
 	if err != nil {
 		return nil, err
 	}
@@ -106,7 +140,13 @@ func (a *attempt) newHTTPRequest(ctx context.Context, reportProgress func()) (*h
 		body := bytes.NewReader(a.encodedBody)
 		return io.NopCloser(readerFunc(func(buffer []byte) (int, error) {
 			reportProgress()
-			return body.Read(buffer)
+			if body.Len() > 0 && a.window.isExpired() {
+				return 0, errRepetitionUnsafe
+			}
+			if size := body.Len(); size > 0 && size <= min(len(buffer), uploadChunkSize) {
+				a.window.recordStart(time.Now()) // Only a complete body can take effect.
+			}
+			return body.Read(buffer[:min(len(buffer), uploadChunkSize)])
 		})), nil
 	}
 	httpRequest.Body, err = httpRequest.GetBody()

@@ -6,6 +6,7 @@ import (
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -102,6 +103,10 @@ type FenceResult struct {
 	Unreachable []Replica `json:"unreachable"`
 }
 
+// ErrDownloadInterrupted means that a replica failed after it had sent a part of a backup. Another call, with an empty
+// destination, uses the next replica.
+var ErrDownloadInterrupted = errors.New("the transfer was interrupted")
+
 // DownloadSnapshot writes a backup of the cluster to destination. It contains the CA's private key.
 func (c *Client) DownloadSnapshot(ctx context.Context, destination io.Writer, options SnapshotOptions) error {
 	r := request{path: buildPath("snapshot"), streaming: true}
@@ -117,7 +122,13 @@ func (c *Client) DownloadSnapshot(ctx context.Context, destination io.Writer, op
 	// A retry would append to the partial copy, so an error in the body is kept from send.
 	var copyErr error
 	err := c.send(ctx, r, func(body io.Reader) error {
-		_, copyErr = io.Copy(destination, body)
+		_, copyErr = io.Copy(destination, readerFunc(func(buffer []byte) (int, error) {
+			size, err := body.Read(buffer)
+			if err != nil && !errors.Is(err, io.EOF) {
+				err = fmt.Errorf("%w: %w", ErrDownloadInterrupted, err)
+			}
+			return size, err
+		}))
 		return nil
 	})
 	if copyErr != nil {
@@ -148,7 +159,11 @@ type FenceOptions struct {
 
 // FenceFormerReplicasWithOptions is FenceFormerReplicas with options.
 func (c *Client) FenceFormerReplicasWithOptions(ctx context.Context, options FenceOptions) (FenceResult, error) {
-	r := request{method: http.MethodPost, path: buildPath("restore", "fence"), wait: restoreTimeout}
+	target, err := c.findLatestCluster(ctx)
+	if err != nil {
+		return FenceResult{}, err
+	}
+	r := request{method: http.MethodPost, path: buildPath("restore", "fence"), wait: restoreTimeout, target: target}
 	if options.Force {
 		r.setParameter("force", "true")
 	}

@@ -74,8 +74,10 @@ func (c *Client) CreateSession(ctx context.Context) (string, error) {
 // until all of them are enforced, for at most that duration. A session must have one call in progress at a time.
 func (c *Client) CommitBatch(ctx context.Context, batch Batch, wait time.Duration) ([]BatchResult, error) {
 	r := newBatchRequest(batch)
-	r.setWait(wait)
-	return c.sendBatch(ctx, r, len(batch.Transactions))
+	r.setWait(min(wait, maxWaitPerRequest))
+	results, err := c.sendBatch(ctx, r, len(batch.Transactions))
+	c.continueBatchWait(ctx, results, wait-r.wait)
+	return results, err
 }
 
 func newBatchRequest(body any) request {

@@ -38,7 +38,8 @@ type Config struct {
 	Transport http.RoundTripper
 	// AttemptTimeout ends an attempt that transfers nothing for this long, not counting a requested wait. Default 5 s.
 	AttemptTimeout time.Duration
-	// RetryTimeout is the time after which a call starts no further attempt. Default 15 s.
+	// RetryTimeout is the time after which a call starts no further attempt. Default 15 s. However long it is, a write is
+	// not repeated more than 100 s after an attempt with an unknown outcome, because its idempotency key could expire.
 	RetryTimeout time.Duration
 	// DisableRetry limits each call to one attempt. After a failure, the next call uses the next replica.
 	DisableRetry bool

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"slices"
 	"time"
 )
 
@@ -125,13 +126,19 @@ func (c *Client) ListPendingChanges(ctx context.Context) ([]PendingChange, error
 
 // AddReplica registers a replica, or replaces the replica that has the same name.
 func (c *Client) AddReplica(ctx context.Context, replica Replica) (ReplicaAdmission, error) {
-	return call[ReplicaAdmission](ctx, c, request{method: http.MethodPost, path: buildPath("replicas"), body: replica})
+	r := request{method: http.MethodPost, path: buildPath("replicas"), body: replica, isMembershipChange: true}
+	return call[ReplicaAdmission](ctx, c, r)
 }
 
 // RemoveReplica removes a replica from the cluster.
 func (c *Client) RemoveReplica(ctx context.Context, name string) error {
-	err := c.send(ctx, request{method: http.MethodDelete, path: buildPath("replicas", name)}, discardBody)
-	if HasStatus(err, http.StatusNotFound) && IsOutcomeUnknown(err) {
+	status, err := c.GetLocalStatus(ctx)
+	if err != nil && isReplicaFailure(err) {
+		return err
+	}
+	wasMember := slices.ContainsFunc(status.Replicas, func(replica ReplicaStatus) bool { return replica.Name == name })
+	err = c.send(ctx, request{method: http.MethodDelete, path: buildPath("replicas", name), isMembershipChange: true}, discardBody)
+	if wasMember && HasStatus(err, http.StatusNotFound) && IsOutcomeUnknown(err) {
 		return nil // An earlier attempt removed the replica, and its response was lost.
 	}
 	return err

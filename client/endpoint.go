@@ -41,15 +41,24 @@ func newEndpoint(url string, tlsConfig *tls.Config, customTransport http.RoundTr
 		connectTimeout: defaultConnectTimeout, hasCustomTransport: customTransport != nil,
 	}
 	if e.hasCustomTransport {
-		e.httpClient = &http.Client{Transport: customTransport}
+		e.httpClient = &http.Client{CheckRedirect: checkRedirect, Transport: customTransport}
 	} else {
 		e.httpClient = e.newHTTPClient()
 	}
 	return e
 }
 
+// checkRedirect allows only a redirect that keeps the method, path and query. Any other would answer another request.
+func checkRedirect(next *http.Request, previous []*http.Request) error {
+	const maxRedirectCount = 10
+	if first := previous[0]; next.Method != first.Method || next.URL.RequestURI() != first.URL.RequestURI() || len(previous) > maxRedirectCount {
+		return http.ErrUseLastResponse
+	}
+	return nil
+}
+
 func (e *endpoint) newHTTPClient() *http.Client {
-	return &http.Client{Transport: &http.Transport{
+	return &http.Client{CheckRedirect: checkRedirect, Transport: &http.Transport{
 		DialContext:         e.dialFirstReachable,
 		TLSClientConfig:     e.tlsConfig.Clone(),
 		TLSHandshakeTimeout: e.connectTimeout,

@@ -15,7 +15,15 @@ type Enforcement struct {
 	Enforced bool          `json:"enforced"`
 	Pending  []PendingHost `json:"pending"`
 	Cursor   string        `json:"cursor,omitzero" doc:"For a tenant with pending changes: continues the wait for the same changes."`
-	Local    bool          `json:"local,omitzero" doc:"The replica has no quorum, so it may list switches that are not pending."`
+	Local    bool          `json:"local,omitzero" doc:"The replica has no quorum, so its list may lack pending switches and have others."`
+}
+
+// clearLocalVerdict keeps a caller from taking a local answer for "enforced": the replica may lack a verdict of the majority.
+func (e *Enforcement) clearLocalVerdict() { e.Enforced = e.Enforced && !e.Local }
+
+// needsRequest reports whether another request can improve the answer within remainingWait.
+func (e *Enforcement) needsRequest(remainingWait time.Duration) bool {
+	return e.Local || !e.Enforced && remainingWait > 0
 }
 
 // A PendingHost is a switch that is not known to have applied a version that affects it.
@@ -51,6 +59,7 @@ func (c *Client) pollEnforcement(ctx context.Context, path string, options Enfor
 		r.setWait(min(remaining, maxWaitPerRequest))
 		requestEnd := time.Now().Add(r.wait)
 		enforcement, err := callPreferringQuorum(ctx, c, r, func(enforcement Enforcement) bool { return enforcement.Local })
+		enforcement.clearLocalVerdict()
 		isTransient := err == nil || isReplicaFailure(err) && !c.config.DisableRetry
 		if enforcement.Enforced || !isTransient {
 			return enforcement, err

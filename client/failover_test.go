@@ -220,8 +220,9 @@ func TestWaitOutlastsProxyTimeout(t *testing.T) {
 
 func TestRemoveReplicaSucceedsIfItsResponseIsLost(t *testing.T) {
 	notFound := respondWith(http.StatusNotFound, `{"detail":"unknown replica"}`)
-	require.NoError(t, newTestClient(t, Config{}, abortResponse, notFound).RemoveReplica(t.Context(), "a"))
-	err := newTestClient(t, Config{}, respondWith(http.StatusServiceUnavailable, noQuorumProblem), notFound).RemoveReplica(t.Context(), "a")
+	require.NoError(t, newTestClient(t, Config{}, routeStatus(abortResponse), notFound).RemoveReplica(t.Context(), "a"))
+	refusal := routeStatus(respondWith(http.StatusServiceUnavailable, noQuorumProblem))
+	err := newTestClient(t, Config{}, refusal, notFound).RemoveReplica(t.Context(), "a")
 	require.True(t, HasStatus(err, http.StatusNotFound), "no attempt can have removed the replica")
 }
 

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -11,6 +12,8 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 )
 
+const defaultHistoryLimit = 1000
+
 // HistoryOptions selects history entries.
 type HistoryOptions struct {
 	// After selects the versions above it. 0 selects from the oldest retained version.
@@ -19,7 +22,7 @@ type HistoryOptions struct {
 	Before uint64
 	// Tenant selects the entries of one tenant.
 	Tenant string
-	// Limit is the most entries that ListHistory returns. 0 selects the server's default. Watch ignores it.
+	// Limit is the most entries that ListHistory returns. 0 selects the maximum, 1,000. Watch ignores it.
 	Limit int
 }
 
@@ -38,15 +41,28 @@ func newHistoryRequest(resource string, options HistoryOptions) request {
 
 // ListHistory returns the first history entries that match options.
 func (c *Client) ListHistory(ctx context.Context, options HistoryOptions) ([]HistoryEntry, error) {
-	r := newHistoryRequest("history", options)
+	r, cursorName := newHistoryRequest("history", options), "after"
 	if options.Before != 0 {
-		r.setParameter("before", strconv.FormatUint(options.Before, 10))
+		cursorName = "before"
+		r.setParameter(cursorName, strconv.FormatUint(options.Before, 10))
 	}
 	if options.Limit != 0 {
 		r.setParameter("limit", strconv.Itoa(options.Limit))
 	}
-	page, err := call[Page[HistoryEntry]](ctx, c, r)
-	return page.Items, err
+	entries := []HistoryEntry{}
+	for { // A page with many operations ends before the limit.
+		page, err := call[Page[HistoryEntry]](ctx, c, r)
+		if err != nil {
+			return nil, err
+		}
+		entries = append(entries, page.Items...)
+		remainingCount := cmp.Or(options.Limit, defaultHistoryLimit) - len(entries)
+		if page.Next == "" || remainingCount <= 0 {
+			return entries, nil
+		}
+		r.setParameter(cursorName, page.Next)
+		r.setParameter("limit", strconv.Itoa(remainingCount))
+	}
 }
 
 // GetVersion returns the latest committed version. A watch that starts after it shows only new changes.

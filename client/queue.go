@@ -41,6 +41,8 @@ type Queue struct {
 	memory  *semaphore.Weighted
 	// submitted has an element if the sender may not have seen all of unsent.
 	submitted chan struct{}
+	// committed passes the accepted submissions of each batch to the enforcementPoller.
+	committed chan []*Submission
 	cancel    context.CancelCauseFunc
 	tasks     sync.WaitGroup
 
@@ -58,6 +60,7 @@ type Submission struct {
 	releaseTimeout time.Duration
 	memorySize     int64
 	retryDeadline  time.Time // Zero before the first refusal.
+	waitDeadline   time.Time // Zero before the commit.
 
 	committed chan struct{} // Closed when the next two fields are final.
 	version   uint64
@@ -77,9 +80,12 @@ func (c *Client) NewQueue(options QueueOptions) *Queue {
 	q := &Queue{
 		client: c, options: options, memory: semaphore.NewWeighted(options.MaxPendingSize),
 		submitted: make(chan struct{}, 1), cancel: cancel, unfinished: map[*Submission]struct{}{},
+		committed: make(chan []*Submission),
 	}
 	sender := &batchSender{queue: q}
 	q.tasks.Go(func() { sender.sendBatches(ctx) })
+	poller := &enforcementPoller{queue: q, startTime: time.Now(), results: make(chan pollResult)}
+	q.tasks.Go(func() { poller.scheduleRequests(ctx) })
 	return q
 }
 

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -18,13 +19,18 @@ const (
 	maxQueueBatchSize   = 512 << 10
 	// refusalRetryDelay is the time between attempts of the transactions that a tenant's limit refused.
 	refusalRetryDelay = 100 * time.Millisecond
+	// A session that was idle for sessionCheckDelay is checked before its next batch. After maxSessionIdleTime, which is
+	// half of a replica's limit, it is replaced.
+	sessionCheckDelay  = 2 * refusalRetryDelay
+	maxSessionIdleTime = 5 * time.Minute
 )
 
 // A batchSender is the state of the goroutine that sends a queue's batches, one at a time.
 type batchSender struct {
-	queue     *Queue
-	sessionID string
-	sequence  uint64
+	queue       *Queue
+	sessionID   string
+	sequence    uint64
+	lastUseTime time.Time // Of the session.
 
 	// Two submissions that share a tenant are in submission order in the concatenation of delayed and ready.
 	delayed, ready []*Submission
@@ -126,11 +132,7 @@ func (b *batchSender) resumeDelayed() {
 }
 
 func (b *batchSender) processBatch(ctx context.Context, batch []*Submission) {
-	results, err := b.commitBatch(ctx, batch)
-	if isUnknownSession(err) && !IsOutcomeUnknown(err) {
-		// Every attempt was refused, so none was applied before the session ended.
-		results, err = b.commitBatch(ctx, batch)
-	}
+	results, err := b.commitInValidSession(ctx, batch)
 	if err != nil {
 		b.queue.failSubmissions(err, batch...)
 		return
@@ -166,6 +168,42 @@ func (s *Submission) recordRefusal(config Config) bool {
 	return !config.DisableRetry && time.Now().Before(s.retryDeadline)
 }
 
+// commitInValidSession repeats batch in a new session for as long as every attempt was refused, so that none was applied
+// before the session ended. Other queues of the owner can evict a new session before its first batch.
+func (b *batchSender) commitInValidSession(ctx context.Context, batch []*Submission) ([]BatchResult, error) {
+	if err := b.checkIdleSession(ctx); err != nil {
+		return nil, err
+	}
+	config := &b.queue.client.config
+	schedule := newRetrySchedule(config.RetryTimeout)
+	for isFirstSession := true; ; isFirstSession = false {
+		results, err := b.commitBatch(ctx, batch)
+		if !isUnknownSession(err) || IsOutcomeUnknown(err) {
+			return results, err
+		}
+		if !isFirstSession && (config.DisableRetry || !schedule.waitForRetry(ctx, "")) {
+			return nil, cmp.Or(context.Cause(ctx), err)
+		}
+	}
+}
+
+// checkIdleSession forgets a session that has ended since the last batch. A batch that learned this after an attempt without
+// a response would have an unknown outcome. The check repeats the last sequence number without operations, so it has no effect.
+func (b *batchSender) checkIdleSession(ctx context.Context) error {
+	idleTime := time.Since(b.lastUseTime)
+	if b.sessionID == "" || idleTime < sessionCheckDelay {
+		return nil
+	}
+	r := newBatchRequest(Batch{Session: b.sessionID, Sequence: b.sequence, Transactions: make([]Transaction, 1)})
+	r.isBatch = false
+	err := b.queue.client.send(ctx, r, discardBody)
+	// The response also shows that no delayed attempt of the last batch can be applied any more.
+	if isUnknownSession(err) || err == nil && idleTime > maxSessionIdleTime {
+		b.sessionID, err = "", nil
+	}
+	return err
+}
+
 // commitBatch uses a new sequence number, so no attempt of an earlier batch is applied after this one.
 func (b *batchSender) commitBatch(ctx context.Context, batch []*Submission) (results []BatchResult, err error) {
 	if b.sessionID == "" {
@@ -180,6 +218,7 @@ func (b *batchSender) commitBatch(ctx context.Context, batch []*Submission) (res
 		r.wait += s.releaseTimeout
 	}
 	results, err = b.queue.client.sendBatch(ctx, r, len(batch))
+	b.lastUseTime = time.Now()
 	if isUnknownSession(err) {
 		b.sessionID = ""
 	}

@@ -3,14 +3,18 @@ package client
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
 	"net/url"
 	"time"
 
 	"github.com/go-json-experiment/json"
 )
+
+var errInvalidName = errors.New(`invalid name: it is empty, "." or ".."`)
 
 // A request is one API call, which may take several attempts.
 type request struct {
@@ -24,9 +28,12 @@ type request struct {
 	// wait is how long the replica was asked to hold the response.
 	wait time.Duration
 	// streaming adds WatchProgressInterval to the time for which the response may make no progress.
-	streaming       bool
-	isSingleAttempt bool
-	isBatch         bool
+	streaming          bool
+	isSingleAttempt    bool
+	isBatch            bool
+	isMembershipChange bool
+	// target, if not nil, is updated by each attempt.
+	target *attemptTarget
 	// isRepeatable marks a POST request whose abandoned attempt is harmless, however late a replica handles it.
 	isRepeatable bool
 }
@@ -45,7 +52,7 @@ func (r *request) encodeBody() ([]byte, error) {
 }
 
 func (r *request) isWrite() bool {
-	return r.idempotencyKey != "" || r.isBatch || r.method == http.MethodDelete
+	return r.idempotencyKey != "" || r.isBatch || r.isMembershipChange
 }
 
 func (r *request) isHedgeable() bool {
@@ -72,8 +79,9 @@ func (r *request) setParameter(name, value string) {
 }
 
 func (r *request) setWait(wait time.Duration) {
+	r.wait, r.query = max(0, wait), maps.Clone(r.query) // Copies of r keep their wait.
+	r.query.Del("wait")
 	if wait > 0 {
-		r.wait = wait
 		r.setParameter("wait", wait.String())
 	}
 }

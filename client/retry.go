@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"path"
+	"slices"
 	"strings"
 	"time"
 
@@ -16,29 +18,35 @@ import (
 // send attempts r on one replica after another until readBody accepts a successful response, the error is
 // permanent or the retry timeout expires.
 func (c *Client) send(ctx context.Context, r request, readBody func(io.Reader) error) error {
+	if path.Clean(r.path) != r.path { // A server or proxy would select another route.
+		return fmt.Errorf("request to %s: %w", r.path, errInvalidName)
+	}
 	body, err := r.encodeBody()
 	if err != nil {
 		return fmt.Errorf("encode request to %s: %w", r.path, err)
 	}
 	schedule := newRetrySchedule(c.config.RetryTimeout + r.wait)
+	var window *repetitionWindow
+	if r.isWrite() && !r.isBatch { // A session refuses a batch whose result it no longer has.
+		window = &repetitionWindow{}
+	}
 	isOutcomeUnknown := false
-	for {
-		current := &attempt{request: r, encodedBody: body, readBody: readBody}
+	for isRetried := true; isRetried; {
+		current, startTime := &attempt{request: r, encodedBody: body, readBody: readBody, window: window}, time.Now()
 		err = c.runAttempt(ctx, current, schedule)
 		if err == nil {
 			return nil
 		}
-		isOutcomeUnknown = isOutcomeUnknown || current.isConnected.Load() && mayHaveCommitted(err)
-		isRetryable := isReplicaFailure(err) || HasStatus(err, http.StatusTooManyRequests)
-		if c.config.DisableRetry || r.isSingleAttempt || !isRetryable {
-			break
+		isOutcomeUnknown = isOutcomeUnknown || current.isRepeated.Load() || current.isConnected.Load() && mayHaveCommitted(err)
+		if isOutcomeUnknown {
+			window.recordStart(startTime)
+		} else {
+			window.clearStart()
 		}
-		if !schedule.waitForRetry(ctx, c.endpoints[c.endpointIndex.Load()].getServerKey()) {
-			if cause := context.Cause(ctx); cause != nil && !errors.Is(err, cause) {
-				err = fmt.Errorf("%w; last attempt: %s", cause, err.Error())
-			}
-			break
-		}
+		isRetried, err = c.prepareRetry(ctx, current, schedule, err)
+	}
+	if schedule.untrustedErr != nil && !isUntrusted(err) && isReplicaFailure(err) {
+		err = fmt.Errorf("%w; earlier attempt: %s", err, schedule.untrustedErr.Error())
 	}
 	if isOutcomeUnknown && r.isWrite() {
 		return fmt.Errorf("%w; %w", err, errOutcomeUnknown)
@@ -46,12 +54,53 @@ func (c *Client) send(ctx context.Context, r request, readBody func(io.Reader) e
 	return err
 }
 
+// prepareRetry waits until the next attempt may start after a failed with err. Otherwise it returns false and the call's error.
+func (c *Client) prepareRetry(ctx context.Context, a *attempt, schedule *retrySchedule, err error) (bool, error) {
+	hasTrustedServer := len(schedule.untrustedServers) < c.countServers()
+	switch {
+	case c.config.DisableRetry || a.isSingleAttempt:
+		return false, err
+	case !isRetryable(err) && (!isUntrusted(err) || !hasTrustedServer):
+		return false, err
+	case errors.Is(err, errReplicaStalled): // The attempt was ended in favor of the next, so the deadline does not apply.
+		return true, err
+	case !schedule.waitForRetry(ctx, c.endpoints[c.selectEndpoint(a.target)].getServerKey()):
+		if cause := context.Cause(ctx); cause != nil && !errors.Is(err, cause) {
+			err = fmt.Errorf("%w; last attempt: %s", cause, err.Error())
+		}
+		return false, err
+	case a.window.isExpired():
+		return false, fmt.Errorf("%w; %w", err, errRepetitionUnsafe)
+	default:
+		return true, err
+	}
+}
+
+// An attemptTarget is the server of a request's latest attempt.
+type attemptTarget struct {
+	index      int64
+	httpClient *http.Client
+	// isPinned sends every attempt to the endpoint with index.
+	isPinned bool
+}
+
+// selectEndpoint returns the index for the next attempt. target may be nil.
+func (c *Client) selectEndpoint(target *attemptTarget) int64 {
+	if target != nil && target.isPinned {
+		return target.index
+	}
+	return c.endpointIndex.Load()
+}
+
 // runAttempt runs a on the current endpoint, and selects the next replica if that one failed.
 func (c *Client) runAttempt(ctx context.Context, a *attempt, schedule *retrySchedule) error {
-	index := c.endpointIndex.Load()
+	index := c.selectEndpoint(a.target)
 	target := c.endpoints[index]
 	a.baseURL, a.httpClient, a.authorization = target.url, target.getHTTPClient(), c.authorization
-	a.timeout = c.config.AttemptTimeout + a.wait
+	if a.target != nil {
+		a.target.index, a.target.httpClient = index, a.httpClient
+	}
+	a.timeout = c.config.AttemptTimeout<<schedule.uploadTimeoutCount + a.wait
 	if a.streaming {
 		a.timeout += WatchProgressInterval
 	}
@@ -59,10 +108,16 @@ func (c *Client) runAttempt(ctx context.Context, a *attempt, schedule *retrySche
 	if errors.Is(err, errReplicaStalled) {
 		schedule.hedgeCount++
 	}
+	if errors.Is(err, errNoResponse) && a.hasLargeBody() { // A proxy that buffers the body hides its progress.
+		schedule.uploadTimeoutCount++
+	}
+	if isUntrusted(err) {
+		schedule.recordUntrustedServer(target.getServerKey(), err)
+	}
 	if a.retryAfter > 0 {
 		schedule.postponeServer(target.getServerKey(), a.retryAfter)
 	}
-	hasFailed := a.isBodyInterrupted || err != nil && isReplicaFailure(err)
+	hasFailed := a.isBodyInterrupted || isUntrusted(err) || err != nil && isReplicaFailure(err)
 	if hasFailed && !errors.Is(ctx.Err(), context.Canceled) {
 		c.selectNextReplica(index, a.httpClient)
 	}
@@ -75,41 +130,16 @@ func (c *Client) selectNextReplica(index int64, failed *http.Client) {
 	c.endpointIndex.CompareAndSwap(index, (index+1)%int64(len(c.endpoints)))
 }
 
-// callPreferringQuorum is call for the routes that a replica also answers without a quorum. It returns such a
-// local response only after one attempt on every other replica has given no better one.
-func callPreferringQuorum[Response any](ctx context.Context, c *Client, r request, isLocal func(Response) bool) (Response, error) {
-	response, err := call[Response](ctx, c, r)
-	if err != nil || !isLocal(response) || c.config.DisableRetry {
-		return response, err
-	}
-	serverCount := 0
-	for _, endpoint := range c.endpoints {
-		serverCount += endpoint.countServers()
-	}
-	r.isSingleAttempt = true
-	for otherCount := serverCount - 1; ; otherCount-- {
-		if err == nil { // After an error, send has selected the next replica.
-			index := c.endpointIndex.Load()
-			c.selectNextReplica(index, c.endpoints[index].getHTTPClient())
-		}
-		if otherCount == 0 {
-			return response, nil
-		}
-		var other Response
-		other, err = call[Response](ctx, c, r)
-		if err == nil && !isLocal(other) {
-			return other, nil
-		}
-	}
-}
-
 // A retrySchedule holds the times at which one call may make further attempts.
 type retrySchedule struct {
 	deadline time.Time
 	delays   backoff.ExponentialBackOff
 	// earliestTimes holds the end of each server's Retry-After, which does not delay an attempt on another server.
-	earliestTimes map[string]time.Time
-	hedgeCount    int
+	earliestTimes                  map[string]time.Time
+	hedgeCount, uploadTimeoutCount int
+	// untrustedServers have a certificate of another CA. untrustedErr is the error of one of them.
+	untrustedServers []string
+	untrustedErr     error
 }
 
 func newRetrySchedule(timeout time.Duration) *retrySchedule {
@@ -128,6 +158,13 @@ func (s *retrySchedule) postponeServer(serverKey string, delay time.Duration) {
 	s.earliestTimes[serverKey] = time.Now().Add(delay)
 }
 
+func (s *retrySchedule) recordUntrustedServer(serverKey string, err error) {
+	s.untrustedErr = err
+	if !slices.Contains(s.untrustedServers, serverKey) {
+		s.untrustedServers = append(s.untrustedServers, serverKey)
+	}
+}
+
 // waitForRetry blocks until an attempt on a server may start. It returns false if that is after the deadline,
 // or if ctx ends.
 func (s *retrySchedule) waitForRetry(ctx context.Context, serverKey string) bool {
@@ -138,12 +175,20 @@ func (s *retrySchedule) waitForRetry(ctx context.Context, serverKey string) bool
 	return sleepFor(ctx, delay)
 }
 
+func isRetryable(err error) bool {
+	return isReplicaFailure(err) || HasStatus(err, http.StatusTooManyRequests)
+}
+
+func isUntrusted(err error) bool {
+	_, isUntrusted := errors.AsType[x509.UnknownAuthorityError](err)
+	return isUntrusted
+}
+
 // isReplicaFailure reports whether another replica may succeed where one returned err.
 func isReplicaFailure(err error) bool {
 	problem, isProblem := errors.AsType[*Problem](err)
 	if !isProblem {
-		_, isUntrusted := errors.AsType[x509.UnknownAuthorityError](err)
-		return !isUntrusted
+		return !isUntrusted(err) && !errors.Is(err, errInvalidName)
 	}
 	switch problem.Status {
 	case http.StatusServiceUnavailable, http.StatusBadGateway, http.StatusGatewayTimeout, http.StatusRequestTimeout:

@@ -52,9 +52,10 @@ func (c *Client) CommitWithOptions(ctx context.Context, operations []Operation, 
 	if problem, isProblem := errors.AsType[*Problem](err); isProblem && problem.CommittedVersion != 0 {
 		return TransactionResult{Version: problem.CommittedVersion}, waitError{problem}
 	}
-	if err != nil || result.Enforcement == nil || result.Enforcement.Enforced || options.Wait <= firstWait {
+	if err != nil || result.Enforcement == nil || !result.Enforcement.needsRequest(options.Wait-firstWait) {
 		return result, err
 	}
+	result.Enforcement.clearLocalVerdict()
 	enforcement, err := c.GetEnforcement(ctx, result.Version, EnforcementOptions{Wait: options.Wait - firstWait})
 	switch {
 	case err == nil:

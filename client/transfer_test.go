@@ -1,0 +1,45 @@
+package client
+
+import (
+	"io"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestSlowUploadIsNotAbandoned(t *testing.T) {
+	const bytesPerSecond, largestRead = 32 << 10, 512 << 10
+	for name, isBuffered := range map[string]bool{"large reads": false, "buffering proxy": true} {
+		t.Run(name, func(t *testing.T) {
+			runOnVirtualClock(t, func(t *testing.T) {
+				c := newVirtualClient(t, 1, func(r *http.Request) *http.Response {
+					read := r.Body.Read
+					if isBuffered {
+						read = func(buffer []byte) (int, error) { return io.ReadFull(r.Body, buffer) }
+					}
+					for buffer := make([]byte, largestRead); ; {
+						size, _ := read(buffer)
+						if size == 0 || !sleepFor(r.Context(), time.Duration(size)*time.Second/bytesPerSecond) {
+							return newResponse(http.StatusOK, `{"version":7}`)
+						}
+					}
+				})
+				c.config.DisableRetry = !isBuffered
+				_, err := c.Commit(t.Context(), Operation{Name: strings.Repeat("a", 8*bytesPerSecond)})
+				require.NoError(t, err)
+			})
+		})
+	}
+}
+
+func TestHedgeAfterRetryDeadlineIsFollowedByAttempt(t *testing.T) {
+	runOnVirtualClock(t, func(t *testing.T) {
+		c := newVirtualClient(t, 2, newPausedCluster(3*time.Second).respond)
+		c.config.RetryTimeout = 2 * time.Second
+		_, err := c.GetPolicy(t.Context(), "acme")
+		require.NoError(t, err)
+	})
+}
