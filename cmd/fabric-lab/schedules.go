@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"norvale.example/fabric/internal/lab/run/schedule"
+	"norvale.example/fabric/internal/platform/daemon"
 )
 
 func newSchedulesCommand() *cobra.Command {
@@ -64,6 +65,7 @@ func newCampaignCommand(config *schedule.Config, use, short string) *cobra.Comma
 	flags := command.Flags()
 	flags.StringVar(&campaign.OutputDirectory, "output-directory", "", "directory of report.json and of the logs of failed runs")
 	flags.Uint64Var(&config.Seed, "seed", 1, "first seed")
+	daemon.AllowOverride(flags, "seed")
 	flags.IntVar(&campaign.Count, "count", 1, "number of consecutive seeds")
 	flags.IntVar(&campaign.ParallelCount, "parallel", 4, "number of clusters that run at a time")
 	flags.BoolVar(&campaign.KeepsLogs, "keep-logs", false, "also keep the logs of runs that passed")

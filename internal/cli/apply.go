@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"reflect"
 	"slices"
 	"strings"
 	"sync"
@@ -126,7 +125,7 @@ func (i *invocation) applyPolicies(input *policyInput, options client.CommitOpti
 			return fmt.Errorf("version %d is committed, but its wait ended: %w", result.Version, err)
 		}
 	}
-	return i.reportCommit(result, planOutput{&result, plan.Changes, plan.Warnings})
+	return errors.Join(i.reportCommit(result, planOutput{&result, plan.Changes, plan.Warnings}), plan.OmissionErr)
 }
 
 // commitPlan repeats a pruning transaction that a concurrent change has outdated, as long as the changes to make stay
@@ -135,15 +134,24 @@ func (i *invocation) commitPlan(input *policyInput, plan *policyfile.Plan, optio
 	deadline := time.Now().Add(i.getTimeout())
 	for {
 		result, err := i.client.CommitWithOptions(i.ctx, plan.Operations, options)
+		if plan.RemoveBlockedWithdrawal(err) {
+			if len(plan.Changes) == 0 {
+				return client.TransactionResult{}, plan.OmissionErr
+			}
+			if options.IdempotencyKey != "" {
+				options.IdempotencyKey += "+" // The key belongs to the rejected operations.
+			}
+			continue
+		}
 		// The user's idempotency key now belongs to the rejected operations.
 		if !plan.IsOutdated(err) || options.IdempotencyKey != "" || time.Now().After(deadline) {
 			return result, plan.LocateError(err)
 		}
 		next, planErr := input.set.BuildPlan(i.ctx, i.client, input.options)
-		if planErr != nil || !reflect.DeepEqual(next.Changes, plan.Changes) {
+		if planErr != nil || !next.HasSameEffect(plan) {
 			return result, plan.LocateError(err)
 		}
-		plan = next
+		*plan = *next
 	}
 }
 

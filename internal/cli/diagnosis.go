@@ -27,6 +27,9 @@ func (a *application) newEnforcementCommand() *cobra.Command {
 		if len(i.arguments) == 0 {
 			return i.showTenantEnforcement(options)
 		}
+		if i.flags.Changed("tenant") {
+			return fmt.Errorf("VERSION %q excludes --tenant: ask for one version or for all changes of a tenant", i.arguments[0])
+		}
 		version, err := parseNumber("VERSION", i.arguments[0])
 		if err != nil {
 			return err

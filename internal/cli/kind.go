@@ -44,12 +44,27 @@ func (k resourceKind[Resource]) newListCommand(a *application) *cobra.Command {
 	summary := strings.TrimSpace("List " + k.name + "s " + k.listOrder)
 	command := k.table.newListCommand(a, "list", summary, func(i *invocation) ([]Resource, error) {
 		resources, err := readByTenant(k.list)(i)
-		return slices.DeleteFunc(resources, func(resource Resource) bool { return network != "" && k.getNetwork(resource) != network }), err
+		if err != nil || network == "" {
+			return resources, err
+		}
+		resources = slices.DeleteFunc(resources, func(resource Resource) bool { return k.getNetwork(resource) != network })
+		if len(resources) == 0 {
+			err = i.checkNetworkExists(network)
+		}
+		return resources, err
 	})
 	if k.getNetwork != nil {
 		command.Flags().StringVar(&network, "network", "", "list only the network with this `name`")
 	}
 	return command
+}
+
+func (i *invocation) checkNetworkExists(name string) error {
+	tenant, err := i.resolveTenant()
+	if err == nil {
+		_, err = i.client.GetNetwork(i.ctx, tenant, name)
+	}
+	return err
 }
 
 // A column is one field of a resource in text output.

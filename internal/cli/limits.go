@@ -57,38 +57,39 @@ func formatPortLimits(limits *client.PortLimits) (settings []string) {
 }
 
 func (a *application) newQuotaCommand() *cobra.Command {
-	update := &client.Operation{Type: client.OperationTenantUpdate}
-	command := a.newOperationCommand("set-quota NAME", "Change the given limits of a tenant", update, setQuota)
-	addLimitFlags[client.Quota](command, "new `limit`; 0 selects the default")
+	operation := &client.Operation{Type: client.OperationTenantUpdate, Quota: &client.Quota{}}
+	update := &partialUpdate{readCurrent: readQuota}
+	command := a.newUpdateCommand("set-quota NAME", "Change the given limits of a tenant", operation, update,
+		bindArguments(&operation.Tenant), bindLimitFlags(operation.Quota))
+	update.flagNames = addLimitFlags[client.Quota](command, "new `limit`; 0 selects the default")
 	return command
 }
 
-func setQuota(i *invocation, operation *client.Operation) error {
-	tenant, err := i.client.GetTenant(i.ctx, i.arguments[0])
-	if err != nil {
-		return err
-	}
-	operation.Tenant, operation.Quota, operation.ExpectedID = tenant.Name, &tenant.Quota, cmp.Or(operation.ExpectedID, &tenant.ID)
-	return applyLimitFlags(i, operation.Quota)
+func bindLimitFlags[Limits any](limits *Limits) operationStep {
+	return func(i *invocation, _ *client.Operation) error { return applyLimitFlags(i, limits) }
+}
+
+func readQuota(i *invocation, operation *client.Operation) (uint64, error) {
+	tenant, err := i.client.GetTenant(i.ctx, operation.Tenant)
+	operation.Quota, operation.ExpectedID = &tenant.Quota, cmp.Or(operation.ExpectedID, &tenant.ID)
+	return tenant.Version, cmp.Or(err, applyLimitFlags(i, operation.Quota))
 }
 
 func (a *application) newPortLimitsCommand() *cobra.Command {
-	command := a.newOperationCommand("set-limits NAME", "Change the given traffic limits of a port (administrators only)",
-		&client.Operation{Type: client.OperationPortUpdate}, setTenant, setName, setPortLimits)
+	operation := &client.Operation{Type: client.OperationPortUpdate, Limits: &client.PortLimits{}}
+	update := &partialUpdate{readCurrent: readPortLimits}
+	command := a.newUpdateCommand("set-limits NAME", "Change the given traffic limits of a port (administrators only)",
+		operation, update, setTenant, setName, bindLimitFlags(operation.Limits))
 	command.Example = "  fabricctl port set-limits web-1 -t acme --bits-per-second 100000000 --concurrent-connections 10000"
-	command.MarkFlagsOneRequired(addLimitFlags[client.PortLimits](command, "new `limit`; 0 removes it")...)
+	update.flagNames = addLimitFlags[client.PortLimits](command, "new `limit`; 0 removes it")
+	command.MarkFlagsOneRequired(update.flagNames...)
 	return command
 }
 
-// setPortLimits copies the limits without a flag from the current port, because port_update replaces all of them.
-func setPortLimits(i *invocation, operation *client.Operation) error {
+func readPortLimits(i *invocation, operation *client.Operation) (uint64, error) {
 	port, err := i.client.GetPort(i.ctx, operation.Tenant, operation.Name)
-	if err != nil {
-		return err
-	}
 	operation.Limits = cmp.Or(port.Limits, &client.PortLimits{})
-	operation.ExpectedVersion = cmp.Or(operation.ExpectedVersion, &port.Version)
-	return applyLimitFlags(i, operation.Limits)
+	return port.Version, cmp.Or(err, applyLimitFlags(i, operation.Limits))
 }
 
 // setInitialLimits leaves the field absent unless a limit is set, so that the operation needs no feature level.

@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"cmp"
 	"fmt"
 	"strings"
 
@@ -45,9 +44,10 @@ func (a *application) newNetworkCommand() *cobra.Command {
 		&client.Operation{Type: client.OperationNetworkCreate, Network: network}, setTenant, bindArguments(&network.Name))
 	create.Flags().StringVar(&network.CIDR, "cidr", "", "IPv4 `prefix` of the network, such as 10.0.0.0/24")
 	markFlagsRequired(create, "cidr")
-	update := a.newOperationCommand("update NAME", "Change the given DHCP options of a network",
+	update := a.newUpdateCommand("update NAME", "Change the given DHCP options of a network",
 		&client.Operation{Type: client.OperationNetworkUpdate, Network: network},
-		setTenant, bindArguments(&network.Name), keepNetworkOptions)
+		&partialUpdate{flagNames: []string{"mtu", "dns-servers"}, readCurrent: keepNetworkOptions},
+		setTenant, bindArguments(&network.Name))
 	for _, command := range []*cobra.Command{create, update} {
 		command.Flags().IntVar(&network.MTU, "mtu", 0, "MTU in `bytes` that DHCP announces; 0 derives it from the underlay")
 		command.Flags().StringSliceVar(&network.DNSServers, "dns-servers", nil, "comma-separated `addresses` that DHCP announces")
@@ -55,9 +55,8 @@ func (a *application) newNetworkCommand() *cobra.Command {
 	return networkKind.newCommand(a, create, update)
 }
 
-// keepNetworkOptions copies the options without a flag from the current network, because network_update
-// replaces all of them.
-func keepNetworkOptions(i *invocation, operation *client.Operation) error {
+// keepNetworkOptions copies the options without a flag from the current network.
+func keepNetworkOptions(i *invocation, operation *client.Operation) (uint64, error) {
 	current, err := i.client.GetNetwork(i.ctx, operation.Tenant, operation.Network.Name)
 	if !i.flags.Changed("mtu") {
 		operation.Network.MTU = current.MTU
@@ -65,8 +64,7 @@ func keepNetworkOptions(i *invocation, operation *client.Operation) error {
 	if !i.flags.Changed("dns-servers") {
 		operation.Network.DNSServers = current.DNSServers
 	}
-	operation.ExpectedVersion = cmp.Or(operation.ExpectedVersion, &current.Version)
-	return err
+	return current.Version, err
 }
 
 func (a *application) newPeeringCommand() *cobra.Command {

@@ -28,6 +28,15 @@ func (i *invocation) printJSON(value any) error {
 	return encoder.Encode(value)
 }
 
+// flushOutput keeps an output error from looking like a failed write.
+func (i *invocation) flushOutput() error {
+	err := i.output.Flush()
+	if err != nil && i.committedChange != "" {
+		return fmt.Errorf("%s is committed, but its output failed: %w", i.committedChange, err)
+	}
+	return err
+}
+
 func (i *invocation) printLine(format string, arguments ...any) {
 	fmt.Fprintln(i.output, replaceControlCharacters(fmt.Sprintf(format, arguments...)))
 }

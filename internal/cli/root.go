@@ -82,6 +82,8 @@ type invocation struct {
 	input     io.Reader
 	warnings  io.Writer
 	output    *bufio.Writer // Keeps the first write error, which the final Flush reports.
+	// committedChange, such as "version 7", is set by a write that has succeeded.
+	committedChange string
 }
 
 // newCommand returns a command that takes one argument for each word of use after the first. A word in brackets
@@ -115,7 +117,7 @@ func (a *application) newCommand(use, short string, run func(*invocation) error)
 				}
 				defer i.client.Close()
 			}
-			return errors.Join(run(i), i.output.Flush())
+			return errors.Join(run(i), i.flushOutput())
 		},
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -29,9 +30,7 @@ var hostImpactTable = table[client.HostImpact]{
 func (a *application) newSnapshotCommand() *cobra.Command {
 	var options client.SnapshotOptions
 	save := newReadCommand(a, "save FILE", "Download and verify a backup; it contains the CA's private key",
-		func(i *invocation) (backup.Manifest, error) {
-			return backup.Save(i.arguments[0], func(file io.Writer) error { return i.client.DownloadSnapshot(i.ctx, file, options) })
-		}, printManifest)
+		func(i *invocation) (backup.Manifest, error) { return i.saveBackup(options) }, printManifest)
 	save.Flags().BoolVar(&options.Stale, "stale", false,
 		"on a replica's machine: accept its state without a quorum, which may lack the latest versions")
 	save.Flags().StringVar(&options.DataDirectory, "data-directory", "",
@@ -54,6 +53,15 @@ func (a *application) newSnapshotCommand() *cobra.Command {
 		save, verify, restore, a.newSupersedeCommand(), status, a.newReleaseCommand())
 	command.Aliases = []string{"snapshot"}
 	return command
+}
+
+func (i *invocation) saveBackup(options client.SnapshotOptions) (backup.Manifest, error) {
+	for deadline := time.Now().Add(i.getTimeout()); ; {
+		manifest, err := backup.Save(i.arguments[0], func(file io.Writer) error { return i.client.DownloadSnapshot(i.ctx, file, options) })
+		if !errors.Is(err, client.ErrDownloadInterrupted) || i.ctx.Err() != nil || time.Now().After(deadline) {
+			return manifest, err
+		}
+	}
 }
 
 func (a *application) newSupersedeCommand() *cobra.Command {

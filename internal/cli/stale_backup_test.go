@@ -3,15 +3,18 @@ package cli_test
 import (
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
+	"sync"
 	"testing"
+	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"norvale.example/fabric/client"
 	"norvale.example/fabric/internal/controller/backup"
-	"norvale.example/fabric/internal/testutil"
 	"norvale.example/fabric/internal/wire/pki"
 )
 
@@ -41,12 +44,16 @@ func TestStaleBackupWaitsForLogReplay(t *testing.T) {
 	survivor := f.Replicas[0]
 	require.NoError(t, errors.Join(f.Replicas[1].Stop(), survivor.Stop()))
 	survivor.Start()
-	path := filepath.Join(t.TempDir(), "backup")
-	testutil.WaitUntil(t, "a backup is saved", func() bool {
-		_, err := f.executeCommand("backup save "+path+" --timeout 1ms --stale --data-directory="+survivor.Config.Directory, "")
-		return err == nil
-	})
-	archive, err := backup.Read(path)
-	require.NoError(t, err)
-	require.GreaterOrEqual(t, archive.Version, version)
+	apiClient, options := f.NewClient(f.Token, survivor), client.SnapshotOptions{Stale: true, DataDirectory: survivor.Config.Directory}
+	var downloads sync.WaitGroup
+	for range 30 {
+		path := filepath.Join(t.TempDir(), "backup")
+		downloads.Go(func() {
+			manifest, err := backup.Save(path, func(file io.Writer) error { return apiClient.DownloadSnapshot(t.Context(), file, options) })
+			assert.NoError(t, err)
+			assert.GreaterOrEqual(t, manifest.Version, version)
+		})
+		time.Sleep(5 * time.Millisecond) // Spreads the requests over the start.
+	}
+	downloads.Wait()
 }

@@ -152,3 +152,19 @@ func TestReplicaRestoredUnderAnotherNameSupersedesItsCallers(t *testing.T) {
 		})
 	}
 }
+
+func TestSupersedeFailsInClusterThatWasNotRestored(t *testing.T) {
+	newFixture(t, 1).requireFailure("was not restored", "backup supersede")
+}
+
+func TestCopyOfSupersededReplicaIsNotAccepted(t *testing.T) {
+	former := newFixture(t, 1)
+	replica := former.Replicas[0]
+	restored := former.restoreBackup(former.saveBackup())
+	require.NoError(t, replica.Stop())
+	require.NoError(t, os.Chmod(getConsensusPath(replica, "identity"), 0o400)) // The replica takes the directory for a copy.
+	replica.Start()
+	restored.forceSupersession()
+	require.NoError(t, replica.Stop())
+	require.ErrorContains(t, controller.AcceptCopy(replica.Config.Directory), "superseded")
+}

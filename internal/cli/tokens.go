@@ -56,6 +56,7 @@ func (a *application) newTokenCreateCommand() *cobra.Command {
 		if issued.Secret, err = i.client.CreateToken(i.ctx, issued.Token); err != nil {
 			return err
 		}
+		i.committedChange = fmt.Sprintf("token %q", issued.Name)
 		return i.printResult(issued, func() { i.printLine("%s", issued.Secret) })
 	})
 	command.Example = "  fabricctl token create acme-ci --role tenant --tenant acme\n" +

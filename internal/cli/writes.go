@@ -39,6 +39,15 @@ func setName(i *invocation, operation *client.Operation) error {
 // newOperationCommand returns a command that completes operation with steps and commits it. The caller may
 // bind further flags to the fields of operation.
 func (a *application) newOperationCommand(use, short string, operation *client.Operation, steps ...operationStep) *cobra.Command {
+	return a.newCommitCommand(use, short, operation, (*invocation).commitOperation, steps)
+}
+
+// A commitFunc commits the operation of a command.
+type commitFunc func(*invocation, client.Operation, client.CommitOptions) (client.TransactionResult, error)
+
+func (a *application) newCommitCommand(
+	use, short string, operation *client.Operation, commit commitFunc, steps []operationStep,
+) *cobra.Command {
 	var options client.CommitOptions
 	var expectedID, expectedVersion uint64
 	command := a.newCommand(use, short, func(i *invocation) error {
@@ -49,7 +58,7 @@ func (a *application) newOperationCommand(use, short string, operation *client.O
 				return err
 			}
 		}
-		result, err := i.commitOperations([]client.Operation{*operation}, options)
+		result, err := commit(i, *operation, options)
 		if err != nil {
 			return err
 		}
@@ -75,6 +84,10 @@ func addCommitFlags(command *cobra.Command, options *client.CommitOptions) {
 	command.MarkFlagsMutuallyExclusive("wait", "dry-run")
 }
 
+func (i *invocation) commitOperation(operation client.Operation, options client.CommitOptions) (client.TransactionResult, error) {
+	return i.commitOperations([]client.Operation{operation}, options)
+}
+
 func (i *invocation) commitOperations(operations []client.Operation, options client.CommitOptions) (client.TransactionResult, error) {
 	options.Wait = i.getWaitDuration()
 	return i.client.CommitWithOptions(i.ctx, operations, options)
@@ -82,6 +95,9 @@ func (i *invocation) commitOperations(operations []client.Operation, options cli
 
 // reportCommit prints result as text or jsonValue as JSON, and returns an error if a wait timed out.
 func (i *invocation) reportCommit(result client.TransactionResult, jsonValue any) error {
+	if !result.DryRun {
+		i.committedChange = fmt.Sprint("version ", result.Version)
+	}
 	if result.Enforcement != nil {
 		return i.reportEnforcement(fmt.Sprint("version ", result.Version), *result.Enforcement, jsonValue)
 	}
@@ -109,5 +125,8 @@ func (i *invocation) reportEnforcement(subject string, enforcement client.Enforc
 		return err
 	}
 	err := fmt.Errorf("%s is committed but not enforced, pending switches: %d", subject, len(enforcement.Pending))
+	if enforcement.Local && len(enforcement.Pending) == 0 {
+		err = fmt.Errorf("%s is committed, but only a replica with a quorum can confirm that it is enforced", subject)
+	}
 	return exitError{err, exitCodePending}
 }

@@ -33,6 +33,10 @@ type Document struct {
 func Export(current client.Policy) Document {
 	document := convertPolicy(current, NewNetworkNames(current.Tenant.Name, current.Networks, current.Peerings))
 	clearReadOnlyFields(reflect.ValueOf(&document).Elem())
+	for index := range document.Peerings { // A renamed export must name its own networks.
+		peering, prefix := &document.Peerings[index], document.Tenant+"/"
+		peering.A, peering.B = strings.TrimPrefix(peering.A, prefix), strings.TrimPrefix(peering.B, prefix)
+	}
 	return document
 }
 

@@ -117,7 +117,7 @@ func (s *source) decodeMapping(target any) (err error) {
 		}
 	}
 	for _, known := range schema {
-		if value := s.findField(known.name); known.isRequired && !known.isResourceList() && (value == nil || isNull(value)) {
+		if value := s.findField(known.name); known.isRequired && !known.isResourceList() && (value == nil || isNull(resolveAlias(value))) {
 			return s.newError(known.name, "the field is required")
 		}
 	}
@@ -128,6 +128,9 @@ func (s *source) decodeMapping(target any) (err error) {
 // variable produces it, and as an absent field it would match everything or remove a port from its groups.
 // The lists of resources are left to their kinds.
 func (s *source) decodeField(known schemaField, node *yaml.Node, structValue reflect.Value) error {
+	if known.isResourceList() && isNull(node) && node.Value == "" { // As an absent list, it would prune nothing.
+		return s.newError(known.name, "the value is empty: write [] or remove the field")
+	}
 	if known.isReadOnly || known.isResourceList() || isNull(node) && node.Value != "" {
 		return nil
 	}
@@ -170,6 +173,8 @@ func decodeScalar(node *yaml.Node, target reflect.Value) error {
 		return errors.New("expected a single value")
 	case text == "":
 		return errors.New("the value is empty: set it or remove the field")
+	case isNull(node):
+		return fmt.Errorf("an element is %s: remove it, or quote it if it is a name", text)
 	case target.Kind() == reflect.String:
 		target.SetString(text)
 	case target.Kind() == reflect.Bool:

@@ -74,15 +74,23 @@ func planPeering(p *tenantPlanner, c change[client.Peering]) error {
 		return nil
 	}
 	operation, state := client.Operation{Type: client.OperationPeeringRequest, A: desired.A, B: desired.B}, client.PeeringActive
-	isActiveExpected := desired.State == "" || p.findPeerItem(desired) != nil && !c.exists
+	peerItem := p.findPeerItem(desired)
+	isActiveExpected := desired.State == "" || peerItem != nil && peerItem.resource.State == "" && !c.exists
 	switch {
 	case isActiveExpected && (p.options.IsAdministrator || isOwnedBy(tenant, desired.B)):
 		if !p.claimPeering(desired) {
 			return nil
 		}
 		operation.Type = client.OperationPeeringCreate
+	case p.options.IsAdministrator && !c.exists && (p.incomingRequests[c.name] || !p.claimPeering(desired)):
+		p.addWarning(c.source.newError("state", "the request %q is not created: %s has one too, and both together would activate the peering",
+			c.name, desired.B))
+		return nil
 	case p.incomingRequests[c.name] && (desired.State == "" || !c.exists): // A request accepts the other side's request.
 	case c.exists:
+		// Repeating it here would bind it to whoever has that name now.
+		p.addWarning(c.source.newError("", "the request %q is not accepted. If %s was created after it, run `fabricctl peering request %s %[2]s`",
+			c.name, c.current.B, c.current.A))
 		return nil
 	default:
 		state = client.PeeringRequested
@@ -100,6 +108,9 @@ func planPeeringDeletion(p *tenantPlanner, current *client.Peering) (operation *
 	listed := p.findPeerItem(current)
 	if listed != nil && (current.State == "" || listed.resource.State == "") {
 		return nil, listed.source.newError("", "tenant %q does not list this peering, so pruning would delete it", p.desired.Tenant)
+	}
+	if name := formatPeeringName(current.A, current.B); p.incomingRequests[name] {
+		p.mutualRequests = append(p.mutualRequests, name)
 	}
 	// A request belongs to its sender alone.
 	if current.State == client.PeeringRequested || p.claimPeering(current) {

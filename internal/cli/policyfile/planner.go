@@ -170,7 +170,9 @@ func (p *tenantPlanner) addTenantCreation(expectedVersion *uint64) error {
 			return err
 		}
 		isOfTenant := func(operation client.OperationSummary) bool { return operation.Tenant == p.desired.Tenant }
-		if len(entries) > 0 && entries[0].Version == *expectedVersion && slices.ContainsFunc(entries[0].Operations, isOfTenant) {
+		// Operations has neither a peer's operations under this tenant, nor those after the first 1,000.
+		if len(entries) > 0 && entries[0].Version == *expectedVersion &&
+			(slices.Contains(entries[0].Tenants, p.desired.Tenant) || slices.ContainsFunc(entries[0].Operations, isOfTenant)) {
 			creation.ExpectedVersion = expectedVersion
 		}
 	}

@@ -200,7 +200,7 @@ func TestPruneDeletesOnlyFromDeclaredLists(t *testing.T) {
 	c := newController(t)
 	c.requireApplied(samplePolicy, Options{})
 	require.Empty(t, c.requireApplied("rules: []", Options{}))
-	require.Equal(t, []string{"delete rule allow-postgres"}, c.requireApplied("rules: []\nports:", Options{Prune: true}))
+	require.Equal(t, []string{"delete rule allow-postgres"}, c.requireApplied("rules: []\nports: null", Options{Prune: true}))
 
 	_, err := c.applyText("networks: []\nports: [{name: web-1, network: web}]", Options{Prune: true})
 	require.ErrorContains(t, err, `policy.yaml:2: ports[0].network: network "web" is not listed`)

@@ -54,13 +54,27 @@ func planRule(p *tenantPlanner, c change[Rule]) error {
 	}
 	operation := client.Operation{Type: client.OperationRulePut, Rule: &c.resource.Rule, ExpectedVersion: &c.current.Version}
 	if c.resource.RemoteNetwork != "" {
-		if err := p.resolveRemoteNetwork(&c, &operation); err != nil {
+		if err := cmp.Or(p.checkPeeringKept(&c), p.resolveRemoteNetwork(&c, &operation)); err != nil {
 			return err
 		}
 	}
 	p.checkGroupsHaveMembers(&c)
 	if c.recordDifference(p) {
 		p.addOperation(c.source, operation)
+	}
+	return nil
+}
+
+// checkPeeringKept rejects a rule that names a network of another tenant if pruning would delete their peering.
+func (p *tenantPlanner) checkPeeringKept(c *change[Rule]) error {
+	local, remote := qualifyNetworkName(p.desired.Tenant, c.resource.Network), c.resource.RemoteNetwork
+	peer, _ := splitNetworkName(p.desired.Tenant, remote)
+	if !p.options.Prune || peer == p.desired.Tenant || !p.networkNames.activePeerings[formatPeeringName(local, remote)] {
+		return nil
+	}
+	if getSection[client.Peering](p.desired).isOmitted(formatPeeringName(local, remote)) ||
+		getSection[client.Peering](p.set.policiesByTenant[peer]).isOmitted(formatPeeringName(remote, local)) {
+		return c.source.newError("remote_network", "the peering with %q is not listed in peerings, so pruning would delete it", remote)
 	}
 	return nil
 }

@@ -38,6 +38,10 @@ func (s *server) supersedeFormerReplicas(r *request) (result client.FenceResult,
 	if err != nil {
 		return result, err
 	}
+	if node := s.Replica.Consensus(); len(node.GetMembership().FormerMembers) == 0 {
+		return result, newProblem(intent.CodeNotFound,
+			"the cluster of replica %q was not restored from a backup: use the URL of a restored replica", node.GetStatus().Name)
+	}
 	unreachable, err := s.Replica.SupersedeFormerReplicas(r.Context(), isForced)
 	if errors.Is(err, consensus.ErrFormerQuorum) {
 		return result, newProblem(intent.CodeStateConflict, "%v, so nothing was stopped. To stop it permanently and discard its "+

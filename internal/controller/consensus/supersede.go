@@ -190,14 +190,7 @@ func (n *Node) compareEpochs(ctx context.Context, address string) {
 	}
 }
 
-// checkEpoch returns an error if stored state of epoch is superseded, or if the marker cannot be read.
-func (n *Node) checkEpoch(epoch uint64) error {
-	minimumEpoch, err := raftstore.LoadMinimumEpoch(n.directory)
-	if minimumEpoch > epoch {
-		return newSupersededError(minimumEpoch)
-	}
-	return err
-}
+func (n *Node) checkEpoch(epoch uint64) error { return raftstore.CheckEpoch(n.directory, epoch) }
 
 // synchronizeMinimumEpoch returns the highest of knownEpoch, the witnesses' epoch and the stored one, and stores it.
 // A joining replica calls it before each attempt, so a failed write is repeated.
@@ -225,7 +218,4 @@ func (e *engine) stopSuperseded(epoch uint64) {
 	e.stop(newSupersededError(epoch))
 }
 
-func newSupersededError(epoch uint64) error {
-	reason := fmt.Sprintf("superseded by a cluster that was restored from a backup at version %d", epoch)
-	return &raftstore.SuspectError{Reason: reason, MinimumEpoch: epoch}
-}
+func newSupersededError(epoch uint64) error { return raftstore.NewSupersededError(epoch) }

@@ -35,3 +35,18 @@ func LoadMinimumEpoch(directory *durable.Directory) (minimumEpoch uint64, _ erro
 	}
 	return minimumEpoch, err
 }
+
+// CheckEpoch returns an error if stored state of epoch is superseded, or if that cannot be read.
+func CheckEpoch(directory *durable.Directory, epoch uint64) error {
+	minimumEpoch, err := LoadMinimumEpoch(directory)
+	if minimumEpoch > epoch {
+		return NewSupersededError(minimumEpoch)
+	}
+	return err
+}
+
+// NewSupersededError returns the *SuspectError for state that the cluster with epoch has superseded.
+func NewSupersededError(epoch uint64) error {
+	reason := fmt.Sprintf("superseded by a cluster that was restored from a backup at version %d", epoch)
+	return &SuspectError{Reason: reason, MinimumEpoch: epoch}
+}

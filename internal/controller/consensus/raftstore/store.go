@@ -86,7 +86,7 @@ func AcceptCopy(directory *durable.Directory, acceptsLogEnd bool) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(contents.Snapshot.Close(), store.Close())
+	return errors.Join(CheckEpoch(directory, contents.Snapshot.Epoch), contents.Snapshot.Close(), store.Close())
 }
 
 func (s *Store) readLog(directory *durable.Directory, waived waivers) (merged batch, err error) {

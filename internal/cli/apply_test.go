@@ -1,0 +1,128 @@
+package cli_test
+
+import (
+	"net/http"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"norvale.example/fabric/client"
+	"norvale.example/fabric/internal/controller/controllertest"
+)
+
+func newFixtureWithTenants(t *testing.T) *fixture {
+	f := newFixture(t, 1)
+	f.requireSuccess("tenant create acme --network web=10.0.0.0/24")
+	f.requireSuccess("tenant create globex --network web=10.1.0.0/24")
+	return f
+}
+
+// createMutualRequests leaves a request of each tenant. That of acme went to an earlier tenant with the name globex.
+func (f *fixture) createMutualRequests() {
+	f.requireSuccess("peering request acme/web globex/web")
+	f.requireSuccess("tenant delete globex")
+	f.requireSuccess("tenant create globex --network web=10.1.0.0/24")
+	f.requireSuccess("peering request globex/web acme/web")
+}
+
+const putRule = "rule put ssh -t acme --network web --direction ingress --priority 1 --action "
+
+func TestListWithoutValueIsAnError(t *testing.T) {
+	f := newFixtureWithTenants(t)
+	for _, list := range []string{"networks", "ports", "rules", "peerings"} {
+		f.requireFailure("stdin:2: "+list+": the value is empty", "apply --prune -f -", "tenant: acme", list+":", "# - {}")
+		f.requireSuccess("apply --prune -f -", "tenant: acme", list+": null")
+	}
+}
+
+func TestNullElementIsAnError(t *testing.T) {
+	f := newFixtureWithTenants(t)
+	for _, element := range []string{"null", "~", "NULL"} {
+		f.requireFailure("stdin:1: ports[0].groups: ", "apply -t acme -f -", `{"ports": [{"name": "vm", "network": "web", "groups": [`+element+`]}]}`)
+	}
+	f.requireSuccess("apply -t acme -f -", `ports: [{name: vm, network: web, groups: ["null"]}]`)
+}
+
+func TestStaleExportDoesNotRecreateTenantAfterPeerAccepted(t *testing.T) {
+	f := newFixtureWithTenants(t)
+	f.requireSuccess("peering request acme/web globex/web")
+	f.requireSuccess("peering accept globex/web acme/web")
+	exported := f.requireSuccess("export -t acme")
+	f.requireSuccess("tenant delete acme")
+	f.requireFailure("HTTP 412", "apply -f -", exported)
+}
+
+func TestCopyDoesNotActivateMutualRequests(t *testing.T) {
+	source := newFixtureWithTenants(t)
+	source.createMutualRequests()
+	acme, globex := source.requireSuccess("export -t acme"), source.requireSuccess("export -t globex")
+	copied := wrapCluster(t, controllertest.StartCluster(t, 1))
+	for _, input := range []string{acme + "---\n" + globex, acme + "---\n" + globex, globex} {
+		require.Contains(t, copied.requireSuccess("apply --force -f -", input), "would activate")
+		require.NotContains(t, copied.requireSuccess("peering list -t acme"), "active")
+	}
+}
+
+func TestPruneWithdrawsOnlyItsOwnRequest(t *testing.T) {
+	f := newFixtureWithTenants(t)
+	f.createMutualRequests()
+	f.requireSuccess("apply --prune -t acme -f -", "peerings: []")
+	peerings, err := f.Client.ListPeerings(t.Context(), "acme")
+	require.NoError(t, err)
+	require.Len(t, peerings, 1)
+	require.Equal(t, "globex/web", peerings[0].A)
+}
+
+func TestPruneBelowLevel3AppliesAllButTheWithdrawal(t *testing.T) {
+	f := newFixtureWithTenants(t)
+	f.createMutualRequests()
+	f.requireSuccess(putRule + "allow")
+	f.interceptWrites(func(transaction client.Transaction) *client.Problem {
+		for index, operation := range transaction.Operations {
+			if operation.Type == client.OperationPeeringDelete {
+				return &client.Problem{Status: http.StatusPreconditionFailed, Detail: "differs", Field: "expected_version", OperationIndex: &index}
+			}
+		}
+		return nil
+	}).requireFailure("is not withdrawn", "apply --prune -t acme -f - --idempotency-key key", "peerings: []", "rules: []")
+	f.requireFailure("HTTP 404", "rule get ssh -t acme")
+}
+
+func TestPruneKeepsPeeringThatListedRuleNames(t *testing.T) {
+	f := newFixtureWithTenants(t)
+	f.requireSuccess("peering create acme/web globex/web")
+	const rules = "tenant: acme\nrules: [{name: peer, network: web, direction: ingress, priority: 1, action: allow, remote_network: globex/web}]"
+	f.requireSuccess("apply --prune -f -", rules)
+	for _, pruning := range []string{"peerings: []", "---\ntenant: globex\npeerings: []"} {
+		f.requireFailure("stdin:2: rules[0].remote_network: ", "apply --prune -f -", rules, pruning)
+	}
+	f.requireSuccess("apply --prune -f -", rules, "peerings: [{a: globex/web, b: web}]")
+}
+
+func TestPruneRetryKeepsConcurrentlyChangedResource(t *testing.T) {
+	f := newFixtureWithTenants(t)
+	f.requireSuccess(putRule + "allow")
+	changeRule := sync.OnceFunc(func() { f.runConcurrently(putRule + "deny") })
+	f.interceptWrites(func(client.Transaction) *client.Problem {
+		changeRule()
+		return nil
+	}).requireFailure("modified concurrently", "apply --prune -t acme -f -", "rules: []")
+	f.requireSuccess("rule get ssh -t acme")
+}
+
+func TestExportWithOwnPeeringCanBeRenamed(t *testing.T) {
+	f := newFixtureWithTenants(t)
+	f.requireSuccess("network create 8 -t acme --cidr 10.0.1.0/24")
+	f.requireSuccess("peering create acme/web acme/8")
+	f.requireSuccess("apply -f -", strings.Replace(f.requireSuccess("export -t acme"), "tenant: acme", "tenant: staging", 1))
+	require.Regexp(t, `staging/8 +staging/web +active`, f.requireSuccess("peering list -t staging"))
+}
+
+func TestApplyWarnsAboutUnacceptedRequest(t *testing.T) {
+	f := newFixtureWithTenants(t)
+	f.requireSuccess("peering request acme/web globex/later")
+	output := f.requireSuccess("apply -f -", f.requireSuccess("export -t acme"))
+	require.Contains(t, output, "fabricctl peering request acme/web globex/later")
+}
