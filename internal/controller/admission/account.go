@@ -50,6 +50,8 @@ type account struct {
 	updateTime time.Time
 	// load is the sum and meanCost the moving average of the results of getLoadCost. Both decay with costTimeConstant.
 	load, meanCost time.Duration
+	// meanBulkCost replaces meanCost for bulk transactions, whose cost says nothing about the account's other requests.
+	meanBulkCost time.Duration
 	// usage is the sum of all costs. It and refusalCount decay with usageTimeConstant.
 	usage        time.Duration
 	refusalCount float64
@@ -77,11 +79,13 @@ func (a *account) applyDecay(now time.Time) {
 	elapsed := now.Sub(a.updateTime)
 	costDecay, usageDecay := getDecayFactor(elapsed, costTimeConstant), getDecayFactor(elapsed, usageTimeConstant)
 	a.load = time.Duration(float64(a.load) * costDecay)
+	meanDecay := 1.0
 	if a.isFlooding { // Neither refusals nor waiting make a request cheaper.
-		a.meanCost = time.Duration(float64(a.meanCost) * usageDecay)
+		meanDecay = usageDecay
 	} else if len(a.queue) == 0 {
-		a.meanCost = time.Duration(float64(a.meanCost) * costDecay)
+		meanDecay = costDecay
 	}
+	a.meanCost, a.meanBulkCost = time.Duration(float64(a.meanCost)*meanDecay), time.Duration(float64(a.meanBulkCost)*meanDecay)
 	a.usage = time.Duration(float64(a.usage) * usageDecay)
 	a.stallCost = time.Duration(float64(a.stallCost) * usageDecay)
 	a.requestCount *= costDecay
@@ -97,13 +101,21 @@ func (a *account) getLoadCost(cost time.Duration) time.Duration {
 	return getExcessCost(cost)
 }
 
-func (a *account) addCost(cost time.Duration) {
+func (a *account) addCost(cost time.Duration, isBulk bool) {
 	a.usage += cost
 	a.load += a.getLoadCost(cost)
-	a.meanCost += (a.getLoadCost(cost) - a.meanCost) / meanCostWeight
+	mean := &a.meanCost
+	if isBulk {
+		mean = &a.meanBulkCost
+	}
+	*mean += (a.getLoadCost(cost) - *mean) / meanCostWeight
 }
 
 // predictCost corrects an estimate that is below what the account's recent requests cost.
-func (a *account) predictCost(estimate time.Duration) time.Duration {
-	return max(a.getLoadCost(estimate), a.meanCost)
+func (a *account) predictCost(request Request) time.Duration {
+	cost := max(a.getLoadCost(request.Estimate), a.meanCost)
+	if request.IsBulk {
+		return max(cost, a.meanBulkCost)
+	}
+	return cost
 }

@@ -36,11 +36,12 @@ const (
 )
 
 // A laneKey identifies a lane. Small requests have their own, because a large one is followed by a long pause. Flooding accounts
-// have their own, so that they leave the share of the others unused.
+// have their own, so that they leave the share of the others unused. So have trusted accounts, which no tenant's token may delay.
 type laneKey struct {
 	class      Class
 	size       requestSize
 	isFlooding bool
+	isTrusted  bool
 }
 
 // getSlowdown returns the inverse of the lane's share while floodingCount tenants flood. One such tenant keeps the usual
@@ -65,7 +66,7 @@ type lane struct {
 
 func (l *lane) addCost(cost time.Duration, floodingCount int, now time.Time) {
 	slowdown, maxDelay := time.Duration(l.getSlowdown(floodingCount)), maxLaneDelay
-	if l.laneKey == (laneKey{ClassWrite, sizeLarge, true}) {
+	if l.laneKey == (laneKey{class: ClassWrite, size: sizeLarge, isFlooding: true}) {
 		slowdown, maxDelay = max(slowdown, min(cost/stallCostUnit, maxStallSlowdown)), maxStallDelay
 	}
 	l.openTime = now.Add(min(max(l.openTime.Sub(now), -laneBurst)+cost*slowdown, maxDelay))

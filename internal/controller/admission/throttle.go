@@ -54,6 +54,8 @@ type Request struct {
 	Estimate time.Duration
 	// MustNotWait refuses the request unless it can start at once.
 	MustNotWait bool
+	// IsBulk means that the work will be charged with ChargeBulk.
+	IsBulk bool
 }
 
 // MaxEstimate is an estimate above which a request is certain to run alone in its lane.
@@ -73,8 +75,8 @@ type Ticket struct {
 	throttle *Throttle
 	owner    *account
 	// lane is nil for a small request of a light account.
-	lane                   *lane
-	cost, previousMeanCost time.Duration
+	lane                                         *lane
+	cost, previousMeanCost, previousMeanBulkCost time.Duration
 	// admitted is closed when a ticket that waited is admitted.
 	admitted chan struct{}
 }
@@ -112,6 +114,7 @@ func (ticket *Ticket) Release() {
 	if ticket.request.Estimate > LargeCost {
 		// The estimate foresaw a high cost, so that cost says nothing about the account's small requests.
 		ticket.owner.meanCost = min(ticket.owner.meanCost, ticket.previousMeanCost)
+		ticket.owner.meanBulkCost = min(ticket.owner.meanBulkCost, ticket.previousMeanBulkCost)
 	}
 	if ticket.lane != nil {
 		ticket.lane.activeCost -= ticket.cost
@@ -122,12 +125,31 @@ func (ticket *Ticket) Release() {
 }
 
 // Charge records the cost of one request. It needs no ticket: a replica also applies what other replicas admitted.
-func (t *Throttle) Charge(key AccountKey, cost time.Duration) {
+func (t *Throttle) Charge(key AccountKey, cost time.Duration) { t.addCharge(key, cost, false) }
+
+// ChargeBulk is Charge for a transaction that is known in advance to be large. It does not delay the account's small requests.
+func (t *Throttle) ChargeBulk(key AccountKey, cost time.Duration) { t.addCharge(key, cost, true) }
+
+// ResetTenant discards the charges and the flooding of a former tenant with the same name.
+func (t *Throttle) ResetTenant(tenant string) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	delete(t.floodingEndTimes, tenant)
+	for class := range classCount {
+		for _, isTrusted := range []bool{false, true} {
+			if a := t.accounts[AccountKey{tenant, class, isTrusted}]; a != nil {
+				*a = account{key: a.key, updateTime: a.updateTime, activeCount: a.activeCount, activeCost: a.activeCost, queue: a.queue}
+			}
+		}
+	}
+}
+
+func (t *Throttle) addCharge(key AccountKey, cost time.Duration, isBulk bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	now := time.Now()
 	owner := t.getAccount(key, now)
-	owner.addCost(cost)
+	owner.addCost(cost, isBulk)
 	t.totalCosts[key.Class] += cost
 	loadCost, floodingCount := owner.getLoadCost(cost), len(t.floodingEndTimes)
 	switch paced := t.selectLane(owner, loadCost, owner.load); {
@@ -137,7 +159,7 @@ func (t *Throttle) Charge(key AccountKey, cost time.Duration) {
 		paced.addCost(loadCost, floodingCount, now)
 		t.addTotalCost(owner, loadCost, owner.load-loadCost > heavyLoad, now)
 		// Large requests among many small ones are admitted as small, so the lane that admits them must pause too.
-		if admitting := t.selectLane(owner, owner.meanCost, owner.load); admitting != nil && admitting.size < paced.size {
+		if admitting := t.selectLane(owner, owner.meanCost, owner.load); !isBulk && admitting != nil && admitting.size < paced.size {
 			admitting.addCost(loadCost, floodingCount, now)
 		}
 	}
@@ -150,7 +172,7 @@ func (t *Throttle) isPaced(owner *account, now time.Time) bool {
 
 // selectLane returns nil if a request that raises its account's load to load needs no lane.
 func (t *Throttle) selectLane(owner *account, cost, load time.Duration) *lane {
-	key := laneKey{class: owner.key.Class, isFlooding: owner.isFlooding}
+	key := laneKey{class: owner.key.Class, isFlooding: owner.isFlooding, isTrusted: owner.key.IsTrusted}
 	if cost > LargeCost {
 		key.size = sizeLarge
 	} else if load <= idleLoad || load <= heavyLoad && !owner.isFlooding {
@@ -224,7 +246,7 @@ func (t *Throttle) isTimeoutExpected(ticket *Ticket, now time.Time) bool {
 
 func (t *Throttle) assignLane(ticket *Ticket) {
 	owner := ticket.owner
-	ticket.cost, ticket.previousMeanCost = owner.predictCost(ticket.request.Estimate), owner.meanCost
+	ticket.cost, ticket.previousMeanCost, ticket.previousMeanBulkCost = owner.predictCost(ticket.request), owner.meanCost, owner.meanBulkCost
 	ticket.lane = t.selectLane(owner, ticket.cost, owner.load+owner.activeCost+ticket.cost)
 }
 
@@ -250,8 +272,10 @@ func (t *Throttle) mustYield(l *lane) bool {
 	if !l.isFlooding || l.size != sizeLarge {
 		return false
 	}
-	other := t.lanes[laneKey{class: l.class, size: sizeLarge}]
-	return other != nil && other.activeCost > 0
+	return slices.ContainsFunc([]bool{false, true}, func(isTrusted bool) bool {
+		other := t.lanes[laneKey{class: l.class, size: sizeLarge, isTrusted: isTrusted}]
+		return other != nil && other.activeCost > 0
+	})
 }
 
 func (t *Throttle) dispatchTickets() {

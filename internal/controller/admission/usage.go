@@ -27,7 +27,7 @@ func (t *Throttle) ListTopUsage(limit int) []Usage {
 		owner.applyDecay(time.Now())
 		usage := usageByTenant[owner.key.Tenant]
 		usage.Tenant = owner.key.Tenant
-		usage.Shares[owner.key.Class] = owner.usage.Seconds() / usageTimeConstant.Seconds()
+		usage.Shares[owner.key.Class] += owner.usage.Seconds() / usageTimeConstant.Seconds()
 		usage.RefusalsPerSecond += owner.refusalCount / usageTimeConstant.Seconds()
 		usageByTenant[usage.Tenant] = usage
 	}

@@ -122,23 +122,23 @@ func (s *server) decodeBatchTransaction(r *request, command intent.Command, enco
 	return intent.BatchTransaction{Operations: transaction.Operations}
 }
 
-// refuseInOrder applies each refusal to its transaction, and to every later one that shares a tenant with a refused one. So
-// the client can send the refused transactions again without reordering those of any tenant.
+// refuseInOrder applies each refusal to its transaction, and to every later one that shares an ordering key with a refused one. So
+// the client can send the refused transactions again without reordering those of any tenant, host or token.
 func refuseInOrder(transactions []intent.BatchTransaction, refusals []*client.Problem) {
-	refusalsByTenant := map[string]*client.Problem{}
+	refusalsByKey := map[string]*client.Problem{}
 	for index, refusal := range refusals {
-		if refusal == nil && len(refusalsByTenant) == 0 {
+		if refusal == nil && len(refusalsByKey) == 0 {
 			continue
 		}
-		tenants := client.ListTenants(transactions[index].Operations)
-		for _, tenant := range tenants {
-			refusal = cmp.Or(refusal, refusalsByTenant[tenant])
+		keys := client.ListOrderingKeys(transactions[index].Operations)
+		for _, key := range keys {
+			refusal = cmp.Or(refusal, refusalsByKey[key])
 		}
 		if refusal == nil {
 			continue
 		}
-		for _, tenant := range tenants {
-			refusalsByTenant[tenant] = refusal
+		for _, key := range append(keys, client.BarrierOrderingKey) {
+			refusalsByKey[key] = refusal
 		}
 		transactions[index] = intent.BatchTransaction{Refusal: newLoggedRefusal(refusal)}
 	}

@@ -13,12 +13,6 @@ import (
 	"norvale.example/fabric/internal/controller/intent"
 )
 
-// Estimates of the applier's work. They only select a lane: the applier charges what it has counted.
-const (
-	costPerOperation     = 6 * time.Microsecond
-	costPerImpliedRecord = 2 * time.Microsecond
-)
-
 // maxApplyDelay bounds the time for which a proposal with an unknown outcome keeps its slot.
 const maxApplyDelay = time.Minute
 
@@ -50,13 +44,22 @@ func (s *server) admitTransaction(r *request, operations []client.Operation) (pa
 
 func isPeeringOperation(operation client.Operation) bool { return operation.A != "" }
 
+// estimateOperations only selects a lane: the applier charges what it has counted.
 func (r *request) estimateOperations(state *intent.State, operations []client.Operation) admission.Request {
-	work := admission.Request{Estimate: time.Duration(len(operations)) * costPerOperation}
-	work.Tenant, work.Class, work.IsTrusted = state.GetPayer(r.actor, operations), admission.ClassWrite, !r.isFromTenant()
-	for index := 0; index < len(operations) && work.Estimate < admission.MaxEstimate; index++ {
-		work.Estimate += time.Duration(state.CountImpliedRecords(r.actor, &operations[index])) * costPerImpliedRecord
+	return admission.Request{
+		AccountKey: admission.AccountKey{Tenant: state.GetPayer(r.actor, operations), Class: admission.ClassWrite, IsTrusted: !r.isFromTenant()},
+		Estimate:   time.Duration(state.EstimateWork(r.actor, operations, intent.Work(admission.MaxEstimate))),
+		IsBulk:     state.IsLargeTransaction(r.actor, operations),
 	}
-	return work
+}
+
+// getSchedulerKey returns the name under which the scheduler counts the load of payer. Work that concerns no tenant counts for its token,
+// so that no other sender's load delays a fence.
+func (r *request) getSchedulerKey(payer string) string {
+	if key := cmp.Or(r.actor.TenantName, payer); key != "" {
+		return key
+	}
+	return "/token/" + r.actor.Name
 }
 
 // acquireThrottle never delays work that concerns no tenant, such as fencing a host.
@@ -78,7 +81,7 @@ func (s *server) commitCommand(r *request, command intent.Command) (version uint
 	if err != nil {
 		return 0, err
 	}
-	release, err := s.acquireSlot(r.Context(), payer, getTransactionCost(command.Operations), releaseThrottle)
+	release, err := s.acquireSlot(r.Context(), r.getSchedulerKey(payer), getTransactionCost(command.Operations), releaseThrottle)
 	if err != nil {
 		return 0, err
 	}
@@ -132,12 +135,12 @@ func (s *server) releaseWhenApplied(release func()) {
 func (s *server) admitBatch(r *request, transactions [][]client.Operation) (
 	refusals []*client.Problem, release func(commitErr error), err error,
 ) {
-	refusals = make([]*client.Problem, len(transactions))
+	estimates, refusals := s.estimateBatch(r, transactions)
 	var rateRefusal *client.Problem
 	cost := 0
 	for index, operations := range transactions {
 		cost += getTransactionCost(operations)
-		if len(operations) == 0 {
+		if len(operations) == 0 || refusals[index] != nil {
 			continue
 		}
 		if rateRefusal == nil {
@@ -145,47 +148,63 @@ func (s *server) admitBatch(r *request, transactions [][]client.Operation) (
 		}
 		refusals[index] = rateRefusal
 	}
-	workByTenant := s.estimateBatch(r, transactions, refusals)
+	workByTenant := sumEstimates(estimates, refusals)
 	throttleReleases, refusalsByTenant := s.acquireBatchThrottles(r.Context(), workByTenant)
-	for index, operations := range transactions {
-		if len(operations) > 0 {
-			refusals[index] = cmp.Or(refusals[index], refusalsByTenant[r.getBatchTenant(operations)])
-		}
-	}
-	var soleTenant string
-	if len(workByTenant) == 1 {
-		for tenant := range workByTenant {
-			soleTenant = tenant
-		}
+	for index, work := range estimates {
+		refusals[index] = cmp.Or(refusals[index], refusalsByTenant[work.Tenant])
 	}
 	if r.isFromTenant() && (rateRefusal != nil || len(refusalsByTenant) > 0) {
 		s.throttle.MarkFlooding(r.actor.TenantName)
 	}
-	releaseSlot, err := s.acquireSlot(r.Context(), cmp.Or(r.actor.TenantName, soleTenant), cost, throttleReleases...)
+	releaseSlot, err := s.acquireSlot(r.Context(), r.getSchedulerKey(getBatchPayer(estimates)), cost, throttleReleases...)
 	return refusals, func(commitErr error) {
 		releaseSlot(commitErr)
 		s.finishWork(r, 0)
 	}, err
 }
 
-// estimateBatch takes the state's lock once, because each acquisition can wait for the applier.
-func (s *server) estimateBatch(r *request, transactions [][]client.Operation, refusals []*client.Problem) map[string]admission.Request {
-	workByTenant := map[string]admission.Request{}
+// estimateBatch returns the work of each transaction, and refuses those beyond the budget of one log entry. It takes the state's
+// lock once, because each acquisition can wait for the applier.
+func (s *server) estimateBatch(r *request, transactions [][]client.Operation) (estimates []admission.Request, refusals []*client.Problem) {
+	estimates, refusals = make([]admission.Request, len(transactions)), make([]*client.Problem, len(transactions))
 	s.Replica.ReadLocal(func(state *intent.State) {
+		budget := state.NewBatchBudget(r.actor)
 		for index, operations := range transactions {
-			if len(operations) > 0 && refusals[index] == nil {
-				tenant, work := r.getBatchTenant(operations), r.estimateOperations(state, operations)
-				work.AddEstimate(workByTenant[tenant].Estimate)
-				workByTenant[tenant] = work
+			if len(operations) == 0 {
+				continue
+			}
+			estimates[index] = r.estimateOperations(state, operations)
+			if refusal := budget.AdmitTransaction(operations); refusal != nil {
+				refusals[index] = convertError(refusal)
 			}
 		}
 	})
+	return estimates, refusals
+}
+
+// sumEstimates returns the work of the transactions without a refusal, by payer.
+func sumEstimates(estimates []admission.Request, refusals []*client.Problem) map[string]admission.Request {
+	workByTenant := map[string]admission.Request{}
+	for index, work := range estimates {
+		if work.Estimate > 0 && refusals[index] == nil {
+			sum := workByTenant[work.Tenant]
+			work.AddEstimate(sum.Estimate)
+			work.IsBulk = work.IsBulk || sum.IsBulk
+			workByTenant[work.Tenant] = work
+		}
+	}
 	return workByTenant
 }
 
-// getBatchTenant returns the tenant within which a batch's transaction keeps its order.
-func (r *request) getBatchTenant(operations []client.Operation) string {
-	return cmp.Or(r.actor.TenantName, operations[0].Tenant)
+// getBatchPayer is State.GetPayer for a whole batch.
+func getBatchPayer(estimates []admission.Request) (payer string) {
+	for _, work := range estimates {
+		payer = cmp.Or(payer, work.Tenant)
+		if work.Tenant != "" && work.Tenant != payer {
+			return intent.MultipleTenants
+		}
+	}
+	return payer
 }
 
 // acquireBatchThrottles waits only if the batch has one tenant, so that no tenant waits for another.

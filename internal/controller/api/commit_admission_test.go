@@ -38,3 +38,12 @@ func TestProposalWithUnknownOutcomeHoldsItsSlotUntilApplied(t *testing.T) {
 		}
 	})
 }
+
+func TestFenceDoesNotShareTheLoadOfMixedBatches(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		scheduler, r := admission.NewScheduler(schedulerConfig), new(request)
+		estimates := []admission.Request{{AccountKey: admission.AccountKey{Tenant: "acme"}}, {AccountKey: admission.AccountKey{Tenant: "globex"}}}
+		require.NoError(t, scheduler.Acquire(t.Context(), r.getSchedulerKey(getBatchPayer(estimates)), schedulerConfig.CostWindow))
+		require.NoError(t, scheduler.Acquire(t.Context(), r.getSchedulerKey(""), 1))
+	})
+}

@@ -161,8 +161,8 @@ func TestExpensiveRequestsWithinTheRateLimitAreRefused(t *testing.T) {
 	throttle := f.restartWithThrottle()
 	// An expensive request of each class stays in progress until the test ends, also among those of flooding tenants.
 	for _, account := range []admission.AccountKey{
-		{Tenant: "initech", Class: admission.ClassPreparation}, {Tenant: "initech", Class: admission.ClassPreparation, IsTrusted: true},
-		{Tenant: "initech", Class: admission.ClassRead}, {Tenant: "initech", Class: admission.ClassRead, IsTrusted: true},
+		{Tenant: "initech", Class: admission.ClassPreparation}, {Tenant: "hooli", Class: admission.ClassPreparation},
+		{Tenant: "initech", Class: admission.ClassRead}, {Tenant: "hooli", Class: admission.ClassRead},
 	} {
 		request := admission.Request{AccountKey: account, Estimate: time.Second}
 		testutil.WaitUntil(t, "the lane is occupied", func() bool {

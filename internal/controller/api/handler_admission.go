@@ -42,7 +42,10 @@ func (s *server) beginWork(r *request, cost time.Duration) error {
 
 // acquireWork is beginWork for work that finishWork charges by the size of its response.
 func (s *server) acquireWork(r *request, estimate time.Duration) (err error) {
-	r.releaseWork, err = s.acquireThrottle(r.Context(), admission.Request{AccountKey: r.getHandlerAccount(), Estimate: estimate})
+	r.releaseWork, err = s.acquireThrottle(r.Context(), admission.Request{
+		AccountKey: r.getHandlerAccount(), Estimate: estimate,
+		IsBulk: r.class == admission.ClassPreparation && estimate > smallBodySize*costPerBodyByte,
+	})
 	return err
 }
 

@@ -127,14 +127,16 @@ func (s *State) applyBatch(actor Actor, entry *Command, apply func(*Command) (Re
 	next.lastUseMilliseconds = max(previous.lastUseMilliseconds, entry.Time.UnixMilli())
 	if batch.Sequence > previous.sequence {
 		next.sequence = batch.Sequence
-		next.outcomes = mapSlice(batch.Transactions, func(transaction BatchTransaction) Outcome {
-			if transaction.Refusal != nil {
-				return Outcome{Rejection: transaction.Refusal}
+		next.outcomes = make([]Outcome, len(batch.Transactions))
+		for index, refusal := range s.listBudgetRefusals(actor, batch) {
+			transaction, outcome := &batch.Transactions[index], &next.outcomes[index]
+			if outcome.Rejection = cmp.Or(transaction.Refusal, refusal); outcome.Rejection != nil {
+				continue
 			}
 			result, err := apply(transaction.getCommand(entry))
-			rejection, _ := errors.AsType[*Error](err) // Every error from a State is an *Error.
-			return Outcome{Version: result.Version, Rejection: rejection}
-		})
+			outcome.Version = result.Version
+			outcome.Rejection, _ = errors.AsType[*Error](err) // Every error from a State is an *Error.
+		}
 	}
 	s.sessions.removeSession(previous)
 	s.sessions.addSession(&next)

@@ -60,6 +60,9 @@ func (c *Command) Encode(featureLevel int) ([]byte, error) {
 	if featureLevel < Level2 && (c.SessionNonce != "" || c.Batch != nil) {
 		return nil, newLevelError("", "a session", Level2, featureLevel)
 	}
+	if featureLevel < Level2 {
+		c = c.omitLevel2ReadOnlyFields()
+	}
 	body, err := c.encodeBody()
 	if err != nil {
 		return nil, fmt.Errorf("encode command: %w", err)

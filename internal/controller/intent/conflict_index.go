@@ -40,9 +40,19 @@ func (s *State) removeFromConflictIndex(network *networkIndex, rule *Rule) {
 		return
 	}
 	s.removeBox(index, rule)
-	if len(index.boxes) == 0 {
+	// An empty index is kept while its bucket has rules, because a new one would have to visit all of them again.
+	if len(index.boxes) == 0 && network.isBucketEmpty(rule.getBucket()) {
 		delete(network.conflictIndexes, rule.getBucket())
 	}
+}
+
+func (n *networkIndex) isBucketEmpty(bucket uint32) bool {
+	isEmpty := true
+	n.scanBucket(bucket, func(*Rule) bool {
+		isEmpty = false
+		return false
+	})
+	return isEmpty
 }
 
 func (s *State) removeBox(index *conflictIndex, rule *Rule) {
@@ -86,7 +96,7 @@ func (s *State) rebuildConflictIndexes(networkID uint64) {
 		return
 	}
 	for bucket := range network.conflictIndexes {
-		if len(s.getOrBuildConflictIndex(network, bucket).boxes) == 0 {
+		if len(s.getOrBuildConflictIndex(network, bucket).boxes) == 0 && network.isBucketEmpty(bucket) {
 			delete(network.conflictIndexes, bucket)
 		}
 	}

@@ -35,6 +35,35 @@ func (s *State) CountResources(tenantName string) int {
 	return tenant.networks.Len() + tenant.ports.Len() + tenant.rules.Len() + tenant.peerings.Len()
 }
 
+// The weights of EstimateWork.
+const (
+	estimatePerOperation     Work = 6000
+	estimatePerImpliedRecord Work = 2000
+	estimatePerSegmentByte   Work = 10
+)
+
+// EstimateWork returns the expected work of a transaction, or some value of at least limit.
+func (s *State) EstimateWork(actor Actor, operations []client.Operation, limit Work) Work {
+	estimator := s.newCostEstimator(actor)
+	ownWork, impliedWork := Work(len(operations))*estimatePerOperation, Work(0)
+	for index := 0; index < len(operations) && ownWork+impliedWork < limit; index++ {
+		impliedWork += Work(s.CountImpliedRecords(estimator.actor, &operations[index])) * estimatePerImpliedRecord
+	}
+	if ownWork+impliedWork >= limit {
+		return ownWork + impliedWork
+	}
+	// An upper bound would overstate an ordinary transaction, whose cost the throttle learns from its charge.
+	if bound := estimator.estimateTransaction(operations); bound.exceeds(maxLightCost) {
+		impliedWork = max(impliedWork, Work(bound.recordCount)*estimatePerImpliedRecord+Work(bound.segmentSize)*estimatePerSegmentByte)
+	}
+	return ownWork + impliedWork
+}
+
+// IsLargeTransaction reports whether a transaction writes enough to be worth a fork, even if it cannot have one.
+func (s *State) IsLargeTransaction(actor Actor, operations []client.Operation) bool {
+	return isLargeTransaction(actor, operations, s.CountRules)
+}
+
 // CountImpliedRecords estimates how many records and index entries an operation writes or distributes, besides its own.
 func (s *State) CountImpliedRecords(actor Actor, operation *client.Operation) int {
 	switch operation.Type {

@@ -2,6 +2,7 @@ package intent
 
 import (
 	"math/bits"
+	"slices"
 
 	"norvale.example/fabric/client"
 )
@@ -89,4 +90,25 @@ func listPresentFields(operation *client.Operation) (fields fieldSet) {
 
 func (f fieldSet) getFirstName() string {
 	return fieldDescriptors[bits.TrailingZeros64(uint64(f))].path
+}
+
+// omitLevel2ReadOnlyFields returns a copy of c without the fields that requests ignore and that the release of Level1 cannot decode.
+// They cannot be in fieldDescriptors, because Level2 accepts them wherever their parent is accepted.
+func (c *Command) omitLevel2ReadOnlyFields() *Command {
+	clearFields := func(network client.Network) client.Network {
+		network.EffectiveMTU = 0
+		return network
+	}
+	cleared := *c
+	cleared.Operations = slices.Clone(c.Operations)
+	for index := range cleared.Operations {
+		operation := &cleared.Operations[index]
+		if operation.Network != nil {
+			operation.Network = new(clearFields(*operation.Network))
+		}
+		if len(operation.Networks) > 0 {
+			operation.Networks = mapSlice(operation.Networks, clearFields)
+		}
+	}
+	return &cleared
 }

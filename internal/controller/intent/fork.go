@@ -65,7 +65,7 @@ func (s *State) ForkTenant(name string) *State {
 func (n *networkIndex) copyForTenant(tenant *tenantIndex) *networkIndex {
 	copied := &networkIndex{
 		Network: n.Network, tenant: tenant, tableSize: n.tableSize, ports: *n.ports.Copy(), rules: n.rules.Copy(),
-		addresses: addressSet{ranges: *n.addresses.ranges.Copy()}, macs: addressSet{ranges: *n.macs.ranges.Copy()},
+		addresses: addressSet{ranges: *n.addresses.ranges.Copy()}, macs: addressSet{ranges: *n.macs.ranges.Copy()}, peerRuleCount: n.peerRuleCount,
 		macOwnerSums: *n.macOwnerSums.Copy(), peerings: *n.peerings.Copy(), peers: *n.peers.Copy(), groups: *n.groups.Copy(),
 	}
 	for bucket := range n.conflictIndexes {

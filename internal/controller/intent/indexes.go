@@ -39,8 +39,10 @@ type networkIndex struct {
 	tenant    *tenantIndex
 	ports     btree.Map[uint64, *Port]
 	tableSize int // Of ports and rules.
-	addresses addressSet
-	macs      addressSet
+	// peerRuleCount is the number of rules with a PeerCIDR.
+	peerRuleCount int
+	addresses     addressSet
+	macs          addressSet
 	// macOwnerSums holds the sum of the ids of the ports with each MAC. Only a transaction has several.
 	macOwnerSums btree.Map[uint64, uint64]
 	rules        *btree.BTreeG[*Rule]        // Ordered by isRuleLess.
@@ -210,6 +212,9 @@ func (s *State) replaceRule(previous, next *Rule) {
 		network := s.networksByID[previous.NetworkID]
 		network.rules.Delete(previous)
 		s.ruleCount--
+		if previous.PeerCIDR.IsValid() {
+			network.peerRuleCount--
+		}
 		s.addTableSize(network, -previous.getTableSize())
 		s.removeFromConflictIndex(network, previous)
 	}
@@ -217,6 +222,9 @@ func (s *State) replaceRule(previous, next *Rule) {
 		network := s.networksByID[next.NetworkID]
 		network.rules.Set(next)
 		s.ruleCount++
+		if next.PeerCIDR.IsValid() {
+			network.peerRuleCount++
+		}
 		s.addTableSize(network, next.getTableSize())
 		s.addToConflictIndex(network, next)
 	}

@@ -37,6 +37,8 @@ type commandCharge struct {
 	account                 admission.AccountKey
 	applierCost, fanOutCost time.Duration
 	hostCount               int // Of the widest affected network.
+	isBulk                  bool
+	createdTenants          []string
 }
 
 // addSegment adds the distribution of a segment's change.
@@ -52,14 +54,31 @@ func (c *commandCharge) addSegment(source *compiler.Compiler, segment *compiler.
 	}
 }
 
-// measureCommand attributes all work on state since the last call to the payer of command.
-func (c *costMeter) measureCommand(state *intent.State, command *intent.Command) commandCharge {
+// isBulkTransaction reports whether the API admits command as a large request on state.
+func isBulkTransaction(state *intent.State, command *intent.Command) bool {
+	const largeWork = intent.Work(admission.LargeCost)
+	// An operator's account never floods, so its mean cost decays quickly and needs no estimate.
+	return state.IsLargeTransaction(command.Actor, command.Operations) ||
+		command.Actor.Role == client.RoleTenant && state.EstimateWork(command.Actor, command.Operations, largeWork+1) > largeWork
+}
+
+// measureCommand calls execute, which reports whether it has committed command. It attributes all work on state since the last call
+// to the payer of command.
+func (c *costMeter) measureCommand(state *intent.State, command *intent.Command, execute func() (isCommitted bool)) commandCharge {
+	isBulk := isBulkTransaction(state, command)
+	isCommitted := execute()
 	if c.state != state {
 		c.state, c.chargedWork = state, 0
 	}
 	charge := commandCharge{
 		account:     newAccountKey(admission.ClassWrite, command.Actor, state.GetPayer(command.Actor, command.Operations)),
 		applierCost: time.Duration(state.GetWork() - c.chargedWork),
+		isBulk:      isBulk,
+	}
+	for index := range command.Operations {
+		if operation := &command.Operations[index]; isCommitted && operation.Type == client.OperationTenantCreate {
+			charge.createdTenants = append(charge.createdTenants, operation.Tenant)
+		}
 	}
 	c.chargedWork = state.GetWork()
 	return charge
@@ -67,9 +86,28 @@ func (c *costMeter) measureCommand(state *intent.State, command *intent.Command)
 
 // submitCharge needs no lock.
 func (c *costMeter) submitCharge(charge commandCharge) {
-	if charge.account.Tenant != "" {
-		c.throttle.RecordApplierCost(charge.account, charge.applierCost)
-		c.throttle.Charge(charge.account, charge.applierCost+charge.fanOutCost+c.getHostCost(charge.account, charge.hostCount))
+	for _, tenant := range charge.createdTenants {
+		c.throttle.ResetTenant(tenant)
+	}
+	if charge.account.Tenant == "" {
+		return
+	}
+	c.throttle.RecordApplierCost(charge.account, charge.applierCost)
+	cost := charge.applierCost + charge.fanOutCost + c.getHostCost(charge.account, charge.hostCount)
+	if charge.isBulk {
+		c.throttle.ChargeBulk(charge.account, cost)
+	} else {
+		c.throttle.Charge(charge.account, cost)
+	}
+}
+
+// resetReplacedTenants does for the installation of a snapshot what submitCharge does for created tenants.
+func (c *costMeter) resetReplacedTenants(previous, next *intent.State) {
+	tenants, _, _ := next.ListTenants(intent.SystemActor, intent.Page{}) // An administrator may list them.
+	for _, tenant := range tenants {
+		if previous.GetTenantByID(tenant.ID) == nil {
+			c.throttle.ResetTenant(tenant.Name)
+		}
 	}
 }
 
@@ -85,7 +123,7 @@ func (c *costMeter) getHostCost(account admission.AccountKey, hostCount int) tim
 
 // chargePreparation charges payer for work on a transaction of actor that ran in parallel with the applier. It needs no lock.
 func (c *costMeter) chargePreparation(actor intent.Actor, payer string, work intent.Work) {
-	c.throttle.Charge(newAccountKey(admission.ClassPreparation, actor, payer), time.Duration(work))
+	c.throttle.ChargeBulk(newAccountKey(admission.ClassPreparation, actor, payer), time.Duration(work))
 }
 
 func newAccountKey(class admission.Class, actor intent.Actor, payer string) admission.AccountKey {

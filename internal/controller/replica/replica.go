@@ -214,8 +214,10 @@ func (r *Replica) DryRunAtVersion(ctx context.Context, command intent.Command) (
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	affectedHosts, err = r.state.DryRun(&command)
-	r.costs.submitCharge(r.costs.measureCommand(r.state, &command))
+	r.costs.submitCharge(r.costs.measureCommand(r.state, &command, func() bool {
+		affectedHosts, err = r.state.DryRun(&command)
+		return false
+	}))
 	return affectedHosts, r.state.Version(), err
 }
 

@@ -31,6 +31,7 @@ func (m stateMachine) installState(position consensus.Position, state *intent.St
 			m.tracker.RemoveHost(host.ID)
 		}
 	}
+	m.costs.resetReplacedTenants(m.state, state)
 	m.state, m.compiler = state, compiled
 	m.machines.observeState()
 	// The streams close first, because their acknowledgments could belong to another history.

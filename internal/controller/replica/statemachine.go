@@ -24,14 +24,17 @@ func (m stateMachine) Apply(entries []consensus.Entry) {
 	defer m.mutex.Unlock()
 	publication := m.publisher.newPublication(countTransactions(entries))
 	previousVersion, previousLevel, wasHeld := m.state.Version(), m.state.FeatureLevel(), m.state.IsRestoreHeld()
-	applyTransaction := func(command *intent.Command) (intent.Result, error) {
+	applyTransaction := func(command *intent.Command) (result intent.Result, err error) {
 		entry.TransactionCount += 1 + len(command.Operations)/operationsPerTransaction
-		result, err := m.state.Apply(command)
+		charge := m.costs.measureCommand(m.state, command, func() bool {
+			result, err = m.state.Apply(command)
+			return result.Change != nil
+		})
 		if err == nil && result.Change != nil {
 			m.checkRegistrations(result.Change.HostIDs)
 			lastPosition = entry.Position
 		}
-		publication.addTransaction(result.Change, m.costs.measureCommand(m.state, command))
+		publication.addTransaction(result.Change, charge)
 		return result, err
 	}
 	for i := range entries {

@@ -1,0 +1,81 @@
+package intent
+
+import "norvale.example/fabric/client"
+
+// A replica applies a batch without interruption, and charges it only afterwards. So the cost that the size of a batch does not
+// show is estimated from the records, and bounded. From Level3, the estimates for a tenant's token determine results of Apply.
+
+// An impliedCost is an upper bound on the cost of transactions beyond that of their own operations.
+type impliedCost struct {
+	recordCount int // The records that the applier may write or index again. Each takes up to 8 µs.
+	segmentSize int // The bytes of the whole segments that are encoded for hosts that join a span.
+}
+
+var (
+	maxBatchCost = impliedCost{recordCount: 16 << 10, segmentSize: 32 << 20}
+	// maxLightCost is what one tenant may add to a batch that other tenants have filled.
+	maxLightCost = impliedCost{recordCount: 256, segmentSize: 256 << 10}
+	// hiddenNetworkCost stands for a network that the actor cannot read, so that a refusal does not reveal its size.
+	hiddenNetworkCost = impliedCost{recordCount: hiddenNetworkRecordCount, segmentSize: 8 << 20}
+)
+
+const (
+	// portsPerRecord hosts that join or leave one span cost as much as a record. Ports bound the hosts, which a tenant must not learn.
+	portsPerRecord = 32
+	// So does one host that joins or leaves spansPerRecord spans.
+	spansPerRecord = 4
+)
+
+func (c impliedCost) add(other impliedCost) impliedCost {
+	return impliedCost{c.recordCount + other.recordCount, c.segmentSize + other.segmentSize}
+}
+
+func (c impliedCost) exceeds(limit impliedCost) bool {
+	return c.recordCount > limit.recordCount || c.segmentSize > limit.segmentSize
+}
+
+// A BatchBudget admits the transactions of one batch, in order, before any of them is applied.
+type BatchBudget struct {
+	costEstimator
+	totalCost     impliedCost
+	costsByPayer  map[string]impliedCost
+	refusedPayers map[string]bool
+}
+
+// NewBatchBudget returns a budget that is valid until s changes.
+func (s *State) NewBatchBudget(actor Actor) *BatchBudget {
+	budget := &BatchBudget{costEstimator: s.newCostEstimator(actor)}
+	budget.hiddenNetworkCost, budget.byTenant = hiddenNetworkCost, map[string]tenantWrites{}
+	return budget
+}
+
+// AdmitTransaction returns nil, or the refusal of a transaction that belongs into a later batch. It admits the first one with a cost.
+func (b *BatchBudget) AdmitTransaction(operations []client.Operation) *Error {
+	cost := b.estimateTransaction(operations)
+	if cost == (impliedCost{}) && len(b.refusedPayers) == 0 {
+		return nil
+	}
+	payer := b.state.GetPayer(b.actor, operations)
+	totalCost, payerCost := b.totalCost.add(cost), b.costsByPayer[payer].add(cost)
+	isExcessive := cost != (impliedCost{}) && totalCost != cost && totalCost.exceeds(maxBatchCost) && payerCost.exceeds(maxLightCost)
+	if isExcessive || b.refusedPayers[payer] {
+		setMapValue(&b.refusedPayers, payer, true)
+		return newError(CodeRateLimited, "", "the batch has reached its limit of work: send this transaction in a later batch")
+	}
+	b.totalCost = totalCost
+	setMapValue(&b.costsByPayer, payer, payerCost)
+	return nil
+}
+
+// listBudgetRefusals returns the refusal of each transaction of batch, or nil. The proposing replica has applied the same budget,
+// but to an earlier state, which a tenant can enlarge meanwhile through another replica.
+func (s *State) listBudgetRefusals(actor Actor, batch *Batch) []*Error {
+	refusals := make([]*Error, len(batch.Transactions))
+	if s.HasLevel(Level3) && actor.isTenant() {
+		budget := s.NewBatchBudget(actor)
+		for index := range refusals {
+			refusals[index] = budget.AdmitTransaction(batch.Transactions[index].Operations)
+		}
+	}
+	return refusals
+}

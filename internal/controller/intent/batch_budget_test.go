@@ -1,0 +1,65 @@
+package intent
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+const denyAll = `type: rule_put, tenant: acme, rule: {name: deny-all, network: web, direction: ingress, priority: 1, action: deny}`
+
+func (f *fixture) addRulesWithRemoteNetwork(remoteName string) {
+	var operations []string
+	for index := range 2000 {
+		operations = append(operations, formatNetworkRulePut(fmt.Sprint("rule-", index), "web")+", remote_network_name: "+remoteName)
+	}
+	f.commit(operations...)
+}
+
+// The proposing replica may have estimated the batch before the rules were committed.
+func TestApplyBoundsTheBatchOfATenant(t *testing.T) {
+	for level, expectedCode := range map[int]ErrorCode{Level2: CodeNotFound, Level3: CodeRateLimited} {
+		f := newFixtureAtLevel(t, level).createTenantActor("acme")
+		f.addRulesWithRemoteNetwork("db")
+		sessionID := f.ApplyEntry(&Command{Actor: f.actor, SessionNonce: "nonce"}, f.Apply).(string)
+		transaction := BatchTransaction{
+			Operations: f.newCommand("", `type: network_delete, tenant: acme, name: db`, denyAll, `type: rule_delete, tenant: acme, name: absent`).Operations,
+		}
+		batch := &Batch{SessionID: sessionID, Sequence: 1, Transactions: slices.Repeat([]BatchTransaction{transaction}, 20)}
+		outcomes := f.ApplyEntry(&Command{Actor: f.actor, Batch: batch}, f.Apply).([]Outcome)
+		require.Equal(t, CodeNotFound, outcomes[0].Rejection.Code)
+		require.Equal(t, expectedCode, outcomes[19].Rejection.Code)
+	}
+}
+
+func TestRulesOfADeletedRemoteNetworkAreIndexedOnce(t *testing.T) {
+	f := newFixture(t).createTenantActor("acme")
+	f.addRulesWithRemoteNetwork("db")
+	f.commit(`type: network_delete, tenant: acme, name: db`)
+	f.commit(denyAll)
+	before := f.GetWork()
+	f.commit(`type: rule_delete, tenant: acme, name: rule-0`, denyAll)
+	require.Less(t, f.GetWork()-before, Work(50_000))
+}
+
+func TestBudgetCountsThePeeringsOfADeletedNetwork(t *testing.T) {
+	var requests []string
+	for index := range 1000 {
+		requests = append(requests, fmt.Sprint(`type: peering_request, tenant: acme, a: acme/db, b: absent/`, index))
+	}
+	for _, areRequestsInBatch := range []bool{false, true} {
+		f := newFixture(t).createTenantActor("acme")
+		if !areRequestsInBatch {
+			f.commit(requests...)
+		}
+		budget, deletion := f.NewBatchBudget(f.actor), f.newCommand("", `type: network_delete, tenant: acme, name: db`).Operations
+		if areRequestsInBatch {
+			require.Nil(t, budget.AdmitTransaction(f.newCommand("", requests...).Operations))
+		}
+		for index := range 20 {
+			require.Equal(t, index < 16, budget.AdmitTransaction(deletion) == nil, "deletion %d", index)
+		}
+	}
+}

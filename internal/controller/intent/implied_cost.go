@@ -1,0 +1,204 @@
+package intent
+
+import (
+	"strings"
+
+	"norvale.example/fabric/client"
+)
+
+// A costEstimator estimates consecutive transactions on the state before the first. Any of them may be rejected.
+type costEstimator struct {
+	state *State
+	actor Actor
+	// hiddenNetworkCost stands for a network that the actor cannot read.
+	hiddenNetworkCost impliedCost
+	byTenant          map[string]tenantWrites
+	// joinedNetworks holds those of the current transaction, which encodes each segment once.
+	joinedNetworks map[networkName]bool
+	// bindingTimes holds tenantWrites.departureCount at the last port_create with each location.
+	bindingTimes map[portLocation]int
+	// departureCounts holds the ports that may have left each location.
+	departureCounts map[portLocation]int
+	// orphanCounts caches countRulesOfDeletedPeers by network id and bucket.
+	orphanCounts map[[2]uint64]int
+}
+
+// tenantWrites bounds what the earlier operations have done to one tenant.
+type tenantWrites struct {
+	ruleCount, peeringCount, tableSize, departureCount int
+}
+
+type portLocation struct {
+	networkName
+	host string
+}
+
+func (s *State) newCostEstimator(actor Actor) costEstimator {
+	actor, _ = s.resolveActor(actor) // The transactions of an unknown token are rejected.
+	return costEstimator{state: s, actor: actor}
+}
+
+// emptyTenant stands for a tenant that does not exist yet. It is never modified.
+var emptyTenant = new(tenantIndex)
+
+func (e *costEstimator) estimateTransaction(operations []client.Operation) (cost impliedCost) {
+	hasRulePut, suspendedRuleCount := false, 0
+	clear(e.joinedNetworks)
+	for index := range operations {
+		operation := &operations[index]
+		tenant, exists := e.state.tenantsByName.Get(operation.Tenant)
+		if !exists || e.actor.isTenant() && e.actor.TenantID != tenant.ID {
+			tenant = emptyTenant
+		}
+		writes := e.byTenant[operation.Tenant]
+		writes.tableSize += getAddedTableSize(operation)
+		switch operation.Type {
+		case client.OperationRulePut:
+			hasRulePut = true
+			writes.ruleCount++
+			suspendedRuleCount = max(suspendedRuleCount, e.countRulesOfDeletedPeers(tenant, operation.Rule))
+		case client.OperationNetworkDelete:
+			suspendedRuleCount = max(suspendedRuleCount, tenant.rules.Len()+writes.ruleCount)
+			cost.recordCount += writes.peeringCount
+			if network, exists := tenant.networks.Get(operation.Name); exists {
+				cost.recordCount += network.peerings.Len()
+			}
+		case client.OperationTenantDelete:
+			cost.recordCount += tenant.ports.Len() + tenant.rules.Len() + tenant.peerings.Len() + writes.ruleCount + writes.peeringCount
+		case client.OperationPeeringCreate, client.OperationPeeringRequest, client.OperationPeeringAccept, client.OperationPeeringDelete:
+			cost = cost.add(e.estimatePeering(tenant, operation))
+			writes.peeringCount++
+		case client.OperationPortCreate, client.OperationPortDelete, client.OperationPortMove, client.OperationPortUnbind,
+			client.OperationMigrationBegin, client.OperationMigrationComplete, client.OperationMigrationAbort:
+			cost = cost.add(e.estimatePlacement(tenant, operation, &writes))
+		}
+		if e.byTenant != nil || index < len(operations)-1 { // A lone operation needs no map.
+			setMapValue(&e.byTenant, operation.Tenant, writes)
+		}
+	}
+	if hasRulePut { // Its conflict check may suspend, and then restore, every rule that names a deleted network.
+		cost.recordCount += suspendedRuleCount
+	}
+	return cost
+}
+
+func getAddedTableSize(operation *client.Operation) (size int) {
+	if rule := operation.Rule; rule != nil {
+		return ruleEntrySize + len(rule.Name) + len(rule.TargetGroup) + len(rule.RemoteGroup)
+	}
+	groups, addresses := operation.Groups, operation.AdditionalIPs
+	if port := operation.Port; port != nil {
+		groups, addresses, size = port.Groups, port.AdditionalIPs, portEntrySize
+	}
+	for _, group := range groups {
+		size += groupLengthSize + len(group)
+	}
+	return size + addressSize*len(addresses)
+}
+
+// countRulesOfDeletedPeers returns the rules that the conflict check of input suspends even if its transaction deletes no network.
+// For a tenant's token, the network of a former peer always exists.
+func (e *costEstimator) countRulesOfDeletedPeers(tenant *tenantIndex, input *client.Rule) int {
+	if e.actor.isTenant() || input == nil {
+		return 0
+	}
+	network, exists := tenant.networks.Get(input.Network)
+	if !exists || network.peerRuleCount <= maxScannedRuleCount {
+		return 0
+	}
+	rule := Rule{Priority: uint16(input.Priority), Egress: input.Direction == client.DirectionEgress, Allow: input.Action == client.ActionAllow}
+	key := [2]uint64{network.ID, uint64(rule.getOppositeBucket())}
+	count, isCached := e.orphanCounts[key]
+	if !isCached {
+		network.scanBucket(rule.getOppositeBucket(), func(other *Rule) bool {
+			if other.PeerCIDR.IsValid() && e.state.networksByID[other.RemoteNetworkID] == nil {
+				count++
+			}
+			return true
+		})
+		setMapValue(&e.orphanCounts, key, count)
+	}
+	return count
+}
+
+func (e *costEstimator) estimatePeering(tenant *tenantIndex, operation *client.Operation) impliedCost {
+	peerTenant, _, _ := strings.Cut(operation.B, "/")
+	incoming := getValue(&tenant.peerings, formatPeeringName(operation.B, operation.A))
+	outgoing := getValue(&tenant.peerings, formatPeeringName(operation.A, operation.B))
+	mayBeActive := operation.Type == client.OperationPeeringCreate || incoming != nil || outgoing != nil && outgoing.Active ||
+		e.byTenant[peerTenant].peeringCount > 0
+	if !mayBeActive {
+		return impliedCost{}
+	}
+	cost := e.getSegmentCost(operation.A).add(e.getSegmentCost(operation.B))
+	if operation.Type == client.OperationPeeringDelete {
+		cost.segmentSize = 0
+	}
+	return cost
+}
+
+func (e *costEstimator) getSegmentCost(qualifiedName string) impliedCost {
+	tenantName, name, _ := strings.Cut(qualifiedName, "/")
+	if e.actor.isTenant() && tenantName != e.actor.TenantName {
+		return e.hiddenNetworkCost
+	}
+	cost := impliedCost{segmentSize: e.byTenant[tenantName].tableSize}
+	if tenant, exists := e.state.tenantsByName.Get(tenantName); exists {
+		if network, exists := tenant.networks.Get(name); exists {
+			return cost.add(impliedCost{network.ports.Len() / portsPerRecord, network.getSegmentSize()})
+		}
+	}
+	return cost
+}
+
+// estimatePlacement takes an operation that may add a port to a host, or remove it from one.
+func (e *costEstimator) estimatePlacement(tenant *tenantIndex, operation *client.Operation, writes *tenantWrites) (cost impliedCost) {
+	var network *networkIndex
+	destination := portLocation{networkName{tenant: operation.Tenant}, operation.Host}
+	if input := operation.Port; input != nil {
+		network, destination.network, destination.host = getValue(&tenant.networks, input.Network), input.Network, input.Host
+		if time, wasBound := e.bindingTimes[destination]; input.Host == "" || wasBound && time == writes.departureCount {
+			return cost
+		}
+		setMapValue(&e.bindingTimes, destination, writes.departureCount)
+	} else {
+		writes.departureCount++
+		if port, exists := tenant.ports.Get(operation.Name); exists {
+			network = e.state.networksByID[port.NetworkID]
+			destination.network = network.Name
+			for _, hostID := range port.ListHostIDs() {
+				source := portLocation{destination.networkName, e.state.getHostName(hostID)}
+				setMapValue(&e.departureCounts, source, e.departureCounts[source]+1)
+			}
+		}
+	}
+	if network != nil {
+		cost.recordCount = (network.peers.Len() + writes.peeringCount) / spansPerRecord
+	}
+	if destination.host != "" && !e.actor.isTenant() && !e.joinedNetworks[destination.networkName] {
+		cost.segmentSize = e.getJoinedSize(tenant, network, destination, writes)
+		setMapValue(&e.joinedNetworks, destination.networkName, cost.segmentSize > 0)
+	}
+	return cost
+}
+
+// getJoinedSize returns the size of the segments that a binding may encode. network is nil if an earlier operation created it or the port.
+func (e *costEstimator) getJoinedSize(tenant *tenantIndex, network *networkIndex, destination portLocation, writes *tenantWrites) int {
+	if network == nil {
+		return tenant.tableSize + writes.tableSize
+	}
+	if host := e.state.FindHost(destination.host); host != nil {
+		member := findMember(e.state.spans.getMembers(network.ID), host.ID)
+		if member != nil && int(member.portCount) > e.departureCounts[destination] {
+			return 0
+		}
+	}
+	size := network.getSegmentSize() + writes.tableSize
+	for peerID := range e.state.PeerIDs(network.ID) { // An unchanged segment is encoded only once.
+		peer := e.state.networksByID[peerID]
+		if _, isWritten := e.byTenant[peer.tenant.Name]; isWritten {
+			size += peer.getSegmentSize()
+		}
+	}
+	return size
+}
