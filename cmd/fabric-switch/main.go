@@ -110,6 +110,7 @@ func newRunCommand() *cobra.Command {
 		"with --tap, the only `devices` besides the tunnel address's that may carry tunnel packets (default: from routes and probes)")
 	flags.StringVar(&config.Datapath.ConnectionFile, "connection-file", "",
 		"file that keeps tracked connections across restarts (default with --tap: in /dev/shm)")
+	daemon.AllowOverride(flags, "connection-file")
 	addAddressFlag := func(address *netip.AddrPort, name, usage string) {
 		flags.Func(name, usage, func(text string) error { return address.UnmarshalText([]byte(text)) })
 	}

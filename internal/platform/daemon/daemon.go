@@ -33,7 +33,7 @@ func Main(root *cobra.Command) {
 	root.SilenceErrors = true
 	root.SilenceUsage = true
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGINT, syscall.SIGTERM)
-	err := root.ExecuteContext(ctx)
+	err := executeStrictly(ctx, root, os.Args[1:])
 	stop()
 	if err == nil {
 		return
