@@ -30,7 +30,8 @@ groups:
 
       - alert: FabricQuorumAtRisk
         expr: >-
-          max(fabric_consensus_reachable_voters < fabric_consensus_voters and fabric_consensus_is_leader == 1)
+          max((fabric_consensus_reachable_voters < fabric_consensus_voters or fabric_consensus_reachable_voters == 2)
+          and fabric_consensus_is_leader == 1)
           <= floor(max(fabric_consensus_voters) / 2) + 1
         for: 30s
         labels:

@@ -13,7 +13,8 @@ A first replica that was rolled back to before the joins ran as a second cluster
   a leader again. Memberships are now part of the comparison of histories.
 - **Cost:** The first start of a cluster takes 0.6 s longer. Without the flag, a rolled-back first replica that reaches
   nobody still commits: it cannot be told from a cluster of one.
-- **Test:** `TestForkedFirstReplicaStopsWhenItReachesTheMajority`, which timed out without the fix.
+- **Test:** `TestFirstReplicaRefusesRequestsUntilTheExpectedReplicasVote`, which got 404 without the API's check.
+  `TestForkedFirstReplicaStopsWhenItReachesTheMajority`, which timed out without the fix.
   `TestRolledBackFirstReplicaCommitsNothingBelowTheExpectedVoterCount`,
   `TestCompleteClusterMayShrinkBelowTheExpectedVoterCount` and `TestFirstStartWaitsForPeers` cover the new setting and
   wait.

@@ -20,7 +20,10 @@ func (s *server) authorizeRequest(route *route, r *request) error {
 	if secret == "" {
 		return newProblem(intent.CodeUnauthenticated, "the request has no token: expected the header Authorization: Bearer TOKEN")
 	}
-	var err error
+	err := s.checkClusterCompletion(route, r)
+	if err != nil {
+		return err
+	}
 	confirmed := false
 	if r.actor, err = s.authenticateLocally(secret); err != nil {
 		if r.actor, err = s.authenticateUnknownToken(r.Context(), secret); err != nil {

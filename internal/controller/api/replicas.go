@@ -3,11 +3,46 @@ package api
 import (
 	"context"
 	"net/netip"
+	"slices"
+	"strconv"
+	"strings"
+	"unicode"
 
 	"norvale.example/fabric/client"
 	"norvale.example/fabric/internal/controller/consensus"
 	"norvale.example/fabric/internal/controller/intent"
 )
+
+// maxReplicaFieldSize, in bytes, fits a DNS name. The header of every snapshot holds each replica's name and addresses.
+const maxReplicaFieldSize = 253
+
+// setupRouteIDs are the routes that the first replica serves before the expected replicas have joined.
+var setupRouteIDs = []string{
+	"get_status", "get_metrics", "get_identity", "add_replica", "remove_replica", "get_restore", "fence_former_replicas",
+}
+
+// checkClusterCompletion refuses the other routes until then, because the replica's state may be that of a rolled-back disk.
+func (s *server) checkClusterCompletion(route *route, r *request) error {
+	node := s.Replica.Consensus()
+	if node.GetCompletionIndex() != 0 || slices.Contains(setupRouteIDs, route.id) {
+		return nil
+	}
+	if isStale, _ := strconv.ParseBool(r.URL.Query().Get(staleParameter.name)); isStale && route.id == "get_snapshot" {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(r.Context(), quorumTimeout)
+	defer cancel()
+	if err := node.CheckCompletion(ctx); err != nil {
+		return newRefusal(err)
+	}
+	return nil
+}
+
+// isValidReplicaName reports whether name fits into a snapshot's header, and into the path of the replica's removal.
+func isValidReplicaName(name string) bool {
+	isForbidden := func(character rune) bool { return character == '/' || unicode.IsControl(character) }
+	return strings.Trim(name, ".") != "" && len(name) <= maxReplicaFieldSize && !strings.ContainsFunc(name, isForbidden)
+}
 
 func (s *server) addReplica(r *request, body *client.Replica) (client.ReplicaAdmission, error) {
 	if err := s.checkNewReplica(r.Context(), *body); err != nil {
@@ -41,10 +76,14 @@ func (s *server) addReplica(r *request, body *client.Replica) (client.ReplicaAdm
 // checkNewReplica refuses to replace a running replica: a name repeated by mistake would cut it off, which
 // costs a cluster of two its quorum.
 func (s *server) checkNewReplica(ctx context.Context, replica client.Replica) error {
+	if _, isMember := s.Replica.Consensus().GetMembership().FindByName(replica.Name); !isMember && !isValidReplicaName(replica.Name) {
+		return newFieldProblem("name", "invalid value %.100q, expected 1 to %d bytes without a slash or control character, not only dots",
+			replica.Name, maxReplicaFieldSize)
+	}
 	for _, field := range []struct{ name, address string }{
 		{"api_address", replica.APIAddress}, {"peer_address", replica.PeerAddress}, {"switch_address", replica.SwitchAddress},
 	} {
-		if _, err := netip.ParseAddrPort(field.address); err != nil {
+		if _, err := netip.ParseAddrPort(field.address); err != nil || len(field.address) > maxReplicaFieldSize {
 			return newFieldProblem(field.name, "invalid value %.100q, expected IP:port", field.address)
 		}
 	}
