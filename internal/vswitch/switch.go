@@ -145,6 +145,7 @@ func (h *host) logStart(config Config) {
 func (h *host) buildAgentConfig(config Config) agent.Config {
 	return agent.Config{
 		ReplicaAddresses:        h.addresses.replicas,
+		FormerReplicaAddresses:  h.addresses.formerReplicas,
 		UseStaticReplicas:       config.UseStaticReplicas,
 		SaveReplicaAddresses:    h.addresses.saveReplicas,
 		Dial:                    newDialer(config.Datapath.TunnelAddress.Addr(), h.enrollment.getCredentials),
