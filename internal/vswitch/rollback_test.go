@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"norvale.example/fabric/internal/testutil"
 	"norvale.example/fabric/internal/vswitch/tablestore"
 	"norvale.example/fabric/internal/wire/flowtable"
 	"norvale.example/fabric/internal/wire/protocol"
@@ -18,6 +19,14 @@ func (r *fakeReplica) runUntilVersion(t *testing.T, config Config, version uint6
 	s := r.acceptStream()
 	require.NoError(t, s.exchangeDelta(flowtable.Delta{BaseVersion: s.hello.Version, Version: version}))
 	return s.hello
+}
+
+// captureFile returns a function that writes the file's current content into it.
+func captureFile(t *testing.T, directory, name string) (restore func()) {
+	path := filepath.Join(directory, name)
+	content, err := os.ReadFile(path)
+	require.NoError(t, err)
+	return func() { require.NoError(t, os.WriteFile(path, content, 0o600)) }
 }
 
 func TestStateDirectoryThatWasMovedBackIsDiscarded(t *testing.T) {
@@ -35,11 +44,9 @@ func TestOldContentInTheTableFileIsDiscarded(t *testing.T) {
 	replica := newFakeReplica(t)
 	config := replica.newHostConfig(1)
 	replica.runUntilVersion(t, config, 1)
-	path := filepath.Join(config.StateDirectory, tablestore.FileName)
-	content, err := os.ReadFile(path)
-	require.NoError(t, err)
+	restoreTable := captureFile(t, config.StateDirectory, tablestore.FileName)
 	require.EqualValues(t, 1, replica.runUntilVersion(t, config, 2).Version)
-	require.NoError(t, os.WriteFile(path, content, 0o600))
+	restoreTable()
 	require.Zero(t, replica.runUntilVersion(t, config, 2).Version)
 }
 
@@ -52,4 +59,16 @@ func TestInstallationIDDiffersOnlyInACopy(t *testing.T) {
 	config.CredentialsDirectory = t.TempDir()
 	require.NoError(t, os.CopyFS(config.CredentialsDirectory, original))
 	require.NotEqual(t, expected, replica.runUntilVersion(t, config, 1).InstallationId)
+}
+
+func TestRollbackOfTheStoreTogetherWithItsMark(t *testing.T) {
+	replica := newFakeReplica(t)
+	config := replica.newHostConfig(1)
+	replica.runUntilVersion(t, config, 1)
+	restoreTable := captureFile(t, config.StateDirectory, tablestore.FileName)
+	restoreMark := captureFile(t, config.CredentialsDirectory, tablestore.MarkFileName)
+	replica.runUntilVersion(t, config, 2)
+	restoreTable()
+	restoreMark()
+	testutil.ExpectKnownBug(t, "switch-store-rollback", replica.runUntilVersion(t, config, 2).Version != 1)
 }

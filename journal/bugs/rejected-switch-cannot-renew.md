@@ -11,3 +11,4 @@ A switch that was `rejected` or `diverged` could not renew its certificate.
 - **Cost:** None.
 - **Test:** `TestRefusedSwitchRenewsItsCertificateWithAHello` saw no request, and `TestRejectedSwitchRenewsItsCertificate` no
   response.
+- **Remains:** A rejected switch of an earlier release cannot renew its certificate, so it must be upgraded before the expiry or enroll again.

@@ -9,4 +9,4 @@ A connection outlived its certificate.
 - **Fix:** The admission and each renewal check it, and a standby or stream ends with it. A renewal on a stream extends that
   stream, or else a long-lived one would lose its second renewal.
 - **Cost:** A stream whose certificate was renewed on another one is reopened once.
-- **Test:** `TestStandbyAndStreamEndWithTheirCertificate`, which received a delta.
+- **Test:** `TestStandbyAndStreamEndWithTheirCertificate`, which received a delta while it still waited for a real expiry.

@@ -15,3 +15,4 @@ A restarted switch returned to a table from before a revocation.
   until it is synchronized.
 - **Test:** `TestOldContentInTheTableFileIsDiscarded`, whose switch started with the old version.
   `TestReadOnlyStoreIsUsedOnlyIfAMarkProvesItCurrent` was written with the fix.
+- **Remains:** A cut-off switch forwards by an older table after a reboot if the one disk with its state and credentials was rolled back, or was read-only during a change.

@@ -1,5 +1,7 @@
 package enforcement
 
+import "cmp"
+
 // GetUnclosedStream returns the latest stream of a host on any replica, unless it was closed deliberately. Its process
 // may still forward. The result is nil if this tracker has seen none.
 func (t *Tracker) GetUnclosedStream(hostID uint64) *Stream {
@@ -18,13 +20,17 @@ func (t *Tracker) updateUnclosedStream(stream *Stream) {
 		h.unclosedStream = stream
 	case h.unclosedStream == nil || h.unclosedStream.ProcessId != stream.ProcessId:
 	case stream.IsClosed:
-		h.unclosedStream = nil
-		for _, table := range t.iterateActiveTables() {
-			if other := table.byHostID[stream.HostId]; other.IsConnected() {
-				h.unclosedStream = other
-			}
-		}
-	case stream.ContactVersion > h.unclosedStream.ContactVersion:
-		h.unclosedStream = stream
+		h.unclosedStream = t.findConnectedStream(stream.HostId)
+	case stream.ContactVersion >= h.unclosedStream.ContactVersion:
+		h.unclosedStream = cmp.Or(t.findConnectedStream(stream.HostId), stream)
 	}
+}
+
+func (t *Tracker) findConnectedStream(hostID uint64) *Stream {
+	for _, table := range t.iterateActiveTables() {
+		if stream := table.byHostID[hostID]; stream.IsConnected() {
+			return stream
+		}
+	}
+	return nil
 }

@@ -7,11 +7,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"norvale.example/fabric/internal/controller/enforcement"
-	"norvale.example/fabric/internal/testutil"
 	"norvale.example/fabric/internal/wire/protocol"
 )
-
-const shortCertificateLifetime = 5 * time.Second
 
 func hasDeltaOrDisconnect(message *protocol.ReplicaMessage) bool {
 	return message.Delta != nil || message.Disconnect != nil
@@ -33,13 +30,12 @@ func TestExpiredCertificateIsReportedAndDisplacesNoStream(t *testing.T) {
 
 func TestStandbyAndStreamEndWithTheirCertificate(t *testing.T) {
 	f := newFixture(t)
-	standby, attached := f.newSwitch(1), f.newSwitch(2)
-	standby.ReplaceCertificate(f.authority, shortCertificateLifetime)
-	standby.OpenStandby(f.address)
-	attached.ReplaceCertificate(f.authority, shortCertificateLifetime)
-	attached.Connect(f.address)
-	expiryTime := time.Now().Add(shortCertificateLifetime)
-	testutil.WaitUntil(t, "the certificates have expired", func() bool { return time.Now().After(expiryTime) })
+	standby, attached := f.openStandby(1), f.startSwitch(2)
+	f.reconciler.mutex.Lock()
+	for _, s := range []*session{f.reconciler.standbys[1], f.reconciler.attached[2]} {
+		s.expiryTime.Store(new(time.Now().Add(-time.Second)))
+	}
+	f.reconciler.mutex.Unlock()
 
 	standby.SendHello()
 	for message, err := standby.Receive(); err == nil; message, err = standby.Receive() {

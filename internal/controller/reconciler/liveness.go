@@ -35,9 +35,7 @@ func (r *Reconciler) runMaintenance(ctx context.Context) {
 		case <-scanTicks:
 			heartbeatSessions, probeSessions := r.scanSessions()
 			broadcastMessage(heartbeatSessions, new(protocol.ReplicaMessage))
-			// A switch of feature level 1 answers this kind with an error, which proves as much.
-			probe := &protocol.DiagnosticRequest{Kind: protocol.DiagnosticKind_DIAGNOSTIC_KIND_PROCESS}
-			broadcastMessage(probeSessions, &protocol.ReplicaMessage{DiagnosticRequest: probe})
+			broadcastMessage(probeSessions, newProbe())
 		case <-stallTicks:
 			r.reportStalledStreams()
 		case now := <-decayTicks:
@@ -49,6 +47,11 @@ func (r *Reconciler) runMaintenance(ctx context.Context) {
 			r.rebalance()
 		}
 	}
+}
+
+// newProbe returns a request that every running switch answers, at feature level 1 with an error.
+func newProbe() *protocol.ReplicaMessage {
+	return &protocol.ReplicaMessage{DiagnosticRequest: &protocol.DiagnosticRequest{Kind: protocol.DiagnosticKind_DIAGNOSTIC_KIND_PROCESS}}
 }
 
 // scanSessions applies the timeouts of all sessions, and returns those that need a heartbeat or a probe.

@@ -91,9 +91,20 @@ func (s *session) reportCopy() error {
 	if !isCopy {
 		return nil
 	}
+	if err := s.checkProcessRuns(); err != nil { // The Hello may have been delayed since before a reinstallation.
+		return err
+	}
 	verdict := s.newVerdict(intent.ReasonDuplicate, 0)
 	verdict.Version = unclosed.ContactVersion
 	return config.Source.CommitVerdicts(s.ctx, verdict)
+}
+
+// checkProcessRuns probes a session that is not yet admitted.
+func (s *session) checkProcessRuns() error {
+	defer time.AfterFunc(responseTimeout, func() { s.cancel(context.DeadlineExceeded) }).Stop()
+	s.send(newProbe())
+	_, err := s.receiveMessage()
+	return err
 }
 
 // recordStreamEnd forgets the process of an attached session if it ended the stream, or was told to. A TCP

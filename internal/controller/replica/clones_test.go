@@ -74,3 +74,25 @@ func TestCrashReinstallationAndMoveAreNoClones(t *testing.T) {
 	acknowledgeDeltas(t, c.startInstallation(3, 4, 0))
 	c.waitForPending(c.commit(newAllowRule("red", "allow")))
 }
+
+func TestDelayedHelloFromBeforeAReinstallationIsNoClone(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, nil)
+	c.commit(listTopology()...)
+	acknowledgeDeltas(t, c.startInstallation(2, 2, 0))
+	exited := c.newSwitch("h2")
+	exited.Connect(c.members[0].SwitchAddress, func(hello *protocol.Hello) { hello.InstallationId, hello.ProcessId = 1, 1 })
+	exited.CloseWrite()
+	exited.ReceiveDisconnect()
+	require.Empty(t, c.replicas[0].machines.published.Load().verdicts)
+}
+
+func TestBlockLevelCloneOfACutOffHost(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, nil)
+	c.commit(listTopology()...)
+	original := c.startInstallation(1, 1, 0)
+	version := c.commit(newAllowRule("red", "allow"))
+	c.startInstallation(1, 2, 0).ApplyUntil(c.commit(newAllowRule("red", "later")))
+	testutil.ExpectKnownBug(t, "clone-acknowledges-for-cut-off-host", c.replicas[0].tracker.GetAppliedVersion(original.Table.HostID()) < version)
+}

@@ -83,7 +83,7 @@ func TestQueryReachesASwitchThatHasAHalfOpenStream(t *testing.T) {
 	answerQueries(t, c.connectLostSwitch(lost, "h0", 1))
 	hostID, replica := lost.FindHost("h0").ID, c.replicas[0]
 	for range 20 {
-		testutil.WaitUntil(t, "the second stream is known", func() bool { return replica.tracker.ListStreams(hostID)[c.members[1].Name] != nil })
+		testutil.WaitUntil(t, "the second stream is known", func() bool { return replica.tracker.ListStreams(hostID)[c.members[1].Name].IsConnected() })
 		_, err := replica.querySwitch(t.Context(), hostID, &protocol.DiagnosticRequest{Kind: protocol.DiagnosticKind_DIAGNOSTIC_KIND_PROCESS})
 		require.NoError(t, err)
 	}
