@@ -3,6 +3,7 @@
 A local user could bind the tunnel port during a restart.
 
 - **Status:** partly fixed
+- **Remains:** While the switch's unit is stopped, a local user can bind port 6081; a tunnel port below 1024 prevents that.
 - **Found by:** an independent check of the documented exceptions.
 - **Symptom:** The user read tenants' packets, and the switch exited with "address already in use".
 - **Cause:** Only TAP descriptors went to systemd's descriptor store.

@@ -120,3 +120,14 @@ func TestDeviceOfFormerHostIDIsDeletedAfterItsGuest(t *testing.T) {
 	g.detachFromHost()
 	f.waitForDeviceRemoval(g, 0)
 }
+
+func TestDeviceRenamedWhileSwitchIsStoppedIsRestored(t *testing.T) {
+	f := startFixture(t)
+	g, _ := f.startGuestPair()
+	require.NoError(t, f.Switches[0].Kill())
+	f.runOnHost(0, "ip link set fp%x down; ip link set fp%[1]x name renamed", g.ID)
+	require.NoError(t, f.StartSwitch(0))
+	f.waitForReadiness(0, "ok")
+	require.NotContains(t, f.runOnHost(0, "ip link show"), "renamed")
+	g.requirePing("10.0.0.1")
+}

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"norvale.example/fabric/client"
+	"norvale.example/fabric/internal/testutil"
 	"norvale.example/fabric/internal/vswitch/datapath/packet"
 )
 
@@ -24,13 +25,7 @@ func TestTunnelPortStaysBoundDuringRestart(t *testing.T) {
 	manager.startSwitch()
 	for _, workerCount := range []string{"3", "2", "1"} {
 		manager.killSwitch()
-		err := f.Hosts[0].Call(func() error {
-			socket, err := net.ListenUDP("udp4", &net.UDPAddr{Port: packet.GenevePort})
-			if err != nil {
-				return err
-			}
-			return socket.Close()
-		})
+		err := f.Hosts[0].Call(bindTunnelPort)
 		manager.startSwitch("--workers", workerCount)
 		require.ErrorIs(t, err, syscall.EADDRINUSE)
 		clientGuest.requirePing(serverGuest.IP)
@@ -99,4 +94,19 @@ func TestSwitchExtendsStartTimeoutBeyondStoredTableTimeout(t *testing.T) {
 			return
 		}
 	}
+}
+
+func bindTunnelPort() error {
+	socket, err := net.ListenUDP("udp4", &net.UDPAddr{Port: packet.GenevePort})
+	if err != nil {
+		return err
+	}
+	return socket.Close()
+}
+
+func TestTunnelPortStaysBoundWhileUnitIsStopped(t *testing.T) {
+	f := startFixture(t)
+	f.waitForReadiness(0, "ok")
+	require.NoError(t, f.Switches[0].Kill())
+	testutil.ExpectKnownBug(t, "local-user-binds-tunnel-port", f.Hosts[0].Call(bindTunnelPort) != nil)
 }

@@ -2,7 +2,6 @@ package datapath
 
 import (
 	"norvale.example/fabric/internal/vswitch/datapath/flowcache"
-	"norvale.example/fabric/internal/vswitch/datapath/netio"
 )
 
 // An inputFrame is a frame that has been read and not yet parsed.
@@ -37,6 +36,6 @@ type portWriter interface {
 type encapsulation interface {
 	frameReader
 	batchWriter
-	// addFrame queues f for the host at remote, as packets that fit the path.
-	addFrame(f *frame, result *flowcache.Result, remote netio.Address)
+	// addFrame queues f for the host at output.Remote, as packets that fit the path.
+	addFrame(f *frame, result *flowcache.Result, output *flowcache.Action)
 }

@@ -106,7 +106,7 @@ func (w *worker) applyActions(f *frame, result *flowcache.Result) {
 		case flowcache.OutputPort:
 			w.ports.addFrame(f, result.DestinationPortID)
 		case flowcache.OutputTunnel:
-			w.tunnel.addFrame(f, result, action.Remote)
+			w.tunnel.addFrame(f, result, action)
 		}
 	}
 }

@@ -53,6 +53,9 @@ func newTAPOpener(config *Config, storedFiles map[string]*os.File) (*tapOpener, 
 	}
 	o := &tapOpener{config: config, filter: filter, inherited: make(map[string]*netio.TAP)}
 	o.inheritDevices(storedFiles)
+	if err := netio.RestoreLinkNames(); err != nil {
+		config.Logger.Error("cannot restore the name of a TAP device", "error", err)
+	}
 	err = o.deleteForeignDevices()
 	if err == nil && config.HasPrivilegedTunnelPort() {
 		reservation := NewSourcePortReservation(config.TunnelAddress.Addr())

@@ -141,11 +141,14 @@ func (t *geneveTunnel) readFrames(frames []inputFrame) (batch []inputFrame, hasM
 	return frames, hasMore
 }
 
-func (t *geneveTunnel) addFrame(f *frame, result *flowcache.Result, remote netio.Address) {
-	w := t.worker
+func (t *geneveTunnel) addFrame(f *frame, result *flowcache.Result, output *flowcache.Action) {
+	w, remote := t.worker, output.Remote
 	path, mtu := t.getPath(f, remote), w.datapath.GetGuestMTU()
 	if path != nil {
 		mtu = min(mtu, path.GetMTU()-packet.TunnelOverhead)
+	}
+	if output.RemoteMTU != 0 {
+		mtu = min(mtu, max(int(output.RemoteMTU), minUnderlayMTU-packet.TunnelOverhead))
 	}
 	if f.header.DontFragment && f.getPacketSize() > mtu {
 		w.refuseOversized(f, mtu)

@@ -10,7 +10,13 @@ const (
 	tagPrivilegedBindings = iota + 1 // One bit for each binding that has HasPrivilegedTunnelPort.
 	tagLimits
 	tagPreviousBinding
+	// These need feature level 3.
+	tagTunnelMTUs
+	tagMoves
 )
+
+// maxEarlierBindingCount bounds Port.EarlierBindings.
+const maxEarlierBindingCount = 8
 
 // tagRemoteGroupInRemoteNetwork is the tag of a rule's extension without a value.
 const tagRemoteGroupInRemoteNetwork = 1
@@ -50,10 +56,27 @@ func (p *Port) appendExtensions(buffer []byte) []byte {
 		buffer = binary.AppendUvarint(buffer, limits.ConcurrentConnections)
 	}
 	if p.PreviousBinding.HostID != 0 {
-		buffer = appendBinding(append(buffer, tagPreviousBinding), p.PreviousBinding)
-		buffer = appendBool(buffer, p.PreviousBinding.HasPrivilegedTunnelPort)
+		buffer = appendFormerBinding(append(buffer, tagPreviousBinding), p.PreviousBinding)
+	}
+	return p.appendLevel3Extensions(buffer)
+}
+
+func (p *Port) appendLevel3Extensions(buffer []byte) []byte {
+	var mtus [maxBindingCount]uint64
+	for index, binding := range p.Bindings[:min(len(p.Bindings), maxBindingCount)] {
+		mtus[index] = uint64(binding.TunnelMTU)
+	}
+	if mtus[0] != 0 || mtus[1] != 0 {
+		buffer = binary.AppendUvarint(binary.AppendUvarint(append(buffer, tagTunnelMTUs), mtus[0]), mtus[1])
+	}
+	if p.MoveCount != 0 || len(p.EarlierBindings) > 0 {
+		buffer = appendList(binary.AppendUvarint(append(buffer, tagMoves), p.MoveCount), p.EarlierBindings, appendFormerBinding)
 	}
 	return buffer
+}
+
+func appendFormerBinding(buffer []byte, binding Binding) []byte {
+	return appendBool(appendBinding(buffer, binding), binding.HasPrivilegedTunnelPort)
 }
 
 func (d *decoder) readPrivilegedBindings(bindings []Binding) {
@@ -77,9 +100,51 @@ func (d *decoder) readPreviousBinding() Binding {
 	if !d.readTag(tagPreviousBinding) {
 		return Binding{}
 	}
+	return d.readFormerBinding()
+}
+
+func (d *decoder) readFormerBinding() Binding {
 	binding := d.readBinding()
 	binding.HasPrivilegedTunnelPort = d.readBool()
 	return binding
+}
+
+func (d *decoder) readTunnelMTUs() (mtus [maxBindingCount]uint16) {
+	if d.readTag(tagTunnelMTUs) {
+		return [...]uint16{d.readUint16(), d.readUint16()}
+	}
+	return mtus
+}
+
+func (d *decoder) readMoves() (moveCount uint64, earlier []Binding) {
+	if d.readTag(tagMoves) {
+		moveCount = d.readUvarint()
+		for range d.readBounded(maxEarlierBindingCount) {
+			earlier = append(earlier, d.readFormerBinding())
+		}
+	}
+	return moveCount, earlier
+}
+
+// skipLevel2Extensions returns a decoder of the other extensions.
+func (e *Endpoint) skipLevel2Extensions() decoder {
+	fields := decoder{input: e.extensions}
+	fields.readLimits()
+	fields.readPreviousBinding()
+	return fields
+}
+
+// GetTunnelMTUs returns the Binding.TunnelMTU of each binding.
+func (e *Endpoint) GetTunnelMTUs() [maxBindingCount]uint16 {
+	fields := e.skipLevel2Extensions()
+	return fields.readTunnelMTUs()
+}
+
+// GetMoves returns Port.MoveCount and Port.EarlierBindings.
+func (e *Endpoint) GetMoves() (moveCount uint64, earlier []Binding) {
+	fields := e.skipLevel2Extensions()
+	fields.readTunnelMTUs()
+	return fields.readMoves()
 }
 
 // GetLimits returns the port's limits.

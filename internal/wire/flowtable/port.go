@@ -28,6 +28,8 @@ type Binding struct {
 	Fenced        bool           `json:"fenced,omitzero"`
 	// HasPrivilegedTunnelPort means that the host's switch sends every tunnel packet from a privileged UDP port.
 	HasPrivilegedTunnelPort bool `json:"privileged_tunnel_port,omitzero"`
+	// TunnelMTU is the largest guest MTU that the host's tunnel carries, or 0 if unknown. Only Port.Bindings store it.
+	TunnelMTU uint16 `json:"tunnel_mtu,omitzero"`
 }
 
 // A Port entry holds a port's identity, location and group membership.
@@ -44,6 +46,10 @@ type Port struct {
 	Limits    PortLimits   `json:"limits,omitzero"`
 	// PreviousBinding is the host that the port last left, which may still hold its connection entries.
 	PreviousBinding Binding `json:"previous_binding,omitzero"`
+	// EarlierBindings are the hosts before that one, the latest first. They hold the entries if the port moved on before a pull.
+	EarlierBindings []Binding `json:"earlier_bindings,omitempty"`
+	// MoveCount is the number of times that the port has left a host. A host that missed its departure and return sees a change.
+	MoveCount uint64 `json:"move_count,omitzero"`
 }
 
 // Encode returns the port's entry.
@@ -70,7 +76,8 @@ type Endpoint struct {
 	MAC          MAC
 	Disabled     bool
 	BindingCount int
-	Bindings     [maxBindingCount]Binding
+	// Bindings have no TunnelMTU: see GetTunnelMTUs.
+	Bindings [maxBindingCount]Binding
 
 	// addresses and groups are sequences of length-prefixed items within the entry.
 	addresses, groups string
@@ -115,6 +122,8 @@ func (d *decoder) skipPort() {
 	d.readEndpoint(&endpoint)
 	d.readLimits()
 	d.readPreviousBinding()
+	d.readTunnelMTUs()
+	d.readMoves()
 	for address := range endpoint.iterateAddresses {
 		if !address.IsValid() {
 			d.fail("port address length is not 4 or 16")
@@ -134,6 +143,10 @@ func (e Entry) decodePort() Port {
 	port := Port{ID: endpoint.PortID, MAC: endpoint.MAC, Disabled: endpoint.Disabled, Limits: endpoint.GetLimits()}
 	port.PreviousBinding, _ = endpoint.GetPreviousBinding()
 	port.Bindings = append(port.Bindings, endpoint.Bindings[:endpoint.BindingCount]...)
+	for index := range port.Bindings {
+		port.Bindings[index].TunnelMTU = endpoint.GetTunnelMTUs()[index]
+	}
+	port.MoveCount, port.EarlierBindings = endpoint.GetMoves()
 	for address := range endpoint.iterateAddresses {
 		port.Addresses = append(port.Addresses, address)
 	}

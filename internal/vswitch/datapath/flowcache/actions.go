@@ -23,6 +23,8 @@ type Action struct {
 	Kind   ActionKind
 	MAC    [6]byte
 	Remote netio.Address
+	// RemoteMTU is the largest guest MTU of that host, or 0 if unknown.
+	RemoteMTU uint16
 }
 
 // GetActions returns the actions in the order of execution. It is empty if the destination has no reachable binding.
@@ -36,12 +38,12 @@ func (r *Result) IsOnlyTunneled() bool {
 // setActions adds an output for every host of destination. A tunnel packet is never tunneled again.
 func (r *Result) setActions(hostID uint64, origin *Origin, destination *flowtable.Endpoint) {
 	actions := append(r.actions[:0], Action{Kind: SetDestinationMAC, MAC: destination.MAC})
-	for _, binding := range destination.Bindings[:destination.BindingCount] {
+	for index, binding := range destination.Bindings[:destination.BindingCount] {
 		remote := netio.NewAddress(binding.TunnelAddress)
 		if binding.HostID == hostID {
 			actions = append(actions, Action{Kind: OutputPort})
 		} else if !origin.IsTunnel && remote != (netio.Address{}) {
-			actions = append(actions, Action{Kind: OutputTunnel, Remote: remote})
+			actions = append(actions, Action{Kind: OutputTunnel, Remote: remote, RemoteMTU: destination.GetTunnelMTUs()[index]})
 		}
 	}
 	if len(actions) > 1 {

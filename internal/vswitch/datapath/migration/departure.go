@@ -29,26 +29,6 @@ type handover struct {
 	recipientIP [4]byte
 }
 
-// announceDeparture runs until the entries of a port that left at departedAt are pulled. If the port has returned to
-// previousHost while that was cut off from the controller, its table is the same as before and causes no pull.
-func (r *Replicator) announceDeparture(portID uint64, previousHost netio.Address, departedAt time.Time) {
-	announcement := message{isFormat2: true, sequence: departureSequence}
-	for interval := minAnnouncementInterval; time.Since(departedAt) < pullTimeout; interval = min(2*interval, maxAnnouncementInterval) {
-		select {
-		case <-r.closed:
-			return
-		case <-time.After(interval):
-		}
-		r.mutex.Lock()
-		awaitsPull := r.departureTimes[portID].Equal(departedAt)
-		r.mutex.Unlock()
-		if !awaitsPull {
-			return
-		}
-		r.config.Send(previousHost, portID, announcement.encode())
-	}
-}
-
 // handleAnnouncement starts a pull if source is the previous host of a local port. It requires r.mutex.
 func (r *Replicator) handleAnnouncement(source Source, portID uint64) {
 	if !r.isLocal(portID) || r.isClosed {
@@ -61,6 +41,7 @@ func (r *Replicator) handleAnnouncement(source Source, portID uint64) {
 	}
 	if current := r.getSession(portID, previous); !current.isPulling && !current.isMirroring {
 		r.forgetWindows(portID)
+		delete(r.deliveries, portID)
 		current.startPull(true)
 	}
 }
@@ -85,17 +66,21 @@ func (r *Replicator) findPort(portID uint64) (port flowtable.Port) {
 }
 
 // retainEntries records a handover of entries to recipient, for pullTimeout or until the port returns.
-func (r *Replicator) retainEntries(portID uint64, recipient netio.Address, entries []conntrack.Entry) {
+// It returns false if there is no room for them.
+func (r *Replicator) retainEntries(portID uint64, recipient netio.Address, entries []conntrack.Entry) bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if earlier := r.handovers[portID]; earlier != nil && earlier.recipientIP == recipient.IP {
-		return
+		return true
 	}
 	r.removeHandover(portID)
 	entries = slices.DeleteFunc(entries, func(e conntrack.Entry) bool { return r.isLocal(e.SourcePortID) || r.isLocal(e.DestinationPortID) })
 	result, _ := r.authorizeRequester(portID, recipient)
-	if result == requesterConfirmed || len(entries) == 0 || r.retainedEntryCount+len(entries) > maxRetainedEntryCount {
-		return
+	if result == requesterConfirmed || len(entries) == 0 {
+		return true
+	}
+	if r.retainedEntryCount+len(entries) > maxRetainedEntryCount {
+		return false
 	}
 	retained := &handover{entries: slices.Clone(entries), createdAt: r.config.GetTime(), recipientIP: recipient.IP}
 	r.handovers[portID] = retained
@@ -106,6 +91,22 @@ func (r *Replicator) retainEntries(portID uint64, recipient netio.Address, entri
 		if r.handovers[portID] == retained {
 			r.removeHandover(portID)
 		}
+	})
+	return true
+}
+
+// reclaimHandover imports the retained entries of a port that has returned. It requires r.mutex.
+func (r *Replicator) reclaimHandover(portID uint64) {
+	if r.handovers[portID] == nil {
+		return
+	}
+	retained, table, now := *r.handovers[portID], r.table, r.config.GetTime()
+	r.running.Go(func() {
+		retained.yieldEntries(now, func(entry conntrack.Entry) bool {
+			source := conntrack.ImportSource{TenantID: GetInitiatorTenantID(table, &entry.Key), IsEarlierHost: true}
+			r.config.Connections.Import(&entry, source, now)
+			return true
+		})
 	})
 }
 
@@ -132,16 +133,20 @@ func (r *Replicator) scanEntries(portID uint64, peerIP [4]byte) iter.Seq[conntra
 			retained = *found
 		}
 		r.mutex.Unlock()
-		elapsed := r.config.GetTime() - retained.createdAt
-		for _, entry := range retained.entries {
-			if entry.ExpiresIn <= elapsed {
-				continue
-			}
-			entry.ExpiresIn -= elapsed
-			entry.Age += elapsed
-			if !yield(entry) {
-				return
-			}
+		retained.yieldEntries(r.config.GetTime(), yield)
+	}
+}
+
+func (h *handover) yieldEntries(now conntrack.Seconds, yield func(conntrack.Entry) bool) {
+	elapsed := now - h.createdAt
+	for _, entry := range h.entries {
+		if entry.ExpiresIn <= elapsed {
+			continue
+		}
+		entry.ExpiresIn -= elapsed
+		entry.Age += elapsed
+		if !yield(entry) {
+			return
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package migration
 
 import (
+	"bytes"
 	"encoding/binary"
 	"slices"
 
@@ -12,12 +13,15 @@ import (
 //	format 1: version(1) entryCount(1) sequence(8), and per entry: key(29) state(1) expiresIn(4)
 //	format 2: version(1) kind(1) sequence(8) tunnelPort(2), and per entry: portIDs(16) addresses(32) ports(4)
 //	          protocol(1) tcpState(1) flags(1) tcpOptions(2) synEnd(4) age(4) expiresIn(4)
-//	request:  the header of format 2, and a signature (pki.Credentials.SignMessage) or nothing
+//	request:  the header of format 2, and a signature (pki.Credentials.SignMessage) or nothing,
+//	          and optionally tableVersion(8) isFallback(1) requestMarker(4), which an earlier release ignores
 const (
-	format1HeaderSize = 10
-	format1EntrySize  = conntrack.Format1KeySize + 5
-	format2HeaderSize = 12
-	format2EntrySize  = 69
+	format1HeaderSize  = 10
+	format1EntrySize   = conntrack.Format1KeySize + 5
+	format2HeaderSize  = 12
+	format2EntrySize   = 69
+	requestTrailerSize = 9 + len(requestMarker)
+	requestMarker      = "\xfa\xb1\xc0\x03"
 	// maxEntryCount makes a message fit the smallest supported underlay MTU.
 	maxEntryCount  = 16
 	maxRequestSize = format2HeaderSize + maxEntryCount*format2EntrySize
@@ -61,6 +65,10 @@ type message struct {
 	// Only a request has a signature, and it has no updates.
 	signature []byte
 	updates   []update
+	// tableVersion is that of a request's sender, or 0 if unknown.
+	tableVersion uint64
+	// isFallback means that a request is only for entries that no host has pulled yet.
+	isFallback bool
 }
 
 // isOffer reports whether the message has entries in format 1 only because its sender does not know the receiver's format.
@@ -81,7 +89,24 @@ func (m *message) encode() []byte {
 	for _, current := range m.updates {
 		buffer = current.appendFormat2(buffer)
 	}
-	return append(buffer, m.signature...)
+	buffer = append(buffer, m.signature...)
+	if m.tableVersion == 0 {
+		return buffer
+	}
+	var flags uint8
+	if m.isFallback {
+		flags = 1
+	}
+	return append(append(byteOrder.AppendUint64(buffer, m.tableVersion), flags), requestMarker...)
+}
+
+// parseRequestBody parses what follows the header of a request.
+func (m *message) parseRequestBody(body []byte) {
+	start := len(body) - requestTrailerSize
+	if start >= 0 && bytes.HasSuffix(body, []byte(requestMarker)) && byteOrder.Uint64(body[start:]) != 0 {
+		m.tableVersion, m.isFallback, body = byteOrder.Uint64(body[start:]), body[start+8]&1 == 1, body[:start]
+	}
+	m.signature = slices.Clone(body)
 }
 
 func (u *update) appendFormat2(buffer []byte) []byte {
@@ -114,7 +139,8 @@ func parseMessage(data []byte) (parsed message, ok bool) {
 		parsed.updates, ok = parseUpdates(data[format1HeaderSize:], format1EntrySize, parseFormat1Update)
 	case data[0] == 2 && messageKind(data[1]) == kindRequest && len(data) >= format2HeaderSize && len(data) <= maxRequestSize:
 		parsed.isFormat2, parsed.kind, parsed.tunnelPort = true, kindRequest, byteOrder.Uint16(data[10:])
-		parsed.signature, ok = slices.Clone(data[format2HeaderSize:]), true
+		parsed.parseRequestBody(data[format2HeaderSize:])
+		ok = true
 	case data[0] == 2 && len(data)%format2EntrySize == format2HeaderSize && messageKind(data[1]) < kindRequest:
 		parsed.isFormat2, parsed.kind, parsed.tunnelPort = true, messageKind(data[1]), byteOrder.Uint16(data[10:])
 		parsed.updates, ok = parseUpdates(data[format2HeaderSize:], format2EntrySize, parseFormat2Update)

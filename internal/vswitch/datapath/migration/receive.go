@@ -66,7 +66,9 @@ func (r *Replicator) updateSession(source Source, portID uint64, received *messa
 		return reaction{}, ErrUnexpected
 	case received.kind == kindRequest:
 		requester := netio.Address{IP: source.IP, Port: received.tunnelPort}
-		return reaction{}, r.handleRequest(request{portID, requester, source.IsPortPrivileged, received.signature}, false)
+		return reaction{}, r.handleRequest(request{
+			portID, requester, source.IsPortPrivileged, received.signature, received.tableVersion, received.isFallback,
+		}, false)
 	case received.isFormat2 && received.kind == kindAcknowledgment && received.sequence == departureSequence:
 		r.handleAnnouncement(source, portID)
 		return reaction{}, nil
@@ -91,6 +93,10 @@ func (r *Replicator) updateSession(source Source, portID uint64, received *messa
 		return reaction{session: current}, nil
 	default:
 		current.hasPullProgress = true
+		if !current.hasReceivedAll {
+			current.recordProgress()
+		}
+		current.hasReceivedAll = current.hasReceivedAll || received.kind == kindLastEntries || !received.isFormat2
 		return reaction{current, r.table, current.isPeerEarlier}, nil
 	}
 }
@@ -103,6 +109,7 @@ func (r *Replicator) finishPull(finished *session) {
 		return
 	}
 	finished.isPulling = false
+	delete(r.deliveries, finished.portID)
 	if r.isLocal(finished.portID) {
 		finished.scheduleEnd(gracePeriod)
 	}

@@ -2,11 +2,11 @@
 //
 // During a live migration the two hosts mirror the entries: each sends all of them, and then every new entry and
 // state change. A host that gets a port also pulls the entries from the port's previous host, which then removes
-// them. Messages travel as Geneve control packets and are retransmitted until acknowledged, so either host may
+// them, and from any earlier host from which nobody has pulled them. Messages travel as Geneve control packets and are retransmitted until acknowledged, so either host may
 // apply a change first.
 //
-// A host imports only entries of a port that it has or has just had, and only from that port's other or previous
-// host, unless that host is fenced. An entry is never a verdict, so it cannot admit traffic that the receiver's
+// A host imports only entries of a port that it has or has just had, and only from that port's other or former
+// hosts, unless they are fenced. An entry is never a verdict, so it cannot admit traffic that the receiver's
 // table denies in both directions.
 //
 // A host sends entries only to an unfenced host to which its table binds the port. If the port has left and the table does not
@@ -59,11 +59,15 @@ type Replicator struct {
 	mutex    sync.Mutex
 	table    *flowtable.Table
 	sessions map[uint64][]*session
-	// previousHosts has every local port, with the tunnel address of its previous host, if any.
-	previousHosts map[uint64]netip.AddrPort
-	// departureTimes has the ports that left, and whose entries no host has taken yet.
-	departureTimes map[uint64]time.Time
-	prunedAt       time.Time
+	// arrivals has every local port.
+	arrivals map[uint64]arrival
+	// departures has the ports that left within pullTimeout. watchDepartures runs if isWatching.
+	departures map[uint64]*departure
+	isWatching bool
+	// deliveries has the local and departed ports whose entries another host has pulled.
+	deliveries map[uint64]delivery
+	// storedPairs has the ends of the connection file's entries, until the first table.
+	storedPairs map[conntrack.Key]bool
 	// retainedEntryCount is the number of entries in handovers.
 	handovers          map[uint64]*handover
 	retainedEntryCount int
@@ -72,11 +76,18 @@ type Replicator struct {
 	isClosed           bool
 }
 
+// An arrival identifies one stay of a port on this host.
+type arrival struct {
+	networkID, moveCount uint64
+	previousHost         netip.AddrPort
+}
+
 // NewReplicator returns a Replicator with no sessions.
 func NewReplicator(config Config) *Replicator {
 	return &Replicator{
 		config: config, sessions: make(map[uint64][]*session), handovers: make(map[uint64]*handover), closed: make(chan struct{}),
-		previousHosts: make(map[uint64]netip.AddrPort), departureTimes: make(map[uint64]time.Time),
+		arrivals: make(map[uint64]arrival), departures: make(map[uint64]*departure), deliveries: make(map[uint64]delivery),
+		storedPairs: listPairs(config.Connections.Scan(0, config.GetTime())),
 	}
 }
 
@@ -98,14 +109,16 @@ func (r *Replicator) Close() {
 func (r *Replicator) UpdatePorts(table *flowtable.Table, changedPortIDs []uint64) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	previousTable := r.table
 	r.table = table
 	for _, portID := range changedPortIDs {
 		if endpoint, isLocal := table.GetLocalEndpoint(portID); isLocal {
 			r.updateLocalPort(&endpoint)
 		} else {
-			r.recordDeparture(portID)
+			r.recordDeparture(portID, previousTable.Version())
 		}
 	}
+	r.restoreDepartures()
 }
 
 func (r *Replicator) updateLocalPort(endpoint *flowtable.Endpoint) {
@@ -116,23 +129,30 @@ func (r *Replicator) updateLocalPort(endpoint *flowtable.Endpoint) {
 	if isTarget {
 		other = endpoint.Bindings[0]
 	}
-	knownPrevious, wasLocal := r.previousHosts[portID]
-	r.previousHosts[portID] = previous.TunnelAddress
-	delete(r.departureTimes, portID)
+	moveCount, earlier := endpoint.GetMoves()
+	known, wasLocal := r.arrivals[portID]
+	r.arrivals[portID] = arrival{endpoint.NetworkID, moveCount, previous.TunnelAddress}
+	delete(r.departures, portID)
+	if !hasPrevious {
+		r.reclaimHandover(portID) // Its recipient never had the port, or is decommissioned.
+	}
 	r.removeHandover(portID)
 	// Every port of the first table counts: it may have left and returned while the switch was stopped.
-	hasArrived := !wasLocal || knownPrevious != previous.TunnelAddress
+	hasArrived := !wasLocal || known != r.arrivals[portID]
+	if hasArrived || isUsable(other) {
+		delete(r.deliveries, portID)
+	}
 
 	var mirrored *session
 	for _, current := range slices.Clone(r.sessions[portID]) {
 		if current.isMirroring {
 			mirrored = current
 		}
-		current.updatePeer(other, previous)
+		current.updatePeer(other, current.selectFormerBinding(previous, earlier))
 	}
-	// The guest may have sent through the other host before a migration was aborted.
-	isAborted := mirrored != nil && !mirrored.isMirroring && !mirrored.isPeerEarlier
-	if isAborted || hasArrived && mirrored == nil && (hasPrevious || isTarget) {
+	// During a migration, the guest may have sent through the other host.
+	hasMigrationEnded := mirrored != nil && !mirrored.isMirroring
+	if hasMigrationEnded || hasArrived && mirrored == nil && (hasPrevious || isTarget || len(earlier) > 0) {
 		r.forgetWindows(portID)
 	}
 	if isUsable(other) {
@@ -142,6 +162,22 @@ func (r *Replicator) updateLocalPort(endpoint *flowtable.Endpoint) {
 		pulling := r.getSession(portID, previous)
 		pulling.startPull(pulling != mirrored || pulling.isPeerEarlier) // The target of an aborted migration is not earlier.
 	}
+	if hasArrived && !isTarget {
+		r.pullFromEarlierHosts(portID, earlier)
+	}
+}
+
+// pullFromEarlierHosts asks for the entries that stayed behind because the port moved on before a pull.
+func (r *Replicator) pullFromEarlierHosts(portID uint64, earlier []flowtable.Binding) {
+	for _, binding := range earlier {
+		if !isUsable(binding) {
+			continue
+		}
+		if pulling := r.getSession(portID, binding); !pulling.isMirroring {
+			pulling.startPull(true)
+			pulling.isFallback = true
+		}
+	}
 }
 
 func (r *Replicator) forgetWindows(portID uint64) {
@@ -150,22 +186,6 @@ func (r *Replicator) forgetWindows(portID uint64) {
 
 func isUsable(binding flowtable.Binding) bool {
 	return binding.TunnelAddress.IsValid() && !binding.Fenced
-}
-
-func (r *Replicator) recordDeparture(portID uint64) {
-	now := time.Now()
-	if now.Sub(r.prunedAt) > pullTimeout {
-		maps.DeleteFunc(r.departureTimes, func(_ uint64, departedAt time.Time) bool { return now.Sub(departedAt) > pullTimeout })
-		r.prunedAt = now
-	}
-	if previousHost := r.previousHosts[portID]; previousHost.IsValid() {
-		r.running.Go(func() { r.announceDeparture(portID, netio.NewAddress(previousHost), now) })
-	}
-	delete(r.previousHosts, portID)
-	r.departureTimes[portID] = now
-	for _, current := range r.sessions[portID] {
-		current.handleDeparture()
-	}
 }
 
 // Replicate queues a new or changed entry for the other hosts of both of its ports. guestPortID is
@@ -207,26 +227,8 @@ func (r *Replicator) getSession(portID uint64, binding flowtable.Binding) *sessi
 }
 
 func (r *Replicator) isLocal(portID uint64) bool {
-	_, found := r.previousHosts[portID]
+	_, found := r.arrivals[portID]
 	return found
-}
-
-// releaseEntries removes the entries of a port that left, which would be stale if it returned.
-// It keeps those that the port at their other end needs.
-func (r *Replicator) releaseEntries(portID uint64) {
-	r.mutex.Lock()
-	delete(r.departureTimes, portID)
-	r.mutex.Unlock()
-	r.config.Connections.RemoveEntries(portID, func(key *conntrack.Key) bool {
-		r.mutex.Lock()
-		defer r.mutex.Unlock()
-		return !r.needsEntries(key.SourcePortID) && !r.needsEntries(key.DestinationPortID)
-	})
-}
-
-func (r *Replicator) needsEntries(portID uint64) bool {
-	_, awaitsPull := r.departureTimes[portID]
-	return awaitsPull || r.isLocal(portID)
 }
 
 // GetInitiatorTenantID returns the tenant that table gives for the source of key, or conntrack.UnknownTenantID.

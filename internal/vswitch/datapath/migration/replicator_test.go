@@ -27,7 +27,10 @@ type testHost struct {
 	connections *conntrack.Table
 	table       *flowtable.Table
 	isCutOff    atomic.Bool // From the controller.
+	authority   *pki.Authority
 	credentials *pki.Credentials
+	// delay is that of each message to the host.
+	delay time.Duration
 	// The host loses one in lossInterval of the messages to it, unless that is 0.
 	lossInterval, receivedCount, unexpectedCount atomic.Int64
 }
@@ -43,7 +46,7 @@ func runWithHosts(t *testing.T, test func(t *testing.T, first, second, third *te
 			host.connections = conntrack.Open(conntrack.Config{Capacity: 10_000, PortLimit: 10_000})
 			network := datapathtest.NewNetwork(1, "10.0.0.0/24")
 			host.table = datapathtest.PutEntries(flowtable.NewTable(host.binding.HostID), 1, network.Encode())
-			host.credentials = issueCredentials(t, authority)
+			host.authority, host.credentials = authority, issueCredentials(t, authority)
 			host.Replicator = NewReplicator(Config{
 				Connections: host.connections, ClusterID: clusterID, TunnelAddress: netio.NewAddress(address), HasPrivilegedTunnelPort: true,
 				Membership: &Membership{
@@ -72,6 +75,7 @@ func runWithHosts(t *testing.T, test func(t *testing.T, first, second, third *te
 func (h *testHost) getSource() Source { return Source{h.binding.TunnelAddress.Addr().As4(), true} }
 
 func (h *testHost) receiveMessage(sender *testHost, portID uint64, data []byte) {
+	time.Sleep(h.delay)
 	count, interval := h.receivedCount.Add(1), h.lossInterval.Load()
 	if (interval == 0 || count%interval != 0) && errors.Is(h.HandleMessage(sender.getSource(), portID, data), ErrUnexpected) {
 		h.unexpectedCount.Add(1)
@@ -80,6 +84,10 @@ func (h *testHost) receiveMessage(sender *testHost, portID uint64, data []byte) 
 
 // bindPort applies a table in which the port is bound to hosts. previous may be nil.
 func (h *testHost) bindPort(portID uint64, previous *testHost, hosts ...*testHost) {
+	h.applyPort(newPort(portID, previous, hosts...))
+}
+
+func newPort(portID uint64, previous *testHost, hosts ...*testHost) flowtable.Port {
 	port := datapathtest.NewPort(portID, netip.AddrFrom4([4]byte{10, 0, 0, byte(portID)}).String())
 	for _, host := range hosts {
 		port.Bindings = append(port.Bindings, host.binding)
@@ -87,7 +95,14 @@ func (h *testHost) bindPort(portID uint64, previous *testHost, hosts ...*testHos
 	if previous != nil {
 		port.PreviousBinding = previous.binding
 	}
-	next := datapathtest.PutEntries(h.table, 1, port.Encode())
+	return port
+}
+
+func (h *testHost) applyPort(port flowtable.Port) {
+	h.applyTable(datapathtest.PutEntries(h.table, 1, port.Encode()))
+}
+
+func (h *testHost) applyTable(next *flowtable.Table) {
 	h.UpdatePorts(next, next.ListChangedLocalPorts(h.table))
 	h.table = next
 	synctest.Wait()
@@ -216,9 +231,11 @@ func TestEntriesFollowMoveWhicheverHostAppliesItFirst(t *testing.T) {
 
 func TestBothEndsLeaveOneHost(t *testing.T) {
 	runWithHosts(t, func(t *testing.T, first, second, third *testHost) {
-		first.bindPort(serverPortID, nil, first)
-		first.bindPort(serverPortID, nil)
-		first.bindPort(clientPortID, nil)
+		for _, host := range []*testHost{first, second, third} {
+			host.bindPort(serverPortID, nil, first)
+			host.bindPort(serverPortID, nil)
+			host.bindPort(clientPortID, nil)
+		}
 		second.bindPort(clientPortID, first, second)
 		third.bindPort(serverPortID, first, third)
 		require.Equal(t, []int{0, entryCount, entryCount},

@@ -32,6 +32,8 @@ type request struct {
 	requester        netio.Address
 	isPortPrivileged bool
 	signature        []byte
+	tableVersion     uint64
+	isFallback       bool
 }
 
 // An authorization is what the table says about a requester.
@@ -90,16 +92,28 @@ func (r *Replicator) handleRequest(received request, isVerified bool) error {
 	result, binding := r.authorizeRequester(received.portID, received.requester)
 	needsPrivilegedPort := binding.HasPrivilegedTunnelPort || result == requesterUnknown && r.config.HasPrivilegedTunnelPort
 	switch {
+	case r.table == nil: // It is not yet known which ports have left.
 	case result == requesterRefused || r.isClosed:
 		return ErrUnexpected
 	case needsPrivilegedPort && !received.isPortPrivileged:
 		return ErrUnprivileged
 	case result == requesterConfirmed || isVerified:
 		return r.answerRequest(received)
-	case r.config.Membership != nil && len(received.signature) > 0:
+	case r.config.Membership != nil && len(received.signature) > 0 && !r.isOutdated(received):
 		r.queueVerification(received)
 	}
 	return nil // The table may confirm the requester when it repeats the request.
+}
+
+// isOutdated reports whether this host had the port in a later table than the one that binds it to the requester. It requires r.mutex.
+func (r *Replicator) isOutdated(received request) bool {
+	var lastVersion uint64
+	if departed := r.departures[received.portID]; departed != nil {
+		lastVersion = departed.lastVersion
+	} else if r.isLocal(received.portID) {
+		lastVersion = r.table.Version()
+	}
+	return received.tableVersion != 0 && received.tableVersion < lastVersion
 }
 
 // queueVerification ignores a repetition, so that a host that is short of CPU time does not get more work. It requires r.mutex.
@@ -140,6 +154,7 @@ func (r *Replicator) verifyRequests() {
 }
 
 func (r *Replicator) answerRequest(received request) error {
+	delivered, isDelivered := r.deliveries[received.portID]
 	current := r.findSession(received.portID, received.requester.IP)
 	if current == nil {
 		if len(r.sessions) >= maxSessionPortCount || len(r.sessions[received.portID]) >= maxPortSessionCount {
@@ -147,6 +162,13 @@ func (r *Replicator) answerRequest(received request) error {
 		}
 		current = startSession(r, received.portID, received.requester)
 		current.isPeerPrivileged = received.isPortPrivileged
+		if delivered.recipient == received.requester {
+			current.deliveredAt = delivered.startedAt
+		}
+	}
+	// The repetition of a request that is being answered changes nothing.
+	if !received.isFallback || !current.isRequested {
+		current.withholdsEntries = received.isFallback && (isDelivered || !r.needsEntries(received.portID))
 	}
 	current.isRequested = true
 	if !current.isPulling {

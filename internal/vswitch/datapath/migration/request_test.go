@@ -37,17 +37,22 @@ func TestRequestWithoutValidSignatureGetsNoAnswer(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			runWithHosts(t, func(t *testing.T, host, requester, third *testHost) {
-				prepareHost(host)
 				address := host.config.TunnelAddress
+				expired := requester.buildRequest(clientPortID, address)
+				time.Sleep(2 * pki.DefaultLifetime)
+				for _, renewed := range []*testHost{host, requester, third} {
+					renewed.credentials = issueCredentials(t, host.authority)
+				}
+				prepareHost(host)
 				unsigned := requester.buildRequest(clientPortID, address)
 				unsigned.signature = nil
 				requests := map[string]message{
-					"unsigned":          unsigned,
-					"another requester": third.buildRequest(clientPortID, address),
-					"another receiver":  requester.buildRequest(clientPortID, third.config.TunnelAddress),
-					"another port":      requester.buildRequest(serverPortID, address),
+					"unsigned":            unsigned,
+					"another requester":   third.buildRequest(clientPortID, address),
+					"another receiver":    requester.buildRequest(clientPortID, third.config.TunnelAddress),
+					"another port":        requester.buildRequest(serverPortID, address),
+					"expired certificate": expired,
 				}
-				expired := requester.buildRequest(clientPortID, address)
 				requester.credentials = issueCredentials(t, newAuthority(t))
 				requests["another authority"] = requester.buildRequest(clientPortID, address)
 				requireNoAnswer := func(name string, sent message) {
@@ -60,8 +65,6 @@ func TestRequestWithoutValidSignatureGetsNoAnswer(t *testing.T) {
 				for name, sent := range requests {
 					requireNoAnswer(name, sent)
 				}
-				time.Sleep(2 * pki.DefaultLifetime)
-				requireNoAnswer("expired certificate", expired)
 			})
 		})
 	}

@@ -3,8 +3,6 @@ package migration
 import (
 	"slices"
 	"time"
-
-	"norvale.example/fabric/internal/vswitch/datapath/conntrack"
 )
 
 const (
@@ -24,7 +22,7 @@ func (s *session) run() {
 	for {
 		select {
 		case <-s.done:
-			if s.evaluateLocked(func() bool { return s.hasLostMirroredPort && (s.isPeerEarlier || s.peerHasEntries) }) {
+			if s.evaluateLocked(s.hasHandedOverMirroredPort) {
 				s.replicator.releaseEntries(s.portID)
 			}
 			return
@@ -59,6 +57,7 @@ func (s *session) requestEntries() {
 	for timeout := minRetransmissionTimeout; ; timeout = min(2*timeout, maxRetransmissionTimeout) {
 		s.replicator.mutex.Lock()
 		isPulling, hasProgress := s.isPulling, s.hasPullProgress
+		tableVersion, isFallback := s.replicator.table.Version(), s.isFallback
 		s.hasPullProgress = false
 		s.replicator.mutex.Unlock()
 		if !isPulling {
@@ -69,6 +68,7 @@ func (s *session) requestEntries() {
 			if len(sent.signature) == 0 || timeout == maxRetransmissionTimeout {
 				sent = s.replicator.buildRequest(s.portID, s.peer)
 			}
+			sent.tableVersion, sent.isFallback = tableVersion, isFallback
 			s.sendMessage(sent)
 		}
 		select {
@@ -82,12 +82,18 @@ func (s *session) requestEntries() {
 // transferAll sends every entry of the port. If the peer pulled them and the port has left, it then removes them.
 func (s *session) transferAll() {
 	r := s.replicator
-	isHandover := s.evaluateLocked(func() bool { return s.isRequested && !r.isLocal(s.portID) })
+	r.mutex.Lock()
+	isPulled, isHandover := s.isRequested && !s.isMirroring, s.isRequested && !r.isLocal(s.portID)
+	isWithheld, deliveredAt, startedAt := isPulled && s.withholdsEntries, s.deliveredAt, r.config.GetTime()
+	r.mutex.Unlock()
+	if isWithheld {
+		s.transferChunk(kindLastEntries, nil)
+		return
+	}
 	var chunk []update
-	var released []conntrack.Entry
 	for entry := range r.scanEntries(s.portID, s.peer.IP) {
-		if isHandover && len(released) < maxRetainedEntryCount {
-			released = append(released, entry)
+		if deliveredAt != 0 && entry.Age > startedAt-deliveredAt+1 {
+			continue
 		}
 		if len(chunk) == maxEntryCount {
 			if !s.transferChunk(kindEntries, chunk) {
@@ -103,10 +109,12 @@ func (s *session) transferAll() {
 	}
 	r.mutex.Lock()
 	s.peerHasEntries = true
+	if isPulled && s.isRequested && (r.isLocal(s.portID) || r.departures[s.portID] != nil) {
+		r.deliveries[s.portID] = delivery{s.peer, startedAt}
+	}
 	r.mutex.Unlock()
 	if isHandover {
-		r.retainEntries(s.portID, s.peer, released)
-		r.releaseEntries(s.portID)
+		r.finishHandover(s.portID, s.peer)
 	}
 }
 
@@ -141,6 +149,9 @@ func (s *session) transferChunk(kind messageKind, chunk []update) bool {
 		}
 		s.sendMessage(sent)
 		if s.waitForAcknowledgment(sent.sequence, timeout) {
+			s.replicator.mutex.Lock()
+			s.recordProgress()
+			s.replicator.mutex.Unlock()
 			return true
 		}
 	}

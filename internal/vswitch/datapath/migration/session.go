@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"norvale.example/fabric/internal/vswitch/datapath/conntrack"
 	"norvale.example/fabric/internal/vswitch/datapath/netio"
 	"norvale.example/fabric/internal/wire/flowtable"
 )
@@ -29,6 +30,7 @@ type session struct {
 
 	// The remaining fields are guarded by Replicator.mutex.
 	endTimer *time.Timer
+	endDelay time.Duration
 	updates  []update
 	// isMirroring means that the port is bound to both hosts.
 	isMirroring bool
@@ -43,8 +45,16 @@ type session struct {
 	isPeerPrivileged, peerHasFormat2 bool
 	// peerHasEntries means that a transfer of all entries was completed.
 	peerHasEntries bool
-	// hasLostMirroredPort means that a migration ended with the port on the peer only.
+	// hasLostMirroredPort means that a migration ended without the port on this host.
 	hasLostMirroredPort bool
+	// hasReceivedAll means that the peer has completed a transfer of all entries since the last pull began.
+	hasReceivedAll bool
+	// isFallback means that this host's pull is only for entries that no host has pulled yet.
+	isFallback bool
+	// withholdsEntries means that the peer's pull is such a one, and that there are none.
+	withholdsEntries bool
+	// deliveredAt, unless it is 0, is when an earlier session gave the peer all entries. Only later ones are sent.
+	deliveredAt conntrack.Seconds
 }
 
 // A signal is raised at most once until it is received.
@@ -101,7 +111,24 @@ func (s *session) scheduleEnd(delay time.Duration) {
 			s.end()
 		}
 	})
-	s.endTimer = timer
+	s.endTimer, s.endDelay = timer, delay
+}
+
+// recordProgress restarts the end timer, so that a long transfer finishes. A relay gets no more time, because its peer may be fenced.
+func (s *session) recordProgress() {
+	if s.endTimer != nil && s.endDelay != relayPeriod {
+		s.endTimer.Reset(s.endDelay)
+	}
+}
+
+// selectFormerBinding returns the peer's binding if that is among earlier, and otherwise previous.
+func (s *session) selectFormerBinding(previous flowtable.Binding, earlier []flowtable.Binding) flowtable.Binding {
+	for _, binding := range earlier {
+		if s.peer == netio.NewAddress(binding.TunnelAddress) {
+			return binding
+		}
+	}
+	return previous
 }
 
 // updatePeer applies the other and the previous binding of a local port. Either may be zero.
@@ -127,6 +154,7 @@ func (s *session) startMirroring(isTarget bool) {
 	s.importsEntries, s.isPeerEarlier, s.hasLostMirroredPort = true, isTarget, false
 	if !s.isMirroring {
 		s.isMirroring, s.isRequested = true, false
+		s.withholdsEntries, s.deliveredAt = false, 0
 		s.cancelEndTimer()
 		s.mirroringStarted.raise()
 	}
@@ -145,6 +173,7 @@ func (s *session) startPull(isPeerEarlier bool) {
 	}
 	s.importsEntries, s.isPulling, s.hasPulled = true, true, true
 	s.hasPullProgress, s.isRequested, s.hasLostMirroredPort = false, false, false
+	s.hasReceivedAll, s.isFallback, s.withholdsEntries, s.deliveredAt = false, false, false, 0
 	s.scheduleEnd(pullTimeout)
 	s.replicator.running.Go(s.requestEntries)
 }
@@ -157,9 +186,19 @@ func (s *session) handleDeparture() {
 	if s.isPulling && !s.isRequested {
 		s.scheduleEnd(relayPeriod)
 	}
-	if s.isRequested {
-		s.transferNeeded.raise() // The peer pulled before this host stopped changing the entries.
+	if s.isRequested || s.hasLostMirroredPort {
+		s.peerHasEntries = false
+		s.transferNeeded.raise() // The peer got its copy before this host stopped changing the entries.
 	}
+}
+
+// hasHandedOverMirroredPort reports whether a migration ended with the port and all its entries on the peer.
+func (s *session) hasHandedOverMirroredPort() bool {
+	if !s.hasLostMirroredPort || !s.peerHasEntries {
+		return false
+	}
+	result, _ := s.replicator.authorizeRequester(s.portID, s.peer)
+	return result == requesterConfirmed
 }
 
 func (s *session) queueUpdate(queued update) {

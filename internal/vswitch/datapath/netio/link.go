@@ -15,6 +15,8 @@ import (
 const (
 	// tapQueueLength is the number of frames that a guest can queue while its worker is busy.
 	tapQueueLength = 1024
+	// A TAP device has an alternative name of originalNamePrefix and its name, which survives a rename.
+	originalNamePrefix = "fabric_"
 	// addressGenerationNone is IN6_ADDR_GEN_MODE_NONE.
 	addressGenerationNone = 1
 	// maxDumpAttemptCount bounds the retries of a listing that a concurrent change interrupted.
@@ -36,7 +38,11 @@ func ActivateLink(name, alias string, mtu int) error {
 	if errors.Is(ipv6Err, unix.EAFNOSUPPORT) {
 		ipv6Err = nil // The kernel has no IPv6.
 	}
-	err = errors.Join(ipv6Err, netlink.LinkSetAlias(link, alias), netlink.LinkSetMTU(link, mtu),
+	nameErr := netlink.LinkAddAltName(link, originalNamePrefix+name)
+	if errors.Is(nameErr, unix.EEXIST) {
+		nameErr = nil
+	}
+	err = errors.Join(ipv6Err, nameErr, netlink.LinkSetAlias(link, alias), netlink.LinkSetMTU(link, mtu),
 		netlink.LinkSetTxQLen(link, tapQueueLength), netlink.LinkSetARPOff(link), LimitFrameLength(link), netlink.LinkSetUp(link))
 	if err != nil {
 		return fmt.Errorf("configure device %q: %w", name, err)
@@ -73,6 +79,19 @@ func RestoreLink(tap *TAP, name string) error {
 		return fmt.Errorf("restore device %q, now called %q: %w", name, request.Name(), err)
 	}
 	return nil
+}
+
+// RestoreLinkNames gives the devices that were renamed after ActivateLink their names back, and leaves them down.
+func RestoreLinkNames() error {
+	links, err := listLinks()
+	for _, link := range links {
+		for _, alternative := range link.Attrs().AltNames {
+			if name, found := strings.CutPrefix(alternative, originalNamePrefix); found && link.Type() == "tuntap" && name != link.Attrs().Name {
+				err = errors.Join(err, netlink.LinkSetDown(link), netlink.LinkSetName(link, name))
+			}
+		}
+	}
+	return err
 }
 
 // WatchLinks calls onChange after each change of a device, until ctx ends.

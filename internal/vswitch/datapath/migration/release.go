@@ -1,0 +1,177 @@
+package migration
+
+import (
+	"iter"
+	"slices"
+	"time"
+
+	"norvale.example/fabric/internal/vswitch/datapath/conntrack"
+	"norvale.example/fabric/internal/vswitch/datapath/netio"
+	"norvale.example/fabric/internal/wire/flowtable"
+)
+
+// A departure is the record of a port that left. Its entries are released once another host has acknowledged all, or at pullTimeout.
+type departure struct {
+	time time.Time
+	// lastVersion is that of the last table in which the port was local, or 0 if unknown.
+	lastVersion uint64
+	isReleased  bool
+	// previousHost, unless it is zero, gets announcements until the release. If the port has returned to it while it was
+	// cut off from the controller, its table below feature level 3 is the same as before and causes no pull.
+	previousHost netio.Address
+	announcedAt  time.Time
+}
+
+// A delivery is a complete transfer to a host that pulled. That host may have closed any of the connections since.
+type delivery struct {
+	recipient netio.Address
+	startedAt conntrack.Seconds
+}
+
+// recordDeparture requires r.mutex, like the next three methods.
+func (r *Replicator) recordDeparture(portID, lastVersion uint64) {
+	arrived, departed := r.arrivals[portID], r.addDeparture(portID)
+	delete(r.arrivals, portID)
+	departed.lastVersion = lastVersion
+	if !r.isDeleted(portID, arrived.networkID) {
+		departed.previousHost = netio.NewAddress(arrived.previousHost)
+	}
+	isRequested := false
+	for _, current := range r.sessions[portID] {
+		current.handleDeparture()
+		isRequested = isRequested || current.isRequested
+	}
+	if delivered, found := r.deliveries[portID]; found && !isRequested {
+		r.running.Go(func() { r.finishHandover(portID, delivered.recipient) })
+	}
+	// The target of a migration saw both directions of the migrating port's connections while their other end was here.
+	for localPortID := range r.sessions {
+		if slices.ContainsFunc(r.sessions[localPortID], func(s *session) bool { return s.isMirroring }) {
+			r.forgetWindows(portID)
+			break
+		}
+	}
+}
+
+func (r *Replicator) isDeleted(portID, networkID uint64) bool {
+	segment := r.table.GetSegment(networkID)
+	if segment == nil {
+		return false
+	}
+	_, found := segment.Get(flowtable.Key{Kind: flowtable.KindPort, ID: portID})
+	return !found
+}
+
+func (r *Replicator) addDeparture(portID uint64) *departure {
+	r.departures[portID] = &departure{time: time.Now(), announcedAt: time.Now()}
+	if !r.isWatching {
+		r.isWatching = true
+		r.running.Go(r.watchDepartures)
+	}
+	return r.departures[portID]
+}
+
+// restoreDepartures records, at the first table, the ports of the connection file that may have left before it.
+func (r *Replicator) restoreDepartures() {
+	for pair := range r.storedPairs {
+		for _, key := range [...]conntrack.Key{pair, pair.Reverse()} {
+			if r.isLocal(key.SourcePortID) || r.departures[key.SourcePortID] != nil {
+				continue
+			}
+			destination, isDestinationLocal := r.table.GetLocalEndpoint(key.DestinationPortID)
+			source, _ := r.table.FindEndpoint(destination.NetworkID, key.SourceIP.ToAddr())
+			previous, _ := source.GetPreviousBinding()
+			_, earlier := source.GetMoves()
+			wasLocal := slices.ContainsFunc(append(earlier, previous), func(b flowtable.Binding) bool { return b.HostID == r.table.HostID() })
+			if wasLocal || !isDestinationLocal {
+				r.addDeparture(key.SourcePortID)
+			}
+		}
+	}
+	r.storedPairs = nil
+}
+
+// listPairs returns the keys of entries without their protocols and transport ports.
+func listPairs(entries iter.Seq[conntrack.Entry]) map[conntrack.Key]bool {
+	pairs := make(map[conntrack.Key]bool)
+	for entry := range entries {
+		entry.Protocol, entry.SourcePort, entry.DestinationPort = 0, 0, 0
+		pairs[entry.Key] = true
+	}
+	return pairs
+}
+
+// watchDepartures runs until r.departures is empty.
+func (r *Replicator) watchDepartures() {
+	for isWatching := true; isWatching; {
+		select {
+		case <-r.closed:
+			return
+		case <-time.After(minAnnouncementInterval):
+		}
+		r.mutex.Lock()
+		announcements, expiredPortIDs := r.advanceDepartures(time.Now())
+		isWatching = len(r.departures) > 0
+		r.isWatching = isWatching
+		r.mutex.Unlock()
+		announcement := message{isFormat2: true, sequence: departureSequence}
+		for portID, previousHost := range announcements {
+			r.config.Send(previousHost, portID, announcement.encode())
+		}
+		if len(expiredPortIDs) > 0 {
+			r.config.Connections.RemoveEntries(0, func(key *conntrack.Key) bool {
+				return (expiredPortIDs[key.SourcePortID] || expiredPortIDs[key.DestinationPortID]) && r.isObsolete(key)
+			})
+		}
+	}
+}
+
+// advanceDepartures returns the announcements that are due, and the ports whose entries nobody has pulled in time. It requires r.mutex.
+func (r *Replicator) advanceDepartures(now time.Time) (announcements map[uint64]netio.Address, expiredPortIDs map[uint64]bool) {
+	announcements, expiredPortIDs = make(map[uint64]netio.Address), make(map[uint64]bool)
+	for portID, departed := range r.departures {
+		interval := min(minAnnouncementInterval+departed.announcedAt.Sub(departed.time), maxAnnouncementInterval)
+		switch {
+		case now.Sub(departed.time) < pullTimeout:
+			if !departed.isReleased && departed.previousHost != (netio.Address{}) && now.Sub(departed.announcedAt) >= interval {
+				announcements[portID], departed.announcedAt = departed.previousHost, now
+			}
+		case r.table.Version() != 0: // A switch that awaits a resync does not know its ports.
+			delete(r.departures, portID)
+			delete(r.deliveries, portID)
+			if !departed.isReleased {
+				expiredPortIDs[portID] = true
+			}
+		}
+	}
+	return announcements, expiredPortIDs
+}
+
+// finishHandover releases the entries of a departed port that recipient has pulled, unless they would have to be retained and do not fit.
+func (r *Replicator) finishHandover(portID uint64, recipient netio.Address) {
+	if r.retainEntries(portID, recipient, slices.Collect(r.scanEntries(portID, recipient.IP))) {
+		r.releaseEntries(portID)
+	}
+}
+
+// releaseEntries removes the entries of a port that left, which would be stale if it returned.
+// It keeps those that the port at their other end needs.
+func (r *Replicator) releaseEntries(portID uint64) {
+	r.mutex.Lock()
+	if departed := r.departures[portID]; departed != nil {
+		departed.isReleased = true
+	}
+	r.mutex.Unlock()
+	r.config.Connections.RemoveEntries(portID, r.isObsolete)
+}
+
+func (r *Replicator) isObsolete(key *conntrack.Key) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return !r.needsEntries(key.SourcePortID) && !r.needsEntries(key.DestinationPortID)
+}
+
+func (r *Replicator) needsEntries(portID uint64) bool {
+	departed := r.departures[portID]
+	return departed != nil && !departed.isReleased || r.isLocal(portID)
+}
