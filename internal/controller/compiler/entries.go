@@ -18,10 +18,20 @@ func encodePeer(peer *intent.Network) flowtable.Entry {
 func encodePort(state *intent.State, port *intent.Port) flowtable.Entry {
 	entry := flowtable.Port{
 		ID: port.ID, MAC: port.MAC, Disabled: port.Disabled, Addresses: port.Addresses, Groups: port.Groups,
-		Limits: flowtable.PortLimits(port.Limits), Bindings: make([]flowtable.Binding, 0, 2),
+		Limits: flowtable.PortLimits(port.Limits), Bindings: make([]flowtable.Binding, 0, 2), MoveCount: port.MoveCount,
 	}
 	for _, hostID := range port.ListHostIDs() {
-		entry.Bindings = append(entry.Bindings, newBinding(state.GetHostByID(hostID)))
+		host := state.GetHostByID(hostID)
+		binding := newBinding(host)
+		if state.HasLevel(intent.Level3) {
+			binding.TunnelMTU = host.TunnelMTU
+		}
+		entry.Bindings = append(entry.Bindings, binding)
+	}
+	for _, hostID := range port.EarlierHostIDs {
+		if earlier := state.GetHostByID(hostID); earlier != nil {
+			entry.EarlierBindings = append(entry.EarlierBindings, newBinding(earlier))
+		}
 	}
 	if previous := state.GetHostByID(port.PreviousHostID); previous != nil {
 		entry.PreviousBinding = newBinding(previous)

@@ -145,6 +145,9 @@ func (t *transaction) updateMachine(host *hostIndex, next *Host, operation *clie
 		t.markHostPortsChanged(host)
 	}
 	next.TunnelMTU = cmp.Or(uint16(operation.TunnelMTU), host.TunnelMTU)
+	if next.TunnelMTU != host.TunnelMTU && t.HasLevel(Level3) {
+		t.markHostPortsChanged(host)
+	}
 	return nil
 }
 

@@ -174,10 +174,11 @@ func (s *State) indexLocations(previous, next *Port) {
 		for _, hostID := range previous.ListHostIDs() {
 			s.hostsByID[hostID].ports.Delete(previous.ID)
 		}
-		if former := s.formerPorts[previous.PreviousHostID]; former != nil {
+		for _, hostID := range previous.listFormerHostIDs() {
+			former := cmp.Or(s.formerPorts[hostID], new(portSet))
 			former.Delete(previous.ID)
 			if former.Len() == 0 {
-				delete(s.formerPorts, previous.PreviousHostID)
+				delete(s.formerPorts, hostID)
 			}
 		}
 	}
@@ -187,11 +188,11 @@ func (s *State) indexLocations(previous, next *Port) {
 	for _, hostID := range next.ListHostIDs() {
 		s.hostsByID[hostID].ports.Set(next.ID, next.NetworkID)
 	}
-	if next.PreviousHostID != 0 {
-		if s.formerPorts[next.PreviousHostID] == nil {
-			s.formerPorts[next.PreviousHostID] = new(portSet)
+	for _, hostID := range next.listFormerHostIDs() {
+		if s.formerPorts[hostID] == nil {
+			s.formerPorts[hostID] = new(portSet)
 		}
-		s.formerPorts[next.PreviousHostID].Set(next.ID, next.NetworkID)
+		s.formerPorts[hostID].Set(next.ID, next.NetworkID)
 	}
 }
 

@@ -90,6 +90,7 @@ func (t *transaction) setFeatureLevel(operation *client.Operation) *Error {
 	wasLevel1 := !t.HasLevel(Level2)
 	if !t.HasLevel(Level3) && operation.FeatureLevel >= Level3 {
 		t.metadata.Level1Tokens = t.listLevel1Tokens()
+		t.markPortsWithTunnelMTUChanged()
 	}
 	t.metadata.FeatureLevel = operation.FeatureLevel
 	if wasLevel1 {

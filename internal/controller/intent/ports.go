@@ -44,11 +44,19 @@ var portKind = &recordKind[Port]{
 }
 
 // listLocations returns the ids, or 0, of all hosts that the port's table entry names. A nil port has none.
-func (p *Port) listLocations() [3]uint64 {
+func (p *Port) listLocations() [6]uint64 {
 	if p == nil {
-		return [3]uint64{}
+		return [6]uint64{}
 	}
-	return [3]uint64{p.HostID, p.MigrationHostID, p.PreviousHostID}
+	return [...]uint64{p.HostID, p.MigrationHostID, p.PreviousHostID, p.EarlierHostIDs[0], p.EarlierHostIDs[1], p.EarlierHostIDs[2]}
+}
+
+// listFormerHostIDs returns the previous and the earlier hosts.
+func (p *Port) listFormerHostIDs() []uint64 {
+	if p.PreviousHostID == 0 {
+		return p.listEarlierHostIDs()
+	}
+	return append(p.listEarlierHostIDs(), p.PreviousHostID)
 }
 
 // markDepartures records the hosts that lose a role in the port's table entry.
@@ -81,6 +89,16 @@ func (t *transaction) markPortsWithoutEntryChanged() {
 	t.addWork(workPerStep, t.portCount)
 	for port := range t.Ports() {
 		if !t.HasTableEntry(port) {
+			t.markPortChanged(port.NetworkID, port.ID)
+		}
+	}
+}
+
+// markPortsWithTunnelMTUChanged schedules the recompilation of the entries whose bindings get a tunnel MTU at Level3.
+func (t *transaction) markPortsWithTunnelMTUChanged() {
+	t.addWork(workPerStep, t.portCount)
+	for port := range t.Ports() {
+		if slices.ContainsFunc(port.ListHostIDs(), func(hostID uint64) bool { return t.GetHostByID(hostID).TunnelMTU != 0 }) {
 			t.markPortChanged(port.NetworkID, port.ID)
 		}
 	}
@@ -136,6 +154,9 @@ func editPort(edit func(*transaction, *client.Operation, *Port) *Error) func(*tr
 			return err
 		}
 		next.PreviousHostID = t.zeroAtLevel1(findPreviousHostID(previous, &next))
+		if t.HasLevel(Level3) && next.HostID != previous.HostID {
+			next.recordMove(previous)
+		}
 		portKind.write(t, previous, &next)
 		return nil
 	}
@@ -149,6 +170,18 @@ func findPreviousHostID(previous, next *Port) uint64 {
 		}
 	}
 	return 0
+}
+
+// recordMove updates the fields from which switches learn which hosts may hold the port's connections.
+func (p *Port) recordMove(previous *Port) {
+	if previous.HostID != 0 {
+		p.MoveCount++
+	}
+	hostIDs := slices.DeleteFunc(append([]uint64{previous.PreviousHostID}, previous.EarlierHostIDs[:]...), func(hostID uint64) bool {
+		return hostID == 0 || hostID == p.HostID || hostID == p.PreviousHostID
+	})
+	clear(p.EarlierHostIDs[:])
+	copy(p.EarlierHostIDs[:], hostIDs)
 }
 
 func (t *transaction) regroupPort(operation *client.Operation, port *Port) (err *Error) {

@@ -60,6 +60,19 @@ type Port struct {
 	// Zero at feature level 1.
 	Limits         client.PortLimits
 	PreviousHostID uint64 // The last former HostID, which may be decommissioned; or 0.
+
+	// Zero below feature level 3.
+	EarlierHostIDs [3]uint64 // The former hosts before that one, the latest first; then zeros.
+	MoveCount      uint64    // The number of times that the port has left a host.
+}
+
+// listEarlierHostIDs returns EarlierHostIDs without its zeros.
+func (p *Port) listEarlierHostIDs() []uint64 {
+	count := len(p.EarlierHostIDs)
+	for count > 0 && p.EarlierHostIDs[count-1] == 0 {
+		count--
+	}
+	return p.EarlierHostIDs[:count:count]
 }
 
 // ListHostIDs returns the hosts that the port is bound to: its current host, then its migration host.

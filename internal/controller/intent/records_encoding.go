@@ -96,6 +96,7 @@ func encodePort(p *Port, buffers *messageBuffers) *storedpb.Port {
 	buffers.port = storedpb.Port{
 		Id: p.ID, Version: p.Version, Name: p.Name, NetworkId: p.NetworkID,
 		HostId: p.HostID, MigrationHostId: p.MigrationHostID, PreviousHostId: p.PreviousHostID,
+		EarlierHostIds: p.listEarlierHostIDs(), MoveCount: p.MoveCount,
 		Addresses: addresses, Groups: p.Groups, Mac: p.MAC[:], Disabled: p.Disabled,
 		MaxBitsPerSecond: p.Limits.BitsPerSecond, MaxPacketsPerSecond: p.Limits.PacketsPerSecond,
 		MaxNewConnectionsPerSecond: p.Limits.NewConnectionsPerSecond, MaxConcurrentConnections: p.Limits.ConcurrentConnections,
@@ -106,7 +107,7 @@ func encodePort(p *Port, buffers *messageBuffers) *storedpb.Port {
 func decodePort(m *storedpb.Port) *Port {
 	port := &Port{
 		ID: m.Id, Version: m.Version, Name: m.Name, NetworkID: m.NetworkId,
-		HostID: m.HostId, MigrationHostID: m.MigrationHostId, PreviousHostID: m.PreviousHostId,
+		HostID: m.HostId, MigrationHostID: m.MigrationHostId, PreviousHostID: m.PreviousHostId, MoveCount: m.MoveCount,
 		Addresses: mapSlice(m.Addresses, decodeAddress), Groups: m.Groups, Disabled: m.Disabled,
 		Limits: client.PortLimits{
 			BitsPerSecond: m.MaxBitsPerSecond, PacketsPerSecond: m.MaxPacketsPerSecond,
@@ -114,6 +115,7 @@ func decodePort(m *storedpb.Port) *Port {
 		},
 	}
 	copy(port.MAC[:], m.Mac)
+	copy(port.EarlierHostIDs[:], m.EarlierHostIds)
 	return port
 }
 

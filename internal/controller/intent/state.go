@@ -73,7 +73,7 @@ type State struct {
 	tenantsByID          map[uint64]*tenantIndex
 	tenantsByName        nameIndex[tenantIndex]
 	networksByID         map[uint64]*networkIndex
-	formerPorts          map[uint64]*portSet // By Port.PreviousHostID.
+	formerPorts          map[uint64]*portSet // By Port.listFormerHostIDs.
 	tokensByName         btree.Map[string, *Token]
 	tokensByHash         map[string]*Token
 	tableSize            int // Of all ports and rules.

@@ -378,6 +378,8 @@ type Port struct {
 	MaxPacketsPerSecond        uint64                 `protobuf:"varint,13,opt,name=max_packets_per_second,json=maxPacketsPerSecond,proto3" json:"max_packets_per_second,omitempty"`
 	MaxNewConnectionsPerSecond uint64                 `protobuf:"varint,14,opt,name=max_new_connections_per_second,json=maxNewConnectionsPerSecond,proto3" json:"max_new_connections_per_second,omitempty"`
 	MaxConcurrentConnections   uint64                 `protobuf:"varint,15,opt,name=max_concurrent_connections,json=maxConcurrentConnections,proto3" json:"max_concurrent_connections,omitempty"`
+	EarlierHostIds             []uint64               `protobuf:"varint,16,rep,packed,name=earlier_host_ids,json=earlierHostIds,proto3" json:"earlier_host_ids,omitempty"`
+	MoveCount                  uint64                 `protobuf:"varint,17,opt,name=move_count,json=moveCount,proto3" json:"move_count,omitempty"`
 	unknownFields              protoimpl.UnknownFields
 	sizeCache                  protoimpl.SizeCache
 }
@@ -513,6 +515,20 @@ func (x *Port) GetMaxNewConnectionsPerSecond() uint64 {
 func (x *Port) GetMaxConcurrentConnections() uint64 {
 	if x != nil {
 		return x.MaxConcurrentConnections
+	}
+	return 0
+}
+
+func (x *Port) GetEarlierHostIds() []uint64 {
+	if x != nil {
+		return x.EarlierHostIds
+	}
+	return nil
+}
+
+func (x *Port) GetMoveCount() uint64 {
+	if x != nil {
+		return x.MoveCount
 	}
 	return 0
 }
@@ -1073,7 +1089,7 @@ const file_internal_controller_intent_storedpb_records_proto_rawDesc = "" +
 	"\x05cidrs\x18\x05 \x03(\v2\x15.fabric.stored.PrefixR\x05cidrs\x12\x10\n" +
 	"\x03mtu\x18\x06 \x01(\rR\x03mtu\x12\x1f\n" +
 	"\vdns_servers\x18\a \x03(\fR\n" +
-	"dnsServers\"\x9c\x04\n" +
+	"dnsServers\"\xe5\x04\n" +
 	"\x04Port\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x12\n" +
@@ -1091,7 +1107,10 @@ const file_internal_controller_intent_storedpb_records_proto_rawDesc = "" +
 	"\x13max_bits_per_second\x18\f \x01(\x04R\x10maxBitsPerSecond\x123\n" +
 	"\x16max_packets_per_second\x18\r \x01(\x04R\x13maxPacketsPerSecond\x12B\n" +
 	"\x1emax_new_connections_per_second\x18\x0e \x01(\x04R\x1amaxNewConnectionsPerSecond\x12<\n" +
-	"\x1amax_concurrent_connections\x18\x0f \x01(\x04R\x18maxConcurrentConnections\"\xa4\x04\n" +
+	"\x1amax_concurrent_connections\x18\x0f \x01(\x04R\x18maxConcurrentConnections\x12(\n" +
+	"\x10earlier_host_ids\x18\x10 \x03(\x04R\x0eearlierHostIds\x12\x1d\n" +
+	"\n" +
+	"move_count\x18\x11 \x01(\x04R\tmoveCount\"\xa4\x04\n" +
 	"\x04Rule\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x12\n" +
