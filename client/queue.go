@@ -97,7 +97,7 @@ func (q *Queue) Submit(ctx context.Context, operations ...Operation) (*Submissio
 		return nil, fmt.Errorf("encode transaction: %w", err)
 	}
 	s := &Submission{
-		encoded: encoded, tenants: ListTenants(operations), releaseTimeout: getReleaseTimeout(operations),
+		encoded: encoded, tenants: ListOrderingKeys(operations), releaseTimeout: getReleaseTimeout(operations),
 		memorySize: min(int64(submissionBaseSize+len(encoded)), q.options.MaxPendingSize),
 		committed:  make(chan struct{}), finished: make(chan struct{}),
 	}

@@ -87,7 +87,7 @@ func (b *batchSender) takeBatch() (batch []*Submission) {
 func (b *batchSender) delayTenants(s *Submission) {
 	if b.retryTimer == nil {
 		b.retryTimer = time.After(refusalRetryDelay)
-		b.delayedTenants = map[string]bool{}
+		b.delayedTenants = map[string]bool{BarrierOrderingKey: true}
 	}
 	s.addTenantsTo(b.delayedTenants)
 }

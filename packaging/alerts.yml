@@ -115,7 +115,7 @@ groups:
           summary: Transactions are queueing on replica {{ $labels.instance }}.
 
       - alert: FabricTransactionsFailing
-        expr: sum(rate(fabric_api_requests_total{route="commit_transaction", status=~"5.."}[35s])) > 0
+        expr: sum(rate(fabric_api_requests_total{route=~"commit_transaction|commit_batch|create_session|enroll_host", status=~"5.."}[35s])) > 0
         for: 40s
         labels:
           severity: critical

@@ -25,19 +25,27 @@ const (
 	drainTimeout = time.Second
 )
 
-// serveAPI serves HTTP/1.1 and HTTP/2 over TLS until ctx is done.
-func (c *controller) serveAPI(ctx context.Context) error {
-	server := &http.Server{
-		Handler:           c.apiHandler,
-		TLSConfig:         c.credentials.NewServerConfig(tls.NoClientCert),
-		HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: maxStreamsPerConnection, MaxReceiveBufferPerStream: api.StreamWindowSize},
+func newAPIServer(handler http.Handler) *http.Server {
+	return &http.Server{
+		Handler: handler,
+		HTTP2: &http.HTTP2Config{
+			MaxConcurrentStreams: maxStreamsPerConnection, MaxReceiveBufferPerStream: api.StreamWindowSize,
+			// WriteTimeout only queues the reset of a stream, behind the write that a paused client blocks.
+			WriteByteTimeout: api.TransferTimeout,
+		},
 		MaxHeaderBytes:    maxHeaderSize,
 		ReadHeaderTimeout: readHeaderTimeout,
 		ReadTimeout:       api.TransferTimeout,
 		WriteTimeout:      api.TransferTimeout,
 		IdleTimeout:       idleTimeout,
-		ErrorLog:          slog.NewLogLogger(c.Logger.Handler(), slog.LevelInfo),
 	}
+}
+
+// serveAPI serves HTTP/1.1 and HTTP/2 over TLS until ctx is done.
+func (c *controller) serveAPI(ctx context.Context) error {
+	server := newAPIServer(c.apiHandler)
+	server.TLSConfig = c.credentials.NewServerConfig(tls.NoClientCert)
+	server.ErrorLog = slog.NewLogLogger(c.Logger.Handler(), slog.LevelInfo)
 	api.LimitConnections(server, admission.NewConnectionPool(maxConnectionCount, maxIdleConnectionCount))
 	defer server.Close()
 	failure := make(chan error, 1)

@@ -10,3 +10,4 @@ In a batch, `token_create` overtook the refused deletion of its tenant.
   `host_decommission` pass no refused transaction.
 - **Cost:** None.
 - **Test:** `TestRefusalInABatchSpreadsOnlyToDependentTransactions` saw those transactions applied.
+  `TestQueueHoldsBackWhatDependsOnARefusedSubmission` got another order.

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"bytes"
 	"context"
 	"slices"
 	"strings"
@@ -80,6 +81,18 @@ func (s *server) confirmState(r *request) (isConfirmed bool, err error) {
 // receiveBody decodes the body and authenticates r again, because the client decides when the body arrives.
 func (r *request) receiveBody(destination any) error {
 	if err := r.decodeBody(destination); err != nil {
+		return err
+	}
+	return r.server.confirmToken(r)
+}
+
+// receiveEmptyBody is receiveBody for a route without a body. It refuses any field, because ignoring one could execute a dry run.
+func (r *request) receiveEmptyBody() error {
+	body, err := r.readBody(smallBodySize)
+	if err == nil && len(bytes.TrimSpace(body)) > 0 {
+		err = decodeJSON(body, &struct{}{})
+	}
+	if err != nil {
 		return err
 	}
 	return r.server.confirmToken(r)

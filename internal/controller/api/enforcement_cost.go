@@ -37,6 +37,7 @@ func (m *queryMeter) ChargeWork(ctx context.Context, cost time.Duration) {
 		_ = m.waitAfterRefusal() // ctx ends with the request.
 	}
 	m.server.finishWork(m.request, 0)
+	_, _ = m.getWait() // This adds the delay to the response's deadline. The handler has validated the parameter.
 }
 
 // SetRequirementCount releases the part of reserveWaitMemory's reservation that the wait does not need.

@@ -34,7 +34,24 @@ func (s *server) newHistoryCursor(r *request) (*historyCursor, error) {
 	case cursor.query.Before != 0 && cursor.query.After != 0:
 		return nil, newFieldProblem(afterVersionParameter.name, "excludes the parameter %s", beforeParameter.name)
 	}
-	return cursor, nil
+	// The state is current, so a later version is of another history, and continuing after it would skip entries.
+	return readState(s, func(state *intent.State) (*historyCursor, error) {
+		if cursor.query.After > state.Version() {
+			return nil, state.CheckVersionCommitted(cursor.query.After)
+		}
+		return cursor, nil
+	})
+}
+
+// isAfterEntry reports whether the cursor ascends and selects the version after which it starts, as that of a further page does.
+func (c historyCursor) isAfterEntry() bool {
+	version := c.query.After
+	if version == 0 {
+		return false
+	}
+	c.query.After--
+	entries, _ := c.readEntries(1) // An error gives no entry.
+	return len(entries) > 0 && entries[0].Version == version
 }
 
 // readEntries checks the token in each step, so a watch shows no version after the token's revocation.
@@ -88,6 +105,10 @@ func (s *server) listHistory(r *request) (page client.Page[client.HistoryEntry],
 	}
 	for operationCount := 0; !cursor.atEnd && len(page.Items) < limit && operationCount < maxPageSize; {
 		entries, err := cursor.readEntries(limit - len(page.Items))
+		if cursor.query.After != 0 && err != nil && convertError(err).Code == string(intent.CodeNotFound) &&
+			(len(page.Items) > 0 || cursor.isAfterEntry()) {
+			cursor.atEnd, err = true, nil // A deleted tenant has no further entry.
+		}
 		if err != nil {
 			return page, err
 		}
@@ -101,7 +122,7 @@ func (s *server) listHistory(r *request) (page client.Page[client.HistoryEntry],
 	}
 	page.Version = cursor.version
 	if !cursor.atEnd {
-		page.Next = strconv.FormatUint(cmp.Or(cursor.query.Before, cursor.query.After), 10)
+		page.Next = strconv.FormatUint(cmp.Or(cursor.query.Before, page.Items[len(page.Items)-1].Version), 10)
 	}
 	return page, nil
 }

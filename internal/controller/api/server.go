@@ -139,6 +139,11 @@ func (s *server) serveRequest(route *route, r *request) error {
 	if err := r.parseQuery(route.parameters); err != nil {
 		return err
 	}
+	if route.handler.requestType == nil && r.ContentLength != 0 {
+		if err := r.receiveEmptyBody(); err != nil {
+			return err
+		}
+	}
 	response, err := route.handler.serve(r)
 	if err != nil || response == nil {
 		return err

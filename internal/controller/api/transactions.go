@@ -32,6 +32,9 @@ func (s *server) commitTransaction(r *request, transaction *client.Transaction) 
 	if problem := s.checkTransactionRate(r, command.Operations); problem != nil {
 		return result, problem
 	}
+	if err := s.checkProposedCommand(r, &command); err != nil {
+		return result, err
+	}
 	if dryRun {
 		return s.dryRunCommand(r, command)
 	}

@@ -179,18 +179,32 @@ func (t *transaction) getNamedAddresses(network *networkIndex) namedAddresses {
 	}
 	if t.namedAddresses == nil {
 		t.namedAddresses = map[networkName]namedAddresses{}
+		createdPorts := map[portName]string{} // The name of each one's network.
+		t.addCreatedPort(createdPorts, &t.command.Operations[t.operationIndex])
 		for index := range laterOperations {
-			t.addNamedAddresses(&laterOperations[index])
+			t.addCreatedPort(createdPorts, &laterOperations[index])
+			t.addNamedAddresses(&laterOperations[index], createdPorts)
 		}
 	}
 	return t.namedAddresses[networkName{network.tenant.Name, network.Name}]
 }
 
-func (t *transaction) addNamedAddresses(operation *client.Operation) {
+type portName struct{ tenant, port string }
+
+func (t *transaction) addCreatedPort(createdPorts map[portName]string, operation *client.Operation) {
+	if operation.Port != nil && t.HasLevel(Level3) {
+		createdPorts[portName{operation.Tenant, operation.Port.Name}] = operation.Port.Network
+	}
+}
+
+func (t *transaction) addNamedAddresses(operation *client.Operation, createdPorts map[portName]string) {
 	input := operation.Port
-	if tenant := t.tenantsByName.hashed[operation.Tenant]; operation.Type == client.OperationPortUpdate && tenant != nil {
-		if port, exists := tenant.ports.Get(operation.Name); exists {
-			network := t.networksByID[port.NetworkID].Name
+	if operation.Type == client.OperationPortUpdate {
+		network, exists := createdPorts[portName{operation.Tenant, operation.Name}]
+		if port := t.findNamedPort(operation); port != nil && !exists {
+			network, exists = t.networksByID[port.NetworkID].Name, true
+		}
+		if exists {
 			input = &client.Port{Network: network, MAC: operation.MAC, IP: operation.IP, AdditionalIPs: operation.AdditionalIPs}
 		}
 	}

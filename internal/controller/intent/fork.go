@@ -18,6 +18,8 @@ type forkContext struct {
 	origin      *tenantIndex
 	tenant      *Tenant
 	revision    uint64
+	tokens      *btree.Map[string, *Token]
+	peerings    *btree.Map[string, *Peering]
 	reservedIDs idRange
 	networks    *btree.Map[uint64, *Network]
 	// The records outside the tenant that the fork has read.
@@ -45,6 +47,7 @@ func (s *State) ForkTenant(name string) *State {
 		networksByID: make(map[uint64]*networkIndex, original.networks.Len()),
 		fork: &forkContext{
 			origin: original, tenant: original.Tenant, revision: original.revision,
+			tokens: original.tokens.Copy(), peerings: original.peerings.Copy(),
 			reservedIDs: s.getReservedIDs(original.ID), networks: s.networks.Copy(),
 		},
 	}
@@ -146,11 +149,8 @@ func (f *forkContext) observeNetwork(id uint64) *Network {
 	return network
 }
 
-// matchesState reports whether all that the fork has read is the same in s.
+// matchesState reports whether all that the fork has read outside its tenant is the same in s.
 func (f *forkContext) matchesState(s *State) bool {
-	if tenant := s.tenantsByID[f.tenant.ID]; tenant != f.origin || tenant.Tenant != f.tenant || tenant.revision != f.revision {
-		return false
-	}
 	for name, host := range f.observedHosts {
 		if s.FindHost(name) != host {
 			return false

@@ -120,7 +120,8 @@ func (t *transaction) deleteNetwork(operation *client.Operation) *Error {
 		return newError(CodeStateConflict, "name", "network %q still has %d ports", network.Name, network.ports.Len())
 	}
 	for peering := range iterateValues(&network.peerings) {
-		if t.networksByID[peering.AID] == nil || (peering.BID != 0 && t.networksByID[peering.BID] == nil) {
+		// The names decide, so that the duration does not reveal whether the target of a request exists.
+		if t.fork != nil && (!t.tenant.ownsNetworkName(peering.A) || !t.tenant.ownsNetworkName(peering.B)) {
 			return t.requireWholeState()
 		}
 	}

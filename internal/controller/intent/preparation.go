@@ -128,7 +128,7 @@ func (s *State) IsPreparationOutdated(command *Command) bool {
 	}
 	_, err := s.resolveActor(command.Actor)
 	needsHostTableCheck := p.fork.fork.addsBindings && s.getTotalTableSize()+p.tableGrowth > maxHostTableSize
-	return err != nil || needsHostTableCheck || !p.fork.fork.matchesState(s)
+	return err != nil || needsHostTableCheck || !p.fork.fork.matchesState(s) || !p.fork.matchesTenant(s.tenantsByID[p.fork.fork.tenant.ID])
 }
 
 // takePreparation returns nil unless command has a valid preparation.
@@ -149,6 +149,7 @@ func (t *transaction) moveToState(s *State) {
 	t.State, t.version = s, s.Version()+1
 	tenantID := fork.fork.tenant.ID
 	previous, next := s.tenantsByID[tenantID], fork.tenantsByID[tenantID]
+	fork.copyForeignRequests(previous)
 	s.setTenantIndex(next)
 	s.portCount += next.ports.Len() - previous.ports.Len()
 	s.ruleCount += next.rules.Len() - previous.rules.Len()

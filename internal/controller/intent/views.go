@@ -95,6 +95,6 @@ func (s *State) formatPeering(peering *Peering) client.Peering {
 func (s *State) formatToken(token *Token) client.Token {
 	return client.Token{
 		ID: token.ID, Version: token.Version, Name: token.Name, Role: token.Role,
-		Tenant: s.getTokenActor(token).TenantName, Host: token.HostName, ExpiresAt: token.ExpiresAt,
+		Tenant: s.getTokenActor(token).TenantName, Host: token.HostName, ExpiresAt: clampExpiryTime(token.ExpiresAt),
 	}
 }

@@ -42,7 +42,9 @@ type QueryMeter interface {
 
 func listRequirements(state *intent.State, query EnforcementQuery) (requirements []intent.Requirement, work intent.Work, err error) {
 	actor := cmp.Or(query.Actor, intent.SystemActor)
-	if query.Tenant == "" {
+	if query.Tenant == "" && query.Version == 0 {
+		err = &intent.Error{Code: intent.CodeNotFound, OperationIndex: -1, Message: "version 0 does not exist"}
+	} else if query.Tenant == "" {
 		requirements, work, err = state.MeasureVersionRequirements(actor, query.Version)
 	} else {
 		requirements, work, err = state.MeasureTenantRequirements(actor, query.Tenant, cmp.Or(query.Version, state.Version()))

@@ -32,6 +32,8 @@ type enforcementWait struct {
 	versions      []awaitedVersion
 	finishedCount int
 	unreported    []VersionResult
+	// costlyVersions holds the resolved versions that are too expensive to resolve again for a duplicate.
+	costlyVersions map[uint64][]intent.Requirement
 }
 
 type awaitedVersion struct {
@@ -57,6 +59,7 @@ func (r *Replica) WaitForVersions(ctx context.Context, query EnforcementQuery, v
 	for index, version := range versions {
 		w.versions[index].Version = version
 	}
+	w.costlyVersions = map[uint64][]intent.Requirement{}
 	w.resolveRequirements(ctx)
 	w.waitUntilEnforced(ctx)
 	if w.finishedCount < len(w.versions) {
@@ -113,13 +116,24 @@ func (w *enforcementWait) resolvePrefix(state *intent.State, versions []awaitedV
 		if version := &versions[index]; !version.isResolved {
 			query.Version = version.Version
 			var work intent.Work
-			version.requirements, work, version.Err = listRequirements(state, query)
+			version.requirements, work, version.Err = w.resolveVersion(state, query)
 			totalWork += work
 			version.isResolved = version.Err == nil
 			requirementCount += len(version.requirements)
 		}
 	}
 	return nil, totalWork
+}
+
+func (w *enforcementWait) resolveVersion(state *intent.State, query EnforcementQuery) ([]intent.Requirement, intent.Work, error) {
+	if requirements, exists := w.costlyVersions[query.Version]; exists {
+		return slices.Clone(requirements), 0, nil
+	}
+	requirements, work, err := listRequirements(state, query)
+	if err == nil && work > maxWorkPerLock/maxVersionsPerLock {
+		w.costlyVersions[query.Version] = requirements
+	}
+	return requirements, work, err
 }
 
 // waitUntilEnforced returns when every version is finished and reported, or after query.Wait.

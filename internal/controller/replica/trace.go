@@ -57,6 +57,11 @@ func (r *Replica) Trace(ctx context.Context, actor intent.Actor, tenant string, 
 		flow, hostID := traced.flow, desired.Destination.Bindings[0].HostID
 		if hostID != traced.hostID {
 			flow.TunnelSource, flow.DestinationPortID = desired.Source.Bindings[0].TunnelAddress.Addr(), desired.Destination.PortID
+			// Only the receiver checks a fence. A port that migrates to the sender's host also gets the packet there.
+			isDeliveredLocally := desired.Destination.BindingCount > 1 && desired.Destination.Bindings[1].HostID == traced.hostID
+			if desired.Drop == flowtable.DropNone && desired.Source.Bindings[0].Fenced && !isDeliveredLocally {
+				trace.Desired.Verdict, trace.Desired.Reason = client.VerdictDrop, flowtable.DropFencedHost.String()
+			}
 		}
 		trace.Destination = r.traceInstalled(ctx, actor, hostID, flow)
 	}

@@ -84,6 +84,16 @@ tests:
         eval_time: 1m
         exp_samples:
           - {labels: '{alertname="FabricAPIOverloaded"}', value: 1}
+  - name: batches time out
+    interval: 5s
+    input_series:
+      - {series: 'fabric_consensus_has_quorum', values: 1x20}
+      - {series: 'fabric_api_requests_total{route="commit_batch", status="503"}', values: 0+10x20}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 1m
+        exp_samples:
+          - {labels: '{alertname="FabricTransactionsFailing"}', value: 1}
   - name: transactions time out
     interval: 5s
     input_series:
