@@ -2,16 +2,12 @@ package enforcement
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 	"time"
-
-	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promauto"
 )
 
 // maxBacklogLength bounds the changes remembered for a host that does not acknowledge. Backlogs
-// feed monitoring and the timing of reports; they never decide whether a version is enforced.
+// supply only times and latencies; they never decide whether a version is pending.
 const maxBacklogLength = 1024
 
 // maxOmittedCount bounds the latency observations for one backlog entry.
@@ -34,13 +30,6 @@ type backlogEntry struct {
 	omittedCount int32
 	// isLocal means that the host has been local ever since the commit.
 	isLocal bool
-}
-
-// A PendingChange is a version and hosts that have not acknowledged it.
-type PendingChange struct {
-	Version uint64
-	Age     time.Duration
-	HostIDs []uint64
 }
 
 // TrackChange adds a version that has just been committed to the backlog of each host that it
@@ -137,14 +126,19 @@ func (h *host) setLocal(isLocal bool) {
 	}
 }
 
-// GetOldestPending returns the oldest version that a host has not acknowledged, and its age.
-// The version is 0 if there is none.
-func (t *Tracker) GetOldestPending(hostID uint64) (version uint64, age time.Duration) {
+// GetCommitTime returns when this replica applied version. It is zero unless version is in the host's backlog and was not replayed.
+func (t *Tracker) GetCommitTime(hostID, version uint64) time.Time {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return t.getOrAddHost(hostID).getOldestPending()
+	backlog := t.getOrAddHost(hostID).backlog
+	compareVersion := func(entry backlogEntry, version uint64) int { return cmp.Compare(entry.change.version, version) }
+	if index, isFound := slices.BinarySearchFunc(backlog, version, compareVersion); isFound && backlog[index].change.isMeasured {
+		return backlog[index].change.commitTime
+	}
+	return time.Time{}
 }
 
+// getOldestPending returns the oldest version of the backlog, or 0, and its age.
 func (h *host) getOldestPending() (version uint64, age time.Duration) {
 	if len(h.backlog) == 0 {
 		return 0, 0
@@ -152,48 +146,9 @@ func (h *host) getOldestPending() (version uint64, age time.Duration) {
 	return h.backlog[0].change.version, time.Since(h.backlog[0].change.commitTime)
 }
 
-// ListPendingChanges returns the oldest pending changes, at most limit of them.
-func (t *Tracker) ListPendingChanges(limit int) (pending []PendingChange) {
-	hostIDs := map[*change][]uint64{}
-	t.mutex.Lock()
-	for hostID, h := range t.hosts {
-		for _, entry := range h.backlog[:min(len(h.backlog), limit)] {
-			hostIDs[entry.change] = append(hostIDs[entry.change], hostID)
-		}
-	}
-	t.mutex.Unlock()
-	changes := slices.SortedFunc(maps.Keys(hostIDs), func(a, b *change) int { return cmp.Compare(a.version, b.version) })
-	for _, c := range changes[:min(len(changes), limit)] {
-		slices.Sort(hostIDs[c])
-		pending = append(pending, PendingChange{Version: c.version, Age: time.Since(c.commitTime), HostIDs: hostIDs[c]})
-	}
-	return pending
-}
-
-func (t *Tracker) summarizeBacklogs() (hostCount int, maxAge time.Duration) {
+// GetBacklogLength returns the number of changes that were published for a host, and that it has not acknowledged.
+func (t *Tracker) GetBacklogLength(hostID uint64) int {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	for _, h := range t.hosts {
-		if version, age := h.getOldestPending(); version != 0 {
-			hostCount++
-			maxAge = max(maxAge, age)
-		}
-	}
-	return hostCount, maxAge
-}
-
-func (t *Tracker) registerBacklogMetrics(registerer prometheus.Registerer) {
-	factory := promauto.With(registerer)
-	factory.NewGaugeFunc(prometheus.GaugeOpts{
-		Name: "fabric_pending_hosts", Help: "Hosts that have not acknowledged a version that affects them.",
-	}, func() float64 {
-		hostCount, _ := t.summarizeBacklogs()
-		return float64(hostCount)
-	})
-	factory.NewGaugeFunc(prometheus.GaugeOpts{
-		Name: "fabric_oldest_pending_seconds", Help: "Age of the oldest version that an affected host has not acknowledged.",
-	}, func() float64 {
-		_, maxAge := t.summarizeBacklogs()
-		return maxAge.Seconds()
-	})
+	return len(t.getOrAddHost(hostID).backlog)
 }

@@ -63,7 +63,6 @@ func NewTracker(transport Transport, registerer prometheus.Registerer) *Tracker 
 		queries:     map[uint64]chan peerReport{},
 		lastQueryID: rand.Uint64N(1 << 62), // A late reply to an earlier process must match no query.
 	}
-	t.registerBacklogMetrics(registerer)
 	return t
 }
 

@@ -137,7 +137,9 @@ func TestLatencyCountsLateAcknowledgments(t *testing.T) {
 				a.SetStream(&Stream{HostId: 2, State: StreamState_UNRESPONSIVE})
 			}
 			advanceTime(12 * time.Second)
-			require.Equal(t, []PendingChange{{Version: 2, Age: 12 * time.Second, HostIDs: []uint64{2}}}, a.ListPendingChanges(1))
+			require.Zero(t, getOldestVersion(a, 1))
+			require.EqualValues(t, 2, getOldestVersion(a, 2))
+			require.Equal(t, 12*time.Second, time.Since(a.GetCommitTime(2, 2)))
 			a.RecordAcknowledgment(2, 1+changeCount)
 			count, maxMilliseconds := countLatencies(a)
 			require.EqualValues(t, changeCount, count)
@@ -155,14 +157,21 @@ func TestHostStaysPendingAfterItsBacklogOverflows(t *testing.T) {
 	}
 	for appliedVersion := range uint64(lastVersion) {
 		tracker.RecordAcknowledgment(1, appliedVersion)
-		version, _ := tracker.GetOldestPending(1)
+		version := getOldestVersion(tracker, 1)
 		require.Greater(t, version, appliedVersion)
 		if appliedVersion < maxBacklogLength/2 {
 			require.Equal(t, appliedVersion+1, version)
 		}
 	}
 	tracker.RecordAcknowledgment(1, lastVersion)
-	require.Empty(t, tracker.ListPendingChanges(1))
+	require.Zero(t, getOldestVersion(tracker, 1))
+}
+
+func getOldestVersion(tracker *Tracker, hostID uint64) uint64 {
+	tracker.mutex.Lock()
+	defer tracker.mutex.Unlock()
+	version, _ := tracker.getOrAddHost(hostID).getOldestPending()
+	return version
 }
 
 func TestDecommissionedHostIsNotReportedAndIsFreed(t *testing.T) {

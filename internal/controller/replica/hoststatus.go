@@ -6,8 +6,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
 	"norvale.example/fabric/client"
-	"norvale.example/fabric/internal/controller/enforcement"
 	"norvale.example/fabric/internal/controller/intent"
 )
 
@@ -32,19 +34,19 @@ func (r *Replica) GetHostStatuses(ctx context.Context, hosts []client.Host) []cl
 	}
 	versions := r.confirmVersions(ctx, hostIDs)
 	statuses, processIDs := make([]client.HostStatus, len(hosts)), make([]uint64, len(hosts))
+	oldestByHost := r.pending.getOldestByHost()
 	for i, host := range hosts {
 		stream, replicaName := r.tracker.GetStream(host.ID)
-		pendingVersion, age := r.tracker.GetOldestPending(host.ID)
 		processIDs[i] = stream.GetProcessId()
 		statuses[i] = client.HostStatus{
 			Host: host, Connected: stream.IsConnected(), AppliedVersion: versions.getVersion(host.ID),
-			PendingVersion: pendingVersion, PendingMilliseconds: age.Milliseconds(),
 			Detail: stream.GetDetail(), SoftwareVersion: stream.GetSoftwareVersion(),
 		}
 		if stream.IsConnected() {
 			statuses[i].Replica = cmp.Or(replicaName, r.transport.Name())
 		}
-		if pendingVersion != 0 {
+		if oldest := oldestByHost[host.ID]; oldest != nil {
+			statuses[i].PendingVersion, statuses[i].PendingMilliseconds = oldest.version, time.Since(oldest.commitTime).Milliseconds()
 			statuses[i].Reason = stream.GetReason()
 		}
 	}
@@ -90,41 +92,90 @@ func (r *Replica) ListUnregisteredMachines() (statuses []client.HostStatus) {
 // ListPendingChanges returns the oldest versions that are pending on some machine. A verdict, which can keep every
 // version pending, adds the version at which it was committed.
 func (r *Replica) ListPendingChanges() []client.PendingChange {
-	tracked, list := r.tracker.ListPendingChanges(maxPendingChangeCount), r.machines.published.Load()
+	versions, list := r.pending.listOldest(), r.machines.published.Load()
 	for _, verdict := range list.verdicts {
-		if !slices.ContainsFunc(tracked, func(change enforcement.PendingChange) bool { return change.Version == verdict.Version }) {
-			tracked = append(tracked, enforcement.PendingChange{Version: verdict.Version, Age: time.Since(list.applyTimes[verdict])})
-		}
+		versions = append(versions, &pendingVersion{version: verdict.Version, commitTime: list.applyTimes[verdict]})
 	}
-	slices.SortFunc(tracked, func(a, b enforcement.PendingChange) int { return cmp.Compare(a.Version, b.Version) })
-	changes := make([]client.PendingChange, min(len(tracked), maxPendingChangeCount))
-	r.ReadLocal(func(state *intent.State) {
-		for i := range changes {
-			changes[i] = list.describeChange(state, tracked[i])
-		}
-	})
+	versions = mergeVersions(versions)
+	changes := make([]client.PendingChange, min(len(versions), maxPendingChangeCount))
+	for i := range changes {
+		r.ReadLocal(func(state *intent.State) { changes[i] = list.describeChange(state, versions[i]) })
+	}
 	return changes
 }
 
-func (l *verdictList) describeChange(state *intent.State, tracked enforcement.PendingChange) client.PendingChange {
-	var names []string
+func (l *verdictList) describeChange(state *intent.State, pending *pendingVersion) client.PendingChange {
+	var requirements []intent.Requirement
+	if len(l.verdicts) > 0 {
+		requirements, _ = state.ListRequirements(pending.version) // A version that a restore discarded has none.
+	}
+	verdicts := l.selectVerdicts(EnforcementQuery{}, requirements)
 	for _, verdict := range l.verdicts {
-		_, isTracked := slices.BinarySearch(tracked.HostIDs, verdict.HostID)
-		isAffected := verdict.Reason != intent.ReasonDuplicate || verdict.Version == tracked.Version
-		if verdict.Reason == intent.ReasonUnregistered || isAffected && !isTracked {
-			names = append(names, verdict.HostName)
+		if verdict.Version == pending.version {
+			verdicts = append(verdicts, verdict)
 		}
 	}
-	hostCount := len(names) + len(tracked.HostIDs)
-	for _, hostID := range tracked.HostIDs[:min(len(tracked.HostIDs), maxPendingHostNames)] {
-		if host := state.GetHostByID(hostID); host != nil {
+	names, listedHostIDs := listVerdictMachines(verdicts)
+	for _, requirement := range pending.unsatisfied {
+		if host := state.GetHostByID(requirement.HostID); host != nil && !listedHostIDs[host.ID] {
 			names = append(names, host.Name)
 		}
 	}
 	return client.PendingChange{
-		Version: tracked.Version, AgeMilliseconds: tracked.Age.Milliseconds(),
-		PendingHostCount: hostCount, PendingHosts: names[:min(len(names), maxPendingHostNames)],
+		Version: pending.version, AgeMilliseconds: time.Since(pending.commitTime).Milliseconds(),
+		PendingHostCount: len(names), PendingHosts: names[:min(len(names), maxPendingHostNames)],
 	}
+}
+
+// listVerdictMachines returns one name for each machine of verdicts, and the ids of those that are registered hosts.
+func listVerdictMachines(verdicts []intent.Verdict) (names []string, hostIDs map[uint64]bool) {
+	listed, hostIDs := map[intent.Machine]bool{}, map[uint64]bool{}
+	for _, verdict := range verdicts {
+		if verdict.Reason != intent.ReasonUnregistered {
+			hostIDs[verdict.HostID] = true
+		}
+		if !listed[verdict.Machine] {
+			listed[verdict.Machine], names = true, append(names, verdict.HostName)
+		}
+	}
+	return names, hostIDs
+}
+
+func (r *Replica) registerPendingMetrics(registerer prometheus.Registerer) {
+	factory := promauto.With(registerer)
+	factory.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "fabric_pending_hosts", Help: "Hosts on which a version is pending.",
+	}, r.countPendingHosts)
+	factory.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "fabric_oldest_pending_seconds", Help: "Age of the oldest version that is pending on some host.",
+	}, r.getOldestPendingSeconds)
+}
+
+func (r *Replica) countPendingHosts() float64 {
+	names, listedHostIDs := listVerdictMachines(r.machines.published.Load().verdicts)
+	hostCount := len(names)
+	for hostID := range r.pending.getOldestByHost() {
+		if !listedHostIDs[hostID] {
+			hostCount++
+		}
+	}
+	return float64(hostCount)
+}
+
+// getOldestPendingSeconds is 0 until a starting replica is current. It has no acknowledgments yet, and would raise an alert.
+func (r *Replica) getOldestPendingSeconds() float64 {
+	if r.node.GetConfirmedTime().IsZero() {
+		return 0
+	}
+	var maxAge time.Duration
+	for _, oldest := range r.pending.getOldestByHost() {
+		maxAge = max(maxAge, time.Since(oldest.commitTime))
+	}
+	list := r.machines.published.Load()
+	for _, verdict := range list.verdicts {
+		maxAge = max(maxAge, time.Since(list.applyTimes[verdict]))
+	}
+	return maxAge.Seconds()
 }
 
 // ListLatencySamples returns the enforcement latency of each second of the last ten minutes.

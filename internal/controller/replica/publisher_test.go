@@ -39,10 +39,11 @@ func TestTargetFollowsThePublicationOfItsChanges(t *testing.T) {
 	c := startCluster(t, 1, nil)
 	c.commit(listTopology()...)
 	replica, s := c.replicas[0], c.startSwitch("h0", 0)
+	silentHostID := c.newSwitch("h1").Table.HostID()
 	for range 5 {
 		c.commitRuleBatch("blue", 8*minBackgroundChangeCount)
 		require.NoError(t, targetSource{replica}.ReadTarget(s.Table.HostID(), func(target reconciler.Target) error {
-			assert.Len(t, replica.tracker.ListPendingChanges(1000), int(target.Version), "h1 has acknowledged no version")
+			assert.Equal(t, int(target.Version), replica.tracker.GetBacklogLength(silentHostID), "h1 has acknowledged no version")
 			return nil
 		}))
 		s.Synchronize(replica.Version())

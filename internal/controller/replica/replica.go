@@ -54,6 +54,7 @@ type Replica struct {
 	agreement  *agreementMonitor
 	machines   *machineMonitor
 	preparer   *preparer
+	pending    *pendingIndex
 
 	mutex          sync.RWMutex
 	state          *intent.State
@@ -81,6 +82,8 @@ func Open(config Config) (*Replica, error) {
 	r.agreement = newAgreementMonitor(r)
 	r.registerHostMetrics()
 	r.machines = newMachineMonitor(r)
+	r.pending = &pendingIndex{replica: r}
+	r.registerPendingMetrics(config.Registerer)
 	r.preparer = newPreparer(r)
 	r.reconciler = reconciler.New(reconciler.Config{
 		Source: targetSource{r}, Tracker: r.tracker,

@@ -1,0 +1,59 @@
+package intent
+
+import "time"
+
+// These reads let a replica find the pending versions without asking for every version that ever existed.
+
+// GetWindowStart returns the version after which the history has the whole entry of every version.
+func (s *State) GetWindowStart() uint64 {
+	if first := s.GetNextVersion(0); first != 0 {
+		return first - 1
+	}
+	return s.Version()
+}
+
+// GetNextVersion returns the lowest version above both after and GetWindowStart, or 0. It skips those that a restore discarded.
+func (s *State) GetNextVersion(after uint64) uint64 {
+	for record := range s.history.ascendWindow(after) {
+		return record.version
+	}
+	return 0
+}
+
+// GetCommitTime returns when version was proposed. If its entry has expired, it returns the later time of the first entry after
+// GetWindowStart. The result is zero if it is unknown.
+func (s *State) GetCommitTime(version uint64) time.Time {
+	record, exists := s.history.findRecord(version, 0)
+	if first := s.GetNextVersion(version); !exists && first != 0 {
+		record, exists = s.history.findRecord(first, 0)
+	}
+	if exists {
+		if milliseconds := s.history.decodeRecord(record).UnixMilliseconds; milliseconds > 0 {
+			return time.UnixMilli(milliseconds)
+		}
+	}
+	return time.Time{}
+}
+
+// ListLastChangeRequirements returns what the selected hosts must apply for the last change of each network, if that is
+// at most GetWindowStart. It does not depend on the history.
+func (s *State) ListLastChangeRequirements(isSelected map[uint64]bool) (requirements []Requirement) {
+	windowStart := s.GetWindowStart()
+	addRequirement := func(hostID, version uint64) {
+		if isSelected[hostID] && version <= windowStart {
+			requirements = append(requirements, Requirement{hostID, version})
+		}
+	}
+	for last := range s.lastChanges.networks.Scan {
+		for _, member := range s.spans.getMembers(last.networkID) {
+			addRequirement(member.hostID, member.joinedAt)
+			addRequirement(member.hostID, max(member.joinedAt, last.version))
+		}
+	}
+	for _, span := range s.spans.withClosedIntervals {
+		for _, interval := range span.closed {
+			addRequirement(interval.HostID, interval.LeftAt)
+		}
+	}
+	return requirements
+}

@@ -1,0 +1,246 @@
+package replica
+
+import (
+	"cmp"
+	"maps"
+	"math"
+	"slices"
+	"sync"
+	"time"
+	"weak"
+
+	"norvale.example/fabric/internal/controller/intent"
+	"norvale.example/fabric/internal/platform/wallclock"
+)
+
+// A pendingVersion is a version with unsatisfied requirements.
+type pendingVersion struct {
+	version     uint64
+	commitTime  time.Time
+	unsatisfied []intent.Requirement // In host id order.
+}
+
+// A pendingIndex finds the pending versions by the requirements that also answer enforcement queries. A version that
+// is enforced on a host stays so, so the index reads each version of the history's window once, and then only the pending ones.
+//
+// Of the versions before that window it has those that it saw pending, and the last change of each network.
+type pendingIndex struct {
+	replica *Replica
+
+	mutex sync.Mutex // Taken before Replica.mutex.
+	// state identifies the history that the other fields describe. A snapshot replaces it.
+	state       weak.Pointer[intent.State]
+	windowStart uint64
+	hosts       map[uint64]*hostProgress
+	// listed has the pending versions up to listedVersion, in ascending order.
+	listed        []*pendingVersion
+	listedVersion uint64
+}
+
+type hostProgress struct {
+	// No version up to checkedVersion is pending on the host.
+	checkedVersion uint64
+	// oldest is nil if none is pending. previousOldest is its value before the update in progress.
+	oldest, previousOldest *pendingVersion
+}
+
+// getOldestByHost returns the oldest pending version of each host that has one.
+func (p *pendingIndex) getOldestByHost() map[uint64]*pendingVersion {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.updateHosts()
+	oldest := map[uint64]*pendingVersion{}
+	for hostID, host := range p.hosts {
+		if host.oldest != nil {
+			oldest[hostID] = host.oldest
+		}
+	}
+	return oldest
+}
+
+func (p *pendingIndex) updateHosts() {
+	p.replica.ReadLocal(p.synchronizeHosts)
+	for hostID, host := range p.hosts {
+		host.checkedVersion = max(host.checkedVersion, p.replica.tracker.GetAppliedVersion(hostID))
+		if host.oldest != nil && (host.oldest.version > p.windowStart || !p.isPendingOn(host.oldest, hostID)) {
+			host.previousOldest, host.oldest = host.oldest, nil
+		}
+	}
+	p.findOldestBeforeWindow()
+	unresolved := slices.DeleteFunc(slices.Collect(maps.Values(p.hosts)), func(host *hostProgress) bool { return host.oldest != nil })
+	slices.SortFunc(unresolved, func(a, b *hostProgress) int { return cmp.Compare(a.checkedVersion, b.checkedVersion) })
+	scannedVersion := p.windowStart
+	p.readInSteps(func(state *intent.State) bool {
+		for len(unresolved) > 0 && unresolved[0].oldest != nil {
+			unresolved = unresolved[1:]
+		}
+		if len(unresolved) == 0 {
+			return false
+		}
+		version := state.GetNextVersion(max(scannedVersion, unresolved[0].checkedVersion))
+		if version != 0 {
+			scannedVersion = version
+			p.offerOldest(state, p.readVersion(state, version))
+		}
+		return version != 0
+	})
+	for _, host := range unresolved {
+		if host.oldest == nil {
+			host.checkedVersion = max(host.checkedVersion, scannedVersion)
+		}
+	}
+}
+
+func (p *pendingIndex) synchronizeHosts(state *intent.State) {
+	if p.state.Value() != state {
+		p.state, p.hosts, p.listed, p.listedVersion = weak.Make(state), nil, nil, 0
+	}
+	hosts := make(map[uint64]*hostProgress, len(p.hosts))
+	for host := range state.Hosts() {
+		hosts[host.ID] = cmp.Or(p.hosts[host.ID], &hostProgress{checkedVersion: max(host.CreatedVersion, 1) - 1})
+	}
+	p.hosts, p.windowStart = hosts, state.GetWindowStart()
+}
+
+func (p *pendingIndex) isPendingOn(pending *pendingVersion, hostID uint64) bool {
+	return slices.ContainsFunc(pending.unsatisfied, func(requirement intent.Requirement) bool {
+		return requirement.HostID == hostID && p.replica.tracker.GetAppliedVersion(hostID) < requirement.Version
+	})
+}
+
+func (p *pendingIndex) findOldestBeforeWindow() {
+	for _, pending := range p.listLastChanges(func(host *hostProgress) bool { return host.oldest == nil }) {
+		p.replica.ReadLocal(func(state *intent.State) { p.offerOldest(state, pending) })
+	}
+}
+
+// offerOldest makes pending the oldest version of each of its hosts that has none yet.
+func (p *pendingIndex) offerOldest(state *intent.State, pending *pendingVersion) {
+	for _, requirement := range pending.unsatisfied {
+		if host := p.hosts[requirement.HostID]; host != nil && host.oldest == nil {
+			host.oldest, host.checkedVersion = pending, pending.version-1
+			if previous := host.previousOldest; previous != nil && previous.version == pending.version {
+				pending.commitTime = previous.commitTime
+			}
+			p.setCommitTime(state, pending)
+		}
+	}
+}
+
+// listLastChanges returns, in ascending order and without times, the networks' last changes before the window that are pending on
+// the selected hosts.
+func (p *pendingIndex) listLastChanges(isSelected func(*hostProgress) bool) (versions []*pendingVersion) {
+	hostIDs := map[uint64]bool{}
+	for hostID, host := range p.hosts {
+		if host.checkedVersion < p.windowStart && isSelected(host) {
+			hostIDs[hostID] = true
+		}
+	}
+	if len(hostIDs) == 0 {
+		return nil
+	}
+	var requirements []intent.Requirement
+	p.replica.ReadLocal(func(state *intent.State) { requirements = state.ListLastChangeRequirements(hostIDs) })
+	for _, requirement := range p.replica.tracker.ListUnsatisfied(requirements) {
+		versions = append(versions, &pendingVersion{version: requirement.Version, unsatisfied: []intent.Requirement{requirement}})
+	}
+	return mergeVersions(versions)
+}
+
+// listOldest returns the oldest pending versions, at most maxPendingChangeCount.
+func (p *pendingIndex) listOldest() []*pendingVersion {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.updateHosts()
+	p.updateListed()
+	versions := mergeVersions(slices.Concat(p.listed, p.listLastChanges(func(*hostProgress) bool { return true })))
+	versions = versions[:min(len(versions), maxPendingChangeCount)]
+	for _, pending := range versions {
+		p.replica.ReadLocal(func(state *intent.State) { p.setCommitTime(state, pending) })
+	}
+	return versions
+}
+
+// mergeVersions returns copies in ascending order. Of equal versions it keeps the first time and all hosts.
+func mergeVersions(versions []*pendingVersion) (merged []*pendingVersion) {
+	slices.SortStableFunc(versions, func(a, b *pendingVersion) int { return cmp.Compare(a.version, b.version) })
+	for _, pending := range versions {
+		if len(merged) == 0 || merged[len(merged)-1].version != pending.version {
+			merged = append(merged, &pendingVersion{version: pending.version, commitTime: pending.commitTime})
+		}
+		last := merged[len(merged)-1]
+		last.unsatisfied = append(last.unsatisfied, pending.unsatisfied...)
+	}
+	for _, pending := range merged {
+		slices.SortFunc(pending.unsatisfied, func(a, b intent.Requirement) int { return cmp.Compare(a.HostID, b.HostID) })
+		pending.unsatisfied = slices.CompactFunc(pending.unsatisfied, func(a, b intent.Requirement) bool { return a.HostID == b.HostID })
+	}
+	return merged
+}
+
+func (p *pendingIndex) updateListed() {
+	known, checkedVersion := p.listed, uint64(math.MaxUint64)
+	for _, host := range p.hosts {
+		checkedVersion = min(checkedVersion, host.checkedVersion)
+		if host.oldest != nil && host.oldest.version <= p.windowStart && !slices.Contains(known, host.oldest) {
+			known = append(known, host.oldest)
+		}
+	}
+	p.listed = nil
+	if len(p.hosts) == 0 {
+		return
+	}
+	p.listedVersion = max(p.listedVersion, checkedVersion)
+	for _, previous := range mergeVersions(known) {
+		pending := &pendingVersion{previous.version, previous.commitTime, p.replica.tracker.ListUnsatisfied(previous.unsatisfied)}
+		if pending.version > p.windowStart {
+			p.replica.ReadLocal(func(state *intent.State) { pending.unsatisfied = p.readVersion(state, pending.version).unsatisfied })
+		}
+		pending.unsatisfied = slices.DeleteFunc(pending.unsatisfied, func(r intent.Requirement) bool { return p.hosts[r.HostID] == nil })
+		p.appendIfPending(pending)
+	}
+	p.readInSteps(func(state *intent.State) bool {
+		version := state.GetNextVersion(p.listedVersion)
+		if version == 0 || len(p.listed) >= maxPendingChangeCount {
+			return false
+		}
+		p.listedVersion = version
+		p.appendIfPending(p.readVersion(state, version))
+		return true
+	})
+}
+
+func (p *pendingIndex) appendIfPending(pending *pendingVersion) {
+	if len(pending.unsatisfied) > 0 {
+		p.listed = append(p.listed, pending)
+	}
+}
+
+// readInSteps calls step until it returns false, and lets the applier run in between.
+func (p *pendingIndex) readInSteps(step func(*intent.State) bool) {
+	for hasMore := true; hasMore; {
+		p.replica.ReadLocal(func(state *intent.State) {
+			for deadline := time.Now().Add(time.Duration(maxWorkPerLock)); hasMore && time.Now().Before(deadline); {
+				hasMore = step(state)
+			}
+		})
+	}
+}
+
+func (p *pendingIndex) readVersion(state *intent.State, version uint64) *pendingVersion {
+	requirements, _ := state.ListRequirements(version) // It fails only for another state, which resets the index.
+	return &pendingVersion{version: version, unsatisfied: p.replica.tracker.ListUnsatisfied(requirements)}
+}
+
+// setCommitTime prefers the time at which this process saw the commit, which does not depend on another replica's clock.
+func (p *pendingIndex) setCommitTime(state *intent.State, pending *pendingVersion) {
+	if pending.commitTime.IsZero() {
+		pending.commitTime = p.replica.tracker.GetCommitTime(pending.unsatisfied[0].HostID, pending.version)
+	}
+	if pending.commitTime.IsZero() {
+		pending.commitTime = time.Now()
+		if proposalTime := state.GetCommitTime(pending.version); !proposalTime.IsZero() {
+			pending.commitTime = pending.commitTime.Add(min(0, proposalTime.Sub(wallclock.Now())))
+		}
+	}
+}

@@ -1,0 +1,174 @@
+package replica
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/stretchr/testify/require"
+
+	"norvale.example/fabric/client"
+	"norvale.example/fabric/internal/controller/intent"
+	"norvale.example/fabric/internal/controller/intent/intenttest"
+)
+
+// A pendingFixture is one replica whose acknowledgments the test records.
+type pendingFixture struct {
+	*cluster
+	registry        *prometheus.Registry
+	appliedVersions map[uint64]uint64
+}
+
+// startPendingFixture starts from a snapshot of initial, which may be nil.
+func startPendingFixture(t *testing.T, initial *intent.State, appliedVersions map[uint64]uint64) *pendingFixture {
+	f := &pendingFixture{startCluster(t, 1, initial), prometheus.NewRegistry(), appliedVersions}
+	replica := f.replicas[0]
+	require.NoError(t, replica.node.WaitReady(t.Context()))
+	replica.registerPendingMetrics(f.registry)
+	for hostID, version := range appliedVersions {
+		replica.tracker.RecordAcknowledgment(hostID, version)
+	}
+	return f
+}
+
+func (f *pendingFixture) restartFromSnapshot() *pendingFixture {
+	var encoded bytes.Buffer
+	require.NoError(f.t, f.replicas[0].CaptureSnapshot().Encode(&encoded))
+	state, err := intent.DecodeSnapshot(&encoded)
+	require.NoError(f.t, err)
+	return startPendingFixture(f.t, state, f.appliedVersions)
+}
+
+func (f *pendingFixture) listHosts() (hosts []client.Host) {
+	f.replicas[0].ReadLocal(func(state *intent.State) { hosts, _, _ = state.ListHosts(intent.SystemActor, intent.Page{}) })
+	return hosts
+}
+
+func (f *pendingFixture) readGauges() map[string]float64 {
+	families, err := f.registry.Gather()
+	require.NoError(f.t, err)
+	values := map[string]float64{}
+	for _, family := range families {
+		values[family.GetName()] = family.Metric[0].Gauge.GetValue()
+	}
+	return values
+}
+
+// checkAgreement compares the lists and the gauges with the enforcement of every version.
+func (f *pendingFixture) checkAgreement() {
+	replica := f.replicas[0]
+	ctx, cancel := context.WithCancel(f.t.Context())
+	cancel() // The applied versions need no confirmation.
+	expectedChanges, expectedOldest := map[uint64][]string{}, map[string]uint64{}
+	for version := uint64(1); version <= replica.Version(); version++ {
+		var requirements []intent.Requirement
+		query := EnforcementQuery{Version: version}
+		replica.ReadLocal(func(state *intent.State) { requirements, _, _ = listRequirements(state, query) })
+		isListed := len(expectedChanges) < maxPendingChangeCount
+		for _, pending := range replica.listPendingHosts(query, requirements, nil) {
+			expectedOldest[pending.Host] = cmp.Or(expectedOldest[pending.Host], version)
+			if isListed {
+				expectedChanges[version] = append(expectedChanges[version], pending.Host)
+			}
+		}
+	}
+	actualChanges, actualOldest := map[uint64][]string{}, map[string]uint64{}
+	for _, change := range replica.ListPendingChanges() {
+		require.Len(f.t, change.PendingHosts, change.PendingHostCount)
+		actualChanges[change.Version] = slices.Sorted(slices.Values(change.PendingHosts))
+	}
+	for _, status := range replica.GetHostStatuses(ctx, f.listHosts()) {
+		if status.PendingVersion != 0 {
+			actualOldest[status.Name] = status.PendingVersion
+		}
+	}
+	require.Equal(f.t, expectedChanges, actualChanges)
+	require.Equal(f.t, expectedOldest, actualOldest)
+	gauges := f.readGauges()
+	require.EqualValues(f.t, len(expectedOldest), gauges["fabric_pending_hosts"])
+	require.Equal(f.t, len(expectedOldest) > 0, gauges["fabric_oldest_pending_seconds"] > 0)
+}
+
+func TestPendingListsAgreeWithEnforcement(t *testing.T) {
+	for seed := range uint64(3) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			f := startPendingFixture(t, nil, map[uint64]uint64{})
+			generator, random := intenttest.NewGenerator(seed), rand.New(rand.NewPCG(seed, 1))
+			for commitCount := 1; commitCount <= 300; {
+				command := intent.Command{Actor: intent.SystemActor, Operations: generator.GenerateTransaction()}
+				if _, err := retryUntilAvailable(t, func() (uint64, error) {
+					_, version, err := f.replicas[0].DryRunAtVersion(t.Context(), command)
+					return version, err
+				}); err != nil {
+					continue
+				}
+				version := f.commit(command.Operations...)
+				for _, host := range f.listHosts() { // With the last seed, more versions are pending than the list holds.
+					if applied := f.appliedVersions[host.ID]; random.IntN([]int{2, 10, 200}[seed]) == 0 {
+						f.appliedVersions[host.ID] = version - random.Uint64N(min(3, version-applied))
+						f.replicas[0].tracker.RecordAcknowledgment(host.ID, f.appliedVersions[host.ID])
+					}
+				}
+				if commitCount++; commitCount%140 == 0 {
+					f = f.restartFromSnapshot()
+					f.checkAgreement()
+				} else if random.IntN(3) == 0 {
+					f.checkAgreement()
+				}
+			}
+		})
+	}
+}
+
+func TestPendingVersionKeepsItsAgeAfterRestart(t *testing.T) {
+	f := startPendingFixture(t, nil, nil)
+	command := intent.Command{Actor: intent.SystemActor, Time: time.Now().Add(-time.Hour), IdempotencyKey: "key", Operations: listTopology()}
+	version, err := retryUntilAvailable(t, func() (uint64, error) { return f.replicas[0].Commit(t.Context(), command) })
+	require.NoError(t, err)
+	f.commit(client.Operation{Type: client.OperationTenantCreate, Tenant: "without-ports"})
+	fromSnapshot := f.restartFromSnapshot()
+	f.stops[0]()
+	f.startReplica(0)
+	require.NoError(t, f.replicas[0].node.WaitReady(t.Context()))
+	for _, restarted := range []*pendingFixture{f, fromSnapshot} {
+		changes := restarted.replicas[0].ListPendingChanges()
+		require.Len(t, changes, 1)
+		require.Equal(t, version, changes[0].Version)
+		require.GreaterOrEqual(t, changes[0].AgeMilliseconds, time.Hour.Milliseconds())
+	}
+	require.GreaterOrEqual(t, fromSnapshot.readGauges()["fabric_oldest_pending_seconds"], time.Hour.Seconds())
+}
+
+func TestVersionStaysPendingAfterItLeavesTheHistoryWindow(t *testing.T) {
+	t.Parallel()
+	f := startPendingFixture(t, nil, map[uint64]uint64{})
+	replica, firstVersion := f.replicas[0], f.commit(listTopology()...)
+	for _, host := range f.listHosts() {
+		f.appliedVersions[host.ID] = firstVersion
+		replica.tracker.RecordAcknowledgment(host.ID, firstVersion)
+	}
+	version := f.commit(newAllowRule("red", "pending"))
+	f.checkAgreement()
+	f.commit(client.Operation{Type: client.OperationTenantCreate, Tenant: "busy", Networks: []client.Network{{Name: "main", CIDR: "10.0.0.0/24"}}})
+	filler := slices.Repeat([]client.Operation{newAllowRule("busy", strings.Repeat("a", 253))}, 1000)
+	for windowStart := uint64(0); windowStart < version; {
+		f.commit(filler...)
+		replica.ReadLocal(func(state *intent.State) { windowStart = state.GetWindowStart() })
+	}
+	for _, index := range []*pendingIndex{replica.pending, {replica: replica}} { // The second is that of a restarted replica.
+		expected := []intent.Requirement{{HostID: f.listHosts()[2].ID, Version: version}}
+		for _, actual := range [][]*pendingVersion{index.listOldest(), slices.Collect(maps.Values(index.getOldestByHost()))} {
+			require.Len(t, actual, 1)
+			require.Equal(t, expected, actual[0].unsatisfied)
+		}
+	}
+}
