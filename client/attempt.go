@@ -45,6 +45,13 @@ type attempt struct {
 	// isBodyInterrupted is true even if readBody accepted the partial response.
 	isBodyInterrupted bool
 	retryAfter        time.Duration
+	// detached is set if the exchange continues after a hedge.
+	detached *detachedAttempt
+}
+
+// hasUnknownOutcome reports whether the attempt may take effect although it failed with err.
+func (a *attempt) hasUnknownOutcome(err error) bool {
+	return a.isRepeated.Load() || a.isConnected.Load() && mayHaveCommitted(err)
 }
 
 // A readerFunc implements io.Reader.

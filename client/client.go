@@ -14,6 +14,7 @@ import (
 	"time"
 	"unicode"
 
+	"golang.org/x/sync/semaphore"
 	textunicode "golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 )
@@ -78,6 +79,8 @@ type Client struct {
 	authorization string
 	endpoints     []*endpoint
 	endpointIndex atomic.Int64
+	// sessionRenewals keeps the client's queues from evicting each other's new sessions.
+	sessionRenewals *semaphore.Weighted
 }
 
 // New validates config and returns a Client. It opens no connection.
@@ -96,7 +99,7 @@ func New(config Config) (*Client, error) {
 	}
 	config.AttemptTimeout = cmp.Or(config.AttemptTimeout, defaultAttemptTimeout)
 	config.RetryTimeout = cmp.Or(config.RetryTimeout, defaultRetryTimeout)
-	c := &Client{config: config, authorization: "Bearer " + token}
+	c := &Client{config: config, authorization: "Bearer " + token, sessionRenewals: semaphore.NewWeighted(maxSessionRenewalCount)}
 	for _, baseURL := range config.URLs {
 		c.endpoints = append(c.endpoints, newEndpoint(baseURL, tlsConfig, config.Transport))
 	}

@@ -23,6 +23,8 @@ const (
 	// half of a replica's limit, it is replaced.
 	sessionCheckDelay  = 2 * refusalRetryDelay
 	maxSessionIdleTime = 5 * time.Minute
+	// maxSessionRenewalCount bounds the queues of a client that replace their session at a time. A tenant has 64 sessions.
+	maxSessionRenewalCount = 16
 )
 
 // A batchSender is the state of the goroutine that sends a queue's batches, one at a time.
@@ -174,18 +176,30 @@ func (b *batchSender) commitInValidSession(ctx context.Context, batch []*Submiss
 	if err := b.checkIdleSession(ctx); err != nil {
 		return nil, err
 	}
-	config := &b.queue.client.config
-	schedule := newRetrySchedule(config.RetryTimeout)
-	for isFirstSession := true; ; isFirstSession = false {
-		results, err := b.commitBatch(ctx, batch)
-		if !isUnknownSession(err) || IsOutcomeUnknown(err) {
+	results, err := b.commitBatch(ctx, batch)
+	if !needsNewSession(err) {
+		return results, err
+	}
+	c := b.queue.client
+	if c.sessionRenewals.Acquire(ctx, 1) != nil {
+		return nil, context.Cause(ctx)
+	}
+	defer c.sessionRenewals.Release(1)
+	// Each attempt evicts another session, so the delays must spread the queues of all clients.
+	schedule := newRetrySchedule(c.config.RetryTimeout)
+	schedule.delays.InitialInterval, schedule.delays.MaxInterval, schedule.delays.RandomizationFactor = 250*time.Millisecond, 2*time.Second, 1
+	for {
+		results, err = b.commitBatch(ctx, batch)
+		if !needsNewSession(err) {
 			return results, err
 		}
-		if !isFirstSession && (config.DisableRetry || !schedule.waitForRetry(ctx, "")) {
+		if c.config.DisableRetry || !schedule.waitForRetry(ctx, "") {
 			return nil, cmp.Or(context.Cause(ctx), err)
 		}
 	}
 }
+
+func needsNewSession(err error) bool { return isUnknownSession(err) && !IsOutcomeUnknown(err) }
 
 // checkIdleSession forgets a session that has ended since the last batch. A batch that learned this after an attempt without
 // a response would have an unknown outcome. The check repeats the last sequence number without operations, so it has no effect.

@@ -30,6 +30,9 @@ func (c *Client) send(ctx context.Context, r request, readBody func(io.Reader) e
 	if r.isWrite() && !r.isBatch { // A session refuses a batch whose result it no longer has.
 		window = &repetitionWindow{}
 	}
+	ctx, cancelHedged := context.WithCancel(ctx)
+	defer cancelHedged()
+	var hedged []*attempt
 	isOutcomeUnknown := false
 	for isRetried := true; isRetried; {
 		current, startTime := &attempt{request: r, encodedBody: body, readBody: readBody, window: window}, time.Now()
@@ -37,13 +40,23 @@ func (c *Client) send(ctx context.Context, r request, readBody func(io.Reader) e
 		if err == nil {
 			return nil
 		}
-		isOutcomeUnknown = isOutcomeUnknown || current.isRepeated.Load() || current.isConnected.Load() && mayHaveCommitted(err)
+		isOutcomeUnknown = isOutcomeUnknown || current.hasUnknownOutcome(err)
+		if current.detached != nil {
+			hedged = append(hedged, current)
+		}
 		if isOutcomeUnknown {
 			window.recordStart(startTime)
 		} else {
 			window.clearStart()
 		}
 		isRetried, err = c.prepareRetry(ctx, current, schedule, err)
+	}
+	for _, a := range hedged {
+		hedgedErr := a.adoptResult(a.detached)
+		if hedgedErr == nil {
+			return nil
+		}
+		isOutcomeUnknown = isOutcomeUnknown || a.hasUnknownOutcome(hedgedErr)
 	}
 	if schedule.untrustedErr != nil && !isUntrusted(err) && isReplicaFailure(err) {
 		err = fmt.Errorf("%w; earlier attempt: %s", err, schedule.untrustedErr.Error())

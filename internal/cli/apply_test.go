@@ -10,6 +10,7 @@ import (
 
 	"norvale.example/fabric/client"
 	"norvale.example/fabric/internal/controller/controllertest"
+	"norvale.example/fabric/internal/testutil"
 )
 
 func newFixtureWithTenants(t *testing.T) *fixture {
@@ -123,6 +124,9 @@ func TestExportWithOwnPeeringCanBeRenamed(t *testing.T) {
 func TestApplyWarnsAboutUnacceptedRequest(t *testing.T) {
 	f := newFixtureWithTenants(t)
 	f.requireSuccess("peering request acme/web globex/later")
+	f.requireSuccess("network create later -t globex --cidr 10.2.0.0/24")
 	output := f.requireSuccess("apply -f -", f.requireSuccess("export -t acme"))
 	require.Contains(t, output, "fabricctl peering request acme/web globex/later")
+	_, err := f.executeCommand("peering accept globex/later acme/web", "")
+	testutil.ExpectKnownBug(t, "apply-never-repeats-peering-request", err == nil)
 }
