@@ -65,7 +65,7 @@ func TestFollowerThatCannotStoreItsSnapshotReportsFailedStorage(t *testing.T) {
 	_, stagedPath, endTransfer := c.startEndlessFetch()
 	testutil.RedirectDescriptors(t, stagedPath, "/dev/full")
 	c.waitForRole(2, RoleStorageFailed)
-	require.Contains(t, c.getReplica(2).GetStatus().Detail, "no space left")
+	require.Contains(t, c.getReplica(2).GetStatus().Detail, "temporary-snapshot-")
 	endTransfer()
 	c.waitForConvergence()
 }

@@ -47,6 +47,18 @@ func (e *engine) recordProbeProgress(id, index uint64) {
 	}
 }
 
+// hasEchoingMajority reports whether a majority is active and has echoed a probe within the last second.
+func (e *engine) hasEchoingMajority() bool {
+	voters, count := e.members.ListVoters(), 0
+	for _, voter := range voters {
+		echoTick, echoesProbes := e.echoTicks[voter.Name]
+		if voter.ID == e.id || (echoesProbes && e.tickCount-echoTick <= 4*probeIntervalTicks && e.isActive(voter.ID)) {
+			count++
+		}
+	}
+	return 2*count > len(voters)
+}
+
 func (e *engine) setEchoesProbes(name string, echoesProbes bool) {
 	if !echoesProbes {
 		delete(e.echoTicks, name)

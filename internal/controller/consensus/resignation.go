@@ -65,6 +65,10 @@ func (e *engine) tickCommitWatchdog() {
 	e.ticksSinceCommit++
 	// An entry waits for a follower's current write, and then for its own.
 	timeoutTicks := e.commitTimeout.getTicks() + countTransferTicks(e.log.getEntry(e.state.Commit+1)) + 2*e.getWriteTicks()
+	if e.hasEchoingMajority() {
+		// The entry has arrived, so it waits only for disks, which another leader would need too.
+		timeoutTicks += int(writeTimeout / tickInterval)
+	}
 	if e.ticksSinceCommit > timeoutTicks && !e.hasTransferProgress(time.Duration(timeoutTicks)*tickInterval) {
 		e.commitTimeout.recordExpiry()
 		e.resignLeadership("no majority stores its entries")

@@ -30,6 +30,14 @@ func TestLeaderAwaitsTwoWritesToADiskLikeItsOwn(t *testing.T) {
 	require.Greater(t, c.countTicksUntilResignation(math.MaxInt, func(e *engine) { e.lastWriteTicks = 70 }), commitTimeoutTicks+2*70)
 }
 
+func TestLeaderAwaitsTheDisksOfAnEchoingMajority(t *testing.T) {
+	c := startCluster(t, 3, Config{})
+	require.Greater(t, c.countTicksUntilResignation(math.MaxInt, func(e *engine) {
+		follower := e.routes[e.id%3+1]
+		e.getFollower(follower.ID).activityEndTick, e.echoTicks[follower.Name] = e.tickCount+1, e.tickCount
+	}), int(writeTimeout/tickInterval))
+}
+
 func TestSnapshotProgressPostponesResignation(t *testing.T) {
 	c := startCluster(t, 3, Config{})
 	const maxCount = 100 * commitTimeoutTicks
