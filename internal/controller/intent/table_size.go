@@ -11,7 +11,6 @@ const (
 	networkEntrySize, peerEntrySize = 128, 32
 	portEntrySize, ruleEntrySize    = 160, 96 // Without names and addresses.
 	addressSize, groupLengthSize    = 5, 2
-	earlierHostSize                 = 20
 
 	// defaultMaxTableSize admits the largest ports and rules that the other default quotas admit.
 	defaultMaxTableSize = 128 << 20
@@ -24,7 +23,7 @@ func (p *Port) getTableSize() int {
 	if p == nil || !p.wasEverBound() {
 		return 0
 	}
-	size := portEntrySize + addressSize*len(p.Addresses) + earlierHostSize*len(p.listEarlierHostIDs())
+	size := portEntrySize + addressSize*len(p.Addresses)
 	for _, group := range p.Groups {
 		size += groupLengthSize + len(group)
 	}

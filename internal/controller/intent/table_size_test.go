@@ -64,7 +64,8 @@ func TestTableSizesBoundTheLargestEntries(t *testing.T) {
 	name, prefix := strings.Repeat("n", maxNameLength), netip.MustParsePrefix("10.0.0.0/8")
 	binding := flowtable.Binding{HostID: id, TunnelAddress: netip.MustParseAddrPort("192.0.2.1:65535"), HasPrivilegedTunnelPort: true}
 	port := &Port{HostID: 1, Addresses: slices.Repeat([]netip.Addr{prefix.Addr()}, 1+maxAdditionalIPCount), Groups: []string{name}}
-	binding.TunnelMTU, port.EarlierHostIDs = math.MaxUint16, [...]uint64{2, 3, 4}
+	moved := binding
+	moved.HostID, moved.TunnelMTU = 1<<34, math.MaxUint16
 	rule := &Rule{Name: name, TargetGroup: name, RemoteGroup: name}
 	for entry, size := range map[flowtable.Entry]int{
 		flowtable.Network{
@@ -73,9 +74,15 @@ func TestTableSizesBoundTheLargestEntries(t *testing.T) {
 		flowtable.Peer{NetworkID: id, CIDRs: []netip.Prefix{prefix}}.Encode(): peerEntrySize,
 		flowtable.Port{
 			ID: id, Bindings: []flowtable.Binding{binding, binding}, PreviousBinding: binding,
-			EarlierBindings: []flowtable.Binding{binding, binding, binding}, MoveCount: id,
 			Addresses: port.Addresses, Groups: port.Groups,
 			Limits: flowtable.PortLimits{BitsPerSecond: id, PacketsPerSecond: id, NewConnectionsPerSecond: id, ConcurrentConnections: id},
+		}.Encode(): port.getTableSize(),
+		// A size must not depend on placement, so the fields of level 3 have room only with ids and rates that can occur.
+		flowtable.Port{
+			ID: moved.HostID, Bindings: []flowtable.Binding{moved, moved}, PreviousBinding: moved,
+			EarlierBindings: []flowtable.Binding{moved, moved, moved}, MoveCount: moved.HostID,
+			Addresses: port.Addresses, Groups: port.Groups,
+			Limits: flowtable.PortLimits{BitsPerSecond: id, PacketsPerSecond: id, NewConnectionsPerSecond: 1 << 48, ConcurrentConnections: 1 << 48},
 		}.Encode(): port.getTableSize(),
 		flowtable.Rule{
 			ID: id, Name: name, TargetGroup: name, RemoteGroup: name, RemoteCIDR: prefix, RemoteNetworkID: id, Protocol: 17,
