@@ -36,13 +36,14 @@ var permittedRoutes = map[string][]string{
 
 // expectedCodes lists the routes on which a permitted request to the fixture fails.
 var expectedCodes = map[string]string{
-	"get_host_table":       "host_unreachable",
-	"get_host_difference":  "host_unreachable",
-	"get_host_connections": "host_unreachable",
-	"get_host_counters":    "host_unreachable",
-	"commit_batch":         "unknown_session",
-	"get_restore":          "not_found",
-	"remove_replica":       "not_found",
+	"get_host_table":        "host_unreachable",
+	"get_host_difference":   "host_unreachable",
+	"get_host_connections":  "host_unreachable",
+	"get_host_counters":     "host_unreachable",
+	"commit_batch":          "unknown_session",
+	"fence_former_replicas": "not_found",
+	"get_restore":           "not_found",
+	"remove_replica":        "not_found",
 }
 
 type documentedRoute struct {

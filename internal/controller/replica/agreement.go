@@ -15,6 +15,7 @@ import (
 	"norvale.example/fabric/internal/controller/consensus"
 	"norvale.example/fabric/internal/controller/consensus/transport"
 	"norvale.example/fabric/internal/controller/intent"
+	"norvale.example/fabric/internal/platform/wallclock"
 )
 
 const (
@@ -38,6 +39,8 @@ type stateSummary struct {
 	// DifferingPeers are the replicas whose own summary showed the sender a difference. While entries arrive,
 	// a replica that has accepted an additional one takes the others for lagging.
 	DifferingPeers []string `json:"differing_peers"`
+	// UnixMilliseconds is the sender's wall time.
+	UnixMilliseconds int64 `json:"unix_milliseconds"`
 }
 
 type comparison int
@@ -92,13 +95,14 @@ type agreementMonitor struct {
 	replica            *Replica
 	differingPeerCount prometheus.Gauge
 	isDisputed         atomic.Bool
+	clocks             peerClocks
 
 	mutex sync.Mutex
 	peers map[string]*peerComparison
 }
 
 func newAgreementMonitor(r *Replica) *agreementMonitor {
-	m := &agreementMonitor{replica: r, peers: map[string]*peerComparison{}}
+	m := &agreementMonitor{replica: r, peers: map[string]*peerComparison{}, clocks: peerClocks{samples: map[string]clockSample{}}}
 	m.differingPeerCount = promauto.With(r.config.Registerer).NewGauge(prometheus.GaugeOpts{
 		Name: "fabric_replica_differing_peers", Help: "Voters whose state differs from this replica's.",
 	})
@@ -119,6 +123,7 @@ func (m *agreementMonitor) receiveSummary(replicaName string, payload []byte) {
 	if json.Unmarshal(payload, &summary) != nil || summary.FormatVersion != stateSummaryFormatVersion {
 		return
 	}
+	m.clocks.recordSample(replicaName, summary.UnixMilliseconds)
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	peer := m.peers[replicaName]
@@ -155,7 +160,7 @@ func (m *agreementMonitor) exchangeSummaries() {
 	payload, _ := json.Marshal(stateSummary{ // Integers and validated names always encode.
 		FormatVersion: stateSummaryFormatVersion, ClusterID: local.clusterID, Index: local.index,
 		Version: local.history.Version(), Hash: local.history.GetLastHash(),
-		EqualPeers: tally.equal, DifferingPeers: tally.provenDiffering,
+		EqualPeers: tally.equal, DifferingPeers: tally.provenDiffering, UnixMilliseconds: wallclock.Now().UnixMilli(),
 	})
 	r.transport.Broadcast(transport.KindStateSummary, payload)
 

@@ -21,6 +21,11 @@ func commitEntry[Result any](ctx context.Context, r *Replica, command *intent.Co
 	if err := r.agreement.checkAgreement(); err != nil {
 		return zero, err
 	}
+	if !command.Time.IsZero() {
+		if command.Time, err = r.getCommandTime(ctx, command.Time); err != nil {
+			return zero, err
+		}
+	}
 	encoded, err := r.encodeCommand(ctx, command)
 	if err == nil {
 		err = r.preparer.prepareProposal(ctx, command, encoded)

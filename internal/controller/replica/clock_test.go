@@ -1,0 +1,39 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"norvale.example/fabric/internal/controller/intent"
+	"norvale.example/fabric/internal/testutil"
+)
+
+// useSessionAfterLaterCommand creates a session, commits a command whose proposer's clock is an hour ahead, and uses the session.
+func (c *cluster) useSessionAfterLaterCommand() error {
+	ctx, first, last := c.t.Context(), c.replicas[0], c.replicas[len(c.replicas)-1]
+	createSession := func(r *Replica, now time.Time) string {
+		id, err := retryUntilAvailable(c.t, func() (string, error) {
+			return r.CommitSession(ctx, intent.Command{Actor: intent.SystemActor, Time: now, SessionNonce: "nonce"})
+		})
+		require.NoError(c.t, err)
+		return id
+	}
+	batch := &intent.Batch{SessionID: createSession(first, time.Now()), Sequence: 1}
+	createSession(last, time.Now().Add(time.Hour))
+	_, err := retryUntilAvailable(c.t, func() ([]intent.Outcome, error) {
+		return first.CommitBatch(ctx, intent.Command{Actor: intent.SystemActor, Time: time.Now(), Batch: batch})
+	})
+	return err
+}
+
+func TestOneFastClockEndsNoSession(t *testing.T) {
+	t.Parallel()
+	require.NoError(t, startCluster(t, 3, nil).useSessionAfterLaterCommand())
+}
+
+func TestStepOfAMajorityOfClocksEndsNoSession(t *testing.T) {
+	t.Parallel()
+	testutil.ExpectKnownBug(t, "clock-offset-ends-all-sessions", startCluster(t, 1, nil).useSessionAfterLaterCommand() == nil)
+}
