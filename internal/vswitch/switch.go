@@ -44,6 +44,7 @@ type host struct {
 	addresses  *addressSet
 	store      *tablestore.Store
 	stored     tablestore.State
+	loadErr    error
 }
 
 // Run runs a switch until ctx ends. It contacts no replica before it holds the
@@ -64,9 +65,9 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	defer store.Close()
-	stored, err := store.Load()
-	if err != nil {
-		config.Logger.Error("discarded the stored table; forwarding nothing until synchronized", "error", err)
+	stored, loadErr := store.Load()
+	if loadErr != nil {
+		config.Logger.Error("discarded the stored table; forwarding nothing until synchronized", "error", loadErr)
 	}
 	addresses, err := loadAddresses(config, enrolled, stored.Table)
 	if err != nil {
@@ -77,7 +78,7 @@ func Run(ctx context.Context, config Config) error {
 	if config.Datapath.EnableTAP && config.Datapath.ConnectionFile == "" {
 		config.Datapath.ConnectionFile = prepareConnectionFile(sharedMemoryDirectory, config, owner)
 	}
-	h := host{enrollment: newEnrollmentMonitor(config, enrolled, owner), addresses: addresses, store: store, stored: stored}
+	h := host{enrollment: newEnrollmentMonitor(config, enrolled, owner), addresses: addresses, store: store, stored: stored, loadErr: loadErr}
 	return h.runComponents(ctx, config)
 }
 
@@ -155,6 +156,7 @@ func (h *host) buildAgentConfig(config Config) agent.Config {
 		SoftwareVersion:         daemon.Version,
 		Store:                   h.store,
 		Stored:                  h.stored,
+		LoadErr:                 h.loadErr,
 		StoredTableTimeout:      config.StoredTableTimeout,
 		Logger:                  config.Logger,
 	}

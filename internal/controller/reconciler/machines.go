@@ -98,6 +98,7 @@ func (r *Reconciler) SetVerdicts(verdicts []intent.Verdict) {
 	for hostID := range r.verdicts { // Replies from before an enrollment must not bring its verdict back.
 		if history := r.processes[hostID]; history != nil && len(byHostID[hostID]) == 0 {
 			history.processIDs, history.arrivalTime = nil, time.Now()
+			history.lastResponse = processResponse{arrivalTime: history.arrivalTime}
 		}
 	}
 	r.verdicts = byHostID

@@ -33,6 +33,7 @@ type processHistory struct {
 	arrivalTime   time.Time // Of the last counted reply.
 	// openProcessID is the process whose stream to this replica is open, or ended without that process closing it.
 	openProcessID uint64
+	memoryCloneState
 }
 
 // addReply records a reply that was requested at requestTime. It reports whether that proves a clone.
@@ -63,6 +64,7 @@ func (r *Reconciler) recordProcess(s *session) {
 		r.processes[s.host.ID] = history
 	}
 	isTakeover := history.openProcessID != 0 && history.openProcessID != s.processID
+	history.hasReplacedOwnStream = history.openProcessID == s.processID
 	history.openProcessID = s.processID
 	r.mutex.Unlock()
 	if isTakeover {
@@ -135,7 +137,11 @@ func (r *Reconciler) runProcessChecks(ctx context.Context) {
 		}
 		hostIDs = r.appendOpenHostIDs(hostIDs[:0])
 		for _, hostID := range hostIDs {
-			for replicaName, stream := range r.config.Tracker.ListStreams(hostID) {
+			streams := r.config.Tracker.ListStreams(hostID)
+			if s, replicaNames := r.selectMemoryCloneProbe(hostID, streams); s != nil {
+				probes.Go(func() { r.probeSequenceNumbers(s, replicaNames) })
+			}
+			for replicaName, stream := range streams {
 				if replicaName == enforcement.LocalReplica || !stream.IsConnected() {
 					continue
 				}
@@ -179,17 +185,9 @@ func (r *Reconciler) compareProcess(remote *enforcement.Stream) *session {
 // probeProcesses requests a reply from the process of s, from the one at another replica, and from the first again.
 func (r *Reconciler) probeProcesses(s *session, replicaName string, remoteProcessID uint64) {
 	defer s.isProbing.Store(false)
-	type queryFunc = func(context.Context, *protocol.DiagnosticRequest) (*protocol.DiagnosticResponse, error)
-	queryRemote := func(ctx context.Context, request *protocol.DiagnosticRequest) (*protocol.DiagnosticResponse, error) {
-		// A lagging replica may still serve the machine at the host's former address, which is not a clone.
-		request.TunnelAddress = s.tunnelAddress.String()
-		return r.config.Source.ForwardQuery(ctx, replicaName, s.host.ID, request)
-	}
-	for index, query := range []queryFunc{s.querySwitch, queryRemote, s.querySwitch} {
+	for index, name := range []string{enforcement.LocalReplica, replicaName, enforcement.LocalReplica} {
 		requestTime := time.Now()
-		ctx, cancel := context.WithTimeout(s.ctx, probeTimeout)
-		response, err := query(ctx, &protocol.DiagnosticRequest{Kind: protocol.DiagnosticKind_DIAGNOSTIC_KIND_PROCESS})
-		cancel()
+		response, err := s.queryProcess(name)
 		if index == 0 && errors.Is(err, context.DeadlineExceeded) {
 			r.config.Source.ReportTakeover(s.host.ID, remoteProcessID)
 		}
@@ -198,4 +196,17 @@ func (r *Reconciler) probeProcesses(s *session, replicaName string, remoteProces
 		}
 		r.recordReply(s, response.ProcessId, requestTime)
 	}
+}
+
+// queryProcess requests a reply from the process that has the identity of s and a stream to replicaName.
+func (s *session) queryProcess(replicaName string) (*protocol.DiagnosticResponse, error) {
+	ctx, cancel := context.WithTimeout(s.ctx, probeTimeout)
+	defer cancel()
+	request := newProbe().DiagnosticRequest
+	if replicaName == enforcement.LocalReplica {
+		return s.querySwitch(ctx, request)
+	}
+	// A lagging replica may still serve the machine at the host's former address, which is not a clone.
+	request.TunnelAddress = s.tunnelAddress.String()
+	return s.reconciler.config.Source.ForwardQuery(ctx, replicaName, s.host.ID, request)
 }

@@ -17,6 +17,7 @@ package agent
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"math"
 	"math/rand/v2"
@@ -100,6 +101,8 @@ type Config struct {
 
 	Store  Store
 	Stored tablestore.State
+	// LoadErr came with Stored. If it has tablestore.ErrNotRemoved, the agent retries the store as after a failed write.
+	LoadErr error
 	// StoredTableTimeout is how long the agent waits for a resync before it publishes Stored.
 	StoredTableTimeout time.Duration
 	Forwarder          Forwarder
@@ -113,6 +116,8 @@ type Agent struct {
 	goroutines sync.WaitGroup
 	processID  uint64
 	status     statusRecord
+	// processResponseCount lets replicas detect a clone of this process's memory, which has the same processID.
+	processResponseCount atomic.Uint64
 	// storeRetry runs while storeErr is set.
 	storeRetry *time.Timer
 
@@ -138,7 +143,11 @@ func New(config Config) *Agent {
 	a := &Agent{config: config, state: config.Stored, replicas: replicaSet{timer: config.Timer, isStatic: config.UseStaticReplicas}}
 	a.processID = 1 + rand.Uint64N(math.MaxUint64)
 	a.storeRetry = time.NewTimer(storeRetryInterval)
-	a.storeRetry.Stop()
+	if errors.Is(config.LoadErr, tablestore.ErrNotRemoved) {
+		a.storeErr = config.LoadErr
+	} else {
+		a.storeRetry.Stop()
+	}
 	a.replicas.standbyState = newStandbyState()
 	a.replicas.setMembers(config.ReplicaAddresses)
 	for _, address := range config.FormerReplicaAddresses {

@@ -28,7 +28,7 @@ func (a *Agent) answerDiagnosticRequest(table *flowtable.Table, request *protoco
 		counters.Counters = merged
 		response.Body, err = json.Marshal(counters)
 	case protocol.DiagnosticKind_DIAGNOSTIC_KIND_PROCESS:
-		response.ProcessId = a.processID
+		response.ProcessId, response.SequenceNumber = a.processID, a.processResponseCount.Add(1)
 	default:
 		err = fmt.Errorf("unsupported diagnostic kind %d", request.Kind)
 	}

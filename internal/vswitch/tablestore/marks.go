@@ -71,8 +71,9 @@ func (m *markSet) checkVersion(storedVersion uint64, isStoreWritable bool) error
 }
 
 // writeVersion syncs the marks at once if they are the only record of version, and otherwise in the background.
+// Each retry of a failed store also retries the marks. Version 0 would revalidate a discarded file that could not be removed.
 func (m *markSet) writeVersion(version uint64, isStored bool) {
-	if version == m.version {
+	if version == 0 || version == m.version && isStored {
 		return
 	}
 	m.version = version

@@ -47,6 +47,9 @@ const (
 	readRetryInterval = 250 * time.Millisecond
 )
 
+// ErrNotRemoved means that a discarded file is still on disk, where a later Load may accept it.
+var ErrNotRemoved = errors.New("discard table store")
+
 // Owner identifies the switch that a store belongs to.
 type Owner struct {
 	ClusterID, HostID uint64
@@ -218,7 +221,7 @@ func (s *Store) removeFile() error {
 		err = durable.SyncDirectory(s.directory.Path())
 	}
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
-		return fmt.Errorf("discard table store: %w", err)
+		return fmt.Errorf("%w: %w", ErrNotRemoved, err)
 	}
 	return nil
 }

@@ -1458,9 +1458,11 @@ type DiagnosticResponse struct {
 	// TRACE: the verdict.
 	Decision *Decision `protobuf:"bytes,6,opt,name=decision,proto3" json:"decision,omitempty"`
 	// PROCESS: as in the Hello.
-	ProcessId     uint64 `protobuf:"fixed64,7,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ProcessId uint64 `protobuf:"fixed64,7,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
+	// PROCESS: counts these responses over all streams of the process, from 1. 0 if the switch does not count them.
+	SequenceNumber uint64 `protobuf:"varint,8,opt,name=sequence_number,json=sequenceNumber,proto3" json:"sequence_number,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *DiagnosticResponse) Reset() {
@@ -1538,6 +1540,13 @@ func (x *DiagnosticResponse) GetDecision() *Decision {
 func (x *DiagnosticResponse) GetProcessId() uint64 {
 	if x != nil {
 		return x.ProcessId
+	}
+	return 0
+}
+
+func (x *DiagnosticResponse) GetSequenceNumber() uint64 {
+	if x != nil {
+		return x.SequenceNumber
 	}
 	return 0
 }
@@ -1758,7 +1767,7 @@ const file_internal_wire_protocol_stream_proto_rawDesc = "" +
 	"network_id\x18\x01 \x01(\x04R\tnetworkId\x12\x16\n" +
 	"\x06action\x18\x02 \x01(\tR\x06action\x12\x12\n" +
 	"\x04name\x18\x03 \x01(\tR\x04name\x12\x1a\n" +
-	"\bpriority\x18\x04 \x01(\rR\bpriority\"\xfa\x01\n" +
+	"\bpriority\x18\x04 \x01(\rR\bpriority\"\xa3\x02\n" +
 	"\x12DiagnosticResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x12\x18\n" +
@@ -1767,7 +1776,8 @@ const file_internal_wire_protocol_stream_proto_rawDesc = "" +
 	"\x04body\x18\x05 \x01(\fR\x04body\x125\n" +
 	"\bdecision\x18\x06 \x01(\v2\x19.fabric.protocol.DecisionR\bdecision\x12\x1d\n" +
 	"\n" +
-	"process_id\x18\a \x01(\x06R\tprocessId\"D\n" +
+	"process_id\x18\a \x01(\x06R\tprocessId\x12'\n" +
+	"\x0fsequence_number\x18\b \x01(\x04R\x0esequenceNumber\"D\n" +
 	"\x12CertificateRequest\x12.\n" +
 	"\x13signing_request_pem\x18\x01 \x01(\fR\x11signingRequestPem\"T\n" +
 	"\x13CertificateResponse\x12'\n" +

@@ -29,6 +29,8 @@ type Switch struct {
 	connection  *tls.Conn
 	reader      *framing.Reader
 	assembler   chunkAssembler
+	// processResponseCount is the sequence_number of the last response to a process request.
+	processResponseCount uint64
 }
 
 // IssueCredentials returns credentials that authority has signed for identity.
@@ -134,7 +136,9 @@ func (s *Switch) Receive() (*protocol.ReplicaMessage, error) {
 	case request.GetKind() == protocol.DiagnosticKind_DIAGNOSTIC_KIND_TRACE:
 		s.Send(&protocol.SwitchMessage{DiagnosticResponse: protocol.AnswerTraceRequest(s.Table, request)})
 	case request.GetKind() == protocol.DiagnosticKind_DIAGNOSTIC_KIND_PROCESS:
-		s.Send(&protocol.SwitchMessage{DiagnosticResponse: &protocol.DiagnosticResponse{Id: request.Id, ProcessId: s.ProcessID}})
+		s.processResponseCount++
+		response := &protocol.DiagnosticResponse{Id: request.Id, ProcessId: s.ProcessID, SequenceNumber: s.processResponseCount}
+		s.Send(&protocol.SwitchMessage{DiagnosticResponse: response})
 	}
 	return message, nil
 }
