@@ -1,0 +1,31 @@
+# exact-clone-acknowledges-for-original
+
+A clone of a host's block device or memory acknowledges for an original that never dials. This is the remainder of
+`clone-acknowledges-for-cut-off-host` that no evidence can close.
+
+- **Status:** open
+- **Remains:** A clone of a host's whole disk or memory, at the same address, acknowledges for a cut-off original until both reach replicas at overlapping times.
+- **Found by:** an independent check of the documented exceptions.
+- **Symptom:** A revocation reads as enforced while the original delivers revoked packets.
+- **Cause:** The clone has every secret, file identity and counter of the original.
+- **Narrowed by:** `memory-clone-is-never-detected`.
+- **Test:** `TestKnownBugExactCloneAcknowledgesForOriginal`, an expected failure. Its clone has the original's credentials
+  directory. No test copies a real process's memory.
+
+## Proof
+
+1. A host is cloned. The original is cut off and keeps running, and the clone takes its address.
+2. The host is moved in the same way, and the original is switched off. With its memory that is a live migration, and without it a reboot.
+
+The replicas and the clone get the same messages in both. In 2 the clone is the host's only switch, and its acknowledgment must
+count. So it counts in 1. The original sees an ordinary partition, in which it must keep forwarding.
+
+## Options rejected
+
+By reasoning; none was built.
+
+| Option | Why not |
+| --- | --- |
+| Keep a host pending after every unclosed stream | Each power loss would need an operator. A clone of the memory even continues the stream. |
+| Bind the enrollment to the DMI UUID or a TPM | It tells two physical machines apart, but a VM's clone can have both, and a replaced mainboard becomes a duplicate. |
+| Tables expire without a replica | A cut-off switch must never flush its table. |

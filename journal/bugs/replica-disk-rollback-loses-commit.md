@@ -1,0 +1,34 @@
+# replica-disk-rollback-loses-commit
+
+A saved change is lost if one holder's whole disk is rolled back while every other holder is unreachable.
+
+- **Status:** open
+- **Remains:** A saved change is lost if a replica's whole disk is rolled back, it forms a majority with replicas that lack the change, and no other replica or switch that has it is reachable.
+- **Found by:** an independent check of the documented exceptions.
+- **Symptom:** A revoked rule exists again, and its version number is used twice.
+- **Cause:** No reachable file records the change.
+- **Narrowed by:** `rollback-outvotes-running-holder`, `storage-failed-holder-gives-no-evidence` and `first-replica-rollback-forks-cluster`.
+- **Test:** `TestKnownBugReplicaDiskRollbackLosesCommit`, an expected failure.
+
+## Proof
+
+Replica C is down. B stops, and an image of its disk is taken.
+
+1. B starts, and A and B save a revocation. A and the switches that applied it become unreachable. B starts from the image, and C starts.
+2. B stays stopped, so nothing is saved. A and the same switches become unreachable. B and C start.
+
+B and C have the same files, clocks and messages in both, so they act alike. In 2 they are a majority with intact disks, which
+`docs/recovery.md` promises to accept writes. So they accept writes in 1, without the revocation.
+
+## Options rejected
+
+By reasoning; none was built.
+
+| Option | Why not |
+| --- | --- |
+| After a restart, wait for every replica | It closes this case, but one lost machine and one restart then stop all writes, revocations included. |
+| Commit on every replica | One stopped replica stops all writes. |
+| Wait for every switch | One of 2,000 hosts is always down, and a change may have reached none. |
+| Distrust a disk whose last write is old | Execution 2 has the same timestamps. |
+| A counter in a TPM | It needs hardware that a replica's machine may lack, and a virtual one is rolled back with its VM. |
+| Clients present their last version | The client may be unreachable too, and the election does not wait for it. |

@@ -1,0 +1,33 @@
+# silent-machine-is-not-awaited
+
+A revocation reads as enforced while a machine that counts as stopped forwards by an older table.
+
+- **Status:** open
+- **Remains:** A machine that was wrongly declared stopped, or that a restore forgot and no reachable table names, forwards by its old table until it dials, while revocations read as enforced.
+- **Found by:** an independent check of the documented exceptions.
+- **Symptom:** Revoked packets pass between the ports in that machine's table.
+- **Cause:** The replicas have only the operator's declaration, or no record of the machine.
+- **Narrowed by:** `release-forgets-known-late-host`, `retired-machine-keeps-lost-table` and `expired-host-certificate`.
+- **Test:** `TestKnownBugMachineWronglyDeclaredStopped` and `TestKnownBugMachineThatNoReachableTableNames`, expected failures.
+
+## Proof
+
+1. A machine is cut off and keeps running. An operator decommissions its host, and commits a revocation.
+2. The machine is destroyed at the same moment, and the operator does the same.
+
+The replicas get the same messages in both. In 2 the revocation must become enforced, or one dead machine would keep it pending
+for good. So it does in 1. The machine cannot stop by itself: to it, 1 is an ordinary partition, in which it must keep forwarding.
+
+For a machine that enrolled after a restored backup, 2 is the execution in which it was destroyed before the restore. The backup and
+all reachable tables are the same as in 1, and they do not even give a name to await.
+
+## Options rejected
+
+By reasoning; none was built.
+
+| Option | Why not |
+| --- | --- |
+| Tables expire without a replica | A cut-off switch must never flush its table. |
+| Decommissioning awaits the machine's acknowledgment | A dead machine never gives it. A fence without decommissioning already behaves so. |
+| Switches report tunnel packets from unknown addresses | Tunnels are not authenticated, so one datagram could make every version pending. Current switches drop those packets, and traffic within the machine sends none. |
+| Replicas probe the machine's address | A cut-off machine does not answer, and an answer may come from the address's next owner. |
