@@ -199,6 +199,9 @@ func (t *transaction) deletePeering(operation *client.Operation) *Error {
 	// The other side may have replaced an active peering with a request, and a switch may still have that peering.
 	if t.HasLevel(Level3) {
 		t.markNetworkAffected(sides.a.ID)
+		if sides.incoming != nil { // A request is a resource of the tenant that made it.
+			t.writtenTenantIDs = append(t.writtenTenantIDs, t.networksByID[sides.incoming.AID].TenantID)
+		}
 	}
 	return nil
 }

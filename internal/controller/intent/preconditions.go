@@ -2,6 +2,7 @@ package intent
 
 import (
 	"fmt"
+	"strings"
 
 	"norvale.example/fabric/client"
 )
@@ -28,4 +29,26 @@ func newPreconditionError(kind, name, attribute string, actual, expected uint64)
 	}
 	field := "expected_" + attribute
 	return newError(CodePreconditionFailed, field, "%s %.256q %s, but %s is %d", kind, name, description, field, expected)
+}
+
+// findPreconditionError returns the mismatch, if any, of an operation whose rejection says that its resource is absent or exists.
+func (t *transaction) findPreconditionError(operation *client.Operation, rejection *Error) *Error {
+	kind, _, _ := strings.Cut(operation.Type, "_")
+	if kind == "migration" {
+		kind = "port"
+	}
+	isPeeringTarget := operation.Type == client.OperationPeeringAccept || operation.Type == client.OperationPeeringDelete
+	switch field := rejection.Field; {
+	case !t.HasLevel(Level3):
+	case rejection.Code == CodeNotFound && field == "tenant":
+		return t.checkPreconditions(operation, "tenant", operation.Tenant, 0, 0)
+	case rejection.Code == CodeNotFound && (field == "name" || field == "network.name" || isPeeringTarget):
+		return t.checkPreconditions(operation, kind, getResourceName(operation), 0, 0)
+	case rejection.Code == CodeAlreadyExists && field == "tenant":
+		return tenantKind.checkPreconditions(t, operation, t.tenantsByName.hashed[operation.Tenant].Tenant)
+	case rejection.Code == CodeAlreadyExists && operation.Type == client.OperationHostCreate:
+		_, err := t.resolveTargetHost(operation)
+		return err
+	}
+	return nil
 }

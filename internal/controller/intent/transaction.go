@@ -170,6 +170,7 @@ func (t *transaction) executeOperations() *Error {
 	for index := range t.command.Operations {
 		t.operationIndex = index
 		if err := t.executeOperation(&t.command.Operations[index]); err != nil {
+			err = cmp.Or(t.findPreconditionError(&t.command.Operations[index], err), err)
 			err.OperationIndex = index
 			return err
 		}
