@@ -242,7 +242,8 @@ func (e *engine) handleTick() {
 	e.advanceVerification()
 	e.tickWriter()
 	e.tickForwarding()
-	if isAwaitingReplay := e.isVerified && !e.hasCampaigned; !isAwaitingReplay {
+	isAwaitingReplay, isAwaitingFirstPeer := e.isVerified && !e.hasCampaigned, e.isFirstStart && e.tickCount < firstStartTicks
+	if !isAwaitingReplay && !isAwaitingFirstPeer {
 		e.ticksSinceQuorum++
 	}
 	if e.isQuorumLost() {

@@ -79,7 +79,7 @@ func TestSilentFollowerIsNoSuccessor(t *testing.T) {
 		silent := (c.waitForLeader() + 1 + offset) % 3
 		c.blockTransfers(func(t transfer) bool { return t.sourceIndex == silent })
 		for index := range 3 {
-			c.waitForTicks(index, electionTicks)
+			c.waitForTicks(index, activityTimeoutTicks+1)
 		}
 		c.updateEngine(raft.StateLeader, func(e *engine) {
 			require.NotEqual(t, transporttest.GetName(silent), e.routes[e.selectSuccessor()].Name)

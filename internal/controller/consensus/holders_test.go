@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -59,6 +60,18 @@ func TestHolderWithoutEngineGivesEvidence(t *testing.T) {
 		c.startReplica(0)
 		c.waitForConvergence()
 	})
+}
+
+func TestRollbackWithEveryOtherHolderUnreachableLosesCommits(t *testing.T) {
+	c := startCluster(t, 3, Config{})
+	c.rollBackLastCommand()
+	saved, _ := c.getReplica(0).list.getState()
+	c.killReplicas(0)
+	c.startReplica(1)
+	c.startReplica(2)
+	c.commitCommands(1, 1)
+	actual, _ := c.getReplica(1).list.getState()
+	testutil.ExpectKnownBug(t, "replica-disk-rollback", slices.Contains(actual, saved[0]))
 }
 
 // isVoteWithheld reports whether the replica with index would drop a pre-vote for a log like its own.
