@@ -8,5 +8,6 @@ A state directory that was restored with `mv` was trusted.
 - **Cause:** A rename keeps every attribute of the store's identity.
 - **Fix:** Each save also writes its version to the file `table-version` in the credentials directory and in
   `--runtime-directory`. A store that precedes a mark is discarded.
+  The lab's power loss removes the mark, which otherwise hid the broken build whose store is not synced.
 - **Cost:** One unsynced write per mark and delta, and a background sync at most once a second.
 - **Test:** `TestStateDirectoryThatWasMovedBackIsDiscarded`, whose switch started with the old version.

@@ -62,6 +62,16 @@ func DamageDisk(nodeDirectory, diskDirectory, disk string, seed uint64) error {
 	return MarkDurable(nodeDirectory, diskDirectory)
 }
 
+// RemoveUnsyncedFiles removes paths if the value of workload.Event.Disk is a power loss.
+func RemoveUnsyncedFiles(paths []string, disk string) (err error) {
+	if isPowerLoss(disk) {
+		for _, path := range paths {
+			err = errors.Join(err, os.RemoveAll(path))
+		}
+	}
+	return err
+}
+
 func applyDamage(nodeDirectory, diskDirectory, disk string, random *rand.Rand) error {
 	switch disk {
 	case workload.DiskErased:

@@ -9,6 +9,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -22,6 +23,7 @@ import (
 	"norvale.example/fabric/internal/lab/cluster/clock"
 	"norvale.example/fabric/internal/lab/cluster/topiclog"
 	"norvale.example/fabric/internal/lab/workload"
+	"norvale.example/fabric/internal/vswitch/tablestore"
 )
 
 // Config describes an Injector.
@@ -67,6 +69,7 @@ func NewInjector(config Config) *Injector {
 	for _, s := range config.Cluster.Switches {
 		injector.hosts = append(injector.hosts, &node{
 			Node: s.Node, config: &injector.config, index: s.Index, diskDirectory: s.StoreDirectory,
+			unsyncedPaths:      []string{filepath.Join(s.CredentialsDirectory, tablestore.MarkFileName)},
 			controllerEndpoint: s.StreamEndpoint, otherEndpoint: s.TunnelEndpoint, state: state{isAbsent: isJoining[s.Name]},
 		})
 		if isJoining[s.Name] && s.IsLocal {

@@ -65,6 +65,8 @@ type node struct {
 	isReplica     bool
 	index         int
 	diskDirectory string
+	// unsyncedPaths are files outside diskDirectory that the node does not sync before it acknowledges.
+	unsyncedPaths []string
 	// Every partition blocks controllerEndpoint. Scope "all" also blocks otherEndpoint.
 	controllerEndpoint, otherEndpoint *partition.Endpoint
 	// timedFaults belongs to the goroutine that runs the node's events.
@@ -181,6 +183,9 @@ func (n *node) startProcess() error {
 	return n.injectFault(history.Fault{Condition: history.ConditionDown, Disk: disk}, func() error {
 		seed := uint64(n.config.Workload.Traffic.Seed)<<32 + uint64(n.index)<<16 + n.startCount
 		if err := injection.DamageDisk(n.Directory, n.diskDirectory, disk, seed); err != nil {
+			return err
+		}
+		if err := injection.RemoveUnsyncedFiles(n.unsyncedPaths, disk); err != nil {
 			return err
 		}
 		return n.Start()
