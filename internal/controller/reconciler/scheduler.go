@@ -25,9 +25,10 @@ const (
 	retryInterval = 2 * time.Millisecond
 	// sessionsPerSender is the backlog that is worth waking another sender for.
 	sessionsPerSender = 8
-	// A switch that reports a slow disk, or whose last delta took slowRoundTrip, is outside the windows. It limits its own
-	// rate, and enough of them would otherwise raise the slot timeout and hold every slot.
-	slowRoundTrip = 500 * time.Millisecond
+	// A switch that reports a slow disk, or whose last delta took slowRoundTrip, moves to a window of slowWindowSize. Enough of
+	// them would otherwise raise the slot timeout and hold every slot. They need a window, because they may share a saturated resource.
+	slowRoundTrip  = 500 * time.Millisecond
+	slowWindowSize = narrowWindowSize
 )
 
 // A scheduler decides which session gets a delta next. Each class is a FIFO queue. Narrow deltas are bounded by
@@ -38,6 +39,7 @@ type scheduler struct {
 	queues                   [classCount]sessionQueue
 	slowQueue                sessionQueue
 	narrowWindow, wideWindow window
+	slowWindow               window
 	nextNarrowTime           time.Time // When the next narrow delta is within narrowDeltaRate.
 	narrowTurnCount          uint
 	signal                   chan struct{}
@@ -96,6 +98,7 @@ func newScheduler() *scheduler {
 	c := &scheduler{
 		narrowWindow: window{capacity: narrowWindowSize * slotWeight},
 		wideWindow:   window{capacity: wideWindowSize * slotWeight},
+		slowWindow:   window{capacity: slowWindowSize * slotWeight},
 		signal:       make(chan struct{}, 1),
 	}
 	c.retryTimer = time.AfterFunc(retryInterval, c.signalSender)
@@ -117,10 +120,12 @@ func (c *scheduler) enqueueSession(s *session, class deltaClass, now time.Time) 
 	*queue = append(*queue, queueEntry{s, s.generation, now.Add(classDeferrals[class])})
 }
 
-// findNext returns the session that may get a delta now and the window for it, or nil. A slow session has no window.
+// findNext returns the session that may get a delta now and the window for it, or nil.
 func (c *scheduler) findNext(now time.Time) (*session, *window) {
-	if slow := c.slowQueue.findFirst(); slow != nil {
-		return slow.session, nil
+	c.slowWindow.expireSlots(now)
+	slow := c.slowQueue.findFirst()
+	if slow != nil && c.slowWindow.hasFreeSlot() {
+		return slow.session, &c.slowWindow
 	}
 	c.narrowWindow.expireSlots(now)
 	c.wideWindow.expireSlots(now)
@@ -137,7 +142,7 @@ func (c *scheduler) findNext(now time.Time) (*session, *window) {
 	if isWideEarlier && c.wideWindow.hasFreeSlot() {
 		return wide.session, &c.wideWindow
 	}
-	if (narrow != nil || wide != nil) && !now.Before(c.retryTime) {
+	if (narrow != nil || wide != nil || slow != nil) && !now.Before(c.retryTime) {
 		c.retryTime = now.Add(retryInterval)
 		c.retryTimer.Reset(retryInterval)
 	}
@@ -175,7 +180,8 @@ func (c *scheduler) completeDelta(s *session, now time.Time) {
 	if isResync := s.slot.startTime.IsZero(); !isResync && !s.slot.isProbe {
 		s.isSlow = now.Sub(s.slot.startTime) >= slowRoundTrip
 	}
-	if s.isSlow = s.isSlow || s.diskState != enforcement.DiskState_HEALTHY_DISK; s.isSlow {
+	s.isSlow = s.isSlow || s.diskState != enforcement.DiskState_HEALTHY_DISK
+	if s.isSlow && s.slot.window != &c.slowWindow {
 		s.slot.discardSample()
 	} else {
 		s.slot.recordAcknowledgment(now)

@@ -33,3 +33,16 @@ func TestManySlowSwitchesDelayNoOther(t *testing.T) {
 		require.Less(t, m.runUntilAcknowledged(healthy), 20*time.Millisecond, "round_trip=%s", roundTrip)
 	}
 }
+
+func TestSlowSwitchesThatShareADiskStayPaced(t *testing.T) {
+	m := newSimulation(2000)
+	m.shareDisk(2 * simulationStep)
+	for _, s := range m.sessions {
+		s.diskState = enforcement.DiskState_SLOW_DISK
+	}
+	m.publishChange(1, m.sessions)
+	m.runUntilAcknowledged(m.sessions)
+	m.publishChange(2, m.sessions)
+	m.runUntilAcknowledged(m.sessions[:1000])
+	require.Less(t, len(m.sendTimes), 1200, "the backlog belongs in the scheduler, where deltas coalesce")
+}

@@ -27,7 +27,7 @@ type window struct {
 
 // A slot is one session's share of a window.
 type slot struct {
-	window       *window // Of the delta in flight. Nil for a resync and for a slow session.
+	window       *window // Of the delta in flight. Nil for a resync.
 	older, newer *slot
 	weight       int // 0 unless the slot is held.
 	startTime    time.Time
@@ -47,9 +47,6 @@ func (w *window) expireSlots(now time.Time) {
 
 func (s *slot) acquire(w *window, now time.Time) {
 	s.window, s.startTime = w, now
-	if w == nil {
-		return
-	}
 	s.weight = max(minSlotWeight, int(slotWeight*nearbyRoundTrip/max(s.minRoundTrip, nearbyRoundTrip)))
 	w.usedWeight += s.weight
 	s.older = w.newest

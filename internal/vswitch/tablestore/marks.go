@@ -20,7 +20,8 @@ const (
 	markSize          = checksumSize + 4*8
 	markFormatVersion = 1
 	// markSyncDelay is how long a mark may lag on disk while the store itself is durable. A lagging mark is safe.
-	markSyncDelay = time.Second
+	// Frequent syncs would delay the deltas of a switch that lacks CPU time or shares its disk.
+	markSyncDelay = time.Minute
 	// noValidVersion marks every stored table as outdated.
 	noValidVersion = math.MaxUint64
 )
