@@ -238,7 +238,12 @@ func (e *engine) compareHistories(name string, remote evidence) (isConsistent bo
 		e.stopAsOutdatedSoleVoter(name, remote)
 	case remote.Membership.IsRetired(e.id):
 		e.updateRoutes(remote.Membership)
-		e.stop(e.newSuspectError("replica %s reports that Raft id %d was removed", name, e.id))
+		e.stop(&raftstore.SuspectError{
+			Reason: fmt.Sprintf("replica %s reports that Raft id %d was removed", name, e.id), MinimumEpoch: e.epoch,
+			Retirement: &raftstore.Header{
+				ClusterID: e.clusterID, Epoch: e.epoch, Term: remote.Committed.Term, Index: remote.Committed.Index, Membership: remote.Membership,
+			},
+		})
 	case remote.IsCallerDiverged || e.hasOtherCommits(remote):
 		e.excludeDivergedPeer(name)
 	case slices.ContainsFunc(remote.Acknowledgments, e.lacksAcknowledgedState) && !e.hasCommittedNewEntries():

@@ -41,7 +41,7 @@ func (n *Node) serveEvidence(ctx context.Context, from string, remote evidence) 
 // checkIdleEvidence is checkEvidence for a peer without an engine. Its disk may be a copy or damaged, so it can
 // contradict this replica's disk but not confirm it.
 func (e *engine) checkIdleEvidence(name string, remote evidence) {
-	e.recordPeerLog(name, evidence{IsReadingDisk: remote.IsReadingDisk})
+	e.recordPeerLog(name, evidence{IsIdle: true, IsReadingDisk: remote.IsReadingDisk})
 	if remote.ClusterID == e.clusterID && remote.Committed.Epoch == e.epoch && e.compareHistories(name, remote) {
 		e.learnMembershipCommit(remote)
 	}

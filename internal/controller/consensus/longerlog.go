@@ -13,14 +13,14 @@ const longerLogWaitTicks = uint64(10 * time.Second / tickInterval)
 // A peerLog is what the last call to or from a peer has shown of its log.
 type peerLog struct {
 	// end is zero if the peer is unreachable or runs no engine.
-	end           Position
-	isReadingDisk bool
+	end                   Position
+	isIdle, isReadingDisk bool
 	// waitEndTick is set once, so that a peer whose connection comes and goes cannot prolong the wait.
 	waitEndTick uint64
 }
 
 func (e *engine) recordPeerLog(name string, remote evidence) {
-	next := peerLog{remote.LogEnd, remote.IsReadingDisk, e.peerLogs[name].waitEndTick}
+	next := peerLog{remote.LogEnd, remote.IsIdle, remote.IsReadingDisk, e.peerLogs[name].waitEndTick}
 	if next.waitEndTick == 0 && next.end.Index != 0 {
 		next.waitEndTick = e.tickCount + longerLogWaitTicks
 	}

@@ -145,6 +145,9 @@ func (n *Node) runEngine(ctx context.Context, hasJoined bool) error {
 	if suspicion, isSuspect := errors.AsType[*raftstore.SuspectError](err); isSuspect {
 		if markErr := raftstore.MarkSuspect(n.directory, *suspicion); markErr != nil {
 			n.config.Logger.Error("cannot mark the stored state as suspect", "error", markErr)
+		} else if suspicion.Retirement != nil {
+			n.lastEngine.Store(nil)
+			n.loadStoredEvidence()
 		}
 	}
 	if errors.Is(err, ErrDiverged) {

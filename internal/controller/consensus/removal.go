@@ -44,16 +44,42 @@ func (e *engine) countUnusableVoters(ctx context.Context, voters []Member) int {
 	return len(voters) - bestCount
 }
 
+// storageCheckTicks is how long one entry serves as the check, so that a repeated request also succeeds on slow disks.
+const storageCheckTicks = uint64(15 * time.Second / tickInterval)
+
+// A storageCheck is an empty entry that shows whose disk works. Heartbeats wait for no disk.
+type storageCheck struct{ term, index, endTick uint64 }
+
+// startStorageCheck returns the index of the entry that a usable voter must store, or 0 unless this replica is the leader.
+func (e *engine) startStorageCheck() uint64 {
+	if e.role != raft.StateLeader {
+		return 0
+	}
+	if check := e.storageCheck; check.term != e.state.Term || check.index < e.members.Index || e.tickCount >= check.endTick {
+		_ = e.raft.Propose(nil) // If Raft drops it, the last entry serves instead.
+		e.dispatchOutput()
+		e.storageCheck = storageCheck{e.state.Term, e.log.getLastIndex(), e.tickCount + storageCheckTicks}
+	}
+	return e.storageCheck.index
+}
+
 // listUnusableNames returns the members that this replica cannot call. A leader adds those that do not store its entries.
 func (e *engine) listUnusableNames(ctx context.Context, members []Member) (names []string) {
 	ctx, cancel := context.WithTimeout(ctx, evidenceTimeout)
 	defer cancel()
-	others := slices.DeleteFunc(members, func(member Member) bool { return member.ID == e.id })
-	for _, member := range listUnreachable(ctx, others, func(ctx context.Context, member Member) error {
-		err := e.exchangeEvidence(ctx, member)
-		// After an election or a reconnection, replication resumes within a round trip.
+	var requiredIndex uint64
+	if len(members) > 0 {
+		e.update(func() { requiredIndex = e.startStorageCheck() })
+	}
+	for _, member := range listUnreachable(ctx, members, func(ctx context.Context, member Member) (err error) {
+		if member.ID != e.id {
+			err = e.exchangeEvidence(ctx, member)
+		}
 		for isUsable := false; err == nil && !isUsable; {
-			if e.update(func() { isUsable = e.role != raft.StateLeader || e.isReplicating(member.ID) }); !isUsable {
+			e.update(func() {
+				isUsable = e.role != raft.StateLeader || (e.isReplicating(member.ID) && e.getProgress(member.ID).Match >= requiredIndex)
+			})
+			if !isUsable {
 				err = sleep(ctx, pollInterval)
 			}
 		}

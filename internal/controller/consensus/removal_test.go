@@ -8,13 +8,17 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"norvale.example/fabric/internal/controller/consensus/raftstore"
 	"norvale.example/fabric/internal/controller/consensus/transport/transporttest"
+	"norvale.example/fabric/internal/platform/durable"
 	"norvale.example/fabric/internal/testutil"
 )
 
 func (c *testCluster) requireRejectedRemoval(serverIndex, removedIndex int) {
 	testutil.WaitUntil(c.t, "the removal is rejected", func() bool {
-		err := c.getReplica(serverIndex).RemoveMember(c.t.Context(), transporttest.GetName(removedIndex))
+		ctx, cancel := context.WithTimeout(c.t.Context(), testutil.Timeout/4)
+		defer cancel()
+		err := c.getReplica(serverIndex).RemoveMember(ctx, transporttest.GetName(removedIndex))
 		require.Error(c.t, err)
 		return errors.Is(err, ErrInvalidMembership)
 	})
@@ -83,4 +87,46 @@ func TestConfirmedRemovalSurvivesACrashOfTheRemainingVoter(t *testing.T) {
 		}
 		return err == nil
 	})
+}
+
+func TestRemovalDoesNotCountVoterWhoseDiskHangs(t *testing.T) {
+	c := startCluster(t, 3, Config{})
+	leader := c.waitForLeader()
+	c.suspendWrites((leader + 1) % 3)
+	c.requireRejectedRemoval(leader, (leader+2)%3)
+}
+
+// suspendWrites makes the replica's log writer miss all further requests, as if its disk hung.
+func (c *testCluster) suspendWrites(index int) {
+	e := c.getReplica(index).engine.Load()
+	testutil.WaitUntil(c.t, "the writer is idle", func() (isIdle bool) {
+		e.update(func() {
+			if isIdle = !e.activeWrite.isRequired && !e.nextWrite.isRequired && len(e.writerWake) == 0; isIdle {
+				e.writerWake = nil
+			}
+		})
+		return isIdle
+	})
+}
+
+func TestRemovedReplicaTellsTheRemainingVoterOfItsRemoval(t *testing.T) {
+	c := startCluster(t, 2, Config{})
+	testutil.WaitUntil(t, "replica 1 is removed", func() bool {
+		return errors.Is(c.getReplica(0).RemoveMember(t.Context(), transporttest.GetName(1)), ErrUnknownMember)
+	})
+	require.ErrorIs(t, c.waitForExit(1), ErrRemoved)
+	removalIndex := c.getReplica(0).GetMembership().Index
+	c.killReplicas(0)
+	// This is the disk of a voter that crashed before it had stored the commit of the removal.
+	directory, err := durable.LockDirectory(c.getDirectory(0))
+	require.NoError(t, err)
+	store, contents, err := raftstore.Open(directory, func(*raftstore.Snapshot) {})
+	require.NoError(t, err)
+	contents.Commit = removalIndex - 1
+	require.NoError(t, errors.Join(store.Append(contents.State, nil), contents.Snapshot.Close(), store.Close(), directory.Close()))
+	c.startReplica(0)
+	c.startReplica(1)
+	c.commitCommands(0, 1)
+	c.getReplica(1).cancel()
+	_ = c.waitForExit(1) // Its request to join may have been rejected.
 }

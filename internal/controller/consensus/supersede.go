@@ -80,25 +80,18 @@ func (n *Node) SupersedeFormerMembers(ctx context.Context, isForced bool) (unrea
 	}
 	former := formerCluster{current: n.GetMembership()}
 	former.addMembers(former.current.FormerMembers)
-	var quorumMember atomic.Pointer[Member]
-	// A former cluster that dials an address of this one is stopped by that contact anyway.
-	var isAddressShared atomic.Bool
-	former.callMembers(ctx, func(member Member) ([]Member, error) {
-		remote, err := n.fetchEvidence(ctx, member.PeerAddress)
-		if err != nil || remote.ClusterID == e.clusterID {
-			return nil, err
+	member, isAddressShared := n.findFormerQuorum(ctx, &former, e.clusterID)
+	// A former cluster that dials an address of this one is about to be stopped by that contact, unless a firewall prevents it.
+	for deadline := time.Now().Add(evidenceTimeout); !isForced && member != nil && isAddressShared && time.Now().Before(deadline); {
+		if err := sleep(ctx, joinRetryInterval); err != nil {
+			break
 		}
-		if slices.ContainsFunc(remote.Membership.Members, former.isAddressReused) {
-			isAddressShared.Store(true)
-		} else if n.hasRemoteQuorum(ctx, member.PeerAddress, remote) {
-			quorumMember.Store(&member)
-		}
-		return remote.Membership.Members, nil
-	})
-	request := supersessionRequest{Epoch: e.epoch, IsForced: isForced || isAddressShared.Load()}
-	if member := quorumMember.Load(); member != nil && !request.IsForced {
+		member, _ = n.findFormerQuorum(ctx, &former, e.clusterID)
+	}
+	if member != nil && !isForced {
 		return nil, fmt.Errorf("%w with replica %q (%s)", ErrFormerQuorum, member.Name, member.PeerAddress)
 	}
+	request := supersessionRequest{Epoch: e.epoch, IsForced: isForced}
 	return former.callMembers(ctx, func(member Member) ([]Member, error) {
 		ctx, cancel := context.WithTimeout(ctx, 2*evidenceTimeout) // The replica may ask its peers first.
 		defer cancel()
@@ -106,6 +99,26 @@ func (n *Node) SupersedeFormerMembers(ctx context.Context, isForced bool) (unrea
 		err := n.callReplica(ctx, transport.Request{Address: member.PeerAddress, Kind: transport.KindSupersession}, request, &response)
 		return response.Members, err
 	}), nil
+}
+
+// findFormerQuorum completes former, and returns one of its members that has a quorum, or nil.
+func (n *Node) findFormerQuorum(ctx context.Context, former *formerCluster, clusterID uint64) (_ *Member, isAddressShared bool) {
+	var quorumMember atomic.Pointer[Member]
+	var isShared atomic.Bool
+	former.callMembers(ctx, func(member Member) ([]Member, error) {
+		remote, err := n.fetchEvidence(ctx, member.PeerAddress)
+		if err != nil || remote.ClusterID == clusterID {
+			return nil, err
+		}
+		if slices.ContainsFunc(remote.Membership.Members, former.isAddressReused) {
+			isShared.Store(true)
+		}
+		if n.hasRemoteQuorum(ctx, member.PeerAddress, remote) {
+			quorumMember.Store(&member)
+		}
+		return remote.Membership.Members, nil
+	})
+	return quorumMember.Load(), isShared.Load()
 }
 
 // fetchEvidence asks whichever replica is at address. The request names no cluster, so it has no effect there.
@@ -132,7 +145,18 @@ func (n *Node) hasRemoteQuorum(ctx context.Context, address string, remote evide
 
 // hasQuorumContact is also true during an election, unlike Status.HasQuorum. The caller does not hold the engine's mutex.
 func (n *Node) hasQuorumContact() bool {
-	return n.GetStatus().HasQuorum || time.Since(n.GetQuorumContactTime()) < quorumContactTimeout
+	e := n.engine.Load()
+	if e == nil {
+		return false
+	}
+	e.mutex.Lock()
+	// A voter without an engine still sends messages.
+	voters := n.GetMembership().ListVoters()
+	contactCount := len(slices.DeleteFunc(slices.Clone(voters), func(voter Member) bool {
+		return e.peerLogs[voter.Name].isIdle || time.Since(e.transport.GetContactTime(voter.Name)) >= quorumContactTimeout
+	}))
+	e.mutex.Unlock()
+	return n.GetStatus().HasQuorum || 2*contactCount > len(voters)
 }
 
 // serveSupersession answers when this replica has stopped, and would stay stopped after a restart.

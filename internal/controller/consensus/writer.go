@@ -112,7 +112,7 @@ func (e *engine) sendWhenDurable(message *raftpb.Message) {
 }
 
 func (e *engine) runWriter() {
-	for e.waitForWork(e.writerWake) {
+	for wake := e.writerWake; e.waitForWork(wake); {
 		w, state := e.beginWrite()
 		if !w.isRequired {
 			continue

@@ -18,9 +18,12 @@ func (s *State) AdvanceForRestore(now time.Time) { s.AdvanceForRestoreAfter(now,
 // The version and the id counter jump to the number of microseconds since the Unix epoch. Both grow by
 // less than one per microsecond, so neither the lost cluster nor an earlier restore of the same backup
 // has used the new range, provided that now is later than the time of every restore that the backup lacks.
-// A counter that an earlier restore has put ahead of the clock advances by backupAge instead.
+// A counter that an earlier restore has put ahead of the clock advances by backupAge instead, and keeps its first lead.
 func (s *State) AdvanceForRestoreAfter(now time.Time, backupAge time.Duration) {
 	floor := uint64(max(now.UnixMicro(), 0))
+	if int64(s.Version()) > now.Add(-backupAge).UnixMicro() {
+		floor += s.findClockLead()
+	}
 	minIncrease := uint64(max(backupAge.Microseconds(), 1))
 	restore := Restore{BackupVersion: s.Version(), Version: max(floor, s.Version()+minIncrease)}
 	s.metadata.Version = restore.Version
@@ -40,6 +43,18 @@ func (s *State) AdvanceForRestoreAfter(now time.Time, backupAge time.Duration) {
 		version: restore.Version, time: now, actor: SystemActor,
 		operationCount: 1, summaries: summaries,
 	}, newEntryBuilder(summaries))
+}
+
+// findClockLead returns the microseconds by which the first retained commit that was ahead of the clock, since the last
+// restore, exceeded it. Backups that share that commit have the same lead, so the later restore gets the higher version.
+func (s *State) findClockLead() uint64 {
+	restore, _ := s.GetLastRestore()
+	for record := range s.history.ascendWindow(restore.Version) {
+		if commitTime := 1000 * s.history.decodeRecord(record).UnixMilliseconds; commitTime > 0 && uint64(commitTime) < record.version {
+			return record.version - uint64(commitTime)
+		}
+	}
+	return 0
 }
 
 // awaitRestoreOnHost makes every version from the last restore on await the host, whose table is unknown.

@@ -20,6 +20,9 @@ type SuspectError struct {
 	Reason        string `json:"reason"`
 	// MinimumEpoch keeps a replica from rejoining the cluster that a restore superseded.
 	MinimumEpoch uint64 `json:"minimum_epoch"`
+	// Retirement is the committed position and membership with which a peer showed that the Raft id is retired.
+	// That peer may crash before it stores them, and would then wait for this replica's vote.
+	Retirement *Header `json:"retirement,omitzero"`
 }
 
 func (e *SuspectError) Error() string { return "stored state is suspect: " + e.Reason }

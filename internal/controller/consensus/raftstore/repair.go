@@ -1,6 +1,7 @@
 package raftstore
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -27,11 +28,15 @@ type PartialContents struct {
 }
 
 // ReadPartialContents skips damaged records. It neither modifies nor syncs anything, so it also works on a disk that
-// refuses writes. It refuses a state that is marked as suspect.
+// refuses writes. Of a state that is marked as suspect, it returns only SuspectError.Retirement, as the header.
 func ReadPartialContents(directory *durable.Directory) (contents PartialContents, err error) {
 	path := getStatePath(directory)
-	if _, err := os.Stat(filepath.Join(path, suspectName)); !errors.Is(err, os.ErrNotExist) {
-		return contents, errors.Join(err, fmt.Errorf("%s may be marked as suspect", path))
+	if encoded, err := os.ReadFile(filepath.Join(path, suspectName)); !errors.Is(err, os.ErrNotExist) {
+		var suspicion SuspectError
+		if json.Unmarshal(encoded, &suspicion) != nil || suspicion.Retirement == nil {
+			return contents, errors.Join(err, fmt.Errorf("%s may be marked as suspect", path))
+		}
+		return PartialContents{Header: *suspicion.Retirement, IsSnapshotIntact: true}, nil
 	}
 	if err := contents.readHeader(filepath.Join(path, snapshotName)); err != nil {
 		return contents, err
