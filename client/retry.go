@@ -31,8 +31,13 @@ func (c *Client) send(ctx context.Context, r request, readBody func(io.Reader) e
 		window = &repetitionWindow{}
 	}
 	ctx, cancelHedged := context.WithCancel(ctx)
-	defer cancelHedged()
 	var hedged []*attempt
+	defer func() { // No request outlives the call.
+		cancelHedged()
+		for _, a := range hedged {
+			<-a.detached.done
+		}
+	}()
 	isOutcomeUnknown := false
 	for isRetried := true; isRetried; {
 		current, startTime := &attempt{request: r, encodedBody: body, readBody: readBody, window: window}, time.Now()

@@ -47,6 +47,9 @@ func NewCommand() *cobra.Command {
 	timeout := flags.Lookup("timeout")
 	timeout.DefValue, timeout.Usage = defaultTimeout, "limit for --wait, and for retries while the cluster is unavailable"
 	cobra.CheckErr(timeout.Value.Set(defaultTimeout))
+	// These are no part of a request, so a command may override those of an alias or a wrapper.
+	daemon.AllowOverride(flags, "timeout")
+	daemon.AllowOverride(flags, "output")
 
 	addGroup := func(title string, commands ...*cobra.Command) {
 		root.AddGroup(&cobra.Group{ID: title, Title: title + ":"})

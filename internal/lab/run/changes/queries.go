@@ -11,6 +11,7 @@ import (
 
 	"norvale.example/fabric/client"
 	"norvale.example/fabric/internal/lab/check/history"
+	"norvale.example/fabric/internal/lab/cluster"
 	"norvale.example/fabric/internal/lab/cluster/clock"
 	"norvale.example/fabric/internal/lab/run/plan"
 )
@@ -86,7 +87,8 @@ func (driver *Driver) queryEnforcement(ctx context.Context, version uint64, wait
 	if err != nil {
 		return
 	}
-	record := history.Enforcement{Interval: getIntervalSince(start), Replica: replica, Version: version, Host: host, Enforced: reply.Enforced}
+	record := history.Enforcement{Interval: getIntervalSince(start), Replica: replica, Version: version, Host: host}
+	record.Enforced = cluster.IsClaimedEnforced(reply)
 	for _, pending := range reply.Pending {
 		record.Pending = append(record.Pending, history.HostVersion{Host: driver.hostIndexes[pending.Host], Version: pending.AppliedVersion})
 	}

@@ -2,6 +2,7 @@ package changes
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"io"
 	"net/http"
@@ -34,8 +35,11 @@ type sentBatch struct {
 type batchRecorder struct {
 	driver *Driver
 	urls   []string
-	// latest belongs to the queue's sender, which has one batch request in progress at a time.
-	latest *sentBatch
+	// requestMutex is held during each batch request, and guards latest.
+	requestMutex sync.Mutex
+	latest       *sentBatch
+	// cancelRequest ends the latest request. The client keeps a hedged one open, but a transaction's attempts must not overlap.
+	cancelRequest atomic.Pointer[context.CancelFunc]
 
 	mutex sync.Mutex
 	// unsent is keyed by encoding. Equal transactions share a tenant, so the queue sends them in the order of their submission.
@@ -58,6 +62,17 @@ func (recorder *batchRecorder) RoundTrip(request *http.Request) (*http.Response,
 	if request.URL.Path != "/v1/batches" {
 		return recorder.driver.transport.RoundTrip(request)
 	}
+	ctx, cancel := context.WithCancel(request.Context())
+	defer cancel()
+	if cancelHedged := recorder.cancelRequest.Swap(&cancel); cancelHedged != nil {
+		(*cancelHedged)()
+	}
+	recorder.requestMutex.Lock()
+	defer recorder.requestMutex.Unlock()
+	return recorder.recordRequest(request.WithContext(ctx))
+}
+
+func (recorder *batchRecorder) recordRequest(request *http.Request) (*http.Response, error) {
 	// The batch is decoded during the round trip, so that it delays neither this request nor the next.
 	getBatch := sync.OnceValues(func() (*sentBatch, error) { return recorder.identifyBatch(request) })
 	go func() { _, _ = getBatch() }()
@@ -78,6 +93,9 @@ func (recorder *batchRecorder) RoundTrip(request *http.Request) (*http.Response,
 		attempts = describeBatchFailure(0, err.Error(), isConnected.Load(), len(batch.transactions))
 	}
 	for index, tx := range batch.transactions {
+		if tx.hasFinalOutcome.Load() { // A hedged request had its response. waitForResult compares it with this one.
+			continue
+		}
 		attempts[index].Interval, attempts[index].Replica = interval, replica
 		attempts[index].IsCanceled = err != nil && request.Context().Err() != nil
 		tx.batch = batch
@@ -116,6 +134,9 @@ func (recorder *batchRecorder) identifyBatch(request *http.Request) (*sentBatch,
 		return nil, err
 	}
 	if batch.Session == previous.Session {
+		if batch.Sequence == previous.Sequence && !bytes.Equal(batch.body, previous.body) {
+			return batch, nil // The check of an idle session has no transactions.
+		}
 		if batch.Sequence == previous.Sequence {
 			return previous, nil
 		}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"norvale.example/fabric/client"
+	"norvale.example/fabric/internal/lab/cluster"
 	"norvale.example/fabric/internal/lab/cluster/clock"
 )
 
@@ -248,7 +249,7 @@ func (r *run) isReportedEnforced(member *replica, version uint64, hostName strin
 	ctx, cancel := context.WithTimeout(r.ctx, 2*enforcementWait)
 	defer cancel()
 	enforcement, err := member.Client.GetEnforcement(ctx, version, client.EnforcementOptions{Host: hostName})
-	return err == nil && enforcement.Enforced
+	return err == nil && cluster.IsClaimedEnforced(enforcement)
 }
 
 func (r *run) pickPort() *resource {
