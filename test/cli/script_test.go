@@ -6,6 +6,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -57,7 +58,10 @@ func (c *scriptCommands) setUp(environment *testscript.Env) error {
 }
 
 func (c *scriptCommands) getExitCode(script *testscript.TestScript, arguments []string) int {
-	err := script.Exec(c.program, append([]string{timeoutFlag}, arguments...)...)
+	if !slices.Contains(arguments, "--timeout") {
+		arguments = append([]string{timeoutFlag}, arguments...)
+	}
+	err := script.Exec(c.program, arguments...)
 	if exitError, ok := errors.AsType[*exec.ExitError](err); ok {
 		return exitError.ExitCode()
 	}

@@ -55,6 +55,7 @@ var values = map[string][]string{
 	"dry_run": {"true", "false"},
 	"local":   {"true"},
 	"stale":   {"true"},
+	"force":   {"true"},
 
 	"peer":         {subject + "/b", stranger + "/a", stranger + "/b", partner + "/a", partner + "/hidden"},
 	"cidr":         {"10.0.0.0/24", "10.0.1.0/24", "10.0.2.0/24"},

@@ -89,6 +89,13 @@ func (s *server) commitCommand(r *request, command intent.Command) (version uint
 	// A client that disconnects cannot withdraw its proposal, so it must not free its slot.
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(r.Context()), quorumTimeout)
 	defer cancel()
+	if command.IdempotencyKey != "" {
+		// The sequence covers a stall after checkRequestAge, so it is read first.
+		s.Replica.ReadLocal(func(state *intent.State) { command.NextKeySequence = state.GetNextKeySequence() })
+		if err := s.checkRequestAge(r); err != nil {
+			return 0, err
+		}
+	}
 	return s.Replica.Commit(ctx, command)
 }
 

@@ -3,15 +3,20 @@ package api
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"net"
 	"net/http"
 	"sync"
+	"time"
 
 	"norvale.example/fabric/client"
 	"norvale.example/fabric/internal/controller/admission"
 )
 
-type connectionKey struct{}
+type (
+	connectionKey struct{}
+	acceptTimeKey struct{}
+)
 
 // LimitConnections makes every connection of a TLS server a member of pool.
 func LimitConnections(server *http.Server, pool *admission.ConnectionPool) {
@@ -20,7 +25,7 @@ func LimitConnections(server *http.Server, pool *admission.ConnectionPool) {
 		// Closing the TLS layer would block while the client does not read.
 		connection := pool.Add(socket.(*tls.Conn).NetConn())
 		connections.Store(socket, connection)
-		return context.WithValue(ctx, connectionKey{}, connection)
+		return context.WithValue(context.WithValue(ctx, acceptTimeKey{}, time.Now()), connectionKey{}, connection)
 	}
 	server.ConnState = func(socket net.Conn, state http.ConnState) {
 		stored, exists := connections.Load(socket)
@@ -46,4 +51,15 @@ func (r *request) claimConnection() {
 		}
 		connection.SetOwner(owner)
 	}
+}
+
+// checkRequestAge refuses a write that may have waited in its connection during a stall of the replica. Its client has then
+// repeated it elsewhere, and its idempotency key may have expired.
+func (s *server) checkRequestAge(r *request) error {
+	acceptTime, isKnown := r.Context().Value(acceptTimeKey{}).(time.Time)
+	if !isKnown || acceptTime.After(s.Replica.DetectStall()) {
+		return nil
+	}
+	r.writer.Header().Set("Connection", "close")
+	return newRefusal(errors.New("the replica has stalled since it accepted the connection"))
 }

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"net/netip"
 	"slices"
@@ -48,7 +49,7 @@ func (s *server) addReplica(r *request, body *client.Replica) (client.ReplicaAdm
 	if err := s.checkNewReplica(r.Context(), *body); err != nil {
 		return client.ReplicaAdmission{}, err
 	}
-	if err := s.confirmToken(r); err != nil { // checkNewReplica can wait for statusTimeout.
+	if err := cmp.Or(s.confirmToken(r), s.checkRequestAge(r)); err != nil { // checkNewReplica can wait for statusTimeout.
 		return client.ReplicaAdmission{}, err
 	}
 	ctx, cancel := context.WithTimeout(r.Context(), quorumTimeout)
@@ -104,6 +105,9 @@ func (s *server) checkNewReplica(ctx context.Context, replica client.Replica) er
 func (s *server) removeReplica(r *request) (struct{}, error) {
 	ctx, cancel := context.WithTimeout(r.Context(), quorumTimeout)
 	defer cancel()
+	if err := s.checkRequestAge(r); err != nil {
+		return struct{}{}, err
+	}
 	name := r.PathValue("replica")
 	err := s.Replica.Consensus().RemoveMember(ctx, name)
 	if err == nil {

@@ -26,6 +26,8 @@ type Command struct {
 	// SessionNonce, if not empty, creates a session for Actor. It is random, so that no other history has the same session id.
 	SessionNonce string
 	Batch        *Batch
+	// NextKeySequence, if not 0, is State.GetNextKeySequence on the proposer. It is encoded from Level3, with an IdempotencyKey.
+	NextKeySequence uint64
 
 	encodedBody []byte       // Set by DecodeCommand.
 	bodyHash    uint64       // Set by DecodeCommand if there is an IdempotencyKey.
@@ -72,11 +74,15 @@ func (c *Command) Encode(featureLevel int) ([]byte, error) {
 	}
 	const headerCapacity = 48
 	data := make([]byte, 0, headerCapacity+len(c.IdempotencyKey)+len(body))
-	data = binary.AppendUvarint(data, c.getFormatVersion(featureLevel))
+	formatVersion := c.getFormatVersion(featureLevel)
+	data = binary.AppendUvarint(data, formatVersion)
 	data = binary.AppendUvarint(data, c.Actor.TokenID)
 	data = appendString(data, c.Actor.Role)
 	data = binary.AppendUvarint(data, uint64(c.Time.UnixMilli()))
 	data = appendString(data, c.IdempotencyKey)
+	if formatVersion >= Level3 && c.IdempotencyKey != "" {
+		data = binary.AppendUvarint(data, c.NextKeySequence)
+	}
 	return append(data, body...), nil
 }
 
@@ -92,6 +98,9 @@ func decodeHeader(data []byte) (command *Command, body []byte, err error) {
 		IdempotencyKey: reader.readString(),
 
 		loggedFormatVersion: formatVersion,
+	}
+	if formatVersion >= Level3 && command.IdempotencyKey != "" {
+		command.NextKeySequence = reader.readNumber()
 	}
 	if reader.failed {
 		return nil, nil, errors.New("truncated header")

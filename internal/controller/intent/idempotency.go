@@ -38,6 +38,9 @@ func newKeyReusedError() *Error {
 	return newError(CodeIdempotencyKeyReused, "", "the idempotency key was already used with different operations")
 }
 
+// GetNextKeySequence returns the number of the next idempotency key that s will store.
+func (s *State) GetNextKeySequence() uint64 { return s.keyedResults.lastSequence + 1 }
+
 // applyOnce applies a transaction unless its idempotency key has a result.
 func (s *State) applyOnce(command *Command) (Result, *Error) {
 	if command.IdempotencyKey == "" {
@@ -66,6 +69,10 @@ func (s *State) applyOnce(command *Command) (Result, *Error) {
 	}
 	if first != nil {
 		return first.replay(stored.bodyHash)
+	}
+	// Another attempt's key may have expired meanwhile. The margin is for the keys between the first attempt and this one.
+	if s.HasLevel(Level3) && command.NextKeySequence != 0 && s.keyedResults.lastSequence >= command.NextKeySequence+minKeyCount/2 {
+		return Result{}, newError(CodeRateLimited, "", "the replica lagged by over %d idempotency keys when it proposed the transaction", minKeyCount/2)
 	}
 	owner := s.getKeyOwner(actor, command.Operations)
 	hasCapacity := s.keyedResults.reserveCapacity(owner, expiryParameters{stored.unixMilliseconds, s.FeatureLevel()})

@@ -95,6 +95,7 @@ type agreementMonitor struct {
 	replica            *Replica
 	differingPeerCount prometheus.Gauge
 	isDisputed         atomic.Bool
+	stalls             stallDetector
 	clocks             peerClocks
 
 	mutex sync.Mutex
@@ -146,6 +147,7 @@ func (m *agreementMonitor) run(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case <-ticks:
+			m.replica.DetectStall()
 			m.exchangeSummaries()
 		}
 	}

@@ -3,6 +3,7 @@ package replica
 import (
 	"errors"
 	"testing"
+	"time"
 
 	"norvale.example/fabric/client"
 	"norvale.example/fabric/internal/testutil"
@@ -21,4 +22,11 @@ func StartReplicaPair(t *testing.T, secret string, beforeRun func(*Replica, Conf
 		c.applyOnOneReplica(0, newAllowRule("blue", "rejected"))
 		testutil.WaitUntil(t, "the state is disputed", func() bool { return errors.Is(c.replicas[0].CheckReady(t.Context()), errStatesDiffer) })
 	}
+}
+
+// SimulateStall has the effect of a pause of r for an hour.
+func SimulateStall(r *Replica) {
+	r.agreement.stalls.mutex.Lock()
+	defer r.agreement.stalls.mutex.Unlock()
+	r.agreement.stalls.lastObservationTime = time.Now().Add(-time.Hour)
 }

@@ -11,26 +11,35 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"norvale.example/fabric/internal/controller/admission"
 	"norvale.example/fabric/internal/controller/api"
 	"norvale.example/fabric/internal/controller/replica"
 	"norvale.example/fabric/internal/testutil"
 )
 
+func startAPIServer(t *testing.T, opened *replica.Replica, config replica.Config) *httptest.Server {
+	server := httptest.NewUnstartedServer(api.NewHandler(api.Config{
+		Replica: opened, Authority: config.Authority, Registerer: prometheus.NewRegistry(), Logger: config.Logger,
+		Monitoring: http.NotFoundHandler(), Console: http.NotFoundHandler(),
+	}))
+	api.LimitConnections(server.Config, admission.NewConnectionPool(100, 100))
+	server.StartTLS()
+	t.Cleanup(server.Close)
+	server.Client().Timeout = testutil.Timeout
+	return server
+}
+
 func TestDisputedReplicaRefusesReads(t *testing.T) {
 	t.Parallel()
 	var server *httptest.Server
 	causeDispute := replica.StartReplicaPair(t, "secret", func(opened *replica.Replica, config replica.Config) {
-		server = httptest.NewServer(api.NewHandler(api.Config{
-			Replica: opened, Authority: config.Authority, Registerer: prometheus.NewRegistry(), Logger: config.Logger,
-			Monitoring: http.NotFoundHandler(), Console: http.NotFoundHandler(),
-		}))
-		t.Cleanup(server.Close)
+		server = startAPIServer(t, opened, config)
 	})
 	sendRequest := func(method, target, body string) *http.Response {
 		request, err := http.NewRequestWithContext(t.Context(), method, server.URL+target, strings.NewReader(body))
 		require.NoError(t, err)
 		request.Header.Set("Authorization", "Bearer secret")
-		response, err := (&http.Client{Timeout: testutil.Timeout}).Do(request)
+		response, err := server.Client().Do(request)
 		require.NoError(t, err)
 		t.Cleanup(func() { response.Body.Close() })
 		return response
