@@ -170,3 +170,18 @@ func TestTablesShowTheWholeState(t *testing.T) {
 	f.waitForElementCount(".host.error[title='host-c: fenced, current']", 1)
 	f.waitForText("fenced, current")
 }
+
+func TestRestartedReplicaClaimsNothingAboutEarlierChanges(t *testing.T) {
+	f := startConsole(t)
+	require.NoError(t, f.fabric.GetSwitch("host-b").Kill())
+	putRule(t, f.fabric)
+	const getAgeSeconds = "Number([...document.querySelectorAll('td .badge')].at(-1)?.textContent.match(/^([\\d.]+) s$/)?.[1])"
+	f.waitUntilTrue(getAgeSeconds + " >= 10")
+
+	require.NoError(t, f.fabric.Replicas[0].Kill())
+	f.waitForElementCount("main.outdated", 1)
+	require.NoError(t, f.fabric.Replicas[0].Start())
+	f.waitUntilTrue("!document.querySelector('main.outdated') && " + getAgeSeconds + " > 0")
+	require.Equal(t, "true", f.evaluate(getAgeSeconds+" >= 10"))
+	require.NotContains(t, f.getText(), "No change was enforced")
+}
