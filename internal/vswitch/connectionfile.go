@@ -23,9 +23,7 @@ const (
 // file waits for its disk. It moves the file of an earlier release there from the state directory.
 func prepareConnectionFile(tmpfsDirectory string, config Config, owner tablestore.Owner) string {
 	formerPath := filepath.Join(config.StateDirectory, connectionFileName)
-	absolutePath, _ := filepath.Abs(formerPath) // The owner alone also identifies a switch.
-	prefix := fmt.Sprintf("fabric-switch-%016x-", xxh3.HashString(fmt.Sprint(absolutePath, owner.ClusterID, owner.HostID)))
-	directory, err := openPrivateDirectory(tmpfsDirectory, prefix)
+	directory, err := openSwitchDirectory(tmpfsDirectory, config, owner)
 	if err == nil {
 		err = moveFile(formerPath, filepath.Join(directory, connectionFileName))
 	}
@@ -34,6 +32,13 @@ func prepareConnectionFile(tmpfsDirectory string, config Config, owner tablestor
 		return formerPath
 	}
 	return filepath.Join(directory, connectionFileName)
+}
+
+// openSwitchDirectory finds or creates this switch's directory below tmpfsDirectory.
+func openSwitchDirectory(tmpfsDirectory string, config Config, owner tablestore.Owner) (string, error) {
+	absolutePath, _ := filepath.Abs(filepath.Join(config.StateDirectory, connectionFileName)) // The owner alone also identifies a switch.
+	prefix := fmt.Sprintf("fabric-switch-%016x-", xxh3.HashString(fmt.Sprint(absolutePath, owner.ClusterID, owner.HostID)))
+	return openPrivateDirectory(tmpfsDirectory, prefix)
 }
 
 // openPrivateDirectory finds or creates a directory of this user whose name has prefix. Its random suffix keeps other users from taking the name.

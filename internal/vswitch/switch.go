@@ -57,6 +57,9 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	markDirectories := []string{config.CredentialsDirectory}
+	if config.RuntimeDirectory == "" && config.Datapath.EnableTAP && config.Datapath.ConnectionFile == "" {
+		config.RuntimeDirectory, _ = openSwitchDirectory(sharedMemoryDirectory, config, owner) // prepareConnectionFile logs the error.
+	}
 	if config.RuntimeDirectory != "" {
 		markDirectories = append(markDirectories, config.RuntimeDirectory)
 	}

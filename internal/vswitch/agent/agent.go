@@ -43,6 +43,7 @@ const (
 
 // A Store persists tables with the contract of tablestore.Store.
 type Store interface {
+	Load() (tablestore.State, error)
 	Save(state tablestore.State, delta *flowtable.Delta) error
 	Rewrite(state tablestore.State) error
 	Discard() error
@@ -123,6 +124,8 @@ type Agent struct {
 
 	mutex sync.Mutex // Guards the fields below, and is held while a delta is applied.
 	state tablestore.State
+	// needsLoad is set while the store is unreadable and has not been written.
+	needsLoad bool
 	// isPublished is false until the first resync or the stored table timeout.
 	isPublished bool
 	// isConfirmed is set once a replica with a quorum has sent a delta.
@@ -145,7 +148,7 @@ func New(config Config) *Agent {
 	a.storeRetry = time.NewTimer(storeRetryInterval)
 	if errors.Is(config.LoadErr, tablestore.ErrNotRemoved) {
 		a.storeErr = config.LoadErr
-	} else {
+	} else if a.needsLoad = errors.Is(config.LoadErr, tablestore.ErrUnreadable); !a.needsLoad {
 		a.storeRetry.Stop()
 	}
 	a.replicas.standbyState = newStandbyState()
@@ -172,8 +175,12 @@ func (a *Agent) Run(ctx context.Context) {
 		select {
 		case <-ctx.Done():
 		case <-storedTableTimeout:
+			storedTableTimeout = nil
 			a.publishStoredTable()
 		case <-a.storeRetry.C:
+			if a.retryLoad() && storedTableTimeout == nil {
+				a.publishStoredTable()
+			}
 			a.retryStore()
 		case <-a.replicas.standbyTimer.C:
 			a.openStandby(ctx)

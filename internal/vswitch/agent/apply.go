@@ -4,6 +4,7 @@ import (
 	"errors"
 	"time"
 
+	"norvale.example/fabric/internal/vswitch/tablestore"
 	"norvale.example/fabric/internal/wire/appliedreport"
 	"norvale.example/fabric/internal/wire/flowtable"
 	"norvale.example/fabric/internal/wire/protocol"
@@ -58,6 +59,24 @@ func (a *Agent) persistState(delta *flowtable.Delta) {
 	a.writeStore(func() error { return a.config.Store.Save(a.state, delta) })
 }
 
+// retryLoad reports whether a store that was unreadable has been loaded.
+func (a *Agent) retryLoad() bool {
+	a.mutex.Lock()
+	defer a.unlock()
+	if !a.needsLoad {
+		return false
+	}
+	state, err := a.config.Store.Load()
+	if a.needsLoad = errors.Is(err, tablestore.ErrUnreadable); a.needsLoad {
+		a.storeRetry.Reset(storeRetryInterval)
+	} else if err != nil {
+		a.config.Logger.Error("discarded the stored table; forwarding nothing until synchronized", "error", err)
+	} else {
+		a.state = state
+	}
+	return err == nil
+}
+
 func (a *Agent) retryStore() {
 	a.mutex.Lock()
 	defer a.unlock()
@@ -74,6 +93,7 @@ func (a *Agent) retryStore() {
 
 // writeStore calls write and records its result.
 func (a *Agent) writeStore(write func() error) {
+	a.needsLoad = false
 	a.status.setWriteStartTime(time.Now())
 	err := write()
 	a.status.setWriteStartTime(time.Time{})

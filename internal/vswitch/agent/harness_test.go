@@ -201,6 +201,11 @@ func (h *harness) Save(tablestore.State, *flowtable.Delta) (err error) {
 	return err
 }
 
+func (h *harness) Load() (state tablestore.State, err error) {
+	h.runLocked(func() { state.Table, err = flowtable.BuildTable(1, 1, h.source.Entries), h.storeErr })
+	return state, err
+}
+
 func (h *harness) Rewrite(state tablestore.State) error { return h.Save(state, nil) }
 
 func (h *harness) Discard() error {

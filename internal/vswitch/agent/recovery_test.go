@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"norvale.example/fabric/internal/vswitch/tablestore"
 	"norvale.example/fabric/internal/wire/flowtable"
 	"norvale.example/fabric/internal/wire/protocol"
 )
@@ -105,5 +106,19 @@ func TestStatusIsAvailableWhileTheDiskStalls(t *testing.T) {
 		h.advanceClock(time.Minute)
 		require.ErrorContains(t, status.StoreErr, "in progress for 3s")
 		require.NoError(t, h.agent.GetStatus().StoreErr)
+	})
+}
+
+func TestUnreadableStoreIsUsedOnceItIsReadable(t *testing.T) {
+	runWithHarness(t, func(t *testing.T, h *harness) {
+		config := h.agent.config
+		config.LoadErr, h.storeErr = tablestore.ErrUnreadable, tablestore.ErrUnreadable
+		h.agent = New(config)
+		h.setAllModes(modeStopped)
+		h.startAgent(t)
+		h.advanceClock(time.Minute)
+		h.storeErr = nil
+		h.advanceClock(2 * storeRetryInterval)
+		require.Equal(t, []string{"publish"}, h.steps)
 	})
 }

@@ -30,10 +30,14 @@ func (p compactionPolicy) getDeltaCapacity(snapshotSectorCount uint64) uint64 {
 	return p.minDeltaCapacity + snapshotSectorCount/2
 }
 
-// canReuseRing reports whether snapshot leaves at least half the capacity of a new ring, and the ring is at most a third larger than one.
+// fitsRing reports whether snapshot leaves at least half the capacity of a new ring.
+func (p compactionPolicy) fitsRing(ringSectorCount uint64, snapshot *record) bool {
+	return snapshot.countSectors()+p.getDeltaCapacity(snapshot.countSectors())/2 <= ringSectorCount/2
+}
+
+// canReuseRing is fitsRing for a ring that is at most a third larger than a new one.
 func (p compactionPolicy) canReuseRing(ringSectorCount uint64, snapshot *record) bool {
-	sectorCount := snapshot.countSectors()
-	return sectorCount+p.getDeltaCapacity(sectorCount)/2 <= ringSectorCount/2 && ringSectorCount <= p.countRingSectors(sectorCount)*4/3
+	return p.fitsRing(ringSectorCount, snapshot) && ringSectorCount <= p.countRingSectors(snapshot.countSectors())*4/3
 }
 
 // countRingSectors returns the size of a new ring.

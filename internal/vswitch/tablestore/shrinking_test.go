@@ -17,3 +17,13 @@ func TestFileShrinksWithTheTable(t *testing.T) {
 	require.EqualValues(t, (1+minRingSectorCount)*sectorSize, len(f.readFile()))
 	f.requireRecovery()
 }
+
+func TestOversizedRingIsUsedIfNoFileCanBeCreated(t *testing.T) {
+	dropCapabilities(t)
+	f := newFixture(t)
+	require.NoError(t, f.savePorts(3000))
+	setWritable(t, f.directory, FileName, false)
+	f.state.Table = flowtable.BuildTable(testOwner.HostID, f.state.Table.Version()+1)
+	require.NoError(t, f.store.Rewrite(f.state))
+	f.requireImage(f.readFile())
+}

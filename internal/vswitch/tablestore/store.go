@@ -42,13 +42,16 @@ const (
 	deltaBufferSize = 8 * sectorSize
 	// retryInterval limits how often a failed store tries to write a new file.
 	retryInterval = time.Second
-	// Load repeats a failed system call for about a second.
-	readAttemptCount  = 5
+	// The first Load repeats a failed system call for about a second.
+	maxReadRetryCount = 4
 	readRetryInterval = 250 * time.Millisecond
 )
 
 // ErrNotRemoved means that a discarded file is still on disk, where a later Load may accept it.
 var ErrNotRemoved = errors.New("discard table store")
+
+// ErrUnreadable means that Load kept a file which it could not read, and may be called again.
+var ErrUnreadable = errors.New("read table store")
 
 // Owner identifies the switch that a store belongs to.
 type Owner struct {
@@ -86,7 +89,8 @@ type Store struct {
 	deltaBuffer []byte
 
 	// readOnlyTable is the table in a file that Load could not open for writing.
-	readOnlyTable *flowtable.Table
+	readOnlyTable  *flowtable.Table
+	readRetryCount int
 
 	failure     error // Why the last Save failed, or nil.
 	failureTime time.Time
@@ -129,7 +133,7 @@ func (s *Store) closeFile() {
 func (s *Store) Load() (State, error) {
 	s.removeTemporaryFiles()
 	state, err := s.recoverFile()
-	for attemptCount := 1; isReadError(err) && attemptCount < readAttemptCount; attemptCount++ {
+	for ; isReadError(err) && s.readRetryCount < maxReadRetryCount; s.readRetryCount++ {
 		time.Sleep(readRetryInterval)
 		state, err = s.recoverFile()
 	}
@@ -141,7 +145,7 @@ func (s *Store) Load() (State, error) {
 	case errors.Is(err, os.ErrNotExist):
 		return empty, nil
 	case isReadError(err):
-		return empty, err
+		return empty, fmt.Errorf("%w: %w", ErrUnreadable, err)
 	default:
 		return empty, errors.Join(err, s.removeFile())
 	}
@@ -285,7 +289,11 @@ func (s *Store) writeState(state State, delta *flowtable.Delta) error {
 	if err := s.directory.Recreate(); err != nil {
 		return err
 	}
-	return s.replaceFile(snapshot, func(*pendingFile) error { return nil })
+	err := s.replaceFile(snapshot, func(*pendingFile) error { return nil })
+	if err != nil && s.file != nil && !durable.IsRemoved(s.file) && s.fitsRing(s.sectorCount, snapshot) {
+		return s.appendSnapshot(snapshot) // The ring is only too large, and needs no free space.
+	}
+	return err
 }
 
 // appendDelta saves the record that leads to state.
