@@ -97,7 +97,7 @@ func (s *server) checkDisconnectedPorts(r *request, operationIndex int, mayDisco
 		descriptions = append(descriptions, fmt.Sprintf("%d more in the restore report", len(ports)-maxNamedPortCount))
 	}
 	if index := slices.IndexFunc(hosts, func(host client.HostImpact) bool { return host.BlocksRelease }); index >= 0 {
-		descriptions = append(descriptions, fmt.Sprintf("possibly those of %s, whose switch is connected but did not send its table", hosts[index].Host))
+		descriptions = append(descriptions, fmt.Sprintf("possibly those of %s, whose switch did not send its table", hosts[index].Host))
 	}
 	if len(descriptions) == 0 {
 		return nil

@@ -117,6 +117,7 @@ func (t *Tracker) takeUnsentReport() []byte {
 	report := &t.unsent
 	if report.Complete {
 		report.Streams = slices.Collect(maps.Values(t.streams[localSource].byHostID))
+		report.UnclosedStreams = t.listUnclosedStreams()
 		t.addAllVersions()
 		if t.isRelaying {
 			report.Relayed = t.appendRelayedTables(report.Relayed, true)
@@ -146,7 +147,8 @@ func (t *Tracker) HandleReport(replicaName string, payload []byte) error {
 	for _, relayed := range report.Relayed {
 		t.mergeRelayedStreams(relayed)
 	}
-	report.Streams, report.Relayed = nil, nil
+	t.adoptUnclosedStreams(report.UnclosedStreams)
+	report.Streams, report.Relayed, report.UnclosedStreams = nil, nil, nil
 	if received := (peerReport{replicaName, report}); !t.mergeVersions(received) {
 		t.deferReport(received)
 	}

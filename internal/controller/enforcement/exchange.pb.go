@@ -154,9 +154,11 @@ type Report struct {
 	AnchorVersion uint64 `protobuf:"varint,9,opt,name=anchor_version,json=anchorVersion,proto3" json:"anchor_version,omitempty"`
 	AnchorHash    uint64 `protobuf:"fixed64,10,opt,name=anchor_hash,json=anchorHash,proto3" json:"anchor_hash,omitempty"`
 	// From the leader: what the other replicas reported about their streams.
-	Relayed       []*RelayedStreams `protobuf:"bytes,11,rep,name=relayed,proto3" json:"relayed,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Relayed []*RelayedStreams `protobuf:"bytes,11,rep,name=relayed,proto3" json:"relayed,omitempty"`
+	// With complete: each host's latest stream on any replica, unless it was closed deliberately.
+	UnclosedStreams []*Stream `protobuf:"bytes,12,rep,name=unclosed_streams,json=unclosedStreams,proto3" json:"unclosed_streams,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
@@ -262,6 +264,13 @@ func (x *Report) GetAnchorHash() uint64 {
 func (x *Report) GetRelayed() []*RelayedStreams {
 	if x != nil {
 		return x.Relayed
+	}
+	return nil
+}
+
+func (x *Report) GetUnclosedStreams() []*Stream {
+	if x != nil {
+		return x.UnclosedStreams
 	}
 	return nil
 }
@@ -524,7 +533,7 @@ var File_internal_controller_enforcement_exchange_proto protoreflect.FileDescrip
 
 const file_internal_controller_enforcement_exchange_proto_rawDesc = "" +
 	"\n" +
-	".internal/controller/enforcement/exchange.proto\x12\x12fabric.enforcement\"\xa5\x03\n" +
+	".internal/controller/enforcement/exchange.proto\x12\x12fabric.enforcement\"\xec\x03\n" +
 	"\x06Report\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x19\n" +
 	"\bhost_ids\x18\x02 \x03(\x04R\ahostIds\x12\x1a\n" +
@@ -538,7 +547,8 @@ const file_internal_controller_enforcement_exchange_proto_rawDesc = "" +
 	"\vanchor_hash\x18\n" +
 	" \x01(\x06R\n" +
 	"anchorHash\x12<\n" +
-	"\arelayed\x18\v \x03(\v2\".fabric.enforcement.RelayedStreamsR\arelayed\"\xa3\x01\n" +
+	"\arelayed\x18\v \x03(\v2\".fabric.enforcement.RelayedStreamsR\arelayed\x12E\n" +
+	"\x10unclosed_streams\x18\f \x03(\v2\x1a.fabric.enforcement.StreamR\x0funclosedStreams\"\xa3\x01\n" +
 	"\x0eRelayedStreams\x12!\n" +
 	"\freplica_name\x18\x01 \x01(\tR\vreplicaName\x124\n" +
 	"\astreams\x18\x02 \x03(\v2\x1a.fabric.enforcement.StreamR\astreams\x12\x1a\n" +
@@ -600,14 +610,15 @@ var file_internal_controller_enforcement_exchange_proto_depIdxs = []int32{
 	5, // 0: fabric.enforcement.Report.streams:type_name -> fabric.enforcement.Stream
 	4, // 1: fabric.enforcement.Report.floor:type_name -> fabric.enforcement.Floor
 	3, // 2: fabric.enforcement.Report.relayed:type_name -> fabric.enforcement.RelayedStreams
-	5, // 3: fabric.enforcement.RelayedStreams.streams:type_name -> fabric.enforcement.Stream
-	0, // 4: fabric.enforcement.Stream.state:type_name -> fabric.enforcement.StreamState
-	1, // 5: fabric.enforcement.Stream.disk_state:type_name -> fabric.enforcement.DiskState
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	5, // 3: fabric.enforcement.Report.unclosed_streams:type_name -> fabric.enforcement.Stream
+	5, // 4: fabric.enforcement.RelayedStreams.streams:type_name -> fabric.enforcement.Stream
+	0, // 5: fabric.enforcement.Stream.state:type_name -> fabric.enforcement.StreamState
+	1, // 6: fabric.enforcement.Stream.disk_state:type_name -> fabric.enforcement.DiskState
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_internal_controller_enforcement_exchange_proto_init() }

@@ -49,6 +49,18 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.UnclosedStreams) > 0 {
+		for iNdEx := len(m.UnclosedStreams) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.UnclosedStreams[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x62
+		}
+	}
 	if len(m.Relayed) > 0 {
 		for iNdEx := len(m.Relayed) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Relayed[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -426,6 +438,12 @@ func (m *Report) SizeVT() (n int) {
 	}
 	if len(m.Relayed) > 0 {
 		for _, e := range m.Relayed {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.UnclosedStreams) > 0 {
+		for _, e := range m.UnclosedStreams {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -909,6 +927,40 @@ func (m *Report) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Relayed = append(m.Relayed, &RelayedStreams{})
 			if err := m.Relayed[len(m.Relayed)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 12:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnclosedStreams", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UnclosedStreams = append(m.UnclosedStreams, &Stream{})
+			if err := m.UnclosedStreams[len(m.UnclosedStreams)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

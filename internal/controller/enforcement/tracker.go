@@ -43,12 +43,13 @@ type Tracker struct {
 }
 
 type host struct {
-	appliedVersion uint64
-	isRemoved      bool // Decommissioned: it satisfies every requirement.
-	isLocal        bool // Its stream to this replica has StreamState_APPLYING.
-	backlog        []backlogEntry
-	waiters        map[*waiter]struct{}
-	unclosedStream *Stream
+	appliedVersion   uint64
+	isRemoved        bool // Decommissioned: it satisfies every requirement.
+	isLocal          bool // Its stream to this replica has StreamState_APPLYING.
+	backlog          []backlogEntry
+	waiters          map[*waiter]struct{}
+	unclosedStream   *Stream
+	hasStreamHistory bool // unclosedStream has been set.
 }
 
 // NewTracker returns a tracker that knows no applied version.

@@ -17,7 +17,7 @@ func (t *Tracker) GetUnclosedStream(hostID uint64) *Stream {
 func (t *Tracker) updateUnclosedStream(stream *Stream) {
 	switch h := t.getOrAddHost(stream.HostId); {
 	case stream.IsConnected():
-		h.unclosedStream = stream
+		h.unclosedStream, h.hasStreamHistory = stream, true
 	case h.unclosedStream == nil || h.unclosedStream.ProcessId != stream.ProcessId:
 	case stream.IsClosed:
 		h.unclosedStream = t.findConnectedStream(stream.HostId)
@@ -33,4 +33,22 @@ func (t *Tracker) findConnectedStream(hostID uint64) *Stream {
 		}
 	}
 	return nil
+}
+
+func (t *Tracker) listUnclosedStreams() (streams []*Stream) {
+	for _, h := range t.hosts {
+		if h.unclosedStream != nil {
+			streams = append(streams, h.unclosedStream)
+		}
+	}
+	return streams
+}
+
+// adoptUnclosedStreams tells a new or restarted tracker what another one saw before.
+func (t *Tracker) adoptUnclosedStreams(streams []*Stream) {
+	for _, stream := range streams {
+		if h := t.getOrAddHost(stream.HostId); !h.hasStreamHistory {
+			h.unclosedStream, h.hasStreamHistory = stream, true
+		}
+	}
 }

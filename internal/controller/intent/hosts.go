@@ -165,9 +165,25 @@ func (t *transaction) enrollHost(operation *client.Operation) *Error {
 		}
 	}
 	if exists {
+		if err := t.checkHeldEnrollment(operation.Name); err != nil {
+			return err
+		}
 		return t.updateHost(operation)
 	}
 	return t.createHost(operation)
+}
+
+// checkHeldEnrollment refuses to give an unregistered machine the id of the host that had its address in the backup. See resumeFormerID.
+func (t *transaction) checkHeldEnrollment(name string) *Error {
+	host := t.FindHost(name)
+	isSuccessor := func(v Verdict) bool {
+		return v.Reason == ReasonUnregistered && v.TunnelAddress == host.TunnelAddress && v.HostID > host.ID
+	}
+	if !t.HasLevel(Level3) || !t.IsRestoreHeld() || !slices.ContainsFunc(t.ListVerdicts(), isSuccessor) {
+		return nil
+	}
+	return newError(CodeStateConflict, "name", "the machine at %s replaced host %q after the backup, and would forward nothing until the "+
+		"release: fence and decommission the host first, or enroll after the release", host.TunnelAddress, name)
 }
 
 func (t *transaction) setHostFence(operation *client.Operation) *Error {

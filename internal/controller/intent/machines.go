@@ -63,6 +63,8 @@ type Observation struct {
 	Synchronized []Machine `json:"synchronized,omitempty"`
 	// Takeovers maps a host id to the id of a switch process whose predecessor never closed its stream.
 	Takeovers map[uint64]uint64 `json:"takeovers,omitempty"`
+	// AffectedHostIDs lists hosts on which releasing the held restore would disconnect a port. It needs Level3.
+	AffectedHostIDs []uint64 `json:"affected_host_ids,omitempty"`
 }
 
 // machineState is the replicated state about machines. A copy is unaffected by later writes to the original.
@@ -70,6 +72,8 @@ type machineState struct {
 	tombstones []tombstone       // In version order. Elements are never overwritten.
 	verdicts   []Verdict         // Copied on write.
 	takeovers  map[uint64]uint64 // Copied on write.
+	// affectedHostIDs is the sorted union of Observation.AffectedHostIDs since the last restore. It is copied on write.
+	affectedHostIDs []uint64
 }
 
 // addTombstone also covers the table in the machine's verdicts, whose lost version can exceed version.
@@ -103,6 +107,9 @@ func (m *machineState) applyObservation(s *State, observation *Observation) {
 				return v.Reason == ReasonUnregistered && v.TunnelAddress == machine.TunnelAddress
 			})
 		}
+	}
+	if len(observation.AffectedHostIDs) > 0 && s.HasLevel(Level3) {
+		m.affectedHostIDs = sortUnique(slices.Concat(m.affectedHostIDs, observation.AffectedHostIDs))
 	}
 	if len(observation.Takeovers) > 0 {
 		takeovers := map[uint64]uint64{}
@@ -192,6 +199,12 @@ func (s *State) AcceptsVerdict(verdict Verdict) bool {
 
 // ListVerdicts returns the committed verdicts. The slice is immutable.
 func (s *State) ListVerdicts() []Verdict { return s.metadata.Machines.verdicts }
+
+// IsAffectedByRestore reports whether a report of the last restore has listed a disconnected port on the host.
+func (s *State) IsAffectedByRestore(hostID uint64) bool {
+	_, isAffected := slices.BinarySearch(s.metadata.Machines.affectedHostIDs, hostID)
+	return isAffected
+}
 
 // IsTakeover reports whether the switch process of a host followed one that never closed its stream.
 func (s *State) IsTakeover(hostID, processID uint64) bool {

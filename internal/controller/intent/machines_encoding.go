@@ -10,7 +10,7 @@ import (
 )
 
 func (m *machineState) toMessage() *machinepb.MachineState {
-	message := new(machinepb.MachineState)
+	message := &machinepb.MachineState{AffectedHostIds: m.affectedHostIDs}
 	for _, t := range m.tombstones {
 		message.Tombstones = append(message.Tombstones, &machinepb.Tombstone{Machine: encodeMachine(t.Machine), Version: t.version})
 	}
@@ -28,6 +28,7 @@ func (m *machineState) toMessage() *machinepb.MachineState {
 
 // newMachineState is the inverse of toMessage. message may be nil.
 func newMachineState(message *machinepb.MachineState) (m machineState, _ error) {
+	m.affectedHostIDs = sortUnique(slices.Clone(message.GetAffectedHostIds()))
 	for _, t := range message.GetTombstones() {
 		machine, err := decodeMachine(t.Machine)
 		if err != nil {

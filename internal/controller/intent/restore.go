@@ -33,6 +33,7 @@ func (s *State) AdvanceForRestoreAfter(now time.Time, backupAge time.Duration) {
 	s.reservedIDs.Clear() // The lost cluster may have used them.
 	s.metadata.LastID = max(floor, s.metadata.LastID+minIncrease)
 	s.metadata.Restores = append(slices.Clone(s.metadata.Restores), restore)
+	s.metadata.Machines.affectedHostIDs = nil
 	// Every host must acknowledge the restore, which replaces a diverged table.
 	s.metadata.Machines.deleteVerdicts(func(v Verdict) bool { return v.Reason == ReasonDiverged })
 	for host := range s.Hosts() {

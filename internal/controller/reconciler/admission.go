@@ -47,9 +47,6 @@ func (s *session) synchronize(hello *protocol.Hello) error {
 	if divergence != nil && !errors.Is(divergence, ErrDiverged) {
 		return divergence
 	}
-	if err := s.reportCopy(); err != nil {
-		return err
-	}
 	target, err := s.attachToTarget(hello.Version)
 	if errors.Is(err, errNotRegistered) {
 		// A host that only dials from a wrong address has its last acknowledged table.
@@ -119,6 +116,9 @@ func checkFeatureLevel(switchLevel uint32, clusterLevel int) error {
 func (s *session) attachToTarget(installedVersion uint64) (target Target, err error) {
 	source := s.reconciler.config.Source
 	attach := func(minVersion uint64) error {
+		if err := s.reportCopy(); err != nil {
+			return err
+		}
 		return source.ReadTarget(s.host.ID, func(current Target) error {
 			target = current
 			if target.Version < minVersion {

@@ -41,6 +41,13 @@ func TestCopyNeverAcknowledgesForAProcessWithAnUnclosedStream(t *testing.T) {
 	}{
 		"same replica":    {1, func(*cluster, *protocoltest.Switch) {}},
 		"another replica": {0, func(*cluster, *protocoltest.Switch) {}},
+		"restarted replica": {2, func(c *cluster, s *protocoltest.Switch) {
+			s.Reset()
+			c.waitForStream(s, false)
+			c.stops[2]()
+			c.startReplica(2)
+			testutil.WaitUntil(c.t, "a complete report has arrived", func() bool { return c.replicas[2].tracker.GetAppliedVersion(s.Table.HostID()) != 0 })
+		}},
 		"ended stream": {0, func(c *cluster, s *protocoltest.Switch) {
 			s.Reset()
 			c.waitForStream(s, false)
@@ -51,6 +58,7 @@ func TestCopyNeverAcknowledgesForAProcessWithAnUnclosedStream(t *testing.T) {
 			c := startCluster(t, 3, nil)
 			c.commit(listTopology()...)
 			original := c.startInstallation(1, 1, 1)
+			c.waitForPending(original.Table.Version(), "h0", "h1")
 			test.cutOff(c, original)
 			version := c.commit(newAllowRule("red", "allow"))
 			clone := c.startInstallation(2, 2, test.replicaIndex)

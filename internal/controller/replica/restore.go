@@ -60,7 +60,7 @@ func (r *Replica) CompareRestore(ctx context.Context, report *client.RestoreRepo
 		verdicts := r.listUndialedMachines(machines, tables)
 		if len(verdicts) == 0 {
 			report.DisconnectedPorts = r.listDisconnectedPorts(machines, report.Hosts, tables)
-			return r.addRuleChanges(report, tables)
+			return cmp.Or(r.recordAffectedHosts(ctx, report, machines, tables), r.addRuleChanges(report, tables))
 		}
 		if err := r.machines.commitVerdicts(ctx, verdicts); err != nil {
 			return err

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"net/netip"
+	"slices"
 
 	"norvale.example/fabric/internal/controller/intent"
 	"norvale.example/fabric/internal/wire/flowtable"
@@ -10,7 +11,7 @@ import (
 // maxVerdictCount bounds what the table of one faulty switch can add to the state.
 const maxVerdictCount = 4096
 
-// listUndialedMachines returns a verdict for each machine that only a port's binding in another machine's table reveals.
+// listUndialedMachines returns a verdict for each machine that only a port's current or former binding in another machine's table reveals.
 // It may be cut off and still forward. tables[i] belongs to machines[i].
 func (r *Replica) listUndialedMachines(machines []namedMachine, tables []hostTables) (verdicts []intent.Verdict) {
 	hasRegisteredSwitch, installedVersions := map[netip.AddrPort]bool{}, map[intent.Machine]uint64{}
@@ -20,12 +21,13 @@ func (r *Replica) listUndialedMachines(machines []namedMachine, tables []hostTab
 		}
 		for _, entry := range tables[i].difference.Unexpected {
 			port, _ := entry.Value.(flowtable.Port) // Another kind of entry has no bindings.
-			for _, binding := range port.Bindings {
+			for _, binding := range slices.Concat(port.Bindings, port.EarlierBindings, []flowtable.Binding{port.PreviousBinding}) {
 				named := intent.Machine{HostID: binding.HostID, TunnelAddress: binding.TunnelAddress}
 				installedVersions[named] = max(installedVersions[named], tables[i].difference.InstalledVersion)
 			}
 		}
 	}
+	delete(installedVersions, intent.Machine{}) // An absent PreviousBinding.
 	r.ReadLocal(func(state *intent.State) {
 		for machine, installedVersion := range installedVersions {
 			if !state.IsRestoreHeld() || !state.HasLevel(intent.Level2) || len(state.ListVerdicts())+len(verdicts) >= maxVerdictCount {

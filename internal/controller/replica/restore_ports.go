@@ -2,10 +2,13 @@ package replica
 
 import (
 	"cmp"
+	"context"
+	"fmt"
 	"net/netip"
 	"slices"
 
 	"norvale.example/fabric/client"
+	"norvale.example/fabric/internal/controller/consensus"
 	"norvale.example/fabric/internal/controller/intent"
 	"norvale.example/fabric/internal/wire/flowtable"
 )
@@ -102,6 +105,31 @@ func findBindingHost(state *intent.State, restored *intent.Port, binding flowtab
 		if host := state.GetHostByID(hostID); host.TunnelAddress == binding.TunnelAddress {
 			return host
 		}
+	}
+	return nil
+}
+
+// recordAffectedHosts commits the hosts of report's ports, because another replica process may lack their tables. If
+// this one lacks the table of such a host, that host blocks the release.
+func (r *Replica) recordAffectedHosts(ctx context.Context, report *client.RestoreReport, machines []namedMachine, tables []hostTables) error {
+	hasPorts := map[string]bool{}
+	for _, port := range report.DisconnectedPorts {
+		hasPorts[port.Host] = true
+	}
+	var observation intent.Observation
+	r.ReadLocal(func(state *intent.State) {
+		for i, machine := range machines {
+			switch {
+			case machine.isUnregistered || !state.IsRestoreHeld() || !state.HasLevel(intent.Level3):
+			case tables[i].installed == nil:
+				report.Hosts[i].BlocksRelease = report.Hosts[i].BlocksRelease || state.IsAffectedByRestore(machine.HostID)
+			case hasPorts[machine.name] && !state.IsAffectedByRestore(machine.HostID):
+				observation.AffectedHostIDs = append(observation.AffectedHostIDs, machine.HostID)
+			}
+		}
+	})
+	if len(observation.AffectedHostIDs) > 0 && !r.machines.commitCommand(ctx, intent.Command{Observation: &observation}) {
+		return fmt.Errorf("%w: the hosts with disconnected ports could not be recorded", consensus.ErrRefused)
 	}
 	return nil
 }

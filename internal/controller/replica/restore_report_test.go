@@ -142,3 +142,42 @@ func TestRaisingTheLevelGivesRefusedMachinesTimeToDial(t *testing.T) {
 	c.commit(client.Operation{Type: client.OperationFeatureLevelSet, FeatureLevel: intent.Level2})
 	require.False(t, c.replicas[0].machines.graceEndTime.Load().Before(expected))
 }
+
+func TestMachineThatAPortHasLeftIsAwaited(t *testing.T) {
+	t.Parallel()
+	moveBack := client.Operation{Type: client.OperationPortMove, Tenant: "blue", Name: "p1", Host: "h1"}
+	c, lost := startRestoredCluster(t, 1, listTopology(), lateHostOperations...)
+	_, err := lost.Apply(&intent.Command{Actor: intent.SystemActor, Operations: []client.Operation{moveBack}})
+	require.NoError(t, err)
+	answerQueries(t, c.connectLostSwitch(lost, "h0", 0))
+	c.waitForReport("h0")
+	require.Len(t, c.replicas[0].ListUnregisteredMachines(), 1)
+}
+
+func TestHostWithReportedPortsBlocksTheReleaseOnARestartedReplica(t *testing.T) {
+	t.Parallel()
+	c, lost := startRestoredCluster(t, 1, listTopology(), client.Operation{Type: client.OperationPortMove, Tenant: "red", Name: "p2", Host: "h0"})
+	answerQueries(t, c.connectLostSwitch(lost, "h0", 0))
+	c.waitForReport("h0")
+	c.stops[0]()
+	c.startReplica(0)
+	impacts, _ := c.waitForReport()
+	require.True(t, impacts[0].BlocksRelease)
+	require.False(t, impacts[1].BlocksRelease)
+}
+
+func TestMachineCannotEnrollUnderTheIDOfItsPredecessorDuringTheHold(t *testing.T) {
+	t.Parallel()
+	retirement := []client.Operation{{Type: client.OperationHostFence, Name: "h3"}, {Type: client.OperationHostDecommission, Name: "h3"}}
+	enrollment := client.Operation{Type: client.OperationHostEnroll, Name: "h3", TunnelAddress: "127.0.0.1:6084"}
+	move := client.Operation{Type: client.OperationPortMove, Tenant: "blue", Name: "p1", Host: "h3"}
+	c, lost := startRestoredCluster(t, 1, listTopology(), append(retirement, enrollment, move)...)
+	answerQueries(t, c.connectLostSwitch(lost, "h0", 0))
+	c.waitForReport("h0")
+	_, err := retryUntilAvailable(t, func() (uint64, error) {
+		return c.replicas[0].Commit(t.Context(), intent.Command{Actor: intent.SystemActor, Operations: []client.Operation{enrollment}})
+	})
+	require.ErrorContains(t, err, "decommission")
+	c.commit(append(retirement, enrollment)...)
+	require.Equal(t, lost.FindHost("h3").ID, c.newSwitch("h3").Table.HostID())
+}

@@ -27,9 +27,11 @@ type MachineState struct {
 	Tombstones []*Tombstone           `protobuf:"bytes,1,rep,name=tombstones,proto3" json:"tombstones,omitempty"`
 	Verdicts   []*Verdict             `protobuf:"bytes,2,rep,name=verdicts,proto3" json:"verdicts,omitempty"`
 	// In host id order.
-	Takeovers     []*Takeover `protobuf:"bytes,3,rep,name=takeovers,proto3" json:"takeovers,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Takeovers []*Takeover `protobuf:"bytes,3,rep,name=takeovers,proto3" json:"takeovers,omitempty"`
+	// From feature level 3.
+	AffectedHostIds []uint64 `protobuf:"varint,4,rep,packed,name=affected_host_ids,json=affectedHostIds,proto3" json:"affected_host_ids,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *MachineState) Reset() {
@@ -79,6 +81,13 @@ func (x *MachineState) GetVerdicts() []*Verdict {
 func (x *MachineState) GetTakeovers() []*Takeover {
 	if x != nil {
 		return x.Takeovers
+	}
+	return nil
+}
+
+func (x *MachineState) GetAffectedHostIds() []uint64 {
+	if x != nil {
+		return x.AffectedHostIds
 	}
 	return nil
 }
@@ -328,13 +337,14 @@ var File_internal_controller_intent_machinepb_machines_proto protoreflect.FileDe
 
 const file_internal_controller_intent_machinepb_machines_proto_rawDesc = "" +
 	"\n" +
-	"3internal/controller/intent/machinepb/machines.proto\x12\x0ffabric.machines\"\xb9\x01\n" +
+	"3internal/controller/intent/machinepb/machines.proto\x12\x0ffabric.machines\"\xe5\x01\n" +
 	"\fMachineState\x12:\n" +
 	"\n" +
 	"tombstones\x18\x01 \x03(\v2\x1a.fabric.machines.TombstoneR\n" +
 	"tombstones\x124\n" +
 	"\bverdicts\x18\x02 \x03(\v2\x18.fabric.machines.VerdictR\bverdicts\x127\n" +
-	"\ttakeovers\x18\x03 \x03(\v2\x19.fabric.machines.TakeoverR\ttakeovers\"I\n" +
+	"\ttakeovers\x18\x03 \x03(\v2\x19.fabric.machines.TakeoverR\ttakeovers\x12*\n" +
+	"\x11affected_host_ids\x18\x04 \x03(\x04R\x0faffectedHostIds\"I\n" +
 	"\aMachine\x12\x17\n" +
 	"\ahost_id\x18\x01 \x01(\x04R\x06hostId\x12%\n" +
 	"\x0etunnel_address\x18\x02 \x01(\tR\rtunnelAddress\"Y\n" +
