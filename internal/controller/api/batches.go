@@ -94,19 +94,12 @@ func (s *server) proposeBatch(r *request, body *batchBody) (outcomes []intent.Ou
 		transactions[index] = s.decodeBatchTransaction(r, entry, encoded)
 		operationLists[index] = transactions[index].Operations
 	}
-	rejections, err := s.checkProposal(r, operationLists...)
-	if err != nil {
-		return nil, err
-	}
 	refusals, release, err := s.admitBatch(r, operationLists)
 	if err != nil {
 		return nil, err
 	}
 	defer func() { release(err) }()
 	refuseInOrder(transactions, refusals)
-	for index, rejection := range rejections {
-		transactions[index] = intent.BatchTransaction{Refusal: cmp.Or(transactions[index].Refusal, rejection)}
-	}
 	s.chargeRefusals(r, transactions)
 	entry.Batch = &intent.Batch{SessionID: body.Session, Sequence: body.Sequence, Transactions: transactions}
 	// A client that disconnects cannot withdraw its proposal, so it must not free its slot in the window.

@@ -87,3 +87,18 @@ func TestRouteWithoutABodyRefusesUnknownFields(t *testing.T) {
 		assert.Equal(t, expectedStatus, f.send(f.Token, http.MethodPost, "/v1/sessions", body).status, body)
 	}
 }
+
+func TestFencedHostIsJudgedWhenTheTransactionIsApplied(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.createSpareHost()
+	move := []client.Operation{{Type: client.OperationPortMove, Tenant: "acme", Name: "acme-port", Host: "spare"}}
+	for _, operationType := range []string{client.OperationHostFence, client.OperationHostUnfence} {
+		f.commit(client.Operation{Type: operationType, Name: "spare"})
+		_, err := f.Client.CommitWithOptions(t.Context(), move, client.CommitOptions{IdempotencyKey: "move"})
+		assert.True(t, client.HasStatus(err, http.StatusConflict), "after %s", operationType)
+	}
+	move[0].Tenant, move[0].Name = "globex", "globex-port"
+	rejectedFence := []client.Operation{{Type: client.OperationHostFence, Name: "spare", ExpectedID: new(uint64(0))}}
+	assert.Equal(t, []int{412, 200}, f.sendBatch(f.Token, rejectedFence, move))
+}

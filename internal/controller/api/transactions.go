@@ -32,9 +32,6 @@ func (s *server) commitTransaction(r *request, transaction *client.Transaction) 
 	if problem := s.checkTransactionRate(r, command.Operations); problem != nil {
 		return result, problem
 	}
-	if err := s.checkProposedCommand(r, &command); err != nil {
-		return result, err
-	}
 	if dryRun {
 		return s.dryRunCommand(r, command)
 	}
@@ -65,6 +62,9 @@ func (s *server) checkCommand(r *request, command *intent.Command) error {
 	}
 	if r.isFromTenant() {
 		return nil
+	}
+	if err := s.checkTokenExpiries(r, command); err != nil {
+		return err
 	}
 	for index := range command.Operations {
 		if operation := &command.Operations[index]; operation.Type == client.OperationFeatureLevelSet {

@@ -121,7 +121,6 @@ func TestEntriesCarryEveryField(t *testing.T) {
 	_, err := state.Apply(&intent.Command{Actor: intent.SystemActor, Operations: []client.Operation{
 		{Type: client.OperationHostCreate, Name: "h1", TunnelAddress: "192.0.2.1"},
 		{Type: client.OperationHostCreate, Name: "h2", TunnelAddress: "192.0.2.2:7000"},
-		{Type: client.OperationHostFence, Name: "h1"},
 		{Type: client.OperationTenantCreate, Tenant: "acme", Networks: []client.Network{
 			{Name: "web", CIDR: "10.0.0.0/24", MTU: 1400, DNSServers: []string{"10.0.0.53"}}, {Name: "db", CIDR: "10.0.1.0/24"},
 		}},
@@ -129,6 +128,7 @@ func TestEntriesCarryEveryField(t *testing.T) {
 			Name: "p", Network: "web", Host: "h1", Groups: []string{"app"}, AdditionalIPs: []string{"10.0.0.9"}, Disabled: true,
 		}},
 		{Type: client.OperationMigrationBegin, Tenant: "acme", Name: "p", Host: "h2"},
+		{Type: client.OperationHostFence, Name: "h1"},
 		{Type: client.OperationRulePut, Tenant: "acme", Rule: &client.Rule{
 			Name: "out", Network: "web", Direction: "egress", Priority: 9, Action: "allow", TargetGroup: "app",
 			RemoteCIDR: "10.0.1.0/25", RemoteNetwork: 5, Protocol: "udp", PortMin: new(1024), PortMax: new(65535),

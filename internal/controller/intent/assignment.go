@@ -224,3 +224,10 @@ func (t *transaction) addNamedAddresses(operation *client.Operation, createdPort
 	t.addWork(workPerAddress, 1+len(input.AdditionalIPs))
 	t.namedAddresses[name] = named
 }
+
+func (s *State) findNamedPort(operation *client.Operation) *Port {
+	if tenant, exists := s.tenantsByName.Get(operation.Tenant); exists {
+		return getValue(&tenant.ports, operation.Name)
+	}
+	return nil
+}

@@ -20,3 +20,11 @@ func TestAllocationSkipsAnAddressThatALaterUpdateOfANewPortAssigns(t *testing.T)
 		require.Equal(t, "10.0.1.3", f.readPort("allocated").IP)
 	}
 }
+
+func TestRaiseOfTheFeatureLevelOutdatesAPreparation(t *testing.T) {
+	f := newFixtureAtLevel(t, Level2)
+	command := f.newCommand("", regroupPort)
+	require.NotNil(t, f.ForkForTransaction(command).Prepare(command))
+	f.commit(`type: feature_level_set, feature_level: 3`)
+	require.True(t, f.IsPreparationOutdated(command))
+}

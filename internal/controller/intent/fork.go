@@ -15,13 +15,14 @@ import (
 // A forkContext records what a fork has assumed about its origin.
 type forkContext struct {
 	// origin is only compared. The rollback of a tenant's deletion builds a new index, whose revision starts again.
-	origin      *tenantIndex
-	tenant      *Tenant
-	revision    uint64
-	tokens      *btree.Map[string, *Token]
-	peerings    *btree.Map[string, *Peering]
-	reservedIDs idRange
-	networks    *btree.Map[uint64, *Network]
+	origin       *tenantIndex
+	tenant       *Tenant
+	revision     uint64
+	tokens       *btree.Map[string, *Token]
+	peerings     *btree.Map[string, *Peering]
+	reservedIDs  idRange
+	featureLevel int
+	networks     *btree.Map[uint64, *Network]
 	// The records outside the tenant that the fork has read.
 	observedHosts    map[string]*Host // By name; nil if the host was absent.
 	observedNetworks map[uint64]bool  // Whether the network existed.
@@ -48,7 +49,7 @@ func (s *State) ForkTenant(name string) *State {
 		fork: &forkContext{
 			origin: original, tenant: original.Tenant, revision: original.revision,
 			tokens: original.tokens.Copy(), peerings: original.peerings.Copy(),
-			reservedIDs: s.getReservedIDs(original.ID), networks: s.networks.Copy(),
+			reservedIDs: s.getReservedIDs(original.ID), networks: s.networks.Copy(), featureLevel: s.FeatureLevel(),
 		},
 	}
 	tenant := new(*original)
@@ -161,5 +162,5 @@ func (f *forkContext) matchesState(s *State) bool {
 			return false
 		}
 	}
-	return s.getReservedIDs(f.tenant.ID) == f.reservedIDs
+	return s.getReservedIDs(f.tenant.ID) == f.reservedIDs && s.FeatureLevel() == f.featureLevel
 }

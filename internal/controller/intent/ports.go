@@ -134,7 +134,7 @@ func (t *transaction) createPort(operation *client.Operation) *Error {
 		return err
 	}
 	portKind.write(t, nil, port)
-	return nil
+	return t.checkBinding("port.host", port, 0, hostID)
 }
 
 func (t *transaction) deletePort(operation *client.Operation) *Error {
@@ -158,8 +158,25 @@ func editPort(edit func(*transaction, *client.Operation, *Port) *Error) func(*tr
 			next.recordMove(previous)
 		}
 		portKind.write(t, previous, &next)
+		return cmp.Or(
+			t.checkBinding("host", &next, previous.HostID, next.HostID),
+			t.checkBinding("host", &next, previous.MigrationHostID, next.MigrationHostID),
+		)
+	}
+}
+
+// checkBinding rejects the replacement of previousHostID with a fenced hostID, unless a later operation undoes the binding or the fence.
+func (t *transaction) checkBinding(field string, port *Port, previousHostID, hostID uint64) *Error {
+	if hostID == 0 || hostID == previousHostID || !t.HasLevel(Level3) || !t.GetHostByID(hostID).Fenced {
 		return nil
 	}
+	return t.rejectUnlessResolved(func() bool {
+		final := t.FindPort(port.NetworkID, port.ID)
+		return final == nil || !slices.Contains(final.ListHostIDs(), hostID) || !t.GetHostByID(hostID).Fenced
+	}, func() *Error {
+		return newError(CodeStateConflict, field, "host %q is fenced, so other switches would drop the port's packets: unfence it first",
+			t.getHostName(hostID))
+	})
 }
 
 // findPreviousHostID returns the last host that a port has left, unless the port is on it again.
