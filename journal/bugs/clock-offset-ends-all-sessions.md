@@ -11,4 +11,4 @@ One replica whose clock was over 10 minutes ahead ended every session of the clu
   each log entry.
 - **Cost:** A replica's first proposal after its start can wait for its peers' reports, usually 100 ms.
 - **Test:** `TestOneFastClockEndsNoSession` lost its session. `TestStepOfAMajorityOfClocksEndsNoSession` shows what remains.
-- **Remains:** If the clocks of a majority of the replicas step forward, sessions and idempotency keys expire early by that step.
+- **Remains:** If the median of the replicas' known clocks steps forward, sessions and idempotency keys expire early by that step.

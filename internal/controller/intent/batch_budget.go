@@ -8,7 +8,7 @@ import "norvale.example/fabric/client"
 // An impliedCost is an upper bound on the cost of transactions beyond that of their own operations.
 type impliedCost struct {
 	recordCount int // The records that the applier may write or index again. Each takes up to 8 µs.
-	segmentSize int // The bytes of the whole segments that are encoded for hosts that join a span.
+	segmentSize int // The bytes of the whole segments that are encoded for hosts that join a span, and of large ports.
 }
 
 var (

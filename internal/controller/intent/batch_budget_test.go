@@ -3,6 +3,7 @@ package intent
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -61,5 +62,25 @@ func TestBudgetCountsThePeeringsOfADeletedNetwork(t *testing.T) {
 		for index := range 20 {
 			require.Equal(t, index < 16, budget.AdmitTransaction(deletion) == nil, "deletion %d", index)
 		}
+	}
+}
+
+func TestBudgetCountsTheStoredGroupsOfAnUpdatedPort(t *testing.T) {
+	var groups []string
+	for index := range 256 {
+		groups = append(groups, fmt.Sprint("group-", index))
+	}
+	regroup := `type: port_regroup, tenant: acme, name: p1, groups: [` + strings.Join(groups, ", ") + `]`
+	for _, isRegroupInBatch := range []bool{false, true} {
+		f := newFixture(t).createTenantActor("acme")
+		if !isRegroupInBatch {
+			f.commit(regroup)
+		}
+		budget, update := f.NewBatchBudget(f.actor), f.newCommand("", `type: port_update, tenant: acme, name: p1, disabled: true`).Operations
+		if isRegroupInBatch {
+			require.Nil(t, budget.AdmitTransaction(f.newCommand("", regroup).Operations))
+		}
+		require.Nil(t, budget.AdmitTransaction(update))
+		require.NotNil(t, budget.AdmitTransaction(slices.Repeat(update, 1000)))
 	}
 }

@@ -1,6 +1,7 @@
 package intent
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -26,5 +27,14 @@ func TestCommandThatMayHaveOutlivedItsKeyIsRefused(t *testing.T) {
 	for _, command := range []*Command{retained, decodeStampedCommand("delayed")} {
 		_, err = f.Apply(command)
 		require.NoError(t, err)
+	}
+}
+
+func TestOtherTenantsRejectionsDoNotReplaceARejection(t *testing.T) {
+	f := newFixture(t).createTenantActor("acme")
+	f.keyedResults.weight += maxRejectionWeight
+	for index := range 100 {
+		_, err := f.Apply(f.newCommand(fmt.Sprint(index), `type: rule_delete, tenant: acme, name: absent`))
+		requireCode(t, CodeNotFound, err)
 	}
 }

@@ -85,7 +85,8 @@ func (s *State) applyOnce(command *Command) (Result, *Error) {
 		// A rejection that is not stored must not be final, because a delayed duplicate may commit.
 		if s.keyedResults.hasExcessRejections(getValue(&s.keyedResults.queues, owner)) {
 			return Result{}, newError(CodeRateLimited, "",
-				"too many requests with an idempotency key were rejected in the last %d seconds, and this one is invalid too", keyRetentionSeconds)
+				"too many requests with an idempotency key were rejected in the last %d seconds, and this one is invalid too: %s",
+				keyRetentionSeconds, rejection.Message)
 		}
 	}
 	if rejection != nil {

@@ -24,7 +24,9 @@ const (
 	maxOwnerKeyWeight = 3_000_000
 	// A key weighs 1, which is about bytesPerKeyWeight bytes. A rejection weighs more.
 	bytesPerKeyWeight = 96
-	// From Level3, while all rejections exceed maxRejectionWeight, an owner above minOwnerRejectionWeight stores no further one.
+	// From Level3, while all rejections exceed maxRejectionWeight, an owner above an equal share stores no further one.
+	// The share is bounded, because owners that arrive one after another would otherwise add a multiple of the limit.
+	minRejectionShareCount  = 256
 	maxRejectionWeight      = (80 << 20) / bytesPerKeyWeight
 	minOwnerRejectionWeight = 100
 	// maxStoredMessageSize holds a message with two names of the maximum length.
@@ -129,7 +131,8 @@ type expiryParameters struct {
 
 // hasExcessRejections reports whether the owner of queue, which may be nil, has reached its limit of rejections.
 func (s *keyedResultStore) hasExcessRejections(queue *resultQueue) bool {
-	return queue != nil && queue.weight-len(queue.items) > minOwnerRejectionWeight && s.weight-len(s.positions) > maxRejectionWeight
+	equalShare := max(minOwnerRejectionWeight, maxRejectionWeight/max(s.queues.Len(), minRejectionShareCount))
+	return queue != nil && queue.weight-len(queue.items) > equalShare && s.weight-len(s.positions) > maxRejectionWeight
 }
 
 // reserveCapacity expires keys of owner, and of all other owners in turn. It reports whether owner may add a key.

@@ -26,6 +26,8 @@ type costEstimator struct {
 // tenantWrites bounds what the earlier operations have done to one tenant.
 type tenantWrites struct {
 	ruleCount, peeringCount, tableSize, departureCount int
+	// maxPortItemCount and maxPortSize bound the lists that one operation has given a port.
+	maxPortItemCount, maxPortSize int
 }
 
 type portLocation struct {
@@ -52,6 +54,9 @@ func (e *costEstimator) estimateTransaction(operations []client.Operation) (cost
 		}
 		writes := e.byTenant[operation.Tenant]
 		writes.tableSize += getAddedTableSize(operation)
+		if strings.HasPrefix(operation.Type, "port_") || strings.HasPrefix(operation.Type, "migration_") {
+			cost = cost.add(estimateStoredPort(tenant, operation, &writes))
+		}
 		switch operation.Type {
 		case client.OperationRulePut:
 			hasRulePut = true
@@ -94,6 +99,25 @@ func getAddedTableSize(operation *client.Operation) (size int) {
 		size += groupLengthSize + len(group)
 	}
 	return size + addressSize*len(addresses)
+}
+
+// estimateStoredPort returns the cost of the lists that the port of operation already has. Each write encodes and indexes them again.
+func estimateStoredPort(tenant *tenantIndex, operation *client.Operation, writes *tenantWrites) (cost impliedCost) {
+	const (
+		maxOrdinaryItemCount, maxOrdinarySize = 16, 512
+		encodingCount                         = 4 // The old and the new value, the table entry and its update.
+	)
+	itemCount, size := writes.maxPortItemCount, writes.maxPortSize
+	if port, exists := tenant.ports.Get(operation.Name); exists {
+		itemCount += len(port.Groups) + len(port.Addresses)
+		size += getAddedTableSize(&client.Operation{Groups: port.Groups})
+	}
+	if operation.Type != client.OperationPortCreate && (itemCount > maxOrdinaryItemCount || size > maxOrdinarySize) {
+		cost = impliedCost{itemCount / listItemsPerWrite, size * encodingCount}
+	}
+	writes.maxPortItemCount = max(writes.maxPortItemCount, countListItems(operation))
+	writes.maxPortSize = max(writes.maxPortSize, getAddedTableSize(operation))
+	return cost
 }
 
 // countRulesOfDeletedPeers returns the rules that the conflict check of input suspends even if its transaction deletes no network.

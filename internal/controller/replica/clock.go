@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"norvale.example/fabric/internal/controller/consensus"
+	"norvale.example/fabric/internal/controller/intent"
 )
 
 const (
@@ -34,8 +35,8 @@ func (c *peerClocks) recordSample(replicaName string, unixMilliseconds int64) {
 	c.samples[replicaName] = clockSample{unixMilliseconds, time.Now()}
 }
 
-// getMedianTime returns the lower median of localTime and the known clocks of voters, and whether those are a majority.
-func (c *peerClocks) getMedianTime(localTime time.Time, voters []consensus.Member) (median time.Time, hasMajority bool) {
+// getMedianTimes returns both medians of localTime and the known clocks of voters, and whether those are a majority.
+func (c *peerClocks) getMedianTimes(localTime time.Time, voters []consensus.Member) (lower, upper time.Time, hasMajority bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	times, sampleCount := []time.Time{localTime}, 1
@@ -49,19 +50,33 @@ func (c *peerClocks) getMedianTime(localTime time.Time, voters []consensus.Membe
 		}
 	}
 	slices.SortFunc(times, time.Time.Compare)
-	if median = times[(len(times)-1)/2]; median.Sub(localTime).Abs() <= maxIgnoredClockOffset {
-		median = localTime
+	return times[(len(times)-1)/2], times[len(times)/2], len(voters) > 0 && 2*sampleCount > len(voters)
+}
+
+// selectTime decides between two medians. The earlier one expires nothing too soon, but is wrong if it precedes the latest version.
+func (r *Replica) selectTime(localTime, lower, upper time.Time) time.Time {
+	selected := lower
+	if upper.Sub(lower) > maxIgnoredClockOffset {
+		r.ReadLocal(func(state *intent.State) {
+			latest, _, _ := state.ListHistory(intent.SystemActor, intent.HistoryQuery{Before: state.Version() + 1, Limit: 1})
+			if len(latest) > 0 && latest[0].Time.Sub(lower) > maxIgnoredClockOffset {
+				selected = upper
+			}
+		})
 	}
-	return median, len(voters) > 0 && 2*sampleCount > len(voters)
+	if selected.Sub(localTime).Abs() <= maxIgnoredClockOffset {
+		return localTime
+	}
+	return selected
 }
 
 // getCommandTime returns the time for a command that this replica proposes at localTime.
 func (r *Replica) getCommandTime(ctx context.Context, localTime time.Time) (time.Time, error) {
 	const pollInterval = stateSummaryInterval / 10
 	for delay := time.Duration(0); ; delay += pollInterval {
-		median, hasMajority := r.agreement.clocks.getMedianTime(localTime, r.node.GetMembership().ListVoters())
+		lower, upper, hasMajority := r.agreement.clocks.getMedianTimes(localTime, r.node.GetMembership().ListVoters())
 		if hasMajority || delay >= clockSampleTimeout {
-			return median, nil
+			return r.selectTime(localTime, lower, upper), nil
 		}
 		if err := r.node.WaitCurrent(ctx); err != nil {
 			return localTime, err

@@ -37,3 +37,16 @@ func TestStepOfAMajorityOfClocksEndsNoSession(t *testing.T) {
 	t.Parallel()
 	testutil.ExpectKnownBug(t, "clock-offset-ends-all-sessions", startCluster(t, 1, nil).useSessionAfterLaterCommand() == nil)
 }
+
+func TestOneSlowClockOfTwoIsNotAdopted(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 2, nil)
+	command := intent.Command{Actor: intent.SystemActor, Time: time.Now(), IdempotencyKey: "key", Operations: listTopology()}
+	_, err := retryUntilAvailable(t, func() (uint64, error) { return c.replicas[0].Commit(t.Context(), command) })
+	require.NoError(t, err)
+	for _, offset := range []time.Duration{-time.Hour, time.Hour} {
+		actual, err := c.replicas[0].getCommandTime(t.Context(), time.Now().Add(offset))
+		require.NoError(t, err)
+		require.WithinDuration(t, time.Now(), actual, 30*time.Minute)
+	}
+}

@@ -23,7 +23,7 @@ func (r *Replica) DetectStall() (stallEndTime time.Time) {
 	d := &r.agreement.stalls
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	median, _ := r.agreement.clocks.getMedianTime(wallclock.Now(), r.node.GetMembership().ListVoters())
+	median, _, _ := r.agreement.clocks.getMedianTimes(wallclock.Now(), r.node.GetMembership().ListVoters())
 	now, wallGap := time.Now(), median.Sub(time.UnixMilli(d.lastUnixMilliseconds))
 	if !d.lastObservationTime.IsZero() && max(wallGap, now.Sub(d.lastObservationTime)) > minStallDuration {
 		d.stallEndTime = now
