@@ -13,3 +13,4 @@ A cut-off switch did not use an intact store after a read-only boot or a longer 
 - **Cost:** None.
 - **Test:** `TestReadOnlyDiskIsUsedAfterARebootIfARuntimeMarkCanRecordChanges` got an error, and
   `TestUnreadableStoreIsUsedOnceItIsReadable` saw no table.
+  The script's read-only variant passes only with `RUNTIME_DIRECTORY` set, as under systemd.

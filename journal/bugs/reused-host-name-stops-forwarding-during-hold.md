@@ -10,3 +10,4 @@ A machine that had replaced a host of the backup stopped forwarding when it enro
   its id.
 - **Cost:** Two more commands, or an enrollment after the release.
 - **Test:** `TestMachineCannotEnrollUnderTheIDOfItsPredecessorDuringTheHold`, whose enrollment succeeded.
+  The script treats the refusal as a failed set-up, so this test replaces it.

@@ -9,5 +9,5 @@ A state directory that was restored with `mv` was trusted.
 - **Fix:** Each save also writes its version to the file `table-version` in the credentials directory and in
   `--runtime-directory`. A store that precedes a mark is discarded.
   The lab's power loss removes the mark, which otherwise hid the broken build whose store is not synced.
-- **Cost:** One unsynced write per mark and delta, and a background sync at most once a second.
+- **Cost:** One unsynced write per mark and delta, and a background sync at most once a minute.
 - **Test:** `TestStateDirectoryThatWasMovedBackIsDiscarded`, whose switch started with the old version.

@@ -6,6 +6,7 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -54,18 +55,19 @@ func (m *markSet) decodeMark(mark []byte) (version uint64, isValid bool) {
 }
 
 // checkVersion returns ErrOutdated if a mark has a later version than the store. A store that is not writable could not
-// have been removed after a failed write, so it also needs a mark that would have recorded that write.
+// have been removed after a failed write, so it also needs a valid mark, and a directory that would have recorded that write.
 func (m *markSet) checkVersion(storedVersion uint64, isStoreWritable bool) error {
-	isProven := isStoreWritable || len(m.directories) == 0
+	hasMark := false
 	for _, directory := range m.directories {
 		mark, _ := os.ReadFile(filepath.Join(directory, MarkFileName))
 		version, isValid := m.decodeMark(mark)
 		if isValid && version > storedVersion {
 			return fmt.Errorf("%w: it has version=%d, but %s has a later one", ErrOutdated, storedVersion, filepath.Join(directory, MarkFileName))
 		}
-		isProven = isProven || isValid && writeMark(directory, mark) == nil
+		hasMark = hasMark || isValid
 	}
-	if !isProven {
+	isWritable := func(directory string) bool { return writeMark(directory, m.encodeMark(storedVersion)) == nil }
+	if isProven := isStoreWritable || len(m.directories) == 0 || hasMark && slices.ContainsFunc(m.directories, isWritable); !isProven {
 		return fmt.Errorf("%w: neither it nor a file %s is writable, so version=%d may not be the latest", ErrOutdated, MarkFileName, storedVersion)
 	}
 	return nil

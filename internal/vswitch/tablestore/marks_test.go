@@ -66,3 +66,13 @@ func FuzzDecodeMark(f *testing.F) {
 		}
 	})
 }
+
+func TestReadOnlyDiskIsUsedAfterARebootIfARuntimeMarkCanRecordChanges(t *testing.T) {
+	dropCapabilities(t)
+	credentialsDirectory := t.TempDir()
+	marks := &markSet{directories: []string{credentialsDirectory}, owner: testOwner}
+	marks.writeVersion(1, false)
+	setWritable(t, credentialsDirectory, MarkFileName, false)
+	marks.directories = append(marks.directories, t.TempDir())
+	require.NoError(t, marks.checkVersion(1, false))
+}
