@@ -51,3 +51,9 @@ func TestReplicaWithUnusableNameOrAddressIsRefused(t *testing.T) {
 		require.ErrorContains(t, err, "invalid value", "name %q", name)
 	}
 }
+
+func TestJoinRefusesNameAndAddressOfRunningReplica(t *testing.T) {
+	t.Parallel()
+	cluster := controllertest.StartCluster(t, 1)
+	require.ErrorContains(t, controller.Join(t.Context(), t.TempDir(), cluster.Replicas[0].Settings, cluster.Client), "is running")
+}

@@ -20,6 +20,9 @@ Replica C is down. B stops, and an image of its disk is taken.
 B and C have the same files, clocks and messages in both, so they act alike. In 2 they are a majority with intact disks, which
 `docs/recovery.md` promises to accept writes. So they accept writes in 1, without the revocation.
 
+The same holds for a reachable holder that never learned the commit and cannot be elected: its entry looks like any uncommitted
+one. It also holds for a first replica without `--expected-replicas` that reaches nobody, which looks like a cluster of one.
+
 ## Options rejected
 
 By reasoning; none was built.

@@ -91,7 +91,7 @@ func (s *server) checkNewReplica(ctx context.Context, replica client.Replica) er
 	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
 	for _, existing := range s.listReplicas() {
-		if existing.Name != replica.Name || existing.Replica == replica {
+		if existing.Name != replica.Name {
 			continue
 		}
 		if existing.Name == s.Replica.Transport().Name() || s.fetchReport(ctx, existing.Name).Role != client.ReplicaRoleUnreachable {

@@ -1,8 +1,11 @@
 package consensus
 
 import (
+	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -26,6 +29,7 @@ type applyTask struct {
 type applyQueue struct {
 	applierWake chan struct{}
 	applyTasks  []applyTask
+	queuedIndex uint64 // Of the last queued entry.
 	// unfinishedTaskCount includes the tasks that the applier has taken from applyTasks.
 	unfinishedTaskCount atomic.Int64
 }
@@ -44,6 +48,9 @@ type applier struct {
 
 // queueCommittedEntries handles a MsgStorageApply. An idle applier decodes the entries itself, which saves a wake-up.
 func (e *engine) queueCommittedEntries(message *raftpb.Message) {
+	if count := len(message.Entries); count > 0 {
+		e.queuedIndex = message.Entries[count-1].GetIndex()
+	}
 	getDecoded := sync.OnceValue(func() []any { return e.decodeCommands(message.Entries) })
 	if e.unfinishedTaskCount.Load() > 0 {
 		e.workers.Go(func() { getDecoded() })
@@ -70,8 +77,15 @@ func (e *engine) queueApplyTask(task applyTask) {
 
 func (e *engine) runApplier() {
 	var tasks []applyTask
-	for e.waitForWork(e.applierWake) {
+	for isRunning := true; isRunning; {
+		isRunning = e.waitForWork(e.applierWake)
+		if !isRunning && e.isProcessEnding() {
+			return
+		}
 		e.mutex.Lock()
+		if !isRunning {
+			e.queueRemainingCommits()
+		}
 		tasks, e.applyTasks = e.applyTasks, tasks[:0]
 		e.mutex.Unlock()
 		for _, task := range tasks {
@@ -83,6 +97,21 @@ func (e *engine) runApplier() {
 		}
 		clear(tasks)
 	}
+}
+
+// isProcessEnding reports whether the cause for which the engine has stopped also ends Node.Run.
+func (e *engine) isProcessEnding() bool {
+	cause := context.Cause(e.ctx)
+	_, isFatal := errors.AsType[fatalError](cause)
+	return isFatal || errors.Is(cause, errStopped) || errors.Is(cause, ErrDiverged)
+}
+
+// queueRemainingCommits queues the committed entries that Raft has not handed over yet. After the failure of a disk, the
+// state machine may be the only source of a backup.
+func (e *engine) queueRemainingCommits() {
+	entries, _ := e.log.listEntriesAfter(max(e.queuedIndex, e.log.getFirstIndex()-1))
+	entries = slices.DeleteFunc(slices.Clone(entries), func(entry *raftpb.Entry) bool { return entry.GetIndex() > e.state.Commit })
+	e.queueCommittedEntries(&raftpb.Message{Entries: entries})
 }
 
 func (e *engine) runApplyTask(task applyTask) error {

@@ -2,9 +2,10 @@ package consensus
 
 import (
 	"bytes"
+	"context"
 	"os"
 	"path/filepath"
-	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -62,16 +63,25 @@ func TestHolderWithoutEngineGivesEvidence(t *testing.T) {
 	})
 }
 
-func TestRollbackWithEveryOtherHolderUnreachableLosesCommits(t *testing.T) {
+func TestEngineWithFailedStorageAppliesItsRemainingCommits(t *testing.T) {
 	c := startCluster(t, 3, Config{})
-	c.rollBackLastCommand()
-	saved, _ := c.getReplica(0).list.getState()
-	c.killReplicas(0)
-	c.startReplica(1)
-	c.startReplica(2)
-	c.commitCommands(1, 1)
-	actual, _ := c.getReplica(1).list.getState()
-	testutil.ExpectKnownBug(t, "replica-disk-rollback", slices.Contains(actual, saved[0]))
+	survivor := c.getReplica(2)
+	e := survivor.engine.Load()
+	// Raft hands over at most 4 MiB of committed entries at a time.
+	c.commandPadding = strings.Repeat(" ", 1<<20)
+	var commitIndex uint64
+	survivor.ReadAppliedState(func(uint64, uint64) {
+		c.commitCommands(0, 7)
+		commitIndex = c.getReplica(0).GetStatus().CommitIndex
+		testutil.WaitUntil(t, "replica 2 knows of the commits", func() bool { return survivor.GetStatus().CommitIndex >= commitIndex })
+		require.NoError(t, os.Mkdir(filepath.Join(c.getDirectory(2), "state", "suspect"), 0o700)) // Reading it fails.
+		e.stop(unix.EIO)
+	})
+	ctx, cancel := context.WithTimeout(t.Context(), testutil.Timeout)
+	defer cancel()
+	require.NoError(t, survivor.WaitReplayed(ctx))
+	c.waitForRole(2, RoleStorageFailed)
+	survivor.ReadAppliedState(func(_, index uint64) { require.GreaterOrEqual(t, index, commitIndex) })
 }
 
 // isVoteWithheld reports whether the replica with index would drop a pre-vote for a log like its own.

@@ -44,7 +44,7 @@ func (e *engine) saveSnapshotIfDue() {
 	isDue := a.entryCount >= e.node.config.SnapshotEntryCount || a.byteCount >= snapshotByteCount ||
 		a.transactionCount >= busySnapshotTransactionCount ||
 		(a.transactionCount >= snapshotTransactionCount && time.Now().After(e.snapshotPauseEnd))
-	if !isDue || a.isSavingSnapshot || e.isReplaying() {
+	if !isDue || a.isSavingSnapshot || e.isReplaying() || e.ctx.Err() != nil {
 		return
 	}
 	a.replaySize = replaySize{}
@@ -60,9 +60,7 @@ func (e *engine) saveSnapshotIfDue() {
 		defer e.node.applyMutex.Unlock()
 		a.isSavingSnapshot = false
 		e.snapshotPauseEnd = time.Now().Add(snapshotPauseFactor * time.Since(startTime))
-		if e.ctx.Err() == nil {
-			e.saveSnapshotIfDue()
-		}
+		e.saveSnapshotIfDue()
 	})
 }
 
