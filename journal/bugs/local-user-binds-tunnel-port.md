@@ -10,5 +10,5 @@ A local user could bind the tunnel port during a restart.
 - **Fix:** The first tunnel socket is stored too, and the next process inherits it with an empty queue. What remains: systemd empties the
   store when the unit is stopped, so port 6081 is free after `systemctl stop` and before the first start. A tunnel port below 1024 closes
   that. The default stays, because firewalls name it.
-- **Cost:** An earlier release cannot bind the stored port, so a downgrade needs `systemctl stop` instead of `restart`.
+- **Cost:** An earlier release cannot bind the stored port, so a downgrade must release it: see `package-rollback-stops-switch`.
 - **Test:** `TestTunnelPortStaysBoundDuringRestart` (the bind succeeded).
