@@ -80,7 +80,7 @@ func isIgnoredReversingSYN(f flow, next step, expected, actual outcome) bool {
 
 // findStateDifference names the deliberate difference that explains why a segment that passed both firewalls led to different
 // states, or returns "". passed has the earlier steps that passed.
-func findStateDifference(passed []step, next step, before state, expected, actual outcome) string {
+func findStateDifference(linux firewall, f flow, passed []step, next step, before state, expected, actual outcome) string {
 	hasSent := func(sender int, matches func(step) bool) bool {
 		return slices.ContainsFunc(passed, func(earlier step) bool { return earlier.sender == sender && matches(earlier) })
 	}
@@ -90,13 +90,25 @@ func findStateDifference(passed []step, next step, before state, expected, actua
 		return "a second FIN of one end"
 	case expected.state != before:
 	case header.RST && before.name == "established" && actual.name == "close" &&
-		hasSent(next.sender, func(s step) bool { return s.end == header.Seq }):
+		hasSent(next.sender, func(s step) bool { return s.end == header.Seq }) && probeNextSequence(linux, f, passed, next):
 		return "a reset at its sender's next sequence number"
 	case header.SYN && header.ACK && before.initiator == addresses[1-next.sender].String() && actual.name == "syn_recv" &&
 		hasSent(1-next.sender, func(s step) bool { return s.isSYN && s.end == header.Ack }):
 		return "a SYN-ACK that does not directly follow its SYN"
 	}
 	return ""
+}
+
+// probeNextSequence reports whether Linux has accepted data of the sender of reset up to exactly its end. A segment also passes outside
+// the window, so the history does not show that. Linux accepts no FIN that acknowledges more. The probes end the established flow.
+func probeNextSequence(linux firewall, f flow, passed []step, reset step) bool {
+	acceptsFIN := func(acknowledgment uint32) bool {
+		return slices.ContainsFunc(passed, func(earlier step) bool {
+			fin := f.buildSegment(earlier.sender, "FA", layers.TCP{Seq: earlier.end, Ack: acknowledgment}, 0)
+			return earlier.sender != reset.sender && runStep(linux, f, fin).name != "established"
+		})
+	}
+	return !acceptsFIN(reset.end+1) && acceptsFIN(reset.end)
 }
 
 func TestRandomSequencesEqualLinux(t *testing.T) {
@@ -139,7 +151,7 @@ func compareFlow(t *testing.T, linux *linuxFirewall, fabric firewall, g *generat
 			return
 		}
 		if expected != actual {
-			if difference := findStateDifference(passed, next, current, expected, actual); difference != "" {
+			if difference := findStateDifference(linux, g.flow, passed, next, current, expected, actual); difference != "" {
 				t.Logf("flow %v ends at a deliberate difference: %s", g.flow, difference)
 				return
 			}
