@@ -147,17 +147,17 @@ func (m *tapManager) run(ctx context.Context) {
 // notifyLinkChange is safe for concurrent use.
 func (m *tapManager) notifyLinkChange() { sendSignal(m.linksChanged) }
 
-// checkLinks restores the devices that another program has set down or renamed. The host filter finds a device by its name.
+// checkLinks restores the state, carrier, MTU and name of each device. The host filter finds a device by its name.
 func (m *tapManager) checkLinks() {
 	m.coverDevices()
-	activeNames, err := netio.ListActiveLinks()
+	activeNames, err := netio.ListActiveLinks(m.deviceMTU)
 	if err != nil {
 		m.datapath.config.Logger.Warn("cannot list devices", "error", err)
 		return
 	}
 	for portID, port := range m.ports {
 		// A concurrent change can hide a device from the list, so forwarding stops only after an error.
-		if name := getTAPName(portID); !activeNames[name] && netio.RestoreLink(port.device, name) != nil {
+		if name := getTAPName(portID); !activeNames[name] && netio.RestoreLink(port.device, name, m.deviceMTU) != nil {
 			m.reportFailure(port)
 		}
 	}
@@ -236,7 +236,7 @@ func (m *tapManager) reconcilePort(portID uint64) error {
 	}
 	// What the guest sent while its port was elsewhere must not be forwarded now. An inherited descriptor has kept its queue too.
 	device := m.retained[portID].device
-	if err := errors.Join(device.DiscardQueuedFrames(), netio.RestoreLink(device, getTAPName(portID))); err != nil {
+	if err := errors.Join(device.DiscardQueuedFrames(), netio.RestoreLink(device, getTAPName(portID), m.deviceMTU)); err != nil {
 		return err
 	}
 	return m.startForwarding(portID)
@@ -325,7 +325,7 @@ func (m *tapManager) deleteUnusedOrphans() {
 
 func (m *tapManager) deleteDeviceIfUnused(portID uint64) {
 	// The claim finds the device by its name. EBADFD means that the device was deleted.
-	err := netio.RestoreLink(m.retained[portID].device, getTAPName(portID))
+	err := netio.RestoreLink(m.retained[portID].device, getTAPName(portID), m.deviceMTU)
 	if (err == nil || errors.Is(err, unix.EBADFD)) && m.claimDevice(portID) {
 		m.deleteDevice(portID, m.releaseDevice(portID).Close)
 	}

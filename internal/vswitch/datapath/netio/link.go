@@ -50,20 +50,21 @@ func ActivateLink(name, alias string, mtu int) error {
 	return nil
 }
 
-// ListActiveLinks returns the names of the devices that are up.
-func ListActiveLinks() (map[string]bool, error) {
+// ListActiveLinks returns the names of the devices that are up, and have a carrier and at least mtu.
+func ListActiveLinks(mtu int) (map[string]bool, error) {
 	devices, err := net.Interfaces()
 	names := make(map[string]bool)
 	for _, device := range devices {
-		if device.Flags&net.FlagUp != 0 {
+		if device.Flags&net.FlagRunning != 0 && device.MTU >= mtu {
 			names[device.Name] = true
 		}
 	}
 	return names, err
 }
 
-// RestoreLink gives the device of tap its name, and brings it up. If the name is taken, the device stays down and accepts no frame.
-func RestoreLink(tap *TAP, name string) error {
+// RestoreLink gives the device of tap its name, its carrier and at least mtu, and brings it up.
+// If the name is taken, the device stays down and accepts no frame.
+func RestoreLink(tap *TAP, name string, mtu int) error {
 	var request unix.Ifreq
 	if err := unix.IoctlIfreq(tap.fd, unix.TUNGETIFF, &request); err != nil {
 		return fmt.Errorf("get the current name of device %q: %w", name, err)
@@ -72,8 +73,11 @@ func RestoreLink(tap *TAP, name string) error {
 	if err == nil && request.Name() != name {
 		err = errors.Join(netlink.LinkSetDown(link), netlink.LinkSetName(link, name))
 	}
+	if err == nil && link.Attrs().MTU < mtu {
+		err = netlink.LinkSetMTU(link, mtu)
+	}
 	if err == nil {
-		err = netlink.LinkSetUp(link)
+		err = errors.Join(unix.IoctlSetPointerInt(tap.fd, unix.TUNSETCARRIER, 1), netlink.LinkSetUp(link))
 	}
 	if err != nil {
 		return fmt.Errorf("restore device %q, now called %q: %w", name, request.Name(), err)

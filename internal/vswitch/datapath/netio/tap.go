@@ -42,7 +42,7 @@ func InheritTAP(file *os.File) (*TAP, error) {
 		return nil, err
 	}
 	tap := &TAP{fd}
-	if err := errors.Join(setOwner(fd), RestoreLink(tap, file.Name())); err != nil {
+	if err := errors.Join(setOwner(fd), RestoreLink(tap, file.Name(), 0)); err != nil {
 		_ = tap.Close()
 		return nil, fmt.Errorf("inherit TAP device %q: %w", file.Name(), err)
 	}
