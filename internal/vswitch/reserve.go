@@ -15,5 +15,5 @@ func ReserveSourcePorts(credentialsDirectory string) error {
 	if !addresses.TunnelAddress.Addr().Is4() {
 		return fmt.Errorf("%s has no IPv4 tunnel address (fabric-switch enroll saves it)", credentialsDirectory)
 	}
-	return datapath.NewSourcePortReservation(addresses.TunnelAddress.Addr()).Persist()
+	return datapath.NewSourcePortReservation(addresses.TunnelAddress).Persist()
 }

@@ -60,6 +60,19 @@ func TestContainerCannotSendAsPeerToItsOwnHost(t *testing.T) {
 	})
 }
 
+// createAsymmetricUnderlay gives each direction between the hosts its own link.
+func (f *fixture) createAsymmetricUnderlay(hasBackupRoute bool) {
+	f.runOnHost(0, "ip link add second type veth peer name second netns %s", f.Hosts[1].GetPath())
+	devices := []string{"underlay", "second"}
+	for index, host := range f.Hosts {
+		f.runOnHost(index, `ip address flush dev underlay; ip link set second up; ip address add %s/32 dev lo; ip route add %s dev %s
+			for path in /proc/sys/net/ipv4/conf/*/rp_filter; do echo 0 >$path; done`, host.IP, f.Hosts[1-index].IP, devices[index])
+		if hasBackupRoute {
+			f.runOnHost(index, "ip route add default dev %s table 7", devices[1-index])
+		}
+	}
+}
+
 func TestAsymmetricUnderlayCarriesTunnelPackets(t *testing.T) {
 	for name, test := range map[string]struct {
 		hasBackupRoute bool
@@ -72,15 +85,7 @@ func TestAsymmetricUnderlayCarriesTunnelPackets(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t)
 			f.config.SwitchArguments = append(f.config.SwitchArguments, test.arguments...)
-			f.runOnHost(0, "ip link add second type veth peer name second netns %s", f.Hosts[1].GetPath())
-			devices := []string{"underlay", "second"}
-			for index, host := range f.Hosts {
-				f.runOnHost(index, `ip address flush dev underlay; ip link set second up; ip address add %s/32 dev lo; ip route add %s dev %s
-					for path in /proc/sys/net/ipv4/conf/*/rp_filter; do echo 0 >$path; done`, host.IP, f.Hosts[1-index].IP, devices[index])
-				if test.hasBackupRoute {
-					f.runOnHost(index, "ip route add default dev %s table 7", devices[1-index])
-				}
-			}
+			f.createAsymmetricUnderlay(test.hasBackupRoute)
 			f.startCluster()
 			clientGuest, serverGuest := f.startGuestPair()
 			f.allowService("red", client.ProtocolICMP, 0)

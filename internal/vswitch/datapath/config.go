@@ -48,7 +48,7 @@ type Config struct {
 	WorkerCount int
 	// ClearTunnelDSCP sends tunnel packets with DSCP 0. It is for an underlay whose classes guests must not choose.
 	ClearTunnelDSCP bool
-	// UnderlayMTU limits the packets between hosts. Zero means netio.GetUnderlayMTU.
+	// UnderlayMTU limits the packets between hosts. Zero means netio.MTUTracker.
 	UnderlayMTU int
 	// UnderlayDevices, if not empty, replaces the routes as the source of the devices that may carry tunnel packets.
 	UnderlayDevices []string

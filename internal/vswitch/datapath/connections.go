@@ -38,7 +38,7 @@ func (d *Datapath) openConnections() error {
 	d.replicator = migration.NewReplicator(migration.Config{
 		Connections: d.connections, ClusterID: d.config.ClusterID, Membership: d.config.Membership,
 		TunnelAddress: netio.NewAddress(d.config.TunnelAddress), HasPrivilegedTunnelPort: d.config.HasPrivilegedTunnelPort(),
-		GetTime: conntrack.Now, Send: d.sendControlMessage,
+		GetTime: conntrack.Now, Send: d.sendControlMessage, Probe: d.probePeer,
 	})
 	return nil
 }
@@ -89,7 +89,7 @@ func (d *Datapath) exemptUnreachableEntries() {
 			reachableID, isKnown := reachablePortIDs[key.DestinationIP]
 			if !isKnown {
 				destination, _ := table.FindEndpoint(source.NetworkID, key.DestinationIP.ToAddr())
-				if destination.BindingCount > 0 && !destination.Disabled && !source.Disabled {
+				if destination.BindingCount > 0 && !destination.Disabled {
 					reachableID = destination.PortID
 				}
 				reachablePortIDs[key.DestinationIP] = reachableID

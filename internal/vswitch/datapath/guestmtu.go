@@ -26,7 +26,7 @@ func (d *Datapath) GetGuestMTU() int { return int(d.guestMTU.Load()) }
 func (d *Datapath) updateGuestMTU(table *flowtable.Table) (err error) {
 	mtu := d.config.UnderlayMTU
 	if mtu == 0 {
-		mtu, err = netio.GetUnderlayMTU(d.config.TunnelAddress.Addr(), func() []netip.Addr { return samplePeers(table) })
+		mtu, err = d.mtuTracker.GetUnderlayMTU(d.config.TunnelAddress.Addr(), func() []netip.Addr { return samplePeers(table) })
 	}
 	if err != nil {
 		return fmt.Errorf("get underlay MTU: %w", err)
@@ -43,12 +43,19 @@ func (d *Datapath) updateGuestMTU(table *flowtable.Table) (err error) {
 
 // initializeGuestMTU uses the MTU of the previous process or of Ethernet while the underlay is down, because local ports work without it.
 func (d *Datapath) initializeGuestMTU() error {
+	previousMTU := 0
+	if d.config.EnableTAP {
+		previousMTU = netio.GetTAPMTU(aliasPrefix)
+	}
+	if previousMTU > 0 {
+		d.mtuTracker.RestoreMTU(previousMTU + packet.TunnelOverhead)
+	}
 	err := d.updateGuestMTU(flowtable.NewTable(0))
 	if !errors.Is(err, netio.ErrUnderlayDown) {
 		return err
 	}
 	d.config.Logger.Error("the host is not ready", "error", err)
-	d.guestMTU.Store(int32(cmp.Or(netio.GetTAPMTU(aliasPrefix), defaultUnderlayMTU-packet.TunnelOverhead)))
+	d.guestMTU.Store(int32(cmp.Or(previousMTU, defaultUnderlayMTU-packet.TunnelOverhead)))
 	return nil
 }
 

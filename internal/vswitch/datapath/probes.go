@@ -55,7 +55,7 @@ func (t *geneveTunnel) handleProbe(source netio.Address, message []byte) {
 	case !ok:
 		t.worker.counters.add(dropUnexpectedControl, 1)
 	case probe.IsReply:
-		if d.prober.HandleReply(probe) {
+		if d.prober.HandleReply(source.IP, probe) {
 			d.underlay.recordProbeReply(deviceIndex)
 		}
 	default:

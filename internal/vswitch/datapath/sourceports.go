@@ -49,14 +49,16 @@ func (d *Datapath) openSourceSockets() error {
 	return nil
 }
 
-// NewSourcePortReservation returns the reservation that keeps guests behind the host's NAT from sending as its switch.
-func NewSourcePortReservation(tunnelIP netip.Addr) netio.PortReservation {
-	return netio.PortReservation{Address: tunnelIP, FirstPort: firstPrivilegedSourcePort, LastPort: lastPrivilegedSourcePort}
+// NewSourcePortReservation returns the reservation that keeps guests behind the host's NAT from sending or receiving as its switch.
+func NewSourcePortReservation(tunnelAddress netip.AddrPort) netio.PortReservation {
+	return netio.PortReservation{
+		Address: tunnelAddress.Addr(), FirstPort: firstPrivilegedSourcePort, LastPort: lastPrivilegedSourcePort, TunnelPort: tunnelAddress.Port(),
+	}
 }
 
 // maintainReservation restores the persistent reservation after a firewall has flushed it, for the last time in stop.
 func (d *Datapath) maintainReservation() (stop func()) {
-	reservation, stopped := NewSourcePortReservation(d.config.TunnelAddress.Addr()), make(chan struct{})
+	reservation, stopped := NewSourcePortReservation(d.config.TunnelAddress), make(chan struct{})
 	var running sync.WaitGroup
 	running.Go(func() {
 		if err := reservation.DeleteTranslations(); err != nil {

@@ -58,7 +58,7 @@ func newTAPOpener(config *Config, storedFiles map[string]*os.File) (*tapOpener, 
 	}
 	err = o.deleteForeignDevices()
 	if err == nil && config.HasPrivilegedTunnelPort() {
-		reservation := NewSourcePortReservation(config.TunnelAddress.Addr())
+		reservation := NewSourcePortReservation(config.TunnelAddress)
 		err = errors.Join(filter.ReserveSourcePorts(reservation), reservation.Persist())
 	}
 	if err != nil {

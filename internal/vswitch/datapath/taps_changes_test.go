@@ -89,7 +89,7 @@ func TestUnderlayMTUIsUnknownWhileUnderlayIsDown(t *testing.T) {
 		runScript(t, "ip link add management type veth; ip link set management up; ip address add 198.51.100.1/24 dev management")
 		for _, script := range []string{"ip route add default dev management", "ip route delete default; ip address add 192.0.2.1/32 dev lo"} {
 			runScript(t, script)
-			_, err := netio.GetUnderlayMTU(netip.MustParseAddr("192.0.2.1"), func() []netip.Addr {
+			_, err := new(netio.MTUTracker).GetUnderlayMTU(netip.MustParseAddr("192.0.2.1"), func() []netip.Addr {
 				return []netip.Addr{netip.MustParseAddr("192.0.2.2")}
 			})
 			require.Error(t, err, script)

@@ -3,8 +3,13 @@ package datapath
 import (
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"norvale.example/fabric/internal/testutil"
+	"norvale.example/fabric/internal/vswitch/datapath/conntrack"
 	"norvale.example/fabric/internal/vswitch/datapath/datapathtest"
+	"norvale.example/fabric/internal/vswitch/datapath/packet"
+	"norvale.example/fabric/internal/wire/flowtable"
 )
 
 func TestConnectionToUnreachablePeerIsKeptButNotCounted(t *testing.T) {
@@ -23,4 +28,53 @@ func TestConnectionToUnreachablePeerIsKeptButNotCounted(t *testing.T) {
 	f.putEntries(f.server.Encode())
 	f.hosts[1].injectFrame(f.server, reply)
 	f.hosts[0].requireDelivery(f.client, reply)
+}
+
+// startLimitedFixture returns a fixture whose client has reached its limit of one connection, and a function that reports whether
+// the client's switch admits another to destination.
+func startLimitedFixture(t *testing.T) (f *fixture, tryConnection func(destination flowtable.Port) bool) {
+	f = newFixture(t, 1)
+	f.client.Limits.ConcurrentConnections = 1
+	f.putEntries(f.client.Encode())
+	tuple := packet.Tuple{Protocol: packet.ProtocolUDP, DestinationIP: f.request.DestinationIP.As4()}
+	tryConnection = func(destination flowtable.Port) bool {
+		tuple.SourcePort++
+		request := conntrack.Packet{Key: conntrack.NewKey(f.client.ID, destination.ID, &tuple), IsAllowed: true, IsSourceLocal: true}
+		verdict, _ := f.hosts[0].connections.Track(&request, conntrack.Now(), nil)
+		return verdict.Passes()
+	}
+	require.True(t, tryConnection(f.server))
+	return f, tryConnection
+}
+
+func (f *fixture) setDisabled(port flowtable.Port, isDisabled bool) {
+	port.Disabled = isDisabled
+	f.putEntries(port.Encode())
+	f.hosts[0].exemptUnreachableEntries()
+}
+
+func TestConnectionCountsAgainWhenItsPathReturns(t *testing.T) {
+	f, tryConnection := startLimitedFixture(t)
+	for _, port := range []flowtable.Port{f.client, f.server} {
+		f.setDisabled(port, true)
+		f.putEntries(port.Encode())
+		require.False(t, tryConnection(f.server), "before the background pass, port id %d", port.ID)
+		f.setDisabled(port, false)
+		require.False(t, tryConnection(flowtable.Port{ID: 3}), "to another peer, port id %d", port.ID)
+	}
+}
+
+func TestLimitHoldsAcrossPeersThatAreDisabledInTurn(t *testing.T) {
+	f, tryConnection := startLimitedFixture(t)
+	f.setDisabled(f.server, true)
+	require.True(t, tryConnection(flowtable.Port{ID: 3}))
+	f.setDisabled(f.server, false)
+	connections, passingCount := f.hosts[0].connections, 0
+	for entry := range connections.Scan(0, conntrack.Now()) {
+		request := conntrack.Packet{Key: entry.Key, IsAllowed: true, IsSourceLocal: true}
+		if verdict, _ := connections.Track(&request, conntrack.Now(), nil); verdict.Passes() {
+			passingCount++
+		}
+	}
+	testutil.ExpectKnownBug(t, "disabled-port-resets-connection-limit", passingCount == 1)
 }

@@ -31,7 +31,9 @@ const tunnelDescriptorName = "tunnel"
 // tunnelState is the part of a Datapath that the tunnels of all workers share.
 type tunnelState struct {
 	guestMTU atomic.Int32
-	prober   *pathmtu.Prober
+	// Only updateGuestMTU uses mtuTracker.
+	mtuTracker netio.MTUTracker
+	prober     *pathmtu.Prober
 	// clusterTag marks the packets of this cluster, whose port ids a former cluster on the same hosts also has.
 	clusterTag uint32
 	// Worker i reads tunnelSockets[i].
@@ -124,7 +126,11 @@ func (t *geneveTunnel) readFrames(frames []inputFrame) (batch []inputFrame, hasM
 			t.handleProbe(source, payload)
 		case !w.datapath.underlay.acceptsSource(source, w.receiver.GetDeviceIndex()):
 			w.counters.add(dropForeignDevice, 1)
-			t.probeSender(source, header.DestinationPortID, payload)
+			if header.IsControl {
+				w.datapath.replicator.ProbeSender(source.IP, header.SourcePortID, payload)
+			} else {
+				t.probeSender(source, header.DestinationPortID, payload)
+			}
 		case header.ClusterTag != w.datapath.clusterTag && header.ClusterTag != 0:
 			w.counters.add(dropForeignCluster, 1)
 		case header.IsControl:

@@ -71,13 +71,15 @@ func (t *geneveTunnel) probeSender(source netio.Address, destinationPortID uint6
 	if header.Parse(data) != nil {
 		return
 	}
-	table, prober := t.worker.state.table, t.worker.datapath.prober
+	table := t.worker.state.table
 	destination, _ := table.GetLocalEndpoint(destinationPortID)
 	sender, _ := table.FindEndpoint(destination.NetworkID, netip.AddrFrom4(header.SourceIP))
 	index := slices.IndexFunc(sender.Bindings[:sender.BindingCount], func(binding flowtable.Binding) bool {
 		return binding.TunnelAddress.Addr() == netip.AddrFrom4(source.IP)
 	})
 	if index >= 0 {
-		prober.RefreshPath(prober.GetPath(netio.NewAddress(sender.Bindings[index].TunnelAddress)))
+		t.worker.datapath.probePeer(netio.NewAddress(sender.Bindings[index].TunnelAddress))
 	}
 }
+
+func (d *Datapath) probePeer(peer netio.Address) { d.prober.RefreshPath(d.prober.GetPath(peer)) }

@@ -8,9 +8,9 @@ type Entry struct {
 	Key
 	ExpiresIn, Age   Seconds
 	IsReplied, IsCut bool
-	// IsProvisional means that the initiator may really be the responder: see isProvisional.
-	IsProvisional bool
-	TCPState      TCPState
+	// These mean that the initiator may really be the responder: see isProvisional and isUnverified.
+	IsProvisional, IsUnverified bool
+	TCPState                    TCPState
 	// TCPOptions are those of the initiator and of the responder.
 	TCPOptions [2]TCPOptions
 	// If HasSYN, SYNEnd is the sequence number that follows the initiator's SYN. Entries of format 1 have none.
@@ -39,7 +39,7 @@ func (e *Entry) GetState() string {
 
 func (r *record) export(now Seconds) Entry {
 	return Entry{
-		Key: r.key, ExpiresIn: r.getExpiry() - now, Age: r.getAge(now),
+		Key: r.key, ExpiresIn: r.getExpiry() - now, Age: r.getAge(now), IsUnverified: r.flags.has(isUnverified),
 		IsReplied: r.flags.has(isReplied), IsCut: r.flags.has(isCut), IsProvisional: r.flags.has(isProvisional),
 		TCPState: r.tcpState, TCPOptions: [2]TCPOptions{r.sides[initiator].options, r.sides[responder].options},
 		HasSYN: r.flags.has(hasSYN), SYNEnd: r.synEnd, HasFIN: [2]bool{r.flags.has(hasInitiatorFIN), r.flags.has(hasResponderFIN)},
@@ -57,6 +57,8 @@ type ImportSource struct {
 	IsEarlierHost bool
 	// HasUnseenPackets means that the guest sends through the other host, so that the windows here are stale.
 	HasUnseenPackets bool
+	// MigratingPortID is the port that migrates or has migrated between the two hosts, or 0.
+	MigratingPortID uint64
 }
 
 // Import merges a valid entry from another host. A connection's state only advances, so that
@@ -88,11 +90,9 @@ func (s *shard) importEntry(entry *Entry, hash uint32, source ImportSource, now 
 			current.flags |= getFINFlag(role(sender))
 		}
 	}
-	if !entry.IsProvisional {
-		current.flags &^= isProvisional
-	} else if current.getExpiry() == 0 {
-		current.flags |= isProvisional
-	}
+	current.mergeUncertainty(isProvisional, entry.IsProvisional)
+	current.mergeUncertainty(isUnverified, entry.IsUnverified || entry.IsProvisional)
+	current.createdAt = now - max(entry.Age, current.getAge(now))
 	isAdvanced := current.getExpiry() == 0 || entry.TCPState > current.tcpState ||
 		entry.TCPState == current.tcpState && entry.IsReplied && !current.flags.has(isReplied)
 	if isAdvanced {
@@ -103,6 +103,35 @@ func (s *shard) importEntry(entry *Entry, hash uint32, source ImportSource, now 
 	expiresAt := now + max(1, min(entry.ExpiresIn, current.getTimeout(current.getClass())))
 	if isAdvanced || entry.TCPState == current.tcpState && expiresAt > current.getExpiry() {
 		s.setExpiry(index, expiresAt)
+	}
+}
+
+// mergeUncertainty keeps flag only while every copy of the entry has it.
+func (r *record) mergeUncertainty(flag recordFlags, isSetInCopy bool) {
+	if !isSetInCopy {
+		r.flags &^= flag
+	} else if r.getExpiry() == 0 {
+		r.flags |= flag
+	}
+}
+
+// isCreatedByReply reports whether r, rather than the opposite entry, has the wrong initiator. Neither has a SYN.
+func (r *record) isCreatedByReply(entry *Entry, source ImportSource, age Seconds) bool {
+	switch {
+	case entry.Age+ageTolerance < age:
+		// An entry that was delayed in transit seems younger than it is, so an unverified r still yields to a verified one.
+		return source.IsEarlierHost && r.flags.has(isUnverified) && !entry.IsUnverified
+	case age+ageTolerance < entry.Age:
+		return source.IsEarlierHost || r.flags.has(isUnverified)
+	// A source that has not learned of the migration also gets the replies, and does not make their entries provisional.
+	case entry.DestinationPortID == source.MigratingPortID && !entry.IsReplied && r.flags.has(isReplied):
+		return false
+	case entry.SourcePortID == source.MigratingPortID && entry.IsReplied && !r.flags.has(isReplied):
+		return true
+	case entry.IsUnverified != r.flags.has(isUnverified):
+		return !entry.IsUnverified
+	default:
+		return source.IsEarlierHost
 	}
 }
 
@@ -130,6 +159,8 @@ func (r *record) isSupersededBy(entry *Entry, source ImportSource, now Seconds) 
 		return true
 	case entry.IsProvisional && !r.flags.has(isProvisional) && entry.Age <= age+ageTolerance:
 		return false
+	case !r.isTCP():
+		return r.isCreatedByReply(entry, source, age)
 	case !entry.HasSYN:
 		return source.IsEarlierHost
 	case max(age, entry.Age)-min(age, entry.Age) > ageTolerance:
@@ -143,7 +174,6 @@ func (r *record) isSupersededBy(entry *Entry, source ImportSource, now Seconds) 
 
 // adoptEntry sets the state of r, which has entry's key.
 func (r *record) adoptEntry(entry *Entry, now Seconds) {
-	r.createdAt = now - max(entry.Age, r.getAge(now))
 	if entry.IsReplied {
 		r.flags |= isReplied
 	}

@@ -31,6 +31,29 @@ type portUsage struct {
 	limiter                 atomic.Pointer[portLimiter]
 	// referenceCount counts the port's accounts and its limiter. It is guarded by portUsages.mutex.
 	referenceCount int
+	// exemptCounts has the number of entries that are isUncounted, by destination port id. It is guarded by exemptMutex.
+	exemptCounts map[uint64]int64
+	exemptMutex  sync.Mutex
+}
+
+func (u *portUsage) countExemption(destinationPortID uint64, amount int64) {
+	u.exemptMutex.Lock()
+	defer u.exemptMutex.Unlock()
+	if u.exemptCounts == nil {
+		u.exemptCounts = make(map[uint64]int64)
+	}
+	u.closedCount.Add(amount)
+	u.exemptCounts[destinationPortID] += amount
+	if u.exemptCounts[destinationPortID] == 0 {
+		delete(u.exemptCounts, destinationPortID)
+	}
+}
+
+// countOpenEntries includes the exempt entries to reachablePortID, whose path has returned since Table.ExemptEntries.
+func (u *portUsage) countOpenEntries(reachablePortID uint64) uint64 {
+	u.exemptMutex.Lock()
+	defer u.exemptMutex.Unlock()
+	return uint64(max(0, u.entryCount.Load()-u.closedCount.Load()+u.exemptCounts[reachablePortID]))
 }
 
 func (u *portUsage) countClass(entryClass class, amount int) {
@@ -97,7 +120,8 @@ func (t *Table) SetLimits(portID uint64, limits Limits) {
 }
 
 // ExemptEntries stops counting the entries that portID initiated and that isUnreachable selects against its concurrent connections,
-// until their next packet. No FIN or reset of theirs is tracked meanwhile. isUnreachable must not call the table.
+// until their next packet or a call that does not select them. No FIN or reset of theirs is tracked meanwhile.
+// isUnreachable must not call the table.
 func (t *Table) ExemptEntries(portID uint64, isUnreachable func(*Key) bool) {
 	for shardIndex := range t.shards {
 		s := &t.shards[shardIndex]
@@ -108,9 +132,12 @@ func (t *Table) ExemptEntries(portID uint64, isUnreachable func(*Key) bool) {
 			}
 			for _, list := range owner.Value.lists[classClosed+1:] {
 				for index := list.oldest; index != noRecord; index = s.records[index].newer {
-					if current := &s.records[index]; !current.flags.has(isUncounted) && isUnreachable(&current.key) {
+					current := &s.records[index]
+					if isExempt := isUnreachable(&current.key); isExempt && !current.flags.has(isUncounted) {
 						current.flags |= isUncounted
-						owner.Value.usage.closedCount.Add(1)
+						owner.Value.usage.countExemption(current.key.DestinationPortID, 1)
+					} else if !isExempt && current.flags.has(isUncounted) {
+						s.revokeExemption(current)
 					}
 				}
 			}
@@ -120,7 +147,7 @@ func (t *Table) ExemptEntries(portID uint64, isUnreachable func(*Key) bool) {
 
 func (s *shard) revokeExemption(current *record) {
 	current.flags &^= isUncounted
-	s.ledger.GetAccount(current.key.SourcePortID).Value.usage.closedCount.Add(-1)
+	s.ledger.GetAccount(current.key.SourcePortID).Value.usage.countExemption(current.key.DestinationPortID, -1)
 }
 
 // admitConnection charges a new connection to the limits of p's source. Only the source's own switch does so.
@@ -138,11 +165,10 @@ func (s *shard) admitConnection(p *Packet) Verdict {
 		return Allowed
 	}
 	limiter := usage.limiter.Load()
-	openCount := uint64(max(0, usage.entryCount.Load()-usage.closedCount.Load()))
 	switch {
 	case limiter == nil:
 		return Allowed
-	case limiter.ConcurrentConnections > 0 && openCount >= limiter.ConcurrentConnections:
+	case limiter.ConcurrentConnections > 0 && usage.countOpenEntries(p.DestinationPortID) >= limiter.ConcurrentConnections:
 		return OverConnectionLimit
 	case limiter.newConnections != nil && !limiter.newConnections.Allow():
 		return OverRateLimit

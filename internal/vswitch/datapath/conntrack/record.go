@@ -70,6 +70,8 @@ const (
 	hasResponderFIN
 	// isUncounted is derived: see Table.ExemptEntries.
 	isUncounted
+	// isUnverified means that a host without the earlier entries of either end created the entry, so possibly from a reply.
+	isUnverified
 )
 
 func getFINFlag(sender role) recordFlags { return hasInitiatorFIN << sender }

@@ -48,6 +48,7 @@ type Table struct {
 	shards    []shard
 	portLimit int
 	usages    portUsages
+	histories portHistories
 	storage   storage
 	// mappingMutex keeps storage.records mapped during Prefetch.
 	mappingMutex sync.RWMutex
@@ -61,6 +62,7 @@ func Open(config Config) *Table {
 		shards:    make([]shard, min(max(config.Capacity/minShardCapacity, 1), maxShardCount)),
 		portLimit: config.PortLimit,
 		usages:    portUsages{ports: make(map[uint64]*portUsage)},
+		histories: portHistories{completeAt: make(map[uint64]Seconds)},
 	}
 	t.storage.recovery.mutex.Lock() // No retry may begin before the shards exist.
 	defer t.storage.recovery.mutex.Unlock()

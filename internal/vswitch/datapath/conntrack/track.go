@@ -90,8 +90,7 @@ func (s *shard) track(p *Packet, hash uint32, now Seconds) (verdict Verdict, cha
 	current := &s.records[index]
 	isConnectionAllowed := sender == initiator && p.IsAllowed || sender == responder && p.IsReverseAllowed
 	if current.isReplacedBy(p, sender, isConnectionAllowed) {
-		s.remove(index)
-		return s.beginConnection(p, hash, now)
+		return s.replaceConnection(index, p, hash, now)
 	}
 	if p.IsMigrating {
 		current.flags |= isReplicated
@@ -165,11 +164,27 @@ func (s *shard) beginConnection(p *Packet, hash uint32, now Seconds) (Verdict, r
 	}
 	if created := &s.records[index]; created.isTCP() {
 		created.beginTCP(&p.TCP)
-	} else if p.IsDestinationMigrating && !p.IsSourceLocal {
-		created.flags |= isProvisional
+	} else {
+		if p.IsDestinationMigrating && !p.IsSourceLocal {
+			created.flags |= isProvisional
+		}
+		if !s.table.histories.isComplete(&p.Key, now) {
+			created.flags |= isUnverified
+		}
 	}
 	s.refresh(index, now)
 	return Allowed, index
+}
+
+// replaceConnection passes the age and isUnverified of a reversed exchange on, so that copies of the former entry do not outrank the new one.
+func (s *shard) replaceConnection(former recordIndex, p *Packet, hash uint32, now Seconds) (Verdict, recordIndex) {
+	createdAt, inheritedFlags := s.records[former].createdAt, s.records[former].flags&isUnverified
+	s.remove(former)
+	verdict, index := s.beginConnection(p, hash, now)
+	if created := &s.records[index]; index != noRecord && !created.isTCP() {
+		created.createdAt, created.flags = createdAt, created.flags&^isUnverified|inheritedFlags
+	}
+	return verdict, index
 }
 
 // trackCutPacket keeps the entry of a connection that the rules no longer allow, for as long as either end sends.

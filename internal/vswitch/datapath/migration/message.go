@@ -52,8 +52,8 @@ type update struct {
 }
 
 // listFlags returns the bits of the flags byte, from the lowest. A switch ignores the bits that it does not know.
-func (u *update) listFlags() [7]*bool {
-	return [...]*bool{&u.IsReplied, &u.IsCut, &u.HasSYN, &u.isFromGuest, &u.IsProvisional, &u.HasFIN[0], &u.HasFIN[1]}
+func (u *update) listFlags() [8]*bool {
+	return [...]*bool{&u.IsReplied, &u.IsCut, &u.HasSYN, &u.isFromGuest, &u.IsProvisional, &u.HasFIN[0], &u.HasFIN[1], &u.IsUnverified}
 }
 
 type message struct {

@@ -24,9 +24,9 @@ type Source struct {
 // A reaction is what remains to be done about a message once Replicator.mutex is unlocked.
 type reaction struct {
 	// session is nil unless the message is acknowledged, and table unless its entries are imported.
-	session       *session
-	table         *flowtable.Table
-	isPeerEarlier bool
+	session *session
+	table   *flowtable.Table
+	source  conntrack.ImportSource
 }
 
 // HandleMessage processes a control message about portID.
@@ -38,10 +38,8 @@ func (r *Replicator) HandleMessage(source Source, portID uint64, data []byte) er
 	next, err := r.updateSession(source, portID, &received)
 	if next.table != nil {
 		for _, current := range received.updates {
-			r.config.Connections.Import(&current.Entry, conntrack.ImportSource{
-				TenantID:      GetInitiatorTenantID(next.table, &current.Key),
-				IsEarlierHost: next.isPeerEarlier, HasUnseenPackets: current.isFromGuest,
-			}, r.config.GetTime())
+			next.source.TenantID, next.source.HasUnseenPackets = GetInitiatorTenantID(next.table, &current.Key), current.isFromGuest
+			r.config.Connections.Import(&current.Entry, next.source, r.config.GetTime())
 		}
 		if received.kind == kindLastEntries {
 			r.finishPull(next.session)
@@ -67,7 +65,7 @@ func (r *Replicator) updateSession(source Source, portID uint64, received *messa
 	case received.kind == kindRequest:
 		requester := netio.Address{IP: source.IP, Port: received.tunnelPort}
 		return reaction{}, r.handleRequest(request{
-			portID, requester, source.IsPortPrivileged, received.signature, received.tableVersion, received.isFallback,
+			portID, requester, source.IsPortPrivileged, received.signature, received.tableVersion, received.isFallback, false,
 		}, false)
 	case received.isFormat2 && received.kind == kindAcknowledgment && received.sequence == departureSequence:
 		r.handleAnnouncement(source, portID)
@@ -97,7 +95,11 @@ func (r *Replicator) updateSession(source Source, portID uint64, received *messa
 			current.recordProgress()
 		}
 		current.hasReceivedAll = current.hasReceivedAll || received.kind == kindLastEntries || !received.isFormat2
-		return reaction{current, r.table, current.isPeerEarlier}, nil
+		origin := conntrack.ImportSource{IsEarlierHost: current.isPeerEarlier}
+		if current.hasMirrored {
+			origin.MigratingPortID = portID
+		}
+		return reaction{current, r.table, origin}, nil
 	}
 }
 
@@ -109,6 +111,7 @@ func (r *Replicator) finishPull(finished *session) {
 		return
 	}
 	finished.isPulling = false
+	r.completeHistory(finished.portID)
 	delete(r.deliveries, finished.portID)
 	if r.isLocal(finished.portID) {
 		finished.scheduleEnd(gracePeriod)

@@ -32,6 +32,7 @@ type delivery struct {
 func (r *Replicator) recordDeparture(portID, lastVersion uint64) {
 	arrived, departed := r.arrivals[portID], r.addDeparture(portID)
 	delete(r.arrivals, portID)
+	r.config.Connections.EndHistory(portID)
 	departed.lastVersion = lastVersion
 	if !r.isDeleted(portID, arrived.networkID) {
 		departed.previousHost = netio.NewAddress(arrived.previousHost)

@@ -47,6 +47,8 @@ type Config struct {
 	GetTime                 func() conntrack.Seconds
 	// Send sends a control message about portID. It must be safe for concurrent use.
 	Send func(peer netio.Address, portID uint64, message []byte)
+	// Probe finds the device on which the packets of peer arrive. It must be safe for concurrent use, and must not block.
+	Probe func(peer netio.Address)
 }
 
 // A Replicator runs one session per port and peer. It is safe for concurrent use.
@@ -164,6 +166,29 @@ func (r *Replicator) updateLocalPort(endpoint *flowtable.Endpoint) {
 	}
 	if hasArrived && !isTarget {
 		r.pullFromEarlierHosts(portID, earlier)
+	}
+	if isTarget {
+		r.config.Connections.EndHistory(portID)
+	} else if hasArrived || hasMigrationEnded {
+		r.config.Connections.BeginHistory(portID, r.config.GetTime())
+		r.completeHistory(portID)
+	}
+}
+
+// completeHistory tells the connection table if every former host of a local port has sent its entries.
+func (r *Replicator) completeHistory(portID uint64) {
+	endpoint, isLocal := r.table.GetLocalEndpoint(portID)
+	if !isLocal || endpoint.Bindings[0].HostID != r.table.HostID() {
+		return
+	}
+	previous, hasPrevious := endpoint.GetPreviousBinding()
+	moveCount, former := endpoint.GetMoves()
+	if hasPrevious || moveCount > 0 {
+		former = append(former, previous) // It is zero if that host is decommissioned.
+	}
+	if !slices.ContainsFunc(former, func(binding flowtable.Binding) bool { return !isUsable(binding) }) &&
+		!slices.ContainsFunc(r.sessions[portID], func(s *session) bool { return s.isPulling }) {
+		r.config.Connections.CompleteHistory(portID)
 	}
 }
 

@@ -34,6 +34,8 @@ type request struct {
 	signature        []byte
 	tableVersion     uint64
 	isFallback       bool
+	// needsProbe means that the request arrived on an unknown device. It is not answered.
+	needsProbe bool
 }
 
 // An authorization is what the table says about a requester.
@@ -145,7 +147,9 @@ func (r *Replicator) verifyRequests() {
 		isSynchronized := r.config.Membership.IsSynchronized()
 		r.mutex.Lock()
 		// A synchronized host learns of a move by itself, so not even a host of the cluster can read a port that stays.
-		if err == nil && (!isSynchronized || !r.isLocal(next.portID)) {
+		if err == nil && next.needsProbe {
+			r.config.Probe(next.requester)
+		} else if err == nil && (!isSynchronized || !r.isLocal(next.portID)) {
 			_ = r.handleRequest(next, true) // The requester repeats a request that is not answered.
 		}
 		r.unverifiedRequests = r.unverifiedRequests[1:]

@@ -112,8 +112,11 @@ func (s *session) transferAll() {
 	if isPulled && s.isRequested && (r.isLocal(s.portID) || r.departures[s.portID] != nil) {
 		r.deliveries[s.portID] = delivery{s.peer, startedAt}
 	}
+	// Entries that this host's own pull has delivered since the scan, or will deliver, need another transfer.
+	isLastTransfer := len(s.transferNeeded) == 0 &&
+		!slices.ContainsFunc(r.sessions[s.portID], func(other *session) bool { return other != s && other.isPulling })
 	r.mutex.Unlock()
-	if isHandover {
+	if isHandover && isLastTransfer {
 		r.finishHandover(s.portID, s.peer)
 	}
 }
@@ -134,6 +137,7 @@ func (s *session) transferQueued() {
 func (s *session) transferChunk(kind messageKind, chunk []update) bool {
 	s.lastSequence++
 	sent := message{kind: kind, sequence: format2Marker<<32 | uint64(s.lastSequence), updates: chunk}
+	agedAt := s.replicator.config.GetTime()
 	for timeout := minRetransmissionTimeout; ; timeout = min(2*timeout, maxRetransmissionTimeout) {
 		select {
 		case <-s.done:
@@ -147,6 +151,11 @@ func (s *session) transferChunk(kind messageKind, chunk []update) bool {
 		if !sent.isFormat2 && len(chunk) == 0 {
 			return true
 		}
+		now := s.replicator.config.GetTime()
+		for index := range chunk {
+			chunk[index].Age += now - agedAt
+		}
+		agedAt = now
 		s.sendMessage(sent)
 		if s.waitForAcknowledgment(sent.sequence, timeout) {
 			s.replicator.mutex.Lock()

@@ -32,8 +32,8 @@ type session struct {
 	endTimer *time.Timer
 	endDelay time.Duration
 	updates  []update
-	// isMirroring means that the port is bound to both hosts.
-	isMirroring bool
+	// isMirroring means that the port is bound to both hosts, and hasMirrored that it was during its current stay on this host.
+	isMirroring, hasMirrored bool
 	// isPulling means that this host awaits all entries, and hasPullProgress that some came since its last request.
 	isPulling, hasPullProgress bool
 	// hasPulled means that this host has ever started a pull, and isRequested that the peer started the last one.
@@ -85,6 +85,11 @@ func (s *session) end() {
 	s.cancelEndTimer()
 	sessions := s.replicator.sessions
 	sessions[s.portID] = slices.DeleteFunc(sessions[s.portID], func(other *session) bool { return other == s })
+	for _, other := range sessions[s.portID] {
+		if s.isPulling && other.isRequested {
+			other.transferNeeded.raise() // Its handover has waited for this pull.
+		}
+	}
 	if len(sessions[s.portID]) == 0 {
 		delete(sessions, s.portID)
 	}
@@ -153,7 +158,7 @@ func (s *session) updatePeer(other, previous flowtable.Binding) {
 func (s *session) startMirroring(isTarget bool) {
 	s.importsEntries, s.isPeerEarlier, s.hasLostMirroredPort = true, isTarget, false
 	if !s.isMirroring {
-		s.isMirroring, s.isRequested = true, false
+		s.isMirroring, s.hasMirrored, s.isRequested = true, true, false
 		s.withholdsEntries, s.deliveredAt = false, 0
 		s.cancelEndTimer()
 		s.mirroringStarted.raise()
@@ -180,7 +185,7 @@ func (s *session) startPull(isPeerEarlier bool) {
 
 // handleDeparture runs when the port is no longer bound to this host.
 func (s *session) handleDeparture() {
-	s.hasLostMirroredPort = s.isMirroring
+	s.hasLostMirroredPort, s.hasMirrored = s.isMirroring, false
 	s.stopMirroring()
 	s.importsEntries = s.isPulling
 	if s.isPulling && !s.isRequested {

@@ -41,32 +41,6 @@ func GetTAPMTU(aliasPrefix string) int {
 	return 0
 }
 
-// GetUnderlayMTU returns the MTU of the device that has address. A loopback or dummy device carries no packets to
-// other hosts. Then it returns the smallest MTU of the routes to the peers or, without any, of all routes.
-func GetUnderlayMTU(address netip.Addr, listPeers func() []netip.Addr) (int, error) {
-	link, err := FindAddressLink(address)
-	if err != nil {
-		return 0, err
-	}
-	if address.IsLoopback() || canReachPeers(link) {
-		return link.Attrs().MTU, nil
-	}
-	peers := listPeers()
-	peerRoutes := listPeerRoutes(address, peers)
-	if len(peers) > 0 && len(peerRoutes) == 0 {
-		return 0, fmt.Errorf("%w: no route leads to any of the peers %s", ErrUnderlayDown, peers)
-	}
-	if mtu := getSmallestMTU(peerRoutes); mtu > 0 {
-		return mtu, nil
-	}
-	routes, err := netlink.RouteList(nil, netlink.FAMILY_V4)
-	// A routing daemon often interrupts the listing, and a partial one serves as well.
-	if err != nil && !errors.Is(err, netlink.ErrDumpInterrupted) {
-		return 0, fmt.Errorf("list routes: %w", err)
-	}
-	return cmp.Or(getSmallestMTU(routes), ethernetMTU), nil
-}
-
 func getRoute(destination netip.Addr, options netlink.RouteGetOptions) (netlink.Route, error) {
 	routes, err := netlink.RouteGetWithOptions(destination.AsSlice(), &options)
 	if len(routes) == 0 {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
+	"reflect"
 	"slices"
 
 	"github.com/google/nftables"
@@ -18,9 +19,13 @@ const reservationChainName = "tunnel-source"
 
 // A PortReservation drops the UDP datagrams from FirstPort to LastPort of Address that the host routes rather than sends.
 // Masquerading keeps a source port, so a container or a VM behind the host's NAT could otherwise send as the switch.
+//
+// It also drops every datagram from TunnelPort, from which no switch sends. The peers' tunnel packets would be the replies to a
+// masqueraded one, and the kernel would deliver them to its sender.
 type PortReservation struct {
 	Address             netip.Addr
 	FirstPort, LastPort uint16
+	TunnelPort          uint16
 }
 
 // Persist enforces r in an nftables table that outlives the process. It changes nothing if the table has its rules.
@@ -28,7 +33,8 @@ type PortReservation struct {
 func (r PortReservation) Persist() error {
 	connection := new(nftables.Conn)
 	table := &nftables.Table{Name: "fabric-switch-" + r.Address.String(), Family: nftables.TableFamilyINet}
-	if rules, _ := connection.GetRules(table, &nftables.Chain{Name: reservationChainName}); len(rules) == len(r.buildRules()) {
+	rules, _ := connection.GetRules(table, &nftables.Chain{Name: reservationChainName}) // A missing table has none.
+	if slices.EqualFunc(rules, r.buildRules(), func(rule *nftables.Rule, built []expr.Any) bool { return reflect.DeepEqual(rule.Exprs, built) }) {
 		return nil
 	}
 	connection.DelTable(connection.AddTable(table))
@@ -45,17 +51,21 @@ func (r PortReservation) addChain(connection *nftables.Conn, table *nftables.Tab
 func (r PortReservation) buildRules() [][]expr.Any {
 	// Loading the owner ends the rule unless the packet has a local socket.
 	acceptLocal := []expr.Any{&expr.Meta{Key: expr.MetaKeySKUID, Register: 1}, &expr.Verdict{Kind: expr.VerdictAccept}}
-	return [][]expr.Any{acceptLocal, slices.Concat(
+	return [][]expr.Any{r.buildDropRule(r.TunnelPort, r.TunnelPort), acceptLocal, r.buildDropRule(r.FirstPort, r.LastPort)}
+}
+
+func (r PortReservation) buildDropRule(firstPort, lastPort uint16) []expr.Any {
+	return slices.Concat(
 		matchMetadata(expr.MetaKeyNFPROTO, unix.NFPROTO_IPV4),
 		matchMetadata(expr.MetaKeyL4PROTO, unix.IPPROTO_UDP),
 		[]expr.Any{
 			&expr.Payload{DestRegister: 1, Base: expr.PayloadBaseNetworkHeader, Offset: ipSourceOffset, Len: 4},
 			&expr.Cmp{Register: 1, Op: expr.CmpOpEq, Data: r.Address.AsSlice()},
 			&expr.Payload{DestRegister: 1, Base: expr.PayloadBaseTransportHeader, Len: 2},
-			&expr.Cmp{Register: 1, Op: expr.CmpOpGte, Data: binary.BigEndian.AppendUint16(nil, r.FirstPort)},
-			&expr.Cmp{Register: 1, Op: expr.CmpOpLte, Data: binary.BigEndian.AppendUint16(nil, r.LastPort)},
+			&expr.Cmp{Register: 1, Op: expr.CmpOpGte, Data: binary.BigEndian.AppendUint16(nil, firstPort)},
+			&expr.Cmp{Register: 1, Op: expr.CmpOpLte, Data: binary.BigEndian.AppendUint16(nil, lastPort)},
 			&expr.Verdict{Kind: expr.VerdictDrop},
-		})}
+		})
 }
 
 // DeleteTranslations deletes the kernel's NAT entries from or to the reserved ports. An entry from before the reservation
@@ -76,7 +86,7 @@ func (r PortReservation) DeleteTranslations() error {
 // MatchConntrackFlow implements netlink.CustomConntrackFilter.
 func (r PortReservation) MatchConntrackFlow(flow *netlink.ConntrackFlow) bool {
 	isReserved := func(ip net.IP, port uint16) bool {
-		return ip.Equal(r.Address.AsSlice()) && r.FirstPort <= port && port <= r.LastPort
+		return ip.Equal(r.Address.AsSlice()) && (port == r.TunnelPort || r.FirstPort <= port && port <= r.LastPort)
 	}
 	original, reply := &flow.Forward, &flow.Reverse
 	isTranslated := !original.SrcIP.Equal(reply.DstIP) || original.SrcPort != reply.DstPort

@@ -78,8 +78,13 @@ type Prober struct {
 
 	mutex sync.Mutex
 	paths map[netio.Address]*Path
-	// replies has a channel of answered lengths for each path that isMeasuring, by probe id.
-	replies map[uint64]chan int
+	// replies has a channel of answered lengths for each path that isMeasuring.
+	replies map[probeKey]chan int
+}
+
+type probeKey struct {
+	peerIP [4]byte
+	id     uint64
 }
 
 // NewProber returns a Prober for a switch that sends from sourcePortCount UDP ports. It starts no goroutine.
@@ -87,7 +92,7 @@ func NewProber(underlay Underlay, sourcePortCount int) *Prober {
 	ctx, cancel := context.WithCancel(context.Background())
 	return &Prober{
 		underlay: underlay, sourcePortCount: sourcePortCount, ctx: ctx, cancel: cancel,
-		paths: make(map[netio.Address]*Path), replies: make(map[uint64]chan int),
+		paths: make(map[netio.Address]*Path), replies: make(map[probeKey]chan int),
 	}
 }
 
@@ -140,14 +145,15 @@ func (p *Prober) ForgetMTU(mtu int) {
 
 // HandleReply passes a reply to its measurement, if there is one. Probe ids are random, so only a program that sees a request
 // can forge its reply.
-func (p *Prober) HandleReply(reply packet.Probe) (isExpected bool) {
+func (p *Prober) HandleReply(sourceIP [4]byte, reply packet.Probe) (isExpected bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	replies := p.replies[probeKey{sourceIP, reply.ID}]
 	select {
-	case p.replies[reply.ID] <- int(reply.Length):
+	case replies <- int(reply.Length):
 	default:
 	}
-	return p.replies[reply.ID] != nil
+	return replies != nil
 }
 
 func (p *Prober) runMeasurement(path *Path) {
@@ -157,7 +163,7 @@ func (p *Prober) runMeasurement(path *Path) {
 	}
 	path.measurementCount++
 	p.mutex.Lock()
-	p.replies[current.id] = current.replies
+	p.replies[probeKey{path.Peer.IP, current.id}] = current.replies
 	interval := max(minInterval, time.Duration(len(p.replies))*intervalPerPath)
 	p.mutex.Unlock()
 
@@ -168,7 +174,7 @@ func (p *Prober) runMeasurement(path *Path) {
 	}
 
 	p.mutex.Lock()
-	delete(p.replies, current.id)
+	delete(p.replies, probeKey{path.Peer.IP, current.id})
 	p.mutex.Unlock()
 }
 

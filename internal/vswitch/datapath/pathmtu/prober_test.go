@@ -18,6 +18,8 @@ type fakeUnderlay struct {
 	routeMTU   int
 	linkMTUs   [2]int
 	probeCount int
+	// replySourceIP is zero, like the address of the peer, unless the replies are forged.
+	replySourceIP [4]byte
 	// If queueSpace is set, a queue takes that many bytes at one time.
 	queueSpace, queuedSize int
 	queuedAt               time.Time
@@ -33,12 +35,12 @@ func (u *fakeUnderlay) SendProbe(_ netio.Address, sourcePortIndex int, request p
 		}
 		if u.queuedSize+int(request.Length) <= u.queueSpace {
 			u.queuedSize += int(request.Length)
-			time.AfterFunc(time.Millisecond, func() { u.prober.HandleReply(request) })
+			time.AfterFunc(time.Millisecond, func() { u.prober.HandleReply(u.replySourceIP, request) })
 		}
 		return
 	}
 	if int(request.Length) <= u.linkMTUs[sourcePortIndex] {
-		u.prober.HandleReply(request)
+		u.prober.HandleReply(u.replySourceIP, request)
 	}
 }
 
@@ -57,6 +59,14 @@ func (u *fakeUnderlay) sendLargePackets(duration time.Duration) int {
 	}
 	u.prober.running.Wait()
 	return path.GetMTU()
+}
+
+func TestReplyFromAnotherAddressIsIgnored(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		underlay := newFakeUnderlay(t, 1500)
+		underlay.replySourceIP = [4]byte{198, 51, 100, 2}
+		require.Equal(t, 9000, underlay.sendLargePackets(time.Second))
+	})
 }
 
 func TestProberFollowsTheNarrowestRoute(t *testing.T) {

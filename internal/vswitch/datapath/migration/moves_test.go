@@ -1,0 +1,178 @@
+package migration
+
+import (
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"norvale.example/fabric/internal/testutil"
+	"norvale.example/fabric/internal/vswitch/datapath/conntrack"
+)
+
+var seedCount = flag.Uint64("seed-count", 320, "the number of seeds of TestRandomMovesKeepConnections")
+
+func (s *simulation) requireInitiators(t *testing.T, host *simulatedHost) {
+	t.Helper()
+	for _, flow := range s.flows {
+		require.True(t, host.connections.Contains(flow.key, host.config.GetTime()),
+			"%v lacks the client's entry of protocol %d and source port %d after:\n%s", host, flow.key.Protocol, flow.key.SourcePort, s.history)
+	}
+}
+
+func TestSecondMoveKeepsInitiator(t *testing.T) {
+	for _, fault := range []string{"unreachable", "dead", "fenced", "rebooted"} {
+		for variant := range 8 {
+			movesServer, isMigration, isOld := variant&1 != 0, variant&2 != 0, variant&4 != 0 || fault == "rebooted"
+			t.Run(fmt.Sprintf("%s,server=%t,migration=%t,old=%t", fault, movesServer, isMigration, isOld), func(t *testing.T) {
+				runSimulation(t, func(t *testing.T, s *simulation) {
+					moved, peerHost := s.client, s.server.host
+					if movesServer {
+						moved, peerHost = s.server, s.client.host
+					}
+					first := moved.host
+					s.openFlows()
+					if isOld {
+						s.advanceTime(time.Minute)
+					}
+					if fault == "rebooted" {
+						first.connections.RemoveEntries(0, func(*conntrack.Key) bool { return true })
+					}
+					first.setIsolated(fault != "rebooted")
+					first.binding.Fenced = fault == "fenced"
+					s.movePort(moved, s.hosts[2])
+					s.advanceTime(100 * time.Millisecond)
+					s.sendData(s.server)
+					s.sendData(s.client)
+					first.setIsolated(fault != "unreachable")
+					if isMigration {
+						s.beginMigration(moved, peerHost)
+						s.advanceTime(10 * time.Millisecond)
+						s.requireInitiators(t, peerHost)
+					}
+					s.movePort(moved, peerHost)
+					for _, duration := range []time.Duration{10 * time.Millisecond, time.Minute} {
+						s.advanceTime(duration)
+						s.requireInitiators(t, peerHost)
+					}
+				})
+			})
+		}
+	}
+}
+
+// openFlowsBehindCutOffSource migrates the client to the third host, without its first host learning of that.
+func (s *simulation) openFlowsBehindCutOffSource() {
+	s.hosts[0].isCutOff.Store(true)
+	s.beginMigration(s.client, s.hosts[2])
+	s.client.guestHost = s.hosts[2]
+	s.openFlows()
+	s.hosts[0].isCutOff.Store(false)
+}
+
+func TestCutOffSourceKeepsInitiator(t *testing.T) {
+	runSimulation(t, func(t *testing.T, s *simulation) {
+		s.openFlowsBehindCutOffSource()
+		s.publishTables()
+		s.advanceTime(time.Minute)
+		s.requireInitiators(t, s.hosts[0])
+		s.requireInitiators(t, s.hosts[2])
+	})
+}
+
+func TestSourceThatMissesMigrationAndMoveKeepsInitiator(t *testing.T) {
+	runSimulation(t, func(t *testing.T, s *simulation) {
+		s.openFlowsBehindCutOffSource()
+		s.hosts[0].isCutOff.Store(true)
+		s.movePort(s.client, s.hosts[2])
+		s.hosts[0].isCutOff.Store(false)
+		s.movePort(s.client, s.hosts[3])
+		s.advanceTime(time.Minute)
+		s.requireInitiators(t, s.server.host)
+		testutil.ExpectKnownBug(t, "second-move-reverses-udp-entries", s.hosts[3].connections.Contains(s.flows[1].key, s.hosts[3].config.GetTime()))
+	})
+}
+
+func TestIntermediateHostRelaysEntriesBeforeItReleasesThem(t *testing.T) {
+	runSimulation(t, func(t *testing.T, s *simulation) {
+		s.openFlows()
+		s.movePort(s.server, s.hosts[2])
+		s.hosts[1].isCutOff.Store(true)
+		s.movePort(s.server, s.hosts[4])
+		s.advanceTime(time.Minute)
+		s.requireInitiators(t, s.hosts[4])
+	})
+}
+
+func (s *simulation) runRandomStep(random *rand.Rand) {
+	port, host := []*simulatedPort{s.client, s.server}[random.IntN(2)], s.hosts[random.IntN(len(s.hosts))]
+	switch action := random.IntN(12); {
+	case action < 5 && port.target != nil && port.guestHost != port.target && action > 0:
+		s.recordEvent("switch over", port.id)
+		port.guestHost = port.target
+	case action < 5 && port.target != nil:
+		s.movePort(port, port.guestHost)
+	case action < 2 && port.host != nil && port.host != host:
+		s.beginMigration(port, host)
+	case action < 4:
+		s.movePort(port, host)
+	case action == 4:
+		s.movePort(port, nil)
+	case action == 5:
+		s.restartHost(host)
+	case action == 6:
+		s.recordEvent("isolate", host)
+		host.setIsolated(true)
+	case action == 7:
+		s.recordEvent("cut off", host)
+		host.isCutOff.Store(true)
+	case action == 8:
+		s.openFlows()
+	default:
+		s.sendData(port)
+		s.sendData(s.server)
+		s.sendData(s.client)
+	}
+	s.advanceTime([]time.Duration{0, 50 * time.Millisecond, 4 * time.Second}[random.IntN(3)])
+}
+
+// endFaults also binds the unbound ports.
+func (s *simulation) endFaults(random *rand.Rand) {
+	s.recordEvent("end all faults")
+	for _, host := range s.hosts {
+		host.setIsolated(false)
+		host.isCutOff.Store(false)
+	}
+	s.publishTables()
+	for _, port := range []*simulatedPort{s.server, s.client} {
+		if port.host == nil {
+			s.movePort(port, s.hosts[random.IntN(len(s.hosts))])
+		}
+	}
+}
+
+// Each round ends its faults, and then requires that every flow passes and has its initiator on the hosts of both guests.
+func TestRandomMovesKeepConnections(t *testing.T) {
+	for seed := range *seedCount {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			runSimulation(t, func(t *testing.T, s *simulation) {
+				random, ports := rand.New(rand.NewPCG(seed, 0)), []*simulatedPort{s.server, s.client}
+				s.openFlows()
+				for range 4 {
+					for range 8 {
+						s.runRandomStep(random)
+					}
+					s.endFaults(random)
+					s.advanceTime(fullTransferInterval + time.Second)
+					for _, port := range ports {
+						s.requireInitiators(t, port.guestHost)
+						require.Empty(t, s.sendData(port), "flows stall after:\n%s", s.history)
+					}
+				}
+			})
+		})
+	}
+}
