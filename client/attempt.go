@@ -36,7 +36,7 @@ type attempt struct {
 	// timeout is the longest time without a transferred byte.
 	timeout time.Duration
 	window  *repetitionWindow
-	upload  uploadMonitor
+	upload  *uploadMonitor // Set if the body is large.
 
 	// isConnected means that the request may have reached the replica.
 	isConnected atomic.Bool
@@ -102,7 +102,9 @@ func (a *attempt) sendRequest(ctx context.Context, reportProgress func()) (*http
 		GotConn: func(info httptrace.GotConnInfo) {
 			a.isConnected.Store(true)
 			a.isRepeated.Store(a.isSent.Load())
-			a.upload.setConnection(info.Conn)
+			if a.hasLargeBody() {
+				a.upload.setConnection(info.Conn)
+			}
 		},
 		WroteHeaders: func() { a.isSent.Store(true) },
 	}

@@ -77,6 +77,9 @@ func (c *Client) exchangeWithHedging(ctx context.Context, index int64, a *attemp
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	timer := time.AfterFunc(probeDelay, func() {
+		if a.hasLargeBody() { // A probe would wait behind the body, and make a slow link look like a stalled replica.
+			a.upload.waitWhileUploading(ctx)
+		}
 		slowAttempts := &c.endpoints[index].slowAttempts
 		needsMonitor := slowAttempts.addAttempt(a, func() {
 			if mayCancel {
@@ -108,7 +111,7 @@ type detachedAttempt struct {
 func (a *attempt) exchangeDetached(ctx, hedgeCtx context.Context) error {
 	d := &detachedAttempt{done: make(chan struct{}), attempt: attempt{
 		request: a.request, encodedBody: a.encodedBody, authorization: a.authorization,
-		baseURL: a.baseURL, httpClient: a.httpClient, timeout: a.timeout,
+		baseURL: a.baseURL, httpClient: a.httpClient, timeout: a.timeout, upload: a.upload,
 	}}
 	d.readBody = func(body io.Reader) (err error) {
 		d.response, err = io.ReadAll(body)

@@ -118,6 +118,9 @@ func (c *Client) runAttempt(ctx context.Context, a *attempt, schedule *retrySche
 	if a.target != nil {
 		a.target.index, a.target.httpClient = index, a.httpClient
 	}
+	if a.hasLargeBody() {
+		a.upload = &uploadMonitor{}
+	}
 	a.timeout = c.config.AttemptTimeout<<schedule.uploadTimeoutCount + a.wait
 	if a.streaming {
 		a.timeout += WatchProgressInterval

@@ -56,3 +56,22 @@ func (m *uploadMonitor) watchProgress(ctx context.Context, reportProgress func()
 		}
 	}
 }
+
+// waitWhileUploading returns when the socket has nothing unacknowledged, or has made no progress for longer than it had made
+// progress before.
+func (m *uploadMonitor) waitWhileUploading(ctx context.Context) {
+	startTime := time.Now()
+	progressTime, previousOffset := startTime, uint64(0)
+	for {
+		m.mutex.Lock()
+		acknowledgedOffset, writtenOffset := readSendOffsets(m.socket)
+		m.mutex.Unlock()
+		if acknowledgedOffset != previousOffset {
+			progressTime, previousOffset = time.Now(), acknowledgedOffset
+		}
+		isStalled := time.Since(progressTime) > uploadCheckInterval+progressTime.Sub(startTime)
+		if acknowledgedOffset == writtenOffset || isStalled || !sleepFor(ctx, probeDelay) {
+			return
+		}
+	}
+}

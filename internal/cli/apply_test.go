@@ -99,6 +99,8 @@ func TestPruneKeepsPeeringThatListedRuleNames(t *testing.T) {
 	for _, pruning := range []string{"peerings: []", "---\ntenant: globex\npeerings: []"} {
 		f.requireFailure("stdin:2: rules[0].remote_network: ", "apply --prune -f -", rules, pruning)
 	}
+	ruleWithID := f.requireSuccess("rule get peer -t acme -o json")
+	f.requireFailure("pruning would delete it", "apply --prune -t acme -f -", `{"peerings": [], "rules": [`+ruleWithID+"]}")
 	f.requireSuccess("apply --prune -f -", rules, "peerings: [{a: globex/web, b: web}]")
 }
 

@@ -146,6 +146,22 @@ func (f *ruleFlags) completeOperation(i *invocation, operation *client.Operation
 	return nil
 }
 
+// commitOperation leaves the remote network's name to the controller if there is an idempotency key, so that a repetition
+// has the same request whatever the name resolves to by then. Feature level 1 refuses that before it uses the key.
+func (f *ruleFlags) commitOperation(
+	i *invocation, operation client.Operation, options client.CommitOptions,
+) (client.TransactionResult, error) {
+	if options.IdempotencyKey != "" && operation.Rule.RemoteNetwork != 0 && !policyfile.IsNetworkID(f.rule.RemoteNetwork) {
+		named := operation
+		named.Rule, named.RemoteNetworkName = new(*operation.Rule), f.rule.RemoteNetwork
+		named.Rule.RemoteNetwork = 0
+		if result, err := i.commitOperation(named, options); !isFieldUnsupported(err, "remote_network_name") {
+			return result, err
+		}
+	}
+	return i.commitOperation(operation, options)
+}
+
 func (f *ruleFlags) reportEmptyGroups(i *invocation, operation *client.Operation) error {
 	references := f.rule.ListGroups(operation.Tenant)
 	if len(references) == 0 {
@@ -169,9 +185,9 @@ func (f *ruleFlags) reportEmptyGroups(i *invocation, operation *client.Operation
 func (a *application) newRulePutCommand() *cobra.Command {
 	var input ruleFlags
 	rule := &input.rule
-	command := a.newOperationCommand("put NAME", "Create or replace a rule; an omitted match flag matches everything",
+	command := a.newCommitCommand("put NAME", "Create or replace a rule; an omitted match flag matches everything",
 		&client.Operation{Type: client.OperationRulePut, Rule: &rule.Rule},
-		setTenant, bindArguments(&rule.Name), input.completeOperation, input.reportEmptyGroups)
+		input.commitOperation, []operationStep{setTenant, bindArguments(&rule.Name), input.completeOperation, input.reportEmptyGroups})
 	command.Example = "  fabricctl rule put allow-https -t acme --network web --direction ingress --priority 100 \\\n" +
 		"      --action allow --target-group frontend --protocol tcp --ports 443 --wait"
 	flags := command.Flags()

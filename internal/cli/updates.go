@@ -12,6 +12,9 @@ import (
 	"norvale.example/fabric/client"
 )
 
+// maxGuardedAttemptCount is the number of failed preconditions after which checkUnguardedWrite takes over.
+const maxGuardedAttemptCount = 5
+
 // A partialUpdate changes only the fields whose flags are set.
 type partialUpdate struct {
 	// flagNames are the JSON names of the fields, with hyphens.
@@ -19,6 +22,9 @@ type partialUpdate struct {
 	// readCurrent serves a cluster below feature level 3, whose operation replaces all fields. It copies the others into the
 	// operation, and returns the version at which it read them.
 	readCurrent func(*invocation, *client.Operation) (version uint64, _ error)
+	// checkUnguardedWrite, if set, allows a write without that version as its precondition, because other resources' changes
+	// raise it too. It fails if that write may have reverted a change after readVersion.
+	checkUnguardedWrite func(i *invocation, operation *client.Operation, readVersion, writeVersion uint64) error
 }
 
 // newUpdateCommand is newOperationCommand for a partialUpdate.
@@ -40,11 +46,18 @@ func (u *partialUpdate) commitOperation(
 	if len(partial.UpdateFields) > 0 {
 		result, err := i.commitOperation(partial, options)
 		// That refusal precedes the proposal, so it does not use up the idempotency key.
-		if problem, isProblem := errors.AsType[*client.Problem](err); !isProblem || !strings.Contains(problem.Detail, "update_fields") {
+		if !isFieldUnsupported(err, "update_fields") {
 			return result, err
 		}
 	}
 	return u.replaceAllFields(i, operation, options)
+}
+
+// isFieldUnsupported reports whether the cluster's feature level, or a replica of an earlier release, refused the field.
+func isFieldUnsupported(err error, fieldName string) bool {
+	problem, isProblem := errors.AsType[*client.Problem](err)
+	return isProblem && strings.Contains(problem.Detail, fieldName) &&
+		(strings.Contains(problem.Detail, "requires feature level") || strings.Contains(problem.Detail, "unknown"))
 }
 
 // replaceAllFields reads again if a concurrent change fails its own precondition.
@@ -52,15 +65,23 @@ func (u *partialUpdate) replaceAllFields(
 	i *invocation, operation client.Operation, options client.CommitOptions,
 ) (client.TransactionResult, error) {
 	hasOwnPrecondition := operation.ExpectedVersion == nil
-	for deadline := time.Now().Add(i.getTimeout()); ; {
+	deadline := time.Now().Add(i.getTimeout())
+	for attemptCount := 0; ; attemptCount++ {
 		version, err := u.readCurrent(i, &operation)
 		if err != nil {
 			return client.TransactionResult{}, err
 		}
+		isLastAttempt := options.IdempotencyKey != "" || attemptCount == maxGuardedAttemptCount
 		if hasOwnPrecondition {
 			operation.ExpectedVersion = &version
+			if isLastAttempt && u.checkUnguardedWrite != nil {
+				operation.ExpectedVersion = nil
+			}
 		}
 		result, err := i.commitOperation(operation, options)
+		if err == nil && operation.ExpectedVersion == nil && !result.DryRun {
+			return result, u.checkUnguardedWrite(i, &operation, version, result.Version)
+		}
 		if client.HasStatus(err, http.StatusUnprocessableEntity) {
 			err = fmt.Errorf("%w; below feature level 3, that includes an equal invocation, which may have been committed", err)
 		}

@@ -70,3 +70,31 @@ func TestRepeatedUpdateReturnsItsFirstResult(t *testing.T) {
 		require.Regexp(t, `1400.*77`, f.requireSuccess(test.get))
 	}
 }
+
+func TestBusyTenantCannotBlockSetQuotaBelowLevel3(t *testing.T) {
+	f := newFixture(t, 1)
+	f.requireSuccess("tenant create acme --network web=10.0.0.0/24")
+	precedeWrites := func(commandLine string) *fixture {
+		return f.interceptWrites(func(transaction client.Transaction) *client.Problem {
+			if transaction.Operations[0].UpdateFields != nil {
+				return &client.Problem{Status: http.StatusConflict, Detail: "the field update_fields requires feature level 3"}
+			}
+			f.runConcurrently(commandLine)
+			return nil
+		})
+	}
+	busy := precedeWrites("network update web -t acme --mtu 1400")
+	busy.requireSuccess("tenant set-quota acme --max-ports 9")
+	const keyed = "tenant set-quota acme --max-ports 8 --idempotency-key key"
+	require.Equal(t, busy.requireSuccess(keyed), busy.requireSuccess(keyed))
+	precedeWrites("tenant set-quota acme --max-rules 7").requireFailure("may have reverted", "tenant set-quota acme --max-ports 6")
+}
+
+func TestRepeatedRulePutReturnsItsFirstResultAfterUnpeering(t *testing.T) {
+	f := newFixtureWithTenants(t)
+	f.requireSuccess("peering create acme/web globex/web")
+	const keyed = putRule + "allow --remote-network globex/web --idempotency-key key"
+	expected := f.requireSuccess(keyed)
+	f.requireSuccess("peering delete globex/web acme/web")
+	require.Equal(t, expected, f.requireSuccess(keyed))
+}

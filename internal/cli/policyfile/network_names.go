@@ -34,6 +34,12 @@ func parseNetworkID(text string) (id uint64, isID bool) {
 	return id, err == nil
 }
 
+// IsNetworkID reports whether a reference to a network is an id instead of a name.
+func IsNetworkID(reference string) bool {
+	_, isID := parseNetworkID(reference)
+	return isID
+}
+
 // abbreviateNetworkName omits tenant from name, unless the remainder would be read as an id.
 func abbreviateNetworkName(tenant, name string) string {
 	network := strings.TrimPrefix(name, tenant+"/")

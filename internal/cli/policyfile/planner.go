@@ -2,8 +2,10 @@ package policyfile
 
 import (
 	"context"
+	"math"
 	"net/http"
 	"slices"
+	"strings"
 
 	"norvale.example/fabric/client"
 )
@@ -165,19 +167,57 @@ func (p *tenantPlanner) addTenantOperations() error {
 func (p *tenantPlanner) addTenantCreation(expectedVersion *uint64) error {
 	creation := client.Operation{Type: client.OperationTenantCreate}
 	if expectedVersion != nil {
-		entries, err := p.cluster.ListHistory(p.ctx, client.HistoryOptions{Before: *expectedVersion + 1, Limit: 1})
+		isDeleted, err := p.isExportedTenantDeleted(*expectedVersion)
 		if err != nil {
 			return err
 		}
-		isOfTenant := func(operation client.OperationSummary) bool { return operation.Tenant == p.desired.Tenant }
-		// Operations has neither a peer's operations under this tenant, nor those after the first 1,000.
-		if len(entries) > 0 && entries[0].Version == *expectedVersion &&
-			(slices.Contains(entries[0].Tenants, p.desired.Tenant) || slices.ContainsFunc(entries[0].Operations, isOfTenant)) {
+		if isDeleted {
 			creation.ExpectedVersion = expectedVersion
 		}
 	}
 	p.addOperation(p.desired.source, creation)
 	return nil
+}
+
+func (p *tenantPlanner) isExportedTenantDeleted(version uint64) (bool, error) {
+	tenant := p.desired.Tenant
+	entries, err := p.cluster.ListHistory(p.ctx, client.HistoryOptions{Before: version + 1, Limit: 1})
+	if err != nil || version == 0 {
+		return false, err
+	}
+	if len(entries) > 0 && entries[0].Version == version {
+		// An archived entry has lost the deleted tenant's part, but its peer's operation still names it.
+		isOfTenant := func(operation client.OperationSummary) bool {
+			return operation.Tenant == tenant || strings.Contains(" "+operation.Name, " "+tenant+"/")
+		}
+		if slices.Contains(entries[0].Tenants, tenant) || slices.ContainsFunc(entries[0].Operations, isOfTenant) {
+			return true, nil
+		}
+		if entries[0].OperationCount == len(entries[0].Operations) && entries[0].OperationCount > 0 {
+			return false, nil // The entry is complete.
+		}
+	}
+	return p.hasDeletionAfter(version)
+}
+
+// hasDeletionAfter reads the whole history after version, because the archive keeps only the deletion of a deleted tenant, and
+// no filter selects that.
+func (p *tenantPlanner) hasDeletionAfter(version uint64) (bool, error) {
+	isDeletion := func(operation client.OperationSummary) bool {
+		return operation.Type == client.OperationTenantDelete && operation.Tenant == p.desired.Tenant
+	}
+	for before := uint64(math.MaxInt64); before > version; {
+		entries, err := p.cluster.ListHistory(p.ctx, client.HistoryOptions{Before: before})
+		if err != nil || len(entries) == 0 {
+			return false, err
+		}
+		for _, entry := range entries {
+			if before = entry.Version; before > version && slices.ContainsFunc(entry.Operations, isDeletion) {
+				return true, nil
+			}
+		}
+	}
+	return false, nil
 }
 
 func (p *tenantPlanner) addOperation(origin source, operation client.Operation) {

@@ -54,7 +54,7 @@ func planRule(p *tenantPlanner, c change[Rule]) error {
 	}
 	operation := client.Operation{Type: client.OperationRulePut, Rule: &c.resource.Rule, ExpectedVersion: &c.current.Version}
 	if c.resource.RemoteNetwork != "" {
-		if err := cmp.Or(p.checkPeeringKept(&c), p.resolveRemoteNetwork(&c, &operation)); err != nil {
+		if err := cmp.Or(p.resolveRemoteNetwork(&c, &operation), p.checkPeeringKept(&c)); err != nil {
 			return err
 		}
 	}
