@@ -3,10 +3,12 @@ package cluster
 import (
 	"context"
 	"errors"
+	"io"
 	"os"
 	"path/filepath"
 
 	"norvale.example/fabric/client"
+	"norvale.example/fabric/internal/controller/backup"
 	"norvale.example/fabric/internal/lab/cluster/topiclog"
 	"norvale.example/fabric/internal/platform/durable"
 	"norvale.example/fabric/internal/wire/pki"
@@ -59,19 +61,34 @@ func (cluster *Cluster) loadOrCreateSecrets() (secrets, error) {
 	return secrets{AuthorityPEM: authority.CertificatePEM(), AuthorityKeyPEM: authority.KeyPEM(), Token: token}, nil
 }
 
-// shareAuthority returns the authority of the first replica, which has the cluster id that init assigned.
+// shareAuthority returns the cluster's authority, which has the cluster id that init assigned.
 func (cluster *Cluster) shareAuthority(ctx context.Context) (*pki.Authority, error) {
-	const topic = "authority"
-	if !cluster.Replicas[0].IsLocal {
-		shared, err := topiclog.Receive[secrets](ctx, cluster.config.TopicLog, topic)
+	shared, err := topiclog.Share(ctx, cluster.config.TopicLog, "authority", func() (secrets, error) {
+		authority, err := cluster.readAuthority(ctx)
 		if err != nil {
-			return nil, err
+			return secrets{}, err
 		}
-		return pki.ParseAuthority(shared.AuthorityPEM, shared.AuthorityKeyPEM)
-	}
-	authority, err := pki.LoadAuthority(cluster.Replicas[0].DataDirectory)
+		return secrets{AuthorityPEM: authority.CertificatePEM(), AuthorityKeyPEM: authority.KeyPEM()}, nil
+	})
 	if err != nil {
 		return nil, err
 	}
-	return authority, cluster.config.TopicLog.Publish(topic, secrets{AuthorityPEM: authority.CertificatePEM(), AuthorityKeyPEM: authority.KeyPEM()})
+	return pki.ParseAuthority(shared.AuthorityPEM, shared.AuthorityKeyPEM)
+}
+
+// readAuthority runs on shard 0, the only one that can publish. With dedicated machines it has no replica, and reads a backup.
+func (cluster *Cluster) readAuthority(ctx context.Context) (*pki.Authority, error) {
+	if first := cluster.Replicas[0]; first.IsLocal {
+		return pki.LoadAuthority(first.DataDirectory)
+	}
+	path := filepath.Join(cluster.getSecretDirectory(), "backup")
+	defer os.Remove(path)
+	download := func(file io.Writer) error {
+		return cluster.Client.DownloadSnapshot(ctx, file, client.SnapshotOptions{})
+	}
+	if _, err := backup.Save(path, download); err != nil {
+		return nil, err
+	}
+	archive, err := backup.Read(path)
+	return archive.Authority, err
 }
