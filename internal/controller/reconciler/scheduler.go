@@ -1,6 +1,7 @@
 package reconciler
 
 import (
+	"math/bits"
 	"time"
 
 	"norvale.example/fabric/internal/controller/enforcement"
@@ -29,6 +30,9 @@ const (
 	// them would otherwise raise the slot timeout and hold every slot. They need a window, because they may share a saturated resource.
 	slowRoundTrip  = 500 * time.Millisecond
 	slowWindowSize = narrowWindowSize
+	// Slow switches share a window only if their last round trips are within a factor of two, or all above 16 times slowTierUnit.
+	slowTierCount = 6
+	slowTierUnit  = 250 * time.Millisecond
 )
 
 // A scheduler decides which session gets a delta next. Each class is a FIFO queue. Narrow deltas are bounded by
@@ -37,14 +41,19 @@ const (
 // the backlog, the more updates coalesce in each delta. Resyncs bypass the scheduler.
 type scheduler struct {
 	queues                   [classCount]sessionQueue
-	slowQueue                sessionQueue
 	narrowWindow, wideWindow window
-	slowWindow               window
+	slowTiers                [slowTierCount]slowTier
 	nextNarrowTime           time.Time // When the next narrow delta is within narrowDeltaRate.
 	narrowTurnCount          uint
 	signal                   chan struct{}
 	retryTimer               *time.Timer
 	retryTime                time.Time
+}
+
+// A slowTier paces the slow switches of similar round trips.
+type slowTier struct {
+	queue  sessionQueue
+	window window
 }
 
 // schedulerState is the scheduler's part of a session.
@@ -53,8 +62,8 @@ type schedulerState struct {
 	isRequested [classCount]bool
 	// generation increases to invalidate the session's entries in all queues.
 	generation uint64
-	isInFlight bool // Also true from attachment until the resync is acknowledged, and while a probe is unanswered.
-	isSlow     bool
+	isInFlight bool      // Also true from attachment until the resync is acknowledged, and while a probe is unanswered.
+	slowTier   *slowTier // Nil unless the switch is slow.
 	slot       slot
 }
 
@@ -98,8 +107,10 @@ func newScheduler() *scheduler {
 	c := &scheduler{
 		narrowWindow: window{capacity: narrowWindowSize * slotWeight},
 		wideWindow:   window{capacity: wideWindowSize * slotWeight},
-		slowWindow:   window{capacity: slowWindowSize * slotWeight},
 		signal:       make(chan struct{}, 1),
+	}
+	for index := range c.slowTiers {
+		c.slowTiers[index].window.capacity = slowWindowSize * slotWeight
 	}
 	c.retryTimer = time.AfterFunc(retryInterval, c.signalSender)
 	return c
@@ -114,18 +125,23 @@ func (c *scheduler) requestDelta(s *session, class deltaClass, now time.Time) {
 
 func (c *scheduler) enqueueSession(s *session, class deltaClass, now time.Time) {
 	queue := &c.queues[class]
-	if s.isSlow {
-		queue = &c.slowQueue
+	if s.slowTier != nil {
+		queue = &s.slowTier.queue
 	}
 	*queue = append(*queue, queueEntry{s, s.generation, now.Add(classDeferrals[class])})
 }
 
 // findNext returns the session that may get a delta now and the window for it, or nil.
 func (c *scheduler) findNext(now time.Time) (*session, *window) {
-	c.slowWindow.expireSlots(now)
-	slow := c.slowQueue.findFirst()
-	if slow != nil && c.slowWindow.hasFreeSlot() {
-		return slow.session, &c.slowWindow
+	hasSlowBacklog := false
+	for index := range c.slowTiers {
+		tier := &c.slowTiers[index]
+		if slow := tier.queue.findFirst(); slow != nil {
+			if tier.window.expireSlots(now); tier.window.hasFreeSlot() {
+				return slow.session, &tier.window
+			}
+			hasSlowBacklog = true
+		}
 	}
 	c.narrowWindow.expireSlots(now)
 	c.wideWindow.expireSlots(now)
@@ -142,7 +158,7 @@ func (c *scheduler) findNext(now time.Time) (*session, *window) {
 	if isWideEarlier && c.wideWindow.hasFreeSlot() {
 		return wide.session, &c.wideWindow
 	}
-	if (narrow != nil || wide != nil || slow != nil) && !now.Before(c.retryTime) {
+	if (narrow != nil || wide != nil || hasSlowBacklog) && !now.Before(c.retryTime) {
 		c.retryTime = now.Add(retryInterval)
 		c.retryTimer.Reset(retryInterval)
 	}
@@ -177,11 +193,18 @@ func (c *scheduler) takeNext(now time.Time) *session {
 }
 
 func (c *scheduler) completeDelta(s *session, now time.Time) {
-	if isResync := s.slot.startTime.IsZero(); !isResync && !s.slot.isProbe {
-		s.isSlow = now.Sub(s.slot.startTime) >= slowRoundTrip
+	isResync, hasSlowDisk := s.slot.startTime.IsZero(), s.diskState != enforcement.DiskState_HEALTHY_DISK
+	switch roundTrip := now.Sub(s.slot.startTime); {
+	case isResync || s.slot.isProbe:
+		if hasSlowDisk && s.slowTier == nil {
+			s.slowTier = &c.slowTiers[0]
+		}
+	case hasSlowDisk || roundTrip >= slowRoundTrip:
+		s.slowTier = &c.slowTiers[min(bits.Len64(uint64(roundTrip/slowTierUnit)), slowTierCount-1)]
+	default:
+		s.slowTier = nil
 	}
-	s.isSlow = s.isSlow || s.diskState != enforcement.DiskState_HEALTHY_DISK
-	if s.isSlow && s.slot.window != &c.slowWindow {
+	if s.slowTier != nil && s.slot.window != &s.slowTier.window {
 		s.slot.discardSample()
 	} else {
 		s.slot.recordAcknowledgment(now)

@@ -46,3 +46,23 @@ func TestSlowSwitchesThatShareADiskStayPaced(t *testing.T) {
 	m.runUntilAcknowledged(m.sessions[:1000])
 	require.Less(t, len(m.sendTimes), 1200, "the backlog belongs in the scheduler, where deltas coalesce")
 }
+
+func TestSlowSwitchDoesNotWaitForMuchSlowerOnes(t *testing.T) {
+	const roundTrip = 600 * time.Millisecond
+	m := newSimulation(201)
+	m.publishChange(0, m.sessions)
+	m.runUntilAcknowledged(m.sessions)
+	m.getAcknowledgmentTime = func(hostID uint64) time.Time {
+		if hostID == 0 {
+			return m.now.Add(roundTrip)
+		}
+		return m.now.Add(3 * time.Second)
+	}
+	for networkID := range uint64(6) {
+		m.publishChange(networkID, m.sessions)
+		m.runUntilAcknowledged(m.sessions)
+	}
+	m.publishChange(20, m.sessions[1:])
+	m.publishChange(21, m.sessions[:1])
+	require.Less(t, m.runUntilAcknowledged(m.sessions[:1]), roundTrip+20*time.Millisecond)
+}
