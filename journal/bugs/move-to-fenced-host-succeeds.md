@@ -11,3 +11,7 @@ A move to a fenced host was "enforced" without a warning.
   was not stored with the key.
 - **Cost:** A port cannot be placed on a host before it is unfenced.
 - **Test:** `TestPortCannotBeBoundToAFencedHost` saw the move committed.
+
+The profile `random-faults` binds ports to hosts that it has fenced, and counted the new 409 as a failed change in 6 of 7 runs. Its workload is
+unchanged. The checker now accepts that 409 only if the history shows a fence of that host during the request
+(`TestOnlyRejectionsThatAFenceRequiresAreNoFailures`).

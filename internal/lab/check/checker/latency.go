@@ -171,7 +171,7 @@ func (c *checker) countChanges(changes changeTimes) {
 		transactions[transaction.EventIndex] = transaction
 	}
 	r, duration := c.report, c.Workload.Traffic.Duration.Duration()
-	lastResponse := duration
+	lastResponse, bindings := duration, newFencedBindings(c.Transactions)
 	for index := range c.Workload.Events {
 		event := &c.Workload.Events[index]
 		if !event.IsChange() {
@@ -184,7 +184,7 @@ func (c *checker) countChanges(changes changeTimes) {
 		last, refusedCount := getLastAttempt(&transaction), countRefusals(&transaction)
 		interval, isCommitted := changes[index]
 		expectsConflict := event.Expect == workload.ExpectConflict
-		hasFailed := expectsConflict && last.ConflictsWith == "" || !expectsConflict && !isCommitted
+		hasFailed := expectsConflict && last.ConflictsWith == "" || !expectsConflict && !isCommitted && !bindings.acceptRejection(&transaction)
 		r.ChangeCount++
 		r.RefusedAttemptCount += refusedCount
 		if hasFailed {
