@@ -55,7 +55,8 @@ var defects = []defect{
 		code: `a.mutex.Lock()
 			hostID, version := a.state.Table.HostID(), a.state.Table.Version()
 			if a.isPublished {
-				a.config.Forwarder.Publish(flowtable.BuildTable(hostID, version), appliedreport.Report{Event: appliedreport.Applied, HostID: hostID, Version: version})
+				a.config.Forwarder.Publish(flowtable.BuildTable(hostID, version),
+					appliedreport.Report{Event: appliedreport.Applied, Durable: true, HostID: hostID, Version: version})
 			}
 			a.mutex.Unlock()`,
 		profile: "reuse", expectedCheck: checker.CheckAllowedTraffic,
