@@ -130,7 +130,7 @@ func (r *run) commitRevocation(v *revocation, operations ...client.Operation) er
 			return err
 		}
 		r.addRevocation(v, r.ledger.addWrite(member, requestTime, result.Version, operations[0]))
-		if result.Enforcement != nil && result.Enforcement.Enforced {
+		if result.Enforcement != nil && cluster.IsClaimedEnforced(*result.Enforcement) {
 			r.recordEnforced("its wait", v)
 		}
 		return nil
@@ -222,7 +222,7 @@ func (r *run) queryTenant() {
 	_ = r.callWritable("tenant enforcement", tenant.deletion.Tenant, func(ctx context.Context, member *replica) error {
 		options := client.EnforcementOptions{Wait: enforcementWait}
 		enforcement, err := member.Client.GetTenantEnforcement(ctx, tenant.deletion.Tenant, options)
-		if enforcement.Enforced {
+		if cluster.IsClaimedEnforced(enforcement) {
 			r.recordEnforced("the tenant's enforcement status", r.listRevocations(tenant)...)
 		}
 		return err
