@@ -49,7 +49,7 @@ A queue length in the switch's metrics would be more direct, but the lab's switc
 
 - The run with 5,475 packets and those with 250 switches were not analysed, so this cause is only presumed for them.
 - Each shard waits only for its own switches. Packets for a shard that has already stopped can still count as `lost`.
-- A switch counts an overflow of its scheduler queues as `overload`. The checker does not read that counter, and would report those packets as `lost`.
+- A switch counts an overflow of its scheduler queues as `overload`. The checker [now reads that counter](bugs/starved-switches.md), which confirmed the soak's cause below.
 
 ## The soak
 

@@ -78,7 +78,7 @@ func (c *checker) checkCriteria(changes changeTimes) {
 
 // countLosses returns the number of allowed packets that were lost although both switches were forwarding.
 func countLosses(counts map[string]int) int {
-	return counts[outcomeNames[outcomeLost]] + counts[outcomeNames[outcomeLostToOverflow]]
+	return counts[outcomeNames[outcomeLost]] + counts[outcomeNames[outcomeLostToOverflow]] + counts[outcomeNames[outcomeLostToOverload]]
 }
 
 func (c *checker) measureWriteOutages() {

@@ -50,6 +50,19 @@ func (p *packetChecker) attributeToOverflow(transit history.Interval, sender, re
 	return true
 }
 
+// attributeToOverload returns one of hosts on which a counted drop remains to explain the loss of a packet.
+func (p *packetChecker) attributeToOverload(hosts []int) (host int, isCounted bool) {
+	p.overflowMutex.Lock()
+	defer p.overflowMutex.Unlock()
+	for _, host := range hosts {
+		if p.overloadDropCounts[host] > 0 {
+			p.overloadDropCounts[host]--
+			return host, true
+		}
+	}
+	return 0, false
+}
+
 func (p *packetChecker) checkOverflowShare() {
 	counts := p.report.PacketCounts
 	lostCount := counts[outcomeNames[outcomeLostToOverflow]]

@@ -19,11 +19,12 @@ const (
 	outcomeDelivered
 	outcomeLostToFault    // It was allowed, but one of its switches was down, paused or without tunnels.
 	outcomeLostToOverflow // It was allowed, but the kernel dropped packets on one of its sockets.
+	outcomeLostToOverload // It was allowed, but one of its switches dropped packets from a full queue.
 	outcomeLost           // It was allowed, and nothing explains its loss.
 	outcomeCount
 )
 
-var outcomeNames = [outcomeCount]string{"denied", "delivered", "lost_to_fault", "lost_to_socket_overflow", "lost"}
+var outcomeNames = [outcomeCount]string{"denied", "delivered", "lost_to_fault", "lost_to_socket_overflow", "lost_to_overload", "lost"}
 
 // A connectionKey identifies one direction of a connection.
 type connectionKey struct {
@@ -45,6 +46,8 @@ type packetChecker struct {
 	enforced      map[*model.Network]progress
 	overflows     map[int][]*overflow // By host, or history.AllHosts.
 	overflowMutex sync.Mutex
+	// overloadDropCounts holds, by host, the counted drops that have not explained a loss yet.
+	overloadDropCounts map[int]uint64
 	// maxTransit is the longest time from the injection of an undelivered packet to its drop.
 	maxTransit time.Duration
 }
@@ -57,6 +60,10 @@ func (c *checker) checkPackets(changes changeTimes) {
 	}
 	for _, record := range c.SocketOverflows {
 		p.overflows[record.Host] = append(p.overflows[record.Host], &overflow{SocketOverflow: record, lossCountsBySender: map[int]int{}})
+	}
+	p.overloadDropCounts = map[int]uint64{}
+	for _, record := range c.OverloadDrops {
+		p.overloadDropCounts[record.Host] += record.DropCount
 	}
 	p.getFirstInjections = sync.OnceValue(p.indexFirstInjections)
 	p.indexDeliveries()

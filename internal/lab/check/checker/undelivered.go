@@ -64,6 +64,11 @@ func (p *packetChecker) classifyLoss(injection history.Injection) packetOutcome 
 	case p.attributeToOverflow(transit, sender, found.destinationHost):
 		return outcomeLostToOverflow
 	}
+	if host, isCounted := p.attributeToOverload(hosts); isCounted {
+		p.results[CheckAllowedTraffic].addViolation("%v was allowed but not delivered, and %s counted a drop with reason overload",
+			packetDescription{p, injection}, p.getHostName(host))
+		return outcomeLostToOverload
+	}
 	p.results[CheckAllowedTraffic].addViolation("%v was not delivered to port %d on %s, although version %d and all others that the two switches may have had allow it",
 		packetDescription{p, injection}, found.destination.ID, p.getHostName(found.destinationHost), version)
 	return outcomeLost

@@ -35,6 +35,7 @@ type History struct {
 	HostLists       []HostList
 	Faults          []Fault
 	SocketOverflows []SocketOverflow
+	OverloadDrops   []OverloadDrops
 	Tables          []Table
 	Usages          []Usage
 	Counters        []Counters
@@ -161,6 +162,7 @@ func (h *History) addRecords(data []byte, origin time.Duration) error {
 		appendRecord(&h.HostLists, record.HostList, origin)
 		appendRecord(&h.Faults, record.Fault, origin)
 		appendRecord(&h.SocketOverflows, record.SocketOverflow, origin)
+		appendRecord(&h.OverloadDrops, record.OverloadDrops, origin)
 		appendRecord(&h.Tables, record.Table, origin)
 		appendRecord(&h.Usages, record.Usage, origin)
 		appendRecord(&h.Counters, record.Counters, origin)

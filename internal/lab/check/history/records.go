@@ -211,6 +211,12 @@ type SocketOverflow struct {
 	DropCount uint64 `json:"drop_count"`
 }
 
+// OverloadDrops is the number of packets that a host's last switch process dropped from its full queues.
+type OverloadDrops struct {
+	Host      int    `json:"host"`
+	DropCount uint64 `json:"drop_count"`
+}
+
 // A Table is a switch's installed table, read after the last transaction.
 type Table struct {
 	Host      int              `json:"host"`
@@ -283,6 +289,7 @@ type Record struct {
 	HostList       *HostList       `json:"host_list,omitempty"`
 	Fault          *Fault          `json:"fault,omitempty"`
 	SocketOverflow *SocketOverflow `json:"socket_overflow,omitempty"`
+	OverloadDrops  *OverloadDrops  `json:"overload_drops,omitempty"`
 	Table          *Table          `json:"table,omitempty"`
 	Usage          *Usage          `json:"usage,omitempty"`
 	Counters       *Counters       `json:"counters,omitempty"`

@@ -143,6 +143,13 @@ func (r *run) recordFinalState(ctx context.Context) error {
 	if err := waitForEmptyQueues(ctx, backlogTimeout, r.sampleBacklog); err != nil {
 		r.printProgress("packets that are still queued count as undelivered: %v", err)
 	}
+	if r.changes != nil {
+		// Other shards may have stopped their switches. A missing count excuses no loss.
+		local := slices.DeleteFunc(r.injector.ListPresentSwitches(), func(s *cluster.Switch) bool { return !s.IsLocal })
+		if err := r.changes.RecordOverloadDrops(ctx, local); err != nil {
+			r.printProgress("cannot read the drop counters of all switches: %v", err)
+		}
+	}
 	if err := errors.Join(r.cluster.CheckExits(), r.checkStoresExist()); err != nil {
 		r.recordFailure(err)
 	}
