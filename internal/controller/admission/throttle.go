@@ -42,6 +42,7 @@ type Throttle struct {
 	floodingEndTimes    map[string]time.Time
 	totalCosts          [classCount]time.Duration
 	lastLightWriteTime  time.Time
+	stallPause          stallPause
 	totalOpenTime       time.Time
 	nextSweepTime       time.Time
 	isDispatchScheduled bool
@@ -157,6 +158,7 @@ func (t *Throttle) addCharge(key AccountKey, cost time.Duration, isBulk bool) {
 		t.lastLightWriteTime = now
 	case paced != nil && t.isPaced(owner, now):
 		paced.addCost(loadCost, floodingCount, now)
+		t.stallPause.recordCost(paced, loadCost, now)
 		t.addTotalCost(owner, loadCost, owner.load-loadCost > heavyLoad, now)
 		// Large requests among many small ones are admitted as small, so the lane that admits them must pause too.
 		if admitting := t.selectLane(owner, owner.meanCost, owner.load); !isBulk && admitting != nil && admitting.size < paced.size {
@@ -227,6 +229,7 @@ func (t *Throttle) admitOrEnqueue(request Request) (*Ticket, error) {
 		owner.refusalCount++
 		return nil, ErrThrottled
 	}
+	t.stallPause.chargeWait(ticket.lane, now)
 	if len(owner.queue) == 0 {
 		t.waitingAccounts = append(t.waitingAccounts, owner)
 	}
@@ -257,7 +260,7 @@ func (t *Throttle) tryAdmit(ticket *Ticket, now time.Time) bool {
 	}
 	t.assignLane(ticket)
 	if ticket.lane != nil {
-		if !ticket.lane.canAdmit(ticket, now) || t.mustYield(ticket.lane) {
+		if !ticket.lane.canAdmit(ticket, now) || t.mustYield(ticket.lane) || t.stallPause.blocksLane(ticket.lane, now) {
 			return false
 		}
 		ticket.lane.activeCost += ticket.cost

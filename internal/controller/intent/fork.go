@@ -26,6 +26,7 @@ type forkContext struct {
 	// The records outside the tenant that the fork has read.
 	observedHosts    map[string]*Host // By name; nil if the host was absent.
 	observedNetworks map[uint64]bool  // Whether the network existed.
+	targets          requestTargets
 	addsBindings     bool
 	// isInsufficient means that a result depended on something that the fork lacks.
 	isInsufficient bool
@@ -118,7 +119,9 @@ func (s *State) findOnlyTenant(command *Command) *tenantIndex {
 // ForkForTransaction returns a fork that can execute command, or nil.
 func (s *State) ForkForTransaction(command *Command) *State {
 	if tenant := s.findOnlyTenant(command); tenant != nil {
-		return s.ForkTenant(tenant.Name)
+		fork := s.ForkTenant(tenant.Name)
+		fork.fork.observeRequestTargets(s, command.Operations)
+		return fork
 	}
 	return nil
 }
@@ -162,5 +165,5 @@ func (f *forkContext) matchesState(s *State) bool {
 			return false
 		}
 	}
-	return s.getReservedIDs(f.tenant.ID) == f.reservedIDs && s.FeatureLevel() == f.featureLevel
+	return s.getReservedIDs(f.tenant.ID) == f.reservedIDs && s.FeatureLevel() == f.featureLevel && f.matchesRequestTargets(s)
 }

@@ -251,15 +251,19 @@ func (s *State) indexPeering(peering, value *Peering, increment int32) {
 	a.tenant.initiatedPeeringCount += int(increment)
 	for _, network := range []*networkIndex{a, b} {
 		if network != nil {
-			setOrDelete(&network.peerings, peering.ID, value)
-			setOrDelete(&network.tenant.peerings, formatPeeringName(peering.A, peering.B), value)
-			network.tenant.revision++
+			network.indexPeering(peering, value)
 		}
 	}
 	if peering.Active {
 		s.indexPeer(a, b, increment)
 		s.indexPeer(b, a, increment)
 	}
+}
+
+func (n *networkIndex) indexPeering(peering, value *Peering) {
+	setOrDelete(&n.peerings, peering.ID, value)
+	setOrDelete(&n.tenant.peerings, formatPeeringName(peering.A, peering.B), value)
+	n.tenant.revision++
 }
 
 func (s *State) indexPeer(network, peer *networkIndex, increment int32) {

@@ -23,7 +23,7 @@ var peeringKind = &recordKind[Peering]{
 			s.networksByID[peering.AID] != nil && (s.networksByID[peering.BID] != nil || !peering.Active)
 	},
 	getVersionFields:    func(peering *Peering) [2]*uint64 { return [2]*uint64{&peering.Version} },
-	updateSharedIndexes: (*State).storePeering,
+	updateSharedIndexes: (*State).installPeering,
 	markChanged:         (*transaction).markPeeringChanged,
 	getUsage: func(tenant *tenantIndex, quota client.Quota) (int, int) {
 		return tenant.initiatedPeeringCount, quota.MaxPeerings
@@ -53,7 +53,7 @@ func (t *transaction) writePeering(operationType string, previous, next *Peering
 	peeringKind.write(t, previous, next)
 	peering := cmp.Or(next, previous)
 	for _, networkID := range []uint64{peering.AID, peering.BID} {
-		network := t.networksByID[networkID]
+		network := t.findPeeringSide(networkID)
 		if network == nil || network.tenant == t.tenant {
 			continue
 		}
@@ -105,15 +105,16 @@ func (t *transaction) resolvePeeringSides(operation *client.Operation) (*peering
 	if err != nil {
 		return nil, err
 	}
-	if t.fork != nil && bTenant != t.tenant.Name {
-		return nil, t.requireWholeState()
-	}
 	sides := &peeringSides{
 		a:        a,
 		outgoing: getValue(&t.tenant.peerings, formatPeeringName(operation.A, operation.B)),
 		incoming: getValue(&t.tenant.peerings, formatPeeringName(operation.B, operation.A)),
 	}
-	if owner, exists := t.tenantsByName.Get(bTenant); exists {
+	if t.fork != nil && bTenant != t.tenant.Name {
+		if err := t.resolveForeignSide(operation, sides); err != nil {
+			return nil, err
+		}
+	} else if owner, exists := t.tenantsByName.Get(bTenant); exists {
 		sides.b = getValue(&owner.networks, bNetwork)
 	}
 	if sides.isActive() && operation.Type != client.OperationPeeringDelete {
