@@ -23,6 +23,9 @@ type Entry struct {
 // IsValid reports whether the state is possible for the protocol.
 func (e *Entry) IsValid() bool { return isValidState(e.Protocol, e.TCPState) }
 
+// IsYoungerThan reports whether e is certainly younger than an age that another host measured.
+func (e *Entry) IsYoungerThan(age Seconds) bool { return e.Age+ageTolerance < age }
+
 // GetState returns "unreplied", "established", "cut" or "closed".
 func (e *Entry) GetState() string {
 	switch {
@@ -57,8 +60,6 @@ type ImportSource struct {
 	IsEarlierHost bool
 	// HasUnseenPackets means that the guest sends through the other host, so that the windows here are stale.
 	HasUnseenPackets bool
-	// MigratingPortID is the port that migrates or has migrated between the two hosts, or 0.
-	MigratingPortID uint64
 }
 
 // Import merges a valid entry from another host. A connection's state only advances, so that
@@ -118,16 +119,11 @@ func (r *record) mergeUncertainty(flag recordFlags, isSetInCopy bool) {
 // isCreatedByReply reports whether r, rather than the opposite entry, has the wrong initiator. Neither has a SYN.
 func (r *record) isCreatedByReply(entry *Entry, source ImportSource, age Seconds) bool {
 	switch {
-	case entry.Age+ageTolerance < age:
+	case entry.IsYoungerThan(age):
 		// An entry that was delayed in transit seems younger than it is, so an unverified r still yields to a verified one.
 		return source.IsEarlierHost && r.flags.has(isUnverified) && !entry.IsUnverified
 	case age+ageTolerance < entry.Age:
 		return source.IsEarlierHost || r.flags.has(isUnverified)
-	// A source that has not learned of the migration also gets the replies, and does not make their entries provisional.
-	case entry.DestinationPortID == source.MigratingPortID && !entry.IsReplied && r.flags.has(isReplied):
-		return false
-	case entry.SourcePortID == source.MigratingPortID && entry.IsReplied && !r.flags.has(isReplied):
-		return true
 	case entry.IsUnverified != r.flags.has(isUnverified):
 		return !entry.IsUnverified
 	default:

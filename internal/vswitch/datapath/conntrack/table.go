@@ -185,8 +185,14 @@ func (t *Table) findShard(key *Key) (found *shard, hash uint32) {
 // Scan iterates over the live entries of portID, or over all if portID is 0. It
 // holds no lock while it yields, and can miss entries created meanwhile.
 func (t *Table) Scan(portID uint64, now Seconds) iter.Seq[Entry] {
+	return t.ScanWithClock(portID, func() Seconds { return now })
+}
+
+// ScanWithClock is Scan for a slow consumer. The times of each entry are relative to the last result of getTime.
+func (t *Table) ScanWithClock(portID uint64, getTime func() Seconds) iter.Seq[Entry] {
 	return func(yield func(Entry) bool) {
 		var entries []Entry
+		now := getTime()
 		collectEntry := func(s *shard, index recordIndex) {
 			if current := &s.records[index]; current.getExpiry() > now {
 				entries = append(entries, current.export(now))
@@ -198,7 +204,7 @@ func (t *Table) Scan(portID uint64, now Seconds) iter.Seq[Entry] {
 					return
 				}
 			}
-			entries = entries[:0]
+			entries, now = entries[:0], getTime()
 		}
 	}
 }

@@ -120,9 +120,9 @@ func (r *Replicator) removeHandover(portID uint64) {
 }
 
 // scanEntries yields the entries of portID for the host at peerIP: those in the connection table, then the retained ones.
-func (r *Replicator) scanEntries(portID uint64, peerIP [4]byte) iter.Seq[conntrack.Entry] {
+func (r *Replicator) scanEntries(portID uint64, peerIP [4]byte, getTime func() conntrack.Seconds) iter.Seq[conntrack.Entry] {
 	return func(yield func(conntrack.Entry) bool) {
-		for entry := range r.config.Connections.Scan(portID, r.config.GetTime()) {
+		for entry := range r.config.Connections.ScanWithClock(portID, getTime) {
 			if !yield(entry) {
 				return
 			}
@@ -133,7 +133,7 @@ func (r *Replicator) scanEntries(portID uint64, peerIP [4]byte) iter.Seq[conntra
 			retained = *found
 		}
 		r.mutex.Unlock()
-		retained.yieldEntries(r.config.GetTime(), yield)
+		retained.yieldEntries(getTime(), yield)
 	}
 }
 

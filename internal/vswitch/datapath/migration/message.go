@@ -49,6 +49,8 @@ type update struct {
 	conntrack.Entry
 	// isFromGuest means that the guest of the session's port has just sent a packet through the sending host.
 	isFromGuest bool
+	// agedAt is the time on the sender at which Age was correct. It is not sent.
+	agedAt conntrack.Seconds
 }
 
 // listFlags returns the bits of the flags byte, from the lowest. A switch ignores the bits that it does not know.

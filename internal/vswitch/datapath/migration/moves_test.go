@@ -11,6 +11,7 @@ import (
 
 	"norvale.example/fabric/internal/testutil"
 	"norvale.example/fabric/internal/vswitch/datapath/conntrack"
+	"norvale.example/fabric/internal/vswitch/datapath/packet"
 )
 
 var seedCount = flag.Uint64("seed-count", 320, "the number of seeds of TestRandomMovesKeepConnections")
@@ -68,6 +69,7 @@ func TestSecondMoveKeepsInitiator(t *testing.T) {
 func (s *simulation) openFlowsBehindCutOffSource() {
 	s.hosts[0].isCutOff.Store(true)
 	s.beginMigration(s.client, s.hosts[2])
+	s.advanceTime(4 * time.Second)
 	s.client.guestHost = s.hosts[2]
 	s.openFlows()
 	s.hosts[0].isCutOff.Store(false)
@@ -78,9 +80,44 @@ func TestCutOffSourceKeepsInitiator(t *testing.T) {
 		s.openFlowsBehindCutOffSource()
 		s.publishTables()
 		s.advanceTime(time.Minute)
-		s.requireInitiators(t, s.hosts[0])
+		s.requireInitiators(t, s.hosts[2])
+		s.movePort(s.client, s.hosts[2])
+		s.advanceTime(time.Minute)
 		s.requireInitiators(t, s.hosts[2])
 	})
+}
+
+func TestRequestOnSourceAndReplyOnTargetKeepInitiator(t *testing.T) {
+	for _, isClientOnSource := range []bool{false, true} {
+		for _, outage := range []time.Duration{time.Second, 20 * time.Second} {
+			t.Run(fmt.Sprintf("local=%t,outage=%v", isClientOnSource, outage), func(t *testing.T) {
+				runSimulation(t, func(t *testing.T, s *simulation) {
+					source, target := s.server.host, s.hosts[2]
+					if isClientOnSource {
+						s.movePort(s.client, source)
+						s.beginMigration(s.server, target)
+						s.advanceTime(time.Minute)
+					}
+					target.setIsolated(true)
+					for sourcePort := range uint16(3 * maxEntryCount) {
+						s.flows = append(s.flows, newSimulatedFlow(packet.ProtocolUDP, 1+sourcePort))
+						source.trackPacket(conntrack.Packet{Key: s.flows[sourcePort].key, IsAllowed: true, IsReverseAllowed: true}, s.client.host)
+					}
+					s.beginMigration(s.server, target)
+					s.server.guestHost = target
+					for _, flow := range s.flows { // The underlay loses the replies.
+						target.trackPacket(conntrack.Packet{Key: flow.key.Reverse(), IsAllowed: true, IsReverseAllowed: true}, target)
+					}
+					s.sendData(s.client)
+					s.advanceTime(outage)
+					target.setIsolated(false)
+					s.advanceTime(time.Second)
+					s.requireInitiators(t, source)
+					s.requireInitiators(t, target)
+				})
+			})
+		}
+	}
 }
 
 func TestSourceThatMissesMigrationAndMoveKeepsInitiator(t *testing.T) {

@@ -150,7 +150,7 @@ func (r *Replicator) advanceDepartures(now time.Time) (announcements map[uint64]
 
 // finishHandover releases the entries of a departed port that recipient has pulled, unless they would have to be retained and do not fit.
 func (r *Replicator) finishHandover(portID uint64, recipient netio.Address) {
-	if r.retainEntries(portID, recipient, slices.Collect(r.scanEntries(portID, recipient.IP))) {
+	if r.retainEntries(portID, recipient, slices.Collect(r.scanEntries(portID, recipient.IP, r.config.GetTime))) {
 		r.releaseEntries(portID)
 	}
 }

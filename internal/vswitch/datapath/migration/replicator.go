@@ -221,7 +221,7 @@ func (r *Replicator) Replicate(entry *conntrack.Entry, guestPortID uint64) {
 	for _, portID := range [...]uint64{entry.SourcePortID, entry.DestinationPortID} {
 		for _, current := range r.sessions[portID] {
 			if current.isMirroring {
-				current.queueUpdate(update{*entry, portID == guestPortID})
+				current.queueUpdate(update{*entry, portID == guestPortID, r.config.GetTime()})
 			}
 		}
 	}

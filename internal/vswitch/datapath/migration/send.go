@@ -3,6 +3,8 @@ package migration
 import (
 	"slices"
 	"time"
+
+	"norvale.example/fabric/internal/vswitch/datapath/conntrack"
 )
 
 const (
@@ -91,8 +93,13 @@ func (s *session) transferAll() {
 		return
 	}
 	var chunk []update
-	for entry := range r.scanEntries(s.portID, s.peer.IP) {
-		if deliveredAt != 0 && entry.Age > startedAt-deliveredAt+1 {
+	var scannedAt conntrack.Seconds
+	getScanTime := func() conntrack.Seconds {
+		scannedAt = r.config.GetTime()
+		return scannedAt
+	}
+	for entry := range r.scanEntries(s.portID, s.peer.IP, getScanTime) {
+		if deliveredAt != 0 && entry.Age > scannedAt-deliveredAt+1 {
 			continue
 		}
 		if len(chunk) == maxEntryCount {
@@ -102,7 +109,7 @@ func (s *session) transferAll() {
 			chunk = chunk[:0]
 			s.transferQueued()
 		}
-		chunk = append(chunk, update{Entry: entry})
+		chunk = append(chunk, update{Entry: entry, agedAt: scannedAt})
 	}
 	if !s.transferChunk(kindLastEntries, chunk) {
 		return
@@ -137,7 +144,6 @@ func (s *session) transferQueued() {
 func (s *session) transferChunk(kind messageKind, chunk []update) bool {
 	s.lastSequence++
 	sent := message{kind: kind, sequence: format2Marker<<32 | uint64(s.lastSequence), updates: chunk}
-	agedAt := s.replicator.config.GetTime()
 	for timeout := minRetransmissionTimeout; ; timeout = min(2*timeout, maxRetransmissionTimeout) {
 		select {
 		case <-s.done:
@@ -153,9 +159,9 @@ func (s *session) transferChunk(kind messageKind, chunk []update) bool {
 		}
 		now := s.replicator.config.GetTime()
 		for index := range chunk {
-			chunk[index].Age += now - agedAt
+			chunk[index].Age += now - chunk[index].agedAt
+			chunk[index].agedAt = now
 		}
-		agedAt = now
 		s.sendMessage(sent)
 		if s.waitForAcknowledgment(sent.sequence, timeout) {
 			s.replicator.mutex.Lock()

@@ -218,15 +218,18 @@ func (s *simulation) sendPacket(flow *simulatedFlow, sender *simulatedPort, flag
 	return isDelivered
 }
 
+func newSimulatedFlow(protocol uint8, sourcePort uint16) *simulatedFlow {
+	tuple := packet.Tuple{
+		SourceIP: [4]byte{10, 0, 0, clientPortID}, DestinationIP: [4]byte{10, 0, 0, serverPortID}, SourcePort: sourcePort, Protocol: protocol,
+	}
+	return &simulatedFlow{conntrack.NewKey(clientPortID, serverPortID, &tuple), map[uint64]uint32{}, map[uint64]uint32{}}
+}
+
 // openFlows opens a flow of each protocol, and keeps those whose handshake completes.
 func (s *simulation) openFlows() {
 	s.recordEvent("open source port", len(s.history)+1)
 	for _, protocol := range []uint8{packet.ProtocolTCP, packet.ProtocolUDP} {
-		tuple := packet.Tuple{
-			SourceIP: [4]byte{10, 0, 0, clientPortID}, DestinationIP: [4]byte{10, 0, 0, serverPortID},
-			SourcePort: uint16(len(s.history)), Protocol: protocol,
-		}
-		flow := &simulatedFlow{conntrack.NewKey(clientPortID, serverPortID, &tuple), map[uint64]uint32{}, map[uint64]uint32{}}
+		flow := newSimulatedFlow(protocol, uint16(len(s.history)))
 		if s.sendPacket(flow, s.client, packet.FlagSYN) && s.sendPacket(flow, s.server, packet.FlagSYN|packet.FlagACK) &&
 			s.sendPacket(flow, s.client, packet.FlagACK) {
 			s.flows = append(s.flows, flow)
