@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"reflect"
-	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -59,7 +58,7 @@ func formatPortLimits(limits *client.PortLimits) (settings []string) {
 
 func (a *application) newQuotaCommand() *cobra.Command {
 	operation := &client.Operation{Type: client.OperationTenantUpdate, Quota: &client.Quota{}}
-	update := &partialUpdate{readCurrent: readQuota, checkUnguardedWrite: checkQuotaHistory}
+	update := &partialUpdate{readCurrent: readQuota}
 	command := a.newUpdateCommand("set-quota NAME", "Change the given limits of a tenant", operation, update,
 		bindArguments(&operation.Tenant), bindLimitFlags(operation.Quota))
 	update.flagNames = addLimitFlags[client.Quota](command, "new `limit`; 0 selects the default")
@@ -74,24 +73,6 @@ func readQuota(i *invocation, operation *client.Operation) (uint64, error) {
 	tenant, err := i.client.GetTenant(i.ctx, operation.Tenant)
 	operation.Quota, operation.ExpectedID = &tenant.Quota, cmp.Or(operation.ExpectedID, &tenant.ID)
 	return tenant.Version, cmp.Or(err, applyLimitFlags(i, operation.Quota))
-}
-
-func checkQuotaHistory(i *invocation, operation *client.Operation, readVersion, writeVersion uint64) error {
-	isUpdate := func(summary client.OperationSummary) bool { return summary.Type == client.OperationTenantUpdate }
-	for before := writeVersion; before > readVersion+1; {
-		entries, err := i.client.ListHistory(i.ctx, client.HistoryOptions{Tenant: operation.Tenant, Before: before, Limit: 100})
-		if err != nil {
-			return fmt.Errorf("version %d is committed, but the check for a concurrent change of the quota failed: %w", writeVersion, err)
-		}
-		before = 0
-		for _, entry := range entries {
-			if before = entry.Version; before > readVersion && slices.ContainsFunc(entry.Operations, isUpdate) {
-				return fmt.Errorf("version %d is committed, but may have reverted the limits that %s set in version %d: set them again",
-					writeVersion, entry.Actor, entry.Version)
-			}
-		}
-	}
-	return nil
 }
 
 func (a *application) newPortLimitsCommand() *cobra.Command {

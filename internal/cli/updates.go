@@ -12,9 +12,6 @@ import (
 	"norvale.example/fabric/client"
 )
 
-// maxGuardedAttemptCount is the number of failed preconditions after which checkUnguardedWrite takes over.
-const maxGuardedAttemptCount = 5
-
 // A partialUpdate changes only the fields whose flags are set.
 type partialUpdate struct {
 	// flagNames are the JSON names of the fields, with hyphens.
@@ -22,9 +19,6 @@ type partialUpdate struct {
 	// readCurrent serves a cluster below feature level 3, whose operation replaces all fields. It copies the others into the
 	// operation, and returns the version at which it read them.
 	readCurrent func(*invocation, *client.Operation) (version uint64, _ error)
-	// checkUnguardedWrite, if set, allows a write without that version as its precondition, because other resources' changes
-	// raise it too. It fails if that write may have reverted a change after readVersion.
-	checkUnguardedWrite func(i *invocation, operation *client.Operation, readVersion, writeVersion uint64) error
 }
 
 // newUpdateCommand is newOperationCommand for a partialUpdate.
@@ -50,6 +44,9 @@ func (u *partialUpdate) commitOperation(
 			return result, err
 		}
 	}
+	if len(partial.UpdateFields) == len(u.flagNames) { // No field is copied, so none can be reverted.
+		return i.commitOperation(operation, options)
+	}
 	return u.replaceAllFields(i, operation, options)
 }
 
@@ -60,36 +57,32 @@ func isFieldUnsupported(err error, fieldName string) bool {
 		(strings.Contains(problem.Detail, "requires feature level") || strings.Contains(problem.Detail, "unknown"))
 }
 
-// replaceAllFields reads again if a concurrent change fails its own precondition.
+// replaceAllFields never writes a copied field without a precondition. It reads again if a concurrent change fails its own.
 func (u *partialUpdate) replaceAllFields(
 	i *invocation, operation client.Operation, options client.CommitOptions,
 ) (client.TransactionResult, error) {
 	hasOwnPrecondition := operation.ExpectedVersion == nil
 	deadline := time.Now().Add(i.getTimeout())
-	for attemptCount := 0; ; attemptCount++ {
+	for {
 		version, err := u.readCurrent(i, &operation)
 		if err != nil {
 			return client.TransactionResult{}, err
 		}
-		isLastAttempt := options.IdempotencyKey != "" || attemptCount == maxGuardedAttemptCount
 		if hasOwnPrecondition {
 			operation.ExpectedVersion = &version
-			if isLastAttempt && u.checkUnguardedWrite != nil {
-				operation.ExpectedVersion = nil
-			}
 		}
 		result, err := i.commitOperation(operation, options)
-		if err == nil && operation.ExpectedVersion == nil && !result.DryRun {
-			return result, u.checkUnguardedWrite(i, &operation, version, result.Version)
-		}
 		if client.HasStatus(err, http.StatusUnprocessableEntity) {
 			err = fmt.Errorf("%w; below feature level 3, that includes an equal invocation, which may have been committed", err)
 		}
 		problem, isProblem := errors.AsType[*client.Problem](err)
-		isOutdated := hasOwnPrecondition && isProblem && problem.Field == "expected_version"
-		// The user's idempotency key now belongs to the rejected operation.
-		if !isOutdated || options.IdempotencyKey != "" || time.Now().After(deadline) {
+		if !hasOwnPrecondition || !isProblem || problem.Field != "expected_version" {
 			return result, err
+		}
+		// The user's idempotency key now belongs to the rejected operation.
+		if options.IdempotencyKey != "" || time.Now().After(deadline) {
+			return result, fmt.Errorf("%w; below feature level 3, a concurrent change fails this command unless it has all of --%s",
+				err, strings.Join(u.flagNames, ", --"))
 		}
 	}
 }

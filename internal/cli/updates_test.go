@@ -5,13 +5,17 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"reflect"
+	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"norvale.example/fabric/client"
+	"norvale.example/fabric/internal/testutil"
 )
 
 // runConcurrently is requireSuccess for another goroutine than the test's.
@@ -71,23 +75,47 @@ func TestRepeatedUpdateReturnsItsFirstResult(t *testing.T) {
 	}
 }
 
-func TestBusyTenantCannotBlockSetQuotaBelowLevel3(t *testing.T) {
+// precedeLevel2Writes returns a fixture that refuses update_fields, and calls precede before any other write.
+func (f *fixture) precedeLevel2Writes(precede func()) *fixture {
+	return f.interceptWrites(func(transaction client.Transaction) *client.Problem {
+		if transaction.Operations[0].UpdateFields != nil {
+			return &client.Problem{Status: http.StatusConflict, Detail: "the field update_fields requires feature level 3"}
+		}
+		precede()
+		return nil
+	})
+}
+
+func TestSetQuotaRevertsNothingBelowLevel3(t *testing.T) {
+	f := newFixture(t, 1)
+	f.requireSuccess("tenant create acme")
+	var maxRules atomic.Int64
+	contended := f.precedeLevel2Writes(func() { f.runConcurrently(fmt.Sprint("tenant set-quota acme --max-rules ", maxRules.Add(1))) })
+	for _, flags := range []string{"--idempotency-key key", "--timeout 1s"} {
+		_, commandErr := contended.executeCommand("tenant set-quota acme --max-ports 9 "+flags, "")
+		tenant, err := f.Client.GetTenant(t.Context(), "acme")
+		require.NoError(t, err)
+		require.NotEqual(t, 9, tenant.Quota.MaxPorts, "%s: an outdated quota was written", flags)
+		require.Error(t, commandErr, flags)
+	}
+}
+
+func TestSetQuotaOfBusyTenantBelowLevel3(t *testing.T) {
 	f := newFixture(t, 1)
 	f.requireSuccess("tenant create acme --network web=10.0.0.0/24")
-	precedeWrites := func(commandLine string) *fixture {
-		return f.interceptWrites(func(transaction client.Transaction) *client.Problem {
-			if transaction.Operations[0].UpdateFields != nil {
-				return &client.Problem{Status: http.StatusConflict, Detail: "the field update_fields requires feature level 3"}
-			}
-			f.runConcurrently(commandLine)
-			return nil
-		})
+	busy := f.precedeLevel2Writes(func() { f.runConcurrently("network update web -t acme --mtu 1400") })
+	complete := []string{"tenant set-quota acme --idempotency-key complete"}
+	for field := range reflect.TypeFor[client.Quota]().Fields() {
+		name, _, _ := strings.Cut(field.Tag.Get("json"), ",")
+		complete = append(complete, "--"+strings.ReplaceAll(name, "_", "-")+"=900")
 	}
-	busy := precedeWrites("network update web -t acme --mtu 1400")
-	busy.requireSuccess("tenant set-quota acme --max-ports 9")
-	const keyed = "tenant set-quota acme --max-ports 8 --idempotency-key key"
-	require.Equal(t, busy.requireSuccess(keyed), busy.requireSuccess(keyed))
-	precedeWrites("tenant set-quota acme --max-rules 7").requireFailure("may have reverted", "tenant set-quota acme --max-ports 6")
+	commandLine := strings.Join(complete, " ")
+	require.Equal(t, busy.requireSuccess(commandLine), busy.requireSuccess(commandLine))
+	_, err := busy.executeCommand("tenant set-quota acme --max-ports 8 --idempotency-key partial", "")
+	if err != nil {
+		require.ErrorContains(t, err, "--max-rules")
+	}
+	testutil.ExpectKnownBug(t, "busy-tenant-blocks-set-quota", err == nil)
 }
 
 func TestRepeatedRulePutReturnsItsFirstResultAfterUnpeering(t *testing.T) {

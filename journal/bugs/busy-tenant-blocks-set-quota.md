@@ -1,11 +1,12 @@
 # busy-tenant-blocks-set-quota
 
-Below feature level 3, the first fix of `set-quota-lost-update` let a busy tenant block `tenant set-quota`.
+Below feature level 3, the fix of `set-quota-lost-update` lets a busy tenant block `tenant set-quota`.
 
-- **Status:** fixed
+- **Status:** partly fixed
+- **Remains:** Below feature level 3, `tenant set-quota` that omits a limit fails with 412 for a tenant that changes continuously, and with 422 when it is repeated with its key.
 - **Found by:** an independent check of the clients' fixes.
 - **Symptom:** 412 for every command while the tenant made 400 changes a second.
 - **Cause:** The only precondition there is the tenant's version, which each of its changes raises.
-- **Fix:** After five 412s, or at once with an idempotency key, the command writes without that precondition. It then reads the history between its read and its write, and fails with both versions if another `tenant_update` is there.
-- **Cost:** Below level 3, a concurrent change of a quota can then still be reverted, but the command says so and exits with code 1.
-- **Test:** `TestBusyTenantCannotBlockSetQuotaBelowLevel3`: the command failed.
+- **Fix:** A command with every limit copies nothing and needs no precondition, and the refusal names those flags. A first attempt dropped the precondition after five conflicts or with a key, which lost updates (`keyed-set-quota-loses-update`). Levels 1 and 2 have no precondition on the quota alone, and their results cannot change.
+- **Cost:** None.
+- **Test:** `TestSetQuotaOfBusyTenantBelowLevel3` asserts the command with every limit, and expects the remaining refusal.
