@@ -2,6 +2,7 @@ package policyfile
 
 import (
 	"context"
+	"slices"
 	"strings"
 	"testing"
 
@@ -10,19 +11,32 @@ import (
 	"norvale.example/fabric/client"
 )
 
-// An archivedController has only the deletion of each deleted tenant, like the history's archive.
+// An archivedController has only the deletion of each deleted tenant, like the history's archive. Version 6 is a peer's
+// operation, which has lost the deleted tenant's part.
 type archivedController struct{ *controller }
 
 func (c archivedController) ListHistory(_ context.Context, options client.HistoryOptions) ([]client.HistoryEntry, error) {
-	if options.Before <= 9 {
-		return nil, nil
+	return slices.DeleteFunc([]client.HistoryEntry{
+		{Version: 9, OperationCount: 1, Operations: []client.OperationSummary{{Type: client.OperationTenantDelete, Tenant: "acme"}}},
+		{Version: 6, OperationCount: 1, Operations: []client.OperationSummary{{Type: client.OperationNetworkDelete, Tenant: "globex"}}},
+	}, func(entry client.HistoryEntry) bool { return entry.Version >= options.Before }), nil
+}
+
+func TestRenamedExportReplacesDeletedCopy(t *testing.T) {
+	c := newController(t)
+	c.requireApplied("tenant: staging", administrator)
+	c.requireApplied(samplePolicy, administrator)
+	renamed := strings.ReplaceAll(c.exportYAML("acme"), "acme", "staging")
+	for range 2 { // The first copy is older than the export, and the second is newer.
+		require.NoError(t, c.commit(client.Operation{Type: client.OperationTenantDelete, Tenant: "staging"}))
+		c.requireApplied(renamed, administrator)
 	}
-	return []client.HistoryEntry{{Version: 9, Operations: []client.OperationSummary{{Type: client.OperationTenantDelete, Tenant: "acme"}}}}, nil
 }
 
 func TestArchivedDeletionStillRefusesStaleExport(t *testing.T) {
 	for text, isRefusalExpected := range map[string]bool{
 		"{tenant: acme, expected_version: 5}": true, "{tenant: acme, expected_version: 20}": false, "{tenant: staging, expected_version: 5}": false,
+		"{tenant: acme, expected_version: 6}": true,
 	} {
 		c, set := archivedController{newController(t)}, Set{}
 		require.NoError(t, set.AddFile("policy.yaml", strings.NewReader(text)))

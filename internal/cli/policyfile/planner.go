@@ -5,7 +5,6 @@ import (
 	"math"
 	"net/http"
 	"slices"
-	"strings"
 
 	"norvale.example/fabric/client"
 )
@@ -179,45 +178,35 @@ func (p *tenantPlanner) addTenantCreation(expectedVersion *uint64) error {
 	return nil
 }
 
-func (p *tenantPlanner) isExportedTenantDeleted(version uint64) (bool, error) {
-	tenant := p.desired.Tenant
-	entries, err := p.cluster.ListHistory(p.ctx, client.HistoryOptions{Before: version + 1, Limit: 1})
-	if err != nil || version == 0 {
-		return false, err
-	}
-	if len(entries) > 0 && entries[0].Version == version {
-		// An archived entry has lost the deleted tenant's part, but its peer's operation still names it.
-		isOfTenant := func(operation client.OperationSummary) bool {
-			return operation.Tenant == tenant || strings.Contains(" "+operation.Name, " "+tenant+"/")
-		}
-		if slices.Contains(entries[0].Tenants, tenant) || slices.ContainsFunc(entries[0].Operations, isOfTenant) {
-			return true, nil
-		}
-		if entries[0].OperationCount == len(entries[0].Operations) && entries[0].OperationCount > 0 {
-			return false, nil // The entry is complete.
-		}
-	}
-	return p.hasDeletionAfter(version)
-}
-
-// hasDeletionAfter reads the whole history after version, because the archive keeps only the deletion of a deleted tenant, and
-// no filter selects that.
-func (p *tenantPlanner) hasDeletionAfter(version uint64) (bool, error) {
-	isDeletion := func(operation client.OperationSummary) bool {
-		return operation.Type == client.OperationTenantDelete && operation.Tenant == p.desired.Tenant
-	}
-	for before := uint64(math.MaxInt64); before > version; {
+// isExportedTenantDeleted reports whether the absent tenant's name occurs in the history at or after version. The archive drops a
+// deleted tenant's records, so only a tenant whose records reach back to its creation is known not to have had that version.
+// No filter selects an archived deletion.
+func (p *tenantPlanner) isExportedTenantDeleted(version uint64) (isDeleted bool, _ error) {
+	for before := uint64(math.MaxInt64); version > 0 && (before > version || isDeleted); {
 		entries, err := p.cluster.ListHistory(p.ctx, client.HistoryOptions{Before: before})
 		if err != nil || len(entries) == 0 {
-			return false, err
+			return isDeleted, err
 		}
 		for _, entry := range entries {
-			if before = entry.Version; before > version && slices.ContainsFunc(entry.Operations, isDeletion) {
+			before = entry.Version
+			isNamed, isCreated := findTenantInEntry(entry, p.desired.Tenant)
+			if isNamed && before == version {
 				return true, nil
 			}
+			isDeleted = !isCreated && (isDeleted || isNamed && before > version)
 		}
 	}
-	return false, nil
+	return isDeleted, nil
+}
+
+// findTenantInEntry reports whether entry names tenant, and whether the tenant's first operation in it is its creation.
+func findTenantInEntry(entry client.HistoryEntry, tenant string) (isNamed, isCreated bool) {
+	for _, operation := range entry.Operations {
+		if operation.Tenant == tenant {
+			return true, operation.Type == client.OperationTenantCreate
+		}
+	}
+	return slices.Contains(entry.Tenants, tenant), false
 }
 
 func (p *tenantPlanner) addOperation(origin source, operation client.Operation) {
