@@ -42,6 +42,8 @@ type attempt struct {
 	isConnected atomic.Bool
 	// isRepeated means that the transport sent the request again by itself, and hid the failure of the first copy.
 	isSent, isRepeated atomic.Bool
+	// hasReplacement means that probes found another replica ready while this one was not.
+	hasReplacement atomic.Bool
 	// isBodyInterrupted is true even if readBody accepted the partial response.
 	isBodyInterrupted bool
 	retryAfter        time.Duration

@@ -41,6 +41,7 @@ type Config struct {
 	AttemptTimeout time.Duration
 	// RetryTimeout is the time after which a call starts no further attempt. Default 15 s. However long it is, a write is
 	// not repeated more than 100 s after an attempt with an unknown outcome, because its idempotency key could expire.
+	// If a stalled replica has used up this time while another one is ready, the call makes one more attempt.
 	RetryTimeout time.Duration
 	// DisableRetry limits each call to one attempt. After a failure, the next call uses the next replica.
 	DisableRetry bool

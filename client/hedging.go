@@ -82,6 +82,7 @@ func (c *Client) exchangeWithHedging(ctx context.Context, index int64, a *attemp
 		}
 		slowAttempts := &c.endpoints[index].slowAttempts
 		needsMonitor := slowAttempts.addAttempt(a, func() {
+			a.hasReplacement.Store(true)
 			if mayCancel {
 				cancel(errReplicaStalled)
 			}

@@ -54,6 +54,8 @@ func (c *Client) send(ctx context.Context, r request, readBody func(io.Reader) e
 		} else {
 			window.clearStart()
 		}
+		// A stalled replica must not use up the whole timeout of a request that cannot be hedged.
+		schedule.ignoresDeadline = current.hasReplacement.Load() && isReplicaFailure(err) && startTime.Before(schedule.deadline)
 		isRetried, err = c.prepareRetry(ctx, current, schedule, err)
 	}
 	for _, a := range hedged {
@@ -154,7 +156,9 @@ func (c *Client) selectNextReplica(index int64, failed *http.Client) {
 // A retrySchedule holds the times at which one call may make further attempts.
 type retrySchedule struct {
 	deadline time.Time
-	delays   backoff.ExponentialBackOff
+	// ignoresDeadline allows the next attempt after the deadline, unless a Retry-After delays it.
+	ignoresDeadline bool
+	delays          backoff.ExponentialBackOff
 	// earliestTimes holds the end of each server's Retry-After, which does not delay an attempt on another server.
 	earliestTimes                  map[string]time.Time
 	hedgeCount, uploadTimeoutCount int
@@ -189,8 +193,9 @@ func (s *retrySchedule) recordUntrustedServer(serverKey string, err error) {
 // waitForRetry blocks until an attempt on a server may start. It returns false if that is after the deadline,
 // or if ctx ends.
 func (s *retrySchedule) waitForRetry(ctx context.Context, serverKey string) bool {
-	delay := s.delays.NextBackOff() + max(0, time.Until(s.earliestTimes[serverKey]))
-	if delay > time.Until(s.deadline) || ctx.Err() != nil {
+	retryAfter := max(0, time.Until(s.earliestTimes[serverKey]))
+	delay, isExempt := s.delays.NextBackOff()+retryAfter, s.ignoresDeadline && retryAfter == 0
+	if delay > time.Until(s.deadline) && !isExempt || ctx.Err() != nil {
 		return false
 	}
 	return sleepFor(ctx, delay)

@@ -43,3 +43,14 @@ func TestHedgeAfterRetryDeadlineIsFollowedByAttempt(t *testing.T) {
 		require.NoError(t, err)
 	})
 }
+
+func TestWriteOnPausedReplicaIsRetriedDespiteShortTimeout(t *testing.T) {
+	runOnVirtualClock(t, func(t *testing.T) {
+		cluster := newPausedCluster(0)
+		c := newVirtualClient(t, 2, cluster.respond)
+		c.config.RetryTimeout = 2 * time.Second
+		_, err := c.Commit(t.Context(), Operation{})
+		require.NoError(t, err)
+		require.EqualValues(t, 2, cluster.requestCount.Load())
+	})
+}
