@@ -82,6 +82,23 @@ func TestRehearsalDoesNotStopClusterThroughReplicaWithoutState(t *testing.T) {
 	production.requireSuccess("tenant create after")
 }
 
+func TestRehearsalDuringOutageOfProduction(t *testing.T) {
+	production := newFixture(t, 3)
+	rehearsal := production.restoreBackup(production.saveBackup())
+	for _, replica := range production.Replicas[1:] {
+		require.NoError(t, replica.Stop())
+	}
+	testutil.WaitUntil(t, "the first replica has answered without a quorum", func() bool {
+		output, _ := rehearsal.executeCommand("backup supersede", "")
+		return strings.Contains(output, "did not confirm: 2")
+	})
+	for _, replica := range production.Replicas[1:] {
+		replica.Start()
+	}
+	_, err := production.executeCommand("status --timeout 1ms", "")
+	testutil.ExpectKnownBug(t, "rehearsal-release-stops-production", err == nil)
+}
+
 func TestRefusedReleaseSupersedesNothing(t *testing.T) {
 	former := newFixture(t, 1)
 	restored := former.restoreBackup(former.saveBackup())

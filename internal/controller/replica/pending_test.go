@@ -18,6 +18,7 @@ import (
 	"norvale.example/fabric/client"
 	"norvale.example/fabric/internal/controller/intent"
 	"norvale.example/fabric/internal/controller/intent/intenttest"
+	"norvale.example/fabric/internal/testutil"
 )
 
 // A pendingFixture is one replica whose acknowledgments the test records.
@@ -158,12 +159,7 @@ func TestVersionStaysPendingAfterItLeavesTheHistoryWindow(t *testing.T) {
 	}
 	version := f.commit(newAllowRule("red", "pending"))
 	f.checkAgreement()
-	f.commit(client.Operation{Type: client.OperationTenantCreate, Tenant: "busy", Networks: []client.Network{{Name: "main", CIDR: "10.0.0.0/24"}}})
-	filler := slices.Repeat([]client.Operation{newAllowRule("busy", strings.Repeat("a", 253))}, 1000)
-	for windowStart := uint64(0); windowStart < version; {
-		f.commit(filler...)
-		replica.ReadLocal(func(state *intent.State) { windowStart = state.GetWindowStart() })
-	}
+	f.advanceWindowTo(version)
 	for _, index := range []*pendingIndex{replica.pending, {replica: replica}} { // The second is that of a restarted replica.
 		expected := []intent.Requirement{{HostID: f.listHosts()[2].ID, Version: version}}
 		for _, actual := range [][]*pendingVersion{index.listOldest(), slices.Collect(maps.Values(index.getOldestByHost()))} {
@@ -171,4 +167,25 @@ func TestVersionStaysPendingAfterItLeavesTheHistoryWindow(t *testing.T) {
 			require.Equal(t, expected, actual[0].unsatisfied)
 		}
 	}
+}
+
+// advanceWindowTo commits changes without hosts until version has left the history's window.
+func (f *pendingFixture) advanceWindowTo(version uint64) {
+	f.commit(client.Operation{Type: client.OperationTenantCreate, Tenant: "busy", Networks: []client.Network{{Name: "main", CIDR: "10.0.0.0/24"}}})
+	filler := slices.Repeat([]client.Operation{newAllowRule("busy", strings.Repeat("a", 253))}, 1000)
+	for windowStart := uint64(0); windowStart < version; {
+		f.commit(filler...)
+		f.replicas[0].ReadLocal(func(state *intent.State) { windowStart = state.GetWindowStart() })
+	}
+}
+
+func TestPendingListHasEveryVersionBeforeTheHistoryWindow(t *testing.T) {
+	t.Parallel()
+	f := startPendingFixture(t, nil, nil)
+	f.commit(listTopology()...)
+	version := f.commit(newAllowRule("red", "first"))
+	f.advanceWindowTo(f.commit(newAllowRule("red", "second")))
+	restarted := &pendingIndex{replica: f.replicas[0]}
+	isListed := slices.ContainsFunc(restarted.listOldest(), func(pending *pendingVersion) bool { return pending.version == version })
+	testutil.ExpectKnownBug(t, "pending-list-omits-awaited-versions", isListed)
 }
