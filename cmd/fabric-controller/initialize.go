@@ -52,7 +52,8 @@ func newInitCommand(directory *string) *cobra.Command {
 			}
 		}
 		if *tokenFile != "" {
-			if credentials.Token, err = client.ReadTokenFile(*tokenFile); err != nil {
+			readToken := func() (string, error) { return client.ReadTokenFile(*tokenFile) }
+			if credentials.Token, err = daemon.RunInterruptibly(command.Context(), readToken); err != nil {
 				return err
 			}
 		}
@@ -77,7 +78,7 @@ func newJoinCommand(directory *string) *cobra.Command {
 	settings := addSettingsFlags(command)
 	newClient := daemon.AddClientFlags(command.Flags())
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		cluster, err := newClient()
+		cluster, err := newClient(command.Context())
 		if err != nil {
 			return err
 		}

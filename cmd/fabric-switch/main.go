@@ -48,7 +48,7 @@ func newEnrollCommand() *cobra.Command {
 	command.Flags().StringVar(&config.Rack, "rack", "", "the host's rack")
 	newClient := daemon.AddClientFlags(command.Flags())
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		api, err := newClient()
+		api, err := newClient(command.Context())
 		if err != nil {
 			return err
 		}

@@ -2,7 +2,6 @@ package cli
 
 import (
 	"bytes"
-	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -14,19 +13,14 @@ import (
 
 	"norvale.example/fabric/client"
 	"norvale.example/fabric/internal/cli/policyfile"
+	"norvale.example/fabric/internal/platform/daemon"
 )
 
 // readInput calls read with the content of the file at path, or of standard input if path is "-".
 // After a signal it returns at once, although opening or reading a pipe may still block.
 func (i *invocation) readInput(path string, read func(fileName string, content io.Reader) error) error {
-	result := make(chan error, 1)
-	go func() { result <- i.readInputBlocking(path, read) }()
-	select {
-	case err := <-result:
-		return err
-	case <-i.ctx.Done():
-		return fmt.Errorf("read %q: %w", path, context.Cause(i.ctx))
-	}
+	_, err := daemon.RunInterruptibly(i.ctx, func() (struct{}, error) { return struct{}{}, i.readInputBlocking(path, read) })
+	return err
 }
 
 func (i *invocation) readInputBlocking(path string, read func(fileName string, content io.Reader) error) error {

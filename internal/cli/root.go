@@ -70,7 +70,7 @@ func NewCommand() *cobra.Command {
 
 // An application holds the global flags.
 type application struct {
-	newClient    func() (*client.Client, error)
+	newClient    func(context.Context) (*client.Client, error)
 	outputFormat string
 	tenantFlag   string
 }
@@ -115,7 +115,7 @@ func (a *application) newCommand(use, short string, run func(*invocation) error)
 			}
 			if _, isOffline := command.Annotations[offlineAnnotation]; !isOffline {
 				var err error
-				if i.client, err = a.newClient(); err != nil {
+				if i.client, err = a.newClient(i.ctx); err != nil {
 					return err
 				}
 				defer i.client.Close()

@@ -11,6 +11,7 @@ import (
 
 	"norvale.example/fabric/client"
 	"norvale.example/fabric/internal/controller/backup"
+	"norvale.example/fabric/internal/platform/daemon"
 )
 
 const restoreProcedure = `a restore creates a new cluster, so it starts on the machine of the first replica:
@@ -37,7 +38,7 @@ func (a *application) newSnapshotCommand() *cobra.Command {
 		"for --stale: the replica's `directory`, which must be readable ($FABRIC_DATA_DIRECTORY, or /var/lib/fabric-controller)")
 	verify := newReadCommand(a, "verify FILE", "Check a backup without contacting a cluster",
 		func(i *invocation) (backup.Manifest, error) {
-			archive, err := backup.Read(i.arguments[0])
+			archive, err := daemon.RunInterruptibly(i.ctx, func() (backup.Archive, error) { return backup.Read(i.arguments[0]) })
 			return archive.Manifest, err
 		}, printManifest)
 	verify.Annotations = map[string]string{offlineAnnotation: ""}
@@ -55,9 +56,9 @@ func (a *application) newSnapshotCommand() *cobra.Command {
 	return command
 }
 
-func (i *invocation) saveBackup(options client.SnapshotOptions) (backup.Manifest, error) {
+func (i *invocation) downloadBackup(path string, options client.SnapshotOptions) (backup.Manifest, error) {
 	for deadline := time.Now().Add(i.getTimeout()); ; {
-		manifest, err := backup.Save(i.arguments[0], func(file io.Writer) error { return i.client.DownloadSnapshot(i.ctx, file, options) })
+		manifest, err := backup.Save(path, func(file io.Writer) error { return i.client.DownloadSnapshot(i.ctx, file, options) })
 		if !errors.Is(err, client.ErrDownloadInterrupted) || i.ctx.Err() != nil || time.Now().After(deadline) {
 			return manifest, err
 		}

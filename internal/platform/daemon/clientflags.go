@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"context"
 	"time"
 
 	"github.com/spf13/pflag"
@@ -10,13 +11,13 @@ import (
 
 // AddClientFlags adds --url, --ca-file, --token-file and --timeout to flags. The returned
 // function creates the client after the flags are parsed.
-func AddClientFlags(flags *pflag.FlagSet) (newClient func() (*client.Client, error)) {
+func AddClientFlags(flags *pflag.FlagSet) (newClient func(context.Context) (*client.Client, error)) {
 	config := client.LoadConfigFromEnvironment()
 	flags.StringSliceVar(&config.URLs, "url", config.URLs, "API URLs of running replicas ($FABRIC_URLS)")
 	flags.StringVar(&config.CAFile, "ca-file", config.CAFile, "the cluster's CA certificate ($FABRIC_CA_FILE)")
 	flags.DurationVar(&config.RetryTimeout, "timeout", time.Minute, "how long to retry while the cluster is unavailable")
 	tokenFile := flags.String("token-file", "", "file with the API token (or the token in $FABRIC_TOKEN)")
-	return func() (_ *client.Client, err error) {
+	loadClient := func() (_ *client.Client, err error) {
 		if *tokenFile != "" {
 			if config.Token, err = client.ReadTokenFile(*tokenFile); err != nil {
 				return nil, err
@@ -24,4 +25,5 @@ func AddClientFlags(flags *pflag.FlagSet) (newClient func() (*client.Client, err
 		}
 		return client.New(config)
 	}
+	return func(ctx context.Context) (*client.Client, error) { return RunInterruptibly(ctx, loadClient) }
 }
