@@ -30,6 +30,7 @@ func TestFallbackRouteKeepsGuestMTU(t *testing.T) {
 		}
 		assertMTU(8930, withPeer, "")
 		assertMTU(8930, host.table, ": the last peer leaves")
+		assertMTU(8930, withPeer, "ip route add default dev uplink mtu 1500; ip route delete 192.0.2.0/24")
 		assertMTU(8930, withPeer, "ip link set uplink down")
 		assertMTU(8930, withPeer, "ip route add 192.0.0.0/8 dev management")
 		assertMTU(8930, withPeer, "ip route add 192.0.2.0/24 dev management metric 9")

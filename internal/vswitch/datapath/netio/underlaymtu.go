@@ -67,10 +67,9 @@ func (t *MTUTracker) GetUnderlayMTU(address netip.Addr, listPeers func() []netip
 	return max(mtu, min(t.mtu, getSmallestMTU(t.uplinks))), nil
 }
 
-// isFallback reports whether route uses another device than the remembered routes, would lose against them, and has no larger MTU.
+// isFallback reports whether route would lose against the remembered routes, and has no larger MTU.
 func (t *MTUTracker) isFallback(route netlink.Route) bool {
-	return len(t.uplinks) > 0 && getPreference(&route) < t.minPreference && getSmallestMTU([]netlink.Route{route}) <= t.mtu &&
-		!slices.ContainsFunc(t.uplinks, func(uplink netlink.Route) bool { return uplink.LinkIndex == route.LinkIndex })
+	return len(t.uplinks) > 0 && getPreference(&route) < t.minPreference && getSmallestMTU([]netlink.Route{route}) <= t.mtu
 }
 
 // getPreference orders routes as the kernel does: by prefix length, and then by metric. It is positive unless route is a default route.
