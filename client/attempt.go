@@ -21,6 +21,8 @@ const (
 	maxProblemSize = 64 << 10
 	// WatchProgressInterval is the longest time for which a working replica sends nothing on a watch stream.
 	WatchProgressInterval = 2 * time.Second
+	// KeySequenceHeader repeats the value of the latest response, or is 0. It bounds the age of a request without a clock.
+	KeySequenceHeader = "Fabric-Key-Sequence"
 )
 
 var errNoResponse = errors.New("no response")
@@ -33,6 +35,7 @@ type attempt struct {
 	authorization string
 	baseURL       string
 	httpClient    *http.Client
+	keySequence   *atomic.Uint64 // nil if the call has no further attempt.
 	// timeout is the longest time without a transferred byte.
 	timeout time.Duration
 	window  *repetitionWindow
@@ -78,6 +81,9 @@ func (a *attempt) exchangeMessages(ctx context.Context) error {
 		return explainError(err)
 	}
 	defer response.Body.Close()
+	if sequence, err := strconv.ParseUint(response.Header.Get(KeySequenceHeader), 10, 64); err == nil && a.keySequence != nil {
+		a.keySequence.Store(sequence)
+	}
 	if response.StatusCode != http.StatusOK {
 		a.retryAfter = parseRetryAfter(response.Header.Get("Retry-After"))
 		return readProblem(a.baseURL, response)
@@ -139,6 +145,9 @@ func (a *attempt) newHTTPRequest(ctx context.Context, reportProgress func()) (*h
 	httpRequest.URL.RawQuery = a.query.Encode()
 	maps.Copy(httpRequest.Header, a.header)
 	httpRequest.Header.Set("Authorization", a.authorization)
+	if a.keySequence != nil {
+		httpRequest.Header.Set(KeySequenceHeader, strconv.FormatUint(a.keySequence.Load(), 10))
+	}
 	if a.idempotencyKey != "" {
 		httpRequest.Header.Set("Idempotency-Key", a.idempotencyKey)
 	}

@@ -80,6 +80,8 @@ type Client struct {
 	authorization string
 	endpoints     []*endpoint
 	endpointIndex atomic.Int64
+	// keySequence is the KeySequenceHeader of the latest response.
+	keySequence atomic.Uint64
 	// sessionRenewals keeps the client's queues from evicting each other's new sessions.
 	sessionRenewals *semaphore.Weighted
 }
@@ -143,4 +145,12 @@ func loadTLSConfig(config Config) (*tls.Config, error) {
 		return nil, fmt.Errorf("CA file %q holds no PEM certificate", config.CAFile)
 	}
 	return tlsConfig, nil
+}
+
+// getKeySequence returns nil if the client could not repeat a request that is refused for an outdated sequence.
+func (c *Client) getKeySequence() *atomic.Uint64 {
+	if c.config.DisableRetry {
+		return nil
+	}
+	return &c.keySequence
 }

@@ -111,7 +111,7 @@ type detachedAttempt struct {
 // exchangeDetached is exchangeMessages on ctx. If a hedge ends hedgeCtx first, it sets a.detached and returns.
 func (a *attempt) exchangeDetached(ctx, hedgeCtx context.Context) error {
 	d := &detachedAttempt{done: make(chan struct{}), attempt: attempt{
-		request: a.request, encodedBody: a.encodedBody, authorization: a.authorization,
+		request: a.request, encodedBody: a.encodedBody, authorization: a.authorization, keySequence: a.keySequence,
 		baseURL: a.baseURL, httpClient: a.httpClient, timeout: a.timeout, upload: a.upload,
 	}}
 	d.readBody = func(body io.Reader) (err error) {

@@ -117,6 +117,7 @@ func (c *Client) runAttempt(ctx context.Context, a *attempt, schedule *retrySche
 	index := c.selectEndpoint(a.target)
 	target := c.endpoints[index]
 	a.baseURL, a.httpClient, a.authorization = target.url, target.getHTTPClient(), c.authorization
+	a.keySequence = c.getKeySequence()
 	if a.target != nil {
 		a.target.index, a.target.httpClient = index, a.httpClient
 	}

@@ -92,7 +92,7 @@ func (s *server) commitCommand(r *request, command intent.Command) (version uint
 	if command.IdempotencyKey != "" {
 		// The sequence covers a stall after checkRequestAge, so it is read first.
 		s.Replica.ReadLocal(func(state *intent.State) { command.NextKeySequence = state.GetNextKeySequence() })
-		if err := s.checkRequestAge(r); err != nil {
+		if err := cmp.Or(s.checkRequestAge(r), r.checkKeySequence(command.NextKeySequence)); err != nil {
 			return 0, err
 		}
 	}

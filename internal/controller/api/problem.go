@@ -121,6 +121,9 @@ func writeProblem(writer http.ResponseWriter, problem *client.Problem) {
 	case http.StatusTooManyRequests, http.StatusServiceUnavailable:
 		writer.Header().Set("Retry-After", "1")
 	}
+	if problem == errStaleKeySequence {
+		writer.Header().Set("Retry-After", "0")
+	}
 	body, _ := encodeJSON(problem) // A Problem has only strings and integers.
 	writeBody(writer, problem.Status, contentTypeProblem, body)
 }

@@ -118,7 +118,7 @@ func (s *server) newRouteHandler(route route, recordRequest func(status int, dur
 			if status == http.StatusInternalServerError {
 				s.Logger.Error("request failed", "route", route.id, "token", r.actor.Name, "error", err)
 			}
-			if status == http.StatusTooManyRequests && r.isFromTenant() {
+			if status == http.StatusTooManyRequests && r.isFromTenant() && problem != errStaleKeySequence {
 				s.recordRefusal(r)
 			}
 			writeProblem(writer, problem)
@@ -134,6 +134,7 @@ func (s *server) serveRequest(route *route, r *request) error {
 	if err := s.authorizeRequest(route, r); err != nil {
 		return err
 	}
+	s.setKeySequenceHeader(r)
 	r.workCost = costPerRequest + route.cost
 	defer s.finishWork(r, 0)
 	if err := r.parseQuery(route.parameters); err != nil {

@@ -1,0 +1,33 @@
+package api
+
+import (
+	"strconv"
+
+	"norvale.example/fabric/client"
+	"norvale.example/fabric/internal/controller/intent"
+)
+
+// maxKeySequenceLag is below the lag at which Apply refuses a command, which would mark its tenant as flooding.
+const maxKeySequenceLag = 50_000
+
+// errStaleKeySequence is not a sign of load, so the client may repeat its request at once.
+var errStaleKeySequence = newProblem(codeRateLimited,
+	"the request's %s is outdated, so its idempotency key may have expired: repeat it with that of this response", client.KeySequenceHeader)
+
+// setKeySequenceHeader answers a request that has the header with its current value.
+func (s *server) setKeySequenceHeader(r *request) {
+	if r.Header.Get(client.KeySequenceHeader) != "" {
+		s.Replica.ReadLocal(func(state *intent.State) {
+			r.writer.Header().Set(client.KeySequenceHeader, strconv.FormatUint(state.GetNextKeySequence(), 10))
+		})
+	}
+}
+
+// checkKeySequence refuses a request that was sent long before nextSequence, such as one that a paused proxy has held.
+func (r *request) checkKeySequence(nextSequence uint64) error {
+	sentSequence, _ := strconv.ParseUint(r.Header.Get(client.KeySequenceHeader), 10, 64) // 0 means that the age is unknown.
+	if sentSequence == 0 || nextSequence-min(sentSequence, nextSequence) <= maxKeySequenceLag {
+		return nil
+	}
+	return errStaleKeySequence
+}
