@@ -13,3 +13,12 @@ A follower on a link of 2 Mbit/s needed 139 to 228 s to catch up.
 - **Cost:** None of its own.
 - **Test:** `TestLargeEntryIsSentOnceToAProbingFollower`, and `TestSlowClusterWithOneReplicaDownMakesProgress`, which
   forces a snapshot over a slow link during writes. Both failed without the fixes.
+
+## The scenario's demand for a snapshot
+
+Sending one where the retained entries suffice would only slow the follower down. With the other two replicas restarted, which
+forces a snapshot, the scenario passed its one run: ready after 110 s instead of 18 s, with 645 of 645 versions in order.
+
+`TestWatchIsCompleteAcrossASnapshotOverASlowLink` makes the same demands: a running follower with an open watch returns over
+2 Mbit/s during writes, receives a snapshot, becomes ready, and shows each version once and in order. To be quick, it has a
+snapshot of 1.4 MB instead of about 23 MB, and a timeout of 60 s. It was written after the fixes and not run without them.

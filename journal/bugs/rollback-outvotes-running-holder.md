@@ -11,4 +11,15 @@ A rolled-back leader and a lagging follower outvoted a reachable replica that he
   peer, because that voter may be unable to win.
 - **Cost:** After a restart, a voter with a longer log that reaches only a minority delays the election by up to 10 s.
 - **Test:** `TestFirstElectionAwaitsReachableLongerLog`, in which no vote was withheld without the fix, and
-  `TestWaitForLongerLogIsBounded`.
+  `TestWaitForLongerLogIsBounded`. `TestRolledBackLeaderDoesNotOutvoteRunningHolder` runs the check's six rounds, and lost a
+  command in 4 of 5 runs without the fix.
+
+## The check's script
+
+Its set-up races with the leader's link probe, so it often fails with 503 before any rollback. It cuts the link after the first
+packet above 1,200 bytes, and expects that to be the entry. But the leader also sends a 10 KiB probe every 250 ms.
+
+The set-up alone failed in 3 of 25 rounds on a8ef4fa and in 2 of 25 with the fix. Each time the packet was the probe (10,319 bytes)
+and not the entry (8,069). On a8ef4fa the script ends at the first loss, whereas a pass must win the race six times. With the
+trigger limited to 9,000 bytes it lost nothing. The probes stay, because they detect a link that drops large packets. The Go test
+cuts the link once the follower has the entry.

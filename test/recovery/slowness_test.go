@@ -98,6 +98,15 @@ func newRateLimitCommand() *exec.Cmd {
 	return exec.Command("sh", "-c", "ip link set lo gso_max_segs 1 && tc qdisc add dev lo root tbf rate 12mbit burst 32k latency 50ms")
 }
 
+func (f *fixture) waitForLargeSnapshots(replicas []*cluster.Replica) {
+	for _, replica := range replicas {
+		testutil.WaitUntil(f.t, replica.Name+" has stored a snapshot", func() bool {
+			attributes, err := os.Stat(f.listFiles(replica, "state/snapshot")[0])
+			return err == nil && attributes.Size() > 1<<20
+		})
+	}
+}
+
 func TestSlowClusterWithOneReplicaDownMakesProgress(t *testing.T) {
 	if !enterNetworkNamespace(t) {
 		return
@@ -110,12 +119,7 @@ func TestSlowClusterWithOneReplicaDownMakesProgress(t *testing.T) {
 	}
 	isDeletion := func(operation client.Operation) bool { return operation.Rule == nil }
 	version := f.commitOperations(f.Client, slices.DeleteFunc(buildPadding(500), isDeletion)...)
-	for _, replica := range current {
-		testutil.WaitUntil(t, replica.Name+" has stored a snapshot", func() bool {
-			attributes, err := os.Stat(f.listFiles(replica, "state/snapshot")[0])
-			return err == nil && attributes.Size() > 1<<20
-		})
-	}
+	f.waitForLargeSnapshots(current)
 	// After a restart, a replica has no entry before its snapshot.
 	require.NoError(t, errors.Join(current[0].Kill(), current[1].Kill(), erased.Kill(), os.RemoveAll(erased.LogDirectory)))
 

@@ -94,6 +94,7 @@ type testCluster struct {
 	replicas [8]atomic.Pointer[testReplica]
 
 	isBlocked      atomic.Pointer[func(transfer) bool]
+	discardCount   atomic.Int64
 	commandPadding string
 	commandCount   atomic.Int64
 	outcomes       sync.Map // Command to its offset, or to refusedOffset.

@@ -18,6 +18,9 @@ func (c *testCluster) blockTransfers(isBlocked func(transfer) bool) { c.isBlocke
 
 func (c *testCluster) unblockTransfers() { c.isBlocked.Store(nil) }
 
+// discardTransfers ends every accepted connection without delivering its remaining bytes.
+func (c *testCluster) discardTransfers() { c.discardCount.Add(1) }
+
 type filteredListener struct {
 	net.Listener
 	cluster *testCluster
@@ -29,7 +32,7 @@ func (l filteredListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	connection := &filteredConnection{Conn: socket, listener: l}
+	connection := &filteredConnection{Conn: socket, listener: l, discardCount: l.cluster.discardCount.Load()}
 	for index := range l.cluster.replicas {
 		if netip.MustParseAddrPort(l.cluster.peers.GetAddress(index)).Addr() == netip.MustParseAddrPort(socket.RemoteAddr().String()).Addr() {
 			connection.remoteIndex = index
@@ -43,10 +46,12 @@ type filteredConnection struct {
 	listener    filteredListener
 	remoteIndex int
 	isClosed    atomic.Bool
+	// discardCount is that of the cluster when the connection was accepted.
+	discardCount int64
 }
 
 func (c *filteredConnection) waitWhileBlocked(t transfer) error {
-	for !c.isClosed.Load() {
+	for !c.isClosed.Load() && c.discardCount == c.listener.cluster.discardCount.Load() {
 		if isBlocked := c.listener.cluster.isBlocked.Load(); isBlocked == nil || !(*isBlocked)(t) {
 			return nil
 		}
