@@ -145,7 +145,7 @@ func (e *engine) callPeer(name, address string) {
 }
 
 func (e *engine) exchangeEvidence(ctx context.Context, member Member) error {
-	ctx, cancel := context.WithTimeout(ctx, evidenceTimeout)
+	ctx, cancel := e.transport.WithCallTimeout(ctx, evidenceTimeout)
 	defer cancel()
 	_, err := e.exchangeAndProbe(ctx, member, nil)
 	return err

@@ -88,10 +88,10 @@ func (n *Node) loadStoredEvidence() {
 	n.lastEngine.Store(e)
 }
 
-// waitForStorageRetry returns after storageRetryInterval. Meanwhile it asks the peers whether the replica was removed,
-// which it would otherwise learn only once its disk works.
+// waitForStorageRetry returns after storageRetryInterval and the latency of a call. Meanwhile it asks the peers whether the
+// replica was removed, which it would otherwise learn only once its disk works.
 func (n *Node) waitForStorageRetry(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, storageRetryInterval)
+	ctx, cancel := n.config.Transport.WithCallTimeout(ctx, storageRetryInterval)
 	defer cancel()
 	var isRemoved atomic.Bool
 	var calls sync.WaitGroup

@@ -13,7 +13,7 @@ import (
 
 // countUnusableVoters returns how many of voters the best connected of them could not count on as their leader.
 func (e *engine) countUnusableVoters(ctx context.Context, voters []Member) int {
-	ctx, cancel := context.WithTimeout(ctx, evidenceTimeout+time.Second) // Each responder makes calls of its own.
+	ctx, cancel := e.transport.WithCallTimeout(ctx, evidenceTimeout+time.Second) // Each responder makes calls of its own.
 	defer cancel()
 	var leader Member
 	e.update(func() { leader = e.routes[e.leaderID] })
@@ -65,7 +65,7 @@ func (e *engine) startStorageCheck() uint64 {
 
 // listUnusableNames returns the members that this replica cannot call. A leader adds those that do not store its entries.
 func (e *engine) listUnusableNames(ctx context.Context, members []Member) (names []string) {
-	ctx, cancel := context.WithTimeout(ctx, evidenceTimeout)
+	ctx, cancel := e.transport.WithCallTimeout(ctx, evidenceTimeout)
 	defer cancel()
 	var requiredIndex uint64
 	if len(members) > 0 {

@@ -93,7 +93,7 @@ func (n *Node) SupersedeFormerMembers(ctx context.Context, isForced bool) (unrea
 	}
 	request := supersessionRequest{Epoch: e.epoch, IsForced: isForced}
 	return former.callMembers(ctx, func(member Member) ([]Member, error) {
-		ctx, cancel := context.WithTimeout(ctx, 2*evidenceTimeout) // The replica may ask its peers first.
+		ctx, cancel := n.config.Transport.WithCallTimeout(ctx, 2*evidenceTimeout) // The replica may ask its peers first.
 		defer cancel()
 		var response supersessionResponse
 		err := n.callReplica(ctx, transport.Request{Address: member.PeerAddress, Kind: transport.KindSupersession}, request, &response)
@@ -123,7 +123,7 @@ func (n *Node) findFormerQuorum(ctx context.Context, former *formerCluster, clus
 
 // fetchEvidence asks whichever replica is at address. The request names no cluster, so it has no effect there.
 func (n *Node) fetchEvidence(ctx context.Context, address string) (remote evidence, err error) {
-	ctx, cancel := context.WithTimeout(ctx, evidenceTimeout)
+	ctx, cancel := n.config.Transport.WithCallTimeout(ctx, evidenceTimeout)
 	defer cancel()
 	err = n.callReplica(ctx, transport.Request{Address: address, Kind: transport.KindEvidence}, evidence{}, &remote)
 	return remote, err
@@ -134,7 +134,7 @@ func (n *Node) hasRemoteQuorum(ctx context.Context, address string, remote evide
 	if remote.HasQuorumContact != nil {
 		return *remote.HasQuorumContact
 	}
-	ctx, cancel := context.WithTimeout(ctx, evidenceTimeout)
+	ctx, cancel := n.config.Transport.WithCallTimeout(ctx, evidenceTimeout)
 	defer cancel()
 	var report struct {
 		Role Role `json:"role"`

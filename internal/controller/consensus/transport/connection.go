@@ -5,10 +5,8 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"net"
 	"time"
 
-	"norvale.example/fabric/internal/platform/linux"
 	"norvale.example/fabric/internal/wire/framing"
 	"norvale.example/fabric/internal/wire/pki"
 )
@@ -80,19 +78,9 @@ func authenticatePeer(ctx context.Context, stream *tls.Conn) (*connection, error
 
 // dialPeer connects to address and sends the header. An empty expectedName accepts any replica.
 func (t *Transport) dialPeer(ctx context.Context, expectedName, address string, kind Kind) (*connection, error) {
-	dialer := net.Dialer{Timeout: dialTimeout, Control: linux.NewUserTimeoutControl(retransmissionTimeout)}
-	// Probes make retransmissionTimeout also end a call that only waits for the response of a disconnected peer.
-	dialer.KeepAliveConfig = net.KeepAliveConfig{Enable: true, Idle: probeInterval, Interval: probeInterval}
-	if local := t.config.Listener.Addr().(*net.TCPAddr); !local.IP.IsUnspecified() {
-		dialer.LocalAddr = &net.TCPAddr{IP: local.IP}
-	}
-	tcp, err := dialer.DialContext(ctx, "tcp", address)
+	socket, err := t.dialSocket(ctx, address)
 	if err != nil {
 		return nil, err
-	}
-	socket, err := newOutgoingSocket(tcp.(*net.TCPConn))
-	if err != nil {
-		return nil, errors.Join(err, tcp.Close())
 	}
 	connection, err := authenticatePeer(ctx, tls.Client(socket, t.config.Credentials.NewClientConfig()))
 	if err != nil {

@@ -65,6 +65,7 @@ type Transport struct {
 	disconnectCallbacks []func(name string)
 	mismatchCallbacks   []func(ctx context.Context, address string)
 	workers             sync.WaitGroup
+	latencies           latencyTable
 
 	mutex      sync.RWMutex
 	runContext context.Context   // nil unless Run is active.
@@ -86,6 +87,7 @@ func New(config Config) *Transport {
 		transferHandlers: map[Kind]TransferHandler{},
 		senders:          map[streamKey]*sender{},
 		receivers:        map[streamKey]*receiver{},
+		latencies:        latencyTable{latest: map[string]latency{}, measurements: map[string]context.CancelFunc{}},
 	}
 }
 
@@ -145,6 +147,7 @@ func (t *Transport) updateSenders(change func()) {
 	for key, sender := range t.senders {
 		if t.addresses[key.name] != sender.address {
 			sender.stop()
+			t.latencies.forgetLatency(sender.address)
 			delete(t.senders, key)
 		}
 	}

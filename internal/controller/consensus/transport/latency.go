@@ -1,0 +1,160 @@
+package transport
+
+import (
+	"context"
+	"errors"
+	"net"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"norvale.example/fabric/internal/platform/linux"
+)
+
+// This file adapts timeouts to the measured latency of each address. Timeouts that grew with each expiry would also grow
+// during a partition, and delay the reconnection after it.
+
+const (
+	// measurementTimeout limits the one background dial that tells a slow address from an unreachable one.
+	measurementTimeout = 30 * time.Second
+	// latencyFactor is the margin for the variation of a latency.
+	latencyFactor = 2
+	// callRoundTripCount counts the handshakes of TCP and TLS, and the request.
+	callRoundTripCount = 3
+)
+
+// A latency describes a successful dial.
+type latency struct {
+	// lookup is the time before the successful connection attempt. It includes attempts at a name's other addresses.
+	lookup, roundTrip time.Duration
+}
+
+// getAllowance returns the extension of a timeout that covers one lookup and roundTripCount round trips.
+func (l latency) getAllowance(roundTripCount int) time.Duration {
+	return latencyFactor * (l.lookup + time.Duration(roundTripCount)*l.roundTrip)
+}
+
+func (l latency) getUserTimeout() time.Duration {
+	return retransmissionTimeout + latencyFactor*l.roundTrip
+}
+
+// A latencyTable is keyed by address. Its mutex follows Transport.mutex.
+type latencyTable struct {
+	mutex        sync.Mutex
+	latest       map[string]latency
+	measurements map[string]context.CancelFunc
+}
+
+func (l *latencyTable) getLatency(address string) latency {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.latest[address]
+}
+
+// recordLatency also cancels the measurement of address, which may have started during a partition.
+func (l *latencyTable) recordLatency(address string, measured latency) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.latest[address] = measured
+	if cancel := l.measurements[address]; cancel != nil {
+		cancel()
+	}
+}
+
+func (l *latencyTable) forgetLatency(address string) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	delete(l.latest, address)
+}
+
+// WithCallTimeout is context.WithTimeout, with timeout extended by the latency of a call to the slowest known address.
+func (t *Transport) WithCallTimeout(ctx context.Context, timeout time.Duration) (context.Context, context.CancelFunc) {
+	t.latencies.mutex.Lock()
+	defer t.latencies.mutex.Unlock()
+	var allowance time.Duration
+	for _, known := range t.latencies.latest {
+		allowance = max(allowance, known.getAllowance(callRoundTripCount))
+	}
+	return context.WithTimeout(ctx, timeout+allowance)
+}
+
+// dialSocket connects within a timeout that suits the latency of address. After an expiry it has that measured anew.
+func (t *Transport) dialSocket(ctx context.Context, address string) (*outgoingSocket, error) {
+	known := t.latencies.getLatency(address)
+	socket, err := t.dialAndMeasure(ctx, address, dialTimeout+known.getAllowance(1), known.getUserTimeout())
+	if netErr, isNetError := errors.AsType[net.Error](err); isNetError && netErr.Timeout() {
+		t.startMeasurement(address)
+	}
+	return socket, err
+}
+
+// startMeasurement does nothing if a measurement of address is in progress.
+func (t *Transport) startMeasurement(address string) {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	table := &t.latencies
+	table.mutex.Lock()
+	defer table.mutex.Unlock()
+	if t.runContext == nil || t.runContext.Err() != nil || table.measurements[address] != nil {
+		return
+	}
+	ctx, cancel := context.WithCancel(t.runContext)
+	table.measurements[address] = cancel
+	t.workers.Go(func() {
+		defer cancel()
+		if socket, err := t.dialAndMeasure(ctx, address, measurementTimeout, measurementTimeout); err == nil {
+			socket.Close()
+		} else if ctx.Err() == nil {
+			table.forgetLatency(address)
+		}
+		table.mutex.Lock()
+		defer table.mutex.Unlock()
+		delete(table.measurements, address)
+	})
+}
+
+// dialAndMeasure records the latency of address on success. timeout limits the whole dial, and attemptTimeout each TCP handshake.
+func (t *Transport) dialAndMeasure(ctx context.Context, address string, timeout, attemptTimeout time.Duration) (*outgoingSocket, error) {
+	startTime := time.Now()
+	var lookupDuration atomic.Int64 // The attempts for IPv4 and IPv6 are concurrent.
+	dialer := net.Dialer{Timeout: timeout, Control: func(network, address string, raw syscall.RawConn) error {
+		lookupDuration.Store(int64(time.Since(startTime)))
+		return linux.NewUserTimeoutControl(attemptTimeout)(network, address, raw)
+	}}
+	// Probes make retransmissionTimeout also end a call that only waits for the response of a disconnected peer.
+	dialer.KeepAliveConfig = net.KeepAliveConfig{Enable: true, Idle: probeInterval, Interval: probeInterval}
+	if local := t.config.Listener.Addr().(*net.TCPAddr); !local.IP.IsUnspecified() {
+		dialer.LocalAddr = &net.TCPAddr{IP: local.IP}
+	}
+	tcp, err := dialer.DialContext(ctx, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	measured := latency{lookup: time.Duration(lookupDuration.Load())}
+	socket, err := newOutgoingSocket(tcp.(*net.TCPConn))
+	if err == nil {
+		measured.roundTrip, err = getRoundTrip(socket.raw)
+	}
+	if err == nil {
+		err = linux.NewUserTimeoutControl(measured.getUserTimeout())("tcp", address, socket.raw)
+	}
+	if err != nil {
+		return nil, errors.Join(err, tcp.Close())
+	}
+	t.latencies.recordLatency(address, measured)
+	return socket, nil
+}
+
+// getRoundTrip returns the kernel's estimate, which excludes the time before a retransmission.
+func getRoundTrip(raw syscall.RawConn) (roundTrip time.Duration, err error) {
+	controlErr := raw.Control(func(descriptor uintptr) {
+		var info *unix.TCPInfo
+		if info, err = unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+			roundTrip = time.Duration(info.Rtt) * time.Microsecond
+		}
+	})
+	return roundTrip, errors.Join(controlErr, err)
+}

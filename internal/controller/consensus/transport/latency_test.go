@@ -1,0 +1,59 @@
+package transport_test
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"fmt"
+	"net"
+	"net/netip"
+	"testing"
+	"time"
+
+	"norvale.example/fabric/internal/controller/consensus/transport"
+	"norvale.example/fabric/internal/controller/consensus/transport/transporttest"
+	"norvale.example/fabric/internal/testutil"
+)
+
+// serveLookup answers one DNS query in TCP framing after delay. Only a query of type A gets a record, which has address.
+func serveLookup(connection net.Conn, address netip.Addr, delay time.Duration) {
+	const headerSize, typeA = 12, 1
+	defer connection.Close()
+	buffer := make([]byte, 512)
+	if _, err := connection.Read(buffer); err != nil {
+		return
+	}
+	message := buffer[2:]
+	nameEnd := headerSize + bytes.IndexByte(message[headerSize:], 0) + 1
+	message = message[:nameEnd+4]
+	copy(message[2:], []byte{0x81, 0x80, 0, 1, 0, 0, 0, 0, 0, 0}) // Flags, and the four sections' record counts.
+	if binary.BigEndian.Uint16(message[nameEnd:]) == typeA {
+		message[7] = 1
+		message = append(append(message, 0xc0, headerSize, 0, typeA, 0, 1, 0, 0, 0, 0, 0, 4), address.AsSlice()...)
+	}
+	time.Sleep(delay)
+	_, _ = connection.Write(append(binary.BigEndian.AppendUint16(nil, uint16(len(message))), message...))
+}
+
+func TestSlowLookupPreventsNeitherStreamsNorCalls(t *testing.T) {
+	const lookupDuration = 1500 * time.Millisecond
+	_, client, server := newPair(t)
+	address, previous := netip.MustParseAddrPort(server.Address()), net.DefaultResolver
+	t.Cleanup(func() { net.DefaultResolver = previous })
+	net.DefaultResolver = &net.Resolver{PreferGo: true, Dial: func(context.Context, string, string) (net.Conn, error) {
+		local, remote := net.Pipe()
+		go serveLookup(remote, address.Addr(), lookupDuration)
+		return local, nil
+	}}
+	client.SetPeers(map[string]string{serverName: fmt.Sprint("replica.test.:", address.Port())})
+	server.HandleCall(transport.KindStatus, func(context.Context, string, []byte) ([]byte, error) { return nil, nil })
+	transporttest.Run(t, server)
+	transporttest.Run(t, client)
+	testutil.WaitUntil(t, "a stream is connected", func() bool { return client.Send(serverName, transport.KindStatus, nil) })
+	testutil.WaitUntil(t, "a call succeeds", func() bool {
+		ctx, cancel := client.WithCallTimeout(t.Context(), time.Second)
+		defer cancel()
+		_, err := client.Call(ctx, serverName, transport.KindStatus, nil)
+		return err == nil
+	})
+}
