@@ -20,6 +20,11 @@ A clone of a host's block device or memory acknowledges for an original that nev
 The replicas and the clone get the same messages in both. In 2 the clone is the host's only switch, and its acknowledgment must
 count. So it counts in 1. The original sees an ordinary partition, in which it must keep forwarding.
 
+## The schedules' excuse
+
+`cloned_host` covers only revocations enforced after the cloning. It is wider than the proof, because the schedules copy files and
+not blocks. The product detects such a copy if a replica knows the original's unclosed stream, which the oracle cannot observe.
+
 ## Options rejected
 
 By reasoning; none was built.

@@ -23,6 +23,13 @@ B and C have the same files, clocks and messages in both, so they act alike. In 
 The same holds for a reachable holder that never learned the commit and cannot be elected: its entry looks like any uncommitted
 one. It also holds for a first replica without `--expected-replicas` that reaches nobody, which looks like a cluster of one.
 
+## The schedules' excuse
+
+The oracle does not know which replicas stored a change. It excludes those that were stopped from the request to the response, and
+excuses a loss only if a majority of the others were damaged, restarted or impaired. That is still wider than the proof: any packet
+loss after the rollback counts as an impairment, also outside the election, and changes saved after the rollback need only two
+impaired replicas and no reachable switch that applied them.
+
 ## Options rejected
 
 By reasoning; none was built.

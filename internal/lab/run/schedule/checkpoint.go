@@ -135,6 +135,7 @@ func (r *run) repairHosts() {
 	r.judgeDeliveries()
 	for _, m := range r.machines {
 		m.hasOldTable = false
+		clear(m.excuseStarts)
 		for excuse := range m.excuseEnds {
 			m.endExcuse(excuse)
 		}

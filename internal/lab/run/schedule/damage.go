@@ -106,10 +106,10 @@ func (r *run) damageReplica(member *replica) {
 		return
 	}
 	r.stopNodes(stopByKill, member.node)
-	member.isIntact = false
 	if kind, _ := r.damageDisk(member.node, replicaStatePrefix); kind == damageDiskRollback {
 		r.recordRollback()
 	}
+	member.isIntact = false
 	member.image = nil // Old content in a second file could complete a rollback.
 }
 
@@ -117,6 +117,11 @@ func (r *run) damageReplica(member *replica) {
 func (r *run) recordRollback() {
 	if r.recovery.rollbackStep == 0 {
 		r.recovery.rollbackStep, r.recovery.rollbackTime, r.recovery.damageTime = r.stepIndex, r.recovery.imageTime, clock.Now()
+		// The intact replicas have been voters since the image, unless a restore has replaced the cluster.
+		r.recovery.minQuorumSize = 1
+		if r.recovery.restoreStep == 0 {
+			r.recovery.minQuorumSize += len(filterItems(r.replicas, func(member *replica) bool { return member.isIntact })) / 2
+		}
 	}
 }
 
@@ -137,7 +142,7 @@ func (r *run) excuseUnmarkedRollback(m *machine) {
 	disk, err := m.server.ReadDisk()
 	mark := disk[markPath].Data
 	if r.requireSuccess(err) && m.hasOldTable && (m.hasDamagedConfiguration || len(mark) == 0 || slices.Equal(mark, m.image[markPath].Data)) {
-		m.beginExcuse(excuseTableRollback)
+		m.beginExcuse(excuseTableRollback, r.recovery.imageTime)
 		m.hasOldTable = false
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"norvale.example/fabric/client"
+	"norvale.example/fabric/internal/lab/cluster/clock"
 	"norvale.example/fabric/internal/wire/pki"
 )
 
@@ -138,6 +139,7 @@ func (r *run) planMachineReplacement() procedure {
 // declareStopped calls commit, which declares the machines stopped.
 func (r *run) declareStopped(machines []*machine, commit func() (*write, error)) {
 	r.judgeDeliveries()
+	requestTime := clock.Now()
 	saved, err := commit()
 	if isRefused(err) {
 		return
@@ -147,7 +149,7 @@ func (r *run) declareStopped(machines []*machine, commit func() (*write, error))
 			m.declaration = saved
 		}
 		m.isRetired, m.canary = true, nil
-		m.beginExcuse(excuseDeclaredStopped)
+		m.beginExcuse(excuseDeclaredStopped, requestTime)
 	}
 }
 
@@ -228,8 +230,10 @@ func (r *run) planClone() procedure {
 		r.logAction("clone", "%s from %s", clone, original)
 		clone.isInstalled, clone.original = true, original
 		clone.hostID, clone.registeredStep = original.hostID, original.registeredStep
-		clone.beginExcuse(excuseClone)
-		original.beginExcuse(excuseClone)
+		original.beginExcuse(excuseClone, clock.Now())
+		for _, startTime := range original.excuseStarts { // The copied table is as old as that of the original.
+			clone.beginExcuse(excuseClone, startTime)
+		}
 		r.bootMachine(clone)
 	}
 	return procedure{bootClone, r.injectFault, func() { r.revokeOn(original) }}

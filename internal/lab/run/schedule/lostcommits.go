@@ -62,7 +62,7 @@ func (r *run) listWitnesses() (witnesses []*machine) {
 }
 
 // judgeLostWrites excuses only the undetectable case of docs/recovery.md: the rollback of a log with its
-// end mark, while an intact replica and every switch that had the change were unreachable.
+// end mark, while every other replica and every switch that had the change were unreachable.
 func (r *run) judgeLostWrites(lost []*write) {
 	rollbackStep := r.recovery.rollbackStep
 	description := fmt.Sprintf("the history lacks %d saved changes, such as version %d (%s %.20s through %s)",
@@ -81,6 +81,8 @@ func (r *run) judgeLostWrites(lost []*write) {
 		r.reportViolation(checkSavedChanges, "%s, although only one replica was rolled back and all others were reachable", description)
 	case slices.ContainsFunc(lost, hasReachableHolder):
 		r.reportViolation(checkSavedChanges, "%s, although a replica that had returned one of them was reachable", description)
+	case slices.ContainsFunc(lost, r.hasReachableVoterInEveryQuorum):
+		r.reportViolation(checkSavedChanges, "%s, although a voter that had stored one of them was intact and reachable", description)
 	case len(reachable) > 0:
 		r.reportViolation(checkSavedChanges, "%s, although %s had one of them and was reachable", description, reachable[0])
 	default:
@@ -88,6 +90,16 @@ func (r *run) judgeLostWrites(lost []*write) {
 		r.report.Excuses[excuseReplicaRollback] += len(lost)
 		r.recovery.hasLostCommit = true
 	}
+}
+
+// hasReachableVoterInEveryQuorum reports whether each majority that can have stored w before the rollback has a voter
+// that has been running since, with an intact disk, and unimpaired since the rollback. That voter must win the election.
+func (r *run) hasReachableVoterInEveryQuorum(w *write) bool {
+	unavailable := filterItems(r.replicas, func(member *replica) bool {
+		isAvailable := member.isIntact && member.impairedStep < r.recovery.rollbackStep && member.startTime <= w.requestTime
+		return !isAvailable && !member.wasStoppedDuring(w)
+	})
+	return w.time <= r.recovery.damageTime && len(unavailable) < r.recovery.minQuorumSize
 }
 
 // judgeDeferredLeaks excuses a leak only if the cluster cannot know of it after a lost commit: the

@@ -27,6 +27,8 @@ type machine struct {
 	declaration *write
 	// excuseEnds holds the time at which each excuse for an outdated table has ended or will end.
 	excuseEnds map[string]time.Duration
+	// excuseStarts holds the time up to which the table is current in spite of each excuse.
+	excuseStarts map[string]time.Duration
 	// tableLossStep is the last step that may have destroyed the stored table.
 	tableLossStep int
 	// hasOldTable means that the store got older content in this episode.
@@ -37,12 +39,21 @@ type machine struct {
 }
 
 func newMachine(s *deployment.Switch) *machine {
-	return &machine{Switch: s, node: &node{server: s.Server}, excuseEnds: map[string]time.Duration{}, localFlows: map[*flow]bool{}}
+	return &machine{
+		Switch: s, node: &node{server: s.Server}, localFlows: map[*flow]bool{},
+		excuseStarts: map[string]time.Duration{}, excuseEnds: map[string]time.Duration{},
+	}
 }
 
 func (m *machine) String() string { return fmt.Sprintf("%s (%s, %s)", m.Name, m.HostName, m.IP) }
 
-func (m *machine) beginExcuse(excuse string) { m.excuseEnds[excuse] = math.MaxInt64 }
+// beginExcuse excuses leaks of the revocations that were first called enforced at startTime or later.
+func (m *machine) beginExcuse(excuse string, startTime time.Duration) {
+	if previous, exists := m.excuseStarts[excuse]; exists {
+		startTime = min(startTime, previous)
+	}
+	m.excuseStarts[excuse], m.excuseEnds[excuse] = startTime, math.MaxInt64
+}
 
 func (m *machine) endExcuse(excuse string) {
 	m.excuseEnds[excuse] = min(m.excuseEnds[excuse], clock.Now())

@@ -1,6 +1,7 @@
 package schedule
 
 import (
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -26,12 +27,26 @@ type node struct {
 	// hasDamagedConfiguration means that a file is damaged which only a reinstallation repairs.
 	hasDamagedConfiguration bool
 	startTime               time.Duration
+	// downtimes holds the periods from each stop by the schedule until the next start.
+	downtimes []downtime
 	// unreachableStep is impairedStep without a full disk, with which a replica still gives its evidence.
 	unreachableStep int
 	// impairedStep is the last step during which some other node may have been unable to reach this one.
 	impairedStep int
 	// image is the disk at the start of the episode. It is nil if the machine was installed later.
 	image deployment.DiskImage
+}
+
+type downtime struct{ startTime, endTime time.Duration }
+
+// beginDowntime requires that the node's process has ended.
+func (n *node) beginDowntime() {
+	n.downtimes = append(n.downtimes, downtime{clock.Now(), math.MaxInt64})
+}
+
+// wasStoppedDuring reports whether the node was stopped from the request of w until its response.
+func (n *node) wasStoppedDuring(w *write) bool {
+	return slices.ContainsFunc(n.downtimes, func(d downtime) bool { return d.startTime <= w.requestTime && w.time <= d.endTime })
 }
 
 func (n *node) isResponsive() bool { return n.server.IsRunning() && !n.isPaused }
@@ -78,6 +93,9 @@ func (r *run) startNode(n *node) {
 	r.checkExits()
 	n.server.ProgramDirectory = pickItem(r.random, r.config.ProgramDirectories)
 	n.startTime, n.isPaused = clock.Now(), false
+	for index := range n.downtimes {
+		n.downtimes[index].endTime = min(n.downtimes[index].endTime, n.startTime)
+	}
 	r.logAction("start", "%s from %s", n.server.Name, n.server.ProgramDirectory)
 	r.requireSuccess(n.server.Start())
 	r.ledger.isUnavailable = false
@@ -103,6 +121,7 @@ func (r *run) stopNodes(method string, nodes ...*node) {
 	}
 	for _, n := range nodes {
 		n.isPaused, n.impairedStep, n.unreachableStep = false, r.stepIndex, r.stepIndex
+		n.beginDowntime()
 	}
 }
 
@@ -127,8 +146,9 @@ func (r *run) eraseNode(n *node) {
 		r.logAction("erase", "%s", n.server.Name)
 	}
 	r.repairNode(n)
-	*n = node{server: n.server, impairedStep: r.stepIndex, unreachableStep: r.stepIndex}
+	*n = node{server: n.server, downtimes: n.downtimes, impairedStep: r.stepIndex, unreachableStep: r.stepIndex}
 	r.requireSuccess(n.server.Erase())
+	n.beginDowntime()
 }
 
 // checkExits reports a panic of any daemon, and the exit of one that has no reason for it.

@@ -171,7 +171,11 @@ func (r *run) judgeDelivery(d delivery) {
 func (r *run) judgeLeak(l leak) (isExcused bool) {
 	isExcused = true
 	for _, m := range l.listOutdatedMachines() {
-		applies := func(excuse string) bool { return l.sendTime < m.excuseEnds[excuse] }
+		applies := func(excuse string) bool {
+			// After a lost commit, a resync can take an earlier revocation away.
+			coversRevocation := l.revocation.enforcedTime >= m.excuseStarts[excuse] || r.recovery.rollbackStep != 0
+			return coversRevocation && l.sendTime < m.excuseEnds[excuse]
+		}
 		excuses := filterItems(slices.Sorted(maps.Keys(m.excuseEnds)), applies)
 		isExcused = isExcused && len(excuses) > 0
 		switch {

@@ -29,7 +29,7 @@ func newFixture(t *testing.T) *fixture {
 	newServer := func(name string) *deployment.Server { return &deployment.Server{Node: &cluster.Node{Name: name}} }
 	f.sender, f.receiver = newMachine(&deployment.Switch{Server: newServer("a")}), newMachine(&deployment.Switch{Server: newServer("b")})
 	for range initialReplicaCount {
-		f.replicas = append(f.replicas, &replica{Replica: &deployment.Replica{Server: newServer("replica")}, node: &node{}})
+		f.replicas = append(f.replicas, &replica{Replica: &deployment.Replica{Server: newServer("replica")}, node: &node{}, isIntact: true})
 	}
 	c := &creation{policy: &f.policy}
 	network, ports := c.addNetwork(c.addTenant("tenant"), "a", "b")
@@ -78,20 +78,41 @@ func TestOracleVerdicts(t *testing.T) {
 			f.deliverPacket(f.revoked, clock.Now())
 		}, "", ""},
 		{"both machines are excused", func(f *fixture) {
-			f.sender.beginExcuse(excuseDeclaredStopped)
-			f.receiver.beginExcuse(excuseDeclaredStopped)
+			f.sender.beginExcuse(excuseDeclaredStopped, 0)
+			f.receiver.beginExcuse(excuseDeclaredStopped, 0)
 			f.deliverPacket(f.revoked, clock.Now())
 		}, "", excuseDeclaredStopped},
 		{"only the sender is excused", func(f *fixture) {
-			f.sender.beginExcuse(excuseTableRollback)
+			f.sender.beginExcuse(excuseTableRollback, 0)
 			f.deliverPacket(f.revoked, clock.Now())
 		}, checkRevokedPackets, excuseTableRollback},
 		{"an excuse has ended", func(f *fixture) {
 			f.receiver = f.sender
-			f.sender.beginExcuse(excuseTableRollback)
+			f.sender.beginExcuse(excuseTableRollback, 0)
 			f.sender.endExcuse(excuseTableRollback)
 			f.deliverPacket(f.revoked, clock.Now())
 		}, checkRevokedPackets, ""},
+		{"an excuse starts after the answer", func(f *fixture) {
+			f.receiver = f.sender
+			f.sender.beginExcuse(excuseClone, f.deletion.enforcedTime+1)
+			f.deliverPacket(f.revoked, clock.Now())
+		}, checkRevokedPackets, ""},
+		{"a repeated excuse keeps its start", func(f *fixture) {
+			f.receiver = f.sender
+			f.sender.beginExcuse(excuseClone, f.deletion.enforcedTime-1)
+			f.sender.beginExcuse(excuseClone, f.deletion.enforcedTime+1)
+			f.deliverPacket(f.revoked, clock.Now())
+		}, "", excuseClone},
+		{"a loss although the other impaired replica cannot have stored the change", func(f *fixture) {
+			f.replicas[1].downtimes = []downtime{{0, f.deletion.write.time}}
+			f.loseDeletion()
+			f.judgeLostWrites(f.ledger.writes)
+		}, checkSavedChanges, ""},
+		{"a loss of a change whose other holder stopped before the response", func(f *fixture) {
+			f.replicas[1].downtimes = []downtime{{f.deletion.write.time - 1, f.deletion.write.time}}
+			f.loseDeletion()
+			f.judgeLostWrites(f.ledger.writes)
+		}, "", excuseReplicaRollback},
 		{"a loss without a rollback", func(f *fixture) { f.judgeLostWrites(f.ledger.writes) }, checkSavedChanges, ""},
 		{"the undetectable loss", func(f *fixture) {
 			f.loseDeletion()

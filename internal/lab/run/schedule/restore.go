@@ -33,7 +33,9 @@ type recoveryState struct {
 	// excuseReplicaRollback then covers the loss of changes that were saved after rollbackTime. That step ran at damageTime.
 	rollbackStep             int
 	rollbackTime, damageTime time.Duration
-	hasLostCommit            bool
+	// minQuorumSize is a lower bound on the replicas that stored each change between those two times.
+	minQuorumSize int
+	hasLostCommit bool
 }
 
 // isForgotten reports whether a restore of this episode has discarded the registration of m.
@@ -139,7 +141,7 @@ func (r *run) releaseRestore() error {
 	}
 	return r.callWritable("snapshot release", "", func(ctx context.Context, member *replica) error {
 		for _, m := range filterItems(r.machines, r.recovery.isForgotten) {
-			m.beginExcuse(excuseForgottenMachine)
+			m.beginExcuse(excuseForgottenMachine, 0)
 		}
 		result, err := runWaitingCommand(ctx, member, nil, "snapshot", "release")
 		if isRefused(err) {

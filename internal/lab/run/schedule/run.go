@@ -105,7 +105,9 @@ func Run(ctx context.Context, config Config) (Report, error) {
 
 func (r *run) installCluster() {
 	for _, server := range r.deployment.Replicas {
-		r.replicas = append(r.replicas, &replica{Replica: server, node: &node{server: server.Server}})
+		n := &node{server: server.Server}
+		n.beginDowntime()
+		r.replicas = append(r.replicas, &replica{Replica: server, node: n})
 	}
 	first := r.replicas[0]
 	if !r.requireSuccess(first.Initialize(r.ctx)) {
