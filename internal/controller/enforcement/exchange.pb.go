@@ -417,7 +417,9 @@ type Stream struct {
 	// With DISCONNECTED: one side ended the stream deliberately.
 	IsClosed bool `protobuf:"varint,10,opt,name=is_closed,json=isClosed,proto3" json:"is_closed,omitempty"`
 	// The version in the switch's Hello.
-	HelloVersion  uint64 `protobuf:"varint,11,opt,name=hello_version,json=helloVersion,proto3" json:"hello_version,omitempty"`
+	HelloVersion uint64 `protobuf:"varint,11,opt,name=hello_version,json=helloVersion,proto3" json:"hello_version,omitempty"`
+	// That of the switch's machine.
+	TunnelAddress string `protobuf:"bytes,12,opt,name=tunnel_address,json=tunnelAddress,proto3" json:"tunnel_address,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -529,6 +531,13 @@ func (x *Stream) GetHelloVersion() uint64 {
 	return 0
 }
 
+func (x *Stream) GetTunnelAddress() string {
+	if x != nil {
+		return x.TunnelAddress
+	}
+	return ""
+}
+
 var File_internal_controller_enforcement_exchange_proto protoreflect.FileDescriptor
 
 const file_internal_controller_enforcement_exchange_proto_rawDesc = "" +
@@ -556,7 +565,7 @@ const file_internal_controller_enforcement_exchange_proto_rawDesc = "" +
 	"\tsuspended\x18\x04 \x01(\bR\tsuspended\"L\n" +
 	"\x05Floor\x12)\n" +
 	"\x10membership_index\x18\x01 \x01(\x04R\x0fmembershipIndex\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\"\xb1\x03\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\"\xd8\x03\n" +
 	"\x06Stream\x12\x17\n" +
 	"\ahost_id\x18\x01 \x01(\x04R\x06hostId\x125\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1f.fabric.enforcement.StreamStateR\x05state\x12\x16\n" +
@@ -571,7 +580,8 @@ const file_internal_controller_enforcement_exchange_proto_rawDesc = "" +
 	"\x0fcontact_version\x18\t \x01(\x04R\x0econtactVersion\x12\x1b\n" +
 	"\tis_closed\x18\n" +
 	" \x01(\bR\bisClosed\x12#\n" +
-	"\rhello_version\x18\v \x01(\x04R\fhelloVersion*p\n" +
+	"\rhello_version\x18\v \x01(\x04R\fhelloVersion\x12%\n" +
+	"\x0etunnel_address\x18\f \x01(\tR\rtunnelAddress*p\n" +
 	"\vStreamState\x12\x10\n" +
 	"\fDISCONNECTED\x10\x00\x12\x10\n" +
 	"\fUNRESPONSIVE\x10\x01\x12\f\n" +

@@ -319,6 +319,13 @@ func (m *Stream) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.TunnelAddress) > 0 {
+		i -= len(m.TunnelAddress)
+		copy(dAtA[i:], m.TunnelAddress)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.TunnelAddress)))
+		i--
+		dAtA[i] = 0x62
+	}
 	if m.HelloVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HelloVersion))
 		i--
@@ -534,6 +541,10 @@ func (m *Stream) SizeVT() (n int) {
 	}
 	if m.HelloVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.HelloVersion))
+	}
+	l = len(m.TunnelAddress)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1479,6 +1490,38 @@ func (m *Stream) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 12:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TunnelAddress", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.TunnelAddress = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -90,7 +90,7 @@ func (s *session) reportCopy() error {
 	config := s.reconciler.config
 	unclosed := config.Tracker.GetUnclosedStream(s.host.ID)
 	isCopy := s.installationID != 0 && unclosed.GetInstallationId() != 0 && unclosed.InstallationId != s.installationID
-	if !isCopy {
+	if !isCopy || unclosed.TunnelAddress != s.tunnelAddress.String() { // A machine at another address has verdicts of its own.
 		return nil
 	}
 	if err := s.checkProcessRuns(); err != nil { // The Hello may have been delayed since before a reinstallation.

@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"norvale.example/fabric/client"
+	"norvale.example/fabric/internal/controller/enforcement"
 	"norvale.example/fabric/internal/controller/intent"
 	"norvale.example/fabric/internal/testutil"
 	"norvale.example/fabric/internal/wire/protocol"
@@ -92,6 +93,20 @@ func TestDelayedHelloFromBeforeAReinstallationIsNoClone(t *testing.T) {
 	exited.Connect(c.members[0].SwitchAddress, func(hello *protocol.Hello) { hello.InstallationId, hello.ProcessId = 1, 1 })
 	exited.CloseWrite()
 	exited.ReceiveDisconnect()
+	require.Empty(t, c.replicas[0].machines.published.Load().verdicts)
+}
+
+func TestStreamOfAMachineAtAnotherAddressProvesNoCopy(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, nil)
+	version := c.commit(listTopology()...)
+	s := c.newSwitch("h2")
+	// After a restore, a replica of the former cluster can report the stream of a replacement that the backup lacks.
+	c.replicas[0].tracker.SetStream(&enforcement.Stream{
+		HostId: s.Table.HostID(), State: enforcement.StreamState_APPLYING, TunnelAddress: "192.0.2.1:6081",
+		ProcessId: 1, InstallationId: 1, ContactVersion: version,
+	})
+	c.startInstallation(2, 2, 0)
 	require.Empty(t, c.replicas[0].machines.published.Load().verdicts)
 }
 
