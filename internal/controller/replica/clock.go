@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"norvale.example/fabric/internal/controller/consensus"
@@ -22,6 +23,8 @@ const (
 type peerClocks struct {
 	mutex   sync.Mutex
 	samples map[string]clockSample
+
+	sampleDeadline atomic.Pointer[time.Time]
 }
 
 type clockSample struct {
@@ -70,17 +73,28 @@ func (r *Replica) selectTime(localTime, lower, upper time.Time) time.Time {
 	return selected
 }
 
+// waitForSamples waits until hasMajority, but only for clockSampleTimeout after the first quorum that it sees.
+// Peers of the first release never send a sample.
+func (c *peerClocks) waitForSamples(hasMajority func() bool, waitCurrent func() error) error {
+	const pollInterval = stateSummaryInterval / 10
+	for ; !hasMajority(); time.Sleep(pollInterval) {
+		if deadline := c.sampleDeadline.Load(); deadline != nil && time.Now().After(*deadline) {
+			break
+		}
+		if err := waitCurrent(); err != nil {
+			return err
+		}
+		c.sampleDeadline.CompareAndSwap(nil, new(time.Now().Add(clockSampleTimeout)))
+	}
+	return nil
+}
+
 // getCommandTime returns the time for a command that this replica proposes at localTime.
 func (r *Replica) getCommandTime(ctx context.Context, localTime time.Time) (time.Time, error) {
-	const pollInterval = stateSummaryInterval / 10
-	for delay := time.Duration(0); ; delay += pollInterval {
-		lower, upper, hasMajority := r.agreement.clocks.getMedianTimes(localTime, r.node.GetMembership().ListVoters())
-		if hasMajority || delay >= clockSampleTimeout {
-			return r.selectTime(localTime, lower, upper), nil
-		}
-		if err := r.node.WaitCurrent(ctx); err != nil {
-			return localTime, err
-		}
-		time.Sleep(pollInterval)
-	}
+	var lower, upper time.Time
+	err := r.agreement.clocks.waitForSamples(func() (hasMajority bool) {
+		lower, upper, hasMajority = r.agreement.clocks.getMedianTimes(localTime, r.node.GetMembership().ListVoters())
+		return hasMajority
+	}, func() error { return r.node.WaitCurrent(ctx) })
+	return r.selectTime(localTime, lower, upper), err
 }

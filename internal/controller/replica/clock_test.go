@@ -2,6 +2,7 @@ package replica
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -49,4 +50,20 @@ func TestOneSlowClockOfTwoIsNotAdopted(t *testing.T) {
 		require.NoError(t, err)
 		require.WithinDuration(t, time.Now(), actual, 30*time.Minute)
 	}
+}
+
+func TestPeersWithoutClockSamplesDelayOnlyTheFirstProposal(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var clocks peerClocks
+		measureDelay := func() time.Duration {
+			startTime := time.Now()
+			require.NoError(t, clocks.waitForSamples(func() bool { return false }, func() error {
+				time.Sleep(50 * time.Millisecond)
+				return nil
+			}))
+			return time.Since(startTime)
+		}
+		require.InEpsilon(t, clockSampleTimeout, measureDelay(), 0.2)
+		require.Zero(t, measureDelay())
+	})
 }

@@ -153,7 +153,8 @@ func (t *geneveTunnel) addFrame(f *frame, result *flowcache.Result, output *flow
 	if path != nil {
 		mtu = min(mtu, path.GetMTU()-packet.TunnelOverhead)
 	}
-	if output.RemoteMTU != 0 {
+	// RemoteMTU may be outdated, and a guest would cache a refusal for minutes.
+	if output.RemoteMTU != 0 && !f.header.DontFragment {
 		mtu = min(mtu, max(int(output.RemoteMTU), minUnderlayMTU-packet.TunnelOverhead))
 	}
 	if f.header.DontFragment && f.getPacketSize() > mtu {

@@ -1,8 +1,10 @@
 package checker
 
 import (
+	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 
 	"norvale.example/fabric/client"
 	"norvale.example/fabric/internal/lab/check/history"
@@ -51,7 +53,8 @@ func (b *fencedBindings) acceptRejection(transaction *history.Transaction) bool 
 		return false
 	}
 	isRefusedHost := func(host string) bool {
-		return last.Status == http.StatusConflict && b.mayBeFenced(host, history.Interval{Start: transaction.Attempts[0].Start, End: last.End})
+		return last.Status == http.StatusConflict && strings.Contains(last.Error, fmt.Sprintf("host %q is fenced", host)) &&
+			b.mayBeFenced(host, history.Interval{Start: transaction.Attempts[0].Start, End: last.End})
 	}
 	switch operation := transaction.Operations[0]; operation.Type {
 	case client.OperationPortCreate:

@@ -30,6 +30,7 @@ func TestOnlyRejectionsThatAFenceRequiresAreNoFailures(t *testing.T) {
 		actual := checkFixture(t, func(f *fixture) {
 			addRejection := func(operation client.Operation, at, status int) {
 				attempt := history.Attempt{Interval: newInterval(at, at+2), Outcome: history.OutcomeRejected, Status: status}
+				attempt.Error = `host "idle-host" is fenced`
 				f.addTransaction(workload.Event{Operation: operation}, attempt)
 			}
 			f.addEnforcedCommit(1000, client.Operation{Type: client.OperationHostFence, Name: "idle-host"})

@@ -185,6 +185,9 @@ func (c *checker) countChanges(changes changeTimes) {
 		interval, isCommitted := changes[index]
 		expectsConflict := event.Expect == workload.ExpectConflict
 		hasFailed := expectsConflict && last.ConflictsWith == "" || !expectsConflict && !isCommitted && !bindings.acceptRejection(&transaction)
+		if !isCommitted && !expectsConflict {
+			interval = history.Interval{Start: event.At.Duration(), End: last.End}
+		}
 		r.ChangeCount++
 		r.RefusedAttemptCount += refusedCount
 		if hasFailed {
