@@ -8,10 +8,9 @@ A proxy that resumed after 15 minutes made a confirmed write commit a second tim
 - **Cause:** The abandoned first attempt reached a current replica after its idempotency key had expired. No request stated its
   age.
 - **Fix:** The Go client repeats the key sequence of its latest response in each attempt, and a replica refuses a keyed write that
-  is 50,000 keys behind. A client's first request has no such value. Fetching one first would close that case at the cost of a
-  round trip, and was not tried.
-- **Cost:** The first write of a client that was idle for 50,000 keys is sent twice. Each request of the Go client takes the state
+  is 50,000 keys behind. A client's first request has the value 0. A first version exempted it, which left most `fabricctl` writes unprotected.
+- **Cost:** The first write of a client that is new, or was idle for 50,000 keys, is sent twice. Each request of the Go client takes the state
   lock once more.
 - **Test:** `TestClientSendsTheLatestKeySequenceWithEachAttempt` found no sequence.
   `TestRequestFromBeforeTheRetainedKeysIsRefused` covers the refusal and shows what remains.
-- **Remains:** A TLS-terminating proxy that holds a write until its key expires can commit it again, if it was its client's first request (as most `fabricctl` writes are) or lacks `Fabric-Key-Sequence`.
+- **Remains:** A TLS-terminating proxy that holds a write until its key expires can commit it again, if the write lacks `Fabric-Key-Sequence`, as those of older and third-party clients do.

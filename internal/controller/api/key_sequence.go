@@ -25,8 +25,9 @@ func (s *server) setKeySequenceHeader(r *request) {
 
 // checkKeySequence refuses a request that was sent long before nextSequence, such as one that a paused proxy has held.
 func (r *request) checkKeySequence(nextSequence uint64) error {
-	sentSequence, _ := strconv.ParseUint(r.Header.Get(client.KeySequenceHeader), 10, 64) // 0 means that the age is unknown.
-	if sentSequence == 0 || nextSequence-min(sentSequence, nextSequence) <= maxKeySequenceLag {
+	header := r.Header.Get(client.KeySequenceHeader)
+	sentSequence, _ := strconv.ParseUint(header, 10, 64) // An invalid value counts as 0.
+	if header == "" || nextSequence-min(sentSequence, nextSequence) <= maxKeySequenceLag {
 		return nil
 	}
 	return errStaleKeySequence

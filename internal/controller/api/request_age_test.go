@@ -18,5 +18,6 @@ func TestRequestFromBeforeTheRetainedKeysIsRefused(t *testing.T) {
 	require.ErrorIs(t, checkSequence("10"), errStaleKeySequence)
 	require.NoError(t, checkSequence("290000"))
 	require.NoError(t, checkSequence("900000"), "the sequence of a cluster before its restore")
-	testutil.ExpectKnownBug(t, "paused-proxy-repeats-write", checkSequence("0") != nil)
+	require.ErrorIs(t, checkSequence("0"), errStaleKeySequence, "a client's first request")
+	testutil.ExpectKnownBug(t, "paused-proxy-repeats-write", checkSequence("") != nil)
 }

@@ -29,6 +29,13 @@ func (s *server) commitTransaction(r *request, transaction *client.Transaction) 
 	if err := s.checkCommand(r, &command); err != nil {
 		return result, err
 	}
+	if command.IdempotencyKey != "" && !dryRun {
+		// The client repeats such a request at once, so it must not use up the rate limit.
+		s.Replica.ReadLocal(func(state *intent.State) { err = r.checkKeySequence(state.GetNextKeySequence()) })
+		if err != nil {
+			return result, err
+		}
+	}
 	if problem := s.checkTransactionRate(r, command.Operations); problem != nil {
 		return result, problem
 	}
