@@ -26,6 +26,7 @@ type Problem struct {
 	OperationIndex *int   `json:"operation_index,omitzero" doc:"Zero-based index of the rejected operation."`
 
 	CommittedVersion uint64 `json:"committed_version,omitzero" doc:"The committed version, if only its wait failed."`
+	KeySequence      uint64 `json:"key_sequence,omitzero" doc:"The current Fabric-Key-Sequence, if that of the request is outdated."`
 }
 
 func (p *Problem) Error() string {

@@ -38,7 +38,7 @@ func (c *Client) send(ctx context.Context, r request, readBody func(io.Reader) e
 			<-a.detached.done
 		}
 	}()
-	isOutcomeUnknown := false
+	isOutcomeUnknown, hasRenewedKeySequence := false, false
 	for isRetried := true; isRetried; {
 		current, startTime := &attempt{request: r, encodedBody: body, readBody: readBody, window: window}, time.Now()
 		err = c.runAttempt(ctx, current, schedule)
@@ -56,6 +56,10 @@ func (c *Client) send(ctx context.Context, r request, readBody func(io.Reader) e
 		}
 		// A stalled replica must not use up the whole timeout of a request that cannot be hedged.
 		schedule.ignoresDeadline = current.hasReplacement.Load() && isReplicaFailure(err) && startTime.Before(schedule.deadline)
+		if problem, isProblem := errors.AsType[*Problem](err); isProblem && problem.KeySequence != 0 {
+			c.keySequence.Store(problem.KeySequence)
+			schedule.ignoresDeadline, hasRenewedKeySequence = !hasRenewedKeySequence, true
+		}
 		isRetried, err = c.prepareRetry(ctx, current, schedule, err)
 	}
 	for _, a := range hedged {

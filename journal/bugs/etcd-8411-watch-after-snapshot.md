@@ -22,3 +22,5 @@ forces a snapshot, the scenario passed its one run: ready after 110 s instead of
 `TestWatchIsCompleteAcrossASnapshotOverASlowLink` makes the same demands: a running follower with an open watch returns over
 2 Mbit/s during writes, receives a snapshot, becomes ready, and shows each version once and in order. To be quick, it has a
 snapshot of 1.4 MB instead of about 23 MB, and a timeout of 60 s. It was written after the fixes and not run without them.
+
+An independent check judged the Go test less strict than the script: its timeout is about ten times the transfer's duration, and it reopens a failed watch.

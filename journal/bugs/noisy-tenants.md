@@ -3,7 +3,7 @@
 Twenty tenants that start expensive requests at once delay another tenant's change by more than the profile's 250 ms.
 
 - **Status:** partly fixed
-- **Remains:** the full `noisy-tenants` run met its latency bound but failed its memory bound (305 MiB of growth, limit 256), and a large transaction that activates or deletes a peering with another tenant still holds the applier.
+- **Remains:** Both full runs of `noisy-tenants` failed, one its bound of 250 ms (352) and one its 256 MiB of growth (305). A large transaction that activates or deletes a peering with another tenant still holds the applier.
 - **Found by:** the lab's profile `noisy-tenants` on 32 cores.
 - **Symptom:** the slowest change took 219 to 387 ms in four runs of 2 to 40 s. a8ef4fa took 324 and 476 ms in runs of 5 s, so this was
   no regression. Wherever the time was examined, the slowest change was in the first second, which also decides the p99 of a short run.
@@ -20,6 +20,8 @@ Twenty tenants that start expensive requests at once delay another tenant's chan
   | The same with 16 processors | 3 | 237, 276 | 187, 137 |
   | Prepared requests and the pause (chosen), seeds 901 and 903 to 905 | 10 | 225, 192, 203, 202 | 197, 203, 200, 203 |
   | The same, seed 902 | 120 | 189 | **305** |
+  | The same, seed 311 | 120 | **352** | 218 |
+  | a8ef4fa on the same VM, seed 311 | 120 | **387** | 195 |
 
   The cause of that growth is unknown, and the fix has not been ruled out. Short runs without the fix reached 292 MiB, and 272 MiB at a8ef4fa.
 - **Cost:** a large write with a tenant's token can wait 250 ms longer for each expensive write before it.

@@ -23,3 +23,5 @@ The set-up alone failed in 3 of 25 rounds on a8ef4fa and in 2 of 25 with the fix
 and not the entry (8,069). On a8ef4fa the script ends at the first loss, whereas a pass must win the race six times. With the
 trigger limited to 9,000 bytes it lost nothing. The probes stay, because they detect a link that drops large packets. The Go test
 cuts the link once the follower has the entry.
+
+An independent check judged the Go test slightly less strict than the script: it runs in one process, with a `WitnessTimeout` of 15 s instead of 2 s.

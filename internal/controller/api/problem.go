@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"strconv"
 
 	"norvale.example/fabric/client"
 	"norvale.example/fabric/internal/controller/admission"
@@ -123,6 +124,8 @@ func writeProblem(writer http.ResponseWriter, problem *client.Problem) {
 	}
 	if problem == errStaleKeySequence {
 		writer.Header().Set("Retry-After", "0")
+		problem = new(*problem)
+		problem.KeySequence, _ = strconv.ParseUint(writer.Header().Get(client.KeySequenceHeader), 10, 64) // Set by setKeySequenceHeader.
 	}
 	body, _ := encodeJSON(problem) // A Problem has only strings and integers.
 	writeBody(writer, problem.Status, contentTypeProblem, body)

@@ -2,6 +2,7 @@ package api
 
 import (
 	"net/http"
+	"net/http/httptest"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -20,4 +21,11 @@ func TestRequestFromBeforeTheRetainedKeysIsRefused(t *testing.T) {
 	require.NoError(t, checkSequence("900000"), "the sequence of a cluster before its restore")
 	require.ErrorIs(t, checkSequence("0"), errStaleKeySequence, "a client's first request")
 	testutil.ExpectKnownBug(t, "paused-proxy-repeats-write", checkSequence("") != nil)
+}
+
+func TestRefusalOfOutdatedKeySequenceHasTheCurrentOneInItsBody(t *testing.T) {
+	response := httptest.NewRecorder()
+	response.Header().Set(client.KeySequenceHeader, "60000")
+	writeProblem(response, errStaleKeySequence)
+	require.Contains(t, response.Body.String(), `"key_sequence":60000`)
 }

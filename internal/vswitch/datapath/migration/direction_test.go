@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"norvale.example/fabric/internal/testutil"
 	"norvale.example/fabric/internal/vswitch/datapath/conntrack"
 	"norvale.example/fabric/internal/vswitch/datapath/packet"
 )
@@ -92,5 +93,17 @@ func TestProvisionalEntryOfEarlierHostReplacesNoOther(t *testing.T) {
 			require.NoError(t, target.HandleMessage(source.getSource(), clientPortID, sent.encode()))
 			require.Equal(t, age == 0, target.connections.Contains(fromClient, 1), "only an older entry cannot be that of a reply")
 		}
+	})
+}
+
+func TestRequestThatOnlyTheSourceReceivedKeepsInitiator(t *testing.T) {
+	runWithHosts(t, func(t *testing.T, source, target, _ *testHost) {
+		request, reply := fromServer, fromClient
+		target.bindPort(clientPortID, nil, source, target)
+		target.trackDatagram(reply)
+		delayed := update{Entry: conntrack.Entry{Key: request, ExpiresIn: 100, Age: 1, IsProvisional: true}}
+		sent := message{isFormat2: true, kind: kindEntries, updates: []update{delayed}}
+		require.NoError(t, target.HandleMessage(source.getSource(), clientPortID, sent.encode()))
+		testutil.ExpectKnownBug(t, "target-outage-reverses-migrating-server", target.connections.Contains(request, 1))
 	})
 }
