@@ -2,7 +2,8 @@
 
 A cut-off switch did not use an intact store after a read-only boot or a longer read fault.
 
-- **Status:** fixed
+- **Status:** partly fixed
+- **Remains:** A cut-off switch with neither `--tap` nor `--runtime-directory` forwards nothing after a start on a wholly read-only disk. a8ef4fa used its store.
 - **Found by:** an independent check of the fixes of the agent and the reconciler
 - **Symptom:** It forwarded nothing until it reached a replica.
 - **Cause:** The fix of `switch-store-rollback` required one mark that was both valid and writable, and an unreadable store was

@@ -1,12 +1,14 @@
 package tablestore
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"norvale.example/fabric/internal/testutil"
 	"norvale.example/fabric/internal/wire/flowtable"
 )
 
@@ -75,4 +77,21 @@ func TestReadOnlyDiskIsUsedAfterARebootIfARuntimeMarkCanRecordChanges(t *testing
 	setWritable(t, credentialsDirectory, MarkFileName, false)
 	marks.directories = append(marks.directories, t.TempDir())
 	require.NoError(t, marks.checkVersion(1, false))
+}
+
+func TestCurrentStoreIsUsedWithoutAnyWritableMark(t *testing.T) {
+	dropCapabilities(t)
+	directory, markDirectory := t.TempDir(), t.TempDir()
+	store, err := Open(directory, testOwner, markDirectory)
+	require.NoError(t, err)
+	require.NoError(t, store.Rewrite(State{Table: flowtable.BuildTable(testOwner.HostID, 1)}))
+	require.NoError(t, store.Close())
+	setWritable(t, directory, FileName, false)
+	setWritable(t, markDirectory, MarkFileName, false)
+
+	store, err = Open(directory, testOwner, markDirectory)
+	require.NoError(t, err)
+	defer store.Close()
+	_, err = store.Load()
+	testutil.ExpectKnownBug(t, "intact-store-unused-after-disk-fault", !errors.Is(err, ErrOutdated))
 }
