@@ -38,6 +38,7 @@ type Config struct {
 	// Transport replaces CAFile and TLSConfig, and the failover between the replicas behind one URL.
 	Transport http.RoundTripper
 	// AttemptTimeout ends an attempt that transfers nothing for this long, not counting a requested wait. Default 5 s.
+	// After it has ended an attempt of a write, the later attempts get twice as long.
 	AttemptTimeout time.Duration
 	// RetryTimeout is the time after which a call starts no further attempt. Default 15 s. However long it is, a write is
 	// not repeated more than 100 s after an attempt with an unknown outcome, because its idempotency key could expire.

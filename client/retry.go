@@ -128,7 +128,7 @@ func (c *Client) runAttempt(ctx context.Context, a *attempt, schedule *retrySche
 	if a.hasLargeBody() {
 		a.upload = &uploadMonitor{}
 	}
-	a.timeout = c.config.AttemptTimeout<<schedule.uploadTimeoutCount + a.wait
+	a.timeout = c.config.AttemptTimeout<<max(schedule.uploadTimeoutCount, min(schedule.writeTimeoutCount, 1)) + a.wait
 	if a.streaming {
 		a.timeout += WatchProgressInterval
 	}
@@ -138,6 +138,10 @@ func (c *Client) runAttempt(ctx context.Context, a *attempt, schedule *retrySche
 	}
 	if errors.Is(err, errNoResponse) && a.hasLargeBody() { // A proxy that buffers the body hides its progress.
 		schedule.uploadTimeoutCount++
+	}
+	// Slow disks delay every attempt of a write alike. One doubling of the default reaches a replica's own timeout for a commit.
+	if errors.Is(err, errNoResponse) && a.isWrite() {
+		schedule.writeTimeoutCount++
 	}
 	if isUntrusted(err) {
 		schedule.recordUntrustedServer(target.getServerKey(), err)
@@ -167,6 +171,7 @@ type retrySchedule struct {
 	// earliestTimes holds the end of each server's Retry-After, which does not delay an attempt on another server.
 	earliestTimes                  map[string]time.Time
 	hedgeCount, uploadTimeoutCount int
+	writeTimeoutCount              int
 	// untrustedServers have a certificate of another CA. untrustedErr is the error of one of them.
 	untrustedServers []string
 	untrustedErr     error

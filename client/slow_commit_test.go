@@ -1,0 +1,28 @@
+package client
+
+import (
+	"context"
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+type slowCommitTransport struct{ commitDuration time.Duration }
+
+func (s slowCommitTransport) RoundTrip(r *http.Request) (*http.Response, error) {
+	if !sleepFor(r.Context(), s.commitDuration) {
+		return nil, context.Cause(r.Context())
+	}
+	return newResponse(http.StatusOK, `{"version":1}`), nil
+}
+
+func TestCommitThatExceedsTheAttemptTimeoutSucceeds(t *testing.T) {
+	runOnVirtualClock(t, func(t *testing.T) {
+		c, err := New(Config{URLs: []string{"https://first.invalid", "https://second.invalid"}, Transport: slowCommitTransport{7 * time.Second}})
+		require.NoError(t, err)
+		_, err = c.Commit(t.Context(), Operation{})
+		require.NoError(t, err)
+	})
+}
