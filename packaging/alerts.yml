@@ -80,8 +80,9 @@ groups:
           summary: A machine that the restored backup lacks still forwards packets. Run fabricctl host list.
 
       - alert: FabricHostDisconnected
-        expr: min(fabric_disconnected_hosts_with_ports and fabric_consensus_has_quorum == 1) > 0
-        for: 30s
+        expr: >-
+          min(fabric_disconnected_hosts_with_ports and fabric_consensus_has_quorum == 1) > 0
+          and max(fabric_longest_host_disconnection_seconds) >= 30
         labels:
           severity: critical
         annotations:

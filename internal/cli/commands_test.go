@@ -48,3 +48,10 @@ func TestFilterByUnknownNetworkFails(t *testing.T) {
 func TestEnforcementRefusesVersionWithTenant(t *testing.T) {
 	newFixture(t, 1).requireFailure("excludes --tenant", "enforcement 1 -t acme")
 }
+
+func TestHostListNamesAnUnknownRack(t *testing.T) {
+	f := newFixture(t, 1)
+	f.requireSuccess("host create h1 --tunnel-address 127.0.0.1 --rack r1")
+	require.Contains(t, f.requireSuccess("host list --pending --rack r2"), `no host has the rack "r2"`)
+	require.NotContains(t, f.requireSuccess("host list --pending --rack r1"), "no host")
+}

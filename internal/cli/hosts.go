@@ -2,6 +2,7 @@ package cli
 
 import (
 	"encoding/json"
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -96,6 +97,9 @@ func (a *application) newHostListCommand() *cobra.Command {
 	const summary = "List hosts and the state of their switches"
 	command := hostTable.newListCommand(a, "list", summary, func(i *invocation) ([]client.HostStatus, error) {
 		hosts, err := i.client.ListHosts(i.ctx)
+		if err == nil && rack != "" && !slices.ContainsFunc(hosts, func(host client.HostStatus) bool { return host.Rack == rack }) {
+			i.printWarning(fmt.Sprintf("no host has the rack %q", rack))
+		}
 		return slices.DeleteFunc(hosts, func(host client.HostStatus) bool {
 			return (rack != "" && host.Rack != rack) || (onlyPending && host.PendingVersion == 0) || (onlyDisconnected && host.Connected)
 		}), err

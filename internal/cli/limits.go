@@ -62,6 +62,7 @@ func (a *application) newQuotaCommand() *cobra.Command {
 	command := a.newUpdateCommand("set-quota NAME", "Change the given limits of a tenant", operation, update,
 		bindArguments(&operation.Tenant), bindLimitFlags(operation.Quota))
 	update.flagNames = addLimitFlags[client.Quota](command, "new `limit`; 0 selects the default")
+	command.MarkFlagsOneRequired(update.flagNames...)
 	return command
 }
 

@@ -52,6 +52,7 @@ func (a *application) newNetworkCommand() *cobra.Command {
 		command.Flags().IntVar(&network.MTU, "mtu", 0, "MTU in `bytes` that DHCP announces; 0 derives it from the underlay")
 		command.Flags().StringSliceVar(&network.DNSServers, "dns-servers", nil, "comma-separated `addresses` that DHCP announces")
 	}
+	update.MarkFlagsOneRequired("mtu", "dns-servers")
 	return networkKind.newCommand(a, create, update)
 }
 

@@ -126,3 +126,13 @@ func TestRepeatedRulePutReturnsItsFirstResultAfterUnpeering(t *testing.T) {
 	f.requireSuccess("peering delete globex/web acme/web")
 	require.Equal(t, expected, f.requireSuccess(keyed))
 }
+
+func TestUpdateWithoutFlagsIsRefused(t *testing.T) {
+	f := newFixture(t, 1)
+	f.requireSuccess("tenant create acme")
+	f.requireSuccess("network create web -t acme --cidr 10.0.0.0/24")
+	for _, commandLine := range []string{"network update web -t acme", "tenant set-quota acme"} {
+		_, err := f.executeCommand(commandLine, "")
+		assert.ErrorContains(t, err, "at least one of the flags", commandLine)
+	}
+}

@@ -4,11 +4,7 @@ import (
 	"context"
 	"errors"
 	"maps"
-	"slices"
 	"time"
-
-	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"norvale.example/fabric/internal/controller/consensus/transport"
 	"norvale.example/fabric/internal/controller/enforcement"
@@ -48,29 +44,6 @@ func newTracker(peers *transport.Transport, config Config) *enforcement.Tracker 
 		}
 	})
 	return tracker
-}
-
-func (r *Replica) registerHostMetrics() {
-	promauto.With(r.config.Registerer).NewGaugeFunc(prometheus.GaugeOpts{
-		Name: "fabric_disconnected_hosts_with_ports", Help: "Unfenced hosts that have ports and whose switch answers no replica.",
-	}, r.countDisconnectedHostsWithPorts)
-}
-
-// countDisconnectedHostsWithPorts looks up disconnected hosts only, one host at a time, because the applier waits.
-func (r *Replica) countDisconnectedHostsWithPorts() (count float64) {
-	var hosts []*intent.Host
-	r.ReadLocal(func(state *intent.State) { hosts = slices.Collect(state.Hosts()) })
-	for _, host := range hosts {
-		if stream, _ := r.tracker.GetStream(host.ID); host.Fenced || stream.IsConnected() {
-			continue
-		}
-		r.ReadLocal(func(state *intent.State) {
-			if state.HasPortOnHost(host.ID) {
-				count++
-			}
-		})
-	}
-	return count
 }
 
 func (r *Replica) runMaintenance(ctx context.Context) {

@@ -141,6 +141,7 @@ tests:
     input_series:
       - {series: 'fabric_consensus_has_quorum', values: 1x20}
       - {series: 'fabric_disconnected_hosts_with_ports', values: 1x20}
+      - {series: 'fabric_longest_host_disconnection_seconds', values: 0+5x20}
       - {series: 'fabric_oldest_pending_seconds', values: 0+5x20}
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
@@ -148,6 +149,14 @@ tests:
         exp_samples:
           - {labels: '{alertname="FabricHostDisconnected"}', value: 1}
           - {labels: '{alertname="FabricChangePending"}', value: 1}
+  - name: hosts reboot at overlapping times
+    interval: 5s
+    input_series:
+      - {series: 'fabric_consensus_has_quorum', values: 1x20}
+      - {series: 'fabric_disconnected_hosts_with_ports', values: 2x20}
+      - {series: 'fabric_longest_host_disconnection_seconds', values: 10x20}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertstate="firing"}', eval_time: 1m, exp_samples: []}
   - name: a lost version is proved
     interval: 5s
     input_series:
