@@ -22,6 +22,7 @@ var (
 	errNotRegistered = errors.New("host is not registered")
 	errReplaced      = errors.New("the host opened another stream to this replica")
 	errAhead         = errors.New("the switch is ahead of this replica")
+	errProbeRequired = errors.New("the switch process may have exited before the host's last enrollment")
 )
 
 // synchronize admits the switch and sends it the difference between its table and its target.
@@ -121,18 +122,27 @@ func checkFeatureLevel(switchLevel uint32, clusterLevel int) error {
 // current if stale state could refuse the switch wrongly, or give it a table older than one that it
 // has lost.
 func (s *session) attachToTarget(installedVersion uint64) (target Target, err error) {
-	source := s.reconciler.config.Source
+	source, contactVersion := s.reconciler.config.Source, installedVersion
 	attach := func(minVersion uint64) error {
-		if err := s.reportCopy(); err != nil {
-			return err
-		}
-		return source.ReadTarget(s.host.ID, func(current Target) error {
-			target = current
-			if target.Version < minVersion {
-				return errAhead
+		for {
+			if err := s.reportCopy(); err != nil { // Another installation can connect during the probe.
+				return err
 			}
-			return s.reconciler.attachSession(s, target)
-		})
+			err := source.ReadTarget(s.host.ID, func(current Target) error {
+				target = current
+				if target.Version < minVersion {
+					return errAhead
+				}
+				return s.reconciler.attachSession(s, target, min(contactVersion, target.Version))
+			})
+			if !errors.Is(err, errProbeRequired) {
+				return err
+			}
+			if err := s.checkProcessRuns(); err != nil {
+				return err
+			}
+			contactVersion = target.Version
+		}
 	}
 	hasLatestTable := installedVersion != 0 && installedVersion >= s.reconciler.config.Tracker.GetAppliedVersion(s.host.ID)
 	if hasLatestTable {
@@ -146,11 +156,16 @@ func (s *session) attachToTarget(installedVersion uint64) (target Target, err er
 	return target, err
 }
 
-func (r *Reconciler) attachSession(s *session, target Target) error {
+// attachSession needs a contactVersion that follows the host's last enrollment. A Hello can be delayed past an enrollment, and the
+// stream of its exited process would make the new installation look like a copy.
+func (r *Reconciler) attachSession(s *session, target Target, contactVersion uint64) error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if err := cmp.Or(context.Cause(s.ctx), s.checkRegistration(target.TunnelAddress), s.checkCertificate(wallclock.Now())); err != nil {
 		return err
+	}
+	if s.installationID != 0 && contactVersion < target.EnrolledVersion {
+		return errProbeRequired
 	}
 	if previous := r.attached[s.host.ID]; previous != nil {
 		r.closeSession(previous, errReplaced)
@@ -158,7 +173,7 @@ func (r *Reconciler) attachSession(s *session, target Target) error {
 	r.attached[s.host.ID] = s
 	r.metrics.switches.Set(float64(len(r.attached)))
 	r.version, r.witness, r.featureLevel = target.Version, target.Witness, target.FeatureLevel
-	s.sentVersion, s.contactVersion, s.targetDigest = target.Version, target.Version, sumDigests(target.Segments)
+	s.sentVersion, s.contactVersion, s.targetDigest = target.Version, contactVersion, sumDigests(target.Segments)
 	s.isInFlight, s.isHeld = true, target.IsHeld
 	return nil
 }

@@ -112,12 +112,16 @@ func (s *session) reportCopy() error {
 	return config.Source.CommitVerdicts(s.ctx, verdict)
 }
 
-// checkProcessRuns probes a session that is not yet admitted.
+// checkProcessRuns probes a session that is not yet admitted. It skips heartbeat requests, which can be as old as the Hello.
 func (s *session) checkProcessRuns() error {
 	defer time.AfterFunc(responseTimeout, func() { s.cancel(context.DeadlineExceeded) }).Stop()
 	s.send(newProbe())
-	_, err := s.receiveMessage()
-	return err
+	for {
+		if message, err := s.receiveMessage(); err != nil || message.DiagnosticResponse != nil {
+			return err
+		}
+		s.requestHeartbeat()
+	}
 }
 
 // recordStreamEnd forgets the process of an attached session if it ended the stream, or was told to. A TCP

@@ -54,6 +54,8 @@ type Target struct {
 	Segments []*flowtable.EntrySet
 	// TunnelAddress is the registered address. It is invalid if the host is not registered.
 	TunnelAddress netip.AddrPort
+	// EnrolledVersion is that of the host's last enrollment.
+	EnrolledVersion uint64
 	// IsHeld forbids sending any delta, because a restore awaits the operator's release.
 	IsHeld       bool
 	FeatureLevel int

@@ -91,6 +91,7 @@ func TestDelayedHelloFromBeforeAReinstallationIsNoClone(t *testing.T) {
 	acknowledgeDeltas(t, c.startInstallation(2, 2, 0))
 	exited := c.newSwitch("h2")
 	exited.Connect(c.members[0].SwitchAddress, func(hello *protocol.Hello) { hello.InstallationId, hello.ProcessId = 1, 1 })
+	exited.Send(new(protocol.SwitchMessage)) // A heartbeat request is as old as the Hello.
 	exited.CloseWrite()
 	exited.ReceiveDisconnect()
 	require.Empty(t, c.replicas[0].machines.published.Load().verdicts)
@@ -124,18 +125,35 @@ func TestCopyNeverAcknowledgesWithoutAStreamOfTheOriginal(t *testing.T) {
 	require.Zero(t, c.replicas[0].tracker.GetAppliedVersion(clone.Table.HostID()))
 }
 
-func TestKnownBugHelloThatIsDelayedPastAnEnrollment(t *testing.T) {
+func TestHelloThatIsDelayedPastAnEnrollmentProvesNoCopy(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1, nil)
 	c.commit(listTopology()...)
 	c.commit(client.Operation{Type: client.OperationHostEnroll, Name: "h2"})
-	// This process sends nothing but its Hello, so it may have been killed before the enrollment.
+	// This process answers no message, so it may have been killed before the enrollment.
 	killed := c.newSwitch("h2")
-	killed.ProcessID = 1
+	killed.ProcessID, killed.IgnoresRequests = 1, true
 	killed.Connect(c.members[0].SwitchAddress, func(hello *protocol.Hello) { hello.InstallationId = 1 })
-	c.waitForStream(killed, true)
+	killed.Send(new(protocol.SwitchMessage))
+	killed.ReceiveUntil(func(message *protocol.ReplicaMessage) bool {
+		return message.DiagnosticRequest != nil || message.Delta != nil
+	})
 	killed.Reset()
 	c.waitForStream(killed, false)
 	c.startInstallation(2, 2, 0)
-	testutil.ExpectKnownBug(t, "enrolled-host-stays-duplicate", len(c.replicas[0].machines.published.Load().verdicts) == 0)
+	require.Empty(t, c.replicas[0].machines.published.Load().verdicts)
+}
+
+func TestCopyIsDetectedBeforeTheOriginalAcknowledgesItsEnrollment(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, nil)
+	c.commit(listTopology()...)
+	version := c.commit(client.Operation{Type: client.OperationHostEnroll, Name: "h2"})
+	original := c.newSwitch("h2")
+	original.ProcessID = 1
+	original.Connect(c.members[0].SwitchAddress, func(hello *protocol.Hello) { hello.InstallationId = 1 })
+	original.ApplyUntil(version)
+	original.Reset()
+	c.startInstallation(2, 2, 0)
+	require.Len(t, c.replicas[0].machines.published.Load().verdicts, 1)
 }

@@ -24,13 +24,18 @@ func (s targetSource) ReadTarget(hostID uint64, read func(reconciler.Target) err
 	}
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
+	var enrolledVersion uint64
+	if host := s.state.GetHostByID(hostID); host != nil {
+		enrolledVersion = host.EnrolledVersion
+	}
 	return read(reconciler.Target{
-		Version:       s.state.Version(),
-		Witness:       s.witness,
-		Segments:      s.compiler.ListSegments(hostID),
-		TunnelAddress: getTunnelAddress(s.state, hostID),
-		IsHeld:        s.state.IsRestoreHeld(),
-		FeatureLevel:  s.state.FeatureLevel(),
+		Version:         s.state.Version(),
+		Witness:         s.witness,
+		Segments:        s.compiler.ListSegments(hostID),
+		TunnelAddress:   getTunnelAddress(s.state, hostID),
+		EnrolledVersion: enrolledVersion,
+		IsHeld:          s.state.IsRestoreHeld(),
+		FeatureLevel:    s.state.FeatureLevel(),
 	})
 }
 

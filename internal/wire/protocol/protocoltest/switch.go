@@ -24,6 +24,8 @@ type Switch struct {
 	TunnelAddress netip.AddrPort
 	ProcessID     uint64
 	HasTAPDevices bool
+	// IgnoresRequests keeps Receive from answering.
+	IgnoresRequests bool
 
 	t           testing.TB
 	credentials *pki.Credentials
@@ -128,6 +130,7 @@ func (s *Switch) Receive() (*protocol.ReplicaMessage, error) {
 	require.NoError(s.t, message.UnmarshalVT(frame))
 	s.assembler.addMessage(message)
 	switch request := message.DiagnosticRequest; {
+	case s.IgnoresRequests:
 	case message.EntryHashRequest != nil:
 		hashes, err := protocol.NewEntryHashes(s.Table, message.EntryHashRequest)
 		require.NoError(s.t, err)
