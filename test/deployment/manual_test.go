@@ -45,6 +45,10 @@ func buildPackage(t *testing.T, version string) (packagePath string) {
 	output, err = exec.Command("tar", "--list", "--file", prefix+".tar.gz").Output()
 	require.NoError(t, err)
 	require.ElementsMatch(t, []string{"fabric-controller", "fabric-lab", "fabric-switch", "fabricctl"}, strings.Fields(string(output)))
+	output, err = exec.Command("dpkg-deb", "--contents", prefix+".deb").Output()
+	require.NoError(t, err)
+	require.Contains(t, string(output), "/basic.target.wants/fabric-switch-tunnel.service -> ../fabric-switch-tunnel.service",
+		"the tunnel port must be held from every boot")
 	return prefix + ".deb"
 }
 

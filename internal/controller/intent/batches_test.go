@@ -98,6 +98,18 @@ func TestDelayedBatchDoesNotRestoreRevokedRule(t *testing.T) {
 	}
 }
 
+func TestDelayedBatchIsRefusedAfterImmediateEvictionAtLevel2(t *testing.T) {
+	f := newFixtureAtLevel(t, Level2)
+	sessionID := f.openSession()
+	put := f.newBatch(sessionID, 1, batchRulePut)
+	f.commitBatch(put)
+	f.commitBatch(f.newBatch(sessionID, 2, batchRuleDelete))
+	for range maxAdministratorSessionCount {
+		f.applyEntry(Command{Time: testTime.Add(time.Second), SessionNonce: "nonce"})
+	}
+	f.expectBatchRejection(CodeUnknownSession, put)
+}
+
 func TestAbandonedBatchIsNotAppliedAfterLaterOne(t *testing.T) {
 	f := newFixture(t)
 	sessionID := f.openSession()
