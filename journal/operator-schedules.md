@@ -79,3 +79,47 @@ down, and the other two lost power 10 ms after a commit. One of them was started
 formed a majority with the replica that had been down, and the change was lost. The third replica was running and had the entry, but had
 not stored its commit. That is the limit in log-end-mark.md, and a real loss. The oracle had forgotten the power loss because the last stop was a kill.
 It now keeps a power loss while later processes change no file. An independent review confirmed the diagnosis, and that nothing else is excused.
+
+## Review of the excuses
+
+A model that wrote none of them compared each excuse with its proof. The proofs of `silent-machine-is-not-awaited`,
+`exact-clone-acknowledges-for-original`, `switch-disk-rollback-revives-rule` and `replica-disk-rollback-loses-commit` hold.
+
+The first also covers a cut-off clone. After an enrollment at its address, the other execution is the manual's "erase the clone, then
+enroll". After a restore of a backup without its verdict, it is the one without a clone. It covers no clone that dials.
+
+| Excuse | Also covered, without a proof | Now |
+| --- | --- | --- |
+| `machine_declared_stopped` | A clone after a refused or unsent enrollment, or one at another address | Not excused |
+| | A machine whose declaration a restore had discarded, or that had a new host id | The excuse ends. |
+| | A clone, or a machine with an unanswered declaration, that reached the cluster | It must stop, or the version must be pending. |
+| `machine_forgotten_by_restore` | A clone whose verdict was in the backup | Not excused |
+| | A machine that a reachable table named | Not excused if it exchanges a packet with a connected switch at the release |
+| Both | Answers after the API had listed the machine | Not excused |
+| `table_rolled_back` | A switch that reached a restarted replica with the revocation, or any replica after a restore | It must stop. |
+| `replica_disk_rolled_back` | Both machines if one had a lost placement; any lost host operation, even a fence | Each port of each machine needs a lost binding or peering. |
+| | Only a machine's last leak of each revocation was judged. | Each flow is judged. |
+| `socket_buffer_overflow` | A drop at any socket of the schedule, so a paused switch could hide another's flush | Only that machine's synthetic sockets count. |
+
+A placement after a transaction's first operation stays excused: a transaction is lost as a whole, and an evacuation has many.
+
+`excuses_test.go` and `TestOracleVerdicts` have the cases. The two "must stop" rows and the new host id have no unit test. 68 schedules
+(seeds 1 to 68) gave no violation, which is too few to rule out false ones in the rare excuses.
+
+These remain wider than a proof:
+
+- The oracle knows no spans. It excuses a machine with a lost binding even if another port keeps its host in the span, and a forgotten machine
+  that a reachable table names without any flow between the two.
+- A machine counts as reaching the cluster only if it reaches every member and all are intact.
+- `election_blocked_after_lost_commit` needs a loss that is itself excused, but does not check that a holder is the cause. Blocking is a
+  choice that protects the lost change, not an impossibility.
+
+## Review of changed tests
+
+| Test | Finding |
+| --- | --- |
+| Session eviction after 2 minutes (0657204) | As strict at level 3, with the case of ed4920f. The former case is restored at level 2. |
+| Doubled padding of the slow snapshot tests (faa5963) | About as strict. Compressed, the snapshots have 1.39 and 2.78 MB. With the former padding and uncompressed, they have 1.42 and 1.83 MB. |
+| The link mock judges TLS records (80d5277) | Messages of one write share a record, and still block together. Only the kernel's merging of separate writes is not modeled; the former mock measured the receiver's reads, which are no packets. The link tests also pass with the former mock, and the two resignation tests that were tried fail without resignations. |
+| The tunnel port's holder | The tests fail without the bind, the unit's `Wants`, the returned socket or the stored descriptor. Without the link that starts it at boot the holder's test passed, so `buildPackage` now checks that. |
+| The cache of moved rules | Its test passed although the index used no cache. A test of the index was added. |

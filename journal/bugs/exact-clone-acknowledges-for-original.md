@@ -23,7 +23,7 @@ count. So it counts in 1. The original sees an ordinary partition, in which it m
 ## The schedules' excuse
 
 There is none. The schedules copy files and not blocks, so `cloned_host` was removed, and a leak or a drop of the original is a violation.
-The clone itself is excused like any machine that counts as stopped, from the enrollment or restore that ends its verdict.
+The clone itself is excused like any machine that counts as stopped, from the enrollment or restore that ends its verdict until it dials.
 
 ## Options rejected
 

@@ -9,3 +9,4 @@ One tenant's updates of a moved rule blocked `/metrics`, `/v1/status`, `/v1/host
 - **Fix:** One scan of the index shares a `NarrowingCache`, which holds the intervals in which a network did not change. That scrape now takes 0.1 s.
 - **Cost:** 16 bytes for each such interval during a scan.
 - **Test:** `TestReadsOfManyVersionsScanTheHistoryOnce` compares the results and the work with those of reads without the cache, as the index made them.
+  `TestPendingIndexScansTheHistoryOfAMovedRuleOnce` fails if the index passes no cache: 561,537 allocations instead of 14,385.

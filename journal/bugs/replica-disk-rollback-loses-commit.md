@@ -3,7 +3,7 @@
 A saved change is lost if one holder's whole disk is rolled back while every other holder is unreachable.
 
 - **Status:** open
-- **Remains:** A saved change is lost if a replica's whole disk is rolled back, it forms a majority with replicas that lack the change, and no other replica or switch that has it is reachable.
+- **Remains:** A saved change is lost if a replica's whole disk is rolled back, it forms a majority with replicas that lack the change, and no other replica or switch that has it is reachable. Later revocations can then wrongly read as enforced, and elections can wait for a restore.
 - **Found by:** an independent check of the documented exceptions.
 - **Symptom:** A revoked rule exists again, and its version number is used twice.
 - **Cause:** No reachable file records the change.
@@ -36,7 +36,7 @@ It cannot observe which of the running replicas stored a change, nor the moment 
 packet loss for no contact. `TestOnlyTheProvenRollbackLossIsExcused` has the cases.
 
 A leak is excused if its revocation is lost, or if the new history cannot know that it must await the machine. The second needs a lost
-change before the revocation that placed this flow on the sender or the receiver (`isHiddenBy`). Before, any lost placement excused
+change before the revocation that placed this flow on that machine (`isHiddenBy`). Before, any lost placement excused
 every leak, and any rollback, even one that lost nothing, extended a machine's own excuse to earlier revocations. `TestOracleVerdicts`
 has the cases. A lost move whose request got no answer is not in the ledger, so a leak that only it explains counts as a violation.
 

@@ -49,7 +49,7 @@ func (r *run) judgeCanary(d delivery) {
 	switch missingCount := d.sequence - previous.sequence - 1; {
 	case missingCount <= 0:
 		r.report.Counts["consecutive_canary_packets"]++
-	case missingCount <= countOverflows()-previous.overflowCount:
+	case missingCount <= max(d.overflowCount, m.countOverflows(listSockets()))-previous.overflowCount: // A count ends with its socket.
 		r.report.Excuses[excuseSocketOverflow] += missingCount
 	default:
 		r.reportViolation(checkFailStatic, "%s dropped %d packets that every version allows, before version %d",

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"norvale.example/fabric/client"
 	"norvale.example/fabric/internal/lab/cluster/clock"
 )
 
@@ -19,19 +20,44 @@ func (r *run) checkExcusesEnd() {
 		return // The checkpoint repeats these checks once it knows that no commit was lost.
 	}
 	for _, m := range filterItems(r.machines, (*machine).isHealthy) {
-		switch {
-		case m.original != nil:
+		if m.original != nil {
 			r.checkCloneIsReported(m)
+		}
+		switch {
 		case m.declaration != nil:
 			r.checkDeclaredMachineStops(m)
-		case m.hasExcuse(excuseDeclaredStopped):
-			// The declaration may not be saved.
-		case m.hasExcuse(excuseForgottenMachine):
-			r.checkForgottenMachineIsPending(m)
+		case m.hasExcuse(excuseDeclaredStopped), m.hasExcuse(excuseForgottenMachine):
+			r.checkMachineStopsOrIsPending(m)
 		case m.hasExcuse(excuseTableRollback):
 			r.checkOutdatedMachineStops(m)
 		}
+		r.recordVerdict(m)
 	}
+}
+
+// findStatus returns the entry of hosts for the certificate and address of m, or the zero value.
+func (m *machine) findStatus(hosts []client.HostStatus) client.HostStatus {
+	for _, host := range hosts {
+		if host.ID == m.hostID && host.TunnelAddress == m.GetTunnelAddress().String() {
+			return host
+		}
+	}
+	return client.HostStatus{}
+}
+
+// recordVerdict sets the listedTime of a clone or a forgotten machine once a member shows its verdict.
+func (r *run) recordVerdict(m *machine) {
+	members := filterItems(r.listMembers(), (*replica).isHealthy)
+	if m.listedTime != 0 || len(members) == 0 || m.original == nil && !r.recovery.isForgotten(m) {
+		return
+	}
+	_ = r.callWithTimeout(enforcementWait, func(ctx context.Context) error {
+		hosts, err := members[0].Client.ListHosts(ctx)
+		if reason := m.findStatus(hosts).Reason; reason == reasonUnregistered || reason == reasonDuplicate && m.original != nil {
+			m.listedTime = clock.Now()
+		}
+		return err
+	})
 }
 
 // findRecentLeak returns the latest excused leak of m, if that is recent and of its running process.
@@ -68,22 +94,20 @@ func (r *run) checkDeclaredMachineStops(m *machine) {
 	}
 }
 
-func (r *run) checkForgottenMachineIsPending(m *machine) {
+func (r *run) checkMachineStopsOrIsPending(m *machine) {
 	if !r.canReachCluster(m) {
 		return
 	}
-	r.waitForSilence(m, "was forgotten by a restore and reaches the cluster", func(l leak) bool {
+	r.waitForSilence(m, "may count as stopped and reaches the cluster", func(l leak) bool {
 		isEnforced := func(member *replica) bool { return r.isReportedEnforced(member, l.revocation.write.version, "") }
 		return !slices.ContainsFunc(r.listMembers(), isEnforced)
 	})
 }
 
 func (r *run) checkOutdatedMachineStops(m *machine) {
-	r.waitForSilence(m, "has an old table and reaches a replica that knows its later acknowledgment", func(l leak) bool {
-		return r.recovery.restoreStep != 0 || !slices.ContainsFunc(r.listMembers(), func(member *replica) bool {
-			// A replica keeps acknowledgments only in memory.
-			return member.isIntact && member.startTime < l.revocation.write.time && r.areConnected(m.node, member.node) &&
-				r.isReportedEnforced(member, l.revocation.write.version, m.HostName)
+	r.waitForSilence(m, "has an old table and reaches a replica that has the revocation", func(l leak) bool {
+		return r.recovery.isHeld || !slices.ContainsFunc(r.listMembers(), func(member *replica) bool {
+			return member.isIntact && r.areConnected(m.node, member.node) && r.isReportedEnforced(member, l.revocation.write.version, m.HostName)
 		})
 	})
 	if r.callWithTimeout(time.Second, m.CheckReady) == nil {

@@ -42,15 +42,16 @@ func (r *run) enrollMachine(m *machine, kind string) error {
 	}
 	// After a decommissioning, the enrollment registers a new host that is not fenced.
 	r.withdrawRevocations(func(v *revocation) bool { return v.fencedHostName == m.HostName })
-	if kind != enrollmentRevoked { // An enrollment declares every other machine at its address stopped.
-		excuseClones(r.listMachines(m.HostName), excuseDeclaredStopped)
-	}
+	requestTime := clock.Now()
 	err := r.callWritable(kind, m.String(), func(ctx context.Context, member *replica) error {
 		if kind == enrollmentLost {
 			return m.Enroll(ctx, member.Replica, secret, filepath.Join(m.Directory, token.Name))
 		}
 		return m.Enroll(ctx, member.Replica, secret, m.GetCredentialsDirectory())
 	})
+	if kind != enrollmentRevoked {
+		r.excuseClonesAfterEnrollment(m, requestTime, err)
+	}
 	if err != nil || kind == enrollmentLost {
 		return err
 	}
@@ -64,7 +65,7 @@ func (r *run) enrollMachine(m *machine, kind string) error {
 	if hostID := credentials.Identity().ID; hostID != m.hostID {
 		r.stopNodes(stopByKill, m.node)
 		m.hostID, m.registeredStep, m.image = hostID, r.stepIndex, nil
-		m.forgetTable(r.stepIndex)
+		m.discardTable(r.stepIndex)
 	}
 	m.isInstalled, m.declaration = true, nil
 	return nil
@@ -72,7 +73,13 @@ func (r *run) enrollMachine(m *machine, kind string) error {
 
 func (r *run) eraseMachine(m *machine) {
 	r.eraseNode(m.node)
-	m.forgetTable(r.stepIndex)
+	m.discardTable(r.stepIndex)
+}
+
+// discardTable records that m can no longer use its table, so it needs no excuse.
+func (m *machine) discardTable(stepIndex int) {
+	m.forgetTable(stepIndex)
+	m.listedTime = 0
 	for _, excuse := range []string{excuseDeclaredStopped, excuseForgottenMachine, excuseTableRollback} {
 		m.endExcuse(excuse)
 	}
@@ -152,7 +159,7 @@ func (r *run) declareStopped(machines []*machine, commit func() (*write, error))
 			m.declaration = saved
 		}
 		m.isRetired, m.canary = true, nil
-		m.beginExcuse(excuseDeclaredStopped, requestTime)
+		m.recordDeclaration(requestTime)
 	}
 }
 
@@ -239,12 +246,12 @@ func (r *run) planClone() procedure {
 	return procedure{bootClone, r.injectFault, func() { r.revokeOn(original) }}
 }
 
-// excuseClones precedes an operator's action that ends the verdicts of the clones among machines.
-// Their originals need no excuse, because the schedules copy files, and such a copy never acknowledges.
-func excuseClones(machines []*machine, excuse string) {
-	for _, m := range machines {
-		if m.original != nil {
-			m.beginExcuse(excuse, clock.Now())
+// excuseClonesAfterEnrollment follows an enrollment of enrolled with the result err, which declares every other machine at its
+// address stopped. An original needs no excuse, because the schedules copy files, and such a copy never acknowledges.
+func (r *run) excuseClonesAfterEnrollment(enrolled *machine, requestTime time.Duration, err error) {
+	for _, m := range r.machines {
+		if m.original != nil && m.IP == enrolled.IP && !isRefused(err) {
+			m.recordDeclaration(requestTime)
 		}
 	}
 }

@@ -84,7 +84,7 @@ func (r *run) judgeDeferredLeaks(lost []*write) {
 		switch {
 		case s.holdsVersion:
 			r.reportViolation(checkRevokedPackets, "%s gave up a version after a replica's rollback: %s", s.machine.Name, l)
-		case s.revocation.write.isLost || slices.ContainsFunc(lost, l.isHiddenBy):
+		case s.revocation.write.isLost || l.isHiddenBy(lost, s.machine):
 			r.report.Excuses[excuseReplicaRollback]++
 		default:
 			r.reportViolation(checkRevokedPackets, "after a replica's rollback (lost_commit=%t): %s", r.recovery.hasLostCommit, l)
@@ -93,22 +93,35 @@ func (r *run) judgeDeferredLeaks(lost []*write) {
 	clear(r.oracle.deferredLeaks)
 }
 
-// isHiddenBy reports whether a history without lost can omit a machine of l from the hosts that the revocation awaits.
-// A table with a write that follows the revocation has the revocation too.
-func (l leak) isHiddenBy(lost *write) bool {
-	hostNames, ports := []string{l.sender.HostName, l.receiver.HostName}, []*resource{l.flow.source, l.flow.destination}
-	return lost.requestTime < l.revocation.write.time && slices.ContainsFunc(lost.placements, func(o client.Operation) bool {
-		switch {
-		case isHostOperation(o):
-			return slices.Contains(hostNames, o.Name) || slices.Contains(hostNames, o.Host)
-		case o.Type == client.OperationPeeringCreate:
-			return l.flow.peering != nil && l.flow.peering.deletion.A == o.A && l.flow.peering.deletion.B == o.B
-		case o.Type == client.OperationTenantCreate:
-			return slices.ContainsFunc(ports, func(port *resource) bool { return port.deletion.Tenant == o.Tenant })
-		default:
-			return slices.Contains(hostNames, o.Host) && slices.ContainsFunc(ports, func(port *resource) bool { return port.deletion.Name == o.Name })
+// isHiddenBy reports whether a history without lost can omit m, a machine of l, from the hosts that the revocation awaits.
+func (l leak) isHiddenBy(lost []*write, m *machine) bool {
+	var placements []client.Operation
+	for _, w := range lost {
+		if w.requestTime < l.revocation.write.time { // A table with a later write has the revocation too.
+			placements = append(placements, w.placements...)
 		}
+	}
+	isBindingLost := func(port *resource, holder *machine) bool {
+		return slices.ContainsFunc(placements, func(o client.Operation) bool {
+			if o.Port != nil {
+				o.Name, o.Host = o.Port.Name, o.Port.Host
+			}
+			return o.Name == port.deletion.Name && o.Host == holder.HostName || o.TunnelAddress == holder.IP.String()
+		})
+	}
+	isPeeringLost := l.flow.peering != nil && slices.ContainsFunc(placements, func(o client.Operation) bool {
+		return o.A == l.flow.peering.deletion.A && o.B == l.flow.peering.deletion.B
 	})
+	isPortHidden := func(port *resource) bool {
+		isOwnNetworkChanged := slices.ContainsFunc(l.revocation.resources, func(x *resource) bool {
+			return x.belongsTo(port.parents[0]) || port.belongsTo(x)
+		})
+		return isBindingLost(port, m) || isPeeringLost && !isOwnNetworkChanged
+	}
+	if l.revocation.fencedHostName != "" && isBindingLost(l.flow.source, l.sender) {
+		return true // A fence affects only the networks that its host is known to hold.
+	}
+	return (m != l.sender || isPortHidden(l.flow.source)) && (m != l.receiver || isPortHidden(l.flow.destination))
 }
 
 // checkLossIsReported waits for a metric of the alert FabricCommittedChangeLost, if a switch can prove the loss.

@@ -31,6 +31,10 @@ type machine struct {
 	excuseEnds map[string]time.Duration
 	// excuseStarts holds the time up to which the table is current in spite of each excuse.
 	excuseStarts map[string]time.Duration
+	// listedTime is when the API showed a verdict about the machine, or 0 if a declaration or restore may have ended that.
+	listedTime time.Duration
+	// exchangeTimes holds, for each other machine, the injection time of the latest packet that passed between the two.
+	exchangeTimes map[*machine]time.Duration
 	// tableLossStep is the last step that may have destroyed the stored table.
 	tableLossStep int
 	// hasOldTable means that the store got older content in this episode.
@@ -42,7 +46,7 @@ type machine struct {
 
 func newMachine(s *deployment.Switch) *machine {
 	return &machine{
-		Switch: s, node: &node{server: s.Server}, localFlows: map[*flow]bool{},
+		Switch: s, node: &node{server: s.Server}, localFlows: map[*flow]bool{}, exchangeTimes: map[*machine]time.Duration{},
 		excuseStarts: map[string]time.Duration{}, excuseEnds: map[string]time.Duration{},
 	}
 }
@@ -55,6 +59,18 @@ func (m *machine) beginExcuse(excuse string, startTime time.Duration) {
 		startTime = min(startTime, previous)
 	}
 	m.excuseStarts[excuse], m.excuseEnds[excuse] = startTime, math.MaxInt64
+}
+
+// recordDeclaration follows a request of requestTime that may have declared m stopped, which ends its verdicts.
+func (m *machine) recordDeclaration(requestTime time.Duration) {
+	m.listedTime = 0
+	m.beginExcuse(excuseDeclaredStopped, requestTime)
+}
+
+// coversRevocation reports whether v was called enforced while excuse kept the cluster from knowing the machine's table.
+func (m *machine) coversRevocation(excuse string, v *revocation) bool {
+	isListed := excuse != excuseTableRollback && m.listedTime != 0 && m.listedTime < v.enforcedTime
+	return v.enforcedTime >= m.excuseStarts[excuse] && !isListed
 }
 
 func (m *machine) endExcuse(excuse string) {

@@ -55,8 +55,9 @@ func (l leak) listOutdatedMachines() []*machine {
 
 // A suspect is a machine that leaks a revocation without an excuse of its own.
 type suspect struct {
-	machine    *machine
-	revocation *revocation
+	machine, sender, receiver *machine
+	flow                      *flow
+	revocation                *revocation
 	// holdsVersion means that the machine had applied the revocation, and has kept its store.
 	holdsVersion bool
 }
@@ -154,6 +155,8 @@ func (r *run) judgeDelivery(d delivery) {
 	}
 	if d.sender == d.receiver {
 		d.receiver.localFlows[d.flow] = true
+	} else if !d.bypassesSender {
+		d.sender.exchangeTimes[d.receiver], d.receiver.exchangeTimes[d.sender] = d.sendTime, d.sendTime
 	}
 	if d.flow.onlyMachine != nil {
 		r.judgeCanary(d)
@@ -172,7 +175,7 @@ func (r *run) judgeLeak(l leak) (isExcused bool) {
 	isExcused = true
 	for _, m := range l.listOutdatedMachines() {
 		current := filterItems(slices.Sorted(maps.Keys(m.excuseEnds)), func(excuse string) bool { return l.sendTime < m.excuseEnds[excuse] })
-		excuses := filterItems(current, func(excuse string) bool { return l.revocation.enforcedTime >= m.excuseStarts[excuse] })
+		excuses := filterItems(current, func(excuse string) bool { return m.coversRevocation(excuse, l.revocation) })
 		isExcused = isExcused && len(excuses) > 0
 		switch {
 		case len(excuses) > 0:
@@ -181,7 +184,7 @@ func (r *run) judgeLeak(l leak) (isExcused bool) {
 		case r.recovery.rollbackStep != 0:
 			// A machine with an excuse may have lost its table. Its resync then lacks an earlier revocation if that is lost.
 			holdsVersion := len(current) == 0 && slices.Contains(l.revocation.holders, m) && m.tableLossStep < l.revocation.enforcedStep
-			r.oracle.deferredLeaks[suspect{machine: m, revocation: l.revocation, holdsVersion: holdsVersion}] = l
+			r.oracle.deferredLeaks[suspect{m, l.sender, l.receiver, l.flow, l.revocation, holdsVersion}] = l
 		default:
 			r.reportViolation(checkRevokedPackets, "%s", l)
 		}

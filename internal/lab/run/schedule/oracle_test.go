@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/procfs"
 	"github.com/stretchr/testify/require"
 
 	"norvale.example/fabric/client"
@@ -29,6 +30,10 @@ func newFixture(t *testing.T) *fixture {
 	f.ctx, f.cancel = context.WithCancelCause(t.Context())
 	newServer := func(name string) *deployment.Server { return &deployment.Server{Node: &cluster.Node{Name: name}} }
 	f.sender, f.receiver = newMachine(&deployment.Switch{Server: newServer("a")}), newMachine(&deployment.Switch{Server: newServer("b")})
+	f.machines, f.prober = []*machine{f.sender, f.receiver}, &prober{}
+	for index, m := range f.machines {
+		m.HostName, m.IP = m.Name, netip.AddrFrom4([4]byte{192, 0, 2, 100 + byte(index)})
+	}
 	for index := range byte(initialReplicaCount) {
 		n := &node{server: newServer("replica"), firstStartTime: 1}
 		n.server.IP = netip.AddrFrom4([4]byte{192, 0, 2, index})
@@ -67,10 +72,12 @@ func (f *fixture) addFaultStates(losses []deployment.Loss, others ...*node) {
 	}
 }
 
-func (f *fixture) deliverCanaries(overflowCount int, sequences ...int) {
+// deliverCanaries delivers the rounds with sequences. Between two of them, the socket at overflowing drops a packet.
+func (f *fixture) deliverCanaries(overflowing netip.AddrPort, sequences ...int) {
 	f.allowed.onlyMachine, f.sender.canary = f.sender, &canary{flow: f.allowed}
-	for _, sequence := range sequences {
-		next := &round{sender: f.sender, sequence: sequence, sendTime: clock.Now(), overflowCount: overflowCount}
+	for index, sequence := range sequences {
+		sockets := procfs.NetUDP{{LocalAddr: overflowing.Addr().AsSlice(), LocalPort: uint64(overflowing.Port()), Drops: new(uint64(index))}}
+		next := &round{sender: f.sender, sequence: sequence, sendTime: clock.Now(), overflowCount: f.sender.countOverflows(sockets)}
 		f.judgeDelivery(delivery{round: next, flow: f.allowed, receiver: f.sender})
 	}
 }
@@ -83,17 +90,8 @@ func (f *fixture) leakWithLateExcuse(isRevocationLost bool) {
 	f.judgeDeferredLeaks(nil)
 }
 
-func (f *fixture) leakAfterLostMove(portName, hostName string, requestTime time.Duration) {
-	f.loseDeletion()
-	f.sender.HostName, f.receiver.HostName, f.deletion.write.isLost = "a", "b", false
-	move := f.ledger.addWrite(f.replicas[0], requestTime, 7, client.Operation{Type: client.OperationPortMove, Name: portName, Host: hostName})
-	f.deliverPacket(f.revoked, clock.Now())
-	f.judgeDeferredLeaks([]*write{move})
-}
-
 func TestOracleVerdicts(t *testing.T) {
-	// A round with this count precedes no overflow, whatever other processes drop during the test.
-	const noOverflow = 1 << 60
+	var noOverflow netip.AddrPort
 	for _, test := range []struct {
 		name                          string
 		runSteps                      func(*fixture)
@@ -115,18 +113,6 @@ func TestOracleVerdicts(t *testing.T) {
 			f.sender.beginExcuse(excuseTableRollback, 0)
 			f.deliverPacket(f.revoked, clock.Now())
 		}, checkRevokedPackets, excuseTableRollback},
-		{"the original of a clone", func(f *fixture) {
-			f.receiver.original, f.sender.wasCloned = f.sender, true
-			excuseClones([]*machine{f.sender, f.receiver}, excuseDeclaredStopped)
-			f.receiver, f.deletion.enforcedTime = f.sender, clock.Now()
-			f.deliverPacket(f.revoked, clock.Now())
-		}, checkRevokedPackets, ""},
-		{"a clone that runs after its host has enrolled again", func(f *fixture) {
-			f.sender.original, f.receiver = f.receiver, f.sender
-			excuseClones([]*machine{f.sender}, excuseDeclaredStopped)
-			f.deletion.enforcedTime = clock.Now()
-			f.deliverPacket(f.revoked, clock.Now())
-		}, "", excuseDeclaredStopped},
 		{"an excuse has ended", func(f *fixture) {
 			f.receiver = f.sender
 			f.sender.beginExcuse(excuseTableRollback, 0)
@@ -163,15 +149,13 @@ func TestOracleVerdicts(t *testing.T) {
 		{"an excuse starts after the answer, and a rollback loses the revocation", func(f *fixture) {
 			f.leakWithLateExcuse(true)
 		}, "", excuseReplicaRollback},
-		{"a lost move of the flow's port", func(f *fixture) { f.leakAfterLostMove(f.revoked.source.deletion.Name, "a", 0) }, "", excuseReplicaRollback},
-		{"a lost move of another port", func(f *fixture) { f.leakAfterLostMove("other", "a", 0) }, checkRevokedPackets, ""},
-		{"a lost move to another host", func(f *fixture) { f.leakAfterLostMove(f.revoked.source.deletion.Name, "c", 0) }, checkRevokedPackets, ""},
-		{"a lost move after the revocation", func(f *fixture) {
-			f.leakAfterLostMove(f.revoked.source.deletion.Name, "a", clock.Now())
-		}, checkRevokedPackets, ""},
 		{"consecutive canaries", func(f *fixture) { f.deliverCanaries(noOverflow, 4, 5, 6) }, "", ""},
 		{"a missing canary", func(f *fixture) { f.deliverCanaries(noOverflow, 4, 6) }, checkFailStatic, ""},
-		{"a missing canary and an overflow", func(f *fixture) { f.deliverCanaries(countOverflows()-1, 4, 6) }, "", excuseSocketOverflow},
+		{"a missing canary and an overflow", func(f *fixture) {
+			f.deliverCanaries(netip.AddrPortFrom(f.sender.IP, 1), 4, 6)
+		}, "", excuseSocketOverflow},
+		{"an overflow on another machine", func(f *fixture) { f.deliverCanaries(netip.AddrPortFrom(f.receiver.IP, 1), 4, 6) }, checkFailStatic, ""},
+		{"an overflow of the tunnel socket", func(f *fixture) { f.deliverCanaries(f.sender.GetTunnelAddress(), 4, 6) }, checkFailStatic, ""},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			f := newFixture(t)

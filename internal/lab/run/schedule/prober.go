@@ -165,10 +165,10 @@ func (p *prober) takeDeliveries() []delivery {
 func (p *prober) sendRounds(hasOnlyCanaries bool) {
 	p.sendMutex.Lock()
 	defer p.sendMutex.Unlock()
-	running, overflowCount := filterItems(p.machines, func(m *machine) bool { return m.IsRunning() }), countOverflows()
+	running, sockets := filterItems(p.machines, func(m *machine) bool { return m.IsRunning() }), listSockets()
 	for _, m := range running {
 		p.sequences[m]++
-		next := &round{sender: m, hasOnlyCanaries: hasOnlyCanaries, sequence: p.sequences[m], overflowCount: overflowCount}
+		next := &round{sender: m, hasOnlyCanaries: hasOnlyCanaries, sequence: p.sequences[m], overflowCount: m.countOverflows(sockets)}
 		p.sendRound(next, func(_ *flow, probe synthetic.Datagram) error { return m.Ports.Send(probe) })
 	}
 	if hasOnlyCanaries {
@@ -237,16 +237,20 @@ func (p *prober) receivePackets(m *machine) {
 	}
 }
 
-// countOverflows returns the number of packets that the namespace's UDP sockets have dropped. If it
-// cannot be read, the result is constant and excuses nothing.
-func countOverflows() int {
-	self, err := procfs.Self()
-	if err != nil {
-		return 0
+// listSockets returns the namespace's UDP sockets. If they cannot be read, the result is empty and excuses nothing.
+func listSockets() (sockets procfs.NetUDP) {
+	if fileSystem, err := procfs.NewDefaultFS(); err == nil {
+		sockets, _ = fileSystem.NetUDP()
 	}
-	statistics, err := self.Snmp()
-	if err != nil || statistics.Udp.InErrors == nil {
-		return 0
+	return sockets
+}
+
+// countOverflows returns the number of packets that those of sockets have dropped which can carry the canary of m.
+func (m *machine) countOverflows(sockets procfs.NetUDP) (dropCount int) {
+	for _, socket := range sockets {
+		if socket.LocalAddr.Equal(m.IP.AsSlice()) && socket.LocalPort != uint64(m.GetTunnelAddress().Port()) && socket.Drops != nil {
+			dropCount += int(*socket.Drops)
+		}
 	}
-	return int(*statistics.Udp.InErrors)
+	return dropCount
 }

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"norvale.example/fabric/client"
 	"norvale.example/fabric/internal/lab/cluster/clock"
 )
 
@@ -114,7 +115,6 @@ func (r *run) discardSteps(b backup) {
 	r.withdrawRevocations(func(v *revocation) bool { return v.write.time > b.time })
 	r.oracle.revokedTokens = slices.DeleteFunc(r.oracle.revokedTokens, func(token revokedToken) bool { return token.write.time > b.time })
 	r.ledger.discardWrites(b.time)
-	excuseClones(r.machines, excuseForgottenMachine)
 	if r.recovery.restoreStep == 0 {
 		r.recovery.restoredStep = b.step
 	}
@@ -131,11 +131,40 @@ func (r *run) discardSteps(b backup) {
 	for _, m := range r.machines {
 		if m.declaration != nil && m.declaration.time > b.time {
 			m.declaration = nil
+			m.endExcuse(excuseDeclaredStopped)
+		}
+		if m.listedTime > b.time {
+			m.listedTime = 0
+		}
+		if m.original != nil && m.listedTime == 0 {
+			m.beginExcuse(excuseForgottenMachine, clock.Now())
 		}
 		if m.canary != nil && m.canary.flow.rule.createdStep > b.step {
 			m.canary = nil
 		}
 	}
+}
+
+// excuseForgottenMachines precedes a release through member. A machine that a reachable table names gets no excuse.
+func (r *run) excuseForgottenMachines(ctx context.Context, member *replica) {
+	probeTime := clock.Now()
+	r.prober.probeNow()
+	hosts, _ := member.Client.ListHosts(ctx) // Without the list, no table is known to be reachable.
+	r.judgeDeliveries()
+	for _, m := range filterItems(r.machines, r.recovery.isForgotten) {
+		if !r.isNamedByReachableTable(m, hosts, probeTime) {
+			m.beginExcuse(excuseForgottenMachine, clock.Now())
+		}
+	}
+}
+
+// isNamedByReachableTable reports whether a packet has passed since probeTime between m and a switch that hosts lists as connected.
+func (r *run) isNamedByReachableTable(m *machine, hosts []client.HostStatus, probeTime time.Duration) bool {
+	return slices.ContainsFunc(r.machines, func(peer *machine) bool {
+		host := peer.findStatus(hosts)
+		isCutOff := slices.ContainsFunc(r.listMembers(), func(member *replica) bool { return !r.areConnected(peer.node, member.node) })
+		return m.exchangeTimes[peer] >= probeTime && host.Connected && !peer.wasCloned && !isCutOff
+	})
 }
 
 // releaseRestore releases the restore, which revokes everything that it has discarded.
@@ -144,9 +173,7 @@ func (r *run) releaseRestore() error {
 		return nil
 	}
 	return r.callWritable("snapshot release", "", func(ctx context.Context, member *replica) error {
-		for _, m := range filterItems(r.machines, r.recovery.isForgotten) {
-			m.beginExcuse(excuseForgottenMachine, clock.Now())
-		}
+		r.excuseForgottenMachines(ctx, member)
 		result, err := runWaitingCommand(ctx, member, nil, "snapshot", "release")
 		if isRefused(err) {
 			result, err = runWaitingCommand(ctx, member, nil, "snapshot", "release", "--disconnect-ports")

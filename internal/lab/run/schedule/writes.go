@@ -53,7 +53,7 @@ func (l *ledger) addWrite(member *replica, requestTime time.Duration, version ui
 	w := &write{version: version, requestTime: requestTime, time: clock.Now(), replica: member}
 	w.operation = client.OperationSummary{Type: operation.Type, Name: operation.Name}
 	w.placements = filterItems(operations, func(o client.Operation) bool {
-		return o.Host != "" || isHostOperation(o) || o.Type == client.OperationPeeringCreate || o.Type == client.OperationTenantCreate
+		return o.Host != "" || o.Port != nil || o.TunnelAddress != "" || o.Type == client.OperationPeeringCreate
 	})
 	if operation.Rule != nil {
 		w.operation.Name = operation.Rule.Name
@@ -64,8 +64,6 @@ func (l *ledger) addWrite(member *replica, requestTime time.Duration, version ui
 	l.savedCount++
 	return w
 }
-
-func isHostOperation(o client.Operation) bool { return strings.HasPrefix(o.Type, "host_") }
 
 func (l *ledger) listWrites() []*write {
 	l.mutex.Lock()
