@@ -104,7 +104,8 @@ enroll". After a restore of a backup without its verdict, it is the one without 
 A placement after a transaction's first operation stays excused: a transaction is lost as a whole, and an evacuation has many.
 
 `excuses_test.go` and `TestOracleVerdicts` have the cases. The two "must stop" rows and the new host id have no unit test. 68 schedules
-(seeds 1 to 68) gave no violation, which is too few to rule out false ones in the rare excuses.
+(seeds 1 to 68), and 32 with more clones, restores and reinstallations, gave no violation. None of them used `machine_forgotten_by_restore`
+or `table_rolled_back`, so false violations there are not ruled out.
 
 These remain wider than a proof:
 
