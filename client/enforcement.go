@@ -62,6 +62,7 @@ func (c *Client) GetTenantEnforcement(ctx context.Context, tenant string, option
 	return c.pollEnforcement(ctx, buildPath("tenants", tenant, "enforcement"), options)
 }
 
+// pollEnforcement returns a Local result beside the error if no replica answers at the end of the wait.
 func (c *Client) pollEnforcement(ctx context.Context, path string, options EnforcementOptions) (Enforcement, error) {
 	deadline := time.Now().Add(options.Wait)
 	r := request{path: path}
@@ -69,6 +70,7 @@ func (c *Client) pollEnforcement(ctx context.Context, path string, options Enfor
 		r.waitDeadline = deadline
 	}
 	r.setParameter("host", options.Host)
+	lastPending := []PendingHost{{Reason: ReasonNoQuorum}}
 	for remaining := options.Wait; ; {
 		r.setWait(min(remaining, maxWaitPerRequest))
 		requestEnd := time.Now().Add(r.wait)
@@ -83,7 +85,10 @@ func (c *Client) pollEnforcement(ctx context.Context, path string, options Enfor
 		case <-ctx.Done():
 			return enforcement, context.Cause(ctx)
 		}
-		remaining = time.Until(deadline)
+		if err != nil {
+			enforcement = Enforcement{Pending: lastPending, Local: true}
+		}
+		lastPending, remaining = enforcement.Pending, time.Until(deadline)
 		if remaining <= 0 {
 			return enforcement, err
 		}

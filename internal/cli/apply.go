@@ -224,7 +224,7 @@ func (i *invocation) waitForTenants(policies []*policyfile.Policy, wait time.Dur
 	total := &client.Enforcement{Enforced: true, Pending: []client.PendingHost{}}
 	for _, policy := range policies {
 		enforcement, err := i.client.GetTenantEnforcement(i.ctx, policy.Tenant, client.EnforcementOptions{Wait: time.Until(deadline)})
-		if err != nil {
+		if err != nil && (!enforcement.Local || i.ctx.Err() != nil) {
 			return nil, err
 		}
 		total.Enforced = total.Enforced && enforcement.Enforced

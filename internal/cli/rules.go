@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"net/http"
 	"slices"
 	"strconv"
 	"strings"
@@ -137,7 +138,9 @@ func (f *ruleFlags) completeOperation(i *invocation, operation *client.Operation
 		return err
 	}
 	names, err := readNetworkNames(i.ctx, i.client, operation.Tenant)
-	if err != nil {
+	if client.HasStatus(err, http.StatusNotFound) { // The commit reports that, unless its idempotency key has a result.
+		names = policyfile.NewNetworkNames(operation.Tenant, nil, nil)
+	} else if err != nil {
 		return err
 	}
 	if err := names.SetRemoteNetwork(operation, f.rule.RemoteNetwork); err != nil {
@@ -168,7 +171,9 @@ func (f *ruleFlags) reportEmptyGroups(i *invocation, operation *client.Operation
 		return nil
 	}
 	groups, err := i.client.ListGroups(i.ctx, operation.Tenant)
-	if err != nil {
+	if client.HasStatus(err, http.StatusNotFound) { // As in completeOperation.
+		return nil
+	} else if err != nil {
 		return err
 	}
 	for _, reference := range references {

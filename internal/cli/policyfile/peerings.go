@@ -108,6 +108,11 @@ func planPeering(p *tenantPlanner, c change[client.Peering]) error {
 	}
 	p.addDifference(previousState != "", c.kindName, c.name, []FieldChange{{"state", previousState, state}})
 	p.addOperation(c.source, operation)
+	if p.options.IsAdministrator && state == client.PeeringRequested {
+		// No precondition covers a concurrent request of the other side, with which this one would activate the peering.
+		// The repetition then fails the transaction, and otherwise has no effect.
+		p.addOperation(c.source, operation)
+	}
 	return nil
 }
 

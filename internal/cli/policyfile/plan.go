@@ -103,6 +103,8 @@ func (p *Plan) LocateError(err error) error {
 		err = fmt.Errorf("%w; review the other change with diff, then update the field or use --force", err)
 	} else if strings.HasPrefix(fieldName, "expected_") {
 		fieldName, err = "", fmt.Errorf("modified concurrently, apply again: %w", err)
+	} else if operation.Type == client.OperationPeeringRequest && problem.Code == "already_exists" {
+		fieldName, err = "", fmt.Errorf("modified concurrently, apply again: with the other side's request or acceptance, %w", err)
 	}
 	if origin.file == "" {
 		return fmt.Errorf("prune tenant %q: %w", operation.Tenant, err)

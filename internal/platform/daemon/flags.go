@@ -77,15 +77,36 @@ func wrapFlags(command *cobra.Command) {
 	}
 }
 
-// checkDetachedValues refuses "--wait 30". A flag whose value is optional leaves the next word to the positional arguments.
+// checkDetachedValues refuses "--wait 30", because a flag whose value is optional leaves the next word to the positional
+// arguments. It also refuses "--groups --dry-run", because any other flag takes the next word even if that is a flag.
 func checkDetachedValues(command *cobra.Command, arguments []string) error {
+	command.InitDefaultHelpFlag() // It also merges the inherited flags into command.Flags.
 	for index := 0; index+1 < len(arguments) && arguments[index] != "--"; index++ {
-		name, isFlag := strings.CutPrefix(arguments[index], "--")
-		if flag, next := command.Flag(name), arguments[index+1]; isFlag && flag != nil && flag.NoOptDefVal != "" && resemblesValue(flag, next) {
-			return fmt.Errorf("ambiguous argument %q after --%s: write --%[2]s=VALUE, or put the argument before the flag", next, name)
+		flag, hasValue := findFlag(command.Flags(), arguments[index])
+		if flag == nil || hasValue {
+			continue
+		}
+		next := arguments[index+1]
+		if flag.NoOptDefVal != "" && resemblesValue(flag, next) {
+			return fmt.Errorf("ambiguous argument %q after --%s: write --%[2]s=VALUE, or put the argument before the flag", next, flag.Name)
+		}
+		if nextFlag, _ := findFlag(command.Flags(), next); flag.NoOptDefVal == "" && (nextFlag != nil || next == "--") {
+			return fmt.Errorf("--%s lacks a value before %q; if that is the value, write --%[1]s=VALUE", flag.Name, next)
 		}
 	}
 	return nil
+}
+
+// findFlag returns nil unless argument is --name, --name=VALUE, -n or -nVALUE for one of flags.
+func findFlag(flags *pflag.FlagSet, argument string) (_ *pflag.Flag, hasValue bool) {
+	if text, isLong := strings.CutPrefix(argument, "--"); isLong {
+		name, _, hasValue := strings.Cut(text, "=")
+		return flags.Lookup(name), hasValue
+	}
+	if text, isShort := strings.CutPrefix(argument, "-"); isShort && text != "" {
+		return flags.ShorthandLookup(text[:1]), len(text) > 1
+	}
+	return nil, false
 }
 
 func resemblesValue(flag *pflag.Flag, text string) bool {

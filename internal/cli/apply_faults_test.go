@@ -1,0 +1,56 @@
+package cli_test
+
+import (
+	"net/http"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"norvale.example/fabric/client"
+)
+
+func TestConcurrentRequestIsNotActivatedByApply(t *testing.T) {
+	f := newFixtureWithTenants(t)
+	requestPeering := sync.OnceFunc(func() { f.runConcurrently("peering request globex/web acme/web -t globex") })
+	f.interceptWrites(func(client.Transaction) *client.Problem {
+		requestPeering()
+		return nil
+	}).requireFailure("modified concurrently", "apply -f -", "tenant: acme", "peerings: [{a: web, b: globex/web, state: requested}]")
+	require.NotContains(t, f.requireSuccess("peering list -t acme"), client.PeeringActive)
+}
+
+func TestApplyIsPendingIfItsWaitLosesTheQuorum(t *testing.T) {
+	for answerCount, expected := range []string{`"reason": "no_quorum"`, `"host": "h1"`} {
+		t.Run(expected, func(t *testing.T) {
+			f := newFixtureWithTenants(t)
+			f.requireSuccess("host create h1 --tunnel-address 127.0.0.1")
+			var requestCount atomic.Int64
+			output, err := f.startProxy(func(writer http.ResponseWriter, r *http.Request, replica http.Handler) {
+				if strings.HasSuffix(r.URL.Path, "/enforcement") && requestCount.Add(1) > int64(answerCount) {
+					writer.WriteHeader(http.StatusServiceUnavailable)
+					return
+				}
+				replica.ServeHTTP(writer, r)
+			}).executeCommand("apply -f - --wait=2s -o json", "tenant: acme\nports: [{name: vm, network: web, host: h1}]")
+			assert.ErrorContains(t, err, "is committed")
+			assert.Contains(t, output, expected)
+		})
+	}
+}
+
+func TestRulePutIsRepeatedAfterItsTenantIsDeleted(t *testing.T) {
+	f := newFixtureWithTenants(t)
+	const put = "rule put r -t acme --network web --direction ingress --priority 1 --action allow --target-group g --remote-network web"
+	first := f.requireSuccess(put + " --idempotency-key key")
+	f.requireSuccess("rule delete r -t acme")
+	_, err := f.Client.Commit(t.Context(), client.Operation{Type: client.OperationTenantDelete, Tenant: "acme"})
+	require.NoError(t, err)
+	repeated := f.requireSuccess(put + " --idempotency-key key")
+	require.Contains(t, repeated, "committed")
+	require.Contains(t, first, repeated)
+	f.requireFailure(`"acme"`, put)
+}
