@@ -18,7 +18,7 @@ A copy of a host's directories acknowledged for the original, which was cut off.
 - **Cost:** A credentials directory that is restored from files, or moved to another file system, gives `duplicate` until the host enrolls again. So does an upgraded host without a store whose clock was over a minute ahead at its enrollment, or, by reading, ahead at all if its store was copied or given to another owner.
 - **Limit:** An earlier release allowed a restored host, which differs in nothing from a copy that has run under it. The times show nothing
   without birth times, or for a copy with new file times and no store that was made within a minute of the certificate.
-  By reading, the comparison with the unclosed stream also misses such a copy at a replica that has just restarted and has no complete report yet.
+  By reading, the comparison with the unclosed stream also misses such a copy if every reachable replica has restarted since that stream.
 - **Test:** `TestCopyFromBeforeTheUpgradeIsReported`, the expected failure `TestKnownBugCopyThatRanUnderAnEarlierRelease`,
   `TestCopyNeverAcknowledgesWithoutAStreamOfTheOriginal`, `TestOnlyCopiedCredentialsAreReportedAsACopy` and
   `TestCopyNeverAcknowledgesForAProcessWithAnUnclosedStream`. `TestCrashReinstallationAndMoveAreNoClones`, `TestFlippedBitNeverBindsToAnotherDirectory` and

@@ -420,6 +420,8 @@ type Stream struct {
 	HelloVersion uint64 `protobuf:"varint,11,opt,name=hello_version,json=helloVersion,proto3" json:"hello_version,omitempty"`
 	// That of the switch's machine.
 	TunnelAddress string `protobuf:"bytes,12,opt,name=tunnel_address,json=tunnelAddress,proto3" json:"tunnel_address,omitempty"`
+	// Its replica has just started, and has not compared installation_id with the unclosed streams that the others know.
+	IsUnverified  bool `protobuf:"varint,13,opt,name=is_unverified,json=isUnverified,proto3" json:"is_unverified,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -538,6 +540,13 @@ func (x *Stream) GetTunnelAddress() string {
 	return ""
 }
 
+func (x *Stream) GetIsUnverified() bool {
+	if x != nil {
+		return x.IsUnverified
+	}
+	return false
+}
+
 var File_internal_controller_enforcement_exchange_proto protoreflect.FileDescriptor
 
 const file_internal_controller_enforcement_exchange_proto_rawDesc = "" +
@@ -565,7 +574,7 @@ const file_internal_controller_enforcement_exchange_proto_rawDesc = "" +
 	"\tsuspended\x18\x04 \x01(\bR\tsuspended\"L\n" +
 	"\x05Floor\x12)\n" +
 	"\x10membership_index\x18\x01 \x01(\x04R\x0fmembershipIndex\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\"\xd8\x03\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\"\xfd\x03\n" +
 	"\x06Stream\x12\x17\n" +
 	"\ahost_id\x18\x01 \x01(\x04R\x06hostId\x125\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1f.fabric.enforcement.StreamStateR\x05state\x12\x16\n" +
@@ -581,7 +590,8 @@ const file_internal_controller_enforcement_exchange_proto_rawDesc = "" +
 	"\tis_closed\x18\n" +
 	" \x01(\bR\bisClosed\x12#\n" +
 	"\rhello_version\x18\v \x01(\x04R\fhelloVersion\x12%\n" +
-	"\x0etunnel_address\x18\f \x01(\tR\rtunnelAddress*p\n" +
+	"\x0etunnel_address\x18\f \x01(\tR\rtunnelAddress\x12#\n" +
+	"\ris_unverified\x18\r \x01(\bR\fisUnverified*p\n" +
 	"\vStreamState\x12\x10\n" +
 	"\fDISCONNECTED\x10\x00\x12\x10\n" +
 	"\fUNRESPONSIVE\x10\x01\x12\f\n" +

@@ -25,6 +25,7 @@ type streamTable struct {
 	lastReportTime  time.Time
 	lastAdvanceTime time.Time // When a report last raised an applied version.
 	isSuspended     bool      // The replica is silent, so its streams count as disconnected.
+	isComplete      bool      // A complete report has arrived.
 }
 
 func newStreamTable() *streamTable {
@@ -145,6 +146,7 @@ func (t *Tracker) mergeStreams(source streamSource, streams []*Stream, isComplet
 	table := t.streams[source]
 	if table == nil || isComplete {
 		table = newStreamTable()
+		table.isComplete = isComplete
 		t.streams[source] = table
 	}
 	for _, stream := range streams {

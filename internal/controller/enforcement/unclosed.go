@@ -16,6 +16,10 @@ func (t *Tracker) GetUnclosedStream(hostID uint64) *Stream {
 // updateUnclosedStream follows each change of the stream tables.
 func (t *Tracker) updateUnclosedStream(stream *Stream) {
 	switch h := t.getOrAddHost(stream.HostId); {
+	case stream.IsConnected() && stream.IsUnverified: // It must not displace the evidence that it is a copy.
+		if h.unclosedStream == nil || h.unclosedStream.IsUnverified {
+			h.unclosedStream = stream
+		}
 	case stream.IsConnected():
 		h.unclosedStream, h.hasStreamHistory = stream, true
 	case h.unclosedStream == nil || h.unclosedStream.ProcessId != stream.ProcessId:
@@ -28,7 +32,7 @@ func (t *Tracker) updateUnclosedStream(stream *Stream) {
 
 func (t *Tracker) findConnectedStream(hostID uint64) *Stream {
 	for _, table := range t.iterateActiveTables() {
-		if stream := table.byHostID[hostID]; stream.IsConnected() {
+		if stream := table.byHostID[hostID]; stream.IsConnected() && !stream.IsUnverified {
 			return stream
 		}
 	}
@@ -48,7 +52,15 @@ func (t *Tracker) listUnclosedStreams() (streams []*Stream) {
 func (t *Tracker) adoptUnclosedStreams(streams []*Stream) {
 	for _, stream := range streams {
 		if h := t.getOrAddHost(stream.HostId); !h.hasStreamHistory {
-			h.unclosedStream, h.hasStreamHistory = stream, true
+			h.unclosedStream, h.hasStreamHistory = stream, !stream.IsUnverified
 		}
 	}
+}
+
+// HasCompleteReport reports whether this tracker has received the unclosed streams that a replica knows.
+func (t *Tracker) HasCompleteReport(replicaName string) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	table := t.streams[streamSource{replicaName: replicaName}]
+	return replicaName == t.replicaName || table != nil && table.isComplete
 }

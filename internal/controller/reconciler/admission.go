@@ -29,7 +29,7 @@ var (
 func (s *session) synchronize(hello *protocol.Hello) error {
 	r, source := s.reconciler, s.reconciler.config.Source
 	r.mutex.Lock()
-	r.sessions[s] = struct{}{}
+	r.sessions[s], s.isUnverified = struct{}{}, s.installationID != 0 && !r.hasCompleteReports
 	r.mutex.Unlock()
 	if err := source.CheckSupersession(); err != nil {
 		return err

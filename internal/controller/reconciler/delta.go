@@ -113,7 +113,10 @@ func (r *Reconciler) recordAcknowledgment(s *session, acknowledgment *protocol.A
 		diskState := min(classifyDisk(acknowledgment.WriteMilliseconds), enforcement.DiskState_SLOW_DISK) // The write has ended.
 		r.setStatus(s, streamStatus{state: enforcement.StreamState_APPLYING, diskState: diskState})
 		if len(r.verdicts[s.host.ID]) == 0 && !s.isCopy {
-			r.config.Tracker.RecordAcknowledgment(s.host.ID, acknowledgment.Version)
+			s.acknowledgedVersion = acknowledgment.Version
+		}
+		if !s.isUnverified {
+			r.config.Tracker.RecordAcknowledgment(s.host.ID, s.acknowledgedVersion)
 		}
 	}
 	s.tunnelMTU, s.replyTime = acknowledgment.TunnelMtu, now

@@ -59,9 +59,11 @@ func (r *Reconciler) scanSessions() (heartbeatSessions, probeSessions []*session
 	isNewlyIsolated, supersessionErr := r.updateIsolation(), r.config.Source.CheckSupersession()
 	offset, staleness := r.getStaleness()
 	now, wallTime := processStart.Add(offset), wallclock.Now()
+	hasCompleteReports := r.hasCompleteReports || r.config.Source.HasCompleteReports() // Only this goroutine writes the field.
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.expireRejections(now)
+	r.hasCompleteReports = hasCompleteReports
 	for s := range r.sessions {
 		if isNewlyIsolated || s.needsHeartbeat(offset, staleness) {
 			heartbeatSessions = append(heartbeatSessions, s)
@@ -72,6 +74,8 @@ func (r *Reconciler) scanSessions() (heartbeatSessions, probeSessions []*session
 		case !isAdmitted:
 		case wallTime.After(*s.expiryTime.Load()) && (s.isHeld || r.attached[s.host.ID] == s):
 			r.closeSession(s, errStreamExpired)
+		case s.isUnverified && hasCompleteReports && r.attached[s.host.ID] == s:
+			r.verifyInstallation(s)
 		case s.isInFlight:
 			r.checkDeltaAge(s, now)
 		case now.Sub(s.sentTime) <= emptyDeltaInterval+s.timerJitter:

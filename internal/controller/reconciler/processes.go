@@ -3,6 +3,7 @@ package reconciler
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net/netip"
 	"slices"
@@ -88,9 +89,7 @@ func (r *Reconciler) recordReply(s *session, processID uint64, requestTime time.
 // its stream. The original may be cut off and still forward, so s must not acknowledge first. A later enrollment refutes the verdict.
 func (s *session) reportCopy() error {
 	config, verdict := s.reconciler.config, s.newVerdict(intent.ReasonDuplicate, 0)
-	unclosed := config.Tracker.GetUnclosedStream(s.host.ID)
-	differs := s.installationID != 0 && unclosed.GetInstallationId() != 0 && unclosed.InstallationId != s.installationID
-	switch {
+	switch unclosed := s.findOtherInstallation(); {
 	case s.isCopy:
 		if err := config.Source.WaitCurrent(s.ctx); err != nil { // An enrollment that a stale state lacks would refute the verdict.
 			return err
@@ -101,7 +100,7 @@ func (s *session) reportCopy() error {
 		}); err != nil {
 			return err
 		}
-	case differs && unclosed.TunnelAddress == s.tunnelAddress.String(): // A machine at another address has verdicts of its own.
+	case unclosed != nil:
 		verdict.Version = unclosed.ContactVersion
 	default:
 		return nil
@@ -110,6 +109,32 @@ func (s *session) reportCopy() error {
 		return err
 	}
 	return config.Source.CommitVerdicts(s.ctx, verdict)
+}
+
+// findOtherInstallation returns the machine's unclosed stream if it is of another installation than s, or else nil.
+func (s *session) findOtherInstallation() *enforcement.Stream {
+	unclosed := s.reconciler.config.Tracker.GetUnclosedStream(s.host.ID)
+	differs := s.installationID != 0 && unclosed.GetInstallationId() != 0 && unclosed.InstallationId != s.installationID
+	if !differs || unclosed.TunnelAddress != s.tunnelAddress.String() { // A machine at another address has verdicts of its own.
+		return nil
+	}
+	return unclosed
+}
+
+// verifyInstallation completes an admission that preceded the other replicas' reports. The caller holds r.mutex.
+func (r *Reconciler) verifyInstallation(s *session) {
+	if s.findOtherInstallation() != nil { // reportCopy judges its next Hello.
+		r.closeSession(s, fmt.Errorf("%w: another installation of the host has an unclosed stream", errResyncRequired))
+		return
+	}
+	s.isUnverified = false
+	if s.state != enforcement.StreamState_DISCONNECTED { // That state would end a rejection.
+		r.reportStatus(s, s.streamStatus)
+	}
+	if len(r.verdicts[s.host.ID]) > 0 { // The replica may have lacked the verdict at the acknowledgment.
+		s.acknowledgedVersion = 0
+	}
+	r.config.Tracker.RecordAcknowledgment(s.host.ID, s.acknowledgedVersion)
 }
 
 // checkProcessRuns probes a session that is not yet admitted. It skips heartbeat requests, which can be as old as the Hello.

@@ -9,7 +9,7 @@
 //   - A session has at most one delta in flight and a bounded queue, and no write blocks. So a
 //     slow switch holds bounded memory and delays no other.
 //   - Only the acknowledgment of the delta in flight advances a host's applied version, and not while
-//     the host has a verdict.
+//     the host has a verdict or the stream is unverified.
 package reconciler
 
 import (
@@ -73,6 +73,8 @@ type Source interface {
 	GetConfirmedTime() time.Time
 	// GetQuorumContactTime returns when the replica last had messages from a majority of the voters.
 	GetQuorumContactTime() time.Time
+	// HasCompleteReports reports whether the replica is current, and the tracker has the unclosed streams of the reachable replicas.
+	HasCompleteReports() bool
 	// VerifyWitness returns an error that wraps ErrDiverged if the cluster lacks the witnessed version. It waits for a
 	// quorum only if this replica has not applied that version.
 	VerifyWitness(ctx context.Context, witness []byte) error
@@ -124,6 +126,8 @@ type Reconciler struct {
 	verdicts     map[uint64][]intent.Verdict // Of registered hosts, by id.
 	scheduler    *scheduler
 	loads        loadTable
+	// hasCompleteReports is set once Source.HasCompleteReports has returned true.
+	hasCompleteReports bool
 	// rejectionTimes holds, by host id, when each rejection that the tracker shows was last repeated.
 	rejectionTimes map[uint64]time.Time
 }

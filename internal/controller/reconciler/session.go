@@ -72,6 +72,8 @@ type session struct {
 	sentTime                 time.Time // Of the last delta or probe. Zero until the session is admitted.
 	replyTime                time.Time // Of the admission, or of the last answer to a delta or probe.
 	contactVersion           uint64    // See enforcement.Stream.
+	isUnverified             bool      // See enforcement.Stream.
+	acknowledgedVersion      uint64    // Of the last acknowledgment that counts once the stream is verified.
 	isAwaitingAcknowledgment bool
 	stallReportTime          time.Time // When a standby was last told that its host's stream is stalled.
 	tunnelMTU                uint32

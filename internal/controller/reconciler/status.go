@@ -40,7 +40,7 @@ func (r *Reconciler) reportStatus(s *session, status streamStatus) {
 		HostId: s.host.ID, State: s.state, DiskState: s.diskState, Detail: s.detail, IsClosed: s.isClosed,
 		FeatureLevel: s.featureLevel, SoftwareVersion: s.softwareVersion, ProcessId: s.processID,
 		InstallationId: s.installationID, ContactVersion: s.contactVersion, HelloVersion: s.helloVersion,
-		TunnelAddress: s.tunnelAddress.String(),
+		TunnelAddress: s.tunnelAddress.String(), IsUnverified: s.isUnverified,
 	})
 }
 

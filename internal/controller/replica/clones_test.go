@@ -1,11 +1,14 @@
 package replica
 
 import (
+	"sync/atomic"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"norvale.example/fabric/client"
+	"norvale.example/fabric/internal/controller/consensus/transport"
 	"norvale.example/fabric/internal/controller/enforcement"
 	"norvale.example/fabric/internal/controller/intent"
 	"norvale.example/fabric/internal/testutil"
@@ -156,4 +159,51 @@ func TestCopyIsDetectedBeforeTheOriginalAcknowledgesItsEnrollment(t *testing.T) 
 	original.Reset()
 	c.startInstallation(2, 2, 0)
 	require.Len(t, c.replicas[0].machines.published.Load().verdicts, 1)
+}
+
+// restartWithDelayedReports restarts a replica, which handles no report of another tracker before the call of deliverReports.
+func (c *cluster) restartWithDelayedReports(index int) (deliverReports func()) {
+	var isDelivering atomic.Bool
+	c.beforeRun = func(r *Replica, _ Config) {
+		r.transport.HandleMessage(transport.KindEnforcement, func(replicaName string, payload []byte) {
+			if isDelivering.Load() {
+				assert.NoError(c.t, r.tracker.HandleReport(replicaName, payload))
+			}
+		})
+	}
+	c.stops[index]()
+	c.startReplica(index)
+	return func() {
+		isDelivering.Store(true)
+		for _, replica := range c.replicas {
+			replica.tracker.ResendState()
+		}
+	}
+}
+
+func TestRestartedReplicaCountsNoAcknowledgmentBeforeTheCompleteReports(t *testing.T) {
+	for name, installationID := range map[string]uint64{"original": 1, "copy": 2} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startCluster(t, 3, nil)
+			c.commit(listTopology()...)
+			original := c.startInstallation(1, 1, 1)
+			original.Reset()
+			c.waitForStream(original, false)
+			deliverReports := c.restartWithDelayedReports(2)
+			version := c.commit(newAllowRule("red", "allow"))
+			s := c.startInstallation(installationID, 2, 2)
+			s.ApplyUntil(c.commit(newAllowRule("red", "later"))) // The replica has handled the first acknowledgment.
+			require.Less(t, c.replicas[2].tracker.GetAppliedVersion(s.Table.HostID()), version)
+			deliverReports()
+			if name == "original" {
+				c.waitForPending(version)
+				return
+			}
+			s.ReceiveDisconnect()
+			c.startInstallation(installationID, 2, 0)
+			c.waitForReason("h2", intent.ReasonDuplicate)
+			require.Less(t, c.replicas[2].tracker.GetAppliedVersion(s.Table.HostID()), version)
+		})
+	}
 }

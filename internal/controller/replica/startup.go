@@ -2,7 +2,11 @@ package replica
 
 import (
 	"net"
+	"slices"
 	"time"
+
+	"norvale.example/fabric/internal/controller/consensus"
+	"norvale.example/fabric/internal/wire/protocol"
 )
 
 // During its recovery a replica accepts startupBurstCount switches at once, and then one per startupAcceptInterval. Every
@@ -29,4 +33,12 @@ func (l *startupListener) Accept() (net.Conn, error) {
 		}
 	}
 	return l.Listener.Accept()
+}
+
+// HasCompleteReports awaits no unreachable replica. A current replica hears at least the leader or a majority.
+func (s targetSource) HasCompleteReports() bool {
+	return time.Since(s.node.GetConfirmedTime()) < protocol.StalenessLimit &&
+		!slices.ContainsFunc(s.node.GetMembers(), func(member consensus.Member) bool {
+			return s.transport.IsResponsive(member.Name) && !s.tracker.HasCompleteReport(member.Name)
+		})
 }
