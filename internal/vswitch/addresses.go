@@ -11,8 +11,10 @@ import (
 	"path/filepath"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"norvale.example/fabric/internal/platform/durable"
+	"norvale.example/fabric/internal/vswitch/tablestore"
 	"norvale.example/fabric/internal/wire/flowtable"
 )
 
@@ -21,6 +23,7 @@ const (
 	// In the state directory it holds a copy of that, with the latest list of replicas.
 	addressFileName          = "addresses.json"
 	addressFileFormatVersion = 1
+	addressFileRetryInterval = time.Second
 )
 
 type addressFile struct {
@@ -31,6 +34,8 @@ type addressFile struct {
 	TunnelAddressChecksum uint32 `json:"tunnel_address_checksum,omitzero"`
 	// UsesGrants is protocol.Delta.UsesGrants of the last delta.
 	UsesGrants bool `json:"uses_grants,omitzero"`
+	// EnrollmentID is random. It is empty if an earlier release enrolled the host.
+	EnrollmentID string `json:"enrollment_id,omitzero"`
 }
 
 func (f *addressFile) computeChecksum() uint32 {
@@ -83,9 +88,10 @@ type addressSet struct {
 	// formerReplicas are those of replicas that only the enrollment names.
 	formerReplicas []string
 
-	config     Config
-	saved      addressFile // The file in the state directory.
-	usesGrants atomic.Bool
+	config      Config
+	saved       addressFile // The intended content of the file in the state directory.
+	failureTime time.Time   // Of the last write of that file, or zero if it succeeded.
+	usesGrants  atomic.Bool
 }
 
 // loadAddresses takes each address from the flags, the enrollment, the state directory or table, in that order.
@@ -96,6 +102,10 @@ func loadAddresses(config Config, enrolled *enrollment, table *flowtable.Table) 
 	saved, err := readAddressFile(config.StateDirectory)
 	if err != nil {
 		config.Logger.Warn("ignoring the saved addresses", "error", err)
+	}
+	// The former enrollment may have been in another cluster with the same authority, which a Hello can supersede.
+	if enrollmentID := enrolled.addresses.EnrollmentID; enrollmentID != "" && enrollmentID != saved.EnrollmentID {
+		saved = addressFile{UsesGrants: saved.UsesGrants, EnrollmentID: enrollmentID}
 	}
 	set := &addressSet{config: config, saved: saved, replicas: config.ReplicaAddresses}
 	set.usesGrants.Store(saved.UsesGrants)
@@ -156,10 +166,52 @@ func (s *addressSet) setUsesGrants(usesGrants bool) {
 }
 
 func (s *addressSet) saveFile(addresses []string) {
-	file := addressFile{TunnelAddress: s.tunnelAddress, Controllers: addresses, UsesGrants: s.usesGrants.Load()}
-	if err := writeAddressFile(s.config.StateDirectory, file); err != nil {
-		s.config.Logger.Warn("cannot save the replica addresses", "error", err)
+	// The host may have enrolled again in this cluster since the start.
+	enrolled, _ := readAddressFile(s.config.CredentialsDirectory)
+	members := slices.Concat(s.saved.Controllers, addresses)
+	if slices.ContainsFunc(enrolled.Controllers, func(address string) bool { return slices.Contains(members, address) }) {
+		s.saved.EnrollmentID = enrolled.EnrollmentID
+	}
+	s.saved.TunnelAddress, s.saved.Controllers, s.saved.UsesGrants = s.tunnelAddress, addresses, s.usesGrants.Load()
+	s.writeFile()
+}
+
+func (s *addressSet) writeFile() {
+	err := writeAddressFile(s.config.StateDirectory, s.saved)
+	if err == nil {
+		s.failureTime = time.Time{}
 		return
 	}
-	s.saved = file
+	if s.failureTime.IsZero() {
+		s.config.Logger.Warn("cannot save the replica addresses", "error", err)
+	}
+	s.failureTime = time.Now()
+}
+
+// repairFile writes the file again if it was removed, or if its last write failed at least retryInterval ago.
+func (s *addressSet) repairFile(retryInterval time.Duration) {
+	isDue := time.Since(s.failureTime) >= retryInterval
+	if s.failureTime.IsZero() {
+		_, err := os.Stat(filepath.Join(s.config.StateDirectory, addressFileName))
+		isDue = err != nil && s.saved.TunnelAddress.IsValid()
+	}
+	if isDue {
+		s.writeFile()
+	}
+}
+
+// An addressRepairingStore follows each write of the table, which recreates the state directory, with a repair of the address file.
+type addressRepairingStore struct {
+	*tablestore.Store
+	addresses *addressSet
+}
+
+func (s addressRepairingStore) Save(state tablestore.State, delta *flowtable.Delta) error {
+	defer s.addresses.repairFile(addressFileRetryInterval)
+	return s.Store.Save(state, delta)
+}
+
+func (s addressRepairingStore) Rewrite(state tablestore.State) error {
+	defer s.addresses.repairFile(0)
+	return s.Store.Rewrite(state)
 }

@@ -9,6 +9,8 @@ import (
 
 	"norvale.example/fabric/internal/wire/appliedreport"
 	"norvale.example/fabric/internal/wire/flowtable"
+	"norvale.example/fabric/internal/wire/framing"
+	"norvale.example/fabric/internal/wire/protocol"
 )
 
 func TestRestoredAddressFileNeedsNoRestart(t *testing.T) {
@@ -50,5 +52,53 @@ func TestRestartedSwitchStillUsesGrants(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, expected, addresses.usesGrants.Load())
 		addresses.setUsesGrants(!expected)
+	}
+}
+
+func TestRemovedAddressFileIsSavedWithTheNextDelta(t *testing.T) {
+	replica := newFakeReplica(t)
+	config, _ := replica.newEnrolledConfig()
+	startSwitch(t, config)
+	s, expected := replica.acceptStream(), []string{replica.listener.Addr().String()}
+	require.NoError(t, framing.WriteMessage(s, &protocol.ReplicaMessage{ReplicaList: &protocol.ReplicaList{Addresses: expected}}))
+	require.NoError(t, s.exchangeDelta(flowtable.Delta{Version: 1}))
+	require.NoError(t, os.RemoveAll(config.StateDirectory))
+	require.NoError(t, s.exchangeDelta(flowtable.Delta{BaseVersion: 1, Version: 2}))
+	saved, err := readAddressFile(config.StateDirectory)
+	require.NoError(t, err)
+	require.Equal(t, expected, saved.Controllers)
+}
+
+func TestFailedWriteOfTheAddressFileIsRepeated(t *testing.T) {
+	config, _ := newFakeReplica(t).newEnrolledConfig()
+	addresses, err := loadAddresses(config, readEnrollment(config.CredentialsDirectory), flowtable.NewTable(1))
+	require.NoError(t, err)
+	path := filepath.Join(config.StateDirectory, addressFileName)
+	require.NoError(t, os.MkdirAll(path, 0o700))
+	addresses.saveReplicas([]string{"b:1"})
+	addresses.setUsesGrants(true)
+	require.NoError(t, os.Remove(path))
+	require.NoError(t, writeAddressFile(config.StateDirectory, addressFile{Controllers: []string{"a:1"}}))
+	addresses.repairFile(0)
+	saved, err := readAddressFile(config.StateDirectory)
+	require.NoError(t, err)
+	require.Equal(t, []string{"b:1"}, saved.Controllers)
+	require.True(t, saved.UsesGrants)
+}
+
+func TestSavedReplicasOutliveOnlyAnEnrollmentInTheirCluster(t *testing.T) {
+	for enrolledAddress, expected := range map[string][]string{"rehearsal:1": {"rehearsal:1"}, "a:1": {"a:1", "b:1"}} {
+		config, _ := newFakeReplica(t).newEnrolledConfig()
+		config.StateDirectory = t.TempDir()
+		enrolled := readEnrollment(config.CredentialsDirectory)
+		running, err := loadAddresses(config, enrolled, flowtable.NewTable(1))
+		require.NoError(t, err)
+		running.saveReplicas([]string{"a:1"})
+		enrolled.addresses.Controllers, enrolled.addresses.EnrollmentID = []string{enrolledAddress}, "second"
+		require.NoError(t, writeAddressFile(config.CredentialsDirectory, enrolled.addresses))
+		running.saveReplicas([]string{"b:1"})
+		restarted, err := loadAddresses(config, enrolled, flowtable.NewTable(1))
+		require.NoError(t, err)
+		require.Equal(t, expected, restarted.replicas)
 	}
 }

@@ -4,8 +4,12 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
+	"math/rand/v2"
 	"net"
 	"net/netip"
+	"slices"
+	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -28,12 +32,13 @@ func newDialer(tunnelIP netip.Addr, getCredentials func() (*pki.Credentials, err
 		KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: unreachableTimeout / 2, Interval: time.Second},
 		Control:         linux.NewUserTimeoutControl(unreachableTimeout),
 	}
+	rotation := addressRotation{dialer: dialer, lookUpHost: net.DefaultResolver.LookupHost, indexOffset: uint64(rand.Uint32())}
 	return func(ctx context.Context, address string) (agent.Connection, error) {
 		credentials, err := getCredentials()
 		if err != nil {
 			return nil, err
 		}
-		connection, err := dialer.DialContext(ctx, "tcp", address)
+		connection, err := rotation.dialAddress(ctx, address)
 		if err != nil {
 			return nil, err
 		}
@@ -46,6 +51,39 @@ func newDialer(tunnelIP netip.Addr, getCredentials func() (*pki.Credentials, err
 		}
 		return &replicaConnection{Conn: tls.Client(wrapped, credentials.NewClientConfig()), raw: raw}, nil
 	}
+}
+
+// An addressRotation starts each dial of a DNS name at its next IP address. A net.Dialer would always reach the first replica
+// that accepts connections, even an isolated or paused one.
+type addressRotation struct {
+	dialer      net.Dialer
+	lookUpHost  func(ctx context.Context, host string) ([]string, error)
+	dialCounts  sync.Map // Address to *atomic.Uint64.
+	indexOffset uint64   // Spreads the switches evenly.
+}
+
+func (r *addressRotation) dialAddress(ctx context.Context, address string) (net.Conn, error) {
+	host, port, err := net.SplitHostPort(address)
+	if err != nil || host == "" {
+		return r.dialer.DialContext(ctx, "tcp", address)
+	}
+	ips, err := r.lookUpHost(ctx, host)
+	if err != nil {
+		return nil, err
+	}
+	ips = slices.Sorted(slices.Values(ips)) // A name server may rotate them too.
+	dialCount, _ := r.dialCounts.LoadOrStore(address, new(atomic.Uint64))
+	firstIndex := dialCount.(*atomic.Uint64).Add(1) + r.indexOffset
+	var firstErr error
+	for offset := range uint64(len(ips)) {
+		connection, err := r.dialer.DialContext(ctx, "tcp", net.JoinHostPort(ips[(firstIndex+offset)%uint64(len(ips))], port))
+		if err == nil || ctx.Err() != nil {
+			return connection, err
+		}
+		firstErr = cmp.Or(firstErr, err)
+		dialCount.(*atomic.Uint64).Add(1) // The next dial must not start at the address that this one reaches.
+	}
+	return nil, firstErr
 }
 
 // A replicaConnection implements agent.Connection.

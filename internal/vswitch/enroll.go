@@ -2,6 +2,7 @@ package vswitch
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"net/netip"
@@ -42,7 +43,7 @@ func Enroll(ctx context.Context, api *client.Client, config EnrollConfig) (hostI
 	if err != nil {
 		return 0, fmt.Errorf("enroll host %q: %w", config.Name, err)
 	}
-	addresses := addressFile{TunnelAddress: config.TunnelAddress, Controllers: enrollment.SwitchAddresses}
+	addresses := addressFile{TunnelAddress: config.TunnelAddress, Controllers: enrollment.SwitchAddresses, EnrollmentID: rand.Text()}
 	if err := writeAddressFile(config.CredentialsDirectory, addresses); err != nil {
 		return 0, err
 	}

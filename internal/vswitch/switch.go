@@ -133,6 +133,7 @@ func (h *host) runComponents(ctx context.Context, config Config) (err error) {
 	group.Go(func() error {
 		defer stopForwarding()
 		controlAgent.Run(ctx)
+		h.addresses.repairFile(0)
 		return nil
 	})
 	group.Go(func() error { return h.enrollment.run(ctx, controlAgent) })
@@ -167,7 +168,7 @@ func (h *host) buildAgentConfig(config Config) agent.Config {
 		TunnelPort:              config.Datapath.TunnelAddress.Port(),
 		HasPrivilegedTunnelPort: config.Datapath.HasPrivilegedTunnelPort(),
 		SoftwareVersion:         daemon.Version,
-		Store:                   h.store,
+		Store:                   addressRepairingStore{h.store, h.addresses},
 		Stored:                  h.stored,
 		LoadErr:                 h.loadErr,
 		StoredTableTimeout:      config.StoredTableTimeout,

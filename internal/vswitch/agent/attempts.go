@@ -13,6 +13,9 @@ const (
 	maxProxiedStreamCount = 4
 	// maxProxyRetryInterval separates the attempts to get another replica from a static address.
 	maxProxyRetryInterval = 3 * time.Second
+	// redialTimeout is how long all streams to a static address may be silent before it is dialed again. A proxy answers the
+	// keepalives, so no TCP timeout ends a stream whose other half has backed off.
+	redialTimeout = 3 * time.Second
 )
 
 // attemptState is the part of a replica for addresses that are slow to dial, or that lead to a replica with a stream.
@@ -21,6 +24,8 @@ type attemptState struct {
 	slowAttempt *stream
 	// isSpare marks a further entry for a static address, which may be that of a proxy for several replicas.
 	isSpare bool
+	// isRedial marks a spare whose stream is replaced at each redialTimeout. The other entries keep theirs, which may only be slow.
+	isRedial bool
 	// The latest attempt reached the replica of duplicated. While that answers, the next is due at duplicateRetryTime.
 	duplicated         *stream
 	duplicateRetryTime time.Time
@@ -33,6 +38,8 @@ func (s *replicaSet) expireStreams(now time.Time) {
 			known.cancelSlowAttempt(errSilent)
 		}
 		switch expired := known.stream; {
+		case expired != nil && known.isRedial && !now.Before(s.getRedialTime(known)):
+			s.closeStream(expired, errSilent)
 		case expired == nil || now.Before(expired.deadline):
 		case expired.isConnected || known.slowAttempt != nil:
 			s.closeStream(expired, errSilent)
@@ -72,6 +79,9 @@ func (s *replicaSet) addSpares() {
 	addressCount, connectedCount := 0, 0
 	hasFreeEntry := map[string]bool{}
 	for _, known := range s.replicas {
+		if known.isRedial {
+			continue
+		}
 		if !known.isSpare {
 			addressCount++
 		}
@@ -86,16 +96,47 @@ func (s *replicaSet) addSpares() {
 	}
 	for _, known := range s.replicas {
 		if !known.isSpare && !hasFreeEntry[known.address] {
-			spare := newReplica(known.address)
-			spare.isSpare, spare.lastUseTime = true, time.Now()
-			s.replicas = append(s.replicas, spare)
+			s.addSpare(known.address)
 		}
 	}
 }
 
+func (s *replicaSet) addSpare(address string) *replica {
+	spare := newReplica(address)
+	spare.isSpare, spare.lastUseTime = true, time.Now()
+	s.replicas = append(s.replicas, spare)
+	return spare
+}
+
+// addRedialSpares gives each static address one spare with isRedial.
+func (s *replicaSet) addRedialSpares() {
+	for _, known := range s.replicas {
+		if s.isStatic && !slices.ContainsFunc(s.replicas, func(other *replica) bool { return other.isRedial && other.address == known.address }) {
+			s.addSpare(known.address).isRedial = true
+		}
+	}
+}
+
+// getRedialTime returns when all streams to the address of spare have been silent for redialTimeout. That is in the future for as
+// long as another entry can dial the address.
+func (s *replicaSet) getRedialTime(spare *replica) time.Time {
+	var progressTime time.Time
+	for _, known := range s.replicas {
+		switch current := known.stream; {
+		case known.address != spare.address:
+		case current != nil && current.isConnected:
+			receiveTime, acknowledgmentTime := current.connection.GetProgressTimes()
+			progressTime = slices.MaxFunc([]time.Time{progressTime, current.progressTime, receiveTime, acknowledgmentTime}, time.Time.Compare)
+		case known != spare || current != nil:
+			return time.Now().Add(redialTimeout)
+		}
+	}
+	return progressTime.Add(redialTimeout)
+}
+
 // closeOtherStreams follows a fresh message. It leaves one entry per address.
 func (s *replicaSet) closeOtherStreams(current *stream) {
-	current.replica.isSpare = false
+	current.replica.isSpare, current.replica.isRedial = false, false
 	s.replicas = slices.DeleteFunc(s.replicas, func(known *replica) bool {
 		known.cancelSlowAttempt(errReplaced)
 		known.duplicated = nil
@@ -113,7 +154,12 @@ func (s *replicaSet) closeOtherStreams(current *stream) {
 func (s *replicaSet) identifyReplica(current *stream, replicaID string) {
 	now := time.Now()
 	for _, known := range s.replicas {
-		if other := known.stream; other != nil && other.replicaID == replicaID && now.Before(other.getSilenceTime()) {
+		other := known.stream
+		if other == nil || other.replicaID != replicaID {
+			continue
+		}
+		isRedialed := current.replica.isRedial && current.progressTime.Sub(other.progressTime) >= redialTimeout
+		if now.Before(other.getSilenceTime()) && !isRedialed {
 			delay := silenceTimeout
 			if s.isStatic {
 				delay = min(max(now.Sub(s.freshUntil)/2, dialInterval), maxProxyRetryInterval)

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -145,4 +146,28 @@ func TestRestartedSwitchDialsAFormerMemberOnlyInAnOutage(t *testing.T) {
 		h.advanceClock(outageThreshold)
 		require.True(t, h.agent.GetStatus().IsSynchronized)
 	})
+}
+
+func TestSwitchWithAProxyForEachReplicaRedialsASilentAddress(t *testing.T) {
+	for _, addresses := range [][]string{{"a"}, {"a", "b", "c"}} {
+		for outageSeconds := range time.Duration(20) {
+			runWithHarness(t, func(t *testing.T, h *harness) {
+				h.useStaticReplicas(addresses...)
+				h.modes["c"] = modeStopped
+				h.startAgent(t)
+				h.injectMessage(&protocol.ReplicaMessage{ReplicaList: &protocol.ReplicaList{Addresses: addresses}})
+				h.advanceClock(maxStandbyDelay)
+				h.modes["a"], h.modes["b"] = modePaused, modePaused // The proxy accepts connections.
+				h.source.AddPorts(1)
+				h.advanceClock(outageSeconds * time.Second)
+				for _, s := range slices.Concat(h.streams, h.standbys) {
+					s.isLost = true
+				}
+				h.modes["a"], h.modes["b"] = modeHealthy, modeHealthy
+				h.advanceClock(5 * time.Second)
+				require.Equal(t, h.source.Version, h.getLastReport().Version)
+				require.Len(t, h.streams, 1)
+			})
+		}
+	}
 }

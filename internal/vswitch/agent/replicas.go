@@ -142,6 +142,7 @@ func (s *replicaSet) openStream(ctx context.Context) *stream {
 	}
 	s.expireStreams(now)
 	s.addSpares()
+	s.addRedialSpares()
 	selected := s.selectReplica(now)
 	if selected == nil {
 		s.scheduleAttempt(s.getIdleDuration(now))
@@ -161,6 +162,8 @@ func (s *replicaSet) openStream(ctx context.Context) *stream {
 func (s *replicaSet) getAvailableTime(target *replica) time.Time {
 	formerMemberTime := getLaterTime(s.freshUntil, s.startTime).Add(outageThreshold)
 	switch {
+	case target.isRedial:
+		return getLaterTime(s.getRedialTime(target), target.getRetryTime())
 	case target.stream != nil:
 		return target.stream.deadline
 	case !target.isMember && target != s.preferred && formerMemberTime.After(target.getRetryTime()):
@@ -183,7 +186,7 @@ func (s *replicaSet) getIdleDuration(now time.Time) time.Duration {
 func (s *replicaSet) selectReplica(now time.Time) (selected *replica) {
 	for _, candidate := range s.replicas {
 		switch {
-		case now.Before(s.getAvailableTime(candidate)):
+		case candidate.stream != nil || now.Before(s.getAvailableTime(candidate)):
 		case candidate == s.preferred:
 			return candidate
 		case s.hasReadyStandby(selected):
