@@ -113,7 +113,8 @@ func (a *application) newCommand(use, short string, run func(*invocation) error)
 			}
 			i := &invocation{
 				application: a, ctx: command.Context(), arguments: arguments, flags: command.Flags(),
-				input: command.InOrStdin(), output: bufio.NewWriter(command.OutOrStdout()), warnings: command.ErrOrStderr(),
+				input: command.InOrStdin(), output: bufio.NewWriter(interruptibleWriter{command.Context(), command.OutOrStdout()}),
+				warnings:       interruptibleWriter{command.Context(), command.ErrOrStderr()},
 				standardOutput: command.OutOrStdout(),
 			}
 			if _, isOffline := command.Annotations[offlineAnnotation]; !isOffline {

@@ -1,6 +1,8 @@
 package cli_test
 
 import (
+	"context"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -10,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"norvale.example/fabric/client"
+	"norvale.example/fabric/internal/testutil"
 )
 
 func TestBackupIsNotWrittenToTerminal(t *testing.T) {
@@ -53,4 +56,18 @@ func TestTokenSecretIsPrintedIfOutcomeIsUnknown(t *testing.T) {
 	output, err = f.executeCommand("token create audit --role read-only", "")
 	require.True(t, client.HasStatus(err, http.StatusConflict), err)
 	require.Empty(t, output)
+}
+
+func TestSignalEndsABlockedOutput(t *testing.T) {
+	f, result := newFixture(t, 1), make(chan error, 1)
+	reader, writer := io.Pipe()
+	defer reader.Close()
+	command, _ := f.newCommand("tenant create acme")
+	command.SetOut(writer)
+	ctx, cancel := context.WithCancel(t.Context())
+	go func() { result <- command.ExecuteContext(ctx) }()
+	_, err := reader.Read(make([]byte, 1))
+	cancel()
+	require.NoError(t, err)
+	require.ErrorContains(t, testutil.Receive(t, result), "committed")
 }

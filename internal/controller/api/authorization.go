@@ -3,6 +3,8 @@ package api
 import (
 	"bytes"
 	"context"
+	"fmt"
+	"net/http"
 	"slices"
 	"strings"
 	"time"
@@ -59,6 +61,24 @@ func (s *server) updateActor(r *request) error {
 	r.reduceMemory(0)
 	r.actor = actor
 	return s.admitRequest(r)
+}
+
+// refuseIfTokenRenewed replaces a 401 or 403 with a refusal that clients repeat, if r was authenticated as a token whose secret
+// now belongs to another one that may use route. The local state may have been stale, and only reads confirm it in advance.
+func (s *server) refuseIfTokenRenewed(route *route, r *request, err error) error {
+	if err == nil || route.handler.requestType == nil || r.actor.TokenID == 0 {
+		return err
+	}
+	problem := convertError(err)
+	if problem.Status != http.StatusUnauthorized && problem.Status != http.StatusForbidden || problem.CommittedVersion != 0 ||
+		s.waitForQuorum(r.Context(), optionalQuorumTimeout) != nil {
+		return err
+	}
+	actor, tokenErr := s.authenticateLocally(r.getBearerToken())
+	if tokenErr != nil || actor.TokenID == r.actor.TokenID || !slices.Contains(route.roles, actor.Role) {
+		return err
+	}
+	return newRefusal(fmt.Errorf("this replica had not applied the replacement of token %q", r.actor.Name))
 }
 
 // confirmState makes the local state as current as r.consistency requires, and reports whether a quorum confirmed it.

@@ -182,3 +182,21 @@ func TestTokenExpiredBeforeTheBodyArrivesIsRefused(t *testing.T) {
 	}}
 	require.Equal(t, http.StatusUnauthorized, f.callHandler(t.Context(), "secret", http.MethodPost, "/v1/transactions", body).Code)
 }
+
+func TestWriteWithARenewedSecretCanBeRepeated(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	token := client.Token{Name: "renewed", Role: client.RoleAdministrator}
+	secret := f.createToken(token)
+	token.SecretHash = client.HashTokenSecret(secret)
+	f.restartWithThrottle()
+	body := encodeJSON(t, client.Transaction{Operations: []client.Operation{newRulePut("acme", "new", client.ActionAllow)}})
+	renewToken := sync.OnceFunc(func() {
+		f.sendOperations(client.Operation{Type: client.OperationTokenDelete, Name: token.Name},
+			client.Operation{Type: client.OperationTokenCreate, Token: &token})
+	})
+	first := f.callHandler(t.Context(), secret, http.MethodPost, "/v1/transactions", hookReader{strings.NewReader(body), renewToken})
+	require.Equal(t, http.StatusServiceUnavailable, first.Code)
+	require.Contains(t, first.Body.String(), `"outcome":"refused"`)
+	require.Equal(t, http.StatusOK, f.callHandler(t.Context(), secret, http.MethodPost, "/v1/transactions", strings.NewReader(body)).Code)
+}

@@ -96,6 +96,9 @@ func (s *server) waitForCommittedVersion(r *request, version uint64, wait time.D
 	}
 	problem := convertError(err)
 	if problem.Code != string(intent.CodeUnauthenticated) {
+		if len(enforcement.Pending) == 0 { // The replica cannot know the switches.
+			enforcement.Pending, enforcement.Local = []client.PendingHost{{Reason: client.ReasonNoQuorum}}, true
+		}
 		return &enforcement, nil
 	}
 	problem.Detail = fmt.Sprintf("version %d is committed, but its wait ended: %s", version, problem.Detail)

@@ -9,7 +9,7 @@ const (
 	// versionWaitMemorySize covers the requirements of a version that affects 500 hosts. It is reserved until they are known.
 	versionWaitMemorySize = 8 << 10
 	// These cover the wait for a version whose requirements are known.
-	awaitedVersionSize, requirementSize = 512, 64
+	awaitedVersionSize, requirementSize, unsatisfiedRequirementSize = 512, 16, 48
 	// minPacedQueryCost is the least unforeseen cost of reading requirements that passes through the throttle.
 	minPacedQueryCost = 100 * time.Microsecond
 )
@@ -40,8 +40,13 @@ func (m *queryMeter) ChargeWork(ctx context.Context, cost time.Duration) {
 	_, _ = m.getWait() // This adds the delay to the response's deadline. The handler has validated the parameter.
 }
 
-// SetRequirementCount releases the part of reserveWaitMemory's reservation that the wait does not need.
-func (m *queryMeter) SetRequirementCount(count int) {
-	unusedSize := m.awaitedVersionCount*(versionWaitMemorySize-awaitedVersionSize) - int64(count)*requirementSize
+// SetRequirementCount adjusts reserveWaitMemory's reservation to what the wait needs.
+func (m *queryMeter) SetRequirementCount(count, unsatisfiedCount int) (mayWait bool) {
+	unusedSize := m.awaitedVersionCount*(versionWaitMemorySize-awaitedVersionSize) -
+		int64(count*requirementSize+unsatisfiedCount*unsatisfiedRequirementSize)
+	if unusedSize < 0 && m.awaitedVersionCount > 0 {
+		return m.reserveMemory(-unusedSize) == nil
+	}
 	m.reduceMemory(m.memorySize - unusedSize)
+	return true
 }

@@ -23,3 +23,34 @@ func TestEnforcementQueryIsChargedForItsScope(t *testing.T) {
 	require.Equal(t, http.StatusOK, actual.status)
 	require.Greater(t, f.getWorkSeconds("read")-before, 200e-6)
 }
+
+func TestEnforcementQueryIsChargedForItsPendingHosts(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	var operations []client.Operation
+	for index := range 250 {
+		name := fmt.Sprint("down-", index)
+		operations = append(operations,
+			client.Operation{Type: client.OperationHostCreate, Name: name, TunnelAddress: fmt.Sprint("127.1.0.", index+1)},
+			client.Operation{Type: client.OperationPortCreate, Tenant: "acme", Port: &client.Port{Name: name, Network: "wide", Host: name}})
+	}
+	f.commit(client.Operation{Type: client.OperationNetworkCreate, Tenant: "acme", Network: &client.Network{Name: "wide", CIDR: "10.9.0.0/16"}})
+	body := encodeJSON(t, client.VersionList{Versions: slices.Repeat([]uint64{f.commit(operations...)}, 200)})
+	before := f.getWorkSeconds("read", "preparation")
+	actual := f.send(f.tokens[client.RoleTenant], http.MethodPost, "/v1/enforcement", body)
+	require.Equal(t, http.StatusOK, actual.status)
+	require.Greater(t, f.getWorkSeconds("read", "preparation")-before, 15e-3)
+}
+
+func TestHistoryReadIsChargedForTheWholeRecord(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	operations := []client.Operation{newRulePut("acme", "imported", client.ActionAllow)}
+	for index := range 4000 {
+		operations = append(operations, client.Operation{Type: client.OperationTenantCreate, Tenant: fmt.Sprint("imported-", index)})
+	}
+	target := fmt.Sprintf("/v1/history?limit=1&after=%d", f.commit(operations...)-1)
+	before := f.getWorkSeconds("read")
+	require.Equal(t, http.StatusOK, f.send(f.tokens[client.RoleTenant], http.MethodGet, target, "").status)
+	require.Greater(t, f.getWorkSeconds("read")-before, 1e-3)
+}

@@ -13,8 +13,10 @@ import (
 // A historyCursor reads the history in steps, each of which holds the state lock for a bounded time.
 type historyCursor struct {
 	server *server
-	actor  intent.Actor
-	query  intent.HistoryQuery
+	// payer is charged for the scans.
+	payer *request
+	actor intent.Actor
+	query intent.HistoryQuery
 	// version is the latest version that the token could see at the last step.
 	version uint64
 	// atEnd is true if the last step left nothing to read.
@@ -22,7 +24,7 @@ type historyCursor struct {
 }
 
 func (s *server) newHistoryCursor(r *request) (*historyCursor, error) {
-	cursor := &historyCursor{server: s, actor: r.actor, query: intent.HistoryQuery{Tenant: r.getString(tenantParameter)}}
+	cursor := &historyCursor{server: s, payer: r, actor: r.actor, query: intent.HistoryQuery{Tenant: r.getString(tenantParameter)}}
 	var afterErr, beforeErr error
 	cursor.query.After, afterErr = r.getVersion(afterVersionParameter)
 	cursor.query.Before, beforeErr = r.getVersion(beforeParameter)
@@ -80,7 +82,9 @@ func (c *historyCursor) readEntries(limit int) (entries []client.HistoryEntry, e
 
 // listEntries advances the cursor.
 func (c *historyCursor) listEntries(state *intent.State, actor intent.Actor) ([]client.HistoryEntry, error) {
+	c.query.Work = new(intent.Work)
 	entries, next, err := state.ListHistory(actor, c.query)
+	c.payer.workCost += max(time.Duration(*c.query.Work)-time.Duration(len(entries))*costPerHistoryEntry, 0)
 	c.version = state.GetVisibleVersion(actor)
 	if c.query.Before != 0 {
 		c.query.Before, c.atEnd = next, next == 0
@@ -113,9 +117,6 @@ func (s *server) listHistory(r *request) (page client.Page[client.HistoryEntry],
 			return page, err
 		}
 		page.Items = append(page.Items, entries...)
-		if !cursor.atEnd && len(page.Items) < limit {
-			r.workCost += costPerHistoryStep
-		}
 		for _, entry := range entries {
 			operationCount += len(entry.Operations)
 		}

@@ -140,7 +140,8 @@ func (s *server) checkSupersession(r *request) error {
 	return s.Replica.Consensus().CheckSupersession()
 }
 
-func (s *server) serveRequest(route *route, r *request) error {
+func (s *server) serveRequest(route *route, r *request) (err error) {
+	defer func() { err = s.refuseIfTokenRenewed(route, r, err) }()
 	if err := s.checkSupersession(r); err != nil {
 		return err
 	}

@@ -30,5 +30,5 @@ func TestSupersessionEndsAnOpenWait(t *testing.T) {
 	}()
 	testutil.WaitUntil(t, "the transaction is committed", func() bool { return f.replica.Version() > previousVersion })
 	require.NoError(t, f.replica.Consensus().ObserveWitness(consensus.Position{Epoch: 1000}))
-	require.Contains(t, testutil.Receive(t, responses), `"enforced":false`)
+	require.Contains(t, testutil.Receive(t, responses), `"enforced":false,"pending":[{`)
 }

@@ -11,10 +11,12 @@ import (
 )
 
 // maxHistoryScanCost bounds the time for which one ListHistory call delays Apply to about a millisecond.
-// Skipping a record costs 1, and so does decoding bytesPerScanCost bytes.
+// Skipping a record costs 1, and so does decoding bytesPerScanCost bytes. Allocating a part costs scanCostPerPart.
 const (
 	maxHistoryScanCost = 50_000
 	bytesPerScanCost   = 3
+	scanCostPerPart    = 15
+	workPerScanCost    = Work(time.Millisecond / maxHistoryScanCost)
 )
 
 // A HistoryQuery selects history entries.
@@ -27,6 +29,8 @@ type HistoryQuery struct {
 	// tenant that had the name after that version, so that a watch shows the deletion.
 	Tenant string
 	Limit  int // Optional.
+	// Work, if not nil, increases by the work of the scan.
+	Work *Work
 }
 
 // A historyFilter selects parts of entries. The zero value selects all.
@@ -69,11 +73,15 @@ func (s *State) ListHistory(actor Actor, query HistoryQuery) (entries []client.H
 	}
 	entries = []client.HistoryEntry{}
 	cost, visibleVersion := 0, s.GetVisibleVersion(actor)
+	if query.Work != nil {
+		defer func() { *query.Work += Work(cost) * workPerScanCost }()
+	}
 	for record := range s.history.iterateRecords(query, filter.tenantID) {
 		cost++
 		if filter.mayMatch(record) {
-			cost += len(record.data) / bytesPerScanCost
-			if entry, matches := formatHistoryEntry(record.version, s.history.decodeRecord(record), actor, filter); matches {
+			stored := s.history.decodeRecord(record)
+			cost += len(record.data)/bytesPerScanCost + len(stored.Parts)*scanCostPerPart
+			if entry, matches := formatHistoryEntry(record.version, stored, actor, filter); matches {
 				entries = append(entries, entry)
 			}
 		}

@@ -32,12 +32,15 @@ type EnforcementQuery struct {
 	Meter QueryMeter
 }
 
+// isFromTenant reports whether one pending host suffices for the answer, which must not name any.
+func (q EnforcementQuery) isFromTenant() bool { return q.Actor.Role == client.RoleTenant }
+
 // A QueryMeter is called without a lock, so it may delay its query.
 type QueryMeter interface {
 	// ChargeWork follows each read of the state.
 	ChargeWork(ctx context.Context, cost time.Duration)
-	// SetRequirementCount reports what the query holds in memory while it waits.
-	SetRequirementCount(count int)
+	// SetRequirementCount reports what the query holds in memory while it waits. A query that may not wait is answered at once.
+	SetRequirementCount(count, unsatisfiedCount int) (mayWait bool)
 }
 
 func listRequirements(state *intent.State, query EnforcementQuery) (requirements []intent.Requirement, work intent.Work, err error) {
@@ -108,6 +111,9 @@ func (r *Replica) listPendingHosts(
 				pending = append(pending, client.PendingHost{
 					Host: host.Name, AppliedVersion: versions.getVersion(host.ID), Reason: stream.GetReason(),
 				})
+				if query.isFromTenant() {
+					return
+				}
 			}
 		}
 	})

@@ -18,6 +18,9 @@ const (
 	maxWorkPerLock         = intent.Work(500 * time.Microsecond)
 )
 
+// costPerUnsatisfiedRequirement covers the start and the end of its wait.
+const costPerUnsatisfiedRequirement = 400 * time.Nanosecond
+
 // A VersionResult has either the enforcement of one version or an error.
 type VersionResult struct {
 	Version     uint64
@@ -140,13 +143,18 @@ func (w *enforcementWait) resolveVersion(state *intent.State, query EnforcementQ
 // waitUntilEnforced returns when every version is finished and reported, or after query.Wait.
 func (w *enforcementWait) waitUntilEnforced(ctx context.Context) {
 	requirementLists := make([][]intent.Requirement, len(w.versions))
-	requirementCount := 0
+	requirementCount, unsatisfiedCount := 0, 0
 	for index := range w.versions {
 		requirementLists[index] = w.versions[index].requirements
 		requirementCount += cap(requirementLists[index])
+		unsatisfiedCount += len(w.replica.tracker.ListUnsatisfied(requirementLists[index]))
 	}
-	if w.query.Meter != nil {
-		w.query.Meter.SetRequirementCount(requirementCount)
+	if meter := w.query.Meter; meter != nil {
+		mayWait := meter.SetRequirementCount(requirementCount, unsatisfiedCount)
+		meter.ChargeWork(ctx, time.Duration(unsatisfiedCount)*costPerUnsatisfiedRequirement)
+		if !mayWait {
+			return
+		}
 	}
 	satisfiedIndexes, stopWaits := w.replica.tracker.StartWaits(requirementLists...)
 	defer stopWaits()
