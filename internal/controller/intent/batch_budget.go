@@ -9,12 +9,14 @@ import "norvale.example/fabric/client"
 type impliedCost struct {
 	recordCount int // The records that the applier may write or index again. Each takes up to 8 µs.
 	segmentSize int // The bytes of the whole segments that are encoded for hosts that join a span, and of large ports.
+	// deliveryCount sums the spans of a transaction's affected networks, except the widest, which the length of a batch bounds.
+	deliveryCount int
 }
 
 var (
-	maxBatchCost = impliedCost{recordCount: 16 << 10, segmentSize: 32 << 20}
+	maxBatchCost = impliedCost{recordCount: 16 << 10, segmentSize: 32 << 20, deliveryCount: 512 * wideSpanSize}
 	// maxLightCost is what one tenant may add to a batch that other tenants have filled.
-	maxLightCost = impliedCost{recordCount: 256, segmentSize: 256 << 10}
+	maxLightCost = impliedCost{recordCount: 256, segmentSize: 256 << 10, deliveryCount: wideSpanSize}
 	// hiddenNetworkCost stands for a network that the actor cannot read, so that a refusal does not reveal its size.
 	hiddenNetworkCost = impliedCost{recordCount: hiddenNetworkRecordCount, segmentSize: 8 << 20}
 )
@@ -24,14 +26,18 @@ const (
 	portsPerRecord = 32
 	// So does one host that joins or leaves spansPerRecord spans.
 	spansPerRecord = 4
+	// So do networkVersionsPerRecord networks that addEarlierVersions lists.
+	networkVersionsPerRecord = 32
+	// wideSpanSize stands for the span of a network that may be on every host.
+	wideSpanSize = 2048
 )
 
 func (c impliedCost) add(other impliedCost) impliedCost {
-	return impliedCost{c.recordCount + other.recordCount, c.segmentSize + other.segmentSize}
+	return impliedCost{c.recordCount + other.recordCount, c.segmentSize + other.segmentSize, c.deliveryCount + other.deliveryCount}
 }
 
 func (c impliedCost) exceeds(limit impliedCost) bool {
-	return c.recordCount > limit.recordCount || c.segmentSize > limit.segmentSize
+	return c.recordCount > limit.recordCount || c.segmentSize > limit.segmentSize || c.deliveryCount > limit.deliveryCount
 }
 
 // A BatchBudget admits the transactions of one batch, in order, before any of them is applied.

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
@@ -83,4 +84,64 @@ func TestBudgetCountsTheStoredGroupsOfAnUpdatedPort(t *testing.T) {
 		require.Nil(t, budget.AdmitTransaction(update))
 		require.NotNil(t, budget.AdmitTransaction(slices.Repeat(update, 1000)))
 	}
+}
+
+// countAdmitted returns how many of 1,000 copies of a transaction fit into a batch that starts with firstOperations.
+func (f *fixture) countAdmitted(firstOperations []string, operations ...string) (count int) {
+	budget, transaction := f.NewBatchBudget(f.actor), f.newCommand("", operations...).Operations
+	require.Nil(f.t, budget.AdmitTransaction(f.newCommand("", firstOperations...).Operations))
+	for count < 1000 && budget.AdmitTransaction(transaction) == nil {
+		count++
+	}
+	return count
+}
+
+func listSpokeCreations(count int) (operations []string) {
+	for index := range count {
+		operations = append(operations, fmt.Sprintf("type: network_create, tenant: acme, network: {name: spoke%d, cidr: 198.18.%[1]d.0/24}", index),
+			fmt.Sprint("type: peering_create, tenant: acme, a: acme/web, b: acme/spoke", index))
+	}
+	return operations
+}
+
+func TestBudgetCountsTheDeletedNetworksThatAMovedRuleAwaits(t *testing.T) {
+	const roundCount, spokeCount = 60, 50
+	f := newFixture(t).createTenantActor("acme")
+	var deletions []string
+	for index := range spokeCount {
+		deletions = append(deletions, fmt.Sprint("type: network_delete, tenant: acme, name: spoke", index))
+	}
+	for range roundCount {
+		f.commit(listSpokeCreations(spokeCount)...)
+		f.commit(deletions...)
+	}
+	update, move := formatNetworkRulePut("moved", "web"), formatNetworkRulePut("moved", "db")
+	assert.Equal(t, 1000, f.countAdmitted(nil, update), "a new rule")
+	assert.Less(t, f.countAdmitted([]string{move}, update), 200, "a rule that the batch creates and moves")
+	f.commit(update)
+	assert.Equal(t, 1000, f.countAdmitted(nil, update), "a rule that never moved")
+	assert.Less(t, f.countAdmitted([]string{move}, update), 200, "a rule that the batch moves")
+	f.commit(move)
+	assert.Less(t, f.countAdmitted(nil, move), 200, "a rule that has moved")
+	before := f.GetWork()
+	f.commit(move)
+	assert.Greater(t, f.GetWork()-before, roundCount*spokeCount*workPerStep)
+}
+
+func TestBudgetCountsTheSpanOfEachFurtherNetwork(t *testing.T) {
+	const spokeCount = 24
+	var inOneNetwork, inEachNetwork []string
+	for index := range spokeCount {
+		inOneNetwork = append(inOneNetwork, formatNetworkRulePut(fmt.Sprint("rule-", index), "spoke0"))
+		inEachNetwork = append(inEachNetwork, formatNetworkRulePut(fmt.Sprint("rule-", index), fmt.Sprint("spoke", index)))
+	}
+	f, creations := newFixture(t).createTenantActor("acme"), listSpokeCreations(spokeCount)
+	assert.Less(t, f.countAdmitted(creations, inEachNetwork...), 30, "networks that the batch peers")
+	f.commit(creations...)
+	assert.Less(t, f.countAdmitted(nil, inEachNetwork...), 30, "peered networks")
+	assert.Equal(t, 1000, f.countAdmitted(nil, inOneNetwork...), "one peered network")
+	for index := range spokeCount {
+		f.commit(fmt.Sprint("type: peering_delete, tenant: acme, a: acme/web, b: acme/spoke", index))
+	}
+	assert.Equal(t, 1000, f.countAdmitted(nil, inEachNetwork...), "networks without hosts")
 }

@@ -1,6 +1,7 @@
 package intent
 
 import (
+	"cmp"
 	"strings"
 
 	"norvale.example/fabric/client"
@@ -21,6 +22,10 @@ type costEstimator struct {
 	departureCounts map[portLocation]int
 	// orphanCounts caches countRulesOfDeletedPeers by network id and bucket.
 	orphanCounts map[[2]uint64]int
+	// createdPorts holds the tenant and the name of each port_create.
+	createdPorts map[[2]string]bool
+	// hasActivePeering is set once an operation may have changed an active peering.
+	hasActivePeering bool
 }
 
 // tenantWrites bounds what the earlier operations have done to one tenant.
@@ -28,6 +33,10 @@ type tenantWrites struct {
 	ruleCount, peeringCount, tableSize, departureCount int
 	// maxPortItemCount and maxPortSize bound the lists that one operation has given a port.
 	maxPortItemCount, maxPortSize int
+	networkCount                  int
+	// newRuleNetwork is the network of the first rule_put whose rule was not in the state.
+	newRuleNetwork   string
+	mayHaveMovedRule bool
 }
 
 type portLocation struct {
@@ -43,21 +52,33 @@ func (s *State) newCostEstimator(actor Actor) costEstimator {
 // emptyTenant stands for a tenant that does not exist yet. It is never modified.
 var emptyTenant = new(tenantIndex)
 
+// findTenant returns emptyTenant if the tenant does not exist or the actor cannot read it.
+func (e *costEstimator) findTenant(name string) *tenantIndex {
+	tenant, exists := e.state.tenantsByName.Get(name)
+	if !exists || e.actor.isTenant() && e.actor.TenantID != tenant.ID {
+		return emptyTenant
+	}
+	return tenant
+}
+
 func (e *costEstimator) estimateTransaction(operations []client.Operation) (cost impliedCost) {
 	hasRulePut, suspendedRuleCount := false, 0
+	affectedNetworks, earlierVersionCounts := make([]networkName, 0, 4), map[string]int(nil)
 	clear(e.joinedNetworks)
 	for index := range operations {
 		operation := &operations[index]
-		tenant, exists := e.state.tenantsByName.Get(operation.Tenant)
-		if !exists || e.actor.isTenant() && e.actor.TenantID != tenant.ID {
-			tenant = emptyTenant
-		}
-		writes := e.byTenant[operation.Tenant]
+		tenant, writes := e.findTenant(operation.Tenant), e.byTenant[operation.Tenant]
 		writes.tableSize += getAddedTableSize(operation)
+		affectedNetworks = e.appendAffectedNetworks(affectedNetworks, tenant, operation)
+		if e.mayAwaitEarlierVersions(tenant, operation, &writes) {
+			setMapValue(&earlierVersionCounts, operation.Tenant, e.state.countNetworkVersions(tenant)+writes.networkCount)
+		}
 		if strings.HasPrefix(operation.Type, "port_") || strings.HasPrefix(operation.Type, "migration_") {
 			cost = cost.add(estimateStoredPort(tenant, operation, &writes))
 		}
 		switch operation.Type {
+		case client.OperationTenantCreate, client.OperationNetworkCreate:
+			writes.networkCount += max(len(operation.Networks), 1)
 		case client.OperationRulePut:
 			hasRulePut = true
 			writes.ruleCount++
@@ -67,6 +88,7 @@ func (e *costEstimator) estimateTransaction(operations []client.Operation) (cost
 			cost.recordCount += writes.peeringCount
 			if network, exists := tenant.networks.Get(operation.Name); exists {
 				cost.recordCount += network.peerings.Len()
+				cost.deliveryCount += network.peers.Len() * wideSpanSize
 			}
 		case client.OperationTenantDelete:
 			cost.recordCount += tenant.ports.Len() + tenant.rules.Len() + tenant.peerings.Len() + writes.ruleCount + writes.peeringCount
@@ -84,7 +106,37 @@ func (e *costEstimator) estimateTransaction(operations []client.Operation) (cost
 	if hasRulePut { // Its conflict check may suspend, and then restore, every rule that names a deleted network.
 		cost.recordCount += suspendedRuleCount
 	}
+	for _, count := range earlierVersionCounts {
+		cost.recordCount += count / networkVersionsPerRecord
+	}
+	cost.deliveryCount += e.estimateDeliveries(affectedNetworks)
 	return cost
+}
+
+// findTargetRule returns the rule that a rule_put or rule_delete names, or nil.
+func findTargetRule(tenant *tenantIndex, operation *client.Operation) *Rule {
+	if operation.Type == client.OperationRulePut && operation.Rule != nil {
+		return getValue(&tenant.rules, operation.Rule.Name)
+	}
+	return getValue(&tenant.rules, operation.Name)
+}
+
+// mayAwaitEarlierVersions reports whether operation may call awaitTenantVersions. It records in writes whether a rule may move.
+func (e *costEstimator) mayAwaitEarlierVersions(tenant *tenantIndex, operation *client.Operation, writes *tenantWrites) bool {
+	if operation.Type != client.OperationRulePut && operation.Type != client.OperationRuleDelete {
+		return operation.Type == client.OperationNetworkDelete || operation.Type == client.OperationTenantDelete
+	}
+	rule := findTargetRule(tenant, operation)
+	if input := operation.Rule; input != nil {
+		previousNetwork := cmp.Or(writes.newRuleNetwork, input.Network)
+		if rule != nil {
+			previousNetwork = e.state.networksByID[rule.NetworkID].Name
+		} else {
+			writes.newRuleNetwork = previousNetwork
+		}
+		writes.mayHaveMovedRule = writes.mayHaveMovedRule || previousNetwork != input.Network
+	}
+	return writes.mayHaveMovedRule || rule != nil && e.state.getMovedVersionBound(rule) != 0
 }
 
 func getAddedTableSize(operation *client.Operation) (size int) {
@@ -113,7 +165,7 @@ func estimateStoredPort(tenant *tenantIndex, operation *client.Operation, writes
 		size += getAddedTableSize(&client.Operation{Groups: port.Groups})
 	}
 	if operation.Type != client.OperationPortCreate && (itemCount > maxOrdinaryItemCount || size > maxOrdinarySize) {
-		cost = impliedCost{itemCount / listItemsPerWrite, size * encodingCount}
+		cost = impliedCost{recordCount: itemCount / listItemsPerWrite, segmentSize: size * encodingCount}
 	}
 	writes.maxPortItemCount = max(writes.maxPortItemCount, countListItems(operation))
 	writes.maxPortSize = max(writes.maxPortSize, getAddedTableSize(operation))
@@ -145,13 +197,16 @@ func (e *costEstimator) countRulesOfDeletedPeers(tenant *tenantIndex, input *cli
 	return count
 }
 
-func (e *costEstimator) estimatePeering(tenant *tenantIndex, operation *client.Operation) impliedCost {
+func (e *costEstimator) mayBeActivePeering(tenant *tenantIndex, operation *client.Operation) bool {
 	peerTenant, _, _ := strings.Cut(operation.B, "/")
 	incoming := getValue(&tenant.peerings, formatPeeringName(operation.B, operation.A))
 	outgoing := getValue(&tenant.peerings, formatPeeringName(operation.A, operation.B))
-	mayBeActive := operation.Type == client.OperationPeeringCreate || incoming != nil || outgoing != nil && outgoing.Active ||
+	return operation.Type == client.OperationPeeringCreate || incoming != nil || outgoing != nil && outgoing.Active ||
 		e.byTenant[peerTenant].peeringCount > 0
-	if !mayBeActive {
+}
+
+func (e *costEstimator) estimatePeering(tenant *tenantIndex, operation *client.Operation) impliedCost {
+	if !e.mayBeActivePeering(tenant, operation) {
 		return impliedCost{}
 	}
 	cost := e.getSegmentCost(operation.A).add(e.getSegmentCost(operation.B))
@@ -169,7 +224,7 @@ func (e *costEstimator) getSegmentCost(qualifiedName string) impliedCost {
 	cost := impliedCost{segmentSize: e.byTenant[tenantName].tableSize}
 	if tenant, exists := e.state.tenantsByName.Get(tenantName); exists {
 		if network, exists := tenant.networks.Get(name); exists {
-			return cost.add(impliedCost{network.ports.Len() / portsPerRecord, network.getSegmentSize()})
+			return cost.add(impliedCost{recordCount: network.ports.Len() / portsPerRecord, segmentSize: network.getSegmentSize()})
 		}
 	}
 	return cost

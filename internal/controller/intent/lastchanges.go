@@ -22,6 +22,7 @@ type lastChanges struct {
 	// networks is ordered by tenant. It includes a deleted network while a host may still hold its segment.
 	networks        *btree.BTreeG[networkVersion]
 	deletedNetworks map[uint64]networkVersion // Index of networks, by network id.
+	deletedCounts   map[uint64]int            // Of deletedNetworks, by tenant id.
 	// departures holds, by host id, the last version that removed a port's location from the host.
 	departures btree.Map[uint64, uint64]
 }
@@ -32,12 +33,16 @@ func newLastChanges() lastChanges {
 			return a.tenantID < b.tenantID || (a.tenantID == b.tenantID && a.networkID < b.networkID)
 		}),
 		deletedNetworks: map[uint64]networkVersion{},
+		deletedCounts:   map[uint64]int{},
 	}
 }
 
 func (s *State) setNetworkVersion(last networkVersion) {
 	s.lastChanges.networks.Set(last)
 	if s.networksByID[last.networkID] == nil {
+		if _, isCounted := s.lastChanges.deletedNetworks[last.networkID]; !isCounted {
+			s.lastChanges.deletedCounts[last.tenantID]++
+		}
 		s.lastChanges.deletedNetworks[last.networkID] = last
 		s.pruneDeletedNetwork(last.networkID)
 	}
@@ -51,6 +56,19 @@ func (s *State) pruneDeletedNetwork(networkID uint64) {
 	}
 	delete(s.lastChanges.deletedNetworks, networkID)
 	s.lastChanges.networks.Delete(last)
+	s.lastChanges.deletedCounts[last.tenantID]--
+	if s.lastChanges.deletedCounts[last.tenantID] == 0 {
+		delete(s.lastChanges.deletedCounts, last.tenantID)
+	}
+}
+
+// countNetworkVersions returns the number of networks that iterateNetworkVersions yields for tenant.
+func (s *State) countNetworkVersions(tenant *tenantIndex) int {
+	count := tenant.networks.Len() + s.lastChanges.deletedCounts[0]
+	if tenant != emptyTenant {
+		count += s.lastChanges.deletedCounts[tenant.ID]
+	}
+	return count
 }
 
 // iterateNetworkVersions yields every network that is or may have been the tenant's.
@@ -135,6 +153,7 @@ func (t *transaction) commitLastChanges(tenantIDs, affectedNetworkIDs []uint64) 
 	for _, scope := range scopes {
 		if version := t.awaitedTenantVersions[scope.tenantID]; version != 0 {
 			t.addEarlierVersions(scope.scope, scope.tenantID, version)
+			t.addWork(workPerSortedItem, len(scope.scope.EarlierVersions))
 		}
 	}
 	if len(otherNetworkIDs) > 0 {

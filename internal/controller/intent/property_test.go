@@ -20,7 +20,7 @@ func dumpState(s *State) []any {
 		s.metadata, s.hosts.Values(), s.networks.Values(), s.GetCounts(), s.tableSize, s.peerings.Values(), s.tokens.Values(),
 		slices.Collect(concatenateSequences(s.spans.captureIntervals())), s.spans.networksByHost, s.spans.departuresByHost,
 		len(s.spans.byNetwork), len(s.spans.withClosedIntervals),
-		s.history.chunks, s.valueHistory.chunks, s.lastChanges.networks.Items(), s.lastChanges.deletedNetworks,
+		s.history.chunks, s.valueHistory.chunks, s.lastChanges.networks.Items(), s.lastChanges.deletedNetworks, s.lastChanges.deletedCounts,
 		s.lastChanges.departures.Values(), s.tunnelMTUCounts, maps.Collect(s.reservedIDs.Scan), s.hashChain.GetLastHash(),
 		s.hostsByName.ordered.Values(), s.hostsByAddress, s.tenantsByName.ordered.Keys(), s.spanLog,
 		s.tokensByName.Values(), s.tokensByHash, len(s.hostsByID), len(s.networksByID),
