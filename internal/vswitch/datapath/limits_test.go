@@ -90,3 +90,15 @@ func TestPacketLimitCountsSegmentsThatFitTheTunnel(t *testing.T) {
 	s.runForOneSecond(func() { s.socket = append(s.socket, inputFrame{data: data, origin: pair.origin, segmentSize: 32500}) })
 	require.InDelta(t, 1050, s.hosts[0].GetStatistics().Counters["tunneled_packets"], 50)
 }
+
+func TestPacketLimitCountsEachFragment(t *testing.T) {
+	s := newSimulation(t)
+	pair := s.addPair(10, 0)
+	pair.receiver.Bindings = []flowtable.Binding{s.hosts[1].binding}
+	s.putPairEntries(pair, pair.receiver.Encode(), serviceRule.Encode())
+	s.setLimits(pair, pair.sender, flowtable.PortLimits{PacketsPerSecond: 1000})
+	const headerSize = 40
+	data := pair.BuildTCP(layers.TCP{DstPort: serviceTCPPort, ACK: true}, make([]byte, 2*s.hosts[0].GetGuestMTU()-headerSize))
+	s.runForOneSecond(func() { s.socket = append(s.socket, inputFrame{data: data, origin: pair.origin}) })
+	require.InDelta(t, 1050, s.hosts[0].GetStatistics().Counters["tunneled_packets"], 50)
+}

@@ -61,6 +61,8 @@ func (t *geneveTunnel) handleProbe(source netio.Address, message []byte) {
 	default:
 		probe.IsReply = true
 		reply := probe.Encode()
-		copy(t.sender.Reserve(0, netio.Address{IP: source.IP, Port: probe.ReplyPort}, len(reply)), reply)
+		peer := netio.Address{IP: source.IP, Port: probe.ReplyPort}
+		copy(t.sender.Reserve(0, peer, len(reply)), reply)
+		d.prober.HandleRequest(peer)
 	}
 }

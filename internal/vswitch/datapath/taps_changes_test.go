@@ -100,6 +100,14 @@ func TestDetachedRenamedDeviceIsAdopted(t *testing.T) {
 }
 
 func TestFramesOfRenamedDeviceDoNotReachHost(t *testing.T) {
+	requireRenamedDeviceIsCovered(t, "ip link add link tap0 name guest address 02:00:00:00:00:02 type macvtap")
+}
+
+func TestFramesOfRenamedBridgePortDoNotReachHost(t *testing.T) {
+	requireRenamedDeviceIsCovered(t, "ip link add guest address 02:00:00:00:00:02 type bridge; ip link set tap0 master guest")
+}
+
+func requireRenamedDeviceIsCovered(t *testing.T, attachmentScript string) {
 	runWithTAPHost(t, func(*testHost) {
 		// The switch does not know this device, so it keeps its new name.
 		filter, err := netio.OpenHostFilter("test")
@@ -108,7 +116,7 @@ func TestFramesOfRenamedDeviceDoNotReachHost(t *testing.T) {
 		device, err := netio.OpenTAP("tap0")
 		require.NoError(t, err)
 		require.NoError(t, errors.Join(filter.AddDevice("tap0"), netio.ActivateLink("tap0", "test", 1500)))
-		runScript(t, `ip link set tap0 address 02:00:00:00:00:01; ip link add link tap0 name guest address 02:00:00:00:00:02 type macvtap
+		runScript(t, attachmentScript+`; ip link set tap0 address 02:00:00:00:00:01
 			ip address add 192.0.2.1/32 dev lo; for path in /proc/sys/net/ipv4/conf/*/rp_filter; do echo 0 >$path; done`)
 		require.NoError(t, filter.CoverDevices("test"))
 		renameLink(t, "tap0", "renamed")
@@ -125,6 +133,26 @@ func TestFramesOfRenamedDeviceDoNotReachHost(t *testing.T) {
 		require.NoError(t, socket.SetReadDeadline(time.Now().Add(50*time.Millisecond)))
 		_, err = socket.Read(make([]byte, 100))
 		require.ErrorIs(t, err, os.ErrDeadlineExceeded)
+	})
+}
+
+func TestLongQueueIsDiscardedWhole(t *testing.T) {
+	runWithTAPHost(t, func(*testHost) {
+		device, err := netio.OpenTAP("tap0")
+		require.NoError(t, err)
+		defer device.Close()
+		require.NoError(t, netio.ActivateLink("tap0", "test", 1500))
+		runScript(t, "ip link set tap0 txqueuelen 4000; ip address add 192.0.2.1/24 dev tap0")
+		socket, err := net.Dial("udp4", "192.0.2.2:9")
+		require.NoError(t, err)
+		for range 3000 {
+			_, err = socket.Write([]byte("queued"))
+			require.NoError(t, err)
+		}
+		require.NoError(t, device.DiscardQueuedFrames())
+		length, err := device.Read(make([]byte, 100))
+		require.NoError(t, err)
+		require.Zero(t, length)
 	})
 }
 

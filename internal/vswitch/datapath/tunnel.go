@@ -234,9 +234,12 @@ func (t *geneveTunnel) addFrame(f *frame, result *flowcache.Result, output *flow
 		}
 		f.tso.Segment(reserve)
 	case f.getPacketSize() > mtu:
-		size := f.getPacketSize()
-		w.chargeSender(f, frameCost{packetCount: (size-1)/mtu - (size-1)/max(mtu, w.datapath.GetGuestMTU())})
-		packet.Fragment(f.data, &f.header, mtu, reserve)
+		extraCount := -w.measureFrame(&inputFrame{data: f.data}).packetCount
+		packet.Fragment(f.data, &f.header, mtu, func(length int) []byte {
+			extraCount++
+			return reserve(length)
+		})
+		w.chargeSender(f, frameCost{packetCount: max(extraCount, 0)})
 	default:
 		// The limit cuts only Ethernet padding.
 		copy(reserve(min(len(f.data), packet.EthernetHeaderSize+mtu)), f.data)

@@ -1,12 +1,12 @@
 package conntrack
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
 	"sync"
-	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -49,7 +49,7 @@ func (s *storage) checkFile() {
 	s.mutex.Lock()
 	file, hasFailed, recordCount := s.file, s.fileError != nil, s.recordCount
 	s.mutex.Unlock()
-	holdsLock := file != nil && !isDeleted(file)
+	holdsLock := file != nil && !isDeleted(file, s.path)
 	if holdsLock && !hasFailed {
 		return
 	}
@@ -60,10 +60,12 @@ func (s *storage) checkFile() {
 	}
 }
 
-// checkSize reports a truncation as a fault. One within the last used page raises no SIGBUS.
+// checkSize reports a truncation as a fault, even after a later extension. One within the last used page raises no SIGBUS.
 func (s *storage) checkSize(file *os.File, recordCount int) {
 	if info, err := file.Stat(); err == nil && info.Size() < int64(recordCount)*recordSize {
 		s.fault.Store(new(fmt.Errorf("connection file %q was truncated to %d bytes", s.path, info.Size())))
+	} else if !hasHeader(file, s.headers.current) {
+		s.fault.Store(new(fmt.Errorf("connection file %q has lost its header", s.path)))
 	}
 }
 
@@ -87,9 +89,11 @@ func (s *storage) restoreDirectory() error {
 	return nil
 }
 
-func isDeleted(file *os.File) bool {
+// isDeleted reports whether path no longer names file.
+func isDeleted(file *os.File, path string) bool {
 	info, err := file.Stat()
-	return err == nil && info.Sys().(*syscall.Stat_t).Nlink == 0
+	pathInfo, pathErr := os.Stat(path)
+	return errors.Is(pathErr, os.ErrNotExist) || err == nil && pathErr == nil && !os.SameFile(info, pathInfo)
 }
 
 // restoreFile stops forwarding only for the copy, and only once the disk has granted the space.

@@ -155,6 +155,34 @@ func TestDeletedFileIsRecreatedWithItsEntries(t *testing.T) {
 	require.Equal(t, 100, openTable(t, config).Len())
 }
 
+func TestRenamedOrOverwrittenFileIsReplaced(t *testing.T) {
+	for name, damageFile := range map[string]func(string) error{
+		"rename": func(path string) error { return os.Rename(path, path+".old") },
+		"truncation and extension": func(path string) error {
+			if err := os.Truncate(path, 0); err != nil {
+				return err
+			}
+			return os.Truncate(path, 1<<20)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			config := newFileConfig(t)
+			table := Open(config)
+			table.storage.recovery.mutex.Lock()
+			require.NoError(t, damageFile(config.Path))
+			table.storage.recovery.mutex.Unlock()
+			testutil.WaitUntil(t, "the file has its header", func() bool {
+				content, _ := os.ReadFile(config.Path)
+				return len(content) > len(fileMagic) && string(content[:len(fileMagic)]) == fileMagic
+			})
+			floodTable(table, 1, 1, 100, true)
+			require.NoError(t, table.Close())
+			require.Equal(t, 100, openTable(t, config).Len())
+		})
+	}
+}
+
 func TestTableOutgrowsFileThatCannotGrow(t *testing.T) {
 	config := newFileConfig(t)
 	table := Open(config)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"slices"
 	"strings"
 
 	rawnetlink "github.com/mdlayher/netlink"
@@ -65,12 +66,11 @@ func ListActiveLinks(mtu int) (map[string]bool, error) {
 // RestoreLink gives the device of tap its name, its carrier and at least mtu, and brings it up.
 // If the name is taken, the device stays down and accepts no frame.
 func RestoreLink(tap *TAP, name string, mtu int) error {
-	var request unix.Ifreq
-	if err := unix.IoctlIfreq(tap.fd, unix.TUNGETIFF, &request); err != nil {
-		return fmt.Errorf("get the current name of device %q: %w", name, err)
+	link, err := tap.findLink()
+	if err != nil {
+		return fmt.Errorf("restore device %q: %w", name, err)
 	}
-	link, err := findLink(request.Name())
-	if err == nil && request.Name() != name {
+	if link.Attrs().Name != name {
 		err = errors.Join(netlink.LinkSetDown(link), netlink.LinkSetName(link, name))
 	}
 	if err == nil && link.Attrs().MTU < mtu {
@@ -80,9 +80,17 @@ func RestoreLink(tap *TAP, name string, mtu int) error {
 		err = errors.Join(unix.IoctlSetPointerInt(tap.fd, unix.TUNSETCARRIER, 1), netlink.LinkSetUp(link))
 	}
 	if err != nil {
-		return fmt.Errorf("restore device %q, now called %q: %w", name, request.Name(), err)
+		return fmt.Errorf("restore device %q, now called %q: %w", name, link.Attrs().Name, err)
 	}
 	return nil
+}
+
+func (t *TAP) findLink() (netlink.Link, error) {
+	var request unix.Ifreq
+	if err := unix.IoctlIfreq(t.fd, unix.TUNGETIFF, &request); err != nil {
+		return nil, fmt.Errorf("get the device's current name: %w", err)
+	}
+	return findLink(request.Name())
 }
 
 // RestoreLinkNames gives the devices that were renamed after ActivateLink their names back, and leaves them down.
@@ -178,6 +186,7 @@ func listLinks() ([]netlink.Link, error) {
 }
 
 // listGuestDevices returns the indexes of the TAP devices whose alias has aliasPrefix, and of the macvlan and macvtap devices on them.
+// It also returns their bridges, except one with an address, which may carry the host's own traffic.
 func listGuestDevices(aliasPrefix string) (map[int]bool, error) {
 	links, err := listLinks()
 	indexes := make(map[int]bool)
@@ -191,8 +200,16 @@ func listGuestDevices(aliasPrefix string) (map[int]bool, error) {
 		if attributes := link.Attrs(); attributes.NetNsID < 0 && indexes[attributes.ParentIndex] {
 			indexes[attributes.Index] = true
 		}
+		if attributes := link.Attrs(); indexes[attributes.Index] && attributes.MasterIndex != 0 && lacksAddress(attributes.MasterIndex) {
+			indexes[attributes.MasterIndex] = true
+		}
 	}
 	return indexes, err
+}
+
+func lacksAddress(deviceIndex int) bool {
+	addresses, err := netlink.AddrList(&netlink.Device{LinkAttrs: netlink.LinkAttrs{Index: deviceIndex}}, netlink.FAMILY_ALL)
+	return err == nil && !slices.ContainsFunc(addresses, func(address netlink.Addr) bool { return address.IP.IsGlobalUnicast() })
 }
 
 // IsDetachedTAP reports whether the named TAP device exists and has no carrier, as when no process holds it.

@@ -118,7 +118,11 @@ func (t *TAP) Read(buffer []byte) (int, error) {
 // DiscardQueuedFrames empties the queue. It fails if the device was deleted.
 func (t *TAP) DiscardQueuedFrames() error {
 	var truncated [64]byte
-	for range tapQueueLength {
+	maxFrameCount := tapQueueLength            // The bound is for a guest that keeps sending.
+	if link, err := t.findLink(); err == nil { // Read reports a deletion.
+		maxFrameCount = max(maxFrameCount, link.Attrs().TxQLen)
+	}
+	for range maxFrameCount {
 		length, err := t.Read(truncated[:])
 		if length == 0 {
 			return err

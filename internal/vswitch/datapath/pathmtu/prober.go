@@ -2,7 +2,7 @@
 //
 // The kernel knows the route's MTU and what ICMP errors report. A link that drops large frames silently shows only in
 // padded probes, which the peer answers. A path is measured when it is first used, and then repeatedly while it
-// carries large packets, so an idle switch soon sends nothing. All lengths are those of outer IP packets.
+// carries large packets or has a narrow link. All lengths are those of outer IP packets.
 package pathmtu
 
 import (
@@ -30,6 +30,11 @@ const (
 	// A peer that has never answered is probed with exponential backoff, down to one measurement in maxBackoffCount.
 	maxBackoffCount = 32
 	maxPathCount    = 1 << 16
+	// An idle path with a narrow link is measured again after a delay that grows with the number of such paths.
+	minRecheckDelay     = 5 * time.Second
+	recheckDelayPerPath = 400 * time.Millisecond
+	// maxSilentRecheckCount outlasts a reboot of the peer.
+	maxSilentRecheckCount = 256
 )
 
 // An Underlay connects a Prober to its peers. It must be safe for concurrent use.
@@ -45,6 +50,11 @@ type Path struct {
 	Peer        netio.Address
 	mtu         atomic.Int32
 	hasAnswered atomic.Bool
+	// hasSentRequest exempts the next measurement from the backoff.
+	hasSentRequest     atomic.Bool
+	isRecheckScheduled atomic.Bool
+	// silentRecheckCount counts the rechecks since the last answer.
+	silentRecheckCount atomic.Int32
 	// isMeasuring is set from the start of a measurement until the next may start. Its setter owns the fields below.
 	isMeasuring      atomic.Bool
 	measurementCount int
@@ -75,6 +85,8 @@ type Prober struct {
 	ctx             context.Context
 	cancel          context.CancelFunc
 	running         sync.WaitGroup
+	// recheckCount is the number of paths with isRecheckScheduled.
+	recheckCount atomic.Int32
 
 	mutex sync.Mutex
 	paths map[netio.Address]*Path
@@ -129,8 +141,37 @@ func (p *Prober) startMeasurements(path *Path, count int) {
 			for index := 0; index < count && p.ctx.Err() == nil; index++ {
 				p.runMeasurement(path)
 			}
+			hasNarrowLink := slices.Max(path.probedMTUs) > 0
 			path.isMeasuring.Store(false)
+			if hasNarrowLink {
+				p.recheckPath(path)
+			}
 		})
+	}
+}
+
+// recheckPath refreshes path after a delay. A packet that found an outdated limit would be refused, which its guest caches for minutes.
+func (p *Prober) recheckPath(path *Path) {
+	if path.silentRecheckCount.Load() >= maxSilentRecheckCount || path.isRecheckScheduled.Swap(true) {
+		return
+	}
+	path.silentRecheckCount.Add(1)
+	defer p.recheckCount.Add(-1)
+	select {
+	case <-time.After(max(minRecheckDelay, time.Duration(p.recheckCount.Add(1))*recheckDelayPerPath)):
+		path.isRecheckScheduled.Store(false)
+		p.RefreshPath(path)
+	case <-p.ctx.Done():
+	}
+}
+
+// HandleRequest measures the path to a peer that has never answered, because its request shows that it runs now.
+func (p *Prober) HandleRequest(peer netio.Address) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if path := p.paths[peer]; path != nil && !path.HasAnswered() {
+		path.hasSentRequest.Store(true)
+		p.startMeasurements(path, 1)
 	}
 }
 
@@ -191,7 +232,8 @@ func (m *measurement) measurePath() {
 	path, underlay := m.path, m.prober.underlay
 	routeMTU := max(underlay.GetRouteMTU(path.Peer), MinMTU)
 	path.updateMTU(routeMTU)
-	if !path.HasAnswered() && bits.OnesCount(uint(path.measurementCount)) > 1 && path.measurementCount%maxBackoffCount != 0 {
+	isPeerSilent := !path.HasAnswered() && !path.hasSentRequest.Swap(false)
+	if isPeerSilent && bits.OnesCount(uint(path.measurementCount)) > 1 && path.measurementCount%maxBackoffCount != 0 {
 		return
 	}
 	switch probed := searchMTU(routeMTU, path.GetMTU(), m.runRound); {
@@ -220,6 +262,7 @@ func (m *measurement) runRound(lengths []int) (largestAnswered int) {
 		select {
 		case length := <-m.replies:
 			m.path.hasAnswered.Store(true)
+			m.path.silentRecheckCount.Store(0)
 			largestAnswered = max(largestAnswered, length)
 			if length == lengths[len(lengths)-1] {
 				return largestAnswered

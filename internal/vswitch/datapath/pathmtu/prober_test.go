@@ -57,7 +57,9 @@ func (u *fakeUnderlay) sendLargePackets(duration time.Duration) int {
 	for start := time.Now(); time.Since(start) < duration; time.Sleep(10 * time.Millisecond) {
 		u.prober.RefreshPath(path)
 	}
-	u.prober.running.Wait()
+	for path.isMeasuring.Load() {
+		time.Sleep(10 * time.Millisecond)
+	}
 	return path.GetMTU()
 }
 
@@ -91,6 +93,30 @@ func TestSilentPeerKeepsTheRouteMTUAndIsRarelyProbed(t *testing.T) {
 		require.Less(t, underlay.probeCount, 100)
 		underlay.linkMTUs = [2]int{1500, 1500}
 		require.Equal(t, 1500, underlay.sendLargePackets(time.Minute))
+	})
+}
+
+func TestIdlePathLosesItsFormerLimit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		underlay := newFakeUnderlay(t, 1500)
+		require.Equal(t, 1500, underlay.sendLargePackets(2*time.Second))
+		synctest.Wait()
+		underlay.prober.mutex.Lock() // It orders the write before the next measurement.
+		underlay.linkMTUs = [2]int{9000, 9000}
+		underlay.prober.mutex.Unlock()
+		time.Sleep(20 * time.Second)
+		require.Equal(t, 9000, underlay.prober.GetPath(netio.Address{}).GetMTU())
+		underlay.prober.running.Wait()
+	})
+}
+
+func TestProbeOfASilentPeerEndsTheBackoff(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		underlay := newFakeUnderlay(t, 0)
+		underlay.sendLargePackets(50 * time.Second)
+		underlay.linkMTUs = [2]int{1500, 1500}
+		underlay.prober.HandleRequest(netio.Address{})
+		require.Equal(t, 1500, underlay.sendLargePackets(time.Millisecond))
 	})
 }
 
