@@ -72,4 +72,4 @@ Admission charges these as the applier's work, and paces them:
 - a transaction with an `expected_version` of a record that it wrote itself, and an administrator's whose error or dry run describes another tenant's network;
 - a transaction whose tenant changed after its last preparation. The proposer prepares up to three times. Holding back the tenant's other writes
   was rejected, because a batch of several tenants would then wait for one of them;
-- all but the first transaction of each tenant in a batch, and changes of spans.
+- all but the first transaction of each tenant in a batch, and changes of spans that a prune or another tenant has modified since the fork.

@@ -3,7 +3,7 @@
 Twenty tenants that start expensive requests at once delay another tenant's change by more than the profile's 250 ms.
 
 - **Status:** partly fixed
-- **Remains:** `noisy-tenants` still exceeds its 250 ms in most runs with CPU steal: four of the last five took 264 to 399 ms, with 7 to 24% steal. Changes of spans, such as 90 peerings with a network on most hosts, still run on the applier.
+- **Remains:** `noisy-tenants` passed its last three full runs with 158, 198 and 235 ms of the allowed 250, with at most 0.5% CPU steal. More steal can still fail it: tenants that start at once use the bursts of all lanes together, and saturate the machine for about half a second.
 - **Found by:** the lab's profile `noisy-tenants` on 32 cores.
 - **Symptom:** the slowest change took 219 to 387 ms in four runs of 2 to 40 s. a8ef4fa took 324 and 476 ms in runs of 5 s, so this was
   no regression. Wherever the time was examined, the slowest change was in the first second, which also decides the p99 of a short run.
@@ -60,9 +60,44 @@ Twenty tenants that start expensive requests at once delay another tenant's chan
   | 311, on a third | 6.6% | **310** | 161 |
 
   The results of an earlier set of these three runs were lost with their VM, unread.
+
+  A build that logged the stages of each slow change, each long hold of the state's lock, and the run queues then showed four causes:
+
+  - **Spans.** The ninety peerings held the applier for 18 to 157 ms. A fork now computes the spans, and the applier installs them if their inputs
+    are unchanged. A peering counts as four writes, so 32 are prepared. Consecutive small updates for the same hosts are queued as one. The hold is now 3 to 15 ms, which alone did not help.
+  - **Wide deltas.** Two tenants' changes to most hosts saturated the CPUs that the switches share, and the scheduler lets such deltas take three in four narrow turns.
+    A tenant's wide change that is paced by cost now gets 4 slots instead of 16, and no narrow turn, for 750 ms.
+  - **The proposal window.** A transaction of 40,000 operations filled the scheduler's `CostWindow` throughout its preparation. Other tenants' batches on that replica
+    got no response for 261 and 299 ms, until it ended. That may also explain the 401 ms. One transaction now holds at most an eighth, and a refused one in a batch counts as 1.
+  - **A deferred snapshot** waited for the next entry, so it began together with the load. It now begins when its pause ends.
+
+  Every run, in order, on one VM of 32 cores. All but the first and the last three were instrumented; * marks a CPU profile.
+
+  | Build | Seconds | Seeds | Steal in % | Slowest change in ms | Growth in MiB |
+  | --- | --- | --- | --- | --- | --- |
+  | None of the four fixes | 5, 10, 6 * | 311 | 25.2, 0.6, 12.8 | **961**, 225, **586** | 121, 175, 131 |
+  | Spans | 6 | 311, 903, 902 | 3.1, 3.7, 0.4 | **318**, **388**, **287** | 171, 121, 124 |
+  | Also the snapshot. For diagnosis, without noise | 3 | 311 | 0.2 | 12 | 3 |
+  | The same, without only the two wide tenants' noise | 3 * | 311 | 0.1 | 137 | 144 |
+  | Also wide deltas, with all noise | 5, 5, 40, 120 | 903, 902, 311, 903 | 0.4, 1.4, 1.4, 5.1 | 176, 137, 192, **278** | 171, 142, 174, 209 |
+  | All four | 4 | 903, 311, 902 | 1.2, 1.6, 4.9 | 166, 168, 189 | 110, 116, 122 |
+  | All four | 2 * | 903, 311 | 1.7, 1.5 | 133, 160 | 112, 145 |
+  | With 4 processors instead of 8 (rejected) | 2 | 903, 311 | 1.1, 0.1 | 248, 237 | 137, 148 |
+  | All four, full runs | 120 | 311, 902, 903 | 0.2, 0.5, 0.4 | 158, 198, 235 | 200, 188, 215 |
+
+  Afterwards, instrumented runs of 2 s with 16 processors took 113 and 168 ms (seeds 903 and 311, up to 0.3% steal). That was not adopted: two runs prove no gain, and
+  [more processors slowed a busy replica](../replica-runtime.md). `large-applies` passed for 20 s with 76 ms.
+
+  The slowest changes of the full runs were not traced. In the instrumented runs with all four fixes and 8 processors, the slowest was always scheduled in the first 100 ms,
+  and waited 55 to 129 ms before its queue sent it. Noisy reads, bodies, TLS handshakes and garbage collections then keep the run queues long. A tenant's batch
+  of 1,000 small transactions also holds the applier for 7 to 81 ms, and starts no pause. Checking the pause again after a preparation remains untried, because prepared writes no longer hold the applier for long.
 - **Cost:** a large write with a tenant's token can wait 250 ms longer for each expensive write before it. A tenant's body of 4 MiB waits about 0.1 s, and longer behind
-  other tenants' large bodies. A replica collects up to twice as often while its live heap grows.
+  other tenants' large bodies. A replica collects up to twice as often while its live heap grows. While other tenants write, a tenant's expensive change to a wide network
+  reaches its switches at a quarter of the rate, or later still while other deltas wait: up to 750 ms later by design, which was not measured. Operators' changes are unaffected.
 - **Test:** without the fix, `TestPeeringRequestKeepsLargeTransactionOffTheApplier` measured 134% of the preparation's work on the applier, and
   `TestLargeWritesDoNotFollowAStallAtOnce` saw no pause. `TestPreparedPeeringRequestsEqualSerialOnes` compares both kinds of execution.
-  `TestPeeringAcceptanceKeepsLargeTransactionOffTheApplier` failed before forks had stubs. `TestChangesOfSpansStayOffTheApplier` is expected to fail. `TestBurstOfRequestsDoesNotRaiseTheHeapGoal` and
+  `TestPeeringAcceptanceKeepsLargeTransactionOffTheApplier` failed before forks had stubs. `TestBurstOfRequestsDoesNotRaiseTheHeapGoal` and
   `TestSimultaneousLargeBodiesArriveAtALimitedRate` fail without the two later fixes.
+  `TestChangesOfSpansStayOffTheApplier`, `TestTransactionOfOnlyPeeringsIsPreparable`, `TestConsecutiveUpdatesForTheSameHostsAreQueuedOnce`, `TestPacedChangeTakesFewSlotsUntilItIsDue`,
+  `TestLargeTransactionsInPreparationDoNotDelayABusySender` and `TestEntryWithManyTransactionsCausesSnapshot` fail without the last four.
+  `TestPreparedSpansEqualSerialOnes` compares results and hashes. `TestTenantsThatStartAtOnceDoNotSaturateALane` is expected to fail.

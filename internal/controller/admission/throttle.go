@@ -126,10 +126,15 @@ func (ticket *Ticket) Release() {
 }
 
 // Charge records the cost of one request. It needs no ticket: a replica also applies what other replicas admitted.
-func (t *Throttle) Charge(key AccountKey, cost time.Duration) { t.addCharge(key, cost, false) }
+// It reports whether the cost counts against the share of a lane.
+func (t *Throttle) Charge(key AccountKey, cost time.Duration) (isPaced bool) {
+	return t.addCharge(key, cost, false)
+}
 
 // ChargeBulk is Charge for a transaction that is known in advance to be large. It does not delay the account's small requests.
-func (t *Throttle) ChargeBulk(key AccountKey, cost time.Duration) { t.addCharge(key, cost, true) }
+func (t *Throttle) ChargeBulk(key AccountKey, cost time.Duration) (isPaced bool) {
+	return t.addCharge(key, cost, true)
+}
 
 // ResetTenant discards the charges and the flooding of a former tenant with the same name.
 func (t *Throttle) ResetTenant(tenant string) {
@@ -145,7 +150,7 @@ func (t *Throttle) ResetTenant(tenant string) {
 	}
 }
 
-func (t *Throttle) addCharge(key AccountKey, cost time.Duration, isBulk bool) {
+func (t *Throttle) addCharge(key AccountKey, cost time.Duration, isBulk bool) (isPaced bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	now := time.Now()
@@ -164,7 +169,9 @@ func (t *Throttle) addCharge(key AccountKey, cost time.Duration, isBulk bool) {
 		if admitting := t.selectLane(owner, owner.meanCost, owner.load); !isBulk && admitting != nil && admitting.size < paced.size {
 			admitting.addCost(loadCost, floodingCount, now)
 		}
+		return true
 	}
+	return false
 }
 
 // isPaced lets a bulk load use the whole applier while no light tenant needs it.

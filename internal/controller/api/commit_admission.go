@@ -63,6 +63,17 @@ func (r *request) getSchedulerKey(payer string) string {
 	return "/token/" + r.actor.Name
 }
 
+// getSlotCost returns the part of the scheduler's CostWindow that a transaction holds. A large one holds it throughout its preparation,
+// when it is not in the commit pipeline, so it must leave room for other senders. The throttle bounds how many are in progress.
+func getSlotCost(payer string, operations []client.Operation) int {
+	const largeTransactionsPerWindow = 8
+	cost := getTransactionCost(operations)
+	if payer == "" { // The throttle does not pace it.
+		return cost
+	}
+	return min(cost, schedulerConfig.CostWindow/largeTransactionsPerWindow)
+}
+
 // acquireThrottle never delays work that concerns no tenant, such as fencing a host.
 func (s *server) acquireThrottle(ctx context.Context, work admission.Request) (release func(), err error) {
 	if work.Tenant == "" {
@@ -82,7 +93,7 @@ func (s *server) commitCommand(r *request, command intent.Command) (result repli
 	if err != nil {
 		return result, err
 	}
-	release, err := s.acquireSlot(r.Context(), r.getSchedulerKey(payer), getTransactionCost(command.Operations), releaseThrottle)
+	release, err := s.acquireSlot(r.Context(), r.getSchedulerKey(payer), getSlotCost(payer, command.Operations), releaseThrottle)
 	if err != nil {
 		return result, err
 	}
@@ -146,9 +157,7 @@ func (s *server) admitBatch(r *request, transactions [][]client.Operation) (
 ) {
 	estimates, refusals := s.estimateBatch(r, transactions)
 	var rateRefusal *client.Problem
-	cost := 0
 	for index, operations := range transactions {
-		cost += getTransactionCost(operations)
 		if len(operations) == 0 || refusals[index] != nil {
 			continue
 		}
@@ -159,8 +168,14 @@ func (s *server) admitBatch(r *request, transactions [][]client.Operation) (
 	}
 	workByTenant := sumEstimates(estimates, refusals)
 	throttleReleases, refusalsByTenant := s.acquireBatchThrottles(r.Context(), workByTenant)
+	cost := 0
 	for index, work := range estimates {
 		refusals[index] = cmp.Or(refusals[index], refusalsByTenant[work.Tenant])
+		if refusals[index] == nil {
+			cost += getSlotCost(work.Tenant, transactions[index])
+		} else {
+			cost++ // Its operations are not logged.
+		}
 	}
 	if r.isFromTenant() && (rateRefusal != nil || len(refusalsByTenant) > 0) {
 		s.throttle.MarkFlooding(r.actor.TenantName)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"norvale.example/fabric/client"
 	"norvale.example/fabric/internal/controller/admission"
 	"norvale.example/fabric/internal/controller/consensus"
 )
@@ -45,5 +46,15 @@ func TestFenceDoesNotShareTheLoadOfMixedBatches(t *testing.T) {
 		estimates := []admission.Request{{AccountKey: admission.AccountKey{Tenant: "acme"}}, {AccountKey: admission.AccountKey{Tenant: "globex"}}}
 		require.NoError(t, scheduler.Acquire(t.Context(), r.getSchedulerKey(getBatchPayer(estimates)), schedulerConfig.CostWindow))
 		require.NoError(t, scheduler.Acquire(t.Context(), r.getSchedulerKey(""), 1))
+	})
+}
+
+func TestLargeTransactionsInPreparationDoNotDelayABusySender(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		scheduler, operations := admission.NewScheduler(schedulerConfig), make([]client.Operation, 40_000)
+		for _, payer := range []string{"usual", "flooding", "trusted"} { // One for each lane of the throttle.
+			require.NoError(t, scheduler.Acquire(t.Context(), payer, getSlotCost(payer, operations)))
+		}
+		require.NoError(t, scheduler.Acquire(t.Context(), "busy", 2*int(schedulerConfig.LightLoad)))
 	})
 }

@@ -113,9 +113,12 @@ func (c *Compiler) readNetworkChange(result *SegmentChange, whole *intent.Change
 	if !change.Affected {
 		return
 	}
-	result.StayingHostIDs = make([]uint64, 0, c.state.GetSpanSize(change.NetworkID))
+	result.StayingHostIDs = make([]uint64, 0, max(c.state.GetSpanSize(change.NetworkID)-len(change.JoinedHostIDs), 0))
+	joinedHostIDs := change.JoinedHostIDs
 	for hostID := range c.state.SpanHosts(change.NetworkID) {
-		if _, hasJoined := slices.BinarySearch(change.JoinedHostIDs, hostID); !hasJoined {
+		if len(joinedHostIDs) > 0 && joinedHostIDs[0] == hostID {
+			joinedHostIDs = joinedHostIDs[1:]
+		} else {
 			result.StayingHostIDs = append(result.StayingHostIDs, hostID)
 		}
 	}

@@ -56,12 +56,25 @@ func (e *engine) saveSnapshotIfDue() {
 		if err := e.saveSnapshot(encode); err != nil {
 			e.stop(err)
 		}
+		pause := snapshotPauseFactor * time.Since(startTime)
+		e.node.applyMutex.Lock()
+		a.isSavingSnapshot = false
+		e.snapshotPauseEnd = time.Now().Add(pause)
+		e.saveSnapshotIfDue()
+		e.node.applyMutex.Unlock()
+		e.saveSnapshotAfter(pause)
+	})
+}
+
+// saveSnapshotAfter starts a snapshot that pause has deferred. An idle replica would otherwise start it just when the load returns.
+func (e *engine) saveSnapshotAfter(pause time.Duration) {
+	select {
+	case <-e.ctx.Done():
+	case <-time.After(pause):
 		e.node.applyMutex.Lock()
 		defer e.node.applyMutex.Unlock()
-		a.isSavingSnapshot = false
-		e.snapshotPauseEnd = time.Now().Add(snapshotPauseFactor * time.Since(startTime))
 		e.saveSnapshotIfDue()
-	})
+	}
 }
 
 func (e *engine) saveSnapshot(encode func(io.Writer) error) error {

@@ -23,15 +23,18 @@ func TestEntryWithManyTransactionsCausesSnapshot(t *testing.T) {
 	c := startCluster(t, 1, Config{})
 	replica := c.getReplica(0)
 	registry.MustRegister(replica.metrics.snapshotDuration)
-	c.retryRequest("a large command commits", func(ctx context.Context) error {
-		_, err := replica.Propose(ctx, command)
-		return err
-	})
-	testutil.WaitUntil(t, "a snapshot is saved", func() bool {
-		families, err := registry.Gather()
-		require.NoError(t, err)
-		return families[0].GetMetric()[0].GetHistogram().GetSampleCount() > 0
-	})
+	// The second command arrives in the pause after the first snapshot, and no entry follows it.
+	for previousCount := range uint64(2) {
+		c.retryRequest("a large command commits", func(ctx context.Context) error {
+			_, err := replica.Propose(ctx, command)
+			return err
+		})
+		testutil.WaitUntil(t, "a snapshot is saved", func() bool {
+			families, err := registry.Gather()
+			require.NoError(t, err)
+			return families[0].GetMetric()[0].GetHistogram().GetSampleCount() > previousCount
+		})
+	}
 }
 
 func TestSnapshotTransferWorksWithoutCompression(t *testing.T) {

@@ -27,6 +27,7 @@ type forkContext struct {
 	observedHosts    map[string]*Host // By name; nil if the host was absent.
 	observedNetworks map[uint64]bool  // Whether the network existed.
 	targets          requestTargets
+	spans            map[uint64]span // See shareSpans.
 	addsBindings     bool
 	// isInsufficient means that a result depended on something that the fork lacks.
 	isInsufficient bool
@@ -121,6 +122,7 @@ func (s *State) ForkForTransaction(command *Command) *State {
 	if tenant := s.findOnlyTenant(command); tenant != nil {
 		fork := s.ForkTenant(tenant.Name)
 		fork.fork.observeRequestTargets(s, command.Operations)
+		fork.fork.shareSpans(s)
 		return fork
 	}
 	return nil

@@ -82,6 +82,11 @@ func appendHashedEntry(input []byte, command *Command) []byte {
 func appendHashedResults(input []byte, state *State, change *Change) []byte {
 	input = appendNumbers(input, []uint64{change.Version, state.metadata.LastID})
 	input = appendNumbers(input, change.HostIDs)
+	hostCount := 0
+	for _, network := range change.Networks {
+		hostCount += len(network.JoinedHostIDs) + len(network.LeftHostIDs)
+	}
+	input = slices.Grow(input, hostCount*binary.MaxVarintLen16)
 	for _, network := range change.Networks {
 		input = binary.AppendUvarint(input, network.NetworkID)
 		for _, ids := range [...][]uint64{network.PortIDs, network.RuleIDs, network.PeerIDs, network.JoinedHostIDs, network.LeftHostIDs} {

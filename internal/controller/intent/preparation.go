@@ -14,6 +14,8 @@ const (
 	minLargeWriteCount = 128
 	// listItemsPerWrite groups or addresses cost about as much as one write.
 	listItemsPerWrite = 8
+	// An operation on a peering also writes the other side and two spans.
+	extraWritesPerPeering = 3
 )
 
 // A preparation is the outcome of a transaction on a fork. It is only a cache: Apply has the same result without it.
@@ -62,6 +64,9 @@ func isLargeTransaction(actor Actor, operations []client.Operation, countRules R
 	for index := 0; index < len(operations) && count < minLargeWriteCount; index++ {
 		operation := &operations[index]
 		count += countListItems(operation) / listItemsPerWrite
+		if operation.A != "" {
+			count += extraWritesPerPeering
+		}
 		if operation.Type == client.OperationNetworkDelete {
 			count += countRules(actor, operation.Tenant, operation.Name)
 		}
@@ -106,6 +111,7 @@ func (s *State) Prepare(command *Command) *Change {
 	}
 	t.finishWrites()
 	s.spanLog = s.takeSpanLog()
+	t.preparedSpans = s.prepareSpans()
 	for _, change := range t.networkChanges {
 		s.rebuildConflictIndexes(change.NetworkID)
 	}

@@ -8,8 +8,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"norvale.example/fabric/internal/testutil"
 )
 
 // measureApplierShare commits 200 new ports and lastOperations. It returns the applier's work as a share of the preparation's.
@@ -70,7 +68,7 @@ func TestChangesOfSpansStayOffTheApplier(t *testing.T) {
 		peerings = append(peerings, fmt.Sprintf("type: network_create, tenant: acme, network: {name: spoke%d, cidr: 198.18.%[1]d.0/24}", index),
 			fmt.Sprintf("type: peering_create, tenant: acme, a: acme/spoke%d, b: globex/web", index))
 	}
-	testutil.ExpectKnownBug(t, "noisy-tenants", f.measureApplierShare(peerings...) < maxApplierShare)
+	require.Less(t, f.measureApplierShare(peerings...), maxApplierShare)
 }
 
 // generateRequestOperations returns operations of tenant that concern its peerings with other.

@@ -48,21 +48,21 @@ func (s *State) takeSpanLog() spanLog {
 
 // appendReferenceChanges appends the effect of log on the reference counts. Changed peers count with their old bindings,
 // and changed bindings count with the new peers.
-func (s *State) appendReferenceChanges(changes []countChange, log spanLog) []countChange {
+func (s *State) appendReferenceChanges(changes []countChange, spans *spanSet, log spanLog) []countChange {
 	maxCount := 0
 	for _, change := range log.peers {
-		maxCount += s.GetSpanSize(change.targetID)
+		maxCount += len(spans.getMembers(change.targetID))
 	}
 	changes = slices.Grow(changes, maxCount)
 	for _, change := range log.peers {
-		for _, member := range s.spans.getMembers(change.targetID) {
+		for _, member := range spans.getMembers(change.targetID) {
 			if member.portCount > 0 {
 				changes = append(changes, countChange{change.networkID, member.hostID, change.increment})
 			}
 		}
 	}
 	for _, change := range log.bindings {
-		member := findMember(s.spans.getMembers(change.networkID), change.targetID)
+		member := findMember(spans.getMembers(change.networkID), change.targetID)
 		if member != nil && member.portCount != 0 && member.portCount+change.increment != 0 {
 			continue
 		}
@@ -83,22 +83,45 @@ func (t *transaction) updateSpans() {
 		return
 	}
 	log := t.takeSpanLog()
-	changes := sumChanges(t.appendReferenceChanges(t.buffers.references[:0], log))
-	for len(changes) > 0 {
-		count := 1
-		for count < len(changes) && changes[count].networkID == changes[0].networkID {
-			count++
-		}
-		t.updateMembers(t.spans.getWritableSpan(changes[0].networkID), changes[:count])
-		changes = changes[count:]
+	if t.preparedSpans.matchesState(t.State) {
+		t.installSpans(t.preparedSpans)
+	} else {
+		t.updateReferences(&t.spans, log, t.recordSpanChange)
 	}
 	for _, change := range log.bindings {
 		t.spans.addPorts(change)
 	}
 }
 
+// A spanChange lists the hosts that a change of reference counts adds to a span or removes from it.
+type spanChange struct {
+	networkID                  uint64
+	joinedHostIDs, leftHostIDs []uint64
+}
+
+func (t *transaction) recordSpanChange(change spanChange) {
+	if len(change.joinedHostIDs)+len(change.leftHostIDs) > 0 {
+		networkChange := t.getNetworkChange(change.networkID)
+		networkChange.JoinedHostIDs, networkChange.LeftHostIDs = change.joinedHostIDs, change.leftHostIDs
+	}
+}
+
+// updateReferences applies log to the reference counts of spans, and calls recordChange for each span that it writes.
+func (t *transaction) updateReferences(spans *spanSet, log spanLog, recordChange func(spanChange)) {
+	changes := sumChanges(t.appendReferenceChanges(t.buffers.references[:0], spans, log))
+	for len(changes) > 0 {
+		count := 1
+		for count < len(changes) && changes[count].networkID == changes[0].networkID {
+			count++
+		}
+		recordChange(t.updateMembers(spans, spans.getWritableSpan(changes[0].networkID), changes[:count]))
+		changes = changes[count:]
+	}
+}
+
 // updateMembers applies the changes of one span's reference counts, which are sorted by host.
-func (t *transaction) updateMembers(span *span, changes []countChange) {
+func (t *transaction) updateMembers(spans *spanSet, span *span, changes []countChange) spanChange {
+	result := spanChange{networkID: span.networkID}
 	joined, left := t.joinedMembers[:0], t.closedIntervals[:0]
 	for _, change := range changes {
 		member := findMember(span.members, change.targetID)
@@ -116,18 +139,19 @@ func (t *transaction) updateMembers(span *span, changes []countChange) {
 	t.addWork(workPerMembership, len(joined)+len(left))
 	if len(joined) > 0 {
 		span.members = insertSorted(span.members, joined, compareMembers)
-		t.getNetworkChange(span.networkID).JoinedHostIDs = mapSlice(joined, func(member spanMember) uint64 { return member.hostID })
+		result.joinedHostIDs = mapSlice(joined, func(member spanMember) uint64 { return member.hostID })
 	}
 	if len(left) == 0 {
-		return
+		return result
 	}
 	t.addWork(workPerArrayElement, len(span.members)+len(span.closed))
 	span.members = shrinkSlice(slices.DeleteFunc(span.members, func(member spanMember) bool { return member.referenceCount == 0 }))
-	t.spans.addClosedIntervals(span, left...)
-	t.getNetworkChange(span.networkID).LeftHostIDs = mapSlice(left, func(interval spanInterval) uint64 { return interval.HostID })
+	spans.addClosedIntervals(span, left...)
+	result.leftHostIDs = mapSlice(left, func(interval spanInterval) uint64 { return interval.HostID })
 	if t.HasLevel(Level2) {
 		span.mergeExcessIntervals()
 	}
+	return result
 }
 
 // listAffectedHosts returns the hosts in the old or new span of the changed networks, for a transaction that will be

@@ -33,9 +33,13 @@ func (s *spanSet) addClosedIntervals(span *span, intervals ...spanInterval) {
 	span.closed = insertSorted(span.closed, intervals, compareClosedIntervals)
 	s.withClosedIntervals[span.networkID] = span
 	for _, interval := range intervals {
-		if s.departuresByHost[interval.HostID] < interval.LeftAt {
-			s.departuresByHost[interval.HostID] = interval.LeftAt
-		}
+		s.recordDeparture(interval.HostID, interval.LeftAt)
+	}
+}
+
+func (s *spanSet) recordDeparture(hostID, version uint64) {
+	if s.departuresByHost[hostID] < version {
+		s.departuresByHost[hostID] = version
 	}
 }
 

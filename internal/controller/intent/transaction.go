@@ -84,6 +84,8 @@ type transaction struct {
 	encodedValues []byte
 	addressHash   uint64
 
+	preparedSpans *preparedSpans // Nil unless a fork has executed the transaction.
+
 	buffers transactionBuffers
 }
 

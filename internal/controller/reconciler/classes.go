@@ -14,6 +14,8 @@ const (
 	classQuiet deltaClass = iota
 	classBusy
 	classWide
+	// classPaced replaces classWide for a tenant's expensive change, whose deltas would saturate what the switches share.
+	classPaced
 	classCount
 )
 
@@ -27,7 +29,9 @@ const (
 )
 
 // classDeferrals is how long the deltas of each class yield to those of classQuiet.
-var classDeferrals = [classCount]time.Duration{classBusy: 10 * time.Millisecond, classWide: 10 * time.Millisecond}
+var classDeferrals = [classCount]time.Duration{
+	classBusy: 10 * time.Millisecond, classWide: 10 * time.Millisecond, classPaced: 750 * time.Millisecond,
+}
 
 // A loadTable holds the load of each network, by id.
 type loadTable map[uint64]load

@@ -192,6 +192,9 @@ func (r *Reconciler) Publish(changes []Change, witness []byte) {
 func (r *Reconciler) enqueueChange(change *Change, now time.Time) {
 	r.config.Tracker.TrackChange(change.Version, change.hostIDs)
 	class := r.loads.addChange(change.networkID, len(change.hostIDs), change.byteCount, now)
+	if class == classWide && change.IsPaced {
+		class = classPaced
+	}
 	hostIDs := change.hostIDs
 	for i := range change.deliveries {
 		delivery := &change.deliveries[i]

@@ -11,6 +11,8 @@ const (
 	// The numbers of nearby switches with a delta in flight: of classWide, and of the other (narrow) classes together.
 	wideWindowSize   = 16
 	narrowWindowSize = 48
+	// A delta of classPaced is sent only within the first pacedWindowSize slots of the wide window. Once due, it counts as wide.
+	pacedWindowSize = 4
 	// Above narrowDeltaRate per second, the narrow window shrinks to excessWindowSize. So only switches that
 	// answer at once get more deltas, and the others get larger ones.
 	excessWindowSize    = 16
@@ -146,7 +148,10 @@ func (c *scheduler) findNext(now time.Time) (*session, *window) {
 	c.narrowWindow.expireSlots(now)
 	c.wideWindow.expireSlots(now)
 	narrow := selectEarlier(c.queues[classQuiet].findFirst(), c.queues[classBusy].findFirst())
-	wide := c.queues[classWide].findFirst()
+	wide, paced := c.queues[classWide].findFirst(), c.queues[classPaced].findFirst()
+	if paced != nil && !now.Before(paced.dueTime) {
+		wide = selectEarlier(wide, paced)
+	}
 	isWideEarlier := wide != nil && selectEarlier(narrow, wide) == wide
 	if narrow != nil && c.canSendNarrow(now) {
 		if isWideEarlier && now.Sub(narrow.dueTime) > overloadDelay && c.narrowTurnCount%narrowTurnPeriod != 0 {
@@ -158,7 +163,10 @@ func (c *scheduler) findNext(now time.Time) (*session, *window) {
 	if isWideEarlier && c.wideWindow.hasFreeSlot() {
 		return wide.session, &c.wideWindow
 	}
-	if (narrow != nil || wide != nil || hasSlowBacklog) && !now.Before(c.retryTime) {
+	if paced != nil && narrow == nil && c.wideWindow.usedWeight < pacedWindowSize*slotWeight {
+		return paced.session, &c.wideWindow
+	}
+	if (narrow != nil || wide != nil || paced != nil || hasSlowBacklog) && !now.Before(c.retryTime) {
 		c.retryTime = now.Add(retryInterval)
 		c.retryTimer.Reset(retryInterval)
 	}

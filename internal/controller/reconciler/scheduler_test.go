@@ -1,12 +1,14 @@
 package reconciler
 
 import (
+	"maps"
 	"math/rand/v2"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"norvale.example/fabric/internal/wire/flowtable"
 	"norvale.example/fabric/internal/wire/pki"
 )
 
@@ -181,4 +183,23 @@ func TestNarrowChangesCannotStarveWideChangeOnSaturatedDisk(t *testing.T) {
 	for _, s := range wide {
 		require.False(t, m.sendTimes[s].IsZero())
 	}
+}
+
+func TestPacedChangeTakesFewSlotsUntilItIsDue(t *testing.T) {
+	const roundTrip = 10 * time.Millisecond
+	m := newSimulation(700)
+	m.getAcknowledgmentTime = func(uint64) time.Time { return m.now.Add(roundTrip) }
+	r := &Reconciler{config: Config{Tracker: newFixture(t).tracker}, attached: map[uint64]*session{}, scheduler: m.scheduler, loads: m.loads}
+	for _, s := range m.sessions {
+		s.slot.minRoundTrip, r.attached[s.host.ID] = nearbyRoundTrip, s
+	}
+	change := Change{Version: 1, IsPaced: true}
+	change.AddUpdate(flowtable.Update{Encoded: make([]byte, bytesPerLoadUnit)}, maps.Keys(r.attached), len(r.attached))
+	r.enqueueChange(&change, m.now)
+	for range classDeferrals[classPaced] / simulationStep {
+		m.advanceClock()
+	}
+	require.EqualValues(t, pacedWindowSize*classDeferrals[classPaced]/roundTrip, m.deltaCount)
+	remainingRoundCount := (len(m.sessions)-m.deltaCount)/wideWindowSize + 1
+	require.LessOrEqual(t, m.runUntilAcknowledged(m.sessions), time.Duration(remainingRoundCount)*roundTrip)
 }

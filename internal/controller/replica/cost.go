@@ -84,21 +84,22 @@ func (c *costMeter) measureCommand(state *intent.State, command *intent.Command,
 	return charge
 }
 
-// submitCharge needs no lock.
-func (c *costMeter) submitCharge(charge commandCharge) {
+// submitCharge needs no lock. It reports whether the throttle paces the transaction, and a tenant's own token has sent it.
+func (c *costMeter) submitCharge(charge commandCharge) (isPaced bool) {
 	for _, tenant := range charge.createdTenants {
 		c.throttle.ResetTenant(tenant)
 	}
 	if charge.account.Tenant == "" {
-		return
+		return false
 	}
 	c.throttle.RecordApplierCost(charge.account, charge.applierCost)
 	cost := charge.applierCost + charge.fanOutCost + c.getHostCost(charge.account, charge.hostCount)
 	if charge.isBulk {
-		c.throttle.ChargeBulk(charge.account, cost)
+		isPaced = c.throttle.ChargeBulk(charge.account, cost)
 	} else {
-		c.throttle.Charge(charge.account, cost)
+		isPaced = c.throttle.Charge(charge.account, cost)
 	}
+	return isPaced && !charge.account.IsTrusted
 }
 
 // resetReplacedTenants does for the installation of a snapshot what submitCharge does for created tenants.

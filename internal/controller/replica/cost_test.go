@@ -3,6 +3,7 @@ package replica
 import (
 	"fmt"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -52,4 +53,17 @@ func TestNewTenantDoesNotInheritThrottling(t *testing.T) {
 	for _, usage := range throttle.ListTopUsage(10) {
 		require.Equal(t, usage.Tenant == "red", usage.Shares[admission.ClassRead] > 0, usage.Tenant)
 	}
+}
+
+func TestOnlyExpensiveChangesOfTenantTokensArePaced(t *testing.T) {
+	var costs costMeter
+	isPaced := func(account admission.AccountKey, cost time.Duration) bool {
+		return costs.submitCharge(commandCharge{account: account, fanOutCost: cost})
+	}
+	synctest.Test(t, func(t *testing.T) {
+		require.False(t, isPaced(admission.AccountKey{Tenant: "alone"}, admission.MaxEstimate))
+		require.False(t, isPaced(admission.AccountKey{Tenant: "light"}, admission.LargeCost))
+		require.False(t, isPaced(admission.AccountKey{Tenant: "heavy", IsTrusted: true}, admission.MaxEstimate))
+		require.True(t, isPaced(admission.AccountKey{Tenant: "heavy"}, admission.MaxEstimate))
+	})
 }

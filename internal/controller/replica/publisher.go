@@ -102,10 +102,10 @@ func (p *publication) compileTransactions() {
 			transaction.charge.addSegment(p.compiler, &transaction.segments[index])
 			addUpdates(&change, &transaction.segments[index])
 		}
+		change.IsPaced = p.costs.submitCharge(transaction.charge)
 		if transaction.version != 0 {
 			p.compiled = append(p.compiled, change)
 		}
-		p.costs.submitCharge(transaction.charge)
 	}
 	p.uncompiled = p.uncompiled[:0]
 }
