@@ -33,6 +33,15 @@ func Enroll(ctx context.Context, api *client.Client, config EnrollConfig) (hostI
 		return 0, err
 	}
 	defer directory.Close()
+	// A running switch must not act on the former files once the enrollment is committed.
+	err = durable.RunExclusively(ctx, config.CredentialsDirectory, func() (err error) {
+		hostID, err = registerHost(ctx, api, config)
+		return err
+	})
+	return hostID, err
+}
+
+func registerHost(ctx context.Context, api *client.Client, config EnrollConfig) (hostID uint64, err error) {
 	keyPEM, requestPEM, err := pki.NewSigningRequest()
 	if err != nil {
 		return 0, err
@@ -54,7 +63,7 @@ func Enroll(ctx context.Context, api *client.Client, config EnrollConfig) (hostI
 	return enrollment.HostID, bindCredentials(config.CredentialsDirectory)
 }
 
-// bindCredentials makes directory the original of its credentials. The caller holds its lock.
+// bindCredentials makes directory the original of its credentials. The caller is in durable.RunExclusively.
 func bindCredentials(directory string) error {
 	installationID, _ := durable.GetDirectoryID(directory) // 0 binds them to no directory.
 	return writeBinding(directory, installationID)

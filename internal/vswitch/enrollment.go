@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"os"
+	"path/filepath"
 	"sync/atomic"
 	"time"
 
@@ -93,6 +95,7 @@ func getOwner(credentials *pki.Credentials) tablestore.Owner {
 // An enrollmentMonitor reads a damaged credentials directory until it is repaired. It is safe for concurrent use.
 type enrollmentMonitor struct {
 	directory            string
+	stateDirectory       string
 	owner                tablestore.Owner
 	logger               *slog.Logger
 	usesEnrolledReplicas bool
@@ -102,23 +105,35 @@ type enrollmentMonitor struct {
 }
 
 func newEnrollmentMonitor(config Config, initial *enrollment, owner tablestore.Owner, loadErr error) *enrollmentMonitor {
-	m := &enrollmentMonitor{directory: config.CredentialsDirectory, owner: owner, logger: config.Logger}
+	m := &enrollmentMonitor{directory: config.CredentialsDirectory, stateDirectory: config.StateDirectory, owner: owner, logger: config.Logger}
 	m.usesEnrolledReplicas = len(config.ReplicaAddresses) == 0
-	m.hasStoredTable, m.hasCopiedStore = config.Datapath.HasStoredTable, errors.Is(loadErr, tablestore.ErrCopied)
+	m.hasStoredTable = config.Datapath.HasStoredTable
+	m.hasCopiedStore = errors.Is(loadErr, tablestore.ErrCopied) && !errors.Is(loadErr, tablestore.ErrOwnerChanged)
 	m.detectUnboundCopy(initial)
 	m.latest.Store(initial)
 	return m
 }
 
 // detectUnboundCopy marks credentials without a binding that are older than their directory. An intact store exempts
-// them: an earlier release, which allowed a restored directory, has run here as the host.
+// them: an earlier release, which allowed a restored directory, has run here as the host. An empty file beside the store keeps
+// the copy's own store from exempting it, in case the binding cannot be written.
 func (m *enrollmentMonitor) detectUnboundCopy(e *enrollment) {
 	tolerance := enrollmentClockTolerance
 	if m.hasCopiedStore {
 		tolerance = 0
 	}
-	if e.boundID == 0 && e.credentials != nil && !m.hasStoredTable && e.credentials.PredatesDirectory(tolerance) {
+	markerPath := filepath.Join(m.stateDirectory, fmt.Sprintf("copied-credentials-%016x", e.installationID))
+	switch _, err := os.Stat(markerPath); {
+	case e.credentials == nil:
+	case e.boundID != 0:
+		os.Remove(markerPath)
+	case err == nil:
 		e.boundID = unknownInstallationID
+	case !m.hasStoredTable && e.credentials.PredatesDirectory(tolerance):
+		e.boundID = unknownInstallationID
+		if err := durable.WriteFile(markerPath, nil, 0o600); err != nil {
+			m.logger.Warn("cannot record that the credentials directory is a copy", "error", err)
+		}
 	}
 }
 
@@ -130,12 +145,17 @@ func (m *enrollmentMonitor) getCredentials() (*pki.Credentials, error) {
 func (m *enrollmentMonitor) getInstallationID() uint64 { return m.latest.Load().installationID }
 
 // isCopy reads a copied directory again, because an enrollment in it must not be followed by another verdict.
-func (m *enrollmentMonitor) isCopy() bool {
+// It waits for an enrollment in progress.
+func (m *enrollmentMonitor) isCopy(ctx context.Context) bool {
 	if !m.latest.Load().isCopy() {
 		return false
 	}
-	current := readEnrollment(m.directory)
-	return current.boundID == 0 || current.isCopy() || m.checkOwner(current) != nil
+	var current *enrollment
+	err := durable.RunExclusively(ctx, m.directory, func() error {
+		current = readEnrollment(m.directory)
+		return nil
+	})
+	return err != nil || current.boundID == 0 || current.isCopy() || m.checkOwner(current) != nil
 }
 
 // checkOwner fails if e has the certificate of another owner, which needs a new process.
@@ -152,11 +172,6 @@ func (m *enrollmentMonitor) addMissingBinding() error {
 	if boundID, err := pki.ReadBinding(m.directory); boundID != 0 || err != nil {
 		return err
 	}
-	directory, err := durable.LockDirectory(m.directory)
-	if err != nil {
-		return err
-	}
-	defer directory.Close()
 	if latest.isCopy() {
 		return writeBinding(m.directory, latest.boundID)
 	}
@@ -203,9 +218,9 @@ func (m *enrollmentMonitor) waitForRepair(ctx context.Context, isRepaired func(*
 }
 
 // reconnectAfterEnrollment ends the streams of a copy, whose acknowledgments never count, once it has enrolled again.
-// It fails as checkOwner does, because a renewal would overwrite the new owner's certificate.
+// It fails as checkOwner does.
 func (m *enrollmentMonitor) reconnectAfterEnrollment(ctx context.Context, controlAgent *agent.Agent) error {
-	for m.isCopy() {
+	for m.isCopy(ctx) {
 		if err := m.checkOwner(readEnrollment(m.directory)); err != nil {
 			return err
 		}
@@ -229,7 +244,7 @@ func (m *enrollmentMonitor) run(ctx context.Context, controlAgent *agent.Agent) 
 	if err != nil || ctx.Err() != nil {
 		return err
 	}
-	if err := m.addMissingBinding(); err != nil {
+	if err := durable.RunExclusively(ctx, m.directory, m.addMissingBinding); err != nil {
 		m.logger.Warn("cannot bind the credentials to their directory, so a copy of them may go undetected", "error", err)
 	}
 	group, ctx := errgroup.WithContext(ctx)

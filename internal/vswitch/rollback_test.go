@@ -14,6 +14,7 @@ import (
 	"norvale.example/fabric/internal/testutil"
 	"norvale.example/fabric/internal/vswitch/tablestore"
 	"norvale.example/fabric/internal/wire/flowtable"
+	"norvale.example/fabric/internal/wire/framing"
 	"norvale.example/fabric/internal/wire/pki"
 	"norvale.example/fabric/internal/wire/protocol"
 )
@@ -164,6 +165,52 @@ func TestRunningCopyThatEnrollsAsAnotherHostStaysACopyAndStops(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, bundle.Save(config.CredentialsDirectory))
 	require.NoError(t, bindCredentials(config.CredentialsDirectory))
-	require.True(t, monitor.isCopy(), "the process still presents the certificate of host-1")
+	require.True(t, monitor.isCopy(t.Context()), "the process still presents the certificate of host-1")
 	require.ErrorContains(t, <-runErrors, "certificate of another host")
+}
+
+func TestCopyThatCannotWriteItsBindingStaysACopy(t *testing.T) {
+	t.Parallel()
+	replica := newFakeReplica(t)
+	copied := copyUnboundCredentials(t, replica.newHostConfig(1), "--archive")
+	removeBinding := captureFile(t, copied.CredentialsDirectory, pki.NodeFileName)
+	require.NoError(t, os.Mkdir(copied.StateDirectory, 0o700))
+	for _, hasStoredTable := range []bool{false, true} {
+		copied.Datapath.HasStoredTable = hasStoredTable
+		initial := readEnrollment(copied.CredentialsDirectory)
+		newEnrollmentMonitor(copied, initial, getOwner(initial.credentials), nil)
+		require.True(t, initial.isCopy())
+	}
+	require.NoError(t, bindCredentials(copied.CredentialsDirectory))
+	require.False(t, replica.runUntilVersion(t, copied, 1).IsCopy)
+	removeBinding() // As a renewal by an earlier release does.
+	require.False(t, replica.runUntilVersion(t, copied, 1).IsCopy)
+}
+
+func TestStoreWithAnotherOwnerOrModeProvesNoCopy(t *testing.T) {
+	t.Parallel()
+	replica := newFakeReplica(t)
+	// These times equal those of an original whose clock was a second ahead at its enrollment.
+	config := copyUnboundCredentials(t, replica.newHostConfig(1), "--recursive")
+	require.False(t, replica.runUntilVersion(t, config, 1).IsCopy)
+	require.NoError(t, pki.WriteBinding(config.CredentialsDirectory, 0))
+	time.Sleep(20 * time.Millisecond) // The resolution of file times is a kernel tick.
+	require.NoError(t, exec.Command("chmod", "--recursive", "g+r", config.StateDirectory).Run())
+	hello := replica.runUntilVersion(t, config, 1)
+	require.Zero(t, hello.Version)
+	require.False(t, hello.IsCopy)
+}
+
+func TestCopyAnswersNoProbeForItsHelloAfterAnEnrollment(t *testing.T) {
+	replica := newFakeReplica(t)
+	config := replica.newHostConfig(1)
+	require.NoError(t, pki.WriteBinding(config.CredentialsDirectory, 2))
+	startSwitch(t, config)
+	s := replica.acceptStream()
+	require.True(t, s.hello.IsCopy)
+	require.NoError(t, bindCredentials(config.CredentialsDirectory))
+	probe := &protocol.DiagnosticRequest{Kind: protocol.DiagnosticKind_DIAGNOSTIC_KIND_PROCESS}
+	_ = framing.WriteMessage(s, &protocol.ReplicaMessage{DiagnosticRequest: probe}) // The switch may have reconnected already.
+	_, err := s.readMessage()
+	require.Error(t, err)
 }

@@ -14,7 +14,7 @@ After a power loss on btrfs, replicas and switches took their intact files for c
   another machine can have an equal handle. The power loss was not seen to change that id.
 - **Rejected:** Hashing the generation instead of the birth time. After a downgrade, a8ef4fa would take every file for a copy.
 - **Cost:** One attribute for each such file on btrfs. If it cannot be written, or the replay leaves a possible birth time on a credentials
-  directory, the original still looks like a copy. The check of unbound credentials (`PredatesDirectory`) reads the reported birth time.
+  directory, the original still looks like a copy.
 - **Test:** `TestIdentitySurvivesTheLogReplayOfBtrfs` and `TestDirectoryIDSurvivesTheLogReplayOfBtrfs`, which fail without the fix, and
   `TestCopiesAreDetectedOnBtrfs`. They simulate the file system. The QEMU scenario passed once with the replica and the switch on btrfs,
   and once with a power loss soon after an enrollment.

@@ -15,7 +15,7 @@ A copy of a host's directories acknowledged for the original, which was cut off.
   That alone missed copies after a clean stop or a restart of all replicas. A block-level clone is `exact-clone-acknowledges-for-original`.
   Rejected by reasoning: the copied store as the signal would accuse a restored state directory. The id as replicated state is lost by a restore and
   needs level 3, and after an enrollment the first process to dial would own it, even the copy.
-- **Cost:** A credentials directory that is restored from files, or moved to another file system, gives `duplicate` until the host enrolls again. So does an upgraded host without a store whose clock was over a minute ahead at its enrollment, or, by reading, ahead at all if its store was copied or given to another owner.
+- **Cost:** A credentials directory that is restored from files, or moved to another file system, gives `duplicate` until the host enrolls again. So does an upgraded host without a store whose clock was over a minute ahead at its enrollment, or ahead at all if its store was copied.
 - **Limit:** An earlier release allowed a restored host, which differs in nothing from a copy that has run under it. The times show nothing
   without birth times, or for a copy with new file times and no store that was made within a minute of the certificate.
   By reading, the comparison with the unclosed stream also misses such a copy if every reachable replica has restarted since that stream.

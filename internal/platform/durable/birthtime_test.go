@@ -62,3 +62,11 @@ func TestDirectoryIDSurvivesTheLogReplayOfBtrfs(t *testing.T) {
 	overwriteBirthTimes(minBirthSeconds)
 	require.NotEqual(t, expected, readID(path), "a copy with an equal handle on another machine")
 }
+
+func TestImpossibleBirthTimeIsUnknown(t *testing.T) {
+	t.Cleanup(func() { callStatx = unix.Statx })
+	for _, seconds := range []int64{0, 4096, 1 << 40} {
+		overwriteBirthTimes(seconds)
+		require.Zero(t, GetBirthTime(t.TempDir()))
+	}
+}

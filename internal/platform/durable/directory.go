@@ -26,7 +26,7 @@ type Identity [16]byte
 // A Directory is a data directory that this process holds exclusively.
 type Directory struct {
 	path         string
-	identityFile *os.File
+	identityFile *os.File // Nil if it could not be created.
 }
 
 // LockDirectory creates the directory at path if it is missing and locks it until Close.
@@ -56,8 +56,23 @@ func LockDirectory(path string) (*Directory, error) {
 	return &Directory{path: path, identityFile: file}, nil
 }
 
+// LockDirectoryOrDetach is LockDirectory, but returns a detached directory if the lock's file is missing and cannot be
+// created, as on a full disk. No other process holds that lock either.
+func LockDirectoryOrDetach(path string) (*Directory, error) {
+	directory, err := LockDirectory(path)
+	if _, statErr := os.Stat(filepath.Join(path, identityFileName)); err != nil && errors.Is(statErr, os.ErrNotExist) {
+		return &Directory{path: filepath.Clean(path)}, nil
+	}
+	return directory, err
+}
+
 // CheckPath returns ErrDetached if the directory was removed, renamed or replaced since it was locked.
-func (d *Directory) CheckPath() error { return CheckPath(d.identityFile) }
+func (d *Directory) CheckPath() error {
+	if d.identityFile == nil {
+		return fmt.Errorf("%s: %w", d.path, ErrDetached)
+	}
+	return CheckPath(d.identityFile)
+}
 
 // CheckPath returns ErrDetached if the path by which file was opened no longer leads to it.
 func CheckPath(file *os.File) error {
@@ -97,10 +112,25 @@ func (d *Directory) Close() error { return d.identityFile.Close() }
 // the file and compares it after a restart. It differs if file was replaced by a copy, or if a copy
 // of the directory was written over the existing files. A block-level rollback preserves it.
 func (d *Directory) GetIdentity(file *os.File) (Identity, error) {
+	return d.computeIdentity(file, false)
+}
+
+// GetInitialIdentity returns the identity that file had before any change of the directory's owner or modes.
+func (d *Directory) GetInitialIdentity(file *os.File) (Identity, error) {
+	return d.computeIdentity(file, true)
+}
+
+func (d *Directory) computeIdentity(file *os.File, isInitial bool) (Identity, error) {
+	if d.identityFile == nil {
+		return Identity{}, d.CheckPath()
+	}
 	anchor, anchorErr := statFile(d.identityFile)
 	subject, subjectErr := statFile(file)
 	if err := errors.Join(anchorErr, subjectErr); err != nil {
 		return Identity{}, err
+	}
+	if isInitial {
+		anchor.Ctime = anchor.Mtime
 	}
 	subject.Btime = preserveBirthTime(file, subject.Btime)
 	// The device number is left out because it can change across reboots. The birth time, which is

@@ -28,10 +28,11 @@ func GetDirectoryID(path string) (uint64, error) {
 	return xxh3.HashString(fmt.Sprint(attributes.Ino, attributes.Btime.Sec, attributes.Btime.Nsec)), nil
 }
 
-// GetBirthTime returns when path was created, or the zero time if that is unknown. No copy can preserve it.
+// GetBirthTime returns when path was created, or the zero time if that is unknown or impossible. No copy can preserve it.
 func GetBirthTime(path string) time.Time {
 	var attributes unix.Statx_t
-	if unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_BTIME, &attributes) != nil || attributes.Mask&unix.STATX_BTIME == 0 {
+	err := callStatx(unix.AT_FDCWD, path, 0, unix.STATX_BTIME|unix.STATX_CTIME, &attributes)
+	if err != nil || attributes.Mask&unix.STATX_BTIME == 0 || !isBirthTimeValid(attributes) {
 		return time.Time{}
 	}
 	return time.Unix(attributes.Btime.Sec, int64(attributes.Btime.Nsec))

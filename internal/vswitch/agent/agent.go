@@ -100,7 +100,7 @@ type Config struct {
 	// GetInstallationID, if set, returns that field of each Hello.
 	GetInstallationID func() uint64
 	// IsCopy, if set, returns that field of each Hello.
-	IsCopy func() bool
+	IsCopy func(context.Context) bool
 	// HasTAPDevices, if set, returns that field of the response to a table request.
 	HasTAPDevices func() bool
 	// GetTunnelMTU, if set, returns the largest guest MTU, which each acknowledgment reports.

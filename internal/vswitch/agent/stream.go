@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"sync/atomic"
 	"time"
 
 	"norvale.example/fabric/internal/platform/faultinject"
@@ -21,7 +22,8 @@ type stream struct {
 	replica    *replica
 	ctx        context.Context
 	cancel     context.CancelCauseFunc
-	connection Connection // Set before the Hello. Safe for concurrent writes.
+	connection Connection  // Set before the Hello. Safe for concurrent writes.
+	isCopy     atomic.Bool // As in the Hello.
 
 	// The agent's mutex guards the remaining fields.
 	renewal          *renewal         // The latest one sent on this stream, or nil.
@@ -132,7 +134,8 @@ func (a *Agent) sendHello(s *stream) error {
 	a.mutex.Unlock()
 	hello.SoftwareVersion, hello.TunnelPort = a.config.SoftwareVersion, uint32(a.config.TunnelPort)
 	hello.ProcessId, hello.HasPrivilegedTunnelPort = a.processID, a.config.HasPrivilegedTunnelPort
-	hello.IsCopy = a.config.IsCopy != nil && a.config.IsCopy()
+	hello.IsCopy = a.config.IsCopy != nil && a.config.IsCopy(s.ctx)
+	s.isCopy.Store(hello.IsCopy)
 	if a.config.GetInstallationID != nil {
 		hello.InstallationId = a.config.GetInstallationID()
 	}
@@ -221,6 +224,10 @@ func (a *Agent) dispatchMessage(s *stream, message *protocol.ReplicaMessage) (*p
 	case message.DiagnosticRequest != nil:
 		request, table := message.DiagnosticRequest, a.state.Table
 		a.goroutines.Go(func() {
+			if s.isCopy.Load() && !a.config.IsCopy(s.ctx) { // An answer would confirm the Hello after the enrollment.
+				a.Reconnect()
+				return
+			}
 			reply := &protocol.SwitchMessage{DiagnosticResponse: a.answerDiagnosticRequest(table, request)}
 			if size := reply.SizeVT(); size > protocol.MaxMessageSize { // The replica would close the stream.
 				reply.DiagnosticResponse = &protocol.DiagnosticResponse{

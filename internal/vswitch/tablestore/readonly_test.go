@@ -45,3 +45,21 @@ func TestReadOnlyFileIsLoadedAndReplacedByTheNextVersion(t *testing.T) {
 		require.NoError(t, os.Chmod(filepath.Join(directory, FileName), 0o400))
 	}
 }
+
+func TestStoreOpensWithoutItsDirectoryAndCreatesItLater(t *testing.T) {
+	dropCapabilities(t)
+	parent := t.TempDir()
+	require.NoError(t, os.Chmod(parent, 0o500))
+	store, err := Open(filepath.Join(parent, "state"), Owner{HostID: 1})
+	require.NoError(t, err)
+	defer store.Close()
+	state, err := store.Load()
+	require.NoError(t, err)
+	require.Zero(t, state.Table.Version())
+	state.Table = flowtable.BuildTable(1, 1)
+	require.ErrorIs(t, store.Save(state, nil), os.ErrPermission)
+	require.NoError(t, os.Chmod(parent, 0o700))
+	require.NoError(t, store.Rewrite(state))
+	_, err = Open(filepath.Join(parent, "state"), Owner{HostID: 1})
+	require.ErrorContains(t, err, "in use by another process")
+}

@@ -17,6 +17,7 @@ import (
 var (
 	ErrDamaged      = errors.New("table store is damaged")
 	ErrCopied       = errors.New("table store is a restored copy")
+	ErrOwnerChanged = errors.New("table store's files were given another owner or mode, or were overwritten")
 	ErrIncompatible = errors.New("table store has another format, host or cluster")
 )
 
@@ -64,15 +65,19 @@ func ReadOwner(directoryPath string) (Owner, error) {
 		return Owner{}, err
 	}
 	defer file.Close()
+	header, err := readHeader(file)
+	return header.Owner, err
+}
+
+func readHeader(file io.ReaderAt) (fileHeader, error) {
 	sector := make([]byte, sectorSize)
-	if _, err := io.ReadFull(file, sector); err != nil {
-		return Owner{}, fmt.Errorf("%w: read header: %w", ErrDamaged, err)
+	if _, err := file.ReadAt(sector, 0); err != nil {
+		return fileHeader{}, fmt.Errorf("%w: read header: %w", ErrDamaged, err)
 	}
 	if !hasValidChecksum(sector, 0) {
-		return Owner{}, fmt.Errorf("%w: checksum mismatch in the header", ErrDamaged)
+		return fileHeader{}, fmt.Errorf("%w: checksum mismatch in the header", ErrDamaged)
 	}
-	header, err := parseHeader(sector)
-	return header.Owner, err
+	return parseHeader(sector)
 }
 
 func hasValidChecksum(sector []byte, sectorIndex uint64) bool {

@@ -96,10 +96,10 @@ type Store struct {
 	failureTime time.Time
 }
 
-// Open creates directoryPath if necessary and locks it. It fails with
+// Open creates directoryPath if necessary and locks it, or leaves that to each Save if it cannot. It fails with
 // durable.ErrLocked if another process holds the store. Each of markDirectories gets a version mark.
 func Open(directoryPath string, owner Owner, markDirectories ...string) (*Store, error) {
-	directory, err := durable.LockDirectory(directoryPath)
+	directory, err := durable.LockDirectoryOrDetach(directoryPath)
 	if err != nil {
 		return nil, fmt.Errorf("open table store: %w", err)
 	}
@@ -182,6 +182,12 @@ func (s *Store) recoverFile() (State, error) {
 		return State{}, err
 	}
 	state, recovered, err := recoverTable(file, info.Size(), expected)
+	if errors.Is(err, ErrCopied) {
+		stored, headerErr := readHeader(file)
+		if initial, _ := s.directory.GetInitialIdentity(file); headerErr == nil && stored.Identity == initial {
+			err = errors.Join(err, ErrOwnerChanged)
+		}
+	}
 	if err != nil {
 		return State{}, err
 	}

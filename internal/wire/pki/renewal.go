@@ -11,6 +11,7 @@ import (
 	"slices"
 	"time"
 
+	"norvale.example/fabric/internal/platform/durable"
 	"norvale.example/fabric/internal/platform/wallclock"
 )
 
@@ -82,11 +83,26 @@ func (credentials *Credentials) RenewCertificate(ctx context.Context, sign SignF
 	if err != nil {
 		return fmt.Errorf("verify renewed certificate: %w", err)
 	}
-	if err := writeNodeFile(credentials.directory, certificatePEM, keyPEM); err != nil {
+	if err := durable.RunExclusively(ctx, credentials.directory, func() error {
+		if credentials.isReplaced() {
+			return fmt.Errorf("%s now has the certificate of another node or cluster: restart the process", credentials.directory)
+		}
+		return writeNodeFile(credentials.directory, certificatePEM, keyPEM)
+	}); err != nil {
 		return err
 	}
 	credentials.current.Store(&pair)
 	return nil
+}
+
+// isReplaced reports whether the directory has intact credentials of another node or cluster.
+func (credentials *Credentials) isReplaced() bool {
+	stored, err := LoadCredentials(credentials.directory)
+	if err != nil || stored.CheckIssuer() != nil {
+		return false
+	}
+	hasSameIssuer := slices.Equal(stored.GetCertificate().AuthorityKeyId, credentials.GetCertificate().AuthorityKeyId)
+	return !hasSameIssuer || stored.identity != credentials.identity || stored.clusterID != credentials.clusterID
 }
 
 // verifyReplacement rejects a certificate with which the node could no longer connect.
