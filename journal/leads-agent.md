@@ -1,6 +1,6 @@
-# Leads about the switch's package
+# Leads about the switch and its package
 
-The runs used Debian 12 containers with systemd 252.
+The package's runs used Debian 12 containers with systemd 252.
 
 | Lead | Result |
 | --- | --- |
@@ -9,3 +9,4 @@ The runs used Debian 12 containers with systemd 252.
 | `LISTEN_FDNAMES` can exceed 128 KiB | True by arithmetic: a name takes up to 16 bytes. The unit now stores at most 8,190 descriptors. Not run with that many ports. |
 | A removed replica restarts without end | Fixed earlier. It exited with status 3 and was not restarted. |
 | `sendEmptyTable` and unregistered sessions have wrong timeouts | By reading, both now use the liveness checks of every session. |
+| `TestSupersessionThatCannotBeStoredIsNotConfirmed` passes without its fix | Refuted. It fails when `serveSupersession` ignores the error of `StoreMinimumEpoch`. |

@@ -57,3 +57,22 @@ func TestStaleBackupWaitsForLogReplay(t *testing.T) {
 	}
 	downloads.Wait()
 }
+
+func TestStaleBackupRestoresAboveTheEpochThatSupersededItsCluster(t *testing.T) {
+	f := newFixture(t, 1)
+	replica, path := f.Replicas[0], filepath.Join(t.TempDir(), "backup")
+	f.requireSuccess("tenant create retained")
+	f.requireSuccess("tenant create last") // Its log write stores the previous commit.
+	require.NoError(t, replica.Stop())
+	// A switch of a cluster whose versions are ahead of the clock leaves this file.
+	epoch := uint64(time.Now().Add(24 * 365 * time.Hour).UnixMicro())
+	require.NoError(t, os.WriteFile(getConsensusPath(replica, fmt.Sprint("minimum-epoch-", epoch)), nil, 0o600))
+	replica.Start()
+	f.waitForFailure(fmt.Sprint("superseded by a cluster that was restored from a backup at version ", epoch), "status")
+	f.requireSuccess("backup save " + path + " --stale --data-directory=" + replica.Config.Directory)
+	restored := f.restoreBackup(path)
+	restored.requireSuccess("tenant get retained")
+	version, err := restored.Client.GetVersion(t.Context())
+	require.NoError(t, err)
+	require.Greater(t, version, epoch)
+}

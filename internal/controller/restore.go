@@ -27,7 +27,7 @@ func Restore(ctx context.Context, directory string, settings Settings, path stri
 		return intent.Restore{}, fmt.Errorf("the clock reads %s, before the backup's creation at %s: correct the clock first",
 			now.Format(time.RFC3339), archive.CreatedAt.Format(time.RFC3339))
 	}
-	archive.State.AdvanceForRestoreAfter(now, now.Sub(archive.CreatedAt))
+	archive.State.AdvanceForRestoreAfter(now, now.Sub(archive.CreatedAt), archive.HighestEpoch)
 	restore, _ := archive.State.GetLastRestore()
 	return restore, createCluster(directory, settings, newCluster{
 		ClusterCredentials: ClusterCredentials{Authority: archive.Authority, Token: client.NewTokenSecret()},

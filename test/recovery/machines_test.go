@@ -22,6 +22,7 @@ import (
 	"norvale.example/fabric/internal/lab/cluster/clustertest"
 	"norvale.example/fabric/internal/lab/cluster/synthetic"
 	"norvale.example/fabric/internal/testutil"
+	"norvale.example/fabric/internal/wire/pki"
 )
 
 // A machineFixture has both ports on the host "first", so that one switch's table decides their traffic.
@@ -361,4 +362,37 @@ func TestCutOffSwitchStoresItsTableAfterItsDiskRecovers(t *testing.T) {
 	})
 	f.restartSwitch(f.first, func() {}, "forwarding by the stored table")
 	f.waitForDelivery(f.first, true)
+}
+
+// enrollBeforeFirstDial reports whether a machine that enrolled after the backup keeps its id if it enrolls during the hold,
+// before it has dialed. isNamed selects whether the table of another switch has one of its ports.
+func enrollBeforeFirstDial(t *testing.T, isNamed bool) (keepsID bool) {
+	f := newMachineFixture(t, 1)
+	if isNamed {
+		f.enforceOperations(f.buildPortCreation("remaining", 0))
+	}
+	path, _ := f.saveBackup(f.Client, client.SnapshotOptions{})
+	f.waitForEnforcement(f.Client, f.startSpare())
+	readHostID := func() uint64 {
+		credentials, err := pki.LoadCredentials(f.spare.CredentialsDirectory)
+		require.NoError(t, err)
+		return credentials.Identity().ID
+	}
+	formerID := readHostID()
+	require.NoError(t, f.spare.Kill())
+	f.recreateReplica(f.Replicas[0], "restore", path)
+	testutil.WaitUntil(t, "the first switch is held", func() bool {
+		output, _ := f.executeProgram("fabricctl", "host", "list")
+		return strings.Contains(output, "restore_hold")
+	})
+	require.NoError(t, f.enrollMachine(f.spare, "spare"))
+	return readHostID() == formerID
+}
+
+func TestUndialedMachineThatATableNamesKeepsItsID(t *testing.T) {
+	require.True(t, enrollBeforeFirstDial(t, true))
+}
+
+func TestKnownBugUndialedMachineThatNoTableNamesGetsANewID(t *testing.T) {
+	testutil.ExpectKnownBug(t, "undialed-machine-enrolls-with-new-id", enrollBeforeFirstDial(t, false))
 }

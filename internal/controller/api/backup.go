@@ -61,7 +61,8 @@ func (s *server) serveSnapshot(r *request) error {
 	}
 	snapshot := s.Replica.CaptureSnapshot()
 	s.Logger.Info("backup requested", "version", snapshot.Version(), "token", r.actor.Name)
-	manifest := backup.Manifest{CreatedAt: wallclock.Now(), Members: s.Replica.Consensus().GetMembers()}
+	node := s.Replica.Consensus()
+	manifest := backup.Manifest{CreatedAt: wallclock.Now(), Members: node.GetMembers(), HighestEpoch: node.GetHighestEpoch()}
 	if err := backup.Write(downloadWriter{r}, manifest, s.Authority, snapshot); err != nil {
 		s.Logger.Warn("backup download failed", "error", err)
 		panic(http.ErrAbortHandler)

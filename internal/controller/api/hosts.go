@@ -71,6 +71,9 @@ func (s *server) enrollHost(r *request, body *client.EnrollmentRequest) (enrollm
 	if _, err := s.Authority.SignRequest(signingRequest, subject); err != nil {
 		return enrollment, newFieldProblem("signing_request", "%v", err)
 	}
+	if err := s.Replica.PrepareEnrollment(r.Context(), body.Name); err != nil {
+		return enrollment, err
+	}
 	committed, err := s.commitCommand(r, intent.Command{
 		Actor: r.actor,
 		Time:  wallclock.Now(),

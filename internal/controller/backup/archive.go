@@ -42,6 +42,8 @@ type Manifest struct {
 	Version uint64 `json:"version"`
 	// Members are the replicas that a restore supersedes.
 	Members []membership.Member `json:"members"`
+	// HighestEpoch is the version of the highest restore that the replica had heard of. It exceeds Version if that superseded it.
+	HighestEpoch uint64 `json:"highest_epoch,omitzero"`
 }
 
 // An Archive is a decoded backup.

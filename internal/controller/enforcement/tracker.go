@@ -117,6 +117,13 @@ func (t *Tracker) RemoveHost(hostID uint64) {
 	t.resumeWaiters(h)
 }
 
+// RegisterHost reverses RemoveHost, because a restore can register an id again.
+func (t *Tracker) RegisterHost(hostID uint64) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.getOrAddHost(hostID).isRemoved = false
+}
+
 // RetainHosts frees the memory of the hosts for which isRegistered returns false, unless a wait refers to them.
 func (t *Tracker) RetainHosts(isRegistered func(hostID uint64) bool) {
 	t.mutex.Lock()

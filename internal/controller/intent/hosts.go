@@ -138,6 +138,7 @@ func (t *transaction) updateMachine(host *hostIndex, next *Host, operation *clie
 	}
 	if isReplaced && t.HasLevel(Level3) {
 		t.metadata.Machines.deleteVerdicts(func(v Verdict) bool { return v.Machine == host.GetMachine() && v.Reason == ReasonUnregistered })
+		t.awaitFormerMachine(next.GetMachine())
 	}
 	if isReplaced || operation.Type == client.OperationHostEnroll {
 		next.EnrolledVersion = t.version
@@ -152,6 +153,16 @@ func (t *transaction) updateMachine(host *hostIndex, next *Host, operation *clie
 		t.markHostPortsChanged(host)
 	}
 	return nil
+}
+
+// awaitFormerMachine makes every version await a host that returns to machine. That may hold any segment, because another
+// machine has acknowledged the host's departures.
+func (t *transaction) awaitFormerMachine(machine Machine) {
+	isFormer := slices.ContainsFunc(t.metadata.Machines.tombstones, func(other tombstone) bool { return other.Machine == machine }) ||
+		slices.ContainsFunc(t.ListVerdicts(), func(v Verdict) bool { return v.Machine == machine })
+	if isFormer && !slices.Contains(t.resumedHostIDs, machine.HostID) {
+		t.resumedHostIDs = append(t.resumedHostIDs, machine.HostID)
+	}
 }
 
 // enrollHost authorizes a certificate for the named host. A join token without a host name enrolls only

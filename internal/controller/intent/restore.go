@@ -10,8 +10,11 @@ import (
 // restoreOperationType appears only in the history.
 const restoreOperationType = "snapshot_restore"
 
+// epochRangeSize is the number of versions and ids that another restored cluster is assumed to have used at most: about 69 billion.
+const epochRangeSize = 1 << 36
+
 // AdvanceForRestore is AdvanceForRestoreAfter for a backup that was created at now.
-func (s *State) AdvanceForRestore(now time.Time) { s.AdvanceForRestoreAfter(now, 0) }
+func (s *State) AdvanceForRestore(now time.Time) { s.AdvanceForRestoreAfter(now, 0, 0) }
 
 // AdvanceForRestoreAfter turns a decoded backup of age backupAge into the first state of a restored cluster.
 //
@@ -19,12 +22,16 @@ func (s *State) AdvanceForRestore(now time.Time) { s.AdvanceForRestoreAfter(now,
 // less than one per microsecond, so neither the lost cluster nor an earlier restore of the same backup
 // has used the new range, provided that now is later than the time of every restore that the backup lacks.
 // A counter that an earlier restore has put ahead of the clock advances by backupAge instead, and keeps its first lead.
-func (s *State) AdvanceForRestoreAfter(now time.Time, backupAge time.Duration) {
+// If the result would not exceed highestEpoch, the version of a known restore, the counters skip that restore's range.
+func (s *State) AdvanceForRestoreAfter(now time.Time, backupAge time.Duration, highestEpoch uint64) {
 	floor := uint64(max(now.UnixMicro(), 0))
 	if int64(s.Version()) > now.Add(-backupAge).UnixMicro() {
 		floor += s.findClockLead()
 	}
 	minIncrease := uint64(max(backupAge.Microseconds(), 1))
+	if max(floor, s.Version()+minIncrease) <= highestEpoch {
+		floor = highestEpoch + epochRangeSize + minIncrease
+	}
 	restore := Restore{BackupVersion: s.Version(), Version: max(floor, s.Version()+minIncrease)}
 	s.metadata.Version = restore.Version
 	s.hashChain = HashChain{version: restore.Version}
@@ -59,9 +66,10 @@ func (s *State) findClockLead() uint64 {
 }
 
 // awaitRestoreOnHost makes every version from the last restore on await the host, whose table is unknown.
+// The interval ends at the current version, because a Prune that was proposed before it does not list the host.
 func (s *State) awaitRestoreOnHost(hostID uint64) {
 	if restore, _ := s.GetLastRestore(); s.GetHostByID(hostID) != nil {
-		s.spans.addInterval(spanInterval{NetworkID: restoreNetworkID, HostID: hostID, JoinedAt: restore.Version, LeftAt: restore.Version})
+		s.spans.addInterval(spanInterval{NetworkID: restoreNetworkID, HostID: hostID, JoinedAt: max(restore.Version, 1), LeftAt: s.Version()})
 	}
 }
 

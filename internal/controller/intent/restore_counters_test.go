@@ -12,7 +12,7 @@ func TestRestoreSkipsTheRangeOfAnEarlierRestoreOnAFastClock(t *testing.T) {
 	now, s := time.Unix(1_800_000_000, 0), NewState()
 	s.AdvanceForRestore(now.Add(time.Hour))
 	expected := s.Version() + uint64(time.Minute.Microseconds())
-	s.AdvanceForRestoreAfter(now.Add(time.Minute), time.Minute)
+	s.AdvanceForRestoreAfter(now.Add(time.Minute), time.Minute, 0)
 	require.GreaterOrEqual(t, s.Version(), expected)
 	require.GreaterOrEqual(t, s.metadata.LastID, expected)
 }

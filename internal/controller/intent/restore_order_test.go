@@ -22,7 +22,7 @@ func TestLaterRestoreOfANewerBackupGetsAHigherVersion(t *testing.T) {
 			_, err := s.Apply(&Command{Actor: SystemActor, Time: start.Add((minute + 1) * time.Minute), Operations: []client.Operation{creation}})
 			require.NoError(t, err)
 		}
-		s.AdvanceForRestoreAfter(start.Add(restoreMinute*time.Minute), (restoreMinute-backupMinute)*time.Minute)
+		s.AdvanceForRestoreAfter(start.Add(restoreMinute*time.Minute), (restoreMinute-backupMinute)*time.Minute, 0)
 		return s.Version()
 	}
 	require.Greater(t, restoreBackup(10, 12), restoreBackup(1, 11))

@@ -65,19 +65,21 @@ func (s *session) synchronize(hello *protocol.Hello) error {
 		return err
 	}
 	r.recordProcess(s)
+	s.renewalDelta = newRenewalDelta(hello)
 	if hello.CertificateRequest != nil {
 		s.renewCertificate(hello.CertificateRequest)
 	}
 	if err := cmp.Or(divergence, checkCompatibility(hello, target)); err != nil {
 		rejection := fmt.Errorf("%w: %w; its certificate expires at %s", errIncompatible, err, s.expiryTime.Load().Format(time.RFC3339))
-		if s.needsRenewalStream(hello) {
-			s.serveRenewal(hello, rejection)
+		if s.needsRenewalDelta() {
+			s.serveRenewal(rejection)
 		}
 		return rejection
 	}
 	s.startLivenessChecks()
 	if target.IsHeld {
 		s.send(&protocol.ReplicaMessage{Hold: &protocol.Hold{Reason: "a restore awaits its release"}})
+		s.sendRenewalDeltaIfDue()
 	} else if err := s.sendDifference(hello, target); err != nil {
 		return err
 	}

@@ -46,16 +46,34 @@ func (s *session) renewCertificate(request *protocol.CertificateRequest) {
 	s.send(&protocol.ReplicaMessage{CertificateResponse: response})
 }
 
-// needsRenewalStream reports whether a rejected switch must renew its certificate, but is too old to ask in its Hello.
-func (s *session) needsRenewalStream(hello *protocol.Hello) bool {
-	certificate := s.connection.ConnectionState().PeerCertificates[0]
-	isDue := certificate.NotAfter.Sub(wallclock.Now()) < certificate.NotAfter.Sub(certificate.NotBefore)/2
-	return isDue && hello.FeatureLevel < intent.Level3 && hello.CheckFormats() == nil
+// newRenewalDelta returns a delta that changes nothing, if the switch is so old that it requests a certificate only after a delta.
+func newRenewalDelta(hello *protocol.Hello) *protocol.Delta {
+	if hello.FeatureLevel >= intent.Level3 || hello.CheckFormats() != nil {
+		return nil
+	}
+	var digest flowtable.Digest
+	for _, segmentDigest := range protocol.IndexDigests(hello.Segments) {
+		digest = digest.Add(segmentDigest)
+	}
+	return &protocol.Delta{BaseVersion: hello.Version, Version: hello.Version, DigestHigh: digest.High, DigestLow: digest.Low}
 }
 
-// serveRenewal answers one certificate request within responseTimeout. The switch sends one only after a delta, so it gets a
-// delta that changes nothing. Every message is stale, so the switch does not count as synchronized and keeps dialing.
-func (s *session) serveRenewal(hello *protocol.Hello, rejection error) {
+// needsRenewalDelta reports whether a rejected or held switch must renew its certificate, and cannot ask without s.renewalDelta.
+func (s *session) needsRenewalDelta() bool {
+	certificate := s.connection.ConnectionState().PeerCertificates[0]
+	return s.renewalDelta != nil && certificate.NotAfter.Sub(wallclock.Now()) < certificate.NotAfter.Sub(certificate.NotBefore)/2
+}
+
+func (s *session) sendRenewalDeltaIfDue() {
+	if s.needsRenewalDelta() {
+		s.send(&protocol.ReplicaMessage{Delta: s.renewalDelta})
+		s.renewalDelta = nil
+	}
+}
+
+// serveRenewal answers one certificate request within responseTimeout. Every message is stale, so the switch does not count as
+// synchronized and keeps dialing.
+func (s *session) serveRenewal(rejection error) {
 	r := s.reconciler
 	s.isRejected.Store(true)
 	r.mutex.Lock()
@@ -63,13 +81,7 @@ func (s *session) serveRenewal(hello *protocol.Hello, rejection error) {
 	r.mutex.Unlock()
 	defer time.AfterFunc(responseTimeout, func() { s.cancel(rejection) }).Stop()
 	go s.repeatRejection()
-	var digest flowtable.Digest
-	for _, segmentDigest := range protocol.IndexDigests(hello.Segments) {
-		digest = digest.Add(segmentDigest)
-	}
-	s.send(&protocol.ReplicaMessage{Delta: &protocol.Delta{
-		BaseVersion: hello.Version, Version: hello.Version, DigestHigh: digest.High, DigestLow: digest.Low,
-	}})
+	s.sendRenewalDeltaIfDue()
 	for message, err := s.receiveMessage(); err == nil; message, err = s.receiveMessage() {
 		if message.CertificateRequest != nil {
 			s.renewCertificate(message.CertificateRequest)

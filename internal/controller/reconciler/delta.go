@@ -102,6 +102,8 @@ func (r *Reconciler) recordAcknowledgment(s *session, acknowledgment *protocol.A
 	switch {
 	case r.attached[s.host.ID] != s:
 		return context.Cause(s.ctx)
+	case s.isHeld: // It was sent only renewalDelta.
+		return nil
 	case acknowledgment.Rejection != "":
 		return fmt.Errorf("%w: it rejected version %d: %s", errIncompatible, s.sentVersion, sanitizeText(acknowledgment.Rejection))
 	case !s.isAwaitingAcknowledgment || acknowledgment.Version != s.sentVersion:

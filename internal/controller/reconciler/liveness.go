@@ -109,6 +109,9 @@ func (s *session) handleDiagnosticResponse(response *protocol.DiagnosticResponse
 	}
 	r.mutex.Unlock()
 	s.diagnostics.deliverResponse(response)
+	if s.isHeld {
+		s.sendRenewalDeltaIfDue()
+	}
 }
 
 // checkDeltaAge applies the timeouts of the delta or probe in flight. They count from its last progress.

@@ -123,7 +123,8 @@ func (s *session) findOtherInstallation() *enforcement.Stream {
 
 // verifyInstallation completes an admission that preceded the other replicas' reports. The caller holds r.mutex.
 func (r *Reconciler) verifyInstallation(s *session) {
-	if s.findOtherInstallation() != nil { // reportCopy judges its next Hello.
+	isDuplicate := slices.ContainsFunc(r.verdicts[s.host.ID], func(v intent.Verdict) bool { return v.Reason == intent.ReasonDuplicate })
+	if !isDuplicate && s.findOtherInstallation() != nil { // reportCopy judges its next Hello.
 		r.closeSession(s, fmt.Errorf("%w: another installation of the host has an unclosed stream", errResyncRequired))
 		return
 	}

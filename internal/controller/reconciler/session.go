@@ -47,7 +47,8 @@ type session struct {
 	isCopy                  bool // Its acknowledgments never count.
 	acceptsChunks           bool
 	acceptTime              time.Time
-	timerJitter             time.Duration // Spreads the empty deltas of sessions that one change synchronized.
+	renewalDelta            *protocol.Delta // The result of newRenewalDelta until it is sent. Only the session's goroutine uses it.
+	timerJitter             time.Duration   // Spreads the empty deltas of sessions that one change synchronized.
 
 	// Since processStart: when a heartbeat is due, the confirmation last reported, and when the socket last took a chunk.
 	heartbeatOffset, lastConfirmedOffset, lastChunkOffset atomic.Int64

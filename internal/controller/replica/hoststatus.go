@@ -69,7 +69,7 @@ func (r *Replica) GetHostStatuses(ctx context.Context, hosts []client.Host) []cl
 func (l *verdictList) describeVerdict(status *client.HostStatus, verdict intent.Verdict) {
 	status.Reason, status.Detail = verdict.Reason, verdictDetails[verdict.Reason]
 	if status.PendingVersion == 0 || status.PendingVersion > verdict.Version {
-		status.PendingVersion, status.PendingMilliseconds = verdict.Version, time.Since(l.applyTimes[verdict]).Milliseconds()
+		status.PendingVersion, status.PendingMilliseconds = verdict.Version, time.Since(l.commitTimes[verdict]).Milliseconds()
 	}
 }
 
@@ -89,13 +89,12 @@ func (r *Replica) ListUnregisteredMachines() (statuses []client.HostStatus) {
 	return statuses
 }
 
-// ListPendingChanges returns the oldest versions that are pending on some machine. A verdict, which can keep every
-// version pending, adds those from its own version on. Earlier ones would displace the changes that an operator awaits.
+// ListPendingChanges returns the oldest versions that are pending on some machine. A verdict also adds its own version.
 func (r *Replica) ListPendingChanges() []client.PendingChange {
 	list := r.machines.published.Load()
 	versions := r.pending.listOldest(list)
 	for _, verdict := range list.verdicts {
-		versions = append(versions, &pendingVersion{version: verdict.Version, commitTime: list.applyTimes[verdict]})
+		versions = append(versions, &pendingVersion{version: verdict.Version, commitTime: list.commitTimes[verdict]})
 	}
 	versions = mergeVersions(versions)
 	changes := make([]client.PendingChange, min(len(versions), maxPendingChangeCount))
@@ -174,7 +173,7 @@ func (r *Replica) getOldestPendingSeconds() float64 {
 	}
 	list := r.machines.published.Load()
 	for _, verdict := range list.verdicts {
-		maxAge = max(maxAge, time.Since(list.applyTimes[verdict]))
+		maxAge = max(maxAge, time.Since(list.commitTimes[verdict]))
 	}
 	return maxAge.Seconds()
 }

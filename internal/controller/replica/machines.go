@@ -42,9 +42,10 @@ type verdictKey struct {
 
 // A verdictList is an immutable list of committed verdicts.
 type verdictList struct {
-	verdicts   []intent.Verdict
-	applyTimes map[intent.Verdict]time.Time // When this replica applied each.
-	replaced   chan struct{}                // Closed when the next list is published.
+	verdicts    []intent.Verdict
+	applyTimes  map[intent.Verdict]time.Time // When this replica applied each.
+	commitTimes map[intent.Verdict]time.Time // Of the version of each.
+	replaced    chan struct{}                // Closed when the next list is published.
 }
 
 func newMachineMonitor(r *Replica) *machineMonitor {
@@ -80,12 +81,13 @@ func (m *machineMonitor) observeState() {
 		return
 	}
 	next := &verdictList{verdicts: verdicts, applyTimes: map[intent.Verdict]time.Time{}, replaced: make(chan struct{})}
+	next.commitTimes = map[intent.Verdict]time.Time{}
 	for _, verdict := range verdicts {
-		applyTime, isKnown := previous.applyTimes[verdict]
-		if !isKnown {
-			applyTime = time.Now()
+		applyTime, commitTime := previous.applyTimes[verdict], previous.commitTimes[verdict]
+		if applyTime.IsZero() {
+			applyTime, commitTime = time.Now(), estimateCommitTime(m.replica.state, verdict.Version)
 		}
-		next.applyTimes[verdict] = applyTime
+		next.applyTimes[verdict], next.commitTimes[verdict] = applyTime, commitTime
 	}
 	m.replica.reconciler.SetVerdicts(verdicts)
 	m.published.Store(next)

@@ -35,7 +35,7 @@ type pendingIndex struct {
 	// listed has the pending versions up to listedVersion, and the hosts' oldest ones before the window.
 	listed        []*pendingVersion
 	listedVersion uint64
-	// blocked has the versions up to blockedVersion that verdicts keep pending, after the version of each verdict.
+	// blocked has the versions up to blockedVersion that verdicts keep pending.
 	verdicts       []intent.Verdict
 	blocked        []*pendingVersion
 	blockedVersion uint64
@@ -224,10 +224,7 @@ func (p *pendingIndex) updateListed() {
 
 func (p *pendingIndex) updateBlocked(list *verdictList) {
 	if !slices.Equal(p.verdicts, list.verdicts) {
-		p.verdicts, p.blocked, p.blockedVersion = list.verdicts, nil, math.MaxUint64
-		for _, verdict := range list.verdicts {
-			p.blockedVersion = min(p.blockedVersion, verdict.Version)
-		}
+		p.verdicts, p.blocked, p.blockedVersion = list.verdicts, nil, 0
 	}
 	p.scanVersions(func() (uint64, bool) {
 		return p.blockedVersion, len(p.verdicts) > 0 && len(p.blocked) < maxPendingChangeCount
@@ -280,9 +277,15 @@ func (p *pendingIndex) setCommitTime(state *intent.State, pending *pendingVersio
 		pending.commitTime = p.replica.tracker.GetCommitTime(pending.unsatisfied[0].HostID, pending.version)
 	}
 	if pending.commitTime.IsZero() {
-		pending.commitTime = time.Now()
-		if proposalTime := state.GetCommitTime(pending.version); !proposalTime.IsZero() {
-			pending.commitTime = pending.commitTime.Add(min(0, proposalTime.Sub(wallclock.Now())))
-		}
+		pending.commitTime = estimateCommitTime(state, pending.version)
 	}
+}
+
+// estimateCommitTime converts the time in the history to the monotonic clock. It returns the current time if that is unknown.
+func estimateCommitTime(state *intent.State, version uint64) time.Time {
+	proposalTime := state.GetCommitTime(version)
+	if proposalTime.IsZero() {
+		return time.Now()
+	}
+	return time.Now().Add(min(0, proposalTime.Sub(wallclock.Now())))
 }

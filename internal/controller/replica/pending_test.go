@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"norvale.example/fabric/client"
@@ -238,4 +239,33 @@ func TestPendingListHasVersionsWithoutAHistoryEntry(t *testing.T) {
 	require.NotEmpty(t, listed)
 	require.Equal(t, deletionVersion, listed[len(listed)-1].version)
 	testutil.ExpectKnownBug(t, "pending-list-omits-awaited-versions", listed[0].version == expiredVersion)
+}
+
+func TestVerdictKeepsEarlierVersionsListedAndItsAgeAfterARestart(t *testing.T) {
+	for _, reason := range []string{intent.ReasonDiverged, intent.ReasonDuplicate} {
+		t.Run(reason, func(t *testing.T) {
+			t.Parallel()
+			state, commitTime := intent.NewState(), time.Now().Add(-time.Hour)
+			for _, operations := range [][]client.Operation{listTopology(), {newAllowRule("blue", "first")}, {newAllowRule("red", "second")}} {
+				_, err := state.Apply(&intent.Command{Actor: intent.SystemActor, Time: commitTime, Operations: operations})
+				require.NoError(t, err)
+			}
+			verdict := intent.Verdict{Machine: state.FindHost("h2").GetMachine(), HostName: "h2", Reason: reason, Version: 3}
+			_, err := state.Apply(&intent.Command{Observation: &intent.Observation{Verdicts: []intent.Verdict{verdict}}})
+			require.NoError(t, err)
+			appliedVersions := map[uint64]uint64{}
+			for host := range state.Hosts() {
+				appliedVersions[host.ID] = 3
+			}
+			f := startPendingFixture(t, state, appliedVersions)
+			var actual []uint64
+			for _, change := range f.replicas[0].ListPendingChanges() {
+				actual = append(actual, change.Version)
+				assert.Equal(t, []string{"h2"}, change.PendingHosts)
+				assert.Greater(t, change.AgeMilliseconds, (59 * time.Minute).Milliseconds())
+			}
+			assert.Equal(t, map[string][]uint64{intent.ReasonDiverged: {1, 2, 3}, intent.ReasonDuplicate: {1, 3}}[reason], actual)
+			assert.Greater(t, f.readGauges()["fabric_oldest_pending_seconds"], (59 * time.Minute).Seconds())
+		})
+	}
 }

@@ -12,12 +12,7 @@ import (
 
 // addRuleChanges completes report. tables[i] belongs to report.Hosts[i].
 func (r *Replica) addRuleChanges(report *client.RestoreReport, tables []hostTables) (err error) {
-	isInstalled := map[uint64]bool{}
-	for i, impact := range report.Hosts {
-		for networkID := range tables[i].installed {
-			isInstalled[networkID] = isInstalled[networkID] || !impact.Unregistered && impact.Error == ""
-		}
-	}
+	isInstalled := findInstalledNetworks(report.Hosts, tables)
 	for i := range report.Hosts {
 		if impact := &report.Hosts[i]; !impact.Unregistered {
 			if impact.AddedRules, impact.RemovedRules, err = r.listRuleChanges(tables[i], isInstalled); err != nil {
@@ -36,6 +31,27 @@ func (r *Replica) addRuleChanges(report *client.RestoreReport, tables []hostTabl
 	entries, err := r.listEntriesNotIn(uninstalled, nil)
 	report.AddedRules = listRuleNames(entries)
 	return err
+}
+
+// findInstalledNetworks returns the networks that a switch which answered holds. It omits a network that a host with a later
+// table than all of those would regain, because they may have missed its deletion or a revocation.
+func findInstalledNetworks(impacts []client.HostImpact, tables []hostTables) map[uint64]bool {
+	isInstalled, versions := map[uint64]bool{}, map[uint64]uint64{}
+	for i, impact := range impacts {
+		for networkID := range tables[i].installed {
+			if !impact.Unregistered && impact.Error == "" {
+				isInstalled[networkID], versions[networkID] = true, max(versions[networkID], impact.InstalledVersion)
+			}
+		}
+	}
+	for i, impact := range impacts {
+		for networkID := range tables[i].target {
+			if tables[i].installed[networkID] == nil && impact.InstalledVersion > versions[networkID] {
+				delete(isInstalled, networkID)
+			}
+		}
+	}
+	return isInstalled
 }
 
 // listRuleChanges returns the rules that a release adds to or removes from the networks in tables. A network that only

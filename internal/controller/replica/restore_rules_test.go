@@ -31,3 +31,14 @@ func TestRestoreReportsOnlyChangedRulesOfANetworkThatMoved(t *testing.T) {
 	require.Equal(t, []string{"red/main/revoked"}, impacts[3].AddedRules)
 	require.Equal(t, []string{"red/main/late"}, impacts[3].RemovedRules)
 }
+
+func TestRestoreReportsARuleThatOnlyALaggingSwitchHolds(t *testing.T) {
+	t.Parallel()
+	backedUp := append(listTopology(), newAllowRule("blue", "revoked"))
+	c, lost := startRestoredCluster(t, 1, backedUp, client.Operation{Type: client.OperationTenantDelete, Tenant: "blue"})
+	answerQueries(t, c.connectLostSwitch(buildState(t, backedUp), "h0", 0))
+	answerQueries(t, c.connectLostSwitch(lost, "h1", 0))
+	impacts, _ := c.waitForReport("h0", "h1")
+	require.Empty(t, impacts[0].AddedRules)
+	require.Equal(t, []string{"blue/main/revoked"}, impacts[1].AddedRules)
+}

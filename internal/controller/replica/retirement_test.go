@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bytes"
 	"net/netip"
 	"testing"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"norvale.example/fabric/client"
+	"norvale.example/fabric/internal/controller/consensus"
 	"norvale.example/fabric/internal/controller/intent"
 	"norvale.example/fabric/internal/controller/reconciler"
 	"norvale.example/fabric/internal/testutil"
@@ -73,4 +75,60 @@ func TestForgottenMachineWithAnExpiredCertificateIsAwaited(t *testing.T) {
 	s.ReplaceCertificate(c.authority, -time.Hour)
 	c.requireRefusal(s, "not registered")
 	testutil.WaitUntil(t, "the machine is listed", func() bool { return len(c.replicas[0].ListUnregisteredMachines()) == 1 })
+}
+
+func TestHostThatASnapshotRegistersAgainIsAwaited(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, nil)
+	version := c.commit(listTopology()...)
+	r := c.replicas[0]
+	r.tracker.RemoveHost(c.newSwitch("h2").Table.HostID()) // As the replay of a log from before a restore does.
+	var snapshot bytes.Buffer
+	require.NoError(t, r.CaptureSnapshot().Encode(&snapshot))
+	install, err := stateMachine{r}.LoadSnapshot(consensus.Position{}, &snapshot)
+	require.NoError(t, err)
+	install()
+	c.waitForPending(version, "h0", "h1", "h2")
+}
+
+func TestHostThatResumesARemovedIDIsAwaited(t *testing.T) {
+	t.Parallel()
+	c, lost := startRestoredCluster(t, 1, listTopology(), lateHostOperations...)
+	answerQueries(t, c.connectLostSwitch(lost, "h0", 0))
+	c.waitForReport("h0")
+	tracker, hostID := c.replicas[0].tracker, lost.FindHost("late").ID
+	tracker.RemoveHost(hostID)
+	require.NotEmpty(t, tracker.ListUnsatisfied([]intent.Requirement{{HostID: hostID, Version: c.commit(lateHostOperations...)}}))
+}
+
+func TestOnlyAFormerMachineOfAHostIsAwaitedOutsideItsSpans(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, nil)
+	c.commit(listTopology()...)
+	replaceMachine := func(address string) uint64 {
+		return c.commit(client.Operation{Type: client.OperationHostUpdate, Name: "h3", TunnelAddress: address, FormerMachineStopped: true})
+	}
+	replaceMachine("127.0.0.1:7000")
+	c.waitForPending(c.commit(newAllowRule("red", "first")), "h2")
+	replaceMachine("127.0.0.1:6084")
+	version := c.commit(newAllowRule("red", "second"))
+	c.waitForPending(version, "h2", "h3")
+	c.startSwitch("h3", 0)
+	c.waitForPending(version, "h2")
+}
+
+func TestPruneFromBeforeAnEnrollmentKeepsTheResumedHostAwaited(t *testing.T) {
+	t.Parallel()
+	c, lost := startRestoredCluster(t, 1, listTopology(), lateHostOperations...)
+	answerQueries(t, c.connectLostSwitch(lost, "h0", 0))
+	c.waitForReport("h0")
+	r := c.replicas[0]
+	prune := intent.Prune{FloorVersion: r.Version()}
+	c.commit(lateHostOperations[0])
+	_, err := retryUntilAvailable(t, func() (uint64, error) { return r.Commit(t.Context(), intent.Command{Prune: &prune}) })
+	require.NoError(t, err)
+	var departures []intent.Requirement
+	r.ReadLocal(func(state *intent.State) { departures = state.ListDepartures() })
+	require.Len(t, departures, 1)
+	require.Equal(t, lost.FindHost("late").ID, departures[0].HostID)
 }

@@ -32,6 +32,9 @@ func (m stateMachine) installState(position consensus.Position, state *intent.St
 			m.tracker.RemoveHost(host.ID)
 		}
 	}
+	for host := range state.Hosts() {
+		m.tracker.RegisterHost(host.ID)
+	}
 	m.costs.resetReplacedTenants(m.state, state)
 	m.state, m.compiler = state, compiled
 	m.machines.observeState()

@@ -73,7 +73,9 @@ func (m stateMachine) checkRegistrations(hostIDs []uint64) {
 	for _, hostID := range hostIDs {
 		address := getTunnelAddress(m.state, hostID)
 		m.reconciler.CheckRegistration(hostID, address)
-		if !address.IsValid() {
+		if address.IsValid() {
+			m.tracker.RegisterHost(hostID)
+		} else {
 			m.tracker.RemoveHost(hostID)
 		}
 	}
