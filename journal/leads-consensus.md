@@ -14,6 +14,9 @@ Each lead from reading the code, with the file in `bugs/` that settles it.
 | Leadership goes to a voter that is only reachable | `leadership-transferred-to-paused-follower` |
 | A delayed or retried removal removes a replacement of the same name | Reproduced: `delayed-removal-removes-replacement` |
 | A refused `restore_release` lists ports without checking its token again | Reproduced: `refused-release-lists-ports-to-revoked-token` |
+| The fixed status timeout lets `join` replace a running replica | Reproduced: `join-replaces-slow-replica` |
+| `isEchoOverdue` ignores a backlog | Reproduced: `backlog-lowers-link-rank` |
+| `selectSuccessor` ignores the link ranks | Reproduced: `successor-ignores-link-rank` |
 
 These are from reading, and were not tried:
 

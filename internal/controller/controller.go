@@ -132,10 +132,14 @@ func (c *controller) openReplica() (err error) {
 		Name: "fabric_controller_certificate_expiry_timestamp_seconds",
 		Help: "When the replica's certificate expires.",
 	}, func() float64 { return float64(c.credentials.GetCertificate().NotAfter.Unix()) }))
+	var requiredPaths []string
+	for _, name := range []string{SettingsFileName, pki.AuthorityFileName, pki.AuthorityKeyFileName, pki.NodeFileName} {
+		requiredPaths = append(requiredPaths, filepath.Join(c.Directory, name))
+	}
 	c.replica, err = replica.Open(replica.Config{
 		Consensus: consensus.Config{
 			Directory: filepath.Join(c.Directory, ConsensusDirectoryName), Seeds: c.settings.Seeds,
-			ExpectedVoterCount: c.settings.ExpectedReplicaCount, CompletionIndex: c.settings.CompletionIndex,
+			ExpectedVoterCount: c.settings.ExpectedReplicaCount, CompletionIndex: c.settings.CompletionIndex, RequiredPaths: requiredPaths,
 		},
 		Credentials:         c.credentials,
 		Authority:           c.authority,

@@ -4,17 +4,24 @@ import (
 	"context"
 	"crypto/tls"
 	"crypto/x509"
+	"net"
 	"net/http"
+	"net/netip"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"norvale.example/fabric/client"
 	"norvale.example/fabric/internal/controller"
+	"norvale.example/fabric/internal/controller/consensus/transport"
+	"norvale.example/fabric/internal/controller/consensus/transport/transporttest"
 	"norvale.example/fabric/internal/controller/controllertest"
 	"norvale.example/fabric/internal/testutil"
+	"norvale.example/fabric/internal/wire/pki"
 )
 
 func TestFirstReplicaRefusesRequestsUntilTheExpectedReplicasVote(t *testing.T) {
@@ -98,5 +105,49 @@ func TestDelayedRemovalSparesAReplacement(t *testing.T) {
 		defer response.Body.Close()
 		require.NotEqual(t, http.StatusOK, response.StatusCode)
 		return response.StatusCode == http.StatusPreconditionFailed
+	})
+}
+
+func TestReplicaWithDeletedDataDirectoryReportsFailedStorage(t *testing.T) {
+	t.Parallel()
+	cluster := controllertest.StartCluster(t, 3)
+	require.NoError(t, os.Rename(cluster.Replicas[2].Config.Directory, filepath.Join(t.TempDir(), "deleted")))
+	first := cluster.NewClient(cluster.Token, cluster.Replicas[0])
+	createTenant(t, first, "acme")
+	testutil.WaitUntil(t, "the status names the missing file", func() bool {
+		status, err := first.GetStatus(t.Context())
+		return err == nil && strings.Contains(status.Replicas[2].Detail, controller.SettingsFileName)
+	})
+}
+
+func TestJoinRefusesNameOfReplicaThatIsTooBusyForAHandshake(t *testing.T) {
+	t.Parallel()
+	cluster := controllertest.StartCluster(t, 3)
+	busy := cluster.Replicas[2]
+	require.NoError(t, busy.Stop())
+	getPeerAddress := func(replica *controllertest.Replica) string {
+		return netip.AddrPortFrom(replica.Settings.Address, controller.DefaultPeerPort).String()
+	}
+	credentials, err := pki.LoadCredentials(busy.Config.Directory)
+	require.NoError(t, err)
+	// This transport sends the replica's messages, but accepts no connection at its address.
+	listener, err := net.Listen("tcp", netip.AddrPortFrom(busy.Settings.Address, 0).String())
+	require.NoError(t, err)
+	peers := transport.New(transport.Config{Listener: listener, Address: getPeerAddress(busy), Credentials: credentials, Logger: busy.Config.Logger})
+	peers.SetPeers(map[string]string{"replica-0": getPeerAddress(cluster.Replicas[0])})
+	unanswered, err := net.Listen("tcp", getPeerAddress(busy))
+	require.NoError(t, err)
+	defer unanswered.Close()
+	transporttest.Run(t, peers)
+	go func() {
+		for ticks := time.Tick(50 * time.Millisecond); t.Context().Err() == nil; <-ticks {
+			peers.Broadcast(transport.KindStateSummary, nil)
+		}
+	}()
+	first := cluster.NewClient(cluster.Token, cluster.Replicas[0])
+	testutil.WaitUntil(t, "the name is refused", func() bool {
+		address := getPeerAddress(busy)
+		_, err := first.AddReplica(t.Context(), client.Replica{Name: "replica-2", APIAddress: address, PeerAddress: address, SwitchAddress: address})
+		return client.HasStatus(err, http.StatusConflict)
 	})
 }

@@ -8,4 +8,4 @@ A replica that had resigned voted against an entry that it held, and a saved rev
 - **Cause:** For 10 minutes after a resignation, a replica ignored its own uncommitted entries in a vote. That assumed intact disks.
 - **Fix:** Raft's vote check is unchanged again. Not tried: withholding the waiver only from a candidate in its first election after a restart.
 - **Cost:** Part of `short-probes-keep-unusable-leader` is open again.
-- **Test:** `TestEntryThatTheLeaderCannotSendBlocksItsSuccessor` expects that no successor is elected without the entry. With the waiver, its former version saw one commit.
+- **Test:** `TestLeaderThatResignedVotesForNoLogWithoutItsUncommittedEntry`. With the waiver put back, the vote was granted.

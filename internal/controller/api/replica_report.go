@@ -46,9 +46,11 @@ func (s *server) answerStatusCall(context.Context, string, []byte) ([]byte, erro
 	return encodeJSON(s.getLocalReport())
 }
 
-func (s *server) fetchReport(ctx context.Context, replicaName string) replicaReport {
+func (s *server) fetchReport(ctx context.Context, member client.Replica) replicaReport {
+	ctx, cancel := s.Replica.Transport().WithAddressTimeout(ctx, member.PeerAddress, statusTimeout)
+	defer cancel()
 	var report replicaReport
-	response, err := s.Replica.Transport().Call(ctx, replicaName, transport.KindStatus, nil)
+	response, err := s.Replica.Transport().Call(ctx, member.Name, transport.KindStatus, nil)
 	if err == nil {
 		err = json.Unmarshal(response, &report)
 	}

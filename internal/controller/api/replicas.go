@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 	"unicode"
 
 	"norvale.example/fabric/client"
@@ -88,18 +89,23 @@ func (s *server) checkNewReplica(ctx context.Context, replica client.Replica) er
 			return newFieldProblem(field.name, "invalid value %.100q, expected IP:port", field.address)
 		}
 	}
-	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
-	defer cancel()
 	for _, existing := range s.listReplicas() {
 		if existing.Name != replica.Name {
 			continue
 		}
-		if existing.Name == s.Replica.Transport().Name() || s.fetchReport(ctx, existing.Name).Role != client.ReplicaRoleUnreachable {
+		if s.isReplicaRunning(ctx, existing.Replica) {
 			return newProblem(intent.CodeStateConflict, "replica %q is running at %s: stop it first, or choose another name",
 				existing.Name, existing.APIAddress)
 		}
 	}
 	return nil
+}
+
+// isReplicaRunning also counts a message that arrives during the call, because a busy replica can be too slow for a handshake.
+func (s *server) isReplicaRunning(ctx context.Context, member client.Replica) bool {
+	peers, startTime := s.Replica.Transport(), time.Now()
+	return member.Name == peers.Name() || s.fetchReport(ctx, member).Role != client.ReplicaRoleUnreachable ||
+		peers.GetContactTime(member.Name).After(startTime)
 }
 
 func (s *server) removeReplica(r *request) (struct{}, error) {

@@ -10,7 +10,8 @@ import (
 )
 
 const (
-	// statusTimeout lets the status route answer within a second although replicas are unreachable.
+	// statusTimeout lets the status route answer within a second although replicas are unreachable. A call to a
+	// replica also gets the measured latency of its address.
 	statusTimeout = 800 * time.Millisecond
 	// pendingListTimeout outlasts an election, and ends before a client abandons its attempt.
 	pendingListTimeout = 3 * time.Second
@@ -28,7 +29,7 @@ func (s *server) getStatus(r *request) (client.Status, error) {
 		replicas := s.listReplicas()
 		for index := range replicas {
 			if replica := &replicas[index]; replica.Role == "" {
-				calls.Go(func() { s.fetchReport(ctx, replica.Name).copyTo(replica) })
+				calls.Go(func() { s.fetchReport(r.Context(), replica.Replica).copyTo(replica) })
 			}
 		}
 		return replicas

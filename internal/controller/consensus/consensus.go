@@ -117,4 +117,9 @@ type Config struct {
 	GetCommandSize func(command []byte) int
 	// OnSupersession runs before the replica confirms its supersession, when CheckSupersession already fails. It may be nil.
 	OnSupersession func()
+	// OnSnapshotRequest runs before the replica with name gets a snapshot, and reports whether the state machine's state is
+	// disputed. It may be nil.
+	OnSnapshotRequest func(name string) (isDisputed bool)
+	// RequiredPaths are the files outside Directory that the next start needs. No engine or join starts without them.
+	RequiredPaths []string
 }

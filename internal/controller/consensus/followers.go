@@ -25,6 +25,11 @@ type followerState struct {
 	round         catchUpRound
 }
 
+// getIdleDuration returns the time since the member last received a part of its backlog or of a snapshot.
+func (f *followerState) getIdleDuration() time.Duration {
+	return min(time.Since(f.backlogTime), time.Since(f.snapshotTime))
+}
+
 // getFollower returns the state of the member with the Raft id, and creates it if it is missing.
 func (e *engine) getFollower(id uint64) *followerState {
 	if e.followers[id] == nil {

@@ -5,13 +5,17 @@ import (
 	"context"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"golang.org/x/sys/unix"
 
+	"norvale.example/fabric/internal/controller/consensus/membership"
 	"norvale.example/fabric/internal/testutil"
 )
 
@@ -198,4 +202,115 @@ func TestForkedFirstReplicaStopsWhenItReachesTheMajority(t *testing.T) {
 	require.ErrorIs(t, c.waitForExit(0), ErrDiverged)
 	c.startReplica(0)
 	c.waitForConvergence()
+}
+
+func TestHolderWithoutSnapshotHeaderGivesEvidence(t *testing.T) {
+	t.Parallel()
+	for name, damageFile := range map[string]func(path string) error{
+		"missing": os.Remove,
+		"zeroed":  func(path string) error { return os.WriteFile(path, make([]byte, 512), 0o600) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t, 3, Config{})
+			c.rollBackLastCommand()
+			expected := c.getReplica(0).engine.Load().getEvidence()
+			c.killReplicas(0)
+			require.NoError(t, damageFile(filepath.Join(c.getDirectory(0), "state", "snapshot")))
+			c.startReplica(0)
+			c.startReplica(2)
+			testutil.WaitUntil(t, "replica 2 knows of the commit", func() bool {
+				return c.getReplica(2).witnesses.getLatest().Index >= expected.Committed.Index
+			})
+		})
+	}
+}
+
+func TestRemovedReplicaThatReadsItsDiskWithholdsNoVote(t *testing.T) {
+	c := startCluster(t, 3, Config{})
+	c.updateEngine(raft.StateLeader, func(e *engine) {
+		defer func(term uint64) { e.leaderTerm = term }(e.leaderTerm)
+		e.leaderTerm = 0
+		clear(e.peerLogs)
+		e.checkIdleEvidence("removed", evidence{IsIdle: true, IsReadingDisk: true})
+		require.False(t, e.awaitsLongerLog(&raftpb.Message{Type: raftpb.MsgPreVote.Enum()}))
+	})
+}
+
+func TestRestartedSurvivorWithUnwritableLogReplaysItsCommits(t *testing.T) {
+	c := startCluster(t, 1, Config{})
+	c.commitCommands(0, 3)
+	c.waitUntilStored(0)
+	expected, _ := c.getReplica(0).list.getState()
+	c.killReplicas(0)
+	segment, err := os.OpenFile(c.getLogPath(0), os.O_RDWR, 0)
+	require.NoError(t, err)
+	defer segment.Close()
+	// Only a writer of the log needs this lock.
+	require.NoError(t, unix.FcntlFlock(segment.Fd(), unix.F_OFD_SETLKW, &unix.Flock_t{Type: unix.F_WRLCK}))
+	c.startReplica(0)
+	testutil.WaitUntil(t, "the log is replayed", func() bool { return c.getReplica(0).WaitReplayed(t.Context()) == nil })
+	actual, _ := c.getReplica(0).list.getState()
+	require.Equal(t, expected, actual)
+	c.waitForRole(0, RoleStorageFailed)
+	require.NoError(t, segment.Close())
+	c.commitCommands(0, 1)
+	c.waitForConvergence()
+}
+
+// isRetirementLogged calls requestJoin for a stopped follower while the other follower's disk hangs.
+func isRetirementLogged(t *testing.T, requestJoin func(ctx context.Context, leader *engine, member Member)) bool {
+	c := startCluster(t, 3, Config{})
+	leader := c.waitForLeader()
+	e := c.getReplica(leader).engine.Load()
+	c.suspendWrites((leader + 1) % 3)
+	c.killReplicas((leader + 2) % 3)
+	member := c.getMember((leader + 2) % 3)
+	member.JoinNonce = "nonce"
+	lastIndex := e.log.getLastIndex()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	requestJoin(ctx, e, member)
+	entries, _ := e.log.listEntriesAfter(lastIndex)
+	if !slices.ContainsFunc(entries, isMembershipChange) {
+		t.Skip("an election preceded the request")
+	}
+	return slices.ContainsFunc(entries, func(entry *raftpb.Entry) bool { return bytes.Contains(entry.Data, []byte(`"action":"join"`)) })
+}
+
+// A repaired replica would commit that entry, which retires its id.
+func TestJoinIsNotLoggedWithoutAMajorityOfOtherVoters(t *testing.T) {
+	require.False(t, isRetirementLogged(t, func(ctx context.Context, leader *engine, member Member) {
+		_, _ = leader.node.serveJoin(ctx, member.Name, joinRequest{PeerAddress: member.PeerAddress, Nonce: member.JoinNonce})
+	}))
+}
+
+func TestVoterFailsBetweenTheTwoEntriesOfAJoin(t *testing.T) {
+	isLogged := isRetirementLogged(t, func(ctx context.Context, leader *engine, member Member) {
+		_ = leader.changeMembership(ctx, membership.Change{Action: membership.Join, Member: member})
+	})
+	testutil.ExpectKnownBug(t, "pending-join-retires-repaired-replica", !isLogged)
+}
+
+func TestFlippedEpochBitIsNoEvidence(t *testing.T) {
+	c := startCluster(t, 1, Config{})
+	clusterID := c.getReplica(0).engine.Load().clusterID
+	c.killReplicas(0)
+	path := filepath.Join(c.getDirectory(0), "state", "snapshot")
+	snapshot, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(path, bytes.Replace(snapshot, []byte(`"epoch":0`), []byte(`"epoch":1`), 1), 0o600))
+	markerPaths, err := filepath.Glob(filepath.Join(filepath.Dir(path), "cluster-*"))
+	require.NoError(t, err)
+	for range 2 { // The second start has the files of an earlier release.
+		c.startReplica(0)
+		c.waitForRole(0, RoleJoining)
+		response, err := c.getReplica(0).serveEvidence(t.Context(), "peer", evidence{AcceptsIdle: true})
+		require.NoError(t, err)
+		require.Zero(t, response.Committed.Epoch)
+		require.Equal(t, clusterID, response.ClusterID)
+		c.killReplicas(0)
+		for _, markerPath := range markerPaths {
+			require.NoError(t, os.RemoveAll(markerPath))
+		}
+	}
 }

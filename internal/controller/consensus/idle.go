@@ -44,9 +44,12 @@ func (n *Node) serveEvidence(ctx context.Context, from string, remote evidence) 
 // contradict this replica's disk but not confirm it.
 func (e *engine) checkIdleEvidence(name string, remote evidence) {
 	e.recordPeerLog(name, evidence{IsIdle: true, IsReadingDisk: remote.IsReadingDisk})
+	if remote.ClusterID == e.clusterID {
+		remote.Committed.Epoch = e.epoch // A cluster id has one epoch, which a peer with a damaged snapshot may not know.
+	}
 	if remote.Committed.Epoch > e.epoch {
 		e.stopSuperseded(remote.Committed.Epoch)
-	} else if remote.ClusterID == e.clusterID && remote.Committed.Epoch == e.epoch && e.compareHistories(name, remote) {
+	} else if remote.ClusterID == e.clusterID && e.compareHistories(name, remote) {
 		e.learnMembershipCommit(remote)
 	}
 }

@@ -43,7 +43,7 @@ func (n *Node) joinCluster(ctx context.Context, cause error) (hasJoined bool, _ 
 	repairTime := time.Now().Add(repairInterval)
 	isRejected := false
 	for {
-		err := n.directory.Recreate()
+		err := n.prepareDirectory()
 		if err != nil {
 			return false, err
 		}
@@ -129,7 +129,11 @@ func (n *Node) serveJoin(ctx context.Context, from string, request joinRequest) 
 		return joinResponse{}, newSupersededError(request.MinimumEpoch)
 	}
 	member := Member{Name: from, PeerAddress: request.PeerAddress, JoinNonce: request.Nonce}
-	err = e.changeMembership(ctx, membership.Change{Action: membership.Join, Member: member})
+	// A promotion without an id changes nothing. Its commit shows that a majority works without the caller. Otherwise the
+	// join would stay in the log, and the caller would commit its own retirement after a repair.
+	if err = e.changeMembership(ctx, membership.Change{Action: membership.Promote, Member: member}); err == nil {
+		err = e.changeMembership(ctx, membership.Change{Action: membership.Join, Member: member})
+	}
 	if errors.Is(err, ErrUnknownMember) {
 		return joinResponse{Rejection: err.Error()}, nil
 	}

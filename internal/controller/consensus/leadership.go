@@ -137,14 +137,20 @@ func (e *engine) forgetLeader() {
 	}
 }
 
-// selectSuccessor returns raft.None if no other voter replicates. Among equal logs, the latest response decides.
+// selectSuccessor returns raft.None if no other voter replicates. The link rank decides, then the log, then the latest response.
 func (e *engine) selectSuccessor() uint64 {
 	candidates := slices.DeleteFunc(e.members.ListVoters(), func(voter Member) bool { return voter.ID == e.id || !e.isReplicating(voter.ID) })
 	if len(candidates) == 0 {
 		return raft.None
 	}
+	getRank := func(voter Member) linkRank {
+		if e.links[voter.Name] == nil && !e.isEchoOverdue(voter) { // An earlier release reports no rank.
+			return rankExchanges
+		}
+		return e.getLinkReport(voter.Name).rank
+	}
 	return slices.MaxFunc(candidates, func(a, b Member) int {
-		return cmp.Or(cmp.Compare(e.getProgress(a.ID).Match, e.getProgress(b.ID).Match),
+		return cmp.Or(cmp.Compare(getRank(a), getRank(b)), cmp.Compare(e.getProgress(a.ID).Match, e.getProgress(b.ID).Match),
 			cmp.Compare(e.getFollower(a.ID).activityEndTick, e.getFollower(b.ID).activityEndTick))
 	}).ID
 }

@@ -78,16 +78,16 @@ func (e *engine) receivesLargePackets(name string) bool {
 	return min(time.Since(e.transport.GetPaddingReceiveTime(name)), time.Since(e.transport.GetBulkReceiveTime(name))) < linkTimeout
 }
 
-func (e *engine) isEchoOverdue(name string) bool {
-	echoTick, sendsEchoes := e.echoTicks[name]
-	return e.role == raft.StateLeader && sendsEchoes && e.tickCount-echoTick > uint64(linkTimeout/tickInterval)
+func (e *engine) isEchoOverdue(member Member) bool {
+	_, sendsEchoes := e.echoTicks[member.Name]
+	return e.role == raft.StateLeader && sendsEchoes && e.countSilentTicks(member) > int(linkTimeout/tickInterval)
 }
 
 func (e *engine) getLinkRank() linkRank {
 	voters, sendCount, exchangeCount := e.members.ListVoters(), 0, 0
 	for _, voter := range voters {
 		// Only the linkProber tests the link to a peer of an earlier release.
-		isAssumedIntact := voter.ID == e.id || (e.links[voter.Name] == nil && e.transport.IsResponsive(voter.Name) && !e.isEchoOverdue(voter.Name))
+		isAssumedIntact := voter.ID == e.id || (e.links[voter.Name] == nil && e.transport.IsResponsive(voter.Name) && !e.isEchoOverdue(voter))
 		isFetchingSnapshot := time.Since(e.getFollower(voter.ID).snapshotTime) < linkTimeout
 		if isAssumedIntact || isFetchingSnapshot || e.getLinkReport(voter.Name).receivesLargePackets {
 			sendCount++

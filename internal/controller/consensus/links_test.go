@@ -3,12 +3,14 @@ package consensus
 import (
 	"context"
 	"math"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"norvale.example/fabric/internal/controller/consensus/transport"
 	"norvale.example/fabric/internal/testutil"
@@ -120,6 +122,7 @@ func TestEntryThatTheLeaderCannotSendBlocksItsSuccessor(t *testing.T) {
 
 func TestLeaderAssumesNoIntactLinkToAnEarlierReleaseWithoutEchoes(t *testing.T) {
 	c := startCluster(t, 3, Config{})
+	c.blockTransfers(func(t transfer) bool { return t.size > 4000 }) // A large echo is also progress of the bulk stream.
 	testutil.WaitUntil(t, "a leader that hears a peer has ranked itself", func() (isRanked bool) {
 		leader := c.waitForLeader()
 		e := c.getReplica(leader).engine.Load()
@@ -128,13 +131,13 @@ func TestLeaderAssumesNoIntactLinkToAnEarlierReleaseWithoutEchoes(t *testing.T) 
 		var ranks []linkRank
 		e.update(func() {
 			e.setMonitorsLinks(earlier, false)
-			e.links[upgraded] = &linkState{}
+			e.links[upgraded], e.probeStartTick = &linkState{}, 0
 			for _, echoTick := range []uint64{e.tickCount, 0} {
 				e.echoTicks[earlier] = echoTick
 				ranks = append(ranks, e.getLinkRank())
 			}
 			isRanked = e.role == raft.StateLeader && e.tickCount > uint64(commitTimeoutTicks) && ranks[0] == rankExchanges &&
-				e.transport.IsResponsive(earlier)
+				e.transport.IsResponsive(earlier) && time.Since(e.transport.GetBulkReceiveTime(earlier)) > 2*linkTimeout
 			e.echoTicks[earlier] = e.tickCount
 		})
 		require.True(t, !isRanked || ranks[1] == rankIsolated, "ranks=%v", ranks)
@@ -178,4 +181,51 @@ func TestLeaderThatSendsNoLargeMessagesResignsDespiteACutBetweenItsFollowers(t *
 	})
 	testutil.WaitUntil(t, "another replica leads", func() bool { follower = c.waitForLeader(); return follower != leader })
 	c.requireLargeCommits(follower)
+}
+
+func TestEchoBehindAMovingBacklogIsNotOverdue(t *testing.T) {
+	c := startCluster(t, 2, Config{})
+	c.updateEngine(raft.StateLeader, func(e *engine) {
+		follower := e.members.Members[slices.IndexFunc(e.members.Members, func(member Member) bool { return member.ID != e.id })]
+		e.setMonitorsLinks(follower.Name, false)
+		e.echoTicks[follower.Name] = e.tickCount
+		e.tickCount += uint64(commitTimeoutTicks)
+		e.getFollower(follower.ID).backlogTime, e.getFollower(follower.ID).snapshotTime = time.Now().Add(testutil.Timeout), time.Time{}
+		wasResponsive := e.transport.IsResponsive(follower.Name)
+		require.True(t, e.getLinkRank() == rankExchanges || !wasResponsive || !e.transport.IsResponsive(follower.Name))
+	})
+}
+
+func TestSuccessorHasTheHighestLinkRank(t *testing.T) {
+	c := startCluster(t, 3, Config{})
+	c.updateEngine(raft.StateLeader, func(e *engine) {
+		followers := slices.DeleteFunc(e.members.ListVoters(), func(voter Member) bool { return voter.ID == e.id || !e.isReplicating(voter.ID) })
+		for _, expected := range followers {
+			for _, follower := range followers {
+				e.links[follower.Name] = &linkState{rank: rankSends, expiryTick: e.tickCount + 1}
+			}
+			e.links[expected.Name].rank = rankExchanges
+			require.True(t, e.selectSuccessor() == expected.ID || !e.transport.IsResponsive(expected.Name))
+		}
+	})
+}
+
+// A later leader may have committed the entry, and then lost it in a rollback of its disk.
+func TestLeaderThatResignedVotesForNoLogWithoutItsUncommittedEntry(t *testing.T) {
+	c := startCluster(t, 3, Config{})
+	c.updateEngine(raft.StateLeader, func(e *engine) {
+		term, index, candidateID := e.state.Term, e.log.getLastIndex(), e.id%3+1
+		require.NoError(t, e.raft.Propose(nil))
+		e.dispatchOutput()
+		e.resignLeadership("test")
+		requestVote := func(lastIndex uint64) (isGranted bool) {
+			e.handleMessage(&raftpb.Message{
+				Type: raftpb.MsgVote.Enum(), From: &candidateID, To: &e.id, Term: new(term + 2), LogTerm: &term, Index: &lastIndex,
+			})
+			e.dispatchOutput()
+			return e.state.Vote == candidateID
+		}
+		require.False(t, requestVote(index))
+		require.True(t, requestVote(index+1))
+	})
 }

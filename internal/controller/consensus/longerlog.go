@@ -36,8 +36,9 @@ func (e *engine) awaitsLongerLog(message *raftpb.Message) bool {
 	}
 	// The wait starts anew with each peer's first answer, because only that peer may complete a majority.
 	var waitEndTick uint64
-	for _, peer := range e.peerLogs {
-		if peer.isReadingDisk {
+	for name, peer := range e.peerLogs {
+		// Only a known peer is called again, so the last answer of a removed one would never expire.
+		if peer.isReadingDisk && e.transport.ListKnownPeers()[name] != "" {
 			return true
 		}
 		waitEndTick = max(waitEndTick, peer.waitEndTick)

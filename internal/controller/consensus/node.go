@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -111,6 +112,7 @@ func (n *Node) Run(ctx context.Context) error {
 			hasJoined, err = n.joinCluster(ctx, err)
 		default:
 			n.setIdleStatus(RoleStorageFailed, err)
+			_ = n.replayReadableState(err) // The status already reports the disk, and the next retry reads it again.
 			err = n.waitForStorageRetry(ctx)
 		}
 	}
@@ -124,7 +126,7 @@ func isStateUnusable(err error) bool {
 
 // runEngine runs one engine on the stored state. hasJoined means that this process just created it.
 func (n *Node) runEngine(ctx context.Context, hasJoined bool) error {
-	if err := n.directory.Recreate(); err != nil {
+	if err := n.prepareDirectory(); err != nil {
 		return err
 	}
 	finishOpening := n.watchOpening()
@@ -160,6 +162,16 @@ func (n *Node) runEngine(ctx context.Context, hasJoined bool) error {
 		return fatalError{err}
 	}
 	return err
+}
+
+// prepareDirectory recreates a deleted directory, unless the replica could not start from it again.
+func (n *Node) prepareDirectory() error {
+	for _, path := range n.config.RequiredPaths {
+		if _, err := os.Stat(path); errors.Is(err, os.ErrNotExist) {
+			return fmt.Errorf("the replica could not start again: %w", err)
+		}
+	}
+	return n.directory.Recreate()
 }
 
 func (n *Node) hasPeerSeeds() bool { return len(n.config.Seeds) > 1 }

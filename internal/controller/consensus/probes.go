@@ -112,16 +112,18 @@ func (e *engine) tickLinkProber() {
 func (e *engine) probeMember(member Member) (silentTicks int) {
 	follower := e.getFollower(member.ID)
 	follower.backlogTime = e.transport.SampleBacklogProgress(member.Name)
-	echoTick, echoesProbes := e.echoTicks[member.Name]
-	if !echoesProbes || member.ID == e.id {
+	if _, echoesProbes := e.echoTicks[member.Name]; !echoesProbes || member.ID == e.id {
 		return 0
 	}
-	// A probe or its echo waits behind these bytes, or shares the link with them.
-	idleDuration := min(time.Since(follower.backlogTime), time.Since(follower.snapshotTime))
-	if e.tickCount%probeIntervalTicks == 0 && e.probeStartTick != e.tickCount && idleDuration > time.Second {
+	if e.tickCount%probeIntervalTicks == 0 && e.probeStartTick != e.tickCount && follower.getIdleDuration() > time.Second {
 		e.transport.SendBulk(member.Name, transport.KindProbe, e.getProbePayload(member))
 		follower.probeIndex = cmp.Or(follower.probeIndex, e.log.getLastIndex())
 	}
-	idleDuration = min(idleDuration, time.Since(e.transport.GetBulkReceiveTime(member.Name)))
-	return min(int(e.tickCount-max(echoTick, e.probeStartTick)), int(idleDuration/tickInterval))
+	return e.countSilentTicks(member)
+}
+
+func (e *engine) countSilentTicks(member Member) int {
+	// A probe or its echo waits behind these bytes, or shares the link with them.
+	idleDuration := min(e.getFollower(member.ID).getIdleDuration(), time.Since(e.transport.GetBulkReceiveTime(member.Name)))
+	return min(int(e.tickCount-max(e.echoTicks[member.Name], e.probeStartTick)), int(idleDuration/tickInterval))
 }

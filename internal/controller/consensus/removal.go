@@ -44,7 +44,10 @@ func (e *engine) countUnusableVoters(ctx context.Context, voters []Member) (coun
 	})
 	bestCount := 0
 	for _, candidate := range usable {
-		isUnusable := func(voter Member) bool { return slices.Contains(reports[candidate.Name], voter.Name) }
+		// Each direction has connections of its own, which its sender dials.
+		isUnusable := func(voter Member) bool {
+			return slices.Contains(reports[candidate.Name], voter.Name) || slices.Contains(reports[voter.Name], candidate.Name)
+		}
 		bestCount = max(bestCount, len(slices.DeleteFunc(slices.Clone(usable), isUnusable)))
 	}
 	return len(voters) - bestCount, isStorageChecked
@@ -63,8 +66,8 @@ func (e *engine) startStorageCheck(members []Member) (storedIndexes map[uint64]u
 	return storedIndexes
 }
 
-// listUnusableNames returns the members that this replica cannot call. A leader adds those that do not store its entries.
-// isStorageUnchecked means that the replica was not the leader throughout.
+// listUnusableNames returns the members that this replica cannot call, or whose large packets it does not receive.
+// A leader adds those that do not store its entries. isStorageUnchecked means that the replica was not the leader throughout.
 func (e *engine) listUnusableNames(ctx context.Context, members []Member) (names []string, isStorageUnchecked bool) {
 	if len(members) == 0 {
 		return nil, false
@@ -81,6 +84,7 @@ func (e *engine) listUnusableNames(ctx context.Context, members []Member) (names
 		for isUsable := false; err == nil && !isUsable; {
 			e.update(func() {
 				isUsable = e.role != raft.StateLeader || (e.isReplicating(member.ID) && e.getProgress(member.ID).Match > storedIndexes[member.ID])
+				isUsable = isUsable && (e.links[member.Name] == nil || e.receivesLargePackets(member.Name))
 			})
 			if !isUsable {
 				err = sleep(ctx, pollInterval)

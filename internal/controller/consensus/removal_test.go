@@ -167,3 +167,13 @@ func TestRemovedReplicaTellsTheRemainingVoterOfItsRemoval(t *testing.T) {
 	c.getReplica(1).cancel()
 	_ = c.waitForExit(1) // Its request to join may have been rejected.
 }
+
+func TestRemovalMustLeaveVotersThatExchangeLargePackets(t *testing.T) {
+	c, leader, follower, third := startLinkFaultCluster(t)
+	// Handshakes pass, and only one of the two voters notices the fault.
+	c.blockTransfers(func(t transfer) bool {
+		return t.sourceIndex == follower && t.destinationIndex == third && t.size > 4000
+	})
+	c.waitForTicks(third, uint64(commitTimeoutTicks))
+	c.requireRejectedRemoval(leader, leader)
+}

@@ -52,6 +52,26 @@ func (n *Node) replaySupersededState(cause error) error {
 		return err
 	}
 	n.witnesses.addPosition(Position{Epoch: suspicion.MinimumEpoch}) // CheckSupersession must fail as soon as there is a state.
+	return n.replayContents(contents, cause)
+}
+
+// replayReadableState gives an empty state machine the commits of an intact state whose disk refuses writes with cause.
+// They may be the only source of a backup.
+func (n *Node) replayReadableState(cause error) error {
+	if n.stateEpoch.Load() != nil {
+		return nil
+	}
+	contents, err := raftstore.ReadContents(n.directory)
+	if err != nil {
+		return err
+	}
+	if err := n.checkContents(contents); err != nil {
+		return errors.Join(err, contents.Snapshot.Close())
+	}
+	return n.replayContents(contents, cause)
+}
+
+func (n *Node) replayContents(contents raftstore.Contents, cause error) error {
 	e, err := newEngine(n, nil, contents)
 	if err != nil {
 		return errors.Join(err, contents.Snapshot.Close())

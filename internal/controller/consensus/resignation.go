@@ -82,7 +82,7 @@ func (e *engine) hasTransferProgress(timeout time.Duration) bool {
 	return slices.ContainsFunc(e.members.ListVoters(), func(voter Member) bool {
 		follower := e.getFollower(voter.ID)
 		return e.isActive(voter.ID) && e.getProgress(voter.ID).Match <= e.state.Commit &&
-			min(time.Since(follower.backlogTime), time.Since(follower.snapshotTime)) < timeout
+			follower.getIdleDuration() < timeout
 	})
 }
 

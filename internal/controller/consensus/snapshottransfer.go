@@ -59,6 +59,17 @@ func (n *Node) serveSnapshot(_ context.Context, from string, request []byte, res
 	encode, index := e.captureSnapshot(), e.applier.position.Index
 	caller, _ := e.applier.members.FindByName(from)
 	n.applyMutex.Unlock()
+	if n.config.OnSnapshotRequest != nil && n.config.OnSnapshotRequest(from) {
+		// From the stored snapshot, the caller computes the disputed results itself.
+		stored, err := raftstore.OpenStoredSnapshot(n.directory)
+		if err != nil {
+			return err
+		}
+		defer stored.Close()
+		if _, isListed := stored.Membership.FindByID(caller.ID); isListed {
+			encode, index = stored.Encode, stored.Index
+		}
+	}
 	recordProgress := func() {
 		e.mutex.Lock()
 		defer e.mutex.Unlock()

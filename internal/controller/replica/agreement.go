@@ -3,6 +3,7 @@ package replica
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -39,6 +40,8 @@ type stateSummary struct {
 	// DifferingPeers are the replicas whose own summary showed the sender a difference. While entries arrive,
 	// a replica that has accepted an additional one takes the others for lagging.
 	DifferingPeers []string `json:"differing_peers"`
+	// CopySources is the sender's agreementMonitor.copySources.
+	CopySources map[string]string `json:"copy_sources,omitempty"`
 	// UnixMilliseconds is the sender's wall time.
 	UnixMilliseconds int64 `json:"unix_milliseconds"`
 }
@@ -100,10 +103,14 @@ type agreementMonitor struct {
 
 	mutex sync.Mutex
 	peers map[string]*peerComparison
+	// copySources maps each replica that fetched a snapshot from a disputed one to that source, until all voters agree.
+	// The snapshot may contain the fault, so its recipient can contradict the source but not confirm it.
+	copySources map[string]string
 }
 
 func newAgreementMonitor(r *Replica) *agreementMonitor {
 	m := &agreementMonitor{replica: r, peers: map[string]*peerComparison{}, clocks: peerClocks{samples: map[string]clockSample{}}}
+	m.copySources = map[string]string{}
 	m.differingPeerCount = promauto.With(r.config.Registerer).NewGauge(prometheus.GaugeOpts{
 		Name: "fabric_replica_differing_peers", Help: "Voters whose state differs from this replica's.",
 	})
@@ -117,6 +124,15 @@ func (m *agreementMonitor) checkAgreement() error {
 		return errStatesDiffer
 	}
 	return nil
+}
+
+func (m *agreementMonitor) recordSnapshotRequest(replicaName string) (isDisputed bool) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if isDisputed = m.isDisputed.Load(); isDisputed {
+		m.copySources[replicaName] = m.replica.transport.Name()
+	}
+	return isDisputed
 }
 
 func (m *agreementMonitor) receiveSummary(replicaName string, payload []byte) {
@@ -133,6 +149,7 @@ func (m *agreementMonitor) receiveSummary(replicaName string, payload []byte) {
 		m.peers[replicaName] = peer
 	}
 	peer.latest, peer.receiveTime = summary, time.Now()
+	maps.Copy(m.copySources, summary.CopySources)
 }
 
 func (m *agreementMonitor) removePeer(replicaName string) {
@@ -162,17 +179,17 @@ func (m *agreementMonitor) exchangeSummaries() {
 	tally := m.compareVoters(local, r.transport.Name(), voters)
 	payload, _ := json.Marshal(stateSummary{ // Integers and validated names always encode.
 		FormatVersion: stateSummaryFormatVersion, ClusterID: local.clusterID, Index: local.index,
-		Version: local.history.Version(), Hash: local.history.GetLastHash(),
+		Version: local.history.Version(), Hash: local.history.GetLastHash(), CopySources: tally.copySources,
 		EqualPeers: tally.equal, DifferingPeers: tally.provenDiffering, UnixMilliseconds: wallclock.Now().UnixMilli(),
 	})
 	r.transport.Broadcast(transport.KindStateSummary, payload)
 
 	m.differingPeerCount.Set(float64(len(tally.differing)))
-	isDisputed := len(tally.differing) > 0 && 2*len(tally.equal) <= len(voters)
+	isDisputed := len(tally.differing) > 0 && 2*tally.countIndependent(tally.equal) <= len(voters)
 	if wasDisputed := m.isDisputed.Swap(isDisputed); isDisputed && !wasDisputed {
 		r.config.Logger.Error("the replicas' states differ", "peers", tally.differing, "version", local.history.Version())
 	}
-	if 2*len(tally.opposing) > len(voters) {
+	if 2*tally.countIndependent(tally.opposing) > len(voters) {
 		r.node.StopAsDiverged(fmt.Sprintf("its state at log index %d, version %d, differs from that of replicas %v",
 			local.index, local.history.Version(), tally.opposing))
 	}
@@ -184,7 +201,13 @@ type voterTally struct {
 	// provenDiffering omits the voters that only report a difference, so that a report is never echoed.
 	provenDiffering []string
 	// opposing is the largest group of differing voters that agree with one of them.
-	opposing []string
+	opposing    []string
+	copySources map[string]string
+}
+
+// countIndependent counts the names in group whose state is no copy of another's in group.
+func (t voterTally) countIndependent(group []string) int {
+	return len(slices.DeleteFunc(slices.Clone(group), func(name string) bool { return slices.Contains(group, t.copySources[name]) }))
 }
 
 func (m *agreementMonitor) compareVoters(local appliedState, localName string, voters []consensus.Member) (tally voterTally) {
@@ -207,6 +230,10 @@ func (m *agreementMonitor) compareVoters(local appliedState, localName string, v
 			tally.differing = append(tally.differing, voter.Name)
 		}
 	}
+	if len(voters) > 1 && len(tally.equal) == len(voters) {
+		clear(m.copySources)
+	}
+	tally.copySources = maps.Clone(m.copySources)
 	for _, name := range tally.differing {
 		equalPeers := m.peers[name].latest.EqualPeers
 		group := slices.DeleteFunc(slices.Clone(tally.differing), func(other string) bool { return !slices.Contains(equalPeers, other) })

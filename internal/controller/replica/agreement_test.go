@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"norvale.example/fabric/client"
+	"norvale.example/fabric/internal/controller/consensus"
 	"norvale.example/fabric/internal/controller/intent"
 	"norvale.example/fabric/internal/testutil"
 )
@@ -71,4 +72,50 @@ func TestStateSummaryComparison(t *testing.T) {
 	} {
 		require.Equal(t, test.expected, local.compareSummary(test.remote), name)
 	}
+}
+
+func TestDisputedLeaderDoesNotWinByItsSnapshot(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, nil)
+	c.commit(listTopology()...)
+	c.stops[2]()
+	c.snapshotEntryCount = 40
+	for index := range 2 {
+		c.stops[index]()
+		c.startReplica(index)
+	}
+	// The log is compacted three times, and the fault then precedes the next snapshot.
+	for c.replicas[0].node.GetStatus().CommitIndex < 135 {
+		c.commit(newAllowRule("blue", "repeated"))
+	}
+	leader := 0
+	if c.replicas[1].node.GetStatus().Leader == c.members[1].Name {
+		leader = 1
+	}
+	c.applyOnOneReplica(leader, newAllowRule("blue", "rejected"))
+	for _, r := range c.replicas[:2] {
+		testutil.WaitUntil(t, "the state is disputed", r.agreement.isDisputed.Load)
+	}
+	c.startReplica(2)
+	testutil.WaitUntil(t, "a replica has stopped", func() bool {
+		m := c.replicas[2].agreement
+		m.mutex.Lock()
+		defer m.mutex.Unlock()
+		if m.copySources[c.members[2].Name] == c.members[1-leader].Name {
+			t.Skip("an election preceded the transfer")
+		}
+		return len(c.divergedIndexes) > 0
+	})
+	require.Equal(t, leader, <-c.divergedIndexes)
+}
+
+func TestCopyOfADisputedStateDoesNotConfirmItsSource(t *testing.T) {
+	m := &agreementMonitor{peers: map[string]*peerComparison{}, copySources: map[string]string{}, clocks: peerClocks{samples: map[string]clockSample{}}}
+	for _, name := range []string{"source", "copy"} {
+		m.receiveSummary(name,
+			[]byte(`{"format_version":1,"cluster_id":1,"version":1,"equal_peers":["source","copy"],"copy_sources":{"copy":"source"}}`))
+	}
+	tally := m.compareVoters(appliedState{clusterID: 1}, "intact", []consensus.Member{{Name: "source"}, {Name: "copy"}, {Name: "intact"}})
+	require.Len(t, tally.opposing, 2)
+	require.Equal(t, 1, tally.countIndependent(tally.opposing))
 }

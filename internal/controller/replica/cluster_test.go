@@ -28,7 +28,8 @@ type cluster struct {
 	replicas    []*Replica
 	stops       []func()
 	// divergedIndexes receives each replica that stops with consensus.ErrDiverged. The test must consume them all.
-	divergedIndexes chan int
+	divergedIndexes    chan int
+	snapshotEntryCount int
 	// beforeRun, if set, receives each replica that startReplica opens.
 	beforeRun func(*Replica, Config)
 }
@@ -80,7 +81,7 @@ func (c *cluster) startReplica(index int) {
 	}
 	member := c.members[index]
 	opened, err := Open(Config{
-		Consensus:    consensus.Config{Directory: c.directories[index], Seeds: []string{c.members[0].PeerAddress}},
+		Consensus:    consensus.Config{Directory: c.directories[index], Seeds: []string{c.members[0].PeerAddress}, SnapshotEntryCount: c.snapshotEntryCount},
 		Credentials:  protocoltest.IssueCredentials(c.t, c.authority, pki.Identity{Role: pki.RoleReplica, Name: member.Name}),
 		Authority:    c.authority,
 		PeerListener: listen(member.PeerAddress), SwitchListener: listen(member.SwitchAddress),

@@ -100,6 +100,7 @@ func Open(config Config) (*Replica, error) {
 	nodeConfig := config.Consensus
 	nodeConfig.Transport, nodeConfig.StateMachine = r.transport, stateMachine{r}
 	nodeConfig.Registerer, nodeConfig.Logger = config.Registerer, config.Logger
+	nodeConfig.OnSnapshotRequest = r.agreement.recordSnapshotRequest
 	nodeConfig.GetCommandSize = intent.GetUncompressedSize
 	nodeConfig.OnSupersession = r.reconciler.ResetConnections
 	var err error

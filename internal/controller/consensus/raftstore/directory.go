@@ -87,12 +87,19 @@ func prepareDirectory(directory *durable.Directory) error {
 	if err != nil {
 		return err
 	}
+	if err := checkState(directory); err != nil {
+		return err
+	}
+	return durable.SyncDirectory(directory.Path())
+}
+
+func checkState(directory *durable.Directory) error {
 	if !HasState(directory) {
 		return ErrEmpty
 	}
 	encoded, err := os.ReadFile(filepath.Join(getStatePath(directory), suspectName))
 	if errors.Is(err, os.ErrNotExist) {
-		return durable.SyncDirectory(directory.Path())
+		return nil
 	}
 	if err != nil {
 		return err

@@ -18,7 +18,7 @@ import (
 type PartialContents struct {
 	// State is that of the last intact record.
 	State
-	// Header is the stored snapshot's. No checksum confirms it unless IsSnapshotIntact.
+	// Header is the stored snapshot's. Unless IsSnapshotIntact, it has only ClusterID, and Epoch if that is known.
 	Header           Header
 	IsSnapshotIntact bool
 	// Entries are the consecutive entries at the end of the intact records. They can start before or after the snapshot.
@@ -49,7 +49,7 @@ func ReadPartialContents(directory *durable.Directory) (contents PartialContents
 // ReadSupersededContents returns the stored state if its epoch is below minimumEpoch, also if it is marked as suspect.
 // It modifies nothing. The caller closes the snapshot.
 func ReadSupersededContents(directory *durable.Directory, minimumEpoch uint64) (_ Contents, isSuperseded bool, _ error) {
-	snapshot, err := openSnapshot(filepath.Join(getStatePath(directory), snapshotName))
+	snapshot, err := OpenStoredSnapshot(directory)
 	if err != nil {
 		return Contents{}, false, err
 	}
@@ -97,6 +97,10 @@ func (c *PartialContents) readHeader(path string) error {
 		c.Header, c.IsSnapshotIntact = snapshot.Header, true
 		return snapshot.Close()
 	}
+	if header, found := readClusterMarker(filepath.Dir(path)); found {
+		c.Header = header
+		return nil
+	}
 	if !errors.Is(err, ErrCorrupt) {
 		return err
 	}
@@ -105,7 +109,10 @@ func (c *PartialContents) readHeader(path string) error {
 		return err
 	}
 	defer file.Close()
-	_, err = c.Header.decodeFrom(file)
+	// A damaged cluster id matches no cluster, whereas a damaged epoch would supersede every peer.
+	var unverified Header
+	_, err = unverified.decodeFrom(file)
+	c.Header.ClusterID = unverified.ClusterID
 	return err
 }
 

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 	"syscall"
 
 	"github.com/zeebo/xxh3"
@@ -66,6 +67,17 @@ type Snapshot struct {
 
 // Close releases the file.
 func (s *Snapshot) Close() error { return s.file.Close() }
+
+// OpenStoredSnapshot opens the latest snapshot in directory, also while a Store is open.
+func OpenStoredSnapshot(directory *durable.Directory) (*Snapshot, error) {
+	return openSnapshot(filepath.Join(getStatePath(directory), snapshotName))
+}
+
+// Encode copies the file to destination.
+func (s *Snapshot) Encode(destination io.Writer) error {
+	_, err := io.Copy(destination, io.NewSectionReader(s.file, 0, s.fileSize))
+	return err
+}
 
 // Discard deletes a staged snapshot that will not be installed.
 func (s *Snapshot) Discard() {

@@ -4,6 +4,7 @@
 //	state/snapshot   the latest snapshot
 //	state/log/       the entries after it, the term and the vote
 //	state/end-mark   the number of the log's last record (package recordlog)
+//	state/cluster-*  empty; its name repeats the snapshot's cluster id and epoch
 //	state/suspect    present if the state must never be used again
 //	suspect-*/       former state directories, kept for the operator
 //
@@ -77,8 +78,17 @@ func Open(directory *durable.Directory, onSnapshot func(*Snapshot)) (*Store, Con
 	return openStore(directory, waivers{}, onSnapshot)
 }
 
-// waivers are the checks that an operator has overruled.
-type waivers struct{ acceptsCopy, acceptsLogEnd bool }
+// ReadContents makes the checks of Open, but neither modifies nor syncs anything.
+func ReadContents(directory *durable.Directory) (Contents, error) {
+	store, contents, err := openStore(directory, waivers{acceptsReadOnly: true}, func(*Snapshot) {})
+	if err == nil {
+		_ = store.Close() // It has written nothing.
+	}
+	return contents, err
+}
+
+// waivers are the checks that the caller overrules.
+type waivers struct{ acceptsCopy, acceptsLogEnd, acceptsReadOnly bool }
 
 // AcceptCopy makes Open accept a directory that was moved or copied. The operator asserts that the
 // replica has not run since the copy was made. With acceptsLogEnd, the log may also lack its last records.
@@ -109,7 +119,11 @@ func (s *Store) readLog(directory *durable.Directory, waived waivers) (merged ba
 }
 
 func openStore(directory *durable.Directory, waived waivers, onSnapshot func(*Snapshot)) (*Store, Contents, error) {
-	if err := prepareDirectory(directory); err != nil {
+	prepare := prepareDirectory
+	if waived.acceptsReadOnly {
+		prepare = checkState
+	}
+	if err := prepare(directory); err != nil {
 		return nil, Contents{}, err
 	}
 	s := &Store{path: getStatePath(directory), directory: directory}
@@ -123,11 +137,12 @@ func openStore(directory *durable.Directory, waived waivers, onSnapshot func(*Sn
 	if err != nil {
 		return nil, Contents{}, errors.Join(err, snapshot.Close())
 	}
-	if err = merged.alignWithSnapshot(snapshot.Header); err == nil {
+	if err = merged.alignWithSnapshot(snapshot.Header); err == nil && !waived.acceptsReadOnly {
 		// The record stores the outcome of recovery and shows that the disk is writable. A killed
 		// process may also have left renames that are not yet durable.
 		s.resetIndex, s.snapshotIndex, s.snapshotSize = merged.resetIndex, snapshot.Index, snapshot.fileSize
-		if err = errors.Join(durable.SyncDirectory(s.path), durable.SyncDirectory(filepath.Join(s.path, logName))); err == nil {
+		err = writeClusterMarker(s.path, snapshot.Header)
+		if err = errors.Join(err, durable.SyncDirectory(s.path), durable.SyncDirectory(filepath.Join(s.path, logName))); err == nil {
 			err = s.Append(merged.State, nil)
 		}
 	}

@@ -8,6 +8,8 @@ import (
 	"io"
 	"slices"
 	"time"
+
+	"norvale.example/fabric/internal/platform/linux"
 )
 
 // The frame tags of a call: one data frame as the request, then data frames and an end or error
@@ -82,7 +84,7 @@ func (t *Transport) CallTransfer(ctx context.Context, request Request, response 
 }
 
 func copyResponse(response io.Writer, connection *connection) error {
-	for {
+	for isFirstFrame := true; ; isFirstFrame = false {
 		if err := connection.SetReadDeadline(time.Now().Add(callIdleTimeout)); err != nil {
 			return err
 		}
@@ -92,6 +94,12 @@ func copyResponse(response io.Writer, connection *connection) error {
 		}
 		if tag != tagData {
 			return fmt.Errorf("remote error: %s", body)
+		}
+		if isFirstFrame {
+			// From here on, a new call after a short outage would discard progress.
+			if err := linux.NewUserTimeoutControl(callIdleTimeout)("tcp", "", connection.socket.raw); err != nil {
+				return err
+			}
 		}
 		if _, err := response.Write(body); err != nil {
 			return err

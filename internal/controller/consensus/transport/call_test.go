@@ -1,0 +1,73 @@
+package transport_test
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"net"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"norvale.example/fabric/internal/controller/consensus/transport"
+	"norvale.example/fabric/internal/controller/consensus/transport/transporttest"
+	"norvale.example/fabric/internal/wire/pki"
+)
+
+// A recordingListener keeps the last socket that it accepted.
+type recordingListener struct {
+	net.Listener
+	socket syscall.RawConn
+}
+
+func (l *recordingListener) Accept() (net.Conn, error) {
+	connection, err := l.Listener.Accept()
+	if err == nil {
+		l.socket, err = connection.(*net.TCPConn).SyscallConn()
+	}
+	return connection, err
+}
+
+// A signalingWriter calls onWrite before each write to buffer.
+type signalingWriter struct {
+	buffer  bytes.Buffer
+	onWrite func()
+}
+
+func (w *signalingWriter) Write(data []byte) (int, error) {
+	w.onWrite()
+	return w.buffer.Write(data)
+}
+
+func TestTransferInProgressOutlastsAShortOutage(t *testing.T) {
+	t.Parallel()
+	cluster := transporttest.NewCluster(t)
+	config := cluster.NewConfig(1, pki.Identity{Role: pki.RoleReplica, Name: serverName})
+	listener := &recordingListener{Listener: config.Listener}
+	config.Listener = listener
+	client, server := cluster.NewTransport(0), transport.New(config)
+	firstWrite, signalWrite := context.WithCancel(t.Context())
+	defer signalWrite()
+	server.HandleTransfer(transport.KindSnapshot, func(_ context.Context, _ string, _ []byte, response io.Writer) error {
+		_, firstErr := io.WriteString(response, "first ")
+		<-firstWrite.Done()
+		time.Sleep(500 * time.Millisecond) // Without the acknowledgment, retransmissions would keep the caller's socket alive.
+		controlErr := listener.socket.Control(func(descriptor uintptr) {
+			dropAll := &unix.SockFprog{Len: 1, Filter: &unix.SockFilter{Code: unix.BPF_RET}}
+			assert.NoError(t, unix.SetsockoptSockFprog(int(descriptor), unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, dropAll))
+			time.Sleep(4 * time.Second)
+			assert.NoError(t, unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_DETACH_FILTER, 0))
+		})
+		_, err := io.WriteString(response, "second")
+		return errors.Join(firstErr, controlErr, err)
+	})
+	transporttest.Run(t, server)
+	response := &signalingWriter{onWrite: signalWrite}
+	require.NoError(t, client.CallTransfer(t.Context(), transport.Request{Address: server.Address(), Kind: transport.KindSnapshot}, response))
+	require.Equal(t, "first second", response.buffer.String())
+}
