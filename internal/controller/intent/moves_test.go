@@ -21,3 +21,12 @@ func TestPortRemembersEarlierHosts(t *testing.T) {
 	}
 	require.Equal(t, []uint64{f.readPort("p1").ID}, f.commit(`type: host_fence, name: h2`).Change.Networks[0].PortIDs)
 }
+
+func TestPortRemembersTargetOfMigrationThatMoveEnds(t *testing.T) {
+	for operation, expectedHostID := range map[string]uint64{"port_unbind": 2, "port_move, host: h3": 2, "port_move, host: h2": 0} {
+		f := newFixture(t)
+		f.commit(`tenant: acme, name: p1, type: migration_begin, host: h2`)
+		f.commit(`tenant: acme, name: p1, type: ` + operation)
+		require.Equal(t, [3]uint64{expectedHostID}, f.findPortRecord("p1").EarlierHostIDs, operation)
+	}
+}

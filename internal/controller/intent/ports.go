@@ -194,7 +194,11 @@ func (p *Port) recordMove(previous *Port) {
 	if previous.HostID != 0 {
 		p.MoveCount++
 	}
+	// The guest may have run on the target of a migration that the move ends.
 	hostIDs := slices.DeleteFunc(append([]uint64{previous.PreviousHostID}, previous.EarlierHostIDs[:]...), func(hostID uint64) bool {
+		return hostID == previous.MigrationHostID
+	})
+	hostIDs = slices.DeleteFunc(slices.Insert(hostIDs, 0, previous.MigrationHostID), func(hostID uint64) bool {
 		return hostID == 0 || hostID == p.HostID || hostID == p.PreviousHostID
 	})
 	clear(p.EarlierHostIDs[:])

@@ -84,6 +84,7 @@ func (d *Datapath) updateTracking(table *flowtable.Table, changedPortIDs []uint6
 }
 
 // exemptUnreachableEntries keeps a peer that is deleted, disabled, unbound or unpeered from using up a port's concurrent connections.
+// It also exempts the entries of an address that the port no longer has.
 func (d *Datapath) exemptUnreachableEntries() {
 	d.mutex.Lock()
 	table, portIDs := d.publisher.current.Load().table, slices.Collect(maps.Keys(d.limitedPortIDs))
@@ -100,7 +101,7 @@ func (d *Datapath) exemptUnreachableEntries() {
 				}
 				reachablePortIDs[key.DestinationIP] = reachableID
 			}
-			return reachableID != key.DestinationPortID
+			return reachableID != key.DestinationPortID || !source.HasAddress(key.SourceIP.ToAddr())
 		})
 	}
 }

@@ -59,6 +59,7 @@ func (w *worker) processFrame(f *frame) {
 	}
 	result := w.lookUpFlow(f, &f.header.Tuple)
 	if !result.HasPath() {
+		w.trackUndeliverableFrame(f)
 		w.handlePathDrop(f, result.Drop)
 	} else if w.admitDelivery(f, result) {
 		w.trackFrame(f, result)

@@ -2,6 +2,7 @@ package datapath
 
 import (
 	"errors"
+	"net/netip"
 
 	"norvale.example/fabric/internal/vswitch/datapath/conntrack"
 	"norvale.example/fabric/internal/vswitch/datapath/flowcache"
@@ -91,6 +92,20 @@ func (w *worker) trackConnection(f *frame, result *flowcache.Result) conntrack.V
 		w.datapath.replicator.Replicate(&w.changedEntry, f.origin.SourcePortID)
 	}
 	return verdict
+}
+
+// trackUndeliverableFrame lets a local port reset a connection that has no path, which would otherwise count against its limit again.
+func (w *worker) trackUndeliverableFrame(f *frame) {
+	if f.origin.IsTunnel || f.header.Protocol != packet.ProtocolTCP || f.header.IsFragment() {
+		return
+	}
+	source, _ := w.state.table.GetLocalEndpoint(f.origin.SourcePortID)
+	destination, _ := w.state.table.FindEndpoint(source.NetworkID, netip.AddrFrom4(f.header.DestinationIP))
+	key := conntrack.NewKey(source.PortID, destination.PortID, &f.header.Tuple)
+	f.header.ParseTCP(f.data, &w.trackedPacket.TCP)
+	if w.datapath.connections.TrackUndeliverableSegment(key, &w.trackedPacket.TCP, w.now, &w.changedEntry) {
+		w.datapath.replicator.Replicate(&w.changedEntry, source.PortID)
+	}
 }
 
 func (w *worker) applyVerdict(f *frame, result *flowcache.Result, verdict conntrack.Verdict) {

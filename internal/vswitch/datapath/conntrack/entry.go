@@ -25,6 +25,9 @@ type Entry struct {
 // IsValid reports whether the state is possible for the protocol.
 func (e *Entry) IsValid() bool { return isValidState(e.Protocol, e.TCPState) }
 
+// IsClosed reports whether a TCP connection has had two FINs or a reset.
+func (e *Entry) IsClosed() bool { return e.TCPState.isClosed() }
+
 // GetState returns "unreplied", "established", "cut" or "closed".
 func (e *Entry) GetState() string {
 	switch {
@@ -63,6 +66,7 @@ type ImportSource struct {
 
 // Import merges a valid entry from another host. A connection's state only advances, so that
 // copies converge in any order of arrival. A new TCP entry learns its windows from the next segments.
+// A closed entry with ExpiresIn 0 only closes an existing copy.
 func (t *Table) Import(entry *Entry, source ImportSource, now Seconds) {
 	s, hash := t.findShard(&entry.Key)
 	s.accessRecords(func() { s.importEntry(entry, hash, source, now) })
@@ -70,7 +74,11 @@ func (t *Table) Import(entry *Entry, source ImportSource, now Seconds) {
 
 func (s *shard) importEntry(entry *Entry, hash uint32, source ImportSource, now Seconds) {
 	index, sender := s.find(&entry.Key, hash, now)
-	if index != noRecord && !s.records[index].isSameConnection(entry, sender) {
+	hasCopy := index != noRecord && s.records[index].isSameConnection(entry, sender)
+	if !hasCopy && entry.ExpiresIn == 0 && entry.IsClosed() {
+		return
+	}
+	if index != noRecord && !hasCopy {
 		if !s.records[index].isSupersededBy(entry, source, now) {
 			return
 		}
@@ -103,6 +111,7 @@ func (s *shard) importEntry(entry *Entry, hash uint32, source ImportSource, now 
 	expiresAt := now + max(1, min(entry.ExpiresIn, current.getTimeout(current.getClass())))
 	if isAdvanced || entry.TCPState == current.tcpState && expiresAt > current.getExpiry() {
 		s.setExpiry(index, expiresAt)
+		s.checkExpiryOrder(current)
 	}
 }
 

@@ -81,3 +81,15 @@ func TestReversedEntryWithoutSYNYields(t *testing.T) {
 		}
 	}
 }
+
+func TestExpiredImportedEntriesDoNotCountAgainstLimit(t *testing.T) {
+	table := openTable(t, Config{Capacity: 1000, PortLimit: 1000})
+	table.SetLimits(1, Limits{ConcurrentConnections: 400})
+	for flowIndex := range 400 {
+		entry := Entry{Key: newKey(1, packet.ProtocolUDP, flowIndex), ExpiresIn: Seconds(100 - flowIndex%2*90)}
+		importEntry(table, entry, ImportSource{}, 1)
+	}
+	for flowIndex := range 201 {
+		require.Equal(t, flowIndex < 200, trackRequest(table, newKey(1, packet.ProtocolUDP, 400+flowIndex), 50), "flowIndex=%d", flowIndex)
+	}
+}

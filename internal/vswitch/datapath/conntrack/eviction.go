@@ -1,6 +1,10 @@
 package conntrack
 
-import "norvale.example/fabric/internal/vswitch/datapath/fairshare"
+import (
+	"slices"
+
+	"norvale.example/fabric/internal/vswitch/datapath/fairshare"
+)
 
 const (
 	// A class is evicted from only if it has 1/minClassShareDivisor of its port's entries. Otherwise the
@@ -21,6 +25,44 @@ type account = fairshare.Account[portEntries]
 type recordList struct {
 	oldest, newest recordIndex
 	length         int32
+	// isUnsorted means that an imported entry expires before an older one. sortedAt is the time of the last restoreExpiryOrder.
+	isUnsorted bool
+	sortedAt   Seconds
+}
+
+// checkExpiryOrder follows setExpiry for an imported entry, which may have less than its class's timeout left.
+func (s *shard) checkExpiryOrder(imported *record) {
+	if imported.older != noRecord && s.records[imported.older].getExpiry() > imported.getExpiry() {
+		s.ledger.GetAccount(imported.key.SourcePortID).Value.lists[imported.class].isUnsorted = true
+	}
+}
+
+// restoreExpiryOrder sorts list at most once a second. An entry that was imported since then has not yet expired.
+func (s *shard) restoreExpiryOrder(list *recordList, now Seconds) {
+	if !list.isUnsorted || list.sortedAt >= now {
+		return
+	}
+	indexes := make([]recordIndex, 0, list.length)
+	for index := list.oldest; index != noRecord; index = s.records[index].newer {
+		indexes = append(indexes, index)
+	}
+	*list = recordList{sortedAt: now}
+	for _, index := range sortByExpiry(s.records, indexes) {
+		s.attach(list, index)
+	}
+}
+
+// sortByExpiry sorts indexes in place and returns them. It reads each record once.
+func sortByExpiry(records []record, indexes []recordIndex) []recordIndex {
+	expiriesAndIndexes := make([]uint64, len(indexes))
+	for position, index := range indexes {
+		expiriesAndIndexes[position] = uint64(records[index].getExpiry())<<32 | uint64(index)
+	}
+	slices.Sort(expiriesAndIndexes)
+	for position, expiryAndIndex := range expiriesAndIndexes {
+		indexes[position] = recordIndex(expiryAndIndex)
+	}
+	return indexes
 }
 
 // reclaimAnyExpired removes expired entries of all ports: enough to pay for the visit of each account.

@@ -85,6 +85,7 @@ func (u *portUsages) resetCounts() {
 		usage.entryCount.Store(0)
 		usage.closedCount.Store(0)
 		clear(usage.exemptCounts)
+		clear(usage.exemptPeers)
 		usage.referenceCount = 1
 		if usage.limiter.Load() == nil {
 			delete(u.ports, portID)

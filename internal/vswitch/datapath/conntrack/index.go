@@ -73,6 +73,7 @@ func (s *shard) insert(key *Key, hash uint32, tenantID uint64, now Seconds) reco
 	inserted := &s.records[index]
 	s.freeList = inserted.chainNext
 	*inserted = record{key: *key, hash: hash, createdAt: now}
+	s.table.heldPorts.markRemoteEnd(inserted)
 	s.link(index, tenantID)
 	return index
 }

@@ -31,29 +31,58 @@ type portUsage struct {
 	limiter                 atomic.Pointer[portLimiter]
 	// referenceCount counts the port's accounts and its limiter. It is guarded by portUsages.mutex.
 	referenceCount int
-	// exemptCounts has the number of entries that are isUncounted, by destination port id. It is guarded by exemptMutex.
-	exemptCounts map[uint64]int64
+	// exemptCounts has the number of entries that are isUncounted, and exemptPeers their destinations. exemptMutex guards both.
+	exemptCounts map[exemptPath]int64
+	exemptPeers  map[Address]exemptPeer
 	exemptMutex  sync.Mutex
 }
 
-func (u *portUsage) countExemption(destinationPortID uint64, amount int64) {
+type exemptPath struct {
+	sourceIP          Address
+	destinationPortID uint64
+}
+
+// An exemptPeer has the newest port that had an address, which the flow table may no longer name.
+type exemptPeer struct {
+	portID     uint64
+	entryCount int64
+}
+
+func (u *portUsage) countExemption(key Key, amount int64) {
 	u.exemptMutex.Lock()
 	defer u.exemptMutex.Unlock()
 	if u.exemptCounts == nil {
-		u.exemptCounts = make(map[uint64]int64)
+		u.exemptCounts, u.exemptPeers = make(map[exemptPath]int64), make(map[Address]exemptPeer)
 	}
 	u.closedCount.Add(amount)
-	u.exemptCounts[destinationPortID] += amount
-	if u.exemptCounts[destinationPortID] == 0 {
-		delete(u.exemptCounts, destinationPortID)
+	path := exemptPath{key.SourceIP, key.DestinationPortID}
+	u.exemptCounts[path] += amount
+	if u.exemptCounts[path] == 0 {
+		delete(u.exemptCounts, path)
+	}
+	if peer := u.exemptPeers[key.DestinationIP]; peer.entryCount+amount == 0 {
+		delete(u.exemptPeers, key.DestinationIP)
+	} else {
+		u.exemptPeers[key.DestinationIP] = exemptPeer{max(peer.portID, key.DestinationPortID), peer.entryCount + amount}
 	}
 }
 
-// countOpenEntries includes the exempt entries to reachablePortID, whose path has returned since Table.ExemptEntries.
-func (u *portUsage) countOpenEntries(reachablePortID uint64) uint64 {
+// findExemptPortID returns the destination of the exempt entries from sourcePortID to destinationIP, or 0.
+func (t *Table) findExemptPortID(sourcePortID uint64, destinationIP Address) uint64 {
+	usage := t.usages.get(sourcePortID)
+	if usage == nil {
+		return 0
+	}
+	usage.exemptMutex.Lock()
+	defer usage.exemptMutex.Unlock()
+	return usage.exemptPeers[destinationIP].portID
+}
+
+// countOpenEntries includes the exempt entries of reachablePath, which has returned since Table.ExemptEntries.
+func (u *portUsage) countOpenEntries(reachablePath exemptPath) uint64 {
 	u.exemptMutex.Lock()
 	defer u.exemptMutex.Unlock()
-	return uint64(max(0, u.entryCount.Load()-u.closedCount.Load()+u.exemptCounts[reachablePortID]))
+	return uint64(max(0, u.entryCount.Load()-u.closedCount.Load()+u.exemptCounts[reachablePath]))
 }
 
 func (u *portUsage) countClass(entryClass class, amount int) {
@@ -120,7 +149,7 @@ func (t *Table) SetLimits(portID uint64, limits Limits) {
 }
 
 // ExemptEntries stops counting the entries that portID initiated and that isUnreachable selects against its concurrent connections,
-// until their next packet or a call that does not select them. No FIN or reset of theirs is tracked meanwhile.
+// until their next packet or a call that does not select them.
 // isUnreachable must not call the table.
 func (t *Table) ExemptEntries(portID uint64, isUnreachable func(*Key) bool) {
 	for shardIndex := range t.shards {
@@ -135,7 +164,7 @@ func (t *Table) ExemptEntries(portID uint64, isUnreachable func(*Key) bool) {
 					current := &s.records[index]
 					if isExempt := isUnreachable(&current.key); isExempt && !current.flags.has(isUncounted) {
 						current.flags |= isUncounted
-						owner.Value.usage.countExemption(current.key.DestinationPortID, 1)
+						owner.Value.usage.countExemption(current.key, 1)
 					} else if !isExempt && current.flags.has(isUncounted) {
 						s.revokeExemption(current)
 					}
@@ -147,7 +176,7 @@ func (t *Table) ExemptEntries(portID uint64, isUnreachable func(*Key) bool) {
 
 func (s *shard) revokeExemption(current *record) {
 	current.flags &^= isUncounted
-	s.ledger.GetAccount(current.key.SourcePortID).Value.usage.countExemption(current.key.DestinationPortID, -1)
+	s.ledger.GetAccount(current.key.SourcePortID).Value.usage.countExemption(current.key, -1)
 }
 
 // admitConnection charges a new connection to the limits of p's source. Only the source's own switch does so.
@@ -168,7 +197,7 @@ func (s *shard) admitConnection(p *Packet) Verdict {
 	switch {
 	case limiter == nil:
 		return Allowed
-	case limiter.ConcurrentConnections > 0 && usage.countOpenEntries(p.DestinationPortID) >= limiter.ConcurrentConnections:
+	case limiter.ConcurrentConnections > 0 && usage.countOpenEntries(exemptPath{p.SourceIP, p.DestinationPortID}) >= limiter.ConcurrentConnections:
 		return OverConnectionLimit
 	case limiter.newConnections != nil && !limiter.newConnections.Allow():
 		return OverRateLimit
@@ -203,6 +232,7 @@ func (s *shard) reclaimExpired(owner *account, now Seconds) (hasRemoved bool) {
 	}
 	for entryClass := range classCount {
 		list := &owner.Value.lists[entryClass]
+		s.restoreExpiryOrder(list, now)
 		for count := 0; count < maxReclaimCount && list.length > 0 && s.records[list.oldest].getExpiry() <= now; count++ {
 			s.remove(list.oldest)
 			hasRemoved = true

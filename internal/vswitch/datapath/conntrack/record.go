@@ -73,6 +73,9 @@ const (
 	isUncounted
 	// isUnverified means that the initiator's host may have lacked its earlier entries, so that the first packet may have been a reply.
 	isUnverified
+	// These mean that this host does not hold the entry for that end: see heldPorts. An entry of an earlier release has neither.
+	isInitiatorRemote
+	isResponderRemote
 )
 
 func getFINFlag(sender role) recordFlags { return hasInitiatorFIN << sender }

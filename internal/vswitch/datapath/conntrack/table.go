@@ -14,7 +14,6 @@ package conntrack
 import (
 	"iter"
 	"math/rand/v2"
-	"slices"
 	"sync"
 	"sync/atomic"
 )
@@ -49,6 +48,7 @@ type Table struct {
 	portLimit int
 	usages    portUsages
 	histories portHistories
+	heldPorts heldPorts
 	storage   storage
 	// mappingMutex keeps storage.records mapped during Prefetch.
 	mappingMutex sync.RWMutex
@@ -63,6 +63,7 @@ func Open(config Config) *Table {
 		portLimit: config.PortLimit,
 		usages:    portUsages{ports: make(map[uint64]*portUsage)},
 		histories: portHistories{completeAt: make(map[uint64]Seconds)},
+		heldPorts: heldPorts{portIDs: make(map[uint64]bool)},
 	}
 	t.storage.recovery.mutex.Lock() // No retry may begin before the shards exist.
 	defer t.storage.recovery.mutex.Unlock()
@@ -80,7 +81,7 @@ func Open(config Config) *Table {
 // indexRecords rebuilds the derived fields. It links the records in order of expiry, which is each class's order of use.
 // tenantIDs has the known tenants, by port id.
 func (t *Table) indexRecords(tenantIDs map[uint64]uint64) {
-	var expiriesAndIndexes []uint64
+	var indexes []recordIndex
 	for index := recordIndex(1); int(index) < t.storage.recordCount; index++ {
 		current := &t.storage.records[index]
 		if current.getExpiry() == 0 || !isValidState(current.key.Protocol, current.tcpState) {
@@ -90,15 +91,13 @@ func (t *Table) indexRecords(tenantIDs map[uint64]uint64) {
 		current.hash = current.key.getHash(&t.seed)
 		owner := t.getShard(current.hash)
 		owner.owned = append(owner.owned, index)
-		expiriesAndIndexes = append(expiriesAndIndexes, uint64(current.getExpiry())<<32|uint64(index))
+		indexes = append(indexes, index)
 	}
 	for index := range t.shards {
 		t.shards[index].records = t.storage.records
 		t.shards[index].buckets = make([]recordIndex, 1+2*len(t.shards[index].owned))
 	}
-	slices.Sort(expiriesAndIndexes)
-	for _, expiryAndIndex := range expiriesAndIndexes {
-		index := recordIndex(expiryAndIndex)
+	for _, index := range sortByExpiry(t.storage.records, indexes) {
 		current := &t.storage.records[index]
 		t.getShard(current.hash).link(index, tenantIDs[current.key.SourcePortID])
 	}

@@ -67,15 +67,17 @@ func (p *Packet) canInitiate() bool {
 
 // Track judges p and updates its connection. If p.IsMigrating, and p creates an entry or changes
 // what the port's other host must know of it, Track stores the entry in *changed and sets isChanged.
+// It also does so if p closes an entry of which another host may have a copy.
 func (t *Table) Track(p *Packet, now Seconds, changed *Entry) (verdict Verdict, isChanged bool) {
 	s, hash := t.findShard(&p.Key)
 	for {
 		s.accessRecords(func() {
 			var changedIndex recordIndex
 			verdict, changedIndex = s.track(p, hash, now)
-			isChanged = changedIndex != noRecord && p.IsMigrating
+			current := &s.records[changedIndex]
+			isChanged = changedIndex != noRecord && (p.IsMigrating || current.flags.has(isReplicated) && current.tcpState.isClosed())
 			if isChanged {
-				*changed = s.records[changedIndex].export(now)
+				*changed = current.export(now)
 			}
 		})
 		if verdict != OverConnectionLimit || !t.reclaimExpired(p.SourcePortID, now) {
@@ -98,10 +100,10 @@ func (s *shard) track(p *Packet, hash uint32, now Seconds) (verdict Verdict, cha
 	if p.IsMigrating {
 		current.flags |= isReplicated
 	}
-	previous := current.getProgress(sender)
 	if current.isTCP() {
 		current.recordOrigin(sender, p)
 	}
+	previous := current.getProgress(sender) // After a switch-over it has no window, so the port's other host gets an update.
 	if previous.isProvisional && sender == responder && s.table.knowsAllEntriesOfSource(p, now) {
 		current.flags &^= isProvisional // The guest runs here and has sent no request, whatever its peer's host says.
 	}
@@ -202,6 +204,8 @@ func (s *shard) trackCutPacket(index recordIndex, p *Packet, sender role, now Se
 	current := &s.records[index]
 	if p.IsAllowed && current.isTCP() {
 		current.trackSegment(sender, &p.TCP) // The windows must be current if the rule returns.
+	} else if current.isTCP() && sender == initiator && p.IsSourceLocal {
+		s.trackDroppedSegment(index, &p.TCP, now)
 	}
 	if current.class != classClosed {
 		current.flags |= isCut
@@ -282,13 +286,16 @@ func (s *shard) extendSegment(key *Key, hash, end uint32, now Seconds) {
 		return
 	}
 	current := &s.records[index]
-	side, other, last := &current.sides[sender], &current.sides[sender.getOpposite()], &current.last
-	// A greater distance means that the start of the segment was not accepted.
-	if side.maxWindow != 0 && end-side.end <= maxExtension {
-		side.recordEnd(end, other)
-	}
-	if last.kind == kindACK && last.sender == sender && end-last.end <= maxExtension {
+	current.extendSide(sender, end)
+	if last := &current.last; last.kind == kindACK && last.sender == sender && end-last.end <= maxExtension {
 		last.end = end
+	}
+}
+
+func (r *record) extendSide(sender role, end uint32) {
+	// A greater distance means that the start of the segment was not accepted.
+	if side := &r.sides[sender]; side.maxWindow != 0 && end-side.end <= maxExtension {
+		side.recordEnd(end, &r.sides[sender.getOpposite()])
 	}
 }
 

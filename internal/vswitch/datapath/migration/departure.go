@@ -75,7 +75,7 @@ func (r *Replicator) retainEntries(portID uint64, recipient netio.Address, entri
 	}
 	r.removeHandover(portID)
 	entries = slices.DeleteFunc(entries, func(e conntrack.Entry) bool { return r.isLocal(e.SourcePortID) || r.isLocal(e.DestinationPortID) })
-	result, _ := r.authorizeRequester(portID, recipient)
+	result, _ := r.authorizeRequester(portID, recipient, false)
 	if result == requesterConfirmed || len(entries) == 0 {
 		return true
 	}

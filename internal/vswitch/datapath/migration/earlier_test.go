@@ -2,6 +2,7 @@ package migration
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -33,5 +34,27 @@ func TestHostThatMissedMovesNoticesTheirCount(t *testing.T) {
 		first.applyPort(port)
 		port.MoveCount += 3
 		first.requireForgottenWindows(t, func() { first.applyPort(port) })
+	})
+}
+
+func TestEarlierHostWithOutdatedBindingRequiresLaterGrantAndNoController(t *testing.T) {
+	runWithHosts(t, func(t *testing.T, first, second, third *testHost) {
+		first.bindPort(clientPortID, first, second)
+		first.isCutOff.Store(true)
+		third.usesGrants.Store(true)
+		port := newPort(clientPortID, second, third)
+		port.MoveCount, port.EarlierBindings = 2, []flowtable.Binding{first.binding}
+		third.applyPort(port)
+		time.Sleep(time.Minute)
+		require.Zero(t, third.connections.Len(), "the grant precedes the first host's table")
+
+		first.isCutOff.Store(false)
+		third.advanceTable(first.table.Version() + 1)
+		time.Sleep(time.Minute)
+		require.Zero(t, third.connections.Len(), "the first host is synchronized")
+
+		first.isCutOff.Store(true)
+		time.Sleep(2 * time.Second)
+		require.Equal(t, entryCount, third.connections.Len())
 	})
 }

@@ -18,8 +18,8 @@ import (
 //	          Other protocols than TCP have the age in microseconds, or 0, as synEnd, where an earlier release ignores it.
 //	          Entries have a pull id, or 0, as tunnelPort.
 //	request:  the header of format 2, and a signature (pki.Credentials.SignMessage) or nothing,
-//	          and optionally a pki.Grant, grantSize(1) tableVersion(8) isFallback(1) pullID(2) requestMarker(4), which an earlier
-//	          release ignores
+//	          and optionally a pki.Grant, grantSize(1) tableVersion(8) flags(1) pullID(2) requestMarker(4), which an earlier
+//	          release ignores. From the lowest bit, the flags are isFallback and isNotMirroring.
 const (
 	format1HeaderSize  = 10
 	format1EntrySize   = conntrack.Format1KeySize + 5
@@ -27,9 +27,10 @@ const (
 	format2EntrySize   = 69
 	requestTrailerSize = 12 + len(requestMarker)
 	requestMarker      = "\xfa\xb1\xc0\x03"
-	// maxEntryCount makes a message fit the smallest supported underlay MTU.
-	maxEntryCount  = 16
-	maxRequestSize = format2HeaderSize + maxEntryCount*format2EntrySize
+	// maxEntryCount makes a message fit the smallest supported underlay MTU, and narrowPathEntryCount the smallest path MTU, 576 bytes.
+	maxEntryCount        = 16
+	narrowPathEntryCount = 7
+	maxRequestSize       = format2HeaderSize + maxEntryCount*format2EntrySize
 )
 
 // format2Marker is the high half of the sequence numbers of a switch that has format 2.
@@ -86,6 +87,8 @@ type message struct {
 	tableVersion uint64
 	// isFallback means that a request is only for entries that no host has pulled yet.
 	isFallback bool
+	// isNotMirroring means that the table of a request's sender does not bind the port to the receiver.
+	isNotMirroring bool
 	// grant is empty, or that of a request's sender.
 	grant pki.Grant
 	// prefersSignature selects what encode keeps if the signature and the grant together exceed maxRequestSize.
@@ -130,6 +133,9 @@ func (m *message) encode() []byte {
 	if m.isFallback {
 		flags = 1
 	}
+	if m.isNotMirroring {
+		flags |= 2
+	}
 	buffer = append(byteOrder.AppendUint64(buffer, m.tableVersion), flags)
 	return append(byteOrder.AppendUint16(buffer, m.pullID), requestMarker...)
 }
@@ -139,6 +145,7 @@ func (m *message) parseRequestBody(body []byte) {
 	start := len(body) - requestTrailerSize
 	if start >= 0 && bytes.HasSuffix(body, []byte(requestMarker)) && int(body[start]) <= start && byteOrder.Uint64(body[start+1:]) != 0 {
 		m.tableVersion, m.isFallback, m.pullID = byteOrder.Uint64(body[start+1:]), body[start+9]&1 == 1, byteOrder.Uint16(body[start+10:])
+		m.isNotMirroring = body[start+9]&2 != 0
 		grantStart := start - int(body[start])
 		m.grant, body = append(m.grant, body[grantStart:start]...), body[:grantStart]
 	}

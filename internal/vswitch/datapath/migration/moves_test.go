@@ -336,3 +336,28 @@ func runRandomRounds(t *testing.T, runStep func(*simulation, *rand.Rand)) {
 		})
 	}
 }
+
+func TestGuestResumesOnSourceAfterRunningOnHostOfPeer(t *testing.T) {
+	runSimulation(t, func(t *testing.T, s *simulation) {
+		s.openFlows()
+		s.beginMigration(s.client, s.server.host)
+		for _, host := range []*simulatedHost{s.client.host, s.client.target, s.client.host} {
+			s.client.guestHost = host
+			for range 5 {
+				require.Empty(t, s.sendData(s.server))
+				require.Empty(t, s.sendData(s.client))
+				s.advanceTime(time.Second)
+			}
+		}
+	})
+}
+
+func TestConnectionsOfTargetFollowMoveThatEndsMigration(t *testing.T) {
+	runSimulation(t, func(t *testing.T, s *simulation) {
+		s.hosts[0].setIsolated(true)
+		s.openFlowsBehindCutOffSource()
+		s.movePort(s.client, s.hosts[3])
+		s.advanceTime(time.Second)
+		s.requireInitiators(t, s.hosts[3])
+	})
+}

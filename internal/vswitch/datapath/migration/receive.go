@@ -90,6 +90,7 @@ func (r *Replicator) updateSession(source Source, portID uint64, received *messa
 	case received.isOffer() || !current.importsEntries:
 		return reaction{session: current}, nil
 	default:
+		r.applyTombstones(current, received)
 		current.hasPullProgress = true
 		if !current.hasReceivedAll {
 			current.recordProgress()

@@ -2,7 +2,6 @@ package migration
 
 import (
 	"cmp"
-	"iter"
 	"math"
 	"slices"
 	"time"
@@ -67,6 +66,7 @@ func (r *Replicator) isDeleted(portID, networkID uint64) bool {
 
 func (r *Replicator) addDeparture(portID uint64) *departure {
 	r.departures[portID] = &departure{time: time.Now(), announcedAt: time.Now()}
+	r.updateHeldPort(portID)
 	if !r.isWatching {
 		r.isWatching = true
 		r.running.Go(r.watchDepartures)
@@ -76,33 +76,35 @@ func (r *Replicator) addDeparture(portID uint64) *departure {
 
 // restoreDepartures records, at the first table, the ports of the connection file that may have left before it.
 func (r *Replicator) restoreDepartures() {
+	if r.storedPairs == nil {
+		return
+	}
 	lastVersion := min(cmp.Or(r.config.StoredVersion, math.MaxUint64), max(r.table.Version(), 1)-1)
-	for pair := range r.storedPairs {
-		for _, key := range [...]conntrack.Key{pair, pair.Reverse()} {
-			if r.isLocal(key.SourcePortID) || r.departures[key.SourcePortID] != nil {
-				continue
-			}
-			destination, isDestinationLocal := r.table.GetLocalEndpoint(key.DestinationPortID)
-			source, _ := r.table.FindEndpoint(destination.NetworkID, key.SourceIP.ToAddr())
-			previous, _ := source.GetPreviousBinding()
-			_, earlier := source.GetMoves()
-			wasLocal := slices.ContainsFunc(append(earlier, previous), func(b flowtable.Binding) bool { return b.HostID == r.table.HostID() })
-			if wasLocal || !isDestinationLocal {
-				r.addDeparture(key.SourcePortID).lastVersion = lastVersion
-			}
+	for key := range r.storedPairs {
+		if r.isLocal(key.SourcePortID) || r.departures[key.SourcePortID] != nil {
+			continue
+		}
+		destination, isDestinationLocal := r.table.GetLocalEndpoint(key.DestinationPortID)
+		source, _ := r.table.FindEndpoint(destination.NetworkID, key.SourceIP.ToAddr())
+		previous, _ := source.GetPreviousBinding()
+		_, earlier := source.GetMoves()
+		wasLocal := slices.ContainsFunc(append(earlier, previous), func(b flowtable.Binding) bool { return b.HostID == r.table.HostID() })
+		if wasLocal || !isDestinationLocal {
+			r.addDeparture(key.SourcePortID).lastVersion = lastVersion
 		}
 	}
 	r.storedPairs = nil
+	r.storeHeldEnds(0)
 }
 
-// listPairs returns the keys of entries without their protocols and transport ports.
-func listPairs(entries iter.Seq[conntrack.Entry]) map[conntrack.Key]bool {
-	pairs := make(map[conntrack.Key]bool)
-	for entry := range entries {
-		entry.Protocol, entry.SourcePort, entry.DestinationPort = 0, 0, 0
-		pairs[entry.Key] = true
-	}
-	return pairs
+// updateHeldPort must follow each change of needsEntries, which the entries store for the next process. It requires r.mutex.
+func (r *Replicator) updateHeldPort(portID uint64) {
+	r.config.Connections.SetPortHeld(portID, r.needsEntries(portID))
+	r.removeUnusedTombstones(portID)
+}
+
+func (r *Replicator) storeHeldEnds(portID uint64) {
+	r.running.Go(func() { r.config.Connections.StoreHeldEnds(portID) })
 }
 
 // watchDepartures runs until r.departures is empty.
@@ -126,6 +128,7 @@ func (r *Replicator) watchDepartures() {
 			r.config.Connections.RemoveEntries(0, func(key *conntrack.Key) bool {
 				return (expiredPortIDs[key.SourcePortID] || expiredPortIDs[key.DestinationPortID]) && r.isObsolete(key)
 			})
+			r.config.Connections.StoreHeldEnds(0)
 		}
 	}
 }
@@ -143,6 +146,7 @@ func (r *Replicator) advanceDepartures(now time.Time) (announcements map[uint64]
 		case r.table.Version() != 0: // A switch that awaits a resync does not know its ports.
 			delete(r.departures, portID)
 			delete(r.deliveries, portID)
+			r.updateHeldPort(portID)
 			if !departed.isReleased {
 				expiredPortIDs[portID] = true
 			}
@@ -164,9 +168,11 @@ func (r *Replicator) releaseEntries(portID uint64) {
 	r.mutex.Lock()
 	if departed := r.departures[portID]; departed != nil {
 		departed.isReleased = true
+		r.updateHeldPort(portID)
 	}
 	r.mutex.Unlock()
 	r.config.Connections.RemoveEntries(portID, r.isObsolete)
+	r.config.Connections.StoreHeldEnds(portID)
 }
 
 func (r *Replicator) isObsolete(key *conntrack.Key) bool {

@@ -42,6 +42,9 @@ func (h *testHost) requireForgottenWindows(t *testing.T, change func()) {
 
 func TestBothEndsLeaveDuringRestart(t *testing.T) {
 	runWithHosts(t, func(t *testing.T, first, second, third *testHost) {
+		server := newPort(serverPortID, nil, first)
+		server.MoveCount = 1
+		first.applyPort(server)
 		first.table = datapathtest.PutEntries(first.table, 1,
 			newPort(clientPortID, first, second).Encode(), newPort(serverPortID, first, third).Encode())
 		first.restartSwitch()
@@ -138,5 +141,17 @@ func TestDeletedPortsKeepNoGoroutines(t *testing.T) {
 		}
 		requireQuietEnd(t, first, second)
 		require.Less(t, runtime.NumGoroutine(), initialCount+50)
+	})
+}
+
+func TestEntriesFollowMoveOverNarrowPath(t *testing.T) {
+	runWithGrants(t, func(t *testing.T, first, next, _ *testHost, lastVersion uint64) {
+		const pathMTU, tunnelHeaderSize = 576, 56
+		first.maxMessageSize.Store(pathMTU - tunnelHeaderSize)
+		next.maxMessageSize.Store(pathMTU - tunnelHeaderSize)
+		next.advanceTable(lastVersion)
+		next.bindPort(clientPortID, first, next)
+		requireQuietEnd(t, first, next)
+		require.Equal(t, entryCount, next.connections.Len())
 	})
 }

@@ -71,11 +71,14 @@ type Replicator struct {
 	isWatching bool
 	// deliveries has the local and departed ports whose entries another host has pulled.
 	deliveries map[uint64]delivery
-	// storedPairs has the ends of the connection file's entries, until the first table.
+	// storedPairs has, as sources, the ends for which the connection file's entries were held, until the first table.
 	storedPairs map[conntrack.Key]bool
 	// retainedEntryCount is the number of entries in handovers.
 	handovers          map[uint64]*handover
 	retainedEntryCount int
+	// tombstoneCount is the number of connections in tombstones.
+	tombstones     map[uint64]*portTombstones
+	tombstoneCount int
 	// verifyRequests runs while unverifiedRequests is not empty.
 	unverifiedRequests []request
 	isClosed           bool
@@ -92,7 +95,7 @@ func NewReplicator(config Config) *Replicator {
 	return &Replicator{
 		config: config, sessions: make(map[uint64][]*session), handovers: make(map[uint64]*handover), closed: make(chan struct{}),
 		arrivals: make(map[uint64]arrival), departures: make(map[uint64]*departure), deliveries: make(map[uint64]delivery),
-		storedPairs: listPairs(config.Connections.Scan(0, config.GetTime())),
+		storedPairs: config.Connections.ListHeldEnds(config.GetTime()), tombstones: make(map[uint64]*portTombstones),
 	}
 }
 
@@ -137,6 +140,11 @@ func (r *Replicator) updateLocalPort(endpoint *flowtable.Endpoint) {
 	moveCount, earlier := endpoint.GetMoves()
 	known, wasLocal := r.arrivals[portID]
 	r.arrivals[portID] = arrival{endpoint.NetworkID, moveCount, previous.TunnelAddress}
+	r.updateHeldPort(portID)
+	// Only a port that has been bound before can have entries. restoreDepartures covers the ports of the first table.
+	if !wasLocal && r.storedPairs == nil && (hasPrevious || isTarget || moveCount > 0 || r.departures[portID] != nil) {
+		r.storeHeldEnds(portID)
+	}
 	delete(r.departures, portID)
 	if !hasPrevious {
 		r.reclaimHandover(portID) // Its recipient never had the port, or is decommissioned.
@@ -190,10 +198,13 @@ func (r *Replicator) completeHistory(portID uint64) {
 	if hasPrevious || moveCount > 0 {
 		former = append(former, previous) // It is zero if that host is decommissioned.
 	}
-	if !slices.ContainsFunc(former, func(binding flowtable.Binding) bool { return !isUsable(binding) }) &&
-		!slices.ContainsFunc(r.sessions[portID], func(s *session) bool { return s.isPulling }) {
+	if !slices.ContainsFunc(former, func(binding flowtable.Binding) bool { return !isUsable(binding) }) && !r.isPulling(portID) {
 		r.config.Connections.CompleteHistory(portID)
 	}
+}
+
+func (r *Replicator) isPulling(portID uint64) bool {
+	return slices.ContainsFunc(r.sessions[portID], func(s *session) bool { return s.isPulling })
 }
 
 // pullFromEarlierHosts asks for the entries that stayed behind because the port moved on before a pull.
@@ -223,6 +234,7 @@ func (r *Replicator) Replicate(entry *conntrack.Entry, guestPortID uint64) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for _, portID := range [...]uint64{entry.SourcePortID, entry.DestinationPortID} {
+		r.recordTombstone(portID, entry)
 		for _, current := range r.sessions[portID] {
 			if current.isMirroring {
 				current.queueUpdate(update{*entry, portID == guestPortID, r.config.GetTime()})

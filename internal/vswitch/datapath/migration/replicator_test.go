@@ -36,6 +36,8 @@ type testHost struct {
 	delay time.Duration
 	// The host loses one in lossInterval of the messages to it, unless that is 0.
 	lossInterval, receivedCount, unexpectedCount atomic.Int64
+	// The host loses the messages above maxMessageSize, unless that is 0.
+	maxMessageSize atomic.Int64
 }
 
 // runWithHosts runs test on a virtual clock. The first host has the client, and entryCount of its connections.
@@ -80,6 +82,9 @@ func runWithHosts(t *testing.T, test func(t *testing.T, first, second, third *te
 func (h *testHost) getSource() Source { return Source{h.binding.TunnelAddress.Addr().As4(), true} }
 
 func (h *testHost) receiveMessage(sender *testHost, portID uint64, data []byte) {
+	if limit := h.maxMessageSize.Load(); limit != 0 && int64(len(data)) > limit {
+		return
+	}
 	time.Sleep(h.delay)
 	count, interval := h.receivedCount.Add(1), h.lossInterval.Load()
 	if (interval == 0 || count%interval != 0) && errors.Is(h.HandleMessage(sender.getSource(), portID, data), ErrUnexpected) {

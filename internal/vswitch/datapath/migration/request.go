@@ -40,6 +40,7 @@ type request struct {
 	grant            pki.Grant
 	tableVersion     uint64
 	isFallback       bool
+	isNotMirroring   bool
 	pullID           uint16
 	// needsProbe means that the request arrived on an unknown device. It is not answered.
 	needsProbe bool
@@ -49,7 +50,7 @@ func newRequest(source Source, portID uint64, received *message) request {
 	return request{
 		portID: portID, requester: netio.Address{IP: source.IP, Port: received.tunnelPort}, isPortPrivileged: source.IsPortPrivileged,
 		signature: received.signature, grant: received.grant, tableVersion: received.tableVersion, isFallback: received.isFallback,
-		pullID: received.pullID,
+		isNotMirroring: received.isNotMirroring, pullID: received.pullID,
 	}
 }
 
@@ -84,8 +85,8 @@ func (r *Replicator) buildRequest(portID uint64, peer netio.Address) message {
 }
 
 // authorizeRequester compares a host that asks for the entries of portID with the table. It requires r.mutex.
-// The binding is the requester's if that is confirmed, and otherwise zero.
-func (r *Replicator) authorizeRequester(portID uint64, requester netio.Address) (authorization, flowtable.Binding) {
+// The binding is the requester's if that is confirmed, and otherwise zero. If hasGrant, the requester may be later than a binding to another host.
+func (r *Replicator) authorizeRequester(portID uint64, requester netio.Address, hasGrant bool) (authorization, flowtable.Binding) {
 	port := r.findPort(portID)
 	for _, binding := range port.Bindings {
 		switch {
@@ -97,7 +98,7 @@ func (r *Replicator) authorizeRequester(portID uint64, requester netio.Address) 
 		}
 	}
 	isFenced := port.PreviousBinding.Fenced && hasTunnelIP(port.PreviousBinding, requester.IP)
-	if isFenced || len(port.Bindings) > 0 && !r.isLocal(portID) {
+	if isFenced || len(port.Bindings) > 0 && !r.isLocal(portID) && !hasGrant {
 		return requesterRefused, flowtable.Binding{}
 	}
 	return requesterUnknown, flowtable.Binding{}
@@ -106,7 +107,7 @@ func (r *Replicator) authorizeRequester(portID uint64, requester netio.Address) 
 // handleRequest answers a requester that the table confirms. It answers an unknown one only if isVerified, and
 // otherwise queues the request for verifyRequests. It requires r.mutex.
 func (r *Replicator) handleRequest(received request, isVerified bool) error {
-	result, binding := r.authorizeRequester(received.portID, received.requester)
+	result, binding := r.authorizeRequester(received.portID, received.requester, len(received.grant) > 0)
 	needsPrivilegedPort := binding.HasPrivilegedTunnelPort || result == requesterUnknown && r.config.HasPrivilegedTunnelPort
 	switch {
 	case r.table == nil: // It is not yet known which ports have left.
@@ -176,10 +177,10 @@ func (r *Replicator) verifyRequests() {
 		err := r.verifyRequest(&next)
 		isSynchronized := r.config.Membership.IsSynchronized()
 		r.mutex.Lock()
-		// A synchronized host learns of a move by itself, so not even a host of the cluster can read a port that stays.
+		// A synchronized host learns of a move by itself, so not even a host of the cluster can read a port that is bound.
 		if err == nil && next.needsProbe {
 			r.config.Probe(next.requester)
-		} else if err == nil && (!isSynchronized || !r.isLocal(next.portID)) {
+		} else if err == nil && (!isSynchronized || len(r.findPort(next.portID).Bindings) == 0) {
 			_ = r.handleRequest(next, true) // The requester repeats a request that is not answered.
 		}
 		r.unverifiedRequests = r.unverifiedRequests[1:]
@@ -217,6 +218,9 @@ func (r *Replicator) answerRequest(received request, canReadEntries bool) error 
 	// The repetition of a request that is being answered changes nothing.
 	if !received.isFallback || !current.isRequested {
 		current.withholdsEntries = !canReadEntries || received.isFallback && (isDelivered || !r.needsEntries(received.portID))
+	}
+	if current.isMirroring {
+		current.hasPeerEndedMigration = received.isNotMirroring && received.tableVersion > r.table.Version()
 	}
 	current.isRequested, current.peerPullID = true, received.pullID
 	if !current.isPulling {

@@ -26,6 +26,8 @@ func (s *session) run() {
 		case <-s.done:
 			if s.evaluateLocked(s.hasHandedOverMirroredPort) {
 				s.replicator.releaseEntries(s.portID)
+			} else if s.evaluateLocked(s.hasDeliveredMirroredPort) {
+				s.replicator.finishHandover(s.portID, s.peer)
 			}
 			return
 		case <-s.mirroringStarted:
@@ -61,6 +63,7 @@ func (s *session) requestEntries() {
 		s.replicator.mutex.Lock()
 		isPulling, hasProgress := s.isPulling, s.hasPullProgress
 		tableVersion, isFallback, grant, pullID := s.replicator.table.Version(), s.isFallback, s.grant, s.pullID
+		isMirroring := s.isMirroring
 		s.hasPullProgress = false
 		if isPulling && !hasProgress {
 			s.requestGrant()
@@ -76,8 +79,12 @@ func (s *session) requestEntries() {
 				sent = s.replicator.buildRequest(s.portID, s.peer)
 			}
 			sent.tableVersion, sent.isFallback, sent.grant, sent.pullID = tableVersion, isFallback, grant, pullID
+			sent.isNotMirroring = !isMirroring
 			// The preference alternates, because a peer of an earlier release reads only the signature.
 			sent.prefersSignature, prefersSignature = prefersSignature, len(grant) > 0 && !prefersSignature
+			if timeout == maxRetransmissionTimeout && len(grant) > 0 && !sent.prefersSignature {
+				sent.signature = nil // It may exceed the path MTU.
+			}
 			s.sendMessage(sent)
 		}
 		select {
@@ -93,7 +100,7 @@ func (s *session) requestEntries() {
 func (s *session) transferAll() {
 	r := s.replicator
 	r.mutex.Lock()
-	isPulled, isHandover := s.isRequested && !s.isMirroring, s.isRequested && !r.isLocal(s.portID)
+	isPulled, isHandover := s.isPulledByPeer(), s.isRequested && !r.isLocal(s.portID)
 	isWithheld, deliveredAt, startedAt := isPulled && s.withholdsEntries, s.deliveredAt, r.config.GetTime()
 	isCrossed := s.isPulling // The peer may release these entries to this host's own pull.
 	last := message{kind: kindLastEntries, pullID: s.peerPullID}
@@ -102,6 +109,7 @@ func (s *session) transferAll() {
 		s.transferChunk(last)
 		return
 	}
+	s.chunkEntryCount = maxEntryCount
 	var chunk []update
 	var scannedAt conntrack.Seconds
 	getScanTime := func() conntrack.Seconds {
@@ -112,7 +120,7 @@ func (s *session) transferAll() {
 		if deliveredAt != 0 && entry.Age > scannedAt-deliveredAt+1 {
 			continue
 		}
-		if len(chunk) == maxEntryCount {
+		if len(chunk) >= s.chunkEntryCount {
 			if !s.transferChunk(message{kind: kindEntries, updates: chunk}) {
 				return
 			}
@@ -121,13 +129,22 @@ func (s *session) transferAll() {
 		}
 		chunk = append(chunk, update{Entry: entry, agedAt: scannedAt})
 	}
-	if last.updates = chunk; !s.transferChunk(last) {
+	var tombstones []update
+	if isPulled {
+		r.mutex.Lock()
+		tombstones = r.listTombstones(s.portID)
+		r.mutex.Unlock()
+	}
+	if last.updates = chunk; !s.transferUpdates(tombstones) || !s.transferChunk(last) {
 		return
 	}
 	r.mutex.Lock()
 	s.peerHasEntries = true
-	if isPulled && !isCrossed && s.isRequested && (r.isLocal(s.portID) || r.departures[s.portID] != nil) {
+	if isPulled && !isCrossed && s.isPulledByPeer() && (r.isLocal(s.portID) || r.departures[s.portID] != nil) {
 		r.deliveries[s.portID] = delivery{s.peer, startedAt}
+		if s.isMirroring {
+			s.deliveredAt = startedAt // This session lasts until the host learns of the migration's end.
+		}
 	}
 	// Entries that this host's own pull has delivered since the scan, or will deliver, need another transfer.
 	isLastTransfer := len(s.transferNeeded) == 0 &&
@@ -143,14 +160,21 @@ func (s *session) transferQueued() {
 	updates := s.updates
 	s.updates = nil
 	s.replicator.mutex.Unlock()
+	s.transferUpdates(updates)
+}
+
+// transferUpdates returns false if the session ends first.
+func (s *session) transferUpdates(updates []update) bool {
 	for chunk := range slices.Chunk(updates, maxEntryCount) {
 		if !s.transferChunk(message{kind: kindEntries, updates: chunk}) {
-			return
+			return false
 		}
 	}
+	return true
 }
 
 // transferChunk sends one message until it is acknowledged. It returns false if the session ends first.
+// It splits a message that is lost repeatedly, which may exceed the path MTU.
 func (s *session) transferChunk(sent message) bool {
 	s.lastSequence++
 	sent.sequence = format2Marker<<32 | uint64(s.lastSequence)
@@ -163,6 +187,13 @@ func (s *session) transferChunk(sent message) bool {
 			s.sendMessage(message{sequence: startSequence})
 			s.transferNeeded.raise()
 		default:
+		}
+		if timeout == maxRetransmissionTimeout {
+			s.chunkEntryCount = narrowPathEntryCount
+		}
+		if len(chunk) > s.chunkEntryCount {
+			sent.updates = chunk[s.chunkEntryCount:]
+			return s.transferChunk(message{kind: kindEntries, updates: chunk[:s.chunkEntryCount]}) && s.transferChunk(sent)
 		}
 		sent.isFormat2 = s.evaluateLocked(func() bool { return s.peerHasFormat2 || s.isRequested })
 		if !sent.isFormat2 && len(chunk) == 0 {

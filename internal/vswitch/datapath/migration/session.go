@@ -25,10 +25,11 @@ type session struct {
 	peer       netio.Address
 	done       <-chan struct{}
 	cancel     context.CancelFunc
-	// These wake the goroutine that runs the session, which owns lastSequence.
+	// These wake the goroutine that runs the session, which owns lastSequence and chunkEntryCount.
 	mirroringStarted, transferNeeded, updatesQueued signal
 	acknowledgments                                 chan uint64
 	lastSequence                                    uint32
+	chunkEntryCount                                 int
 
 	// grantArrived wakes requestEntries.
 	grantArrived signal
@@ -52,6 +53,8 @@ type session struct {
 	peerHasEntries bool
 	// hasLostMirroredPort means that a migration ended without the port on this host.
 	hasLostMirroredPort bool
+	// hasPeerEndedMigration means that the peer has requested the entries under a later table, which binds the port only to it.
+	hasPeerEndedMigration bool
 	// hasReceivedAll means that the peer has completed a transfer of all entries since the last pull began.
 	hasReceivedAll bool
 	// isFallback means that this host's pull is only for entries that no host has pulled yet.
@@ -86,7 +89,7 @@ func startSession(replicator *Replicator, portID uint64, peer netio.Address) *se
 		mirroringStarted: make(signal, 1), transferNeeded: make(signal, 1), updatesQueued: make(signal, 1),
 		acknowledgments: make(chan uint64, acknowledgmentQueueSize), grantArrived: make(signal, 1),
 		lastSequence: rand.Uint32(), // A late acknowledgment of an earlier session must not match.
-		peerPullID:   noPullID,
+		peerPullID:   noPullID, chunkEntryCount: maxEntryCount,
 	}
 	replicator.sessions[portID] = append(replicator.sessions[portID], started)
 	replicator.running.Go(started.run)
@@ -105,6 +108,7 @@ func (s *session) end() {
 	}
 	if len(sessions[s.portID]) == 0 {
 		delete(sessions, s.portID)
+		s.replicator.removeUnusedTombstones(s.portID)
 	}
 }
 
@@ -170,9 +174,9 @@ func (s *session) updatePeer(other, previous flowtable.Binding) {
 
 func (s *session) startMirroring(isTarget bool) {
 	s.importsEntries, s.isPeerEarlier, s.hasLostMirroredPort = true, isTarget, false
+	s.hasPeerEndedMigration, s.withholdsEntries, s.deliveredAt = false, false, 0
 	if !s.isMirroring {
 		s.isMirroring, s.isRequested = true, false
-		s.withholdsEntries, s.deliveredAt = false, 0
 		s.cancelEndTimer()
 		s.mirroringStarted.raise()
 	}
@@ -192,7 +196,7 @@ func (s *session) startPull(isPeerEarlier bool) {
 	s.importsEntries, s.isPulling, s.hasPulled = true, true, true
 	s.hasPullProgress, s.isRequested, s.hasLostMirroredPort = false, false, false
 	s.hasReceivedAll, s.isFallback, s.withholdsEntries, s.deliveredAt = false, false, false, 0
-	s.grant, s.nextGrantTime = nil, time.Time{}
+	s.hasPeerEndedMigration, s.grant, s.nextGrantTime = false, nil, time.Time{}
 	s.pullID, s.requestTime = minPullID+rand.N[uint16](math.MaxUint16-minPullID), time.Now()
 	s.scheduleEnd(pullTimeout)
 	s.replicator.running.Go(s.requestEntries)
@@ -217,8 +221,18 @@ func (s *session) hasHandedOverMirroredPort() bool {
 	if !s.hasLostMirroredPort || !s.peerHasEntries {
 		return false
 	}
-	result, _ := s.replicator.authorizeRequester(s.portID, s.peer)
+	result, _ := s.replicator.authorizeRequester(s.portID, s.peer, false)
 	return result == requesterConfirmed
+}
+
+// isPulledByPeer reports whether the peer has requested the entries as the port's next host.
+func (s *session) isPulledByPeer() bool {
+	return s.isRequested && (!s.isMirroring || s.hasPeerEndedMigration)
+}
+
+// hasDeliveredMirroredPort reports whether the port has left, and the peer pulled all its entries before this host knew that.
+func (s *session) hasDeliveredMirroredPort() bool {
+	return s.hasLostMirroredPort && s.hasPeerEndedMigration && s.replicator.deliveries[s.portID].recipient == s.peer
 }
 
 func (s *session) queueUpdate(queued update) {

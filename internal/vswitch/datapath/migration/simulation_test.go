@@ -135,6 +135,10 @@ func (s *simulation) movePort(port *simulatedPort, host *simulatedHost) {
 	s.recordEvent("bind", port.id, "to", host)
 	if port.host != nil && port.host != host {
 		port.moveCount++
+		if port.target != nil {
+			port.formerHosts = slices.DeleteFunc(port.formerHosts, func(former *simulatedHost) bool { return former == port.target })
+			port.formerHosts = slices.Insert(port.formerHosts, 0, port.target)
+		}
 		port.formerHosts = slices.Insert(port.formerHosts, 0, port.host)
 	}
 	if port.host != host {

@@ -1,0 +1,60 @@
+package conntrack
+
+import "sync"
+
+// heldPorts has the ports for which this host holds entries: the local ones, and those that left without their entries.
+type heldPorts struct {
+	// mutex may be locked while a shard is locked.
+	mutex   sync.RWMutex
+	portIDs map[uint64]bool
+}
+
+// SetPortHeld says whether this host holds entries for portID. New entries store that, and existing ones at StoreHeldEnds.
+func (t *Table) SetPortHeld(portID uint64, isHeld bool) {
+	t.heldPorts.mutex.Lock()
+	defer t.heldPorts.mutex.Unlock()
+	if isHeld {
+		t.heldPorts.portIDs[portID] = true
+	} else {
+		delete(t.heldPorts.portIDs, portID)
+	}
+}
+
+// StoreHeldEnds updates the entries of portID, or all if portID is 0, after SetPortHeld.
+func (t *Table) StoreHeldEnds(portID uint64) {
+	t.visitAll(portID, func(s *shard, index recordIndex) { t.heldPorts.markRemoteEnd(&s.records[index]) })
+}
+
+// markRemoteEnd leaves an entry unchanged if neither end is held, as before the first flow table.
+func (h *heldPorts) markRemoteEnd(r *record) {
+	h.mutex.RLock()
+	defer h.mutex.RUnlock()
+	switch isInitiatorHeld, isResponderHeld := h.portIDs[r.key.SourcePortID], h.portIDs[r.key.DestinationPortID]; {
+	case isInitiatorHeld && isResponderHeld:
+		r.flags &^= isInitiatorRemote | isResponderRemote
+	case isInitiatorHeld:
+		r.flags = r.flags&^isInitiatorRemote | isResponderRemote
+	case isResponderHeld:
+		r.flags = r.flags&^isResponderRemote | isInitiatorRemote
+	}
+}
+
+// ListHeldEnds returns each direction of a live entry for whose source the entry was held, without protocol and transport ports.
+func (t *Table) ListHeldEnds(now Seconds) map[Key]bool {
+	pairs := make(map[Key]bool)
+	t.visitAll(0, func(s *shard, index recordIndex) {
+		current := &s.records[index]
+		if current.getExpiry() <= now {
+			return
+		}
+		pair := current.key
+		pair.Protocol, pair.SourcePort, pair.DestinationPort = 0, 0, 0
+		if !current.flags.has(isInitiatorRemote) {
+			pairs[pair] = true
+		}
+		if !current.flags.has(isResponderRemote) {
+			pairs[pair.Reverse()] = true
+		}
+	})
+	return pairs
+}

@@ -1,0 +1,116 @@
+package migration
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"norvale.example/fabric/internal/testutil"
+	"norvale.example/fabric/internal/vswitch/datapath/datapathtest"
+	"norvale.example/fabric/internal/vswitch/datapath/packet"
+)
+
+// resetConnection resets the first flow, and waits until its closed entries have expired.
+func (s *simulation) resetConnection(t *testing.T) {
+	s.advanceTime(time.Second)
+	s.requireInitiators(t, s.client.guestHost)
+	s.sendPacket(s.flows[0], s.server, packet.FlagACK)
+	require.True(t, s.sendPacket(s.flows[0], s.client, packet.FlagRST))
+	s.advanceTime(3 * time.Minute)
+	require.False(t, s.hasConnection())
+}
+
+// hasConnection reports whether the client's host has an entry of the first flow, once the pending transfers have had time.
+func (s *simulation) hasConnection() bool {
+	s.advanceTime(2 * gracePeriod)
+	return s.client.host.connections.Contains(s.flows[0].key, s.client.host.config.GetTime())
+}
+
+// migrateClient calls injectFault between the switch-over to the third host and the completion.
+func (s *simulation) migrateClient(injectFault func(source *simulatedHost)) {
+	s.openFlows()
+	s.beginMigration(s.client, s.hosts[2])
+	s.advanceTime(time.Second)
+	injectFault(s.client.host)
+	s.movePort(s.client, s.hosts[2])
+}
+
+func TestClosedConnectionDoesNotReturnFromFormerHost(t *testing.T) {
+	for name, moveClient := range map[string]func(*simulation){
+		"restart between the moves of both ends": func(s *simulation) {
+			s.movePort(s.server, s.hosts[0])
+			s.openFlows()
+			s.movePort(s.client, s.hosts[2])
+			s.advanceTime(time.Minute)
+			s.restartHost(s.hosts[0])
+			s.movePort(s.server, s.hosts[1])
+		},
+		"move during a restart": func(s *simulation) {
+			source := s.hosts[0]
+			s.openFlows()
+			source.isCutOff.Store(true)
+			s.movePort(s.client, s.hosts[2])
+			source.table = datapathtest.PutEntries(source.table, 1, s.client.encodeEntry())
+			s.restartHost(source)
+		},
+		"unreachable source": func(s *simulation) { s.migrateClient(func(source *simulatedHost) { source.setIsolated(true) }) },
+		"cut-off source":     func(s *simulation) { s.migrateClient(func(source *simulatedHost) { source.isCutOff.Store(true) }) },
+	} {
+		for destination, hostIndex := range map[string]int{"first host": 0, "new host": 3} {
+			t.Run(name+", then to the "+destination, func(t *testing.T) {
+				runSimulation(t, func(t *testing.T, s *simulation) {
+					moveClient(s)
+					s.resetConnection(t)
+					s.endFaults(nil)
+					require.False(t, s.hasConnection(), "before the last move")
+					s.movePort(s.client, s.hosts[hostIndex])
+					require.False(t, s.hasConnection())
+					for _, host := range s.hosts {
+						require.Zero(t, host.tombstoneCount+len(host.tombstones), "tombstones of %v", host)
+					}
+				})
+			})
+		}
+	}
+}
+
+func TestClosedConnectionDoesNotReturnFromSourceThatMissesTwoMoves(t *testing.T) {
+	runSimulation(t, func(t *testing.T, s *simulation) {
+		s.migrateClient(func(source *simulatedHost) { source.setIsolated(true) })
+		s.resetConnection(t)
+		s.movePort(s.client, s.hosts[3])
+		s.advanceTime(time.Minute)
+		s.endFaults(nil)
+		require.False(t, s.hasConnection())
+	})
+}
+
+func TestClosedConnectionDoesNotReturnFromUnreachableTarget(t *testing.T) {
+	for _, returnsBeforeMove := range []bool{false, true} {
+		runSimulation(t, func(t *testing.T, s *simulation) {
+			s.openFlows()
+			s.beginMigration(s.client, s.hosts[2])
+			s.advanceTime(time.Second)
+			s.hosts[2].setIsolated(true)
+			s.resetConnection(t)
+			s.movePort(s.client, nil)
+			s.advanceTime(time.Minute)
+			s.hosts[2].setIsolated(!returnsBeforeMove)
+			s.movePort(s.client, s.hosts[3])
+			s.advanceTime(3 * time.Minute)
+			s.endFaults(nil)
+			require.False(t, s.hasConnection(), "returnsBeforeMove=%t", returnsBeforeMove)
+		})
+	}
+}
+
+func TestClosedConnectionDoesNotReturnToHostThatRestartsDuringPull(t *testing.T) {
+	runSimulation(t, func(t *testing.T, s *simulation) {
+		s.migrateClient(func(source *simulatedHost) { source.setIsolated(true) })
+		s.resetConnection(t)
+		s.restartHost(s.client.host)
+		s.endFaults(nil)
+		testutil.ExpectKnownBug(t, "closed-connections-return-from-former-host", !s.hasConnection())
+	})
+}

@@ -1,0 +1,19 @@
+# closed-connections-return-from-former-host
+
+Closed connections returned as `established` from a former host of their port.
+
+- **Status:** partly fixed
+- **Remains:** A closed connection can return from a former host that answers late, within 15 minutes, if the switch that saw it close has restarted or is unreachable, or had 262,144 tombstones.
+- **Found by:** an independent check of guest traffic.
+- **Symptom:** 10 of 10 reset and expired connections returned for 24 hours and filled `concurrent_connections`.
+- **Cause:** (1) Since the fix of evacuation-during-restart-loses-connections, a restart recorded a departure for a port that had been pulled
+  or was never local, and kept its entries. (2) An unreachable host sent its copies after the closed entries had expired. (3) A cut-off
+  source did not count the target's pull as a delivery.
+- **Fix:** (1) Two spare flags of a record say which end the host does not hold it for. (2) While a pull or migration is open, a host keeps a
+  tombstone of each closed connection, imports no open copy of it, and passes it to the port's next host. (3) A spare flag of a request says
+  that its sender no longer mirrors.
+- **Failed attempts:** Tombstones of a session, which were not passed on, left a second move and an unreachable target unfixed.
+- **Cost:** A read lock for each new entry, a pass over the entries at each start, arrival and release, and up to 262,144 tombstones.
+  Storing tombstones would need a new file format, and was not tried.
+- **Test:** `TestClosedConnectionDoesNotReturnFrom*` (the entry returned). `TestClosedConnectionDoesNotReturnToHostThatRestartsDuringPull` shows
+  what remains. `TestBothEndsLeaveDuringRestart` now binds its second port to the host before both leave.
