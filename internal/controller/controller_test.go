@@ -149,6 +149,8 @@ func TestDataDirectoryErrors(t *testing.T) {
 		return controller.Initialize(directory, settings, controller.ClusterCredentials{Token: token})
 	}
 	require.ErrorContains(t, initialize(""), "invalid replica address 0.0.0.0")
+	settings.Address = netip.MustParseAddr("::ffff:127.0.0.1")
+	require.ErrorContains(t, initialize(""), "IPv4-mapped")
 	settings.Address = netip.MustParseAddr("127.0.0.1")
 	require.ErrorContains(t, initialize(""), "three different non-zero ports")
 	settings.SwitchPort = 3

@@ -60,6 +60,13 @@ func (p *MemoryPool) reserveBytes(owner uint64, size int64, isRequest bool) bool
 	return true
 }
 
+// GetFreeSize returns the bytes that no owner has reserved.
+func (p *MemoryPool) GetFreeSize() int64 {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.freeSize
+}
+
 // GetSize returns the bytes that owner has reserved.
 func (p *MemoryPool) GetSize(owner uint64) int64 {
 	p.mutex.Lock()

@@ -14,6 +14,7 @@ import (
 	"log/slog"
 	"net/http"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -60,7 +61,9 @@ type server struct {
 	unprivilegedMemory *admission.MemoryPool
 	tenantMemory       *admission.MemoryPool
 	anonymousMemory    *admission.MemoryPool
-	commitTimeout      commitTimeout
+	// watchOwnerIDs has the owners of the watches that no pool counts.
+	watchOwnerIDs sync.Map
+	commitTimeout commitTimeout
 	// waitUntilApplied returns nil once the replica has applied every committed entry.
 	waitUntilApplied func(context.Context) error
 }

@@ -19,6 +19,8 @@ const (
 	// A tenant's watches poll once more slowly for each watchSlowdownSize of memory that its requests hold.
 	watchSlowdownSize = 32 * requestMemorySize
 	maxWatchSlowdown  = 20
+	// watchHeadroomSize is the part of a memory pool that watches leave to the requests that end.
+	watchHeadroomSize = tenantMemorySize / 4
 )
 
 // A watch streams the history to one client.
@@ -27,6 +29,8 @@ type watch struct {
 	request       *request
 	startVersion  uint64
 	lastWriteTime time.Time
+	// idleMemorySize is what the watch holds between its steps.
+	idleMemorySize int64
 }
 
 // watchHistory ends the stream on any error after the first step. The client learns the cause when it resumes.
@@ -35,7 +39,14 @@ func (s *server) watchHistory(r *request) error {
 	if err != nil {
 		return err
 	}
-	w := watch{historyCursor: cursor, request: r, startVersion: cursor.query.After}
+	// Like its first request, an owner's first watch is always admitted. It is outside the pool, or one for each tenant would fill that.
+	if _, hasWatch := s.watchOwnerIDs.LoadOrStore(r.getOwnerID(), true); !hasWatch {
+		defer s.watchOwnerIDs.Delete(r.getOwnerID())
+		r.reduceMemory(0)
+	} else if r.memoryPool.GetFreeSize() < watchHeadroomSize {
+		return newMemoryProblem()
+	}
+	w := watch{historyCursor: cursor, request: r, startVersion: cursor.query.After, idleMemorySize: r.memorySize}
 	lines, err := w.readLines()
 	if err != nil {
 		return err
@@ -99,7 +110,7 @@ func (w *watch) writeLines(lines []byte) error {
 		return nil
 	}
 	r := w.request
-	defer r.reduceMemory(requestMemorySize)
+	defer r.reduceMemory(w.idleMemorySize)
 	w.lastWriteTime = time.Now()
 	r.extendWriteDeadline(watchProgressInterval)
 	if _, err := r.writer.Write(lines); err != nil {

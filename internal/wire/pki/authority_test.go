@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"crypto/rand"
 	"crypto/x509"
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -41,4 +43,15 @@ func TestDamagedKeyIdentifierIsRefused(t *testing.T) {
 		}
 		require.ErrorContains(t, err, AuthorityFileName+" is damaged")
 	}
+}
+
+func TestDamagedExpiryOfTheAuthorityIsRefused(t *testing.T) {
+	intact := createAuthority(t)
+	directory := issueCredentials(t, intact, replicaSubject).directory
+	encoded := bytes.Clone(intact.certificate.Raw)
+	encoded[bytes.Index(encoded, []byte(intact.certificate.NotAfter.UTC().Format("060102150405Z")))] = '1'
+	require.NoError(t, os.WriteFile(filepath.Join(directory, AuthorityFileName), encodePEM("CERTIFICATE", encoded), 0o600))
+	credentials, err := LoadCredentials(directory)
+	require.NoError(t, err)
+	require.ErrorContains(t, credentials.CheckIssuer(), AuthorityFileName+" is damaged")
 }

@@ -100,6 +100,9 @@ func (credentials *Credentials) CheckIssuer() error {
 	err := credentials.verifyCertificate(certificate, certificate.NotAfter)
 	// At that time only the authority can have expired, which package x509 reports after it has verified the signature.
 	if invalid, ok := errors.AsType[x509.CertificateInvalidError](err); ok && invalid.Reason == x509.Expired && invalid.Cert != certificate {
+		if err := checkSelfSignature(invalid.Cert); err != nil {
+			return fmt.Errorf("%s is damaged: %w", AuthorityFileName, err)
+		}
 		return nil
 	}
 	return err
