@@ -8,5 +8,6 @@ A tenant's batch that changed many wide networks in each transaction blocked eve
 - **Cause:** Each affected network of each transaction lists its span. Only the length of a batch bounded that.
 - **Fix:** The batch's budget counts the span of each network beyond a transaction's widest. It estimates a span from the network's own
   ports and from whether it has a peer, so a refusal reveals neither hosts nor a peer's size. The peak memory then rose by 39 MiB.
+  Each host of a further network is also charged.
 - **Cost:** A batch has room for 512 further peered networks, however narrow they are.
 - **Test:** `TestBudgetCountsTheSpanOfEachFurtherNetwork` admitted all 1,000 transactions.

@@ -26,6 +26,8 @@ type AccountKey struct {
 	Class  Class
 	// IsTrusted selects the account of the operators' work on Tenant, so that the tenant's own requests cannot delay that work.
 	IsTrusted bool
+	// IsReadOnly selects the trusted account of read-only tokens, whose reads must not delay those of administrators.
+	IsReadOnly bool
 }
 
 // Costs are counted work in units of nominal CPU time. Measured time would charge a tenant for a pause of the
@@ -59,11 +61,17 @@ type account struct {
 	requestCount float64
 	// stallCost is the part of usage that RecordApplierCost found in stalls.
 	stallCost time.Duration
+	// exemptAttemptCount decays with costTimeConstant. See tryAdmitExempt.
+	exemptAttemptCount float64
+	// exemptionStartTime ends the suspension of exemptions that follows a stall during an exempt request.
+	exemptionStartTime time.Time
 
 	// activeCost is the predicted cost of the activeCount requests in progress.
 	activeCount int
 	activeCost  time.Duration
 	queue       []*Ticket
+	// activeExemptCount is a part of activeCount.
+	activeExemptCount int
 	// isFlooding is the tenant's state at updateTime. It is false for a trusted account.
 	isFlooding bool
 }
@@ -89,6 +97,7 @@ func (a *account) applyDecay(now time.Time) {
 	a.usage = time.Duration(float64(a.usage) * usageDecay)
 	a.stallCost = time.Duration(float64(a.stallCost) * usageDecay)
 	a.requestCount *= costDecay
+	a.exemptAttemptCount *= costDecay
 	a.refusalCount *= usageDecay
 	a.updateTime = now
 }

@@ -31,8 +31,12 @@ func (t *Throttle) RecordApplierCost(key AccountKey, cost time.Duration) {
 	defer t.mutex.Unlock()
 	now := time.Now()
 	owner := t.getAccount(key, now)
+	endTime := now.Add(min(cost*maxStallSlowdown, maxStallDelay))
+	if owner.activeExemptCount > 0 {
+		owner.exemptionStartTime = endTime
+	}
 	if owner.stallCost > stallAllowance {
-		t.markFlooding(key.Tenant, now.Add(min(cost*maxStallSlowdown, maxStallDelay)))
+		t.markFlooding(key.Tenant, endTime)
 	}
 	owner.stallCost += min(cost, stallAllowance)
 }

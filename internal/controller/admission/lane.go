@@ -42,6 +42,7 @@ type laneKey struct {
 	size       requestSize
 	isFlooding bool
 	isTrusted  bool
+	isReadOnly bool
 }
 
 // getSlowdown returns the inverse of the lane's share while floodingCount tenants flood. One such tenant keeps the usual

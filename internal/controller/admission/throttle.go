@@ -39,6 +39,7 @@ type Throttle struct {
 	// waitingAccounts holds the accounts whose queue is not empty.
 	waitingAccounts     []*account
 	lanes               map[laneKey]*lane
+	exemptLane          lane
 	floodingEndTimes    map[string]time.Time
 	totalCosts          [classCount]time.Duration
 	lastLightWriteTime  time.Time
@@ -57,6 +58,8 @@ type Request struct {
 	MustNotWait bool
 	// IsBulk means that the work will be charged with ChargeBulk.
 	IsBulk bool
+	// IsEstimateReliable means that Estimate omits no large cost, except that of the hosts that a change reaches.
+	IsEstimateReliable bool
 }
 
 // MaxEstimate is an estimate above which a request is certain to run alone in its lane.
@@ -80,6 +83,7 @@ type Ticket struct {
 	cost, previousMeanCost, previousMeanBulkCost time.Duration
 	// admitted is closed when a ticket that waited is admitted.
 	admitted chan struct{}
+	isExempt bool
 }
 
 // Acquire waits until request may start. It returns ErrThrottled at once if the pause of its lane or the account's earlier
@@ -111,6 +115,9 @@ func (ticket *Ticket) Release() {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	ticket.owner.activeCount--
+	if ticket.isExempt {
+		ticket.owner.activeExemptCount--
+	}
 	ticket.owner.activeCost -= ticket.cost
 	if ticket.request.Estimate > LargeCost {
 		// The estimate foresaw a high cost, so that cost says nothing about the account's small requests.
@@ -142,9 +149,13 @@ func (t *Throttle) ResetTenant(tenant string) {
 	defer t.mutex.Unlock()
 	delete(t.floodingEndTimes, tenant)
 	for class := range classCount {
-		for _, isTrusted := range []bool{false, true} {
-			if a := t.accounts[AccountKey{tenant, class, isTrusted}]; a != nil {
-				*a = account{key: a.key, updateTime: a.updateTime, activeCount: a.activeCount, activeCost: a.activeCost, queue: a.queue}
+		for _, key := range []AccountKey{{}, {IsTrusted: true}, {IsTrusted: true, IsReadOnly: true}} {
+			key.Tenant, key.Class = tenant, class
+			if a := t.accounts[key]; a != nil {
+				*a = account{
+					key: key, updateTime: a.updateTime, queue: a.queue,
+					activeCount: a.activeCount, activeCost: a.activeCost, activeExemptCount: a.activeExemptCount,
+				}
 			}
 		}
 	}
@@ -181,7 +192,7 @@ func (t *Throttle) isPaced(owner *account, now time.Time) bool {
 
 // selectLane returns nil if a request that raises its account's load to load needs no lane.
 func (t *Throttle) selectLane(owner *account, cost, load time.Duration) *lane {
-	key := laneKey{class: owner.key.Class, isFlooding: owner.isFlooding, isTrusted: owner.key.IsTrusted}
+	key := laneKey{class: owner.key.Class, isFlooding: owner.isFlooding, isTrusted: owner.key.IsTrusted, isReadOnly: owner.key.IsReadOnly}
 	if cost > LargeCost {
 		key.size = sizeLarge
 	} else if load <= idleLoad || load <= heavyLoad && !owner.isFlooding {
@@ -225,7 +236,8 @@ func (t *Throttle) admitOrEnqueue(request Request) (*Ticket, error) {
 	now := time.Now()
 	owner := t.getAccount(request.AccountKey, now)
 	ticket := &Ticket{request: request, throttle: t, owner: owner}
-	if len(owner.queue) == 0 && t.tryAdmit(ticket, now) {
+	ticket.countExemptAttempt()
+	if len(owner.queue) == 0 && (t.tryAdmit(ticket, now) || t.tryAdmitExempt(ticket, now)) {
 		return ticket, nil
 	}
 	t.assignLane(ticket)
@@ -272,9 +284,13 @@ func (t *Throttle) tryAdmit(ticket *Ticket, now time.Time) bool {
 		}
 		ticket.lane.activeCost += ticket.cost
 	}
-	owner.activeCount++
-	owner.activeCost += ticket.cost
+	ticket.markActive()
 	return true
+}
+
+func (ticket *Ticket) markActive() {
+	ticket.owner.activeCount++
+	ticket.owner.activeCost += ticket.cost
 }
 
 // mustYield keeps the large request of a flooding account from running beside that of another account.

@@ -17,6 +17,9 @@ import (
 // maxApplyDelay bounds the time for which a proposal with an unknown outcome keeps its slot.
 const maxApplyDelay = time.Minute
 
+// operatorBatchTimeout bounds the wait of an administrator's batch for its lane. The sender's fences and other tenants wait behind it.
+const operatorBatchTimeout = 20 * time.Millisecond
+
 // admitTransaction waits until operations may be committed or tried. The caller must call release afterwards.
 func (s *server) admitTransaction(r *request, operations []client.Operation) (payer string, release func(), err error) {
 	var work admission.Request
@@ -45,12 +48,19 @@ func (s *server) admitTransaction(r *request, operations []client.Operation) (pa
 
 func isPeeringOperation(operation client.Operation) bool { return operation.A != "" }
 
+// mayActivatePeering reports whether the cost of operation may include a network whose size the estimate hides.
+func mayActivatePeering(operation client.Operation) bool {
+	return isPeeringOperation(operation) && operation.Type != client.OperationPeeringDelete
+}
+
 // estimateOperations only selects a lane: the applier charges what it has counted.
 func (r *request) estimateOperations(state *intent.State, operations []client.Operation) admission.Request {
 	return admission.Request{
 		AccountKey: admission.AccountKey{Tenant: state.GetPayer(r.actor, operations), Class: admission.ClassWrite, IsTrusted: !r.isFromTenant()},
 		Estimate:   time.Duration(state.EstimateWork(r.actor, operations, intent.Work(admission.MaxEstimate))),
 		IsBulk:     state.IsLargeTransaction(r.actor, operations),
+
+		IsEstimateReliable: !slices.ContainsFunc(operations, mayActivatePeering),
 	}
 }
 
@@ -211,7 +221,8 @@ func sumEstimates(estimates []admission.Request, refusals []*client.Problem) map
 	workByTenant := map[string]admission.Request{}
 	for index, work := range estimates {
 		if work.Estimate > 0 && refusals[index] == nil {
-			sum := workByTenant[work.Tenant]
+			sum, hasSum := workByTenant[work.Tenant]
+			work.IsEstimateReliable = work.IsEstimateReliable && (sum.IsEstimateReliable || !hasSum)
 			work.AddEstimate(sum.Estimate)
 			work.IsBulk = work.IsBulk || sum.IsBulk
 			workByTenant[work.Tenant] = work
@@ -238,7 +249,7 @@ func (s *server) acquireBatchThrottles(ctx context.Context, workByTenant map[str
 	refusals = map[string]*client.Problem{}
 	for tenant, work := range workByTenant {
 		work.MustNotWait = len(workByTenant) > 1
-		release, err := s.acquireThrottle(ctx, work)
+		release, err := s.acquireBatchThrottle(ctx, work)
 		if err != nil {
 			refusals[tenant] = convertError(err)
 		} else {
@@ -246,4 +257,13 @@ func (s *server) acquireBatchThrottles(ctx context.Context, workByTenant map[str
 		}
 	}
 	return releases, refusals
+}
+
+func (s *server) acquireBatchThrottle(ctx context.Context, work admission.Request) (release func(), err error) {
+	if work.IsTrusted && !work.MustNotWait {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, operatorBatchTimeout)
+		defer cancel()
+	}
+	return s.acquireThrottle(ctx, work)
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"norvale.example/fabric/client"
 	"norvale.example/fabric/internal/controller/admission"
 	"norvale.example/fabric/internal/controller/intent"
 )
@@ -27,7 +28,10 @@ const (
 
 // getHandlerAccount returns the account that pays for the work of r's handler. Its tenant is empty if r concerns none.
 func (r *request) getHandlerAccount() admission.AccountKey {
-	return admission.AccountKey{Tenant: cmp.Or(r.actor.TenantName, r.pathTenant), Class: r.class, IsTrusted: !r.isFromTenant()}
+	return admission.AccountKey{
+		Tenant: cmp.Or(r.actor.TenantName, r.pathTenant), Class: r.class,
+		IsTrusted: !r.isFromTenant(), IsReadOnly: r.actor.Role == client.RoleReadOnly,
+	}
 }
 
 // beginWork waits until r may do work of the given cost. The work lasts until finishWork, which must precede any wait

@@ -21,6 +21,8 @@ const (
 	costPerHost        = 2 * time.Microsecond
 	costPerFloodedHost = 5 * time.Microsecond
 	freeHostCount      = 300
+	// costPerFurtherHost is for each host of the other affected networks, whose updates share the deltas of the widest.
+	costPerFurtherHost = 50 * time.Nanosecond
 )
 
 // A costMeter charges tenants for the applier's work. Every replica charges every transaction, so a tenant gains
@@ -46,7 +48,9 @@ func (c *commandCharge) addSegment(source *compiler.Compiler, segment *compiler.
 	c.fanOutCost += time.Duration(source.GetFanOutSize(segment) / fanOutBytesPerNanosecond)
 	c.fanOutCost += time.Duration(len(segment.JoinedHostIDs)+len(segment.LeftHostIDs)) * costPerSpanChange
 	if segment.Affected {
-		c.hostCount = max(c.hostCount, len(segment.StayingHostIDs)+len(segment.JoinedHostIDs))
+		hostCount := len(segment.StayingHostIDs) + len(segment.JoinedHostIDs)
+		c.fanOutCost += time.Duration(min(c.hostCount, hostCount)) * costPerFurtherHost
+		c.hostCount = max(c.hostCount, hostCount)
 	}
 	if len(segment.JoinedHostIDs) > 0 {
 		addition := segment.Current.EncodeAddition()

@@ -10,6 +10,7 @@ import (
 
 	"norvale.example/fabric/client"
 	"norvale.example/fabric/internal/controller/admission"
+	"norvale.example/fabric/internal/controller/compiler"
 	"norvale.example/fabric/internal/controller/intent"
 )
 
@@ -66,4 +67,12 @@ func TestOnlyExpensiveChangesOfTenantTokensArePaced(t *testing.T) {
 		require.False(t, isPaced(admission.AccountKey{Tenant: "heavy", IsTrusted: true}, admission.MaxEstimate))
 		require.True(t, isPaced(admission.AccountKey{Tenant: "heavy"}, admission.MaxEstimate))
 	})
+}
+
+func TestEachFurtherNetworkIsChargedForItsHosts(t *testing.T) {
+	var charge commandCharge
+	for _, hostCount := range []int{100, 2000, 300} {
+		charge.addSegment(nil, &compiler.SegmentChange{Affected: true, StayingHostIDs: make([]uint64, hostCount)})
+	}
+	require.Equal(t, commandCharge{hostCount: 2000, fanOutCost: 400 * costPerFurtherHost}, charge)
 }

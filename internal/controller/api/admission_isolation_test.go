@@ -1,0 +1,32 @@
+package api_test
+
+import (
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"norvale.example/fabric/client"
+	"norvale.example/fabric/internal/controller/admission"
+)
+
+func TestFloodingTenantRevokesAfterAnUnforeseenCost(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.commit(newRulePut("acme", "first", client.ActionAllow), newRulePut("acme", "second", client.ActionAllow))
+	throttle, token := f.restartWithThrottle(), f.tokens[client.RoleTenant]
+	key := admission.AccountKey{Tenant: "acme"}
+	for range 3 { // Repeated stalls make the tenant flood, and close its lane, for two minutes.
+		throttle.RecordApplierCost(key, time.Second)
+		throttle.Charge(key, time.Second)
+	}
+	deletion := []client.Operation{{Type: client.OperationRuleDelete, Tenant: "acme", Name: "first"}}
+	actual := f.send(token, http.MethodPost, "/v1/transactions", encodeJSON(t, client.Transaction{Operations: deletion}))
+	require.Equal(t, http.StatusOK, actual.status, actual.body)
+	deletion[0].Name = "second"
+	request := []client.Operation{{Type: client.OperationPeeringRequest, Tenant: "acme", A: "acme/acme-network", B: "globex/globex-network"}}
+	assert.Equal(t, []int{429, 429}, f.sendBatch(token, request, deletion), "the cost of a peering is hidden")
+	assert.Equal(t, []int{200}, f.sendBatch(token, deletion))
+}

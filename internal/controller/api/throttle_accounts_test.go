@@ -1,0 +1,46 @@
+package api
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"norvale.example/fabric/client"
+	"norvale.example/fabric/internal/controller/admission"
+	"norvale.example/fabric/internal/controller/intent"
+)
+
+func newOperatorRequest(t *testing.T, role string) *request {
+	return &request{
+		Request: httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/", nil),
+		actor:   intent.Actor{Role: role}, pathTenant: "acme", class: admission.ClassRead,
+	}
+}
+
+func TestReadOnlyTokensCannotDelayAnAdministratorsRead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, dashboard := &server{throttle: new(admission.Throttle)}, newOperatorRequest(t, client.RoleReadOnly)
+		require.NoError(t, s.beginWork(dashboard, time.Second))
+		s.finishWork(dashboard, 0)
+		require.Error(t, s.beginWork(dashboard, time.Second))
+		require.NoError(t, s.beginWork(newOperatorRequest(t, client.RoleAdministrator), time.Second))
+	})
+}
+
+// A Queue has one batch in flight, so its fences and its other tenants wait for as long as that batch does.
+func TestAdministratorsBatchDoesNotAwaitABusyLane(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := &server{throttle: new(admission.Throttle)}
+		work := admission.Request{AccountKey: admission.AccountKey{Tenant: "acme", IsTrusted: true}, Estimate: admission.MaxEstimate}
+		_, err := s.throttle.Acquire(t.Context(), work)
+		require.NoError(t, err)
+		startTime := time.Now()
+		_, refusals := s.acquireBatchThrottles(t.Context(), map[string]admission.Request{"acme": work})
+		require.Len(t, refusals, 1)
+		require.Less(t, time.Since(startTime), 50*time.Millisecond)
+	})
+}
