@@ -10,3 +10,4 @@ The package's runs used Debian 12 containers with systemd 252.
 | A removed replica restarts without end | Fixed earlier. It exited with status 3 and was not restarted. |
 | `sendEmptyTable` and unregistered sessions have wrong timeouts | By reading, both now use the liveness checks of every session. |
 | `TestSupersessionThatCannotBeStoredIsNotConfirmed` passes without its fix | Refuted. It fails when `serveSupersession` ignores the error of `StoreMinimumEpoch`. |
+| A replica that is removed just after another has joined may not announce the new one | Open. Seen once: a switch of a8ef4fa knew only the removed replica. By reading, a changed list is announced only every 250 ms. |

@@ -105,7 +105,10 @@ func loadAddresses(config Config, enrolled *enrollment, table *flowtable.Table) 
 	}
 	// The former enrollment may have been in another cluster with the same authority, which a Hello can supersede.
 	if enrollmentID := enrolled.addresses.EnrollmentID; enrollmentID != "" && enrollmentID != saved.EnrollmentID {
-		saved = addressFile{UsesGrants: saved.UsesGrants, EnrollmentID: enrollmentID}
+		if saved.EnrollmentID != "" || !isSavedAfterEnrollment(config) { // An earlier release saves no id.
+			saved = addressFile{UsesGrants: saved.UsesGrants}
+		}
+		saved.EnrollmentID = enrollmentID
 	}
 	set := &addressSet{config: config, saved: saved, replicas: config.ReplicaAddresses}
 	set.usesGrants.Store(saved.UsesGrants)
@@ -131,6 +134,12 @@ func loadAddresses(config Config, enrolled *enrollment, table *flowtable.Table) 
 		config.Logger.Error("no replica address is known; restore addresses.json, restart with --controllers or enroll again")
 	}
 	return set, nil
+}
+
+func isSavedAfterEnrollment(config Config) bool {
+	saved, savedErr := os.Stat(filepath.Join(config.StateDirectory, addressFileName))
+	enrolled, enrolledErr := os.Stat(filepath.Join(config.CredentialsDirectory, addressFileName))
+	return savedErr == nil && enrolledErr == nil && saved.ModTime().After(enrolled.ModTime())
 }
 
 // findTunnelAddress returns the address in the binding of a local port. It is invalid if there is none.
@@ -177,6 +186,7 @@ func (s *addressSet) saveFile(addresses []string) {
 }
 
 func (s *addressSet) writeFile() {
+	s.saved.EnrollmentID = cmp.Or(s.saved.EnrollmentID, "unknown") // Only an earlier release saves none.
 	err := writeAddressFile(s.config.StateDirectory, s.saved)
 	if err == nil {
 		s.failureTime = time.Time{}

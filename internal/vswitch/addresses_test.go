@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -100,5 +101,20 @@ func TestSavedReplicasOutliveOnlyAnEnrollmentInTheirCluster(t *testing.T) {
 		restarted, err := loadAddresses(config, enrolled, flowtable.NewTable(1))
 		require.NoError(t, err)
 		require.Equal(t, expected, restarted.replicas)
+	}
+}
+
+func TestReplicasThatAnEarlierReleaseSavedAreUsedOnlyIfTheyFollowTheEnrollment(t *testing.T) {
+	for offset, expected := range map[time.Duration][]string{-time.Hour: {"a:1"}, time.Hour: {"a:1", "b:1"}} {
+		config, _ := newFakeReplica(t).newEnrolledConfig()
+		config.StateDirectory = t.TempDir()
+		enrolled := readEnrollment(config.CredentialsDirectory)
+		enrolled.addresses.Controllers, enrolled.addresses.EnrollmentID = []string{"a:1"}, "first"
+		require.NoError(t, writeAddressFile(config.CredentialsDirectory, enrolled.addresses))
+		require.NoError(t, writeAddressFile(config.StateDirectory, addressFile{Controllers: []string{"b:1"}}))
+		require.NoError(t, os.Chtimes(filepath.Join(config.StateDirectory, addressFileName), time.Time{}, time.Now().Add(offset)))
+		addresses, err := loadAddresses(config, enrolled, flowtable.NewTable(1))
+		require.NoError(t, err)
+		require.Equal(t, expected, addresses.replicas)
 	}
 }

@@ -8,5 +8,5 @@ A former production host that enrolled in a rehearsal superseded production.
 - **Cause:** The switch merged the replica list in its state directory into a later enrollment, and its Hello to production had the rehearsal's later epoch.
 - **Fix:** `enroll` writes a random id into `addresses.json`, and the saved list carries it. A start ignores the list of another enrollment. A running switch
   adopts the id of a later enrollment that names one of its cluster's replicas.
-- **Cost:** An earlier release saves a changed list without the id. After a rollback and a second upgrade the switch then starts with the enrolled addresses only.
+- **Cost:** See `upgrade-after-rollback-forgets-replicas`.
 - **Test:** `TestSavedReplicasOutliveOnlyAnEnrollmentInTheirCluster`.
