@@ -38,7 +38,12 @@ func LoadCredentials(directory string) (*Credentials, error) {
 		return nil, fmt.Errorf("load credentials: %s contains no PEM certificate", authorityPath)
 	}
 	nodePath := filepath.Join(directory, NodeFileName)
-	pair, err := tls.LoadX509KeyPair(nodePath, nodePath)
+	// A renewal can replace the file at any time, so the certificate and the key must come from one read.
+	nodePEM, err := os.ReadFile(nodePath)
+	if err != nil {
+		return nil, fmt.Errorf("load credentials: %w", err)
+	}
+	pair, err := tls.X509KeyPair(nodePEM, nodePEM)
 	if err != nil {
 		return nil, fmt.Errorf("load credentials from %s: %w", nodePath, err)
 	}
