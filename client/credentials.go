@@ -23,6 +23,7 @@ type Enrollment struct {
 	Certificate     string   `json:"certificate" doc:"The host's certificate in PEM."`
 	Authority       string   `json:"authority" doc:"The cluster's CA certificate in PEM."`
 	SwitchAddresses []string `json:"switch_addresses" doc:"The address on which each replica serves switches."`
+	Version         uint64   `json:"version" doc:"The version at which the host enrolled."`
 }
 
 // GetIdentity returns the name and role of the client's token.

@@ -3,14 +3,17 @@ package vswitch
 import (
 	"context"
 	"crypto/rand"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"net/netip"
 	"os"
+	"path/filepath"
 	"syscall"
 
 	"norvale.example/fabric/client"
 	"norvale.example/fabric/internal/platform/durable"
+	"norvale.example/fabric/internal/vswitch/tablestore"
 	"norvale.example/fabric/internal/wire/pki"
 )
 
@@ -46,11 +49,17 @@ func registerHost(ctx context.Context, api *client.Client, config EnrollConfig) 
 	if err != nil {
 		return 0, err
 	}
+	// A running switch advances the mark, so it is read before the enrollment gets its version.
+	markPath := filepath.Join(config.CredentialsDirectory, tablestore.MarkFileName)
+	mark, _ := os.ReadFile(markPath)
 	enrollment, err := api.Enroll(ctx, client.EnrollmentRequest{
 		Name: config.Name, Rack: config.Rack, TunnelAddress: config.TunnelAddress.String(), SigningRequest: string(requestPEM),
 	})
 	if err != nil {
 		return 0, fmt.Errorf("enroll host %q: %w", config.Name, err)
+	}
+	if err := checkMarkVersion(mark, enrollment, keyPEM); err != nil {
+		return 0, fmt.Errorf("host %q keeps its former credentials: %s: %w", config.Name, markPath, err)
 	}
 	addresses := addressFile{TunnelAddress: config.TunnelAddress, Controllers: enrollment.SwitchAddresses, EnrollmentID: rand.Text()}
 	if err := writeAddressFile(config.CredentialsDirectory, addresses); err != nil {
@@ -61,6 +70,20 @@ func registerHost(ctx context.Context, api *client.Client, config EnrollConfig) 
 		return enrollment.HostID, errors.Join(err, assignToDirectoryOwner(config.CredentialsDirectory))
 	}
 	return enrollment.HostID, bindCredentials(config.CredentialsDirectory)
+}
+
+// checkMarkVersion refuses a cluster that is behind the host's table, because the switch's first message would supersede it.
+// A replica of an earlier release sends no version.
+func checkMarkVersion(mark []byte, enrollment client.Enrollment, keyPEM []byte) error {
+	pair, err := tls.X509KeyPair([]byte(enrollment.Certificate), keyPEM)
+	if err != nil || enrollment.Version == 0 {
+		return err
+	}
+	if version := tablestore.DecodeMarkVersion(mark, newOwner(pair.Leaf, enrollment.HostID)); version > enrollment.Version {
+		return fmt.Errorf("the host has version %d, but the cluster only %d: if the host was in a rehearsal of a restore, "+
+			"stop its switch, delete this file and the state directory, and enroll with a new token", version, enrollment.Version)
+	}
+	return nil
 }
 
 // bindCredentials makes directory the original of its credentials. The caller is in durable.RunExclusively.

@@ -3,6 +3,7 @@ package vswitch
 import (
 	"cmp"
 	"context"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -89,7 +90,11 @@ func (e *enrollment) resolveOwner(stateDirectory string) (tablestore.Owner, erro
 }
 
 func getOwner(credentials *pki.Credentials) tablestore.Owner {
-	return tablestore.Owner{ClusterID: xxh3.Hash(credentials.GetCertificate().AuthorityKeyId), HostID: credentials.Identity().ID}
+	return newOwner(credentials.GetCertificate(), credentials.Identity().ID)
+}
+
+func newOwner(certificate *x509.Certificate, hostID uint64) tablestore.Owner {
+	return tablestore.Owner{ClusterID: xxh3.Hash(certificate.AuthorityKeyId), HostID: hostID}
 }
 
 // An enrollmentMonitor reads a damaged credentials directory until it is repaired. It is safe for concurrent use.

@@ -99,6 +99,7 @@ func (s *server) enrollHost(r *request, body *client.EnrollmentRequest) (enrollm
 	}
 	s.Logger.Info("host enrolled", "host", host.Name, "host_id", host.ID, "token", r.actor.Name)
 	enrollment = client.Enrollment{HostID: host.ID, Certificate: string(certificate), Authority: string(s.Authority.CertificatePEM())}
+	enrollment.Version = committed.Version
 	for _, member := range s.Replica.Consensus().GetMembers() {
 		enrollment.SwitchAddresses = append(enrollment.SwitchAddresses, member.SwitchAddress)
 	}

@@ -51,6 +51,14 @@ func (m *markSet) encodeMark(version uint64) []byte {
 // IsIntactMark reports whether mark is the undamaged content of any owner's mark.
 func IsIntactMark(mark []byte) bool { return len(mark) == markSize && hasValidChecksum(mark, 0) }
 
+// DecodeMarkVersion returns the table version in mark, or 0 if it records none for owner.
+func DecodeMarkVersion(mark []byte, owner Owner) uint64 {
+	if version, isValid := (&markSet{owner: owner}).decodeMark(mark); isValid && version != noValidVersion {
+		return version
+	}
+	return 0
+}
+
 func (m *markSet) decodeMark(mark []byte) (version uint64, isValid bool) {
 	if len(mark) != markSize {
 		return 0, false

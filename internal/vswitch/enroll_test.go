@@ -1,0 +1,36 @@
+package vswitch
+
+import (
+	"net/netip"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"norvale.example/fabric/internal/controller/controllertest"
+	"norvale.example/fabric/internal/vswitch/tablestore"
+	"norvale.example/fabric/internal/wire/flowtable"
+)
+
+func TestHostDoesNotEnrollInAClusterBehindItsTable(t *testing.T) {
+	cluster := controllertest.StartCluster(t, 1)
+	api := cluster.NewClient(cluster.Token, cluster.Replicas[0])
+	config := EnrollConfig{Name: "host-1", TunnelAddress: netip.MustParseAddrPort("127.0.2.1:6081"), CredentialsDirectory: t.TempDir()}
+	hostID, err := Enroll(t.Context(), api, config)
+	require.NoError(t, err)
+	store, err := tablestore.Open(t.TempDir(), getOwner(readEnrollment(config.CredentialsDirectory).credentials), config.CredentialsDirectory)
+	require.NoError(t, err)
+	defer store.Close()
+	enrollWithVersionOffset := func(offset uint64) error {
+		status, err := api.GetStatus(t.Context())
+		require.NoError(t, err)
+		table, err := flowtable.NewTable(hostID).Apply(flowtable.Delta{Version: status.Replicas[0].Version + offset})
+		require.NoError(t, err)
+		require.NoError(t, store.Rewrite(tablestore.State{Table: table}))
+		_, err = Enroll(t.Context(), api, config)
+		return err
+	}
+	require.NoError(t, enrollWithVersionOffset(0))
+	expected := readEnrollment(config.CredentialsDirectory).addresses
+	require.ErrorContains(t, enrollWithVersionOffset(1000), "rehearsal")
+	require.Equal(t, expected, readEnrollment(config.CredentialsDirectory).addresses)
+}
