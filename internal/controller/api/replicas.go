@@ -50,7 +50,7 @@ func (s *server) addReplica(r *request, body *client.Replica) (client.ReplicaAdm
 	if err := s.checkNewReplica(r.Context(), *body); err != nil {
 		return client.ReplicaAdmission{}, err
 	}
-	if err := cmp.Or(s.confirmToken(r), s.checkRequestAge(r)); err != nil { // checkNewReplica can wait for statusTimeout.
+	if err := cmp.Or(s.confirmToken(r), s.checkRequestAge(r)); err != nil { // checkNewReplica can wait for other replicas.
 		return client.ReplicaAdmission{}, err
 	}
 	ctx, cancel := context.WithTimeout(r.Context(), quorumTimeout)
@@ -105,7 +105,7 @@ func (s *server) checkNewReplica(ctx context.Context, replica client.Replica) er
 func (s *server) isReplicaRunning(ctx context.Context, member client.Replica) bool {
 	peers, startTime := s.Replica.Transport(), time.Now()
 	return member.Name == peers.Name() || s.fetchReport(ctx, member).Role != client.ReplicaRoleUnreachable ||
-		peers.GetContactTime(member.Name).After(startTime)
+		peers.GetContactTime(member.Name).After(startTime) || s.Replica.Consensus().HasPeerContact(ctx, member.Name)
 }
 
 func (s *server) removeReplica(r *request) (struct{}, error) {

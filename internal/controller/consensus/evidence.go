@@ -53,6 +53,9 @@ type evidence struct {
 	UnusableNames []string `json:"unusable_names,omitzero"`
 	// IsStorageUnchecked is set in the response to ProbedMembers, unless the responder was the leader throughout its check.
 	IsStorageUnchecked bool `json:"is_storage_unchecked,omitzero"`
+	// ContactName is set in a request. The response has HasContact if a message of that replica arrived during the call.
+	ContactName string `json:"contact_name,omitzero"`
+	HasContact  bool   `json:"has_contact,omitzero"`
 }
 
 type verification struct {
@@ -197,6 +200,7 @@ func (e *engine) serveEvidence(ctx context.Context, from string, remote evidence
 	response := e.getEvidence()
 	response.IsCallerDiverged = isCallerDiverged
 	response.HasQuorumContact = new(e.node.hasQuorumContact())
+	response.HasContact = remote.ContactName != "" && e.waitForContact(ctx, remote.ContactName)
 	response.UnusableNames, response.IsStorageUnchecked = e.listUnusableNames(ctx, remote.ProbedMembers)
 	return response, nil
 }

@@ -155,14 +155,32 @@ func (e *engine) selectSuccessor() uint64 {
 	}).ID
 }
 
+// waitForSuccessor returns the result of selectSuccessor once that voter has stored another entry, or when ctx ends.
+// It returns raft.None unless this replica is the leader.
+func (e *engine) waitForSuccessor(ctx context.Context) uint64 {
+	var storedIndexes map[uint64]uint64
+	for {
+		successorID, hasStored := raft.None, false
+		e.update(func() {
+			if e.role == raft.StateLeader {
+				successorID = e.selectSuccessor()
+			}
+			if successorID != raft.None && storedIndexes == nil {
+				storedIndexes = e.startStorageCheck(e.members.Members)
+			}
+			hasStored = e.getProgress(successorID).Match > storedIndexes[successorID]
+		})
+		if successorID == raft.None || hasStored || sleep(ctx, pollInterval) != nil {
+			return successorID
+		}
+	}
+}
+
 // transferLeadership makes the most current of the responding voters the leader, if this replica is the leader.
 func (e *engine) transferLeadership() {
-	var successorID uint64
-	e.update(func() {
-		if e.role == raft.StateLeader {
-			successorID = e.selectSuccessor()
-		}
-	})
+	checkCtx, cancelCheck := context.WithTimeout(e.ctx, transferTimeout)
+	defer cancelCheck()
+	successorID := e.waitForSuccessor(checkCtx)
 	if successorID == raft.None {
 		return
 	}

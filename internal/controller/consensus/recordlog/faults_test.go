@@ -3,6 +3,7 @@ package recordlog
 import (
 	"bytes"
 	"errors"
+	"math"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -31,6 +32,11 @@ func TestAppendAwaitsSyncOfEndMark(t *testing.T) {
 	require.NoError(t, log.prepareEndMark())
 	testutil.RedirectDescriptors(t, f.getEndMarkPath(), os.DevNull)
 	require.ErrorIs(t, log.Append([]byte("next")), unix.EINVAL)
+}
+
+func TestFailedFstatIsAnIOError(t *testing.T) {
+	tail := tailFile{File: os.NewFile(math.MaxInt32, "invalid descriptor")}
+	require.ErrorIs(t, tail.findEnd(segment{}), unix.EBADF)
 }
 
 func TestTornRecordIsDiscardedWhateverItContains(t *testing.T) {

@@ -66,7 +66,10 @@ func (l *Log) readSegment(s *segment, isTail bool, visit func(uint64, []byte) er
 		return err
 	}
 	s.fileSize = attributes.Size()
-	decoder := wal.NewDecoder(fileutil.NewFileReader(file))
+	decoder, err := newDecoder(fileutil.NewFileReader(file))
+	if err != nil {
+		return err
+	}
 	if err := skipSegmentHeader(decoder, s.number); err != nil {
 		return err
 	}

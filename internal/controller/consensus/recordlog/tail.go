@@ -60,7 +60,10 @@ func (l *Log) prepareTail() error {
 // findEnd sets endOffset and lastBytes. A segment that Open has not read holds only its header.
 func (t *tailFile) findEnd(s segment) error {
 	if t.endOffset = s.validSize; t.endOffset == 0 {
-		decoder := wal.NewDecoder(fileutil.NewFileReader(t.File))
+		decoder, err := newDecoder(fileutil.NewFileReader(t.File))
+		if err != nil {
+			return err
+		}
 		if err := skipSegmentHeader(decoder, s.number); err != nil {
 			return err
 		}

@@ -8,6 +8,7 @@ import (
 	"runtime"
 	"slices"
 
+	"go.etcd.io/etcd/client/pkg/v3/fileutil"
 	"go.etcd.io/etcd/server/v3/storage/wal"
 	"go.etcd.io/etcd/server/v3/storage/wal/walpb"
 	"go.uber.org/zap"
@@ -20,14 +21,17 @@ func (l *Log) listPreallocationPaths() []string {
 }
 
 // openWriter opens the library's log after the record with lastSequence.
-func (l *Log) openWriter() (err error) {
+func (l *Log) openWriter() error {
 	// A failed wal.Open can leave a goroutine that keeps such a file open and locked for good.
 	for _, path := range l.listPreallocationPaths() {
 		if err := errors.Join(os.Truncate(path, 0), os.Remove(path)); err != nil && !errors.Is(err, os.ErrNotExist) {
 			return err
 		}
 	}
-	if l.wal, err = wal.Open(zap.NewNop(), l.path, &walpb.Snapshot{Index: &l.lastSequence}); err != nil {
+	if err := recoverIOError(func() (err error) {
+		l.wal, err = wal.Open(zap.NewNop(), l.path, &walpb.Snapshot{Index: &l.lastSequence})
+		return err
+	}); err != nil {
 		runtime.GC() // Only finalizers close the segments that the library has already locked.
 		return err
 	}
@@ -45,6 +49,26 @@ func (l *Log) openWriter() (err error) {
 func isIOError(err error) bool {
 	_, isErrno := errors.AsType[unix.Errno](err)
 	return isErrno
+}
+
+// recoverIOError returns the error of call, or the I/O error with which it panics. wal.NewDecoder panics if fstat fails.
+func recoverIOError(call func() error) (err error) {
+	defer func() {
+		if value := recover(); value != nil {
+			if err, _ = value.(error); !isIOError(err) {
+				panic(value)
+			}
+		}
+	}()
+	return call()
+}
+
+func newDecoder(file fileutil.FileReader) (decoder wal.Decoder, _ error) {
+	err := recoverIOError(func() error {
+		decoder = wal.NewDecoder(file)
+		return nil
+	})
+	return decoder, err
 }
 
 func (l *Log) closeWriter() error {
