@@ -17,7 +17,9 @@ Each lead from reading the code, with the file in `bugs/` that settles it.
 | The fixed status timeout lets `join` replace a running replica | Reproduced: `join-replaces-slow-replica` |
 | `isEchoOverdue` ignores a backlog | Reproduced: `backlog-lowers-link-rank` |
 | `selectSuccessor` ignores the link ranks | Reproduced: `successor-ignores-link-rank` |
+| Link ranks flap under random loss | In one idle run of 100 s each, no leader resigned for its rank at 3% or 10% loss, and one did at 20%. For silence, 0, 5 and 5 did. Long round trips were not run. |
 
 These are from reading, and were not tried:
 
 - A delayed `POST /v1/replicas` can register a removed name again, or give a stopped replacement its predecessor's addresses.
+- `GET /v1/status` gives its quorum check a fixed 800 ms, and a leadership transfer gets a fixed 1 s.

@@ -27,3 +27,7 @@ While two replicas that heard only each other sent no large probe, the unchanged
 `short-probes-keep-unusable-leader`, whose fix sends 10 KiB every 500 ms, so the set-up can lose the race again.
 `TestRunningHolderOfUnannouncedCommitIsNotOutvoted` runs its six rounds on real processes with the same packet
 filter, and repeats a round whose set-up fails. With the programs of a8ef4fa, the revoked rule returned.
+
+With packet sizes recorded, the set-up failed in 1 of 28 rounds. The first large packet was then the padding (10,319 bytes, on its own
+connection), and the entry (8,073) was dropped, so 503 was correct. The test's filter now learns the padding's port and ignores it.
+It repeats a round only if the revocation is still not confirmed, as after an election on a stalled machine.

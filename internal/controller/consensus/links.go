@@ -135,6 +135,9 @@ func (e *engine) sendLinkReports() {
 		if e.links[member.Name] == nil {
 			continue
 		}
+		if rank == rankIsolated && e.role == raft.StateLeader && e.hasResignedRecently() {
+			e.transport.LimitSegmentSize(member.Name) // No other voter could win, possibly for lack of this one's last entries.
+		}
 		report := []byte{byte(rank), 0}
 		if e.receivesLargePackets(member.Name) {
 			report[1] = 1

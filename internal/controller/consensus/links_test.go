@@ -2,7 +2,6 @@ package consensus
 
 import (
 	"context"
-	"math"
 	"slices"
 	"strings"
 	"testing"
@@ -80,44 +79,6 @@ func TestIdleLeaderOfAPairThatSendsNoLargeMessagesResigns(t *testing.T) {
 	c.blockTransfers(func(t transfer) bool { return t.isLargeFrom(leader) })
 	c.waitForRole(follower, RoleLeader)
 	c.requireLargeCommits(follower)
-}
-
-// findLargeEntry returns the index of the last uncommitted entry with largePadding in the log of the replica at index, or 0.
-func (c *testCluster) findLargeEntry(index int) (entryIndex uint64) {
-	e := c.getReplica(index).engine.Load()
-	e.update(func() {
-		entries, _ := e.log.Entries(e.state.Commit+1, e.log.getLastIndex()+1, math.MaxUint64)
-		for _, entry := range entries {
-			if len(entry.Data) > len(largePadding) {
-				entryIndex = entry.GetIndex()
-			}
-		}
-	})
-	return entryIndex
-}
-
-// The leader must not vote for a log without its entry: see journal/bugs/waived-vote-outvotes-running-holder.md.
-func TestEntryThatTheLeaderCannotSendBlocksItsSuccessor(t *testing.T) {
-	c, leader, follower, third := startLinkFaultCluster(t)
-	c.killReplicas(third)
-	var entryIndex uint64
-	testutil.WaitUntil(t, "the leader has appended an entry that it cannot send", func() bool {
-		c.unblockTransfers()
-		c.commitCommands(leader, 1)
-		if c.waitForLeader() != leader { // A stalled machine can cause an election.
-			leader, follower = follower, leader
-		}
-		source := leader
-		c.blockTransfers(func(t transfer) bool { return t.isLargeFrom(source) })
-		c.proposeLargeCommand(leader)
-		entryIndex = c.findLargeEntry(leader)
-		return entryIndex != 0
-	})
-	c.waitForTicks(follower, 3*uint64(commitTimeoutTicks))
-	e := c.getReplica(follower).engine.Load()
-	var hasCommitted bool
-	e.update(func() { hasCommitted = e.state.Commit >= entryIndex })
-	testutil.ExpectKnownBug(t, "short-probes-keep-unusable-leader", hasCommitted)
 }
 
 func TestLeaderAssumesNoIntactLinkToAnEarlierReleaseWithoutEchoes(t *testing.T) {

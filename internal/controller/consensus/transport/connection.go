@@ -35,7 +35,8 @@ type connection struct {
 	peerName string
 	socket   *outgoingSocket // nil for an accepted connection.
 	// abort closes the socket without TLS's closing write, which could block.
-	abort context.CancelFunc
+	abort            context.CancelFunc
+	hasSmallSegments bool
 }
 
 func appendFrame(buffer []byte, tag byte, body []byte) []byte {
@@ -99,7 +100,11 @@ func authenticatePeer(ctx context.Context, stream *tls.Conn, socket *handshakeSo
 
 // dialPeer connects to address and sends the header. An empty expectedName accepts any replica.
 func (t *Transport) dialPeer(ctx context.Context, expectedName, address string, kind Kind) (*connection, error) {
-	socket, err := t.dialSocket(ctx, address)
+	maxSegmentSize := 0
+	if s := t.getSender(streamKey{expectedName, kind}); s != nil {
+		maxSegmentSize = int(s.maxSegmentSize.Load())
+	}
+	socket, err := t.dialSocket(ctx, address, maxSegmentSize)
 	if err != nil {
 		return nil, err
 	}
@@ -110,7 +115,7 @@ func (t *Transport) dialPeer(ctx context.Context, expectedName, address string, 
 		return nil, err
 	}
 	t.latencies.recordHandshake(address, time.Since(startTime))
-	connection.socket = socket
+	connection.socket, connection.hasSmallSegments = socket, maxSegmentSize != 0
 	if expectedName != "" && connection.peerName != expectedName {
 		err = fmt.Errorf("replica at %s has name %q, expected %q", address, connection.peerName, expectedName)
 		for _, callback := range t.mismatchCallbacks {

@@ -103,9 +103,9 @@ func (t *Transport) WithAddressTimeout(ctx context.Context, address string, time
 }
 
 // dialSocket connects within a timeout that suits the latency of address. After an expiry it has that measured anew.
-func (t *Transport) dialSocket(ctx context.Context, address string) (*outgoingSocket, error) {
+func (t *Transport) dialSocket(ctx context.Context, address string, maxSegmentSize int) (*outgoingSocket, error) {
 	known := t.latencies.getLatency(address)
-	socket, err := t.dialAndMeasure(ctx, address, dialTimeout+known.getAllowance(1), known.getUserTimeout())
+	socket, err := t.dialAndMeasure(ctx, address, dialTimeout+known.getAllowance(1), known.getUserTimeout(), maxSegmentSize)
 	if netErr, isNetError := errors.AsType[net.Error](err); isNetError && netErr.Timeout() {
 		t.startMeasurement(address)
 	}
@@ -126,7 +126,7 @@ func (t *Transport) startMeasurement(address string) {
 	table.measurements[address] = cancel
 	t.workers.Go(func() {
 		defer cancel()
-		if socket, err := t.dialAndMeasure(ctx, address, measurementTimeout, measurementTimeout); err == nil {
+		if socket, err := t.dialAndMeasure(ctx, address, measurementTimeout, measurementTimeout, 0); err == nil {
 			socket.Close()
 		} else if ctx.Err() == nil {
 			table.forgetLatency(address)
@@ -138,12 +138,14 @@ func (t *Transport) startMeasurement(address string) {
 }
 
 // dialAndMeasure records the latency of address on success. timeout limits the whole dial, and attemptTimeout each TCP handshake.
-func (t *Transport) dialAndMeasure(ctx context.Context, address string, timeout, attemptTimeout time.Duration) (*outgoingSocket, error) {
+func (t *Transport) dialAndMeasure(
+	ctx context.Context, address string, timeout, attemptTimeout time.Duration, maxSegmentSize int,
+) (*outgoingSocket, error) {
 	startTime := time.Now()
 	var lookupDuration atomic.Int64 // The attempts for IPv4 and IPv6 are concurrent.
 	dialer := net.Dialer{Timeout: timeout, Control: func(network, address string, raw syscall.RawConn) error {
 		lookupDuration.Store(int64(time.Since(startTime)))
-		return linux.NewUserTimeoutControl(attemptTimeout)(network, address, raw)
+		return errors.Join(setMaxSegmentSize(raw, maxSegmentSize), linux.NewUserTimeoutControl(attemptTimeout)(network, address, raw))
 	}}
 	// Probes make retransmissionTimeout also end a call that only waits for the response of a disconnected peer.
 	dialer.KeepAliveConfig = net.KeepAliveConfig{Enable: true, Idle: probeInterval, Interval: probeInterval}

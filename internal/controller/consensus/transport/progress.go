@@ -51,6 +51,9 @@ func (t *Transport) SendPadding(name string, padding []byte) {
 	if info == nil {
 		sendSignal(s.redial)
 	} else if info.Unacked == 0 && info.Notsent_bytes == 0 {
+		if info.Bytes_acked > minProgressSize {
+			t.restoreSegmentSize(name)
+		}
 		s.enqueueMessage(probeStream, padding)
 	}
 }

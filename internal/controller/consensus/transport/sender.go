@@ -3,6 +3,7 @@ package transport
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -23,6 +24,8 @@ type sender struct {
 	wake    chan struct{}
 	// redial ends the wait before the next connection attempt.
 	redial chan struct{}
+	// maxSegmentSize applies to the next connection. 0 selects the default.
+	maxSegmentSize atomic.Int32
 
 	mutex      sync.Mutex
 	connection *connection // nil while disconnected.
