@@ -34,6 +34,7 @@ type commandList struct {
 	position Position
 	// isSnapshotEndless makes snapshots consist of white space until it is cleared.
 	isSnapshotEndless atomic.Bool
+	isSnapshotFailing atomic.Bool
 }
 
 func (l *commandList) Decode(command []byte) any { return string(command) }
@@ -51,6 +52,9 @@ func (l *commandList) Apply(entries []Entry) {
 func (l *commandList) Snapshot() func(io.Writer) error {
 	commands, _ := l.getState()
 	return func(writer io.Writer) error {
+		if l.isSnapshotFailing.Load() {
+			return io.ErrShortWrite
+		}
 		for l.isSnapshotEndless.Load() {
 			whiteSpace := make([]byte, 64<<10)
 			for index := range whiteSpace {

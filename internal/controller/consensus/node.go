@@ -32,6 +32,8 @@ type Node struct {
 	// lastEngine gives the evidence while engine is nil. Before the first engine, it holds only the readable stored state.
 	lastEngine      atomic.Pointer[engine]
 	completionIndex atomic.Uint64
+	// snapshotErr is why the last snapshot could not be written, or nil. The log can still have preallocated space.
+	snapshotErr atomic.Pointer[error]
 	// witnessGate tells when a restarted replica must accept all switches. Until then their handshakes would only delay
 	// its recovery. It opens when the replica is current, when a voter's evidence is overdue, when the stored state is
 	// unusable, or after Config.WitnessTimeout. The wait for witnesses starts then, so the gate does not shorten it.

@@ -39,8 +39,8 @@ func (e *engine) countUnusableVoters(ctx context.Context, voters []Member) (coun
 		return err
 	})
 	usable := slices.DeleteFunc(slices.Clone(voters), func(voter Member) bool {
-		_, hasAnswered := reports[voter.Name]
-		return !hasAnswered || slices.Contains(reports[leader.Name], voter.Name)
+		report, hasAnswered := reports[voter.Name]
+		return !hasAnswered || slices.Contains(report, voter.Name) || slices.Contains(reports[leader.Name], voter.Name)
 	})
 	bestCount := 0
 	for _, candidate := range usable {
@@ -80,6 +80,8 @@ func (e *engine) listUnusableNames(ctx context.Context, members []Member) (names
 	for _, member := range listUnreachable(ctx, members, func(ctx context.Context, member Member) (err error) {
 		if member.ID != e.id {
 			err = e.exchangeEvidence(ctx, member)
+		} else if snapshotErr := e.node.snapshotErr.Load(); snapshotErr != nil {
+			err = *snapshotErr
 		}
 		for isUsable := false; err == nil && !isUsable; {
 			e.update(func() {

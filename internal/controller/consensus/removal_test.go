@@ -177,3 +177,15 @@ func TestRemovalMustLeaveVotersThatExchangeLargePackets(t *testing.T) {
 	c.waitForTicks(third, uint64(commitTimeoutTicks))
 	c.requireRejectedRemoval(leader, leader)
 }
+
+func TestRemovalDoesNotCountVoterWhoseLastSnapshotFailed(t *testing.T) {
+	c := startCluster(t, 3, Config{})
+	full := c.getReplica(2)
+	full.list.isSnapshotFailing.Store(true)
+	require.Error(t, full.engine.Load().saveSnapshot(full.list.Snapshot()))
+	require.Equal(t, RoleStorageFailed, full.GetStatus().Role)
+	c.requireRejectedRemoval(0, 1)
+	full.list.isSnapshotFailing.Store(false)
+	c.commitCommands(0, 1)
+	c.waitForConvergence()
+}

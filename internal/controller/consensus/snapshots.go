@@ -42,7 +42,7 @@ func (e *engine) isReplaying() bool {
 func (e *engine) saveSnapshotIfDue() {
 	a := &e.applier
 	isDue := a.entryCount >= e.node.config.SnapshotEntryCount || a.byteCount >= snapshotByteCount ||
-		a.transactionCount >= busySnapshotTransactionCount ||
+		a.transactionCount >= busySnapshotTransactionCount || e.node.snapshotErr.Load() != nil ||
 		(a.transactionCount >= snapshotTransactionCount && time.Now().After(e.snapshotPauseEnd))
 	if !isDue || a.isSavingSnapshot || e.isReplaying() || e.ctx.Err() != nil {
 		return
@@ -82,8 +82,10 @@ func (e *engine) saveSnapshot(encode func(io.Writer) error) error {
 	defer observeDuration(e.node.metrics.snapshotDuration, startTime)
 	snapshot, err := raftstore.StageSnapshot(e.node.directory, encode)
 	if err != nil {
+		e.node.snapshotErr.Store(&err)
 		return err
 	}
+	e.node.snapshotErr.Store(nil)
 	defer snapshot.Close()
 	e.logger.Info("snapshot written", "index", snapshot.Index, "bytes", snapshot.State.Size(), "duration", time.Since(startTime))
 	e.update(func() {

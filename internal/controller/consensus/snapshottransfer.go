@@ -117,9 +117,13 @@ func (e *engine) getCatchUpIndex() uint64 {
 
 // fetchSnapshot stages the snapshot of the replica at address. callCtx, which derives from ctx, ends only its reception.
 func (n *Node) fetchSnapshot(ctx, callCtx context.Context, address string) (*raftstore.Snapshot, error) {
-	return raftstore.StageSnapshot(n.directory, func(file io.Writer) error {
+	snapshot, err := raftstore.StageSnapshot(n.directory, func(file io.Writer) error {
 		return copySnapshot(ctx, callCtx, n.config.Transport, address, file)
 	})
+	if err == nil {
+		n.snapshotErr.Store(nil)
+	}
+	return snapshot, err
 }
 
 // copySnapshot queues the response in memory. The source sees progress only as its socket drains, and one socket buffer

@@ -85,6 +85,9 @@ func (e *engine) getStatus() Status {
 		status.Detail = fmt.Sprintf("waiting for a replica that holds log index %d, which a witness saw committed",
 			e.node.witnesses.getLatest().Index)
 	}
+	if err := e.node.snapshotErr.Load(); err != nil {
+		status.Role, status.Detail = RoleStorageFailed, (*err).Error()
+	}
 	if e.stagingErr != nil {
 		status.Role, status.Detail = RoleStorageFailed, e.stagingErr.Error()
 	}
