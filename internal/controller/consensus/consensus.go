@@ -122,4 +122,7 @@ type Config struct {
 	OnSnapshotRequest func(name string) (isDisputed bool)
 	// RequiredPaths are the files outside Directory that the next start needs. No engine or join starts without them.
 	RequiredPaths []string
+
+	// stagingTimeout is how long a disk operation on a fetched snapshot may take before it is reported. The default is writeTimeout.
+	stagingTimeout time.Duration
 }

@@ -59,6 +59,7 @@ type fatalError struct{ error }
 func New(config Config) (*Node, error) {
 	config.WitnessTimeout = cmp.Or(config.WitnessTimeout, 2*time.Second)
 	config.SnapshotEntryCount = cmp.Or(config.SnapshotEntryCount, 50_000)
+	config.stagingTimeout = cmp.Or(config.stagingTimeout, writeTimeout)
 	directory, err := durable.LockDirectory(config.Directory)
 	if err != nil {
 		return nil, err

@@ -117,13 +117,38 @@ func (e *engine) getCatchUpIndex() uint64 {
 
 // fetchSnapshot stages the snapshot of the replica at address. callCtx, which derives from ctx, ends only its reception.
 func (n *Node) fetchSnapshot(ctx, callCtx context.Context, address string) (*raftstore.Snapshot, error) {
+	// The timer runs only during disk operations, because a slow source says nothing about the disk.
+	hangTimer := time.AfterFunc(n.config.stagingTimeout, n.reportStagingTimeout)
+	defer hangTimer.Stop()
 	snapshot, err := raftstore.StageSnapshot(n.directory, func(file io.Writer) error {
-		return copySnapshot(ctx, callCtx, n.config.Transport, address, file)
+		hangTimer.Stop()
+		defer hangTimer.Reset(n.config.stagingTimeout)
+		return copySnapshot(ctx, callCtx, n.config.Transport, address, timedWriter{file, hangTimer, n.config.stagingTimeout})
 	})
 	if err == nil {
 		n.snapshotErr.Store(nil)
 	}
 	return snapshot, err
+}
+
+// reportStagingTimeout sets RoleStorageFailed until a fetch succeeds or is no longer needed.
+func (n *Node) reportStagingTimeout() {
+	if e := n.engine.Load(); e == nil || !e.update(func() { e.stagingErr = errDiskTimeout }) {
+		n.setIdleStatus(RoleStorageFailed, errDiskTimeout)
+	}
+}
+
+// A timedWriter lets timer expire if one write takes longer than timeout.
+type timedWriter struct {
+	destination io.Writer
+	timer       *time.Timer
+	timeout     time.Duration
+}
+
+func (w timedWriter) Write(data []byte) (int, error) {
+	w.timer.Reset(w.timeout)
+	defer w.timer.Stop()
+	return w.destination.Write(data)
 }
 
 // copySnapshot queues the response in memory. The source sees progress only as its socket drains, and one socket buffer

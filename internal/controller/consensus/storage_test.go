@@ -2,15 +2,36 @@ package consensus
 
 import (
 	"context"
+	"io"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3"
+	"golang.org/x/sys/unix"
 
 	"norvale.example/fabric/internal/controller/consensus/transport/transporttest"
 	"norvale.example/fabric/internal/testutil"
 )
+
+func TestDiskThatHangsDuringASnapshotFetchIsReported(t *testing.T) {
+	c := startCluster(t, 3, Config{SnapshotEntryCount: 4, stagingTimeout: time.Second})
+	_, stagedPath, endTransfer := c.startEndlessFetch()
+	pipePath := filepath.Join(t.TempDir(), "pipe")
+	require.NoError(t, unix.Mkfifo(pipePath, 0o600))
+	testutil.RedirectDescriptors(t, stagedPath, pipePath)
+	pipe, err := os.Open(pipePath)
+	require.NoError(t, err)
+	defer pipe.Close()
+	defer c.waitForConvergence()
+	defer endTransfer()
+	defer func() { _, _ = io.Copy(io.Discard, pipe) }() // The blocked write ends, and its fdatasync fails.
+	c.waitForRole(2, RoleStorageFailed)
+	require.Equal(t, errDiskTimeout.Error(), c.getReplica(2).GetStatus().Detail)
+}
 
 func TestFollowerWhoseDiskHangsIsNoSuccessor(t *testing.T) {
 	c := startCluster(t, 5, Config{})
