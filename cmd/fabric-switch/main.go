@@ -96,6 +96,7 @@ func newRunCommand() *cobra.Command {
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			configureScheduler(command.Context(), max(config.Datapath.WorkerCount, 1), config.Logger)
+			config.Datapath.ReportStarvation = newStarvationHandler()
 			config.Datapath.TunnelHolderPath = vswitch.GetTunnelHolderPath(config.CredentialsDirectory)
 			return vswitch.Run(command.Context(), config)
 		},

@@ -7,6 +7,7 @@ import (
 	"os"
 	"runtime"
 	"runtime/debug"
+	"sync/atomic"
 	"time"
 
 	"norvale.example/fabric/internal/platform/daemon"
@@ -15,6 +16,9 @@ import (
 const (
 	// garbageCollectionPercent bounds the garbage of a switch with a large table.
 	garbageCollectionPercent = 50
+	// starvedCollectionPercent applies until one or two starvationHoldTime after a worker has lacked CPU time.
+	starvedCollectionPercent = 150
+	starvationHoldTime       = 30 * time.Second
 	// minHeapGrowth is the least that a switch allocates between collections, each of which interrupts the workers.
 	minHeapGrowth = 4 << 20
 	// controlProcessorCount is for a delta, a compaction, the garbage collector and the rest. Further processors
@@ -47,4 +51,25 @@ func configureGarbageCollector() (ballast []byte) {
 	// Switches that apply the same changes would otherwise all collect during the same one.
 	growth := minHeapGrowth + rand.IntN(minHeapGrowth/2)
 	return make([]byte, growth*100/garbageCollectionPercent)
+}
+
+// newStarvationHandler returns a function that postpones garbage collections, or nil if GOGC is set. Without CPU time a
+// collection takes seconds, for parts of which it blocks the deltas.
+func newStarvationHandler() func() {
+	if os.Getenv("GOGC") != "" {
+		return nil
+	}
+	var isStarved atomic.Bool
+	holdTime := starvationHoldTime + rand.N(starvationHoldTime)
+	timer := time.AfterFunc(holdTime, func() {
+		debug.SetGCPercent(garbageCollectionPercent)
+		isStarved.Store(false)
+	})
+	timer.Stop()
+	return func() {
+		timer.Reset(holdTime)
+		if !isStarved.Swap(true) { // Each call stops all goroutines.
+			debug.SetGCPercent(starvedCollectionPercent)
+		}
+	}
 }

@@ -41,6 +41,9 @@ func SleepOnThread(duration time.Duration) {
 	_, _ = callBlocking(unix.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&timeout)), 0, 0, 0)
 }
 
+// YieldThread is sched_yield(2), and releases the processor as WaitForEvents does.
+func YieldThread() { _, _ = callBlocking(unix.SYS_SCHED_YIELD, 0, 0, 0, 0) }
+
 // callBlocking may neither grow the stack nor call the race detector while it has no processor.
 //
 //go:nosplit

@@ -50,6 +50,8 @@ type Config struct {
 	ConnectionFile string
 	// WorkerCount is the number of forwarding goroutines. Zero means 1.
 	WorkerCount int
+	// ReportStarvation, if set, is called repeatedly by each worker that lacks CPU time.
+	ReportStarvation func()
 	// ClearTunnelDSCP sends tunnel packets with DSCP 0. It is for an underlay whose classes guests must not choose.
 	ClearTunnelDSCP bool
 	// UnderlayMTU limits the packets between hosts. Zero means netio.MTUTracker.

@@ -128,6 +128,7 @@ func (d *Datapath) createWorkers() error {
 		if err != nil {
 			return err
 		}
+		poller.ReportStarvation = d.config.ReportStarvation
 		d.workers = append(d.workers, newWorker(d, poller, d.tunnelSockets[index]))
 		if err := poller.Add(d.tunnelSockets[index].FD(), tunnelToken); err != nil {
 			return fmt.Errorf("watch tunnel socket: %w", err)

@@ -4,12 +4,17 @@ import "time"
 
 const (
 	// delaySampleInterval is the shortest time over which the wait for a CPU is averaged.
-	delaySampleInterval = 250 * time.Millisecond
+	delaySampleInterval = 50 * time.Millisecond
 	// maxUsualDelay exceeds a time slice, so a host whose CPUs are merely busy does not reach it.
 	maxUsualDelay = 4 * time.Millisecond
-	// A pause is pauseFactor times the further delay, and at most maxPause, which is less than TCP's shortest timeout.
-	pauseFactor = 16
-	maxPause    = 100 * time.Millisecond
+	// Pauses start above starvationDelay, and last until the delay is usual again.
+	starvationDelay = 3 * maxUsualDelay
+	// maxPause is less than TCP's shortest timeout.
+	minPause, maxPause = 10 * time.Millisecond, 180 * time.Millisecond
+	// pauseDecayTime is how long a usual delay takes to end the longest pause.
+	pauseDecayTime = 1500 * time.Millisecond
+	// maxStarvedRunTime and one more batch fit a time slice.
+	maxStarvedRunTime = 2 * time.Millisecond
 )
 
 // A moderator makes a thread that is starved of CPU time wake less often, as a network card moderates its interrupts. A wake-up
@@ -17,17 +22,29 @@ const (
 type moderator struct {
 	// measureDelay returns the thread's mean wait for a CPU since the previous call.
 	measureDelay func() time.Duration
-	sampleTime   time.Time
-	lastDelay    time.Duration
-	pause        time.Duration
+	// reportStarvation, if set, is called for each sample that starts or prolongs the pauses.
+	reportStarvation func()
+	sampleTime       time.Time
+	lastDelay        time.Duration
+	pause            time.Duration
 }
 
-// getPause returns 0 unless the delay was unusual in each of the last two samples.
+// getPause raises the pause while each of the last two samples is unusual. A pause in proportion to the delay would need a
+// long run queue to stay long.
 func (m *moderator) getPause(now time.Time) time.Duration {
-	if now.Sub(m.sampleTime) >= delaySampleInterval {
-		delay := m.measureDelay()
-		excess := max(min(delay, m.lastDelay)-maxUsualDelay, 0)
-		m.sampleTime, m.lastDelay, m.pause = now, delay, min(pauseFactor*excess, maxPause)
+	elapsed := now.Sub(m.sampleTime)
+	if elapsed < delaySampleInterval {
+		return m.pause
 	}
+	delay := m.measureDelay()
+	if lastingDelay := min(delay, m.lastDelay); lastingDelay > starvationDelay || lastingDelay > maxUsualDelay && m.pause > 0 {
+		m.pause = maxPause
+		if m.reportStarvation != nil {
+			m.reportStarvation()
+		}
+	} else if m.pause -= maxPause * min(elapsed, pauseDecayTime) / pauseDecayTime; m.pause < minPause {
+		m.pause = 0
+	}
+	m.sampleTime, m.lastDelay = now, delay
 	return m.pause
 }

@@ -31,6 +31,9 @@ type Handler func(tokens []uint64) (hasMore bool)
 
 // A Poller calls a Handler, on one goroutine, while descriptors are readable or the Handler has work.
 type Poller struct {
+	// ReportStarvation, if set, is called repeatedly while the thread of RunDedicated lacks CPU time.
+	ReportStarvation func()
+
 	epollFD int
 	// wakeFD is an eventfd and timerFD a timerfd. Both are edge-triggered and never read.
 	wakeFD, timerFD int
@@ -39,6 +42,8 @@ type Poller struct {
 	tokens          []uint64
 	// byteCount is the work since the thread last had a chance to pause.
 	byteCount int
+	// runStartTime is when the thread last returned from a sleep or a yield.
+	runStartTime time.Time
 }
 
 // NewPoller returns a Poller with no descriptors.
@@ -113,8 +118,9 @@ func (p *Poller) RunDedicated(handle Handler) error {
 	var score busyScore
 	var meter linux.RunDelayMeter
 	defer meter.Close()
-	pauses := moderator{measureDelay: meter.MeasureDelay}
+	pauses := moderator{measureDelay: meter.MeasureDelay, reportStarvation: p.ReportStarvation}
 	for pollTime, hasMore := time.Duration(0), false; !p.isStopped.Load(); {
+		p.yieldIfStarved(&pauses)
 		if hasMore {
 			hasMore = p.dispatchEvents(p.pollEvents(), handle)
 			continue
@@ -132,11 +138,23 @@ func (p *Poller) RunDedicated(handle Handler) error {
 			if err != nil {
 				return fmt.Errorf("wait for packets: %w", err)
 			}
+			if now := time.Now(); now.Sub(start) > maxStarvedRunTime { // The thread has slept.
+				p.runStartTime = now
+			}
 		}
 		pollTime = score.recordWait(time.Since(start))
 		hasMore = p.dispatchEvents(count, handle)
 	}
 	return nil
+}
+
+// yieldIfStarved ends a time slice between two batches. A preemption within one would block a publication, and any stop of
+// the garbage collector, until all other runnable threads have had their turns.
+func (p *Poller) yieldIfStarved(pauses *moderator) {
+	if now := time.Now(); now.Sub(p.runStartTime) > maxStarvedRunTime && pauses.getPause(now) > 0 {
+		linux.YieldThread()
+		p.runStartTime = time.Now()
+	}
 }
 
 // CountBytes records the size of a frame that the Handler has processed.
