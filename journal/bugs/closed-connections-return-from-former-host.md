@@ -17,3 +17,4 @@ Closed connections returned as `established` from a former host of their port.
   Storing tombstones would need a new file format, and was not tried.
 - **Test:** `TestClosedConnectionDoesNotReturnFrom*` (the entry returned). `TestClosedConnectionDoesNotReturnToHostThatRestartsDuringPull` shows
   what remains. `TestBothEndsLeaveDuringRestart` now binds its second port to the host before both leave.
+  A second reader confirmed that it still fails when `restoreDepartures` records no departure.

@@ -28,6 +28,21 @@ func (e *Entry) IsValid() bool { return isValidState(e.Protocol, e.TCPState) }
 // IsClosed reports whether a TCP connection has had two FINs or a reset.
 func (e *Entry) IsClosed() bool { return e.TCPState.isClosed() }
 
+// IsRefused reports whether a reset preceded any other segment of the responder. The same SYN may then still open a connection.
+func (e *Entry) IsRefused() bool { return e.TCPState == TCPClosed && !e.IsReplied }
+
+// getMergeRank orders the copies of a connection by their progress. A refused one follows only its SYN.
+func getMergeRank(state TCPState, isReplied bool) int {
+	switch {
+	case isReplied:
+		return 3*int(state) + 1
+	case state == TCPClosed:
+		return 3*int(TCPSYNSent) + 2
+	default:
+		return 3 * int(state)
+	}
+}
+
 // GetState returns "unreplied", "established", "cut" or "closed".
 func (e *Entry) GetState() string {
 	switch {
@@ -101,8 +116,8 @@ func (s *shard) importEntry(entry *Entry, hash uint32, source ImportSource, now 
 	current.mergeAge(entry, now)
 	current.mergeUncertainty(isProvisional, entry.IsProvisional)
 	current.mergeUncertainty(isUnverified, entry.IsUnverified || entry.IsProvisional)
-	isAdvanced := current.getExpiry() == 0 || entry.TCPState > current.tcpState ||
-		entry.TCPState == current.tcpState && entry.IsReplied && !current.flags.has(isReplied)
+	isAdvanced := current.getExpiry() == 0 ||
+		getMergeRank(entry.TCPState, entry.IsReplied) > getMergeRank(current.tcpState, current.flags.has(isReplied))
 	if isAdvanced {
 		current.adoptEntry(entry, now)
 	} else if source.HasUnseenPackets && current.isTCP() {

@@ -253,7 +253,7 @@ func (r *record) getDirection(sender role) packet.Direction {
 }
 
 func (r *record) recordSender(sender role) {
-	if sender == responder {
+	if sender == responder && r.tcpState != TCPClosed { // See Entry.IsRefused.
 		r.flags |= isReplied
 	}
 }

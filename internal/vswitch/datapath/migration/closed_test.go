@@ -114,3 +114,28 @@ func TestClosedConnectionDoesNotReturnToHostThatRestartsDuringPull(t *testing.T)
 		testutil.ExpectKnownBug(t, "closed-connections-return-from-former-host", !s.hasConnection())
 	})
 }
+
+func TestRefusedSYNThatIsRepeatedOpensAConnectionDuringAMigration(t *testing.T) {
+	for _, migratingEnd := range []string{"client", "server"} {
+		for destination, hostIndex := range map[string]int{"target": 2, "third host": 3} {
+			t.Run(migratingEnd+" to the "+destination, func(t *testing.T) {
+				runSimulation(t, func(t *testing.T, s *simulation) {
+					port := map[string]*simulatedPort{"client": s.client, "server": s.server}[migratingEnd]
+					s.beginMigration(port, s.hosts[2])
+					s.advanceTime(time.Second)
+					refused, repeated := newSimulatedFlow(packet.ProtocolTCP, 1), newSimulatedFlow(packet.ProtocolTCP, 1)
+					require.True(t, s.sendPacket(refused, s.client, packet.FlagSYN))
+					require.True(t, s.sendPacket(refused, s.server, packet.FlagRST|packet.FlagACK))
+					s.advanceTime(time.Second)
+					require.True(t, s.sendPacket(repeated, s.client, packet.FlagSYN))
+					require.True(t, s.sendPacket(repeated, s.server, packet.FlagSYN|packet.FlagACK))
+					require.True(t, s.sendPacket(repeated, s.client, packet.FlagACK))
+					s.advanceTime(time.Second)
+					s.movePort(port, s.hosts[hostIndex])
+					s.advanceTime(3 * time.Minute)
+					require.True(t, s.sendPacket(repeated, s.server, packet.FlagACK))
+				})
+			})
+		}
+	}
+}

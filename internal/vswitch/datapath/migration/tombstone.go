@@ -31,9 +31,9 @@ type portTombstones struct {
 	prunedAt     conntrack.Seconds
 }
 
-// recordTombstone ignores an entry that is not closed. It requires r.mutex, like the other methods in this file.
+// recordTombstone ignores an entry that is open or refused. It requires r.mutex, like the other methods in this file.
 func (r *Replicator) recordTombstone(portID uint64, entry *conntrack.Entry) {
-	if !entry.IsClosed() || r.tombstoneCount == maxTombstoneCount ||
+	if !entry.IsClosed() || entry.IsRefused() || r.tombstoneCount == maxTombstoneCount ||
 		!slices.ContainsFunc(r.sessions[portID], func(s *session) bool { return s.isMirroring || s.isPulling }) {
 		return
 	}
@@ -75,7 +75,9 @@ func (r *Replicator) listTombstones(portID uint64) (updates []update) {
 	}
 	for id, closed := range recorded.byConnection {
 		if closed.expiresAt <= now {
-			entry := conntrack.Entry{Key: id.key, SYNEnd: id.synEnd, HasSYN: id.hasSYN, TCPState: conntrack.TCPClosed, Age: now - closed.createdAt}
+			entry := conntrack.Entry{
+				Key: id.key, SYNEnd: id.synEnd, HasSYN: id.hasSYN, TCPState: conntrack.TCPClosed, IsReplied: true, Age: now - closed.createdAt,
+			}
 			updates = append(updates, update{Entry: entry, agedAt: now})
 		}
 	}
