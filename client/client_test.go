@@ -100,6 +100,12 @@ func TestCommitReportsOutcome(t *testing.T) {
 	}
 }
 
+func TestErrorDistinguishesTheLastAttemptFromAnEarlierOne(t *testing.T) {
+	c := newTestClient(t, Config{}, abortResponse, respondWith(http.StatusConflict, `{"detail":"x"}`))
+	_, err := c.Commit(t.Context(), Operation{})
+	require.EqualError(t, err, "last attempt: x (HTTP 409); the change may have been committed by an earlier attempt")
+}
+
 func TestCommitReturnsRejectionWithoutRetry(t *testing.T) {
 	c := newTestClient(t, Config{},
 		respondWith(http.StatusConflict, `{"detail":"conflict","conflicts_with":"web"}`),

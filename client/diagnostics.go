@@ -35,7 +35,7 @@ type HostImpact struct {
 	Host              string   `json:"host"`
 	Unregistered      bool     `json:"unregistered,omitzero" doc:"The restored state does not register this machine. It keeps its table until it enrolls again or is decommissioned."`
 	Error             string   `json:"error,omitzero" doc:"Why the switch's table could not be read. The other fields then describe its last answer during the hold, if any."`
-	BlocksRelease     bool     `json:"blocks_release,omitzero" doc:"The switch's table is unknown, although it is connected or an earlier report listed its ports. The release then needs disconnect_ports."`
+	BlocksRelease     bool     `json:"blocks_release,omitzero" doc:"The switch's table is unknown, although it is connected or rejected, or an earlier report listed its ports. The release then needs disconnect_ports."`
 	InstalledVersion  uint64   `json:"installed_version,omitzero"`
 	AddedEntryCount   int      `json:"added_entry_count"`
 	RemovedEntryCount int      `json:"removed_entry_count"`

@@ -87,6 +87,9 @@ func (c *Client) send(ctx context.Context, r request, readBody func(io.Reader) e
 		err = fmt.Errorf("%w; earlier attempt: %s", err, schedule.untrustedErr.Error())
 	}
 	if isOutcomeUnknown && r.isWrite() {
+		if !mayHaveCommitted(err) {
+			return fmt.Errorf("last attempt: %w; %w by an earlier attempt", err, errOutcomeUnknown)
+		}
 		return fmt.Errorf("%w; %w", err, errOutcomeUnknown)
 	}
 	return err

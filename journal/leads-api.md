@@ -21,3 +21,5 @@ Leads that were bugs have their own files in `bugs/`.
 | `evictIdleSessions` ignores steps of the clocks. | `clock-step-evicts-sessions-in-use` |
 | A commit's wait on a disputed replica has no pending host. | `disputed-replica-ends-wait-unmarked` |
 | `level-rejection-not-stored-with-key`: a retry of a request that the feature level refused commits after the raise. | No promise is broken. Since a8ef4fa the manual promises the first result only for a version or a rejection by the state machine, and this refusal precedes the proposal, because an older replica could not decode the entry. The key still commits at most once (`TestRefusalForTheFeatureLevelLeavesItsKeyUnused`), and the Go client keeps an earlier attempt's outcome unknown. `fabricctl` relies on the unused key for its fallback. A later sentence of `docs/api.md` said "rejections" without that limit; it now lists the refusals. |
+| About 60 tenants with small idle uploads exhaust the memory reserve. | It remains of `idle-uploads-refuse-all-tenants`. |
+| `restore-status` names no revived peering or group membership. | True, by reading, but no promise is broken: it lists rules, disconnected ports, unregistered machines and tokens, and `docs/recovery.md` says that anything revoked after the backup is back. Other differences appear only in a host's entry counts, which `docs/operations.md` now says. |

@@ -54,3 +54,14 @@ func TestRulePutIsRepeatedAfterItsTenantIsDeleted(t *testing.T) {
 	require.Contains(t, first, repeated)
 	f.requireFailure(`"acme"`, put)
 }
+
+func TestRulePutCommitsIfItsGroupsCannotBeRead(t *testing.T) {
+	output := newFixtureWithTenants(t).startProxy(func(writer http.ResponseWriter, r *http.Request, replica http.Handler) {
+		if strings.HasSuffix(r.URL.Path, "/groups") {
+			writer.WriteHeader(http.StatusTooManyRequests)
+			return
+		}
+		replica.ServeHTTP(writer, r)
+	}).requireSuccess("rule put r -t acme --network web --direction ingress --priority 1 --action deny --target-group g")
+	require.Contains(t, output, "committed")
+}

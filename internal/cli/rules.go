@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -165,16 +166,19 @@ func (f *ruleFlags) commitOperation(
 	return i.commitOperation(operation, options)
 }
 
+// groupReadTimeout bounds the time by which the warning about empty groups delays a commit.
+const groupReadTimeout = 5 * time.Second
+
 func (f *ruleFlags) reportEmptyGroups(i *invocation, operation *client.Operation) error {
 	references := f.rule.ListGroups(operation.Tenant)
 	if len(references) == 0 {
 		return nil
 	}
-	groups, err := i.client.ListGroups(i.ctx, operation.Tenant)
-	if client.HasStatus(err, http.StatusNotFound) { // As in completeOperation.
-		return nil
-	} else if err != nil {
-		return err
+	ctx, cancel := context.WithTimeout(i.ctx, groupReadTimeout)
+	defer cancel()
+	groups, err := i.client.ListGroups(ctx, operation.Tenant)
+	if err != nil { // The commit does not depend on this read, and reports its own errors.
+		return i.ctx.Err()
 	}
 	for _, reference := range references {
 		hasMembers := slices.ContainsFunc(groups, func(group client.Group) bool {

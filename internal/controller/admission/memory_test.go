@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"norvale.example/fabric/internal/testutil"
 )
 
 func TestLargeReservationsLeaveTheReserve(t *testing.T) {
@@ -22,4 +24,15 @@ func TestLargeReservationsLeaveTheReserve(t *testing.T) {
 		require.True(t, pool.ReserveRequest(100, requestSize))
 		require.True(t, pool.Reserve(100, 256<<10), "another owner gets memory for a response")
 	}
+}
+
+func TestManySmallOwnersLeaveMemoryForASecondRequest(t *testing.T) {
+	const requestSize, ownerCount = 32 << 10, 60
+	pool := NewMemoryPoolWithReserve(128<<20, 1.5, 16<<20)
+	for owner := range uint64(ownerCount) {
+		for pool.ReserveRequest(owner, requestSize) {
+		}
+	}
+	require.True(t, pool.ReserveRequest(ownerCount, requestSize))
+	testutil.ExpectKnownBug(t, "idle-uploads-refuse-all-tenants", pool.ReserveRequest(ownerCount, requestSize))
 }

@@ -66,11 +66,11 @@ func (s *server) updateActor(r *request) error {
 // refuseIfTokenRenewed replaces a 401 or 403 with a refusal that clients repeat, if r was authenticated as a token whose secret
 // now belongs to another one that may use route. The local state may have been stale, and only reads confirm it in advance.
 func (s *server) refuseIfTokenRenewed(route *route, r *request, err error) error {
-	if err == nil || route.handler.requestType == nil || r.actor.TokenID == 0 {
+	if err == nil || route.handler.requestType == nil || r.actor.TokenID == 0 || r.hasCommitted {
 		return err
 	}
 	problem := convertError(err)
-	if problem.Status != http.StatusUnauthorized && problem.Status != http.StatusForbidden || problem.CommittedVersion != 0 ||
+	if problem.Status != http.StatusUnauthorized && problem.Status != http.StatusForbidden ||
 		s.waitForQuorum(r.Context(), optionalQuorumTimeout) != nil {
 		return err
 	}

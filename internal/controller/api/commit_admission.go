@@ -117,9 +117,11 @@ func (s *server) commitCommand(r *request, command intent.Command) (result repli
 		}
 	}
 	// A client that disconnects cannot withdraw its proposal, so it must not free its slot.
-	return runCommit(context.WithoutCancel(r.Context()), &s.commitTimeout, func(ctx context.Context) (replica.RequestResult, error) {
+	result, err = runCommit(context.WithoutCancel(r.Context()), &s.commitTimeout, func(ctx context.Context) (replica.RequestResult, error) {
 		return s.Replica.CommitRequest(ctx, command)
 	})
+	r.hasCommitted = err == nil
+	return result, err
 }
 
 // finishPreparation releases what r needs only until its commit, because the wait for enforcement can take minutes.

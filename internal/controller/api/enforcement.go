@@ -125,7 +125,7 @@ func (s *server) waitForVersions(r *request, query replica.EnforcementQuery, ver
 	})
 	defer monitor.Stop()
 
-	query.Actor, query.Meter = r.actor, &queryMeter{r, time.Duration(len(versions)) * costPerVersionQuery}
+	query.Actor, query.Meter = r.actor, newQueryMeter(r, len(versions))
 	s.Replica.WaitForVersions(ctx, query, versions, func(results []replica.VersionResult) {
 		tokenErr, isLocal := s.checkToken(r), s.isAnswerLocal(r)
 		for index := range results {

@@ -24,6 +24,15 @@ type queryMeter struct {
 	*request
 	// prepaidCost is the cost that the charges of ordinary queries and transactions include.
 	prepaidCost time.Duration
+	// reservedSize is the part of the request's memory that is for requirements.
+	reservedSize int64
+}
+
+func newQueryMeter(r *request, versionCount int) *queryMeter {
+	return &queryMeter{
+		request: r, prepaidCost: time.Duration(versionCount) * costPerVersionQuery,
+		reservedSize: r.awaitedVersionCount * (versionWaitMemorySize - awaitedVersionSize),
+	}
 }
 
 // ChargeWork delays the query instead of refusing it, because a part of its response may have been sent.
@@ -40,13 +49,25 @@ func (m *queryMeter) ChargeWork(ctx context.Context, cost time.Duration) {
 	_, _ = m.getWait() // This adds the delay to the response's deadline. The handler has validated the parameter.
 }
 
+// ReserveRequirements extends reserveWaitMemory's reservation if count requirements exceed it.
+func (m *queryMeter) ReserveRequirements(count int) (isReserved bool) {
+	return m.extendReservation(int64(count * requirementSize))
+}
+
 // SetRequirementCount adjusts reserveWaitMemory's reservation to what the wait needs.
 func (m *queryMeter) SetRequirementCount(count, unsatisfiedCount int) (mayWait bool) {
-	unusedSize := m.awaitedVersionCount*(versionWaitMemorySize-awaitedVersionSize) -
-		int64(count*requirementSize+unsatisfiedCount*unsatisfiedRequirementSize)
-	if unusedSize < 0 && m.awaitedVersionCount > 0 {
-		return m.reserveMemory(-unusedSize) == nil
+	size := int64(count*requirementSize + unsatisfiedCount*unsatisfiedRequirementSize)
+	m.reduceMemory(m.memorySize - (m.reservedSize - size))
+	return m.extendReservation(size)
+}
+
+// extendReservation raises m.reservedSize to size. A query for a single version has no reservation of its own.
+func (m *queryMeter) extendReservation(size int64) (isReserved bool) {
+	if size > m.reservedSize && m.awaitedVersionCount > 0 {
+		if m.reserveMemory(size-m.reservedSize) != nil {
+			return false
+		}
+		m.reservedSize = size
 	}
-	m.reduceMemory(m.memorySize - unusedSize)
 	return true
 }

@@ -62,6 +62,7 @@ func (s *server) addReplica(r *request, body *client.Replica) (client.ReplicaAdm
 	if err := node.AddMember(ctx, member); err != nil {
 		return client.ReplicaAdmission{}, err
 	}
+	r.hasCommitted = true
 	s.Logger.Info("replica added", "replica", body.Name, "peer_address", body.PeerAddress, "token", r.actor.Name)
 	// The log does not authorize a membership change, so a revocation may have been committed just before it.
 	if err := s.checkToken(r); err != nil {

@@ -29,6 +29,8 @@ type request struct {
 	allowsSuperseded bool
 	// isUnconfirmed means that a route with localWithoutQuorum found no quorum.
 	isUnconfirmed bool
+	// hasCommitted means that the request has had an effect, so that no later error may be reported as a refusal.
+	hasCommitted bool
 	// transactionRateLimit is set for a tenant token.
 	transactionRateLimit int
 

@@ -39,6 +39,8 @@ func (q EnforcementQuery) isFromTenant() bool { return q.Actor.Role == client.Ro
 type QueryMeter interface {
 	// ChargeWork follows each read of the state.
 	ChargeWork(ctx context.Context, cost time.Duration)
+	// ReserveRequirements reports whether the query may keep count requirements in memory while it reads more.
+	ReserveRequirements(count int) (isReserved bool)
 	// SetRequirementCount reports what the query holds in memory while it waits. A query that may not wait is answered at once.
 	SetRequirementCount(count, unsatisfiedCount int) (mayWait bool)
 }

@@ -38,6 +38,10 @@ type enforcementWait struct {
 	unreported    []VersionResult
 	// costlyVersions holds the resolved versions that are too expensive to resolve again for a duplicate.
 	costlyVersions map[uint64][]intent.Requirement
+	// requirementCount is the capacity of the requirements of the unfinished versions, until the wait starts.
+	requirementCount int
+	// exceedsMemory means that the meter has refused requirementCount, so that every version is answered at once.
+	exceedsMemory bool
 }
 
 type awaitedVersion struct {
@@ -69,6 +73,7 @@ func (r *Replica) WaitForVersions(ctx context.Context, query EnforcementQuery, v
 	if w.finishedCount < len(w.versions) {
 		w.finishPendingVersions(ctx)
 	}
+	w.flushResults()
 }
 
 func (w *enforcementWait) resolveRequirements(ctx context.Context) {
@@ -100,15 +105,33 @@ func (w *enforcementWait) resolveLocally(ctx context.Context) (areAllResolved bo
 		w.replica.ReadLocal(func(state *intent.State) { remaining, work = w.resolvePrefix(state, remaining) })
 		if w.query.Meter != nil {
 			w.query.Meter.ChargeWork(ctx, time.Duration(work))
+			w.limitMemory(ctx)
 		}
 		if ctx.Err() != nil { // The meter no longer delays the query.
 			for index := range remaining {
-				remaining[index].isResolved, remaining[index].Err = false, ctx.Err()
+				remaining[index].isResolved, remaining[index].Err = remaining[index].isFinished, ctx.Err()
 			}
 			break
 		}
 	}
 	return !slices.ContainsFunc(w.versions, func(version awaitedVersion) bool { return !version.isResolved })
+}
+
+// limitMemory finishes the resolved versions, which frees their requirements, unless the meter reserves memory for those.
+func (w *enforcementWait) limitMemory(ctx context.Context) {
+	if !w.query.Meter.ReserveRequirements(w.requirementCount) {
+		w.query.Meter.ChargeWork(ctx, time.Duration(w.countUnsatisfied())*costPerUnsatisfiedRequirement)
+		w.finishPendingVersions(ctx)
+		w.requirementCount, w.exceedsMemory = 0, true
+		clear(w.costlyVersions)
+	}
+}
+
+func (w *enforcementWait) countUnsatisfied() (count int) {
+	for index := range w.versions {
+		count += len(w.replica.tracker.ListUnsatisfied(w.versions[index].requirements))
+	}
+	return count
 }
 
 func (w *enforcementWait) resolvePrefix(state *intent.State, versions []awaitedVersion) (remaining []awaitedVersion, totalWork intent.Work) {
@@ -124,6 +147,7 @@ func (w *enforcementWait) resolvePrefix(state *intent.State, versions []awaitedV
 			totalWork += work
 			version.isResolved = version.Err == nil
 			requirementCount += len(version.requirements)
+			w.requirementCount += cap(version.requirements)
 		}
 	}
 	return nil, totalWork
@@ -143,14 +167,12 @@ func (w *enforcementWait) resolveVersion(state *intent.State, query EnforcementQ
 // waitUntilEnforced returns when every version is finished and reported, or after query.Wait.
 func (w *enforcementWait) waitUntilEnforced(ctx context.Context) {
 	requirementLists := make([][]intent.Requirement, len(w.versions))
-	requirementCount, unsatisfiedCount := 0, 0
 	for index := range w.versions {
 		requirementLists[index] = w.versions[index].requirements
-		requirementCount += cap(requirementLists[index])
-		unsatisfiedCount += len(w.replica.tracker.ListUnsatisfied(requirementLists[index]))
 	}
 	if meter := w.query.Meter; meter != nil {
-		mayWait := meter.SetRequirementCount(requirementCount, unsatisfiedCount)
+		unsatisfiedCount := w.countUnsatisfied()
+		mayWait := !w.exceedsMemory && meter.SetRequirementCount(w.requirementCount, unsatisfiedCount)
 		meter.ChargeWork(ctx, time.Duration(unsatisfiedCount)*costPerUnsatisfiedRequirement)
 		if !mayWait {
 			return
@@ -196,7 +218,7 @@ func (w *enforcementWait) finishPendingVersions(ctx context.Context) {
 	var pendingVersions []*awaitedVersion
 	pendingHostIDs := map[uint64]struct{}{}
 	for index := range w.versions {
-		if version := &w.versions[index]; !version.isFinished {
+		if version := &w.versions[index]; version.isResolved && !version.isFinished {
 			pendingVersions = append(pendingVersions, version)
 			for _, requirement := range r.tracker.ListUnsatisfied(version.requirements) {
 				pendingHostIDs[requirement.HostID] = struct{}{}
@@ -217,7 +239,7 @@ func (w *enforcementWait) finishVersion(version *awaitedVersion) {
 		version.VersionResult = VersionResult{Version: version.Version, Err: err}
 	}
 	w.unreported = append(w.unreported, version.VersionResult)
-	*version = awaitedVersion{isFinished: true}
+	*version = awaitedVersion{isResolved: true, isFinished: true}
 	w.finishedCount++
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -44,4 +45,41 @@ func TestPendingAndUnknownVersionsDelayNoOtherResult(t *testing.T) {
 	}
 	require.ElementsMatch(t, enforcedVersions, versionsByPendingCount[0])
 	require.Equal(t, pendingVersions, versionsByPendingCount[2])
+}
+
+// A limitedMeter reserves memory for no requirement.
+type limitedMeter struct{ readCount int }
+
+func (m *limitedMeter) ReserveRequirements(count int) bool {
+	m.readCount++
+	return count == 0
+}
+
+func (*limitedMeter) ChargeWork(context.Context, time.Duration) {}
+func (*limitedMeter) SetRequirementCount(count, _ int) bool     { return count == 0 }
+
+func TestQueryWithoutMemoryAnswersBeforeItReadsMoreRequirements(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, nil)
+	c.commit(listTopology()...)
+	pendingVersions := c.commitRuleBatch("blue", 2*maxVersionsPerLock+1)
+	unknownVersion := slices.Max(pendingVersions) + 1
+
+	meter := new(limitedMeter)
+	var results []VersionResult
+	versions := append([]uint64{unknownVersion}, pendingVersions...)
+	c.replicas[0].WaitForVersions(t.Context(), EnforcementQuery{Wait: time.Hour, Meter: meter}, versions, func(finished []VersionResult) {
+		if len(results) == 0 {
+			require.Equal(t, 1, meter.readCount)
+		}
+		results = append(results, finished...)
+	})
+
+	require.Len(t, results, len(versions))
+	for index, version := range pendingVersions {
+		require.Equal(t, version, results[index].Version)
+		require.False(t, results[index].Enforcement.Enforced)
+		require.Len(t, results[index].Enforcement.Pending, 2)
+	}
+	requireCode(t, intent.CodeNotFound, results[len(pendingVersions)].Err)
 }

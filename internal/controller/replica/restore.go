@@ -8,6 +8,7 @@ import (
 
 	"norvale.example/fabric/client"
 	"norvale.example/fabric/internal/controller/consensus"
+	"norvale.example/fabric/internal/controller/enforcement"
 	"norvale.example/fabric/internal/controller/intent"
 )
 
@@ -113,7 +114,9 @@ func (r *Replica) compareMachines(ctx context.Context, report *client.RestoreRep
 			impact.Error = table.err.Error()
 		}
 		tables[i] = r.readTarget(machine.HostID)
-		impact.BlocksRelease = !machine.isUnregistered && table.version == 0 && table.err != nil && r.isConnected(machine.HostID)
+		stream, _ := r.tracker.GetStream(machine.HostID)
+		isRunning := stream.IsConnected() || stream.GetState() == enforcement.StreamState_REJECTED
+		impact.BlocksRelease = !machine.isUnregistered && table.version == 0 && table.err != nil && isRunning
 		if table.segments == nil {
 			continue
 		}

@@ -158,6 +158,18 @@ func TestMachineThatAPortHasLeftIsAwaited(t *testing.T) {
 	require.Len(t, c.replicas[0].ListUnregisteredMachines(), 1)
 }
 
+func TestSwitchWithAnExpiredCertificateBlocksTheRelease(t *testing.T) {
+	t.Parallel()
+	c, _ := startRestoredCluster(t, 1, listTopology(), client.Operation{Type: client.OperationPortMove, Tenant: "red", Name: "p2", Host: "h0"})
+	expired := c.newSwitch("h0")
+	expired.ReplaceCertificate(c.authority, -time.Hour)
+	testutil.WaitUntil(t, "only h0 blocks the release", func() bool {
+		c.requireRefusal(expired, "expired")
+		impacts, _ := c.waitForReport()
+		return impacts[0].BlocksRelease && !impacts[1].BlocksRelease
+	})
+}
+
 func TestHostWithReportedPortsBlocksTheReleaseOnARestartedReplica(t *testing.T) {
 	t.Parallel()
 	c, lost := startRestoredCluster(t, 1, listTopology(), client.Operation{Type: client.OperationPortMove, Tenant: "red", Name: "p2", Host: "h0"})
