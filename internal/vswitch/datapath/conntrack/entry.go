@@ -93,6 +93,9 @@ func (s *shard) importEntry(entry *Entry, hash uint32, source ImportSource, now 
 	if !hasCopy && entry.ExpiresIn == 0 && entry.IsClosed() {
 		return
 	}
+	if index == noRecord && source.IsEarlierHost && s.table.histories.hasUntrackedClose(entry) {
+		return
+	}
 	if index != noRecord && !hasCopy {
 		if !s.records[index].isSupersededBy(entry, source, now) {
 			return

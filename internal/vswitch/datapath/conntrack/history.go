@@ -1,33 +1,60 @@
 package conntrack
 
-import "sync"
+import (
+	"sync"
 
-// portHistories has, for each port whose guest runs on this host, the time from which the table has all of its live entries.
+	"norvale.example/fabric/internal/vswitch/datapath/packet"
+)
+
+// maxClosedDirectionCount bounds portHistory.closedDirections.
+const maxClosedDirectionCount = 1 << 13
+
+// portHistories has the ports whose guests run on this host.
 type portHistories struct {
 	// mutex may be locked while a shard is locked.
-	mutex      sync.RWMutex
-	completeAt map[uint64]Seconds
+	mutex    sync.RWMutex
+	byPortID map[uint64]portHistory
 }
+
+type portHistory struct {
+	// From completeAt, the table has all of the port's live entries of other protocols than TCP. CompleteHistory sets both times to 0.
+	arrivedAt, completeAt Seconds
+	// closedDirections has the directions of TCP connections without an entry that a FIN or reset has ended since arrivedAt.
+	closedDirections map[Key]bool
+}
+
+func (h portHistory) awaitsEntries() bool { return h.completeAt != 0 && h.closedDirections != nil }
 
 // BeginHistory records that portID has arrived without its entries. They are missing until CompleteHistory, or until they have expired.
 func (t *Table) BeginHistory(portID uint64, now Seconds) {
-	t.histories.setTime(portID, now+answeredTimeout)
+	t.histories.mutex.Lock()
+	defer t.histories.mutex.Unlock()
+	t.histories.byPortID[portID] = portHistory{now, now + answeredTimeout, make(map[Key]bool)}
 }
 
 // CompleteHistory records that the table has all entries of portID.
-func (t *Table) CompleteHistory(portID uint64) { t.histories.setTime(portID, 0) }
+func (t *Table) CompleteHistory(portID uint64) {
+	t.histories.mutex.Lock()
+	defer t.histories.mutex.Unlock()
+	// A former host can still retransmit its entries.
+	t.histories.byPortID[portID] = portHistory{closedDirections: t.histories.byPortID[portID].closedDirections}
+}
+
+// ForgetUntrackedCloses records that no former host sends entries of portID before the next BeginHistory.
+func (t *Table) ForgetUntrackedCloses(portID uint64) {
+	t.histories.mutex.Lock()
+	defer t.histories.mutex.Unlock()
+	if history, found := t.histories.byPortID[portID]; found {
+		history.closedDirections = nil
+		t.histories.byPortID[portID] = history
+	}
+}
 
 // EndHistory records that packets of portID may bypass the table.
 func (t *Table) EndHistory(portID uint64) {
 	t.histories.mutex.Lock()
 	defer t.histories.mutex.Unlock()
-	delete(t.histories.completeAt, portID)
-}
-
-func (h *portHistories) setTime(portID uint64, completeAt Seconds) {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	h.completeAt[portID] = completeAt
+	delete(t.histories.byPortID, portID)
 }
 
 // knowsAllEntriesOfSource reports whether a local guest sent p, and the table has all live entries of its port.
@@ -38,6 +65,41 @@ func (t *Table) knowsAllEntriesOfSource(p *Packet, now Seconds) bool {
 	}
 	t.histories.mutex.RLock()
 	defer t.histories.mutex.RUnlock()
-	completeAt, found := t.histories.completeAt[p.SourcePortID]
-	return found && completeAt <= now
+	history, found := t.histories.byPortID[p.SourcePortID]
+	return found && history.completeAt <= now
+}
+
+// awaitsCopy reports whether a former host of either port of key may still send a connection that began at createdAt.
+func (h *portHistories) awaitsCopy(key *Key, createdAt Seconds) bool {
+	h.mutex.RLock()
+	defer h.mutex.RUnlock()
+	source, destination := h.byPortID[key.SourcePortID], h.byPortID[key.DestinationPortID]
+	return source.awaitsEntries() && createdAt <= source.arrivedAt || destination.awaitsEntries() && createdAt <= destination.arrivedAt
+}
+
+// recordUntrackedClose takes a packet that has no entry, and ignores all but an allowed FIN or reset.
+func (h *portHistories) recordUntrackedClose(p *Packet) {
+	kind := getSegmentKind(p.TCP.Flags)
+	if !p.IsAllowed || p.Protocol != packet.ProtocolTCP || kind < kindFIN || !h.awaitsCopy(&p.Key, 0) {
+		return
+	}
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	for _, portID := range [...]uint64{p.SourcePortID, p.DestinationPortID} {
+		if history := h.byPortID[portID]; history.awaitsEntries() && len(history.closedDirections) < maxClosedDirectionCount {
+			history.closedDirections[p.Key] = true
+			if kind == kindRST {
+				history.closedDirections[p.Reverse()] = true
+			}
+		}
+	}
+}
+
+// hasUntrackedClose reports whether segments that found no entry have closed the connection of which entry is an open copy.
+func (h *portHistories) hasUntrackedClose(entry *Entry) bool {
+	h.mutex.RLock()
+	defer h.mutex.RUnlock()
+	source, destination := h.byPortID[entry.SourcePortID].closedDirections, h.byPortID[entry.DestinationPortID].closedDirections
+	hasInitiatorClosed, hasResponderClosed := source[entry.Key] || destination[entry.Key], source[entry.Reverse()] || destination[entry.Reverse()]
+	return !entry.IsClosed() && (hasInitiatorClosed && (hasResponderClosed || entry.HasFIN[responder]) || hasResponderClosed && entry.HasFIN[initiator])
 }

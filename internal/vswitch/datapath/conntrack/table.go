@@ -62,7 +62,7 @@ func Open(config Config) *Table {
 		shards:    make([]shard, min(max(config.Capacity/minShardCapacity, 1), maxShardCount)),
 		portLimit: config.PortLimit,
 		usages:    portUsages{ports: make(map[uint64]*portUsage)},
-		histories: portHistories{completeAt: make(map[uint64]Seconds)},
+		histories: portHistories{byPortID: make(map[uint64]portHistory)},
 		heldPorts: heldPorts{portIDs: make(map[uint64]bool)},
 	}
 	t.storage.recovery.mutex.Lock() // No retry may begin before the shards exist.

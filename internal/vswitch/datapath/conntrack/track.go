@@ -75,7 +75,7 @@ func (t *Table) Track(p *Packet, now Seconds, changed *Entry) (verdict Verdict, 
 			var changedIndex recordIndex
 			verdict, changedIndex = s.track(p, hash, now)
 			current := &s.records[changedIndex]
-			isChanged = changedIndex != noRecord && (p.IsMigrating || current.flags.has(isReplicated) && current.tcpState.isClosed())
+			isChanged = changedIndex != noRecord && (p.IsMigrating || current.tcpState.isClosed() && t.mayHaveCopy(current))
 			if isChanged {
 				*changed = current.export(now)
 			}
@@ -86,10 +86,16 @@ func (t *Table) Track(p *Packet, now Seconds, changed *Entry) (verdict Verdict, 
 	}
 }
 
+// mayHaveCopy reports whether another host may have an entry of r's connection.
+func (t *Table) mayHaveCopy(r *record) bool {
+	return r.flags.has(isReplicated) || r.flags.has(isReplied) && t.histories.awaitsCopy(&r.key, r.createdAt)
+}
+
 func (s *shard) track(p *Packet, hash uint32, now Seconds) (verdict Verdict, changedIndex recordIndex) {
 	index, sender := s.findForPacket(p, hash, now)
 	p.RecordHint, p.IsInWindow, p.Direction = uint32(index), false, packet.DirectionUnknown
 	if index == noRecord {
+		s.table.histories.recordUntrackedClose(p)
 		return s.beginConnection(p, hash, now)
 	}
 	current := &s.records[index]

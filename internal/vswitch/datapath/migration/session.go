@@ -109,6 +109,7 @@ func (s *session) end() {
 	if len(sessions[s.portID]) == 0 {
 		delete(sessions, s.portID)
 		s.replicator.removeUnusedTombstones(s.portID)
+		s.replicator.config.Connections.ForgetUntrackedCloses(s.portID)
 	}
 }
 
