@@ -8,7 +8,9 @@ A tenant's queries for 1,000 versions on hosts that were down used CPU time and 
 - **Cause:** Only reading the requirements was charged, the reservation never grew, and each version got a list of hosts that a tenant never sees.
 - **Fix:** Each unsatisfied requirement is charged and reserved, and a tenant's answer is built from one host.
   A first attempt reserved only after all versions had been read, and the peak still grew by 300 MiB. The reservation now grows
-  with each read; when it is refused, the versions read so far are answered and freed. The peak grew by 123 MiB in one run.
+  with each read; when it is refused, the versions read so far are answered and freed. Since `pending-hosts-delay-unaffected-waits`,
+  a tenant's query examines only one unsatisfied requirement per version. In one run with 2,000 hosts, the peak resident size grew by 144 MiB, garbage
+  included, and 100 requests took 8.5 s of CPU time and were charged 0.71 s: reading a span is still charged below its cost.
 - **Cost:** A wait that exceeds its memory pool is answered at once, as pending. The Go client repeats it.
-- **Test:** `TestEnforcementQueryIsChargedForItsPendingHosts` failed without the fix, and
-  `TestQueryWithoutMemoryAnswersBeforeItReadsMoreRequirements` without its second part.
+- **Test:** `TestTenantQueryPaysForOnePendingHostPerVersion` covers the charge, and
+  `TestQueryWithoutMemoryAnswersBeforeItReadsMoreRequirements` the memory.

@@ -24,7 +24,7 @@ func TestEnforcementQueryIsChargedForItsScope(t *testing.T) {
 	require.Greater(t, f.getWorkSeconds("read")-before, 200e-6)
 }
 
-func TestEnforcementQueryIsChargedForItsPendingHosts(t *testing.T) {
+func TestTenantQueryPaysForOnePendingHostPerVersion(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t)
 	var operations []client.Operation
@@ -39,7 +39,9 @@ func TestEnforcementQueryIsChargedForItsPendingHosts(t *testing.T) {
 	before := f.getWorkSeconds("read", "preparation")
 	actual := f.send(f.tokens[client.RoleTenant], http.MethodPost, "/v1/enforcement", body)
 	require.Equal(t, http.StatusOK, actual.status)
-	require.Greater(t, f.getWorkSeconds("read", "preparation")-before, 15e-3)
+	chargedSeconds := f.getWorkSeconds("read", "preparation") - before
+	require.Greater(t, chargedSeconds, 1e-3)
+	require.Less(t, chargedSeconds, 15e-3)
 }
 
 func TestHistoryReadIsChargedForTheWholeRecord(t *testing.T) {

@@ -176,6 +176,18 @@ func (t *Tracker) ListUnsatisfied(requirements []intent.Requirement) (unsatisfie
 	return unsatisfied
 }
 
+// ListFirstUnsatisfied returns at most the first element of ListUnsatisfied, as a part of requirements.
+func (t *Tracker) ListFirstUnsatisfied(requirements []intent.Requirement) []intent.Requirement {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for index, requirement := range requirements {
+		if !t.getOrAddHost(requirement.HostID).satisfies(requirement) {
+			return requirements[index : index+1]
+		}
+	}
+	return nil
+}
+
 func (h *host) satisfies(requirement intent.Requirement) bool {
 	return h.appliedVersion >= requirement.Version || h.isRemoved
 }

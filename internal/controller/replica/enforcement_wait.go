@@ -129,7 +129,7 @@ func (w *enforcementWait) limitMemory(ctx context.Context) {
 
 func (w *enforcementWait) countUnsatisfied() (count int) {
 	for index := range w.versions {
-		count += len(w.replica.tracker.ListUnsatisfied(w.versions[index].requirements))
+		count += len(w.replica.listUnsatisfied(w.query, w.versions[index].requirements))
 	}
 	return count
 }
@@ -220,7 +220,7 @@ func (w *enforcementWait) finishPendingVersions(ctx context.Context) {
 	for index := range w.versions {
 		if version := &w.versions[index]; version.isResolved && !version.isFinished {
 			pendingVersions = append(pendingVersions, version)
-			for _, requirement := range r.tracker.ListUnsatisfied(version.requirements) {
+			for _, requirement := range r.listUnsatisfied(w.query, version.requirements) {
 				pendingHostIDs[requirement.HostID] = struct{}{}
 			}
 		}
