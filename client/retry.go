@@ -87,12 +87,17 @@ func (c *Client) send(ctx context.Context, r request, readBody func(io.Reader) e
 		err = fmt.Errorf("%w; earlier attempt: %s", err, schedule.untrustedErr.Error())
 	}
 	if isOutcomeUnknown && r.isWrite() {
-		if !mayHaveCommitted(err) {
-			return fmt.Errorf("last attempt: %w; %w by an earlier attempt", err, errOutcomeUnknown)
-		}
-		return fmt.Errorf("%w; %w", err, errOutcomeUnknown)
+		return markOutcomeUnknown(err)
 	}
 	return err
+}
+
+// markOutcomeUnknown takes the error of a write's last attempt, whose text may say that it had no effect.
+func markOutcomeUnknown(err error) error {
+	if !mayHaveCommitted(err) {
+		return fmt.Errorf("last attempt: %w; %w by an earlier attempt", err, errOutcomeUnknown)
+	}
+	return fmt.Errorf("%w; %w", err, errOutcomeUnknown)
 }
 
 // prepareRetry waits until the next attempt may start after a failed with err. Otherwise it returns false and the call's error.
