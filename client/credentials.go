@@ -14,7 +14,7 @@ type EnrollmentRequest struct {
 	Name           string `json:"name"`
 	Rack           string `json:"rack,omitzero"`
 	TunnelAddress  string `json:"tunnel_address,omitzero" doc:"IP or IP:port. Required unless the host is registered."`
-	SigningRequest string `json:"signing_request" doc:"PKCS #10 request in PEM. Only its public key is used."`
+	SigningRequest string `json:"signing_request" doc:"PKCS #10 request in PEM. A signature by the former certificate may follow it."`
 }
 
 // An Enrollment holds what a host needs to run its switch.
@@ -24,6 +24,7 @@ type Enrollment struct {
 	Authority       string   `json:"authority" doc:"The cluster's CA certificate in PEM."`
 	SwitchAddresses []string `json:"switch_addresses" doc:"The address on which each replica serves switches."`
 	Version         uint64   `json:"version" doc:"The version at which the host enrolled."`
+	MinTableVersion uint64   `json:"min_table_version" doc:"The host must discard a stored table of an earlier version."`
 }
 
 // GetIdentity returns the name and role of the client's token.

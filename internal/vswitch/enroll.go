@@ -45,7 +45,7 @@ func Enroll(ctx context.Context, api *client.Client, config EnrollConfig) (hostI
 }
 
 func registerHost(ctx context.Context, api *client.Client, config EnrollConfig) (hostID uint64, err error) {
-	keyPEM, requestPEM, err := pki.NewSigningRequest()
+	keyPEM, requestPEM, err := newEnrollmentSigningRequest(config)
 	if err != nil {
 		return 0, err
 	}
@@ -58,7 +58,7 @@ func registerHost(ctx context.Context, api *client.Client, config EnrollConfig) 
 	if err != nil {
 		return 0, fmt.Errorf("enroll host %q: %w", config.Name, err)
 	}
-	if err := checkMarkVersion(mark, enrollment, keyPEM); err != nil {
+	if err := updateMark(config.CredentialsDirectory, mark, enrollment, keyPEM); err != nil {
 		return 0, fmt.Errorf("host %q keeps its former credentials: %s: %w", config.Name, markPath, err)
 	}
 	addresses := addressFile{TunnelAddress: config.TunnelAddress, Controllers: enrollment.SwitchAddresses, EnrollmentID: rand.Text()}
@@ -72,18 +72,29 @@ func registerHost(ctx context.Context, api *client.Client, config EnrollConfig) 
 	return enrollment.HostID, bindCredentials(config.CredentialsDirectory)
 }
 
-// checkMarkVersion refuses a cluster that is behind the host's table, because the switch's first message would supersede it.
-// A replica of an earlier release sends no version.
-func checkMarkVersion(mark []byte, enrollment client.Enrollment, keyPEM []byte) error {
+// newEnrollmentSigningRequest proves the identity that the machine had at config.TunnelAddress, which a restore may have lost.
+func newEnrollmentSigningRequest(config EnrollConfig) (keyPEM, requestPEM []byte, err error) {
+	keyPEM, requestPEM, err = pki.NewSigningRequest()
+	former := readEnrollment(config.CredentialsDirectory)
+	if err == nil && former.credentials != nil && !former.isCopy() && former.addresses.TunnelAddress == config.TunnelAddress {
+		requestPEM, err = former.credentials.AppendIdentityProof(requestPEM)
+	}
+	return keyPEM, requestPEM, err
+}
+
+// updateMark outdates a table that precedes enrollment.MinTableVersion. It refuses a cluster that is behind the host's table, because
+// the switch's first message would supersede it. A replica of an earlier release sends no versions.
+func updateMark(directory string, mark []byte, enrollment client.Enrollment, keyPEM []byte) error {
 	pair, err := tls.X509KeyPair([]byte(enrollment.Certificate), keyPEM)
 	if err != nil || enrollment.Version == 0 {
 		return err
 	}
-	if version := tablestore.DecodeMarkVersion(mark, newOwner(pair.Leaf, enrollment.HostID)); version > enrollment.Version {
+	owner := newOwner(pair.Leaf, enrollment.HostID)
+	if version := tablestore.DecodeMarkVersion(mark, owner); version > enrollment.Version {
 		return fmt.Errorf("the host has version %d, but the cluster only %d: if the host was in a rehearsal of a restore, "+
 			"stop its switch, delete this file and the state directory, and enroll with a new token", version, enrollment.Version)
 	}
-	return nil
+	return tablestore.RaiseMarkVersion(directory, owner, enrollment.MinTableVersion)
 }
 
 // bindCredentials makes directory the original of its credentials. The caller is in durable.RunExclusively.

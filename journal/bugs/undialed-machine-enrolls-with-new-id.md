@@ -2,12 +2,12 @@
 
 A machine that enrolled again during a restore's hold, before it had dialed, got a new id.
 
-- **Status:** partly fixed
-- **Remains:** A machine that a restore forgot forwards nothing until the release if it enrolls again before it has dialed, and either no connected switch's table names it or the backup has an earlier host of its name.
+- **Status:** fixed
 - **Found by:** an independent check of the operator's tools.
 - **Symptom:** It discarded its table, and forwarded nothing until the release.
 - **Cause:** A former id is resumed only from a verdict, which only a dial or `restore-status` committed.
-- **Fix:** During a hold, the enrollment of an unknown name first commits the verdicts of the machines that the other switches' tables name.
-  The rest needs a proof of the former certificate in the enrollment request, which was not tried.
-- **Cost:** Such an enrollment takes as long as `restore-status`.
-- **Test:** `TestUndialedMachineThatATableNamesKeepsItsID`, which got a new id without the fix, and the expected failure `TestKnownBugUndialedMachineThatNoTableNamesGetsANewID`.
+- **Fix:** During a hold, an enrollment first commits that verdict. `enroll` signs its request with the former certificate, which may have expired.
+  The signature is a second PEM block of `signing_request`, which earlier replicas ignore. Without it, the verdicts come from the other
+  switches' tables. A machine that has lost its credentials and is in no table has no evidence of an id, and is a new host.
+- **Cost:** An enrollment without that signature takes as long as `restore-status`.
+- **Test:** `TestUndialedMachineKeepsItsID`, which got a new id without the fix, and `FuzzIdentityProofNeedsTheKeyOfACertificateOfTheCluster`.

@@ -364,35 +364,92 @@ func TestCutOffSwitchStoresItsTableAfterItsDiskRecovers(t *testing.T) {
 	f.waitForDelivery(f.first, true)
 }
 
-// enrollBeforeFirstDial reports whether a machine that enrolled after the backup keeps its id if it enrolls during the hold,
-// before it has dialed. isNamed selects whether the table of another switch has one of its ports.
-func enrollBeforeFirstDial(t *testing.T, isNamed bool) (keepsID bool) {
-	f := newMachineFixture(t, 1)
-	if isNamed {
-		f.enforceOperations(f.buildPortCreation("remaining", 0))
+// runForEachEvidence runs test once for each way in which a restored cluster learns of the spare machine before its dial.
+// restoreBackup stops that machine, restores the backup at path, and leaves only one of them.
+func runForEachEvidence(t *testing.T, test func(f *machineFixture, restoreBackup func(path string))) {
+	t.Parallel()
+	for name, isInTable := range map[string]bool{"table of another switch": true, "former certificate": false} {
+		t.Run(name, func(t *testing.T) {
+			f := newMachineFixture(t, 1)
+			if isInTable {
+				f.enforceOperations(f.buildPortCreation("remaining", 0))
+			}
+			test(f, func(path string) {
+				require.NoError(t, f.spare.Kill())
+				if isInTable {
+					require.NoError(t, os.RemoveAll(f.spare.CredentialsDirectory))
+				}
+				f.recreateReplica(f.Replicas[0], "restore", path)
+				testutil.WaitUntil(t, "the first switch is held", func() bool {
+					output, _ := f.executeProgram("fabricctl", "host", "list")
+					return strings.Contains(output, "restore_hold")
+				})
+			})
+		})
 	}
-	path, _ := f.saveBackup(f.Client, client.SnapshotOptions{})
-	f.waitForEnforcement(f.Client, f.startSpare())
-	readHostID := func() uint64 {
-		credentials, err := pki.LoadCredentials(f.spare.CredentialsDirectory)
-		require.NoError(t, err)
-		return credentials.Identity().ID
-	}
-	formerID := readHostID()
-	require.NoError(t, f.spare.Kill())
-	f.recreateReplica(f.Replicas[0], "restore", path)
-	testutil.WaitUntil(t, "the first switch is held", func() bool {
-		output, _ := f.executeProgram("fabricctl", "host", "list")
-		return strings.Contains(output, "restore_hold")
+}
+
+func (f *machineFixture) readHostID(s *cluster.Switch) uint64 {
+	credentials, err := pki.LoadCredentials(s.CredentialsDirectory)
+	require.NoError(f.t, err)
+	return credentials.Identity().ID
+}
+
+func TestUndialedMachineKeepsItsID(t *testing.T) {
+	runForEachEvidence(t, func(f *machineFixture, restoreBackup func(string)) {
+		path, _ := f.saveBackup(f.Client, client.SnapshotOptions{})
+		f.waitForEnforcement(f.Client, f.startSpare())
+		formerID := f.readHostID(f.spare)
+		restoreBackup(path)
+		require.NoError(f.t, errors.Join(f.enrollMachine(f.spare, "spare"), f.spare.Start()))
+		require.Equal(f.t, formerID, f.readHostID(f.spare))
+		f.waitForDelivery(f.spare, true)
 	})
-	require.NoError(t, f.enrollMachine(f.spare, "spare"))
-	return readHostID() == formerID
 }
 
-func TestUndialedMachineThatATableNamesKeepsItsID(t *testing.T) {
-	require.True(t, enrollBeforeFirstDial(t, true))
+func TestUndialedSuccessorDoesNotGetTheIDInTheBackup(t *testing.T) {
+	runForEachEvidence(t, func(f *machineFixture, restoreBackup func(string)) {
+		require.NoError(f.t, f.enrollMachine(f.spare, "spare"))
+		path, _ := f.saveBackup(f.Client, client.SnapshotOptions{})
+		f.retireHost("spare")
+		f.waitForEnforcement(f.Client, f.startSpare())
+		formerID := f.readHostID(f.spare)
+		restoreBackup(path)
+		require.ErrorContains(f.t, f.enrollMachine(f.spare, "spare"), "after the backup")
+		f.retireHost("spare")
+		require.NoError(f.t, f.enrollMachine(f.spare, "spare"))
+		require.Equal(f.t, formerID, f.readHostID(f.spare))
+	})
 }
 
-func TestKnownBugUndialedMachineThatNoTableNamesGetsANewID(t *testing.T) {
-	testutil.ExpectKnownBug(t, "undialed-machine-enrolls-with-new-id", enrollBeforeFirstDial(t, false))
+func TestEnrollmentDiscardsOnlyATableThatASpareMayHaveOutdated(t *testing.T) {
+	t.Parallel()
+	for _, test := range []struct{ usesSpare, restartsReplica bool }{{true, false}, {true, true}, {false, false}, {false, true}} {
+		t.Run(fmt.Sprintf("spare=%t,restart=%t", test.usesSpare, test.restartsReplica), func(t *testing.T) {
+			f := newMachineFixture(t, 1)
+			s, replica := f.first, f.Replicas[0]
+			require.NoError(t, s.Kill())
+			if test.usesSpare { // The spare has the same address and paths, but its own directories.
+				directories := []string{s.CredentialsDirectory, s.StoreDirectory}
+				for _, directory := range directories {
+					require.NoError(t, os.Rename(directory, directory+".original"))
+				}
+				require.NoError(t, errors.Join(f.enrollMachine(s, "first"), s.Start()))
+				f.enforceOperations(revocation)
+				require.NoError(t, s.Kill())
+				for _, directory := range directories {
+					require.NoError(t, errors.Join(os.RemoveAll(directory), os.Rename(directory+".original", directory)))
+				}
+			}
+			if test.restartsReplica {
+				require.NoError(t, errors.Join(replica.Kill(), replica.Start()))
+			}
+			f.restartSwitch(s, func() {
+				f.commitOperations(f.Client, f.buildPortCreation("last", 0))
+				require.NoError(t, errors.Join(f.enrollMachine(s, "first"), replica.Kill()))
+			}, "switch started")
+			require.Equal(t, test.usesSpare, strings.Contains(s.ReadLogTail(), "discarded the stored table"))
+			f.waitForDelivery(s, !test.usesSpare)
+		})
+	}
 }

@@ -71,9 +71,10 @@ func (s *server) enrollHost(r *request, body *client.EnrollmentRequest) (enrollm
 	if _, err := s.Authority.SignRequest(signingRequest, subject); err != nil {
 		return enrollment, newFieldProblem("signing_request", "%v", err)
 	}
-	if err := s.Replica.PrepareEnrollment(r.Context(), body.Name); err != nil {
+	if err := s.Replica.PrepareEnrollment(r.Context(), body); err != nil {
 		return enrollment, err
 	}
+	hadEnrolledAtMostOnce := s.Replica.HasEnrolledAtMostOnce(body.Name)
 	committed, err := s.commitCommand(r, intent.Command{
 		Actor: r.actor,
 		Time:  wallclock.Now(),
@@ -100,6 +101,7 @@ func (s *server) enrollHost(r *request, body *client.EnrollmentRequest) (enrollm
 	s.Logger.Info("host enrolled", "host", host.Name, "host_id", host.ID, "token", r.actor.Name)
 	enrollment = client.Enrollment{HostID: host.ID, Certificate: string(certificate), Authority: string(s.Authority.CertificatePEM())}
 	enrollment.Version = committed.Version
+	enrollment.MinTableVersion = s.Replica.GetMinTableVersion(r.Context(), host, hadEnrolledAtMostOnce)
 	for _, member := range s.Replica.Consensus().GetMembers() {
 		enrollment.SwitchAddresses = append(enrollment.SwitchAddresses, member.SwitchAddress)
 	}

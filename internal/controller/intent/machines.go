@@ -192,6 +192,13 @@ func (s *State) IsForgotten(machine Machine, installedVersion uint64, hasEntries
 	return s.checkVersionExists(installedVersion) != nil
 }
 
+// BuildForgottenVerdict returns the verdict of a machine that holds the certificate of a host that s does not register.
+func (s *State) BuildForgottenVerdict(hostID uint64, hostName, tunnelAddress string) (verdict Verdict, isForgotten bool) {
+	address, err := parseTunnelAddress(tunnelAddress)
+	verdict = Verdict{Machine: Machine{HostID: hostID, TunnelAddress: address}, HostName: hostName, Reason: ReasonUnregistered}
+	return verdict, err == nil && s.GetHostByID(hostID) == nil && !s.metadata.Machines.hasTombstone(hostID)
+}
+
 // AcceptsVerdict reports whether an Observation would add verdict.
 func (s *State) AcceptsVerdict(verdict Verdict) bool {
 	return s.metadata.Machines.acceptsVerdict(s, verdict)

@@ -1,11 +1,9 @@
 package replica
 
 import (
-	"context"
 	"net/netip"
 	"slices"
 
-	"norvale.example/fabric/client"
 	"norvale.example/fabric/internal/controller/intent"
 	"norvale.example/fabric/internal/wire/flowtable"
 )
@@ -47,17 +45,4 @@ func (r *Replica) listUndialedMachines(machines []namedMachine, tables []hostTab
 		}
 	})
 	return verdicts
-}
-
-// PrepareEnrollment commits the verdicts of listUndialedMachines if the named host may need one to resume its former id.
-func (r *Replica) PrepareEnrollment(ctx context.Context, hostName string) error {
-	var isRequired bool
-	r.ReadLocal(func(state *intent.State) {
-		isRequired = state.IsRestoreHeld() && state.HasLevel(intent.Level3) &&
-			!slices.ContainsFunc(listMachines(state), func(machine namedMachine) bool { return machine.name == hostName })
-	})
-	if !isRequired {
-		return nil
-	}
-	return r.CompareRestore(ctx, new(client.RestoreReport))
 }

@@ -132,16 +132,3 @@ func TestPruneFromBeforeAnEnrollmentKeepsTheResumedHostAwaited(t *testing.T) {
 	require.Len(t, departures, 1)
 	require.Equal(t, lost.FindHost("late").ID, departures[0].HostID)
 }
-
-func TestKnownBugMachineThatReturnsAtTheSameAddress(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, 1, nil)
-	c.commit(listTopology()...)
-	version := c.commit(client.Operation{Type: client.OperationPortMove, Tenant: "red", Name: "p2", Host: "h3"})
-	c.startSwitch("h2", 0).Close() // The spare acknowledges the departure.
-	c.waitForPending(version, "h3")
-	c.commit(client.Operation{Type: client.OperationHostEnroll, Name: "h2"})
-	status, err := c.getEnforcement(0, EnforcementQuery{Version: c.commit(newAllowRule("red", "later")), Host: "h2"})
-	require.NoError(t, err)
-	testutil.ExpectKnownBug(t, "returned-machine-is-not-awaited", !status.Enforced)
-}

@@ -59,6 +59,16 @@ func DecodeMarkVersion(mark []byte, owner Owner) uint64 {
 	return 0
 }
 
+// RaiseMarkVersion durably makes the mark in directory outdate the tables of owner that precede minVersion.
+func RaiseMarkVersion(directory string, owner Owner, minVersion uint64) error {
+	marks, path := markSet{owner: owner}, filepath.Join(directory, MarkFileName)
+	mark, _ := os.ReadFile(path)
+	if version, isValid := marks.decodeMark(mark); minVersion == 0 || isValid && version >= minVersion {
+		return nil
+	}
+	return durable.WriteFile(path, marks.encodeMark(minVersion), 0o600)
+}
+
 func (m *markSet) decodeMark(mark []byte) (version uint64, isValid bool) {
 	if len(mark) != markSize {
 		return 0, false

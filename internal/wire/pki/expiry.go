@@ -15,15 +15,19 @@ import (
 func WithoutExpiryCheck(config *tls.Config) *tls.Config {
 	relaxed := config.Clone()
 	relaxed.VerifyConnection = func(state tls.ConnectionState) error {
-		// The signature covers the encoded certificate, which the copy shares.
-		unexpired := *state.PeerCertificates[0]
-		unexpired.NotAfter = wallclock.Now().Add(authorityLifetime)
-		if unexpired.NotAfter.After(state.PeerCertificates[0].NotAfter) {
-			state.PeerCertificates = []*x509.Certificate{&unexpired}
-		}
+		state.PeerCertificates = []*x509.Certificate{postponeExpiry(state.PeerCertificates[0])}
 		return config.VerifyConnection(state)
 	}
 	return relaxed
+}
+
+// postponeExpiry returns an unexpired copy of certificate. The signature covers the encoded certificate, which the copy shares.
+func postponeExpiry(certificate *x509.Certificate) *x509.Certificate {
+	unexpired := *certificate
+	if expiryTime := wallclock.Now().Add(authorityLifetime); expiryTime.After(certificate.NotAfter) {
+		unexpired.NotAfter = expiryTime
+	}
+	return &unexpired
 }
 
 // ParseExpiryTime returns the NotAfter of the first certificate in certificatePEM.

@@ -23,19 +23,19 @@ var (
 	hostSubject    = Subject{Identity: Identity{Role: RoleHost, Name: "host-1", ID: 7}, Addresses: []string{ServerName}}
 )
 
-func createAuthority(t *testing.T) *Authority {
+func createAuthority(t testing.TB) *Authority {
 	authority, err := NewAuthority()
 	require.NoError(t, err)
 	return authority
 }
 
-func issueCredentials(t *testing.T, authority *Authority, subject Subject) *Credentials {
+func issueCredentials(t testing.TB, authority *Authority, subject Subject) *Credentials {
 	bundle, err := authority.Issue(subject)
 	require.NoError(t, err)
 	return loadBundle(t, bundle)
 }
 
-func loadBundle(t *testing.T, bundle Bundle) *Credentials {
+func loadBundle(t testing.TB, bundle Bundle) *Credentials {
 	directory := t.TempDir()
 	require.NoError(t, bundle.Save(directory))
 	credentials, err := LoadCredentials(directory)
