@@ -314,3 +314,22 @@ func TestFlippedEpochBitIsNoEvidence(t *testing.T) {
 		}
 	}
 }
+
+// On slow disks, the two commits of a join take longer than the caller's timeout.
+func TestRetryOfACommittedJoinNeedsNoCommit(t *testing.T) {
+	c := startCluster(t, 3, Config{})
+	c.waitForConvergence()
+	c.killReplicas(1, 2)
+	survivor := c.getReplica(0)
+	member, _ := survivor.GetMembership().FindByName(c.getMember(2).Name)
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	for request, isAdmitted := range map[joinRequest]bool{
+		{PeerAddress: member.PeerAddress, Nonce: member.JoinNonce}: true,
+		{PeerAddress: member.PeerAddress, Nonce: "other"}:          false,
+		{PeerAddress: "127.0.0.1:1", Nonce: member.JoinNonce}:      false,
+	} {
+		_, err := survivor.serveJoin(ctx, member.Name, request)
+		require.Equal(t, isAdmitted, err == nil, "request %+v: %v", request, err)
+	}
+}

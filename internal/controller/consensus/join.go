@@ -128,6 +128,10 @@ func (n *Node) serveJoin(ctx context.Context, from string, request joinRequest) 
 		e.stopSuperseded(request.MinimumEpoch)
 		return joinResponse{}, newSupersededError(request.MinimumEpoch)
 	}
+	if listed, found := n.GetMembership().FindByName(from); found && listed.ID != 0 &&
+		listed.JoinNonce == request.Nonce && listed.PeerAddress == request.PeerAddress {
+		return joinResponse{}, nil // The join of an earlier call has committed, possibly after that call's timeout.
+	}
 	member := Member{Name: from, PeerAddress: request.PeerAddress, JoinNonce: request.Nonce}
 	// A promotion without an id changes nothing. Its commit shows that a majority works without the caller. Otherwise the
 	// join would stay in the log, and the caller would commit its own retirement after a repair.
