@@ -118,8 +118,8 @@ type Config struct {
 	// OnSupersession runs before the replica confirms its supersession, when CheckSupersession already fails. It may be nil.
 	OnSupersession func()
 	// OnSnapshotRequest runs before the replica with name gets a snapshot, and reports whether the state machine's state is
-	// disputed. It may be nil.
-	OnSnapshotRequest func(name string) (isDisputed bool)
+	// disputed. An error fails the transfer. It may be nil.
+	OnSnapshotRequest func(name string) (isDisputed bool, _ error)
 	// RequiredPaths are the files outside Directory that the next start needs. No engine or join starts without them.
 	RequiredPaths []string
 

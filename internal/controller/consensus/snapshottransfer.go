@@ -59,7 +59,13 @@ func (n *Node) serveSnapshot(_ context.Context, from string, request []byte, res
 	encode, index := e.captureSnapshot(), e.applier.position.Index
 	caller, _ := e.applier.members.FindByName(from)
 	n.applyMutex.Unlock()
-	if n.config.OnSnapshotRequest != nil && n.config.OnSnapshotRequest(from) {
+	isDisputed := false
+	if n.config.OnSnapshotRequest != nil {
+		if isDisputed, err = n.config.OnSnapshotRequest(from); err != nil {
+			return err
+		}
+	}
+	if isDisputed {
 		// From the stored snapshot, the caller computes the disputed results itself.
 		stored, err := raftstore.OpenStoredSnapshot(n.directory)
 		if err != nil {

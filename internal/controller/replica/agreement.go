@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -16,6 +17,7 @@ import (
 	"norvale.example/fabric/internal/controller/consensus"
 	"norvale.example/fabric/internal/controller/consensus/transport"
 	"norvale.example/fabric/internal/controller/intent"
+	"norvale.example/fabric/internal/platform/durable"
 	"norvale.example/fabric/internal/platform/wallclock"
 )
 
@@ -82,12 +84,13 @@ type peerComparison struct {
 	latest, awaited stateSummary
 	receiveTime     time.Time
 	result          comparison
+	resultIndex     uint64 // Of the summary that gave result.
 }
 
 func (p *peerComparison) updateResult(local appliedState) {
 	for _, summary := range []stateSummary{p.awaited, p.latest} {
 		if result := local.compareSummary(summary); result != incomparable {
-			p.result, p.awaited = result, p.latest
+			p.result, p.resultIndex, p.awaited = result, summary.Index, p.latest
 		}
 	}
 }
@@ -106,11 +109,12 @@ type agreementMonitor struct {
 	// copySources maps each replica that fetched a snapshot from a disputed one to that source, until all voters agree.
 	// The snapshot may contain the fault, so its recipient can contradict the source but not confirm it.
 	copySources map[string]string
+	copyMarkers map[copyMarker]bool
 }
 
 func newAgreementMonitor(r *Replica) *agreementMonitor {
 	m := &agreementMonitor{replica: r, peers: map[string]*peerComparison{}, clocks: peerClocks{samples: map[string]clockSample{}}}
-	m.copySources = map[string]string{}
+	m.copySources, m.copyMarkers = map[string]string{}, map[copyMarker]bool{}
 	m.differingPeerCount = promauto.With(r.config.Registerer).NewGauge(prometheus.GaugeOpts{
 		Name: "fabric_replica_differing_peers", Help: "Voters whose state differs from this replica's.",
 	})
@@ -126,13 +130,14 @@ func (m *agreementMonitor) checkAgreement() error {
 	return nil
 }
 
-func (m *agreementMonitor) recordSnapshotRequest(replicaName string) (isDisputed bool) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	if isDisputed = m.isDisputed.Load(); isDisputed {
-		m.copySources[replicaName] = m.replica.transport.Name()
+func (m *agreementMonitor) recordSnapshotRequest(replicaName string) (isDisputed bool, _ error) {
+	if !m.isDisputed.Load() {
+		return false, nil
 	}
-	return isDisputed
+	marker := copyMarker{recipient: replicaName}
+	m.replica.node.ReadAppliedState(func(clusterID, index uint64) { marker.clusterID, marker.index = clusterID, index })
+	m.addCopyMarker(marker)
+	return true, durable.WriteFile(marker.getPath(m.replica.config.Consensus.Directory), []byte(replicaName), 0o600)
 }
 
 func (m *agreementMonitor) receiveSummary(replicaName string, payload []byte) {
@@ -193,6 +198,9 @@ func (m *agreementMonitor) exchangeSummaries() {
 		r.node.StopAsDiverged(fmt.Sprintf("its state at log index %d, version %d, differs from that of replicas %v",
 			local.index, local.history.Version(), tally.opposing))
 	}
+	for _, marker := range tally.obsoleteMarkers {
+		_ = os.Remove(marker.getPath(r.config.Consensus.Directory)) // A remaining file becomes obsolete again after a restart.
+	}
 }
 
 // A voterTally holds names of voters by how their state compares with this replica's.
@@ -203,6 +211,8 @@ type voterTally struct {
 	// opposing is the largest group of differing voters that agree with one of them.
 	opposing    []string
 	copySources map[string]string
+	// obsoleteMarkers belong to disputes that this comparison has ended.
+	obsoleteMarkers []copyMarker
 }
 
 // countIndependent counts the names in group whose state is no copy of another's in group.
@@ -213,11 +223,12 @@ func (t voterTally) countIndependent(group []string) int {
 func (m *agreementMonitor) compareVoters(local appliedState, localName string, voters []consensus.Member) (tally voterTally) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	comparedIndex := local.index
 	for _, voter := range voters {
 		result := incomparable
 		if peer := m.peers[voter.Name]; peer != nil && time.Since(peer.receiveTime) < stateSummaryTimeout {
 			peer.updateResult(local)
-			result = peer.result
+			result, comparedIndex = peer.result, min(comparedIndex, peer.resultIndex)
 			if result == statesDiffer {
 				tally.provenDiffering = append(tally.provenDiffering, voter.Name)
 			} else if peer.latest.ClusterID == local.clusterID && slices.Contains(peer.latest.DifferingPeers, localName) {
@@ -232,6 +243,15 @@ func (m *agreementMonitor) compareVoters(local appliedState, localName string, v
 	}
 	if len(voters) > 1 && len(tally.equal) == len(voters) {
 		clear(m.copySources)
+		for marker := range m.copyMarkers {
+			// Replicas that replay their logs agree until they reach the disputed entry.
+			if marker.clusterID == local.clusterID && marker.index > comparedIndex {
+				m.copySources[marker.recipient] = localName
+			} else {
+				delete(m.copyMarkers, marker)
+				tally.obsoleteMarkers = append(tally.obsoleteMarkers, marker)
+			}
+		}
 	}
 	tally.copySources = maps.Clone(m.copySources)
 	for _, name := range tally.differing {

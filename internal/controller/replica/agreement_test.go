@@ -3,6 +3,7 @@ package replica
 import (
 	"errors"
 	"fmt"
+	"io"
 	"path/filepath"
 	"testing"
 
@@ -10,6 +11,7 @@ import (
 
 	"norvale.example/fabric/client"
 	"norvale.example/fabric/internal/controller/consensus"
+	"norvale.example/fabric/internal/controller/consensus/transport"
 	"norvale.example/fabric/internal/controller/intent"
 	"norvale.example/fabric/internal/testutil"
 )
@@ -118,4 +120,42 @@ func TestCopyOfADisputedStateDoesNotConfirmItsSource(t *testing.T) {
 	tally := m.compareVoters(appliedState{clusterID: 1}, "intact", []consensus.Member{{Name: "source"}, {Name: "copy"}, {Name: "intact"}})
 	require.Len(t, tally.opposing, 2)
 	require.Equal(t, 1, tally.countIndependent(tally.opposing))
+}
+
+func TestSourceRemembersItsCopyAcrossRestartsUntilAllVotersAgree(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, nil)
+	c.commit(listTopology()...)
+	c.stops[2]()
+	c.applyOnOneReplica(0, newAllowRule("blue", "rejected"))
+	source, recipient := c.members[0], c.members[2]
+	hasCopySource := func() bool {
+		return c.replicas[0].agreement.compareVoters(appliedState{}, source.Name, nil).copySources[recipient.Name] == source.Name
+	}
+	caller := c.replicas[2].transport
+	testutil.WaitUntil(t, "the disputed replica has sent a snapshot", func() bool {
+		request := transport.Request{Address: source.PeerAddress, Kind: transport.KindSnapshot}
+		return caller.CallTransfer(t.Context(), request, io.Discard) == nil && hasCopySource()
+	})
+	c.stops[0]()
+	c.stops[1]()
+	c.beforeRun = func(r *Replica, _ Config) {
+		// All voters agree at the start of their replay.
+		for marker := range r.agreement.copyMarkers {
+			for _, member := range c.members[1:] {
+				r.agreement.receiveSummary(member.Name, fmt.Appendf(nil, `{"format_version":1,"cluster_id":%d,"index":1}`, marker.clusterID))
+			}
+			require.Len(t, r.agreement.compareVoters(appliedState{clusterID: marker.clusterID, index: marker.index}, source.Name, c.members).equal, 3)
+		}
+	}
+	c.startReplica(0)
+	require.True(t, hasCopySource())
+
+	c.beforeRun = nil
+	c.startReplica(1)
+	c.startReplica(2)
+	testutil.WaitUntil(t, "the marker is removed", func() bool {
+		paths, err := filepath.Glob(filepath.Join(c.directories[0], "disputed-copy-*"))
+		return err == nil && len(paths) == 0 && !hasCopySource()
+	})
 }

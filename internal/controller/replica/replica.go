@@ -83,6 +83,9 @@ func Open(config Config) (*Replica, error) {
 	})
 	r.tracker = newTracker(r.transport, config)
 	r.agreement = newAgreementMonitor(r)
+	if err := r.agreement.loadCopyMarkers(); err != nil {
+		return nil, err
+	}
 	r.registerHostMetrics()
 	r.machines = newMachineMonitor(r)
 	r.pending = &pendingIndex{replica: r}
