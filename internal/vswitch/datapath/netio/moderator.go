@@ -10,9 +10,9 @@ const (
 	// Pauses start above starvationDelay, and last until the delay is usual again.
 	starvationDelay = 3 * maxUsualDelay
 	// maxPause is less than TCP's shortest timeout.
-	minPause, maxPause = 10 * time.Millisecond, 180 * time.Millisecond
+	minPause, maxPause = 10 * time.Millisecond, 100 * time.Millisecond
 	// pauseDecayTime is how long a usual delay takes to end the longest pause.
-	pauseDecayTime = 1500 * time.Millisecond
+	pauseDecayTime = time.Second
 	// maxStarvedRunTime and one more batch fit a time slice.
 	maxStarvedRunTime = 2 * time.Millisecond
 )

@@ -15,7 +15,7 @@ func TestOnlyLastingStarvationCausesBoundedPauses(t *testing.T) {
 	for index, step := range []struct{ delay, expected time.Duration }{
 		{maxUsualDelay, 0}, {maxUsualDelay, 0}, {time.Second, 0}, {0, 0},
 		{starvationDelay, 0}, {starvationDelay, 0}, {time.Second, 0}, {time.Second, maxPause},
-		{maxUsualDelay + time.Millisecond, maxPause}, {0, maxPause - 6*time.Millisecond},
+		{maxUsualDelay + time.Millisecond, maxPause}, {0, maxPause - 5*time.Millisecond},
 	} {
 		delay, now = step.delay, now.Add(delaySampleInterval)
 		require.Equal(t, step.expected, m.getPause(now), "step %d", index)
