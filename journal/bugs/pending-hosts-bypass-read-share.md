@@ -6,11 +6,11 @@ A tenant's queries for 1,000 versions on hosts that were down used CPU time and 
 - **Found by:** an independent check of the API and its clients.
 - **Symptom:** With 2,000 hosts, five requests took 15 s of CPU time and 277 MiB.
 - **Cause:** Only reading the requirements was charged, the reservation never grew, and each version got a list of hosts that a tenant never sees.
-- **Fix:** Each unsatisfied requirement is charged and reserved, and a tenant's answer is built from one host.
+- **Fix:** A tenant's answer is built from one host. Charging each pending host [was a mistake](pending-hosts-delay-unaffected-waits.md).
   A first attempt reserved only after all versions had been read, and the peak still grew by 300 MiB. The reservation now grows
   with each read; when it is refused, the versions read so far are answered and freed. Since `pending-hosts-delay-unaffected-waits`,
-  a tenant's query examines only one unsatisfied requirement per version. In one run with 2,000 hosts, the peak resident size grew by 144 MiB, garbage
-  included, and 100 requests took 8.5 s of CPU time and were charged 0.71 s: reading a span is still charged below its cost.
+  a tenant's query examines only one unsatisfied requirement per version. In one run with 2,000 hosts, the peak resident size grew by 137 MiB, garbage
+  included, and 71 requests took 8.1 s of CPU time on a loaded machine and were charged 2.6 s.
 - **Cost:** A wait that exceeds its memory pool is answered at once, as pending. The Go client repeats it.
-- **Test:** `TestTenantQueryPaysForOnePendingHostPerVersion` covers the charge, and
-  `TestQueryWithoutMemoryAnswersBeforeItReadsMoreRequirements` the memory.
+- **Test:** `TestTenantsQueryDoesNotListItsPendingHosts` failed without the fix, and
+  `TestQueryWithoutMemoryAnswersBeforeItReadsMoreRequirements` without its second part.

@@ -1,11 +1,11 @@
 # pending-hosts-delay-unaffected-waits
 
-A tenant's versions that were pending on many hosts delayed the results of its other versions.
+A tenant's queue with versions that were pending on hundreds of hosts got late results for its other changes.
 
 - **Status:** fixed
-- **Found by:** an independent check of the API's fixes.
-- **Symptom:** With 2,000 versions pending on 1,000 hosts, all 100 unaffected results of a `Queue` were late.
-- **Cause:** The fix of `pending-hosts-bypass-read-share` charged each pending host of each version at every poll.
-- **Fix:** A tenant's query stops at the first pending host of each version, and pays for that one. The slowest result then took 0.09 s.
-- **Cost:** The other replicas are asked only about those hosts; acknowledgments of the rest arrive with their reports.
-- **Test:** `TestTenantQueryPaysForOnePendingHostPerVersion` failed without the fix. It replaces a test that required the charge for the removed work.
+- **Found by:** an independent check of the fix of `pending-hosts-bypass-read-share`, which caused it.
+- **Symptom:** Results took 2.8 to over 30 s instead of 0.1 s.
+- **Cause:** That fix charged each pending host of each version at every poll, so the tenant's read share delayed all its queries.
+- **Fix:** The work is gone instead of charged. A tenant's version is pending if its first unsatisfied host still is after the quorum's confirmation.
+- **Cost:** A second query to the other replicas if those hosts turn out to have applied the version.
+- **Test:** `TestTenantsQueryDoesNotListItsPendingHosts` failed without the fix.

@@ -9,7 +9,7 @@ const (
 	// versionWaitMemorySize covers the requirements of a version that affects 500 hosts. It is reserved until they are known.
 	versionWaitMemorySize = 8 << 10
 	// These cover the wait for a version whose requirements are known.
-	awaitedVersionSize, requirementSize, unsatisfiedRequirementSize = 512, 16, 48
+	awaitedVersionSize, requirementSize = 512, 16
 	// minPacedQueryCost is the least unforeseen cost of reading requirements that passes through the throttle.
 	minPacedQueryCost = 100 * time.Microsecond
 )
@@ -55,8 +55,8 @@ func (m *queryMeter) ReserveRequirements(count int) (isReserved bool) {
 }
 
 // SetRequirementCount adjusts reserveWaitMemory's reservation to what the wait needs.
-func (m *queryMeter) SetRequirementCount(count, unsatisfiedCount int) (mayWait bool) {
-	size := int64(count*requirementSize + unsatisfiedCount*unsatisfiedRequirementSize)
+func (m *queryMeter) SetRequirementCount(count int) (mayWait bool) {
+	size := int64(count * requirementSize)
 	m.reduceMemory(m.memorySize - (m.reservedSize - size))
 	return m.extendReservation(size)
 }

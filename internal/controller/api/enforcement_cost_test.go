@@ -24,8 +24,7 @@ func TestEnforcementQueryIsChargedForItsScope(t *testing.T) {
 	require.Greater(t, f.getWorkSeconds("read")-before, 200e-6)
 }
 
-func TestTenantQueryPaysForOnePendingHostPerVersion(t *testing.T) {
-	t.Parallel()
+func TestTenantsQueryDoesNotListItsPendingHosts(t *testing.T) {
 	f := newFixture(t)
 	var operations []client.Operation
 	for index := range 250 {
@@ -35,13 +34,12 @@ func TestTenantQueryPaysForOnePendingHostPerVersion(t *testing.T) {
 			client.Operation{Type: client.OperationPortCreate, Tenant: "acme", Port: &client.Port{Name: name, Network: "wide", Host: name}})
 	}
 	f.commit(client.Operation{Type: client.OperationNetworkCreate, Tenant: "acme", Network: &client.Network{Name: "wide", CIDR: "10.9.0.0/16"}})
-	body := encodeJSON(t, client.VersionList{Versions: slices.Repeat([]uint64{f.commit(operations...)}, 200)})
-	before := f.getWorkSeconds("read", "preparation")
+	body := encodeJSON(t, client.VersionList{Versions: slices.Repeat([]uint64{f.commit(operations...)}, 1000)})
+	before, allocatedSize := f.getWorkSeconds("read", "preparation"), readMemoryStatistics().TotalAlloc
 	actual := f.send(f.tokens[client.RoleTenant], http.MethodPost, "/v1/enforcement", body)
 	require.Equal(t, http.StatusOK, actual.status)
-	chargedSeconds := f.getWorkSeconds("read", "preparation") - before
-	require.Greater(t, chargedSeconds, 1e-3)
-	require.Less(t, chargedSeconds, 15e-3)
+	require.Less(t, readMemoryStatistics().TotalAlloc-allocatedSize, uint64(20<<20))
+	require.Less(t, f.getWorkSeconds("read", "preparation")-before, 30e-3, "a high charge would delay the tenant's other waits")
 }
 
 func TestHistoryReadIsChargedForTheWholeRecord(t *testing.T) {

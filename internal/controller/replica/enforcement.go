@@ -42,7 +42,7 @@ type QueryMeter interface {
 	// ReserveRequirements reports whether the query may keep count requirements in memory while it reads more.
 	ReserveRequirements(count int) (isReserved bool)
 	// SetRequirementCount reports what the query holds in memory while it waits. A query that may not wait is answered at once.
-	SetRequirementCount(count, unsatisfiedCount int) (mayWait bool)
+	SetRequirementCount(count int) (mayWait bool)
 }
 
 func listRequirements(state *intent.State, query EnforcementQuery) (requirements []intent.Requirement, work intent.Work, err error) {
@@ -91,18 +91,10 @@ func findHost(state *intent.State, name string) (*intent.Host, error) {
 	return nil, fmt.Errorf("%w: name=%q", ErrUnknownHost, name)
 }
 
-// listUnsatisfied stops at the first for a tenant, so that the cost of its query does not grow with the hosts that are down.
-func (r *Replica) listUnsatisfied(query EnforcementQuery, requirements []intent.Requirement) []intent.Requirement {
-	if query.isFromTenant() {
-		return r.tracker.ListFirstUnsatisfied(requirements)
-	}
-	return r.tracker.ListUnsatisfied(requirements)
-}
-
 func (r *Replica) listPendingHosts(
 	query EnforcementQuery, requirements []intent.Requirement, versions appliedVersions,
 ) []client.PendingHost {
-	unsatisfied := r.listUnsatisfied(query, requirements)
+	unsatisfied := r.tracker.ListUnsatisfied(requirements)
 	pending := make([]client.PendingHost, 0, len(unsatisfied))
 	listed, listedHostIDs := map[intent.Machine]bool{}, map[uint64]bool{}
 	for _, verdict := range r.machines.published.Load().selectVerdicts(query, requirements) {
@@ -121,13 +113,12 @@ func (r *Replica) listPendingHosts(
 				pending = append(pending, client.PendingHost{
 					Host: host.Name, AppliedVersion: versions.getVersion(host.ID), Reason: stream.GetReason(),
 				})
+				if query.isFromTenant() {
+					return
+				}
 			}
 		}
 	})
-	if query.isFromTenant() && len(pending) < len(unsatisfied) { // That host has been decommissioned, but others may be pending.
-		query.Actor = intent.SystemActor
-		return r.listPendingHosts(query, requirements, versions)
-	}
 	slices.SortFunc(pending, func(a, b client.PendingHost) int { return strings.Compare(a.Host, b.Host) })
 	return pending
 }

@@ -18,8 +18,8 @@ const (
 	maxWorkPerLock         = intent.Work(500 * time.Microsecond)
 )
 
-// costPerUnsatisfiedRequirement covers the start and the end of its wait.
-const costPerUnsatisfiedRequirement = 400 * time.Nanosecond
+// workPerRequirement covers its allocation and collection.
+const workPerRequirement intent.Work = 15
 
 // A VersionResult has either the enforcement of one version or an error.
 type VersionResult struct {
@@ -120,18 +120,10 @@ func (w *enforcementWait) resolveLocally(ctx context.Context) (areAllResolved bo
 // limitMemory finishes the resolved versions, which frees their requirements, unless the meter reserves memory for those.
 func (w *enforcementWait) limitMemory(ctx context.Context) {
 	if !w.query.Meter.ReserveRequirements(w.requirementCount) {
-		w.query.Meter.ChargeWork(ctx, time.Duration(w.countUnsatisfied())*costPerUnsatisfiedRequirement)
 		w.finishPendingVersions(ctx)
 		w.requirementCount, w.exceedsMemory = 0, true
 		clear(w.costlyVersions)
 	}
-}
-
-func (w *enforcementWait) countUnsatisfied() (count int) {
-	for index := range w.versions {
-		count += len(w.replica.listUnsatisfied(w.query, w.versions[index].requirements))
-	}
-	return count
 }
 
 func (w *enforcementWait) resolvePrefix(state *intent.State, versions []awaitedVersion) (remaining []awaitedVersion, totalWork intent.Work) {
@@ -144,7 +136,7 @@ func (w *enforcementWait) resolvePrefix(state *intent.State, versions []awaitedV
 			query.Version = version.Version
 			var work intent.Work
 			version.requirements, work, version.Err = w.resolveVersion(state, query)
-			totalWork += work
+			totalWork += work + intent.Work(len(version.requirements))*workPerRequirement
 			version.isResolved = version.Err == nil
 			requirementCount += len(version.requirements)
 			w.requirementCount += cap(version.requirements)
@@ -170,13 +162,8 @@ func (w *enforcementWait) waitUntilEnforced(ctx context.Context) {
 	for index := range w.versions {
 		requirementLists[index] = w.versions[index].requirements
 	}
-	if meter := w.query.Meter; meter != nil {
-		unsatisfiedCount := w.countUnsatisfied()
-		mayWait := !w.exceedsMemory && meter.SetRequirementCount(w.requirementCount, unsatisfiedCount)
-		meter.ChargeWork(ctx, time.Duration(unsatisfiedCount)*costPerUnsatisfiedRequirement)
-		if !mayWait {
-			return
-		}
+	if meter := w.query.Meter; w.exceedsMemory || meter != nil && !meter.SetRequirementCount(w.requirementCount) {
+		return
 	}
 	satisfiedIndexes, stopWaits := w.replica.tracker.StartWaits(requirementLists...)
 	defer stopWaits()
@@ -212,25 +199,43 @@ func (w *enforcementWait) finishIfVerified(version *awaitedVersion, verdicts *ve
 	return version.isFinished
 }
 
-// finishPendingVersions confirms the applied versions of all pending hosts with one query to the other replicas.
+// finishPendingVersions finishes every resolved version. A tenant's answer names no host, so one that stays pending decides it.
 func (w *enforcementWait) finishPendingVersions(ctx context.Context) {
+	if w.query.isFromTenant() {
+		w.confirmPendingHosts(ctx, true)
+	}
+	w.confirmPendingHosts(ctx, false)
+}
+
+// confirmPendingHosts confirms the applied versions of the pending hosts with one query to the other replicas. With isSample,
+// it considers only the first of each version, and finishes only the versions that stay pending.
+func (w *enforcementWait) confirmPendingHosts(ctx context.Context, isSample bool) {
 	r := w.replica
 	var pendingVersions []*awaitedVersion
+	var requirementLists [][]intent.Requirement
 	pendingHostIDs := map[uint64]struct{}{}
 	for index := range w.versions {
 		if version := &w.versions[index]; version.isResolved && !version.isFinished {
-			pendingVersions = append(pendingVersions, version)
-			for _, requirement := range r.listUnsatisfied(w.query, version.requirements) {
+			requirements := version.requirements
+			if isSample {
+				requirements = r.tracker.ListFirstUnsatisfied(requirements)
+			}
+			pendingVersions, requirementLists = append(pendingVersions, version), append(requirementLists, requirements)
+			for _, requirement := range r.tracker.ListUnsatisfied(requirements) {
 				pendingHostIDs[requirement.HostID] = struct{}{}
 			}
 		}
 	}
+	if len(pendingVersions) == 0 {
+		return
+	}
 	confirmed := r.confirmVersions(ctx, slices.Sorted(maps.Keys(pendingHostIDs)))
-	for _, version := range pendingVersions {
-		pending := r.listPendingHosts(w.query, version.requirements, confirmed)
-		version.Enforcement = client.Enforcement{Enforced: len(pending) == 0, Pending: pending}
-		w.finishVersion(version)
-		w.flushResults() // A result may list thousands of hosts.
+	for index, version := range pendingVersions {
+		if pending := r.listPendingHosts(w.query, requirementLists[index], confirmed); len(pending) > 0 || !isSample {
+			version.Enforcement = client.Enforcement{Enforced: len(pending) == 0, Pending: pending}
+			w.finishVersion(version)
+			w.flushResults() // A result may list thousands of hosts.
+		}
 	}
 }
 

@@ -56,7 +56,7 @@ func (m *limitedMeter) ReserveRequirements(count int) bool {
 }
 
 func (*limitedMeter) ChargeWork(context.Context, time.Duration) {}
-func (*limitedMeter) SetRequirementCount(count, _ int) bool     { return count == 0 }
+func (*limitedMeter) SetRequirementCount(count int) bool        { return count == 0 }
 
 func TestQueryWithoutMemoryAnswersBeforeItReadsMoreRequirements(t *testing.T) {
 	t.Parallel()
