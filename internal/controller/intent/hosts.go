@@ -66,6 +66,7 @@ func (t *transaction) createHost(operation *client.Operation) *Error {
 		return err
 	}
 	t.resumeFormerID(host)
+	host.Fenced = t.metadata.Machines.inheritsFence(host)
 	t.writeHost(nil, host)
 	return nil
 }
@@ -201,7 +202,11 @@ func (t *transaction) checkHeldEnrollment(name string) *Error {
 }
 
 func (t *transaction) setHostFence(operation *client.Operation) *Error {
-	if operation.Type == client.OperationHostFence && len(t.selectUnregisteredMachines(operation)) > 0 {
+	isFenced := operation.Type == client.OperationHostFence
+	if verdicts := t.selectUnregisteredMachines(operation); len(verdicts) > 0 && (isFenced || t.HasLevel(Level3)) {
+		if t.HasLevel(Level3) {
+			t.metadata.Machines.setFences(verdicts, isFenced)
+		}
 		return nil // No table of this history accepts the packets of an unregistered machine.
 	}
 	host, err := t.resolveTargetHost(operation)
@@ -209,7 +214,7 @@ func (t *transaction) setHostFence(operation *client.Operation) *Error {
 		return err
 	}
 	next := *host.Host
-	next.Version, next.Fenced = t.version, operation.Type == client.OperationHostFence
+	next.Version, next.Fenced = t.version, isFenced
 	t.writeHost(host.Host, &next)
 	t.markHostPortsChanged(host)
 	if next.Fenced {
@@ -234,12 +239,7 @@ func (t *transaction) decommissionHost(operation *client.Operation) *Error {
 	case host.ports.Len() > 0:
 		return newError(CodeStateConflict, "name", "host %q still has %d ports", host.Name, host.ports.Len())
 	}
-	t.addWork(workPerStep, t.tokens.Len())
-	for _, token := range t.tokens.Values() {
-		if token.HostName == host.Name {
-			tokenKind.write(t, token, nil)
-		}
-	}
+	t.deleteJoinTokens(host.Name)
 	if t.HasLevel(Level2) {
 		t.markHostPortsChanged(host)
 		t.awaitHostIsolation(host.Host)
@@ -250,6 +250,15 @@ func (t *transaction) decommissionHost(operation *client.Operation) *Error {
 	}
 	t.writeHost(host.Host, nil)
 	return nil
+}
+
+func (t *transaction) deleteJoinTokens(hostName string) {
+	t.addWork(workPerStep, t.tokens.Len())
+	for _, token := range t.tokens.Values() {
+		if token.HostName == hostName {
+			tokenKind.write(t, token, nil)
+		}
+	}
 }
 
 func checkTunnelAddress(host *Host, text string) *Error {
@@ -284,6 +293,9 @@ func (t *transaction) decommissionUnregisteredMachines(operation *client.Operati
 		t.metadata.Machines.addTombstone(verdict.Machine, t.version)
 	}
 	t.metadata.Machines.deleteVerdicts(func(v Verdict) bool { return slices.Contains(verdicts, v) })
+	if t.HasLevel(Level3) && t.FindHost(operation.Name) == nil {
+		t.deleteJoinTokens(operation.Name)
+	}
 	return nil
 }
 

@@ -74,6 +74,30 @@ type machineState struct {
 	takeovers  map[uint64]uint64 // Copied on write.
 	// affectedHostIDs is the sorted union of Observation.AffectedHostIDs since the last restore. It is copied on write.
 	affectedHostIDs []uint64
+	// fencedMachines were fenced while unregistered. Only those that still have a verdict count. It is copied on write.
+	fencedMachines []Machine
+}
+
+// setFences fences or unfences the machines of verdicts, and forgets the machines that no longer have a verdict.
+func (m *machineState) setFences(verdicts []Verdict, isFenced bool) {
+	var fenced []Machine
+	for _, verdict := range m.verdicts {
+		if isSelected := slices.Contains(verdicts, verdict); isSelected && isFenced || !isSelected && m.isFenced(verdict) {
+			fenced = append(fenced, verdict.Machine)
+		}
+	}
+	m.fencedMachines = fenced
+}
+
+func (m *machineState) isFenced(verdict Verdict) bool {
+	return verdict.Reason == ReasonUnregistered && slices.Contains(m.fencedMachines, verdict.Machine)
+}
+
+// inheritsFence reports whether a new host has the name or the tunnel address of a fenced unregistered machine.
+func (m *machineState) inheritsFence(host *Host) bool {
+	return slices.ContainsFunc(m.verdicts, func(v Verdict) bool {
+		return (v.HostName == host.Name || v.TunnelAddress == host.TunnelAddress) && m.isFenced(v)
+	})
 }
 
 // addTombstone also covers the table in the machine's verdicts, whose lost version can exceed version.

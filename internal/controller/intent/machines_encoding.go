@@ -20,6 +20,9 @@ func (m *machineState) toMessage() *machinepb.MachineState {
 			Version: v.Version, InstalledVersion: v.InstalledVersion, WitnessChecksum: v.WitnessChecksum,
 		})
 	}
+	for _, machine := range m.fencedMachines {
+		message.FencedMachines = append(message.FencedMachines, encodeMachine(machine))
+	}
 	for _, hostID := range slices.Sorted(maps.Keys(m.takeovers)) {
 		message.Takeovers = append(message.Takeovers, &machinepb.Takeover{HostId: hostID, ProcessId: m.takeovers[hostID]})
 	}
@@ -45,6 +48,13 @@ func newMachineState(message *machinepb.MachineState) (m machineState, _ error) 
 			Machine: machine, HostName: v.HostName, Reason: v.Reason,
 			Version: v.Version, InstalledVersion: v.InstalledVersion, WitnessChecksum: v.WitnessChecksum,
 		})
+	}
+	for _, fenced := range message.GetFencedMachines() {
+		machine, err := decodeMachine(fenced)
+		if err != nil {
+			return machineState{}, err
+		}
+		m.fencedMachines = append(m.fencedMachines, machine)
 	}
 	for _, takeover := range message.GetTakeovers() {
 		if m.takeovers == nil {

@@ -169,3 +169,57 @@ func TestMachineThatIsDeclaredStoppedIsNoLongerUnregistered(t *testing.T) {
 		require.Len(t, f.ListVerdicts(), expectedVerdictCount)
 	}
 }
+
+func (f *machineFixture) addUnregisteredMachine(name string) {
+	machine := Machine{HostID: 99, TunnelAddress: netip.MustParseAddrPort("192.0.2.9:6081")}
+	f.observe(Observation{Verdicts: []Verdict{{Machine: machine, HostName: name, Reason: ReasonUnregistered}}})
+}
+
+func TestFencedUnregisteredMachineEnrollsFenced(t *testing.T) {
+	const fence, unfence = client.OperationHostFence, client.OperationHostUnfence
+	for _, test := range []struct {
+		level          int
+		operationTypes []string
+		name, address  string
+		expectedFenced bool
+	}{
+		{Level2, []string{fence}, "late", "192.0.2.9", false},
+		{Level3, []string{fence}, "late", "192.0.2.9", true},
+		{Level3, []string{fence}, "late", "192.0.2.8", true},
+		{Level3, []string{fence}, "other", "192.0.2.9", true},
+		{Level3, []string{fence}, "other", "192.0.2.8", false},
+		{Level3, []string{fence, fence, unfence}, "late", "192.0.2.9", false},
+	} {
+		f := newMachineFixture(t, test.level)
+		f.addUnregisteredMachine("unknown-99")
+		for _, operationType := range test.operationTypes {
+			require.NoError(t, f.execute(client.Operation{Type: operationType, Name: "unknown-99"}))
+		}
+		require.Error(t, f.execute(client.Operation{Type: unfence, Name: "unknown-99"}, client.Operation{Type: fence, Name: "absent"}))
+		f.addUnregisteredMachine("late")
+		var buffer bytes.Buffer
+		require.NoError(t, f.Snapshot().Encode(&buffer))
+		var err error
+		f.State, err = DecodeSnapshot(&buffer)
+		require.NoError(t, err)
+		require.NoError(t, f.execute(client.Operation{Type: client.OperationHostEnroll, Name: test.name, TunnelAddress: test.address}))
+		require.Equal(t, test.expectedFenced, f.FindHost(test.name).Fenced, "%+v", test)
+	}
+}
+
+func TestDecommissioningAnUnregisteredMachineDeletesItsJoinTokens(t *testing.T) {
+	for level, expectedTokenCount := range map[int]int{Level2: 2, Level3: 1} {
+		f := newMachineFixture(t, level)
+		for _, name := range []string{"host", "late"} {
+			token := client.Token{Name: name, Role: client.RoleJoin, Host: name, SecretHash: client.HashTokenSecret(name)}
+			token.ExpiresAt = time.Unix(1_800_000_000, 0)
+			require.NoError(t, f.execute(client.Operation{Type: client.OperationTokenCreate, Token: &token}))
+		}
+		f.addUnregisteredMachine("late")
+		f.addVerdict(f.getMachineAtPort(7000), ReasonUnregistered)
+		require.NoError(t, f.decommission("host", "192.0.2.1:7000"))
+		require.Equal(t, 2, f.tokens.Len(), "the registered host keeps its token")
+		require.NoError(t, f.decommission("late", ""))
+		require.Equal(t, expectedTokenCount, f.tokens.Len())
+	}
+}

@@ -30,8 +30,10 @@ type MachineState struct {
 	Takeovers []*Takeover `protobuf:"bytes,3,rep,name=takeovers,proto3" json:"takeovers,omitempty"`
 	// From feature level 3.
 	AffectedHostIds []uint64 `protobuf:"varint,4,rep,packed,name=affected_host_ids,json=affectedHostIds,proto3" json:"affected_host_ids,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// From feature level 3.
+	FencedMachines []*Machine `protobuf:"bytes,5,rep,name=fenced_machines,json=fencedMachines,proto3" json:"fenced_machines,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *MachineState) Reset() {
@@ -88,6 +90,13 @@ func (x *MachineState) GetTakeovers() []*Takeover {
 func (x *MachineState) GetAffectedHostIds() []uint64 {
 	if x != nil {
 		return x.AffectedHostIds
+	}
+	return nil
+}
+
+func (x *MachineState) GetFencedMachines() []*Machine {
+	if x != nil {
+		return x.FencedMachines
 	}
 	return nil
 }
@@ -337,14 +346,15 @@ var File_internal_controller_intent_machinepb_machines_proto protoreflect.FileDe
 
 const file_internal_controller_intent_machinepb_machines_proto_rawDesc = "" +
 	"\n" +
-	"3internal/controller/intent/machinepb/machines.proto\x12\x0ffabric.machines\"\xe5\x01\n" +
+	"3internal/controller/intent/machinepb/machines.proto\x12\x0ffabric.machines\"\xa8\x02\n" +
 	"\fMachineState\x12:\n" +
 	"\n" +
 	"tombstones\x18\x01 \x03(\v2\x1a.fabric.machines.TombstoneR\n" +
 	"tombstones\x124\n" +
 	"\bverdicts\x18\x02 \x03(\v2\x18.fabric.machines.VerdictR\bverdicts\x127\n" +
 	"\ttakeovers\x18\x03 \x03(\v2\x19.fabric.machines.TakeoverR\ttakeovers\x12*\n" +
-	"\x11affected_host_ids\x18\x04 \x03(\x04R\x0faffectedHostIds\"I\n" +
+	"\x11affected_host_ids\x18\x04 \x03(\x04R\x0faffectedHostIds\x12A\n" +
+	"\x0ffenced_machines\x18\x05 \x03(\v2\x18.fabric.machines.MachineR\x0efencedMachines\"I\n" +
 	"\aMachine\x12\x17\n" +
 	"\ahost_id\x18\x01 \x01(\x04R\x06hostId\x12%\n" +
 	"\x0etunnel_address\x18\x02 \x01(\tR\rtunnelAddress\"Y\n" +
@@ -387,13 +397,14 @@ var file_internal_controller_intent_machinepb_machines_proto_depIdxs = []int32{
 	2, // 0: fabric.machines.MachineState.tombstones:type_name -> fabric.machines.Tombstone
 	3, // 1: fabric.machines.MachineState.verdicts:type_name -> fabric.machines.Verdict
 	4, // 2: fabric.machines.MachineState.takeovers:type_name -> fabric.machines.Takeover
-	1, // 3: fabric.machines.Tombstone.machine:type_name -> fabric.machines.Machine
-	1, // 4: fabric.machines.Verdict.machine:type_name -> fabric.machines.Machine
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	1, // 3: fabric.machines.MachineState.fenced_machines:type_name -> fabric.machines.Machine
+	1, // 4: fabric.machines.Tombstone.machine:type_name -> fabric.machines.Machine
+	1, // 5: fabric.machines.Verdict.machine:type_name -> fabric.machines.Machine
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_internal_controller_intent_machinepb_machines_proto_init() }
