@@ -120,28 +120,27 @@ func TestMessagesStayInOrderWhenTheSocketIsFull(t *testing.T) {
 	})
 	transporttest.Run(t, client)
 	transporttest.Run(t, server)
+	testutil.WaitUntil(t, "the client is connected", func() bool { return connectCount.Load() > 0 })
+	// On a loaded machine, the receive window stays closed for longer than the default user timeout.
+	require.NoError(t, client.SetUserTimeout(serverName, testutil.Timeout))
 	var sequence uint64
-	// A stall can make TCP's user timeout end a connection whose receiver does not read.
-	testutil.WaitUntil(t, "one connection has carried all messages of a round", func() bool {
-		firstSequence, firstGapCount := sequence, gapCount.Load()
-		sendMessage := func(size int) {
-			payload := make([]byte, size)
-			binary.BigEndian.PutUint64(payload, sequence+1)
-			if client.Send(serverName, transport.KindStatus, payload) {
-				sequence++
-			}
-		}
-		readGate.Lock()
-		for index := range messageCount {
-			sendMessage(5000 + index)
-		}
-		readGate.Unlock()
-		isComplete := sequence == firstSequence+messageCount
-		testutil.WaitUntil(t, "the stream is drained", func() bool {
-			sendMessage(20_000)
-			return !isComplete || lastReceived.Load() >= firstSequence+messageCount
-		})
-		return isComplete && gapCount.Load() == firstGapCount
+	sendMessage := func(size int) bool {
+		sequence++
+		payload := make([]byte, size)
+		binary.BigEndian.PutUint64(payload, sequence)
+		return client.Send(serverName, transport.KindStatus, payload)
+	}
+	isComplete := true
+	readGate.Lock()
+	for index := range messageCount {
+		isComplete = isComplete && sendMessage(5000+index)
+	}
+	readGate.Unlock()
+	require.True(t, isComplete)
+	testutil.WaitUntil(t, "the stream is drained", func() bool {
+		require.True(t, sendMessage(20_000))
+		return lastReceived.Load() >= messageCount
 	})
-	require.Less(t, gapCount.Load(), connectCount.Load())
+	require.Zero(t, gapCount.Load())
+	require.EqualValues(t, 1, connectCount.Load())
 }

@@ -1,0 +1,15 @@
+package transport
+
+import (
+	"time"
+
+	"norvale.example/fabric/internal/platform/linux"
+)
+
+// SetUserTimeout sets TCP_USER_TIMEOUT on the priority stream to name, which must be connected.
+func (t *Transport) SetUserTimeout(name string, timeout time.Duration) error {
+	s := t.getSender(streamKey{name, priorityStream})
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return linux.NewUserTimeoutControl(timeout)("tcp", s.address, s.connection.socket.raw)
+}
