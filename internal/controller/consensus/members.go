@@ -98,7 +98,10 @@ func (n *Node) attemptRemoval(ctx context.Context, name string, preconditions []
 	if err != nil || !member.Voter {
 		return err
 	}
-	return e.waitUntilMembershipStored(ctx)
+	e.mutex.Lock()
+	latestMembers := e.latestMembers
+	e.mutex.Unlock()
+	return e.waitUntilMembershipStored(ctx, latestMembers)
 }
 
 func (e *engine) isLatestMember(name string) bool {

@@ -45,10 +45,8 @@ func TestConcurrentRemovalsLeaveMajority(t *testing.T) {
 	testutil.WaitUntil(t, "a third removal is rejected", func() bool {
 		var removals sync.WaitGroup
 		errs := make([]error, 3)
-		ctx, cancel := context.WithTimeout(t.Context(), testutil.Timeout/3)
-		defer cancel()
 		for offset := range errs {
-			removals.Go(func() { errs[offset] = c.getReplica(0).RemoveMember(ctx, transporttest.GetName(1+offset)) })
+			removals.Go(func() { errs[offset] = c.getReplica(0).RemoveMember(t.Context(), transporttest.GetName(1+offset)) })
 		}
 		removals.Wait()
 		return errors.Is(errors.Join(errs...), ErrInvalidMembership) && len(c.getReplica(0).GetMembership().ListVoters()) <= 3

@@ -103,32 +103,33 @@ func (e *engine) listUnusableNames(ctx context.Context, members []Member) (names
 	return names, isStorageUnchecked
 }
 
-// waitUntilMembershipStored returns when a majority of the latest voters has stored the commit of their membership.
+// waitUntilMembershipStored returns when a majority of the voters of members has stored the commit of that membership.
 // After a crash before that, they could need the vote of a removed replica, which the operator may have erased.
-func (e *engine) waitUntilMembershipStored(ctx context.Context) error {
-	e.mutex.Lock()
-	members := e.latestMembers
-	e.mutex.Unlock()
+func (e *engine) waitUntilMembershipStored(ctx context.Context, members Membership) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	voters := members.ListVoters()
 	var storedCount atomic.Int64
 	isStored := func() bool { return 2*int(storedCount.Load()) > len(voters) }
 	listUnreachable(ctx, voters, func(ctx context.Context, voter Member) (err error) {
-		for ; err == nil; err = sleep(ctx, tickInterval) {
+		// A counted voter is still polled, because a later change may remove the voters that have not answered.
+		for isCounted := false; err == nil; err = sleep(ctx, tickInterval) {
 			remote, callErr := e.node.fetchEvidence(ctx, voter.PeerAddress)
 			if callErr != nil || remote.IsIdle || remote.ClusterID != e.clusterID ||
 				remote.Committed.Index < members.Index+remote.UnstoredCommitCount {
 				continue
 			}
+			if !isCounted {
+				isCounted = true
+				storedCount.Add(1)
+			}
 			// The majority that stored a later change has stored the commit of this one with it.
-			if storedCount.Add(1); remote.Membership.Index > members.Index {
+			if remote.Membership.Index > members.Index {
 				storedCount.Add(int64(len(voters)))
 			}
 			if isStored() {
 				cancel()
 			}
-			break
 		}
 		return err
 	})

@@ -189,3 +189,27 @@ func TestRemovalDoesNotCountVoterWhoseLastSnapshotFailed(t *testing.T) {
 	c.commitCommands(0, 1)
 	c.waitForConvergence()
 }
+
+// The voters that have not confirmed the first removal never answer: one is down, and the second removal stops the other.
+func TestRemovalIsConfirmedByALaterChangeOnVotersThatHaveAnswered(t *testing.T) {
+	c := startCluster(t, 4, Config{})
+	c.waitForConvergence()
+	c.killReplicas(3)
+	e := c.getReplica(0).engine.Load()
+	members := c.getReplica(0).GetMembership()
+	members.Members = nil
+	for _, index := range []int{0, 1, 3, 3} {
+		members.Members = append(members.Members, Member{PeerAddress: c.getMember(index).PeerAddress, Voter: true})
+	}
+	results := make(chan error, 1)
+	go func() { results <- e.waitUntilMembershipStored(t.Context(), members) }()
+	c.waitForTicks(0, uint64(commitTimeoutTicks))
+	require.Empty(t, results, "two of four voters are no majority")
+	c.retryRequest("replica 3 is removed", func(ctx context.Context) error {
+		if err := c.getReplica(0).RemoveMember(ctx, transporttest.GetName(3)); !errors.Is(err, ErrUnknownMember) {
+			return err
+		}
+		return nil
+	})
+	require.NoError(t, testutil.Receive(t, results))
+}
