@@ -85,6 +85,8 @@ type peerComparison struct {
 	receiveTime     time.Time
 	result          comparison
 	resultIndex     uint64 // Of the summary that gave result.
+	// differenceIndex is the log index by which the states had differed when that was first seen, or 0 if they do not differ.
+	differenceIndex uint64
 }
 
 func (p *peerComparison) updateResult(local appliedState) {
@@ -190,7 +192,7 @@ func (m *agreementMonitor) exchangeSummaries() {
 	r.transport.Broadcast(transport.KindStateSummary, payload)
 
 	m.differingPeerCount.Set(float64(len(tally.differing)))
-	isDisputed := len(tally.differing) > 0 && 2*tally.countIndependent(tally.equal) <= len(voters)
+	isDisputed := len(tally.differing) > 0 && 2*tally.countIndependent(tally.confirming) <= len(voters)
 	if wasDisputed := m.isDisputed.Swap(isDisputed); isDisputed && !wasDisputed {
 		r.config.Logger.Error("the replicas' states differ", "peers", tally.differing, "version", local.history.Version())
 	}
@@ -206,6 +208,8 @@ func (m *agreementMonitor) exchangeSummaries() {
 // A voterTally holds names of voters by how their state compares with this replica's.
 type voterTally struct {
 	equal, differing []string
+	// confirming omits the equal voters that lag behind a difference, because they equal both of its sides.
+	confirming []string
 	// provenDiffering omits the voters that only report a difference, so that a report is never echoed.
 	provenDiffering []string
 	// opposing is the largest group of differing voters that agree with one of them.
@@ -223,7 +227,7 @@ func (t voterTally) countIndependent(group []string) int {
 func (m *agreementMonitor) compareVoters(local appliedState, localName string, voters []consensus.Member) (tally voterTally) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	comparedIndex := local.index
+	comparedIndex, differenceIndex := local.index, uint64(0)
 	for _, voter := range voters {
 		result := incomparable
 		if peer := m.peers[voter.Name]; peer != nil && time.Since(peer.receiveTime) < stateSummaryTimeout {
@@ -234,6 +238,12 @@ func (m *agreementMonitor) compareVoters(local appliedState, localName string, v
 			} else if peer.latest.ClusterID == local.clusterID && slices.Contains(peer.latest.DifferingPeers, localName) {
 				result = statesDiffer
 			}
+			if result != statesDiffer {
+				peer.differenceIndex = 0
+			} else if peer.differenceIndex == 0 {
+				peer.differenceIndex = min(local.index, peer.latest.Index)
+			}
+			differenceIndex = max(differenceIndex, peer.differenceIndex)
 		}
 		if result == statesEqual || voter.Name == localName {
 			tally.equal = append(tally.equal, voter.Name)
@@ -241,6 +251,9 @@ func (m *agreementMonitor) compareVoters(local appliedState, localName string, v
 			tally.differing = append(tally.differing, voter.Name)
 		}
 	}
+	tally.confirming = slices.DeleteFunc(slices.Clone(tally.equal), func(name string) bool {
+		return name != localName && m.peers[name].resultIndex < differenceIndex
+	})
 	if len(voters) > 1 && len(tally.equal) == len(voters) {
 		clear(m.copySources)
 		for marker := range m.copyMarkers {

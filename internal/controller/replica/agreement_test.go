@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/go-json-experiment/json"
 	"github.com/stretchr/testify/require"
 
 	"norvale.example/fabric/client"
@@ -157,5 +158,29 @@ func TestSourceRemembersItsCopyAcrossRestartsUntilAllVotersAgree(t *testing.T) {
 	testutil.WaitUntil(t, "the marker is removed", func() bool {
 		paths, err := filepath.Glob(filepath.Join(c.directories[0], "disputed-copy-*"))
 		return err == nil && len(paths) == 0 && !hasCopySource()
+	})
+}
+
+func TestLaggingVoterDoesNotEndADispute(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, nil)
+	c.commit(listTopology()...)
+	c.stops[2]()
+	r := c.replicas[0]
+	require.NoError(t, r.node.WaitReady(t.Context()))
+	lagging := stateSummary{FormatVersion: stateSummaryFormatVersion}
+	r.node.ReadAppliedState(func(clusterID, index uint64) {
+		history := r.GetHashChain()
+		lagging.ClusterID, lagging.Index, lagging.Version, lagging.Hash = clusterID, index, history.Version(), history.GetLastHash()
+	})
+	payload, err := json.Marshal(lagging)
+	require.NoError(t, err)
+	version := c.commit(newAllowRule("blue", "accepted"))
+	testutil.WaitUntil(t, "both replicas are current", func() bool { return min(r.Version(), c.replicas[1].Version()) >= version })
+	c.applyOnOneReplica(0, newAllowRule("blue", "rejected"))
+	testutil.WaitUntil(t, "the state is disputed while the lagging voter's summary is valid", func() bool {
+		r.agreement.receiveSummary(c.members[2].Name, payload)
+		r.agreement.exchangeSummaries()
+		return r.agreement.isDisputed.Load()
 	})
 }
