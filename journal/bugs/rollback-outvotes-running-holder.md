@@ -31,3 +31,14 @@ filter, and repeats a round whose set-up fails. With the programs of a8ef4fa, th
 With packet sizes recorded, the set-up failed in 1 of 28 rounds. The first large packet was then the padding (10,319 bytes, on its own
 connection), and the entry (8,073) was dropped, so 503 was correct. The test's filter now learns the padding's port and ignores it.
 It repeats a round only if the revocation is still not confirmed, as after an election on a stalled machine.
+
+## Independent review of the Go test
+
+A reader who wrote neither compared `TestRunningHolderOfUnannouncedCommitIsNotOutvoted` with the script. Verdict: the script's set-up is
+wrong, because padding can precede the entry, and the test is as strict about the loss.
+
+- **Equal:** real processes, no witness, the cut after the entry, six rounds with a confirmed revocation, and failure at the first loss.
+- **Stricter:** all three replicas must have the revocation, and the next version must exceed the saved one, which the script only prints.
+- **Different:** the holder is the later follower, only the log and the end mark are rolled back, and the dead leader's sockets expire instead of being killed.
+- **Looser, only about availability:** an unconfirmed revocation repeats the round, up to 18 attempts in all, and each replica has 60 s to become ready instead of 30 s for all.
+- **Measured, one run each:** the test passed on the unchanged product. With `awaitsLongerLog` disabled, it failed because the revoked rule returned.
