@@ -87,6 +87,8 @@ func (r *Reconciler) probeSequenceNumbers(s *session, replicaNames []string) {
 		isDuplicate := history != nil && history.tunnelAddress == s.tunnelAddress && history.addResponse(response, requestTime)
 		r.mutex.Unlock()
 		if isDuplicate {
+			s.logDuplicateEvidence("a sequence number did not increase", "response_process_id", response.processID,
+				"sequence_number", response.sequenceNumber)
 			r.config.Source.ReportVerdict(s.newVerdict(intent.ReasonDuplicate, 0))
 		}
 	}

@@ -81,6 +81,7 @@ func (r *Reconciler) recordReply(s *session, processID uint64, requestTime time.
 	isDuplicate := history != nil && history.tunnelAddress == s.tunnelAddress && history.addReply(processID, requestTime, time.Now())
 	r.mutex.Unlock()
 	if isDuplicate {
+		s.logDuplicateEvidence("two processes replied alternately", "response_process_id", processID)
 		r.config.Source.ReportVerdict(s.newVerdict(intent.ReasonDuplicate, 0))
 	}
 }
@@ -89,26 +90,38 @@ func (r *Reconciler) recordReply(s *session, processID uint64, requestTime time.
 // its stream. The original may be cut off and still forward, so s must not acknowledge first. A later enrollment refutes the verdict.
 func (s *session) reportCopy() error {
 	config, verdict := s.reconciler.config, s.newVerdict(intent.ReasonDuplicate, 0)
-	switch unclosed := s.findOtherInstallation(); {
-	case s.isCopy:
+	unclosed := s.findOtherInstallation()
+	if s.isCopy {
 		if err := config.Source.WaitCurrent(s.ctx); err != nil { // An enrollment that a stale state lacks would refute the verdict.
 			return err
 		}
-		if err := config.Source.ReadTarget(s.host.ID, func(target Target) error {
-			verdict.Version = target.Version
-			return nil
-		}); err != nil {
-			return err
-		}
-	case unclosed != nil:
-		verdict.Version = unclosed.ContactVersion
-	default:
+	} else if unclosed == nil {
 		return nil
+	}
+	var enrolledVersion uint64
+	if err := config.Source.ReadTarget(s.host.ID, func(target Target) error {
+		verdict.Version, enrolledVersion = target.Version, target.EnrolledVersion
+		return nil
+	}); err != nil {
+		return err
+	}
+	evidence := "the credentials directory is a copy"
+	if !s.isCopy { // attachSession admits no contactVersion of 0, which CommitVerdicts would replace with the latest version.
+		verdict.Version, evidence = unclosed.ContactVersion, "another installation has an unclosed stream"
 	}
 	if err := s.checkProcessRuns(); err != nil { // The Hello may have been delayed since before a reinstallation.
 		return err
 	}
+	if verdict.Version >= enrolledVersion {
+		s.logDuplicateEvidence(evidence, "enrolled_version", enrolledVersion, "other_process_id", unclosed.GetProcessId(),
+			"other_installation_id", unclosed.GetInstallationId(), "other_contact_version", unclosed.GetContactVersion())
+	}
 	return config.Source.CommitVerdicts(s.ctx, verdict)
+}
+
+func (s *session) logDuplicateEvidence(evidence string, attributes ...any) {
+	s.reconciler.config.Logger.With("host", s.host.Name, "evidence", evidence, "process_id", s.processID,
+		"installation_id", s.installationID, "hello_version", s.helloVersion).Warn("evidence of a duplicate host", attributes...)
 }
 
 // findOtherInstallation returns the machine's unclosed stream if it is of another installation than s, or else nil.

@@ -54,7 +54,7 @@ type Target struct {
 	Segments []*flowtable.EntrySet
 	// TunnelAddress is the registered address. It is invalid if the host is not registered.
 	TunnelAddress netip.AddrPort
-	// EnrolledVersion is that of the host's last enrollment.
+	// EnrolledVersion is that of the host's last enrollment, or of its creation. It is 0 only if the host is not registered.
 	EnrolledVersion uint64
 	// IsHeld forbids sending any delta, because a restore awaits the operator's release.
 	IsHeld       bool

@@ -161,6 +161,30 @@ func TestCopyIsDetectedBeforeTheOriginalAcknowledgesItsEnrollment(t *testing.T) 
 	require.Len(t, c.replicas[0].machines.published.Load().verdicts, 1)
 }
 
+// The first stream stays open, as it does for a replica that is cut off from the report of its end.
+func TestUnclosedFirstStreamProvesACopyOnlyUntilTheNextEnrollment(t *testing.T) {
+	for name, isReinstalled := range map[string]bool{"reinstallation": true, "copy": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startCluster(t, 3, nil)
+			version := c.commit(listTopology()...)
+			c.startInstallation(1, 1, 1)
+			c.commit(newAllowRule("red", "allow"))
+			if isReinstalled {
+				c.commit(client.Operation{Type: client.OperationHostEnroll, Name: "h2"})
+			}
+			acknowledgeDeltas(t, c.startInstallation(2, 2, 0))
+			if isReinstalled {
+				require.Empty(t, c.replicas[0].machines.published.Load().verdicts)
+				c.waitForPending(c.commit(newAllowRule("red", "later")))
+				return
+			}
+			c.waitForReason("h2", intent.ReasonDuplicate)
+			require.Equal(t, version, c.replicas[0].machines.published.Load().verdicts[0].Version)
+		})
+	}
+}
+
 // restartWithDelayedReports restarts a replica, which handles no report of another tracker before the call of deliverReports.
 func (c *cluster) restartWithDelayedReports(index int) (deliverReports func()) {
 	var isDelivering atomic.Bool

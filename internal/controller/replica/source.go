@@ -26,7 +26,7 @@ func (s targetSource) ReadTarget(hostID uint64, read func(reconciler.Target) err
 	defer s.mutex.RUnlock()
 	var enrolledVersion uint64
 	if host := s.state.GetHostByID(hostID); host != nil {
-		enrolledVersion = host.EnrolledVersion
+		enrolledVersion = max(host.CreatedVersion, host.EnrolledVersion)
 	}
 	return read(reconciler.Target{
 		Version:         s.state.Version(),
