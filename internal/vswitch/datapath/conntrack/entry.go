@@ -93,8 +93,16 @@ func (s *shard) importEntry(entry *Entry, hash uint32, source ImportSource, now 
 	if !hasCopy && entry.ExpiresIn == 0 && entry.IsClosed() {
 		return
 	}
-	if index == noRecord && source.IsEarlierHost && s.table.histories.hasUntrackedClose(entry) {
-		return
+	if index == noRecord && source.IsEarlierHost {
+		isReset, hasBothFINs := s.table.histories.getUntrackedClose(entry)
+		if isReset {
+			return
+		}
+		if hasBothFINs { // Acknowledgments and retransmissions still need the entry.
+			closed := *entry
+			closed.TCPState, closed.HasFIN = TCPLastACK, [2]bool{true, true}
+			entry = &closed
+		}
 	}
 	if index != noRecord && !hasCopy {
 		if !s.records[index].isSupersededBy(entry, source, now) {

@@ -20,7 +20,8 @@ type portHistory struct {
 	// From completeAt, the table has all of the port's live entries of other protocols than TCP. CompleteHistory sets both times to 0.
 	arrivedAt, completeAt Seconds
 	// closedDirections has the directions of TCP connections without an entry that a FIN or reset has ended since arrivedAt.
-	closedDirections map[Key]bool
+	// The value is kindFIN or kindRST.
+	closedDirections map[Key]segmentKind
 }
 
 func (h portHistory) awaitsEntries() bool { return h.completeAt != 0 && h.closedDirections != nil }
@@ -29,7 +30,7 @@ func (h portHistory) awaitsEntries() bool { return h.completeAt != 0 && h.closed
 func (t *Table) BeginHistory(portID uint64, now Seconds) {
 	t.histories.mutex.Lock()
 	defer t.histories.mutex.Unlock()
-	t.histories.byPortID[portID] = portHistory{now, now + answeredTimeout, make(map[Key]bool)}
+	t.histories.byPortID[portID] = portHistory{now, now + answeredTimeout, make(map[Key]segmentKind)}
 }
 
 // CompleteHistory records that the table has all entries of portID.
@@ -87,19 +88,24 @@ func (h *portHistories) recordUntrackedClose(p *Packet) {
 	defer h.mutex.Unlock()
 	for _, portID := range [...]uint64{p.SourcePortID, p.DestinationPortID} {
 		if history := h.byPortID[portID]; history.awaitsEntries() && len(history.closedDirections) < maxClosedDirectionCount {
-			history.closedDirections[p.Key] = true
+			history.closedDirections[p.Key] = max(kind, history.closedDirections[p.Key])
 			if kind == kindRST {
-				history.closedDirections[p.Reverse()] = true
+				history.closedDirections[p.Reverse()] = kindRST
 			}
 		}
 	}
 }
 
-// hasUntrackedClose reports whether segments that found no entry have closed the connection of which entry is an open copy.
-func (h *portHistories) hasUntrackedClose(entry *Entry) bool {
+// getUntrackedClose reports how segments that found no entry have closed the connection of which entry is an open copy.
+func (h *portHistories) getUntrackedClose(entry *Entry) (isReset, hasBothFINs bool) {
+	if entry.IsClosed() {
+		return false, false
+	}
 	h.mutex.RLock()
 	defer h.mutex.RUnlock()
 	source, destination := h.byPortID[entry.SourcePortID].closedDirections, h.byPortID[entry.DestinationPortID].closedDirections
-	hasInitiatorClosed, hasResponderClosed := source[entry.Key] || destination[entry.Key], source[entry.Reverse()] || destination[entry.Reverse()]
-	return !entry.IsClosed() && (hasInitiatorClosed && (hasResponderClosed || entry.HasFIN[responder]) || hasResponderClosed && entry.HasFIN[initiator])
+	initiatorKind, responderKind := max(source[entry.Key], destination[entry.Key]), max(source[entry.Reverse()], destination[entry.Reverse()])
+	hasBothFINs = initiatorKind == kindFIN && (responderKind == kindFIN || entry.HasFIN[responder]) ||
+		responderKind == kindFIN && entry.HasFIN[initiator]
+	return initiatorKind == kindRST, hasBothFINs
 }
