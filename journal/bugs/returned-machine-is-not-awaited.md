@@ -2,7 +2,8 @@
 
 A host that moved back to its former machine was not awaited for the networks in that machine's old table.
 
-- **Status:** fixed
+- **Status:** partly fixed
+- **Remains:** A repaired machine that starts cut off with its old state directory before it enrolls again is not awaited for its old networks, if its spare had the same address.
 - **Found by:** an independent check of the operator's tools. A check of the first fix found that it missed a spare with the same address.
 - **Symptom:** A revocation read as enforced while the machine, which had started cut off, delivered revoked packets.
 - **Cause:** The machine in between had acknowledged the host's departures from those networks.
@@ -16,3 +17,4 @@ A host that moved back to its former machine was not awaited for the networks in
 - **Test:** `TestOnlyAFormerMachineOfAHostIsAwaitedOutsideItsSpans`, whose answer omitted the host without the fix, and
   `TestEnrollmentDiscardsOnlyATableThatASpareMayHaveOutdated`, whose switch kept the table.
   The script of the first case now ends in its setup, which waits for the machine to forward by the old table; that of the second passes.
+  `TestKnownBugFormerMachineStartsBeforeItEnrollsAgain`, an expected failure, shows what remains.

@@ -422,6 +422,20 @@ func TestUndialedSuccessorDoesNotGetTheIDInTheBackup(t *testing.T) {
 	})
 }
 
+// runSpareAtSameAddress calls commitChanges while a machine with its own directories runs at the address of "first", which must be stopped.
+func (f *machineFixture) runSpareAtSameAddress(commitChanges func()) {
+	directories := []string{f.first.CredentialsDirectory, f.first.StoreDirectory}
+	for _, directory := range directories {
+		require.NoError(f.t, os.Rename(directory, directory+".original"))
+	}
+	require.NoError(f.t, errors.Join(f.enrollMachine(f.first, "first"), f.first.Start()))
+	commitChanges()
+	require.NoError(f.t, f.first.Kill())
+	for _, directory := range directories {
+		require.NoError(f.t, errors.Join(os.RemoveAll(directory), os.Rename(directory+".original", directory)))
+	}
+}
+
 func TestEnrollmentDiscardsOnlyATableThatASpareMayHaveOutdated(t *testing.T) {
 	t.Parallel()
 	for _, test := range []struct{ usesSpare, restartsReplica bool }{{true, false}, {true, true}, {false, false}, {false, true}} {
@@ -429,17 +443,8 @@ func TestEnrollmentDiscardsOnlyATableThatASpareMayHaveOutdated(t *testing.T) {
 			f := newMachineFixture(t, 1)
 			s, replica := f.first, f.Replicas[0]
 			require.NoError(t, s.Kill())
-			if test.usesSpare { // The spare has the same address and paths, but its own directories.
-				directories := []string{s.CredentialsDirectory, s.StoreDirectory}
-				for _, directory := range directories {
-					require.NoError(t, os.Rename(directory, directory+".original"))
-				}
-				require.NoError(t, errors.Join(f.enrollMachine(s, "first"), s.Start()))
-				f.enforceOperations(revocation)
-				require.NoError(t, s.Kill())
-				for _, directory := range directories {
-					require.NoError(t, errors.Join(os.RemoveAll(directory), os.Rename(directory+".original", directory)))
-				}
+			if test.usesSpare {
+				f.runSpareAtSameAddress(func() { f.enforceOperations(revocation) })
 			}
 			if test.restartsReplica {
 				require.NoError(t, errors.Join(replica.Kill(), replica.Start()))

@@ -1,8 +1,11 @@
 package recovery_test
 
 import (
+	"errors"
 	"slices"
 	"testing"
+
+	"github.com/stretchr/testify/require"
 
 	"norvale.example/fabric/client"
 	"norvale.example/fabric/internal/lab/cluster"
@@ -56,4 +59,25 @@ func TestKnownBugExactCloneAcknowledgesForOriginal(t *testing.T) {
 	f.restartWithoutReplicas(f.first)
 	f.startClone()
 	testutil.ExpectKnownBug(t, "exact-clone-acknowledges-for-original", f.commitUndeliveredRevocation(f.first))
+}
+
+func TestKnownBugFormerMachineStartsBeforeItEnrollsAgain(t *testing.T) {
+	f := newMachineFixture(t, 1)
+	require.NoError(t, f.first.Kill())
+	f.runSpareAtSameAddress(func() { f.waitForEnforcement(f.Client, f.startSpare()) })
+	f.restartWithoutReplicas(f.first)
+	testutil.ExpectKnownBug(t, "returned-machine-is-not-awaited", f.commitUndeliveredRevocation(f.first))
+}
+
+func TestKnownBugThirdEnrollmentAfterReplicaRestartDiscardsTable(t *testing.T) {
+	f := newMachineFixture(t, 1)
+	s, replica := f.first, f.Replicas[0]
+	require.NoError(t, errors.Join(s.Kill(), f.enrollMachine(s, "first"), s.Start()))
+	f.enforceOperations(f.buildPortCreation("last", 0))
+	isDiscarded := f.restartWithOutdatedTable(func() {
+		require.NoError(t, errors.Join(replica.Kill(), replica.Start()))
+		f.runCLI("tenant", "create", "unrelated") // This waits for a leader, and does not affect the host.
+		require.NoError(t, errors.Join(f.enrollMachine(s, "first"), replica.Kill()))
+	})
+	testutil.ExpectKnownBug(t, "enrollment-discards-current-table", !isDiscarded)
 }
