@@ -3,7 +3,7 @@
 Switches that lack CPU time lose allowed packets and can exceed the 2 s bound.
 
 - **Status:** partly fixed
-- **Remains:** when 2,000 switches saturate 8 CPUs (`wide-network-8-cpus-200k`), allowed packets are dropped and counted, as they are in `soak`. A change can then take over 2 s, during which it is shown as pending, and a catch-up over 5 s.
+- **Remains:** when 2,000 switches saturate 8 CPUs (`wide-network-8-cpus-200k`), allowed packets can be dropped, and are counted. With a few percent of CPU steal on top, a change took up to 4.1 s, during which it is shown as pending.
 - **Found by:** the lab on 32 cores.
 - **Symptom:** single runs on one VM, with at most 1% steal:
 
@@ -19,7 +19,7 @@ Switches that lack CPU time lose allowed packets and can exceed the 2 s bound.
   and the switches had 8 CPUs. One switch had a runnable thread in every sample, but got about 0.2 s of CPU time during the 12 s of traffic. It needed 0.77 s,
   and got the rest when the traffic ended. The median switch needed 0.046 s. The starved switch's garbage collections took up to 1.6 s, with pauses of up to 0.3 s.
   In `soak` the switches used 15.7 of their 16 CPUs; its threads were not sampled.
-- **Fix:** none. The lab reads each switch's `overload` counter, which explains every loss above that had no counted drop.
+- **Fix:** partial; see the last paragraphs. The lab reads each switch's `overload` counter, which explains every loss above that had no counted drop.
   These losses are still violations. Two attempts showed no gain, with one run of seed 902 each:
 
   | Attempt | Slowest change | Allowed packets lost |
@@ -74,6 +74,40 @@ Switches that lack CPU time lose allowed packets and can exceed the 2 s bound.
   | The time slices and the bypass | 902 | 4.8 | 1,953 | 369,851 | 10.8% |
 
   The bypass left the median of wide changes at 1.0 s, so the replicas' pacing is not the delay: a wide change waits for its most starved switch.
-- **Cost:** the lab sends one API request for each switch at the end of a run.
+
+  A build that timed each phase of a delta then showed three causes. A pause in proportion to the run delay stays long only while the run queue does.
+  A publication waited for a worker that had been preempted within a batch. And most switches collected garbage just after the traffic began, which took seconds.
+  The pause now stays at its maximum until the delay is usual, a starved worker yields between batches, and its switch raises `GOGC` from 50 to 150.
+  These are all runs, in order, on one VM, with seed 902 unless stated. "Held" is the new pause and its maximum in ms. All but three failed, at least for counted drops.
+
+  | Variant | Slowest change (s) | Steal (%) |
+  | --- | --- | --- |
+  | None | 11.3 | 12.3 |
+  | `SCHED_BATCH` for all threads | 10.9 | 11.1 |
+  | Held 400 | 4.7 | 8.0 |
+  | `SCHED_BATCH`, the bypass, and the worker 5 nice levels behind | 12.1 | 3.5 |
+  | Held 400, with `gctrace` | 2.4 | 3.4 |
+  | Held 400, sampled every 50 ms (as are all later variants) | 4.0 | 9.2 |
+  | None | 10.7 | 8.5 |
+  | Held 190 above 2 ms | 4.5 | 2.6 |
+  | Held 400, `SCHED_BATCH` | 2.5 | 3.8 |
+  | The same, and a yield after each large batch | 1.3 | 0.8 |
+  | Held 400, and a sleep of 20 ms after each large batch | 4.2 | 5.1 |
+  | The same, `SCHED_BATCH`, `GOGC=400` and the bypass | 0.9 | 4.5 |
+  | Held 400, the sleep, `GOGC=400` | 1.0 | 2.6 |
+  | Held 400, the sleep, `SCHED_BATCH` | 1.7 | 0.4 |
+  | Held 180; 400, the sleep, `SCHED_BATCH`, `GOGC=400` | 0.8; 0.4 | 0.4; 1.3 |
+  | Postponed collections (as in all later variants), a proportional pause of up to 180 ms | 1.9 | 0.1 |
+  | Held 180 (passed); with yields | 1.0; 0.7 | 0.0; 0.0 |
+  | None | 1.5 | 0.1 |
+  | Held 100, yields | 0.8 | 0.0 |
+  | Held 180, yields (701f297), seeds 901 to 903 (901 and 903 passed) | 0.9, 0.8, 0.9 | 0.1, 0.2, 0.2 |
+  | Held 100, yields (chosen), seeds 901 to 903 | 2.9, 4.1, 2.04 | 2.6, 6.4, 2.6 |
+  | 701f297; the chosen one; 701f297 | 2.2; 3.1; 2.4 | 5.7; 1.5; 6.8 |
+
+  The longest pause stayed at 100 ms, because two of 180 ms exceed TCP's shortest timeout and did not keep the bound under steal either. The sleep was rejected by reasoning:
+  it would limit a worker on a real, busy host to 2.5% of a core. `soak` passed at 701f297, with a slowest change of 1.2 s.
+  Not yet tried on the chosen build: the bypass, `SCHED_BATCH` during starvation, and postponing collections from the first unusual sample.
+- **Cost:** a starved switch uses more memory: 33 MiB instead of 21 in `soak`. The lab sends one API request for each switch at the end of a run.
 - **Test:** `TestOverloadDropsExplainButDoNotExcuseLosses` reported all packets as `lost` without the attribution. `TestStarvedWorkerCountsEveryDrop` is expected
-  to fail. The delay has no deterministic test.
+  to fail. The delay has no deterministic test. `TestOnlyLastingStarvationCausesBoundedPauses` and `TestCollectionsArePostponedOnlyDuringStarvation` cover two of the mechanisms.
