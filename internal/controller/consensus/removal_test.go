@@ -213,3 +213,16 @@ func TestRemovalIsConfirmedByALaterChangeOnVotersThatHaveAnswered(t *testing.T) 
 	})
 	require.NoError(t, testutil.Receive(t, results))
 }
+
+func TestFailedRetryOfASnapshotStopsNoCommit(t *testing.T) {
+	c := startCluster(t, 1, Config{})
+	full := c.getReplica(0)
+	expected := full.engine.Load()
+	full.list.isSnapshotFailing.Store(true)
+	require.Error(t, expected.saveSnapshot(full.list.Snapshot()))
+	c.commitCommands(0, 1)
+	require.Never(t, func() bool { return expected.ctx.Err() != nil }, storageRetryInterval, tickInterval)
+	c.commitCommands(0, 1)
+	full.list.isSnapshotFailing.Store(false)
+	testutil.WaitUntil(t, "the idle replica has written a snapshot", func() bool { return full.GetStatus().Role == RoleLeader })
+}

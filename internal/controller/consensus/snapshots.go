@@ -42,21 +42,29 @@ func (e *engine) isReplaying() bool {
 func (e *engine) saveSnapshotIfDue() {
 	a := &e.applier
 	isDue := a.entryCount >= e.node.config.SnapshotEntryCount || a.byteCount >= snapshotByteCount ||
-		a.transactionCount >= busySnapshotTransactionCount || e.node.snapshotErr.Load() != nil ||
+		a.transactionCount >= busySnapshotTransactionCount ||
 		(a.transactionCount >= snapshotTransactionCount && time.Now().After(e.snapshotPauseEnd))
-	if !isDue || a.isSavingSnapshot || e.isReplaying() || e.ctx.Err() != nil {
+	isRetry := e.node.snapshotErr.Load() != nil && !time.Now().Before(e.snapshotPauseEnd)
+	if !isDue && !isRetry || a.isSavingSnapshot || e.isReplaying() || e.ctx.Err() != nil {
 		return
 	}
-	a.replaySize = replaySize{}
+	if isDue {
+		a.replaySize = replaySize{}
+	}
 	a.isSavingSnapshot = true
 	encode := e.captureSnapshot()
 	e.workers.Go(func() {
 		startTime := time.Now()
-		// Without snapshots the log would grow without bound, so a failure counts as a failed disk.
-		if err := e.saveSnapshot(encode); err != nil {
-			e.stop(err)
-		}
+		// Without snapshots the log would grow without bound, so a failure counts as a failed disk. A retry that is not due
+		// only updates snapshotErr, or a majority with little free space could commit no revocation to its preallocated log.
+		err := e.saveSnapshot(encode)
 		pause := snapshotPauseFactor * time.Since(startTime)
+		if err != nil {
+			pause = storageRetryInterval
+			if isDue || e.node.snapshotErr.Load() == nil {
+				e.stop(err)
+			}
+		}
 		e.node.applyMutex.Lock()
 		a.isSavingSnapshot = false
 		e.snapshotPauseEnd = time.Now().Add(pause)
