@@ -124,3 +124,10 @@ These remain wider than a proof:
 | The link mock judges TLS records (80d5277) | Messages of one write share a record, and still block together. Only the kernel's merging of separate writes is not modeled; the former mock measured the receiver's reads, which are no packets. The link tests also pass with the former mock, and the two resignation tests that were tried fail without resignations. |
 | The tunnel port's holder | The tests fail without the bind, the unit's `Wants`, the returned socket or the stored descriptor. Without the link that starts it at boot the holder's test passed, so `buildPackage` now checks that. |
 | The cache of moved rules | Its test passed although the index used no cache. A test of the index was added. |
+
+## Seed 109482
+
+One of 500 schedules at 7edd440 failed `convergence`. With every node stopped, the lab rolled back replica-1's disk and started it with the lagging replica-2.
+They reused version 128, which three switches had applied. That is [the undetectable case](bugs/replica-disk-rollback-loses-commit.md), and the
+cluster rightly listed those switches as `diverged`. The schedule ran no restore. Presumably no client had been told of version 128, so that the oracle
+knew of no lost change; that is inferred, and the oracle is unchanged.

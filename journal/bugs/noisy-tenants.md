@@ -3,7 +3,7 @@
 Twenty tenants that start expensive requests at once delay another tenant's change by more than the profile's 250 ms.
 
 - **Status:** partly fixed
-- **Remains:** `noisy-tenants` passed five full runs with 147 to 235 ms of the allowed 250, at up to 4% CPU steal, and failed one with 328 ms at 24%: tenants that start at once use the bursts of all lanes together, and saturate the machine for about half a second.
+- **Remains:** `noisy-tenants` passed five full runs with 147 to 235 ms of the allowed 250, at up to 4% CPU steal, and failed two with 328 and 418 ms, at 24 and 19%: tenants that start at once use the bursts of all lanes together, and saturate the machine for about half a second.
 - **Found by:** the lab's profile `noisy-tenants` on 32 cores.
 - **Symptom:** the slowest change took 219 to 387 ms in four runs of 2 to 40 s. a8ef4fa took 324 and 476 ms in runs of 5 s, so this was
   no regression. Wherever the time was examined, the slowest change was in the first second, which also decides the p99 of a short run.
