@@ -6,7 +6,9 @@ While a TAP device in a bridge was renamed, its frames reached the host's socket
 - **Found by:** an independent check of the packet path.
 - **Symptom:** 62 datagrams arrived during 30 renames.
 - **Cause:** The filter by device index covered the devices on top of a TAP device, but not its master.
-- **Fix:** It covers a master without an IP address. One with an address is left alone, because dropping its packets could cut the host off;
-  its operator has joined the host to the guest's network.
-- **Cost:** An address listing a second for each bridged TAP device.
-- **Test:** `TestFramesOfRenamedBridgePortDoNotReachHost` failed without the fix.
+- **Fix:** A chain of the bridge family marks, by device index, what a bridge receives from a covered device.
+- **Failed attempts:** Dropping by the index of a bridge without an address left a bridge with one open, and dropped the frames of
+  the bridge's other ports.
+- **Cost:** A set lookup for each frame that any bridge of the host receives. The kernel needs `CONFIG_NF_TABLES_BRIDGE`.
+- **Test:** `TestFramesOfRenamedBridgePortDoNotReachHost` failed without a fix. `TestFramesOfRenamedPortOfBridgeWithAddressDoNotReachHost`
+  and `TestFramesOfOtherBridgePortReachHost` failed with the first attempt.

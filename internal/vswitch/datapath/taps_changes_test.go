@@ -107,6 +107,46 @@ func TestFramesOfRenamedBridgePortDoNotReachHost(t *testing.T) {
 	requireRenamedDeviceIsCovered(t, "ip link add guest address 02:00:00:00:00:02 type bridge; ip link set tap0 master guest")
 }
 
+func TestFramesOfRenamedPortOfBridgeWithAddressDoNotReachHost(t *testing.T) {
+	requireRenamedDeviceIsCovered(t, `ip link add guest address 02:00:00:00:00:02 type bridge; ip link set tap0 master guest
+		ip address add 198.51.100.1/24 dev guest`)
+}
+
+func TestFramesOfOtherBridgePortReachHost(t *testing.T) {
+	runWithTAPHost(t, func(*testHost) {
+		filter, err := netio.OpenHostFilter("test")
+		require.NoError(t, err)
+		defer filter.Close()
+		other, err := netio.OpenTAP("other")
+		require.NoError(t, err)
+		defer other.Close()
+		runScript(t, `ip link add bridge0 up address 02:00:00:00:00:02 type bridge; ip link set other up master bridge0
+			ip tuntap add tap0 mode tap; ip link set tap0 alias test master bridge0
+			ip address add 192.0.2.1/32 dev lo; for path in /proc/sys/net/ipv4/conf/*/rp_filter; do echo 0 >$path; done`)
+		require.NoError(t, errors.Join(filter.AddDevice("tap0"), filter.CoverDevices("test")))
+		socket, err := net.ListenUDP("udp4", &net.UDPAddr{Port: 9})
+		require.NoError(t, err)
+		testutil.WaitUntil(t, "the host receives the datagram", func() bool {
+			writeDatagramToHost(t, other, flowtable.MAC{2, 5: 2})
+			return readDatagram(socket) == nil
+		})
+	})
+}
+
+func writeDatagramToHost(t *testing.T, device *netio.TAP, destinationMAC flowtable.MAC) {
+	flow := datapathtest.Flow{
+		SourceMAC: flowtable.MAC{2, 5: 3}, DestinationMAC: destinationMAC,
+		SourceIP: netip.MustParseAddr("192.0.2.2"), DestinationIP: netip.MustParseAddr("192.0.2.1"),
+	}
+	require.True(t, new(netio.TAPWriter).Write(device, make([]byte, packet.VirtioHeaderSize), flow.BuildUDP(9, 9, []byte("guest"))))
+}
+
+func readDatagram(socket *net.UDPConn) error {
+	deadlineErr := socket.SetReadDeadline(time.Now().Add(50 * time.Millisecond))
+	_, err := socket.Read(make([]byte, 100))
+	return errors.Join(deadlineErr, err)
+}
+
 func requireRenamedDeviceIsCovered(t *testing.T, attachmentScript string) {
 	runWithTAPHost(t, func(*testHost) {
 		// The switch does not know this device, so it keeps its new name.
@@ -124,15 +164,9 @@ func requireRenamedDeviceIsCovered(t *testing.T, attachmentScript string) {
 		socket, err := net.ListenUDP("udp4", &net.UDPAddr{Port: 9})
 		require.NoError(t, err)
 		for _, mac := range []flowtable.MAC{{2, 5: 1}, {2, 5: 2}} {
-			flow := datapathtest.Flow{
-				SourceMAC: flowtable.MAC{2, 5: 3}, DestinationMAC: mac,
-				SourceIP: netip.MustParseAddr("192.0.2.2"), DestinationIP: netip.MustParseAddr("192.0.2.1"),
-			}
-			require.True(t, new(netio.TAPWriter).Write(device, make([]byte, packet.VirtioHeaderSize), flow.BuildUDP(9, 9, []byte("guest"))))
+			writeDatagramToHost(t, device, mac)
 		}
-		require.NoError(t, socket.SetReadDeadline(time.Now().Add(50*time.Millisecond)))
-		_, err = socket.Read(make([]byte, 100))
-		require.ErrorIs(t, err, os.ErrDeadlineExceeded)
+		require.ErrorIs(t, readDatagram(socket), os.ErrDeadlineExceeded)
 	})
 }
 

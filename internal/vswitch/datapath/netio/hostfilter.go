@@ -59,12 +59,14 @@ func OpenHostFilter(name string) (*HostFilter, error) {
 		ipTable:     &nftables.Table{Name: name, Family: nftables.TableFamilyINet},
 	}
 	arpTable := &nftables.Table{Name: name, Family: nftables.TableFamilyARP}
-	for _, table := range []*nftables.Table{f.deviceTable, f.ipTable, arpTable} {
+	bridgeTable := &nftables.Table{Name: name, Family: nftables.TableFamilyBridge}
+	for _, table := range []*nftables.Table{f.deviceTable, f.ipTable, arpTable, bridgeTable} {
 		if err := createOwnedTable(socket, table); err != nil {
 			return nil, errors.Join(fmt.Errorf("create nftables table %q: %w", name, err), f.Close())
 		}
 	}
-	err = errors.Join(f.addDropChain(f.ipTable, nftables.ChainHookPrerouting), f.addDropChain(arpTable, nftables.ChainHookRef(arpInputHook)))
+	err = errors.Join(f.addDropChain(f.ipTable, nftables.ChainHookPrerouting), f.addDropChain(arpTable, nftables.ChainHookRef(arpInputHook)),
+		f.addBridgeChain(bridgeTable))
 	if err != nil {
 		return nil, errors.Join(err, f.Close())
 	}
@@ -78,10 +80,14 @@ func (f *HostFilter) Close() error { return f.connection.CloseLasting() }
 func (f *HostFilter) AddDevice(name string) error {
 	return f.addChain(nftables.Chain{
 		Name: name, Device: name, Table: f.deviceTable, Hooknum: nftables.ChainHookIngress, Priority: nftables.ChainPriorityFirst,
-	}, []expr.Any{
+	}, markGuestFrame())
+}
+
+func markGuestFrame() []expr.Any {
+	return []expr.Any{
 		&expr.Immediate{Register: 1, Data: encodeGuestFramePriority()},
 		&expr.Meta{Key: expr.MetaKeyPRIORITY, Register: 1, SourceRegister: true},
-	})
+	}
 }
 
 // RemoveDevice undoes AddDevice, if it was called. The device need not exist any more.
@@ -123,15 +129,33 @@ func (f *HostFilter) CoverDevices(aliasPrefix string) error {
 
 // addDropChain drops the frames that are marked or come from a covered device.
 func (f *HostFilter) addDropChain(table *nftables.Table, hook *nftables.ChainHook) error {
-	set := &nftables.Set{Table: table, Name: "guest-devices", KeyType: nftables.TypeIFIndex, KeyByteOrder: binaryutil.NativeEndian}
-	if err := f.connection.AddSet(set, nil); err != nil {
+	matchDevice, err := f.addDeviceSet(table)
+	if err != nil {
 		return err
 	}
-	f.deviceSets = append(f.deviceSets, set)
 	drop := &expr.Verdict{Kind: expr.VerdictDrop}
 	return f.addChain(nftables.Chain{Name: "guest-frames", Table: table, Hooknum: hook, Priority: nftables.ChainPriorityFirst},
-		append(matchMetadata(expr.MetaKeyPRIORITY, encodeGuestFramePriority()...), drop),
-		[]expr.Any{&expr.Meta{Key: expr.MetaKeyIIF, Register: 1}, &expr.Lookup{SourceRegister: 1, SetName: set.Name, SetID: set.ID}, drop})
+		append(matchMetadata(expr.MetaKeyPRIORITY, encodeGuestFramePriority()...), drop), append(matchDevice, drop))
+}
+
+// addBridgeChain marks the frames that enter a bridge from a covered device. The IP and ARP hooks see only the bridge's index.
+func (f *HostFilter) addBridgeChain(table *nftables.Table) error {
+	matchDevice, err := f.addDeviceSet(table)
+	if err != nil {
+		return err
+	}
+	return f.addChain(nftables.Chain{Name: "guest-frames", Table: table, Hooknum: nftables.ChainHookPrerouting, Priority: nftables.ChainPriorityFirst},
+		append(matchDevice, markGuestFrame()...))
+}
+
+// addDeviceSet adds a set of the covered devices to table, and returns the expressions that match their frames.
+func (f *HostFilter) addDeviceSet(table *nftables.Table) ([]expr.Any, error) {
+	set := &nftables.Set{Table: table, Name: "guest-devices", KeyType: nftables.TypeIFIndex, KeyByteOrder: binaryutil.NativeEndian}
+	if err := f.connection.AddSet(set, nil); err != nil {
+		return nil, err
+	}
+	f.deviceSets = append(f.deviceSets, set)
+	return []expr.Any{&expr.Meta{Key: expr.MetaKeyIIF, Register: 1}, &expr.Lookup{SourceRegister: 1, SetName: set.Name, SetID: set.ID}}, nil
 }
 
 // ReserveSourcePorts enforces reservation in the filter's own table, which no other program can flush.

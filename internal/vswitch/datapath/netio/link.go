@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"slices"
 	"strings"
 
 	rawnetlink "github.com/mdlayher/netlink"
@@ -186,7 +185,6 @@ func listLinks() ([]netlink.Link, error) {
 }
 
 // listGuestDevices returns the indexes of the TAP devices whose alias has aliasPrefix, and of the macvlan and macvtap devices on them.
-// It also returns their bridges, except one with an address, which may carry the host's own traffic.
 func listGuestDevices(aliasPrefix string) (map[int]bool, error) {
 	links, err := listLinks()
 	indexes := make(map[int]bool)
@@ -200,16 +198,8 @@ func listGuestDevices(aliasPrefix string) (map[int]bool, error) {
 		if attributes := link.Attrs(); attributes.NetNsID < 0 && indexes[attributes.ParentIndex] {
 			indexes[attributes.Index] = true
 		}
-		if attributes := link.Attrs(); indexes[attributes.Index] && attributes.MasterIndex != 0 && lacksAddress(attributes.MasterIndex) {
-			indexes[attributes.MasterIndex] = true
-		}
 	}
 	return indexes, err
-}
-
-func lacksAddress(deviceIndex int) bool {
-	addresses, err := netlink.AddrList(&netlink.Device{LinkAttrs: netlink.LinkAttrs{Index: deviceIndex}}, netlink.FAMILY_ALL)
-	return err == nil && !slices.ContainsFunc(addresses, func(address netlink.Addr) bool { return address.IP.IsGlobalUnicast() })
 }
 
 // IsDetachedTAP reports whether the named TAP device exists and has no carrier, as when no process holds it.
