@@ -77,6 +77,10 @@ func Run(ctx context.Context, config Config) error {
 }
 
 func (c *controller) loadDataDirectory() (err error) {
+	// A relative path would follow a renamed working directory, and so hide the rename from the log's checks.
+	if c.Directory, err = filepath.Abs(c.Directory); err != nil {
+		return err
+	}
 	if c.settings, err = loadSettings(c.Directory); err != nil {
 		return err
 	}

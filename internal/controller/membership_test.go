@@ -120,6 +120,23 @@ func TestReplicaWithDeletedDataDirectoryReportsFailedStorage(t *testing.T) {
 	})
 }
 
+func TestReplicaInRenamedWorkingDirectoryConfirmsNoWrite(t *testing.T) {
+	cluster := controllertest.StartCluster(t, 1)
+	replica := cluster.Replicas[0]
+	require.NoError(t, replica.Stop())
+	single, err := client.New(client.Config{URLs: []string{replica.URL}, Token: cluster.Token, CAFile: cluster.CAFile, DisableRetry: true})
+	require.NoError(t, err)
+	defer single.Close()
+	directory := replica.Config.Directory
+	t.Chdir(directory)
+	replica.Config.Directory = "."
+	replica.Start()
+	cluster.WaitUntilVoter(replica)
+	require.NoError(t, os.Rename(directory, filepath.Join(t.TempDir(), "renamed")))
+	_, err = single.Commit(t.Context(), client.Operation{Type: client.OperationTenantCreate, Tenant: "acme"})
+	require.Error(t, err)
+}
+
 func TestJoinRefusesNameOfReplicaThatIsTooBusyForAHandshake(t *testing.T) {
 	t.Parallel()
 	cluster := controllertest.StartCluster(t, 3)
