@@ -22,6 +22,7 @@ B and C have the same files, clocks and messages in both, so they act alike. In 
 
 The same holds for a reachable holder that never learned the commit and cannot be elected: its entry looks like any uncommitted
 one. It also holds for a first replica without `--expected-replicas` that reaches nobody, which looks like a cluster of one.
+With the flag it looks like a new cluster, so it must still accept a `join`, and then forms a majority with that replica.
 
 ## The schedules' excuse
 

@@ -24,12 +24,27 @@ func TestRolledBackFirstReplicaCommitsNothingBelowTheExpectedVoterCount(t *testi
 	c.startReplica(0)
 	c.waitForRole(0, RoleLeader)
 	require.ErrorIs(t, c.proposeCommand(c.getReplica(0)), ErrRefused)
+	require.ErrorIs(t, c.getReplica(0).RemoveMember(t.Context(), transporttest.GetName(1)), ErrRefused)
 	// These three decide whether switches take the replica for a current one.
 	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 	defer cancel()
 	require.ErrorIs(t, c.getReplica(0).WaitReady(ctx), ErrRefused)
 	require.Zero(t, c.getReplica(0).GetConfirmedTime())
 	require.Zero(t, c.getReplica(0).GetQuorumContactTime())
+}
+
+func TestRolledBackFirstReplicaConfirmsNoRemoval(t *testing.T) {
+	c := startCluster(t, 1, Config{ExpectedVoterCount: 3})
+	c.retryRequest("replica 1 is added", func(ctx context.Context) error { return c.getReplica(0).AddMember(ctx, c.getMember(1)) })
+	c.waitUntilStored(0)
+	c.killReplicas(0)
+	rollBackDisk := c.captureDisk(0)
+	c.startFirstReplicas(3)
+	c.killReplicas(0, 1, 2)
+	rollBackDisk()
+	c.startReplica(0)
+	c.retryRequest("the replica is current", c.getReplica(0).WaitCurrent)
+	require.ErrorIs(t, c.getReplica(0).RemoveMember(t.Context(), transporttest.GetName(1)), ErrRefused)
 }
 
 func TestCompleteClusterMayShrinkBelowTheExpectedVoterCount(t *testing.T) {

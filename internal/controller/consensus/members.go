@@ -70,6 +70,12 @@ func (n *Node) attemptRemoval(ctx context.Context, name string, preconditions []
 		return err
 	}
 	current := n.GetMembership()
+	// No other voter has confirmed a sole voter's membership, which may be that of a rolled-back disk.
+	if len(current.ListVoters()) == 1 {
+		if err := n.CheckCompletion(ctx); err != nil {
+			return err
+		}
+	}
 	member, found := current.FindByName(name)
 	if !found {
 		return fmt.Errorf("%w %q", ErrUnknownMember, name)
