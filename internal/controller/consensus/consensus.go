@@ -24,6 +24,7 @@ import (
 
 	"norvale.example/fabric/internal/controller/consensus/membership"
 	"norvale.example/fabric/internal/controller/consensus/transport"
+	"norvale.example/fabric/internal/platform/durable"
 )
 
 // maxCommandSize is the size limit of a proposal, in bytes.
@@ -125,4 +126,6 @@ type Config struct {
 
 	// stagingTimeout is how long a disk operation on a fetched snapshot may take before it is reported. The default is writeTimeout.
 	stagingTimeout time.Duration
+	// isDiskFull replaces raftstore.IsDiskFull unless it is nil.
+	isDiskFull func(*durable.Directory) bool
 }

@@ -38,7 +38,7 @@ func newMetrics(n *Node) *metrics {
 	addFlag("is_leader", "1 if this replica is the leader.", func(s Status) bool { return s.Role == RoleLeader })
 	addFlag("is_follower", "1 if this replica is a voter that follows a leader, or awaits one.", func(s Status) bool { return s.Role == RoleFollower })
 	addFlag("storage_failed", "1 if this replica cannot write to its data directory.",
-		func(s Status) bool { return s.Role == RoleStorageFailed })
+		func(s Status) bool { return s.Role == RoleStorageFailed || s.HasFailedSnapshot })
 	addGauge("term", "The current Raft term.", func(s Status) uint64 { return s.Term })
 	addGauge("commit_index", "The last log index known to be committed.", func(s Status) uint64 { return s.CommitIndex })
 	addGauge("applied_index", "The last log index applied.", func(s Status) uint64 { return s.AppliedIndex })

@@ -60,6 +60,9 @@ func New(config Config) (*Node, error) {
 	config.WitnessTimeout = cmp.Or(config.WitnessTimeout, 2*time.Second)
 	config.SnapshotEntryCount = cmp.Or(config.SnapshotEntryCount, 50_000)
 	config.stagingTimeout = cmp.Or(config.stagingTimeout, writeTimeout)
+	if config.isDiskFull == nil {
+		config.isDiskFull = raftstore.IsDiskFull
+	}
 	directory, err := durable.LockDirectory(config.Directory)
 	if err != nil {
 		return nil, err
@@ -163,6 +166,19 @@ func (n *Node) runEngine(ctx context.Context, hasJoined bool) error {
 		// The state machine holds entries that the cluster lacks, and only a restart clears it.
 		n.lastEngine.Store(nil)
 		return fatalError{err}
+	}
+	if snapshotErr := n.snapshotErr.Load(); snapshotErr != nil && errors.Is(err, *snapshotErr) {
+		return cmp.Or(n.waitForFreeSpace(ctx, err), err)
+	}
+	return err
+}
+
+// waitForFreeSpace keeps RoleStorageFailed, with cause, while the disk is full. An append to the preallocated log would
+// not test that. The store must stay open meanwhile, because closing it frees a segment that opening it allocates again.
+func (n *Node) waitForFreeSpace(ctx context.Context, cause error) (err error) {
+	for err == nil && ctx.Err() == nil && n.config.isDiskFull(n.directory) {
+		n.setIdleStatus(RoleStorageFailed, cause)
+		err = n.waitForStorageRetry(ctx)
 	}
 	return err
 }

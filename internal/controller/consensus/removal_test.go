@@ -5,6 +5,7 @@ import (
 	"errors"
 	"os"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -183,7 +184,7 @@ func TestRemovalDoesNotCountVoterWhoseLastSnapshotFailed(t *testing.T) {
 	full := c.getReplica(2)
 	full.list.isSnapshotFailing.Store(true)
 	require.Error(t, full.engine.Load().saveSnapshot(full.list.Snapshot()))
-	require.Equal(t, RoleStorageFailed, full.GetStatus().Role)
+	require.True(t, full.GetStatus().HasFailedSnapshot)
 	c.requireRejectedRemoval(0, 1)
 	full.list.isSnapshotFailing.Store(false)
 	c.commitCommands(0, 1)
@@ -223,6 +224,27 @@ func TestFailedRetryOfASnapshotStopsNoCommit(t *testing.T) {
 	c.commitCommands(0, 1)
 	require.Never(t, func() bool { return expected.ctx.Err() != nil }, storageRetryInterval, tickInterval)
 	c.commitCommands(0, 1)
+	require.Equal(t, RoleLeader, full.GetStatus().Role)
+	require.NotEmpty(t, full.GetStatus().Detail)
 	full.list.isSnapshotFailing.Store(false)
-	testutil.WaitUntil(t, "the idle replica has written a snapshot", func() bool { return full.GetStatus().Role == RoleLeader })
+	testutil.WaitUntil(t, "the idle replica has written a snapshot", func() bool { return !full.GetStatus().HasFailedSnapshot })
+}
+
+func TestReplicaWithFullDiskRefusesRequestsAfterAFailedSnapshot(t *testing.T) {
+	var isDiskFull atomic.Bool
+	c := startCluster(t, 1, Config{isDiskFull: func(*durable.Directory) bool { return isDiskFull.Load() }})
+	full := c.getReplica(0)
+	full.list.isSnapshotFailing.Store(true)
+	require.Error(t, full.engine.Load().saveSnapshot(full.list.Snapshot()))
+	c.commitCommands(0, 1)
+	isDiskFull.Store(true)
+	c.waitForRole(0, RoleStorageFailed)
+	for range 2 * storageRetryInterval / tickInterval {
+		require.ErrorIs(t, c.proposeCommand(full), ErrRefused)
+		require.ErrorIs(t, full.WaitCurrent(t.Context()), ErrRefused)
+		require.Equal(t, RoleStorageFailed, full.GetStatus().Role)
+		time.Sleep(tickInterval)
+	}
+	isDiskFull.Store(false)
+	c.commitCommands(0, 1)
 }

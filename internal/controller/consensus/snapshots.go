@@ -56,12 +56,12 @@ func (e *engine) saveSnapshotIfDue() {
 	e.workers.Go(func() {
 		startTime := time.Now()
 		// Without snapshots the log would grow without bound, so a failure counts as a failed disk. A retry that is not due
-		// only updates snapshotErr, or a majority with little free space could commit no revocation to its preallocated log.
+		// stops the engine only on a full disk, or a majority with little free space could commit no revocation.
 		err := e.saveSnapshot(encode)
 		pause := snapshotPauseFactor * time.Since(startTime)
 		if err != nil {
 			pause = storageRetryInterval
-			if isDue || e.node.snapshotErr.Load() == nil {
+			if isDue || e.node.snapshotErr.Load() == nil || e.node.config.isDiskFull(e.node.directory) {
 				e.stop(err)
 			}
 		}

@@ -38,6 +38,8 @@ type Status struct {
 	Term, CommitIndex, AppliedIndex uint64
 	// HasQuorum means that the replica recently reached a majority, and accepts requests.
 	HasQuorum bool
+	// HasFailedSnapshot means that the last snapshot could not be written. The replica keeps its role while its disk is not full.
+	HasFailedSnapshot bool
 }
 
 // GetStatus returns the local status. It needs no quorum.
@@ -46,7 +48,7 @@ func (n *Node) GetStatus() Status {
 	if e := n.engine.Load(); e != nil {
 		status = e.getStatus()
 	}
-	status.Name = n.config.Transport.Name()
+	status.Name, status.HasFailedSnapshot = n.config.Transport.Name(), n.snapshotErr.Load() != nil
 	return status
 }
 
@@ -86,7 +88,7 @@ func (e *engine) getStatus() Status {
 			e.node.witnesses.getLatest().Index)
 	}
 	if err := e.node.snapshotErr.Load(); err != nil {
-		status.Role, status.Detail = RoleStorageFailed, (*err).Error()
+		status.Detail = "the last snapshot failed: " + (*err).Error()
 	}
 	if e.stagingErr != nil {
 		status.Role, status.Detail = RoleStorageFailed, e.stagingErr.Error()

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -41,6 +42,15 @@ func MarkSuspect(directory *durable.Directory, suspicion SuspectError) error {
 func HasState(directory *durable.Directory) bool {
 	_, err := os.Stat(getStatePath(directory))
 	return !errors.Is(err, os.ErrNotExist)
+}
+
+// IsDiskFull reports whether directory has no room for a file of minFreeSize bytes. Unlike statfs, a write also meets quotas.
+func IsDiskFull(directory *durable.Directory) bool {
+	const minFreeSize = 1 << 20
+	path := filepath.Join(directory.Path(), temporaryPrefix+"probe")
+	defer os.Remove(path)
+	err := os.WriteFile(path, make([]byte, minFreeSize), 0o600)
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
 }
 
 // Create stores the initial state of the replica with id, and consumes the staged snapshot. Existing
