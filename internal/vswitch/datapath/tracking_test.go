@@ -32,6 +32,16 @@ func TestRevocationAtEitherEndCutsBothDirections(t *testing.T) {
 	}
 }
 
+func TestRevokedExchangeWithEqualPortsStaysCut(t *testing.T) {
+	f := startFixture(t)
+	f.putEntries(newSourceRule(f.client).Encode(), newSourceRule(f.server).Encode())
+	request, reply := f.request.BuildUDP(123, 123, nil), f.reply.BuildUDP(123, 123, nil)
+	require.True(t, f.isDelivered(f.client, request))
+	f.revokeRule(newSourceRule(f.client))
+	require.True(t, f.isDelivered(f.server, reply))
+	testutil.ExpectKnownBug(t, "revoked-exchange-resumes-as-replies", !f.isDelivered(f.client, request))
+}
+
 func TestICMPErrorNeedsAllowedConnection(t *testing.T) {
 	f := startFixture(t)
 	buildError := func(flow datapathtest.Flow, quoted []byte) []byte {

@@ -154,3 +154,15 @@ func TestPrivilegedSourcePortIsRequiredByTheSendersAttribute(t *testing.T) {
 	f.sendTunnelFrame(frame)
 	f.hosts[1].waitForDrops("unprivileged_tunnel_port", 1)
 }
+
+// The packet has no cluster tag, like one from a switch of 766c48d that still runs for a former cluster.
+func TestUntaggedPacketOfFormerClusterIsDropped(t *testing.T) {
+	f := startFixture(t)
+	f.sendTunnelFrame(f.request.BuildUDP(1, allowedPort, nil))
+	var isDropped bool
+	testutil.WaitUntil(t, "the switch tracks or drops the packet", func() bool {
+		isDropped = f.hosts[1].GetStatistics().Drops["foreign_cluster"] > 0
+		return isDropped || f.hosts[1].connections.Len() > 0
+	})
+	testutil.ExpectKnownBug(t, "untagged-switch-reaches-new-cluster", isDropped)
+}
