@@ -6,6 +6,8 @@ import (
 	"log/slog"
 	"net/netip"
 
+	"golang.org/x/sys/unix"
+
 	"norvale.example/fabric/internal/platform/daemon"
 	"norvale.example/fabric/internal/platform/durable"
 	"norvale.example/fabric/internal/vswitch/datapath"
@@ -26,12 +28,17 @@ func readTunnelAddress(credentialsDirectory string) (netip.AddrPort, error) {
 }
 
 // ReserveSourcePorts protects the source ports of the enrolled tunnel address until the host reboots, without running a switch.
+// The owner of credentialsDirectory counts as the switch's user.
 func ReserveSourcePorts(credentialsDirectory string) error {
 	address, err := readTunnelAddress(credentialsDirectory)
 	if err != nil {
 		return err
 	}
-	return datapath.NewSourcePortReservation(address).Persist()
+	var status unix.Stat_t
+	if err := unix.Stat(credentialsDirectory, &status); err != nil {
+		return fmt.Errorf("get the owner of %q: %w", credentialsDirectory, err)
+	}
+	return datapath.NewSourcePortReservation(address, int(status.Uid)).Persist()
 }
 
 // HoldTunnelPort keeps the tunnel socket of the switch with DefaultCredentialsDirectory open until ctx ends.

@@ -1,12 +1,16 @@
 package datapath
 
 import (
+	"errors"
+	"net"
 	"net/netip"
+	"runtime"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"norvale.example/fabric/internal/testutil"
 	"norvale.example/fabric/internal/vswitch/datapath/datapathtest"
@@ -70,5 +74,23 @@ func TestPersistReplacesOnlyDifferentRules(t *testing.T) {
 		}
 		require.Equal(t, persistPorts(273), persistPorts(273), "the table has a new handle")
 		require.Contains(t, persistPorts(279), "279")
+	})
+}
+
+func TestOtherUserCannotSendFromSourcePortsOfStoppedSwitch(t *testing.T) {
+	runWithTAPHost(t, func(*testHost) {
+		const switchUserID, otherUserID = 1001, 1002
+		runScript(t, "echo 0 >/proc/sys/net/ipv4/ip_unprivileged_port_start")
+		require.NoError(t, NewSourcePortReservation(netip.MustParseAddrPort("127.0.0.2:6081"), switchUserID).Persist())
+		runtime.LockOSThread() // A socket belongs to the file system user of the thread that creates it.
+		defer runtime.UnlockOSThread()
+		for userID, expected := range map[int]error{0: nil, switchUserID: nil, otherUserID: unix.EPERM} {
+			require.NoError(t, unix.Setfsuid(userID))
+			socket, err := net.ListenUDP("udp4", &net.UDPAddr{IP: net.IP{127, 0, 0, 2}, Port: firstPrivilegedSourcePort})
+			require.NoError(t, errors.Join(err, unix.Setfsuid(0)))
+			_, err = socket.WriteToUDPAddrPort(nil, netip.MustParseAddrPort("127.0.0.2:9"))
+			assert.ErrorIs(t, err, expected, "userID=%d", userID)
+			require.NoError(t, socket.Close())
+		}
 	})
 }

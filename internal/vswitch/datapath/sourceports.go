@@ -49,16 +49,18 @@ func (d *Datapath) openSourceSockets() error {
 	return nil
 }
 
-// NewSourcePortReservation returns the reservation that keeps guests behind the host's NAT from sending or receiving as its switch.
-func NewSourcePortReservation(tunnelAddress netip.AddrPort) netio.PortReservation {
+// NewSourcePortReservation returns the reservation that keeps guests behind the host's NAT from sending or receiving as its switch,
+// and local users other than root and switchUserID from sending as it.
+func NewSourcePortReservation(tunnelAddress netip.AddrPort, switchUserID int) netio.PortReservation {
 	return netio.PortReservation{
 		Address: tunnelAddress.Addr(), FirstPort: firstPrivilegedSourcePort, LastPort: lastPrivilegedSourcePort, TunnelPort: tunnelAddress.Port(),
+		UserID: uint32(switchUserID),
 	}
 }
 
 // maintainReservation restores the persistent reservation after a firewall has flushed it, for the last time in stop.
 func (d *Datapath) maintainReservation() (stop func()) {
-	reservation, stopped := NewSourcePortReservation(d.config.TunnelAddress), make(chan struct{})
+	reservation, stopped := NewSourcePortReservation(d.config.TunnelAddress, os.Geteuid()), make(chan struct{})
 	var running sync.WaitGroup
 	running.Go(func() {
 		if err := reservation.DeleteTranslations(); err != nil {
@@ -98,7 +100,7 @@ func (d *Datapath) CheckSourcePorts() error {
 	}
 	if firstUnprivilegedPort <= lastPrivilegedSourcePort {
 		return fmt.Errorf("net.ipv4.ip_unprivileged_port_start is %d, expected at least %d: "+
-			"any user can forge tunnel packets while the switch is stopped", firstUnprivilegedPort, lastPrivilegedSourcePort+1)
+			"any user can bind the tunnel's source ports while the switch is stopped", firstUnprivilegedPort, lastPrivilegedSourcePort+1)
 	}
 	return nil
 }

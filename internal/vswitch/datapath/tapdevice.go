@@ -69,7 +69,7 @@ func newTAPOpener(config *Config, storedFiles map[string]*os.File) (*tapOpener, 
 	}
 	err = o.deleteForeignDevices()
 	if err == nil && config.HasPrivilegedTunnelPort() {
-		reservation := NewSourcePortReservation(config.TunnelAddress)
+		reservation := NewSourcePortReservation(config.TunnelAddress, os.Geteuid())
 		err = errors.Join(filter.ReserveSourcePorts(reservation), reservation.Persist())
 	}
 	if err != nil {

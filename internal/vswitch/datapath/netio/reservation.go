@@ -26,6 +26,8 @@ type PortReservation struct {
 	Address             netip.Addr
 	FirstPort, LastPort uint16
 	TunnelPort          uint16
+	// Only the local sockets of UserID and of root may send from the ports, whatever net.ipv4.ip_unprivileged_port_start is.
+	UserID uint32
 }
 
 // Persist enforces r in an nftables table that outlives the process. It changes nothing if the table has its rules.
@@ -49,9 +51,14 @@ func (r PortReservation) addChain(connection *nftables.Conn, table *nftables.Tab
 }
 
 func (r PortReservation) buildRules() [][]expr.Any {
-	// Loading the owner ends the rule unless the packet has a local socket.
-	acceptLocal := []expr.Any{&expr.Meta{Key: expr.MetaKeySKUID, Register: 1}, &expr.Verdict{Kind: expr.VerdictAccept}}
-	return [][]expr.Any{r.buildDropRule(r.TunnelPort, r.TunnelPort), acceptLocal, r.buildDropRule(r.FirstPort, r.LastPort)}
+	return [][]expr.Any{
+		r.buildDropRule(r.TunnelPort, r.TunnelPort), buildAcceptRule(r.UserID), buildAcceptRule(0), r.buildDropRule(r.FirstPort, r.LastPort),
+	}
+}
+
+// buildAcceptRule matches no routed packet: loading the owner ends the rule unless the packet has a local socket.
+func buildAcceptRule(userID uint32) []expr.Any {
+	return append(matchMetadata(expr.MetaKeySKUID, binary.NativeEndian.AppendUint32(nil, userID)...), &expr.Verdict{Kind: expr.VerdictAccept})
 }
 
 func (r PortReservation) buildDropRule(firstPort, lastPort uint16) []expr.Any {
