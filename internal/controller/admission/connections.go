@@ -72,7 +72,7 @@ func (p *ConnectionPool) Add(socket io.Closer) *Connection {
 func (g *connectionGroup) evictConnection() {
 	evicted := g.getList(g.idle.Len() > 0).Front().Value.(*Connection)
 	evicted.unlink()
-	_ = evicted.socket.Close() // This fails only if the socket is already closed.
+	evicted.CloseSocket()
 }
 
 // SetOwner attributes the connection to the sender of its latest authenticated request.
@@ -80,6 +80,11 @@ func (c *Connection) SetOwner(owner uint64) { c.relink(func() { c.owner = owner 
 
 // SetIdle records whether the connection is between requests.
 func (c *Connection) SetIdle(isIdle bool) { c.relink(func() { c.isIdle = isIdle }) }
+
+// CloseSocket makes the blocked reads and writes of the connection fail.
+func (c *Connection) CloseSocket() {
+	_ = c.socket.Close() // This fails only if the socket is already closed.
+}
 
 // Remove records that the connection is closed.
 func (c *Connection) Remove() {

@@ -87,7 +87,7 @@ func (r *request) readBody(maxSize int64) ([]byte, error) {
 	// The buffer has one more byte, so that a full buffer means a longer body.
 	body := make([]byte, 0, min(expectedSize, smallBodySize)+1)
 	for reservedSize := int64(0); ; {
-		readSize, err := r.Body.Read(body[len(body):cap(body)])
+		readSize, err := r.readFromClient(body[len(body):cap(body)])
 		body = body[:len(body)+readSize]
 		switch size := int64(len(body)); {
 		case size > expectedSize:
@@ -97,6 +97,8 @@ func (r *request) readBody(maxSize int64) ([]byte, error) {
 				r.clearReadDeadline()
 			}
 			return body, nil
+		case errors.Is(err, errUploadCanceled):
+			return nil, err
 		case err != nil:
 			return nil, newProblem(intent.CodeInvalid, "read request body: %v", err)
 		case len(body) == cap(body):

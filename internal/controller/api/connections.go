@@ -53,6 +53,12 @@ func (r *request) claimConnection() {
 	}
 }
 
+func (r *request) closeConnection() {
+	if connection, isLimited := r.Context().Value(connectionKey{}).(*admission.Connection); isLimited {
+		connection.CloseSocket()
+	}
+}
+
 // checkRequestAge refuses a write that may have waited in its connection during a stall of the replica. Its client has then
 // repeated it elsewhere, and its idempotency key may have expired.
 func (s *server) checkRequestAge(r *request) error {

@@ -11,6 +11,7 @@ import (
 	"sync"
 	"testing"
 	"testing/iotest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -92,4 +93,9 @@ func TestTenantsCannotUseUpTheMemoryOfAnIdleTenant(t *testing.T) {
 	}
 	body := encodeJSON(t, client.Transaction{Operations: newRulePuts("acme-network", 1)})
 	require.Equal(t, http.StatusOK, f.send(f.tokens[client.RoleTenant], http.MethodPost, "/v1/transactions", body).status)
+
+	time.Sleep(100 * time.Millisecond) // Only an upload of that age is canceled.
+	for index := range 32 {
+		require.True(t, f.startUpload(f.tokens[client.RoleTenant], "/v1/transactions", 100, 0), "concurrent request %d", index)
+	}
 }

@@ -38,6 +38,8 @@ type request struct {
 	class      admission.Class
 	memoryPool *admission.MemoryPool
 	memorySize int64
+	// clientWaitDuration is the time spent in waitForClient.
+	clientWaitDuration time.Duration
 	// awaitedVersionCount is the argument of reserveWaitMemory.
 	awaitedVersionCount int64
 	// pathTenant is the existing tenant whose resources the handler lists, traces or prepares changes of.

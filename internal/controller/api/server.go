@@ -115,9 +115,10 @@ func NewHandler(config Config) http.Handler {
 func (s *server) newRouteHandler(route route, recordRequest func(status int, duration time.Duration)) http.HandlerFunc {
 	return func(writer http.ResponseWriter, httpRequest *http.Request) {
 		r := &request{
-			Request: httpRequest, server: s, writer: writer, startTime: time.Now(), consistency: route.consistency, class: route.getClass(),
+			Request: httpRequest, server: s, startTime: time.Now(), consistency: route.consistency, class: route.getClass(),
 			allowsSuperseded: route.allowsSuperseded,
 		}
+		r.writer = cancelableWriter{writer, r}
 		defer r.reduceMemory(0)
 		status := http.StatusOK
 		if err := s.serveRequest(&route, r); err != nil {
@@ -126,10 +127,10 @@ func (s *server) newRouteHandler(route route, recordRequest func(status int, dur
 			if status == http.StatusInternalServerError {
 				s.Logger.Error("request failed", "route", route.id, "token", r.actor.Name, "error", err)
 			}
-			if status == http.StatusTooManyRequests && r.isFromTenant() && problem != errStaleKeySequence {
+			if status == http.StatusTooManyRequests && r.isFromTenant() && problem != errStaleKeySequence && problem != errUploadCanceled {
 				s.recordRefusal(r)
 			}
-			writeProblem(writer, problem)
+			writeProblem(r.writer, problem)
 		}
 		recordRequest(status, time.Since(r.startTime))
 	}

@@ -43,7 +43,7 @@ func (s *server) watchHistory(r *request) error {
 	if _, hasWatch := s.watchOwnerIDs.LoadOrStore(r.getOwnerID(), true); !hasWatch {
 		defer s.watchOwnerIDs.Delete(r.getOwnerID())
 		r.reduceMemory(0)
-	} else if r.memoryPool.GetFreeSize() < watchHeadroomSize {
+	} else if !r.memoryPool.EnsureFreeSize(r.getOwnerID(), watchHeadroomSize) {
 		return newMemoryProblem()
 	}
 	w := watch{historyCursor: cursor, request: r, startVersion: cursor.query.After, idleMemorySize: r.memorySize}
