@@ -144,7 +144,7 @@ func (i *invocation) applyPolicies(input *policyInput, options client.CommitOpti
 	if len(plan.Changes) == 0 && wait == 0 {
 		return i.printPlan(plan)
 	}
-	result := client.TransactionResult{Version: plan.LatestVersion}
+	var result client.TransactionResult
 	if len(plan.Changes) > 0 {
 		result, err = i.commitPlan(input, plan, options)
 		if err != nil {
@@ -178,14 +178,34 @@ func (i *invocation) reportFirstResult(input *policyInput, options client.Commit
 	return true, i.finishApply(input, &policyfile.Plan{Changes: []policyfile.Change{}}, result)
 }
 
+// finishApply takes the zero result if nothing was sent.
 func (i *invocation) finishApply(input *policyInput, plan *policyfile.Plan, result client.TransactionResult) (err error) {
+	committedVersion := result.Version
+	result.Version = cmp.Or(result.Version, plan.LatestVersion)
 	if wait := i.getWaitDuration(); wait > 0 {
-		result.Enforcement, err = i.waitForTenants(input.set.Policies, wait)
+		result.Enforcement, err = i.waitForTenants(input.set.Policies, committedVersion, wait)
+		if err == nil && result.Enforcement.Enforced {
+			err = i.checkTenantIDs(plan.TenantIDs)
+		}
 		if err != nil {
 			return fmt.Errorf("version %d is committed, but its wait ended: %w", result.Version, err)
 		}
 	}
 	return errors.Join(i.reportCommit(result, planOutput{&result, plan.Changes, plan.Warnings}), plan.OmissionErr)
+}
+
+// checkTenantIDs returns an error if a tenant was replaced, because a wait for its name then omits the former tenant's changes.
+func (i *invocation) checkTenantIDs(expectedIDs map[string]uint64) error {
+	for name, expectedID := range expectedIDs {
+		tenant, err := i.client.GetTenant(i.ctx, name)
+		if err != nil {
+			return err
+		}
+		if tenant.ID != expectedID {
+			return fmt.Errorf("tenant %q with id %d was deleted", name, expectedID)
+		}
+	}
+	return nil
 }
 
 // commitPlan repeats a pruning transaction that a concurrent change has outdated, as long as the changes to make stay
@@ -218,18 +238,36 @@ func (i *invocation) commitPlan(input *policyInput, plan *policyfile.Plan, optio
 	}
 }
 
-// waitForTenants covers the tenants' earlier changes too: the files are in force only when those are.
-func (i *invocation) waitForTenants(policies []*policyfile.Policy, wait time.Duration) (*client.Enforcement, error) {
+// waitForTenants covers the tenants' earlier changes too: the files are in force only when those are. It also awaits committedVersion,
+// unless that is 0, because a name may belong to another tenant by now.
+func (i *invocation) waitForTenants(policies []*policyfile.Policy, committedVersion uint64, wait time.Duration) (*client.Enforcement, error) {
+	var queries []func(client.EnforcementOptions) (client.Enforcement, error)
+	for _, policy := range policies {
+		queries = append(queries, func(options client.EnforcementOptions) (client.Enforcement, error) {
+			return i.client.GetTenantEnforcement(i.ctx, policy.Tenant, options)
+		})
+	}
+	if committedVersion != 0 {
+		queries = append(queries, func(options client.EnforcementOptions) (client.Enforcement, error) {
+			return i.client.GetEnforcement(i.ctx, committedVersion, options)
+		})
+	}
 	deadline := time.Now().Add(wait)
 	total := &client.Enforcement{Enforced: true, Pending: []client.PendingHost{}}
-	for _, policy := range policies {
-		enforcement, err := i.client.GetTenantEnforcement(i.ctx, policy.Tenant, client.EnforcementOptions{Wait: time.Until(deadline)})
+	for _, sendQuery := range queries {
+		// Without a wait, a query would be retried for the whole timeout.
+		enforcement, err := sendQuery(client.EnforcementOptions{Wait: max(time.Until(deadline), time.Millisecond)})
 		if err != nil && (!enforcement.Local || i.ctx.Err() != nil) {
 			return nil, err
 		}
-		total.Enforced = total.Enforced && enforcement.Enforced
-		total.Local = total.Local || enforcement.Local
+		total.Enforced, total.Local = total.Enforced && enforcement.Enforced, enforcement.Local
+		if len(total.Pending) > 0 { // The item for a missing quorum is no switch.
+			enforcement.Pending = slices.DeleteFunc(enforcement.Pending, func(host client.PendingHost) bool { return host.Reason == client.ReasonNoQuorum })
+		}
 		total.Pending = append(total.Pending, enforcement.Pending...)
+		if total.Local { // The client returns a local answer only at the deadline.
+			break
+		}
 	}
 	slices.SortStableFunc(total.Pending, func(a, b client.PendingHost) int { return strings.Compare(a.Host, b.Host) })
 	total.Pending = slices.CompactFunc(total.Pending, func(a, b client.PendingHost) bool {

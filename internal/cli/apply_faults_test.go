@@ -42,6 +42,40 @@ func TestApplyIsPendingIfItsWaitLosesTheQuorum(t *testing.T) {
 	}
 }
 
+func TestApplyDoesNotReportTheEnforcementOfALaterTenant(t *testing.T) {
+	f := newFixtureWithTenants(t)
+	f.requireSuccess("host create h1 --tunnel-address 127.0.0.1")
+	const apply, policy = "apply -f - --wait=10ms", "tenant: acme\nports: [{name: vm, network: web, host: h1}]"
+	f.requireFailure("not enforced", apply+" --idempotency-key key", policy)
+	replaceTenant := sync.OnceFunc(func() {
+		f.runConcurrently("tenant delete acme")
+		f.runConcurrently("tenant create acme")
+	})
+	_, err := f.startProxy(func(writer http.ResponseWriter, r *http.Request, replica http.Handler) {
+		if strings.HasSuffix(r.URL.Path, "/enforcement") {
+			replaceTenant()
+		}
+		replica.ServeHTTP(writer, r)
+	}).executeCommand(apply, policy)
+	assert.ErrorContains(t, err, "was deleted")
+	f.requireFailure("not enforced", apply+" --idempotency-key key", policy)
+}
+
+func TestApplySendsNoFurtherQueryAfterItsWaitHasFailed(t *testing.T) {
+	var laterQueryCount atomic.Int64
+	newFixtureWithTenants(t).startProxy(func(writer http.ResponseWriter, r *http.Request, replica http.Handler) {
+		if strings.HasSuffix(r.URL.Path, "/acme/enforcement") {
+			writer.WriteHeader(http.StatusServiceUnavailable)
+			return
+		}
+		if strings.HasSuffix(r.URL.Path, "/enforcement") {
+			laterQueryCount.Add(1)
+		}
+		replica.ServeHTTP(writer, r)
+	}).requireFailure("only a replica with a quorum", "apply -f - --wait=10ms", "tenant: acme", "---", "tenant: globex")
+	require.Zero(t, laterQueryCount.Load())
+}
+
 func TestRulePutIsRepeatedAfterItsTenantIsDeleted(t *testing.T) {
 	f := newFixtureWithTenants(t)
 	const put = "rule put r -t acme --network web --direction ingress --priority 1 --action allow --target-group g --remote-network web"

@@ -73,7 +73,13 @@ func planPeering(p *tenantPlanner, c change[client.Peering]) error {
 	case !isOwnedBy(tenant, desired.A):
 		return c.source.newError("a", "expected a or b to have the form %s/NETWORK", tenant)
 	case c.exists && c.current.State == "":
-		return nil
+		peerName := formatPeeringName(desired.B, desired.A)
+		if !p.claimedPeerings[peerName] {
+			return nil
+		}
+		// The other tenant's policy prunes the active peering, so the listed request is a new one.
+		delete(p.claimedPeerings, peerName)
+		c.current, c.exists = new(client.Peering), false
 	}
 	operation, state := client.Operation{Type: client.OperationPeeringRequest, A: desired.A, B: desired.B}, client.PeeringActive
 	peerItem := p.findPeerItem(desired)
@@ -118,7 +124,7 @@ func planPeering(p *tenantPlanner, c change[client.Peering]) error {
 
 func planPeeringDeletion(p *tenantPlanner, current *client.Peering) (operation *client.Operation, err error) {
 	listed := p.findPeerItem(current)
-	if listed != nil && (current.State == "" || listed.resource.State == "") {
+	if listed != nil && listed.resource.State == "" {
 		return nil, listed.source.newError("", omittedPeeringFormat, p.desired.Tenant)
 	}
 	if name := formatPeeringName(current.A, current.B); p.incomingRequests[name] {

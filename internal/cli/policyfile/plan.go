@@ -35,6 +35,8 @@ type Plan struct {
 	Warnings []string
 	// LatestVersion is the version of the last change of any of the tenants.
 	LatestVersion uint64
+	// TenantIDs has the id of each tenant that existed, by name.
+	TenantIDs map[string]uint64
 	// OmissionErr reports what RemoveBlockedWithdrawal has removed.
 	OmissionErr error
 	// mutualRequests has the names of the peerings to withdraw that the other tenant has requested too.

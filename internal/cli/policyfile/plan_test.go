@@ -173,6 +173,34 @@ func TestAddressesMoveBetweenPorts(t *testing.T) {
 	require.Len(t, c.requireApplied(fmt.Sprintf(ports, second, first), Options{}), 2)
 }
 
+func TestCopyOfUnreachableRuleCountsAsOmitted(t *testing.T) {
+	source, target := newController(t), newController(t)
+	source.requireApplied(peeredTenants, administrator)
+	target.requireApplied("tenant: other\nnetworks: [{name: a, cidr: 10.0.0.0/24}, {name: b, cidr: 10.0.1.0/24}]", administrator)
+	target.requireApplied(peeredTenants, administrator)
+	require.NoError(t, source.commit(client.Operation{Type: client.OperationTenantDelete, Tenant: "globex"}))
+	exported := expectedVersionPattern.ReplaceAllString(source.exportYAML("acme"), "")
+	require.Contains(t, target.listWarnings(exported, administrator)[0], `rule "allow-globex" is not changed`)
+	target.requireApplied(exported, pruningAdministrator)
+	require.Len(t, target.readPolicy("acme").Rules, 1)
+	require.Empty(t, target.requireApplied(exported, pruningAdministrator))
+}
+
+func TestExportsUndoAnAcceptedPeering(t *testing.T) {
+	c := newController(t)
+	c.requireApplied(peeredTenants, administrator)
+	for _, operationType := range []string{client.OperationPeeringDelete, client.OperationPeeringRequest} {
+		require.NoError(t, c.commit(client.Operation{Type: operationType, Tenant: "acme", A: "acme/web", B: "globex/web"}))
+	}
+	exportTenants := func() string {
+		return expectedVersionPattern.ReplaceAllString(c.exportYAML("acme")+"---\n"+c.exportYAML("globex"), "")
+	}
+	expected := exportTenants()
+	require.NoError(t, c.commit(client.Operation{Type: client.OperationPeeringAccept, Tenant: "globex", A: "globex/web", B: "acme/web"}))
+	c.requireApplied(expected, pruningAdministrator)
+	require.Equal(t, expected, exportTenants())
+}
+
 func TestEveryJSONSpellingIsAccepted(t *testing.T) {
 	c := newController(t)
 	c.requireApplied("{\n\t\"networks\"\n\t:\n\t"+`[{"n\u0061me": "\ud83d\ude00", "cidr": "10.0.0.0\/24"}]}`, Options{})

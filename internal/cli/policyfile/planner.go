@@ -68,7 +68,8 @@ var planningPhases = []func(anyKind, *tenantPlanner) error{
 
 // BuildPlan returns the transaction that makes the tenants in cluster equal to the set's policies.
 func (s *Set) BuildPlan(ctx context.Context, cluster Cluster, options Options) (*Plan, error) {
-	shared := &planner{&Plan{Changes: []Change{}}, ctx, cluster, s, options, map[string]bool{}, map[string]uint64{}}
+	plan := &Plan{Changes: []Change{}, TenantIDs: map[string]uint64{}}
+	shared := &planner{plan, ctx, cluster, s, options, map[string]bool{}, map[string]uint64{}}
 	var tenants []*tenantPlanner
 	for _, desired := range s.Policies {
 		tenant, err := shared.readTenant(desired)
@@ -111,6 +112,8 @@ func (p *planner) readTenant(desired *Policy) (*tenantPlanner, error) {
 	p.LatestVersion = max(p.LatestVersion, current.Tenant.Version)
 	if current.Tenant.ID == 0 {
 		tenant.addChange(ActionCreate, "tenant", "", nil)
+	} else {
+		p.TenantIDs[desired.Tenant] = current.Tenant.ID
 	}
 	return tenant, nil
 }

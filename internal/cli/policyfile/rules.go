@@ -25,7 +25,7 @@ var ruleKind = &kind[Rule]{
 	},
 	planWrite: planRule,
 	planDeletion: func(_ *tenantPlanner, rule *Rule) (*client.Operation, error) {
-		return &client.Operation{Type: client.OperationRuleDelete, Name: rule.Name, ExpectedVersion: &rule.Version}, nil
+		return new(newRuleDeletion(rule)), nil
 	},
 }
 
@@ -50,14 +50,23 @@ func normalizeRule(tenant string, rule *Rule) string {
 }
 
 func planRule(p *tenantPlanner, c change[Rule]) error {
-	if !c.exists && strings.HasPrefix(c.resource.RemoteNetwork, unreachablePrefix) {
+	isUnreachable := strings.HasPrefix(c.resource.RemoteNetwork, unreachablePrefix)
+	if !c.exists && isUnreachable {
 		p.addWarning(c.source.newError("remote_network", "rule %q is not created, because its remote network is deleted or not a peer",
 			c.name))
 		return nil
 	}
+	if id, isID := c.resource.getListedRemoteID(); isUnreachable && isID && id != c.current.Rule.RemoteNetwork {
+		p.planUnreachableRule(&c)
+		return nil
+	}
 	operation := client.Operation{Type: client.OperationRulePut, Rule: &c.resource.Rule, ExpectedVersion: &c.current.Version}
 	if c.resource.RemoteNetwork != "" {
-		if err := cmp.Or(p.resolveRemoteNetwork(&c, &operation), p.checkRemoteNetworkKept(&c), p.checkPeeringKept(&c)); err != nil {
+		err := p.resolveRemoteNetwork(&c, &operation)
+		if !isUnreachable {
+			err = cmp.Or(err, p.checkRemoteNetworkKept(&c), p.checkPeeringKept(&c))
+		}
+		if err != nil {
 			return err
 		}
 	}
@@ -66,6 +75,22 @@ func planRule(p *tenantPlanner, c change[Rule]) error {
 		p.addOperation(c.source, operation)
 	}
 	return nil
+}
+
+func newRuleDeletion(rule *Rule) client.Operation {
+	return client.Operation{Type: client.OperationRuleDelete, Name: rule.Name, ExpectedVersion: &rule.Version}
+}
+
+// planUnreachableRule handles an existing rule that cannot get the listed remote network. The listed rule matches nothing, so it
+// counts as omitted.
+func (p *tenantPlanner) planUnreachableRule(c *change[Rule]) {
+	if !p.options.Prune {
+		p.addWarning(c.source.newError("remote_network",
+			"rule %q is not changed, because the listed remote network is deleted or not a peer: --prune deletes the rule", c.name))
+		return
+	}
+	p.addChange(ActionDelete, c.kindName, c.name, nil)
+	p.addOperation(c.source, newRuleDeletion(c.current))
 }
 
 // checkRemoteNetworkKept is checkNetworksKept for a remote network that was listed by its id.
