@@ -8,6 +8,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"norvale.example/fabric/internal/testutil"
 )
 
 func (f *fixture) checkEnd(isMarkRequired bool) (records [][]byte, err error) {
@@ -57,6 +59,23 @@ func TestTornWriteAfterEndMarkIsDiscarded(t *testing.T) {
 				require.Equal(t, f.records[:2], actual)
 			}
 		}
+	}
+}
+
+// Release 766c48d writes no mark, and that of a8ef4fa can lag after a power loss.
+func TestKnownBugDamagedLogOfEarlierReleaseLosesCommit(t *testing.T) {
+	for _, hasMark := range []bool{false, true} {
+		f := newFixture(t, 100, 100, 100)
+		require.NoError(t, os.Remove(f.getEndMarkPath()))
+		if hasMark {
+			require.NoError(t, os.WriteFile(f.getEndMarkPath(), encodeEndMark(2), 0o600))
+		}
+		contents := f.readFirstSegment()
+		start, end := findLastFrame(contents)
+		clear(contents[start:end])
+		require.NoError(t, os.WriteFile(f.listSegments()[0], contents, 0o600))
+		records, err := f.checkEnd(hasMark)
+		testutil.ExpectKnownBug(t, "earlier-release-log-loses-commit", err != nil || len(records) == len(f.records))
 	}
 }
 
