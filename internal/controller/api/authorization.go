@@ -164,7 +164,7 @@ func (s *server) authenticateUnknownToken(ctx context.Context, secret string) (i
 
 // waitForQuorum returns nil once the local state includes every committed change, unless that state is disputed.
 func (s *server) waitForQuorum(ctx context.Context, timeout time.Duration) error {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
+	ctx, cancel := s.Replica.Transport().WithCallTimeout(ctx, timeout)
 	defer cancel()
 	if err := s.Replica.CheckReady(ctx); err != nil {
 		return newRefusal(err)

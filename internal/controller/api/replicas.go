@@ -53,9 +53,9 @@ func (s *server) addReplica(r *request, body *client.Replica) (client.ReplicaAdm
 	if err := cmp.Or(s.confirmToken(r), s.checkRequestAge(r)); err != nil { // checkNewReplica can wait for other replicas.
 		return client.ReplicaAdmission{}, err
 	}
-	ctx, cancel := context.WithTimeout(r.Context(), quorumTimeout)
-	defer cancel()
 	node := s.Replica.Consensus()
+	ctx, cancel := node.WithCommitTimeout(r.Context(), quorumTimeout, 1)
+	defer cancel()
 	member := consensus.Member{
 		Name: body.Name, APIAddress: body.APIAddress, PeerAddress: body.PeerAddress, SwitchAddress: body.SwitchAddress,
 	}
@@ -110,7 +110,8 @@ func (s *server) isReplicaRunning(ctx context.Context, member client.Replica) bo
 }
 
 func (s *server) removeReplica(r *request) (struct{}, error) {
-	ctx, cancel := context.WithTimeout(r.Context(), quorumTimeout)
+	// The voters store the entry that checks their disks, the removal, and its commit.
+	ctx, cancel := s.Replica.Consensus().WithCommitTimeout(r.Context(), quorumTimeout, 3)
 	defer cancel()
 	if err := s.checkRequestAge(r); err != nil {
 		return struct{}{}, err

@@ -13,7 +13,8 @@ const (
 	// statusTimeout lets the status route answer within a second although replicas are unreachable. A call to a
 	// replica also gets the measured latency of its address.
 	statusTimeout = 800 * time.Millisecond
-	// pendingListTimeout outlasts an election, and ends before a client abandons its attempt.
+	// pendingListTimeout outlasts an election, and ends before a client abandons its attempt. It also limits the status
+	// route's quorum read, which fails sooner if the replica has no quorum.
 	pendingListTimeout = 3 * time.Second
 )
 
@@ -36,7 +37,7 @@ func (s *server) getStatus(r *request) (client.Status, error) {
 	}
 	node := s.Replica.Consensus()
 	membershipIndex, replicas := node.GetMembership().Index, startReports()
-	hasQuorum := s.Replica.CheckReady(ctx) == nil
+	hasQuorum := s.waitForQuorum(r.Context(), pendingListTimeout) == nil
 	if node.GetMembership().Index != membershipIndex { // The replica lagged.
 		replicas = startReports()
 	}
@@ -99,9 +100,7 @@ func countHosts(status *client.Status, hosts []client.HostStatus) {
 }
 
 func (s *server) listPendingChanges(r *request) (client.PendingChangeList, error) {
-	ctx, cancel := context.WithTimeout(r.Context(), pendingListTimeout)
-	defer cancel()
-	isLocal := s.Replica.CheckReady(ctx) != nil
+	isLocal := s.waitForQuorum(r.Context(), pendingListTimeout) != nil
 	return client.PendingChangeList{Items: s.Replica.ListPendingChanges(), Local: isLocal}, nil
 }
 

@@ -15,6 +15,26 @@ import (
 	"norvale.example/fabric/internal/testutil"
 )
 
+func TestStatusHasQuorumWhileTheReplicaAppliesABacklog(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.restartWithThrottle()
+	node := f.replica.Consensus()
+	testutil.WaitUntil(t, "a status outlasts the backlog", func() bool {
+		responses := make(chan *httptest.ResponseRecorder, 1)
+		hasBacklog := false
+		node.ReadAppliedState(func(_, appliedIndex uint64) {
+			ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
+			defer cancel()
+			_ = node.AddMember(ctx, node.GetMembers()[0]) // It commits an entry, and times out before that is applied.
+			hasBacklog = node.GetStatus().CommitIndex > appliedIndex
+			go func() { responses <- f.callHandler(t.Context(), f.Token, http.MethodGet, "/v1/status", nil) }()
+			time.Sleep(1200 * time.Millisecond)
+		})
+		return strings.Contains(testutil.Receive(t, responses).Body.String(), `"quorum":true`) && hasBacklog
+	})
+}
+
 func TestStatusListsTheReplicasOfItsQuorumRead(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t)

@@ -11,7 +11,7 @@ import (
 
 // handleCall serves the calls of kind, whose request and response are JSON.
 func handleCall[Request, Response any](n *Node, kind transport.Kind, serve func(context.Context, string, Request) (Response, error)) {
-	n.config.Transport.HandleCall(kind, func(ctx context.Context, from string, body []byte) ([]byte, error) {
+	n.config.Transport.HandleLongCall(kind, func(ctx context.Context, from string, body []byte) ([]byte, error) {
 		var request Request
 		if err := json.Unmarshal(body, &request); err != nil {
 			return nil, fmt.Errorf("decode request: %w", err)

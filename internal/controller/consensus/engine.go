@@ -72,6 +72,8 @@ type engine struct {
 	deferredPreVote *raftpb.Message
 	// leaderTerm is the last term in which a leader was known.
 	leaderTerm uint64
+	// isTransferringLeadership is set when the engine has selected its successor. It stops after that transfer.
+	isTransferringLeadership bool
 	// previousSnapshotIndex is that of the last snapshot that this engine saved.
 	previousSnapshotIndex uint64
 	sendBuffer            [64 << 10]byte

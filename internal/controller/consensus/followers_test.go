@@ -82,7 +82,7 @@ func TestSilentFollowerIsNoSuccessor(t *testing.T) {
 			c.waitForTicks(index, activityTimeoutTicks+1)
 		}
 		c.updateEngine(raft.StateLeader, func(e *engine) {
-			require.NotEqual(t, transporttest.GetName(silent), e.routes[e.selectSuccessor()].Name)
+			require.NotEqual(t, transporttest.GetName(silent), e.routes[e.selectSuccessor(e.listReplicatingFollowers())].Name)
 		})
 		c.unblockTransfers()
 		c.waitForConvergence()

@@ -333,3 +333,15 @@ func TestRetryOfACommittedJoinNeedsNoCommit(t *testing.T) {
 		require.Equal(t, isAdmitted, err == nil, "request %+v: %v", request, err)
 	}
 }
+
+func TestJoinOutlastsTheIdleTimeoutOfACall(t *testing.T) {
+	c := startCluster(t, 3, Config{})
+	term := c.getReplica(0).GetStatus().Term
+	leader := c.delayFollowerWrites(joinTimeout + 3*time.Second)
+	// The unknown address gets a rejection, but only after both commits.
+	err := c.getReplica((leader+1)%3).joinThrough(t.Context(), c.getMember(leader).PeerAddress, joinRequest{PeerAddress: "127.0.0.1:1"})
+	if status := c.getReplica(leader).GetStatus(); status.Term != term || status.Role != RoleLeader {
+		t.Skip("an election interrupted the join")
+	}
+	require.ErrorContains(t, err, ErrRemoved.Error())
+}

@@ -16,7 +16,11 @@ import (
 	"norvale.example/fabric/internal/controller/consensus/transport"
 )
 
-const joinRetryInterval = 200 * time.Millisecond
+const (
+	joinRetryInterval = 200 * time.Millisecond
+	// joinTimeout, plus the time for log writes, limits the commits of one call. The caller then tries another replica or a repair.
+	joinTimeout = 15 * time.Second
+)
 
 type joinRequest struct {
 	PeerAddress  string `json:"peer_address"`
@@ -132,6 +136,8 @@ func (n *Node) serveJoin(ctx context.Context, from string, request joinRequest) 
 		listed.JoinNonce == request.Nonce && listed.PeerAddress == request.PeerAddress {
 		return joinResponse{}, nil // The join of an earlier call has committed, possibly after that call's timeout.
 	}
+	ctx, cancel := n.WithCommitTimeout(ctx, joinTimeout, 3) // Raft can also log a repetition of the first change.
+	defer cancel()
 	member := Member{Name: from, PeerAddress: request.PeerAddress, JoinNonce: request.Nonce}
 	// A promotion without an id changes nothing. Its commit shows that a majority works without the caller. Otherwise the
 	// join would stay in the log, and the caller would commit its own retirement after a repair.

@@ -15,6 +15,8 @@ import (
 const (
 	pollInterval    = 5 * time.Millisecond
 	transferTimeout = time.Second
+	// maxTransferDuration ends a transfer on slow disks before systemd's default stop timeout of 90 s.
+	maxTransferDuration = 45 * time.Second
 )
 
 // tickRaft advances Raft's clock at the rate of the backoff, which leaves the rate of heartbeats unchanged.
@@ -26,7 +28,8 @@ func (e *engine) tickRaft() {
 	case !e.isVerified:
 	case e.role != raft.StateLeader && e.isSoleVoter():
 		e.startCampaign()
-	case e.tickCount%uint64(e.getTimeoutFactor()) == 0:
+	// Raft would abort a transfer after one election timeout, in which a slow disk stores nothing. transferLeadership limits it.
+	case e.tickCount%uint64(e.getTimeoutFactor()) == 0 && (e.role != raft.StateLeader || !e.isTransferringLeadership):
 		e.raft.Tick()
 	case e.role == raft.StateLeader:
 		// Raft accepts a local message only from one of its local senders.
@@ -137,9 +140,12 @@ func (e *engine) forgetLeader() {
 	}
 }
 
-// selectSuccessor returns raft.None if no other voter replicates. The link rank decides, then the log, then the latest response.
-func (e *engine) selectSuccessor() uint64 {
-	candidates := slices.DeleteFunc(e.members.ListVoters(), func(voter Member) bool { return voter.ID == e.id || !e.isReplicating(voter.ID) })
+func (e *engine) listReplicatingFollowers() []Member {
+	return slices.DeleteFunc(e.members.ListVoters(), func(voter Member) bool { return voter.ID == e.id || !e.isReplicating(voter.ID) })
+}
+
+// selectSuccessor returns raft.None without candidates. The link rank decides, then the log, then the latest response.
+func (e *engine) selectSuccessor(candidates []Member) uint64 {
 	if len(candidates) == 0 {
 		return raft.None
 	}
@@ -155,22 +161,25 @@ func (e *engine) selectSuccessor() uint64 {
 	}).ID
 }
 
-// waitForSuccessor returns the result of selectSuccessor once that voter has stored another entry, or when ctx ends.
-// It returns raft.None unless this replica is the leader.
+// waitForSuccessor returns the best follower once it has stored another entry. When ctx ends, it returns the best of those
+// that have. It returns raft.None if there is none, or if this replica is not the leader.
 func (e *engine) waitForSuccessor(ctx context.Context) uint64 {
 	var storedIndexes map[uint64]uint64
+	hasStoredNothing := func(voter Member) bool { return e.getProgress(voter.ID).Match <= storedIndexes[voter.ID] }
 	for {
-		successorID, hasStored := raft.None, false
+		preferredID, successorID := raft.None, raft.None
 		e.update(func() {
-			if e.role == raft.StateLeader {
-				successorID = e.selectSuccessor()
+			candidates := e.listReplicatingFollowers()
+			if e.role != raft.StateLeader || len(candidates) == 0 {
+				return
 			}
-			if successorID != raft.None && storedIndexes == nil {
+			if storedIndexes == nil {
 				storedIndexes = e.startStorageCheck(e.members.Members)
 			}
-			hasStored = e.getProgress(successorID).Match > storedIndexes[successorID]
+			preferredID = e.selectSuccessor(candidates)
+			successorID = e.selectSuccessor(slices.DeleteFunc(candidates, hasStoredNothing))
 		})
-		if successorID == raft.None || hasStored || sleep(ctx, pollInterval) != nil {
+		if successorID == preferredID || sleep(ctx, pollInterval) != nil {
 			return successorID
 		}
 	}
@@ -178,15 +187,21 @@ func (e *engine) waitForSuccessor(ctx context.Context) uint64 {
 
 // transferLeadership makes the most current of the responding voters the leader, if this replica is the leader.
 func (e *engine) transferLeadership() {
-	checkCtx, cancelCheck := context.WithTimeout(e.ctx, transferTimeout)
+	ctx, cancelAll := context.WithTimeout(e.ctx, maxTransferDuration)
+	defer cancelAll()
+	checkCtx, cancelCheck := e.node.WithCommitTimeout(ctx, transferTimeout, 1)
 	defer cancelCheck()
 	successorID := e.waitForSuccessor(checkCtx)
 	if successorID == raft.None {
 		return
 	}
-	ctx, cancel := context.WithTimeout(e.ctx, transferTimeout)
+	// The last entries, the successor's term and the votes each take as long as a commit. The fourth is a margin.
+	ctx, cancel := e.node.WithCommitTimeout(ctx, transferTimeout, 4)
 	defer cancel()
-	e.update(func() { e.raft.TransferLeader(successorID) })
+	e.update(func() {
+		e.isTransferringLeadership = true
+		e.raft.TransferLeader(successorID)
+	})
 	// The successor may need this replica's vote, so the engine runs until it has won.
 	for hasSuccessor := false; !hasSuccessor && sleep(ctx, pollInterval) == nil; {
 		e.update(func() { hasSuccessor = e.leaderID != e.id && e.leaderID != raft.None })

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"encoding/binary"
 	"slices"
 	"time"
 
@@ -40,11 +41,13 @@ type linkMonitor struct {
 	rankTimeout    watchdogTimeout
 }
 
-// A linkState is the last report of a peer. On the wire, that is one byte each for rank and receivesLargePackets.
+// A linkState is the last report of a peer. On the wire, that is one byte each for rank and receivesLargePackets,
+// and two for lastWriteTicks.
 type linkState struct {
 	rank                 linkRank
 	receivesLargePackets bool
 	expiryTick           uint64
+	lastWriteTicks       int
 }
 
 func (e *engine) setMonitorsLinks(name string, monitorsLinks bool) {
@@ -59,7 +62,10 @@ func (n *Node) handleLinkReport(from string, payload []byte) {
 	if e := n.engine.Load(); e != nil && len(payload) >= 2 {
 		e.update(func() {
 			if link := e.links[from]; link != nil {
-				*link = linkState{linkRank(payload[0]), payload[1] != 0, e.tickCount + uint64(linkTimeout/tickInterval)}
+				*link = linkState{linkRank(payload[0]), payload[1] != 0, e.tickCount + uint64(linkTimeout/tickInterval), 0}
+				if len(payload) >= 4 {
+					link.lastWriteTicks = int(binary.BigEndian.Uint16(payload[2:]))
+				}
 			}
 		})
 	}
@@ -138,7 +144,10 @@ func (e *engine) sendLinkReports() {
 		if rank == rankIsolated && e.role == raft.StateLeader && e.hasResignedRecently() {
 			e.transport.LimitSegmentSize(member.Name) // No other voter could win, possibly for lack of this one's last entries.
 		}
-		report := []byte{byte(rank), 0}
+		report := binary.BigEndian.AppendUint16([]byte{byte(rank), 0}, uint16(e.lastWriteTicks))
+		if e.isWriteOverdue() {
+			report[0] = byte(rankIsolated) // No replica may resign or wait for one that cannot store a vote.
+		}
 		if e.receivesLargePackets(member.Name) {
 			report[1] = 1
 		}

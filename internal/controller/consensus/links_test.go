@@ -166,7 +166,7 @@ func TestSuccessorHasTheHighestLinkRank(t *testing.T) {
 				e.links[follower.Name] = &linkState{rank: rankSends, expiryTick: e.tickCount + 1}
 			}
 			e.links[expected.Name].rank = rankExchanges
-			require.True(t, e.selectSuccessor() == expected.ID || !e.transport.IsResponsive(expected.Name))
+			require.True(t, e.selectSuccessor(e.listReplicatingFollowers()) == expected.ID || !e.transport.IsResponsive(expected.Name))
 		}
 	})
 }

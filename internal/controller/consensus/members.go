@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -78,7 +79,8 @@ func (n *Node) attemptRemoval(ctx context.Context, name string, preconditions []
 	}
 	member, found := current.FindByName(name)
 	if !found {
-		return fmt.Errorf("%w %q", ErrUnknownMember, name)
+		// A client that repeats a removal takes ErrUnknownMember for its confirmation.
+		return cmp.Or(e.waitUntilMembershipStored(ctx, current), fmt.Errorf("%w %q", ErrUnknownMember, name))
 	}
 	remaining := slices.DeleteFunc(current.ListVoters(), func(voter Member) bool { return voter.Name == name })
 	count, isStorageChecked := e.countUnusableVoters(ctx, remaining)

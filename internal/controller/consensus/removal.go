@@ -27,7 +27,7 @@ func (e *engine) countUnusableVoters(ctx context.Context, voters []Member) (coun
 		if responder.Name == leader.Name {
 			timeout = 2 * evidenceTimeout // Its report is required, and it extends those calls by latencies that only it has measured.
 		}
-		ctx, cancel := e.transport.WithCallTimeout(ctx, timeout)
+		ctx, cancel := e.node.WithCommitTimeout(ctx, timeout, 1)
 		defer cancel()
 		report, err := e.exchangeAndProbe(ctx, responder, voters)
 		mutex.Lock()
@@ -72,7 +72,7 @@ func (e *engine) listUnusableNames(ctx context.Context, members []Member) (names
 	if len(members) == 0 {
 		return nil, false
 	}
-	ctx, cancel := e.transport.WithCallTimeout(ctx, evidenceTimeout)
+	ctx, cancel := e.node.WithCommitTimeout(ctx, evidenceTimeout, 1)
 	defer cancel()
 	var storedIndexes map[uint64]uint64
 	var term uint64

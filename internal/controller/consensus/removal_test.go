@@ -248,3 +248,14 @@ func TestReplicaWithFullDiskRefusesRequestsAfterAFailedSnapshot(t *testing.T) {
 	isDiskFull.Store(false)
 	c.commitCommands(0, 1)
 }
+
+// A client takes ErrUnknownMember for the success of its earlier attempt.
+func TestRepeatedRemovalAwaitsTheStoredCommit(t *testing.T) {
+	c := startCluster(t, 2, Config{})
+	c.suspendWrites(1)
+	e := c.getReplica(1).engine.Load()
+	e.update(func() { e.storedCommit = e.members.Index - 1 })
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	require.NotErrorIs(t, c.getReplica(0).RemoveMember(ctx, transporttest.GetName(2)), ErrUnknownMember)
+}

@@ -7,6 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3"
+
+	"norvale.example/fabric/internal/testutil"
 )
 
 // countTicksUntilResignation runs the commit watchdog on an entry that no follower stores, for at most maxCount ticks.
@@ -72,4 +74,47 @@ func TestLearnerWithAConstantLagCatchesUp(t *testing.T) {
 	for tick := range uint64(1000) {
 		require.False(t, round.recordProgress(5, 10, tick), "the learner stores nothing")
 	}
+}
+
+// delayFollowerWrites makes the followers' last writes look slow, and delays their next ones. It returns the leader's index.
+func (c *testCluster) delayFollowerWrites(delay time.Duration) (leader int) {
+	leader = c.waitForLeader()
+	for index, replica := range c.listRunning() {
+		if e := replica.engine.Load(); index != leader {
+			wake := e.writerWake
+			c.suspendWrites(index)
+			e.update(func() { e.lastWriteTicks = int(writeTimeout / 2 / tickInterval) })
+			time.AfterFunc(delay, func() {
+				e.update(func() { e.writerWake = wake })
+				wakeWorker(wake)
+			})
+		}
+	}
+	c.waitForTicks(leader, 4*probeIntervalTicks)
+	return leader
+}
+
+func TestRemovalAwaitsSlowDisks(t *testing.T) {
+	c := startCluster(t, 3, Config{})
+	term := c.getReplica(0).GetStatus().Term
+	leader := c.delayFollowerWrites(3 * evidenceTimeout)
+	count, isStorageChecked := c.getReplica((leader+1)%3).engine.Load().countUnusableVoters(t.Context(), c.getReplica(0).GetMembers())
+	if status := c.getReplica(leader).GetStatus(); status.Term != term || status.Role != RoleLeader {
+		t.Skip("an election interrupted the check")
+	}
+	require.Zero(t, count)
+	require.True(t, isStorageChecked)
+}
+
+func TestLeadershipTransferAwaitsSlowDisks(t *testing.T) {
+	t.Parallel()
+	testutil.WaitUntil(t, "a transfer that meets no election succeeds", func() bool {
+		c := newTestCluster(t, Config{})
+		c.startFirstReplicas(3)
+		defer c.killReplicas(0, 1, 2)
+		e := c.getReplica(c.delayFollowerWrites(5 * transferTimeout)).engine.Load()
+		e.transferLeadership()
+		leaderName := e.getStatus().Leader
+		return leaderName != "" && leaderName != e.transport.Name()
+	})
 }

@@ -48,6 +48,33 @@ func TestFollowerWhoseDiskHangsIsNoSuccessor(t *testing.T) {
 	require.NotEqual(t, c.getReplica(hungIndex).GetStatus().ID, leader.waitForSuccessor(ctx))
 }
 
+func TestBestLinkedFollowerWhoseDiskHangsIsNoSuccessor(t *testing.T) {
+	c, leader, hung, intact := startLinkFaultCluster(t)
+	c.blockTransfers(func(t transfer) bool { return t.destinationIndex == intact && t.size > 4000 })
+	c.waitForTicks(intact, uint64(commitTimeoutTicks))
+	c.suspendWrites(hung)
+	ctx, cancel := context.WithTimeout(t.Context(), transferTimeout)
+	defer cancel()
+	require.NotEqual(t, c.getReplica(hung).GetStatus().ID, c.getReplica(leader).engine.Load().waitForSuccessor(ctx))
+}
+
+func TestVoterWhoseDiskHangsOutranksNobody(t *testing.T) {
+	c, leader, hung, _ := startLinkFaultCluster(t)
+	waitForRank := func(expected linkRank) {
+		testutil.WaitUntil(t, "the follower reports the expected rank", func() (isReported bool) {
+			e := c.getReplica(leader).engine.Load()
+			e.update(func() { isReported = e.getLinkReport(transporttest.GetName(hung)).rank == expected })
+			return isReported
+		})
+	}
+	waitForRank(rankExchanges)
+	c.suspendWrites(hung)
+	e := c.getReplica(hung).engine.Load()
+	e.update(func() { e.activeWrite.isRequired, e.ticksSinceWrite, e.lastWriteTicks = true, 0, 0 })
+	waitForRank(rankIsolated)
+	require.NoError(t, e.ctx.Err())
+}
+
 func TestPeerReportsAReplicaBehindACutLink(t *testing.T) {
 	c := startCluster(t, 3, Config{})
 	leader := c.waitForLeader()

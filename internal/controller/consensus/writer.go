@@ -44,6 +44,11 @@ func (q *writeQueue) getWriteTicks() int {
 	return q.lastWriteTicks
 }
 
+// isWriteOverdue reports whether the active write has taken a second more than twice the last one.
+func (q *writeQueue) isWriteOverdue() bool {
+	return q.getWriteTicks() > 2*q.lastWriteTicks+int(time.Second/tickInterval)
+}
+
 func (e *engine) setHardState(state *raftpb.HardState) {
 	if state.GetTerm() != e.state.Term {
 		e.backoff.recordNewTerm()

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"sync"
 	"time"
 
 	"norvale.example/fabric/internal/platform/linux"
@@ -44,6 +45,33 @@ func (t *Transport) HandleCall(kind Kind, handler func(ctx context.Context, from
 		}
 		return err
 	})
+}
+
+// HandleLongCall is like HandleCall for a handler that limits its own duration. Empty frames keep the caller waiting meanwhile.
+func (t *Transport) HandleLongCall(kind Kind, handler func(ctx context.Context, from string, request []byte) ([]byte, error)) {
+	t.HandleTransfer(kind, func(ctx context.Context, from string, request []byte, writer io.Writer) error {
+		var sender sync.WaitGroup
+		done := make(chan struct{})
+		sender.Go(func() { sendKeepalives(writer, done) })
+		response, err := handler(ctx, from, request)
+		close(done)
+		sender.Wait()
+		if err == nil {
+			_, err = writer.Write(response)
+		}
+		return err
+	})
+}
+
+func sendKeepalives(response io.Writer, done <-chan struct{}) {
+	for {
+		select {
+		case <-done:
+			return
+		case <-time.After(callIdleTimeout / 3):
+			_, _ = response.Write(nil) // A broken connection also fails the handler's response.
+		}
+	}
 }
 
 // Call sends request to the replica of the peer set that has name, and returns its response.
@@ -130,14 +158,22 @@ func (t *Transport) serveCall(ctx context.Context, connection *connection, kind 
 
 type responseWriter struct{ connection *connection }
 
+// Write sends an empty frame if data is empty.
 func (w responseWriter) Write(data []byte) (int, error) {
+	if len(data) == 0 {
+		return 0, w.writeChunk(nil)
+	}
 	for chunk := range slices.Chunk(data, MaxChunkSize) {
-		if err := w.connection.SetWriteDeadline(time.Now().Add(callIdleTimeout)); err != nil {
-			return 0, err
-		}
-		if err := w.connection.writeFrame(tagData, chunk); err != nil {
+		if err := w.writeChunk(chunk); err != nil {
 			return 0, err
 		}
 	}
 	return len(data), nil
+}
+
+func (w responseWriter) writeChunk(chunk []byte) error {
+	if err := w.connection.SetWriteDeadline(time.Now().Add(callIdleTimeout)); err != nil {
+		return err
+	}
+	return w.connection.writeFrame(tagData, chunk)
 }
