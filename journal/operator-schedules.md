@@ -107,13 +107,22 @@ A placement after a transaction's first operation stays excused: a transaction i
 (seeds 1 to 68), and 32 with more clones, restores and reinstallations, gave no violation. None of them used `machine_forgotten_by_restore`
 or `table_rolled_back`, so false violations there are not ruled out.
 
+Three more were narrowed later.
+
+| Excuse | Also covered, without a proof | Now | Test |
+| --- | --- | --- | --- |
+| `replica_disk_rolled_back` | A machine with a lost binding whose host another port kept in the span | The oracle replays the remaining history's bindings and peerings. A host in the old or new span has no excuse, unless its change of address is lost. | `TestLostBindingDoesNotExcuseAHostThatStaysInTheSpan` |
+| `machine_forgotten_by_restore` | A machine that a reachable table named without a flow between the two | The oracle reads the current and former bindings in the stores of connected switches. | `TestStoredBindingNamesAMachineWithoutAnyFlow` |
+| That and `machine_declared_stopped` | Any machine while one member was unreachable or damaged, or a restore was held | One replica with a quorum suffices, and for a declaration one that has applied it. | `TestOneReplicaSufficesToReachTheCluster` |
+| `election_blocked_after_lost_commit` | Any outage after an excused loss | A majority must be able to vote, and a voter that it needs must report a witness's entry. | `TestOnlyAWitnessExcusesABlockedElection` |
+
 These remain wider than a proof:
 
-- The oracle knows no spans. It excuses a machine with a lost binding even if another port keeps its host in the span, and a forgotten machine
-  that a reachable table names without any flow between the two.
-- A machine counts as reaching the cluster only if it reaches every member and all are intact.
-- `election_blocked_after_lost_commit` needs a loss that is itself excused, but does not check that a holder is the cause. Blocking is a
-  choice that protects the lost change, not an impossibility.
+- A port whose request got no answer counts as unbound, and a blocked election leaves no history to replay.
+- Partial packet loss counts as no contact. A table counts as reachable only if its switch reaches every member.
+- Between a replica's rollback and the checkpoint, no excuse ends, and after a proven loss no write is required. The checkpoint checks both.
+- The cause of a blocked election is the voters' own report, because the API shows no log index. Blocking is a choice that protects the
+  lost change, not an impossibility.
 
 ## Review of changed tests
 
@@ -127,7 +136,33 @@ These remain wider than a proof:
 
 ## Seed 109482
 
-One of 500 schedules at 7edd440 failed `convergence`. With every node stopped, the lab rolled back replica-1's disk and started it with the lagging replica-2.
-They reused version 128, which three switches had applied. That is [the undetectable case](bugs/replica-disk-rollback-loses-commit.md), and the
-cluster rightly listed those switches as `diverged`. The schedule ran no restore. Presumably no client had been told of version 128, so that the oracle
-knew of no lost change; that is inferred, and the oracle is unchanged.
+One of 500 schedules at 7edd440 failed `convergence`. The product was right, and the oracle was wrong.
+
+| Second | Event in the logs |
+| --- | --- |
+| 18.8 | replica-2 loses power. The cluster has version 127, and the other two replicas lose 38% of their packets. |
+| 19.0 to 23.0 | Every write of the lab fails or times out. Version 128 (term 4, index 144) commits anyway, and three switches store it. |
+| 23.0 to 24.0 | All nodes stop, and replica-1's disk is rolled back. |
+| 26.5 | replica-1 and replica-2, the only running nodes, elect a leader in term 5 at index 143, and assign version 128 again. |
+| 26.9 | The switches return, and are listed as `diverged`. |
+
+That is [the undetectable case](bugs/replica-disk-rollback-loses-commit.md). The oracle knew only returned versions, so it saw no loss and ran no restore.
+
+From a rollback on, it now reads each switch's stored version after every step. That version is lost if a later request gets the same or a lower one,
+or if its history entry is newer than the reading. The loss must pass `isLossUndetectable` like any other, with those switches as witnesses, and must
+be reported. The verdict `diverged` is no evidence: restoring on it would hide a false verdict. `TestOnlyTheProvenLossOfAnUnansweredCommitLeadsToARestore` has the cases.
+
+The seed depends on timing, and passed a rerun with the former oracle. So a temporary script made these steps on the real programs, with commits that bypassed the ledger:
+
+| Steps | Former oracle | Now |
+| --- | --- | --- |
+| One commit is lost | `convergence`, as in the seed | Passes after a restore |
+| The same, with a rollback of which the oracle is not told | `convergence` | `convergence` |
+| 60 commits are lost, and block the next election | `writes_resume` | Passes after a restore. A first attempt failed: it forgot the loss once judged, and required a write before the restore. |
+
+With the narrower excuses, seeds 109482 and 91072 passed without using any. So that the excuses were used, 40 schedules ran with more clones, restores and
+declarations, and 40 with more outages and rollbacks. They gave no violation.
+
+Of 12 scripted restores that forget a machine, 11 passed. One failed `fail_static` during the installation, before any fault, at a load average of 70 on 8 cores: one packet
+of a new canary was missing. The cause is unknown. `judgeCanary` would report the same for a packet that arrived before its port, waited in the
+worker's queue for unknown ports, and was overtaken.

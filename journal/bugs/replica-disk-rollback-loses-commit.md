@@ -36,8 +36,11 @@ replica can have stored it between its image and its rollback, and if in one ste
 It cannot observe which of the running replicas stored a change, nor the moment of the election within a step, and it takes partial
 packet loss for no contact. `TestOnlyTheProvenRollbackLossIsExcused` has the cases.
 
+A commit whose request got no answer is known from the switches' stores (`observeCommits`), and must meet the same conditions.
+
 A leak is excused if its revocation is lost, or if the new history cannot know that it must await the machine. The second needs a lost
-change before the revocation that placed this flow on that machine (`isHiddenBy`). Before, any lost placement excused
+change before the revocation that placed this flow on that machine (`isHiddenBy`), and a history that has it
+outside the span (`isAwaitedByHistory`). Before, any lost placement excused
 every leak, and any rollback, even one that lost nothing, extended a machine's own excuse to earlier revocations. `TestOracleVerdicts`
 has the cases. A lost move whose request got no answer is not in the ledger, so a leak that only it explains counts as a violation.
 

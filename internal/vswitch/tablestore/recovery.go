@@ -1,6 +1,7 @@
 package tablestore
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -67,6 +68,21 @@ func ReadOwner(directoryPath string) (Owner, error) {
 	defer file.Close()
 	header, err := readHeader(file)
 	return header.Owner, err
+}
+
+// ReadTable returns the table in directoryPath without locking or changing the store. It also accepts a copied or outdated one.
+func ReadTable(directoryPath string) (*flowtable.Table, error) {
+	contents, err := os.ReadFile(filepath.Join(directoryPath, FileName))
+	if err != nil {
+		return nil, err
+	}
+	file := bytes.NewReader(contents)
+	header, err := readHeader(file)
+	if err != nil {
+		return nil, err
+	}
+	state, _, err := recoverTable(file, file.Size(), header)
+	return state.Table, err
 }
 
 func readHeader(file io.ReaderAt) (fileHeader, error) {

@@ -77,17 +77,39 @@ func (r *run) waitForSilence(m *machine, situation string, isAcceptable func(lea
 	})
 }
 
-// canReachCluster reports whether all members are intact and connected to each other and to m.
-func (r *run) canReachCluster(m *machine) bool {
-	members := r.listMembers()
-	reachable := filterItems(members, func(member *replica) bool { return member.isIntact && r.areConnected(m.node, member.node) })
-	return !r.recovery.isHeld && r.containsClique(reachable, len(members))
+// listQuorumContacts returns the members that are connected to m and must have a quorum: each belongs to a connected majority
+// with intact disks, and loses no packets to any member that could lead.
+func (r *run) listQuorumContacts(m *machine) []*replica {
+	healthy := filterItems(r.listMembers(), (*replica).isHealthy)
+	return filterItems(healthy, func(member *replica) bool {
+		isPartitioned := slices.ContainsFunc(healthy, func(peer *replica) bool { return peer != member && !r.areConnected(member.node, peer.node) })
+		return member.isIntact && r.areConnected(m.node, member.node) && !isPartitioned && r.hasConnectedMajority()
+	})
+}
+
+// listClusterContacts returns the members through which m reaches the cluster: those of listQuorumContacts, and any other that is
+// connected to m and answers a read that needs a quorum.
+func (r *run) listClusterContacts(m *machine) []*replica {
+	quorumContacts := r.listQuorumContacts(m)
+	return filterItems(r.listMembers(), func(member *replica) bool {
+		readWithQuorum := func(ctx context.Context) error {
+			_, err := member.Client.ListTenants(ctx)
+			return err
+		}
+		return slices.Contains(quorumContacts, member) ||
+			r.areConnected(m.node, member.node) && r.callWithTimeout(2*enforcementWait, readWithQuorum) == nil
+	})
+}
+
+// canLearnDeclaration reports whether m reaches a member that has applied its declaration, or must apply it. That needs no quorum.
+func (r *run) canLearnDeclaration(m *machine) bool {
+	return len(r.listClusterContacts(m)) > 0 || slices.ContainsFunc(r.listMembers(), func(member *replica) bool {
+		return r.areConnected(m.node, member.node) && member.isIntact && r.readOwnStatus(member).Version >= m.declaration.version
+	})
 }
 
 func (r *run) checkDeclaredMachineStops(m *machine) {
-	if r.canReachCluster(m) {
-		r.waitForSilence(m, "was declared stopped and reaches the cluster", func(leak) bool { return false })
-	}
+	r.waitForSilence(m, "was declared stopped and reaches a replica that knows it", func(leak) bool { return !r.canLearnDeclaration(m) })
 	// Once the machine has stored its empty table, only further damage can excuse it.
 	if m.hasExcuse(excuseDeclaredStopped) && r.readMetrics(m.node)["fabric_switch_applied_version"] >= float64(m.declaration.version) {
 		m.endExcuse(excuseDeclaredStopped)
@@ -95,12 +117,9 @@ func (r *run) checkDeclaredMachineStops(m *machine) {
 }
 
 func (r *run) checkMachineStopsOrIsPending(m *machine) {
-	if !r.canReachCluster(m) {
-		return
-	}
 	r.waitForSilence(m, "may count as stopped and reaches the cluster", func(l leak) bool {
 		isEnforced := func(member *replica) bool { return r.isReportedEnforced(member, l.revocation.write.version, "") }
-		return !slices.ContainsFunc(r.listMembers(), isEnforced)
+		return !slices.ContainsFunc(r.listClusterContacts(m), isEnforced)
 	})
 }
 
@@ -119,12 +138,13 @@ func (r *run) checkOutdatedMachineStops(m *machine) {
 func (r *run) checkCloneIsReported(clone *machine) {
 	original := clone.original
 	isRegistered := !original.isRetired && original.hostID == clone.hostID && !r.recovery.isForgotten(original)
-	if r.oracle.reportedClones[clone] || !isRegistered || !r.canReachCluster(original) {
+	contacts := r.listQuorumContacts(original)
+	if r.oracle.reportedClones[clone] || !isRegistered || len(contacts) == 0 {
 		return
 	}
 	r.report.Counts["clone_reports"]++
 	r.oracle.reportedClones[clone] = r.waitUntil(checkReporting, func(ctx context.Context) error {
-		for _, member := range r.listMembers() {
+		for _, member := range contacts {
 			if host, _ := member.Client.GetHost(ctx, clone.HostName); host.Detail != "" || host.Reason == reasonDuplicate {
 				return nil
 			}

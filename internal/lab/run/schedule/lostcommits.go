@@ -4,10 +4,15 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
+	"time"
 
 	"norvale.example/fabric/client"
 	"norvale.example/fabric/internal/lab/cluster/clock"
 )
+
+// witnessDetail is in the status of a replica that supports no candidate without a certain committed entry.
+const witnessDetail = "which a witness saw committed"
 
 // checkSavedWrites compares the ledger with the cluster's history, and judges the deferred leaks.
 func (r *run) checkSavedWrites() {
@@ -18,13 +23,14 @@ func (r *run) checkSavedWrites() {
 		member, err := r.commitMarker(getAttemptTimeout(start))
 		if err == nil {
 			return r.callWithTimeout(r.config.Timeout, func(ctx context.Context) (err error) {
-				lost, err = r.listLostWrites(ctx, member)
+				if r.recovery.history, err = readHistory(ctx, member); err == nil {
+					lost = r.listLostWrites(r.recovery.history)
+				}
 				return err
 			})
 		}
-		// A candidate gets no vote while it lacks an entry that a switch or a peer has.
-		lost = r.ledger.listOverwritten()
-		isBlocked = len(lost) > 0 && clock.Now()-start > r.config.Timeout/2
+		lost, r.recovery.history = r.listOverwrittenCommits(), nil
+		isBlocked = len(lost) > 0 && clock.Now()-start > r.config.Timeout/2 && isElectionBlockedByWitness(r.readOwnStatuses())
 		if isBlocked {
 			r.report.Excuses[excuseBlockedElection]++
 			return nil
@@ -39,7 +45,7 @@ func (r *run) checkSavedWrites() {
 	}
 	r.judgeDeferredLeaks(lost)
 	if len(lost) == 0 {
-		r.recovery.rollbackStep = 0
+		r.recovery.endRollback()
 		return
 	}
 	r.runUntilFailure(r.checkLossIsReported)
@@ -49,8 +55,42 @@ func (r *run) checkSavedWrites() {
 	r.judgeDeferredLeaks(lost)
 }
 
-// listWitnesses returns the machines whose stores hold a lost version.
-func (r *run) listWitnesses() (witnesses []*machine) {
+// readOwnStatuses returns the result of readOwnStatus for each member.
+func (r *run) readOwnStatuses() (statuses []client.ReplicaStatus) {
+	for _, member := range r.listMembers() {
+		statuses = append(statuses, r.readOwnStatus(member))
+	}
+	return statuses
+}
+
+// isElectionBlockedByWitness reports whether a majority of the members could vote, and lacks a leader only because some of them
+// await an entry that a switch or a peer has proved committed.
+func isElectionBlockedByWitness(statuses []client.ReplicaStatus) bool {
+	var voterCount, activeCount, waitingCount int
+	for _, status := range statuses {
+		switch status.Role {
+		case "leader":
+			return false
+		case "learner":
+			continue
+		case "follower", "candidate":
+			activeCount++
+			if strings.Contains(status.Detail, witnessDetail) {
+				waitingCount++
+			}
+		}
+		voterCount++
+	}
+	return activeCount > voterCount/2 && activeCount-waitingCount <= voterCount/2
+}
+
+// listWitnesses returns the machines whose stores hold a lost version, and have held it since startTime.
+func (r *run) listWitnesses(startTime time.Duration) (witnesses []*machine) {
+	for _, c := range r.recovery.observedCommits {
+		if c.write.isLost && c.time <= startTime && c.holder.canary != nil {
+			witnesses = append(witnesses, c.holder)
+		}
+	}
 	for _, v := range r.oracle.revocations {
 		if v.write.isLost {
 			witnesses = append(witnesses, filterItems(v.holders, func(m *machine) bool {
@@ -65,14 +105,17 @@ func (r *run) listWitnesses() (witnesses []*machine) {
 // end mark, while every other replica and every switch that had the change were unreachable.
 func (r *run) judgeLostWrites(lost []*write) {
 	r.recordFaultState()
-	description := fmt.Sprintf("the history lacks %d saved changes, such as version %d (%s %.20s through %s)",
-		len(lost), lost[0].version, lost[0].operation.Type, lost[0].operation.Name, lost[0].replica.Name)
+	versions := map[uint64]bool{} // Several switches and a client can have seen one commit.
+	for _, w := range lost {
+		versions[w.version] = true
+	}
+	description := fmt.Sprintf("the history lacks %d commits, such as %s", len(versions), lost[0])
 	if index := slices.IndexFunc(lost, func(w *write) bool { return !r.isLossUndetectable(w) }); index >= 0 {
 		r.reportViolation(checkSavedChanges, "%s, and no rolled-back replica ran with a majority that reached no holder of version %d",
 			description, lost[index].version)
 	} else {
 		r.logDetail("excused: %s", description)
-		r.report.Excuses[excuseReplicaRollback] += len(lost)
+		r.report.Excuses[excuseReplicaRollback] += len(versions)
 		r.recovery.hasLostCommit = true
 	}
 }
@@ -84,7 +127,7 @@ func (r *run) judgeDeferredLeaks(lost []*write) {
 		switch {
 		case s.holdsVersion:
 			r.reportViolation(checkRevokedPackets, "%s gave up a version after a replica's rollback: %s", s.machine.Name, l)
-		case s.revocation.write.isLost || l.isHiddenBy(lost, s.machine):
+		case s.revocation.write.isLost || l.isHiddenBy(lost, s.machine, r.isAwaitedByHistory(s.machine.HostName, s.revocation)):
 			r.report.Excuses[excuseReplicaRollback]++
 		default:
 			r.reportViolation(checkRevokedPackets, "after a replica's rollback (lost_commit=%t): %s", r.recovery.hasLostCommit, l)
@@ -94,12 +137,16 @@ func (r *run) judgeDeferredLeaks(lost []*write) {
 }
 
 // isHiddenBy reports whether a history without lost can omit m, a machine of l, from the hosts that the revocation awaits.
-func (l leak) isHiddenBy(lost []*write, m *machine) bool {
+// isHostAwaited means that it awaits the host of m, so that only a lost change of address can hide m.
+func (l leak) isHiddenBy(lost []*write, m *machine, isHostAwaited bool) bool {
 	var placements []client.Operation
 	for _, w := range lost {
 		if w.requestTime < l.revocation.write.time { // A table with a later write has the revocation too.
 			placements = append(placements, w.placements...)
 		}
+	}
+	if isHostAwaited && !slices.ContainsFunc(placements, func(o client.Operation) bool { return o.TunnelAddress == m.IP.String() }) {
+		return false
 	}
 	isBindingLost := func(port *resource, holder *machine) bool {
 		return slices.ContainsFunc(placements, func(o client.Operation) bool {
@@ -126,7 +173,7 @@ func (l leak) isHiddenBy(lost []*write, m *machine) bool {
 
 // checkLossIsReported waits for a metric of the alert FabricCommittedChangeLost, if a switch can prove the loss.
 func (r *run) checkLossIsReported() {
-	witnesses := filterItems(r.listWitnesses(), (*machine).isHealthy)
+	witnesses := filterItems(r.listWitnesses(clock.Now()), (*machine).isHealthy)
 	if len(witnesses) == 0 {
 		return
 	}
@@ -177,6 +224,6 @@ func (r *run) recoverFromLostCommit() {
 	})
 	if isSaved {
 		r.restoreBackup()
-		r.recovery.rollbackStep = 0
+		r.recovery.endRollback()
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"norvale.example/fabric/client"
 	"norvale.example/fabric/internal/lab/cluster/deployment"
 )
 
@@ -23,6 +24,18 @@ func (r *run) listMembers() []*replica {
 }
 
 func (r *run) getMajoritySize() int { return len(r.listMembers())/2 + 1 }
+
+// readOwnStatus returns what member reports about itself, or the zero value if it does not answer.
+func (r *run) readOwnStatus(member *replica) (own client.ReplicaStatus) {
+	_ = r.callWithTimeout(requestTimeout, func(ctx context.Context) error {
+		status, err := member.Client.GetLocalStatus(ctx)
+		if index := slices.IndexFunc(status.Replicas, func(s client.ReplicaStatus) bool { return s.Name == member.Name }); index >= 0 {
+			own = status.Replicas[index]
+		}
+		return err
+	})
+	return own
+}
 
 func (r *run) hasIntactMajorityWithout(excluded *replica) bool {
 	intact := filterItems(r.replicas, func(member *replica) bool { return member.isIntact && member != excluded })

@@ -37,6 +37,10 @@ type recoveryState struct {
 	// rollbacks holds those since rollbackStep.
 	rollbacks   []diskRollback
 	faultStates []faultState
+	// observedCommits holds the switches' versions since rollbackStep.
+	observedCommits []observedCommit
+	// history is the cluster's at the last checkpoint, in ascending order. It is nil if no leader could be elected.
+	history []client.HistoryEntry
 	// minQuorumSize is a lower bound on the replicas that stored each change since rollbackTime.
 	minQuorumSize int
 	hasLostCommit bool
@@ -46,6 +50,9 @@ type recoveryState struct {
 func (state *recoveryState) isForgotten(m *machine) bool {
 	return state.restoredStep < m.registeredStep && m.registeredStep < state.restoreStep
 }
+
+// endRollback follows the judgment of all losses that the rollbacks can have caused.
+func (state *recoveryState) endRollback() { state.rollbackStep, state.observedCommits = 0, nil }
 
 // planRestore saves a backup, runs another procedure, and restores the backup.
 func (r *run) planRestore() procedure {
@@ -158,12 +165,13 @@ func (r *run) excuseForgottenMachines(ctx context.Context, member *replica) {
 	}
 }
 
-// isNamedByReachableTable reports whether a packet has passed since probeTime between m and a switch that hosts lists as connected.
+// isNamedByReachableTable reports whether a switch that hosts lists as connected has a binding of m in its store.
+// A packet between the two since probeTime proves the same for a switch without a store.
 func (r *run) isNamedByReachableTable(m *machine, hosts []client.HostStatus, probeTime time.Duration) bool {
 	return slices.ContainsFunc(r.machines, func(peer *machine) bool {
 		host := peer.findStatus(hosts)
 		isCutOff := slices.ContainsFunc(r.listMembers(), func(member *replica) bool { return !r.areConnected(peer.node, member.node) })
-		return m.exchangeTimes[peer] >= probeTime && host.Connected && !peer.wasCloned && !isCutOff
+		return host.Connected && !peer.wasCloned && !isCutOff && (m.exchangeTimes[peer] >= probeTime || m.isNamedBy(peer.readStoredTable()))
 	})
 }
 

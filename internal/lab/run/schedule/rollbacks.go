@@ -107,8 +107,8 @@ func (r *run) listRunningQuorums(step stepInterval) (quorums [][]*replica) {
 // hasWitness reports whether quorum had contact with a switch that applied a lost change, or with the process that returned w.
 func (r *run) hasWitness(step stepInterval, quorum []*replica, w *write) bool {
 	return slices.ContainsFunc(quorum, func(voter *replica) bool {
-		return step.hasContact(w.replica.node, voter) && step.after.nodes[w.replica.node].startTime <= w.requestTime ||
-			slices.ContainsFunc(r.listWitnesses(), func(m *machine) bool { return step.hasContact(m.node, voter) })
+		return w.replica != nil && step.hasContact(w.replica.node, voter) && step.after.nodes[w.replica.node].startTime <= w.requestTime ||
+			slices.ContainsFunc(r.listWitnesses(step.before.time), func(m *machine) bool { return step.hasContact(m.node, voter) })
 	})
 }
 

@@ -131,7 +131,7 @@ func (r *run) installCluster() {
 func (r *run) runStep(action func()) {
 	r.stepIndex++
 	r.random = rand.New(rand.NewPCG(r.config.Seed, uint64(r.stepIndex)))
-	r.runUntilFailure(action, r.recordImpairments, r.checkExits, r.judgeDeliveries, r.checkExcusesEnd)
+	r.runUntilFailure(action, r.observeCommits, r.recordImpairments, r.checkExits, r.judgeDeliveries, r.checkExcusesEnd)
 }
 
 func (r *run) runUntilFailure(functions ...func()) {

@@ -37,6 +37,13 @@ type write struct {
 	isLost     bool
 }
 
+func (w *write) String() string {
+	if w.replica == nil {
+		return fmt.Sprintf("version %d (in a switch's table)", w.version)
+	}
+	return fmt.Sprintf("version %d (%s %.20s through %s)", w.version, w.operation.Type, w.operation.Name, w.replica.Name)
+}
+
 // A ledger records the saved transactions.
 type ledger struct {
 	mutex                   sync.Mutex
@@ -142,7 +149,7 @@ func (r *run) hasConnectedMajority() bool {
 	members := r.listMembers()
 	if r.recovery.rollbackStep != 0 {
 		// The rollback may have forked the history, so no particular disk is known to be intact.
-		return r.containsClique(members, len(members)) && len(r.ledger.listOverwritten()) == 0
+		return r.containsClique(members, len(members)) && len(r.listOverwrittenCommits()) == 0
 	}
 	return r.containsClique(filterItems(members, func(member *replica) bool { return member.isIntact }), r.getMajoritySize())
 }
@@ -274,23 +281,36 @@ func (r *run) commitLargeTransaction() {
 	_, _ = r.commitOperations(r.ledger.buildMarker(strings.Repeat("x", 230), 18000)...)
 }
 
-// listLostWrites returns the saved transactions that the history of member lacks.
-func (r *run) listLostWrites(ctx context.Context, member *replica) ([]*write, error) {
-	writes, entries := r.ledger.listWrites(), map[uint64]client.HistoryEntry{}
-	for before := uint64(1) << 62; ; {
+// readHistory returns the history of member in ascending order.
+func readHistory(ctx context.Context, member *replica) (history []client.HistoryEntry, err error) {
+	for before := uint64(1) << 62; ; before = history[len(history)-1].Version {
 		page, err := member.Client.ListHistory(ctx, client.HistoryOptions{Before: before})
 		if err != nil {
 			return nil, fmt.Errorf("history of %s: %w", member.Name, err)
 		} else if len(page) == 0 {
-			break
+			slices.Reverse(history)
+			return history, nil
 		}
-		for _, entry := range page {
-			entries[entry.Version], before = entry, entry.Version
-		}
+		history = append(history, page...)
 	}
-	return filterItems(writes, func(w *write) bool {
+}
+
+// listOverwrittenCommits returns the lost commits that are provable without a quorum.
+func (r *run) listOverwrittenCommits() []*write {
+	lost := r.ledger.listOverwritten()
+	return append(lost, r.listReusedVersions(lost, nil)...)
+}
+
+// listLostWrites returns the saved transactions and the observed commits that history lacks.
+func (r *run) listLostWrites(history []client.HistoryEntry) []*write {
+	entries := map[uint64]client.HistoryEntry{}
+	for _, entry := range history {
+		entries[entry.Version] = entry
+	}
+	lost := filterItems(r.ledger.listWrites(), func(w *write) bool {
 		return !w.isLost && !slices.ContainsFunc(entries[w.version].Operations, func(actual client.OperationSummary) bool {
 			return actual.Type == w.operation.Type && (w.operation.Name == "" || actual.Name == w.operation.Name)
 		})
-	}), nil
+	})
+	return append(lost, r.listReusedVersions(lost, history)...)
 }
