@@ -61,8 +61,8 @@ type account struct {
 	requestCount float64
 	// stallCost is the part of usage that RecordApplierCost found in stalls.
 	stallCost time.Duration
-	// exemptAttemptCount decays with costTimeConstant. See tryAdmitExempt.
-	exemptAttemptCount float64
+	// These decay with costTimeConstant. See tryAdmitExempt.
+	exemptAttemptCount, exemptionCount float64
 	// exemptionStartTime ends the suspension of exemptions that follows a stall during an exempt request.
 	exemptionStartTime time.Time
 
@@ -98,6 +98,7 @@ func (a *account) applyDecay(now time.Time) {
 	a.stallCost = time.Duration(float64(a.stallCost) * usageDecay)
 	a.requestCount *= costDecay
 	a.exemptAttemptCount *= costDecay
+	a.exemptionCount *= costDecay
 	a.refusalCount *= usageDecay
 	a.updateTime = now
 }

@@ -6,7 +6,8 @@ import "time"
 // revocation to a lane that any flooding tenant can close for minutes. So an account that sends few small requests passes the lanes.
 
 const (
-	// Above maxExemptRate attempts a second, refused ones included, an account gets no exemption.
+	// Above maxExemptRate attempts a second, refused ones included, an account gets exemptions only for revocations,
+	// and at most that many.
 	maxExemptRate         = 4
 	maxExemptAttemptCount = float64(maxExemptRate * costTimeConstant / time.Second)
 	// maxExemptEstimate keeps the exempt work of an account below heavyLoad.
@@ -27,16 +28,24 @@ func (ticket *Ticket) countExemptAttempt() {
 
 // tryAdmitExempt admits a ticket that tryAdmit has refused. Exempt requests have priority within the share of the small
 // flooding lane: exemptLane bounds them by that share, and their cost is deducted from it.
+//
+// A revocation that is retried above maxExemptRate uses revocationLane instead. That counts all exempt requests, so it admits only
+// what those of exemptLane leave of the share.
 func (t *Throttle) tryAdmitExempt(ticket *Ticket, now time.Time) bool {
 	owner := ticket.owner
-	if !ticket.isExemptible() || owner.exemptAttemptCount > maxExemptAttemptCount ||
-		owner.activeCount >= maxActiveCount || now.Before(owner.exemptionStartTime) || t.exemptLane.openTime.After(now) {
+	count, lanes := owner.exemptAttemptCount, []*lane{&t.exemptLane, &t.revocationLane}
+	if count > maxExemptAttemptCount && ticket.request.IsRevocation {
+		count, lanes = owner.exemptionCount+1, lanes[1:]
+	}
+	if !ticket.isExemptible() || count > maxExemptAttemptCount ||
+		owner.activeCount >= maxActiveCount || now.Before(owner.exemptionStartTime) || lanes[0].openTime.After(now) {
 		return false
 	}
 	owner.activeExemptCount++
+	owner.exemptionCount++
 	smallLane := t.selectLane(owner, 0, heavyLoad)
-	t.exemptLane.laneKey = smallLane.laneKey
-	for _, charged := range []*lane{&t.exemptLane, smallLane} {
+	for _, charged := range append(lanes, smallLane) {
+		charged.laneKey = smallLane.laneKey
 		charged.addCost(min(ticket.cost, minStallCost), len(t.floodingEndTimes), now)
 	}
 	ticket.lane, ticket.isExempt = nil, true

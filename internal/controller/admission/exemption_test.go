@@ -15,11 +15,14 @@ func TestExemptionsFromAClosedLaneAreBounded(t *testing.T) {
 		tenantCount, rate  int
 		applierCost        time.Duration
 		minCount, maxCount int
+		isRevocation       bool
 	}{
-		"few requests":      {1, 3, usualCost, 24, 24},
-		"flood":             {1, 8, usualCost, 0, 13},
-		"unforeseen stalls": {1, 3, 2 * minStallCost, 1, 1},
-		"many tenants":      {100, 3, usualCost, 18, 23},
+		"few requests":                {1, 3, usualCost, 24, 24, false},
+		"flood":                       {1, 8, usualCost, 0, 13, false},
+		"unforeseen stalls":           {1, 3, 2 * minStallCost, 1, 1, false},
+		"many tenants":                {100, 3, usualCost, 18, 23, false},
+		"retried revocations":         {1, 50, usualCost, 24, 40, true},
+		"revocations of many tenants": {100, 50, usualCost, 18, 23, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -35,7 +38,8 @@ func TestExemptionsFromAClosedLaneAreBounded(t *testing.T) {
 				admittedCount := 0
 				for range test.rate * int(duration.Seconds()) {
 					for _, key := range keys {
-						if ticket, err := throttle.Acquire(t.Context(), Request{AccountKey: key, Estimate: usualCost, IsEstimateReliable: true}); err == nil {
+						request := Request{AccountKey: key, Estimate: usualCost, IsEstimateReliable: true, IsRevocation: test.isRevocation}
+						if ticket, err := throttle.Acquire(t.Context(), request); err == nil {
 							admittedCount++
 							throttle.RecordApplierCost(key, test.applierCost)
 							throttle.Charge(key, test.applierCost+wideCost)

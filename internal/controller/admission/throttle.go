@@ -40,6 +40,7 @@ type Throttle struct {
 	waitingAccounts     []*account
 	lanes               map[laneKey]*lane
 	exemptLane          lane
+	revocationLane      lane
 	floodingEndTimes    map[string]time.Time
 	totalCosts          [classCount]time.Duration
 	lastLightWriteTime  time.Time
@@ -60,6 +61,8 @@ type Request struct {
 	IsBulk bool
 	// IsEstimateReliable means that Estimate omits no large cost, except that of the hosts that a change reaches.
 	IsEstimateReliable bool
+	// IsRevocation means that the request only deletes rules, peerings or ports.
+	IsRevocation bool
 }
 
 // MaxEstimate is an estimate above which a request is certain to run alone in its lane.

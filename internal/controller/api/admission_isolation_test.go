@@ -10,6 +10,7 @@ import (
 
 	"norvale.example/fabric/client"
 	"norvale.example/fabric/internal/controller/admission"
+	"norvale.example/fabric/internal/testutil"
 )
 
 func TestFloodingTenantRevokesAfterAnUnforeseenCost(t *testing.T) {
@@ -29,4 +30,12 @@ func TestFloodingTenantRevokesAfterAnUnforeseenCost(t *testing.T) {
 	request := []client.Operation{{Type: client.OperationPeeringRequest, Tenant: "acme", A: "acme/acme-network", B: "globex/globex-network"}}
 	assert.Equal(t, []int{429, 429}, f.sendBatch(token, request, deletion), "the cost of a peering is hidden")
 	assert.Equal(t, []int{200}, f.sendBatch(token, deletion))
+
+	body := encodeJSON(t, client.Transaction{Operations: deletion})
+	for range 20 {
+		f.send(token, http.MethodPost, "/v1/transactions", body)
+	}
+	testutil.WaitUntil(t, "a revocation that is retried without a pause reaches the state machine", func() bool {
+		return f.send(token, http.MethodPost, "/v1/transactions", body).status == http.StatusNotFound
+	})
 }

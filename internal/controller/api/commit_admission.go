@@ -53,6 +53,12 @@ func mayActivatePeering(operation client.Operation) bool {
 	return isPeeringOperation(operation) && operation.Type != client.OperationPeeringDelete
 }
 
+func isRevocation(operations []client.Operation) bool {
+	return !slices.ContainsFunc(operations, func(operation client.Operation) bool {
+		return !slices.Contains([]string{client.OperationRuleDelete, client.OperationPeeringDelete, client.OperationPortDelete}, operation.Type)
+	})
+}
+
 // estimateOperations only selects a lane: the applier charges what it has counted.
 func (r *request) estimateOperations(state *intent.State, operations []client.Operation) admission.Request {
 	return admission.Request{
@@ -61,6 +67,7 @@ func (r *request) estimateOperations(state *intent.State, operations []client.Op
 		IsBulk:     state.IsLargeTransaction(r.actor, operations),
 
 		IsEstimateReliable: !slices.ContainsFunc(operations, mayActivatePeering),
+		IsRevocation:       isRevocation(operations),
 	}
 }
 
@@ -225,6 +232,7 @@ func sumEstimates(estimates []admission.Request, refusals []*client.Problem) map
 		if work.Estimate > 0 && refusals[index] == nil {
 			sum, hasSum := workByTenant[work.Tenant]
 			work.IsEstimateReliable = work.IsEstimateReliable && (sum.IsEstimateReliable || !hasSum)
+			work.IsRevocation = work.IsRevocation && (sum.IsRevocation || !hasSum)
 			work.AddEstimate(sum.Estimate)
 			work.IsBulk = work.IsBulk || sum.IsBulk
 			workByTenant[work.Tenant] = work

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"net/http"
+	"net/http/httptest"
 	"net/netip"
 	"os"
 	"path/filepath"
@@ -32,10 +33,8 @@ func (c doneHookContext) Done() <-chan struct{} {
 	return c.Context.Done()
 }
 
-func TestTokenRevokedDuringTheChecksOfAReleaseGetsNoPorts(t *testing.T) {
-	t.Parallel()
-	f := newFixture(t)
-	secret := f.createToken(client.Token{Name: "revoked", Role: client.RoleAdministrator})
+// restoreWithoutLatePort leaves a held restore whose release would disconnect a port.
+func (f *fixture) restoreWithoutLatePort(t *testing.T) {
 	host, err := f.Client.GetHost(t.Context(), hostName)
 	require.NoError(t, err)
 	var backup bytes.Buffer
@@ -66,14 +65,20 @@ func TestTokenRevokedDuringTheChecksOfAReleaseGetsNoPorts(t *testing.T) {
 	f.restartWithThrottle()
 	connectSwitch()
 	var receiver sync.WaitGroup
-	defer receiver.Wait()
-	defer s.Close()
+	t.Cleanup(receiver.Wait)
+	t.Cleanup(s.Close)
 	receiver.Go(func() {
 		for err := error(nil); err == nil; {
 			_, err = s.Receive() // It answers queries.
 		}
 	})
+}
 
+func TestTokenRevokedDuringTheChecksOfAReleaseGetsNoPorts(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	secret := f.createToken(client.Token{Name: "revoked", Role: client.RoleAdministrator})
+	f.restoreWithoutLatePort(t)
 	revokeToken := sync.OnceFunc(func() { f.sendOperations(client.Operation{Type: client.OperationTokenDelete, Name: "revoked"}) })
 	ctx := doneHookContext{t.Context(), func() {
 		if strings.Contains(string(debug.Stack()), "GetRestoreImpact") {
@@ -82,4 +87,22 @@ func TestTokenRevokedDuringTheChecksOfAReleaseGetsNoPorts(t *testing.T) {
 	}}
 	actual := f.callHandler(ctx, secret, http.MethodPost, "/v1/transactions", strings.NewReader(`{"operations":[{"type":"restore_release"}]}`))
 	require.Equal(t, http.StatusUnauthorized, actual.Code, actual.Body)
+}
+
+func TestRefusalOfAReleaseIsStoredWithItsKey(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.restoreWithoutLatePort(t)
+	sendRelease := func(key string) *httptest.ResponseRecorder {
+		body, recorder := strings.NewReader(`{"operations":[{"type":"restore_release"}]}`), httptest.NewRecorder()
+		request := newHandlerRequest(t.Context(), f.Token, http.MethodPost, "/v1/transactions", body)
+		request.Header.Set("Idempotency-Key", key)
+		f.handler.ServeHTTP(recorder, request)
+		return recorder
+	}
+	refusal := sendRelease("first")
+	require.Equal(t, http.StatusConflict, refusal.Code)
+	require.Contains(t, refusal.Body.String(), "would disconnect ports")
+	f.sendOperations(client.Operation{Type: client.OperationRestoreRelease, DisconnectPorts: true})
+	require.Equal(t, refusal.Body.String(), sendRelease("first").Body.String(), "a duplicate gets the first result")
 }

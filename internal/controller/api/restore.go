@@ -14,6 +14,8 @@ import (
 // maxNamedPortCount bounds the ports that the refusal of a release names.
 const maxNamedPortCount = 10
 
+const disconnectPortsField = "disconnect_ports"
+
 func (s *server) getRestoreReport(r *request) (client.RestoreReport, error) {
 	report, err := readState(s, func(state *intent.State) (client.RestoreReport, error) {
 		restore, exists := state.GetLastRestore()
@@ -86,6 +88,16 @@ func (s *server) checkRestoreRelease(r *request, command *intent.Command) error 
 	return nil
 }
 
+// attachReleaseRefusal reports whether err is the refusal of checkDisconnectedPorts, and the commit of command will now store it with
+// its key. A duplicate of the request could otherwise release the restore later.
+func (s *server) attachReleaseRefusal(command *intent.Command, err error) bool {
+	var hasLevel3 bool
+	s.Replica.ReadLocal(func(state *intent.State) { hasLevel3 = state.HasLevel(intent.Level3) })
+	problem := convertError(err)
+	return hasLevel3 && command.IdempotencyKey != "" && problem.Field == disconnectPortsField &&
+		command.SetRefusal(newLoggedRefusal(problem)) == nil
+}
+
 // checkDisconnectedPorts reads the tables even if mayDisconnect, because they can reveal unregistered machines.
 func (s *server) checkDisconnectedPorts(r *request, operationIndex int, mayDisconnect bool) error {
 	r.extendWriteDeadline(2 * maxWait) // For the queries, and for an enforcement wait after them.
@@ -113,6 +125,6 @@ func (s *server) checkDisconnectedPorts(r *request, operationIndex int, mayDisco
 	problem := newProblem(intent.CodeStateConflict,
 		"the release would disconnect ports: %s. Repeat their changes first, or set disconnect_ports (fabricctl: --disconnect-ports)",
 		strings.Join(descriptions, "; "))
-	problem.Field, problem.OperationIndex = "disconnect_ports", &operationIndex
+	problem.Field, problem.OperationIndex = disconnectPortsField, &operationIndex
 	return problem
 }

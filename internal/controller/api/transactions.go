@@ -26,7 +26,7 @@ func (s *server) commitTransaction(r *request, transaction *client.Transaction) 
 		IdempotencyKey: r.Header.Get(idempotencyKeyHeader),
 		Operations:     transaction.Operations,
 	}
-	if err := s.checkCommand(r, &command); err != nil {
+	if err := s.checkCommand(r, &command); err != nil && (dryRun || !s.attachReleaseRefusal(&command, err)) {
 		return result, err
 	}
 	if command.IdempotencyKey != "" && !dryRun {

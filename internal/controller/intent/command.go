@@ -32,14 +32,15 @@ type Command struct {
 	Fingerprint string
 	ClockSteps  ClockSteps // Encoded from Level3, with a Time.
 
-	encodedBody []byte       // Set by DecodeCommand.
-	bodyHash    uint64       // Set by DecodeCommand if there is an IdempotencyKey.
-	preparation *preparation // Set by Prepare.
+	refusal     *loggedRefusal // Set by SetRefusal.
+	encodedBody []byte         // Set by DecodeCommand.
+	bodyHash    uint64         // Set by DecodeCommand if there is an IdempotencyKey.
+	preparation *preparation   // Set by Prepare.
 
 	loggedFormatVersion uint64 // Set by DecodeCommand.
 }
 
-// commandBody is the part of a command that is equal in all retries of a request.
+// commandBody is the part of a command that is equal in all retries of a request, apart from Refusal.
 type commandBody struct {
 	Operations   []client.Operation `json:"operations,omitzero"`
 	Prune        *Prune             `json:"prune,omitzero"`
@@ -47,13 +48,28 @@ type commandBody struct {
 	Reservation  *Reservation       `json:"reservation,omitzero"`
 	SessionNonce string             `json:"session_nonce,omitzero"`
 	Batch        *Batch             `json:"batch,omitzero"`
+	Refusal      *loggedRefusal     `json:"refusal,omitzero"`
+}
+
+// A loggedRefusal is a rejection that the proposer decided.
+type loggedRefusal struct {
+	// BodyHash is that of the body without the refusal.
+	BodyHash  uint64 `json:"body_hash"`
+	Rejection []byte `json:"rejection"`
+}
+
+// SetRefusal makes Apply store rejection with the IdempotencyKey of c, instead of executing its operations. It needs Level3.
+func (c *Command) SetRefusal(rejection *Error) error {
+	body, err := c.encodeBody()
+	c.refusal = &loggedRefusal{hashBytes(body), encodeOptionalRejection(rejection)}
+	return err
 }
 
 func (c *Command) encodeBody() ([]byte, error) {
 	if c.encodedBody != nil {
 		return c.encodedBody, nil
 	}
-	return json.Marshal(&commandBody{c.Operations, c.Prune, c.Observation, c.Reservation, c.SessionNonce, c.Batch})
+	return json.Marshal(&commandBody{c.Operations, c.Prune, c.Observation, c.Reservation, c.SessionNonce, c.Batch, c.refusal})
 }
 
 // Encode returns the command in the log format of the committed featureLevel: a binary header and a JSON body, which may be compressed.
@@ -135,7 +151,7 @@ func DecodeCommand(data []byte) (*Command, error) {
 		return nil, fmt.Errorf("decode command: %w", err)
 	}
 	command.Operations, command.Prune, command.Observation = body.Operations, body.Prune, body.Observation
-	command.Reservation, command.SessionNonce, command.Batch = body.Reservation, body.SessionNonce, body.Batch
+	command.Reservation, command.SessionNonce, command.Batch, command.refusal = body.Reservation, body.SessionNonce, body.Batch, body.Refusal
 	if command.IdempotencyKey != "" {
 		command.bodyHash = hashBytes(command.encodedBody)
 	}
@@ -180,6 +196,13 @@ func (s *State) Apply(command *Command) (Result, error) {
 }
 
 func (s *State) applyTransaction(command *Command) (Result, *Error) {
+	if command.refusal != nil {
+		rejection, err := decodeOptionalRejection(command.refusal.Rejection)
+		if err != nil || rejection == nil {
+			rejection = newError(CodeInvalid, "", "the logged refusal is malformed")
+		}
+		return Result{}, rejection
+	}
 	transaction, err := s.writeRecords(command)
 	if err != nil {
 		return Result{}, err

@@ -108,6 +108,18 @@ func TestUnansweredRequestsDoNotDisplaceRecordsOfTheirTarget(t *testing.T) {
 	require.Equal(t, []uint64{version, version + 1}, listVersions(acme.readHistory(HistoryQuery{After: 1}))[:2])
 }
 
+func TestHistoryListsEveryPeeringRequestOrFails(t *testing.T) {
+	f := newFixture(t)
+	f.setHistoryLimits(1<<10, 8<<10)
+	acme, globex := f.createTenantActor("acme"), f.createTenantActor("globex")
+	version := globex.commit(globexToAcme+"peering_request", globexToAcme+"peering_delete").Version
+	query := HistoryQuery{After: version - 1}
+	require.Equal(t, []uint64{version}, listVersions(acme.readHistory(query)))
+	globex.commitRepeated(1000, 10, globexToAcme+"peering_request", globexToAcme+"peering_delete")
+	entries, err := listWholeHistory(f.State, acme.actor, query)
+	testutil.ExpectKnownBug(t, "history-omits-expired-peering-requests", err != nil || slices.Contains(listVersions(entries), version))
+}
+
 func TestOwnHistoryDoesNotRevealTargetOfRequest(t *testing.T) {
 	readLastEntry := func(deletedTenant string) client.HistoryEntry {
 		f := newFixture(t)

@@ -54,7 +54,9 @@ func (s *State) applyOnce(command *Command) (Result, *Error) {
 		return Result{}, newError(CodeInvalid, "", "encode operations: %v", err)
 	}
 	bodyHash := command.bodyHash
-	if bodyHash == 0 {
+	if command.refusal != nil {
+		bodyHash = command.refusal.BodyHash
+	} else if bodyHash == 0 {
 		bodyHash = hashBytes(body)
 	}
 	if !s.HasLevel(Level2) {

@@ -41,7 +41,7 @@ type QueryMeter interface {
 	ChargeWork(ctx context.Context, cost time.Duration)
 	// ReserveRequirements reports whether the query may keep count requirements in memory while it reads more.
 	ReserveRequirements(count int) (isReserved bool)
-	// SetRequirementCount reports what the query holds in memory while it waits. A query that may not wait is answered at once.
+	// SetRequirementCount reports what the query holds in memory while it waits. A query that may not wait polls instead.
 	SetRequirementCount(count int) (mayWait bool)
 }
 

@@ -18,6 +18,9 @@ const (
 	maxWorkPerLock         = intent.Work(500 * time.Microsecond)
 )
 
+// The interval at which a wait without memory reads its requirements again doubles between these bounds.
+const minWaitPollInterval, maxWaitPollInterval = 250 * time.Millisecond, time.Second
+
 // workPerRequirement covers its allocation and collection.
 const workPerRequirement intent.Work = 15
 
@@ -63,6 +66,34 @@ func (r *Replica) WaitForEnforcement(ctx context.Context, query EnforcementQuery
 // WaitForVersions is WaitForEnforcement for each of versions instead of query.Version. It passes every result to reportResults
 // as soon as it is known, and then returns. reportResults may modify and retain its argument.
 func (r *Replica) WaitForVersions(ctx context.Context, query EnforcementQuery, versions []uint64, reportResults func([]VersionResult)) {
+	deadline := time.Now().Add(query.Wait)
+	// A wait ends early if the meter has no memory for its requirements. Its pending versions are then polled.
+	for interval := minWaitPollInterval; ; interval = min(2*interval, maxWaitPollInterval) {
+		var pendingVersions []uint64
+		r.runEnforcementWait(ctx, query, versions, func(results []VersionResult) {
+			results = slices.DeleteFunc(results, func(result VersionResult) bool {
+				isEarly := result.Err == nil && !result.Enforcement.Enforced && ctx.Err() == nil && time.Now().Before(deadline)
+				if isEarly {
+					pendingVersions = append(pendingVersions, result.Version)
+				}
+				return isEarly
+			})
+			if len(results) > 0 {
+				reportResults(results)
+			}
+		})
+		if len(pendingVersions) == 0 {
+			return
+		}
+		select {
+		case <-ctx.Done():
+		case <-time.After(min(interval, time.Until(deadline))):
+		}
+		versions, query.Wait = pendingVersions, time.Until(deadline)
+	}
+}
+
+func (r *Replica) runEnforcementWait(ctx context.Context, query EnforcementQuery, versions []uint64, reportResults func([]VersionResult)) {
 	w := enforcementWait{replica: r, query: query, reportResults: reportResults, versions: make([]awaitedVersion, len(versions))}
 	for index, version := range versions {
 		w.versions[index].Version = version

@@ -68,7 +68,7 @@ func TestQueryWithoutMemoryAnswersBeforeItReadsMoreRequirements(t *testing.T) {
 	meter := new(limitedMeter)
 	var results []VersionResult
 	versions := append([]uint64{unknownVersion}, pendingVersions...)
-	c.replicas[0].WaitForVersions(t.Context(), EnforcementQuery{Wait: time.Hour, Meter: meter}, versions, func(finished []VersionResult) {
+	c.replicas[0].WaitForVersions(t.Context(), EnforcementQuery{Meter: meter}, versions, func(finished []VersionResult) {
 		if len(results) == 0 {
 			require.Equal(t, 1, meter.readCount)
 		}
@@ -82,4 +82,28 @@ func TestQueryWithoutMemoryAnswersBeforeItReadsMoreRequirements(t *testing.T) {
 		require.Len(t, results[index].Enforcement.Pending, 2)
 	}
 	requireCode(t, intent.CodeNotFound, results[len(pendingVersions)].Err)
+}
+
+func TestQueryWithoutMemoryWaitsUntilEnforcementOrTimeout(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, nil)
+	c.commit(listTopology()...)
+	s := c.startSwitch("h2", 0)
+	version := c.commitRuleBatch("red", 1)[0]
+
+	query, startTime := EnforcementQuery{Version: version, Wait: 2 * minWaitPollInterval, Meter: new(limitedMeter)}, time.Now()
+	enforcement, err := c.replicas[0].WaitForEnforcement(t.Context(), query)
+	require.NoError(t, err)
+	require.Len(t, enforcement.Pending, 1)
+	require.GreaterOrEqual(t, time.Since(startTime), query.Wait)
+
+	query.Wait = testutil.Timeout
+	var results []VersionResult
+	c.replicas[0].WaitForVersions(t.Context(), query, []uint64{version, version + 1}, func(finished []VersionResult) {
+		if results = append(results, finished...); len(results) == 1 { // The unknown version follows the first poll.
+			s.Synchronize(version)
+		}
+	})
+	require.Len(t, results, 2)
+	require.True(t, results[1].Enforcement.Enforced)
 }

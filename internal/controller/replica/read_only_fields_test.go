@@ -7,6 +7,7 @@ import (
 
 	"norvale.example/fabric/client"
 	"norvale.example/fabric/internal/controller/intent"
+	"norvale.example/fabric/internal/testutil"
 )
 
 func TestKeyedRequestWithEffectiveMTUIsRetriedAcrossTheRaise(t *testing.T) {
@@ -57,4 +58,5 @@ func TestRefusalForTheFeatureLevelLeavesItsKeyUnused(t *testing.T) {
 	version, err := commitUpdate("retried", "max_ports")
 	require.NoError(t, err)
 	require.Equal(t, expectedVersion, version)
+	testutil.ExpectKnownBug(t, "duplicate-of-refused-request-commits", version == 0)
 }
