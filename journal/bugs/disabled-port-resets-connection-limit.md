@@ -3,7 +3,7 @@
 A tenant exceeded `concurrent_connections` by disabling and enabling a port.
 
 - **Status:** partly fixed
-- **Remains:** Connections that resume when a peer returns can take a port above `concurrent_connections`, by up to that limit for each such peer, and to at most the port's 262,144 entries.
+- **Remains:** Connections that resume when a peer returns can take a port above `concurrent_connections`, by up to that limit for each such peer, and to at most the port's 262,144 entries. So can idle connections that were imported as `unconfirmed`.
 - **Found by:** an independent check of the packet fixes.
 - **Symptom:** Each round admitted the whole limit again.
 - **Cause:** The entries of a disabled source were exempt, and an exemption lasted until the entry's next packet.
@@ -17,6 +17,7 @@ A tenant exceeded `concurrent_connections` by disabling and enabling a port.
   connections, so no bound B holds: at B, the switch must refuse a port that has no reachable connection, which breaks (b), or end an
   established one, which breaks (a). An earlier expiry of exempt entries is such an end. Counting the entries to the tenant's own ports
   would break (b) for those peers. While the port is above its limit it opens nothing, and `new_connections_per_second` always applies.
+  An `unconfirmed` entry is the same case: the switch cannot tell an idle connection from one that closed unseen.
 - **Cost:** A mutex for each new connection of a limited port.
 - **Test:** `TestConnectionCountsAgainWhenItsPathReturns` (another connection was admitted).
   `TestLimitHoldsAcrossPeersThatAreDisabledInTurn` shows what remains.

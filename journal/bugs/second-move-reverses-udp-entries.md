@@ -3,7 +3,7 @@
 After two moves, reversed UDP entries of the intermediate host replaced the correct ones.
 
 - **Status:** partly fixed
-- **Remains:** If both ends of a new UDP exchange have just changed hosts, its entry can be reversed by a reply that follows the request sooner than an entry travels between hosts, or within 2 s on a cut-off host that missed its port's departure and return.
+- **Remains:** If both ends of a new UDP exchange have just changed hosts, its entry can be reversed by a reply that follows the request sooner than an entry travels between hosts.
 - **Found by:** an independent check of the packet fixes.
 - **Symptom:** Revoked datagrams passed as replies.
 - **Cause:** A reply that precedes the import creates the opposite entry, and every import from a former host won. A receiving host
@@ -20,16 +20,16 @@ After two moves, reversed UDP entries of the intermediate host replaced the corr
   unverified copy rejected delayed correct entries. A reply bit alone passed 6,000 seeds, but failed 4 of 1,500 once packets were lost too.
   Microsecond ages on top left 6 of 5,000, mostly because a source that its guest had left verified a wrong entry; hence the request mark.
   Comparing those ages before the marks failed 1 of 4,000, because an import seems younger by its time in transit.
-- **Why the first remaining case cannot be fixed:** Let both ports migrate. In one history, A sends from its target, B receives on its source, switches over
+- **Why the remaining case cannot be fixed:** Let both ports migrate. In one history, A sends from its target, B receives on its source, switches over
   and replies; each target loses its copy of the other's packet. In another, A and B exchange roles. Every host sees the same packets and
   tables in both, because no switch sees a switch-over. Only the order of the two first packets differs, and hosts without synchronized
   clocks cannot resolve it below the time in transit. A real guest's downtime must be shorter than that.
 - **Measured:** Before the round trip was added, and before [stale-transfer-completes-pull](stale-transfer-completes-pull.md) and
   [migration-host-keeps-stale-windows](migration-host-keeps-stale-windows.md) were fixed, the two random tests failed 4 and 6 of 20,000 seeds.
-  The first now passes 40,000 seeds. The variant with loss fails 2 of 40,000 (25915 and 33130), as it did before.
-- **The second remaining case:** In both seeds a cut-off host believes that it has all of the port's entries, and verifies the entry of a
-  reply. That outranks the unmarked request's. Withdrawing the verification when the host learns of the missed moves was not tried: it must
-  precede the first import, and the replicator may not lock the connection table while it applies a table.
+  The first now passes 40,000 seeds. The variant with loss failed 2 of 40,000 (25915 and 33130).
+- **Missed moves:** In both seeds a cut-off host believed that it had all of the port's entries, and verified the entry of a reply, which
+  outranked the unmarked request's. A host that learns of missed moves now withdraws the verification before the first import. Both seeds pass,
+  and so did 6,500 others; the 40,000 were not repeated.
 - **Mixed releases:** 766c48d and a8ef4fa neither read nor set the byte of the marks, so their packets are unmarked. On the programs, with
   each as the peer and as the other host of two migrations, exchanges in both directions passed and kept their initiators.
 - **Cost:** A clock read for each new flow other than TCP, and 8 bytes for each queued frame (not measured). The host of the other end needs
@@ -38,6 +38,5 @@ After two moves, reversed UDP entries of the intermediate host replaced the corr
 - **Test:** `TestSecondMoveKeepsInitiator` (all 32 cases were reversed), `TestSourceThatMissesMigrationAndMoveKeepsInitiator` (reversed),
   `TestRandomMovesKeepConnections` (2 of 3,000 seeds failed), `TestRandomMovesWithLossKeepConnections`,
   `TestTunnelPacketsCarryTheirDirection`, `TestPeerCannotMakeResponderTheInitiator`,
-  `TestUnmarkedRequestThatIsAnsweredAtOnceAfterMoveKeepsInitiator` (reversed).
-  `TestUnmarkedRequestThatIsAnsweredAtOnceFromTargetKeepsInitiator` and `TestHostThatMissedDepartureAndReturnKeepsInitiator` show
-  what remains.
+  `TestUnmarkedRequestThatIsAnsweredAtOnceAfterMoveKeepsInitiator` (reversed), `TestHostThatMissedDepartureAndReturnKeepsInitiator` (reversed).
+  `TestUnmarkedRequestThatIsAnsweredAtOnceFromTargetKeepsInitiator` shows what remains.

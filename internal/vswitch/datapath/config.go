@@ -7,6 +7,7 @@ import (
 	"net/netip"
 
 	"norvale.example/fabric/internal/vswitch/datapath/migration"
+	"norvale.example/fabric/internal/wire/flowtable"
 )
 
 const (
@@ -39,8 +40,8 @@ type Config struct {
 	// HasStoredTable means that the table store had a table of this cluster and host at start-up. Only
 	// then are the devices and connection entries of format 1, which name no cluster, known to be its own.
 	HasStoredTable bool
-	// StoredVersion is that of the stored table.
-	StoredVersion uint64
+	// StoredTable is what the table store had at start-up. It may be nil.
+	StoredTable *flowtable.Table
 	// If SyntheticAddress is set, all local ports are synthetic, and exchange
 	// datagrams between it and SyntheticPeerAddress.
 	SyntheticAddress, SyntheticPeerAddress netip.AddrPort

@@ -37,7 +37,7 @@ func (d *Datapath) openConnections() error {
 		d.config.Logger.Error("connections will not survive a restart", "error", err)
 	}
 	d.replicator = migration.NewReplicator(migration.Config{
-		Connections: d.connections, ClusterID: d.config.ClusterID, Membership: d.config.Membership, StoredVersion: d.config.StoredVersion,
+		Connections: d.connections, ClusterID: d.config.ClusterID, Membership: d.config.Membership, StoredTable: d.config.StoredTable,
 		TunnelAddress: netio.NewAddress(d.config.TunnelAddress), HasPrivilegedTunnelPort: d.config.HasPrivilegedTunnelPort(),
 		GetTime: conntrack.Now, Send: d.sendControlMessage, Probe: d.probePeer,
 	})
@@ -117,7 +117,7 @@ type Connection struct {
 	InitiatorPortID, ResponderPortID uint64
 	Protocol                         uint8
 	Initiator, Responder             netip.AddrPort
-	// State is "unreplied", "established", "cut" or "closed". TCPState is empty for other protocols.
+	// State is "unreplied", "established", "unconfirmed", "cut" or "closed". TCPState is empty for other protocols.
 	State, TCPState string
 	ExpiresIn       time.Duration
 }

@@ -11,6 +11,9 @@ func (t *Table) TrackUndeliverableSegment(key Key, segment *packet.TCPSegment, n
 	s, hash := t.findShard(&key)
 	s.accessRecords(func() {
 		index, sender := s.find(&key, hash, now)
+		if index == noRecord {
+			t.histories.recordUntrackedClose(&Packet{Key: key, TCP: *segment, IsSourceLocal: true})
+		}
 		isReset = index != noRecord && sender == initiator && s.trackDroppedSegment(index, segment, now)
 		if isReset {
 			*changed = s.records[index].export(now)

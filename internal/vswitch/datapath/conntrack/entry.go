@@ -10,7 +10,7 @@ type Entry struct {
 	// OpenedAt refines Age for other protocols than TCP. That of an imported entry is late by the time in transit.
 	OpenedAt         Microseconds
 	IsReplied, IsCut bool
-	// These mean that the initiator may really be the responder: see isProvisional and isUnverified.
+	// These mean that the initiator may really be the responder, or that a TCP connection may have closed: see isProvisional and isUnverified.
 	IsProvisional, IsUnverified bool
 	TCPState                    TCPState
 	// TCPOptions are those of the initiator and of the responder.
@@ -43,13 +43,15 @@ func getMergeRank(state TCPState, isReplied bool) int {
 	}
 }
 
-// GetState returns "unreplied", "established", "cut" or "closed".
+// GetState returns "unreplied", "established", "unconfirmed", "cut" or "closed".
 func (e *Entry) GetState() string {
 	switch {
 	case e.TCPState.isClosed():
 		return "closed"
 	case e.IsCut:
 		return "cut"
+	case e.TCPState >= TCPEstablished && e.IsUnverified:
+		return "unconfirmed"
 	case e.IsReplied:
 		return "established"
 	default:
@@ -77,6 +79,8 @@ type ImportSource struct {
 	IsEarlierHost bool
 	// HasUnseenPackets means that the guest sends through the other host, so that the windows here are stale.
 	HasUnseenPackets bool
+	// IsLate means that the guest may have closed connections of which neither host has a record.
+	IsLate bool
 }
 
 // Import merges a valid entry from another host. A connection's state only advances, so that
@@ -93,12 +97,11 @@ func (s *shard) importEntry(entry *Entry, hash uint32, source ImportSource, now 
 	if !hasCopy && entry.ExpiresIn == 0 && entry.IsClosed() {
 		return
 	}
-	if index == noRecord && source.IsEarlierHost {
-		isReset, hasBothFINs := s.table.histories.getUntrackedClose(entry)
-		if isReset {
-			return
-		}
-		if hasBothFINs { // Acknowledgments and retransmissions still need the entry.
+	mayBeClosed := source.IsLate
+	if source.IsEarlierHost {
+		mayBeReset, hasBothFINs := s.table.histories.getUntrackedClose(entry)
+		mayBeClosed = mayBeClosed || mayBeReset
+		if index == noRecord && hasBothFINs { // Acknowledgments and retransmissions still need the entry.
 			closed := *entry
 			closed.TCPState, closed.HasFIN = TCPLastACK, [2]bool{true, true}
 			entry = &closed
@@ -126,7 +129,7 @@ func (s *shard) importEntry(entry *Entry, hash uint32, source ImportSource, now 
 	}
 	current.mergeAge(entry, now)
 	current.mergeUncertainty(isProvisional, entry.IsProvisional)
-	current.mergeUncertainty(isUnverified, entry.IsUnverified || entry.IsProvisional)
+	current.mergeUncertainty(isUnverified, entry.IsUnverified || entry.IsProvisional || mayBeClosed && entry.TCPState >= TCPEstablished)
 	isAdvanced := current.getExpiry() == 0 ||
 		getMergeRank(entry.TCPState, entry.IsReplied) > getMergeRank(current.tcpState, current.flags.has(isReplied))
 	if isAdvanced {
@@ -137,6 +140,15 @@ func (s *shard) importEntry(entry *Entry, hash uint32, source ImportSource, now 
 	expiresAt := now + max(1, min(entry.ExpiresIn, current.getTimeout(current.getClass())))
 	if isAdvanced || entry.TCPState == current.tcpState && expiresAt > current.getExpiry() {
 		s.setExpiry(index, expiresAt)
+		s.checkExpiryOrder(current)
+	}
+	s.updateClass(index)
+}
+
+// updateClass moves an entry to the class that its state gives, and keeps its expiry.
+func (s *shard) updateClass(index recordIndex) {
+	if current := &s.records[index]; current.class != current.getClass() {
+		s.setExpiry(index, current.getExpiry())
 		s.checkExpiryOrder(current)
 	}
 }

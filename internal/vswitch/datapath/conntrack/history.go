@@ -9,7 +9,7 @@ import (
 // maxClosedDirectionCount bounds portHistory.closedDirections.
 const maxClosedDirectionCount = 1 << 13
 
-// portHistories has the ports whose guests run on this host.
+// portHistories has the local ports.
 type portHistories struct {
 	// mutex may be locked while a shard is locked.
 	mutex    sync.RWMutex
@@ -22,15 +22,22 @@ type portHistory struct {
 	// closedDirections has the directions of TCP connections without an entry that a FIN or reset has ended since arrivedAt.
 	// The value is kindFIN or kindRST.
 	closedDirections map[Key]segmentKind
+	// isTarget means that the port is migrating to this host, so that its packets may bypass the table.
+	isTarget bool
 }
 
 func (h portHistory) awaitsEntries() bool { return h.completeAt != 0 && h.closedDirections != nil }
 
 // BeginHistory records that portID has arrived without its entries. They are missing until CompleteHistory, or until they have expired.
-func (t *Table) BeginHistory(portID uint64, now Seconds) {
+// If isTarget, they are missing until the next call.
+func (t *Table) BeginHistory(portID uint64, isTarget bool, now Seconds) {
 	t.histories.mutex.Lock()
 	defer t.histories.mutex.Unlock()
-	t.histories.byPortID[portID] = portHistory{now, now + answeredTimeout, make(map[Key]segmentKind)}
+	history := portHistory{now, now + answeredTimeout, make(map[Key]segmentKind), isTarget}
+	if previous := t.histories.byPortID[portID]; previous.isTarget && previous.closedDirections != nil {
+		history.closedDirections = previous.closedDirections
+	}
+	t.histories.byPortID[portID] = history
 }
 
 // CompleteHistory records that the table has all entries of portID.
@@ -67,7 +74,7 @@ func (t *Table) knowsAllEntriesOfSource(p *Packet, now Seconds) bool {
 	t.histories.mutex.RLock()
 	defer t.histories.mutex.RUnlock()
 	history, found := t.histories.byPortID[p.SourcePortID]
-	return found && history.completeAt <= now
+	return found && !history.isTarget && history.completeAt <= now
 }
 
 // awaitsCopy reports whether a former host of either port of key may still send a connection that began at createdAt.
@@ -78,10 +85,11 @@ func (h *portHistories) awaitsCopy(key *Key, createdAt Seconds) bool {
 	return source.awaitsEntries() && createdAt <= source.arrivedAt || destination.awaitsEntries() && createdAt <= destination.arrivedAt
 }
 
-// recordUntrackedClose takes a packet that has no entry, and ignores all but an allowed FIN or reset.
+// recordUntrackedClose takes a packet that has no entry, and ignores all but an allowed FIN or reset, and a local port's dropped reset.
 func (h *portHistories) recordUntrackedClose(p *Packet) {
 	kind := getSegmentKind(p.TCP.Flags)
-	if !p.IsAllowed || p.Protocol != packet.ProtocolTCP || kind < kindFIN || !h.awaitsCopy(&p.Key, 0) {
+	isRecorded := p.IsAllowed && kind >= kindFIN || p.IsSourceLocal && kind == kindRST
+	if !isRecorded || p.Protocol != packet.ProtocolTCP || !h.awaitsCopy(&p.Key, 0) {
 		return
 	}
 	h.mutex.Lock()
@@ -89,15 +97,17 @@ func (h *portHistories) recordUntrackedClose(p *Packet) {
 	for _, portID := range [...]uint64{p.SourcePortID, p.DestinationPortID} {
 		if history := h.byPortID[portID]; history.awaitsEntries() && len(history.closedDirections) < maxClosedDirectionCount {
 			history.closedDirections[p.Key] = max(kind, history.closedDirections[p.Key])
-			if kind == kindRST {
-				history.closedDirections[p.Reverse()] = kindRST
+			// A FIN on a target must close no entry: the source may open a later connection with the same key.
+			if kind == kindRST || history.isTarget {
+				history.closedDirections[p.Key], history.closedDirections[p.Reverse()] = kindRST, kindRST
 			}
 		}
 	}
 }
 
 // getUntrackedClose reports how segments that found no entry have closed the connection of which entry is an open copy.
-func (h *portHistories) getUntrackedClose(entry *Entry) (isReset, hasBothFINs bool) {
+// No window has judged such a reset, so its receiver may have ignored it.
+func (h *portHistories) getUntrackedClose(entry *Entry) (mayBeReset, hasBothFINs bool) {
 	if entry.IsClosed() {
 		return false, false
 	}
@@ -107,5 +117,5 @@ func (h *portHistories) getUntrackedClose(entry *Entry) (isReset, hasBothFINs bo
 	initiatorKind, responderKind := max(source[entry.Key], destination[entry.Key]), max(source[entry.Reverse()], destination[entry.Reverse()])
 	hasBothFINs = initiatorKind == kindFIN && (responderKind == kindFIN || entry.HasFIN[responder]) ||
 		responderKind == kindFIN && entry.HasFIN[initiator]
-	return initiatorKind == kindRST, hasBothFINs
+	return initiatorKind == kindRST || max(len(source), len(destination)) >= maxClosedDirectionCount, hasBothFINs
 }

@@ -26,7 +26,7 @@ type portLimiter struct {
 
 // portUsage counts the entries that one port initiated, in all shards.
 type portUsage struct {
-	// closedCount includes the entries that are isUncounted.
+	// closedCount includes the entries that are isUncounted or of classUnconfirmedTCP.
 	entryCount, closedCount atomic.Int64
 	limiter                 atomic.Pointer[portLimiter]
 	// referenceCount counts the port's accounts and its limiter. It is guarded by portUsages.mutex.
@@ -86,7 +86,7 @@ func (u *portUsage) countOpenEntries(reachablePath exemptPath) uint64 {
 }
 
 func (u *portUsage) countClass(entryClass class, amount int) {
-	if entryClass == classClosed {
+	if !entryClass.isCounted() {
 		u.closedCount.Add(int64(amount))
 	}
 }
@@ -162,7 +162,7 @@ func (t *Table) ExemptEntries(portID uint64, isUnreachable func(*Key) bool) {
 			for _, list := range owner.Value.lists[classClosed+1:] {
 				for index := list.oldest; index != noRecord; index = s.records[index].newer {
 					current := &s.records[index]
-					if isExempt := isUnreachable(&current.key); isExempt && !current.flags.has(isUncounted) {
+					if isExempt := current.class.isCounted() && isUnreachable(&current.key); isExempt && !current.flags.has(isUncounted) {
 						current.flags |= isUncounted
 						owner.Value.usage.countExemption(current.key, 1)
 					} else if !isExempt && current.flags.has(isUncounted) {

@@ -72,6 +72,7 @@ const (
 	// isUncounted is derived: see Table.ExemptEntries.
 	isUncounted
 	// isUnverified means that the initiator's host may have lacked its earlier entries, so that the first packet may have been a reply.
+	// For TCP it means that the connection may have closed on another host. Its next segment clears the flag.
 	isUnverified
 	// These mean that this host does not hold the entry for that end: see heldPorts. An entry of an earlier release has neither.
 	isInitiatorRemote
@@ -90,11 +91,16 @@ const (
 	// classUnanswered includes TCP until its handshake is complete.
 	classUnanswered
 	classAnswered
+	// classUnconfirmedTCP has the entries that are isUnverified. They do not count against Limits.ConcurrentConnections.
+	classUnconfirmedTCP
 	classEstablishedTCP
 	// classCut is last, because without the entry the responder of a UDP exchange would become its initiator.
 	classCut
 	classCount
 )
+
+// isCounted reports whether the entries of c count against Limits.ConcurrentConnections.
+func (c class) isCounted() bool { return c != classClosed && c != classUnconfirmedTCP }
 
 func (r *record) getClass() class {
 	switch {
@@ -102,6 +108,8 @@ func (r *record) getClass() class {
 		return classClosed
 	case r.flags.has(isCut):
 		return classCut
+	case r.tcpState >= TCPEstablished && r.flags.has(isUnverified):
+		return classUnconfirmedTCP
 	case r.tcpState >= TCPEstablished:
 		return classEstablishedTCP
 	case r.flags.has(isReplied) && !r.isTCP():
@@ -114,7 +122,7 @@ func (r *record) getClass() class {
 // getTimeout returns the idle timeout. It is the same for all entries of a class, except classClosed.
 func (r *record) getTimeout(current class) Seconds {
 	switch {
-	case current == classEstablishedTCP:
+	case current == classEstablishedTCP || current == classUnconfirmedTCP:
 		return establishedTCPTimeout
 	case current >= classAnswered:
 		return answeredTimeout

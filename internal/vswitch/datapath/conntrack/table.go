@@ -228,6 +228,16 @@ func (t *Table) ForgetWindows(portID uint64) {
 	})
 }
 
+// MarkUnverified makes the entries that isOutdated selects yield to an opposite one, or for TCP unconfirmed. isOutdated must not call the table.
+func (t *Table) MarkUnverified(isOutdated func(*Key) bool) {
+	t.visitAll(0, func(s *shard, index recordIndex) {
+		if current := &s.records[index]; isOutdated(&current.key) {
+			current.flags |= isUnverified
+			s.updateClass(index)
+		}
+	})
+}
+
 func (t *Table) visitAll(portID uint64, visit func(*shard, recordIndex)) {
 	t.visitInBatches(portID, visit)(func() bool { return true })
 }

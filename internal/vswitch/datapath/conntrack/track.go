@@ -222,7 +222,7 @@ func (s *shard) trackCutPacket(index recordIndex, p *Packet, sender role, now Se
 
 func (s *shard) trackTCPPacket(index recordIndex, p *Packet, sender role, now Seconds) Verdict {
 	current := &s.records[index]
-	if current.tcpState.isClosed() && sender == initiator && p.canInitiate() {
+	if !current.class.isCounted() && sender == initiator && p.canInitiate() {
 		// The SYN-ACK will reopen the entry.
 		if verdict := s.admitConnection(p); verdict != Allowed {
 			return verdict
@@ -241,7 +241,7 @@ func (s *shard) trackTCPPacket(index recordIndex, p *Packet, sender role, now Se
 	default:
 		p.IsInWindow = current.tcpState == TCPEstablished
 		current.recordSender(sender)
-		current.flags &^= isCut
+		current.flags &^= isCut | isUnverified
 		s.refresh(index, now)
 	}
 	return p.getVerdict(AllowedAsReply)

@@ -1,12 +1,12 @@
 package migration
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"norvale.example/fabric/internal/testutil"
 	"norvale.example/fabric/internal/vswitch/datapath/packet"
 )
 
@@ -27,7 +27,11 @@ func TestConnectionThatIsResetBeforeThePullDoesNotReturn(t *testing.T) {
 			t.Run(name+" on the "+destination, func(t *testing.T) {
 				runSimulation(t, func(t *testing.T, s *simulation) {
 					s.moveClientWithLatePull(s.hosts[hostIndex], func() { require.True(t, s.sendPacket(s.flows[0], s.client, flags)) })
-					require.Equal(t, flags != packet.FlagRST, s.hasConnection())
+					if flags == packet.FlagRST {
+						s.requireNoCountedConnection(t)
+					} else {
+						require.True(t, s.hasConnection())
+					}
 				})
 			})
 		}
@@ -40,6 +44,43 @@ func TestConnectionThatIsResetWithoutAnEntryDoesNotReturnAfterASecondMove(t *tes
 			require.True(t, s.sendPacket(s.flows[0], s.client, packet.FlagRST))
 			s.movePort(s.client, s.hosts[3])
 		})
-		testutil.ExpectKnownBug(t, "close-before-pull-leaves-no-tombstone", !s.hasConnection())
+		s.requireNoCountedConnection(t)
 	})
+}
+
+func TestConnectionThatIsResetOnTargetBeforeItsEntryArrivesDoesNotReturn(t *testing.T) {
+	for _, outage := range []time.Duration{100 * time.Millisecond, 20 * time.Second} {
+		for _, migrationTime := range []time.Duration{0, time.Second, time.Minute} {
+			t.Run(fmt.Sprintf("outage=%v,migrationTime=%v", outage, migrationTime), func(t *testing.T) {
+				runSimulation(t, func(t *testing.T, s *simulation) {
+					s.openFlows()
+					s.hosts[0].setIsolated(true)
+					s.beginMigration(s.client, s.hosts[2])
+					s.client.guestHost = s.hosts[2]
+					require.True(t, s.sendPacket(s.flows[0], s.client, packet.FlagRST))
+					s.advanceTime(outage)
+					s.endFaults(nil)
+					s.advanceTime(migrationTime)
+					s.movePort(s.client, s.hosts[2])
+					s.requireNoCountedConnection(t)
+				})
+			})
+		}
+	}
+}
+
+func TestStaleResetBeforeThePullDoesNotStallConnection(t *testing.T) {
+	for _, outage := range []time.Duration{100 * time.Millisecond, time.Minute} {
+		runSimulation(t, func(t *testing.T, s *simulation) {
+			s.openFlows()
+			s.sendData(s.server)
+			s.hosts[0].setIsolated(true)
+			s.movePort(s.client, s.hosts[2])
+			require.True(t, s.sendPacket(newSimulatedFlow(packet.ProtocolTCP, s.flows[0].key.SourcePort), s.client, packet.FlagRST))
+			s.advanceTime(outage)
+			s.endFaults(nil)
+			s.advanceTime(time.Second)
+			require.Empty(t, s.sendData(s.server), "outage=%v", outage)
+		})
+	}
 }

@@ -1,12 +1,14 @@
 package migration
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"norvale.example/fabric/internal/testutil"
+	"norvale.example/fabric/internal/vswitch/datapath/conntrack"
 	"norvale.example/fabric/internal/vswitch/datapath/datapathtest"
 	"norvale.example/fabric/internal/vswitch/datapath/packet"
 )
@@ -25,6 +27,17 @@ func (s *simulation) resetConnection(t *testing.T) {
 func (s *simulation) hasConnection() bool {
 	s.advanceTime(2 * gracePeriod)
 	return s.client.host.connections.Contains(s.flows[0].key, s.client.host.config.GetTime())
+}
+
+// requireNoCountedConnection checks that the client's host neither lists a connection as established nor counts one against the limit.
+func (s *simulation) requireNoCountedConnection(t *testing.T) {
+	s.advanceTime(5 * time.Minute) // The UDP flows expire.
+	host := s.client.host
+	for entry := range host.connections.Scan(clientPortID, host.config.GetTime()) {
+		require.Equal(t, "unconfirmed", entry.GetState())
+	}
+	host.connections.SetLimits(clientPortID, conntrack.Limits{ConcurrentConnections: 1})
+	require.True(t, host.trackPacket(&conntrack.Packet{Key: newSimulatedFlow(packet.ProtocolUDP, 9999).key, IsAllowed: true}, host))
 }
 
 // migrateClient calls injectFault between the switch-over to the third host and the completion.
@@ -111,7 +124,74 @@ func TestClosedConnectionDoesNotReturnToHostThatRestartsDuringPull(t *testing.T)
 		s.resetConnection(t)
 		s.restartHost(s.client.host)
 		s.endFaults(nil)
-		testutil.ExpectKnownBug(t, "closed-connections-return-from-former-host", !s.hasConnection())
+		s.requireNoCountedConnection(t)
+	})
+}
+
+func TestClosedConnectionDoesNotReturnIfHostThatSawItCloseIsUnreachable(t *testing.T) {
+	for _, destination := range []string{"new host", "first host", "cut-off first host", "stopped first host"} {
+		t.Run(destination, func(t *testing.T) {
+			runSimulation(t, func(t *testing.T, s *simulation) {
+				next := s.hosts[0]
+				if destination == "new host" {
+					next = s.hosts[3]
+				}
+				s.migrateClient(func(source *simulatedHost) {
+					source.setIsolated(true)
+					source.isCutOff.Store(destination != "first host")
+				})
+				s.resetConnection(t)
+				s.hosts[2].setIsolated(true)
+				s.hosts[0].setIsolated(false)
+				s.hosts[0].isCutOff.Store(destination == "stopped first host")
+				s.movePort(s.client, next)
+				if next.isCutOff.Load() {
+					next.table = datapathtest.PutEntries(next.table, 1, s.client.encodeEntry())
+					s.restartHost(next)
+				}
+				s.requireNoCountedConnection(t)
+			})
+		})
+	}
+}
+
+func TestClosedConnectionDoesNotReturnFromHostThatMissedDepartureAndReturn(t *testing.T) {
+	runSimulation(t, func(t *testing.T, s *simulation) {
+		s.openFlows()
+		s.hosts[0].setIsolated(true)
+		s.hosts[0].isCutOff.Store(true)
+		s.movePort(s.client, s.hosts[2])
+		require.True(t, s.sendPacket(s.flows[0], s.client, packet.FlagRST))
+		s.movePort(s.client, s.hosts[0])
+		s.advanceTime(time.Minute)
+		s.hosts[0].setIsolated(false)
+		s.movePort(s.client, s.hosts[3])
+		s.endFaults(nil)
+		s.advanceTime(6 * time.Minute) // The UDP flow expires.
+		entries := slices.Collect(s.hosts[3].connections.Scan(0, s.hosts[3].config.GetTime()))
+		testutil.ExpectKnownBug(t, "closed-connections-return-from-former-host", len(entries) == 0 || entries[0].IsUnverified)
+	})
+}
+
+func TestIdleConnectionStaysEstablishedAfterPromptTransfers(t *testing.T) {
+	runSimulation(t, func(t *testing.T, s *simulation) {
+		s.openFlows()
+		for index, hostIndex := range []int{2, 0, 3, 0, 1, 0, 2, 3, 2} {
+			if index%3 != 0 {
+				s.beginMigration(s.client, s.hosts[hostIndex])
+				s.advanceTime(5 * time.Second)
+				s.openFlows()
+				s.advanceTime(time.Second)
+			}
+			s.movePort(s.client, s.hosts[hostIndex])
+			s.advanceTime(time.Second)
+			s.restartHost(s.client.host)
+			s.advanceTime(time.Second)
+			s.requireInitiators(t, s.client.host)
+			for entry := range s.client.host.connections.Scan(0, s.client.host.config.GetTime()) {
+				require.Equal(t, "established", entry.GetState(), "after:\n%s", s.history)
+			}
+		}
 	})
 }
 

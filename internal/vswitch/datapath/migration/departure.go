@@ -103,7 +103,7 @@ func (r *Replicator) reclaimHandover(portID uint64) {
 	retained, table, now := *r.handovers[portID], r.table, r.config.GetTime()
 	r.running.Go(func() {
 		retained.yieldEntries(now, func(entry conntrack.Entry) bool {
-			source := conntrack.ImportSource{TenantID: GetInitiatorTenantID(table, &entry.Key), IsEarlierHost: true}
+			source := conntrack.ImportSource{TenantID: GetInitiatorTenantID(table, &entry.Key), IsEarlierHost: true, IsLate: true}
 			r.config.Connections.Import(&entry, source, now)
 			return true
 		})

@@ -46,7 +46,7 @@ func runWithGrants(t *testing.T, test func(t *testing.T, first, second, third *t
 		"unbound": func(host *testHost) { host.bindPort(clientPortID, host) },
 		"absent":  (*testHost).removePort,
 		"absent after a restart": func(host *testHost) {
-			host.config.StoredVersion = host.table.Version()
+			host.config.StoredTable = host.table
 			host.removePort()
 			host.advanceTable(2 * lastVersion)
 			host.restartSwitch()

@@ -185,7 +185,7 @@ func TestHostThatMissedDepartureAndReturnKeepsInitiator(t *testing.T) {
 		s.sendData(s.server)
 		s.endFaults(nil)
 		s.advanceTime(time.Minute)
-		testutil.ExpectKnownBug(t, "second-move-reverses-udp-entries", first.connections.Contains(s.flows[0].key, first.config.GetTime()))
+		s.requireInitiators(t, first)
 	})
 }
 
@@ -308,7 +308,7 @@ func TestRandomMovesWithLossKeepConnections(t *testing.T) {
 }
 
 // regressionSeeds have each failed in one of the two tests.
-var regressionSeeds = []uint64{5571, 9077, 9356, 13288, 13610, 14629, 16143, 17873, 18052, 18079, 18396, 20193, 22499, 27822}
+var regressionSeeds = []uint64{5571, 9077, 9356, 13288, 13610, 14629, 16143, 17873, 18052, 18079, 18396, 20193, 22499, 25915, 27822, 33130}
 
 // Each round ends its faults, and then requires that every flow passes and has its initiator on the hosts of both guests.
 func runRandomRounds(t *testing.T, runStep func(*simulation, *rand.Rand)) {

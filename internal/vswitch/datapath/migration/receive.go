@@ -97,6 +97,9 @@ func (r *Replicator) updateSession(source Source, portID uint64, received *messa
 		}
 		current.hasReceivedAll = current.hasReceivedAll || received.kind == kindLastEntries || !received.isFormat2
 		next := reaction{session: current, table: r.table, source: conntrack.ImportSource{IsEarlierHost: current.isPeerEarlier}}
+		if next.source.IsLate = time.Now().After(current.lateTime) || !r.isLocal(portID); !next.source.IsLate {
+			current.lateTime = time.Now().Add(maxImportDelay)
+		}
 		if current.isPulling && current.isPeerEarlier {
 			next.addedAge, current.requestTime = time.Since(current.requestTime), time.Now()
 			if next.addedAge >= minRetransmissionTimeout {

@@ -1,8 +1,6 @@
 package migration
 
 import (
-	"cmp"
-	"math"
 	"slices"
 	"time"
 
@@ -79,7 +77,10 @@ func (r *Replicator) restoreDepartures() {
 	if r.storedPairs == nil {
 		return
 	}
-	lastVersion := min(cmp.Or(r.config.StoredVersion, math.MaxUint64), max(r.table.Version(), 1)-1)
+	lastVersion := max(r.table.Version(), 1) - 1
+	if stored := r.config.StoredTable; stored != nil && stored.Version() != 0 {
+		lastVersion = min(lastVersion, stored.Version())
+	}
 	for key := range r.storedPairs {
 		if r.isLocal(key.SourcePortID) || r.departures[key.SourcePortID] != nil {
 			continue

@@ -15,6 +15,7 @@
 package migration
 
 import (
+	"cmp"
 	"maps"
 	"net/netip"
 	"slices"
@@ -23,6 +24,7 @@ import (
 
 	"norvale.example/fabric/internal/vswitch/datapath/conntrack"
 	"norvale.example/fabric/internal/vswitch/datapath/netio"
+	"norvale.example/fabric/internal/vswitch/datapath/packet"
 	"norvale.example/fabric/internal/wire/flowtable"
 )
 
@@ -33,14 +35,16 @@ const (
 	relayPeriod = 2 * time.Second
 	// pullTimeout is about as long as a guest's TCP retransmits.
 	pullTimeout = 15 * time.Minute
+	// maxImportDelay is the longest silence of a peer after which its TCP entries are still taken as current.
+	maxImportDelay = 2 * time.Second
 )
 
 // Config configures a Replicator.
 type Config struct {
 	Connections *conntrack.Table
 	ClusterID   uint64
-	// StoredVersion is that of the previous process's last table, or 0 if unknown.
-	StoredVersion uint64
+	// StoredTable is the previous process's last table. It is nil or has version 0 if that is unknown.
+	StoredTable *flowtable.Table
 	// TunnelAddress is where this host receives.
 	TunnelAddress netio.Address
 	// If Membership is nil, this host signs no request, and answers only the requesters that its table confirms.
@@ -113,8 +117,9 @@ func (r *Replicator) Close() {
 	r.running.Wait()
 }
 
-// UpdatePorts starts and ends sessions according to table, which is already in force.
+// UpdatePorts starts and ends sessions according to table, which is already in force. Calls must not be concurrent.
 func (r *Replicator) UpdatePorts(table *flowtable.Table, changedPortIDs []uint64) {
+	r.markOutdatedEntries(table, changedPortIDs)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	previousTable := r.table
@@ -127,6 +132,55 @@ func (r *Replicator) UpdatePorts(table *flowtable.Table, changedPortIDs []uint64
 		}
 	}
 	r.restoreDepartures()
+}
+
+// markOutdatedEntries handles the entries that stayed here while their port was on another host. It precedes the port's first import.
+func (r *Replicator) markOutdatedEntries(table *flowtable.Table, changedPortIDs []uint64) {
+	r.mutex.Lock()
+	previousTable := cmp.Or(r.table, r.config.StoredTable)
+	hasReturned, hasMissedDeparture := make(map[uint64]bool), make(map[uint64]bool)
+	for _, portID := range changedPortIDs {
+		endpoint, isLocal := table.GetLocalEndpoint(portID)
+		_, hasPrevious := endpoint.GetPreviousBinding()
+		if previousTable == nil || !isLocal || !hasPrevious && endpoint.Bindings[0].HostID == table.HostID() {
+			continue
+		}
+		known, wasLocal := previousTable.GetLocalEndpoint(portID)
+		moveCount, _ := endpoint.GetMoves()
+		knownMoveCount, _ := known.GetMoves()
+		if wasLocal && known.Bindings[0].HostID == table.HostID() && moveCount != knownMoveCount {
+			hasMissedDeparture[portID] = true
+		} else if !wasLocal && (r.table == nil || r.needsEntries(portID)) {
+			hasReturned[portID] = true
+		}
+	}
+	r.mutex.Unlock()
+	if len(hasReturned)+len(hasMissedDeparture) == 0 {
+		return
+	}
+	// This host saw the segments of a connection whose other end stayed, unless it dropped them by an outdated table.
+	hasUnseenSegments := func(portID, otherPortID uint64) bool {
+		if !hasReturned[portID] {
+			return hasMissedDeparture[portID]
+		}
+		_, hasOtherStayed := previousTable.GetLocalEndpoint(otherPortID)
+		return !hasOtherStayed
+	}
+	r.config.Connections.MarkUnverified(func(key *conntrack.Key) bool {
+		if key.Protocol != packet.ProtocolTCP {
+			return hasMissedDeparture[key.SourcePortID] // This host took the guest's reply for a request.
+		}
+		return hasUnseenSegments(key.SourcePortID, key.DestinationPortID) || hasUnseenSegments(key.DestinationPortID, key.SourcePortID)
+	})
+}
+
+// mayHaveRunBeforeRestart reports whether the first table is being applied, and the previous process may have had portID.
+func (r *Replicator) mayHaveRunBeforeRestart(portID uint64) bool {
+	if r.storedPairs == nil || r.config.StoredTable == nil {
+		return false
+	}
+	_, wasLocal := r.config.StoredTable.GetLocalEndpoint(portID)
+	return wasLocal || r.config.StoredTable.Version() == 0
 }
 
 func (r *Replicator) updateLocalPort(endpoint *flowtable.Endpoint) {
@@ -175,14 +229,20 @@ func (r *Replicator) updateLocalPort(endpoint *flowtable.Endpoint) {
 		pulling := r.getSession(portID, previous)
 		// The target of an aborted migration is not earlier, unless the port has left this host meanwhile.
 		pulling.startPull(pulling != mirrored || pulling.isPeerEarlier || known.moveCount != moveCount)
+		if pulling != mirrored {
+			pulling.lateTime = time.Now().Add(maxImportDelay)
+		}
 	}
 	if hasArrived && !isTarget {
 		r.pullFromEarlierHosts(portID, earlier)
 	}
-	if isTarget {
-		r.config.Connections.EndHistory(portID)
-	} else if hasArrived || hasMigrationEnded {
-		r.config.Connections.BeginHistory(portID, r.config.GetTime())
+	if r.mayHaveRunBeforeRestart(portID) {
+		for _, current := range r.sessions[portID] {
+			current.lateTime = time.Time{} // The tombstones are lost.
+		}
+	}
+	if isTarget || hasArrived || hasMigrationEnded {
+		r.config.Connections.BeginHistory(portID, isTarget, r.config.GetTime())
 		r.completeHistory(portID)
 	}
 }
@@ -215,7 +275,7 @@ func (r *Replicator) pullFromEarlierHosts(portID uint64, earlier []flowtable.Bin
 		}
 		if pulling := r.getSession(portID, binding); !pulling.isMirroring {
 			pulling.startPull(true)
-			pulling.isFallback = true
+			pulling.isFallback, pulling.lateTime = true, time.Time{}
 		}
 	}
 }

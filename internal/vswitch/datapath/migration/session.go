@@ -67,6 +67,8 @@ type session struct {
 	pullID, peerPullID uint16
 	// requestTime is when this host last asked for entries of a pull, by a request or an acknowledgment.
 	requestTime time.Time
+	// lateTime, which may be zero, is when imports become late. Each earlier one postpones it.
+	lateTime time.Time
 	// grant is the latest for this host's pull. The next request for one is due at nextGrantTime.
 	grant         pki.Grant
 	nextGrantTime time.Time
@@ -177,7 +179,7 @@ func (s *session) startMirroring(isTarget bool) {
 	s.importsEntries, s.isPeerEarlier, s.hasLostMirroredPort = true, isTarget, false
 	s.hasPeerEndedMigration, s.withholdsEntries, s.deliveredAt = false, false, 0
 	if !s.isMirroring {
-		s.isMirroring, s.isRequested = true, false
+		s.isMirroring, s.isRequested, s.lateTime = true, false, time.Now().Add(maxImportDelay)
 		s.cancelEndTimer()
 		s.mirroringStarted.raise()
 	}

@@ -124,7 +124,9 @@ func (s *simulation) restartHost(host *simulatedHost) {
 	s.recordEvent("restart", host)
 	host.Close()
 	host.mutex.Lock()
-	host.Replicator = NewReplicator(host.config)
+	config := host.config
+	config.StoredTable = host.Replicator.table
+	host.Replicator = NewReplicator(config)
 	host.mutex.Unlock()
 	host.UpdatePorts(host.table, host.table.ListChangedLocalPorts(nil))
 	synctest.Wait()
