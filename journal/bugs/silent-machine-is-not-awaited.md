@@ -3,12 +3,13 @@
 A revocation reads as enforced while a machine that counts as stopped forwards by an older table.
 
 - **Status:** open
-- **Remains:** A machine that was wrongly declared stopped, or that a restore forgot and no reachable table names, forwards by its old table until it dials, while revocations read as enforced.
+- **Remains:** A machine that was wrongly declared stopped, that starts without enrolling again after a spare took its address, or that a restore forgot and no reachable table names, forwards by its old table until it dials, while revocations read as enforced.
 - **Found by:** an independent check of the documented exceptions.
 - **Symptom:** Revoked packets pass between the ports in that machine's table.
 - **Cause:** The replicas have only the operator's declaration, or no record of the machine.
-- **Narrowed by:** `release-forgets-known-late-host`, `retired-machine-keeps-lost-table` and `expired-host-certificate`.
-- **Test:** `TestKnownBugMachineWronglyDeclaredStopped` and `TestKnownBugMachineThatNoReachableTableNames`, expected failures.
+- **Narrowed by:** `release-forgets-known-late-host`, `retired-machine-keeps-lost-table`, `returned-machine-is-not-awaited` and `expired-host-certificate`.
+- **Test:** `TestKnownBugMachineWronglyDeclaredStopped`, `TestKnownBugFormerMachineStartsBeforeItEnrollsAgain` and
+  `TestKnownBugMachineThatNoReachableTableNames`, expected failures.
 
 ## Proof
 
@@ -20,6 +21,15 @@ for good. So it does in 1. The machine cannot stop by itself: to it, 1 is an ord
 
 For a machine that enrolled after a restored backup, 2 is the execution in which it was destroyed before the restore. The backup and
 all reachable tables are the same as in 1, and they do not even give a name to await.
+
+Enrolling a spare at a host's address declares the former machine stopped, because one address is one machine.
+
+1. Machine A loses power. Spare B enrolls at its address and acknowledges a revocation. B stops, and A starts cut off without enrolling.
+2. The same, but A never starts.
+3. A loses power and starts cut off. There was no spare and no revocation.
+
+The replicas get the same messages in 1 and 2. In 2 the revocation must be enforced, or no dead machine could be replaced. A has the same disk
+and gets the same messages in 1 and 3. In 3 it must forward by its stored table. So in 1 it forwards while the revocation is enforced.
 
 ## Options rejected
 

@@ -1,7 +1,6 @@
 package recovery_test
 
 import (
-	"errors"
 	"slices"
 	"testing"
 
@@ -66,18 +65,5 @@ func TestKnownBugFormerMachineStartsBeforeItEnrollsAgain(t *testing.T) {
 	require.NoError(t, f.first.Kill())
 	f.runSpareAtSameAddress(func() { f.waitForEnforcement(f.Client, f.startSpare()) })
 	f.restartWithoutReplicas(f.first)
-	testutil.ExpectKnownBug(t, "returned-machine-is-not-awaited", f.commitUndeliveredRevocation(f.first))
-}
-
-func TestKnownBugThirdEnrollmentAfterReplicaRestartDiscardsTable(t *testing.T) {
-	f := newMachineFixture(t, 1)
-	s, replica := f.first, f.Replicas[0]
-	require.NoError(t, errors.Join(s.Kill(), f.enrollMachine(s, "first"), s.Start()))
-	f.enforceOperations(f.buildPortCreation("last", 0))
-	isDiscarded := f.restartWithOutdatedTable(func() {
-		require.NoError(t, errors.Join(replica.Kill(), replica.Start()))
-		f.runCLI("tenant", "create", "unrelated") // This waits for a leader, and does not affect the host.
-		require.NoError(t, errors.Join(f.enrollMachine(s, "first"), replica.Kill()))
-	})
-	testutil.ExpectKnownBug(t, "enrollment-discards-current-table", !isDiscarded)
+	testutil.ExpectKnownBug(t, "silent-machine-is-not-awaited", f.commitUndeliveredRevocation(f.first))
 }

@@ -65,6 +65,8 @@ type Observation struct {
 	Takeovers map[uint64]uint64 `json:"takeovers,omitempty"`
 	// AffectedHostIDs lists hosts on which releasing the held restore would disconnect a port. It needs Level3.
 	AffectedHostIDs []uint64 `json:"affected_host_ids,omitempty"`
+	// Installations maps a host id to the installation that acknowledges for it. It needs Level3.
+	Installations map[uint64]Installation `json:"installations,omitempty"`
 }
 
 // machineState is the replicated state about machines. A copy is unaffected by later writes to the original.
@@ -76,6 +78,7 @@ type machineState struct {
 	affectedHostIDs []uint64
 	// fencedMachines were fenced while unregistered. Only those that still have a verdict count. It is copied on write.
 	fencedMachines []Machine
+	installations  map[uint64]Installation // By host id. Copied on write.
 }
 
 // setFences fences or unfences the machines of verdicts, and forgets the machines that no longer have a verdict.
@@ -134,6 +137,9 @@ func (m *machineState) applyObservation(s *State, observation *Observation) {
 	}
 	if len(observation.AffectedHostIDs) > 0 && s.HasLevel(Level3) {
 		m.affectedHostIDs = sortUnique(slices.Concat(m.affectedHostIDs, observation.AffectedHostIDs))
+	}
+	if len(observation.Installations) > 0 && s.HasLevel(Level3) {
+		m.recordInstallations(s, observation.Installations)
 	}
 	if len(observation.Takeovers) > 0 {
 		takeovers := map[uint64]uint64{}

@@ -26,6 +26,10 @@ func (m *machineState) toMessage() *machinepb.MachineState {
 	for _, hostID := range slices.Sorted(maps.Keys(m.takeovers)) {
 		message.Takeovers = append(message.Takeovers, &machinepb.Takeover{HostId: hostID, ProcessId: m.takeovers[hostID]})
 	}
+	for _, hostID := range slices.Sorted(maps.Keys(m.installations)) {
+		recorded := m.installations[hostID]
+		message.Installations = append(message.Installations, &machinepb.Installation{HostId: hostID, Id: recorded.ID, Version: recorded.Version})
+	}
 	return message
 }
 
@@ -61,6 +65,12 @@ func newMachineState(message *machinepb.MachineState) (m machineState, _ error) 
 			m.takeovers = map[uint64]uint64{}
 		}
 		m.takeovers[takeover.HostId] = takeover.ProcessId
+	}
+	for _, recorded := range message.GetInstallations() {
+		if m.installations == nil {
+			m.installations = map[uint64]Installation{}
+		}
+		m.installations[recorded.HostId] = Installation{ID: recorded.Id, Version: recorded.Version}
 	}
 	return m, nil
 }

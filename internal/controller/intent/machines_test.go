@@ -223,3 +223,20 @@ func TestDecommissioningAnUnregisteredMachineDeletesItsJoinTokens(t *testing.T) 
 		require.Equal(t, expectedTokenCount, f.tokens.Len())
 	}
 }
+
+func TestLatestInstallationSurvivesDelayedObservationsAndSnapshots(t *testing.T) {
+	latest := Installation{ID: 1<<64 - 1, Version: 5}
+	for level, expected := range map[int]Installation{Level2: {}, Level3: latest} {
+		f := newMachineFixture(t, level)
+		for _, installation := range []Installation{{ID: 1, Version: 4}, latest, {ID: 1, Version: 5}} {
+			f.observe(Observation{Installations: map[uint64]Installation{f.machine.HostID: installation, 99: installation}})
+		}
+		var buffer bytes.Buffer
+		require.NoError(t, f.Snapshot().Encode(&buffer))
+		decoded, err := DecodeSnapshot(&buffer)
+		require.NoError(t, err)
+		actual, _ := decoded.GetInstallation(f.machine.HostID)
+		require.Equal(t, expected, actual)
+		require.NotContains(t, decoded.metadata.Machines.installations, uint64(99))
+	}
+}

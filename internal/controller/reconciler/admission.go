@@ -19,10 +19,11 @@ import (
 var ErrDiverged = errors.New("its table has a change that the cluster has lost")
 
 var (
-	errNotRegistered = errors.New("host is not registered")
-	errReplaced      = errors.New("the host opened another stream to this replica")
-	errAhead         = errors.New("the switch is ahead of this replica")
-	errProbeRequired = errors.New("the switch process may have exited before the host's last enrollment")
+	errNotRegistered   = errors.New("host is not registered")
+	errReplaced        = errors.New("the host opened another stream to this replica")
+	errAhead           = errors.New("the switch is ahead of this replica")
+	errProbeRequired   = errors.New("the switch process may have exited before the host's last enrollment")
+	errNewInstallation = errors.New("the switch's installation is not recorded")
 )
 
 // synchronize admits the switch and sends it the difference between its table and its target.
@@ -51,6 +52,7 @@ func (s *session) synchronize(hello *protocol.Hello) error {
 	if divergence != nil && !errors.Is(divergence, ErrDiverged) {
 		return divergence
 	}
+	s.isDiverged = divergence != nil
 	target, err := s.attachToTarget(hello.Version)
 	if errors.Is(err, errNotRegistered) {
 		// A host that only dials from a wrong address has its last acknowledged table.
@@ -137,10 +139,14 @@ func (s *session) attachToTarget(installedVersion uint64) (target Target, err er
 				}
 				return s.reconciler.attachSession(s, target, min(contactVersion, target.Version))
 			})
-			if !errors.Is(err, errProbeRequired) {
+			isNewInstallation := errors.Is(err, errNewInstallation)
+			if !isNewInstallation && !errors.Is(err, errProbeRequired) {
 				return err
 			}
-			if err := s.checkProcessRuns(); err != nil {
+			if err = s.checkProcessRuns(); err == nil && isNewInstallation {
+				err = s.commitInstallation()
+			}
+			if err != nil {
 				return err
 			}
 			contactVersion = target.Version
@@ -166,6 +172,9 @@ func (r *Reconciler) attachSession(s *session, target Target, contactVersion uin
 	if err := cmp.Or(context.Cause(s.ctx), s.checkRegistration(target.TunnelAddress), s.checkCertificate(wallclock.Now())); err != nil {
 		return err
 	}
+	if s.isNewInstallation(target) {
+		return errNewInstallation
+	}
 	if s.installationID != 0 && contactVersion < target.EnrolledVersion {
 		return errProbeRequired
 	}
@@ -178,6 +187,22 @@ func (r *Reconciler) attachSession(s *session, target Target, contactVersion uin
 	s.sentVersion, s.contactVersion, s.targetDigest = target.Version, contactVersion, sumDigests(target.Segments)
 	s.isInFlight, s.isHeld = true, target.IsHeld
 	return nil
+}
+
+// isNewInstallation reports whether s would acknowledge for a host whose table another machine may have. An equal id
+// proves nothing after an enrollment, because a block-level clone has it too.
+func (s *session) isNewInstallation(target Target) bool {
+	canAcknowledge := !target.IsHeld && !s.isCopy && !s.isDiverged && int(s.featureLevel) >= target.FeatureLevel
+	hasPredecessor := target.HasEnrolledAgain || target.Installation.Version != 0 && target.Installation.ID != s.installationID
+	return target.FeatureLevel >= intent.Level3 && canAcknowledge && hasPredecessor
+}
+
+func (s *session) commitInstallation() error {
+	source := s.reconciler.config.Source
+	if err := source.WaitCurrent(s.ctx); err != nil { // Without a quorum a proposal fails, and that would end the stream.
+		return err
+	}
+	return source.CommitInstallation(s.ctx, s.host, s.installationID)
 }
 
 func (s *session) checkRegistration(registered netip.AddrPort) error {

@@ -115,6 +115,8 @@ func (f *fixture) GetQuorumContactTime() time.Time {
 	return time.Now().Add(-time.Duration(f.contactAge.Load()))
 }
 
+func (f *fixture) CommitInstallation(context.Context, pki.Identity, uint64) error { return nil }
+
 func (f *fixture) HasCompleteReports() bool { return true }
 
 func (f *fixture) VerifyWitness(context.Context, []byte) error { return nil }

@@ -125,6 +125,8 @@ type SwitchAttributes struct {
 	ProcessID               uint64
 	HasPrivilegedTunnelPort bool
 	TunnelMTU               uint32 // 0 if unknown.
+	// Installation has the version of the last acknowledgment that counts, or 0.
+	Installation intent.Installation
 }
 
 // ListSynchronizedSwitches returns the switches that have applied a resync from this replica and still answer.
@@ -134,7 +136,8 @@ func (r *Reconciler) ListSynchronizedSwitches() []SwitchAttributes {
 	switches := make([]SwitchAttributes, 0, len(r.attached))
 	for _, s := range r.attached {
 		if s.isSynchronized && s.state >= enforcement.StreamState_APPLYING {
-			switches = append(switches, SwitchAttributes{s.getMachine(), s.processID, s.hasPrivilegedTunnelPort, s.tunnelMTU})
+			installation := intent.Installation{ID: s.installationID, Version: s.acknowledgedVersion}
+			switches = append(switches, SwitchAttributes{s.getMachine(), s.processID, s.hasPrivilegedTunnelPort, s.tunnelMTU, installation})
 		}
 	}
 	return switches

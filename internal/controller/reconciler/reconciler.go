@@ -56,6 +56,9 @@ type Target struct {
 	TunnelAddress netip.AddrPort
 	// EnrolledVersion is that of the host's last enrollment, or of its creation. It is 0 only if the host is not registered.
 	EnrolledVersion uint64
+	// Installation has version 0 if none is recorded. HasEnrolledAgain is set if a repeated enrollment follows that version.
+	Installation     intent.Installation
+	HasEnrolledAgain bool
 	// IsHeld forbids sending any delta, because a restore awaits the operator's release.
 	IsHeld       bool
 	FeatureLevel int
@@ -85,6 +88,8 @@ type Source interface {
 	ReportTakeover(hostID, processID uint64)
 	// CommitVerdicts is ReportVerdict, but returns nil only once the state has or refuses each verdict.
 	CommitVerdicts(ctx context.Context, verdicts ...intent.Verdict) error
+	// CommitInstallation makes installationID the host's installation, with a version that no stored table has yet.
+	CommitInstallation(ctx context.Context, host pki.Identity, installationID uint64) error
 	// ForwardQuery is QuerySwitch on another replica.
 	ForwardQuery(ctx context.Context, replicaName string, hostID uint64, request *protocol.DiagnosticRequest) (
 		*protocol.DiagnosticResponse, error)

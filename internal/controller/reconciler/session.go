@@ -45,6 +45,7 @@ type session struct {
 	helloVersion            uint64
 	hasPrivilegedTunnelPort bool
 	isCopy                  bool // Its acknowledgments never count.
+	isDiverged              bool
 	acceptsChunks           bool
 	acceptTime              time.Time
 	renewalDelta            *protocol.Delta // The result of newRenewalDelta until it is sent. Only the session's goroutine uses it.

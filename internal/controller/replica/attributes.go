@@ -16,8 +16,7 @@ const (
 	minTunnelMTU, maxTunnelMTU = 68, 65535
 )
 
-// commitAttributes makes the hosts' committed attributes equal to those that their switches report. It is
-// the only transaction that a replica proposes by itself.
+// commitAttributes makes the hosts' committed attributes equal to those that their switches report.
 func (m *machineMonitor) commitAttributes(ctx context.Context, switches []reconciler.SwitchAttributes) {
 	var operations []client.Operation
 	m.replica.ReadLocal(func(state *intent.State) {

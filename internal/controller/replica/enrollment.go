@@ -46,13 +46,23 @@ func (r *Replica) HasEnrolledAtMostOnce(hostName string) bool {
 // GetMinTableVersion returns the lowest version by which the machine that has just enrolled as host may forward. Another machine may
 // have acknowledged that version for the host. hadEnrolledAtMostOnce is the result of HasEnrolledAtMostOnce before the enrollment.
 func (r *Replica) GetMinTableVersion(ctx context.Context, host *intent.Host, hadEnrolledAtMostOnce bool) uint64 {
-	var isHeld bool // Every version awaits the host then.
-	r.ReadLocal(func(state *intent.State) { isHeld = state.IsRestoreHeld() })
-	if isHeld || hadEnrolledAtMostOnce {
+	if hadEnrolledAtMostOnce {
 		return 0
+	}
+	var installation intent.Installation
+	var isRecorded, isHeld bool
+	r.ReadLocal(func(state *intent.State) {
+		installation, isRecorded = state.GetInstallation(host.ID)
+		isHeld = state.IsRestoreHeld()
+	})
+	if isHeld { // Every version awaits the host, so an installation that the backup lacks needs no bound.
+		return installation.Version
 	}
 	if version := r.confirmVersions(ctx, []uint64{host.ID}).getVersion(host.ID); version != nil {
 		return *version
+	}
+	if isRecorded {
+		return installation.Version
 	}
 	return host.EnrolledVersion // It exceeds every acknowledgment that the replicas have forgotten.
 }

@@ -152,7 +152,7 @@ func (m *machineMonitor) run(ctx context.Context) {
 		m.replica.reconciler.CheckForgottenMachines()
 		switches := m.replica.reconciler.ListSynchronizedSwitches()
 		observation := m.collectReports()
-		observation.Synchronized = m.listSuccessors()
+		observation.Synchronized, observation.Installations = m.listSuccessors(), m.listUnrecordedInstallations(switches)
 		m.commitObservation(ctx, observation)
 		m.commitAttributes(ctx, switches)
 	}
@@ -185,7 +185,7 @@ func (m *machineMonitor) listSuccessors() []intent.Machine {
 }
 
 func (m *machineMonitor) commitObservation(ctx context.Context, observation intent.Observation) {
-	isEmpty := len(observation.Verdicts)+len(observation.Takeovers)+len(observation.Synchronized) == 0
+	isEmpty := len(observation.Verdicts)+len(observation.Takeovers)+len(observation.Synchronized)+len(observation.Installations) == 0
 	if isEmpty || !m.commitCommand(ctx, intent.Command{Observation: &observation}) {
 		return
 	}

@@ -25,17 +25,22 @@ func (s targetSource) ReadTarget(hostID uint64, read func(reconciler.Target) err
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	var enrolledVersion uint64
+	var hasEnrolledAgain bool
+	installation, _ := s.state.GetInstallation(hostID)
 	if host := s.state.GetHostByID(hostID); host != nil {
 		enrolledVersion = max(host.CreatedVersion, host.EnrolledVersion)
+		hasEnrolledAgain = host.EnrolledVersion > installation.Version
 	}
 	return read(reconciler.Target{
-		Version:         s.state.Version(),
-		Witness:         s.witness,
-		Segments:        s.compiler.ListSegments(hostID),
-		TunnelAddress:   getTunnelAddress(s.state, hostID),
-		EnrolledVersion: enrolledVersion,
-		IsHeld:          s.state.IsRestoreHeld(),
-		FeatureLevel:    s.state.FeatureLevel(),
+		Version:          s.state.Version(),
+		Witness:          s.witness,
+		Segments:         s.compiler.ListSegments(hostID),
+		TunnelAddress:    getTunnelAddress(s.state, hostID),
+		EnrolledVersion:  enrolledVersion,
+		Installation:     installation,
+		HasEnrolledAgain: hasEnrolledAgain,
+		IsHeld:           s.state.IsRestoreHeld(),
+		FeatureLevel:     s.state.FeatureLevel(),
 	})
 }
 

@@ -32,8 +32,10 @@ type MachineState struct {
 	AffectedHostIds []uint64 `protobuf:"varint,4,rep,packed,name=affected_host_ids,json=affectedHostIds,proto3" json:"affected_host_ids,omitempty"`
 	// From feature level 3.
 	FencedMachines []*Machine `protobuf:"bytes,5,rep,name=fenced_machines,json=fencedMachines,proto3" json:"fenced_machines,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// From feature level 3. In host id order.
+	Installations []*Installation `protobuf:"bytes,6,rep,name=installations,proto3" json:"installations,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *MachineState) Reset() {
@@ -97,6 +99,13 @@ func (x *MachineState) GetAffectedHostIds() []uint64 {
 func (x *MachineState) GetFencedMachines() []*Machine {
 	if x != nil {
 		return x.FencedMachines
+	}
+	return nil
+}
+
+func (x *MachineState) GetInstallations() []*Installation {
+	if x != nil {
+		return x.Installations
 	}
 	return nil
 }
@@ -342,11 +351,71 @@ func (x *Takeover) GetProcessId() uint64 {
 	return 0
 }
 
+type Installation struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	HostId        uint64                 `protobuf:"varint,1,opt,name=host_id,json=hostId,proto3" json:"host_id,omitempty"`
+	Id            uint64                 `protobuf:"fixed64,2,opt,name=id,proto3" json:"id,omitempty"`
+	Version       uint64                 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Installation) Reset() {
+	*x = Installation{}
+	mi := &file_internal_controller_intent_machinepb_machines_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Installation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Installation) ProtoMessage() {}
+
+func (x *Installation) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_controller_intent_machinepb_machines_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Installation.ProtoReflect.Descriptor instead.
+func (*Installation) Descriptor() ([]byte, []int) {
+	return file_internal_controller_intent_machinepb_machines_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Installation) GetHostId() uint64 {
+	if x != nil {
+		return x.HostId
+	}
+	return 0
+}
+
+func (x *Installation) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Installation) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
 var File_internal_controller_intent_machinepb_machines_proto protoreflect.FileDescriptor
 
 const file_internal_controller_intent_machinepb_machines_proto_rawDesc = "" +
 	"\n" +
-	"3internal/controller/intent/machinepb/machines.proto\x12\x0ffabric.machines\"\xa8\x02\n" +
+	"3internal/controller/intent/machinepb/machines.proto\x12\x0ffabric.machines\"\xed\x02\n" +
 	"\fMachineState\x12:\n" +
 	"\n" +
 	"tombstones\x18\x01 \x03(\v2\x1a.fabric.machines.TombstoneR\n" +
@@ -354,7 +423,8 @@ const file_internal_controller_intent_machinepb_machines_proto_rawDesc = "" +
 	"\bverdicts\x18\x02 \x03(\v2\x18.fabric.machines.VerdictR\bverdicts\x127\n" +
 	"\ttakeovers\x18\x03 \x03(\v2\x19.fabric.machines.TakeoverR\ttakeovers\x12*\n" +
 	"\x11affected_host_ids\x18\x04 \x03(\x04R\x0faffectedHostIds\x12A\n" +
-	"\x0ffenced_machines\x18\x05 \x03(\v2\x18.fabric.machines.MachineR\x0efencedMachines\"I\n" +
+	"\x0ffenced_machines\x18\x05 \x03(\v2\x18.fabric.machines.MachineR\x0efencedMachines\x12C\n" +
+	"\rinstallations\x18\x06 \x03(\v2\x1d.fabric.machines.InstallationR\rinstallations\"I\n" +
 	"\aMachine\x12\x17\n" +
 	"\ahost_id\x18\x01 \x01(\x04R\x06hostId\x12%\n" +
 	"\x0etunnel_address\x18\x02 \x01(\tR\rtunnelAddress\"Y\n" +
@@ -371,7 +441,11 @@ const file_internal_controller_intent_machinepb_machines_proto_rawDesc = "" +
 	"\bTakeover\x12\x17\n" +
 	"\ahost_id\x18\x01 \x01(\x04R\x06hostId\x12\x1d\n" +
 	"\n" +
-	"process_id\x18\x02 \x01(\x06R\tprocessIdB=Z;norvale.example/fabric/internal/controller/intent/machinepbb\x06proto3"
+	"process_id\x18\x02 \x01(\x06R\tprocessId\"Q\n" +
+	"\fInstallation\x12\x17\n" +
+	"\ahost_id\x18\x01 \x01(\x04R\x06hostId\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x18\n" +
+	"\aversion\x18\x03 \x01(\x04R\aversionB=Z;norvale.example/fabric/internal/controller/intent/machinepbb\x06proto3"
 
 var (
 	file_internal_controller_intent_machinepb_machines_proto_rawDescOnce sync.Once
@@ -385,26 +459,28 @@ func file_internal_controller_intent_machinepb_machines_proto_rawDescGZIP() []by
 	return file_internal_controller_intent_machinepb_machines_proto_rawDescData
 }
 
-var file_internal_controller_intent_machinepb_machines_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_internal_controller_intent_machinepb_machines_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_internal_controller_intent_machinepb_machines_proto_goTypes = []any{
 	(*MachineState)(nil), // 0: fabric.machines.MachineState
 	(*Machine)(nil),      // 1: fabric.machines.Machine
 	(*Tombstone)(nil),    // 2: fabric.machines.Tombstone
 	(*Verdict)(nil),      // 3: fabric.machines.Verdict
 	(*Takeover)(nil),     // 4: fabric.machines.Takeover
+	(*Installation)(nil), // 5: fabric.machines.Installation
 }
 var file_internal_controller_intent_machinepb_machines_proto_depIdxs = []int32{
 	2, // 0: fabric.machines.MachineState.tombstones:type_name -> fabric.machines.Tombstone
 	3, // 1: fabric.machines.MachineState.verdicts:type_name -> fabric.machines.Verdict
 	4, // 2: fabric.machines.MachineState.takeovers:type_name -> fabric.machines.Takeover
 	1, // 3: fabric.machines.MachineState.fenced_machines:type_name -> fabric.machines.Machine
-	1, // 4: fabric.machines.Tombstone.machine:type_name -> fabric.machines.Machine
-	1, // 5: fabric.machines.Verdict.machine:type_name -> fabric.machines.Machine
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	5, // 4: fabric.machines.MachineState.installations:type_name -> fabric.machines.Installation
+	1, // 5: fabric.machines.Tombstone.machine:type_name -> fabric.machines.Machine
+	1, // 6: fabric.machines.Verdict.machine:type_name -> fabric.machines.Machine
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_internal_controller_intent_machinepb_machines_proto_init() }
@@ -418,7 +494,7 @@ func file_internal_controller_intent_machinepb_machines_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_controller_intent_machinepb_machines_proto_rawDesc), len(file_internal_controller_intent_machinepb_machines_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

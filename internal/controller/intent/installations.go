@@ -1,0 +1,42 @@
+package intent
+
+import (
+	"maps"
+	"slices"
+)
+
+// An Installation is the credentials directory whose switch acknowledges for a host.
+type Installation struct {
+	ID uint64 `json:"id"`
+	// Version is a lower bound for the table that this installation receives. The tables of its predecessors are older.
+	Version uint64 `json:"version"`
+}
+
+// recordInstallations keeps the installation with the highest version of each existing host.
+func (m *machineState) recordInstallations(s *State, observed map[uint64]Installation) {
+	installations := map[uint64]Installation{}
+	maps.Copy(installations, m.installations)
+	for hostID, installation := range observed {
+		if installation.Version > installations[hostID].Version {
+			installations[hostID] = installation
+		}
+	}
+	maps.DeleteFunc(installations, func(hostID uint64, _ Installation) bool { return s.GetHostByID(hostID) == nil })
+	m.installations = installations
+}
+
+// GetInstallation returns the host's latest installation. None is recorded below Level3.
+func (s *State) GetInstallation(hostID uint64) (installation Installation, isRecorded bool) {
+	installation, isRecorded = s.metadata.Machines.installations[hostID]
+	return installation, isRecorded
+}
+
+// FindAddressChange returns the version of the host's last change of address, unless an enrollment or an installation has followed it.
+func (s *State) FindAddressChange(hostID uint64) (version uint64, isFound bool) {
+	host, machines := s.GetHostByID(hostID), &s.metadata.Machines
+	if host == nil || machines.installations[hostID].Version >= host.EnrolledVersion {
+		return 0, false
+	}
+	isChange := func(t tombstone) bool { return t.HostID == hostID && t.version == host.EnrolledVersion }
+	return host.EnrolledVersion, slices.ContainsFunc(machines.tombstones, isChange)
+}

@@ -1,0 +1,47 @@
+package replica
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"norvale.example/fabric/client"
+	"norvale.example/fabric/internal/controller/intent"
+	"norvale.example/fabric/internal/testutil"
+)
+
+// enrollAfterRestart restarts the only replica, and enrolls host h2 twice.
+func (c *cluster) enrollAfterRestart() (minTableVersion uint64) {
+	c.stops[0]()
+	c.startReplica(0)
+	for range 2 {
+		c.commit(client.Operation{Type: client.OperationHostEnroll, Name: "h2"})
+	}
+	host, err := retryUntilAvailable(c.t, func() (*intent.Host, error) { return c.replicas[0].resolveHost(c.t.Context(), "h2") })
+	require.NoError(c.t, err)
+	return c.replicas[0].GetMinTableVersion(c.t.Context(), host, false)
+}
+
+func TestInstallationIsRecordedAfterTheRaiseWithoutANewStream(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, intent.NewStateAtLevel(intent.Level2))
+	c.commit(listTopology()...)
+	s := c.startInstallation(1, 1, 0)
+	stopAcknowledgments := acknowledgeDeltas(t, s)
+	version := c.commit(client.Operation{Type: client.OperationFeatureLevelSet, FeatureLevel: intent.Level3})
+	testutil.WaitUntil(t, "the installation is recorded", func() (isRecorded bool) {
+		c.replicas[0].ReadLocal(func(state *intent.State) { _, isRecorded = state.GetInstallation(state.FindHost("h2").ID) })
+		return isRecorded
+	})
+	stopAcknowledgments()
+	require.LessOrEqual(t, c.enrollAfterRestart(), version)
+}
+
+func TestKnownBugThirdEnrollmentDiscardsTableBelowLevel3(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, intent.NewStateAtLevel(intent.Level2))
+	c.commit(listTopology()...)
+	s := c.startInstallation(1, 1, 0)
+	s.Close()
+	testutil.ExpectKnownBug(t, "enrollment-discards-current-table", c.enrollAfterRestart() <= s.Table.Version())
+}
