@@ -1,6 +1,9 @@
 package client
 
-import "context"
+import (
+	"context"
+	"net/http"
+)
 
 // Identity describes the token that sent a request.
 type Identity struct {
@@ -48,7 +51,13 @@ func (c *Client) CreateToken(ctx context.Context, token Token) (secret string, e
 	return secret, err
 }
 
+// VersionMarksHeader states that the caller of an enrollment applies Enrollment.MinTableVersion. It is a header, because a
+// replica of an earlier release rejects an unknown field.
+const VersionMarksHeader = "Fabric-Version-Marks"
+
 // Enroll registers a host and returns its certificate. It needs a join token or an administrator token.
 func (c *Client) Enroll(ctx context.Context, enrollment EnrollmentRequest) (Enrollment, error) {
-	return call[Enrollment](ctx, c, newWriteRequest(buildPath("enrollments"), enrollment, ""))
+	r := newWriteRequest(buildPath("enrollments"), enrollment, "")
+	r.header = http.Header{VersionMarksHeader: {"true"}}
+	return call[Enrollment](ctx, c, r)
 }

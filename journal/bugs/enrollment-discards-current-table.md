@@ -3,7 +3,7 @@
 A host that never had a spare discards its current table after it enrolls again.
 
 - **Status:** partly fixed
-- **Remains:** Until it has synchronized at feature level 3, a host that enrolls a third time (after a restore, a second) while the replicas cannot confirm its applied version discards its table, and forwards nothing until it reaches a replica.
+- **Remains:** Until it has synchronized at feature level 3, a host that enrolls a third time (a second, if a restore or release 766c48d preceded) while the replicas cannot confirm its applied version discards its table, and forwards nothing until it reaches a replica.
 - **Found by:** an independent check of the fix of returned-machine-is-not-awaited, which caused it. Release a8ef4fa keeps the table.
 - **Symptom:** The switch stopped, the controller restarted, and the host enrolled for the third time. The switch started while the controller was
   paused, and forwarded nothing. `enroll` printed no warning. With a reachable replica, the TAP device and a TCP connection survived the discard.

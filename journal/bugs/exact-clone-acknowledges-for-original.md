@@ -4,13 +4,13 @@ A clone of a host's block device or memory acknowledges for an original that nev
 `clone-acknowledges-for-cut-off-host` that no evidence can close.
 
 - **Status:** open
-- **Remains:** A clone of a host's whole disk or memory, at the same address, acknowledges for a cut-off original until both reach replicas at overlapping times.
+- **Remains:** A clone of a host's whole disk or memory, at the same address, acknowledges for a cut-off original until both reach replicas at overlapping times. One at another address is awaited only once it dials after the original has acknowledged a later version.
 - **Found by:** an independent check of the documented exceptions.
 - **Symptom:** A revocation reads as enforced while the original delivers revoked packets.
 - **Cause:** The clone has every secret, file identity and counter of the original.
 - **Narrowed by:** `memory-clone-is-never-detected`.
 - **Test:** `TestKnownBugExactCloneAcknowledgesForOriginal`, an expected failure. Its clone has the original's credentials
-  directory. No test copies a real process's memory.
+  directory. No test copies a real process's memory. `TestKnownBugCloneAtAnotherAddressIsNotAwaited` is an expected failure too.
 
 ## Proof
 
@@ -19,6 +19,9 @@ A clone of a host's block device or memory acknowledges for an original that nev
 
 The replicas and the clone get the same messages in both. In 2 the clone is the host's only switch, and its acknowledgment must
 count. So it counts in 1. The original sees an ordinary partition, in which it must keep forwarding.
+
+A clone at another address that never dials leaves no evidence either. One that dials with the last acknowledged table sends the same
+message as the host itself with a mistyped address. Not awaiting it then is a choice: a verdict would keep all tenants' versions pending until an operator acts.
 
 ## The schedules' excuse
 

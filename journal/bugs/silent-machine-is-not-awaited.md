@@ -31,6 +31,9 @@ Enrolling a spare at a host's address declares the former machine stopped, becau
 The replicas get the same messages in 1 and 2. In 2 the revocation must be enforced, or no dead machine could be replaced. A has the same disk
 and gets the same messages in 1 and 3. In 3 it must forward by its stored table. So in 1 it forwards while the revocation is enforced.
 
+The limit of 65,536 declarations adds no case. By reading: a machine whose declaration was evicted is judged like any unregistered one when it dials.
+It keeps its table and is listed as `unregistered`, at once if its host is gone, and otherwise once its successor has acknowledged a later version.
+
 ## Options rejected
 
 By reasoning; none was built.

@@ -74,7 +74,10 @@ func (s *server) enrollHost(r *request, body *client.EnrollmentRequest) (enrollm
 	if err := s.Replica.PrepareEnrollment(r.Context(), body); err != nil {
 		return enrollment, err
 	}
-	hadEnrolledAtMostOnce := s.Replica.HasEnrolledAtMostOnce(body.Name)
+	previous := s.Replica.FindReenrolledHost(body.Name)
+	if err := s.checkVersionMarkSupport(r, previous); err != nil {
+		return enrollment, err
+	}
 	committed, err := s.commitCommand(r, intent.Command{
 		Actor: r.actor,
 		Time:  wallclock.Now(),
@@ -101,9 +104,20 @@ func (s *server) enrollHost(r *request, body *client.EnrollmentRequest) (enrollm
 	s.Logger.Info("host enrolled", "host", host.Name, "host_id", host.ID, "token", r.actor.Name)
 	enrollment = client.Enrollment{HostID: host.ID, Certificate: string(certificate), Authority: string(s.Authority.CertificatePEM())}
 	enrollment.Version = committed.Version
-	enrollment.MinTableVersion = s.Replica.GetMinTableVersion(r.Context(), host, hadEnrolledAtMostOnce)
+	enrollment.MinTableVersion = s.Replica.GetMinTableVersion(r.Context(), host, previous)
 	for _, member := range s.Replica.Consensus().GetMembers() {
 		enrollment.SwitchAddresses = append(enrollment.SwitchAddresses, member.SwitchAddress)
 	}
 	return enrollment, nil
+}
+
+// checkVersionMarkSupport refuses a client that would ignore min_table_version. At Level3 its switch would be rejected anyway.
+func (s *server) checkVersionMarkSupport(r *request, reenrolledHost *intent.Host) error {
+	var isRequired bool
+	s.Replica.ReadLocal(func(state *intent.State) { isRequired = reenrolledHost != nil && state.HasLevel(intent.Level3) })
+	if !isRequired || r.Header.Get(client.VersionMarksHeader) == "true" {
+		return nil
+	}
+	return newProblem(intent.CodeStateConflict, "another machine may have run as host %q, and a client without the header %s: true "+
+		"keeps an outdated table: upgrade fabric-switch before it enrolls", reenrolledHost.Name, client.VersionMarksHeader)
 }

@@ -96,6 +96,14 @@ func describeParameters(route route) []*huma.Param {
 			Schema:      &huma.Schema{Type: huma.TypeString, MaxLength: new(maxIdempotencyKeyLength)},
 		})
 	}
+	if route.id == "enroll_host" {
+		parameters = append(parameters, &huma.Param{
+			Name:        client.VersionMarksHeader,
+			In:          "header",
+			Description: "The client applies min_table_version. From feature level 3, a host that may have had another machine needs it.",
+			Schema:      &huma.Schema{Type: huma.TypeBoolean},
+		})
+	}
 	if route.id == "remove_replica" {
 		parameters = append(parameters, &huma.Param{
 			Name:        client.ExpectedReplicaIDHeader,

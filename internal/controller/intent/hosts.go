@@ -81,7 +81,7 @@ func (t *transaction) resumeFormerID(host *Host) {
 	for _, v := range t.ListVerdicts() {
 		isNamed := v.TunnelAddress == host.TunnelAddress && (v.HostName == host.Name || v.HostName == v.FormatPlaceholderName())
 		isUnused := v.HostID < min(restore.Version, host.ID) && t.GetHostByID(v.HostID) == nil
-		if v.Reason == ReasonUnregistered && isNamed && isUnused && !t.metadata.Machines.hasTombstone(v.HostID) {
+		if v.Reason == ReasonUnregistered && isNamed && isUnused && !t.hasLostID(v.Machine) {
 			host.ID, t.resumedHostIDs = v.HostID, append(t.resumedHostIDs, v.HostID)
 			return
 		}

@@ -40,3 +40,11 @@ func (s *State) FindAddressChange(hostID uint64) (version uint64, isFound bool) 
 	isChange := func(t tombstone) bool { return t.HostID == hostID && t.version == host.EnrolledVersion }
 	return host.EnrolledVersion, slices.ContainsFunc(machines.tombstones, isChange)
 }
+
+// HasEnrolledAtMostOnce reports whether at most one machine can have a table of host. Level1 records no enrollment, and a
+// restore may have lost one.
+func (s *State) HasEnrolledAtMostOnce(host *Host) bool {
+	restore, _ := s.GetLastRestore()
+	isRecorded := s.HasLevel(Level2) && host.CreatedVersion > s.metadata.LastLevel1Version && min(host.ID, host.CreatedVersion) > restore.Version
+	return isRecorded && host.EnrolledVersion == 0
+}

@@ -190,6 +190,18 @@ func (m *machineState) hasTombstone(hostID uint64) bool {
 	return slices.ContainsFunc(m.tombstones, func(t tombstone) bool { return t.HostID == hostID })
 }
 
+// hasLostID reports whether a declaration keeps machine from resuming its id during a hold: its own, or any in the backup. A
+// later one for another address concerns only a former machine of the host.
+func (s *State) hasLostID(machine Machine) bool {
+	restore, _ := s.GetLastRestore()
+	return slices.ContainsFunc(s.metadata.Machines.tombstones, func(t tombstone) bool {
+		return t.Machine == machine || t.HostID == machine.HostID && t.version < restore.Version
+	})
+}
+
+// IsMachineFenced reports whether an operator has fenced the unregistered machine of verdict.
+func (s *State) IsMachineFenced(verdict Verdict) bool { return s.metadata.Machines.isFenced(verdict) }
+
 // IsRegistered reports whether machine has the current tunnel address of an existing host.
 func (s *State) IsRegistered(machine Machine) bool {
 	host := s.GetHostByID(machine.HostID)
@@ -226,7 +238,7 @@ func (s *State) IsForgotten(machine Machine, installedVersion uint64, hasEntries
 func (s *State) BuildForgottenVerdict(hostID uint64, hostName, tunnelAddress string) (verdict Verdict, isForgotten bool) {
 	address, err := parseTunnelAddress(tunnelAddress)
 	verdict = Verdict{Machine: Machine{HostID: hostID, TunnelAddress: address}, HostName: hostName, Reason: ReasonUnregistered}
-	return verdict, err == nil && s.GetHostByID(hostID) == nil && !s.metadata.Machines.hasTombstone(hostID)
+	return verdict, err == nil && s.GetHostByID(hostID) == nil && !s.hasLostID(verdict.Machine)
 }
 
 // AcceptsVerdict reports whether an Observation would add verdict.

@@ -22,15 +22,16 @@ func (s *State) AdvanceForRestore(now time.Time) { s.AdvanceForRestoreAfter(now,
 // less than one per microsecond, so neither the lost cluster nor an earlier restore of the same backup
 // has used the new range, provided that now is later than the time of every restore that the backup lacks.
 // A counter that an earlier restore has put ahead of the clock advances by backupAge instead, and keeps its first lead.
-// If the result would not exceed highestEpoch, the version of a known restore, the counters skip that restore's range.
+// If highestEpoch, the version of a known restore, was ahead of both the backup and its clock, the counters skip that restore's
+// range. That does not depend on now, so a later restore of one backup always gets a higher version.
 func (s *State) AdvanceForRestoreAfter(now time.Time, backupAge time.Duration, highestEpoch uint64) {
 	floor := uint64(max(now.UnixMicro(), 0))
 	if int64(s.Version()) > now.Add(-backupAge).UnixMicro() {
 		floor += s.findClockLead()
 	}
 	minIncrease := uint64(max(backupAge.Microseconds(), 1))
-	if max(floor, s.Version()+minIncrease) <= highestEpoch {
-		floor = highestEpoch + epochRangeSize + minIncrease
+	if highestEpoch > s.Version() && int64(highestEpoch) >= now.Add(-backupAge).UnixMicro() {
+		floor = max(floor, highestEpoch+epochRangeSize+minIncrease)
 	}
 	restore := Restore{BackupVersion: s.Version(), Version: max(floor, s.Version()+minIncrease)}
 	s.metadata.Version = restore.Version

@@ -73,6 +73,8 @@ func (s *session) synchronize(hello *protocol.Hello) error {
 	}
 	if err := cmp.Or(divergence, checkCompatibility(hello, target)); err != nil {
 		rejection := fmt.Errorf("%w: %w; its certificate expires at %s", errIncompatible, err, s.expiryTime.Load().Format(time.RFC3339))
+		s.isRejected.Store(true)
+		s.send(&protocol.ReplicaMessage{ReplicaList: r.getReplicaList()}) // The replicas may be replaced before its upgrade.
 		if s.needsRenewalDelta() {
 			s.serveRenewal(rejection)
 		}

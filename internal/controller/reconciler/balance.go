@@ -31,7 +31,7 @@ func (r *Reconciler) announceReplicas(announced *protocol.ReplicaList) *protocol
 	current := r.getReplicaList()
 	if announced != nil && !slices.Equal(current.Addresses, announced.Addresses) {
 		r.mutex.Lock()
-		sessions := slices.Collect(maps.Values(r.attached))
+		sessions := slices.AppendSeq(slices.Collect(maps.Values(r.attached)), maps.Values(r.forgotten))
 		r.mutex.Unlock()
 		broadcastMessage(sessions, &protocol.ReplicaMessage{ReplicaList: current})
 	}

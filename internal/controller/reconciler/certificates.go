@@ -75,7 +75,6 @@ func (s *session) sendRenewalDeltaIfDue() {
 // synchronized and keeps dialing.
 func (s *session) serveRenewal(rejection error) {
 	r := s.reconciler
-	s.isRejected.Store(true)
 	r.mutex.Lock()
 	r.removeSession(s, rejection)
 	r.mutex.Unlock()

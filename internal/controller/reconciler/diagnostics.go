@@ -7,10 +7,13 @@ import (
 	"net/netip"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"norvale.example/fabric/internal/controller/intent"
 	"norvale.example/fabric/internal/wire/protocol"
 )
+
+const querySilenceTimeout = 3 * time.Second
 
 // ErrNotConnected means that the host has no stream to this replica.
 var ErrNotConnected = errors.New("the switch is not connected")
@@ -41,7 +44,25 @@ func (r *Reconciler) QuerySwitch(ctx context.Context, hostID uint64, request *pr
 	if s == nil {
 		return nil, ErrNotConnected
 	}
+	if request.TunnelAddress != "" { // The caller has no stream state that shows silence.
+		var cancel context.CancelCauseFunc
+		ctx, cancel = context.WithCancelCause(ctx)
+		defer cancel(nil)
+		go s.cancelOnSilence(ctx, cancel)
+	}
 	return s.querySwitch(ctx, request)
+}
+
+// cancelOnSilence calls cancel once the stream has been idle for querySilenceTimeout since the call.
+func (s *session) cancelOnSilence(ctx context.Context, cancel context.CancelCauseFunc) {
+	for delay := querySilenceTimeout; delay > 0; delay = querySilenceTimeout - s.socket.getIdleDuration(time.Now()) {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(delay):
+		}
+	}
+	cancel(context.DeadlineExceeded)
 }
 
 func (s *session) querySwitch(ctx context.Context, request *protocol.DiagnosticRequest) (*protocol.DiagnosticResponse, error) {
@@ -56,6 +77,6 @@ func (s *session) querySwitch(ctx context.Context, request *protocol.DiagnosticR
 	case <-s.ctx.Done():
 		return nil, fmt.Errorf("%w: %w", ErrNotConnected, context.Cause(s.ctx))
 	case <-ctx.Done():
-		return nil, ctx.Err()
+		return nil, context.Cause(ctx)
 	}
 }

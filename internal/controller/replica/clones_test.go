@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"net/netip"
 	"sync/atomic"
 	"testing"
 
@@ -230,4 +231,22 @@ func TestRestartedReplicaCountsNoAcknowledgmentBeforeTheCompleteReports(t *testi
 			require.Less(t, c.replicas[2].tracker.GetAppliedVersion(s.Table.HostID()), version)
 		})
 	}
+}
+
+func TestKnownBugCloneAtAnotherAddressIsNotAwaited(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, nil)
+	c.commit(append(listTopology(), newAllowRule("red", "revoked"))...)
+	original, clone := c.startSwitch("h2", 0), c.newSwitch("h2")
+	clone.Table, clone.Witness, clone.TunnelAddress = original.Table, original.Witness, netip.MustParseAddrPort("127.0.0.1:7000")
+	clone.Connect(c.members[0].SwitchAddress)
+	clone.ReceiveDisconnect()
+	acknowledgeDeltas(t, original)
+	version := c.commit(client.Operation{Type: client.OperationRuleDelete, Tenant: "red", Name: "revoked"})
+	var status client.Enforcement
+	testutil.WaitUntil(t, "the revocation is enforced or awaits the clone", func() bool {
+		status, _ = c.getEnforcement(0, EnforcementQuery{Version: version})
+		return status.Enforced || len(c.replicas[0].ListUnregisteredMachines()) > 0
+	})
+	testutil.ExpectKnownBug(t, "exact-clone-acknowledges-for-original", !status.Enforced)
 }

@@ -30,8 +30,11 @@ type cluster struct {
 	// divergedIndexes receives each replica that stops with consensus.ErrDiverged. The test must consume them all.
 	divergedIndexes    chan int
 	snapshotEntryCount int
+	expectedVoterCount int
 	// beforeRun, if set, receives each replica that startReplica opens.
 	beforeRun func(*Replica, Config)
+	// wrapPeerListener, if set, replaces the listener on the peer address of each replica that startReplica opens.
+	wrapPeerListener func(net.Listener) net.Listener
 }
 
 type serviceFunc func(context.Context) error
@@ -80,11 +83,18 @@ func (c *cluster) startReplica(index int) {
 		return listener
 	}
 	member := c.members[index]
+	peerListener := listen(member.PeerAddress)
+	if c.wrapPeerListener != nil {
+		peerListener = c.wrapPeerListener(peerListener)
+	}
 	opened, err := Open(Config{
-		Consensus:    consensus.Config{Directory: c.directories[index], Seeds: []string{c.members[0].PeerAddress}, SnapshotEntryCount: c.snapshotEntryCount},
+		Consensus: consensus.Config{
+			Directory: c.directories[index], Seeds: []string{c.members[0].PeerAddress},
+			SnapshotEntryCount: c.snapshotEntryCount, ExpectedVoterCount: c.expectedVoterCount,
+		},
 		Credentials:  protocoltest.IssueCredentials(c.t, c.authority, pki.Identity{Role: pki.RoleReplica, Name: member.Name}),
 		Authority:    c.authority,
-		PeerListener: listen(member.PeerAddress), SwitchListener: listen(member.SwitchAddress),
+		PeerListener: peerListener, SwitchListener: listen(member.SwitchAddress),
 		Logger: testutil.NewLogger(c.t),
 	})
 	require.NoError(c.t, err)

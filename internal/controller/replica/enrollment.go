@@ -34,28 +34,34 @@ func (r *Replica) PrepareEnrollment(ctx context.Context, request *client.Enrollm
 	}
 }
 
-// HasEnrolledAtMostOnce reports whether at most one machine can have a table of the named host. A restore may have lost an enrollment.
-func (r *Replica) HasEnrolledAtMostOnce(hostName string) bool {
+// FindReenrolledHost returns the named host if several machines can have a table of it, and otherwise nil.
+func (r *Replica) FindReenrolledHost(hostName string) *intent.Host {
 	r.mutex.RLock()
 	defer r.mutex.RUnlock()
-	host := r.state.FindHost(hostName)
-	restore, _ := r.state.GetLastRestore()
-	return host == nil || host.EnrolledVersion == 0 && min(host.ID, host.CreatedVersion) > restore.Version
+	if host := r.state.FindHost(hostName); host != nil && !r.state.HasEnrolledAtMostOnce(host) {
+		return host
+	}
+	return nil
 }
 
 // GetMinTableVersion returns the lowest version by which the machine that has just enrolled as host may forward. Another machine may
-// have acknowledged that version for the host. hadEnrolledAtMostOnce is the result of HasEnrolledAtMostOnce before the enrollment.
-func (r *Replica) GetMinTableVersion(ctx context.Context, host *intent.Host, hadEnrolledAtMostOnce bool) uint64 {
-	if hadEnrolledAtMostOnce {
+// have acknowledged that version for the host. previous is the result of FindReenrolledHost before the enrollment.
+func (r *Replica) GetMinTableVersion(ctx context.Context, host, previous *intent.Host) uint64 {
+	if previous == nil {
 		return 0
 	}
 	var installation intent.Installation
+	var restore intent.Restore
 	var isRecorded, isHeld bool
 	r.ReadLocal(func(state *intent.State) {
 		installation, isRecorded = state.GetInstallation(host.ID)
+		restore, _ = state.GetLastRestore()
 		isHeld = state.IsRestoreHeld()
 	})
-	if isHeld { // Every version awaits the host, so an installation that the backup lacks needs no bound.
+	if isHeld { // Every version from the restore on awaits the host, so a machine that the backup lacks needs no bound.
+		if !isRecorded && previous.EnrolledVersion <= restore.BackupVersion {
+			return previous.EnrolledVersion
+		}
 		return installation.Version
 	}
 	if version := r.confirmVersions(ctx, []uint64{host.ID}).getVersion(host.ID); version != nil {

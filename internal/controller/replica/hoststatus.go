@@ -73,15 +73,16 @@ func (l *verdictList) describeVerdict(status *client.HostStatus, verdict intent.
 	}
 }
 
-// ListUnregisteredMachines describes each unregistered machine as a fenced host, because no switch accepts its packets.
+// ListUnregisteredMachines describes each unregistered machine as a host.
 func (r *Replica) ListUnregisteredMachines() (statuses []client.HostStatus) {
 	list := r.machines.published.Load()
 	for _, verdict := range list.verdicts {
 		if verdict.Reason == intent.ReasonUnregistered {
 			status := client.HostStatus{Host: client.Host{
-				Name: verdict.HostName, TunnelAddress: verdict.TunnelAddress.String(), Fenced: true,
+				Name: verdict.HostName, TunnelAddress: verdict.TunnelAddress.String(),
 				ID: verdict.HostID, Version: verdict.Version,
 			}}
+			r.ReadLocal(func(state *intent.State) { status.Fenced = state.IsMachineFenced(verdict) })
 			list.describeVerdict(&status, verdict)
 			statuses = append(statuses, status)
 		}

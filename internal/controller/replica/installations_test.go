@@ -14,12 +14,30 @@ import (
 func (c *cluster) enrollAfterRestart() (minTableVersion uint64) {
 	c.stops[0]()
 	c.startReplica(0)
-	for range 2 {
-		c.commit(client.Operation{Type: client.OperationHostEnroll, Name: "h2"})
+	c.enrollHost()
+	return c.enrollHost()
+}
+
+func (c *cluster) enrollHost() (minTableVersion uint64) {
+	r := c.replicas[0]
+	resolve := func() *intent.Host {
+		host, err := retryUntilAvailable(c.t, func() (*intent.Host, error) { return r.resolveHost(c.t.Context(), "h2") })
+		require.NoError(c.t, err)
+		return host
 	}
-	host, err := retryUntilAvailable(c.t, func() (*intent.Host, error) { return c.replicas[0].resolveHost(c.t.Context(), "h2") })
-	require.NoError(c.t, err)
-	return c.replicas[0].GetMinTableVersion(c.t.Context(), host, false)
+	resolve()
+	previous := r.FindReenrolledHost("h2")
+	c.commit(client.Operation{Type: client.OperationHostEnroll, Name: "h2"})
+	return r.GetMinTableVersion(c.t.Context(), resolve(), previous)
+}
+
+func TestSpareThatEnrolledAtLevel1OutdatesTheFormerTable(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, intent.NewStateAtLevel(intent.Level1))
+	formerVersion := c.commit(listTopology()...)
+	c.enrollHost()
+	c.commit(client.Operation{Type: client.OperationFeatureLevelSet, FeatureLevel: intent.Level3})
+	require.Greater(t, c.enrollHost(), formerVersion)
 }
 
 func TestInstallationIsRecordedAfterTheRaiseWithoutANewStream(t *testing.T) {

@@ -198,7 +198,7 @@ func (m *machineMonitor) commitObservation(ctx context.Context, observation inte
 // commitCommand reports whether command was committed. The next check proposes it again if it is still needed.
 func (m *machineMonitor) commitCommand(ctx context.Context, command intent.Command) bool {
 	r := m.replica
-	if time.Since(r.node.GetConfirmedTime()) > protocol.StalenessLimit {
+	if !r.hasQuorum() {
 		return false
 	}
 	ctx, cancel := context.WithTimeout(ctx, quorumTimeout)

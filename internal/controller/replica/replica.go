@@ -58,6 +58,8 @@ type Replica struct {
 	pending    *pendingIndex
 
 	hasFormerSwitchDialed atomic.Bool
+	// quorumReportTime is when HasCompleteReports first had the reports of the leader or of a majority.
+	quorumReportTime time.Time
 
 	mutex          sync.RWMutex
 	state          *intent.State
@@ -97,7 +99,7 @@ func Open(config Config) (*Replica, error) {
 		Registerer: config.Registerer, Logger: config.Logger,
 	})
 	r.publisher = publisher{r}
-	r.transport.HandleCall(transport.KindDiagnostics, r.handleForwardedQuery)
+	r.transport.HandleTransfer(transport.KindDiagnostics, r.handleForwardedQuery)
 	r.transport.HandleCall(transport.KindFeatureLevel, handleFeatureLevelCall)
 
 	nodeConfig := config.Consensus

@@ -68,6 +68,9 @@ func (r *Replica) GetRestoreImpact(ctx context.Context) ([]client.HostImpact, []
 // CompareRestore adds to report what the state differs in from the table of every known machine. While the restore is
 // held, it first commits a verdict for each unregistered machine that those tables name.
 func (r *Replica) CompareRestore(ctx context.Context, report *client.RestoreReport) error {
+	if err := r.node.CheckCompletion(ctx); err != nil { // No unregistered machine is judged until then.
+		return err
+	}
 	// A release declares stopped the unregistered machines that have not dialed, so the running ones get time for that.
 	select {
 	case <-time.After(time.Until(*r.machines.graceEndTime.Load())):

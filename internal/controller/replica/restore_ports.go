@@ -32,6 +32,9 @@ func (r *Replica) listDisconnectedPorts(machines []namedMachine, impacts []clien
 	for tableIndex := range tables {
 		for _, entry := range tables[tableIndex].difference.Unexpected {
 			installed, _ := entry.Value.(flowtable.Port) // Another kind of entry has no bindings.
+			if len(installed.Bindings) == 0 || r.hasLaterPortInBackup(entry.NetworkID, installed.ID, impacts[tableIndex].InstalledVersion) {
+				continue
+			}
 			for _, binding := range installed.Bindings {
 				key := location{installed.ID, intent.Machine{HostID: binding.HostID, TunnelAddress: binding.TunnelAddress}}
 				index, isKnown := indexes[key.machine]
@@ -56,6 +59,15 @@ func (r *Replica) listDisconnectedPorts(machines []namedMachine, impacts []clien
 		return cmp.Or(cmp.Compare(a.Host, b.Host), cmp.Compare(a.ID, b.ID))
 	})
 	return ports, sourceIDs
+}
+
+// hasLaterPortInBackup reports whether a table of tableVersion has only missed a change of the port that the restore has kept.
+func (r *Replica) hasLaterPortInBackup(networkID, portID, tableVersion uint64) bool {
+	r.mutex.RLock()
+	defer r.mutex.RUnlock()
+	port := r.state.FindPort(networkID, portID)
+	restore, _ := r.state.GetLastRestore()
+	return port != nil && tableVersion < port.Version && port.Version <= restore.BackupVersion
 }
 
 func describePort(

@@ -34,7 +34,7 @@ func (r *Replica) addRuleChanges(report *client.RestoreReport, tables []hostTabl
 }
 
 // findInstalledNetworks returns the networks that a switch which answered holds. It omits a network that a host with a later
-// table than all of those would regain, because they may have missed its deletion or a revocation.
+// table than all of those would regain, or that such an unregistered machine holds, because they may have missed its deletion or a revocation.
 func findInstalledNetworks(impacts []client.HostImpact, tables []hostTables) map[uint64]bool {
 	isInstalled, versions := map[uint64]bool{}, map[uint64]uint64{}
 	for i, impact := range impacts {
@@ -47,6 +47,11 @@ func findInstalledNetworks(impacts []client.HostImpact, tables []hostTables) map
 	for i, impact := range impacts {
 		for networkID := range tables[i].target {
 			if tables[i].installed[networkID] == nil && impact.InstalledVersion > versions[networkID] {
+				delete(isInstalled, networkID)
+			}
+		}
+		for networkID := range tables[i].installed {
+			if impact.Unregistered && impact.InstalledVersion > versions[networkID] {
 				delete(isInstalled, networkID)
 			}
 		}

@@ -2,10 +2,8 @@ package replica
 
 import (
 	"net"
-	"slices"
 	"time"
 
-	"norvale.example/fabric/internal/controller/consensus"
 	"norvale.example/fabric/internal/wire/protocol"
 )
 
@@ -14,6 +12,11 @@ import (
 const (
 	startupBurstCount     = 32
 	startupAcceptInterval = 5 * time.Millisecond
+)
+
+const (
+	maxConfirmationAge    = 15 * time.Second
+	completeReportTimeout = 10 * time.Second
 )
 
 // A startupListener limits the rate of new connections until startupDone is closed. Accept is not safe for concurrent use.
@@ -35,10 +38,33 @@ func (l *startupListener) Accept() (net.Conn, error) {
 	return l.Listener.Accept()
 }
 
-// HasCompleteReports awaits no unreachable replica. A current replica hears at least the leader or a majority.
+// hasQuorum reports whether a quorum has confirmed the state recently, or has done so and is still heard. A confirmation is
+// at least one round trip old, which can exceed protocol.StalenessLimit.
+func (r *Replica) hasQuorum() bool {
+	age := time.Since(r.node.GetConfirmedTime())
+	return age < protocol.StalenessLimit || age < maxConfirmationAge && time.Since(r.node.GetQuorumContactTime()) < protocol.StalenessLimit
+}
+
+// HasCompleteReports awaits no unreachable replica. A current replica hears at least the leader or a majority. Any other replica
+// counts as unreachable after completeReportTimeout, because its link may lose only large packets. It is not safe for concurrent use.
 func (s targetSource) HasCompleteReports() bool {
-	return time.Since(s.node.GetConfirmedTime()) < protocol.StalenessLimit &&
-		!slices.ContainsFunc(s.node.GetMembers(), func(member consensus.Member) bool {
-			return s.transport.IsResponsive(member.Name) && !s.tracker.HasCompleteReport(member.Name)
-		})
+	hasQuorum, leader, voters := s.hasQuorum(), s.node.GetStatus().Leader, s.node.GetMembership().ListVoters()
+	var hasLeaderReport, isReportMissing bool
+	voterReportCount := 0
+	for _, member := range s.node.GetMembers() {
+		if !s.tracker.HasCompleteReport(member.Name) {
+			isReportMissing = isReportMissing || s.transport.IsResponsive(member.Name)
+		} else if member.Voter {
+			voterReportCount++
+			hasLeaderReport = hasLeaderReport || member.Name == leader && leader != s.transport.Name()
+		}
+	}
+	if !hasQuorum || !hasLeaderReport && voterReportCount <= len(voters)/2 {
+		s.quorumReportTime = time.Time{}
+		return hasQuorum && !isReportMissing
+	}
+	if s.quorumReportTime.IsZero() {
+		s.quorumReportTime = time.Now()
+	}
+	return !isReportMissing || time.Since(s.quorumReportTime) > completeReportTimeout
 }

@@ -1,0 +1,76 @@
+package replica
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"norvale.example/fabric/client"
+	"norvale.example/fabric/internal/controller/compiler"
+	"norvale.example/fabric/internal/controller/intent"
+	"norvale.example/fabric/internal/testutil"
+	"norvale.example/fabric/internal/wire/flowtable"
+	"norvale.example/fabric/internal/wire/pki"
+	"norvale.example/fabric/internal/wire/protocol/protocoltest"
+)
+
+// startWithLateHost restores a backup after which h2 failed, its port moved to the new host "late", and a rule was revoked.
+func startWithLateHost(t *testing.T) *cluster {
+	backedUp := append(listTopology(), newAllowRule("red", "revoked"))
+	c, lost := startRestoredCluster(t, 1, backedUp,
+		client.Operation{Type: client.OperationHostCreate, Name: "late", TunnelAddress: "127.0.0.1:7000"},
+		client.Operation{Type: client.OperationPortMove, Tenant: "red", Name: "p2", Host: "late"},
+		client.Operation{Type: client.OperationRuleDelete, Tenant: "red", Name: "revoked"})
+	answerQueries(t, c.connectLostSwitch(buildState(t, backedUp), "h2", 0))
+	host := lost.FindHost("late")
+	s := protocoltest.NewSwitch(t, c.authority, pki.Identity{Role: pki.RoleHost, Name: host.Name, ID: host.ID}, host.TunnelAddress)
+	s.Table = flowtable.BuildTable(host.ID, lost.Version(), compiler.New(lost).ListSegments(host.ID)...)
+	s.Connect(c.members[0].SwitchAddress)
+	answerQueries(t, s)
+	testutil.WaitUntil(t, "the machine is unregistered", func() bool { return len(c.replicas[0].ListUnregisteredMachines()) == 1 })
+	return c
+}
+
+func TestUnregisteredMachineIsFencedOnlyAfterAFence(t *testing.T) {
+	t.Parallel()
+	c := startWithLateHost(t)
+	require.False(t, c.replicas[0].ListUnregisteredMachines()[0].Fenced)
+	for _, operationType := range []string{client.OperationHostFence, client.OperationHostUnfence} {
+		c.commit(client.Operation{Type: operationType, Name: "late"})
+		require.Equal(t, operationType == client.OperationHostFence, c.replicas[0].ListUnregisteredMachines()[0].Fenced)
+	}
+}
+
+func TestRestoreReportsARuleThatOnlyAnUnregisteredMachineLacks(t *testing.T) {
+	t.Parallel()
+	c := startWithLateHost(t)
+	var report client.RestoreReport
+	testutil.WaitUntil(t, "h2 and late answer", func() bool {
+		return c.replicas[0].CompareRestore(t.Context(), &report) == nil && report.Hosts[2].Error+report.Hosts[4].Error == ""
+	})
+	require.Equal(t, []string{"red/main/revoked"}, report.AddedRules)
+}
+
+func TestRestoreOmitsAPortThatMovedBeforeTheBackup(t *testing.T) {
+	t.Parallel()
+	restored := buildState(t, listTopology(), []client.Operation{{Type: client.OperationPortMove, Tenant: "red", Name: "p2", Host: "h3"}})
+	restored.AdvanceForRestore(time.Now())
+	c := startCluster(t, 1, restored)
+	answerQueries(t, c.connectLostSwitch(buildState(t, listTopology()), "h2", 0))
+	_, ports := c.waitForReport("h2")
+	require.Empty(t, ports)
+}
+
+func TestEnrollmentDuringAHoldOutdatesATableBeforeASpareOfAnEarlierLevel(t *testing.T) {
+	t.Parallel()
+	restored, enrollment := intent.NewStateAtLevel(intent.Level2), []client.Operation{{Type: client.OperationHostEnroll, Name: "h2"}}
+	for _, operations := range [][]client.Operation{listTopology(), slices.Clone(enrollment)} {
+		_, err := restored.Apply(&intent.Command{Actor: intent.SystemActor, Operations: operations})
+		require.NoError(t, err)
+	}
+	expected := restored.Version()
+	restored.AdvanceForRestore(time.Now())
+	require.Equal(t, expected, startCluster(t, 1, restored).enrollHost())
+}

@@ -1,0 +1,144 @@
+package replica
+
+import (
+	"bytes"
+	"io"
+	"net"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"norvale.example/fabric/client"
+	"norvale.example/fabric/internal/testutil"
+	"norvale.example/fabric/internal/wire/protocol"
+)
+
+// startRelay forwards the connections of listener to address. copyUplink copies what their clients send.
+func startRelay(t *testing.T, listener net.Listener, address string, copyUplink func(io.Writer, io.Reader)) {
+	t.Cleanup(func() { listener.Close() })
+	go func() {
+		for accepted, err := listener.Accept(); err == nil; accepted, err = listener.Accept() {
+			go func() {
+				defer accepted.Close()
+				if dialed, err := net.Dial("tcp", address); err == nil {
+					go func() {
+						defer dialed.Close()
+						copyUplink(dialed, accepted)
+					}()
+					_, _ = io.Copy(accepted, dialed)
+				}
+			}()
+		}
+	}()
+}
+
+func listenOnLoopback(t *testing.T) net.Listener {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	return listener
+}
+
+// copyWithDelay makes a round trip between two replicas exceed protocol.StalenessLimit.
+func copyWithDelay(destination io.Writer, source io.Reader) {
+	type chunk struct {
+		data    []byte
+		dueTime time.Time
+	}
+	chunks := make(chan chunk, 4096)
+	go func() {
+		defer close(chunks)
+		buffer := make([]byte, 1<<16)
+		for count, err := source.Read(buffer); err == nil; count, err = source.Read(buffer) {
+			chunks <- chunk{bytes.Clone(buffer[:count]), time.Now().Add(700 * time.Millisecond)}
+		}
+	}()
+	for next := range chunks {
+		time.Sleep(time.Until(next.dueTime))
+		_, _ = destination.Write(next.data)
+	}
+}
+
+func TestAcknowledgmentsAndVerdictsCountAtLongRoundTrips(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, nil)
+	version := c.commit(listTopology()...)
+	s, clone := c.newSwitch("h2"), c.newSwitch("h0")
+	c.wrapPeerListener = func(public net.Listener) net.Listener {
+		private := listenOnLoopback(t)
+		startRelay(t, public, private.Addr().String(), copyWithDelay)
+		return private
+	}
+	for _, stop := range c.stops {
+		stop()
+	}
+	for index := range c.replicas {
+		c.startReplica(index)
+	}
+	var leaderIndex int // A follower's read takes two round trips, and is refused.
+	testutil.WaitUntil(t, "a leader is current", func() bool {
+		leaderIndex = slices.IndexFunc(c.replicas, func(r *Replica) bool { return r.isLeader() && !r.node.GetConfirmedTime().IsZero() })
+		return leaderIndex >= 0
+	})
+	leader, address := c.replicas[leaderIndex], c.members[leaderIndex].SwitchAddress
+	s.Connect(address, func(hello *protocol.Hello) { hello.InstallationId = 1 })
+	clone.Connect(address, func(hello *protocol.Hello) { hello.IsCopy = true })
+	acknowledgeDeltas(t, s)
+	acknowledgeDeltas(t, clone)
+	testutil.WaitUntil(t, "the acknowledgment counts", func() bool { return leader.tracker.GetAppliedVersion(s.Table.HostID()) >= version })
+	testutil.WaitUntil(t, "the verdict is committed", func() bool { return len(leader.machines.published.Load().verdicts) == 1 })
+}
+
+func TestTableQueryOutlastsASlowUploadToAnotherReplica(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, nil)
+	c.commit(append(listTopology(), newAllowRule("red", string(bytes.Repeat([]byte("a"), 253))))...)
+	var slowUntil atomic.Int64 // Unix nanoseconds.
+	listener := listenOnLoopback(t)
+	startRelay(t, listener, c.members[1].SwitchAddress, func(destination io.Writer, source io.Reader) {
+		for _, err := io.CopyN(destination, source, 1); err == nil; _, err = io.CopyN(destination, source, 1) {
+			if time.Now().UnixNano() < slowUntil.Load() {
+				time.Sleep(100 * time.Millisecond)
+			}
+		}
+	})
+	s := c.newSwitch("h2")
+	s.Connect(listener.Addr().String())
+	s.Synchronize(1)
+	c.waitForStream(s, true)
+	acknowledgeDeltas(t, s)
+	var table client.HostTable
+	var err error
+	for attempt := 0; attempt < 3 && table.Version == 0; attempt++ { // A stall of this process makes the switch unresponsive.
+		_, err = retryUntilAvailable(t, func() (client.HostTable, error) { return c.replicas[0].GetHostTable(t.Context(), "h2") })
+		require.NoError(t, err)
+		slowUntil.Store(time.Now().Add(maxQueryDuration + 2*time.Second).UnixNano())
+		table, err = c.replicas[0].GetHostTable(t.Context(), "h2")
+		slowUntil.Store(0)
+	}
+	require.NoError(t, err)
+}
+
+func TestQueryFollowsASwitchToAnotherReplica(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, nil)
+	c.commit(listTopology()...)
+	former := c.startSwitch("h2", 0)
+	former.IgnoresRequests = true
+	hostID, results := former.Table.HostID(), make(chan error, 1)
+	go func() {
+		_, err := c.replicas[0].querySwitch(t.Context(), hostID, &protocol.DiagnosticRequest{Kind: protocol.DiagnosticKind_DIAGNOSTIC_KIND_PROCESS})
+		results <- err
+	}()
+	former.ReceiveUntil(func(message *protocol.ReplicaMessage) bool {
+		if message.Delta != nil {
+			former.Acknowledge()
+		}
+		return message.DiagnosticRequest != nil
+	})
+	acknowledgeDeltas(t, former)
+	acknowledgeDeltas(t, c.startSwitch("h2", 1))
+	require.NoError(t, <-results)
+}

@@ -1,0 +1,41 @@
+package replica
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"norvale.example/fabric/internal/controller/consensus/transport"
+	"norvale.example/fabric/internal/testutil"
+)
+
+func TestAcknowledgmentsCountWithoutTheReportOfAResponsiveMinority(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, nil)
+	version := c.commit(listTopology()...)
+	c.stops[2]()
+	c.beforeRun = func(r *Replica, _ Config) {
+		r.transport.HandleMessage(transport.KindEnforcement, func(replicaName string, payload []byte) {
+			if replicaName != c.members[1].Name {
+				_ = r.tracker.HandleReport(replicaName, payload)
+			}
+		})
+	}
+	c.startReplica(2)
+	acknowledgeDeltas(t, c.startInstallation(1, 1, 2))
+	c.waitForPending(version, "h0", "h1")
+}
+
+func TestRestoreReportAwaitsTheExpectedReplicas(t *testing.T) {
+	t.Parallel()
+	c, _ := startRestoredCluster(t, 1, listTopology(), newAllowRule("red", "discarded"))
+	c.stops[0]()
+	c.expectedVoterCount = 3
+	c.startReplica(0)
+	testutil.WaitUntil(t, "the refusal names the flag", func() bool {
+		_, _, err := c.replicas[0].GetRestoreImpact(t.Context())
+		require.Error(t, err)
+		return strings.Contains(err.Error(), "--expected-replicas")
+	})
+}
