@@ -16,6 +16,7 @@ import (
 
 	"norvale.example/fabric/internal/controller/consensus/transport"
 	"norvale.example/fabric/internal/controller/consensus/transport/transporttest"
+	"norvale.example/fabric/internal/testutil"
 	"norvale.example/fabric/internal/wire/pki"
 )
 
@@ -70,4 +71,22 @@ func TestTransferInProgressOutlastsAShortOutage(t *testing.T) {
 	response := &signalingWriter{onWrite: signalWrite}
 	require.NoError(t, client.CallTransfer(t.Context(), transport.Request{Address: server.Address(), Kind: transport.KindSnapshot}, response))
 	require.Equal(t, "first second", response.buffer.String())
+}
+
+func TestPriorityStreamUsesSmallSegments(t *testing.T) {
+	t.Parallel()
+	_, client, server := newPair(t)
+	sizes := make(chan int, 1)
+	server.HandleMessage(transport.KindEnforcement, func(_ string, payload []byte) { sizes <- len(payload) })
+	transporttest.Run(t, server)
+	transporttest.Run(t, client)
+	testutil.WaitUntil(t, "the stream is connected", func() bool { return client.Send(serverName, transport.KindEnforcement, nil) })
+	require.NoError(t, client.SetUserTimeout(serverName, testutil.Timeout))
+	testutil.Receive(t, sizes)
+	for _, size := range []int{1500, 8000, 1 << 20} {
+		startCount := client.CountSentSegments(serverName)
+		require.True(t, client.Send(serverName, transport.KindEnforcement, make([]byte, size)))
+		require.Equal(t, size, testutil.Receive(t, sizes))
+		require.Greater(t, client.CountSentSegments(serverName)-startCount, size/1200, "segments of a message of %d bytes", size)
+	}
 }

@@ -13,3 +13,11 @@ func (t *Transport) SetUserTimeout(name string, timeout time.Duration) error {
 	defer s.mutex.Unlock()
 	return linux.NewUserTimeoutControl(timeout)("tcp", s.address, s.connection.socket.raw)
 }
+
+// CountSentSegments returns the number of TCP segments with data on the priority stream to name, which must be connected.
+func (t *Transport) CountSentSegments(name string) int {
+	s := t.getSender(streamKey{name, priorityStream})
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return int(s.getTCPInfo().Data_segs_out)
+}

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"errors"
+	"slices"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -9,6 +10,31 @@ import (
 
 // smallSegmentSize gives IPv4 packets of 576 bytes.
 const smallSegmentSize = 536
+
+// prioritySegmentSize gives packets that fit IPv6's minimum MTU of 1,280 bytes.
+const prioritySegmentSize = 1200
+
+// writeSegments sends data in TCP segments of at most prioritySegmentSize bytes, so that the loss of large packets does not
+// block the Raft messages behind a large message. While s.isNonBlocking is set, it returns early if the socket is full.
+func (s *outgoingSocket) writeSegments(data []byte) (writtenCount int, err error) {
+	waitErr := s.raw.Write(func(descriptor uintptr) (isDone bool) {
+		for segment := range slices.Chunk(data[writtenCount:], prioritySegmentSize) {
+			for len(segment) > 0 {
+				// With MSG_EOR, TCP appends no later data to the segment.
+				count, sendErr := unix.SendmsgN(int(descriptor), segment, nil, nil, unix.MSG_EOR|unix.MSG_NOSIGNAL)
+				if errors.Is(sendErr, unix.EAGAIN) {
+					return s.isNonBlocking.Load()
+				}
+				if err = sendErr; err != nil {
+					return true
+				}
+				segment, writtenCount = segment[count:], writtenCount+count
+			}
+		}
+		return true
+	})
+	return writtenCount, errors.Join(waitErr, err)
+}
 
 // LimitSegmentSize makes later connections of the bulk stream to name use small TCP segments, until name acknowledges padding.
 // They cross a link that loses large packets. A connection that is stalled on such a link ends by its own timeout.

@@ -13,6 +13,8 @@ import (
 type outgoingSocket struct {
 	net.Conn
 	raw syscall.RawConn
+	// isSegmented makes Write use writeSegments.
+	isSegmented bool
 	// While isNonBlocking is set, Write keeps the bytes that the socket does not take at once in unsent.
 	isNonBlocking atomic.Bool
 	mutex         sync.Mutex // A read of the TLS layer can write an alert.
@@ -26,6 +28,9 @@ func newOutgoingSocket(tcp *net.TCPConn) (*outgoingSocket, error) {
 
 func (s *outgoingSocket) Write(data []byte) (int, error) {
 	if !s.isNonBlocking.Load() {
+		if s.isSegmented {
+			return s.writeSegments(data)
+		}
 		return s.Conn.Write(data)
 	}
 	s.mutex.Lock()
@@ -33,7 +38,11 @@ func (s *outgoingSocket) Write(data []byte) (int, error) {
 	writtenCount := 0
 	if len(s.unsent) == 0 {
 		var err error
-		writtenCount, err = linux.TryWrite(s.raw, data)
+		if s.isSegmented {
+			writtenCount, err = s.writeSegments(data)
+		} else {
+			writtenCount, err = linux.TryWrite(s.raw, data)
+		}
 		if err != nil {
 			return 0, err
 		}
