@@ -136,7 +136,10 @@ func (e *engine) applyEntry(entry *raftpb.Entry, decoded any) error {
 		e.flushCommands()
 	}
 	a.position = Position{e.epoch, entry.GetTerm(), entry.GetIndex()}
-	a.entryCount, a.byteCount = a.entryCount+1, a.byteCount+len(entry.Data)
+	// The replay after a failed snapshot must not make that one due again, which would stop each new engine.
+	if entry.GetIndex() > e.node.stateIndex || e.node.snapshotErr.Load() == nil {
+		a.entryCount, a.byteCount = a.entryCount+1, a.byteCount+len(entry.Data)
+	}
 	if len(entry.Data) == 0 {
 		return nil
 	}

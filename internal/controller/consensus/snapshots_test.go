@@ -82,3 +82,17 @@ func TestSnapshotSourceDoesNotWaitForTheReceiversDisk(t *testing.T) {
 		cancel()
 	}
 }
+
+func TestReplayDoesNotMakeAFailedSnapshotDueAgain(t *testing.T) {
+	const entryCount = 100
+	c := startCluster(t, 1, Config{SnapshotEntryCount: entryCount})
+	full := c.getReplica(0)
+	full.list.isSnapshotFailing.Store(true)
+	for first := full.engine.Load(); first.ctx.Err() == nil; {
+		_ = c.proposeCommand(full)
+	}
+	c.commitCommands(0, 1)
+	expected := full.engine.Load()
+	c.commitCommands(0, entryCount/10)
+	require.Same(t, expected, full.engine.Load())
+}
