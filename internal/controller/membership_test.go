@@ -168,3 +168,47 @@ func TestJoinRefusesNameOfReplicaThatIsTooBusyForAHandshake(t *testing.T) {
 		return client.HasStatus(err, http.StatusConflict)
 	})
 }
+
+// A stallingListener delays the handshake of each connection, as a pause of its process does.
+type stallingListener struct{ net.Listener }
+
+func (l stallingListener) Accept() (net.Conn, error) {
+	socket, err := l.Listener.Accept()
+	return stallingConnection{socket, time.Now().Add(3 * time.Second)}, err
+}
+
+type stallingConnection struct {
+	net.Conn
+	resumeTime time.Time
+}
+
+func (c stallingConnection) Read(buffer []byte) (int, error) {
+	time.Sleep(time.Until(c.resumeTime))
+	return c.Conn.Read(buffer)
+}
+
+func TestStatusAnswersWhileAReplicaHangsAfterAStalledHandshake(t *testing.T) {
+	t.Parallel()
+	cluster := controllertest.StartCluster(t, 3)
+	hung := cluster.Replicas[2]
+	require.NoError(t, hung.Stop())
+	credentials, err := pki.LoadCredentials(hung.Config.Directory)
+	require.NoError(t, err)
+	address := netip.AddrPortFrom(hung.Settings.Address, controller.DefaultPeerPort).String()
+	listener, err := net.Listen("tcp", address)
+	require.NoError(t, err)
+	peers := transport.New(transport.Config{Listener: stallingListener{listener}, Address: address, Credentials: credentials, Logger: hung.Config.Logger})
+	peers.HandleCall(transport.KindStatus, func(ctx context.Context, _ string, _ []byte) ([]byte, error) {
+		<-ctx.Done()
+		return nil, ctx.Err()
+	})
+	transporttest.Run(t, peers)
+	testutil.WaitUntil(t, "the first replica has completed a handshake", func() bool { return peers.ListKnownPeers()["replica-0"] != "" })
+	first, err := client.New(client.Config{URLs: []string{cluster.Replicas[0].URL}, Token: cluster.Token, CAFile: cluster.CAFile})
+	require.NoError(t, err)
+	defer first.Close()
+	testutil.WaitUntil(t, "a client with the default timeouts gets the status", func() bool {
+		_, err := first.GetStatus(t.Context())
+		return err == nil
+	})
+}

@@ -11,7 +11,7 @@ import (
 
 const (
 	// statusTimeout lets the status route answer within a second although replicas are unreachable. A call to a
-	// replica also gets the measured latency of its address.
+	// responsive replica also gets the measured latency of its address.
 	statusTimeout = 800 * time.Millisecond
 	// pendingListTimeout outlasts an election, and ends before a client abandons its attempt. It also limits the status
 	// route's quorum read, which fails sooner if the replica has no quorum.
@@ -30,7 +30,11 @@ func (s *server) getStatus(r *request) (client.Status, error) {
 		replicas := s.listReplicas()
 		for index := range replicas {
 			if replica := &replicas[index]; replica.Role == "" {
-				calls.Go(func() { s.fetchReport(r.Context(), replica.Replica).copyTo(replica) })
+				callCtx := r.Context()
+				if !s.Replica.Transport().IsResponsive(replica.Name) {
+					callCtx = ctx // The measured latency of a silent replica may be the duration of an earlier stall.
+				}
+				calls.Go(func() { s.fetchReport(callCtx, replica.Replica).copyTo(replica) })
 			}
 		}
 		return replicas
