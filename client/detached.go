@@ -11,6 +11,7 @@ import (
 //   - that of a batch after a hedge. If the session ends before the next attempt, only this response tells whether the batch
 //     was applied;
 //   - that of a commit after its timeout. Slow disks show no progress, and a later attempt needs a commit after this one.
+//     The same holds for the upload of a switch.
 type detachedAttempt struct {
 	attempt
 	cancel   context.CancelCauseFunc

@@ -114,25 +114,29 @@ type TraceRule struct {
 
 // GetHostTable returns the flow table installed on a switch.
 func (c *Client) GetHostTable(ctx context.Context, host string) (HostTable, error) {
-	return getResource[HostTable](ctx, c, "hosts", host, "table")
+	return readFromSwitch[HostTable](ctx, c, host, "table")
 }
 
 // GetHostDifference returns the difference between a switch's flow table and its target.
 func (c *Client) GetHostDifference(ctx context.Context, host string) (HostDifference, error) {
-	return getResource[HostDifference](ctx, c, "hosts", host, "difference")
+	return readFromSwitch[HostDifference](ctx, c, host, "difference")
 }
 
 // GetHostConnections returns the connections that a switch tracks.
 func (c *Client) GetHostConnections(ctx context.Context, host string) (HostConnections, error) {
-	return getResource[HostConnections](ctx, c, "hosts", host, "connections")
+	return readFromSwitch[HostConnections](ctx, c, host, "connections")
 }
 
 // GetHostCounters returns a switch's packet and drop counters.
 func (c *Client) GetHostCounters(ctx context.Context, host string) (HostCounters, error) {
-	return getResource[HostCounters](ctx, c, "hosts", host, "counters")
+	return readFromSwitch[HostCounters](ctx, c, host, "counters")
+}
+
+func readFromSwitch[Response any](ctx context.Context, c *Client, host, subresource string) (Response, error) {
+	return call[Response](ctx, c, request{path: buildPath("hosts", host, subresource), awaitsSwitch: true})
 }
 
 // Trace returns the verdict for a packet, by the desired state and by the tables on both switches.
 func (c *Client) Trace(ctx context.Context, tenant string, packet TraceRequest) (Trace, error) {
-	return call[Trace](ctx, c, request{method: http.MethodPost, path: buildPath("tenants", tenant, "trace"), body: packet})
+	return call[Trace](ctx, c, request{method: http.MethodPost, path: buildPath("tenants", tenant, "trace"), body: packet, awaitsSwitch: true})
 }

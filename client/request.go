@@ -36,6 +36,8 @@ type request struct {
 	isMembershipChange bool
 	// isSessionRequest marks a request that waits for a log entry although it changes no resource.
 	isSessionRequest bool
+	// awaitsSwitch marks a request that the replica answers only after a switch has sent its whole response.
+	awaitsSwitch bool
 	// target, if not nil, is updated by each attempt.
 	target *attemptTarget
 	// isRepeatable marks a POST request whose abandoned attempt is harmless, however late a replica handles it.
@@ -64,6 +66,9 @@ func (r *request) isWrite() bool {
 }
 
 func (r *request) awaitsCommit() bool { return r.isWrite() || r.isSessionRequest }
+
+// hasHiddenProgress reports whether a working replica may transfer nothing for longer than AttemptTimeout.
+func (r *request) hasHiddenProgress() bool { return r.awaitsCommit() || r.awaitsSwitch }
 
 func (r *request) isHedgeable() bool {
 	return (r.method == "" || r.isRepeatable) && !r.streaming && !r.isSingleAttempt

@@ -46,7 +46,7 @@ func (c *Client) send(ctx context.Context, r request, readBody func(io.Reader) e
 	for isRetried := true; isRetried; {
 		current, startTime := &attempt{request: r, encodedBody: body, readBody: readBody, window: window}, time.Now()
 		// Several open attempts would share the bandwidth of a proxy that buffers their bodies.
-		current.outlivesTimeout = r.awaitsCommit() && !slices.ContainsFunc(detached, (*attempt).hasOpenExchange)
+		current.outlivesTimeout = r.hasHiddenProgress() && !slices.ContainsFunc(detached, (*attempt).hasOpenExchange)
 		err = c.runAttempt(ctx, current, schedule)
 		if err == nil {
 			return nil
@@ -164,8 +164,8 @@ func (c *Client) runAttempt(ctx context.Context, a *attempt, schedule *retrySche
 	if errors.Is(err, errNoResponse) && a.hasLargeBody() { // A proxy that buffers the body hides its progress.
 		schedule.uploadTimeoutCount++
 	}
-	// Slow disks delay every attempt of a write alike.
-	if errors.Is(err, errNoResponse) && a.awaitsCommit() {
+	// Slow disks, or the slow uplink of a switch, delay every attempt alike.
+	if errors.Is(err, errNoResponse) && a.hasHiddenProgress() {
 		schedule.writeTimeoutCount++
 	}
 	if isUntrusted(err) {

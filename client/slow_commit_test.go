@@ -81,3 +81,14 @@ func TestOpenAttemptDoesNotExtendTheCall(t *testing.T) {
 		require.WithinDuration(t, startTime.Add(defaultRetryTimeout), time.Now(), time.Second)
 	})
 }
+
+func TestReadFromASwitchThatExceedsTheAttemptTimeoutSucceeds(t *testing.T) {
+	runOnVirtualClock(t, func(t *testing.T) {
+		c, err := New(Config{URLs: []string{"https://first.invalid"}, Transport: slowCommitTransport{7 * time.Second}})
+		require.NoError(t, err)
+		_, err = c.GetHostTable(t.Context(), "host")
+		require.NoError(t, err)
+		_, err = c.Trace(t.Context(), "acme", TraceRequest{})
+		require.NoError(t, err)
+	})
+}

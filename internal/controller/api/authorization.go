@@ -86,12 +86,12 @@ func (s *server) confirmState(r *request) (isConfirmed bool, err error) {
 	switch {
 	case r.consistency == checkedAtCommit, r.consistency == localForOperators && !r.isFromTenant():
 		return false, nil
-	case r.consistency == localWithoutQuorum && !r.isFromTenant():
+	case (r.consistency == confirmedIfPossible || r.consistency == localWithoutQuorum) && !r.isFromTenant():
 		r.isUnconfirmed = !s.Replica.Consensus().GetStatus().HasQuorum || s.waitForQuorum(r.Context(), optionalQuorumTimeout) != nil
-		if r.isUnconfirmed {
+		if r.isUnconfirmed && r.consistency == localWithoutQuorum {
 			return false, s.Replica.CheckAgreement()
 		}
-		return true, nil
+		return !r.isUnconfirmed, nil
 	default:
 		err := s.waitForQuorum(r.Context(), quorumTimeout)
 		return err == nil, err

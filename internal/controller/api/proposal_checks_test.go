@@ -89,6 +89,12 @@ func TestDesiredVerdictOfATraceIncludesAFence(t *testing.T) {
 		tenantTraces = append(tenantTraces, strings.ReplaceAll(encodeJSON(t, trace), portName, ""))
 	}
 	assert.Equal(t, tenantTraces[0], tenantTraces[1], "a tenant's trace depends on the destination's host")
+
+	f.commit(client.Operation{Type: client.OperationMigrationBegin, Tenant: "acme", Name: "acme-port", Host: "spare"})
+	trace, err := f.Client.Trace(t.Context(), "acme", client.TraceRequest{Port: "acme-port", DestinationIP: "10.0.0.9", Protocol: client.ProtocolICMP})
+	require.NoError(t, err)
+	assert.Equal(t, client.VerdictDeliver, trace.Desired.Verdict, "the port can send on the target of its migration")
+	assert.Equal(t, "spare", trace.Source.Host)
 }
 
 func TestRouteWithoutABodyRefusesUnknownFields(t *testing.T) {

@@ -43,7 +43,9 @@ const (
 	linearizable consistency = iota
 	// localForOperators confirms only for tenant tokens, so operators can use the route without a quorum.
 	localForOperators
-	// localWithoutQuorum is localForOperators, but also confirms for operators while the replica has a quorum.
+	// confirmedIfPossible is localForOperators, but also confirms for operators while the replica has a quorum.
+	confirmedIfPossible
+	// localWithoutQuorum is confirmedIfPossible, but refuses the request if the local state is disputed.
 	localWithoutQuorum
 	// checkedAtCommit does not confirm, because the state machine checks the token.
 	checkedAtCommit

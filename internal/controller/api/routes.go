@@ -60,7 +60,7 @@ func (s *server) listPolicyRoutes() []route {
 		parameters: []parameter{afterVersionParameter, tenantParameter},
 		handler:    newStreamHandler[client.WatchEvent](contentTypeNDJSON, s.watchHistory),
 	}, {
-		id: "get_identity", method: http.MethodGet, path: "/v1/identity", roles: readers, consistency: localForOperators,
+		id: "get_identity", method: http.MethodGet, path: "/v1/identity", roles: readers, consistency: confirmedIfPossible,
 		summary: "Describe the request's token",
 		handler: newJSONHandler(getIdentity),
 	}, {
@@ -192,7 +192,7 @@ func (s *server) listClusterRoutes() []route {
 		summary: "List the oldest versions that are not enforced",
 		handler: newJSONHandler(s.listPendingChanges),
 	}, {
-		id: "list_latency_samples", method: http.MethodGet, path: "/v1/latency", roles: operators, consistency: localForOperators,
+		id: "list_latency_samples", method: http.MethodGet, path: "/v1/latency", roles: operators, consistency: confirmedIfPossible,
 		summary: "List the recent enforcement latency, one sample per second",
 		handler: newJSONHandler(s.listLatencySamples),
 	}, {

@@ -55,3 +55,28 @@ func TestStatusListsTheReplicasOfItsQuorumRead(t *testing.T) {
 		require.Contains(t, body, `"added"`)
 	}
 }
+
+func TestLaggingReplicaRefusesARevokedOperatorToken(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.AddReplica("second")
+	third := f.NewClient(f.Token, f.AddReplica("third"))
+	f.restartWithThrottle()
+	var deletionErr error
+	durationsByTarget, statusesByTarget := map[string]time.Duration{}, map[string]int{}
+	f.replica.Consensus().ReadAppliedState(func(_, _ uint64) { // The first replica applies nothing meanwhile.
+		_, deletionErr = third.Commit(t.Context(), client.Operation{Type: client.OperationTokenDelete, Name: "auditor"})
+		for _, target := range []string{"/v1/identity", "/v1/latency", "/v1/usage", "/v1/status"} {
+			startTime, hasQuorum := time.Now(), f.replica.Consensus().GetStatus().HasQuorum
+			statusesByTarget[target] = f.callHandler(t.Context(), f.tokens[client.RoleReadOnly], http.MethodGet, target, nil).Code
+			if hasQuorum && f.replica.Consensus().GetStatus().HasQuorum {
+				durationsByTarget[target] = time.Since(startTime)
+			}
+		}
+	})
+	require.NoError(t, deletionErr)
+	for target, duration := range durationsByTarget {
+		require.Greater(t, duration, 500*time.Millisecond, "%s must wait for the replica to catch up", target)
+	}
+	testutil.ExpectKnownBug(t, "revoked-operator-token-reads-status", statusesByTarget["/v1/status"] != http.StatusOK)
+}

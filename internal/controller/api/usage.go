@@ -19,7 +19,7 @@ const (
 
 func (s *server) listUsageRoutes() []route {
 	return []route{{
-		id: "list_tenant_usage", method: http.MethodGet, path: "/v1/usage", roles: operators, consistency: localForOperators,
+		id: "list_tenant_usage", method: http.MethodGet, path: "/v1/usage", roles: operators, consistency: confirmedIfPossible,
 		summary:    "List the tenants that cause this replica the most work",
 		parameters: []parameter{limitParameter},
 		handler:    newJSONHandler(s.listTenantUsage),

@@ -49,13 +49,19 @@ func (r *Replica) Trace(ctx context.Context, actor intent.Actor, tenant string, 
 		return trace, nil
 	}
 	desired := flowtable.DecideByScan(traced.hostID, &traced.flow, traced.segments...)
+	sourceIndex := 0
+	if source := desired.Source; source.BindingCount > 1 && source.Bindings[0].Fenced && !source.Bindings[1].Fenced {
+		// The port migrates away from a fenced host, and may already send on the target.
+		sourceIndex, traced.hostID = 1, source.Bindings[1].HostID
+		desired = flowtable.DecideByScan(traced.hostID, &traced.flow, traced.segments...)
+	}
 	trace.Desired = r.describeDecision(actor, traced.version, protocol.NewDecision(&desired))
 
 	var queries sync.WaitGroup
 	queries.Go(func() { trace.Source = r.traceInstalled(ctx, actor, traced.hostID, traced.flow) })
 	switch {
 	case trace.Desired.Ingress == nil:
-	case actor.TenantID != 0 && desired.Source.Bindings[0].Fenced:
+	case actor.TenantID != 0 && desired.Source.Bindings[sourceIndex].Fenced:
 		// The packet passes the fence only within its host, so its fate would reveal whether the two ports share one.
 		trace.Destination = &client.TraceResult{Verdict: client.VerdictUnknown, Reason: reasonUnreachable}
 		if desired.Drop == flowtable.DropNone {
@@ -64,10 +70,10 @@ func (r *Replica) Trace(ctx context.Context, actor intent.Actor, tenant string, 
 	default:
 		flow, hostID := traced.flow, desired.Destination.Bindings[0].HostID
 		if hostID != traced.hostID {
-			flow.TunnelSource, flow.DestinationPortID = desired.Source.Bindings[0].TunnelAddress.Addr(), desired.Destination.PortID
+			flow.TunnelSource, flow.DestinationPortID = desired.Source.Bindings[sourceIndex].TunnelAddress.Addr(), desired.Destination.PortID
 			// Only the receiver checks a fence. A port that migrates to the sender's host also gets the packet there.
 			isDeliveredLocally := desired.Destination.BindingCount > 1 && desired.Destination.Bindings[1].HostID == traced.hostID
-			if desired.Drop == flowtable.DropNone && desired.Source.Bindings[0].Fenced && !isDeliveredLocally {
+			if desired.Drop == flowtable.DropNone && desired.Source.Bindings[sourceIndex].Fenced && !isDeliveredLocally {
 				trace.Desired.Verdict, trace.Desired.Reason = client.VerdictDrop, flowtable.DropFencedHost.String()
 			}
 		}
