@@ -83,23 +83,25 @@ func planPeering(p *tenantPlanner, c change[client.Peering]) error {
 	}
 	operation, state := client.Operation{Type: client.OperationPeeringRequest, A: desired.A, B: desired.B}, client.PeeringActive
 	peerItem := p.findPeerItem(desired)
+	peer, _ := splitNetworkName(tenant, desired.B)
+	peerSection := getSection[client.Peering](p.set.policiesByTenant[peer])
+	isPrunedByPeer := p.options.Prune && peer != tenant && peerSection.isOmitted(formatPeeringName(desired.B, desired.A))
+	isRequestedByPeer := p.incomingRequests[c.name] && !isPrunedByPeer
 	isActiveExpected := desired.State == "" || peerItem != nil && peerItem.resource.State == "" && !c.exists
 	switch {
 	case isActiveExpected && (p.options.IsAdministrator || isOwnedBy(tenant, desired.B)):
-		peer, _ := splitNetworkName(tenant, desired.B)
-		peerSection := getSection[client.Peering](p.set.policiesByTenant[peer])
-		if p.options.Prune && peer != tenant && peerSection.isOmitted(formatPeeringName(desired.B, desired.A)) {
+		if isPrunedByPeer {
 			return c.source.newError("", omittedPeeringFormat, peer)
 		}
 		if !p.claimPeering(desired) {
 			return nil
 		}
 		operation.Type = client.OperationPeeringCreate
-	case p.options.IsAdministrator && !c.exists && (p.incomingRequests[c.name] || !p.claimPeering(desired)):
+	case p.options.IsAdministrator && !c.exists && (isRequestedByPeer || !p.claimPeering(desired)):
 		p.addWarning(c.source.newError("state", "the request %q is not created: %s has one too, and both together would activate the peering",
 			c.name, desired.B))
 		return nil
-	case p.incomingRequests[c.name] && (desired.State == "" || !c.exists): // A request accepts the other side's request.
+	case isRequestedByPeer && (desired.State == "" || !c.exists): // A request accepts the other side's request.
 	case c.exists:
 		// Repeating it here would bind it to whoever has that name now.
 		p.addWarning(c.source.newError("", "the request %q is not accepted. If %s was created after it, run `fabricctl peering request %s %[2]s`",
@@ -109,7 +111,7 @@ func planPeering(p *tenantPlanner, c change[client.Peering]) error {
 		state = client.PeeringRequested
 	}
 	previousState := c.current.State
-	if p.incomingRequests[c.name] {
+	if isRequestedByPeer {
 		previousState = client.PeeringRequested
 	}
 	p.addDifference(previousState != "", c.kindName, c.name, []FieldChange{{"state", previousState, state}})

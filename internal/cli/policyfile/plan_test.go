@@ -199,6 +199,12 @@ func TestExportsUndoAnAcceptedPeering(t *testing.T) {
 	require.NoError(t, c.commit(client.Operation{Type: client.OperationPeeringAccept, Tenant: "globex", A: "globex/web", B: "acme/web"}))
 	c.requireApplied(expected, pruningAdministrator)
 	require.Equal(t, expected, exportTenants())
+
+	for _, operationType := range []string{client.OperationPeeringDelete, client.OperationPeeringRequest} {
+		require.NoError(t, c.commit(client.Operation{Type: operationType, Tenant: "globex", A: "globex/web", B: "acme/web"}))
+	}
+	c.requireApplied(expected, pruningAdministrator)
+	require.Equal(t, expected, exportTenants(), "the listed request replaces the reversed one")
 }
 
 func TestEveryJSONSpellingIsAccepted(t *testing.T) {
