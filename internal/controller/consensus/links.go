@@ -145,7 +145,7 @@ func (e *engine) sendLinkReports() {
 			e.transport.LimitSegmentSize(member.Name) // No other voter could win, possibly for lack of this one's last entries.
 		}
 		report := binary.BigEndian.AppendUint16([]byte{byte(rank), 0}, uint16(e.lastWriteTicks))
-		if e.isWriteOverdue() {
+		if e.isWriteOverdue(time.Second) {
 			report[0] = byte(rankIsolated) // No replica may resign or wait for one that cannot store a vote.
 		}
 		if e.receivesLargePackets(member.Name) {

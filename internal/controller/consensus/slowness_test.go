@@ -118,3 +118,14 @@ func TestLeadershipTransferAwaitsSlowDisks(t *testing.T) {
 		return leaderName != "" && leaderName != e.transport.Name()
 	})
 }
+
+func TestHungLocalDiskExtendsNoTimeout(t *testing.T) {
+	c := startCluster(t, 1, Config{})
+	c.suspendWrites(0)
+	e := c.getReplica(0).engine.Load()
+	e.update(func() { e.activeWrite.isRequired, e.ticksSinceWrite, e.lastWriteTicks = true, 0, 0 })
+	ctx, cancel := e.node.WithCommitTimeout(t.Context(), time.Second, 4)
+	defer cancel()
+	testutil.Receive(t, ctx.Done())
+	require.NoError(t, e.ctx.Err(), "the timeout must expire before writeTimeout stops the engine")
+}

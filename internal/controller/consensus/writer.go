@@ -44,9 +44,9 @@ func (q *writeQueue) getWriteTicks() int {
 	return q.lastWriteTicks
 }
 
-// isWriteOverdue reports whether the active write has taken a second more than twice the last one.
-func (q *writeQueue) isWriteOverdue() bool {
-	return q.getWriteTicks() > 2*q.lastWriteTicks+int(time.Second/tickInterval)
+// isWriteOverdue reports whether the active write has taken margin more than twice the last one.
+func (q *writeQueue) isWriteOverdue(margin time.Duration) bool {
+	return q.getWriteTicks() > 2*q.lastWriteTicks+int(margin/tickInterval)
 }
 
 func (e *engine) setHardState(state *raftpb.HardState) {
