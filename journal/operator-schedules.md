@@ -119,6 +119,7 @@ Three more were narrowed later.
 These remain wider than a proof:
 
 - A port whose request got no answer counts as unbound, and a blocked election leaves no history to replay.
+- An unanswered commit that precedes the first answered write after a rollback counts as older than the rollback.
 - Partial packet loss counts as no contact. A table counts as reachable only if its switch reaches every member.
 - Between a replica's rollback and the checkpoint, no excuse ends, and after a proven loss no write is required. The checkpoint checks both.
 - The cause of a blocked election is the voters' own report, because the API shows no log index. Blocking is a choice that protects the
@@ -166,3 +167,8 @@ declarations, and 40 with more outages and rollbacks. They gave no violation.
 Of 12 scripted restores that forget a machine, 11 passed. One failed `fail_static` during the installation, before any fault, at a load average of 70 on 8 cores: one packet
 of a new canary was missing. The cause is unknown. `judgeCanary` would report the same for a packet that arrived before its port, waited in the
 worker's queue for unknown ports, and was overtaken.
+
+An independent check found the narrowed excuses as strict as before or stricter: the unit tests failed for each of seven mutations of the oracle.
+The new excuse was too wide. It dated every observed version before the rollback, so the loss of an unanswered commit of the new history could lead to a
+restore. Until a version is reused, an answered write now dates all higher versions; the case "the new history loses the version" failed without that.
+Of 12 schedules with more outages and rollbacks, all then passed, three with the excuse. With replicas that ignored witnesses in elections, one failed `saved_changes`.

@@ -17,3 +17,5 @@ Connections that closed on a port's new host before their entries arrived return
 - **Cost:** A read lock for each close, each import, and each FIN or reset without an entry. Up to 8,192 keys for each port during its pull.
 - **Test:** `TestConnectionThatIsReset*`, `TestImportSkipsConnectionThatClosedWithoutAnEntry` and
   `TestDroppedResetOfLocalPortMakesImportUnconfirmed` (the entry returned as `established`).
+  An independent check found that `TestConnectionThatIsResetBeforeThePullDoesNotReturn` passed without (1) once it accepted `unconfirmed`.
+  On the peer's host it again requires that no entry returns. The import test fails without (2).

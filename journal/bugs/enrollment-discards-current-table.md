@@ -19,3 +19,4 @@ A host that never had a spare discards its current table after it enrolls again.
 - **Cost:** Such an admission needs a quorum and two commits, and takes a version. One record per host.
 - **Test:** `TestEnrollmentKeepsTheLatestTableAfterAReplicaRestart`, whose three cases discarded the table without the fix.
   `TestKnownBugThirdEnrollmentDiscardsTableBelowLevel3`, an expected failure, shows what remains.
+  By an independent check's reading, the case "third enrollment" is as strict as the expected failure that it replaces.

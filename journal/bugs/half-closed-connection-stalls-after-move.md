@@ -11,3 +11,4 @@ A connection whose second FIN preceded the pull got no entry on the port's new h
 - **Cost:** Such a connection has a closed entry until its timeout, as it does without a move.
 - **Test:** `TestAcknowledgmentsPassAfterThePullIfTheLastFINPrecedesIt`, which found no entry without the fix.
   The two-FIN cases of `TestImportSkipsConnectionThatClosedWithoutAnEntry` expected the bug, and now require a closed entry.
+  An independent check found them as strict: the test fails if the entry is open or absent, if the imported FIN is ignored, or if one FIN closes it.

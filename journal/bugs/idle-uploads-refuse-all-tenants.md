@@ -18,3 +18,4 @@ Nine tenants with 35 idle uploads got all other tenants refused.
 - **Test:** `TestIdleUploadsReserveOnlyWhatHasArrived` and `TestTenantsCannotUseUpTheMemoryOfAnIdleTenant` were refused.
   `TestManySmallOwnersLeaveMemoryForASecondRequest` was an expected failure. `TestLargerOwnerCancelsOnlyStalledRequests` and
   `TestCanceledRequestEndsAlthoughItsClientIsIdle` were added with the cancellation.
+  By an independent check's reading, the former expected failure keeps its assertions, but first waits 100 ms: younger requests are not canceled.

@@ -14,3 +14,5 @@ A tenant's queries for 1,000 versions on hosts that were down used CPU time and 
 - **Cost:** A wait that exceeds its memory pool is answered at once, as pending. The Go client repeats it.
 - **Test:** `TestTenantsQueryDoesNotListItsPendingHosts` failed without the fix, and
   `TestQueryWithoutMemoryAnswersBeforeItReadsMoreRequirements` without its second part.
+  An independent check found that the first passed without the charge for each version, and with all hosts listed (16.3 MiB allocated instead
+  of 5.1). It now requires 5 µs for each version and less than 12 MiB, and fails in both cases.

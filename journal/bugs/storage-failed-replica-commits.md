@@ -11,3 +11,5 @@ After a failed snapshot, a replica had the role `storage_failed` but led, and se
 - **Cost:** A majority with less than 1 MiB free no longer commits to the rest of its preallocated log once a snapshot has failed.
 - **Test:** `TestReplicaWithFullDiskRefusesRequestsAfterAFailedSnapshot` failed without the fix. `TestFailedRetryOfASnapshotStopsNoCommit` covers
   the other case. On a full tmpfs, 50 of 50 writes got 503. With 1.2 MiB free, all writes after the engine's restart committed.
+  An independent check found that the tests that no longer expect the role passed without the alert's metric.
+  `TestFailedRetryOfASnapshotStopsNoCommit` now requires it.

@@ -11,3 +11,4 @@ A wait whose requirements exceeded its memory pool was answered as pending befor
 - **Test:** `TestQueryWithoutMemoryWaitsUntilEnforcementOrTimeout` failed without the fix.
   `TestQueryWithoutMemoryAnswersBeforeItReadsMoreRequirements` relied on the early answer, and now makes the same assertions for a query
   without a wait.
+  An independent check found that both passed if only such a query freed its requirements. The second test now covers a wait too.

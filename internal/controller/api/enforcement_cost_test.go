@@ -38,8 +38,10 @@ func TestTenantsQueryDoesNotListItsPendingHosts(t *testing.T) {
 	before, allocatedSize := f.getWorkSeconds("read", "preparation"), readMemoryStatistics().TotalAlloc
 	actual := f.send(f.tokens[client.RoleTenant], http.MethodPost, "/v1/enforcement", body)
 	require.Equal(t, http.StatusOK, actual.status)
-	require.Less(t, readMemoryStatistics().TotalAlloc-allocatedSize, uint64(20<<20))
-	require.Less(t, f.getWorkSeconds("read", "preparation")-before, 30e-3, "a high charge would delay the tenant's other waits")
+	require.Less(t, readMemoryStatistics().TotalAlloc-allocatedSize, uint64(12<<20))
+	chargedSeconds := f.getWorkSeconds("read", "preparation") - before
+	require.Less(t, chargedSeconds, 30e-3, "a high charge would delay the tenant's other waits")
+	require.Greater(t, chargedSeconds, 5e-3, "each version costs at least 5 µs")
 }
 
 func TestHistoryReadIsChargedForTheWholeRecord(t *testing.T) {

@@ -3,11 +3,14 @@ package api_test
 import (
 	"fmt"
 	"net/http"
+	"net/http/httptest"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"norvale.example/fabric/client"
+	"norvale.example/fabric/internal/controller/admission"
 	"norvale.example/fabric/internal/testutil"
 )
 
@@ -52,7 +55,11 @@ func TestIdleWatchesLeaveMemoryForOtherRequests(t *testing.T) {
 	}
 	require.Greater(t, countsByStatus[http.StatusOK], 2000)
 	require.Positive(t, countsByStatus[http.StatusTooManyRequests])
-	actual := f.callHandler(t.Context(), tokens[0], http.MethodGet, "/v1/identity", nil)
-	// On a slow machine, the start of acme's own watches exceeds its share of the time, which is no lack of memory.
-	require.Regexp(t, `"role":"tenant"|exceed its share`, actual.Body.String())
+	// On a slow machine, the start of acme's own watches exceeds its share of the time. That refusal must end.
+	var actual *httptest.ResponseRecorder
+	testutil.WaitUntil(t, "the request is not throttled", func() bool {
+		actual = f.callHandler(t.Context(), tokens[0], http.MethodGet, "/v1/identity", nil)
+		return !strings.Contains(actual.Body.String(), admission.ErrThrottled.Error())
+	})
+	require.Equal(t, http.StatusOK, actual.Code, actual.Body.String())
 }

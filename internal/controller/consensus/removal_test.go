@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 
 	"norvale.example/fabric/internal/controller/consensus/raftstore"
@@ -216,7 +217,8 @@ func TestRemovalIsConfirmedByALaterChangeOnVotersThatHaveAnswered(t *testing.T) 
 }
 
 func TestFailedRetryOfASnapshotStopsNoCommit(t *testing.T) {
-	c := startCluster(t, 1, Config{})
+	registry := prometheus.NewRegistry()
+	c := startCluster(t, 1, Config{Registerer: registry})
 	full := c.getReplica(0)
 	expected := full.engine.Load()
 	full.list.isSnapshotFailing.Store(true)
@@ -226,6 +228,13 @@ func TestFailedRetryOfASnapshotStopsNoCommit(t *testing.T) {
 	c.commitCommands(0, 1)
 	require.Equal(t, RoleLeader, full.GetStatus().Role)
 	require.NotEmpty(t, full.GetStatus().Detail)
+	families, err := registry.Gather()
+	require.NoError(t, err)
+	gaugesByName := map[string]float64{}
+	for _, family := range families {
+		gaugesByName[family.GetName()] = family.GetMetric()[0].GetGauge().GetValue()
+	}
+	require.EqualValues(t, 1, gaugesByName["fabric_consensus_storage_failed"])
 	full.list.isSnapshotFailing.Store(false)
 	testutil.WaitUntil(t, "the idle replica has written a snapshot", func() bool { return !full.GetStatus().HasFailedSnapshot })
 }

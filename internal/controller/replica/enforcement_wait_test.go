@@ -48,10 +48,11 @@ func TestPendingAndUnknownVersionsDelayNoOtherResult(t *testing.T) {
 }
 
 // A limitedMeter reserves memory for no requirement.
-type limitedMeter struct{ readCount int }
+type limitedMeter struct{ readCount, maxRequirementCount int }
 
 func (m *limitedMeter) ReserveRequirements(count int) bool {
 	m.readCount++
+	m.maxRequirementCount = max(m.maxRequirementCount, count)
 	return count == 0
 }
 
@@ -82,6 +83,9 @@ func TestQueryWithoutMemoryAnswersBeforeItReadsMoreRequirements(t *testing.T) {
 		require.Len(t, results[index].Enforcement.Pending, 2)
 	}
 	requireCode(t, intent.CodeNotFound, results[len(pendingVersions)].Err)
+
+	c.replicas[0].WaitForVersions(t.Context(), EnforcementQuery{Wait: minWaitPollInterval, Meter: meter}, versions, func([]VersionResult) {})
+	require.Less(t, meter.maxRequirementCount, 2*len(pendingVersions), "a query with a wait frees the requirements of each read too")
 }
 
 func TestQueryWithoutMemoryWaitsUntilEnforcementOrTimeout(t *testing.T) {

@@ -46,7 +46,9 @@ func (r *run) observeCommits() {
 		}
 		rollbacks := r.recovery.rollbacks
 		w := &write{version: version, time: rollbacks[len(rollbacks)-1].time}
-		for _, saved := range filterItems(r.ledger.listWrites(), func(saved *write) bool { return saved.time < rollbacks[0].time }) {
+		// Until a version is reused there is one history, in which a write after the rollback also precedes all higher versions.
+		isForked := len(r.listOverwrittenCommits()) > 0
+		for _, saved := range filterItems(r.ledger.listWrites(), func(saved *write) bool { return !isForked || saved.time < rollbacks[0].time }) {
 			if saved.version <= version {
 				w.requestTime = max(w.requestTime, saved.requestTime)
 			}

@@ -39,6 +39,13 @@ func TestOnlyTheProvenLossOfAnUnansweredCommitLeadsToARestore(t *testing.T) {
 	addEntry := func(f *fixture) {
 		f.recovery.history = append(f.recovery.history, client.HistoryEntry{Version: version, Time: time.Now()})
 	}
+	loseLaterCommit := func(f *fixture) {
+		commitVersion(version)(f)
+		storeTable(t, f.sender, version+1)
+		readTables(f)
+		time.Sleep(time.Microsecond)
+		commitVersion(version + 1)(f)
+	}
 	type steps = []func(*fixture)
 	for _, test := range []struct {
 		name          string
@@ -50,6 +57,7 @@ func TestOnlyTheProvenLossOfAnUnansweredCommitLeadsToARestore(t *testing.T) {
 		{"no disk is rolled back", steps{readTables, runQuorum, commitVersion(version)}, checkConvergence},
 		{"the rollback loses nothing", steps{addEntry, rollBack, readTables, runQuorum, commitVersion(version + 1)}, checkConvergence},
 		{"the switch has the version of the new history", steps{rollBack, runQuorum, commitVersion(version), readTables}, checkConvergence},
+		{"the new history loses the version", steps{rollBack, runQuorum, loseLaterCommit}, checkSavedChanges},
 		{"the switch is reachable", steps{rollBack, readTables, runWithSwitch, commitVersion(version), runWithSwitch}, checkSavedChanges},
 		{"a holder is reachable", steps{rollBack, readTables, runWithHolder, commitVersion(version), runWithHolder}, checkSavedChanges},
 	} {

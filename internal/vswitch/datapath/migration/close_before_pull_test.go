@@ -27,10 +27,10 @@ func TestConnectionThatIsResetBeforeThePullDoesNotReturn(t *testing.T) {
 			t.Run(name+" on the "+destination, func(t *testing.T) {
 				runSimulation(t, func(t *testing.T, s *simulation) {
 					s.moveClientWithLatePull(s.hosts[hostIndex], func() { require.True(t, s.sendPacket(s.flows[0], s.client, flags)) })
-					if flags == packet.FlagRST {
+					if flags == packet.FlagRST && s.client.host != s.server.host { // The peer's host has an entry, which leaves a tombstone.
 						s.requireNoCountedConnection(t)
 					} else {
-						require.True(t, s.hasConnection())
+						require.Equal(t, flags != packet.FlagRST, s.hasConnection())
 					}
 				})
 			})

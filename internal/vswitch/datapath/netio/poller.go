@@ -120,7 +120,7 @@ func (p *Poller) RunDedicated(handle Handler) error {
 	defer meter.Close()
 	pauses := moderator{measureDelay: meter.MeasureDelay, reportStarvation: p.ReportStarvation}
 	for pollTime, hasMore := time.Duration(0), false; !p.isStopped.Load(); {
-		p.yieldIfStarved(&pauses)
+		p.yieldIfStarved(&pauses, linux.YieldThread)
 		if hasMore {
 			hasMore = p.dispatchEvents(p.pollEvents(), handle)
 			continue
@@ -150,9 +150,9 @@ func (p *Poller) RunDedicated(handle Handler) error {
 
 // yieldIfStarved ends a time slice between two batches. A preemption within one would block a publication, and any stop of
 // the garbage collector, until all other runnable threads have had their turns.
-func (p *Poller) yieldIfStarved(pauses *moderator) {
+func (p *Poller) yieldIfStarved(pauses *moderator, yieldThread func()) {
 	if now := time.Now(); now.Sub(p.runStartTime) > maxStarvedRunTime && pauses.getPause(now) > 0 {
-		linux.YieldThread()
+		yieldThread()
 		p.runStartTime = time.Now()
 	}
 }
