@@ -89,4 +89,15 @@ func TestPriorityStreamUsesSmallSegments(t *testing.T) {
 		require.Equal(t, size, testutil.Receive(t, sizes))
 		require.Greater(t, client.CountSentSegments(serverName)-startCount, size/1200, "segments of a message of %d bytes", size)
 	}
+	// The congestion window counts segments, so small messages that wait for it must share one.
+	const messageCount = 200
+	require.NoError(t, client.EnableCork(serverName))
+	startCount := client.CountSentSegments(serverName)
+	for range messageCount {
+		require.True(t, client.Send(serverName, transport.KindEnforcement, nil))
+	}
+	for range messageCount {
+		testutil.Receive(t, sizes)
+	}
+	require.Less(t, client.CountSentSegments(serverName)-startCount, messageCount/2)
 }

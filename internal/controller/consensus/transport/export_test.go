@@ -1,7 +1,10 @@
 package transport
 
 import (
+	"errors"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"norvale.example/fabric/internal/platform/linux"
 )
@@ -20,4 +23,15 @@ func (t *Transport) CountSentSegments(name string) int {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return int(s.getTCPInfo().Data_segs_out)
+}
+
+// EnableCork sets TCP_CORK on the priority stream to name, which must be connected.
+func (t *Transport) EnableCork(name string) (err error) {
+	s := t.getSender(streamKey{name, priorityStream})
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	controlErr := s.connection.socket.raw.Control(func(descriptor uintptr) {
+		err = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_CORK, 1)
+	})
+	return errors.Join(controlErr, err)
 }

@@ -2,7 +2,6 @@ package transport
 
 import (
 	"errors"
-	"slices"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -18,18 +17,20 @@ const prioritySegmentSize = 1200
 // block the Raft messages behind a large message. While s.isNonBlocking is set, it returns early if the socket is full.
 func (s *outgoingSocket) writeSegments(data []byte) (writtenCount int, err error) {
 	waitErr := s.raw.Write(func(descriptor uintptr) (isDone bool) {
-		for segment := range slices.Chunk(data[writtenCount:], prioritySegmentSize) {
-			for len(segment) > 0 {
-				// With MSG_EOR, TCP appends no later data to the segment.
-				count, sendErr := unix.SendmsgN(int(descriptor), segment, nil, nil, unix.MSG_EOR|unix.MSG_NOSIGNAL)
-				if errors.Is(sendErr, unix.EAGAIN) {
-					return s.isNonBlocking.Load()
-				}
-				if err = sendErr; err != nil {
-					return true
-				}
-				segment, writtenCount = segment[count:], writtenCount+count
+		for writtenCount < len(data) {
+			part, flags := data[writtenCount:], unix.MSG_NOSIGNAL
+			if freeSize := prioritySegmentSize - s.segmentOffset; len(part) >= freeSize {
+				// No segment spans the end of a write with MSG_EOR. Between those, TCP can still merge small writes.
+				part, flags = part[:freeSize], flags|unix.MSG_EOR
 			}
+			count, sendErr := unix.SendmsgN(int(descriptor), part, nil, nil, flags)
+			if errors.Is(sendErr, unix.EAGAIN) {
+				return s.isNonBlocking.Load()
+			}
+			if err = sendErr; err != nil {
+				return true
+			}
+			writtenCount, s.segmentOffset = writtenCount+count, (s.segmentOffset+count)%prioritySegmentSize
 		}
 		return true
 	})

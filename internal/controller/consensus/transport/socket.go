@@ -15,6 +15,8 @@ type outgoingSocket struct {
 	raw syscall.RawConn
 	// isSegmented makes Write use writeSegments.
 	isSegmented bool
+	// segmentOffset is the number of bytes written since the last MSG_EOR. The write lock of raw guards it.
+	segmentOffset int
 	// While isNonBlocking is set, Write keeps the bytes that the socket does not take at once in unsent.
 	isNonBlocking atomic.Bool
 	mutex         sync.Mutex // A read of the TLS layer can write an alert.
