@@ -45,8 +45,8 @@ func (s *session) synchronize(hello *protocol.Hello) error {
 	}
 	acknowledgedVersion := r.config.Tracker.GetAppliedVersion(s.host.ID)
 	isOutdated := hello.Version != 0 && hello.Version < acknowledgedVersion
-	if isOutdated && registration == Registered {
-		s.send(&protocol.ReplicaMessage{Outdated: &protocol.Outdated{AcknowledgedVersion: acknowledgedVersion}})
+	if registration == Registered {
+		s.reportOutdatedTable(acknowledgedVersion)
 	}
 	divergence := s.verifyTable(hello)
 	if divergence != nil && !errors.Is(divergence, ErrDiverged) {
@@ -89,6 +89,20 @@ func (s *session) synchronize(hello *protocol.Hello) error {
 	}
 	s.send(&protocol.ReplicaMessage{ReplicaList: r.getReplicaList()})
 	return nil
+}
+
+// reportOutdatedTable tells a switch that its table precedes acknowledgedVersion, or the start of another installation.
+// Unlike an acknowledgment, the latter survives the restart of all replicas.
+func (s *session) reportOutdatedTable(acknowledgedVersion uint64) {
+	err := s.reconciler.config.Source.ReadTarget(s.host.ID, func(target Target) error {
+		if target.Installation.ID != s.installationID {
+			acknowledgedVersion = max(acknowledgedVersion, target.Installation.Version)
+		}
+		return nil
+	})
+	if err == nil && s.helloVersion != 0 && s.helloVersion < acknowledgedVersion {
+		s.send(&protocol.ReplicaMessage{Outdated: &protocol.Outdated{AcknowledgedVersion: acknowledgedVersion}})
+	}
 }
 
 // verifyTable consults the committed verdicts first, because they outlast the hashes that prove a divergence.

@@ -8,6 +8,8 @@ import (
 	"norvale.example/fabric/client"
 	"norvale.example/fabric/internal/controller/intent"
 	"norvale.example/fabric/internal/testutil"
+	"norvale.example/fabric/internal/wire/protocol"
+	"norvale.example/fabric/internal/wire/protocol/protocoltest"
 )
 
 // enrollAfterRestart restarts the only replica, and enrolls host h2 twice.
@@ -62,4 +64,24 @@ func TestKnownBugThirdEnrollmentDiscardsTableBelowLevel3(t *testing.T) {
 	s := c.startInstallation(1, 1, 0)
 	s.Close()
 	testutil.ExpectKnownBug(t, "enrollment-discards-current-table", c.enrollAfterRestart() <= s.Table.Version())
+}
+
+func TestRestartedReplicaOutdatesTheTableOfARejectedFormerMachine(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, nil)
+	c.commit(listTopology()...)
+	former := c.startInstallation(1, 1, 0)
+	former.Close()
+	c.enrollHost()
+	spare := c.startInstallation(2, 2, 0)
+	c.stops[0]()
+	c.startReplica(0)
+	require.NoError(t, c.replicas[0].node.WaitReady(t.Context()))
+	for _, s := range []*protocoltest.Switch{former, spare} {
+		s.Connect(c.members[0].SwitchAddress, func(hello *protocol.Hello) { hello.FeatureLevel = intent.Level2 })
+		message := s.ReceiveUntil(func(message *protocol.ReplicaMessage) bool {
+			return message.Outdated != nil || message.Disconnect != nil
+		})
+		require.Equal(t, s == former, message.Outdated != nil)
+	}
 }

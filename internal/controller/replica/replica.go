@@ -58,6 +58,8 @@ type Replica struct {
 	pending    *pendingIndex
 
 	hasFormerSwitchDialed atomic.Bool
+	// earlyMachines maps a host id to the intent.Machine that dialed before the state was loaded.
+	earlyMachines sync.Map
 	// quorumReportTime is when HasCompleteReports first had the reports of the leader or of a majority.
 	quorumReportTime time.Time
 

@@ -34,7 +34,8 @@ func (r *Replica) hasFormerSwitchContact() bool {
 	r.mutex.RLock()
 	defer r.mutex.RUnlock()
 	for host := range r.state.Hosts() {
-		if isHostFromBackup(r.state, host) && r.isConnected(host.ID) {
+		earlyMachine, _ := r.earlyMachines.Load(host.ID)
+		if isHostFromBackup(r.state, host) && (earlyMachine == host.GetMachine() || r.isConnected(host.ID)) {
 			return true
 		}
 	}

@@ -85,6 +85,9 @@ func (s targetSource) findDivergence(witness []byte) error {
 func (s targetSource) GetRegistration(machine intent.Machine, hello *protocol.Hello) reconciler.Registration {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
+	if s.state.Version() == 0 {
+		s.earlyMachines.Store(machine.HostID, machine)
+	}
 	switch {
 	case s.state.IsRegistered(machine):
 		if isHostFromBackup(s.state, s.state.GetHostByID(machine.HostID)) {

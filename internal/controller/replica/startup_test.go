@@ -7,7 +7,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"norvale.example/fabric/internal/controller/consensus/transport"
+	"norvale.example/fabric/internal/controller/intent"
 	"norvale.example/fabric/internal/testutil"
+	"norvale.example/fabric/internal/wire/protocol"
 )
 
 func TestAcknowledgmentsCountWithoutTheReportOfAResponsiveMinority(t *testing.T) {
@@ -38,4 +40,16 @@ func TestRestoreReportAwaitsTheExpectedReplicas(t *testing.T) {
 		require.Error(t, err)
 		return strings.Contains(err.Error(), "--expected-replicas")
 	})
+}
+
+func TestSwitchThatDialsBeforeTheBackupIsLoadedCountsAsContact(t *testing.T) {
+	t.Parallel()
+	c, lost := startRestoredCluster(t, 1, listTopology(), newAllowRule("red", "discarded"))
+	for _, machine := range []intent.Machine{{HostID: 99}, lost.FindHost("h0").GetMachine()} {
+		c.stops[0]()
+		c.beforeRun = func(r *Replica, _ Config) { targetSource{r}.GetRegistration(machine, new(protocol.Hello)) }
+		c.startReplica(0)
+		require.NoError(t, c.replicas[0].node.WaitReady(t.Context()))
+		require.Equal(t, lost.IsRegistered(machine), c.replicas[0].hasFormerSwitchContact())
+	}
 }
