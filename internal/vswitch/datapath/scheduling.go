@@ -39,11 +39,8 @@ func (w *worker) drainSocket(reader frameReader, socket *netio.Socket) (hasMore 
 			frames = w.processUnscheduled(frames, start+maxUnscheduledTime)
 		}
 		for len(frames) > 0 {
-			count, portID := 1, frames[0].origin.SourcePortID
-			for count < len(frames) && frames[count].origin.SourcePortID == portID {
-				count++
-			}
-			w.acceptFrames(frames[:count], start+maxBypassTime)
+			from, count := w.findSourceRun(frames)
+			w.acceptFrames(from, frames[:count], start+maxBypassTime)
 			frames = frames[count:]
 		}
 		w.flushOutput()
@@ -86,8 +83,7 @@ func (w *worker) isBacklogShort(socket *netio.Socket, elapsed time.Duration) boo
 
 // acceptFrames takes consecutive frames of one source from a socket. Until bypassDeadline,
 // those of a tenant without a backlog are processed in the socket's buffer. The rest are queued.
-func (w *worker) acceptFrames(frames []inputFrame, bypassDeadline time.Duration) {
-	from := w.findSource(&frames[0])
+func (w *worker) acceptFrames(from *source, frames []inputFrame, bypassDeadline time.Duration) {
 	limiter := w.getLimiter(from)
 	if w.canContinue(bypassDeadline) && w.scheduler.CanBypass(from.Port) {
 		start := w.timer.update()
@@ -170,6 +166,9 @@ func (w *worker) serveQueue(from *source, limiter *rateLimiter) bool {
 	w.prefetchFlows(frames)
 	w.isDeliveryAdmitted = from.key.kind == toLimitedPort
 	for index := range frames {
+		if from == w.sources.unknown && w.dropIfSourceIsKnown(&frames[index]) {
+			continue
+		}
 		if from.key.kind == fromLocalPort {
 			w.consumeRate(limiter, &frames[index])
 		}

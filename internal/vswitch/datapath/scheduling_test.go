@@ -1,6 +1,7 @@
 package datapath
 
 import (
+	"bytes"
 	"fmt"
 	"net/netip"
 	"testing"
@@ -33,6 +34,8 @@ type simulation struct {
 	// deliveredCounts and deliveryTimes are by port id.
 	deliveredCounts map[uint64]int
 	deliveryTimes   map[uint64]time.Duration
+	// lastBytes has the last byte of each delivered frame.
+	lastBytes []byte
 }
 
 func newSimulation(t *testing.T) *simulation {
@@ -58,6 +61,7 @@ func (s *simulation) readFrames(frames []inputFrame) (batch []inputFrame, hasMor
 
 func (s *simulation) addFrame(f *frame, portID uint64) {
 	s.deliveredCounts[portID]++
+	s.lastBytes = append(s.lastBytes, f.data[len(f.data)-1])
 	s.deliveryTimes[portID] = s.readClock()
 	s.portWriter.addFrame(f, portID)
 }
@@ -193,6 +197,57 @@ func TestPublishEndsTheCurrentBatch(t *testing.T) {
 	testutil.Receive(t, published)
 	require.Equal(t, clockReadInterval, s.deliveredCounts[pair.receiver.ID])
 	require.EqualValues(t, 1000-clockReadInterval, host.GetStatistics().Drops["ingress_denied"], "queued frames obey the revocation")
+}
+
+func (s *simulation) sendNumberedFrame(pair *portPair, number byte) {
+	s.sendFrames(pair, 1, pair.BuildUDP(1, allowedPort, bytes.Repeat([]byte{number}, 64)))
+}
+
+// runBatchDuringPublish runs a batch whose table is replaced with table before it reads the socket.
+func (s *simulation) runBatchDuringPublish(t *testing.T, table *flowtable.Table) {
+	host, published := s.hosts[0], make(chan bool)
+	s.worker.timer.readClock = func() time.Duration {
+		s.worker.timer.readClock = s.readClock
+		go func() {
+			host.Publish(table)
+			published <- true
+		}()
+		testutil.WaitUntil(t, "the table is stored", func() bool { return !host.publisher.isCurrent(s.worker.state) })
+		return s.readClock()
+	}
+	s.runBatch()
+	testutil.Receive(t, published)
+}
+
+func TestFrameThatPrecedesItsPortIsNotDeliveredOutOfOrder(t *testing.T) {
+	for hostIndex := range 2 {
+		s := newSimulation(t)
+		host := s.hosts[0]
+		formerTable := host.table
+		pair := s.addPair(10, hostIndex)
+		host.Publish(formerTable)
+		s.sendNumberedFrame(pair, 1)
+		s.runBatchDuringPublish(t, host.table)
+		for _, number := range []byte{2, 3} {
+			s.sendNumberedFrame(pair, number)
+			s.runUntilIdle()
+		}
+		require.Equal(t, []byte{2, 3}, s.lastBytes)
+		require.Equal(t, map[string]uint64{"unknown_port": 1}, host.GetStatistics().Drops)
+	}
+}
+
+func TestFrameForAnUnknownPortDoesNotReorderItsSendersOtherFrames(t *testing.T) {
+	s := newSimulation(t)
+	pair := s.addPair(10, 1)
+	stalePair := *pair
+	stalePair.origin.DestinationPortID++
+	s.sendNumberedFrame(&stalePair, 0)
+	s.sendNumberedFrame(pair, 1)
+	s.runBatchDuringPublish(t, s.hosts[0].table)
+	s.sendNumberedFrame(pair, 2)
+	s.runUntilIdle()
+	require.Equal(t, []byte{1, 2}, s.lastBytes)
 }
 
 func TestSourcesAreBounded(t *testing.T) {

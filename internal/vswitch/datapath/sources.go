@@ -83,6 +83,28 @@ func (w *worker) findSource(input *inputFrame) *source {
 	return found
 }
 
+// findSourceRun returns the source of frames[0], and the number of leading frames that have its port and that source.
+func (w *worker) findSourceRun(frames []inputFrame) (from *source, count int) {
+	from = w.findSource(&frames[0])
+	for count = 1; count < len(frames) && frames[count].origin.SourcePortID == frames[0].origin.SourcePortID; count++ {
+		// A remote port is looked up through each frame's destination.
+		if from == w.sources.unknown && w.findSource(&frames[count]) != from {
+			break
+		}
+	}
+	return from, count
+}
+
+// dropIfSourceIsKnown drops a frame of the unknown source whose port has entered the table since it was queued.
+// The frame could otherwise follow later frames of that port, and would bypass its limits.
+func (w *worker) dropIfSourceIsKnown(input *inputFrame) bool {
+	_, isKnown := findSourceEndpoint(w.state.table, input)
+	if isKnown {
+		w.counters.addTableDrop(flowtable.DropUnknownPort)
+	}
+	return isKnown
+}
+
 func (w *worker) addSource(key sourceKey) *source {
 	added := newSource(w.scheduler, key)
 	w.sources.byKey[key] = added
