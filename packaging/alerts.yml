@@ -21,7 +21,7 @@ groups:
           summary: Replica {{ $labels.instance }} is not in contact with a leader and a majority.
 
       - alert: FabricReplicaUnreachable
-        expr: max(fabric_consensus_voters - fabric_consensus_reachable_voters) > 0
+        expr: max(fabric_consensus_voters - fabric_consensus_reachable_voters) > 0 or max(fabric_consensus_unreachable_learners) > 0
         for: 30s
         labels:
           severity: warning

@@ -82,3 +82,12 @@ func (n *Node) countReachableVoters() (count uint64) {
 	}
 	return count
 }
+
+func (n *Node) countUnreachableLearners() (count uint64) {
+	for _, member := range n.GetMembership().Members {
+		if !member.Voter && !n.config.Transport.IsResponsive(member.Name) {
+			count++
+		}
+	}
+	return count
+}

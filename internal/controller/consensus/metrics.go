@@ -34,7 +34,8 @@ func newMetrics(n *Node) *metrics {
 			return 0
 		})
 	}
-	addFlag("has_quorum", "1 if this replica is in contact with a leader and a majority.", func(s Status) bool { return s.HasQuorum })
+	addFlag("has_quorum", "1 if this replica is in contact with a leader and a majority, and has seen the expected number of voters.",
+		func(s Status) bool { return s.HasQuorum && n.isComplete() })
 	addFlag("is_leader", "1 if this replica is the leader.", func(s Status) bool { return s.Role == RoleLeader })
 	addFlag("is_follower", "1 if this replica is a voter that follows a leader, or awaits one.", func(s Status) bool { return s.Role == RoleFollower })
 	addFlag("storage_failed", "1 if this replica cannot write to its data directory.",
@@ -45,6 +46,8 @@ func newMetrics(n *Node) *metrics {
 	addGauge("voters", "Replicas that count toward a majority.", func(Status) uint64 { return uint64(len(n.GetMembership().ListVoters())) })
 	addGauge("reachable_voters", "Voters from which this replica receives messages, itself included. A leader counts only those that replicate.",
 		func(Status) uint64 { return n.countReachableVoters() })
+	addGauge("unreachable_learners", "Replicas that do not vote yet, and from which this replica receives no messages.",
+		func(Status) uint64 { return n.countUnreachableLearners() })
 	return &metrics{
 		proposalDuration:  newHistogram("proposal_duration_seconds", "Time from a proposal to its local result."),
 		logWriteDuration:  newHistogram("log_write_duration_seconds", "Time to write and sync one group commit."),

@@ -96,6 +96,19 @@ tests:
         eval_time: 45s
         exp_samples:
           - {labels: '{alertname="FabricQuorumAtRisk"}', value: 1}
+  - name: a replica that does not vote is dead
+    interval: 5s
+    input_series:
+      - {series: 'fabric_consensus_has_quorum', values: 1x20}
+      - {series: 'fabric_consensus_voters', values: 4x20}
+      - {series: 'fabric_consensus_reachable_voters', values: 4x20}
+      - {series: 'fabric_consensus_unreachable_learners', values: 0 1x19}
+      - {series: 'fabric_consensus_is_leader', values: 1x20}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 45s
+        exp_samples:
+          - {labels: '{alertname="FabricReplicaUnreachable"}', value: 1}
   - name: no quorum
     interval: 5s
     input_series:
