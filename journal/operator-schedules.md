@@ -165,8 +165,8 @@ With the narrower excuses, seeds 109482 and 91072 passed without using any. So t
 declarations, and 40 with more outages and rollbacks. They gave no violation.
 
 Of 12 scripted restores that forget a machine, 11 passed. One failed `fail_static` during the installation, before any fault, at a load average of 70 on 8 cores: one packet
-of a new canary was missing. The cause is unknown. `judgeCanary` would report the same for a packet that arrived before its port, waited in the
-worker's queue for unknown ports, and was overtaken.
+of a new canary was missing. The switch could [reorder a new port's first packets](bugs/unknown-source-queue-reorders-frames.md), which gives that verdict.
+The switch was fixed, and the oracle is unchanged.
 
 An independent check found the narrowed excuses as strict as before or stricter: the unit tests failed for each of seven mutations of the oracle.
 The new excuse was too wide. It dated every observed version before the rollback, so the loss of an unanswered commit of the new history could lead to a
