@@ -107,7 +107,22 @@ Switches that lack CPU time lose allowed packets and can exceed the 2 s bound.
 
   The longest pause stayed at 100 ms, because two of 180 ms exceed TCP's shortest timeout and did not keep the bound under steal either. The sleep was rejected by reasoning:
   it would limit a worker on a real, busy host to 2.5% of a core. `soak` passed at 701f297, with a slowest change of 1.2 s.
-  Not yet tried on the chosen build: the bypass, `SCHED_BATCH` during starvation, and postponing collections from the first unusual sample.
+
+  The remaining ideas were tried on the chosen build, on another VM. "Early" postpones collections from the first unusual sample. "One sample"
+  starts the pauses after a single sample above that many ms. These are all runs. One passed, and the others failed at least for counted drops.
+
+  | Variant | Seed | Slowest change (s) | Steal (%) |
+  | --- | --- | --- | --- |
+  | None (056e59b) | 901, 902, 903 | 2.2, 2.03, 1.6 | 15.1, 6.5, 4.4 |
+  | None, instrumented like all later ones | 901, 901, 902, 902 | 1.8, 1.2, 1.6, 1.8 | 0.9, 2.3, 1.6, 3.4 |
+  | The bypass; `SCHED_BATCH` during starvation; early; all three | 901 | 1.5; 1.5; 1.7; 1.8 | 1.5; 1.9; 10.6; 6.8 |
+  | `SCHED_BATCH`, early and `GOGC=400`; also the bypass | 901 | 1.3; 4.4 | 6.2; 13.3 |
+  | One sample, 12 | 901 (passed), 902, 902 | 0.7, 3.9, 1.4 | 0.2, 14.7, 1.7 |
+  | One sample, 40 | 902 | 2.1, 1.7 | 5.1, 0.4 |
+  | One sample, 12, and early | 902 | 1.7, 1.4 | 3.9, 0.6 |
+  | One sample, 40, and early | 902 | 1.8, 1.4 | 2.7, 2.3 |
+
+  None was adopted: steal explains more than any variant. Most deltas that took over 300 ms on a switch did so in the traffic's first 3 s.
 - **Cost:** a starved switch uses more memory: 33 MiB instead of 21 in `soak`. The lab sends one API request for each switch at the end of a run.
 - **Test:** `TestOverloadDropsExplainButDoNotExcuseLosses` reported all packets as `lost` without the attribution. `TestStarvedWorkerCountsEveryDrop` is expected
   to fail. The delay has no deterministic test. `TestOnlyLastingStarvationCausesBoundedPauses` and `TestCollectionsArePostponedOnlyDuringStarvation` cover two of the mechanisms.
