@@ -126,3 +126,5 @@ Switches that lack CPU time lose allowed packets and can exceed the 2 s bound.
 - **Cost:** a starved switch uses more memory: 33 MiB instead of 21 in `soak`. The lab sends one API request for each switch at the end of a run.
 - **Test:** `TestOverloadDropsExplainButDoNotExcuseLosses` reported all packets as `lost` without the attribution. `TestStarvedWorkerCountsEveryDrop` is expected
   to fail. The delay has no deterministic test. `TestOnlyLastingStarvationCausesBoundedPauses` and `TestCollectionsArePostponedOnlyDuringStarvation` cover two of the mechanisms.
+  An independent check saw both fail without their mechanisms. The first passed if a usual delay prolonged the pauses, or without `minPause`, and now covers both.
+  `TestOnlyAStarvedThreadYieldsAfterItsRunTime` covers the yield. None of the three checks that the worker's loop calls its mechanism.
