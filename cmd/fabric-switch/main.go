@@ -64,13 +64,16 @@ func newEnrollCommand() *cobra.Command {
 }
 
 func newReservePortsCommand() *cobra.Command {
-	var credentialsDirectory string
+	var credentialsDirectory, userName string
 	command := &cobra.Command{
 		Use:   "reserve-ports",
 		Short: "Keep guests behind this host's NAT from the tunnel's source ports before the switch has started",
 		Args:  cobra.NoArgs,
-		RunE:  func(*cobra.Command, []string) error { return vswitch.ReserveSourcePorts(credentialsDirectory) },
+		RunE: func(*cobra.Command, []string) error {
+			return vswitch.ReserveSourcePorts(credentialsDirectory, userName)
+		},
 	}
+	command.Flags().StringVar(&userName, "user", "", "name of the user who runs the switch (default: the owner of the credentials directory)")
 	addCredentialsFlag(command, &credentialsDirectory)
 	return command
 }

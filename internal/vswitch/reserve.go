@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"log/slog"
 	"net/netip"
+	"os/user"
+	"strconv"
 
 	"golang.org/x/sys/unix"
 
@@ -28,17 +30,32 @@ func readTunnelAddress(credentialsDirectory string) (netip.AddrPort, error) {
 }
 
 // ReserveSourcePorts protects the source ports of the enrolled tunnel address until the host reboots, without running a switch.
-// The owner of credentialsDirectory counts as the switch's user.
-func ReserveSourcePorts(credentialsDirectory string) error {
+// userName is the switch's user. If it is empty, that is the owner of credentialsDirectory.
+func ReserveSourcePorts(credentialsDirectory, userName string) error {
 	address, err := readTunnelAddress(credentialsDirectory)
 	if err != nil {
 		return err
 	}
+	userID, err := getSwitchUserID(credentialsDirectory, userName)
+	if err != nil {
+		return err
+	}
+	return datapath.NewSourcePortReservation(address, userID).Persist()
+}
+
+func getSwitchUserID(credentialsDirectory, userName string) (int, error) {
+	if userName != "" {
+		account, err := user.Lookup(userName)
+		if err != nil {
+			return 0, err
+		}
+		return strconv.Atoi(account.Uid)
+	}
 	var status unix.Stat_t
 	if err := unix.Stat(credentialsDirectory, &status); err != nil {
-		return fmt.Errorf("get the owner of %q: %w", credentialsDirectory, err)
+		return 0, fmt.Errorf("get the owner of %q: %w", credentialsDirectory, err)
 	}
-	return datapath.NewSourcePortReservation(address, int(status.Uid)).Persist()
+	return int(status.Uid), nil
 }
 
 // HoldTunnelPort keeps the tunnel socket of the switch with DefaultCredentialsDirectory open until ctx ends.
