@@ -44,7 +44,7 @@ On 8 busy cores (`peering-hub`, one run each), the other tenants' p99 fell from 
 
 Fixed windows, with the reserved slots, one `wide-network` run each (wide p99 / others' p99): size 8 gave
 238 / 17 ms, and size 16 gave 286 / 271 ms on a noisier host. Size 8 is as good as the adaptive window in
-the lab. In the simulation of `TestWindowOpensForIndependentSwitches` it would need 375 round trips for
+the lab. In the simulation of the since replaced `TestWindowOpensForIndependentSwitches` it would need 375 round trips for
 3,000 switches; the adaptive window needs fewer than 25.
 
 ## What it does not solve

@@ -19,7 +19,7 @@ knowledge is a lower bound however stale it is. The ways to get it wrong are els
 | A change that alters no entry is enforced at once, although its predecessor is pending | A version affects every network that it names | `TestEveryReplicaListsOnlyAffectedPendingHosts` |
 | A stale replica gives an erased switch a table older than one that it acknowledged | ReadIndex first, also for a switch below its known version | `TestStaleReplicaCatchesUpBeforeServing` |
 | The old process acknowledges after the tunnel address changed | Applying the change detaches the stream under the same lock | `TestNewStreamAndChangedRegistrationEndTheOldStream` |
-| After a restore, a switch holds segments that the backup's spans do not list | Every host owes the restore version | `TestRestoreHoldsSwitchesUntilConfirmed` |
+| After a restore, a switch holds segments that the backup's spans do not list | Every host owes the restore version | `TestRestoreHoldsSwitchesUntilReleased` |
 
 ## A monotonic applied version
 

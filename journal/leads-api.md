@@ -6,6 +6,7 @@ Leads that were bugs have their own files in `bugs/`.
 | --- | --- |
 | A delayed body commits with an expired token. | `expired-token-commits-delayed-body` |
 | A paused HTTP/2 client with a read-only token holds the operators' memory pool. | Such tokens have their own pool (`join-token-locks-out-administrators`), and the connection is closed after 60 s (`paused-http2-client-locks-out-tenant`). |
+| Keys and sessions expire too early under faults. | `clock-offset-ends-all-sessions`, `paused-replica-repeats-write`, `paused-proxy-repeats-write`, `long-timeout-applies-write-twice` |
 | A queue keeps an expired 429 deadline. | `queue-keeps-expired-refusal-deadline` |
 | A precondition gives 404 or 409 instead of 412. | `precondition-mismatch-not-412` |
 | Declining a request does not raise the requester's version. | `declined-request-keeps-tenant-version` |
@@ -20,6 +21,6 @@ Leads that were bugs have their own files in `bugs/`.
 | The keys of an owner with excess rejections expire before `Fabric-Key-Sequence` covers them. | `excess-rejections-expire-latest-keys` |
 | `evictIdleSessions` ignores steps of the clocks. | `clock-step-evicts-sessions-in-use` |
 | A commit's wait on a disputed replica has no pending host. | `disputed-replica-ends-wait-unmarked` |
-| `level-rejection-not-stored-with-key`: a retry of a request that the feature level refused commits after the raise. | No promise is broken. Since a8ef4fa the manual promises the first result only for a version or a rejection by the state machine, and this refusal precedes the proposal, because an older replica could not decode the entry. The key still commits at most once (`TestRefusalForTheFeatureLevelLeavesItsKeyUnused`), and the Go client keeps an earlier attempt's outcome unknown. `fabricctl` relies on the unused key for its fallback. A later sentence of `docs/api.md` said "rejections" without that limit; it now lists the refusals. |
-| About 60 tenants with small idle uploads exhaust the memory reserve. | It remains of `idle-uploads-refuse-all-tenants`. |
+| A retry of a request that the feature level refused commits after the raise. | `duplicate-of-refused-request-commits`. The key still commits at most once, and the Go client keeps an earlier attempt's outcome unknown. `fabricctl` relies on the unused key for its fallback. |
+| About 60 tenants with small idle uploads exhaust the memory reserve. | `idle-uploads-refuse-all-tenants` |
 | `restore-status` names no revived peering or group membership. | True, by reading, but no promise is broken: it lists rules, disconnected ports, unregistered machines and tokens, and `docs/recovery.md` says that anything revoked after the backup is back. Other differences appear only in a host's entry counts, which `docs/operations.md` now says. |

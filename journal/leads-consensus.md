@@ -8,7 +8,7 @@ Each lead from reading the code, with the file in `bugs/` that settles it.
 | A refused release supersedes the former replicas | `rehearsal-release-stops-production` |
 | A paused switch escapes the release's port check | `paused-switch-skips-release-check` |
 | A second restore after one on a fast clock is superseded | `restore-after-fast-clock-reuses-versions`, `newer-backup-restores-to-lower-epoch` |
-| The link prober's timeout aborts progress | `long-entry-transfer-never-completes`, `snapshot-transfer-livelock` |
+| The link prober's timeout aborts progress | `snapshot-transfer-livelock`, `backlog-lowers-link-rank` |
 | The peers' dial timeout aborts progress | `slow-peer-dial-never-completes`, `slow-peer-handshake-never-completes` |
 | A replacement inherits what is known of its predecessor | `removed-replica-displaces-its-replacement` |
 | Leadership goes to a voter that is only reachable | `leadership-transferred-to-paused-follower` |
@@ -17,9 +17,7 @@ Each lead from reading the code, with the file in `bugs/` that settles it.
 | The fixed status timeout lets `join` replace a running replica | Reproduced: `join-replaces-slow-replica` |
 | `isEchoOverdue` ignores a backlog | Reproduced: `backlog-lowers-link-rank` |
 | `selectSuccessor` ignores the link ranks | Reproduced: `successor-ignores-link-rank` |
+| The quorum check of the status and a leadership transfer have fixed timeouts | Reproduced: `fixed-timeouts-abort-slow-commits` |
 | Link ranks flap under random loss | In one idle run of 100 s each, no leader resigned for its rank at 3% or 10% loss, and one did at 20%. For silence, 0, 5 and 5 did. Long round trips were not run. |
 
-These are from reading, and were not tried:
-
-- A delayed `POST /v1/replicas` can register a removed name again, or give a stopped replacement its predecessor's addresses.
-- `GET /v1/status` gives its quorum check a fixed 800 ms, and a leadership transfer gets a fixed 1 s.
+One lead from reading was not tried: a delayed `POST /v1/replicas` can register a removed name again, or give a stopped replacement its predecessor's addresses.

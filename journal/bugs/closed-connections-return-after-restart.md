@@ -9,4 +9,5 @@ Closed connections returned as `established` after a move from a cut-off host.
 - **Fix:** A host remembers each complete transfer. It sends that recipient only later connections, and releases the entries when it learns
   of the departure.
 - **Cost:** The record is in memory, so a former host that restarts while it is still cut off sends all entries again.
+  [closed-connections-return-from-former-host](closed-connections-return-from-former-host.md) covers that case.
 - **Test:** `TestClosedConnectionsDoNotReturnFromCutOffHost` (100 entries returned).

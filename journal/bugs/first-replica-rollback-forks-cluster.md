@@ -12,7 +12,8 @@ A first replica that was rolled back to before the joins ran as a second cluster
   waits 0.6 s for peers. The first version let the majority take the fork's commit index for a witness, and never elect
   a leader again. Memberships are now part of the comparison of histories.
 - **Cost:** The first start of a cluster takes 0.6 s longer. Without the flag, a rolled-back first replica that reaches
-  nobody still commits: it cannot be told from a cluster of one.
+  nobody still commits: it cannot be told from a cluster of one. That is a case of the open
+  [replica-disk-rollback-loses-commit](replica-disk-rollback-loses-commit.md).
 - **Test:** `TestFirstReplicaRefusesRequestsUntilTheExpectedReplicasVote`, which got 404 without the API's check.
   `TestForkedFirstReplicaStopsWhenItReachesTheMajority`, which timed out without the fix.
   `TestRolledBackFirstReplicaCommitsNothingBelowTheExpectedVoterCount`,

@@ -8,4 +8,4 @@ A write with a short timeout failed over and then ended with the 429 for an outd
 - **Cause:** that of idle-client-write-refused-after-upload.
 - **Fix:** the same.
 - **Cost:** the same.
-- **Test:** the same.
+- **Test:** `TestOutdatedKeySequenceGetsOneAttemptAfterTheTimeout`.

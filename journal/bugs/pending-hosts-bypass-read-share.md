@@ -11,7 +11,7 @@ A tenant's queries for 1,000 versions on hosts that were down used CPU time and 
   with each read; when it is refused, the versions read so far are answered and freed. Since `pending-hosts-delay-unaffected-waits`,
   a tenant's query examines only one unsatisfied requirement per version. In one run with 2,000 hosts, the peak resident size grew by 137 MiB, garbage
   included, and 71 requests took 8.1 s of CPU time on a loaded machine and were charged 2.6 s.
-- **Cost:** A wait that exceeds its memory pool is answered at once, as pending. The Go client repeats it.
+- **Cost:** A wait that exceeds its memory pool was answered at once, as pending, until the fix of [wait-without-memory-ends-early](wait-without-memory-ends-early.md).
 - **Test:** `TestTenantsQueryDoesNotListItsPendingHosts` failed without the fix, and
   `TestQueryWithoutMemoryAnswersBeforeItReadsMoreRequirements` without its second part.
   An independent check found that the first passed without the charge for each version, and with all hosts listed (16.3 MiB allocated instead
