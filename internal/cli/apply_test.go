@@ -201,3 +201,15 @@ func TestPruneCreatesNoPeeringThatThePeerOmits(t *testing.T) {
 	f.requireFailure(`tenant "globex" does not list this peering`, "apply --prune -f -", listing, "---", "{tenant: globex, peerings: []}")
 	f.requireSuccess("apply --prune -f -", listing, "---", "{tenant: globex, rules: []}")
 }
+
+func TestPruneKeepsAListedRequestWhoseTargetItDeletes(t *testing.T) {
+	const networks = "networks: [{name: a, cidr: 10.8.0.0/24}"
+	const request = "peerings: [{a: a, b: b, state: requested}]"
+	f := newFixtureWithTenants(t)
+	for _, initialPeerings := range []string{"peerings: []", request, "peerings: [{a: a, b: b}]"} {
+		f.requireSuccess("apply --prune -f -", "{tenant: initech, "+networks+", {name: b, cidr: 10.9.0.0/24}], "+initialPeerings+"}")
+		const policy = "{tenant: initech, " + networks + "], " + request + "}"
+		f.requireSuccess("apply --prune -f -", policy)
+		f.requireSuccess("diff --prune -f -", policy)
+	}
+}

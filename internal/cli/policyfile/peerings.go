@@ -65,13 +65,33 @@ func (p *tenantPlanner) claimPeering(peering *client.Peering) bool {
 	return !p.claimedPeerings[formatPeeringName(peering.B, peering.A)]
 }
 
+// isNetworkPruned reports whether the network exists and the plan deletes it.
+func (p *planner) isNetworkPruned(qualifiedName string) (bool, error) {
+	tenant, network := splitNetworkName("", qualifiedName)
+	if !p.options.Prune || !getSection[client.Network](p.set.policiesByTenant[tenant]).isOmitted(network) {
+		return false, nil
+	}
+	id, err := p.findNetworkID(qualifiedName)
+	return id != 0, err
+}
+
 func planPeering(p *tenantPlanner, c change[client.Peering]) error {
 	tenant, desired := p.desired.Tenant, &c.resource
+	operation, state := client.Operation{Type: client.OperationPeeringRequest, A: desired.A, B: desired.B}, client.PeeringActive
+	isTargetPruned, err := p.isNetworkPruned(desired.B)
 	switch {
+	case err != nil:
+		return err
 	case desired.State != "" && desired.State != client.PeeringRequested:
 		return c.source.newError("state", "invalid value %q, expected active or requested", desired.State)
 	case !isOwnedBy(tenant, desired.A):
 		return c.source.newError("a", "expected a or b to have the form %s/NETWORK", tenant)
+	case isTargetPruned: // The network's deletion also deletes the requests to it. checkNetworksKept has rejected an active peering.
+		p.finalSteps = append(p.finalSteps, func() {
+			p.addChange(ActionCreate, c.kindName, c.name, []FieldChange{{"state", "", client.PeeringRequested}})
+			p.addOperation(c.source, operation)
+		})
+		return nil
 	case c.exists && c.current.State == "":
 		peerName := formatPeeringName(desired.B, desired.A)
 		if !p.claimedPeerings[peerName] {
@@ -81,7 +101,6 @@ func planPeering(p *tenantPlanner, c change[client.Peering]) error {
 		delete(p.claimedPeerings, peerName)
 		c.current, c.exists = new(client.Peering), false
 	}
-	operation, state := client.Operation{Type: client.OperationPeeringRequest, A: desired.A, B: desired.B}, client.PeeringActive
 	peerItem := p.findPeerItem(desired)
 	peer, _ := splitNetworkName(tenant, desired.B)
 	peerSection := getSection[client.Peering](p.set.policiesByTenant[peer])

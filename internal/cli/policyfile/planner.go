@@ -40,6 +40,8 @@ type planner struct {
 	claimedPeerings map[string]bool
 	// networkIDs caches findNetworkID.
 	networkIDs map[string]uint64
+	// finalSteps add the operations that follow all planningPhases.
+	finalSteps []func()
 }
 
 // A tenantPlanner plans the changes of one tenant.
@@ -69,7 +71,7 @@ var planningPhases = []func(anyKind, *tenantPlanner) error{
 // BuildPlan returns the transaction that makes the tenants in cluster equal to the set's policies.
 func (s *Set) BuildPlan(ctx context.Context, cluster Cluster, options Options) (*Plan, error) {
 	plan := &Plan{Changes: []Change{}, TenantIDs: map[string]uint64{}}
-	shared := &planner{plan, ctx, cluster, s, options, map[string]bool{}, map[string]uint64{}}
+	shared := &planner{plan, ctx, cluster, s, options, map[string]bool{}, map[string]uint64{}, nil}
 	var tenants []*tenantPlanner
 	for _, desired := range s.Policies {
 		tenant, err := shared.readTenant(desired)
@@ -86,6 +88,9 @@ func (s *Set) BuildPlan(ctx context.Context, cluster Cluster, options Options) (
 				}
 			}
 		}
+	}
+	for _, planStep := range shared.finalSteps {
+		planStep()
 	}
 	if len(shared.Changes) == 0 {
 		return shared.Plan, nil
