@@ -1,6 +1,7 @@
 package intent
 
 import (
+	"iter"
 	"slices"
 	"time"
 
@@ -71,6 +72,19 @@ func (s *State) findClockLead() uint64 {
 func (s *State) awaitRestoreOnHost(hostID uint64) {
 	if restore, _ := s.GetLastRestore(); s.GetHostByID(hostID) != nil {
 		s.spans.addInterval(spanInterval{NetworkID: restoreNetworkID, HostID: hostID, JoinedAt: max(restore.Version, 1), LeftAt: s.Version()})
+	}
+}
+
+// IterateUnknownTables yields each host whose table became unknown after afterVersion, with the first version that awaits it since.
+func (s *State) IterateUnknownTables(afterVersion uint64) iter.Seq2[uint64, uint64] {
+	return func(yield func(hostID, firstVersion uint64) bool) {
+		if span := s.spans.byNetwork[restoreNetworkID]; span != nil {
+			for _, interval := range span.closed {
+				if interval.LeftAt > afterVersion && !yield(interval.HostID, interval.JoinedAt) {
+					return
+				}
+			}
+		}
 	}
 }
 

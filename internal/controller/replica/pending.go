@@ -21,7 +21,8 @@ type pendingVersion struct {
 }
 
 // A pendingIndex finds the pending versions by the requirements that also answer enforcement queries. A version that
-// is enforced on a host stays so, so the index reads each version of the history once, and then only the pending ones.
+// is enforced on a host stays so unless the host's table becomes unknown, so the index reads each version of the history
+// once, and then only the pending ones.
 //
 // Of the versions whose entries have expired it has those that it saw pending, and the last change of each network.
 type pendingIndex struct {
@@ -30,6 +31,7 @@ type pendingIndex struct {
 	mutex sync.Mutex // Taken before Replica.mutex.
 	// state identifies the history that the other fields describe. A snapshot replaces it.
 	state       weak.Pointer[intent.State]
+	version     uint64 // Of state at the last synchronizeHosts.
 	windowStart uint64
 	hosts       map[uint64]*hostProgress
 	// listed has the pending versions up to listedVersion, and the hosts' oldest ones before the window.
@@ -107,13 +109,20 @@ func (p *pendingIndex) updateHosts() {
 func (p *pendingIndex) synchronizeHosts(state *intent.State) {
 	if p.state.Value() != state {
 		p.state, p.hosts, p.listed, p.listedVersion = weak.Make(state), nil, nil, 0
-		p.verdicts, p.blocked = nil, nil
+		p.verdicts, p.blocked, p.version = nil, nil, 0
 	}
 	hosts := make(map[uint64]*hostProgress, len(p.hosts))
 	for host := range state.Hosts() {
 		hosts[host.ID] = cmp.Or(p.hosts[host.ID], &hostProgress{checkedVersion: max(host.CreatedVersion, 1) - 1})
 	}
-	p.hosts, p.windowStart = hosts, state.GetWindowStart()
+	for hostID, firstVersion := range state.IterateUnknownTables(p.version) {
+		if host := hosts[hostID]; host != nil {
+			host.checkedVersion, p.listedVersion = min(host.checkedVersion, firstVersion-1), min(p.listedVersion, firstVersion-1)
+			host.previousOldest, host.oldest = host.oldest, nil
+			p.verdicts, p.blocked = nil, nil
+		}
+	}
+	p.hosts, p.version, p.windowStart = hosts, state.Version(), state.GetWindowStart()
 }
 
 func (p *pendingIndex) isPendingOn(pending *pendingVersion, hostID uint64) bool {

@@ -269,3 +269,23 @@ func TestVerdictKeepsEarlierVersionsListedAndItsAgeAfterARestart(t *testing.T) {
 		})
 	}
 }
+
+func TestPendingListHasEarlierVersionsAfterAHostReturnsToAFormerAddress(t *testing.T) {
+	t.Parallel()
+	for _, hasAcknowledged := range []bool{false, true} {
+		f := startPendingFixture(t, nil, map[uint64]uint64{})
+		f.commit(client.Operation{Type: client.OperationTenantCreate, Tenant: "before-hosts"})
+		version := f.commit(listTopology()...)
+		if hasAcknowledged {
+			for _, host := range f.listHosts() {
+				f.replicas[0].tracker.RecordAcknowledgment(host.ID, version)
+			}
+		}
+		for index, address := range []string{"127.0.0.1:7000", "127.0.0.1:6084", "127.0.0.1:7000"} {
+			f.commit(newAllowRule("red", fmt.Sprint("rule-", index)))
+			f.checkAgreement()
+			f.commit(client.Operation{Type: client.OperationHostUpdate, Name: "h3", TunnelAddress: address, FormerMachineStopped: true})
+			f.checkAgreement()
+		}
+	}
+}
