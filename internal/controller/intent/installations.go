@@ -48,3 +48,12 @@ func (s *State) HasEnrolledAtMostOnce(host *Host) bool {
 	isRecorded := s.HasLevel(Level2) && host.CreatedVersion > s.metadata.LastLevel1Version && min(host.ID, host.CreatedVersion) > restore.Version
 	return isRecorded && host.EnrolledVersion == 0
 }
+
+// GetEnrollmentBound returns a version that no repeated enrollment or change of address of host exceeds, or 0 if it had none.
+// At Level1 those change only host.Version.
+func (s *State) GetEnrollmentBound(host *Host) uint64 {
+	if version := min(host.Version, s.getLastLevel1Version()); version > host.CreatedVersion {
+		return max(version, host.EnrolledVersion)
+	}
+	return host.EnrolledVersion
+}

@@ -52,15 +52,16 @@ func (r *Replica) GetMinTableVersion(ctx context.Context, host, previous *intent
 	}
 	var installation intent.Installation
 	var restore intent.Restore
+	var enrollmentBound uint64
 	var isRecorded, isHeld bool
 	r.ReadLocal(func(state *intent.State) {
 		installation, isRecorded = state.GetInstallation(host.ID)
 		restore, _ = state.GetLastRestore()
-		isHeld = state.IsRestoreHeld()
+		isHeld, enrollmentBound = state.IsRestoreHeld(), state.GetEnrollmentBound(previous)
 	})
 	if isHeld { // Every version from the restore on awaits the host, so a machine that the backup lacks needs no bound.
-		if !isRecorded && previous.EnrolledVersion <= restore.BackupVersion {
-			return previous.EnrolledVersion
+		if !isRecorded { // A change during the hold overwrites the versions that the host has in the backup.
+			return min(enrollmentBound, restore.BackupVersion)
 		}
 		return installation.Version
 	}

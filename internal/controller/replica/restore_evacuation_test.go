@@ -1,7 +1,9 @@
 package replica
 
 import (
+	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -73,4 +75,60 @@ func TestEnrollmentDuringAHoldOutdatesATableBeforeASpareOfAnEarlierLevel(t *test
 	expected := restored.Version()
 	restored.AdvanceForRestore(time.Now())
 	require.Equal(t, expected, startCluster(t, 1, restored).enrollHost())
+}
+
+func TestHostChangesDuringAHoldKeepTheVersionMarkOfASpare(t *testing.T) {
+	t.Parallel()
+	enrollment := client.Operation{Type: client.OperationHostEnroll, Name: "h2"}
+	update := client.Operation{Type: client.OperationHostUpdate, Name: "h2", TunnelAddress: "127.0.0.1:7000", FormerMachineStopped: true}
+	for _, level := range []int{intent.Level1, intent.Level2} {
+		for name, changes := range map[string][]client.Operation{"none": nil, "enrollment": {enrollment}, "address": {update}} {
+			t.Run(fmt.Sprintf("level=%d,change=%s", level, name), func(t *testing.T) {
+				t.Parallel()
+				restored := intent.NewStateAtLevel(level)
+				for _, operations := range [][]client.Operation{listTopology(), {enrollment}, {newAllowRule("red", "later")}} {
+					_, err := restored.Apply(&intent.Command{Actor: intent.SystemActor, Operations: operations})
+					require.NoError(t, err)
+				}
+				spareVersion, backupVersion := restored.Version()-1, restored.Version()
+				restored.AdvanceForRestore(time.Now())
+				c := startCluster(t, 1, restored)
+				c.commit(client.Operation{Type: client.OperationFeatureLevelSet, FeatureLevel: intent.Level3})
+				expected := spareVersion
+				for _, change := range changes {
+					c.commit(change)
+					expected = backupVersion
+				}
+				require.Equal(t, expected, c.enrollHost())
+			})
+		}
+	}
+}
+
+func TestRestoreListsAPortThatReturnedToAHostWithAnOutdatedTable(t *testing.T) {
+	t.Parallel()
+	buildMove := func(host string) []client.Operation {
+		return []client.Operation{{Type: client.OperationPortMove, Tenant: "blue", Name: "p0", Host: host}}
+	}
+	restored := buildState(t, listTopology(), buildMove("h1"))
+	restored.AdvanceForRestore(time.Now())
+	c := startCluster(t, 1, restored)
+	answerQueries(t, c.connectLostSwitch(buildState(t, listTopology()), "h0", 0))
+	answerQueries(t, c.connectLostSwitch(buildState(t, listTopology(), buildMove("h1"), buildMove("h0")), "h1", 0))
+	_, ports := c.waitForReport("h0", "h1")
+	require.Len(t, ports, 1)
+	require.Equal(t, []string{"blue/p0", "h0"}, []string{ports[0].Name, ports[0].Host})
+}
+
+func TestKnownBugRestoreReportOmitsAPortThatTheReleaseEnables(t *testing.T) {
+	t.Parallel()
+	disablement := client.Operation{Type: client.OperationPortUpdate, Tenant: "red", Name: "p2", Disabled: new(true)}
+	c, lost := startRestoredCluster(t, 1, listTopology(), disablement)
+	answerQueries(t, c.connectLostSwitch(lost, "h2", 0))
+	var report client.RestoreReport
+	testutil.WaitUntil(t, "h2 answers", func() bool {
+		return c.replicas[0].CompareRestore(t.Context(), &report) == nil && report.Hosts[2].Error == ""
+	})
+	require.Positive(t, report.Hosts[2].AddedEntryCount)
+	testutil.ExpectKnownBug(t, "restore-status-omits-lost-fence", strings.Contains(fmt.Sprint(report), "red/p2"))
 }

@@ -14,7 +14,7 @@ import (
 )
 
 // listDisconnectedPorts returns the installed ports that would not work in the state. tables[i] belongs to
-// machines[i]. A machine's own table counts if it answered with one, and any other table if it did not.
+// machines[i]. A machine's own table counts if it answered with one that is not outdated for the port, and otherwise any other table.
 // sourceIDs has the hosts in whose tables the ports were found.
 func (r *Replica) listDisconnectedPorts(machines []namedMachine, impacts []client.HostImpact, tables []hostTables) (
 	ports []client.DisconnectedPort, sourceIDs map[uint64]bool,
@@ -38,7 +38,9 @@ func (r *Replica) listDisconnectedPorts(machines []namedMachine, impacts []clien
 			for _, binding := range installed.Bindings {
 				key := location{installed.ID, intent.Machine{HostID: binding.HostID, TunnelAddress: binding.TunnelAddress}}
 				index, isKnown := indexes[key.machine]
-				if judged[key] || isKnown && index != tableIndex && impacts[index].Error == "" && impacts[index].InstalledVersion != 0 {
+				hasOwnTable := isKnown && impacts[index].Error == "" && impacts[index].InstalledVersion != 0 &&
+					!r.hasLaterPortInBackup(entry.NetworkID, installed.ID, impacts[index].InstalledVersion)
+				if judged[key] || hasOwnTable && index != tableIndex {
 					continue
 				}
 				judged[key] = true
