@@ -8,4 +8,4 @@ A rejected switch learned no replica addresses.
 - **Cause:** The rejection preceded the list. Later lists also omitted unregistered machines.
 - **Fix:** A rejected or diverged switch gets the list, marked as stale so that it keeps dialing. Later lists also go to unregistered machines.
 - **Cost:** One message per refused attempt.
-- **Test:** `TestRejectedSwitchLearnsTheReplicas`, which failed without the fix. No test covers the later lists.
+- **Test:** `TestRejectedSwitchLearnsTheReplicas` and `TestUnregisteredMachineReceivesLaterReplicaLists`, which failed without the fix.

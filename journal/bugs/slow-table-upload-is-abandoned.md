@@ -9,4 +9,4 @@
 - **Fix:** A query for a table lasts while bytes arrive, for up to 4 minutes. A replica that forwards one sends keepalives, which earlier releases
   decode as part of the response. The bound is deliberate: one switch must not prevent a release, and beyond it the report names the error.
 - **Cost:** A report and a release wait for the slowest upload.
-- **Test:** `TestTableQueryOutlastsASlowUploadToAnotherReplica`, which failed without the fix. No test has a slow unregistered machine.
+- **Test:** `TestTableQueryOutlastsASlowUploadToAnotherReplica` and `TestTableQueryOutlastsASlowUploadOfAnUnregisteredMachine`, which failed without the fix.

@@ -23,6 +23,8 @@ const (
 	electionTicks = 8
 	// Requests and membership changes that Raft may have dropped are repeated every retryTicks.
 	retryTicks = 2
+	// maxQuorumTimeoutTicks bounds how long slow confirmations delay the detection of a lost quorum.
+	maxQuorumTimeoutTicks = int(10 * time.Second / tickInterval)
 )
 
 // maxMessageSize limits the bytes of entries in an append message that has more than one.
@@ -273,7 +275,8 @@ func (e *engine) handleTick() {
 func (e *engine) isQuorumLost() bool {
 	limit := int(time.Second / tickInterval)
 	if e.leaderID != raft.None {
-		limit *= 2
+		// A follower's confirmation takes two round trips. A single slow one may have spanned an outage.
+		limit = min(2*max(limit, min(e.confirmationTicks[0], e.confirmationTicks[1])), maxQuorumTimeoutTicks)
 	}
 	return e.ticksSinceQuorum > limit
 }

@@ -26,6 +26,8 @@ type readQueue struct {
 	// isActiveReadSent is cleared to send activeRead again.
 	isActiveReadSent bool
 	ticksSinceQuorum int
+	// confirmationTicks has the values of ticksSinceQuorum at its last two resets.
+	confirmationTicks [2]int
 	// confirmedCommit is the local commit index at the last confirmation.
 	confirmedCommit uint64
 }
@@ -122,6 +124,7 @@ func (e *engine) confirmRead(state raft.ReadState) {
 	e.activeRead, e.isActiveReadSent = nil, false
 	// A replica that gets the leader's heartbeats but not its entries can answer no request.
 	if e.state.Commit >= state.Index || e.state.Commit > e.confirmedCommit {
+		e.confirmationTicks = [2]int{e.ticksSinceQuorum, e.confirmationTicks[0]}
 		e.ticksSinceQuorum = 0
 	}
 	e.confirmedCommit = e.state.Commit

@@ -129,3 +129,13 @@ func TestHungLocalDiskExtendsNoTimeout(t *testing.T) {
 	testutil.Receive(t, ctx.Done())
 	require.NoError(t, e.ctx.Err(), "the timeout must expire before writeTimeout stops the engine")
 }
+
+func TestOnlyRepeatedSlowConfirmationsExtendTheQuorumTimeout(t *testing.T) {
+	for confirmationTicks, expectedTicks := range map[[2]int]int{{1, 1}: 40, {500, 1}: 40, {1, 500}: 40, {56, 60}: 112, {500, 500}: 200} {
+		e := &engine{}
+		e.leaderID, e.confirmationTicks, e.ticksSinceQuorum = 1, confirmationTicks, expectedTicks
+		require.False(t, e.isQuorumLost(), confirmationTicks)
+		e.ticksSinceQuorum++
+		require.True(t, e.isQuorumLost(), confirmationTicks)
+	}
+}

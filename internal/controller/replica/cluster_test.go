@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"net/netip"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -23,6 +24,7 @@ import (
 type cluster struct {
 	t           *testing.T
 	authority   *pki.Authority
+	getAddress  func(index int) netip.Addr
 	members     []consensus.Member
 	directories []string
 	replicas    []*Replica
@@ -45,28 +47,18 @@ func (f serviceFunc) Run(ctx context.Context) error { return f(ctx) }
 func startCluster(t *testing.T, replicaCount int, initial *intent.State) *cluster {
 	authority, err := pki.NewAuthority()
 	require.NoError(t, err)
-	c := &cluster{t: t, authority: authority, replicas: make([]*Replica, replicaCount), stops: make([]func(), replicaCount)}
+	c := &cluster{t: t, authority: authority, getAddress: testutil.ReserveLoopback(t).GetAddress}
 	c.divergedIndexes = make(chan int, replicaCount)
 	t.Cleanup(func() { require.Empty(t, c.divergedIndexes) })
-	block := testutil.ReserveLoopback(t)
-	for index := range replicaCount {
-		ip := block.GetAddress(index).String()
-		c.members = append(c.members, consensus.Member{
-			Name: transporttest.GetName(index), APIAddress: ip + ":7443", PeerAddress: ip + ":7444", SwitchAddress: ip + ":7445",
-		})
-		c.directories = append(c.directories, t.TempDir())
-	}
+	c.allocateReplica()
 	config := consensus.BootstrapConfig{Directory: c.directories[0], Member: c.members[0]}
 	if initial != nil {
 		config.State = initial.Snapshot().Encode
 	}
 	require.NoError(t, consensus.Bootstrap(config))
 	c.startReplica(0)
-	for index := 1; index < replicaCount; index++ {
-		testutil.WaitUntil(t, "the replica is added", func() bool {
-			return c.replicas[0].Consensus().AddMember(t.Context(), c.members[index]) == nil
-		})
-		c.startReplica(index)
+	for range replicaCount - 1 {
+		c.addReplica()
 	}
 	for _, replica := range c.replicas {
 		testutil.WaitUntil(t, "all replicas vote", func() bool {
@@ -74,6 +66,24 @@ func startCluster(t *testing.T, replicaCount int, initial *intent.State) *cluste
 		})
 	}
 	return c
+}
+
+func (c *cluster) allocateReplica() (index int) {
+	index = len(c.members)
+	ip := c.getAddress(index).String()
+	c.members = append(c.members, consensus.Member{
+		Name: transporttest.GetName(index), APIAddress: ip + ":7443", PeerAddress: ip + ":7444", SwitchAddress: ip + ":7445",
+	})
+	c.directories, c.replicas, c.stops = append(c.directories, c.t.TempDir()), append(c.replicas, nil), append(c.stops, nil)
+	return index
+}
+
+func (c *cluster) addReplica() {
+	index := c.allocateReplica()
+	testutil.WaitUntil(c.t, "the replica is added", func() bool {
+		return c.replicas[0].Consensus().AddMember(c.t.Context(), c.members[index]) == nil
+	})
+	c.startReplica(index)
 }
 
 func (c *cluster) startReplica(index int) {

@@ -3,6 +3,8 @@ package replica
 import (
 	"context"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -283,13 +285,39 @@ func TestTableOfAnUnregisteredMachineOutlastsItsEnrollmentUnderANewID(t *testing
 	require.False(t, impacts[4].BlocksRelease)
 }
 
-func (c *cluster) connectUnregisteredSwitch(lost *intent.State, hostName string) *protocoltest.Switch {
+func (c *cluster) newUnregisteredSwitch(lost *intent.State, hostName string) *protocoltest.Switch {
 	host := lost.FindHost(hostName)
 	s := protocoltest.NewSwitch(c.t, c.authority, pki.Identity{Role: pki.RoleHost, ID: host.ID, Name: host.Name}, host.TunnelAddress)
 	s.Table = flowtable.BuildTable(host.ID, lost.Version(), compiler.New(lost).ListSegments(host.ID)...)
+	return s
+}
+
+func (c *cluster) connectUnregisteredSwitch(lost *intent.State, hostName string) *protocoltest.Switch {
+	s := c.newUnregisteredSwitch(lost, hostName)
 	s.Connect(c.members[0].SwitchAddress)
 	answerQueries(c.t, s)
 	return s
+}
+
+func TestUnregisteredMachineReceivesLaterReplicaLists(t *testing.T) {
+	t.Parallel()
+	c, lost := startRestoredCluster(t, 1, listTopology(), lateHostOperations...)
+	s := c.newUnregisteredSwitch(lost, "late")
+	s.Connect(c.members[0].SwitchAddress)
+	s.ReceiveUntil(func(message *protocol.ReplicaMessage) bool { return message.ReplicaList != nil })
+	var replicaCount atomic.Int64
+	var receiver sync.WaitGroup
+	defer receiver.Wait()
+	defer s.Close()
+	receiver.Go(func() {
+		for message, err := s.Receive(); err == nil; message, err = s.Receive() {
+			if message.ReplicaList != nil {
+				replicaCount.Store(int64(len(message.ReplicaList.Addresses)))
+			}
+		}
+	})
+	c.addReplica()
+	testutil.WaitUntil(t, "the machine has a list of both replicas", func() bool { return replicaCount.Load() == 2 })
 }
 
 // The former cluster can still change a table between two connections.

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"norvale.example/fabric/client"
+	"norvale.example/fabric/internal/controller/intent"
 	"norvale.example/fabric/internal/testutil"
 	"norvale.example/fabric/internal/wire/protocol"
 )
@@ -61,14 +62,10 @@ func copyWithDelay(destination io.Writer, source io.Reader) {
 	}
 }
 
-func TestAcknowledgmentsAndVerdictsCountAtLongRoundTrips(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, 3, nil)
-	version := c.commit(listTopology()...)
-	s, clone := c.newSwitch("h2"), c.newSwitch("h0")
+func (c *cluster) restartWithLongRoundTrips() (leaderIndex int) {
 	c.wrapPeerListener = func(public net.Listener) net.Listener {
-		private := listenOnLoopback(t)
-		startRelay(t, public, private.Addr().String(), copyWithDelay)
+		private := listenOnLoopback(c.t)
+		startRelay(c.t, public, private.Addr().String(), copyWithDelay)
 		return private
 	}
 	for _, stop := range c.stops {
@@ -77,11 +74,32 @@ func TestAcknowledgmentsAndVerdictsCountAtLongRoundTrips(t *testing.T) {
 	for index := range c.replicas {
 		c.startReplica(index)
 	}
-	var leaderIndex int // A follower's read takes two round trips, and is refused.
-	testutil.WaitUntil(t, "a leader is current", func() bool {
+	testutil.WaitUntil(c.t, "a leader is current", func() bool {
 		leaderIndex = slices.IndexFunc(c.replicas, func(r *Replica) bool { return r.isLeader() && !r.node.GetConfirmedTime().IsZero() })
 		return leaderIndex >= 0
 	})
+	return leaderIndex
+}
+
+func TestFollowerServesReadsAndWritesAtLongRoundTrips(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, nil)
+	c.commit(listTopology()...)
+	follower := c.replicas[(c.restartWithLongRoundTrips()+1)%3]
+	testutil.WaitUntil(t, "the follower serves a quorum read", func() bool { return follower.CheckReady(t.Context()) == nil })
+	command := intent.Command{Actor: intent.SystemActor, Operations: []client.Operation{newAllowRule("red", "first")}}
+	testutil.WaitUntil(t, "the follower commits", func() bool {
+		_, err := follower.Commit(t.Context(), command)
+		return err == nil
+	})
+}
+
+func TestAcknowledgmentsAndVerdictsCountAtLongRoundTrips(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, nil)
+	version := c.commit(listTopology()...)
+	s, clone := c.newSwitch("h2"), c.newSwitch("h0")
+	leaderIndex := c.restartWithLongRoundTrips()
 	leader, address := c.replicas[leaderIndex], c.members[leaderIndex].SwitchAddress
 	s.Connect(address, func(hello *protocol.Hello) { hello.InstallationId = 1 })
 	clone.Connect(address, func(hello *protocol.Hello) { hello.IsCopy = true })
@@ -91,21 +109,43 @@ func TestAcknowledgmentsAndVerdictsCountAtLongRoundTrips(t *testing.T) {
 	testutil.WaitUntil(t, "the verdict is committed", func() bool { return len(leader.machines.published.Load().verdicts) == 1 })
 }
 
-func TestTableQueryOutlastsASlowUploadToAnotherReplica(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, 3, nil)
-	c.commit(append(listTopology(), newAllowRule("red", string(bytes.Repeat([]byte("a"), 253))))...)
-	var slowUntil atomic.Int64 // Unix nanoseconds.
-	listener := listenOnLoopback(t)
-	startRelay(t, listener, c.members[1].SwitchAddress, func(destination io.Writer, source io.Reader) {
+// startSlowUplink relays to replicaAddress. Its clients send 10 bytes a second until slowUntil, in Unix nanoseconds.
+func startSlowUplink(t *testing.T, replicaAddress string) (relayAddress string, slowUntil *atomic.Int64) {
+	listener, slowUntil := listenOnLoopback(t), new(atomic.Int64)
+	startRelay(t, listener, replicaAddress, func(destination io.Writer, source io.Reader) {
 		for _, err := io.CopyN(destination, source, 1); err == nil; _, err = io.CopyN(destination, source, 1) {
 			if time.Now().UnixNano() < slowUntil.Load() {
 				time.Sleep(100 * time.Millisecond)
 			}
 		}
 	})
+	return listener.Addr().String(), slowUntil
+}
+
+func TestTableQueryOutlastsASlowUploadOfAnUnregisteredMachine(t *testing.T) {
+	t.Parallel()
+	c, lost := startRestoredCluster(t, 1, listTopology(), lateHostOperations...)
+	address, slowUntil := startSlowUplink(t, c.members[0].SwitchAddress)
+	s := c.newUnregisteredSwitch(lost, "late")
+	hostID := s.Table.HostID()
+	request := &protocol.DiagnosticRequest{Kind: protocol.DiagnosticKind_DIAGNOSTIC_KIND_TABLE, TunnelAddress: s.TunnelAddress.String()}
+	s.Connect(address)
+	s.ReceiveUntil(hasHold)
+	answerQueries(t, s)
+	uploadEndTime := time.Now().Add(2 * queryTimeout)
+	slowUntil.Store(uploadEndTime.UnixNano())
+	_, err := c.replicas[0].querySwitch(t.Context(), hostID, request)
+	require.NoError(t, err)
+	require.True(t, time.Now().After(uploadEndTime), "the table is too small for a slow upload")
+}
+
+func TestTableQueryOutlastsASlowUploadToAnotherReplica(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, nil)
+	c.commit(append(listTopology(), newAllowRule("red", string(bytes.Repeat([]byte("a"), 253))))...)
+	address, slowUntil := startSlowUplink(t, c.members[1].SwitchAddress)
 	s := c.newSwitch("h2")
-	s.Connect(listener.Addr().String())
+	s.Connect(address)
 	s.Synchronize(1)
 	c.waitForStream(s, true)
 	acknowledgeDeltas(t, s)
