@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"slices"
 	"strings"
 
 	rawnetlink "github.com/mdlayher/netlink"
@@ -184,22 +185,42 @@ func listLinks() ([]netlink.Link, error) {
 	return links, nil
 }
 
-// listGuestDevices returns the indexes of the TAP devices whose alias has aliasPrefix, and of the macvlan and macvtap devices on them.
 func listGuestDevices(aliasPrefix string) (map[int]bool, error) {
 	links, err := listLinks()
+	return selectGuestDevices(links, aliasPrefix, lacksAddress), err
+}
+
+// selectGuestDevices returns the indexes of the TAP devices whose alias has aliasPrefix, and of the macvlan and macvtap devices on them.
+// It also returns their masters, such as a bond, except a bridge, which has its own chain, and one with an address, which may
+// carry the host's own traffic.
+func selectGuestDevices(links []netlink.Link, aliasPrefix string, lacksAddress func(netlink.Link) bool) map[int]bool {
 	indexes := make(map[int]bool)
 	for _, link := range links {
 		if link.Type() == "tuntap" && strings.HasPrefix(link.Attrs().Alias, aliasPrefix) {
 			indexes[link.Attrs().Index] = true
 		}
 	}
+	isMaster := make(map[int]bool)
 	for _, link := range links {
 		// With a namespace id, ParentIndex is an index of that namespace.
 		if attributes := link.Attrs(); attributes.NetNsID < 0 && indexes[attributes.ParentIndex] {
 			indexes[attributes.Index] = true
 		}
+		if indexes[link.Attrs().Index] {
+			isMaster[link.Attrs().MasterIndex] = true
+		}
 	}
-	return indexes, err
+	for _, link := range links {
+		if isMaster[link.Attrs().Index] && link.Type() != "bridge" && lacksAddress(link) {
+			indexes[link.Attrs().Index] = true
+		}
+	}
+	return indexes
+}
+
+func lacksAddress(link netlink.Link) bool {
+	addresses, err := netlink.AddrList(link, netlink.FAMILY_ALL)
+	return err == nil && !slices.ContainsFunc(addresses, func(address netlink.Addr) bool { return address.IP.IsGlobalUnicast() })
 }
 
 // IsDetachedTAP reports whether the named TAP device exists and has no carrier, as when no process holds it.
