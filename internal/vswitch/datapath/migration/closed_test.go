@@ -219,3 +219,50 @@ func TestRefusedSYNThatIsRepeatedOpensAConnectionDuringAMigration(t *testing.T) 
 		}
 	}
 }
+
+func TestResetConnectionDoesNotReturnOnItsPeersHost(t *testing.T) {
+	for _, isMigration := range []bool{false, true} {
+		runSimulation(t, func(t *testing.T, s *simulation) {
+			s.openFlows()
+			s.server.host.losesPackets = true
+			require.False(t, s.sendPacket(s.flows[0], s.client, packet.FlagRST))
+			s.endFaults(nil)
+			s.advanceTime(3 * time.Minute)
+			if isMigration {
+				s.beginMigration(s.client, s.server.host)
+				s.advanceTime(time.Second)
+			}
+			s.movePort(s.client, s.server.host)
+			s.requireNoCountedConnection(t)
+		})
+	}
+}
+
+func TestResetConnectionDoesNotReturnOnStoppedTarget(t *testing.T) {
+	runSimulation(t, func(t *testing.T, s *simulation) {
+		s.migrateClient(func(source *simulatedHost) {
+			s.hosts[2].setIsolated(true)
+			s.resetConnection(t)
+			s.restartHost(source)
+			s.restartHost(s.hosts[2])
+			s.endFaults(nil)
+			s.advanceTime(5 * time.Second)
+		})
+		s.requireNoCountedConnection(t)
+	})
+}
+
+func TestResetConnectionDoesNotReturnAfterAbortedMigrationToItsFormerHost(t *testing.T) {
+	runSimulation(t, func(t *testing.T, s *simulation) {
+		s.openFlows()
+		s.hosts[0].setIsolated(true)
+		s.hosts[0].isCutOff.Store(true)
+		s.movePort(s.client, s.hosts[2])
+		require.True(t, s.sendPacket(s.flows[0], s.client, packet.FlagRST))
+		s.advanceTime(2 * maxImportDelay)
+		s.beginMigration(s.client, s.hosts[0])
+		s.movePort(s.client, s.hosts[2])
+		s.endFaults(nil)
+		s.requireNoCountedConnection(t)
+	})
+}

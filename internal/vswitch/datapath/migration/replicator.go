@@ -139,6 +139,8 @@ func (r *Replicator) markOutdatedEntries(table *flowtable.Table, changedPortIDs 
 	r.mutex.Lock()
 	previousTable := cmp.Or(r.table, r.config.StoredTable)
 	hasReturned, hasMissedDeparture := make(map[uint64]bool), make(map[uint64]bool)
+	// Only the guest's host tracks a reset that is dropped. A stopped target misses the mirrored close too.
+	mayHaveUnseenResets := make(map[uint64]bool)
 	for _, portID := range changedPortIDs {
 		endpoint, isLocal := table.GetLocalEndpoint(portID)
 		_, hasPrevious := endpoint.GetPreviousBinding()
@@ -153,9 +155,12 @@ func (r *Replicator) markOutdatedEntries(table *flowtable.Table, changedPortIDs 
 		} else if !wasLocal && (r.table == nil || r.needsEntries(portID)) {
 			hasReturned[portID] = true
 		}
+		if !wasLocal || r.table == nil && known.Bindings[0].HostID != table.HostID() {
+			mayHaveUnseenResets[portID] = true
+		}
 	}
 	r.mutex.Unlock()
-	if len(hasReturned)+len(hasMissedDeparture) == 0 {
+	if len(mayHaveUnseenResets)+len(hasMissedDeparture) == 0 {
 		return
 	}
 	// This host saw the segments of a connection whose other end stayed, unless it dropped them by an outdated table.
@@ -170,7 +175,8 @@ func (r *Replicator) markOutdatedEntries(table *flowtable.Table, changedPortIDs 
 		if key.Protocol != packet.ProtocolTCP {
 			return hasMissedDeparture[key.SourcePortID] // This host took the guest's reply for a request.
 		}
-		return hasUnseenSegments(key.SourcePortID, key.DestinationPortID) || hasUnseenSegments(key.DestinationPortID, key.SourcePortID)
+		return mayHaveUnseenResets[key.SourcePortID] ||
+			hasUnseenSegments(key.SourcePortID, key.DestinationPortID) || hasUnseenSegments(key.DestinationPortID, key.SourcePortID)
 	})
 }
 
