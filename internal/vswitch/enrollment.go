@@ -12,7 +12,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/errgroup"
 
 	"norvale.example/fabric/internal/platform/durable"
@@ -94,7 +93,7 @@ func getOwner(credentials *pki.Credentials) tablestore.Owner {
 }
 
 func newOwner(certificate *x509.Certificate, hostID uint64) tablestore.Owner {
-	return tablestore.Owner{ClusterID: xxh3.Hash(certificate.AuthorityKeyId), HostID: hostID}
+	return tablestore.Owner{ClusterID: pki.GetClusterHash(certificate), HostID: hostID}
 }
 
 // An enrollmentMonitor reads a damaged credentials directory until it is repaired. It is safe for concurrent use.

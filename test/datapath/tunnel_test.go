@@ -17,6 +17,7 @@ import (
 	"norvale.example/fabric/internal/vswitch/datapath/datapathtest"
 	"norvale.example/fabric/internal/vswitch/datapath/packet"
 	"norvale.example/fabric/internal/wire/flowtable"
+	"norvale.example/fabric/internal/wire/pki"
 )
 
 const (
@@ -32,7 +33,10 @@ func (f *fixture) sendTunnelPacket(socket *net.UDPConn, source, destination *gue
 		SourceMAC: flowtable.MAC(mac), SourceIP: netip.MustParseAddr(source.IP), DestinationIP: netip.MustParseAddr(destination.IP),
 	}
 	datagram := append(make([]byte, packet.TunnelHeaderSize), flow.BuildUDP(1, servicePort, []byte("not from the switch"))...)
-	packet.TunnelHeader{SourcePortID: source.ID, DestinationPortID: destination.ID}.Encode(datagram)
+	credentials, err := pki.LoadCredentials(filepath.Join(f.Directory, f.Hosts[0].Name+"-credentials"))
+	require.NoError(f.t, err)
+	clusterTag := packet.NewClusterTag(pki.GetClusterHash(credentials.GetCertificate()))
+	packet.TunnelHeader{SourcePortID: source.ID, DestinationPortID: destination.ID, ClusterTag: clusterTag}.Encode(datagram)
 	_, err = socket.WriteToUDP(datagram, &net.UDPAddr{IP: net.ParseIP(f.Hosts[1].IP), Port: packet.GenevePort})
 	require.NoError(f.t, err)
 }
@@ -72,6 +76,16 @@ func TestOnlyTheSwitchCanSendTunnelPackets(t *testing.T) {
 		testutil.WaitUntil(t, "the packet is dropped", func() bool { return f.getDropCount(1, "unprivileged_tunnel_port") > initialCount })
 	}
 	requireOnlyGuestDatagram(t, clientGuest, serverGuest, service)
+}
+
+func TestNewClusterDropsUntaggedTunnelPacket(t *testing.T) {
+	f := startFixture(t)
+	clientGuest, serverGuest := f.startGuestPair()
+	datagram := make([]byte, 100)
+	packet.TunnelHeader{SourcePortID: clientGuest.ID, DestinationPortID: serverGuest.ID}.Encode(datagram)
+	_, err := listenUDP(t, f.Hosts[0].Namespace, 0).WriteToUDP(datagram, &net.UDPAddr{IP: net.ParseIP(f.Hosts[1].IP), Port: packet.GenevePort})
+	require.NoError(t, err)
+	testutil.WaitUntil(t, "the packet is dropped", func() bool { return f.getDropCount(1, "foreign_cluster") > 0 })
 }
 
 func TestMasqueradedContainerCannotUseTheSourcePorts(t *testing.T) {

@@ -23,7 +23,7 @@ func (h *testHost) startWithCertificate(t *testing.T, authority *pki.Authority, 
 	config := h.config
 	config.Membership = &migration.Membership{
 		GetCredentials: func() (*pki.Credentials, error) { return pki.LoadCredentials(directory) },
-		UsesGrants:     func() bool { return false },
+		UsesGrants:     func() bool { return h.usesGrants },
 		RequestGrant:   func(_, _ uint64) {},
 		IsSynchronized: func() bool {
 			onVerification()

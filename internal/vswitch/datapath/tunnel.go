@@ -145,6 +145,16 @@ func (d *Datapath) sendControlMessage(peer netio.Address, portID uint64, message
 	_ = d.sourceSockets[0].SendTo(append(datagram, message...), peer)
 }
 
+// requiresClusterTag is false while the credentials are unreadable, because the cluster may have switches of 766c48d.
+// It is also false below feature level 3, which brings grants: that release may have been given a newer authority.
+func (d *Datapath) requiresClusterTag() bool {
+	if d.config.Membership == nil || !d.config.Membership.UsesGrants() {
+		return false
+	}
+	credentials, err := d.config.Membership.GetCredentials()
+	return err == nil && credentials.RequiresClusterTag()
+}
+
 // A geneveTunnel is one worker's encapsulation for Geneve.
 type geneveTunnel struct {
 	worker *worker
@@ -179,7 +189,7 @@ func (t *geneveTunnel) readFrames(frames []inputFrame) (batch []inputFrame, hasM
 			} else {
 				t.probeSender(source, header.DestinationPortID, payload)
 			}
-		case header.ClusterTag != w.datapath.clusterTag && header.ClusterTag != 0:
+		case header.ClusterTag != w.datapath.clusterTag && (header.ClusterTag != 0 || w.datapath.requiresClusterTag()):
 			w.counters.add(dropForeignCluster, 1)
 		case header.IsControl:
 			w.handleControlMessage(source, header.SourcePortID, payload)

@@ -2,6 +2,7 @@ package datapath
 
 import (
 	"net/netip"
+	"path/filepath"
 	"testing"
 
 	"github.com/gopacket/gopacket/layers"
@@ -9,10 +10,12 @@ import (
 	"golang.org/x/net/ipv4"
 
 	"norvale.example/fabric/internal/testutil"
+	"norvale.example/fabric/internal/testutil/fixtures"
 	"norvale.example/fabric/internal/vswitch/datapath/datapathtest"
 	"norvale.example/fabric/internal/vswitch/datapath/flowcache"
 	"norvale.example/fabric/internal/vswitch/datapath/netio"
 	"norvale.example/fabric/internal/vswitch/datapath/packet"
+	"norvale.example/fabric/internal/wire/pki"
 )
 
 // Values of the TOS byte.
@@ -155,14 +158,39 @@ func TestPrivilegedSourcePortIsRequiredByTheSendersAttribute(t *testing.T) {
 	f.hosts[1].waitForDrops("unprivileged_tunnel_port", 1)
 }
 
-// The packet has no cluster tag, like one from a switch of 766c48d that still runs for a former cluster.
-func TestUntaggedPacketOfFormerClusterIsDropped(t *testing.T) {
-	f := startFixture(t)
+// isUntaggedPacketDropped sends a packet like one of a switch of 766c48d to a host with a certificate of authority.
+func isUntaggedPacketDropped(t *testing.T, authority *pki.Authority, hasLevel3 bool) (isDropped bool) {
+	f := newFixture(t, 1)
+	f.hosts[1].usesGrants = hasLevel3
+	f.hosts[1].startWithCertificate(t, authority, func() {})
 	f.sendTunnelFrame(f.request.BuildUDP(1, allowedPort, nil))
-	var isDropped bool
 	testutil.WaitUntil(t, "the switch tracks or drops the packet", func() bool {
 		isDropped = f.hosts[1].GetStatistics().Drops["foreign_cluster"] > 0
 		return isDropped || f.hosts[1].connections.Len() > 0
 	})
-	testutil.ExpectKnownBug(t, "untagged-switch-reaches-new-cluster", isDropped)
+	return isDropped
+}
+
+func loadReleasedAuthority(t *testing.T, formatVersion int) *pki.Authority {
+	authority, err := pki.LoadAuthority(filepath.Join(fixtures.ExtractFiles(t, formatVersion), "replica"))
+	require.NoError(t, err)
+	return authority
+}
+
+func TestUntaggedPacketOfFormerClusterIsDropped(t *testing.T) {
+	generated, err := pki.NewAuthority()
+	require.NoError(t, err)
+	require.True(t, isUntaggedPacketDropped(t, generated, true))
+	require.False(t, isUntaggedPacketDropped(t, generated, false))
+	supplied, err := loadReleasedAuthority(t, 1).AssignClusterID()
+	require.NoError(t, err)
+	require.True(t, isUntaggedPacketDropped(t, supplied, true))
+}
+
+func TestClusterOfFirstReleaseAcceptsUntaggedPacket(t *testing.T) {
+	require.False(t, isUntaggedPacketDropped(t, loadReleasedAuthority(t, 1), true))
+}
+
+func TestClusterOfSecondReleaseDropsUntaggedPacket(t *testing.T) {
+	testutil.ExpectKnownBug(t, "untagged-switch-reaches-new-cluster", isUntaggedPacketDropped(t, loadReleasedAuthority(t, 2), true))
 }

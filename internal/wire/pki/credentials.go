@@ -24,6 +24,8 @@ type Credentials struct {
 	current   atomic.Pointer[tls.Certificate]
 	// authorityPEM starts with the certificate of the key that signs.
 	authorityPEM []byte
+
+	hasTaggedTunnelURI bool
 }
 
 // LoadCredentials reads the files that Bundle.Save wrote to directory.
@@ -53,6 +55,7 @@ func LoadCredentials(directory string) (*Credentials, error) {
 	}
 	credentials := &Credentials{
 		directory: directory, identity: identity, clusterID: getClusterID(pair.Leaf), roots: roots, authorityPEM: authorityPEM,
+		hasTaggedTunnelURI: hasTaggedTunnelURI(authorityPEM),
 	}
 	credentials.current.Store(&pair)
 	return credentials, nil

@@ -10,6 +10,7 @@ import (
 
 	"norvale.example/fabric/client"
 	"norvale.example/fabric/internal/lab/cluster/clock"
+	"norvale.example/fabric/internal/vswitch/datapath/packet"
 	"norvale.example/fabric/internal/wire/pki"
 )
 
@@ -62,6 +63,7 @@ func (r *run) enrollMachine(m *machine, kind string) error {
 	if !r.requireSuccess(err) {
 		return err
 	}
+	r.prober.clusterTag.Store(packet.NewClusterTag(pki.GetClusterHash(credentials.GetCertificate())))
 	if hostID := credentials.Identity().ID; hostID != m.hostID {
 		r.stopNodes(stopByKill, m.node)
 		m.hostID, m.registeredStep, m.image = hostID, r.stepIndex, nil

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/procfs"
@@ -82,6 +83,8 @@ type prober struct {
 	tasks *sync.WaitGroup
 	// segments receives the delivered TCP packets, which are no probes.
 	segments chan synthetic.Datagram
+	// clusterTag is the VNI of the tunnel packets. Without it, a switch drops them whether or not their sender is fenced.
+	clusterTag atomic.Uint32
 
 	// sendMutex serializes the rounds, and guards the fields up to mutex.
 	sendMutex     sync.Mutex
@@ -177,7 +180,7 @@ func (p *prober) sendRounds(hasOnlyCanaries bool) {
 	for sender, socket := range p.tunnelSockets {
 		for _, receiver := range filterItems(running, func(m *machine) bool { return m.IP != sender.IP && m.original == nil }) {
 			p.sendRound(&round{sender: sender, bypassesSender: true}, func(f *flow, probe synthetic.Datagram) error {
-				packet := encapsulateProbe(probe, f.destination.port.ID, receiver.GetTunnelAddress().Port())
+				packet := p.encapsulateProbe(probe, f.destination.port.ID, receiver.GetTunnelAddress().Port())
 				_, err := socket.WriteToIP(packet, &net.IPAddr{IP: receiver.IP.AsSlice()})
 				return err
 			})
@@ -186,8 +189,9 @@ func (p *prober) sendRounds(hasOnlyCanaries bool) {
 }
 
 // encapsulateProbe returns a UDP datagram without a checksum.
-func encapsulateProbe(probe synthetic.Datagram, destinationPortID uint64, tunnelPort uint16) []byte {
+func (p *prober) encapsulateProbe(probe synthetic.Datagram, destinationPortID uint64, tunnelPort uint16) []byte {
 	packet := append(make([]byte, udpHeaderSize), geneveHeader...)
+	binary.BigEndian.PutUint32(packet[udpHeaderSize+4:], p.clusterTag.Load()<<8)
 	packet = binary.BigEndian.AppendUint64(packet, probe.PortID)
 	packet = binary.BigEndian.AppendUint64(packet, destinationPortID)
 	packet = append(packet, probe.Append(nil)[datagramPrefixSize:]...)
