@@ -179,7 +179,7 @@ func (s *session) startMirroring(isTarget bool) {
 	s.importsEntries, s.isPeerEarlier, s.hasLostMirroredPort = true, isTarget, false
 	s.hasPeerEndedMigration, s.withholdsEntries, s.deliveredAt = false, false, 0
 	if !s.isMirroring {
-		s.isMirroring, s.isRequested = true, false
+		s.isMirroring, s.isRequested, s.lateTime = true, false, time.Time{}
 		if !s.isPulling { // The peer of an unanswered pull still has its outdated copies.
 			s.lateTime = time.Now().Add(maxImportDelay)
 		}
