@@ -191,19 +191,36 @@ func (e *engine) transferLeadership() {
 	defer cancelAll()
 	checkCtx, cancelCheck := e.node.WithCommitTimeout(ctx, transferTimeout, 1)
 	defer cancelCheck()
-	successorID := e.waitForSuccessor(checkCtx)
-	if successorID == raft.None {
-		return
+	if successorID := e.waitForSuccessor(checkCtx); successorID != raft.None {
+		e.transferToSuccessor(ctx, successorID)
 	}
+}
+
+// canCompleteTransfer reports whether the successor with id has recently reported working links and no overdue write.
+func (e *engine) canCompleteTransfer(id uint64) bool {
+	report := e.getLinkReport(e.routes[id].Name)
+	return report.rank != rankIsolated && report.receivesLargePackets
+}
+
+func (e *engine) transferToSuccessor(ctx context.Context, successorID uint64) {
 	// The last entries, the successor's term and the votes each take as long as a commit. The fourth is a margin.
 	ctx, cancel := e.node.WithCommitTimeout(ctx, transferTimeout, 4)
 	defer cancel()
+	callCtx, cancelCall := e.transport.WithCallTimeout(ctx, transferTimeout)
+	defer cancelCall()
 	e.update(func() {
 		e.isTransferringLeadership = true
 		e.raft.TransferLeader(successorID)
 	})
 	// The successor may need this replica's vote, so the engine runs until it has won.
-	for hasSuccessor := false; !hasSuccessor && sleep(ctx, pollInterval) == nil; {
-		e.update(func() { hasSuccessor = e.leaderID != e.id && e.leaderID != raft.None })
+	for isFinished := false; !isFinished && sleep(ctx, pollInterval) == nil; {
+		e.update(func() {
+			if e.role == raft.StateLeader {
+				// It accepts no proposal and its heartbeats prevent an election, so a failed successor gets no time for log writes.
+				isFinished = callCtx.Err() != nil && !e.canCompleteTransfer(successorID)
+			} else {
+				isFinished = e.leaderID != raft.None
+			}
+		})
 	}
 }
