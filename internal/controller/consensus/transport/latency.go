@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -88,13 +89,30 @@ func (l *latencyTable) forgetLatency(address string) {
 
 // WithCallTimeout is context.WithTimeout, with timeout extended by the latency of a call to the slowest known address.
 func (t *Transport) WithCallTimeout(ctx context.Context, timeout time.Duration) (context.Context, context.CancelFunc) {
+	silentAddresses := t.listSilentAddresses()
 	t.latencies.mutex.Lock()
 	defer t.latencies.mutex.Unlock()
 	var allowance time.Duration
-	for _, known := range t.latencies.latest {
+	for address, known := range t.latencies.latest {
+		if slices.Contains(silentAddresses, address) {
+			known.handshake = 0 // It may be the duration of an earlier pause of that peer.
+		}
 		allowance = max(allowance, known.getCallAllowance())
 	}
 	return context.WithTimeout(ctx, timeout+allowance)
+}
+
+// listSilentAddresses returns the addresses in the peer set for whose names IsResponsive is false.
+func (t *Transport) listSilentAddresses() (silentAddresses []string) {
+	t.mutex.RLock()
+	addresses := t.addresses // SetPeers replaces the map, and nothing modifies it.
+	t.mutex.RUnlock()
+	for name, address := range addresses {
+		if !t.IsResponsive(name) {
+			silentAddresses = append(silentAddresses, address)
+		}
+	}
+	return silentAddresses
 }
 
 // WithAddressTimeout is WithCallTimeout for a call to address that causes no further calls.

@@ -106,3 +106,27 @@ func TestSlowHandshakePreventsNeitherStreamsNorCalls(t *testing.T) {
 		return err == nil
 	})
 }
+
+func TestHandshakeOfASilentPeerExtendsNoSharedTimeout(t *testing.T) {
+	t.Parallel()
+	cluster := transporttest.NewCluster(t)
+	config := cluster.NewConfig(1, pki.Identity{Role: pki.RoleReplica, Name: serverName})
+	config.Listener = slowListener{config.Listener}
+	client, server := cluster.NewTransport(0), transport.New(config)
+	client.SetPeers(map[string]string{serverName: server.Address()})
+	transporttest.Run(t, server)
+	transporttest.Run(t, client)
+	isTimeoutExtended := func() bool {
+		ctx, cancel := client.WithCallTimeout(t.Context(), 0)
+		defer cancel()
+		deadline, _ := ctx.Deadline()
+		return time.Until(deadline) > 6*time.Second
+	}
+	testutil.WaitUntil(t, "a stream is connected", func() bool { return client.Send(serverName, transport.KindStatus, nil) })
+	require.False(t, isTimeoutExtended())
+
+	server.SetPeers(map[string]string{client.Name(): client.Address()})
+	testutil.WaitUntil(t, "the handshake of a responsive peer extends the timeout", func() bool {
+		return server.Send(client.Name(), transport.KindStatus, nil) && isTimeoutExtended()
+	})
+}
