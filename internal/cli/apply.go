@@ -185,7 +185,7 @@ func (i *invocation) finishApply(input *policyInput, plan *policyfile.Plan, resu
 	if wait := i.getWaitDuration(); wait > 0 {
 		result.Enforcement, err = i.waitForTenants(input.set.Policies, committedVersion, wait)
 		if err == nil && result.Enforcement.Enforced {
-			err = i.checkTenantIDs(plan.TenantIDs)
+			err = i.checkTenantIDs(plan.TenantIDs, result.Enforcement)
 		}
 		if err != nil {
 			return fmt.Errorf("version %d is committed, but its wait ended: %w", result.Version, err)
@@ -195,11 +195,17 @@ func (i *invocation) finishApply(input *policyInput, plan *policyfile.Plan, resu
 }
 
 // checkTenantIDs returns an error if a tenant was replaced, because a wait for its name then omits the former tenant's changes.
-func (i *invocation) checkTenantIDs(expectedIDs map[string]uint64) error {
+// If no replica with a quorum answers, it makes enforcement pending.
+func (i *invocation) checkTenantIDs(expectedIDs map[string]uint64, enforcement *client.Enforcement) error {
 	for name, expectedID := range expectedIDs {
 		tenant, err := i.client.GetTenant(i.ctx, name)
 		if err != nil {
-			return err
+			problem, isProblem := errors.AsType[*client.Problem](err)
+			if isProblem && problem.Status <= http.StatusInternalServerError || i.ctx.Err() != nil {
+				return err
+			}
+			*enforcement = client.Enforcement{Pending: []client.PendingHost{{Reason: client.ReasonNoQuorum}}, Local: true}
+			return nil
 		}
 		if tenant.ID != expectedID {
 			return fmt.Errorf("tenant %q with id %d was deleted", name, expectedID)
@@ -257,7 +263,8 @@ func (i *invocation) waitForTenants(policies []*policyfile.Policy, committedVers
 	for _, sendQuery := range queries {
 		// Without a wait, a query would be retried for the whole timeout.
 		enforcement, err := sendQuery(client.EnforcementOptions{Wait: max(time.Until(deadline), time.Millisecond)})
-		if err != nil && (!enforcement.Local || i.ctx.Err() != nil) {
+		// A 404 beside a local result is from an earlier release that lacks the route, and says nothing about the quorum.
+		if err != nil && (!enforcement.Local || i.ctx.Err() != nil || client.HasStatus(err, http.StatusNotFound)) {
 			return nil, err
 		}
 		total.Enforced, total.Local = total.Enforced && enforcement.Enforced, enforcement.Local

@@ -99,3 +99,26 @@ func TestRulePutCommitsIfItsGroupsCannotBeRead(t *testing.T) {
 	}).requireSuccess("rule put r -t acme --network web --direction ingress --priority 1 --action deny --target-group g")
 	require.Contains(t, output, "committed")
 }
+
+func TestApplyIsPendingIfTheQuorumIsLostAfterEnforcement(t *testing.T) {
+	var isQuorumLost atomic.Bool
+	newFixtureWithTenants(t).startProxy(func(writer http.ResponseWriter, r *http.Request, replica http.Handler) {
+		if isQuorumLost.Load() {
+			writer.WriteHeader(http.StatusServiceUnavailable)
+			return
+		}
+		if strings.HasSuffix(r.URL.Path, "/enforcement") {
+			defer isQuorumLost.Store(true)
+		}
+		replica.ServeHTTP(writer, r)
+	}).requireFailure("only a replica with a quorum", "apply -f - --wait --timeout 3s", "tenant: acme")
+}
+
+func TestApplyNamesTheRouteThatAnEarlierReleaseLacks(t *testing.T) {
+	newFixtureWithTenants(t).startProxy(func(writer http.ResponseWriter, r *http.Request, replica http.Handler) {
+		if strings.HasSuffix(r.URL.Path, "/acme/enforcement") {
+			r.URL.Path += "-unknown"
+		}
+		replica.ServeHTTP(writer, r)
+	}).requireFailure("no route matches", "apply -f - --wait=10ms", "tenant: acme")
+}
