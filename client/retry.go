@@ -22,6 +22,14 @@ const maxWriteDoublingCount = 3
 // errLateResponse ends the attempts of a call. The caller sees it only if that response is malformed.
 var errLateResponse = errors.New("an earlier attempt has received a response")
 
+type retryObserverKey struct{}
+
+// WithRetryObserver returns a context whose calls pass the error of a failed attempt to observeRetry before they repeat it.
+// Concurrent calls run observeRetry concurrently.
+func WithRetryObserver(ctx context.Context, observeRetry func(error)) context.Context {
+	return context.WithValue(ctx, retryObserverKey{}, observeRetry)
+}
+
 // send attempts r on one replica after another until readBody accepts a successful response, the error is
 // permanent or the retry timeout expires.
 func (c *Client) send(ctx context.Context, r request, readBody func(io.Reader) error) error {
@@ -120,6 +128,9 @@ func (c *Client) prepareRetry(ctx context.Context, a *attempt, schedule *retrySc
 	case a.window.isExpired():
 		return false, fmt.Errorf("%w; %w", err, errRepetitionUnsafe)
 	default:
+		if observeRetry, _ := ctx.Value(retryObserverKey{}).(func(error)); observeRetry != nil {
+			observeRetry(err)
+		}
 		return true, err
 	}
 }

@@ -49,11 +49,22 @@ func (a *application) newSnapshotCommand() *cobra.Command {
 	}
 
 	status := newReadCommand(a, "restore-status", "Show what releasing a restore would change on the switches",
-		readCluster((*client.Client).GetRestoreReport), printRestoreReport)
+		(*invocation).fetchRestoreReport, printRestoreReport)
 	command := newParentCommand("backup", "Save backups, and finish a restore that fabric-controller restore began",
 		save, verify, restore, a.newSupersedeCommand(), status, a.newReleaseCommand())
 	command.Aliases = []string{"snapshot"}
 	return command
+}
+
+// fetchRestoreReport prints each distinct refusal at once, because the retries last over a minute so that replicas can finish joining.
+func (i *invocation) fetchRestoreReport() (client.RestoreReport, error) {
+	printedDetails := map[string]bool{}
+	return i.client.GetRestoreReport(client.WithRetryObserver(i.ctx, func(err error) {
+		if problem, isProblem := errors.AsType[*client.Problem](err); isProblem && !printedDetails[problem.Detail] {
+			printedDetails[problem.Detail] = true
+			i.printWarning(problem.Error() + "; retrying")
+		}
+	}))
 }
 
 func (i *invocation) downloadBackup(path string, options client.SnapshotOptions) (backup.Manifest, error) {
