@@ -10,3 +10,6 @@
   failover from a silent replica.
 - **Cost:** A retry still makes the switch upload its table again. The upload must fit within `--timeout`.
 - **Test:** `TestReadFromASwitchThatExceedsTheAttemptTimeoutSucceeds` failed without the fix.
+
+At 500 kbit/s, a revocation directly after `host table` read as enforced after 2.7 s, and after 0.1 s when a plain HTTP client had read the
+table. That fits the cost above: the acknowledgment follows the rest of the retry's upload. The version is pending meanwhile, as guaranteed.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"norvale.example/fabric/client"
 	"norvale.example/fabric/internal/controller/intent"
 	"norvale.example/fabric/internal/testutil"
 )
@@ -84,7 +85,13 @@ func TestQueryWithoutMemoryAnswersBeforeItReadsMoreRequirements(t *testing.T) {
 	}
 	requireCode(t, intent.CodeNotFound, results[len(pendingVersions)].Err)
 
-	c.replicas[0].WaitForVersions(t.Context(), EnforcementQuery{Wait: minWaitPollInterval, Meter: meter}, versions, func([]VersionResult) {})
+	// A query with a wait withholds pending results, so an enforced version shows when it finishes the versions of its first read.
+	versions[0], meter.readCount = c.commit(client.Operation{Type: client.OperationTenantCreate, Tenant: "without-hosts"}), 0
+	var readCounts []int
+	c.replicas[0].WaitForVersions(t.Context(), EnforcementQuery{Wait: minWaitPollInterval, Meter: meter}, versions, func([]VersionResult) {
+		readCounts = append(readCounts, meter.readCount)
+	})
+	require.Equal(t, 1, readCounts[0])
 	require.Less(t, meter.maxRequirementCount, 2*len(pendingVersions), "a query with a wait frees the requirements of each read too")
 }
 
