@@ -82,6 +82,7 @@ func (s *session) synchronize(hello *protocol.Hello) error {
 	}
 	s.startLivenessChecks()
 	if target.IsHeld {
+		s.reportOutdatedTable(acknowledgedVersion) // The state may have been empty at the Hello, and no other Hello follows.
 		s.send(&protocol.ReplicaMessage{Hold: &protocol.Hold{Reason: "a restore awaits its release"}})
 		s.sendRenewalDeltaIfDue()
 	} else if err := s.sendDifference(hello, target); err != nil {

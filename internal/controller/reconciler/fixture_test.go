@@ -38,10 +38,11 @@ type fixture struct {
 
 	confirmationAge, contactAge atomic.Int64
 
-	mutex    sync.Mutex
-	version  uint64
-	segments map[uint64]*flowtable.EntrySet
-	isHeld   bool
+	mutex        sync.Mutex
+	version      uint64
+	segments     map[uint64]*flowtable.EntrySet
+	isHeld       bool
+	installation intent.Installation
 	// isSuperseded is read without the mutex.
 	isSuperseded atomic.Bool
 	// catchUp runs in each call to WaitCurrent.
@@ -83,7 +84,7 @@ func (f *fixture) update(modify func()) {
 func (f *fixture) ReadTarget(hostID uint64, read func(Target) error) error {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	target := Target{Version: f.version, Witness: formatWitness(f.version), IsHeld: f.isHeld}
+	target := Target{Version: f.version, Witness: formatWitness(f.version), IsHeld: f.isHeld, Installation: f.installation}
 	if hostID != unregisteredHostID {
 		target.TunnelAddress = tunnelAddress
 	}

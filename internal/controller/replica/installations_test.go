@@ -85,3 +85,12 @@ func TestRestartedReplicaOutdatesTheTableOfARejectedFormerMachine(t *testing.T) 
 		require.Equal(t, s == former, message.Outdated != nil)
 	}
 }
+
+func TestKnownBugFirstDeltaAfterAnEnrollmentAwaitsCommits(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, nil)
+	c.commit(listTopology()...)
+	c.enrollHost()
+	version := c.replicas[0].Version()
+	testutil.ExpectKnownBug(t, "slow-commits-delay-enrolled-switch", c.startInstallation(1, 1, 0).Table.Version() == version)
+}

@@ -132,3 +132,17 @@ func TestKnownBugRestoreReportOmitsAPortThatTheReleaseEnables(t *testing.T) {
 	require.Positive(t, report.Hosts[2].AddedEntryCount)
 	testutil.ExpectKnownBug(t, "restore-status-omits-lost-fence", strings.Contains(fmt.Sprint(report), "red/p2"))
 }
+
+func TestRestoreOmitsAPortThatMovedBeforeTheBackupAndChangedDuringTheHold(t *testing.T) {
+	t.Parallel()
+	move := []client.Operation{{Type: client.OperationPortMove, Tenant: "red", Name: "p2", Host: "h3"}}
+	update := []client.Operation{{Type: client.OperationPortUpdate, Tenant: "red", Name: "p2", Limits: &client.PortLimits{BitsPerSecond: 1e9}}}
+	restored := buildState(t, listTopology(), move)
+	restored.AdvanceForRestore(time.Now())
+	c := startCluster(t, 1, restored)
+	answerQueries(t, c.connectLostSwitch(buildState(t, listTopology()), "h2", 0))
+	answerQueries(t, c.connectLostSwitch(buildState(t, listTopology(), move, update), "h3", 0))
+	c.commit(update...)
+	_, ports := c.waitForReport("h2", "h3")
+	require.Empty(t, ports)
+}

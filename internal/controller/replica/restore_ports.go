@@ -29,6 +29,8 @@ func (r *Replica) listDisconnectedPorts(machines []namedMachine, impacts []clien
 		machine intent.Machine
 	}
 	judged := map[location]bool{}
+	var restore intent.Restore
+	r.ReadLocal(func(state *intent.State) { restore, _ = state.GetLastRestore() })
 	for tableIndex := range tables {
 		for _, entry := range tables[tableIndex].difference.Unexpected {
 			installed, _ := entry.Value.(flowtable.Port) // Another kind of entry has no bindings.
@@ -40,7 +42,9 @@ func (r *Replica) listDisconnectedPorts(machines []namedMachine, impacts []clien
 				index, isKnown := indexes[key.machine]
 				hasOwnTable := isKnown && impacts[index].Error == "" && impacts[index].InstalledVersion != 0 &&
 					!r.hasLaterPortInBackup(entry.NetworkID, installed.ID, impacts[index].InstalledVersion)
-				if judged[key] || hasOwnTable && index != tableIndex {
+				// A change during the hold overwrites the version that hasLaterPortInBackup needs.
+				if version := impacts[tableIndex].InstalledVersion; judged[key] || hasOwnTable && index != tableIndex ||
+					version < restore.BackupVersion && hasLeftInLaterTable(tables, version, entry.NetworkID, installed.ID, binding.HostID) {
 					continue
 				}
 				judged[key] = true
@@ -70,6 +74,23 @@ func (r *Replica) hasLaterPortInBackup(networkID, portID, tableVersion uint64) b
 	port := r.state.FindPort(networkID, portID)
 	restore, _ := r.state.GetLastRestore()
 	return port != nil && tableVersion < port.Version && port.Version <= restore.BackupVersion
+}
+
+// hasLeftInLaterTable reports whether the latest table with the port follows tableVersion, and does not bind it to hostID.
+func hasLeftInLaterTable(tables []hostTables, tableVersion, networkID, portID, hostID uint64) (hasLeft bool) {
+	for index := range tables {
+		segment, version := tables[index].installed[networkID], tables[index].difference.InstalledVersion
+		if segment == nil || version <= tableVersion {
+			continue
+		}
+		if entry, exists := segment.Get(flowtable.Key{Kind: flowtable.KindPort, ID: portID}); exists {
+			value, _ := entry.Decode()
+			port, isValid := value.(flowtable.Port)
+			isBound := slices.ContainsFunc(port.Bindings, func(binding flowtable.Binding) bool { return binding.HostID == hostID })
+			hasLeft, tableVersion = isValid && !isBound, version
+		}
+	}
+	return hasLeft
 }
 
 func describePort(
