@@ -13,5 +13,16 @@ A machine that enrolled again during a restore's hold, before it had dialed, got
 - **Cost:** An enrollment without that signature takes as long as `restore-status`.
 - **Test:** `TestUndialedMachineKeepsItsID`, which got a new id without the fix, and `FuzzIdentityProofNeedsTheKeyOfACertificateOfTheCluster`.
   `TestKnownBugUndialedMachineWithoutCredentialsGetsANewID`, an expected failure, shows what remains.
-- **Options rejected:** By reasoning; none was built. The id in the table store is unsigned, so any join token could claim another forgotten
-  host's. Refusing such enrollments would also refuse every new host during a hold.
+- **Failed attempt:** In a prototype, `enroll` sent the id in the table store's header, and the replica committed the verdict from it. The machine
+  kept id 9 and forwarded. But a request with another name and address that claimed id 9 got it too, and the real machine, although it had its
+  certificate, then got a new id. That lets the caller choose a certificate's identity, so the prototype was dropped.
+
+## Why the rest has no fix in the enrollment
+
+Take two executions. In one, the forgotten machine enrolls without its credentials. In the other it is down with its credentials intact, and another
+holder of a join token sends the same request. That holder can: ids are small integers, the store has checksums but no key, and its witness
+names no host. Neither the backup nor a reachable table names the machine, so the replicas get equal inputs. If they resume the id in the first
+execution, they give it away in the second.
+
+The switch cannot keep its table under the new id either: a decommissioned machine that enrolls as a new host has such a table too, and must discard it.
+A fix needs new evidence, such as a second credential in the store, or an administrator who names the id.
