@@ -22,7 +22,7 @@ type trackingState struct {
 	hasAssignedTenants bool
 	// limitedPortIDs has the local ports with a limit of concurrent connections. It is guarded by Datapath.mutex.
 	limitedPortIDs map[uint64]bool
-	// pathsChanged requests exemptUnreachableEntries.
+	// pathsChanged requests exemptUnreachableEntries. A port that reaches its limit does so too.
 	pathsChanged chan struct{}
 }
 
@@ -84,13 +84,14 @@ func (d *Datapath) updateTracking(table *flowtable.Table, changedPortIDs []uint6
 }
 
 // exemptUnreachableEntries keeps a peer that is deleted, disabled, unbound or unpeered from using up a port's concurrent connections.
-// It also exempts the entries of an address that the port no longer has.
+// It also exempts the entries of an address that the port no longer has, and those that only the peer has left open.
 func (d *Datapath) exemptUnreachableEntries() {
 	d.mutex.Lock()
 	table, portIDs := d.publisher.current.Load().table, slices.Collect(maps.Keys(d.limitedPortIDs))
 	d.mutex.Unlock()
 	for _, portID := range portIDs {
 		source, _ := table.GetLocalEndpoint(portID)
+		d.connections.MarkOrphanedEntries(portID, conntrack.Now())
 		reachablePortIDs := make(map[conntrack.Address]uint64)
 		d.connections.ExemptEntries(portID, func(key *conntrack.Key) bool {
 			reachableID, isKnown := reachablePortIDs[key.DestinationIP]

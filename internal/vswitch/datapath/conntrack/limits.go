@@ -149,29 +149,27 @@ func (t *Table) SetLimits(portID uint64, limits Limits) {
 }
 
 // ExemptEntries stops counting the entries that portID initiated and that isUnreachable selects against its concurrent connections,
-// until their next packet or a call that does not select them.
+// until their next packet or a call that does not select them. Reversed exchanges are always exempt.
 // isUnreachable must not call the table.
 func (t *Table) ExemptEntries(portID uint64, isUnreachable func(*Key) bool) {
-	for shardIndex := range t.shards {
-		s := &t.shards[shardIndex]
-		s.accessRecords(func() {
-			owner := s.ledger.GetAccount(portID)
-			if owner == nil {
-				return
-			}
-			for _, list := range owner.Value.lists[classClosed+1:] {
-				for index := list.oldest; index != noRecord; index = s.records[index].newer {
-					current := &s.records[index]
-					if isExempt := current.class.isCounted() && isUnreachable(&current.key); isExempt && !current.flags.has(isUncounted) {
-						current.flags |= isUncounted
-						owner.Value.usage.countExemption(current.key, 1)
-					} else if !isExempt && current.flags.has(isUncounted) {
-						s.revokeExemption(current)
-					}
+	t.visitAccounts(portID, func(s *shard, owner *account) {
+		for _, list := range owner.Value.lists[classClosed+1:] {
+			for index := list.oldest; index != noRecord; index = s.records[index].newer {
+				current := &s.records[index]
+				isExempt := current.class.isCounted() && (current.isReversed() || isUnreachable(&current.key))
+				if isExempt && !current.flags.has(isUncounted) {
+					s.grantExemption(current)
+				} else if !isExempt && current.flags.has(isUncounted) {
+					s.revokeExemption(current)
 				}
 			}
-		})
-	}
+		}
+	})
+}
+
+func (s *shard) grantExemption(current *record) {
+	current.flags |= isUncounted
+	s.ledger.GetAccount(current.key.SourcePortID).Value.usage.countExemption(current.key, 1)
 }
 
 func (s *shard) revokeExemption(current *record) {
@@ -239,4 +237,34 @@ func (s *shard) reclaimExpired(owner *account, now Seconds) (hasRemoved bool) {
 		}
 	}
 	return hasRemoved
+}
+
+// orphanTimeout is the default tcp_fin_timeout, after which Linux discards a closed socket in FIN_WAIT2 without a reset.
+const orphanTimeout Seconds = 60
+
+// MarkOrphanedEntries makes the TCP entries unconfirmed that portID initiated, sent a FIN on, and left idle for orphanTimeout.
+func (t *Table) MarkOrphanedEntries(portID uint64, now Seconds) {
+	t.visitAccounts(portID, func(s *shard, owner *account) {
+		var next recordIndex
+		for index := owner.Value.lists[classEstablishedTCP].oldest; index != noRecord; index = next {
+			current := &s.records[index]
+			next = current.newer
+			if current.flags.has(hasInitiatorFIN) && current.getExpiry()+orphanTimeout <= now+establishedTCPTimeout {
+				current.flags |= isUnverified
+				s.updateClass(index)
+			}
+		}
+	})
+}
+
+// visitAccounts calls visit, under the shard's lock, for each shard that has entries which portID initiated.
+func (t *Table) visitAccounts(portID uint64, visit func(*shard, *account)) {
+	for index := range t.shards {
+		s := &t.shards[index]
+		s.accessRecords(func() {
+			if owner := s.ledger.GetAccount(portID); owner != nil {
+				visit(s, owner)
+			}
+		})
+	}
 }

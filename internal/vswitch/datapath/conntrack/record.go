@@ -79,6 +79,11 @@ const (
 	isResponderRemote
 )
 
+// wasReversed means that the responder of an exchange became its initiator. It is never set for TCP, whose flag it reuses.
+const wasReversed = isSimultaneousOpen
+
+func (r *record) isReversed() bool { return !r.isTCP() && r.flags.has(wasReversed) }
+
 func getFINFlag(sender role) recordFlags { return hasInitiatorFIN << sender }
 
 func (f recordFlags) has(flag recordFlags) bool { return f&flag != 0 }

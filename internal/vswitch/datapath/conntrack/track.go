@@ -199,7 +199,8 @@ func (s *shard) replaceConnection(former recordIndex, p *Packet, hash uint32, no
 	s.remove(former)
 	verdict, index := s.beginConnection(p, hash, now)
 	if created := &s.records[index]; index != noRecord && !created.isTCP() {
-		created.createdAt, created.openedAt, created.flags = createdAt, 0, created.flags&^isUnverified|inheritedFlags
+		created.createdAt, created.openedAt, created.flags = createdAt, 0, created.flags&^isUnverified|inheritedFlags|wasReversed
+		s.grantExemption(created) // The peer began the exchange, and its rules can reverse it.
 		p.Direction = created.getDirection(initiator)
 	}
 	return verdict, index

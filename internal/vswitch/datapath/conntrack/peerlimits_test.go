@@ -1,0 +1,61 @@
+package conntrack
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"norvale.example/fabric/internal/testutil"
+	"norvale.example/fabric/internal/vswitch/datapath/packet"
+)
+
+// reverseExchange makes port 1 answer a request whose rule is revoked.
+func reverseExchange(t *testing.T, table *Table, flowIndex int) Verdict {
+	answer := newRequest(newKey(1, packet.ProtocolUDP, flowIndex))
+	require.True(t, trackRequest(table, answer.Reverse(), 1))
+	answer.IsToService = true
+	return trackPacket(table, answer, 1)
+}
+
+func connectToOtherPeer(table *Table, now Seconds) bool {
+	key := newKey(1, packet.ProtocolUDP, 9)
+	key.DestinationPortID++
+	return trackRequest(table, key, now)
+}
+
+func openLimitedTable(t *testing.T) *Table {
+	table := openTable(t, smallConfig)
+	table.SetLimits(1, Limits{ConcurrentConnections: 1})
+	return table
+}
+
+func TestReversedExchangeCountsOnlyAgainstConnectionsToItsPeer(t *testing.T) {
+	table := openLimitedTable(t)
+	require.Equal(t, Allowed, reverseExchange(t, table, 1))
+	require.Equal(t, OverConnectionLimit, reverseExchange(t, table, 2))
+	require.True(t, trackRequest(table, newKey(1, packet.ProtocolUDP, 1), 2))
+	require.True(t, trackReply(table, newKey(1, packet.ProtocolUDP, 1), 3))
+	table.ExemptEntries(1, func(*Key) bool { return false })
+	require.True(t, connectToOtherPeer(table, 3))
+}
+
+func TestImportedReversedExchangeDoesNotCount(t *testing.T) {
+	source, target := openLimitedTable(t), openLimitedTable(t)
+	reverseExchange(t, source, 1)
+	importEntry(target, getOnlyEntry(t, source, 1), ImportSource{}, 1)
+	testutil.ExpectKnownBug(t, "peer-revocation-charges-server-limit", connectToOtherPeer(target, 1))
+}
+
+func TestIdleConnectionThatItsInitiatorClosedDoesNotCount(t *testing.T) {
+	table := openLimitedTable(t)
+	require.Equal(t, Allowed, openTCP(table, tcpKey, 1))
+	table.MarkOrphanedEntries(1, 100)
+	require.False(t, connectToOtherPeer(table, 100), "an idle connection without a FIN")
+	trackPacket(table, tcpRequest.withSegment(fin|ack, clientSequence, serverSequence), 100)
+	table.MarkOrphanedEntries(1, 99+orphanTimeout)
+	require.False(t, connectToOtherPeer(table, 99+orphanTimeout))
+	table.MarkOrphanedEntries(1, 100+orphanTimeout)
+	require.True(t, connectToOtherPeer(table, 100+orphanTimeout))
+	require.Equal(t, AllowedAsReply, trackPacket(table, tcpReply.withSegment(ack, serverSequence, clientSequence+1), 200))
+	require.EqualValues(t, 2, table.usages.get(1).countOpenEntries(exemptPath{}))
+}
