@@ -24,22 +24,33 @@ func (c *testCluster) waitForTicks(index int, count uint64) {
 
 // startEndlessFetch makes replica 2 fetch a snapshot into stagedPath. The transfer lasts until endTransfer is called.
 func (c *testCluster) startEndlessFetch() (source int, stagedPath string, endTransfer func()) {
+	source, endTransfer = c.prepareEndlessFetch()
+	c.startReplica(2)
+	return source, c.waitForStagedFile(1), endTransfer
+}
+
+// prepareEndlessFetch stops replica 2. At its next start, it fetches a snapshot from source until endTransfer is called.
+func (c *testCluster) prepareEndlessFetch() (source int, endTransfer func()) {
 	c.compactBeyondReplica2()
 	source = c.waitForLeader()
 	c.killReplicas(1 - source)
 	list := c.getReplica(source).list
 	list.isSnapshotEndless.Store(true)
 	c.template.SnapshotEntryCount = 0 // Replica 2 saves no snapshot of its own.
-	c.startReplica(2)
 	endTransfer = func() { list.isSnapshotEndless.Store(false) }
 	c.t.Cleanup(endTransfer)
+	return source, endTransfer
+}
+
+// waitForStagedFile returns the path of replica 2's staged snapshot once that has at least minSize bytes.
+func (c *testCluster) waitForStagedFile(minSize int64) (stagedPath string) {
 	testutil.WaitUntil(c.t, "the transfer has started", func() bool {
 		paths, _ := filepath.Glob(filepath.Join(c.getDirectory(2), "temporary-snapshot-*"))
 		stagedPath = strings.Join(paths, "")
 		attributes, err := os.Stat(stagedPath)
-		return err == nil && attributes.Size() > 0
+		return err == nil && attributes.Size() >= minSize
 	})
-	return source, stagedPath, endTransfer
+	return stagedPath
 }
 
 func TestFetchedSnapshotIsInstalledUnderALaterTerm(t *testing.T) {

@@ -35,6 +35,8 @@ type commandList struct {
 	// isSnapshotEndless makes snapshots consist of white space until it is cleared.
 	isSnapshotEndless atomic.Bool
 	isSnapshotFailing atomic.Bool
+	// isSnapshotPaused makes an endless snapshot write no data.
+	isSnapshotPaused atomic.Bool
 }
 
 func (l *commandList) Decode(command []byte) any { return string(command) }
@@ -56,6 +58,10 @@ func (l *commandList) Snapshot() func(io.Writer) error {
 			return io.ErrShortWrite
 		}
 		for l.isSnapshotEndless.Load() {
+			if l.isSnapshotPaused.Load() {
+				time.Sleep(tickInterval)
+				continue
+			}
 			whiteSpace := make([]byte, 64<<10)
 			for index := range whiteSpace {
 				whiteSpace[index] = " \t\r\n"[rand.IntN(4)] // The transfer is compressed.

@@ -19,10 +19,15 @@ import (
 
 func TestDiskThatHangsDuringASnapshotFetchIsReported(t *testing.T) {
 	c := startCluster(t, 3, Config{SnapshotEntryCount: 4, stagingTimeout: time.Second})
-	_, stagedPath, endTransfer := c.startEndlessFetch()
+	source, endTransfer := c.prepareEndlessFetch()
 	pipePath := filepath.Join(t.TempDir(), "pipe")
 	require.NoError(t, unix.Mkfifo(pipePath, 0o600))
-	testutil.RedirectDescriptors(t, stagedPath, pipePath)
+	// A redirection between a write and its fdatasync would fail that call instead of blocking a write, so it precedes all data.
+	list := c.getReplica(source).list
+	list.isSnapshotPaused.Store(true)
+	c.startReplica(2)
+	testutil.RedirectDescriptors(t, c.waitForStagedFile(0), pipePath)
+	list.isSnapshotPaused.Store(false)
 	pipe, err := os.Open(pipePath)
 	require.NoError(t, err)
 	defer pipe.Close()
