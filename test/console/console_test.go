@@ -86,6 +86,15 @@ func TestOperatorConsole(t *testing.T) {
 	b.waitForText("Pending changes known to this replica", "no quorum", "unreachable", "host-b")
 	b.clickElement("#session button")
 	b.waitForElementCount("#sign-in", 1)
+
+	b.signIn("invalid-token")
+	b.waitForText("no quorum")
+	b.waitForElementCount("#sign-in", 1)
+	b.setInput("[name=token]", token)
+	b.evaluate("document.getElementById('alert').textContent = ''")
+	b.waitForText("The token could not be verified") // The retry must preserve the input.
+	b.clickElement("[type=submit]")
+	b.waitForText("auditor (read-only)", "Pending changes known to this replica")
 }
 
 func TestTenantConsole(t *testing.T) {

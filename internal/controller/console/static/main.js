@@ -178,6 +178,16 @@ function showError(error) {
     showSignIn(formatError(error));
     return;
   }
+  if (isSigningIn && !(error instanceof URIError)) {
+    // Without a quorum, an unknown token gets 503. The token is retried, and the user can replace it meanwhile.
+    const message = `The token could not be verified: ${formatError(error)}`;
+    if (document.getElementById("sign-in")) {
+      alert.textContent = message; // A new form would discard the input.
+    } else {
+      showSignIn(message);
+    }
+    return;
+  }
   markOutdated(formatError(error));
 }
 
