@@ -63,6 +63,7 @@ type server struct {
 	anonymousMemory    *admission.MemoryPool
 	// watchOwnerIDs has the owners of the watches that no pool counts.
 	watchOwnerIDs sync.Map
+	watchQueues   watchQueues
 	commitTimeout commitTimeout
 	// waitUntilApplied returns nil once the replica has applied every committed entry.
 	waitUntilApplied func(context.Context) error

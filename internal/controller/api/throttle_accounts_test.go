@@ -3,6 +3,7 @@ package api
 import (
 	"net/http"
 	"net/http/httptest"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -42,5 +43,30 @@ func TestAdministratorsBatchDoesNotAwaitABusyLane(t *testing.T) {
 		_, refusals := s.acquireBatchThrottles(t.Context(), map[string]admission.Request{"acme": work})
 		require.Len(t, refusals, 1)
 		require.Less(t, time.Since(startTime), 50*time.Millisecond)
+	})
+}
+
+func TestReadWaitsForOneStepOfItsAccountsWatches(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const stepCost = 5 * time.Millisecond
+		s, endTime := &server{throttle: new(admission.Throttle)}, time.Now().Add(10*time.Second)
+		var watches sync.WaitGroup
+		for range 100 {
+			watches.Go(func() {
+				for r := newOperatorRequest(t, client.RoleReadOnly); time.Now().Before(endTime); time.Sleep(watchPollInterval) {
+					s.tryBeginWatchStep(r, stepCost)
+					s.finishWork(r, 0)
+				}
+			})
+		}
+		time.Sleep(5 * time.Second)
+		read, startTime := newOperatorRequest(t, client.RoleReadOnly), time.Now()
+		err := s.beginWork(read, costPerRequest)
+		delay := time.Since(startTime)
+		s.finishWork(read, 0)
+		watches.Wait()
+		require.NoError(t, err)
+		require.Less(t, delay, 100*time.Millisecond)
+		require.Empty(t, s.watchQueues.queuesByAccount)
 	})
 }

@@ -6,6 +6,7 @@ import (
 
 	"norvale.example/fabric/client"
 	"norvale.example/fabric/internal/controller/intent"
+	"norvale.example/fabric/internal/platform/wallclock"
 )
 
 const (
@@ -31,6 +32,10 @@ type watch struct {
 	lastWriteTime time.Time
 	// idleMemorySize is what the watch holds between its steps.
 	idleMemorySize int64
+	// isOpen is true after the first step.
+	isOpen bool
+	// isThrottled is true if the last step was not admitted. It is repeated at the next poll.
+	isThrottled bool
 }
 
 // watchHistory ends the stream on any error after the first step. The client learns the cause when it resumes.
@@ -51,8 +56,9 @@ func (s *server) watchHistory(r *request) error {
 	if err != nil {
 		return err
 	}
+	w.isOpen = true
 	for ; err == nil; lines, err = w.readLines() {
-		if w.writeLines(lines) != nil || w.atEnd && !w.waitForNextPoll() {
+		if w.writeLines(lines) != nil || (w.atEnd || w.isThrottled) && !w.waitForNextPoll() {
 			break
 		}
 	}
@@ -64,18 +70,8 @@ func (w *watch) readLines() (lines []byte, err error) {
 	if err := w.server.checkSupersession(w.request); err != nil {
 		return nil, err
 	}
-	switch {
-	case w.isIdle():
-	case w.atEnd:
-		err = w.server.beginWork(w.request, costPerRequest)
-	default:
-		err = w.server.beginWork(w.request, costPerHistoryStep)
-	}
-	if err != nil {
-		return nil, err
-	}
 	defer func() { w.server.finishWork(w.request, len(lines)) }()
-	entries, err := w.readEntries(watchStepSize)
+	entries, err := w.readAdmittedEntries()
 	if err != nil {
 		return nil, err
 	}
@@ -97,6 +93,28 @@ func (w *watch) readLines() (lines []byte, err error) {
 		err = w.request.reserveMemory(int64(cap(lines)))
 	}
 	return lines, err
+}
+
+// readAdmittedEntries begins the work of a step and returns its entries. If the throttle refuses a step of an open
+// watch, it only checks the token.
+func (w *watch) readAdmittedEntries() (_ []client.HistoryEntry, err error) {
+	cost := costPerHistoryStep
+	if w.atEnd {
+		cost = costPerRequest
+	}
+	w.isThrottled = false
+	switch {
+	case w.isIdle():
+	case !w.isOpen:
+		if err := w.server.beginWork(w.request, cost); err != nil {
+			return nil, err
+		}
+	case !w.server.tryBeginWatchStep(w.request, cost):
+		w.isThrottled = true
+		w.server.Replica.ReadLocal(func(state *intent.State) { err = state.CheckToken(w.actor, wallclock.Now()) })
+		return nil, err
+	}
+	return w.readEntries(watchStepSize)
 }
 
 // isIdle reports whether the next step has no entry to read.

@@ -1,0 +1,62 @@
+package api
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"norvale.example/fabric/internal/controller/admission"
+)
+
+// watchQueues holds the steps of open watches outside the throttle, except one for each account. The throttle serves an
+// account in order, so its other reads would otherwise wait for a step of every watch. The zero value is ready to use.
+type watchQueues struct {
+	mutex           sync.Mutex
+	queuesByAccount map[admission.AccountKey]*watchQueue
+}
+
+type watchQueue struct {
+	*semaphore.Weighted
+	referenceCount int
+}
+
+// retainQueue returns the queue of account, which exists until each call has a matching releaseQueue.
+func (q *watchQueues) retainQueue(account admission.AccountKey) *watchQueue {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.queuesByAccount == nil {
+		q.queuesByAccount = map[admission.AccountKey]*watchQueue{}
+	}
+	queue := q.queuesByAccount[account]
+	if queue == nil {
+		queue = &watchQueue{Weighted: semaphore.NewWeighted(1)}
+		q.queuesByAccount[account] = queue
+	}
+	queue.referenceCount++
+	return queue
+}
+
+func (q *watchQueues) releaseQueue(account admission.AccountKey) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	queue := q.queuesByAccount[account]
+	if queue.referenceCount--; queue.referenceCount == 0 {
+		delete(q.queuesByAccount, account)
+	}
+}
+
+// tryBeginWatchStep is beginWork for a step of an open watch. It reports whether the step was admitted.
+func (s *server) tryBeginWatchStep(r *request, cost time.Duration) bool {
+	account := r.getHandlerAccount()
+	queue := s.watchQueues.retainQueue(account)
+	defer s.watchQueues.releaseQueue(account)
+	ctx, cancel := context.WithTimeout(r.Context(), watchProgressInterval)
+	defer cancel()
+	if queue.Acquire(ctx, 1) != nil {
+		return false
+	}
+	defer queue.Release(1)
+	return s.beginWork(r, cost) == nil
+}
