@@ -120,7 +120,7 @@ func (s *shard) refresh(index recordIndex, now Seconds) {
 func (s *shard) setExpiry(index recordIndex, expiresAt Seconds) {
 	current := &s.records[index]
 	current.expiresAt.Store(uint32(expiresAt))
-	if current.flags.has(isUncounted) && !current.isReversed() {
+	if current.flags.has(isUncounted) && !current.isAlwaysExempt() {
 		s.revokeExemption(current)
 	}
 	next := current.getClass()

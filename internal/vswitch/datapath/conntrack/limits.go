@@ -149,14 +149,14 @@ func (t *Table) SetLimits(portID uint64, limits Limits) {
 }
 
 // ExemptEntries stops counting the entries that portID initiated and that isUnreachable selects against its concurrent connections,
-// until their next packet or a call that does not select them. Reversed exchanges are always exempt.
+// until their next packet or a call that does not select them. Reversed and cut entries are always exempt.
 // isUnreachable must not call the table.
 func (t *Table) ExemptEntries(portID uint64, isUnreachable func(*Key) bool) {
 	t.visitAccounts(portID, func(s *shard, owner *account) {
 		for _, list := range owner.Value.lists[classClosed+1:] {
 			for index := list.oldest; index != noRecord; index = s.records[index].newer {
 				current := &s.records[index]
-				isExempt := current.class.isCounted() && (current.isReversed() || isUnreachable(&current.key))
+				isExempt := current.class.isCounted() && (current.isAlwaysExempt() || isUnreachable(&current.key))
 				if isExempt && !current.flags.has(isUncounted) {
 					s.grantExemption(current)
 				} else if !isExempt && current.flags.has(isUncounted) {

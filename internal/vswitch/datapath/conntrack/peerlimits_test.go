@@ -59,3 +59,15 @@ func TestIdleConnectionThatItsInitiatorClosedDoesNotCount(t *testing.T) {
 	require.Equal(t, AllowedAsReply, trackPacket(table, tcpReply.withSegment(ack, serverSequence, clientSequence+1), 200))
 	require.EqualValues(t, 2, table.usages.get(1).countOpenEntries(exemptPath{}))
 }
+
+func TestCutExchangeThatItsPeerRefreshesDoesNotCountUntilItResumes(t *testing.T) {
+	table, key := openLimitedTable(t), newKey(1, packet.ProtocolUDP, 1)
+	require.True(t, trackRequest(table, key, 1))
+	require.Equal(t, Denied, trackPacket(table, Packet{Key: key.Reverse()}, 2))
+	table.ExemptEntries(1, func(*Key) bool { return false })
+	require.Equal(t, Denied, trackPacket(table, Packet{Key: key.Reverse()}, 3))
+	require.False(t, trackRequest(table, newKey(1, packet.ProtocolUDP, 2), 3), "a connection to the same peer")
+	require.True(t, connectToOtherPeer(table, 3))
+	require.True(t, trackReply(table, key, 4))
+	require.EqualValues(t, 2, table.usages.get(1).countOpenEntries(exemptPath{}))
+}

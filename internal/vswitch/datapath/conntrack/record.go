@@ -82,7 +82,10 @@ const (
 // wasReversed means that the responder of an exchange became its initiator. It is never set for TCP, whose flag it reuses.
 const wasReversed = isSimultaneousOpen
 
-func (r *record) isReversed() bool { return !r.isTCP() && r.flags.has(wasReversed) }
+// isAlwaysExempt reports whether r is reversed or cut. Packets do not end the exemption of such an entry.
+func (r *record) isAlwaysExempt() bool {
+	return !r.isTCP() && r.flags.has(wasReversed) || r.getClass() == classCut
+}
 
 func getFINFlag(sender role) recordFlags { return hasInitiatorFIN << sender }
 
