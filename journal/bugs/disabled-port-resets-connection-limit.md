@@ -3,7 +3,7 @@
 A tenant exceeded `concurrent_connections` by disabling and enabling a port.
 
 - **Status:** partly fixed
-- **Remains:** Connections that resume when a peer returns can take a port above `concurrent_connections`, by up to that limit for each such peer, and to at most the port's 262,144 entries. So can idle connections that were imported as `unconfirmed`.
+- **Remains:** Connections that resume when a peer returns can take a port above `concurrent_connections`, by up to that limit for each such peer, and to at most the port's 262,144 entries. So can cut or reversed connections, and idle ones that are `unconfirmed`.
 - **Found by:** an independent check of the packet fixes.
 - **Symptom:** Each round admitted the whole limit again.
 - **Cause:** The entries of a disabled source were exempt, and an exemption lasted until the entry's next packet.
