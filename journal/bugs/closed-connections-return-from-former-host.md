@@ -23,4 +23,4 @@ Closed connections returned as `established` from a former host of their port.
 - **Test:** `TestClosedConnectionDoesNotReturn*` (the entry returned), `TestUnconfirmedEntryCountsFromItsNextSegment`,
   `TestIdleConnectionStaysEstablishedAfterPromptTransfers`. `TestClosedConnectionDoesNotReturnFromHostThatMissedDepartureAndReturn` shows
   what remains. `TestBothEndsLeaveDuringRestart` now binds its second port to the host before both leave.
-  A second reader confirmed that it still fails when `restoreDepartures` records no departure.
+  An independent check confirmed that it still fails when `restoreDepartures` records no departure.

@@ -34,7 +34,7 @@ It repeats a round only if the revocation is still not confirmed, as after an el
 
 ## Independent review of the Go test
 
-A reader who wrote neither compared `TestRunningHolderOfUnannouncedCommitIsNotOutvoted` with the script. Verdict: the script's set-up is
+A check that was independent of both compared `TestRunningHolderOfUnannouncedCommitIsNotOutvoted` with the script. Verdict: the script's set-up is
 wrong, because padding can precede the entry, and the test is as strict about the loss.
 
 - **Equal:** real processes, no witness, the cut after the entry, six rounds with a confirmed revocation, and failure at the first loss.

@@ -12,5 +12,5 @@ A wait whose requirements exceeded its memory pool was answered as pending befor
   `TestQueryWithoutMemoryAnswersBeforeItReadsMoreRequirements` relied on the early answer, and now makes the same assertions for a query
   without a wait.
   An independent check found that both passed if only such a query freed its requirements. The second test now covers a wait too.
-  A second reader found it still weaker than the original: it passed if a wait reset its count without finishing the versions. It now
+  An independent check found it still weaker than the original: it passed if a wait reset its count without finishing the versions. It now
   requires a wait's first result after the first read, and fails with that mutation.
