@@ -7,5 +7,5 @@ After a peer's MTU rose, a packet that fitted got "fragmentation needed", which 
 - **Symptom:** no ping of 8,900 bytes passed for 10 s after both hosts had got an MTU of 9,000.
 - **Cause:** the fix of first-datagram-above-peer-mtu limited all packets by the MTU in the table, which lags by seconds, or for as long as a switch is cut off.
 - **Fix:** that value only limits packets without DF, for which a low value is harmless. Probes decide for the others.
-- **Cost:** as in a8ef4fa, an oversized packet with DF that precedes the first probe's result is lost without an ICMP error.
+- **Cost:** packets with DF again have [oversized-packet-precedes-probe](oversized-packet-precedes-probe.md), as in a8ef4fa.
 - **Test:** `TestOutdatedMTUOfTheReceivingHostRefusesNoPacket`, whose packet was not delivered without the fix.

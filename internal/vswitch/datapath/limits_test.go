@@ -8,6 +8,7 @@ import (
 	"github.com/gopacket/gopacket/layers"
 	"github.com/stretchr/testify/require"
 
+	"norvale.example/fabric/internal/testutil"
 	"norvale.example/fabric/internal/vswitch/datapath/datapathtest"
 	"norvale.example/fabric/internal/wire/flowtable"
 )
@@ -101,4 +102,24 @@ func TestPacketLimitCountsEachFragment(t *testing.T) {
 	data := pair.BuildTCP(layers.TCP{DstPort: serviceTCPPort, ACK: true}, make([]byte, 2*s.hosts[0].GetGuestMTU()-headerSize))
 	s.runForOneSecond(func() { s.socket = append(s.socket, inputFrame{data: data, origin: pair.origin}) })
 	require.InDelta(t, 1050, s.hosts[0].GetStatistics().Counters["tunneled_packets"], 50)
+}
+
+func TestKnownBugIdleLimitedPortDropsLargeDatagram(t *testing.T) {
+	for index, name := range []string{"sender", "receiver"} {
+		t.Run(name, func(t *testing.T) {
+			isDelivered := func(payloadSize int) bool {
+				s := newSimulation(t)
+				pair := s.addPair(10, 0)
+				s.setLimits(pair, []flowtable.Port{pair.sender, pair.receiver}[index], flowtable.PortLimits{BitsPerSecond: 1_000_000})
+				fragments := splitFrame(t, pair.BuildUDP(1, allowedPort, make([]byte, payloadSize)), s.hosts[0].GetGuestMTU())
+				for _, fragment := range fragments {
+					s.sendFrames(pair, 1, fragment)
+				}
+				s.runForOneSecond(func() {})
+				return s.deliveredCounts[pair.receiver.ID] == len(fragments)
+			}
+			require.True(t, isDelivered(12_000))
+			testutil.ExpectKnownBug(t, "low-port-limit-drops-large-datagrams", isDelivered(13_000))
+		})
+	}
 }

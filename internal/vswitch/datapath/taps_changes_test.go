@@ -2,6 +2,7 @@ package datapath
 
 import (
 	"errors"
+	"fmt"
 	"net"
 	"net/netip"
 	"os"
@@ -99,8 +100,10 @@ func TestDetachedRenamedDeviceIsAdopted(t *testing.T) {
 	})
 }
 
+const macvtapScript = "ip link add link tap0 name guest address 02:00:00:00:00:02 type macvtap"
+
 func TestFramesOfRenamedDeviceDoNotReachHost(t *testing.T) {
-	requireRenamedDeviceIsCovered(t, "ip link add link tap0 name guest address 02:00:00:00:00:02 type macvtap")
+	requireRenamedDeviceIsCovered(t, macvtapScript)
 }
 
 func TestFramesOfRenamedBridgePortDoNotReachHost(t *testing.T) {
@@ -147,7 +150,29 @@ func readDatagram(socket *net.UDPConn) error {
 	return errors.Join(deadlineErr, err)
 }
 
+func TestKnownBugNewDeviceOnRenamedTAPReachesHost(t *testing.T) {
+	var major, minor int
+	_, err := fmt.Sscanf(runScript(t, "uname -r"), "%d.%d", &major, &minor)
+	require.NoError(t, err)
+	if major < 6 || major == 6 && minor < 16 {
+		t.Skip("SKIPPED: before Linux 6.16, the marking chain stays on a renamed device")
+	}
+	runWithRenamedDevice(t, "true", macvtapScript, func(socket *net.UDPConn) {
+		require.NoError(t, socket.SetReadDeadline(time.Now().Add(testutil.Timeout)))
+		_, err := socket.Read(make([]byte, 100))
+		testutil.ExpectKnownBug(t, "renamed-tap-reaches-host", err != nil)
+	})
+}
+
 func requireRenamedDeviceIsCovered(t *testing.T, attachmentScript string) {
+	runWithRenamedDevice(t, attachmentScript, "true", func(socket *net.UDPConn) {
+		require.ErrorIs(t, readDatagram(socket), os.ErrDeadlineExceeded)
+	})
+}
+
+// runWithRenamedDevice writes datagrams for a socket of the host to a renamed TAP device, and calls checkSocket.
+// The device "guest" comes from coveredScript, which precedes CoverDevices, or from uncoveredScript, which follows it.
+func runWithRenamedDevice(t *testing.T, coveredScript, uncoveredScript string, checkSocket func(*net.UDPConn)) {
 	runWithTAPHost(t, func(*testHost) {
 		// The switch does not know this device, so it keeps its new name.
 		filter, err := netio.OpenHostFilter("test")
@@ -156,9 +181,10 @@ func requireRenamedDeviceIsCovered(t *testing.T, attachmentScript string) {
 		device, err := netio.OpenTAP("tap0")
 		require.NoError(t, err)
 		require.NoError(t, errors.Join(filter.AddDevice("tap0"), netio.ActivateLink("tap0", "test", 1500)))
-		runScript(t, attachmentScript+`; ip link set tap0 address 02:00:00:00:00:01
+		runScript(t, coveredScript+`; ip link set tap0 address 02:00:00:00:00:01
 			ip address add 192.0.2.1/32 dev lo; for path in /proc/sys/net/ipv4/conf/*/rp_filter; do echo 0 >$path; done`)
 		require.NoError(t, filter.CoverDevices("test"))
+		runScript(t, uncoveredScript)
 		renameLink(t, "tap0", "renamed")
 		runScript(t, "ip link set renamed up; ip link set guest up")
 		socket, err := net.ListenUDP("udp4", &net.UDPAddr{Port: 9})
@@ -166,7 +192,7 @@ func requireRenamedDeviceIsCovered(t *testing.T, attachmentScript string) {
 		for _, mac := range []flowtable.MAC{{2, 5: 1}, {2, 5: 2}} {
 			writeDatagramToHost(t, device, mac)
 		}
-		require.ErrorIs(t, readDatagram(socket), os.ErrDeadlineExceeded)
+		checkSocket(socket)
 	})
 }
 

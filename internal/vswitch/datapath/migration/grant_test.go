@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"norvale.example/fabric/internal/testutil"
 	"norvale.example/fabric/internal/vswitch/datapath/datapathtest"
 	"norvale.example/fabric/internal/wire/pki"
 )
@@ -147,4 +148,21 @@ func TestRequestWithGrantFitsMessage(t *testing.T) {
 		require.Equal(t, sent.signature, parsed.signature)
 		require.Equal(t, signatureSize == 600, len(parsed.grant) > 0)
 	}
+}
+
+func TestKnownBugGrantOutlivesItsBinding(t *testing.T) {
+	runWithHosts(t, func(t *testing.T, first, requester, _ *testHost) {
+		first.usesGrants.Store(true)
+		first.removePort()
+		grant := requester.signGrant(t, clientPortID, first.table.Version())
+		// The requester is decommissioned in one of these versions, which a table without the port does not show.
+		first.advanceTable(100)
+		requester.isCutOff.Store(true)
+		time.Sleep(pullTimeout - time.Minute)
+		requester.bindPort(clientPortID, first, requester)
+		require.Zero(t, requester.connections.Len())
+		requester.HandleGrant(clientPortID, grant)
+		time.Sleep(time.Second)
+		testutil.ExpectKnownBug(t, "decommissioned-host-pulls-entries", requester.connections.Len() == 0)
+	})
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"norvale.example/fabric/internal/testutil"
 	"norvale.example/fabric/internal/vswitch/datapath/netio"
 	"norvale.example/fabric/internal/vswitch/datapath/packet"
 )
@@ -23,6 +24,7 @@ type fakeUnderlay struct {
 	// If queueSpace is set, a queue takes that many bytes at one time.
 	queueSpace, queuedSize int
 	queuedAt               time.Time
+	roundTripTime          time.Duration
 }
 
 func (u *fakeUnderlay) GetRouteMTU(netio.Address) int { return u.routeMTU }
@@ -40,6 +42,7 @@ func (u *fakeUnderlay) SendProbe(_ netio.Address, sourcePortIndex int, request p
 		return
 	}
 	if int(request.Length) <= u.linkMTUs[sourcePortIndex] {
+		time.Sleep(u.roundTripTime)
 		u.prober.HandleReply(u.replySourceIP, request)
 	}
 }
@@ -172,5 +175,17 @@ func TestOneLargePacketMeasuresEverySourcePort(t *testing.T) {
 		underlay.sendLargePackets(0)
 		underlay.linkMTUs[0] = 1500
 		require.Equal(t, 1500, underlay.sendLargePackets(time.Millisecond))
+	})
+}
+
+func TestKnownBugPathExceedsLinkMTUDuringFirstMeasurement(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		underlay := newFakeUnderlay(t, 1500)
+		underlay.roundTripTime = time.Millisecond
+		path := underlay.prober.GetPath(netio.Address{})
+		synctest.Wait()
+		initialMTU := path.GetMTU()
+		require.Equal(t, 1500, underlay.sendLargePackets(time.Second))
+		testutil.ExpectKnownBug(t, "oversized-packet-precedes-probe", initialMTU <= 1500)
 	})
 }
