@@ -11,3 +11,4 @@
 - **Cost:** None.
 - **Test:** `TestDiskThatHangsDuringASnapshotFetchIsReported`. With a delay of 300 ms before the sync, the former test failed 3 of 3 runs with this
   symptom, and the new one passed 3 of 3. It fails if `timedWriter` does not start its timer.
+  A second reader found the test as strict: only the time of the injection changed.
