@@ -13,4 +13,4 @@ The package's runs used Debian 12 containers with systemd 252.
 | A migration that libvirt drives; Linux 5.12 to 5.15 | Not tried. |
 | `sendEmptyTable` and unregistered sessions have wrong timeouts | By reading, both now use the liveness checks of every session. |
 | `TestSupersessionThatCannotBeStoredIsNotConfirmed` passes without its fix | Refuted. It fails when `serveSupersession` ignores the error of `StoreMinimumEpoch`. |
-| A replica that is removed just after another has joined may not announce the new one | Open. Seen once: a switch of a8ef4fa knew only the removed replica. By reading, a changed list is announced only every 250 ms. |
+| A replica that is removed just after another has joined may not announce the new one | Reproduced: `removed-replica-omits-last-announcement` |

@@ -74,7 +74,7 @@ func (s *session) synchronize(hello *protocol.Hello) error {
 	if err := cmp.Or(divergence, checkCompatibility(hello, target)); err != nil {
 		rejection := fmt.Errorf("%w: %w; its certificate expires at %s", errIncompatible, err, s.expiryTime.Load().Format(time.RFC3339))
 		s.isRejected.Store(true)
-		s.send(&protocol.ReplicaMessage{ReplicaList: r.getReplicaList()}) // The replicas may be replaced before its upgrade.
+		s.sendReplicaList() // The replicas may be replaced before its upgrade.
 		if s.needsRenewalDelta() {
 			s.serveRenewal(rejection)
 		}
@@ -88,7 +88,7 @@ func (s *session) synchronize(hello *protocol.Hello) error {
 	} else if err := s.sendDifference(hello, target); err != nil {
 		return err
 	}
-	s.send(&protocol.ReplicaMessage{ReplicaList: r.getReplicaList()})
+	s.sendReplicaList()
 	return nil
 }
 

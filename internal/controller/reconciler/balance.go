@@ -26,14 +26,26 @@ func (r *Reconciler) getReplicaList() *protocol.ReplicaList {
 	return &protocol.ReplicaList{Addresses: slices.Sorted(maps.Values(r.config.Source.ListSwitchAddresses()))}
 }
 
+// sendReplicaList sends the current list, unless it equals the last one that the session was sent.
+func (s *session) sendReplicaList() {
+	s.replicaListMutex.Lock()
+	defer s.replicaListMutex.Unlock()
+	current := s.reconciler.getReplicaList()
+	if previous := s.sentReplicaList.Swap(current); previous == nil || !slices.Equal(current.Addresses, previous.Addresses) {
+		s.send(&protocol.ReplicaMessage{ReplicaList: current})
+	}
+}
+
 // announceReplicas sends the replica list to every switch if it differs from announced.
 func (r *Reconciler) announceReplicas(announced *protocol.ReplicaList) *protocol.ReplicaList {
 	current := r.getReplicaList()
-	if announced != nil && !slices.Equal(current.Addresses, announced.Addresses) {
+	if announced == nil || !slices.Equal(current.Addresses, announced.Addresses) {
 		r.mutex.Lock()
 		sessions := slices.AppendSeq(slices.Collect(maps.Values(r.attached)), maps.Values(r.forgotten))
 		r.mutex.Unlock()
-		broadcastMessage(sessions, &protocol.ReplicaMessage{ReplicaList: current})
+		for _, s := range sessions {
+			s.sendReplicaList()
+		}
 	}
 	return current
 }

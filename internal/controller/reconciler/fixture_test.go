@@ -35,8 +35,11 @@ type fixture struct {
 	address    string
 	tracker    *enforcement.Tracker
 	reconciler *Reconciler
+	stopServer context.CancelFunc
 
 	confirmationAge, contactAge atomic.Int64
+	// replacementAddress, if set, is that of the only voter.
+	replacementAddress atomic.Pointer[string]
 
 	mutex        sync.Mutex
 	version      uint64
@@ -70,7 +73,9 @@ func newFixture(t *testing.T) *fixture {
 		Source:    f, Tracker: f.tracker, TLS: credentials.NewServerConfig(tls.RequireAndVerifyClientCert), Logger: testutil.NewLogger(t),
 	})
 	var serving sync.WaitGroup
-	serving.Go(func() { f.reconciler.Serve(t.Context(), listener) })
+	ctx, cancel := context.WithCancel(t.Context())
+	f.stopServer = cancel
+	serving.Go(func() { f.reconciler.Serve(ctx, listener) })
 	t.Cleanup(serving.Wait)
 	return f
 }
@@ -147,6 +152,9 @@ func (f *fixture) ForwardQuery(context.Context, string, uint64, *protocol.Diagno
 }
 
 func (f *fixture) ListSwitchAddresses() map[string]string {
+	if address := f.replacementAddress.Load(); address != nil {
+		return map[string]string{"replacement": *address}
+	}
 	return map[string]string{enforcement.LocalReplica: f.address}
 }
 

@@ -57,7 +57,7 @@ func (s *session) admitUnregistered(hello *protocol.Hello, hasForeignTable bool,
 	r.mutex.Unlock()
 	s.startLivenessChecks()
 	s.send(&protocol.ReplicaMessage{Hold: &protocol.Hold{Reason: refusal.Error()}})
-	s.send(&protocol.ReplicaMessage{ReplicaList: r.getReplicaList()})
+	s.sendReplicaList()
 	return nil
 }
 

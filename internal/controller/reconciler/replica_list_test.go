@@ -16,3 +16,21 @@ func TestRejectedSwitchLearnsTheReplicas(t *testing.T) {
 	require.Negative(t, message.GetRemainingFreshness())
 	s.ReceiveDisconnect()
 }
+
+func TestSwitchLearnsAReplacementOutsideThePeriodicAnnouncement(t *testing.T) {
+	for name, isStopped := range map[string]bool{"before the first interval": false, "before the replica stops": true} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			s := f.newSwitch(1)
+			s.Connect(f.address)
+			hasList := func(message *protocol.ReplicaMessage) bool { return message.ReplicaList != nil }
+			s.ReceiveUntil(hasList)
+			const address = "127.0.0.2:7445"
+			f.replacementAddress.Store(new(address))
+			if isStopped {
+				f.stopServer()
+			}
+			require.Equal(t, []string{address}, s.ReceiveUntil(hasList).ReplicaList.Addresses)
+		})
+	}
+}

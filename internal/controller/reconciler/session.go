@@ -11,6 +11,7 @@ import (
 	"net/netip"
 	"os"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -57,6 +58,9 @@ type session struct {
 	isRenewing, isProbing, isRejected atomic.Bool
 	diagnostics                       diagnosticTable
 	expiryTime                        atomic.Pointer[time.Time] // Of the handshake's certificate, or of the last one that this stream renewed.
+
+	sentReplicaList  atomic.Pointer[protocol.ReplicaList]
+	replicaListMutex sync.Mutex // Keeps an older list from being sent after a newer one.
 
 	// The remaining fields are guarded by Reconciler.mutex.
 	schedulerState
@@ -106,6 +110,9 @@ func (r *Reconciler) serveConnection(ctx context.Context, tcp *net.TCPConn) {
 	r.mutex.Lock()
 	r.closeSession(s, err)
 	r.mutex.Unlock()
+	if s.sentReplicaList.Load() != nil { // A removed replica can stop before its next announcement.
+		s.sendReplicaList()
+	}
 	s.sendDisconnect(context.Cause(s.ctx))
 	if r.config.Source.CheckSupersession() != nil { // The socket may hold a delta that the restore has discarded.
 		s.socket.resetSocket()
