@@ -19,5 +19,4 @@ Each lead from reading the code, with the file in `bugs/` that settles it.
 | `selectSuccessor` ignores the link ranks | Reproduced: `successor-ignores-link-rank` |
 | The quorum check of the status and a leadership transfer have fixed timeouts | Reproduced: `fixed-timeouts-abort-slow-commits` |
 | Link ranks flap under random loss | In one idle run of 100 s each, no leader resigned for its rank at 3% or 10% loss, and one did at 20%. For silence, 0, 5 and 5 did. Long round trips were not run. |
-
-One lead from reading was not tried: a delayed `POST /v1/replicas` can register a removed name again, or give a stopped replacement its predecessor's addresses.
+| A delayed `POST /v1/replicas` registers a removed name again | Reproduced: `delayed-join-registers-removed-replica` |

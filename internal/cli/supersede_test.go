@@ -254,3 +254,13 @@ func TestCopyOfSupersededReplicaIsNotAccepted(t *testing.T) {
 	require.NoError(t, replica.Stop())
 	require.ErrorContains(t, controller.AcceptCopy(replica.Config.Directory), "superseded")
 }
+
+func TestKnownBugFormerClusterAnswersSupersedeForItsOwnRestore(t *testing.T) {
+	first := newFixture(t, 1)
+	former := first.restoreBackup(first.saveBackup())
+	former.forceSupersession()
+	former.restoreBackup(former.saveBackup())
+	former.forceSupersession() // The client reaches no replica of the latest cluster.
+	_, err := former.executeCommand("tenant create discarded", "")
+	testutil.ExpectKnownBug(t, "unreachable-former-replicas-commit", err != nil)
+}

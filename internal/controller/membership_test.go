@@ -69,43 +69,89 @@ func TestJoinRefusesNameAndAddressOfRunningReplica(t *testing.T) {
 	require.ErrorContains(t, controller.Join(t.Context(), t.TempDir(), cluster.Replicas[0].Settings, cluster.Client), "is running")
 }
 
-// A removalRecorder keeps the first request to remove a replica, as a proxy does that delivers it late.
-type removalRecorder struct {
+// A requestRecorder keeps the first request that has method, as a proxy does that delivers it late.
+type requestRecorder struct {
 	http.RoundTripper
+	method  string
 	request *http.Request
 }
 
-func (r *removalRecorder) RoundTrip(request *http.Request) (*http.Response, error) {
-	if request.Method == http.MethodDelete && r.request == nil {
+func (r *requestRecorder) RoundTrip(request *http.Request) (*http.Response, error) {
+	if request.Method == r.method && r.request == nil {
 		r.request = request.Clone(context.WithoutCancel(request.Context()))
 	}
 	return r.RoundTripper.RoundTrip(request)
 }
 
-func TestDelayedRemovalSparesAReplacement(t *testing.T) {
-	t.Parallel()
-	cluster := controllertest.StartCluster(t, 2)
+func (r *requestRecorder) resendRequest(t *testing.T) (statusCode int) {
+	request := r.request.Clone(t.Context())
+	var err error
+	if request.GetBody != nil {
+		request.Body, err = request.GetBody()
+		require.NoError(t, err)
+	}
+	response, err := r.RoundTripper.RoundTrip(request)
+	require.NoError(t, err)
+	defer response.Body.Close()
+	return response.StatusCode
+}
+
+func newRecordingClient(t *testing.T, cluster *controllertest.Cluster, method string) (*client.Client, *requestRecorder) {
 	authority, err := os.ReadFile(cluster.CAFile)
 	require.NoError(t, err)
 	transport := &http.Transport{TLSClientConfig: &tls.Config{RootCAs: x509.NewCertPool()}}
-	defer transport.CloseIdleConnections()
+	t.Cleanup(transport.CloseIdleConnections)
 	require.True(t, transport.TLSClientConfig.RootCAs.AppendCertsFromPEM(authority))
-	recorder := &removalRecorder{RoundTripper: transport}
-	remover, err := client.New(client.Config{URLs: []string{cluster.Replicas[0].URL}, Token: cluster.Token, Transport: recorder})
+	recorder := &requestRecorder{RoundTripper: transport, method: method}
+	c, err := client.New(client.Config{URLs: []string{cluster.Replicas[0].URL}, Token: cluster.Token, Transport: recorder})
 	require.NoError(t, err)
-	defer remover.Close()
+	t.Cleanup(func() { c.Close() })
+	return c, recorder
+}
+
+func removeReplica(t *testing.T, c *client.Client, name string) {
 	testutil.WaitUntil(t, "the replica is removed", func() bool {
-		return client.HasStatus(remover.RemoveReplica(t.Context(), "replica-1"), http.StatusNotFound)
+		return client.HasStatus(c.RemoveReplica(t.Context(), name), http.StatusNotFound)
 	})
+}
+
+func TestDelayedRemovalSparesAReplacement(t *testing.T) {
+	t.Parallel()
+	cluster := controllertest.StartCluster(t, 2)
+	remover, recorder := newRecordingClient(t, cluster, http.MethodDelete)
+	removeReplica(t, remover, "replica-1")
 	_ = cluster.Replicas[1].Stop() // It may have learned of its removal.
-	cluster.AddReplica("replica-1")
+	replacement := cluster.AddReplica("replica-1")
+	var statusCode int
 	testutil.WaitUntil(t, "the delayed request is rejected", func() bool {
-		response, err := transport.RoundTrip(recorder.request)
-		require.NoError(t, err)
-		defer response.Body.Close()
-		require.NotEqual(t, http.StatusOK, response.StatusCode)
-		return response.StatusCode == http.StatusPreconditionFailed
+		statusCode = recorder.resendRequest(t)
+		require.NotEqual(t, http.StatusOK, statusCode)
+		return statusCode == http.StatusPreconditionFailed
 	})
+
+	recorder.request.Header.Del(client.ExpectedReplicaIDHeader)
+	testutil.WaitUntil(t, "the request without the header has a known outcome", func() bool {
+		statusCode = recorder.resendRequest(t)
+		return statusCode < http.StatusInternalServerError
+	})
+	_ = replacement.Stop() // It may have learned of its removal.
+	testutil.ExpectKnownBug(t, "delayed-removal-removes-replacement", statusCode != http.StatusOK && statusCode != http.StatusNotFound)
+}
+
+func TestKnownBugDelayedJoinRegistersARemovedReplica(t *testing.T) {
+	t.Parallel()
+	cluster := controllertest.StartCluster(t, 1)
+	c, recorder := newRecordingClient(t, cluster, http.MethodPost)
+	address := cluster.Loopback.GetAddress(1).String() + ":1"
+	_, err := c.AddReplica(t.Context(), client.Replica{Name: "removed", APIAddress: address, PeerAddress: address, SwitchAddress: address})
+	require.NoError(t, err)
+	removeReplica(t, c, "removed")
+	var statusCode int
+	testutil.WaitUntil(t, "the delayed request has a known outcome", func() bool {
+		statusCode = recorder.resendRequest(t)
+		return statusCode < http.StatusInternalServerError
+	})
+	testutil.ExpectKnownBug(t, "delayed-join-registers-removed-replica", statusCode >= http.StatusBadRequest)
 }
 
 func TestReplicaWithDeletedDataDirectoryReportsFailedStorage(t *testing.T) {

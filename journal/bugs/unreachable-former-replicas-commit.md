@@ -3,12 +3,12 @@
 After a restore, a majority of the former replicas that nothing of the restored cluster reaches still commits.
 
 - **Status:** open
-- **Remains:** After a restore, a majority of the former replicas that has no contact with the restored cluster or its switches still returns versions, which the restored cluster never has.
+- **Remains:** After a restore, a majority of the former replicas that has no contact with the restored cluster or its switches still returns versions, which the restored cluster never has. If they stem from a restore themselves, a `backup supersede` that reaches only them reports on that earlier restore.
 - **Found by:** an independent check of the documented exceptions.
 - **Symptom:** A revocation gets a version, and the rule exists in the restored cluster. `backup supersede` had listed those replicas as unreachable.
 - **Cause:** The restore starts a second history, and no message tells the first.
 - **Narrowed by:** `supersede-omits-replicas-added-after-backup`, `supersede-lost-on-full-disk` and `supersede-not-stored-by-joining-replica`.
-- **Test:** `TestKnownBugUnreachableFormerReplicasCommit`, an expected failure.
+- **Test:** `TestKnownBugUnreachableFormerReplicasCommit` and `TestKnownBugFormerClusterAnswersSupersedeForItsOwnRestore`, expected failures.
 
 ## Proof
 

@@ -146,3 +146,13 @@ func TestRestoreOmitsAPortThatMovedBeforeTheBackupAndChangedDuringTheHold(t *tes
 	_, ports := c.waitForReport("h2", "h3")
 	require.Empty(t, ports)
 }
+
+func TestKnownBugRestoreListsAPortThatWasDeletedBeforeTheBackup(t *testing.T) {
+	t.Parallel()
+	restored := buildState(t, listTopology(), []client.Operation{{Type: client.OperationPortDelete, Tenant: "red", Name: "p2"}})
+	restored.AdvanceForRestore(time.Now())
+	c := startCluster(t, 1, restored)
+	answerQueries(t, c.connectLostSwitch(buildState(t, listTopology()), "h2", 0))
+	_, ports := c.waitForReport("h2")
+	testutil.ExpectKnownBug(t, "restore-status-lists-ports-of-outdated-table", len(ports) == 0)
+}
