@@ -92,6 +92,12 @@ func planPeering(p *tenantPlanner, c change[client.Peering]) error {
 			p.addOperation(c.source, operation)
 		})
 		return nil
+	case p.options.Prune && c.exists && desired.State == client.PeeringRequested && isOwnedBy(tenant, desired.B) &&
+		(c.current.State == "" || c.current.A != desired.A):
+		// The tenant also owns the other side, whose acceptance or request the policy does not list.
+		p.addChange(ActionDelete, c.kindName, c.name, nil)
+		p.addOperation(c.source, *buildPeeringDeletion(c.current))
+		c.current, c.exists = new(client.Peering), false
 	case c.exists && c.current.State == "":
 		peerName := formatPeeringName(desired.B, desired.A)
 		if !p.claimedPeerings[peerName] {
@@ -153,7 +159,11 @@ func planPeeringDeletion(p *tenantPlanner, current *client.Peering) (operation *
 	}
 	// A request belongs to its sender alone.
 	if current.State == client.PeeringRequested || p.claimPeering(current) {
-		operation = &client.Operation{Type: client.OperationPeeringDelete, A: current.A, B: current.B, ExpectedVersion: &current.Version}
+		operation = buildPeeringDeletion(current)
 	}
 	return operation, nil
+}
+
+func buildPeeringDeletion(current *client.Peering) *client.Operation {
+	return &client.Operation{Type: client.OperationPeeringDelete, A: current.A, B: current.B, ExpectedVersion: &current.Version}
 }

@@ -277,3 +277,20 @@ func TestExportsReproduceTheirCluster(t *testing.T) {
 		require.Equal(random, exportAll(original), exportAll(other))
 	})
 }
+
+func TestPruneRestoresARequestBetweenTwoNetworksOfOneTenant(t *testing.T) {
+	const networks = "tenant: acme\nnetworks: [{name: a, cidr: 10.1.0.0/24}, {name: b, cidr: 10.2.0.0/24}]\n"
+	for _, options := range []Options{{Prune: true}, pruningAdministrator} {
+		for _, operationTypes := range [][]string{{client.OperationPeeringAccept}, {client.OperationPeeringDelete, client.OperationPeeringRequest}} {
+			c := newController(t)
+			c.requireApplied(networks+"peerings: [{a: b, b: a, state: requested}]", options)
+			exportTenant := func() string { return expectedVersionPattern.ReplaceAllString(c.exportYAML("acme"), "") }
+			expected := exportTenant()
+			for _, operationType := range operationTypes {
+				require.NoError(t, c.commit(client.Operation{Type: operationType, Tenant: "acme", A: "acme/a", B: "acme/b"}))
+			}
+			c.requireApplied(expected, options)
+			require.Equal(t, expected, exportTenant(), "after %q", operationTypes)
+		}
+	}
+}
