@@ -6,6 +6,8 @@ import (
 	"sync/atomic"
 
 	"golang.org/x/time/rate"
+
+	"norvale.example/fabric/internal/vswitch/datapath/packet"
 )
 
 // maxReclaimCount bounds the expired entries that one packet removes from each list.
@@ -242,14 +244,24 @@ func (s *shard) reclaimExpired(owner *account, now Seconds) (hasRemoved bool) {
 // orphanTimeout is the default tcp_fin_timeout, after which Linux discards a closed socket in FIN_WAIT2 without a reset.
 const orphanTimeout Seconds = 60
 
-// MarkOrphanedEntries makes the TCP entries unconfirmed that portID initiated, sent a FIN on, and left idle for orphanTimeout.
+// mayBeOrphaned reports whether the initiator has sent a FIN, or may have queued one behind unacknowledged data or a zero window.
+func (r *record) mayBeOrphaned() bool {
+	if r.flags.has(hasInitiatorFIN) {
+		return true
+	}
+	sender, receiver := &r.sides[initiator], &r.sides[responder]
+	isWindowClosed := !packet.IsSequenceAfter(sender.maxEnd, sender.end+1) // maxEnd includes one byte for a probe.
+	return !r.isLearning() && receiver.hasAcknowledged && (isWindowClosed || packet.IsSequenceAfter(sender.end, receiver.maxAcknowledgment))
+}
+
+// MarkOrphanedEntries makes the TCP entries unconfirmed that portID initiated, may have closed, and left idle for orphanTimeout.
 func (t *Table) MarkOrphanedEntries(portID uint64, now Seconds) {
 	t.visitAccounts(portID, func(s *shard, owner *account) {
 		var next recordIndex
 		for index := owner.Value.lists[classEstablishedTCP].oldest; index != noRecord; index = next {
 			current := &s.records[index]
 			next = current.newer
-			if current.flags.has(hasInitiatorFIN) && current.getExpiry()+orphanTimeout <= now+establishedTCPTimeout {
+			if current.mayBeOrphaned() && current.getExpiry()+orphanTimeout <= now+establishedTCPTimeout {
 				current.flags |= isUnverified
 				s.updateClass(index)
 			}

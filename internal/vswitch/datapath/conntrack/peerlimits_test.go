@@ -71,3 +71,47 @@ func TestCutExchangeThatItsPeerRefreshesDoesNotCountUntilItResumes(t *testing.T)
 	require.True(t, trackReply(table, key, 4))
 	require.EqualValues(t, 2, table.usages.get(1).countOpenEntries(exemptPath{}))
 }
+
+func TestIdleConnectionWithBlockedFINDoesNotCount(t *testing.T) {
+	const end = clientSequence + 1000 // The request fills the window.
+	for name, test := range map[string]struct {
+		acknowledgment        uint32
+		window                uint16
+		isImported, isCounted bool
+	}{
+		"unacknowledged data": {acknowledgment: end - 1, window: 1000},
+		"zero window":         {acknowledgment: end},
+		"acknowledged data":   {acknowledgment: end, window: 1000, isCounted: true},
+		"unknown windows":     {acknowledgment: end, window: 1000, isImported: true, isCounted: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			table := openLimitedTable(t)
+			require.Equal(t, Allowed, openTCP(table, tcpKey, 1))
+			table.ExtendSegment(&tcpKey, end, 1)
+			reply := tcpReply.withSegment(ack, serverSequence, test.acknowledgment)
+			reply.TCP.Window = test.window
+			require.Equal(t, AllowedAsReply, trackPacket(table, reply, 1))
+			if test.isImported {
+				entry := getOnlyEntry(t, table, 1)
+				table = openLimitedTable(t)
+				importEntry(table, entry, ImportSource{}, 1)
+			}
+			table.MarkOrphanedEntries(1, orphanTimeout)
+			require.False(t, connectToOtherPeer(table, orphanTimeout))
+			table.MarkOrphanedEntries(1, 1+orphanTimeout)
+			require.Equal(t, !test.isCounted, connectToOtherPeer(table, 1+orphanTimeout))
+			require.Equal(t, AllowedAsReply, trackPacket(table, tcpReply.withSegment(ack, serverSequence, end), 100))
+		})
+	}
+}
+
+func TestRefusedReversalStaysExemptWhenItIsRepeated(t *testing.T) {
+	table := openLimitedTable(t)
+	require.True(t, connectToOtherPeer(table, 1))
+	require.Equal(t, OverConnectionLimit, reverseExchange(t, table, 1))
+	table.SetLimits(1, Limits{ConcurrentConnections: 2})
+	answer := newRequest(newKey(1, packet.ProtocolUDP, 1))
+	answer.IsToService = true
+	require.Equal(t, Allowed, trackPacket(table, answer, 2))
+	require.EqualValues(t, 1, table.usages.get(1).countOpenEntries(exemptPath{}))
+}

@@ -173,6 +173,11 @@ func (s *shard) beginConnection(p *Packet, hash uint32, now Seconds) (Verdict, r
 	if verdict := s.admitConnection(p); verdict != Allowed {
 		return verdict, noRecord
 	}
+	return s.createEntry(p, hash, now)
+}
+
+// createEntry inserts the entry of a connection that admitConnection has admitted.
+func (s *shard) createEntry(p *Packet, hash uint32, now Seconds) (Verdict, recordIndex) {
 	index := s.insert(&p.Key, hash, p.SourceTenantID, now)
 	if index == noRecord {
 		return Allowed, noRecord
@@ -195,10 +200,18 @@ func (s *shard) beginConnection(p *Packet, hash uint32, now Seconds) (Verdict, r
 
 // replaceConnection passes the age and isUnverified of a reversed exchange on, so that copies of the former entry do not outrank the new one.
 func (s *shard) replaceConnection(former recordIndex, p *Packet, hash uint32, now Seconds) (Verdict, recordIndex) {
+	if s.records[former].isTCP() {
+		s.remove(former)
+		return s.beginConnection(p, hash, now)
+	}
+	if verdict := s.admitConnection(p); verdict != Allowed {
+		s.trackCutPacket(former, p, responder, now) // Without the entry, the next answer would create a counted one.
+		return verdict, noRecord
+	}
 	createdAt, inheritedFlags := s.records[former].createdAt, s.records[former].flags&isUnverified
 	s.remove(former)
-	verdict, index := s.beginConnection(p, hash, now)
-	if created := &s.records[index]; index != noRecord && !created.isTCP() {
+	verdict, index := s.createEntry(p, hash, now)
+	if created := &s.records[index]; index != noRecord {
 		created.createdAt, created.openedAt, created.flags = createdAt, 0, created.flags&^isUnverified|inheritedFlags|wasReversed
 		s.grantExemption(created) // The peer began the exchange, and its rules can reverse it.
 		p.Direction = created.getDirection(initiator)
