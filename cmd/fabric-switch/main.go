@@ -73,7 +73,7 @@ func newReservePortsCommand() *cobra.Command {
 			return vswitch.ReserveSourcePorts(credentialsDirectory, userName)
 		},
 	}
-	command.Flags().StringVar(&userName, "user", "", "name of the user who runs the switch (default: the owner of the credentials directory)")
+	command.Flags().StringVar(&userName, "user", "", "name of the user who runs the switch, if root owns the credentials directory (otherwise its owner)")
 	addCredentialsFlag(command, &credentialsDirectory)
 	return command
 }

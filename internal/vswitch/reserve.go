@@ -30,7 +30,7 @@ func readTunnelAddress(credentialsDirectory string) (netip.AddrPort, error) {
 }
 
 // ReserveSourcePorts protects the source ports of the enrolled tunnel address until the host reboots, without running a switch.
-// userName is the switch's user. If it is empty, that is the owner of credentialsDirectory.
+// The switch's user is the owner of credentialsDirectory, which systemd sets at the first start. While that is root, it is userName, if not empty.
 func ReserveSourcePorts(credentialsDirectory, userName string) error {
 	address, err := readTunnelAddress(credentialsDirectory)
 	if err != nil {
@@ -44,18 +44,18 @@ func ReserveSourcePorts(credentialsDirectory, userName string) error {
 }
 
 func getSwitchUserID(credentialsDirectory, userName string) (int, error) {
-	if userName != "" {
-		account, err := user.Lookup(userName)
-		if err != nil {
-			return 0, err
-		}
-		return strconv.Atoi(account.Uid)
-	}
 	var status unix.Stat_t
 	if err := unix.Stat(credentialsDirectory, &status); err != nil {
 		return 0, fmt.Errorf("get the owner of %q: %w", credentialsDirectory, err)
 	}
-	return int(status.Uid), nil
+	if status.Uid != 0 || userName == "" {
+		return int(status.Uid), nil
+	}
+	account, err := user.Lookup(userName)
+	if err != nil {
+		return 0, err
+	}
+	return strconv.Atoi(account.Uid)
 }
 
 // HoldTunnelPort keeps the tunnel socket of the switch with DefaultCredentialsDirectory open until ctx ends.

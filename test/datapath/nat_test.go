@@ -125,14 +125,17 @@ func TestContainerCannotSendAsStoppedSwitch(t *testing.T) {
 	}
 }
 
-// At the first start, root still owns the credentials directory.
+// At the first start, root still owns the credentials directory. Later its owner is the User= of the unit, which may be overridden.
 func TestPackagedReservationAcceptsTheSwitchUser(t *testing.T) {
 	f := startFixture(t)
 	require.NoError(t, f.Switches[0].Kill())
-	// The user fabric-switch exists only where the package is installed.
-	f.runOnHost(0, "%s/fabric-switch $(sed -n 's/ fabric-switch/ nobody/; s|^ExecStart=[^ ]*||p' %s) --credentials-directory %s/%s-credentials",
-		f.config.ProgramDirectory, testutil.GetModuleRoot(t)+"/packaging/systemd/fabric-switch-ports.service", f.Directory, f.Hosts[0].Name)
-	f.runOnHost(0, `nft list table inet fabric-switch-%s | grep "skuid $(id -u nobody) accept"`, f.Hosts[0].IP)
+	for _, test := range []struct{ owner, expectedUser string }{{"daemon", "daemon"}, {"root", "nobody"}} {
+		f.runOnHost(0, "chown %s %s/%s-credentials", test.owner, f.Directory, f.Hosts[0].Name)
+		// The user fabric-switch exists only where the package is installed.
+		f.runOnHost(0, "%s/fabric-switch $(sed -n 's/ fabric-switch/ nobody/; s|^ExecStart=[^ ]*||p' %s) --credentials-directory %s/%s-credentials",
+			f.config.ProgramDirectory, testutil.GetModuleRoot(t)+"/packaging/systemd/fabric-switch-ports.service", f.Directory, f.Hosts[0].Name)
+		f.runOnHost(0, `nft list table inet fabric-switch-%s | grep "skuid $(id -u %s) accept"`, f.Hosts[0].IP, test.expectedUser)
+	}
 }
 
 func TestSwitchDeletesEarlierTranslationsOfItsSourcePorts(t *testing.T) {
