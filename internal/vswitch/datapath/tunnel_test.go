@@ -194,3 +194,18 @@ func TestClusterOfFirstReleaseAcceptsUntaggedPacket(t *testing.T) {
 func TestClusterOfSecondReleaseDropsUntaggedPacket(t *testing.T) {
 	testutil.ExpectKnownBug(t, "untagged-switch-reaches-new-cluster", isUntaggedPacketDropped(t, loadReleasedAuthority(t, 2), true))
 }
+
+func TestFirstReleaseRejectsPacketOfNewCluster(t *testing.T) {
+	authority, err := pki.NewAuthority()
+	require.NoError(t, err)
+	f := newFixture(t, 1)
+	f.server.Bindings[0].TunnelAddress = netip.MustParseAddrPort(f.hosts[1].peer.LocalAddr().String())
+	f.putEntries(f.server.Encode())
+	f.hosts[0].usesGrants = true
+	f.hosts[0].startWithCertificate(t, authority, func() {})
+	f.hosts[0].injectFrame(f.client, f.request.BuildUDP(1, allowedPort, nil))
+	datagram := string(f.hosts[1].receiveDatagram())
+	// ParseTunnelHeader of 766c48d compares only the first word and the option header.
+	isAccepted := datagram[:4] == "\x05\x40\x65\x58" && datagram[8:12] == "\xff\x00\x81\x04"
+	testutil.ExpectKnownBug(t, "new-cluster-reaches-untagged-switch", !isAccepted)
+}

@@ -266,3 +266,28 @@ func TestResetConnectionDoesNotReturnAfterAbortedMigrationToItsFormerHost(t *tes
 		s.requireNoCountedConnection(t)
 	})
 }
+
+func TestResetConnectionDoesNotReturnWithItsServerOrAfterDecommissioning(t *testing.T) {
+	for name, colocatePorts := range map[string]func(*simulation){
+		"server arrives": func(s *simulation) { s.movePort(s.server, s.client.host) },
+		"client leaves a decommissioned host": func(s *simulation) {
+			s.movePort(s.client, nil)
+			s.client.formerHosts = nil
+			s.movePort(s.client, s.server.host)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runSimulation(t, func(t *testing.T, s *simulation) {
+				s.openFlows()
+				s.server.host.losesPackets = true
+				require.False(t, s.sendPacket(s.flows[0], s.client, packet.FlagRST))
+				s.endFaults(nil)
+				s.advanceTime(6 * time.Minute) // The UDP flow expires.
+				colocatePorts(s)
+				s.advanceTime(time.Minute)
+				entries := slices.Collect(s.client.host.connections.Scan(0, s.client.host.config.GetTime()))
+				testutil.ExpectKnownBug(t, "arriving-server-revives-reset-connections", len(entries) == 0 || entries[0].IsUnverified)
+			})
+		})
+	}
+}
