@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -71,5 +72,6 @@ func (r *Replica) GetMinTableVersion(ctx context.Context, host, previous *intent
 	if isRecorded {
 		return installation.Version
 	}
-	return host.EnrolledVersion // It exceeds every acknowledgment that the replicas have forgotten.
+	// The enrollment's version exceeds every acknowledgment that the replicas have forgotten. Level1 stores it only in host.Version.
+	return cmp.Or(host.EnrolledVersion, host.Version)
 }

@@ -94,3 +94,10 @@ func TestKnownBugFirstDeltaAfterAnEnrollmentAwaitsCommits(t *testing.T) {
 	version := c.replicas[0].Version()
 	testutil.ExpectKnownBug(t, "slow-commits-delay-enrolled-switch", c.startInstallation(1, 1, 0).Table.Version() == version)
 }
+
+func TestEnrollmentAtLevel1AfterARestartOutdatesTheFormerTable(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, intent.NewStateAtLevel(intent.Level1))
+	formerVersion := c.commit(listTopology()...)
+	require.Greater(t, c.enrollAfterRestart(), formerVersion)
+}
