@@ -162,6 +162,9 @@ func printRestoreReport(i *invocation, report client.RestoreReport) {
 	}
 	printRules("+", addedRules)
 	printRules("-", removedRules)
+	for _, port := range report.RevivedPorts {
+		i.printLine("+ port %s", port)
+	}
 	for _, port := range report.DisconnectedPorts {
 		i.printLine("! port %s", port)
 	}

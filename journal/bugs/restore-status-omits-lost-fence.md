@@ -1,11 +1,13 @@
 # restore-status-omits-lost-fence
 
-`restore-status` names neither a lost fence nor a port that the release enables again.
+`restore-status` named neither a lost fence nor a port that the release enables again.
 
-- **Status:** open
-- **Remains:** `restore-status` shows a `host fence` or `port disable` that a restore lost only in the entry counts. The release undoes it unless the operator repeats it.
+- **Status:** fixed
 - **Found by:** an independent check of the operator's tools.
 - **Symptom:** After the release, both flows went from 0 to 20 of 20 packets.
-- **Cause:** The report has lists only for rules, disconnected ports, machines and tokens, although the collected tables have both flags.
-- **Attempts:** None. It needs two new lists in the API, and the manual promises only the existing ones.
-- **Test:** `TestKnownBugRestoreReportOmitsAPortThatTheReleaseEnables`, an expected failure.
+- **Cause:** The report had lists only for rules, disconnected ports, machines and tokens, although the collected tables have both flags.
+- **Fix:** `revived_ports`, printed as `+ port`, has each port that a collected table has as disabled or fenced and the state does not,
+  also one that returns to the fenced host that it had left. Tables from before the backup do not count. The release is unchanged.
+- **Cost:** One field in the API. A change that no collected table has cannot be listed.
+- **Test:** `TestRestoreReportsARevivedPortUntilTheLostChangeIsRepeated`, which replaces the expected failure, and
+  `TestRestoreOmitsAFenceThatEndedBeforeTheBackup`. The bug's script passes.

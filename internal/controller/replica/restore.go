@@ -86,6 +86,7 @@ func (r *Replica) CompareRestore(ctx context.Context, report *client.RestoreRepo
 		}
 		verdicts := r.listUndialedMachines(machines, tables)
 		if len(verdicts) == 0 {
+			report.RevivedPorts = r.listRevivedPorts(tables)
 			var sourceIDs map[uint64]bool
 			report.DisconnectedPorts, sourceIDs = r.listDisconnectedPorts(machines, report.Hosts, tables)
 			return cmp.Or(r.recordAffectedHosts(ctx, report, machines, sourceIDs), r.addRuleChanges(report, tables))

@@ -3,7 +3,6 @@ package replica
 import (
 	"fmt"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -118,19 +117,6 @@ func TestRestoreListsAPortThatReturnedToAHostWithAnOutdatedTable(t *testing.T) {
 	_, ports := c.waitForReport("h0", "h1")
 	require.Len(t, ports, 1)
 	require.Equal(t, []string{"blue/p0", "h0"}, []string{ports[0].Name, ports[0].Host})
-}
-
-func TestKnownBugRestoreReportOmitsAPortThatTheReleaseEnables(t *testing.T) {
-	t.Parallel()
-	disablement := client.Operation{Type: client.OperationPortUpdate, Tenant: "red", Name: "p2", Disabled: new(true)}
-	c, lost := startRestoredCluster(t, 1, listTopology(), disablement)
-	answerQueries(t, c.connectLostSwitch(lost, "h2", 0))
-	var report client.RestoreReport
-	testutil.WaitUntil(t, "h2 answers", func() bool {
-		return c.replicas[0].CompareRestore(t.Context(), &report) == nil && report.Hosts[2].Error == ""
-	})
-	require.Positive(t, report.Hosts[2].AddedEntryCount)
-	testutil.ExpectKnownBug(t, "restore-status-omits-lost-fence", strings.Contains(fmt.Sprint(report), "red/p2"))
 }
 
 func TestRestoreOmitsAPortThatMovedBeforeTheBackupAndChangedDuringTheHold(t *testing.T) {

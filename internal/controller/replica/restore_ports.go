@@ -101,11 +101,15 @@ func describePort(
 		port.IP = installed.Addresses[0].String()
 	}
 	if restored != nil {
-		port.Name = state.GetTenantByID(state.GetNetworkByID(restored.NetworkID).TenantID).Name + "/" + restored.Name
+		port.Name = formatPortName(state, restored)
 		if host := state.GetHostByID(restored.HostID); host != nil {
 			port.RestoredHost = host.Name
 		}
 	}
+}
+
+func formatPortName(state *intent.State, port *intent.Port) string {
+	return state.GetTenantByID(state.GetNetworkByID(port.NetworkID).TenantID).Name + "/" + port.Name
 }
 
 // getPortChange returns "" if the port keeps working at binding, or does not work there now.
