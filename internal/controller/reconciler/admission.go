@@ -24,7 +24,11 @@ var (
 	errAhead           = errors.New("the switch is ahead of this replica")
 	errProbeRequired   = errors.New("the switch process may have exited before the host's last enrollment")
 	errNewInstallation = errors.New("the switch's installation is not recorded")
+	errTableOutdated   = errors.New("the switch's table is outdated by state that this replica applied after the Hello")
 )
+
+// tableCheckInterval is the period at which the table of a switch that awaits its admission is compared with the local state.
+const tableCheckInterval = time.Second
 
 // synchronize admits the switch and sends it the difference between its table and its target.
 func (s *session) synchronize(hello *protocol.Hello) error {
@@ -45,15 +49,17 @@ func (s *session) synchronize(hello *protocol.Hello) error {
 	}
 	acknowledgedVersion := r.config.Tracker.GetAppliedVersion(s.host.ID)
 	isOutdated := hello.Version != 0 && hello.Version < acknowledgedVersion
-	if registration == Registered {
-		s.reportOutdatedTable(acknowledgedVersion)
-	}
+	isReported := registration == Registered && s.reportOutdatedTable(acknowledgedVersion)
+	watchContext, stopWatch := context.WithCancel(s.ctx)
+	defer stopWatch()
+	go s.watchTable(watchContext, hello, acknowledgedVersion, isReported)
 	divergence := s.verifyTable(hello)
 	if divergence != nil && !errors.Is(divergence, ErrDiverged) {
 		return divergence
 	}
 	s.isDiverged = divergence != nil
 	target, err := s.attachToTarget(hello.Version)
+	stopWatch()
 	if errors.Is(err, errNotRegistered) {
 		// A host that only dials from a wrong address has its last acknowledged table.
 		return s.admitUnregistered(hello, (divergence != nil || isOutdated) && len(hello.Segments) > 0, err)
@@ -94,7 +100,16 @@ func (s *session) synchronize(hello *protocol.Hello) error {
 
 // reportOutdatedTable tells a switch that its table precedes acknowledgedVersion, or the start of another installation.
 // Unlike an acknowledgment, the latter survives the restart of all replicas.
-func (s *session) reportOutdatedTable(acknowledgedVersion uint64) {
+func (s *session) reportOutdatedTable(acknowledgedVersion uint64) (isReported bool) {
+	outdated := s.buildOutdatedMessage(acknowledgedVersion)
+	if outdated != nil {
+		s.send(&protocol.ReplicaMessage{Outdated: outdated})
+	}
+	return outdated != nil
+}
+
+// buildOutdatedMessage returns nil unless the table in the Hello is known to be outdated.
+func (s *session) buildOutdatedMessage(acknowledgedVersion uint64) *protocol.Outdated {
 	err := s.reconciler.config.Source.ReadTarget(s.host.ID, func(target Target) error {
 		if target.Installation.ID != s.installationID {
 			acknowledgedVersion = max(acknowledgedVersion, target.Installation.Version)
@@ -102,7 +117,25 @@ func (s *session) reportOutdatedTable(acknowledgedVersion uint64) {
 		return nil
 	})
 	if err == nil && s.helloVersion != 0 && s.helloVersion < acknowledgedVersion {
-		s.send(&protocol.ReplicaMessage{Outdated: &protocol.Outdated{AcknowledgedVersion: acknowledgedVersion}})
+		return &protocol.Outdated{AcknowledgedVersion: acknowledgedVersion}
+	}
+	return nil
+}
+
+// watchTable ends the session if, before ctx ends, a new Hello would get an answer without a quorum that hello did not get. The state
+// can still be loading at the Hello, and the wait for a quorum is unbounded. isReported is the result of reportOutdatedTable.
+func (s *session) watchTable(ctx context.Context, hello *protocol.Hello, acknowledgedVersion uint64, isReported bool) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(tableCheckInterval):
+		}
+		registration := s.reconciler.config.Source.GetRegistration(s.getMachine(), hello)
+		if registration == Retired || registration == Registered && !isReported && s.buildOutdatedMessage(acknowledgedVersion) != nil {
+			s.cancel(errTableOutdated)
+			return
+		}
 	}
 }
 

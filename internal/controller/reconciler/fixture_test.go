@@ -46,8 +46,8 @@ type fixture struct {
 	segments     map[uint64]*flowtable.EntrySet
 	isHeld       bool
 	installation intent.Installation
-	// isSuperseded is read without the mutex.
-	isSuperseded atomic.Bool
+	// These are read without the mutex.
+	isSuperseded, isRetired, lacksQuorum atomic.Bool
 	// catchUp runs in each call to WaitCurrent.
 	catchUp func()
 }
@@ -106,10 +106,14 @@ func (f *fixture) CheckSupersession() error {
 	return nil
 }
 
-func (f *fixture) WaitCurrent(context.Context) error {
+func (f *fixture) WaitCurrent(ctx context.Context) error {
 	var catchUp func()
 	f.update(func() { catchUp = f.catchUp })
 	catchUp()
+	if f.lacksQuorum.Load() {
+		<-ctx.Done()
+		return ctx.Err()
+	}
 	return nil
 }
 
@@ -128,6 +132,9 @@ func (f *fixture) HasCompleteReports() bool { return true }
 func (f *fixture) VerifyWitness(context.Context, []byte) error { return nil }
 
 func (f *fixture) GetRegistration(machine intent.Machine, _ *protocol.Hello) Registration {
+	if f.isRetired.Load() {
+		return Retired
+	}
 	if machine.HostID == unregisteredHostID || machine.TunnelAddress != tunnelAddress {
 		return Unregistered
 	}

@@ -25,3 +25,22 @@ func TestHeldSwitchIsJudgedByTheStateThatAdmitsIt(t *testing.T) {
 	message := s.ReceiveUntil(func(message *protocol.ReplicaMessage) bool { return message.Outdated != nil || message.Hold != nil })
 	require.NotNil(t, message.Outdated)
 }
+
+func TestStreamThatAwaitsAQuorumEndsOnceItsTableIsKnownToBeOutdated(t *testing.T) {
+	t.Parallel()
+	const hostID, installedVersion = 1, 5
+	for name, loadState := range map[string]func(*fixture){
+		"replaced": func(f *fixture) { f.installation.ID, f.installation.Version = 2, installedVersion+1 },
+		"retired":  func(f *fixture) { f.isRetired.Store(true) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			f.lacksQuorum.Store(true)
+			f.update(func() { f.catchUp = func() { f.update(func() { loadState(f) }) } })
+			s := f.newSwitch(hostID)
+			s.Table = flowtable.BuildTable(hostID, installedVersion)
+			s.Connect(f.address)
+			s.ReceiveUntil(func(message *protocol.ReplicaMessage) bool { return message.Disconnect != nil })
+		})
+	}
+}
