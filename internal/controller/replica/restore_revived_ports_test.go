@@ -57,3 +57,14 @@ func TestRestoreOmitsAFenceThatEndedBeforeTheBackup(t *testing.T) {
 	answerQueries(t, c.connectLostSwitch(buildState(t, listTopology(), fence), "h2", 0))
 	require.Empty(t, c.waitForRevivedPorts())
 }
+
+func TestKnownBugRestoreOmitsTheFenceOfADecommissionedHost(t *testing.T) {
+	t.Parallel()
+	backedUp := append(listTopology(), client.Operation{Type: client.OperationPortMove, Tenant: "red", Name: "p2", Host: "h3"})
+	c, lost := startRestoredCluster(t, 1, backedUp,
+		client.Operation{Type: client.OperationHostFence, Name: "h3"},
+		client.Operation{Type: client.OperationPortMove, Tenant: "red", Name: "p2", Host: "h2"},
+		client.Operation{Type: client.OperationHostDecommission, Name: "h3"})
+	answerQueries(t, c.connectLostSwitch(lost, "h2", 0))
+	testutil.ExpectKnownBug(t, "restore-status-omits-lost-fence", len(c.waitForRevivedPorts()) > 0)
+}
