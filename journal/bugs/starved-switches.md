@@ -123,6 +123,7 @@ Switches that lack CPU time lose allowed packets and can exceed the 2 s bound.
   | One sample, 40, and early | 902 | 1.8, 1.4 | 2.7, 2.3 |
 
   None was adopted: steal explains more than any variant. Most deltas that took over 300 ms on a switch did so in the traffic's first 3 s.
+  [Performance](../../docs/performance.md#stress-workloads) has the one later run of each seed and of `soak`.
 - **Cost:** a starved switch uses more memory: 33 MiB instead of 21 in `soak`. The lab sends one API request for each switch at the end of a run.
 - **Test:** `TestOverloadDropsExplainButDoNotExcuseLosses` reported all packets as `lost` without the attribution. `TestStarvedWorkerCountsEveryDrop` is expected
   to fail. The delay has no deterministic test. `TestOnlyLastingStarvationCausesBoundedPauses` and `TestCollectionsArePostponedOnlyDuringStarvation` cover two of the mechanisms.
