@@ -82,7 +82,7 @@ func Run(ctx context.Context, config Config) error {
 	}
 	config.Datapath.TunnelAddress, config.Datapath.Logger = addresses.tunnelAddress, config.Logger
 	config.Datapath.ClusterID, config.Datapath.HasStoredTable = owner.ClusterID, stored.Table.Version() != 0
-	config.Datapath.StoredTable = stored.Table
+	config.Datapath.StoredTable, config.Datapath.SavedRequiresClusterTag = stored.Table, addresses.saved.RequiresClusterTag
 	if config.Datapath.EnableTAP && config.Datapath.ConnectionFile == "" {
 		config.Datapath.ConnectionFile = prepareConnectionFile(sharedMemoryDirectory, config, owner)
 	}

@@ -32,8 +32,8 @@ type testHost struct {
 	binding flowtable.Binding
 	table   *flowtable.Table
 	peer    *net.UDPConn
-	// usesGrants must be set before startWithCertificate.
-	usesGrants bool
+	// These must be set before startWithCertificate.
+	usesGrants, hasDamagedCredentials bool
 }
 
 // A fixture has three hosts with synthetic ports. The client is on the first and the
@@ -87,7 +87,7 @@ func newHost(t testing.TB, hostID uint64, address netip.Addr, workerCount int) *
 	peer, err := net.ListenUDP("udp4", net.UDPAddrFromAddrPort(config.SyntheticPeerAddress))
 	require.NoError(t, err)
 	t.Cleanup(func() { peer.Close() })
-	return &testHost{datapath, t, flowtable.Binding{HostID: hostID, TunnelAddress: config.TunnelAddress}, flowtable.NewTable(hostID), peer, false}
+	return &testHost{datapath, t, flowtable.Binding{HostID: hostID, TunnelAddress: config.TunnelAddress}, flowtable.NewTable(hostID), peer, false, false}
 }
 
 func (f *fixture) putEntries(entries ...flowtable.Entry) {

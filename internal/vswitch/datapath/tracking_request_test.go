@@ -19,7 +19,9 @@ func (h *testHost) startWithCertificate(t *testing.T, authority *pki.Authority, 
 	bundle, err := authority.Issue(pki.Subject{Identity: pki.Identity{Role: pki.RoleHost, Name: "host", ID: h.binding.HostID}})
 	require.NoError(t, err)
 	directory := t.TempDir()
-	require.NoError(t, bundle.Save(directory))
+	if !h.hasDamagedCredentials {
+		require.NoError(t, bundle.Save(directory))
+	}
 	config := h.config
 	config.Membership = &migration.Membership{
 		GetCredentials: func() (*pki.Credentials, error) { return pki.LoadCredentials(directory) },

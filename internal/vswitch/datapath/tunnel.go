@@ -140,19 +140,24 @@ func (d *Datapath) closeTunnel() error {
 
 func (d *Datapath) sendControlMessage(peer netio.Address, portID uint64, message []byte) {
 	datagram := make([]byte, packet.TunnelHeaderSize, packet.TunnelHeaderSize+len(message))
-	packet.TunnelHeader{SourcePortID: portID, DestinationPortID: portID, IsControl: true, ClusterTag: d.clusterTag}.Encode(datagram)
+	packet.TunnelHeader{
+		SourcePortID: portID, DestinationPortID: portID, IsControl: true, ClusterTag: d.clusterTag, RequiresTagCheck: d.requiresClusterTag(),
+	}.Encode(datagram)
 	// A failed send is a lost packet, which the replicator retransmits.
 	_ = d.sourceSockets[0].SendTo(append(datagram, message...), peer)
 }
 
-// requiresClusterTag is false while the credentials are unreadable, because the cluster may have switches of 766c48d.
-// It is also false below feature level 3, which brings grants: that release may have been given a newer authority.
+// requiresClusterTag reports whether the cluster is known to have no switch of 766c48d.
+// It is false below feature level 3, which brings grants: that release may have been given a newer authority.
 func (d *Datapath) requiresClusterTag() bool {
 	if d.config.Membership == nil || !d.config.Membership.UsesGrants() {
 		return false
 	}
 	credentials, err := d.config.Membership.GetCredentials()
-	return err == nil && credentials.RequiresClusterTag()
+	if err != nil {
+		return d.config.SavedRequiresClusterTag
+	}
+	return credentials.RequiresClusterTag()
 }
 
 // A geneveTunnel is one worker's encapsulation for Geneve.
@@ -222,7 +227,7 @@ func (t *geneveTunnel) addFrame(f *frame, result *flowcache.Result, output *flow
 	tos := t.selectOuterTOS(f, remote, path)
 	header := packet.TunnelHeader{
 		SourcePortID: f.origin.SourcePortID, DestinationPortID: result.DestinationPortID, ClusterTag: w.datapath.clusterTag,
-		Direction: f.direction,
+		Direction: f.direction, RequiresTagCheck: w.datapath.requiresClusterTag(),
 	}
 	socketIndex := int(result.Hash % sourcePortCount)
 	reserve := func(length int) []byte {

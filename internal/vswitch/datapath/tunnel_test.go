@@ -195,17 +195,51 @@ func TestClusterOfSecondReleaseDropsUntaggedPacket(t *testing.T) {
 	testutil.ExpectKnownBug(t, "untagged-switch-reaches-new-cluster", isUntaggedPacketDropped(t, loadReleasedAuthority(t, 2), true))
 }
 
+// isRejectedByFirstRelease reports whether 766c48d drops a frame and a control message of a host that startHost starts at feature level 3.
+func isRejectedByFirstRelease(t *testing.T, startHost func(*testHost)) bool {
+	f := newFixture(t, 1)
+	peer := netip.MustParseAddrPort(f.hosts[1].peer.LocalAddr().String())
+	f.server.Bindings[0].TunnelAddress = peer
+	f.putEntries(f.server.Encode())
+	f.hosts[0].usesGrants = true
+	startHost(f.hosts[0])
+	isNextRejected := func() bool {
+		datagram := f.hosts[1].receiveDatagram()
+		_, _, err := packet.ParseTunnelHeader(datagram)
+		require.NoError(t, err)
+		// ParseTunnelHeader of 766c48d compares only the first word, without the control bit, and the option header.
+		datagram[1] &^= 0x80
+		return string(datagram[:4]) != "\x05\x40\x65\x58" || string(datagram[8:12]) != "\xff\x00\x81\x04"
+	}
+	f.hosts[0].injectFrame(f.client, f.request.BuildUDP(1, allowedPort, nil))
+	isRejected := isNextRejected()
+	f.hosts[0].sendControlMessage(netio.NewAddress(peer), f.client.ID, nil)
+	require.Equal(t, isRejected, isNextRejected(), "control message")
+	return isRejected
+}
+
 func TestFirstReleaseRejectsPacketOfNewCluster(t *testing.T) {
 	authority, err := pki.NewAuthority()
 	require.NoError(t, err)
-	f := newFixture(t, 1)
-	f.server.Bindings[0].TunnelAddress = netip.MustParseAddrPort(f.hosts[1].peer.LocalAddr().String())
-	f.putEntries(f.server.Encode())
-	f.hosts[0].usesGrants = true
-	f.hosts[0].startWithCertificate(t, authority, func() {})
-	f.hosts[0].injectFrame(f.client, f.request.BuildUDP(1, allowedPort, nil))
-	datagram := string(f.hosts[1].receiveDatagram())
-	// ParseTunnelHeader of 766c48d compares only the first word and the option header.
-	isAccepted := datagram[:4] == "\x05\x40\x65\x58" && datagram[8:12] == "\xff\x00\x81\x04"
-	testutil.ExpectKnownBug(t, "new-cluster-reaches-untagged-switch", !isAccepted)
+	for _, isDamaged := range []bool{false, true} {
+		require.True(t, isRejectedByFirstRelease(t, func(host *testHost) {
+			host.hasDamagedCredentials, host.config.SavedRequiresClusterTag = isDamaged, isDamaged
+			host.startWithCertificate(t, authority, func() {})
+		}), "isDamaged=%t", isDamaged)
+	}
+}
+
+func TestFirstReleaseAcceptsPacketOfItsUpgradedCluster(t *testing.T) {
+	for _, isDamaged := range []bool{false, true} {
+		require.False(t, isRejectedByFirstRelease(t, func(host *testHost) {
+			host.hasDamagedCredentials = isDamaged
+			host.startWithCertificate(t, loadReleasedAuthority(t, 1), func() {})
+		}), "isDamaged=%t", isDamaged)
+	}
+}
+
+func TestKnownBugFirstReleaseAcceptsPacketOfClusterOfSecondRelease(t *testing.T) {
+	testutil.ExpectKnownBug(t, "new-cluster-reaches-untagged-switch", isRejectedByFirstRelease(t, func(host *testHost) {
+		host.startWithCertificate(t, loadReleasedAuthority(t, 2), func() {})
+	}))
 }

@@ -25,6 +25,8 @@ const (
 	geneveOptionCriticalBit  = 0x0000_80_00
 	geneveOptionReservedBits = 0x0000_00_e0
 	geneveOptionLengthMask   = 0x0000_00_1f
+	// One of the option's reserved bits is RequiresTagCheck. 766c48d rejects it, and a8ef4fa ignores it.
+	geneveTagCheckBit = 0x0000_00_20
 
 	// The Direction is in the reserved byte that follows the VNI, which earlier releases ignore.
 	geneveDirectionMask = 0x03
@@ -49,6 +51,8 @@ type TunnelHeader struct {
 	// ClusterTag is the sender's NewClusterTag, or 0.
 	ClusterTag uint32
 	Direction  Direction
+	// RequiresTagCheck makes a switch of 766c48d, which ignores ClusterTag, drop the packet. ParseTunnelHeader leaves it false.
+	RequiresTagCheck bool
 }
 
 // NewClusterTag reduces a cluster id to 24 bits that are not all zero.
@@ -60,8 +64,12 @@ func (h TunnelHeader) Encode(buffer []byte) {
 	if h.IsControl {
 		firstWord |= geneveControlBit
 	}
+	optionHeader := uint32(geneveOptionHeader)
+	if h.RequiresTagCheck {
+		optionHeader |= geneveTagCheckBit
+	}
 	byteOrder.PutUint64(buffer, firstWord<<32|uint64(h.ClusterTag<<8)|uint64(h.Direction))
-	byteOrder.PutUint32(buffer[8:], geneveOptionHeader)
+	byteOrder.PutUint32(buffer[8:], optionHeader)
 	byteOrder.PutUint64(buffer[12:], h.SourcePortID)
 	byteOrder.PutUint64(buffer[20:], h.DestinationPortID)
 }
@@ -75,7 +83,8 @@ func ParseTunnelHeader(datagram []byte) (TunnelHeader, []byte, error) {
 	}
 	firstWord := byteOrder.Uint32(datagram)
 	portIDs, size := datagram[geneveBaseSize+geneveOptionHeaderSize:], TunnelHeaderSize
-	if firstWord&^geneveControlBit != geneveFirstWord || byteOrder.Uint32(datagram[geneveBaseSize:]) != geneveOptionHeader {
+	optionHeader := byteOrder.Uint32(datagram[geneveBaseSize:]) &^ geneveOptionReservedBits
+	if firstWord&^geneveControlBit != geneveFirstWord || optionHeader != geneveOptionHeader {
 		size = geneveBaseSize + int(datagram[0]&geneveOptionsLengthMask)*geneveWordSize
 		if (firstWord^geneveFirstWord)&geneveVersionAndProtocolMask != 0 || size > len(datagram) {
 			return TunnelHeader{}, nil, ErrMalformed

@@ -72,7 +72,10 @@ func FuzzParseTunnelHeader(f *testing.F) {
 		critical := slices.DeleteFunc(geneve.Options, func(option *layers.GeneveOption) bool { return option.Type < 0x80 })
 		require.Len(t, critical, 1)
 		ids := critical[0].Data
-		require.Equal(t, TunnelHeader{byteOrder.Uint64(ids), byteOrder.Uint64(ids[8:]), geneve.OAMPacket, geneve.VNI, Direction(datagram[7] & 3)}, actual)
+		require.Equal(t, TunnelHeader{
+			SourcePortID: byteOrder.Uint64(ids), DestinationPortID: byteOrder.Uint64(ids[8:]),
+			IsControl: geneve.OAMPacket, ClusterTag: geneve.VNI, Direction: Direction(datagram[7] & 3),
+		}, actual)
 		require.Equal(t, geneve.Payload, payload)
 	})
 }
