@@ -24,7 +24,7 @@ func (s *server) createSession(r *request) (client.Session, error) {
 	if refusal := s.checkTransactionRate(r, nil); refusal != nil {
 		return client.Session{}, refusal
 	}
-	id, err := runCommit(context.WithoutCancel(r.Context()), &s.commitTimeout, func(ctx context.Context) (string, error) {
+	id, err := runCommit(context.WithoutCancel(r.Context()), &s.commitTimeout, false, func(ctx context.Context) (string, error) {
 		return s.Replica.CommitSession(ctx, intent.Command{Actor: r.actor, Time: wallclock.Now(), SessionNonce: rand.Text()})
 	})
 	return client.Session{ID: id}, err
@@ -103,7 +103,8 @@ func (s *server) proposeBatch(r *request, body *batchBody) (outcomes []intent.Ou
 	s.chargeRefusals(r, transactions)
 	entry.Batch = &intent.Batch{SessionID: body.Session, Sequence: body.Sequence, Transactions: transactions}
 	// A client that disconnects cannot withdraw its proposal, so it must not free its slot in the window.
-	return runCommit(context.WithoutCancel(r.Context()), &s.commitTimeout, func(ctx context.Context) ([]intent.Outcome, error) {
+	ctx := context.WithoutCancel(r.Context())
+	return runCommit(ctx, &s.commitTimeout, s.Replica.IsLarge(&entry), func(ctx context.Context) ([]intent.Outcome, error) {
 		return s.Replica.CommitBatch(ctx, entry)
 	})
 }

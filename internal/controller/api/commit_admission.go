@@ -124,7 +124,8 @@ func (s *server) commitCommand(r *request, command intent.Command) (result repli
 		}
 	}
 	// A client that disconnects cannot withdraw its proposal, so it must not free its slot.
-	result, err = runCommit(context.WithoutCancel(r.Context()), &s.commitTimeout, func(ctx context.Context) (replica.RequestResult, error) {
+	ctx := context.WithoutCancel(r.Context())
+	result, err = runCommit(ctx, &s.commitTimeout, s.Replica.IsLarge(&command), func(ctx context.Context) (replica.RequestResult, error) {
 		return s.Replica.CommitRequest(ctx, command)
 	})
 	r.hasCommitted = err == nil

@@ -16,9 +16,15 @@ const maxCommitTimeout = 4 * quorumTimeout
 type commitTimeout struct{ lastDuration atomic.Int64 }
 
 // runCommit gives commit twice the duration of the last one that succeeded or timed out in the log, and at least quorumTimeout.
-func runCommit[Result any](ctx context.Context, timeout *commitTimeout, commit func(context.Context) (Result, error)) (Result, error) {
-	startTime := time.Now()
-	ctx, cancel := context.WithTimeout(ctx, min(max(quorumTimeout, 2*time.Duration(timeout.lastDuration.Load())), maxCommitTimeout))
+// If isLarge, it gets maxCommitTimeout: other commits do not predict the time of its preparation, and a retry starts that anew.
+func runCommit[Result any](
+	ctx context.Context, timeout *commitTimeout, isLarge bool, commit func(context.Context) (Result, error),
+) (Result, error) {
+	startTime, duration := time.Now(), maxCommitTimeout
+	if !isLarge {
+		duration = min(max(quorumTimeout, 2*time.Duration(timeout.lastDuration.Load())), maxCommitTimeout)
+	}
+	ctx, cancel := context.WithTimeout(ctx, duration)
 	defer cancel()
 	result, err := commit(ctx)
 	if err == nil || errors.Is(err, consensus.ErrUnknownOutcome) && errors.Is(err, context.DeadlineExceeded) {

@@ -17,7 +17,7 @@ func TestCommitTimeoutAdaptsToSlowCommits(t *testing.T) {
 		var timeout commitTimeout
 		for index, step := range []struct{ commitSeconds, expectedSeconds int }{{25, 10}, {25, 20}, {25, 25}, {25, 25}, {90, 40}, {0, 0}, {25, 10}} {
 			startTime := time.Now()
-			_, err := runCommit(t.Context(), &timeout, func(ctx context.Context) (uint64, error) {
+			_, err := runCommit(t.Context(), &timeout, false, func(ctx context.Context) (uint64, error) {
 				select {
 				case <-time.After(time.Duration(step.commitSeconds) * time.Second):
 					return 1, nil

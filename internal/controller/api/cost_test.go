@@ -100,8 +100,8 @@ func TestShortRequestsAreChargedForTheirWork(t *testing.T) {
 	require.Greater(t, f.getUsage("acme").WriteShare, 100*f.getUsage("globex").WriteShare)
 }
 
+// With the race detector, its transaction needs seconds of CPU within one commit timeout, so it does not run in parallel.
 func TestAdministratorsWorkIsChargedToItsTenant(t *testing.T) {
-	t.Parallel()
 	f := newFixture(t)
 	f.createLargeNetwork(20_000)
 	require.Greater(t, f.getUsage("acme").WriteShare, 100*f.getUsage("globex").WriteShare)

@@ -39,7 +39,7 @@ func (r *Replica) ReadTenant(tenant string, actor intent.Actor, read func(*inten
 
 // dryRunOnFork returns a nil fork if command needs the whole state, or is too small for a fork.
 func (r *Replica) dryRunOnFork(command *intent.Command) (fork *intent.State, affectedHosts []string, err error) {
-	if len(command.ListLargeTransactions(r.countRules)) > 0 {
+	if r.IsLarge(command) {
 		r.ReadLocal(func(state *intent.State) { fork = state.ForkForTransaction(command) })
 	}
 	if fork == nil {
@@ -51,6 +51,11 @@ func (r *Replica) dryRunOnFork(command *intent.Command) (fork *intent.State, aff
 		return nil, nil, nil
 	}
 	return fork, affectedHosts, err
+}
+
+// IsLarge reports whether command has a transaction that runs on a fork.
+func (r *Replica) IsLarge(command *intent.Command) bool {
+	return len(command.ListLargeTransactions(r.countRules)) > 0
 }
 
 func (r *Replica) countRules(actor intent.Actor, tenant, network string) (count int) {
