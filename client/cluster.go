@@ -5,7 +5,6 @@ import (
 	"errors"
 	"io"
 	"net/http"
-	"slices"
 	"strconv"
 	"time"
 )
@@ -27,6 +26,8 @@ type Status struct {
 	RuleCount          int             `json:"rule_count"`
 	PeeringCount       int             `json:"peering_count"`
 	RestoreHeld        bool            `json:"restore_held,omitzero" doc:"Switches are not reconciled until the restore is released."`
+
+	MembershipVersion string `json:"membership_version,omitzero" doc:"Opaque. It changes with any replica's name, addresses, id or vote."`
 
 	// HostsWithoutPrivilegedTunnelPort lists the hosts whose tunnel packets switches accept from any UDP port.
 	HostsWithoutPrivilegedTunnelPort []string `json:"hosts_without_privileged_tunnel_port,omitzero"`
@@ -127,8 +128,17 @@ func (c *Client) ListPendingChanges(ctx context.Context) ([]PendingChange, error
 
 // AddReplica registers a replica, or replaces the replica that has the same name.
 func (c *Client) AddReplica(ctx context.Context, replica Replica) (ReplicaAdmission, error) {
-	r := request{method: http.MethodPost, path: buildPath("replicas"), body: replica, isMembershipChange: true}
-	return call[ReplicaAdmission](ctx, c, r)
+	status, err := c.GetStatus(ctx)
+	if err != nil {
+		return ReplicaAdmission{}, err
+	}
+	var admission ReplicaAdmission
+	err = c.changeMembership(ctx, replica.Name, status, func(header http.Header) (err error) {
+		r := request{method: http.MethodPost, path: buildPath("replicas"), header: header, body: replica, isMembershipChange: true}
+		admission, err = call[ReplicaAdmission](ctx, c, r)
+		return err
+	})
+	return admission, err
 }
 
 // ExpectedReplicaIDHeader limits a removal to the replica with that ReplicaStatus.ID. It is a header, because a replica of an
@@ -141,14 +151,11 @@ func (c *Client) RemoveReplica(ctx context.Context, name string) error {
 	if err != nil {
 		return err
 	}
-	var expectedID uint64
-	index := slices.IndexFunc(status.Replicas, func(replica ReplicaStatus) bool { return replica.Name == name })
-	wasMember := index >= 0
-	if wasMember {
-		expectedID = status.Replicas[index].ID
-	}
-	header := http.Header{ExpectedReplicaIDHeader: {strconv.FormatUint(expectedID, 10)}}
-	err = c.send(ctx, request{method: http.MethodDelete, path: buildPath("replicas", name), header: header, isMembershipChange: true}, discardBody)
+	member, wasMember := status.findReplica(name)
+	err = c.changeMembership(ctx, name, status, func(header http.Header) error {
+		header.Set(ExpectedReplicaIDHeader, strconv.FormatUint(member.ID, 10))
+		return c.send(ctx, request{method: http.MethodDelete, path: buildPath("replicas", name), header: header, isMembershipChange: true}, discardBody)
+	})
 	if wasMember && HasStatus(err, http.StatusNotFound) && IsOutcomeUnknown(err) {
 		return nil // An earlier attempt removed the replica, and its response was lost.
 	}

@@ -31,7 +31,7 @@ func TestWriteThatTheTransportRepeatsHasUnknownOutcome(t *testing.T) {
 }
 
 func TestAddReplicaKeepsUnknownOutcome(t *testing.T) {
-	c := newTestClient(t, Config{}, abortResponse, respondWith(http.StatusConflict, `{"detail":"conflict"}`))
+	c := newTestClient(t, Config{}, routeStatus(abortResponse), routeStatus(respondWith(http.StatusConflict, `{"detail":"conflict"}`)))
 	_, err := c.AddReplica(t.Context(), Replica{})
 	require.True(t, IsOutcomeUnknown(err), "%v", err)
 }

@@ -115,43 +115,60 @@ func removeReplica(t *testing.T, c *client.Client, name string) {
 	})
 }
 
+// requireRejection expects 412 for the recorded request, and again after the deletion of each of headers.
+func (r *requestRecorder) requireRejection(t *testing.T, headers ...string) {
+	for _, header := range append([]string{""}, headers...) {
+		r.request.Header.Del(header)
+		var statusCode int
+		testutil.WaitUntil(t, "the delayed request is judged by its preconditions", func() bool {
+			statusCode = r.resendRequest(t)
+			return statusCode < http.StatusInternalServerError && statusCode != http.StatusConflict
+		})
+		require.Equal(t, http.StatusPreconditionFailed, statusCode, "without header %q", header)
+	}
+}
+
 func TestDelayedRemovalSparesAReplacement(t *testing.T) {
 	t.Parallel()
 	cluster := controllertest.StartCluster(t, 2)
 	remover, recorder := newRecordingClient(t, cluster, http.MethodDelete)
 	removeReplica(t, remover, "replica-1")
 	_ = cluster.Replicas[1].Stop() // It may have learned of its removal.
-	replacement := cluster.AddReplica("replica-1")
-	var statusCode int
-	testutil.WaitUntil(t, "the delayed request is rejected", func() bool {
-		statusCode = recorder.resendRequest(t)
-		require.NotEqual(t, http.StatusOK, statusCode)
-		return statusCode == http.StatusPreconditionFailed
-	})
-
-	recorder.request.Header.Del(client.ExpectedReplicaIDHeader)
-	testutil.WaitUntil(t, "the request without the header has a known outcome", func() bool {
-		statusCode = recorder.resendRequest(t)
-		return statusCode < http.StatusInternalServerError
-	})
-	_ = replacement.Stop() // It may have learned of its removal.
-	testutil.ExpectKnownBug(t, "delayed-removal-removes-replacement", statusCode != http.StatusOK && statusCode != http.StatusNotFound)
+	cluster.AddReplica("replica-1")
+	recorder.requireRejection(t, client.ExpectedMembershipVersionHeader, client.ExpectedReplicaIDHeader)
 }
 
-func TestKnownBugDelayedJoinRegistersARemovedReplica(t *testing.T) {
+// registerSpareReplica adds the replica "spare", which never runs.
+func registerSpareReplica(t *testing.T, c *client.Client, ip netip.Addr) {
+	address := netip.AddrPortFrom(ip, 1).String()
+	_, err := c.AddReplica(t.Context(), client.Replica{Name: "spare", APIAddress: address, PeerAddress: address, SwitchAddress: address})
+	require.NoError(t, err)
+}
+
+func TestDelayedRemovalSparesAReplacementWithoutAnID(t *testing.T) {
 	t.Parallel()
 	cluster := controllertest.StartCluster(t, 1)
-	c, recorder := newRecordingClient(t, cluster, http.MethodPost)
-	address := cluster.Loopback.GetAddress(1).String() + ":1"
-	_, err := c.AddReplica(t.Context(), client.Replica{Name: "removed", APIAddress: address, PeerAddress: address, SwitchAddress: address})
-	require.NoError(t, err)
-	removeReplica(t, c, "removed")
-	var statusCode int
-	testutil.WaitUntil(t, "the delayed request has a known outcome", func() bool {
-		statusCode = recorder.resendRequest(t)
-		return statusCode < http.StatusInternalServerError
-	})
-	testutil.ExpectKnownBug(t, "delayed-join-registers-removed-replica", statusCode >= http.StatusBadRequest)
+	c, recorder := newRecordingClient(t, cluster, http.MethodDelete)
+	registerSpareReplica(t, c, cluster.Loopback.GetAddress(1))
+	removeReplica(t, c, "spare")
+	registerSpareReplica(t, c, cluster.Loopback.GetAddress(1))
+	recorder.requireRejection(t)
+}
+
+func TestDelayedJoinUndoesNoLaterChange(t *testing.T) {
+	t.Parallel()
+	for _, isRemoved := range []bool{true, false} {
+		cluster := controllertest.StartCluster(t, 1)
+		c, recorder := newRecordingClient(t, cluster, http.MethodPost)
+		registerSpareReplica(t, c, cluster.Loopback.GetAddress(1))
+		testutil.WaitUntil(t, "a retry succeeds", func() bool { return recorder.resendRequest(t) == http.StatusOK })
+		if isRemoved {
+			removeReplica(t, c, "spare")
+		} else {
+			registerSpareReplica(t, c, cluster.Loopback.GetAddress(2))
+		}
+		recorder.requireRejection(t, client.ExpectedMembershipVersionHeader)
+	}
 }
 
 func TestReplicaWithDeletedDataDirectoryReportsFailedStorage(t *testing.T) {

@@ -104,6 +104,14 @@ func describeParameters(route route) []*huma.Param {
 			Schema:      &huma.Schema{Type: huma.TypeBoolean},
 		})
 	}
+	if route.id == "add_replica" || route.id == "remove_replica" {
+		parameters = append(parameters, &huma.Param{
+			Name:        client.ExpectedMembershipVersionHeader,
+			In:          "header",
+			Description: "The membership_version of the status. A change of another membership answers 412.",
+			Schema:      &huma.Schema{Type: huma.TypeString},
+		})
+	}
 	if route.id == "remove_replica" {
 		parameters = append(parameters, &huma.Param{
 			Name:        client.ExpectedReplicaIDHeader,

@@ -47,10 +47,10 @@ func isValidReplicaName(name string) bool {
 }
 
 func (s *server) addReplica(r *request, body *client.Replica) (client.ReplicaAdmission, error) {
-	if err := s.checkNewReplica(r.Context(), *body); err != nil {
+	if err := r.checkOptionalHeader(client.ExpectedMembershipVersionHeader); err != nil {
 		return client.ReplicaAdmission{}, err
 	}
-	if err := cmp.Or(s.confirmToken(r), s.checkRequestAge(r)); err != nil { // checkNewReplica can wait for other replicas.
+	if err := s.checkNewReplica(r.Context(), *body); err != nil {
 		return client.ReplicaAdmission{}, err
 	}
 	node := s.Replica.Consensus()
@@ -59,7 +59,16 @@ func (s *server) addReplica(r *request, body *client.Replica) (client.ReplicaAdm
 	member := consensus.Member{
 		Name: body.Name, APIAddress: body.APIAddress, PeerAddress: body.PeerAddress, SwitchAddress: body.SwitchAddress,
 	}
-	if err := node.AddMember(ctx, member); err != nil {
+	err := node.AddMember(ctx, member, func() error {
+		if err := cmp.Or(s.confirmToken(r), s.checkRequestAge(r)); err != nil { // checkNewReplica can wait for other replicas.
+			return err
+		}
+		if listed, _ := node.GetMembership().FindByName(body.Name); toClientReplica(listed) == *body {
+			return nil // The request changes nothing, like the retry of one that has committed.
+		}
+		return s.checkMembershipVersion(r, body.Name, false)
+	})
+	if err != nil {
 		return client.ReplicaAdmission{}, err
 	}
 	r.hasCommitted = true
@@ -90,7 +99,7 @@ func (s *server) checkNewReplica(ctx context.Context, replica client.Replica) er
 			return newFieldProblem(field.name, "invalid value %.100q, expected IP:port", field.address)
 		}
 	}
-	for _, existing := range s.listReplicas() {
+	for _, existing := range s.listReplicas(s.Replica.Consensus().GetMembership()) {
 		if existing.Name != replica.Name {
 			continue
 		}
@@ -116,12 +125,13 @@ func (s *server) removeReplica(r *request) (struct{}, error) {
 	if err := s.checkRequestAge(r); err != nil {
 		return struct{}{}, err
 	}
-	if err := r.checkOptionalHeader(client.ExpectedReplicaIDHeader); err != nil {
+	if err := cmp.Or(r.checkOptionalHeader(client.ExpectedReplicaIDHeader), r.checkOptionalHeader(client.ExpectedMembershipVersionHeader)); err != nil {
 		return struct{}{}, err
 	}
 	name := r.PathValue("replica")
 	err := s.Replica.Consensus().RemoveMember(ctx, name, func() error {
-		return cmp.Or(s.confirmToken(r), s.checkRequestAge(r), s.checkReplicaID(r, name))
+		return cmp.Or(s.confirmToken(r), s.checkRequestAge(r), s.checkReplicaID(r, name),
+			s.checkMembershipVersion(r, name, r.Header.Get(client.ExpectedReplicaIDHeader) != ""))
 	})
 	if err == nil {
 		s.Logger.Info("replica removed", "replica", name, "token", r.actor.Name)

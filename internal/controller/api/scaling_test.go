@@ -82,15 +82,21 @@ func BenchmarkRoutes(b *testing.B) {
 	}
 }
 
+// timeMembershipChanges includes the client's read of the membership version, which a reused name requires.
+func (f *fixture) timeMembershipChanges() map[string]time.Duration {
+	address, startTime := fmt.Sprint(f.Loopback.GetAddress(1), ":1"), time.Now()
+	_, err := f.Client.AddReplica(f.t.Context(), client.Replica{Name: "spare", APIAddress: address, PeerAddress: address, SwitchAddress: address})
+	require.NoError(f.t, err)
+	additionTime := time.Now()
+	require.NoError(f.t, f.Client.RemoveReplica(f.t.Context(), "spare"))
+	return map[string]time.Duration{"add_replica": additionTime.Sub(startTime), "remove_replica": time.Since(additionTime)}
+}
+
 func (f *fixture) timeRoute(route documentedRoute, size int) time.Duration {
-	target, body := f.buildSizedRequest(route, f.Token, size)
-	switch route.ID {
-	case "add_replica":
-		defer f.send(f.Token, http.MethodDelete, "/v1/replicas/spare", "")
-	case "remove_replica":
-		f.send(f.Token, http.MethodPost, "/v1/replicas", encodeJSON(f.t, f.buildBody("add_replica", "acme")))
-		target = "/v1/replicas/spare"
+	if route.ID == "add_replica" || route.ID == "remove_replica" {
+		return f.timeMembershipChanges()[route.ID]
 	}
+	target, body := f.buildSizedRequest(route, f.Token, size)
 	startTime := time.Now()
 	actual := f.send(f.Token, route.method, target, body)
 	duration := time.Since(startTime)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"norvale.example/fabric/client"
+	"norvale.example/fabric/internal/controller/consensus"
 	"norvale.example/fabric/internal/controller/intent"
 )
 
@@ -26,8 +27,11 @@ func (s *server) getStatus(r *request) (client.Status, error) {
 	ctx, cancel := context.WithTimeout(r.Context(), statusTimeout)
 	defer cancel()
 	var calls sync.WaitGroup
+	node := s.Replica.Consensus()
+	var members consensus.Membership
 	startReports := func() []client.ReplicaStatus {
-		replicas := s.listReplicas()
+		members = node.GetMembership()
+		replicas := s.listReplicas(members)
 		for index := range replicas {
 			if replica := &replicas[index]; replica.Role == "" {
 				callCtx := r.Context()
@@ -39,14 +43,13 @@ func (s *server) getStatus(r *request) (client.Status, error) {
 		}
 		return replicas
 	}
-	node := s.Replica.Consensus()
-	membershipIndex, replicas := node.GetMembership().Index, startReports()
+	replicas := startReports()
 	hasQuorum := s.waitForQuorum(r.Context(), pendingListTimeout) == nil
-	if node.GetMembership().Index != membershipIndex { // The replica lagged.
+	if node.GetMembership().Index != members.Index { // The replica lagged.
 		replicas = startReports()
 	}
 	status := s.getLocalStatus()
-	status.Quorum, status.Replicas = hasQuorum, replicas
+	status.Quorum, status.Replicas, status.MembershipVersion = hasQuorum, replicas, s.formatMembershipVersion(members)
 	s.Replica.ReadLocal(func(state *intent.State) {
 		status.HostsWithoutPrivilegedTunnelPort = state.ListHostsWithoutPrivilegedTunnelPort()
 	})
@@ -58,8 +61,10 @@ func (s *server) getStatus(r *request) (client.Status, error) {
 }
 
 func (s *server) getLocalStatus() client.Status {
-	node := s.Replica.Consensus().GetStatus()
-	status := client.Status{Replica: node.Name, Leader: node.Leader, Replicas: s.listReplicas()}
+	node, members := s.Replica.Consensus().GetStatus(), s.Replica.Consensus().GetMembership()
+	status := client.Status{
+		Replica: node.Name, Leader: node.Leader, Replicas: s.listReplicas(members), MembershipVersion: s.formatMembershipVersion(members),
+	}
 	s.Replica.ReadLocal(func(state *intent.State) {
 		counts := state.GetCounts()
 		status.Version, status.FeatureLevel = state.Version(), state.FeatureLevel()
@@ -71,9 +76,9 @@ func (s *server) getLocalStatus() client.Status {
 }
 
 // listReplicas returns the members. Only the local replica has a role.
-func (s *server) listReplicas() []client.ReplicaStatus {
+func (s *server) listReplicas(members consensus.Membership) []client.ReplicaStatus {
 	var replicas []client.ReplicaStatus
-	for _, member := range s.Replica.Consensus().GetMembers() {
+	for _, member := range members.Members {
 		status := client.ReplicaStatus{
 			Replica: toClientReplica(member),
 			ID:      member.ID,

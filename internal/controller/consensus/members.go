@@ -43,12 +43,18 @@ func (e *engine) setMembers(members Membership) {
 
 // AddMember registers the name and addresses of member, or updates the addresses of an existing
 // name. A replica with an empty data directory then joins, and votes once it has caught up.
-func (n *Node) AddMember(ctx context.Context, member Member) error {
-	e, err := n.getEngine()
-	if err != nil {
-		return err
+// The change applies only to the membership that each of preconditions has accepted. Their error ends the call.
+func (n *Node) AddMember(ctx context.Context, member Member, preconditions ...func() error) error {
+	for {
+		e, err := n.getEngine()
+		if err != nil {
+			return err
+		}
+		change := membership.Change{Action: membership.Add, Member: member, ExpectedIndex: n.GetMembership().Index}
+		if err := e.changeMembership(ctx, change, preconditions...); !errors.Is(err, errMembershipChanged) {
+			return err
+		}
 	}
-	return e.changeMembership(ctx, membership.Change{Action: membership.Add, Member: member})
 }
 
 // RemoveMember removes the replica with name, unless the remaining voters would lack a majority. Judging that can take seconds,
@@ -90,12 +96,7 @@ func (n *Node) attemptRemoval(ctx context.Context, name string, preconditions []
 	if !isStorageChecked {
 		return fmt.Errorf("%w: no leader has reported which voters store its entries", ErrRefused)
 	}
-	for _, checkPrecondition := range preconditions {
-		if err := checkPrecondition(); err != nil {
-			return err
-		}
-	}
-	err = e.changeMembership(ctx, membership.Change{Action: membership.Remove, Member: member, ExpectedIndex: current.Index})
+	err = e.changeMembership(ctx, membership.Change{Action: membership.Remove, Member: member, ExpectedIndex: current.Index}, preconditions...)
 	if errors.Is(err, ErrUnknownOutcome) {
 		// The leader need not tell a removed replica of the commit. That replica learns of it from a peer's evidence.
 		listUnreachable(ctx, remaining, e.exchangeEvidence)
@@ -149,7 +150,12 @@ func listUnreachable(ctx context.Context, members []Member, call func(context.Co
 	return unreachable
 }
 
-func (e *engine) changeMembership(ctx context.Context, change membership.Change) error {
+func (e *engine) changeMembership(ctx context.Context, change membership.Change, preconditions ...func() error) error {
+	for _, checkPrecondition := range preconditions {
+		if err := checkPrecondition(); err != nil {
+			return err
+		}
+	}
 	body, err := json.Marshal(change)
 	if err == nil {
 		_, err = e.proposeEntry(ctx, raftpb.EntryConfChange, body)

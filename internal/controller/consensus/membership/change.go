@@ -59,6 +59,11 @@ func (m Membership) Apply(change Change, index uint64) (Membership, error) {
 		return m, fmt.Errorf("%w: replica %q is the only voter", ErrInvalid, change.Member.Name)
 	}
 	next.Index = index
+	previous, wasMember := m.FindByName(change.Member.Name)
+	isSameReplica := change.Action == Promote || (change.Action == Join && previous.ID == 0)
+	if wasMember && !isSameReplica && !m.MayHaveRetiredName(previous.Name) {
+		next.RetiredNameHashes = append(slices.Clip(m.RetiredNameHashes), hashName(previous.Name))
+	}
 	return next, nil
 }
 

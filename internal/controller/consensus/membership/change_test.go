@@ -50,3 +50,28 @@ func TestInvalidChangesAreRejected(t *testing.T) {
 		require.Equal(t, current, actual)
 	}
 }
+
+func TestRemovalsAndReplacementsRetireTheName(t *testing.T) {
+	current, err := New(Member{Name: "a", PeerAddress: "a:1"}, 1)
+	require.NoError(t, err)
+	applyChange := func(m Membership, action Action, member Member) Membership {
+		next, err := m.Apply(Change{Action: action, Member: member}, m.Index+1)
+		require.NoError(t, err)
+		return next
+	}
+	for _, action := range []Action{Add, Add, Join, Join, Promote} {
+		current = applyChange(current, action, Member{Name: "b", PeerAddress: "b:1", JoinNonce: "first", ID: 2})
+		require.False(t, current.MayHaveRetiredName("b"), action)
+	}
+	for action, address := range map[Action]string{Add: "b:2", Join: "b:1", Remove: "b:1"} {
+		next := applyChange(current, action, Member{Name: "b", PeerAddress: address, JoinNonce: "second"})
+		require.True(t, next.MayHaveRetiredName("b"), action)
+		require.False(t, next.MayHaveRetiredName("a"), action)
+	}
+	for number := range 2 * maxRetiredNameCount {
+		member := Member{Name: fmt.Sprint(number), PeerAddress: "c:1"}
+		current = applyChange(applyChange(current, Add, member), Remove, member)
+		require.True(t, current.MayHaveRetiredName(member.Name))
+	}
+	require.Len(t, current.RetiredNameHashes, maxRetiredNameCount)
+}

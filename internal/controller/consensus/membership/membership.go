@@ -7,6 +7,7 @@
 package membership
 
 import (
+	"hash/crc32"
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -33,6 +34,20 @@ type Membership struct {
 	NextID uint64 `json:"next_id"`
 	// FormerMembers are the replicas of the cluster whose backup this cluster was restored from.
 	FormerMembers []Member `json:"former_members,omitzero"`
+	// RetiredNameHashes identifies the names of up to maxRetiredNameCount replicas that were removed or replaced. No result
+	// of Apply depends on it, because an earlier release drops it. That release also accepts names of any size, hence the hashes.
+	RetiredNameHashes []uint32 `json:"retired_name_hashes,omitzero"`
+}
+
+// maxRetiredNameCount bounds the size of a snapshot's header. From this count on, every name counts as retired.
+const maxRetiredNameCount = 64
+
+func hashName(name string) uint32 { return crc32.ChecksumIEEE([]byte(name)) }
+
+// MayHaveRetiredName reports whether a replica with name may have been removed or replaced.
+func (m Membership) MayHaveRetiredName(name string) bool {
+	return len(m.RetiredNameHashes) >= maxRetiredNameCount || slices.Contains(m.RetiredNameHashes, hashName(name)) ||
+		slices.ContainsFunc(m.FormerMembers, func(member Member) bool { return member.Name == name })
 }
 
 // FindByName returns the member that has name.

@@ -1,0 +1,31 @@
+package api
+
+import (
+	"fmt"
+
+	"norvale.example/fabric/client"
+	"norvale.example/fabric/internal/controller/consensus"
+	"norvale.example/fabric/internal/controller/intent"
+)
+
+// formatMembershipVersion includes the cluster id, because log indexes start again at a restore.
+func (s *server) formatMembershipVersion(members consensus.Membership) string {
+	return fmt.Sprintf("%x-%d", s.Replica.Consensus().GetStatus().ClusterID, members.Index)
+}
+
+// checkMembershipVersion keeps a delayed request for the replica with name from undoing a later change. A request
+// without the header needs hasOtherPrecondition if it could have been meant for an earlier replica with that name.
+func (s *server) checkMembershipVersion(r *request, name string, hasOtherPrecondition bool) error {
+	members := s.Replica.Consensus().GetMembership()
+	expected, actual := r.Header.Get(client.ExpectedMembershipVersionHeader), s.formatMembershipVersion(members)
+	if expected != "" && expected != actual {
+		return newProblem(intent.CodePreconditionFailed, "membership_version is %q, expected %.50q: the replicas have changed", actual, expected)
+	}
+	var isRequired bool
+	s.Replica.ReadLocal(func(state *intent.State) { isRequired = state.HasLevel(intent.Level3) && members.MayHaveRetiredName(name) })
+	if expected == "" && isRequired && !hasOtherPrecondition {
+		return newProblem(intent.CodePreconditionFailed, "an earlier replica may have had the name %q, so the request needs the header %s "+
+			"with the membership_version of the status: upgrade the client", name, client.ExpectedMembershipVersionHeader)
+	}
+	return nil
+}
