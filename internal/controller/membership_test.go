@@ -4,6 +4,8 @@ import (
 	"context"
 	"crypto/tls"
 	"crypto/x509"
+	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"net/netip"
@@ -169,6 +171,21 @@ func TestDelayedJoinUndoesNoLaterChange(t *testing.T) {
 		}
 		recorder.requireRejection(t, client.ExpectedMembershipVersionHeader)
 	}
+}
+
+func TestJoinOfANewNameOutlastsAConcurrentChange(t *testing.T) {
+	t.Parallel()
+	cluster := controllertest.StartCluster(t, 1)
+	c, recorder := newRecordingClient(t, cluster, http.MethodPost)
+	registerSpareReplica(t, c, cluster.Loopback.GetAddress(1))
+	body := fmt.Sprintf(`{"name":"new","api_address":"%[1]s:1","peer_address":"%[1]s:1","switch_address":"%[1]s:1"}`, cluster.Loopback.GetAddress(2))
+	recorder.request.ContentLength = int64(len(body))
+	recorder.request.GetBody = func() (io.ReadCloser, error) { return io.NopCloser(strings.NewReader(body)), nil }
+	outdatedVersion := recorder.request.Header.Get(client.ExpectedMembershipVersionHeader)
+	recorder.request.Header.Set(client.ExpectedMembershipVersionHeader, "0-1") // That of another cluster.
+	recorder.requireRejection(t)
+	recorder.request.Header.Set(client.ExpectedMembershipVersionHeader, outdatedVersion)
+	testutil.WaitUntil(t, "the name is added", func() bool { return recorder.resendRequest(t) == http.StatusOK })
 }
 
 func TestReplicaWithDeletedDataDirectoryReportsFailedStorage(t *testing.T) {

@@ -10,6 +10,7 @@ A delayed `POST /v1/replicas` registered a replica that had been removed since.
   for that membership. A request that changes nothing passes, so the retry of a committed one succeeds. After a concurrent change
   the client repeats its request with the new version. From level 3, a name that an earlier replica had needs the header
   (`delayed-removal-removes-replacement`).
-- **Cost:** The status read waits up to 0.8 s for unreachable replicas. If an attempt with an unknown outcome has not registered a new name,
+- **Cost:** The status read waits up to 0.8 s for unreachable replicas. If an attempt with an unknown outcome has not registered its name,
   and another replica has changed meanwhile, `join` fails and must be repeated: the client cannot exclude that the name was added and removed.
+  At level 3 the replica can exclude that for a name that was never used, and accepts it.
 - **Test:** `TestDelayedJoinUndoesNoLaterChange` got 200 without the fix. `TestMembershipChangeIsRepeatedUnlessItCouldApplyTwice` covers the client.

@@ -2,6 +2,7 @@ package api
 
 import (
 	"fmt"
+	"strings"
 
 	"norvale.example/fabric/client"
 	"norvale.example/fabric/internal/controller/consensus"
@@ -18,14 +19,18 @@ func (s *server) formatMembershipVersion(members consensus.Membership) string {
 func (s *server) checkMembershipVersion(r *request, name string, hasOtherPrecondition bool) error {
 	members := s.Replica.Consensus().GetMembership()
 	expected, actual := r.Header.Get(client.ExpectedMembershipVersionHeader), s.formatMembershipVersion(members)
-	if expected != "" && expected != actual {
+	var hasLevel3 bool // Below it, the record of retired names can be incomplete.
+	s.Replica.ReadLocal(func(state *intent.State) { hasLevel3 = state.HasLevel(intent.Level3) })
+	_, isMember := members.FindByName(name)
+	clusterID, _, _ := strings.Cut(actual, "-")
+	isNewName := hasLevel3 && !isMember && !members.MayHaveRetiredName(name) && strings.HasPrefix(expected, clusterID+"-")
+	switch {
+	case expected != "" && expected != actual && !isNewName:
 		return newProblem(intent.CodePreconditionFailed, "membership_version is %q, expected %.50q: the replicas have changed", actual, expected)
-	}
-	var isRequired bool
-	s.Replica.ReadLocal(func(state *intent.State) { isRequired = state.HasLevel(intent.Level3) && members.MayHaveRetiredName(name) })
-	if expected == "" && isRequired && !hasOtherPrecondition {
+	case expected == "" && !hasOtherPrecondition && hasLevel3 && members.MayHaveRetiredName(name):
 		return newProblem(intent.CodePreconditionFailed, "an earlier replica may have had the name %q, so the request needs the header %s "+
 			"with the membership_version of the status: upgrade the client", name, client.ExpectedMembershipVersionHeader)
+	default:
+		return nil
 	}
-	return nil
 }
