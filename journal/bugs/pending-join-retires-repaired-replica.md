@@ -3,13 +3,23 @@
 A repaired replica committed its own retirement, and the cluster lost its quorum.
 
 - **Status:** partly fixed
-- **Remains:** If another needed voter is lost for good after a damaged replica has begun to join and before it votes again, the cluster needs a restore.
+- **Remains:** If a replica joins because its damage cannot be repaired from the running replicas, and another needed voter is lost for good before it votes again, the cluster needs a restore.
 - **Found by:** an independent check of consensus.
 - **Symptom:** No write committed, although two of three replicas had complete logs.
 - **Cause:** The leader logged its earlier request to join without a majority that could commit it.
-- **Fix:** A join first commits a membership change without effect.
-- **Cost:** One more commit for each join.
-- **Test:** `TestJoinIsNotLoggedWithoutAMajorityOfOtherVoters`. `TestVoterFailsBetweenTheTwoEntriesOfAJoin` is expected to fail.
+- **Fix:** A join first commits a membership change without effect. A replica with a repairable state joins only through peers that
+  ran before a repair that failed, and not while its own disk refuses the repair. It repairs at once if all other voters run, because they can
+  then contradict its disk, and otherwise after 4 s.
+- **Cost:** One more commit for each join. While another voter is down, a repairable replica of five votes again up to 4 s later.
+- **Test:** `TestJoinIsNotLoggedWithoutAMajorityOfOtherVoters`, and `TestRepairableReplicaKeepsItsVoteDespiteAMajority`, whose replica got a
+  new id without the fix. `TestVoterFailsBetweenTheTwoEntriesOfAJoin` is expected to fail.
+
+Three replica processes, with one flipped bit in an old log record or in the snapshot:
+
+| | Join first | Repair first |
+| --- | --- | --- |
+| From the start to the vote | 0.26 to 0.31 s (4 runs) | 0.23 to 0.76 s (12 runs) |
+| The other follower is killed during the snapshot fetch | No quorum (1 run) | Quorum (3 runs) |
 
 ## What remains
 
@@ -19,11 +29,5 @@ If C's state cannot be repaired and A has not seen the join commit, no fix exist
 remaining file shows whether they did. A and an empty C must therefore not form a majority. After that commit A holds every saved change,
 but only a joint configuration could give C its vote in the same step. Leaving that configuration needs B again, so it would only move the window.
 
-If C's state can be repaired, a repair before any join avoids the retirement. Two versions were built, and neither was kept:
-
-| Version | Result |
-| --- | --- |
-| Repair at once | The package's tests passed. It removes the 4 s in which restarting peers can come up to contradict a damaged disk, which weakens a check against loss. |
-| Send no join until the repair after 4 s has failed | The package's tests, a new test of the kept Raft id and 16 random schedules passed, but those made only one repair. Every repairable fault then costs a voter for 4 s longer, of the 5 s that the lab allows for a recovery. A repair that fails once still leads to the join. |
-
-The second version is not known to be unsafe. It would narrow this bug, at that cost.
+C also counts as unrepairable if every running peer has failed as a source, or if it is damaged again within a minute of a repair.
+A later attempt might succeed, but C cannot know that, and waiting for it without a limit would leave the cluster without C's vote.

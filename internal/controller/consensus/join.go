@@ -35,7 +35,7 @@ type joinResponse struct {
 
 // joinCluster obtains a new Raft id and a snapshot, because of cause. The other replicas commit the
 // retirement of the old id without this one, so their majority holds every entry that it lost.
-// While no majority admits the replica, it tries to repair a corrupt state instead. hasJoined is false if it did.
+// A corrupt state is repaired instead if possible. hasJoined is false if it was.
 func (n *Node) joinCluster(ctx context.Context, cause error) (hasJoined bool, _ error) {
 	transport := n.config.Transport
 	request := joinRequest{PeerAddress: transport.Address(), Nonce: rand.Text()}
@@ -43,8 +43,7 @@ func (n *Node) joinCluster(ctx context.Context, cause error) (hasJoined bool, _ 
 		request.MinimumEpoch = suspicion.MinimumEpoch
 	}
 	logLimiter := rate.Sometimes{Interval: 10 * time.Second}
-	mayRepair := errors.Is(cause, raftstore.ErrCorrupt) && !errors.Is(cause, errLogEndsEarly)
-	repairTime := time.Now().Add(repairInterval)
+	repairs := n.newRepairSchedule(cause)
 	isRejected := false
 	for {
 		err := n.prepareDirectory()
@@ -58,6 +57,13 @@ func (n *Node) joinCluster(ctx context.Context, cause error) (hasJoined bool, _ 
 		addresses := n.listPeerAddresses()
 		if isRejected {
 			addresses = nil
+		}
+		addresses, isRepaired := repairs.attemptRepair(ctx, addresses)
+		if isRepaired {
+			return false, nil
+		}
+		if repairs.storageErr != nil {
+			role, reason = RoleStorageFailed, repairs.storageErr
 		}
 		for _, address := range addresses {
 			err := n.joinThrough(ctx, address, request)
@@ -78,13 +84,6 @@ func (n *Node) joinCluster(ctx context.Context, cause error) (hasJoined bool, _ 
 			}
 		}
 		n.setIdleStatus(role, reason)
-		if mayRepair && time.Now().After(repairTime) {
-			if err = n.repairState(ctx); err == nil {
-				return false, nil
-			}
-			n.config.Logger.Warn("cannot repair the stored state", "error", err)
-			repairTime = time.Now().Add(repairInterval)
-		}
 		if err := sleep(ctx, joinRetryInterval); err != nil {
 			return false, err
 		}

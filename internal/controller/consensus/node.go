@@ -40,6 +40,8 @@ type Node struct {
 	witnessGate gate
 	// engineGate opens when the first engine has started.
 	engineGate gate
+	// lastRepairTime is that of the last successful repair. Only Run uses it.
+	lastRepairTime time.Time
 
 	// applyMutex serializes calls of the state machine. It is taken before an engine's mutex.
 	applyMutex sync.Mutex
