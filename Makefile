@@ -13,9 +13,11 @@ build:
 
 test: test-unit test-system
 
+# Several packages run a cluster per CPU, with the product's real timeouts. More than two packages at once starve those clusters.
 test-unit:
 	go test -timeout 20m $(SEQUENTIAL_PACKAGES)
-	go test -race -timeout 20m $$(go list ./... | grep -vxF "$$(go list ./test/... $(SEQUENTIAL_PACKAGES))")
+	go build -race ./...
+	go test -race -p 2 -timeout 20m $$(go list ./... | grep -vxF "$$(go list ./test/... $(SEQUENTIAL_PACKAGES))")
 
 # Each package starts clusters of real processes, so the packages run one at a time.
 test-system:

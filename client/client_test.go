@@ -19,7 +19,11 @@ func newTestClient(t *testing.T, config Config, handlers ...http.HandlerFunc) *C
 	for _, handler := range handlers {
 		mux := http.NewServeMux()
 		mux.Handle("/v1/", handler)
-		mux.Handle("/readyz", respondWith(http.StatusServiceUnavailable, ""))
+		mux.HandleFunc("/readyz", func(writer http.ResponseWriter, _ *http.Request) {
+			// On a connection that a probe has used, net/http would itself repeat an aborted request.
+			writer.Header().Set("Connection", "close")
+			writer.WriteHeader(http.StatusServiceUnavailable)
+		})
 		server := httptest.NewTLSServer(mux)
 		t.Cleanup(server.Close)
 		config.URLs = append(config.URLs, server.URL)

@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -39,6 +40,19 @@ func (f *fixture) waitForFailure(expectedMessage, commandLine string) {
 		return err != nil && strings.Contains(err.Error(), expectedMessage)
 	})
 }
+
+// requireRefusal checks the first response to commandLine. On an overloaded machine, a single attempt can time out without one.
+func (f *fixture) requireRefusal(expectedMessage, commandLine string) {
+	f.t.Helper()
+	var err error
+	testutil.WaitUntil(f.t, fmt.Sprintf("%q gets a response", commandLine), func() bool {
+		_, err = f.executeCommand(commandLine+" --timeout 1ms", "")
+		return err == nil || !attemptTimeoutPattern.MatchString(err.Error())
+	})
+	require.ErrorContains(f.t, err, expectedMessage, commandLine)
+}
+
+var attemptTimeoutPattern = regexp.MustCompile(`handshake timeout|i/o timeout|no response`)
 
 // forceSupersession repeats the command, because a replica on an overloaded machine may answer too late.
 func (f *fixture) forceSupersession(expectedUnconfirmed ...string) {
@@ -124,7 +138,7 @@ func TestSupersededReplicaGivesStaleBackupAfterRestart(t *testing.T) {
 	replica.Start()
 	path := filepath.Join(t.TempDir(), "backup")
 	former.requireSuccess("backup save --stale --data-directory " + replica.Config.Directory + " " + path)
-	former.requireFailure("superseded by a cluster", "tenant list --timeout 1ms")
+	former.requireRefusal("superseded by a cluster", "tenant list")
 	former.restoreBackup(path).requireSuccess("tenant get discarded")
 }
 
@@ -207,7 +221,7 @@ func TestSupersededReplicaRefusesRequests(t *testing.T) {
 	former := newFixture(t, 1)
 	former.restoreBackup(former.saveBackup()).forceSupersession()
 	for _, commandLine := range []string{"enforcement 1", "pending", "status"} {
-		former.requireFailure("superseded by a cluster", commandLine+" --timeout 1ms")
+		former.requireRefusal("superseded by a cluster", commandLine)
 	}
 }
 

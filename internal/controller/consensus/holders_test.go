@@ -335,13 +335,19 @@ func TestRetryOfACommittedJoinNeedsNoCommit(t *testing.T) {
 }
 
 func TestJoinOutlastsTheIdleTimeoutOfACall(t *testing.T) {
-	c := startCluster(t, 3, Config{})
-	term := c.getReplica(0).GetStatus().Term
-	leader := c.delayFollowerWrites(joinTimeout + 3*time.Second)
-	// The unknown address gets a rejection, but only after both commits.
-	err := c.getReplica((leader+1)%3).joinThrough(t.Context(), c.getMember(leader).PeerAddress, joinRequest{PeerAddress: "127.0.0.1:1"})
-	if status := c.getReplica(leader).GetStatus(); status.Term != term || status.Role != RoleLeader {
-		t.Skip("an election interrupted the join")
-	}
+	t.Parallel()
+	var err error
+	testutil.WaitUntil(t, "a join meets neither an election nor a loss of the quorum", func() bool {
+		c := newTestCluster(t, Config{})
+		c.startFirstReplicas(3)
+		defer c.killReplicas(0, 1, 2)
+		term := c.getReplica(0).GetStatus().Term
+		leader := c.delayFollowerWrites(joinTimeout + 3*time.Second)
+		// The unknown address gets a rejection, but only after both commits.
+		err = c.getReplica((leader+1)%3).joinThrough(t.Context(), c.getMember(leader).PeerAddress, joinRequest{PeerAddress: "127.0.0.1:1"})
+		require.Error(t, err)
+		status := c.getReplica(leader).GetStatus()
+		return status.Term == term && status.Role == RoleLeader && !strings.Contains(err.Error(), errNoQuorum.Error())
+	})
 	require.ErrorContains(t, err, ErrRemoved.Error())
 }

@@ -3,6 +3,7 @@ package consensus
 import (
 	"context"
 	"errors"
+	"strings"
 	"sync"
 	"testing"
 
@@ -80,7 +81,8 @@ func TestFollowerConfirmsItsOwnRemovalWithoutTheEntry(t *testing.T) {
 			})
 		})
 		err := testutil.Receive(t, results)
-		if errors.Is(err, errNoQuorum) || errors.Is(err, errLeaderUnreachable) {
+		isUnchecked := err != nil && strings.Contains(err.Error(), "no leader has reported")
+		if errors.Is(err, errNoQuorum) || errors.Is(err, errLeaderUnreachable) || isUnchecked {
 			follower.cancel()
 			_ = c.waitForExit(index) // The removal may have committed.
 			return false

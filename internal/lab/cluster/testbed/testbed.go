@@ -69,6 +69,8 @@ func (b *Testbed) createHosts() error {
 	}
 	err := b.Hosts[0].RunScript("ip link add %[1]s type veth peer name %[1]s netns %s", UnderlayDevice, b.Hosts[1].GetPath())
 	for _, host := range b.Hosts {
+		// A new namespace inherits this setting from the machine. Above 0, ARP does not find a tunnel address on another device.
+		err = errors.Join(err, host.RunScript("echo 0 >/proc/sys/net/ipv4/conf/all/arp_ignore"))
 		err = errors.Join(err, host.RunScript("ip address add %s/24 dev %s; ip link set %[2]s up", host.IP, UnderlayDevice))
 	}
 	return err
