@@ -8,8 +8,8 @@ import (
 	"github.com/gopacket/gopacket/layers"
 	"github.com/stretchr/testify/require"
 
-	"norvale.example/fabric/internal/testutil"
 	"norvale.example/fabric/internal/vswitch/datapath/datapathtest"
+	"norvale.example/fabric/internal/vswitch/datapath/scheduler"
 	"norvale.example/fabric/internal/wire/flowtable"
 )
 
@@ -104,22 +104,45 @@ func TestPacketLimitCountsEachFragment(t *testing.T) {
 	require.InDelta(t, 1050, s.hosts[0].GetStatistics().Counters["tunneled_packets"], 50)
 }
 
-func TestKnownBugIdleLimitedPortDropsLargeDatagram(t *testing.T) {
-	for index, name := range []string{"sender", "receiver"} {
+// runWithLimitedPort runs test with a limit of 1 Mbit/s on each port in turn. fragments are those of the largest datagram.
+func runWithLimitedPort(t *testing.T, test func(t *testing.T, s *simulation, pair *portPair, fragments [][]byte)) {
+	for index, name := range []string{"sender", "receiver", "receiver of tunnel frames"} {
 		t.Run(name, func(t *testing.T) {
-			isDelivered := func(payloadSize int) bool {
-				s := newSimulation(t)
-				pair := s.addPair(10, 0)
-				s.setLimits(pair, []flowtable.Port{pair.sender, pair.receiver}[index], flowtable.PortLimits{BitsPerSecond: 1_000_000})
-				fragments := splitFrame(t, pair.BuildUDP(1, allowedPort, make([]byte, payloadSize)), s.hosts[0].GetGuestMTU())
-				for _, fragment := range fragments {
-					s.sendFrames(pair, 1, fragment)
-				}
-				s.runForOneSecond(func() {})
-				return s.deliveredCounts[pair.receiver.ID] == len(fragments)
-			}
-			require.True(t, isDelivered(12_000))
-			testutil.ExpectKnownBug(t, "low-port-limit-drops-large-datagrams", isDelivered(13_000))
+			s := newSimulation(t)
+			pair := s.addPair(10, index/2)
+			s.setLimits(pair, []flowtable.Port{pair.sender, pair.receiver, pair.receiver}[index], flowtable.PortLimits{BitsPerSecond: 1_000_000})
+			test(t, s, pair, splitFrame(t, pair.BuildUDP(1, allowedPort, make([]byte, 65_507)), s.hosts[0].GetGuestMTU()))
 		})
+	}
+}
+
+func TestLargeDatagramPassesAtTheRateOfTheLimit(t *testing.T) {
+	runWithLimitedPort(t, func(t *testing.T, s *simulation, pair *portPair, fragments [][]byte) {
+		// Both datagrams have the same id.
+		for range 2 {
+			clear(s.deliveredCounts)
+			start := s.readClock()
+			for _, fragment := range fragments {
+				s.sendFrames(pair, 1, fragment)
+			}
+			s.runForOneSecond(func() {
+				allowedBitCount := int((s.readClock() - start + scheduler.BurstTime).Microseconds())
+				require.LessOrEqual(t, s.deliveredCounts[pair.receiver.ID], 1+allowedBitCount/(8*len(fragments[0])))
+			})
+			require.Equal(t, len(fragments), s.deliveredCounts[pair.receiver.ID])
+		}
+	})
+}
+
+func TestRepeatedFragmentsDoNotWaitWithoutBound(t *testing.T) {
+	for index := range 2 {
+		s := newSimulation(t)
+		pair := s.addPair(10, 0)
+		s.setLimits(pair, pair.sender, flowtable.PortLimits{BitsPerSecond: 1_000_000})
+		fragments := splitFrame(t, pair.BuildUDP(1, allowedPort, make([]byte, 5000)), s.hosts[0].GetGuestMTU())
+		s.sendFrames(pair, 1, fragments[0])
+		s.sendFrames(pair, 100, fragments[index])
+		s.runForOneSecond(func() {})
+		require.GreaterOrEqual(t, s.hosts[0].GetStatistics().Drops["bit_rate_limit"], uint64(100-maxAdmittedSize/len(fragments[index])))
 	}
 }

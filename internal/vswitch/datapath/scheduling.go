@@ -151,7 +151,7 @@ func (w *worker) serveSource(from *source, deadline time.Duration) {
 func (w *worker) serveQueue(from *source, limiter *rateLimiter) bool {
 	if limiter != nil {
 		dueTime, dropReason := limiter.getDueTime()
-		if dueTime-from.GetArrivalTime() > scheduler.MaxDelay {
+		if dueTime-from.GetArrivalTime() > scheduler.MaxDelay && !from.datagram.containsFrame(from.PeekData()) {
 			w.scheduler.Dequeue(from.Port)
 			w.counters.add(dropReason, 1)
 			w.timer.addWork(0)
@@ -161,6 +161,7 @@ func (w *worker) serveQueue(from *source, limiter *rateLimiter) bool {
 			w.scheduler.DelayPort(from.Port, dueTime)
 			return false
 		}
+		from.datagram.recordFrame(from.PeekData())
 	}
 	frames := w.dequeueFrames(from, limiter)
 	w.prefetchFlows(frames)
@@ -216,6 +217,9 @@ func (w *worker) admitFrame(queue *source, limiter *rateLimiter, input *inputFra
 	if queue.HasFrames() || !limiter.isDue(w.timer.now) {
 		w.enqueueFrame(queue, limiter, input)
 		return false
+	}
+	if limiter != nil {
+		queue.datagram.recordFrame(input.data)
 	}
 	return true
 }

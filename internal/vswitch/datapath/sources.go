@@ -33,6 +33,7 @@ type source struct {
 	key sourceKey
 	// tableRevision is the table from which the tenant was last read.
 	tableRevision uint64
+	datagram      admittedDatagram
 }
 
 // A sourceTable holds the sources from which a worker has recently received frames.

@@ -97,6 +97,11 @@ func (p *Port) GetArrivalTime() time.Duration {
 	return p.head.descriptors[p.head.readIndex].arrivalTime
 }
 
+// PeekData returns the data of the first frame. It requires HasFrames.
+func (p *Port) PeekData() []byte {
+	return p.head.data[p.head.readOffset:][:p.head.descriptors[p.head.readIndex].length]
+}
+
 // Enqueue copies frame to the queue of port, unless the port uses more than its share of the memory.
 // To make room it may evict the oldest frames of other ports that do, or frames of its own overflowed queue, and returns their number.
 func (s *Scheduler) Enqueue(port *Port, frame *Frame) (isQueued bool, evictedCount int) {

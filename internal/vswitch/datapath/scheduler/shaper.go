@@ -5,7 +5,7 @@ import "time"
 const (
 	// BurstTime is how much of its rate an idle Shaper lets pass at once.
 	BurstTime = 50 * time.Millisecond
-	// MaxDelay is the longest time for which a frame waits for a Shaper.
+	// MaxDelay is the longest time for which a frame waits for a Shaper, unless it continues a fragmented datagram.
 	MaxDelay = 50 * time.Millisecond
 )
 
