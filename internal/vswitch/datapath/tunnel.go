@@ -213,6 +213,7 @@ func (t *geneveTunnel) readFrames(frames []inputFrame) (batch []inputFrame, hasM
 func (t *geneveTunnel) addFrame(f *frame, result *flowcache.Result, output *flowcache.Action) {
 	w, remote := t.worker, output.Remote
 	path, mtu := t.getPath(f, remote), w.datapath.GetGuestMTU()
+	isEarly := path != nil && !path.IsMeasured() // It precedes GetMTU, because the measurement may end in between.
 	if path != nil {
 		mtu = min(mtu, path.GetMTU()-packet.TunnelOverhead)
 	}
@@ -223,6 +224,9 @@ func (t *geneveTunnel) addFrame(f *frame, result *flowcache.Result, output *flow
 	if f.header.DontFragment && f.getPacketSize() > mtu {
 		w.refuseOversized(f, mtu)
 		return
+	}
+	if isEarly && f.header.DontFragment {
+		w.recordEarlyFrame(f, path)
 	}
 	tos := t.selectOuterTOS(f, remote, path)
 	header := packet.TunnelHeader{
@@ -263,10 +267,14 @@ func (t *geneveTunnel) addFrame(f *frame, result *flowcache.Result, output *flow
 
 // refuseOversized drops f, and tells its sender the path MTU.
 func (w *worker) refuseOversized(f *frame, mtu int) {
+	w.answerOversized(f, mtu)
+	w.counters.add(dropExceedsMTU, 1)
+}
+
+func (w *worker) answerOversized(f *frame, mtu int) {
 	request := w.newGatewayRequest(f)
 	request.MaxMTU = mtu
 	w.sendReply(f, request.AnswerOversized(w.replyBuffer, &f.header))
-	w.counters.add(dropExceedsMTU, 1)
 }
 
 // selectOuterTOS copies the guest's DSCP, except for network control. It copies the ECN field only

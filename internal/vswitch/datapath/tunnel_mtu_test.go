@@ -1,9 +1,18 @@
 package datapath
 
 import (
+	"net/netip"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/gopacket/gopacket/layers"
+	"github.com/stretchr/testify/require"
+
+	"norvale.example/fabric/internal/vswitch/datapath/datapathtest"
+	"norvale.example/fabric/internal/vswitch/datapath/netio"
+	"norvale.example/fabric/internal/vswitch/datapath/packet"
+	"norvale.example/fabric/internal/vswitch/datapath/pathmtu"
 )
 
 func TestFirstDatagramFitsTheMTUOfTheReceivingHost(t *testing.T) {
@@ -24,4 +33,58 @@ func TestOutdatedMTUOfTheReceivingHostRefusesNoPacket(t *testing.T) {
 	datagram := request.BuildUDP(1, allowedPort, make([]byte, 1400))
 	f.hosts[0].injectFrame(f.client, datagram)
 	f.hosts[1].requireDelivery(f.server, datagram)
+}
+
+// A narrowUnderlay answers the probes of up to 1,400 bytes, each after 1 ms.
+type narrowUnderlay struct{ host *testHost }
+
+func (narrowUnderlay) GetRouteMTU(netio.Address) int { return 1500 }
+
+func (u narrowUnderlay) SendProbe(peer netio.Address, _ int, request packet.Probe) {
+	time.Sleep(time.Millisecond)
+	if request.Length <= 1400 {
+		u.host.prober.HandleReply(peer.IP, request)
+	}
+}
+
+func TestOversizedPacketIsAnsweredAfterTheFirstMeasurement(t *testing.T) {
+	// Loopback paths are not measured, so the test needs a network namespace.
+	runWithTAPHost(t, func(*testHost) {
+		requireLateErrors(t, 1302, 0)
+		requireLateErrors(t, 1303, 1)
+	})
+}
+
+func requireLateErrors(t *testing.T, payloadSize int, expectedCount uint64) {
+	f := newFixture(t, 1)
+	host := f.hosts[0]
+	f.server.Bindings[0].TunnelAddress = netip.MustParseAddrPort("192.0.2.1:6081")
+	f.putEntries(f.server.Encode())
+	f.request.Flags = layers.IPv4DontFragment
+	var now time.Duration
+	w := host.workers[0]
+	w.timer.readClock = func() time.Duration { return now }
+	original := host.prober
+	synctest.Test(t, func(*testing.T) {
+		host.prober = pathmtu.NewProber(narrowUnderlay{host}, sourcePortCount)
+		defer host.prober.Close()
+		w.state = host.publisher.current.Load()
+		w.beginTracking()
+		for _, size := range []int{1000, payloadSize, 1000} {
+			input := inputFrame{data: f.request.BuildUDP(1, allowedPort, make([]byte, size))}
+			input.origin.SourcePortID = f.client.ID
+			w.processInput(&input)
+		}
+		w.processBatch(nil)
+		require.EqualValues(t, 3, host.GetStatistics().Counters["tunneled_packets"])
+		time.Sleep(time.Second)
+	})
+	host.prober, now = original, time.Second
+	w.processBatch(nil)
+	require.Empty(t, w.earlyFrames)
+	require.Equal(t, expectedCount, host.GetStatistics().Counters["local_replies"])
+	if expectedCount > 0 {
+		icmp := datapathtest.GetLayer[*layers.ICMPv4](host.receiveDatagram()[syntheticHeaderSize:])
+		require.EqualValues(t, 1330, icmp.Seq, "next-hop MTU")
+	}
 }

@@ -40,6 +40,9 @@ type worker struct {
 	isDeliveryAdmitted bool
 	// wakeTime is when the poller's timer expires.
 	wakeTime time.Duration
+	// earlyFrames are next compared with their paths at earlyFrameCheckTime.
+	earlyFrames         map[earlyFrameKey]*earlyFrame
+	earlyFrameCheckTime time.Duration
 
 	tapBuffer, splitBuffer, replyBuffer []byte
 	batch                               []inputFrame
@@ -58,6 +61,7 @@ func newWorker(d *Datapath, poller *netio.Poller, tunnelSocket *netio.Socket) *w
 		cache:    flowcache.New(flowCacheCapacity / d.config.WorkerCount),
 	}
 	w.sources = newSourceTable(w.scheduler)
+	w.earlyFrames = make(map[earlyFrameKey]*earlyFrame)
 	w.tunnel = newGeneveTunnel(w, tunnelSocket)
 	w.tapOutput.worker = w
 	w.ports = &w.tapOutput
@@ -105,6 +109,7 @@ func (w *worker) processBatch(tokens []uint64) (hasMore bool) {
 	}
 	w.scheduler.ReleaseDelayedPorts(w.timer.now)
 	w.servePorts()
+	w.answerEarlyFrames()
 	w.scheduleWake(w.scheduler.ReleaseDelayedPorts(w.timer.now))
 	w.counters.publish(w.cache.Len())
 	w.state.release()

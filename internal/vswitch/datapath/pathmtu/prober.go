@@ -50,6 +50,7 @@ type Path struct {
 	Peer        netio.Address
 	mtu         atomic.Int32
 	hasAnswered atomic.Bool
+	isMeasured  atomic.Bool
 	// hasSentRequest exempts the next measurement from the backoff.
 	hasSentRequest     atomic.Bool
 	isRecheckScheduled atomic.Bool
@@ -67,6 +68,9 @@ func (p *Path) GetMTU() int { return int(p.mtu.Load()) }
 
 // HasAnswered reports whether the peer has ever answered a probe.
 func (p *Path) HasAnswered() bool { return p.hasAnswered.Load() }
+
+// IsMeasured reports whether the first measurement has ended, with or without a result.
+func (p *Path) IsMeasured() bool { return p.isMeasured.Load() }
 
 func (p *Path) updateMTU(routeMTU int) {
 	mtu := routeMTU
@@ -209,6 +213,7 @@ func (p *Prober) runMeasurement(path *Path) {
 	p.mutex.Unlock()
 
 	current.measurePath()
+	path.isMeasured.Store(true)
 	select {
 	case <-time.After(interval):
 	case <-p.ctx.Done():

@@ -178,13 +178,11 @@ func TestOneLargePacketMeasuresEverySourcePort(t *testing.T) {
 	})
 }
 
-func TestKnownBugPathExceedsLinkMTUDuringFirstMeasurement(t *testing.T) {
+func TestKnownBugPathExceedsLinkMTUOfUnprobedSourcePort(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		underlay := newFakeUnderlay(t, 1500)
-		underlay.roundTripTime = time.Millisecond
-		path := underlay.prober.GetPath(netio.Address{})
-		synctest.Wait()
-		initialMTU := path.GetMTU()
+		underlay := newFakeUnderlay(t, 9000)
+		underlay.linkMTUs[1] = 1500
+		initialMTU := underlay.sendLargePackets(0)
 		require.Equal(t, 1500, underlay.sendLargePackets(time.Second))
 		testutil.ExpectKnownBug(t, "oversized-packet-precedes-probe", initialMTU <= 1500)
 	})
