@@ -17,5 +17,17 @@ Replica C is down, and B runs an earlier release.
 2. B loses power before it writes the record, so nothing is saved.
 
 A is lost, and B and C start with this release. Their files are equal in both executions. In 2 they are a majority with intact
-disks, which must accept writes. So they accept writes in 1. Distrusting every log of an earlier release would instead stop each
-single replica at its upgrade, and each cluster whose majority is upgraded at once.
+disks, which must accept writes. So they accept writes in 1.
+A longer wait for A does not help, because in 2 it must end. After a rollback, the program that opens the log is already released.
+
+## Attempt
+
+The only safe reading of those files is to distrust them. A build that required the end mark of every log was started on the intact,
+cleanly stopped data directories of 766c48d:
+
+| Replicas | This release | With the mark required |
+| --- | --- | --- |
+| 1 | Ready | Not ready after 20 s |
+| 3, upgraded at once | Ready | Not ready after 20 s |
+
+It was not kept: it stops clusters without any fault, to prevent a loss that needs three.

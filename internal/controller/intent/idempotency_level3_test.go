@@ -9,6 +9,8 @@ import (
 	"unicode/utf8"
 
 	"github.com/stretchr/testify/require"
+
+	"norvale.example/fabric/internal/testutil"
 )
 
 func (f *fixture) applyAfter(age time.Duration, key string, operations ...string) (Result, error) {
@@ -97,6 +99,16 @@ func TestKeyOfLevel1AnswersRetryWithRotatedToken(t *testing.T) {
 			requireCode(t, CodeNotFound, err)
 		}
 	}
+}
+
+func TestKnownBugKeyOfLevel1CommitsTwiceIfItsTokenWasDeletedBelowLevel3(t *testing.T) {
+	f := newFixtureAtLevel(t, Level1)
+	first := f.createActor("former", "role: tenant, tenant: acme").commitWithKey("key", putAllowRule)
+	f.commit(deleteAllowRule)
+	f.commit(`type: token_delete, name: former`)
+	f.commit(`type: feature_level_set, feature_level: 3`)
+	retry := f.createActor("current", "role: tenant, tenant: acme").commitWithKey("key", putAllowRule)
+	testutil.ExpectKnownBug(t, "level-1-key-commits-twice", retry.Version == first.Version)
 }
 
 func TestOnlyTheKeyCountShortensRetention(t *testing.T) {

@@ -6,6 +6,9 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"norvale.example/fabric/client"
+	"norvale.example/fabric/internal/testutil"
 )
 
 func TestRestoreSkipsTheRangeOfAnEarlierRestoreOnAFastClock(t *testing.T) {
@@ -15,6 +18,20 @@ func TestRestoreSkipsTheRangeOfAnEarlierRestoreOnAFastClock(t *testing.T) {
 	s.AdvanceForRestoreAfter(now.Add(time.Minute), time.Minute, 0)
 	require.GreaterOrEqual(t, s.Version(), expected)
 	require.GreaterOrEqual(t, s.metadata.LastID, expected)
+}
+
+func TestKnownBugBackupFromBeforeARestoreOnAFastClockReusesItsVersion(t *testing.T) {
+	creationTime, first, second := time.Unix(1_800_000_000, 0), NewState(), NewState()
+	const clockLead = time.Hour
+	first.AdvanceForRestoreAfter(creationTime.Add(clockLead), clockLead, 0)
+	// The second restore is on a correct clock, which has almost reached the first reading.
+	age := clockLead - 3*time.Microsecond
+	second.AdvanceForRestoreAfter(creationTime.Add(age), age, 0)
+	for _, name := range []string{"a", "b", "c"} {
+		_, err := second.Apply(&Command{Actor: SystemActor, Operations: []client.Operation{{Type: client.OperationTenantCreate, Tenant: name}}})
+		require.NoError(t, err)
+	}
+	testutil.ExpectKnownBug(t, "restore-after-fast-clock-reuses-versions", second.Version() != first.Version())
 }
 
 func TestDialingMachineReplacesItsPlaceholderNameFromLevel3(t *testing.T) {
