@@ -2,11 +2,15 @@ package controller_test
 
 import (
 	"net/netip"
+	"os"
+	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"norvale.example/fabric/internal/controller"
+	"norvale.example/fabric/internal/controller/controllertest"
 	"norvale.example/fabric/internal/wire/pki"
 )
 
@@ -29,4 +33,21 @@ func TestClustersWithOneCAHaveDifferentIDs(t *testing.T) {
 		require.NotContains(t, clusterIDs, host.GetCertificate().AuthorityKeyId)
 		clusterIDs = append(clusterIDs, host.GetCertificate().AuthorityKeyId)
 	}
+}
+
+func TestReplicaRemovesTheKeyFromItsAuthorityFile(t *testing.T) {
+	t.Parallel()
+	cluster := controllertest.StartCluster(t, 1)
+	replica := cluster.Replicas[0]
+	require.NoError(t, replica.Stop())
+	authority, err := pki.LoadAuthority(replica.Config.Directory)
+	require.NoError(t, err)
+	path := filepath.Join(replica.Config.Directory, pki.AuthorityFileName)
+	require.NoError(t, os.WriteFile(path, slices.Concat(authority.CertificatePEM(), authority.KeyPEM()), 0o600))
+
+	replica.Start()
+	cluster.WaitUntilVoter(replica)
+	actual, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.Equal(t, string(authority.CertificatePEM()), string(actual))
 }

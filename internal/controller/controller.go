@@ -70,6 +70,7 @@ func Run(ctx context.Context, config Config) error {
 			return err
 		}
 	}
+	c.credentials.RemoveExposedKey(ctx, c.Logger)
 	c.Logger.Info("replica started", "replica", c.settings.Name, "api_address", c.apiListener.Addr().String(), "software_version",
 		daemon.Version)
 	daemon.NotifyReady()

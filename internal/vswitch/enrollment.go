@@ -248,6 +248,7 @@ func (m *enrollmentMonitor) run(ctx context.Context, controlAgent *agent.Agent) 
 	if err != nil || ctx.Err() != nil {
 		return err
 	}
+	m.latest.Load().credentials.RemoveExposedKey(ctx, m.logger)
 	if err := durable.RunExclusively(ctx, m.directory, m.addMissingBinding); err != nil {
 		m.logger.Warn("cannot bind the credentials to their directory, so a copy of them may go undetected", "error", err)
 	}

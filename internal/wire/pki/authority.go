@@ -87,7 +87,7 @@ func ParseAuthority(certificatePEM, keyPEM []byte) (*Authority, error) {
 	}
 	return &Authority{
 		certificate: pair.Leaf, key: key, keyScalar: keyScalar,
-		certificatePEM: certificatePEM, keyPEM: keyPEM, clusterID: parseClusterID(keyPEM),
+		certificatePEM: extractCertificates(certificatePEM), keyPEM: keyPEM, clusterID: parseClusterID(keyPEM),
 	}, nil
 }
 
@@ -100,7 +100,7 @@ func checkSelfSignature(certificate *x509.Certificate) error {
 	return certificate.CheckSignature(certificate.SignatureAlgorithm, certificate.RawTBSCertificate, certificate.Signature)
 }
 
-// CertificatePEM returns the certificate that nodes and API clients trust.
+// CertificatePEM returns the certificate that nodes and API clients trust, and its chain. It never contains a key.
 func (authority *Authority) CertificatePEM() []byte { return authority.certificatePEM }
 
 // KeyPEM returns the authority's private key and its cluster id, if any.

@@ -26,7 +26,8 @@ type Bundle struct {
 
 // Save durably writes the bundle to directory, which it creates if necessary.
 func (bundle Bundle) Save(directory string) error {
-	if err := writeFile(directory, AuthorityFileName, bundle.AuthorityPEM, 0o644); err != nil {
+	// A replica of an earlier release sends its whole AuthorityFileName, which may have a key.
+	if err := writeFile(directory, AuthorityFileName, extractCertificates(bundle.AuthorityPEM), 0o644); err != nil {
 		return err
 	}
 	return writeNodeFile(directory, bundle.CertificatePEM, bundle.KeyPEM)
