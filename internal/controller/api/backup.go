@@ -49,8 +49,8 @@ func (s *server) serveSnapshot(r *request) error {
 		return newProblem(intent.CodeForbidden,
 			"stale=true is served only to clients on the replica's machine, but the request came from %s", r.RemoteAddr)
 	}
-	// A replica that has a quorum always uses it, so stale cannot bypass a token's revocation there.
-	if !isStale || s.Replica.Consensus().GetStatus().HasQuorum {
+	// A replica whose state a quorum confirms always uses it, so stale cannot bypass a token's revocation there.
+	if !isStale || s.Replica.Consensus().GetStatus().HasQuorum && s.Replica.CheckAgreement() == nil {
 		r.consistency = linearizable
 		err = s.confirmToken(r)
 	} else {

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"norvale.example/fabric/client"
 	"norvale.example/fabric/internal/controller/admission"
 	"norvale.example/fabric/internal/controller/api"
 	"norvale.example/fabric/internal/controller/replica"
@@ -80,4 +81,29 @@ func TestDisputedReplicaRefusesReads(t *testing.T) {
 	}
 	_, err = io.Copy(io.Discard, watch.Body)
 	require.NoError(t, err, "the watch ends")
+}
+
+func TestDisputedReplicaGivesAStaleBackup(t *testing.T) {
+	t.Parallel()
+	var server *httptest.Server
+	causeDispute := replica.StartReplicaPair(t, "secret", func(opened *replica.Replica, config replica.Config) {
+		server = startAPIServer(t, opened, config)
+	})
+	requestBackup := func(proof string) (statusCode int) {
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, server.URL+"/v1/snapshot?stale=true", nil)
+		require.NoError(t, err)
+		request.Header.Set("Authorization", "Bearer secret")
+		request.Header.Set(client.DirectoryProofHeader, proof)
+		response, err := server.Client().Do(request)
+		require.NoError(t, err)
+		defer response.Body.Close()
+		_, err = io.Copy(io.Discard, response.Body)
+		require.NoError(t, err)
+		return response.StatusCode
+	}
+	testutil.WaitUntil(t, "the replica has a quorum", func() bool { return requestBackup("") == http.StatusOK })
+
+	causeDispute()
+	assert.Equal(t, http.StatusForbidden, requestBackup(""))
+	assert.Equal(t, http.StatusOK, requestBackup(client.ComputeDirectoryProof(nil, "secret")))
 }
