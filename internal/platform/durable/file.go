@@ -52,12 +52,6 @@ func CheckSize(path string, expectedSize int64) error {
 	return err
 }
 
-// IsRemoved reports whether the open file has no name any more, so that a sync of it saves nothing.
-func IsRemoved(file *os.File) bool {
-	var attributes unix.Statx_t
-	return unix.Statx(int(file.Fd()), "", unix.AT_EMPTY_PATH, unix.STATX_NLINK, &attributes) == nil && attributes.Nlink == 0
-}
-
 // SyncDirectory makes the creations, renames and removals in the directory at path durable.
 func SyncDirectory(path string) error {
 	directory, err := os.Open(path)

@@ -275,8 +275,12 @@ func (s *Store) writeState(state State, delta *flowtable.Delta) error {
 		return nil
 	}
 	s.readOnlyTable = nil
-	if s.file != nil && durable.IsRemoved(s.file) {
-		s.closeFile()
+	if s.file != nil {
+		if err := durable.CheckPath(s.file); errors.Is(err, durable.ErrDetached) {
+			s.closeFile()
+		} else if err != nil {
+			return err
+		}
 	}
 	if s.file != nil && delta != nil {
 		if delta.Version == delta.BaseVersion && len(delta.Updates) == 0 {
@@ -296,7 +300,7 @@ func (s *Store) writeState(state State, delta *flowtable.Delta) error {
 		return err
 	}
 	err := s.replaceFile(snapshot, func(*pendingFile) error { return nil })
-	if err != nil && s.file != nil && !durable.IsRemoved(s.file) && s.fitsRing(s.sectorCount, snapshot) {
+	if err != nil && s.file != nil && durable.CheckPath(s.file) == nil && s.fitsRing(s.sectorCount, snapshot) {
 		return s.appendSnapshot(snapshot) // The ring is only too large, and needs no free space.
 	}
 	return err

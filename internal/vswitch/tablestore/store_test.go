@@ -252,6 +252,18 @@ func TestRemovedStoreIsWrittenAndLockedAgain(t *testing.T) {
 	}
 }
 
+func TestRenamedStoreIsWrittenAndLockedAgain(t *testing.T) {
+	for _, name := range []string{FileName, "."} {
+		f := newFixture(t)
+		require.NoError(t, f.savePorts(1))
+		require.NoError(t, os.Rename(filepath.Join(f.directory, name), filepath.Join(t.TempDir(), "renamed")))
+		require.NoError(t, f.savePorts(1))
+		_, err := Open(f.directory, testOwner)
+		require.ErrorIs(t, err, durable.ErrLocked)
+		f.requireRecovery()
+	}
+}
+
 func TestStoreIsExclusiveAndRemovesTemporaryFiles(t *testing.T) {
 	f := newFixture(t)
 	_, err := Open(f.directory, testOwner)
