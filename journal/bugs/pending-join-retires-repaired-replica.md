@@ -10,7 +10,7 @@ A repaired replica committed its own retirement, and the cluster lost its quorum
 - **Fix:** A join first commits a membership change without effect. A replica with a repairable state joins only through peers that
   ran before a repair that failed, and not while its own disk refuses the repair. It repairs at once if all other voters run, because they can
   then contradict its disk, and otherwise after 4 s.
-- **Cost:** One more commit for each join. While another voter is down, a repairable replica of five votes again up to 4 s later.
+- **Cost:** One more commit for each join. While another voter is down, a repairable replica waits 4 s and then verifies its disk: one of five voted after 5.3 s.
 - **Test:** `TestJoinIsNotLoggedWithoutAMajorityOfOtherVoters`, and `TestRepairableReplicaKeepsItsVoteDespiteAMajority`, whose replica got a
   new id without the fix. `TestVoterFailsBetweenTheTwoEntriesOfAJoin` is expected to fail.
 
