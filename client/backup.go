@@ -48,7 +48,7 @@ type RestoreReport struct {
 	Held              bool               `json:"held" doc:"No switch is reconciled until the operation restore_release is committed."`
 	Hosts             []HostImpact       `json:"hosts" doc:"Every host whose certificate is valid, and what reconciling it now would change."`
 	DisconnectedPorts []DisconnectedPort `json:"disconnected_ports" doc:"The ports whose guests would lose their network, on the switches that answered."`
-	RevivedPorts      []RevivedPort      `json:"revived_ports,omitzero" doc:"The ports that are disabled or fenced on a switch that answered, but not in the restored state. They do not block the release."`
+	RevivedPorts      []RevivedPort      `json:"revived_ports,omitzero" doc:"The ports that are disabled, fenced, unbound or deleted on a switch that answered, but not in the restored state. They do not block the release."`
 	AddedRules        []string           `json:"added_rules,omitzero" doc:"While held: each rule of a network that no answering switch holds, as tenant/network/rule. It may have been revoked after the backup."`
 	Tokens            []Token            `json:"tokens" doc:"Every token. One that was revoked after the backup is valid again."`
 }
@@ -90,13 +90,14 @@ func (p DisconnectedPort) String() string {
 const (
 	PortChangeEnabled  = "enabled"
 	PortChangeUnfenced = "unfenced"
+	PortChangeBound    = "bound" // The port was unbound or deleted.
 )
 
-// A RevivedPort is a port that the release of a restore would enable, or whose host it would unfence.
+// A RevivedPort is a port that the release of a restore would enable or bind, or whose host it would unfence.
 type RevivedPort struct {
 	Name   string `json:"name" doc:"tenant/port."`
-	Change string `json:"change" enum:"enabled,unfenced"`
-	Host   string `json:"host,omitzero" doc:"If change is unfenced: the host that would lose its fence."`
+	Change string `json:"change" enum:"enabled,unfenced,bound"`
+	Host   string `json:"host,omitzero" doc:"If change is unfenced or bound: the host that would lose its fence, or get the port."`
 }
 
 // String identifies the port and its change.

@@ -79,6 +79,9 @@ type machineState struct {
 	// fencedMachines were fenced while unregistered. Only those that still have a verdict count. It is copied on write.
 	fencedMachines []Machine
 	installations  map[uint64]Installation // By host id. Copied on write.
+	// The next two describe the backups of the restores since the last release. They need Level3, and are copied on write.
+	backupChains             []HashChain
+	divergedWitnessChecksums []uint64
 }
 
 // setFences fences or unfences the machines of verdicts, and forgets the machines that no longer have a verdict.

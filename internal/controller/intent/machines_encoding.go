@@ -10,7 +10,10 @@ import (
 )
 
 func (m *machineState) toMessage() *machinepb.MachineState {
-	message := &machinepb.MachineState{AffectedHostIds: m.affectedHostIDs}
+	message := &machinepb.MachineState{AffectedHostIds: m.affectedHostIDs, DivergedWitnessChecksums: m.divergedWitnessChecksums}
+	for _, chain := range m.backupChains {
+		message.BackupChains = append(message.BackupChains, &machinepb.BackupChain{Version: chain.version, Hashes: chain.encode()})
+	}
 	for _, t := range m.tombstones {
 		message.Tombstones = append(message.Tombstones, &machinepb.Tombstone{Machine: encodeMachine(t.Machine), Version: t.version})
 	}
@@ -36,6 +39,14 @@ func (m *machineState) toMessage() *machinepb.MachineState {
 // newMachineState is the inverse of toMessage. message may be nil.
 func newMachineState(message *machinepb.MachineState) (m machineState, _ error) {
 	m.affectedHostIDs = sortUnique(slices.Clone(message.GetAffectedHostIds()))
+	m.divergedWitnessChecksums = slices.Clone(message.GetDivergedWitnessChecksums())
+	for _, stored := range message.GetBackupChains() {
+		chain, err := DecodeHashChain(stored.Version, stored.Hashes)
+		if err != nil {
+			return machineState{}, err
+		}
+		m.backupChains = append(m.backupChains, chain)
+	}
 	for _, t := range message.GetTombstones() {
 		machine, err := decodeMachine(t.Machine)
 		if err != nil {

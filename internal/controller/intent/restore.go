@@ -35,6 +35,7 @@ func (s *State) AdvanceForRestoreAfter(now time.Time, backupAge time.Duration, h
 		floor = max(floor, highestEpoch+epochRangeSize+minIncrease)
 	}
 	restore := Restore{BackupVersion: s.Version(), Version: max(floor, s.Version()+minIncrease)}
+	s.retainBackupEvidence()
 	s.metadata.Version = restore.Version
 	s.hashChain = HashChain{version: restore.Version}
 	// A session of the backup lacks the later sequence numbers, so it would apply a delayed batch again.
@@ -125,5 +126,6 @@ func (t *transaction) releaseRestore(*client.Operation) *Error {
 	}
 	t.metadata.Restores = slices.Clone(t.metadata.Restores)
 	t.metadata.Restores[len(t.metadata.Restores)-1].Released = true
+	t.metadata.Machines.backupChains, t.metadata.Machines.divergedWitnessChecksums = nil, nil
 	return nil
 }

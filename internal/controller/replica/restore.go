@@ -86,9 +86,9 @@ func (r *Replica) CompareRestore(ctx context.Context, report *client.RestoreRepo
 		}
 		verdicts := r.listUndialedMachines(machines, tables)
 		if len(verdicts) == 0 {
-			report.RevivedPorts = r.listRevivedPorts(tables)
 			var sourceIDs map[uint64]bool
 			report.DisconnectedPorts, sourceIDs = r.listDisconnectedPorts(machines, report.Hosts, tables)
+			report.RevivedPorts = r.listRevivedPorts(machines, tables, report.DisconnectedPorts)
 			return cmp.Or(r.recordAffectedHosts(ctx, report, machines, sourceIDs), r.addRuleChanges(report, tables))
 		}
 		if err := r.machines.commitVerdicts(ctx, verdicts); err != nil {
@@ -128,6 +128,7 @@ func (r *Replica) compareMachines(ctx context.Context, report *client.RestoreRep
 		if err := r.compareInstalled(&tables[i], table.version, table.segments); err != nil {
 			return nil, nil, err
 		}
+		tables[i].origin = r.findTableOrigin(table)
 		if !machine.isUnregistered { // A release leaves an unregistered machine's table as it is.
 			impact.AddedEntryCount, impact.RemovedEntryCount = len(tables[i].difference.Missing), len(tables[i].difference.Unexpected)
 		}

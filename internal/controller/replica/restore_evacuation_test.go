@@ -133,11 +133,41 @@ func TestRestoreOmitsAPortThatMovedBeforeTheBackupAndChangedDuringTheHold(t *tes
 	require.Empty(t, ports)
 }
 
-func TestKnownBugRestoreListsAPortThatWasDeletedBeforeTheBackup(t *testing.T) {
-	t.Parallel()
+// connectWitnessedSwitch is connectLostSwitch for a table whose witness has the hash of its version.
+func (c *cluster) connectWitnessedSwitch(lost *intent.State, hostName string) *protocoltest.Switch {
+	s, host := c.newSwitch(hostName), lost.FindHost(hostName)
+	s.Table = flowtable.BuildTable(host.ID, lost.Version(), compiler.New(lost).ListSegments(host.ID)...)
+	s.Witness = c.replicas[0].witnesses.encodeClaim(witnessClaim{version: lost.Version(), hash: lost.HashChain().GetLastHash()})
+	s.Connect(c.members[0].SwitchAddress)
+	return s
+}
+
+func startWithDeletedPort(t *testing.T) *cluster {
 	restored := buildState(t, listTopology(), []client.Operation{{Type: client.OperationPortDelete, Tenant: "red", Name: "p2"}})
 	restored.AdvanceForRestore(time.Now())
-	c := startCluster(t, 1, restored)
+	return startCluster(t, 1, restored)
+}
+
+func TestRestoreOmitsAPortThatWasDeletedBeforeTheBackup(t *testing.T) {
+	t.Parallel()
+	c := startWithDeletedPort(t)
+	answerQueries(t, c.connectWitnessedSwitch(buildState(t, listTopology()), "h2"))
+	_, ports := c.waitForReport("h2")
+	require.Empty(t, ports)
+}
+
+func TestRestoreListsAPortOfAnOutdatedTableThatIsDeletedDuringTheHold(t *testing.T) {
+	t.Parallel()
+	c := startWithDeletedPort(t)
+	answerQueries(t, c.connectWitnessedSwitch(buildState(t, listTopology()), "h0"))
+	c.commit(client.Operation{Type: client.OperationPortDelete, Tenant: "blue", Name: "p0"})
+	_, ports := c.waitForReport("h0")
+	require.Len(t, ports, 1)
+}
+
+func TestKnownBugRestoreListsADeletedPortOfATableWithoutAHash(t *testing.T) {
+	t.Parallel()
+	c := startWithDeletedPort(t)
 	answerQueries(t, c.connectLostSwitch(buildState(t, listTopology()), "h2", 0))
 	_, ports := c.waitForReport("h2")
 	testutil.ExpectKnownBug(t, "restore-status-lists-ports-of-outdated-table", len(ports) == 0)

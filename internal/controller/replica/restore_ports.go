@@ -34,17 +34,18 @@ func (r *Replica) listDisconnectedPorts(machines []namedMachine, impacts []clien
 	for tableIndex := range tables {
 		for _, entry := range tables[tableIndex].difference.Unexpected {
 			installed, _ := entry.Value.(flowtable.Port) // Another kind of entry has no bindings.
-			if len(installed.Bindings) == 0 || r.hasLaterPortInBackup(entry.NetworkID, installed.ID, impacts[tableIndex].InstalledVersion) {
+			if len(installed.Bindings) == 0 || r.hasLaterPortInBackup(entry.NetworkID, installed.ID, &tables[tableIndex]) {
 				continue
 			}
 			for _, binding := range installed.Bindings {
 				key := location{installed.ID, intent.Machine{HostID: binding.HostID, TunnelAddress: binding.TunnelAddress}}
 				index, isKnown := indexes[key.machine]
 				hasOwnTable := isKnown && impacts[index].Error == "" && impacts[index].InstalledVersion != 0 &&
-					!r.hasLaterPortInBackup(entry.NetworkID, installed.ID, impacts[index].InstalledVersion)
+					!r.hasLaterPortInBackup(entry.NetworkID, installed.ID, &tables[index])
 				// A change during the hold overwrites the version that hasLaterPortInBackup needs.
 				if version := impacts[tableIndex].InstalledVersion; judged[key] || hasOwnTable && index != tableIndex ||
-					version < restore.BackupVersion && hasLeftInLaterTable(tables, version, entry.NetworkID, installed.ID, binding.HostID) {
+					version < restore.BackupVersion && tables[tableIndex].origin != intent.OriginLost &&
+						hasLeftInLaterTable(tables, version, entry.NetworkID, installed.ID, binding.HostID) {
 					continue
 				}
 				judged[key] = true
@@ -67,30 +68,43 @@ func (r *Replica) listDisconnectedPorts(machines []namedMachine, impacts []clien
 	return ports, sourceIDs
 }
 
-// hasLaterPortInBackup reports whether a table of tableVersion has only missed a change of the port that the restore has kept.
-func (r *Replica) hasLaterPortInBackup(networkID, portID, tableVersion uint64) bool {
+// hasLaterPortInBackup reports whether table has only missed a change or the deletion of the port that the restore has kept.
+func (r *Replica) hasLaterPortInBackup(networkID, portID uint64, table *hostTables) bool {
 	r.mutex.RLock()
 	defer r.mutex.RUnlock()
-	port := r.state.FindPort(networkID, portID)
-	restore, _ := r.state.GetLastRestore()
-	return port != nil && tableVersion < port.Version && port.Version <= restore.BackupVersion
+	if port := r.state.FindPort(networkID, portID); port != nil {
+		return table.hasMissedVersion(r.state, port.Version)
+	}
+	// The creation of a port in a table of another origin may have been lost.
+	return table.origin == intent.OriginBackup && table.hasMissedVersion(r.state, r.state.GetLastNetworkChange(networkID))
+}
+
+func (t *hostTables) findInstalledPort(networkID, portID uint64) (port flowtable.Port, isFound bool) {
+	if segment := t.installed[networkID]; segment != nil {
+		if entry, exists := segment.Get(flowtable.Key{Kind: flowtable.KindPort, ID: portID}); exists {
+			value, _ := entry.Decode()
+			port, isFound = value.(flowtable.Port)
+		}
+	}
+	return port, isFound
 }
 
 // hasLeftInLaterTable reports whether the latest table with the port follows tableVersion, and does not bind it to hostID.
 func hasLeftInLaterTable(tables []hostTables, tableVersion, networkID, portID, hostID uint64) (hasLeft bool) {
 	for index := range tables {
-		segment, version := tables[index].installed[networkID], tables[index].difference.InstalledVersion
-		if segment == nil || version <= tableVersion {
+		version := tables[index].difference.InstalledVersion
+		if version <= tableVersion {
 			continue
 		}
-		if entry, exists := segment.Get(flowtable.Key{Kind: flowtable.KindPort, ID: portID}); exists {
-			value, _ := entry.Decode()
-			port, isValid := value.(flowtable.Port)
-			isBound := slices.ContainsFunc(port.Bindings, func(binding flowtable.Binding) bool { return binding.HostID == hostID })
-			hasLeft, tableVersion = isValid && !isBound, version
+		if port, isFound := tables[index].findInstalledPort(networkID, portID); isFound {
+			hasLeft, tableVersion = !containsHost(port.Bindings, hostID), version
 		}
 	}
 	return hasLeft
+}
+
+func containsHost(bindings []flowtable.Binding, hostID uint64) bool {
+	return slices.ContainsFunc(bindings, func(binding flowtable.Binding) bool { return binding.HostID == hostID })
 }
 
 func describePort(

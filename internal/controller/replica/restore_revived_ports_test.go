@@ -1,12 +1,15 @@
 package replica
 
 import (
+	"reflect"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"norvale.example/fabric/client"
+	"norvale.example/fabric/internal/controller/intent"
 	"norvale.example/fabric/internal/testutil"
 )
 
@@ -25,6 +28,7 @@ func TestRestoreReportsARevivedPortUntilTheLostChangeIsRepeated(t *testing.T) {
 	fence := client.Operation{Type: client.OperationHostFence, Name: "h2"}
 	move := client.Operation{Type: client.OperationPortMove, Tenant: "red", Name: "p2", Host: "h3"}
 	unfenced := client.RevivedPort{Name: "red/p2", Change: client.PortChangeUnfenced, Host: "h2"}
+	bound := client.RevivedPort{Name: "red/p2", Change: client.PortChangeBound, Host: "h2"}
 	arrival := client.Operation{Type: client.OperationPortMove, Tenant: "red", Name: "p2", Host: "h2"}
 	for name, test := range map[string]struct {
 		backedUp, discarded []client.Operation
@@ -32,6 +36,13 @@ func TestRestoreReportsARevivedPortUntilTheLostChangeIsRepeated(t *testing.T) {
 	}{
 		"disabled": {nil, []client.Operation{disablement}, client.RevivedPort{Name: "red/p2", Change: client.PortChangeEnabled}},
 		"fenced":   {nil, []client.Operation{fence}, unfenced},
+		"unbound":  {nil, []client.Operation{{Type: client.OperationPortMove, Tenant: "red", Name: "p2"}}, bound},
+		"deleted":  {nil, []client.Operation{{Type: client.OperationPortDelete, Tenant: "red", Name: "p2"}}, bound},
+		"decommissioned": {
+			[]client.Operation{move},
+			[]client.Operation{{Type: client.OperationHostFence, Name: "h3"}, arrival, {Type: client.OperationHostDecommission, Name: "h3"}},
+			client.RevivedPort{Name: "red/p2", Change: client.PortChangeUnfenced, Host: "h3"},
+		},
 		"evacuated": {
 			[]client.Operation{move}, []client.Operation{{Type: client.OperationHostFence, Name: "h3"}, arrival},
 			client.RevivedPort{Name: "red/p2", Change: client.PortChangeUnfenced, Host: "h3"},
@@ -58,13 +69,44 @@ func TestRestoreOmitsAFenceThatEndedBeforeTheBackup(t *testing.T) {
 	require.Empty(t, c.waitForRevivedPorts())
 }
 
-func TestKnownBugRestoreOmitsTheFenceOfADecommissionedHost(t *testing.T) {
+// The reports of a cluster that has lost the fence and of one that has lost another change are equal.
+func TestKnownBugRestoreOmitsTheFenceOfAHostWithoutPorts(t *testing.T) {
 	t.Parallel()
-	backedUp := append(listTopology(), client.Operation{Type: client.OperationPortMove, Tenant: "red", Name: "p2", Host: "h3"})
-	c, lost := startRestoredCluster(t, 1, backedUp,
-		client.Operation{Type: client.OperationHostFence, Name: "h3"},
-		client.Operation{Type: client.OperationPortMove, Tenant: "red", Name: "p2", Host: "h2"},
-		client.Operation{Type: client.OperationHostDecommission, Name: "h3"})
-	answerQueries(t, c.connectLostSwitch(lost, "h2", 0))
-	testutil.ExpectKnownBug(t, "restore-status-omits-lost-fence", len(c.waitForRevivedPorts()) > 0)
+	var reports [2]client.RestoreReport
+	for index, operationType := range []string{client.OperationHostFence, client.OperationHostUpdate} {
+		c, lost := startRestoredCluster(t, 1, listTopology(), client.Operation{Type: operationType, Name: "h3"})
+		answerQueries(t, c.connectLostSwitch(lost, "h2", 0))
+		c.waitForRevivedPorts()
+		require.NoError(t, c.replicas[0].CompareRestore(t.Context(), &reports[index]))
+	}
+	testutil.ExpectKnownBug(t, "restore-status-omits-lost-fence", !reflect.DeepEqual(reports[0], reports[1]))
+}
+
+func TestRestoreReportsTheLostChangesOfATableBelowTheBackupVersion(t *testing.T) {
+	t.Parallel()
+	lostChanges := []client.Operation{
+		{Type: client.OperationPortUpdate, Tenant: "red", Name: "p2", Disabled: new(true)},
+		{Type: client.OperationPortMove, Tenant: "blue", Name: "p0", Host: "h2"},
+	}
+	for name, isRestoredTwice := range map[string]bool{"backup during a hold": true, "reused version": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			restored := buildState(t, listTopology())
+			if isRestoredTwice {
+				restored.AdvanceForRestore(time.Now())
+			}
+			for tenant, port := range map[string]string{"red": "p2", "blue": "p0"} {
+				update := client.Operation{Type: client.OperationPortRegroup, Tenant: tenant, Name: port, Groups: []string{"web"}}
+				_, err := restored.Apply(&intent.Command{Actor: intent.SystemActor, Operations: []client.Operation{update}})
+				require.NoError(t, err)
+			}
+			restored.AdvanceForRestore(time.Now())
+			c := startCluster(t, 1, restored)
+			answerQueries(t, c.connectWitnessedSwitch(buildState(t, listTopology(), slices.Clone(lostChanges)), "h2"))
+			require.Equal(t, []client.RevivedPort{{Name: "red/p2", Change: client.PortChangeEnabled}}, c.waitForRevivedPorts())
+			_, ports := c.waitForReport("h2")
+			require.Len(t, ports, 1)
+			require.Equal(t, "blue/p0", ports[0].Name)
+		})
+	}
 }

@@ -23,6 +23,7 @@ type collectedTable struct {
 	// version and segments are those of the last answer that had a table. Without one, version is 0, and segments is nil until an answer.
 	version  uint64
 	segments segmentMap
+	witness  []byte // Of version.
 	// stream is the host's stream before the last query, and err is that query's error.
 	stream *enforcement.Stream
 	err    error
@@ -126,12 +127,12 @@ func (c *tableCollector) fetchTable(ctx context.Context, machine namedMachine, t
 	if err != nil {
 		return err
 	}
-	if table.version, table.segments = response.Version, segments; table.version != 0 {
+	if table.version, table.segments, table.witness = response.Version, segments, response.Witness; table.version != 0 {
 		return nil
 	}
 	for other, collected := range previous {
 		if other.TunnelAddress == machine.TunnelAddress && collected.version > table.version {
-			table.version, table.segments = collected.version, collected.segments
+			table.version, table.segments, table.witness = collected.version, collected.segments, collected.witness
 		}
 	}
 	if table.version != 0 || response.HasTapDevices {

@@ -11,6 +11,7 @@ import (
 
 // hostTables holds a switch's table, the table that the state assigns to it, and their difference.
 type hostTables struct {
+	origin            intent.TableOrigin // Of installed. Only a restore report sets it.
 	installed, target segmentMap
 	difference        client.HostDifference
 }

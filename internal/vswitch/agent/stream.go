@@ -222,13 +222,13 @@ func (a *Agent) dispatchMessage(s *stream, message *protocol.ReplicaMessage) (*p
 	case message.PreferredAddress != "" && (!a.config.UseStaticReplicas || a.replicas.findReplica(message.PreferredAddress) != nil):
 		a.replicas.startRedirect(message.PreferredAddress)
 	case message.DiagnosticRequest != nil:
-		request, table := message.DiagnosticRequest, a.state.Table
+		request, table, witness := message.DiagnosticRequest, a.state.Table, a.state.Witness
 		a.goroutines.Go(func() {
 			if s.isCopy.Load() && !a.config.IsCopy(s.ctx) { // An answer would confirm the Hello after the enrollment.
 				a.Reconnect()
 				return
 			}
-			reply := &protocol.SwitchMessage{DiagnosticResponse: a.answerDiagnosticRequest(table, request)}
+			reply := &protocol.SwitchMessage{DiagnosticResponse: a.answerDiagnosticRequest(table, witness, request)}
 			if size := reply.SizeVT(); size > protocol.MaxMessageSize { // The replica would close the stream.
 				reply.DiagnosticResponse = &protocol.DiagnosticResponse{
 					Id: request.Id, Error: fmt.Sprintf("response has size=%d, expected at most %d", size, protocol.MaxMessageSize),

@@ -1497,6 +1497,8 @@ type DiagnosticResponse struct {
 	SequenceNumber uint64 `protobuf:"varint,8,opt,name=sequence_number,json=sequenceNumber,proto3" json:"sequence_number,omitempty"`
 	// TABLE of version 0: the host has TAP devices of a table that the switch has lost.
 	HasTapDevices bool `protobuf:"varint,9,opt,name=has_tap_devices,json=hasTapDevices,proto3" json:"has_tap_devices,omitempty"`
+	// TABLE: as in the Hello. Empty from a switch of an earlier release.
+	Witness       []byte `protobuf:"bytes,10,opt,name=witness,proto3" json:"witness,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1592,6 +1594,13 @@ func (x *DiagnosticResponse) GetHasTapDevices() bool {
 		return x.HasTapDevices
 	}
 	return false
+}
+
+func (x *DiagnosticResponse) GetWitness() []byte {
+	if x != nil {
+		return x.Witness
+	}
+	return nil
 }
 
 // CertificateRequest asks for a new certificate with the identity of the stream's certificate.
@@ -1921,7 +1930,7 @@ const file_internal_wire_protocol_stream_proto_rawDesc = "" +
 	"network_id\x18\x01 \x01(\x04R\tnetworkId\x12\x16\n" +
 	"\x06action\x18\x02 \x01(\tR\x06action\x12\x12\n" +
 	"\x04name\x18\x03 \x01(\tR\x04name\x12\x1a\n" +
-	"\bpriority\x18\x04 \x01(\rR\bpriority\"\xcb\x02\n" +
+	"\bpriority\x18\x04 \x01(\rR\bpriority\"\xe5\x02\n" +
 	"\x12DiagnosticResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x12\x18\n" +
@@ -1932,7 +1941,9 @@ const file_internal_wire_protocol_stream_proto_rawDesc = "" +
 	"\n" +
 	"process_id\x18\a \x01(\x06R\tprocessId\x12'\n" +
 	"\x0fsequence_number\x18\b \x01(\x04R\x0esequenceNumber\x12&\n" +
-	"\x0fhas_tap_devices\x18\t \x01(\bR\rhasTapDevices\"D\n" +
+	"\x0fhas_tap_devices\x18\t \x01(\bR\rhasTapDevices\x12\x18\n" +
+	"\awitness\x18\n" +
+	" \x01(\fR\awitness\"D\n" +
 	"\x12CertificateRequest\x12.\n" +
 	"\x13signing_request_pem\x18\x01 \x01(\fR\x11signingRequestPem\"T\n" +
 	"\x13CertificateResponse\x12'\n" +

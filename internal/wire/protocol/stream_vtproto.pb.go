@@ -1312,6 +1312,13 @@ func (m *DiagnosticResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Witness) > 0 {
+		i -= len(m.Witness)
+		copy(dAtA[i:], m.Witness)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Witness)))
+		i--
+		dAtA[i] = 0x52
+	}
 	if m.HasTapDevices {
 		i--
 		if m.HasTapDevices {
@@ -2091,6 +2098,10 @@ func (m *DiagnosticResponse) SizeVT() (n int) {
 	}
 	if m.HasTapDevices {
 		n += 2
+	}
+	l = len(m.Witness)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5661,6 +5672,40 @@ func (m *DiagnosticResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasTapDevices = bool(v != 0)
+		case 10:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Witness", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Witness = append(m.Witness[:0], dAtA[iNdEx:postIndex]...)
+			if m.Witness == nil {
+				m.Witness = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -34,8 +34,12 @@ type MachineState struct {
 	FencedMachines []*Machine `protobuf:"bytes,5,rep,name=fenced_machines,json=fencedMachines,proto3" json:"fenced_machines,omitempty"`
 	// From feature level 3. In host id order.
 	Installations []*Installation `protobuf:"bytes,6,rep,name=installations,proto3" json:"installations,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// From feature level 3.
+	BackupChains []*BackupChain `protobuf:"bytes,7,rep,name=backup_chains,json=backupChains,proto3" json:"backup_chains,omitempty"`
+	// From feature level 3.
+	DivergedWitnessChecksums []uint64 `protobuf:"fixed64,8,rep,packed,name=diverged_witness_checksums,json=divergedWitnessChecksums,proto3" json:"diverged_witness_checksums,omitempty"`
+	unknownFields            protoimpl.UnknownFields
+	sizeCache                protoimpl.SizeCache
 }
 
 func (x *MachineState) Reset() {
@@ -110,6 +114,73 @@ func (x *MachineState) GetInstallations() []*Installation {
 	return nil
 }
 
+func (x *MachineState) GetBackupChains() []*BackupChain {
+	if x != nil {
+		return x.BackupChains
+	}
+	return nil
+}
+
+func (x *MachineState) GetDivergedWitnessChecksums() []uint64 {
+	if x != nil {
+		return x.DivergedWitnessChecksums
+	}
+	return nil
+}
+
+type BackupChain struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Version uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	// 8 bytes for each version, oldest first and big-endian.
+	Hashes        []byte `protobuf:"bytes,2,opt,name=hashes,proto3" json:"hashes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BackupChain) Reset() {
+	*x = BackupChain{}
+	mi := &file_internal_controller_intent_machinepb_machines_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BackupChain) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BackupChain) ProtoMessage() {}
+
+func (x *BackupChain) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_controller_intent_machinepb_machines_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BackupChain.ProtoReflect.Descriptor instead.
+func (*BackupChain) Descriptor() ([]byte, []int) {
+	return file_internal_controller_intent_machinepb_machines_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *BackupChain) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *BackupChain) GetHashes() []byte {
+	if x != nil {
+		return x.Hashes
+	}
+	return nil
+}
+
 type Machine struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	HostId uint64                 `protobuf:"varint,1,opt,name=host_id,json=hostId,proto3" json:"host_id,omitempty"`
@@ -121,7 +192,7 @@ type Machine struct {
 
 func (x *Machine) Reset() {
 	*x = Machine{}
-	mi := &file_internal_controller_intent_machinepb_machines_proto_msgTypes[1]
+	mi := &file_internal_controller_intent_machinepb_machines_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -133,7 +204,7 @@ func (x *Machine) String() string {
 func (*Machine) ProtoMessage() {}
 
 func (x *Machine) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_intent_machinepb_machines_proto_msgTypes[1]
+	mi := &file_internal_controller_intent_machinepb_machines_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -146,7 +217,7 @@ func (x *Machine) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Machine.ProtoReflect.Descriptor instead.
 func (*Machine) Descriptor() ([]byte, []int) {
-	return file_internal_controller_intent_machinepb_machines_proto_rawDescGZIP(), []int{1}
+	return file_internal_controller_intent_machinepb_machines_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Machine) GetHostId() uint64 {
@@ -173,7 +244,7 @@ type Tombstone struct {
 
 func (x *Tombstone) Reset() {
 	*x = Tombstone{}
-	mi := &file_internal_controller_intent_machinepb_machines_proto_msgTypes[2]
+	mi := &file_internal_controller_intent_machinepb_machines_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -185,7 +256,7 @@ func (x *Tombstone) String() string {
 func (*Tombstone) ProtoMessage() {}
 
 func (x *Tombstone) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_intent_machinepb_machines_proto_msgTypes[2]
+	mi := &file_internal_controller_intent_machinepb_machines_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -198,7 +269,7 @@ func (x *Tombstone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tombstone.ProtoReflect.Descriptor instead.
 func (*Tombstone) Descriptor() ([]byte, []int) {
-	return file_internal_controller_intent_machinepb_machines_proto_rawDescGZIP(), []int{2}
+	return file_internal_controller_intent_machinepb_machines_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Tombstone) GetMachine() *Machine {
@@ -229,7 +300,7 @@ type Verdict struct {
 
 func (x *Verdict) Reset() {
 	*x = Verdict{}
-	mi := &file_internal_controller_intent_machinepb_machines_proto_msgTypes[3]
+	mi := &file_internal_controller_intent_machinepb_machines_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -241,7 +312,7 @@ func (x *Verdict) String() string {
 func (*Verdict) ProtoMessage() {}
 
 func (x *Verdict) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_intent_machinepb_machines_proto_msgTypes[3]
+	mi := &file_internal_controller_intent_machinepb_machines_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -254,7 +325,7 @@ func (x *Verdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Verdict.ProtoReflect.Descriptor instead.
 func (*Verdict) Descriptor() ([]byte, []int) {
-	return file_internal_controller_intent_machinepb_machines_proto_rawDescGZIP(), []int{3}
+	return file_internal_controller_intent_machinepb_machines_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Verdict) GetMachine() *Machine {
@@ -309,7 +380,7 @@ type Takeover struct {
 
 func (x *Takeover) Reset() {
 	*x = Takeover{}
-	mi := &file_internal_controller_intent_machinepb_machines_proto_msgTypes[4]
+	mi := &file_internal_controller_intent_machinepb_machines_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -321,7 +392,7 @@ func (x *Takeover) String() string {
 func (*Takeover) ProtoMessage() {}
 
 func (x *Takeover) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_intent_machinepb_machines_proto_msgTypes[4]
+	mi := &file_internal_controller_intent_machinepb_machines_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -334,7 +405,7 @@ func (x *Takeover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Takeover.ProtoReflect.Descriptor instead.
 func (*Takeover) Descriptor() ([]byte, []int) {
-	return file_internal_controller_intent_machinepb_machines_proto_rawDescGZIP(), []int{4}
+	return file_internal_controller_intent_machinepb_machines_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Takeover) GetHostId() uint64 {
@@ -362,7 +433,7 @@ type Installation struct {
 
 func (x *Installation) Reset() {
 	*x = Installation{}
-	mi := &file_internal_controller_intent_machinepb_machines_proto_msgTypes[5]
+	mi := &file_internal_controller_intent_machinepb_machines_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -374,7 +445,7 @@ func (x *Installation) String() string {
 func (*Installation) ProtoMessage() {}
 
 func (x *Installation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_intent_machinepb_machines_proto_msgTypes[5]
+	mi := &file_internal_controller_intent_machinepb_machines_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -387,7 +458,7 @@ func (x *Installation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Installation.ProtoReflect.Descriptor instead.
 func (*Installation) Descriptor() ([]byte, []int) {
-	return file_internal_controller_intent_machinepb_machines_proto_rawDescGZIP(), []int{5}
+	return file_internal_controller_intent_machinepb_machines_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Installation) GetHostId() uint64 {
@@ -415,7 +486,7 @@ var File_internal_controller_intent_machinepb_machines_proto protoreflect.FileDe
 
 const file_internal_controller_intent_machinepb_machines_proto_rawDesc = "" +
 	"\n" +
-	"3internal/controller/intent/machinepb/machines.proto\x12\x0ffabric.machines\"\xed\x02\n" +
+	"3internal/controller/intent/machinepb/machines.proto\x12\x0ffabric.machines\"\xee\x03\n" +
 	"\fMachineState\x12:\n" +
 	"\n" +
 	"tombstones\x18\x01 \x03(\v2\x1a.fabric.machines.TombstoneR\n" +
@@ -424,7 +495,12 @@ const file_internal_controller_intent_machinepb_machines_proto_rawDesc = "" +
 	"\ttakeovers\x18\x03 \x03(\v2\x19.fabric.machines.TakeoverR\ttakeovers\x12*\n" +
 	"\x11affected_host_ids\x18\x04 \x03(\x04R\x0faffectedHostIds\x12A\n" +
 	"\x0ffenced_machines\x18\x05 \x03(\v2\x18.fabric.machines.MachineR\x0efencedMachines\x12C\n" +
-	"\rinstallations\x18\x06 \x03(\v2\x1d.fabric.machines.InstallationR\rinstallations\"I\n" +
+	"\rinstallations\x18\x06 \x03(\v2\x1d.fabric.machines.InstallationR\rinstallations\x12A\n" +
+	"\rbackup_chains\x18\a \x03(\v2\x1c.fabric.machines.BackupChainR\fbackupChains\x12<\n" +
+	"\x1adiverged_witness_checksums\x18\b \x03(\x06R\x18divergedWitnessChecksums\"?\n" +
+	"\vBackupChain\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x16\n" +
+	"\x06hashes\x18\x02 \x01(\fR\x06hashes\"I\n" +
 	"\aMachine\x12\x17\n" +
 	"\ahost_id\x18\x01 \x01(\x04R\x06hostId\x12%\n" +
 	"\x0etunnel_address\x18\x02 \x01(\tR\rtunnelAddress\"Y\n" +
@@ -459,28 +535,30 @@ func file_internal_controller_intent_machinepb_machines_proto_rawDescGZIP() []by
 	return file_internal_controller_intent_machinepb_machines_proto_rawDescData
 }
 
-var file_internal_controller_intent_machinepb_machines_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_internal_controller_intent_machinepb_machines_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_internal_controller_intent_machinepb_machines_proto_goTypes = []any{
 	(*MachineState)(nil), // 0: fabric.machines.MachineState
-	(*Machine)(nil),      // 1: fabric.machines.Machine
-	(*Tombstone)(nil),    // 2: fabric.machines.Tombstone
-	(*Verdict)(nil),      // 3: fabric.machines.Verdict
-	(*Takeover)(nil),     // 4: fabric.machines.Takeover
-	(*Installation)(nil), // 5: fabric.machines.Installation
+	(*BackupChain)(nil),  // 1: fabric.machines.BackupChain
+	(*Machine)(nil),      // 2: fabric.machines.Machine
+	(*Tombstone)(nil),    // 3: fabric.machines.Tombstone
+	(*Verdict)(nil),      // 4: fabric.machines.Verdict
+	(*Takeover)(nil),     // 5: fabric.machines.Takeover
+	(*Installation)(nil), // 6: fabric.machines.Installation
 }
 var file_internal_controller_intent_machinepb_machines_proto_depIdxs = []int32{
-	2, // 0: fabric.machines.MachineState.tombstones:type_name -> fabric.machines.Tombstone
-	3, // 1: fabric.machines.MachineState.verdicts:type_name -> fabric.machines.Verdict
-	4, // 2: fabric.machines.MachineState.takeovers:type_name -> fabric.machines.Takeover
-	1, // 3: fabric.machines.MachineState.fenced_machines:type_name -> fabric.machines.Machine
-	5, // 4: fabric.machines.MachineState.installations:type_name -> fabric.machines.Installation
-	1, // 5: fabric.machines.Tombstone.machine:type_name -> fabric.machines.Machine
-	1, // 6: fabric.machines.Verdict.machine:type_name -> fabric.machines.Machine
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	3, // 0: fabric.machines.MachineState.tombstones:type_name -> fabric.machines.Tombstone
+	4, // 1: fabric.machines.MachineState.verdicts:type_name -> fabric.machines.Verdict
+	5, // 2: fabric.machines.MachineState.takeovers:type_name -> fabric.machines.Takeover
+	2, // 3: fabric.machines.MachineState.fenced_machines:type_name -> fabric.machines.Machine
+	6, // 4: fabric.machines.MachineState.installations:type_name -> fabric.machines.Installation
+	1, // 5: fabric.machines.MachineState.backup_chains:type_name -> fabric.machines.BackupChain
+	2, // 6: fabric.machines.Tombstone.machine:type_name -> fabric.machines.Machine
+	2, // 7: fabric.machines.Verdict.machine:type_name -> fabric.machines.Machine
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_internal_controller_intent_machinepb_machines_proto_init() }
@@ -494,7 +572,7 @@ func file_internal_controller_intent_machinepb_machines_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_controller_intent_machinepb_machines_proto_rawDesc), len(file_internal_controller_intent_machinepb_machines_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

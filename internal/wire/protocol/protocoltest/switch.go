@@ -137,6 +137,7 @@ func (s *Switch) Receive() (*protocol.ReplicaMessage, error) {
 		s.Send(&protocol.SwitchMessage{EntryHashes: hashes})
 	case request.GetKind() == protocol.DiagnosticKind_DIAGNOSTIC_KIND_TABLE:
 		response := protocol.AnswerTableRequest(s.Table, request)
+		response.Witness = s.Witness
 		response.HasTapDevices = s.HasTAPDevices
 		s.Send(&protocol.SwitchMessage{DiagnosticResponse: response})
 	case request.GetKind() == protocol.DiagnosticKind_DIAGNOSTIC_KIND_TRACE:
