@@ -1,12 +1,14 @@
 package vswitch
 
 import (
+	"net"
 	"net/netip"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"norvale.example/fabric/internal/controller/controllertest"
+	"norvale.example/fabric/internal/testutil"
 	"norvale.example/fabric/internal/vswitch/tablestore"
 	"norvale.example/fabric/internal/wire/flowtable"
 )
@@ -33,4 +35,14 @@ func TestHostDoesNotEnrollInAClusterBehindItsTable(t *testing.T) {
 	expected := readEnrollment(config.CredentialsDirectory).addresses
 	require.ErrorContains(t, enrollWithVersionOffset(1000), "rehearsal")
 	require.Equal(t, expected, readEnrollment(config.CredentialsDirectory).addresses)
+}
+
+func TestKnownBugTunnelPortIsFreeUntilTheFirstStart(t *testing.T) {
+	cluster := controllertest.StartCluster(t, 1)
+	foreign, err := net.ListenUDP("udp4", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	require.NoError(t, err)
+	defer foreign.Close()
+	config := EnrollConfig{Name: "host-1", TunnelAddress: netip.MustParseAddrPort(foreign.LocalAddr().String()), CredentialsDirectory: t.TempDir()}
+	_, err = Enroll(t.Context(), cluster.NewClient(cluster.Token, cluster.Replicas[0]), config)
+	testutil.ExpectKnownBug(t, "local-user-binds-tunnel-port", err != nil)
 }

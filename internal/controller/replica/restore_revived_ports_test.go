@@ -36,7 +36,7 @@ func TestRestoreReportsARevivedPortUntilTheLostChangeIsRepeated(t *testing.T) {
 	}{
 		"disabled": {nil, []client.Operation{disablement}, client.RevivedPort{Name: "red/p2", Change: client.PortChangeEnabled}},
 		"fenced":   {nil, []client.Operation{fence}, unfenced},
-		"unbound":  {nil, []client.Operation{{Type: client.OperationPortMove, Tenant: "red", Name: "p2"}}, bound},
+		"unbound":  {nil, []client.Operation{{Type: client.OperationPortUnbind, Tenant: "red", Name: "p2"}}, bound},
 		"deleted":  {nil, []client.Operation{{Type: client.OperationPortDelete, Tenant: "red", Name: "p2"}}, bound},
 		"decommissioned": {
 			[]client.Operation{move},
