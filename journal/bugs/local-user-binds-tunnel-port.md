@@ -2,7 +2,8 @@
 
 A local user could bind the tunnel port while the switch was restarting or stopped.
 
-- **Status:** fixed
+- **Status:** partly fixed
+- **Remains:** A local user can bind a new tunnel address before the switch first starts there, or that of a stopped switch with a non-default credentials directory. The user then reads its packets and blocks its start.
 - **Found by:** an independent check of the documented exceptions.
 - **Symptom:** The user read tenants' packets, and the switch exited with "address already in use".
 - **Cause:** Only TAP descriptors went to systemd's descriptor store, and systemd 252 empties the store when the unit stops.
@@ -16,3 +17,4 @@ A local user could bind the tunnel port while the switch was restarting or stopp
   bind failed after a stop, a restart of the holder, the deletion of its directory, and a boot with the switch disabled. The switch was active after a
   downgrade to a8ef4fa and after the next upgrade, and a purge freed the port.
   With this fix, `test/deployment` and all ten scripts of earlier package bugs that run real systemd passed.
+  `TestKnownBugTunnelPortIsFreeUntilTheFirstStart`, an expected failure, shows that an address is registered although a foreign socket has it.
