@@ -86,3 +86,22 @@ fixture's own host has an address in a random one of 254 blocks. The two collide
 
 Some tests of `intent` now use a fork beside its origin, but `make test` runs that package without the race detector. In CI, only the
 tests of the packages above it, such as `replica` and `api`, check forks for data races.
+
+## A slower CI machine
+
+CI failed on a machine that took 1,725 s for a run of 942 s elsewhere. The failing test showed a product bug,
+[slow-preparation-exceeds-commit-timeout](bugs/slow-preparation-exceeds-commit-timeout.md). Fixing only that would not have been enough.
+Runs on four CPUs, half of them with two busy loops beside them and all with `GOMAXPROCS=8`, took about as long per package as that CI run:
+
+| Tests | Passed runs | Seconds per run |
+| --- | --- | --- |
+| Unit tests with `-race`, eight packages at once | 2 of 8 | 338 to 422 |
+| The same, two packages at once, with the fixes below | 8 of 8 | 486 to 580 |
+
+The gain of each change alone was not measured.
+
+- Eight packages ran eight tests each, and many tests run a cluster. Peer connections then timed out, and five replicas needed over a minute to become
+  voters. That failed five tests of `consensus`. `make test` now runs two packages at once.
+- Four tests took a timeout or a lost quorum of a single attempt for the answer. They now repeat that attempt.
+- In `client`, a readiness probe left a connection in the pool, and `net/http` repeats an aborted request on a reused connection.
+- Three tests of `test/datapath` failed on a machine with `arp_ignore=1`, which new namespaces inherit. No other system test failed in four runs.
