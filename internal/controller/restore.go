@@ -2,6 +2,7 @@ package controller
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"path/filepath"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"norvale.example/fabric/internal/controller/consensus"
 	"norvale.example/fabric/internal/controller/intent"
 	"norvale.example/fabric/internal/platform/daemon"
+	"norvale.example/fabric/internal/platform/durable"
 	"norvale.example/fabric/internal/platform/wallclock"
 )
 
@@ -48,5 +50,9 @@ func acceptDirectory(directory string, acceptsLogEnd bool) error {
 	if _, err := loadSettings(directory); err != nil {
 		return err
 	}
-	return consensus.AcceptCopy(filepath.Join(directory, ConsensusDirectoryName), acceptsLogEnd)
+	err := consensus.AcceptCopy(filepath.Join(directory, ConsensusDirectoryName), acceptsLogEnd)
+	if err != nil && !errors.Is(err, durable.ErrLocked) {
+		return errors.Join(err, restoreServiceOwner(directory)) // The attempt may have created files, such as the lock's.
+	}
+	return err
 }
