@@ -21,6 +21,9 @@ const DefaultCredentialsDirectory = serviceDirectory + "/credentials"
 // tunnelHolderPath is in the RuntimeDirectory of fabric-switch-tunnel.service.
 const tunnelHolderPath = "/run/fabric-switch-tunnel/socket"
 
+// serviceRuntimeDirectory is the RuntimeDirectory of fabric-switch.service. From the unit's first start, only its user has access.
+const serviceRuntimeDirectory = "/run/fabric-switch"
+
 func readTunnelAddress(credentialsDirectory string) (netip.AddrPort, error) {
 	addresses, err := readAddressFile(credentialsDirectory)
 	if err == nil && !addresses.TunnelAddress.Addr().Is4() {
@@ -60,7 +63,7 @@ func getSwitchUserID(credentialsDirectory, userName string) (int, error) {
 
 // HoldTunnelPort keeps the tunnel socket of the switch with DefaultCredentialsDirectory open until ctx ends.
 func HoldTunnelPort(ctx context.Context, logger *slog.Logger) error {
-	return daemon.RunHolder(ctx, tunnelHolderPath, func(hold func(fd int) error) {
+	return daemon.RunHolder(ctx, tunnelHolderPath, serviceRuntimeDirectory, func(hold func(fd int) error) {
 		address, err := readTunnelAddress(DefaultCredentialsDirectory)
 		if err == nil {
 			err = datapath.BindTunnelAddress(address, hold)

@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -20,17 +21,23 @@ const (
 	holderNetwork = "unixpacket"
 	// holderTimeout bounds each exchange of a client.
 	holderTimeout = 5 * time.Second
-	// holderCheckInterval separates a holder's checks that its path exists.
+	// holderCheckInterval separates a holder's checks that its client can connect.
 	holderCheckInterval = 200 * time.Millisecond
 	heldDescriptorName  = "held"
 )
 
-type holder struct{ fd int } // -1 without a descriptor.
+type holder struct {
+	fd int // -1 without a descriptor.
+	// hasDescriptor lets watchAccess run concurrently with a change of fd.
+	hasDescriptor atomic.Bool
+}
 
 // RunHolder holds the descriptor that an earlier process of the unit stored or, without one, a duplicate of the one that
 // open passes to its argument. It serves one client at a time at path, whose directory must exclude other users.
 // It returns when ctx ends, and fails if path is deleted, so that systemd creates the directory again.
-func RunHolder(ctx context.Context, path string, open func(hold func(fd int) error)) error {
+// clientDirectory is the RuntimeDirectory of the client's unit. Once that excludes the holder, the client has another user
+// and cannot connect. RunHolder then releases its descriptor and fails, so that systemd also applies a change of its own user.
+func RunHolder(ctx context.Context, path, clientDirectory string, open func(hold func(fd int) error)) error {
 	h := &holder{fd: -1}
 	defer func() { unix.Close(h.fd) }()
 	for _, file := range TakeStoredDescriptors() {
@@ -40,7 +47,8 @@ func RunHolder(ctx context.Context, path string, open func(hold func(fd int) err
 			return err
 		}
 	}
-	if h.fd < 0 {
+	h.hasDescriptor.Store(h.fd >= 0)
+	if h.fd < 0 && !isAccessDenied(clientDirectory) {
 		open(h.replaceDescriptor)
 	}
 	_ = os.Remove(path) // ListenUnix reports a file that stays.
@@ -52,7 +60,7 @@ func RunHolder(ctx context.Context, path string, open func(hold func(fd int) err
 	group, groupCtx := errgroup.WithContext(ctx)
 	group.Go(func() error {
 		defer listener.Close()
-		return watchPath(groupCtx, path)
+		return h.watchAccess(groupCtx, path, clientDirectory)
 	})
 	group.Go(func() error {
 		for {
@@ -71,7 +79,12 @@ func RunHolder(ctx context.Context, path string, open func(hold func(fd int) err
 	return nil
 }
 
-func watchPath(ctx context.Context, path string) error {
+func isAccessDenied(directory string) bool {
+	_, err := os.Stat(directory + "/.")
+	return errors.Is(err, os.ErrPermission)
+}
+
+func (h *holder) watchAccess(ctx context.Context, path, clientDirectory string) error {
 	for ticks := time.Tick(holderCheckInterval); ; {
 		select {
 		case <-ctx.Done():
@@ -79,6 +92,10 @@ func watchPath(ctx context.Context, path string) error {
 		case <-ticks:
 			if _, err := os.Stat(path); err != nil {
 				return err
+			}
+			if h.hasDescriptor.Load() && isAccessDenied(clientDirectory) {
+				return errors.Join(fmt.Errorf("releasing the held descriptor: %s belongs to another user", clientDirectory),
+					RemoveStoredDescriptor(heldDescriptorName))
 			}
 		}
 	}
@@ -92,6 +109,7 @@ func (h *holder) replaceDescriptor(fd int) error {
 	}
 	unix.Close(h.fd)
 	h.fd = duplicate
+	h.hasDescriptor.Store(true)
 	return errors.Join(RemoveStoredDescriptor(heldDescriptorName), StoreDescriptor(heldDescriptorName, duplicate))
 }
 

@@ -3,10 +3,14 @@ package datapath
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"io/fs"
 	"net/netip"
+	"os"
 	"slices"
 	"sync/atomic"
+
+	"golang.org/x/sys/unix"
 
 	"norvale.example/fabric/internal/platform/daemon"
 	"norvale.example/fabric/internal/vswitch/datapath/flowcache"
@@ -114,6 +118,10 @@ func (d *Datapath) inheritTunnelSocket() *netio.Socket {
 	}
 	delete(d.storedFiles, tunnelDescriptorName)
 	socket, err := netio.InheritSocket(file, d.config.TunnelAddress)
+	var status unix.Stat_t
+	if err == nil && d.config.WorkerCount > 1 && unix.Fstat(socket.FD(), &status) == nil && int(status.Uid) != os.Geteuid() {
+		socket, err = nil, errors.Join(fmt.Errorf("workers cannot share the port of a socket with uid=%d", status.Uid), socket.Close())
+	}
 	if err != nil {
 		d.config.Logger.Info("releasing the stored tunnel socket", "error", errors.Join(err, daemon.RemoveStoredDescriptor(tunnelDescriptorName)))
 	}

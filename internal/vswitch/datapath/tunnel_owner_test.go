@@ -1,0 +1,38 @@
+package datapath
+
+import (
+	"net"
+	"net/netip"
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"norvale.example/fabric/internal/testutil"
+)
+
+func TestStoredSocketOfAnotherUserServesOnlyOneWorker(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("changing a socket's owner needs root")
+	}
+	connection, err := net.ListenUDP("udp4", net.UDPAddrFromAddrPort(netip.MustParseAddrPort("127.0.0.1:0")))
+	require.NoError(t, err)
+	defer connection.Close()
+	for _, test := range []struct {
+		userID, workerCount int
+		isInherited         bool
+	}{{0, 2, true}, {4242, 1, true}, {4242, 2, false}} {
+		file, err := connection.File()
+		require.NoError(t, err)
+		require.NoError(t, file.Chown(test.userID, -1))
+		d := &Datapath{
+			config:      Config{TunnelAddress: connection.LocalAddr().(*net.UDPAddr).AddrPort(), WorkerCount: test.workerCount, Logger: testutil.NewLogger(t)},
+			storedFiles: map[string]*os.File{tunnelDescriptorName: file},
+		}
+		socket := d.inheritTunnelSocket()
+		require.Equal(t, test.isInherited, socket != nil, "%+v", test)
+		if socket != nil {
+			require.NoError(t, socket.Close())
+		}
+	}
+}
