@@ -136,7 +136,7 @@ func (c *controller) openReplica() (err error) {
 	registry.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "fabric_controller_certificate_expiry_timestamp_seconds",
 		Help: "When the replica's certificate expires.",
-	}, func() float64 { return float64(c.credentials.GetCertificate().NotAfter.Unix()) }))
+	}, func() float64 { return float64(c.credentials.GetStoredCertificate().NotAfter.Unix()) }))
 	var requiredPaths []string
 	for _, name := range []string{SettingsFileName, pki.AuthorityFileName, pki.AuthorityKeyFileName, pki.NodeFileName} {
 		requiredPaths = append(requiredPaths, filepath.Join(c.Directory, name))

@@ -74,7 +74,7 @@ func (c *collector) Collect(metrics chan<- prometheus.Metric) {
 	addGauge("cached_flows", "Entries in the flow cache.", float64(statistics.CachedFlowCount))
 	addGauge("connections", "Tracked connections.", float64(statistics.ConnectionCount))
 	if credentials, err := c.enrollment.getCredentials(); err == nil {
-		expiry := credentials.GetCertificate().NotAfter
+		expiry := credentials.GetStoredCertificate().NotAfter
 		addGauge("certificate_expiry_timestamp_seconds", "When the host certificate expires.", float64(expiry.Unix()))
 	}
 	if status.Table != nil {

@@ -22,6 +22,8 @@ type Credentials struct {
 	clusterID string
 	roots     *x509.CertPool
 	current   atomic.Pointer[tls.Certificate]
+	// unsaved is nil unless the latest renewal could not write its file.
+	unsaved atomic.Pointer[unsavedRenewal]
 	// authorityPEM starts with the certificate of the key that signs.
 	authorityPEM []byte
 

@@ -29,6 +29,20 @@ const (
 // A SignFunc returns the node's new certificate for a signing request.
 type SignFunc = func(ctx context.Context, requestPEM []byte) (certificatePEM []byte, err error)
 
+// An unsavedRenewal is a certificate and key that are in use while the directory still has storedCertificate.
+type unsavedRenewal struct {
+	certificatePEM, keyPEM []byte
+	storedCertificate      *x509.Certificate
+}
+
+// GetStoredCertificate returns the certificate with which the node would restart. It is the current one unless its write failed.
+func (credentials *Credentials) GetStoredCertificate() *x509.Certificate {
+	if unsaved := credentials.unsaved.Load(); unsaved != nil {
+		return unsaved.storedCertificate
+	}
+	return credentials.GetCertificate()
+}
+
 // RunRenewal replaces the key and the certificate whenever half of the certificate's lifetime has
 // passed, or it is not yet valid. It retries failures and returns when ctx is done.
 func (credentials *Credentials) RunRenewal(ctx context.Context, logger *slog.Logger, sign SignFunc) {
@@ -45,6 +59,10 @@ func (credentials *Credentials) RunRenewal(ctx context.Context, logger *slog.Log
 		retryDelay = min(2*retryDelay+firstRetryDelay, maxDelay)
 		if certificate.NotAfter.Sub(now) > lifetime/2 && !now.Before(certificate.NotBefore) {
 			retryDelay = 0
+			if unsaved := credentials.unsaved.Load(); unsaved != nil && credentials.retryWrite(ctx, unsaved) == nil {
+				credentials.unsaved.CompareAndSwap(unsaved, nil)
+				logger.Info("the credentials directory is up to date again")
+			}
 		} else if err := credentials.RenewCertificate(ctx, sign); err != nil {
 			logger.Warn("certificate renewal failed", "not_before", certificate.NotBefore, "not_after", certificate.NotAfter, "error", err)
 		} else {
@@ -64,7 +82,8 @@ func (credentials *Credentials) HasAddresses(subject Subject) bool {
 	return slices.Equal(actual.DNSNames, expected.DNSNames) && slices.EqualFunc(actual.IPAddresses, expected.IPAddresses, net.IP.Equal)
 }
 
-// RenewCertificate replaces the key and the certificate now.
+// RenewCertificate replaces the key and the certificate now. If only their write fails, the node uses them
+// despite the error, and RunRenewal repeats the write.
 func (credentials *Credentials) RenewCertificate(ctx context.Context, sign SignFunc) error {
 	keyPEM, requestPEM, err := NewSigningRequest()
 	if err != nil {
@@ -83,16 +102,28 @@ func (credentials *Credentials) RenewCertificate(ctx context.Context, sign SignF
 	if err != nil {
 		return fmt.Errorf("verify renewed certificate: %w", err)
 	}
-	if err := durable.RunExclusively(ctx, credentials.directory, func() error {
+	return durable.RunExclusively(ctx, credentials.directory, func() error {
 		if credentials.isReplaced() {
 			return fmt.Errorf("%s now has the certificate of another node or cluster: restart the process", credentials.directory)
 		}
-		return writeNodeFile(credentials.directory, certificatePEM, keyPEM)
-	}); err != nil {
-		return err
-	}
-	credentials.current.Store(&pair)
-	return nil
+		defer credentials.current.Store(&pair)
+		if err := writeNodeFile(credentials.directory, certificatePEM, keyPEM); err != nil {
+			credentials.unsaved.Store(&unsavedRenewal{certificatePEM, keyPEM, credentials.GetStoredCertificate()})
+			return fmt.Errorf("the renewed certificate is only in memory: %w", err)
+		}
+		credentials.unsaved.Store(nil)
+		return nil
+	})
+}
+
+// retryWrite saves unsaved, unless the directory now belongs to another node or cluster.
+func (credentials *Credentials) retryWrite(ctx context.Context, unsaved *unsavedRenewal) error {
+	return durable.RunExclusively(ctx, credentials.directory, func() error {
+		if credentials.isReplaced() {
+			return nil
+		}
+		return writeNodeFile(credentials.directory, unsaved.certificatePEM, unsaved.keyPEM)
+	})
 }
 
 // isReplaced reports whether the directory has intact credentials of another node or cluster.
