@@ -37,7 +37,7 @@ func Initialize(directory string, settings Settings, credentials ClusterCredenti
 	}
 	if credentials.Authority == nil {
 		credentials.Authority, err = pki.NewAuthority()
-	} else {
+	} else if err = credentials.Authority.CheckUsable(); err == nil {
 		credentials.Authority, err = credentials.Authority.AssignClusterID()
 	}
 	if err != nil {

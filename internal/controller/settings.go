@@ -79,6 +79,8 @@ func (s Settings) validate() error {
 	case s.FormatVersion == 0 && (s.Address.Is4In6() || s.SwitchIP.Is4In6()): // Stored settings must still open.
 		return fmt.Errorf("invalid replica address %s or switch address %s: write an IPv4-mapped address as plain IPv4",
 			s.Address, cmp.Or(s.SwitchIP, s.Address))
+	case s.FormatVersion == 0 && (s.SwitchIP.IsUnspecified() || s.SwitchIP.IsMulticast()):
+		return fmt.Errorf("invalid switch address %s: expected the IP address at which switches reach this machine", s.SwitchIP)
 	case s.ExpectedReplicaCount < 0 || s.ExpectedReplicaCount > membership.MaxMemberCount:
 		return fmt.Errorf("invalid expected replica count %d: expected at most %d, and not negative", s.ExpectedReplicaCount,
 			membership.MaxMemberCount)

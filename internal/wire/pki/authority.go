@@ -155,6 +155,27 @@ func (authority *Authority) CheckCredentials(credentials *Credentials, expected 
 	return nil
 }
 
+// CheckUsable returns an error if nodes would now refuse the authority's certificates, because of its validity period or constraints.
+func (authority *Authority) CheckUsable() error {
+	bundle, err := authority.Issue(Subject{Identity: Identity{Role: RoleReplica, Name: "replica"}})
+	if err != nil {
+		return err
+	}
+	certificate, err := parseCertificate(bundle.CertificatePEM)
+	if err != nil {
+		return err
+	}
+	options := x509.VerifyOptions{Roots: x509.NewCertPool(), CurrentTime: wallclock.Now(), DNSName: ServerName}
+	options.Roots.AddCert(authority.certificate)
+	for _, usage := range []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth} {
+		options.KeyUsages = []x509.ExtKeyUsage{usage}
+		if _, err := certificate.Verify(options); err != nil {
+			return fmt.Errorf("the CA %q in %s cannot issue a valid certificate: %w", authority.certificate.Subject, AuthorityFileName, err)
+		}
+	}
+	return nil
+}
+
 // Issue generates a private key and a certificate for subject.
 func (authority *Authority) Issue(subject Subject) (Bundle, error) {
 	keyPEM, requestPEM, err := NewSigningRequest()
