@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 
 	"norvale.example/fabric/client"
+	"norvale.example/fabric/internal/controller/api"
 	"norvale.example/fabric/internal/controller/consensus"
 	"norvale.example/fabric/internal/controller/intent"
 	"norvale.example/fabric/internal/platform/durable"
@@ -58,6 +59,9 @@ type newCluster struct {
 }
 
 func createCluster(directory string, settings Settings, cluster newCluster) error {
+	if err := api.CheckReplicaName(settings.Name); err != nil {
+		return err
+	}
 	if err := createDataDirectory(directory, settings); err != nil {
 		return err
 	}

@@ -55,3 +55,11 @@ func TestInitializeRefusesAnUnreachableSwitchAddress(t *testing.T) {
 		assertInitializeRefuses(t, settings, nil, "invalid switch address")
 	}
 }
+
+func TestInitializeRefusesAnInvalidName(t *testing.T) {
+	for _, name := range []string{"a/b", "..", "a\n"} {
+		settings := newValidSettings()
+		settings.Name = name
+		assertInitializeRefuses(t, settings, nil, "invalid replica name")
+	}
+}
