@@ -2,12 +2,15 @@
 
 Connections whose end the server's host missed count against the client again when both ports share a host.
 
-- **Status:** open
-- **Remains:** TCP connections whose end the server's host missed count against the client's `concurrent_connections` for up to 24 hours if the server moves to the client's host, or the client moves from a decommissioned host to the server's.
+- **Status:** fixed
 - **Found by:** an independent check of the fix of reset-connections-return-on-peer-host.
 - **Symptom:** 10 of 10 connections were `established`, and the client opened 0 of 3. Its resets had been dropped, or its host had lost its entries and sockets.
-- **Cause:** A timely transfer of the server's entries counts as current, although only the client's host saw them end.
-  `markOutdatedEntries` also skips a port without a previous binding, which includes one whose previous host is decommissioned.
-- **Fix:** None was tried. The import would have to know that the initiator is local and has no copy. For the second case, a move count
-  above 0 is not sufficient: a port that is unbound and bound to the same host also has one, and its live connections must keep counting.
-- **Test:** `TestResetConnectionDoesNotReturnWithItsServerOrAfterDecommissioning` (expected failure).
+- **Cause:** A timely transfer of the server's entries counted as current, although only the client's host saw them end.
+  `markOutdatedEntries` also skipped a port without a previous binding, which includes one whose previous host is decommissioned.
+- **Fix:** On a host that holds the initiator's entries, the responder's copy confirms no entry, and creates only an `unconfirmed` one.
+  A host records a port's move count when it leaves. A port that arrives with more than one further move, or with moves and no record, was
+  on another host. One that is unbound and bound to the same host has exactly one, and its connections keep counting.
+- **Cost:** The move count needs feature level 3. The record ends at a restart and after 15 minutes, so the idle connections of a port that
+  is unbound for that long do not count until their next segment.
+- **Test:** `TestResetConnectionDoesNotReturnWithItsServerOrAfterDecommissioning` (the entry was `established`),
+  `TestIdleConnectionStaysEstablishedAfterRebindingAndColocation`.

@@ -1,9 +1,12 @@
 package intent
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"norvale.example/fabric/internal/testutil"
 )
 
 func TestPortRemembersEarlierHosts(t *testing.T) {
@@ -20,6 +23,18 @@ func TestPortRemembersEarlierHosts(t *testing.T) {
 		require.Equal(t, []uint64{step.expectedHostID, step.expectedMoveCount}, []uint64{port.EarlierHostIDs[0], port.MoveCount}, step.operation)
 	}
 	require.Equal(t, []uint64{f.readPort("p1").ID}, f.commit(`type: host_fence, name: h2`).Change.Networks[0].PortIDs)
+}
+
+func TestPortRemembersFirstHostAfterFiveMoves(t *testing.T) {
+	f := newFixture(t)
+	f.commit(`type: host_create, name: h5, tunnel_address: 192.0.2.5`, `type: host_create, name: h6, tunnel_address: 192.0.2.6`)
+	firstHostID := f.findPortRecord("p1").HostID
+	for _, host := range []string{"h2", "h3", "h4", "h5"} {
+		f.commit(`tenant: acme, name: p1, type: port_move, host: ` + host)
+	}
+	require.Contains(t, f.findPortRecord("p1").listFormerHostIDs(), firstHostID)
+	f.commit(`tenant: acme, name: p1, type: port_move, host: h6`)
+	testutil.ExpectKnownBug(t, "second-move-loses-connections", slices.Contains(f.findPortRecord("p1").listFormerHostIDs(), firstHostID))
 }
 
 func TestPortRemembersTargetOfMigrationThatMoveEnds(t *testing.T) {

@@ -20,6 +20,8 @@ type Entry struct {
 	SYNEnd uint32
 	// HasFIN says whether the initiator and the responder are known to have sent a FIN.
 	HasFIN [2]bool
+	// WasReversed is wasReversed. It is false for TCP.
+	WasReversed bool
 }
 
 // IsValid reports whether the state is possible for the protocol.
@@ -65,7 +67,20 @@ func (r *record) export(now Seconds) Entry {
 		IsReplied: r.flags.has(isReplied), IsCut: r.flags.has(isCut), IsProvisional: r.flags.has(isProvisional),
 		TCPState: r.tcpState, TCPOptions: [2]TCPOptions{r.sides[initiator].options, r.sides[responder].options},
 		HasSYN: r.flags.has(hasSYN), SYNEnd: r.synEnd, HasFIN: [2]bool{r.flags.has(hasInitiatorFIN), r.flags.has(hasResponderFIN)},
+		WasReversed: r.isReversed(),
 	}
+}
+
+// HasConfirmedCopy reports whether the table has the TCP connection of entry, and it is neither closed nor unconfirmed.
+func (t *Table) HasConfirmedCopy(entry *Entry, now Seconds) (isConfirmed bool) {
+	s, hash := t.findShard(&entry.Key)
+	s.accessRecords(func() {
+		index, sender := s.find(&entry.Key, hash, now)
+		if current := &s.records[index]; index != noRecord {
+			isConfirmed = current.isSameConnection(entry, sender) && !current.tcpState.isClosed() && !current.flags.has(isUnverified)
+		}
+	})
+	return isConfirmed
 }
 
 // getAge uses modular arithmetic, because an imported connection can be older than this host's boot.
@@ -81,6 +96,8 @@ type ImportSource struct {
 	HasUnseenPackets bool
 	// IsLate means that the guest may have closed connections of which neither host has a record.
 	IsLate bool
+	// IsResponderCopy means that the sender held the entry for its responder, and so may have missed the initiator's reset.
+	IsResponderCopy bool
 }
 
 // Import merges a valid entry from another host. A connection's state only advances, so that
@@ -97,7 +114,8 @@ func (s *shard) importEntry(entry *Entry, hash uint32, source ImportSource, now 
 	if !hasCopy && entry.ExpiresIn == 0 && entry.IsClosed() {
 		return
 	}
-	mayBeClosed := source.IsLate
+	// The initiator's host has a copy of each open connection, or gets one from the initiator's former host.
+	mayBeClosed := source.IsLate || source.IsResponderCopy && s.table.heldPorts.containsPort(entry.SourcePortID)
 	if source.IsEarlierHost {
 		mayBeReset, hasBothFINs := s.table.histories.getUntrackedClose(entry)
 		mayBeClosed = mayBeClosed || mayBeReset
@@ -143,6 +161,9 @@ func (s *shard) importEntry(entry *Entry, hash uint32, source ImportSource, now 
 		s.checkExpiryOrder(current)
 	}
 	s.updateClass(index)
+	if entry.WasReversed {
+		s.markReversed(current)
+	}
 }
 
 // updateClass moves an entry to the class that its state gives, and keeps its expiry.

@@ -34,8 +34,10 @@ func (t *Table) BeginHistory(portID uint64, isTarget bool, now Seconds) {
 	t.histories.mutex.Lock()
 	defer t.histories.mutex.Unlock()
 	history := portHistory{now, now + answeredTimeout, make(map[Key]segmentKind), isTarget}
-	if previous := t.histories.byPortID[portID]; previous.isTarget && previous.closedDirections != nil {
-		history.closedDirections = previous.closedDirections
+	if previous := t.histories.byPortID[portID]; previous.awaitsEntries() {
+		for key := range previous.closedDirections { // A FIN must close no entry now: another host may have reused its key.
+			history.closedDirections[key], history.closedDirections[key.Reverse()] = kindRST, kindRST
+		}
 	}
 	t.histories.byPortID[portID] = history
 }

@@ -25,6 +25,12 @@ func (t *Table) StoreHeldEnds(portID uint64) {
 	t.visitAll(portID, func(s *shard, index recordIndex) { t.heldPorts.markRemoteEnd(&s.records[index]) })
 }
 
+func (h *heldPorts) containsPort(portID uint64) bool {
+	h.mutex.RLock()
+	defer h.mutex.RUnlock()
+	return h.portIDs[portID]
+}
+
 // markRemoteEnd leaves an entry unchanged if neither end is held, as before the first flow table.
 func (h *heldPorts) markRemoteEnd(r *record) {
 	h.mutex.RLock()

@@ -169,6 +169,14 @@ func (t *Table) ExemptEntries(portID uint64, isUnreachable func(*Key) bool) {
 	})
 }
 
+// markReversed exempts current for its lifetime: the peer began the exchange, and its rules can reverse it.
+func (s *shard) markReversed(current *record) {
+	current.flags |= wasReversed
+	if !current.flags.has(isUncounted) {
+		s.grantExemption(current)
+	}
+}
+
 func (s *shard) grantExemption(current *record) {
 	current.flags |= isUncounted
 	s.ledger.GetAccount(current.key.SourcePortID).Value.usage.countExemption(current.key, 1)

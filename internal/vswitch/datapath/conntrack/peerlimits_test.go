@@ -5,7 +5,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"norvale.example/fabric/internal/testutil"
 	"norvale.example/fabric/internal/vswitch/datapath/packet"
 )
 
@@ -42,8 +41,12 @@ func TestReversedExchangeCountsOnlyAgainstConnectionsToItsPeer(t *testing.T) {
 func TestImportedReversedExchangeDoesNotCount(t *testing.T) {
 	source, target := openLimitedTable(t), openLimitedTable(t)
 	reverseExchange(t, source, 1)
-	importEntry(target, getOnlyEntry(t, source, 1), ImportSource{}, 1)
-	testutil.ExpectKnownBug(t, "peer-revocation-charges-server-limit", connectToOtherPeer(target, 1))
+	for range 2 {
+		importEntry(target, getOnlyEntry(t, source, 1), ImportSource{}, 1)
+	}
+	require.False(t, trackRequest(target, newKey(1, packet.ProtocolUDP, 2), 1), "a connection to the same peer")
+	require.True(t, connectToOtherPeer(target, 1))
+	require.EqualValues(t, 1, target.usages.get(1).countOpenEntries(exemptPath{}))
 }
 
 func TestIdleConnectionThatItsInitiatorClosedDoesNotCount(t *testing.T) {

@@ -84,8 +84,10 @@ const wasReversed = isSimultaneousOpen
 
 // isAlwaysExempt reports whether r is reversed or cut. Packets do not end the exemption of such an entry.
 func (r *record) isAlwaysExempt() bool {
-	return !r.isTCP() && r.flags.has(wasReversed) || r.getClass() == classCut
+	return r.isReversed() || r.getClass() == classCut
 }
+
+func (r *record) isReversed() bool { return !r.isTCP() && r.flags.has(wasReversed) }
 
 func getFINFlag(sender role) recordFlags { return hasInitiatorFIN << sender }
 

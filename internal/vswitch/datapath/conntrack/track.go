@@ -212,8 +212,8 @@ func (s *shard) replaceConnection(former recordIndex, p *Packet, hash uint32, no
 	s.remove(former)
 	verdict, index := s.createEntry(p, hash, now)
 	if created := &s.records[index]; index != noRecord {
-		created.createdAt, created.openedAt, created.flags = createdAt, 0, created.flags&^isUnverified|inheritedFlags|wasReversed
-		s.grantExemption(created) // The peer began the exchange, and its rules can reverse it.
+		created.createdAt, created.openedAt, created.flags = createdAt, 0, created.flags&^isUnverified|inheritedFlags
+		s.markReversed(created)
 		p.Direction = created.getDirection(initiator)
 	}
 	return verdict, index

@@ -1,13 +1,11 @@
 package migration
 
 import (
-	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"norvale.example/fabric/internal/testutil"
 	"norvale.example/fabric/internal/vswitch/datapath/conntrack"
 	"norvale.example/fabric/internal/vswitch/datapath/datapathtest"
 	"norvale.example/fabric/internal/vswitch/datapath/packet"
@@ -156,20 +154,125 @@ func TestClosedConnectionDoesNotReturnIfHostThatSawItCloseIsUnreachable(t *testi
 }
 
 func TestClosedConnectionDoesNotReturnFromHostThatMissedDepartureAndReturn(t *testing.T) {
+	for _, outdatedHost := range []string{"cut off", "synchronized", "stopped", "restarted", "source"} {
+		t.Run(outdatedHost, func(t *testing.T) {
+			runSimulation(t, func(t *testing.T, s *simulation) {
+				first := s.hosts[0]
+				s.openFlows()
+				if outdatedHost == "source" {
+					s.beginMigration(s.client, s.hosts[3])
+					s.advanceTime(time.Second)
+				}
+				first.setIsolated(true)
+				first.isCutOff.Store(true)
+				s.movePort(s.client, s.hosts[2])
+				require.True(t, s.sendPacket(s.flows[0], s.client, packet.FlagRST))
+				s.movePort(s.client, first)
+				s.advanceTime(time.Minute)
+				first.setIsolated(false)
+				switch outdatedHost {
+				case "restarted":
+					first.isCutOff.Store(false)
+					s.movePort(s.client, nil)
+					s.restartHost(first)
+				case "synchronized":
+					first.isCutOff.Store(false)
+				}
+				s.movePort(s.client, s.hosts[3])
+				if outdatedHost == "stopped" {
+					first.table = datapathtest.PutEntries(first.table, 1, s.client.encodeEntry())
+					s.restartHost(first)
+				}
+				s.advanceTime(100 * time.Millisecond)
+				s.endFaults(nil)
+				s.requireNoCountedConnection(t)
+			})
+		})
+	}
+}
+
+func TestClosedConnectionDoesNotReturnOnTargetThatMissedMoves(t *testing.T) {
+	for _, variant := range []string{"move", "migration", "abort"} {
+		t.Run(variant, func(t *testing.T) {
+			runSimulation(t, func(t *testing.T, s *simulation) {
+				target := s.hosts[2]
+				s.openFlows()
+				s.beginMigration(s.client, target)
+				s.advanceTime(time.Second)
+				target.setIsolated(true)
+				target.isCutOff.Store(true)
+				if variant == "abort" {
+					s.movePort(s.client, s.hosts[0])
+				} else {
+					s.movePort(s.client, s.hosts[3])
+				}
+				s.resetConnection(t)
+				s.restartHost(s.client.host) // Its tombstones are lost.
+				if variant != "move" {
+					s.beginMigration(s.client, target)
+					s.endFaults(nil)
+					s.advanceTime(time.Second)
+				}
+				s.movePort(s.client, target)
+				s.endFaults(nil)
+				s.requireNoCountedConnection(t)
+			})
+		})
+	}
+}
+
+func TestClosedConnectionDoesNotReturnInRetransmittedMessage(t *testing.T) {
+	runSimulation(t, func(t *testing.T, s *simulation) {
+		s.openFlows()
+		s.beginMigration(s.client, s.hosts[2])
+		s.advanceTime(time.Second)
+		s.movePort(s.client, s.hosts[3]) // The target retransmits its entries to the source until the port returns there.
+		s.advanceTime(time.Second)
+		s.movePort(s.client, s.hosts[2])
+		require.True(t, s.sendPacket(s.flows[0], s.client, packet.FlagRST))
+		s.advanceTime(2 * maxImportDelay)
+		s.movePort(s.client, s.hosts[0])
+		s.requireNoCountedConnection(t)
+	})
+}
+
+func TestResetBeforePullOutlastsAbortedMigration(t *testing.T) {
 	runSimulation(t, func(t *testing.T, s *simulation) {
 		s.openFlows()
 		s.hosts[0].setIsolated(true)
-		s.hosts[0].isCutOff.Store(true)
 		s.movePort(s.client, s.hosts[2])
 		require.True(t, s.sendPacket(s.flows[0], s.client, packet.FlagRST))
-		s.movePort(s.client, s.hosts[0])
-		s.advanceTime(time.Minute)
-		s.hosts[0].setIsolated(false)
-		s.movePort(s.client, s.hosts[3])
+		s.beginMigration(s.client, s.hosts[3])
+		s.movePort(s.client, s.hosts[2])
 		s.endFaults(nil)
-		s.advanceTime(6 * time.Minute) // The UDP flow expires.
-		entries := slices.Collect(s.hosts[3].connections.Scan(0, s.hosts[3].config.GetTime()))
-		testutil.ExpectKnownBug(t, "closed-connections-return-from-former-host", len(entries) == 0 || entries[0].IsUnverified)
+		s.requireNoCountedConnection(t)
+	})
+}
+
+func TestIdleConnectionStaysEstablishedAfterRebindingAndColocation(t *testing.T) {
+	runSimulation(t, func(t *testing.T, s *simulation) {
+		s.openFlows()
+		for _, moves := range []struct {
+			ports []*simulatedPort
+			hosts []*simulatedHost
+		}{
+			{[]*simulatedPort{s.client}, []*simulatedHost{nil, s.hosts[0], nil, s.hosts[0]}},
+			{[]*simulatedPort{s.client}, []*simulatedHost{nil, s.hosts[2]}},
+			{[]*simulatedPort{s.server}, s.hosts[2:3]},
+			{[]*simulatedPort{s.server, s.client}, s.hosts[3:4]},
+			{[]*simulatedPort{s.client, s.server}, s.hosts[4:5]},
+		} {
+			for _, host := range moves.hosts {
+				for _, port := range moves.ports {
+					s.movePort(port, host)
+				}
+			}
+			s.advanceTime(time.Second)
+			s.requireInitiators(t, s.client.host)
+			for entry := range s.client.host.connections.Scan(0, s.client.host.config.GetTime()) {
+				require.Equal(t, "established", entry.GetState(), "after:\n%s", s.history)
+			}
+		}
 	})
 }
 
@@ -269,7 +372,14 @@ func TestResetConnectionDoesNotReturnAfterAbortedMigrationToItsFormerHost(t *tes
 
 func TestResetConnectionDoesNotReturnWithItsServerOrAfterDecommissioning(t *testing.T) {
 	for name, colocatePorts := range map[string]func(*simulation){
-		"server arrives": func(s *simulation) { s.movePort(s.server, s.client.host) },
+		"server arrives":  func(s *simulation) { s.movePort(s.server, s.client.host) },
+		"server migrates": func(s *simulation) { s.beginMigration(s.server, s.client.host) },
+		"server arrives while the client is unbound": func(s *simulation) {
+			s.movePort(s.client, nil)
+			s.movePort(s.server, s.hosts[0])
+			s.advanceTime(time.Second)
+			s.movePort(s.client, s.hosts[2])
+		},
 		"client leaves a decommissioned host": func(s *simulation) {
 			s.movePort(s.client, nil)
 			s.client.formerHosts = nil
@@ -284,9 +394,7 @@ func TestResetConnectionDoesNotReturnWithItsServerOrAfterDecommissioning(t *test
 				s.endFaults(nil)
 				s.advanceTime(6 * time.Minute) // The UDP flow expires.
 				colocatePorts(s)
-				s.advanceTime(time.Minute)
-				entries := slices.Collect(s.client.host.connections.Scan(0, s.client.host.config.GetTime()))
-				testutil.ExpectKnownBug(t, "arriving-server-revives-reset-connections", len(entries) == 0 || entries[0].IsUnverified)
+				s.requireNoCountedConnection(t)
 			})
 		})
 	}

@@ -15,17 +15,18 @@ import (
 //	format 1: version(1) entryCount(1) sequence(8), and per entry: key(29) state(1) expiresIn(4)
 //	format 2: version(1) kind(1) sequence(8) tunnelPort(2), and per entry: portIDs(16) addresses(32) ports(4)
 //	          protocol(1) tcpState(1) flags(1) tcpOptions(2) synEnd(4) age(4) expiresIn(4)
-//	          Other protocols than TCP have the age in microseconds, or 0, as synEnd, where an earlier release ignores it.
+//	          Other protocols than TCP have the age in microseconds, or 0, as synEnd, and WasReversed as the lowest bit of
+//	          tcpOptions. An earlier release ignores both.
 //	          Entries have a pull id, or 0, as tunnelPort.
 //	request:  the header of format 2, and a signature (pki.Credentials.SignMessage) or nothing,
-//	          and optionally a pki.Grant, grantSize(1) tableVersion(8) flags(1) pullID(2) requestMarker(4), which an earlier
-//	          release ignores. From the lowest bit, the flags are isFallback and isNotMirroring.
+//	          and optionally a pki.Grant, grantSize(1) tableVersion(8) flags(1) pullID(2) moveCount(8) requestMarker(4), which an
+//	          earlier release ignores. From the lowest bit, the flags are isFallback and isNotMirroring.
 const (
 	format1HeaderSize  = 10
 	format1EntrySize   = conntrack.Format1KeySize + 5
 	format2HeaderSize  = 12
 	format2EntrySize   = 69
-	requestTrailerSize = 12 + len(requestMarker)
+	requestTrailerSize = 20 + len(requestMarker)
 	requestMarker      = "\xfa\xb1\xc0\x03"
 	// maxEntryCount makes a message fit the smallest supported underlay MTU, and narrowPathEntryCount the smallest path MTU, 576 bytes.
 	maxEntryCount        = 16
@@ -85,6 +86,8 @@ type message struct {
 	updates   []update
 	// tableVersion is that of a request's sender, or 0 if unknown.
 	tableVersion uint64
+	// moveCount is the port's flowtable.Port.MoveCount when a request's sender began its pull.
+	moveCount uint64
 	// isFallback means that a request is only for entries that no host has pulled yet.
 	isFallback bool
 	// isNotMirroring means that the table of a request's sender does not bind the port to the receiver.
@@ -137,7 +140,8 @@ func (m *message) encode() []byte {
 		flags |= 2
 	}
 	buffer = append(byteOrder.AppendUint64(buffer, m.tableVersion), flags)
-	return append(byteOrder.AppendUint16(buffer, m.pullID), requestMarker...)
+	buffer = byteOrder.AppendUint16(buffer, m.pullID)
+	return append(byteOrder.AppendUint64(buffer, m.moveCount), requestMarker...)
 }
 
 // parseRequestBody parses what follows the header of a request.
@@ -145,7 +149,7 @@ func (m *message) parseRequestBody(body []byte) {
 	start := len(body) - requestTrailerSize
 	if start >= 0 && bytes.HasSuffix(body, []byte(requestMarker)) && int(body[start]) <= start && byteOrder.Uint64(body[start+1:]) != 0 {
 		m.tableVersion, m.isFallback, m.pullID = byteOrder.Uint64(body[start+1:]), body[start+9]&1 == 1, byteOrder.Uint16(body[start+10:])
-		m.isNotMirroring = body[start+9]&2 != 0
+		m.isNotMirroring, m.moveCount = body[start+9]&2 != 0, byteOrder.Uint64(body[start+12:])
 		grantStart := start - int(body[start])
 		m.grant, body = append(m.grant, body[grantStart:start]...), body[:grantStart]
 	}
@@ -165,11 +169,15 @@ func (u *update) appendFormat2(buffer []byte) []byte {
 	buffer = append(append(buffer, sourceIP[:]...), destinationIP[:]...)
 	buffer = byteOrder.AppendUint16(buffer, u.SourcePort)
 	buffer = byteOrder.AppendUint16(buffer, u.DestinationPort)
-	buffer = append(buffer, u.Protocol, uint8(u.TCPState), flags, uint8(u.TCPOptions[0]), uint8(u.TCPOptions[1]))
+	buffer = append(buffer, u.Protocol, uint8(u.TCPState), flags)
 	if u.Protocol == packet.ProtocolTCP {
-		buffer = byteOrder.AppendUint32(buffer, u.SYNEnd)
+		buffer = byteOrder.AppendUint32(append(buffer, uint8(u.TCPOptions[0]), uint8(u.TCPOptions[1])), u.SYNEnd)
 	} else {
-		buffer = byteOrder.AppendUint32(buffer, uint32(subtractFromPreciseTime(u.OpenedAt)))
+		var reversedFlag uint8
+		if u.WasReversed {
+			reversedFlag = 1
+		}
+		buffer = byteOrder.AppendUint32(append(buffer, 0, reversedFlag), uint32(subtractFromPreciseTime(u.OpenedAt)))
 	}
 	buffer = byteOrder.AppendUint32(buffer, uint32(u.Age))
 	return byteOrder.AppendUint32(buffer, uint32(u.ExpiresIn))
@@ -222,10 +230,11 @@ func parseFormat2Update(data []byte) (parsed update) {
 	for index, isSet := range parsed.listFlags() {
 		*isSet = data[54]>>index&1 == 1
 	}
-	parsed.TCPOptions = [2]conntrack.TCPOptions{conntrack.TCPOptions(data[55]), conntrack.TCPOptions(data[56])}
 	if parsed.Protocol == packet.ProtocolTCP {
+		parsed.TCPOptions = [2]conntrack.TCPOptions{conntrack.TCPOptions(data[55]), conntrack.TCPOptions(data[56])}
 		parsed.SYNEnd = byteOrder.Uint32(data[57:])
 	} else {
+		parsed.WasReversed = data[56]&1 == 1
 		parsed.OpenedAt = subtractFromPreciseTime(conntrack.Microseconds(byteOrder.Uint32(data[57:])))
 	}
 	parsed.Age = conntrack.Seconds(byteOrder.Uint32(data[61:]))

@@ -10,6 +10,7 @@ import (
 
 	"norvale.example/fabric/internal/vswitch/datapath/conntrack"
 	"norvale.example/fabric/internal/vswitch/datapath/netio"
+	"norvale.example/fabric/internal/vswitch/datapath/packet"
 )
 
 // Both messages have newUpdate(0x1234, conntrack.TCPEstablished).
@@ -30,6 +31,16 @@ func TestMessageFormats(t *testing.T) {
 	require.Equal(t, decodeHex(t, format1Message), sent.encode())
 	sent.isFormat2 = true
 	require.Equal(t, decodeHex(t, format2Message), sent.encode())
+}
+
+func TestMessageKeepsMarkOfReversedExchange(t *testing.T) {
+	for _, wasReversed := range []bool{false, true} {
+		entry := conntrack.Entry{Key: newSimulatedFlow(packet.ProtocolUDP, 1).key, WasReversed: wasReversed}
+		sent := message{isFormat2: true, kind: kindEntries, updates: []update{{Entry: entry}}}
+		parsed, ok := parseMessage(sent.encode())
+		require.True(t, ok)
+		require.Equal(t, sent, parsed)
+	}
 }
 
 func TestMigrationWithPeerOfFormat1(t *testing.T) {
@@ -60,8 +71,8 @@ func FuzzParseMessage(f *testing.F) {
 	f.Add(decodeHex(f, format1Message))
 	f.Add(decodeHex(f, format2Message))
 	f.Add(decodeHex(f, "02 03 0000000000000063 17c1 300404000400"))
-	f.Add(decodeHex(f, "02 03 0000000000000063 17c1 300404000400 00 0000000000000007 01 0002 fab1c003"))
-	f.Add(decodeHex(f, "02 03 0000000000000063 17c1 300404000400 0000000000000007 3000 0a 0000000000000007 01 0002 fab1c003"))
+	f.Add(decodeHex(f, "02 03 0000000000000063 17c1 300404000400 00 0000000000000007 01 0002 0000000000000003 fab1c003"))
+	f.Add(decodeHex(f, "02 03 0000000000000063 17c1 300404000400 0000000000000007 3000 0a 0000000000000007 01 0002 0000000000000003 fab1c003"))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		parsed, ok := parseMessage(data)
 		if !ok {

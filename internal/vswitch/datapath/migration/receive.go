@@ -41,6 +41,7 @@ func (r *Replicator) HandleMessage(source Source, portID uint64, data []byte) er
 	if next.table != nil {
 		for _, current := range received.updates {
 			next.source.TenantID, next.source.HasUnseenPackets = GetInitiatorTenantID(next.table, &current.Key), current.isFromGuest
+			next.source.IsResponderCopy = current.SourcePortID != portID
 			current.OpenedAt = current.OpenedAt.Subtract(next.addedAge)
 			r.config.Connections.Import(&current.Entry, next.source, r.config.GetTime())
 		}

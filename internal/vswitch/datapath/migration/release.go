@@ -14,7 +14,9 @@ type departure struct {
 	time time.Time
 	// lastVersion is that of the last table in which the port was local. After a restart it is an upper bound.
 	lastVersion uint64
-	isReleased  bool
+	// moveCount is the port's move count while it was local. After a restart it is a lower bound.
+	moveCount  uint64
+	isReleased bool
 	// previousHost, unless it is zero, gets announcements until the release. If the port has returned to it while it was
 	// cut off from the controller, its table below feature level 3 is the same as before and causes no pull.
 	previousHost netio.Address
@@ -32,7 +34,7 @@ func (r *Replicator) recordDeparture(portID, lastVersion uint64) {
 	arrived, departed := r.arrivals[portID], r.addDeparture(portID)
 	delete(r.arrivals, portID)
 	r.config.Connections.EndHistory(portID)
-	departed.lastVersion = lastVersion
+	departed.lastVersion, departed.moveCount = lastVersion, arrived.moveCount
 	if !r.isDeleted(portID, arrived.networkID) {
 		departed.previousHost = netio.NewAddress(arrived.previousHost)
 	}
@@ -91,11 +93,38 @@ func (r *Replicator) restoreDepartures() {
 		_, earlier := source.GetMoves()
 		wasLocal := slices.ContainsFunc(append(earlier, previous), func(b flowtable.Binding) bool { return b.HostID == r.table.HostID() })
 		if wasLocal || !isDestinationLocal {
-			r.addDeparture(key.SourcePortID).lastVersion = lastVersion
+			moveCount, _ := r.findLastMoveCount(key.SourcePortID)
+			departed := r.addDeparture(key.SourcePortID)
+			departed.lastVersion, departed.moveCount = lastVersion, moveCount
 		}
 	}
 	r.storedPairs = nil
 	r.storeHeldEnds(0)
+}
+
+// findLastMoveCount returns the move count of portID when it was last local, if this host has a record of that. It requires r.mutex.
+func (r *Replicator) findLastMoveCount(portID uint64) (moveCount uint64, found bool) {
+	if arrived, isLocal := r.arrivals[portID]; isLocal {
+		return arrived.moveCount, true
+	}
+	if departed := r.departures[portID]; departed != nil {
+		return departed.moveCount, true
+	}
+	if r.storedPairs == nil || r.config.StoredTable == nil {
+		return 0, false
+	}
+	endpoint, wasLocal := r.config.StoredTable.GetLocalEndpoint(portID)
+	moveCount, _ = endpoint.GetMoves()
+	return moveCount, wasLocal
+}
+
+// hasMissedMoves reports whether portID, at moveCount, may have left another host since it was last local. It requires r.mutex.
+func (r *Replicator) hasMissedMoves(portID, moveCount uint64) bool {
+	expectedMoveCount, wasLocal := r.findLastMoveCount(portID)
+	if wasLocal {
+		expectedMoveCount++ // Its departure from this host.
+	}
+	return moveCount > expectedMoveCount
 }
 
 // updateHeldPort must follow each change of needsEntries, which the entries store for the next process. It requires r.mutex.

@@ -144,19 +144,24 @@ func (r *Replicator) markOutdatedEntries(table *flowtable.Table, changedPortIDs 
 	for _, portID := range changedPortIDs {
 		endpoint, isLocal := table.GetLocalEndpoint(portID)
 		_, hasPrevious := endpoint.GetPreviousBinding()
-		if previousTable == nil || !isLocal || !hasPrevious && endpoint.Bindings[0].HostID == table.HostID() {
+		moveCount, _ := endpoint.GetMoves()
+		isSource := endpoint.Bindings[0].HostID == table.HostID()
+		hasMissedMoves := r.hasMissedMoves(portID, moveCount) // The table omits a previous host that is decommissioned.
+		if previousTable == nil || !isLocal || !hasPrevious && !hasMissedMoves && isSource {
 			continue
 		}
 		known, wasLocal := previousTable.GetLocalEndpoint(portID)
-		moveCount, _ := endpoint.GetMoves()
 		knownMoveCount, _ := known.GetMoves()
-		if wasLocal && known.Bindings[0].HostID == table.HostID() && moveCount != knownMoveCount {
+		wasSource := wasLocal && known.Bindings[0].HostID == table.HostID()
+		if wasSource && moveCount != knownMoveCount {
 			hasMissedDeparture[portID] = true
 		} else if !wasLocal && (r.table == nil || r.needsEntries(portID)) {
 			hasReturned[portID] = true
 		}
-		if !wasLocal || r.table == nil && known.Bindings[0].HostID != table.HostID() {
+		// A target cannot tell that it missed an abort and a new migration, so the pull at the completion must confirm its copies.
+		if !wasLocal || hasMissedMoves || !wasSource && (r.table == nil || isSource) {
 			mayHaveUnseenResets[portID] = true
+			r.config.Connections.SetPortHeld(portID, true) // A responder's copy that arrives during MarkUnverified must confirm no entry.
 		}
 	}
 	r.mutex.Unlock()
@@ -235,7 +240,7 @@ func (r *Replicator) updateLocalPort(endpoint *flowtable.Endpoint) {
 		pulling := r.getSession(portID, previous)
 		// The target of an aborted migration is not earlier, unless the port has left this host meanwhile.
 		pulling.startPull(pulling != mirrored || pulling.isPeerEarlier || known.moveCount != moveCount)
-		if pulling != mirrored {
+		if pulling != mirrored || !pulling.lateTime.IsZero() {
 			pulling.lateTime = time.Now().Add(maxImportDelay)
 		}
 	}

@@ -39,6 +39,7 @@ type request struct {
 	signature        []byte
 	grant            pki.Grant
 	tableVersion     uint64
+	moveCount        uint64
 	isFallback       bool
 	isNotMirroring   bool
 	pullID           uint16
@@ -50,7 +51,7 @@ func newRequest(source Source, portID uint64, received *message) request {
 	return request{
 		portID: portID, requester: netio.Address{IP: source.IP, Port: received.tunnelPort}, isPortPrivileged: source.IsPortPrivileged,
 		signature: received.signature, grant: received.grant, tableVersion: received.tableVersion, isFallback: received.isFallback,
-		isNotMirroring: received.isNotMirroring, pullID: received.pullID,
+		isNotMirroring: received.isNotMirroring, pullID: received.pullID, moveCount: received.moveCount,
 	}
 }
 
@@ -222,7 +223,7 @@ func (r *Replicator) answerRequest(received request, canReadEntries bool) error 
 	if current.isMirroring {
 		current.hasPeerEndedMigration = received.isNotMirroring && received.tableVersion > r.table.Version()
 	}
-	current.isRequested, current.peerPullID = true, received.pullID
+	current.isRequested, current.peerPullID, current.peerMoveCount = true, received.pullID, received.moveCount
 	if !current.isPulling {
 		current.scheduleEnd(gracePeriod)
 	}

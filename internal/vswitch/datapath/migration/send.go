@@ -63,7 +63,7 @@ func (s *session) requestEntries() {
 		s.replicator.mutex.Lock()
 		isPulling, hasProgress := s.isPulling, s.hasPullProgress
 		tableVersion, isFallback, grant, pullID := s.replicator.table.Version(), s.isFallback, s.grant, s.pullID
-		isMirroring := s.isMirroring
+		isMirroring, moveCount := s.isMirroring, s.moveCount
 		s.hasPullProgress = false
 		if isPulling && !hasProgress {
 			s.requestGrant()
@@ -79,7 +79,7 @@ func (s *session) requestEntries() {
 				sent = s.replicator.buildRequest(s.portID, s.peer)
 			}
 			sent.tableVersion, sent.isFallback, sent.grant, sent.pullID = tableVersion, isFallback, grant, pullID
-			sent.isNotMirroring = !isMirroring
+			sent.isNotMirroring, sent.moveCount = !isMirroring, moveCount
 			// The preference alternates, because a peer of an earlier release reads only the signature.
 			sent.prefersSignature, prefersSignature = prefersSignature, len(grant) > 0 && !prefersSignature
 			if timeout == maxRetransmissionTimeout && len(grant) > 0 && !sent.prefersSignature {
@@ -178,7 +178,7 @@ func (s *session) transferUpdates(updates []update) bool {
 func (s *session) transferChunk(sent message) bool {
 	s.lastSequence++
 	sent.sequence = format2Marker<<32 | uint64(s.lastSequence)
-	chunk := sent.updates
+	chunk, startTime := sent.updates, time.Now()
 	for timeout := minRetransmissionTimeout; ; timeout = min(2*timeout, maxRetransmissionTimeout) {
 		select {
 		case <-s.done:
@@ -199,7 +199,9 @@ func (s *session) transferChunk(sent message) bool {
 		if !sent.isFormat2 && len(chunk) == 0 {
 			return true
 		}
+		s.hasStalled = s.hasStalled || time.Since(startTime) > maxImportDelay
 		now := s.replicator.config.GetTime()
+		s.markOutdatedUpdates(chunk, now)
 		for index := range chunk {
 			chunk[index].Age += now - chunk[index].agedAt
 			chunk[index].agedAt = now
@@ -210,6 +212,21 @@ func (s *session) transferChunk(sent message) bool {
 			s.recordProgress()
 			s.replicator.mutex.Unlock()
 			return true
+		}
+	}
+}
+
+// markOutdatedUpdates sets IsUnverified in the TCP entries of chunk that may have closed on another host, or since they were read.
+func (s *session) markOutdatedUpdates(chunk []update, now conntrack.Seconds) {
+	r := s.replicator
+	r.mutex.Lock()
+	mayHaveMissedAbort := s.hasStalled && s.isMirroring && s.isPeerEarlier
+	isHostOutdated := mayHaveMissedAbort || r.hasMissedMoves(s.portID, s.peerMoveCount)
+	sendsRetainedEntries := s.isRequested && r.handovers[s.portID] != nil // The connection table no longer has those.
+	r.mutex.Unlock()
+	for index := range chunk {
+		if entry := &chunk[index].Entry; entry.TCPState >= conntrack.TCPEstablished && !entry.IsClosed() && !entry.IsUnverified {
+			entry.IsUnverified = isHostOutdated || !sendsRetainedEntries && !r.config.Connections.HasConfirmedCopy(entry, now)
 		}
 	}
 }

@@ -25,11 +25,13 @@ type session struct {
 	peer       netio.Address
 	done       <-chan struct{}
 	cancel     context.CancelFunc
-	// These wake the goroutine that runs the session, which owns lastSequence and chunkEntryCount.
+	// These wake the goroutine that runs the session, which owns lastSequence, chunkEntryCount and hasStalled.
 	mirroringStarted, transferNeeded, updatesQueued signal
 	acknowledgments                                 chan uint64
 	lastSequence                                    uint32
 	chunkEntryCount                                 int
+	// hasStalled means that a message has been unacknowledged for over maxImportDelay.
+	hasStalled bool
 
 	// grantArrived wakes requestEntries.
 	grantArrived signal
@@ -65,6 +67,8 @@ type session struct {
 	deliveredAt conntrack.Seconds
 	// pullID identifies this host's last pull, and peerPullID the peer's.
 	pullID, peerPullID uint16
+	// moveCount and peerMoveCount are the port's move counts at the start of those pulls.
+	moveCount, peerMoveCount uint64
 	// requestTime is when this host last asked for entries of a pull, by a request or an acknowledgment.
 	requestTime time.Time
 	// lateTime, which may be zero, is when imports become late. Each earlier one postpones it.
@@ -204,6 +208,7 @@ func (s *session) startPull(isPeerEarlier bool) {
 	s.hasReceivedAll, s.isFallback, s.withholdsEntries, s.deliveredAt = false, false, false, 0
 	s.hasPeerEndedMigration, s.grant, s.nextGrantTime = false, nil, time.Time{}
 	s.pullID, s.requestTime = minPullID+rand.N[uint16](math.MaxUint16-minPullID), time.Now()
+	s.moveCount = s.replicator.arrivals[s.portID].moveCount
 	s.scheduleEnd(pullTimeout)
 	s.replicator.running.Go(s.requestEntries)
 }
