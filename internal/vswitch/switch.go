@@ -114,6 +114,7 @@ func (h *host) runComponents(ctx context.Context, config Config) (err error) {
 		IsSynchronized: func() bool { return controlAgent.GetStatus().IsSynchronized },
 		UsesGrants:     h.addresses.usesGrants.Load,
 		RequestGrant:   func(networkID, portID uint64) { controlAgent.RequestGrant(networkID, portID) },
+		CheckGrantee:   func(portID uint64, address netip.AddrPort) { controlAgent.CheckGrantee(portID, address) },
 	}
 	packetForwarder, err := newForwarder(config)
 	if err != nil {
@@ -122,6 +123,7 @@ func (h *host) runComponents(ctx context.Context, config Config) (err error) {
 	h.logStart(config)
 	agentConfig := h.buildAgentConfig(config)
 	agentConfig.Timer, agentConfig.Forwarder, agentConfig.HandleGrant = timer, packetForwarder, packetForwarder.datapath.HandleGrant
+	agentConfig.ConfirmGrantee = packetForwarder.datapath.ConfirmGrantee
 	if config.Datapath.EnableTAP { // Synthetic ports have no MTU.
 		agentConfig.GetTunnelMTU, agentConfig.HasTAPDevices = packetForwarder.datapath.GetGuestMTU, datapath.HasTAPDevices
 	}

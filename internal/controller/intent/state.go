@@ -177,6 +177,11 @@ func (s *State) FindHost(name string) *Host {
 	return s.hostsByName.hashed[name]
 }
 
+// FindHostByAddress returns the host that is registered at tunnelAddress, or nil.
+func (s *State) FindHostByAddress(tunnelAddress netip.AddrPort) *Host {
+	return s.hostsByAddress[tunnelAddress]
+}
+
 // Hosts iterates over all hosts in id order.
 func (s *State) Hosts() iter.Seq[*Host] { return iterateValues(&s.hosts) }
 

@@ -1,6 +1,7 @@
 package reconciler
 
 import (
+	"net/netip"
 	"slices"
 
 	"norvale.example/fabric/internal/wire/flowtable"
@@ -27,6 +28,12 @@ func (s *session) answerGrantRequest(request *protocol.GrantRequest) error {
 		s.send(&protocol.ReplicaMessage{GrantResponse: &protocol.GrantResponse{PortId: request.PortId, Grant: grant}})
 	}
 	return err
+}
+
+func (s *session) answerGranteeCheck(check *protocol.GranteeCheck) {
+	if address, err := netip.ParseAddrPort(check.TunnelAddress); err == nil && s.reconciler.config.Source.HasUnfencedHost(address) {
+		s.send(&protocol.ReplicaMessage{GranteeConfirmation: &protocol.GranteeCheck{PortId: check.PortId, TunnelAddress: address.String()}})
+	}
 }
 
 func findBindings(segments []*flowtable.EntrySet, request *protocol.GrantRequest) []flowtable.Binding {

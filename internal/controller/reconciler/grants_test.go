@@ -1,6 +1,7 @@
 package reconciler
 
 import (
+	"net/netip"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -41,4 +42,16 @@ func TestDeltasRequireGrantsFromLevel3(t *testing.T) {
 	require.False(t, s.Synchronize(f.putRules(1, 1, 1)).UsesGrants)
 	f.reconciler.CheckFeatureLevel(intent.Level3)
 	require.True(t, s.Synchronize(f.putRules(1, 1, 1)).UsesGrants)
+}
+
+func (f *fixture) HasUnfencedHost(address netip.AddrPort) bool { return address == tunnelAddress }
+
+func TestOnlyRegisteredGranteeIsConfirmed(t *testing.T) {
+	s := newFixture(t).startSwitch(1)
+	for index, address := range []string{"", "127.0.0.2:6081", tunnelAddress.String()} {
+		s.Send(&protocol.SwitchMessage{GranteeCheck: &protocol.GranteeCheck{PortId: uint64(index), TunnelAddress: address}})
+	}
+	confirmation := s.ReceiveUntil(func(message *protocol.ReplicaMessage) bool { return message.GranteeConfirmation != nil }).GranteeConfirmation
+	require.EqualValues(t, 2, confirmation.PortId)
+	require.Equal(t, tunnelAddress.String(), confirmation.TunnelAddress)
 }

@@ -83,6 +83,8 @@ type Source interface {
 	VerifyWitness(ctx context.Context, witness []byte) error
 	// GetRegistration judges the machine that sent hello by this replica's state, which may be stale.
 	GetRegistration(machine intent.Machine, hello *protocol.Hello) Registration
+	// HasUnfencedHost reports whether this replica's state has an unfenced host at tunnelAddress.
+	HasUnfencedHost(tunnelAddress netip.AddrPort) bool
 	// ReportVerdict and ReportTakeover commit their arguments in the background. verdict.Version defaults to the latest.
 	ReportVerdict(verdict intent.Verdict)
 	ReportTakeover(hostID, processID uint64)

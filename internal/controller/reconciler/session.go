@@ -190,6 +190,8 @@ func (s *session) handleMessage(message *protocol.SwitchMessage) error {
 		}
 	case message.GrantRequest != nil:
 		return s.answerGrantRequest(message.GrantRequest)
+	case message.GranteeCheck != nil:
+		s.answerGranteeCheck(message.GranteeCheck)
 	case message.SizeVT() == 0:
 		s.requestHeartbeat()
 	default:

@@ -52,6 +52,13 @@ func getTunnelAddress(state *intent.State, hostID uint64) netip.AddrPort {
 	return netip.AddrPort{}
 }
 
+func (s targetSource) HasUnfencedHost(tunnelAddress netip.AddrPort) bool {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	host := s.state.FindHostByAddress(tunnelAddress)
+	return host != nil && !host.Fenced
+}
+
 func (s targetSource) WaitCurrent(ctx context.Context) error { return s.node.WaitReady(ctx) }
 
 func (s targetSource) GetConfirmedTime() time.Time { return s.node.GetConfirmedTime() }

@@ -22,6 +22,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"net"
+	"net/netip"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -108,6 +109,8 @@ type Config struct {
 	// SetUsesGrants, if set, receives that field of each delta. HandleGrant receives the answers to RequestGrant.
 	SetUsesGrants func(usesGrants bool)
 	HandleGrant   func(portID uint64, grant pki.Grant)
+	// ConfirmGrantee receives the answers to CheckGrantee.
+	ConfirmGrantee func(portID uint64, tunnelAddress netip.AddrPort)
 
 	Store  Store
 	Stored tablestore.State
@@ -130,7 +133,7 @@ type Agent struct {
 	processResponseCount atomic.Uint64
 	// storeRetry runs while storeErr is set.
 	storeRetry    *time.Timer
-	grantRequests chan *protocol.GrantRequest
+	grantRequests chan *protocol.SwitchMessage
 
 	mutex sync.Mutex // Guards the fields below, and is held while a delta is applied.
 	state tablestore.State
@@ -155,7 +158,7 @@ type Agent struct {
 func New(config Config) *Agent {
 	a := &Agent{config: config, state: config.Stored, replicas: replicaSet{timer: config.Timer, isStatic: config.UseStaticReplicas}}
 	a.processID = 1 + rand.Uint64N(math.MaxUint64)
-	a.grantRequests = make(chan *protocol.GrantRequest, maxQueuedGrantRequestCount)
+	a.grantRequests = make(chan *protocol.SwitchMessage, maxQueuedGrantRequestCount)
 	a.storeRetry = time.NewTimer(storeRetryInterval)
 	if errors.Is(config.LoadErr, tablestore.ErrNotRemoved) {
 		a.storeErr = config.LoadErr

@@ -2,6 +2,7 @@ package agent
 
 import (
 	"context"
+	"net/netip"
 
 	"norvale.example/fabric/internal/wire/protocol"
 )
@@ -12,8 +13,23 @@ const maxQueuedGrantRequestCount = 4096
 // RequestGrant asks the connected replica for the grant of a local port, which goes to Config.HandleGrant. It never
 // blocks, so Forwarder.Publish may call it. The caller repeats a request that gets no answer.
 func (a *Agent) RequestGrant(networkID, portID uint64) {
+	a.queueGrantMessage(&protocol.SwitchMessage{GrantRequest: &protocol.GrantRequest{NetworkId: networkID, PortId: portID}})
+}
+
+// CheckGrantee is like RequestGrant, but asks whether the host at tunnelAddress is registered and unfenced. If so, Config.ConfirmGrantee is called.
+func (a *Agent) CheckGrantee(portID uint64, tunnelAddress netip.AddrPort) {
+	a.queueGrantMessage(&protocol.SwitchMessage{GranteeCheck: &protocol.GranteeCheck{PortId: portID, TunnelAddress: tunnelAddress.String()}})
+}
+
+func (a *Agent) handleGranteeConfirmation(confirmation *protocol.GranteeCheck) {
+	if address, err := netip.ParseAddrPort(confirmation.TunnelAddress); err == nil {
+		a.config.ConfirmGrantee(confirmation.PortId, address)
+	}
+}
+
+func (a *Agent) queueGrantMessage(message *protocol.SwitchMessage) {
 	select {
-	case a.grantRequests <- &protocol.GrantRequest{NetworkId: networkID, PortId: portID}:
+	case a.grantRequests <- message:
 	default:
 	}
 }
@@ -28,7 +44,7 @@ func (a *Agent) sendGrantRequests(ctx context.Context) {
 			s := a.replicas.findStream(func(candidate *stream) bool { return candidate.isSynchronized && candidate.signsGrants })
 			a.mutex.Unlock()
 			if s != nil {
-				_ = s.sendMessage(&protocol.SwitchMessage{GrantRequest: request}) // A write error reaches the stream's reader too.
+				_ = s.sendMessage(request) // A write error reaches the stream's reader too.
 			}
 		}
 	}

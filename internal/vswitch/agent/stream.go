@@ -238,6 +238,8 @@ func (a *Agent) dispatchMessage(s *stream, message *protocol.ReplicaMessage) (*p
 		})
 	case message.GrantResponse != nil:
 		a.config.HandleGrant(message.GrantResponse.PortId, message.GrantResponse.Grant)
+	case message.GranteeConfirmation != nil:
+		a.handleGranteeConfirmation(message.GranteeConfirmation)
 	case message.CertificateResponse != nil && s.renewal != nil:
 		select {
 		case s.renewal.responses <- message.CertificateResponse:

@@ -52,6 +52,11 @@ func (d *Datapath) HandleGrant(portID uint64, grant pki.Grant) {
 	d.replicator.HandleGrant(portID, grant)
 }
 
+// ConfirmGrantee takes the answer to migration.Membership.CheckGrantee.
+func (d *Datapath) ConfirmGrantee(portID uint64, tunnelAddress netip.AddrPort) {
+	d.replicator.ConfirmGrantee(portID, tunnelAddress)
+}
+
 func (d *Datapath) closeConnections() error {
 	if d.connections == nil {
 		return nil

@@ -91,6 +91,7 @@ type SwitchMessage struct {
 	PendingWrite       *PendingWrite          `protobuf:"bytes,6,opt,name=pending_write,json=pendingWrite,proto3" json:"pending_write,omitempty"`
 	Standby            *Standby               `protobuf:"bytes,7,opt,name=standby,proto3" json:"standby,omitempty"`
 	GrantRequest       *GrantRequest          `protobuf:"bytes,8,opt,name=grant_request,json=grantRequest,proto3" json:"grant_request,omitempty"`
+	GranteeCheck       *GranteeCheck          `protobuf:"bytes,9,opt,name=grantee_check,json=granteeCheck,proto3" json:"grantee_check,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -181,6 +182,13 @@ func (x *SwitchMessage) GetGrantRequest() *GrantRequest {
 	return nil
 }
 
+func (x *SwitchMessage) GetGranteeCheck() *GranteeCheck {
+	if x != nil {
+		return x.GranteeCheck
+	}
+	return nil
+}
+
 // ReplicaMessage is a message from a replica to a switch. At most one message field is set.
 // With none it is a heartbeat, which advances no version and gets no reply.
 type ReplicaMessage struct {
@@ -201,10 +209,11 @@ type ReplicaMessage struct {
 	FeatureLevel  uint32         `protobuf:"varint,11,opt,name=feature_level,json=featureLevel,proto3" json:"feature_level,omitempty"`
 	StandbyStatus *StandbyStatus `protobuf:"bytes,12,opt,name=standby_status,json=standbyStatus,proto3" json:"standby_status,omitempty"`
 	// Asks a switch of feature level 2 to move to this replica once that has confirmed a standby and is current.
-	PreferredAddress string         `protobuf:"bytes,13,opt,name=preferred_address,json=preferredAddress,proto3" json:"preferred_address,omitempty"`
-	GrantResponse    *GrantResponse `protobuf:"bytes,14,opt,name=grant_response,json=grantResponse,proto3" json:"grant_response,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	PreferredAddress    string         `protobuf:"bytes,13,opt,name=preferred_address,json=preferredAddress,proto3" json:"preferred_address,omitempty"`
+	GrantResponse       *GrantResponse `protobuf:"bytes,14,opt,name=grant_response,json=grantResponse,proto3" json:"grant_response,omitempty"`
+	GranteeConfirmation *GranteeCheck  `protobuf:"bytes,15,opt,name=grantee_confirmation,json=granteeConfirmation,proto3" json:"grantee_confirmation,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *ReplicaMessage) Reset() {
@@ -331,6 +340,13 @@ func (x *ReplicaMessage) GetPreferredAddress() string {
 func (x *ReplicaMessage) GetGrantResponse() *GrantResponse {
 	if x != nil {
 		return x.GrantResponse
+	}
+	return nil
+}
+
+func (x *ReplicaMessage) GetGranteeConfirmation() *GranteeCheck {
+	if x != nil {
+		return x.GranteeConfirmation
 	}
 	return nil
 }
@@ -1753,6 +1769,60 @@ func (x *GrantRequest) GetPortId() uint64 {
 	return 0
 }
 
+// GranteeCheck asks whether the host that has presented a grant to the sender is still registered and unfenced.
+// If so, the replica returns it as grantee_confirmation.
+type GranteeCheck struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	PortId        uint64                 `protobuf:"varint,1,opt,name=port_id,json=portId,proto3" json:"port_id,omitempty"`
+	TunnelAddress string                 `protobuf:"bytes,2,opt,name=tunnel_address,json=tunnelAddress,proto3" json:"tunnel_address,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GranteeCheck) Reset() {
+	*x = GranteeCheck{}
+	mi := &file_internal_wire_protocol_stream_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GranteeCheck) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GranteeCheck) ProtoMessage() {}
+
+func (x *GranteeCheck) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_protocol_stream_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GranteeCheck.ProtoReflect.Descriptor instead.
+func (*GranteeCheck) Descriptor() ([]byte, []int) {
+	return file_internal_wire_protocol_stream_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *GranteeCheck) GetPortId() uint64 {
+	if x != nil {
+		return x.PortId
+	}
+	return 0
+}
+
+func (x *GranteeCheck) GetTunnelAddress() string {
+	if x != nil {
+		return x.TunnelAddress
+	}
+	return ""
+}
+
 type GrantResponse struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	PortId uint64                 `protobuf:"varint,1,opt,name=port_id,json=portId,proto3" json:"port_id,omitempty"`
@@ -1764,7 +1834,7 @@ type GrantResponse struct {
 
 func (x *GrantResponse) Reset() {
 	*x = GrantResponse{}
-	mi := &file_internal_wire_protocol_stream_proto_msgTypes[23]
+	mi := &file_internal_wire_protocol_stream_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1776,7 +1846,7 @@ func (x *GrantResponse) String() string {
 func (*GrantResponse) ProtoMessage() {}
 
 func (x *GrantResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_protocol_stream_proto_msgTypes[23]
+	mi := &file_internal_wire_protocol_stream_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1789,7 +1859,7 @@ func (x *GrantResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GrantResponse.ProtoReflect.Descriptor instead.
 func (*GrantResponse) Descriptor() ([]byte, []int) {
-	return file_internal_wire_protocol_stream_proto_rawDescGZIP(), []int{23}
+	return file_internal_wire_protocol_stream_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *GrantResponse) GetPortId() uint64 {
@@ -1810,7 +1880,7 @@ var File_internal_wire_protocol_stream_proto protoreflect.FileDescriptor
 
 const file_internal_wire_protocol_stream_proto_rawDesc = "" +
 	"\n" +
-	"#internal/wire/protocol/stream.proto\x12\x0ffabric.protocol\"\xaf\x04\n" +
+	"#internal/wire/protocol/stream.proto\x12\x0ffabric.protocol\"\xf3\x04\n" +
 	"\rSwitchMessage\x12,\n" +
 	"\x05hello\x18\x01 \x01(\v2\x16.fabric.protocol.HelloR\x05hello\x12?\n" +
 	"\fentry_hashes\x18\x02 \x01(\v2\x1c.fabric.protocol.EntryHashesR\ventryHashes\x12G\n" +
@@ -1819,7 +1889,8 @@ const file_internal_wire_protocol_stream_proto_rawDesc = "" +
 	"\x13certificate_request\x18\x05 \x01(\v2#.fabric.protocol.CertificateRequestR\x12certificateRequest\x12B\n" +
 	"\rpending_write\x18\x06 \x01(\v2\x1d.fabric.protocol.PendingWriteR\fpendingWrite\x122\n" +
 	"\astandby\x18\a \x01(\v2\x18.fabric.protocol.StandbyR\astandby\x12B\n" +
-	"\rgrant_request\x18\b \x01(\v2\x1d.fabric.protocol.GrantRequestR\fgrantRequest\"\xd5\x06\n" +
+	"\rgrant_request\x18\b \x01(\v2\x1d.fabric.protocol.GrantRequestR\fgrantRequest\x12B\n" +
+	"\rgrantee_check\x18\t \x01(\v2\x1d.fabric.protocol.GranteeCheckR\fgranteeCheck\"\xa7\a\n" +
 	"\x0eReplicaMessage\x125\n" +
 	"\x16staleness_milliseconds\x18\x01 \x01(\rR\x15stalenessMilliseconds\x12,\n" +
 	"\x05delta\x18\x02 \x01(\v2\x16.fabric.protocol.DeltaR\x05delta\x12O\n" +
@@ -1837,7 +1908,8 @@ const file_internal_wire_protocol_stream_proto_rawDesc = "" +
 	"\rfeature_level\x18\v \x01(\rR\ffeatureLevel\x12E\n" +
 	"\x0estandby_status\x18\f \x01(\v2\x1e.fabric.protocol.StandbyStatusR\rstandbyStatus\x12+\n" +
 	"\x11preferred_address\x18\r \x01(\tR\x10preferredAddress\x12E\n" +
-	"\x0egrant_response\x18\x0e \x01(\v2\x1e.fabric.protocol.GrantResponseR\rgrantResponse\"\t\n" +
+	"\x0egrant_response\x18\x0e \x01(\v2\x1e.fabric.protocol.GrantResponseR\rgrantResponse\x12P\n" +
+	"\x14grantee_confirmation\x18\x0f \x01(\v2\x1d.fabric.protocol.GranteeCheckR\x13granteeConfirmation\"\t\n" +
 	"\aStandby\";\n" +
 	"\rStandbyStatus\x12*\n" +
 	"\x11is_stream_stalled\x18\x01 \x01(\bR\x0fisStreamStalled\"\x89\x05\n" +
@@ -1952,7 +2024,10 @@ const file_internal_wire_protocol_stream_proto_rawDesc = "" +
 	"\fGrantRequest\x12\x1d\n" +
 	"\n" +
 	"network_id\x18\x01 \x01(\x04R\tnetworkId\x12\x17\n" +
-	"\aport_id\x18\x02 \x01(\x04R\x06portId\">\n" +
+	"\aport_id\x18\x02 \x01(\x04R\x06portId\"N\n" +
+	"\fGranteeCheck\x12\x17\n" +
+	"\aport_id\x18\x01 \x01(\x04R\x06portId\x12%\n" +
+	"\x0etunnel_address\x18\x02 \x01(\tR\rtunnelAddress\">\n" +
 	"\rGrantResponse\x12\x17\n" +
 	"\aport_id\x18\x01 \x01(\x04R\x06portId\x12\x14\n" +
 	"\x05grant\x18\x02 \x01(\fR\x05grant*\xc3\x01\n" +
@@ -1977,7 +2052,7 @@ func file_internal_wire_protocol_stream_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_protocol_stream_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_wire_protocol_stream_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_internal_wire_protocol_stream_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_internal_wire_protocol_stream_proto_goTypes = []any{
 	(DiagnosticKind)(0),         // 0: fabric.protocol.DiagnosticKind
 	(*SwitchMessage)(nil),       // 1: fabric.protocol.SwitchMessage
@@ -2003,7 +2078,8 @@ var file_internal_wire_protocol_stream_proto_goTypes = []any{
 	(*CertificateRequest)(nil),  // 21: fabric.protocol.CertificateRequest
 	(*CertificateResponse)(nil), // 22: fabric.protocol.CertificateResponse
 	(*GrantRequest)(nil),        // 23: fabric.protocol.GrantRequest
-	(*GrantResponse)(nil),       // 24: fabric.protocol.GrantResponse
+	(*GranteeCheck)(nil),        // 24: fabric.protocol.GranteeCheck
+	(*GrantResponse)(nil),       // 25: fabric.protocol.GrantResponse
 }
 var file_internal_wire_protocol_stream_proto_depIdxs = []int32{
 	5,  // 0: fabric.protocol.SwitchMessage.hello:type_name -> fabric.protocol.Hello
@@ -2014,30 +2090,32 @@ var file_internal_wire_protocol_stream_proto_depIdxs = []int32{
 	13, // 5: fabric.protocol.SwitchMessage.pending_write:type_name -> fabric.protocol.PendingWrite
 	3,  // 6: fabric.protocol.SwitchMessage.standby:type_name -> fabric.protocol.Standby
 	23, // 7: fabric.protocol.SwitchMessage.grant_request:type_name -> fabric.protocol.GrantRequest
-	11, // 8: fabric.protocol.ReplicaMessage.delta:type_name -> fabric.protocol.Delta
-	9,  // 9: fabric.protocol.ReplicaMessage.entry_hash_request:type_name -> fabric.protocol.EntryHashRequest
-	14, // 10: fabric.protocol.ReplicaMessage.replica_list:type_name -> fabric.protocol.ReplicaList
-	15, // 11: fabric.protocol.ReplicaMessage.disconnect:type_name -> fabric.protocol.Disconnect
-	16, // 12: fabric.protocol.ReplicaMessage.diagnostic_request:type_name -> fabric.protocol.DiagnosticRequest
-	22, // 13: fabric.protocol.ReplicaMessage.certificate_response:type_name -> fabric.protocol.CertificateResponse
-	6,  // 14: fabric.protocol.ReplicaMessage.outdated:type_name -> fabric.protocol.Outdated
-	7,  // 15: fabric.protocol.ReplicaMessage.hold:type_name -> fabric.protocol.Hold
-	4,  // 16: fabric.protocol.ReplicaMessage.standby_status:type_name -> fabric.protocol.StandbyStatus
-	24, // 17: fabric.protocol.ReplicaMessage.grant_response:type_name -> fabric.protocol.GrantResponse
-	8,  // 18: fabric.protocol.Hello.segments:type_name -> fabric.protocol.SegmentDigest
-	21, // 19: fabric.protocol.Hello.certificate_request:type_name -> fabric.protocol.CertificateRequest
-	0,  // 20: fabric.protocol.DiagnosticRequest.kind:type_name -> fabric.protocol.DiagnosticKind
-	8,  // 21: fabric.protocol.DiagnosticRequest.known_segments:type_name -> fabric.protocol.SegmentDigest
-	17, // 22: fabric.protocol.DiagnosticRequest.flow:type_name -> fabric.protocol.Flow
-	19, // 23: fabric.protocol.Decision.egress:type_name -> fabric.protocol.RuleMatch
-	19, // 24: fabric.protocol.Decision.ingress:type_name -> fabric.protocol.RuleMatch
-	8,  // 25: fabric.protocol.DiagnosticResponse.segments:type_name -> fabric.protocol.SegmentDigest
-	18, // 26: fabric.protocol.DiagnosticResponse.decision:type_name -> fabric.protocol.Decision
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	24, // 8: fabric.protocol.SwitchMessage.grantee_check:type_name -> fabric.protocol.GranteeCheck
+	11, // 9: fabric.protocol.ReplicaMessage.delta:type_name -> fabric.protocol.Delta
+	9,  // 10: fabric.protocol.ReplicaMessage.entry_hash_request:type_name -> fabric.protocol.EntryHashRequest
+	14, // 11: fabric.protocol.ReplicaMessage.replica_list:type_name -> fabric.protocol.ReplicaList
+	15, // 12: fabric.protocol.ReplicaMessage.disconnect:type_name -> fabric.protocol.Disconnect
+	16, // 13: fabric.protocol.ReplicaMessage.diagnostic_request:type_name -> fabric.protocol.DiagnosticRequest
+	22, // 14: fabric.protocol.ReplicaMessage.certificate_response:type_name -> fabric.protocol.CertificateResponse
+	6,  // 15: fabric.protocol.ReplicaMessage.outdated:type_name -> fabric.protocol.Outdated
+	7,  // 16: fabric.protocol.ReplicaMessage.hold:type_name -> fabric.protocol.Hold
+	4,  // 17: fabric.protocol.ReplicaMessage.standby_status:type_name -> fabric.protocol.StandbyStatus
+	25, // 18: fabric.protocol.ReplicaMessage.grant_response:type_name -> fabric.protocol.GrantResponse
+	24, // 19: fabric.protocol.ReplicaMessage.grantee_confirmation:type_name -> fabric.protocol.GranteeCheck
+	8,  // 20: fabric.protocol.Hello.segments:type_name -> fabric.protocol.SegmentDigest
+	21, // 21: fabric.protocol.Hello.certificate_request:type_name -> fabric.protocol.CertificateRequest
+	0,  // 22: fabric.protocol.DiagnosticRequest.kind:type_name -> fabric.protocol.DiagnosticKind
+	8,  // 23: fabric.protocol.DiagnosticRequest.known_segments:type_name -> fabric.protocol.SegmentDigest
+	17, // 24: fabric.protocol.DiagnosticRequest.flow:type_name -> fabric.protocol.Flow
+	19, // 25: fabric.protocol.Decision.egress:type_name -> fabric.protocol.RuleMatch
+	19, // 26: fabric.protocol.Decision.ingress:type_name -> fabric.protocol.RuleMatch
+	8,  // 27: fabric.protocol.DiagnosticResponse.segments:type_name -> fabric.protocol.SegmentDigest
+	18, // 28: fabric.protocol.DiagnosticResponse.decision:type_name -> fabric.protocol.Decision
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_protocol_stream_proto_init() }
@@ -2051,7 +2129,7 @@ func file_internal_wire_protocol_stream_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_protocol_stream_proto_rawDesc), len(file_internal_wire_protocol_stream_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   24,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,6 +1,8 @@
 package migration
 
 import (
+	"net/netip"
+	"slices"
 	"time"
 
 	"norvale.example/fabric/internal/wire/pki"
@@ -33,4 +35,37 @@ func (r *Replicator) HandleGrant(portID uint64, grant pki.Grant) {
 			current.grantArrived.raise()
 		}
 	}
+}
+
+// handleVerifiedRequest first asks a reachable controller about the holder of a grant, which may have been fenced or
+// decommissioned since. It requires r.mutex.
+func (r *Replicator) handleVerifiedRequest(verified request, isSynchronized bool) {
+	if !isSynchronized || !r.config.Membership.UsesGrants() {
+		_ = r.handleRequest(verified, true) // The requester repeats a request that is not answered.
+		return
+	}
+	r.takeUnconfirmedRequest(verified.portID, verified.getTunnelAddress())
+	if len(r.unconfirmedRequests) == maxSessionPortCount {
+		r.unconfirmedRequests = r.unconfirmedRequests[1:]
+	}
+	r.unconfirmedRequests = append(r.unconfirmedRequests, verified)
+	r.config.Membership.CheckGrantee(verified.portID, verified.getTunnelAddress())
+}
+
+// ConfirmGrantee answers the request for portID from the host at tunnelAddress, which the controller has confirmed.
+func (r *Replicator) ConfirmGrantee(portID uint64, tunnelAddress netip.AddrPort) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if confirmed, found := r.takeUnconfirmedRequest(portID, tunnelAddress); found && len(r.findPort(portID).Bindings) == 0 {
+		_ = r.handleRequest(confirmed, true) // The requester repeats a request that is not answered.
+	}
+}
+
+func (r *Replicator) takeUnconfirmedRequest(portID uint64, tunnelAddress netip.AddrPort) (taken request, found bool) {
+	index := slices.IndexFunc(r.unconfirmedRequests, func(q request) bool { return q.portID == portID && q.getTunnelAddress() == tunnelAddress })
+	if index >= 0 {
+		taken = r.unconfirmedRequests[index]
+		r.unconfirmedRequests = slices.Delete(r.unconfirmedRequests, index, index+1)
+	}
+	return taken, index >= 0
 }

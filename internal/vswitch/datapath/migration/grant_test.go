@@ -150,19 +150,30 @@ func TestRequestWithGrantFitsMessage(t *testing.T) {
 	}
 }
 
+func TestGrantOfDecommissionedHostIsRefused(t *testing.T) {
+	require.Zero(t, countEntriesOfDecommissionedHost(t, false))
+}
+
 func TestKnownBugGrantOutlivesItsBinding(t *testing.T) {
+	testutil.ExpectKnownBug(t, "decommissioned-host-pulls-entries", countEntriesOfDecommissionedHost(t, true) == 0)
+}
+
+func countEntriesOfDecommissionedHost(t *testing.T, isHolderCutOff bool) (pulledCount int) {
 	runWithHosts(t, func(t *testing.T, first, requester, _ *testHost) {
 		first.usesGrants.Store(true)
 		first.removePort()
 		grant := requester.signGrant(t, clientPortID, first.table.Version())
 		// The requester is decommissioned in one of these versions, which a table without the port does not show.
 		first.advanceTable(100)
+		first.isCutOff.Store(isHolderCutOff)
+		requester.isDecommissioned.Store(true)
 		requester.isCutOff.Store(true)
 		time.Sleep(pullTimeout - time.Minute)
 		requester.bindPort(clientPortID, first, requester)
 		require.Zero(t, requester.connections.Len())
 		requester.HandleGrant(clientPortID, grant)
 		time.Sleep(time.Second)
-		testutil.ExpectKnownBug(t, "decommissioned-host-pulls-entries", requester.connections.Len() == 0)
+		pulledCount = requester.connections.Len()
 	})
+	return pulledCount
 }

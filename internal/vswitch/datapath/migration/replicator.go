@@ -85,7 +85,9 @@ type Replicator struct {
 	tombstoneCount int
 	// verifyRequests runs while unverifiedRequests is not empty.
 	unverifiedRequests []request
-	isClosed           bool
+	// unconfirmedRequests await ConfirmGrantee, the oldest first.
+	unconfirmedRequests []request
+	isClosed            bool
 }
 
 // An arrival identifies one stay of a port on this host.

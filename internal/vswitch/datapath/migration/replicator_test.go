@@ -23,11 +23,12 @@ const clientPortID, serverPortID, clusterID, entryCount = 7, 100, 99, 100
 
 type testHost struct {
 	*Replicator
-	binding     flowtable.Binding
-	connections *conntrack.Table
-	table       *flowtable.Table
-	isCutOff    atomic.Bool // From the controller.
-	usesGrants  atomic.Bool
+	binding          flowtable.Binding
+	connections      *conntrack.Table
+	table            *flowtable.Table
+	isCutOff         atomic.Bool // From the controller.
+	usesGrants       atomic.Bool
+	isDecommissioned atomic.Bool
 	// hasGrantingReplica means that the host obtains grants even without usesGrants.
 	hasGrantingReplica atomic.Bool
 	authority          *pki.Authority
@@ -59,6 +60,11 @@ func runWithHosts(t *testing.T, test func(t *testing.T, first, second, third *te
 					IsSynchronized: func() bool { return !host.isCutOff.Load() },
 					UsesGrants:     host.usesGrants.Load,
 					RequestGrant:   func(_, portID uint64) { host.requestGrant(t, portID) },
+					CheckGrantee: func(portID uint64, grantee netip.AddrPort) {
+						if !hosts[grantee.Addr().As4()[3]].isDecommissioned.Load() {
+							go host.ConfirmGrantee(portID, grantee)
+						}
+					},
 				},
 				GetTime: func() conntrack.Seconds { return 1 },
 				Send: func(peer netio.Address, portID uint64, data []byte) {

@@ -28,6 +28,8 @@ type Membership struct {
 	UsesGrants func() bool
 	// RequestGrant asks the controller for the grant of a local port, and does not block. Any answer goes to Replicator.HandleGrant.
 	RequestGrant func(networkID, portID uint64)
+	// CheckGrantee asks the controller whether a host is registered and unfenced, and does not block. If so, Replicator.ConfirmGrantee follows.
+	CheckGrantee func(portID uint64, tunnelAddress netip.AddrPort)
 }
 
 // A request asks for all entries of a port.
@@ -53,6 +55,10 @@ func newRequest(source Source, portID uint64, received *message) request {
 		signature: received.signature, grant: received.grant, tableVersion: received.tableVersion, isFallback: received.isFallback,
 		isNotMirroring: received.isNotMirroring, pullID: received.pullID, moveCount: received.moveCount,
 	}
+}
+
+func (q *request) getTunnelAddress() netip.AddrPort {
+	return netip.AddrPortFrom(netip.AddrFrom4(q.requester.IP), q.requester.Port)
 }
 
 // An authorization is what the table says about a requester.
@@ -182,7 +188,7 @@ func (r *Replicator) verifyRequests() {
 		if err == nil && next.needsProbe {
 			r.config.Probe(next.requester)
 		} else if err == nil && (!isSynchronized || len(r.findPort(next.portID).Bindings) == 0) {
-			_ = r.handleRequest(next, true) // The requester repeats a request that is not answered.
+			r.handleVerifiedRequest(next, isSynchronized)
 		}
 		r.unverifiedRequests = r.unverifiedRequests[1:]
 	}
@@ -195,8 +201,7 @@ func (r *Replicator) verifyRequest(received *request) error {
 	case err != nil:
 		return err
 	case len(received.grant) > 0:
-		requester := netip.AddrPortFrom(netip.AddrFrom4(received.requester.IP), received.requester.Port)
-		return credentials.VerifyGrant(received.grant, received.portID, requester)
+		return credentials.VerifyGrant(received.grant, received.portID, received.getTunnelAddress())
 	default:
 		return credentials.VerifyMessage(received.formatSignedText(r.config.TunnelAddress), received.signature)
 	}
