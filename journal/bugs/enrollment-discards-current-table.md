@@ -11,7 +11,7 @@ A host that never had a spare discards its current table after it enrolls again.
   later version. It returned the enrollment's version, which exceeds that of every stored table.
 - **Fix:** From level 3 the replicated state has each host's latest installation, with a version that separates its tables from those of its
   predecessors. That version replaces the guess. Before another installation, or the first stream after a repeated enrollment,
-  may acknowledge, the replica commits the record with an empty `host_update`, which provides a new version.
+  may acknowledge, the replica commits the record with an empty `host_update`, which provides a new version. A change of address provides it itself.
   A host's first installation is recorded in the background.
   So is a former one that a lagging replica has admitted, within 200 ms of its acknowledgment.
 - **Attempts:** Level 2 cannot store the record. Omitting the mark there would let a returning machine deliver revoked packets while the revocation

@@ -1,6 +1,9 @@
 package intent
 
-import "maps"
+import (
+	"maps"
+	"slices"
+)
 
 // An Installation is the credentials directory whose switch acknowledges for a host.
 type Installation struct {
@@ -26,6 +29,16 @@ func (m *machineState) recordInstallations(s *State, observed map[uint64]Install
 func (s *State) GetInstallation(hostID uint64) (installation Installation, isRecorded bool) {
 	installation, isRecorded = s.metadata.Machines.installations[hostID]
 	return installation, isRecorded
+}
+
+// FindAddressChange returns the version of the host's last change of address, unless an enrollment or an installation has followed it.
+func (s *State) FindAddressChange(hostID uint64) (version uint64, isFound bool) {
+	host, machines := s.GetHostByID(hostID), &s.metadata.Machines
+	if host == nil || machines.installations[hostID].Version >= host.EnrolledVersion {
+		return 0, false
+	}
+	isChange := func(t tombstone) bool { return t.HostID == hostID && t.version == host.EnrolledVersion }
+	return host.EnrolledVersion, slices.ContainsFunc(machines.tombstones, isChange)
 }
 
 // HasEnrolledAtMostOnce reports whether at most one machine can have a table of host. Level1 records no enrollment, and a

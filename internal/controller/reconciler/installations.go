@@ -36,7 +36,7 @@ func (s *session) isNewInstallation(target Target) bool {
 
 // prepareInstallation lets attachSession admit a new installation. s is not attached, so no other goroutine reads its installationState.
 func (s *session) prepareInstallation(target Target) error {
-	if !target.HasEnrolledAgain {
+	if !target.HasEnrolledAgain || target.HasChangedAddress {
 		return s.commitInstallation()
 	}
 	s.unrecordedEnrollmentVersion = target.EnrolledVersion

@@ -12,18 +12,25 @@ import (
 )
 
 // CommitInstallation takes its version from an empty host_update in the same log entry, so every state with that version has the
-// record. The precondition keeps a delayed proposal from replacing a later record.
+// record. The precondition keeps a delayed proposal from replacing a later record. A change of address provides the version itself.
 func (s targetSource) CommitInstallation(ctx context.Context, host pki.Identity, installationID uint64) error {
 	for {
 		var registered *intent.Host
-		var isCurrent bool
+		var version uint64
+		var isCurrent, hasVersion bool
 		s.ReadLocal(func(state *intent.State) {
 			recorded, isRecorded := state.GetInstallation(host.ID)
 			registered = state.GetHostByID(host.ID)
 			isCurrent = registered == nil || isRecorded && recorded.ID == installationID && recorded.Version >= registered.EnrolledVersion
+			version, hasVersion = state.FindAddressChange(host.ID)
 		})
 		if isCurrent { // The caller judged by an earlier state.
 			return nil
+		}
+		if hasVersion {
+			installations := map[uint64]intent.Installation{host.ID: {ID: installationID, Version: version}}
+			_, err := s.Commit(ctx, intent.Command{Observation: &intent.Observation{Installations: installations}})
+			return err
 		}
 		update := client.Operation{Type: client.OperationHostUpdate, Name: host.Name, ExpectedID: &host.ID, ExpectedVersion: new(registered.Version)}
 		_, err := s.Commit(ctx, intent.Command{

@@ -113,7 +113,7 @@ func TestOnlyAFormerMachineOfAHostIsAwaitedOutsideItsSpans(t *testing.T) {
 	replaceMachine("127.0.0.1:6084")
 	version := c.commit(newAllowRule("red", "second"))
 	c.waitForPending(version, "h2", "h3")
-	acknowledgeDeltas(t, c.startSwitch("h3", 0))
+	c.startSwitch("h3", 0)
 	c.waitForPending(version, "h2")
 }
 
