@@ -141,11 +141,11 @@ func (i *invocation) applyPolicies(input *policyInput, options client.CommitOpti
 		return err
 	}
 	wait := i.getWaitDuration()
-	if len(plan.Changes) == 0 && wait == 0 {
+	if len(plan.Operations) == 0 && wait == 0 {
 		return i.printPlan(plan)
 	}
 	var result client.TransactionResult
-	if len(plan.Changes) > 0 {
+	if len(plan.Operations) > 0 {
 		result, err = i.commitPlan(input, plan, options)
 		if err != nil {
 			return err

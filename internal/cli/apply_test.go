@@ -213,3 +213,29 @@ func TestPruneKeepsAListedRequestWhoseTargetItDeletes(t *testing.T) {
 		f.requireSuccess("diff --prune -f -", policy)
 	}
 }
+
+func TestStaleExportWithoutADifferenceIsRejected(t *testing.T) {
+	f := newFixtureWithTenants(t)
+	acme := f.requireSuccess("export -t acme")
+	globex := strings.Replace(f.requireSuccess("export -t globex"), "ports: []", "ports: [{name: vm, network: web}]", 1)
+	f.requireSuccess(putRule + "deny")
+	for _, flags := range []string{"", "--wait", "--dry-run"} {
+		f.requireFailure("HTTP 412", "apply -f - "+flags, acme)
+		f.requireFailure("HTTP 412", "apply -f - "+flags, acme, "---", globex)
+	}
+	f.requireFailure("HTTP 404", "port get vm -t globex")
+	f.requireSuccess("diff -f -", acme)
+	f.requireSuccess("apply --force -f -", acme)
+	f.requireSuccess("apply -f -", globex)
+	require.Equal(t, "no changes\n", f.requireSuccess("apply -f -", globex))
+}
+
+func TestExportIsStaleAfterAPortMove(t *testing.T) {
+	f := newFixtureWithTenants(t)
+	f.requireSuccess("host create first --tunnel-address 192.0.2.1")
+	f.requireSuccess("host create second --tunnel-address 192.0.2.2")
+	f.requireSuccess("port create vm -t acme --network web --host first")
+	exported := f.requireSuccess("export -t acme")
+	f.requireSuccess("port move vm second -t acme")
+	f.requireFailure("HTTP 412", "apply -f -", exported)
+}

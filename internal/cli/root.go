@@ -171,11 +171,14 @@ func (i *invocation) resolveTenant() (string, error) {
 
 // getWaitDuration returns the value of --wait, which is 0 if the flag is absent.
 func (i *invocation) getWaitDuration() time.Duration {
-	wait, _ := i.flags.GetDuration("wait")
-	if i.flags.Changed("wait") && wait <= 0 {
-		return max(i.getTimeout(), time.Millisecond) // Even with no time to wait, a pending version must fail.
+	if !i.flags.Changed("wait") {
+		return 0
 	}
-	return wait
+	wait, _ := i.flags.GetDuration("wait")
+	if wait == waitUntilTimeout {
+		wait = i.getTimeout()
+	}
+	return max(wait, time.Millisecond) // Even with no time to wait, a pending version must fail.
 }
 
 func (i *invocation) getTimeout() time.Duration {
@@ -185,7 +188,27 @@ func (i *invocation) getTimeout() time.Duration {
 
 func addWaitFlag(command *cobra.Command) {
 	command.Flags().Duration("wait", 0, "wait until every affected switch enforces the version; without a duration, up to --timeout")
-	command.Flag("wait").NoOptDefVal = "0"
+	flag := command.Flag("wait")
+	flag.Value, flag.DefValue, flag.NoOptDefVal = waitValue{flag.Value}, "", bareWaitText
+}
+
+// A --wait without a duration is set to bareWaitText, and stored as waitUntilTimeout.
+const (
+	bareWaitText     = "timeout"
+	waitUntilTimeout = time.Duration(-1)
+)
+
+// A waitValue is a duration flag that accepts bareWaitText and no negative duration.
+type waitValue struct{ pflag.Value }
+
+func (v waitValue) Set(text string) error {
+	if strings.HasPrefix(text, "-") {
+		return errors.New("the duration is negative")
+	}
+	if text == bareWaitText {
+		text = waitUntilTimeout.String()
+	}
+	return v.Value.Set(text)
 }
 
 // getIfSet returns value if the user set the flag, and otherwise nil.

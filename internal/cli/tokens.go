@@ -3,6 +3,7 @@ package cli
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -27,10 +28,22 @@ func (a *application) newIdentityCommand() *cobra.Command {
 
 func (a *application) newTokenCommand() *cobra.Command {
 	return newParentCommand("token", "Manage API tokens and host join tokens",
-		tokenTable.newListCommand(a, "list", "List tokens", readCluster((*client.Client).ListTokens)),
+		tokenTable.newListCommand(a, "list", "List tokens; with --tenant, only those of that tenant", (*invocation).listTokens),
 		a.newTokenCreateCommand(),
 		a.newOperationCommand("revoke NAME", "Revoke a token", &client.Operation{Type: client.OperationTokenDelete}, setName),
 	)
+}
+
+// listTokens ignores $FABRIC_TENANT, which must not hide a token from an audit.
+func (i *invocation) listTokens() ([]client.Token, error) {
+	tokens, err := i.client.ListTokens(i.ctx)
+	if err != nil || !i.flags.Changed("tenant") {
+		return tokens, err
+	}
+	if _, err := i.client.GetTenant(i.ctx, i.tenantFlag); err != nil {
+		return nil, err
+	}
+	return slices.DeleteFunc(tokens, func(token client.Token) bool { return token.Tenant != i.tenantFlag }), nil
 }
 
 func (a *application) newTokenCreateCommand() *cobra.Command {

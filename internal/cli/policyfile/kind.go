@@ -58,6 +58,17 @@ func (c *change[Resource]) recordDifference(p *tenantPlanner) bool {
 	return p.addDifference(c.exists, c.kindName, c.name, compareFields(c.current, &c.resource))
 }
 
+// describesResources reports whether each resource is listed, and has the value of each field that the files state.
+func (s *section[Resource]) describesResources(resourcesByName map[string]*Resource) bool {
+	for name, current := range resourcesByName {
+		listed := s.findItem(name)
+		if listed == nil || slices.ContainsFunc(compareFields(current, &listed.resource), func(field FieldChange) bool { return field.New != "" }) {
+			return false
+		}
+	}
+	return true
+}
+
 // findListField returns the field of Document that lists Resource.
 func findListField[Resource any]() schemaField {
 	schema, listType := schemas[reflect.TypeFor[Document]()], reflect.TypeFor[[]Resource]()
@@ -146,6 +157,9 @@ func (k *kind[Resource]) planWrites(p *tenantPlanner) error {
 			current = absent
 		}
 		changes[index] = change[Resource]{listed, k.name, current, exists}
+	}
+	if p.desired.expectedVersion != nil && !getSection[Resource](p.desired).describesResources(resourcesByName) {
+		p.differsFromFiles = true
 	}
 	if k.compareWriteOrder != nil {
 		slices.SortStableFunc(changes, k.compareWriteOrder)

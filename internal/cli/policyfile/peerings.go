@@ -16,8 +16,8 @@ var peeringKind = &kind[client.Peering]{
 	planDeletion: planPeeringDeletion,
 }
 
-// normalizePeering orders the sides, so that tenant owns A if it owns either side. A request between two networks of
-// tenant keeps its direction, although its name does not.
+// normalizePeering orders the sides, so that tenant owns A if it owns either side. A request
+// keeps its direction, although its name does not.
 func normalizePeering(tenant string, peering *client.Peering) string {
 	peering.State = strings.ToLower(peering.State)
 	if peering.State == client.PeeringActive {
@@ -28,7 +28,7 @@ func normalizePeering(tenant string, peering *client.Peering) string {
 	if !isOwnedBy(tenant, a) {
 		a, b = b, a
 	}
-	if peering.State == "" || !isOwnedBy(tenant, b) {
+	if peering.State == "" {
 		peering.A, peering.B = a, b
 	}
 	return formatPeeringName(a, b)
@@ -84,6 +84,9 @@ func planPeering(p *tenantPlanner, c change[client.Peering]) error {
 		return err
 	case desired.State != "" && desired.State != client.PeeringRequested:
 		return c.source.newError("state", "invalid value %q, expected active or requested", desired.State)
+	case isIncomingRequest(tenant, *desired) && isOwnedBy(tenant, desired.B):
+		p.addWarning(c.source.newError("state", "the request from %s is ignored: omit the field to accept it, or swap a and b to send one", desired.A))
+		return nil
 	case !isOwnedBy(tenant, desired.A):
 		return c.source.newError("a", "expected a or b to have the form %s/NETWORK", tenant)
 	case isTargetPruned: // The network's deletion also deletes the requests to it. checkNetworksKept has rejected an active peering.
@@ -113,6 +116,7 @@ func planPeering(p *tenantPlanner, c change[client.Peering]) error {
 	isPrunedByPeer := p.options.Prune && peer != tenant && peerSection.isOmitted(formatPeeringName(desired.B, desired.A))
 	isRequestedByPeer := p.incomingRequests[c.name] && !isPrunedByPeer
 	isActiveExpected := desired.State == "" || peerItem != nil && peerItem.resource.State == "" && !c.exists
+	isAwaitingPeer := peer != tenant && (peerItem == nil || peerItem.resource.State != "")
 	switch {
 	case isActiveExpected && (p.options.IsAdministrator || isOwnedBy(tenant, desired.B)):
 		if isPrunedByPeer {
@@ -128,12 +132,13 @@ func planPeering(p *tenantPlanner, c change[client.Peering]) error {
 		return nil
 	case isRequestedByPeer && (desired.State == "" || !c.exists): // A request accepts the other side's request.
 	case c.exists:
+		p.unacceptedRequests[c.name] = isAwaitingPeer
 		// Repeating it here would bind it to whoever has that name now.
 		p.addWarning(c.source.newError("", "the request %q is not accepted. If %s was created after it, run `fabricctl peering request %s %[2]s`",
 			c.name, c.current.B, c.current.A))
 		return nil
 	default:
-		state = client.PeeringRequested
+		state, p.unacceptedRequests[c.name] = client.PeeringRequested, isAwaitingPeer
 	}
 	previousState := c.current.State
 	if isRequestedByPeer {

@@ -29,7 +29,8 @@ type Change struct {
 // A Plan is one transaction that applies policies. Each operation has a precondition on the resource that
 // the plan was computed from, so the transaction fails if it would overwrite a concurrent change.
 type Plan struct {
-	Changes    []Change
+	Changes []Change
+	// Operations has only preconditions if there are no Changes but an expected_version is stale.
 	Operations []client.Operation
 	// Warnings describes what the files state to no effect. Each starts with a file and a line.
 	Warnings []string

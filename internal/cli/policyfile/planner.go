@@ -54,9 +54,13 @@ type tenantPlanner struct {
 	networkNames *NetworkNames
 	// incomingRequests holds the names of the peerings that other tenants have requested.
 	incomingRequests map[string]bool
+	// unacceptedRequests holds the names of the listed peerings with other tenants that are only requested after the plan.
+	unacceptedRequests map[string]bool
 	// checkedGroups holds the groups that have members or a warning. It is nil until a rule names a group.
 	checkedGroups map[GroupKey]bool
 	isChanged     bool
+	// differsFromFiles is set if a resource is unlisted, or a listed field has another value, even if the plan keeps it so.
+	differsFromFiles bool
 }
 
 // planningPhases is the order of a transaction. Each phase covers every kind and every tenant before the next
@@ -92,7 +96,7 @@ func (s *Set) BuildPlan(ctx context.Context, cluster Cluster, options Options) (
 	for _, planStep := range shared.finalSteps {
 		planStep()
 	}
-	if len(shared.Changes) == 0 {
+	if len(shared.Changes) == 0 && !slices.ContainsFunc(tenants, (*tenantPlanner).isStale) {
 		return shared.Plan, nil
 	}
 	return shared.Plan, shared.prependTenantOperations(tenants)
@@ -104,7 +108,7 @@ func (p *planner) readTenant(desired *Policy) (*tenantPlanner, error) {
 		return nil, err
 	}
 	tenant := &tenantPlanner{
-		planner: p, desired: desired, tenant: current.Tenant, incomingRequests: map[string]bool{},
+		planner: p, desired: desired, tenant: current.Tenant, incomingRequests: map[string]bool{}, unacceptedRequests: map[string]bool{},
 		networkNames: NewNetworkNames(desired.Tenant, current.Networks, current.Peerings),
 	}
 	tenant.current = convertPolicy(current, tenant.networkNames)
@@ -151,15 +155,30 @@ func (p *planner) prependTenantOperations(tenants []*tenantPlanner) error {
 	return nil
 }
 
-func (p *tenantPlanner) addTenantOperations() error {
-	var expectedVersion *uint64
-	if !p.options.Force {
-		expectedVersion = p.desired.expectedVersion
+// getExpectedVersion returns the precondition of the files, or nil. Files that equal the whole tenant describe its current
+// version, so a repeated apply succeeds.
+func (p *tenantPlanner) getExpectedVersion() *uint64 {
+	switch {
+	case p.options.Force || p.desired.expectedVersion == nil:
+		return nil
+	case p.isChanged || p.differsFromFiles:
+		return p.desired.expectedVersion
+	default:
+		return &p.tenant.Version
 	}
+}
+
+func (p *tenantPlanner) isStale() bool {
+	expectedVersion := p.getExpectedVersion()
+	return expectedVersion != nil && *expectedVersion != p.tenant.Version
+}
+
+func (p *tenantPlanner) addTenantOperations() error {
+	expectedVersion := p.getExpectedVersion()
 	if p.tenant.ID == 0 {
 		return p.addTenantCreation(expectedVersion)
 	}
-	if p.isChanged {
+	if p.isChanged || expectedVersion != nil {
 		check := client.Operation{Type: client.OperationTenantCheck, ExpectedID: &p.tenant.ID, ExpectedVersion: expectedVersion}
 		p.addOperation(p.desired.source, check)
 	}

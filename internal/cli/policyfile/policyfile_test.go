@@ -74,7 +74,7 @@ func (c *controller) buildPlan(text string, options Options) (*Plan, error) {
 // applyText returns the changes as "action kind name".
 func (c *controller) applyText(text string, options Options) (changes []string, err error) {
 	plan, err := c.buildPlan(text, options)
-	if err != nil || len(plan.Changes) == 0 {
+	if err != nil || len(plan.Operations) == 0 {
 		return nil, err
 	}
 	for _, change := range plan.Changes {

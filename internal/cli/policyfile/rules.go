@@ -51,12 +51,17 @@ func normalizeRule(tenant string, rule *Rule) string {
 
 func planRule(p *tenantPlanner, c change[Rule]) error {
 	isUnreachable := strings.HasPrefix(c.resource.RemoteNetwork, unreachablePrefix)
-	if !c.exists && isUnreachable {
+	isAwaitingPeer := p.isAwaitingPeer(&c)
+	if isAwaitingPeer && c.resource.Action != client.ActionAllow {
+		return c.source.newError("remote_network", "rule %q would be missing when the peer accepts: run `fabricctl peering request %s %s`, "+
+			"and apply after the acceptance", c.name, qualifyNetworkName(p.desired.Tenant, c.resource.Network), c.resource.RemoteNetwork)
+	}
+	if !c.exists && (isUnreachable || isAwaitingPeer) {
 		p.addWarning(c.source.newError("remote_network", "rule %q is not created, because its remote network is deleted or not a peer",
 			c.name))
 		return nil
 	}
-	if id, isID := c.resource.getListedRemoteID(); isUnreachable && isID && id != c.current.Rule.RemoteNetwork {
+	if id, isID := c.resource.getListedRemoteID(); isAwaitingPeer || isUnreachable && isID && id != c.current.Rule.RemoteNetwork {
 		p.planUnreachableRule(&c)
 		return nil
 	}
@@ -75,6 +80,15 @@ func planRule(p *tenantPlanner, c change[Rule]) error {
 		p.addOperation(c.source, operation)
 	}
 	return nil
+}
+
+// isAwaitingPeer reports whether the rule cannot get its remote network before a listed request is accepted, and matches nothing until then.
+func (p *tenantPlanner) isAwaitingPeer(c *change[Rule]) bool {
+	local, remote := qualifyNetworkName(p.desired.Tenant, c.resource.Network), c.resource.RemoteNetwork
+	if !p.unacceptedRequests[formatPeeringName(local, remote)] {
+		return false
+	}
+	return !c.exists || strings.HasPrefix(c.current.RemoteNetwork, unreachablePrefix) && p.networkNames.idsByName[remote] != c.current.Rule.RemoteNetwork
 }
 
 func newRuleDeletion(rule *Rule) client.Operation {

@@ -1,0 +1,12 @@
+# peer-rule-blocks-tenant-apply
+
+`apply` failed if a rule named a peer whose listed peering was only requested.
+
+- **Status:** partly fixed
+- **Found by:** an independent check of the clients.
+- **Symptom:** 404 for the whole transaction. Two tenants with such files never peered, and a peer that ended the peering blocked unrelated revocations.
+- **Cause:** The plan sent `remote_network_name`, which the controller resolves only for an active peering.
+- **Fix:** Such an `allow` rule is treated like one with an unreachable network. For a `deny` rule, the error names `fabricctl peering request`. It is not skipped, because the peer could then accept while it is missing. An existing one is no substitute: it has an id, and the tenant cannot tell whether the name still belongs to that id.
+- **Remains:** `apply` fails for a file whose `deny` rule names a peer that has ended or not yet accepted the peering; `remote_cidr` avoids it.
+- **Cost:** A second apply after the acceptance.
+- **Test:** `TestAllowRuleOfARequestedPeerDoesNotBlockApply`. The end of `TestDenyRuleOfARequestedPeerIsNeverSkipped` shows what remains.

@@ -1,0 +1,11 @@
+# stale-export-applies-without-error
+
+`apply` ignored the stale `expected_version` of a tenant in which it changed nothing.
+
+- **Status:** fixed
+- **Found by:** an independent check of the clients.
+- **Symptom:** It exited with code 0 and printed another client's version. A pipeline that stored it deleted that client's rule with its next `--prune`.
+- **Cause:** Only a changed tenant got a `tenant_check`.
+- **Fix:** Every tenant with an `expected_version` gets one, and a plan without changes is sent if one is stale. Files that list every resource of the tenant with its current values count as current, so a repeated apply succeeds.
+- **Cost:** A repeated apply of a partial file with an `expected_version` fails with 412.
+- **Test:** `TestStaleExportWithoutADifferenceIsRejected`, `TestExportIsStaleAfterAPortMove`.
