@@ -27,6 +27,8 @@ type request struct {
 	idempotencyKey string
 	// wait is how long the replica was asked to hold the response.
 	wait time.Duration
+	// isWaitSeparable drops the wait parameter after a proxy's timeout. The caller then waits in further requests.
+	isWaitSeparable bool
 	// waitDeadline, unless zero, ends the whole wait that the request is a part of. It limits the retries.
 	waitDeadline time.Time
 	// streaming adds WatchProgressInterval to the time for which the response may make no progress.
@@ -93,9 +95,21 @@ func (r *request) setParameter(name, value string) {
 	r.query.Set(name, value)
 }
 
-func (r *request) setWait(wait time.Duration) {
-	r.wait, r.query = max(0, wait), maps.Clone(r.query) // Copies of r keep their wait.
+func (r *request) removeWaitParameter() {
+	r.query = maps.Clone(r.query) // Copies of r keep their wait.
 	r.query.Del("wait")
+}
+
+// separateWaitAfter applies isWaitSeparable to the error of an attempt.
+func (r *request) separateWaitAfter(err error) {
+	if r.isWaitSeparable && HasStatus(err, http.StatusGatewayTimeout) {
+		r.removeWaitParameter()
+	}
+}
+
+func (r *request) setWait(wait time.Duration) {
+	r.wait = max(0, wait)
+	r.removeWaitParameter()
 	if wait > 0 {
 		r.setParameter("wait", wait.String())
 	}

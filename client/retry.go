@@ -82,6 +82,7 @@ func (c *Client) send(ctx context.Context, r request, readBody func(io.Reader) e
 			current.renewsKeySequence, hasRenewedKeySequence = !hasRenewedKeySequence, true
 			schedule.ignoresDeadline = current.renewsKeySequence
 		}
+		r.separateWaitAfter(err)
 		isRetried, err = c.prepareRetry(ctx, current, schedule, err)
 	}
 	for _, a := range detached {

@@ -51,6 +51,7 @@ func (c *Client) CommitWithOptions(ctx context.Context, operations []Operation, 
 	r := newWriteRequest(buildPath("transactions"), Transaction{Operations: operations}, options.IdempotencyKey)
 	firstWait := min(options.Wait, maxWaitPerRequest)
 	r.setWait(firstWait)
+	r.isWaitSeparable = true
 	r.wait += getReleaseTimeout(operations)
 	if options.DryRun {
 		r.setParameter("dry_run", "true")
@@ -62,6 +63,9 @@ func (c *Client) CommitWithOptions(ctx context.Context, operations []Operation, 
 	result, err := call[TransactionResult](ctx, c, r)
 	if problem, isProblem := errors.AsType[*Problem](err); isProblem && problem.CommittedVersion != 0 {
 		return TransactionResult{Version: problem.CommittedVersion}, waitError{problem}
+	}
+	if err == nil && result.Enforcement == nil && options.Wait > 0 && !options.DryRun { // A retry has omitted the wait.
+		result.Enforcement, firstWait = &Enforcement{Pending: []PendingHost{{Reason: ReasonNoQuorum}}, Local: true}, 0
 	}
 	if err != nil || result.Enforcement == nil || !result.Enforcement.needsRequest(options.Wait-firstWait) {
 		return result, err

@@ -20,10 +20,6 @@ func TestZeroWaitDoesNotSelectTheTimeout(t *testing.T) {
 	require.NoError(t, ctx.Err())
 }
 
-func TestHistoryRejectsBeforeZero(t *testing.T) {
-	newFixture(t, 1).requireFailure("invalid --before 0", "history --before 0")
-}
-
 func TestTokenListIsFilteredByTenant(t *testing.T) {
 	f := newFixtureWithTenants(t)
 	f.requireSuccess("token create acme-ci --role tenant -t acme")

@@ -71,8 +71,12 @@ func (s *server) enrollHost(r *request, body *client.EnrollmentRequest) (enrollm
 	if _, err := s.Authority.SignRequest(signingRequest, subject); err != nil {
 		return enrollment, newFieldProblem("signing_request", "%v", err)
 	}
-	if err := s.Replica.PrepareEnrollment(r.Context(), body); err != nil {
-		return enrollment, err
+	var mayEnroll bool
+	s.Replica.ReadLocal(func(state *intent.State) { mayEnroll = state.MayEnroll(r.actor, body.Name) })
+	if mayEnroll { // Otherwise the command is rejected, or returns the result of an earlier attempt.
+		if err := s.Replica.PrepareEnrollment(r.Context(), body); err != nil {
+			return enrollment, err
+		}
 	}
 	previous := s.Replica.FindReenrolledHost(body.Name)
 	if err := s.checkVersionMarkSupport(r, previous); err != nil {

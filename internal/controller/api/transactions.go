@@ -74,6 +74,9 @@ func (s *server) addFingerprint(r *request, command *intent.Command) (firstVersi
 	defer cancel()
 	// With a stale level, a retry would lack the fingerprint of its first attempt.
 	err = s.Replica.Read(ctx, func(state *intent.State) error {
+		if err := state.CheckToken(r.actor, command.Time); err != nil {
+			return err
+		}
 		if state.HasLevel(intent.Level3) {
 			command.Fingerprint = values[0]
 			firstVersion = state.FindVersionByFingerprint(command)

@@ -169,23 +169,36 @@ func (t *transaction) awaitFormerMachine(machine Machine) {
 // enrollHost authorizes a certificate for the named host. A join token without a host name enrolls only
 // new hosts, so that its holder cannot obtain the identity, and with it the ports, of an existing host.
 func (t *transaction) enrollHost(operation *client.Operation) *Error {
-	exists := t.FindHost(operation.Name) != nil
-	if t.actor.Role == client.RoleJoin {
-		switch allowedName := getValue(&t.tokens, t.actor.TokenID).HostName; {
-		case allowedName == "" && exists:
-			return newError(CodeAlreadyExists, "name", "host %q already exists: enrolling it needs a join token for that host",
-				operation.Name)
-		case allowedName != "" && allowedName != operation.Name:
-			return newError(CodeForbidden, "name", "the join token is for host %q, not %.256q", allowedName, operation.Name)
-		}
+	if err := t.checkJoinToken(t.actor, operation.Name); err != nil {
+		return err
 	}
-	if exists {
+	if t.FindHost(operation.Name) != nil {
 		if err := t.checkHeldEnrollment(operation.Name); err != nil {
 			return err
 		}
 		return t.updateHost(operation)
 	}
 	return t.createHost(operation)
+}
+
+// MayEnroll reports whether the token of actor exists, and is not restricted to other hosts than hostName.
+func (s *State) MayEnroll(actor Actor, hostName string) bool {
+	resolved, err := s.resolveActor(actor)
+	return err == nil && s.checkJoinToken(resolved, hostName) == nil
+}
+
+func (s *State) checkJoinToken(actor Actor, hostName string) *Error {
+	if actor.Role != client.RoleJoin {
+		return nil
+	}
+	switch allowedName := getValue(&s.tokens, actor.TokenID).HostName; {
+	case allowedName == "" && s.FindHost(hostName) != nil:
+		return newError(CodeAlreadyExists, "name", "host %q already exists: enrolling it needs a join token for that host", hostName)
+	case allowedName != "" && allowedName != hostName:
+		return newError(CodeForbidden, "name", "the join token is for host %q, not %.256q", allowedName, hostName)
+	default:
+		return nil
+	}
 }
 
 // checkHeldEnrollment refuses to give an unregistered machine the id of the host that had its address in the backup. See resumeFormerID.

@@ -25,6 +25,8 @@ type tracedFlow struct {
 	hostID   uint64
 	version  uint64
 	segments []*flowtable.EntrySet
+	// hiddenPeerID is the destination's network, if the actor cannot read it.
+	hiddenPeerID uint64
 }
 
 // Trace returns the verdict for the first packet of a connection, by the desired state and by the
@@ -37,7 +39,7 @@ func (r *Replica) Trace(ctx context.Context, actor intent.Actor, tenant string, 
 	err = r.Read(ctx, func(state *intent.State) error {
 		port, err := state.ResolvePort(actor, tenant, request.Port)
 		if err == nil {
-			r.attachSource(&traced, port)
+			r.attachSource(&traced, actor, port)
 		}
 		return err
 	})
@@ -59,8 +61,14 @@ func (r *Replica) Trace(ctx context.Context, actor intent.Actor, tenant string, 
 
 	var queries sync.WaitGroup
 	queries.Go(func() { trace.Source = r.traceInstalled(ctx, actor, traced.hostID, traced.flow) })
+	hasDestination := trace.Desired.Ingress != nil
+	if traced.hiddenPeerID != 0 && revealsPeerPort(&trace.Desired) {
+		trace.Desired = r.describeDecision(actor, traced.version, traced.decideWithDenyingPeer())
+		queries.Wait()
+		hasDestination = hasDestination && trace.Source.Verdict == client.VerdictDeliver
+	}
 	switch {
-	case trace.Desired.Ingress == nil:
+	case !hasDestination:
 	case actor.TenantID != 0 && desired.Source.Bindings[sourceIndex].Fenced:
 		// The packet passes the fence only within its host, so its fate would reveal whether the two ports share one.
 		trace.Destination = &client.TraceResult{Verdict: client.VerdictUnknown, Reason: reasonUnreachable}
@@ -80,6 +88,10 @@ func (r *Replica) Trace(ctx context.Context, actor intent.Actor, tenant string, 
 		trace.Destination = r.traceInstalled(ctx, actor, hostID, flow)
 	}
 	queries.Wait()
+	if traced.hiddenPeerID != 0 {
+		hidePeerPort(trace.Source)
+		hidePeerPort(trace.Destination)
+	}
 	return trace, nil
 }
 
@@ -110,7 +122,7 @@ func newFieldError(field, value, expected string) error {
 }
 
 // attachSource completes traced for the sending port. The caller holds r.mutex.
-func (r *Replica) attachSource(traced *tracedFlow, port *intent.Port) {
+func (r *Replica) attachSource(traced *tracedFlow, actor intent.Actor, port *intent.Port) {
 	traced.flow.SourcePortID, traced.flow.SourceMAC = port.ID, port.MAC
 	if !traced.flow.SourceIP.IsValid() {
 		traced.flow.SourceIP = port.Addresses[0]
@@ -121,6 +133,9 @@ func (r *Replica) attachSource(traced *tracedFlow, port *intent.Port) {
 		for _, cidr := range r.state.GetNetworkByID(peerID).CIDRs {
 			if cidr.Contains(traced.flow.DestinationIP) {
 				traced.segments = append(traced.segments, r.compiler.GetSegment(peerID))
+				if findVisibleTenant(r.state, actor, peerID) == nil {
+					traced.hiddenPeerID = peerID
+				}
 			}
 		}
 	}
@@ -147,7 +162,7 @@ func (r *Replica) traceInstalled(ctx context.Context, actor intent.Actor, hostID
 
 func (r *Replica) describeDecision(actor intent.Actor, version uint64, decision *protocol.Decision) client.TraceResult {
 	result := client.TraceResult{Version: version, Verdict: client.VerdictDeliver, Reason: decision.DropReason}
-	if decision.DropReason != "" {
+	if decision.DropReason != "" && decision.DropReason != protocol.ReasonGateway {
 		result.Verdict = client.VerdictDrop
 	}
 	if decision.Egress == nil || decision.Ingress == nil {

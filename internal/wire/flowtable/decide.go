@@ -71,6 +71,8 @@ type Decision struct {
 	// ReverseAllowed is set if the table allows the reverse flow. After a policy drop,
 	// the packet then passes if it is a reply on a tracked connection.
 	ReverseAllowed bool
+	// IsGatewayPing is set by TraceFlow if the switch answers the packet itself.
+	IsGatewayPing bool
 	// Source, Destination and Verdict are valid unless Drop is a path drop.
 	Source, Destination Endpoint
 	Verdict

@@ -45,8 +45,9 @@ const (
 
 // The IP protocols that have port numbers.
 const (
-	protocolTCP = 6
-	protocolUDP = 17
+	protocolICMP = 1
+	protocolTCP  = 6
+	protocolUDP  = 17
 )
 
 // A Rule entry is one prioritized access rule. The match fields after Family

@@ -7,7 +7,7 @@ func DecideByScan(hostID uint64, flow *Flow, sets ...*EntrySet) Decision {
 	for index, set := range sets {
 		subsets[index] = set.selectPathEntries(flow)
 	}
-	decision := BuildTable(hostID, 0, subsets...).Decide(flow)
+	decision := BuildTable(hostID, 0, subsets...).TraceFlow(flow)
 	if decision.Source.PortID == 0 || decision.Destination.PortID == 0 {
 		return decision
 	}
@@ -35,6 +35,9 @@ func DecideByScan(hostID uint64, flow *Flow, sets ...*EntrySet) Decision {
 // selectPathEntries returns the subset that resolves the two ports of flow.
 func (s *EntrySet) selectPathEntries(flow *Flow) *EntrySet {
 	subset := NewEntrySet(s.networkID)
+	if entry, found := s.Get(Key{KindNetwork, s.networkID}); found {
+		subset.put(entry)
+	}
 	for _, entry := range s.entries[KindPeer].Scan {
 		subset.put(entry)
 	}

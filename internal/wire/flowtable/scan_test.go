@@ -26,7 +26,7 @@ func TestDecideByScanEqualsDecide(t *testing.T) {
 			for range 8 {
 				flow := drawFlow(t)
 				flow.TunnelSource, flow.DestinationPortID = netip.Addr{}, 0
-				expected, actual := table.Decide(&flow), DecideByScan(localHostID, &flow, sets...)
+				expected, actual := table.TraceFlow(&flow), DecideByScan(localHostID, &flow, sets...)
 				require.Equal(t, expected.Drop, actual.Drop, "flow %+v", flow)
 				require.Equal(t, getOutcome(expected), getOutcome(actual), "flow %+v", flow)
 				ruleMatchCount += int(min(expected.Ingress.RuleID, 1))

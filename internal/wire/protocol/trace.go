@@ -6,6 +6,9 @@ import (
 	"norvale.example/fabric/internal/wire/flowtable"
 )
 
+// ReasonGateway is the DropReason of a packet that the switch answers instead of forwarding it.
+const ReasonGateway = "gateway"
+
 // NewTraceRequest returns the request for a table's verdict on flow.
 func NewTraceRequest(flow *flowtable.Flow) *DiagnosticRequest {
 	return &DiagnosticRequest{Kind: DiagnosticKind_DIAGNOSTIC_KIND_TRACE, Flow: &Flow{
@@ -28,12 +31,15 @@ func AnswerTraceRequest(table *flowtable.Table, request *DiagnosticRequest) *Dia
 	flow.TunnelSource, _ = netip.AddrFromSlice(fields.GetTunnelSource())
 	flow.SourceIP, _ = netip.AddrFromSlice(fields.GetSourceIp())
 	flow.DestinationIP, _ = netip.AddrFromSlice(fields.GetDestinationIp())
-	decision := table.Decide(&flow)
+	decision := table.TraceFlow(&flow)
 	return &DiagnosticResponse{Id: request.Id, Version: table.Version(), Decision: NewDecision(&decision)}
 }
 
 // NewDecision converts a table's decision.
 func NewDecision(decision *flowtable.Decision) *Decision {
+	if decision.IsGatewayPing {
+		return &Decision{DropReason: ReasonGateway}
+	}
 	converted := new(Decision)
 	if decision.Drop != flowtable.DropNone {
 		converted.DropReason = decision.Drop.String()

@@ -81,8 +81,8 @@ func (r *Request) getLease() (lease, bool) {
 		return lease{}, false
 	}
 	network, _ := r.Table.GetNetwork(port.NetworkID)
-	subnet, found := findSubnet(&network, port.Addresses[index])
-	return lease{port.Addresses[index], subnet, network, getGatewayIP(subnet).AsSlice()}, found
+	subnet, found := flowtable.FindSubnet(&network, port.Addresses[index])
+	return lease{port.Addresses[index], subnet, network, flowtable.GetGatewayIP(subnet).AsSlice()}, found
 }
 
 func (l *lease) getReplyType(request *dhcpv4.DHCPv4) dhcpv4.MessageType {

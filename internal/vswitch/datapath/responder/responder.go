@@ -5,7 +5,6 @@ package responder
 
 import (
 	"net/netip"
-	"slices"
 
 	"norvale.example/fabric/internal/vswitch/datapath/packet"
 	"norvale.example/fabric/internal/wire/flowtable"
@@ -74,13 +73,13 @@ func (r *Request) AnswerOversized(buffer []byte, header *packet.Header) []byte {
 	}
 	sender, _ := r.getSender()
 	network, _ := r.Table.GetNetwork(sender.NetworkID)
-	subnet, found := findSubnet(&network, netip.AddrFrom4(header.SourceIP))
+	subnet, found := flowtable.FindSubnet(&network, netip.AddrFrom4(header.SourceIP))
 	if !found {
 		return nil
 	}
 	addresses := packet.Addresses{
 		SourceMAC: flowtable.GatewayMAC, DestinationMAC: sender.MAC,
-		SourceIP: getGatewayIP(subnet).As4(), DestinationIP: header.SourceIP,
+		SourceIP: flowtable.GetGatewayIP(subnet).As4(), DestinationIP: header.SourceIP,
 	}
 	return addresses.AppendFragmentationNeeded(buffer, r.Frame, header, r.MaxMTU)
 }
@@ -91,20 +90,5 @@ func (r *Request) getSender() (sender flowtable.Endpoint, isValid bool) {
 }
 
 func (r *Request) isGateway(networkID uint64, ip [4]byte) bool {
-	network, _ := r.Table.GetNetwork(networkID)
-	address := netip.AddrFrom4(ip)
-	subnet, found := findSubnet(&network, address)
-	return found && getGatewayIP(subnet) == address
-}
-
-func findSubnet(network *flowtable.Network, address netip.Addr) (netip.Prefix, bool) {
-	index := slices.IndexFunc(network.CIDRs, func(cidr netip.Prefix) bool { return cidr.Contains(address) })
-	if index < 0 {
-		return netip.Prefix{}, false
-	}
-	return network.CIDRs[index], true
-}
-
-func getGatewayIP(subnet netip.Prefix) netip.Addr {
-	return subnet.Masked().Addr().Next()
+	return r.Table.IsGateway(networkID, netip.AddrFrom4(ip))
 }

@@ -1,0 +1,47 @@
+package replica
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"norvale.example/fabric/client"
+	"norvale.example/fabric/internal/testutil"
+	"norvale.example/fabric/internal/wire/protocol"
+)
+
+func TestRetriedTableQueryContinuesTheUpload(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, nil)
+	c.commit(listTopology()...)
+	s := c.startSwitch("h2", 0)
+	s.IgnoresRequests = true
+	ctx, cancelFirstAttempt := context.WithCancel(t.Context())
+	var uploadCount atomic.Int32
+	var receiver sync.WaitGroup
+	t.Cleanup(receiver.Wait)
+	t.Cleanup(s.Close)
+	receiver.Go(func() {
+		defer cancelFirstAttempt()
+		for message, err := s.Receive(); err == nil; message, err = s.Receive() {
+			if message.Delta != nil {
+				s.Send(&protocol.SwitchMessage{Acknowledgment: &protocol.Acknowledgment{Version: message.Delta.Version}})
+			}
+			if request := message.DiagnosticRequest; request.GetKind() == protocol.DiagnosticKind_DIAGNOSTIC_KIND_TABLE {
+				cancelFirstAttempt()
+				uploadCount.Add(1)
+				s.Send(&protocol.SwitchMessage{DiagnosticResponse: protocol.AnswerTableRequest(s.Table, request)})
+			}
+		}
+	})
+	testutil.WaitUntil(t, "the switch receives a query", func() bool {
+		_, _ = c.replicas[0].GetHostTable(ctx, "h2") // A proxy's timeout discards the result.
+		return ctx.Err() != nil
+	})
+	_, err := retryUntilAvailable(t, func() (client.HostTable, error) { return c.replicas[0].GetHostTable(t.Context(), "h2") })
+	require.NoError(t, err)
+	testutil.ExpectKnownBug(t, "slow-request-fails-behind-proxy", uploadCount.Load() == 1)
+}
