@@ -218,6 +218,9 @@ func (t *transaction) setHostFence(operation *client.Operation) *Error {
 	isFenced := operation.Type == client.OperationHostFence
 	if verdicts := t.selectUnregisteredMachines(operation); len(verdicts) > 0 && (isFenced || t.HasLevel(Level3)) {
 		if t.HasLevel(Level3) {
+			if err := t.checkMachinePreconditions(operation, verdicts); err != nil {
+				return err
+			}
 			t.metadata.Machines.setFences(verdicts, isFenced)
 		}
 		return nil // No table of this history accepts the packets of an unregistered machine.
@@ -298,11 +301,20 @@ func (t *transaction) selectUnregisteredMachines(operation *client.Operation) (s
 	return selected
 }
 
-func (t *transaction) decommissionUnregisteredMachines(operation *client.Operation, verdicts []Verdict) *Error {
+func (t *transaction) checkMachinePreconditions(operation *client.Operation, verdicts []Verdict) *Error {
 	for _, verdict := range verdicts {
 		if err := t.checkPreconditions(operation, "host", verdict.HostName, verdict.HostID, verdict.Version); err != nil {
 			return err
 		}
+	}
+	return nil
+}
+
+func (t *transaction) decommissionUnregisteredMachines(operation *client.Operation, verdicts []Verdict) *Error {
+	if err := t.checkMachinePreconditions(operation, verdicts); err != nil {
+		return err
+	}
+	for _, verdict := range verdicts {
 		t.metadata.Machines.addTombstone(verdict.Machine, t.version)
 	}
 	t.metadata.Machines.deleteVerdicts(func(v Verdict) bool { return slices.Contains(verdicts, v) })

@@ -240,3 +240,22 @@ func TestLatestInstallationSurvivesDelayedObservationsAndSnapshots(t *testing.T)
 		require.NotContains(t, decoded.metadata.Machines.installations, uint64(99))
 	}
 }
+
+func TestOperationOnAnUnregisteredMachineChecksItsPreconditions(t *testing.T) {
+	for _, operationType := range []string{client.OperationHostFence, client.OperationHostUnfence, client.OperationHostDecommission} {
+		t.Run(operationType, func(t *testing.T) {
+			f := newMachineFixture(t, Level3)
+			verdict := Verdict{
+				Machine:  Machine{HostID: 99, TunnelAddress: netip.MustParseAddrPort("192.0.2.9:6081")},
+				HostName: "late", Reason: ReasonUnregistered, Version: f.Version(),
+			}
+			f.observe(Observation{Verdicts: []Verdict{verdict}})
+			executeOperation := func(id, version uint64) error {
+				return f.execute(client.Operation{Type: operationType, Name: "late", ExpectedID: &id, ExpectedVersion: &version})
+			}
+			require.ErrorContains(t, executeOperation(verdict.HostID+1, verdict.Version), "but expected_id is")
+			require.ErrorContains(t, executeOperation(verdict.HostID, verdict.Version+1), "but expected_version is")
+			require.NoError(t, executeOperation(verdict.HostID, verdict.Version))
+		})
+	}
+}
