@@ -42,6 +42,11 @@ func addAllTenantsFlag(command *cobra.Command) {
 	command.Flags().Bool("all-tenants", false, "ignore $FABRIC_TENANT")
 }
 
+func addSkipExpiredRequestsFlag(command *cobra.Command, options *client.HistoryOptions) {
+	command.Flags().BoolVar(&options.SkipExpiredRequests, "skip-expired-requests", false,
+		"omit expired notices of received peering requests instead of failing")
+}
+
 func (i *invocation) getTenantFilter() string {
 	if isUnfiltered, _ := i.flags.GetBool("all-tenants"); isUnfiltered && !i.flags.Changed("tenant") {
 		return ""
@@ -69,21 +74,23 @@ func (a *application) newHistoryCommand() *cobra.Command {
 	flags.Uint64Var(&options.Before, "before", 0, "show the newest versions below this `version`")
 	flags.IntVar(&options.Limit, "limit", 20, "maximum `number` of versions")
 	command.MarkFlagsMutuallyExclusive("after", "before")
+	addSkipExpiredRequestsFlag(command, &options)
 	addAllTenantsFlag(command)
 	return command
 }
 
 func (a *application) newWatchCommand() *cobra.Command {
-	var after uint64
+	var options client.HistoryOptions
 	command := a.newCommand("watch", "Print one line for each version as it is committed, until interrupted", func(i *invocation) error {
 		if !i.flags.Changed("after") {
 			var err error
-			after, err = i.client.GetVersion(i.ctx)
+			options.After, err = i.client.GetVersion(i.ctx)
 			if err != nil {
 				return err
 			}
 		}
-		for entry, err := range i.client.Watch(i.ctx, client.HistoryOptions{After: after, Tenant: i.getTenantFilter()}) {
+		options.Tenant = i.getTenantFilter()
+		for entry, err := range i.client.Watch(i.ctx, options) {
 			if err == nil {
 				err = i.printWatchEntry(entry)
 			}
@@ -93,7 +100,8 @@ func (a *application) newWatchCommand() *cobra.Command {
 		}
 		return nil
 	})
-	command.Flags().Uint64Var(&after, "after", 0, "start above this `version` (default: the current version)")
+	addSkipExpiredRequestsFlag(command, &options)
+	command.Flags().Uint64Var(&options.After, "after", 0, "start above this `version` (default: the current version)")
 	addAllTenantsFlag(command)
 	return command
 }

@@ -2,6 +2,7 @@ package api
 
 import (
 	"cmp"
+	"math"
 	"strconv"
 	"time"
 
@@ -28,7 +29,8 @@ func (s *server) newHistoryCursor(r *request) (*historyCursor, error) {
 	var afterErr, beforeErr error
 	cursor.query.After, afterErr = r.getVersion(afterVersionParameter)
 	cursor.query.Before, beforeErr = r.getVersion(beforeParameter)
-	switch err := cmp.Or(afterErr, beforeErr); {
+	skipsExpiredRequests, skipErr := r.getBoolean(skipRequestsParameter)
+	switch err := cmp.Or(afterErr, beforeErr, skipErr); {
 	case err != nil:
 		return nil, err
 	case cursor.query.Before == 0 && r.query.Has(beforeParameter.name):
@@ -40,6 +42,11 @@ func (s *server) newHistoryCursor(r *request) (*historyCursor, error) {
 	return readState(s, func(state *intent.State) (*historyCursor, error) {
 		if cursor.query.After > state.Version() {
 			return nil, state.CheckVersionCommitted(cursor.query.After)
+		}
+		if skipsExpiredRequests {
+			cursor.query.SkippedRequestVersion = math.MaxUint64
+		} else if cursor.query.After == 0 { // The oldest retained entry can precede expired notices.
+			cursor.query.SkippedRequestVersion = state.GetExpiredRequestVersion(r.actor, cursor.query)
 		}
 		return cursor, nil
 	})
