@@ -88,10 +88,13 @@ func (s *server) confirmState(r *request) (isConfirmed bool, err error) {
 		return false, nil
 	case (r.consistency == confirmedIfPossible || r.consistency == localWithoutQuorum) && !r.isFromTenant():
 		r.isUnconfirmed = !s.Replica.Consensus().GetStatus().HasQuorum || s.waitForQuorum(r.Context(), optionalQuorumTimeout) != nil
-		if r.isUnconfirmed && r.consistency == localWithoutQuorum {
-			return false, s.Replica.CheckAgreement()
+		if !r.isUnconfirmed {
+			return true, nil
 		}
-		return !r.isUnconfirmed, nil
+		if err := s.checkTokenWithPeers(r); err != nil || r.consistency != localWithoutQuorum {
+			return false, err
+		}
+		return false, s.Replica.CheckAgreement()
 	default:
 		err := s.waitForQuorum(r.Context(), quorumTimeout)
 		return err == nil, err

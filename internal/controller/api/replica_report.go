@@ -3,11 +3,13 @@ package api
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"github.com/go-json-experiment/json"
 
 	"norvale.example/fabric/client"
 	"norvale.example/fabric/internal/controller/consensus/transport"
+	"norvale.example/fabric/internal/controller/intent"
 )
 
 const replicaReportFormatVersion = 1
@@ -21,6 +23,14 @@ type replicaReport struct {
 	Version         uint64 `json:"version"`
 	StateHash       string `json:"state_hash"`
 	SoftwareVersion string `json:"software_version"`
+	// IsTokenDeleted answers the tokenQuery of the call.
+	IsTokenDeleted bool `json:"is_token_deleted,omitzero"`
+}
+
+// A tokenQuery is the body of a transport.KindStatus call. It names a token that exists at Version. Earlier releases ignore it.
+type tokenQuery struct {
+	TokenID uint64 `json:"token_id"`
+	Version uint64 `json:"version"`
 }
 
 func (report replicaReport) copyTo(status *client.ReplicaStatus) {
@@ -42,15 +52,22 @@ func (s *server) getLocalReport() replicaReport {
 	}
 }
 
-func (s *server) answerStatusCall(context.Context, string, []byte) ([]byte, error) {
-	return encodeJSON(s.getLocalReport())
+func (s *server) answerStatusCall(_ context.Context, _ string, body []byte) ([]byte, error) {
+	report, query := s.getLocalReport(), tokenQuery{}
+	if json.Unmarshal(body, &query) == nil && query.TokenID != 0 {
+		s.Replica.ReadLocal(func(state *intent.State) { // No token has expired at the zero time.
+			report.IsTokenDeleted = state.Version() > query.Version && state.CheckToken(intent.Actor{TokenID: query.TokenID}, time.Time{}) != nil
+		})
+	}
+	return encodeJSON(report)
 }
 
-func (s *server) fetchReport(ctx context.Context, member client.Replica) replicaReport {
+func (s *server) fetchReport(ctx context.Context, member client.Replica, query tokenQuery) replicaReport {
 	ctx, cancel := s.Replica.Transport().WithAddressTimeout(ctx, member.PeerAddress, statusTimeout)
 	defer cancel()
 	var report replicaReport
-	response, err := s.Replica.Transport().Call(ctx, member.Name, transport.KindStatus, nil)
+	body, _ := encodeJSON(query) // Integers are always encodable.
+	response, err := s.Replica.Transport().Call(ctx, member.Name, transport.KindStatus, body)
 	if err == nil {
 		err = json.Unmarshal(response, &report)
 	}

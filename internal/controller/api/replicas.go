@@ -114,7 +114,7 @@ func (s *server) checkNewReplica(ctx context.Context, replica client.Replica) er
 // isReplicaRunning also counts a message that arrives during the call, because a busy replica can be too slow for a handshake.
 func (s *server) isReplicaRunning(ctx context.Context, member client.Replica) bool {
 	peers, startTime := s.Replica.Transport(), time.Now()
-	return member.Name == peers.Name() || s.fetchReport(ctx, member).Role != client.ReplicaRoleUnreachable ||
+	return member.Name == peers.Name() || s.fetchReport(ctx, member, tokenQuery{}).Role != client.ReplicaRoleUnreachable ||
 		peers.GetContactTime(member.Name).After(startTime) || s.Replica.Consensus().HasPeerContact(ctx, member.Name)
 }
 

@@ -197,7 +197,7 @@ func (s *server) listClusterRoutes() []route {
 		summary: "List the recent enforcement latency, one sample per second",
 		handler: newJSONHandler(s.listLatencySamples),
 	}, {
-		id: "get_metrics", method: http.MethodGet, path: "/metrics", roles: operators, consistency: localForOperators,
+		id: "get_metrics", method: http.MethodGet, path: "/metrics", roles: operators, consistency: confirmedIfPossible,
 		summary: "Get the replica's Prometheus metrics",
 		handler: newStreamHandler[string]("text/plain", s.serveMetrics), allowsSuperseded: true,
 	}, {

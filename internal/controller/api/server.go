@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/singleflight"
 	"golang.org/x/time/rate"
 
 	"norvale.example/fabric/internal/controller/admission"
@@ -61,6 +62,7 @@ type server struct {
 	unprivilegedMemory *admission.MemoryPool
 	tenantMemory       *admission.MemoryPool
 	anonymousMemory    *admission.MemoryPool
+	peerTokenChecks    singleflight.Group
 	// watchOwnerIDs has the owners of the watches that no pool counts.
 	watchOwnerIDs sync.Map
 	watchQueues   watchQueues

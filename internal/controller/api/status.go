@@ -38,13 +38,16 @@ func (s *server) getStatus(r *request) (client.Status, error) {
 				if !s.Replica.Transport().IsResponsive(replica.Name) {
 					callCtx = ctx // The measured latency of a silent replica may be the duration of an earlier stall.
 				}
-				calls.Go(func() { s.fetchReport(callCtx, replica.Replica).copyTo(replica) })
+				calls.Go(func() { s.fetchReport(callCtx, replica.Replica, tokenQuery{}).copyTo(replica) })
 			}
 		}
 		return replicas
 	}
 	replicas := startReports()
-	hasQuorum := s.waitForQuorum(r.Context(), pendingListTimeout) == nil
+	hasQuorum, err := s.confirmWithQuorum(r, pendingListTimeout)
+	if err != nil {
+		return client.Status{}, err
+	}
 	if node.GetMembership().Index != members.Index { // The replica lagged.
 		replicas = startReports()
 	}
@@ -109,8 +112,11 @@ func countHosts(status *client.Status, hosts []client.HostStatus) {
 }
 
 func (s *server) listPendingChanges(r *request) (client.PendingChangeList, error) {
-	isLocal := s.waitForQuorum(r.Context(), pendingListTimeout) != nil
-	return client.PendingChangeList{Items: s.Replica.ListPendingChanges(), Local: isLocal}, nil
+	hasQuorum, err := s.confirmWithQuorum(r, pendingListTimeout)
+	if err != nil {
+		return client.PendingChangeList{}, err
+	}
+	return client.PendingChangeList{Items: s.Replica.ListPendingChanges(), Local: !hasQuorum}, nil
 }
 
 func (s *server) listLatencySamples(*request) (client.List[client.LatencySample], error) {

@@ -6,9 +6,11 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"norvale.example/fabric/client"
@@ -62,21 +64,24 @@ func TestLaggingReplicaRefusesARevokedOperatorToken(t *testing.T) {
 	f.AddReplica("second")
 	third := f.NewClient(f.Token, f.AddReplica("third"))
 	f.restartWithThrottle()
-	var deletionErr error
-	durationsByTarget, statusesByTarget := map[string]time.Duration{}, map[string]int{}
-	f.replica.Consensus().ReadAppliedState(func(_, _ uint64) { // The first replica applies nothing meanwhile.
-		_, deletionErr = third.Commit(t.Context(), client.Operation{Type: client.OperationTokenDelete, Name: "auditor"})
-		for _, target := range []string{"/v1/identity", "/v1/latency", "/v1/usage", "/v1/status"} {
-			startTime, hasQuorum := time.Now(), f.replica.Consensus().GetStatus().HasQuorum
-			statusesByTarget[target] = f.callHandler(t.Context(), f.tokens[client.RoleReadOnly], http.MethodGet, target, nil).Code
-			if hasQuorum && f.replica.Consensus().GetStatus().HasQuorum {
-				durationsByTarget[target] = time.Since(startTime)
-			}
-		}
-	})
-	require.NoError(t, deletionErr)
-	for target, duration := range durationsByTarget {
-		require.Greater(t, duration, 500*time.Millisecond, "%s must wait for the replica to catch up", target)
+	getStatusCode := func(role, target string) int {
+		return f.callHandler(t.Context(), f.tokens[role], http.MethodGet, target, nil).Code
 	}
-	testutil.ExpectKnownBug(t, "revoked-operator-token-reads-status", statusesByTarget["/v1/status"] != http.StatusOK)
+	var localStatusCode int
+	f.replica.Consensus().ReadAppliedState(func(_, _ uint64) { // The first replica applies nothing meanwhile.
+		if _, err := third.Commit(t.Context(), client.Operation{Type: client.OperationTokenDelete, Name: "auditor"}); !assert.NoError(t, err) {
+			return
+		}
+		var requests sync.WaitGroup
+		for _, target := range []string{"/v1/identity", "/v1/latency", "/v1/usage", "/v1/status", "/v1/pending", "/v1/versions/1/enforcement", "/metrics"} {
+			requests.Go(func() { // On a busy machine, a call to a peer can exceed its timeout.
+				isRefused := func() bool { return getStatusCode(client.RoleReadOnly, target) == http.StatusUnauthorized }
+				assert.Eventually(t, isRefused, 3*testutil.Timeout, time.Millisecond, target)
+			})
+		}
+		assert.Equal(t, http.StatusOK, getStatusCode(client.RoleAdministrator, "/v1/status"))
+		requests.Wait()
+		localStatusCode = getStatusCode(client.RoleReadOnly, "/v1/status?local=true")
+	})
+	testutil.ExpectKnownBug(t, "revoked-operator-token-reads-status", localStatusCode != http.StatusOK)
 }
