@@ -28,6 +28,9 @@ type AccountKey struct {
 	IsTrusted bool
 	// IsReadOnly selects the trusted account of read-only tokens, whose reads must not delay those of administrators.
 	IsReadOnly bool
+	// IsForNotices selects the account of the work that other tenants' peering requests cause in Tenant's watches. It never makes
+	// Tenant flood, and uses the lanes of flooding accounts while it is heavy.
+	IsForNotices bool
 }
 
 // Costs are counted work in units of nominal CPU time. Measured time would charge a tenant for a pause of the
@@ -72,7 +75,7 @@ type account struct {
 	queue       []*Ticket
 	// activeExemptCount is a part of activeCount.
 	activeExemptCount int
-	// isFlooding is the tenant's state at updateTime. It is false for a trusted account.
+	// isFlooding is the tenant's state at updateTime. It is false for a trusted account. See also IsForNotices.
 	isFlooding bool
 }
 

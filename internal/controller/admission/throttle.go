@@ -152,7 +152,7 @@ func (t *Throttle) ResetTenant(tenant string) {
 	defer t.mutex.Unlock()
 	delete(t.floodingEndTimes, tenant)
 	for class := range classCount {
-		for _, key := range []AccountKey{{}, {IsTrusted: true}, {IsTrusted: true, IsReadOnly: true}} {
+		for _, key := range []AccountKey{{}, {IsTrusted: true}, {IsTrusted: true, IsReadOnly: true}, {IsForNotices: true}} {
 			key.Tenant, key.Class = tenant, class
 			if a := t.accounts[key]; a != nil {
 				*a = account{
@@ -231,6 +231,7 @@ func (t *Throttle) getAccount(key AccountKey, now time.Time) *account {
 func (t *Throttle) updateAccount(owner *account, now time.Time) {
 	owner.isFlooding = !owner.key.IsTrusted && t.floodingEndTimes[owner.key.Tenant].After(now)
 	owner.applyDecay(now)
+	owner.isFlooding = owner.isFlooding || owner.key.IsForNotices && owner.load > heavyLoad
 }
 
 func (t *Throttle) admitOrEnqueue(request Request) (*Ticket, error) {
@@ -244,7 +245,7 @@ func (t *Throttle) admitOrEnqueue(request Request) (*Ticket, error) {
 		return ticket, nil
 	}
 	t.assignLane(ticket)
-	if ticket.exceedsShare(now) || t.addsToContention(ticket) {
+	if !request.IsForNotices && (ticket.exceedsShare(now) || t.addsToContention(ticket)) {
 		t.markFlooding(request.Tenant, now.Add(floodingPeriod))
 	}
 	if request.MustNotWait || t.isTimeoutExpected(ticket, now) {

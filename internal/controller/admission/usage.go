@@ -24,6 +24,9 @@ func (u Usage) getTotalShare() float64 { return u.GetWriteShare() + u.Shares[Cla
 func (t *Throttle) ListTopUsage(limit int) []Usage {
 	usageByTenant := map[string]Usage{}
 	for _, owner := range t.copyAccounts() {
+		if owner.key.IsForNotices {
+			continue
+		}
 		owner.applyDecay(time.Now())
 		usage := usageByTenant[owner.key.Tenant]
 		usage.Tenant = owner.key.Tenant

@@ -69,9 +69,13 @@ func (s *server) admitVersionQueries(r *request, versionCount int) error {
 	return s.beginWork(r, time.Duration(versionCount)*costPerVersionQuery)
 }
 
+func (r *request) getUnchargedCost(responseSize int) time.Duration {
+	return r.workCost + time.Duration(responseSize)*costPerResponseByte
+}
+
 // finishWork charges the work of r since the last call, which includes encoding responseSize bytes.
 func (s *server) finishWork(r *request, responseSize int) {
-	cost := r.workCost + time.Duration(responseSize)*costPerResponseByte
+	cost := r.getUnchargedCost(responseSize)
 	if account := r.getHandlerAccount(); cost > 0 && account.Tenant != "" {
 		s.throttle.Charge(account, cost)
 	}

@@ -22,6 +22,8 @@ type historyCursor struct {
 	version uint64
 	// atEnd is true if the last step left nothing to read.
 	atEnd bool
+	// noticeShare is the fraction of the last step's work that other tenants' peering requests caused.
+	noticeShare float64
 }
 
 func (s *server) newHistoryCursor(r *request) (*historyCursor, error) {
@@ -89,9 +91,10 @@ func (c *historyCursor) readEntries(limit int) (entries []client.HistoryEntry, e
 
 // listEntries advances the cursor.
 func (c *historyCursor) listEntries(state *intent.State, actor intent.Actor) ([]client.HistoryEntry, error) {
-	c.query.Work = new(intent.Work)
+	c.query.Work, c.query.NoticeWork = new(intent.Work), new(intent.Work)
 	entries, next, err := state.ListHistory(actor, c.query)
 	c.payer.workCost += max(time.Duration(*c.query.Work)-time.Duration(len(entries))*costPerHistoryEntry, 0)
+	c.noticeShare = float64(*c.query.NoticeWork) / float64(max(*c.query.Work, 1))
 	c.version = state.GetVisibleVersion(actor)
 	if c.query.Before != 0 {
 		c.query.Before, c.atEnd = next, next == 0

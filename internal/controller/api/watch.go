@@ -70,7 +70,7 @@ func (w *watch) readLines() (lines []byte, err error) {
 	if err := w.server.checkSupersession(w.request); err != nil {
 		return nil, err
 	}
-	defer func() { w.server.finishWork(w.request, len(lines)) }()
+	defer func() { w.finishStep(len(lines)) }()
 	entries, err := w.readAdmittedEntries()
 	if err != nil {
 		return nil, err

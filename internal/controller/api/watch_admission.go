@@ -58,5 +58,26 @@ func (s *server) tryBeginWatchStep(r *request, cost time.Duration) bool {
 		return false
 	}
 	defer queue.Release(1)
+	release, err := s.acquireThrottle(ctx, admission.Request{AccountKey: r.getNoticeAccount()})
+	if err != nil {
+		return false
+	}
+	release() // The ticket must not occupy its lane while the step waits for the other account.
 	return s.beginWork(r, cost) == nil
+}
+
+func (r *request) getNoticeAccount() admission.AccountKey {
+	return admission.AccountKey{Tenant: r.actor.TenantName, Class: admission.ClassRead, IsForNotices: true}
+}
+
+// finishStep is finishWork, but charges the work that other tenants have caused to the notice account.
+func (w *watch) finishStep(responseSize int) {
+	r := w.request
+	noticeCost := time.Duration(w.noticeShare * float64(r.getUnchargedCost(responseSize)))
+	if noticeCost > 0 && r.isFromTenant() {
+		w.server.throttle.Charge(r.getNoticeAccount(), noticeCost)
+		r.workCost -= noticeCost
+	}
+	w.noticeShare = 0
+	w.server.finishWork(r, responseSize)
 }

@@ -91,5 +91,6 @@ func TestWatcherIsNotChargedForForeignPeeringRequests(t *testing.T) {
 	isCharged := slices.ContainsFunc(throttle.ListTopUsage(10), func(usage admission.Usage) bool {
 		return usage.Tenant == "acme" && time.Duration(usage.Shares[admission.ClassRead]*float64(time.Minute)) > 250*time.Microsecond
 	})
-	testutil.ExpectKnownBug(t, "foreign-peering-requests-throttle-watcher", !isCharged)
+	require.False(t, isCharged)
+	require.Greater(t, throttle.GetTotalCost(admission.ClassRead), 250*time.Microsecond)
 }

@@ -33,6 +33,15 @@ type HistoryQuery struct {
 	SkippedRequestVersion uint64
 	// Work, if not nil, increases by the work of the scan.
 	Work *Work
+	// NoticeWork, if not nil, increases by the part of Work for the entries that only notify the tenant of others' peering requests.
+	NoticeWork *Work
+}
+
+// addNoticeWork takes the selected tenant's part of an entry, or nil.
+func (q HistoryQuery) addNoticeWork(part *storedpb.HistoryPart, scanCost int) {
+	if q.NoticeWork != nil && part != nil && getPartOwner(part) == getRequestOwner(part.TenantId) {
+		*q.NoticeWork += Work(scanCost) * workPerScanCost
+	}
 }
 
 // A historyFilter selects parts of entries. The zero value selects all.
@@ -83,7 +92,9 @@ func (s *State) ListHistory(actor Actor, query HistoryQuery) (entries []client.H
 		cost++
 		if filter.mayMatch(record) {
 			stored := s.history.decodeRecord(record)
-			cost += len(record.data)/bytesPerScanCost + len(stored.Parts)*scanCostPerPart
+			decodingCost := len(record.data)/bytesPerScanCost + len(stored.Parts)*scanCostPerPart
+			cost += decodingCost
+			query.addNoticeWork(findPart(stored, filter.tenantID), decodingCost)
 			if entry, matches := formatHistoryEntry(record.version, stored, actor, filter); matches {
 				entries = append(entries, entry)
 			}
