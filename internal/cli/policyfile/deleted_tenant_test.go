@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"norvale.example/fabric/client"
+	"norvale.example/fabric/internal/testutil"
 )
 
 // An archivedController has only the deletion of each deleted tenant, like the history's archive. Version 6 is a peer's
@@ -44,4 +45,13 @@ func TestArchivedDeletionStillRefusesStaleExport(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, isRefusalExpected, c.commit(plan.Operations...) != nil, text)
 	}
+}
+
+func TestExpiredDeletionStillRefusesStaleExport(t *testing.T) {
+	c, set := archivedController{newController(t)}, Set{} // Its history has no record of initech.
+	c.requireApplied("tenant: initech", administrator)
+	require.NoError(t, set.AddFile("policy.yaml", strings.NewReader(c.exportYAML("initech"))))
+	require.NoError(t, c.commit(client.Operation{Type: client.OperationTenantDelete, Tenant: "initech"}))
+	plan, err := set.BuildPlan(t.Context(), c, administrator)
+	testutil.ExpectKnownBug(t, "old-export-recreates-deleted-tenant", err != nil || c.commit(plan.Operations...) != nil)
 }
