@@ -2,6 +2,7 @@ package cli_test
 
 import (
 	"context"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -29,4 +30,9 @@ func TestTokenListIsFilteredByTenant(t *testing.T) {
 	require.NotRegexp(t, "globex|administrator", output)
 	require.Contains(t, f.requireSuccess("token list"), "globex-ci")
 	f.requireFailure("HTTP 404", "token list -t absent")
+}
+
+func TestHistoryRejectsBeforeZero(t *testing.T) {
+	output, _ := newFixture(t, 1).executeCommand("history --before 0", "")
+	testutil.ExpectKnownBug(t, "zero-flag-selects-default", !strings.Contains(output, "token_create"))
 }
