@@ -2,7 +2,6 @@ package cli_test
 
 import (
 	"context"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -33,6 +32,5 @@ func TestTokenListIsFilteredByTenant(t *testing.T) {
 }
 
 func TestHistoryRejectsBeforeZero(t *testing.T) {
-	output, _ := newFixture(t, 1).executeCommand("history --before 0", "")
-	testutil.ExpectKnownBug(t, "zero-flag-selects-default", !strings.Contains(output, "token_create"))
+	newFixture(t, 1).requireFailure("invalid --before 0", "history --before 0")
 }

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -62,8 +63,10 @@ func (a *application) newHistoryCommand() *cobra.Command {
 			if i.flags.Changed("after") {
 				return i.client.ListHistory(i.ctx, options)
 			}
-			if options.Before == 0 {
+			if !i.flags.Changed("before") {
 				options.Before = math.MaxInt64
+			} else if options.Before == 0 {
+				return nil, errors.New("invalid --before 0: expected a positive version")
 			}
 			entries, err := i.client.ListHistory(i.ctx, options)
 			slices.Reverse(entries)
