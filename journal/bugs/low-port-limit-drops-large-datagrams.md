@@ -10,5 +10,6 @@ A large fragmented datagram never passed a low port limit, even if the port was 
   A guest chooses its fragment headers, so that covers at most 72 KiB in 128 frames. The rate and the burst are unchanged.
 - **Cost:** Such a datagram occupies the port for its whole duration, 0.5 s for 64 KiB at 1 Mbit/s, and frames behind it are dropped after 50 ms.
   Of datagrams that are interleaved beyond the rate, only the last is completed. A limited port parses each header once more.
+  The datagram is dropped if other tenants use the rate ([peer-datagram-starves-limited-port](peer-datagram-starves-limited-port.md)).
 - **Test:** `TestLargeDatagramPassesAtTheRateOfTheLimit` (9 of 47 fragments arrived), `TestRepeatedFragmentsDoNotWaitWithoutBound`.
   On the programs, 65,000 bytes pass a limit of 1 Mbit/s in either direction.

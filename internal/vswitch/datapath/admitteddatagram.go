@@ -1,13 +1,20 @@
 package datapath
 
 import (
+	"time"
+
 	"norvale.example/fabric/internal/vswitch/datapath/packet"
 	"norvale.example/fabric/internal/vswitch/datapath/pathmtu"
+	"norvale.example/fabric/internal/vswitch/datapath/scheduler"
 )
 
 // maxAdmittedSize fits the frames of the largest datagram at pathmtu.MinMTU. A guest chooses its fragment
 // headers, so only this bounds how long its frames wait.
 const maxAdmittedSize = 128 * pathmtu.MinMTU
+
+// overdueDelay is added to the due time of a fragment that exceeds scheduler.MaxDelay, so that the frames of the limiter's
+// other queues precede it, on any worker. It costs no rate, because it is below scheduler.BurstTime.
+const overdueDelay = scheduler.BurstTime / 10
 
 type datagramKey struct {
 	sourceIP, destinationIP [4]byte
@@ -20,6 +27,8 @@ type datagramKey struct {
 type admittedDatagram struct {
 	key           datagramKey
 	remainingSize int
+	// deadline is the latest due time of the next fragment. It is 0 until that one exceeds scheduler.MaxDelay.
+	deadline time.Duration
 }
 
 func parseFragment(data []byte) (key datagramKey, offset int, isFragment bool) {
@@ -32,10 +41,23 @@ func parseFragment(data []byte) (key datagramKey, offset int, isFragment bool) {
 func (d *admittedDatagram) recordFrame(data []byte) {
 	switch key, offset, isFragment := parseFragment(data); {
 	case isFragment && offset == 0:
-		*d = admittedDatagram{key, maxAdmittedSize}
+		*d = admittedDatagram{key: key, remainingSize: maxAdmittedSize}
 	case isFragment && key == d.key:
 		d.remainingSize -= max(len(data), pathmtu.MinMTU)
+		d.deadline = 0
 	}
+}
+
+// extendWait reports whether a frame that exceeds scheduler.MaxDelay may wait for dueTime. It blocks its queue,
+// so other queues may postpone its due time by at most another scheduler.MaxDelay.
+func (d *admittedDatagram) extendWait(data []byte, dueTime time.Duration) bool {
+	if !d.containsFrame(data) {
+		return false
+	}
+	if d.deadline == 0 {
+		d.deadline = dueTime + scheduler.MaxDelay
+	}
+	return dueTime <= d.deadline
 }
 
 func (d *admittedDatagram) containsFrame(data []byte) bool {

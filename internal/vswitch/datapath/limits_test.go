@@ -1,6 +1,7 @@
 package datapath
 
 import (
+	"bytes"
 	"fmt"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"norvale.example/fabric/internal/vswitch/datapath/datapathtest"
+	"norvale.example/fabric/internal/vswitch/datapath/flowcache"
 	"norvale.example/fabric/internal/vswitch/datapath/scheduler"
 	"norvale.example/fabric/internal/wire/flowtable"
 )
@@ -145,4 +147,63 @@ func TestRepeatedFragmentsDoNotWaitWithoutBound(t *testing.T) {
 		s.runForOneSecond(func() {})
 		require.GreaterOrEqual(t, s.hosts[0].GetStatistics().Drops["bit_rate_limit"], uint64(100-maxAdmittedSize/len(fragments[index])))
 	}
+}
+
+// addPeeredSender returns a pair with the receiver of pair, and a sender of another tenant on host 0.
+func (s *simulation) addPeeredSender(pair *portPair, senderID uint64) *portPair {
+	peered := &portPair{
+		networkID: senderID, origin: flowcache.Origin{SourcePortID: senderID},
+		sender: datapathtest.NewPort(senderID, "10.1.0.2", s.hosts[0].binding), receiver: pair.receiver,
+	}
+	peered.Flow = datapathtest.NewFlow(peered.sender, peered.receiver)
+	network, receiverNetwork := datapathtest.NewNetwork(senderID, "10.1.0.0/24"), datapathtest.NewNetwork(pair.networkID, "10.0.0.0/24")
+	s.putPairEntries(peered, network.Encode(), peered.sender.Encode(), flowtable.Peer{NetworkID: pair.networkID, CIDRs: receiverNetwork.CIDRs}.Encode())
+	s.putPairEntries(pair, flowtable.Peer{NetworkID: network.ID, CIDRs: network.CIDRs}.Encode())
+	return peered
+}
+
+// runWithTwoTenants runs test in both orders of two tenants that send to one port of 1 Mbit/s. fragments are those of a datagram of first.
+func runWithTwoTenants(t *testing.T, test func(t *testing.T, s *simulation, first, second *portPair, fragments [][]byte)) {
+	for index, name := range []string{"datagram of the port's tenant", "datagram of a peered tenant"} {
+		t.Run(name, func(t *testing.T) {
+			s := newSimulation(t)
+			pair := s.addPair(10, 1)
+			s.setLimits(pair, pair.receiver, flowtable.PortLimits{BitsPerSecond: 1_000_000})
+			pairs := []*portPair{pair, s.addPeeredSender(pair, 20)}
+			test(t, s, pairs[index], pairs[1-index], splitFrame(t, pairs[index].BuildUDP(1, allowedPort, make([]byte, 65_000)), s.hosts[0].GetGuestMTU()))
+		})
+	}
+}
+
+func TestLargeDatagramDropsNoFramesOfAnotherTenant(t *testing.T) {
+	runWithTwoTenants(t, func(t *testing.T, s *simulation, first, second *portPair, fragments [][]byte) {
+		for _, fragment := range fragments {
+			s.sendFrames(first, 1, fragment)
+		}
+		const frameCount, intervalMilliseconds = 50, 20
+		elapsedMilliseconds := 0
+		s.runForOneSecond(func() {
+			if elapsedMilliseconds++; elapsedMilliseconds%intervalMilliseconds == 0 {
+				s.sendNumberedFrame(second, 1)
+			}
+		})
+		require.Equal(t, frameCount, bytes.Count(s.lastBytes, []byte{1}))
+		require.Equal(t, frameCount+len(fragments), s.deliveredCounts[first.receiver.ID])
+	})
+}
+
+func TestDatagramDoesNotBlockItsQueueWhileAnotherTenantUsesTheRate(t *testing.T) {
+	runWithTwoTenants(t, func(t *testing.T, s *simulation, first, second *portPair, fragments [][]byte) {
+		for _, fragment := range fragments {
+			s.sendFrames(first, 1, fragment)
+		}
+		start, data := s.readClock(), second.BuildUDP(1, allowedPort, make([]byte, 200))
+		key := sourceKey{portID: first.receiver.ID, tenantID: first.networkID, kind: toLimitedPort}
+		s.runForOneSecond(func() {
+			s.sendFrames(second, 1, data)
+			if s.readClock()-start > 3*scheduler.MaxDelay {
+				require.False(t, s.worker.sources.byKey[key].HasFrames())
+			}
+		})
+	})
 }

@@ -151,11 +151,14 @@ func (w *worker) serveSource(from *source, deadline time.Duration) {
 func (w *worker) serveQueue(from *source, limiter *rateLimiter) bool {
 	if limiter != nil {
 		dueTime, dropReason := limiter.getDueTime()
-		if dueTime-from.GetArrivalTime() > scheduler.MaxDelay && !from.datagram.containsFrame(from.PeekData()) {
-			w.scheduler.Dequeue(from.Port)
-			w.counters.add(dropReason, 1)
-			w.timer.addWork(0)
-			return true
+		if dueTime-from.GetArrivalTime() > scheduler.MaxDelay {
+			if !from.datagram.extendWait(from.PeekData(), dueTime) {
+				w.scheduler.Dequeue(from.Port)
+				w.counters.add(dropReason, 1)
+				w.timer.addWork(0)
+				return true
+			}
+			dueTime += overdueDelay
 		}
 		if dueTime > w.timer.now {
 			w.scheduler.DelayPort(from.Port, dueTime)
