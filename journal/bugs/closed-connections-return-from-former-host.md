@@ -2,7 +2,7 @@
 
 Closed connections returned as `established` from a former host of their port.
 
-- **Status:** fixed
+- **Status:** fixed at feature level 3
 - **Found by:** an independent check of guest traffic.
 - **Symptom:** 10 of 10 reset and expired connections returned for 24 hours and filled `concurrent_connections`.
 - **Cause:** (1) Since the fix of evacuation-during-restart-loses-connections, a restart recorded a departure for a port that had been pulled

@@ -19,6 +19,8 @@ A decommissioned host obtained, and thereby deleted, later connection entries.
 - **Cost:** One request to a replica and one ECDSA signature for each pull, repeated every 10 s while the pull makes no progress. If the previous
   host's table does not name the new host, the pull waits for that round trip and for the confirmation. A new host that restarts before the pull needs a replica
   again: on the programs it had 0 of 20 entries while cut off, and all 0.13 s after its return.
+  An independent check paused the only replica, or cut it off from the previous host, just before a pull. All connections resumed, but after
+  1.7 to 3.4 s instead of 0.2 to 0.4 s.
 - **Why the rest has no fix:** Host A is cut off from the controller, and its port moves to B, which gets a grant but cannot reach A. In one run B is then
   decommissioned, and in another it is only cut off from the controller. When B reaches A, both have had the same inputs in both runs, clocks included.
   A must answer in the second, because a pull works for 15 minutes, even from a host without a controller. So it answers in the first.
