@@ -44,7 +44,7 @@ func (c impliedCost) exceeds(limit impliedCost) bool {
 type BatchBudget struct {
 	costEstimator
 	totalCost     impliedCost
-	costsByPayer  map[string]impliedCost
+	costsByPayer  map[string]impliedCost // It has a key for each payer with an admitted transaction.
 	refusedPayers map[string]bool
 }
 
@@ -55,22 +55,30 @@ func (s *State) NewBatchBudget(actor Actor) *BatchBudget {
 	return budget
 }
 
-// AdmitTransaction returns nil, or the refusal of a transaction that belongs into a later batch. It admits the first one with a cost.
+// AdmitTransaction returns nil, or the refusal of a transaction that belongs into a later batch. It admits the first one with a cost,
+// unless that needs a preparation, which only the first transaction of a payer gets.
 func (b *BatchBudget) AdmitTransaction(operations []client.Operation) *Error {
 	cost := b.estimateTransaction(operations)
-	if cost == (impliedCost{}) && len(b.refusedPayers) == 0 {
-		return nil
-	}
 	payer := b.state.GetPayer(b.actor, operations)
-	totalCost, payerCost := b.totalCost.add(cost), b.costsByPayer[payer].add(cost)
+	previousCost, hasTransaction := b.costsByPayer[payer]
+	totalCost, payerCost := b.totalCost.add(cost), previousCost.add(cost)
 	isExcessive := cost != (impliedCost{}) && totalCost != cost && totalCost.exceeds(maxBatchCost) && payerCost.exceeds(maxLightCost)
-	if isExcessive || b.refusedPayers[payer] {
+	if isExcessive || b.refusedPayers[payer] || hasTransaction && needsPreparation(operations, cost) {
 		setMapValue(&b.refusedPayers, payer, true)
 		return newError(CodeRateLimited, "", "the batch has reached its limit of work: send this transaction in a later batch")
 	}
 	b.totalCost = totalCost
 	setMapValue(&b.costsByPayer, payer, payerCost)
 	return nil
+}
+
+// needsPreparation reports whether one transaction indexes more than a whole batch may, including the lists in its operations.
+func needsPreparation(operations []client.Operation, cost impliedCost) bool {
+	itemCount := 0
+	for index := range operations {
+		itemCount += countListItems(&operations[index])
+	}
+	return cost.recordCount+itemCount/listItemsPerWrite > maxBatchCost.recordCount
 }
 
 // listBudgetRefusals returns the refusal of each transaction of batch, or nil. The proposing replica has applied the same budget,

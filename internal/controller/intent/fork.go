@@ -23,6 +23,8 @@ type forkContext struct {
 	reservedIDs  idRange
 	featureLevel int
 	networks     *btree.Map[uint64, *Network]
+	// hasExcessDeletedNetworks can change through a Prune, which does not write the tenant.
+	hasExcessDeletedNetworks bool
 	// The records outside the tenant that the fork has read.
 	observedHosts    map[string]*Host // By name; nil if the host was absent.
 	observedNetworks map[uint64]bool  // Whether the network existed.
@@ -52,6 +54,7 @@ func (s *State) ForkTenant(name string) *State {
 			origin: original, tenant: original.Tenant, revision: original.revision,
 			tokens: original.tokens.Copy(), peerings: original.peerings.Copy(),
 			reservedIDs: s.getReservedIDs(original.ID), networks: s.networks.Copy(), featureLevel: s.FeatureLevel(),
+			hasExcessDeletedNetworks: s.hasExcessDeletedNetworks(original.Tenant),
 		},
 	}
 	tenant := new(*original)
@@ -167,5 +170,6 @@ func (f *forkContext) matchesState(s *State) bool {
 			return false
 		}
 	}
-	return s.getReservedIDs(f.tenant.ID) == f.reservedIDs && s.FeatureLevel() == f.featureLevel && f.matchesRequestTargets(s)
+	return s.getReservedIDs(f.tenant.ID) == f.reservedIDs && s.FeatureLevel() == f.featureLevel && f.matchesRequestTargets(s) &&
+		s.hasExcessDeletedNetworks(f.tenant) == f.hasExcessDeletedNetworks
 }

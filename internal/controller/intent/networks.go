@@ -48,7 +48,7 @@ func (t *tenantIndex) resolveNetwork(field, name string) (*networkIndex, *Error)
 }
 
 func (t *transaction) createNetwork(operation *client.Operation) *Error {
-	if err := t.checkTenant(operation); err != nil {
+	if err := cmp.Or(t.checkTenant(operation), t.checkDeletedNetworks()); err != nil {
 		return err
 	}
 	return t.addNetwork("network", operation.Network)

@@ -120,3 +120,23 @@ func checkPredictedCount[V any](t *transaction, kind kindDescriptor, byName *btr
 	}
 	return t.checkCount(kind.getName(), previousCount, count, limit)
 }
+
+// deletedNetworkAllowance bounds, together with max_networks, a tenant's deleted networks whose segment a host may still hold.
+// Each takes about 320 bytes, and a fence or a query of the tenant's enforcement visits all of them.
+const deletedNetworkAllowance = 16 << 10
+
+func (s *State) hasExcessDeletedNetworks(tenant *Tenant) bool {
+	if s.fork != nil {
+		return s.fork.hasExcessDeletedNetworks
+	}
+	return s.lastChanges.deletedCounts[tenant.ID]-deletedNetworkAllowance > tenant.getEffectiveQuota().MaxNetworks
+}
+
+// checkDeletedNetworks limits the creation of networks, because a deletion revokes access and must stay possible.
+func (t *transaction) checkDeletedNetworks() *Error {
+	if !t.HasLevel(Level3) || !t.actor.isTenant() || !t.hasExcessDeletedNetworks(t.tenant.Tenant) {
+		return nil
+	}
+	return newError(CodeQuotaExceeded, "", "tenant %q has over max_networks + %d deleted networks that a switch may still hold: "+
+		"create the network after their deletions are enforced", t.tenant.Name, deletedNetworkAllowance)
+}
