@@ -69,7 +69,7 @@ func HoldTunnelPort(ctx context.Context, logger *slog.Logger) error {
 			err = datapath.BindTunnelAddress(address, hold)
 		}
 		if err != nil {
-			logger.Warn("holding no tunnel port until the next start of the switch", "error", err)
+			logger.Warn("holding no tunnel port until the switch passes its socket", "error", err)
 		}
 	})
 }

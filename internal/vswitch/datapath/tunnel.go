@@ -27,6 +27,8 @@ var (
 	dropCongestion      = newDropCounter("congestion_experienced")
 )
 
+var errForeignSocket = errors.New("workers cannot share the port of another user's socket")
+
 // firstNetworkControlTOS is DSCP CS6. From there on, the classes are those of the underlay's routing protocols.
 const firstNetworkControlTOS = 48 << 2
 
@@ -43,8 +45,10 @@ type tunnelState struct {
 	clusterTag uint32
 	// Worker i reads tunnelSockets[i].
 	tunnelSockets, sourceSockets []*netio.Socket
-	// holder is nil unless a process at Config.TunnelHolderPath keeps the first tunnel socket open.
+	// holder is nil unless a process at Config.TunnelHolderPath accepted a connection at the start.
 	holder *daemon.HolderClient
+	// stopHolderUpdates, if set, ends daemon.KeepDescriptorHeld, which owns holder.
+	stopHolderUpdates func()
 }
 
 // BindTunnelAddress passes use a socket that is bound to address, which no device needs to have yet, and then closes it.
@@ -74,6 +78,9 @@ func (d *Datapath) openTunnel() (err error) {
 			d.config.Logger.Warn("another user can bind the tunnel port while the switch is stopped", "error", err)
 		}
 	}
+	if d.config.TunnelHolderPath != "" {
+		d.stopHolderUpdates = daemon.KeepDescriptorHeld(d.holder, d.config.TunnelHolderPath, d.tunnelSockets[0].FD())
+	}
 	if stored == nil {
 		if err := daemon.StoreDescriptor(tunnelDescriptorName, d.tunnelSockets[0].FD()); err != nil {
 			d.config.Logger.Warn("another user can bind the tunnel port during a restart", "error", err)
@@ -102,7 +109,10 @@ func (d *Datapath) getHeldSocket() (socket *netio.Socket) {
 	}
 	file, err := d.holder.GetDescriptor()
 	if file != nil {
-		socket, err = netio.InheritSocket(file, d.config.TunnelAddress)
+		socket, err = d.inheritSocket(file)
+	}
+	if errors.Is(err, errForeignSocket) {
+		err = errors.Join(err, d.holder.ReleaseDescriptor())
 	}
 	if err != nil {
 		d.config.Logger.Warn("not using the held tunnel socket", "error", err)
@@ -117,15 +127,21 @@ func (d *Datapath) inheritTunnelSocket() *netio.Socket {
 		return nil
 	}
 	delete(d.storedFiles, tunnelDescriptorName)
-	socket, err := netio.InheritSocket(file, d.config.TunnelAddress)
-	var status unix.Stat_t
-	if err == nil && d.config.WorkerCount > 1 && unix.Fstat(socket.FD(), &status) == nil && int(status.Uid) != os.Geteuid() {
-		socket, err = nil, errors.Join(fmt.Errorf("workers cannot share the port of a socket with uid=%d", status.Uid), socket.Close())
-	}
+	socket, err := d.inheritSocket(file)
 	if err != nil {
 		d.config.Logger.Info("releasing the stored tunnel socket", "error", errors.Join(err, daemon.RemoveStoredDescriptor(tunnelDescriptorName)))
 	}
 	return socket
+}
+
+// inheritSocket is netio.InheritSocket for a socket that all workers can use.
+func (d *Datapath) inheritSocket(file *os.File) (*netio.Socket, error) {
+	socket, err := netio.InheritSocket(file, d.config.TunnelAddress)
+	var status unix.Stat_t
+	if err == nil && d.config.WorkerCount > 1 && unix.Fstat(socket.FD(), &status) == nil && int(status.Uid) != os.Geteuid() {
+		return nil, errors.Join(fmt.Errorf("%w: uid=%d", errForeignSocket, status.Uid), socket.Close())
+	}
+	return socket, err
 }
 
 // CheckTunnel returns an error while the host lacks the tunnel address, or CheckSourcePorts fails.
@@ -137,11 +153,13 @@ func (d *Datapath) CheckTunnel() error {
 func (d *Datapath) closeTunnel() error {
 	d.prober.Close()
 	var errs []error
+	if d.stopHolderUpdates != nil {
+		d.stopHolderUpdates()
+	} else if d.holder != nil {
+		errs = append(errs, d.holder.Close())
+	}
 	for _, socket := range slices.Concat(d.tunnelSockets, d.sourceSockets) {
 		errs = append(errs, socket.Close())
-	}
-	if d.holder != nil {
-		errs = append(errs, d.holder.Close())
 	}
 	return errors.Join(errs...)
 }

@@ -6,8 +6,10 @@ import (
 	"os"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"norvale.example/fabric/internal/platform/daemon"
 	"norvale.example/fabric/internal/testutil"
 )
 
@@ -35,4 +37,42 @@ func TestStoredSocketOfAnotherUserServesOnlyOneWorker(t *testing.T) {
 			require.NoError(t, socket.Close())
 		}
 	}
+}
+
+func TestHeldSocketOfAnotherUserIsReleasedForSeveralWorkers(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("changing a socket's owner needs root")
+	}
+	connection, err := net.ListenUDP("udp4", net.UDPAddrFromAddrPort(netip.MustParseAddrPort("127.0.0.1:0")))
+	require.NoError(t, err)
+	defer connection.Close()
+	file, err := connection.File()
+	require.NoError(t, err)
+	require.NoError(t, file.Chown(4242, -1))
+	t.Chdir(t.TempDir()) // An absolute path can exceed the size of a socket address.
+	d := &Datapath{config: Config{
+		TunnelAddress: connection.LocalAddr().(*net.UDPAddr).AddrPort(), TunnelHolderPath: "socket", WorkerCount: 1, Logger: testutil.NewLogger(t),
+	}}
+	result := make(chan error)
+	go func() {
+		result <- daemon.RunHolder(t.Context(), "socket", ".", func(hold func(fd int) error) {
+			assert.NoError(t, hold(int(file.Fd())))
+			assert.NoError(t, file.Close())
+		})
+	}()
+	t.Cleanup(func() { assert.NoError(t, <-result) })
+	testutil.WaitUntil(t, "the holder listens", func() bool {
+		d.dialHolder()
+		return d.holder != nil
+	})
+	defer d.holder.Close()
+	socket := d.getHeldSocket()
+	require.NotNil(t, socket)
+	require.NoError(t, socket.Close())
+
+	d.config.WorkerCount = 2
+	require.Nil(t, d.getHeldSocket())
+	held, err := d.holder.GetDescriptor()
+	require.NoError(t, err)
+	require.Nil(t, held)
 }
