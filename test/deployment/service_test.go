@@ -51,6 +51,8 @@ func TestDataDirectoryGetsTheOwnerOfADropIn(t *testing.T) {
 		"LoadState=loaded User=4343 Group=4444":                   "4343:4444",
 		"LoadState=loaded User=fabric-controller Group=operators": "4242:4444",
 		"LoadState=loaded User= Group=":                           "0:0",
+		"LoadState=masked User=network Group=":                    "4343:4344",
+		"LoadState=masked User= Group=operators":                  "4242:4444",
 		"LoadState=masked User= Group=":                           "4242:4242",
 	} {
 		actual := s.runScript("host-1", `printf '%s\n' `+properties+` >properties; rm -rf /var/lib/fabric-controller
@@ -58,4 +60,11 @@ func TestDataDirectoryGetsTheOwnerOfADropIn(t *testing.T) {
 			find /var/lib/fabric-controller -printf '%U:%G\n' | sort -u`)
 		assert.Equal(t, expected+"\n", actual, properties)
 	}
+
+	const initialize = "fabric-controller init --name first --address 127.0.0.1"
+	assert.Equal(t, "4242:4242\n", s.runScript("host-1", `rm -r /var/lib/fabric-controller
+		env -i `+testutil.BuildPrograms(t)+"/"+initialize+` >/dev/null
+		find /var/lib/fabric-controller -printf '%U:%G\n' | sort -u`), "without PATH")
+	assert.Contains(t, s.runScript("host-1", `printf '%s\n' LoadState=loaded User=unknown >properties; rm -r /var/lib/fabric-controller
+		`+initialize+` 2>&1 || true`), `getent passwd "unknown"`)
 }
