@@ -276,7 +276,7 @@ func (s *Store) writeState(state State, delta *flowtable.Delta) error {
 	}
 	s.readOnlyTable = nil
 	if s.file != nil {
-		if err := durable.CheckPath(s.file); errors.Is(err, durable.ErrDetached) {
+		if err := s.checkPaths(); errors.Is(err, durable.ErrDetached) {
 			s.closeFile()
 		} else if err != nil {
 			return err
@@ -300,10 +300,15 @@ func (s *Store) writeState(state State, delta *flowtable.Delta) error {
 		return err
 	}
 	err := s.replaceFile(snapshot, func(*pendingFile) error { return nil })
-	if err != nil && s.file != nil && durable.CheckPath(s.file) == nil && s.fitsRing(s.sectorCount, snapshot) {
+	if err != nil && s.file != nil && s.checkPaths() == nil && s.fitsRing(s.sectorCount, snapshot) {
 		return s.appendSnapshot(snapshot) // The ring is only too large, and needs no free space.
 	}
 	return err
+}
+
+// checkPaths returns durable.ErrDetached if a restart would not find the open file, or would take it for a copy.
+func (s *Store) checkPaths() error {
+	return errors.Join(durable.CheckPath(s.file), s.directory.CheckPath())
 }
 
 // appendDelta saves the record that leads to state.

@@ -241,7 +241,7 @@ func TestFailedWriteInvalidatesTheStoreUntilASaveSucceeds(t *testing.T) {
 }
 
 func TestRemovedStoreIsWrittenAndLockedAgain(t *testing.T) {
-	for _, name := range []string{FileName, "."} {
+	for _, name := range []string{FileName, ".", "identity"} {
 		f := newFixture(t)
 		require.NoError(t, f.savePorts(1))
 		require.NoError(t, os.RemoveAll(filepath.Join(f.directory, name)))
