@@ -38,7 +38,7 @@ func Initialize(directory string, settings Settings, credentials ClusterCredenti
 	}
 	if credentials.Authority == nil {
 		credentials.Authority, err = pki.NewAuthority()
-	} else if err = credentials.Authority.CheckUsable(); err == nil {
+	} else {
 		credentials.Authority, err = credentials.Authority.AssignClusterID()
 	}
 	if err != nil {
@@ -59,10 +59,10 @@ type newCluster struct {
 }
 
 func createCluster(directory string, settings Settings, cluster newCluster) error {
-	if err := api.CheckReplicaName(settings.Name); err != nil {
+	if err := cmp.Or(api.CheckReplicaName(settings.Name), settings.validate(), cluster.Authority.CheckUsable(settings.getSubject())); err != nil {
 		return err
 	}
-	if err := createDataDirectory(directory, settings); err != nil {
+	if err := createDataDirectory(directory); err != nil {
 		return err
 	}
 	token := client.Token{Name: cluster.tokenName, Role: client.RoleAdministrator, SecretHash: client.HashTokenSecret(cluster.Token)}
@@ -93,7 +93,10 @@ func createCluster(directory string, settings Settings, cluster newCluster) erro
 // Join registers a replica with a running cluster and prepares its data directory. The replica catches up
 // and becomes a voter when it first runs. cluster must have an administrator token.
 func Join(ctx context.Context, directory string, settings Settings, cluster *client.Client) error {
-	if err := createDataDirectory(directory, settings); err != nil {
+	if err := settings.validate(); err != nil {
+		return err
+	}
+	if err := createDataDirectory(directory); err != nil {
 		return err
 	}
 	member := settings.getMember()
@@ -110,15 +113,15 @@ func Join(ctx context.Context, directory string, settings Settings, cluster *cli
 	if err != nil {
 		return err
 	}
+	if err := authority.CheckUsable(settings.getSubject()); err != nil {
+		return fmt.Errorf("replica %q is registered but cannot run, so remove it with `fabricctl replica remove`: %w", settings.Name, err)
+	}
 	settings.Seeds = admission.PeerAddresses
 	return saveReplicaFiles(directory, settings, authority)
 }
 
-// createDataDirectory fails if settings are invalid or directory already belongs to a replica.
-func createDataDirectory(directory string, settings Settings) error {
-	if err := settings.validate(); err != nil {
-		return err
-	}
+// createDataDirectory fails if directory already belongs to a replica.
+func createDataDirectory(directory string) error {
 	for _, entry := range []struct{ name, advice string }{
 		{SettingsFileName, "use `fabric-controller run`, or an empty directory"},
 		{ConsensusDirectoryName, "without " + SettingsFileName + " the directory cannot run, so move it and repeat this command"},

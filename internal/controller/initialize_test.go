@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/pem"
+	"net"
 	"net/netip"
 	"path/filepath"
 	"testing"
@@ -35,6 +36,10 @@ func TestInitializeRefusesAnUnusableCA(t *testing.T) {
 		"is after":               func(c *x509.Certificate) { c.NotAfter = time.Now().Add(-time.Hour) },
 		"is before":              func(c *x509.Certificate) { c.NotBefore = time.Now().Add(24 * time.Hour) },
 		"not authorized to sign": func(c *x509.Certificate) { c.PermittedDNSDomains = []string{"norvale.example"} },
+		"127.0.0.1": func(c *x509.Certificate) {
+			c.ExcludedIPRanges = []*net.IPNet{{IP: net.IP{127, 0, 0, 0}, Mask: net.CIDRMask(8, 32)}}
+		},
+		"api.norvale.example":    func(c *x509.Certificate) { c.PermittedDNSDomains = []string{pki.ServerName} },
 		"incompatible key usage": func(c *x509.Certificate) { c.ExtKeyUsage = []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth} },
 	} {
 		pair, err := tls.X509KeyPair(original.CertificatePEM(), original.KeyPEM())
@@ -44,12 +49,14 @@ func TestInitializeRefusesAnUnusableCA(t *testing.T) {
 		require.NoError(t, err)
 		authority, err := pki.ParseAuthority(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: encoded}), original.KeyPEM())
 		require.NoError(t, err)
-		assertInitializeRefuses(t, newValidSettings(), authority, expected)
+		settings := newValidSettings()
+		settings.DNSNames = []string{"api.norvale.example"}
+		assertInitializeRefuses(t, settings, authority, expected)
 	}
 }
 
 func TestInitializeRefusesAnUnreachableSwitchAddress(t *testing.T) {
-	for _, address := range []string{"0.0.0.0", "::", "224.0.0.1"} {
+	for _, address := range []string{"0.0.0.0", "::", "224.0.0.1", "255.255.255.255"} {
 		settings := newValidSettings()
 		settings.SwitchIP = netip.MustParseAddr(address)
 		assertInitializeRefuses(t, settings, nil, "invalid switch address")
@@ -62,4 +69,10 @@ func TestInitializeRefusesAnInvalidName(t *testing.T) {
 		settings.Name = name
 		assertInitializeRefuses(t, settings, nil, "invalid replica name")
 	}
+}
+
+func TestInitializeRefusesANonASCIIDNSName(t *testing.T) {
+	settings := newValidSettings()
+	settings.DNSNames = []string{"bücher.test"}
+	assertInitializeRefuses(t, settings, nil, "invalid DNS name")
 }

@@ -7,6 +7,8 @@ import (
 	"io/fs"
 	"net/netip"
 	"path/filepath"
+	"strings"
+	"unicode"
 
 	"norvale.example/fabric/internal/controller/consensus"
 	"norvale.example/fabric/internal/controller/consensus/membership"
@@ -32,6 +34,8 @@ const (
 )
 
 const settingsFormatVersion = 1
+
+var broadcastAddress = netip.MustParseAddr("255.255.255.255")
 
 // Settings identify a replica. They are stored in its data directory.
 type Settings struct {
@@ -73,14 +77,16 @@ func (s Settings) validate() error {
 	switch {
 	case s.Name == "":
 		return errors.New("the replica's name is empty")
-	case !s.Address.IsValid() || s.Address.IsUnspecified() || s.Address.IsMulticast():
+	case !s.Address.IsValid() || s.Address.IsUnspecified() || s.Address.IsMulticast() || (s.FormatVersion == 0 && s.Address == broadcastAddress):
 		return fmt.Errorf("invalid replica address %s: expected the IP address at which replicas and switches reach this machine",
 			s.Address)
 	case s.FormatVersion == 0 && (s.Address.Is4In6() || s.SwitchIP.Is4In6()): // Stored settings must still open.
 		return fmt.Errorf("invalid replica address %s or switch address %s: write an IPv4-mapped address as plain IPv4",
 			s.Address, cmp.Or(s.SwitchIP, s.Address))
-	case s.FormatVersion == 0 && (s.SwitchIP.IsUnspecified() || s.SwitchIP.IsMulticast()):
+	case s.FormatVersion == 0 && (s.SwitchIP.IsUnspecified() || s.SwitchIP.IsMulticast() || s.SwitchIP == broadcastAddress):
 		return fmt.Errorf("invalid switch address %s: expected the IP address at which switches reach this machine", s.SwitchIP)
+	case s.FormatVersion == 0 && strings.ContainsFunc(strings.Join(s.DNSNames, ""), func(r rune) bool { return r > unicode.MaxASCII }):
+		return fmt.Errorf("invalid DNS name in %q: expected ASCII, with an internationalized name in its xn-- form", s.DNSNames)
 	case s.ExpectedReplicaCount < 0 || s.ExpectedReplicaCount > membership.MaxMemberCount:
 		return fmt.Errorf("invalid expected replica count %d: expected at most %d, and not negative", s.ExpectedReplicaCount,
 			membership.MaxMemberCount)

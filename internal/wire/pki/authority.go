@@ -155,9 +155,9 @@ func (authority *Authority) CheckCredentials(credentials *Credentials, expected 
 	return nil
 }
 
-// CheckUsable returns an error if nodes would now refuse the authority's certificates, because of its validity period or constraints.
-func (authority *Authority) CheckUsable() error {
-	bundle, err := authority.Issue(Subject{Identity: Identity{Role: RoleReplica, Name: "replica"}})
+// CheckUsable returns an error if nodes would now refuse the authority's certificate for subject, a replica, because of its validity period or constraints.
+func (authority *Authority) CheckUsable(subject Subject) error {
+	bundle, err := authority.Issue(subject)
 	if err != nil {
 		return err
 	}
