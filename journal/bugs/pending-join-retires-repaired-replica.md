@@ -11,6 +11,7 @@ A repaired replica committed its own retirement, and the cluster lost its quorum
   ran before a repair that failed, and not while its own disk refuses the repair. It repairs at once if all other voters run, because they can
   then contradict its disk, and otherwise after 4 s.
 - **Cost:** One more commit for each join. While another voter is down, a repairable replica waits 4 s and then verifies its disk: one of five voted after 5.3 s.
+  With one of five replicas paused, an independent check measured 10.8 s until the vote, against 6.2 s before this fix.
 - **Test:** `TestJoinIsNotLoggedWithoutAMajorityOfOtherVoters`, and `TestRepairableReplicaKeepsItsVoteDespiteAMajority`, whose replica got a
   new id without the fix. `TestVoterFailsBetweenTheTwoEntriesOfAJoin` is expected to fail.
 

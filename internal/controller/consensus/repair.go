@@ -74,7 +74,9 @@ func (s *repairSchedule) attemptRepair(ctx context.Context, addresses []string) 
 // isStateRetired reports whether remote shows that a repaired state could never vote.
 func (s *repairSchedule) isStateRetired(remote evidence) bool {
 	if remote.ClusterID == s.header.ClusterID {
-		return remote.Membership.IsRetired(s.id)
+		// A replacement at another address has this id until it first runs. The join is then rejected without a retirement.
+		member, isListed := remote.Membership.FindByID(s.id)
+		return remote.Membership.IsRetired(s.id) || (isListed && member.PeerAddress != s.node.config.Transport.Address())
 	}
 	return remote.Committed.Epoch > s.header.Epoch
 }
@@ -141,10 +143,10 @@ func (n *Node) repairState(ctx context.Context) error {
 	err = fmt.Errorf("no reachable replica has committed log index %d", requiredIndex)
 	for _, address := range n.listPeerAddresses() {
 		remote, callErr := n.fetchEvidence(ctx, address)
-		if callErr != nil || remote.ClusterID != contents.Header.ClusterID || remote.Committed.Index < requiredIndex {
+		if callErr != nil || remote.IsIdle || remote.ClusterID != contents.Header.ClusterID || remote.Committed.Index < requiredIndex {
 			continue
 		}
-		if err = repairWith(n.fetchSnapshot(ctx, ctx, address)); err == nil {
+		if err = repairWith(n.fetchSnapshot(ctx, ctx, address)); err == nil || errors.Is(err, raftstore.ErrStorage) {
 			break
 		}
 	}

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"context"
 	"errors"
 	"os"
 	"path/filepath"
@@ -10,8 +11,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"norvale.example/fabric/internal/controller/consensus/raftstore"
+	"norvale.example/fabric/internal/controller/consensus/transport"
+	"norvale.example/fabric/internal/controller/consensus/transport/transporttest"
 	"norvale.example/fabric/internal/platform/durable"
 	"norvale.example/fabric/internal/testutil"
+	"norvale.example/fabric/internal/wire/pki"
 )
 
 // deleteSnapshot stops the replica with index and leaves it a repairable state.
@@ -81,4 +85,59 @@ func TestEarlyRepairNeedsAllVotersOrANewSource(t *testing.T) {
 	s.hasFailed, s.failedSources = true, []string{"a"}
 	require.False(t, s.isDueEarly(one))
 	require.True(t, s.isDueEarly(both))
+}
+
+// newDamagedNode is deleteSnapshot, and returns a node with that replica's directory and address that does not run.
+func (c *testCluster) newDamagedNode(index int, seeds ...string) *Node {
+	c.deleteSnapshot(index)
+	peers := transport.New(c.peers.NewConfig(index, pki.Identity{Role: pki.RoleReplica, Name: transporttest.GetName(index)}))
+	node, err := New(Config{Directory: c.getDirectory(index), Transport: peers, Seeds: seeds, Logger: testutil.NewLogger(c.t)})
+	require.NoError(c.t, err)
+	c.t.Cleanup(func() { node.directory.Close() })
+	transporttest.Run(c.t, peers)
+	return node
+}
+
+func TestRepairEndsAtAStorageError(t *testing.T) {
+	c := startCluster(t, 3, Config{})
+	c.commitCommands(2, 2)
+	c.waitForConvergence()
+	node := c.newDamagedNode(2, c.peers.GetAddress(0), c.peers.GetAddress(1))
+	pauseSources := func(isPaused bool) {
+		for _, source := range c.listRunning() {
+			source.list.isSnapshotPaused.Store(true)
+			source.list.isSnapshotEndless.Store(isPaused)
+		}
+	}
+	pauseSources(true)
+	defer pauseSources(false)
+	results := make(chan error, 1)
+	go func() { results <- node.repairState(t.Context()) }()
+	testutil.RedirectDescriptors(t, c.waitForStagedFile(0), "/dev/full")
+	pauseSources(false)
+	require.ErrorIs(t, testutil.Receive(t, results), raftstore.ErrStorage)
+}
+
+func TestReplacedReplicaIsRejectedWhileItsDiskRefusesTheRepair(t *testing.T) {
+	c := startCluster(t, 3, Config{})
+	c.commitCommands(2, 2)
+	source := c.peers.GetAddress(0)
+	node := c.newDamagedNode(2, source)
+	s := node.newRepairSchedule(raftstore.ErrCorrupt)
+	s.storageErr, s.nextTime, s.hasFailed, s.failedSources = raftstore.ErrStorage, time.Now().Add(time.Hour), true, []string{source}
+	mayJoin := func() bool {
+		addresses, _ := s.attemptRepair(t.Context(), []string{source})
+		return len(addresses) > 0
+	}
+	require.False(t, mayJoin())
+	replacement := Member{Name: transporttest.GetName(2), PeerAddress: c.peers.GetAddress(3)}
+	c.retryRequest("the replacement is added", func(ctx context.Context) error { return c.getReplica(0).AddMember(ctx, replacement) })
+	request := joinRequest{PeerAddress: c.peers.GetAddress(2), Nonce: "nonce"}
+	testutil.WaitUntil(t, "the join is rejected", func() bool {
+		if !mayJoin() {
+			return false
+		}
+		fatal, _ := errors.AsType[fatalError](node.joinThrough(t.Context(), source, request))
+		return errors.Is(fatal.error, ErrRemoved)
+	})
 }
