@@ -157,6 +157,26 @@ func TestDelayedRemovalSparesAReplacementWithoutAnID(t *testing.T) {
 	recorder.requireRejection(t)
 }
 
+func TestDelayedRemovalSparesAReplacementAtTheSameAddress(t *testing.T) {
+	t.Parallel()
+	cluster := controllertest.StartCluster(t, 1)
+	getVersion := func() string {
+		status, err := cluster.Client.GetStatus(t.Context())
+		require.NoError(t, err)
+		return status.MembershipVersion
+	}
+	remover, removal := newRecordingClient(t, cluster, http.MethodDelete)
+	removeReplica(t, remover, "spare") // This only records a request.
+	registerSpareReplica(t, cluster.Client, cluster.Loopback.GetAddress(1))
+	removal.request.Header.Set(client.ExpectedMembershipVersionHeader, getVersion())
+	joiner, addition := newRecordingClient(t, cluster, http.MethodPost)
+	registerSpareReplica(t, joiner, cluster.Loopback.GetAddress(1))
+	removal.requireRejection(t)
+	expected := getVersion()
+	testutil.WaitUntil(t, "a retry succeeds", func() bool { return addition.resendRequest(t) == http.StatusOK })
+	require.Equal(t, expected, getVersion())
+}
+
 func TestDelayedJoinUndoesNoLaterChange(t *testing.T) {
 	t.Parallel()
 	for _, isRemoved := range []bool{true, false} {

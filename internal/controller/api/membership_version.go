@@ -2,6 +2,7 @@ package api
 
 import (
 	"fmt"
+	"strconv"
 	"strings"
 
 	"norvale.example/fabric/client"
@@ -12,6 +13,20 @@ import (
 // formatMembershipVersion includes the cluster id, because log indexes start again at a restore.
 func (s *server) formatMembershipVersion(members consensus.Membership) string {
 	return fmt.Sprintf("%x-%d", s.Replica.Consensus().GetStatus().ClusterID, members.Index)
+}
+
+// getReplacedIndex returns the index of this cluster's membership that r expects, or 0. Advancing that membership
+// invalidates a delayed removal. A retry of r expects the former index, and so does not advance it again.
+func (s *server) getReplacedIndex(r *request) (index uint64) {
+	clusterID, _, _ := strings.Cut(s.formatMembershipVersion(consensus.Membership{}), "-")
+	digits, isSameCluster := strings.CutPrefix(r.Header.Get(client.ExpectedMembershipVersionHeader), clusterID+"-")
+	expectedIndex, err := strconv.ParseUint(digits, 10, 64)
+	s.Replica.ReadLocal(func(state *intent.State) {
+		if isSameCluster && err == nil && state.HasLevel(intent.Level3) {
+			index = expectedIndex
+		}
+	})
+	return index
 }
 
 // checkMembershipVersion keeps a delayed request for the replica with name from undoing a later change. A request

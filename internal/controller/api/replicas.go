@@ -59,12 +59,12 @@ func (s *server) addReplica(r *request, body *client.Replica) (client.ReplicaAdm
 	member := consensus.Member{
 		Name: body.Name, APIAddress: body.APIAddress, PeerAddress: body.PeerAddress, SwitchAddress: body.SwitchAddress,
 	}
-	err := node.AddMember(ctx, member, func() error {
+	err := node.AddMember(ctx, member, s.getReplacedIndex(r), func() error {
 		if err := cmp.Or(s.confirmToken(r), s.checkRequestAge(r)); err != nil { // checkNewReplica can wait for other replicas.
 			return err
 		}
 		if listed, _ := node.GetMembership().FindByName(body.Name); toClientReplica(listed) == *body {
-			return nil // The request changes nothing, like the retry of one that has committed.
+			return nil // The request changes no member, like the retry of one that has committed.
 		}
 		return s.checkMembershipVersion(r, body.Name, false)
 	})

@@ -28,7 +28,7 @@ func TestStatusHasQuorumWhileTheReplicaAppliesABacklog(t *testing.T) {
 		node.ReadAppliedState(func(_, appliedIndex uint64) {
 			ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
 			defer cancel()
-			_ = node.AddMember(ctx, node.GetMembers()[0]) // It commits an entry, and times out before that is applied.
+			_ = node.AddMember(ctx, node.GetMembers()[0], 0) // It commits an entry, and times out before that is applied.
 			hasBacklog = node.GetStatus().CommitIndex > appliedIndex
 			go func() { responses <- f.callHandler(t.Context(), f.Token, http.MethodGet, "/v1/status", nil) }()
 			time.Sleep(1200 * time.Millisecond)

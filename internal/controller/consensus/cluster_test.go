@@ -143,7 +143,7 @@ func (c *testCluster) startFirstReplicas(replicaCount int) {
 	c.startReplica(0)
 	for index := 1; index < replicaCount; index++ {
 		c.retryRequest("the replica is added", func(ctx context.Context) error {
-			return c.getReplica(0).AddMember(ctx, c.getMember(index))
+			return c.getReplica(0).AddMember(ctx, c.getMember(index), 0)
 		})
 		c.startReplica(index)
 	}

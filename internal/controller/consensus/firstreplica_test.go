@@ -35,7 +35,7 @@ func TestRolledBackFirstReplicaCommitsNothingBelowTheExpectedVoterCount(t *testi
 
 func TestRolledBackFirstReplicaConfirmsNoRemoval(t *testing.T) {
 	c := startCluster(t, 1, Config{ExpectedVoterCount: 3})
-	c.retryRequest("replica 1 is added", func(ctx context.Context) error { return c.getReplica(0).AddMember(ctx, c.getMember(1)) })
+	c.retryRequest("replica 1 is added", func(ctx context.Context) error { return c.getReplica(0).AddMember(ctx, c.getMember(1), 0) })
 	c.waitUntilStored(0)
 	c.killReplicas(0)
 	rollBackDisk := c.captureDisk(0)

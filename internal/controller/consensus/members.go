@@ -44,13 +44,14 @@ func (e *engine) setMembers(members Membership) {
 // AddMember registers the name and addresses of member, or updates the addresses of an existing
 // name. A replica with an empty data directory then joins, and votes once it has caught up.
 // The change applies only to the membership that each of preconditions has accepted. Their error ends the call.
-func (n *Node) AddMember(ctx context.Context, member Member, preconditions ...func() error) error {
+// replacedIndex is membership.Change.ReplacedIndex.
+func (n *Node) AddMember(ctx context.Context, member Member, replacedIndex uint64, preconditions ...func() error) error {
 	for {
 		e, err := n.getEngine()
 		if err != nil {
 			return err
 		}
-		change := membership.Change{Action: membership.Add, Member: member, ExpectedIndex: n.GetMembership().Index}
+		change := membership.Change{Action: membership.Add, Member: member, ExpectedIndex: n.GetMembership().Index, ReplacedIndex: replacedIndex}
 		if err := e.changeMembership(ctx, change, preconditions...); !errors.Is(err, errMembershipChanged) {
 			return err
 		}

@@ -17,7 +17,7 @@ func TestReplaceLeaderUnderLoad(t *testing.T) {
 	c := startCluster(t, 3, Config{})
 	stopLoad := c.startLoad()
 	defer stopLoad()
-	c.retryRequest("replica 3 is added", func(ctx context.Context) error { return c.getReplica(1).AddMember(ctx, c.getMember(3)) })
+	c.retryRequest("replica 3 is added", func(ctx context.Context) error { return c.getReplica(1).AddMember(ctx, c.getMember(3), 0) })
 	c.startReplica(3)
 	c.commitCommands(3, 1)
 	leader := c.waitForLeader()
@@ -126,7 +126,7 @@ func TestRestoredClusterSupersedesFormerMembers(t *testing.T) {
 	c.killReplicas(2)
 
 	// A superseded replica joins the new cluster once that lists it.
-	c.retryRequest("replica 0 is added", func(ctx context.Context) error { return c.getReplica(3).AddMember(ctx, c.getMember(0)) })
+	c.retryRequest("replica 0 is added", func(ctx context.Context) error { return c.getReplica(3).AddMember(ctx, c.getMember(0), 0) })
 	c.waitForConvergence()
 	commands, position := c.getReplica(0).list.getState()
 	require.NotContains(t, commands, "discarded")

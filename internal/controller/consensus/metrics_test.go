@@ -18,7 +18,7 @@ func (c *testCluster) startWithRegistry() *prometheus.Registry {
 	c.startReplica(0)
 	c.template.Registerer = nil
 	c.waitForRole(0, RoleLeader)
-	c.retryRequest("replica 1 is added", func(ctx context.Context) error { return c.getReplica(0).AddMember(ctx, c.getMember(1)) })
+	c.retryRequest("replica 1 is added", func(ctx context.Context) error { return c.getReplica(0).AddMember(ctx, c.getMember(1), 0) })
 	return registry
 }
 

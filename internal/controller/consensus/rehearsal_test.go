@@ -14,7 +14,7 @@ import (
 
 func TestSharedAddressDoesNotForceASupersession(t *testing.T) {
 	c := startCluster(t, 1, Config{})
-	c.retryRequest("replica 1 is added", func(ctx context.Context) error { return c.getReplica(0).AddMember(ctx, c.getMember(1)) })
+	c.retryRequest("replica 1 is added", func(ctx context.Context) error { return c.getReplica(0).AddMember(ctx, c.getMember(1), 0) })
 	// A firewall keeps the former cluster from dialing the restored one, which has the address of one of its members.
 	c.blockTransfers(func(t transfer) bool { return t.destinationIndex == 1 && !t.isResponse })
 	require.NoError(t, Bootstrap(BootstrapConfig{

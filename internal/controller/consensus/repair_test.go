@@ -131,7 +131,7 @@ func TestReplacedReplicaIsRejectedWhileItsDiskRefusesTheRepair(t *testing.T) {
 	}
 	require.False(t, mayJoin())
 	replacement := Member{Name: transporttest.GetName(2), PeerAddress: c.peers.GetAddress(3)}
-	c.retryRequest("the replacement is added", func(ctx context.Context) error { return c.getReplica(0).AddMember(ctx, replacement) })
+	c.retryRequest("the replacement is added", func(ctx context.Context) error { return c.getReplica(0).AddMember(ctx, replacement, 0) })
 	request := joinRequest{PeerAddress: c.peers.GetAddress(2), Nonce: "nonce"}
 	testutil.WaitUntil(t, "the join is rejected", func() bool {
 		if !mayJoin() {

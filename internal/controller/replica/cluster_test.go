@@ -81,7 +81,7 @@ func (c *cluster) allocateReplica() (index int) {
 func (c *cluster) addReplica() {
 	index := c.allocateReplica()
 	testutil.WaitUntil(c.t, "the replica is added", func() bool {
-		return c.replicas[0].Consensus().AddMember(c.t.Context(), c.members[index]) == nil
+		return c.replicas[0].Consensus().AddMember(c.t.Context(), c.members[index], 0) == nil
 	})
 	c.startReplica(index)
 }

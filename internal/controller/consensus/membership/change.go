@@ -39,6 +39,9 @@ type Change struct {
 	// ExpectedIndex, unless 0, is the Index of the only membership that the change may apply to. The leader checks
 	// it before logging the change. Apply does not, so replicas of the previous release get the same result.
 	ExpectedIndex uint64 `json:"expected_index,omitzero"`
+	// ReplacedIndex, unless 0, is the Index of a membership that the change advances even if all members stay equal, as they do
+	// when a replacement has its predecessor's addresses. Earlier releases ignore it, so it requires feature level 3.
+	ReplacedIndex uint64 `json:"replaced_index,omitzero"`
 }
 
 // New returns the membership of a new cluster at log index, whose only voter is first.
@@ -52,7 +55,8 @@ func New(first Member, index uint64) (Membership, error) {
 func (m Membership) Apply(change Change, index uint64) (Membership, error) {
 	next := m
 	next.Members = slices.Clone(m.Members)
-	if err := next.applyChange(change); err != nil || slices.Equal(next.Members, m.Members) {
+	isReplacement := change.ReplacedIndex != 0 && change.ReplacedIndex == m.Index
+	if err := next.applyChange(change); err != nil || (slices.Equal(next.Members, m.Members) && !isReplacement) {
 		return m, err
 	}
 	if len(next.ListVoters()) == 0 {

@@ -19,6 +19,7 @@ func TestChangesKeepInvariants(t *testing.T) {
 			member, _ := current.FindByName(fmt.Sprint(number))
 			member.Name, member.PeerAddress, member.JoinNonce = fmt.Sprint(number), fmt.Sprint("host:", number), fmt.Sprint(index)
 			change := Change{Action: rapid.SampledFrom([]Action{Add, Join, Promote, Remove}).Draw(t, "action"), Member: member}
+			change.ReplacedIndex = rapid.SampledFrom([]uint64{0, current.Index}).Draw(t, "replacedIndex")
 			next, _ := current.Apply(change, index+2)
 			repeated, _ := next.Apply(change, index+3)
 			require.Equal(t, next, repeated)
