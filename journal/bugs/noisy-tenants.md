@@ -3,7 +3,7 @@
 Twenty tenants that start expensive requests at once delay another tenant's change by more than the profile's 250 ms.
 
 - **Status:** partly fixed
-- **Remains:** `noisy-tenants` stayed within its 250 ms in six full runs with up to 12% CPU steal, and took 319 to 418 ms in three with 15 to 24%: tenants that start at once use the bursts of all lanes together, and saturate the machine for about half a second.
+- **Remains:** `noisy-tenants` stayed within its 250 ms in 10 of 12 full runs with up to 12% CPU steal (278 ms at most), and took 319 to 418 ms in three with 15 to 24%: tenants that start at once use the bursts of all lanes together, and saturate the machine for about half a second.
 - **Found by:** the lab's profile `noisy-tenants` on 32 cores.
 - **Symptom:** the slowest change took 219 to 387 ms in four runs of 2 to 40 s. a8ef4fa took 324 and 476 ms in runs of 5 s, so this was
   no regression. Wherever the time was examined, the slowest change was in the first second, which also decides the p99 of a short run.
@@ -93,7 +93,13 @@ Twenty tenants that start expensive requests at once delay another tenant's chan
   of 1,000 small transactions also holds the applier for 7 to 81 ms, and starts no pause. Checking the pause again after a preparation remains untried, because prepared writes no longer hold the applier for long.
 
   Two later full runs with seed 311, untraced: 056e59b passed with 161 ms at 11.9% steal, and d15102d **failed** with 319 ms at 14.7%.
-  Admission changed between them, so a regression is not ruled out.
+  Admission had changed between them, so 056e59b and the later 043a025 were alternated on one VM. These runs show no regression:
+
+  | Seed | 056e59b: slowest change (steal) | 043a025 |
+  | --- | --- | --- |
+  | 311 | **278 ms** (0.8%) | 144 ms (0.3%) |
+  | 312 | **262 ms** (5.9%) | 147 ms (0.2%) |
+  | 313 | 162 ms (0.5%) | 121 ms (0.2%) |
 - **Cost:** a large write with a tenant's token can wait 250 ms longer for each expensive write before it. A tenant's body of 4 MiB waits about 0.1 s, and longer behind
   other tenants' large bodies. A replica collects up to twice as often while its live heap grows. While other tenants write, a tenant's expensive change to a wide network
   reaches its switches at a quarter of the rate, or later still while other deltas wait: up to 750 ms later by design, which was not measured. Operators' changes are unaffected.
