@@ -6,17 +6,13 @@ import (
 	"fmt"
 	"io"
 	"iter"
-	"net/http"
 	"strconv"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 )
 
-const (
-	defaultHistoryLimit   = 1000
-	skipRequestsParameter = "skip_expired_requests"
-)
+const defaultHistoryLimit = 1000
 
 // HistoryOptions selects history entries.
 type HistoryOptions struct {
@@ -28,8 +24,6 @@ type HistoryOptions struct {
 	Tenant string
 	// Limit is the most entries that ListHistory returns. 0 selects the maximum, 1,000. Watch ignores it.
 	Limit int
-	// SkipExpiredRequests omits expired notices of received peering requests, which otherwise fail a query with After.
-	SkipExpiredRequests bool
 }
 
 // A WatchEvent is one line of a watch stream.
@@ -42,9 +36,6 @@ func newHistoryRequest(resource string, options HistoryOptions) request {
 	r := request{path: buildPath(resource)}
 	r.setParameter("after", strconv.FormatUint(options.After, 10))
 	r.setParameter("tenant", options.Tenant)
-	if options.SkipExpiredRequests {
-		r.setParameter(skipRequestsParameter, "true")
-	}
 	return r
 }
 
@@ -61,12 +52,6 @@ func (c *Client) ListHistory(ctx context.Context, options HistoryOptions) ([]His
 	entries := []HistoryEntry{}
 	for { // A page with many operations ends before the limit.
 		page, err := call[Page[HistoryEntry]](ctx, c, r)
-		// The oldest retained entry can precede expired notices.
-		if HasStatus(err, http.StatusGone) && options.After == 0 && !options.SkipExpiredRequests {
-			options.SkipExpiredRequests = true
-			r.setParameter(skipRequestsParameter, "true")
-			continue
-		}
 		if err != nil {
 			return nil, err
 		}

@@ -37,25 +37,3 @@ func TestNameNeverSelectsAnotherRoute(t *testing.T) {
 		require.Error(t, err, "name %q", name)
 	}
 }
-
-func TestListHistorySkipsExpiredRequestsOnlyIfAllowed(t *testing.T) {
-	c := newTestClient(t, Config{DisableRetry: true}, func(writer http.ResponseWriter, r *http.Request) {
-		switch query := r.URL.Query(); {
-		case query.Get("after") == "0":
-			fmt.Fprint(writer, `{"items":[{"version":2}],"next":"2"}`)
-		case query.Get("skip_expired_requests") == "true":
-			fmt.Fprint(writer, `{"items":[{"version":9}]}`)
-		default:
-			respondWith(http.StatusGone, `{"status":410,"code":"gone"}`)(writer, r)
-		}
-	})
-	for options, expected := range map[HistoryOptions][]HistoryEntry{
-		{}:                                    {{Version: 2}, {Version: 9}},
-		{After: 2, SkipExpiredRequests: true}: {{Version: 9}},
-		{After: 2}:                            nil,
-	} {
-		actual, err := c.ListHistory(t.Context(), options)
-		require.Equal(t, expected == nil, HasStatus(err, http.StatusGone))
-		require.Equal(t, expected, actual)
-	}
-}

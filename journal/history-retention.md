@@ -13,8 +13,8 @@ turned their enforced versions pending. 204,000 rejected requests evicted anothe
 | One budget, evicting from the largest tenant | Not built. Once it is full, a large entry is evicted by the next commit, before a watch has polled it. |
 | The old queue as a window, then an archive that evicts from the largest tenant | Chosen. Watches keep a gapless window, and a tenant keeps at least an equal share of the archive. |
 
-Notices of peering requests have an owner of their own in the archive. A query can skip the expired ones instead of getting a 410, so a stranger cannot
-keep a tenant from reading its own entries.
+Notices of peering requests have an owner of their own in the archive, and expire without a 410. Otherwise a stranger could
+end a tenant's watch.
 
 The first archive kept fragments in two B-trees, by owner and by version, and archived old and new values too.
 `BenchmarkChange/reference` went from 17.7 to 41.9 µs over 800,000 changes, with 7.6 s of 26.7 s of `Apply` in the archive. One queue for each

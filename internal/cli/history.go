@@ -43,11 +43,6 @@ func addAllTenantsFlag(command *cobra.Command) {
 	command.Flags().Bool("all-tenants", false, "ignore $FABRIC_TENANT")
 }
 
-func addSkipExpiredRequestsFlag(command *cobra.Command, options *client.HistoryOptions) {
-	command.Flags().BoolVar(&options.SkipExpiredRequests, "skip-expired-requests", false,
-		"omit expired notices of received peering requests instead of failing")
-}
-
 func (i *invocation) getTenantFilter() string {
 	if isUnfiltered, _ := i.flags.GetBool("all-tenants"); isUnfiltered && !i.flags.Changed("tenant") {
 		return ""
@@ -77,23 +72,21 @@ func (a *application) newHistoryCommand() *cobra.Command {
 	flags.Uint64Var(&options.Before, "before", 0, "show the newest versions below this `version`")
 	flags.IntVar(&options.Limit, "limit", 20, "maximum `number` of versions")
 	command.MarkFlagsMutuallyExclusive("after", "before")
-	addSkipExpiredRequestsFlag(command, &options)
 	addAllTenantsFlag(command)
 	return command
 }
 
 func (a *application) newWatchCommand() *cobra.Command {
-	var options client.HistoryOptions
+	var after uint64
 	command := a.newCommand("watch", "Print one line for each version as it is committed, until interrupted", func(i *invocation) error {
 		if !i.flags.Changed("after") {
 			var err error
-			options.After, err = i.client.GetVersion(i.ctx)
+			after, err = i.client.GetVersion(i.ctx)
 			if err != nil {
 				return err
 			}
 		}
-		options.Tenant = i.getTenantFilter()
-		for entry, err := range i.client.Watch(i.ctx, options) {
+		for entry, err := range i.client.Watch(i.ctx, client.HistoryOptions{After: after, Tenant: i.getTenantFilter()}) {
 			if err == nil {
 				err = i.printWatchEntry(entry)
 			}
@@ -103,8 +96,7 @@ func (a *application) newWatchCommand() *cobra.Command {
 		}
 		return nil
 	})
-	addSkipExpiredRequestsFlag(command, &options)
-	command.Flags().Uint64Var(&options.After, "after", 0, "start above this `version` (default: the current version)")
+	command.Flags().Uint64Var(&after, "after", 0, "start above this `version` (default: the current version)")
 	addAllTenantsFlag(command)
 	return command
 }

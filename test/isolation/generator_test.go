@@ -57,8 +57,6 @@ var values = map[string][]string{
 	"stale":   {"true"},
 	"force":   {"true"},
 
-	"skip_expired_requests": {"true", "false"},
-
 	"peer":         {subject + "/b", stranger + "/a", stranger + "/b", partner + "/a", partner + "/hidden"},
 	"cidr":         {"10.0.0.0/24", "10.0.1.0/24", "10.0.2.0/24"},
 	"ip":           {"10.0.0.2", "10.0.0.3", "10.0.0.9", "10.0.1.2", "10.9.0.2", "10.9.0.3", "10.8.0.2"},

@@ -2,7 +2,6 @@ package api
 
 import (
 	"cmp"
-	"math"
 	"strconv"
 	"time"
 
@@ -31,8 +30,7 @@ func (s *server) newHistoryCursor(r *request) (*historyCursor, error) {
 	var afterErr, beforeErr error
 	cursor.query.After, afterErr = r.getVersion(afterVersionParameter)
 	cursor.query.Before, beforeErr = r.getVersion(beforeParameter)
-	skipsExpiredRequests, skipErr := r.getBoolean(skipRequestsParameter)
-	switch err := cmp.Or(afterErr, beforeErr, skipErr); {
+	switch err := cmp.Or(afterErr, beforeErr); {
 	case err != nil:
 		return nil, err
 	case cursor.query.Before == 0 && r.query.Has(beforeParameter.name):
@@ -44,11 +42,6 @@ func (s *server) newHistoryCursor(r *request) (*historyCursor, error) {
 	return readState(s, func(state *intent.State) (*historyCursor, error) {
 		if cursor.query.After > state.Version() {
 			return nil, state.CheckVersionCommitted(cursor.query.After)
-		}
-		if skipsExpiredRequests {
-			cursor.query.SkippedRequestVersion = math.MaxUint64
-		} else if cursor.query.After == 0 { // The oldest retained entry can precede expired notices.
-			cursor.query.SkippedRequestVersion = state.GetExpiredRequestVersion(r.actor, cursor.query)
 		}
 		return cursor, nil
 	})

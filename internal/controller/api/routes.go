@@ -19,7 +19,6 @@ var (
 	beforeParameter       = parameter{"before", "integer", "List the versions below this one, newest first."}
 	networkParameter      = parameter{"network", "string", "Select the items of this network."}
 	tenantParameter       = parameter{"tenant", "string", "Select the changes of this tenant."}
-	skipRequestsParameter = parameter{"skip_expired_requests", "boolean", "Omit expired notices of received peering requests instead of failing."}
 	localParameter        = parameter{"local", "boolean", "Send no message to other replicas, and omit what only they know."}
 
 	pageParameters        = []parameter{afterNameParameter, limitParameter}
@@ -53,12 +52,12 @@ func (s *server) listPolicyRoutes() []route {
 	}, {
 		id: "list_history", method: http.MethodGet, path: "/v1/history", roles: readers,
 		summary:    "List who changed what in which version",
-		parameters: []parameter{afterVersionParameter, beforeParameter, limitParameter, tenantParameter, skipRequestsParameter},
+		parameters: []parameter{afterVersionParameter, beforeParameter, limitParameter, tenantParameter},
 		handler:    newJSONHandler(s.listHistory),
 	}, {
 		id: "watch_history", method: http.MethodGet, path: "/v1/watch", roles: readers,
 		summary:    "Stream the history as it grows, one event per line",
-		parameters: []parameter{afterVersionParameter, tenantParameter, skipRequestsParameter},
+		parameters: []parameter{afterVersionParameter, tenantParameter},
 		handler:    newStreamHandler[client.WatchEvent](contentTypeNDJSON, s.watchHistory),
 	}, {
 		id: "get_identity", method: http.MethodGet, path: "/v1/identity", roles: readers, consistency: confirmedIfPossible,

@@ -29,8 +29,6 @@ type HistoryQuery struct {
 	// tenant that had the name after that version, so that a watch shows the deletion.
 	Tenant string
 	Limit  int // Optional.
-	// SkippedRequestVersion is the last version up to which expired notices of received peering requests cause no CodeGone.
-	SkippedRequestVersion uint64
 	// Work, if not nil, increases by the work of the scan.
 	Work *Work
 	// NoticeWork, if not nil, increases by the part of Work for the entries that only notify the tenant of others' peering requests.
@@ -77,11 +75,10 @@ func (s *State) ListHistory(actor Actor, query HistoryQuery) (entries []client.H
 	end := uint64(0)
 	if query.Before == 0 {
 		end = max(query.After, s.Version())
-		start, rejection := s.resolveHistoryStart(filter, min(query.After, s.Version()))
-		if rejection := cmp.Or(rejection, s.checkRequestsRetained(filter, query)); rejection != nil {
+		query.After, rejection = s.resolveHistoryStart(filter, min(query.After, s.Version()))
+		if rejection != nil {
 			return nil, 0, rejection
 		}
-		query.After = start
 	}
 	entries = []client.HistoryEntry{}
 	cost, visibleVersion := 0, s.GetVisibleVersion(actor)
@@ -151,22 +148,6 @@ func (s *State) resolveHistoryStart(filter historyFilter, after uint64) (uint64,
 			after, expiredVersion+1)
 	}
 	return after, s.checkVersionExists(after)
-}
-
-// checkRequestsRetained returns an error if query continues across an expired notice of a received peering request.
-func (s *State) checkRequestsRetained(filter historyFilter, query HistoryQuery) *Error {
-	expiredVersion := s.history.archive.getExpiredVersion(getRequestOwner(filter.tenantID))
-	if query.After == 0 || max(query.After, query.SkippedRequestVersion) >= expiredVersion {
-		return nil
-	}
-	return newError(CodeGone, "", "the notices of received peering requests up to version %d have expired: "+
-		"skip_expired_requests lists the other entries after version %d", expiredVersion, query.After)
-}
-
-// GetExpiredRequestVersion returns the version of the last expired notice of a peering request that query selects.
-func (s *State) GetExpiredRequestVersion(actor Actor, query HistoryQuery) uint64 {
-	filter, _ := s.resolveHistoryFilter(actor, query) // ListHistory reports the error.
-	return s.history.archive.getExpiredVersion(getRequestOwner(filter.tenantID))
 }
 
 // findFormerTenantVersion returns the last version before the window that may concern a deleted tenant with the name
