@@ -25,47 +25,19 @@ func (s *State) GetNextVersion(after uint64) uint64 {
 
 // IterateRequirements yields, in ascending order, each version above after that the history retains, with the result of
 // ListRequirements. That is nil if the retained part does not determine it. The start takes time in proportion to the tenants.
-// If listUnknown is not nil, it supplies those requirements, and the expired versions are yielded too.
-func (s *State) IterateRequirements(
-	after uint64, cache *NarrowingCache, listUnknown func(version uint64) []Requirement,
-) iter.Seq2[uint64, []Requirement] {
+func (s *State) IterateRequirements(after uint64, cache *NarrowingCache) iter.Seq2[uint64, []Requirement] {
 	return func(yield func(uint64, []Requirement) bool) {
-		next := s.getNextCommittedVersion(after)
 		for record := range s.history.iterateRecords(HistoryQuery{After: after}, 0) {
-			for ; listUnknown != nil && next < record.version && next <= s.history.archive.expiredVersion; next = s.getNextCommittedVersion(next) {
-				if !yield(next, listUnknown(next)) {
-					return
-				}
-			}
-			next = s.getNextCommittedVersion(record.version)
 			var requirements []Requirement
 			reader := requirementReader{State: s, cache: cache}
 			if scope, departureVersion := reader.readScope(record, record.version, 0); scope != nil {
 				requirements = reader.listScopeRequirements(scope, record.version, departureVersion)
-			} else if listUnknown != nil {
-				requirements = listUnknown(record.version)
 			}
 			if !yield(record.version, requirements) {
 				return
 			}
 		}
 	}
-}
-
-// getNextCommittedVersion skips the versions that a restore discarded.
-func (s *State) getNextCommittedVersion(after uint64) uint64 {
-	for _, restore := range s.metadata.Restores {
-		if restore.BackupVersion <= after && after < restore.Version {
-			return restore.Version
-		}
-	}
-	return after + 1
-}
-
-// GetExpiredVersions returns the last version of which any part has expired, and the last of which the provider's part has.
-// ListLastChangeRequirements does not cover such a part, for example a fence.
-func (s *State) GetExpiredVersions() (anyVersion, providerVersion uint64) {
-	return s.history.archive.expiredVersion, s.history.archive.getExpiredVersion(providerOwner)
 }
 
 // GetCommitTime returns when version was proposed. If its entry has expired, it returns the later time of the first entry after

@@ -24,8 +24,7 @@ type pendingVersion struct {
 // is enforced on a host stays so unless the host's table becomes unknown, so the index reads each version of the history
 // once, and then only the pending ones.
 //
-// A version whose entry expired before it was read awaits every host, as in an enforcement query, except those that are
-// known to lack no change.
+// Of the versions whose entries have expired it has those that it saw pending, and the last change of each network.
 type pendingIndex struct {
 	replica *Replica
 
@@ -35,8 +34,6 @@ type pendingIndex struct {
 	version     uint64 // Of state at the last synchronizeHosts.
 	windowStart uint64
 	hosts       map[uint64]*hostProgress
-	// These are the results of GetExpiredVersions.
-	expiredVersion, providerExpiredVersion uint64
 	// listed has the pending versions up to listedVersion, and the hosts' oldest ones before the window.
 	listed        []*pendingVersion
 	listedVersion uint64
@@ -47,8 +44,8 @@ type pendingIndex struct {
 }
 
 type hostProgress struct {
-	// No version up to verifiedVersion is pending on the host, and no retained one up to checkedVersion.
-	verifiedVersion, checkedVersion uint64
+	// No version up to checkedVersion is pending on the host.
+	checkedVersion uint64
 	// oldest is nil if none is pending. previousOldest is its value before the update in progress.
 	oldest, previousOldest *pendingVersion
 }
@@ -70,8 +67,7 @@ func (p *pendingIndex) getOldestByHost() map[uint64]*pendingVersion {
 func (p *pendingIndex) updateHosts() {
 	p.replica.ReadLocal(p.synchronizeHosts)
 	for hostID, host := range p.hosts {
-		host.verifiedVersion = max(host.verifiedVersion, p.replica.tracker.GetAppliedVersion(hostID))
-		host.checkedVersion = max(host.checkedVersion, host.verifiedVersion)
+		host.checkedVersion = max(host.checkedVersion, p.replica.tracker.GetAppliedVersion(hostID))
 		if host.oldest != nil && (host.oldest.version > p.windowStart || !p.isPendingOn(host.oldest, hostID)) {
 			host.previousOldest, host.oldest = host.oldest, nil
 		}
@@ -80,7 +76,7 @@ func (p *pendingIndex) updateHosts() {
 	unresolved := slices.DeleteFunc(slices.Collect(maps.Values(p.hosts)), func(host *hostProgress) bool { return host.oldest != nil })
 	slices.SortFunc(unresolved, func(a, b *hostProgress) int { return cmp.Compare(a.checkedVersion, b.checkedVersion) })
 	var scannedVersion uint64
-	p.scanVersions(nil, func() (uint64, bool) {
+	p.scanVersions(func() (uint64, bool) {
 		for len(unresolved) > 0 && unresolved[0].oldest != nil {
 			unresolved = unresolved[1:]
 		}
@@ -108,16 +104,6 @@ func (p *pendingIndex) updateHosts() {
 			host.checkedVersion = max(host.checkedVersion, scannedVersion)
 		}
 	}
-	p.advanceVerifiedVersions()
-}
-
-// advanceVerifiedVersions passes an expired change of a tenant only on a host that has the last change of each of its networks.
-func (p *pendingIndex) advanceVerifiedVersions() {
-	for _, host := range p.hosts {
-		if host.verifiedVersion >= p.expiredVersion || host.oldest == nil && host.verifiedVersion >= p.providerExpiredVersion {
-			host.verifiedVersion = host.checkedVersion
-		}
-	}
 }
 
 func (p *pendingIndex) synchronizeHosts(state *intent.State) {
@@ -127,18 +113,16 @@ func (p *pendingIndex) synchronizeHosts(state *intent.State) {
 	}
 	hosts := make(map[uint64]*hostProgress, len(p.hosts))
 	for host := range state.Hosts() {
-		hosts[host.ID] = cmp.Or(p.hosts[host.ID], &hostProgress{verifiedVersion: max(host.CreatedVersion, 1) - 1})
+		hosts[host.ID] = cmp.Or(p.hosts[host.ID], &hostProgress{checkedVersion: max(host.CreatedVersion, 1) - 1})
 	}
 	for hostID, firstVersion := range state.IterateUnknownTables(p.version) {
 		if host := hosts[hostID]; host != nil {
 			host.checkedVersion, p.listedVersion = min(host.checkedVersion, firstVersion-1), min(p.listedVersion, firstVersion-1)
-			host.verifiedVersion = min(host.verifiedVersion, host.checkedVersion)
 			host.previousOldest, host.oldest = host.oldest, nil
 			p.verdicts, p.blocked = nil, nil
 		}
 	}
 	p.hosts, p.version, p.windowStart = hosts, state.Version(), state.GetWindowStart()
-	p.expiredVersion, p.providerExpiredVersion = state.GetExpiredVersions()
 }
 
 func (p *pendingIndex) isPendingOn(pending *pendingVersion, hostID uint64) bool {
@@ -205,18 +189,16 @@ func mergeVersions(versions []*pendingVersion) (merged []*pendingVersion) {
 		last.unsatisfied = append(last.unsatisfied, pending.unsatisfied...)
 	}
 	for _, pending := range merged {
-		slices.SortFunc(pending.unsatisfied, compareHostIDs)
+		slices.SortFunc(pending.unsatisfied, func(a, b intent.Requirement) int { return cmp.Compare(a.HostID, b.HostID) })
 		pending.unsatisfied = slices.CompactFunc(pending.unsatisfied, func(a, b intent.Requirement) bool { return a.HostID == b.HostID })
 	}
 	return merged
 }
 
-func compareHostIDs(a, b intent.Requirement) int { return cmp.Compare(a.HostID, b.HostID) }
-
 func (p *pendingIndex) updateListed() {
-	known, verifiedVersion := p.listed, uint64(math.MaxUint64)
+	known, checkedVersion := p.listed, uint64(math.MaxUint64)
 	for _, host := range p.hosts {
-		verifiedVersion = min(verifiedVersion, host.verifiedVersion)
+		checkedVersion = min(checkedVersion, host.checkedVersion)
 		if host.oldest != nil && host.oldest.version <= p.windowStart && !slices.Contains(known, host.oldest) {
 			known = append(known, host.oldest)
 		}
@@ -225,7 +207,7 @@ func (p *pendingIndex) updateListed() {
 	if len(p.hosts) == 0 {
 		return
 	}
-	p.listedVersion = max(p.listedVersion, verifiedVersion)
+	p.listedVersion = max(p.listedVersion, checkedVersion)
 	for _, previous := range mergeVersions(known) {
 		pending := &pendingVersion{previous.version, previous.commitTime, p.replica.tracker.ListUnsatisfied(previous.unsatisfied)}
 		if pending.version > p.windowStart {
@@ -241,18 +223,8 @@ func (p *pendingIndex) updateListed() {
 			unscannedCount++
 		}
 	}
-	expiredCount := 0 // It ends the scan if the hosts catch up meanwhile.
-	p.scanVersions(func(version uint64) (requirements []intent.Requirement) {
-		expiredCount++
-		for hostID, host := range p.hosts {
-			if host.verifiedVersion < version {
-				requirements = append(requirements, intent.Requirement{HostID: hostID, Version: version})
-			}
-		}
-		slices.SortFunc(requirements, compareHostIDs)
-		return requirements
-	}, func() (uint64, bool) {
-		return p.listedVersion, max(len(p.listed)-unscannedCount, expiredCount) < maxPendingChangeCount
+	p.scanVersions(func() (uint64, bool) {
+		return p.listedVersion, len(p.listed)-unscannedCount < maxPendingChangeCount
 	}, func(pending *pendingVersion, _ []intent.Requirement) {
 		p.listedVersion = pending.version
 		p.appendIfPending(pending)
@@ -263,7 +235,7 @@ func (p *pendingIndex) updateBlocked(list *verdictList) {
 	if !slices.Equal(p.verdicts, list.verdicts) {
 		p.verdicts, p.blocked, p.blockedVersion = list.verdicts, nil, 0
 	}
-	p.scanVersions(nil, func() (uint64, bool) {
+	p.scanVersions(func() (uint64, bool) {
 		return p.blockedVersion, len(p.verdicts) > 0 && len(p.blocked) < maxPendingChangeCount
 	}, func(pending *pendingVersion, requirements []intent.Requirement) {
 		p.blockedVersion = pending.version
@@ -280,16 +252,15 @@ func (p *pendingIndex) appendIfPending(pending *pendingVersion) {
 }
 
 // scanVersions visits the first retained version after the result of getCursor, for as long as that needs more. It lets the
-// applier run in between. listUnknown is that of IterateRequirements.
+// applier run in between.
 func (p *pendingIndex) scanVersions(
-	listUnknown func(version uint64) []intent.Requirement,
 	getCursor func() (after uint64, needsMore bool), visitVersion func(*pendingVersion, []intent.Requirement),
 ) {
 	var cache intent.NarrowingCache
 	for after, needsMore := getCursor(); needsMore; {
 		p.replica.ReadLocal(func(state *intent.State) {
 			startTime, deadline := time.Now(), time.Time{}
-			for version, requirements := range state.IterateRequirements(after, &cache, listUnknown) {
+			for version, requirements := range state.IterateRequirements(after, &cache) {
 				if deadline.IsZero() { // The start of the iteration must not take most of each step.
 					deadline = time.Now().Add(max(time.Duration(maxWorkPerLock), time.Since(startTime)))
 				}

@@ -45,7 +45,7 @@ func TestPendingIndexScansTheHistoryOfAMovedRuleOnce(t *testing.T) {
 	index := pendingIndex{replica: startPendingFixture(t, state, nil).replicas[0]}
 	actualCount := testing.AllocsPerRun(1, func() {
 		var scannedVersion uint64
-		index.scanVersions(nil, func() (uint64, bool) { return scannedVersion, true },
+		index.scanVersions(func() (uint64, bool) { return scannedVersion, true },
 			func(pending *pendingVersion, _ []intent.Requirement) { scannedVersion = pending.version })
 		require.Equal(t, state.Version(), scannedVersion)
 	})
