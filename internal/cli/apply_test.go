@@ -239,3 +239,12 @@ func TestExportIsStaleAfterAPortMove(t *testing.T) {
 	f.requireSuccess("port move vm second -t acme")
 	f.requireFailure("HTTP 412", "apply -f -", exported)
 }
+
+func TestExportIsStaleAfterAPortIsBound(t *testing.T) {
+	f := newFixtureWithTenants(t)
+	f.requireSuccess("host create first --tunnel-address 192.0.2.1")
+	f.requireSuccess("port create vm -t acme --network web")
+	exported := f.requireSuccess("export -t acme")
+	f.requireSuccess("port move vm first -t acme")
+	f.requireFailure("HTTP 412", "apply -f -", exported)
+}

@@ -58,11 +58,15 @@ func (c *change[Resource]) recordDifference(p *tenantPlanner) bool {
 	return p.addDifference(c.exists, c.kindName, c.name, compareFields(c.current, &c.resource))
 }
 
-// describesResources reports whether each resource is listed, and has the value of each field that the files state.
+// describesResources reports whether each resource is listed, with its current values. Only allocated addresses may be omitted,
+// because an export always has them.
 func (s *section[Resource]) describesResources(resourcesByName map[string]*Resource) bool {
+	isDifferent := func(change FieldChange) bool {
+		return change.New != "" || change.Field != "mac" && change.Field != "ip"
+	}
 	for name, current := range resourcesByName {
 		listed := s.findItem(name)
-		if listed == nil || slices.ContainsFunc(compareFields(current, &listed.resource), func(field FieldChange) bool { return field.New != "" }) {
+		if listed == nil || slices.ContainsFunc(compareFields(current, &listed.resource), isDifferent) {
 			return false
 		}
 	}

@@ -61,3 +61,30 @@ func TestListedIncomingRequestGivesNoConsent(t *testing.T) {
 	c.requireApplied(policyWithoutPeers, Options{Prune: true})
 	require.Empty(t, c.requireApplied(string(listed), Options{}), "a withdrawn request must not become an outgoing one")
 }
+
+func TestApplyDoesNotKeepAReplacedRuleOfARequestedPeer(t *testing.T) {
+	for name, replacement := range map[string]string{
+		"protocol":       strings.Replace(policyWithPeerRule, "action: allow", "action: allow, protocol: tcp", 1),
+		"remote_network": strings.ReplaceAll(policyWithPeerRule, "globex/web", "globex/other"),
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newControllerWithTenants(t)
+			c.requireApplied(policyWithPeerRule, administrator)
+			c.requireApplied(policyWithoutPeers, Options{Prune: true})
+			_, err := c.applyText(replacement, Options{})
+			require.ErrorContains(t, err, `rule "peer" cannot be changed`)
+			require.Empty(t, c.readPolicy("acme").Peerings)
+			require.Contains(t, c.requireApplied(replacement, Options{Prune: true}), "delete rule peer")
+		})
+	}
+}
+
+func TestExportIsStaleAfterAPeeringBecomesARequest(t *testing.T) {
+	c := newControllerWithTenants(t)
+	c.requireApplied(acceptingPolicy, administrator)
+	exported := c.exportYAML("acme")
+	c.requireApplied(policyWithoutPeers, Options{Prune: true})
+	c.requireApplied("peerings: [{a: web, b: globex/web}]", Options{})
+	_, err := c.applyText(exported, Options{})
+	require.ErrorContains(t, err, "expected_version")
+}

@@ -56,6 +56,10 @@ func planRule(p *tenantPlanner, c change[Rule]) error {
 		return c.source.newError("remote_network", "rule %q would be missing when the peer accepts: run `fabricctl peering request %s %s`, "+
 			"and apply after the acceptance", c.name, qualifyNetworkName(p.desired.Tenant, c.resource.Network), c.resource.RemoteNetwork)
 	}
+	if isAwaitingPeer && c.exists && !p.options.Prune { // The acceptance could make the existing rule match again, with its former fields.
+		return c.source.newError("remote_network", "rule %q cannot be changed before %s accepts the peering: --prune deletes the rule",
+			c.name, c.resource.RemoteNetwork)
+	}
 	if !c.exists && (isUnreachable || isAwaitingPeer) {
 		p.addWarning(c.source.newError("remote_network", "rule %q is not created, because its remote network is deleted or not a peer",
 			c.name))
