@@ -10,13 +10,13 @@ A host that never had a spare discards its current table after it enrolls again.
 - **Cause:** Replicas forget acknowledgments when they restart, so `GetMinTableVersion` could not exclude that another machine has acknowledged a
   later version. It returned the enrollment's version, which exceeds that of every stored table.
 - **Fix:** From level 3 the replicated state has each host's latest installation, with a version that separates its tables from those of its
-  predecessors. That version replaces the guess. Before another installation, or the first stream after a repeated enrollment,
-  may acknowledge, the replica commits the record with an empty `host_update`, which provides a new version. A change of address provides it itself.
+  predecessors. That version replaces the guess. Before a replica admits another installation, or the first stream after a repeated enrollment,
+  it commits an empty `host_update` for a new version, and then the record. A change of address provides that version itself.
   A host's first installation is recorded in the background.
   So is a former one that a lagging replica has admitted, within 200 ms of its acknowledgment.
 - **Attempts:** Level 2 cannot store the record. Omitting the mark there would let a returning machine deliver revoked packets while the revocation
   reads as enforced. Rejected by reasoning: comparing enrollment versions on the host misses a machine that ran without enrolling again, and an enrollment that a restore lost.
-- **Cost:** Such a record needs a quorum and one commit, and takes a version. One record per host.
+- **Cost:** Such an admission needs a quorum and two commits, and takes a version. One record per host.
 - **Test:** `TestEnrollmentKeepsTheLatestTableAfterAReplicaRestart`, whose three cases discarded the table without the fix.
   `TestKnownBugThirdEnrollmentDiscardsTableBelowLevel3`, an expected failure, shows what remains.
   By an independent check's reading, the case "third enrollment" is as strict as the expected failure that it replaces.

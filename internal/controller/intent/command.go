@@ -23,8 +23,6 @@ type Command struct {
 	Prune          *Prune       // If set, the other fields are ignored and the command takes no version.
 	Observation    *Observation // Like Prune.
 	Reservation    *Reservation // Like Prune.
-	// InstallationID, if set, becomes the Installation of each host that Operations write, with their version. It needs Level3.
-	InstallationID *uint64
 	// SessionNonce, if not empty, creates a session for Actor. It is random, so that no other history has the same session id.
 	SessionNonce string
 	Batch        *Batch
@@ -51,8 +49,6 @@ type commandBody struct {
 	SessionNonce string             `json:"session_nonce,omitzero"`
 	Batch        *Batch             `json:"batch,omitzero"`
 	Refusal      *loggedRefusal     `json:"refusal,omitzero"`
-
-	InstallationID *uint64 `json:"installation_id,omitzero"`
 }
 
 // A loggedRefusal is a rejection that the proposer decided.
@@ -73,7 +69,7 @@ func (c *Command) encodeBody() ([]byte, error) {
 	if c.encodedBody != nil {
 		return c.encodedBody, nil
 	}
-	return json.Marshal(&commandBody{c.Operations, c.Prune, c.Observation, c.Reservation, c.SessionNonce, c.Batch, c.refusal, c.InstallationID})
+	return json.Marshal(&commandBody{c.Operations, c.Prune, c.Observation, c.Reservation, c.SessionNonce, c.Batch, c.refusal})
 }
 
 // Encode returns the command in the log format of the committed featureLevel: a binary header and a JSON body, which may be compressed.
@@ -154,7 +150,7 @@ func DecodeCommand(data []byte) (*Command, error) {
 	if err := json.Unmarshal(command.encodedBody, &body, json.RejectUnknownMembers(true)); err != nil {
 		return nil, fmt.Errorf("decode command: %w", err)
 	}
-	command.Operations, command.Prune, command.Observation, command.InstallationID = body.Operations, body.Prune, body.Observation, body.InstallationID
+	command.Operations, command.Prune, command.Observation = body.Operations, body.Prune, body.Observation
 	command.Reservation, command.SessionNonce, command.Batch, command.refusal = body.Reservation, body.SessionNonce, body.Batch, body.Refusal
 	if command.IdempotencyKey != "" {
 		command.bodyHash = hashBytes(command.encodedBody)
@@ -212,11 +208,6 @@ func (s *State) applyTransaction(command *Command) (Result, *Error) {
 		return Result{}, err
 	}
 	change := transaction.publishVersion()
-	if command.InstallationID != nil {
-		for _, hostID := range change.HostIDs {
-			s.metadata.Machines.recordInstallations(s, map[uint64]Installation{hostID: {ID: *command.InstallationID, Version: change.Version}})
-		}
-	}
 	return Result{Version: change.Version, Change: change}, nil
 }
 

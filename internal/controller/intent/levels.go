@@ -30,9 +30,6 @@ func (c *Command) CheckFeatureLevel(featureLevel int) error {
 	if c.Observation != nil && featureLevel < Level2 {
 		return newLevelError("", "an observation", Level2, featureLevel)
 	}
-	if c.InstallationID != nil && featureLevel < Level3 {
-		return newLevelError("", "an installation", Level3, featureLevel)
-	}
 	if c.Reservation != nil && featureLevel < Level2 {
 		return newLevelError("", "a reservation", Level2, featureLevel)
 	}

@@ -194,7 +194,7 @@ func (s *session) attachToTarget(installedVersion uint64) (target Target, err er
 				return err
 			}
 			if err = s.checkProcessRuns(); err == nil && isNewInstallation {
-				err = s.prepareInstallation(target)
+				err = s.commitInstallation()
 			}
 			if err != nil {
 				return err
@@ -222,9 +222,7 @@ func (r *Reconciler) attachSession(s *session, target Target, contactVersion uin
 	if err := cmp.Or(context.Cause(s.ctx), s.checkRegistration(target.TunnelAddress), s.checkCertificate(wallclock.Now())); err != nil {
 		return err
 	}
-	if !s.isNewInstallation(target) {
-		s.unrecordedEnrollmentVersion = 0
-	} else if !target.HasEnrolledAgain || s.unrecordedEnrollmentVersion != target.EnrolledVersion {
+	if s.isNewInstallation(target) {
 		return errNewInstallation
 	}
 	if s.installationID != 0 && contactVersion < target.EnrolledVersion {
@@ -238,10 +236,23 @@ func (r *Reconciler) attachSession(s *session, target Target, contactVersion uin
 	r.version, r.witness, r.featureLevel = target.Version, target.Witness, target.FeatureLevel
 	s.sentVersion, s.contactVersion, s.targetDigest = target.Version, contactVersion, sumDigests(target.Segments)
 	s.isInFlight, s.isHeld = true, target.IsHeld
-	if s.unrecordedEnrollmentVersion != 0 {
-		go s.recordInstallation()
-	}
 	return nil
+}
+
+// isNewInstallation reports whether s would acknowledge for a host whose table another machine may have. An equal id
+// proves nothing after an enrollment, because a block-level clone has it too.
+func (s *session) isNewInstallation(target Target) bool {
+	canAcknowledge := !target.IsHeld && !s.isCopy && !s.isDiverged && int(s.featureLevel) >= target.FeatureLevel
+	hasPredecessor := target.HasEnrolledAgain || target.Installation.Version != 0 && target.Installation.ID != s.installationID
+	return target.FeatureLevel >= intent.Level3 && canAcknowledge && hasPredecessor
+}
+
+func (s *session) commitInstallation() error {
+	source := s.reconciler.config.Source
+	if err := source.WaitCurrent(s.ctx); err != nil { // Without a quorum a proposal fails, and that would end the stream.
+		return err
+	}
+	return source.CommitInstallation(s.ctx, s.host, s.installationID)
 }
 
 func (s *session) checkRegistration(registered netip.AddrPort) error {

@@ -114,7 +114,7 @@ func (r *Reconciler) recordAcknowledgment(s *session, acknowledgment *protocol.A
 		s.contactVersion = acknowledgment.Version
 		diskState := min(classifyDisk(acknowledgment.WriteMilliseconds), enforcement.DiskState_SLOW_DISK) // The write has ended.
 		r.setStatus(s, streamStatus{state: enforcement.StreamState_APPLYING, diskState: diskState})
-		if len(r.verdicts[s.host.ID]) == 0 && !s.isCopy && s.isRecordedAt(acknowledgment.Version) {
+		if len(r.verdicts[s.host.ID]) == 0 && !s.isCopy {
 			s.acknowledgedVersion = acknowledgment.Version
 		}
 		if !s.isUnverified {

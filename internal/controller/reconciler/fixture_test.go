@@ -46,9 +46,6 @@ type fixture struct {
 	segments     map[uint64]*flowtable.EntrySet
 	isHeld       bool
 	installation intent.Installation
-	// enrolledVersion is that of a repeated enrollment of every host, or 0.
-	enrolledVersion uint64
-	featureLevel    int
 	// These are read without the mutex.
 	isSuperseded, isRetired, lacksQuorum atomic.Bool
 	// catchUp runs in each call to WaitCurrent.
@@ -92,8 +89,7 @@ func (f *fixture) update(modify func()) {
 func (f *fixture) ReadTarget(hostID uint64, read func(Target) error) error {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	target := Target{Version: f.version, Witness: formatWitness(f.version), IsHeld: f.isHeld, Installation: f.installation, FeatureLevel: f.featureLevel}
-	target.EnrolledVersion, target.HasEnrolledAgain = f.enrolledVersion, f.enrolledVersion > f.installation.Version
+	target := Target{Version: f.version, Witness: formatWitness(f.version), IsHeld: f.isHeld, Installation: f.installation}
 	if hostID != unregisteredHostID {
 		target.TunnelAddress = tunnelAddress
 	}
@@ -129,9 +125,7 @@ func (f *fixture) GetQuorumContactTime() time.Time {
 	return time.Now().Add(-time.Duration(f.contactAge.Load()))
 }
 
-func (f *fixture) CommitInstallation(context.Context, pki.Identity, uint64) error {
-	return errors.New("the proposal was dropped")
-}
+func (f *fixture) CommitInstallation(context.Context, pki.Identity, uint64) error { return nil }
 
 func (f *fixture) HasCompleteReports() bool { return true }
 

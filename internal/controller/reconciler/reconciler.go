@@ -59,8 +59,6 @@ type Target struct {
 	// Installation has version 0 if none is recorded. HasEnrolledAgain is set if a repeated enrollment follows that version.
 	Installation     intent.Installation
 	HasEnrolledAgain bool
-	// HasChangedAddress means that EnrolledVersion is a change of address, and will be the version of the next record.
-	HasChangedAddress bool
 	// IsHeld forbids sending any delta, because a restore awaits the operator's release.
 	IsHeld       bool
 	FeatureLevel int

@@ -84,7 +84,6 @@ type session struct {
 	stallReportTime          time.Time // When a standby was last told that its host's stream is stalled.
 	tunnelMTU                uint32
 	hello                    *protocol.Hello // Retained only for a forgotten machine.
-	installationState
 }
 
 func (s *session) getMachine() intent.Machine {

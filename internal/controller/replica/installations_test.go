@@ -73,9 +73,7 @@ func TestRestartedReplicaOutdatesTheTableOfARejectedFormerMachine(t *testing.T) 
 	former := c.startInstallation(1, 1, 0)
 	former.Close()
 	c.enrollHost()
-	recordVersion := c.replicas[0].Version() + 1
 	spare := c.startInstallation(2, 2, 0)
-	spare.Synchronize(recordVersion)
 	c.stops[0]()
 	c.startReplica(0)
 	require.NoError(t, c.replicas[0].node.WaitReady(t.Context()))
@@ -88,30 +86,23 @@ func TestRestartedReplicaOutdatesTheTableOfARejectedFormerMachine(t *testing.T) 
 	}
 }
 
-func TestFirstDeltaAfterAnEnrollmentAwaitsNoCommit(t *testing.T) {
+func TestFirstDeltaAfterAnEnrollmentFollowsTheRecordOfItsInstallation(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1, nil)
 	c.commit(listTopology()...)
 	c.enrollHost()
-	r := c.replicas[0]
-	version := r.Version()
-	s := c.startInstallation(1, 1, 0)
-	require.Equal(t, version, s.Table.Version())
-	acknowledgeDeltas(t, s)
-	testutil.WaitUntil(t, "an acknowledgment counts", func() bool { return r.tracker.GetAppliedVersion(s.Table.HostID()) != 0 })
-	var actual intent.Installation
-	r.ReadLocal(func(state *intent.State) { actual, _ = state.GetInstallation(s.Table.HostID()) })
-	require.Equal(t, intent.Installation{ID: 1, Version: version + 1}, actual)
+	table := c.startInstallation(1, 1, 0).Table
+	var recorded intent.Installation
+	c.replicas[0].ReadLocal(func(state *intent.State) { recorded, _ = state.GetInstallation(table.HostID()) })
+	require.Equal(t, intent.Installation{ID: 1, Version: table.Version()}, recorded)
 }
 
-func TestKnownBugFirstDeltaOfAReplacedMachineAwaitsACommit(t *testing.T) {
+func TestKnownBugFirstDeltaAfterAnEnrollmentAwaitsCommits(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1, nil)
 	c.commit(listTopology()...)
-	version, err := c.replicas[0].Commit(t.Context(), intent.Command{
-		Actor: intent.SystemActor, InstallationID: new(uint64(2)), Operations: []client.Operation{{Type: client.OperationHostUpdate, Name: "h2"}},
-	})
-	require.NoError(t, err)
+	c.enrollHost()
+	version := c.replicas[0].Version()
 	testutil.ExpectKnownBug(t, "slow-commits-delay-enrolled-switch", c.startInstallation(1, 1, 0).Table.Version() == version)
 }
 

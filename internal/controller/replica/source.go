@@ -31,18 +31,16 @@ func (s targetSource) ReadTarget(hostID uint64, read func(reconciler.Target) err
 		enrolledVersion = max(host.CreatedVersion, host.EnrolledVersion)
 		hasEnrolledAgain = host.EnrolledVersion > installation.Version
 	}
-	_, hasChangedAddress := s.state.FindAddressChange(hostID)
 	return read(reconciler.Target{
-		Version:           s.state.Version(),
-		Witness:           s.witness,
-		Segments:          s.compiler.ListSegments(hostID),
-		TunnelAddress:     getTunnelAddress(s.state, hostID),
-		EnrolledVersion:   enrolledVersion,
-		Installation:      installation,
-		HasEnrolledAgain:  hasEnrolledAgain,
-		HasChangedAddress: hasChangedAddress,
-		IsHeld:            s.state.IsRestoreHeld(),
-		FeatureLevel:      s.state.FeatureLevel(),
+		Version:          s.state.Version(),
+		Witness:          s.witness,
+		Segments:         s.compiler.ListSegments(hostID),
+		TunnelAddress:    getTunnelAddress(s.state, hostID),
+		EnrolledVersion:  enrolledVersion,
+		Installation:     installation,
+		HasEnrolledAgain: hasEnrolledAgain,
+		IsHeld:           s.state.IsRestoreHeld(),
+		FeatureLevel:     s.state.FeatureLevel(),
 	})
 }
 

@@ -73,9 +73,6 @@ func (m stateMachine) checkRegistrations(hostIDs []uint64) {
 	for _, hostID := range hostIDs {
 		address := getTunnelAddress(m.state, hostID)
 		m.reconciler.CheckRegistration(hostID, address)
-		if installation, isRecorded := m.state.GetInstallation(hostID); isRecorded {
-			m.reconciler.CheckInstallation(hostID, installation)
-		}
 		if address.IsValid() {
 			m.tracker.RegisterHost(hostID)
 		} else {
