@@ -22,8 +22,6 @@ func main() {
 	daemon.Main(root)
 }
 
-const defaultStateDirectory = "/var/lib/fabric-switch/state"
-
 func addCredentialsFlag(command *cobra.Command, credentialsDirectory *string) {
 	command.Flags().StringVar(credentialsDirectory, "credentials-directory", vswitch.DefaultCredentialsDirectory,
 		"directory of the host's certificate and enrolled addresses")
@@ -48,8 +46,6 @@ func newEnrollCommand() *cobra.Command {
 	hostname, _ := os.Hostname() // The API refuses an empty name.
 	command.Flags().StringVar(&config.Name, "name", hostname, "the host's name")
 	command.Flags().StringVar(&config.Rack, "rack", "", "the host's rack")
-	command.Flags().StringVar(&config.StateDirectory, "state-directory", defaultStateDirectory,
-		"directory of the table store, which proves the host's former id after a restore if the credentials are lost")
 	newClient := daemon.AddClientFlags(command.Flags())
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		api, err := newClient(command.Context())
@@ -111,7 +107,7 @@ func newRunCommand() *cobra.Command {
 	config.Logger = daemon.AddLogFlag(command)
 	addHostFlags(command, &config.CredentialsDirectory, &config.Datapath.TunnelAddress)
 	flags := command.Flags()
-	flags.StringVar(&config.StateDirectory, "state-directory", defaultStateDirectory, "directory of the table store")
+	flags.StringVar(&config.StateDirectory, "state-directory", "/var/lib/fabric-switch/state", "directory of the table store")
 	flags.StringVar(&config.RuntimeDirectory, "runtime-directory", os.Getenv("RUNTIME_DIRECTORY"),
 		"existing directory in memory that records the latest version while the disk is read-only ($RUNTIME_DIRECTORY)")
 	flags.StringSliceVar(&config.ReplicaAddresses, "controllers", nil,

@@ -25,7 +25,6 @@ type EnrollConfig struct {
 	Name, Rack           string
 	TunnelAddress        netip.AddrPort
 	CredentialsDirectory string
-	StateDirectory       string // Of the switch that ran here before, if any.
 }
 
 // Enroll registers a host and saves everything that Run needs. The private key
@@ -71,6 +70,16 @@ func registerHost(ctx context.Context, api *client.Client, config EnrollConfig) 
 		return enrollment.HostID, errors.Join(err, assignToDirectoryOwner(config.CredentialsDirectory))
 	}
 	return enrollment.HostID, bindCredentials(config.CredentialsDirectory)
+}
+
+// newEnrollmentSigningRequest proves the identity that the machine had at config.TunnelAddress, which a restore may have lost.
+func newEnrollmentSigningRequest(config EnrollConfig) (keyPEM, requestPEM []byte, err error) {
+	keyPEM, requestPEM, err = pki.NewSigningRequest()
+	former := readEnrollment(config.CredentialsDirectory)
+	if err == nil && former.credentials != nil && !former.isCopy() && former.addresses.TunnelAddress == config.TunnelAddress {
+		requestPEM, err = former.credentials.AppendIdentityProof(requestPEM)
+	}
+	return keyPEM, requestPEM, err
 }
 
 // updateMark outdates a table that precedes enrollment.MinTableVersion. It refuses a cluster that is behind the host's table, because

@@ -139,12 +139,6 @@ func (h *host) runComponents(ctx context.Context, config Config) (err error) {
 		return nil
 	})
 	group.Go(func() error { return h.enrollment.run(ctx, controlAgent) })
-	group.Go(func() error {
-		if err := saveIdentityProof(config, h.enrollment.latest.Load()); err != nil {
-			config.Logger.Warn("cannot save the proof of the host's id", "error", err)
-		}
-		return nil
-	})
 	if config.MonitoringAddress != "" {
 		handler := newMonitoringHandler(&collector{controlAgent, packetForwarder, h.enrollment})
 		group.Go(func() error { return serveMonitoring(ctx, config.MonitoringAddress, monitoringListener, handler) })

@@ -3,14 +3,12 @@ package recovery_test
 import (
 	"errors"
 	"os"
-	"path/filepath"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"norvale.example/fabric/client"
-	"norvale.example/fabric/internal/testutil"
 )
 
 // restartReplica makes the only replica forget all acknowledgments.
@@ -107,23 +105,4 @@ func TestEnrollmentDiscardsATableThatFollowsTheEnrollmentOfASpare(t *testing.T) 
 	swapMachines()
 	f.restartReplica()
 	require.True(t, f.enrollAndStartCutOff())
-}
-
-func TestUndialedMachineWithoutCredentialsKeepsItsID(t *testing.T) {
-	f := newMachineFixture(t, 1)
-	path, _ := f.saveBackup(f.Client, client.SnapshotOptions{})
-	f.waitForEnforcement(f.Client, f.startSpare())
-	formerID := f.readHostID(f.spare)
-	testutil.WaitUntil(t, "the switch has saved its proof", func() bool {
-		_, err := os.Stat(filepath.Join(f.spare.StoreDirectory, "identity-proof.pem"))
-		return err == nil
-	})
-	require.NoError(t, errors.Join(f.spare.Kill(), os.RemoveAll(f.spare.CredentialsDirectory)))
-	f.recreateReplica(f.Replicas[0], "restore", path)
-	f.runCLI("tenant", "create", "restored")
-	_, err := f.executeProgram("fabric-switch", "enroll", "--name", "spare", "--tunnel-address", f.spare.TunnelAddress.String(),
-		"--credentials-directory", f.spare.CredentialsDirectory, "--state-directory", f.spare.StoreDirectory)
-	require.NoError(t, errors.Join(err, f.spare.Start()))
-	require.Equal(t, formerID, f.readHostID(f.spare))
-	f.waitForDelivery(f.spare, true)
 }

@@ -1,6 +1,8 @@
 package recovery_test
 
 import (
+	"errors"
+	"os"
 	"slices"
 	"testing"
 
@@ -66,4 +68,16 @@ func TestKnownBugFormerMachineStartsBeforeItEnrollsAgain(t *testing.T) {
 	f.runSpareAtSameAddress(func() { f.waitForEnforcement(f.Client, f.startSpare()) })
 	f.restartWithoutReplicas(f.first)
 	testutil.ExpectKnownBug(t, "silent-machine-is-not-awaited", f.commitUndeliveredRevocation(f.first))
+}
+
+func TestKnownBugUndialedMachineWithoutCredentialsGetsANewID(t *testing.T) {
+	f := newMachineFixture(t, 1)
+	path, _ := f.saveBackup(f.Client, client.SnapshotOptions{})
+	f.waitForEnforcement(f.Client, f.startSpare())
+	formerID := f.readHostID(f.spare)
+	require.NoError(t, errors.Join(f.spare.Kill(), os.RemoveAll(f.spare.CredentialsDirectory)))
+	f.recreateReplica(f.Replicas[0], "restore", path)
+	f.runCLI("tenant", "create", "restored")
+	require.NoError(t, f.enrollMachine(f.spare, "spare"))
+	testutil.ExpectKnownBug(t, "undialed-machine-enrolls-with-new-id", f.readHostID(f.spare) == formerID)
 }

@@ -11,9 +11,9 @@ import (
 )
 
 // PrepareEnrollment commits the verdict that a machine needs to resume its former id during a restore's hold, if it has not dialed.
-// The evidence is a signature by the machine's former certificate, or else the table of another switch.
+// The evidence is the machine's former certificate, or else the table of another switch.
 func (r *Replica) PrepareEnrollment(ctx context.Context, request *client.EnrollmentRequest) error {
-	former, proofErr := r.config.Credentials.VerifyIdentityProof([]byte(request.SigningRequest), request.TunnelAddress)
+	former, proofErr := r.config.Credentials.VerifyIdentityProof([]byte(request.SigningRequest))
 	var verdict intent.Verdict
 	var isRequired, isForgotten bool
 	r.ReadLocal(func(state *intent.State) {

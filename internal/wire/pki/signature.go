@@ -12,11 +12,8 @@ import (
 	"slices"
 )
 
-// Each block type is also the purpose of the signed message.
-const (
-	proofBlockType        = "FABRIC FORMER IDENTITY"
-	addressProofBlockType = "FABRIC IDENTITY AT ADDRESS"
-)
+// proofBlockType is also the purpose of the signed message.
+const proofBlockType = "FABRIC FORMER IDENTITY"
 
 // A signature is encoded in DER. The message that carries it has the format version.
 type signature struct {
@@ -63,38 +60,27 @@ func (credentials *Credentials) verifySignature(certificate *x509.Certificate, m
 
 // AppendIdentityProof returns requestPEM followed by a PEM block with the node's signature of it. Earlier releases ignore that block.
 func (credentials *Credentials) AppendIdentityProof(requestPEM []byte) ([]byte, error) {
-	proofPEM, err := credentials.signProof(proofBlockType, requestPEM)
-	return slices.Concat(requestPEM, proofPEM), err
-}
-
-// SignAddressProof returns a PEM block that states that the node had tunnelAddress. Whoever holds it can append it to any request.
-func (credentials *Credentials) SignAddressProof(tunnelAddress string) ([]byte, error) {
-	return credentials.signProof(addressProofBlockType, []byte(tunnelAddress))
-}
-
-func (credentials *Credentials) signProof(blockType string, content []byte) ([]byte, error) {
-	encoded, err := credentials.SignMessage(append([]byte(blockType), content...))
+	encoded, err := credentials.SignMessage(formatProofMessage(requestPEM))
 	if err != nil {
 		return nil, err
 	}
-	return encodePEM(blockType, encoded), nil
+	return slices.Concat(requestPEM, encodePEM(proofBlockType, encoded)), nil
 }
 
-// VerifyIdentityProof returns the signer of a result of AppendIdentityProof, or of a request that is followed by the result
-// of SignAddressProof for tunnelAddress. The signer's certificate may have expired.
-func (credentials *Credentials) VerifyIdentityProof(signedPEM []byte, tunnelAddress string) (Identity, error) {
+func formatProofMessage(requestPEM []byte) []byte {
+	return append([]byte(proofBlockType), requestPEM...)
+}
+
+// VerifyIdentityProof returns the signer of a result of AppendIdentityProof. The signer's certificate may have expired.
+func (credentials *Credentials) VerifyIdentityProof(signedPEM []byte) (Identity, error) {
 	_, proofPEM := pem.Decode(signedPEM)
 	block, _ := pem.Decode(proofPEM)
-	if block == nil || block.Type != proofBlockType && block.Type != addressProofBlockType {
-		return Identity{}, fmt.Errorf("expected a second PEM block of type %q or %q", proofBlockType, addressProofBlockType)
-	}
-	content := bytes.TrimSuffix(signedPEM, proofPEM)
-	if block.Type == addressProofBlockType {
-		content = []byte(tunnelAddress)
+	if block == nil || block.Type != proofBlockType {
+		return Identity{}, fmt.Errorf("expected a second PEM block of type %q", proofBlockType)
 	}
 	certificate, value, err := parseSignature(block.Bytes)
 	if err == nil {
-		err = credentials.verifySignature(postponeExpiry(certificate), append([]byte(block.Type), content...), value)
+		err = credentials.verifySignature(postponeExpiry(certificate), formatProofMessage(bytes.TrimSuffix(signedPEM, proofPEM)), value)
 	}
 	if err != nil {
 		return Identity{}, err

@@ -22,23 +22,17 @@ func FuzzIdentityProofNeedsTheKeyOfACertificateOfTheCluster(f *testing.F) {
 	}
 	requestPEM, signedPEM := signNewRequest(authority)
 	otherRequestPEM, foreignPEM := signNewRequest(createAuthority(f))
-	identity, err := replica.VerifyIdentityProof(signedPEM, "192.0.2.2:6081")
+	identity, err := replica.VerifyIdentityProof(signedPEM)
 	require.NoError(f, err)
 	require.Equal(f, hostSubject.Identity, identity)
 	f.Add(signedPEM)
-	addressProofPEM, err := issueCredentials(f, authority, expiredSubject).SignAddressProof("192.0.2.1:6081")
-	require.NoError(f, err)
-	otherAddressPEM := slices.Concat(otherRequestPEM, addressProofPEM)
-	identity, err = replica.VerifyIdentityProof(otherAddressPEM, "192.0.2.1:6081")
-	require.NoError(f, err)
-	require.Equal(f, hostSubject.Identity, identity)
-	for _, invalidPEM := range [][]byte{nil, requestPEM, foreignPEM, otherAddressPEM, slices.Concat(otherRequestPEM, signedPEM[len(requestPEM):])} {
-		_, err := replica.VerifyIdentityProof(invalidPEM, "192.0.2.2:6081")
+	for _, invalidPEM := range [][]byte{nil, requestPEM, foreignPEM, slices.Concat(otherRequestPEM, signedPEM[len(requestPEM):])} {
+		_, err := replica.VerifyIdentityProof(invalidPEM)
 		require.Error(f, err)
 		f.Add(invalidPEM)
 	}
 	f.Fuzz(func(t *testing.T, input []byte) {
-		_, err := replica.VerifyIdentityProof(input, "192.0.2.2:6081")
+		_, err := replica.VerifyIdentityProof(input)
 		require.True(t, err != nil || bytes.HasPrefix(input, requestPEM))
 	})
 }
