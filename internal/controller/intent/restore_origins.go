@@ -50,6 +50,13 @@ func (s *State) FindTableOrigin(version uint64, hash VersionHash, witnessChecksu
 	return OriginUnknown
 }
 
+// HasReleasedRestoreBetween reports whether the version of a released restore is above afterVersion and at most lastVersion.
+func (s *State) HasReleasedRestoreBetween(afterVersion, lastVersion uint64) bool {
+	return slices.ContainsFunc(s.metadata.Restores, func(restore Restore) bool {
+		return restore.Released && afterVersion < restore.Version && restore.Version <= lastVersion
+	})
+}
+
 // GetLastNetworkChange returns the last version that changed a network, or 0 for a deleted one that no host may hold.
 func (s *State) GetLastNetworkChange(networkID uint64) uint64 {
 	last := s.lastChanges.deletedNetworks[networkID]

@@ -17,8 +17,10 @@ func (r *Replica) findTableOrigin(table collectedTable) (origin intent.TableOrig
 	return origin
 }
 
-// hasMissedVersion reports whether the backup has version, and the installed table precedes it and is not known to have a lost change.
+// hasMissedVersion reports whether the backup has version, and the installed table precedes it. If the table has a lost
+// change, only a released restore between the two shows that order.
 func (t *hostTables) hasMissedVersion(state *intent.State, version uint64) bool {
 	restore, _ := state.GetLastRestore()
-	return t.origin != intent.OriginLost && t.difference.InstalledVersion < version && version <= restore.BackupVersion
+	isComparable := t.origin != intent.OriginLost || state.HasReleasedRestoreBetween(t.difference.InstalledVersion, version)
+	return isComparable && t.difference.InstalledVersion < version && version <= restore.BackupVersion
 }

@@ -110,3 +110,22 @@ func TestRestoreReportsTheLostChangesOfATableBelowTheBackupVersion(t *testing.T)
 		})
 	}
 }
+
+func TestSecondRestoreOmitsAPortThatMovedAfterTheFirstRelease(t *testing.T) {
+	t.Parallel()
+	restored := buildState(t, listTopology())
+	restored.AdvanceForRestore(time.Now())
+	for _, operation := range []client.Operation{
+		{Type: client.OperationRestoreRelease}, {Type: client.OperationPortMove, Tenant: "red", Name: "p2", Host: "h3"},
+	} {
+		_, err := restored.Apply(&intent.Command{Actor: intent.SystemActor, Operations: []client.Operation{operation}})
+		require.NoError(t, err)
+	}
+	restored.AdvanceForRestore(time.Now())
+	c := startCluster(t, 1, restored)
+	lost := buildState(t, listTopology(), []client.Operation{{Type: client.OperationPortMove, Tenant: "blue", Name: "p0", Host: "h2"}})
+	answerQueries(t, c.connectWitnessedSwitch(lost, "h2"))
+	_, ports := c.waitForReport("h2")
+	require.Len(t, ports, 1)
+	require.Equal(t, "blue/p0", ports[0].Name)
+}
