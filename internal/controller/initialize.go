@@ -3,6 +3,7 @@ package controller
 import (
 	"cmp"
 	"context"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -58,8 +59,17 @@ type newCluster struct {
 	formerMembers []consensus.Member
 }
 
+// checkAuthority accepts the expired CA of a backup, because only the restored directory can take a renewed certificate.
+func (c newCluster) checkAuthority(settings Settings) error {
+	err := c.Authority.CheckUsable(settings.getSubject())
+	if invalid, isInvalid := errors.AsType[x509.CertificateInvalidError](err); isInvalid && invalid.Reason == x509.Expired && c.epoch != 0 {
+		return nil
+	}
+	return err
+}
+
 func createCluster(directory string, settings Settings, cluster newCluster) error {
-	if err := cmp.Or(api.CheckReplicaName(settings.Name), settings.validate(), cluster.Authority.CheckUsable(settings.getSubject())); err != nil {
+	if err := cmp.Or(api.CheckReplicaName(settings.Name), settings.validate(), cluster.checkAuthority(settings)); err != nil {
 		return err
 	}
 	if err := createDataDirectory(directory); err != nil {

@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/pem"
+	"io"
 	"net"
 	"net/netip"
 	"path/filepath"
@@ -15,6 +16,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"norvale.example/fabric/internal/controller"
+	"norvale.example/fabric/internal/controller/backup"
+	"norvale.example/fabric/internal/controller/intent"
 	"norvale.example/fabric/internal/wire/pki"
 )
 
@@ -29,9 +32,31 @@ func assertInitializeRefuses(t *testing.T, settings controller.Settings, authori
 	assert.NoDirExists(t, directory)
 }
 
-func TestInitializeRefusesAnUnusableCA(t *testing.T) {
+func newModifiedAuthority(t *testing.T, modify func(*x509.Certificate)) *pki.Authority {
 	original, err := pki.NewAuthority()
 	require.NoError(t, err)
+	pair, err := tls.X509KeyPair(original.CertificatePEM(), original.KeyPEM())
+	require.NoError(t, err)
+	modify(pair.Leaf)
+	encoded, err := x509.CreateCertificate(rand.Reader, pair.Leaf, pair.Leaf, pair.Leaf.PublicKey, pair.PrivateKey)
+	require.NoError(t, err)
+	authority, err := pki.ParseAuthority(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: encoded}), original.KeyPEM())
+	require.NoError(t, err)
+	return authority
+}
+
+func TestRestoreAcceptsAnExpiredCA(t *testing.T) {
+	authority := newModifiedAuthority(t, func(c *x509.Certificate) { c.NotAfter = time.Now().AddDate(0, -1, 0) })
+	path := filepath.Join(t.TempDir(), "backup")
+	_, err := backup.Save(path, func(file io.Writer) error {
+		return backup.Write(file, backup.Manifest{CreatedAt: time.Now().AddDate(0, -2, 0)}, authority, intent.NewState().Snapshot())
+	})
+	require.NoError(t, err)
+	_, err = controller.Restore(t.Context(), t.TempDir(), newValidSettings(), path)
+	require.NoError(t, err)
+}
+
+func TestInitializeRefusesAnUnusableCA(t *testing.T) {
 	for expected, modify := range map[string]func(*x509.Certificate){
 		"is after":               func(c *x509.Certificate) { c.NotAfter = time.Now().Add(-time.Hour) },
 		"is before":              func(c *x509.Certificate) { c.NotBefore = time.Now().Add(24 * time.Hour) },
@@ -42,16 +67,9 @@ func TestInitializeRefusesAnUnusableCA(t *testing.T) {
 		"api.norvale.example":    func(c *x509.Certificate) { c.PermittedDNSDomains = []string{pki.ServerName} },
 		"incompatible key usage": func(c *x509.Certificate) { c.ExtKeyUsage = []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth} },
 	} {
-		pair, err := tls.X509KeyPair(original.CertificatePEM(), original.KeyPEM())
-		require.NoError(t, err)
-		modify(pair.Leaf)
-		encoded, err := x509.CreateCertificate(rand.Reader, pair.Leaf, pair.Leaf, pair.Leaf.PublicKey, pair.PrivateKey)
-		require.NoError(t, err)
-		authority, err := pki.ParseAuthority(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: encoded}), original.KeyPEM())
-		require.NoError(t, err)
 		settings := newValidSettings()
 		settings.DNSNames = []string{"api.norvale.example"}
-		assertInitializeRefuses(t, settings, authority, expected)
+		assertInitializeRefuses(t, settings, newModifiedAuthority(t, modify), expected)
 	}
 }
 

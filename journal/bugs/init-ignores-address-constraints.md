@@ -9,5 +9,5 @@
 - **Cause:** The trial certificate lacked the replica's addresses, and the settings had no check for the other two values.
 - **Fix:** `init`, `restore` and `join` validate both values, and verify a certificate for the replica's own subject before they write a file.
   `join` gets the CA only with its registration, so its error says to remove the replica.
-- **Cost:** `restore` now refuses a backup whose CA has expired.
+- **Cost:** None, since the fix of [expired-authority-blocks-restore](expired-authority-blocks-restore.md).
 - **Test:** `TestInitializeRefusesAnUnusableCA`, `TestInitializeRefusesAnUnreachableSwitchAddress`, `TestInitializeRefusesANonASCIIDNSName`.
