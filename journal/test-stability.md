@@ -105,3 +105,9 @@ The gain of each change alone was not measured.
 - Four tests took a timeout or a lost quorum of a single attempt for the answer. They now repeat that attempt.
 - In `client`, a readiness probe left a connection in the pool, and `net/http` repeats an aborted request on a reused connection.
 - Three tests of `test/datapath` failed on a machine with `arp_ignore=1`, which new namespaces inherit. No other system test failed in four runs.
+
+Ten of eleven later runs of the unit tests passed. The other failed two tests of link faults. In one, a recent snapshot transfer probably counted
+as an intact link, so the test clears those times. In the other, the leader briefly heard no majority, and the follower that sends no large
+packets won the election and appended its large proposal. Nothing committed until the test ended: its filter, unlike a real link, also blocks
+the small TCP segments to which such a leader falls back. That test now starts again after an election.
+An independent check noted that tests which repeat an attempt still catch a permanent regression, but can miss an intermittent one.

@@ -10,6 +10,7 @@
 - **Fix:** A table does not count for a port that has a later version in the backup. A deleted port has no version, so it is omitted if the table's
   [hash](restore-status-ignores-diverged-table.md) proves that the backup includes the port's creation, and the backup has its network's last change.
   Without that proof the creation may have been lost, and omitting the port would disconnect its guest unannounced.
+  From the code, a port that a switch's table has from before an earlier restore is also listed if it changes during the hold. That was not run.
 - **Cost:** That of the hashes.
 - **Test:** `TestRestoreOmitsAPortThatMovedBeforeTheBackup` and `TestRestoreOmitsAPortThatWasDeletedBeforeTheBackup`, which failed without the fix, and
   `TestRestoreListsAPortOfAnOutdatedTableThatIsDeletedDuringTheHold`.

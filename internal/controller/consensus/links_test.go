@@ -21,7 +21,14 @@ var largePadding = strings.Repeat(" ", 8*maxSmallTransferSize)
 
 // startLinkFaultCluster starts three replicas that hear each other, as they do in package replica.
 func startLinkFaultCluster(t *testing.T) (c *testCluster, leader, follower, third int) {
-	c = startCluster(t, 3, Config{})
+	t.Parallel()
+	return startLinkFaultReplicas(t)
+}
+
+// startLinkFaultReplicas is startLinkFaultCluster for a test that is parallel already.
+func startLinkFaultReplicas(t *testing.T) (c *testCluster, leader, follower, third int) {
+	c = newTestCluster(t, Config{})
+	c.startFirstReplicas(3)
 	replicas := c.listRunning()
 	go func() {
 		for sleep(t.Context(), 2*tickInterval) == nil {
@@ -59,6 +66,11 @@ func (c *testCluster) proposeLargeCommand(index int) {
 // requireLargeCommits waits for the time in which a replica would resign, and then commits through the one at index.
 func (c *testCluster) requireLargeCommits(index int) {
 	c.waitForTicks(index, 2*uint64(commitTimeoutTicks))
+	c.commitLargeCommands(index)
+}
+
+// commitLargeCommands commits through the replica at index, and then ends the fault.
+func (c *testCluster) commitLargeCommands(index int) {
 	c.commandPadding = largePadding
 	c.commitCommands(index, 3)
 	c.unblockTransfers()
@@ -93,6 +105,9 @@ func TestLeaderAssumesNoIntactLinkToAnEarlierReleaseWithoutEchoes(t *testing.T) 
 		e.update(func() {
 			e.setMonitorsLinks(earlier, false)
 			e.links[upgraded], e.probeStartTick = &linkState{}, 0
+			for _, follower := range e.followers { // The transfers of a recent join count as an intact link.
+				follower.snapshotTime, follower.backlogTime = time.Time{}, time.Time{}
+			}
 			for _, echoTick := range []uint64{e.tickCount, 0} {
 				e.echoTicks[earlier] = echoTick
 				ranks = append(ranks, e.getLinkRank())
@@ -119,12 +134,25 @@ func TestLeaderWithACutLinkKeepsFollowerThatSendsNoLargeMessages(t *testing.T) {
 }
 
 func TestLostForwardedProposalDeposesNoLeader(t *testing.T) {
-	c, leader, follower, third := startLinkFaultCluster(t)
-	c.killReplicas(third)
-	c.blockTransfers(func(t transfer) bool { return t.isLargeFrom(follower) })
-	c.proposeLargeCommand(follower)
-	c.requireLargeCommits(leader)
-	c.requireNoResignation(leader)
+	t.Parallel()
+	// After a stall, the follower can win an election and append its large proposal, which it can never replicate.
+	testutil.WaitUntil(t, "no stall causes an election", func() bool {
+		c, leader, follower, third := startLinkFaultReplicas(t)
+		defer c.killReplicas(leader, follower)
+		c.killReplicas(third)
+		term := c.getReplica(leader).GetStatus().Term
+		c.blockTransfers(func(t transfer) bool { return t.isLargeFrom(follower) })
+		defer c.unblockTransfers()
+		c.proposeLargeCommand(follower)
+		c.waitForTicks(leader, 2*uint64(commitTimeoutTicks))
+		c.requireNoResignation(leader)
+		if status := c.getReplica(leader).GetStatus(); status.Term != term || status.Role != RoleLeader {
+			return false
+		}
+		c.commitLargeCommands(leader)
+		c.requireNoResignation(leader)
+		return true
+	})
 }
 
 func TestPairThatExchangesNoLargeMessagesCommitsSmallOnes(t *testing.T) {
