@@ -3,7 +3,7 @@
 Twenty tenants that start expensive requests at once delay another tenant's change by more than the profile's 250 ms.
 
 - **Status:** partly fixed
-- **Remains:** `noisy-tenants` stayed within its 250 ms in 10 of 12 full runs with up to 12% CPU steal (278 ms at most), and took 319 to 418 ms in three with 15 to 24%: tenants that start at once use the bursts of all lanes together, and saturate the machine for about half a second.
+- **Remains:** `noisy-tenants` stayed within its 250 ms in 11 of 13 full runs with up to 12% CPU steal (278 ms at most), and took 319 to 418 ms in three with 15 to 24%: tenants that start at once use the bursts of all lanes together, and saturate the machine for about half a second.
 - **Found by:** the lab's profile `noisy-tenants` on 32 cores.
 - **Symptom:** the slowest change took 219 to 387 ms in four runs of 2 to 40 s. a8ef4fa took 324 and 476 ms in runs of 5 s, so this was
   no regression. Wherever the time was examined, the slowest change was in the first second, which also decides the p99 of a short run.
@@ -100,6 +100,8 @@ Twenty tenants that start expensive requests at once delay another tenant's chan
   | 311 | **278 ms** (0.8%) | 144 ms (0.3%) |
   | 312 | **262 ms** (5.9%) | 147 ms (0.2%) |
   | 313 | 162 ms (0.5%) | 121 ms (0.2%) |
+
+  d63a3d7 passed with seed 311: 210 ms at 7.4% steal.
 - **Cost:** a large write with a tenant's token can wait 250 ms longer for each expensive write before it. A tenant's body of 4 MiB waits about 0.1 s, and longer behind
   other tenants' large bodies. A replica collects up to twice as often while its live heap grows. While other tenants write, a tenant's expensive change to a wide network
   reaches its switches at a quarter of the rate, or later still while other deltas wait: up to 750 ms later by design, which was not measured. Operators' changes are unaffected.

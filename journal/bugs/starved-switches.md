@@ -124,6 +124,7 @@ Switches that lack CPU time lose allowed packets and can exceed the 2 s bound.
 
   None was adopted: steal explains more than any variant. Most deltas that took over 300 ms on a switch did so in the traffic's first 3 s.
   [Performance](../../docs/performance.md#stress-workloads) has the one later run of each seed and of `soak`.
+- **Without steal:** at d63a3d7, seeds 901 and 903 passed (734 and 664 ms). Seed 902 took 1,005 ms, and **failed** with 83,863 counted drops.
 - **Cost:** a starved switch uses more memory: 33 MiB instead of 21 in `soak`. The lab sends one API request for each switch at the end of a run.
 - **Test:** `TestOverloadDropsExplainButDoNotExcuseLosses` reported all packets as `lost` without the attribution. `TestStarvedWorkerCountsEveryDrop` is expected
   to fail. The delay has no deterministic test. `TestOnlyLastingStarvationCausesBoundedPauses` and `TestCollectionsArePostponedOnlyDuringStarvation` cover two of the mechanisms.
