@@ -1,5 +1,5 @@
 # A Debian version. Outside a git checkout it has no suffix.
-VERSION ?= 0.1.0$(shell TZ=UTC git log -1 --date=format-local:%Y%m%d%H%M%S --format=+git%cd.%h 2>/dev/null)
+VERSION ?= 0.4.0~$(shell TZ=UTC git log -1 --date=format-local:%Y%m%d%H%M%S --format=git%cd.%h 2>/dev/null)
 PREFIX ?= /usr/local
 DIST_DIRECTORY ?= dist
 

@@ -16,35 +16,36 @@ import (
 	"norvale.example/fabric/internal/wire/pki"
 )
 
-func assertListMatchesFixture[Item any](t *testing.T, formatVersion int, path string, actual []Item, err error) {
+func assertListMatchesFixture[Item any](t *testing.T, fixtureName, path string, actual []Item, err error) {
 	t.Helper()
 	require.NoError(t, err)
-	fixtures.AssertIncludes(t, fixtures.ReadResponse[client.List[any]](t, formatVersion, path).Items, actual, path)
+	fixtures.AssertIncludes(t, fixtures.ReadNamedResponse[client.List[any]](t, fixtureName, path).Items, actual, path)
 }
 
-func assertResourcesMatchFixture(t *testing.T, formatVersion int, api *client.Client) {
+func assertResourcesMatchFixture(t *testing.T, fixtureName string, api *client.Client) {
 	for _, tenant := range []string{"acme", "globex"} {
-		expected := fixtures.ReadResponse[map[string]any](t, formatVersion, "/v1/tenants/"+tenant+"/policy")
+		expected := fixtures.ReadNamedResponse[map[string]any](t, fixtureName, "/v1/tenants/"+tenant+"/policy")
 		delete(expected, "version") // A restore advances it.
 		actual, err := api.GetPolicy(t.Context(), tenant)
 		require.NoError(t, err)
 		fixtures.AssertIncludes(t, expected, actual, tenant)
 		groups, err := api.ListGroups(t.Context(), tenant)
-		assertListMatchesFixture(t, formatVersion, "/v1/tenants/"+tenant+"/groups", groups, err)
+		assertListMatchesFixture(t, fixtureName, "/v1/tenants/"+tenant+"/groups", groups, err)
 	}
 	tenants, err := api.ListTenants(t.Context())
-	assertListMatchesFixture(t, formatVersion, "/v1/tenants", tenants, err)
+	assertListMatchesFixture(t, fixtureName, "/v1/tenants", tenants, err)
 	hosts, err := api.ListHosts(t.Context())
 	require.NoError(t, err)
-	fixtures.AssertIncludes(t, fixtures.ReadResponse[client.List[client.Host]](t, formatVersion, "/v1/hosts").Items, hosts, "hosts")
+	fixtures.AssertIncludes(t, fixtures.ReadNamedResponse[client.List[client.Host]](t, fixtureName, "/v1/hosts").Items, hosts, "hosts")
 }
 
 func TestReplicaDirectoryOfEachRelease(t *testing.T) {
 	fixtures.RunForEachVersion(t, checkReleasedReplicaDirectory)
 }
 
-func checkReleasedReplicaDirectory(t *testing.T, formatVersion int) {
-	directory := filepath.Join(fixtures.ExtractFiles(t, formatVersion), "replica")
+// startFixtureReplica starts the fixture's replica, and compares its resources and history with the recorded ones.
+func startFixtureReplica(t *testing.T, fixtureName string) (*client.Client, []client.HistoryEntry) {
+	directory := filepath.Join(fixtures.ExtractNamedFiles(t, fixtureName), "replica")
 	api := controllertest.StartFromDirectory(t, directory, fixtures.AdministratorToken, func(settings controller.Settings) {
 		// The replica moves to the address that this test has reserved.
 		settingsPath := filepath.Join(directory, controller.SettingsFileName)
@@ -63,11 +64,25 @@ func checkReleasedReplicaDirectory(t *testing.T, formatVersion int) {
 		require.NoError(t, controller.AcceptCopy(directory))
 	}).Client
 
-	assertResourcesMatchFixture(t, formatVersion, api)
-	tokens, err := api.ListTokens(t.Context())
-	assertListMatchesFixture(t, formatVersion, "/v1/tokens", tokens, err)
+	assertResourcesMatchFixture(t, fixtureName, api)
 	history, err := api.ListHistory(t.Context(), client.HistoryOptions{})
-	assertListMatchesFixture(t, formatVersion, "/v1/history", history, err)
+	assertListMatchesFixture(t, fixtureName, "/v1/history", history, err)
+	return api, history
+}
+
+func TestReplicaDirectoryWithARaiseInItsLog(t *testing.T) {
+	fixtures.RunForEachRaise(t, func(t *testing.T, fixtureName string) {
+		api, _ := startFixtureReplica(t, fixtureName)
+		status, err := api.GetStatus(t.Context())
+		require.NoError(t, err)
+		assert.Equal(t, 3, status.FeatureLevel)
+	})
+}
+
+func checkReleasedReplicaDirectory(t *testing.T, formatVersion int) {
+	api, history := startFixtureReplica(t, fixtures.FormatName(formatVersion))
+	tokens, err := api.ListTokens(t.Context())
+	assertListMatchesFixture(t, fixtures.FormatName(formatVersion), "/v1/tokens", tokens, err)
 
 	repeatTransaction := func(key string) (client.TransactionResult, error) {
 		operations := fixtures.ReadInput[client.Transaction](t, formatVersion, key).Operations
@@ -97,7 +112,7 @@ func checkReleasedBackup(t *testing.T, formatVersion int) {
 		_, err := controller.Restore(t.Context(), directory, settings, filepath.Join(fixtures.ExtractFiles(t, formatVersion), "backup"))
 		require.NoError(t, err)
 	})
-	assertResourcesMatchFixture(t, formatVersion, cluster.Client)
+	assertResourcesMatchFixture(t, fixtures.FormatName(formatVersion), cluster.Client)
 	status, err := cluster.Client.GetStatus(t.Context())
 	require.NoError(t, err)
 	assert.Equal(t, formatVersion, status.FeatureLevel)

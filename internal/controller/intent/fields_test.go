@@ -60,7 +60,7 @@ func listJSONPaths(value any, prefix string) (paths []string) {
 
 // The files list the fields of client.Operation in the release of each level. That release stops on any other field.
 func TestNoRequestFieldReachesAReleaseThatCannotDecodeIt(t *testing.T) {
-	for level := Level1; level < MaxFeatureLevel; level++ {
+	for level := Level1; level <= Level3; level++ {
 		text, err := os.ReadFile(fmt.Sprintf("testdata/level%d-fields.txt", level))
 		require.NoError(t, err)
 		expected, actual := map[string]bool{}, map[string]bool{}

@@ -38,11 +38,17 @@ type level2Trace struct {
 	digest           hash.Hash
 	unixMilliseconds uint64
 	sessionIDs       map[uint64]string // By token id.
+	templates        []string
+	// extendHeader, if set, converts a header of format 2 to a later format.
+	extendHeader func(header []byte, key string) []byte
 }
 
 func (l *level2Trace) applyEntry(tokenID uint64, key, body string) any {
 	entry := appendString(binary.AppendUvarint([]byte{2}, tokenID), "administrator")
 	entry = appendString(binary.AppendUvarint(entry, l.unixMilliseconds), key)
+	if l.extendHeader != nil {
+		entry = l.extendHeader(entry, key)
+	}
 	command, err := DecodeCommand(append(entry, body...))
 	require.NoError(l.t, err)
 	outcome := l.state.ApplyEntry(command, func(command *Command) (Result, error) {
@@ -92,7 +98,7 @@ func (l *level2Trace) applyRandomEntry(index int) {
 		l.sessionIDs[tokenID] = fmt.Sprint(l.applyEntry(tokenID, "", `{"session_nonce":"nonce"}`))
 	case 1, 2:
 		l.applyEntry(tokenID, "", fmt.Sprintf(`{"batch":{"session":%q,"sequence":%d,"transactions":[%s,%s]}}`, l.sessionIDs[tokenID],
-			index/20+l.random.IntN(2), l.generateTransaction(level2TraceTemplates), l.generateTransaction(level2TraceTemplates)))
+			index/20+l.random.IntN(2), l.generateTransaction(l.templates), l.generateTransaction(l.templates)))
 	case 3:
 		l.applyEntry(0, "", l.generateObservation())
 	case 4:
@@ -100,7 +106,7 @@ func (l *level2Trace) applyRandomEntry(index int) {
 			l.applyEntry(0, "", fmt.Sprintf(`{"reservation":{"tenant_id":%d,"count":3}}`, tenant.ID))
 		}
 	default:
-		key, body := strconv.Itoa(l.random.IntN(20_000)), l.generateTransaction(level2TraceTemplates)
+		key, body := strconv.Itoa(l.random.IntN(20_000)), l.generateTransaction(l.templates)
 		for range 1 + l.random.IntN(10)/9 {
 			l.applyEntry(tokenID, key, body)
 		}
@@ -151,7 +157,7 @@ func TestLevel2ResultsHashesAndSnapshotsEqualThoseOfItsRelease(t *testing.T) {
 	for seed, runScenario := range append(scenarios, (*level2Trace).applyExpiringKeys) {
 		trace := &level2Trace{
 			t: t, state: NewStateAtLevel(Level2), random: rand.New(rand.NewPCG(uint64(seed), 0)), digest: sha256.New(),
-			unixMilliseconds: 1_800_000_000_000, sessionIDs: map[uint64]string{},
+			unixMilliseconds: 1_800_000_000_000, sessionIDs: map[uint64]string{}, templates: level2TraceTemplates,
 		}
 		runScenario(trace)
 		fmt.Fprintf(&actual, "seed=%d version=%d sha256=%x\n", seed, trace.state.Version(), trace.digest.Sum(nil))
