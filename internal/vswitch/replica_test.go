@@ -119,7 +119,7 @@ func (s *fakeStream) readMessage() (*protocol.SwitchMessage, error) {
 func (s *fakeStream) exchangeDelta(delta flowtable.Delta) error {
 	if err := framing.WriteMessage(s, &protocol.ReplicaMessage{Delta: &protocol.Delta{
 		BaseVersion: delta.BaseVersion, Version: delta.Version, DigestHigh: delta.Digest.High, DigestLow: delta.Digest.Low,
-		Updates: delta.Updates, Witness: []byte("witness"),
+		Updates: delta.Updates, CommitProof: []byte("witness"),
 	}}); err != nil {
 		return err
 	}

@@ -73,7 +73,7 @@ func TestRestartWithoutAReplicaUsesTheStoredTable(t *testing.T) {
 		require.Contains(t, metrics, "\n"+metricPrefix+expected+"\n")
 	}
 	require.Contains(t, fetchPage(t, "http://"+config.MonitoringAddress+"/readyz"), "[-] controller")
-	require.Equal(t, "witness", string(replica.synchronizeSwitch(newMedianTable()...).hello.Witness))
+	require.Equal(t, "witness", string(replica.synchronizeSwitch(newMedianTable()...).hello.CommitProof))
 }
 
 func TestRunRefusesAnUnusableConfig(t *testing.T) {

@@ -61,7 +61,7 @@ func (f *fixture) rollBackRevocation() (r rollback) {
 	return r
 }
 
-func TestSwitchesWitnessBlockRollback(t *testing.T) {
+func TestSwitchesProveBlockRollback(t *testing.T) {
 	f := newFixture(t)
 	r := f.rollBackRevocation()
 	require.NoError(t, r.lagging.Start())
@@ -82,7 +82,7 @@ func TestSwitchesWitnessBlockRollback(t *testing.T) {
 	f.requireRevocationOnAllReplicas()
 }
 
-func TestUnwitnessedRollbackIsReportedAfterwards(t *testing.T) {
+func TestRollbackWithoutCommitProofIsReportedAfterwards(t *testing.T) {
 	f := newFixture(t)
 	r := f.rollBackRevocation()
 	require.NoError(t, errors.Join(f.Switches[0].Kill(), f.Switches[1].Kill(), r.lagging.Start(), r.rolledBack.Start()))

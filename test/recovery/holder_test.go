@@ -89,7 +89,7 @@ func TestRunningHolderOfUnannouncedCommitIsNotOutvoted(t *testing.T) {
 		return
 	}
 	f := newFixture(t)
-	require.NoError(t, errors.Join(f.Switches[0].Kill(), f.Switches[1].Kill())) // They would be witnesses.
+	require.NoError(t, errors.Join(f.Switches[0].Kill(), f.Switches[1].Kill())) // They would hold commit proofs.
 	rule := client.Rule{Name: ruleName, Network: "main", Direction: client.DirectionIngress, Priority: 1, Action: client.ActionAllow}
 	// The election is a race. A round does not count if a stalled machine has caused an election or a new handshake.
 	for roundCount, attemptCount := 0, 0; roundCount < 6; attemptCount++ {

@@ -136,7 +136,7 @@ func (s *server) waitForVersions(r *request, query replica.EnforcementQuery, ver
 	})
 }
 
-// isAnswerLocal reports whether an answer to r may lack acknowledgments or verdicts that a majority knows.
+// isAnswerLocal reports whether an answer to r may lack acknowledgments or machine faults that a majority knows.
 func (s *server) isAnswerLocal(r *request) bool {
 	node := s.Replica.Consensus()
 	return !node.GetStatus().HasQuorum || s.Replica.CheckAgreement() != nil || r.isUnconfirmed && node.GetConfirmedTime().Before(r.startTime)

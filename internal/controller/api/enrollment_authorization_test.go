@@ -13,7 +13,7 @@ import (
 	"norvale.example/fabric/internal/wire/protocol/protocoltest"
 )
 
-func TestJoinTokenOfAnotherHostCommitsNoVerdict(t *testing.T) {
+func TestJoinTokenOfAnotherHostCommitsNoMachineFault(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t)
 	secret := f.createToken(client.Token{Name: "other", Role: client.RoleJoin, Host: "other", ExpiresAt: time.Now().Add(time.Hour)})
@@ -27,9 +27,9 @@ func TestJoinTokenOfAnotherHostCommitsNoVerdict(t *testing.T) {
 	require.NoError(t, err)
 	body := encodeJSON(t, client.EnrollmentRequest{Name: "late", TunnelAddress: "192.0.2.9", SigningRequest: string(signingRequest)})
 	require.Equal(t, http.StatusForbidden, f.send(secret, http.MethodPost, "/v1/enrollments", body).status)
-	var verdicts []intent.Verdict
-	f.replica.ReadLocal(func(state *intent.State) { verdicts = state.ListVerdicts() })
-	for _, verdict := range verdicts {
-		require.NotEqual(t, "late", verdict.HostName)
+	var faults []intent.MachineFault
+	f.replica.ReadLocal(func(state *intent.State) { faults = state.ListMachineFaults() })
+	for _, fault := range faults {
+		require.NotEqual(t, "late", fault.HostName)
 	}
 }

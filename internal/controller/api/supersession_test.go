@@ -29,6 +29,6 @@ func TestSupersessionEndsAnOpenWait(t *testing.T) {
 		responses <- recorder.Body.String()
 	}()
 	testutil.WaitUntil(t, "the transaction is committed", func() bool { return f.replica.Version() > previousVersion })
-	require.NoError(t, f.replica.Consensus().ObserveWitness(consensus.Position{Epoch: 1000}))
+	require.NoError(t, f.replica.Consensus().ObserveCommitProof(consensus.Position{Epoch: 1000}))
 	require.Contains(t, testutil.Receive(t, responses), `"enforced":false,"pending":[{`)
 }

@@ -126,8 +126,8 @@ func bootstrapCluster(t testing.TB, template Config) *testCluster {
 
 func newTestCluster(t testing.TB, template Config) *testCluster {
 	c := &testCluster{t: t, peers: transporttest.NewCluster(t), root: t.TempDir(), template: template}
-	if template.WitnessTimeout == 0 {
-		c.template.WitnessTimeout = 2 * tickInterval
+	if template.CommitProofTimeout == 0 {
+		c.template.CommitProofTimeout = 2 * tickInterval
 	}
 	require.NoError(t, Bootstrap(BootstrapConfig{Directory: c.getDirectory(0), Member: c.getMember(0)}))
 	return c
@@ -172,7 +172,7 @@ func (c *testCluster) listRunning() (replicas []*testReplica) {
 	return replicas
 }
 
-func (c *testCluster) startReplica(index int, witnesses ...Position) {
+func (c *testCluster) startReplica(index int, commitProofs ...Position) {
 	replica := &testReplica{list: &commandList{}, done: make(chan struct{})}
 	config := c.template
 	transportConfig := c.peers.NewConfig(index, pki.Identity{Role: pki.RoleReplica, Name: transporttest.GetName(index)})
@@ -183,8 +183,8 @@ func (c *testCluster) startReplica(index int, witnesses ...Position) {
 	var err error
 	replica.Node, err = New(config)
 	require.NoError(c.t, err)
-	for _, position := range witnesses {
-		require.NoError(c.t, replica.ObserveWitness(position))
+	for _, position := range commitProofs {
+		require.NoError(c.t, replica.ObserveCommitProof(position))
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	replica.cancel, replica.stopTransport = cancel, transporttest.Run(c.t, config.Transport)

@@ -10,7 +10,7 @@
 //   - A proposal commits at most once.
 //   - An engine exchanges Raft messages with a peer only after it has checked that peer's evidence
 //     against its own log.
-//   - No vote goes to a candidate whose log ends before an entry that a witness saw committed.
+//   - No vote goes to a candidate whose log ends before an entry that a commit proof covers.
 //   - The state machine only moves forward, and the calls that use its state never run concurrently.
 package consensus
 
@@ -105,9 +105,9 @@ type Config struct {
 	Logger       *slog.Logger
 	// Registerer may be nil.
 	Registerer prometheus.Registerer
-	// WitnessTimeout is how long a restarted replica waits for unreachable peers, and for switches,
+	// CommitProofTimeout is how long a restarted replica waits for unreachable peers, and for switches,
 	// to contradict its disk. It must exceed the switches' redial interval. The default is 2 s.
-	WitnessTimeout time.Duration
+	CommitProofTimeout time.Duration
 	// ExpectedVoterCount, if above 1, makes Propose fail until the cluster has had that many voters.
 	ExpectedVoterCount int
 	// CompletionIndex is the result of GetCompletionIndex in an earlier run, or 0. With it, voters may be removed again.

@@ -64,7 +64,7 @@ func TestPreVoteBeforeLeaderLossIsHandledAfterIt(t *testing.T) {
 	c := startCluster(t, 3, Config{})
 	c.updateEngine(raft.StateFollower, func(e *engine) {
 		// The candidate's log is empty, so this replica answers with a campaign of its own.
-		e.node.witnesses.latest = Position{}
+		e.node.commitProofs.latest = Position{}
 		candidateID := 6 - e.id - e.leaderID
 		e.handleMessage(&raftpb.Message{Type: raftpb.MsgPreVote.Enum(), From: &candidateID, To: &e.id, Term: new(e.state.Term + 1)})
 		e.dispatchOutput()

@@ -58,7 +58,7 @@ func (e *engine) hasOtherCommits(remote evidence) bool {
 func (e *engine) excludeDivergedPeer(name string) {
 	if !e.divergedPeers[name] {
 		e.logger.Error("a replica has committed other entries than this replica", "peer", name)
-		e.node.metrics.divergedWitnessCount.Inc()
+		e.node.metrics.lostCommitReportCount.Inc()
 	}
 	e.divergedPeers[name] = true
 	delete(e.checkedPeers, name)

@@ -93,17 +93,17 @@ func newVerification(contents raftstore.Contents) verification {
 }
 
 // advanceVerification ends the wait for evidence when every other voter has given it, or after the
-// timeout. A sole voter always waits, because its only witnesses are switches.
+// timeout. A sole voter always waits, because only switches can give it a commit proof.
 func (e *engine) advanceVerification() {
-	if epoch := e.node.witnesses.getLatest().Epoch; epoch > e.epoch {
+	if epoch := e.node.commitProofs.getLatest().Epoch; epoch > e.epoch {
 		e.stopSuperseded(epoch)
 	}
 	e.isVerified = e.isVerified || e.isEvidenceWaitOver()
 	if !e.isVerified && e.tickCount >= evidenceGraceTicks {
-		e.node.witnessGate.open()
+		e.node.commitProofGate.open()
 	}
 	// Raft ignores a campaign while the log's committed membership changes are still being replayed. No write could
-	// be answered during the rest of the replay either, and a witness that arrives then can still prevent the election.
+	// be answered during the rest of the replay either, and a commit proof that arrives then can still prevent the election.
 	if e.isVerified && !e.hasCampaigned && (e.leaderID != raft.None || e.applied.Index >= e.state.Commit) {
 		e.hasCampaigned = true
 		if e.leaderID == raft.None {
@@ -117,8 +117,8 @@ func (e *engine) isEvidenceWaitOver() bool {
 	isUnchecked := func(voter Member) bool { return voter.ID != e.id && !e.checkedPeers[voter.Name] }
 	hasAllEvidence := e.applied.Index >= e.recoveredChangeIndex && len(voters) > 1 && !slices.ContainsFunc(voters, isUnchecked)
 	// Switches get the whole timeout. Peers need a running engine, so half of it is also counted in ticks.
-	timeout := e.node.config.WitnessTimeout
-	hasExpired := e.node.witnessGate.getOpenDuration() >= timeout && time.Duration(e.tickCount)*tickInterval >= timeout/2
+	timeout := e.node.config.CommitProofTimeout
+	hasExpired := e.node.commitProofGate.getOpenDuration() >= timeout && time.Duration(e.tickCount)*tickInterval >= timeout/2
 	// A disk can be rolled back to before its first start too. The replicas that joined since then dial this one.
 	isNewCluster := e.isFirstStart && e.tickCount >= firstStartTicks && len(e.transport.ListKnownPeers()) == 0
 	return hasAllEvidence || hasExpired || isNewCluster
@@ -194,7 +194,7 @@ func (e *engine) serveEvidence(ctx context.Context, from string, remote evidence
 		}
 	})
 	if !isRunning {
-		// Without the comparison, the caller would take commits of a diverged history for a witness, and never vote again.
+		// Without the comparison, the caller would take commits of a diverged history for a commit proof, and never vote again.
 		return evidence{}, errStopped
 	}
 	response := e.getEvidence()
@@ -240,7 +240,7 @@ func (e *engine) checkEvidence(name string, remote evidence) {
 	}
 }
 
-// compareHistories makes a peer of this cluster a witness if its evidence agrees with this replica's log.
+// compareHistories takes the commit index of a peer of this cluster as a commit proof if its evidence agrees with this replica's log.
 // Otherwise it excludes the peer or stops the engine.
 func (e *engine) compareHistories(name string, remote evidence) (isConsistent bool) {
 	switch {
@@ -259,7 +259,7 @@ func (e *engine) compareHistories(name string, remote evidence) (isConsistent bo
 	case slices.ContainsFunc(remote.Acknowledgments, e.lacksAcknowledgedState) && !e.hasCommittedNewEntries():
 		e.stop(e.newSuspectError("replica %s saw this replica acknowledge state that its disk lacks", name))
 	default:
-		e.node.witnesses.addPosition(remote.Committed)
+		e.node.commitProofs.addPosition(remote.Committed)
 		return true
 	}
 	return false

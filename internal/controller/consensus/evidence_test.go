@@ -36,17 +36,17 @@ func TestAcknowledgmentsExposeOnlyForgottenState(t *testing.T) {
 	}
 }
 
-func TestWitnessesGateVotesAndExposeDivergence(t *testing.T) {
+func TestCommitProofsGateVotesAndExposeDivergence(t *testing.T) {
 	e := newStoppedEngine(t)
-	require.ErrorIs(t, e.addWitness(Position{Term: 2, Index: 3}), ErrDiverged)
-	require.ErrorIs(t, e.addWitness(Position{Term: 2, Index: 9}), ErrDiverged)
-	require.NoError(t, e.addWitness(Position{Term: 2, Index: 2}))
-	require.False(t, e.isOwnLogBehindWitnesses())
+	require.ErrorIs(t, e.addCommitProof(Position{Term: 2, Index: 3}), ErrDiverged)
+	require.ErrorIs(t, e.addCommitProof(Position{Term: 2, Index: 9}), ErrDiverged)
+	require.NoError(t, e.addCommitProof(Position{Term: 2, Index: 2}))
+	require.False(t, e.isOwnLogBehindCommitProofs())
 
-	require.NoError(t, e.addWitness(Position{Term: 4, Index: 4}), "an uncommitted entry may differ")
-	require.True(t, e.isOwnLogBehindWitnesses())
-	require.True(t, e.isBehindWitnesses(5, 3))
-	require.False(t, e.isBehindWitnesses(4, 4))
+	require.NoError(t, e.addCommitProof(Position{Term: 4, Index: 4}), "an uncommitted entry may differ")
+	require.True(t, e.isOwnLogBehindCommitProofs())
+	require.True(t, e.isBehindCommitProofs(5, 3))
+	require.False(t, e.isBehindCommitProofs(4, 4))
 }
 
 func TestContradictoryLeaderMessagesMakeStateSuspect(t *testing.T) {

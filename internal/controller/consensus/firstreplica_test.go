@@ -61,7 +61,7 @@ func TestCompleteClusterMayShrinkBelowTheExpectedVoterCount(t *testing.T) {
 }
 
 func TestFirstStartWaitsForPeers(t *testing.T) {
-	c := startCluster(t, 1, Config{WitnessTimeout: time.Hour})
+	c := startCluster(t, 1, Config{CommitProofTimeout: time.Hour})
 	e := c.getReplica(0).engine.Load()
 	e.update(func() { require.GreaterOrEqual(t, e.tickCount, uint64(firstStartTicks)) })
 }

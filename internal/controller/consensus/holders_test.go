@@ -219,7 +219,7 @@ func TestHolderWithoutSnapshotHeaderGivesEvidence(t *testing.T) {
 			c.startReplica(0)
 			c.startReplica(2)
 			testutil.WaitUntil(t, "replica 2 knows of the commit", func() bool {
-				return c.getReplica(2).witnesses.getLatest().Index >= expected.Committed.Index
+				return c.getReplica(2).commitProofs.getLatest().Index >= expected.Committed.Index
 			})
 		})
 	}

@@ -20,8 +20,8 @@ import (
 const slowOpenDuration = time.Second
 
 func (n *Node) serveEvidence(ctx context.Context, from string, remote evidence) (response evidence, _ error) {
-	n.witnesses.addPosition(Position{Epoch: remote.Committed.Epoch})
-	defer func() { response.MinimumEpoch = n.witnesses.getLatest().Epoch }()
+	n.commitProofs.addPosition(Position{Epoch: remote.Committed.Epoch})
+	defer func() { response.MinimumEpoch = n.commitProofs.getLatest().Epoch }()
 	e, err := n.getEngine()
 	if err == nil {
 		return e.serveEvidence(ctx, from, remote)
@@ -110,7 +110,7 @@ func (n *Node) waitForStorageRetry(ctx context.Context) error {
 				if err != nil {
 					return
 				}
-				n.witnesses.addPosition(Position{Epoch: remote.Committed.Epoch})
+				n.commitProofs.addPosition(Position{Epoch: remote.Committed.Epoch})
 				self, _ := remote.Membership.FindByName(peers.Name())
 				if !remote.IsIdle && remote.ClusterID == last.clusterID && remote.Membership.IsRetired(last.id) &&
 					self.PeerAddress != peers.Address() {

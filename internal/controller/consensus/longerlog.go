@@ -29,7 +29,7 @@ func (e *engine) recordPeerLog(name string, remote evidence) {
 
 // awaitsLongerLog reports whether the first election after a restart must wait for a reachable replica that may have
 // more of the log than the candidate in message. This replica's disk may be rolled back, and its vote would then discard
-// an entry that it helped to commit. The other log is no witness, because its end may never have committed.
+// an entry that it helped to commit. The other log is no commit proof, because its end may never have committed.
 func (e *engine) awaitsLongerLog(message *raftpb.Message) bool {
 	if e.leaderTerm != 0 {
 		return false

@@ -35,7 +35,7 @@ func (c *testCluster) rollBackLeader() (stopped []int, isPrepared bool) {
 
 func TestRolledBackLeaderDoesNotOutvoteRunningHolder(t *testing.T) {
 	c := startCluster(t, 3, Config{})
-	c.template.WitnessTimeout = testutil.Timeout / 4 // A stalled holder would count as unreachable.
+	c.template.CommitProofTimeout = testutil.Timeout / 4 // A stalled holder would count as unreachable.
 	for range 6 {
 		testutil.WaitUntil(t, "a rollback has met a holder without the commit", func() bool {
 			stopped, isPrepared := c.rollBackLeader()

@@ -120,8 +120,8 @@ func TestRestoredClusterSupersedesFormerMembers(t *testing.T) {
 	c.startReplica(0)
 	c.waitForRole(0, RoleJoining)
 
-	_, switchWitness := c.getReplica(3).list.getState()
-	c.startReplica(2, switchWitness)
+	_, switchCommitProof := c.getReplica(3).list.getState()
+	c.startReplica(2, switchCommitProof)
 	c.waitForRole(2, RoleJoining)
 	c.killReplicas(2)
 

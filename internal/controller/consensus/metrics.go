@@ -9,7 +9,7 @@ import (
 
 type metrics struct {
 	proposalDuration, logWriteDuration, snapshotDuration prometheus.Histogram
-	leaderChangeCount, joinCount, divergedWitnessCount   prometheus.Counter
+	leaderChangeCount, joinCount, lostCommitReportCount  prometheus.Counter
 }
 
 func newMetrics(n *Node) *metrics {
@@ -54,7 +54,7 @@ func newMetrics(n *Node) *metrics {
 		snapshotDuration:  newHistogram("snapshot_duration_seconds", "Time to save a snapshot in the background."),
 		leaderChangeCount: newCounter("leader_changes_total", "Times that this replica learned of a leader."),
 		joinCount:         newCounter("joins_total", "Times that this replica obtained a new Raft id."),
-		divergedWitnessCount: newCounter("diverged_witnesses_total",
+		lostCommitReportCount: newCounter("diverged_witnesses_total",
 			"Reports by switches or peers of a committed entry that this cluster lost."),
 	}
 }

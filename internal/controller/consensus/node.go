@@ -28,16 +28,16 @@ type Node struct {
 	idleStatus    atomic.Pointer[Status] // The role and detail while engine is nil.
 	membership    atomic.Pointer[Membership]
 	confirmedTime atomic.Pointer[time.Time]
-	witnesses     witnessSet
+	commitProofs  commitProofSet
 	// lastEngine gives the evidence while engine is nil. Before the first engine, it holds only the readable stored state.
 	lastEngine      atomic.Pointer[engine]
 	completionIndex atomic.Uint64
 	// snapshotErr is why the last snapshot could not be written, or nil. The log can still have preallocated space.
 	snapshotErr atomic.Pointer[error]
-	// witnessGate tells when a restarted replica must accept all switches. Until then their handshakes would only delay
+	// commitProofGate tells when a restarted replica must accept all switches. Until then their handshakes would only delay
 	// its recovery. It opens when the replica is current, when a voter's evidence is overdue, when the stored state is
-	// unusable, or after Config.WitnessTimeout. The wait for witnesses starts then, so the gate does not shorten it.
-	witnessGate gate
+	// unusable, or after Config.CommitProofTimeout. The wait for commit proofs starts then, so the gate does not shorten it.
+	commitProofGate gate
 	// engineGate opens when the first engine has started.
 	engineGate gate
 	// lastRepairTime is that of the last successful repair. Only Run uses it.
@@ -59,7 +59,7 @@ type fatalError struct{ error }
 
 // New locks the data directory, which Run releases, and registers the transport's handlers.
 func New(config Config) (*Node, error) {
-	config.WitnessTimeout = cmp.Or(config.WitnessTimeout, 2*time.Second)
+	config.CommitProofTimeout = cmp.Or(config.CommitProofTimeout, 2*time.Second)
 	config.SnapshotEntryCount = cmp.Or(config.SnapshotEntryCount, 50_000)
 	config.stagingTimeout = cmp.Or(config.stagingTimeout, writeTimeout)
 	if config.isDiskFull == nil {
@@ -69,7 +69,7 @@ func New(config Config) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	n := &Node{config: config, directory: directory, witnessGate: newGate(), engineGate: newGate()}
+	n := &Node{config: config, directory: directory, commitProofGate: newGate(), engineGate: newGate()}
 	n.idleStatus.Store(&Status{Role: RoleVerifying, Detail: "reading the data directory"})
 	n.membership.Store(&Membership{})
 	n.confirmedTime.Store(&time.Time{})
@@ -96,9 +96,9 @@ func New(config Config) (*Node, error) {
 func (n *Node) Run(ctx context.Context) error {
 	defer n.directory.Close()
 	defer n.idleStatus.Store(&Status{Role: RoleStopped, Detail: "shutting down"})
-	defer time.AfterFunc(n.config.WitnessTimeout, n.witnessGate.open).Stop()
+	defer time.AfterFunc(n.config.CommitProofTimeout, n.commitProofGate.open).Stop()
 	if !n.hasPeerSeeds() {
-		n.witnessGate.open()
+		n.commitProofGate.open()
 	}
 	var err error
 	hasJoined := false
@@ -107,7 +107,7 @@ func (n *Node) Run(ctx context.Context) error {
 		switch {
 		case err == nil:
 			err, hasJoined = n.runEngine(ctx, hasJoined), false
-			n.witnessGate.open()
+			n.commitProofGate.open()
 		case errors.As(err, &fatal):
 			return fatal.error
 		case errors.Is(err, raftstore.ErrUnsupportedFormat):

@@ -136,7 +136,7 @@ func (e *engine) completeReads() {
 		if e.node.confirmedTime.Swap(&e.confirmedReads[0].sentTime).IsZero() {
 			e.logger.Info("replica is current", "index", e.applied.Index)
 		}
-		e.node.witnessGate.open()
+		e.node.commitProofGate.open()
 		close(e.confirmedReads[0].done)
 		e.confirmedReads = slices.Delete(e.confirmedReads, 0, 1)
 	}

@@ -52,7 +52,7 @@ func TestWritesWaitForLastHolder(t *testing.T) {
 			_, position := c.getReplica(0).list.getState()
 			c.killReplicas(0, 1)
 
-			var witnesses []Position
+			var commitProofs []Position
 			switch fault {
 			case "empty":
 				require.NoError(t, os.RemoveAll(c.getDirectory(1)))
@@ -66,10 +66,10 @@ func TestWritesWaitForLastHolder(t *testing.T) {
 				c.overwriteLog(1, oldLog)
 			case "block rollback":
 				rollBackDisk()
-				witnesses = append(witnesses, position)
+				commitProofs = append(commitProofs, position)
 			}
 			c.startReplica(1)
-			c.startReplica(2, witnesses...)
+			c.startReplica(2, commitProofs...)
 			testutil.WaitUntil(t, "replica 2 has waited longer than any election timeout", func() bool {
 				require.Error(t, c.proposeCommand(c.getReplica(2)))
 				isQuorumLost := false
@@ -109,7 +109,7 @@ func TestStoredPeerEvidenceExposesBlockRollback(t *testing.T) {
 	rollBackDisk()
 	c.startReplica(0)
 	c.startReplica(2)
-	c.template.WitnessTimeout = testutil.Timeout
+	c.template.CommitProofTimeout = testutil.Timeout
 	c.startReplica(1)
 	c.waitForConvergence()
 	require.NotEqual(t, originalID, c.getReplica(1).GetStatus().ID)

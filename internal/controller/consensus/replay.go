@@ -51,7 +51,7 @@ func (n *Node) replaySupersededState(cause error) error {
 	if !isSuperseded || err != nil {
 		return err
 	}
-	n.witnesses.addPosition(Position{Epoch: suspicion.MinimumEpoch}) // CheckSupersession must fail as soon as there is a state.
+	n.commitProofs.addPosition(Position{Epoch: suspicion.MinimumEpoch}) // CheckSupersession must fail as soon as there is a state.
 	return n.replayContents(contents, cause)
 }
 

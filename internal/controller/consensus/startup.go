@@ -39,7 +39,7 @@ func (g *gate) getOpenDuration() time.Duration {
 }
 
 // StartupDone returns a channel that is closed when the replica must accept switches without delay.
-func (n *Node) StartupDone() <-chan struct{} { return n.witnessGate.opened }
+func (n *Node) StartupDone() <-chan struct{} { return n.commitProofGate.opened }
 
 // waitForEngine is getEngine for a client's request. While a starting replica reads its disk, it waits, because a refused
 // client would return only after a second.
@@ -47,7 +47,7 @@ func (n *Node) waitForEngine(ctx context.Context) (*engine, error) {
 	if n.engine.Load() == nil {
 		select {
 		case <-n.engineGate.opened:
-		case <-n.witnessGate.opened:
+		case <-n.commitProofGate.opened:
 		case <-ctx.Done():
 		}
 	}

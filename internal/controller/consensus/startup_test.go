@@ -19,7 +19,7 @@ func TestStartupEndsWhenCurrentOrWhenEvidenceIsOverdue(t *testing.T) {
 	c.commitCommands(0, 1)
 	c.killReplicas(0, 1, 2)
 	c.template.Seeds = []string{c.peers.GetAddress(0), c.peers.GetAddress(1), c.peers.GetAddress(2)}
-	c.template.WitnessTimeout = time.Hour
+	c.template.CommitProofTimeout = time.Hour
 	c.startReplica(0)
 	c.startReplica(1)
 	testutil.Receive(t, c.getReplica(0).StartupDone())
@@ -29,20 +29,20 @@ func TestStartupEndsWhenCurrentOrWhenEvidenceIsOverdue(t *testing.T) {
 	c.waitForConvergence()
 }
 
-func TestWitnessTimeoutStartsWhenSwitchesAreAccepted(t *testing.T) {
-	n := &Node{config: Config{WitnessTimeout: time.Hour}, witnessGate: newGate()}
+func TestCommitProofTimeoutStartsWhenSwitchesAreAccepted(t *testing.T) {
+	n := &Node{config: Config{CommitProofTimeout: time.Hour}, commitProofGate: newGate()}
 	e := &engine{node: n, tickCount: uint64(2 * time.Hour / tickInterval)}
 	require.False(t, e.isEvidenceWaitOver())
-	n.witnessGate.open()
+	n.commitProofGate.open()
 	require.False(t, e.isEvidenceWaitOver())
-	n.witnessGate.openTime = time.Now().Add(-time.Hour)
+	n.commitProofGate.openTime = time.Now().Add(-time.Hour)
 	require.True(t, e.isEvidenceWaitOver())
 }
 
 func TestEvidenceIsIncompleteUntilMembershipChangesAreReplayed(t *testing.T) {
 	change := &raftpb.Entry{Type: raftpb.EntryConfChange.Enum(), Index: new(uint64(5))}
 	contents := raftstore.Contents{State: raftstore.State{Commit: 5}, Snapshot: &raftstore.Snapshot{}, Entries: []*raftpb.Entry{change}}
-	e := &engine{node: &Node{config: Config{WitnessTimeout: time.Hour}}, id: 1, verification: newVerification(contents)}
+	e := &engine{node: &Node{config: Config{CommitProofTimeout: time.Hour}}, id: 1, verification: newVerification(contents)}
 	e.latestMembers.Members = []Member{{Name: "local", ID: 1, Voter: true}, {Name: "peer", ID: 2, Voter: true}}
 	e.checkedPeers["peer"] = true
 	e.applied.Index = 4
@@ -53,7 +53,7 @@ func TestEvidenceIsIncompleteUntilMembershipChangesAreReplayed(t *testing.T) {
 
 func TestRequestsAwaitTheEndOfTheStartup(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		n := &Node{witnessGate: newGate(), engineGate: newGate()}
+		n := &Node{commitProofGate: newGate(), engineGate: newGate()}
 		expected := &engine{}
 		time.AfterFunc(time.Second, func() {
 			n.engine.Store(expected)

@@ -83,9 +83,9 @@ func (e *engine) getStatus() Status {
 		Term: e.state.Term, CommitIndex: e.state.Commit, AppliedIndex: e.applied.Index,
 		HasQuorum: e.leaderID != raft.None && !e.isQuorumLost(),
 	}
-	if e.leaderID == raft.None && e.isOwnLogBehindWitnesses() {
+	if e.leaderID == raft.None && e.isOwnLogBehindCommitProofs() {
 		status.Detail = fmt.Sprintf("waiting for a replica that holds log index %d, which a witness saw committed",
-			e.node.witnesses.getLatest().Index)
+			e.node.commitProofs.getLatest().Index)
 	}
 	if err := e.node.snapshotErr.Load(); err != nil {
 		status.Detail = "the last snapshot failed: " + (*err).Error()

@@ -226,7 +226,7 @@ func (n *Node) serveSupersession(ctx context.Context, _ string, body []byte) ([]
 	if !request.IsForced && (n.hasQuorumContact() || n.hasPeerWithQuorum(ctx, request.Epoch)) {
 		return nil, ErrFormerQuorum
 	}
-	n.witnesses.addPosition(Position{Epoch: request.Epoch})
+	n.commitProofs.addPosition(Position{Epoch: request.Epoch})
 	if n.config.OnSupersession != nil {
 		n.config.OnSupersession()
 	}
@@ -268,18 +268,18 @@ func (n *Node) hasPeerWithQuorum(ctx context.Context, epoch uint64) bool {
 // compareEpochs handles a replica that has a peer's address but another name. It may belong to a restored cluster.
 func (n *Node) compareEpochs(ctx context.Context, address string) {
 	if remote, err := n.fetchEvidence(ctx, address); err == nil {
-		n.witnesses.addPosition(Position{Epoch: remote.Committed.Epoch})
+		n.commitProofs.addPosition(Position{Epoch: remote.Committed.Epoch})
 	}
 }
 
 func (n *Node) checkEpoch(epoch uint64) error { return raftstore.CheckEpoch(n.directory, epoch) }
 
-// synchronizeMinimumEpoch returns the highest of knownEpoch, the witnesses' epoch and the stored one, and stores it.
+// synchronizeMinimumEpoch returns the highest of knownEpoch, the commit proofs' epoch and the stored one, and stores it.
 // An idle replica calls it before each attempt, so a failed write is repeated.
 func (n *Node) synchronizeMinimumEpoch(knownEpoch uint64) (uint64, error) {
 	storedEpoch, err := raftstore.LoadMinimumEpoch(n.directory)
-	n.witnesses.addPosition(Position{Epoch: max(storedEpoch, knownEpoch)})
-	epoch := n.witnesses.getLatest().Epoch
+	n.commitProofs.addPosition(Position{Epoch: max(storedEpoch, knownEpoch)})
+	epoch := n.commitProofs.getLatest().Epoch
 	if err == nil && epoch > storedEpoch {
 		err = raftstore.StoreMinimumEpoch(n.directory, epoch)
 	}
@@ -288,7 +288,7 @@ func (n *Node) synchronizeMinimumEpoch(knownEpoch uint64) (uint64, error) {
 
 // CheckSupersession returns an error that wraps ErrRefused if a restore has discarded the state machine's history.
 func (n *Node) CheckSupersession() error {
-	if epoch, latest := n.stateEpoch.Load(), n.witnesses.getLatest().Epoch; epoch != nil && *epoch < latest {
+	if epoch, latest := n.stateEpoch.Load(), n.commitProofs.getLatest().Epoch; epoch != nil && *epoch < latest {
 		return fmt.Errorf("%w: replica %q: %w", ErrRefused, n.config.Transport.Name(), newSupersededError(latest))
 	}
 	return nil
@@ -296,7 +296,7 @@ func (n *Node) CheckSupersession() error {
 
 // stopSuperseded stops the engine because a cluster with the later epoch exists.
 func (e *engine) stopSuperseded(epoch uint64) {
-	e.node.witnesses.addPosition(Position{Epoch: epoch})
+	e.node.commitProofs.addPosition(Position{Epoch: epoch})
 	e.stop(newSupersededError(epoch))
 }
 

@@ -1,4 +1,4 @@
 package consensus
 
 // GetHighestEpoch returns the highest epoch that a switch or a replica has reported to this one.
-func (n *Node) GetHighestEpoch() uint64 { return n.witnesses.getLatest().Epoch }
+func (n *Node) GetHighestEpoch() uint64 { return n.commitProofs.getLatest().Epoch }

@@ -57,7 +57,7 @@ func buildFormat2State(t *testing.T) *State {
 	f.commit(`type: host_fence, name: h1`, `type: tenant_delete, tenant: initech`)
 	_, _ = f.Apply(acme.newCommand("rejected", regroupPort, formatRulePut("conflict", "deny", "protocol: tcp")))
 	_, _ = f.Apply(&Command{Observation: &Observation{
-		Verdicts: []Verdict{{Machine: f.GetHostByID(3).GetMachine(), HostName: "h3",
+		MachineFaults: []MachineFault{{Machine: f.GetHostByID(3).GetMachine(), HostName: "h3",
 			Reason: ReasonDiverged, Version: 2, InstalledVersion: 3}},
 		Takeovers: map[uint64]uint64{4: 5},
 	}})
@@ -90,7 +90,7 @@ func describeMeaning(t *testing.T, s *State) map[string]any {
 	acme := &fixture{s, t, actor}
 	tenant, port := s.tenantsByID[actor.TenantID], f.findPortRecord("p1")
 	meaning := map[string]any{
-		"history": f.readHistory(HistoryQuery{Before: math.MaxUint64}), "verdicts": s.ListVerdicts(),
+		"history": f.readHistory(HistoryQuery{Before: math.MaxUint64}), "verdicts": s.ListMachineFaults(),
 		"hash": s.HashChain().GetLastHash().String(), "tenant requirements": fmt.Sprint(f.readTenantRequirements("acme")),
 		"internal values": fmt.Sprint(s.metadata.LastID, s.metadata.LastLevel1Version, s.metadata.LastLevel1ID, s.metadata.Restores,
 			s.GetHostByID(1).CreatedVersion, s.GetHostByID(1).EnrolledVersion, tenant.CreatedVersion, tenant.NotifiedVersion,

@@ -78,7 +78,7 @@ func (t *transaction) resumeFormerID(host *Host) {
 		return
 	}
 	restore, _ := t.GetLastRestore()
-	for _, v := range t.ListVerdicts() {
+	for _, v := range t.ListMachineFaults() {
 		isNamed := v.TunnelAddress == host.TunnelAddress && (v.HostName == host.Name || v.HostName == v.FormatPlaceholderName())
 		isUnused := v.HostID < min(restore.Version, host.ID) && t.GetHostByID(v.HostID) == nil
 		if v.Reason == ReasonUnregistered && isNamed && isUnused && !t.hasLostID(v.Machine) {
@@ -138,12 +138,12 @@ func (t *transaction) updateMachine(host *hostIndex, next *Host, operation *clie
 		t.metadata.Machines.addTombstone(host.GetMachine(), t.version)
 	}
 	if isReplaced && t.HasLevel(Level3) {
-		t.metadata.Machines.deleteVerdicts(func(v Verdict) bool { return v.Machine == host.GetMachine() && v.Reason == ReasonUnregistered })
+		t.metadata.Machines.deleteMachineFaults(func(v MachineFault) bool { return v.Machine == host.GetMachine() && v.Reason == ReasonUnregistered })
 		t.awaitFormerMachine(next.GetMachine())
 	}
 	if isReplaced || operation.Type == client.OperationHostEnroll {
 		next.EnrolledVersion = t.version
-		t.metadata.Machines.deleteVerdicts(func(v Verdict) bool { return v.HostID == host.ID && v.Reason == ReasonDuplicate })
+		t.metadata.Machines.deleteMachineFaults(func(v MachineFault) bool { return v.HostID == host.ID && v.Reason == ReasonDuplicate })
 	}
 	if privileged := operation.PrivilegedTunnelPort; privileged != nil && *privileged != host.HasPrivilegedTunnelPort {
 		next.HasPrivilegedTunnelPort = *privileged
@@ -160,7 +160,7 @@ func (t *transaction) updateMachine(host *hostIndex, next *Host, operation *clie
 // machine has acknowledged the host's departures.
 func (t *transaction) awaitFormerMachine(machine Machine) {
 	isFormer := slices.ContainsFunc(t.metadata.Machines.tombstones, func(other tombstone) bool { return other.Machine == machine }) ||
-		slices.ContainsFunc(t.ListVerdicts(), func(v Verdict) bool { return v.Machine == machine })
+		slices.ContainsFunc(t.ListMachineFaults(), func(v MachineFault) bool { return v.Machine == machine })
 	if isFormer && !slices.Contains(t.resumedHostIDs, machine.HostID) {
 		t.resumedHostIDs = append(t.resumedHostIDs, machine.HostID)
 	}
@@ -204,10 +204,10 @@ func (s *State) checkJoinToken(actor Actor, hostName string) *Error {
 // checkHeldEnrollment refuses to give an unregistered machine the id of the host that had its address in the backup. See resumeFormerID.
 func (t *transaction) checkHeldEnrollment(name string) *Error {
 	host := t.FindHost(name)
-	isSuccessor := func(v Verdict) bool {
+	isSuccessor := func(v MachineFault) bool {
 		return v.Reason == ReasonUnregistered && v.TunnelAddress == host.TunnelAddress && v.HostID > host.ID
 	}
-	if !t.HasLevel(Level3) || !t.IsRestoreHeld() || !slices.ContainsFunc(t.ListVerdicts(), isSuccessor) {
+	if !t.HasLevel(Level3) || !t.IsRestoreHeld() || !slices.ContainsFunc(t.ListMachineFaults(), isSuccessor) {
 		return nil
 	}
 	return newError(CodeStateConflict, "name", "the machine at %s replaced host %q after the backup, and would forward nothing until the "+
@@ -216,12 +216,12 @@ func (t *transaction) checkHeldEnrollment(name string) *Error {
 
 func (t *transaction) setHostFence(operation *client.Operation) *Error {
 	isFenced := operation.Type == client.OperationHostFence
-	if verdicts := t.selectUnregisteredMachines(operation); len(verdicts) > 0 && (isFenced || t.HasLevel(Level3)) {
+	if faults := t.selectUnregisteredMachines(operation); len(faults) > 0 && (isFenced || t.HasLevel(Level3)) {
 		if t.HasLevel(Level3) {
-			if err := t.checkMachinePreconditions(operation, verdicts); err != nil {
+			if err := t.checkMachinePreconditions(operation, faults); err != nil {
 				return err
 			}
-			t.metadata.Machines.setFences(verdicts, isFenced)
+			t.metadata.Machines.setFences(faults, isFenced)
 		}
 		return nil // No table of this history accepts the packets of an unregistered machine.
 	}
@@ -240,8 +240,8 @@ func (t *transaction) setHostFence(operation *client.Operation) *Error {
 }
 
 func (t *transaction) decommissionHost(operation *client.Operation) *Error {
-	if verdicts := t.selectUnregisteredMachines(operation); len(verdicts) > 0 {
-		return t.decommissionUnregisteredMachines(operation, verdicts)
+	if faults := t.selectUnregisteredMachines(operation); len(faults) > 0 {
+		return t.decommissionUnregisteredMachines(operation, faults)
 	}
 	host, err := t.resolveTargetHost(operation)
 	if err == nil && operation.TunnelAddress != "" {
@@ -260,7 +260,7 @@ func (t *transaction) decommissionHost(operation *client.Operation) *Error {
 		t.markHostPortsChanged(host)
 		t.awaitHostIsolation(host.Host)
 		t.metadata.Machines.addTombstone(host.GetMachine(), t.version)
-		t.metadata.Machines.deleteVerdicts(func(v Verdict) bool {
+		t.metadata.Machines.deleteMachineFaults(func(v MachineFault) bool {
 			return v.Machine == host.GetMachine() || v.HostID == host.ID && v.Reason != ReasonUnregistered
 		})
 	}
@@ -285,39 +285,39 @@ func checkTunnelAddress(host *Host, text string) *Error {
 	return err
 }
 
-// selectUnregisteredMachines returns the verdicts of the unregistered machines that the operation names. A name
+// selectUnregisteredMachines returns the machine faults of the unregistered machines that the operation names. A name
 // without a tunnel address refers to the registered host, if there is one.
-func (t *transaction) selectUnregisteredMachines(operation *client.Operation) (selected []Verdict) {
+func (t *transaction) selectUnregisteredMachines(operation *client.Operation) (selected []MachineFault) {
 	if operation.TunnelAddress == "" && t.FindHost(operation.Name) != nil {
 		return nil
 	}
 	address, _ := parseTunnelAddress(operation.TunnelAddress) // An invalid address selects nothing.
-	for _, verdict := range t.ListVerdicts() {
-		isNamed := verdict.HostName == operation.Name && (operation.TunnelAddress == "" || verdict.TunnelAddress == address)
-		if isNamed && verdict.Reason == ReasonUnregistered && !t.IsRegistered(verdict.Machine) {
-			selected = append(selected, verdict)
+	for _, fault := range t.ListMachineFaults() {
+		isNamed := fault.HostName == operation.Name && (operation.TunnelAddress == "" || fault.TunnelAddress == address)
+		if isNamed && fault.Reason == ReasonUnregistered && !t.IsRegistered(fault.Machine) {
+			selected = append(selected, fault)
 		}
 	}
 	return selected
 }
 
-func (t *transaction) checkMachinePreconditions(operation *client.Operation, verdicts []Verdict) *Error {
-	for _, verdict := range verdicts {
-		if err := t.checkPreconditions(operation, "host", verdict.HostName, verdict.HostID, verdict.Version); err != nil {
+func (t *transaction) checkMachinePreconditions(operation *client.Operation, faults []MachineFault) *Error {
+	for _, fault := range faults {
+		if err := t.checkPreconditions(operation, "host", fault.HostName, fault.HostID, fault.Version); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (t *transaction) decommissionUnregisteredMachines(operation *client.Operation, verdicts []Verdict) *Error {
-	if err := t.checkMachinePreconditions(operation, verdicts); err != nil {
+func (t *transaction) decommissionUnregisteredMachines(operation *client.Operation, faults []MachineFault) *Error {
+	if err := t.checkMachinePreconditions(operation, faults); err != nil {
 		return err
 	}
-	for _, verdict := range verdicts {
-		t.metadata.Machines.addTombstone(verdict.Machine, t.version)
+	for _, fault := range faults {
+		t.metadata.Machines.addTombstone(fault.Machine, t.version)
 	}
-	t.metadata.Machines.deleteVerdicts(func(v Verdict) bool { return slices.Contains(verdicts, v) })
+	t.metadata.Machines.deleteMachineFaults(func(v MachineFault) bool { return slices.Contains(faults, v) })
 	if t.HasLevel(Level3) && t.FindHost(operation.Name) == nil {
 		t.deleteJoinTokens(operation.Name)
 	}

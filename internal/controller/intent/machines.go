@@ -14,7 +14,7 @@ const (
 	maxUnregisteredAddressCount = 4
 )
 
-// The values of Verdict.Reason. The API reports them as the reason why a version is pending.
+// The values of MachineFault.Reason. The API reports them as the reason why a version is pending.
 const (
 	// ReasonDiverged means that the switch has applied a version that the cluster has lost.
 	ReasonDiverged = "diverged"
@@ -42,8 +42,8 @@ type tombstone struct {
 	version uint64
 }
 
-// A Verdict states that acknowledgments do not prove by which table a machine forwards.
-type Verdict struct {
+// A MachineFault states that acknowledgments do not prove by which table a machine forwards.
+type MachineFault struct {
 	Machine
 	HostName string `json:"host_name"`
 	Reason   string `json:"reason"`
@@ -51,13 +51,13 @@ type Verdict struct {
 	Version uint64 `json:"version"`
 	// InstalledVersion is that of the machine's table. It is 0 for ReasonDuplicate.
 	InstalledVersion uint64 `json:"installed_version,omitzero"`
-	// WitnessChecksum identifies the table of a diverged switch.
-	WitnessChecksum uint64 `json:"witness_checksum,omitzero"`
+	// CommitProofChecksum identifies the table of a diverged switch.
+	CommitProofChecksum uint64 `json:"witness_checksum,omitzero"`
 }
 
 // An Observation is a command that commits what a replica learned from switches. It takes no version.
 type Observation struct {
-	Verdicts []Verdict `json:"verdicts,omitempty"`
+	MachineFaults []MachineFault `json:"verdicts,omitempty"`
 	// Synchronized lists registered machines whose switch has acknowledged a table. A process binds its tunnel
 	// address exclusively, so no unregistered switch runs at their addresses.
 	Synchronized []Machine `json:"synchronized,omitempty"`
@@ -72,68 +72,68 @@ type Observation struct {
 // machineState is the replicated state about machines. A copy is unaffected by later writes to the original.
 type machineState struct {
 	tombstones []tombstone       // In version order. Elements are never overwritten.
-	verdicts   []Verdict         // Copied on write.
+	faults     []MachineFault    // Copied on write.
 	takeovers  map[uint64]uint64 // Copied on write.
 	// affectedHostIDs is the sorted union of Observation.AffectedHostIDs since the last restore. It is copied on write.
 	affectedHostIDs []uint64
-	// fencedMachines were fenced while unregistered. Only those that still have a verdict count. It is copied on write.
+	// fencedMachines were fenced while unregistered. Only those that still have a machine fault count. It is copied on write.
 	fencedMachines []Machine
 	installations  map[uint64]Installation // By host id. Copied on write.
 	// The next two describe the backups of the restores since the last release. They need Level3, and are copied on write.
-	backupChains             []HashChain
-	divergedWitnessChecksums []uint64
+	backupChains                 []HashChain
+	divergedCommitProofChecksums []uint64
 }
 
-// setFences fences or unfences the machines of verdicts, and forgets the machines that no longer have a verdict.
-func (m *machineState) setFences(verdicts []Verdict, isFenced bool) {
+// setFences fences or unfences the machines of faults, and forgets the machines that no longer have a machine fault.
+func (m *machineState) setFences(faults []MachineFault, isFenced bool) {
 	var fenced []Machine
-	for _, verdict := range m.verdicts {
-		if isSelected := slices.Contains(verdicts, verdict); isSelected && isFenced || !isSelected && m.isFenced(verdict) {
-			fenced = append(fenced, verdict.Machine)
+	for _, fault := range m.faults {
+		if isSelected := slices.Contains(faults, fault); isSelected && isFenced || !isSelected && m.isFenced(fault) {
+			fenced = append(fenced, fault.Machine)
 		}
 	}
 	m.fencedMachines = fenced
 }
 
-func (m *machineState) isFenced(verdict Verdict) bool {
-	return verdict.Reason == ReasonUnregistered && slices.Contains(m.fencedMachines, verdict.Machine)
+func (m *machineState) isFenced(fault MachineFault) bool {
+	return fault.Reason == ReasonUnregistered && slices.Contains(m.fencedMachines, fault.Machine)
 }
 
 // inheritsFence reports whether a new host has the name or the tunnel address of a fenced unregistered machine.
 func (m *machineState) inheritsFence(host *Host) bool {
-	return slices.ContainsFunc(m.verdicts, func(v Verdict) bool {
+	return slices.ContainsFunc(m.faults, func(v MachineFault) bool {
 		return (v.HostName == host.Name || v.TunnelAddress == host.TunnelAddress) && m.isFenced(v)
 	})
 }
 
-// addTombstone also covers the table in the machine's verdicts, whose lost version can exceed version.
+// addTombstone also covers the table in the machine's faults, whose lost version can exceed version.
 func (m *machineState) addTombstone(machine Machine, version uint64) {
-	for _, verdict := range m.verdicts {
-		if verdict.Machine == machine {
-			version = max(version, verdict.InstalledVersion+1)
+	for _, fault := range m.faults {
+		if fault.Machine == machine {
+			version = max(version, fault.InstalledVersion+1)
 		}
 	}
 	m.tombstones = append(m.tombstones, tombstone{machine, version})
 	m.tombstones = m.tombstones[max(0, len(m.tombstones)-maxTombstoneCount):]
 }
 
-func (m *machineState) deleteVerdicts(matches func(Verdict) bool) {
-	if slices.ContainsFunc(m.verdicts, matches) {
-		m.verdicts = slices.DeleteFunc(slices.Clone(m.verdicts), matches)
+func (m *machineState) deleteMachineFaults(matches func(MachineFault) bool) {
+	if slices.ContainsFunc(m.faults, matches) {
+		m.faults = slices.DeleteFunc(slices.Clone(m.faults), matches)
 	}
 }
 
 // applyObservation ignores the parts of observation that transactions have outdated since its proposal.
 func (m *machineState) applyObservation(s *State, observation *Observation) {
-	for _, verdict := range observation.Verdicts {
-		if m.acceptsVerdict(s, verdict) {
-			m.deleteVerdicts(func(known Verdict) bool { return s.replacesPlaceholder(verdict, known) })
-			m.verdicts = append(slices.Clip(m.verdicts), verdict)
+	for _, fault := range observation.MachineFaults {
+		if m.acceptsMachineFault(s, fault) {
+			m.deleteMachineFaults(func(known MachineFault) bool { return s.replacesPlaceholder(fault, known) })
+			m.faults = append(slices.Clip(m.faults), fault)
 		}
 	}
 	for _, machine := range observation.Synchronized {
 		if s.IsRegistered(machine) {
-			m.deleteVerdicts(func(v Verdict) bool {
+			m.deleteMachineFaults(func(v MachineFault) bool {
 				return v.Reason == ReasonUnregistered && v.TunnelAddress == machine.TunnelAddress
 			})
 		}
@@ -153,34 +153,34 @@ func (m *machineState) applyObservation(s *State, observation *Observation) {
 	}
 }
 
-// acceptsVerdict reports whether verdict is new, and still holds in s.
-func (m *machineState) acceptsVerdict(s *State, verdict Verdict) bool {
+// acceptsMachineFault reports whether fault is new, and still holds in s.
+func (m *machineState) acceptsMachineFault(s *State, fault MachineFault) bool {
 	addressCount := 0
-	for _, known := range m.verdicts {
-		if known.HostID == verdict.HostID && known.Reason == verdict.Reason && !s.replacesPlaceholder(verdict, known) {
-			if known.Reason != ReasonUnregistered || known.Machine == verdict.Machine {
+	for _, known := range m.faults {
+		if known.HostID == fault.HostID && known.Reason == fault.Reason && !s.replacesPlaceholder(fault, known) {
+			if known.Reason != ReasonUnregistered || known.Machine == fault.Machine {
 				return false
 			}
 			addressCount++
 		}
 	}
-	switch verdict.Reason {
+	switch fault.Reason {
 	case ReasonDiverged:
-		return s.IsRegistered(verdict.Machine)
+		return s.IsRegistered(fault.Machine)
 	case ReasonDuplicate:
-		return s.IsRegistered(verdict.Machine) && s.GetHostByID(verdict.HostID).EnrolledVersion <= verdict.Version
+		return s.IsRegistered(fault.Machine) && s.GetHostByID(fault.HostID).EnrolledVersion <= fault.Version
 	case ReasonUnregistered:
-		isAccountedFor := s.IsRegistered(verdict.Machine) || s.IsRetired(verdict.Machine, verdict.InstalledVersion)
-		return !isAccountedFor && addressCount < maxUnregisteredAddressCount && !m.isRevoked(s, verdict.HostID)
+		isAccountedFor := s.IsRegistered(fault.Machine) || s.IsRetired(fault.Machine, fault.InstalledVersion)
+		return !isAccountedFor && addressCount < maxUnregisteredAddressCount && !m.isRevoked(s, fault.HostID)
 	default:
 		return false
 	}
 }
 
-// replacesPlaceholder reports whether verdict supplies the name that known lacks.
-func (s *State) replacesPlaceholder(verdict, known Verdict) bool {
-	return s.HasLevel(Level3) && known.Machine == verdict.Machine && known.Reason == verdict.Reason &&
-		known.HostName == known.FormatPlaceholderName() && verdict.HostName != known.HostName
+// replacesPlaceholder reports whether fault supplies the name that known lacks.
+func (s *State) replacesPlaceholder(fault, known MachineFault) bool {
+	return s.HasLevel(Level3) && known.Machine == fault.Machine && known.Reason == fault.Reason &&
+		known.HostName == known.FormatPlaceholderName() && fault.HostName != known.HostName
 }
 
 // isRevoked reports whether the host was decommissioned, so that its certificate must not make versions pending
@@ -202,8 +202,8 @@ func (s *State) hasLostID(machine Machine) bool {
 	})
 }
 
-// IsMachineFenced reports whether an operator has fenced the unregistered machine of verdict.
-func (s *State) IsMachineFenced(verdict Verdict) bool { return s.metadata.Machines.isFenced(verdict) }
+// IsMachineFenced reports whether an operator has fenced the unregistered machine of fault.
+func (s *State) IsMachineFenced(fault MachineFault) bool { return s.metadata.Machines.isFenced(fault) }
 
 // IsRegistered reports whether machine has the current tunnel address of an existing host.
 func (s *State) IsRegistered(machine Machine) bool {
@@ -219,9 +219,9 @@ func (s *State) IsRetired(machine Machine, installedVersion uint64) bool {
 }
 
 // IsDecommissioned reports whether machine has the certificate of a decommissioned host, and no version awaits it. No
-// verdict can list it and no later version registers its id, so it may be given an empty table at any address and version.
+// machine fault can list it and no later version registers its id, so it may be given an empty table at any address and version.
 func (s *State) IsDecommissioned(machine Machine) bool {
-	isAwaited := slices.ContainsFunc(s.ListVerdicts(), func(v Verdict) bool { return v.Machine == machine })
+	isAwaited := slices.ContainsFunc(s.ListMachineFaults(), func(v MachineFault) bool { return v.Machine == machine })
 	return !isAwaited && s.metadata.Machines.isRevoked(s, machine.HostID)
 }
 
@@ -237,20 +237,20 @@ func (s *State) IsForgotten(machine Machine, installedVersion uint64, hasEntries
 	return s.checkVersionExists(installedVersion) != nil
 }
 
-// BuildForgottenVerdict returns the verdict of a machine that holds the certificate of a host that s does not register.
-func (s *State) BuildForgottenVerdict(hostID uint64, hostName, tunnelAddress string) (verdict Verdict, isForgotten bool) {
+// BuildForgottenMachineFault returns the machine fault of a machine that holds the certificate of a host that s does not register.
+func (s *State) BuildForgottenMachineFault(hostID uint64, hostName, tunnelAddress string) (fault MachineFault, isForgotten bool) {
 	address, err := parseTunnelAddress(tunnelAddress)
-	verdict = Verdict{Machine: Machine{HostID: hostID, TunnelAddress: address}, HostName: hostName, Reason: ReasonUnregistered}
-	return verdict, err == nil && s.GetHostByID(hostID) == nil && !s.hasLostID(verdict.Machine)
+	fault = MachineFault{Machine: Machine{HostID: hostID, TunnelAddress: address}, HostName: hostName, Reason: ReasonUnregistered}
+	return fault, err == nil && s.GetHostByID(hostID) == nil && !s.hasLostID(fault.Machine)
 }
 
-// AcceptsVerdict reports whether an Observation would add verdict.
-func (s *State) AcceptsVerdict(verdict Verdict) bool {
-	return s.metadata.Machines.acceptsVerdict(s, verdict)
+// AcceptsMachineFault reports whether an Observation would add fault.
+func (s *State) AcceptsMachineFault(fault MachineFault) bool {
+	return s.metadata.Machines.acceptsMachineFault(s, fault)
 }
 
-// ListVerdicts returns the committed verdicts. The slice is immutable.
-func (s *State) ListVerdicts() []Verdict { return s.metadata.Machines.verdicts }
+// ListMachineFaults returns the committed machine faults. The slice is immutable.
+func (s *State) ListMachineFaults() []MachineFault { return s.metadata.Machines.faults }
 
 // IsAffectedByRestore reports whether a report of the last restore has listed a disconnected port on the host.
 func (s *State) IsAffectedByRestore(hostID uint64) bool {

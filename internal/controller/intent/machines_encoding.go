@@ -10,17 +10,17 @@ import (
 )
 
 func (m *machineState) toMessage() *machinepb.MachineState {
-	message := &machinepb.MachineState{AffectedHostIds: m.affectedHostIDs, DivergedWitnessChecksums: m.divergedWitnessChecksums}
+	message := &machinepb.MachineState{AffectedHostIds: m.affectedHostIDs, DivergedWitnessChecksums: m.divergedCommitProofChecksums}
 	for _, chain := range m.backupChains {
 		message.BackupChains = append(message.BackupChains, &machinepb.BackupChain{Version: chain.version, Hashes: chain.encode()})
 	}
 	for _, t := range m.tombstones {
 		message.Tombstones = append(message.Tombstones, &machinepb.Tombstone{Machine: encodeMachine(t.Machine), Version: t.version})
 	}
-	for _, v := range m.verdicts {
+	for _, v := range m.faults {
 		message.Verdicts = append(message.Verdicts, &machinepb.Verdict{
 			Machine: encodeMachine(v.Machine), HostName: v.HostName, Reason: v.Reason,
-			Version: v.Version, InstalledVersion: v.InstalledVersion, WitnessChecksum: v.WitnessChecksum,
+			Version: v.Version, InstalledVersion: v.InstalledVersion, WitnessChecksum: v.CommitProofChecksum,
 		})
 	}
 	for _, machine := range m.fencedMachines {
@@ -39,7 +39,7 @@ func (m *machineState) toMessage() *machinepb.MachineState {
 // newMachineState is the inverse of toMessage. message may be nil.
 func newMachineState(message *machinepb.MachineState) (m machineState, _ error) {
 	m.affectedHostIDs = sortUnique(slices.Clone(message.GetAffectedHostIds()))
-	m.divergedWitnessChecksums = slices.Clone(message.GetDivergedWitnessChecksums())
+	m.divergedCommitProofChecksums = slices.Clone(message.GetDivergedWitnessChecksums())
 	for _, stored := range message.GetBackupChains() {
 		chain, err := DecodeHashChain(stored.Version, stored.Hashes)
 		if err != nil {
@@ -59,9 +59,9 @@ func newMachineState(message *machinepb.MachineState) (m machineState, _ error) 
 		if err != nil {
 			return machineState{}, err
 		}
-		m.verdicts = append(m.verdicts, Verdict{
+		m.faults = append(m.faults, MachineFault{
 			Machine: machine, HostName: v.HostName, Reason: v.Reason,
-			Version: v.Version, InstalledVersion: v.InstalledVersion, WitnessChecksum: v.WitnessChecksum,
+			Version: v.Version, InstalledVersion: v.InstalledVersion, CommitProofChecksum: v.WitnessChecksum,
 		})
 	}
 	for _, fenced := range message.GetFencedMachines() {

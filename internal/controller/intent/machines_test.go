@@ -47,10 +47,10 @@ func (f *machineFixture) observe(observation Observation) {
 	require.Equal(f.t, version, f.Version())
 }
 
-func (f *machineFixture) addVerdict(machine Machine, reason string) Verdict {
-	verdict := Verdict{Machine: machine, HostName: "host", Reason: reason, Version: f.Version(), InstalledVersion: f.Version()}
-	f.observe(Observation{Verdicts: []Verdict{verdict}})
-	return verdict
+func (f *machineFixture) addMachineFault(machine Machine, reason string) MachineFault {
+	fault := MachineFault{Machine: machine, HostName: "host", Reason: reason, Version: f.Version(), InstalledVersion: f.Version()}
+	f.observe(Observation{MachineFaults: []MachineFault{fault}})
+	return fault
 }
 
 func (f *machineFixture) getMachineAtPort(port uint16) Machine {
@@ -84,95 +84,95 @@ func TestOnlyAnUnregisteredMachineWithAnOlderTableIsRetired(t *testing.T) {
 	require.False(t, f.IsRetired(f.machine, 1))
 }
 
-func TestRejectedTransactionLeavesTombstonesAndVerdicts(t *testing.T) {
+func TestRejectedTransactionLeavesTombstonesAndMachineFaults(t *testing.T) {
 	f := newMachineFixture(t, Level2)
-	verdict := f.addVerdict(f.machine, ReasonDuplicate)
+	fault := f.addMachineFault(f.machine, ReasonDuplicate)
 	move := client.Operation{Type: client.OperationHostUpdate, Name: "host", TunnelAddress: "192.0.2.2", FormerMachineStopped: true}
 	require.Error(t, f.execute(move, client.Operation{Type: client.OperationHostFence, Name: "absent"}))
 	require.Empty(t, f.metadata.Machines.tombstones)
-	require.Equal(t, []Verdict{verdict}, f.ListVerdicts())
+	require.Equal(t, []MachineFault{fault}, f.ListMachineFaults())
 }
 
 func TestEnrollmentEndsADuplicateAndOnlyARestoreEndsADivergence(t *testing.T) {
 	f := newMachineFixture(t, Level2)
-	duplicate, diverged := f.addVerdict(f.machine, ReasonDuplicate), f.addVerdict(f.machine, ReasonDiverged)
+	duplicate, diverged := f.addMachineFault(f.machine, ReasonDuplicate), f.addMachineFault(f.machine, ReasonDiverged)
 	require.NoError(t, f.execute(client.Operation{Type: client.OperationHostUpdate, Name: "host", Rack: "rack"}))
-	require.Equal(t, []Verdict{duplicate, diverged}, f.ListVerdicts())
+	require.Equal(t, []MachineFault{duplicate, diverged}, f.ListMachineFaults())
 	require.NoError(t, f.execute(client.Operation{Type: client.OperationHostEnroll, Name: "host"}))
-	f.observe(Observation{Verdicts: []Verdict{duplicate, diverged}}) // A delayed proposal.
-	require.Equal(t, []Verdict{diverged}, f.ListVerdicts())
+	f.observe(Observation{MachineFaults: []MachineFault{duplicate, diverged}}) // A delayed proposal.
+	require.Equal(t, []MachineFault{diverged}, f.ListMachineFaults())
 	f.AdvanceForRestore(time.Unix(1, 0))
-	require.Empty(t, f.ListVerdicts())
+	require.Empty(t, f.ListMachineFaults())
 }
 
 func TestTunnelAddressSelectsAmongMachinesWithOneName(t *testing.T) {
 	f := newMachineFixture(t, Level2)
 	forgotten := f.getMachineAtPort(7000)
-	verdict := f.addVerdict(forgotten, ReasonUnregistered)
+	fault := f.addMachineFault(forgotten, ReasonUnregistered)
 	require.ErrorContains(t, f.decommission("host", "192.0.2.9"), "no machine")
 	require.ErrorContains(t, f.decommission("host", "text"), "tunnel_address")
 	require.NoError(t, f.decommission("host", "192.0.2.1:7000"))
-	f.observe(Observation{Verdicts: []Verdict{verdict}}) // A delayed proposal.
-	require.Empty(t, f.ListVerdicts())
+	f.observe(Observation{MachineFaults: []MachineFault{fault}}) // A delayed proposal.
+	require.Empty(t, f.ListMachineFaults())
 	require.True(t, f.IsRegistered(f.machine))
-	require.True(t, f.IsRetired(forgotten, verdict.InstalledVersion))
+	require.True(t, f.IsRetired(forgotten, fault.InstalledVersion))
 }
 
 func TestDecommissioningCoversATableAheadOfTheCluster(t *testing.T) {
 	f := newMachineFixture(t, Level2)
-	verdict := Verdict{Machine: f.getMachineAtPort(7000), HostName: "host", Reason: ReasonUnregistered, InstalledVersion: 100}
-	f.observe(Observation{Verdicts: []Verdict{verdict}})
+	fault := MachineFault{Machine: f.getMachineAtPort(7000), HostName: "host", Reason: ReasonUnregistered, InstalledVersion: 100}
+	f.observe(Observation{MachineFaults: []MachineFault{fault}})
 	require.NoError(t, f.decommission("host", "192.0.2.1:7000"))
-	require.False(t, f.AcceptsVerdict(verdict))
-	require.True(t, f.IsRetired(verdict.Machine, 100))
-	require.False(t, f.IsRetired(verdict.Machine, 101))
+	require.False(t, f.AcceptsMachineFault(fault))
+	require.True(t, f.IsRetired(fault.Machine, 100))
+	require.False(t, f.IsRetired(fault.Machine, 101))
 }
 
-func TestOneCertificateAddsFewVerdictsAndNoneOnceRevoked(t *testing.T) {
+func TestOneCertificateAddsFewMachineFaultsAndNoneOnceRevoked(t *testing.T) {
 	f := newMachineFixture(t, Level2)
-	addVerdicts := func() {
+	addMachineFaults := func() {
 		for port := range uint16(20) {
-			f.addVerdict(f.getMachineAtPort(7000+port), ReasonUnregistered)
+			f.addMachineFault(f.getMachineAtPort(7000+port), ReasonUnregistered)
 		}
 	}
-	addVerdicts()
-	require.Len(t, f.ListVerdicts(), maxUnregisteredAddressCount)
+	addMachineFaults()
+	require.Len(t, f.ListMachineFaults(), maxUnregisteredAddressCount)
 	require.NoError(t, f.decommission("host", ""))
-	require.Len(t, f.ListVerdicts(), maxUnregisteredAddressCount, "only the registered machine was declared stopped")
+	require.Len(t, f.ListMachineFaults(), maxUnregisteredAddressCount, "only the registered machine was declared stopped")
 	require.NoError(t, f.decommission("host", ""))
-	addVerdicts()
-	require.Empty(t, f.ListVerdicts())
+	addMachineFaults()
+	require.Empty(t, f.ListMachineFaults())
 }
 
 func TestSnapshotKeepsTheMachineState(t *testing.T) {
 	f := newMachineFixture(t, Level2)
-	f.addVerdict(f.getMachineAtPort(7000), ReasonUnregistered)
+	f.addMachineFault(f.getMachineAtPort(7000), ReasonUnregistered)
 	require.NoError(t, f.decommission("host", "192.0.2.1:7000"))
-	diverged := Verdict{Machine: f.machine, HostName: "host", Reason: ReasonDiverged, Version: 2, InstalledVersion: 3, WitnessChecksum: 4}
-	f.observe(Observation{Verdicts: []Verdict{diverged}, Takeovers: map[uint64]uint64{f.machine.HostID: 1<<64 - 1, 99: 1}})
+	diverged := MachineFault{Machine: f.machine, HostName: "host", Reason: ReasonDiverged, Version: 2, InstalledVersion: 3, CommitProofChecksum: 4}
+	f.observe(Observation{MachineFaults: []MachineFault{diverged}, Takeovers: map[uint64]uint64{f.machine.HostID: 1<<64 - 1, 99: 1}})
 	var buffer bytes.Buffer
 	require.NoError(t, f.Snapshot().Encode(&buffer))
 	decoded, err := DecodeSnapshot(&buffer)
 	require.NoError(t, err)
-	require.Equal(t, []Verdict{diverged}, decoded.ListVerdicts())
+	require.Equal(t, []MachineFault{diverged}, decoded.ListMachineFaults())
 	require.True(t, decoded.IsRetired(f.getMachineAtPort(7000), 1))
 	require.Equal(t, map[uint64]uint64{f.machine.HostID: 1<<64 - 1}, decoded.metadata.Machines.takeovers)
 }
 
 func TestMachineThatIsDeclaredStoppedIsNoLongerUnregistered(t *testing.T) {
-	for level, expectedVerdictCount := range map[int]int{Level2: 1, Level3: 0} {
+	for level, expectedMachineFaultCount := range map[int]int{Level2: 1, Level3: 0} {
 		f := newMachineFixture(t, level)
-		f.addVerdict(f.getMachineAtPort(7000), ReasonUnregistered)
+		f.addMachineFault(f.getMachineAtPort(7000), ReasonUnregistered)
 		for _, address := range []string{"192.0.2.1:7000", "192.0.2.3"} {
 			require.NoError(t, f.execute(client.Operation{Type: client.OperationHostUpdate, Name: "host", TunnelAddress: address, FormerMachineStopped: true}))
 		}
-		require.Len(t, f.ListVerdicts(), expectedVerdictCount)
+		require.Len(t, f.ListMachineFaults(), expectedMachineFaultCount)
 	}
 }
 
 func (f *machineFixture) addUnregisteredMachine(name string) {
 	machine := Machine{HostID: 99, TunnelAddress: netip.MustParseAddrPort("192.0.2.9:6081")}
-	f.observe(Observation{Verdicts: []Verdict{{Machine: machine, HostName: name, Reason: ReasonUnregistered}}})
+	f.observe(Observation{MachineFaults: []MachineFault{{Machine: machine, HostName: name, Reason: ReasonUnregistered}}})
 }
 
 func TestFencedUnregisteredMachineEnrollsFenced(t *testing.T) {
@@ -216,7 +216,7 @@ func TestDecommissioningAnUnregisteredMachineDeletesItsJoinTokens(t *testing.T) 
 			require.NoError(t, f.execute(client.Operation{Type: client.OperationTokenCreate, Token: &token}))
 		}
 		f.addUnregisteredMachine("late")
-		f.addVerdict(f.getMachineAtPort(7000), ReasonUnregistered)
+		f.addMachineFault(f.getMachineAtPort(7000), ReasonUnregistered)
 		require.NoError(t, f.decommission("host", "192.0.2.1:7000"))
 		require.Equal(t, 2, f.tokens.Len(), "the registered host keeps its token")
 		require.NoError(t, f.decommission("late", ""))
@@ -245,17 +245,17 @@ func TestOperationOnAnUnregisteredMachineChecksItsPreconditions(t *testing.T) {
 	for _, operationType := range []string{client.OperationHostFence, client.OperationHostUnfence, client.OperationHostDecommission} {
 		t.Run(operationType, func(t *testing.T) {
 			f := newMachineFixture(t, Level3)
-			verdict := Verdict{
+			fault := MachineFault{
 				Machine:  Machine{HostID: 99, TunnelAddress: netip.MustParseAddrPort("192.0.2.9:6081")},
 				HostName: "late", Reason: ReasonUnregistered, Version: f.Version(),
 			}
-			f.observe(Observation{Verdicts: []Verdict{verdict}})
+			f.observe(Observation{MachineFaults: []MachineFault{fault}})
 			executeOperation := func(id, version uint64) error {
 				return f.execute(client.Operation{Type: operationType, Name: "late", ExpectedID: &id, ExpectedVersion: &version})
 			}
-			require.ErrorContains(t, executeOperation(verdict.HostID+1, verdict.Version), "but expected_id is")
-			require.ErrorContains(t, executeOperation(verdict.HostID, verdict.Version+1), "but expected_version is")
-			require.NoError(t, executeOperation(verdict.HostID, verdict.Version))
+			require.ErrorContains(t, executeOperation(fault.HostID+1, fault.Version), "but expected_id is")
+			require.ErrorContains(t, executeOperation(fault.HostID, fault.Version+1), "but expected_version is")
+			require.NoError(t, executeOperation(fault.HostID, fault.Version))
 		})
 	}
 }

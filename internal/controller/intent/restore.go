@@ -45,7 +45,7 @@ func (s *State) AdvanceForRestoreAfter(now time.Time, backupAge time.Duration, h
 	s.metadata.Restores = append(slices.Clone(s.metadata.Restores), restore)
 	s.metadata.Machines.affectedHostIDs = nil
 	// Every host must acknowledge the restore, which replaces a diverged table.
-	s.metadata.Machines.deleteVerdicts(func(v Verdict) bool { return v.Reason == ReasonDiverged })
+	s.metadata.Machines.deleteMachineFaults(func(v MachineFault) bool { return v.Reason == ReasonDiverged })
 	for host := range s.Hosts() {
 		s.awaitRestoreOnHost(host.ID)
 	}
@@ -126,6 +126,6 @@ func (t *transaction) releaseRestore(*client.Operation) *Error {
 	}
 	t.metadata.Restores = slices.Clone(t.metadata.Restores)
 	t.metadata.Restores[len(t.metadata.Restores)-1].Released = true
-	t.metadata.Machines.backupChains, t.metadata.Machines.divergedWitnessChecksums = nil, nil
+	t.metadata.Machines.backupChains, t.metadata.Machines.divergedCommitProofChecksums = nil, nil
 	return nil
 }

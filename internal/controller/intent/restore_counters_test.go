@@ -39,10 +39,10 @@ func TestDialingMachineReplacesItsPlaceholderNameFromLevel3(t *testing.T) {
 	for level, expected := range map[int]string{Level2: "unknown-9", Level3: "late"} {
 		s := NewStateAtLevel(level)
 		for _, name := range []string{"unknown-9", "late", "unknown-9"} {
-			_, err := s.Apply(&Command{Observation: &Observation{Verdicts: []Verdict{{Machine: machine, HostName: name, Reason: ReasonUnregistered}}}})
+			_, err := s.Apply(&Command{Observation: &Observation{MachineFaults: []MachineFault{{Machine: machine, HostName: name, Reason: ReasonUnregistered}}}})
 			require.NoError(t, err)
 		}
-		require.Len(t, s.ListVerdicts(), 1)
-		require.Equal(t, expected, s.ListVerdicts()[0].HostName)
+		require.Len(t, s.ListMachineFaults(), 1)
+		require.Equal(t, expected, s.ListMachineFaults()[0].HostName)
 	}
 }

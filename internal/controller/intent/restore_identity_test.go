@@ -31,12 +31,12 @@ func TestOnlyADeclarationInTheBackupOrForTheMachineEndsItsID(t *testing.T) {
 		f := newMachineFixture(t, Level3)
 		stopped := Machine{HostID: 99, TunnelAddress: netip.MustParseAddrPort(test.stoppedAddress)}
 		f.AdvanceForRestore(time.Unix(1, 0))
-		f.observe(Observation{Verdicts: []Verdict{{Machine: stopped, HostName: "late", Reason: ReasonUnregistered}}})
+		f.observe(Observation{MachineFaults: []MachineFault{{Machine: stopped, HostName: "late", Reason: ReasonUnregistered}}})
 		require.NoError(t, f.decommission("late", test.stoppedAddress))
 		if test.isInBackup {
 			f.AdvanceForRestore(time.Unix(2, 0))
 		}
-		_, isForgotten := f.BuildForgottenVerdict(99, "late", "192.0.2.9")
+		_, isForgotten := f.BuildForgottenMachineFault(99, "late", "192.0.2.9")
 		require.Equal(t, test.isResumed, isForgotten, "%+v", test)
 		f.addUnregisteredMachine("late")
 		require.NoError(t, f.execute(client.Operation{Type: client.OperationHostEnroll, Name: "late", TunnelAddress: "192.0.2.9"}))

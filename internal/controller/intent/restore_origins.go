@@ -22,9 +22,9 @@ func (s *State) retainBackupEvidence() {
 	}
 	m := &s.metadata.Machines
 	m.backupChains = append(slices.Clip(m.backupChains), s.hashChain)
-	for _, verdict := range m.verdicts {
-		if verdict.Reason == ReasonDiverged {
-			m.divergedWitnessChecksums = append(slices.Clip(m.divergedWitnessChecksums), verdict.WitnessChecksum)
+	for _, fault := range m.faults {
+		if fault.Reason == ReasonDiverged {
+			m.divergedCommitProofChecksums = append(slices.Clip(m.divergedCommitProofChecksums), fault.CommitProofChecksum)
 		}
 	}
 }
@@ -32,10 +32,10 @@ func (s *State) retainBackupEvidence() {
 // IsLevel3BackupHeld reports whether the restore of a backup that had Level3 awaits its release.
 func (s *State) IsLevel3BackupHeld() bool { return len(s.metadata.Machines.backupChains) > 0 }
 
-// FindTableOrigin judges a table of version. hash is 0 if the table's witness has none.
-func (s *State) FindTableOrigin(version uint64, hash VersionHash, witnessChecksum uint64) TableOrigin {
+// FindTableOrigin judges a table of version. hash is 0 if the table's commit proof has none.
+func (s *State) FindTableOrigin(version uint64, hash VersionHash, commitProofChecksum uint64) TableOrigin {
 	m := &s.metadata.Machines
-	if s.checkVersionExists(version) != nil || slices.Contains(m.divergedWitnessChecksums, witnessChecksum) {
+	if s.checkVersionExists(version) != nil || slices.Contains(m.divergedCommitProofChecksums, commitProofChecksum) {
 		return OriginLost
 	}
 	for _, chain := range m.backupChains {

@@ -65,9 +65,9 @@ func (s *session) synchronize(hello *protocol.Hello) error {
 		return s.admitUnregistered(hello, (divergence != nil || isOutdated) && len(hello.Segments) > 0, err)
 	}
 	if divergence != nil {
-		verdict := s.newVerdict(intent.ReasonDiverged, hello.Version)
-		verdict.WitnessChecksum = xxh3.Hash(hello.Witness)
-		source.ReportVerdict(verdict)
+		fault := s.newMachineFault(intent.ReasonDiverged, hello.Version)
+		fault.CommitProofChecksum = xxh3.Hash(hello.CommitProof)
+		source.ReportMachineFault(fault)
 	}
 	if err != nil {
 		return err
@@ -139,18 +139,18 @@ func (s *session) watchTable(ctx context.Context, hello *protocol.Hello, acknowl
 	}
 }
 
-// verifyTable consults the committed verdicts first, because they outlast the hashes that prove a divergence.
+// verifyTable consults the committed machine faults first, because they outlast the hashes that prove a divergence.
 func (s *session) verifyTable(hello *protocol.Hello) error {
 	r := s.reconciler
 	r.mutex.Lock()
-	verdicts := r.verdicts[s.host.ID]
+	faults := r.faults[s.host.ID]
 	r.mutex.Unlock()
-	for _, verdict := range verdicts {
-		if verdict.Reason == intent.ReasonDiverged && verdict.WitnessChecksum == xxh3.Hash(hello.Witness) {
+	for _, fault := range faults {
+		if fault.Reason == intent.ReasonDiverged && fault.CommitProofChecksum == xxh3.Hash(hello.CommitProof) {
 			return fmt.Errorf("%w: version=%d", ErrDiverged, hello.Version)
 		}
 	}
-	return r.config.Source.VerifyWitness(s.ctx, hello.Witness)
+	return r.config.Source.VerifyCommitProof(s.ctx, hello.CommitProof)
 }
 
 func checkCompatibility(hello *protocol.Hello, target Target) error {
@@ -233,7 +233,7 @@ func (r *Reconciler) attachSession(s *session, target Target, contactVersion uin
 	}
 	r.attached[s.host.ID] = s
 	r.metrics.switches.Set(float64(len(r.attached)))
-	r.version, r.witness, r.featureLevel = target.Version, target.Witness, target.FeatureLevel
+	r.version, r.commitProof, r.featureLevel = target.Version, target.CommitProof, target.FeatureLevel
 	s.sentVersion, s.contactVersion, s.targetDigest = target.Version, contactVersion, sumDigests(target.Segments)
 	s.isInFlight, s.isHeld = true, target.IsHeld
 	return nil

@@ -72,7 +72,7 @@ func (r *Reconciler) takeNextDelta(now time.Time) *outgoingDelta {
 	outgoing := outgoingDeltas.Get().(*outgoingDelta)
 	outgoing.session = s
 	delta := &outgoing.delta
-	delta.BaseVersion, delta.Version, delta.Witness = s.sentVersion, r.version, r.witness
+	delta.BaseVersion, delta.Version, delta.CommitProof = s.sentVersion, r.version, r.commitProof
 	delta.DigestHigh, delta.DigestLow, delta.UsesGrants = s.targetDigest.High, s.targetDigest.Low, r.featureLevel >= intent.Level3
 	outgoing.updates, s.queue = s.queue, outgoing.updates
 	outgoing.size = s.queueSize
@@ -114,7 +114,7 @@ func (r *Reconciler) recordAcknowledgment(s *session, acknowledgment *protocol.A
 		s.contactVersion = acknowledgment.Version
 		diskState := min(classifyDisk(acknowledgment.WriteMilliseconds), enforcement.DiskState_SLOW_DISK) // The write has ended.
 		r.setStatus(s, streamStatus{state: enforcement.StreamState_APPLYING, diskState: diskState})
-		if len(r.verdicts[s.host.ID]) == 0 && !s.isCopy {
+		if len(r.faults[s.host.ID]) == 0 && !s.isCopy {
 			s.acknowledgedVersion = acknowledgment.Version
 		}
 		if !s.isUnverified {

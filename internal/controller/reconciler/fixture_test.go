@@ -89,7 +89,7 @@ func (f *fixture) update(modify func()) {
 func (f *fixture) ReadTarget(hostID uint64, read func(Target) error) error {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	target := Target{Version: f.version, Witness: formatWitness(f.version), IsHeld: f.isHeld, Installation: f.installation}
+	target := Target{Version: f.version, CommitProof: formatCommitProof(f.version), IsHeld: f.isHeld, Installation: f.installation}
 	if hostID != unregisteredHostID {
 		target.TunnelAddress = tunnelAddress
 	}
@@ -129,7 +129,7 @@ func (f *fixture) CommitInstallation(context.Context, pki.Identity, uint64) erro
 
 func (f *fixture) HasCompleteReports() bool { return true }
 
-func (f *fixture) VerifyWitness(context.Context, []byte) error { return nil }
+func (f *fixture) VerifyCommitProof(context.Context, []byte) error { return nil }
 
 func (f *fixture) GetRegistration(machine intent.Machine, _ *protocol.Hello) Registration {
 	if f.isRetired.Load() {
@@ -141,12 +141,12 @@ func (f *fixture) GetRegistration(machine intent.Machine, _ *protocol.Hello) Reg
 	return Registered
 }
 
-func (f *fixture) ReportVerdict(verdict intent.Verdict) {
-	f.t.Errorf("unexpected verdict %+v", verdict)
+func (f *fixture) ReportMachineFault(fault intent.MachineFault) {
+	f.t.Errorf("unexpected verdict %+v", fault)
 }
 
-func (f *fixture) CommitVerdicts(_ context.Context, verdicts ...intent.Verdict) error {
-	f.t.Errorf("unexpected verdicts %+v", verdicts)
+func (f *fixture) CommitMachineFaults(_ context.Context, faults ...intent.MachineFault) error {
+	f.t.Errorf("unexpected verdicts %+v", faults)
 	return nil
 }
 
@@ -169,7 +169,7 @@ func (f *fixture) RenewCertificate(_ context.Context, host pki.Identity, request
 	return fmt.Appendf(nil, "%s for %s", request, host.Name), nil
 }
 
-func formatWitness(version uint64) []byte { return fmt.Append(nil, "witness ", version) }
+func formatCommitProof(version uint64) []byte { return fmt.Append(nil, "witness ", version) }
 
 // putRules commits one version that writes rules firstID to lastID of a network.
 func (f *fixture) putRules(networkID, firstID, lastID uint64) (version uint64) {
@@ -189,7 +189,7 @@ func (f *fixture) putRules(networkID, firstID, lastID uint64) (version uint64) {
 	f.segments[networkID], update = f.segments[networkID].Apply(entries, nil)
 	change := Change{Version: f.version}
 	change.AddUpdate(update, slices.Values([]uint64{1, 2}), 2)
-	f.reconciler.Publish([]Change{change}, formatWitness(f.version))
+	f.reconciler.Publish([]Change{change}, formatCommitProof(f.version))
 	return f.version
 }
 

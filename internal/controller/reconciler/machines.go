@@ -30,8 +30,8 @@ const (
 
 var errRegistrationChanged = errors.New("the machine's registration has changed")
 
-func (s *session) newVerdict(reason string, installedVersion uint64) intent.Verdict {
-	return intent.Verdict{Machine: s.getMachine(), HostName: s.host.Name, Reason: reason, InstalledVersion: installedVersion}
+func (s *session) newMachineFault(reason string, installedVersion uint64) intent.MachineFault {
+	return intent.MachineFault{Machine: s.getMachine(), HostName: s.host.Name, Reason: reason, InstalledVersion: installedVersion}
 }
 
 // admitUnregistered answers a machine that a current state does not register. It returns nil to keep the stream open.
@@ -43,7 +43,7 @@ func (s *session) admitUnregistered(hello *protocol.Hello, hasForeignTable bool,
 		return s.sendEmptyTable(hello)
 	}
 	if registration == Forgotten || hasForeignTable {
-		source.ReportVerdict(s.newVerdict(intent.ReasonUnregistered, hello.Version))
+		source.ReportMachineFault(s.newMachineFault(intent.ReasonUnregistered, hello.Version))
 	}
 	if registration != Forgotten || s.checkCertificate(wallclock.Now()) != nil {
 		return refusal
@@ -85,23 +85,23 @@ func (s *session) sendEmptyTable(hello *protocol.Hello) error {
 	return errors.Join(refusal, err)
 }
 
-// SetVerdicts replaces the committed verdicts. The caller serializes it with Publish.
-func (r *Reconciler) SetVerdicts(verdicts []intent.Verdict) {
-	byHostID := map[uint64][]intent.Verdict{}
-	for _, verdict := range verdicts {
-		if verdict.Reason != intent.ReasonUnregistered {
-			byHostID[verdict.HostID] = append(byHostID[verdict.HostID], verdict)
+// SetMachineFaults replaces the committed machine faults. The caller serializes it with Publish.
+func (r *Reconciler) SetMachineFaults(faults []intent.MachineFault) {
+	byHostID := map[uint64][]intent.MachineFault{}
+	for _, fault := range faults {
+		if fault.Reason != intent.ReasonUnregistered {
+			byHostID[fault.HostID] = append(byHostID[fault.HostID], fault)
 		}
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	for hostID := range r.verdicts { // Replies from before an enrollment must not bring its verdict back.
+	for hostID := range r.faults { // Replies from before an enrollment must not bring its machine fault back.
 		if history := r.processes[hostID]; history != nil && len(byHostID[hostID]) == 0 {
 			history.processIDs, history.arrivalTime = nil, time.Now()
 			history.lastResponse = processResponse{arrivalTime: history.arrivalTime}
 		}
 	}
-	r.verdicts = byHostID
+	r.faults = byHostID
 }
 
 // CheckForgottenMachines closes the streams of the machines that are no longer Forgotten, so that they dial again.

@@ -89,7 +89,7 @@ func (r *Reconciler) probeSequenceNumbers(s *session, replicaNames []string) {
 		if isDuplicate {
 			s.logDuplicateEvidence("a sequence number did not increase", "response_process_id", response.processID,
 				"sequence_number", response.sequenceNumber)
-			r.config.Source.ReportVerdict(s.newVerdict(intent.ReasonDuplicate, 0))
+			r.config.Source.ReportMachineFault(s.newMachineFault(intent.ReasonDuplicate, 0))
 		}
 	}
 }

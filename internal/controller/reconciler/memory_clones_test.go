@@ -29,7 +29,7 @@ func TestOnlyARepeatedSequenceNumberProvesAMemoryClone(t *testing.T) {
 	}
 }
 
-// The fixture fails the test on any verdict.
+// The fixture fails the test on any machine fault.
 func TestProcessThatReplacesItsOwnStreamIsNoMemoryClone(t *testing.T) {
 	f := newFixture(t)
 	s := f.newSwitch(1)

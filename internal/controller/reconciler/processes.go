@@ -82,17 +82,17 @@ func (r *Reconciler) recordReply(s *session, processID uint64, requestTime time.
 	r.mutex.Unlock()
 	if isDuplicate {
 		s.logDuplicateEvidence("two processes replied alternately", "response_process_id", processID)
-		r.config.Source.ReportVerdict(s.newVerdict(intent.ReasonDuplicate, 0))
+		r.config.Source.ReportMachineFault(s.newMachineFault(intent.ReasonDuplicate, 0))
 	}
 }
 
-// reportCopy commits a verdict if s runs from copied credentials, or from another installation than a process that never closed
-// its stream. The original may be cut off and still forward, so s must not acknowledge first. A later enrollment refutes the verdict.
+// reportCopy commits a machine fault if s runs from copied credentials, or from another installation than a process that never closed
+// its stream. The original may be cut off and still forward, so s must not acknowledge first. A later enrollment refutes the machine fault.
 func (s *session) reportCopy() error {
-	config, verdict := s.reconciler.config, s.newVerdict(intent.ReasonDuplicate, 0)
+	config, fault := s.reconciler.config, s.newMachineFault(intent.ReasonDuplicate, 0)
 	unclosed := s.findOtherInstallation()
 	if s.isCopy {
-		if err := config.Source.WaitCurrent(s.ctx); err != nil { // An enrollment that a stale state lacks would refute the verdict.
+		if err := config.Source.WaitCurrent(s.ctx); err != nil { // An enrollment that a stale state lacks would refute the machine fault.
 			return err
 		}
 	} else if unclosed == nil {
@@ -100,23 +100,23 @@ func (s *session) reportCopy() error {
 	}
 	var enrolledVersion uint64
 	if err := config.Source.ReadTarget(s.host.ID, func(target Target) error {
-		verdict.Version, enrolledVersion = target.Version, target.EnrolledVersion
+		fault.Version, enrolledVersion = target.Version, target.EnrolledVersion
 		return nil
 	}); err != nil {
 		return err
 	}
 	evidence := "the credentials directory is a copy"
-	if !s.isCopy { // attachSession admits no contactVersion of 0, which CommitVerdicts would replace with the latest version.
-		verdict.Version, evidence = unclosed.ContactVersion, "another installation has an unclosed stream"
+	if !s.isCopy { // attachSession admits no contactVersion of 0, which CommitMachineFaults would replace with the latest version.
+		fault.Version, evidence = unclosed.ContactVersion, "another installation has an unclosed stream"
 	}
 	if err := s.checkProcessRuns(); err != nil { // The Hello may have been delayed since before a reinstallation.
 		return err
 	}
-	if verdict.Version >= enrolledVersion {
+	if fault.Version >= enrolledVersion {
 		s.logDuplicateEvidence(evidence, "enrolled_version", enrolledVersion, "other_process_id", unclosed.GetProcessId(),
 			"other_installation_id", unclosed.GetInstallationId(), "other_contact_version", unclosed.GetContactVersion())
 	}
-	return config.Source.CommitVerdicts(s.ctx, verdict)
+	return config.Source.CommitMachineFaults(s.ctx, fault)
 }
 
 func (s *session) logDuplicateEvidence(evidence string, attributes ...any) {
@@ -128,7 +128,7 @@ func (s *session) logDuplicateEvidence(evidence string, attributes ...any) {
 func (s *session) findOtherInstallation() *enforcement.Stream {
 	unclosed := s.reconciler.config.Tracker.GetUnclosedStream(s.host.ID)
 	differs := s.installationID != 0 && unclosed.GetInstallationId() != 0 && unclosed.InstallationId != s.installationID
-	if !differs || unclosed.TunnelAddress != s.tunnelAddress.String() { // A machine at another address has verdicts of its own.
+	if !differs || unclosed.TunnelAddress != s.tunnelAddress.String() { // A machine at another address has machine faults of its own.
 		return nil
 	}
 	return unclosed
@@ -136,7 +136,7 @@ func (s *session) findOtherInstallation() *enforcement.Stream {
 
 // verifyInstallation completes an admission that preceded the other replicas' reports. The caller holds r.mutex.
 func (r *Reconciler) verifyInstallation(s *session) {
-	isDuplicate := slices.ContainsFunc(r.verdicts[s.host.ID], func(v intent.Verdict) bool { return v.Reason == intent.ReasonDuplicate })
+	isDuplicate := slices.ContainsFunc(r.faults[s.host.ID], func(v intent.MachineFault) bool { return v.Reason == intent.ReasonDuplicate })
 	if !isDuplicate && s.findOtherInstallation() != nil { // reportCopy judges its next Hello.
 		r.closeSession(s, fmt.Errorf("%w: another installation of the host has an unclosed stream", errResyncRequired))
 		return
@@ -145,7 +145,7 @@ func (r *Reconciler) verifyInstallation(s *session) {
 	if s.state != enforcement.StreamState_DISCONNECTED { // That state would end a rejection.
 		r.reportStatus(s, s.streamStatus)
 	}
-	if len(r.verdicts[s.host.ID]) > 0 { // The replica may have lacked the verdict at the acknowledgment.
+	if len(r.faults[s.host.ID]) > 0 { // The replica may have lacked the machine fault at the acknowledgment.
 		s.acknowledgedVersion = 0
 	}
 	r.config.Tracker.RecordAcknowledgment(s.host.ID, s.acknowledgedVersion)
@@ -211,7 +211,7 @@ func (r *Reconciler) appendOpenHostIDs(hostIDs []uint64) []uint64 {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for hostID, history := range r.processes {
-		if history.openProcessID != 0 && len(r.verdicts[hostID]) == 0 {
+		if history.openProcessID != 0 && len(r.faults[hostID]) == 0 {
 			hostIDs = append(hostIDs, hostID)
 		}
 	}

@@ -9,7 +9,7 @@
 //   - A session has at most one delta in flight and a bounded queue, and no write blocks. So a
 //     slow switch holds bounded memory and delays no other.
 //   - Only the acknowledgment of the delta in flight advances a host's applied version, and not while
-//     the host has a verdict or the stream is unverified.
+//     the host has a machine fault or the stream is unverified.
 package reconciler
 
 import (
@@ -49,9 +49,9 @@ var (
 
 // A Target is what one host's switch must install.
 type Target struct {
-	Version  uint64
-	Witness  []byte
-	Segments []*flowtable.EntrySet
+	Version     uint64
+	CommitProof []byte
+	Segments    []*flowtable.EntrySet
 	// TunnelAddress is the registered address. It is invalid if the host is not registered.
 	TunnelAddress netip.AddrPort
 	// EnrolledVersion is that of the host's last enrollment, or of its creation. It is 0 only if the host is not registered.
@@ -78,18 +78,18 @@ type Source interface {
 	GetQuorumContactTime() time.Time
 	// HasCompleteReports reports whether the replica is current, and the tracker has the unclosed streams of the reachable replicas.
 	HasCompleteReports() bool
-	// VerifyWitness returns an error that wraps ErrDiverged if the cluster lacks the witnessed version. It waits for a
+	// VerifyCommitProof returns an error that wraps ErrDiverged if the cluster lacks the proven version. It waits for a
 	// quorum only if this replica has not applied that version.
-	VerifyWitness(ctx context.Context, witness []byte) error
+	VerifyCommitProof(ctx context.Context, commitProof []byte) error
 	// GetRegistration judges the machine that sent hello by this replica's state, which may be stale.
 	GetRegistration(machine intent.Machine, hello *protocol.Hello) Registration
 	// HasUnfencedHost reports whether this replica's state has an unfenced host at tunnelAddress.
 	HasUnfencedHost(tunnelAddress netip.AddrPort) bool
-	// ReportVerdict and ReportTakeover commit their arguments in the background. verdict.Version defaults to the latest.
-	ReportVerdict(verdict intent.Verdict)
+	// ReportMachineFault and ReportTakeover commit their arguments in the background. fault.Version defaults to the latest.
+	ReportMachineFault(fault intent.MachineFault)
 	ReportTakeover(hostID, processID uint64)
-	// CommitVerdicts is ReportVerdict, but returns nil only once the state has or refuses each verdict.
-	CommitVerdicts(ctx context.Context, verdicts ...intent.Verdict) error
+	// CommitMachineFaults is ReportMachineFault, but returns nil only once the state has or refuses each machine fault.
+	CommitMachineFaults(ctx context.Context, faults ...intent.MachineFault) error
 	// CommitInstallation makes installationID the host's installation, with a version that no stored table has yet.
 	CommitInstallation(ctx context.Context, host pki.Identity, installationID uint64) error
 	// ForwardQuery is QuerySwitch on another replica.
@@ -123,14 +123,14 @@ type Reconciler struct {
 
 	mutex        sync.Mutex // Also guards the mutable fields of every session.
 	version      uint64     // Of the last published change, or of a later target.
-	witness      []byte
-	featureLevel int                         // Of the cluster.
-	sessions     map[*session]struct{}       // Every stream that has sent its Hello.
-	attached     map[uint64]*session         // By host id: the stream that may acknowledge for the host.
-	standbys     map[uint64]*session         // By host id: the connection that awaits a Hello.
-	forgotten    map[intent.Machine]*session // The streams of unregistered machines that keep their tables.
-	processes    map[uint64]*processHistory  // By host id.
-	verdicts     map[uint64][]intent.Verdict // Of registered hosts, by id.
+	commitProof  []byte
+	featureLevel int                              // Of the cluster.
+	sessions     map[*session]struct{}            // Every stream that has sent its Hello.
+	attached     map[uint64]*session              // By host id: the stream that may acknowledge for the host.
+	standbys     map[uint64]*session              // By host id: the connection that awaits a Hello.
+	forgotten    map[intent.Machine]*session      // The streams of unregistered machines that keep their tables.
+	processes    map[uint64]*processHistory       // By host id.
+	faults       map[uint64][]intent.MachineFault // Of registered hosts, by id.
 	scheduler    *scheduler
 	loads        loadTable
 	// hasCompleteReports is set once Source.HasCompleteReports has returned true.
@@ -184,13 +184,13 @@ func (r *Reconciler) Serve(ctx context.Context, listener net.Listener) {
 	}
 }
 
-// Publish queues consecutive changes for the switches that they affect. witness is that of the last.
-func (r *Reconciler) Publish(changes []Change, witness []byte) {
+// Publish queues consecutive changes for the switches that they affect. commitProof is that of the last.
+func (r *Reconciler) Publish(changes []Change, commitProof []byte) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	now := time.Now()
 	for i := range changes {
-		r.version, r.witness = changes[i].Version, witness
+		r.version, r.commitProof = changes[i].Version, commitProof
 		r.enqueueChange(&changes[i], now)
 	}
 	r.scheduler.wakeSender(now)

@@ -34,7 +34,7 @@ func TestResyncSendsOnlyTheDifference(t *testing.T) {
 	s.Connect(f.address)
 	s.Synchronize(version)
 	require.Equal(t, 102+100+5, s.Table.Len())
-	require.Equal(t, formatWitness(version), s.Witness)
+	require.Equal(t, formatCommitProof(version), s.CommitProof)
 	require.EqualValues(t, 300+4+5, metricstest.ToFloat64(f.reconciler.metrics.resyncEntries))
 }
 

@@ -24,7 +24,7 @@ func (s *session) sendDifference(hello *protocol.Hello, target Target) error {
 	r := s.reconciler
 	digest := sumDigests(target.Segments)
 	outgoing := &outgoingDelta{delta: protocol.Delta{
-		BaseVersion: hello.Version, Version: target.Version, Witness: target.Witness,
+		BaseVersion: hello.Version, Version: target.Version, CommitProof: target.CommitProof,
 		DigestHigh: digest.High, DigestLow: digest.Low, UsesGrants: target.FeatureLevel >= intent.Level3,
 	}}
 	for _, update := range append(updates, differences...) {

@@ -19,7 +19,7 @@ func (f *fixture) publishOpaqueUpdate(size int) (version uint64) {
 	f.version++
 	change := Change{Version: f.version}
 	change.AddUpdate(flowtable.Update{NetworkID: 9, Encoded: make([]byte, size)}, slices.Values([]uint64{1}), 1)
-	f.reconciler.Publish([]Change{change}, formatWitness(f.version))
+	f.reconciler.Publish([]Change{change}, formatCommitProof(f.version))
 	return f.version
 }
 

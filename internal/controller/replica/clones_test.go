@@ -98,7 +98,7 @@ func TestDelayedHelloFromBeforeAReinstallationIsNoClone(t *testing.T) {
 	exited.Send(new(protocol.SwitchMessage)) // A heartbeat request is as old as the Hello.
 	exited.CloseWrite()
 	exited.ReceiveDisconnect()
-	require.Empty(t, c.replicas[0].machines.published.Load().verdicts)
+	require.Empty(t, c.replicas[0].machines.published.Load().faults)
 }
 
 func TestStreamOfAMachineAtAnotherAddressProvesNoCopy(t *testing.T) {
@@ -112,7 +112,7 @@ func TestStreamOfAMachineAtAnotherAddressProvesNoCopy(t *testing.T) {
 		ProcessId: 1, InstallationId: 1, ContactVersion: version,
 	})
 	c.startInstallation(2, 2, 0)
-	require.Empty(t, c.replicas[0].machines.published.Load().verdicts)
+	require.Empty(t, c.replicas[0].machines.published.Load().faults)
 }
 
 func TestCopyNeverAcknowledgesWithoutAStreamOfTheOriginal(t *testing.T) {
@@ -122,8 +122,8 @@ func TestCopyNeverAcknowledgesWithoutAStreamOfTheOriginal(t *testing.T) {
 	clone := c.newSwitch("h2")
 	clone.Connect(c.members[0].SwitchAddress, func(hello *protocol.Hello) { hello.IsCopy = true })
 	clone.Synchronize(1)
-	require.Len(t, c.replicas[0].machines.published.Load().verdicts, 1)
-	c.commit(client.Operation{Type: client.OperationHostEnroll, Name: "h2"}) // It ends the verdict, but not the copy's stream.
+	require.Len(t, c.replicas[0].machines.published.Load().faults, 1)
+	c.commit(client.Operation{Type: client.OperationHostEnroll, Name: "h2"}) // It ends the machine fault, but not the copy's stream.
 	clone.Synchronize(c.commit(newAllowRule("red", "allow")))
 	clone.ApplyUntil(c.commit(newAllowRule("red", "later")))
 	require.Zero(t, c.replicas[0].tracker.GetAppliedVersion(clone.Table.HostID()))
@@ -145,7 +145,7 @@ func TestHelloThatIsDelayedPastAnEnrollmentProvesNoCopy(t *testing.T) {
 	killed.Reset()
 	c.waitForStream(killed, false)
 	c.startInstallation(2, 2, 0)
-	require.Empty(t, c.replicas[0].machines.published.Load().verdicts)
+	require.Empty(t, c.replicas[0].machines.published.Load().faults)
 }
 
 func TestCopyIsDetectedBeforeTheOriginalAcknowledgesItsEnrollment(t *testing.T) {
@@ -159,7 +159,7 @@ func TestCopyIsDetectedBeforeTheOriginalAcknowledgesItsEnrollment(t *testing.T) 
 	original.ApplyUntil(version)
 	original.Reset()
 	c.startInstallation(2, 2, 0)
-	require.Len(t, c.replicas[0].machines.published.Load().verdicts, 1)
+	require.Len(t, c.replicas[0].machines.published.Load().faults, 1)
 }
 
 // The first stream stays open, as it does for a replica that is cut off from the report of its end.
@@ -176,12 +176,12 @@ func TestUnclosedFirstStreamProvesACopyOnlyUntilTheNextEnrollment(t *testing.T) 
 			}
 			acknowledgeDeltas(t, c.startInstallation(2, 2, 0))
 			if isReinstalled {
-				require.Empty(t, c.replicas[0].machines.published.Load().verdicts)
+				require.Empty(t, c.replicas[0].machines.published.Load().faults)
 				c.waitForPending(c.commit(newAllowRule("red", "later")))
 				return
 			}
 			c.waitForReason("h2", intent.ReasonDuplicate)
-			require.Equal(t, version, c.replicas[0].machines.published.Load().verdicts[0].Version)
+			require.Equal(t, version, c.replicas[0].machines.published.Load().faults[0].Version)
 		})
 	}
 }
@@ -238,7 +238,7 @@ func TestKnownBugCloneAtAnotherAddressIsNotAwaited(t *testing.T) {
 	c := startCluster(t, 1, nil)
 	c.commit(append(listTopology(), newAllowRule("red", "revoked"))...)
 	original, clone := c.startSwitch("h2", 0), c.newSwitch("h2")
-	clone.Table, clone.Witness, clone.TunnelAddress = original.Table, original.Witness, netip.MustParseAddrPort("127.0.0.1:7000")
+	clone.Table, clone.CommitProof, clone.TunnelAddress = original.Table, original.CommitProof, netip.MustParseAddrPort("127.0.0.1:7000")
 	clone.Connect(c.members[0].SwitchAddress)
 	clone.ReceiveDisconnect()
 	acknowledgeDeltas(t, original)

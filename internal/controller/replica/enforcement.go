@@ -65,20 +65,20 @@ func selectHostRequirements(state *intent.State, query EnforcementQuery, require
 	if err == nil {
 		return slices.DeleteFunc(requirements, func(requirement intent.Requirement) bool { return requirement.HostID != host.ID }), nil
 	}
-	if slices.ContainsFunc(state.ListVerdicts(), func(verdict intent.Verdict) bool { return verdict.HostName == query.Host }) {
+	if slices.ContainsFunc(state.ListMachineFaults(), func(fault intent.MachineFault) bool { return fault.HostName == query.Host }) {
 		return nil, nil
 	}
 	return nil, err
 }
 
-// selectVerdicts returns the verdicts that keep a query with the given requirements pending. A clone receives only its
+// selectMachineFaults returns the machine faults that keep a query with the given requirements pending. A clone receives only its
 // host's segments, whereas the table of a diverged or unregistered machine is unknown.
-func (l *verdictList) selectVerdicts(query EnforcementQuery, requirements []intent.Requirement) (selected []intent.Verdict) {
-	for _, verdict := range l.verdicts {
-		isAffected := verdict.Reason != intent.ReasonDuplicate ||
-			slices.ContainsFunc(requirements, func(requirement intent.Requirement) bool { return requirement.HostID == verdict.HostID })
-		if isAffected && (query.Host == "" || query.Host == verdict.HostName) {
-			selected = append(selected, verdict)
+func (l *machineFaultList) selectMachineFaults(query EnforcementQuery, requirements []intent.Requirement) (selected []intent.MachineFault) {
+	for _, fault := range l.faults {
+		isAffected := fault.Reason != intent.ReasonDuplicate ||
+			slices.ContainsFunc(requirements, func(requirement intent.Requirement) bool { return requirement.HostID == fault.HostID })
+		if isAffected && (query.Host == "" || query.Host == fault.HostName) {
+			selected = append(selected, fault)
 		}
 	}
 	return selected
@@ -97,13 +97,13 @@ func (r *Replica) listPendingHosts(
 	unsatisfied := r.tracker.ListUnsatisfied(requirements)
 	pending := make([]client.PendingHost, 0, len(unsatisfied))
 	listed, listedHostIDs := map[intent.Machine]bool{}, map[uint64]bool{}
-	for _, verdict := range r.machines.published.Load().selectVerdicts(query, requirements) {
-		if verdict.Reason != intent.ReasonUnregistered {
-			listedHostIDs[verdict.HostID] = true
+	for _, fault := range r.machines.published.Load().selectMachineFaults(query, requirements) {
+		if fault.Reason != intent.ReasonUnregistered {
+			listedHostIDs[fault.HostID] = true
 		}
-		if !listed[verdict.Machine] {
-			listed[verdict.Machine] = true
-			pending = append(pending, client.PendingHost{Host: verdict.HostName, Reason: verdict.Reason})
+		if !listed[fault.Machine] {
+			listed[fault.Machine] = true
+			pending = append(pending, client.PendingHost{Host: fault.HostName, Reason: fault.Reason})
 		}
 	}
 	r.ReadLocal(func(state *intent.State) {

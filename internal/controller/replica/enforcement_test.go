@@ -137,18 +137,18 @@ func TestMinorityListsPendingHostsWithoutVersions(t *testing.T) {
 	require.Nil(t, status.Pending[0].AppliedVersion)
 }
 
-func TestOnlyAnUnmodifiedWitnessIsAuthentic(t *testing.T) {
+func TestOnlyAnUnmodifiedCommitProofIsAuthentic(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1, nil)
 	c.commit(listTopology()...)
-	witness := c.startSwitch("h0", 0).Witness
-	claim, isAuthentic := c.replicas[0].witnesses.decodeClaim(witness)
+	commitProof := c.startSwitch("h0", 0).CommitProof
+	claim, isAuthentic := c.replicas[0].commitProofs.decodeClaim(commitProof)
 	require.True(t, isAuthentic)
 	require.NotZero(t, claim.position.Index)
-	for index := range witness {
-		modified := bytes.Clone(witness)
+	for index := range commitProof {
+		modified := bytes.Clone(commitProof)
 		modified[index] ^= 1
-		_, isAuthentic = c.replicas[0].witnesses.decodeClaim(modified)
+		_, isAuthentic = c.replicas[0].commitProofs.decodeClaim(modified)
 		require.False(t, isAuthentic, "byte %d", index)
 	}
 }

@@ -54,7 +54,7 @@ type awaitedVersion struct {
 }
 
 // WaitForEnforcement returns the affected hosts that are not known to have applied a version, and the machines
-// whose verdicts keep it pending. For a version that this replica has applied it needs no quorum. A future version is
+// whose machine faults keep it pending. For a version that this replica has applied it needs no quorum. A future version is
 // an intent.Error with CodeNotFound, and one that a restore discarded has CodeGone.
 func (r *Replica) WaitForEnforcement(ctx context.Context, query EnforcementQuery) (enforcement client.Enforcement, err error) {
 	r.WaitForVersions(ctx, query, []uint64{query.Version}, func(results []VersionResult) {
@@ -205,8 +205,8 @@ func (w *enforcementWait) waitUntilEnforced(ctx context.Context) {
 		for len(satisfiedIndexes) > 0 {
 			satisfied = append(satisfied, &w.versions[<-satisfiedIndexes])
 		}
-		verdicts := w.replica.machines.published.Load()
-		satisfied = slices.DeleteFunc(satisfied, func(version *awaitedVersion) bool { return w.finishIfVerified(version, verdicts) })
+		faults := w.replica.machines.published.Load()
+		satisfied = slices.DeleteFunc(satisfied, func(version *awaitedVersion) bool { return w.finishIfVerified(version, faults) })
 		w.flushResults()
 		if w.finishedCount == len(w.versions) {
 			return
@@ -214,7 +214,7 @@ func (w *enforcementWait) waitUntilEnforced(ctx context.Context) {
 		select {
 		case index := <-satisfiedIndexes:
 			satisfied = append(satisfied, &w.versions[index])
-		case <-verdicts.replaced:
+		case <-faults.replaced:
 		case <-ctx.Done():
 			return
 		}
@@ -222,8 +222,8 @@ func (w *enforcementWait) waitUntilEnforced(ctx context.Context) {
 }
 
 // finishIfVerified takes a version whose requirements are satisfied.
-func (w *enforcementWait) finishIfVerified(version *awaitedVersion, verdicts *verdictList) (isFinished bool) {
-	if !version.isFinished && len(verdicts.selectVerdicts(w.query, version.requirements)) == 0 {
+func (w *enforcementWait) finishIfVerified(version *awaitedVersion, faults *machineFaultList) (isFinished bool) {
+	if !version.isFinished && len(faults.selectMachineFaults(w.query, version.requirements)) == 0 {
 		version.Enforcement = client.Enforcement{Enforced: true, Pending: []client.PendingHost{}}
 		w.finishVersion(version)
 	}

@@ -10,11 +10,11 @@ import (
 	"norvale.example/fabric/internal/wire/pki"
 )
 
-// PrepareEnrollment commits the verdict that a machine needs to resume its former id during a restore's hold, if it has not dialed.
+// PrepareEnrollment commits the machine fault that a machine needs to resume its former id during a restore's hold, if it has not dialed.
 // The evidence is the machine's former certificate, or else the table of another switch.
 func (r *Replica) PrepareEnrollment(ctx context.Context, request *client.EnrollmentRequest) error {
 	former, proofErr := r.config.Credentials.VerifyIdentityProof([]byte(request.SigningRequest))
-	var verdict intent.Verdict
+	var fault intent.MachineFault
 	var isRequired, isForgotten bool
 	r.ReadLocal(func(state *intent.State) {
 		isRequired = state.IsRestoreHeld() && state.HasLevel(intent.Level3) &&
@@ -22,14 +22,14 @@ func (r *Replica) PrepareEnrollment(ctx context.Context, request *client.Enrollm
 				return machine.name == request.Name && (machine.isUnregistered || r.isConnected(machine.HostID))
 			})
 		if isRequired && proofErr == nil && former.Role == pki.RoleHost && former.Name == request.Name {
-			verdict, isForgotten = state.BuildForgottenVerdict(former.ID, former.Name, request.TunnelAddress)
+			fault, isForgotten = state.BuildForgottenMachineFault(former.ID, former.Name, request.TunnelAddress)
 		}
 	})
 	switch {
 	case !isRequired:
 		return nil
 	case isForgotten:
-		return r.machines.commitVerdicts(ctx, []intent.Verdict{verdict})
+		return r.machines.commitMachineFaults(ctx, []intent.MachineFault{fault})
 	default:
 		return r.CompareRestore(ctx, new(client.RestoreReport))
 	}

@@ -20,7 +20,7 @@ const (
 	takeoverDetail = "the previous switch process never closed its stream: if the machine did not crash or restart, a clone may be running"
 )
 
-var verdictDetails = map[string]string{
+var machineFaultDetails = map[string]string{
 	intent.ReasonDiverged:     "the switch has applied a change that the cluster has lost: save a backup and restore it",
 	intent.ReasonDuplicate:    "two switches ran with this host's credentials and address: erase the clone, then enroll again",
 	intent.ReasonUnregistered: "the machine has a certificate of this cluster but no registration: enroll it again, or decommission it",
@@ -58,44 +58,44 @@ func (r *Replica) GetHostStatuses(ctx context.Context, hosts []client.Host) []cl
 		}
 	})
 	list := r.machines.published.Load()
-	for _, verdict := range list.verdicts {
-		if index := slices.Index(hostIDs, verdict.HostID); index >= 0 && verdict.Reason != intent.ReasonUnregistered {
-			list.describeVerdict(&statuses[index], verdict)
+	for _, fault := range list.faults {
+		if index := slices.Index(hostIDs, fault.HostID); index >= 0 && fault.Reason != intent.ReasonUnregistered {
+			list.describeMachineFault(&statuses[index], fault)
 		}
 	}
 	return statuses
 }
 
-func (l *verdictList) describeVerdict(status *client.HostStatus, verdict intent.Verdict) {
-	status.Reason, status.Detail = verdict.Reason, verdictDetails[verdict.Reason]
-	if status.PendingVersion == 0 || status.PendingVersion > verdict.Version {
-		status.PendingVersion, status.PendingMilliseconds = verdict.Version, time.Since(l.commitTimes[verdict]).Milliseconds()
+func (l *machineFaultList) describeMachineFault(status *client.HostStatus, fault intent.MachineFault) {
+	status.Reason, status.Detail = fault.Reason, machineFaultDetails[fault.Reason]
+	if status.PendingVersion == 0 || status.PendingVersion > fault.Version {
+		status.PendingVersion, status.PendingMilliseconds = fault.Version, time.Since(l.commitTimes[fault]).Milliseconds()
 	}
 }
 
 // ListUnregisteredMachines describes each unregistered machine as a host.
 func (r *Replica) ListUnregisteredMachines() (statuses []client.HostStatus) {
 	list := r.machines.published.Load()
-	for _, verdict := range list.verdicts {
-		if verdict.Reason == intent.ReasonUnregistered {
+	for _, fault := range list.faults {
+		if fault.Reason == intent.ReasonUnregistered {
 			status := client.HostStatus{Host: client.Host{
-				Name: verdict.HostName, TunnelAddress: verdict.TunnelAddress.String(),
-				ID: verdict.HostID, Version: verdict.Version,
+				Name: fault.HostName, TunnelAddress: fault.TunnelAddress.String(),
+				ID: fault.HostID, Version: fault.Version,
 			}}
-			r.ReadLocal(func(state *intent.State) { status.Fenced = state.IsMachineFenced(verdict) })
-			list.describeVerdict(&status, verdict)
+			r.ReadLocal(func(state *intent.State) { status.Fenced = state.IsMachineFenced(fault) })
+			list.describeMachineFault(&status, fault)
 			statuses = append(statuses, status)
 		}
 	}
 	return statuses
 }
 
-// ListPendingChanges returns the oldest versions that are pending on some machine. A verdict also adds its own version.
+// ListPendingChanges returns the oldest versions that are pending on some machine. A machine fault also adds its own version.
 func (r *Replica) ListPendingChanges() []client.PendingChange {
 	list := r.machines.published.Load()
 	versions := r.pending.listOldest(list)
-	for _, verdict := range list.verdicts {
-		versions = append(versions, &pendingVersion{version: verdict.Version, commitTime: list.commitTimes[verdict]})
+	for _, fault := range list.faults {
+		versions = append(versions, &pendingVersion{version: fault.Version, commitTime: list.commitTimes[fault]})
 	}
 	versions = mergeVersions(versions)
 	changes := make([]client.PendingChange, min(len(versions), maxPendingChangeCount))
@@ -105,18 +105,18 @@ func (r *Replica) ListPendingChanges() []client.PendingChange {
 	return changes
 }
 
-func (l *verdictList) describeChange(state *intent.State, pending *pendingVersion) client.PendingChange {
+func (l *machineFaultList) describeChange(state *intent.State, pending *pendingVersion) client.PendingChange {
 	var requirements []intent.Requirement
-	if len(l.verdicts) > 0 {
+	if len(l.faults) > 0 {
 		requirements, _ = state.ListRequirements(pending.version) // A version that a restore discarded has none.
 	}
-	verdicts := l.selectVerdicts(EnforcementQuery{}, requirements)
-	for _, verdict := range l.verdicts {
-		if verdict.Version == pending.version {
-			verdicts = append(verdicts, verdict)
+	faults := l.selectMachineFaults(EnforcementQuery{}, requirements)
+	for _, fault := range l.faults {
+		if fault.Version == pending.version {
+			faults = append(faults, fault)
 		}
 	}
-	names, listedHostIDs := listVerdictMachines(verdicts)
+	names, listedHostIDs := listFaultyMachines(faults)
 	for _, requirement := range pending.unsatisfied {
 		if host := state.GetHostByID(requirement.HostID); host != nil && !listedHostIDs[host.ID] {
 			names = append(names, host.Name)
@@ -128,15 +128,15 @@ func (l *verdictList) describeChange(state *intent.State, pending *pendingVersio
 	}
 }
 
-// listVerdictMachines returns one name for each machine of verdicts, and the ids of those that are registered hosts.
-func listVerdictMachines(verdicts []intent.Verdict) (names []string, hostIDs map[uint64]bool) {
+// listFaultyMachines returns one name for each machine of faults, and the ids of those that are registered hosts.
+func listFaultyMachines(faults []intent.MachineFault) (names []string, hostIDs map[uint64]bool) {
 	listed, hostIDs := map[intent.Machine]bool{}, map[uint64]bool{}
-	for _, verdict := range verdicts {
-		if verdict.Reason != intent.ReasonUnregistered {
-			hostIDs[verdict.HostID] = true
+	for _, fault := range faults {
+		if fault.Reason != intent.ReasonUnregistered {
+			hostIDs[fault.HostID] = true
 		}
-		if !listed[verdict.Machine] {
-			listed[verdict.Machine], names = true, append(names, verdict.HostName)
+		if !listed[fault.Machine] {
+			listed[fault.Machine], names = true, append(names, fault.HostName)
 		}
 	}
 	return names, hostIDs
@@ -153,7 +153,7 @@ func (r *Replica) registerPendingMetrics(registerer prometheus.Registerer) {
 }
 
 func (r *Replica) countPendingHosts() float64 {
-	names, listedHostIDs := listVerdictMachines(r.machines.published.Load().verdicts)
+	names, listedHostIDs := listFaultyMachines(r.machines.published.Load().faults)
 	hostCount := len(names)
 	for hostID := range r.pending.getOldestByHost() {
 		if !listedHostIDs[hostID] {
@@ -173,8 +173,8 @@ func (r *Replica) getOldestPendingSeconds() float64 {
 		maxAge = max(maxAge, time.Since(oldest.commitTime))
 	}
 	list := r.machines.published.Load()
-	for _, verdict := range list.verdicts {
-		maxAge = max(maxAge, time.Since(list.commitTimes[verdict]))
+	for _, fault := range list.faults {
+		maxAge = max(maxAge, time.Since(list.commitTimes[fault]))
 	}
 	return maxAge.Seconds()
 }

@@ -19,10 +19,10 @@ import (
 
 const machineCheckInterval = 200 * time.Millisecond
 
-// A machineMonitor commits what the reconciler learns about machines, and publishes the committed verdicts.
+// A machineMonitor commits what the reconciler learns about machines, and publishes the committed machine faults.
 type machineMonitor struct {
 	replica   *Replica
-	published atomic.Pointer[verdictList]
+	published atomic.Pointer[machineFaultList]
 	signal    chan struct{}
 	// graceEndTime is when every running switch has had the time to dial.
 	graceEndTime atomic.Pointer[time.Time]
@@ -30,28 +30,28 @@ type machineMonitor struct {
 	featureLevel int // Of the last observed state. Replica.mutex guards it.
 
 	mutex sync.Mutex // Guards the reports that are not committed yet. It precedes Replica.mutex.
-	// verdicts holds the latest report of each kind about each machine.
-	verdicts  map[verdictKey]intent.Verdict
+	// faults holds the latest report of each kind about each machine.
+	faults    map[machineFaultKey]intent.MachineFault
 	takeovers map[uint64]uint64
 }
 
-type verdictKey struct {
+type machineFaultKey struct {
 	machine intent.Machine
 	reason  string
 }
 
-// A verdictList is an immutable list of committed verdicts.
-type verdictList struct {
-	verdicts    []intent.Verdict
-	applyTimes  map[intent.Verdict]time.Time // When this replica applied each.
-	commitTimes map[intent.Verdict]time.Time // Of the version of each.
-	replaced    chan struct{}                // Closed when the next list is published.
+// A machineFaultList is an immutable list of committed machine faults.
+type machineFaultList struct {
+	faults      []intent.MachineFault
+	applyTimes  map[intent.MachineFault]time.Time // When this replica applied each.
+	commitTimes map[intent.MachineFault]time.Time // Of the version of each.
+	replaced    chan struct{}                     // Closed when the next list is published.
 }
 
 func newMachineMonitor(r *Replica) *machineMonitor {
 	m := &machineMonitor{replica: r, signal: make(chan struct{}, 1)}
-	m.verdicts, m.takeovers = map[verdictKey]intent.Verdict{}, map[uint64]uint64{}
-	m.published.Store(&verdictList{replaced: make(chan struct{})})
+	m.faults, m.takeovers = map[machineFaultKey]intent.MachineFault{}, map[uint64]uint64{}
+	m.published.Store(&machineFaultList{replaced: make(chan struct{})})
 	m.restartGracePeriod()
 	m.tables = tableCollector{replica: r, requests: make(chan chan<- collectedTables)}
 	for _, reason := range []string{intent.ReasonDiverged, intent.ReasonDuplicate, intent.ReasonUnregistered} {
@@ -59,8 +59,8 @@ func newMachineMonitor(r *Replica) *machineMonitor {
 			Name: "fabric_unverified_machines", ConstLabels: prometheus.Labels{"reason": reason},
 			Help: "Machines that keep versions pending until an operator acts.",
 		}, func() (count float64) {
-			for _, verdict := range m.published.Load().verdicts {
-				if verdict.Reason == reason {
+			for _, fault := range m.published.Load().faults {
+				if fault.Reason == reason {
 					count++
 				}
 			}
@@ -70,50 +70,50 @@ func newMachineMonitor(r *Replica) *machineMonitor {
 	return m
 }
 
-// observeState publishes the state's verdicts. The caller holds Replica.mutex exclusively.
+// observeState publishes the state's machine faults. The caller holds Replica.mutex exclusively.
 func (m *machineMonitor) observeState() {
 	if level := m.replica.state.FeatureLevel(); level != m.featureLevel { // Level 1 refuses unregistered machines.
 		m.featureLevel = level
 		m.restartGracePeriod()
 	}
-	previous, verdicts := m.published.Load(), m.replica.state.ListVerdicts()
-	if slices.Equal(previous.verdicts, verdicts) {
+	previous, faults := m.published.Load(), m.replica.state.ListMachineFaults()
+	if slices.Equal(previous.faults, faults) {
 		return
 	}
-	next := &verdictList{verdicts: verdicts, applyTimes: map[intent.Verdict]time.Time{}, replaced: make(chan struct{})}
-	next.commitTimes = map[intent.Verdict]time.Time{}
-	for _, verdict := range verdicts {
-		applyTime, commitTime := previous.applyTimes[verdict], previous.commitTimes[verdict]
+	next := &machineFaultList{faults: faults, applyTimes: map[intent.MachineFault]time.Time{}, replaced: make(chan struct{})}
+	next.commitTimes = map[intent.MachineFault]time.Time{}
+	for _, fault := range faults {
+		applyTime, commitTime := previous.applyTimes[fault], previous.commitTimes[fault]
 		if applyTime.IsZero() {
-			applyTime, commitTime = time.Now(), estimateCommitTime(m.replica.state, verdict.Version)
+			applyTime, commitTime = time.Now(), estimateCommitTime(m.replica.state, fault.Version)
 		}
-		next.applyTimes[verdict], next.commitTimes[verdict] = applyTime, commitTime
+		next.applyTimes[fault], next.commitTimes[fault] = applyTime, commitTime
 	}
-	m.replica.reconciler.SetVerdicts(verdicts)
+	m.replica.reconciler.SetMachineFaults(faults)
 	m.published.Store(next)
 	close(previous.replaced)
 }
 
-func (m *machineMonitor) reportVerdict(verdict intent.Verdict) {
-	verdict.Version = cmp.Or(verdict.Version, m.replica.Version())
+func (m *machineMonitor) reportMachineFault(fault intent.MachineFault) {
+	fault.Version = cmp.Or(fault.Version, m.replica.Version())
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.verdicts[verdictKey{verdict.Machine, verdict.Reason}] = verdict
+	m.faults[machineFaultKey{fault.Machine, fault.Reason}] = fault
 	select {
 	case m.signal <- struct{}{}:
 	default:
 	}
 }
 
-// commitVerdicts returns nil once the state has or refuses each of verdicts.
-func (m *machineMonitor) commitVerdicts(ctx context.Context, verdicts []intent.Verdict) error {
-	for _, verdict := range verdicts {
-		m.reportVerdict(verdict)
+// commitMachineFaults returns nil once the state has or refuses each of faults.
+func (m *machineMonitor) commitMachineFaults(ctx context.Context, faults []intent.MachineFault) error {
+	for _, fault := range faults {
+		m.reportMachineFault(fault)
 	}
 	for ticks := time.Tick(machineCheckInterval); ; {
 		list, isIncomplete := m.published.Load(), false
 		m.replica.ReadLocal(func(state *intent.State) {
-			isIncomplete = state.HasLevel(intent.Level2) && slices.ContainsFunc(verdicts, state.AcceptsVerdict)
+			isIncomplete = state.HasLevel(intent.Level2) && slices.ContainsFunc(faults, state.AcceptsMachineFault)
 		})
 		if !isIncomplete {
 			return nil
@@ -163,35 +163,35 @@ func (m *machineMonitor) collectReports() intent.Observation {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.replica.ReadLocal(func(state *intent.State) {
-		maps.DeleteFunc(m.verdicts, func(_ verdictKey, verdict intent.Verdict) bool {
-			return !state.HasLevel(intent.Level2) || !state.AcceptsVerdict(verdict)
+		maps.DeleteFunc(m.faults, func(_ machineFaultKey, fault intent.MachineFault) bool {
+			return !state.HasLevel(intent.Level2) || !state.AcceptsMachineFault(fault)
 		})
 		maps.DeleteFunc(m.takeovers, func(hostID, processID uint64) bool {
 			return !state.HasLevel(intent.Level2) || state.GetHostByID(hostID) == nil || state.IsTakeover(hostID, processID)
 		})
 	})
-	return intent.Observation{Verdicts: slices.Collect(maps.Values(m.verdicts)), Takeovers: maps.Clone(m.takeovers)}
+	return intent.Observation{MachineFaults: slices.Collect(maps.Values(m.faults)), Takeovers: maps.Clone(m.takeovers)}
 }
 
-// listSuccessors returns the machines that have answered from the tunnel address of an unregistered one since its verdict.
+// listSuccessors returns the machines that have answered from the tunnel address of an unregistered one since its machine fault.
 func (m *machineMonitor) listSuccessors() []intent.Machine {
 	list, applyTimes := m.published.Load(), map[netip.AddrPort]time.Time{}
-	for _, verdict := range list.verdicts {
-		if verdict.Reason == intent.ReasonUnregistered {
-			applyTimes[verdict.TunnelAddress] = list.applyTimes[verdict]
+	for _, fault := range list.faults {
+		if fault.Reason == intent.ReasonUnregistered {
+			applyTimes[fault.TunnelAddress] = list.applyTimes[fault]
 		}
 	}
 	return m.replica.reconciler.ListSuccessors(applyTimes)
 }
 
 func (m *machineMonitor) commitObservation(ctx context.Context, observation intent.Observation) {
-	isEmpty := len(observation.Verdicts)+len(observation.Takeovers)+len(observation.Synchronized)+len(observation.Installations) == 0
+	isEmpty := len(observation.MachineFaults)+len(observation.Takeovers)+len(observation.Synchronized)+len(observation.Installations) == 0
 	if isEmpty || !m.commitCommand(ctx, intent.Command{Observation: &observation}) {
 		return
 	}
-	for _, verdict := range observation.Verdicts {
+	for _, fault := range observation.MachineFaults {
 		m.replica.config.Logger.Error("a machine keeps versions pending",
-			"host", verdict.HostName, "tunnel_address", verdict.TunnelAddress.String(), "reason", verdict.Reason)
+			"host", fault.HostName, "tunnel_address", fault.TunnelAddress.String(), "reason", fault.Reason)
 	}
 }
 

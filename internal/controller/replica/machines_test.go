@@ -127,9 +127,9 @@ func TestDivergedSwitchKeepsItsTableAndEveryVersionPending(t *testing.T) {
 			c.commit(listTopology()...)
 			s := c.startSwitch("h2", 0)
 			s.Close()
-			claim, _ := c.replicas[0].witnesses.decodeClaim(s.Witness)
+			claim, _ := c.replicas[0].commitProofs.decodeClaim(s.CommitProof)
 			claim.version, claim.hash = claim.version+versionOffset, claim.hash+1
-			s.Witness, s.Table = c.replicas[0].witnesses.encodeClaim(claim), flowtable.BuildTable(s.Table.HostID(), claim.version)
+			s.CommitProof, s.Table = c.replicas[0].commitProofs.encodeClaim(claim), flowtable.BuildTable(s.Table.HostID(), claim.version)
 			c.requireRefusal(s, "the cluster has lost")
 			c.waitForReason("h2", intent.ReasonDiverged)
 
@@ -137,7 +137,7 @@ func TestDivergedSwitchKeepsItsTableAndEveryVersionPending(t *testing.T) {
 			c.startReplica(0)
 			for index := range 3 {
 				c.waitForPending(c.commit(newAllowRule("blue", "allow")), "h0", "h1", "h2")
-				// Only the verdict keeps this version pending.
+				// Only the machine fault keeps this version pending.
 				version := c.commit(client.Operation{Type: client.OperationTenantCreate, Tenant: fmt.Sprint("empty-", index)})
 				changes := c.replicas[0].ListPendingChanges()
 				require.Equal(t, version, changes[len(changes)-1].Version)
@@ -156,7 +156,7 @@ func TestReplicaWithoutAQuorumAnswersOutdatedAndRetiredSwitches(t *testing.T) {
 	c := startCluster(t, 3, nil)
 	c.commit(listTopology()...)
 	rolledBack, retired := c.startSwitch("h2", 0), c.startSwitch("h0", 0)
-	table, witness := rolledBack.Table, rolledBack.Witness
+	table, commitProof := rolledBack.Table, rolledBack.CommitProof
 	retired.Close()
 	c.commit(client.Operation{Type: client.OperationHostUpdate, Name: "h0", TunnelAddress: "127.0.0.1:7000", FormerMachineStopped: true})
 	version := rolledBack.Synchronize(c.commit(newAllowRule("red", "allow"))).Version
@@ -168,7 +168,7 @@ func TestReplicaWithoutAQuorumAnswersOutdatedAndRetiredSwitches(t *testing.T) {
 	rolledBack.Connect(c.members[0].SwitchAddress)
 	first := rolledBack.ReceiveUntil(func(message *protocol.ReplicaMessage) bool { return message.Outdated != nil || message.Delta != nil })
 	require.Nil(t, first.Outdated, "the switch has its latest table")
-	rolledBack.Table, rolledBack.Witness = table, witness
+	rolledBack.Table, rolledBack.CommitProof = table, commitProof
 	rolledBack.Connect(c.members[0].SwitchAddress)
 	message := rolledBack.ReceiveUntil(func(message *protocol.ReplicaMessage) bool { return message.Outdated != nil })
 	require.Equal(t, version, message.Outdated.AcknowledgedVersion)
@@ -185,16 +185,16 @@ func TestTableAheadOfTheReplicaIsRetiredOnlyByACurrentState(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1, nil)
 	c.commit(listTopology()...)
-	verdict := intent.Verdict{HostName: "h0", Reason: intent.ReasonDiverged, InstalledVersion: 100}
-	c.replicas[0].ReadLocal(func(state *intent.State) { verdict.Machine = state.FindHost("h0").GetMachine() })
+	fault := intent.MachineFault{HostName: "h0", Reason: intent.ReasonDiverged, InstalledVersion: 100}
+	c.replicas[0].ReadLocal(func(state *intent.State) { fault.Machine = state.FindHost("h0").GetMachine() })
 	source := targetSource{c.replicas[0]}
-	source.ReportVerdict(verdict)
+	source.ReportMachineFault(fault)
 	c.waitForReason("h0", intent.ReasonDiverged)
 	version := c.commit(client.Operation{
 		Type: client.OperationHostUpdate, Name: "h0", TunnelAddress: "127.0.0.1:7000", FormerMachineStopped: true,
 	})
-	require.Equal(t, reconciler.Retired, source.GetRegistration(verdict.Machine, &protocol.Hello{Version: version - 1}))
-	require.Equal(t, reconciler.RetiredIfCurrent, source.GetRegistration(verdict.Machine, &protocol.Hello{Version: 100}))
+	require.Equal(t, reconciler.Retired, source.GetRegistration(fault.Machine, &protocol.Hello{Version: version - 1}))
+	require.Equal(t, reconciler.RetiredIfCurrent, source.GetRegistration(fault.Machine, &protocol.Hello{Version: 100}))
 }
 
 func TestMachineAtAWrongAddressIsAwaitedOnlyOnceAnotherAcknowledgesForIt(t *testing.T) {
@@ -204,7 +204,7 @@ func TestMachineAtAWrongAddressIsAwaitedOnlyOnceAnotherAcknowledgesForIt(t *test
 	s := c.startSwitch("h2", 0)
 	s.TunnelAddress = netip.MustParseAddrPort("127.0.0.1:7000")
 	c.requireRefusal(s, "not registered")
-	require.Empty(t, c.replicas[0].machines.collectReports().Verdicts)
+	require.Empty(t, c.replicas[0].machines.collectReports().MachineFaults)
 	c.waitForPending(c.commit(newAllowRule("blue", "allow")), "h0", "h1")
 
 	version := c.startSwitch("h2", 0).Synchronize(c.commit(newAllowRule("red", "allow"))).Version
@@ -245,11 +245,11 @@ func TestRaisingTheLevelCommitsAttributesAndRefusesOldSwitches(t *testing.T) {
 	c.replicas[0].ReadLocal(func(state *intent.State) { require.EqualValues(t, 1400, state.FindHost("h1").TunnelMTU) })
 }
 
-func TestGaugeCountsVerdictsByReason(t *testing.T) {
+func TestGaugeCountsMachineFaultsByReason(t *testing.T) {
 	registry := prometheus.NewRegistry()
 	monitor := newMachineMonitor(&Replica{config: Config{Registerer: registry}})
-	diverged, unregistered := intent.Verdict{Reason: intent.ReasonDiverged}, intent.Verdict{Reason: intent.ReasonUnregistered}
-	monitor.published.Store(&verdictList{verdicts: []intent.Verdict{unregistered, diverged, unregistered}})
+	diverged, unregistered := intent.MachineFault{Reason: intent.ReasonDiverged}, intent.MachineFault{Reason: intent.ReasonUnregistered}
+	monitor.published.Store(&machineFaultList{faults: []intent.MachineFault{unregistered, diverged, unregistered}})
 	families, err := registry.Gather()
 	require.NoError(t, err)
 	require.Equal(t, "fabric_unverified_machines", families[0].GetName())

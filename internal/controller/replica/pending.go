@@ -37,8 +37,8 @@ type pendingIndex struct {
 	// listed has the pending versions up to listedVersion, and the hosts' oldest ones before the window.
 	listed        []*pendingVersion
 	listedVersion uint64
-	// blocked has the versions up to blockedVersion that verdicts keep pending.
-	verdicts       []intent.Verdict
+	// blocked has the versions up to blockedVersion that machine faults keep pending.
+	faults         []intent.MachineFault
 	blocked        []*pendingVersion
 	blockedVersion uint64
 }
@@ -109,7 +109,7 @@ func (p *pendingIndex) updateHosts() {
 func (p *pendingIndex) synchronizeHosts(state *intent.State) {
 	if p.state.Value() != state {
 		p.state, p.hosts, p.listed, p.listedVersion = weak.Make(state), nil, nil, 0
-		p.verdicts, p.blocked, p.version = nil, nil, 0
+		p.faults, p.blocked, p.version = nil, nil, 0
 	}
 	hosts := make(map[uint64]*hostProgress, len(p.hosts))
 	for host := range state.Hosts() {
@@ -119,7 +119,7 @@ func (p *pendingIndex) synchronizeHosts(state *intent.State) {
 		if host := hosts[hostID]; host != nil {
 			host.checkedVersion, p.listedVersion = min(host.checkedVersion, firstVersion-1), min(p.listedVersion, firstVersion-1)
 			host.previousOldest, host.oldest = host.oldest, nil
-			p.verdicts, p.blocked = nil, nil
+			p.faults, p.blocked = nil, nil
 		}
 	}
 	p.hosts, p.version, p.windowStart = hosts, state.Version(), state.GetWindowStart()
@@ -164,7 +164,7 @@ func (p *pendingIndex) listLastChanges(isSelected func(*hostProgress) bool) (ver
 }
 
 // listOldest returns the oldest pending versions, at most maxPendingChangeCount.
-func (p *pendingIndex) listOldest(list *verdictList) []*pendingVersion {
+func (p *pendingIndex) listOldest(list *machineFaultList) []*pendingVersion {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.updateHosts()
@@ -231,15 +231,15 @@ func (p *pendingIndex) updateListed() {
 	})
 }
 
-func (p *pendingIndex) updateBlocked(list *verdictList) {
-	if !slices.Equal(p.verdicts, list.verdicts) {
-		p.verdicts, p.blocked, p.blockedVersion = list.verdicts, nil, 0
+func (p *pendingIndex) updateBlocked(list *machineFaultList) {
+	if !slices.Equal(p.faults, list.faults) {
+		p.faults, p.blocked, p.blockedVersion = list.faults, nil, 0
 	}
 	p.scanVersions(func() (uint64, bool) {
-		return p.blockedVersion, len(p.verdicts) > 0 && len(p.blocked) < maxPendingChangeCount
+		return p.blockedVersion, len(p.faults) > 0 && len(p.blocked) < maxPendingChangeCount
 	}, func(pending *pendingVersion, requirements []intent.Requirement) {
 		p.blockedVersion = pending.version
-		if len(list.selectVerdicts(EnforcementQuery{}, requirements)) > 0 {
+		if len(list.selectMachineFaults(EnforcementQuery{}, requirements)) > 0 {
 			p.blocked = append(p.blocked, &pendingVersion{version: pending.version})
 		}
 	})

@@ -189,7 +189,7 @@ func TestVersionStaysPendingAfterItLeavesTheHistoryWindow(t *testing.T) {
 	f.advanceWindowTo(version)
 	for _, index := range []*pendingIndex{replica.pending, {replica: replica}} { // The second is that of a restarted replica.
 		expected := []intent.Requirement{{HostID: f.listHosts()[2].ID, Version: version}}
-		for _, actual := range [][]*pendingVersion{index.listOldest(&verdictList{}), slices.Collect(maps.Values(index.getOldestByHost()))} {
+		for _, actual := range [][]*pendingVersion{index.listOldest(&machineFaultList{}), slices.Collect(maps.Values(index.getOldestByHost()))} {
 			require.Len(t, actual, 1)
 			require.Equal(t, expected, actual[0].unsatisfied)
 		}
@@ -235,13 +235,13 @@ func TestPendingListHasVersionsWithoutAHistoryEntry(t *testing.T) {
 	expiredVersion := f.commit(newAllowRule("red", "expired"))
 	deletionVersion := f.commit(client.Operation{Type: client.OperationTenantDelete, Tenant: "red"})
 	f.advanceWindowTo(deletionVersion)
-	listed := (&pendingIndex{replica: f.replicas[0]}).listOldest(&verdictList{})
+	listed := (&pendingIndex{replica: f.replicas[0]}).listOldest(&machineFaultList{})
 	require.NotEmpty(t, listed)
 	require.Equal(t, deletionVersion, listed[len(listed)-1].version)
 	testutil.ExpectKnownBug(t, "pending-list-omits-awaited-versions", listed[0].version == expiredVersion)
 }
 
-func TestVerdictKeepsEarlierVersionsListedAndItsAgeAfterARestart(t *testing.T) {
+func TestMachineFaultKeepsEarlierVersionsListedAndItsAgeAfterARestart(t *testing.T) {
 	for _, reason := range []string{intent.ReasonDiverged, intent.ReasonDuplicate} {
 		t.Run(reason, func(t *testing.T) {
 			t.Parallel()
@@ -250,8 +250,8 @@ func TestVerdictKeepsEarlierVersionsListedAndItsAgeAfterARestart(t *testing.T) {
 				_, err := state.Apply(&intent.Command{Actor: intent.SystemActor, Time: commitTime, Operations: operations})
 				require.NoError(t, err)
 			}
-			verdict := intent.Verdict{Machine: state.FindHost("h2").GetMachine(), HostName: "h2", Reason: reason, Version: 3}
-			_, err := state.Apply(&intent.Command{Observation: &intent.Observation{Verdicts: []intent.Verdict{verdict}}})
+			fault := intent.MachineFault{Machine: state.FindHost("h2").GetMachine(), HostName: "h2", Reason: reason, Version: 3}
+			_, err := state.Apply(&intent.Command{Observation: &intent.Observation{MachineFaults: []intent.MachineFault{fault}}})
 			require.NoError(t, err)
 			appliedVersions := map[uint64]uint64{}
 			for host := range state.Hosts() {

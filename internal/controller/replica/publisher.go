@@ -65,17 +65,17 @@ func (p *publication) addTransaction(change *intent.Change, charge commandCharge
 	p.hasUrgentCharge = p.hasUrgentCharge || !charge.account.IsTrusted || charge.applierCost > maxDeferredCost
 }
 
-// publishChanges must be the last call. witness is that of the state's version.
-func (p *publication) publishChanges(witness []byte) {
+// publishChanges must be the last call. commitProof is that of the state's version.
+func (p *publication) publishChanges(commitProof []byte) {
 	if p.hasUrgentCharge {
 		p.compileOnApplier()
 	}
 	if len(p.compiled)+len(p.uncompiled) >= minBackgroundChangeCount {
-		p.compiler.StartBackgroundTask(func() { p.compileAndSend(witness) })
+		p.compiler.StartBackgroundTask(func() { p.compileAndSend(commitProof) })
 		return
 	}
 	p.compiler.WaitForBackgroundTask()
-	p.compileAndSend(witness)
+	p.compileAndSend(commitProof)
 }
 
 func (p *publication) compileOnApplier() {
@@ -83,10 +83,10 @@ func (p *publication) compileOnApplier() {
 	p.compileTransactions()
 }
 
-func (p *publication) compileAndSend(witness []byte) {
+func (p *publication) compileAndSend(commitProof []byte) {
 	p.compileTransactions()
 	if len(p.compiled) > 0 {
-		p.reconciler.Publish(p.compiled, witness)
+		p.reconciler.Publish(p.compiled, commitProof)
 	}
 	if p.awaitsOtherHosts {
 		p.reconciler.RequestDeltas()

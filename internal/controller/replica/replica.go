@@ -46,16 +46,16 @@ type Config struct {
 
 // A Replica is safe for concurrent use.
 type Replica struct {
-	config     Config
-	transport  *transport.Transport
-	node       *consensus.Node
-	tracker    *enforcement.Tracker
-	reconciler *reconciler.Reconciler
-	witnesses  *witnessCodec
-	agreement  *agreementMonitor
-	machines   *machineMonitor
-	preparer   *preparer
-	pending    *pendingIndex
+	config       Config
+	transport    *transport.Transport
+	node         *consensus.Node
+	tracker      *enforcement.Tracker
+	reconciler   *reconciler.Reconciler
+	commitProofs *commitProofCodec
+	agreement    *agreementMonitor
+	machines     *machineMonitor
+	preparer     *preparer
+	pending      *pendingIndex
 
 	hasFormerSwitchDialed atomic.Bool
 	// earlyMachines maps a host id to the intent.Machine that dialed before the state was loaded.
@@ -68,7 +68,7 @@ type Replica struct {
 	compiler       *compiler.Compiler
 	costs          costMeter
 	publisher      publisher
-	witness        []byte        // Of the state's version.
+	commitProof    []byte        // Of the state's version.
 	versionChanged chan struct{} // Closed and replaced when the version rises.
 }
 
@@ -76,7 +76,7 @@ type Replica struct {
 func Open(config Config) (*Replica, error) {
 	r := &Replica{
 		config:         config,
-		witnesses:      newWitnessCodec(config.Authority),
+		commitProofs:   newCommitProofCodec(config.Authority),
 		state:          intent.NewState(),
 		versionChanged: make(chan struct{}),
 	}

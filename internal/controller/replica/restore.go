@@ -67,7 +67,7 @@ func (r *Replica) GetRestoreImpact(ctx context.Context) ([]client.HostImpact, []
 }
 
 // CompareRestore adds to report what the state differs in from the table of every known machine. While the restore is
-// held, it first commits a verdict for each unregistered machine that those tables name.
+// held, it first commits a machine fault for each unregistered machine that those tables name.
 func (r *Replica) CompareRestore(ctx context.Context, report *client.RestoreReport) error {
 	if err := r.node.CheckCompletion(ctx); err != nil { // No unregistered machine is judged until then.
 		return err
@@ -84,14 +84,14 @@ func (r *Replica) CompareRestore(ctx context.Context, report *client.RestoreRepo
 		if err != nil {
 			return err
 		}
-		verdicts := r.listUndialedMachines(machines, tables)
-		if len(verdicts) == 0 {
+		faults := r.listUndialedMachines(machines, tables)
+		if len(faults) == 0 {
 			var sourceIDs map[uint64]bool
 			report.DisconnectedPorts, sourceIDs = r.listDisconnectedPorts(machines, report.Hosts, tables)
 			report.RevivedPorts = r.listRevivedPorts(machines, tables, report.DisconnectedPorts)
 			return cmp.Or(r.recordAffectedHosts(ctx, report, machines, sourceIDs), r.addRuleChanges(report, tables))
 		}
-		if err := r.machines.commitVerdicts(ctx, verdicts); err != nil {
+		if err := r.machines.commitMachineFaults(ctx, faults); err != nil {
 			return err
 		}
 	}
@@ -140,9 +140,9 @@ func listMachines(state *intent.State) (machines []namedMachine) {
 	for host := range state.Hosts() {
 		machines = append(machines, namedMachine{Machine: host.GetMachine(), name: host.Name})
 	}
-	for _, verdict := range state.ListVerdicts() {
-		if !state.IsRegistered(verdict.Machine) && verdict.Reason == intent.ReasonUnregistered {
-			machines = append(machines, namedMachine{Machine: verdict.Machine, name: verdict.HostName, isUnregistered: true})
+	for _, fault := range state.ListMachineFaults() {
+		if !state.IsRegistered(fault.Machine) && fault.Reason == intent.ReasonUnregistered {
+			machines = append(machines, namedMachine{Machine: fault.Machine, name: fault.HostName, isUnregistered: true})
 		}
 	}
 	slices.SortStableFunc(machines, func(a, b namedMachine) int { return cmp.Compare(a.name, b.name) })

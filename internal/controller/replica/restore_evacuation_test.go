@@ -133,11 +133,11 @@ func TestRestoreOmitsAPortThatMovedBeforeTheBackupAndChangedDuringTheHold(t *tes
 	require.Empty(t, ports)
 }
 
-// connectWitnessedSwitch is connectLostSwitch for a table whose witness has the hash of its version.
-func (c *cluster) connectWitnessedSwitch(lost *intent.State, hostName string) *protocoltest.Switch {
+// connectSwitchWithCommitProof is connectLostSwitch for a table whose commit proof has the hash of its version.
+func (c *cluster) connectSwitchWithCommitProof(lost *intent.State, hostName string) *protocoltest.Switch {
 	s, host := c.newSwitch(hostName), lost.FindHost(hostName)
 	s.Table = flowtable.BuildTable(host.ID, lost.Version(), compiler.New(lost).ListSegments(host.ID)...)
-	s.Witness = c.replicas[0].witnesses.encodeClaim(witnessClaim{version: lost.Version(), hash: lost.HashChain().GetLastHash()})
+	s.CommitProof = c.replicas[0].commitProofs.encodeClaim(commitProofClaim{version: lost.Version(), hash: lost.HashChain().GetLastHash()})
 	s.Connect(c.members[0].SwitchAddress)
 	return s
 }
@@ -151,7 +151,7 @@ func startWithDeletedPort(t *testing.T) *cluster {
 func TestRestoreOmitsAPortThatWasDeletedBeforeTheBackup(t *testing.T) {
 	t.Parallel()
 	c := startWithDeletedPort(t)
-	answerQueries(t, c.connectWitnessedSwitch(buildState(t, listTopology()), "h2"))
+	answerQueries(t, c.connectSwitchWithCommitProof(buildState(t, listTopology()), "h2"))
 	_, ports := c.waitForReport("h2")
 	require.Empty(t, ports)
 }
@@ -159,7 +159,7 @@ func TestRestoreOmitsAPortThatWasDeletedBeforeTheBackup(t *testing.T) {
 func TestRestoreListsAPortOfAnOutdatedTableThatIsDeletedDuringTheHold(t *testing.T) {
 	t.Parallel()
 	c := startWithDeletedPort(t)
-	answerQueries(t, c.connectWitnessedSwitch(buildState(t, listTopology()), "h0"))
+	answerQueries(t, c.connectSwitchWithCommitProof(buildState(t, listTopology()), "h0"))
 	c.commit(client.Operation{Type: client.OperationPortDelete, Tenant: "blue", Name: "p0"})
 	_, ports := c.waitForReport("h0")
 	require.Len(t, ports, 1)

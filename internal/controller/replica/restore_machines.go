@@ -8,12 +8,12 @@ import (
 	"norvale.example/fabric/internal/wire/flowtable"
 )
 
-// maxVerdictCount bounds what the table of one faulty switch can add to the state.
-const maxVerdictCount = 4096
+// maxMachineFaultCount bounds what the table of one faulty switch can add to the state.
+const maxMachineFaultCount = 4096
 
-// listUndialedMachines returns a verdict for each machine that only a port's current or former binding in another machine's table reveals.
+// listUndialedMachines returns a machine fault for each machine that only a port's current or former binding in another machine's table reveals.
 // It may be cut off and still forward. tables[i] belongs to machines[i].
-func (r *Replica) listUndialedMachines(machines []namedMachine, tables []hostTables) (verdicts []intent.Verdict) {
+func (r *Replica) listUndialedMachines(machines []namedMachine, tables []hostTables) (faults []intent.MachineFault) {
 	hasRegisteredSwitch, installedVersions := map[netip.AddrPort]bool{}, map[intent.Machine]uint64{}
 	for i, machine := range machines {
 		if !machine.isUnregistered && tables[i].installed != nil {
@@ -30,19 +30,19 @@ func (r *Replica) listUndialedMachines(machines []namedMachine, tables []hostTab
 	delete(installedVersions, intent.Machine{}) // An absent PreviousBinding.
 	r.ReadLocal(func(state *intent.State) {
 		for machine, installedVersion := range installedVersions {
-			if !state.IsRestoreHeld() || !state.HasLevel(intent.Level2) || len(state.ListVerdicts())+len(verdicts) >= maxVerdictCount {
+			if !state.IsRestoreHeld() || !state.HasLevel(intent.Level2) || len(state.ListMachineFaults())+len(faults) >= maxMachineFaultCount {
 				return
 			}
-			verdict := intent.Verdict{
+			fault := intent.MachineFault{
 				Machine: machine, HostName: machine.FormatPlaceholderName(), Reason: intent.ReasonUnregistered, InstalledVersion: installedVersion,
 			}
 			if host := state.GetHostByID(machine.HostID); host != nil {
-				verdict.HostName = host.Name
+				fault.HostName = host.Name
 			}
-			if !hasRegisteredSwitch[machine.TunnelAddress] && state.AcceptsVerdict(verdict) {
-				verdicts = append(verdicts, verdict)
+			if !hasRegisteredSwitch[machine.TunnelAddress] && state.AcceptsMachineFault(fault) {
+				faults = append(faults, fault)
 			}
 		}
 	})
-	return verdicts
+	return faults
 }

@@ -8,11 +8,11 @@ import (
 
 func (r *Replica) findTableOrigin(table collectedTable) (origin intent.TableOrigin) {
 	var hash intent.VersionHash
-	if claim, isAuthentic := r.witnesses.decodeClaim(table.witness); isAuthentic && claim.version == table.version {
+	if claim, isAuthentic := r.commitProofs.decodeClaim(table.commitProof); isAuthentic && claim.version == table.version {
 		hash = claim.hash
 	}
 	r.ReadLocal(func(state *intent.State) {
-		origin = state.FindTableOrigin(table.version, hash, xxh3.Hash(table.witness))
+		origin = state.FindTableOrigin(table.version, hash, xxh3.Hash(table.commitProof))
 	})
 	return origin
 }

@@ -21,9 +21,9 @@ var errTableLost = errors.New("the switch has lost its table")
 // A collectedTable is the result of the queries for one machine's table.
 type collectedTable struct {
 	// version and segments are those of the last answer that had a table. Without one, version is 0, and segments is nil until an answer.
-	version  uint64
-	segments segmentMap
-	witness  []byte // Of version.
+	version     uint64
+	segments    segmentMap
+	commitProof []byte // Of version.
 	// stream is the host's stream before the last query, and err is that query's error.
 	stream *enforcement.Stream
 	err    error
@@ -127,12 +127,12 @@ func (c *tableCollector) fetchTable(ctx context.Context, machine namedMachine, t
 	if err != nil {
 		return err
 	}
-	if table.version, table.segments, table.witness = response.Version, segments, response.Witness; table.version != 0 {
+	if table.version, table.segments, table.commitProof = response.Version, segments, response.CommitProof; table.version != 0 {
 		return nil
 	}
 	for other, collected := range previous {
 		if other.TunnelAddress == machine.TunnelAddress && collected.version > table.version {
-			table.version, table.segments, table.witness = collected.version, collected.segments, collected.witness
+			table.version, table.segments, table.commitProof = collected.version, collected.segments, collected.commitProof
 		}
 	}
 	if table.version != 0 || response.HasTapDevices {

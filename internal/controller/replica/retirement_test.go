@@ -57,11 +57,11 @@ func TestEveryMachineOfADecommissionedHostGetsAnEmptyTable(t *testing.T) {
 func TestFormerClusterDoesNotRetireATableOfItsSuccessor(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1, nil)
-	s, codec := c.decommissionSwitch(1<<50), c.replicas[0].witnesses
-	claim, _ := codec.decodeClaim(s.Witness)
+	s, codec := c.decommissionSwitch(1<<50), c.replicas[0].commitProofs
+	claim, _ := codec.decodeClaim(s.CommitProof)
 	claim.position.Epoch++
 	hello := protocol.NewHello(s.Table)
-	hello.Witness = codec.encodeClaim(claim)
+	hello.CommitProof = codec.encodeClaim(claim)
 	machine := intent.Machine{HostID: s.Table.HostID(), TunnelAddress: s.TunnelAddress}
 	require.Equal(t, reconciler.Unregistered, targetSource{c.replicas[0]}.GetRegistration(machine, hello))
 }

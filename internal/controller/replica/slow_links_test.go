@@ -94,7 +94,7 @@ func TestFollowerServesReadsAndWritesAtLongRoundTrips(t *testing.T) {
 	})
 }
 
-func TestAcknowledgmentsAndVerdictsCountAtLongRoundTrips(t *testing.T) {
+func TestAcknowledgmentsAndMachineFaultsCountAtLongRoundTrips(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 3, nil)
 	version := c.commit(listTopology()...)
@@ -106,7 +106,7 @@ func TestAcknowledgmentsAndVerdictsCountAtLongRoundTrips(t *testing.T) {
 	acknowledgeDeltas(t, s)
 	acknowledgeDeltas(t, clone)
 	testutil.WaitUntil(t, "the acknowledgment counts", func() bool { return leader.tracker.GetAppliedVersion(s.Table.HostID()) >= version })
-	testutil.WaitUntil(t, "the verdict is committed", func() bool { return len(leader.machines.published.Load().verdicts) == 1 })
+	testutil.WaitUntil(t, "the verdict is committed", func() bool { return len(leader.machines.published.Load().faults) == 1 })
 }
 
 // startSlowUplink relays to replicaAddress. Its clients send 10 bytes a second until slowUntil, in Unix nanoseconds.

@@ -33,7 +33,7 @@ func (s targetSource) ReadTarget(hostID uint64, read func(reconciler.Target) err
 	}
 	return read(reconciler.Target{
 		Version:          s.state.Version(),
-		Witness:          s.witness,
+		CommitProof:      s.commitProof,
 		Segments:         s.compiler.ListSegments(hostID),
 		TunnelAddress:    getTunnelAddress(s.state, hostID),
 		EnrolledVersion:  enrolledVersion,
@@ -65,25 +65,25 @@ func (s targetSource) GetConfirmedTime() time.Time { return s.node.GetConfirmedT
 
 func (s targetSource) GetQuorumContactTime() time.Time { return s.node.GetQuorumContactTime() }
 
-// VerifyWitness judges a mismatch only by a state that became current after the Hello, because this replica may
+// VerifyCommitProof judges a mismatch only by a state that became current after the Hello, because this replica may
 // lag, or have a history that the majority has abandoned.
-func (s targetSource) VerifyWitness(ctx context.Context, witness []byte) error {
-	if s.findDivergence(witness) == nil {
+func (s targetSource) VerifyCommitProof(ctx context.Context, commitProof []byte) error {
+	if s.findDivergence(commitProof) == nil {
 		return nil
 	}
 	if err := s.WaitCurrent(ctx); err != nil {
 		return err
 	}
-	return s.findDivergence(witness)
+	return s.findDivergence(commitProof)
 }
 
-func (s targetSource) findDivergence(witness []byte) error {
-	if err := s.observeWitness(witness); err != nil {
+func (s targetSource) findDivergence(commitProof []byte) error {
+	if err := s.observeCommitProof(commitProof); err != nil {
 		return fmt.Errorf("%w: %w", reconciler.ErrDiverged, err)
 	}
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	if relation := s.compareWitness(witness); relation == witnessAhead || relation == witnessDiverged {
+	if relation := s.compareCommitProof(commitProof); relation == commitProofAhead || relation == commitProofDiverged {
 		return reconciler.ErrDiverged
 	}
 	return nil
@@ -101,7 +101,7 @@ func (s targetSource) GetRegistration(machine intent.Machine, hello *protocol.He
 			s.hasFormerSwitchDialed.Store(true)
 		}
 		return reconciler.Registered
-	case s.state.IsRetired(machine, hello.Version), s.state.IsDecommissioned(machine) && !s.isFromLaterRestore(hello.Witness):
+	case s.state.IsRetired(machine, hello.Version), s.state.IsDecommissioned(machine) && !s.isFromLaterRestore(hello.CommitProof):
 		if hello.Version > s.state.Version() {
 			return reconciler.RetiredIfCurrent
 		}
@@ -113,10 +113,12 @@ func (s targetSource) GetRegistration(machine intent.Machine, hello *protocol.He
 	}
 }
 
-func (s targetSource) ReportVerdict(verdict intent.Verdict) { s.machines.reportVerdict(verdict) }
+func (s targetSource) ReportMachineFault(fault intent.MachineFault) {
+	s.machines.reportMachineFault(fault)
+}
 
-func (s targetSource) CommitVerdicts(ctx context.Context, verdicts ...intent.Verdict) error {
-	return s.machines.commitVerdicts(ctx, verdicts)
+func (s targetSource) CommitMachineFaults(ctx context.Context, faults ...intent.MachineFault) error {
+	return s.machines.commitMachineFaults(ctx, faults)
 }
 
 func (s targetSource) ReportTakeover(hostID, processID uint64) {

@@ -50,7 +50,7 @@ func (m stateMachine) Apply(entries []consensus.Entry) {
 	if m.state.Version() != previousVersion {
 		m.announceVersion(lastPosition)
 	}
-	publication.publishChanges(m.witness)
+	publication.publishChanges(m.commitProof)
 	if wasHeld && !m.state.IsRestoreHeld() {
 		m.reconciler.ResyncAll(errRestoreReleased)
 	}
@@ -84,7 +84,7 @@ func (m stateMachine) checkRegistrations(hostIDs []uint64) {
 func (m stateMachine) announceVersion(position consensus.Position) {
 	history := m.state.HashChain()
 	m.tracker.SetHistory(history)
-	m.witness = m.witnesses.encodeClaim(witnessClaim{position, history.Version(), history.GetLastHash()})
+	m.commitProof = m.commitProofs.encodeClaim(commitProofClaim{position, history.Version(), history.GetLastHash()})
 	close(m.versionChanged)
 	m.versionChanged = make(chan struct{})
 }

@@ -23,7 +23,7 @@ import (
 func newOfflineStateMachine(b *testing.B) stateMachine {
 	authority, err := pki.NewAuthority()
 	require.NoError(b, err)
-	r := &Replica{witnesses: newWitnessCodec(authority), state: intent.NewState(), versionChanged: make(chan struct{})}
+	r := &Replica{commitProofs: newCommitProofCodec(authority), state: intent.NewState(), versionChanged: make(chan struct{})}
 	r.compiler, r.tracker, r.machines = compiler.New(r.state), enforcement.NewTracker(nil, nil), newMachineMonitor(r)
 	r.reconciler = reconciler.New(reconciler.Config{Tracker: r.tracker})
 	r.publisher = publisher{r}

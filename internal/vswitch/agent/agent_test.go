@@ -41,7 +41,7 @@ func TestFailoverMeetsTheRevocationBound(t *testing.T) {
 				h.advanceClock(1900 * time.Millisecond)
 				require.EqualValues(t, 2, h.getLastReport().Version)
 				require.Len(t, h.streams, 1)
-				require.Equal(t, []byte{1}, h.hellos[1].Witness)
+				require.Equal(t, []byte{1}, h.hellos[1].CommitProof)
 			})
 		})
 	}

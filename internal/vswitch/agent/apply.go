@@ -32,8 +32,8 @@ func (a *Agent) applyDelta(assembler *deltaAssembler, message *protocol.Delta, e
 		a.state.Table = table
 		a.counters[counterAppliedDeltas].Add(1)
 	}
-	if len(message.Witness) > 0 {
-		a.state.Witness = message.Witness
+	if len(message.CommitProof) > 0 {
+		a.state.CommitProof = message.CommitProof
 	}
 	wasDurable := a.storeErr == nil
 	startTime := time.Now()

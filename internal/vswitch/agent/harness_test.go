@@ -322,8 +322,8 @@ func (h *harness) buildMessage(s *fakeStream) *protocol.ReplicaMessage {
 		entries := h.source.Entries
 		message.Delta = &protocol.Delta{
 			BaseVersion: s.version, Version: h.source.Version, DigestHigh: entries.Digest().High, DigestLow: entries.Digest().Low,
-			Updates: slices.Concat(entries.EncodeRemoval().Encoded, entries.EncodeAddition().Encoded),
-			Witness: []byte{byte(h.source.Version)},
+			Updates:     slices.Concat(entries.EncodeRemoval().Encoded, entries.EncodeAddition().Encoded),
+			CommitProof: []byte{byte(h.source.Version)},
 		}
 		s.version, s.isSynced = h.source.Version, true
 	case time.Now().Before(s.heartbeatTime):

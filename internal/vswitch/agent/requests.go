@@ -12,13 +12,13 @@ import (
 	"norvale.example/fabric/internal/wire/protocol"
 )
 
-func (a *Agent) answerDiagnosticRequest(table *flowtable.Table, witness []byte, request *protocol.DiagnosticRequest) *protocol.DiagnosticResponse {
+func (a *Agent) answerDiagnosticRequest(table *flowtable.Table, commitProof []byte, request *protocol.DiagnosticRequest) *protocol.DiagnosticResponse {
 	response := &protocol.DiagnosticResponse{Id: request.Id}
 	var err error
 	switch request.Kind {
 	case protocol.DiagnosticKind_DIAGNOSTIC_KIND_TABLE:
 		response = protocol.AnswerTableRequest(table, request)
-		response.Witness = witness
+		response.CommitProof = commitProof
 		response.HasTapDevices = table.Version() == 0 && a.config.HasTAPDevices != nil && a.config.HasTAPDevices()
 	case protocol.DiagnosticKind_DIAGNOSTIC_KIND_TRACE:
 		return protocol.AnswerTraceRequest(table, request)

@@ -127,7 +127,7 @@ func (a *Agent) sendHello(s *stream) error {
 	a.mutex.Lock()
 	s.table = a.state.Table
 	hello := protocol.NewHello(s.table)
-	hello.Witness, hello.DigestMismatch = a.state.Witness, a.isRebuilt
+	hello.CommitProof, hello.DigestMismatch = a.state.CommitProof, a.isRebuilt
 	if s.renewal = a.helloRenewal; s.renewal != nil {
 		hello.CertificateRequest = s.renewal.request
 	}
@@ -222,13 +222,13 @@ func (a *Agent) dispatchMessage(s *stream, message *protocol.ReplicaMessage) (*p
 	case message.PreferredAddress != "" && (!a.config.UseStaticReplicas || a.replicas.findReplica(message.PreferredAddress) != nil):
 		a.replicas.startRedirect(message.PreferredAddress)
 	case message.DiagnosticRequest != nil:
-		request, table, witness := message.DiagnosticRequest, a.state.Table, a.state.Witness
+		request, table, commitProof := message.DiagnosticRequest, a.state.Table, a.state.CommitProof
 		a.goroutines.Go(func() {
 			if s.isCopy.Load() && !a.config.IsCopy(s.ctx) { // An answer would confirm the Hello after the enrollment.
 				a.Reconnect()
 				return
 			}
-			reply := &protocol.SwitchMessage{DiagnosticResponse: a.answerDiagnosticRequest(table, witness, request)}
+			reply := &protocol.SwitchMessage{DiagnosticResponse: a.answerDiagnosticRequest(table, commitProof, request)}
 			if size := reply.SizeVT(); size > protocol.MaxMessageSize { // The replica would close the stream.
 				reply.DiagnosticResponse = &protocol.DiagnosticResponse{
 					Id: request.Id, Error: fmt.Sprintf("response has size=%d, expected at most %d", size, protocol.MaxMessageSize),

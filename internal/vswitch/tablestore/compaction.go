@@ -77,12 +77,12 @@ func (s *Store) updateCompaction(state State, saved *flowtable.Delta) {
 	switch {
 	case s.compaction != nil:
 		tail := &s.compaction.tail
-		tail.delta.Version, tail.delta.Digest, tail.witness = saved.Version, saved.Digest, state.Witness
+		tail.delta.Version, tail.delta.Digest, tail.commitProof = saved.Version, saved.Digest, state.CommitProof
 		tail.delta.Updates = append(tail.delta.Updates, saved.Updates...)
 	case s.endPosition > s.compactionPosition || s.hasTableShrunk(state.Table):
 		s.peakSectorCount = s.estimateRingSectors(state.Table)
 		unchanged := flowtable.Delta{BaseVersion: saved.Version, Version: saved.Version, Digest: saved.Digest}
-		started := &compaction{state: state, tail: record{delta: unchanged, witness: state.Witness}}
+		started := &compaction{state: state, tail: record{delta: unchanged, commitProof: state.CommitProof}}
 		s.compaction = started
 		ringSectorCount := s.sectorCount
 		s.startGoroutine(func() { s.runCompaction(started, ringSectorCount) })

@@ -30,7 +30,7 @@ func (f *fixture) requireImage(image []byte) {
 	actual, _, err := recoverImage(image, decodeHeader(f, image))
 	require.NoError(f, err)
 	require.Equal(f, f.state.Table.EncodeSnapshot(), actual.Table.EncodeSnapshot())
-	require.Equal(f, f.state.Witness, actual.Witness)
+	require.Equal(f, f.state.CommitProof, actual.CommitProof)
 }
 
 func TestCompactionIncludesLaterDeltasAndMayBeTorn(t *testing.T) {

@@ -19,7 +19,7 @@ const (
 	// A ring sector holds a checksum, a recordLabel and a part of the record.
 	sectorHeaderSize  = checksumSize + 3*8
 	sectorPayloadSize = sectorSize - sectorHeaderSize
-	// recordHeaderSize covers the six integers that precede a record's witness and updates.
+	// recordHeaderSize covers the six integers that precede a record's commit proof and updates.
 	recordHeaderSize = 6 * 8
 )
 
@@ -77,7 +77,7 @@ type record struct {
 	// snapshotPosition is where replay starts if this is the newest record.
 	snapshotPosition uint64
 	delta            flowtable.Delta
-	witness          []byte
+	commitProof      []byte
 	// table, if set, is encoded before delta.Updates while the record is written. That takes tableSize bytes.
 	table     *flowtable.Table
 	tableSize int
@@ -86,37 +86,37 @@ type record struct {
 func newSnapshotRecord(state State) *record {
 	table := state.Table
 	return &record{
-		delta: flowtable.Delta{Version: table.Version(), Digest: table.Digest()}, witness: state.Witness,
+		delta: flowtable.Delta{Version: table.Version(), Digest: table.Digest()}, commitProof: state.CommitProof,
 		table: table, tableSize: table.ComputeSnapshotSize(),
 	}
 }
 
 func (r *record) getSize() uint64 {
-	return uint64(recordHeaderSize + len(r.witness) + r.tableSize + len(r.delta.Updates))
+	return uint64(recordHeaderSize + len(r.commitProof) + r.tableSize + len(r.delta.Updates))
 }
 
 func (r *record) countSectors() uint64 { return countSectors(r.getSize()) }
 
 func (r *record) encodeHeader() (header [recordHeaderSize]byte) {
 	putIntegers(header[:], r.snapshotPosition, r.delta.BaseVersion, r.delta.Version,
-		r.delta.Digest.High, r.delta.Digest.Low, uint64(len(r.witness)))
+		r.delta.Digest.High, r.delta.Digest.Low, uint64(len(r.commitProof)))
 	return header
 }
 
-// decodeRecord accepts any start of a record that includes the witness.
+// decodeRecord accepts any start of a record that includes the commit proof.
 func decodeRecord(encoded []byte) (record, error) {
 	if len(encoded) < recordHeaderSize || getInteger(encoded, 5) > uint64(len(encoded)-recordHeaderSize) {
 		return record{}, fmt.Errorf("record of %d bytes is truncated", len(encoded))
 	}
-	witnessEnd := recordHeaderSize + getInteger(encoded, 5)
+	commitProofEnd := recordHeaderSize + getInteger(encoded, 5)
 	return record{
 		snapshotPosition: getInteger(encoded, 0),
-		witness:          encoded[recordHeaderSize:witnessEnd],
+		commitProof:      encoded[recordHeaderSize:commitProofEnd],
 		delta: flowtable.Delta{
 			BaseVersion: getInteger(encoded, 1),
 			Version:     getInteger(encoded, 2),
 			Digest:      flowtable.Digest{High: getInteger(encoded, 3), Low: getInteger(encoded, 4)},
-			Updates:     encoded[witnessEnd:],
+			Updates:     encoded[commitProofEnd:],
 		},
 	}, nil
 }

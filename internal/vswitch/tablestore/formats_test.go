@@ -38,7 +38,7 @@ func checkReleasedTableStore(t *testing.T, formatVersion int) {
 
 	state, err := store.Load()
 	require.NoError(t, err)
-	assert.Len(t, state.Witness, map[int]int{1: 41, 2: 57, 3: 57}[formatVersion])
+	assert.Len(t, state.CommitProof, map[int]int{1: 41, 2: 57, 3: 57}[formatVersion])
 	actual := client.HostTable{Version: state.Table.Version(), Digest: state.Table.Digest().String()}
 	for segment := range state.Table.Segments() {
 		for entry := range segment.All() {

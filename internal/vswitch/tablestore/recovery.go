@@ -25,7 +25,7 @@ var (
 // errIncomplete is the only error that a torn write causes.
 var errIncomplete = errors.New("record is incomplete")
 
-// readSectorCount is the size of one read, and of one part of a record. The first part must hold the witness.
+// readSectorCount is the size of one read, and of one part of a record. The first part must hold the commit proof.
 const readSectorCount = 256
 
 // A recovery reads a store file, with memory that does not depend on its size.
@@ -189,7 +189,7 @@ func (r *recovery) readRecord(position uint64, addUpdates func([]byte)) (decoded
 		return record{}, 0, err
 	}
 	addUpdates(decoded.delta.Updates)
-	decoded.witness, decoded.delta.Updates = slices.Clone(decoded.witness), nil
+	decoded.commitProof, decoded.delta.Updates = slices.Clone(decoded.commitProof), nil
 	for offset := uint64(readSectorCount); offset < countSectors(label.size); offset += readSectorCount {
 		part, err := r.readPart(label, offset)
 		if err != nil {
@@ -252,5 +252,5 @@ func (r *recovery) replayRecords(hostID uint64) (State, error) {
 		last, position = next, endPosition
 	}
 	table, err := applier.Finish(flowtable.Delta{Version: last.delta.Version, Digest: last.delta.Digest})
-	return State{Table: table, Witness: last.witness}, err
+	return State{Table: table, CommitProof: last.commitProof}, err
 }

@@ -61,8 +61,8 @@ type Owner struct {
 // State is what a store holds.
 type State struct {
 	Table *flowtable.Table
-	// Witness is the controller's proof that the table's version is committed.
-	Witness []byte
+	// CommitProof is the controller's proof that the table's version is committed.
+	CommitProof []byte
 }
 
 // A Store holds the lock on its directory. Its methods must not be called concurrently.
@@ -286,7 +286,7 @@ func (s *Store) writeState(state State, delta *flowtable.Delta) error {
 		if delta.Version == delta.BaseVersion && len(delta.Updates) == 0 {
 			return nil
 		}
-		next := record{snapshotPosition: s.snapshotPosition, delta: *delta, witness: state.Witness}
+		next := record{snapshotPosition: s.snapshotPosition, delta: *delta, commitProof: state.CommitProof}
 		if next.countSectors() <= s.countFreeSectors() {
 			return s.appendDelta(state, &next)
 		}

@@ -64,7 +64,7 @@ func (f *fixture) savePorts(portCount int) error { return f.saveDelta(f.source.A
 func (f *fixture) saveDelta(delta flowtable.Delta) error {
 	table, err := f.state.Table.Apply(delta)
 	require.NoError(f, err)
-	f.state = State{Table: table, Witness: fmt.Append(nil, "witness ", delta.Version)}
+	f.state = State{Table: table, CommitProof: fmt.Append(nil, "witness ", delta.Version)}
 	return f.store.Save(f.state, &delta)
 }
 
@@ -78,7 +78,7 @@ func (f *fixture) requireRecovery() {
 	actual, err := f.reopenStore(testOwner)
 	require.NoError(f, err)
 	require.Equal(f, f.state.Table.EncodeSnapshot(), actual.Table.EncodeSnapshot())
-	require.Equal(f, f.state.Witness, actual.Witness)
+	require.Equal(f, f.state.CommitProof, actual.CommitProof)
 }
 
 func (f *fixture) requireDiscarded(owner Owner, expected error) {
@@ -169,7 +169,7 @@ func countAllocatedBytes(run func()) int {
 func TestLargeTableIsWrittenInBatchesAcrossTheEndOfTheRing(t *testing.T) {
 	f, set := newFixture(t), newLargePorts(1000)
 	for version := range uint64(4) {
-		f.state = State{Table: flowtable.BuildTable(testOwner.HostID, 1+version, set), Witness: []byte("witness")}
+		f.state = State{Table: flowtable.BuildTable(testOwner.HostID, 1+version, set), CommitProof: []byte("witness")}
 		allocatedSize := countAllocatedBytes(func() { require.NoError(t, f.store.Save(f.state, nil)) })
 		require.Less(t, allocatedSize, set.Size()/2)
 		f.requireRecovery()

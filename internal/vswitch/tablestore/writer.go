@@ -30,7 +30,7 @@ func writeRecord(file io.WriterAt, target *ring, next *record, buffer []byte) er
 	w := sectorWriter{file: file, ring: target, label: label, buffer: buffer[:0]}
 	header := next.encodeHeader()
 	w.addBytes(header[:])
-	w.addBytes(next.witness)
+	w.addBytes(next.commitProof)
 	if next.table != nil {
 		next.table.VisitSnapshotParts(w.addBytes)
 	}

@@ -446,8 +446,8 @@ type Hello struct {
 	// 0 if the switch has no table.
 	Version  uint64           `protobuf:"varint,5,opt,name=version,proto3" json:"version,omitempty"`
 	Segments []*SegmentDigest `protobuf:"bytes,6,rep,name=segments,proto3" json:"segments,omitempty"`
-	// The witness of the last delta that the switch applied.
-	Witness []byte `protobuf:"bytes,7,opt,name=witness,proto3" json:"witness,omitempty"`
+	// The commit proof of the last delta that the switch applied.
+	CommitProof []byte `protobuf:"bytes,7,opt,name=commit_proof,json=commitProof,proto3" json:"commit_proof,omitempty"`
 	// Set if the switch found a digest mismatch since its last completed resync.
 	DigestMismatch bool `protobuf:"varint,8,opt,name=digest_mismatch,json=digestMismatch,proto3" json:"digest_mismatch,omitempty"`
 	// The UDP port to which the switch's tunnel socket is bound.
@@ -540,9 +540,9 @@ func (x *Hello) GetSegments() []*SegmentDigest {
 	return nil
 }
 
-func (x *Hello) GetWitness() []byte {
+func (x *Hello) GetCommitProof() []byte {
 	if x != nil {
-		return x.Witness
+		return x.CommitProof
 	}
 	return nil
 }
@@ -854,7 +854,7 @@ type Delta struct {
 	// Concatenated segment updates.
 	Updates []byte `protobuf:"bytes,5,opt,name=updates,proto3" json:"updates,omitempty"`
 	// Opaque proof that version is committed. The switch stores it for its next Hello.
-	Witness []byte `protobuf:"bytes,6,opt,name=witness,proto3" json:"witness,omitempty"`
+	CommitProof []byte `protobuf:"bytes,6,opt,name=commit_proof,json=commitProof,proto3" json:"commit_proof,omitempty"`
 	// Set from feature level 3. A host's own signature obtains no connection entries.
 	UsesGrants    bool `protobuf:"varint,7,opt,name=uses_grants,json=usesGrants,proto3" json:"uses_grants,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -926,9 +926,9 @@ func (x *Delta) GetUpdates() []byte {
 	return nil
 }
 
-func (x *Delta) GetWitness() []byte {
+func (x *Delta) GetCommitProof() []byte {
 	if x != nil {
-		return x.Witness
+		return x.CommitProof
 	}
 	return nil
 }
@@ -1514,7 +1514,7 @@ type DiagnosticResponse struct {
 	// TABLE of version 0: the host has TAP devices of a table that the switch has lost.
 	HasTapDevices bool `protobuf:"varint,9,opt,name=has_tap_devices,json=hasTapDevices,proto3" json:"has_tap_devices,omitempty"`
 	// TABLE: as in the Hello. Empty from a switch of an earlier release.
-	Witness       []byte `protobuf:"bytes,10,opt,name=witness,proto3" json:"witness,omitempty"`
+	CommitProof   []byte `protobuf:"bytes,10,opt,name=commit_proof,json=commitProof,proto3" json:"commit_proof,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1612,9 +1612,9 @@ func (x *DiagnosticResponse) GetHasTapDevices() bool {
 	return false
 }
 
-func (x *DiagnosticResponse) GetWitness() []byte {
+func (x *DiagnosticResponse) GetCommitProof() []byte {
 	if x != nil {
-		return x.Witness
+		return x.CommitProof
 	}
 	return nil
 }
@@ -1912,15 +1912,15 @@ const file_internal_wire_protocol_stream_proto_rawDesc = "" +
 	"\x14grantee_confirmation\x18\x0f \x01(\v2\x1d.fabric.protocol.GranteeCheckR\x13granteeConfirmation\"\t\n" +
 	"\aStandby\";\n" +
 	"\rStandbyStatus\x12*\n" +
-	"\x11is_stream_stalled\x18\x01 \x01(\bR\x0fisStreamStalled\"\x89\x05\n" +
+	"\x11is_stream_stalled\x18\x01 \x01(\bR\x0fisStreamStalled\"\x92\x05\n" +
 	"\x05Hello\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x120\n" +
 	"\x14entry_format_version\x18\x02 \x01(\rR\x12entryFormatVersion\x12#\n" +
 	"\rfeature_level\x18\x03 \x01(\rR\ffeatureLevel\x12)\n" +
 	"\x10software_version\x18\x04 \x01(\tR\x0fsoftwareVersion\x12\x18\n" +
 	"\aversion\x18\x05 \x01(\x04R\aversion\x12:\n" +
-	"\bsegments\x18\x06 \x03(\v2\x1e.fabric.protocol.SegmentDigestR\bsegments\x12\x18\n" +
-	"\awitness\x18\a \x01(\fR\awitness\x12'\n" +
+	"\bsegments\x18\x06 \x03(\v2\x1e.fabric.protocol.SegmentDigestR\bsegments\x12!\n" +
+	"\fcommit_proof\x18\a \x01(\fR\vcommitProof\x12'\n" +
 	"\x0fdigest_mismatch\x18\b \x01(\bR\x0edigestMismatch\x12\x1f\n" +
 	"\vtunnel_port\x18\t \x01(\rR\n" +
 	"tunnelPort\x12\x1d\n" +
@@ -1945,7 +1945,7 @@ const file_internal_wire_protocol_stream_proto_rawDesc = "" +
 	"\vnetwork_ids\x18\x01 \x03(\x04R\n" +
 	"networkIds\")\n" +
 	"\vEntryHashes\x12\x1a\n" +
-	"\bsegments\x18\x01 \x03(\fR\bsegments\"\xd9\x01\n" +
+	"\bsegments\x18\x01 \x03(\fR\bsegments\"\xe2\x01\n" +
 	"\x05Delta\x12!\n" +
 	"\fbase_version\x18\x01 \x01(\x04R\vbaseVersion\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1f\n" +
@@ -1953,8 +1953,8 @@ const file_internal_wire_protocol_stream_proto_rawDesc = "" +
 	"digestHigh\x12\x1d\n" +
 	"\n" +
 	"digest_low\x18\x04 \x01(\x06R\tdigestLow\x12\x18\n" +
-	"\aupdates\x18\x05 \x01(\fR\aupdates\x12\x18\n" +
-	"\awitness\x18\x06 \x01(\fR\awitness\x12\x1f\n" +
+	"\aupdates\x18\x05 \x01(\fR\aupdates\x12!\n" +
+	"\fcommit_proof\x18\x06 \x01(\fR\vcommitProof\x12\x1f\n" +
 	"\vuses_grants\x18\a \x01(\bR\n" +
 	"usesGrants\"\xb7\x01\n" +
 	"\x0eAcknowledgment\x12\x18\n" +
@@ -2002,7 +2002,7 @@ const file_internal_wire_protocol_stream_proto_rawDesc = "" +
 	"network_id\x18\x01 \x01(\x04R\tnetworkId\x12\x16\n" +
 	"\x06action\x18\x02 \x01(\tR\x06action\x12\x12\n" +
 	"\x04name\x18\x03 \x01(\tR\x04name\x12\x1a\n" +
-	"\bpriority\x18\x04 \x01(\rR\bpriority\"\xe5\x02\n" +
+	"\bpriority\x18\x04 \x01(\rR\bpriority\"\xee\x02\n" +
 	"\x12DiagnosticResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x12\x18\n" +
@@ -2013,9 +2013,9 @@ const file_internal_wire_protocol_stream_proto_rawDesc = "" +
 	"\n" +
 	"process_id\x18\a \x01(\x06R\tprocessId\x12'\n" +
 	"\x0fsequence_number\x18\b \x01(\x04R\x0esequenceNumber\x12&\n" +
-	"\x0fhas_tap_devices\x18\t \x01(\bR\rhasTapDevices\x12\x18\n" +
-	"\awitness\x18\n" +
-	" \x01(\fR\awitness\"D\n" +
+	"\x0fhas_tap_devices\x18\t \x01(\bR\rhasTapDevices\x12!\n" +
+	"\fcommit_proof\x18\n" +
+	" \x01(\fR\vcommitProof\"D\n" +
 	"\x12CertificateRequest\x12.\n" +
 	"\x13signing_request_pem\x18\x01 \x01(\fR\x11signingRequestPem\"T\n" +
 	"\x13CertificateResponse\x12'\n" +

@@ -482,10 +482,10 @@ func (m *Hello) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x40
 	}
-	if len(m.Witness) > 0 {
-		i -= len(m.Witness)
-		copy(dAtA[i:], m.Witness)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Witness)))
+	if len(m.CommitProof) > 0 {
+		i -= len(m.CommitProof)
+		copy(dAtA[i:], m.CommitProof)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.CommitProof)))
 		i--
 		dAtA[i] = 0x3a
 	}
@@ -794,10 +794,10 @@ func (m *Delta) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x38
 	}
-	if len(m.Witness) > 0 {
-		i -= len(m.Witness)
-		copy(dAtA[i:], m.Witness)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Witness)))
+	if len(m.CommitProof) > 0 {
+		i -= len(m.CommitProof)
+		copy(dAtA[i:], m.CommitProof)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.CommitProof)))
 		i--
 		dAtA[i] = 0x32
 	}
@@ -1332,10 +1332,10 @@ func (m *DiagnosticResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.Witness) > 0 {
-		i -= len(m.Witness)
-		copy(dAtA[i:], m.Witness)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Witness)))
+	if len(m.CommitProof) > 0 {
+		i -= len(m.CommitProof)
+		copy(dAtA[i:], m.CommitProof)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.CommitProof)))
 		i--
 		dAtA[i] = 0x52
 	}
@@ -1794,7 +1794,7 @@ func (m *Hello) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	l = len(m.Witness)
+	l = len(m.CommitProof)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -1928,7 +1928,7 @@ func (m *Delta) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	l = len(m.Witness)
+	l = len(m.CommitProof)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -2172,7 +2172,7 @@ func (m *DiagnosticResponse) SizeVT() (n int) {
 	if m.HasTapDevices {
 		n += 2
 	}
-	l = len(m.Witness)
+	l = len(m.CommitProof)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -3483,7 +3483,7 @@ func (m *Hello) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 7:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Witness", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field CommitProof", wireType)
 			}
 			var byteLen int
 			for shift := uint(0); ; shift += 7 {
@@ -3510,9 +3510,9 @@ func (m *Hello) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Witness = append(m.Witness[:0], dAtA[iNdEx:postIndex]...)
-			if m.Witness == nil {
-				m.Witness = []byte{}
+			m.CommitProof = append(m.CommitProof[:0], dAtA[iNdEx:postIndex]...)
+			if m.CommitProof == nil {
+				m.CommitProof = []byte{}
 			}
 			iNdEx = postIndex
 		case 8:
@@ -4268,7 +4268,7 @@ func (m *Delta) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 6:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Witness", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field CommitProof", wireType)
 			}
 			var byteLen int
 			for shift := uint(0); ; shift += 7 {
@@ -4295,9 +4295,9 @@ func (m *Delta) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Witness = append(m.Witness[:0], dAtA[iNdEx:postIndex]...)
-			if m.Witness == nil {
-				m.Witness = []byte{}
+			m.CommitProof = append(m.CommitProof[:0], dAtA[iNdEx:postIndex]...)
+			if m.CommitProof == nil {
+				m.CommitProof = []byte{}
 			}
 			iNdEx = postIndex
 		case 7:
@@ -5836,7 +5836,7 @@ func (m *DiagnosticResponse) UnmarshalVT(dAtA []byte) error {
 			m.HasTapDevices = bool(v != 0)
 		case 10:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Witness", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field CommitProof", wireType)
 			}
 			var byteLen int
 			for shift := uint(0); ; shift += 7 {
@@ -5863,9 +5863,9 @@ func (m *DiagnosticResponse) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Witness = append(m.Witness[:0], dAtA[iNdEx:postIndex]...)
-			if m.Witness == nil {
-				m.Witness = []byte{}
+			m.CommitProof = append(m.CommitProof[:0], dAtA[iNdEx:postIndex]...)
+			if m.CommitProof == nil {
+				m.CommitProof = []byte{}
 			}
 			iNdEx = postIndex
 		default:

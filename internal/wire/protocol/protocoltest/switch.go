@@ -20,7 +20,7 @@ import (
 // A Switch has a table and at most one stream. Only the test's goroutine may use it.
 type Switch struct {
 	Table         *flowtable.Table
-	Witness       []byte
+	CommitProof   []byte
 	TunnelAddress netip.AddrPort
 	ProcessID     uint64
 	HasTAPDevices bool
@@ -91,7 +91,7 @@ func (s *Switch) dialReplica(address string) {
 // SendHello sends the Hello, after modifiers have changed it.
 func (s *Switch) SendHello(modifiers ...func(*protocol.Hello)) {
 	hello := protocol.NewHello(s.Table)
-	hello.Witness, hello.TunnelPort = s.Witness, uint32(s.TunnelAddress.Port())
+	hello.CommitProof, hello.TunnelPort = s.CommitProof, uint32(s.TunnelAddress.Port())
 	hello.ProcessId = s.ProcessID
 	for _, modify := range modifiers {
 		modify(hello)
@@ -137,7 +137,7 @@ func (s *Switch) Receive() (*protocol.ReplicaMessage, error) {
 		s.Send(&protocol.SwitchMessage{EntryHashes: hashes})
 	case request.GetKind() == protocol.DiagnosticKind_DIAGNOSTIC_KIND_TABLE:
 		response := protocol.AnswerTableRequest(s.Table, request)
-		response.Witness = s.Witness
+		response.CommitProof = s.CommitProof
 		response.HasTapDevices = s.HasTAPDevices
 		s.Send(&protocol.SwitchMessage{DiagnosticResponse: response})
 	case request.GetKind() == protocol.DiagnosticKind_DIAGNOSTIC_KIND_TRACE:
@@ -180,7 +180,7 @@ func (s *Switch) ApplyUntil(version uint64) *protocol.Delta {
 		}
 		table, err := s.Table.Apply(message.Delta.ToTableDelta())
 		require.NoError(s.t, err)
-		s.Table, s.Witness = table, message.Delta.Witness
+		s.Table, s.CommitProof = table, message.Delta.CommitProof
 		if table.Version() < version {
 			s.Acknowledge()
 		}

@@ -11,11 +11,11 @@ import (
 	"norvale.example/fabric/internal/controller/consensus"
 )
 
-func FuzzDecodeWitness(f *testing.F) {
-	codec := &witnessCodec{mac: hmac.New(sha256.New, []byte("secret"))}
+func FuzzDecodeCommitProof(f *testing.F) {
+	codec := &commitProofCodec{mac: hmac.New(sha256.New, []byte("secret"))}
 	position := consensus.Position{Epoch: 1, Term: 2, Index: 3}
-	claims := map[string]witnessClaim{}
-	for _, claim := range []witnessClaim{{position: position}, {position, 4, 5}} {
+	claims := map[string]commitProofClaim{}
+	for _, claim := range []commitProofClaim{{position: position}, {position, 4, 5}} {
 		issued := codec.encodeClaim(claim)
 		claims[string(issued)] = claim
 		f.Add(issued)
@@ -26,9 +26,9 @@ func FuzzDecodeWitness(f *testing.F) {
 			f.Add(issued[:index])
 		}
 	}
-	f.Fuzz(func(t *testing.T, witness []byte) {
-		expected, isIssued := claims[string(witness)]
-		actual, isAuthentic := codec.decodeClaim(witness)
+	f.Fuzz(func(t *testing.T, commitProof []byte) {
+		expected, isIssued := claims[string(commitProof)]
+		actual, isAuthentic := codec.decodeClaim(commitProof)
 		require.Equal(t, isIssued, isAuthentic)
 		if isAuthentic {
 			require.Equal(t, expected, actual)

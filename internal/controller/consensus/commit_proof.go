@@ -7,14 +7,14 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 )
 
-// A witnessSet summarizes the entries that switches and peers saw committed. A log that holds them
+// A commitProofSet summarizes the entries that switches and peers saw committed. A log that holds them
 // all ends at or after both the highest term and the highest index.
-type witnessSet struct {
+type commitProofSet struct {
 	mutex  sync.Mutex
 	latest Position
 }
 
-func (w *witnessSet) addPosition(position Position) {
+func (w *commitProofSet) addPosition(position Position) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	if position.Epoch > w.latest.Epoch {
@@ -24,24 +24,24 @@ func (w *witnessSet) addPosition(position Position) {
 	}
 }
 
-func (w *witnessSet) getLatest() Position {
+func (w *commitProofSet) getLatest() Position {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	return w.latest
 }
 
-// ObserveWitness records that a switch has applied the entry at position, which the caller has
+// ObserveCommitProof records that a switch has applied the entry at position, which the caller has
 // authenticated. No candidate that lacks the entry gets this replica's vote, and a later epoch supersedes
 // this replica. It returns ErrDiverged if the cluster has committed another entry instead.
-func (n *Node) ObserveWitness(position Position) error {
+func (n *Node) ObserveCommitProof(position Position) error {
 	e := n.engine.Load()
 	if e == nil {
-		n.witnesses.addPosition(position)
+		n.commitProofs.addPosition(position)
 		return nil
 	}
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	return e.addWitness(position)
+	return e.addCommitProof(position)
 }
 
 // isExcludedByCommits reports whether the committed entries show that the log can never hold position.
@@ -52,29 +52,29 @@ func (e *engine) isExcludedByCommits(position Position) bool {
 	return position.Epoch == e.epoch && (isReplaced || isOvertaken)
 }
 
-func (e *engine) addWitness(position Position) error {
+func (e *engine) addCommitProof(position Position) error {
 	if e.isExcludedByCommits(position) {
-		e.node.metrics.divergedWitnessCount.Inc()
+		e.node.metrics.lostCommitReportCount.Inc()
 		return fmt.Errorf("%w: the log lacks the entry with term %d and index %d", ErrDiverged, position.Term, position.Index)
 	}
-	e.node.witnesses.addPosition(position)
+	e.node.commitProofs.addPosition(position)
 	return nil
 }
 
-// isBehindWitnesses reports whether a log that ends at term and index lacks a witnessed entry.
-func (e *engine) isBehindWitnesses(term, index uint64) bool {
-	latest := e.node.witnesses.getLatest()
+// isBehindCommitProofs reports whether a log that ends at term and index lacks a proven entry.
+func (e *engine) isBehindCommitProofs(term, index uint64) bool {
+	latest := e.node.commitProofs.getLatest()
 	return latest.Epoch > e.epoch || (latest.Epoch == e.epoch && (term < latest.Term || index < latest.Index))
 }
 
-func (e *engine) isOwnLogBehindWitnesses() bool {
+func (e *engine) isOwnLogBehindCommitProofs() bool {
 	lastIndex := e.log.getLastIndex()
-	return e.isBehindWitnesses(e.log.getTerm(lastIndex), lastIndex)
+	return e.isBehindCommitProofs(e.log.getTerm(lastIndex), lastIndex)
 }
 
 // isOutdatedCandidacy reports whether message asks for a vote that must not be given, or not yet. With intact
-// disks a candidate that is behind the witnesses could not win anyway.
+// disks a candidate that is behind the commit proofs could not win anyway.
 func (e *engine) isOutdatedCandidacy(message *raftpb.Message) bool {
 	isCandidacy := message.GetType() == raftpb.MsgVote || message.GetType() == raftpb.MsgPreVote
-	return isCandidacy && (e.isBehindWitnesses(message.GetLogTerm(), message.GetIndex()) || e.awaitsLongerLog(message))
+	return isCandidacy && (e.isBehindCommitProofs(message.GetLogTerm(), message.GetIndex()) || e.awaitsLongerLog(message))
 }
