@@ -35,6 +35,7 @@ type Topology struct {
 type Host struct {
 	Name string `json:"name"`
 	Rack string `json:"rack"`
+	Zone string `json:"zone,omitempty"`
 }
 
 // A Tenant is a customer with its initial resources.

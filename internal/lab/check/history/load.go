@@ -23,7 +23,7 @@ const UnknownPacket PacketID = math.MaxUint64
 // Injection.Flow is an index in Flows, and Delivery.Packet is an index in Injections.
 type History struct {
 	Workload *workload.Workload
-	Manifest Manifest // Of shard 0, with the total LostReportCount and the highest CPUStealShare.
+	Manifest Manifest // Of shard 0, with all EmulatedHosts, the total LostReportCount and the highest CPUStealShare.
 	// ClockError bounds the error of the difference between times recorded by two shards.
 	ClockError time.Duration
 
@@ -33,6 +33,9 @@ type History struct {
 	Reads           []Read
 	Enforcements    []Enforcement
 	HostLists       []HostList
+	StatusReads     []StatusRead
+	Handshakes      []Handshake
+	Resyncs         []Resync
 	Faults          []Fault
 	SocketOverflows []SocketOverflow
 	OverloadDrops   []OverloadDrops
@@ -82,6 +85,7 @@ func Load(outputDirectories ...string) (*History, error) {
 	}
 	for _, s := range shards[1:] {
 		h.ClockError = max(h.ClockError, 2*s.ClockError)
+		h.Manifest.EmulatedHosts = append(h.Manifest.EmulatedHosts, s.EmulatedHosts...)
 		h.Manifest.LostReportCount += s.LostReportCount
 		h.Manifest.CPUStealShare = max(h.Manifest.CPUStealShare, s.CPUStealShare)
 	}
@@ -160,6 +164,9 @@ func (h *History) addRecords(data []byte, origin time.Duration) error {
 		appendRecord(&h.Reads, record.Read, origin)
 		appendRecord(&h.Enforcements, record.Enforcement, origin)
 		appendRecord(&h.HostLists, record.HostList, origin)
+		appendRecord(&h.StatusReads, record.StatusRead, origin)
+		appendRecord(&h.Handshakes, record.Handshake, origin)
+		appendRecord(&h.Resyncs, record.Resync, origin)
 		appendRecord(&h.Faults, record.Fault, origin)
 		appendRecord(&h.SocketOverflows, record.SocketOverflow, origin)
 		appendRecord(&h.OverloadDrops, record.OverloadDrops, origin)
@@ -209,6 +216,15 @@ func (h *History) validateIndexes() error {
 	}
 	for _, list := range h.HostLists {
 		checkHostVersions(list.Hosts)
+	}
+	for _, host := range h.Manifest.EmulatedHosts {
+		checkHost(host)
+	}
+	for _, handshake := range h.Handshakes {
+		checkHost(handshake.Host)
+	}
+	for _, resync := range h.Resyncs {
+		checkHost(resync.Host)
 	}
 	for _, table := range h.Tables {
 		checkHost(table.Host)

@@ -1,5 +1,5 @@
 // Package history stores what the lab sent, received and injected during a run. It holds raw
-// observations only; package checker judges them.
+// observations only; package checker evaluates them.
 //
 // Each machine of a run is a shard and writes its own directory. Shard 0 makes all API calls.
 // Each shard records the packets and the applied reports of its own switches.
@@ -26,6 +26,8 @@ type Manifest struct {
 	ReplicaCount  int `json:"replica_count"`
 	// DedicatedShardCount is the number of shards, from shard 0 on, that run no switches.
 	DedicatedShardCount int `json:"dedicated_shard_count,omitempty"`
+	// EmulatedHosts are the indexes of this shard's hosts that have an agent, but no process, store or data path.
+	EmulatedHosts []int `json:"emulated_hosts,omitempty"`
 	// Origin is at_ms=0 on this shard's clock, and differs from shard 0's by at most ClockError.
 	Origin     time.Duration `json:"origin_ns"`
 	ClockError time.Duration `json:"clock_error_ns"`
@@ -172,6 +174,29 @@ type HostList struct {
 	Hosts   []HostVersion `json:"hosts"`
 }
 
+// A StatusRead is one GET of a path that reports on all hosts.
+type StatusRead struct {
+	Interval
+	Replica int    `json:"replica"`
+	Path    string `json:"path"`
+	Error   string `json:"error,omitempty"` // Empty after a complete reply with status 200.
+}
+
+// A Handshake is a TLS handshake that an emulated host completed with a replica.
+type Handshake struct {
+	Interval
+	Host    int `json:"host"`
+	Replica int `json:"replica"`
+}
+
+// A Resync is the start of a stream of an emulated host, until the host has applied the stream's first delta.
+type Resync struct {
+	Interval
+	Host      int    `json:"host"`
+	Replica   int    `json:"replica"`
+	ByteCount uint64 `json:"byte_count"` // Received during the interval.
+}
+
 // A Condition is a fault that a node has during an interval.
 type Condition string
 
@@ -287,6 +312,9 @@ type Record struct {
 	Read           *Read           `json:"read,omitempty"`
 	Enforcement    *Enforcement    `json:"enforcement,omitempty"`
 	HostList       *HostList       `json:"host_list,omitempty"`
+	StatusRead     *StatusRead     `json:"status_read,omitempty"`
+	Handshake      *Handshake      `json:"handshake,omitempty"`
+	Resync         *Resync         `json:"resync,omitempty"`
 	Fault          *Fault          `json:"fault,omitempty"`
 	SocketOverflow *SocketOverflow `json:"socket_overflow,omitempty"`
 	OverloadDrops  *OverloadDrops  `json:"overload_drops,omitempty"`

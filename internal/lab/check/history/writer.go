@@ -113,11 +113,13 @@ func (w *Writer) AddDelivery(delivery Delivery) {
 	w.packets.appendDelivery(&delivery)
 }
 
-// AddApplied records an applied report.
-func (w *Writer) AddApplied(applied Applied) {
+// AddApplied records applied reports, in any order.
+func (w *Writer) AddApplied(reports ...Applied) {
 	w.packetMutex.Lock()
 	defer w.finishRow()
-	w.packets.appendApplied(applied)
+	for _, applied := range reports {
+		w.packets.appendApplied(applied)
+	}
 }
 
 func (w *Writer) finishRow() {

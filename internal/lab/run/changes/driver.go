@@ -38,6 +38,8 @@ type Config struct {
 	TimeBoundFactor float64
 	// SendsOneAtATime gives each change a request of its own, instead of submitting it to a client.Queue.
 	SendsOneAtATime bool
+	// UsesTenantTokens sends each change that a tenant may make with its tenant's token, in a request of its own.
+	UsesTenantTokens bool
 }
 
 // A Driver makes all recorded API calls of a run. It runs on shard 0.
