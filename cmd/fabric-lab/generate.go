@@ -2,12 +2,16 @@ package main
 
 import (
 	"fmt"
+	"runtime/debug"
 	"strings"
 
 	"github.com/spf13/cobra"
 
 	"norvale.example/fabric/internal/lab/workload/profile"
 )
+
+// generateGCPercent saves collections, because nearly all that the generator allocates stays live.
+const generateGCPercent = 400
 
 func newGenerateCommand() *cobra.Command {
 	var options profile.Options
@@ -18,6 +22,7 @@ func newGenerateCommand() *cobra.Command {
 		Long:  "Write a workload. Equal arguments give equal files.\n\nProfiles:" + describeProfiles(),
 		Args:  cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
+			debug.SetGCPercent(generateGCPercent)
 			generated, err := profile.Generate(arguments[0], options)
 			if err != nil {
 				return err
@@ -31,12 +36,12 @@ func newGenerateCommand() *cobra.Command {
 		},
 	}
 	flags := command.Flags()
-	flags.Float64Var(&options.Scale, "scale", 1, "multiplies the numbers of hosts, ports and tenants, and the rates")
+	flags.Float64Var(&options.Scale, "scale", 1, "multiplies the numbers of hosts, ports and tenants, the spans and the rates")
 	flags.Int64Var(&options.Seed, "seed", 1, "seed of all random choices")
 	flags.DurationVar(&options.Duration, "duration", 0, "length of the run (default: the profile's)")
 	flags.Float64Var(&options.ChangeRate, "change-rate", 0, "changes per second (default: the profile's)")
 	flags.Float64Var(&options.PacketRate, "packet-rate", 0, "background packets per second (default: the profile's)")
-	flags.BoolVar(&options.OmitsHostChurn, "no-host-churn", false, "leave out the host fault of every second")
+	flags.BoolVar(&options.OmitsHostChurn, "no-host-churn", false, "leave out the steady host faults")
 	flags.StringVar(&outputDirectory, "output-directory", "", "directory of the workload files")
 	requireFlags(command, "output-directory")
 	return command
@@ -45,7 +50,7 @@ func newGenerateCommand() *cobra.Command {
 func describeProfiles() string {
 	var description strings.Builder
 	for _, p := range profile.List() {
-		fmt.Fprintf(&description, "\n  %-20s %s", p.Name, p.Description)
+		fmt.Fprintf(&description, "\n  %-22s %s", p.Name, p.Description)
 	}
 	return description.String()
 }

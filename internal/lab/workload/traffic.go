@@ -37,6 +37,16 @@ type Traffic struct {
 	ApplyingTenant string `json:"applying_tenant,omitempty"`
 	// UnrecordedChanges may be nil.
 	UnrecordedChanges *UnrecordedChanges `json:"unrecorded_changes,omitempty"`
+	// StatusReadInterval, if positive, is the interval at which the lab reads each replica's metrics, hosts and pending versions.
+	StatusReadInterval Milliseconds `json:"status_read_interval_ms,omitempty"`
+	// Peak is a period of higher load. The report has separate figures for the changes that are scheduled in it.
+	Peak Period `json:"peak,omitzero"`
+}
+
+// A Period is a part of a run.
+type Period struct {
+	Start Milliseconds `json:"start_ms"`
+	End   Milliseconds `json:"end_ms"`
 }
 
 // UnrecordedChanges are drawn during the run, for loads whose events and history would not fit in memory. They belong to
@@ -103,6 +113,20 @@ type Criteria struct {
 	// MaxLatency bounds the enforcement latency of every change, and MaxApplyLatency that of Traffic.ApplyingTenant's replacements.
 	MaxLatency      Milliseconds `json:"max_latency_ms,omitempty"`
 	MaxApplyLatency Milliseconds `json:"max_apply_latency_ms,omitempty"`
+	// MaxLatencyWithQuorum bounds the enforcement latency of every change during which a quorum exists.
+	MaxLatencyWithQuorum Milliseconds `json:"max_latency_with_quorum_ms,omitempty"`
+	// MaxStatusRead bounds each read of Traffic.StatusReadInterval from a replica that has no fault and a quorum.
+	MaxStatusRead Milliseconds `json:"max_status_read_ms,omitempty"`
+	// BoundsStart exempts what begins earlier from MaxPropagation, MaxLatencyWithQuorum and MaxStatusRead.
+	BoundsStart Milliseconds `json:"bounds_start_ms,omitempty"`
+	// NoElections requires that the Raft term does not change.
+	NoElections bool `json:"no_elections,omitempty"`
+	// MaxResyncRatio bounds the bytes of each resync of an emulated host to this multiple of its true difference, plus 64 KiB.
+	MaxResyncRatio float64 `json:"max_resync_ratio,omitempty"`
+	// MaxHandshakeCount bounds the TLS handshakes that an emulated host completes between two of its own faults.
+	MaxHandshakeCount int `json:"max_handshake_count,omitempty"`
+	// MaxFaultResyncCount bounds the resyncs that one replica's fault causes for each of its emulated hosts. Others may have none.
+	MaxFaultResyncCount int `json:"max_fault_resync_count,omitempty"`
 	// MaxReplicaGrowth bounds the peak RSS of a replica minus its RSS after the topology was loaded, in MiB.
 	MaxReplicaGrowth float64 `json:"max_replica_growth_mib,omitempty"`
 	// NoFailedChanges requires that every change ends as the workload expects.

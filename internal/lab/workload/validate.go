@@ -160,6 +160,8 @@ func (n names) validateTraffic(traffic *Traffic) error {
 	}
 	return cmp.Or(
 		checkRange("duration_ms", traffic.Duration, 1, maxTime),
+		checkRange("status_read_interval_ms", traffic.StatusReadInterval, 0, maxTime),
+		checkInterval(traffic.Peak.Start, traffic.Peak.End),
 		checkRange("port_zipf_exponent", traffic.PortZipfExponent, 0, 100),
 		checkRange("flow_zipf_exponent", traffic.FlowZipfExponent, 0, 100),
 		checkRange("active_flow_count", traffic.ActiveFlowCount, 0, maxFlowCount),

@@ -86,7 +86,11 @@ func (t *Topology) IndexHosts() map[string]int {
 // ListOperations returns the operations that create the tenants and then the peerings of t.
 // They can be split into transactions at any index.
 func (t *Topology) ListOperations() []client.Operation {
-	var operations []client.Operation
+	count := len(t.Tenants) + len(t.Peerings)
+	for _, tenant := range t.Tenants {
+		count += len(tenant.Rules) + len(tenant.Ports)
+	}
+	operations := make([]client.Operation, 0, count)
 	for _, tenant := range t.Tenants {
 		operations = append(operations, client.Operation{Type: client.OperationTenantCreate, Tenant: tenant.Name, Networks: tenant.Networks})
 		for index := range tenant.Rules {

@@ -67,7 +67,7 @@ func TestLoadNamesTheInvalidField(t *testing.T) {
 func FuzzDecodeEvents(f *testing.F) {
 	f.Add([]byte(validFiles[eventsFile]))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		w := Workload{Topology: Topology{Hosts: []Host{{"h1", "r1"}}}, Traffic: Traffic{Duration: 1}}
+		w := Workload{Topology: Topology{Hosts: []Host{{Name: "h1", Rack: "r1"}}}, Traffic: Traffic{Duration: 1}}
 		if w.decodeEvents(data) == nil && w.Validate() == nil {
 			for _, event := range w.Events {
 				require.NotEmpty(t, event.Type)

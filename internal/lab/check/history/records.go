@@ -194,7 +194,9 @@ type Resync struct {
 	Interval
 	Host      int    `json:"host"`
 	Replica   int    `json:"replica"`
-	ByteCount uint64 `json:"byte_count"` // Received during the interval.
+	ByteCount uint64 `json:"byte_count"` // Sent and received during the interval.
+	// DifferenceSize is the encoded size of the entries in which the host's tables before and after the resync differ.
+	DifferenceSize uint64 `json:"difference_bytes"`
 }
 
 // A Condition is a fault that a node has during an interval.
@@ -260,20 +262,27 @@ type SegmentSummary struct {
 
 // Values of Usage.Role.
 const (
-	RoleReplica = "replica"
-	RoleSwitch  = "switch"
-	RoleLab     = "lab"
+	RoleReplica  = "replica"
+	RoleSwitch   = "switch"
+	RoleEmulator = "emulator"
+	RoleLab      = "lab"
 )
 
 // A Usage is the CPU time that one process used during an interval, and its size at the end of it.
 type Usage struct {
 	Interval
-	Role        string        `json:"role"`
-	Node        int           `json:"node"`
-	CPUTime     time.Duration `json:"cpu_ns"`
-	PeakRSS     uint64        `json:"peak_rss_bytes"`
-	PSS         uint64        `json:"pss_bytes"`
-	ThreadCount int           `json:"thread_count"`
+	Role    string        `json:"role"`
+	Node    int           `json:"node"`
+	CPUTime time.Duration `json:"cpu_ns"`
+	// UserTime and SystemTime divide CPUTime. RunDelay is the time that its threads waited for a CPU.
+	UserTime       time.Duration `json:"user_ns,omitempty"`
+	SystemTime     time.Duration `json:"system_ns,omitempty"`
+	RunDelay       time.Duration `json:"run_delay_ns,omitempty"`
+	DiskWriteBytes uint64        `json:"disk_write_bytes,omitempty"`
+	NetworkBytes   uint64        `json:"network_bytes,omitempty"`
+	PeakRSS        uint64        `json:"peak_rss_bytes"`
+	PSS            uint64        `json:"pss_bytes"`
+	ThreadCount    int           `json:"thread_count"`
 }
 
 // A Memory is the resident memory, in bytes, of one shard's running daemons of one role.

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"maps"
 	"net"
 	"net/netip"
 	"slices"
@@ -28,30 +27,24 @@ type Key struct {
 	Kind, Tenant, Name string // Kind is history.KindPort or history.KindRule.
 }
 
-// ListAffectedHosts returns the sorted union of the old and new spans of e.Networks.
-func (e Effect) ListAffectedHosts() []int {
-	var hosts []int
-	for _, network := range e.Networks {
-		hosts = append(append(hosts, network.ListSpan(e.Version-1)...), network.ListSpan(e.Version)...)
-	}
-	slices.Sort(hosts)
-	return slices.Clone(slices.Compact(hosts))
-}
-
 // A transaction is the state of one Apply call.
 type transaction struct {
 	*Model
 	Effect
-	isNamed    map[*Network]bool
 	identities map[Key]history.PortIdentity
 }
 
-// Apply adds a version, which must be above 0 and all earlier versions. identities are those of the
+// Apply adds a version, which must be above 0 and not below an earlier one. An equal one extends that version.
+// identities are those of the
 // ports that it creates; without one, a port has no id and only the addresses in its operation.
 // Apply stops at the first operation that refers to a missing resource or creates an existing one.
 // It does not reject conflicting rules; see Network.ListConflicts.
 func (m *Model) Apply(version uint64, operations []client.Operation, identities []history.PortIdentity) (Effect, error) {
-	tx := transaction{Model: m, Effect: Effect{Version: version}, isNamed: map[*Network]bool{}, identities: map[Key]history.PortIdentity{}}
+	tx := transaction{Model: m, Effect: Effect{Version: version}}
+	m.transactionCount++
+	if len(identities) > 0 {
+		tx.identities = make(map[Key]history.PortIdentity, len(identities))
+	}
 	for _, identity := range identities {
 		tx.identities[Key{history.KindPort, identity.Tenant, identity.Name}] = identity
 	}
@@ -99,8 +92,8 @@ func (tx *transaction) applyOperation(operation *client.Operation) error {
 }
 
 func (tx *transaction) markNetworkAffected(network *Network) {
-	if !tx.isNamed[network] {
-		tx.isNamed[network] = true
+	if network.lastTransaction != tx.transactionCount {
+		network.lastTransaction = tx.transactionCount
 		tx.Networks = append(tx.Networks, network)
 	}
 }
@@ -123,7 +116,7 @@ func (tx *transaction) updateHost(operation *client.Operation) error {
 	}
 	tx.hosts[host].setValue(tx.Version, state)
 	for _, network := range tx.ListNetworks(Latest) {
-		if network.portCounts[host] > 0 {
+		if network.hasPortOn(Latest, host) {
 			tx.markNetworkAffected(network)
 		}
 	}
@@ -140,7 +133,7 @@ func (tx *transaction) createTenant(existing *tenant, operation *client.Operatio
 		if err != nil {
 			return fmt.Errorf("network %q: %w", specification.Name, err)
 		}
-		network := &Network{Tenant: operation.Tenant, Name: specification.Name, CIDR: cidr.Masked(), portCounts: map[int]int{}}
+		network := &Network{Tenant: operation.Tenant, Name: specification.Name, CIDR: cidr.Masked()}
 		t.networks = append(t.networks, network)
 		tx.markNetworkAffected(network)
 	}
@@ -180,7 +173,7 @@ func (tx *transaction) createPort(t *tenant, operation *client.Operation) error 
 		return fmt.Errorf("port %q exists", port.Name)
 	case port.IP.IsValid() && (!port.Network.CIDR.Contains(port.IP) || port.Network.addresses.getValue(Latest, port.IP) != nil):
 		return fmt.Errorf("ip=%s is in use or outside %s", port.IP, port.Network.CIDR)
-	case previous != nil && previous.states.versions[0] != tx.Version:
+	case previous != nil && previous.states[0].version != tx.Version:
 		return fmt.Errorf("id=%d was already used by port %s", port.ID, previous)
 	}
 	if port.ID != 0 {
@@ -216,10 +209,10 @@ func (tx *transaction) setPortState(t *tenant, port *Port, state *PortState) {
 	if state == nil {
 		owner = nil
 	} else {
-		tx.addPortCount(network, state.Host, 1)
+		network.addPortCount(tx.Version, state.Host, 1)
 	}
 	if previous := port.GetState(Latest); previous != nil {
-		tx.addPortCount(network, previous.Host, -1)
+		network.addPortCount(tx.Version, previous.Host, -1)
 	}
 	port.states.setValue(tx.Version, state)
 	t.ports.setValue(tx.Version, port.Name, owner)
@@ -227,16 +220,6 @@ func (tx *transaction) setPortState(t *tenant, port *Port, state *PortState) {
 	network.addresses.setValue(tx.Version, port.IP, owner)
 	tx.markNetworkAffected(network)
 	tx.Keys = append(tx.Keys, Key{history.KindPort, network.Tenant, port.Name})
-}
-
-func (tx *transaction) addPortCount(network *Network, host, difference int) {
-	hostCount := len(network.portCounts)
-	if network.portCounts[host] += difference; network.portCounts[host] == 0 {
-		delete(network.portCounts, host)
-	}
-	if len(network.portCounts) != hostCount {
-		network.hosts.setValue(tx.Version, slices.Collect(maps.Keys(network.portCounts)))
-	}
 }
 
 func (tx *transaction) putRule(t *tenant, operation *client.Operation) error {

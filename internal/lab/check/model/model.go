@@ -1,5 +1,5 @@
 // Package model is the lab's reference implementation of the policy model. It remembers every
-// version, so that a packet can be judged against the version that forwarded it.
+// version, so that a packet can be evaluated against the version that forwarded it.
 //
 // It is deliberately simple, and shares no code with the controller or the switch: rules are
 // scanned linearly, and spans and segments are computed from scratch.
@@ -22,6 +22,8 @@ type Model struct {
 	hosts       []timeline[HostState]
 	tenants     timelineMap[string, *tenant]
 	portsByID   map[uint64]*Port
+
+	transactionCount int
 }
 
 // A HostState is the registration of a host at one version.
@@ -46,9 +48,10 @@ type Network struct {
 	addresses timelineMap[netip.Addr, *Port]
 	rules     timeline[[]*Rule] // By descending priority.
 	peers     timeline[[]*Network]
-	hosts     timeline[[]int] // Those with a port.
+	hosts     []hostPorts // Every host that has had a port, by index.
 
-	portCounts map[int]int // By host, at the latest version.
+	hostCount       int // Of those with a port at the latest version.
+	lastTransaction int // The Model.transactionCount at which an Effect last listed this network.
 }
 
 // A Port is one port from its creation to its deletion. A reused name is another Port.
@@ -155,16 +158,6 @@ func (n *Network) ListRules(version uint64) []*Rule {
 // ListPeers returns the networks peered with n at version. The caller must not modify the slice.
 func (n *Network) ListPeers(version uint64) []*Network {
 	return n.peers.getValue(version)
-}
-
-// ListSpan returns the sorted hosts that have a port in n or in one of its peers at version.
-func (n *Network) ListSpan(version uint64) []int {
-	span := slices.Clone(n.hosts.getValue(version))
-	for _, peer := range n.ListPeers(version) {
-		span = append(span, peer.hosts.getValue(version)...)
-	}
-	slices.Sort(span)
-	return slices.Compact(span)
 }
 
 // FindDestination returns the port of n or of a directly peered network that has ip at version, or nil.

@@ -36,11 +36,19 @@ var (
 // addBackgroundChanges adds changes of all kinds, skewed toward busy tenants, throughout the run.
 // If label is empty, each change is labelled with its type.
 func (g *generator) addBackgroundChanges(label string) {
+	addChange := g.newBackgroundSource(label, g.ChangeRate)
+	for _, at := range g.drawArrivals(0, g.Traffic.Duration, g.ChangeRate) {
+		addChange(at)
+	}
+}
+
+// newBackgroundSource returns a function that adds one background change. It is called ratePerSecond times a second.
+func (g *generator) newBackgroundSource(label string, ratePerSecond float64) func(at milliseconds) {
 	getZipfWeight := func(rank int) float64 { return math.Pow(float64(rank+1), -tenantZipfExponent) }
 	zipfSum := slices.Max(accumulateWeights(len(g.background), getZipfWeight))
-	weights := accumulateWeights(len(g.background), func(rank int) float64 { return min(getZipfWeight(rank)/zipfSum*g.ChangeRate, maxTenantRate) })
+	weights := accumulateWeights(len(g.background), func(rank int) float64 { return min(getZipfWeight(rank)/zipfSum*ratePerSecond, maxTenantRate) })
 	var deleted *tenant
-	for _, at := range g.drawArrivals(0, g.Traffic.Duration, g.ChangeRate) {
+	return func(at milliseconds) {
 		t := g.background[g.drawIndex(weights)]
 		switch isTenantChange := g.drawBool(0.01); {
 		case t == deleted || isTenantChange && deleted != nil:
@@ -100,7 +108,7 @@ func (g *generator) addRandomChange(at milliseconds, label string, n *network, k
 }
 
 func (g *generator) drawPortCreate(n *network) (client.Operation, bool) {
-	operation := n.buildPortCreate(g.allocateName("port"), g.drawHost(), g.drawGroups()...)
+	operation := n.buildPortCreate(g.allocateName("port"), g.drawPlacement(n), g.drawGroups()...)
 	if g.drawBool(0.05) && len(n.portNames) < firstAddressOffset/2 {
 		operation.Port.IP, operation.Port.MAC = "", ""
 	}
@@ -118,7 +126,7 @@ func (g *generator) drawPortMove(n *network) (client.Operation, bool) {
 	if len(n.portNames) == 0 {
 		return client.Operation{}, false
 	}
-	return client.Operation{Type: client.OperationPortMove, Tenant: n.Tenant, Name: drawElement(g, n.portNames), Host: g.drawHost()}, true
+	return client.Operation{Type: client.OperationPortMove, Tenant: n.Tenant, Name: drawElement(g, n.portNames), Host: g.drawPlacement(n)}, true
 }
 
 func (g *generator) drawPortRegroup(n *network) (client.Operation, bool) {
@@ -142,7 +150,8 @@ func (g *generator) drawRuleDelete(n *network) (client.Operation, bool) {
 	if len(rules) == 0 {
 		return client.Operation{}, false
 	}
-	return n.buildRuleDelete(drawElement(g, rules).Name), true
+	name := drawElement(g, rules).Name
+	return n.buildRuleDelete(name), name != selfRuleName
 }
 
 func (g *generator) drawPeeringCreate(n *network) (client.Operation, bool) {

@@ -26,13 +26,14 @@ var (
 type generator struct {
 	*workload.Workload
 	Options
-	random  *rand.Rand
-	model   *model.Model
-	version uint64
-	err     error // The first error of the model.
+	random *rand.Rand
+	model  *model.Model
+	err    error // The first error of the model.
 
 	background []*tenant // From the busiest to the least busy.
 	nameCount  int       // Makes the names of ports, rules and new tenants unique.
+	rackSize   int
+	lostZone   string // While it is set, no port is bound to a host of this zone.
 }
 
 func newGenerator(options Options) *generator {
@@ -125,8 +126,7 @@ func (g *generator) drawHosts(count int) []string {
 }
 
 func (g *generator) applyOperations(operations ...client.Operation) {
-	g.version++
-	_, err := g.model.Apply(g.version, operations, nil)
+	_, err := g.model.Apply(1, operations, nil) // Only the latest state is needed, so all operations share a version.
 	g.err = cmp.Or(g.err, err)
 }
 

@@ -39,21 +39,25 @@ func generateCeiling(g *generator) {
 	g.addHostChurn()
 }
 
-// addHostChurn reboots or partitions one host every second, with at most a quarter of the hosts faulty.
 func (g *generator) addHostChurn() {
+	g.addHostFaults(g.Topology.Hosts, 1000)
+}
+
+// addHostFaults reboots or partitions one of hosts in every interval, with at most a quarter of them faulty.
+func (g *generator) addHostFaults(hosts []workload.Host, interval milliseconds) {
 	recoveryTimes, eventCount := map[string]milliseconds{}, len(g.Events)
-	for at := milliseconds(500); at < g.Traffic.Duration; at += 1000 {
+	for at := milliseconds(500); at < g.Traffic.Duration; at += interval {
 		for host, recoveryTime := range recoveryTimes {
 			if recoveryTime < at {
 				delete(recoveryTimes, host)
 			}
 		}
-		if len(recoveryTimes) >= len(g.Topology.Hosts)/4 {
+		if len(recoveryTimes) >= len(hosts)/4 {
 			continue
 		}
-		host := g.drawHost()
+		host := drawElement(g, hosts).Name
 		for recoveryTimes[host] != 0 {
-			host = g.drawHost()
+			host = drawElement(g, hosts).Name
 		}
 		recoveryTimes[host] = min(at+g.drawTime(1000, 8000), g.Traffic.Duration)
 		g.addHostOutage(host, at, recoveryTimes[host], drawElement(g, []outage{
@@ -75,28 +79,30 @@ func (g *generator) drawOwnArrivals() []milliseconds {
 func generateWideNetwork(g *generator) {
 	g.addBackground()
 	g.addHostChurn()
-	t := g.addTenant("wide", networkPlan{"10.0.0.0/16", min(g.scaleCount(10_000, 40), 50_000), 20})
-	wide := t.networks[0]
-	g.addInitialOperation(t, wide.buildRulePut(client.Rule{
-		Name: "self", Direction: client.DirectionIngress, Priority: 6, Action: client.ActionAllow, TargetGroup: defaultGroup, RemoteGroup: defaultGroup,
-	}))
-	// Rules are added but not deleted, so that the self-referencing rule stays.
+	wide := g.addTenant("wide", networkPlan{cidr: "10.0.0.0/16", portCount: min(g.scaleCount(10_000, 40), 50_000), ruleCount: 20}).networks[0]
+	g.addSelfRule(wide)
 	kinds := append(slices.Clone(portChanges), changeKind{5, (*generator).drawRuleCreate})
 	for _, at := range g.drawOwnArrivals() {
 		g.addRandomChange(at, "wide", wide, kinds)
 	}
 }
 
-func generatePeeringHub(g *generator) {
-	g.addBackground()
-	g.addHostChurn()
-	hub := g.addTenant("hub", networkPlan{"10.255.0.0/20", 20, 20}).networks[0]
-	spokes := make([]*network, g.scaleCount(300, 6))
+// addHub adds a network that is peered with spokeCount others, each of its own tenant.
+func (g *generator) addHub(spokeCount int) (hub *network, spokes []*network) {
+	hub = g.addTenant("hub", networkPlan{cidr: "10.255.0.0/20", portCount: 20, ruleCount: 20}).networks[0]
+	spokes = make([]*network, spokeCount)
 	for index := range spokes {
-		plan := networkPlan{fmt.Sprintf("10.%d.%d.0/20", index/16, index%16*16), 5, 5}
+		plan := networkPlan{cidr: fmt.Sprintf("10.%d.%d.0/20", index/16, index%16*16), portCount: 5, ruleCount: 5}
 		spokes[index] = g.addTenant(fmt.Sprintf("spoke-%04d", index), plan).networks[0]
 		g.addInitialOperation(nil, hub.buildPeering(client.OperationPeeringCreate, spokes[index].Network))
 	}
+	return hub, spokes
+}
+
+func generatePeeringHub(g *generator) {
+	g.addBackground()
+	g.addHostChurn()
+	hub, spokes := g.addHub(g.scaleCount(300, 6))
 	for _, at := range g.drawOwnArrivals() {
 		switch spoke := drawElement(g, spokes); {
 		case g.drawBool(0.7):
@@ -116,8 +122,8 @@ func generateManyRules(g *generator) {
 	g.addHostChurn()
 	portCount := g.scaleCount(100, 8)
 	networks := []*network{
-		g.addTenant("many-rules", networkPlan{"10.0.0.0/20", portCount, g.scaleCount(5000, 200)}).networks[0],
-		g.addTenant("few-rules", networkPlan{"10.0.0.0/20", portCount, 50}).networks[0],
+		g.addTenant("many-rules", networkPlan{cidr: "10.0.0.0/20", portCount: portCount, ruleCount: g.scaleCount(5000, 200)}).networks[0],
+		g.addTenant("few-rules", networkPlan{cidr: "10.0.0.0/20", portCount: portCount, ruleCount: 50}).networks[0],
 	}
 	for _, at := range g.drawOwnArrivals() {
 		n := drawElement(g, networks)
@@ -149,7 +155,7 @@ func generateBurst(g *generator) {
 func generateOrderedStream(g *generator) {
 	generateReference(g)
 	const portCount, ruleCount = 15, 15
-	n := g.addTenant("stream", networkPlan{"10.0.0.0/20", portCount, ruleCount}).networks[0]
+	n := g.addTenant("stream", networkPlan{cidr: "10.0.0.0/20", portCount: portCount, ruleCount: ruleCount}).networks[0]
 	for _, at := range g.drawArrivals(0, g.Traffic.Duration, float64(g.scaleCount(5000, 500))) {
 		kinds := []changeKind{{2, (*generator).drawRuleCreate}, {1, (*generator).drawRuleReplace}, {1, (*generator).drawPortRegroup}}
 		if len(n.ListRules(model.Latest)) > ruleCount {

@@ -1,6 +1,6 @@
 // Package profile generates the lab's workloads. Equal names and options give equal workloads.
 //
-// Every profile is the reference fabric, under the reference load of changes and packets, plus its
+// Every profile is the reference fabric or the region, under its load of changes and packets, plus its
 // own tenants, changes and faults. The times of a profile's steps are shares of its duration.
 package profile
 
@@ -47,6 +47,13 @@ type Profile struct {
 func List() []Profile {
 	return []Profile{
 		{"reference", "2,000 hosts, 60,000 ports, 300 changes/s, a host fault every second", 60, 300, generateReference},
+		{"region", "30,000 hosts in 3 zones, 1.2 million ports, 5,000 changes/s, two host faults a second", 300, regionChangeRate, generateRegion},
+		{"region-scale-out", "the region's largest network gains 1,000 ports/s for 20 s", 40, regionChangeRate, generateRegionScaleOut},
+		{"region-burst", "the region takes 20,000 changes/s for 10 s", 30, regionChangeRate, generateRegionBurst},
+		{"region-zone-loss", "a zone and the leader are down for 3 minutes, while 100,000 ports move away", 220, regionChangeRate, generateRegionZoneLoss},
+		{"region-cold-start", "all replicas and hosts restart, a tenth of the hosts with empty stores", 40, regionChangeRate, generateRegionColdStart},
+		{"region-replica-faults", "a follower and the leader are paused, killed and cut off in turn", 125, regionChangeRate, generateRegionReplicaFaults},
+		{"region-overload", "60,000 further changes/s for 30 s, from which the region must recover", 60, regionOverloadRate, generateRegionOverload},
 		{"wide-network", "a network of 10,000 ports on nearly every host takes a tenth of the changes", 60, 270, generateWideNetwork},
 		{"peering-hub", "changes to a network with 300 peers, and to those peers", 60, 270, generatePeeringHub},
 		{"many-rules", "rule changes in networks of 5,000 and of 50 rules, each on 100 hosts", 60, 270, generateManyRules},
@@ -91,11 +98,29 @@ func Generate(name string, options Options) (*workload.Workload, error) {
 	}
 	g := newGenerator(options)
 	profile.generate(g)
-	slices.SortStableFunc(g.Events, func(a, b workload.Event) int { return cmp.Compare(a.At, b.At) })
+	sortEvents(g.Events)
 	if err := cmp.Or(g.err, g.Validate()); err != nil {
 		return nil, fmt.Errorf("generate profile %q: %w", name, err)
 	}
 	return g.Workload, nil
+}
+
+// sortEvents is a stable sort by time. Most of events is a sorted prefix, and an event is too large to move more than once.
+func sortEvents(events []workload.Event) {
+	prefixLength := min(1, len(events))
+	for prefixLength < len(events) && events[prefixLength-1].At <= events[prefixLength].At {
+		prefixLength++
+	}
+	rest := slices.Clone(events[prefixLength:])
+	slices.SortStableFunc(rest, func(a, b workload.Event) int { return cmp.Compare(a.At, b.At) })
+	for index := len(events) - 1; len(rest) > 0; index-- {
+		if prefixLength > 0 && events[prefixLength-1].At > rest[len(rest)-1].At {
+			prefixLength--
+			events[index] = events[prefixLength]
+		} else {
+			events[index], rest = rest[len(rest)-1], rest[:len(rest)-1]
+		}
+	}
 }
 
 func findProfile(name string) (Profile, error) {

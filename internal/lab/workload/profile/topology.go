@@ -2,10 +2,13 @@ package profile
 
 import (
 	"cmp"
+	"encoding/binary"
 	"fmt"
 	"math"
+	"net"
 	"net/netip"
 	"slices"
+	"strconv"
 
 	"norvale.example/fabric/client"
 	"norvale.example/fabric/internal/lab/check/model"
@@ -30,42 +33,67 @@ type tenant struct {
 
 type network struct {
 	*model.Network
+	tenant        *tenant
 	portNames     []string
 	freeAddresses []netip.Addr // Of deleted ports.
 	nextAddress   netip.Addr
 	// peerCIDRs are those of all past and present peers. Keeping new peers disjoint from them makes a
 	// peering valid in whichever order the changes of different tenants commit.
 	peerCIDRs []netip.Prefix
+
+	// maxHostCount, if positive, lets a new host join only after another has left.
+	maxHostCount int
+	// isRackLocal keeps the ports in the rack that starts at the host index firstRackHost.
+	isRackLocal   bool
+	firstRackHost int
 }
 
 // addFabric adds the hosts and tenants of the reference fabric, multiplied by sizeFactor.
 func (g *generator) addFabric(sizeFactor int) {
 	hostNames := make([]string, g.scaleCount(2000*sizeFactor, 8))
-	rackSize := min(hostsPerRack, len(hostNames)/4)
+	g.rackSize = min(hostsPerRack, len(hostNames)/4)
 	for index := range hostNames {
 		hostNames[index] = fmt.Sprintf("host-%04d", index)
-		g.Topology.Hosts = append(g.Topology.Hosts, workload.Host{Name: hostNames[index], Rack: fmt.Sprintf("rack-%03d", index/rackSize)})
+		g.Topology.Hosts = append(g.Topology.Hosts, workload.Host{Name: hostNames[index], Rack: fmt.Sprintf("rack-%03d", index/g.rackSize)})
 	}
 	g.model = model.New(append(hostNames, spareHost))
+	sizes := g.drawTenantSizes(g.scaleCount(4000*sizeFactor, 16), g.scaleCount(60_000*sizeFactor, 240), sizeDistribution{minSize: 2, sigma: 1.4, maxDeviation: 3.8})
+	g.addBackgroundTenants(sizes, func(index, portCount int) *tenant {
+		return g.addTenant(fmt.Sprintf("tenant-%05d", index), g.drawNetworkPlans(portCount, index/sizeFactor)...)
+	})
+	g.addInitialPeerings(g.scaleCount(400*sizeFactor, 8))
+}
+
+// addBackgroundTenants calls add for each of sizes, and ranks the tenants by an activity that tends to grow with their size.
+func (g *generator) addBackgroundTenants(sizes []int, add func(index, portCount int) *tenant) {
 	activities := map[*tenant]float64{}
-	for index, portCount := range g.drawTenantSizes(g.scaleCount(4000*sizeFactor, 16), g.scaleCount(60_000*sizeFactor, 240)) {
-		t := g.addTenant(fmt.Sprintf("tenant-%05d", index), g.drawNetworkPlans(portCount, index/sizeFactor)...)
+	for index, portCount := range sizes {
+		t := add(index, portCount)
 		g.background = append(g.background, t)
 		activities[t] = float64(portCount) * math.Exp(g.random.NormFloat64())
 	}
 	slices.SortStableFunc(g.background, func(a, b *tenant) int { return cmp.Compare(activities[b], activities[a]) })
-	for range g.scaleCount(400*sizeFactor, 8) {
+}
+
+func (g *generator) addInitialPeerings(attemptCount int) {
+	for range attemptCount {
 		if operation, isPossible := g.drawPeeringCreate(drawElement(g, drawElement(g, g.background).networks)); isPossible {
 			g.addInitialOperation(nil, operation)
 		}
 	}
 }
 
-// drawTenantSizes returns log-normally distributed port counts in descending order.
-func (g *generator) drawTenantSizes(tenantCount, portCount int) []int {
-	weights := accumulateWeights(tenantCount, func(int) float64 { return math.Exp(1.4 * min(g.random.NormFloat64(), 3.8)) })
-	sizes := slices.Repeat([]int{2}, tenantCount)
-	for range portCount - 2*tenantCount {
+// A sizeDistribution is log-normal above minSize, and is cut off at maxDeviation standard deviations.
+type sizeDistribution struct {
+	minSize             int
+	sigma, maxDeviation float64
+}
+
+// drawTenantSizes returns port counts in descending order.
+func (g *generator) drawTenantSizes(tenantCount, portCount int, d sizeDistribution) []int {
+	weights := accumulateWeights(tenantCount, func(int) float64 { return math.Exp(d.sigma * min(g.random.NormFloat64(), d.maxDeviation)) })
+	sizes := slices.Repeat([]int{d.minSize}, tenantCount)
+	for range portCount - d.minSize*tenantCount {
 		sizes[g.drawIndex(weights)]++
 	}
 	slices.SortFunc(sizes, func(a, b int) int { return b - a })
@@ -76,6 +104,7 @@ func (g *generator) drawTenantSizes(tenantCount, portCount int) []int {
 type networkPlan struct {
 	cidr                 string
 	portCount, ruleCount int
+	isRackLocal          bool
 }
 
 // drawNetworkPlans divides a tenant's ports among networks. Most tenants use the same CIDRs. The
@@ -95,7 +124,7 @@ func (g *generator) drawNetworkPlans(portCount, sizeRank int) []networkPlan {
 		if portCount-size < 2 || len(plans) == maxNetworksPerTenant-1 {
 			size = portCount
 		}
-		plans = append(plans, networkPlan{fmt.Sprintf("10.%d.0.0/20", firstOctet+len(plans)), size, 3 + size*4/5})
+		plans = append(plans, networkPlan{cidr: fmt.Sprintf("10.%d.0.0/20", firstOctet+len(plans)), portCount: size, ruleCount: 3 + size*4/5})
 		portCount -= size
 	}
 	return plans
@@ -110,18 +139,25 @@ func (g *generator) addTenant(name string, plans ...networkPlan) *tenant {
 	g.attachNetworks(t, creation)
 	for index, plan := range plans {
 		n := t.networks[index]
+		if n.isRackLocal = plan.isRackLocal; n.isRackLocal {
+			n.firstRackHost = g.random.IntN(len(g.Topology.Hosts)) / g.rackSize * g.rackSize
+		}
 		for range plan.portCount {
-			g.addInitialOperation(t, n.buildPortCreate(g.allocateName("port"), g.drawHost(), g.drawGroups()...))
+			g.addInitialOperation(t, n.buildPortCreate(g.allocateName("port"), g.drawPlacement(n), g.drawGroups()...))
 		}
-		for ruleIndex := range plan.ruleCount {
-			if ruleIndex == 0 {
-				g.addInitialOperation(t, n.buildRulePut(g.drawBaseRule(n)))
-			} else {
-				g.addInitialOperation(t, n.buildRulePut(g.drawRule(n, g.allocateName("rule"))))
-			}
-		}
+		g.addInitialRules(t, n, plan.ruleCount)
 	}
 	return t
+}
+
+func (g *generator) addInitialRules(t *tenant, n *network, count int) {
+	for index := range count {
+		if index == 0 {
+			g.addInitialOperation(t, n.buildRulePut(g.drawBaseRule(n)))
+		} else {
+			g.addInitialOperation(t, n.buildRulePut(g.drawRule(n, g.allocateName("rule"))))
+		}
+	}
 }
 
 func buildTenantCreate(name string, plans []networkPlan) client.Operation {
@@ -136,7 +172,7 @@ func buildTenantCreate(name string, plans []networkPlan) client.Operation {
 func (g *generator) attachNetworks(t *tenant, creation client.Operation) {
 	t.networks = nil
 	for _, specification := range creation.Networks {
-		n := &network{Network: g.model.FindNetwork(model.Latest, t.name, specification.Name)}
+		n := &network{tenant: t, Network: g.model.FindNetwork(model.Latest, t.name, specification.Name)}
 		n.nextAddress = n.getAddress(firstAddressOffset)
 		t.networks = append(t.networks, n)
 	}
@@ -156,7 +192,7 @@ func (g *generator) addInitialOperation(t *tenant, operation client.Operation) {
 
 func (g *generator) allocateName(prefix string) string {
 	g.nameCount++
-	return fmt.Sprintf("%s-%d", prefix, g.nameCount)
+	return prefix + "-" + strconv.Itoa(g.nameCount)
 }
 
 func (g *generator) drawGroups() []string {
@@ -166,10 +202,10 @@ func (g *generator) drawGroups() []string {
 	return []string{drawElement(g, groupNames)}
 }
 
-// getAddress returns the address at offset, which is below 65536, from the start of n's CIDR.
+// getAddress returns the address at offset, from the start of n's CIDR.
 func (n *network) getAddress(offset int) netip.Addr {
 	address := n.CIDR.Addr().As4()
-	address[2], address[3] = address[2]+byte(offset>>8), byte(offset)
+	binary.BigEndian.PutUint32(address[:], binary.BigEndian.Uint32(address[:])+uint32(offset))
 	return netip.AddrFrom4(address)
 }
 
@@ -185,7 +221,7 @@ func (n *network) buildPortCreate(name, host string, groups ...string) client.Op
 	octets := address.As4()
 	return client.Operation{Type: client.OperationPortCreate, Tenant: n.Tenant, Port: &client.Port{
 		Name: name, Network: n.Name, Host: host, Groups: append([]string{}, groups...), IP: address.String(),
-		MAC: fmt.Sprintf("02:00:%02x:%02x:%02x:%02x", octets[0], octets[1], octets[2], octets[3]),
+		MAC: net.HardwareAddr{2, 0, octets[0], octets[1], octets[2], octets[3]}.String(),
 	}}
 }
 
