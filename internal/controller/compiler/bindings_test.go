@@ -10,7 +10,7 @@ import (
 	"norvale.example/fabric/internal/wire/flowtable"
 )
 
-func TestEntryHasTunnelMTUAndMovesOnlyFromLevel3(t *testing.T) {
+func TestEntryHasTunnelMTUAndTheMovesSinceLevel3(t *testing.T) {
 	state := intent.NewStateAtLevel(intent.Level2)
 	incremental := New(state)
 	const networkID, portID = 5, 6
@@ -34,7 +34,7 @@ func TestEntryHasTunnelMTUAndMovesOnlyFromLevel3(t *testing.T) {
 		client.Operation{Type: client.OperationTenantCreate, Tenant: "acme", Networks: []client.Network{{Name: "web", CIDR: "10.0.0.0/24"}}},
 		client.Operation{Type: client.OperationPortCreate, Tenant: "acme", Port: &client.Port{Name: "p", Network: "web", Host: "h1"}},
 		newMove("h2"), newMove("h3"), client.Operation{Type: client.OperationHostUpdate, Name: "h3", TunnelMTU: 1430})
-	require.Zero(t, port.MoveCount+uint64(len(port.EarlierBindings))+uint64(port.Bindings[0].TunnelMTU))
+	require.Zero(t, port.MoveCount+uint64(len(port.EarlierBindings)))
 
 	port = commit(client.Operation{Type: client.OperationFeatureLevelSet, FeatureLevel: intent.Level3})
 	require.EqualValues(t, 1430, port.Bindings[0].TunnelMTU)

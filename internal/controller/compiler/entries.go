@@ -23,9 +23,7 @@ func encodePort(state *intent.State, port *intent.Port) flowtable.Entry {
 	for _, hostID := range port.ListHostIDs() {
 		host := state.GetHostByID(hostID)
 		binding := newBinding(host)
-		if state.HasLevel(intent.Level3) {
-			binding.TunnelMTU = host.TunnelMTU
-		}
+		binding.TunnelMTU = host.TunnelMTU
 		entry.Bindings = append(entry.Bindings, binding)
 	}
 	for _, hostID := range port.EarlierHostIDs {

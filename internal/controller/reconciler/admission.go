@@ -73,7 +73,6 @@ func (s *session) synchronize(hello *protocol.Hello) error {
 		return err
 	}
 	r.recordProcess(s)
-	s.renewalDelta = newRenewalDelta(hello)
 	if hello.CertificateRequest != nil {
 		s.renewCertificate(hello.CertificateRequest)
 	}
@@ -81,16 +80,12 @@ func (s *session) synchronize(hello *protocol.Hello) error {
 		rejection := fmt.Errorf("%w: %w; its certificate expires at %s", errIncompatible, err, s.expiryTime.Load().Format(time.RFC3339))
 		s.isRejected.Store(true)
 		s.sendReplicaList() // The replicas may be replaced before its upgrade.
-		if s.needsRenewalDelta() {
-			s.serveRenewal(rejection)
-		}
 		return rejection
 	}
 	s.startLivenessChecks()
 	if target.IsHeld {
 		s.reportOutdatedTable(acknowledgedVersion) // The state may have been empty at the Hello, and no other Hello follows.
 		s.send(&protocol.ReplicaMessage{Hold: &protocol.Hold{Reason: "a restore awaits its release"}})
-		s.sendRenewalDeltaIfDue()
 	} else if err := s.sendDifference(hello, target); err != nil {
 		return err
 	}
@@ -233,7 +228,7 @@ func (r *Reconciler) attachSession(s *session, target Target, contactVersion uin
 	}
 	r.attached[s.host.ID] = s
 	r.metrics.switches.Set(float64(len(r.attached)))
-	r.version, r.commitProof, r.featureLevel = target.Version, target.CommitProof, target.FeatureLevel
+	r.version, r.commitProof = target.Version, target.CommitProof
 	s.sentVersion, s.contactVersion, s.targetDigest = target.Version, contactVersion, sumDigests(target.Segments)
 	s.isInFlight, s.isHeld = true, target.IsHeld
 	return nil
@@ -244,7 +239,7 @@ func (r *Reconciler) attachSession(s *session, target Target, contactVersion uin
 func (s *session) isNewInstallation(target Target) bool {
 	canAcknowledge := !target.IsHeld && !s.isCopy && !s.isDiverged && int(s.featureLevel) >= target.FeatureLevel
 	hasPredecessor := target.HasEnrolledAgain || target.Installation.Version != 0 && target.Installation.ID != s.installationID
-	return target.FeatureLevel >= intent.Level3 && canAcknowledge && hasPredecessor
+	return canAcknowledge && hasPredecessor
 }
 
 func (s *session) commitInstallation() error {

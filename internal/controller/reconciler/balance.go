@@ -17,11 +17,6 @@ const (
 	minImbalance = 8
 )
 
-// A redirectError ends a stream and names the replica that the switch dials next.
-type redirectError struct{ address string }
-
-func (e redirectError) Error() string { return "rebalanced to the replica at " + e.address }
-
 func (r *Reconciler) getReplicaList() *protocol.ReplicaList {
 	return &protocol.ReplicaList{Addresses: slices.Sorted(maps.Values(r.config.Source.ListSwitchAddresses()))}
 }
@@ -63,19 +58,12 @@ func (r *Reconciler) rebalance() {
 	r.redirectSwitches(count, address)
 }
 
-// redirectSwitches leaves a switch of feature level 2 its stream until the replica at address can take over.
+// redirectSwitches leaves each switch its stream until the replica at address can take over.
 func (r *Reconciler) redirectSwitches(maxCount int, address string) {
-	var advised []*session
 	r.mutex.Lock()
-	for _, s := range r.selectSessions(maxCount, func(s *session) bool { return s.featureLevel >= 2 || s.isIdle() }) {
-		r.metrics.redirects.Inc()
-		if s.featureLevel >= 2 {
-			advised = append(advised, s)
-		} else {
-			r.closeSession(s, redirectError{address})
-		}
-	}
+	advised := r.selectSessions(maxCount, func(*session) bool { return true })
 	r.mutex.Unlock()
+	r.metrics.redirects.Add(float64(len(advised)))
 	broadcastMessage(advised, &protocol.ReplicaMessage{PreferredAddress: address})
 }
 

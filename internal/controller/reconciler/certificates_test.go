@@ -57,38 +57,3 @@ func TestRejectedSwitchRenewsItsCertificate(t *testing.T) {
 	require.Equal(t, "request for host-1", string(message.CertificateResponse.CertificatePem))
 	require.Contains(t, f.waitForState(1, enforcement.StreamState_REJECTED).Detail, "its certificate expires at")
 }
-
-// A switch of level 1 or 2 requests a certificate only on a stream that has sent it a delta.
-func TestRejectedSwitchOfAnEarlierReleaseCanRenew(t *testing.T) {
-	f := newFixture(t)
-	s := f.newSwitch(1)
-	s.ReplaceCertificate(f.authority, 2*time.Minute)
-	s.Connect(f.address, func(hello *protocol.Hello) { hello.Version, hello.FeatureLevel = 9, 2 })
-	message := s.ReceiveUntil(hasDeltaOrDisconnect)
-	require.EqualValues(t, 9, message.Delta.GetBaseVersion())
-	require.EqualValues(t, 9, message.Delta.GetVersion())
-	require.Negative(t, message.GetRemainingFreshness())
-	f.waitForState(1, enforcement.StreamState_REJECTED)
-	s.Send(&protocol.SwitchMessage{Acknowledgment: &protocol.Acknowledgment{Version: 9}})
-	s.Send(&protocol.SwitchMessage{CertificateRequest: &protocol.CertificateRequest{SigningRequestPem: []byte("request")}})
-	message = s.ReceiveUntil(func(message *protocol.ReplicaMessage) bool { return message.CertificateResponse != nil })
-	require.Equal(t, "request for host-1", string(message.CertificateResponse.CertificatePem))
-	require.Zero(t, f.reconciler.config.Tracker.GetAppliedVersion(1))
-}
-
-func TestHeldSwitchOfAnEarlierReleaseCanRenew(t *testing.T) {
-	f := newFixture(t)
-	f.update(func() { f.isHeld, f.version = true, 20 })
-	s := f.newSwitch(1)
-	s.ReplaceCertificate(f.authority, 2*time.Minute)
-	s.Connect(f.address, func(hello *protocol.Hello) { hello.Version, hello.FeatureLevel = 9, 2 })
-	delta := s.ReceiveUntil(hasDeltaOrDisconnect).Delta
-	require.EqualValues(t, 9, delta.GetVersion())
-	require.Empty(t, delta.Updates)
-	s.Send(&protocol.SwitchMessage{Acknowledgment: &protocol.Acknowledgment{Version: 9}})
-	s.Send(&protocol.SwitchMessage{CertificateRequest: &protocol.CertificateRequest{SigningRequestPem: []byte("request")}})
-	message := s.ReceiveUntil(func(message *protocol.ReplicaMessage) bool { return message.CertificateResponse != nil })
-	require.Equal(t, "request for host-1", string(message.CertificateResponse.CertificatePem))
-	f.waitForState(1, enforcement.StreamState_RESTORE_HOLD)
-	require.Zero(t, f.tracker.GetAppliedVersion(1))
-}

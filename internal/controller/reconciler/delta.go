@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"norvale.example/fabric/internal/controller/enforcement"
-	"norvale.example/fabric/internal/controller/intent"
 	"norvale.example/fabric/internal/wire/protocol"
 )
 
@@ -73,7 +72,7 @@ func (r *Reconciler) takeNextDelta(now time.Time) *outgoingDelta {
 	outgoing.session = s
 	delta := &outgoing.delta
 	delta.BaseVersion, delta.Version, delta.CommitProof = s.sentVersion, r.version, r.commitProof
-	delta.DigestHigh, delta.DigestLow, delta.UsesGrants = s.targetDigest.High, s.targetDigest.Low, r.featureLevel >= intent.Level3
+	delta.DigestHigh, delta.DigestLow, delta.UsesGrants = s.targetDigest.High, s.targetDigest.Low, true
 	outgoing.updates, s.queue = s.queue, outgoing.updates
 	outgoing.size = s.queueSize
 	s.queueSize, s.maxUpdateSize = 0, 0
@@ -102,8 +101,6 @@ func (r *Reconciler) recordAcknowledgment(s *session, acknowledgment *protocol.A
 	switch {
 	case r.attached[s.host.ID] != s:
 		return context.Cause(s.ctx)
-	case s.isHeld: // It was sent only renewalDelta.
-		return nil
 	case acknowledgment.Rejection != "":
 		return fmt.Errorf("%w: it rejected version %d: %s", errIncompatible, s.sentVersion, sanitizeText(acknowledgment.Rejection))
 	case !s.isAwaitingAcknowledgment || acknowledgment.Version != s.sentVersion:

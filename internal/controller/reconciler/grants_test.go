@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"norvale.example/fabric/internal/controller/intent"
 	"norvale.example/fabric/internal/wire/flowtable"
 	"norvale.example/fabric/internal/wire/pki"
 	"norvale.example/fabric/internal/wire/protocol"
@@ -36,11 +35,12 @@ func TestHostGetsGrantOnlyForItsUnfencedBinding(t *testing.T) {
 	require.Equal(t, s.Table.Version(), pki.Grant(response.Grant).GetVersion())
 }
 
-func TestDeltasRequireGrantsFromLevel3(t *testing.T) {
+// A switch of 0.3.0 accepts pulls without a grant unless the last delta had this flag.
+func TestResyncAndDeltasRequireGrants(t *testing.T) {
 	f := newFixture(t)
-	s := f.startSwitch(1)
-	require.False(t, s.Synchronize(f.putRules(1, 1, 1)).UsesGrants)
-	f.reconciler.CheckFeatureLevel(intent.Level3)
+	s := f.newSwitch(1)
+	s.Connect(f.address)
+	require.True(t, s.Synchronize(1).UsesGrants)
 	require.True(t, s.Synchronize(f.putRules(1, 1, 1)).UsesGrants)
 }
 

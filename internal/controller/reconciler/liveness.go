@@ -49,7 +49,7 @@ func (r *Reconciler) runMaintenance(ctx context.Context) {
 	}
 }
 
-// newProbe returns a request that every running switch answers, at feature level 1 with an error.
+// newProbe returns a request that every running switch answers.
 func newProbe() *protocol.ReplicaMessage {
 	return &protocol.ReplicaMessage{DiagnosticRequest: &protocol.DiagnosticRequest{Kind: protocol.DiagnosticKind_DIAGNOSTIC_KIND_PROCESS}}
 }
@@ -109,9 +109,6 @@ func (s *session) handleDiagnosticResponse(response *protocol.DiagnosticResponse
 	}
 	r.mutex.Unlock()
 	s.diagnostics.deliverResponse(response)
-	if s.isHeld {
-		s.sendRenewalDeltaIfDue()
-	}
 }
 
 // checkDeltaAge applies the timeouts of the delta or probe in flight. They count from its last progress.

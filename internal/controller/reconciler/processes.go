@@ -170,8 +170,7 @@ func (r *Reconciler) recordStreamEnd(s *session, cause error) (isDeliberate bool
 	if s.state != enforcement.StreamState_UNRESPONSIVE {
 		deliberateCauses = append(deliberateCauses, errIncompatible, errResyncRequired, errStopping)
 	}
-	_, isRedirect := errors.AsType[redirectError](cause)
-	isDeliberate = isRedirect || slices.ContainsFunc(deliberateCauses, func(target error) bool { return errors.Is(cause, target) })
+	isDeliberate = slices.ContainsFunc(deliberateCauses, func(target error) bool { return errors.Is(cause, target) })
 	if history := r.processes[s.host.ID]; history != nil && isDeliberate {
 		history.openProcessID = 0
 	}

@@ -34,8 +34,7 @@ import (
 )
 
 const (
-	senderCount      = 4
-	acceptRetryDelay = 50 * time.Millisecond
+	senderCount = 4
 	// A session whose queue exceeds either limit is closed, and its switch resyncs by difference. The size omits the
 	// largest update, which a resync would have to send too.
 	maxQueueLength = 16384
@@ -121,18 +120,17 @@ type Reconciler struct {
 	isStopping   atomic.Bool
 	connections  sync.Map // The keys are the open *queuedConnection values.
 
-	mutex        sync.Mutex // Also guards the mutable fields of every session.
-	version      uint64     // Of the last published change, or of a later target.
-	commitProof  []byte
-	featureLevel int                              // Of the cluster.
-	sessions     map[*session]struct{}            // Every stream that has sent its Hello.
-	attached     map[uint64]*session              // By host id: the stream that may acknowledge for the host.
-	standbys     map[uint64]*session              // By host id: the connection that awaits a Hello.
-	forgotten    map[intent.Machine]*session      // The streams of unregistered machines that keep their tables.
-	processes    map[uint64]*processHistory       // By host id.
-	faults       map[uint64][]intent.MachineFault // Of registered hosts, by id.
-	scheduler    *scheduler
-	loads        loadTable
+	mutex       sync.Mutex // Also guards the mutable fields of every session.
+	version     uint64     // Of the last published change, or of a later target.
+	commitProof []byte
+	sessions    map[*session]struct{}            // Every stream that has sent its Hello.
+	attached    map[uint64]*session              // By host id: the stream that may acknowledge for the host.
+	standbys    map[uint64]*session              // By host id: the connection that awaits a Hello.
+	forgotten   map[intent.Machine]*session      // The streams of unregistered machines that keep their tables.
+	processes   map[uint64]*processHistory       // By host id.
+	faults      map[uint64][]intent.MachineFault // Of registered hosts, by id.
+	scheduler   *scheduler
+	loads       loadTable
 	// hasCompleteReports is set once Source.HasCompleteReports has returned true.
 	hasCompleteReports bool
 	// rejectionTimes holds, by host id, when each rejection that the tracker shows was last repeated.
@@ -163,25 +161,13 @@ func New(config Config) *Reconciler {
 func (r *Reconciler) Serve(ctx context.Context, listener net.Listener) {
 	var group sync.WaitGroup
 	defer group.Wait()
-	defer context.AfterFunc(ctx, func() { listener.Close() })()
 	for range senderCount {
 		group.Go(func() { r.runSender(ctx) })
 	}
 	group.Go(func() { r.runMaintenance(ctx) })
 	group.Go(func() { r.runProcessChecks(ctx) })
 	group.Go(func() { r.runProgressPolls(ctx) })
-	for ctx.Err() == nil {
-		connection, err := listener.Accept()
-		switch {
-		case err == nil && r.isStopping.Load():
-			connection.Close()
-		case err == nil:
-			group.Go(func() { r.serveConnection(ctx, connection.(*net.TCPConn)) })
-		case ctx.Err() == nil:
-			r.config.Logger.Warn("accept switch connection", "error", err)
-			time.Sleep(acceptRetryDelay)
-		}
-	}
+	r.acceptConnections(ctx, listener)
 }
 
 // Publish queues consecutive changes for the switches that they affect. commitProof is that of the last.
@@ -263,7 +249,6 @@ func (r *Reconciler) CheckRegistration(hostID uint64, tunnelAddress netip.AddrPo
 func (r *Reconciler) CheckFeatureLevel(level int) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.featureLevel = level
 	for _, s := range r.attached {
 		if err := checkFeatureLevel(s.featureLevel, level); err != nil && !s.isHeld {
 			r.closeSession(s, fmt.Errorf("%w: %w", errIncompatible, err))
@@ -282,12 +267,6 @@ func (r *Reconciler) ResyncAll(cause error) {
 
 // closeSession ends s's right to acknowledge at once. Its goroutine then closes the connection.
 func (r *Reconciler) closeSession(s *session, cause error) {
-	r.removeSession(s, cause)
-	s.cancel(cause)
-}
-
-// removeSession is closeSession, but leaves the connection open.
-func (r *Reconciler) removeSession(s *session, cause error) {
 	status := streamStatus{detail: cause.Error()}
 	if isRejection(cause) {
 		status.state = enforcement.StreamState_REJECTED
@@ -307,4 +286,5 @@ func (r *Reconciler) removeSession(s *session, cause error) {
 	delete(r.sessions, s)
 	r.scheduler.removeSession(s)
 	s.queue = nil
+	s.cancel(cause)
 }

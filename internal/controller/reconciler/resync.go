@@ -3,7 +3,6 @@ package reconciler
 import (
 	"fmt"
 
-	"norvale.example/fabric/internal/controller/intent"
 	"norvale.example/fabric/internal/wire/flowtable"
 	"norvale.example/fabric/internal/wire/protocol"
 )
@@ -25,7 +24,7 @@ func (s *session) sendDifference(hello *protocol.Hello, target Target) error {
 	digest := sumDigests(target.Segments)
 	outgoing := &outgoingDelta{delta: protocol.Delta{
 		BaseVersion: hello.Version, Version: target.Version, CommitProof: target.CommitProof,
-		DigestHigh: digest.High, DigestLow: digest.Low, UsesGrants: target.FeatureLevel >= intent.Level3,
+		DigestHigh: digest.High, DigestLow: digest.Low, UsesGrants: true,
 	}}
 	for _, update := range append(updates, differences...) {
 		outgoing.updates = append(outgoing.updates, update.Encoded)

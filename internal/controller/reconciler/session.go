@@ -1,15 +1,10 @@
 package reconciler
 
 import (
-	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
-	"fmt"
-	"math/rand/v2"
-	"net"
 	"net/netip"
-	"os"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -47,10 +42,8 @@ type session struct {
 	hasPrivilegedTunnelPort bool
 	isCopy                  bool // Its acknowledgments never count.
 	isDiverged              bool
-	acceptsChunks           bool
 	acceptTime              time.Time
-	renewalDelta            *protocol.Delta // The result of newRenewalDelta until it is sent. Only the session's goroutine uses it.
-	timerJitter             time.Duration   // Spreads the empty deltas of sessions that one change synchronized.
+	timerJitter             time.Duration // Spreads the empty deltas of sessions that one change synchronized.
 
 	// Since processStart: when a heartbeat is due, the confirmation last reported, and when the socket last took a chunk.
 	heartbeatOffset, lastConfirmedOffset, lastChunkOffset atomic.Int64
@@ -88,75 +81,6 @@ type session struct {
 
 func (s *session) getMachine() intent.Machine {
 	return intent.Machine{HostID: s.host.ID, TunnelAddress: s.tunnelAddress}
-}
-
-func (r *Reconciler) serveConnection(ctx context.Context, tcp *net.TCPConn) {
-	defer tcp.Close()
-	s := &session{reconciler: r, timerJitter: rand.N(emptyDeltaJitter), acceptTime: time.Now()}
-	s.ctx, s.cancel = context.WithCancelCause(ctx)
-	defer s.cancel(nil)
-	context.AfterFunc(s.ctx, func() { _ = tcp.SetReadDeadline(time.Now()) })
-
-	hello, err := s.receiveHello(tcp)
-	defer r.connections.Delete(s.socket)
-	if err != nil {
-		r.config.Logger.Debug("switch handshake failed", "address", tcp.RemoteAddr(), "error", err)
-		return
-	}
-	err = s.serve(hello)
-	if errors.Is(err, os.ErrDeadlineExceeded) { // The end of s.ctx has interrupted a read.
-		err = cmp.Or(context.Cause(s.ctx), err)
-	}
-	r.mutex.Lock()
-	r.closeSession(s, err)
-	r.mutex.Unlock()
-	if s.sentReplicaList.Load() != nil { // A removed replica can stop before its next announcement.
-		s.sendReplicaList()
-	}
-	s.sendDisconnect(context.Cause(s.ctx))
-	if r.config.Source.CheckSupersession() != nil { // The socket may hold a delta that the restore has discarded.
-		s.socket.resetSocket()
-	}
-}
-
-func (s *session) receiveHello(tcp *net.TCPConn) (*protocol.Hello, error) {
-	timeout := time.AfterFunc(responseTimeout, func() { s.cancel(context.DeadlineExceeded) })
-	defer timeout.Stop()
-	connection, err := newQueuedConnection(tcp)
-	if err != nil {
-		return nil, err
-	}
-	s.socket = connection
-	s.reconciler.connections.Store(connection, nil)
-	if s.connection, err = s.reconciler.handshakes.acceptTLS(connection, s.reconciler.config.TLS); err != nil {
-		return nil, err
-	}
-	if s.host, err = pki.GetPeerIdentity(s.connection.ConnectionState()); err != nil {
-		return nil, err
-	}
-	if s.host.Role != pki.RoleHost {
-		return nil, fmt.Errorf("certificate has role=%q, expected %q", s.host.Role, pki.RoleHost)
-	}
-	s.expiryTime.Store(new(s.connection.ConnectionState().PeerCertificates[0].NotAfter))
-	s.reader = framing.NewReader(s.connection, protocol.MaxMessageSize)
-	message, err := s.receiveMessage()
-	if err == nil && message.Standby != nil {
-		timeout.Stop()
-		message, err = s.serveStandby()
-	}
-	if err != nil {
-		return nil, err
-	}
-	hello := message.Hello
-	if hello == nil {
-		return nil, errors.New("the first message is not a Hello")
-	}
-	s.tunnelAddress = netip.AddrPortFrom(tcp.RemoteAddr().(*net.TCPAddr).AddrPort().Addr().Unmap(), uint16(hello.TunnelPort))
-	s.featureLevel, s.softwareVersion = hello.FeatureLevel, sanitizeText(hello.SoftwareVersion)
-	s.processID, s.hasPrivilegedTunnelPort = hello.ProcessId, hello.HasPrivilegedTunnelPort
-	s.acceptsChunks, s.installationID, s.helloVersion = hello.AcceptsChunks, hello.InstallationId, hello.Version
-	s.isCopy = hello.IsCopy
-	return hello, nil
 }
 
 // serve runs the stream until it fails.
@@ -202,9 +126,6 @@ func (s *session) handleMessage(message *protocol.SwitchMessage) error {
 func (s *session) sendDisconnect(cause error) {
 	logger := s.reconciler.config.Logger
 	disconnect := &protocol.Disconnect{Reason: cause.Error()}
-	if redirect, isRedirect := errors.AsType[redirectError](cause); isRedirect {
-		disconnect.RedirectAddress = redirect.address
-	}
 	if isRejection(cause) || errors.Is(cause, errNotRegistered) || errors.Is(cause, errQueueOverflow) {
 		logger.Warn("switch stream refused", "host", s.host.Name, "error", cause)
 	} else {

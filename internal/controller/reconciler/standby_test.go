@@ -35,18 +35,10 @@ func TestStandbyLearnsOfASilentReplicaAndBecomesAStream(t *testing.T) {
 	f.waitForAppliedVersion(1, s.Synchronize(version).Version)
 }
 
-func TestRedirectClosesOnlyTheStreamOfThePreviousRelease(t *testing.T) {
+func TestRedirectKeepsTheStream(t *testing.T) {
 	f := newFixture(t)
-	current, previous := f.startSwitch(1), f.newSwitch(3)
-	previous.Connect(f.address, func(hello *protocol.Hello) { hello.FeatureLevel = 1 })
-	message := previous.ReceiveUntil(func(message *protocol.ReplicaMessage) bool {
-		if delta := message.Delta; delta != nil {
-			previous.Send(&protocol.SwitchMessage{Acknowledgment: &protocol.Acknowledgment{Version: delta.Version}})
-		}
-		f.reconciler.redirectSwitches(2, "other")
-		return message.Disconnect != nil
-	})
-	require.Equal(t, "other", message.Disconnect.RedirectAddress)
+	current := f.startSwitch(1)
+	f.reconciler.redirectSwitches(1, "other")
 	current.ReceiveUntil(func(message *protocol.ReplicaMessage) bool {
 		if message.Delta != nil {
 			current.Acknowledge() // An empty delta.

@@ -24,7 +24,7 @@ func (s *session) sendUpdates(outgoing *outgoingDelta) {
 	}()
 }
 
-func (s *session) needsChunks(size int) bool { return s.acceptsChunks && size > protocol.ChunkSize }
+func (s *session) needsChunks(size int) bool { return size > protocol.ChunkSize }
 
 func (s *session) sendFinalMessage(outgoing *outgoingDelta, updates [][]byte) {
 	delta := &outgoing.delta

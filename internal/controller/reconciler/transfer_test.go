@@ -23,22 +23,15 @@ func (f *fixture) publishOpaqueUpdate(size int) (version uint64) {
 	return f.version
 }
 
-func TestResyncHasChunksOnlyIfTheSwitchAcceptsThem(t *testing.T) {
+func TestLargeResyncHasChunks(t *testing.T) {
 	const ruleCount = 20_000
 	f := newFixture(t)
 	version := f.putRules(1, 1, ruleCount)
-	for _, acceptsChunks := range []bool{true, false} {
-		s := f.newSwitch(1)
-		s.Connect(f.address, func(hello *protocol.Hello) { hello.AcceptsChunks = acceptsChunks })
-		if acceptsChunks {
-			s.ReceiveUntil(hasChunk)
-			s.Synchronize(version)
-			require.Equal(t, ruleCount, s.Table.Len())
-		} else {
-			message := s.ReceiveUntil(func(message *protocol.ReplicaMessage) bool { return hasChunk(message) || message.Delta != nil })
-			require.Greater(t, len(message.Delta.GetUpdates()), protocol.ChunkSize)
-		}
-	}
+	s := f.newSwitch(1)
+	s.Connect(f.address)
+	s.ReceiveUntil(hasChunk)
+	s.Synchronize(version)
+	require.Equal(t, ruleCount, s.Table.Len())
 }
 
 func TestUpdateAboveTheMessageLimitArrivesAndDelaysNoOtherSwitch(t *testing.T) {
