@@ -16,8 +16,10 @@ import (
 )
 
 const (
-	modulePrefix          = "norvale.example/fabric/"
-	deterministicPackages = "./internal/controller/intent ./internal/controller/compiler ./internal/wire/flowtable"
+	modulePrefix   = "norvale.example/fabric/"
+	intentPackages = "./internal/controller/intent ./internal/controller/intent/collection ./internal/controller/intent/hashchain " +
+		"./internal/controller/intent/span"
+	deterministicPackages = intentPackages + " ./internal/controller/compiler ./internal/wire/flowtable"
 )
 
 // listField returns the elements of a list field of `go list`, without modulePrefix.
@@ -46,6 +48,9 @@ func TestImportRules(t *testing.T) {
 			`^internal/(lab/|testutil|.*/\w+test$)`},
 		{"checker is independent", "Deps", "./internal/lab/check/...", `^internal/(controller|vswitch|wire/flowtable)\b`},
 		{"lab frame codec is independent", "Deps", "./internal/lab/cluster/synthetic", `^internal/vswitch\b`},
+		{"collection and hashchain use only libraries", "Deps", "./internal/controller/intent/collection ./internal/controller/intent/hashchain",
+			`^(internal/|client\b)`},
+		{"span uses only collection", "Deps", "./internal/controller/intent/span", `^(internal/controller/intent(/[^c].*)?|client\b.*)$`},
 		{"deterministic packages do no I/O", "Imports", deterministicPackages,
 			`^(os|net/http|syscall|log/slog|crypto/rand|math/rand(/v2)?|internal/platform/.*)$`},
 	} {

@@ -16,6 +16,7 @@ import (
 	"pgregory.net/rapid"
 
 	"norvale.example/fabric/internal/controller/intent"
+	"norvale.example/fabric/internal/controller/intent/hashchain"
 	"norvale.example/fabric/internal/testutil"
 )
 
@@ -55,7 +56,7 @@ func (n *network) startTracker(name string) *Tracker {
 func newHistory(t assert.TestingT, version uint64, hashes ...uint64) intent.HashChain {
 	encoded, err := binary.Append(nil, binary.BigEndian, hashes)
 	assert.NoError(t, err)
-	history, err := intent.DecodeHashChain(version, encoded)
+	history, err := hashchain.Decode(version, encoded)
 	assert.NoError(t, err)
 	return history
 }

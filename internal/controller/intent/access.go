@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"norvale.example/fabric/client"
+	"norvale.example/fabric/internal/controller/intent/collection"
 )
 
 // An Actor is the authenticated sender of a request.
@@ -30,7 +31,7 @@ func (s *State) Authenticate(secret string, now time.Time) (Actor, error) {
 
 // CheckToken returns an error if the token of actor is revoked or expired, even if a later token has the same secret.
 func (s *State) CheckToken(actor Actor, now time.Time) error {
-	return checkTokenValid(getValue(&s.tokens, actor.TokenID), now)
+	return checkTokenValid(collection.GetValue(&s.tokens, actor.TokenID), now)
 }
 
 func checkTokenValid(token *Token, now time.Time) error {
@@ -46,7 +47,7 @@ func checkTokenValid(token *Token, now time.Time) error {
 // GetEnrolledHost returns the host that actor has enrolled under name in version. It authorizes the enrollment again: version may
 // be the stored result of another request, because a sender can make the 64-bit hashes of two of its bodies equal.
 func (s *State) GetEnrolledHost(actor Actor, name string, version uint64) (*Host, error) {
-	host, token := s.FindHost(name), getValue(&s.tokens, actor.TokenID)
+	host, token := s.FindHost(name), collection.GetValue(&s.tokens, actor.TokenID)
 	switch {
 	case token == nil:
 		return nil, newUnknownTokenError()

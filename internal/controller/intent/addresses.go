@@ -6,6 +6,8 @@ import (
 	"net/netip"
 
 	"github.com/tidwall/btree"
+
+	"norvale.example/fabric/internal/controller/intent/collection"
 )
 
 // An addressSet holds IPv4 or MAC addresses as maximal ranges, so that finding a free address takes
@@ -37,7 +39,7 @@ func (a *addressSet) add(address uint64) {
 	first, last := address, address
 	precedingFirst, precedingLast, isUsed := a.findRange(address)
 	if isUsed {
-		setMapValue(&a.duplicateCounts, address, a.duplicateCounts[address]+1)
+		collection.SetMapValue(&a.duplicateCounts, address, a.duplicateCounts[address]+1)
 		return
 	}
 	if precedingLast != 0 && precedingLast == address-1 {
@@ -52,7 +54,7 @@ func (a *addressSet) add(address uint64) {
 // remove requires that address is in the set.
 func (a *addressSet) remove(address uint64) {
 	if a.duplicateCounts[address] > 0 {
-		addToCount(a.duplicateCounts, address, -1)
+		collection.AddToCount(a.duplicateCounts, address, -1)
 		if len(a.duplicateCounts) == 0 {
 			a.duplicateCounts = nil
 		}

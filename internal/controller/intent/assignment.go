@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"norvale.example/fabric/client"
+	"norvale.example/fabric/internal/controller/intent/collection"
 )
 
 // MAC and IP addresses must be unique within a network in the final state of a transaction. So one transaction can
@@ -45,7 +46,7 @@ func (t *transaction) findOtherMACOwner(port *Port) string {
 	}
 	// The transaction has written all owners but at most one, whose id is the rest of the sum.
 	remainingID, _ := t.networksByID[port.NetworkID].macOwnerSums.Get(convertMACToNumber(port.MAC))
-	for _, portID := range sortUnique(slices.Clone(t.getNetworkChange(port.NetworkID).PortIDs)) {
+	for _, portID := range collection.SortUnique(slices.Clone(t.getNetworkChange(port.NetworkID).PortIDs)) {
 		if addOwner(portID) {
 			remainingID -= portID
 		}
@@ -214,11 +215,11 @@ func (t *transaction) addNamedAddresses(operation *client.Operation, createdPort
 	name := networkName{operation.Tenant, input.Network}
 	named := t.namedAddresses[name]
 	if mac, isValid := scanMAC(input.MAC); isValid {
-		setMapValue(&named.macs, convertMACToNumber(mac), true)
+		collection.SetMapValue(&named.macs, convertMACToNumber(mac), true)
 	}
 	for _, text := range append([]string{input.IP}, input.AdditionalIPs...) {
 		if ip, isValid := scanIPv4(text); isValid {
-			setMapValue(&named.ips, convertToNumber(ip), true)
+			collection.SetMapValue(&named.ips, convertToNumber(ip), true)
 		}
 	}
 	t.addWork(workPerAddress, 1+len(input.AdditionalIPs))
@@ -227,7 +228,7 @@ func (t *transaction) addNamedAddresses(operation *client.Operation, createdPort
 
 func (s *State) findNamedPort(operation *client.Operation) *Port {
 	if tenant, exists := s.tenantsByName.Get(operation.Tenant); exists {
-		return getValue(&tenant.ports, operation.Name)
+		return collection.GetValue(&tenant.ports, operation.Name)
 	}
 	return nil
 }

@@ -1,6 +1,9 @@
 package intent
 
-import "norvale.example/fabric/client"
+import (
+	"norvale.example/fabric/client"
+	"norvale.example/fabric/internal/controller/intent/collection"
+)
 
 // A replica applies a batch without interruption, and charges it only afterwards. So the cost that the size of a batch does not
 // show is estimated from the records, and bounded. From Level3, the estimates for a tenant's token determine results of Apply.
@@ -64,11 +67,11 @@ func (b *BatchBudget) AdmitTransaction(operations []client.Operation) *Error {
 	totalCost, payerCost := b.totalCost.add(cost), previousCost.add(cost)
 	isExcessive := cost != (impliedCost{}) && totalCost != cost && totalCost.exceeds(maxBatchCost) && payerCost.exceeds(maxLightCost)
 	if isExcessive || b.refusedPayers[payer] || hasTransaction && needsPreparation(operations, cost) {
-		setMapValue(&b.refusedPayers, payer, true)
+		collection.SetMapValue(&b.refusedPayers, payer, true)
 		return newError(CodeRateLimited, "", "the batch has reached its limit of work: send this transaction in a later batch")
 	}
 	b.totalCost = totalCost
-	setMapValue(&b.costsByPayer, payer, payerCost)
+	collection.SetMapValue(&b.costsByPayer, payer, payerCost)
 	return nil
 }
 

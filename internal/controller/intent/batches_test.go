@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"norvale.example/fabric/internal/controller/intent/collection"
 )
 
 const (
@@ -30,7 +32,7 @@ func (f *fixture) openSession() string {
 
 // newBatch returns a batch with one transaction for each operation.
 func (f *fixture) newBatch(sessionID string, sequence uint64, operations ...string) Command {
-	transactions := mapSlice(operations, func(operation string) BatchTransaction {
+	transactions := collection.MapSlice(operations, func(operation string) BatchTransaction {
 		return BatchTransaction{Operations: f.newCommand("", operation).Operations}
 	})
 	return Command{Time: testTime, Batch: &Batch{SessionID: sessionID, Sequence: sequence, Transactions: transactions}}
@@ -55,7 +57,7 @@ func TestEachTransactionOfBatchHasItsOwnVersion(t *testing.T) {
 	f := newFixture(t)
 	first := f.Version() + 1
 	outcomes := f.commitBatch(f.newBatch(f.openSession(), 1, batchRulePut, batchRuleDelete, batchRuleDelete, batchRulePut))
-	require.Equal(t, []uint64{first, first + 1, 0, first + 2}, mapSlice(outcomes, func(o Outcome) uint64 { return o.Version }))
+	require.Equal(t, []uint64{first, first + 1, 0, first + 2}, collection.MapSlice(outcomes, func(o Outcome) uint64 { return o.Version }))
 	require.Equal(t, CodeNotFound, outcomes[2].Rejection.Code)
 	for version := first; version <= f.Version(); version++ {
 		require.NotContains(t, []VersionHash{0, f.HashChain().GetHash(version - 1)}, f.HashChain().GetHash(version))

@@ -29,7 +29,7 @@ func (s *State) GetExpiryTimeRange() (earliest, latest int64) {
 		earliest, latest = min(earliest, stored.lastUseMilliseconds), max(latest, stored.lastUseMilliseconds)
 	}
 	for _, queue := range s.keyedResults.queues.Values() {
-		for _, record := range queue.items {
+		for _, record := range queue.Items {
 			earliest, latest = min(earliest, record.unixMilliseconds), max(latest, record.unixMilliseconds)
 		}
 	}

@@ -1,6 +1,10 @@
 package intent
 
-import "cmp"
+import (
+	"cmp"
+
+	"norvale.example/fabric/internal/controller/intent/collection"
+)
 
 // A conflictIndex holds a box for each rule of one bucket that can match a packet. The box contains the rule's
 // match for every actor and in every later state. It is larger only if the remote network is or was absent.
@@ -85,7 +89,7 @@ func (s *State) getOrBuildConflictIndex(network *networkIndex, bucket uint32) *c
 	stepCount := 0
 	index.tree = buildBoxTree(boxes, 0, &stepCount)
 	s.addWork(workPerBox, stepCount)
-	setMapValue(&network.conflictIndexes, bucket, index)
+	collection.SetMapValue(&network.conflictIndexes, bucket, index)
 	return index
 }
 

@@ -3,6 +3,8 @@ package intent
 import (
 	"net/netip"
 	"slices"
+
+	"norvale.example/fabric/internal/controller/intent/collection"
 )
 
 // maxScannedRuleCount is the size of the largest bucket that is searched without a conflictIndex.
@@ -41,7 +43,7 @@ func (t *transaction) checkRuleConflicts() *Error {
 	defer t.restoreSuspendedRules()
 	for _, written := range slices.Backward(t.writtenRules) {
 		rule := written.rule
-		if network := t.networksByID[rule.NetworkID]; network == nil || getValue(&network.tenant.rules, rule.Name) != rule {
+		if network := t.networksByID[rule.NetworkID]; network == nil || collection.GetValue(&network.tenant.rules, rule.Name) != rule {
 			continue // A later operation replaced, deleted or orphaned it.
 		}
 		if other := t.findConflictingRule(rule); other != nil {

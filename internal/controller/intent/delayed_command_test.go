@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"norvale.example/fabric/internal/controller/intent/collection"
 )
 
 func TestCommandThatMayHaveOutlivedItsKeyIsRefused(t *testing.T) {
@@ -65,7 +67,7 @@ func TestExcessRejectionsDoNotExpireTheLatestKeys(t *testing.T) {
 	for index := range 100 {
 		_, _ = f.applyAfter(17*time.Minute, fmt.Sprint("new-", index), regroupPort)
 	}
-	require.Nil(t, getValue(&f.keyedResults.queues, retiredKeyOwner))
+	require.Nil(t, collection.GetValue(&f.keyedResults.queues, retiredKeyOwner))
 }
 
 func TestClockStepDoesNotEvictSessionsInUse(t *testing.T) {

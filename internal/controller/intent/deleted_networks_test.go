@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"norvale.example/fabric/internal/controller/intent/span"
 	"norvale.example/fabric/internal/testutil"
 )
 
@@ -16,8 +17,8 @@ func (f *fixture) addDeletedNetworks(count int) {
 	for range count {
 		f.metadata.LastID++
 		id := f.metadata.LastID
-		f.spans.addClosedIntervals(f.spans.getWritableSpan(id), spanInterval{id, f.FindHost("h1").ID, f.Version() - 1, f.Version()})
-		f.setNetworkVersion(networkVersion{f.tenantsByName.hashed["acme"].ID, id, f.Version()})
+		f.spans.AddInterval(span.Interval{NetworkID: id, HostID: f.FindHost("h1").ID, JoinedAt: f.Version() - 1, LeftAt: f.Version()})
+		f.setNetworkVersion(networkVersion{f.tenantsByName.Find("acme").ID, id, f.Version()})
 	}
 }
 
@@ -31,7 +32,7 @@ func TestUnacknowledgedNetworkDeletionsAreBounded(t *testing.T) {
 	deletion := f.commit(`type: network_delete, tenant: acme, name: spoke1`)
 	f.expectRejection(CodeQuotaExceeded, createSpareNetwork)
 	f.commit(`type: network_delete, tenant: acme, name: spoke2`, denyAll)
-	require.Contains(t, f.readRequirements(deletion.Version), Requirement{f.FindHost("h1").ID, deletion.Version})
+	require.Contains(t, f.readRequirements(deletion.Version), Requirement{HostID: f.FindHost("h1").ID, Version: deletion.Version})
 
 	f.State, err = DecodeSnapshot(bytes.NewReader(encodeSnapshot(t, f.Snapshot())))
 	require.NoError(t, err)

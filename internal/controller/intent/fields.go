@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"norvale.example/fabric/client"
+	"norvale.example/fabric/internal/controller/intent/collection"
 )
 
 // Every field of client.Operation, and every nested field that is newer than the field that contains it. An error
@@ -107,7 +108,7 @@ func (c *Command) omitLevel2ReadOnlyFields() *Command {
 			operation.Network = new(clearFields(*operation.Network))
 		}
 		if len(operation.Networks) > 0 {
-			operation.Networks = mapSlice(operation.Networks, clearFields)
+			operation.Networks = collection.MapSlice(operation.Networks, clearFields)
 		}
 	}
 	return &cleared

@@ -11,6 +11,7 @@ import (
 	"go.yaml.in/yaml/v3"
 
 	"norvale.example/fabric/client"
+	"norvale.example/fabric/internal/controller/intent/collection"
 )
 
 var testTime = time.Date(2027, time.January, 8, 0, 0, 0, 0, time.UTC)
@@ -100,7 +101,7 @@ func (f *fixture) readPort(name string) client.Port {
 }
 
 func (f *fixture) findPortRecord(name string) *Port {
-	return getValue(&f.tenantsByName.hashed["acme"].ports, name)
+	return collection.GetValue(&f.tenantsByName.Find("acme").ports, name)
 }
 
 func (f *fixture) readNetworkID(tenant, name string) uint64 {

@@ -7,6 +7,8 @@ import (
 	"github.com/tidwall/btree"
 
 	"norvale.example/fabric/client"
+	"norvale.example/fabric/internal/controller/intent/collection"
+	"norvale.example/fabric/internal/controller/intent/span"
 )
 
 // A fork is a State that holds a copy-on-write copy of one tenant, and the immutable records of all hosts and networks.
@@ -29,7 +31,7 @@ type forkContext struct {
 	observedHosts    map[string]*Host // By name; nil if the host was absent.
 	observedNetworks map[uint64]bool  // Whether the network existed.
 	targets          requestTargets
-	spans            map[uint64]span // See shareSpans.
+	spans            map[uint64]span.Span // See shareSpans.
 	addsBindings     bool
 	// isInsufficient means that a result depended on something that the fork lacks.
 	isInsufficient bool
@@ -47,8 +49,8 @@ func (s *State) ForkTenant(name string) *State {
 	fork := &State{
 		tables:   tables{*s.hosts.Copy(), *s.networks.Copy(), *s.peerings.Copy(), *s.tokens.Copy()},
 		metadata: s.metadata, tableSize: s.tableSize, tunnelMTUCounts: maps.Clone(s.tunnelMTUCounts),
-		spans: newSpanSet(), reservedIDs: *s.reservedIDs.Copy(),
-		hostsByName:  nameIndex[Host]{ordered: *s.hostsByName.ordered.Copy()},
+		spans: span.NewSet(), reservedIDs: *s.reservedIDs.Copy(),
+		hostsByName:  collection.NameIndex[Host]{Ordered: *s.hostsByName.Ordered.Copy()},
 		networksByID: make(map[uint64]*networkIndex, original.networks.Len()),
 		fork: &forkContext{
 			origin: original, tenant: original.Tenant, revision: original.revision,
@@ -61,11 +63,9 @@ func (s *State) ForkTenant(name string) *State {
 	tenant.networks, tenant.ports, tenant.rules = btree.Map[string, *networkIndex]{}, *original.ports.Copy(), *original.rules.Copy()
 	tenant.tokens, tenant.peerings = *original.tokens.Copy(), *original.peerings.Copy()
 	fork.setTenantIndex(tenant)
-	for network := range iterateValues(&original.networks) {
+	for network := range collection.IterateValues(&original.networks) {
 		fork.networksByID[network.ID] = network.copyForTenant(tenant)
-		if span := s.spans.byNetwork[network.ID]; span != nil {
-			fork.spans.byNetwork[network.ID] = new(span.share())
-		}
+		fork.spans.AddShared(s.spans.Share(network.ID))
 	}
 	return fork
 }
@@ -78,7 +78,7 @@ func (n *networkIndex) copyForTenant(tenant *tenantIndex) *networkIndex {
 		macOwnerSums: *n.macOwnerSums.Copy(), peerings: *n.peerings.Copy(), peers: *n.peers.Copy(), groups: *n.groups.Copy(),
 	}
 	for bucket := range n.conflictIndexes {
-		setMapValue(&copied.conflictIndexes, bucket, nil)
+		collection.SetMapValue(&copied.conflictIndexes, bucket, nil)
 	}
 	tenant.networks.Set(n.Name, copied)
 	return copied
@@ -98,7 +98,7 @@ func (s *State) ForkHistory(actor Actor) *State {
 	archive.queues, archive.queuesBySize = nil, nil
 	for _, owner := range []uint64{getTenantOwner(tenant.ID), getRequestOwner(tenant.ID)} {
 		if queue := s.history.archive.queues[owner]; queue != nil {
-			setMapValue(&archive.queues, owner, new(*queue))
+			collection.SetMapValue(&archive.queues, owner, new(*queue))
 		}
 	}
 	return fork
@@ -117,7 +117,7 @@ func (s *State) findOnlyTenant(command *Command) *tenantIndex {
 			return nil
 		}
 	}
-	return s.tenantsByName.hashed[name]
+	return s.tenantsByName.Find(name)
 }
 
 // ForkForTransaction returns a fork that can execute command, or nil.
@@ -144,17 +144,17 @@ func (s *State) requireWholeState() *Error {
 }
 
 func (f *forkContext) observeHost(name string, host *Host) *Host {
-	setMapValue(&f.observedHosts, name, host)
+	collection.SetMapValue(&f.observedHosts, name, host)
 	return host
 }
 
 // observeNetwork returns a network of another tenant, or nil. Only its id, name and CIDRs may be used.
 func (f *forkContext) observeNetwork(id uint64) *Network {
-	network := getValue(f.networks, id)
+	network := collection.GetValue(f.networks, id)
 	if network != nil && network.TenantID == f.tenant.ID {
 		return nil // The fork has deleted it.
 	}
-	setMapValue(&f.observedNetworks, id, network != nil)
+	collection.SetMapValue(&f.observedNetworks, id, network != nil)
 	return network
 }
 

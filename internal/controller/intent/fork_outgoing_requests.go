@@ -7,6 +7,7 @@ import (
 	"github.com/tidwall/btree"
 
 	"norvale.example/fabric/client"
+	"norvale.example/fabric/internal/controller/intent/collection"
 )
 
 // A peering with another tenant must not force a transaction onto the applier. A fork writes the other side to a stub of
@@ -40,9 +41,9 @@ type requestTargets struct {
 // findRequestTarget returns a nil network if name.b does not exist.
 func (s *State) findRequestTarget(name requestName) (*networkIndex, requestTarget) {
 	tenantName, networkName, _ := strings.Cut(name.b, "/")
-	if owner := s.tenantsByName.hashed[tenantName]; owner != nil {
+	if owner := s.tenantsByName.Find(tenantName); owner != nil {
 		if network, exists := owner.networks.Get(networkName); exists {
-			return network, requestTarget{network.ID, getValue(&owner.peerings, formatPeeringName(name.b, name.a))}
+			return network, requestTarget{network.ID, collection.GetValue(&owner.peerings, formatPeeringName(name.b, name.a))}
 		}
 	}
 	return nil, requestTarget{}
@@ -61,7 +62,7 @@ func (f *forkContext) observeRequestTarget(s *State, name requestName) {
 		return
 	}
 	network, target := s.findRequestTarget(name)
-	setMapValue(&f.targets.byName, name, target)
+	collection.SetMapValue(&f.targets.byName, name, target)
 	if network == nil {
 		return
 	}
@@ -73,15 +74,15 @@ func (f *forkContext) observeRequestTarget(s *State, name requestName) {
 		s.forkMutex.Lock()
 		defer s.forkMutex.Unlock()
 		stub.peers = *network.peers.Copy()
-		setMapValue(&f.targets.peers, network.ID, &observedPeers{tenant: network.tenant, revision: network.tenant.revision, peers: network.peers.Copy()})
+		collection.SetMapValue(&f.targets.peers, network.ID, &observedPeers{tenant: network.tenant, revision: network.tenant.revision, peers: network.peers.Copy()})
 	}
 }
 
 // getOrCreateStub returns nil unless id was a network of another tenant when the fork was made.
 func (f *forkContext) getOrCreateStub(id uint64, qualifiedName string) *networkIndex {
-	if network := getValue(f.networks, id); network != nil && network.TenantID != f.tenant.ID && f.targets.networks[id] == nil {
+	if network := collection.GetValue(f.networks, id); network != nil && network.TenantID != f.tenant.ID && f.targets.networks[id] == nil {
 		tenantName, _, _ := strings.Cut(qualifiedName, "/")
-		setMapValue(&f.targets.networks, id, &networkIndex{Network: network, tenant: &tenantIndex{Tenant: &Tenant{ID: network.TenantID, Name: tenantName}}})
+		collection.SetMapValue(&f.targets.networks, id, &networkIndex{Network: network, tenant: &tenantIndex{Tenant: &Tenant{ID: network.TenantID, Name: tenantName}}})
 	}
 	return f.targets.networks[id]
 }
@@ -150,7 +151,7 @@ func (s *State) findPeer(network *networkIndex, peerID uint64) *networkIndex {
 	if peer := s.networksByID[peerID]; peer != nil {
 		return peer
 	}
-	for peering := range iterateValues(&network.peerings) {
+	for peering := range collection.IterateValues(&network.peerings) {
 		switch a, b := s.findPeeringSides(peering); peerID {
 		case peering.AID:
 			return a

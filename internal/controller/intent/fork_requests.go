@@ -5,6 +5,8 @@ import (
 	"strings"
 
 	"github.com/tidwall/btree"
+
+	"norvale.example/fabric/internal/controller/intent/collection"
 )
 
 // Any tenant can send a peering request to any network, so such a request must not outdate a preparation. No result on a fork
@@ -52,7 +54,7 @@ func (s *State) matchesTenant(current *tenantIndex) bool {
 func (f *forkContext) listChangedRequests(current *tenantIndex) (removed, added []*Peering) {
 	listDifference := func(peerings, others *btree.Map[string, *Peering]) (requests []*Peering) {
 		peerings.Scan(func(name string, peering *Peering) bool {
-			if f.tenant.isForeignRequest(peering) && getValue(others, name) != peering {
+			if f.tenant.isForeignRequest(peering) && collection.GetValue(others, name) != peering {
 				requests = append(requests, peering)
 			}
 			return true

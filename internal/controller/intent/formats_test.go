@@ -15,6 +15,7 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
+	"norvale.example/fabric/internal/controller/intent/collection"
 	"norvale.example/fabric/internal/controller/intent/storedpb"
 	"norvale.example/fabric/internal/testutil/fixtures"
 )
@@ -77,7 +78,7 @@ func (f *fixture) newFormat2Batch(sessionID string) Command {
 func (f *fixture) describeSessions() string {
 	sessionIDs := slices.Sorted(maps.Keys(f.sessions.byID))
 	entry := f.newFormat2Batch(sessionIDs[len(sessionIDs)-1])
-	outcomes := mapSlice(f.commitBatch(entry), func(outcome Outcome) string { return fmt.Sprint(outcome.Version, outcome.Rejection) })
+	outcomes := collection.MapSlice(f.commitBatch(entry), func(outcome Outcome) string { return fmt.Sprint(outcome.Version, outcome.Rejection) })
 	entry.Batch.Sequence--
 	return fmt.Sprint(sessionIDs, outcomes, f.expectBatchRejection(CodeStaleSequence, entry).Message)
 }
@@ -94,8 +95,8 @@ func describeMeaning(t *testing.T, s *State) map[string]any {
 		"hash": s.HashChain().GetLastHash().String(), "tenant requirements": fmt.Sprint(f.readTenantRequirements("acme")),
 		"internal values": fmt.Sprint(s.metadata.LastID, s.metadata.LastLevel1Version, s.metadata.LastLevel1ID, s.metadata.Restores,
 			s.GetHostByID(1).CreatedVersion, s.GetHostByID(1).EnrolledVersion, tenant.CreatedVersion, tenant.NotifiedVersion,
-			port.PreviousHostID, getValue(&tenant.rules, "r").MovedVersion, s.lastChanges.departures.Values(),
-			getValue(&tenant.rules, "peer").PeerCIDR),
+			port.PreviousHostID, collection.GetValue(&tenant.rules, "r").MovedVersion, s.lastChanges.departures.Values(),
+			collection.GetValue(&tenant.rules, "peer").PeerCIDR),
 	}
 	meaning["hosts"], _, _ = s.ListHosts(SystemActor, Page{})
 	meaning["tokens"], _, _ = s.ListTokens(SystemActor, Page{})

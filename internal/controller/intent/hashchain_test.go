@@ -2,7 +2,6 @@ package intent
 
 import (
 	"bytes"
-	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -65,29 +64,4 @@ func TestVersionHashCoversEarlierEntriesAndResults(t *testing.T) {
 		hashes[applyLogged(t, state, listTenantWithPort("c")...)] = true
 	}
 	require.Len(t, hashes, 3)
-}
-
-func TestHashChainIsBoundedAndItsCopiesAreImmutable(t *testing.T) {
-	state, command := NewState(), &Command{encodedBody: []byte("{}")}
-	var chain HashChain
-	chain.appendVersion(state, command, &Change{Version: 1}, 0)
-	copied, expected := chain, chain.GetLastHash()
-	for version := uint64(2); version <= retainedHashCount+1; version++ {
-		chain.appendVersion(state, command, &Change{Version: version}, 0)
-	}
-	require.Equal(t, expected, copied.GetHash(1))
-	for version, isExpired := range map[uint64]bool{1: true, 2: false} {
-		require.Equal(t, isExpired, chain.IsExpired(version), fmt.Sprint("version ", version))
-		require.Equal(t, isExpired, chain.GetHash(version) == 0, fmt.Sprint("version ", version))
-	}
-}
-
-func FuzzDecodeHashChain(f *testing.F) {
-	f.Add(uint64(2), []byte("0123456789abcdef"))
-	f.Fuzz(func(t *testing.T, version uint64, encoded []byte) {
-		if chain, err := DecodeHashChain(version, encoded); err == nil {
-			require.Equal(t, string(encoded), string(chain.encode()))
-			require.Zero(t, chain.GetHash(0))
-		}
-	})
 }

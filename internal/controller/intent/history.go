@@ -4,6 +4,8 @@ import (
 	"iter"
 	"slices"
 	"sort"
+
+	"norvale.example/fabric/internal/controller/intent/collection"
 )
 
 // The retention in bytes. A transaction of one operation takes about 100, and its values about 150.
@@ -133,11 +135,11 @@ func (h *history) findRecord(version, tenantID uint64) (record historyRecord, ex
 func (h *history) iterateRecords(query HistoryQuery, tenantID uint64) iter.Seq[historyRecord] {
 	switch {
 	case query.Before != 0:
-		return concatenateSequences(h.descendWindow(query.Before), h.archive.iterateRecords(query, tenantID))
+		return collection.ConcatenateSequences(h.descendWindow(query.Before), h.archive.iterateRecords(query, tenantID))
 	case len(h.chunks) > 0 && query.After >= h.chunks[0].firstVersion-1:
 		return h.ascendWindow(query.After)
 	default:
-		return concatenateSequences(h.archive.iterateRecords(query, tenantID), h.ascendWindow(query.After))
+		return collection.ConcatenateSequences(h.archive.iterateRecords(query, tenantID), h.ascendWindow(query.After))
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"iter"
 	"slices"
 
+	"norvale.example/fabric/internal/controller/intent/collection"
 	"norvale.example/fabric/internal/controller/intent/storedpb"
 )
 
@@ -30,7 +31,7 @@ func (h *queueHeap) Len() int { return len(*h) }
 
 func (h *queueHeap) Less(i, j int) bool {
 	a, b := (*h)[i], (*h)[j]
-	return a.weight > b.weight || (a.weight == b.weight && a.owner > b.owner)
+	return a.Weight > b.Weight || (a.Weight == b.Weight && a.owner > b.owner)
 }
 
 func (h *queueHeap) Swap(i, j int) {
@@ -97,7 +98,7 @@ func (a *historyArchive) addEntry(version uint64, entry *storedpb.HistoryEntry) 
 	}
 	for owner, parts := range partsByOwner { // The order of insertions does not matter.
 		entry.Parts, entry.WholeScope = parts, nil
-		entry.TenantIds = mapSlice(parts, (*storedpb.HistoryPart).GetTenantId)
+		entry.TenantIds = collection.MapSlice(parts, (*storedpb.HistoryPart).GetTenantId)
 		if !isLarge || owner == actorOwner {
 			entry.WholeScope = wholeScope
 		}
@@ -116,7 +117,7 @@ func (a *historyArchive) getOrAddQueue(owner uint64) *fragmentQueue {
 	queue := a.queues[owner]
 	if queue == nil {
 		queue = &fragmentQueue{owner: owner, heapIndex: len(a.queuesBySize)}
-		setMapValue(&a.queues, owner, queue)
+		collection.SetMapValue(&a.queues, owner, queue)
 		heap.Push(&a.queuesBySize, queue)
 	}
 	return queue
@@ -125,23 +126,23 @@ func (a *historyArchive) getOrAddQueue(owner uint64) *fragmentQueue {
 // insertFragment requires that version is above the others of owner. It copies entry.
 func (a *historyArchive) insertFragment(owner, version uint64, entry []byte) {
 	queue := a.getOrAddQueue(owner)
-	a.size += queue.pushFragment(version, entry).getWeight()
+	a.size += queue.pushFragment(version, entry).GetWeight()
 	heap.Fix(&a.queuesBySize, queue.heapIndex)
 }
 
 func (a *historyArchive) evictOldestFragment(queue *fragmentQueue) {
 	fragment := queue.popFragment()
-	a.size -= fragment.getWeight()
+	a.size -= fragment.GetWeight()
 	heap.Fix(&a.queuesBySize, queue.heapIndex)
 	a.expiredVersion = max(a.expiredVersion, fragment.version)
 }
 
 func (a *historyArchive) deleteOwner(owner uint64) {
 	queue := a.getOrAddQueue(owner)
-	if len(queue.items) > 0 {
-		a.expiredVersion = max(a.expiredVersion, queue.items[len(queue.items)-1].version)
+	if len(queue.Items) > 0 {
+		a.expiredVersion = max(a.expiredVersion, queue.Items[len(queue.Items)-1].version)
 	}
-	a.size -= queue.weight
+	a.size -= queue.Weight
 	heap.Remove(&a.queuesBySize, queue.heapIndex)
 	delete(a.queues, owner)
 }
@@ -162,7 +163,7 @@ func mergeFragments(queues []*fragmentQueue, query HistoryQuery) iter.Seq[histor
 		remaining []fragmentPosition
 	}
 	return func(yield func(historyRecord) bool) {
-		cursors := newTree(func(a, b cursor) bool {
+		cursors := collection.NewTree(func(a, b cursor) bool {
 			if a.next.version == b.next.version {
 				return a.queue.owner < b.queue.owner
 			}

@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/protobuf/reflect/protoreflect"
 
+	"norvale.example/fabric/internal/controller/intent/collection"
 	"norvale.example/fabric/internal/controller/intent/storedpb"
 )
 
@@ -21,10 +22,10 @@ func (h *history) captureElements() iter.Seq[*storedpb.HistoryElement] {
 	header := &storedpb.HistoryHeader{
 		Symbols: h.symbols, ExpiredVersion: h.archive.expiredVersion, DiscardedVersion: h.archive.discardedVersion,
 	}
-	queues := mapSlice(h.archive.queuesBySize, func(queue *fragmentQueue) fragmentQueue { return *queue })
-	return concatenateSequences(
+	queues := collection.MapSlice(h.archive.queuesBySize, func(queue *fragmentQueue) fragmentQueue { return *queue })
+	return collection.ConcatenateSequences(
 		slices.Values([]*storedpb.HistoryElement{{Element: &storedpb.HistoryElement_Header{Header: header}}}),
-		mapSequence(slices.Values(slices.Clone(h.chunks)), encodeHistoryChunk),
+		collection.MapSequence(slices.Values(slices.Clone(h.chunks)), encodeHistoryChunk),
 		encodeFragments(queues),
 	)
 }
@@ -34,12 +35,12 @@ func encodeFragments(queues []fragmentQueue) iter.Seq[*storedpb.HistoryElement] 
 	return func(yield func(*storedpb.HistoryElement) bool) {
 		fragment := new(storedpb.ArchivedFragment)
 		element := &storedpb.HistoryElement{Element: &storedpb.HistoryElement_Fragment{Fragment: fragment}}
-		for queue := range sortLater(slices.Values(queues), func(queue fragmentQueue) uint64 { return queue.owner }) {
+		for queue := range collection.SortLater(slices.Values(queues), func(queue fragmentQueue) uint64 { return queue.owner }) {
 			fragment.Owner, fragment.Version, fragment.Entry = queue.owner, queue.expiredVersion, nil
 			if fragment.Version != 0 && !yield(element) {
 				return
 			}
-			for _, position := range queue.items {
+			for _, position := range queue.Items {
 				fragment.Version, fragment.Entry = position.version, queue.getRecord(position).data
 				if !yield(element) {
 					return

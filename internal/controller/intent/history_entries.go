@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"norvale.example/fabric/client"
+	"norvale.example/fabric/internal/controller/intent/collection"
 	"norvale.example/fabric/internal/controller/intent/storedpb"
 )
 
@@ -108,7 +109,7 @@ func (b *entryBuilder) getPart(tenantID uint64) *storedpb.HistoryPart {
 	if len(b.entry.Parts) == 1 {
 		b.entry.TenantIds = b.tenantIDs[:0]
 	} else {
-		setMapValue(&b.laterParts, tenantID, part)
+		collection.SetMapValue(&b.laterParts, tenantID, part)
 	}
 	if tenantID != 0 {
 		b.entry.TenantIds = append(b.entry.TenantIds, tenantID)

@@ -1,6 +1,10 @@
 package intent
 
-import "sort"
+import (
+	"sort"
+
+	"norvale.example/fabric/internal/controller/intent/collection"
+)
 
 // A fragmentPosition locates a fragment among all bytes that were ever appended to its queue.
 type fragmentPosition struct {
@@ -8,12 +12,12 @@ type fragmentPosition struct {
 	start, end int
 }
 
-func (p fragmentPosition) getWeight() int { return p.end - p.start + fragmentOverhead }
+func (p fragmentPosition) GetWeight() int { return p.end - p.start + fragmentOverhead }
 
 // A fragmentQueue holds the fragments of one owner in version order, in two arrays without pointers. Their elements are never
 // overwritten, so a snapshot shares them.
 type fragmentQueue struct {
-	weightedQueue[fragmentPosition]
+	collection.WeightedQueue[fragmentPosition]
 	data           []byte
 	dataStart      int // The position of data[0].
 	owner          uint64
@@ -26,15 +30,15 @@ func (q *fragmentQueue) pushFragment(version uint64, entry []byte) fragmentPosit
 	start := q.dataStart + len(q.data)
 	position := fragmentPosition{version, start, start + len(entry)}
 	q.data = append(q.data, entry...)
-	q.pushItem(position)
+	q.PushItem(position)
 	return position
 }
 
 func (q *fragmentQueue) popFragment() fragmentPosition {
-	position := q.popItem()
+	position := q.PopItem()
 	q.data, q.dataStart, q.expiredVersion = q.data[position.end-q.dataStart:], position.end, position.version
-	if q.removedWeight == 0 { // The positions have moved to a new array.
-		q.data = copyWithHeadroom(q.data)
+	if q.RemovedWeight == 0 { // The positions have moved to a new array.
+		q.data = collection.CopyWithHeadroom(q.data)
 	}
 	return position
 }
@@ -50,8 +54,8 @@ func (q *fragmentQueue) selectFragments(query HistoryQuery) []fragmentPosition {
 	case q == nil:
 		return nil
 	case query.Before != 0:
-		return q.items[:sort.Search(len(q.items), func(index int) bool { return q.items[index].version >= query.Before })]
+		return q.Items[:sort.Search(len(q.Items), func(index int) bool { return q.Items[index].version >= query.Before })]
 	default:
-		return q.items[sort.Search(len(q.items), func(index int) bool { return q.items[index].version > query.After }):]
+		return q.Items[sort.Search(len(q.Items), func(index int) bool { return q.Items[index].version > query.After }):]
 	}
 }

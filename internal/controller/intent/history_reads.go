@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"norvale.example/fabric/client"
+	"norvale.example/fabric/internal/controller/intent/collection"
 	"norvale.example/fabric/internal/controller/intent/storedpb"
 )
 
@@ -192,7 +193,7 @@ func formatHistoryEntry(version uint64, stored *storedpb.HistoryEntry, viewer Ac
 			entry.Tenants = append(entry.Tenants, part.TenantName)
 		}
 	}
-	entry.Tenants = sortUnique(entry.Tenants)
+	entry.Tenants = collection.SortUnique(entry.Tenants)
 	entry.Operations = formatSummaries(parts)
 	entry.OperationCount = max(int(stored.OperationCount), len(entry.Operations))
 	return entry, true

@@ -11,7 +11,9 @@ import (
 	"pgregory.net/rapid"
 
 	"norvale.example/fabric/client"
+	"norvale.example/fabric/internal/controller/intent/collection"
 	"norvale.example/fabric/internal/controller/intent/intenttest"
+	"norvale.example/fabric/internal/controller/intent/span"
 	"norvale.example/fabric/internal/testutil"
 )
 
@@ -39,7 +41,7 @@ func (f *fixture) readHistory(query HistoryQuery) []client.HistoryEntry {
 }
 
 func listVersions(entries []client.HistoryEntry) []uint64 {
-	return mapSlice(entries, func(entry client.HistoryEntry) uint64 { return entry.Version })
+	return collection.MapSlice(entries, func(entry client.HistoryEntry) uint64 { return entry.Version })
 }
 
 // commitRepeated commits transactionCount transactions, each of which repeats operations repeatCount times.
@@ -186,10 +188,10 @@ func TestExpiredVersionRequiresEveryHostThatExisted(t *testing.T) {
 	f.setHistoryLimits(1, 1)
 	acme := f.createTenantActor("acme")
 	f.commit(`type: host_create, name: h5, tunnel_address: 192.0.2.5`)
-	require.Equal(t, []Requirement{{1, 1}, {2, 1}, {3, 1}, {4, 1}}, f.readRequirements(1))
+	require.Equal(t, []Requirement{{HostID: 1, Version: 1}, {HostID: 2, Version: 1}, {HostID: 3, Version: 1}, {HostID: 4, Version: 1}}, f.readRequirements(1))
 	ownRequirements, err := f.ListVersionRequirements(acme.actor, 1)
 	require.NoError(t, err)
-	require.Equal(t, []Requirement{{1, 1}}, ownRequirements)
+	require.Equal(t, []Requirement{{HostID: 1, Version: 1}}, ownRequirements)
 }
 
 func TestHistoryStoresNetOldAndNewValues(t *testing.T) {
@@ -248,7 +250,7 @@ func TestSmallHistoryAnswersCompletelyOrFails(t *testing.T) {
 		for version := uint64(1); version <= small.Version(); version += 3 {
 			expected, _ := complete.ListRequirements(version)
 			actual, _ := small.ListRequirements(version)
-			require.Equal(t, actual, mergeRequirements(append(slices.Clone(actual), expected...)), "requirements of version %d", version)
+			require.Equal(t, actual, span.MergeRequirements(append(slices.Clone(actual), expected...)), "requirements of version %d", version)
 
 			query := HistoryQuery{After: version, Tenant: []string{"", "tenant-0", "tenant-1", "tenant-2"}[version%4]}
 			expectedEntries, _ := listWholeHistory(complete, SystemActor, query)

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"norvale.example/fabric/client"
+	"norvale.example/fabric/internal/controller/intent/collection"
 )
 
 func (t *transaction) writeHost(previous, next *Host) {
@@ -191,7 +192,7 @@ func (s *State) checkJoinToken(actor Actor, hostName string) *Error {
 	if actor.Role != client.RoleJoin {
 		return nil
 	}
-	switch allowedName := getValue(&s.tokens, actor.TokenID).HostName; {
+	switch allowedName := collection.GetValue(&s.tokens, actor.TokenID).HostName; {
 	case allowedName == "" && s.FindHost(hostName) != nil:
 		return newError(CodeAlreadyExists, "name", "host %q already exists: enrolling it needs a join token for that host", hostName)
 	case allowedName != "" && allowedName != hostName:
@@ -327,7 +328,7 @@ func (t *transaction) decommissionUnregisteredMachines(operation *client.Operati
 // ListHostsWithoutPrivilegedTunnelPort returns, in order, the names of the hosts whose tunnel packets other
 // switches accept from any UDP source port.
 func (s *State) ListHostsWithoutPrivilegedTunnelPort() (names []string) {
-	for host := range iterateValues(&s.hostsByName.ordered) {
+	for host := range collection.IterateValues(&s.hostsByName.Ordered) {
 		if !host.HasPrivilegedTunnelPort {
 			names = append(names, host.Name)
 		}

@@ -1,11 +1,15 @@
 package intent
 
-import "iter"
+import (
+	"iter"
+
+	"norvale.example/fabric/internal/controller/intent/collection"
+)
 
 var hostKind = &recordKind[Host]{
 	name:           "host",
 	section:        getSectionNumber("hosts"),
-	captureRecords: func(s *State) iter.Seq[*Host] { return iterateValues(s.hosts.Copy()) },
+	captureRecords: func(s *State) iter.Seq[*Host] { return collection.IterateValues(s.hosts.Copy()) },
 	identify: func(_ *State, host *Host) recordIdentity {
 		return recordIdentity{host.ID, host.Version, 0, host.Name}
 	},

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 
 	"norvale.example/fabric/client"
+	"norvale.example/fabric/internal/controller/intent/collection"
 )
 
 // A key is stored under a hash that includes a namespace. Token ids and tenant ids come from one counter, so each
@@ -94,7 +95,7 @@ func (s *State) applyOnce(command *Command) (Result, *Error) {
 	if rejection != nil && s.HasLevel(Level3) {
 		rejection.truncateMessage()
 		// A rejection that is not stored must not be final, because a delayed duplicate may commit.
-		if s.keyedResults.hasExcessRejections(getValue(&s.keyedResults.queues, owner)) {
+		if s.keyedResults.hasExcessRejections(collection.GetValue(&s.keyedResults.queues, owner)) {
 			return Result{}, newError(CodeRateLimited, "",
 				"too many requests with an idempotency key were rejected in the last %d seconds, and this one is invalid too: %s",
 				keyRetentionSeconds, rejection.Message)
@@ -152,7 +153,7 @@ func (s *State) findFirstResult(actor Actor, key string, bodyHash uint64) (first
 	switch {
 	case shared == nil:
 		return nil, []uint64{sharedHash}
-	case shared.bodyHash == bodyHash || shared.tokenID == actor.TokenID || getValue(&s.tokens, shared.tokenID) == nil:
+	case shared.bodyHash == bodyHash || shared.tokenID == actor.TokenID || collection.GetValue(&s.tokens, shared.tokenID) == nil:
 		return shared, nil
 	default:
 		return nil, []uint64{tokenHash, requestHash}

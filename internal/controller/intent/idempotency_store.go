@@ -6,6 +6,7 @@ import (
 
 	"github.com/tidwall/btree"
 
+	"norvale.example/fabric/internal/controller/intent/collection"
 	"norvale.example/fabric/internal/controller/intent/storedpb"
 )
 
@@ -54,7 +55,7 @@ type keyRecord struct {
 	isShared          bool // keyHash is that of the actor's namespace and the key.
 }
 
-func (r keyRecord) getWeight() int { return 1 + int(r.rejectionWeight) }
+func (r keyRecord) GetWeight() int { return 1 + int(r.rejectionWeight) }
 
 // replay answers a request that has the key of r.
 func (r *keyedResult) replay(bodyHash uint64) (Result, *Error) {
@@ -70,7 +71,7 @@ func (r *keyedResult) replay(bodyHash uint64) (Result, *Error) {
 
 // A resultQueue holds the results of one owner. It is never empty.
 type resultQueue struct {
-	weightedQueue[keyRecord]
+	collection.WeightedQueue[keyRecord]
 	owner uint64
 }
 
@@ -96,8 +97,8 @@ func (s *keyedResultStore) findResult(keyHash uint64) *keyedResult {
 	if !exists {
 		return nil
 	}
-	queue := getValue(&s.queues, position.owner)
-	return &keyedResult{queue.items[position.index-queue.firstIndex], getValue(&s.rejections, keyHash)}
+	queue := collection.GetValue(&s.queues, position.owner)
+	return &keyedResult{queue.Items[position.index-queue.FirstIndex], collection.GetValue(&s.rejections, keyHash)}
 }
 
 // addResult requires that the key is unknown. It assigns the sequence number unless result has one.
@@ -111,16 +112,16 @@ func (s *keyedResultStore) addResult(owner uint64, result keyedResult) {
 		result.sequence = s.lastSequence + 1
 	}
 	s.lastSequence = max(s.lastSequence, result.sequence)
-	s.positions[result.keyHash] = resultPosition{owner, queue.firstIndex + len(queue.items)}
+	s.positions[result.keyHash] = resultPosition{owner, queue.FirstIndex + len(queue.Items)}
 	if rejection := result.rejection; rejection != nil {
-		setOrDelete(&s.rejections, result.keyHash, rejection)
+		collection.SetOrDelete(&s.rejections, result.keyHash, rejection)
 		result.rejectionWeight = 2 + int32((len(rejection.Message)+len(rejection.ConflictsWith))/bytesPerKeyWeight)
 	}
-	queue.pushItem(result.keyRecord)
+	queue.PushItem(result.keyRecord)
 	if !result.isShared {
 		s.unsharedCount++
 	}
-	s.weight += result.getWeight()
+	s.weight += result.GetWeight()
 }
 
 // expiryParameters are the time of the command that is being applied, and the committed feature level.
@@ -133,7 +134,7 @@ type expiryParameters struct {
 // hasExcessRejections reports whether the owner of queue, which may be nil, has reached its limit of rejections.
 func (s *keyedResultStore) hasExcessRejections(queue *resultQueue) bool {
 	equalShare := max(minOwnerRejectionWeight, maxRejectionWeight/max(s.queues.Len(), minRejectionShareCount))
-	return queue != nil && queue.weight-len(queue.items) > equalShare && s.weight-len(s.positions) > maxRejectionWeight
+	return queue != nil && queue.Weight-len(queue.Items) > equalShare && s.weight-len(s.positions) > maxRejectionWeight
 }
 
 // reserveCapacity expires keys of owner, and of all other owners in turn. It reports whether owner may add a key.
@@ -146,7 +147,7 @@ func (s *keyedResultStore) reserveCapacity(owner uint64, expiry expiryParameters
 		return true
 	}
 	s.expireResults(queue, expiry)
-	return queue.weight < maxOwnerKeyWeight
+	return queue.Weight < maxOwnerKeyWeight
 }
 
 func (s *keyedResultStore) sweepNextOwner(expiry expiryParameters) {
@@ -166,14 +167,14 @@ func (s *keyedResultStore) sweepNextOwner(expiry expiryParameters) {
 }
 
 func (s *keyedResultStore) expireResults(queue *resultQueue, expiry expiryParameters) (expiredCount int) {
-	for ; expiredCount < maxExpiryCount && len(queue.items) > 0 && s.isOldestExpired(queue, expiry); expiredCount++ {
-		result := queue.popItem()
-		rejection := getValue(&s.rejections, result.keyHash)
+	for ; expiredCount < maxExpiryCount && len(queue.Items) > 0 && s.isOldestExpired(queue, expiry); expiredCount++ {
+		result := queue.PopItem()
+		rejection := collection.GetValue(&s.rejections, result.keyHash)
 		delete(s.positions, result.keyHash)
 		if result.rejectionWeight > 0 {
-			setOrDelete(&s.rejections, result.keyHash, nil)
+			collection.SetOrDelete(&s.rejections, result.keyHash, nil)
 		}
-		s.weight -= result.getWeight()
+		s.weight -= result.GetWeight()
 		if !result.isShared {
 			s.unsharedCount--
 		}
@@ -181,7 +182,7 @@ func (s *keyedResultStore) expireResults(queue *resultQueue, expiry expiryParame
 			s.retireResult(result, rejection)
 		}
 	}
-	if len(queue.items) == 0 {
+	if len(queue.Items) == 0 {
 		s.queues.Delete(queue.owner)
 	}
 	return expiredCount
@@ -200,18 +201,18 @@ func (s *keyedResultStore) retireResult(record keyRecord, rejection *Error) {
 }
 
 func (s *keyedResultStore) isOldestExpired(queue *resultQueue, expiry expiryParameters) bool {
-	oldest := &queue.items[0]
-	isAmongLatest, storeWeight, ownerWeight := s.isAmongLatest(oldest), s.weight, queue.weight
+	oldest := &queue.Items[0]
+	isAmongLatest, storeWeight, ownerWeight := s.isAmongLatest(oldest), s.weight, queue.Weight
 	if expiry.featureLevel >= Level3 {
 		// An owner at its limit of rejections adds no sequence numbers, and would stay there in an idle cluster.
 		isAmongLatest = isAmongLatest && (queue.owner == retiredKeyOwner || !s.hasExcessRejections(queue))
-		storeWeight, ownerWeight = len(s.positions), len(queue.items)
+		storeWeight, ownerWeight = len(s.positions), len(queue.Items)
 	}
 	if isAmongLatest {
 		return false
 	}
 	retentionSeconds := keyRetentionSeconds + int64(expiry.clockSteps.KeySeconds)
-	if storeWeight > targetKeyWeight && ownerWeight > targetKeyWeight/s.queues.Len() && len(queue.items) > minOwnerKeyCount {
+	if storeWeight > targetKeyWeight && ownerWeight > targetKeyWeight/s.queues.Len() && len(queue.Items) > minOwnerKeyCount {
 		retentionSeconds = minKeyRetentionSeconds + int64(expiry.clockSteps.MinKeySeconds)
 	}
 	// A time in the far future is from a wrong clock, and must not block the queue.
@@ -220,13 +221,13 @@ func (s *keyedResultStore) isOldestExpired(queue *resultQueue, expiry expiryPara
 }
 
 func captureKeyedResults(s *State) iter.Seq[*storedpb.KeyedResult] {
-	queues := mapSlice(s.keyedResults.queues.Values(), func(queue *resultQueue) resultQueue { return *queue })
+	queues := collection.MapSlice(s.keyedResults.queues.Values(), func(queue *resultQueue) resultQueue { return *queue })
 	rejections := s.keyedResults.rejections.Copy()
 	return func(yield func(*storedpb.KeyedResult) bool) {
 		message := new(storedpb.KeyedResult)
 		for _, queue := range queues {
-			for index := range queue.items {
-				encodeKeyedResult(message, queue.owner, &queue.items[index], rejections)
+			for index := range queue.Items {
+				encodeKeyedResult(message, queue.owner, &queue.Items[index], rejections)
 				if !yield(message) {
 					return
 				}
@@ -241,7 +242,7 @@ func encodeKeyedResult(message *storedpb.KeyedResult, owner uint64, r *keyRecord
 		Sequence: r.sequence, UnixMilliseconds: r.unixMilliseconds, Version: r.version,
 	}
 	if r.rejectionWeight > 0 {
-		e := getValue(rejections, r.keyHash)
+		e := collection.GetValue(rejections, r.keyHash)
 		message.Rejection = &storedpb.Rejection{
 			Code: string(e.Code), Message: e.Message, OperationIndex: int32(e.OperationIndex),
 			Field: e.Field, ConflictsWith: e.ConflictsWith,

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"norvale.example/fabric/internal/controller/intent/collection"
 )
 
 const (
@@ -63,7 +65,7 @@ func TestKeyRetention(t *testing.T) {
 		}
 		store.lastSequence += uint64(test.laterKeyCount)
 		store.weight += test.addedWeight
-		getValue(&store.queues, owner).weight += test.addedWeight
+		collection.GetValue(&store.queues, owner).Weight += test.addedWeight
 		for key := range uint64(4 * keySweepInterval) {
 			require.True(t, store.reserveCapacity(otherOwner, expiryParameters{test.ageSeconds * 1000, Level2, ClockSteps{}}))
 			store.addResult(otherOwner, keyedResult{keyRecord: keyRecord{keyHash: 1e9 + key, version: 1}})
@@ -76,7 +78,7 @@ func TestOwnerWithTooManyYoungKeysIsRefused(t *testing.T) {
 	f := newFixture(t)
 	acme := f.createTenantActor("acme")
 	first := acme.commitWithKey("first", regroupPort)
-	getValue(&f.keyedResults.queues, f.getKeyOwner(acme.actor, nil)).weight = maxOwnerKeyWeight
+	collection.GetValue(&f.keyedResults.queues, f.getKeyOwner(acme.actor, nil)).Weight = maxOwnerKeyWeight
 	_, err := f.Apply(acme.newCommand("second", regroupPort))
 	requireCode(t, CodeRateLimited, err)
 	require.Equal(t, first.Version, acme.commitWithKey("first", regroupPort).Version)

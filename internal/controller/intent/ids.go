@@ -4,6 +4,7 @@ import (
 	"iter"
 
 	"norvale.example/fabric/client"
+	"norvale.example/fabric/internal/controller/intent/collection"
 	"norvale.example/fabric/internal/controller/intent/storedpb"
 )
 
@@ -71,7 +72,7 @@ func (t *transaction) allocateID() uint64 {
 	if t.tenant != nil {
 		if ids, isReserved := t.reservedIDs.Get(t.tenant.ID); isReserved {
 			if _, isLogged := t.previousReservedIDs[t.tenant.ID]; !isLogged {
-				setMapValue(&t.previousReservedIDs, t.tenant.ID, ids)
+				collection.SetMapValue(&t.previousReservedIDs, t.tenant.ID, ids)
 			}
 			t.setReservedIDs(t.tenant.ID, idRange{ids.first + 1, ids.end})
 			return ids.first

@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"norvale.example/fabric/client"
+	"norvale.example/fabric/internal/controller/intent/collection"
 )
 
 // A costEstimator estimates consecutive transactions on the state before the first. Any of them may be rejected.
@@ -71,7 +72,7 @@ func (e *costEstimator) estimateTransaction(operations []client.Operation) (cost
 		writes.tableSize += getAddedTableSize(operation)
 		affectedNetworks = e.appendAffectedNetworks(affectedNetworks, tenant, operation)
 		if e.mayAwaitEarlierVersions(tenant, operation, &writes) {
-			setMapValue(&earlierVersionCounts, operation.Tenant, e.state.countNetworkVersions(tenant)+writes.networkCount)
+			collection.SetMapValue(&earlierVersionCounts, operation.Tenant, e.state.countNetworkVersions(tenant)+writes.networkCount)
 		}
 		if strings.HasPrefix(operation.Type, "port_") || strings.HasPrefix(operation.Type, "migration_") {
 			cost = cost.add(estimateStoredPort(tenant, operation, &writes))
@@ -100,7 +101,7 @@ func (e *costEstimator) estimateTransaction(operations []client.Operation) (cost
 			cost = cost.add(e.estimatePlacement(tenant, operation, &writes))
 		}
 		if e.byTenant != nil || index < len(operations)-1 { // A lone operation needs no map.
-			setMapValue(&e.byTenant, operation.Tenant, writes)
+			collection.SetMapValue(&e.byTenant, operation.Tenant, writes)
 		}
 	}
 	if hasRulePut { // Its conflict check may suspend, and then restore, every rule that names a deleted network.
@@ -116,9 +117,9 @@ func (e *costEstimator) estimateTransaction(operations []client.Operation) (cost
 // findTargetRule returns the rule that a rule_put or rule_delete names, or nil.
 func findTargetRule(tenant *tenantIndex, operation *client.Operation) *Rule {
 	if operation.Type == client.OperationRulePut && operation.Rule != nil {
-		return getValue(&tenant.rules, operation.Rule.Name)
+		return collection.GetValue(&tenant.rules, operation.Rule.Name)
 	}
-	return getValue(&tenant.rules, operation.Name)
+	return collection.GetValue(&tenant.rules, operation.Name)
 }
 
 // mayAwaitEarlierVersions reports whether operation may call awaitTenantVersions. It records in writes whether a rule may move.
@@ -192,15 +193,15 @@ func (e *costEstimator) countRulesOfDeletedPeers(tenant *tenantIndex, input *cli
 			}
 			return true
 		})
-		setMapValue(&e.orphanCounts, key, count)
+		collection.SetMapValue(&e.orphanCounts, key, count)
 	}
 	return count
 }
 
 func (e *costEstimator) mayBeActivePeering(tenant *tenantIndex, operation *client.Operation) bool {
 	peerTenant, _, _ := strings.Cut(operation.B, "/")
-	incoming := getValue(&tenant.peerings, formatPeeringName(operation.B, operation.A))
-	outgoing := getValue(&tenant.peerings, formatPeeringName(operation.A, operation.B))
+	incoming := collection.GetValue(&tenant.peerings, formatPeeringName(operation.B, operation.A))
+	outgoing := collection.GetValue(&tenant.peerings, formatPeeringName(operation.A, operation.B))
 	return operation.Type == client.OperationPeeringCreate || incoming != nil || outgoing != nil && outgoing.Active ||
 		e.byTenant[peerTenant].peeringCount > 0
 }
@@ -235,11 +236,11 @@ func (e *costEstimator) estimatePlacement(tenant *tenantIndex, operation *client
 	var network *networkIndex
 	destination := portLocation{networkName{tenant: operation.Tenant}, operation.Host}
 	if input := operation.Port; input != nil {
-		network, destination.network, destination.host = getValue(&tenant.networks, input.Network), input.Network, input.Host
+		network, destination.network, destination.host = collection.GetValue(&tenant.networks, input.Network), input.Network, input.Host
 		if time, wasBound := e.bindingTimes[destination]; input.Host == "" || wasBound && time == writes.departureCount {
 			return cost
 		}
-		setMapValue(&e.bindingTimes, destination, writes.departureCount)
+		collection.SetMapValue(&e.bindingTimes, destination, writes.departureCount)
 	} else {
 		writes.departureCount++
 		if port, exists := tenant.ports.Get(operation.Name); exists {
@@ -247,7 +248,7 @@ func (e *costEstimator) estimatePlacement(tenant *tenantIndex, operation *client
 			destination.network = network.Name
 			for _, hostID := range port.ListHostIDs() {
 				source := portLocation{destination.networkName, e.state.getHostName(hostID)}
-				setMapValue(&e.departureCounts, source, e.departureCounts[source]+1)
+				collection.SetMapValue(&e.departureCounts, source, e.departureCounts[source]+1)
 			}
 		}
 	}
@@ -256,7 +257,7 @@ func (e *costEstimator) estimatePlacement(tenant *tenantIndex, operation *client
 	}
 	if destination.host != "" && !e.actor.isTenant() && !e.joinedNetworks[destination.networkName] {
 		cost.segmentSize = e.getJoinedSize(tenant, network, destination, writes)
-		setMapValue(&e.joinedNetworks, destination.networkName, cost.segmentSize > 0)
+		collection.SetMapValue(&e.joinedNetworks, destination.networkName, cost.segmentSize > 0)
 	}
 	return cost
 }
@@ -267,8 +268,8 @@ func (e *costEstimator) getJoinedSize(tenant *tenantIndex, network *networkIndex
 		return tenant.tableSize + writes.tableSize
 	}
 	if host := e.state.FindHost(destination.host); host != nil {
-		member := findMember(e.state.spans.getMembers(network.ID), host.ID)
-		if member != nil && int(member.portCount) > e.departureCounts[destination] {
+		member := e.state.spans.Get(network.ID).FindMember(host.ID)
+		if member != nil && int(member.PortCount) > e.departureCounts[destination] {
 			return 0
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"norvale.example/fabric/client"
+	"norvale.example/fabric/internal/controller/intent/collection"
 )
 
 // unknownNetworkPrefix and a port's name stand for the network of a port that an earlier operation may have created.
@@ -18,7 +19,7 @@ func (e *costEstimator) appendAffectedNetworks(names []networkName, tenant *tena
 	switch kind, _, _ := strings.Cut(operation.Type, "_"); {
 	case operation.Type == client.OperationPortCreate && operation.Port != nil:
 		addNetwork(operation.Port.Network)
-		setMapValue(&e.createdPorts, [2]string{operation.Tenant, operation.Port.Name}, true)
+		collection.SetMapValue(&e.createdPorts, [2]string{operation.Tenant, operation.Port.Name}, true)
 	case kind == "port" || kind == "migration":
 		if e.createdPorts[[2]string{operation.Tenant, operation.Name}] {
 			addNetwork(unknownNetworkPrefix + operation.Name)

@@ -5,6 +5,9 @@ import (
 	"slices"
 
 	"github.com/tidwall/btree"
+
+	"norvale.example/fabric/internal/controller/intent/collection"
+	"norvale.example/fabric/internal/controller/intent/span"
 )
 
 // Each replace method substitutes the record next for previous and updates every index. A nil previous
@@ -66,12 +69,12 @@ func (n *networkIndex) getTenantID() uint64 {
 func (n *Network) getBaseAddress() uint64 { return convertToNumber(n.CIDRs[0].Addr()) }
 
 func (s *State) replaceHost(previous, next *Host) {
-	setOrDelete(&s.hosts, cmp.Or(previous, next).ID, next)
+	collection.SetOrDelete(&s.hosts, cmp.Or(previous, next).ID, next)
 	if previous == nil {
 		s.hostsByID[next.ID] = &hostIndex{}
 	} else {
 		delete(s.hostsByAddress, previous.TunnelAddress)
-		addToCount(s.tunnelMTUCounts, previous.TunnelMTU, -1)
+		collection.AddToCount(s.tunnelMTUCounts, previous.TunnelMTU, -1)
 	}
 	if next == nil {
 		delete(s.hostsByID, previous.ID)
@@ -81,7 +84,7 @@ func (s *State) replaceHost(previous, next *Host) {
 	s.hostsByID[next.ID].Host = next
 	s.hostsByName.Set(next.Name, next)
 	s.hostsByAddress[next.TunnelAddress] = next
-	addToCount(s.tunnelMTUCounts, next.TunnelMTU, +1)
+	collection.AddToCount(s.tunnelMTUCounts, next.TunnelMTU, +1)
 }
 
 func (s *State) replaceTenant(previous, next *Tenant) {
@@ -97,12 +100,12 @@ func (s *State) replaceTenant(previous, next *Tenant) {
 }
 
 func (s *State) setTenantIndex(tenant *tenantIndex) {
-	setMapValue(&s.tenantsByID, tenant.ID, tenant)
+	collection.SetMapValue(&s.tenantsByID, tenant.ID, tenant)
 	s.tenantsByName.Set(tenant.Name, tenant)
 }
 
 func (s *State) storeNetwork(previous, next *Network) {
-	setOrDelete(&s.networks, cmp.Or(previous, next).ID, next)
+	collection.SetOrDelete(&s.networks, cmp.Or(previous, next).ID, next)
 }
 
 func (s *State) replaceNetwork(previous, next *Network) {
@@ -111,7 +114,7 @@ func (s *State) replaceNetwork(previous, next *Network) {
 	case previous == nil:
 		network := s.networksByID[next.ID] // Set by restoreNetworkIndexes.
 		if network == nil {
-			network = &networkIndex{rules: newTree(isRuleLess)}
+			network = &networkIndex{rules: collection.NewTree(isRuleLess)}
 		}
 		network.Network, network.tenant = next, s.tenantsByID[next.TenantID]
 		s.networksByID[next.ID] = network
@@ -127,8 +130,8 @@ func (s *State) replaceNetwork(previous, next *Network) {
 func (s *State) replacePort(previous, next *Port) {
 	port := cmp.Or(previous, next)
 	network := s.networksByID[port.NetworkID]
-	setOrDelete(&network.ports, port.ID, next)
-	setOrDelete(&network.tenant.ports, port.Name, next)
+	collection.SetOrDelete(&network.ports, port.ID, next)
+	collection.SetOrDelete(&network.tenant.ports, port.Name, next)
 	keepsAddresses := previous != nil && next != nil && previous.MAC == next.MAC && slices.Equal(previous.Addresses, next.Addresses)
 	if previous != nil {
 		s.portCount--
@@ -200,7 +203,7 @@ func (s *State) indexLocations(previous, next *Port) {
 func (s *State) logBindings(port *Port, increment int32) {
 	if port != nil {
 		for _, hostID := range port.ListHostIDs() {
-			s.spanLog.bindings = append(s.spanLog.bindings, countChange{port.NetworkID, hostID, increment})
+			s.spanLog.bindings = append(s.spanLog.bindings, span.CountChange{NetworkID: port.NetworkID, TargetID: hostID, Increment: increment})
 		}
 	}
 }
@@ -208,7 +211,7 @@ func (s *State) logBindings(port *Port, increment int32) {
 func (s *State) replaceRule(previous, next *Rule) {
 	rule := cmp.Or(previous, next)
 	// A rollback may have replaced the tenant's index before it restores the network of an orphaned rule.
-	setOrDelete(&s.tenantsByID[s.networksByID[rule.NetworkID].TenantID].rules, rule.Name, next)
+	collection.SetOrDelete(&s.tenantsByID[s.networksByID[rule.NetworkID].TenantID].rules, rule.Name, next)
 	if previous != nil {
 		network := s.networksByID[previous.NetworkID]
 		network.rules.Delete(previous)
@@ -232,7 +235,7 @@ func (s *State) replaceRule(previous, next *Rule) {
 }
 
 func (s *State) storePeering(previous, next *Peering) {
-	setOrDelete(&s.peerings, cmp.Or(previous, next).ID, next)
+	collection.SetOrDelete(&s.peerings, cmp.Or(previous, next).ID, next)
 }
 
 func (s *State) replacePeering(previous, next *Peering) {
@@ -265,8 +268,8 @@ func (s *State) indexPeeringSide(network, peer *networkIndex, peering, value *Pe
 }
 
 func (n *networkIndex) indexPeering(peering, value *Peering) {
-	setOrDelete(&n.peerings, peering.ID, value)
-	setOrDelete(&n.tenant.peerings, formatPeeringName(peering.A, peering.B), value)
+	collection.SetOrDelete(&n.peerings, peering.ID, value)
+	collection.SetOrDelete(&n.tenant.peerings, formatPeeringName(peering.A, peering.B), value)
 	n.tenant.revision++
 }
 
@@ -276,15 +279,15 @@ func (s *State) indexPeer(network, peer *networkIndex, increment int32) {
 	} else {
 		network.peers.Delete(peer.getBaseAddress())
 	}
-	s.spanLog.peers = append(s.spanLog.peers, countChange{network.ID, peer.ID, increment})
+	s.spanLog.peers = append(s.spanLog.peers, span.CountChange{NetworkID: network.ID, TargetID: peer.ID, Increment: increment})
 }
 
 func (s *State) replaceToken(previous, next *Token) {
 	token := cmp.Or(previous, next)
-	setOrDelete(&s.tokens, token.ID, next)
-	setOrDelete(&s.tokensByName, token.Name, next)
+	collection.SetOrDelete(&s.tokens, token.ID, next)
+	collection.SetOrDelete(&s.tokensByName, token.Name, next)
 	if token.TenantID != 0 {
-		setOrDelete(&s.tenantsByID[token.TenantID].tokens, token.Name, next)
+		collection.SetOrDelete(&s.tenantsByID[token.TenantID].tokens, token.Name, next)
 		s.tenantsByID[token.TenantID].revision++
 	}
 	delete(s.tokensByHash, token.SecretHash)

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"norvale.example/fabric/client"
+	"norvale.example/fabric/internal/controller/intent/collection"
 )
 
 // recordKinds lists each kind after the kinds that its records refer to.
@@ -142,10 +143,10 @@ func (k *recordKind[R]) getSectionNumber() protowire.Number { return k.section }
 // captureOwnedRecords implements captureRecords for a kind that only tenants index.
 func captureOwnedRecords[R any](s *State, getIndex func(*tenantIndex) *btree.Map[string, *R]) iter.Seq[*R] {
 	indexes := make([]*btree.Map[string, *R], 0, len(s.tenantsByID))
-	for tenant := range iterateValues(&s.tenantsByName.ordered) {
+	for tenant := range collection.IterateValues(&s.tenantsByName.Ordered) {
 		indexes = append(indexes, getIndex(tenant).Copy())
 	}
-	return flattenSequence(slices.Values(indexes), iterateValues)
+	return collection.FlattenSequence(slices.Values(indexes), collection.IterateValues)
 }
 
 func (k *recordKind[R]) loadRecord(s *State, record *R) error {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidwall/btree"
 
+	"norvale.example/fabric/internal/controller/intent/collection"
 	"norvale.example/fabric/internal/controller/intent/storedpb"
 )
 
@@ -29,7 +30,7 @@ type lastChanges struct {
 
 func newLastChanges() lastChanges {
 	return lastChanges{
-		networks: newTree(func(a, b networkVersion) bool {
+		networks: collection.NewTree(func(a, b networkVersion) bool {
 			return a.tenantID < b.tenantID || (a.tenantID == b.tenantID && a.networkID < b.networkID)
 		}),
 		deletedNetworks: map[uint64]networkVersion{},
@@ -51,7 +52,7 @@ func (s *State) setNetworkVersion(last networkVersion) {
 // pruneDeletedNetwork drops the version of a deleted network once no host may hold its segment.
 func (s *State) pruneDeletedNetwork(networkID uint64) {
 	last, isDeleted := s.lastChanges.deletedNetworks[networkID]
-	if !isDeleted || s.spans.withClosedIntervals[networkID] != nil {
+	if !isDeleted || len(s.GetSpan(networkID).Closed) > 0 {
 		return
 	}
 	delete(s.lastChanges.deletedNetworks, networkID)
@@ -80,7 +81,7 @@ func (s *State) iterateNetworkVersions(tenantID uint64) iter.Seq[networkVersion]
 			})
 		}
 	}
-	return concatenateSequences(iterateOwned(tenantID), iterateOwned(0))
+	return collection.ConcatenateSequences(iterateOwned(tenantID), iterateOwned(0))
 }
 
 // addEarlierVersions makes scope await the tenant's changes up to version. scope.NetworkIds must be sorted.
@@ -97,22 +98,22 @@ func (s *State) addEarlierVersions(scope *storedpb.Scope, tenantID, version uint
 // awaitTenantVersions makes the version also await the current tenant's changes up to earlierVersion.
 func (t *transaction) awaitTenantVersions(earlierVersion uint64) {
 	if earlierVersion > t.awaitedTenantVersions[t.tenant.ID] {
-		setMapValue(&t.awaitedTenantVersions, t.tenant.ID, earlierVersion)
+		collection.SetMapValue(&t.awaitedTenantVersions, t.tenant.ID, earlierVersion)
 	}
 }
 
 // awaitHostIsolation makes a fence or a decommissioning await every switch that may accept the host's packets. A
 // cut-off host still sends from ports that have moved away, and a switch that lacks that move accepts them.
 func (t *transaction) awaitHostIsolation(host *Host) {
-	t.addWork(workPerStep, len(t.spans.withClosedIntervals))
 	// This combines committed bindings with current peerings, but both sides of a changed peering are affected anyway.
 	for networkID := range t.HostNetworks(host.ID) {
 		t.addWork(workPerStep, 1)
 		t.markNetworkAffected(networkID)
 	}
-	for networkID, span := range t.spans.withClosedIntervals {
-		if networkID != restoreNetworkID && span.hasClosedInterval(host.ID) {
-			t.markNetworkAffected(networkID)
+	for intervals := range t.spans.IterateSpansWithClosedIntervals() {
+		t.addWork(workPerStep, 1)
+		if intervals.NetworkID != restoreNetworkID && intervals.HasClosedInterval(host.ID) {
+			t.markNetworkAffected(intervals.NetworkID)
 		}
 	}
 	t.departureVersion = max(t.departureVersion, t.zeroAtLevel1(t.getDepartureVersionBound(host)))

@@ -91,8 +91,8 @@ func (s *State) estimateLastChanges() {
 	for network := range s.Networks() {
 		s.setNetworkVersion(networkVersion{network.TenantID, network.ID, s.tenantsByID[network.TenantID].Version})
 	}
-	for networkID := range s.spans.withClosedIntervals {
-		if networkID != restoreNetworkID && s.networksByID[networkID] == nil {
+	for intervals := range s.spans.IterateSpansWithClosedIntervals() {
+		if networkID := intervals.NetworkID; networkID != restoreNetworkID && s.networksByID[networkID] == nil {
 			s.setNetworkVersion(networkVersion{networkID: networkID, version: s.Version()})
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"norvale.example/fabric/client"
+	"norvale.example/fabric/internal/controller/intent/collection"
 	"norvale.example/fabric/internal/controller/intent/storedpb"
 )
 
@@ -35,7 +36,7 @@ func (h *history) encodeFormat1Entry(data []byte, entry *historyEntry) []byte {
 		}
 	}
 	summaries := entry.summaries[:min(len(entry.summaries), maxSummaryCount)]
-	data = appendNumbers(data, sortUnique(tenantIDs))
+	data = appendNumbers(data, collection.SortUnique(tenantIDs))
 	data = appendNumbers(data, entry.networkIDs)
 	data = binary.AppendUvarint(data, uint64(entry.time.UnixMilli()))
 	data = appendString(data, entry.actor.Name)
@@ -81,7 +82,7 @@ func (h *history) decodeFormat1Entry(data []byte) *storedpb.HistoryEntry {
 		actor:          Actor{Name: reader.readString(), Role: h.readSymbol(reader), TenantID: reader.readNumber()},
 		operationCount: int(reader.readNumber()),
 		// A tenant has a part even if none of its summaries was kept.
-		scopes: mapSlice(tenantIDs, func(tenantID uint64) tenantScope { return tenantScope{tenantID: tenantID} }),
+		scopes: collection.MapSlice(tenantIDs, func(tenantID uint64) tenantScope { return tenantScope{tenantID: tenantID} }),
 	}
 	for range reader.readLength() {
 		entry.summaries = append(entry.summaries, h.readFormat1Summary(reader))

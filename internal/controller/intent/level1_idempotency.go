@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 	"time"
+
+	"norvale.example/fabric/internal/controller/intent/collection"
 )
 
 const (
@@ -43,7 +45,7 @@ type format1KeyChunk struct {
 	Rejections []format1Rejection
 }
 
-func (c *format1KeyChunk) getWeight() int {
+func (c *format1KeyChunk) GetWeight() int {
 	return len(c.Entries) + level1RejectionWeight*len(c.Rejections)
 }
 
@@ -60,7 +62,7 @@ type level1KeyStore struct {
 func newLevel1KeyStore(chunks []format1KeyChunk) level1KeyStore {
 	store := level1KeyStore{chunks: chunks, positions: make(map[uint64]entryPosition, len(chunks)*level1KeyChunkSize)}
 	for chunkNumber, chunk := range chunks {
-		store.weight += chunk.getWeight()
+		store.weight += chunk.GetWeight()
 		for entryIndex, entry := range chunk.Entries {
 			store.positions[entry.Request.Key] = entryPosition{uint32(chunkNumber), uint32(entryIndex)}
 		}
@@ -129,7 +131,7 @@ func (s *State) listLevel1Tokens() (tokens []level1Token) {
 // findLevel1Result returns the result that another token of the actor's namespace got for key at Level1, or nil.
 // As at later levels, a valid token's key does not bind other tokens to its operations.
 func (s *State) findLevel1Result(actor Actor, key string, bodyHash uint64) (first *keyedResult) {
-	if getValue(&s.keyedResults.queues, keysOfLevel1) == nil {
+	if collection.GetValue(&s.keyedResults.queues, keysOfLevel1) == nil {
 		return nil
 	}
 	tokens, namespace := s.metadata.Level1Tokens, actor.getKeyNamespace()
@@ -139,7 +141,7 @@ func (s *State) findLevel1Result(actor Actor, key string, bodyHash uint64) (firs
 		if result != nil && result.bodyHash == bodyHash {
 			return result
 		}
-		if result != nil && getValue(&s.tokens, tokens[index].tokenID) == nil {
+		if result != nil && collection.GetValue(&s.tokens, tokens[index].tokenID) == nil {
 			first = result
 		}
 	}
@@ -172,13 +174,13 @@ func (s *level1KeyStore) expireChunks(now time.Time) {
 	for deletedCount := 0; len(s.chunks) > 0; deletedCount++ {
 		oldest := &s.chunks[0]
 		isExpired := oldest.LastTime < cutoff && len(s.positions)-len(oldest.Entries) >= minLevel1KeyCount
-		if s.weight-oldest.getWeight() < maxLevel1KeyWeight && (!isExpired || deletedCount >= 2) {
+		if s.weight-oldest.GetWeight() < maxLevel1KeyWeight && (!isExpired || deletedCount >= 2) {
 			return
 		}
 		for _, entry := range oldest.Entries {
 			delete(s.positions, entry.Request.Key)
 		}
-		s.weight -= oldest.getWeight()
+		s.weight -= oldest.GetWeight()
 		s.chunks = slices.Delete(s.chunks, 0, 1)
 		s.firstChunkNumber++
 	}

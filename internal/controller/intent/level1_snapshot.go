@@ -7,6 +7,10 @@ import (
 	"io"
 	"iter"
 	"slices"
+
+	"norvale.example/fabric/internal/controller/intent/collection"
+	"norvale.example/fabric/internal/controller/intent/hashchain"
+	"norvale.example/fabric/internal/controller/intent/span"
 )
 
 // The body of snapshot format 1 is a gob stream: a format1Header, then the sections in the order of captureFormat1.
@@ -22,28 +26,28 @@ type format1Section func(*gob.Encoder) error
 func (s *State) captureFormat1() func(io.Writer) error {
 	header := format1Header{HistorySymbols: s.history.symbols, Metadata: format1Metadata{
 		Version: s.Version(), LastID: s.metadata.LastID, FeatureLevel: s.FeatureLevel(),
-		Restores: mapSlice(s.metadata.Restores, func(r Restore) format1Restore {
+		Restores: collection.MapSlice(s.metadata.Restores, func(r Restore) format1Restore {
 			return format1Restore{BackupVersion: r.BackupVersion, Version: r.Version, Confirmed: r.Released}
 		}),
 	}}
-	openIntervals, closedIntervals := s.spans.captureIntervals()
-	ports := sortLater(portKind.captureRecords(s), func(port *Port) uint64 { return port.ID })
-	rules := sortLater(ruleKind.captureRecords(s), func(rule *Rule) uint64 { return rule.ID })
-	encodeInterval := func(interval spanInterval) format1SpanInterval { return format1SpanInterval(interval) }
-	historyChunks := mapSlice(s.history.chunks, func(chunk historyChunk) format1HistoryChunk {
+	openIntervals, closedIntervals := s.spans.CaptureIntervals()
+	ports := collection.SortLater(portKind.captureRecords(s), func(port *Port) uint64 { return port.ID })
+	rules := collection.SortLater(ruleKind.captureRecords(s), func(rule *Rule) uint64 { return rule.ID })
+	encodeInterval := func(interval span.Interval) format1SpanInterval { return format1SpanInterval(interval) }
+	historyChunks := collection.MapSlice(s.history.chunks, func(chunk historyChunk) format1HistoryChunk {
 		return format1HistoryChunk{FirstVersion: chunk.firstVersion, Offsets: chunk.offsets, Data: chunk.data}
 	})
 	sections := []format1Section{
 		func(encoder *gob.Encoder) error { return encoder.Encode(header) },
-		newFormat1Section(recordBatchSize, mapSequence(hostKind.captureRecords(s), encodeFormat1Host)),
-		newFormat1Section(recordBatchSize, mapSequence(tenantKind.captureRecords(s), encodeFormat1Tenant)),
-		newFormat1Section(recordBatchSize, mapSequence(networkKind.captureRecords(s), encodeFormat1Network)),
-		newFormat1Section(recordBatchSize, mapSequence(ports, encodeFormat1Port)),
-		newFormat1Section(recordBatchSize, mapSequence(rules, encodeFormat1Rule)),
-		newFormat1Section(recordBatchSize, mapSequence(peeringKind.captureRecords(s), encodeFormat1Peering)),
-		newFormat1Section(recordBatchSize, mapSequence(tokenKind.captureRecords(s), encodeFormat1Token)),
-		newFormat1Section(recordBatchSize, mapSequence(openIntervals, encodeInterval)),
-		newFormat1Section(recordBatchSize, mapSequence(closedIntervals, encodeInterval)),
+		newFormat1Section(recordBatchSize, collection.MapSequence(hostKind.captureRecords(s), encodeFormat1Host)),
+		newFormat1Section(recordBatchSize, collection.MapSequence(tenantKind.captureRecords(s), encodeFormat1Tenant)),
+		newFormat1Section(recordBatchSize, collection.MapSequence(networkKind.captureRecords(s), encodeFormat1Network)),
+		newFormat1Section(recordBatchSize, collection.MapSequence(ports, encodeFormat1Port)),
+		newFormat1Section(recordBatchSize, collection.MapSequence(rules, encodeFormat1Rule)),
+		newFormat1Section(recordBatchSize, collection.MapSequence(peeringKind.captureRecords(s), encodeFormat1Peering)),
+		newFormat1Section(recordBatchSize, collection.MapSequence(tokenKind.captureRecords(s), encodeFormat1Token)),
+		newFormat1Section(recordBatchSize, collection.MapSequence(openIntervals, encodeInterval)),
+		newFormat1Section(recordBatchSize, collection.MapSequence(closedIntervals, encodeInterval)),
 		newFormat1Section(chunkBatchSize, slices.Values(historyChunks)),
 		newFormat1Section(chunkBatchSize, slices.Values(slices.Clone(s.level1Keys.chunks))),
 	}
@@ -80,11 +84,11 @@ func decodeFormat1(reader io.Reader) (*State, error) {
 	}
 	s := decoder.state
 	s.metadata.Version, s.metadata.LastID = header.Metadata.Version, header.Metadata.LastID
-	s.metadata.Restores = mapSlice(header.Metadata.Restores, func(r format1Restore) Restore {
+	s.metadata.Restores = collection.MapSlice(header.Metadata.Restores, func(r format1Restore) Restore {
 		return Restore{BackupVersion: r.BackupVersion, Version: r.Version, Released: r.Confirmed}
 	})
 	s.history.symbols = header.HistorySymbols
-	s.hashChain, decoder.err = DecodeHashChain(s.Version(), nil)
+	s.hashChain, decoder.err = hashchain.Decode(s.Version(), nil)
 
 	decodeFormat1Records(decoder, hostKind, decodeFormat1Host)
 	decodeFormat1Records(decoder, tenantKind, decodeFormat1Tenant)
@@ -95,7 +99,7 @@ func decodeFormat1(reader io.Reader) (*State, error) {
 	decodeFormat1Records(decoder, tokenKind, decodeFormat1Token)
 	for range 2 { // The open intervals, then the closed ones.
 		decodeFormat1Section(decoder, func(interval format1SpanInterval) error {
-			s.spans.addInterval(spanInterval(interval))
+			s.spans.AddInterval(span.Interval(interval))
 			return nil
 		})
 	}

@@ -18,7 +18,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// scripts/write-level1-trace compiles this file in the release of feature level 1, so it uses only what both have.
+// Release 0.1.0 ran these scenarios to record testdata/level1-trace.txt, which never changes.
 
 var traceOutputPath = flag.String("trace-output", "", "write the trace of the selected test to this file")
 

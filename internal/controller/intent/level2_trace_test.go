@@ -15,7 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// scripts/write-level2-trace compiles this file in the release of feature level 2, so it uses only what both have.
+// Release 0.2.0 ran these scenarios to record testdata/level2-trace.txt, which never changes.
 
 var level2TraceTemplates = slices.Concat(traceTemplates, strings.Split(
 	`"type":"host_update","name":"$H"<|,"tunnel_address":"$U","former_machine_stopped":true><|,"tunnel_mtu":<1430|8930>>

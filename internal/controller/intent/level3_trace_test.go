@@ -14,7 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// scripts/write-level3-trace compiles this file in the release of feature level 3, so it uses only what both have.
+// Release 0.3.0 ran these scenarios to record testdata/level3-trace.txt, which never changes.
 
 var level3TraceTemplates = slices.Concat(level2TraceTemplates, strings.Split(
 	`"type":"tenant_update",$T,"quota":{"max_ports":<2|9>},"update_fields":[<|"max_ports"|"max_ports"|"max_rules"|"unknown">]

@@ -5,6 +5,8 @@ import (
 	"net/netip"
 	"slices"
 	"strconv"
+
+	"norvale.example/fabric/internal/controller/intent/collection"
 )
 
 const (
@@ -139,7 +141,7 @@ func (m *machineState) applyObservation(s *State, observation *Observation) {
 		}
 	}
 	if len(observation.AffectedHostIDs) > 0 && s.HasLevel(Level3) {
-		m.affectedHostIDs = sortUnique(slices.Concat(m.affectedHostIDs, observation.AffectedHostIDs))
+		m.affectedHostIDs = collection.SortUnique(slices.Concat(m.affectedHostIDs, observation.AffectedHostIDs))
 	}
 	if len(observation.Installations) > 0 && s.HasLevel(Level3) {
 		m.recordInstallations(s, observation.Installations)

@@ -6,13 +6,15 @@ import (
 	"net/netip"
 	"slices"
 
+	"norvale.example/fabric/internal/controller/intent/collection"
+	"norvale.example/fabric/internal/controller/intent/hashchain"
 	"norvale.example/fabric/internal/controller/intent/machinepb"
 )
 
 func (m *machineState) toMessage() *machinepb.MachineState {
 	message := &machinepb.MachineState{AffectedHostIds: m.affectedHostIDs, DivergedWitnessChecksums: m.divergedCommitProofChecksums}
 	for _, chain := range m.backupChains {
-		message.BackupChains = append(message.BackupChains, &machinepb.BackupChain{Version: chain.version, Hashes: chain.encode()})
+		message.BackupChains = append(message.BackupChains, &machinepb.BackupChain{Version: chain.Version(), Hashes: chain.Encode()})
 	}
 	for _, t := range m.tombstones {
 		message.Tombstones = append(message.Tombstones, &machinepb.Tombstone{Machine: encodeMachine(t.Machine), Version: t.version})
@@ -38,10 +40,10 @@ func (m *machineState) toMessage() *machinepb.MachineState {
 
 // newMachineState is the inverse of toMessage. message may be nil.
 func newMachineState(message *machinepb.MachineState) (m machineState, _ error) {
-	m.affectedHostIDs = sortUnique(slices.Clone(message.GetAffectedHostIds()))
+	m.affectedHostIDs = collection.SortUnique(slices.Clone(message.GetAffectedHostIds()))
 	m.divergedCommitProofChecksums = slices.Clone(message.GetDivergedWitnessChecksums())
 	for _, stored := range message.GetBackupChains() {
-		chain, err := DecodeHashChain(stored.Version, stored.Hashes)
+		chain, err := hashchain.Decode(stored.Version, stored.Hashes)
 		if err != nil {
 			return machineState{}, err
 		}

@@ -1,11 +1,15 @@
 package intent
 
+import (
+	"norvale.example/fabric/internal/controller/intent/collection"
+)
+
 // The rules of a deleted network are orphaned: they stay in the indexes, invisible to later operations, until the
 // transaction commits. So a rejected deletion or a dry run costs nothing for each rule.
 
 // orphanRules must follow the deletion of network.
 func (t *transaction) orphanRules(network *networkIndex) {
-	setMapValue(&t.deletedNetworks, network.ID, network)
+	collection.SetMapValue(&t.deletedNetworks, network.ID, network)
 	t.orphanedNetworks = append(t.orphanedNetworks, network)
 	network.tenant.orphanedRuleCount += network.rules.Len()
 	network.tenant.orphanedTableSize += network.tableSize
@@ -16,7 +20,7 @@ func (t *transaction) deleteOrphanedRule(name string) {
 	if t.tenant.orphanedRuleCount == 0 {
 		return
 	}
-	if rule := getValue(&t.tenant.rules, name); rule != nil && t.deletedNetworks[rule.NetworkID] != nil {
+	if rule := collection.GetValue(&t.tenant.rules, name); rule != nil && t.deletedNetworks[rule.NetworkID] != nil {
 		t.deleteRulesOfNetwork(t.deletedNetworks[rule.NetworkID], rule)
 	}
 }

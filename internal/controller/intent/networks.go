@@ -6,6 +6,7 @@ import (
 	"net/netip"
 
 	"norvale.example/fabric/client"
+	"norvale.example/fabric/internal/controller/intent/collection"
 )
 
 const (
@@ -16,7 +17,7 @@ const (
 var networkKind = &recordKind[Network]{
 	name:           "network",
 	section:        getSectionNumber("networks"),
-	captureRecords: func(s *State) iter.Seq[*Network] { return iterateValues(s.networks.Copy()) },
+	captureRecords: func(s *State) iter.Seq[*Network] { return collection.IterateValues(s.networks.Copy()) },
 	identify: func(_ *State, network *Network) recordIdentity {
 		return recordIdentity{network.ID, network.Version, network.TenantID, network.Name}
 	},

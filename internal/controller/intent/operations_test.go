@@ -191,7 +191,7 @@ func TestDecommissionNeedsFencedHostWithoutPorts(t *testing.T) {
 	joiner := f.createActor("join-h1", `role: join, host: h1, expires_at: "2030-01-01T00:00:00Z"`)
 	f.commit(decommission)
 	require.Nil(t, f.GetHostByID(1))
-	require.Equal(t, []Requirement{{2, moved}}, f.readRequirements(moved))
+	require.Equal(t, []Requirement{{HostID: 2, Version: moved}}, f.readRequirements(moved))
 	joiner.expectRejection(CodeUnauthenticated, `type: host_enroll, name: h1, tunnel_address: 192.0.2.1`)
 }
 

@@ -6,13 +6,14 @@ import (
 	"strings"
 
 	"norvale.example/fabric/client"
+	"norvale.example/fabric/internal/controller/intent/collection"
 	"norvale.example/fabric/internal/controller/intent/storedpb"
 )
 
 var peeringKind = &recordKind[Peering]{
 	name:           "peering",
 	section:        getSectionNumber("peerings"),
-	captureRecords: func(s *State) iter.Seq[*Peering] { return iterateValues(s.peerings.Copy()) },
+	captureRecords: func(s *State) iter.Seq[*Peering] { return collection.IterateValues(s.peerings.Copy()) },
 	identify: func(s *State, peering *Peering) recordIdentity {
 		a, _ := s.findPeeringSides(peering)
 		return recordIdentity{peering.ID, peering.Version, a.TenantID, formatPeeringName(peering.A, peering.B)}
@@ -20,7 +21,7 @@ var peeringKind = &recordKind[Peering]{
 	replace: (*State).replacePeering,
 	codec:   newRecordCodec(encodePeering, decodePeering),
 	isConsistent: func(s *State, peering *Peering) bool {
-		return getValue(&s.peerings, peering.ID) == nil &&
+		return collection.GetValue(&s.peerings, peering.ID) == nil &&
 			s.networksByID[peering.AID] != nil && (s.networksByID[peering.BID] != nil || !peering.Active)
 	},
 	getVersionFields:    func(peering *Peering) [2]*uint64 { return [2]*uint64{&peering.Version} },
@@ -109,13 +110,13 @@ func (t *transaction) resolvePeeringSides(operation *client.Operation) (*peering
 	}
 	sides := &peeringSides{
 		a:        a,
-		outgoing: getValue(&t.tenant.peerings, formatPeeringName(operation.A, operation.B)),
-		incoming: getValue(&t.tenant.peerings, formatPeeringName(operation.B, operation.A)),
+		outgoing: collection.GetValue(&t.tenant.peerings, formatPeeringName(operation.A, operation.B)),
+		incoming: collection.GetValue(&t.tenant.peerings, formatPeeringName(operation.B, operation.A)),
 	}
 	if t.fork != nil && bTenant != t.tenant.Name {
 		sides.b = t.fork.targets.networks[t.fork.targets.byName[requestName{operation.A, operation.B}].id]
 	} else if owner, exists := t.tenantsByName.Get(bTenant); exists {
-		sides.b = getValue(&owner.networks, bNetwork)
+		sides.b = collection.GetValue(&owner.networks, bNetwork)
 	}
 	if sides.isActive() && operation.Type != client.OperationPeeringDelete {
 		return nil, newError(CodeAlreadyExists, "b", "networks %q and %q are already peered", operation.A, operation.B)

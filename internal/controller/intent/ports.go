@@ -9,6 +9,7 @@ import (
 	"github.com/tidwall/btree"
 
 	"norvale.example/fabric/client"
+	"norvale.example/fabric/internal/controller/intent/collection"
 )
 
 var portKind = &recordKind[Port]{
@@ -25,9 +26,9 @@ var portKind = &recordKind[Port]{
 	isConsistent: func(s *State, port *Port) bool {
 		network := s.networksByID[port.NetworkID]
 		return network != nil && len(port.Addresses) > 0 &&
-			getValue(&network.ports, port.ID) == nil && getValue(&network.tenant.ports, port.Name) == nil &&
+			collection.GetValue(&network.ports, port.ID) == nil && collection.GetValue(&network.tenant.ports, port.Name) == nil &&
 			!slices.ContainsFunc(port.Addresses, func(address netip.Addr) bool { return !network.isPortAddress(address) }) &&
-			!slices.ContainsFunc(port.ListHostIDs(), func(id uint64) bool { return getValue(&s.hosts, id) == nil })
+			!slices.ContainsFunc(port.ListHostIDs(), func(id uint64) bool { return collection.GetValue(&s.hosts, id) == nil })
 	},
 	getVersionFields:    func(port *Port) [2]*uint64 { return [2]*uint64{&port.Version} },
 	updateSharedIndexes: (*State).indexLocations,

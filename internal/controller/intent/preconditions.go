@@ -45,7 +45,7 @@ func (t *transaction) findPreconditionError(operation *client.Operation, rejecti
 	case rejection.Code == CodeNotFound && (field == "name" || field == "network.name" || isPeeringTarget):
 		return t.checkPreconditions(operation, kind, getResourceName(operation), 0, 0)
 	case rejection.Code == CodeAlreadyExists && field == "tenant":
-		return tenantKind.checkPreconditions(t, operation, t.tenantsByName.hashed[operation.Tenant].Tenant)
+		return tenantKind.checkPreconditions(t, operation, t.tenantsByName.Find(operation.Tenant).Tenant)
 	case rejection.Code == CodeAlreadyExists && operation.Type == client.OperationHostCreate:
 		_, err := t.resolveTargetHost(operation)
 		return err

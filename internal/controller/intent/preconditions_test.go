@@ -37,5 +37,5 @@ func TestDeclinedRequestRaisesTheVersionOfItsTenant(t *testing.T) {
 
 	version = f.commit(request).Version
 	f.commit(`type: network_delete, tenant: globex, name: web`)
-	require.Equal(t, version, f.tenantsByName.hashed["acme"].Version, "the deletion of the target is invisible")
+	require.Equal(t, version, f.tenantsByName.Find("acme").Version, "the deletion of the target is invisible")
 }

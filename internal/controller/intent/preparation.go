@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"norvale.example/fabric/client"
+	"norvale.example/fabric/internal/controller/intent/collection"
 )
 
 const (
@@ -161,7 +162,7 @@ func (t *transaction) moveToState(s *State) {
 	s.portCount += next.ports.Len() - previous.ports.Len()
 	s.ruleCount += next.rules.Len() - previous.rules.Len()
 	s.tableSize += next.tableSize - previous.tableSize
-	for network := range iterateValues(&previous.networks) {
+	for network := range collection.IterateValues(&previous.networks) {
 		fork.networksByID[network.ID].inheritConflictIndexes(network)
 		delete(s.networksByID, network.ID)
 	}

@@ -8,6 +8,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"norvale.example/fabric/internal/controller/intent/collection"
 )
 
 // measureApplierShare commits 200 new ports and lastOperations. It returns the applier's work as a share of the preparation's.
@@ -98,8 +100,8 @@ func TestPreparedPeeringRequestsEqualSerialOnes(t *testing.T) {
 	for _, level := range []int{Level2, Level3} {
 		random, actual, expected := rand.New(rand.NewPCG(uint64(level), 0)), newFixtureAtLevel(t, level), newFixtureAtLevel(t, level)
 		tenants, installedCount := []string{"acme", "globex", "initech"}, 0
-		senders := mapSlice(tenants, actual.createTenantActor)
-		mapSlice(tenants, expected.createTenantActor)
+		senders := collection.MapSlice(tenants, actual.createTenantActor)
+		collection.MapSlice(tenants, expected.createTenantActor)
 		applyToBoth := func(command *Command) {
 			serial := *command
 			serial.preparation = nil

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"norvale.example/fabric/client"
+	"norvale.example/fabric/internal/controller/intent/collection"
 )
 
 // generateLongCommand returns a transaction whose operations name one tenant. Usually all of them are valid.
@@ -155,7 +156,7 @@ func TestBatchPreparesAtMostTheFirstTransactionOfEachTenant(t *testing.T) {
 	listPrepared := func(sender *fixture, operations ...string) []string {
 		entry := sender.newBatch("session", 1, operations...)
 		entry.Actor = sender.actor
-		return mapSlice(entry.ListLargeTransactions(f.CountRules), func(command *Command) string { return command.Operations[0].Tenant })
+		return collection.MapSlice(entry.ListLargeTransactions(f.CountRules), func(command *Command) string { return command.Operations[0].Tenant })
 	}
 	require.Equal(t, []string{"acme", "globex"}, listPrepared(f, deleteAcme, deleteAcme, deleteGlobex, deleteGlobex))
 	require.Equal(t, []string{"globex"}, listPrepared(f, regroupPort, deleteAcme, deleteGlobex))

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
+	"norvale.example/fabric/internal/controller/intent/collection"
 	"norvale.example/fabric/internal/controller/intent/intenttest"
 	"norvale.example/fabric/internal/testutil"
 )
@@ -18,21 +19,21 @@ import (
 func dumpState(s *State) []any {
 	dump := []any{
 		s.metadata, s.hosts.Values(), s.networks.Values(), s.GetCounts(), s.tableSize, s.peerings.Values(), s.tokens.Values(),
-		slices.Collect(concatenateSequences(s.spans.captureIntervals())), s.spans.networksByHost, s.spans.departuresByHost,
-		len(s.spans.byNetwork), len(s.spans.withClosedIntervals),
+		slices.Collect(collection.ConcatenateSequences(s.spans.CaptureIntervals())), maps.Collect(s.spans.IterateDepartures()),
+		len(slices.Collect(s.spans.IterateSpans())), len(slices.Collect(s.spans.IterateSpansWithClosedIntervals())),
 		s.history.chunks, s.valueHistory.chunks, s.lastChanges.networks.Items(), s.lastChanges.deletedNetworks, s.lastChanges.deletedCounts,
 		s.lastChanges.departures.Values(), s.tunnelMTUCounts, maps.Collect(s.reservedIDs.Scan), s.hashChain.GetLastHash(),
-		s.hostsByName.ordered.Values(), s.hostsByAddress, s.tenantsByName.ordered.Keys(), s.spanLog,
+		s.hostsByName.Ordered.Values(), s.hostsByAddress, s.tenantsByName.Ordered.Keys(), s.spanLog,
 		s.tokensByName.Values(), s.tokensByHash, len(s.hostsByID), len(s.networksByID),
 	}
 	for host := range s.Hosts() {
 		index := s.hostsByID[host.ID]
-		dump = append(dump, index.Host, maps.Collect(index.ports.Scan))
+		dump = append(dump, index.Host, maps.Collect(index.ports.Scan), s.spans.GetBoundNetworkIDs(host.ID))
 	}
 	for _, hostID := range slices.Sorted(maps.Keys(s.formerPorts)) {
 		dump = append(dump, hostID, maps.Collect(s.formerPorts[hostID].Scan))
 	}
-	for _, tenant := range s.tenantsByName.ordered.Values() {
+	for _, tenant := range s.tenantsByName.Ordered.Values() {
 		dump = append(dump, tenant.Tenant, tenant.ports.Values(), tenant.rules.Values(), tenant.tokens.Values(), tenant.tableSize,
 			tenant.peerings.Values(), tenant.initiatedPeeringCount, tenant.orphanedRuleCount, s.tenantsByID[tenant.ID] == tenant)
 		for _, network := range tenant.networks.Values() {
@@ -40,7 +41,7 @@ func dumpState(s *State) []any {
 				network.addresses.duplicateCounts, maps.Collect(network.addresses.ranges.Scan), network.tableSize,
 				network.macs.duplicateCounts, maps.Collect(network.macs.ranges.Scan), maps.Collect(network.macOwnerSums.Scan),
 				network.rules.Items(), maps.Collect(network.groups.Scan), network.peerings.Values(),
-				slices.Collect(s.PeerIDs(network.ID)), slices.Concat(s.spans.getMembers(network.ID)))
+				slices.Collect(s.PeerIDs(network.ID)), slices.Concat(s.spans.Get(network.ID).Members))
 		}
 	}
 	return dump

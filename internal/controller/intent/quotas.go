@@ -7,6 +7,7 @@ import (
 	"github.com/tidwall/btree"
 
 	"norvale.example/fabric/client"
+	"norvale.example/fabric/internal/controller/intent/collection"
 )
 
 func validateQuota(quota client.Quota) *Error {
@@ -45,7 +46,7 @@ func (t *transaction) getActorUsage() quotaUsage {
 		return quotaUsage{}
 	}
 	tenant := t.tenantsByID[t.actor.TenantID]
-	counts := mapSlice(recordKinds, func(kind kindDescriptor) int {
+	counts := collection.MapSlice(recordKinds, func(kind kindDescriptor) int {
 		count, _ := kind.getQuotaUsage(tenant)
 		return count
 	})

@@ -73,7 +73,7 @@ func (s *State) ListHosts(actor Actor, page Page) ([]client.Host, string, error)
 	if err := checkProviderRead(actor); err != nil {
 		return nil, "", err
 	}
-	return listPage(&s.hostsByName.ordered, page, nil, s.formatHost)
+	return listPage(&s.hostsByName.Ordered, page, nil, s.formatHost)
 }
 
 // ListHostPorts returns a page of the ports that are bound or migrating to a host.
@@ -121,7 +121,7 @@ func (s *State) ListTenants(actor Actor, page Page) ([]client.Tenant, string, er
 	if err := checkProviderRead(actor); err != nil {
 		return nil, "", err
 	}
-	return listPage(&s.tenantsByName.ordered, page, nil, formatTenant)
+	return listPage(&s.tenantsByName.Ordered, page, nil, formatTenant)
 }
 
 // GetNetwork returns one network.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"norvale.example/fabric/client"
+	"norvale.example/fabric/internal/controller/intent/collection"
 	"norvale.example/fabric/internal/controller/intent/storedpb"
 )
 
@@ -76,15 +77,15 @@ func decodeTenant(m *storedpb.Tenant) *Tenant {
 func encodeNetwork(n *Network, _ *messageBuffers) *storedpb.Network {
 	return &storedpb.Network{
 		Id: n.ID, Version: n.Version, Name: n.Name, TenantId: n.TenantID,
-		Cidrs: mapSlice(n.CIDRs, func(cidr netip.Prefix) *storedpb.Prefix { return encodePrefix(cidr, new(storedpb.Prefix)) }),
-		Mtu:   uint32(n.MTU), DnsServers: mapSlice(n.DNSServers, netip.Addr.AsSlice),
+		Cidrs: collection.MapSlice(n.CIDRs, func(cidr netip.Prefix) *storedpb.Prefix { return encodePrefix(cidr, new(storedpb.Prefix)) }),
+		Mtu:   uint32(n.MTU), DnsServers: collection.MapSlice(n.DNSServers, netip.Addr.AsSlice),
 	}
 }
 
 func decodeNetwork(m *storedpb.Network) *Network {
 	return &Network{
 		ID: m.Id, Version: m.Version, Name: m.Name, TenantID: m.TenantId,
-		CIDRs: mapSlice(m.Cidrs, decodePrefix), MTU: uint16(m.Mtu), DNSServers: mapSlice(m.DnsServers, decodeAddress),
+		CIDRs: collection.MapSlice(m.Cidrs, decodePrefix), MTU: uint16(m.Mtu), DNSServers: collection.MapSlice(m.DnsServers, decodeAddress),
 	}
 }
 
@@ -108,7 +109,7 @@ func decodePort(m *storedpb.Port) *Port {
 	port := &Port{
 		ID: m.Id, Version: m.Version, Name: m.Name, NetworkID: m.NetworkId,
 		HostID: m.HostId, MigrationHostID: m.MigrationHostId, PreviousHostID: m.PreviousHostId, MoveCount: m.MoveCount,
-		Addresses: mapSlice(m.Addresses, decodeAddress), Groups: m.Groups, Disabled: m.Disabled,
+		Addresses: collection.MapSlice(m.Addresses, decodeAddress), Groups: m.Groups, Disabled: m.Disabled,
 		Limits: client.PortLimits{
 			BitsPerSecond: m.MaxBitsPerSecond, PacketsPerSecond: m.MaxPacketsPerSecond,
 			NewConnectionsPerSecond: m.MaxNewConnectionsPerSecond, ConcurrentConnections: m.MaxConcurrentConnections,

@@ -52,7 +52,7 @@ func (t *transaction) findNetworkID(name string) uint64 {
 		if t.fork != nil && tenantName != t.tenant.Name {
 			return cmp.Or(t.fork.targets.byName[requestName{b: name}].id, absentNetworkID)
 		}
-		owner, name = t.tenantsByName.hashed[tenantName], networkName
+		owner, name = t.tenantsByName.Find(tenantName), networkName
 	}
 	if owner != nil {
 		if network, exists := owner.networks.Get(name); exists {

@@ -1,14 +1,10 @@
 package intent
 
 import (
-	"cmp"
-	"slices"
-
+	"norvale.example/fabric/internal/controller/intent/collection"
+	"norvale.example/fabric/internal/controller/intent/span"
 	"norvale.example/fabric/internal/controller/intent/storedpb"
 )
-
-// A Requirement states that a host is pending until it has applied Version.
-type Requirement struct{ HostID, Version uint64 }
 
 // ListRequirements returns, in host id order, what must be applied for version to be enforced. If the
 // version is older than the history, its networks are unknown and every host that existed is listed.
@@ -46,7 +42,7 @@ func (s *State) MeasureVersionRequirements(viewer Actor, version uint64) (requir
 	}
 	for host := range s.Hosts() {
 		if host.CreatedVersion <= version {
-			requirements = append(requirements, Requirement{host.ID, version})
+			requirements = append(requirements, Requirement{HostID: host.ID, Version: version})
 		}
 	}
 	return requirements, reader.readWork + workPerArrayElement*Work(s.hosts.Len()), nil
@@ -124,9 +120,10 @@ func getWholeScope(entry *storedpb.HistoryEntry) *storedpb.Scope {
 
 // listScopeRequirements modifies scope.
 func (r *requirementReader) listScopeRequirements(scope *storedpb.Scope, version, departureVersion uint64) []Requirement {
-	set := requirementSet{requirements: r.listEarlierHolders(departureVersion)}
+	var set span.RequirementSet
+	set.AddEarlierHolders(&r.spans, departureVersion, r.hasHost)
 	r.addSpanRequirements(&set, restoreNetworkID, version)
-	for _, networkID := range sortUnique(scope.NetworkIds) {
+	for _, networkID := range collection.SortUnique(scope.NetworkIds) {
 		r.addSpanRequirements(&set, networkID, version)
 	}
 	r.narrowEarlierVersions(scope.EarlierVersions)
@@ -134,84 +131,12 @@ func (r *requirementReader) listScopeRequirements(scope *storedpb.Scope, version
 		r.addSpanRequirements(&set, earlier.NetworkId, earlier.Version)
 	}
 	r.readWork += workPerStep * Work(len(scope.NetworkIds)+len(scope.EarlierVersions))
-	return mergeRequirements(set.requirements)
-}
-
-// A requirementSet takes memory in proportion to the hosts, however many spans they share.
-type requirementSet struct {
-	requirements []Requirement
-	sortedCount  int // The length of the prefix that mergeRequirements has produced.
-	nextIndex    int // Where the next host of an equal span is.
-}
-
-func (r *requirementSet) addRequirement(hostID, version uint64) {
-	index, exists := r.nextIndex, r.nextIndex < r.sortedCount && r.requirements[r.nextIndex].HostID == hostID
-	if !exists && r.sortedCount > 0 {
-		compareHost := func(other Requirement, hostID uint64) int { return cmp.Compare(other.HostID, hostID) }
-		index, exists = slices.BinarySearchFunc(r.requirements[:r.sortedCount], hostID, compareHost)
-	}
-	if exists {
-		r.requirements[index].Version, r.nextIndex = max(r.requirements[index].Version, version), index+1
-	} else {
-		r.requirements = append(r.requirements, Requirement{hostID, version})
-	}
+	return set.List()
 }
 
 // addSpanRequirements adds the hosts that may hold the network's segment in a state before version.
-func (r *requirementReader) addSpanRequirements(set *requirementSet, networkID, version uint64) {
-	span := r.spans.byNetwork[networkID]
-	if span == nil {
-		return
-	}
-	r.readWork += workPerArrayElement * Work(len(span.members)+len(span.closed))
-	if len(set.requirements) > 2*set.sortedCount {
-		set.requirements = mergeRequirements(set.requirements)
-		set.sortedCount = len(set.requirements)
-	}
-	set.requirements = slices.Grow(set.requirements, len(span.members))
-	for _, member := range span.members {
-		if member.joinedAt <= version {
-			set.addRequirement(member.hostID, version)
-		}
-	}
-	for _, interval := range span.closed {
-		if interval.JoinedAt <= version && r.hostsByID[interval.HostID] != nil {
-			set.addRequirement(interval.HostID, min(version, interval.LeftAt))
-		}
-	}
-}
-
-// listEarlierHolders requires version of every host that may hold any segment in an earlier state. The other hosts
-// have no port entry from before version.
-func (s *State) listEarlierHolders(version uint64) (requirements []Requirement) {
-	if version == 0 {
-		return nil
-	}
-	versionsByHost := map[uint64]uint64{}
-	for _, span := range s.spans.byNetwork {
-		for _, member := range span.members {
-			if member.joinedAt < version {
-				versionsByHost[member.hostID] = version
-			}
-		}
-		for _, interval := range span.closed {
-			if interval.JoinedAt < version {
-				versionsByHost[interval.HostID] = max(versionsByHost[interval.HostID], min(version, interval.LeftAt))
-			}
-		}
-	}
-	for host := range s.Hosts() {
-		if required := versionsByHost[host.ID]; required != 0 {
-			requirements = append(requirements, Requirement{host.ID, required})
-		}
-	}
-	return requirements
-}
-
-// mergeRequirements sorts by host and keeps the highest version of each host.
-func mergeRequirements(requirements []Requirement) []Requirement {
-	slices.SortFunc(requirements, func(a, b Requirement) int {
-		return cmp.Or(cmp.Compare(a.HostID, b.HostID), cmp.Compare(b.Version, a.Version))
-	})
-	return slices.CompactFunc(requirements, func(a, b Requirement) bool { return a.HostID == b.HostID })
+func (r *requirementReader) addSpanRequirements(set *span.RequirementSet, networkID, version uint64) {
+	intervals := r.GetSpan(networkID)
+	r.readWork += workPerArrayElement * Work(intervals.CountIntervals())
+	set.AddSpan(intervals, version, r.hasHost)
 }

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"norvale.example/fabric/client"
+	"norvale.example/fabric/internal/controller/intent/collection"
 	"norvale.example/fabric/internal/controller/intent/storedpb"
 )
 
@@ -65,7 +66,7 @@ func (c *NarrowingCache) addInterval(networkID uint64, added unchangedInterval) 
 	for ; end < len(intervals) && intervals[end].first <= added.last; end++ {
 		added = unchangedInterval{min(added.first, intervals[end].first), max(added.last, intervals[end].last)}
 	}
-	setMapValue(&c.byNetwork, networkID, slices.Replace(intervals, start, end, added))
+	collection.SetMapValue(&c.byNetwork, networkID, slices.Replace(intervals, start, end, added))
 }
 
 // narrowEarlierVersions lowers each version to its network's last change at or below it. addEarlierVersions knows only the latest
@@ -74,7 +75,7 @@ func (r *requirementReader) narrowEarlierVersions(earlierVersions []*storedpb.Ne
 	var groups []*narrowingGroup
 	var groupsByKey map[[2]uint64]*narrowingGroup
 	for _, earlier := range earlierVersions {
-		if r.spans.byNetwork[earlier.NetworkId] == nil {
+		if r.GetSpan(earlier.NetworkId).CountIntervals() == 0 {
 			continue
 		}
 		tenantID := cmp.Or(r.networksByID[earlier.NetworkId].getTenantID(), r.lastChanges.deletedNetworks[earlier.NetworkId].tenantID)
@@ -85,9 +86,9 @@ func (r *requirementReader) narrowEarlierVersions(earlierVersions []*storedpb.Ne
 		key := [2]uint64{tenantID, earlier.Version}
 		if groupsByKey[key] == nil {
 			groups = append(groups, &narrowingGroup{tenantID: tenantID, version: earlier.Version})
-			setMapValue(&groupsByKey, key, groups[len(groups)-1])
+			collection.SetMapValue(&groupsByKey, key, groups[len(groups)-1])
 		}
-		setMapValue(&groupsByKey[key].earlierVersions, earlier.NetworkId, earlier)
+		collection.SetMapValue(&groupsByKey[key].earlierVersions, earlier.NetworkId, earlier)
 	}
 	maxWork := r.readWork + maxNarrowingWork
 	for _, group := range groups {
@@ -150,7 +151,7 @@ func (r *requirementReader) addPeeringDeletions(scope *storedpb.Scope, record hi
 		return
 	}
 	r.readWork += workPerHistoryByte * Work(len(record.data))
-	scope.NetworkIds = sortUnique(scope.NetworkIds)
+	scope.NetworkIds = collection.SortUnique(scope.NetworkIds)
 	for _, part := range r.history.decodeRecord(record).Parts {
 		if part.TenantId == 0 || tenantID != 0 && part.TenantId != tenantID {
 			continue
@@ -185,7 +186,7 @@ func (s *State) listUnaffectedPeeringNetworks(part *storedpb.HistoryPart, scope 
 			}
 		}
 		if _, isAffected := slices.BinarySearch(scope.NetworkIds, networkID); !isAffected {
-			setMapValue(&networkIDs, networkID, true)
+			collection.SetMapValue(&networkIDs, networkID, true)
 		}
 	}
 	return networkIDs

@@ -28,7 +28,7 @@ func TestDeletionOfAPeeringRequestAwaitsTheEndOfThePeering(t *testing.T) {
 			for _, viewer := range []Actor{SystemActor, tenant.actor} {
 				requirements, err := f.ListVersionRequirements(viewer, version)
 				require.NoError(t, err)
-				assert.Contains(t, requirements, Requirement{2, endVersion}, "level %d, %d other operations", level, paddingCount)
+				assert.Contains(t, requirements, Requirement{HostID: 2, Version: endVersion}, "level %d, %d other operations", level, paddingCount)
 				if paddingCount == 0 {
 					assert.Len(t, requirements, 1, "h1 holds only another network")
 				}
@@ -45,12 +45,12 @@ func TestMovedRuleDoesNotAwaitChangesAfterTheMove(t *testing.T) {
 	moveVersion := f.commit(formatNetworkRulePut("moved", "db")).Version
 	f.commit(formatNetworkRulePut("later", "third"), formatNetworkRulePut("other", "web"))
 	version := f.commit(`type: rule_delete, tenant: acme, name: moved`).Version
-	require.Equal(t, []Requirement{{1, moveVersion}, {3, thirdVersion}}, f.readRequirements(version))
+	require.Equal(t, []Requirement{{HostID: 1, Version: moveVersion}, {HostID: 3, Version: thirdVersion}}, f.readRequirements(version))
 
 	// An expired entry may have changed any network.
 	f.history.archive.maxSize = 0
 	for f.history.chunks[0].firstVersion < moveVersion {
 		f.history.archiveOldestEntry()
 	}
-	require.Equal(t, []Requirement{{1, moveVersion}, {3, moveVersion - 1}}, f.readRequirements(version))
+	require.Equal(t, []Requirement{{HostID: 1, Version: moveVersion}, {HostID: 3, Version: moveVersion - 1}}, f.readRequirements(version))
 }

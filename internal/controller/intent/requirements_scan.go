@@ -61,17 +61,17 @@ func (s *State) ListLastChangeRequirements(isSelected map[uint64]bool) (requirem
 	windowStart := s.GetWindowStart()
 	addRequirement := func(hostID, version uint64) {
 		if isSelected[hostID] && version <= windowStart {
-			requirements = append(requirements, Requirement{hostID, version})
+			requirements = append(requirements, Requirement{HostID: hostID, Version: version})
 		}
 	}
 	for last := range s.lastChanges.networks.Scan {
-		for _, member := range s.spans.getMembers(last.networkID) {
-			addRequirement(member.hostID, member.joinedAt)
-			addRequirement(member.hostID, max(member.joinedAt, last.version))
+		for _, member := range s.spans.Get(last.networkID).Members {
+			addRequirement(member.HostID, member.JoinedAt)
+			addRequirement(member.HostID, max(member.JoinedAt, last.version))
 		}
 	}
-	for _, span := range s.spans.withClosedIntervals {
-		for _, interval := range span.closed {
+	for intervals := range s.spans.IterateSpansWithClosedIntervals() {
+		for _, interval := range intervals.Closed {
 			addRequirement(interval.HostID, interval.LeftAt)
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"norvale.example/fabric/client"
+	"norvale.example/fabric/internal/controller/intent/collection"
 	"norvale.example/fabric/internal/controller/intent/intenttest"
 )
 
@@ -33,7 +34,7 @@ func TestTenantAwaitsLastChangeOfEachNetwork(t *testing.T) {
 		databaseVersion := f.commit(`type: port_create, tenant: acme, port: {name: p2, network: db, host: h2}`).Version
 		f.commit(`type: port_create, tenant: globex, port: {name: p1, network: web, host: h3}`, `type: host_fence, name: h1`)
 		f.commit(`type: tenant_delete, tenant: globex`)
-		require.Equal(t, []Requirement{{1, webVersion}, {2, databaseVersion}}, f.readTenantRequirements("acme"))
+		require.Equal(t, []Requirement{{HostID: 1, Version: webVersion}, {HostID: 2, Version: databaseVersion}}, f.readTenantRequirements("acme"))
 	}
 }
 
@@ -43,7 +44,7 @@ func TestTenantDeletionAwaitsEarlierVersions(t *testing.T) {
 	f.commit(`type: network_delete, tenant: acme, name: web`)
 	f.pruneSpans(map[uint64]uint64{1: 1})
 	tenantDeletion := f.commit(`type: tenant_delete, tenant: acme`).Version
-	require.Equal(t, []Requirement{{1, portDeletion}}, f.readRequirements(tenantDeletion))
+	require.Equal(t, []Requirement{{HostID: 1, Version: portDeletion}}, f.readRequirements(tenantDeletion))
 	f.pruneSpans(nil)
 	require.Empty(t, f.readRequirements(tenantDeletion))
 	require.Empty(t, f.lastChanges.deletedNetworks)
@@ -56,7 +57,7 @@ func TestChangeOfMovedRuleAwaitsTheMove(t *testing.T) {
 	moved := f.commit(putInDatabase).Version
 	f.commit(putInDatabase)
 	f.State = reloadState(t, f.State)
-	require.Equal(t, []Requirement{{1, moved}}, f.readRequirements(f.commit(deleteAllowRule).Version))
+	require.Equal(t, []Requirement{{HostID: 1, Version: moved}}, f.readRequirements(f.commit(deleteAllowRule).Version))
 
 	f.commit(putInDatabase)
 	require.Empty(t, f.readRequirements(f.commit(deleteAllowRule).Version), "a rule that is created again is a new resource")
@@ -69,7 +70,7 @@ func TestFenceAndDecommissioningAwaitPrunedDeparture(t *testing.T) {
 	f.pruneSpans(nil)
 	for _, operation := range []string{`type: host_fence, name: h1`, `type: host_decommission, name: h1`} {
 		result := f.commit(operation)
-		require.Equal(t, []Requirement{{2, departure}}, f.readRequirements(result.Version))
+		require.Equal(t, []Requirement{{HostID: 2, Version: departure}}, f.readRequirements(result.Version))
 		require.True(t, result.Change.AwaitsOtherHosts)
 	}
 }
@@ -109,12 +110,12 @@ func (m modelTable) hasOutdatedSegment(current *State, tenantID uint64) bool {
 
 // contradicts reports whether the table still has what operation, applied to previous, has revoked.
 func (m modelTable) contradicts(operation client.Operation, previous, current *State) bool {
-	tenant := getValue(&previous.tenantsByName.ordered, operation.Tenant)
+	tenant := collection.GetValue(&previous.tenantsByName.Ordered, operation.Tenant)
 	switch operation.Type {
 	case client.OperationTenantDelete:
 		return m.hasOutdatedSegment(current, tenant.ID)
 	case client.OperationRuleDelete:
-		ruleID := getValue(&tenant.rules, operation.Name).ID
+		ruleID := collection.GetValue(&tenant.rules, operation.Name).ID
 		return slices.ContainsFunc(slices.Collect(ruleKind.captureRecords(m.State)), func(rule *Rule) bool {
 			return rule.ID == ruleID && m.holdsNetwork(rule.NetworkID)
 		})
@@ -168,7 +169,7 @@ func (m modelTable) requirePendingIfOutdated(t *testing.T, operations []client.O
 		isPending := slices.ContainsFunc(requirements, func(r Requirement) bool { return r.HostID == m.hostID && r.Version > m.Version() })
 		require.True(t, isPending, "%s: host %d has version %d of %d", kind, m.hostID, m.Version(), current.Version())
 	}
-	for tenant := range iterateValues(&current.tenantsByName.ordered) {
+	for tenant := range collection.IterateValues(&current.tenantsByName.Ordered) {
 		if m.hasOutdatedSegment(current, tenant.ID) {
 			requirements, _ := current.ListTenantRequirements(SystemActor, tenant.Name)
 			requirePending("tenant", requirements)

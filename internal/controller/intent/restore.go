@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"norvale.example/fabric/client"
+	"norvale.example/fabric/internal/controller/intent/hashchain"
+	"norvale.example/fabric/internal/controller/intent/span"
 )
 
 // restoreOperationType appears only in the history.
@@ -37,7 +39,7 @@ func (s *State) AdvanceForRestoreAfter(now time.Time, backupAge time.Duration, h
 	restore := Restore{BackupVersion: s.Version(), Version: max(floor, s.Version()+minIncrease)}
 	s.retainBackupEvidence()
 	s.metadata.Version = restore.Version
-	s.hashChain = HashChain{version: restore.Version}
+	s.hashChain = hashchain.New(restore.Version)
 	// A session of the backup lacks the later sequence numbers, so it would apply a delayed batch again.
 	s.sessions = newSessionStore()
 	s.reservedIDs.Clear() // The lost cluster may have used them.
@@ -72,18 +74,16 @@ func (s *State) findClockLead() uint64 {
 // The interval ends at the current version, because a Prune that was proposed before it does not list the host.
 func (s *State) awaitRestoreOnHost(hostID uint64) {
 	if restore, _ := s.GetLastRestore(); s.GetHostByID(hostID) != nil {
-		s.spans.addInterval(spanInterval{NetworkID: restoreNetworkID, HostID: hostID, JoinedAt: max(restore.Version, 1), LeftAt: s.Version()})
+		s.spans.AddInterval(span.Interval{NetworkID: restoreNetworkID, HostID: hostID, JoinedAt: max(restore.Version, 1), LeftAt: s.Version()})
 	}
 }
 
 // IterateUnknownTables yields each host whose table became unknown after afterVersion, with the first version that awaits it since.
 func (s *State) IterateUnknownTables(afterVersion uint64) iter.Seq2[uint64, uint64] {
 	return func(yield func(hostID, firstVersion uint64) bool) {
-		if span := s.spans.byNetwork[restoreNetworkID]; span != nil {
-			for _, interval := range span.closed {
-				if interval.LeftAt > afterVersion && !yield(interval.HostID, interval.JoinedAt) {
-					return
-				}
+		for _, interval := range s.GetSpan(restoreNetworkID).Closed {
+			if interval.LeftAt > afterVersion && !yield(interval.HostID, interval.JoinedAt) {
+				return
 			}
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/tidwall/btree"
 
 	"norvale.example/fabric/client"
+	"norvale.example/fabric/internal/controller/intent/collection"
 )
 
 var (
@@ -31,7 +32,7 @@ var ruleKind = &recordKind[Rule]{
 	codec:   newRecordCodec(encodeRule, decodeRule),
 	isConsistent: func(s *State, rule *Rule) bool {
 		network, groupNetwork := s.networksByID[rule.NetworkID], s.networksByID[rule.GetRemoteGroupNetworkID()]
-		return network != nil && getValue(&network.tenant.rules, rule.Name) == nil &&
+		return network != nil && collection.GetValue(&network.tenant.rules, rule.Name) == nil &&
 			(rule.RemoteGroup == "" || groupNetwork == nil || groupNetwork.tenant == network.tenant)
 	},
 	getVersionFields: func(rule *Rule) [2]*uint64 { return [2]*uint64{&rule.Version, &rule.MovedVersion} },
@@ -70,7 +71,7 @@ func (t *transaction) putRule(operation *client.Operation) *Error {
 	}
 	rule.NetworkID, rule.Version = network.ID, t.version
 	t.deleteOrphanedRule(rule.Name)
-	previous := getValue(&t.tenant.rules, rule.Name)
+	previous := collection.GetValue(&t.tenant.rules, rule.Name)
 	switch {
 	case previous == nil:
 		rule.ID = t.allocateID()

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidwall/btree"
 
+	"norvale.example/fabric/internal/controller/intent/collection"
 	"norvale.example/fabric/internal/controller/intent/storedpb"
 )
 
@@ -142,10 +143,10 @@ func (s *sessionStore) enforceSizeLimit() {
 }
 
 func (s *sessionStore) captureSessions() iter.Seq[*storedpb.Session] {
-	return mapSequence(s.byLastUse.Copy().Scan, func(stored *session) *storedpb.Session {
+	return collection.MapSequence(s.byLastUse.Copy().Scan, func(stored *session) *storedpb.Session {
 		return &storedpb.Session{
 			Id: stored.id, OwnerId: stored.ownerID, LastUseUnixMilliseconds: stored.lastUseMilliseconds, Sequence: stored.sequence,
-			Outcomes: mapSlice(stored.outcomes, func(outcome Outcome) *storedpb.Outcome {
+			Outcomes: collection.MapSlice(stored.outcomes, func(outcome Outcome) *storedpb.Outcome {
 				return &storedpb.Outcome{Version: outcome.Version, Rejection: encodeOptionalRejection(outcome.Rejection)}
 			}),
 		}

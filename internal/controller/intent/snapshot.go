@@ -11,6 +11,7 @@ import (
 
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"norvale.example/fabric/internal/controller/intent/collection"
 	"norvale.example/fabric/internal/controller/intent/storedpb"
 )
 
@@ -36,7 +37,7 @@ func (s *State) Snapshot() *Snapshot {
 	if !s.HasLevel(Level2) {
 		return &Snapshot{s.Version(), snapshotFormat1, s.captureFormat1()}
 	}
-	captured := mapSlice(snapshotSections, func(section snapshotSection) iter.Seq[storedMessage] { return section.capture(s) })
+	captured := collection.MapSlice(snapshotSections, func(section snapshotSection) iter.Seq[storedMessage] { return section.capture(s) })
 	return &Snapshot{s.Version(), snapshotFormat2, func(writer io.Writer) error { return encodeSections(writer, captured) }}
 }
 

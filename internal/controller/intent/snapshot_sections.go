@@ -9,14 +9,17 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
+	"norvale.example/fabric/internal/controller/intent/collection"
+	"norvale.example/fabric/internal/controller/intent/hashchain"
 	"norvale.example/fabric/internal/controller/intent/machinepb"
+	"norvale.example/fabric/internal/controller/intent/span"
 	"norvale.example/fabric/internal/controller/intent/storedpb"
 )
 
 // snapshotSections lists the sections in the order in which they are written and loaded.
 var snapshotSections = slices.Concat(
 	[]snapshotSection{defineSection("metadata", captureMetadata, loadMetadata)},
-	mapSlice(recordKinds, kindDescriptor.newSection),
+	collection.MapSlice(recordKinds, kindDescriptor.newSection),
 	[]snapshotSection{
 		defineSection("span_intervals", captureSpanIntervals, loadSpanInterval),
 		defineSection("network_versions", captureNetworkVersions, loadNetworkVersion),
@@ -55,7 +58,7 @@ func defineSection[M any, P messagePointer[M]](
 	return snapshotSection{
 		number: getSectionNumber(name),
 		capture: func(s *State) iter.Seq[storedMessage] {
-			return mapSequence(capture(s), func(message P) storedMessage { return message })
+			return collection.MapSequence(capture(s), func(message P) storedMessage { return message })
 		},
 		load: func(s *State, encoded []byte) error {
 			message, err := decodeMessage[M, P](encoded)
@@ -69,7 +72,7 @@ func defineSection[M any, P messagePointer[M]](
 
 // encodeLater returns a sequence of one message, which is built when the snapshot is encoded.
 func encodeLater[V, M any](value V, encode func(V) M) iter.Seq[M] {
-	return mapSequence(slices.Values([]V{value}), encode)
+	return collection.MapSequence(slices.Values([]V{value}), encode)
 }
 
 func captureMetadata(s *State) iter.Seq[*storedpb.Metadata] {
@@ -77,10 +80,10 @@ func captureMetadata(s *State) iter.Seq[*storedpb.Metadata] {
 		Version: s.metadata.Version, LastId: s.metadata.LastID, FeatureLevel: uint32(s.metadata.FeatureLevel),
 		LastLevel1Version: s.metadata.LastLevel1Version, LastLevel1Id: s.metadata.LastLevel1ID,
 		NextSweptKeyOwner: s.keyedResults.nextSweptOwner,
-		Level1Tokens: mapSlice(s.metadata.Level1Tokens, func(token level1Token) *storedpb.Level1Token {
+		Level1Tokens: collection.MapSlice(s.metadata.Level1Tokens, func(token level1Token) *storedpb.Level1Token {
 			return &storedpb.Level1Token{KeyNamespace: token.keyNamespace, TokenId: token.tokenID}
 		}),
-		Restores: mapSlice(s.metadata.Restores, func(restore Restore) *storedpb.Restore {
+		Restores: collection.MapSlice(s.metadata.Restores, func(restore Restore) *storedpb.Restore {
 			return &storedpb.Restore{BackupVersion: restore.BackupVersion, Version: restore.Version, Released: restore.Released}
 		}),
 	}})
@@ -93,10 +96,10 @@ func loadMetadata(s *State, m *storedpb.Metadata) error {
 	s.metadata = metadata{
 		Version: m.Version, LastID: m.LastId, FeatureLevel: int(m.FeatureLevel),
 		LastLevel1Version: m.LastLevel1Version, LastLevel1ID: m.LastLevel1Id,
-		Level1Tokens: mapSlice(m.Level1Tokens, func(token *storedpb.Level1Token) level1Token {
+		Level1Tokens: collection.MapSlice(m.Level1Tokens, func(token *storedpb.Level1Token) level1Token {
 			return level1Token{keyNamespace: token.KeyNamespace, tokenID: token.TokenId}
 		}),
-		Restores: mapSlice(m.Restores, func(restore *storedpb.Restore) Restore {
+		Restores: collection.MapSlice(m.Restores, func(restore *storedpb.Restore) Restore {
 			return Restore{BackupVersion: restore.BackupVersion, Version: restore.Version, Released: restore.Released}
 		}),
 	}
@@ -105,10 +108,10 @@ func loadMetadata(s *State, m *storedpb.Metadata) error {
 }
 
 func captureSpanIntervals(s *State) iter.Seq[*storedpb.SpanInterval] {
-	intervals := concatenateSequences(s.spans.captureIntervals())
-	return mapSequence(intervals, func(interval spanInterval) *storedpb.SpanInterval {
+	intervals := collection.ConcatenateSequences(s.spans.CaptureIntervals())
+	return collection.MapSequence(intervals, func(interval span.Interval) *storedpb.SpanInterval {
 		message := &storedpb.SpanInterval{NetworkId: interval.NetworkID, HostId: interval.HostID, JoinedAt: interval.JoinedAt}
-		if interval.LeftAt != openIntervalEnd {
+		if interval.LeftAt != span.OpenEnd {
 			message.LeftAt = interval.LeftAt
 		}
 		return message
@@ -116,13 +119,13 @@ func captureSpanIntervals(s *State) iter.Seq[*storedpb.SpanInterval] {
 }
 
 func loadSpanInterval(s *State, m *storedpb.SpanInterval) error {
-	leftAt := cmp.Or(m.LeftAt, openIntervalEnd)
-	s.spans.addInterval(spanInterval{NetworkID: m.NetworkId, HostID: m.HostId, JoinedAt: m.JoinedAt, LeftAt: leftAt})
+	leftAt := cmp.Or(m.LeftAt, span.OpenEnd)
+	s.spans.AddInterval(span.Interval{NetworkID: m.NetworkId, HostID: m.HostId, JoinedAt: m.JoinedAt, LeftAt: leftAt})
 	return nil
 }
 
 func captureNetworkVersions(s *State) iter.Seq[*storedpb.NetworkVersion] {
-	return mapSequence(s.lastChanges.networks.Copy().Scan, func(last networkVersion) *storedpb.NetworkVersion {
+	return collection.MapSequence(s.lastChanges.networks.Copy().Scan, func(last networkVersion) *storedpb.NetworkVersion {
 		return &storedpb.NetworkVersion{TenantId: last.tenantID, NetworkId: last.networkID, Version: last.version}
 	})
 }
@@ -155,12 +158,12 @@ func loadMachines(s *State, m *machinepb.MachineState) (err error) {
 
 func captureVersionHashes(s *State) iter.Seq[*storedpb.VersionHashes] {
 	return encodeLater(s.hashChain, func(chain HashChain) *storedpb.VersionHashes {
-		return &storedpb.VersionHashes{Hashes: chain.encode()}
+		return &storedpb.VersionHashes{Hashes: chain.Encode()}
 	})
 }
 
 func loadVersionHashes(s *State, m *storedpb.VersionHashes) (err error) {
-	s.hashChain, err = DecodeHashChain(s.Version(), m.Hashes)
+	s.hashChain, err = hashchain.Decode(s.Version(), m.Hashes)
 	return err
 }
 

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"norvale.example/fabric/internal/controller/intent/span"
 )
 
 const regroupPort = `type: port_regroup, tenant: acme, name: p1, groups: [app]`
@@ -17,18 +19,18 @@ func TestDepartedHostIsRequiredUntilPruned(t *testing.T) {
 	deleted := f.commit(`type: tenant_delete, tenant: acme`).Version
 	f.State = reloadState(t, f.State)
 
-	require.Equal(t, []Requirement{{1, 1}}, f.readRequirements(1))
-	require.Equal(t, []Requirement{{1, moved}, {2, unchanged}}, f.readRequirements(unchanged))
-	require.Equal(t, []Requirement{{3, unrelated}}, f.readRequirements(unrelated))
-	require.Equal(t, []Requirement{{1, moved}, {2, deleted}}, f.readRequirements(deleted))
-	require.Equal(t, []Requirement{{1, moved}, {2, deleted}}, f.ListDepartures())
+	require.Equal(t, []Requirement{{HostID: 1, Version: 1}}, f.readRequirements(1))
+	require.Equal(t, []Requirement{{HostID: 1, Version: moved}, {HostID: 2, Version: unchanged}}, f.readRequirements(unchanged))
+	require.Equal(t, []Requirement{{HostID: 3, Version: unrelated}}, f.readRequirements(unrelated))
+	require.Equal(t, []Requirement{{HostID: 1, Version: moved}, {HostID: 2, Version: deleted}}, f.readRequirements(deleted))
+	require.Equal(t, []Requirement{{HostID: 1, Version: moved}, {HostID: 2, Version: deleted}}, f.ListDepartures())
 	_, err := f.ListRequirements(deleted + 1)
 	requireCode(t, CodeNotFound, err)
 
 	for _, step := range []struct {
 		appliedVersion uint64
 		expected       []Requirement
-	}{{moved - 1, []Requirement{{1, moved}}}, {moved, nil}} {
+	}{{moved - 1, []Requirement{{HostID: 1, Version: moved}}}, {moved, nil}} {
 		result, err := f.Apply(&Command{Prune: &Prune{FloorVersion: deleted, LaggingHosts: map[uint64]uint64{1: step.appliedVersion}}})
 		require.NoError(t, err)
 		require.Equal(t, Result{Version: deleted}, result)
@@ -45,7 +47,7 @@ func TestToggledSpanOfLaggingHostKeepsBoundedIntervals(t *testing.T) {
 		joined := f.commit(`type: port_move, tenant: acme, name: p1, host: h1`).Version
 		requiredVersions[joined] = joined
 	}
-	require.Equal(t, 2*maxClosedIntervalCount, f.GetCounts().ClosedSpanIntervals)
+	require.Equal(t, 2*span.MaxClosedIntervalCount, f.GetCounts().ClosedSpanIntervals)
 	for version, minimum := range requiredVersions {
 		actual := f.readRequirements(version)[0]
 		require.EqualValues(t, 1, actual.HostID)
@@ -57,7 +59,7 @@ func TestFenceAffectsNetworksOfPortsThatMovedAway(t *testing.T) {
 	f := newFixture(t)
 	moved := f.commit(`type: port_move, tenant: acme, name: p1, host: h2`).Version
 	fenced := f.commit(`type: host_fence, name: h1`).Version
-	require.Equal(t, []Requirement{{1, moved}, {2, fenced}}, f.readRequirements(fenced))
+	require.Equal(t, []Requirement{{HostID: 1, Version: moved}, {HostID: 2, Version: fenced}}, f.readRequirements(fenced))
 }
 
 func TestPortInSpokeDoesNotAffectOtherSpokes(t *testing.T) {
@@ -74,7 +76,7 @@ func TestPortInSpokeDoesNotAffectOtherSpokes(t *testing.T) {
 
 	result := f.commit(createPort)
 	require.Equal(t, NetworkChange{NetworkID: f.readNetworkID("acme", "web"), JoinedHostIDs: []uint64{3}}, result.Change.Networks[0])
-	require.Equal(t, []Requirement{{1, result.Version}, {3, result.Version}}, f.readRequirements(result.Version))
+	require.Equal(t, []Requirement{{HostID: 1, Version: result.Version}, {HostID: 3, Version: result.Version}}, f.readRequirements(result.Version))
 }
 
 func TestRestoreUsesNewRangesAndRequiresEveryHost(t *testing.T) {
@@ -93,7 +95,7 @@ func TestRestoreUsesNewRangesAndRequiresEveryHost(t *testing.T) {
 	requireCode(t, CodeGone, err)
 
 	version := f.commit(`type: port_create, tenant: acme, port: {name: p2, network: web}`).Version
-	require.Equal(t, []Requirement{{1, version}, {2, restore.Version}, {3, restore.Version}, {4, restore.Version}},
+	require.Equal(t, []Requirement{{HostID: 1, Version: version}, {HostID: 2, Version: restore.Version}, {HostID: 3, Version: restore.Version}, {HostID: 4, Version: restore.Version}},
 		f.readRequirements(version))
 	require.Greater(t, f.readPort("p2").ID, restore.Version)
 	require.Greater(t, later.Version(), version)

@@ -24,6 +24,9 @@ import (
 	"sync"
 
 	"github.com/tidwall/btree"
+
+	"norvale.example/fabric/internal/controller/intent/collection"
+	"norvale.example/fabric/internal/controller/intent/span"
 )
 
 // tables holds records by id. Ports and rules are only in the indexes of their tenant.
@@ -52,7 +55,7 @@ type metadata struct {
 type State struct {
 	tables
 	metadata     metadata
-	spans        spanSet
+	spans        span.Set
 	lastChanges  lastChanges
 	history      history // Of operations.
 	valueHistory history // Of old and new values.
@@ -67,11 +70,11 @@ type State struct {
 	forkMutex sync.Mutex
 
 	hostsByID            map[uint64]*hostIndex
-	hostsByName          nameIndex[Host]
+	hostsByName          collection.NameIndex[Host]
 	hostsByAddress       map[netip.AddrPort]*Host
 	tunnelMTUCounts      map[uint16]int32 // Of hosts.
 	tenantsByID          map[uint64]*tenantIndex
-	tenantsByName        nameIndex[tenantIndex]
+	tenantsByName        collection.NameIndex[tenantIndex]
 	networksByID         map[uint64]*networkIndex
 	formerPorts          map[uint64]*portSet // By Port.listFormerHostIDs.
 	tokensByName         btree.Map[string, *Token]
@@ -90,7 +93,7 @@ func NewState() *State { return NewStateAtLevel(MaxFeatureLevel) }
 func NewStateAtLevel(featureLevel int) *State {
 	return &State{
 		metadata:        metadata{FeatureLevel: featureLevel},
-		spans:           newSpanSet(),
+		spans:           span.NewSet(),
 		lastChanges:     newLastChanges(),
 		history:         newHistory(featureLevel, operationWindowSize, operationArchiveSize),
 		valueHistory:    newHistory(featureLevel, valueWindowSize, valueArchiveSize),
@@ -127,7 +130,7 @@ func (s *State) GetCounts() Counts {
 	return Counts{
 		Hosts: s.hosts.Len(), Tenants: len(s.tenantsByID), Networks: s.networks.Len(),
 		Ports: s.portCount, Rules: s.ruleCount, Peerings: s.peerings.Len(),
-		ClosedSpanIntervals: s.spans.countClosedIntervals(),
+		ClosedSpanIntervals: s.spans.CountClosedIntervals(),
 	}
 }
 
@@ -136,7 +139,7 @@ func (s *State) GetHostByID(id uint64) *Host {
 	if host := s.hostsByID[id]; host != nil {
 		return host.Host
 	}
-	if host := getValue(&s.hosts, id); host != nil {
+	if host := collection.GetValue(&s.hosts, id); host != nil {
 		return s.fork.observeHost(host.Name, host)
 	}
 	return nil
@@ -164,7 +167,7 @@ func (s *State) GetNetworkByID(id uint64) *Network {
 // FindPort returns nil if the network has no such port.
 func (s *State) FindPort(networkID, portID uint64) *Port {
 	if network := s.networksByID[networkID]; network != nil {
-		return getValue(&network.ports, portID)
+		return collection.GetValue(&network.ports, portID)
 	}
 	return nil
 }
@@ -172,9 +175,9 @@ func (s *State) FindPort(networkID, portID uint64) *Port {
 // FindHost returns the host with the given name, or nil.
 func (s *State) FindHost(name string) *Host {
 	if s.fork != nil {
-		return s.fork.observeHost(name, getValue(&s.hostsByName.ordered, name))
+		return s.fork.observeHost(name, collection.GetValue(&s.hostsByName.Ordered, name))
 	}
-	return s.hostsByName.hashed[name]
+	return s.hostsByName.Find(name)
 }
 
 // FindHostByAddress returns the host that is registered at tunnelAddress, or nil.
@@ -183,22 +186,22 @@ func (s *State) FindHostByAddress(tunnelAddress netip.AddrPort) *Host {
 }
 
 // Hosts iterates over all hosts in id order.
-func (s *State) Hosts() iter.Seq[*Host] { return iterateValues(&s.hosts) }
+func (s *State) Hosts() iter.Seq[*Host] { return collection.IterateValues(&s.hosts) }
 
 // Networks iterates over all networks in id order.
-func (s *State) Networks() iter.Seq[*Network] { return iterateValues(&s.networks) }
+func (s *State) Networks() iter.Seq[*Network] { return collection.IterateValues(&s.networks) }
 
 // NetworkIDs iterates, in no particular order, over the ids of all networks, or of the tenant's if s is a fork.
 func (s *State) NetworkIDs() iter.Seq[uint64] { return maps.Keys(s.networksByID) }
 
 // Ports iterates over all ports, ordered by the names of their tenants and by their own.
 func (s *State) Ports() iter.Seq[*Port] {
-	return flattenSequence(iterateValues(&s.tenantsByName.ordered), func(t *tenantIndex) iter.Seq[*Port] { return iterateValues(&t.ports) })
+	return collection.FlattenSequence(collection.IterateValues(&s.tenantsByName.Ordered), func(t *tenantIndex) iter.Seq[*Port] { return collection.IterateValues(&t.ports) })
 }
 
 // NetworkPorts iterates, in id order, over the ports of a network that exists.
 func (s *State) NetworkPorts(networkID uint64) iter.Seq[*Port] {
-	return iterateValues(&s.networksByID[networkID].ports)
+	return collection.IterateValues(&s.networksByID[networkID].ports)
 }
 
 // NetworkRules iterates over the rules of a network that exists.

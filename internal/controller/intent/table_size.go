@@ -3,6 +3,9 @@ package intent
 import (
 	"cmp"
 	"slices"
+
+	"norvale.example/fabric/internal/controller/intent/collection"
+	"norvale.example/fabric/internal/controller/intent/span"
 )
 
 // A table size is an upper bound in bytes on encoded entries. It is defined on records, so that results of Apply do
@@ -71,7 +74,7 @@ func (s *State) getTotalTableSize() int {
 // checkHostTableSizes rejects a transaction that adds a port to a host whose table would exceed maxHostTableSize.
 func (t *transaction) checkHostTableSizes() *Error {
 	if t.fork != nil {
-		t.fork.addsBindings = slices.ContainsFunc(t.spanLog.bindings, func(change countChange) bool { return change.increment > 0 })
+		t.fork.addsBindings = slices.ContainsFunc(t.spanLog.bindings, func(change span.CountChange) bool { return change.Increment > 0 })
 	}
 	if t.getTotalTableSize() <= maxHostTableSize || !t.HasLevel(Level2) {
 		return nil
@@ -79,11 +82,11 @@ func (t *transaction) checkHostTableSizes() *Error {
 	t.spanLog = t.takeSpanLog()
 	var hostIDs []uint64
 	for _, change := range t.spanLog.bindings {
-		if change.increment > 0 {
-			hostIDs = append(hostIDs, change.targetID)
+		if change.Increment > 0 {
+			hostIDs = append(hostIDs, change.TargetID)
 		}
 	}
-	for _, hostID := range sortUnique(hostIDs) {
+	for _, hostID := range collection.SortUnique(hostIDs) {
 		if err := t.requireWholeState(); err != nil {
 			return err
 		}
@@ -107,14 +110,14 @@ func (s *State) getHostTableSize(host *hostIndex) (size int) {
 		}
 	}
 	s.addWork(workPerStep, host.ports.Len())
-	for networkID := range iterateValues(&host.ports) {
+	for networkID := range collection.IterateValues(&host.ports) {
 		if hasPort[networkID] {
 			continue
 		}
 		hasPort[networkID] = true
 		network := s.networksByID[networkID]
 		addSegment(network)
-		for peerID := range iterateValues(&network.peers) {
+		for peerID := range collection.IterateValues(&network.peers) {
 			addSegment(s.networksByID[peerID])
 		}
 	}

@@ -7,17 +7,18 @@ import (
 	"slices"
 
 	"norvale.example/fabric/client"
+	"norvale.example/fabric/internal/controller/intent/collection"
 )
 
 var tenantKind = &recordKind[Tenant]{
 	name:    "tenant",
 	section: getSectionNumber("tenants"),
 	captureRecords: func(s *State) iter.Seq[*Tenant] {
-		tenants := mapSlice(s.tenantsByName.ordered.Values(), func(tenant *tenantIndex) *Tenant { return tenant.Tenant })
-		return sortLater(slices.Values(tenants), func(tenant *Tenant) uint64 { return tenant.ID })
+		tenants := collection.MapSlice(s.tenantsByName.Ordered.Values(), func(tenant *tenantIndex) *Tenant { return tenant.Tenant })
+		return collection.SortLater(slices.Values(tenants), func(tenant *Tenant) uint64 { return tenant.ID })
 	},
 	isConsistent: func(s *State, tenant *Tenant) bool {
-		return s.tenantsByID[tenant.ID] == nil && s.tenantsByName.hashed[tenant.Name] == nil
+		return s.tenantsByID[tenant.ID] == nil && s.tenantsByName.Find(tenant.Name) == nil
 	},
 	identify: func(_ *State, tenant *Tenant) recordIdentity {
 		return recordIdentity{tenant.ID, tenant.Version, tenant.ID, tenant.Name}

@@ -8,19 +8,20 @@ import (
 	"slices"
 
 	"norvale.example/fabric/client"
+	"norvale.example/fabric/internal/controller/intent/collection"
 )
 
 var tokenKind = &recordKind[Token]{
 	name:           "token",
 	section:        getSectionNumber("tokens"),
-	captureRecords: func(s *State) iter.Seq[*Token] { return iterateValues(s.tokens.Copy()) },
+	captureRecords: func(s *State) iter.Seq[*Token] { return collection.IterateValues(s.tokens.Copy()) },
 	identify: func(_ *State, token *Token) recordIdentity {
 		return recordIdentity{token.ID, token.Version, token.TenantID, token.Name}
 	},
 	replace: (*State).replaceToken,
 	codec:   newRecordCodec(encodeToken, decodeToken),
 	isConsistent: func(s *State, token *Token) bool {
-		return getValue(&s.tokens, token.ID) == nil &&
+		return collection.GetValue(&s.tokens, token.ID) == nil &&
 			(s.tenantsByID[token.TenantID] != nil || (token.TenantID == 0 && token.Role != client.RoleTenant))
 	},
 	listOwned: func(tenant *tenantIndex) []*Token { return tenant.tokens.Values() },

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 
+	"norvale.example/fabric/internal/controller/intent/collection"
+	"norvale.example/fabric/internal/controller/intent/span"
 	"norvale.example/fabric/internal/controller/intent/storedpb"
 )
 
@@ -70,9 +72,6 @@ type transaction struct {
 	heldAddresses        []heldAddress
 	deletedNetworks      map[uint64]*networkIndex
 	orphanedNetworks     []*networkIndex // The deleted networks that may still have rules.
-	// These are reused for each span.
-	joinedMembers   []spanMember
-	closedIntervals []spanInterval
 
 	// These determine the earlier versions that the version awaits.
 	departedHostIDs       []uint64
@@ -96,9 +95,7 @@ type transactionBuffers struct {
 	summaries                                             [1]operationSummary
 	writtenRules                                          [1]writtenRule
 	writtenTenantIDs, departedHostIDs, affectedNetworkIDs [2]uint64
-	bindings, references                                  [2]countChange
-	joinedMembers                                         [1]spanMember
-	closedIntervals                                       [1]spanInterval
+	bindings, references                                  [2]span.CountChange
 	scopes                                                [1]tenantScope
 	scope                                                 storedpb.Scope
 	scopeNetworkIDs                                       [2]uint64
@@ -124,7 +121,6 @@ func (s *State) beginTransaction(command *Command) *transaction {
 	t.State, t.command, t.version, t.previousMetadata = s, command, s.Version()+1, s.metadata
 	t.writes, t.summaries, t.writtenRules = t.buffers.writes[:0], t.buffers.summaries[:0], t.buffers.writtenRules[:0]
 	t.writtenTenantIDs, t.departedHostIDs = t.buffers.writtenTenantIDs[:0], t.buffers.departedHostIDs[:0]
-	t.joinedMembers, t.closedIntervals = t.buffers.joinedMembers[:0], t.buffers.closedIntervals[:0]
 	t.spanLog.bindings = t.buffers.bindings[:0]
 	return t
 }
@@ -195,7 +191,7 @@ func (t *transaction) getNetworkChange(networkID uint64) *NetworkChange {
 	if !exists && (len(t.networkChanges) == 0 || t.networkChanges[0].NetworkID != networkID) {
 		index = len(t.networkChanges)
 		if index > 0 {
-			setMapValue(&t.networkChangeIndexes, networkID, index)
+			collection.SetMapValue(&t.networkChangeIndexes, networkID, index)
 		}
 		t.networkChanges = append(t.networkChanges, NetworkChange{NetworkID: networkID})
 	}
@@ -232,14 +228,14 @@ func (t *transaction) rollBack() {
 // finishWrites is the part of a commit that a fork can do.
 func (t *transaction) finishWrites() {
 	t.deleteOrphanedRules()
-	t.writtenTenantIDs, t.writtenHostIDs = sortUnique(t.writtenTenantIDs), sortUnique(t.writtenHostIDs)
+	t.writtenTenantIDs, t.writtenHostIDs = collection.SortUnique(t.writtenTenantIDs), collection.SortUnique(t.writtenHostIDs)
 	t.mergeWrites()
 	for _, write := range t.writes {
 		t.countGroups(write.previous, write.next)
 	}
 	for index := range t.networkChanges {
 		change := &t.networkChanges[index]
-		change.PortIDs, change.RuleIDs, change.PeerIDs = sortUnique(change.PortIDs), sortUnique(change.RuleIDs), sortUnique(change.PeerIDs)
+		change.PortIDs, change.RuleIDs, change.PeerIDs = collection.SortUnique(change.PortIDs), collection.SortUnique(change.RuleIDs), collection.SortUnique(change.PeerIDs)
 		t.addWork(workPerEntry, 1+len(change.PortIDs)+len(change.RuleIDs)+len(change.PeerIDs))
 	}
 	if t.HasLevel(Level2) {
@@ -265,7 +261,7 @@ func (t *transaction) publishVersion() *Change {
 		t.awaitRestoreOnHost(hostID)
 	}
 	t.updateTenants(t.writtenTenantIDs, func(tenant *Tenant) { tenant.Version = t.version })
-	t.updateTenants(sortUnique(t.notifiedTenantIDs), func(tenant *Tenant) { tenant.NotifiedVersion = t.zeroAtLevel1(t.version) })
+	t.updateTenants(collection.SortUnique(t.notifiedTenantIDs), func(tenant *Tenant) { tenant.NotifiedVersion = t.zeroAtLevel1(t.version) })
 	t.updateSpans()
 
 	slices.SortFunc(t.networkChanges, func(a, b NetworkChange) int { return cmp.Compare(a.NetworkID, b.NetworkID) })
@@ -277,7 +273,7 @@ func (t *transaction) publishVersion() *Change {
 	}
 	t.commitHistory(affectedNetworkIDs)
 	t.change.Version, t.change.Networks = t.version, t.networkChanges
-	t.hashChain.appendVersion(t.State, t.command, t.change, t.addressHash)
+	t.appendVersionHash()
 	return t.change
 }
 

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"norvale.example/fabric/client"
+	"norvale.example/fabric/internal/controller/intent/collection"
 )
 
 // networkOptions are the fields of a network that network_update changes.
@@ -42,7 +43,7 @@ func selectUpdatedFields[Value any](operation *client.Operation, current Value, 
 // selectNetworkOptions is selectUpdatedFields for a network.
 func selectNetworkOptions(operation *client.Operation, network *networkIndex) (*client.Network, *Error) {
 	input := *operation.Network
-	current := networkOptions{int(network.MTU), mapSlice(network.DNSServers, netip.Addr.String)}
+	current := networkOptions{int(network.MTU), collection.MapSlice(network.DNSServers, netip.Addr.String)}
 	options, err := selectUpdatedFields(operation, current, &networkOptions{input.MTU, input.DNSServers})
 	if err != nil {
 		return nil, err

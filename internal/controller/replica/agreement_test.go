@@ -14,6 +14,7 @@ import (
 	"norvale.example/fabric/internal/controller/consensus"
 	"norvale.example/fabric/internal/controller/consensus/transport"
 	"norvale.example/fabric/internal/controller/intent"
+	"norvale.example/fabric/internal/controller/intent/hashchain"
 	"norvale.example/fabric/internal/testutil"
 )
 
@@ -57,7 +58,7 @@ func TestReplicaThatDiffersFromMajorityStopsAndRejoins(t *testing.T) {
 }
 
 func TestStateSummaryComparison(t *testing.T) {
-	history, err := intent.DecodeHashChain(5, []byte{7: 4, 15: 5})
+	history, err := hashchain.Decode(5, []byte{7: 4, 15: 5})
 	require.NoError(t, err)
 	local := appliedState{clusterID: 1, index: 50, history: history}
 	for name, test := range map[string]struct {

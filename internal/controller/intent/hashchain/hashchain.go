@@ -1,0 +1,86 @@
+// Package hashchain identifies a version of the state together with its history.
+package hashchain
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+)
+
+const (
+	// retainedCount versions take 2 MiB, and about 15 minutes at 300 changes per second.
+	retainedCount = 1 << 18
+	hashSize      = 8
+)
+
+// A Hash identifies a version together with every version before it. Two histories that reuse a
+// version number give it different hashes. 0 means no hash.
+type Hash uint64
+
+// String returns 16 hexadecimal digits, or "" for 0.
+func (h Hash) String() string {
+	if h == 0 {
+		return ""
+	}
+	return fmt.Sprintf("%016x", uint64(h))
+}
+
+// A Chain holds the hashes of the latest versions. It starts with the first version at feature level 2, so it does
+// not depend on when a replica was upgraded. A copy is immutable and may be read without a lock.
+type Chain struct {
+	version uint64
+	hashes  []Hash // Of consecutive versions up to version. Only appended to.
+}
+
+// New returns a chain that ends at version and has no hash.
+func New(version uint64) Chain { return Chain{version: version} }
+
+// Append adds version. input must start with the hash of the previous version. A gap in the versions discards the earlier hashes.
+func (c *Chain) Append(version uint64, input []byte) {
+	if version != c.version+1 {
+		c.hashes = nil
+	}
+	c.version, c.hashes = version, append(c.hashes, Hash(max(xxh3.Hash(input), 1)))
+	c.hashes = c.hashes[max(0, len(c.hashes)-retainedCount):]
+}
+
+// Version returns the last version of the chain's history.
+func (c Chain) Version() uint64 { return c.version }
+
+// GetHash returns 0 if version is in the future, or precedes the retained hashes.
+func (c Chain) GetHash(version uint64) Hash {
+	if version > c.version || c.version-version >= uint64(len(c.hashes)) {
+		return 0
+	}
+	return c.hashes[len(c.hashes)-1-int(c.version-version)]
+}
+
+// IsExpired reports whether version is too old for its hash to be retained.
+func (c Chain) IsExpired(version uint64) bool { return version+retainedCount <= c.version }
+
+// GetLastHash returns the hash of Version.
+func (c Chain) GetLastHash() Hash { return c.GetHash(c.version) }
+
+// Encode returns the chain's snapshot section: the hashes, oldest first and big-endian.
+func (c Chain) Encode() []byte {
+	encoded := make([]byte, 0, hashSize*len(c.hashes))
+	for _, hash := range c.hashes {
+		encoded = binary.BigEndian.AppendUint64(encoded, uint64(hash))
+	}
+	return encoded
+}
+
+// Decode returns the chain that ends at version and has the snapshot section encoded.
+func Decode(version uint64, encoded []byte) (Chain, error) {
+	if len(encoded)%hashSize != 0 || uint64(len(encoded)/hashSize) > version {
+		return Chain{}, fmt.Errorf("version hashes have %d bytes, expected %d for each of at most %d versions",
+			len(encoded), hashSize, version)
+	}
+	chain := Chain{version: version}
+	for hash := range slices.Chunk(encoded, hashSize) {
+		chain.hashes = append(chain.hashes, Hash(binary.BigEndian.Uint64(hash)))
+	}
+	return chain, nil
+}

@@ -1,0 +1,64 @@
+package intent
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"norvale.example/fabric/internal/controller/intent/hashchain"
+)
+
+// appendVersionHash adds the version that the transaction has just committed to the hash chain.
+func (t *transaction) appendVersionHash() {
+	if !t.HasLevel(Level2) {
+		t.hashChain = hashchain.New(t.version)
+		return
+	}
+	var buffer [256]byte
+	input := binary.BigEndian.AppendUint64(buffer[:0], uint64(t.hashChain.GetLastHash()))
+	input = appendHashedEntry(input, t.command)
+	input = appendHashedResults(input, t.State, t.change)
+	t.hashChain.Append(t.version, binary.BigEndian.AppendUint64(input, t.addressHash))
+}
+
+// The hashed bytes are a format that replicas of different builds must agree on. They consist of logged bytes
+// and integers only, never of text that the standard library formats.
+
+func appendHashedEntry(input []byte, command *Command) []byte {
+	body, _ := command.encodeBody() // It cannot fail for a command from the log, which keeps its encoded body.
+	input = appendNumbers(input, []uint64{command.Actor.TokenID, uint64(command.Time.UnixMilli()), xxh3.Hash(body)})
+	return appendString(input, command.IdempotencyKey)
+}
+
+// appendHashedResults covers what Apply decides beyond the entry: the written records, spans and allocations.
+func appendHashedResults(input []byte, state *State, change *Change) []byte {
+	input = appendNumbers(input, []uint64{change.Version, state.metadata.LastID})
+	input = appendNumbers(input, change.HostIDs)
+	hostCount := 0
+	for _, network := range change.Networks {
+		hostCount += len(network.JoinedHostIDs) + len(network.LeftHostIDs)
+	}
+	input = slices.Grow(input, hostCount*binary.MaxVarintLen16)
+	for _, network := range change.Networks {
+		input = binary.AppendUvarint(input, network.NetworkID)
+		for _, ids := range [...][]uint64{network.PortIDs, network.RuleIDs, network.PeerIDs, network.JoinedHostIDs, network.LeftHostIDs} {
+			input = appendNumbers(input, ids)
+		}
+	}
+	return input
+}
+
+// hashAddresses covers the MAC and IP addresses of the written ports. It requires mergeWrites.
+func (t *transaction) hashAddresses() uint64 {
+	input := make([]byte, 0, 64)
+	for _, write := range t.writes {
+		if port, _ := write.next.(*Port); port != nil {
+			input = append(input, port.MAC[:]...)
+			for _, address := range port.Addresses {
+				input = appendAddress(input, address)
+			}
+		}
+	}
+	return xxh3.Hash(input)
+}
