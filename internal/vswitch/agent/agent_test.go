@@ -197,7 +197,7 @@ func TestUnusableDeltaIsRejectedAndTheTableKept(t *testing.T) {
 func TestRedirectAndMemberListSelectTheReplica(t *testing.T) {
 	runWithHarness(t, func(t *testing.T, h *harness) {
 		h.startAgent(t)
-		h.injectMessage(&protocol.ReplicaMessage{Disconnect: &protocol.Disconnect{RedirectAddress: "d"}})
+		h.injectMessage(&protocol.ReplicaMessage{PreferredAddress: "d"})
 		require.Equal(t, "d", h.streams[0].address)
 
 		h.injectMessage(&protocol.ReplicaMessage{ReplicaList: &protocol.ReplicaList{Addresses: []string{"d", "e"}}})

@@ -41,7 +41,7 @@ func (a *Agent) sendGrantRequests(ctx context.Context) {
 			return
 		case request := <-a.grantRequests:
 			a.mutex.Lock()
-			s := a.replicas.findStream(func(candidate *stream) bool { return candidate.isSynchronized && candidate.signsGrants })
+			s := a.replicas.getSynchronizedStream()
 			a.mutex.Unlock()
 			if s != nil {
 				_ = s.sendMessage(request) // A write error reaches the stream's reader too.

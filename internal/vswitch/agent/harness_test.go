@@ -57,8 +57,6 @@ type harness struct {
 	reports   []appliedreport.Report
 	steps     []string
 	storeErr  error
-	// featureLevel is 0 for replicas of the previous release.
-	featureLevel uint32
 	// byteDelay, the time to transmit one byte to the agent, and duringSave are set before the agent starts.
 	byteDelay  time.Duration
 	duringSave func()
@@ -332,7 +330,6 @@ func (h *harness) buildMessage(s *fakeStream) *protocol.ReplicaMessage {
 	if mode == modeStale {
 		message.StalenessMilliseconds = 60_000
 	}
-	message.FeatureLevel = h.featureLevel
 	s.heartbeatTime = time.Now().Add(heartbeatInterval)
 	return message
 }

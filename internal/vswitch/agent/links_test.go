@@ -14,7 +14,7 @@ import (
 func (h *harness) useStaticReplicas(addresses ...string) {
 	config := h.agent.config
 	config.UseStaticReplicas, config.ReplicaAddresses = true, addresses
-	h.agent, h.featureLevel = New(config), protocol.FeatureLevel
+	h.agent = New(config)
 }
 
 func TestSlowUploadOfEntryHashesIsNotRepeated(t *testing.T) {
@@ -25,7 +25,7 @@ func TestSlowUploadOfEntryHashesIsNotRepeated(t *testing.T) {
 		h.uploadDelay = 0
 		h.advanceClock(time.Minute)
 		require.Len(t, h.hellos, 1)
-		require.NotNil(t, h.received[0].EntryHashes)
+		require.True(t, slices.ContainsFunc(h.received, func(message *protocol.SwitchMessage) bool { return message.EntryHashes != nil }))
 	})
 }
 
@@ -84,7 +84,7 @@ func TestReplicaWithTwoAddressesGetsOneStream(t *testing.T) {
 		h.modes["a"] = modeStale
 		h.advanceClock(20 * time.Second)
 		require.Len(t, h.hellos, 1)
-		require.Equal(t, 3, h.dialCount)
+		require.EqualValues(t, 3, h.agent.GetCounters()["controller_connection_attempts"])
 
 		h.streams[0].isLost, h.modes["a"] = true, modeHealthy
 		h.advanceClock(1900 * time.Millisecond)

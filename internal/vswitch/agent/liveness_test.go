@@ -46,31 +46,20 @@ func TestChunksAreAppliedOnlyWithTheirDelta(t *testing.T) {
 	})
 }
 
-func TestStalledWriteIsReportedOnlyToAReplicaThatAcceptsIt(t *testing.T) {
+func TestStalledWriteIsReported(t *testing.T) {
 	const stallDuration = 5 * time.Second
-	for _, featureLevel := range []uint32{0, protocol.FeatureLevel} {
-		runWithHarness(t, func(t *testing.T, h *harness) {
-			var delay atomic.Int64
-			h.featureLevel = featureLevel
-			h.duringSave = func() { time.Sleep(time.Duration(delay.Load())) }
-			h.startAgent(t)
-			// A goroutine that waits for the agent's mutex stops the virtual clock, so the stall avoids the other timers.
-			h.advanceClock(max(storedTableTimeout, 2*minStandbyDelay))
-			expected := stallDuration
-			if featureLevel == 0 {
-				expected = heartbeatInterval
-			}
-			delay.Store(int64(expected))
-			h.source.AddPorts(1)
-			h.advanceClock(expected / 2)
-			waiting, _ := h.agent.status.getPendingWrite()
-			require.Equal(t, featureLevel > 0, waiting != nil)
-			if featureLevel > 0 {
-				require.Greater(t, h.received[len(h.received)-1].PendingWrite.GetElapsedMilliseconds(), uint32(2000))
-			}
-			h.advanceClock(expected)
-			require.EqualValues(t, expected.Milliseconds(), h.received[len(h.received)-1].Acknowledgment.GetWriteMilliseconds())
-			require.Len(t, h.hellos, 1)
-		})
-	}
+	runWithHarness(t, func(t *testing.T, h *harness) {
+		var delay atomic.Int64
+		h.duringSave = func() { time.Sleep(time.Duration(delay.Load())) }
+		h.startAgent(t)
+		// A goroutine that waits for the agent's mutex stops the virtual clock, so the stall avoids the other timers.
+		h.advanceClock(max(storedTableTimeout, 2*minStandbyDelay))
+		delay.Store(int64(stallDuration))
+		h.source.AddPorts(1)
+		h.advanceClock(stallDuration / 2)
+		require.Greater(t, h.received[len(h.received)-1].PendingWrite.GetElapsedMilliseconds(), uint32(2000))
+		h.advanceClock(stallDuration)
+		require.EqualValues(t, stallDuration.Milliseconds(), h.received[len(h.received)-1].Acknowledgment.GetWriteMilliseconds())
+		require.Len(t, h.hellos, 1)
+	})
 }

@@ -121,8 +121,7 @@ func (a *Agent) openStandby(ctx context.Context) {
 	if !isRedirect {
 		target = replicas.selectStandbyReplica()
 	}
-	current := replicas.getSynchronizedStream()
-	if current == nil || !current.isExtended {
+	if replicas.getSynchronizedStream() == nil {
 		replicas.standbyTimer.Stop() // Until the next resync.
 		return
 	}
@@ -154,7 +153,7 @@ func (a *Agent) handleStandbyStatus(s *stream, message *protocol.ReplicaMessage)
 	replicas.standbyTimer.Stop()
 	replicas.standbyBackoff.Reset()
 	switch current := replicas.getSynchronizedStream(); {
-	case current == nil || !current.isExtended:
+	case current == nil:
 	case message.StandbyStatus.IsStreamStalled:
 		a.requestHeartbeat(current)
 	case isConfirmation && s.isRedirectTarget && message.GetRemainingFreshness() > 0 && !current.pollTransfer():

@@ -11,7 +11,6 @@ import (
 
 func runWithStandby(t *testing.T, test func(*testing.T, *harness)) {
 	runWithHarness(t, func(t *testing.T, h *harness) {
-		h.featureLevel = protocol.FeatureLevel
 		h.startAgent(t)
 		h.requireStandbyAfter(t, 2*minStandbyDelay)
 		test(t, h)
@@ -33,15 +32,7 @@ func (h *harness) reportStall() {
 	h.advanceClock(heartbeatRequestTimeout + 3*replicaTick)
 }
 
-func TestPreviousReleaseGetsNoStandby(t *testing.T) {
-	runWithHarness(t, func(t *testing.T, h *harness) {
-		h.startAgent(t)
-		h.advanceClock(time.Minute)
-		require.Equal(t, 1, h.dialCount)
-	})
-}
-
-func TestFailoverToTheStandbyDialsNothing(t *testing.T) {
+func TestFailoverReusesStandbyConnection(t *testing.T) {
 	for _, mode := range []replicaMode{modeStopped, modePaused, modePartitioned} {
 		runWithStandby(t, func(t *testing.T, h *harness) {
 			h.advanceClock(time.Minute)

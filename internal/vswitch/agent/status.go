@@ -61,7 +61,7 @@ type statusRecord struct {
 	synchronizedUntil time.Time
 	storeErr          error
 	writeStartTime    time.Time // Zero unless a write to the store is in progress.
-	waitingStream     *stream   // The stream whose delta is being applied, if its replica accepts a PendingWrite.
+	waitingStream     *stream   // The stream whose delta is being applied, or nil.
 }
 
 func (r *statusRecord) setWaitingStream(s *stream) {

@@ -39,8 +39,6 @@ type stream struct {
 	isHeld           bool
 	isStale          bool
 	isSynchronized   bool
-	isExtended       bool // See protocol.ReplicaMessage.IsExtended.
-	signsGrants      bool // See protocol.ReplicaMessage.SignsGrants.
 	isRedirectTarget bool // The stream was opened as the standby to a preferred address.
 	isStandbyReady   bool // The replica has confirmed the stream as a standby.
 }
@@ -163,16 +161,12 @@ func (a *Agent) handleMessage(s *stream, message *protocol.ReplicaMessage) (*pro
 		return nil, a.handleStandbyStatus(s, message)
 	}
 	if disconnect := message.Disconnect; disconnect != nil {
-		if address := disconnect.RedirectAddress; address != "" && address != s.replica.address && !a.config.UseStaticReplicas {
-			a.replicas.preferred = a.replicas.addReplica(address)
-		}
 		if !s.isSynchronized {
 			a.refusalTime = time.Now()
 		}
 		return nil, fmt.Errorf("replica closed the stream: %s", disconnect.Reason)
 	}
-	s.isExtended, s.signsGrants = message.IsExtended(), message.SignsGrants()
-	if message.Delta != nil && s.isExtended {
+	if message.Delta != nil {
 		a.status.setWaitingStream(s)
 	}
 	// Freshness counts from the end of processing, so that a slow disk is not taken for a silent replica.
@@ -201,7 +195,7 @@ func (a *Agent) dispatchMessage(s *stream, message *protocol.ReplicaMessage) (*p
 	switch {
 	case message.Delta != nil:
 		return a.handleDelta(s, message.Delta, message.GetRemainingFreshness() > 0)
-	case len(message.UpdateChunk) > 0 && s.isExtended:
+	case len(message.UpdateChunk) > 0:
 		return new(protocol.SwitchMessage), nil // A proxy hides the download's progress from the replica.
 	case message.Hold != nil:
 		s.isHeld = true

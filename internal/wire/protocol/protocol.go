@@ -45,12 +45,6 @@ func (m *ReplicaMessage) GetRemainingFreshness() time.Duration {
 	return StalenessLimit - time.Duration(m.StalenessMilliseconds)*time.Millisecond
 }
 
-// IsExtended reports whether the sender accepts a Standby, a PendingWrite and a heartbeat request.
-func (m *ReplicaMessage) IsExtended() bool { return m.FeatureLevel >= 2 }
-
-// SignsGrants reports whether the sender accepts a GrantRequest. That does not depend on the cluster's feature level.
-func (m *ReplicaMessage) SignsGrants() bool { return m.FeatureLevel >= 3 }
-
 // NewHello returns a Hello with this release's format versions and the digests of table.
 func NewHello(table *flowtable.Table) *Hello {
 	return &Hello{

@@ -80,7 +80,7 @@ func (DiagnosticKind) EnumDescriptor() ([]byte, []int) {
 }
 
 // SwitchMessage is a message from a switch to a replica. At most one field is set.
-// With none it requests a heartbeat, which only a replica of feature level 2 accepts.
+// With none it requests a heartbeat.
 type SwitchMessage struct {
 	state              protoimpl.MessageState `protogen:"open.v1"`
 	Hello              *Hello                 `protobuf:"bytes,1,opt,name=hello,proto3" json:"hello,omitempty"`
@@ -205,10 +205,10 @@ type ReplicaMessage struct {
 	Hold                  *Hold                `protobuf:"bytes,9,opt,name=hold,proto3" json:"hold,omitempty"`
 	// A part of the updates of the next Delta, which has the rest. It can end within an update.
 	UpdateChunk []byte `protobuf:"bytes,10,opt,name=update_chunk,json=updateChunk,proto3" json:"update_chunk,omitempty"`
-	// The highest feature level that the replica supports. 0 stands for 1.
+	// The highest feature level that the replica supports. A switch of 0.3.0 needs at least 3 to use every message.
 	FeatureLevel  uint32         `protobuf:"varint,11,opt,name=feature_level,json=featureLevel,proto3" json:"feature_level,omitempty"`
 	StandbyStatus *StandbyStatus `protobuf:"bytes,12,opt,name=standby_status,json=standbyStatus,proto3" json:"standby_status,omitempty"`
-	// Asks a switch of feature level 2 to move to this replica once that has confirmed a standby and is current.
+	// Asks the switch to move to this replica once that has confirmed a standby and is current.
 	PreferredAddress    string         `protobuf:"bytes,13,opt,name=preferred_address,json=preferredAddress,proto3" json:"preferred_address,omitempty"`
 	GrantResponse       *GrantResponse `protobuf:"bytes,14,opt,name=grant_response,json=grantResponse,proto3" json:"grant_response,omitempty"`
 	GranteeConfirmation *GranteeCheck  `protobuf:"bytes,15,opt,name=grantee_confirmation,json=granteeConfirmation,proto3" json:"grantee_confirmation,omitempty"`
@@ -352,7 +352,6 @@ func (x *ReplicaMessage) GetGranteeConfirmation() *GranteeCheck {
 }
 
 // Standby is the first message of a connection that stays idle until the switch needs it and sends a Hello.
-// A replica of feature level 1 closes the connection.
 type Standby struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -452,11 +451,11 @@ type Hello struct {
 	DigestMismatch bool `protobuf:"varint,8,opt,name=digest_mismatch,json=digestMismatch,proto3" json:"digest_mismatch,omitempty"`
 	// The UDP port to which the switch's tunnel socket is bound.
 	TunnelPort uint32 `protobuf:"varint,9,opt,name=tunnel_port,json=tunnelPort,proto3" json:"tunnel_port,omitempty"`
-	// Random, and constant for the life of the process. 0 if the switch has feature level 1.
+	// Random, and constant for the life of the process.
 	ProcessId uint64 `protobuf:"fixed64,10,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
 	// Set if the switch sends every tunnel packet from a privileged UDP port.
 	HasPrivilegedTunnelPort bool `protobuf:"varint,11,opt,name=has_privileged_tunnel_port,json=hasPrivilegedTunnelPort,proto3" json:"has_privileged_tunnel_port,omitempty"`
-	// Set if the switch reads update_chunk.
+	// Always set. Without it, a replica of 0.3.0 sends no update_chunk.
 	AcceptsChunks bool `protobuf:"varint,12,opt,name=accepts_chunks,json=acceptsChunks,proto3" json:"accepts_chunks,omitempty"`
 	// Constant across restarts, and different in a copy of the credentials directory. 0 if unknown.
 	InstallationId uint64 `protobuf:"fixed64,13,opt,name=installation_id,json=installationId,proto3" json:"installation_id,omitempty"`
@@ -855,7 +854,7 @@ type Delta struct {
 	Updates []byte `protobuf:"bytes,5,opt,name=updates,proto3" json:"updates,omitempty"`
 	// Opaque proof that version is committed. The switch stores it for its next Hello.
 	CommitProof []byte `protobuf:"bytes,6,opt,name=commit_proof,json=commitProof,proto3" json:"commit_proof,omitempty"`
-	// Set from feature level 3. A host's own signature obtains no connection entries.
+	// Always set. Without it, a switch of 0.3.0 gives connection entries to a host that has no grant.
 	UsesGrants    bool `protobuf:"varint,7,opt,name=uses_grants,json=usesGrants,proto3" json:"uses_grants,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1023,7 +1022,7 @@ func (x *Acknowledgment) GetWriteMilliseconds() uint32 {
 	return 0
 }
 
-// PendingWrite is repeated while a Delta waits for a slow write to the table store. Only a replica of feature level 2 accepts it.
+// PendingWrite is repeated while a Delta waits for a slow write to the table store.
 type PendingWrite struct {
 	state               protoimpl.MessageState `protogen:"open.v1"`
 	ElapsedMilliseconds uint32                 `protobuf:"varint,1,opt,name=elapsed_milliseconds,json=elapsedMilliseconds,proto3" json:"elapsed_milliseconds,omitempty"`
@@ -1115,12 +1114,10 @@ func (x *ReplicaList) GetAddresses() []string {
 
 // Disconnect is the last message of a stream that the replica ends deliberately.
 type Disconnect struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Reason string                 `protobuf:"bytes,1,opt,name=reason,proto3" json:"reason,omitempty"`
-	// If set, the switch dials this replica next, without a delay.
-	RedirectAddress string `protobuf:"bytes,2,opt,name=redirect_address,json=redirectAddress,proto3" json:"redirect_address,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Reason        string                 `protobuf:"bytes,1,opt,name=reason,proto3" json:"reason,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Disconnect) Reset() {
@@ -1156,13 +1153,6 @@ func (*Disconnect) Descriptor() ([]byte, []int) {
 func (x *Disconnect) GetReason() string {
 	if x != nil {
 		return x.Reason
-	}
-	return ""
-}
-
-func (x *Disconnect) GetRedirectAddress() string {
-	if x != nil {
-		return x.RedirectAddress
 	}
 	return ""
 }
@@ -1513,7 +1503,7 @@ type DiagnosticResponse struct {
 	SequenceNumber uint64 `protobuf:"varint,8,opt,name=sequence_number,json=sequenceNumber,proto3" json:"sequence_number,omitempty"`
 	// TABLE of version 0: the host has TAP devices of a table that the switch has lost.
 	HasTapDevices bool `protobuf:"varint,9,opt,name=has_tap_devices,json=hasTapDevices,proto3" json:"has_tap_devices,omitempty"`
-	// TABLE: as in the Hello. Empty from a switch of an earlier release.
+	// TABLE: as in the Hello.
 	CommitProof   []byte `protobuf:"bytes,10,opt,name=commit_proof,json=commitProof,proto3" json:"commit_proof,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1968,11 +1958,10 @@ const file_internal_wire_protocol_stream_proto_rawDesc = "" +
 	"\fPendingWrite\x121\n" +
 	"\x14elapsed_milliseconds\x18\x01 \x01(\rR\x13elapsedMilliseconds\"+\n" +
 	"\vReplicaList\x12\x1c\n" +
-	"\taddresses\x18\x01 \x03(\tR\taddresses\"O\n" +
+	"\taddresses\x18\x01 \x03(\tR\taddresses\"*\n" +
 	"\n" +
 	"Disconnect\x12\x16\n" +
-	"\x06reason\x18\x01 \x01(\tR\x06reason\x12)\n" +
-	"\x10redirect_address\x18\x02 \x01(\tR\x0fredirectAddress\"\xf1\x01\n" +
+	"\x06reason\x18\x01 \x01(\tR\x06reasonJ\x04\b\x02\x10\x03\"\xf1\x01\n" +
 	"\x11DiagnosticRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x123\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x1f.fabric.protocol.DiagnosticKindR\x04kind\x12E\n" +
