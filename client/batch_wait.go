@@ -13,6 +13,8 @@ import (
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
+
+	"norvale.example/fabric/client/internal/transport"
 )
 
 // minEnforcementInterval bounds the request rate if a replica ends its waits early.
@@ -31,14 +33,14 @@ type versionPoll struct {
 
 // pollVersions makes one request with wait, and asks the other replicas after a local answer.
 func (c *Client) pollVersions(ctx context.Context, p *versionPoll, wait time.Duration) error {
-	r := request{method: http.MethodPost, path: buildPath("enforcement"), isRepeatable: true, waitDeadline: p.waitDeadline}
-	r.setWait(wait)
-	return c.sendPreferringQuorum(r, func(r request) (bool, error) {
+	r := transport.Request{Method: http.MethodPost, Path: transport.BuildPath("enforcement"), IsRepeatable: true, WaitDeadline: p.waitDeadline}
+	r.SetWait(wait)
+	return c.sender.SendPreferringQuorum(r, func(r transport.Request) (bool, error) {
 		if len(p.pending) == 0 {
 			return false, nil
 		}
-		r.body = VersionList{Versions: slices.Sorted(maps.Keys(p.pending))}
-		err := c.send(ctx, r, p.readLines)
+		r.Body = VersionList{Versions: slices.Sorted(maps.Keys(p.pending))}
+		err := c.sender.Send(ctx, r, p.readLines)
 		return p.isLocal, err
 	})
 }
@@ -55,7 +57,7 @@ func (p *versionPoll) readLines(body io.Reader) error {
 		if err != nil {
 			return fmt.Errorf("read enforcement stream: %w", err)
 		}
-		if line.Error != nil && isRetryable(line.Error) {
+		if line.Error != nil && transport.IsRetryable(line.Error) {
 			return line.Error
 		}
 		p.recordLine(&line)
@@ -68,7 +70,7 @@ func (p *versionPoll) recordLine(line *VersionEnforcement) {
 	}
 	p.pending[line.Version] = line.Enforcement
 	if line.Enforcement != nil {
-		line.Enforcement.clearLocalVerdict()
+		markLocalAnswerPending(line.Enforcement)
 		p.isLocal = p.isLocal || line.Enforcement.Local
 	}
 	if line.Error != nil || line.Enforcement != nil && line.Enforcement.Enforced {
@@ -94,8 +96,8 @@ func (c *Client) continueBatchWait(ctx context.Context, results []BatchResult, w
 		result.Enforcement, result.WaitError = cmp.Or(line.Enforcement, result.Enforcement), line.Error
 	}}
 	for index := range results {
-		if result := &results[index]; result.Enforcement != nil && result.WaitError == nil && result.Enforcement.needsRequest(wait) {
-			result.Enforcement.clearLocalVerdict()
+		if result := &results[index]; result.Enforcement != nil && result.WaitError == nil && needsRequest(result.Enforcement, wait) {
+			markLocalAnswerPending(result.Enforcement)
 			resultsByVersion[result.Version], poll.pending[result.Version] = result, result.Enforcement
 		}
 	}
@@ -106,8 +108,8 @@ func (c *Client) continueBatchWait(ctx context.Context, results []BatchResult, w
 		for version, enforcement := range poll.pending {
 			resultsByVersion[version].Enforcement, resultsByVersion[version].WaitError = enforcement, problem
 		}
-		isFinal := len(poll.pending) == 0 || err != nil && (!isRetryable(err) || c.config.DisableRetry)
-		if isFinal || !time.Now().Before(poll.waitDeadline) || !sleepFor(ctx, minEnforcementInterval-time.Since(startTime)) {
+		isFinal := len(poll.pending) == 0 || err != nil && (!transport.IsRetryable(err) || c.sender.Config.DisableRetry)
+		if isFinal || !time.Now().Before(poll.waitDeadline) || !transport.SleepFor(ctx, minEnforcementInterval-time.Since(startTime)) {
 			return
 		}
 	}

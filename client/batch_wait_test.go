@@ -15,6 +15,8 @@ import (
 	"github.com/go-json-experiment/json"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"norvale.example/fabric/client/internal/transport"
 )
 
 // A waitingCluster is behind a proxy with a timeout of 2 s. It enforces each version after its tenant's delay.
@@ -89,7 +91,7 @@ func (c *waitingCluster) streamResults(writer io.WriteCloser, versions []uint64,
 func TestBatchWaitOutlastsProxyTimeout(t *testing.T) {
 	runOnVirtualClock(t, func(t *testing.T) {
 		cluster := &waitingCluster{delays: map[string]time.Duration{"a": 3 * time.Second, "b": time.Hour}}
-		batch := Batch{Transactions: []Transaction{{[]Operation{{Tenant: "a"}}}, {[]Operation{{Tenant: "b"}}}}}
+		batch := Batch{Transactions: []Transaction{{Operations: []Operation{{Tenant: "a"}}}, {Operations: []Operation{{Tenant: "b"}}}}}
 		startTime := time.Now()
 		results, err := newVirtualClient(t, 1, cluster.respond).CommitBatch(t.Context(), batch, 5*time.Second)
 		require.NoError(t, err)
@@ -144,7 +146,7 @@ func TestWaitEndsSoonAfterItsDeadlineWithoutAQuorum(t *testing.T) {
 			require.False(t, result.Enforcement.Enforced)
 		},
 		"batch": func(t *testing.T, c *Client) {
-			results, err := c.CommitBatch(t.Context(), Batch{Transactions: []Transaction{{operations}}}, wait)
+			results, err := c.CommitBatch(t.Context(), Batch{Transactions: []Transaction{{Operations: operations}}}, wait)
 			require.NoError(t, err)
 			require.NotNil(t, results[0].WaitError)
 		},
@@ -163,7 +165,7 @@ func TestWaitEndsSoonAfterItsDeadlineWithoutAQuorum(t *testing.T) {
 					const result = `"version":7,"enforcement":{"enforced":false}`
 					return newResponse(http.StatusOK, `{"id":"s","results":[{`+result+`}],`+result+`}`)
 				}))
-				require.InDelta(t, wait+maxWaitOverrun, time.Since(startTime), float64(1500*time.Millisecond))
+				require.InDelta(t, wait+transport.MaxWaitOverrun, time.Since(startTime), float64(1500*time.Millisecond))
 			})
 		})
 	}

@@ -2,21 +2,24 @@ package client
 
 import (
 	"cmp"
+	"context"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
 	"fmt"
+	"net"
 	"net/http"
 	"net/url"
 	"os"
 	"strings"
-	"sync/atomic"
 	"time"
 	"unicode"
 
 	"golang.org/x/sync/semaphore"
 	textunicode "golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
+
+	"norvale.example/fabric/client/internal/transport"
 )
 
 const (
@@ -79,18 +82,17 @@ func ReadTokenFile(path string) (string, error) {
 // A Client calls the API of one cluster. It keeps using the replica that last answered, and retries a
 // failed call on the next one. It is safe for concurrent use.
 type Client struct {
-	config        Config
-	authorization string
-	endpoints     []*endpoint
-	endpointIndex atomic.Int64
-	// keySequence is the KeySequenceHeader of the latest response.
-	keySequence atomic.Uint64
+	sender *transport.Sender
 	// sessionRenewals keeps the client's queues from evicting each other's new sessions.
 	sessionRenewals *semaphore.Weighted
 }
 
 // New validates config and returns a Client. It opens no connection.
 func New(config Config) (*Client, error) {
+	return newClient(config, net.DefaultResolver.LookupHost, transport.DefaultConnectTimeout)
+}
+
+func newClient(config Config, lookUpHost func(context.Context, string) ([]string, error), connectTimeout time.Duration) (*Client, error) {
 	var err error
 	if config.URLs, err = normalizeURLs(config.URLs); err != nil {
 		return nil, err
@@ -105,18 +107,24 @@ func New(config Config) (*Client, error) {
 	}
 	config.AttemptTimeout = cmp.Or(config.AttemptTimeout, defaultAttemptTimeout)
 	config.RetryTimeout = cmp.Or(config.RetryTimeout, defaultRetryTimeout)
-	c := &Client{config: config, authorization: "Bearer " + token, sessionRenewals: semaphore.NewWeighted(maxSessionRenewalCount)}
-	for _, baseURL := range config.URLs {
-		c.endpoints = append(c.endpoints, newEndpoint(baseURL, tlsConfig, config.Transport))
-	}
-	return c, nil
+	sender := transport.NewSender(transport.Config{
+		URLs: config.URLs, Token: token, TLSConfig: tlsConfig, Transport: config.Transport,
+		AttemptTimeout: config.AttemptTimeout, RetryTimeout: config.RetryTimeout, DisableRetry: config.DisableRetry,
+		LookUpHost: lookUpHost, ConnectTimeout: connectTimeout,
+	})
+	return &Client{sender: sender, sessionRenewals: semaphore.NewWeighted(maxSessionRenewalCount)}, nil
 }
 
 // Close closes the idle connections.
-func (c *Client) Close() {
-	for _, endpoint := range c.endpoints {
-		endpoint.getHTTPClient().CloseIdleConnections()
-	}
+func (c *Client) Close() { c.sender.Close() }
+
+// IsOutcomeUnknown reports whether some attempt of the write that returned err may have been committed.
+func IsOutcomeUnknown(err error) bool { return errors.Is(err, transport.ErrOutcomeUnknown) }
+
+// WithRetryObserver returns a context whose calls pass the error of a failed attempt to observeRetry before they repeat it.
+// Concurrent calls run observeRetry concurrently.
+func WithRetryObserver(ctx context.Context, observeRetry func(error)) context.Context {
+	return transport.WithRetryObserver(ctx, observeRetry)
 }
 
 func normalizeURLs(rawURLs []string) ([]string, error) {

@@ -151,7 +151,7 @@ func TestConfiguration(t *testing.T) {
 	t.Setenv("FABRIC_URLS", " https://127.0.0.1:1/, https://127.0.0.2:1,")
 	c, err := New(Config{URLs: LoadConfigFromEnvironment().URLs})
 	require.NoError(t, err)
-	require.Equal(t, []string{"https://127.0.0.1:1", "https://127.0.0.2:1"}, c.config.URLs)
+	require.Equal(t, []string{"https://127.0.0.1:1", "https://127.0.0.2:1"}, c.sender.Config.URLs)
 
 	_, err = New(Config{URLs: []string{"http://127.0.0.1:1"}})
 	require.ErrorContains(t, err, "expected https://HOST:PORT")

@@ -16,6 +16,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"norvale.example/fabric/client/internal/transport"
 	"norvale.example/fabric/internal/testutil"
 )
 
@@ -52,17 +53,15 @@ func TestOneDNSNameFailsOverBetweenItsAddresses(t *testing.T) {
 			addresses := []string{block.GetAddress(0).String(), block.GetAddress(1).String()}
 			startFirst(t, addresses[0]+":7443")
 			_, tlsConfig := startHTTP2Server(t, addresses[1]+":7443", respondWith(http.StatusOK, `{"items":[{"version":7}]}`))
-			c, err := New(Config{
+			connectTimeout := transport.DefaultConnectTimeout
+			if name != "paused" { // After a local answer, the second address gets only one attempt.
+				connectTimeout = testutil.Timeout
+			}
+			c, err := newClient(Config{
 				URLs: []string{"https://example.com:7443"}, TLSConfig: tlsConfig, AttemptTimeout: testutil.Timeout, RetryTimeout: testutil.Timeout,
-			})
+			}, func(context.Context, string) ([]string, error) { return addresses, nil }, connectTimeout)
 			require.NoError(t, err)
 			defer c.Close()
-			target := c.endpoints[0]
-			target.lookUpHost = func(context.Context, string) ([]string, error) { return addresses, nil }
-			if name != "paused" { // After a local answer, the second address gets only one attempt.
-				target.connectTimeout = testutil.Timeout
-				target.httpClient = target.newHTTPClient()
-			}
 
 			changes, err := c.ListPendingChanges(t.Context())
 			require.NoError(t, err)
@@ -99,7 +98,7 @@ func TestCanceledCallsLeaveOnlyASilentReplica(t *testing.T) {
 				}
 				return newResponse(http.StatusOK, "{}")
 			})
-			c.config.DisableRetry = true // No probes, as with one URL.
+			c.sender.Config.DisableRetry = true // No probes, as with one URL.
 			for range 2 {
 				for index := range silentCallCount + 1 {
 					isSilent = index < silentCallCount
@@ -176,7 +175,7 @@ func TestRetryAfterDelaysOnlyItsOwnServer(t *testing.T) {
 
 // newSlowReader returns one byte of source per second. At the end of source it blocks if isStalledAtEnd.
 func newSlowReader(ctx context.Context, source io.Reader, isStalledAtEnd bool) io.ReadCloser {
-	return io.NopCloser(readerFunc(func(buffer []byte) (int, error) {
+	return io.NopCloser(transport.ReaderFunc(func(buffer []byte) (int, error) {
 		time.Sleep(time.Second)
 		size, err := source.Read(buffer[:1])
 		if err != nil && isStalledAtEnd {

@@ -10,6 +10,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"norvale.example/fabric/client/internal/transport"
 )
 
 // A delayedCluster answers each request after a delay on the virtual clock, and counts them.
@@ -25,7 +27,7 @@ func (c *delayedCluster) respond(r *http.Request) *http.Response {
 	} else {
 		c.requestCount.Add(1)
 	}
-	sleepFor(r.Context(), c.getDelay(r.URL.Host == "first.invalid", isProbe))
+	transport.SleepFor(r.Context(), c.getDelay(r.URL.Host == "first.invalid", isProbe))
 	return newResponse(http.StatusOK, `{"version":7,"enforced":true,"results":[{"version":7}]}`)
 }
 
@@ -43,7 +45,7 @@ func newPausedCluster(pauseDelay time.Duration) *delayedCluster {
 // runOnVirtualClock lets the probes end after test.
 func runOnVirtualClock(t *testing.T, test func(*testing.T)) {
 	synctest.Test(t, func(t *testing.T) {
-		defer time.Sleep(2 * probeTimeout)
+		defer time.Sleep(2 * transport.ProbeTimeout)
 		test(t)
 	})
 }

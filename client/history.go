@@ -10,6 +10,8 @@ import (
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
+
+	"norvale.example/fabric/client/internal/transport"
 )
 
 const defaultHistoryLimit = 1000
@@ -26,16 +28,10 @@ type HistoryOptions struct {
 	Limit int
 }
 
-// A WatchEvent is one line of a watch stream.
-type WatchEvent struct {
-	Version uint64        `json:"version" doc:"Every matching entry up to this version has been sent. Resume after it."`
-	Entry   *HistoryEntry `json:"entry,omitzero" doc:"Absent in a progress event."`
-}
-
-func newHistoryRequest(resource string, options HistoryOptions) request {
-	r := request{path: buildPath(resource)}
-	r.setParameter("after", strconv.FormatUint(options.After, 10))
-	r.setParameter("tenant", options.Tenant)
+func newHistoryRequest(resource string, options HistoryOptions) transport.Request {
+	r := transport.Request{Path: transport.BuildPath(resource)}
+	r.SetParameter("after", strconv.FormatUint(options.After, 10))
+	r.SetParameter("tenant", options.Tenant)
 	return r
 }
 
@@ -44,14 +40,14 @@ func (c *Client) ListHistory(ctx context.Context, options HistoryOptions) ([]His
 	r, cursorName := newHistoryRequest("history", options), "after"
 	if options.Before != 0 {
 		cursorName = "before"
-		r.setParameter(cursorName, strconv.FormatUint(options.Before, 10))
+		r.SetParameter(cursorName, strconv.FormatUint(options.Before, 10))
 	}
 	if options.Limit != 0 {
-		r.setParameter("limit", strconv.Itoa(options.Limit))
+		r.SetParameter("limit", strconv.Itoa(options.Limit))
 	}
 	entries := []HistoryEntry{}
 	for { // A page with many operations ends before the limit.
-		page, err := call[Page[HistoryEntry]](ctx, c, r)
+		page, err := transport.Call[Page[HistoryEntry]](ctx, c.sender, r)
 		if err != nil {
 			return nil, err
 		}
@@ -60,16 +56,16 @@ func (c *Client) ListHistory(ctx context.Context, options HistoryOptions) ([]His
 		if page.Next == "" || remainingCount <= 0 {
 			return entries, nil
 		}
-		r.setParameter(cursorName, page.Next)
-		r.setParameter("limit", strconv.Itoa(remainingCount))
+		r.SetParameter(cursorName, page.Next)
+		r.SetParameter("limit", strconv.Itoa(remainingCount))
 	}
 }
 
 // GetVersion returns the latest committed version. A watch that starts after it shows only new changes.
 func (c *Client) GetVersion(ctx context.Context) (uint64, error) {
-	r := request{path: buildPath("history")}
-	r.setParameter("before", "1")
-	page, err := call[Page[HistoryEntry]](ctx, c, r)
+	r := transport.Request{Path: transport.BuildPath("history")}
+	r.SetParameter("before", "1")
+	page, err := transport.Call[Page[HistoryEntry]](ctx, c.sender, r)
 	return page.Version, err
 }
 
@@ -80,8 +76,8 @@ func (c *Client) Watch(ctx context.Context, options HistoryOptions) iter.Seq2[Hi
 		stream := watchStream{options: options, yield: yield}
 		for !stream.stopped {
 			r := newHistoryRequest("watch", stream.options)
-			r.streaming = true
-			if err := c.send(ctx, r, stream.readEvents); err != nil {
+			r.Streaming = true
+			if err := c.sender.Send(ctx, r, stream.readEvents); err != nil {
 				yield(HistoryEntry{}, err)
 				return
 			}

@@ -21,7 +21,7 @@ func TestOutdatedKeySequenceGetsOneAttemptAfterTheTimeout(t *testing.T) {
 				}
 				return newResponse(http.StatusTooManyRequests, `{"status":429,"code":"rate_limited","detail":"outdated","key_sequence":60000}`)
 			})
-			c.config.RetryTimeout = 2 * time.Second
+			c.sender.Config.RetryTimeout = 2 * time.Second
 			_, err := c.Commit(t.Context(), Operation{})
 			require.Equal(t, isCommitted, err == nil, err)
 			require.Equal(t, 2, requestCount)

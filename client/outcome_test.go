@@ -64,7 +64,7 @@ func TestWriteIsNotRepeatedAfterItsKeyCanHaveExpired(t *testing.T) {
 					return newResponse(http.StatusOK, `{"version":7}`)
 				}
 			})
-			c.config.RetryTimeout, c.config.AttemptTimeout = time.Hour, time.Hour
+			c.sender.Config.RetryTimeout, c.sender.Config.AttemptTimeout = time.Hour, time.Hour
 			_, err := c.Commit(t.Context(), Operation{})
 			require.Equal(t, test.isRepetitionExpected, err == nil, name)
 			require.Equal(t, !test.isRepetitionExpected, IsOutcomeUnknown(err), name)

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"norvale.example/fabric/client/internal/transport"
 )
 
 // A timeoutProxyTransport answers 504 to a slow request. Its replica has slow disks, and a pending switch.
@@ -27,7 +29,7 @@ func (timeoutProxyTransport) RoundTrip(r *http.Request) (*http.Response, error) 
 	if duration > proxyTimeout {
 		duration, status, body = proxyTimeout, http.StatusGatewayTimeout, ""
 	}
-	if !sleepFor(r.Context(), duration) {
+	if !transport.SleepFor(r.Context(), duration) {
 		return nil, context.Cause(r.Context())
 	}
 	return newResponse(status, body), nil

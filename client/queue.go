@@ -11,6 +11,8 @@ import (
 
 	"github.com/go-json-experiment/json"
 	"golang.org/x/sync/semaphore"
+
+	"norvale.example/fabric/client/internal/transport"
 )
 
 const (
@@ -34,7 +36,7 @@ type QueueOptions struct {
 // with an unknown outcome takes effect before the later ones, or never. One that its tenant's limit refuses is retried until the
 // tenant has had no commit for Config.RetryTimeout. It delays only the later transactions that depend on it by OrderingKeys.
 //
-// A Queue is safe for concurrent use. It needs feature level 2.
+// A Queue is safe for concurrent use.
 type Queue struct {
 	client  *Client
 	options QueueOptions
@@ -56,7 +58,6 @@ type Queue struct {
 type Submission struct {
 	encoded        []byte // A Transaction.
 	keys           OrderingKeys
-	peeringSides   map[string]string
 	releaseTimeout time.Duration
 	memorySize     int64
 	waitDeadline   time.Time // Zero before the commit.
@@ -100,7 +101,6 @@ func (q *Queue) Submit(ctx context.Context, operations ...Operation) (*Submissio
 		memorySize: min(int64(submissionBaseSize+len(encoded)), q.options.MaxPendingSize),
 		committed:  make(chan struct{}), finished: make(chan struct{}),
 	}
-	s.peeringSides = getPeeringSides(operations)
 	if err := q.memory.Acquire(ctx, s.memorySize); err != nil {
 		return nil, err
 	}
@@ -122,7 +122,7 @@ func (q *Queue) Submit(ctx context.Context, operations ...Operation) (*Submissio
 // Flush returns nil when every earlier submission has its result, which may be an error.
 func (q *Queue) Flush(ctx context.Context) error {
 	for _, s := range q.listUnfinished() {
-		if err := waitUntilClosed(ctx, s.finished); err != nil {
+		if err := transport.WaitUntilClosed(ctx, s.finished); err != nil {
 			return err
 		}
 	}
@@ -169,15 +169,15 @@ func (q *Queue) finishSubmission(s *Submission) {
 
 func (s *Submission) setCommitResult(version uint64, err error) {
 	s.version, s.commitErr = version, err
-	s.encoded, s.keys, s.peeringSides = nil, OrderingKeys{}, nil
+	s.encoded, s.keys = nil, OrderingKeys{}
 	close(s.committed)
 }
 
 // WaitForVersion returns the transaction's version once it is committed, or an error like those of Client.Commit.
 // The end of ctx does not withdraw the transaction.
 func (s *Submission) WaitForVersion(ctx context.Context) (uint64, error) {
-	if err := waitUntilClosed(ctx, s.committed); err != nil {
-		return 0, fmt.Errorf("%w; %w", err, errOutcomeUnknown)
+	if err := transport.WaitUntilClosed(ctx, s.committed); err != nil {
+		return 0, fmt.Errorf("%w; %w", err, transport.ErrOutcomeUnknown)
 	}
 	return s.version, s.commitErr
 }
@@ -188,22 +188,8 @@ func (s *Submission) WaitForResult(ctx context.Context) (TransactionResult, erro
 	if err != nil {
 		return TransactionResult{}, err
 	}
-	if err := waitUntilClosed(ctx, s.finished); err != nil {
+	if err := transport.WaitUntilClosed(ctx, s.finished); err != nil {
 		return TransactionResult{Version: version}, newWaitError(version, err)
 	}
 	return TransactionResult{Version: version, Enforcement: s.enforcement}, s.waitErr
-}
-
-// waitUntilClosed returns nil for a closed channel even if ctx has ended.
-func waitUntilClosed(ctx context.Context, channel <-chan struct{}) error {
-	select {
-	case <-channel:
-	case <-ctx.Done():
-	}
-	select {
-	case <-channel:
-		return nil
-	default:
-		return context.Cause(ctx)
-	}
 }

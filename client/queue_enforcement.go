@@ -4,6 +4,8 @@ import (
 	"context"
 	"slices"
 	"time"
+
+	"norvale.example/fabric/client/internal/transport"
 )
 
 // Waits have their own requests, because a batch that waited for an unreachable switch would delay all later batches.
@@ -180,7 +182,7 @@ func (q *Queue) pollSubmissions(ctx context.Context, submissions []*Submission, 
 	}
 	poll.waitDeadline = slices.MinFunc(submissions, func(a, b *Submission) int { return a.waitDeadline.Compare(b.waitDeadline) }).waitDeadline
 	err := q.client.pollVersions(ctx, &poll, wait)
-	isTransient := err == nil || isRetryable(err) && !q.client.config.DisableRetry
+	isTransient := err == nil || transport.IsRetryable(err) && !q.client.sender.Config.DisableRetry
 	for version, enforcement := range poll.pending {
 		s := submissionsByVersion[version]
 		switch s.enforcement = enforcement; {

@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"github.com/go-json-experiment/json/jsontext"
+
+	"norvale.example/fabric/client/internal/transport"
 )
 
 const (
@@ -76,7 +78,7 @@ func (b *batchSender) sendBatches(ctx context.Context) {
 }
 
 func (b *batchSender) takeBatch() (batch []*Submission) {
-	size, peeringSides := 0, map[string]string{}
+	size := 0
 	for len(b.ready) > 0 && len(batch) < maxQueueBatchLength {
 		next := b.ready[0]
 		switch {
@@ -85,11 +87,7 @@ func (b *batchSender) takeBatch() (batch []*Submission) {
 			b.delayed = append(b.delayed, next)
 		case len(batch) > 0 && size+len(next.encoded) > maxQueueBatchSize:
 			return batch
-		case next.hasOppositeSideIn(peeringSides):
-			// A replica of the previous release refuses by tenant, so next could pass a refused change of the same peering.
-			return batch
 		default:
-			maps.Copy(peeringSides, next.peeringSides)
 			size += len(next.encoded)
 			batch = append(batch, next)
 		}
@@ -117,30 +115,6 @@ func (s *Submission) awaitsKeyIn(set map[string]bool) bool {
 	return slices.ContainsFunc(s.keys.Awaited, func(key string) bool { return set[key] })
 }
 
-// getPeeringSides maps each peering that operations change to the tenant that changes it.
-func getPeeringSides(operations []Operation) (sides map[string]string) {
-	for index := range operations {
-		operation := &operations[index]
-		if operation.B == "" {
-			continue
-		}
-		if sides == nil {
-			sides = map[string]string{}
-		}
-		sides[getPeeringKey(operation.A, operation.B)] = operation.Tenant
-	}
-	return sides
-}
-
-func (s *Submission) hasOppositeSideIn(sides map[string]string) bool {
-	for peering, tenant := range s.peeringSides {
-		if otherTenant, exists := sides[peering]; exists && otherTenant != tenant {
-			return true
-		}
-	}
-	return false
-}
-
 func (b *batchSender) resumeDelayed() {
 	b.ready = slices.Concat(b.delayed, b.ready)
 	b.delayed, b.blockedKeys, b.retryTimer = nil, nil, nil
@@ -160,7 +134,7 @@ func (b *batchSender) processBatch(ctx context.Context, batch []*Submission) {
 			delete(b.retryDeadlines, s)
 		}
 	}
-	delete(admittedKeys, barrierKey) // Every submission has it, so it shows no progress.
+	delete(admittedKeys, BarrierKey) // Every submission has it, so it shows no progress.
 	// The timeout must not fail a long backlog that is making progress.
 	maps.DeleteFunc(b.retryDeadlines, func(s *Submission, _ time.Time) bool { return s.awaitsKeyIn(admittedKeys) })
 	for index, s := range batch {
@@ -183,7 +157,7 @@ func (b *batchSender) processBatch(ctx context.Context, batch []*Submission) {
 // recordRefusal reports whether s may be sent again. It does not expire before the refused submissions that precede and block it,
 // whose deadlines are in deadlinesByKey.
 func (b *batchSender) recordRefusal(s *Submission, deadlinesByKey map[string]time.Time) bool {
-	config := &b.queue.client.config
+	config := &b.queue.client.sender.Config
 	deadline, exists := b.retryDeadlines[s]
 	if !exists {
 		deadline = time.Now().Add(config.RetryTimeout)
@@ -218,14 +192,13 @@ func (b *batchSender) commitInValidSession(ctx context.Context, batch []*Submiss
 	}
 	defer c.sessionRenewals.Release(1)
 	// Each attempt evicts another session, so the delays must spread the queues of all clients.
-	schedule := newRetrySchedule(c.config.RetryTimeout)
-	schedule.delays.InitialInterval, schedule.delays.MaxInterval, schedule.delays.RandomizationFactor = 250*time.Millisecond, 2*time.Second, 1
+	waitForRetry := transport.NewSpreadBackoff(c.sender.Config.RetryTimeout, 250*time.Millisecond, 2*time.Second)
 	for {
 		results, err = b.commitBatch(ctx, batch)
 		if !needsNewSession(err) {
 			return results, err
 		}
-		if c.config.DisableRetry || !schedule.waitForRetry(ctx, "") {
+		if c.sender.Config.DisableRetry || !waitForRetry(ctx) {
 			return nil, cmp.Or(context.Cause(ctx), err)
 		}
 	}
@@ -241,8 +214,8 @@ func (b *batchSender) checkIdleSession(ctx context.Context) error {
 		return nil
 	}
 	r := newBatchRequest(Batch{Session: b.sessionID, Sequence: b.sequence, Transactions: make([]Transaction, 1)})
-	r.isBatch, r.isSessionRequest = false, true
-	err := b.queue.client.send(ctx, r, discardBody)
+	r.IsBatch, r.IsSessionRequest = false, true
+	err := b.queue.client.sender.Send(ctx, r, transport.DiscardBody)
 	// The response also shows that no delayed attempt of the last batch can be applied any more.
 	if isUnknownSession(err) || err == nil && idleTime > maxSessionIdleTime {
 		b.sessionID, err = "", nil
@@ -261,7 +234,7 @@ func (b *batchSender) commitBatch(ctx context.Context, batch []*Submission) (res
 	b.sequence++
 	r := newBatchRequest(b.encodeBatch(batch))
 	for _, s := range batch {
-		r.wait += s.releaseTimeout
+		r.Wait += s.releaseTimeout
 	}
 	results, err = b.queue.client.sendBatch(ctx, r, len(batch))
 	b.lastUseTime = time.Now()
@@ -272,7 +245,7 @@ func (b *batchSender) commitBatch(ctx context.Context, batch []*Submission) (res
 }
 
 // encodeBatch returns a Batch without parsing the encoded transactions again.
-func (b *batchSender) encodeBatch(batch []*Submission) encodedJSON {
+func (b *batchSender) encodeBatch(batch []*Submission) transport.EncodedJSON {
 	sessionID, _ := jsontext.AppendQuote(nil, b.sessionID) // It was decoded from JSON, so it is valid UTF-8.
 	body := fmt.Appendf(nil, `{"session":%s,"sequence":%d,"transactions":[`, sessionID, b.sequence)
 	for index, s := range batch {

@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"norvale.example/fabric/client/internal/transport"
 )
 
 func TestQueueOutlastsRepeatedEvictionOfNewSessions(t *testing.T) {
@@ -56,7 +58,7 @@ func TestHedgedAttemptDecidesTheOutcomeAfterEviction(t *testing.T) {
 			c := newVirtualClient(t, 2, func(r *http.Request) *http.Response {
 				httptrace.ContextClientTrace(r.Context()).GotConn(httptrace.GotConnInfo{})
 				if r.URL.Host == "first.invalid" {
-					sleepFor(r.Context(), time.Second)
+					transport.SleepFor(r.Context(), time.Second)
 					return newResponse(status, body)
 				}
 				return newResponse(http.StatusConflict, unknownSessionProblem)

@@ -104,7 +104,7 @@ func TestRefusedTenantDelaysOnlyTransactionsThatShareTenant(t *testing.T) {
 					results[index].Version = version
 				}
 			}
-			body, _ := json.Marshal(BatchResults{results})
+			body, _ := json.Marshal(BatchResults{Results: results})
 			return newResponse(http.StatusOK, string(body))
 		})
 		var submissions []*Submission
@@ -170,8 +170,12 @@ func TestBothSidesOfPeeringKeepTheirOrderAfterRefusal(t *testing.T) {
 		var committedTenants []string
 		queue := newScriptedQueue(t, QueueOptions{}, func(_ context.Context, batch Batch) *http.Response {
 			var results []string
+			blockedKeys := map[string]bool{} // A replica refuses what a refused transaction of the same batch blocks.
 			for _, transaction := range batch.Transactions {
-				if tenant := transaction.Operations[0].Tenant; tenant == "a" && time.Since(startTime) < refusalRetryDelay {
+				s := &Submission{keys: ListOrderingKeys(transaction.Operations)}
+				tenant := transaction.Operations[0].Tenant
+				if tenant == "a" && time.Since(startTime) < refusalRetryDelay || s.awaitsKeyIn(blockedKeys) {
+					s.addBlockedKeysTo(blockedKeys)
 					results = append(results, `{"error":{"status":429}}`)
 				} else {
 					results = append(results, `{"version":7}`)

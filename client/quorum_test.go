@@ -3,6 +3,7 @@ package client
 import (
 	"crypto/x509"
 	"fmt"
+	"net"
 	"net/http"
 	"sync"
 	"sync/atomic"
@@ -80,10 +81,10 @@ func TestLocalAnswerIsRetriedOnNewConnectionToLoadBalancer(t *testing.T) {
 		isolatedConnection.CompareAndSwap(nil, &r.RemoteAddr)
 		fmt.Fprintf(writer, `{"local":%t}`, *isolatedConnection.Load() == r.RemoteAddr)
 	})
-	c, err := New(Config{URLs: []string{"https://" + address}, TLSConfig: tlsConfig, AttemptTimeout: time.Minute})
+	config := Config{URLs: []string{"https://" + address}, TLSConfig: tlsConfig, AttemptTimeout: time.Minute}
+	c, err := newClient(config, net.DefaultResolver.LookupHost, time.Minute)
 	require.NoError(t, err)
 	defer c.Close()
-	c.endpoints[0].connectTimeout = time.Minute
 	_, err = c.ListPendingChanges(t.Context())
 	require.NoError(t, err)
 }

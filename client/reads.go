@@ -1,47 +1,21 @@
 package client
 
-import "context"
+import (
+	"context"
 
-// A Page is one part of a list, in ascending order of name.
-type Page[Item any] struct {
-	Items   []Item `json:"items"`
-	Next    string `json:"next,omitzero" doc:"Value of the after parameter for the next page. Absent on the last page."`
-	Version uint64 `json:"version" doc:"The version at which the page was read."`
-}
-
-// A Policy is everything that a tenant owns, read at one version.
-type Policy struct {
-	Version  uint64    `json:"version"`
-	Tenant   Tenant    `json:"tenant"`
-	Networks []Network `json:"networks"`
-	Ports    []Port    `json:"ports"`
-	Rules    []Rule    `json:"rules"`
-	Peerings []Peering `json:"peerings"`
-}
-
-// HostStatus is a host and the state of its switch.
-type HostStatus struct {
-	Host
-	Connected           bool    `json:"connected"`
-	AppliedVersion      *uint64 `json:"applied_version" doc:"Never decreases. Null if unknown."`
-	PendingVersion      uint64  `json:"pending_version,omitzero" doc:"The oldest version that is pending on the switch."`
-	PendingMilliseconds int64   `json:"pending_ms,omitzero" doc:"The age of pending_version."`
-	Reason              string  `json:"reason,omitzero" doc:"Why pending_version is pending."`
-	Detail              string  `json:"detail,omitzero" doc:"The error that the switch reported."`
-	Replica             string  `json:"replica,omitzero" doc:"The replica that serves the switch."`
-	SoftwareVersion     string  `json:"software_version,omitzero"`
-}
+	"norvale.example/fabric/client/internal/transport"
+)
 
 func getResource[Resource any](ctx context.Context, c *Client, pathComponents ...string) (Resource, error) {
-	return call[Resource](ctx, c, request{path: buildPath(pathComponents...)})
+	return transport.Call[Resource](ctx, c.sender, transport.Request{Path: transport.BuildPath(pathComponents...)})
 }
 
 // listResources concatenates all pages of a list. Different pages may be read at different versions.
 func listResources[Item any](ctx context.Context, c *Client, pathComponents ...string) ([]Item, error) {
-	r := request{path: buildPath(pathComponents...)}
+	r := transport.Request{Path: transport.BuildPath(pathComponents...)}
 	items := []Item{}
 	for {
-		page, err := call[Page[Item]](ctx, c, r)
+		page, err := transport.Call[Page[Item]](ctx, c.sender, r)
 		if err != nil {
 			return nil, err
 		}
@@ -49,7 +23,7 @@ func listResources[Item any](ctx context.Context, c *Client, pathComponents ...s
 		if page.Next == "" {
 			return items, nil
 		}
-		r.setParameter("after", page.Next)
+		r.SetParameter("after", page.Next)
 	}
 }
 

@@ -8,13 +8,15 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"norvale.example/fabric/client/internal/transport"
 )
 
 type slowCommitTransport struct{ commitDuration time.Duration }
 
 func (s slowCommitTransport) RoundTrip(r *http.Request) (*http.Response, error) {
 	httptrace.ContextClientTrace(r.Context()).GotConn(httptrace.GotConnInfo{})
-	if !sleepFor(r.Context(), s.commitDuration) {
+	if !transport.SleepFor(r.Context(), s.commitDuration) {
 		return nil, context.Cause(r.Context())
 	}
 	return newResponse(http.StatusOK, `{"version":1,"id":"session","results":[{"version":1}]}`), nil
@@ -76,7 +78,7 @@ func TestOpenAttemptDoesNotExtendTheCall(t *testing.T) {
 		require.NoError(t, err)
 		startTime := time.Now()
 		_, err = c.Commit(t.Context(), Operation{})
-		require.ErrorIs(t, err, errNoResponse)
+		require.ErrorIs(t, err, transport.ErrNoResponse)
 		require.True(t, IsOutcomeUnknown(err))
 		require.WithinDuration(t, startTime.Add(defaultRetryTimeout), time.Now(), time.Second)
 	})

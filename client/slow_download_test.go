@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"norvale.example/fabric/client/internal/transport"
 )
 
 // A discardingListener's connections discard their input once discardsInput is set, so that the server acknowledges no ping.
@@ -45,7 +47,7 @@ func TestDownloadOutlastsUnacknowledgedPing(t *testing.T) {
 		for range 3 {
 			_, _ = io.WriteString(writer, " ")
 			_ = http.NewResponseController(writer).Flush()
-			sleepFor(r.Context(), defaultConnectTimeout+time.Second)
+			transport.SleepFor(r.Context(), transport.DefaultConnectTimeout+time.Second)
 		}
 		_, _ = io.WriteString(writer, "{}")
 	}))

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"norvale.example/fabric/client/internal/transport"
 )
 
 func TestSlowUploadIsNotAbandoned(t *testing.T) {
@@ -22,12 +24,12 @@ func TestSlowUploadIsNotAbandoned(t *testing.T) {
 					}
 					for buffer := make([]byte, largestRead); ; {
 						size, _ := read(buffer)
-						if size == 0 || !sleepFor(r.Context(), time.Duration(size)*time.Second/bytesPerSecond) {
+						if size == 0 || !transport.SleepFor(r.Context(), time.Duration(size)*time.Second/bytesPerSecond) {
 							return newResponse(http.StatusOK, `{"version":7}`)
 						}
 					}
 				})
-				c.config.DisableRetry = !isBuffered
+				c.sender.Config.DisableRetry = !isBuffered
 				_, err := c.Commit(t.Context(), Operation{Name: strings.Repeat("a", 8*bytesPerSecond)})
 				require.NoError(t, err)
 			})
@@ -38,7 +40,7 @@ func TestSlowUploadIsNotAbandoned(t *testing.T) {
 func TestHedgeAfterRetryDeadlineIsFollowedByAttempt(t *testing.T) {
 	runOnVirtualClock(t, func(t *testing.T) {
 		c := newVirtualClient(t, 2, newPausedCluster(3*time.Second).respond)
-		c.config.RetryTimeout = 2 * time.Second
+		c.sender.Config.RetryTimeout = 2 * time.Second
 		_, err := c.GetPolicy(t.Context(), "acme")
 		require.NoError(t, err)
 	})
@@ -48,7 +50,7 @@ func TestWriteOnPausedReplicaIsRetriedDespiteShortTimeout(t *testing.T) {
 	runOnVirtualClock(t, func(t *testing.T) {
 		cluster := newPausedCluster(0)
 		c := newVirtualClient(t, 2, cluster.respond)
-		c.config.RetryTimeout = 2 * time.Second
+		c.sender.Config.RetryTimeout = 2 * time.Second
 		_, err := c.Commit(t.Context(), Operation{})
 		require.NoError(t, err)
 		require.EqualValues(t, 2, cluster.requestCount.Load())

@@ -191,7 +191,7 @@ func (i *invocation) finishApply(input *policyInput, plan *policyfile.Plan, resu
 			return fmt.Errorf("version %d is committed, but its wait ended: %w", result.Version, err)
 		}
 	}
-	return errors.Join(i.reportCommit(result, planOutput{&result, plan.Changes, plan.Warnings}), plan.OmissionErr)
+	return i.reportCommit(result, planOutput{&result, plan.Changes, plan.Warnings})
 }
 
 // checkTenantIDs returns an error if a tenant was replaced, because a wait for its name then omits the former tenant's changes.
@@ -220,18 +220,6 @@ func (i *invocation) commitPlan(input *policyInput, plan *policyfile.Plan, optio
 	deadline := time.Now().Add(i.getTimeout())
 	for {
 		result, err := i.client.CommitWithOptions(i.ctx, plan.Operations, options)
-		if client.HasStatus(err, http.StatusUnprocessableEntity) {
-			return result, fmt.Errorf("%w; below feature level 3, that includes an equal invocation on an earlier state, which may have been committed", err)
-		}
-		if plan.RemoveBlockedWithdrawal(err) {
-			if len(plan.Changes) == 0 {
-				return client.TransactionResult{}, plan.OmissionErr
-			}
-			if options.IdempotencyKey != "" {
-				options.IdempotencyKey += "+" // The key belongs to the rejected operations.
-			}
-			continue
-		}
 		// The user's idempotency key now belongs to the rejected operations.
 		if !plan.IsOutdated(err) || options.IdempotencyKey != "" || time.Now().After(deadline) {
 			return result, plan.LocateError(err)
@@ -263,8 +251,7 @@ func (i *invocation) waitForTenants(policies []*policyfile.Policy, committedVers
 	for _, sendQuery := range queries {
 		// Without a wait, a query would be retried for the whole timeout.
 		enforcement, err := sendQuery(client.EnforcementOptions{Wait: max(time.Until(deadline), time.Millisecond)})
-		// A 404 beside a local result is from an earlier release that lacks the route, and says nothing about the quorum.
-		if err != nil && (!enforcement.Local || i.ctx.Err() != nil || client.HasStatus(err, http.StatusNotFound)) {
+		if err != nil && (!enforcement.Local || i.ctx.Err() != nil) {
 			return nil, err
 		}
 		total.Enforced, total.Local = total.Enforced && enforcement.Enforced, enforcement.Local

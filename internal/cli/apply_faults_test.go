@@ -113,12 +113,3 @@ func TestApplyIsPendingIfTheQuorumIsLostAfterEnforcement(t *testing.T) {
 		replica.ServeHTTP(writer, r)
 	}).requireFailure("only a replica with a quorum", "apply -f - --wait --timeout 3s", "tenant: acme")
 }
-
-func TestApplyNamesTheRouteThatAnEarlierReleaseLacks(t *testing.T) {
-	newFixtureWithTenants(t).startProxy(func(writer http.ResponseWriter, r *http.Request, replica http.Handler) {
-		if strings.HasSuffix(r.URL.Path, "/acme/enforcement") {
-			r.URL.Path += "-unknown"
-		}
-		replica.ServeHTTP(writer, r)
-	}).requireFailure("no route matches", "apply -f - --wait=10ms", "tenant: acme")
-}

@@ -76,21 +76,6 @@ func TestPruneWithdrawsOnlyItsOwnRequest(t *testing.T) {
 	require.Equal(t, "globex/web", peerings[0].A)
 }
 
-func TestPruneBelowLevel3AppliesAllButTheWithdrawal(t *testing.T) {
-	f := newFixtureWithTenants(t)
-	f.createMutualRequests()
-	f.requireSuccess(putRule + "allow")
-	f.interceptWrites(func(transaction client.Transaction) *client.Problem {
-		for index, operation := range transaction.Operations {
-			if operation.Type == client.OperationPeeringDelete {
-				return &client.Problem{Status: http.StatusPreconditionFailed, Detail: "differs", Field: "expected_version", OperationIndex: &index}
-			}
-		}
-		return nil
-	}).requireFailure("is not withdrawn", "apply --prune -t acme -f - --idempotency-key key", "peerings: []", "rules: []")
-	f.requireFailure("HTTP 404", "rule get ssh -t acme")
-}
-
 func TestPruneKeepsPeeringThatListedRuleNames(t *testing.T) {
 	f := newFixtureWithTenants(t)
 	f.requireSuccess("peering create acme/web globex/web")

@@ -58,7 +58,7 @@ func formatPortLimits(limits *client.PortLimits) (settings []string) {
 
 func (a *application) newQuotaCommand() *cobra.Command {
 	operation := &client.Operation{Type: client.OperationTenantUpdate, Quota: &client.Quota{}}
-	update := &partialUpdate{readCurrent: readQuota}
+	update := &partialUpdate{}
 	command := a.newUpdateCommand("set-quota NAME", "Change the given limits of a tenant", operation, update,
 		bindArguments(&operation.Tenant), bindLimitFlags(operation.Quota))
 	update.flagNames = addLimitFlags[client.Quota](command, "new `limit`; 0 selects the default")
@@ -70,15 +70,9 @@ func bindLimitFlags[Limits any](limits *Limits) operationStep {
 	return func(i *invocation, _ *client.Operation) error { return applyLimitFlags(i, limits) }
 }
 
-func readQuota(i *invocation, operation *client.Operation) (uint64, error) {
-	tenant, err := i.client.GetTenant(i.ctx, operation.Tenant)
-	operation.Quota, operation.ExpectedID = &tenant.Quota, cmp.Or(operation.ExpectedID, &tenant.ID)
-	return tenant.Version, cmp.Or(err, applyLimitFlags(i, operation.Quota))
-}
-
 func (a *application) newPortLimitsCommand() *cobra.Command {
 	operation := &client.Operation{Type: client.OperationPortUpdate, Limits: &client.PortLimits{}}
-	update := &partialUpdate{readCurrent: readPortLimits}
+	update := &partialUpdate{}
 	command := a.newUpdateCommand("set-limits NAME", "Change the given traffic limits of a port (administrators only)",
 		operation, update, setTenant, setName, bindLimitFlags(operation.Limits))
 	command.Example = "  fabricctl port set-limits web-1 -t acme --bits-per-second 100000000 --concurrent-connections 10000"
@@ -87,13 +81,7 @@ func (a *application) newPortLimitsCommand() *cobra.Command {
 	return command
 }
 
-func readPortLimits(i *invocation, operation *client.Operation) (uint64, error) {
-	port, err := i.client.GetPort(i.ctx, operation.Tenant, operation.Name)
-	operation.Limits = cmp.Or(port.Limits, &client.PortLimits{})
-	return port.Version, cmp.Or(err, applyLimitFlags(i, operation.Limits))
-}
-
-// setInitialLimits leaves the field absent unless a limit is set, so that the operation needs no feature level.
+// setInitialLimits leaves the field absent unless a limit is set.
 func setInitialLimits(i *invocation, operation *client.Operation) error {
 	var limits client.PortLimits
 	err := applyLimitFlags(i, &limits)

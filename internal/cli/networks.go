@@ -46,7 +46,7 @@ func (a *application) newNetworkCommand() *cobra.Command {
 	markFlagsRequired(create, "cidr")
 	update := a.newUpdateCommand("update NAME", "Change the given DHCP options of a network",
 		&client.Operation{Type: client.OperationNetworkUpdate, Network: network},
-		&partialUpdate{flagNames: []string{"mtu", "dns-servers"}, readCurrent: keepNetworkOptions},
+		&partialUpdate{flagNames: []string{"mtu", "dns-servers"}},
 		setTenant, bindArguments(&network.Name))
 	for _, command := range []*cobra.Command{create, update} {
 		command.Flags().IntVar(&network.MTU, "mtu", 0, "MTU in `bytes` that DHCP announces; 0 derives it from the underlay")
@@ -54,18 +54,6 @@ func (a *application) newNetworkCommand() *cobra.Command {
 	}
 	update.MarkFlagsOneRequired("mtu", "dns-servers")
 	return networkKind.newCommand(a, create, update)
-}
-
-// keepNetworkOptions copies the options without a flag from the current network.
-func keepNetworkOptions(i *invocation, operation *client.Operation) (uint64, error) {
-	current, err := i.client.GetNetwork(i.ctx, operation.Tenant, operation.Network.Name)
-	if !i.flags.Changed("mtu") {
-		operation.Network.MTU = current.MTU
-	}
-	if !i.flags.Changed("dns-servers") {
-		operation.Network.DNSServers = current.DNSServers
-	}
-	return current.Version, err
 }
 
 func (a *application) newPeeringCommand() *cobra.Command {

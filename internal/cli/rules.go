@@ -151,17 +151,13 @@ func (f *ruleFlags) completeOperation(i *invocation, operation *client.Operation
 }
 
 // commitOperation leaves the remote network's name to the controller if there is an idempotency key, so that a repetition
-// has the same request whatever the name resolves to by then. Feature level 1 refuses that before it uses the key.
+// has the same request whatever the name resolves to by then.
 func (f *ruleFlags) commitOperation(
 	i *invocation, operation client.Operation, options client.CommitOptions,
 ) (client.TransactionResult, error) {
 	if options.IdempotencyKey != "" && operation.Rule.RemoteNetwork != 0 && !policyfile.IsNetworkID(f.rule.RemoteNetwork) {
-		named := operation
-		named.Rule, named.RemoteNetworkName = new(*operation.Rule), f.rule.RemoteNetwork
-		named.Rule.RemoteNetwork = 0
-		if result, err := i.commitOperation(named, options); !isFieldUnsupported(err, "remote_network_name") {
-			return result, err
-		}
+		operation.Rule, operation.RemoteNetworkName = new(*operation.Rule), f.rule.RemoteNetwork
+		operation.Rule.RemoteNetwork = 0
 	}
 	return i.commitOperation(operation, options)
 }

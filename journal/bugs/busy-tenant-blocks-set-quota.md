@@ -2,16 +2,17 @@
 
 Below feature level 3, the fix of `set-quota-lost-update` lets a busy tenant block `tenant set-quota`.
 
-- **Status:** partly fixed
-- **Remains:** Below feature level 3, `tenant set-quota` that omits a limit fails with 412 for a tenant that changes continuously, and with 422 when it is repeated with its key.
+- **Status:** fixed
 - **Found by:** an independent check of the clients' fixes.
 - **Symptom:** 412 for every command while the tenant made 400 changes a second.
 - **Cause:** The only precondition there is the tenant's version, which each of its changes raises.
 - **Fix:** A command with every limit copies nothing and needs no precondition, and the refusal names those flags. A first attempt dropped the precondition after five conflicts or with a key, which lost updates (`keyed-set-quota-loses-update`). Levels 1 and 2 have no precondition on the quota alone, and their results cannot change.
 - **Cost:** None.
-- **Test:** `TestSetQuotaOfBusyTenantBelowLevel3` asserts the command with every limit, and expects the remaining refusal.
+- **Test:** `TestBusyTenantCannotBlockSetQuota`.
 
-## Why the rest has no fix
+## Why levels 1 and 2 had no fix
+
+Since 0.4.0 those levels accept no write, and the fallback is deleted.
 
 Below level 3, `tenant_update` replaces the whole quota, and its only preconditions are the tenant's id and version. Between the command's read
 and its write, let another request change either a rule or an omitted limit. Both give the tenant the same id and version, so any transaction or

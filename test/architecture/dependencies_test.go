@@ -44,6 +44,8 @@ func TestImportRules(t *testing.T) {
 		{"wire", "Deps", "./internal/wire/...", `^internal/(controller|vswitch|cli)\b`},
 		{"platform", "Deps", "./internal/platform/...", `^internal/(controller|vswitch|cli|wire|lab)\b`},
 		{"client", "Deps", "./client", `^internal/(controller|vswitch|cli|wire|lab|platform)\b`},
+		{"API types do no I/O", "Deps", "./client/apitypes", `^(net/http|client|client/internal/.*)$`},
+		{"client transport", "Deps", "./client/internal/transport", `^client$`},
 		{"product has no test code", "Deps", "./cmd/fabric-switch ./cmd/fabric-controller ./cmd/fabricctl",
 			`^internal/(lab/|testutil|.*/\w+test$)`},
 		{"checker is independent", "Deps", "./internal/lab/check/...", `^internal/(controller|vswitch|wire/flowtable)\b`},

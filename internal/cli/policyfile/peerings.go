@@ -159,9 +159,6 @@ func planPeeringDeletion(p *tenantPlanner, current *client.Peering) (operation *
 	if listed != nil && listed.resource.State == "" {
 		return nil, listed.source.newError("", omittedPeeringFormat, p.desired.Tenant)
 	}
-	if name := formatPeeringName(current.A, current.B); p.incomingRequests[name] {
-		p.mutualRequests = append(p.mutualRequests, name)
-	}
 	// A request belongs to its sender alone.
 	if current.State == client.PeeringRequested || p.claimPeering(current) {
 		operation = buildPeeringDeletion(current)

@@ -38,11 +38,7 @@ type Plan struct {
 	LatestVersion uint64
 	// TenantIDs has the id of each tenant that existed, by name.
 	TenantIDs map[string]uint64
-	// OmissionErr reports what RemoveBlockedWithdrawal has removed.
-	OmissionErr error
-	// mutualRequests has the names of the peerings to withdraw that the other tenant has requested too.
-	mutualRequests []string
-	sources        []source // Parallel to Operations. An operation that pruning needs has the zero source.
+	sources   []source // Parallel to Operations. An operation that pruning needs has the zero source.
 }
 
 // findRejection returns nil unless err is the controller's rejection of one of p.Operations.
@@ -73,25 +69,6 @@ func (p *Plan) HasSameEffect(other *Plan) bool {
 		}
 		return reflect.DeepEqual(a, b)
 	})
-}
-
-// RemoveBlockedWithdrawal removes the operation that err rejects, if it withdraws one of two mutual requests. A cluster
-// below feature level 3 can only delete both.
-func (p *Plan) RemoveBlockedWithdrawal(err error) bool {
-	problem := p.findRejection(err)
-	if problem == nil || problem.Field != "expected_version" {
-		return false
-	}
-	index := *problem.OperationIndex
-	name := formatPeeringName(p.Operations[index].A, p.Operations[index].B)
-	if p.Operations[index].Type != client.OperationPeeringDelete || !slices.Contains(p.mutualRequests, name) {
-		return false
-	}
-	p.Operations, p.sources = slices.Delete(p.Operations, index, index+1), slices.Delete(p.sources, index, index+1)
-	p.Changes = slices.DeleteFunc(p.Changes, func(change Change) bool { return change.Action == ActionDelete && change.Name == name })
-	p.OmissionErr = errors.Join(p.OmissionErr, fmt.Errorf("the peering request %q is not withdrawn, because the other tenant has one too: "+
-		"that needs feature level 3, and `fabricctl peering delete %[1]s` deletes both", name))
-	return true
 }
 
 // LocateError prefixes the controller's rejection of p.Operations with the file, line and field that caused it.

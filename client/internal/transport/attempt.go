@@ -1,4 +1,4 @@
-package client
+package transport
 
 import (
 	"bytes"
@@ -15,21 +15,17 @@ import (
 	"time"
 
 	"github.com/go-json-experiment/json"
+
+	"norvale.example/fabric/client/apitypes"
 )
 
-const (
-	maxProblemSize = 64 << 10
-	// WatchProgressInterval is the longest time for which a working replica sends nothing on a watch stream.
-	WatchProgressInterval = 2 * time.Second
-	// KeySequenceHeader repeats the value of the latest response, or is 0. It bounds the age of a request without a clock.
-	KeySequenceHeader = "Fabric-Key-Sequence"
-)
+const maxProblemSize = 64 << 10
 
-var errNoResponse = errors.New("no response")
+var ErrNoResponse = errors.New("no response")
 
 // An attempt is one HTTP exchange with one replica.
 type attempt struct {
-	request
+	Request
 	encodedBody   []byte
 	readBody      func(io.Reader) error
 	authorization string
@@ -66,16 +62,16 @@ func (a *attempt) hasUnknownOutcome(err error) bool {
 	return a.isRepeated.Load() || a.isConnected.Load() && mayHaveCommitted(err)
 }
 
-// A readerFunc implements io.Reader.
-type readerFunc func(buffer []byte) (int, error)
+// A ReaderFunc implements io.Reader.
+type ReaderFunc func(buffer []byte) (int, error)
 
-func (f readerFunc) Read(buffer []byte) (int, error) { return f(buffer) }
+func (f ReaderFunc) Read(buffer []byte) (int, error) { return f(buffer) }
 
 func (a *attempt) exchangeMessages(ctx context.Context) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	timer := time.AfterFunc(a.timeout, func() {
-		err := fmt.Errorf("%w within %s", errNoResponse, a.timeout)
+		err := fmt.Errorf("%w within %s", ErrNoResponse, a.timeout)
 		if a.reportTimeout != nil && a.isConnected.Load() {
 			a.reportTimeout(err)
 		} else {
@@ -85,7 +81,7 @@ func (a *attempt) exchangeMessages(ctx context.Context) error {
 	defer timer.Stop()
 	explainError := func(err error) error {
 		if cause := context.Cause(ctx); cause != nil { // The HTTP/2 transport reports only "context canceled".
-			return fmt.Errorf("%s: %w", a.baseURL+a.path, cause)
+			return fmt.Errorf("%s: %w", a.baseURL+a.Path, cause)
 		}
 		return err
 	}
@@ -108,7 +104,7 @@ func (a *attempt) exchangeMessages(ctx context.Context) error {
 	if a.endpoint != nil {
 		a.endpoint.resetSilence(a.httpClient)
 	}
-	if sequence, err := strconv.ParseUint(response.Header.Get(KeySequenceHeader), 10, 64); err == nil && a.keySequence != nil {
+	if sequence, err := strconv.ParseUint(response.Header.Get(apitypes.KeySequenceHeader), 10, 64); err == nil && a.keySequence != nil {
 		a.keySequence.Store(sequence)
 	}
 	if response.StatusCode != http.StatusOK {
@@ -117,7 +113,7 @@ func (a *attempt) exchangeMessages(ctx context.Context) error {
 	}
 	// The timer runs only during a read, so that a slow consumer does not count against the replica.
 	timer.Stop()
-	return a.readBody(readerFunc(func(buffer []byte) (int, error) {
+	return a.readBody(ReaderFunc(func(buffer []byte) (int, error) {
 		timer.Reset(a.timeout)
 		defer timer.Stop()
 		size, err := response.Body.Read(buffer)
@@ -167,18 +163,18 @@ func (a *attempt) sendRequest(ctx context.Context, reportProgress func()) (*http
 
 // newHTTPRequest returns a request that calls reportProgress whenever the transport takes a part of its body.
 func (a *attempt) newHTTPRequest(ctx context.Context, reportProgress func()) (*http.Request, error) {
-	httpRequest, err := http.NewRequestWithContext(ctx, a.method, a.baseURL+a.path, nil)
+	httpRequest, err := http.NewRequestWithContext(ctx, a.Method, a.baseURL+a.Path, nil)
 	if err != nil {
 		return nil, err
 	}
-	httpRequest.URL.RawQuery = a.query.Encode()
-	maps.Copy(httpRequest.Header, a.header)
+	httpRequest.URL.RawQuery = a.Query.Encode()
+	maps.Copy(httpRequest.Header, a.Header)
 	httpRequest.Header.Set("Authorization", a.authorization)
 	if a.keySequence != nil {
-		httpRequest.Header.Set(KeySequenceHeader, strconv.FormatUint(a.keySequence.Load(), 10))
+		httpRequest.Header.Set(apitypes.KeySequenceHeader, strconv.FormatUint(a.keySequence.Load(), 10))
 	}
-	if a.idempotencyKey != "" {
-		httpRequest.Header.Set("Idempotency-Key", a.idempotencyKey)
+	if a.IdempotencyKey != "" {
+		httpRequest.Header.Set("Idempotency-Key", a.IdempotencyKey)
 	}
 	if a.encodedBody == nil {
 		return httpRequest, nil
@@ -187,7 +183,7 @@ func (a *attempt) newHTTPRequest(ctx context.Context, reportProgress func()) (*h
 	httpRequest.ContentLength = int64(len(a.encodedBody))
 	httpRequest.GetBody = func() (io.ReadCloser, error) {
 		body := bytes.NewReader(a.encodedBody)
-		return io.NopCloser(readerFunc(func(buffer []byte) (int, error) {
+		return io.NopCloser(ReaderFunc(func(buffer []byte) (int, error) {
 			reportProgress()
 			if body.Len() > 0 && a.window.isExpired() {
 				return 0, errRepetitionUnsafe
@@ -219,11 +215,11 @@ func readProblem(baseURL string, response *http.Response) error {
 	if err != nil {
 		return fmt.Errorf("read response with status %d: %w", response.StatusCode, err)
 	}
-	problem := &Problem{}
+	problem := &apitypes.Problem{}
 	if json.Unmarshal(content, problem) != nil || problem.Detail == "" {
 		title := http.StatusText(response.StatusCode)
 		detail := fmt.Sprintf("a proxy or another service at %s answered %q", baseURL, title)
-		problem = &Problem{Title: title, Detail: detail}
+		problem = &apitypes.Problem{Title: title, Detail: detail}
 	}
 	problem.Status = response.StatusCode
 	return problem

@@ -1,4 +1,4 @@
-package client
+package transport
 
 import (
 	"context"
@@ -13,7 +13,8 @@ import (
 )
 
 const (
-	defaultConnectTimeout = 2 * time.Second
+	// DefaultConnectTimeout is the product's Config.ConnectTimeout.
+	DefaultConnectTimeout = 2 * time.Second
 	// idleConnectionTimeout is shorter than a replica's, so that the client is the side that closes.
 	idleConnectionTimeout = 4 * time.Minute
 	pingTimeout           = 10 * time.Minute
@@ -43,13 +44,13 @@ type endpoint struct {
 	addresses []string
 }
 
-func newEndpoint(url string, tlsConfig *tls.Config, customTransport http.RoundTripper) *endpoint {
+func newEndpoint(url string, config Config) *endpoint {
 	e := &endpoint{
-		url: url, tlsConfig: tlsConfig, lookUpHost: net.DefaultResolver.LookupHost,
-		connectTimeout: defaultConnectTimeout, hasCustomTransport: customTransport != nil,
+		url: url, tlsConfig: config.TLSConfig, lookUpHost: config.LookUpHost,
+		connectTimeout: config.ConnectTimeout, hasCustomTransport: config.Transport != nil,
 	}
 	if e.hasCustomTransport {
-		e.httpClient = &http.Client{CheckRedirect: checkRedirect, Transport: customTransport}
+		e.httpClient = &http.Client{CheckRedirect: checkRedirect, Transport: config.Transport}
 	} else {
 		e.httpClient = e.newHTTPClient()
 	}

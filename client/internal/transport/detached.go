@@ -1,4 +1,4 @@
-package client
+package transport
 
 import (
 	"bytes"
@@ -15,7 +15,7 @@ import (
 type detachedAttempt struct {
 	attempt
 	cancel   context.CancelCauseFunc
-	timedOut context.Context // Ends with errNoResponse if the exchange outlives its timeout.
+	timedOut context.Context // Ends with ErrNoResponse if the exchange outlives its timeout.
 	done     chan struct{}   // Closed when the other fields are final.
 	response []byte
 	err      error
@@ -23,7 +23,7 @@ type detachedAttempt struct {
 
 // exchangeOrDetach is exchangeMessages on hedgeCtx. If it sets a.detached, the exchange continues on ctx.
 func (a *attempt) exchangeOrDetach(ctx, hedgeCtx context.Context) error {
-	if !a.isBatch && !a.outlivesTimeout {
+	if !a.IsBatch && !a.outlivesTimeout {
 		return a.exchangeMessages(hedgeCtx)
 	}
 	d := a.startDetached(ctx)
@@ -32,11 +32,11 @@ func (a *attempt) exchangeOrDetach(ctx, hedgeCtx context.Context) error {
 	case <-d.timedOut.Done():
 		a.detached = d
 		a.isConnected.Store(true) // The outcome is unknown, as after any timeout.
-		return fmt.Errorf("%s: %w", a.baseURL+a.path, context.Cause(d.timedOut))
+		return fmt.Errorf("%s: %w", a.baseURL+a.Path, context.Cause(d.timedOut))
 	case <-hedgeCtx.Done():
-		if a.isBatch && ctx.Err() == nil {
+		if a.IsBatch && ctx.Err() == nil {
 			a.detached = d
-			return fmt.Errorf("%s: %w", a.baseURL+a.path, errReplicaStalled)
+			return fmt.Errorf("%s: %w", a.baseURL+a.Path, errReplicaStalled)
 		}
 		d.cancel(context.Cause(hedgeCtx))
 	}
@@ -45,7 +45,7 @@ func (a *attempt) exchangeOrDetach(ctx, hedgeCtx context.Context) error {
 
 func (a *attempt) startDetached(ctx context.Context) *detachedAttempt {
 	d := &detachedAttempt{done: make(chan struct{}), timedOut: context.Background(), attempt: attempt{
-		request: a.request, encodedBody: a.encodedBody, authorization: a.authorization, keySequence: a.keySequence,
+		Request: a.Request, encodedBody: a.encodedBody, authorization: a.authorization, keySequence: a.keySequence,
 		baseURL: a.baseURL, httpClient: a.httpClient, endpoint: a.endpoint, timeout: a.timeout, window: a.window, upload: a.upload,
 	}}
 	if a.outlivesTimeout {
@@ -66,7 +66,7 @@ func (a *attempt) startDetached(ctx context.Context) *detachedAttempt {
 
 // adoptResult waits for d until its timeout, and makes its result that of a.
 func (a *attempt) adoptResult(d *detachedAttempt) error {
-	if waitUntilClosed(d.timedOut, d.done) != nil {
+	if WaitUntilClosed(d.timedOut, d.done) != nil {
 		d.cancel(context.Cause(d.timedOut))
 		<-d.done
 	}
@@ -86,5 +86,19 @@ func (a *attempt) hasOpenExchange() bool {
 		return false
 	default:
 		return true
+	}
+}
+
+// WaitUntilClosed returns nil for a closed channel even if ctx has ended.
+func WaitUntilClosed(ctx context.Context, channel <-chan struct{}) error {
+	select {
+	case <-channel:
+	case <-ctx.Done():
+	}
+	select {
+	case <-channel:
+		return nil
+	default:
+		return context.Cause(ctx)
 	}
 }

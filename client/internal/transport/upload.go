@@ -1,4 +1,4 @@
-package client
+package transport
 
 import (
 	"context"
@@ -50,7 +50,7 @@ func (m *uploadMonitor) checkProgress() bool {
 }
 
 func (m *uploadMonitor) watchProgress(ctx context.Context, reportProgress func()) {
-	for sleepFor(ctx, uploadCheckInterval) {
+	for SleepFor(ctx, uploadCheckInterval) {
 		if m.checkProgress() {
 			reportProgress()
 		}
@@ -70,7 +70,7 @@ func (m *uploadMonitor) waitWhileUploading(ctx context.Context) {
 			progressTime, previousOffset = time.Now(), acknowledgedOffset
 		}
 		isStalled := time.Since(progressTime) > uploadCheckInterval+progressTime.Sub(startTime)
-		if acknowledgedOffset == writtenOffset || isStalled || !sleepFor(ctx, probeDelay) {
+		if acknowledgedOffset == writtenOffset || isStalled || !SleepFor(ctx, probeDelay) {
 			return
 		}
 	}

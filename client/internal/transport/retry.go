@@ -1,4 +1,4 @@
-package client
+package transport
 
 import (
 	"context"
@@ -14,6 +14,8 @@ import (
 	"time"
 
 	"github.com/cenkalti/backoff/v5"
+
+	"norvale.example/fabric/client/apitypes"
 )
 
 // maxWriteDoublingCount doublings of the default AttemptTimeout reach a replica's longest timeout for a commit.
@@ -24,25 +26,24 @@ var errLateResponse = errors.New("an earlier attempt has received a response")
 
 type retryObserverKey struct{}
 
-// WithRetryObserver returns a context whose calls pass the error of a failed attempt to observeRetry before they repeat it.
-// Concurrent calls run observeRetry concurrently.
+// WithRetryObserver implements client.WithRetryObserver.
 func WithRetryObserver(ctx context.Context, observeRetry func(error)) context.Context {
 	return context.WithValue(ctx, retryObserverKey{}, observeRetry)
 }
 
-// send attempts r on one replica after another until readBody accepts a successful response, the error is
+// Send attempts r on one replica after another until readBody accepts a successful response, the error is
 // permanent or the retry timeout expires.
-func (c *Client) send(ctx context.Context, r request, readBody func(io.Reader) error) error {
-	if path.Clean(r.path) != r.path { // A server or proxy would select another route.
-		return fmt.Errorf("request to %s: %w", r.path, errInvalidName)
+func (c *Sender) Send(ctx context.Context, r Request, readBody func(io.Reader) error) error {
+	if path.Clean(r.Path) != r.Path { // A server or proxy would select another route.
+		return fmt.Errorf("request to %s: %w", r.Path, errInvalidName)
 	}
 	body, err := r.encodeBody()
 	if err != nil {
-		return fmt.Errorf("encode request to %s: %w", r.path, err)
+		return fmt.Errorf("encode request to %s: %w", r.Path, err)
 	}
-	schedule := newRetrySchedule(c.config.RetryTimeout + r.wait)
+	schedule := newRetrySchedule(c.Config.RetryTimeout + r.Wait)
 	var window *repetitionWindow
-	if r.isWrite() && !r.isBatch { // A session refuses a batch whose result it no longer has.
+	if r.isWrite() && !r.IsBatch { // A session refuses a batch whose result it no longer has.
 		window = &repetitionWindow{}
 	}
 	ctx, cancelAttempts := context.WithCancelCause(ctx)
@@ -52,7 +53,7 @@ func (c *Client) send(ctx context.Context, r request, readBody func(io.Reader) e
 	defer cancelAttempts(nil)
 	isOutcomeUnknown, hasRenewedKeySequence := false, false
 	for isRetried := true; isRetried; {
-		current, startTime := &attempt{request: r, encodedBody: body, readBody: readBody, window: window}, time.Now()
+		current, startTime := &attempt{Request: r, encodedBody: body, readBody: readBody, window: window}, time.Now()
 		// Several open attempts would share the bandwidth of a proxy that buffers their bodies.
 		current.outlivesTimeout = r.hasHiddenProgress() && !slices.ContainsFunc(detached, (*attempt).hasOpenExchange)
 		err = c.runAttempt(ctx, current, schedule)
@@ -76,8 +77,8 @@ func (c *Client) send(ctx context.Context, r request, readBody func(io.Reader) e
 			window.clearStart()
 		}
 		// A stalled replica must not use up the whole timeout of a request that cannot be hedged.
-		schedule.ignoresDeadline = current.hasReplacement.Load() && isReplicaFailure(err) && startTime.Before(schedule.deadline)
-		if problem, isProblem := errors.AsType[*Problem](err); isProblem && problem.KeySequence != 0 {
+		schedule.ignoresDeadline = current.hasReplacement.Load() && IsReplicaFailure(err) && startTime.Before(schedule.deadline)
+		if problem, isProblem := errors.AsType[*apitypes.Problem](err); isProblem && problem.KeySequence != 0 {
 			c.keySequence.Store(problem.KeySequence)
 			current.renewsKeySequence, hasRenewedKeySequence = !hasRenewedKeySequence, true
 			schedule.ignoresDeadline = current.renewsKeySequence
@@ -92,36 +93,36 @@ func (c *Client) send(ctx context.Context, r request, readBody func(io.Reader) e
 		}
 		isOutcomeUnknown = isOutcomeUnknown || a.hasUnknownOutcome(detachedErr)
 	}
-	if schedule.untrustedErr != nil && !isUntrusted(err) && isReplicaFailure(err) {
+	if schedule.untrustedErr != nil && !isUntrusted(err) && IsReplicaFailure(err) {
 		err = fmt.Errorf("%w; earlier attempt: %s", err, schedule.untrustedErr.Error())
 	}
 	if isOutcomeUnknown && r.isWrite() {
-		return markOutcomeUnknown(err)
+		return MarkOutcomeUnknown(err)
 	}
 	return err
 }
 
-// markOutcomeUnknown takes the error of a write's last attempt, whose text may say that it had no effect.
-func markOutcomeUnknown(err error) error {
+// MarkOutcomeUnknown takes the error of a write's last attempt, whose text may say that it had no effect.
+func MarkOutcomeUnknown(err error) error {
 	if !mayHaveCommitted(err) {
-		return fmt.Errorf("last attempt: %w; %w by an earlier attempt", err, errOutcomeUnknown)
+		return fmt.Errorf("last attempt: %w; %w by an earlier attempt", err, ErrOutcomeUnknown)
 	}
-	return fmt.Errorf("%w; %w", err, errOutcomeUnknown)
+	return fmt.Errorf("%w; %w", err, ErrOutcomeUnknown)
 }
 
 // prepareRetry waits until the next attempt may start after a failed with err. Otherwise it returns false and the call's error.
-func (c *Client) prepareRetry(ctx context.Context, a *attempt, schedule *retrySchedule, err error) (bool, error) {
+func (c *Sender) prepareRetry(ctx context.Context, a *attempt, schedule *retrySchedule, err error) (bool, error) {
 	hasTrustedServer := len(schedule.untrustedServers) < c.countServers()
 	switch {
-	case c.config.DisableRetry && !a.renewsKeySequence || a.isSingleAttempt:
+	case c.Config.DisableRetry && !a.renewsKeySequence || a.isSingleAttempt:
 		return false, err
-	case !isRetryable(err) && (!isUntrusted(err) || !hasTrustedServer):
+	case !IsRetryable(err) && (!isUntrusted(err) || !hasTrustedServer):
 		return false, err
 	case errors.Is(err, errReplicaStalled): // The attempt was ended in favor of the next, so the deadline does not apply.
 		return true, err
 	case a.hasWaitExpired() && schedule.attemptCount > max(c.countServers()-1, minOtherServerCount): // Each server has had an attempt.
 		return false, err
-	case !schedule.waitForRetry(ctx, c.endpoints[c.selectEndpoint(a.target)].getServerKey()):
+	case !schedule.waitForRetry(ctx, c.endpoints[c.selectEndpoint(a.Target)].getServerKey()):
 		if cause := context.Cause(ctx); cause != nil && !errors.Is(err, cause) {
 			err = fmt.Errorf("%w; last attempt: %s", cause, err.Error())
 		}
@@ -145,7 +146,7 @@ type attemptTarget struct {
 }
 
 // selectEndpoint returns the index for the next attempt. target may be nil.
-func (c *Client) selectEndpoint(target *attemptTarget) int64 {
+func (c *Sender) selectEndpoint(target *attemptTarget) int64 {
 	if target != nil && target.isPinned {
 		return target.index
 	}
@@ -153,31 +154,31 @@ func (c *Client) selectEndpoint(target *attemptTarget) int64 {
 }
 
 // runAttempt runs a on the current endpoint, and selects the next replica if that one failed.
-func (c *Client) runAttempt(ctx context.Context, a *attempt, schedule *retrySchedule) error {
+func (c *Sender) runAttempt(ctx context.Context, a *attempt, schedule *retrySchedule) error {
 	schedule.attemptCount++
-	index := c.selectEndpoint(a.target)
+	index := c.selectEndpoint(a.Target)
 	target := c.endpoints[index]
 	a.baseURL, a.httpClient, a.authorization = target.url, target.startAttempt(), c.authorization
 	a.endpoint, a.keySequence = target, &c.keySequence
-	if a.target != nil {
-		a.target.index, a.target.httpClient = index, a.httpClient
+	if a.Target != nil {
+		a.Target.index, a.Target.httpClient = index, a.httpClient
 	}
 	if a.hasLargeBody() {
 		a.upload = &uploadMonitor{}
 	}
-	a.timeout = c.config.AttemptTimeout<<max(schedule.uploadTimeoutCount, min(schedule.writeTimeoutCount, maxWriteDoublingCount)) + a.wait
-	if a.streaming {
-		a.timeout += WatchProgressInterval
+	a.timeout = c.Config.AttemptTimeout<<max(schedule.uploadTimeoutCount, min(schedule.writeTimeoutCount, maxWriteDoublingCount)) + a.Wait
+	if a.Streaming {
+		a.timeout += apitypes.WatchProgressInterval
 	}
 	err := c.exchangeWithHedging(ctx, index, a, a.isHedgeable() && schedule.hedgeCount < maxHedgeCount)
 	if errors.Is(err, errReplicaStalled) {
 		schedule.hedgeCount++
 	}
-	if errors.Is(err, errNoResponse) && a.hasLargeBody() { // A proxy that buffers the body hides its progress.
+	if errors.Is(err, ErrNoResponse) && a.hasLargeBody() { // A proxy that buffers the body hides its progress.
 		schedule.uploadTimeoutCount++
 	}
 	// Slow disks, or the slow uplink of a switch, delay every attempt alike.
-	if errors.Is(err, errNoResponse) && a.hasHiddenProgress() {
+	if errors.Is(err, ErrNoResponse) && a.hasHiddenProgress() {
 		schedule.writeTimeoutCount++
 	}
 	if isUntrusted(err) {
@@ -186,16 +187,16 @@ func (c *Client) runAttempt(ctx context.Context, a *attempt, schedule *retrySche
 	if a.retryAfter > 0 {
 		schedule.postponeServer(target.getServerKey(), a.retryAfter)
 	}
-	hasFailed := a.isBodyInterrupted || isUntrusted(err) || err != nil && isReplicaFailure(err)
+	hasFailed := a.isBodyInterrupted || isUntrusted(err) || err != nil && IsReplicaFailure(err)
 	// One cancellation shows no fault, but callers may cancel every attempt before its timeout.
-	if hasFailed && (!errors.Is(ctx.Err(), context.Canceled) || target.isSilentFor(a.httpClient, c.config.AttemptTimeout)) {
+	if hasFailed && (!errors.Is(ctx.Err(), context.Canceled) || target.isSilentFor(a.httpClient, c.Config.AttemptTimeout)) {
 		c.selectNextReplica(index, a.httpClient)
 	}
 	return err
 }
 
 // selectNextReplica moves on from the endpoint with the given index, unless a concurrent call already has.
-func (c *Client) selectNextReplica(index int64, failed *http.Client) {
+func (c *Sender) selectNextReplica(index int64, failed *http.Client) {
 	c.endpoints[index].abandonConnections(failed)
 	c.endpointIndex.CompareAndSwap(index, (index+1)%int64(len(c.endpoints)))
 }
@@ -224,6 +225,14 @@ func newRetrySchedule(timeout time.Duration) *retrySchedule {
 	}}
 }
 
+// NewSpreadBackoff returns a function that waits for a random delay, whose mean doubles from initialDelay to maxDelay.
+// It returns false if the delay would exceed timeout, or if ctx ends.
+func NewSpreadBackoff(timeout, initialDelay, maxDelay time.Duration) func(ctx context.Context) bool {
+	schedule := newRetrySchedule(timeout)
+	schedule.delays.InitialInterval, schedule.delays.MaxInterval, schedule.delays.RandomizationFactor = initialDelay, maxDelay, 1
+	return func(ctx context.Context) bool { return schedule.waitForRetry(ctx, "") }
+}
+
 func (s *retrySchedule) postponeServer(serverKey string, delay time.Duration) {
 	if s.earliestTimes == nil {
 		s.earliestTimes = map[string]time.Time{}
@@ -246,11 +255,11 @@ func (s *retrySchedule) waitForRetry(ctx context.Context, serverKey string) bool
 	if delay > time.Until(s.deadline) && !isExempt || ctx.Err() != nil {
 		return false
 	}
-	return sleepFor(ctx, delay)
+	return SleepFor(ctx, delay)
 }
 
-func isRetryable(err error) bool {
-	return isReplicaFailure(err) || HasStatus(err, http.StatusTooManyRequests)
+func IsRetryable(err error) bool {
+	return IsReplicaFailure(err) || apitypes.HasStatus(err, http.StatusTooManyRequests)
 }
 
 func isUntrusted(err error) bool {
@@ -258,9 +267,9 @@ func isUntrusted(err error) bool {
 	return isUntrusted
 }
 
-// isReplicaFailure reports whether another replica may succeed where one returned err.
-func isReplicaFailure(err error) bool {
-	problem, isProblem := errors.AsType[*Problem](err)
+// IsReplicaFailure reports whether another replica may succeed where one returned err.
+func IsReplicaFailure(err error) bool {
+	problem, isProblem := errors.AsType[*apitypes.Problem](err)
 	if !isProblem {
 		return !isUntrusted(err) && !errors.Is(err, errInvalidName)
 	}
@@ -276,6 +285,9 @@ func isReplicaFailure(err error) bool {
 
 // mayHaveCommitted reports whether a write that reached a replica and failed with err may still take effect.
 func mayHaveCommitted(err error) bool {
-	problem, isProblem := errors.AsType[*Problem](err)
-	return !isProblem || problem.Status >= http.StatusInternalServerError && problem.Outcome != OutcomeRefused
+	problem, isProblem := errors.AsType[*apitypes.Problem](err)
+	return !isProblem || problem.Status >= http.StatusInternalServerError && problem.Outcome != apitypes.OutcomeRefused
 }
+
+// ErrOutcomeUnknown is wrapped by the error of a write that may have been committed.
+var ErrOutcomeUnknown = errors.New("the change may have been committed")

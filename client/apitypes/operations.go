@@ -1,4 +1,4 @@
-package client
+package apitypes
 
 // Values of Operation.Type. Each comment lists the fields of the type; "?" marks an optional field.
 const (
@@ -89,4 +89,9 @@ type Operation struct {
 
 	FeatureLevel    int  `json:"feature_level,omitzero"`
 	DisconnectPorts bool `json:"disconnect_ports,omitzero" doc:"Releases the restore although that disconnects ports."`
+}
+
+// IsRestoreRelease reports whether the operation releases a restore, under either of its names.
+func (o Operation) IsRestoreRelease() bool {
+	return o.Type == OperationRestoreRelease || o.Type == OperationRestoreConfirm
 }

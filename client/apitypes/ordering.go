@@ -1,4 +1,4 @@
-package client
+package apitypes
 
 import (
 	"slices"
@@ -7,7 +7,6 @@ import (
 
 // An ordering key is the name of a tenant, or else starts with a slash.
 const (
-	barrierKey  = "/barrier" // Every refusal blocks it.
 	providerKey = "/provider"
 	hostPrefix  = "/host/"
 	tokenPrefix = "/token/"
@@ -17,6 +16,9 @@ const (
 	referencePrefix  = "/reference/"
 )
 
+// BarrierKey is the ordering key that every refusal blocks.
+const BarrierKey = "/barrier"
+
 // OrderingKeys order a transaction in a batch or a Queue: it never passes a refused transaction that blocks a key that it awaits.
 type OrderingKeys struct {
 	Awaited, Blocked []string // Sorted.
@@ -24,7 +26,7 @@ type OrderingKeys struct {
 
 // ListOrderingKeys returns the keys of a transaction.
 func ListOrderingKeys(operations []Operation) OrderingKeys {
-	keys := OrderingKeys{Blocked: []string{barrierKey}}
+	keys := OrderingKeys{Blocked: []string{BarrierKey}}
 	for index := range operations {
 		keys.addWrites(&operations[index])
 		keys.addReferences(&operations[index])
@@ -58,7 +60,7 @@ func (k *OrderingKeys) addWrites(operation *Operation) {
 	case operation.Type == OperationHostFence: // It waits only for the changes of its own host.
 		k.addExclusive(hostPrefix + operation.Name)
 	case operation.Type == OperationHostDecommission, operation.IsRestoreRelease():
-		k.addExclusive(providerKey, hostPrefix+operation.Name, barrierKey)
+		k.addExclusive(providerKey, hostPrefix+operation.Name, BarrierKey)
 	default:
 		k.addExclusive(providerKey, hostPrefix+operation.Name)
 	}
@@ -92,7 +94,7 @@ func (k *OrderingKeys) addReferences(operation *Operation) {
 	}
 }
 
-// addHostReference blocks no key, because only host_decommission frees the name, and that awaits barrierKey.
+// addHostReference blocks no key, because only host_decommission frees the name, and that awaits BarrierKey.
 func (k *OrderingKeys) addHostReference(name string) {
 	if name != "" {
 		k.Awaited = append(k.Awaited, hostPrefix+name)

@@ -1,4 +1,4 @@
-package client
+package transport
 
 import (
 	"io"
@@ -8,6 +8,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -55,16 +56,28 @@ func TestUploadMonitorCountsOnlyAcknowledgmentsOfItsBody(t *testing.T) {
 	}
 }
 
+// A pausedReplicaTransport uploads on connection. Its first replica never answers, and the second answers at once.
+type pausedReplicaTransport struct{ connection net.Conn }
+
+func (p pausedReplicaTransport) RoundTrip(r *http.Request) (*http.Response, error) {
+	httptrace.ContextClientTrace(r.Context()).GotConn(httptrace.GotConnInfo{Conn: p.connection})
+	if r.URL.Host == "first.invalid" {
+		SleepFor(r.Context(), time.Hour)
+	}
+	return &http.Response{StatusCode: http.StatusOK, Body: http.NoBody, Request: r}, r.Context().Err()
+}
+
 func TestRequestIsNotHedgedDuringItsUpload(t *testing.T) {
-	sender, _ := newCongestedConnection(t)
-	runOnVirtualClock(t, func(t *testing.T) {
-		startTime, cluster := time.Now(), newPausedCluster(0)
-		c := newVirtualClient(t, 2, func(r *http.Request) *http.Response {
-			httptrace.ContextClientTrace(r.Context()).GotConn(httptrace.GotConnInfo{Conn: sender})
-			return cluster.respond(r)
+	connection, _ := newCongestedConnection(t)
+	synctest.Test(t, func(t *testing.T) {
+		defer time.Sleep(2 * ProbeTimeout)
+		startTime := time.Now()
+		sender := NewSender(Config{
+			URLs: []string{"https://first.invalid", "https://second.invalid"}, Transport: pausedReplicaTransport{connection},
+			AttemptTimeout: 5 * time.Second, RetryTimeout: 15 * time.Second,
 		})
-		_, err := c.CommitBatch(t.Context(), Batch{Session: strings.Repeat("s", uploadChunkSize), Transactions: make([]Transaction, 1)}, 0)
-		require.NoError(t, err)
+		batch := Request{Method: http.MethodPost, Path: "/v1/batches", Body: strings.Repeat("s", uploadChunkSize), IsBatch: true, IsRepeatable: true}
+		require.NoError(t, sender.Send(t.Context(), batch, DiscardBody))
 		// The hedge waits until the unacknowledged bytes have made no progress.
 		require.WithinRange(t, time.Now(), startTime.Add(uploadCheckInterval), startTime.Add(2*time.Second))
 	})

@@ -1,4 +1,4 @@
-package client
+package apitypes
 
 import (
 	"errors"
@@ -33,15 +33,8 @@ func (p *Problem) Error() string {
 	return fmt.Sprintf("%s (HTTP %d)", p.Detail, p.Status)
 }
 
-var errOutcomeUnknown = errors.New("the change may have been committed")
-
 // HasStatus reports whether err is a Problem with the given HTTP status.
 func HasStatus(err error, status int) bool {
 	problem, ok := errors.AsType[*Problem](err)
 	return ok && problem.Status == status
-}
-
-// IsOutcomeUnknown reports whether some attempt of the write that returned err may have been committed.
-func IsOutcomeUnknown(err error) bool {
-	return errors.Is(err, errOutcomeUnknown)
 }

@@ -1,4 +1,4 @@
-package client
+package transport
 
 import (
 	"context"
@@ -6,6 +6,8 @@ import (
 	"net/http"
 	"sync"
 	"time"
+
+	"norvale.example/fabric/client/apitypes"
 )
 
 // A slow response does not show whether one replica has stalled, the whole cluster is slow, or the request is waiting for a
@@ -14,7 +16,7 @@ import (
 const (
 	// probeDelay is the age at which an attempt or a probe is slow, and the interval between probes.
 	probeDelay   = 50 * time.Millisecond
-	probeTimeout = 2 * time.Second
+	ProbeTimeout = 2 * time.Second
 	// maxHedgeCount is the number of attempts of one call that the probes may end.
 	maxHedgeCount = 2
 )
@@ -66,8 +68,8 @@ func (s *slowAttemptSet) renewMonitor() bool {
 
 // exchangeWithHedging runs a on the endpoint with the given index. If that endpoint stalls, later attempts use another, and
 // with mayCancel this one ends with errReplicaStalled.
-func (c *Client) exchangeWithHedging(ctx context.Context, index int64, a *attempt, mayCancel bool) error {
-	if len(c.endpoints) == 1 || c.config.DisableRetry || a.streaming {
+func (c *Sender) exchangeWithHedging(ctx context.Context, index int64, a *attempt, mayCancel bool) error {
+	if len(c.endpoints) == 1 || c.Config.DisableRetry || a.Streaming {
 		return a.exchangeOrDetach(ctx, ctx)
 	}
 	callCtx := ctx
@@ -94,7 +96,7 @@ func (c *Client) exchangeWithHedging(ctx context.Context, index int64, a *attemp
 }
 
 // monitorEndpoint probes the endpoint with the given index for as long as it has slow attempts.
-func (c *Client) monitorEndpoint(ctx context.Context, index int64) {
+func (c *Sender) monitorEndpoint(ctx context.Context, index int64) {
 	slowAttempts := &c.endpoints[index].slowAttempts
 	for slowAttempts.renewMonitor() {
 		if replacement, isStalled := c.findReplacement(ctx, index); isStalled {
@@ -106,15 +108,15 @@ func (c *Client) monitorEndpoint(ctx context.Context, index int64) {
 }
 
 // findReplacement returns an endpoint that passed two probes in a row while the one with the given index passed none.
-func (c *Client) findReplacement(ctx context.Context, index int64) (replacement int64, isFound bool) {
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+func (c *Sender) findReplacement(ctx context.Context, index int64) (replacement int64, isFound bool) {
+	ctx, cancel := context.WithTimeout(ctx, ProbeTimeout)
 	defer cancel()
 	go func() {
 		if c.endpoints[index].probeReadiness(ctx) {
 			cancel()
 		}
 	}()
-	if !sleepFor(ctx, probeDelay) {
+	if !SleepFor(ctx, probeDelay) {
 		return 0, false
 	}
 	readyIndexes := make(chan int64, len(c.endpoints))
@@ -139,10 +141,10 @@ func (e *endpoint) confirmReadiness(ctx context.Context) bool {
 	const delayDivisor = 8
 	for {
 		startTime := time.Now()
-		if e.probeReadiness(ctx) && sleepFor(ctx, (probeDelay+time.Since(startTime))/delayDivisor) && e.probeReadiness(ctx) {
+		if e.probeReadiness(ctx) && SleepFor(ctx, (probeDelay+time.Since(startTime))/delayDivisor) && e.probeReadiness(ctx) {
 			return true
 		}
-		if !sleepFor(ctx, probeDelay) {
+		if !SleepFor(ctx, probeDelay) {
 			return false
 		}
 	}
@@ -151,15 +153,15 @@ func (e *endpoint) confirmReadiness(ctx context.Context) bool {
 // probeReadiness accepts any status below 500, so that a proxy that forwards only /v1 causes no hedging.
 func (e *endpoint) probeReadiness(ctx context.Context) bool {
 	probe := attempt{
-		request: request{path: "/readyz"}, readBody: discardBody, baseURL: e.url, httpClient: e.getHTTPClient(), timeout: probeTimeout,
+		Request: Request{Path: "/readyz"}, readBody: DiscardBody, baseURL: e.url, httpClient: e.getHTTPClient(), timeout: ProbeTimeout,
 	}
 	err := probe.exchangeMessages(ctx)
-	problem, isProblem := errors.AsType[*Problem](err)
+	problem, isProblem := errors.AsType[*apitypes.Problem](err)
 	return err == nil || isProblem && problem.Status < http.StatusInternalServerError
 }
 
-// sleepFor returns false if ctx ends first.
-func sleepFor(ctx context.Context, duration time.Duration) bool {
+// SleepFor returns false if ctx ends first.
+func SleepFor(ctx context.Context, duration time.Duration) bool {
 	select {
 	case <-time.After(duration):
 		return true

@@ -1,0 +1,170 @@
+package client
+
+import "norvale.example/fabric/client/apitypes"
+
+// The types of package apitypes.
+type (
+	Batch              = apitypes.Batch
+	BatchResult        = apitypes.BatchResult
+	BatchResults       = apitypes.BatchResults
+	Connection         = apitypes.Connection
+	DisconnectedPort   = apitypes.DisconnectedPort
+	Enforcement        = apitypes.Enforcement
+	Enrollment         = apitypes.Enrollment
+	EnrollmentRequest  = apitypes.EnrollmentRequest
+	FenceResult        = apitypes.FenceResult
+	Group              = apitypes.Group
+	HistoryEntry       = apitypes.HistoryEntry
+	Host               = apitypes.Host
+	HostConnections    = apitypes.HostConnections
+	HostCounters       = apitypes.HostCounters
+	HostDifference     = apitypes.HostDifference
+	HostImpact         = apitypes.HostImpact
+	HostPort           = apitypes.HostPort
+	HostStatus         = apitypes.HostStatus
+	HostTable          = apitypes.HostTable
+	Identity           = apitypes.Identity
+	LatencySample      = apitypes.LatencySample
+	List[Item any]     = apitypes.List[Item]
+	Network            = apitypes.Network
+	Operation          = apitypes.Operation
+	OperationSummary   = apitypes.OperationSummary
+	OrderingKeys       = apitypes.OrderingKeys
+	Page[Item any]     = apitypes.Page[Item]
+	Peering            = apitypes.Peering
+	PendingChange      = apitypes.PendingChange
+	PendingChangeList  = apitypes.PendingChangeList
+	PendingHost        = apitypes.PendingHost
+	Policy             = apitypes.Policy
+	Port               = apitypes.Port
+	PortLimits         = apitypes.PortLimits
+	Problem            = apitypes.Problem
+	Quota              = apitypes.Quota
+	Replica            = apitypes.Replica
+	ReplicaAdmission   = apitypes.ReplicaAdmission
+	ReplicaStatus      = apitypes.ReplicaStatus
+	RestoreReport      = apitypes.RestoreReport
+	RevivedPort        = apitypes.RevivedPort
+	Rule               = apitypes.Rule
+	Session            = apitypes.Session
+	Status             = apitypes.Status
+	TableEntry         = apitypes.TableEntry
+	Tenant             = apitypes.Tenant
+	TenantUsage        = apitypes.TenantUsage
+	Token              = apitypes.Token
+	Trace              = apitypes.Trace
+	TraceRequest       = apitypes.TraceRequest
+	TraceResult        = apitypes.TraceResult
+	TraceRule          = apitypes.TraceRule
+	Transaction        = apitypes.Transaction
+	TransactionResult  = apitypes.TransactionResult
+	VersionEnforcement = apitypes.VersionEnforcement
+	VersionList        = apitypes.VersionList
+	WatchEvent         = apitypes.WatchEvent
+)
+
+// The constants of package apitypes.
+const (
+	BarrierKey                      = apitypes.BarrierKey
+	ActionAllow                     = apitypes.ActionAllow
+	ActionDeny                      = apitypes.ActionDeny
+	AddressFamilyIPv4               = apitypes.AddressFamilyIPv4
+	CodeStaleSequence               = apitypes.CodeStaleSequence
+	CodeUnknownSession              = apitypes.CodeUnknownSession
+	DirectionEgress                 = apitypes.DirectionEgress
+	DirectionIngress                = apitypes.DirectionIngress
+	DirectoryProofHeader            = apitypes.DirectoryProofHeader
+	ExpectedMembershipVersionHeader = apitypes.ExpectedMembershipVersionHeader
+	ExpectedReplicaIDHeader         = apitypes.ExpectedReplicaIDHeader
+	FingerprintHeader               = apitypes.FingerprintHeader
+	KeySequenceHeader               = apitypes.KeySequenceHeader
+	MaxBatchLength                  = apitypes.MaxBatchLength
+	OperationFeatureLevelSet        = apitypes.OperationFeatureLevelSet
+	OperationHostCreate             = apitypes.OperationHostCreate
+	OperationHostDecommission       = apitypes.OperationHostDecommission
+	OperationHostEnroll             = apitypes.OperationHostEnroll
+	OperationHostFence              = apitypes.OperationHostFence
+	OperationHostUnfence            = apitypes.OperationHostUnfence
+	OperationHostUpdate             = apitypes.OperationHostUpdate
+	OperationMigrationAbort         = apitypes.OperationMigrationAbort
+	OperationMigrationBegin         = apitypes.OperationMigrationBegin
+	OperationMigrationComplete      = apitypes.OperationMigrationComplete
+	OperationNetworkCreate          = apitypes.OperationNetworkCreate
+	OperationNetworkDelete          = apitypes.OperationNetworkDelete
+	OperationNetworkUpdate          = apitypes.OperationNetworkUpdate
+	OperationPeeringAccept          = apitypes.OperationPeeringAccept
+	OperationPeeringCreate          = apitypes.OperationPeeringCreate
+	OperationPeeringDelete          = apitypes.OperationPeeringDelete
+	OperationPeeringRequest         = apitypes.OperationPeeringRequest
+	OperationPortCreate             = apitypes.OperationPortCreate
+	OperationPortDelete             = apitypes.OperationPortDelete
+	OperationPortMove               = apitypes.OperationPortMove
+	OperationPortRegroup            = apitypes.OperationPortRegroup
+	OperationPortUnbind             = apitypes.OperationPortUnbind
+	OperationPortUpdate             = apitypes.OperationPortUpdate
+	OperationRestoreConfirm         = apitypes.OperationRestoreConfirm
+	OperationRestoreRelease         = apitypes.OperationRestoreRelease
+	OperationRuleDelete             = apitypes.OperationRuleDelete
+	OperationRulePut                = apitypes.OperationRulePut
+	OperationTenantCheck            = apitypes.OperationTenantCheck
+	OperationTenantCreate           = apitypes.OperationTenantCreate
+	OperationTenantDelete           = apitypes.OperationTenantDelete
+	OperationTenantUpdate           = apitypes.OperationTenantUpdate
+	OperationTokenCreate            = apitypes.OperationTokenCreate
+	OperationTokenDelete            = apitypes.OperationTokenDelete
+	OutcomeRefused                  = apitypes.OutcomeRefused
+	OutcomeUnknown                  = apitypes.OutcomeUnknown
+	PeeringActive                   = apitypes.PeeringActive
+	PeeringRequested                = apitypes.PeeringRequested
+	PortChangeBound                 = apitypes.PortChangeBound
+	PortChangeDisabled              = apitypes.PortChangeDisabled
+	PortChangeEnabled               = apitypes.PortChangeEnabled
+	PortChangeFenced                = apitypes.PortChangeFenced
+	PortChangeMoved                 = apitypes.PortChangeMoved
+	PortChangeReaddressed           = apitypes.PortChangeReaddressed
+	PortChangeRemoved               = apitypes.PortChangeRemoved
+	PortChangeUnbound               = apitypes.PortChangeUnbound
+	PortChangeUnfenced              = apitypes.PortChangeUnfenced
+	ProtocolICMP                    = apitypes.ProtocolICMP
+	ProtocolTCP                     = apitypes.ProtocolTCP
+	ProtocolUDP                     = apitypes.ProtocolUDP
+	ReasonNoQuorum                  = apitypes.ReasonNoQuorum
+	ReplicaRoleUnreachable          = apitypes.ReplicaRoleUnreachable
+	RoleAdministrator               = apitypes.RoleAdministrator
+	RoleJoin                        = apitypes.RoleJoin
+	RoleReadOnly                    = apitypes.RoleReadOnly
+	RoleTenant                      = apitypes.RoleTenant
+	VerdictDeliver                  = apitypes.VerdictDeliver
+	VerdictDrop                     = apitypes.VerdictDrop
+	VerdictUnknown                  = apitypes.VerdictUnknown
+	VersionMarksHeader              = apitypes.VersionMarksHeader
+	WatchProgressInterval           = apitypes.WatchProgressInterval
+)
+
+// The variables of package apitypes.
+var (
+	ErrEmptyMatchField = apitypes.ErrEmptyMatchField
+	StrictDecoding     = apitypes.StrictDecoding
+)
+
+// ComputeDirectoryProof shows that the holder of token can read ca-key.pem, whose content is authorityKeyFile.
+func ComputeDirectoryProof(authorityKeyFile []byte, token string) string {
+	return apitypes.ComputeDirectoryProof(authorityKeyFile, token)
+}
+
+// ListTenants returns the distinct values of Operation.Tenant, sorted. They include "" if an operation has no tenant.
+func ListTenants(operations []Operation) []string { return apitypes.ListTenants(operations) }
+
+// ListOrderingKeys returns the keys of a transaction.
+func ListOrderingKeys(operations []Operation) OrderingKeys {
+	return apitypes.ListOrderingKeys(operations)
+}
+
+// HasStatus reports whether err is a Problem with the given HTTP status.
+func HasStatus(err error, status int) bool { return apitypes.HasStatus(err, status) }
+
+// NewTokenSecret returns a random secret with at least 128 bits of entropy.
+func NewTokenSecret() string { return apitypes.NewTokenSecret() }
+
+// HashTokenSecret returns the Token.SecretHash of secret.
+func HashTokenSecret(secret string) string { return apitypes.HashTokenSecret(secret) }
