@@ -21,7 +21,7 @@ func TestLeaderThatLosesLargeMessagesResigns(t *testing.T) {
 	t.Parallel()
 	const maxTransferSize = 1400
 	for _, direction := range []string{"outgoing", "incoming"} {
-		t.Run(direction, func(t *testing.T) {
+		testutil.SimulateSubtest(t, direction, func(t *testing.T) {
 			c := startCluster(t, 3, Config{})
 			leader := c.waitForLeader()
 			c.blockTransfers(func(t transfer) bool {
@@ -46,7 +46,7 @@ func TestLeaderKeepsRequiredFollowerThatSendsNoLargeMessages(t *testing.T) {
 		voterCount   int
 		isFaultFirst bool
 	}{{3, false}, {3, true}, {4, false}, {5, false}, {5, true}} {
-		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
+		testutil.SimulateSubtest(t, fmt.Sprintf("%+v", test), func(t *testing.T) {
 			c := startCluster(t, test.voterCount, Config{})
 			leader := c.waitForLeader()
 			e := c.getReplica(leader).engine.Load()
@@ -83,6 +83,10 @@ func TestLeaderKeepsRequiredFollowerThatSendsNoLargeMessages(t *testing.T) {
 }
 
 func TestLeaderThatCannotCommitResigns(t *testing.T) {
+	testutil.Simulate(t, testLeaderThatCannotCommitResigns)
+}
+
+func testLeaderThatCannotCommitResigns(t *testing.T) {
 	c := startCluster(t, 3, Config{})
 	// No append response arrives while the mutex is held.
 	c.updateEngine(raft.StateLeader, func(e *engine) {
@@ -99,6 +103,10 @@ func TestLeaderThatCannotCommitResigns(t *testing.T) {
 }
 
 func TestResignedLeaderCampaignsOnlyIfNoOtherIsElected(t *testing.T) {
+	testutil.Simulate(t, testResignedLeaderCampaignsOnlyIfNoOtherIsElected)
+}
+
+func testResignedLeaderCampaignsOnlyIfNoOtherIsElected(t *testing.T) {
 	c := startCluster(t, 3, Config{})
 	preVote := &raftpb.Message{Type: raftpb.MsgPreVote.Enum()}
 	c.updateEngine(raft.StateLeader, func(e *engine) {
@@ -112,6 +120,10 @@ func TestResignedLeaderCampaignsOnlyIfNoOtherIsElected(t *testing.T) {
 }
 
 func TestSnapshotFetchFollowsTheLeader(t *testing.T) {
+	testutil.Simulate(t, testSnapshotFetchFollowsTheLeader)
+}
+
+func testSnapshotFetchFollowsTheLeader(t *testing.T) {
 	c := startCluster(t, 3, Config{SnapshotEntryCount: 4})
 	c.compactBeyondReplica2()
 	leader := c.waitForLeader()
@@ -136,6 +148,10 @@ func TestSnapshotFetchFollowsTheLeader(t *testing.T) {
 }
 
 func TestDroppedProposalIsRetransmitted(t *testing.T) {
+	testutil.Simulate(t, testDroppedProposalIsRetransmitted)
+}
+
+func testDroppedProposalIsRetransmitted(t *testing.T) {
 	c := startCluster(t, 3, Config{})
 	leader := c.waitForLeader()
 	e := c.getReplica((leader + 1) % 3).engine.Load()
@@ -165,6 +181,10 @@ func TestProposalThatCannotBeForwardedIsRefused(t *testing.T) {
 }
 
 func TestReorderedTransmissionsCommitOnce(t *testing.T) {
+	testutil.Simulate(t, testReorderedTransmissionsCommitOnce)
+}
+
+func testReorderedTransmissionsCommitOnce(t *testing.T) {
 	c := startCluster(t, 1, Config{})
 	e := c.getReplica(0).engine.Load()
 	first, repeated := (*engine).batchProposal, (*engine).batchRetransmission

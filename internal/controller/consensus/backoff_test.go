@@ -5,6 +5,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3"
+
+	"norvale.example/fabric/internal/testutil"
 )
 
 func TestTimeoutsGrowWithRepeatedElectionsAndShrinkUnderALeader(t *testing.T) {
@@ -34,6 +36,10 @@ func TestTimeoutsGrowFurtherWhileElectionsFail(t *testing.T) {
 }
 
 func TestLeaderAwaitsItsQuorumLongerAfterRepeatedElections(t *testing.T) {
+	testutil.Simulate(t, testLeaderAwaitsItsQuorumLongerAfterRepeatedElections)
+}
+
+func testLeaderAwaitsItsQuorumLongerAfterRepeatedElections(t *testing.T) {
 	c := startCluster(t, 3, Config{})
 	// No heartbeat response arrives while the mutex is held.
 	c.updateEngine(raft.StateLeader, func(e *engine) {

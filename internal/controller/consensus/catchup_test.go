@@ -24,13 +24,6 @@ func (c *testCluster) waitForTicks(index int, count uint64) {
 
 // startEndlessFetch makes replica 2 fetch a snapshot into stagedPath. The transfer lasts until endTransfer is called.
 func (c *testCluster) startEndlessFetch() (source int, stagedPath string, endTransfer func()) {
-	source, endTransfer = c.prepareEndlessFetch()
-	c.startReplica(2)
-	return source, c.waitForStagedFile(1), endTransfer
-}
-
-// prepareEndlessFetch stops replica 2. At its next start, it fetches a snapshot from source until endTransfer is called.
-func (c *testCluster) prepareEndlessFetch() (source int, endTransfer func()) {
 	c.compactBeyondReplica2()
 	source = c.waitForLeader()
 	c.killReplicas(1 - source)
@@ -39,7 +32,8 @@ func (c *testCluster) prepareEndlessFetch() (source int, endTransfer func()) {
 	c.template.SnapshotEntryCount = 0 // Replica 2 saves no snapshot of its own.
 	endTransfer = func() { list.isSnapshotEndless.Store(false) }
 	c.t.Cleanup(endTransfer)
-	return source, endTransfer
+	c.startReplica(2)
+	return source, c.waitForStagedFile(1), endTransfer
 }
 
 // waitForStagedFile returns the path of replica 2's staged snapshot once that has at least minSize bytes.
@@ -54,6 +48,10 @@ func (c *testCluster) waitForStagedFile(minSize int64) (stagedPath string) {
 }
 
 func TestFetchedSnapshotIsInstalledUnderALaterTerm(t *testing.T) {
+	testutil.Simulate(t, testFetchedSnapshotIsInstalledUnderALaterTerm)
+}
+
+func testFetchedSnapshotIsInstalledUnderALaterTerm(t *testing.T) {
 	c := startCluster(t, 3, Config{SnapshotEntryCount: 4})
 	source, stagedPath, endTransfer := c.startEndlessFetch()
 	linkPath := filepath.Join(c.root, "first-transfer")
@@ -72,6 +70,10 @@ func TestFetchedSnapshotIsInstalledUnderALaterTerm(t *testing.T) {
 }
 
 func TestFollowerThatCannotStoreItsSnapshotReportsFailedStorage(t *testing.T) {
+	testutil.Simulate(t, testFollowerThatCannotStoreItsSnapshotReportsFailedStorage)
+}
+
+func testFollowerThatCannotStoreItsSnapshotReportsFailedStorage(t *testing.T) {
 	c := startCluster(t, 3, Config{SnapshotEntryCount: 4})
 	_, stagedPath, endTransfer := c.startEndlessFetch()
 	testutil.RedirectDescriptors(t, stagedPath, "/dev/full")
@@ -82,6 +84,10 @@ func TestFollowerThatCannotStoreItsSnapshotReportsFailedStorage(t *testing.T) {
 }
 
 func TestLargeEntryIsSentOnceToAProbingFollower(t *testing.T) {
+	testutil.Simulate(t, testLargeEntryIsSentOnceToAProbingFollower)
+}
+
+func testLargeEntryIsSentOnceToAProbingFollower(t *testing.T) {
 	const entrySize = 1 << 20
 	c := startCluster(t, 3, Config{})
 	c.killReplicas(2)

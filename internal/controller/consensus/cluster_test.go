@@ -35,8 +35,6 @@ type commandList struct {
 	// isSnapshotEndless makes snapshots consist of white space until it is cleared.
 	isSnapshotEndless atomic.Bool
 	isSnapshotFailing atomic.Bool
-	// isSnapshotPaused makes an endless snapshot write no data.
-	isSnapshotPaused atomic.Bool
 }
 
 func (l *commandList) Decode(command []byte) any { return string(command) }
@@ -58,10 +56,6 @@ func (l *commandList) Snapshot() func(io.Writer) error {
 			return io.ErrShortWrite
 		}
 		for l.isSnapshotEndless.Load() {
-			if l.isSnapshotPaused.Load() {
-				time.Sleep(tickInterval)
-				continue
-			}
 			whiteSpace := make([]byte, 64<<10)
 			for index := range whiteSpace {
 				whiteSpace[index] = " \t\r\n"[rand.IntN(4)] // The transfer is compressed.
@@ -107,22 +101,14 @@ type testCluster struct {
 	root     string
 	template Config
 	replicas [8]atomic.Pointer[testReplica]
+	disks    [8]testDisk
 
-	isBlocked      atomic.Pointer[func(transfer) bool]
-	discardCount   atomic.Int64
 	commandPadding string
 	commandCount   atomic.Int64
 	outcomes       sync.Map // Command to its offset, or to refusedOffset.
 }
 
 const refusedOffset = -1
-
-func bootstrapCluster(t testing.TB, template Config) *testCluster {
-	if test, isTest := t.(*testing.T); isTest {
-		test.Parallel()
-	}
-	return newTestCluster(t, template)
-}
 
 func newTestCluster(t testing.TB, template Config) *testCluster {
 	c := &testCluster{t: t, peers: transporttest.NewCluster(t), root: t.TempDir(), template: template}
@@ -134,7 +120,7 @@ func newTestCluster(t testing.TB, template Config) *testCluster {
 }
 
 func startCluster(t testing.TB, replicaCount int, template Config) *testCluster {
-	c := bootstrapCluster(t, template)
+	c := newTestCluster(t, template)
 	c.startFirstReplicas(replicaCount)
 	return c
 }
@@ -176,10 +162,10 @@ func (c *testCluster) startReplica(index int, commitProofs ...Position) {
 	replica := &testReplica{list: &commandList{}, done: make(chan struct{})}
 	config := c.template
 	transportConfig := c.peers.NewConfig(index, pki.Identity{Role: pki.RoleReplica, Name: transporttest.GetName(index)})
-	transportConfig.Listener = filteredListener{transportConfig.Listener, c, index}
 	config.Directory, config.Transport = c.getDirectory(index), transport.New(transportConfig)
 	config.StateMachine = cmp.Or[StateMachine](config.StateMachine, replica.list)
 	config.Logger = testutil.NewLogger(c.t).With("replica", index)
+	config.DiskHook = c.disks[index].runHook
 	var err error
 	replica.Node, err = New(config)
 	require.NoError(c.t, err)

@@ -92,6 +92,19 @@ type StateMachine interface {
 	LoadSnapshot(position Position, state io.Reader) (install func(), err error)
 }
 
+// A DiskOperation is the argument of Config.DiskHook.
+type DiskOperation int
+
+// The operations that a test can delay or fail.
+const (
+	// DiskRead reads the stored state.
+	DiskRead DiskOperation = iota
+	// DiskAppend writes and syncs one group commit.
+	DiskAppend
+	// DiskStage writes a part of a fetched snapshot.
+	DiskStage
+)
+
 // Config configures a Node.
 type Config struct {
 	// Directory holds only Raft state. If it is empty, the replica joins the cluster.
@@ -123,9 +136,9 @@ type Config struct {
 	OnSnapshotRequest func(name string) (isDisputed bool, _ error)
 	// RequiredPaths are the files outside Directory that the next start needs. No engine or join starts without them.
 	RequiredPaths []string
+	// DiskHook runs before each DiskOperation. Tests block in it to delay the operation, or return an error to fail it. It may be nil.
+	DiskHook func(DiskOperation) error
 
-	// stagingTimeout is how long a disk operation on a fetched snapshot may take before it is reported. The default is writeTimeout.
-	stagingTimeout time.Duration
 	// isDiskFull replaces raftstore.IsDiskFull unless it is nil.
 	isDiskFull func(*durable.Directory) bool
 }

@@ -8,6 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"norvale.example/fabric/internal/testutil"
 )
 
 // A detectorDriver runs a failureDetector on a simulated clock.
@@ -61,6 +63,10 @@ func TestSuspicionTimeoutFollowsRecentStalls(t *testing.T) {
 }
 
 func TestPreVoteBeforeLeaderLossIsHandledAfterIt(t *testing.T) {
+	testutil.Simulate(t, testPreVoteBeforeLeaderLossIsHandledAfterIt)
+}
+
+func testPreVoteBeforeLeaderLossIsHandledAfterIt(t *testing.T) {
 	c := startCluster(t, 3, Config{})
 	c.updateEngine(raft.StateFollower, func(e *engine) {
 		// The candidate's log is empty, so this replica answers with a campaign of its own.
@@ -77,6 +83,10 @@ func TestPreVoteBeforeLeaderLossIsHandledAfterIt(t *testing.T) {
 }
 
 func TestWrongSuspicionKeepsTheLeaderAndLengthensTheTimeout(t *testing.T) {
+	testutil.Simulate(t, testWrongSuspicionKeepsTheLeaderAndLengthensTheTimeout)
+}
+
+func testWrongSuspicionKeepsTheLeaderAndLengthensTheTimeout(t *testing.T) {
 	c := startCluster(t, 3, Config{})
 	c.updateEngine(raft.StateFollower, func(e *engine) {
 		term, leaderID := e.state.Term, e.leaderID
@@ -94,6 +104,10 @@ func TestWrongSuspicionKeepsTheLeaderAndLengthensTheTimeout(t *testing.T) {
 }
 
 func TestReelectionOfTheSameLeaderIsCounted(t *testing.T) {
+	testutil.Simulate(t, testReelectionOfTheSameLeaderIsCounted)
+}
+
+func testReelectionOfTheSameLeaderIsCounted(t *testing.T) {
 	c := startCluster(t, 3, Config{})
 	c.updateEngine(raft.StateFollower, func(e *engine) {
 		changeCount := metricstest.ToFloat64(e.node.metrics.leaderChangeCount)
@@ -104,6 +118,10 @@ func TestReelectionOfTheSameLeaderIsCounted(t *testing.T) {
 }
 
 func TestLeaderThatHearsFromNoMajorityStepsDown(t *testing.T) {
+	testutil.Simulate(t, testLeaderThatHearsFromNoMajorityStepsDown)
+}
+
+func testLeaderThatHearsFromNoMajorityStepsDown(t *testing.T) {
 	c := startCluster(t, 3, Config{})
 	c.updateEngine(raft.StateLeader, func(e *engine) {
 		members := e.members

@@ -14,7 +14,11 @@ import (
 )
 
 func TestRolledBackFirstReplicaCommitsNothingBelowTheExpectedVoterCount(t *testing.T) {
-	c := bootstrapCluster(t, Config{ExpectedVoterCount: 3})
+	testutil.Simulate(t, testRolledBackFirstReplicaCommitsNothingBelowTheExpectedVoterCount)
+}
+
+func testRolledBackFirstReplicaCommitsNothingBelowTheExpectedVoterCount(t *testing.T) {
+	c := newTestCluster(t, Config{ExpectedVoterCount: 3})
 	rollBackDisk := c.captureDisk(0)
 	c.startFirstReplicas(3)
 	c.commitCommands(0, 1)
@@ -34,6 +38,10 @@ func TestRolledBackFirstReplicaCommitsNothingBelowTheExpectedVoterCount(t *testi
 }
 
 func TestRolledBackFirstReplicaConfirmsNoRemoval(t *testing.T) {
+	testutil.Simulate(t, testRolledBackFirstReplicaConfirmsNoRemoval)
+}
+
+func testRolledBackFirstReplicaConfirmsNoRemoval(t *testing.T) {
 	c := startCluster(t, 1, Config{ExpectedVoterCount: 3})
 	c.retryRequest("replica 1 is added", func(ctx context.Context) error { return c.getReplica(0).AddMember(ctx, c.getMember(1), 0) })
 	c.waitUntilStored(0)
@@ -48,6 +56,10 @@ func TestRolledBackFirstReplicaConfirmsNoRemoval(t *testing.T) {
 }
 
 func TestCompleteClusterMayShrinkBelowTheExpectedVoterCount(t *testing.T) {
+	testutil.Simulate(t, testCompleteClusterMayShrinkBelowTheExpectedVoterCount)
+}
+
+func testCompleteClusterMayShrinkBelowTheExpectedVoterCount(t *testing.T) {
 	c := startCluster(t, 2, Config{ExpectedVoterCount: 2, SnapshotEntryCount: 4})
 	testutil.WaitUntil(t, "replica 1 is removed", func() bool {
 		return errors.Is(c.getReplica(0).RemoveMember(t.Context(), transporttest.GetName(1)), ErrUnknownMember)
@@ -61,7 +73,11 @@ func TestCompleteClusterMayShrinkBelowTheExpectedVoterCount(t *testing.T) {
 }
 
 func TestFirstStartWaitsForPeers(t *testing.T) {
-	c := startCluster(t, 1, Config{CommitProofTimeout: time.Hour})
+	testutil.Simulate(t, testFirstStartWaitsForPeers)
+}
+
+func testFirstStartWaitsForPeers(t *testing.T) {
+	c := startCluster(t, 1, Config{WitnessTimeout: time.Hour})
 	e := c.getReplica(0).engine.Load()
 	e.update(func() { require.GreaterOrEqual(t, e.tickCount, uint64(firstStartTicks)) })
 }

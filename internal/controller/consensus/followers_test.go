@@ -30,6 +30,10 @@ func (c *testCluster) failStorage(index int) (repair func()) {
 }
 
 func TestLeaderThatServedARemovalAwaitsNoEchoFromItself(t *testing.T) {
+	testutil.Simulate(t, testLeaderThatServedARemovalAwaitsNoEchoFromItself)
+}
+
+func testLeaderThatServedARemovalAwaitsNoEchoFromItself(t *testing.T) {
 	c := startCluster(t, 3, Config{})
 	c.killReplicas(2)
 	for index := range 2 {
@@ -51,6 +55,10 @@ func TestLeaderThatServedARemovalAwaitsNoEchoFromItself(t *testing.T) {
 }
 
 func TestVoterWithFailedStorageIsNotCountedAsReachable(t *testing.T) {
+	testutil.Simulate(t, testVoterWithFailedStorageIsNotCountedAsReachable)
+}
+
+func testVoterWithFailedStorageIsNotCountedAsReachable(t *testing.T) {
 	c := startCluster(t, 3, Config{})
 	c.failStorage(2)
 	testutil.WaitUntil(t, "the leader hears the failed voter and does not count it", func() bool {
@@ -61,18 +69,22 @@ func TestVoterWithFailedStorageIsNotCountedAsReachable(t *testing.T) {
 }
 
 func TestHungDiskIsReportedAsFailedStorage(t *testing.T) {
+	testutil.Simulate(t, testHungDiskIsReportedAsFailedStorage)
+}
+
+func testHungDiskIsReportedAsFailedStorage(t *testing.T) {
 	c := startCluster(t, 1, Config{})
 	e := c.getReplica(0).engine.Load()
-	e.workers.Add(1) // Stands for the blocked writer.
-	defer e.workers.Done()
-	e.update(func() {
-		e.activeWrite.isRequired, e.ticksSinceWrite = true, int(writeTimeout/tickInterval)
-		e.tickWriter()
-	})
+	c.hangDisk(0, DiskAppend)
+	e.update(e.requireWrite)
 	c.waitForRole(0, RoleStorageFailed)
 }
 
 func TestSilentFollowerIsNoSuccessor(t *testing.T) {
+	testutil.Simulate(t, testSilentFollowerIsNoSuccessor)
+}
+
+func testSilentFollowerIsNoSuccessor(t *testing.T) {
 	c := startCluster(t, 3, Config{})
 	for offset := range 2 {
 		// The first round silences the follower after the leader, and the second the one before it.

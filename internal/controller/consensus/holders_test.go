@@ -44,7 +44,7 @@ func (c *testCluster) requireEvidenceAgainstRollback() {
 
 func TestHolderWithoutEngineGivesEvidence(t *testing.T) {
 	t.Parallel()
-	t.Run("failed storage", func(t *testing.T) {
+	testutil.SimulateSubtest(t, "failed storage", func(t *testing.T) {
 		c := startCluster(t, 3, Config{})
 		c.rollBackLastCommand()
 		repair := c.failStorage(0)
@@ -52,7 +52,7 @@ func TestHolderWithoutEngineGivesEvidence(t *testing.T) {
 		repair()
 		c.waitForConvergence()
 	})
-	t.Run("joining", func(t *testing.T) {
+	testutil.SimulateSubtest(t, "joining", func(t *testing.T) {
 		c := startCluster(t, 3, Config{})
 		c.rollBackLastCommand()
 		c.killReplicas(0)
@@ -68,6 +68,10 @@ func TestHolderWithoutEngineGivesEvidence(t *testing.T) {
 }
 
 func TestEngineWithFailedStorageAppliesItsRemainingCommits(t *testing.T) {
+	testutil.Simulate(t, testEngineWithFailedStorageAppliesItsRemainingCommits)
+}
+
+func testEngineWithFailedStorageAppliesItsRemainingCommits(t *testing.T) {
 	c := startCluster(t, 3, Config{})
 	survivor := c.getReplica(2)
 	e := survivor.engine.Load()
@@ -100,23 +104,24 @@ func (c *testCluster) isVoteWithheld(index int) (isWithheld bool) {
 }
 
 func TestFirstElectionAwaitsHolderThatReadsItsDisk(t *testing.T) {
+	testutil.Simulate(t, testFirstElectionAwaitsHolderThatReadsItsDisk)
+}
+
+func testFirstElectionAwaitsHolderThatReadsItsDisk(t *testing.T) {
 	c := startCluster(t, 3, Config{})
 	c.rollBackLastCommand()
 	c.killReplicas(0)
-	// Reading a named pipe blocks until it is written.
-	markPath, savedPath := filepath.Join(c.getDirectory(0), "state", "end-mark"), filepath.Join(c.root, "end-mark")
-	require.NoError(t, os.Rename(markPath, savedPath))
-	require.NoError(t, unix.Mkfifo(markPath, 0o600))
-	pipe, err := os.OpenFile(markPath, os.O_RDWR, 0)
-	require.NoError(t, err)
-	defer pipe.Close()
-	defer os.Remove(markPath)
+	c.hangDisk(0, DiskRead)
 	c.startReplica(0)
 	c.startReplica(1)
 	testutil.WaitUntil(t, "the rolled-back replica withholds its vote", func() bool { return c.isVoteWithheld(1) })
 }
 
 func TestFirstElectionAwaitsReachableLongerLog(t *testing.T) {
+	testutil.Simulate(t, testFirstElectionAwaitsReachableLongerLog)
+}
+
+func testFirstElectionAwaitsReachableLongerLog(t *testing.T) {
 	c := startCluster(t, 5, Config{})
 	c.killReplicas(1, 2, 3, 4)
 	// Replica 0 gets one more entry. No evidence shows that entry to be committed.
@@ -139,6 +144,10 @@ func TestFirstElectionAwaitsReachableLongerLog(t *testing.T) {
 }
 
 func TestDeletedDirectoryStopsAcknowledgingAndRejoins(t *testing.T) {
+	testutil.Simulate(t, testDeletedDirectoryStopsAcknowledgingAndRejoins)
+}
+
+func testDeletedDirectoryStopsAcknowledgingAndRejoins(t *testing.T) {
 	c := startCluster(t, 3, Config{})
 	c.killReplicas(2)
 	// A rename is atomic, so no write of the replica can interfere with the deletion.
@@ -156,7 +165,7 @@ func TestDeletedDirectoryStopsAcknowledgingAndRejoins(t *testing.T) {
 func TestDamageBeforeLaterCommitsIsRepairedWithoutQuorum(t *testing.T) {
 	t.Parallel()
 	for _, target := range []string{"log", "snapshot"} {
-		t.Run(target, func(t *testing.T) {
+		testutil.SimulateSubtest(t, target, func(t *testing.T) {
 			c := startCluster(t, 3, Config{})
 			c.commandPadding = "old-record"
 			c.commitCommands(1, 1)
@@ -189,7 +198,11 @@ func TestDamageBeforeLaterCommitsIsRepairedWithoutQuorum(t *testing.T) {
 }
 
 func TestForkedFirstReplicaStopsWhenItReachesTheMajority(t *testing.T) {
-	c := bootstrapCluster(t, Config{})
+	testutil.Simulate(t, testForkedFirstReplicaStopsWhenItReachesTheMajority)
+}
+
+func testForkedFirstReplicaStopsWhenItReachesTheMajority(t *testing.T) {
+	c := newTestCluster(t, Config{})
 	rollBackDisk := c.captureDisk(0)
 	c.startFirstReplicas(3)
 	c.killReplicas(0, 1, 2)
@@ -210,7 +223,7 @@ func TestHolderWithoutSnapshotHeaderGivesEvidence(t *testing.T) {
 		"missing": os.Remove,
 		"zeroed":  func(path string) error { return os.WriteFile(path, make([]byte, 512), 0o600) },
 	} {
-		t.Run(name, func(t *testing.T) {
+		testutil.SimulateSubtest(t, name, func(t *testing.T) {
 			c := startCluster(t, 3, Config{})
 			c.rollBackLastCommand()
 			expected := c.getReplica(0).engine.Load().getEvidence()
@@ -226,6 +239,10 @@ func TestHolderWithoutSnapshotHeaderGivesEvidence(t *testing.T) {
 }
 
 func TestRemovedReplicaThatReadsItsDiskWithholdsNoVote(t *testing.T) {
+	testutil.Simulate(t, testRemovedReplicaThatReadsItsDiskWithholdsNoVote)
+}
+
+func testRemovedReplicaThatReadsItsDiskWithholdsNoVote(t *testing.T) {
 	c := startCluster(t, 3, Config{})
 	c.updateEngine(raft.StateLeader, func(e *engine) {
 		defer func(term uint64) { e.leaderTerm = term }(e.leaderTerm)
@@ -237,6 +254,10 @@ func TestRemovedReplicaThatReadsItsDiskWithholdsNoVote(t *testing.T) {
 }
 
 func TestRestartedSurvivorWithUnwritableLogReplaysItsCommits(t *testing.T) {
+	testutil.Simulate(t, testRestartedSurvivorWithUnwritableLogReplaysItsCommits)
+}
+
+func testRestartedSurvivorWithUnwritableLogReplaysItsCommits(t *testing.T) {
 	c := startCluster(t, 1, Config{})
 	c.commitCommands(0, 3)
 	c.waitUntilStored(0)
@@ -279,12 +300,20 @@ func isRetirementLogged(t *testing.T, requestJoin func(ctx context.Context, lead
 
 // A repaired replica would commit that entry, which retires its id.
 func TestJoinIsNotLoggedWithoutAMajorityOfOtherVoters(t *testing.T) {
+	testutil.Simulate(t, testJoinIsNotLoggedWithoutAMajorityOfOtherVoters)
+}
+
+func testJoinIsNotLoggedWithoutAMajorityOfOtherVoters(t *testing.T) {
 	require.False(t, isRetirementLogged(t, func(ctx context.Context, leader *engine, member Member) {
 		_, _ = leader.node.serveJoin(ctx, member.Name, joinRequest{PeerAddress: member.PeerAddress, Nonce: member.JoinNonce})
 	}))
 }
 
 func TestVoterFailsBetweenTheTwoEntriesOfAJoin(t *testing.T) {
+	testutil.Simulate(t, testVoterFailsBetweenTheTwoEntriesOfAJoin)
+}
+
+func testVoterFailsBetweenTheTwoEntriesOfAJoin(t *testing.T) {
 	isLogged := isRetirementLogged(t, func(ctx context.Context, leader *engine, member Member) {
 		_ = leader.changeMembership(ctx, membership.Change{Action: membership.Join, Member: member})
 	})
@@ -292,6 +321,10 @@ func TestVoterFailsBetweenTheTwoEntriesOfAJoin(t *testing.T) {
 }
 
 func TestFlippedEpochBitIsNoEvidence(t *testing.T) {
+	testutil.Simulate(t, testFlippedEpochBitIsNoEvidence)
+}
+
+func testFlippedEpochBitIsNoEvidence(t *testing.T) {
 	c := startCluster(t, 1, Config{})
 	clusterID := c.getReplica(0).engine.Load().clusterID
 	c.killReplicas(0)
@@ -317,6 +350,10 @@ func TestFlippedEpochBitIsNoEvidence(t *testing.T) {
 
 // On slow disks, the two commits of a join take longer than the caller's timeout.
 func TestRetryOfACommittedJoinNeedsNoCommit(t *testing.T) {
+	testutil.Simulate(t, testRetryOfACommittedJoinNeedsNoCommit)
+}
+
+func testRetryOfACommittedJoinNeedsNoCommit(t *testing.T) {
 	c := startCluster(t, 3, Config{})
 	c.waitForConvergence()
 	c.killReplicas(1, 2)
@@ -335,7 +372,10 @@ func TestRetryOfACommittedJoinNeedsNoCommit(t *testing.T) {
 }
 
 func TestJoinOutlastsTheIdleTimeoutOfACall(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testJoinOutlastsTheIdleTimeoutOfACall)
+}
+
+func testJoinOutlastsTheIdleTimeoutOfACall(t *testing.T) {
 	var err error
 	testutil.WaitUntil(t, "a join meets neither an election nor a loss of the quorum", func() bool {
 		c := newTestCluster(t, Config{})

@@ -70,7 +70,7 @@ func (n *Node) watchOpening() (finish func(hasFailed bool)) {
 
 // loadStoredEvidence sets lastEngine from the readable part of the stored state, unless it is set.
 func (n *Node) loadStoredEvidence() {
-	if n.lastEngine.Load() != nil {
+	if n.lastEngine.Load() != nil || n.config.DiskHook(DiskRead) != nil {
 		return
 	}
 	contents, err := raftstore.ReadPartialContents(n.directory)

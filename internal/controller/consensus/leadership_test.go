@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"norvale.example/fabric/internal/testutil"
 )
 
 func TestLeadershipTransferEndsWhenTheSuccessorFails(t *testing.T) {
@@ -20,7 +22,7 @@ func TestLeadershipTransferEndsWhenTheSuccessorFails(t *testing.T) {
 			e.update(func() { e.activeWrite.isRequired, e.ticksSinceWrite, e.lastWriteTicks = true, 0, 0 })
 		},
 	} {
-		t.Run(name, func(t *testing.T) {
+		testutil.SimulateSubtest(t, name, func(t *testing.T) {
 			c := startCluster(t, 5, Config{})
 			leader := c.waitForLeader()
 			successor, slowFollower := (leader+1)%5, (leader+2)%5

@@ -21,12 +21,6 @@ var largePadding = strings.Repeat(" ", 8*maxSmallTransferSize)
 
 // startLinkFaultCluster starts three replicas that hear each other, as they do in package replica.
 func startLinkFaultCluster(t *testing.T) (c *testCluster, leader, follower, third int) {
-	t.Parallel()
-	return startLinkFaultReplicas(t)
-}
-
-// startLinkFaultReplicas is startLinkFaultCluster for a test that is parallel already.
-func startLinkFaultReplicas(t *testing.T) (c *testCluster, leader, follower, third int) {
 	c = newTestCluster(t, Config{})
 	c.startFirstReplicas(3)
 	replicas := c.listRunning()
@@ -85,6 +79,10 @@ func (c *testCluster) requireNoResignation(index int) {
 }
 
 func TestIdleLeaderOfAPairThatSendsNoLargeMessagesResigns(t *testing.T) {
+	testutil.Simulate(t, testIdleLeaderOfAPairThatSendsNoLargeMessagesResigns)
+}
+
+func testIdleLeaderOfAPairThatSendsNoLargeMessagesResigns(t *testing.T) {
 	c, leader, follower, third := startLinkFaultCluster(t)
 	c.killReplicas(third)
 	c.waitForTicks(leader, 4*probeIntervalTicks)
@@ -94,6 +92,10 @@ func TestIdleLeaderOfAPairThatSendsNoLargeMessagesResigns(t *testing.T) {
 }
 
 func TestLeaderAssumesNoIntactLinkToAnEarlierReleaseWithoutEchoes(t *testing.T) {
+	testutil.Simulate(t, testLeaderAssumesNoIntactLinkToAnEarlierReleaseWithoutEchoes)
+}
+
+func testLeaderAssumesNoIntactLinkToAnEarlierReleaseWithoutEchoes(t *testing.T) {
 	c := startCluster(t, 3, Config{})
 	c.blockTransfers(func(t transfer) bool { return t.size > 4000 }) // A large echo is also progress of the bulk stream.
 	testutil.WaitUntil(t, "a leader that hears a peer has ranked itself", func() (isRanked bool) {
@@ -122,6 +124,10 @@ func TestLeaderAssumesNoIntactLinkToAnEarlierReleaseWithoutEchoes(t *testing.T) 
 }
 
 func TestLeaderWithACutLinkKeepsFollowerThatSendsNoLargeMessages(t *testing.T) {
+	testutil.Simulate(t, testLeaderWithACutLinkKeepsFollowerThatSendsNoLargeMessages)
+}
+
+func testLeaderWithACutLinkKeepsFollowerThatSendsNoLargeMessages(t *testing.T) {
 	c, leader, follower, third := startLinkFaultCluster(t)
 	c.blockTransfers(func(t transfer) bool {
 		return t.isLargeFrom(follower) || (t.sourceIndex != follower && t.destinationIndex != follower)
@@ -134,10 +140,13 @@ func TestLeaderWithACutLinkKeepsFollowerThatSendsNoLargeMessages(t *testing.T) {
 }
 
 func TestLostForwardedProposalDeposesNoLeader(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testLostForwardedProposalDeposesNoLeader)
+}
+
+func testLostForwardedProposalDeposesNoLeader(t *testing.T) {
 	// After a stall, the follower can win an election and append its large proposal, which it can never replicate.
 	testutil.WaitUntil(t, "no stall causes an election", func() bool {
-		c, leader, follower, third := startLinkFaultReplicas(t)
+		c, leader, follower, third := startLinkFaultCluster(t)
 		defer c.killReplicas(leader, follower)
 		c.killReplicas(third)
 		term := c.getReplica(leader).GetStatus().Term
@@ -156,6 +165,10 @@ func TestLostForwardedProposalDeposesNoLeader(t *testing.T) {
 }
 
 func TestPairThatExchangesNoLargeMessagesCommitsSmallOnes(t *testing.T) {
+	testutil.Simulate(t, testPairThatExchangesNoLargeMessagesCommitsSmallOnes)
+}
+
+func testPairThatExchangesNoLargeMessagesCommitsSmallOnes(t *testing.T) {
 	c, leader, follower, third := startLinkFaultCluster(t)
 	c.killReplicas(third)
 	c.blockTransfers(func(t transfer) bool { return t.size > maxSmallTransferSize })
@@ -164,6 +177,10 @@ func TestPairThatExchangesNoLargeMessagesCommitsSmallOnes(t *testing.T) {
 }
 
 func TestLeaderThatSendsNoLargeMessagesResignsDespiteACutBetweenItsFollowers(t *testing.T) {
+	testutil.Simulate(t, testLeaderThatSendsNoLargeMessagesResignsDespiteACutBetweenItsFollowers)
+}
+
+func testLeaderThatSendsNoLargeMessagesResignsDespiteACutBetweenItsFollowers(t *testing.T) {
 	c, leader, follower, _ := startLinkFaultCluster(t)
 	c.blockTransfers(func(t transfer) bool {
 		return t.isLargeFrom(leader) || (t.sourceIndex != leader && t.destinationIndex != leader)
@@ -173,6 +190,10 @@ func TestLeaderThatSendsNoLargeMessagesResignsDespiteACutBetweenItsFollowers(t *
 }
 
 func TestEchoBehindAMovingBacklogIsNotOverdue(t *testing.T) {
+	testutil.Simulate(t, testEchoBehindAMovingBacklogIsNotOverdue)
+}
+
+func testEchoBehindAMovingBacklogIsNotOverdue(t *testing.T) {
 	c := startCluster(t, 2, Config{})
 	c.updateEngine(raft.StateLeader, func(e *engine) {
 		follower := e.members.Members[slices.IndexFunc(e.members.Members, func(member Member) bool { return member.ID != e.id })]
@@ -186,6 +207,10 @@ func TestEchoBehindAMovingBacklogIsNotOverdue(t *testing.T) {
 }
 
 func TestSuccessorHasTheHighestLinkRank(t *testing.T) {
+	testutil.Simulate(t, testSuccessorHasTheHighestLinkRank)
+}
+
+func testSuccessorHasTheHighestLinkRank(t *testing.T) {
 	c := startCluster(t, 3, Config{})
 	c.updateEngine(raft.StateLeader, func(e *engine) {
 		followers := slices.DeleteFunc(e.members.ListVoters(), func(voter Member) bool { return voter.ID == e.id || !e.isReplicating(voter.ID) })
@@ -201,6 +226,10 @@ func TestSuccessorHasTheHighestLinkRank(t *testing.T) {
 
 // A later leader may have committed the entry, and then lost it in a rollback of its disk.
 func TestLeaderThatResignedVotesForNoLogWithoutItsUncommittedEntry(t *testing.T) {
+	testutil.Simulate(t, testLeaderThatResignedVotesForNoLogWithoutItsUncommittedEntry)
+}
+
+func testLeaderThatResignedVotesForNoLogWithoutItsUncommittedEntry(t *testing.T) {
 	c := startCluster(t, 3, Config{})
 	c.updateEngine(raft.StateLeader, func(e *engine) {
 		term, index, candidateID := e.state.Term, e.log.getLastIndex(), e.id%3+1

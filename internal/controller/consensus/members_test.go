@@ -14,6 +14,10 @@ import (
 )
 
 func TestReplaceLeaderUnderLoad(t *testing.T) {
+	testutil.Simulate(t, testReplaceLeaderUnderLoad)
+}
+
+func testReplaceLeaderUnderLoad(t *testing.T) {
 	c := startCluster(t, 3, Config{})
 	stopLoad := c.startLoad()
 	defer stopLoad()
@@ -33,12 +37,20 @@ func TestReplaceLeaderUnderLoad(t *testing.T) {
 }
 
 func TestRemovalMustLeaveMajority(t *testing.T) {
+	testutil.Simulate(t, testRemovalMustLeaveMajority)
+}
+
+func testRemovalMustLeaveMajority(t *testing.T) {
 	c := startCluster(t, 3, Config{})
 	c.killReplicas(2)
 	c.requireRejectedRemoval(0, 1)
 }
 
 func TestConcurrentRemovalsLeaveMajority(t *testing.T) {
+	testutil.Simulate(t, testConcurrentRemovalsLeaveMajority)
+}
+
+func testConcurrentRemovalsLeaveMajority(t *testing.T) {
 	c := startCluster(t, 5, Config{})
 	c.killReplicas(4)
 	c.commitCommands(0, 1)
@@ -63,7 +75,10 @@ func TestConcurrentRemovalsLeaveMajority(t *testing.T) {
 }
 
 func TestFollowerConfirmsItsOwnRemovalWithoutTheEntry(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testFollowerConfirmsItsOwnRemovalWithoutTheEntry)
+}
+
+func testFollowerConfirmsItsOwnRemovalWithoutTheEntry(t *testing.T) {
 	testutil.WaitUntil(t, "a removal meets neither an election nor a loss of the quorum", func() bool {
 		c := newTestCluster(t, Config{})
 		c.startFirstReplicas(3)
@@ -94,6 +109,10 @@ func TestFollowerConfirmsItsOwnRemovalWithoutTheEntry(t *testing.T) {
 }
 
 func TestRestoredClusterSupersedesFormerMembers(t *testing.T) {
+	testutil.Simulate(t, testRestoredClusterSupersedesFormerMembers)
+}
+
+func testRestoredClusterSupersedesFormerMembers(t *testing.T) {
 	c := startCluster(t, 3, Config{})
 	c.commitCommands(0, 2)
 	backup := c.getReplica(0).list.Snapshot()

@@ -36,7 +36,11 @@ func waitForGauge(t *testing.T, registry *prometheus.Registry, name string, expe
 }
 
 func TestIncompleteClusterReportsNoQuorum(t *testing.T) {
-	c := bootstrapCluster(t, Config{ExpectedVoterCount: 2})
+	testutil.Simulate(t, testIncompleteClusterReportsNoQuorum)
+}
+
+func testIncompleteClusterReportsNoQuorum(t *testing.T) {
+	c := newTestCluster(t, Config{ExpectedVoterCount: 2})
 	registry := c.startWithRegistry()
 	waitForGauge(t, registry, "has_quorum", 0)
 	c.startReplica(1)
@@ -44,7 +48,11 @@ func TestIncompleteClusterReportsNoQuorum(t *testing.T) {
 }
 
 func TestUnreachableLearnerIsCounted(t *testing.T) {
-	c := bootstrapCluster(t, Config{})
+	testutil.Simulate(t, testUnreachableLearnerIsCounted)
+}
+
+func testUnreachableLearnerIsCounted(t *testing.T) {
+	c := newTestCluster(t, Config{})
 	registry := c.startWithRegistry()
 	waitForGauge(t, registry, "unreachable_learners", 1)
 	c.startReplica(1)

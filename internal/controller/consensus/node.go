@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"os"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -44,12 +43,18 @@ type Node struct {
 	lastRepairTime time.Time
 
 	// applyMutex serializes calls of the state machine. It is taken before an engine's mutex.
-	applyMutex sync.Mutex
+	applyMutex channelMutex
 	// The state machine outlives engines, so it can be ahead of one that replays the log.
 	stateClusterID, stateIndex uint64
 	stateEpoch                 atomic.Pointer[uint64]      // nil until the state machine has a state.
 	lastCommit                 atomic.Pointer[commitPoint] // nil until the first engine starts.
 }
+
+// A channelMutex is a mutex for a holder that may block. A wait for a sync.Mutex would stop the clock of package synctest.
+type channelMutex chan struct{}
+
+func (m channelMutex) Lock()   { m <- struct{}{} }
+func (m channelMutex) Unlock() { <-m }
 
 // errLogEndsEarly is corruption that no checksum shows, so that no repair applies to it.
 var errLogEndsEarly = fmt.Errorf("%w: the log ends", raftstore.ErrCorrupt)
@@ -61,7 +66,9 @@ type fatalError struct{ error }
 func New(config Config) (*Node, error) {
 	config.CommitProofTimeout = cmp.Or(config.CommitProofTimeout, 2*time.Second)
 	config.SnapshotEntryCount = cmp.Or(config.SnapshotEntryCount, 50_000)
-	config.stagingTimeout = cmp.Or(config.stagingTimeout, writeTimeout)
+	if config.DiskHook == nil {
+		config.DiskHook = func(DiskOperation) error { return nil }
+	}
 	if config.isDiskFull == nil {
 		config.isDiskFull = raftstore.IsDiskFull
 	}
@@ -69,7 +76,7 @@ func New(config Config) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	n := &Node{config: config, directory: directory, commitProofGate: newGate(), engineGate: newGate()}
+	n := &Node{config: config, directory: directory, witnessGate: newGate(), engineGate: newGate(), applyMutex: make(channelMutex, 1)}
 	n.idleStatus.Store(&Status{Role: RoleVerifying, Detail: "reading the data directory"})
 	n.membership.Store(&Membership{})
 	n.confirmedTime.Store(&time.Time{})

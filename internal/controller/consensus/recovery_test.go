@@ -39,7 +39,7 @@ func copyDirectory(t *testing.T, source, destination string) {
 func TestWritesWaitForLastHolder(t *testing.T) {
 	t.Parallel()
 	for _, fault := range []string{"empty", "flipped bit", "restored copy", "older log", "block rollback"} {
-		t.Run(fault, func(t *testing.T) {
+		testutil.SimulateSubtest(t, fault, func(t *testing.T) {
 			c := startCluster(t, 3, Config{})
 			originalID := c.getReplica(1).GetStatus().ID
 			c.killReplicas(1)
@@ -94,6 +94,10 @@ func TestWritesWaitForLastHolder(t *testing.T) {
 }
 
 func TestStoredPeerEvidenceExposesBlockRollback(t *testing.T) {
+	testutil.Simulate(t, testStoredPeerEvidenceExposesBlockRollback)
+}
+
+func testStoredPeerEvidenceExposesBlockRollback(t *testing.T) {
 	c := startCluster(t, 3, Config{})
 	originalID := c.getReplica(1).GetStatus().ID
 	c.killReplicas(1)
@@ -116,6 +120,10 @@ func TestStoredPeerEvidenceExposesBlockRollback(t *testing.T) {
 }
 
 func TestReturningHolderOfLostCommitsLeavesTheMajorityIntact(t *testing.T) {
+	testutil.Simulate(t, testReturningHolderOfLostCommitsLeavesTheMajorityIntact)
+}
+
+func testReturningHolderOfLostCommitsLeavesTheMajorityIntact(t *testing.T) {
 	c := startCluster(t, 3, Config{})
 	c.killReplicas(1, 2)
 	rollBackDisk := c.captureDisk(1)
@@ -141,7 +149,11 @@ func TestReturningHolderOfLostCommitsLeavesTheMajorityIntact(t *testing.T) {
 }
 
 func TestFirstReplicaRolledBackToItsCreationRejoins(t *testing.T) {
-	c := bootstrapCluster(t, Config{})
+	testutil.Simulate(t, testFirstReplicaRolledBackToItsCreationRejoins)
+}
+
+func testFirstReplicaRolledBackToItsCreationRejoins(t *testing.T) {
+	c := newTestCluster(t, Config{})
 	rollBackDisk := c.captureDisk(0)
 	c.startFirstReplicas(3)
 	c.commitCommands(0, 3)
@@ -156,6 +168,10 @@ func TestFirstReplicaRolledBackToItsCreationRejoins(t *testing.T) {
 }
 
 func TestStorageFailureRestartsEngine(t *testing.T) {
+	testutil.Simulate(t, testStorageFailureRestartsEngine)
+}
+
+func testStorageFailureRestartsEngine(t *testing.T) {
 	c := startCluster(t, 3, Config{})
 	c.commitCommands(0, 3)
 	leader := c.waitForLeader()
@@ -168,6 +184,10 @@ func TestStorageFailureRestartsEngine(t *testing.T) {
 }
 
 func TestMovedDirectoryNeedsAcceptance(t *testing.T) {
+	testutil.Simulate(t, testMovedDirectoryNeedsAcceptance)
+}
+
+func testMovedDirectoryNeedsAcceptance(t *testing.T) {
 	c := startCluster(t, 1, Config{})
 	c.commitCommands(0, 1)
 	c.killReplicas(0)

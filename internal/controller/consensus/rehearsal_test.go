@@ -13,6 +13,10 @@ import (
 )
 
 func TestSharedAddressDoesNotForceASupersession(t *testing.T) {
+	testutil.Simulate(t, testSharedAddressDoesNotForceASupersession)
+}
+
+func testSharedAddressDoesNotForceASupersession(t *testing.T) {
 	c := startCluster(t, 1, Config{})
 	c.retryRequest("replica 1 is added", func(ctx context.Context) error { return c.getReplica(0).AddMember(ctx, c.getMember(1), 0) })
 	// A firewall keeps the former cluster from dialing the restored one, which has the address of one of its members.
@@ -27,6 +31,10 @@ func TestSharedAddressDoesNotForceASupersession(t *testing.T) {
 }
 
 func TestVotersWithFailedStorageAreNoQuorumContact(t *testing.T) {
+	testutil.Simulate(t, testVotersWithFailedStorageAreNoQuorumContact)
+}
+
+func testVotersWithFailedStorageAreNoQuorumContact(t *testing.T) {
 	c := startCluster(t, 3, Config{})
 	c.failStorage(1)
 	c.failStorage(2)
@@ -49,6 +57,10 @@ func (c *testCluster) restoreReplica(index int) {
 }
 
 func TestReplicaWithoutQuorumIsSupersededOnlyAfterSwitchContact(t *testing.T) {
+	testutil.Simulate(t, testReplicaWithoutQuorumIsSupersededOnlyAfterSwitchContact)
+}
+
+func testReplicaWithoutQuorumIsSupersededOnlyAfterSwitchContact(t *testing.T) {
 	c := startCluster(t, 2, Config{})
 	c.killReplicas(1)
 	c.blockTransfers(func(t transfer) bool { return t.destinationIndex == 1 && !t.isResponse })
@@ -73,6 +85,10 @@ func TestReplicaWithoutQuorumIsSupersededOnlyAfterSwitchContact(t *testing.T) {
 }
 
 func TestReplicaWithFailedStorageStoresTheEpochOfARestoredPeer(t *testing.T) {
+	testutil.Simulate(t, testReplicaWithFailedStorageStoresTheEpochOfARestoredPeer)
+}
+
+func testReplicaWithFailedStorageStoresTheEpochOfARestoredPeer(t *testing.T) {
 	c := startCluster(t, 2, Config{})
 	c.failStorage(0)
 	c.killReplicas(1)
@@ -85,6 +101,10 @@ func TestReplicaWithFailedStorageStoresTheEpochOfARestoredPeer(t *testing.T) {
 }
 
 func TestRestoredReplicaWithFailedStorageSupersedesItsCaller(t *testing.T) {
+	testutil.Simulate(t, testRestoredReplicaWithFailedStorageSupersedesItsCaller)
+}
+
+func testRestoredReplicaWithFailedStorageSupersedesItsCaller(t *testing.T) {
 	c := startCluster(t, 2, Config{})
 	c.killReplicas(1)
 	c.blockTransfers(func(t transfer) bool { return t.destinationIndex == 1 })

@@ -31,7 +31,7 @@ func (c *testCluster) requireRejectedRemoval(serverIndex, removedIndex int) {
 func TestRemovalMustLeaveConnectedVoters(t *testing.T) {
 	t.Parallel()
 	for offset, role := range []string{"leader", "follower"} {
-		t.Run(role, func(t *testing.T) {
+		testutil.SimulateSubtest(t, role, func(t *testing.T) {
 			c := startCluster(t, 3, Config{})
 			removed := (c.waitForLeader() + offset) % 3
 			c.blockTransfers(func(t transfer) bool {
@@ -43,6 +43,10 @@ func TestRemovalMustLeaveConnectedVoters(t *testing.T) {
 }
 
 func TestRemovalDoesNotCountVoterThatAwaitsASnapshot(t *testing.T) {
+	testutil.Simulate(t, testRemovalDoesNotCountVoterThatAwaitsASnapshot)
+}
+
+func testRemovalDoesNotCountVoterThatAwaitsASnapshot(t *testing.T) {
 	c := startCluster(t, 3, Config{SnapshotEntryCount: 4})
 	c.compactBeyondReplica2()
 	for index := range 2 {
@@ -55,6 +59,10 @@ func TestRemovalDoesNotCountVoterThatAwaitsASnapshot(t *testing.T) {
 }
 
 func TestRemovedReplicaWithFailedStorageExits(t *testing.T) {
+	testutil.Simulate(t, testRemovedReplicaWithFailedStorageExits)
+}
+
+func testRemovedReplicaWithFailedStorageExits(t *testing.T) {
 	c := startCluster(t, 3, Config{})
 	c.failStorage(2)
 	testutil.WaitUntil(t, "replica 2 is removed", func() bool {
@@ -64,7 +72,10 @@ func TestRemovedReplicaWithFailedStorageExits(t *testing.T) {
 }
 
 func TestConfirmedRemovalSurvivesACrashOfTheRemainingVoter(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testConfirmedRemovalSurvivesACrashOfTheRemainingVoter)
+}
+
+func testConfirmedRemovalSurvivesACrashOfTheRemainingVoter(t *testing.T) {
 	testutil.WaitUntil(t, "a removal is confirmed", func() bool {
 		c := newTestCluster(t, Config{})
 		c.startFirstReplicas(2)
@@ -94,6 +105,10 @@ func TestConfirmedRemovalSurvivesACrashOfTheRemainingVoter(t *testing.T) {
 }
 
 func TestRemovalDoesNotCountVoterWhoseDiskHangs(t *testing.T) {
+	testutil.Simulate(t, testRemovalDoesNotCountVoterWhoseDiskHangs)
+}
+
+func testRemovalDoesNotCountVoterWhoseDiskHangs(t *testing.T) {
 	c := startCluster(t, 3, Config{})
 	leader := c.waitForLeader()
 	c.suspendWrites((leader + 1) % 3)
@@ -101,6 +116,10 @@ func TestRemovalDoesNotCountVoterWhoseDiskHangs(t *testing.T) {
 }
 
 func TestRemovalDoesNotReuseAnEarlierStorageCheck(t *testing.T) {
+	testutil.Simulate(t, testRemovalDoesNotReuseAnEarlierStorageCheck)
+}
+
+func testRemovalDoesNotReuseAnEarlierStorageCheck(t *testing.T) {
 	c := startCluster(t, 3, Config{})
 	leader := c.waitForLeader()
 	testutil.WaitUntil(t, "all voters pass a check", func() bool {
@@ -114,7 +133,7 @@ func TestRemovalDoesNotReuseAnEarlierStorageCheck(t *testing.T) {
 func TestRemovalNeedsTheStorageCheckOfALeader(t *testing.T) {
 	t.Parallel()
 	for _, fault := range []string{"no response", "resignation"} {
-		t.Run(fault, func(t *testing.T) {
+		testutil.SimulateSubtest(t, fault, func(t *testing.T) {
 			c := startCluster(t, 3, Config{})
 			leader := c.waitForLeader()
 			server, e := (leader+1)%3, c.getReplica(leader).engine.Load()
@@ -149,6 +168,10 @@ func (c *testCluster) suspendWrites(index int) {
 }
 
 func TestRemovedReplicaTellsTheRemainingVoterOfItsRemoval(t *testing.T) {
+	testutil.Simulate(t, testRemovedReplicaTellsTheRemainingVoterOfItsRemoval)
+}
+
+func testRemovedReplicaTellsTheRemainingVoterOfItsRemoval(t *testing.T) {
 	c := startCluster(t, 2, Config{})
 	testutil.WaitUntil(t, "replica 1 is removed", func() bool {
 		return errors.Is(c.getReplica(0).RemoveMember(t.Context(), transporttest.GetName(1)), ErrUnknownMember)
@@ -171,6 +194,10 @@ func TestRemovedReplicaTellsTheRemainingVoterOfItsRemoval(t *testing.T) {
 }
 
 func TestRemovalMustLeaveVotersThatExchangeLargePackets(t *testing.T) {
+	testutil.Simulate(t, testRemovalMustLeaveVotersThatExchangeLargePackets)
+}
+
+func testRemovalMustLeaveVotersThatExchangeLargePackets(t *testing.T) {
 	c, leader, follower, third := startLinkFaultCluster(t)
 	// Handshakes pass, and only one of the two voters notices the fault.
 	c.blockTransfers(func(t transfer) bool {
@@ -181,6 +208,10 @@ func TestRemovalMustLeaveVotersThatExchangeLargePackets(t *testing.T) {
 }
 
 func TestRemovalDoesNotCountVoterWhoseLastSnapshotFailed(t *testing.T) {
+	testutil.Simulate(t, testRemovalDoesNotCountVoterWhoseLastSnapshotFailed)
+}
+
+func testRemovalDoesNotCountVoterWhoseLastSnapshotFailed(t *testing.T) {
 	c := startCluster(t, 3, Config{})
 	full := c.getReplica(2)
 	full.list.isSnapshotFailing.Store(true)
@@ -194,6 +225,10 @@ func TestRemovalDoesNotCountVoterWhoseLastSnapshotFailed(t *testing.T) {
 
 // The voters that have not confirmed the first removal never answer: one is down, and the second removal stops the other.
 func TestRemovalIsConfirmedByALaterChangeOnVotersThatHaveAnswered(t *testing.T) {
+	testutil.Simulate(t, testRemovalIsConfirmedByALaterChangeOnVotersThatHaveAnswered)
+}
+
+func testRemovalIsConfirmedByALaterChangeOnVotersThatHaveAnswered(t *testing.T) {
 	c := startCluster(t, 4, Config{})
 	c.waitForConvergence()
 	c.killReplicas(3)
@@ -217,6 +252,10 @@ func TestRemovalIsConfirmedByALaterChangeOnVotersThatHaveAnswered(t *testing.T) 
 }
 
 func TestFailedRetryOfASnapshotStopsNoCommit(t *testing.T) {
+	testutil.Simulate(t, testFailedRetryOfASnapshotStopsNoCommit)
+}
+
+func testFailedRetryOfASnapshotStopsNoCommit(t *testing.T) {
 	registry := prometheus.NewRegistry()
 	c := startCluster(t, 1, Config{Registerer: registry})
 	full := c.getReplica(0)
@@ -240,6 +279,10 @@ func TestFailedRetryOfASnapshotStopsNoCommit(t *testing.T) {
 }
 
 func TestReplicaWithFullDiskRefusesRequestsAfterAFailedSnapshot(t *testing.T) {
+	testutil.Simulate(t, testReplicaWithFullDiskRefusesRequestsAfterAFailedSnapshot)
+}
+
+func testReplicaWithFullDiskRefusesRequestsAfterAFailedSnapshot(t *testing.T) {
 	var isDiskFull atomic.Bool
 	c := startCluster(t, 1, Config{isDiskFull: func(*durable.Directory) bool { return isDiskFull.Load() }})
 	full := c.getReplica(0)
@@ -260,6 +303,10 @@ func TestReplicaWithFullDiskRefusesRequestsAfterAFailedSnapshot(t *testing.T) {
 
 // A client takes ErrUnknownMember for the success of its earlier attempt.
 func TestRepeatedRemovalAwaitsTheStoredCommit(t *testing.T) {
+	testutil.Simulate(t, testRepeatedRemovalAwaitsTheStoredCommit)
+}
+
+func testRepeatedRemovalAwaitsTheStoredCommit(t *testing.T) {
 	c := startCluster(t, 2, Config{})
 	c.suspendWrites(1)
 	e := c.getReplica(1).engine.Load()

@@ -25,6 +25,10 @@ func (c *testCluster) deleteSnapshot(index int) {
 }
 
 func TestRepairableReplicaKeepsItsVoteDespiteAMajority(t *testing.T) {
+	testutil.Simulate(t, testRepairableReplicaKeepsItsVoteDespiteAMajority)
+}
+
+func testRepairableReplicaKeepsItsVoteDespiteAMajority(t *testing.T) {
 	c := startCluster(t, 3, Config{})
 	c.commitCommands(2, 2)
 	expected := c.getReplica(2).GetMembership()
@@ -38,6 +42,10 @@ func TestRepairableReplicaKeepsItsVoteDespiteAMajority(t *testing.T) {
 }
 
 func TestRemovedReplicaWithARepairableStateExits(t *testing.T) {
+	testutil.Simulate(t, testRemovedReplicaWithARepairableStateExits)
+}
+
+func testRemovedReplicaWithARepairableStateExits(t *testing.T) {
 	c := startCluster(t, 3, Config{})
 	c.deleteSnapshot(2)
 	testutil.WaitUntil(t, "replica 2 is removed", func() bool {
@@ -49,6 +57,10 @@ func TestRemovedReplicaWithARepairableStateExits(t *testing.T) {
 }
 
 func TestJoinFollowsAFailedRepair(t *testing.T) {
+	testutil.Simulate(t, testJoinFollowsAFailedRepair)
+}
+
+func testJoinFollowsAFailedRepair(t *testing.T) {
 	c := startCluster(t, 2, Config{})
 	clusterID := c.getReplica(1).GetStatus().ClusterID
 	directory, err := durable.LockDirectory(t.TempDir())
@@ -99,26 +111,26 @@ func (c *testCluster) newDamagedNode(index int, seeds ...string) *Node {
 }
 
 func TestRepairEndsAtAStorageError(t *testing.T) {
+	testutil.Simulate(t, testRepairEndsAtAStorageError)
+}
+
+func testRepairEndsAtAStorageError(t *testing.T) {
 	c := startCluster(t, 3, Config{})
 	c.commitCommands(2, 2)
 	c.waitForConvergence()
 	node := c.newDamagedNode(2, c.peers.GetAddress(0), c.peers.GetAddress(1))
-	pauseSources := func(isPaused bool) {
-		for _, source := range c.listRunning() {
-			source.list.isSnapshotPaused.Store(true)
-			source.list.isSnapshotEndless.Store(isPaused)
-		}
+	node.config.DiskHook = func(DiskOperation) error {
+		testutil.RedirectDescriptors(t, c.waitForStagedFile(0), "/dev/full")
+		return nil
 	}
-	pauseSources(true)
-	defer pauseSources(false)
-	results := make(chan error, 1)
-	go func() { results <- node.repairState(t.Context()) }()
-	testutil.RedirectDescriptors(t, c.waitForStagedFile(0), "/dev/full")
-	pauseSources(false)
-	require.ErrorIs(t, testutil.Receive(t, results), raftstore.ErrStorage)
+	require.ErrorIs(t, node.repairState(t.Context()), raftstore.ErrStorage)
 }
 
 func TestReplacedReplicaIsRejectedWhileItsDiskRefusesTheRepair(t *testing.T) {
+	testutil.Simulate(t, testReplacedReplicaIsRejectedWhileItsDiskRefusesTheRepair)
+}
+
+func testReplacedReplicaIsRejectedWhileItsDiskRefusesTheRepair(t *testing.T) {
 	c := startCluster(t, 3, Config{})
 	c.commitCommands(2, 2)
 	source := c.peers.GetAddress(0)

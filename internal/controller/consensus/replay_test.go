@@ -10,6 +10,10 @@ import (
 )
 
 func TestWaitReplayedCoversTheStoredCommitsWithoutQuorum(t *testing.T) {
+	testutil.Simulate(t, testWaitReplayedCoversTheStoredCommitsWithoutQuorum)
+}
+
+func testWaitReplayedCoversTheStoredCommitsWithoutQuorum(t *testing.T) {
 	c := startCluster(t, 2, Config{})
 	c.commitCommands(0, 20)
 	c.waitUntilStored(0)

@@ -46,7 +46,7 @@ func (c *testCluster) startLoad() (stop func()) {
 func TestCommitsSurviveRestartOfAllReplicas(t *testing.T) {
 	t.Parallel()
 	for _, replicaCount := range []int{1, 3, 5} {
-		t.Run(fmt.Sprint(replicaCount), func(t *testing.T) {
+		testutil.SimulateSubtest(t, fmt.Sprint(replicaCount), func(t *testing.T) {
 			c := startCluster(t, replicaCount, Config{SnapshotEntryCount: 8})
 			for index := range replicaCount {
 				c.commitCommands(index, 10)
@@ -69,6 +69,10 @@ func TestCommitsSurviveRestartOfAllReplicas(t *testing.T) {
 }
 
 func TestOutcomesHoldUnderFaults(t *testing.T) {
+	testutil.Simulate(t, testOutcomesHoldUnderFaults)
+}
+
+func testOutcomesHoldUnderFaults(t *testing.T) {
 	c := startCluster(t, 3, Config{SnapshotEntryCount: 100})
 	stopLoad := c.startLoad()
 	defer stopLoad()
@@ -94,6 +98,10 @@ func TestOutcomesHoldUnderFaults(t *testing.T) {
 }
 
 func TestMinorityRefusesRequests(t *testing.T) {
+	testutil.Simulate(t, testMinorityRefusesRequests)
+}
+
+func testMinorityRefusesRequests(t *testing.T) {
 	c := startCluster(t, 3, Config{})
 	leader := c.waitForLeader()
 	c.killReplicas((leader+1)%3, (leader+2)%3)
@@ -123,6 +131,10 @@ func (c *testCluster) compactBeyondReplica2() Status {
 }
 
 func TestFollowerCatchesUpFromSnapshot(t *testing.T) {
+	testutil.Simulate(t, testFollowerCatchesUpFromSnapshot)
+}
+
+func testFollowerCatchesUpFromSnapshot(t *testing.T) {
 	c := startCluster(t, 3, Config{SnapshotEntryCount: 4})
 	status := c.compactBeyondReplica2()
 	for range 2 {
@@ -135,6 +147,10 @@ func TestFollowerCatchesUpFromSnapshot(t *testing.T) {
 }
 
 func TestShutdownTransfersLeadership(t *testing.T) {
+	testutil.Simulate(t, testShutdownTransfersLeadership)
+}
+
+func testShutdownTransfersLeadership(t *testing.T) {
 	c := startCluster(t, 3, Config{})
 	// A stall can exceed the timeout of the hand-over, so the test repeats it until it succeeds.
 	testutil.WaitUntil(t, "a stopping leader has a successor", func() bool {

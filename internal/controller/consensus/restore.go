@@ -33,6 +33,9 @@ func (n *Node) newSnapshotLoad(snapshot *raftstore.Snapshot) snapshotLoad {
 // openStore decodes the snapshot while the log is read, if the state machine has no state yet. Only an engine installs
 // the result, so every check of the store precedes that.
 func (n *Node) openStore() (store *raftstore.Store, contents raftstore.Contents, load snapshotLoad, err error) {
+	if err := n.config.DiskHook(DiskRead); err != nil {
+		return nil, contents, load, err
+	}
 	store, contents, err = raftstore.Open(n.directory, func(snapshot *raftstore.Snapshot) {
 		if n.stateIndex == 0 { // No engine runs, so nothing writes it.
 			load = n.newSnapshotLoad(snapshot)

@@ -28,11 +28,19 @@ func (c *testCluster) countTicksUntilResignation(maxCount int, prepare func(*eng
 }
 
 func TestLeaderAwaitsTwoWritesToADiskLikeItsOwn(t *testing.T) {
+	testutil.Simulate(t, testLeaderAwaitsTwoWritesToADiskLikeItsOwn)
+}
+
+func testLeaderAwaitsTwoWritesToADiskLikeItsOwn(t *testing.T) {
 	c := startCluster(t, 3, Config{})
 	require.Greater(t, c.countTicksUntilResignation(math.MaxInt, func(e *engine) { e.lastWriteTicks = 70 }), commitTimeoutTicks+2*70)
 }
 
 func TestLeaderAwaitsTheDisksOfAnEchoingMajority(t *testing.T) {
+	testutil.Simulate(t, testLeaderAwaitsTheDisksOfAnEchoingMajority)
+}
+
+func testLeaderAwaitsTheDisksOfAnEchoingMajority(t *testing.T) {
 	c := startCluster(t, 3, Config{})
 	require.Greater(t, c.countTicksUntilResignation(math.MaxInt, func(e *engine) {
 		follower := e.routes[e.id%3+1]
@@ -41,6 +49,10 @@ func TestLeaderAwaitsTheDisksOfAnEchoingMajority(t *testing.T) {
 }
 
 func TestSnapshotProgressPostponesResignation(t *testing.T) {
+	testutil.Simulate(t, testSnapshotProgressPostponesResignation)
+}
+
+func testSnapshotProgressPostponesResignation(t *testing.T) {
 	c := startCluster(t, 3, Config{})
 	const maxCount = 100 * commitTimeoutTicks
 	require.Equal(t, maxCount, c.countTicksUntilResignation(maxCount, func(e *engine) {
@@ -95,6 +107,10 @@ func (c *testCluster) delayFollowerWrites(delay time.Duration) (leader int) {
 }
 
 func TestRemovalAwaitsSlowDisks(t *testing.T) {
+	testutil.Simulate(t, testRemovalAwaitsSlowDisks)
+}
+
+func testRemovalAwaitsSlowDisks(t *testing.T) {
 	c := startCluster(t, 3, Config{})
 	term := c.getReplica(0).GetStatus().Term
 	leader := c.delayFollowerWrites(3 * evidenceTimeout)
@@ -107,7 +123,10 @@ func TestRemovalAwaitsSlowDisks(t *testing.T) {
 }
 
 func TestLeadershipTransferAwaitsSlowDisks(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testLeadershipTransferAwaitsSlowDisks)
+}
+
+func testLeadershipTransferAwaitsSlowDisks(t *testing.T) {
 	testutil.WaitUntil(t, "a transfer that meets no election succeeds", func() bool {
 		c := newTestCluster(t, Config{})
 		c.startFirstReplicas(3)
@@ -120,6 +139,10 @@ func TestLeadershipTransferAwaitsSlowDisks(t *testing.T) {
 }
 
 func TestHungLocalDiskExtendsNoTimeout(t *testing.T) {
+	testutil.Simulate(t, testHungLocalDiskExtendsNoTimeout)
+}
+
+func testHungLocalDiskExtendsNoTimeout(t *testing.T) {
 	c := startCluster(t, 1, Config{})
 	c.suspendWrites(0)
 	e := c.getReplica(0).engine.Load()

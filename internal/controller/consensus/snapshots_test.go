@@ -18,6 +18,10 @@ import (
 )
 
 func TestEntryWithManyTransactionsCausesSnapshot(t *testing.T) {
+	testutil.Simulate(t, testEntryWithManyTransactionsCausesSnapshot)
+}
+
+func testEntryWithManyTransactionsCausesSnapshot(t *testing.T) {
 	command := bytes.Repeat([]byte("command-"), snapshotTransactionCount)
 	registry := prometheus.NewRegistry()
 	c := startCluster(t, 1, Config{})
@@ -38,6 +42,10 @@ func TestEntryWithManyTransactionsCausesSnapshot(t *testing.T) {
 }
 
 func TestSnapshotTransferWorksWithoutCompression(t *testing.T) {
+	testutil.Simulate(t, testSnapshotTransferWorksWithoutCompression)
+}
+
+func testSnapshotTransferWorksWithoutCompression(t *testing.T) {
 	c := startCluster(t, 1, Config{})
 	c.commandPadding = strings.Repeat(" ", 1<<20)
 	c.commitCommands(0, 1)
@@ -84,6 +92,10 @@ func TestSnapshotSourceDoesNotWaitForTheReceiversDisk(t *testing.T) {
 }
 
 func TestReplayDoesNotMakeAFailedSnapshotDueAgain(t *testing.T) {
+	testutil.Simulate(t, testReplayDoesNotMakeAFailedSnapshotDueAgain)
+}
+
+func testReplayDoesNotMakeAFailedSnapshotDueAgain(t *testing.T) {
 	const entryCount = 100
 	c := startCluster(t, 1, Config{SnapshotEntryCount: entryCount})
 	full := c.getReplica(0)

@@ -124,12 +124,12 @@ func (e *engine) getCatchUpIndex() uint64 {
 // fetchSnapshot stages the snapshot of the replica at address. callCtx, which derives from ctx, ends only its reception.
 func (n *Node) fetchSnapshot(ctx, callCtx context.Context, address string) (*raftstore.Snapshot, error) {
 	// The timer runs only during disk operations, because a slow source says nothing about the disk.
-	hangTimer := time.AfterFunc(n.config.stagingTimeout, n.reportStagingTimeout)
+	hangTimer := time.AfterFunc(writeTimeout, n.reportStagingTimeout)
 	defer hangTimer.Stop()
 	snapshot, err := raftstore.StageSnapshot(n.directory, func(file io.Writer) error {
 		hangTimer.Stop()
-		defer hangTimer.Reset(n.config.stagingTimeout)
-		return copySnapshot(ctx, callCtx, n.config.Transport, address, timedWriter{file, hangTimer, n.config.stagingTimeout})
+		defer hangTimer.Reset(writeTimeout)
+		return copySnapshot(ctx, callCtx, n.config.Transport, address, timedWriter{file, hangTimer, n.config.DiskHook})
 	})
 	if err == nil {
 		n.snapshotErr.Store(nil)
@@ -144,16 +144,19 @@ func (n *Node) reportStagingTimeout() {
 	}
 }
 
-// A timedWriter lets timer expire if one write takes longer than timeout.
+// A timedWriter lets timer expire if one write takes longer than writeTimeout.
 type timedWriter struct {
 	destination io.Writer
 	timer       *time.Timer
-	timeout     time.Duration
+	diskHook    func(DiskOperation) error
 }
 
 func (w timedWriter) Write(data []byte) (int, error) {
-	w.timer.Reset(w.timeout)
+	w.timer.Reset(writeTimeout)
 	defer w.timer.Stop()
+	if err := w.diskHook(DiskStage); err != nil {
+		return 0, err
+	}
 	return w.destination.Write(data)
 }
 

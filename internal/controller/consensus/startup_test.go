@@ -15,6 +15,10 @@ import (
 )
 
 func TestStartupEndsWhenCurrentOrWhenEvidenceIsOverdue(t *testing.T) {
+	testutil.Simulate(t, testStartupEndsWhenCurrentOrWhenEvidenceIsOverdue)
+}
+
+func testStartupEndsWhenCurrentOrWhenEvidenceIsOverdue(t *testing.T) {
 	c := startCluster(t, 3, Config{})
 	c.commitCommands(0, 1)
 	c.killReplicas(0, 1, 2)
@@ -66,6 +70,10 @@ func TestRequestsAwaitTheEndOfTheStartup(t *testing.T) {
 }
 
 func TestSnapshotBesideAnUnusableLogIsNotInstalled(t *testing.T) {
+	testutil.Simulate(t, testSnapshotBesideAnUnusableLogIsNotInstalled)
+}
+
+func testSnapshotBesideAnUnusableLogIsNotInstalled(t *testing.T) {
 	c := startCluster(t, 1, Config{SnapshotEntryCount: 4})
 	testutil.WaitUntil(t, "a snapshot is saved", func() bool {
 		c.commitCommands(0, 4)

@@ -2,43 +2,36 @@ package consensus
 
 import (
 	"context"
-	"io"
-	"os"
-	"path/filepath"
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3"
-	"golang.org/x/sys/unix"
 
 	"norvale.example/fabric/internal/controller/consensus/transport/transporttest"
 	"norvale.example/fabric/internal/testutil"
 )
 
 func TestDiskThatHangsDuringASnapshotFetchIsReported(t *testing.T) {
-	c := startCluster(t, 3, Config{SnapshotEntryCount: 4, stagingTimeout: time.Second})
-	source, endTransfer := c.prepareEndlessFetch()
-	pipePath := filepath.Join(t.TempDir(), "pipe")
-	require.NoError(t, unix.Mkfifo(pipePath, 0o600))
-	// A redirection between a write and its fdatasync would fail that call instead of blocking a write, so it precedes all data.
-	list := c.getReplica(source).list
-	list.isSnapshotPaused.Store(true)
+	testutil.Simulate(t, testDiskThatHangsDuringASnapshotFetchIsReported)
+}
+
+func testDiskThatHangsDuringASnapshotFetchIsReported(t *testing.T) {
+	c := startCluster(t, 3, Config{SnapshotEntryCount: 4})
+	c.compactBeyondReplica2()
+	resumeDisk := c.hangDisk(2, DiskStage)
 	c.startReplica(2)
-	testutil.RedirectDescriptors(t, c.waitForStagedFile(0), pipePath)
-	list.isSnapshotPaused.Store(false)
-	pipe, err := os.Open(pipePath)
-	require.NoError(t, err)
-	defer pipe.Close()
-	defer c.waitForConvergence()
-	defer endTransfer()
-	defer func() { _, _ = io.Copy(io.Discard, pipe) }() // The blocked write ends, and its fdatasync fails.
 	c.waitForRole(2, RoleStorageFailed)
 	require.Equal(t, errDiskTimeout.Error(), c.getReplica(2).GetStatus().Detail)
+	resumeDisk()
+	c.waitForConvergence()
 }
 
 func TestFollowerWhoseDiskHangsIsNoSuccessor(t *testing.T) {
+	testutil.Simulate(t, testFollowerWhoseDiskHangsIsNoSuccessor)
+}
+
+func testFollowerWhoseDiskHangsIsNoSuccessor(t *testing.T) {
 	c := startCluster(t, 5, Config{})
 	var leader *engine
 	var hungName string
@@ -54,6 +47,10 @@ func TestFollowerWhoseDiskHangsIsNoSuccessor(t *testing.T) {
 }
 
 func TestBestLinkedFollowerWhoseDiskHangsIsNoSuccessor(t *testing.T) {
+	testutil.Simulate(t, testBestLinkedFollowerWhoseDiskHangsIsNoSuccessor)
+}
+
+func testBestLinkedFollowerWhoseDiskHangsIsNoSuccessor(t *testing.T) {
 	c, leader, hung, intact := startLinkFaultCluster(t)
 	c.blockTransfers(func(t transfer) bool { return t.destinationIndex == intact && t.size > 4000 })
 	c.waitForTicks(intact, uint64(commitTimeoutTicks))
@@ -64,6 +61,10 @@ func TestBestLinkedFollowerWhoseDiskHangsIsNoSuccessor(t *testing.T) {
 }
 
 func TestVoterWhoseDiskHangsOutranksNobody(t *testing.T) {
+	testutil.Simulate(t, testVoterWhoseDiskHangsOutranksNobody)
+}
+
+func testVoterWhoseDiskHangsOutranksNobody(t *testing.T) {
 	c, leader, hung, _ := startLinkFaultCluster(t)
 	waitForRank := func(expected linkRank) {
 		testutil.WaitUntil(t, "the follower reports the expected rank", func() (isReported bool) {
@@ -81,6 +82,10 @@ func TestVoterWhoseDiskHangsOutranksNobody(t *testing.T) {
 }
 
 func TestPeerReportsAReplicaBehindACutLink(t *testing.T) {
+	testutil.Simulate(t, testPeerReportsAReplicaBehindACutLink)
+}
+
+func testPeerReportsAReplicaBehindACutLink(t *testing.T) {
 	c := startCluster(t, 3, Config{})
 	leader := c.waitForLeader()
 	server, running := (leader+1)%3, (leader+2)%3

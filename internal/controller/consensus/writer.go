@@ -149,6 +149,9 @@ func (e *engine) storeWrite(w write, state raftstore.State) error {
 		}
 	}
 	defer observeDuration(e.node.metrics.logWriteDuration, time.Now())
+	if err := e.node.config.DiskHook(DiskAppend); err != nil {
+		return err
+	}
 	return e.store.Append(state, w.entries)
 }
 

@@ -9,8 +9,6 @@ import (
 	"slices"
 	"sync"
 	"time"
-
-	"norvale.example/fabric/internal/platform/linux"
 )
 
 // The frame tags of a call: one data frame as the request, then data frames and an end or error
@@ -125,7 +123,7 @@ func copyResponse(response io.Writer, connection *connection) error {
 		}
 		if isFirstFrame {
 			// From here on, a new call after a short outage would discard progress.
-			if err := linux.NewUserTimeoutControl(callIdleTimeout)("tcp", "", connection.socket.raw); err != nil {
+			if err := connection.socket.SetUserTimeout(callIdleTimeout); err != nil {
 				return err
 			}
 		}

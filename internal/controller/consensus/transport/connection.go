@@ -117,7 +117,9 @@ func (t *Transport) dialPeer(ctx context.Context, expectedName, address string, 
 	t.latencies.recordHandshake(address, time.Since(startTime))
 	connection.socket, connection.hasSmallSegments = socket, maxSegmentSize != 0
 	// The handshake has the same segments as that of a call, so a peer that no call can reach does not look responsive.
-	socket.isSegmented = kind == priorityStream
+	if kind == priorityStream {
+		socket.LimitSegments(prioritySegmentSize)
+	}
 	if expectedName != "" && connection.peerName != expectedName {
 		err = fmt.Errorf("replica at %s has name %q, expected %q", address, connection.peerName, expectedName)
 		for _, callback := range t.mismatchCallbacks {

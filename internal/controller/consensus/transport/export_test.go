@@ -2,11 +2,10 @@ package transport
 
 import (
 	"errors"
+	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
-
-	"norvale.example/fabric/internal/platform/linux"
 )
 
 // SetUserTimeout sets TCP_USER_TIMEOUT on the priority stream to name, which must be connected.
@@ -14,7 +13,7 @@ func (t *Transport) SetUserTimeout(name string, timeout time.Duration) error {
 	s := t.getSender(streamKey{name, priorityStream})
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return linux.NewUserTimeoutControl(timeout)("tcp", s.address, s.connection.socket.raw)
+	return s.connection.socket.SetUserTimeout(timeout)
 }
 
 // CountSentSegments returns the number of TCP segments with data on the priority stream to name, which must be connected.
@@ -30,7 +29,11 @@ func (t *Transport) EnableCork(name string) (err error) {
 	s := t.getSender(streamKey{name, priorityStream})
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	controlErr := s.connection.socket.raw.Control(func(descriptor uintptr) {
+	raw, err := s.connection.socket.Conn.(syscall.Conn).SyscallConn()
+	if err != nil {
+		return err
+	}
+	controlErr := raw.Control(func(descriptor uintptr) {
 		err = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_CORK, 1)
 	})
 	return errors.Join(controlErr, err)

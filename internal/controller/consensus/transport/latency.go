@@ -7,12 +7,9 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
-	"golang.org/x/sys/unix"
-
-	"norvale.example/fabric/internal/platform/linux"
+	"norvale.example/fabric/internal/platform/tcp"
 )
 
 // This file adapts timeouts to the measured latency of each address. Timeouts that grew with each expiry would also grow
@@ -161,41 +158,28 @@ func (t *Transport) dialAndMeasure(
 ) (*outgoingSocket, error) {
 	startTime := time.Now()
 	var lookupDuration atomic.Int64 // The attempts for IPv4 and IPv6 are concurrent.
-	dialer := net.Dialer{Timeout: timeout, Control: func(network, address string, raw syscall.RawConn) error {
-		lookupDuration.Store(int64(time.Since(startTime)))
-		return errors.Join(setMaxSegmentSize(raw, maxSegmentSize), linux.NewUserTimeoutControl(attemptTimeout)(network, address, raw))
-	}}
-	// Probes make retransmissionTimeout also end a call that only waits for the response of a disconnected peer.
-	dialer.KeepAliveConfig = net.KeepAliveConfig{Enable: true, Idle: probeInterval, Interval: probeInterval}
-	if local := t.config.Listener.Addr().(*net.TCPAddr); !local.IP.IsUnspecified() {
-		dialer.LocalAddr = &net.TCPAddr{IP: local.IP}
+	options := tcp.DialOptions{
+		Timeout: timeout, UserTimeout: attemptTimeout, MaxSegmentSize: maxSegmentSize,
+		// Probes make retransmissionTimeout also end a call that only waits for the response of a disconnected peer.
+		KeepAlive: net.KeepAliveConfig{Enable: true, Idle: probeInterval, Interval: probeInterval},
+		OnAttempt: func() { lookupDuration.Store(int64(time.Since(startTime))) },
 	}
-	tcp, err := dialer.DialContext(ctx, "tcp", address)
+	if local := t.config.Listener.Addr().(*net.TCPAddr); !local.IP.IsUnspecified() {
+		options.LocalIP = local.AddrPort().Addr().Unmap()
+	}
+	socket, err := tcp.GetNetwork(t.config.Network).Dial(ctx, address, options)
 	if err != nil {
 		return nil, err
 	}
 	measured := latency{lookup: time.Duration(lookupDuration.Load())}
-	socket, err := newOutgoingSocket(tcp.(*net.TCPConn))
+	info, err := socket.GetInfo()
 	if err == nil {
-		measured.roundTrip, err = getRoundTrip(socket.raw)
-	}
-	if err == nil {
-		err = linux.NewUserTimeoutControl(measured.getUserTimeout())("tcp", address, socket.raw)
+		measured.roundTrip = time.Duration(info.Rtt) * time.Microsecond // It excludes the time before a retransmission.
+		err = socket.SetUserTimeout(measured.getUserTimeout())
 	}
 	if err != nil {
-		return nil, errors.Join(err, tcp.Close())
+		return nil, errors.Join(err, socket.Close())
 	}
 	t.latencies.recordLatency(address, measured)
-	return socket, nil
-}
-
-// getRoundTrip returns the kernel's estimate, which excludes the time before a retransmission.
-func getRoundTrip(raw syscall.RawConn) (roundTrip time.Duration, err error) {
-	controlErr := raw.Control(func(descriptor uintptr) {
-		var info *unix.TCPInfo
-		if info, err = unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
-			roundTrip = time.Duration(info.Rtt) * time.Microsecond
-		}
-	})
-	return roundTrip, errors.Join(controlErr, err)
+	return &outgoingSocket{Conn: socket}, nil
 }

@@ -61,12 +61,7 @@ func (t *Transport) SendPadding(name string, padding []byte) {
 // getTCPInfo returns nil without an open connection. The caller holds s.mutex.
 func (s *sender) getTCPInfo() (info *unix.TCPInfo) {
 	if s.connection != nil {
-		// An error means that the socket is closed.
-		_ = s.connection.socket.raw.Control(func(descriptor uintptr) {
-			if result, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
-				info = result
-			}
-		})
+		info, _ = s.connection.socket.GetInfo() // An error means that the socket is closed.
 	}
 	return info
 }

@@ -10,7 +10,7 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"norvale.example/fabric/internal/platform/linux"
+	"norvale.example/fabric/internal/platform/tcp"
 )
 
 const responsivenessTimeout = 2 * time.Second
@@ -52,10 +52,9 @@ func (t *Transport) acceptConnections(ctx context.Context) error {
 }
 
 func (t *Transport) serveConnection(ctx context.Context, socket net.Conn, tlsConfig *tls.Config) (err error) {
-	if tcp, isTCP := socket.(*net.TCPConn); isTCP {
-		socket, err = linux.WrapSocket(tcp)
-		if err != nil {
-			return errors.Join(err, tcp.Close())
+	if _, isKernelSocket := socket.(*net.TCPConn); isKernelSocket {
+		if socket, err = tcp.Wrap(socket); err != nil {
+			return err
 		}
 	}
 	// Only the dialer sees the progress of the response, and it closes the connection if that stalls.

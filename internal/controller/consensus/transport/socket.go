@@ -1,38 +1,23 @@
 package transport
 
 import (
-	"net"
 	"sync"
 	"sync/atomic"
-	"syscall"
 
-	"norvale.example/fabric/internal/platform/linux"
+	"norvale.example/fabric/internal/platform/tcp"
 )
 
 // An outgoingSocket is the socket below the TLS layer of a dialed connection.
 type outgoingSocket struct {
-	net.Conn
-	raw syscall.RawConn
-	// isSegmented makes Write use writeSegments.
-	isSegmented bool
-	// segmentOffset is the number of bytes written since the last MSG_EOR. The write lock of raw guards it.
-	segmentOffset int
+	tcp.Conn
 	// While isNonBlocking is set, Write keeps the bytes that the socket does not take at once in unsent.
 	isNonBlocking atomic.Bool
 	mutex         sync.Mutex // A read of the TLS layer can write an alert.
 	unsent        []byte
 }
 
-func newOutgoingSocket(tcp *net.TCPConn) (*outgoingSocket, error) {
-	raw, err := tcp.SyscallConn()
-	return &outgoingSocket{Conn: tcp, raw: raw}, err
-}
-
 func (s *outgoingSocket) Write(data []byte) (int, error) {
 	if !s.isNonBlocking.Load() {
-		if s.isSegmented {
-			return s.writeSegments(data)
-		}
 		return s.Conn.Write(data)
 	}
 	s.mutex.Lock()
@@ -40,12 +25,7 @@ func (s *outgoingSocket) Write(data []byte) (int, error) {
 	writtenCount := 0
 	if len(s.unsent) == 0 {
 		var err error
-		if s.isSegmented {
-			writtenCount, err = s.writeSegments(data)
-		} else {
-			writtenCount, err = linux.TryWrite(s.raw, data)
-		}
-		if err != nil {
+		if writtenCount, err = s.TryWrite(data); err != nil {
 			return 0, err
 		}
 	}

@@ -18,6 +18,7 @@ import (
 	"sync"
 	"time"
 
+	"norvale.example/fabric/internal/platform/tcp"
 	"norvale.example/fabric/internal/wire/pki"
 )
 
@@ -52,6 +53,8 @@ const (
 type Config struct {
 	// Listener accepts plain TCP connections. Outgoing connections originate from its IP address.
 	Listener net.Listener
+	// Network dials the peers. The default is tcp.System.
+	Network tcp.Network
 	// Address is where other replicas reach Listener.
 	Address     string
 	Credentials *pki.Credentials

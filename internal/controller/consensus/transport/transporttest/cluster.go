@@ -1,10 +1,9 @@
-// Package transporttest creates peer transports on loopback addresses for tests.
+// Package transporttest creates peer transports on the network of a test.
 package transporttest
 
 import (
 	"context"
 	"fmt"
-	"net"
 	"net/netip"
 	"sync"
 	"testing"
@@ -53,11 +52,10 @@ func (c *Cluster) NewConfig(index int, identity pki.Identity) transport.Config {
 	require.NoError(c.t, bundle.Save(directory))
 	credentials, err := pki.LoadCredentials(directory)
 	require.NoError(c.t, err)
-	listener, err := net.Listen("tcp", c.GetAddress(index))
-	require.NoError(c.t, err)
-	c.t.Cleanup(func() { listener.Close() })
-	logger := testutil.NewLogger(c.t).With("replica", identity.Name)
-	return transport.Config{Listener: listener, Address: c.GetAddress(index), Credentials: credentials, Logger: logger}
+	return transport.Config{
+		Listener: testutil.Listen(c.t, c.GetAddress(index)), Network: testutil.GetNetwork(c.t), Address: c.GetAddress(index),
+		Credentials: credentials, Logger: testutil.NewLogger(c.t).With("replica", identity.Name),
+	}
 }
 
 // Run runs service until stop is called or the test ends. The test fails if it returns an error.

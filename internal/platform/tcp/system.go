@@ -1,0 +1,129 @@
+package tcp
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"sync"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"norvale.example/fabric/internal/platform/linux"
+)
+
+// System is the kernel's network.
+var System Network = systemNetwork{}
+
+type systemNetwork struct{}
+
+func (systemNetwork) Listen(address string) (net.Listener, error) { return net.Listen("tcp", address) }
+
+func (systemNetwork) Dial(ctx context.Context, address string, options DialOptions) (Conn, error) {
+	dialer := net.Dialer{Timeout: options.Timeout, KeepAliveConfig: options.KeepAlive}
+	dialer.Control = func(_, _ string, raw syscall.RawConn) error {
+		if options.OnAttempt != nil {
+			options.OnAttempt()
+		}
+		return errors.Join(setOption(raw, unix.TCP_MAXSEG, options.MaxSegmentSize), setUserTimeout(raw, options.UserTimeout))
+	}
+	if options.LocalIP.IsValid() {
+		dialer.LocalAddr = &net.TCPAddr{IP: options.LocalIP.AsSlice()}
+	}
+	connection, err := dialer.DialContext(ctx, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	return Wrap(connection)
+}
+
+// Wrap returns the Conn for connection, which is a *net.TCPConn or already a Conn. It closes connection on failure.
+// The reads and writes of a socket are those of linux.WrapSocket.
+func Wrap(connection net.Conn) (Conn, error) {
+	switch connection := connection.(type) {
+	case Conn:
+		return connection, nil
+	case *net.TCPConn:
+		wrapped, wrapErr := linux.WrapSocket(connection)
+		raw, err := connection.SyscallConn()
+		if err := errors.Join(wrapErr, err); err != nil {
+			return nil, errors.Join(err, connection.Close())
+		}
+		return &socket{Conn: wrapped, tcp: connection, raw: raw}, nil
+	default:
+		return nil, errors.Join(fmt.Errorf("connection has type %T, expected a TCP connection", connection), connection.Close())
+	}
+}
+
+type socket struct {
+	net.Conn
+	tcp *net.TCPConn
+	raw syscall.RawConn
+	// writeMutex serializes Write, which a read of the TLS layer can call for an alert.
+	writeMutex sync.Mutex
+	// segmentSize is 0 before LimitSegments.
+	segmentSize int
+	// segmentOffset is the number of bytes written since the last MSG_EOR. The write lock of raw guards it.
+	segmentOffset int
+}
+
+// SyscallConn implements syscall.Conn.
+func (s *socket) SyscallConn() (syscall.RawConn, error) { return s.raw, nil }
+
+func (s *socket) Write(data []byte) (int, error) {
+	if s.segmentSize != 0 {
+		return s.writeSegments(data, true)
+	}
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	return s.Conn.Write(data)
+}
+
+func (s *socket) TryWrite(data []byte) (int, error) {
+	if s.segmentSize != 0 {
+		return s.writeSegments(data, false)
+	}
+	return linux.TryWrite(s.raw, data)
+}
+
+func (s *socket) writeSegments(data []byte, isBlocking bool) (writtenCount int, err error) {
+	waitErr := s.raw.Write(func(descriptor uintptr) (isDone bool) {
+		for writtenCount < len(data) {
+			part, flags := data[writtenCount:], unix.MSG_NOSIGNAL
+			if freeSize := s.segmentSize - s.segmentOffset; len(part) >= freeSize {
+				// No segment spans the end of a write with MSG_EOR. Between those, TCP can still merge small writes.
+				part, flags = part[:freeSize], flags|unix.MSG_EOR
+			}
+			count, sendErr := unix.SendmsgN(int(descriptor), part, nil, nil, flags)
+			if errors.Is(sendErr, unix.EAGAIN) {
+				return !isBlocking
+			}
+			if err = sendErr; err != nil {
+				return true
+			}
+			writtenCount, s.segmentOffset = writtenCount+count, (s.segmentOffset+count)%s.segmentSize
+		}
+		return true
+	})
+	return writtenCount, errors.Join(waitErr, err)
+}
+
+func (s *socket) LimitSegments(size int) { s.segmentSize = size }
+
+func (s *socket) GetInfo() (*unix.TCPInfo, error) { return linux.GetTCPInfo(s.raw) }
+
+func (s *socket) SetUserTimeout(timeout time.Duration) error { return setUserTimeout(s.raw, timeout) }
+
+func (s *socket) Reset() error { return errors.Join(s.tcp.SetLinger(0), s.Close()) }
+
+func setUserTimeout(raw syscall.RawConn, timeout time.Duration) error {
+	return setOption(raw, unix.TCP_USER_TIMEOUT, int(timeout.Milliseconds()))
+}
+
+func setOption(raw syscall.RawConn, option, value int) (err error) {
+	controlErr := raw.Control(func(descriptor uintptr) { err = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, option, value) })
+	return errors.Join(controlErr, os.NewSyscallError("setsockopt", err))
+}

@@ -1,0 +1,70 @@
+package testutil
+
+import (
+	"flag"
+	"net"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"norvale.example/fabric/internal/platform/tcp"
+	"norvale.example/fabric/internal/testutil/simnet"
+)
+
+var (
+	simulationSeed = flag.Uint64("simnet.seed", 1, "seed of the simulated network's delays and stalls")
+	// The default is below the shortest timeout of the product, so that a stall causes no election.
+	maxStall = flag.Duration("simnet.stall", 80*time.Millisecond, "longest random stall of a simulated host")
+)
+
+// simulatedNetworks maps the *testing.T of each simulation to its *simnet.Network.
+var simulatedNetworks sync.Map
+
+// Simulate runs test in parallel with other tests, in virtual time and with a simulated network. test must not call
+// t.Run or t.Parallel. See docs/development/testing.md.
+func Simulate(t *testing.T, test func(*testing.T)) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		network := simnet.New(simnet.Config{Seed: *simulationSeed, MaxStall: *maxStall})
+		simulatedNetworks.Store(t, network)
+		t.Cleanup(func() {
+			simulatedNetworks.Delete(t)
+			// The clock stops when the test ends, and synctest panics for a goroutine that still waits.
+			network.SetFilter(nil)
+			network.ResetConnections()
+			time.Sleep(time.Hour)
+		})
+		test(t)
+	})
+}
+
+// SimulateSubtest is t.Run for a subtest that calls Simulate.
+func SimulateSubtest(t *testing.T, name string, test func(*testing.T)) {
+	t.Run(name, func(t *testing.T) { Simulate(t, test) })
+}
+
+// GetSimulatedNetwork returns the network of a test that Simulate runs.
+func GetSimulatedNetwork(t testing.TB) *simnet.Network {
+	network, isSimulated := GetNetwork(t).(*simnet.Network)
+	require.True(t, isSimulated, "the test must run under testutil.Simulate")
+	return network
+}
+
+// GetNetwork returns the simulated network if Simulate runs the test, and otherwise tcp.System.
+func GetNetwork(t testing.TB) tcp.Network {
+	if network, isSimulated := simulatedNetworks.Load(t); isSimulated {
+		return network.(tcp.Network)
+	}
+	return tcp.System
+}
+
+// Listen listens at address on the test's network, until the test ends.
+func Listen(t testing.TB, address string) net.Listener {
+	listener, err := GetNetwork(t).Listen(address)
+	require.NoError(t, err)
+	t.Cleanup(func() { listener.Close() })
+	return listener
+}
