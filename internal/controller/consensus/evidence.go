@@ -72,6 +72,8 @@ type verification struct {
 	divergedPeers map[string]bool
 	// peerLogs holds what each peer last reported about its log, by name.
 	peerLogs map[string]peerLog
+	// firstLeaderTerm is the first term in which this engine knew a leader, or 0.
+	firstLeaderTerm uint64
 	// recoveredIndex is the last index of the log that the engine started with.
 	recoveredIndex uint64
 	// recoveredChangeIndex is that log's last committed membership change. Until it is replayed, not all voters are known.
@@ -168,7 +170,7 @@ func (e *engine) exchangeAndProbe(ctx context.Context, member Member, probed []M
 	err := e.node.callReplica(ctx, call, request, &remote)
 	switch {
 	case err != nil:
-		e.update(func() { e.recordPeerLog(member.Name, evidence{}) })
+		e.update(func() { e.recordFailedCall(member.Name) })
 	case remote.IsIdle:
 		e.update(func() { e.checkIdleEvidence(member.Name, remote) })
 		err = errStopped

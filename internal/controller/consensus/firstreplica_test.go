@@ -77,7 +77,7 @@ func TestFirstStartWaitsForPeers(t *testing.T) {
 }
 
 func testFirstStartWaitsForPeers(t *testing.T) {
-	c := startCluster(t, 1, Config{WitnessTimeout: time.Hour})
+	c := startCluster(t, 1, Config{CommitProofTimeout: time.Hour})
 	e := c.getReplica(0).engine.Load()
 	e.update(func() { require.GreaterOrEqual(t, e.tickCount, uint64(firstStartTicks)) })
 }

@@ -245,8 +245,8 @@ func TestRemovedReplicaThatReadsItsDiskWithholdsNoVote(t *testing.T) {
 func testRemovedReplicaThatReadsItsDiskWithholdsNoVote(t *testing.T) {
 	c := startCluster(t, 3, Config{})
 	c.updateEngine(raft.StateLeader, func(e *engine) {
-		defer func(term uint64) { e.leaderTerm = term }(e.leaderTerm)
-		e.leaderTerm = 0
+		defer func(term uint64) { e.firstLeaderTerm = term }(e.firstLeaderTerm)
+		e.firstLeaderTerm = 0
 		clear(e.peerLogs)
 		e.checkIdleEvidence("removed", evidence{IsIdle: true, IsReadingDisk: true})
 		require.False(t, e.awaitsLongerLog(&raftpb.Message{Type: raftpb.MsgPreVote.Enum()}))

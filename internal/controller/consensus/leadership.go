@@ -67,7 +67,7 @@ func (e *engine) setLeader(state *raft.SoftState) {
 }
 
 func (e *engine) recordElection() {
-	e.leaderTerm = e.state.Term
+	e.leaderTerm, e.firstLeaderTerm = e.state.Term, cmp.Or(e.firstLeaderTerm, e.state.Term)
 	e.detector.silentTicks = 0 // The former leader's silence is no stall of this one.
 	e.logger.Info("leader changed", "leader", e.routes[e.leaderID].Name, "term", e.state.Term)
 	e.node.metrics.leaderChangeCount.Inc()

@@ -10,12 +10,12 @@ import (
 // longerLogWaitTicks bounds the wait for a voter with a longer log, which may be unable to reach a majority.
 const longerLogWaitTicks = uint64(10 * time.Second / tickInterval)
 
-// A peerLog is what the last call to or from a peer has shown of its log.
+// A peerLog is what the last call or Raft message has shown of a peer's log.
 type peerLog struct {
 	// end is zero if the peer is unreachable or runs no engine.
 	end                   Position
 	isIdle, isReadingDisk bool
-	// waitEndTick is set once, so that a peer whose connection comes and goes cannot prolong the wait.
+	// waitEndTick moves only while the peer leads, so that one whose connection comes and goes cannot prolong the wait.
 	waitEndTick uint64
 }
 
@@ -27,11 +27,47 @@ func (e *engine) recordPeerLog(name string, remote evidence) {
 	e.peerLogs[name] = next
 }
 
-// awaitsLongerLog reports whether the first election after a restart must wait for a reachable replica that may have
+// recordFailedCall keeps the log end of a peer whose messages still arrive. A call needs a TLS handshake, so it fails first
+// on a bad link or a busy machine.
+func (e *engine) recordFailedCall(name string) {
+	var remote evidence
+	if e.transport.IsResponsive(name) {
+		remote.LogEnd = e.peerLogs[name].end
+	}
+	e.recordPeerLog(name, remote)
+}
+
+// recordSenderLog records the log end that message shows of its sender.
+func (e *engine) recordSenderLog(message *raftpb.Message) {
+	if e.isLogComplete() {
+		return
+	}
+	name := e.routes[message.GetFrom()].Name
+	switch messageType := message.GetType(); {
+	case messageType == raftpb.MsgPreVote || messageType == raftpb.MsgVote:
+		e.recordPeerLog(name, evidence{LogEnd: Position{e.epoch, message.GetLogTerm(), message.GetIndex()}})
+	case messageType == raftpb.MsgHeartbeat || messageType == raftpb.MsgApp:
+		// A leader has an entry of its term. It has also shown that it can win an election, so the wait starts anew.
+		end := e.peerLogs[name].end
+		if end.Term < message.GetTerm() {
+			end = Position{Epoch: e.epoch, Term: message.GetTerm()}
+		}
+		e.peerLogs[name] = peerLog{end: end, waitEndTick: e.tickCount + longerLogWaitTicks}
+	}
+}
+
+// isLogComplete reports whether the log has every committed entry that this replica acknowledged before its restart. An
+// entry of firstLeaderTerm or a later one follows all commits of earlier terms. For the acknowledgments in firstLeaderTerm,
+// that term's leader has compared its record with this log.
+func (e *engine) isLogComplete() bool {
+	return e.firstLeaderTerm != 0 && e.log.getTerm(e.log.getLastIndex()) >= e.firstLeaderTerm
+}
+
+// awaitsLongerLog reports whether an election after a restart must wait for a reachable replica that may have
 // more of the log than the candidate in message. This replica's disk may be rolled back, and its vote would then discard
 // an entry that it helped to commit. The other log is no commit proof, because its end may never have committed.
 func (e *engine) awaitsLongerLog(message *raftpb.Message) bool {
-	if e.leaderTerm != 0 {
+	if e.isLogComplete() {
 		return false
 	}
 	// The wait starts anew with each peer's first answer, because only that peer may complete a majority.

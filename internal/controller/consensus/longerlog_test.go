@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"testing"
+	"time"
 
 	"norvale.example/fabric/internal/testutil"
 )
@@ -33,17 +34,58 @@ func (c *testCluster) rollBackLeader() (stopped []int, isPrepared bool) {
 	return []int{leader, lagging}, isPrepared
 }
 
-func TestRolledBackLeaderDoesNotOutvoteRunningHolder(t *testing.T) {
-	c := startCluster(t, 3, Config{})
+// prepareRollback repeats rollBackLeader until it has succeeded.
+func (c *testCluster) prepareRollback() (stopped []int) {
 	c.template.CommitProofTimeout = testutil.Timeout / 4 // A stalled holder would count as unreachable.
-	for range 6 {
-		testutil.WaitUntil(t, "a rollback has met a holder without the commit", func() bool {
-			stopped, isPrepared := c.rollBackLeader()
-			for _, index := range stopped {
-				c.startReplica(index)
-			}
+	testutil.WaitUntil(c.t, "a rollback has met a holder without the commit", func() (isPrepared bool) {
+		if stopped, isPrepared = c.rollBackLeader(); !isPrepared {
+			c.startReplicas(stopped)
 			c.waitForConvergence()
-			return isPrepared
+		}
+		return isPrepared
+	})
+	return stopped
+}
+
+func (c *testCluster) startReplicas(indexes []int) {
+	for _, index := range indexes {
+		c.startReplica(index)
+	}
+}
+
+func TestRolledBackLeaderDoesNotOutvoteRunningHolder(t *testing.T) {
+	testutil.Simulate(t, testRolledBackLeaderDoesNotOutvoteRunningHolder)
+}
+
+func testRolledBackLeaderDoesNotOutvoteRunningHolder(t *testing.T) {
+	c := startCluster(t, 3, Config{})
+	for range 6 {
+		c.startReplicas(c.prepareRollback())
+		c.waitForConvergence()
+	}
+}
+
+// The holder wins the election and resigns, again and again, before either follower has received the entry.
+func TestRolledBackReplicaDoesNotOutvoteAHolderThatHasLed(t *testing.T) {
+	t.Parallel()
+	// A heartbeat is smaller. The packets of an entry or a call are larger, also in small segments.
+	const maxTransferSize = 200
+	for _, faultDuration := range []time.Duration{5 * time.Second, time.Minute} {
+		testutil.SimulateSubtest(t, faultDuration.String(), func(t *testing.T) {
+			c := startCluster(t, 3, Config{})
+			c.commandPadding = largePadding
+			stopped := c.prepareRollback()
+			holder := 3 - stopped[0] - stopped[1]
+			e := c.getReplica(holder).engine.Load()
+			term := e.getStatus().Term
+			c.blockTransfers(func(t transfer) bool {
+				return t.sourceIndex == holder && t.size > maxTransferSize && e.getStatus().Term > term
+			})
+			c.startReplicas(stopped)
+			c.waitForRole(holder, RoleLeader)
+			time.Sleep(faultDuration)
+			c.unblockTransfers()
+			c.waitForConvergence()
 		})
 	}
 }

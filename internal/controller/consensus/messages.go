@@ -122,6 +122,7 @@ func (e *engine) handleMessage(message *raftpb.Message) {
 		e.stop(err)
 		return
 	}
+	e.recordSenderLog(message)
 	if !e.isAdmissible(message) {
 		return
 	}

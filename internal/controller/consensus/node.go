@@ -76,7 +76,7 @@ func New(config Config) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	n := &Node{config: config, directory: directory, witnessGate: newGate(), engineGate: newGate(), applyMutex: make(channelMutex, 1)}
+	n := &Node{config: config, directory: directory, commitProofGate: newGate(), engineGate: newGate(), applyMutex: make(channelMutex, 1)}
 	n.idleStatus.Store(&Status{Role: RoleVerifying, Detail: "reading the data directory"})
 	n.membership.Store(&Membership{})
 	n.confirmedTime.Store(&time.Time{})
