@@ -1,8 +1,14 @@
 package testutil
 
 import (
+	"bytes"
 	"flag"
 	"net"
+	"os"
+	"os/exec"
+	"regexp"
+	"runtime"
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -14,6 +20,9 @@ import (
 	"norvale.example/fabric/internal/testutil/simnet"
 )
 
+// simulationTimeout is real time. A goroutine that waits for a mutex or a system call stops the virtual clock.
+const simulationTimeout = 5 * time.Minute
+
 var (
 	simulationSeed = flag.Uint64("simnet.seed", 1, "seed of the simulated network's delays and stalls")
 	// The default is below the shortest timeout of the product, so that a stall causes no election.
@@ -24,9 +33,17 @@ var (
 var simulatedNetworks sync.Map
 
 // Simulate runs test in parallel with other tests, in virtual time and with a simulated network. test must not call
-// t.Run or t.Parallel. See docs/development/testing.md.
+// t.Run or t.Parallel.
+//
+// Unless GOMAXPROCS is 1, as with the flag -cpu 1, test runs in a child process with that flag. The race detector crashes
+// if timers of one bubble fire on two threads (go.dev/issue/78156), and one thread makes a seed more reproducible.
 func Simulate(t *testing.T, test func(*testing.T)) {
+	t.Helper()
 	t.Parallel()
+	if runtime.GOMAXPROCS(0) > 1 {
+		runInChildProcess(t)
+		return
+	}
 	synctest.Test(t, func(t *testing.T) {
 		network := simnet.New(simnet.Config{Seed: *simulationSeed, MaxStall: *maxStall})
 		simulatedNetworks.Store(t, network)
@@ -39,6 +56,26 @@ func Simulate(t *testing.T, test func(*testing.T)) {
 		})
 		test(t)
 	})
+}
+
+func runInChildProcess(t *testing.T) {
+	t.Helper()
+	pattern := "^" + strings.ReplaceAll(regexp.QuoteMeta(t.Name()), "/", "$/^") + "$"
+	arguments := []string{"-test.run=" + pattern, "-test.cpu=1", "-test.v", "-test.timeout=" + simulationTimeout.String()}
+	flag.Visit(func(f *flag.Flag) {
+		if !strings.HasPrefix(f.Name, "test.") {
+			arguments = append(arguments, "-"+f.Name+"="+f.Value.String())
+		}
+	})
+	command := exec.CommandContext(t.Context(), os.Args[0], arguments...)
+	command.Env = append(os.Environ(), "GORACE=atexit_sleep_ms=0 "+os.Getenv("GORACE"))
+	output, err := command.CombinedOutput()
+	switch {
+	case err == nil && bytes.Contains(output, []byte("--- SKIP: "+t.Name()+" ")):
+		t.Skipf("%s", output)
+	case err != nil || !bytes.Contains(output, []byte("--- PASS: "+t.Name()+" ")):
+		t.Fatalf("%s: %v\n%s", command, err, output)
+	}
 }
 
 // SimulateSubtest is t.Run for a subtest that calls Simulate.

@@ -65,6 +65,7 @@ func (l *commandList) Snapshot() func(io.Writer) error {
 			}
 			time.Sleep(tickInterval)
 		}
+		time.Sleep(10 * time.Millisecond) // The encoding takes no virtual time.
 		return json.NewEncoder(writer).Encode(commands)
 	}
 }

@@ -43,7 +43,7 @@ func (e *engine) saveSnapshotIfDue() {
 	a := &e.applier
 	isDue := a.entryCount >= e.node.config.SnapshotEntryCount || a.byteCount >= snapshotByteCount ||
 		a.transactionCount >= busySnapshotTransactionCount ||
-		(a.transactionCount >= snapshotTransactionCount && time.Now().After(e.snapshotPauseEnd))
+		(a.transactionCount >= snapshotTransactionCount && !time.Now().Before(e.snapshotPauseEnd))
 	isRetry := e.node.snapshotErr.Load() != nil && !time.Now().Before(e.snapshotPauseEnd)
 	if !isDue && !isRetry || a.isSavingSnapshot || e.isReplaying() || e.ctx.Err() != nil {
 		return

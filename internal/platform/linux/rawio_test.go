@@ -9,8 +9,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"norvale.example/fabric/internal/testutil"
 )
 
 func openSocketPair(t *testing.T) (pair [2]net.Conn) {
@@ -39,7 +37,7 @@ func TestSocketTransfersMoreThanItsBuffer(t *testing.T) {
 	}()
 	actual, err := io.ReadAll(pair[1])
 	require.NoError(t, err)
-	require.NoError(t, testutil.Receive(t, written))
+	require.NoError(t, <-written)
 	require.True(t, bytes.Equal(expected, actual))
 }
 
