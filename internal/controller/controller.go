@@ -23,6 +23,9 @@ import (
 	"norvale.example/fabric/internal/controller/consensus"
 	"norvale.example/fabric/internal/controller/console"
 	"norvale.example/fabric/internal/controller/replica"
+	"norvale.example/fabric/internal/controller/replica/diagnostics"
+	"norvale.example/fabric/internal/controller/replica/restore"
+	"norvale.example/fabric/internal/controller/replica/status"
 	"norvale.example/fabric/internal/platform/daemon"
 	"norvale.example/fabric/internal/platform/monitoring"
 	"norvale.example/fabric/internal/wire/pki"
@@ -53,6 +56,7 @@ type controller struct {
 	apiListener, peerListener, switchListener, monitoringListener net.Listener
 
 	replica           *replica.Replica
+	restoreReporter   *restore.Reporter
 	apiHandler        http.Handler
 	monitoringHandler http.Handler
 }
@@ -157,9 +161,14 @@ func (c *controller) openReplica() (err error) {
 	if err != nil {
 		return err
 	}
+	switches := diagnostics.NewClient(c.replica)
+	c.restoreReporter = restore.NewReporter(c.replica, switches, c.credentials)
 	c.monitoringHandler = monitoring.NewHandler(registry, monitoring.Check{Name: "linearizable_read", Run: c.checkReady})
 	c.apiHandler = api.NewHandler(api.Config{
 		Replica:             c.replica,
+		Status:              status.NewReader(c.replica, registry),
+		Diagnostics:         switches,
+		Restore:             c.restoreReporter,
 		Authority:           c.authority,
 		CertificateLifetime: c.CertificateLifetime,
 		AuthorityKeyFile:    c.authorityKeyFile,
@@ -182,6 +191,10 @@ func (c *controller) runServices(ctx context.Context) error {
 	// The replica stops after the API, so that the transactions in progress get their answers.
 	replicaContext, stopReplica := context.WithCancel(context.WithoutCancel(ctx))
 	services.Go(func() error { return c.replica.Run(replicaContext) })
+	services.Go(func() error {
+		c.restoreReporter.Run(replicaContext)
+		return nil
+	})
 	services.Go(func() error {
 		defer stopReplica()
 		return c.serveAPI(ctx)

@@ -12,14 +12,14 @@ import (
 
 	"norvale.example/fabric/client"
 	"norvale.example/fabric/internal/controller/intent"
-	"norvale.example/fabric/internal/controller/replica"
+	"norvale.example/fabric/internal/controller/replica/status"
 )
 
 // maxAccessChecksPerLock bounds the time for which the applier waits.
 const maxAccessChecksPerLock = 64
 
 // checkVersionAccess separates the versions that the actor of r may read from the others.
-func (s *server) checkVersionAccess(r *request, versions []uint64) (readable []uint64, refusals []replica.VersionResult) {
+func (s *server) checkVersionAccess(r *request, versions []uint64) (readable []uint64, refusals []status.VersionResult) {
 	if !r.isFromTenant() {
 		return versions, nil
 	}
@@ -27,7 +27,7 @@ func (s *server) checkVersionAccess(r *request, versions []uint64) (readable []u
 		s.Replica.ReadLocal(func(state *intent.State) {
 			for _, version := range chunk {
 				if err := state.CheckVersionAccess(r.actor, version); err != nil {
-					refusals = append(refusals, replica.VersionResult{Version: version, Err: err})
+					refusals = append(refusals, status.VersionResult{Version: version, Err: err})
 				} else {
 					readable = append(readable, version)
 				}
@@ -47,7 +47,7 @@ func (s *server) addEnforcement(r *request, results []client.BatchResult, wait t
 			indexes[result.Version] = index
 		}
 	}
-	s.waitForVersions(r, replica.EnforcementQuery{Wait: wait}, versions, func(finished []replica.VersionResult) {
+	s.waitForVersions(r, status.EnforcementQuery{Wait: wait}, versions, func(finished []status.VersionResult) {
 		for _, result := range finished {
 			batchResult := &results[indexes[result.Version]]
 			if result.Err != nil {
@@ -87,11 +87,11 @@ func (s *server) streamEnforcement(r *request) error {
 	if len(refusals) > 0 {
 		r.writeEnforcementLines(refusals)
 	}
-	s.waitForVersions(r, replica.EnforcementQuery{Wait: wait}, readable, r.writeEnforcementLines)
+	s.waitForVersions(r, status.EnforcementQuery{Wait: wait}, readable, r.writeEnforcementLines)
 	return nil
 }
 
-func (r *request) writeEnforcementLines(results []replica.VersionResult) {
+func (r *request) writeEnforcementLines(results []status.VersionResult) {
 	var lines bytes.Buffer
 	encoder := jsontext.NewEncoder(&lines, encodingOptions)
 	for index := range results {

@@ -25,6 +25,9 @@ import (
 	"norvale.example/fabric/internal/controller/api"
 	"norvale.example/fabric/internal/controller/consensus"
 	"norvale.example/fabric/internal/controller/replica"
+	"norvale.example/fabric/internal/controller/replica/diagnostics"
+	"norvale.example/fabric/internal/controller/replica/restore"
+	"norvale.example/fabric/internal/controller/replica/status"
 	"norvale.example/fabric/internal/testutil"
 	"norvale.example/fabric/internal/wire/pki"
 )
@@ -140,14 +143,18 @@ func (f *fixture) restartWithThrottle() *admission.Throttle {
 		PeerListener: openListener(member.Settings.PeerPort), SwitchListener: openListener(member.Settings.SwitchPort),
 	})
 	require.NoError(f.t, err)
+	switches := diagnostics.NewClient(opened)
+	reporter := restore.NewReporter(opened, switches, credentials)
 	f.replica, f.handler = opened, api.NewHandler(api.Config{
-		Replica: opened, TenantRateLimit: api.DefaultTenantRateLimit, Registerer: registry, Logger: logger,
+		Replica: opened, Status: status.NewReader(opened, registry), Diagnostics: switches, Restore: reporter,
+		TenantRateLimit: api.DefaultTenantRateLimit, Registerer: registry, Logger: logger,
 		Monitoring: http.NotFoundHandler(), Console: http.NotFoundHandler(), Authority: authority,
 	})
 	server := httptest.NewServer(f.handler)
 	member.URL = server.URL
 	var running sync.WaitGroup
 	running.Go(func() { f.t.Log("the replica stopped:", opened.Run(f.t.Context())) })
+	running.Go(func() { reporter.Run(f.t.Context()) })
 	f.t.Cleanup(running.Wait)
 	f.t.Cleanup(server.Close)
 	testutil.WaitUntil(f.t, "the replica is ready", func() bool { return opened.CheckReady(f.t.Context()) == nil })

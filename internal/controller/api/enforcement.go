@@ -7,7 +7,7 @@ import (
 
 	"norvale.example/fabric/client"
 	"norvale.example/fabric/internal/controller/intent"
-	"norvale.example/fabric/internal/controller/replica"
+	"norvale.example/fabric/internal/controller/replica/status"
 )
 
 // tokenCheckInterval bounds the time for which a wait outlasts its token.
@@ -79,18 +79,18 @@ func (s *server) resolveTenantCursor(r *request, text string) (tenantCursor, err
 	})
 }
 
-func (r *request) parseEnforcementQuery() (replica.EnforcementQuery, error) {
+func (r *request) parseEnforcementQuery() (status.EnforcementQuery, error) {
 	wait, err := r.getWait()
 	if err == nil && r.isFromTenant() && r.query.Has(hostParameter.name) {
 		err = newProblem(intent.CodeForbidden, "a tenant token cannot use the parameter %s", hostParameter.name)
 	}
-	return replica.EnforcementQuery{Host: r.getString(hostParameter), Wait: wait}, err
+	return status.EnforcementQuery{Host: r.getString(hostParameter), Wait: wait}, err
 }
 
 // waitForCommittedVersion returns an error only if the token became invalid while the version was pending. Any other
 // failure of the wait must not replace the version with an error.
 func (s *server) waitForCommittedVersion(r *request, version uint64, wait time.Duration) (*client.Enforcement, error) {
-	enforcement, err := s.waitForEnforcement(r, replica.EnforcementQuery{Version: version, Wait: wait})
+	enforcement, err := s.waitForEnforcement(r, status.EnforcementQuery{Version: version, Wait: wait})
 	if err == nil || enforcement.Enforced {
 		return &enforcement, nil
 	}
@@ -106,16 +106,16 @@ func (s *server) waitForCommittedVersion(r *request, version uint64, wait time.D
 	return nil, problem
 }
 
-func (s *server) waitForEnforcement(r *request, query replica.EnforcementQuery) (enforcement client.Enforcement, err error) {
-	s.waitForVersions(r, query, []uint64{query.Version}, func(results []replica.VersionResult) {
+func (s *server) waitForEnforcement(r *request, query status.EnforcementQuery) (enforcement client.Enforcement, err error) {
+	s.waitForVersions(r, query, []uint64{query.Version}, func(results []status.VersionResult) {
 		enforcement, err = results[0].Enforcement, results[0].Err
 	})
 	return enforcement, err
 }
 
-// waitForVersions is Replica.WaitForVersions for the actor of r. It ends with the token's error as soon as the token is revoked or
+// waitForVersions is status.Reader.WaitForVersions for the actor of r. It ends with the token's error as soon as the token is revoked or
 // expires.
-func (s *server) waitForVersions(r *request, query replica.EnforcementQuery, versions []uint64, report func([]replica.VersionResult)) {
+func (s *server) waitForVersions(r *request, query status.EnforcementQuery, versions []uint64, report func([]status.VersionResult)) {
 	ctx, cancel := context.WithCancel(r.Context())
 	defer cancel()
 	// Most waits end before the first check, and start no goroutine.
@@ -126,7 +126,7 @@ func (s *server) waitForVersions(r *request, query replica.EnforcementQuery, ver
 	defer monitor.Stop()
 
 	query.Actor, query.Meter = r.actor, newQueryMeter(r, len(versions))
-	s.Replica.WaitForVersions(ctx, query, versions, func(results []replica.VersionResult) {
+	s.Status.WaitForVersions(ctx, query, versions, func(results []status.VersionResult) {
 		tokenErr, isLocal := s.checkToken(r), s.isAnswerLocal(r)
 		for index := range results {
 			results[index].Enforcement.Local = isLocal
@@ -143,7 +143,7 @@ func (s *server) isAnswerLocal(r *request) bool {
 }
 
 // restrictResult reduces result to what the actor of r may see.
-func (s *server) restrictResult(r *request, result *replica.VersionResult, tokenErr error) {
+func (s *server) restrictResult(r *request, result *status.VersionResult, tokenErr error) {
 	enforcement := &result.Enforcement
 	switch {
 	case tokenErr != nil:

@@ -19,7 +19,7 @@ func (r *request) reserveWaitMemory(versionCount int) error {
 	return r.reserveMemory(r.awaitedVersionCount * versionWaitMemorySize)
 }
 
-// A queryMeter implements replica.QueryMeter.
+// A queryMeter implements status.QueryMeter.
 type queryMeter struct {
 	*request
 	// prepaidCost is the cost that the charges of ordinary queries and transactions include.

@@ -21,9 +21,9 @@ func (s *server) listHosts(r *request) (client.Page[client.HostStatus], error) {
 	if err != nil {
 		return client.Page[client.HostStatus]{}, err
 	}
-	statuses := s.Replica.GetHostStatuses(r.Context(), page.Items)
+	statuses := s.Status.GetHostStatuses(r.Context(), page.Items)
 	after := r.getString(afterNameParameter)
-	for _, machine := range s.Replica.ListUnregisteredMachines() {
+	for _, machine := range s.Status.ListUnregisteredMachines() {
 		if machine.Name > after && (page.Next == "" || machine.Name <= page.Next) {
 			statuses = append(statuses, machine)
 		}
@@ -37,7 +37,7 @@ func (s *server) getHost(r *request) (client.HostStatus, error) {
 		return state.GetHost(r.actor, r.PathValue("host"))
 	})
 	if err != nil && convertError(err).Status == http.StatusNotFound {
-		for _, machine := range s.Replica.ListUnregisteredMachines() {
+		for _, machine := range s.Status.ListUnregisteredMachines() {
 			if machine.Name == r.PathValue("host") {
 				return machine, nil
 			}
@@ -46,7 +46,7 @@ func (s *server) getHost(r *request) (client.HostStatus, error) {
 	if err != nil {
 		return client.HostStatus{}, err
 	}
-	return s.Replica.GetHostStatuses(r.Context(), []client.Host{host})[0], nil
+	return s.Status.GetHostStatuses(r.Context(), []client.Host{host})[0], nil
 }
 
 // newSwitchHandler serves a query to the switch that the path value host names.
@@ -60,7 +60,7 @@ func (s *server) tracePacket(r *request, packet *client.TraceRequest) (client.Tr
 	}
 	r.workCost += costPerTrace
 	s.finishWork(r, 0) // A trace is charged in advance, because it waits for switches.
-	trace, err := s.Replica.Trace(r.Context(), r.actor, r.PathValue("tenant"), *packet)
+	trace, err := s.Diagnostics.Trace(r.Context(), r.actor, r.PathValue("tenant"), *packet)
 	return trace, cmp.Or(s.checkToken(r), err)
 }
 
@@ -74,7 +74,7 @@ func (s *server) enrollHost(r *request, body *client.EnrollmentRequest) (enrollm
 	var mayEnroll bool
 	s.Replica.ReadLocal(func(state *intent.State) { mayEnroll = state.MayEnroll(r.actor, body.Name) })
 	if mayEnroll { // Otherwise the command is rejected, or returns the result of an earlier attempt.
-		if err := s.Replica.PrepareEnrollment(r.Context(), body); err != nil {
+		if err := s.Restore.PrepareEnrollment(r.Context(), body); err != nil {
 			return enrollment, err
 		}
 	}

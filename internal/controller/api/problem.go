@@ -12,6 +12,7 @@ import (
 	"norvale.example/fabric/internal/controller/consensus"
 	"norvale.example/fabric/internal/controller/intent"
 	"norvale.example/fabric/internal/controller/replica"
+	"norvale.example/fabric/internal/controller/replica/diagnostics"
 )
 
 // A problemCode is the value of client.Problem.Code. The codes of the state machine are problem codes.
@@ -58,7 +59,7 @@ var sentinelCodes = []struct {
 	{consensus.ErrUnknownMember, intent.CodeNotFound},
 	{consensus.ErrInvalidMembership, intent.CodeStateConflict},
 	{replica.ErrUnknownHost, intent.CodeNotFound},
-	{replica.ErrHostUnreachable, codeHostUnreachable},
+	{diagnostics.ErrHostUnreachable, codeHostUnreachable},
 }
 
 func newProblem(code problemCode, format string, arguments ...any) *client.Problem {

@@ -31,7 +31,7 @@ func (s *server) getRestoreReport(r *request) (client.RestoreReport, error) {
 		return report, err
 	}
 	r.extendWriteDeadline(maxWait)
-	err = s.Replica.CompareRestore(r.Context(), &report)
+	err = s.Restore.CompareRestore(r.Context(), &report)
 	return report, err
 }
 
@@ -101,7 +101,7 @@ func (s *server) attachReleaseRefusal(command *intent.Command, err error) bool {
 // checkDisconnectedPorts reads the tables even if mayDisconnect, because they can reveal unregistered machines.
 func (s *server) checkDisconnectedPorts(r *request, operationIndex int, mayDisconnect bool) error {
 	r.extendWriteDeadline(2 * maxWait) // For the queries, and for an enforcement wait after them.
-	hosts, ports, err := s.Replica.GetRestoreImpact(r.Context())
+	hosts, ports, err := s.Restore.GetRestoreImpact(r.Context())
 	if err != nil || mayDisconnect {
 		return err
 	}

@@ -161,19 +161,19 @@ func (s *server) listHostRoutes() []route {
 	}, {
 		id: "get_host_table", method: http.MethodGet, path: "/v1/hosts/{host}/table", roles: operators,
 		summary: "Dump the table installed on a switch",
-		handler: newSwitchHandler(s.Replica.GetHostTable),
+		handler: newSwitchHandler(s.Diagnostics.GetHostTable),
 	}, {
 		id: "get_host_difference", method: http.MethodGet, path: "/v1/hosts/{host}/difference", roles: operators,
 		summary: "Compare a switch's table with its target",
-		handler: newSwitchHandler(s.Replica.GetHostDifference),
+		handler: newSwitchHandler(s.Diagnostics.GetHostDifference),
 	}, {
 		id: "get_host_connections", method: http.MethodGet, path: "/v1/hosts/{host}/connections", roles: operators,
 		summary: "List the connections that a switch tracks",
-		handler: newSwitchHandler(s.Replica.GetHostConnections),
+		handler: newSwitchHandler(s.Diagnostics.GetHostConnections),
 	}, {
 		id: "get_host_counters", method: http.MethodGet, path: "/v1/hosts/{host}/counters", roles: operators,
 		summary: "Get a switch's packet and drop counters",
-		handler: newSwitchHandler(s.Replica.GetHostCounters),
+		handler: newSwitchHandler(s.Diagnostics.GetHostCounters),
 	}, {
 		id: "enroll_host", method: http.MethodPost, path: "/v1/enrollments", roles: enrollers,
 		summary: "Register a host and sign its certificate",

@@ -25,6 +25,9 @@ import (
 	"norvale.example/fabric/internal/controller/consensus/transport"
 	"norvale.example/fabric/internal/controller/intent"
 	"norvale.example/fabric/internal/controller/replica"
+	"norvale.example/fabric/internal/controller/replica/diagnostics"
+	"norvale.example/fabric/internal/controller/replica/restore"
+	"norvale.example/fabric/internal/controller/replica/status"
 	"norvale.example/fabric/internal/wire/pki"
 )
 
@@ -32,6 +35,10 @@ import (
 type Config struct {
 	// Replica must not be running yet, because NewHandler registers a handler with its peer transport.
 	Replica *replica.Replica
+	// These three read Replica.
+	Status      *status.Reader
+	Diagnostics *diagnostics.Client
+	Restore     *restore.Reporter
 	// Authority signs the certificates of enrolling hosts.
 	Authority           *pki.Authority
 	CertificateLifetime time.Duration

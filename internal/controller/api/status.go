@@ -57,8 +57,8 @@ func (s *server) getStatus(r *request) (client.Status, error) {
 		status.HostsWithoutPrivilegedTunnelPort = state.ListHostsWithoutPrivilegedTunnelPort()
 	})
 	hosts, err := readPage(s, r, (*intent.State).ListHosts)
-	countHosts(&status, s.Replica.GetHostStatuses(ctx, hosts.Items))
-	status.PendingHostCount += len(s.Replica.ListUnregisteredMachines())
+	countHosts(&status, s.Status.GetHostStatuses(ctx, hosts.Items))
+	status.PendingHostCount += len(s.Status.ListUnregisteredMachines())
 	calls.Wait()
 	return status, err
 }
@@ -116,11 +116,11 @@ func (s *server) listPendingChanges(r *request) (client.PendingChangeList, error
 	if err != nil {
 		return client.PendingChangeList{}, err
 	}
-	return client.PendingChangeList{Items: s.Replica.ListPendingChanges(), Local: !hasQuorum}, nil
+	return client.PendingChangeList{Items: s.Status.ListPendingChanges(), Local: !hasQuorum}, nil
 }
 
 func (s *server) listLatencySamples(*request) (client.List[client.LatencySample], error) {
-	return client.List[client.LatencySample]{Items: s.Replica.ListLatencySamples()}, nil
+	return client.List[client.LatencySample]{Items: s.Status.ListLatencySamples()}, nil
 }
 
 func (s *server) serveMetrics(r *request) error {

@@ -15,7 +15,6 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
-	"norvale.example/fabric/internal/controller/intent"
 	"norvale.example/fabric/internal/controller/intent/hashchain"
 	"norvale.example/fabric/internal/testutil"
 )
@@ -53,7 +52,7 @@ func (n *network) startTracker(name string) *Tracker {
 }
 
 // newHistory returns a chain that ends with hashes at version.
-func newHistory(t assert.TestingT, version uint64, hashes ...uint64) intent.HashChain {
+func newHistory(t assert.TestingT, version uint64, hashes ...uint64) hashchain.Chain {
 	encoded, err := binary.Append(nil, binary.BigEndian, hashes)
 	assert.NoError(t, err)
 	history, err := hashchain.Decode(version, encoded)

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"norvale.example/fabric/internal/controller/intent"
+	"norvale.example/fabric/internal/controller/intent/hashchain"
 )
 
 const (
@@ -22,7 +22,7 @@ type peerReport struct {
 }
 
 // SetHistory tells the tracker which versions this replica has applied. It precedes their acknowledgments.
-func (t *Tracker) SetHistory(history intent.HashChain) {
+func (t *Tracker) SetHistory(history hashchain.Chain) {
 	t.mutex.Lock()
 	defer t.unlockAndSendAnswers()
 	if history.GetHash(t.history.Version()) != t.history.GetLastHash() {

@@ -180,3 +180,9 @@ func (t *Tracker) suspendSource(source streamSource) {
 		t.relayStreams(&RelayedStreams{ReplicaName: source.replicaName, Suspended: true})
 	}
 }
+
+// IsHostConnected reports whether a host's switch answers any replica.
+func (t *Tracker) IsHostConnected(hostID uint64) bool {
+	stream, _ := t.GetStream(hostID)
+	return stream.IsConnected()
+}

@@ -16,7 +16,8 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"norvale.example/fabric/internal/controller/intent"
+	"norvale.example/fabric/internal/controller/intent/hashchain"
+	"norvale.example/fabric/internal/controller/intent/span"
 )
 
 // A Tracker holds the applied version and the stream state of every host. It is safe for
@@ -28,7 +29,7 @@ type Tracker struct {
 	flushTimer  *time.Timer
 
 	mutex       sync.Mutex
-	history     intent.HashChain
+	history     hashchain.Chain
 	hosts       map[uint64]*host
 	streams     map[streamSource]*streamTable
 	deferred    []peerReport // Their anchors are ahead of history.
@@ -165,7 +166,7 @@ func (t *Tracker) getAppliedVersion(hostID uint64) uint64 {
 }
 
 // ListUnsatisfied returns the requirements that are not known to be satisfied.
-func (t *Tracker) ListUnsatisfied(requirements []intent.Requirement) (unsatisfied []intent.Requirement) {
+func (t *Tracker) ListUnsatisfied(requirements []span.Requirement) (unsatisfied []span.Requirement) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for _, requirement := range requirements {
@@ -177,7 +178,7 @@ func (t *Tracker) ListUnsatisfied(requirements []intent.Requirement) (unsatisfie
 }
 
 // ListFirstUnsatisfied returns at most the first element of ListUnsatisfied, as a part of requirements.
-func (t *Tracker) ListFirstUnsatisfied(requirements []intent.Requirement) []intent.Requirement {
+func (t *Tracker) ListFirstUnsatisfied(requirements []span.Requirement) []span.Requirement {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for index, requirement := range requirements {
@@ -188,6 +189,6 @@ func (t *Tracker) ListFirstUnsatisfied(requirements []intent.Requirement) []inte
 	return nil
 }
 
-func (h *host) satisfies(requirement intent.Requirement) bool {
+func (h *host) satisfies(requirement span.Requirement) bool {
 	return h.appliedVersion >= requirement.Version || h.isRemoved
 }

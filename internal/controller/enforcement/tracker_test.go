@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"norvale.example/fabric/internal/controller/intent"
+	"norvale.example/fabric/internal/controller/intent/span"
 )
 
 // startTrackers runs the trackers "a" and "b" inside a synctest bubble.
@@ -40,7 +40,7 @@ func getReason(tracker *Tracker, hostID uint64) string {
 func TestWaitEndsWhenEveryHostHasAppliedOrIsRemoved(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		tracker := newNetwork(t).startTracker("a")
-		requirements := []intent.Requirement{{HostID: 1, Version: 5}, {HostID: 2, Version: 3}, {HostID: 3, Version: 5}}
+		requirements := []span.Requirement{{HostID: 1, Version: 5}, {HostID: 2, Version: 3}, {HostID: 3, Version: 5}}
 		satisfied, stopWaits := tracker.StartWaits(requirements, requirements[:2])
 		defer stopWaits()
 		tracker.RecordAcknowledgment(2, 3)
@@ -179,7 +179,7 @@ func TestDecommissionedHostIsNotReportedAndIsFreed(t *testing.T) {
 		_, a, b := startTrackers(t)
 		a.RecordAcknowledgment(1, 5)
 		a.takeUnsentReport()
-		satisfied, stopWaits := a.StartWaits([]intent.Requirement{{HostID: 2, Version: 6}, {HostID: 1, Version: 6}})
+		satisfied, stopWaits := a.StartWaits([]span.Requirement{{HostID: 2, Version: 6}, {HostID: 1, Version: 6}})
 		defer stopWaits()
 		a.RemoveHost(1)
 		a.ResendState()

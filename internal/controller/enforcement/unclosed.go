@@ -16,7 +16,7 @@ func (t *Tracker) GetUnclosedStream(hostID uint64) *Stream {
 // updateUnclosedStream follows each change of the stream tables.
 func (t *Tracker) updateUnclosedStream(stream *Stream) {
 	switch h := t.getOrAddHost(stream.HostId); {
-	case stream.IsConnected() && stream.IsUnverified: // It must not displace the evidence that it is a copy.
+	case stream.IsConnected() && stream.IsUnverified: // It must not displace the stream which proves that it is a copy.
 		if h.unclosedStream == nil || h.unclosedStream.IsUnverified {
 			h.unclosedStream = stream
 		}

@@ -1,17 +1,19 @@
 package enforcement
 
-import "norvale.example/fabric/internal/controller/intent"
+import (
+	"norvale.example/fabric/internal/controller/intent/span"
+)
 
 // A waiter is registered with the host of its first unsatisfied requirement only.
 type waiter struct {
-	requirements []intent.Requirement
+	requirements []span.Requirement
 	index        int
 	satisfied    chan<- int
 }
 
 // StartWaits sends the index of each list of requirements to satisfied, as soon as the whole list is satisfied. Nothing is sent
 // after stopWaits returns, which the caller must call. The tracker does not modify the lists.
-func (t *Tracker) StartWaits(requirementLists ...[]intent.Requirement) (satisfied <-chan int, stopWaits func()) {
+func (t *Tracker) StartWaits(requirementLists ...[]span.Requirement) (satisfied <-chan int, stopWaits func()) {
 	indexes := make(chan int, len(requirementLists))
 	waiters := make([]waiter, len(requirementLists))
 	t.mutex.Lock()

@@ -30,7 +30,7 @@ func (m *machineMonitor) commitAttributes(ctx context.Context, switches []reconc
 		}
 	})
 	if len(operations) > 0 {
-		m.commitCommand(ctx, intent.Command{Actor: intent.SystemActor, Time: wallclock.Now(), Operations: operations})
+		m.replica.TryCommit(ctx, intent.Command{Actor: intent.SystemActor, Time: wallclock.Now(), Operations: operations})
 	}
 }
 

@@ -18,14 +18,14 @@ func (r *Replica) CommitBatch(ctx context.Context, command intent.Command) ([]in
 
 // commitEntry returns the result of intent.State.ApplyEntry once a majority has stored command and this replica has applied it.
 func commitEntry[Result any](ctx context.Context, r *Replica, command *intent.Command) (zero Result, err error) {
-	if err := r.agreement.checkAgreement(); err != nil {
+	if err := r.agreement.CheckAgreement(); err != nil {
 		return zero, err
 	}
 	if !command.Time.IsZero() {
-		if command.Time, err = r.getCommandTime(ctx, command.Time); err != nil {
+		if command.Time, err = r.agreement.GetCommandTime(ctx, command.Time); err != nil {
 			return zero, err
 		}
-		command.ClockSteps = r.agreement.clocks.offsets.measureSteps(command.Time, getMonotonicTime())
+		command.ClockSteps = r.agreement.MeasureClockSteps(command.Time)
 	}
 	encoded, err := r.encodeCommand(ctx, command)
 	if err == nil {

@@ -1,8 +1,7 @@
-package replica
+package replica_test
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -13,7 +12,7 @@ import (
 // useSessionAfterLaterCommand creates a session, commits a command whose proposer's clock is an hour ahead, and uses the session.
 func (c *cluster) useSessionAfterLaterCommand() error {
 	ctx, first, last := c.t.Context(), c.replicas[0], c.replicas[len(c.replicas)-1]
-	createSession := func(r *Replica, now time.Time) string {
+	createSession := func(r *testReplica, now time.Time) string {
 		id, err := retryUntilAvailable(c.t, func() (string, error) {
 			return r.CommitSession(ctx, intent.Command{Actor: intent.SystemActor, Time: now, SessionNonce: "nonce"})
 		})
@@ -38,20 +37,6 @@ func TestStepOfAMajorityOfClocksEndsNoSession(t *testing.T) {
 	require.NoError(t, startCluster(t, 1, nil).useSessionAfterLaterCommand())
 }
 
-func TestClockStepCountsOnlyDuringEachRetention(t *testing.T) {
-	var offsets clockOffsets
-	startTime := time.Unix(1_800_000_000, 0)
-	offsets.recordTime(startTime, 0)
-	measureSteps := func(elapsed, step time.Duration) intent.ClockSteps {
-		return offsets.measureSteps(startTime.Add(elapsed+step), elapsed)
-	}
-	require.Zero(t, measureSteps(time.Minute, 0))
-	require.Equal(t, intent.ClockSteps{SessionSeconds: 3600, KeySeconds: 3600, MinKeySeconds: 3600}, measureSteps(time.Minute, time.Hour))
-	require.Equal(t, intent.ClockSteps{KeySeconds: 3600}, measureSteps(11*time.Minute, time.Hour))
-	require.Equal(t, intent.ClockSteps{BackwardSeconds: 3600}, measureSteps(time.Minute, -time.Hour))
-	require.Zero(t, measureSteps(16*time.Minute, time.Hour))
-}
-
 func TestOneSlowClockOfTwoIsNotAdopted(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 2, nil)
@@ -59,24 +44,8 @@ func TestOneSlowClockOfTwoIsNotAdopted(t *testing.T) {
 	_, err := retryUntilAvailable(t, func() (uint64, error) { return c.replicas[0].Commit(t.Context(), command) })
 	require.NoError(t, err)
 	for _, offset := range []time.Duration{-time.Hour, time.Hour} {
-		actual, err := c.replicas[0].getCommandTime(t.Context(), time.Now().Add(offset))
+		actual, err := c.replicas[0].Agreement().GetCommandTime(t.Context(), time.Now().Add(offset))
 		require.NoError(t, err)
 		require.WithinDuration(t, time.Now(), actual, 30*time.Minute)
 	}
-}
-
-func TestPeersWithoutClockSamplesDelayOnlyTheFirstProposal(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		var clocks peerClocks
-		measureDelay := func() time.Duration {
-			startTime := time.Now()
-			require.NoError(t, clocks.waitForSamples(func() bool { return false }, func() error {
-				time.Sleep(50 * time.Millisecond)
-				return nil
-			}))
-			return time.Since(startTime)
-		}
-		require.InEpsilon(t, clockSampleTimeout, measureDelay(), 0.2)
-		require.Zero(t, measureDelay())
-	})
 }

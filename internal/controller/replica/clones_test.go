@@ -1,4 +1,4 @@
-package replica
+package replica_test
 
 import (
 	"net/netip"
@@ -12,6 +12,8 @@ import (
 	"norvale.example/fabric/internal/controller/consensus/transport"
 	"norvale.example/fabric/internal/controller/enforcement"
 	"norvale.example/fabric/internal/controller/intent"
+	"norvale.example/fabric/internal/controller/replica"
+	"norvale.example/fabric/internal/controller/replica/status"
 	"norvale.example/fabric/internal/testutil"
 	"norvale.example/fabric/internal/wire/protocol"
 	"norvale.example/fabric/internal/wire/protocol/protocoltest"
@@ -31,7 +33,7 @@ func (c *cluster) waitForStream(s *protocoltest.Switch, expected bool) {
 	for _, replica := range c.replicas {
 		testutil.WaitUntil(c.t, "the replica knows whether the process has a stream", func() bool {
 			actual := false
-			for _, stream := range replica.tracker.ListStreams(s.Table.HostID()) {
+			for _, stream := range replica.Tracker().ListStreams(s.Table.HostID()) {
 				actual = actual || stream.ProcessId == s.ProcessID
 			}
 			return actual == expected
@@ -51,7 +53,7 @@ func TestCopyNeverAcknowledgesForAProcessWithAnUnclosedStream(t *testing.T) {
 			c.waitForStream(s, false)
 			c.stops[2]()
 			c.startReplica(2)
-			testutil.WaitUntil(c.t, "a complete report has arrived", func() bool { return c.replicas[2].tracker.GetUnclosedStream(s.Table.HostID()) != nil })
+			testutil.WaitUntil(c.t, "a complete report has arrived", func() bool { return c.replicas[2].Tracker().GetUnclosedStream(s.Table.HostID()) != nil })
 		}},
 		"ended stream": {0, func(c *cluster, s *protocoltest.Switch) {
 			s.Reset()
@@ -68,7 +70,7 @@ func TestCopyNeverAcknowledgesForAProcessWithAnUnclosedStream(t *testing.T) {
 			version := c.commit(newAllowRule("red", "allow"))
 			clone := c.startInstallation(2, 2, test.replicaIndex)
 			clone.ApplyUntil(c.commit(newAllowRule("red", "later"))) // The replica has handled the first acknowledgment.
-			require.Less(t, c.replicas[test.replicaIndex].tracker.GetAppliedVersion(original.Table.HostID()), version)
+			require.Less(t, c.replicas[test.replicaIndex].Tracker().GetAppliedVersion(original.Table.HostID()), version)
 			c.waitForReason("h2", intent.ReasonDuplicate)
 		})
 	}
@@ -98,7 +100,7 @@ func TestDelayedHelloFromBeforeAReinstallationIsNoClone(t *testing.T) {
 	exited.Send(new(protocol.SwitchMessage)) // A heartbeat request is as old as the Hello.
 	exited.CloseWrite()
 	exited.ReceiveDisconnect()
-	require.Empty(t, c.replicas[0].machines.published.Load().faults)
+	require.Empty(t, c.replicas[0].GetMachineFaults().Faults)
 }
 
 func TestStreamOfAMachineAtAnotherAddressProvesNoCopy(t *testing.T) {
@@ -107,12 +109,12 @@ func TestStreamOfAMachineAtAnotherAddressProvesNoCopy(t *testing.T) {
 	version := c.commit(listTopology()...)
 	s := c.newSwitch("h2")
 	// After a restore, a replica of the former cluster can report the stream of a replacement that the backup lacks.
-	c.replicas[0].tracker.SetStream(&enforcement.Stream{
+	c.replicas[0].Tracker().SetStream(&enforcement.Stream{
 		HostId: s.Table.HostID(), State: enforcement.StreamState_APPLYING, TunnelAddress: "192.0.2.1:6081",
 		ProcessId: 1, InstallationId: 1, ContactVersion: version,
 	})
 	c.startInstallation(2, 2, 0)
-	require.Empty(t, c.replicas[0].machines.published.Load().faults)
+	require.Empty(t, c.replicas[0].GetMachineFaults().Faults)
 }
 
 func TestCopyNeverAcknowledgesWithoutAStreamOfTheOriginal(t *testing.T) {
@@ -122,11 +124,11 @@ func TestCopyNeverAcknowledgesWithoutAStreamOfTheOriginal(t *testing.T) {
 	clone := c.newSwitch("h2")
 	clone.Connect(c.members[0].SwitchAddress, func(hello *protocol.Hello) { hello.IsCopy = true })
 	clone.Synchronize(1)
-	require.Len(t, c.replicas[0].machines.published.Load().faults, 1)
+	require.Len(t, c.replicas[0].GetMachineFaults().Faults, 1)
 	c.commit(client.Operation{Type: client.OperationHostEnroll, Name: "h2"}) // It ends the machine fault, but not the copy's stream.
 	clone.Synchronize(c.commit(newAllowRule("red", "allow")))
 	clone.ApplyUntil(c.commit(newAllowRule("red", "later")))
-	require.Zero(t, c.replicas[0].tracker.GetAppliedVersion(clone.Table.HostID()))
+	require.Zero(t, c.replicas[0].Tracker().GetAppliedVersion(clone.Table.HostID()))
 }
 
 func TestHelloThatIsDelayedPastAnEnrollmentProvesNoCopy(t *testing.T) {
@@ -145,7 +147,7 @@ func TestHelloThatIsDelayedPastAnEnrollmentProvesNoCopy(t *testing.T) {
 	killed.Reset()
 	c.waitForStream(killed, false)
 	c.startInstallation(2, 2, 0)
-	require.Empty(t, c.replicas[0].machines.published.Load().faults)
+	require.Empty(t, c.replicas[0].GetMachineFaults().Faults)
 }
 
 func TestCopyIsDetectedBeforeTheOriginalAcknowledgesItsEnrollment(t *testing.T) {
@@ -159,7 +161,7 @@ func TestCopyIsDetectedBeforeTheOriginalAcknowledgesItsEnrollment(t *testing.T) 
 	original.ApplyUntil(version)
 	original.Reset()
 	c.startInstallation(2, 2, 0)
-	require.Len(t, c.replicas[0].machines.published.Load().faults, 1)
+	require.Len(t, c.replicas[0].GetMachineFaults().Faults, 1)
 }
 
 // The first stream stays open, as it does for a replica that is cut off from the report of its end.
@@ -176,12 +178,12 @@ func TestUnclosedFirstStreamProvesACopyOnlyUntilTheNextEnrollment(t *testing.T) 
 			}
 			acknowledgeDeltas(t, c.startInstallation(2, 2, 0))
 			if isReinstalled {
-				require.Empty(t, c.replicas[0].machines.published.Load().faults)
+				require.Empty(t, c.replicas[0].GetMachineFaults().Faults)
 				c.waitForPending(c.commit(newAllowRule("red", "later")))
 				return
 			}
 			c.waitForReason("h2", intent.ReasonDuplicate)
-			require.Equal(t, version, c.replicas[0].machines.published.Load().faults[0].Version)
+			require.Equal(t, version, c.replicas[0].GetMachineFaults().Faults[0].Version)
 		})
 	}
 }
@@ -189,10 +191,10 @@ func TestUnclosedFirstStreamProvesACopyOnlyUntilTheNextEnrollment(t *testing.T) 
 // restartWithDelayedReports restarts a replica, which handles no report of another tracker before the call of deliverReports.
 func (c *cluster) restartWithDelayedReports(index int) (deliverReports func()) {
 	var isDelivering atomic.Bool
-	c.beforeRun = func(r *Replica, _ Config) {
-		r.transport.HandleMessage(transport.KindEnforcement, func(replicaName string, payload []byte) {
+	c.beforeRun = func(r *testReplica, _ replica.Config) {
+		r.Transport().HandleMessage(transport.KindEnforcement, func(replicaName string, payload []byte) {
 			if isDelivering.Load() {
-				assert.NoError(c.t, r.tracker.HandleReport(replicaName, payload))
+				assert.NoError(c.t, r.Tracker().HandleReport(replicaName, payload))
 			}
 		})
 	}
@@ -201,7 +203,7 @@ func (c *cluster) restartWithDelayedReports(index int) (deliverReports func()) {
 	return func() {
 		isDelivering.Store(true)
 		for _, replica := range c.replicas {
-			replica.tracker.ResendState()
+			replica.Tracker().ResendState()
 		}
 	}
 }
@@ -219,7 +221,7 @@ func TestRestartedReplicaCountsNoAcknowledgmentBeforeTheCompleteReports(t *testi
 			version := c.commit(newAllowRule("red", "allow"))
 			s := c.startInstallation(installationID, 2, 2)
 			s.ApplyUntil(c.commit(newAllowRule("red", "later"))) // The replica has handled the first acknowledgment.
-			require.Less(t, c.replicas[2].tracker.GetAppliedVersion(s.Table.HostID()), version)
+			require.Less(t, c.replicas[2].Tracker().GetAppliedVersion(s.Table.HostID()), version)
 			deliverReports()
 			if name == "original" {
 				c.waitForPending(version)
@@ -228,7 +230,7 @@ func TestRestartedReplicaCountsNoAcknowledgmentBeforeTheCompleteReports(t *testi
 			s.ReceiveDisconnect()
 			c.startInstallation(installationID, 2, 0)
 			c.waitForReason("h2", intent.ReasonDuplicate)
-			require.Less(t, c.replicas[2].tracker.GetAppliedVersion(s.Table.HostID()), version)
+			require.Less(t, c.replicas[2].Tracker().GetAppliedVersion(s.Table.HostID()), version)
 		})
 	}
 }
@@ -243,10 +245,10 @@ func TestKnownBugCloneAtAnotherAddressIsNotAwaited(t *testing.T) {
 	clone.ReceiveDisconnect()
 	acknowledgeDeltas(t, original)
 	version := c.commit(client.Operation{Type: client.OperationRuleDelete, Tenant: "red", Name: "revoked"})
-	var status client.Enforcement
+	var actual client.Enforcement
 	testutil.WaitUntil(t, "the revocation is enforced or awaits the clone", func() bool {
-		status, _ = c.getEnforcement(0, EnforcementQuery{Version: version})
-		return status.Enforced || len(c.replicas[0].ListUnregisteredMachines()) > 0
+		actual, _ = c.getEnforcement(0, status.EnforcementQuery{Version: version})
+		return actual.Enforced || len(c.replicas[0].ListUnregisteredMachines()) > 0
 	})
-	testutil.ExpectKnownBug(t, "exact-clone-acknowledges-for-original", !status.Enforced)
+	testutil.ExpectKnownBug(t, "exact-clone-acknowledges-for-original", !actual.Enforced)
 }

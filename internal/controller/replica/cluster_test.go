@@ -1,4 +1,4 @@
-package replica
+package replica_test
 
 import (
 	"context"
@@ -7,14 +7,21 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/prometheus/client_golang/prometheus"
 
 	"norvale.example/fabric/client"
 	"norvale.example/fabric/internal/controller/consensus"
 	"norvale.example/fabric/internal/controller/consensus/transport/transporttest"
 	"norvale.example/fabric/internal/controller/intent"
+	"norvale.example/fabric/internal/controller/replica"
+	"norvale.example/fabric/internal/controller/replica/diagnostics"
+	"norvale.example/fabric/internal/controller/replica/restore"
+	"norvale.example/fabric/internal/controller/replica/status"
 	"norvale.example/fabric/internal/testutil"
 	"norvale.example/fabric/internal/wire/pki"
 	"norvale.example/fabric/internal/wire/protocol/protocoltest"
@@ -27,16 +34,42 @@ type cluster struct {
 	getAddress  func(index int) netip.Addr
 	members     []consensus.Member
 	directories []string
-	replicas    []*Replica
+	replicas    []*testReplica
 	stops       []func()
 	// divergedIndexes receives each replica that stops with consensus.ErrDiverged. The test must consume them all.
 	divergedIndexes    chan int
 	snapshotEntryCount int
 	expectedVoterCount int
 	// beforeRun, if set, receives each replica that startReplica opens.
-	beforeRun func(*Replica, Config)
+	beforeRun func(*testReplica, replica.Config)
 	// wrapPeerListener, if set, replaces the listener on the peer address of each replica that startReplica opens.
 	wrapPeerListener func(net.Listener) net.Listener
+}
+
+// A testReplica is a replica with its readers, as package controller assembles them.
+type testReplica struct {
+	*replica.Replica
+	*status.Reader
+	*diagnostics.Client
+	*restore.Reporter
+	registry *prometheus.Registry
+}
+
+func (r *testReplica) Run(ctx context.Context) error {
+	var reporter sync.WaitGroup
+	defer reporter.Wait()
+	reporterCtx, stopReporter := context.WithCancel(ctx)
+	defer stopReporter()
+	reporter.Go(func() { r.Reporter.Run(reporterCtx) })
+	return r.Replica.Run(ctx)
+}
+
+func (r *testReplica) resolveHost(ctx context.Context, name string) (host *intent.Host, err error) {
+	err = r.Read(ctx, func(state *intent.State) error {
+		host, err = replica.FindHost(state, name)
+		return err
+	})
+	return host, err
 }
 
 type serviceFunc func(context.Context) error
@@ -97,7 +130,8 @@ func (c *cluster) startReplica(index int) {
 	if c.wrapPeerListener != nil {
 		peerListener = c.wrapPeerListener(peerListener)
 	}
-	opened, err := Open(Config{
+	registry := prometheus.NewRegistry()
+	config := replica.Config{
 		Consensus: consensus.Config{
 			Directory: c.directories[index], Seeds: []string{c.members[0].PeerAddress},
 			SnapshotEntryCount: c.snapshotEntryCount, ExpectedVoterCount: c.expectedVoterCount,
@@ -105,11 +139,14 @@ func (c *cluster) startReplica(index int) {
 		Credentials:  protocoltest.IssueCredentials(c.t, c.authority, pki.Identity{Role: pki.RoleReplica, Name: member.Name}),
 		Authority:    c.authority,
 		PeerListener: peerListener, SwitchListener: listen(member.SwitchAddress),
-		Logger: testutil.NewLogger(c.t),
-	})
+		Registerer: registry, Logger: testutil.NewLogger(c.t),
+	}
+	source, err := replica.Open(config)
 	require.NoError(c.t, err)
+	switches := diagnostics.NewClient(source)
+	opened := &testReplica{source, status.NewReader(source, registry), switches, restore.NewReporter(source, switches, config.Credentials), registry}
 	if c.beforeRun != nil {
-		c.beforeRun(opened, opened.config)
+		c.beforeRun(opened, config)
 	}
 	c.replicas[index], c.stops[index] = opened, transporttest.Run(c.t, serviceFunc(func(ctx context.Context) error {
 		err := opened.Run(ctx)
@@ -126,7 +163,7 @@ func retryUntilAvailable[Result any](t *testing.T, call func() (Result, error)) 
 	t.Helper()
 	testutil.WaitUntil(t, "the call is answered", func() bool {
 		result, err = call()
-		return !errors.Is(err, consensus.ErrRefused) && !errors.Is(err, consensus.ErrUnknownOutcome) && !errors.Is(err, ErrHostUnreachable)
+		return !errors.Is(err, consensus.ErrRefused) && !errors.Is(err, consensus.ErrUnknownOutcome) && !errors.Is(err, diagnostics.ErrHostUnreachable)
 	})
 	return result, err
 }
@@ -198,7 +235,7 @@ func answerQueries(t *testing.T, s *protocoltest.Switch) {
 	})
 }
 
-func (c *cluster) getEnforcement(replicaIndex int, query EnforcementQuery) (client.Enforcement, error) {
+func (c *cluster) getEnforcement(replicaIndex int, query status.EnforcementQuery) (client.Enforcement, error) {
 	return retryUntilAvailable(c.t, func() (client.Enforcement, error) {
 		return c.replicas[replicaIndex].WaitForEnforcement(c.t.Context(), query)
 	})
@@ -209,7 +246,7 @@ func (c *cluster) waitForPending(version uint64, expected ...string) {
 	c.t.Helper()
 	for index := range c.replicas {
 		testutil.WaitUntil(c.t, fmt.Sprintf("version %d is pending on %v", version, expected), func() bool {
-			status, err := c.getEnforcement(index, EnforcementQuery{Version: version})
+			status, err := c.getEnforcement(index, status.EnforcementQuery{Version: version})
 			require.NoError(c.t, err)
 			var actual []string
 			for _, pending := range status.Pending {

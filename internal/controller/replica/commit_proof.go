@@ -23,10 +23,10 @@ const (
 )
 
 type commitProofClaim struct {
-	position consensus.Position
+	Position consensus.Position
 	// Both are 0 in a commit proof of positionCommitProofFormat.
-	version uint64
-	hash    intent.VersionHash
+	Version uint64
+	Hash    intent.VersionHash
 }
 
 // A commitProofRelation says how a commit proof relates to this replica's history.
@@ -46,7 +46,7 @@ const (
 // host cannot block elections. It returns consensus.ErrDiverged if the log has an entry of another term instead.
 func (r *Replica) observeCommitProof(commitProof []byte) error {
 	if claim, isAuthentic := r.commitProofs.decodeClaim(commitProof); isAuthentic {
-		return r.node.ObserveCommitProof(claim.position)
+		return r.node.ObserveCommitProof(claim.Position)
 	}
 	return nil
 }
@@ -54,16 +54,16 @@ func (r *Replica) observeCommitProof(commitProof []byte) error {
 // compareCommitProof requires r.mutex. Its result is a machine fault only if the replica became current after it received commitProof.
 func (r *Replica) compareCommitProof(commitProof []byte) commitProofRelation {
 	claim, isAuthentic := r.commitProofs.decodeClaim(commitProof)
-	if !isAuthentic || claim.hash == 0 {
+	if !isAuthentic || claim.Hash == 0 {
 		return commitProofUnknown
 	}
 	restore, _ := r.state.GetLastRestore()
 	switch history := r.state.HashChain(); {
-	case claim.version > history.Version():
+	case claim.Version > history.Version():
 		return commitProofAhead
-	case claim.version <= restore.Version || history.IsExpired(claim.version):
+	case claim.Version <= restore.Version || history.IsExpired(claim.Version):
 		return commitProofUnknown
-	case claim.hash == history.GetHash(claim.version):
+	case claim.Hash == history.GetHash(claim.Version):
 		return commitProofMatches
 	default:
 		return commitProofDiverged
@@ -74,7 +74,7 @@ func (r *Replica) compareCommitProof(commitProof []byte) commitProofRelation {
 func (r *Replica) isFromLaterRestore(commitProof []byte) bool {
 	claim, isAuthentic := r.commitProofs.decodeClaim(commitProof)
 	own, _ := r.commitProofs.decodeClaim(r.commitProof)
-	return isAuthentic && claim.position.Epoch > own.position.Epoch
+	return isAuthentic && claim.Position.Epoch > own.Position.Epoch
 }
 
 type commitProofCodec struct {
@@ -88,10 +88,10 @@ func newCommitProofCodec(authority *pki.Authority) *commitProofCodec {
 
 func (c *commitProofCodec) encodeClaim(claim commitProofClaim) []byte {
 	commitProof := append(make([]byte, 0, 1+8*maxCommitProofFieldCount+sha256.Size), positionCommitProofFormat)
-	fields := []uint64{claim.position.Epoch, claim.position.Term, claim.position.Index}
-	if claim.hash != 0 {
+	fields := []uint64{claim.Position.Epoch, claim.Position.Term, claim.Position.Index}
+	if claim.Hash != 0 {
 		commitProof[0] = hashCommitProofFormat
-		fields = append(fields, claim.version, uint64(claim.hash))
+		fields = append(fields, claim.Version, uint64(claim.Hash))
 	}
 	for _, field := range fields {
 		commitProof = binary.BigEndian.AppendUint64(commitProof, field)
@@ -111,4 +111,12 @@ func (c *commitProofCodec) decodeClaim(commitProof []byte) (claim commitProofCla
 	position := consensus.Position{Epoch: fields[0], Term: fields[1], Index: fields[2]}
 	claim = commitProofClaim{position, fields[3], intent.VersionHash(fields[4])}
 	return claim, hmac.Equal(commitProof, c.encodeClaim(claim))
+}
+
+// GetProvenHash returns the hash of version in commitProof, or 0 unless that is an authentic proof of version.
+func (r *Replica) GetProvenHash(commitProof []byte, version uint64) intent.VersionHash {
+	if claim, isAuthentic := r.commitProofs.decodeClaim(commitProof); isAuthentic && claim.Version == version {
+		return claim.Hash
+	}
+	return 0
 }

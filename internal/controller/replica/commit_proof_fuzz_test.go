@@ -15,7 +15,7 @@ func FuzzDecodeCommitProof(f *testing.F) {
 	codec := &commitProofCodec{mac: hmac.New(sha256.New, []byte("secret"))}
 	position := consensus.Position{Epoch: 1, Term: 2, Index: 3}
 	claims := map[string]commitProofClaim{}
-	for _, claim := range []commitProofClaim{{position: position}, {position, 4, 5}} {
+	for _, claim := range []commitProofClaim{{Position: position}, {position, 4, 5}} {
 		issued := codec.encodeClaim(claim)
 		claims[string(issued)] = claim
 		f.Add(issued)

@@ -1,16 +1,14 @@
-package replica
+package replica_test
 
 import (
 	"fmt"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"norvale.example/fabric/client"
 	"norvale.example/fabric/internal/controller/admission"
-	"norvale.example/fabric/internal/controller/compiler"
 	"norvale.example/fabric/internal/controller/intent"
 )
 
@@ -54,25 +52,4 @@ func TestNewTenantDoesNotInheritThrottling(t *testing.T) {
 	for _, usage := range throttle.ListTopUsage(10) {
 		require.Equal(t, usage.Tenant == "red", usage.Shares[admission.ClassRead] > 0, usage.Tenant)
 	}
-}
-
-func TestOnlyExpensiveChangesOfTenantTokensArePaced(t *testing.T) {
-	var costs costMeter
-	isPaced := func(account admission.AccountKey, cost time.Duration) bool {
-		return costs.submitCharge(commandCharge{account: account, fanOutCost: cost})
-	}
-	synctest.Test(t, func(t *testing.T) {
-		require.False(t, isPaced(admission.AccountKey{Tenant: "alone"}, admission.MaxEstimate))
-		require.False(t, isPaced(admission.AccountKey{Tenant: "light"}, admission.LargeCost))
-		require.False(t, isPaced(admission.AccountKey{Tenant: "heavy", IsTrusted: true}, admission.MaxEstimate))
-		require.True(t, isPaced(admission.AccountKey{Tenant: "heavy"}, admission.MaxEstimate))
-	})
-}
-
-func TestEachFurtherNetworkIsChargedForItsHosts(t *testing.T) {
-	var charge commandCharge
-	for _, hostCount := range []int{100, 2000, 300} {
-		charge.addSegment(nil, &compiler.SegmentChange{Affected: true, StayingHostIDs: make([]uint64, hostCount)})
-	}
-	require.Equal(t, commandCharge{hostCount: 2000, fanOutCost: 400 * costPerFurtherHost}, charge)
 }

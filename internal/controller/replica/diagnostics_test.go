@@ -1,4 +1,4 @@
-package replica
+package replica_test
 
 import (
 	"testing"
@@ -8,7 +8,9 @@ import (
 	"norvale.example/fabric/client"
 	"norvale.example/fabric/internal/controller/enforcement"
 	"norvale.example/fabric/internal/controller/intent"
+	"norvale.example/fabric/internal/controller/replica/status"
 	"norvale.example/fabric/internal/testutil"
+	"norvale.example/fabric/internal/wire/flowtable"
 )
 
 func TestDiagnosticsCompareInstalledAndDesiredStateThroughAnyReplica(t *testing.T) {
@@ -26,7 +28,9 @@ func TestDiagnosticsCompareInstalledAndDesiredStateThroughAnyReplica(t *testing.
 	difference, err := retryUntilAvailable(t, func() (client.HostDifference, error) { return replica.GetHostDifference(t.Context(), "h2") })
 	require.NoError(t, err)
 	require.Empty(t, difference.Missing)
-	require.Equal(t, []string{"red/main/revoked"}, listRuleNames(difference.Unexpected))
+	require.Len(t, difference.Unexpected, 1)
+	require.Equal(t, "red/main", difference.Unexpected[0].Network)
+	require.Equal(t, "revoked", difference.Unexpected[0].Value.(flowtable.Rule).Name)
 
 	request := client.TraceRequest{Port: "p0", DestinationIP: "10.1.0.2", Protocol: "TCP", DestinationPort: 80}
 	traceFlow := func(actor intent.Actor) (trace client.Trace) {
@@ -73,15 +77,15 @@ func TestRestoreHoldsSwitchesUntilReleased(t *testing.T) {
 		Host: "h2", InstalledVersion: 2, AddedEntryCount: 1, AddedRules: []string{"red/main/revoked"},
 	}, impacts[2])
 	require.Contains(t, impacts[0].Error, "not connected")
-	_, err := c.getEnforcement(0, EnforcementQuery{Version: lost.Version()})
+	_, err := c.getEnforcement(0, status.EnforcementQuery{Version: lost.Version()})
 	requireCode(t, intent.CodeGone, err)
 	c.waitForPending(restoredVersion, "h0", "h1", "h2", "h3")
-	status, err := c.getEnforcement(0, EnforcementQuery{Version: restoredVersion, Host: "h2"})
+	status, err := c.getEnforcement(0, status.EnforcementQuery{Version: restoredVersion, Host: "h2"})
 	require.NoError(t, err)
 	require.Equal(t, []client.PendingHost{{Host: "h2", Reason: "restore_hold"}}, status.Pending)
 
 	version := c.commit(client.Operation{Type: client.OperationRestoreRelease})
-	require.Zero(t, c.replicas[0].tracker.CountStreams()[enforcement.LocalReplica], "the held stream is still open")
+	require.Zero(t, c.replicas[0].Tracker().CountStreams()[enforcement.LocalReplica], "the held stream is still open")
 	c.connectLostSwitch(lost, "h2", 0).Synchronize(version)
 	c.waitForPending(version, "h0", "h1", "h3")
 }

@@ -1,6 +1,7 @@
 package replica_test
 
 import (
+	"errors"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -15,12 +16,14 @@ import (
 	"norvale.example/fabric/internal/controller/admission"
 	"norvale.example/fabric/internal/controller/api"
 	"norvale.example/fabric/internal/controller/replica"
+	"norvale.example/fabric/internal/controller/replica/agreement"
 	"norvale.example/fabric/internal/testutil"
 )
 
-func startAPIServer(t *testing.T, opened *replica.Replica, config replica.Config) *httptest.Server {
+func startAPIServer(t *testing.T, opened *testReplica, config replica.Config) *httptest.Server {
 	server := httptest.NewUnstartedServer(api.NewHandler(api.Config{
-		Replica: opened, Authority: config.Authority, Registerer: prometheus.NewRegistry(), Logger: config.Logger,
+		Replica: opened.Replica, Status: opened.Reader, Diagnostics: opened.Client, Restore: opened.Reporter,
+		Authority: config.Authority, Registerer: prometheus.NewRegistry(), Logger: config.Logger,
 		Monitoring: http.NotFoundHandler(), Console: http.NotFoundHandler(),
 	}))
 	api.LimitConnections(server.Config, admission.NewConnectionPool(100, 100))
@@ -33,7 +36,7 @@ func startAPIServer(t *testing.T, opened *replica.Replica, config replica.Config
 func TestDisputedReplicaRefusesReads(t *testing.T) {
 	t.Parallel()
 	var server *httptest.Server
-	causeDispute := replica.StartReplicaPair(t, "secret", func(opened *replica.Replica, config replica.Config) {
+	causeDispute := startReplicaPair(t, "secret", func(opened *testReplica, config replica.Config) {
 		server = startAPIServer(t, opened, config)
 	})
 	sendRequest := func(method, target, body string) *http.Response {
@@ -86,7 +89,7 @@ func TestDisputedReplicaRefusesReads(t *testing.T) {
 func TestDisputedReplicaGivesAStaleBackup(t *testing.T) {
 	t.Parallel()
 	var server *httptest.Server
-	causeDispute := replica.StartReplicaPair(t, "secret", func(opened *replica.Replica, config replica.Config) {
+	causeDispute := startReplicaPair(t, "secret", func(opened *testReplica, config replica.Config) {
 		server = startAPIServer(t, opened, config)
 	})
 	requestBackup := func(proof string) (statusCode int) {
@@ -106,4 +109,19 @@ func TestDisputedReplicaGivesAStaleBackup(t *testing.T) {
 	causeDispute()
 	assert.Equal(t, http.StatusForbidden, requestBackup(""))
 	assert.Equal(t, http.StatusOK, requestBackup(client.ComputeDirectoryProof(nil, "secret")))
+}
+
+// startReplicaPair runs two replicas that have an administrator token with secret. It passes the first to beforeRun.
+// causeDispute makes that replica's state differ from the other's.
+func startReplicaPair(t *testing.T, secret string, beforeRun func(*testReplica, replica.Config)) (causeDispute func()) {
+	c := startCluster(t, 2, nil)
+	token := &client.Token{Name: "administrator", Role: client.RoleAdministrator, SecretHash: client.HashTokenSecret(secret)}
+	c.commit(append(listTopology(), client.Operation{Type: client.OperationTokenCreate, Token: token})...)
+	c.stops[0]()
+	c.beforeRun = beforeRun
+	c.startReplica(0)
+	return func() {
+		c.applyOnOneReplica(0, newAllowRule("blue", "rejected"))
+		testutil.WaitUntil(t, "the state is disputed", func() bool { return errors.Is(c.replicas[0].CheckReady(t.Context()), agreement.ErrStatesDiffer) })
+	}
 }

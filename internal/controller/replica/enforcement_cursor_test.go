@@ -1,4 +1,4 @@
-package replica
+package replica_test
 
 import (
 	"math/rand/v2"
@@ -18,7 +18,7 @@ func TestLaterChangesDoNotAlterTheRequirementsOfACursor(t *testing.T) {
 		commit := func(operations ...client.Operation) {
 			result, err := state.Apply(&intent.Command{Actor: intent.SystemActor, Operations: operations})
 			require.NoError(t, err)
-			expected[result.Version], _, err = listRequirements(state, EnforcementQuery{Tenant: "blue"})
+			expected[result.Version], _, err = state.MeasureTenantRequirements(intent.SystemActor, "blue", state.Version())
 			require.NoError(t, err)
 		}
 		commit(listTopology()...)
@@ -35,7 +35,7 @@ func TestLaterChangesDoNotAlterTheRequirementsOfACursor(t *testing.T) {
 			commit(operation)
 		}
 		for version := uint64(1); version <= state.Version(); version++ {
-			actual, _, err := listRequirements(state, EnforcementQuery{Tenant: "blue", Version: version})
+			actual, _, err := state.MeasureTenantRequirements(intent.SystemActor, "blue", version)
 			require.NoError(t, err)
 			require.Equal(t, expected[version], actual, "level %d, version %d", level, version)
 		}

@@ -1,4 +1,4 @@
-package replica
+package replica_test
 
 import (
 	"bytes"
@@ -10,6 +10,8 @@ import (
 
 	"norvale.example/fabric/client"
 	"norvale.example/fabric/internal/controller/intent"
+	"norvale.example/fabric/internal/controller/replica"
+	"norvale.example/fabric/internal/controller/replica/status"
 	"norvale.example/fabric/internal/testutil"
 )
 
@@ -31,17 +33,17 @@ func TestEveryReplicaListsOnlyAffectedPendingHosts(t *testing.T) {
 	c.waitForPending(version, "h1")
 
 	for host, expected := range map[string]bool{"h0": true, "h1": false, "h2": true} {
-		status, err := c.getEnforcement(2, EnforcementQuery{Version: version, Host: host})
+		status, err := c.getEnforcement(2, status.EnforcementQuery{Version: version, Host: host})
 		require.NoError(t, err)
 		require.Equal(t, expected, status.Enforced, host)
 	}
-	_, err := c.getEnforcement(2, EnforcementQuery{Version: version, Host: "absent"})
-	require.ErrorIs(t, err, ErrUnknownHost)
-	_, err = c.getEnforcement(2, EnforcementQuery{Version: version + 1})
+	_, err := c.getEnforcement(2, status.EnforcementQuery{Version: version, Host: "absent"})
+	require.ErrorIs(t, err, replica.ErrUnknownHost)
+	_, err = c.getEnforcement(2, status.EnforcementQuery{Version: version + 1})
 	requireCode(t, intent.CodeNotFound, err)
 
 	second.Acknowledge()
-	status, err := c.getEnforcement(2, EnforcementQuery{Version: version, Wait: testutil.Timeout})
+	status, err := c.getEnforcement(2, status.EnforcementQuery{Version: version, Wait: testutil.Timeout})
 	require.NoError(t, err)
 	require.Equal(t, client.Enforcement{Enforced: true, Pending: []client.PendingHost{}}, status)
 	c.waitForPending(c.commit(newAllowRule("blue", "allow")), "h0", "h1") // It names the network, though no entry changes.
@@ -68,9 +70,9 @@ func TestPeeringAddsAndRemovesSegments(t *testing.T) {
 }
 
 func (c *cluster) pruneUntil(expectedIntervalCount int) {
-	pruner := spanPruner{replica: c.replicas[0]}
+	pruneSpans := c.replicas[0].NewSpanPruner()
 	testutil.WaitUntil(c.t, "the acknowledged intervals are pruned", func() (isPruned bool) {
-		pruner.pruneSpans(c.t.Context())
+		pruneSpans(c.t.Context())
 		c.replicas[0].ReadLocal(func(state *intent.State) { isPruned = state.GetCounts().ClosedSpanIntervals == expectedIntervalCount })
 		return isPruned
 	})
@@ -131,7 +133,7 @@ func TestMinorityListsPendingHostsWithoutVersions(t *testing.T) {
 	version := c.commit(newAllowRule("red", "other"))
 	c.stops[1]()
 	c.stops[2]()
-	status, err := c.replicas[0].WaitForEnforcement(t.Context(), EnforcementQuery{Version: version})
+	status, err := c.replicas[0].WaitForEnforcement(t.Context(), status.EnforcementQuery{Version: version})
 	require.NoError(t, err)
 	require.Len(t, status.Pending, 1)
 	require.Nil(t, status.Pending[0].AppliedVersion)
@@ -142,13 +144,13 @@ func TestOnlyAnUnmodifiedCommitProofIsAuthentic(t *testing.T) {
 	c := startCluster(t, 1, nil)
 	c.commit(listTopology()...)
 	commitProof := c.startSwitch("h0", 0).CommitProof
-	claim, isAuthentic := c.replicas[0].commitProofs.decodeClaim(commitProof)
+	claim, isAuthentic := c.replicas[0].DecodeCommitProof(commitProof)
 	require.True(t, isAuthentic)
-	require.NotZero(t, claim.position.Index)
+	require.NotZero(t, claim.Position.Index)
 	for index := range commitProof {
 		modified := bytes.Clone(commitProof)
 		modified[index] ^= 1
-		_, isAuthentic = c.replicas[0].commitProofs.decodeClaim(modified)
+		_, isAuthentic = c.replicas[0].DecodeCommitProof(modified)
 		require.False(t, isAuthentic, "byte %d", index)
 	}
 }

@@ -1,4 +1,4 @@
-package replica
+package replica_test
 
 import (
 	"context"
@@ -10,6 +10,7 @@ import (
 
 	"norvale.example/fabric/client"
 	"norvale.example/fabric/internal/controller/intent"
+	"norvale.example/fabric/internal/controller/replica/status"
 	"norvale.example/fabric/internal/testutil"
 )
 
@@ -18,14 +19,14 @@ func TestPendingAndUnknownVersionsDelayNoOtherResult(t *testing.T) {
 	c := startCluster(t, 1, nil)
 	c.commit(listTopology()...)
 	s := c.startSwitch("h2", 0)
-	pendingVersions, enforcedVersions := c.commitRuleBatch("blue", 2), c.commitRuleBatch("red", maxVersionsPerLock+1)
+	pendingVersions, enforcedVersions := c.commitRuleBatch("blue", 2), c.commitRuleBatch("red", status.MaxVersionsPerLock+1)
 	unknownVersion := slices.Max(enforcedVersions) + 1
 
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
-	var results []VersionResult
+	var results []status.VersionResult
 	versions := slices.Concat(pendingVersions, enforcedVersions, []uint64{unknownVersion})
-	c.replicas[0].WaitForVersions(ctx, EnforcementQuery{Wait: testutil.Timeout}, versions, func(finished []VersionResult) {
+	c.replicas[0].WaitForVersions(ctx, status.EnforcementQuery{Wait: testutil.Timeout}, versions, func(finished []status.VersionResult) {
 		results = append(results, finished...)
 		switch len(results) {
 		case 1:
@@ -64,13 +65,13 @@ func TestQueryWithoutMemoryAnswersBeforeItReadsMoreRequirements(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1, nil)
 	c.commit(listTopology()...)
-	pendingVersions := c.commitRuleBatch("blue", 2*maxVersionsPerLock+1)
+	pendingVersions := c.commitRuleBatch("blue", 2*status.MaxVersionsPerLock+1)
 	unknownVersion := slices.Max(pendingVersions) + 1
 
 	meter := new(limitedMeter)
-	var results []VersionResult
+	var results []status.VersionResult
 	versions := append([]uint64{unknownVersion}, pendingVersions...)
-	c.replicas[0].WaitForVersions(t.Context(), EnforcementQuery{Meter: meter}, versions, func(finished []VersionResult) {
+	c.replicas[0].WaitForVersions(t.Context(), status.EnforcementQuery{Meter: meter}, versions, func(finished []status.VersionResult) {
 		if len(results) == 0 {
 			require.Equal(t, 1, meter.readCount)
 		}
@@ -88,7 +89,7 @@ func TestQueryWithoutMemoryAnswersBeforeItReadsMoreRequirements(t *testing.T) {
 	// A query with a wait withholds pending results, so an enforced version shows when it finishes the versions of its first read.
 	versions[0], meter.readCount = c.commit(client.Operation{Type: client.OperationTenantCreate, Tenant: "without-hosts"}), 0
 	var readCounts []int
-	c.replicas[0].WaitForVersions(t.Context(), EnforcementQuery{Wait: minWaitPollInterval, Meter: meter}, versions, func([]VersionResult) {
+	c.replicas[0].WaitForVersions(t.Context(), status.EnforcementQuery{Wait: status.MinWaitPollInterval, Meter: meter}, versions, func([]status.VersionResult) {
 		readCounts = append(readCounts, meter.readCount)
 	})
 	require.Equal(t, 1, readCounts[0])
@@ -102,15 +103,15 @@ func TestQueryWithoutMemoryWaitsUntilEnforcementOrTimeout(t *testing.T) {
 	s := c.startSwitch("h2", 0)
 	version := c.commitRuleBatch("red", 1)[0]
 
-	query, startTime := EnforcementQuery{Version: version, Wait: 2 * minWaitPollInterval, Meter: new(limitedMeter)}, time.Now()
+	query, startTime := status.EnforcementQuery{Version: version, Wait: 2 * status.MinWaitPollInterval, Meter: new(limitedMeter)}, time.Now()
 	enforcement, err := c.replicas[0].WaitForEnforcement(t.Context(), query)
 	require.NoError(t, err)
 	require.Len(t, enforcement.Pending, 1)
 	require.GreaterOrEqual(t, time.Since(startTime), query.Wait)
 
 	query.Wait = testutil.Timeout
-	var results []VersionResult
-	c.replicas[0].WaitForVersions(t.Context(), query, []uint64{version, version + 1}, func(finished []VersionResult) {
+	var results []status.VersionResult
+	c.replicas[0].WaitForVersions(t.Context(), query, []uint64{version, version + 1}, func(finished []status.VersionResult) {
 		if results = append(results, finished...); len(results) == 1 { // The unknown version follows the first poll.
 			s.Synchronize(version)
 		}

@@ -3,37 +3,9 @@ package replica
 import (
 	"cmp"
 	"context"
-	"slices"
 
-	"norvale.example/fabric/client"
 	"norvale.example/fabric/internal/controller/intent"
-	"norvale.example/fabric/internal/wire/pki"
 )
-
-// PrepareEnrollment commits the machine fault that a machine needs to resume its former id during a restore's hold, if it has not dialed.
-// The evidence is the machine's former certificate, or else the table of another switch.
-func (r *Replica) PrepareEnrollment(ctx context.Context, request *client.EnrollmentRequest) error {
-	former, proofErr := r.config.Credentials.VerifyIdentityProof([]byte(request.SigningRequest))
-	var fault intent.MachineFault
-	var isRequired, isForgotten bool
-	r.ReadLocal(func(state *intent.State) {
-		isRequired = state.IsRestoreHeld() && state.HasLevel(intent.Level3) &&
-			!slices.ContainsFunc(listMachines(state), func(machine namedMachine) bool {
-				return machine.name == request.Name && (machine.isUnregistered || r.isConnected(machine.HostID))
-			})
-		if isRequired && proofErr == nil && former.Role == pki.RoleHost && former.Name == request.Name {
-			fault, isForgotten = state.BuildForgottenMachineFault(former.ID, former.Name, request.TunnelAddress)
-		}
-	})
-	switch {
-	case !isRequired:
-		return nil
-	case isForgotten:
-		return r.machines.commitMachineFaults(ctx, []intent.MachineFault{fault})
-	default:
-		return r.CompareRestore(ctx, new(client.RestoreReport))
-	}
-}
 
 // FindReenrolledHost returns the named host if several machines can have a table of it, and otherwise nil.
 func (r *Replica) FindReenrolledHost(hostName string) *intent.Host {
@@ -66,7 +38,7 @@ func (r *Replica) GetMinTableVersion(ctx context.Context, host, previous *intent
 		}
 		return installation.Version
 	}
-	if version := r.confirmVersions(ctx, []uint64{host.ID}).getVersion(host.ID); version != nil {
+	if version := r.ConfirmVersions(ctx, []uint64{host.ID}).GetVersion(host.ID); version != nil {
 		return *version
 	}
 	if isRecorded {

@@ -73,7 +73,7 @@ func (r *Replica) fetchFeatureLevel(ctx context.Context, replicaName string) (in
 	if replicaName == r.transport.Name() {
 		return intent.MaxFeatureLevel, nil
 	}
-	ctx, cancel := r.transport.WithCallTimeout(ctx, queryTimeout)
+	ctx, cancel := r.transport.WithCallTimeout(ctx, CallTimeout)
 	defer cancel()
 	response, err := r.transport.Call(ctx, replicaName, transport.KindFeatureLevel, nil)
 	if err != nil {

@@ -1,4 +1,4 @@
-package replica
+package replica_test
 
 import (
 	"testing"
@@ -76,7 +76,7 @@ func TestRestartedReplicaOutdatesTheTableOfARejectedFormerMachine(t *testing.T) 
 	spare := c.startInstallation(2, 2, 0)
 	c.stops[0]()
 	c.startReplica(0)
-	require.NoError(t, c.replicas[0].node.WaitReady(t.Context()))
+	require.NoError(t, c.replicas[0].Consensus().WaitReady(t.Context()))
 	for _, s := range []*protocoltest.Switch{former, spare} {
 		s.Connect(c.members[0].SwitchAddress, func(hello *protocol.Hello) { hello.FeatureLevel = intent.Level2 })
 		message := s.ReceiveUntil(func(message *protocol.ReplicaMessage) bool {

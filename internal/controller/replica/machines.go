@@ -17,16 +17,19 @@ import (
 	"norvale.example/fabric/internal/wire/protocol"
 )
 
-const machineCheckInterval = 200 * time.Millisecond
+const (
+	machineCheckInterval = 200 * time.Millisecond
+	// dialGracePeriod exceeds the time in which a running switch leaves a stopped replica and reaches a running one.
+	dialGracePeriod = 2 * time.Second
+)
 
 // A machineMonitor commits what the reconciler learns about machines, and publishes the committed machine faults.
 type machineMonitor struct {
 	replica   *Replica
-	published atomic.Pointer[machineFaultList]
+	published atomic.Pointer[MachineFaultList]
 	signal    chan struct{}
 	// graceEndTime is when every running switch has had the time to dial.
 	graceEndTime atomic.Pointer[time.Time]
-	tables       tableCollector
 	featureLevel int // Of the last observed state. Replica.mutex guards it.
 
 	mutex sync.Mutex // Guards the reports that are not committed yet. It precedes Replica.mutex.
@@ -40,26 +43,25 @@ type machineFaultKey struct {
 	reason  string
 }
 
-// A machineFaultList is an immutable list of committed machine faults.
-type machineFaultList struct {
-	faults      []intent.MachineFault
+// A MachineFaultList is an immutable list of committed machine faults.
+type MachineFaultList struct {
+	Faults      []intent.MachineFault
 	applyTimes  map[intent.MachineFault]time.Time // When this replica applied each.
-	commitTimes map[intent.MachineFault]time.Time // Of the version of each.
-	replaced    chan struct{}                     // Closed when the next list is published.
+	CommitTimes map[intent.MachineFault]time.Time // Of the version of each.
+	Replaced    chan struct{}                     // Closed when the next list is published.
 }
 
 func newMachineMonitor(r *Replica) *machineMonitor {
 	m := &machineMonitor{replica: r, signal: make(chan struct{}, 1)}
 	m.faults, m.takeovers = map[machineFaultKey]intent.MachineFault{}, map[uint64]uint64{}
-	m.published.Store(&machineFaultList{replaced: make(chan struct{})})
+	m.published.Store(&MachineFaultList{Replaced: make(chan struct{})})
 	m.restartGracePeriod()
-	m.tables = tableCollector{replica: r, requests: make(chan chan<- collectedTables)}
 	for _, reason := range []string{intent.ReasonDiverged, intent.ReasonDuplicate, intent.ReasonUnregistered} {
 		promauto.With(r.config.Registerer).NewGaugeFunc(prometheus.GaugeOpts{
 			Name: "fabric_unverified_machines", ConstLabels: prometheus.Labels{"reason": reason},
 			Help: "Machines that keep versions pending until an operator acts.",
 		}, func() (count float64) {
-			for _, fault := range m.published.Load().faults {
+			for _, fault := range m.published.Load().Faults {
 				if fault.Reason == reason {
 					count++
 				}
@@ -77,21 +79,21 @@ func (m *machineMonitor) observeState() {
 		m.restartGracePeriod()
 	}
 	previous, faults := m.published.Load(), m.replica.state.ListMachineFaults()
-	if slices.Equal(previous.faults, faults) {
+	if slices.Equal(previous.Faults, faults) {
 		return
 	}
-	next := &machineFaultList{faults: faults, applyTimes: map[intent.MachineFault]time.Time{}, replaced: make(chan struct{})}
-	next.commitTimes = map[intent.MachineFault]time.Time{}
+	next := &MachineFaultList{Faults: faults, applyTimes: map[intent.MachineFault]time.Time{}, Replaced: make(chan struct{})}
+	next.CommitTimes = map[intent.MachineFault]time.Time{}
 	for _, fault := range faults {
-		applyTime, commitTime := previous.applyTimes[fault], previous.commitTimes[fault]
+		applyTime, commitTime := previous.applyTimes[fault], previous.CommitTimes[fault]
 		if applyTime.IsZero() {
-			applyTime, commitTime = time.Now(), estimateCommitTime(m.replica.state, fault.Version)
+			applyTime, commitTime = time.Now(), EstimateCommitTime(m.replica.state, fault.Version)
 		}
-		next.applyTimes[fault], next.commitTimes[fault] = applyTime, commitTime
+		next.applyTimes[fault], next.CommitTimes[fault] = applyTime, commitTime
 	}
 	m.replica.reconciler.SetMachineFaults(faults)
 	m.published.Store(next)
-	close(previous.replaced)
+	close(previous.Replaced)
 }
 
 func (m *machineMonitor) reportMachineFault(fault intent.MachineFault) {
@@ -105,8 +107,9 @@ func (m *machineMonitor) reportMachineFault(fault intent.MachineFault) {
 	}
 }
 
-// commitMachineFaults returns nil once the state has or refuses each of faults.
-func (m *machineMonitor) commitMachineFaults(ctx context.Context, faults []intent.MachineFault) error {
+// CommitMachineFaults returns nil once the state has or refuses each of faults.
+func (r *Replica) CommitMachineFaults(ctx context.Context, faults []intent.MachineFault) error {
+	m := r.machines
 	for _, fault := range faults {
 		m.reportMachineFault(fault)
 	}
@@ -121,7 +124,7 @@ func (m *machineMonitor) commitMachineFaults(ctx context.Context, faults []inten
 		select {
 		case <-ctx.Done():
 			return ctx.Err()
-		case <-list.replaced:
+		case <-list.Replaced:
 		case <-ticks:
 		}
 	}
@@ -136,9 +139,6 @@ func (m *machineMonitor) reportTakeover(hostID, processID uint64) {
 }
 
 func (m *machineMonitor) run(ctx context.Context) {
-	var collection sync.WaitGroup
-	defer collection.Wait()
-	collection.Go(func() { m.tables.run(ctx) })
 	for ticks := time.Tick(machineCheckInterval); ; {
 		select {
 		case <-ctx.Done():
@@ -176,7 +176,7 @@ func (m *machineMonitor) collectReports() intent.Observation {
 // listSuccessors returns the machines that have answered from the tunnel address of an unregistered one since its machine fault.
 func (m *machineMonitor) listSuccessors() []intent.Machine {
 	list, applyTimes := m.published.Load(), map[netip.AddrPort]time.Time{}
-	for _, fault := range list.faults {
+	for _, fault := range list.Faults {
 		if fault.Reason == intent.ReasonUnregistered {
 			applyTimes[fault.TunnelAddress] = list.applyTimes[fault]
 		}
@@ -186,7 +186,7 @@ func (m *machineMonitor) listSuccessors() []intent.Machine {
 
 func (m *machineMonitor) commitObservation(ctx context.Context, observation intent.Observation) {
 	isEmpty := len(observation.MachineFaults)+len(observation.Takeovers)+len(observation.Synchronized)+len(observation.Installations) == 0
-	if isEmpty || !m.commitCommand(ctx, intent.Command{Observation: &observation}) {
+	if isEmpty || !m.replica.TryCommit(ctx, intent.Command{Observation: &observation}) {
 		return
 	}
 	for _, fault := range observation.MachineFaults {
@@ -195,9 +195,8 @@ func (m *machineMonitor) commitObservation(ctx context.Context, observation inte
 	}
 }
 
-// commitCommand reports whether command was committed. The next check proposes it again if it is still needed.
-func (m *machineMonitor) commitCommand(ctx context.Context, command intent.Command) bool {
-	r := m.replica
+// TryCommit reports whether command was committed. It does not wait for a quorum, so the caller must propose it again if it is still needed.
+func (r *Replica) TryCommit(ctx context.Context, command intent.Command) bool {
 	if !r.hasQuorum() {
 		return false
 	}
@@ -208,4 +207,23 @@ func (m *machineMonitor) commitCommand(ctx context.Context, command intent.Comma
 		r.config.Logger.Debug("committing an observation of machines failed", "error", err)
 	}
 	return err == nil
+}
+
+func (m *machineMonitor) restartGracePeriod() {
+	m.graceEndTime.Store(new(time.Now().Add(dialGracePeriod)))
+}
+
+// GetMachineFaults returns the committed machine faults. It takes no lock.
+func (r *Replica) GetMachineFaults() *MachineFaultList { return r.machines.published.Load() }
+
+// WaitForMachines returns nil once every running switch has had the time to dial. It then proposes to end the machine faults of the
+// unregistered machines whose address another switch has taken.
+func (r *Replica) WaitForMachines(ctx context.Context) error {
+	select {
+	case <-time.After(time.Until(*r.machines.graceEndTime.Load())):
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	r.machines.commitObservation(ctx, intent.Observation{Synchronized: r.machines.listSuccessors()})
+	return nil
 }

@@ -1,16 +1,16 @@
-package replica
+package replica_test
 
 import (
 	"fmt"
 	"net/netip"
 	"testing"
 
-	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 
 	"norvale.example/fabric/client"
 	"norvale.example/fabric/internal/controller/intent"
 	"norvale.example/fabric/internal/controller/reconciler"
+	"norvale.example/fabric/internal/controller/replica/status"
 	"norvale.example/fabric/internal/testutil"
 	"norvale.example/fabric/internal/wire/flowtable"
 	"norvale.example/fabric/internal/wire/protocol"
@@ -112,7 +112,7 @@ func TestRestartIsNotADuplicateAndOnlyAnUnclosedStreamSetsTheDetail(t *testing.T
 	for index := range 3 {
 		name := fmt.Sprint("h", index)
 		acknowledgeDeltas(t, c.startProcess(name, 2, index))
-		c.waitForHost(name, "has the detail", func(status client.HostStatus) bool { return status.Detail == takeoverDetail })
+		c.waitForHost(name, "has the detail", func(host client.HostStatus) bool { return host.Detail == status.TakeoverDetail })
 	}
 	c.waitForHost("h3", "has no detail", func(status client.HostStatus) bool { return status.Connected && status.Detail == "" })
 	c.waitForPending(version)
@@ -127,9 +127,9 @@ func TestDivergedSwitchKeepsItsTableAndEveryVersionPending(t *testing.T) {
 			c.commit(listTopology()...)
 			s := c.startSwitch("h2", 0)
 			s.Close()
-			claim, _ := c.replicas[0].commitProofs.decodeClaim(s.CommitProof)
-			claim.version, claim.hash = claim.version+versionOffset, claim.hash+1
-			s.CommitProof, s.Table = c.replicas[0].commitProofs.encodeClaim(claim), flowtable.BuildTable(s.Table.HostID(), claim.version)
+			claim, _ := c.replicas[0].DecodeCommitProof(s.CommitProof)
+			claim.Version, claim.Hash = claim.Version+versionOffset, claim.Hash+1
+			s.CommitProof, s.Table = c.replicas[0].EncodeCommitProof(claim), flowtable.BuildTable(s.Table.HostID(), claim.Version)
 			c.requireRefusal(s, "the cluster has lost")
 			c.waitForReason("h2", intent.ReasonDiverged)
 
@@ -178,7 +178,7 @@ func TestReplicaWithoutAQuorumAnswersOutdatedAndRetiredSwitches(t *testing.T) {
 	retired.Synchronize(version)
 	require.Zero(t, retired.Table.Len())
 	require.Contains(t, retired.ReceiveDisconnect().Reason, "declared stopped")
-	require.Less(t, c.replicas[0].tracker.GetAppliedVersion(retired.Table.HostID()), version)
+	require.Less(t, c.replicas[0].Tracker().GetAppliedVersion(retired.Table.HostID()), version)
 }
 
 func TestTableAheadOfTheReplicaIsRetiredOnlyByACurrentState(t *testing.T) {
@@ -187,7 +187,7 @@ func TestTableAheadOfTheReplicaIsRetiredOnlyByACurrentState(t *testing.T) {
 	c.commit(listTopology()...)
 	fault := intent.MachineFault{HostName: "h0", Reason: intent.ReasonDiverged, InstalledVersion: 100}
 	c.replicas[0].ReadLocal(func(state *intent.State) { fault.Machine = state.FindHost("h0").GetMachine() })
-	source := targetSource{c.replicas[0]}
+	source := c.replicas[0].GetTargetSource()
 	source.ReportMachineFault(fault)
 	c.waitForReason("h0", intent.ReasonDiverged)
 	version := c.commit(client.Operation{
@@ -204,7 +204,7 @@ func TestMachineAtAWrongAddressIsAwaitedOnlyOnceAnotherAcknowledgesForIt(t *test
 	s := c.startSwitch("h2", 0)
 	s.TunnelAddress = netip.MustParseAddrPort("127.0.0.1:7000")
 	c.requireRefusal(s, "not registered")
-	require.Empty(t, c.replicas[0].machines.collectReports().MachineFaults)
+	require.Empty(t, c.replicas[0].CollectReports().MachineFaults)
 	c.waitForPending(c.commit(newAllowRule("blue", "allow")), "h0", "h1")
 
 	version := c.startSwitch("h2", 0).Synchronize(c.commit(newAllowRule("red", "allow"))).Version
@@ -243,19 +243,4 @@ func TestRaisingTheLevelCommitsAttributesAndRefusesOldSwitches(t *testing.T) {
 	unprivileged.Send(&protocol.SwitchMessage{Acknowledgment: acknowledgment})
 	c.waitForHost("h1", "lacks the attribute", func(status client.HostStatus) bool { return !status.PrivilegedTunnelPort })
 	c.replicas[0].ReadLocal(func(state *intent.State) { require.EqualValues(t, 1400, state.FindHost("h1").TunnelMTU) })
-}
-
-func TestGaugeCountsMachineFaultsByReason(t *testing.T) {
-	registry := prometheus.NewRegistry()
-	monitor := newMachineMonitor(&Replica{config: Config{Registerer: registry}})
-	diverged, unregistered := intent.MachineFault{Reason: intent.ReasonDiverged}, intent.MachineFault{Reason: intent.ReasonUnregistered}
-	monitor.published.Store(&machineFaultList{faults: []intent.MachineFault{unregistered, diverged, unregistered}})
-	families, err := registry.Gather()
-	require.NoError(t, err)
-	require.Equal(t, "fabric_unverified_machines", families[0].GetName())
-	actual := map[string]float64{}
-	for _, metric := range families[0].Metric {
-		actual[metric.Label[0].GetValue()] = metric.Gauge.GetValue()
-	}
-	require.Equal(t, map[string]float64{"diverged": 1, "duplicate": 0, "unregistered": 2}, actual)
 }

@@ -1,42 +1,39 @@
-package replica
+package replica_test
 
 import (
 	"bytes"
 	"cmp"
 	"context"
 	"fmt"
-	"maps"
 	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"norvale.example/fabric/client"
 	"norvale.example/fabric/internal/controller/intent"
 	"norvale.example/fabric/internal/controller/intent/intenttest"
+	"norvale.example/fabric/internal/controller/replica/status"
 	"norvale.example/fabric/internal/testutil"
 )
 
 // A pendingFixture is one replica whose acknowledgments the test records.
 type pendingFixture struct {
 	*cluster
-	registry        *prometheus.Registry
 	appliedVersions map[uint64]uint64
 }
 
 // startPendingFixture starts from a snapshot of initial, which may be nil.
 func startPendingFixture(t *testing.T, initial *intent.State, appliedVersions map[uint64]uint64) *pendingFixture {
-	f := &pendingFixture{startCluster(t, 1, initial), prometheus.NewRegistry(), appliedVersions}
+	f := &pendingFixture{startCluster(t, 1, initial), appliedVersions}
 	replica := f.replicas[0]
-	require.NoError(t, replica.node.WaitReady(t.Context()))
-	replica.registerPendingMetrics(f.registry)
+	require.NoError(t, replica.Consensus().WaitReady(t.Context()))
 	for hostID, version := range appliedVersions {
-		replica.tracker.RecordAcknowledgment(hostID, version)
+		replica.Tracker().RecordAcknowledgment(hostID, version)
 	}
 	return f
 }
@@ -55,11 +52,11 @@ func (f *pendingFixture) listHosts() (hosts []client.Host) {
 }
 
 func (f *pendingFixture) readGauges() map[string]float64 {
-	families, err := f.registry.Gather()
+	families, err := f.replicas[0].registry.Gather()
 	require.NoError(f.t, err)
 	values := map[string]float64{}
 	for _, family := range families {
-		values[family.GetName()] = family.Metric[0].Gauge.GetValue()
+		values[family.GetName()] = family.Metric[0].GetGauge().GetValue()
 	}
 	return values
 }
@@ -70,11 +67,11 @@ func (f *pendingFixture) checkAgreement() {
 	ctx, cancel := context.WithCancel(f.t.Context())
 	cancel() // The applied versions need no confirmation.
 	expectedChanges, expectedOldest := map[uint64][]string{}, map[string]uint64{}
-	versions, results := make([]uint64, replica.Version()), map[uint64]VersionResult{}
+	versions, results := make([]uint64, replica.Version()), map[uint64]status.VersionResult{}
 	for index := range versions {
 		versions[index] = uint64(index + 1)
 	}
-	replica.WaitForVersions(f.t.Context(), EnforcementQuery{}, versions, func(reported []VersionResult) {
+	replica.WaitForVersions(f.t.Context(), status.EnforcementQuery{}, versions, func(reported []status.VersionResult) {
 		for _, result := range reported {
 			results[result.Version] = result
 		}
@@ -83,7 +80,7 @@ func (f *pendingFixture) checkAgreement() {
 		enforcement := results[version].Enforcement
 		require.NoError(f.t, results[version].Err)
 		require.Equal(f.t, len(enforcement.Pending) == 0, enforcement.Enforced)
-		isListed := len(expectedChanges) < maxPendingChangeCount
+		isListed := len(expectedChanges) < status.MaxPendingChangeCount
 		for _, pending := range enforcement.Pending {
 			expectedOldest[pending.Host] = cmp.Or(expectedOldest[pending.Host], version)
 			if isListed {
@@ -113,7 +110,7 @@ func (f *pendingFixture) acknowledgeRandomly(random *rand.Rand, meanInterval int
 	for _, host := range f.listHosts() {
 		if applied := f.appliedVersions[host.ID]; random.IntN(meanInterval) == 0 {
 			f.appliedVersions[host.ID] = version - random.Uint64N(min(3, version-applied))
-			f.replicas[0].tracker.RecordAcknowledgment(host.ID, f.appliedVersions[host.ID])
+			f.replicas[0].Tracker().RecordAcknowledgment(host.ID, f.appliedVersions[host.ID])
 		}
 	}
 }
@@ -166,7 +163,7 @@ func TestPendingVersionKeepsItsAgeAfterRestart(t *testing.T) {
 	fromSnapshot := f.restartFromSnapshot()
 	f.stops[0]()
 	f.startReplica(0)
-	require.NoError(t, f.replicas[0].node.WaitReady(t.Context()))
+	require.NoError(t, f.replicas[0].Consensus().WaitReady(t.Context()))
 	for _, restarted := range []*pendingFixture{f, fromSnapshot} {
 		changes := restarted.replicas[0].ListPendingChanges()
 		require.Len(t, changes, 1)
@@ -182,16 +179,18 @@ func TestVersionStaysPendingAfterItLeavesTheHistoryWindow(t *testing.T) {
 	replica, firstVersion := f.replicas[0], f.commit(listTopology()...)
 	for _, host := range f.listHosts() {
 		f.appliedVersions[host.ID] = firstVersion
-		replica.tracker.RecordAcknowledgment(host.ID, firstVersion)
+		replica.Tracker().RecordAcknowledgment(host.ID, firstVersion)
 	}
 	version := f.commit(newAllowRule("red", "pending"))
 	f.checkAgreement()
 	f.advanceWindowTo(version)
-	for _, index := range []*pendingIndex{replica.pending, {replica: replica}} { // The second is that of a restarted replica.
-		expected := []intent.Requirement{{HostID: f.listHosts()[2].ID, Version: version}}
-		for _, actual := range [][]*pendingVersion{index.listOldest(&machineFaultList{}), slices.Collect(maps.Values(index.getOldestByHost()))} {
-			require.Len(t, actual, 1)
-			require.Equal(t, expected, actual[0].unsatisfied)
+	for _, restarted := range []*pendingFixture{f, f.restartFromSnapshot()} {
+		changes := restarted.replicas[0].ListPendingChanges()
+		require.Len(t, changes, 1)
+		require.Equal(t, version, changes[0].Version)
+		require.Equal(t, []string{"h2"}, changes[0].PendingHosts)
+		for _, host := range restarted.replicas[0].GetHostStatuses(t.Context(), f.listHosts()) {
+			require.Equal(t, map[string]uint64{"h2": version}[host.Name], host.PendingVersion, host.Name)
 		}
 	}
 }
@@ -210,7 +209,7 @@ func TestPendingListHasEveryVersionBeforeTheHistoryWindow(t *testing.T) {
 	t.Parallel()
 	f := startPendingFixture(t, nil, map[uint64]uint64{})
 	versions := []uint64{f.commit(listTopology()...)}
-	for index := range maxPendingChangeCount + 10 {
+	for index := range status.MaxPendingChangeCount + 10 {
 		versions = append(versions, f.commit(newAllowRule("red", fmt.Sprint("rule-", index))))
 	}
 	f.advanceWindowTo(versions[len(versions)-1])
@@ -218,7 +217,7 @@ func TestPendingListHasEveryVersionBeforeTheHistoryWindow(t *testing.T) {
 	for _, appliedVersion := range []uint64{versions[0], versions[5], versions[50], versions[len(versions)-1]} {
 		f.checkAgreement()
 		for _, host := range f.listHosts() {
-			f.replicas[0].tracker.RecordAcknowledgment(host.ID, appliedVersion)
+			f.replicas[0].Tracker().RecordAcknowledgment(host.ID, appliedVersion)
 		}
 	}
 	f.checkAgreement()
@@ -230,15 +229,15 @@ func TestPendingListHasVersionsWithoutAHistoryEntry(t *testing.T) {
 	f := startPendingFixture(t, nil, nil)
 	firstVersion := f.commit(listTopology()...)
 	for _, host := range f.listHosts() {
-		f.replicas[0].tracker.RecordAcknowledgment(host.ID, firstVersion)
+		f.replicas[0].Tracker().RecordAcknowledgment(host.ID, firstVersion)
 	}
 	expiredVersion := f.commit(newAllowRule("red", "expired"))
 	deletionVersion := f.commit(client.Operation{Type: client.OperationTenantDelete, Tenant: "red"})
 	f.advanceWindowTo(deletionVersion)
-	listed := (&pendingIndex{replica: f.replicas[0]}).listOldest(&machineFaultList{})
+	listed := status.NewReader(f.replicas[0].Replica, nil).ListPendingChanges()
 	require.NotEmpty(t, listed)
-	require.Equal(t, deletionVersion, listed[len(listed)-1].version)
-	testutil.ExpectKnownBug(t, "pending-list-omits-awaited-versions", listed[0].version == expiredVersion)
+	require.Equal(t, deletionVersion, listed[len(listed)-1].Version)
+	testutil.ExpectKnownBug(t, "pending-list-omits-awaited-versions", listed[0].Version == expiredVersion)
 }
 
 func TestMachineFaultKeepsEarlierVersionsListedAndItsAgeAfterARestart(t *testing.T) {
@@ -278,7 +277,7 @@ func TestPendingListHasEarlierVersionsAfterAHostReturnsToAFormerAddress(t *testi
 		version := f.commit(listTopology()...)
 		if hasAcknowledged {
 			for _, host := range f.listHosts() {
-				f.replicas[0].tracker.RecordAcknowledgment(host.ID, version)
+				f.replicas[0].Tracker().RecordAcknowledgment(host.ID, version)
 			}
 		}
 		for index, address := range []string{"127.0.0.1:7000", "127.0.0.1:6084", "127.0.0.1:7000"} {

@@ -1,4 +1,4 @@
-package replica
+package replica_test
 
 import (
 	"crypto/rand"
@@ -23,7 +23,7 @@ func listLargeTransaction(action string) (operations []client.Operation) {
 	return operations
 }
 
-func getApplierWork(r *Replica) (work intent.Work) {
+func getApplierWork(r *testReplica) (work intent.Work) {
 	r.ReadLocal(func(state *intent.State) { work = state.GetWork() })
 	return work
 }

@@ -1,4 +1,4 @@
-package replica
+package replica_test
 
 import (
 	"fmt"
@@ -10,13 +10,14 @@ import (
 	"norvale.example/fabric/client"
 	"norvale.example/fabric/internal/controller/intent"
 	"norvale.example/fabric/internal/controller/reconciler"
+	"norvale.example/fabric/internal/controller/replica"
 )
 
 // commitRuleBatch commits count transactions of tenant in one log entry.
 func (c *cluster) commitRuleBatch(tenant string, count int) (versions []uint64) {
-	ctx, replica := c.t.Context(), c.replicas[0]
+	ctx, r := c.t.Context(), c.replicas[0]
 	sessionID, err := retryUntilAvailable(c.t, func() (string, error) {
-		return replica.CommitSession(ctx, intent.Command{Actor: intent.SystemActor, SessionNonce: "nonce"})
+		return r.CommitSession(ctx, intent.Command{Actor: intent.SystemActor, SessionNonce: "nonce"})
 	})
 	require.NoError(c.t, err)
 	batch := &intent.Batch{SessionID: sessionID, Sequence: 1, Transactions: make([]intent.BatchTransaction, count)}
@@ -24,7 +25,7 @@ func (c *cluster) commitRuleBatch(tenant string, count int) (versions []uint64) 
 		batch.Transactions[index].Operations = []client.Operation{newAllowRule(tenant, fmt.Sprintf("rule-%s-%d", sessionID, index))}
 	}
 	outcomes, err := retryUntilAvailable(c.t, func() ([]intent.Outcome, error) {
-		return replica.CommitBatch(ctx, intent.Command{Actor: intent.SystemActor, Batch: batch})
+		return r.CommitBatch(ctx, intent.Command{Actor: intent.SystemActor, Batch: batch})
 	})
 	require.NoError(c.t, err)
 	for _, outcome := range outcomes {
@@ -38,14 +39,14 @@ func TestTargetFollowsThePublicationOfItsChanges(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1, nil)
 	c.commit(listTopology()...)
-	replica, s := c.replicas[0], c.startSwitch("h0", 0)
+	r, s := c.replicas[0], c.startSwitch("h0", 0)
 	silentHostID := c.newSwitch("h1").Table.HostID()
 	for range 5 {
-		c.commitRuleBatch("blue", 8*minBackgroundChangeCount)
-		require.NoError(t, targetSource{replica}.ReadTarget(s.Table.HostID(), func(target reconciler.Target) error {
-			assert.Equal(t, int(target.Version), replica.tracker.GetBacklogLength(silentHostID), "h1 has acknowledged no version")
+		c.commitRuleBatch("blue", 8*replica.MinBackgroundChangeCount)
+		require.NoError(t, r.GetTargetSource().ReadTarget(s.Table.HostID(), func(target reconciler.Target) error {
+			assert.Equal(t, int(target.Version), r.Tracker().GetBacklogLength(silentHostID), "h1 has acknowledged no version")
 			return nil
 		}))
-		s.Synchronize(replica.Version())
+		s.Synchronize(r.Version())
 	}
 }

@@ -1,5 +1,6 @@
 // Package replica assembles one controller replica: committed commands flow from the consensus
-// log through the intent state and the compiler to the reconciler. The API calls only this package.
+// log through the intent state and the compiler to the reconciler.
+// The packages status, diagnostics and restore read a Replica for the API.
 //
 // Lock order: Replica.mutex, then the reconciler's lock, then the tracker's.
 package replica
@@ -24,6 +25,7 @@ import (
 	"norvale.example/fabric/internal/controller/enforcement"
 	"norvale.example/fabric/internal/controller/intent"
 	"norvale.example/fabric/internal/controller/reconciler"
+	"norvale.example/fabric/internal/controller/replica/agreement"
 	"norvale.example/fabric/internal/wire/pki"
 )
 
@@ -52,10 +54,9 @@ type Replica struct {
 	tracker      *enforcement.Tracker
 	reconciler   *reconciler.Reconciler
 	commitProofs *commitProofCodec
-	agreement    *agreementMonitor
+	agreement    *agreement.Monitor
 	machines     *machineMonitor
 	preparer     *preparer
-	pending      *pendingIndex
 
 	hasFormerSwitchDialed atomic.Bool
 	// earlyMachines maps a host id to the intent.Machine that dialed before the state was loaded.
@@ -86,14 +87,15 @@ func Open(config Config) (*Replica, error) {
 		Credentials: config.Credentials, Logger: config.Logger,
 	})
 	r.tracker = newTracker(r.transport, config)
-	r.agreement = newAgreementMonitor(r)
-	if err := r.agreement.loadCopyMarkers(); err != nil {
+	var err error
+	r.agreement, err = agreement.NewMonitor(agreement.Config{
+		Directory: config.Consensus.Directory, Peers: r.transport, GetHashChain: r.GetHashChain, GetLastCommitTime: r.getLastCommitTime,
+		Registerer: config.Registerer, Logger: config.Logger,
+	})
+	if err != nil {
 		return nil, err
 	}
-	r.registerHostMetrics()
 	r.machines = newMachineMonitor(r)
-	r.pending = &pendingIndex{replica: r}
-	r.registerPendingMetrics(config.Registerer)
 	r.preparer = newPreparer(r)
 	r.reconciler = reconciler.New(reconciler.Config{
 		Source: targetSource{r}, Tracker: r.tracker, Authority: config.Authority,
@@ -107,13 +109,13 @@ func Open(config Config) (*Replica, error) {
 	nodeConfig := config.Consensus
 	nodeConfig.Transport, nodeConfig.StateMachine = r.transport, stateMachine{r}
 	nodeConfig.Registerer, nodeConfig.Logger = config.Registerer, config.Logger
-	nodeConfig.OnSnapshotRequest = r.agreement.recordSnapshotRequest
+	nodeConfig.OnSnapshotRequest = r.agreement.RecordSnapshotRequest
 	nodeConfig.GetCommandSize = intent.GetUncompressedSize
 	nodeConfig.OnSupersession = r.reconciler.ResetConnections
-	var err error
 	if r.node, err = consensus.New(nodeConfig); err != nil {
 		return nil, err
 	}
+	r.agreement.SetNode(r.node)
 	return r, nil
 }
 
@@ -146,7 +148,7 @@ func (r *Replica) Run(ctx context.Context) error {
 	switchListener := &startupListener{Listener: r.config.SwitchListener, startupDone: r.node.StartupDone()}
 	services.Go(func() { r.reconciler.Serve(serviceCtx, switchListener) })
 	services.Go(func() { r.runMaintenance(serviceCtx) })
-	services.Go(func() { r.agreement.run(serviceCtx) })
+	services.Go(func() { r.agreement.Run(serviceCtx) })
 	services.Go(func() { r.machines.run(serviceCtx) })
 	return group.Wait()
 }
@@ -160,13 +162,19 @@ func (r *Replica) Throttle() *admission.Throttle { return &r.costs.throttle }
 // Transport returns the connection to the other replicas. Register handlers before Run.
 func (r *Replica) Transport() *transport.Transport { return r.transport }
 
+// Tracker returns the acknowledgments and streams that this replica knows.
+func (r *Replica) Tracker() *enforcement.Tracker { return r.tracker }
+
+// DetectStall returns the time at which the latest stall of this replica was noticed, or zero.
+func (r *Replica) DetectStall() time.Time { return r.agreement.DetectStall(time.Now()) }
+
 // CheckReady returns nil if the replica can serve a linearizable read.
 func (r *Replica) CheckReady(ctx context.Context) error {
-	return cmp.Or(r.node.WaitCurrent(ctx), r.agreement.checkAgreement())
+	return cmp.Or(r.node.WaitCurrent(ctx), r.agreement.CheckAgreement())
 }
 
 // CheckAgreement returns a consensus.ErrRefused while the replicas' states differ and no majority confirms this one's.
-func (r *Replica) CheckAgreement() error { return r.agreement.checkAgreement() }
+func (r *Replica) CheckAgreement() error { return r.agreement.CheckAgreement() }
 
 // Read calls read with a state that includes every change committed before the call. Commits wait
 // until read returns.
@@ -182,6 +190,11 @@ func (r *Replica) ReadLocal(read func(*intent.State)) {
 	r.mutex.RLock()
 	defer r.mutex.RUnlock()
 	read(r.state)
+}
+
+// ReadSegments is ReadLocal for a function that also reads the state's compiled segments.
+func (r *Replica) ReadSegments(read func(*intent.State, *compiler.Compiler)) {
+	r.ReadLocal(func(state *intent.State) { read(state, r.compiler) })
 }
 
 // Version returns the last version that this replica has applied.

@@ -1,4 +1,4 @@
-package replica
+package replica_test
 
 import (
 	"fmt"
@@ -11,6 +11,7 @@ import (
 	"norvale.example/fabric/client"
 	"norvale.example/fabric/internal/controller/compiler"
 	"norvale.example/fabric/internal/controller/intent"
+	"norvale.example/fabric/internal/controller/replica"
 	"norvale.example/fabric/internal/testutil"
 	"norvale.example/fabric/internal/wire/flowtable"
 	"norvale.example/fabric/internal/wire/pki"
@@ -137,7 +138,7 @@ func TestRestoreOmitsAPortThatMovedBeforeTheBackupAndChangedDuringTheHold(t *tes
 func (c *cluster) connectSwitchWithCommitProof(lost *intent.State, hostName string) *protocoltest.Switch {
 	s, host := c.newSwitch(hostName), lost.FindHost(hostName)
 	s.Table = flowtable.BuildTable(host.ID, lost.Version(), compiler.New(lost).ListSegments(host.ID)...)
-	s.CommitProof = c.replicas[0].commitProofs.encodeClaim(commitProofClaim{version: lost.Version(), hash: lost.HashChain().GetLastHash()})
+	s.CommitProof = c.replicas[0].EncodeCommitProof(replica.CommitProofClaim{Version: lost.Version(), Hash: lost.HashChain().GetLastHash()})
 	s.Connect(c.members[0].SwitchAddress)
 	return s
 }

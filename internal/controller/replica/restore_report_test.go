@@ -1,4 +1,4 @@
-package replica
+package replica_test
 
 import (
 	"context"
@@ -13,6 +13,7 @@ import (
 	"norvale.example/fabric/client"
 	"norvale.example/fabric/internal/controller/compiler"
 	"norvale.example/fabric/internal/controller/intent"
+	"norvale.example/fabric/internal/controller/replica"
 	"norvale.example/fabric/internal/testutil"
 	"norvale.example/fabric/internal/wire/flowtable"
 	"norvale.example/fabric/internal/wire/pki"
@@ -89,8 +90,8 @@ func TestQueryReachesASwitchThatHasAHalfOpenStream(t *testing.T) {
 	answerQueries(t, c.connectLostSwitch(lost, "h0", 1))
 	hostID, replica := lost.FindHost("h0").ID, c.replicas[0]
 	for range 20 {
-		testutil.WaitUntil(t, "the second stream is known", func() bool { return replica.tracker.ListStreams(hostID)[c.members[1].Name].IsConnected() })
-		_, err := replica.querySwitch(t.Context(), hostID, &protocol.DiagnosticRequest{Kind: protocol.DiagnosticKind_DIAGNOSTIC_KIND_PROCESS})
+		testutil.WaitUntil(t, "the second stream is known", func() bool { return replica.Tracker().ListStreams(hostID)[c.members[1].Name].IsConnected() })
+		_, err := replica.QuerySwitch(t.Context(), hostID, &protocol.DiagnosticRequest{Kind: protocol.DiagnosticKind_DIAGNOSTIC_KIND_PROCESS})
 		require.NoError(t, err)
 	}
 }
@@ -144,9 +145,9 @@ func TestMachineThatEnrollsDuringTheHoldKeepsItsIDAndAwaitsTheRestore(t *testing
 func TestRaisingTheLevelGivesRefusedMachinesTimeToDial(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1, intent.NewStateAtLevel(intent.Level1))
-	expected := time.Now().Add(dialGracePeriod)
+	expected := time.Now().Add(replica.DialGracePeriod)
 	c.commit(client.Operation{Type: client.OperationFeatureLevelSet, FeatureLevel: intent.Level2})
-	require.False(t, c.replicas[0].machines.graceEndTime.Load().Before(expected))
+	require.False(t, c.replicas[0].GetGraceEndTime().Before(expected))
 }
 
 func TestMachineThatAPortHasLeftIsAwaited(t *testing.T) {

@@ -1,4 +1,4 @@
-package replica
+package replica_test
 
 import (
 	"bytes"
@@ -57,13 +57,13 @@ func TestEveryMachineOfADecommissionedHostGetsAnEmptyTable(t *testing.T) {
 func TestFormerClusterDoesNotRetireATableOfItsSuccessor(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1, nil)
-	s, codec := c.decommissionSwitch(1<<50), c.replicas[0].commitProofs
-	claim, _ := codec.decodeClaim(s.CommitProof)
-	claim.position.Epoch++
+	s := c.decommissionSwitch(1 << 50)
+	claim, _ := c.replicas[0].DecodeCommitProof(s.CommitProof)
+	claim.Position.Epoch++
 	hello := protocol.NewHello(s.Table)
-	hello.CommitProof = codec.encodeClaim(claim)
+	hello.CommitProof = c.replicas[0].EncodeCommitProof(claim)
 	machine := intent.Machine{HostID: s.Table.HostID(), TunnelAddress: s.TunnelAddress}
-	require.Equal(t, reconciler.Unregistered, targetSource{c.replicas[0]}.GetRegistration(machine, hello))
+	require.Equal(t, reconciler.Unregistered, c.replicas[0].GetTargetSource().GetRegistration(machine, hello))
 }
 
 func TestForgottenMachineWithAnExpiredCertificateIsAwaited(t *testing.T) {
@@ -82,10 +82,10 @@ func TestHostThatASnapshotRegistersAgainIsAwaited(t *testing.T) {
 	c := startCluster(t, 1, nil)
 	version := c.commit(listTopology()...)
 	r := c.replicas[0]
-	r.tracker.RemoveHost(c.newSwitch("h2").Table.HostID()) // As the replay of a log from before a restore does.
+	r.Tracker().RemoveHost(c.newSwitch("h2").Table.HostID()) // As the replay of a log from before a restore does.
 	var snapshot bytes.Buffer
 	require.NoError(t, r.CaptureSnapshot().Encode(&snapshot))
-	install, err := stateMachine{r}.LoadSnapshot(consensus.Position{}, &snapshot)
+	install, err := r.GetStateMachine().LoadSnapshot(consensus.Position{}, &snapshot)
 	require.NoError(t, err)
 	install()
 	c.waitForPending(version, "h0", "h1", "h2")
@@ -96,7 +96,7 @@ func TestHostThatResumesARemovedIDIsAwaited(t *testing.T) {
 	c, lost := startRestoredCluster(t, 1, listTopology(), lateHostOperations...)
 	answerQueries(t, c.connectLostSwitch(lost, "h0", 0))
 	c.waitForReport("h0")
-	tracker, hostID := c.replicas[0].tracker, lost.FindHost("late").ID
+	tracker, hostID := c.replicas[0].Tracker(), lost.FindHost("late").ID
 	tracker.RemoveHost(hostID)
 	require.NotEmpty(t, tracker.ListUnsatisfied([]intent.Requirement{{HostID: hostID, Version: c.commit(lateHostOperations...)}}))
 }

@@ -1,4 +1,4 @@
-package replica
+package replica_test
 
 import (
 	"bytes"
@@ -13,6 +13,8 @@ import (
 
 	"norvale.example/fabric/client"
 	"norvale.example/fabric/internal/controller/intent"
+	"norvale.example/fabric/internal/controller/replica"
+	"norvale.example/fabric/internal/controller/replica/diagnostics"
 	"norvale.example/fabric/internal/testutil"
 	"norvale.example/fabric/internal/wire/protocol"
 )
@@ -75,7 +77,7 @@ func (c *cluster) restartWithLongRoundTrips() (leaderIndex int) {
 		c.startReplica(index)
 	}
 	testutil.WaitUntil(c.t, "a leader is current", func() bool {
-		leaderIndex = slices.IndexFunc(c.replicas, func(r *Replica) bool { return r.isLeader() && !r.node.GetConfirmedTime().IsZero() })
+		leaderIndex = slices.IndexFunc(c.replicas, func(r *testReplica) bool { return r.IsLeader() && !r.Consensus().GetConfirmedTime().IsZero() })
 		return leaderIndex >= 0
 	})
 	return leaderIndex
@@ -105,8 +107,8 @@ func TestAcknowledgmentsAndMachineFaultsCountAtLongRoundTrips(t *testing.T) {
 	clone.Connect(address, func(hello *protocol.Hello) { hello.IsCopy = true })
 	acknowledgeDeltas(t, s)
 	acknowledgeDeltas(t, clone)
-	testutil.WaitUntil(t, "the acknowledgment counts", func() bool { return leader.tracker.GetAppliedVersion(s.Table.HostID()) >= version })
-	testutil.WaitUntil(t, "the verdict is committed", func() bool { return len(leader.machines.published.Load().faults) == 1 })
+	testutil.WaitUntil(t, "the acknowledgment counts", func() bool { return leader.Tracker().GetAppliedVersion(s.Table.HostID()) >= version })
+	testutil.WaitUntil(t, "the verdict is committed", func() bool { return len(leader.GetMachineFaults().Faults) == 1 })
 }
 
 // startSlowUplink relays to replicaAddress. Its clients send 10 bytes a second until slowUntil, in Unix nanoseconds.
@@ -132,9 +134,9 @@ func TestTableQueryOutlastsASlowUploadOfAnUnregisteredMachine(t *testing.T) {
 	s.Connect(address)
 	s.ReceiveUntil(hasHold)
 	answerQueries(t, s)
-	uploadEndTime := time.Now().Add(2 * queryTimeout)
+	uploadEndTime := time.Now().Add(2 * replica.CallTimeout)
 	slowUntil.Store(uploadEndTime.UnixNano())
-	_, err := c.replicas[0].querySwitch(t.Context(), hostID, request)
+	_, err := c.replicas[0].QuerySwitch(t.Context(), hostID, request)
 	require.NoError(t, err)
 	require.True(t, time.Now().After(uploadEndTime), "the table is too small for a slow upload")
 }
@@ -154,7 +156,7 @@ func TestTableQueryOutlastsASlowUploadToAnotherReplica(t *testing.T) {
 	for attempt := 0; attempt < 3 && table.Version == 0; attempt++ { // A stall of this process makes the switch unresponsive.
 		_, err = retryUntilAvailable(t, func() (client.HostTable, error) { return c.replicas[0].GetHostTable(t.Context(), "h2") })
 		require.NoError(t, err)
-		slowUntil.Store(time.Now().Add(maxQueryDuration + 2*time.Second).UnixNano())
+		slowUntil.Store(time.Now().Add(diagnostics.MaxQueryDuration + 2*time.Second).UnixNano())
 		table, err = c.replicas[0].GetHostTable(t.Context(), "h2")
 		slowUntil.Store(0)
 	}
@@ -169,7 +171,7 @@ func TestQueryFollowsASwitchToAnotherReplica(t *testing.T) {
 	former.IgnoresRequests = true
 	hostID, results := former.Table.HostID(), make(chan error, 1)
 	go func() {
-		_, err := c.replicas[0].querySwitch(t.Context(), hostID, &protocol.DiagnosticRequest{Kind: protocol.DiagnosticKind_DIAGNOSTIC_KIND_PROCESS})
+		_, err := c.replicas[0].QuerySwitch(t.Context(), hostID, &protocol.DiagnosticRequest{Kind: protocol.DiagnosticKind_DIAGNOSTIC_KIND_PROCESS})
 		results <- err
 	}()
 	former.ReceiveUntil(func(message *protocol.ReplicaMessage) bool {

@@ -3,6 +3,7 @@ package replica
 import (
 	"errors"
 	"io"
+	"time"
 
 	"norvale.example/fabric/internal/controller/compiler"
 	"norvale.example/fabric/internal/controller/consensus"
@@ -18,7 +19,11 @@ func (m stateMachine) LoadSnapshot(position consensus.Position, snapshot io.Read
 	if err != nil {
 		return nil, err
 	}
-	m.agreement.clocks.offsets.recordState(state)
+	// The sessions and keys count as new, because the clocks may have stepped since their times.
+	if earliest, latest := state.GetExpiryTimeRange(); earliest <= latest {
+		m.agreement.RecordCommandTime(time.UnixMilli(earliest))
+		m.agreement.RecordCommandTime(time.UnixMilli(latest))
+	}
 	compiled := compiler.New(state)
 	return func() { m.installState(position, state, compiled) }, nil
 }

@@ -118,7 +118,7 @@ func (s targetSource) ReportMachineFault(fault intent.MachineFault) {
 }
 
 func (s targetSource) CommitMachineFaults(ctx context.Context, faults ...intent.MachineFault) error {
-	return s.machines.commitMachineFaults(ctx, faults)
+	return s.Replica.CommitMachineFaults(ctx, faults)
 }
 
 func (s targetSource) ReportTakeover(hostID, processID uint64) {

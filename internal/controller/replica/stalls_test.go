@@ -6,6 +6,7 @@ import (
 	"net/http/httptest"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -16,8 +17,8 @@ import (
 func TestKeyedWriteOnAConnectionFromBeforeAStallIsRefused(t *testing.T) {
 	t.Parallel()
 	var server *httptest.Server
-	var stalled *replica.Replica
-	replica.StartReplicaPair(t, "secret", func(opened *replica.Replica, config replica.Config) {
+	var stalled *testReplica
+	startReplicaPair(t, "secret", func(opened *testReplica, config replica.Config) {
 		server, stalled = startAPIServer(t, opened, config), opened
 	})
 	sendWrite := func() int {
@@ -33,7 +34,7 @@ func TestKeyedWriteOnAConnectionFromBeforeAStallIsRefused(t *testing.T) {
 		return response.StatusCode
 	}
 	testutil.WaitUntil(t, "a write is committed", func() bool { return sendWrite() == http.StatusOK })
-	replica.SimulateStall(stalled)
+	stalled.Agreement().DetectStall(time.Now().Add(-time.Hour)) // The next observation follows a gap of an hour.
 	require.Equal(t, http.StatusServiceUnavailable, sendWrite())
 	testutil.WaitUntil(t, "a new connection is served", func() bool { return sendWrite() == http.StatusOK })
 }

@@ -1,4 +1,4 @@
-package replica
+package replica_test
 
 import (
 	"strings"
@@ -8,6 +8,7 @@ import (
 
 	"norvale.example/fabric/internal/controller/consensus/transport"
 	"norvale.example/fabric/internal/controller/intent"
+	"norvale.example/fabric/internal/controller/replica"
 	"norvale.example/fabric/internal/testutil"
 	"norvale.example/fabric/internal/wire/protocol"
 )
@@ -17,10 +18,10 @@ func TestAcknowledgmentsCountWithoutTheReportOfAResponsiveMinority(t *testing.T)
 	c := startCluster(t, 3, nil)
 	version := c.commit(listTopology()...)
 	c.stops[2]()
-	c.beforeRun = func(r *Replica, _ Config) {
-		r.transport.HandleMessage(transport.KindEnforcement, func(replicaName string, payload []byte) {
+	c.beforeRun = func(r *testReplica, _ replica.Config) {
+		r.Transport().HandleMessage(transport.KindEnforcement, func(replicaName string, payload []byte) {
 			if replicaName != c.members[1].Name {
-				_ = r.tracker.HandleReport(replicaName, payload)
+				_ = r.Tracker().HandleReport(replicaName, payload)
 			}
 		})
 	}
@@ -47,9 +48,11 @@ func TestSwitchThatDialsBeforeTheBackupIsLoadedCountsAsContact(t *testing.T) {
 	c, lost := startRestoredCluster(t, 1, listTopology(), newAllowRule("red", "discarded"))
 	for _, machine := range []intent.Machine{{HostID: 99}, lost.FindHost("h0").GetMachine()} {
 		c.stops[0]()
-		c.beforeRun = func(r *Replica, _ Config) { targetSource{r}.GetRegistration(machine, new(protocol.Hello)) }
+		c.beforeRun = func(r *testReplica, _ replica.Config) {
+			r.GetTargetSource().GetRegistration(machine, new(protocol.Hello))
+		}
 		c.startReplica(0)
-		require.NoError(t, c.replicas[0].node.WaitReady(t.Context()))
-		require.Equal(t, lost.IsRegistered(machine), c.replicas[0].hasFormerSwitchContact())
+		require.NoError(t, c.replicas[0].Consensus().WaitReady(t.Context()))
+		require.Equal(t, lost.IsRegistered(machine), c.replicas[0].HasFormerSwitchContact())
 	}
 }

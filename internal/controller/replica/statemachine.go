@@ -40,7 +40,7 @@ func (m stateMachine) Apply(entries []consensus.Entry) {
 	for i := range entries {
 		entry = &entries[i]
 		command := getEntryCommand(entry)
-		m.agreement.clocks.offsets.recordTime(command.Time, getMonotonicTime())
+		m.agreement.RecordCommandTime(command.Time)
 		entry.Result = m.state.ApplyEntry(command, applyTransaction)
 	}
 	m.machines.observeState()

@@ -14,6 +14,7 @@ import (
 	"norvale.example/fabric/internal/controller/enforcement"
 	"norvale.example/fabric/internal/controller/intent"
 	"norvale.example/fabric/internal/controller/reconciler"
+	"norvale.example/fabric/internal/controller/replica/agreement"
 	"norvale.example/fabric/internal/lab/workload"
 	"norvale.example/fabric/internal/lab/workload/profile"
 	"norvale.example/fabric/internal/wire/pki"
@@ -26,6 +27,7 @@ func newOfflineStateMachine(b *testing.B) stateMachine {
 	r := &Replica{commitProofs: newCommitProofCodec(authority), state: intent.NewState(), versionChanged: make(chan struct{})}
 	r.compiler, r.tracker, r.machines = compiler.New(r.state), enforcement.NewTracker(nil, nil), newMachineMonitor(r)
 	r.reconciler = reconciler.New(reconciler.Config{Tracker: r.tracker})
+	r.agreement = new(agreement.Monitor)
 	r.publisher = publisher{r}
 	return stateMachine{r}
 }

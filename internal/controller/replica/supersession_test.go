@@ -1,4 +1,4 @@
-package replica
+package replica_test
 
 import (
 	"io"
@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"norvale.example/fabric/internal/controller/consensus/transport"
+	"norvale.example/fabric/internal/controller/replica/status"
 	"norvale.example/fabric/internal/testutil"
 )
 
@@ -48,7 +49,7 @@ func TestSupersededReplicaSendsNoDeltaAndReportsNoEnforcementAfterRestart(t *tes
 		for message, err := s.Receive(); err == nil; message, err = s.Receive() {
 			require.Nil(t, message.Delta)
 		}
-		_, err := c.replicas[0].WaitForEnforcement(t.Context(), EnforcementQuery{Version: version, Host: "h3"})
+		_, err := c.replicas[0].WaitForEnforcement(t.Context(), status.EnforcementQuery{Version: version, Host: "h3"})
 		require.ErrorContains(t, err, "superseded")
 		c.stops[0]()
 		c.startReplica(0)

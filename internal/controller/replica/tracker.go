@@ -91,19 +91,19 @@ func (r *Replica) readView(ctx context.Context) (view enforcement.View, err erro
 	return view, nil
 }
 
-// appliedVersions holds, by host id, the applied versions that an API reply may contain.
-type appliedVersions map[uint64]uint64
+// AppliedVersions holds, by host id, the applied versions that an API reply may contain.
+type AppliedVersions map[uint64]uint64
 
-// getVersion returns nil if the version is unknown.
-func (v appliedVersions) getVersion(hostID uint64) *uint64 {
+// GetVersion returns nil if the version is unknown.
+func (v AppliedVersions) GetVersion(hostID uint64) *uint64 {
 	if version, isKnown := v[hostID]; isKnown {
 		return &version
 	}
 	return nil
 }
 
-// confirmVersions returns no version if the replica has no quorum.
-func (r *Replica) confirmVersions(ctx context.Context, hostIDs []uint64) appliedVersions {
+// ConfirmVersions is enforcement.Tracker.ConfirmVersions for the current membership. It returns no version if the replica has no quorum.
+func (r *Replica) ConfirmVersions(ctx context.Context, hostIDs []uint64) AppliedVersions {
 	if time.Since(r.node.GetConfirmedTime()) > protocol.StalenessLimit {
 		return nil
 	}

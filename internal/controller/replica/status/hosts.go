@@ -1,4 +1,4 @@
-package replica
+package status
 
 import (
 	"cmp"
@@ -11,13 +11,16 @@ import (
 
 	"norvale.example/fabric/client"
 	"norvale.example/fabric/internal/controller/intent"
+	"norvale.example/fabric/internal/controller/replica"
 )
 
 const (
-	maxPendingChangeCount = 100
+	// MaxPendingChangeCount bounds the result of ListPendingChanges.
+	MaxPendingChangeCount = 100
 	maxPendingHostNames   = 10
 
-	takeoverDetail = "the previous switch process never closed its stream: if the machine did not crash or restart, a clone may be running"
+	// TakeoverDetail describes a host for which intent.State.IsTakeover is true.
+	TakeoverDetail = "the previous switch process never closed its stream: if the machine did not crash or restart, a clone may be running"
 )
 
 var machineFaultDetails = map[string]string{
@@ -27,63 +30,63 @@ var machineFaultDetails = map[string]string{
 }
 
 // GetHostStatuses adds the state of its switch to each host.
-func (r *Replica) GetHostStatuses(ctx context.Context, hosts []client.Host) []client.HostStatus {
+func (r *Reader) GetHostStatuses(ctx context.Context, hosts []client.Host) []client.HostStatus {
 	hostIDs := make([]uint64, len(hosts))
 	for i := range hosts {
 		hostIDs[i] = hosts[i].ID
 	}
-	versions := r.confirmVersions(ctx, hostIDs)
+	versions := r.replica.ConfirmVersions(ctx, hostIDs)
 	statuses, processIDs := make([]client.HostStatus, len(hosts)), make([]uint64, len(hosts))
 	oldestByHost := r.pending.getOldestByHost()
 	for i, host := range hosts {
 		stream, replicaName := r.tracker.GetStream(host.ID)
 		processIDs[i] = stream.GetProcessId()
 		statuses[i] = client.HostStatus{
-			Host: host, Connected: stream.IsConnected(), AppliedVersion: versions.getVersion(host.ID),
+			Host: host, Connected: stream.IsConnected(), AppliedVersion: versions.GetVersion(host.ID),
 			Detail: stream.GetDetail(), SoftwareVersion: stream.GetSoftwareVersion(),
 		}
 		if stream.IsConnected() {
-			statuses[i].Replica = cmp.Or(replicaName, r.transport.Name())
+			statuses[i].Replica = cmp.Or(replicaName, r.replica.Transport().Name())
 		}
 		if oldest := oldestByHost[host.ID]; oldest != nil {
 			statuses[i].PendingVersion, statuses[i].PendingMilliseconds = oldest.version, time.Since(oldest.commitTime).Milliseconds()
 			statuses[i].Reason = stream.GetReason()
 		}
 	}
-	r.ReadLocal(func(state *intent.State) {
+	r.replica.ReadLocal(func(state *intent.State) {
 		for i := range statuses {
 			if state.IsTakeover(hostIDs[i], processIDs[i]) {
-				statuses[i].Detail = cmp.Or(statuses[i].Detail, takeoverDetail)
+				statuses[i].Detail = cmp.Or(statuses[i].Detail, TakeoverDetail)
 			}
 		}
 	})
-	list := r.machines.published.Load()
-	for _, fault := range list.faults {
+	list := r.replica.GetMachineFaults()
+	for _, fault := range list.Faults {
 		if index := slices.Index(hostIDs, fault.HostID); index >= 0 && fault.Reason != intent.ReasonUnregistered {
-			list.describeMachineFault(&statuses[index], fault)
+			describeMachineFault(list, &statuses[index], fault)
 		}
 	}
 	return statuses
 }
 
-func (l *machineFaultList) describeMachineFault(status *client.HostStatus, fault intent.MachineFault) {
+func describeMachineFault(list *replica.MachineFaultList, status *client.HostStatus, fault intent.MachineFault) {
 	status.Reason, status.Detail = fault.Reason, machineFaultDetails[fault.Reason]
 	if status.PendingVersion == 0 || status.PendingVersion > fault.Version {
-		status.PendingVersion, status.PendingMilliseconds = fault.Version, time.Since(l.commitTimes[fault]).Milliseconds()
+		status.PendingVersion, status.PendingMilliseconds = fault.Version, time.Since(list.CommitTimes[fault]).Milliseconds()
 	}
 }
 
 // ListUnregisteredMachines describes each unregistered machine as a host.
-func (r *Replica) ListUnregisteredMachines() (statuses []client.HostStatus) {
-	list := r.machines.published.Load()
-	for _, fault := range list.faults {
+func (r *Reader) ListUnregisteredMachines() (statuses []client.HostStatus) {
+	list := r.replica.GetMachineFaults()
+	for _, fault := range list.Faults {
 		if fault.Reason == intent.ReasonUnregistered {
 			status := client.HostStatus{Host: client.Host{
 				Name: fault.HostName, TunnelAddress: fault.TunnelAddress.String(),
 				ID: fault.HostID, Version: fault.Version,
 			}}
-			r.ReadLocal(func(state *intent.State) { status.Fenced = state.IsMachineFenced(fault) })
-			list.describeMachineFault(&status, fault)
+			r.replica.ReadLocal(func(state *intent.State) { status.Fenced = state.IsMachineFenced(fault) })
+			describeMachineFault(list, &status, fault)
 			statuses = append(statuses, status)
 		}
 	}
@@ -91,27 +94,27 @@ func (r *Replica) ListUnregisteredMachines() (statuses []client.HostStatus) {
 }
 
 // ListPendingChanges returns the oldest versions that are pending on some machine. A machine fault also adds its own version.
-func (r *Replica) ListPendingChanges() []client.PendingChange {
-	list := r.machines.published.Load()
+func (r *Reader) ListPendingChanges() []client.PendingChange {
+	list := r.replica.GetMachineFaults()
 	versions := r.pending.listOldest(list)
-	for _, fault := range list.faults {
-		versions = append(versions, &pendingVersion{version: fault.Version, commitTime: list.commitTimes[fault]})
+	for _, fault := range list.Faults {
+		versions = append(versions, &pendingVersion{version: fault.Version, commitTime: list.CommitTimes[fault]})
 	}
 	versions = mergeVersions(versions)
-	changes := make([]client.PendingChange, min(len(versions), maxPendingChangeCount))
+	changes := make([]client.PendingChange, min(len(versions), MaxPendingChangeCount))
 	for i := range changes {
-		r.ReadLocal(func(state *intent.State) { changes[i] = list.describeChange(state, versions[i]) })
+		r.replica.ReadLocal(func(state *intent.State) { changes[i] = describeChange(list, state, versions[i]) })
 	}
 	return changes
 }
 
-func (l *machineFaultList) describeChange(state *intent.State, pending *pendingVersion) client.PendingChange {
+func describeChange(list *replica.MachineFaultList, state *intent.State, pending *pendingVersion) client.PendingChange {
 	var requirements []intent.Requirement
-	if len(l.faults) > 0 {
+	if len(list.Faults) > 0 {
 		requirements, _ = state.ListRequirements(pending.version) // A version that a restore discarded has none.
 	}
-	faults := l.selectMachineFaults(EnforcementQuery{}, requirements)
-	for _, fault := range l.faults {
+	faults := selectMachineFaults(list, EnforcementQuery{}, requirements)
+	for _, fault := range list.Faults {
 		if fault.Version == pending.version {
 			faults = append(faults, fault)
 		}
@@ -142,7 +145,7 @@ func listFaultyMachines(faults []intent.MachineFault) (names []string, hostIDs m
 	return names, hostIDs
 }
 
-func (r *Replica) registerPendingMetrics(registerer prometheus.Registerer) {
+func (r *Reader) registerPendingMetrics(registerer prometheus.Registerer) {
 	factory := promauto.With(registerer)
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "fabric_pending_hosts", Help: "Hosts on which a version is pending.",
@@ -152,8 +155,8 @@ func (r *Replica) registerPendingMetrics(registerer prometheus.Registerer) {
 	}, r.getOldestPendingSeconds)
 }
 
-func (r *Replica) countPendingHosts() float64 {
-	names, listedHostIDs := listFaultyMachines(r.machines.published.Load().faults)
+func (r *Reader) countPendingHosts() float64 {
+	names, listedHostIDs := listFaultyMachines(r.replica.GetMachineFaults().Faults)
 	hostCount := len(names)
 	for hostID := range r.pending.getOldestByHost() {
 		if !listedHostIDs[hostID] {
@@ -164,20 +167,20 @@ func (r *Replica) countPendingHosts() float64 {
 }
 
 // getOldestPendingSeconds is 0 until a starting replica is current. It has no acknowledgments yet, and would raise an alert.
-func (r *Replica) getOldestPendingSeconds() float64 {
-	if r.node.GetConfirmedTime().IsZero() {
+func (r *Reader) getOldestPendingSeconds() float64 {
+	if r.replica.Consensus().GetConfirmedTime().IsZero() {
 		return 0
 	}
 	var maxAge time.Duration
 	for _, oldest := range r.pending.getOldestByHost() {
 		maxAge = max(maxAge, time.Since(oldest.commitTime))
 	}
-	list := r.machines.published.Load()
-	for _, fault := range list.faults {
-		maxAge = max(maxAge, time.Since(list.commitTimes[fault]))
+	list := r.replica.GetMachineFaults()
+	for _, fault := range list.Faults {
+		maxAge = max(maxAge, time.Since(list.CommitTimes[fault]))
 	}
 	return maxAge.Seconds()
 }
 
 // ListLatencySamples returns the enforcement latency of each second of the last ten minutes.
-func (r *Replica) ListLatencySamples() []client.LatencySample { return r.tracker.ListLatencySamples() }
+func (r *Reader) ListLatencySamples() []client.LatencySample { return r.tracker.ListLatencySamples() }

@@ -1,4 +1,4 @@
-package replica
+package agreement
 
 import (
 	"sync"
@@ -19,12 +19,12 @@ type stallDetector struct {
 
 // DetectStall returns the time at which the latest stall of this replica was noticed, or zero. It must be called periodically.
 // It also uses the peers' clocks, because those of a paused machine may stand still.
-func (r *Replica) DetectStall() (stallEndTime time.Time) {
-	d := &r.agreement.stalls
+func (m *Monitor) DetectStall(now time.Time) (stallEndTime time.Time) {
+	d := &m.stalls
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	median, _, _ := r.agreement.clocks.getMedianTimes(wallclock.Now(), r.node.GetMembership().ListVoters())
-	now, wallGap := time.Now(), median.Sub(time.UnixMilli(d.lastUnixMilliseconds))
+	median, _, _ := m.clocks.getMedianTimes(wallclock.Now(), m.node.GetMembership().ListVoters())
+	wallGap := median.Sub(time.UnixMilli(d.lastUnixMilliseconds))
 	if !d.lastObservationTime.IsZero() && max(wallGap, now.Sub(d.lastObservationTime)) > minStallDuration {
 		d.stallEndTime = now
 	}

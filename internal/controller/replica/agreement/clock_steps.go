@@ -1,4 +1,4 @@
-package replica
+package agreement
 
 import (
 	"slices"
@@ -10,8 +10,6 @@ import (
 )
 
 const offsetBucketDuration = 20 * time.Second
-
-var monotonicOrigin = time.Now()
 
 // clockOffsets holds the recent differences between command times and the monotonic clock. A change of them is a step.
 type clockOffsets struct {
@@ -25,7 +23,7 @@ type offsetBucket struct {
 	minOffset, maxOffset int64
 }
 
-func getMonotonicTime() time.Duration { return time.Since(monotonicOrigin) }
+func (m *Monitor) getMonotonicTime() time.Duration { return time.Since(m.startTime) }
 
 // recordTime records that a session or key can have got commandTime at monotonicTime or earlier. It ignores the zero time.
 func (c *clockOffsets) recordTime(commandTime time.Time, monotonicTime time.Duration) {
@@ -61,16 +59,18 @@ func (c *clockOffsets) measureSteps(commandTime time.Time, monotonicTime time.Du
 	return steps
 }
 
-// recordState treats the sessions and keys of a snapshot as new, because the clocks may have stepped since their times.
-func (c *clockOffsets) recordState(state *intent.State) {
-	if earliest, latest := state.GetExpiryTimeRange(); earliest <= latest {
-		c.recordTime(time.UnixMilli(earliest), getMonotonicTime())
-		c.recordTime(time.UnixMilli(latest), getMonotonicTime())
-	}
+// recordMedianTime covers the commands of other proposers that this replica has not applied yet.
+func (m *Monitor) recordMedianTime() {
+	lower, _, _ := m.clocks.getMedianTimes(wallclock.Now(), m.node.GetMembership().ListVoters())
+	m.RecordCommandTime(lower)
 }
 
-// recordMedianTime covers the commands of other proposers that this replica has not applied yet.
-func (m *agreementMonitor) recordMedianTime() {
-	lower, _, _ := m.clocks.getMedianTimes(wallclock.Now(), m.replica.node.GetMembership().ListVoters())
-	m.clocks.offsets.recordTime(lower, getMonotonicTime())
+// RecordCommandTime records that a session or idempotency key can have got commandTime by now. It ignores the zero time.
+func (m *Monitor) RecordCommandTime(commandTime time.Time) {
+	m.clocks.offsets.recordTime(commandTime, m.getMonotonicTime())
+}
+
+// MeasureClockSteps returns the steps of the clocks that precede a command with commandTime.
+func (m *Monitor) MeasureClockSteps(commandTime time.Time) intent.ClockSteps {
+	return m.clocks.offsets.measureSteps(commandTime, m.getMonotonicTime())
 }

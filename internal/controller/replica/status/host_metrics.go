@@ -1,4 +1,4 @@
-package replica
+package status
 
 import (
 	"cmp"
@@ -12,8 +12,8 @@ import (
 	"norvale.example/fabric/internal/controller/intent"
 )
 
-func (r *Replica) registerHostMetrics() {
-	factory := promauto.With(r.config.Registerer)
+func (r *Reader) registerHostMetrics(registerer prometheus.Registerer) {
+	factory := promauto.With(registerer)
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "fabric_disconnected_hosts_with_ports", Help: "Unfenced hosts that have ports and whose switch answers no replica.",
 	}, func() float64 { return float64(len(r.listDisconnectedHostsWithPorts())) })
@@ -23,7 +23,7 @@ func (r *Replica) registerHostMetrics() {
 		Help: "Longest time for which every scrape has had a quorum and counted the same host in fabric_disconnected_hosts_with_ports.",
 	}, func() float64 {
 		var hostIDs []uint64
-		if r.node.GetStatus().HasQuorum { // An isolated replica does not know the other replicas' streams.
+		if r.replica.Consensus().GetStatus().HasQuorum { // An isolated replica does not know the other replicas' streams.
 			hostIDs = r.listDisconnectedHostsWithPorts()
 		}
 		return timer.recordHosts(hostIDs, time.Now()).Seconds()
@@ -31,14 +31,14 @@ func (r *Replica) registerHostMetrics() {
 }
 
 // listDisconnectedHostsWithPorts looks up disconnected hosts only, one host at a time, because the applier waits.
-func (r *Replica) listDisconnectedHostsWithPorts() (hostIDs []uint64) {
+func (r *Reader) listDisconnectedHostsWithPorts() (hostIDs []uint64) {
 	var hosts []*intent.Host
-	r.ReadLocal(func(state *intent.State) { hosts = slices.Collect(state.Hosts()) })
+	r.replica.ReadLocal(func(state *intent.State) { hosts = slices.Collect(state.Hosts()) })
 	for _, host := range hosts {
 		if stream, _ := r.tracker.GetStream(host.ID); host.Fenced || stream.IsConnected() {
 			continue
 		}
-		r.ReadLocal(func(state *intent.State) {
+		r.replica.ReadLocal(func(state *intent.State) {
 			if state.HasPortOnHost(host.ID) {
 				hostIDs = append(hostIDs, host.ID)
 			}

@@ -1,4 +1,4 @@
-package replica
+package diagnostics
 
 import (
 	"context"
@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"norvale.example/fabric/client"
+	"norvale.example/fabric/internal/controller/compiler"
 	"norvale.example/fabric/internal/controller/intent"
 	"norvale.example/fabric/internal/wire/flowtable"
 	"norvale.example/fabric/internal/wire/protocol"
@@ -31,17 +32,19 @@ type tracedFlow struct {
 
 // Trace returns the verdict for the first packet of a connection, by the desired state and by the
 // tables installed at both ends. A tenant's actor sees no host, and no rule or port of another tenant.
-func (r *Replica) Trace(ctx context.Context, actor intent.Actor, tenant string, request client.TraceRequest) (trace client.Trace, err error) {
+func (c *Client) Trace(ctx context.Context, actor intent.Actor, tenant string, request client.TraceRequest) (trace client.Trace, err error) {
 	var traced tracedFlow
 	if traced.flow, err = parseFlow(request); err != nil {
 		return trace, err
 	}
-	err = r.Read(ctx, func(state *intent.State) error {
-		port, err := state.ResolvePort(actor, tenant, request.Port)
-		if err == nil {
-			r.attachSource(&traced, actor, port)
+	if err = c.replica.CheckReady(ctx); err != nil {
+		return trace, err
+	}
+	c.replica.ReadSegments(func(state *intent.State, compiled *compiler.Compiler) {
+		var port *intent.Port
+		if port, err = state.ResolvePort(actor, tenant, request.Port); err == nil {
+			traced.attachSource(state, compiled, actor, port)
 		}
-		return err
 	})
 	if err != nil {
 		return trace, err
@@ -57,13 +60,13 @@ func (r *Replica) Trace(ctx context.Context, actor intent.Actor, tenant string, 
 		sourceIndex, traced.hostID = 1, source.Bindings[1].HostID
 		desired = flowtable.DecideByScan(traced.hostID, &traced.flow, traced.segments...)
 	}
-	trace.Desired = r.describeDecision(actor, traced.version, protocol.NewDecision(&desired))
+	trace.Desired = c.describeDecision(actor, traced.version, protocol.NewDecision(&desired))
 
 	var queries sync.WaitGroup
-	queries.Go(func() { trace.Source = r.traceInstalled(ctx, actor, traced.hostID, traced.flow) })
+	queries.Go(func() { trace.Source = c.traceInstalled(ctx, actor, traced.hostID, traced.flow) })
 	hasDestination := trace.Desired.Ingress != nil
 	if traced.hiddenPeerID != 0 && revealsPeerPort(&trace.Desired) {
-		trace.Desired = r.describeDecision(actor, traced.version, traced.decideWithDenyingPeer())
+		trace.Desired = c.describeDecision(actor, traced.version, traced.decideWithDenyingPeer())
 		queries.Wait()
 		hasDestination = hasDestination && trace.Source.Verdict == client.VerdictDeliver
 	}
@@ -85,7 +88,7 @@ func (r *Replica) Trace(ctx context.Context, actor intent.Actor, tenant string, 
 				trace.Desired.Verdict, trace.Desired.Reason = client.VerdictDrop, flowtable.DropFencedHost.String()
 			}
 		}
-		trace.Destination = r.traceInstalled(ctx, actor, hostID, flow)
+		trace.Destination = c.traceInstalled(ctx, actor, hostID, flow)
 	}
 	queries.Wait()
 	if traced.hiddenPeerID != 0 {
@@ -121,32 +124,32 @@ func newFieldError(field, value, expected string) error {
 	return &intent.Error{Code: intent.CodeInvalid, OperationIndex: -1, Field: field, Message: fmt.Sprintf("%s=%.64q, expected %s", field, value, expected)}
 }
 
-// attachSource completes traced for the sending port. The caller holds r.mutex.
-func (r *Replica) attachSource(traced *tracedFlow, actor intent.Actor, port *intent.Port) {
-	traced.flow.SourcePortID, traced.flow.SourceMAC = port.ID, port.MAC
-	if !traced.flow.SourceIP.IsValid() {
-		traced.flow.SourceIP = port.Addresses[0]
+// attachSource completes t for the sending port.
+func (t *tracedFlow) attachSource(state *intent.State, compiled *compiler.Compiler, actor intent.Actor, port *intent.Port) {
+	t.flow.SourcePortID, t.flow.SourceMAC = port.ID, port.MAC
+	if !t.flow.SourceIP.IsValid() {
+		t.flow.SourceIP = port.Addresses[0]
 	}
-	traced.hostID, traced.version = port.HostID, r.state.Version()
-	traced.segments = []*flowtable.EntrySet{r.compiler.GetSegment(port.NetworkID)}
-	for peerID := range r.state.PeerIDs(port.NetworkID) {
-		for _, cidr := range r.state.GetNetworkByID(peerID).CIDRs {
-			if cidr.Contains(traced.flow.DestinationIP) {
-				traced.segments = append(traced.segments, r.compiler.GetSegment(peerID))
-				if findVisibleTenant(r.state, actor, peerID) == nil {
-					traced.hiddenPeerID = peerID
+	t.hostID, t.version = port.HostID, state.Version()
+	t.segments = []*flowtable.EntrySet{compiled.GetSegment(port.NetworkID)}
+	for peerID := range state.PeerIDs(port.NetworkID) {
+		for _, cidr := range state.GetNetworkByID(peerID).CIDRs {
+			if cidr.Contains(t.flow.DestinationIP) {
+				t.segments = append(t.segments, compiled.GetSegment(peerID))
+				if findVisibleTenant(state, actor, peerID) == nil {
+					t.hiddenPeerID = peerID
 				}
 			}
 		}
 	}
 }
 
-func (r *Replica) traceInstalled(ctx context.Context, actor intent.Actor, hostID uint64, flow flowtable.Flow) *client.TraceResult {
+func (c *Client) traceInstalled(ctx context.Context, actor intent.Actor, hostID uint64, flow flowtable.Flow) *client.TraceResult {
 	result := client.TraceResult{Verdict: client.VerdictUnknown, Reason: reasonUnreachable}
-	if response, err := r.querySwitch(ctx, hostID, protocol.NewTraceRequest(&flow)); err == nil && response.Decision != nil {
-		result = r.describeDecision(actor, response.Version, response.Decision)
+	if response, err := c.QuerySwitch(ctx, hostID, protocol.NewTraceRequest(&flow)); err == nil && response.Decision != nil {
+		result = c.describeDecision(actor, response.Version, response.Decision)
 	}
-	r.ReadLocal(func(state *intent.State) {
+	c.replica.ReadLocal(func(state *intent.State) {
 		if host := state.GetHostByID(hostID); host != nil && actor.TenantID == 0 {
 			result.Host = host.Name
 		}
@@ -160,7 +163,7 @@ func (r *Replica) traceInstalled(ctx context.Context, actor intent.Actor, hostID
 	return &result
 }
 
-func (r *Replica) describeDecision(actor intent.Actor, version uint64, decision *protocol.Decision) client.TraceResult {
+func (c *Client) describeDecision(actor intent.Actor, version uint64, decision *protocol.Decision) client.TraceResult {
 	result := client.TraceResult{Version: version, Verdict: client.VerdictDeliver, Reason: decision.DropReason}
 	if decision.DropReason != "" && decision.DropReason != protocol.ReasonGateway {
 		result.Verdict = client.VerdictDrop
@@ -168,7 +171,7 @@ func (r *Replica) describeDecision(actor intent.Actor, version uint64, decision 
 	if decision.Egress == nil || decision.Ingress == nil {
 		return result
 	}
-	r.ReadLocal(func(state *intent.State) {
+	c.replica.ReadLocal(func(state *intent.State) {
 		result.Egress = describeRule(decision.Egress, findVisibleTenant(state, actor, decision.Egress.NetworkId))
 		tenant := findVisibleTenant(state, actor, decision.Ingress.NetworkId)
 		result.Ingress = describeRule(decision.Ingress, tenant)

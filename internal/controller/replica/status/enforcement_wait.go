@@ -1,4 +1,4 @@
-package replica
+package status
 
 import (
 	"cmp"
@@ -9,17 +9,18 @@ import (
 
 	"norvale.example/fabric/client"
 	"norvale.example/fabric/internal/controller/intent"
+	"norvale.example/fabric/internal/controller/replica"
 )
 
 // One acquisition of Replica.mutex resolves versions until any limit is reached, because the applier waits meanwhile.
 const (
-	maxVersionsPerLock     = 64
+	MaxVersionsPerLock     = 64
 	maxRequirementsPerLock = 4096
 	maxWorkPerLock         = intent.Work(500 * time.Microsecond)
 )
 
 // The interval at which a wait without memory reads its requirements again doubles between these bounds.
-const minWaitPollInterval, maxWaitPollInterval = 250 * time.Millisecond, time.Second
+const MinWaitPollInterval, maxWaitPollInterval = 250 * time.Millisecond, time.Second
 
 // workPerRequirement covers its allocation and collection.
 const workPerRequirement intent.Work = 15
@@ -33,7 +34,7 @@ type VersionResult struct {
 
 // An enforcementWait follows many versions on one goroutine.
 type enforcementWait struct {
-	replica       *Replica
+	reader        *Reader
 	query         EnforcementQuery
 	reportResults func([]VersionResult)
 	versions      []awaitedVersion
@@ -56,7 +57,7 @@ type awaitedVersion struct {
 // WaitForEnforcement returns the affected hosts that are not known to have applied a version, and the machines
 // whose machine faults keep it pending. For a version that this replica has applied it needs no quorum. A future version is
 // an intent.Error with CodeNotFound, and one that a restore discarded has CodeGone.
-func (r *Replica) WaitForEnforcement(ctx context.Context, query EnforcementQuery) (enforcement client.Enforcement, err error) {
+func (r *Reader) WaitForEnforcement(ctx context.Context, query EnforcementQuery) (enforcement client.Enforcement, err error) {
 	r.WaitForVersions(ctx, query, []uint64{query.Version}, func(results []VersionResult) {
 		enforcement, err = results[0].Enforcement, results[0].Err
 	})
@@ -65,10 +66,10 @@ func (r *Replica) WaitForEnforcement(ctx context.Context, query EnforcementQuery
 
 // WaitForVersions is WaitForEnforcement for each of versions instead of query.Version. It passes every result to reportResults
 // as soon as it is known, and then returns. reportResults may modify and retain its argument.
-func (r *Replica) WaitForVersions(ctx context.Context, query EnforcementQuery, versions []uint64, reportResults func([]VersionResult)) {
+func (r *Reader) WaitForVersions(ctx context.Context, query EnforcementQuery, versions []uint64, reportResults func([]VersionResult)) {
 	deadline := time.Now().Add(query.Wait)
 	// A wait ends early if the meter has no memory for its requirements. Its pending versions are then polled.
-	for interval := minWaitPollInterval; ; interval = min(2*interval, maxWaitPollInterval) {
+	for interval := MinWaitPollInterval; ; interval = min(2*interval, maxWaitPollInterval) {
 		var pendingVersions []uint64
 		r.runEnforcementWait(ctx, query, versions, func(results []VersionResult) {
 			results = slices.DeleteFunc(results, func(result VersionResult) bool {
@@ -93,8 +94,8 @@ func (r *Replica) WaitForVersions(ctx context.Context, query EnforcementQuery, v
 	}
 }
 
-func (r *Replica) runEnforcementWait(ctx context.Context, query EnforcementQuery, versions []uint64, reportResults func([]VersionResult)) {
-	w := enforcementWait{replica: r, query: query, reportResults: reportResults, versions: make([]awaitedVersion, len(versions))}
+func (r *Reader) runEnforcementWait(ctx context.Context, query EnforcementQuery, versions []uint64, reportResults func([]VersionResult)) {
+	w := enforcementWait{reader: r, query: query, reportResults: reportResults, versions: make([]awaitedVersion, len(versions))}
 	for index, version := range versions {
 		w.versions[index].Version = version
 	}
@@ -108,13 +109,13 @@ func (r *Replica) runEnforcementWait(ctx context.Context, query EnforcementQuery
 }
 
 func (w *enforcementWait) resolveRequirements(ctx context.Context) {
-	r, query := w.replica, w.query
-	mayUseLocalState := query.Tenant == "" || query.Version != 0 && query.Version <= r.Version()
+	r, query := w.reader, w.query
+	mayUseLocalState := query.Tenant == "" || query.Version != 0 && query.Version <= r.replica.Version()
 	if mayUseLocalState && w.resolveLocally(ctx) {
 		return
 	}
 	// The local state may be too old to have the version, the tenant or the host.
-	quorumErr := r.node.WaitCurrent(ctx)
+	quorumErr := r.replica.Consensus().WaitCurrent(ctx)
 	if quorumErr == nil {
 		w.resolveLocally(ctx)
 	}
@@ -133,7 +134,7 @@ func (w *enforcementWait) resolveRequirements(ctx context.Context) {
 func (w *enforcementWait) resolveLocally(ctx context.Context) (areAllResolved bool) {
 	for remaining := w.versions; len(remaining) > 0; {
 		var work intent.Work
-		w.replica.ReadLocal(func(state *intent.State) { remaining, work = w.resolvePrefix(state, remaining) })
+		w.reader.replica.ReadLocal(func(state *intent.State) { remaining, work = w.resolvePrefix(state, remaining) })
 		if w.query.Meter != nil {
 			w.query.Meter.ChargeWork(ctx, time.Duration(work))
 			w.limitMemory(ctx)
@@ -160,7 +161,7 @@ func (w *enforcementWait) limitMemory(ctx context.Context) {
 func (w *enforcementWait) resolvePrefix(state *intent.State, versions []awaitedVersion) (remaining []awaitedVersion, totalWork intent.Work) {
 	query, requirementCount := w.query, 0
 	for index := range versions {
-		if index == maxVersionsPerLock || requirementCount >= maxRequirementsPerLock || totalWork >= maxWorkPerLock {
+		if index == MaxVersionsPerLock || requirementCount >= maxRequirementsPerLock || totalWork >= maxWorkPerLock {
 			return versions[index:], totalWork
 		}
 		if version := &versions[index]; !version.isResolved {
@@ -181,7 +182,7 @@ func (w *enforcementWait) resolveVersion(state *intent.State, query EnforcementQ
 		return slices.Clone(requirements), 0, nil
 	}
 	requirements, work, err := listRequirements(state, query)
-	if err == nil && work > maxWorkPerLock/maxVersionsPerLock {
+	if err == nil && work > maxWorkPerLock/MaxVersionsPerLock {
 		w.costlyVersions[query.Version] = requirements
 	}
 	return requirements, work, err
@@ -196,7 +197,7 @@ func (w *enforcementWait) waitUntilEnforced(ctx context.Context) {
 	if meter := w.query.Meter; w.exceedsMemory || meter != nil && !meter.SetRequirementCount(w.requirementCount) {
 		return
 	}
-	satisfiedIndexes, stopWaits := w.replica.tracker.StartWaits(requirementLists...)
+	satisfiedIndexes, stopWaits := w.reader.tracker.StartWaits(requirementLists...)
 	defer stopWaits()
 	ctx, cancel := context.WithTimeout(ctx, w.query.Wait)
 	defer cancel()
@@ -205,7 +206,7 @@ func (w *enforcementWait) waitUntilEnforced(ctx context.Context) {
 		for len(satisfiedIndexes) > 0 {
 			satisfied = append(satisfied, &w.versions[<-satisfiedIndexes])
 		}
-		faults := w.replica.machines.published.Load()
+		faults := w.reader.replica.GetMachineFaults()
 		satisfied = slices.DeleteFunc(satisfied, func(version *awaitedVersion) bool { return w.finishIfVerified(version, faults) })
 		w.flushResults()
 		if w.finishedCount == len(w.versions) {
@@ -214,7 +215,7 @@ func (w *enforcementWait) waitUntilEnforced(ctx context.Context) {
 		select {
 		case index := <-satisfiedIndexes:
 			satisfied = append(satisfied, &w.versions[index])
-		case <-faults.replaced:
+		case <-faults.Replaced:
 		case <-ctx.Done():
 			return
 		}
@@ -222,8 +223,8 @@ func (w *enforcementWait) waitUntilEnforced(ctx context.Context) {
 }
 
 // finishIfVerified takes a version whose requirements are satisfied.
-func (w *enforcementWait) finishIfVerified(version *awaitedVersion, faults *machineFaultList) (isFinished bool) {
-	if !version.isFinished && len(faults.selectMachineFaults(w.query, version.requirements)) == 0 {
+func (w *enforcementWait) finishIfVerified(version *awaitedVersion, faults *replica.MachineFaultList) (isFinished bool) {
+	if !version.isFinished && len(selectMachineFaults(faults, w.query, version.requirements)) == 0 {
 		version.Enforcement = client.Enforcement{Enforced: true, Pending: []client.PendingHost{}}
 		w.finishVersion(version)
 	}
@@ -241,7 +242,7 @@ func (w *enforcementWait) finishPendingVersions(ctx context.Context) {
 // confirmPendingHosts confirms the applied versions of the pending hosts with one query to the other replicas. With isSample,
 // it considers only the first of each version, and finishes only the versions that stay pending.
 func (w *enforcementWait) confirmPendingHosts(ctx context.Context, isSample bool) {
-	r := w.replica
+	r := w.reader
 	var pendingVersions []*awaitedVersion
 	var requirementLists [][]intent.Requirement
 	pendingHostIDs := map[uint64]struct{}{}
@@ -260,7 +261,7 @@ func (w *enforcementWait) confirmPendingHosts(ctx context.Context, isSample bool
 	if len(pendingVersions) == 0 {
 		return
 	}
-	confirmed := r.confirmVersions(ctx, slices.Sorted(maps.Keys(pendingHostIDs)))
+	confirmed := r.replica.ConfirmVersions(ctx, slices.Sorted(maps.Keys(pendingHostIDs)))
 	for index, version := range pendingVersions {
 		if pending := r.listPendingHosts(w.query, requirementLists[index], confirmed); len(pending) > 0 || !isSample {
 			version.Enforcement = client.Enforcement{Enforced: len(pending) == 0, Pending: pending}
@@ -271,7 +272,7 @@ func (w *enforcementWait) confirmPendingHosts(ctx context.Context, isSample bool
 }
 
 func (w *enforcementWait) finishVersion(version *awaitedVersion) {
-	if err := cmp.Or(w.replica.node.CheckSupersession(), w.replica.CheckAgreement()); err != nil {
+	if err := cmp.Or(w.reader.replica.Consensus().CheckSupersession(), w.reader.replica.CheckAgreement()); err != nil {
 		version.VersionResult = VersionResult{Version: version.Version, Err: err}
 	}
 	w.unreported = append(w.unreported, version.VersionResult)

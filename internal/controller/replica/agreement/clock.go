@@ -1,4 +1,4 @@
-package replica
+package agreement
 
 import (
 	"context"
@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"norvale.example/fabric/internal/controller/consensus"
-	"norvale.example/fabric/internal/controller/intent"
 )
 
 const (
@@ -57,23 +56,6 @@ func (c *peerClocks) getMedianTimes(localTime time.Time, voters []consensus.Memb
 	return times[(len(times)-1)/2], times[len(times)/2], len(voters) > 0 && 2*sampleCount > len(voters)
 }
 
-// selectTime decides between two medians. The earlier one expires nothing too soon, but is wrong if it precedes the latest version.
-func (r *Replica) selectTime(localTime, lower, upper time.Time) time.Time {
-	selected := lower
-	if upper.Sub(lower) > maxIgnoredClockOffset {
-		r.ReadLocal(func(state *intent.State) {
-			latest, _, _ := state.ListHistory(intent.SystemActor, intent.HistoryQuery{Before: state.Version() + 1, Limit: 1})
-			if len(latest) > 0 && latest[0].Time.Sub(lower) > maxIgnoredClockOffset {
-				selected = upper
-			}
-		})
-	}
-	if selected.Sub(localTime).Abs() <= maxIgnoredClockOffset {
-		return localTime
-	}
-	return selected
-}
-
 // waitForSamples waits until hasMajority, but only for clockSampleTimeout after the first quorum that it sees.
 // Peers of the first release never send a sample.
 func (c *peerClocks) waitForSamples(hasMajority func() bool, waitCurrent func() error) error {
@@ -90,12 +72,24 @@ func (c *peerClocks) waitForSamples(hasMajority func() bool, waitCurrent func() 
 	return nil
 }
 
-// getCommandTime returns the time for a command that this replica proposes at localTime.
-func (r *Replica) getCommandTime(ctx context.Context, localTime time.Time) (time.Time, error) {
+// selectTime decides between two medians. The earlier one expires nothing too soon, but is wrong if it precedes the latest version.
+func (m *Monitor) selectTime(localTime, lower, upper time.Time) time.Time {
+	selected := lower
+	if upper.Sub(lower) > maxIgnoredClockOffset && m.config.GetLastCommitTime().Sub(lower) > maxIgnoredClockOffset {
+		selected = upper
+	}
+	if selected.Sub(localTime).Abs() <= maxIgnoredClockOffset {
+		return localTime
+	}
+	return selected
+}
+
+// GetCommandTime returns the time for a command that this replica proposes at localTime.
+func (m *Monitor) GetCommandTime(ctx context.Context, localTime time.Time) (time.Time, error) {
 	var lower, upper time.Time
-	err := r.agreement.clocks.waitForSamples(func() (hasMajority bool) {
-		lower, upper, hasMajority = r.agreement.clocks.getMedianTimes(localTime, r.node.GetMembership().ListVoters())
+	err := m.clocks.waitForSamples(func() (hasMajority bool) {
+		lower, upper, hasMajority = m.clocks.getMedianTimes(localTime, m.node.GetMembership().ListVoters())
 		return hasMajority
-	}, func() error { return r.node.WaitCurrent(ctx) })
-	return r.selectTime(localTime, lower, upper), err
+	}, func() error { return m.node.WaitCurrent(ctx) })
+	return m.selectTime(localTime, lower, upper), err
 }

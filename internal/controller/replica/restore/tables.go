@@ -1,4 +1,4 @@
-package replica
+package restore
 
 import (
 	"context"
@@ -9,12 +9,18 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"norvale.example/fabric/internal/controller/compiler"
 	"norvale.example/fabric/internal/controller/enforcement"
 	"norvale.example/fabric/internal/controller/intent"
+	"norvale.example/fabric/internal/controller/replica"
+	"norvale.example/fabric/internal/controller/replica/diagnostics"
 )
 
-// tableCollectionInterval separates the rounds of a tableCollector that no request waits for.
-const tableCollectionInterval = 500 * time.Millisecond
+const (
+	// tableCollectionInterval separates the rounds of a tableCollector that no request waits for.
+	tableCollectionInterval = 500 * time.Millisecond
+	maxConcurrentQueries    = 64
+)
 
 var errTableLost = errors.New("the switch has lost its table")
 
@@ -22,7 +28,7 @@ var errTableLost = errors.New("the switch has lost its table")
 type collectedTable struct {
 	// version and segments are those of the last answer that had a table. Without one, version is 0, and segments is nil until an answer.
 	version     uint64
-	segments    segmentMap
+	segments    diagnostics.SegmentMap
 	commitProof []byte // Of version.
 	// stream is the host's stream before the last query, and err is that query's error.
 	stream *enforcement.Stream
@@ -34,7 +40,8 @@ type collectedTables = map[intent.Machine]collectedTable
 // A tableCollector reads each switch's table while a restore is held, during which the tables do not change. So a
 // report includes a switch that has since become silent, and a request that is canceled and repeated loses no query.
 type tableCollector struct {
-	replica  *Replica
+	replica  *replica.Replica
+	switches *diagnostics.Client
 	requests chan chan<- collectedTables
 }
 
@@ -85,7 +92,7 @@ func (c *tableCollector) collectTables(ctx context.Context, machines []namedMach
 	var group errgroup.Group
 	group.SetLimit(maxConcurrentQueries)
 	for i, machine := range machines {
-		stream, _ := c.replica.tracker.GetStream(machine.HostID)
+		stream, _ := c.replica.Tracker().GetStream(machine.HostID)
 		if results[i] = previous[machine.Machine]; !results[i].isCurrent(machine, stream) {
 			group.Go(func() error {
 				results[i].stream, results[i].err = stream, c.fetchTable(ctx, machine, &results[i], previous)
@@ -121,9 +128,9 @@ func (c *tableCollector) fetchTable(ctx context.Context, machine namedMachine, t
 	}
 	known := slices.Collect(maps.Values(table.segments))
 	if len(known) == 0 {
-		c.replica.ReadLocal(func(*intent.State) { known = c.replica.compiler.ListSegments(machine.HostID) })
+		c.replica.ReadSegments(func(_ *intent.State, compiled *compiler.Compiler) { known = compiled.ListSegments(machine.HostID) })
 	}
-	response, segments, err := c.replica.fetchSegments(ctx, machine.HostID, unregisteredAddress, known)
+	response, segments, err := c.switches.FetchSegments(ctx, machine.HostID, unregisteredAddress, known)
 	if err != nil {
 		return err
 	}

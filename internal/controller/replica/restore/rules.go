@@ -1,4 +1,4 @@
-package replica
+package restore
 
 import (
 	"cmp"
@@ -6,12 +6,14 @@ import (
 	"maps"
 
 	"norvale.example/fabric/client"
+	"norvale.example/fabric/internal/controller/compiler"
 	"norvale.example/fabric/internal/controller/intent"
+	"norvale.example/fabric/internal/controller/replica/diagnostics"
 	"norvale.example/fabric/internal/wire/flowtable"
 )
 
 // addRuleChanges completes report. tables[i] belongs to report.Hosts[i].
-func (r *Replica) addRuleChanges(report *client.RestoreReport, tables []hostTables) (err error) {
+func (r *Reporter) addRuleChanges(report *client.RestoreReport, tables []hostTables) (err error) {
 	isInstalled := findInstalledNetworks(report.Hosts, tables)
 	for i := range report.Hosts {
 		if impact := &report.Hosts[i]; !impact.Unregistered {
@@ -20,15 +22,15 @@ func (r *Replica) addRuleChanges(report *client.RestoreReport, tables []hostTabl
 			}
 		}
 	}
-	uninstalled := segmentMap{}
-	r.ReadLocal(func(state *intent.State) {
+	uninstalled := diagnostics.SegmentMap{}
+	r.replica.ReadSegments(func(state *intent.State, compiled *compiler.Compiler) {
 		for network := range state.Networks() {
 			if !isInstalled[network.ID] && state.IsRestoreHeld() {
-				uninstalled[network.ID] = r.compiler.GetSegment(network.ID)
+				uninstalled[network.ID] = compiled.GetSegment(network.ID)
 			}
 		}
 	})
-	entries, err := r.listEntriesNotIn(uninstalled, nil)
+	entries, err := r.switches.ListEntriesNotIn(uninstalled, nil)
 	report.AddedRules = listRuleNames(entries)
 	return err
 }
@@ -38,19 +40,19 @@ func (r *Replica) addRuleChanges(report *client.RestoreReport, tables []hostTabl
 func findInstalledNetworks(impacts []client.HostImpact, tables []hostTables) map[uint64]bool {
 	isInstalled, versions := map[uint64]bool{}, map[uint64]uint64{}
 	for i, impact := range impacts {
-		for networkID := range tables[i].installed {
+		for networkID := range tables[i].Installed {
 			if !impact.Unregistered && impact.Error == "" {
 				isInstalled[networkID], versions[networkID] = true, max(versions[networkID], impact.InstalledVersion)
 			}
 		}
 	}
 	for i, impact := range impacts {
-		for networkID := range tables[i].target {
-			if tables[i].installed[networkID] == nil && impact.InstalledVersion > versions[networkID] {
+		for networkID := range tables[i].Target {
+			if tables[i].Installed[networkID] == nil && impact.InstalledVersion > versions[networkID] {
 				delete(isInstalled, networkID)
 			}
 		}
-		for networkID := range tables[i].installed {
+		for networkID := range tables[i].Installed {
 			if impact.Unregistered && impact.InstalledVersion > versions[networkID] {
 				delete(isInstalled, networkID)
 			}
@@ -62,18 +64,18 @@ func findInstalledNetworks(impacts []client.HostImpact, tables []hostTables) map
 // listRuleChanges returns the rules that a release adds to or removes from the networks in tables. A network that only
 // enters or leaves the host's table changes no rule. If no switch that answered holds a network, as isInstalled tells,
 // each of its rules may have been revoked, and counts as added.
-func (r *Replica) listRuleChanges(tables hostTables, isInstalled map[uint64]bool) (added, removed []string, err error) {
-	restored := maps.Clone(tables.target)
+func (r *Reporter) listRuleChanges(tables hostTables, isInstalled map[uint64]bool) (added, removed []string, err error) {
+	restored := maps.Clone(tables.Target)
 	maps.DeleteFunc(restored, func(networkID uint64, _ *flowtable.EntrySet) bool { return isInstalled[networkID] })
-	r.ReadLocal(func(state *intent.State) {
-		for networkID := range tables.installed {
+	r.replica.ReadSegments(func(state *intent.State, compiled *compiler.Compiler) {
+		for networkID := range tables.Installed {
 			if state.GetNetworkByID(networkID) != nil {
-				restored[networkID] = r.compiler.GetSegment(networkID)
+				restored[networkID] = compiled.GetSegment(networkID)
 			}
 		}
 	})
-	missing, missingErr := r.listEntriesNotIn(restored, tables.installed)
-	unexpected, unexpectedErr := r.listEntriesNotIn(tables.installed, restored)
+	missing, missingErr := r.switches.ListEntriesNotIn(restored, tables.Installed)
+	unexpected, unexpectedErr := r.switches.ListEntriesNotIn(tables.Installed, restored)
 	return listRuleNames(missing), listRuleNames(unexpected), cmp.Or(missingErr, unexpectedErr)
 }
 

@@ -1,4 +1,4 @@
-package replica
+package restore
 
 import (
 	"net/netip"
@@ -13,22 +13,22 @@ const maxMachineFaultCount = 4096
 
 // listUndialedMachines returns a machine fault for each machine that only a port's current or former binding in another machine's table reveals.
 // It may be cut off and still forward. tables[i] belongs to machines[i].
-func (r *Replica) listUndialedMachines(machines []namedMachine, tables []hostTables) (faults []intent.MachineFault) {
+func (r *Reporter) listUndialedMachines(machines []namedMachine, tables []hostTables) (faults []intent.MachineFault) {
 	hasRegisteredSwitch, installedVersions := map[netip.AddrPort]bool{}, map[intent.Machine]uint64{}
 	for i, machine := range machines {
-		if !machine.isUnregistered && tables[i].installed != nil {
+		if !machine.isUnregistered && tables[i].Installed != nil {
 			hasRegisteredSwitch[machine.TunnelAddress] = true
 		}
-		for _, entry := range tables[i].difference.Unexpected {
+		for _, entry := range tables[i].Difference.Unexpected {
 			port, _ := entry.Value.(flowtable.Port) // Another kind of entry has no bindings.
 			for _, binding := range slices.Concat(port.Bindings, port.EarlierBindings, []flowtable.Binding{port.PreviousBinding}) {
 				named := intent.Machine{HostID: binding.HostID, TunnelAddress: binding.TunnelAddress}
-				installedVersions[named] = max(installedVersions[named], tables[i].difference.InstalledVersion)
+				installedVersions[named] = max(installedVersions[named], tables[i].Difference.InstalledVersion)
 			}
 		}
 	}
 	delete(installedVersions, intent.Machine{}) // An absent PreviousBinding.
-	r.ReadLocal(func(state *intent.State) {
+	r.replica.ReadLocal(func(state *intent.State) {
 		for machine, installedVersion := range installedVersions {
 			if !state.IsRestoreHeld() || !state.HasLevel(intent.Level2) || len(state.ListMachineFaults())+len(faults) >= maxMachineFaultCount {
 				return

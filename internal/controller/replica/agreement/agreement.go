@@ -1,8 +1,10 @@
-package replica
+// Package agreement compares a replica's state and clock with those of its peers.
+package agreement
 
 import (
 	"context"
 	"fmt"
+	"log/slog"
 	"maps"
 	"os"
 	"slices"
@@ -16,7 +18,7 @@ import (
 
 	"norvale.example/fabric/internal/controller/consensus"
 	"norvale.example/fabric/internal/controller/consensus/transport"
-	"norvale.example/fabric/internal/controller/intent"
+	"norvale.example/fabric/internal/controller/intent/hashchain"
 	"norvale.example/fabric/internal/platform/durable"
 	"norvale.example/fabric/internal/platform/wallclock"
 )
@@ -28,21 +30,22 @@ const (
 	stateSummaryTimeout = 2 * time.Second
 )
 
-var errStatesDiffer = fmt.Errorf("%w: the replicas' states differ, and no majority confirms this one's", consensus.ErrRefused)
+// ErrStatesDiffer refuses a request while the replica is disputed.
+var ErrStatesDiffer = fmt.Errorf("%w: the replicas' states differ, and no majority confirms this one's", consensus.ErrRefused)
 
 // A stateSummary says that applying the log of ClusterID up to Index gave its sender Version and Hash.
 type stateSummary struct {
-	FormatVersion int                `json:"format_version"`
-	ClusterID     uint64             `json:"cluster_id"`
-	Index         uint64             `json:"index"`
-	Version       uint64             `json:"version"`
-	Hash          intent.VersionHash `json:"hash"`
+	FormatVersion int            `json:"format_version"`
+	ClusterID     uint64         `json:"cluster_id"`
+	Index         uint64         `json:"index"`
+	Version       uint64         `json:"version"`
+	Hash          hashchain.Hash `json:"hash"`
 	// EqualPeers are the voters whose state matched the sender's at the last comparison, the sender included.
 	EqualPeers []string `json:"equal_peers"`
 	// DifferingPeers are the replicas whose own summary showed the sender a difference. While entries arrive,
 	// a replica that has accepted an additional one takes the others for lagging.
 	DifferingPeers []string `json:"differing_peers"`
-	// CopySources is the sender's agreementMonitor.copySources.
+	// CopySources is the sender's Monitor.copySources.
 	CopySources map[string]string `json:"copy_sources,omitempty"`
 	// UnixMilliseconds is the sender's wall time.
 	UnixMilliseconds int64 `json:"unix_milliseconds"`
@@ -59,7 +62,7 @@ const (
 // An appliedState is this replica's side of a comparison.
 type appliedState struct {
 	clusterID, index uint64
-	history          intent.HashChain
+	history          hashchain.Chain
 }
 
 // compareSummary also uses the log indexes, because an entry that only one replica rejects leaves the hashes equal.
@@ -97,10 +100,40 @@ func (p *peerComparison) updateResult(local appliedState) {
 	}
 }
 
-// An agreementMonitor compares this replica's state with its peers'. It stops the replica if a majority has
+// Node is the part of consensus.Node that a Monitor uses.
+type Node interface {
+	ReadAppliedState(read func(clusterID, index uint64))
+	GetMembership() consensus.Membership
+	WaitCurrent(ctx context.Context) error
+	StopAsDiverged(reason string)
+}
+
+// Peers is the part of transport.Transport that a Monitor uses.
+type Peers interface {
+	Name() string
+	Broadcast(kind transport.Kind, payload []byte)
+	HandleMessage(kind transport.Kind, handler func(from string, payload []byte))
+	OnDisconnect(callback func(name string))
+}
+
+// Config holds the dependencies of a Monitor.
+type Config struct {
+	// Directory is that of the consensus log. It also holds the copy markers.
+	Directory string
+	Peers     Peers
+	// GetHashChain and GetLastCommitTime describe the last version that the replica has applied.
+	GetHashChain      func() hashchain.Chain
+	GetLastCommitTime func() time.Time
+	Registerer        prometheus.Registerer
+	Logger            *slog.Logger
+}
+
+// A Monitor compares this replica's state with its peers'. It stops the replica if a majority has
 // another state. While replicas differ and no majority agrees with this one, the replica refuses requests.
-type agreementMonitor struct {
-	replica            *Replica
+type Monitor struct {
+	config             Config
+	node               Node
+	startTime          time.Time
 	differingPeerCount prometheus.Gauge
 	isDisputed         atomic.Bool
 	stalls             stallDetector
@@ -114,35 +147,41 @@ type agreementMonitor struct {
 	copyMarkers map[copyMarker]bool
 }
 
-func newAgreementMonitor(r *Replica) *agreementMonitor {
-	m := &agreementMonitor{replica: r, peers: map[string]*peerComparison{}, clocks: peerClocks{samples: map[string]clockSample{}}}
+// NewMonitor reads the copy markers in config.Directory.
+func NewMonitor(config Config) (*Monitor, error) {
+	m := &Monitor{config: config, startTime: time.Now(), peers: map[string]*peerComparison{}, clocks: peerClocks{samples: map[string]clockSample{}}}
 	m.copySources, m.copyMarkers = map[string]string{}, map[copyMarker]bool{}
-	m.differingPeerCount = promauto.With(r.config.Registerer).NewGauge(prometheus.GaugeOpts{
+	m.differingPeerCount = promauto.With(config.Registerer).NewGauge(prometheus.GaugeOpts{
 		Name: "fabric_replica_differing_peers", Help: "Voters whose state differs from this replica's.",
 	})
-	r.transport.HandleMessage(transport.KindStateSummary, m.receiveSummary)
-	r.transport.OnDisconnect(m.removePeer)
-	return m
+	config.Peers.HandleMessage(transport.KindStateSummary, m.receiveSummary)
+	config.Peers.OnDisconnect(m.removePeer)
+	return m, m.loadCopyMarkers()
 }
 
-func (m *agreementMonitor) checkAgreement() error {
+// SetNode precedes Run. It is separate from NewMonitor, because the node's configuration has RecordSnapshotRequest.
+func (m *Monitor) SetNode(node Node) { m.node = node }
+
+// CheckAgreement returns ErrStatesDiffer while the replicas' states differ and no majority confirms this one's.
+func (m *Monitor) CheckAgreement() error {
 	if m.isDisputed.Load() {
-		return errStatesDiffer
+		return ErrStatesDiffer
 	}
 	return nil
 }
 
-func (m *agreementMonitor) recordSnapshotRequest(replicaName string) (isDisputed bool, _ error) {
+// RecordSnapshotRequest implements consensus.Config.OnSnapshotRequest.
+func (m *Monitor) RecordSnapshotRequest(replicaName string) (isDisputed bool, _ error) {
 	if !m.isDisputed.Load() {
 		return false, nil
 	}
 	marker := copyMarker{recipient: replicaName}
-	m.replica.node.ReadAppliedState(func(clusterID, index uint64) { marker.clusterID, marker.index = clusterID, index })
+	m.node.ReadAppliedState(func(clusterID, index uint64) { marker.clusterID, marker.index = clusterID, index })
 	m.addCopyMarker(marker)
-	return true, durable.WriteFile(marker.getPath(m.replica.config.Consensus.Directory), []byte(replicaName), 0o600)
+	return true, durable.WriteFile(marker.getPath(m.config.Directory), []byte(replicaName), 0o600)
 }
 
-func (m *agreementMonitor) receiveSummary(replicaName string, payload []byte) {
+func (m *Monitor) receiveSummary(replicaName string, payload []byte) {
 	var summary stateSummary
 	if json.Unmarshal(payload, &summary) != nil || summary.FormatVersion != stateSummaryFormatVersion {
 		return
@@ -159,49 +198,49 @@ func (m *agreementMonitor) receiveSummary(replicaName string, payload []byte) {
 	maps.Copy(m.copySources, summary.CopySources)
 }
 
-func (m *agreementMonitor) removePeer(replicaName string) {
+func (m *Monitor) removePeer(replicaName string) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	delete(m.peers, replicaName)
 }
 
-func (m *agreementMonitor) run(ctx context.Context) {
+// Run exchanges summaries with the peers until ctx ends.
+func (m *Monitor) Run(ctx context.Context) {
 	for ticks := time.Tick(stateSummaryInterval); ; {
 		select {
 		case <-ctx.Done():
 			return
 		case <-ticks:
-			m.replica.DetectStall()
+			m.DetectStall(time.Now())
 			m.exchangeSummaries()
 			m.recordMedianTime()
 		}
 	}
 }
 
-func (m *agreementMonitor) exchangeSummaries() {
-	r := m.replica
+func (m *Monitor) exchangeSummaries() {
 	var local appliedState
-	r.node.ReadAppliedState(func(clusterID, index uint64) { local = appliedState{clusterID, index, r.GetHashChain()} })
-	voters := r.node.GetMembership().ListVoters()
-	tally := m.compareVoters(local, r.transport.Name(), voters)
+	m.node.ReadAppliedState(func(clusterID, index uint64) { local = appliedState{clusterID, index, m.config.GetHashChain()} })
+	voters := m.node.GetMembership().ListVoters()
+	tally := m.compareVoters(local, m.config.Peers.Name(), voters)
 	payload, _ := json.Marshal(stateSummary{ // Integers and validated names always encode.
 		FormatVersion: stateSummaryFormatVersion, ClusterID: local.clusterID, Index: local.index,
 		Version: local.history.Version(), Hash: local.history.GetLastHash(), CopySources: tally.copySources,
 		EqualPeers: tally.equal, DifferingPeers: tally.provenDiffering, UnixMilliseconds: wallclock.Now().UnixMilli(),
 	})
-	r.transport.Broadcast(transport.KindStateSummary, payload)
+	m.config.Peers.Broadcast(transport.KindStateSummary, payload)
 
 	m.differingPeerCount.Set(float64(len(tally.differing)))
 	isDisputed := len(tally.differing) > 0 && 2*tally.countIndependent(tally.confirming) <= len(voters)
 	if wasDisputed := m.isDisputed.Swap(isDisputed); isDisputed && !wasDisputed {
-		r.config.Logger.Error("the replicas' states differ", "peers", tally.differing, "version", local.history.Version())
+		m.config.Logger.Error("the replicas' states differ", "peers", tally.differing, "version", local.history.Version())
 	}
 	if 2*tally.countIndependent(tally.opposing) > len(voters) {
-		r.node.StopAsDiverged(fmt.Sprintf("its state at log index %d, version %d, differs from that of replicas %v",
+		m.node.StopAsDiverged(fmt.Sprintf("its state at log index %d, version %d, differs from that of replicas %v",
 			local.index, local.history.Version(), tally.opposing))
 	}
 	for _, marker := range tally.obsoleteMarkers {
-		_ = os.Remove(marker.getPath(r.config.Consensus.Directory)) // A remaining file becomes obsolete again after a restart.
+		_ = os.Remove(marker.getPath(m.config.Directory)) // A remaining file becomes obsolete again after a restart.
 	}
 }
 
@@ -224,7 +263,7 @@ func (t voterTally) countIndependent(group []string) int {
 	return len(slices.DeleteFunc(slices.Clone(group), func(name string) bool { return slices.Contains(group, t.copySources[name]) }))
 }
 
-func (m *agreementMonitor) compareVoters(local appliedState, localName string, voters []consensus.Member) (tally voterTally) {
+func (m *Monitor) compareVoters(local appliedState, localName string, voters []consensus.Member) (tally voterTally) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	comparedIndex, differenceIndex := local.index, uint64(0)

@@ -1,4 +1,4 @@
-package replica
+package status
 
 import (
 	"cmp"
@@ -9,8 +9,9 @@ import (
 	"time"
 	"weak"
 
+	"norvale.example/fabric/internal/controller/enforcement"
 	"norvale.example/fabric/internal/controller/intent"
-	"norvale.example/fabric/internal/platform/wallclock"
+	"norvale.example/fabric/internal/controller/replica"
 )
 
 // A pendingVersion is a version with unsatisfied requirements.
@@ -26,7 +27,8 @@ type pendingVersion struct {
 //
 // Of the versions whose entries have expired it has those that it saw pending, and the last change of each network.
 type pendingIndex struct {
-	replica *Replica
+	replica *replica.Replica
+	tracker *enforcement.Tracker
 
 	mutex sync.Mutex // Taken before Replica.mutex.
 	// state identifies the history that the other fields describe. A snapshot replaces it.
@@ -67,7 +69,7 @@ func (p *pendingIndex) getOldestByHost() map[uint64]*pendingVersion {
 func (p *pendingIndex) updateHosts() {
 	p.replica.ReadLocal(p.synchronizeHosts)
 	for hostID, host := range p.hosts {
-		host.checkedVersion = max(host.checkedVersion, p.replica.tracker.GetAppliedVersion(hostID))
+		host.checkedVersion = max(host.checkedVersion, p.tracker.GetAppliedVersion(hostID))
 		if host.oldest != nil && (host.oldest.version > p.windowStart || !p.isPendingOn(host.oldest, hostID)) {
 			host.previousOldest, host.oldest = host.oldest, nil
 		}
@@ -127,7 +129,7 @@ func (p *pendingIndex) synchronizeHosts(state *intent.State) {
 
 func (p *pendingIndex) isPendingOn(pending *pendingVersion, hostID uint64) bool {
 	return slices.ContainsFunc(pending.unsatisfied, func(requirement intent.Requirement) bool {
-		return requirement.HostID == hostID && p.replica.tracker.GetAppliedVersion(hostID) < requirement.Version
+		return requirement.HostID == hostID && p.tracker.GetAppliedVersion(hostID) < requirement.Version
 	})
 }
 
@@ -157,21 +159,21 @@ func (p *pendingIndex) listLastChanges(isSelected func(*hostProgress) bool) (ver
 	}
 	var requirements []intent.Requirement
 	p.replica.ReadLocal(func(state *intent.State) { requirements = state.ListLastChangeRequirements(hostIDs) })
-	for _, requirement := range p.replica.tracker.ListUnsatisfied(requirements) {
+	for _, requirement := range p.tracker.ListUnsatisfied(requirements) {
 		versions = append(versions, &pendingVersion{version: requirement.Version, unsatisfied: []intent.Requirement{requirement}})
 	}
 	return mergeVersions(versions)
 }
 
-// listOldest returns the oldest pending versions, at most maxPendingChangeCount.
-func (p *pendingIndex) listOldest(list *machineFaultList) []*pendingVersion {
+// listOldest returns the oldest pending versions, at most MaxPendingChangeCount.
+func (p *pendingIndex) listOldest(list *replica.MachineFaultList) []*pendingVersion {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.updateHosts()
 	p.updateListed()
 	p.updateBlocked(list)
 	versions := mergeVersions(slices.Concat(p.listed, p.blocked, p.listLastChanges(func(*hostProgress) bool { return true })))
-	versions = versions[:min(len(versions), maxPendingChangeCount)]
+	versions = versions[:min(len(versions), MaxPendingChangeCount)]
 	for _, pending := range versions {
 		p.replica.ReadLocal(func(state *intent.State) { p.setCommitTime(state, pending) })
 	}
@@ -209,7 +211,7 @@ func (p *pendingIndex) updateListed() {
 	}
 	p.listedVersion = max(p.listedVersion, checkedVersion)
 	for _, previous := range mergeVersions(known) {
-		pending := &pendingVersion{previous.version, previous.commitTime, p.replica.tracker.ListUnsatisfied(previous.unsatisfied)}
+		pending := &pendingVersion{previous.version, previous.commitTime, p.tracker.ListUnsatisfied(previous.unsatisfied)}
 		if pending.version > p.windowStart {
 			p.replica.ReadLocal(func(state *intent.State) { pending.unsatisfied = p.readVersion(state, pending.version).unsatisfied })
 		}
@@ -224,22 +226,22 @@ func (p *pendingIndex) updateListed() {
 		}
 	}
 	p.scanVersions(func() (uint64, bool) {
-		return p.listedVersion, len(p.listed)-unscannedCount < maxPendingChangeCount
+		return p.listedVersion, len(p.listed)-unscannedCount < MaxPendingChangeCount
 	}, func(pending *pendingVersion, _ []intent.Requirement) {
 		p.listedVersion = pending.version
 		p.appendIfPending(pending)
 	})
 }
 
-func (p *pendingIndex) updateBlocked(list *machineFaultList) {
-	if !slices.Equal(p.faults, list.faults) {
-		p.faults, p.blocked, p.blockedVersion = list.faults, nil, 0
+func (p *pendingIndex) updateBlocked(list *replica.MachineFaultList) {
+	if !slices.Equal(p.faults, list.Faults) {
+		p.faults, p.blocked, p.blockedVersion = list.Faults, nil, 0
 	}
 	p.scanVersions(func() (uint64, bool) {
-		return p.blockedVersion, len(p.faults) > 0 && len(p.blocked) < maxPendingChangeCount
+		return p.blockedVersion, len(p.faults) > 0 && len(p.blocked) < MaxPendingChangeCount
 	}, func(pending *pendingVersion, requirements []intent.Requirement) {
 		p.blockedVersion = pending.version
-		if len(list.selectMachineFaults(EnforcementQuery{}, requirements)) > 0 {
+		if len(selectMachineFaults(list, EnforcementQuery{}, requirements)) > 0 {
 			p.blocked = append(p.blocked, &pendingVersion{version: pending.version})
 		}
 	})
@@ -264,7 +266,7 @@ func (p *pendingIndex) scanVersions(
 				if deadline.IsZero() { // The start of the iteration must not take most of each step.
 					deadline = time.Now().Add(max(time.Duration(maxWorkPerLock), time.Since(startTime)))
 				}
-				visitVersion(&pendingVersion{version: version, unsatisfied: p.replica.tracker.ListUnsatisfied(requirements)}, requirements)
+				visitVersion(&pendingVersion{version: version, unsatisfied: p.tracker.ListUnsatisfied(requirements)}, requirements)
 				after, needsMore = getCursor()
 				if !needsMore || after != version || time.Now().After(deadline) {
 					return
@@ -277,24 +279,15 @@ func (p *pendingIndex) scanVersions(
 
 func (p *pendingIndex) readVersion(state *intent.State, version uint64) *pendingVersion {
 	requirements, _ := state.ListRequirements(version) // It fails only for another state, which resets the index.
-	return &pendingVersion{version: version, unsatisfied: p.replica.tracker.ListUnsatisfied(requirements)}
+	return &pendingVersion{version: version, unsatisfied: p.tracker.ListUnsatisfied(requirements)}
 }
 
 // setCommitTime prefers the time at which this process saw the commit, which does not depend on another replica's clock.
 func (p *pendingIndex) setCommitTime(state *intent.State, pending *pendingVersion) {
 	if pending.commitTime.IsZero() && len(pending.unsatisfied) > 0 {
-		pending.commitTime = p.replica.tracker.GetCommitTime(pending.unsatisfied[0].HostID, pending.version)
+		pending.commitTime = p.tracker.GetCommitTime(pending.unsatisfied[0].HostID, pending.version)
 	}
 	if pending.commitTime.IsZero() {
-		pending.commitTime = estimateCommitTime(state, pending.version)
+		pending.commitTime = replica.EstimateCommitTime(state, pending.version)
 	}
-}
-
-// estimateCommitTime converts the time in the history to the monotonic clock. It returns the current time if that is unknown.
-func estimateCommitTime(state *intent.State, version uint64) time.Time {
-	proposalTime := state.GetCommitTime(version)
-	if proposalTime.IsZero() {
-		return time.Now()
-	}
-	return time.Now().Add(min(0, proposalTime.Sub(wallclock.Now())))
 }

@@ -1,55 +1,43 @@
-package replica
+// Package restore reports how a restored state differs from the tables by which the switches still forward.
+package restore
 
 import (
 	"cmp"
 	"context"
 	"slices"
-	"time"
 
 	"norvale.example/fabric/client"
-	"norvale.example/fabric/internal/controller/consensus"
 	"norvale.example/fabric/internal/controller/enforcement"
 	"norvale.example/fabric/internal/controller/intent"
+	"norvale.example/fabric/internal/controller/replica"
+	"norvale.example/fabric/internal/controller/replica/diagnostics"
+	"norvale.example/fabric/internal/wire/pki"
 )
 
-const (
-	maxConcurrentQueries = 64
-	// dialGracePeriod exceeds the time in which a running switch leaves a stopped replica and reaches a running one.
-	dialGracePeriod = 2 * time.Second
-)
-
-// SupersedeFormerReplicas permanently stops the replicas of the cluster whose backup was restored, under the conditions of
-// consensus.Node.SupersedeFormerMembers.
-func (r *Replica) SupersedeFormerReplicas(ctx context.Context, isForced bool, preconditions ...func() error) (
-	consensus.SupersessionResult, error,
-) {
-	defer r.machines.restartGracePeriod()
-	return r.node.SupersedeFormerMembers(ctx, consensus.SupersessionOptions{
-		IsForced: isForced, HasSwitchContact: r.hasFormerSwitchContact, Preconditions: preconditions,
-	})
+// A Reporter compares a replica's state with the switches' tables. It is safe for concurrent use.
+type Reporter struct {
+	replica     *replica.Replica
+	tracker     *enforcement.Tracker
+	switches    *diagnostics.Client
+	credentials *pki.Credentials
+	tables      tableCollector
 }
 
-// hasFormerSwitchContact reports whether a machine of the backup has dialed this replica, or is connected to any.
-func (r *Replica) hasFormerSwitchContact() bool {
-	r.mutex.RLock()
-	defer r.mutex.RUnlock()
-	for host := range r.state.Hosts() {
-		earlyMachine, _ := r.earlyMachines.Load(host.ID)
-		if isHostFromBackup(r.state, host) && (earlyMachine == host.GetMachine() || r.isConnected(host.ID)) {
-			return true
-		}
+// NewReporter returns a reporter that answers only while Run runs. credentials verify the former certificates of enrolling machines.
+func NewReporter(source *replica.Replica, switches *diagnostics.Client, credentials *pki.Credentials) *Reporter {
+	return &Reporter{
+		replica: source, tracker: source.Tracker(), switches: switches, credentials: credentials,
+		tables: tableCollector{replica: source, switches: switches, requests: make(chan chan<- collectedTables)},
 	}
-	return r.hasFormerSwitchDialed.Load()
 }
 
-// isHostFromBackup is false for a host that has enrolled since the last restore, as in a rehearsal with its own switches.
-func isHostFromBackup(state *intent.State, host *intent.Host) bool {
-	restore, _ := state.GetLastRestore()
-	return max(host.CreatedVersion, host.EnrolledVersion) < restore.Version
-}
+// Run collects the switches' tables until ctx ends.
+func (r *Reporter) Run(ctx context.Context) { r.tables.run(ctx) }
 
-func (m *machineMonitor) restartGracePeriod() {
-	m.graceEndTime.Store(new(time.Now().Add(dialGracePeriod)))
+// hostTables holds the tables of one machine, and the origin of the installed one.
+type hostTables struct {
+	diagnostics.HostTables
+	origin intent.TableOrigin
 }
 
 // A namedMachine is a host's machine or an unregistered one.
@@ -60,7 +48,7 @@ type namedMachine struct {
 }
 
 // GetRestoreImpact returns the hosts and the ports of CompareRestore.
-func (r *Replica) GetRestoreImpact(ctx context.Context) ([]client.HostImpact, []client.DisconnectedPort, error) {
+func (r *Reporter) GetRestoreImpact(ctx context.Context) ([]client.HostImpact, []client.DisconnectedPort, error) {
 	var report client.RestoreReport
 	err := r.CompareRestore(ctx, &report)
 	return report.Hosts, report.DisconnectedPorts, err
@@ -68,17 +56,14 @@ func (r *Replica) GetRestoreImpact(ctx context.Context) ([]client.HostImpact, []
 
 // CompareRestore adds to report what the state differs in from the table of every known machine. While the restore is
 // held, it first commits a machine fault for each unregistered machine that those tables name.
-func (r *Replica) CompareRestore(ctx context.Context, report *client.RestoreReport) error {
-	if err := r.node.CheckCompletion(ctx); err != nil { // No unregistered machine is judged until then.
+func (r *Reporter) CompareRestore(ctx context.Context, report *client.RestoreReport) error {
+	if err := r.replica.Consensus().CheckCompletion(ctx); err != nil { // No unregistered machine is evaluated until then.
 		return err
 	}
 	// A release declares stopped the unregistered machines that have not dialed, so the running ones get time for that.
-	select {
-	case <-time.After(time.Until(*r.machines.graceEndTime.Load())):
-	case <-ctx.Done():
-		return ctx.Err()
+	if err := r.replica.WaitForMachines(ctx); err != nil {
+		return err
 	}
-	r.machines.commitObservation(ctx, intent.Observation{Synchronized: r.machines.listSuccessors()})
 	for {
 		machines, tables, err := r.compareMachines(ctx, report)
 		if err != nil {
@@ -91,22 +76,22 @@ func (r *Replica) CompareRestore(ctx context.Context, report *client.RestoreRepo
 			report.RevivedPorts = r.listRevivedPorts(machines, tables, report.DisconnectedPorts)
 			return cmp.Or(r.recordAffectedHosts(ctx, report, machines, sourceIDs), r.addRuleChanges(report, tables))
 		}
-		if err := r.machines.commitMachineFaults(ctx, faults); err != nil {
+		if err := r.replica.CommitMachineFaults(ctx, faults); err != nil {
 			return err
 		}
 	}
 }
 
 // compareMachines sets report.Hosts except for their rules. That list and both results have the same order.
-func (r *Replica) compareMachines(ctx context.Context, report *client.RestoreReport) (machines []namedMachine, _ []hostTables, _ error) {
-	err := r.Read(ctx, func(state *intent.State) error {
+func (r *Reporter) compareMachines(ctx context.Context, report *client.RestoreReport) (machines []namedMachine, _ []hostTables, _ error) {
+	err := r.replica.Read(ctx, func(state *intent.State) error {
 		machines = listMachines(state)
 		return nil
 	})
 	if err != nil {
 		return nil, nil, err
 	}
-	collected, err := r.machines.tables.getTables(ctx)
+	collected, err := r.tables.getTables(ctx)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -118,19 +103,19 @@ func (r *Replica) compareMachines(ctx context.Context, report *client.RestoreRep
 		if table.err != nil {
 			impact.Error = table.err.Error()
 		}
-		tables[i] = r.readTarget(machine.HostID)
+		tables[i].HostTables = r.switches.ReadTarget(machine.HostID)
 		stream, _ := r.tracker.GetStream(machine.HostID)
 		isRunning := stream.IsConnected() || stream.GetState() == enforcement.StreamState_REJECTED
 		impact.BlocksRelease = !machine.isUnregistered && table.version == 0 && table.err != nil && isRunning
 		if table.segments == nil {
 			continue
 		}
-		if err := r.compareInstalled(&tables[i], table.version, table.segments); err != nil {
+		if err := r.switches.CompareInstalled(&tables[i].HostTables, table.version, table.segments); err != nil {
 			return nil, nil, err
 		}
 		tables[i].origin = r.findTableOrigin(table)
 		if !machine.isUnregistered { // A release leaves an unregistered machine's table as it is.
-			impact.AddedEntryCount, impact.RemovedEntryCount = len(tables[i].difference.Missing), len(tables[i].difference.Unexpected)
+			impact.AddedEntryCount, impact.RemovedEntryCount = len(tables[i].Difference.Missing), len(tables[i].Difference.Unexpected)
 		}
 	}
 	return machines, tables, nil

@@ -1,4 +1,4 @@
-package replica
+package agreement
 
 import (
 	"crypto/sha256"
@@ -21,8 +21,8 @@ func (c copyMarker) getPath(directory string) string {
 	return filepath.Join(directory, fmt.Sprintf(copyMarkerFormat, c.clusterID, c.index, sha256.Sum256([]byte(c.recipient))))
 }
 
-func (m *agreementMonitor) loadCopyMarkers() error {
-	directory := m.replica.config.Consensus.Directory
+func (m *Monitor) loadCopyMarkers() error {
+	directory := m.config.Directory
 	files, err := os.ReadDir(directory)
 	if err != nil && !os.IsNotExist(err) {
 		return err
@@ -44,9 +44,16 @@ func (m *agreementMonitor) loadCopyMarkers() error {
 	return nil
 }
 
-func (m *agreementMonitor) addCopyMarker(marker copyMarker) {
+func (m *Monitor) addCopyMarker(marker copyMarker) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.copySources[marker.recipient] = m.replica.transport.Name()
+	m.copySources[marker.recipient] = m.config.Peers.Name()
 	m.copyMarkers[marker] = true
+}
+
+// GetCopySource returns the disputed replica from which replicaName has fetched a snapshot, or "".
+func (m *Monitor) GetCopySource(replicaName string) string {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.copySources[replicaName]
 }

@@ -1,4 +1,4 @@
-package replica
+package restore
 
 import (
 	"cmp"
@@ -16,7 +16,7 @@ import (
 // listDisconnectedPorts returns the installed ports that would not work in the state. tables[i] belongs to
 // machines[i]. A machine's own table counts if it answered with one that is not outdated for the port, and otherwise any other table.
 // sourceIDs has the hosts in whose tables the ports were found.
-func (r *Replica) listDisconnectedPorts(machines []namedMachine, impacts []client.HostImpact, tables []hostTables) (
+func (r *Reporter) listDisconnectedPorts(machines []namedMachine, impacts []client.HostImpact, tables []hostTables) (
 	ports []client.DisconnectedPort, sourceIDs map[uint64]bool,
 ) {
 	sourceIDs = map[uint64]bool{}
@@ -28,11 +28,11 @@ func (r *Replica) listDisconnectedPorts(machines []namedMachine, impacts []clien
 		portID  uint64
 		machine intent.Machine
 	}
-	judged := map[location]bool{}
+	evaluated := map[location]bool{}
 	var restore intent.Restore
-	r.ReadLocal(func(state *intent.State) { restore, _ = state.GetLastRestore() })
+	r.replica.ReadLocal(func(state *intent.State) { restore, _ = state.GetLastRestore() })
 	for tableIndex := range tables {
-		for _, entry := range tables[tableIndex].difference.Unexpected {
+		for _, entry := range tables[tableIndex].Difference.Unexpected {
 			installed, _ := entry.Value.(flowtable.Port) // Another kind of entry has no bindings.
 			if len(installed.Bindings) == 0 || r.hasLaterPortInBackup(entry.NetworkID, installed.ID, &tables[tableIndex]) {
 				continue
@@ -43,17 +43,17 @@ func (r *Replica) listDisconnectedPorts(machines []namedMachine, impacts []clien
 				hasOwnTable := isKnown && impacts[index].Error == "" && impacts[index].InstalledVersion != 0 &&
 					!r.hasLaterPortInBackup(entry.NetworkID, installed.ID, &tables[index])
 				// A change during the hold overwrites the version that hasLaterPortInBackup needs.
-				if version := impacts[tableIndex].InstalledVersion; judged[key] || hasOwnTable && index != tableIndex ||
+				if version := impacts[tableIndex].InstalledVersion; evaluated[key] || hasOwnTable && index != tableIndex ||
 					version < restore.BackupVersion && tables[tableIndex].origin != intent.OriginLost &&
 						hasLeftInLaterTable(tables, version, entry.NetworkID, installed.ID, binding.HostID) {
 					continue
 				}
-				judged[key] = true
+				evaluated[key] = true
 				port := client.DisconnectedPort{ID: installed.ID, Network: entry.Network, Host: binding.TunnelAddress.String()}
 				if isKnown {
 					port.Host = machines[index].name
 				}
-				r.ReadLocal(func(state *intent.State) {
+				r.replica.ReadLocal(func(state *intent.State) {
 					describePort(&port, state, state.FindPort(entry.NetworkID, installed.ID), installed, binding)
 				})
 				if port.Change != "" {
@@ -69,18 +69,19 @@ func (r *Replica) listDisconnectedPorts(machines []namedMachine, impacts []clien
 }
 
 // hasLaterPortInBackup reports whether table has only missed a change or the deletion of the port that the restore has kept.
-func (r *Replica) hasLaterPortInBackup(networkID, portID uint64, table *hostTables) bool {
-	r.mutex.RLock()
-	defer r.mutex.RUnlock()
-	if port := r.state.FindPort(networkID, portID); port != nil {
-		return table.hasMissedVersion(r.state, port.Version)
-	}
-	// The creation of a port in a table of another origin may have been lost.
-	return table.origin == intent.OriginBackup && table.hasMissedVersion(r.state, r.state.GetLastNetworkChange(networkID))
+func (r *Reporter) hasLaterPortInBackup(networkID, portID uint64, table *hostTables) (hasLaterPort bool) {
+	r.replica.ReadLocal(func(state *intent.State) {
+		if port := state.FindPort(networkID, portID); port != nil {
+			hasLaterPort = table.hasMissedVersion(state, port.Version)
+		} else { // The creation of a port in a table of another origin may have been lost.
+			hasLaterPort = table.origin == intent.OriginBackup && table.hasMissedVersion(state, state.GetLastNetworkChange(networkID))
+		}
+	})
+	return hasLaterPort
 }
 
 func (t *hostTables) findInstalledPort(networkID, portID uint64) (port flowtable.Port, isFound bool) {
-	if segment := t.installed[networkID]; segment != nil {
+	if segment := t.Installed[networkID]; segment != nil {
 		if entry, exists := segment.Get(flowtable.Key{Kind: flowtable.KindPort, ID: portID}); exists {
 			value, _ := entry.Decode()
 			port, isFound = value.(flowtable.Port)
@@ -92,7 +93,7 @@ func (t *hostTables) findInstalledPort(networkID, portID uint64) (port flowtable
 // hasLeftInLaterTable reports whether the latest table with the port follows tableVersion, and does not bind it to hostID.
 func hasLeftInLaterTable(tables []hostTables, tableVersion, networkID, portID, hostID uint64) (hasLeft bool) {
 	for index := range tables {
-		version := tables[index].difference.InstalledVersion
+		version := tables[index].Difference.InstalledVersion
 		if version <= tableVersion {
 			continue
 		}
@@ -166,9 +167,9 @@ func findBindingHost(state *intent.State, restored *intent.Port, binding flowtab
 
 // recordAffectedHosts commits sourceIDs, because another replica process may lack their tables. If
 // this one lacks the table of such a host, that host blocks the release.
-func (r *Replica) recordAffectedHosts(ctx context.Context, report *client.RestoreReport, machines []namedMachine, sourceIDs map[uint64]bool) error {
+func (r *Reporter) recordAffectedHosts(ctx context.Context, report *client.RestoreReport, machines []namedMachine, sourceIDs map[uint64]bool) error {
 	var observation intent.Observation
-	r.ReadLocal(func(state *intent.State) {
+	r.replica.ReadLocal(func(state *intent.State) {
 		for i, machine := range machines {
 			switch {
 			case !state.IsRestoreHeld() || !state.HasLevel(intent.Level3):
@@ -179,7 +180,7 @@ func (r *Replica) recordAffectedHosts(ctx context.Context, report *client.Restor
 			}
 		}
 	})
-	if len(observation.AffectedHostIDs) > 0 && !r.machines.commitCommand(ctx, intent.Command{Observation: &observation}) {
+	if len(observation.AffectedHostIDs) > 0 && !r.replica.TryCommit(ctx, intent.Command{Observation: &observation}) {
 		return fmt.Errorf("%w: the hosts with disconnected ports could not be recorded", consensus.ErrRefused)
 	}
 	return nil

@@ -1,20 +1,16 @@
-package replica
+package status
 
 import (
 	"cmp"
 	"context"
-	"errors"
-	"fmt"
 	"slices"
 	"strings"
 	"time"
 
 	"norvale.example/fabric/client"
 	"norvale.example/fabric/internal/controller/intent"
+	"norvale.example/fabric/internal/controller/replica"
 )
-
-// ErrUnknownHost means that no registered host has the given name.
-var ErrUnknownHost = errors.New("unknown host")
 
 // An EnforcementQuery asks where a version is pending.
 type EnforcementQuery struct {
@@ -61,7 +57,7 @@ func listRequirements(state *intent.State, query EnforcementQuery) (requirements
 }
 
 func selectHostRequirements(state *intent.State, query EnforcementQuery, requirements []intent.Requirement) ([]intent.Requirement, error) {
-	host, err := findHost(state, query.Host)
+	host, err := replica.FindHost(state, query.Host)
 	if err == nil {
 		return slices.DeleteFunc(requirements, func(requirement intent.Requirement) bool { return requirement.HostID != host.ID }), nil
 	}
@@ -73,8 +69,8 @@ func selectHostRequirements(state *intent.State, query EnforcementQuery, require
 
 // selectMachineFaults returns the machine faults that keep a query with the given requirements pending. A clone receives only its
 // host's segments, whereas the table of a diverged or unregistered machine is unknown.
-func (l *machineFaultList) selectMachineFaults(query EnforcementQuery, requirements []intent.Requirement) (selected []intent.MachineFault) {
-	for _, fault := range l.faults {
+func selectMachineFaults(list *replica.MachineFaultList, query EnforcementQuery, requirements []intent.Requirement) (selected []intent.MachineFault) {
+	for _, fault := range list.Faults {
 		isAffected := fault.Reason != intent.ReasonDuplicate ||
 			slices.ContainsFunc(requirements, func(requirement intent.Requirement) bool { return requirement.HostID == fault.HostID })
 		if isAffected && (query.Host == "" || query.Host == fault.HostName) {
@@ -84,20 +80,13 @@ func (l *machineFaultList) selectMachineFaults(query EnforcementQuery, requireme
 	return selected
 }
 
-func findHost(state *intent.State, name string) (*intent.Host, error) {
-	if host := state.FindHost(name); host != nil {
-		return host, nil
-	}
-	return nil, fmt.Errorf("%w: name=%q", ErrUnknownHost, name)
-}
-
-func (r *Replica) listPendingHosts(
-	query EnforcementQuery, requirements []intent.Requirement, versions appliedVersions,
+func (r *Reader) listPendingHosts(
+	query EnforcementQuery, requirements []intent.Requirement, versions replica.AppliedVersions,
 ) []client.PendingHost {
 	unsatisfied := r.tracker.ListUnsatisfied(requirements)
 	pending := make([]client.PendingHost, 0, len(unsatisfied))
 	listed, listedHostIDs := map[intent.Machine]bool{}, map[uint64]bool{}
-	for _, fault := range r.machines.published.Load().selectMachineFaults(query, requirements) {
+	for _, fault := range selectMachineFaults(r.replica.GetMachineFaults(), query, requirements) {
 		if fault.Reason != intent.ReasonUnregistered {
 			listedHostIDs[fault.HostID] = true
 		}
@@ -106,12 +95,12 @@ func (r *Replica) listPendingHosts(
 			pending = append(pending, client.PendingHost{Host: fault.HostName, Reason: fault.Reason})
 		}
 	}
-	r.ReadLocal(func(state *intent.State) {
+	r.replica.ReadLocal(func(state *intent.State) {
 		for _, requirement := range unsatisfied {
 			if host := state.GetHostByID(requirement.HostID); host != nil && !listed[host.GetMachine()] && !listedHostIDs[host.ID] {
 				stream, _ := r.tracker.GetStream(host.ID)
 				pending = append(pending, client.PendingHost{
-					Host: host.Name, AppliedVersion: versions.getVersion(host.ID), Reason: stream.GetReason(),
+					Host: host.Name, AppliedVersion: versions.GetVersion(host.ID), Reason: stream.GetReason(),
 				})
 				if query.isFromTenant() {
 					return

@@ -1,0 +1,19 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+
+	"norvale.example/fabric/internal/controller/intent"
+)
+
+// ErrUnknownHost means that no registered host has the given name.
+var ErrUnknownHost = errors.New("unknown host")
+
+// FindHost returns the named host, or an error that wraps ErrUnknownHost.
+func FindHost(state *intent.State, name string) (*intent.Host, error) {
+	if host := state.FindHost(name); host != nil {
+		return host, nil
+	}
+	return nil, fmt.Errorf("%w: name=%q", ErrUnknownHost, name)
+}
