@@ -29,7 +29,7 @@ type AccountKey struct {
 	// IsReadOnly selects the trusted account of read-only tokens, whose reads must not delay those of administrators.
 	IsReadOnly bool
 	// IsForNotices selects the account of the work that other tenants' peering requests cause in Tenant's watches. It never makes
-	// Tenant flood, and uses the lanes of flooding accounts while it is heavy.
+	// Tenant flood, and uses the queues of flooding accounts while it is heavy.
 	IsForNotices bool
 }
 
@@ -70,9 +70,9 @@ type account struct {
 	exemptionStartTime time.Time
 
 	// activeCost is the predicted cost of the activeCount requests in progress.
-	activeCount int
-	activeCost  time.Duration
-	queue       []*Ticket
+	activeCount    int
+	activeCost     time.Duration
+	waitingTickets []*Ticket
 	// activeExemptCount is a part of activeCount.
 	activeExemptCount int
 	// isFlooding is the tenant's state at updateTime. It is false for a trusted account. See also IsForNotices.
@@ -93,7 +93,7 @@ func (a *account) applyDecay(now time.Time) {
 	meanDecay := 1.0
 	if a.isFlooding { // Neither refusals nor waiting make a request cheaper.
 		meanDecay = usageDecay
-	} else if len(a.queue) == 0 {
+	} else if len(a.waitingTickets) == 0 {
 		meanDecay = costDecay
 	}
 	a.meanCost, a.meanBulkCost = time.Duration(float64(a.meanCost)*meanDecay), time.Duration(float64(a.meanBulkCost)*meanDecay)

@@ -10,7 +10,7 @@ import (
 	"norvale.example/fabric/internal/testutil"
 )
 
-func TestTenantsThatStartAtOnceDoNotSaturateALane(t *testing.T) {
+func TestTenantsThatStartAtOnceDoNotSaturateAQueue(t *testing.T) {
 	const period, cost = 100 * time.Millisecond, time.Millisecond
 	var totalCost time.Duration
 	synctest.Test(t, func(t *testing.T) {

@@ -3,7 +3,7 @@ package admission
 import "time"
 
 // The mean cost of a flooding account hardly decays, and includes the hosts that its changes reach. It can therefore send a
-// revocation to a lane that any flooding tenant can close for minutes. So an account that sends few small requests passes the lanes.
+// revocation to a queue that any flooding tenant can close for minutes. So an account that sends few small requests passes the queues.
 
 const (
 	// Above maxExemptRate attempts a second, refused ones included, an account gets exemptions only for revocations,
@@ -27,28 +27,28 @@ func (ticket *Ticket) countExemptAttempt() {
 }
 
 // tryAdmitExempt admits a ticket that tryAdmit has refused. Exempt requests have priority within the share of the small
-// flooding lane: exemptLane bounds them by that share, and their cost is deducted from it.
+// flooding queue: exemptQueue bounds them by that share, and their cost is deducted from it.
 //
-// A revocation that is retried above maxExemptRate uses revocationLane instead. That counts all exempt requests, so it admits only
-// what those of exemptLane leave of the share.
+// A revocation that is retried above maxExemptRate uses revocationQueue instead. That counts all exempt requests, so it admits only
+// what those of exemptQueue leave of the share.
 func (t *Throttle) tryAdmitExempt(ticket *Ticket, now time.Time) bool {
 	owner := ticket.owner
-	count, lanes := owner.exemptAttemptCount, []*lane{&t.exemptLane, &t.revocationLane}
+	count, queues := owner.exemptAttemptCount, []*queue{&t.exemptQueue, &t.revocationQueue}
 	if count > maxExemptAttemptCount && ticket.request.IsRevocation {
-		count, lanes = owner.exemptionCount+1, lanes[1:]
+		count, queues = owner.exemptionCount+1, queues[1:]
 	}
 	if !ticket.isExemptible() || count > maxExemptAttemptCount ||
-		owner.activeCount >= maxActiveCount || now.Before(owner.exemptionStartTime) || lanes[0].openTime.After(now) {
+		owner.activeCount >= maxActiveCount || now.Before(owner.exemptionStartTime) || queues[0].openTime.After(now) {
 		return false
 	}
 	owner.activeExemptCount++
 	owner.exemptionCount++
-	smallLane := t.selectLane(owner, 0, heavyLoad)
-	for _, charged := range append(lanes, smallLane) {
-		charged.laneKey = smallLane.laneKey
+	smallQueue := t.selectQueue(owner, 0, heavyLoad)
+	for _, charged := range append(queues, smallQueue) {
+		charged.queueKey = smallQueue.queueKey
 		charged.addCost(min(ticket.cost, minStallCost), len(t.floodingEndTimes), now)
 	}
-	ticket.lane, ticket.isExempt = nil, true
+	ticket.queue, ticket.isExempt = nil, true
 	ticket.markActive()
 	return true
 }

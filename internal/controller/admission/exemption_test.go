@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestExemptionsFromAClosedLaneAreBounded(t *testing.T) {
+func TestExemptionsFromAClosedQueueAreBounded(t *testing.T) {
 	const duration, wideCost = 8 * time.Second, 10 * time.Millisecond
 	for name, test := range map[string]struct {
 		tenantCount, rate  int

@@ -6,14 +6,14 @@ const (
 	// floodingPeriod is the time for which a tenant floods after it has sent more than it could be served.
 	floodingPeriod         = 10 * time.Second
 	floodingReportInterval = time.Second
-	// The tenants that do not flood may use 1/totalSlowdown of a core in all lanes together, and totalOverdraft of future time.
+	// The tenants that do not flood may use 1/totalSlowdown of a core in all queues together, and totalOverdraft of future time.
 	totalSlowdown  = 4
 	totalOverdraft = time.Second
 	// Above heavyRequestRate per second, each request of a tenant adds heavyRequestCost to that total, or less if its rate limit
-	// would then exceed the share of one lane.
+	// would then exceed the share of one queue.
 	heavyRequestRate = 100
 	heavyRequestCost = 100 * time.Microsecond
-	// The lanes are contended while contendedAccountCount accounts wait that do not flood.
+	// The queues are contended while contendedAccountCount accounts wait that do not flood.
 	contendedAccountCount = 3
 	// A stall is a transaction that occupies the applier for over minStallCost. Beyond stallAllowance, a tenant's stalls get
 	// 1/maxStallSlowdown of the time, which other tenants' 99th percentile does not show.
@@ -90,12 +90,12 @@ func (t *Throttle) CountRequest(tenant string, rateLimit int) (isFlooding bool) 
 	owner := t.getAccount(AccountKey{Tenant: tenant, Class: ClassRead}, now)
 	owner.requestCount++
 	if owner.requestCount > heavyRequestRate*costTimeConstant.Seconds() {
-		t.addTotalCost(owner, min(heavyRequestCost, time.Second/laneSlowdown/time.Duration(rateLimit)), true, now)
+		t.addTotalCost(owner, min(heavyRequestCost, time.Second/queueSlowdown/time.Duration(rateLimit)), true, now)
 	}
 	return owner.isFlooding
 }
 
-// addTotalCost makes a tenant flood that was already heavy, if the share of all lanes together is used up.
+// addTotalCost makes a tenant flood that was already heavy, if the share of all queues together is used up.
 func (t *Throttle) addTotalCost(owner *account, cost time.Duration, wasHeavy bool, now time.Time) {
 	if owner.key.IsTrusted || owner.isFlooding {
 		return
@@ -111,7 +111,7 @@ func (t *Throttle) addTotalCost(owner *account, cost time.Duration, wasHeavy boo
 // tenants start at once, that shows the flooding ones before they have used up any share.
 func (t *Throttle) addsToContention(ticket *Ticket) bool {
 	owner := ticket.owner
-	if owner.key.IsTrusted || ticket.cost <= LargeCost || len(owner.queue) == 0 && owner.load+owner.activeCost <= heavyLoad {
+	if owner.key.IsTrusted || ticket.cost <= LargeCost || len(owner.waitingTickets) == 0 && owner.load+owner.activeCost <= heavyLoad {
 		return false
 	}
 	waitingCount := 0
@@ -123,14 +123,14 @@ func (t *Throttle) addsToContention(ticket *Ticket) bool {
 	return waitingCount >= contendedAccountCount
 }
 
-// exceedsShare reports whether the ticket waits because a tenant's own tokens have helped to use up the share of its lane.
+// exceedsShare reports whether the ticket waits because a tenant's own tokens have helped to use up the share of its queue.
 // A sender that awaits each response is never refused, so only this shows that it floods. Ordinary requests do not
 // count, so a tenant that returns below its rate limits recovers.
 func (ticket *Ticket) exceedsShare(now time.Time) bool {
 	owner := ticket.owner
-	if owner.key.IsTrusted || ticket.lane == nil || ticket.cost <= freeCost {
+	if owner.key.IsTrusted || ticket.queue == nil || ticket.cost <= freeCost {
 		return false
 	}
-	// The work in progress is not yet charged, so a saturated lane can appear open by up to one window.
-	return (owner.isFlooding || owner.load > heavyLoad) && ticket.lane.getDelay(owner, now) > -laneWindow*laneSlowdown
+	// The work in progress is not yet charged, so a saturated queue can appear open by up to one window.
+	return (owner.isFlooding || owner.load > heavyLoad) && ticket.queue.getDelay(owner, now) > -queueWindow*queueSlowdown
 }

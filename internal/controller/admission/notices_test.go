@@ -27,8 +27,8 @@ func TestNoticesArePacedWithoutMakingTheirTargetFlood(t *testing.T) {
 			watchDelay += measureWait(admission.AccountKey{Tenant: "acme", Class: admission.ClassRead, IsForNotices: true})
 			require.False(t, throttle.IsFlooding("acme"))
 		}
-		require.Greater(t, watchDelay, 4*time.Second, "notices must not exceed the share of a lane")
-		for range 50 { // The account becomes heavy, and the share of its lane is unused.
+		require.Greater(t, watchDelay, 4*time.Second, "notices must not exceed the share of a queue")
+		for range 50 { // The account becomes heavy, and the share of its queue is unused.
 			require.Zero(t, measureWait(admission.AccountKey{Tenant: "acme", Class: admission.ClassRead}))
 		}
 		testutil.ExpectKnownBug(t, "foreign-peering-requests-throttle-watcher", watchDelay == 0)

@@ -31,7 +31,7 @@ func TestLargeWritesDoNotFollowAStallAtOnce(t *testing.T) {
 			_, err = s.Acquire(t.Context(), test.request)
 			require.NoError(t, err)
 			require.Equal(t, test.isPaused, time.Since(startTime) > 0, name)
-			require.LessOrEqual(t, time.Since(startTime), laneSlowdown*stallingCost, name)
+			require.LessOrEqual(t, time.Since(startTime), queueSlowdown*stallingCost, name)
 			require.False(t, s.IsFlooding("first"), name)
 		})
 	}

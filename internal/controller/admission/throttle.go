@@ -27,7 +27,7 @@ const (
 	minUsage      = 10 * time.Microsecond
 )
 
-// A Throttle admits the small requests of light accounts at once. All other requests pass through a lane, which
+// A Throttle admits the small requests of light accounts at once. All other requests pass through a queue, which
 // bounds their share of time and the work ahead of a light request. The account with the lowest usage goes first.
 // The zero value is ready to use.
 type Throttle struct {
@@ -36,11 +36,11 @@ type Throttle struct {
 
 	mutex    sync.Mutex
 	accounts map[AccountKey]*account
-	// waitingAccounts holds the accounts whose queue is not empty.
+	// waitingAccounts holds the accounts that have waiting tickets.
 	waitingAccounts     []*account
-	lanes               map[laneKey]*lane
-	exemptLane          lane
-	revocationLane      lane
+	queues              map[queueKey]*queue
+	exemptQueue         queue
+	revocationQueue     queue
 	floodingEndTimes    map[string]time.Time
 	totalCosts          [classCount]time.Duration
 	lastLightWriteTime  time.Time
@@ -65,8 +65,8 @@ type Request struct {
 	IsRevocation bool
 }
 
-// MaxEstimate is an estimate above which a request is certain to run alone in its lane.
-const MaxEstimate = 2 * laneWindow
+// MaxEstimate is an estimate above which a request is certain to run alone in its queue.
+const MaxEstimate = 2 * queueWindow
 
 // AddEstimate makes r stand for one more transaction. A trusted batch of ordinary transactions is small at any length.
 func (r *Request) AddEstimate(estimate time.Duration) {
@@ -81,15 +81,15 @@ type Ticket struct {
 	request  Request
 	throttle *Throttle
 	owner    *account
-	// lane is nil for a small request of a light account.
-	lane                                         *lane
+	// queue is nil for a small request of a light account.
+	queue                                        *queue
 	cost, previousMeanCost, previousMeanBulkCost time.Duration
 	// admitted is closed when a ticket that waited is admitted.
 	admitted chan struct{}
 	isExempt bool
 }
 
-// Acquire waits until request may start. It returns ErrThrottled at once if the pause of its lane or the account's earlier
+// Acquire waits until request may start. It returns ErrThrottled at once if the pause of its queue or the account's earlier
 // requests would outlast throttleTimeout. The caller must release the ticket after the work has been charged.
 func (t *Throttle) Acquire(ctx context.Context, request Request) (*Ticket, error) {
 	ticket, err := t.admitOrEnqueue(request)
@@ -101,12 +101,12 @@ func (t *Throttle) Acquire(ctx context.Context, request Request) (*Ticket, error
 		return ticket, nil
 	case <-ctx.Done():
 	case <-time.After(throttleTimeout):
-		// After a pause of the process, this timer may fire before that of scheduleDispatch although the lane is open.
+		// After a pause of the process, this timer may fire before that of scheduleDispatch although the queue is open.
 		t.mutex.Lock()
 		t.dispatchTickets()
 		t.mutex.Unlock()
 	}
-	if t.removeFromQueue(ticket) {
+	if t.removeWaitingTicket(ticket) {
 		return nil, ErrThrottled
 	}
 	return ticket, nil
@@ -127,16 +127,16 @@ func (ticket *Ticket) Release() {
 		ticket.owner.meanCost = min(ticket.owner.meanCost, ticket.previousMeanCost)
 		ticket.owner.meanBulkCost = min(ticket.owner.meanBulkCost, ticket.previousMeanBulkCost)
 	}
-	if ticket.lane != nil {
-		ticket.lane.activeCost -= ticket.cost
+	if ticket.queue != nil {
+		ticket.queue.activeCost -= ticket.cost
 	}
-	if ticket.lane != nil || len(ticket.owner.queue) > 0 {
+	if ticket.queue != nil || len(ticket.owner.waitingTickets) > 0 {
 		t.dispatchTickets()
 	}
 }
 
 // Charge records the cost of one request. It needs no ticket: a replica also applies what other replicas admitted.
-// It reports whether the cost counts against the share of a lane.
+// It reports whether the cost counts against the share of a queue.
 func (t *Throttle) Charge(key AccountKey, cost time.Duration) (isPaced bool) {
 	return t.addCharge(key, cost, false)
 }
@@ -156,7 +156,7 @@ func (t *Throttle) ResetTenant(tenant string) {
 			key.Tenant, key.Class = tenant, class
 			if a := t.accounts[key]; a != nil {
 				*a = account{
-					key: key, updateTime: a.updateTime, queue: a.queue,
+					key: key, updateTime: a.updateTime, waitingTickets: a.waitingTickets,
 					activeCount: a.activeCount, activeCost: a.activeCost, activeExemptCount: a.activeExemptCount,
 				}
 			}
@@ -172,15 +172,15 @@ func (t *Throttle) addCharge(key AccountKey, cost time.Duration, isBulk bool) (i
 	owner.addCost(cost, isBulk)
 	t.totalCosts[key.Class] += cost
 	loadCost, floodingCount := owner.getLoadCost(cost), len(t.floodingEndTimes)
-	switch paced := t.selectLane(owner, loadCost, owner.load); {
+	switch paced := t.selectQueue(owner, loadCost, owner.load); {
 	case paced == nil && key.Class == ClassWrite:
 		t.lastLightWriteTime = now
 	case paced != nil && t.isPaced(owner, now):
 		paced.addCost(loadCost, floodingCount, now)
 		t.stallPause.recordCost(paced, loadCost, now)
 		t.addTotalCost(owner, loadCost, owner.load-loadCost > heavyLoad, now)
-		// Large requests among many small ones are admitted as small, so the lane that admits them must pause too.
-		if admitting := t.selectLane(owner, owner.meanCost, owner.load); !isBulk && admitting != nil && admitting.size < paced.size {
+		// Large requests among many small ones are admitted as small, so the queue that admits them must pause too.
+		if admitting := t.selectQueue(owner, owner.meanCost, owner.load); !isBulk && admitting != nil && admitting.size < paced.size {
 			admitting.addCost(loadCost, floodingCount, now)
 		}
 		return true
@@ -193,30 +193,30 @@ func (t *Throttle) isPaced(owner *account, now time.Time) bool {
 	return owner.key.Class == ClassRead || owner.isFlooding || now.Sub(t.lastLightWriteTime) < contentionPeriod
 }
 
-// selectLane returns nil if a request that raises its account's load to load needs no lane.
-func (t *Throttle) selectLane(owner *account, cost, load time.Duration) *lane {
-	key := laneKey{class: owner.key.Class, isFlooding: owner.isFlooding, isTrusted: owner.key.IsTrusted, isReadOnly: owner.key.IsReadOnly}
+// selectQueue returns nil if a request that raises its account's load to load needs no queue.
+func (t *Throttle) selectQueue(owner *account, cost, load time.Duration) *queue {
+	key := queueKey{class: owner.key.Class, isFlooding: owner.isFlooding, isTrusted: owner.key.IsTrusted, isReadOnly: owner.key.IsReadOnly}
 	if cost > LargeCost {
 		key.size = sizeLarge
 	} else if load <= idleLoad || load <= heavyLoad && !owner.isFlooding {
 		return nil
 	}
-	if t.lanes[key] == nil {
-		t.lanes[key] = &lane{laneKey: key}
+	if t.queues[key] == nil {
+		t.queues[key] = &queue{queueKey: key}
 	}
-	return t.lanes[key]
+	return t.queues[key]
 }
 
 func (t *Throttle) getAccount(key AccountKey, now time.Time) *account {
 	if t.accounts == nil {
-		t.accounts, t.lanes = map[AccountKey]*account{}, map[laneKey]*lane{}
+		t.accounts, t.queues = map[AccountKey]*account{}, map[queueKey]*queue{}
 	}
 	if now.After(t.nextSweepTime) {
 		t.nextSweepTime = now.Add(sweepInterval)
 		maps.DeleteFunc(t.floodingEndTimes, func(_ string, endTime time.Time) bool { return !endTime.After(now) })
 		maps.DeleteFunc(t.accounts, func(_ AccountKey, candidate *account) bool {
 			candidate.applyDecay(now)
-			return candidate.usage < minUsage && candidate.activeCount == 0 && len(candidate.queue) == 0
+			return candidate.usage < minUsage && candidate.activeCount == 0 && len(candidate.waitingTickets) == 0
 		})
 	}
 	owner := t.accounts[key]
@@ -241,10 +241,10 @@ func (t *Throttle) admitOrEnqueue(request Request) (*Ticket, error) {
 	owner := t.getAccount(request.AccountKey, now)
 	ticket := &Ticket{request: request, throttle: t, owner: owner}
 	ticket.countExemptAttempt()
-	if len(owner.queue) == 0 && (t.tryAdmit(ticket, now) || t.tryAdmitExempt(ticket, now)) {
+	if len(owner.waitingTickets) == 0 && (t.tryAdmit(ticket, now) || t.tryAdmitExempt(ticket, now)) {
 		return ticket, nil
 	}
-	t.assignLane(ticket)
+	t.assignQueue(ticket)
 	if !request.IsForNotices && (ticket.exceedsShare(now) || t.addsToContention(ticket)) {
 		t.markFlooding(request.Tenant, now.Add(floodingPeriod))
 	}
@@ -252,28 +252,28 @@ func (t *Throttle) admitOrEnqueue(request Request) (*Ticket, error) {
 		owner.refusalCount++
 		return nil, ErrThrottled
 	}
-	t.stallPause.chargeWait(ticket.lane, now)
-	if len(owner.queue) == 0 {
+	t.stallPause.chargeWait(ticket.queue, now)
+	if len(owner.waitingTickets) == 0 {
 		t.waitingAccounts = append(t.waitingAccounts, owner)
 	}
 	ticket.admitted = make(chan struct{})
-	owner.queue = append(owner.queue, ticket)
+	owner.waitingTickets = append(owner.waitingTickets, ticket)
 	t.scheduleDispatch()
 	return ticket, nil
 }
 
 func (t *Throttle) isTimeoutExpected(ticket *Ticket, now time.Time) bool {
-	queueDelay := time.Duration(len(ticket.owner.queue)) * ticket.cost
+	queueDelay := time.Duration(len(ticket.owner.waitingTickets)) * ticket.cost
 	if t.isPaced(ticket.owner, now) {
-		queueDelay *= time.Duration(laneSlowdown * len(t.waitingAccounts))
+		queueDelay *= time.Duration(queueSlowdown * len(t.waitingAccounts))
 	}
-	return queueDelay > throttleTimeout/2 || ticket.lane != nil && ticket.lane.getDelay(ticket.owner, now) > throttleTimeout
+	return queueDelay > throttleTimeout/2 || ticket.queue != nil && ticket.queue.getDelay(ticket.owner, now) > throttleTimeout
 }
 
-func (t *Throttle) assignLane(ticket *Ticket) {
+func (t *Throttle) assignQueue(ticket *Ticket) {
 	owner := ticket.owner
 	ticket.cost, ticket.previousMeanCost, ticket.previousMeanBulkCost = owner.predictCost(ticket.request), owner.meanCost, owner.meanBulkCost
-	ticket.lane = t.selectLane(owner, ticket.cost, owner.load+owner.activeCost+ticket.cost)
+	ticket.queue = t.selectQueue(owner, ticket.cost, owner.load+owner.activeCost+ticket.cost)
 }
 
 func (t *Throttle) tryAdmit(ticket *Ticket, now time.Time) bool {
@@ -281,12 +281,12 @@ func (t *Throttle) tryAdmit(ticket *Ticket, now time.Time) bool {
 	if owner.activeCount >= maxActiveCount && !ticket.request.IsTrusted {
 		return false
 	}
-	t.assignLane(ticket)
-	if ticket.lane != nil {
-		if !ticket.lane.canAdmit(ticket, now) || t.mustYield(ticket.lane) || t.stallPause.blocksLane(ticket.lane, now) {
+	t.assignQueue(ticket)
+	if ticket.queue != nil {
+		if !ticket.queue.canAdmit(ticket, now) || t.mustYield(ticket.queue) || t.stallPause.blocksQueue(ticket.queue, now) {
 			return false
 		}
-		ticket.lane.activeCost += ticket.cost
+		ticket.queue.activeCost += ticket.cost
 	}
 	ticket.markActive()
 	return true
@@ -298,12 +298,12 @@ func (ticket *Ticket) markActive() {
 }
 
 // mustYield keeps the large request of a flooding account from running beside that of another account.
-func (t *Throttle) mustYield(l *lane) bool {
-	if !l.isFlooding || l.size != sizeLarge {
+func (t *Throttle) mustYield(q *queue) bool {
+	if !q.isFlooding || q.size != sizeLarge {
 		return false
 	}
 	return slices.ContainsFunc([]bool{false, true}, func(isTrusted bool) bool {
-		other := t.lanes[laneKey{class: l.class, size: sizeLarge, isTrusted: isTrusted}]
+		other := t.queues[queueKey{class: q.class, size: sizeLarge, isTrusted: isTrusted}]
 		return other != nil && other.activeCost > 0
 	})
 }
@@ -315,9 +315,9 @@ func (t *Throttle) dispatchTickets() {
 	}
 	slices.SortStableFunc(t.waitingAccounts, func(a, b *account) int { return cmp.Compare(a.usage+a.activeCost, b.usage+b.activeCost) })
 	for _, owner := range t.waitingAccounts {
-		for len(owner.queue) > 0 && t.tryAdmit(owner.queue[0], now) {
-			close(owner.queue[0].admitted)
-			owner.queue = owner.queue[1:]
+		for len(owner.waitingTickets) > 0 && t.tryAdmit(owner.waitingTickets[0], now) {
+			close(owner.waitingTickets[0].admitted)
+			owner.waitingTickets = owner.waitingTickets[1:]
 		}
 	}
 	t.removeDrainedAccounts()
@@ -325,10 +325,10 @@ func (t *Throttle) dispatchTickets() {
 }
 
 func (t *Throttle) removeDrainedAccounts() {
-	t.waitingAccounts = slices.DeleteFunc(t.waitingAccounts, func(owner *account) bool { return len(owner.queue) == 0 })
+	t.waitingAccounts = slices.DeleteFunc(t.waitingAccounts, func(owner *account) bool { return len(owner.waitingTickets) == 0 })
 }
 
-// scheduleDispatch polls, because lanes open and loads decay without any event.
+// scheduleDispatch polls, because queues open and loads decay without any event.
 func (t *Throttle) scheduleDispatch() {
 	if t.isDispatchScheduled || len(t.waitingAccounts) == 0 {
 		return
@@ -342,16 +342,16 @@ func (t *Throttle) scheduleDispatch() {
 	})
 }
 
-// removeFromQueue returns false if ticket has been admitted.
-func (t *Throttle) removeFromQueue(ticket *Ticket) bool {
+// removeWaitingTicket returns false if ticket has been admitted.
+func (t *Throttle) removeWaitingTicket(ticket *Ticket) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	owner := ticket.owner
-	index := slices.Index(owner.queue, ticket)
+	index := slices.Index(owner.waitingTickets, ticket)
 	if index < 0 {
 		return false
 	}
-	owner.queue = slices.Delete(owner.queue, index, index+1)
+	owner.waitingTickets = slices.Delete(owner.waitingTickets, index, index+1)
 	owner.refusalCount++
 	t.removeDrainedAccounts()
 	return true

@@ -87,9 +87,9 @@ func TestHeavyTenantsTogetherGetBoundedShare(t *testing.T) {
 
 				require.Less(t, share, test.maxShare)
 				require.GreaterOrEqual(t, share, test.minShare)
-				require.LessOrEqual(t, maxLatency, test.cost+laneWindow)
+				require.LessOrEqual(t, maxLatency, test.cost+queueWindow)
 				require.NoError(t, err)
-				require.LessOrEqual(t, largeLatency, largeRequestCost+test.cost+laneWindow)
+				require.LessOrEqual(t, largeLatency, largeRequestCost+test.cost+queueWindow)
 				for index := range servedCounts {
 					require.InDelta(t, servedCounts[0].Load(), servedCounts[index].Load(), 3+0.3*float64(servedCounts[0].Load()), "tenant %d", index)
 				}
@@ -198,7 +198,7 @@ func TestFloodingTenantsShareLessAndRecover(t *testing.T) {
 	})
 }
 
-func TestTenantWithinTheShareOfEachLaneFloodsByTheirSum(t *testing.T) {
+func TestTenantWithinTheShareOfEachQueueFloodsByTheirSum(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var reportCount atomic.Int64
 		throttle := Throttle{ReportFlooding: func(string) { reportCount.Add(1) }}

@@ -19,7 +19,7 @@ func TestFloodingTenantRevokesAfterAnUnforeseenCost(t *testing.T) {
 	f.commit(newRulePut("acme", "first", client.ActionAllow), newRulePut("acme", "second", client.ActionAllow))
 	throttle, token := f.restartWithThrottle(), f.tokens[client.RoleTenant]
 	key := admission.AccountKey{Tenant: "acme"}
-	for range 3 { // Repeated stalls make the tenant flood, and close its lane, for two minutes.
+	for range 3 { // Repeated stalls make the tenant flood, and close its queue, for two minutes.
 		throttle.RecordApplierCost(key, time.Second)
 		throttle.Charge(key, time.Second)
 	}

@@ -6,7 +6,7 @@ import (
 	"norvale.example/fabric/internal/controller/admission"
 )
 
-// The throttle admits a body only after it has arrived, so that a slow sender holds no lane. Tenants that start large uploads at once
+// The throttle admits a body only after it has arrived, so that a slow sender holds no queue. Tenants that start large uploads at once
 // would grow the heap by tenantMemorySize in an instant, and every change would wait for the page faults and garbage collections.
 const (
 	// maxUnpacedBodySize is the largest body that can belong to a small request.
@@ -18,7 +18,7 @@ const (
 func newBodyPacer() *rate.Limiter { return rate.NewLimiter(bodyAllocationRate, maxBodySize) }
 
 // paceBodyBuffer waits until r may replace its full buffer of size bytes with one of nextSize. r must have reserved that memory,
-// which bounds the wait. A flooding tenant has already waited in its own lane.
+// which bounds the wait. A flooding tenant has already waited in its own queue.
 func (r *request) paceBodyBuffer(size, nextSize int64) error {
 	if size <= maxUnpacedBodySize || r.memoryPool != r.server.tenantMemory {
 		return nil

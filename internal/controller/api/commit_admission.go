@@ -17,11 +17,11 @@ import (
 // maxApplyDelay bounds the time for which a proposal with an unknown outcome keeps its slot.
 const maxApplyDelay = time.Minute
 
-// operatorBatchTimeout bounds the wait of an administrator's batch for its lane. The sender's fences and other tenants wait behind it.
+// operatorBatchTimeout bounds the wait of an administrator's batch for its queue. The sender's fences and other tenants wait behind it.
 const operatorBatchTimeout = 20 * time.Millisecond
 
 // admitTransaction waits until operations may be committed or tried. The caller must call release afterwards.
-func (s *server) admitTransaction(r *request, operations []client.Operation) (payer string, release func(), err error) {
+func (s *server) admitTransaction(r *request, operations []client.Operation) (accountName string, release func(), err error) {
 	var work admission.Request
 	var isPreparable bool
 	s.Replica.ReadLocal(func(state *intent.State) {
@@ -59,7 +59,7 @@ func isRevocation(operations []client.Operation) bool {
 	})
 }
 
-// estimateOperations only selects a lane: the applier charges what it has counted.
+// estimateOperations only selects a queue: the applier charges what it has counted.
 func (r *request) estimateOperations(state *intent.State, operations []client.Operation) admission.Request {
 	return admission.Request{
 		AccountKey: admission.AccountKey{Tenant: state.GetPayer(r.actor, operations), Class: admission.ClassWrite, IsTrusted: !r.isFromTenant()},
@@ -71,10 +71,10 @@ func (r *request) estimateOperations(state *intent.State, operations []client.Op
 	}
 }
 
-// getSchedulerKey returns the name under which the scheduler counts the load of payer. Work that concerns no tenant counts for its token,
+// getSchedulerKey returns the name under which the scheduler counts the load of accountName. Work that concerns no tenant counts for its token,
 // so that no other sender's load delays a fence.
-func (r *request) getSchedulerKey(payer string) string {
-	if key := cmp.Or(r.actor.TenantName, payer); key != "" {
+func (r *request) getSchedulerKey(accountName string) string {
+	if key := cmp.Or(r.actor.TenantName, accountName); key != "" {
 		return key
 	}
 	return "/token/" + r.actor.Name
@@ -82,10 +82,10 @@ func (r *request) getSchedulerKey(payer string) string {
 
 // getSlotCost returns the part of the scheduler's CostWindow that a transaction holds. A large one holds it throughout its preparation,
 // when it is not in the commit pipeline, so it must leave room for other senders. The throttle bounds how many are in progress.
-func getSlotCost(payer string, operations []client.Operation) int {
+func getSlotCost(accountName string, operations []client.Operation) int {
 	const largeTransactionsPerWindow = 8
 	cost := getTransactionCost(operations)
-	if payer == "" { // The throttle does not pace it.
+	if accountName == "" { // The throttle does not pace it.
 		return cost
 	}
 	return min(cost, schedulerConfig.CostWindow/largeTransactionsPerWindow)
@@ -106,11 +106,11 @@ func (s *server) acquireThrottle(ctx context.Context, work admission.Request) (r
 // commitCommand admits and commits a command of r.
 func (s *server) commitCommand(r *request, command intent.Command) (result replica.RequestResult, err error) {
 	defer s.finishPreparation(r)
-	payer, releaseThrottle, err := s.admitTransaction(r, command.Operations)
+	accountName, releaseThrottle, err := s.admitTransaction(r, command.Operations)
 	if err != nil {
 		return result, err
 	}
-	release, err := s.acquireSlot(r.Context(), r.getSchedulerKey(payer), getSlotCost(payer, command.Operations), releaseThrottle)
+	release, err := s.acquireSlot(r.Context(), r.getSchedulerKey(accountName), getSlotCost(accountName, command.Operations), releaseThrottle)
 	if err != nil {
 		return result, err
 	}
@@ -200,7 +200,7 @@ func (s *server) admitBatch(r *request, transactions [][]client.Operation) (
 	if r.isFromTenant() && (rateRefusal != nil || len(refusalsByTenant) > 0) {
 		s.throttle.MarkFlooding(r.actor.TenantName)
 	}
-	releaseSlot, err := s.acquireSlot(r.Context(), r.getSchedulerKey(getBatchPayer(estimates)), cost, throttleReleases...)
+	releaseSlot, err := s.acquireSlot(r.Context(), r.getSchedulerKey(getBatchAccount(estimates)), cost, throttleReleases...)
 	return refusals, func(commitErr error) {
 		releaseSlot(commitErr)
 		s.finishWork(r, 0)
@@ -226,7 +226,7 @@ func (s *server) estimateBatch(r *request, transactions [][]client.Operation) (e
 	return estimates, refusals
 }
 
-// sumEstimates returns the work of the transactions without a refusal, by payer.
+// sumEstimates returns the work of the transactions without a refusal, by account name.
 func sumEstimates(estimates []admission.Request, refusals []*client.Problem) map[string]admission.Request {
 	workByTenant := map[string]admission.Request{}
 	for index, work := range estimates {
@@ -242,15 +242,15 @@ func sumEstimates(estimates []admission.Request, refusals []*client.Problem) map
 	return workByTenant
 }
 
-// getBatchPayer is State.GetPayer for a whole batch.
-func getBatchPayer(estimates []admission.Request) (payer string) {
+// getBatchAccount is State.GetPayer for a whole batch.
+func getBatchAccount(estimates []admission.Request) (accountName string) {
 	for _, work := range estimates {
-		payer = cmp.Or(payer, work.Tenant)
-		if work.Tenant != "" && work.Tenant != payer {
+		accountName = cmp.Or(accountName, work.Tenant)
+		if work.Tenant != "" && work.Tenant != accountName {
 			return intent.MultipleTenants
 		}
 	}
-	return payer
+	return accountName
 }
 
 // acquireBatchThrottles waits only if the batch has one tenant, so that no tenant waits for another.

@@ -44,7 +44,7 @@ func TestFenceDoesNotShareTheLoadOfMixedBatches(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		scheduler, r := admission.NewScheduler(schedulerConfig), new(request)
 		estimates := []admission.Request{{AccountKey: admission.AccountKey{Tenant: "acme"}}, {AccountKey: admission.AccountKey{Tenant: "globex"}}}
-		require.NoError(t, scheduler.Acquire(t.Context(), r.getSchedulerKey(getBatchPayer(estimates)), schedulerConfig.CostWindow))
+		require.NoError(t, scheduler.Acquire(t.Context(), r.getSchedulerKey(getBatchAccount(estimates)), schedulerConfig.CostWindow))
 		require.NoError(t, scheduler.Acquire(t.Context(), r.getSchedulerKey(""), 1))
 	})
 }
@@ -52,8 +52,8 @@ func TestFenceDoesNotShareTheLoadOfMixedBatches(t *testing.T) {
 func TestLargeTransactionsInPreparationDoNotDelayABusySender(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		scheduler, operations := admission.NewScheduler(schedulerConfig), make([]client.Operation, 40_000)
-		for _, payer := range []string{"usual", "flooding", "trusted"} { // One for each lane of the throttle.
-			require.NoError(t, scheduler.Acquire(t.Context(), payer, getSlotCost(payer, operations)))
+		for _, accountName := range []string{"usual", "flooding", "trusted"} { // One for each queue of the throttle.
+			require.NoError(t, scheduler.Acquire(t.Context(), accountName, getSlotCost(accountName, operations)))
 		}
 		require.NoError(t, scheduler.Acquire(t.Context(), "busy", 2*int(schedulerConfig.LightLoad)))
 	})

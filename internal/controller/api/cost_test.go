@@ -172,7 +172,7 @@ func TestExpensiveRequestsWithinTheRateLimitAreRefused(t *testing.T) {
 		{Tenant: "initech", Class: admission.ClassRead}, {Tenant: "hooli", Class: admission.ClassRead},
 	} {
 		request := admission.Request{AccountKey: account, Estimate: time.Second}
-		testutil.WaitUntil(t, "the lane is occupied", func() bool {
+		testutil.WaitUntil(t, "the queue is occupied", func() bool {
 			throttle.MarkFlooding("initech")
 			_, err := throttle.Acquire(t.Context(), request)
 			return err == nil

@@ -13,10 +13,10 @@ import (
 // A historyCursor reads the history in steps, each of which holds the state lock for a bounded time.
 type historyCursor struct {
 	server *server
-	// payer is charged for the scans.
-	payer *request
-	actor intent.Actor
-	query intent.HistoryQuery
+	// accountName is charged for the scans.
+	accountName *request
+	actor       intent.Actor
+	query       intent.HistoryQuery
 	// version is the latest version that the token could see at the last step.
 	version uint64
 	// atEnd is true if the last step left nothing to read.
@@ -26,7 +26,7 @@ type historyCursor struct {
 }
 
 func (s *server) newHistoryCursor(r *request) (*historyCursor, error) {
-	cursor := &historyCursor{server: s, payer: r, actor: r.actor, query: intent.HistoryQuery{Tenant: r.getString(tenantParameter)}}
+	cursor := &historyCursor{server: s, accountName: r, actor: r.actor, query: intent.HistoryQuery{Tenant: r.getString(tenantParameter)}}
 	var afterErr, beforeErr error
 	cursor.query.After, afterErr = r.getVersion(afterVersionParameter)
 	cursor.query.Before, beforeErr = r.getVersion(beforeParameter)
@@ -86,7 +86,7 @@ func (c *historyCursor) readEntries(limit int) (entries []client.HistoryEntry, e
 func (c *historyCursor) listEntries(state *intent.State, actor intent.Actor) ([]client.HistoryEntry, error) {
 	c.query.Work, c.query.NoticeWork = new(intent.Work), new(intent.Work)
 	entries, next, err := state.ListHistory(actor, c.query)
-	c.payer.workCost += max(time.Duration(*c.query.Work)-time.Duration(len(entries))*costPerHistoryEntry, 0)
+	c.accountName.workCost += max(time.Duration(*c.query.Work)-time.Duration(len(entries))*costPerHistoryEntry, 0)
 	c.noticeShare = float64(*c.query.NoticeWork) / float64(max(*c.query.Work, 1))
 	c.version = state.GetVisibleVersion(actor)
 	if c.query.Before != 0 {

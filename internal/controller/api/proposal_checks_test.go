@@ -105,7 +105,7 @@ func TestRouteWithoutABodyRefusesUnknownFields(t *testing.T) {
 	}
 }
 
-func TestFencedHostIsJudgedWhenTheTransactionIsApplied(t *testing.T) {
+func TestFencedHostIsEvaluatedWhenTheTransactionIsApplied(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t)
 	f.createSpareHost()

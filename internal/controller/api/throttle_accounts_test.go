@@ -33,7 +33,7 @@ func TestReadOnlyTokensCannotDelayAnAdministratorsRead(t *testing.T) {
 }
 
 // A Queue has one batch in flight, so its fences and its other tenants wait for as long as that batch does.
-func TestAdministratorsBatchDoesNotAwaitABusyLane(t *testing.T) {
+func TestAdministratorsBatchDoesNotAwaitABusyQueue(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := &server{throttle: new(admission.Throttle)}
 		work := admission.Request{AccountKey: admission.AccountKey{Tenant: "acme", IsTrusted: true}, Estimate: admission.MaxEstimate}

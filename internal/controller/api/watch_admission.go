@@ -62,7 +62,7 @@ func (s *server) tryBeginWatchStep(r *request, cost time.Duration) bool {
 	if err != nil {
 		return false
 	}
-	release() // The ticket must not occupy its lane while the step waits for the other account.
+	release() // The ticket must not occupy its queue while the step waits for the other account.
 	return s.beginWork(r, cost) == nil
 }
 

@@ -67,7 +67,7 @@ func isBulkTransaction(state *intent.State, command *intent.Command) bool {
 }
 
 // measureCommand calls execute, which reports whether it has committed command. It attributes all work on state since the last call
-// to the payer of command.
+// to the account of command.
 func (c *costMeter) measureCommand(state *intent.State, command *intent.Command, execute func() (isCommitted bool)) commandCharge {
 	isBulk := isBulkTransaction(state, command)
 	isCommitted := execute()
@@ -126,11 +126,11 @@ func (c *costMeter) getHostCost(account admission.AccountKey, hostCount int) tim
 	return time.Duration(max(hostCount-freeHostCount, 0)) * costPerHost
 }
 
-// chargePreparation charges payer for work on a transaction of actor that ran in parallel with the applier. It needs no lock.
-func (c *costMeter) chargePreparation(actor intent.Actor, payer string, work intent.Work) {
-	c.throttle.ChargeBulk(newAccountKey(admission.ClassPreparation, actor, payer), time.Duration(work))
+// chargePreparation charges accountName for work on a transaction of actor that ran in parallel with the applier. It needs no lock.
+func (c *costMeter) chargePreparation(actor intent.Actor, accountName string, work intent.Work) {
+	c.throttle.ChargeBulk(newAccountKey(admission.ClassPreparation, actor, accountName), time.Duration(work))
 }
 
-func newAccountKey(class admission.Class, actor intent.Actor, payer string) admission.AccountKey {
-	return admission.AccountKey{Tenant: payer, Class: class, IsTrusted: actor.Role != client.RoleTenant}
+func newAccountKey(class admission.Class, actor intent.Actor, accountName string) admission.AccountKey {
+	return admission.AccountKey{Tenant: accountName, Class: class, IsTrusted: actor.Role != client.RoleTenant}
 }

@@ -21,7 +21,7 @@ func (s targetSource) CommitInstallation(ctx context.Context, host pki.Identity,
 		isCurrent = registered == nil || isRecorded && recorded.ID == installationID && recorded.Version >= registered.EnrolledVersion
 		version, hasVersion = state.FindAddressChange(host.ID)
 	})
-	if isCurrent { // The caller judged by an earlier state.
+	if isCurrent { // The caller evaluated by an earlier state.
 		return nil
 	}
 	if !hasVersion {

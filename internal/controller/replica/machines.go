@@ -146,7 +146,7 @@ func (m *machineMonitor) run(ctx context.Context) {
 		case <-ticks:
 		case <-m.signal:
 		}
-		if time.Since(m.replica.node.GetConfirmedTime()) > protocol.StalenessLimit { // Only a current replica judges a machine.
+		if time.Since(m.replica.node.GetConfirmedTime()) > protocol.StalenessLimit { // Only a current replica evaluates a machine.
 			m.restartGracePeriod()
 		}
 		m.replica.reconciler.CheckForgottenMachines()

@@ -176,12 +176,12 @@ func (p *preparer) prepareCommand(ctx context.Context, encoded []byte) (
 			break
 		}
 		var fork *compiler.Compiler
-		var payer string
+		var accountName string
 		p.ReadLocal(func(state *intent.State) {
-			fork, payer = p.compiler.Fork(transaction), state.GetPayer(transaction.Actor, transaction.Operations[:1])
+			fork, accountName = p.compiler.Fork(transaction), state.GetPayer(transaction.Actor, transaction.Operations[:1])
 		})
 		if fork != nil {
-			p.costs.chargePreparation(transaction.Actor, payer, fork.Prepare(transaction))
+			p.costs.chargePreparation(transaction.Actor, accountName, fork.Prepare(transaction))
 		}
 	}
 	return command, transactions, nil

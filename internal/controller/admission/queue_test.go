@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestTenantCannotOccupyTheLaneOfOperators(t *testing.T) {
+func TestTenantCannotOccupyTheQueueOfOperators(t *testing.T) {
 	var throttle Throttle
 	for _, isTrusted := range []bool{false, true} {
 		_, err := throttle.Acquire(t.Context(), Request{
