@@ -17,8 +17,9 @@ import (
 
 const (
 	modulePrefix   = "norvale.example/fabric/"
-	intentPackages = "./internal/controller/intent ./internal/controller/intent/collection ./internal/controller/intent/hashchain " +
-		"./internal/controller/intent/span"
+	intentPath     = "./internal/controller/intent"
+	intentPackages = intentPath + " " + intentPath + "/collection " + intentPath + "/hashchain " + intentPath + "/span " +
+		intentPath + "/syntax " + intentPath + "/record " + intentPath + "/history " + intentPath + "/idempotency"
 	deterministicPackages = intentPackages + " ./internal/controller/compiler ./internal/wire/flowtable"
 )
 
@@ -56,9 +57,6 @@ func TestImportRules(t *testing.T) {
 			`^internal/(lab/|testutil|.*/\w+test$)`},
 		{"checker is independent", "Deps", "./internal/lab/check/...", `^internal/(controller|vswitch|wire/flowtable)\b`},
 		{"lab frame codec is independent", "Deps", "./internal/lab/cluster/synthetic", `^internal/vswitch\b`},
-		{"collection and hashchain use only libraries", "Deps", "./internal/controller/intent/collection ./internal/controller/intent/hashchain",
-			`^(internal/|client\b)`},
-		{"span uses only collection", "Deps", "./internal/controller/intent/span", `^(internal/controller/intent(/[^c].*)?|client\b.*)$`},
 		{"deterministic packages do no I/O", "Imports", deterministicPackages,
 			`^(os|net/http|syscall|log/slog|crypto/rand|math/rand(/v2)?|internal/platform/.*)$`},
 	} {
@@ -68,6 +66,19 @@ func TestImportRules(t *testing.T) {
 				assert.NotRegexp(t, forbidden, importPath, "imported by %s", rule.patterns)
 			}
 		})
+	}
+}
+
+func TestSubpackagesOfIntentImportOnlyLowerOnes(t *testing.T) {
+	for name, allowed := range map[string]string{
+		"collection": "", "hashchain": "", "syntax": "", "span": "collection", "record": "collection storedpb",
+		"history": "collection record storedpb", "idempotency": "collection record storedpb syntax",
+	} {
+		for _, importPath := range listField(t, "Imports", intentPath+"/"+name) {
+			if strings.HasPrefix(importPath, "internal/") {
+				assert.Contains(t, strings.Fields(allowed), strings.TrimPrefix("./"+importPath, intentPath+"/"), "imported by %s", name)
+			}
+		}
 	}
 }
 

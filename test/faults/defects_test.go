@@ -11,19 +11,19 @@ import (
 
 var defects = []defect{
 	{
-		name: "idempotency keys are ignored", directory: "internal/controller/intent", function: "findResult", code: "return nil",
+		name: "idempotency keys are ignored", directory: "internal/controller/intent/idempotency", function: "FindResult", code: "return nil",
 		profile: "reuse", sendsOneAtATime: true, expectedCheck: checker.CheckSingleApplication,
 	},
 	{
 		name: "a stale batch is applied", directory: "internal/controller/intent", function: "applyBatch",
-		code: `stored := s.sessions.byID[entry.Batch.SessionID]
-			if stored != nil && entry.Batch.Sequence < stored.sequence { stored.sequence = 0 }`,
+		code: `stored := s.sessions.FindSession(entry.Batch.SessionID)
+			if stored != nil && entry.Batch.Sequence < stored.Sequence { stored.Sequence = 0 }`,
 		profile: "atomicity", expectedCheck: checker.CheckTenantOrder,
 	},
 	{
 		name: "a duplicate batch is applied", directory: "internal/controller/intent", function: "applyBatch",
-		code: `stored := s.sessions.byID[entry.Batch.SessionID]
-			if stored != nil && entry.Batch.Sequence == stored.sequence { stored.sequence-- }`,
+		code: `stored := s.sessions.FindSession(entry.Batch.SessionID)
+			if stored != nil && entry.Batch.Sequence == stored.Sequence { stored.Sequence-- }`,
 		profile: "atomicity", expectedCheck: checker.CheckSingleApplication,
 	},
 	{

@@ -5,20 +5,9 @@ import (
 
 	"norvale.example/fabric/client"
 	"norvale.example/fabric/internal/controller/intent/collection"
+	"norvale.example/fabric/internal/controller/intent/idempotency"
+	"norvale.example/fabric/internal/controller/intent/syntax"
 )
-
-// An Actor is the authenticated sender of a request.
-type Actor struct {
-	TokenID    uint64
-	Name, Role string
-	TenantID   uint64 // Set for client.RoleTenant.
-	TenantName string
-}
-
-// SystemActor is an administrator without a token. It creates the first token of a cluster.
-var SystemActor = Actor{Name: "system", Role: client.RoleAdministrator}
-
-func (a Actor) isTenant() bool { return a.Role == client.RoleTenant }
 
 // Authenticate returns the actor of the token with the given secret.
 func (s *State) Authenticate(secret string, now time.Time) (Actor, error) {
@@ -39,7 +28,7 @@ func checkTokenValid(token *Token, now time.Time) error {
 		return newUnknownTokenError()
 	}
 	if !token.ExpiresAt.IsZero() && !now.Before(token.ExpiresAt) {
-		return newError(CodeUnauthenticated, "", "token %q expired at %s", token.Name, token.ExpiresAt.Format(time.RFC3339))
+		return syntax.NewError(CodeUnauthenticated, "", "token %q expired at %s", token.Name, token.ExpiresAt.Format(time.RFC3339))
 	}
 	return nil
 }
@@ -52,11 +41,11 @@ func (s *State) GetEnrolledHost(actor Actor, name string, version uint64) (*Host
 	case token == nil:
 		return nil, newUnknownTokenError()
 	case host == nil || host.CreatedVersion > version:
-		return nil, newError(CodeStateConflict, "", "host %q was decommissioned after it enrolled in version %d", name, version)
+		return nil, syntax.NewError(CodeStateConflict, "", "host %q was decommissioned after it enrolled in version %d", name, version)
 	case token.Role == client.RoleAdministrator, token.HostName == name, token.HostName == "" && host.CreatedVersion == version:
 		return host, nil
 	default:
-		return nil, newKeyReusedError()
+		return nil, idempotency.NewKeyReusedError()
 	}
 }
 
@@ -74,34 +63,34 @@ func (s *State) resolveActor(claimed Actor) (Actor, *Error) {
 
 func (s *State) getTokenActor(token *Token) Actor {
 	actor := Actor{TokenID: token.ID, Name: token.Name, Role: token.Role, TenantID: token.TenantID}
-	if actor.isTenant() {
+	if actor.IsTenant() {
 		actor.TenantName = s.tenantsByID[token.TenantID].Name
 	}
 	return actor
 }
 
 func newUnknownTokenError() *Error {
-	return newError(CodeUnauthenticated, "", "the token is unknown or revoked")
+	return syntax.NewError(CodeUnauthenticated, "", "the token is unknown or revoked")
 }
 
 // checkProviderRead returns an error unless actor may read the resources of the provider and of all tenants.
 func checkProviderRead(actor Actor) *Error {
 	if actor.Role != client.RoleAdministrator && actor.Role != client.RoleReadOnly {
-		return newError(CodeForbidden, "", "role %q may not read this resource", actor.Role)
+		return syntax.NewError(CodeForbidden, "", "role %q may not read this resource", actor.Role)
 	}
 	return nil
 }
 
 // resolveTenant returns a tenant that actor may read. To a tenant token, other tenants do not exist.
 func (s *State) resolveTenant(actor Actor, name string) (*tenantIndex, *Error) {
-	if !actor.isTenant() {
+	if !actor.IsTenant() {
 		if err := checkProviderRead(actor); err != nil {
 			return nil, err
 		}
 	}
 	tenant, exists := s.tenantsByName.Get(name)
-	if !exists || (actor.isTenant() && actor.TenantID != tenant.ID) {
-		return nil, newNotFoundError("tenant", "tenant", name)
+	if !exists || (actor.IsTenant() && actor.TenantID != tenant.ID) {
+		return nil, syntax.NewNotFoundError("tenant", "tenant", name)
 	}
 	return tenant, nil
 }

@@ -7,13 +7,14 @@ import (
 
 	"norvale.example/fabric/client"
 	"norvale.example/fabric/internal/controller/intent/collection"
+	"norvale.example/fabric/internal/controller/intent/syntax"
 )
 
 // MAC and IP addresses must be unique within a network in the final state of a transaction. So one transaction can
 // swap the addresses of two ports, and an allocation avoids the addresses that later operations name.
 
 func (t *transaction) assignMAC(field string, port *Port, text string) *Error {
-	mac, err := parseMAC(field, text)
+	mac, err := syntax.ParseMAC(field, text)
 	if err != nil || mac == port.MAC {
 		return err
 	}
@@ -29,7 +30,7 @@ func (t *transaction) assignMAC(field string, port *Port, text string) *Error {
 		final := t.FindPort(port.NetworkID, port.ID)
 		return final == nil || final.MAC != mac || network.macs.duplicateCounts[number] == 0
 	}, func() *Error {
-		return newError(CodeStateConflict, field, "%s %s is in use by port %q", field, text, t.findOtherMACOwner(port))
+		return syntax.NewError(CodeStateConflict, field, "%s %s is in use by port %q", field, text, t.findOtherMACOwner(port))
 	})
 }
 
@@ -75,7 +76,7 @@ func (t *transaction) allocateMAC(network *networkIndex, portID uint64) [6]byte 
 // assignAddresses replaces port.Addresses. An empty primaryText keeps the primary address, or allocates one
 // for a new port. Nil additionalTexts keep the additional addresses.
 func (t *transaction) assignAddresses(port *Port, primaryField, primaryText, additionalField string, additionalTexts []string) *Error {
-	additional, err := parseAddresses(additionalField, additionalTexts, maxAdditionalIPCount)
+	additional, err := syntax.ParseAddresses(additionalField, additionalTexts, syntax.MaxAdditionalIPCount)
 	if err != nil {
 		return err
 	}
@@ -89,7 +90,7 @@ func (t *transaction) assignAddresses(port *Port, primaryField, primaryText, add
 	var primary netip.Addr
 	switch {
 	case primaryText != "":
-		primary, err = parseAddress(primaryField, primaryText)
+		primary, err = syntax.ParseAddress(primaryField, primaryText)
 	case isNew:
 		primary, err = t.allocateAddress(t.networksByID[port.NetworkID], primaryField, additional)
 	default:
@@ -99,7 +100,7 @@ func (t *transaction) assignAddresses(port *Port, primaryField, primaryText, add
 		return err
 	}
 	if slices.Contains(additional, primary) {
-		return newError(CodeInvalid, additionalField, "%s contains the primary address %s", additionalField, primary)
+		return syntax.NewError(CodeInvalid, additionalField, "%s contains the primary address %s", additionalField, primary)
 	}
 	t.addWork(workPerAddress, 1+len(additional))
 	if err := t.checkAddressAvailable(primaryField, primary, port); err != nil {
@@ -118,8 +119,8 @@ func (t *transaction) checkAddressAvailable(field string, address netip.Addr, po
 	network, number := t.networksByID[port.NetworkID], convertToNumber(address)
 	if !network.isPortAddress(address) {
 		first, last := network.getPortAddressRange()
-		return newInvalidError(field, address, fmt.Sprintf("%s to %s (network %s is %s with gateway %s)",
-			convertToAddress(first), convertToAddress(last), quoteText(network.Name), network.CIDRs[0], convertToAddress(first-1)))
+		return syntax.NewInvalidError(field, address, fmt.Sprintf("%s to %s (network %s is %s with gateway %s)",
+			convertToAddress(first), convertToAddress(last), syntax.QuoteText(network.Name), network.CIDRs[0], convertToAddress(first-1)))
 	}
 	if network.addresses.findFree(number) == number || slices.Contains(port.Addresses, address) {
 		return nil
@@ -128,7 +129,7 @@ func (t *transaction) checkAddressAvailable(field string, address netip.Addr, po
 		final := t.FindPort(port.NetworkID, port.ID)
 		return final == nil || !slices.Contains(final.Addresses, address) || network.addresses.duplicateCounts[number] == 0
 	}, func() *Error {
-		return newError(CodeStateConflict, field, "%s %s is in use by another port of network %q", field, address, network.Name)
+		return syntax.NewError(CodeStateConflict, field, "%s %s is in use by another port of network %q", field, address, network.Name)
 	})
 }
 
@@ -146,7 +147,7 @@ func (t *transaction) allocateAddress(network *networkIndex, field string, exclu
 		}
 		t.holdAddress(&network.addresses, number)
 	}
-	return netip.Addr{}, newError(CodeStateConflict, field, "network %q has no free address in %s", network.Name, network.CIDRs[0])
+	return netip.Addr{}, syntax.NewError(CodeStateConflict, field, "network %q has no free address in %s", network.Name, network.CIDRs[0])
 }
 
 // A heldAddress counts as used until the last operation, so that further allocations skip it in logarithmic time.
@@ -209,16 +210,16 @@ func (t *transaction) addNamedAddresses(operation *client.Operation, createdPort
 			input = &client.Port{Network: network, MAC: operation.MAC, IP: operation.IP, AdditionalIPs: operation.AdditionalIPs}
 		}
 	}
-	if input == nil || len(input.AdditionalIPs) > maxAdditionalIPCount || len(input.MAC)+len(input.IP)+len(input.AdditionalIPs) == 0 {
+	if input == nil || len(input.AdditionalIPs) > syntax.MaxAdditionalIPCount || len(input.MAC)+len(input.IP)+len(input.AdditionalIPs) == 0 {
 		return
 	}
 	name := networkName{operation.Tenant, input.Network}
 	named := t.namedAddresses[name]
-	if mac, isValid := scanMAC(input.MAC); isValid {
+	if mac, isValid := syntax.ScanMAC(input.MAC); isValid {
 		collection.SetMapValue(&named.macs, convertMACToNumber(mac), true)
 	}
 	for _, text := range append([]string{input.IP}, input.AdditionalIPs...) {
-		if ip, isValid := scanIPv4(text); isValid {
+		if ip, isValid := syntax.ScanIPv4(text); isValid {
 			collection.SetMapValue(&named.ips, convertToNumber(ip), true)
 		}
 	}

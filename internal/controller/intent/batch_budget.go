@@ -3,6 +3,7 @@ package intent
 import (
 	"norvale.example/fabric/client"
 	"norvale.example/fabric/internal/controller/intent/collection"
+	"norvale.example/fabric/internal/controller/intent/syntax"
 )
 
 // A replica applies a batch without interruption, and charges it only afterwards. So the cost that the size of a batch does not
@@ -68,7 +69,7 @@ func (b *BatchBudget) AdmitTransaction(operations []client.Operation) *Error {
 	isExcessive := cost != (impliedCost{}) && totalCost != cost && totalCost.exceeds(maxBatchCost) && payerCost.exceeds(maxLightCost)
 	if isExcessive || b.refusedPayers[payer] || hasTransaction && needsPreparation(operations, cost) {
 		collection.SetMapValue(&b.refusedPayers, payer, true)
-		return newError(CodeRateLimited, "", "the batch has reached its limit of work: send this transaction in a later batch")
+		return syntax.NewError(CodeRateLimited, "", "the batch has reached its limit of work: send this transaction in a later batch")
 	}
 	b.totalCost = totalCost
 	collection.SetMapValue(&b.costsByPayer, payer, payerCost)
@@ -88,7 +89,7 @@ func needsPreparation(operations []client.Operation, cost impliedCost) bool {
 // but to an earlier state, which a tenant can enlarge meanwhile through another replica.
 func (s *State) listBudgetRefusals(actor Actor, batch *Batch) []*Error {
 	refusals := make([]*Error, len(batch.Transactions))
-	if s.HasLevel(Level3) && actor.isTenant() {
+	if s.HasLevel(Level3) && actor.IsTenant() {
 		budget := s.NewBatchBudget(actor)
 		for index := range refusals {
 			refusals[index] = budget.AdmitTransaction(batch.Transactions[index].Operations)

@@ -9,13 +9,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"norvale.example/fabric/client"
+	"norvale.example/fabric/internal/controller/intent/syntax"
 	"norvale.example/fabric/internal/testutil"
 )
 
-// newLargestRegrouping gives port p1 maxGroupCount groups.
+// newLargestRegrouping gives port p1 syntax.MaxGroupCount groups.
 func newLargestRegrouping() client.Operation {
 	operation := client.Operation{Type: client.OperationPortRegroup, Tenant: "acme", Name: "p1"}
-	for index := range maxGroupCount {
+	for index := range syntax.MaxGroupCount {
 		operation.Groups = append(operation.Groups, fmt.Sprint("group-", index))
 	}
 	return operation
@@ -56,7 +57,7 @@ func TestOutdatedPreparationKeepsGroupIndexingOffTheApplier(t *testing.T) {
 		before := f.GetWork()
 		_, err := f.Apply(command)
 		require.NoError(t, err)
-		return f.GetWork()-before > maxGroupCount*workPerSortedItem
+		return f.GetWork()-before > syntax.MaxGroupCount*workPerSortedItem
 	}
 	require.False(t, indexesGroupsOnApplier(false))
 	testutil.ExpectKnownBug(t, "port-deletions-block-all-replicas", !indexesGroupsOnApplier(true))

@@ -10,6 +10,8 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	"norvale.example/fabric/client"
+	"norvale.example/fabric/internal/controller/intent/idempotency"
+	"norvale.example/fabric/internal/controller/intent/syntax"
 )
 
 // Values of ErrorCode that reject a whole batch.
@@ -53,7 +55,7 @@ type batchTransactionBody struct {
 
 // MarshalJSONTo implements json.MarshalerTo.
 func (t *BatchTransaction) MarshalJSONTo(encoder *jsontext.Encoder) error {
-	return json.MarshalEncode(encoder, &batchTransactionBody{t.Operations, encodeOptionalRejection(t.Refusal)})
+	return json.MarshalEncode(encoder, &batchTransactionBody{t.Operations, idempotency.EncodeOptionalRejection(t.Refusal)})
 }
 
 // UnmarshalJSON implements json.Unmarshaler.
@@ -64,7 +66,7 @@ func (t *BatchTransaction) UnmarshalJSON(encoded []byte) error {
 		return err
 	}
 	t.Operations, t.encoded = body.Operations, bytes.Clone(encoded)
-	t.Refusal, err = decodeOptionalRejection(body.Refusal)
+	t.Refusal, err = idempotency.DecodeOptionalRejection(body.Refusal)
 	return err
 }
 
@@ -90,8 +92,8 @@ func (s *State) ApplyEntry(entry *Command, apply func(*Command) (Result, error))
 	if rejection != nil {
 		return rejection
 	}
-	s.sessions.expireSessions(entry.Time, entry.ClockSteps)
-	defer s.sessions.enforceSizeLimit()
+	s.sessions.ExpireSessions(entry.Time, entry.ClockSteps)
+	defer s.sessions.EnforceSizeLimit()
 	if entry.Batch == nil {
 		return s.createSession(actor, entry)
 	}
@@ -102,45 +104,40 @@ func (s *State) ApplyEntry(entry *Command, apply func(*Command) (Result, error))
 	return outcomes
 }
 
-// getSessionOwnerID is equal for all tokens of a tenant. Tenant ids and token ids come from one counter.
-func (a Actor) getSessionOwnerID() uint64 { return cmp.Or(a.TenantID, a.TokenID) }
-
 // createSession evicts the owner's least recently used session at the limit. A refusal would lock out a tenant whose
 // short-lived programs each leave a session behind.
 func (s *State) createSession(actor Actor, entry *Command) string {
-	maxCount := maxAdministratorSessionCount
-	if actor.isTenant() {
-		maxCount = maxTenantSessionCount
+	maxCount := idempotency.MaxAdministratorSessionCount
+	if actor.IsTenant() {
+		maxCount = idempotency.MaxTenantSessionCount
 	}
-	if owner := s.sessions.owners[actor.getSessionOwnerID()]; owner != nil && owner.byLastUse.Len() >= maxCount {
-		if s.HasLevel(Level3) {
-			s.sessions.evictIdleSessions(owner, maxCount-1, entry.Time, entry.ClockSteps)
-		} else {
-			s.sessions.evictOldest(owner)
-		}
+	if s.HasLevel(Level3) {
+		s.sessions.EvictIdleSessions(actor.GetSessionOwnerID(), maxCount-1, entry.Time, entry.ClockSteps)
+	} else {
+		s.sessions.EvictOneSession(actor.GetSessionOwnerID(), maxCount-1)
 	}
 	s.metadata.LastID++
 	id := strconv.FormatUint(s.metadata.LastID, 10) + "-" + entry.SessionNonce
-	s.sessions.addSession(&session{id: id, ownerID: actor.getSessionOwnerID(), lastUseMilliseconds: entry.Time.UnixMilli()})
+	s.sessions.PutSession(&idempotency.Session{ID: id, OwnerID: actor.GetSessionOwnerID(), LastUseMilliseconds: entry.Time.UnixMilli()})
 	return id
 }
 
 func (s *State) applyBatch(actor Actor, entry *Command, apply func(*Command) (Result, error)) ([]Outcome, *Error) {
 	batch := entry.Batch
-	previous := s.sessions.byID[batch.SessionID]
-	if previous == nil || previous.ownerID != actor.getSessionOwnerID() {
-		return nil, newError(CodeUnknownSession, "session", "session %.256q does not exist or has ended", batch.SessionID)
+	previous := s.sessions.FindSession(batch.SessionID)
+	if previous == nil || previous.OwnerID != actor.GetSessionOwnerID() {
+		return nil, syntax.NewError(CodeUnknownSession, "session", "session %.256q does not exist or has ended", batch.SessionID)
 	}
-	if minimum := max(previous.sequence, 1); batch.Sequence < minimum {
-		return nil, newError(CodeStaleSequence, "sequence", "sequence=%d, expected at least %d", batch.Sequence, minimum)
+	if minimum := max(previous.Sequence, 1); batch.Sequence < minimum {
+		return nil, syntax.NewError(CodeStaleSequence, "sequence", "sequence=%d, expected at least %d", batch.Sequence, minimum)
 	}
 	next := *previous
-	next.lastUseMilliseconds = max(previous.lastUseMilliseconds, entry.Time.UnixMilli())
-	if batch.Sequence > previous.sequence {
-		next.sequence = batch.Sequence
-		next.outcomes = make([]Outcome, len(batch.Transactions))
+	next.LastUseMilliseconds = max(previous.LastUseMilliseconds, entry.Time.UnixMilli())
+	if batch.Sequence > previous.Sequence {
+		next.Sequence = batch.Sequence
+		next.Outcomes = make([]Outcome, len(batch.Transactions))
 		for index, refusal := range s.listBudgetRefusals(actor, batch) {
-			transaction, outcome := &batch.Transactions[index], &next.outcomes[index]
+			transaction, outcome := &batch.Transactions[index], &next.Outcomes[index]
 			if outcome.Rejection = cmp.Or(transaction.Refusal, refusal); outcome.Rejection != nil {
 				continue
 			}
@@ -149,7 +146,6 @@ func (s *State) applyBatch(actor Actor, entry *Command, apply func(*Command) (Re
 			outcome.Rejection, _ = errors.AsType[*Error](err) // Every error from a State is an *Error.
 		}
 	}
-	s.sessions.removeSession(previous)
-	s.sessions.addSession(&next)
-	return next.outcomes, nil
+	s.sessions.PutSession(&next)
+	return next.Outcomes, nil
 }

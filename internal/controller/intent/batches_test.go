@@ -9,6 +9,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"norvale.example/fabric/internal/controller/intent/collection"
+	"norvale.example/fabric/internal/controller/intent/idempotency"
+	"norvale.example/fabric/internal/controller/intent/syntax"
 )
 
 const (
@@ -74,15 +76,15 @@ func TestDelayedBatchDoesNotRestoreRevokedRule(t *testing.T) {
 		"snapshot":     {func(f *fixture) { f.State = reloadState(f.t, f.State) }, CodeStaleSequence},
 		"restore":      {func(f *fixture) { f.AdvanceForRestore(testTime) }, CodeUnknownSession},
 		"expiry": {func(f *fixture) {
-			f.applyEntry(Command{Time: testTime.Add(sessionIdleTimeout + time.Second), SessionNonce: "nonce"})
+			f.applyEntry(Command{Time: testTime.Add(idempotency.SessionIdleTimeout + time.Second), SessionNonce: "nonce"})
 		}, CodeUnknownSession},
 		"eviction": {func(f *fixture) {
-			for range maxAdministratorSessionCount {
-				f.applyEntry(Command{Time: testTime.Add(minSessionRetention + time.Second), SessionNonce: "nonce"})
+			for range idempotency.MaxAdministratorSessionCount {
+				f.applyEntry(Command{Time: testTime.Add(idempotency.MinSessionRetention + time.Second), SessionNonce: "nonce"})
 			}
 		}, CodeUnknownSession},
 		"excess sessions within the retention": {func(f *fixture) {
-			for range maxAdministratorSessionCount {
+			for range idempotency.MaxAdministratorSessionCount {
 				f.applyEntry(Command{Time: testTime.Add(time.Second), SessionNonce: "nonce"})
 			}
 		}, CodeStaleSequence},
@@ -106,7 +108,7 @@ func TestDelayedBatchIsRefusedAfterImmediateEvictionAtLevel2(t *testing.T) {
 	put := f.newBatch(sessionID, 1, batchRulePut)
 	f.commitBatch(put)
 	f.commitBatch(f.newBatch(sessionID, 2, batchRuleDelete))
-	for range maxAdministratorSessionCount {
+	for range idempotency.MaxAdministratorSessionCount {
 		f.applyEntry(Command{Time: testTime.Add(time.Second), SessionNonce: "nonce"})
 	}
 	f.expectBatchRejection(CodeUnknownSession, put)
@@ -125,7 +127,7 @@ func TestRetriedBatchReturnsStoredVersionsRejectionsAndRefusals(t *testing.T) {
 	sessionID := f.openSession()
 	operations := []string{batchRuleDelete, batchRulePut, batchRuleDelete}
 	first := f.newBatch(sessionID, 1, operations...)
-	refusal := newError(CodeRateLimited, "", "over the limit")
+	refusal := syntax.NewError(CodeRateLimited, "", "over the limit")
 	first.Batch.Transactions[2] = BatchTransaction{Refusal: refusal}
 	expected := f.commitBatch(first)
 	require.Equal(t, refusal, expected[2].Rejection)
@@ -139,13 +141,13 @@ func TestUseExtendsSession(t *testing.T) {
 	f := newFixture(t)
 	batch := f.newBatch(f.openSession(), 1, batchRulePut)
 	for range 3 {
-		batch.Time = batch.Time.Add(sessionIdleTimeout)
+		batch.Time = batch.Time.Add(idempotency.SessionIdleTimeout)
 		f.commitBatch(batch)
 	}
-	batch.Time = batch.Time.Add(sessionIdleTimeout + time.Millisecond)
+	batch.Time = batch.Time.Add(idempotency.SessionIdleTimeout + time.Millisecond)
 	f.expectBatchRejection(CodeUnknownSession, batch)
-	require.Zero(t, f.sessions.size)
-	require.Empty(t, f.sessions.owners)
+	require.Zero(t, f.sessions.GetSize())
+	require.Empty(t, f.sessions.ListIDs())
 }
 
 func TestSessionBelongsToOneTenantOrToken(t *testing.T) {
@@ -158,12 +160,12 @@ func TestSessionBelongsToOneTenantOrToken(t *testing.T) {
 	operator.expectBatchRejection(CodeUnknownSession, f.newBatch(portal.openSession(), 1, batchRulePut))
 	require.Equal(t, CodeNotFound, globex.commitBatch(f.newBatch(globex.openSession(), 1, batchRulePut))[0].Rejection.Code)
 
-	for range 2 * maxTenantSessionCount {
+	for range 2 * idempotency.MaxTenantSessionCount {
 		globex.openSession()
 	}
-	require.Len(t, f.sessions.byID, 2*maxTenantSessionCount+3)
-	f.ApplyEntry(&Command{Actor: globex.actor, Time: testTime.Add(minSessionRetention + time.Second), SessionNonce: "late"}, f.Apply)
-	require.Len(t, f.sessions.byID, maxTenantSessionCount+2)
+	require.Len(t, f.sessions.ListIDs(), 2*idempotency.MaxTenantSessionCount+3)
+	f.ApplyEntry(&Command{Actor: globex.actor, Time: testTime.Add(idempotency.MinSessionRetention + time.Second), SessionNonce: "late"}, f.Apply)
+	require.Len(t, f.sessions.ListIDs(), idempotency.MaxTenantSessionCount+2)
 	rotated := f.createActor("rotated", "role: tenant, tenant: acme")
 	f.commit(`type: token_delete, name: acme-token`)
 	batch.Batch.Sequence = 1
@@ -183,8 +185,8 @@ func TestStoredRejectionsEvictOnlyTheLargestOwner(t *testing.T) {
 		batch := &Batch{SessionID: f.openSession(), Sequence: 1, Transactions: refusals}
 		f.ApplyEntry(&Command{Actor: f.actor, Time: testTime.Add(time.Second), Batch: batch}, f.Apply)
 	}
-	require.Less(t, len(f.sessions.byID), 100)
-	require.LessOrEqual(t, f.sessions.size, maxTotalSessionSize)
+	require.Less(t, len(f.sessions.ListIDs()), 100)
+	require.LessOrEqual(t, f.sessions.GetSize(), idempotency.MaxTotalSessionSize)
 	acme.commitBatch(f.newBatch(acmeSessionID, 1, batchRulePut))
 }
 

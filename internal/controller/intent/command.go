@@ -10,6 +10,9 @@ import (
 	"github.com/go-json-experiment/json"
 
 	"norvale.example/fabric/client"
+	"norvale.example/fabric/internal/controller/intent/idempotency"
+	"norvale.example/fabric/internal/controller/intent/record"
+	"norvale.example/fabric/internal/controller/intent/syntax"
 )
 
 const maxCommandFormatVersion = MaxFeatureLevel
@@ -61,7 +64,7 @@ type loggedRefusal struct {
 // SetRefusal makes Apply store rejection with the IdempotencyKey of c, instead of executing its operations. It needs Level3.
 func (c *Command) SetRefusal(rejection *Error) error {
 	body, err := c.encodeBody()
-	c.refusal = &loggedRefusal{hashBytes(body), encodeOptionalRejection(rejection)}
+	c.refusal = &loggedRefusal{hashBytes(body), idempotency.EncodeOptionalRejection(rejection)}
 	return err
 }
 
@@ -96,12 +99,12 @@ func (c *Command) Encode(featureLevel int) ([]byte, error) {
 	formatVersion := c.getFormatVersion(featureLevel)
 	data = binary.AppendUvarint(data, formatVersion)
 	data = binary.AppendUvarint(data, c.Actor.TokenID)
-	data = appendString(data, c.Actor.Role)
+	data = record.AppendString(data, c.Actor.Role)
 	data = binary.AppendUvarint(data, uint64(c.Time.UnixMilli()))
-	data = appendString(data, c.IdempotencyKey)
+	data = record.AppendString(data, c.IdempotencyKey)
 	if formatVersion >= Level3 && c.IdempotencyKey != "" {
 		data = binary.AppendUvarint(data, c.NextKeySequence)
-		data = appendString(data, c.Fingerprint)
+		data = record.AppendString(data, c.Fingerprint)
 	}
 	if steps := c.ClockSteps; formatVersion >= Level3 && !c.Time.IsZero() {
 		for _, seconds := range [...]uint64{steps.SessionSeconds, steps.KeySeconds, steps.MinKeySeconds, steps.BackwardSeconds} {
@@ -112,28 +115,28 @@ func (c *Command) Encode(featureLevel int) ([]byte, error) {
 }
 
 func decodeHeader(data []byte) (command *Command, body []byte, err error) {
-	reader := fieldReader{data: data}
-	formatVersion := reader.readNumber()
+	reader := record.FieldReader{Data: data}
+	formatVersion := reader.ReadNumber()
 	if formatVersion < 1 || formatVersion > maxCommandFormatVersion {
 		return nil, nil, fmt.Errorf("format version %d, expected 1 to %d", formatVersion, maxCommandFormatVersion)
 	}
 	command = &Command{
-		Actor:          Actor{TokenID: reader.readNumber(), Role: reader.readString()},
-		Time:           time.UnixMilli(int64(reader.readNumber())),
-		IdempotencyKey: reader.readString(),
+		Actor:          Actor{TokenID: reader.ReadNumber(), Role: reader.ReadString()},
+		Time:           time.UnixMilli(int64(reader.ReadNumber())),
+		IdempotencyKey: reader.ReadString(),
 
 		loggedFormatVersion: formatVersion,
 	}
 	if formatVersion >= Level3 && command.IdempotencyKey != "" {
-		command.NextKeySequence, command.Fingerprint = reader.readNumber(), reader.readString()
+		command.NextKeySequence, command.Fingerprint = reader.ReadNumber(), reader.ReadString()
 	}
 	if formatVersion >= Level3 && !command.Time.IsZero() {
-		command.ClockSteps = ClockSteps{reader.readNumber(), reader.readNumber(), reader.readNumber(), reader.readNumber()}
+		command.ClockSteps = ClockSteps{SessionSeconds: reader.ReadNumber(), KeySeconds: reader.ReadNumber(), MinKeySeconds: reader.ReadNumber(), BackwardSeconds: reader.ReadNumber()}
 	}
-	if reader.failed {
+	if reader.Failed {
 		return nil, nil, errors.New("truncated header")
 	}
-	return command, reader.data, nil
+	return command, reader.Data, nil
 }
 
 // DecodeCommand is the inverse of Encode. The command refers to data, and must not be modified. An
@@ -197,9 +200,9 @@ func (s *State) Apply(command *Command) (Result, error) {
 
 func (s *State) applyTransaction(command *Command) (Result, *Error) {
 	if command.refusal != nil {
-		rejection, err := decodeOptionalRejection(command.refusal.Rejection)
+		rejection, err := idempotency.DecodeOptionalRejection(command.refusal.Rejection)
 		if err != nil || rejection == nil {
-			rejection = newError(CodeInvalid, "", "the logged refusal is malformed")
+			rejection = syntax.NewError(CodeInvalid, "", "the logged refusal is malformed")
 		}
 		return Result{}, rejection
 	}

@@ -15,7 +15,7 @@ type conflictIndex struct {
 
 // newRuleBox returns nil if the rule's remote CIDR is outside its remote network.
 func (s *State) newRuleBox(rule *Rule) *ruleBox {
-	match, canMatch := rule.getStatedRemoteMatch(), true
+	match, canMatch := getStatedRemoteMatch(rule), true
 	if remote := s.GetNetworkByID(match.networkID); remote != nil {
 		match, canMatch = match.restrictTo(remote.CIDRs[0])
 	} else if rule.PeerCIDR.IsValid() {
@@ -28,7 +28,7 @@ func (s *State) newRuleBox(rule *Rule) *ruleBox {
 }
 
 func (s *State) addToConflictIndex(network *networkIndex, rule *Rule) {
-	index := network.conflictIndexes[rule.getBucket()]
+	index := network.conflictIndexes[rule.GetBucket()]
 	if index == nil {
 		return
 	}
@@ -39,14 +39,14 @@ func (s *State) addToConflictIndex(network *networkIndex, rule *Rule) {
 }
 
 func (s *State) removeFromConflictIndex(network *networkIndex, rule *Rule) {
-	index := network.conflictIndexes[rule.getBucket()]
+	index := network.conflictIndexes[rule.GetBucket()]
 	if index == nil {
 		return
 	}
 	s.removeBox(index, rule)
 	// An empty index is kept while its bucket has rules, because a new one would have to visit all of them again.
-	if len(index.boxes) == 0 && network.isBucketEmpty(rule.getBucket()) {
-		delete(network.conflictIndexes, rule.getBucket())
+	if len(index.boxes) == 0 && network.isBucketEmpty(rule.GetBucket()) {
+		delete(network.conflictIndexes, rule.GetBucket())
 	}
 }
 
@@ -120,7 +120,7 @@ func (n *networkIndex) inheritConflictIndexes(origin *networkIndex) {
 // searchConflictIndex returns the oldest rule that conflicts with rule, whose match is box, or nil. It shrinks or removes
 // each box that it finds too large, so that a transaction visits that box only once.
 func (t *transaction) searchConflictIndex(rule *Rule, box matchBox, isConflicting func(*Rule) bool) *Rule {
-	index := t.getOrBuildConflictIndex(t.networksByID[rule.NetworkID], rule.getOppositeBucket())
+	index := t.getOrBuildConflictIndex(t.networksByID[rule.NetworkID], rule.GetOppositeBucket())
 	var falsePositives []*Rule
 	search := boxSearch{box: box, isAccepted: func(other *Rule) bool {
 		if isConflicting(other) {

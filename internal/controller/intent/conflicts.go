@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"norvale.example/fabric/internal/controller/intent/collection"
+	"norvale.example/fabric/internal/controller/intent/syntax"
 )
 
 // maxScannedRuleCount is the size of the largest bucket that is searched without a conflictIndex.
@@ -15,23 +16,9 @@ type writtenRule struct {
 	operationIndex int
 }
 
-// getBucket returns a number that is equal for rules of equal priority, direction and action.
-func (r *Rule) getBucket() uint32 {
-	bucket := uint32(r.Priority) << 2
-	if r.Egress {
-		bucket |= 2
-	}
-	if r.Allow {
-		bucket |= 1
-	}
-	return bucket
-}
-
-func (r *Rule) getOppositeBucket() uint32 { return r.getBucket() ^ 1 }
-
 // isRuleLess orders a network's rules so that the candidates for a conflict with one rule are adjacent.
 func isRuleLess(a, b *Rule) bool {
-	if aBucket, bBucket := a.getBucket(), b.getBucket(); aBucket != bBucket {
+	if aBucket, bBucket := a.GetBucket(), b.GetBucket(); aBucket != bBucket {
 		return aBucket < bBucket
 	}
 	return a.ID < b.ID
@@ -47,7 +34,7 @@ func (t *transaction) checkRuleConflicts() *Error {
 			continue // A later operation replaced, deleted or orphaned it.
 		}
 		if other := t.findConflictingRule(rule); other != nil {
-			err := newError(CodeRuleConflict, "rule.priority",
+			err := syntax.NewError(CodeRuleConflict, "rule.priority",
 				"rule %q conflicts with rule %q: both have priority %d and can match the same packet, but their actions differ",
 				rule.Name, other.Name, rule.Priority)
 			err.OperationIndex, err.ConflictsWith = written.operationIndex, other.Name
@@ -65,14 +52,14 @@ func (t *transaction) findConflictingRule(rule *Rule) (conflicting *Rule) {
 	}
 	// Target groups are not compared: a port can join any two groups.
 	isConflicting := func(other *Rule) bool {
-		if !rule.overlapsTransport(other) {
+		if !rule.OverlapsTransport(other) {
 			return false
 		}
 		otherRemote, canMatch := t.getRemoteMatch(other)
 		return canMatch && remote.overlaps(otherRemote)
 	}
 	scannedCount := 0
-	t.networksByID[rule.NetworkID].scanBucket(rule.getOppositeBucket(), func(other *Rule) bool {
+	t.networksByID[rule.NetworkID].scanBucket(rule.GetOppositeBucket(), func(other *Rule) bool {
 		scannedCount++
 		if isConflicting(other) {
 			conflicting = other
@@ -89,12 +76,7 @@ func (t *transaction) findConflictingRule(rule *Rule) (conflicting *Rule) {
 // scanBucket visits the rules of one bucket, oldest first.
 func (n *networkIndex) scanBucket(bucket uint32, visit func(*Rule) bool) {
 	first := &Rule{Priority: uint16(bucket >> 2), Egress: bucket&2 != 0, Allow: bucket&1 != 0}
-	n.rules.Ascend(first, func(other *Rule) bool { return other.getBucket() == bucket && visit(other) })
-}
-
-func (r *Rule) overlapsTransport(other *Rule) bool {
-	return r.PortMin <= other.PortMax && other.PortMin <= r.PortMax && r.IPVersion == other.IPVersion &&
-		(r.Protocol == 0 || other.Protocol == 0 || r.Protocol == other.Protocol)
+	n.rules.Ascend(first, func(other *Rule) bool { return other.GetBucket() == bucket && visit(other) })
 }
 
 // A remoteMatch is the set of remote endpoints that a rule can match under any group membership and peering.
@@ -106,21 +88,21 @@ type remoteMatch struct {
 // getRemoteMatch returns false if the set is empty. CIDRs are immutable and ids are never reused, so the
 // set never grows and a later change cannot create a conflict between existing rules.
 func (t *transaction) getRemoteMatch(rule *Rule) (remoteMatch, bool) {
-	match := rule.getStatedRemoteMatch()
+	match := getStatedRemoteMatch(rule)
 	if match.networkID == 0 {
 		return match, true
 	}
 	var cidr netip.Prefix
 	if network := t.GetNetworkByID(match.networkID); network != nil {
 		cidr = network.CIDRs[0]
-	} else if t.actor.isTenant() { // It must not learn whether the network of a former peer still exists.
+	} else if t.actor.IsTenant() { // It must not learn whether the network of a former peer still exists.
 		cidr = rule.PeerCIDR
 	}
 	return match.restrictTo(cidr)
 }
 
 // getStatedRemoteMatch ignores the CIDR of the remote network.
-func (r *Rule) getStatedRemoteMatch() remoteMatch {
+func getStatedRemoteMatch(r *Rule) remoteMatch {
 	if r.RemoteGroup != "" {
 		return remoteMatch{r.GetRemoteGroupNetworkID(), r.RemoteCIDR}
 	}

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"norvale.example/fabric/client"
+	"norvale.example/fabric/internal/controller/intent/history"
 )
 
 // These tests cover the results of the shortcuts that keep operations cheap. The compiler's tests measure the cost.
@@ -98,6 +99,6 @@ func TestQueriesOfAVersionDecodeNoOperations(t *testing.T) {
 			}
 		})
 	}
-	small, large := f.commit(regroupPort).Version, f.commit(slices.Repeat([]string{regroupPort}, maxSummaryCount)...).Version
+	small, large := f.commit(regroupPort).Version, f.commit(slices.Repeat([]string{regroupPort}, history.MaxSummaryCount)...).Version
 	require.Less(t, countAllocations(large), 2*countAllocations(small))
 }

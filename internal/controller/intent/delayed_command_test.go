@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"norvale.example/fabric/internal/controller/intent/collection"
+	"norvale.example/fabric/internal/controller/intent/idempotency"
 )
 
 func TestCommandThatMayHaveOutlivedItsKeyIsRefused(t *testing.T) {
@@ -24,7 +24,7 @@ func TestCommandThatMayHaveOutlivedItsKeyIsRefused(t *testing.T) {
 	retained, delayed := decodeStampedCommand("retained"), decodeStampedCommand("delayed")
 	_, err := f.Apply(retained)
 	require.NoError(t, err)
-	f.keyedResults.lastSequence += minKeyCount
+	f.skipKeySequences()
 	_, err = f.Apply(delayed)
 	requireCode(t, CodeLaggingProposer, err)
 	for _, command := range []*Command{retained, decodeStampedCommand("delayed")} {
@@ -35,7 +35,7 @@ func TestCommandThatMayHaveOutlivedItsKeyIsRefused(t *testing.T) {
 
 func TestOtherTenantsRejectionsDoNotReplaceARejection(t *testing.T) {
 	f := newFixture(t).createTenantActor("acme")
-	f.keyedResults.weight += maxRejectionWeight
+	f.exhaustRejections()
 	for index := range 100 {
 		_, err := f.Apply(f.newCommand(fmt.Sprint(index), `type: rule_delete, tenant: acme, name: absent`))
 		requireCode(t, CodeNotFound, err)
@@ -48,7 +48,7 @@ func TestExcessRejectionsDoNotExpireTheLatestKeys(t *testing.T) {
 	const deleteAbsentRule = `type: rule_delete, tenant: acme, name: absent`
 	first, err := f.applyAfter(0, "committed", regroupPort)
 	require.NoError(t, err)
-	f.keyedResults.weight += maxRejectionWeight
+	f.exhaustRejections()
 	_, err = f.applyAfter(0, "rejected", deleteAllowRule)
 	requireCode(t, CodeNotFound, err)
 	requireCode(t, CodeRateLimited, f.repeatWithNewKeys(2000, deleteAbsentRule))
@@ -63,19 +63,19 @@ func TestExcessRejectionsDoNotExpireTheLatestKeys(t *testing.T) {
 	_, err = f.applyAfter(16*time.Minute, "rejected", deleteAllowRule)
 	requireCode(t, CodeNotFound, err)
 
-	f.keyedResults.lastSequence += minKeyCount
+	f.skipKeySequences()
 	for index := range 100 {
 		_, _ = f.applyAfter(17*time.Minute, fmt.Sprint("new-", index), regroupPort)
 	}
-	require.Nil(t, collection.GetValue(&f.keyedResults.queues, retiredKeyOwner))
+	require.False(t, f.keyedResults.HasKeys(idempotency.RetiredKeyOwner))
 }
 
 func TestClockStepDoesNotEvictSessionsInUse(t *testing.T) {
 	f := newFixture(t).createTenantActor("acme")
-	for range maxTenantSessionCount {
+	for range idempotency.MaxTenantSessionCount {
 		f.openSession()
 	}
 	steps := ClockSteps{SessionSeconds: 300, KeySeconds: 300, MinKeySeconds: 300}
 	f.ApplyEntry(&Command{Actor: f.actor, Time: testTime.Add(5 * time.Minute), ClockSteps: steps, SessionNonce: "late"}, f.Apply)
-	require.Len(t, f.sessions.byID, maxTenantSessionCount+1)
+	require.Len(t, f.sessions.ListIDs(), idempotency.MaxTenantSessionCount+1)
 }

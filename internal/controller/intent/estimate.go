@@ -12,7 +12,7 @@ const MultipleTenants = "/multiple"
 // GetPayer returns the name of the tenant that pays for the work of operations, or "" if they concern no tenant. An
 // administrator's operations count for the tenant that they name, because a portal has one token for all tenants.
 func (s *State) GetPayer(actor Actor, operations []client.Operation) (tenant string) {
-	if resolved, err := s.resolveActor(actor); err != nil || resolved.isTenant() {
+	if resolved, err := s.resolveActor(actor); err != nil || resolved.IsTenant() {
 		return resolved.TenantName
 	}
 	for index := range operations {

@@ -2,13 +2,13 @@ package intent
 
 import (
 	"maps"
-	"slices"
 
 	"github.com/tidwall/btree"
 
 	"norvale.example/fabric/client"
 	"norvale.example/fabric/internal/controller/intent/collection"
 	"norvale.example/fabric/internal/controller/intent/span"
+	"norvale.example/fabric/internal/controller/intent/syntax"
 )
 
 // A fork is a State that holds a copy-on-write copy of one tenant, and the immutable records of all hosts and networks.
@@ -70,7 +70,7 @@ func (s *State) ForkTenant(name string) *State {
 	return fork
 }
 
-// copyForTenant adds a copy of n to tenant.
+// CopyForTenant adds a copy of n to tenant.
 func (n *networkIndex) copyForTenant(tenant *tenantIndex) *networkIndex {
 	copied := &networkIndex{
 		Network: n.Network, tenant: tenant, tableSize: n.tableSize, ports: *n.ports.Copy(), rules: n.rules.Copy(),
@@ -91,23 +91,15 @@ func (s *State) ForkHistory(actor Actor) *State {
 	if tenant == nil {
 		return nil
 	}
-	fork := &State{metadata: s.metadata, history: s.history}
+	fork := &State{metadata: s.metadata, history: s.history.CopyForTenant(tenant.ID)}
 	fork.setTenantIndex(&tenantIndex{Tenant: tenant.Tenant})
-	fork.history.chunks = slices.Clone(s.history.chunks)
-	archive := &fork.history.archive
-	archive.queues, archive.queuesBySize = nil, nil
-	for _, owner := range []uint64{getTenantOwner(tenant.ID), getRequestOwner(tenant.ID)} {
-		if queue := s.history.archive.queues[owner]; queue != nil {
-			collection.SetMapValue(&archive.queues, owner, new(*queue))
-		}
-	}
 	return fork
 }
 
 // findOnlyTenant returns nil if the transaction may write outside one existing tenant.
 func (s *State) findOnlyTenant(command *Command) *tenantIndex {
 	actor, err := s.resolveActor(command.Actor)
-	if err != nil || actor.isTenant() || len(command.Operations) == 0 {
+	if err != nil || actor.IsTenant() || len(command.Operations) == 0 {
 		return s.tenantsByID[actor.TenantID]
 	}
 	name := command.Operations[0].Tenant // An operation on a resource of the provider is invalid if it names a tenant.
@@ -140,7 +132,7 @@ func (s *State) requireWholeState() *Error {
 		return nil
 	}
 	s.fork.isInsufficient = true
-	return newError(CodeStateConflict, "", "the transaction depends on the state outside tenant %q", s.fork.tenant.Name)
+	return syntax.NewError(CodeStateConflict, "", "the transaction depends on the state outside tenant %q", s.fork.tenant.Name)
 }
 
 func (f *forkContext) observeHost(name string, host *Host) *Host {

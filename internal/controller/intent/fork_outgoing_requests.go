@@ -58,7 +58,7 @@ func (f *forkContext) observeRequestTargets(s *State, operations []client.Operat
 }
 
 func (f *forkContext) observeRequestTarget(s *State, name requestName) {
-	if !strings.Contains(name.b, "/") || f.tenant.ownsNetworkName(name.b) {
+	if !strings.Contains(name.b, "/") || f.tenant.OwnsNetworkName(name.b) {
 		return
 	}
 	network, target := s.findRequestTarget(name)

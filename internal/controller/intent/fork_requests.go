@@ -2,7 +2,6 @@ package intent
 
 import (
 	"slices"
-	"strings"
 
 	"github.com/tidwall/btree"
 
@@ -12,15 +11,6 @@ import (
 // Any tenant can send a peering request to any network, so such a request must not outdate a preparation. No result on a fork
 // depends on one, unless an operation names it or deletes its target. So the others are ignored in the comparison, and copied into the
 // fork at its installation.
-
-func (t *Tenant) ownsNetworkName(qualifiedName string) bool {
-	tenantName, _, _ := strings.Cut(qualifiedName, "/")
-	return tenantName == t.Name
-}
-
-func (t *Tenant) isForeignRequest(peering *Peering) bool {
-	return !peering.Active && !t.ownsNetworkName(peering.A)
-}
 
 // matchesTenant reports whether current differs from the tenant that s has forked only by requests that do not concern the writes of s.
 func (s *State) matchesTenant(current *tenantIndex) bool {
@@ -44,7 +34,7 @@ func (s *State) matchesTenant(current *tenantIndex) bool {
 		}
 	}
 	listOwnPeerings := func(peerings *btree.Map[string, *Peering]) []*Peering {
-		return slices.DeleteFunc(peerings.Values(), f.tenant.isForeignRequest)
+		return slices.DeleteFunc(peerings.Values(), f.tenant.IsForeignRequest)
 	}
 	return slices.Equal(current.tokens.Values(), f.tokens.Values()) &&
 		slices.Equal(listOwnPeerings(&current.peerings), listOwnPeerings(f.peerings))
@@ -54,7 +44,7 @@ func (s *State) matchesTenant(current *tenantIndex) bool {
 func (f *forkContext) listChangedRequests(current *tenantIndex) (removed, added []*Peering) {
 	listDifference := func(peerings, others *btree.Map[string, *Peering]) (requests []*Peering) {
 		peerings.Scan(func(name string, peering *Peering) bool {
-			if f.tenant.isForeignRequest(peering) && collection.GetValue(others, name) != peering {
+			if f.tenant.IsForeignRequest(peering) && collection.GetValue(others, name) != peering {
 				requests = append(requests, peering)
 			}
 			return true

@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"flag"
 	"fmt"
-	"maps"
 	"math"
 	"os"
 	"slices"
@@ -17,6 +16,7 @@ import (
 
 	"norvale.example/fabric/internal/controller/intent/collection"
 	"norvale.example/fabric/internal/controller/intent/storedpb"
+	"norvale.example/fabric/internal/controller/intent/syntax"
 	"norvale.example/fabric/internal/testutil/fixtures"
 )
 
@@ -62,7 +62,8 @@ func buildFormat2State(t *testing.T) *State {
 			Reason: ReasonDiverged, Version: 2, InstalledVersion: 3}},
 		Takeovers: map[uint64]uint64{4: 5},
 	}})
-	f.setHistoryLimits(f.history.windowSize-1, 500)
+	windowSize, _ := f.history.GetSizes()
+	f.setHistoryLimits(windowSize-1, 500)
 	acme.commitWithKey("accepted", regroupPort)
 	return f.State
 }
@@ -70,13 +71,13 @@ func buildFormat2State(t *testing.T) *State {
 // newFormat2Batch returns a batch with an accepted, a rejected and a refused transaction.
 func (f *fixture) newFormat2Batch(sessionID string) Command {
 	entry := f.newBatch(sessionID, 7, regroupPort, `type: rule_delete, tenant: acme, name: absent`)
-	entry.Batch.Transactions = append(entry.Batch.Transactions, BatchTransaction{Refusal: newError(CodeRateLimited, "", "refused")})
+	entry.Batch.Transactions = append(entry.Batch.Transactions, BatchTransaction{Refusal: syntax.NewError(CodeRateLimited, "", "refused")})
 	return entry
 }
 
 // describeSessions returns the ids of the sessions, and the answers to a stale and to a repeated batch of the last.
 func (f *fixture) describeSessions() string {
-	sessionIDs := slices.Sorted(maps.Keys(f.sessions.byID))
+	sessionIDs := f.sessions.ListIDs()
 	entry := f.newFormat2Batch(sessionIDs[len(sessionIDs)-1])
 	outcomes := collection.MapSlice(f.commitBatch(entry), func(outcome Outcome) string { return fmt.Sprint(outcome.Version, outcome.Rejection) })
 	entry.Batch.Sequence--

@@ -8,7 +8,9 @@ import (
 
 	"norvale.example/fabric/client"
 	"norvale.example/fabric/internal/controller/intent/collection"
+	"norvale.example/fabric/internal/controller/intent/history"
 	"norvale.example/fabric/internal/controller/intent/storedpb"
+	"norvale.example/fabric/internal/controller/intent/syntax"
 )
 
 // maxHistoryScanCost bounds the time for which one ListHistory call delays Apply to about a millisecond.
@@ -38,7 +40,7 @@ type HistoryQuery struct {
 
 // addNoticeWork takes the selected tenant's part of an entry, or nil.
 func (q HistoryQuery) addNoticeWork(part *storedpb.HistoryPart, scanCost int) {
-	if q.NoticeWork != nil && part != nil && getPartOwner(part) == getRequestOwner(part.TenantId) {
+	if q.NoticeWork != nil && part != nil && history.IsRequestNotice(part) {
 		*q.NoticeWork += Work(scanCost) * workPerScanCost
 	}
 }
@@ -52,8 +54,8 @@ type historyFilter struct {
 func (f historyFilter) selectsAll() bool { return f.tenantID == 0 && f.name == nil }
 
 // mayMatch returns false only if the record has no selected part.
-func (f historyFilter) mayMatch(record historyRecord) bool {
-	return f.selectsAll() || record.hasTenant(f.tenantID) || (f.name != nil && bytes.Contains(record.data, f.name))
+func (f historyFilter) mayMatch(record history.Record) bool {
+	return f.selectsAll() || record.HasTenant(f.tenantID) || (f.name != nil && bytes.Contains(record.Data, f.name))
 }
 
 func (f historyFilter) matches(part *storedpb.HistoryPart) bool {
@@ -72,7 +74,7 @@ func (s *State) ListHistory(actor Actor, query HistoryQuery) (entries []client.H
 		return nil, 0, rejection
 	}
 	// An operator who continued from before the tenant's first entry would also get former tenants of that name.
-	needsFirstEntry := query.After == 0 && query.Before == 0 && !actor.isTenant()
+	needsFirstEntry := query.After == 0 && query.Before == 0 && !actor.IsTenant()
 	end := uint64(0)
 	if query.Before == 0 {
 		end = max(query.After, s.Version())
@@ -86,32 +88,32 @@ func (s *State) ListHistory(actor Actor, query HistoryQuery) (entries []client.H
 	if query.Work != nil {
 		defer func() { *query.Work += Work(cost) * workPerScanCost }()
 	}
-	for record := range s.history.iterateRecords(query, filter.tenantID) {
+	for record := range s.history.IterateRecords(history.Range{After: query.After, Before: query.Before}, filter.tenantID) {
 		cost++
 		if filter.mayMatch(record) {
-			stored := s.history.decodeRecord(record)
-			decodingCost := len(record.data)/bytesPerScanCost + len(stored.Parts)*scanCostPerPart
+			stored := s.history.DecodeRecord(record)
+			decodingCost := len(record.Data)/bytesPerScanCost + len(stored.Parts)*scanCostPerPart
 			cost += decodingCost
-			query.addNoticeWork(findPart(stored, filter.tenantID), decodingCost)
-			if entry, matches := formatHistoryEntry(record.version, stored, actor, filter); matches {
+			query.addNoticeWork(history.FindPart(stored, filter.tenantID), decodingCost)
+			if entry, matches := formatHistoryEntry(record.Version, stored, actor, filter); matches {
 				entries = append(entries, entry)
 			}
 		}
-		if query.Before == 0 && record.version >= visibleVersion {
+		if query.Before == 0 && record.Version >= visibleVersion {
 			break // Whether more follows must not depend on the records of other tenants.
 		}
 		if (cost >= maxHistoryScanCost && (len(entries) > 0 || !needsFirstEntry)) || (query.Limit > 0 && len(entries) == query.Limit) {
-			return entries, record.version, nil
+			return entries, record.Version, nil
 		}
 	}
 	if len(entries) == 0 && filter.tenantID == 0 && !filter.selectsAll() {
-		return nil, 0, newNotFoundError("tenant", "tenant", query.Tenant)
+		return nil, 0, syntax.NewNotFoundError("tenant", "tenant", query.Tenant)
 	}
 	return entries, end, nil
 }
 
 func (s *State) resolveHistoryFilter(actor Actor, query HistoryQuery) (filter historyFilter, err *Error) {
-	if query.Tenant == "" && !actor.isTenant() {
+	if query.Tenant == "" && !actor.IsTenant() {
 		return filter, checkProviderRead(actor)
 	}
 	tenant, err := s.resolveTenant(actor, cmp.Or(query.Tenant, actor.TenantName))
@@ -130,10 +132,9 @@ func (s *State) resolveHistoryFilter(actor Actor, query HistoryQuery) (filter hi
 
 // resolveHistoryStart returns the version after which an ascending query starts, such that it skips no entry.
 func (s *State) resolveHistoryStart(filter historyFilter, after uint64) (uint64, *Error) {
-	archive := &s.history.archive
-	expiredVersion := archive.expiredVersion
+	expiredVersion := s.history.GetExpiredVersion()
 	if filter.tenantID != 0 {
-		expiredVersion = archive.getExpiredVersion(getTenantOwner(filter.tenantID))
+		expiredVersion = s.history.GetTenantExpiredVersion(filter.tenantID)
 		if filter.name != nil {
 			expiredVersion = max(expiredVersion, s.findFormerTenantVersion(filter, after))
 		}
@@ -145,35 +146,24 @@ func (s *State) resolveHistoryStart(filter historyFilter, after uint64) (uint64,
 		return expiredVersion, nil
 	}
 	if after < expiredVersion {
-		return 0, newError(CodeGone, "", "the history after version %d has expired: the oldest retained version is %d",
+		return 0, syntax.NewError(CodeGone, "", "the history after version %d has expired: the oldest retained version is %d",
 			after, expiredVersion+1)
 	}
 	return after, s.checkVersionExists(after)
 }
 
-// findFormerTenantVersion returns the last version before the window that may concern a deleted tenant with the name
-// of filter. Only the window serves such a tenant's entries. The result is exact only if it exceeds after.
-func (s *State) findFormerTenantVersion(filter historyFilter, after uint64) (version uint64) {
-	for owner, queue := range s.history.archive.queues {
-		if s.tenantsByID[getOwnerTenantID(owner)] != nil {
-			continue
-		}
-		version = max(version, queue.expiredVersion)
-		for _, fragment := range slices.Backward(queue.selectFragments(HistoryQuery{After: after})) {
-			record := queue.getRecord(fragment)
-			if bytes.Contains(record.data, filter.name) && slices.ContainsFunc(s.history.decodeRecord(record).Parts, filter.matches) {
-				version = max(version, fragment.version)
-				break
-			}
-		}
-	}
-	return version
+// FindFormerTenantVersion returns the last version before the window that may concern a deleted tenant with the name of filter.
+func (s *State) findFormerTenantVersion(filter historyFilter, after uint64) uint64 {
+	hasTenant := func(tenantID uint64) bool { return s.tenantsByID[tenantID] != nil }
+	return s.history.FindFormerTenantVersion(after, hasTenant, func(record history.Record) bool {
+		return bytes.Contains(record.Data, filter.name) && slices.ContainsFunc(s.history.DecodeRecord(record).Parts, filter.matches)
+	})
 }
 
 // formatHistoryEntry returns the selected parts of an entry as viewer may see them, and whether there are any.
 func formatHistoryEntry(version uint64, stored *storedpb.HistoryEntry, viewer Actor, filter historyFilter) (client.HistoryEntry, bool) {
 	entry := client.HistoryEntry{Version: version, Time: time.UnixMilli(stored.UnixMilliseconds).UTC(), Actor: stored.ActorName}
-	if viewer.isTenant() && viewer.TenantID != stored.ActorTenantId {
+	if viewer.IsTenant() && viewer.TenantID != stored.ActorTenantId {
 		entry.Actor = stored.ActorRole
 	}
 	parts := slices.DeleteFunc(stored.Parts, func(part *storedpb.HistoryPart) bool { return !filter.matches(part) })
@@ -199,7 +189,7 @@ func formatHistoryEntry(version uint64, stored *storedpb.HistoryEntry, viewer Ac
 	return entry, true
 }
 
-// formatSummaries returns the first maxSummaryCount summaries of parts, in the order of the transaction.
+// formatSummaries returns the first history.MaxSummaryCount summaries of parts, in the order of the transaction.
 func formatSummaries(parts []*storedpb.HistoryPart) []client.OperationSummary {
 	type tenantSummary struct {
 		*storedpb.OperationSummary
@@ -212,7 +202,7 @@ func formatSummaries(parts []*storedpb.HistoryPart) []client.OperationSummary {
 		}
 	}
 	slices.SortFunc(summaries, func(a, b tenantSummary) int { return cmp.Compare(a.Index, b.Index) })
-	results := make([]client.OperationSummary, min(len(summaries), maxSummaryCount))
+	results := make([]client.OperationSummary, min(len(summaries), history.MaxSummaryCount))
 	for index := range results {
 		summary := summaries[index]
 		results[index] = client.OperationSummary{Type: summary.Type, Tenant: summary.tenantName, Name: summary.Name}
@@ -242,7 +232,7 @@ func (s *State) CheckVersionCommitted(version uint64) error {
 // CheckVersionAccess returns an error unless actor may ask about version. For a tenant token, the versions
 // outside its tenant's retained history do not exist, except that of the tenant's last change.
 func (s *State) CheckVersionAccess(actor Actor, version uint64) error {
-	if !actor.isTenant() {
+	if !actor.IsTenant() {
 		if err := checkProviderRead(actor); err != nil {
 			return err
 		}
@@ -254,7 +244,7 @@ func (s *State) CheckVersionAccess(actor Actor, version uint64) error {
 	if tenant := s.GetTenantByID(actor.TenantID); tenant != nil && tenant.Version == version {
 		return nil
 	}
-	if record, exists := s.history.findRecord(version, actor.TenantID); !exists || !record.hasTenant(actor.TenantID) {
+	if record, exists := s.history.FindRecord(version, actor.TenantID); !exists || !record.HasTenant(actor.TenantID) {
 		return newVersionNotFoundError(version)
 	}
 	return nil

@@ -12,8 +12,10 @@ import (
 
 	"norvale.example/fabric/client"
 	"norvale.example/fabric/internal/controller/intent/collection"
+	"norvale.example/fabric/internal/controller/intent/history"
 	"norvale.example/fabric/internal/controller/intent/intenttest"
 	"norvale.example/fabric/internal/controller/intent/span"
+	"norvale.example/fabric/internal/controller/intent/syntax"
 	"norvale.example/fabric/internal/testutil"
 )
 
@@ -55,7 +57,7 @@ func (f *fixture) commitRepeated(transactionCount, repeatCount int, operations .
 }
 
 func (s *State) setHistoryLimits(windowSize, archiveSize int) {
-	s.history.maxWindowSize, s.history.archive.maxSize = windowSize, archiveSize
+	s.history.SetLimits(windowSize, archiveSize)
 }
 
 func TestFloodLeavesHistoryAndEnforcementOfOthersUnchanged(t *testing.T) {
@@ -75,9 +77,10 @@ func TestFloodLeavesHistoryAndEnforcementOfOthersUnchanged(t *testing.T) {
 	}
 	expected := readAnswers()
 
-	longName := strings.Repeat("x", maxNameLength)
+	longName := strings.Repeat("x", syntax.MaxNameLength)
 	globex.commitRepeated(170, 1000, `type: peering_request, tenant: globex, a: globex/web, b: `+longName+"/"+longName)
-	require.LessOrEqual(t, f.history.windowSize+f.history.archive.size, operationWindowSize+operationArchiveSize+1<<20)
+	windowSize, archiveSize := f.history.GetSizes()
+	require.LessOrEqual(t, windowSize+archiveSize, operationWindowSize+operationArchiveSize+1<<20)
 	*f.State = *reloadState(t, f.State)
 	require.Equal(t, expected, readAnswers())
 	require.Equal(t, "token_create", f.readHistory(HistoryQuery{Before: 3})[0].Operations[0].Type)
@@ -127,19 +130,19 @@ func TestOwnHistoryDoesNotRevealTargetOfRequest(t *testing.T) {
 		f := newFixture(t)
 		acme := f.createTenantActor("acme")
 		version := f.commit(`type: tenant_delete, tenant: ` + deletedTenant).Version
-		acme.commit(append([]string{acmeToGlobex + "peering_request"}, slices.Repeat([]string{regroupPort}, maxSummaryCount-1)...)...)
+		acme.commit(append([]string{acmeToGlobex + "peering_request"}, slices.Repeat([]string{regroupPort}, history.MaxSummaryCount-1)...)...)
 		return acme.readHistory(HistoryQuery{After: version})[0]
 	}
 	withTarget := readLastEntry("initech")
 	require.Equal(t, readLastEntry("globex"), withTarget)
-	require.Equal(t, maxSummaryCount, withTarget.OperationCount)
+	require.Equal(t, history.MaxSummaryCount, withTarget.OperationCount)
 }
 
 func TestOperationsOfOtherTenantsDoNotTruncateAnEntry(t *testing.T) {
 	f := newFixture(t)
-	f.commit(append(slices.Repeat([]string{regroupPort}, maxSummaryCount+5), `type: tenant_update, tenant: globex, quota: {}`)...)
+	f.commit(append(slices.Repeat([]string{regroupPort}, history.MaxSummaryCount+5), `type: tenant_update, tenant: globex, quota: {}`)...)
 	require.Len(t, f.readHistory(HistoryQuery{After: 1, Tenant: "globex"})[0].Operations, 1)
-	require.Equal(t, maxSummaryCount+5, f.readHistory(HistoryQuery{After: 1, Tenant: "acme"})[0].OperationCount)
+	require.Equal(t, history.MaxSummaryCount+5, f.readHistory(HistoryQuery{After: 1, Tenant: "acme"})[0].OperationCount)
 	require.Equal(t, []string{"acme", "globex"}, f.readHistory(HistoryQuery{After: 1})[0].Tenants)
 }
 
@@ -213,7 +216,7 @@ func TestHistoryStoresNetOldAndNewValues(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, []RecordChange{expected}, actual)
 	}
-	f.valueHistory.maxWindowSize = 1
+	f.valueHistory.SetLimits(1, valueArchiveSize)
 	f.commit(`type: tenant_check, tenant: acme`)
 	_, err := f.ListRecordChanges(version, tenantID)
 	requireCode(t, CodeGone, err)

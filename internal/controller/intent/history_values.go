@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"slices"
 
+	"norvale.example/fabric/internal/controller/intent/history"
 	"norvale.example/fabric/internal/controller/intent/storedpb"
+	"norvale.example/fabric/internal/controller/intent/syntax"
 )
 
 // maxValueSize bounds the old and new values that one version stores for one tenant.
@@ -23,7 +25,7 @@ func (t *transaction) encodeValues() *storedpb.HistoryEntry {
 	builder, buffer := &t.buffers.entry, t.buffers.values[:0]
 	sizes := map[uint64]int{}
 	for _, write := range t.writes {
-		part := builder.getPart(write.tenantID)
+		part := builder.GetPart(write.tenantID)
 		part.DeletesTenant = write.tenantID != 0 && t.fork == nil && t.tenantsByID[write.tenantID] == nil
 		if sizes[write.tenantID] > maxValueSize {
 			part.AreChangesTruncated = true
@@ -36,28 +38,28 @@ func (t *transaction) encodeValues() *storedpb.HistoryEntry {
 		buffer = after[len(after):]
 		if size := len(before) + len(after); size > 0 {
 			sizes[write.tenantID] += size
-			change := builder.changes.appendItem(&part.Changes)
+			change := builder.AddRecordChange(part)
 			change.Kind, change.Before, change.After = uint32(write.kind.getSectionNumber()), before, after
 		}
 	}
-	return &builder.entry
+	return builder.GetMessage()
 }
 
-// ListRecordChanges returns the old and new values of a tenant's records that version wrote, in id order. tenantID 0
+// ListRecordChanges returns the old and new values of a tenant's records that version wrote, in id order. TenantID 0
 // selects the provider's. The error has CodeGone if some values are not retained. The caller must authorize the
 // read, and hide hosts from tenants.
 func (s *State) ListRecordChanges(version, tenantID uint64) ([]RecordChange, error) {
 	if err := s.checkVersionExists(version); err != nil {
 		return nil, err
 	}
-	notRetained := newError(CodeGone, "", "the values of version %d are not retained", version)
+	notRetained := syntax.NewError(CodeGone, "", "the values of version %d are not retained", version)
 	var part *storedpb.HistoryPart
-	if record, exists := s.valueHistory.findRecord(version, tenantID); exists {
-		part = findPart(s.valueHistory.decodeRecord(record), tenantID)
+	if record, exists := s.valueHistory.FindRecord(version, tenantID); exists {
+		part = history.FindPart(s.valueHistory.DecodeRecord(record), tenantID)
 	}
-	expiredVersion := s.valueHistory.archive.getExpiredVersion(getTenantOwner(tenantID))
+	expiredVersion := s.valueHistory.GetTenantExpiredVersion(tenantID)
 	if tenantID != 0 && s.tenantsByID[tenantID] == nil {
-		expiredVersion = s.valueHistory.archive.expiredVersion
+		expiredVersion = s.valueHistory.GetExpiredVersion()
 	}
 	if part.GetAreChangesTruncated() || (part == nil && version <= max(expiredVersion, s.getLastLevel1Version())) {
 		return nil, notRetained

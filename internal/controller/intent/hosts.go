@@ -6,6 +6,7 @@ import (
 
 	"norvale.example/fabric/client"
 	"norvale.example/fabric/internal/controller/intent/collection"
+	"norvale.example/fabric/internal/controller/intent/syntax"
 )
 
 func (t *transaction) writeHost(previous, next *Host) {
@@ -31,7 +32,7 @@ func (s *State) resolveOptionalHostID(field, name string) (uint64, *Error) {
 	}
 	host := s.FindHost(name)
 	if host == nil {
-		return 0, newNotFoundError(field, "host", name)
+		return 0, syntax.NewNotFoundError(field, "host", name)
 	}
 	return host.ID, nil
 }
@@ -48,19 +49,19 @@ func (s *State) getHostName(hostID uint64) string {
 func (t *transaction) resolveTargetHost(operation *client.Operation) (*hostIndex, *Error) {
 	host := t.FindHost(operation.Name)
 	if host == nil {
-		return nil, newNotFoundError("name", "host", operation.Name)
+		return nil, syntax.NewNotFoundError("name", "host", operation.Name)
 	}
 	return t.hostsByID[host.ID], t.checkPreconditions(operation, "host", host.Name, host.ID, host.Version)
 }
 
 func (t *transaction) createHost(operation *client.Operation) *Error {
 	if t.FindHost(operation.Name) != nil {
-		return newAlreadyExistsError("name", "host", operation.Name)
+		return syntax.NewAlreadyExistsError("name", "host", operation.Name)
 	}
 	host := &Host{ID: t.allocateID(), Version: t.version, CreatedVersion: t.version, Name: operation.Name, Rack: operation.Rack}
 	if err := cmp.Or(
-		validateName("name", host.Name),
-		validateOptionalName("rack", host.Rack),
+		syntax.ValidateName("name", host.Name),
+		syntax.ValidateOptionalName("rack", host.Rack),
 		t.checkPreconditions(operation, "host", host.Name, 0, 0),
 		t.assignTunnelAddress(host, operation.TunnelAddress),
 	); err != nil {
@@ -90,18 +91,18 @@ func (t *transaction) resumeFormerID(host *Host) {
 }
 
 func (t *transaction) assignTunnelAddress(host *Host, text string) (err *Error) {
-	if host.TunnelAddress, err = parseTunnelAddress(text); err != nil {
+	if host.TunnelAddress, err = syntax.ParseTunnelAddress(text); err != nil {
 		return err
 	}
 	if owner := t.hostsByAddress[host.TunnelAddress]; owner != nil && owner.ID != host.ID {
-		return newError(CodeStateConflict, "tunnel_address", "tunnel_address %s is in use by host %q", host.TunnelAddress, owner.Name)
+		return syntax.NewError(CodeStateConflict, "tunnel_address", "tunnel_address %s is in use by host %q", host.TunnelAddress, owner.Name)
 	}
 	return nil
 }
 
 func (t *transaction) updateHost(operation *client.Operation) *Error {
 	host, err := t.resolveTargetHost(operation)
-	if err := cmp.Or(err, validateOptionalName("rack", operation.Rack)); err != nil {
+	if err := cmp.Or(err, syntax.ValidateOptionalName("rack", operation.Rack)); err != nil {
 		return err
 	}
 	next := *host.Host
@@ -125,11 +126,11 @@ func (t *transaction) updateHost(operation *client.Operation) *Error {
 // would keep its table while another acknowledges for the host, so the operator must declare it stopped.
 func (t *transaction) updateMachine(host *hostIndex, next *Host, operation *client.Operation) *Error {
 	if operation.FormerMachineStopped && operation.TunnelAddress == "" {
-		return newError(CodeInvalid, "former_machine_stopped", "former_machine_stopped requires the field \"tunnel_address\"")
+		return syntax.NewError(CodeInvalid, "former_machine_stopped", "former_machine_stopped requires the field \"tunnel_address\"")
 	}
 	isReplaced := next.TunnelAddress != host.TunnelAddress
 	if isReplaced && !operation.FormerMachineStopped {
-		return newError(CodeStateConflict, "tunnel_address",
+		return syntax.NewError(CodeStateConflict, "tunnel_address",
 			"host %q is registered at %s, where a machine may still forward by its table: choose another name, or stop that switch "+
 				"and declare it by host_update with former_machine_stopped "+
 				"(fabricctl host update %s --tunnel-address %s --former-machine-stopped)",
@@ -194,9 +195,9 @@ func (s *State) checkJoinToken(actor Actor, hostName string) *Error {
 	}
 	switch allowedName := collection.GetValue(&s.tokens, actor.TokenID).HostName; {
 	case allowedName == "" && s.FindHost(hostName) != nil:
-		return newError(CodeAlreadyExists, "name", "host %q already exists: enrolling it needs a join token for that host", hostName)
+		return syntax.NewError(CodeAlreadyExists, "name", "host %q already exists: enrolling it needs a join token for that host", hostName)
 	case allowedName != "" && allowedName != hostName:
-		return newError(CodeForbidden, "name", "the join token is for host %q, not %.256q", allowedName, hostName)
+		return syntax.NewError(CodeForbidden, "name", "the join token is for host %q, not %.256q", allowedName, hostName)
 	default:
 		return nil
 	}
@@ -211,7 +212,7 @@ func (t *transaction) checkHeldEnrollment(name string) *Error {
 	if !t.HasLevel(Level3) || !t.IsRestoreHeld() || !slices.ContainsFunc(t.ListMachineFaults(), isSuccessor) {
 		return nil
 	}
-	return newError(CodeStateConflict, "name", "the machine at %s replaced host %q after the backup, and would forward nothing until the "+
+	return syntax.NewError(CodeStateConflict, "name", "the machine at %s replaced host %q after the backup, and would forward nothing until the "+
 		"release: fence and decommission the host first, or enroll after the release", host.TunnelAddress, name)
 }
 
@@ -252,9 +253,9 @@ func (t *transaction) decommissionHost(operation *client.Operation) *Error {
 	case err != nil:
 		return err
 	case !host.Fenced:
-		return newError(CodeStateConflict, "name", "host %q must be fenced before it is decommissioned", host.Name)
+		return syntax.NewError(CodeStateConflict, "name", "host %q must be fenced before it is decommissioned", host.Name)
 	case host.ports.Len() > 0:
-		return newError(CodeStateConflict, "name", "host %q still has %d ports", host.Name, host.ports.Len())
+		return syntax.NewError(CodeStateConflict, "name", "host %q still has %d ports", host.Name, host.ports.Len())
 	}
 	t.deleteJoinTokens(host.Name)
 	if t.HasLevel(Level2) {
@@ -279,9 +280,9 @@ func (t *transaction) deleteJoinTokens(hostName string) {
 }
 
 func checkTunnelAddress(host *Host, text string) *Error {
-	address, err := parseTunnelAddress(text)
+	address, err := syntax.ParseTunnelAddress(text)
 	if err == nil && address != host.TunnelAddress {
-		return newError(CodeNotFound, "tunnel_address", "no machine named %q has tunnel_address %s", host.Name, address)
+		return syntax.NewError(CodeNotFound, "tunnel_address", "no machine named %q has tunnel_address %s", host.Name, address)
 	}
 	return err
 }
@@ -292,7 +293,7 @@ func (t *transaction) selectUnregisteredMachines(operation *client.Operation) (s
 	if operation.TunnelAddress == "" && t.FindHost(operation.Name) != nil {
 		return nil
 	}
-	address, _ := parseTunnelAddress(operation.TunnelAddress) // An invalid address selects nothing.
+	address, _ := syntax.ParseTunnelAddress(operation.TunnelAddress) // An invalid address selects nothing.
 	for _, fault := range t.ListMachineFaults() {
 		isNamed := fault.HostName == operation.Name && (operation.TunnelAddress == "" || fault.TunnelAddress == address)
 		if isNamed && fault.Reason == ReasonUnregistered && !t.IsRegistered(fault.Machine) {

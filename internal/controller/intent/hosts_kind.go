@@ -4,6 +4,7 @@ import (
 	"iter"
 
 	"norvale.example/fabric/internal/controller/intent/collection"
+	"norvale.example/fabric/internal/controller/intent/record"
 )
 
 var hostKind = &recordKind[Host]{
@@ -14,7 +15,7 @@ var hostKind = &recordKind[Host]{
 		return recordIdentity{host.ID, host.Version, 0, host.Name}
 	},
 	replace:      (*State).replaceHost,
-	codec:        newRecordCodec(encodeHost, decodeHost),
+	codec:        record.HostCodec,
 	isConsistent: func(s *State, host *Host) bool { return s.hostsByID[host.ID] == nil },
 }
 

@@ -7,14 +7,14 @@ import (
 
 	"norvale.example/fabric/client"
 	"norvale.example/fabric/internal/controller/intent/collection"
+	"norvale.example/fabric/internal/controller/intent/idempotency"
+	"norvale.example/fabric/internal/controller/intent/record"
+	"norvale.example/fabric/internal/controller/intent/syntax"
 )
 
 // A key is stored under a hash that includes a namespace. Token ids and tenant ids come from one counter, so each
-// is a namespace. These two are beyond its range.
-const (
-	administratorNamespace = ^uint64(0)
-	requestBodyNamespace   = ^uint64(1)
-)
+// is a namespace. That of administrators and this one are beyond its range.
+const requestBodyNamespace = ^uint64(1)
 
 // CodeLaggingProposer refuses a command for the state of the replica that proposed it. It is not stored with the key.
 const CodeLaggingProposer ErrorCode = "lagging_proposer"
@@ -30,20 +30,8 @@ func hashBytes(data []byte) uint64 {
 	return binary.BigEndian.Uint64(hash[:])
 }
 
-// getKeyNamespace is equal for tokens that may read each other's results, so a retry may use a rotated token.
-func (a Actor) getKeyNamespace() uint64 {
-	if a.Role == client.RoleAdministrator {
-		return administratorNamespace
-	}
-	return cmp.Or(a.TenantID, a.TokenID)
-}
-
-func newKeyReusedError() *Error {
-	return newError(CodeIdempotencyKeyReused, "", "the idempotency key was already used with different operations")
-}
-
 // GetNextKeySequence returns the number of the next idempotency key that s will store.
-func (s *State) GetNextKeySequence() uint64 { return s.keyedResults.lastSequence + 1 }
+func (s *State) GetNextKeySequence() uint64 { return s.keyedResults.GetNextSequence() }
 
 // applyOnce applies a transaction unless its idempotency key has a result.
 func (s *State) applyOnce(command *Command) (Result, *Error) {
@@ -52,7 +40,7 @@ func (s *State) applyOnce(command *Command) (Result, *Error) {
 	}
 	body, err := command.encodeBody()
 	if err != nil { // A command from the log has an encoded body.
-		return Result{}, newError(CodeInvalid, "", "encode operations: %v", err)
+		return Result{}, syntax.NewError(CodeInvalid, "", "encode operations: %v", err)
 	}
 	bodyHash := command.bodyHash
 	if command.refusal != nil {
@@ -69,52 +57,51 @@ func (s *State) applyOnce(command *Command) (Result, *Error) {
 		return Result{}, rejection
 	}
 	bodyHash = s.getRequestHash(actor, command, bodyHash)
-	stored := keyedResult{keyRecord: keyRecord{bodyHash: bodyHash, tokenID: actor.TokenID, unixMilliseconds: command.Time.UnixMilli()}}
-	first, keyHashes := s.findFirstResult(actor, command.IdempotencyKey, stored.bodyHash)
-	if first == nil || first.bodyHash != bodyHash {
+	stored := idempotency.Result{Record: idempotency.Record{BodyHash: bodyHash, TokenID: actor.TokenID, UnixMilliseconds: command.Time.UnixMilli()}}
+	first, keyHashes := s.findFirstResult(actor, command.IdempotencyKey, stored.BodyHash)
+	if first == nil || first.BodyHash != bodyHash {
 		first = cmp.Or(s.findLevel1Result(actor, command.IdempotencyKey, bodyHash), first)
 	}
 	if first != nil {
-		result, rejection := first.replay(stored.bodyHash)
+		version, rejection := first.Replay(stored.BodyHash)
 		if rejection != nil && command.Fingerprint != "" {
 			rejection.OperationIndex = -1 // The first operations may have been others.
 		}
-		return result, rejection
+		return Result{Version: version}, rejection
 	}
-	// Another attempt's key may have expired meanwhile. The margin is for the keys between the first attempt and this one.
-	if s.HasLevel(Level3) && command.NextKeySequence != 0 && s.keyedResults.lastSequence >= command.NextKeySequence+minKeyCount/2 {
-		return Result{}, newError(CodeLaggingProposer, "",
-			"the replica lagged by over %d idempotency keys when it proposed the transaction", minKeyCount/2)
+	if s.HasLevel(Level3) && command.NextKeySequence != 0 && s.keyedResults.MayHaveExpiredSince(command.NextKeySequence) {
+		return Result{}, syntax.NewError(CodeLaggingProposer, "",
+			"the replica lagged by over %d idempotency keys when it proposed the transaction", idempotency.MinKeyCount/2)
 	}
 	owner := s.getKeyOwner(actor, command.Operations)
-	hasCapacity := s.keyedResults.reserveCapacity(owner, expiryParameters{stored.unixMilliseconds, s.FeatureLevel(), command.ClockSteps})
-	if !hasCapacity {
-		return Result{}, newError(CodeRateLimited, "", "too many idempotency keys are younger than %d seconds", minKeyRetentionSeconds)
+	expiry := idempotency.Expiry{UnixMilliseconds: stored.UnixMilliseconds, LimitsRejections: s.HasLevel(Level3), ClockSteps: command.ClockSteps}
+	if !s.keyedResults.ReserveCapacity(owner, expiry) {
+		return Result{}, syntax.NewError(CodeRateLimited, "", "too many idempotency keys are younger than %d seconds", idempotency.MinKeyRetentionSeconds)
 	}
 	result, rejection := s.applyTransaction(command)
 	if rejection != nil && s.HasLevel(Level3) {
-		rejection.truncateMessage()
+		idempotency.TruncateMessage(rejection)
 		// A rejection that is not stored must not be final, because a delayed duplicate may commit.
-		if s.keyedResults.hasExcessRejections(collection.GetValue(&s.keyedResults.queues, owner)) {
-			return Result{}, newError(CodeRateLimited, "",
+		if !s.keyedResults.AcceptsRejection(owner) {
+			return Result{}, syntax.NewError(CodeRateLimited, "",
 				"too many requests with an idempotency key were rejected in the last %d seconds, and this one is invalid too: %s",
-				keyRetentionSeconds, rejection.Message)
+				idempotency.KeyRetentionSeconds, rejection.Message)
 		}
 	}
 	if rejection != nil {
-		stored.rejection = new(*rejection)
-	} else if owner == providerKeyOwner {
+		stored.Rejection = new(*rejection)
+	} else if owner == idempotency.ProviderKeyOwner {
 		owner = s.getKeyOwner(actor, command.Operations) // The transaction may have created its tenant.
 	}
-	stored.version, stored.isShared = result.Version, len(keyHashes) == 1
+	stored.Version, stored.IsShared = result.Version, len(keyHashes) == 1
 	for _, keyHash := range keyHashes {
-		stored.keyHash = keyHash
-		s.keyedResults.addResult(owner, stored)
+		stored.KeyHash = keyHash
+		s.keyedResults.AddResult(owner, stored)
 	}
 	return result, rejection
 }
 
-// getRequestHash returns the hash of the command's fingerprint, or bodyHash if it has none or an attempt before Level3 stored that.
+// getRequestHash returns the hash of the command's fingerprint, or BodyHash if it has none or an attempt before Level3 stored that.
 func (s *State) getRequestHash(actor Actor, command *Command, bodyHash uint64) uint64 {
 	if command.Fingerprint == "" || s.HasResultForBody(actor, command.IdempotencyKey, bodyHash) {
 		return bodyHash
@@ -130,8 +117,8 @@ func hashFingerprint(fingerprint string) uint64 {
 // FindVersionByFingerprint returns the version that a request with the command's key and fingerprint has committed, or 0.
 func (s *State) FindVersionByFingerprint(command *Command) uint64 {
 	requestHash := hashFingerprint(command.Fingerprint)
-	if first, _ := s.findFirstResult(command.Actor, command.IdempotencyKey, requestHash); first != nil && first.bodyHash == requestHash {
-		return first.version
+	if first, _ := s.findFirstResult(command.Actor, command.IdempotencyKey, requestHash); first != nil && first.BodyHash == requestHash {
+		return first.Version
 	}
 	return 0
 }
@@ -139,47 +126,34 @@ func (s *State) FindVersionByFingerprint(command *Command) uint64 {
 // findFirstResult returns the result that answers a request, or else the hashes under which to store its result.
 // Two valid tokens of one namespace may use the same key for different operations. The second is then stored twice:
 // by token, which detects a reuse of the key, and by body, which a retry with a rotated token finds.
-func (s *State) findFirstResult(actor Actor, key string, bodyHash uint64) (first *keyedResult, keyHashes []uint64) {
-	sharedHash := hashKey(actor.getKeyNamespace(), key)
-	shared := s.keyedResults.findResult(sharedHash)
-	if shared == nil && s.keyedResults.unsharedCount == 0 {
+func (s *State) findFirstResult(actor Actor, key string, bodyHash uint64) (first *idempotency.Result, keyHashes []uint64) {
+	sharedHash := hashKey(actor.GetKeyNamespace(), key)
+	shared := s.keyedResults.FindResult(sharedHash)
+	if shared == nil && !s.keyedResults.HasUnsharedKeys() {
 		return nil, []uint64{sharedHash}
 	}
 	tokenHash := hashKey(actor.TokenID, key)
-	requestHash := hashKey(requestBodyNamespace, string(appendNumbers(make([]byte, 0, 24), []uint64{sharedHash, bodyHash})))
-	if first := cmp.Or(s.keyedResults.findResult(tokenHash), s.keyedResults.findResult(requestHash)); first != nil {
+	requestHash := hashKey(requestBodyNamespace, string(record.AppendNumbers(make([]byte, 0, 24), []uint64{sharedHash, bodyHash})))
+	if first := cmp.Or(s.keyedResults.FindResult(tokenHash), s.keyedResults.FindResult(requestHash)); first != nil {
 		return first, nil
 	}
 	switch {
 	case shared == nil:
 		return nil, []uint64{sharedHash}
-	case shared.bodyHash == bodyHash || shared.tokenID == actor.TokenID || collection.GetValue(&s.tokens, shared.tokenID) == nil:
+	case shared.BodyHash == bodyHash || shared.TokenID == actor.TokenID || collection.GetValue(&s.tokens, shared.TokenID) == nil:
 		return shared, nil
 	default:
 		return nil, []uint64{tokenHash, requestHash}
 	}
 }
 
-// The keys of one owner compete only with each other for retention. An owner is an id and one of these classes.
-const (
-	keysOfAdministrators = iota // For one tenant, or with id 0 for none.
-	keysOfSeveralTenants        // Of administrators, by the first tenant.
-	keysOfOwnTokens             // Of a tenant's tokens, or of one token of another role.
-	keysOfLevel1
-	keyClassCount
-
-	providerKeyOwner = keysOfAdministrators
-	// retiredKeyOwner holds the expired keys of owners with excess rejections while they are among the latest minKeyCount.
-	retiredKeyOwner = keysOfSeveralTenants
-)
-
 // getKeyOwner charges an administrator's key to the tenant of its operations, because a provider's portal sends all
 // tenants' changes with one token.
 func (s *State) getKeyOwner(actor Actor, operations []client.Operation) uint64 {
 	if actor.Role != client.RoleAdministrator {
-		return actor.getKeyNamespace()*keyClassCount + keysOfOwnTokens
+		return actor.GetKeyNamespace()*idempotency.KeyClassCount + idempotency.KeysOfOwnTokens
 	}
-	firstName, class := "", uint64(keysOfAdministrators)
+	firstName, class := "", uint64(idempotency.KeysOfAdministrators)
 	for index := range operations {
 		name := operations[index].Tenant
 		if token := operations[index].Token; token != nil {
@@ -187,11 +161,17 @@ func (s *State) getKeyOwner(actor Actor, operations []client.Operation) uint64 {
 		}
 		firstName = cmp.Or(firstName, name)
 		if name != "" && name != firstName {
-			class = keysOfSeveralTenants
+			class = idempotency.KeysOfSeveralTenants
 		}
 	}
 	if tenant, exists := s.tenantsByName.Get(firstName); exists {
-		return tenant.ID*keyClassCount + class
+		return tenant.ID*idempotency.KeyClassCount + class
 	}
-	return providerKeyOwner
+	return idempotency.ProviderKeyOwner
+}
+
+// GetExpiryTimeRange returns the bounds of the times of all sessions and idempotency keys, in Unix milliseconds.
+// Without any, earliest exceeds latest.
+func (s *State) GetExpiryTimeRange() (earliest, latest int64) {
+	return idempotency.GetTimeRange(&s.keyedResults, s.sessions)
 }

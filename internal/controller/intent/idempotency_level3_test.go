@@ -110,13 +110,3 @@ func TestKnownBugKeyOfLevel1CommitsTwiceIfItsTokenWasDeletedBelowLevel3(t *testi
 	retry := f.createActor("current", "role: tenant, tenant: acme").commitWithKey("key", putAllowRule)
 	testutil.ExpectKnownBug(t, "level-1-key-commits-twice", retry.Version == first.Version)
 }
-
-func TestOnlyTheKeyCountShortensRetention(t *testing.T) {
-	store, expiry := &NewState().keyedResults, expiryParameters{(minKeyRetentionSeconds + 1) * 1000, Level3, ClockSteps{}}
-	for key := range uint64(targetKeyWeight + 10) {
-		store.addResult(1, keyedResult{keyRecord: keyRecord{keyHash: key, version: 1}})
-	}
-	require.True(t, store.reserveCapacity(1, expiry))
-	require.Nil(t, store.findResult(9))
-	require.NotNil(t, store.findResult(10))
-}

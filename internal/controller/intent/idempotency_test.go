@@ -7,7 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"norvale.example/fabric/internal/controller/intent/collection"
+	"norvale.example/fabric/internal/controller/intent/idempotency"
+	"norvale.example/fabric/internal/controller/intent/storedpb"
 )
 
 const (
@@ -40,37 +41,7 @@ func TestFloodOfKeysDoesNotEvictKeysOfOtherTenants(t *testing.T) {
 			_, _ = f.Apply(command)
 		}
 		require.Equal(t, Result{Version: first.Version}, acme.commitWithKey("first", putAllowRule))
-		require.InEpsilon(t, targetKeyWeight, f.keyedResults.weight, 0.001)
-	}
-}
-
-func TestKeyRetention(t *testing.T) {
-	const owner, otherOwner = 1, 2
-	for name, test := range map[string]struct {
-		keyCount, laterKeyCount, addedWeight int
-		ageSeconds                           int64
-		isKept                               bool
-	}{
-		"young":                             {2000, minKeyCount, 0, keyRetentionSeconds, true},
-		"old":                               {1, minKeyCount, 0, keyRetentionSeconds + 1, false},
-		"among the latest after clock jump": {1, 0, 0, 1e6, true},
-		"from a clock that was ahead":       {1, minKeyCount, 0, -1e6, false},
-		"large owner, within the minimum":   {2000, minKeyCount, targetKeyWeight, minKeyRetentionSeconds, true},
-		"large owner, beyond the minimum":   {2000, minKeyCount, targetKeyWeight, minKeyRetentionSeconds + 1, false},
-		"among the newest of its owner":     {minOwnerKeyCount, minKeyCount, targetKeyWeight, keyRetentionSeconds, true},
-	} {
-		store := &NewState().keyedResults
-		for key := range uint64(test.keyCount) {
-			store.addResult(owner, keyedResult{keyRecord: keyRecord{keyHash: key, version: 1}})
-		}
-		store.lastSequence += uint64(test.laterKeyCount)
-		store.weight += test.addedWeight
-		collection.GetValue(&store.queues, owner).Weight += test.addedWeight
-		for key := range uint64(4 * keySweepInterval) {
-			require.True(t, store.reserveCapacity(otherOwner, expiryParameters{test.ageSeconds * 1000, Level2, ClockSteps{}}))
-			store.addResult(otherOwner, keyedResult{keyRecord: keyRecord{keyHash: 1e9 + key, version: 1}})
-		}
-		require.Equal(t, test.isKept, store.findResult(0) != nil, name)
+		require.InEpsilon(t, idempotency.TargetKeyWeight, f.keyedResults.GetWeight(), 0.001)
 	}
 }
 
@@ -78,7 +49,7 @@ func TestOwnerWithTooManyYoungKeysIsRefused(t *testing.T) {
 	f := newFixture(t)
 	acme := f.createTenantActor("acme")
 	first := acme.commitWithKey("first", regroupPort)
-	collection.GetValue(&f.keyedResults.queues, f.getKeyOwner(acme.actor, nil)).Weight = maxOwnerKeyWeight
+	f.loadRejection(f.getKeyOwner(acme.actor, nil), idempotency.MaxOwnerKeyWeight, f.GetNextKeySequence())
 	_, err := f.Apply(acme.newCommand("second", regroupPort))
 	requireCode(t, CodeRateLimited, err)
 	require.Equal(t, first.Version, acme.commitWithKey("first", regroupPort).Version)
@@ -117,4 +88,24 @@ func TestValidTokensMayUseOneKeyForDifferentOperations(t *testing.T) {
 	requireCode(t, CodeIdempotencyKeyReused, err)
 	require.Equal(t, Result{Version: secondVersion}, third.commitWithKey("1", regroupPort))
 	require.Equal(t, Result{Version: firstVersion}, third.commitWithKey("1", putAllowRule))
+}
+
+// loadRejection stores a rejection of the given weight for owner, as if a snapshot had it.
+func (f *fixture) loadRejection(owner uint64, weight int32, sequence uint64) {
+	require.NoError(f.t, f.keyedResults.LoadResult(&storedpb.KeyedResult{
+		Owner: owner, KeyHash: sequence, Sequence: sequence, IsShared: true, UnixMilliseconds: testTime.UnixMilli(),
+		Rejection: &storedpb.Rejection{Code: string(CodeInvalid)}, RejectionWeight: weight,
+	}))
+}
+
+const unrelatedKeyOwner = 1 << 40
+
+// skipKeySequences has the effect of idempotency.MinKeyCount keys of another owner.
+func (f *fixture) skipKeySequences() {
+	f.loadRejection(unrelatedKeyOwner, 1, f.GetNextKeySequence()+idempotency.MinKeyCount-1)
+}
+
+// exhaustRejections makes the rejections of another owner reach the limit of the store.
+func (f *fixture) exhaustRejections() {
+	f.loadRejection(unrelatedKeyOwner, idempotency.MaxRejectionWeight, f.GetNextKeySequence())
 }

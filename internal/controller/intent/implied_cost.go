@@ -6,6 +6,7 @@ import (
 
 	"norvale.example/fabric/client"
 	"norvale.example/fabric/internal/controller/intent/collection"
+	"norvale.example/fabric/internal/controller/intent/record"
 )
 
 // A costEstimator estimates consecutive transactions on the state before the first. Any of them may be rejected.
@@ -56,7 +57,7 @@ var emptyTenant = new(tenantIndex)
 // findTenant returns emptyTenant if the tenant does not exist or the actor cannot read it.
 func (e *costEstimator) findTenant(name string) *tenantIndex {
 	tenant, exists := e.state.tenantsByName.Get(name)
-	if !exists || e.actor.isTenant() && e.actor.TenantID != tenant.ID {
+	if !exists || e.actor.IsTenant() && e.actor.TenantID != tenant.ID {
 		return emptyTenant
 	}
 	return tenant
@@ -142,16 +143,16 @@ func (e *costEstimator) mayAwaitEarlierVersions(tenant *tenantIndex, operation *
 
 func getAddedTableSize(operation *client.Operation) (size int) {
 	if rule := operation.Rule; rule != nil {
-		return ruleEntrySize + len(rule.Name) + len(rule.TargetGroup) + len(rule.RemoteGroup)
+		return record.RuleEntrySize + len(rule.Name) + len(rule.TargetGroup) + len(rule.RemoteGroup)
 	}
 	groups, addresses := operation.Groups, operation.AdditionalIPs
 	if port := operation.Port; port != nil {
-		groups, addresses, size = port.Groups, port.AdditionalIPs, portEntrySize
+		groups, addresses, size = port.Groups, port.AdditionalIPs, record.PortEntrySize
 	}
 	for _, group := range groups {
-		size += groupLengthSize + len(group)
+		size += record.GroupLengthSize + len(group)
 	}
-	return size + addressSize*len(addresses)
+	return size + record.AddressSize*len(addresses)
 }
 
 // estimateStoredPort returns the cost of the lists that the port of operation already has. Each write encodes and indexes them again.
@@ -176,7 +177,7 @@ func estimateStoredPort(tenant *tenantIndex, operation *client.Operation, writes
 // countRulesOfDeletedPeers returns the rules that the conflict check of input suspends even if its transaction deletes no network.
 // For a tenant's token, the network of a former peer always exists.
 func (e *costEstimator) countRulesOfDeletedPeers(tenant *tenantIndex, input *client.Rule) int {
-	if e.actor.isTenant() || input == nil {
+	if e.actor.IsTenant() || input == nil {
 		return 0
 	}
 	network, exists := tenant.networks.Get(input.Network)
@@ -184,10 +185,10 @@ func (e *costEstimator) countRulesOfDeletedPeers(tenant *tenantIndex, input *cli
 		return 0
 	}
 	rule := Rule{Priority: uint16(input.Priority), Egress: input.Direction == client.DirectionEgress, Allow: input.Action == client.ActionAllow}
-	key := [2]uint64{network.ID, uint64(rule.getOppositeBucket())}
+	key := [2]uint64{network.ID, uint64(rule.GetOppositeBucket())}
 	count, isCached := e.orphanCounts[key]
 	if !isCached {
-		network.scanBucket(rule.getOppositeBucket(), func(other *Rule) bool {
+		network.scanBucket(rule.GetOppositeBucket(), func(other *Rule) bool {
 			if other.PeerCIDR.IsValid() && e.state.networksByID[other.RemoteNetworkID] == nil {
 				count++
 			}
@@ -219,7 +220,7 @@ func (e *costEstimator) estimatePeering(tenant *tenantIndex, operation *client.O
 
 func (e *costEstimator) getSegmentCost(qualifiedName string) impliedCost {
 	tenantName, name, _ := strings.Cut(qualifiedName, "/")
-	if e.actor.isTenant() && tenantName != e.actor.TenantName {
+	if e.actor.IsTenant() && tenantName != e.actor.TenantName {
 		return e.hiddenNetworkCost
 	}
 	cost := impliedCost{segmentSize: e.byTenant[tenantName].tableSize}
@@ -255,7 +256,7 @@ func (e *costEstimator) estimatePlacement(tenant *tenantIndex, operation *client
 	if network != nil {
 		cost.recordCount = (network.peers.Len() + writes.peeringCount) / spansPerRecord
 	}
-	if destination.host != "" && !e.actor.isTenant() && !e.joinedNetworks[destination.networkName] {
+	if destination.host != "" && !e.actor.IsTenant() && !e.joinedNetworks[destination.networkName] {
 		cost.segmentSize = e.getJoinedSize(tenant, network, destination, writes)
 		collection.SetMapValue(&e.joinedNetworks, destination.networkName, cost.segmentSize > 0)
 	}

@@ -66,7 +66,7 @@ func (n *networkIndex) getTenantID() uint64 {
 	return n.TenantID
 }
 
-func (n *Network) getBaseAddress() uint64 { return convertToNumber(n.CIDRs[0].Addr()) }
+func getBaseAddress(n *Network) uint64 { return convertToNumber(n.CIDRs[0].Addr()) }
 
 func (s *State) replaceHost(previous, next *Host) {
 	collection.SetOrDelete(&s.hosts, cmp.Or(previous, next).ID, next)
@@ -146,11 +146,11 @@ func (s *State) replacePort(previous, next *Port) {
 		}
 	}
 	s.indexLocations(previous, next)
-	if previous.listLocations() != next.listLocations() {
+	if previous.ListLocations() != next.ListLocations() {
 		s.logBindings(previous, -1)
 		s.logBindings(next, +1)
 	}
-	s.addTableSize(network, next.getTableSize()-previous.getTableSize())
+	s.addTableSize(network, next.GetTableSize()-previous.GetTableSize())
 }
 
 func (s *State) indexAddresses(network *networkIndex, port *Port, update func(*addressSet, uint64), ownerIncrement uint64) {
@@ -170,14 +170,14 @@ func (s *State) indexAddresses(network *networkIndex, port *Port, update func(*a
 
 // indexLocations does nothing in a fork or a shard, which have no indexes of hosts.
 func (s *State) indexLocations(previous, next *Port) {
-	if s.hostsByID == nil || previous.listLocations() == next.listLocations() {
+	if s.hostsByID == nil || previous.ListLocations() == next.ListLocations() {
 		return
 	}
 	if previous != nil {
 		for _, hostID := range previous.ListHostIDs() {
 			s.hostsByID[hostID].ports.Delete(previous.ID)
 		}
-		for _, hostID := range previous.listFormerHostIDs() {
+		for _, hostID := range previous.ListFormerHostIDs() {
 			former := cmp.Or(s.formerPorts[hostID], new(portSet))
 			former.Delete(previous.ID)
 			if former.Len() == 0 {
@@ -191,7 +191,7 @@ func (s *State) indexLocations(previous, next *Port) {
 	for _, hostID := range next.ListHostIDs() {
 		s.hostsByID[hostID].ports.Set(next.ID, next.NetworkID)
 	}
-	for _, hostID := range next.listFormerHostIDs() {
+	for _, hostID := range next.ListFormerHostIDs() {
 		if s.formerPorts[hostID] == nil {
 			s.formerPorts[hostID] = new(portSet)
 		}
@@ -219,7 +219,7 @@ func (s *State) replaceRule(previous, next *Rule) {
 		if previous.PeerCIDR.IsValid() {
 			network.peerRuleCount--
 		}
-		s.addTableSize(network, -previous.getTableSize())
+		s.addTableSize(network, -previous.GetTableSize())
 		s.removeFromConflictIndex(network, previous)
 	}
 	if next != nil {
@@ -229,7 +229,7 @@ func (s *State) replaceRule(previous, next *Rule) {
 		if next.PeerCIDR.IsValid() {
 			network.peerRuleCount++
 		}
-		s.addTableSize(network, next.getTableSize())
+		s.addTableSize(network, next.GetTableSize())
 		s.addToConflictIndex(network, next)
 	}
 }
@@ -295,3 +295,5 @@ func (s *State) replaceToken(previous, next *Token) {
 		s.tokensByHash[next.SecretHash] = next
 	}
 }
+
+func (n *networkIndex) getBaseAddress() uint64 { return getBaseAddress(n.Network) }

@@ -11,6 +11,8 @@ import (
 
 	"norvale.example/fabric/client"
 	"norvale.example/fabric/internal/controller/intent/collection"
+	"norvale.example/fabric/internal/controller/intent/record"
+	"norvale.example/fabric/internal/controller/intent/syntax"
 )
 
 // recordKinds lists each kind after the kinds that its records refer to.
@@ -26,8 +28,8 @@ type recordKind[R any] struct {
 	// identify requires that the records that the record refers to exist.
 	identify func(*State, *R) recordIdentity
 	replace  func(s *State, previous, next *R)
-	codec    recordCodec[R]
-	// isConsistent checks the conditions that replace relies on, for a record from a snapshot. One is that the record is new.
+	codec    record.Codec[R]
+	// IsConsistent checks the conditions that replace relies on, for a record from a snapshot. One is that the record is new.
 	isConsistent func(*State, *R) bool
 
 	// The remaining fields are optional.
@@ -58,7 +60,7 @@ type kindDescriptor interface {
 	undoWrite(s *State, previous, next any)
 	installWrite(t *transaction, previous, next any)
 	replaceVersion(record any, previous, next uint64)
-	appendValue(buffer []byte, record any, messages *messageBuffers) []byte
+	appendValue(buffer []byte, record any, messages *record.MessageBuffers) []byte
 	decodeValue(encoded []byte) (any, error)
 	deleteOwned(t *transaction)
 	getQuotaUsage(tenant *tenantIndex) (count, limit int)
@@ -123,7 +125,7 @@ func (k *recordKind[R]) checkPreconditions(t *transaction, operation *client.Ope
 func (k *recordKind[R]) resolveTarget(t *transaction, operation *client.Operation, byName *btree.Map[string, *R]) (*R, *Error) {
 	record, exists := byName.Get(operation.Name)
 	if !exists {
-		return nil, newNotFoundError("name", k.name, operation.Name)
+		return nil, syntax.NewNotFoundError("name", k.name, operation.Name)
 	}
 	return record, k.checkPreconditions(t, operation, record)
 }
@@ -161,15 +163,15 @@ func (k *recordKind[R]) loadRecord(s *State, record *R) error {
 func (k *recordKind[R]) newSection() snapshotSection {
 	return snapshotSection{
 		number: k.section,
-		capture: func(s *State) iter.Seq[storedMessage] {
+		capture: func(s *State) iter.Seq[record.Message] {
 			records := k.captureRecords(s)
-			return func(yield func(storedMessage) bool) {
-				buffers := new(messageBuffers)
-				records(func(record *R) bool { return yield(k.codec.encode(record, buffers)) })
+			return func(yield func(record.Message) bool) {
+				buffers := new(record.MessageBuffers)
+				records(func(record *R) bool { return yield(k.codec.Encode(record, buffers)) })
 			}
 		},
 		load: func(s *State, encoded []byte) error {
-			record, err := k.codec.decode(encoded)
+			record, err := k.codec.Decode(encoded)
 			if err != nil {
 				return err
 			}
@@ -178,18 +180,18 @@ func (k *recordKind[R]) newSection() snapshotSection {
 	}
 }
 
-func (k *recordKind[R]) appendValue(buffer []byte, record any, messages *messageBuffers) []byte {
-	if record.(*R) == nil {
+func (k *recordKind[R]) appendValue(buffer []byte, value any, messages *record.MessageBuffers) []byte {
+	if value.(*R) == nil {
 		return buffer
 	}
-	return appendMessage(buffer, k.codec.encode(record.(*R), messages))
+	return record.AppendMessage(buffer, k.codec.Encode(value.(*R), messages))
 }
 
 func (k *recordKind[R]) decodeValue(encoded []byte) (any, error) {
 	if len(encoded) == 0 {
 		return nil, nil
 	}
-	return k.codec.decode(encoded)
+	return k.codec.Decode(encoded)
 }
 
 func (k *recordKind[R]) deleteOwned(t *transaction) {
@@ -204,7 +206,7 @@ func (k *recordKind[R]) getQuotaUsage(tenant *tenantIndex) (count, limit int) {
 	if k.getUsage == nil {
 		return 0, 0
 	}
-	return k.getUsage(tenant, tenant.getEffectiveQuota())
+	return k.getUsage(tenant, tenant.GetEffectiveQuota())
 }
 
 func (k *recordKind[R]) extendPolicy(s *State, viewer Actor, tenant *tenantIndex, policy *client.Policy) {

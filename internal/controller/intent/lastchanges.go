@@ -8,6 +8,7 @@ import (
 	"github.com/tidwall/btree"
 
 	"norvale.example/fabric/internal/controller/intent/collection"
+	"norvale.example/fabric/internal/controller/intent/history"
 	"norvale.example/fabric/internal/controller/intent/storedpb"
 )
 
@@ -121,7 +122,7 @@ func (t *transaction) awaitHostIsolation(host *Host) {
 
 // commitLastChanges updates lastChanges, and returns the scope of the version for each tenant that it wrote. The
 // affected networks of the other tenants are the provider's scope. Both lists of ids must be sorted.
-func (t *transaction) commitLastChanges(tenantIDs, affectedNetworkIDs []uint64) []tenantScope {
+func (t *transaction) commitLastChanges(tenantIDs, affectedNetworkIDs []uint64) []history.TenantScope {
 	for _, hostID := range t.departedHostIDs {
 		if t.hostsByID[hostID] != nil {
 			t.lastChanges.departures.Set(hostID, t.version)
@@ -139,26 +140,26 @@ func (t *transaction) commitLastChanges(tenantIDs, affectedNetworkIDs []uint64) 
 		if index > 0 {
 			scope = new(storedpb.Scope)
 		}
-		scopes = append(scopes, tenantScope{tenantID, scope})
+		scopes = append(scopes, history.TenantScope{TenantID: tenantID, Scope: scope})
 	}
 	var otherNetworkIDs []uint64
 	for _, networkID := range affectedNetworkIDs {
 		tenantID := cmp.Or(t.networksByID[networkID], t.deletedNetworks[networkID]).getTenantID()
 		if index, isWritten := slices.BinarySearch(tenantIDs, tenantID); isWritten {
-			scopes[index].scope.NetworkIds = append(scopes[index].scope.NetworkIds, networkID)
+			scopes[index].Scope.NetworkIds = append(scopes[index].Scope.NetworkIds, networkID)
 			t.setNetworkVersion(networkVersion{tenantID, networkID, t.version})
 		} else {
 			otherNetworkIDs = append(otherNetworkIDs, networkID)
 		}
 	}
 	for _, scope := range scopes {
-		if version := t.awaitedTenantVersions[scope.tenantID]; version != 0 {
-			t.addEarlierVersions(scope.scope, scope.tenantID, version)
-			t.addWork(workPerSortedItem, len(scope.scope.EarlierVersions))
+		if version := t.awaitedTenantVersions[scope.TenantID]; version != 0 {
+			t.addEarlierVersions(scope.Scope, scope.TenantID, version)
+			t.addWork(workPerSortedItem, len(scope.Scope.EarlierVersions))
 		}
 	}
 	if len(otherNetworkIDs) > 0 {
-		scopes = append(scopes, tenantScope{scope: &storedpb.Scope{NetworkIds: otherNetworkIDs}})
+		scopes = append(scopes, history.TenantScope{Scope: &storedpb.Scope{NetworkIds: otherNetworkIDs}})
 	}
 	return scopes
 }

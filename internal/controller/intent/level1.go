@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"norvale.example/fabric/client"
+	"norvale.example/fabric/internal/controller/intent/syntax"
 )
 
 // The level1 files hold all that differs at feature level 1: the results of Apply, the stored formats, and bounds for
@@ -42,12 +43,12 @@ func (t *transaction) zeroAtLevel1(value uint64) uint64 {
 // checkLevel1RemoteNetwork lets an administrator name any network, and nobody a group of another network.
 func (t *transaction) checkLevel1RemoteNetwork(previous, rule *Rule) *Error {
 	id := rule.RemoteNetworkID
-	isVisible := t.isRemoteNetworkRelated(rule) || (!t.actor.isTenant() && t.GetNetworkByID(id) != nil)
+	isVisible := t.isRemoteNetworkRelated(rule) || (!t.actor.IsTenant() && t.GetNetworkByID(id) != nil)
 	if !isVisible && (previous == nil || previous.RemoteNetworkID != id) {
 		return newRemoteNetworkNotFoundError(id)
 	}
 	if id != rule.NetworkID && rule.RemoteGroup != "" {
-		return newError(CodeInvalid, "rule.remote_network",
+		return syntax.NewError(CodeInvalid, "rule.remote_network",
 			"invalid rule.remote_network %d: expected %d, because remote_group names a group of the rule's own network",
 			id, rule.NetworkID)
 	}
@@ -102,7 +103,8 @@ func (s *State) estimateLastChanges() {
 // what snapshot format 1 stores, so its result does not depend on when a replica was upgraded or restarted.
 func (s *State) leaveLevel1() {
 	s.metadata.LastLevel1Version, s.metadata.LastLevel1ID = s.Version(), s.metadata.LastID
-	s.history.format, s.valueHistory.format = historyFormat2, historyFormat2
+	s.history.LeaveFormat1()
+	s.valueHistory.LeaveFormat1()
 	s.estimateLastChanges()
-	s.importLevel1Keys()
+	s.level1Keys.MoveKeys(&s.keyedResults)
 }

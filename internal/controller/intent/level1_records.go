@@ -28,12 +28,6 @@ type format1Restore struct {
 
 type format1SpanInterval struct{ NetworkID, HostID, JoinedAt, LeftAt uint64 }
 
-type format1HistoryChunk struct {
-	FirstVersion uint64
-	Offsets      []uint32
-	Data         []byte
-}
-
 type format1Quota struct{ MaxNetworks, MaxPorts, MaxRules, MaxPeerings, ChangesPerSecond int }
 
 func newFormat1Quota(q client.Quota) format1Quota {

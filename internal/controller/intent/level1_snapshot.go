@@ -10,10 +10,12 @@ import (
 
 	"norvale.example/fabric/internal/controller/intent/collection"
 	"norvale.example/fabric/internal/controller/intent/hashchain"
+	"norvale.example/fabric/internal/controller/intent/history"
+	"norvale.example/fabric/internal/controller/intent/idempotency"
 	"norvale.example/fabric/internal/controller/intent/span"
 )
 
-// The body of snapshot format 1 is a gob stream: a format1Header, then the sections in the order of captureFormat1.
+// The body of snapshot format 1 is a gob stream: a format1Header, then the sections in the order of CaptureFormat1.
 // A section is a sequence of batches that ends with an empty batch.
 const (
 	recordBatchSize = 1024
@@ -22,9 +24,10 @@ const (
 
 type format1Section func(*gob.Encoder) error
 
-// captureFormat1 returns a function that writes the current state.
+// CaptureFormat1 returns a function that writes the current state.
 func (s *State) captureFormat1() func(io.Writer) error {
-	header := format1Header{HistorySymbols: s.history.symbols, Metadata: format1Metadata{
+	historySymbols, historyChunks := s.history.CaptureFormat1()
+	header := format1Header{HistorySymbols: historySymbols, Metadata: format1Metadata{
 		Version: s.Version(), LastID: s.metadata.LastID, FeatureLevel: s.FeatureLevel(),
 		Restores: collection.MapSlice(s.metadata.Restores, func(r Restore) format1Restore {
 			return format1Restore{BackupVersion: r.BackupVersion, Version: r.Version, Confirmed: r.Released}
@@ -34,9 +37,6 @@ func (s *State) captureFormat1() func(io.Writer) error {
 	ports := collection.SortLater(portKind.captureRecords(s), func(port *Port) uint64 { return port.ID })
 	rules := collection.SortLater(ruleKind.captureRecords(s), func(rule *Rule) uint64 { return rule.ID })
 	encodeInterval := func(interval span.Interval) format1SpanInterval { return format1SpanInterval(interval) }
-	historyChunks := collection.MapSlice(s.history.chunks, func(chunk historyChunk) format1HistoryChunk {
-		return format1HistoryChunk{FirstVersion: chunk.firstVersion, Offsets: chunk.offsets, Data: chunk.data}
-	})
 	sections := []format1Section{
 		func(encoder *gob.Encoder) error { return encoder.Encode(header) },
 		newFormat1Section(recordBatchSize, collection.MapSequence(hostKind.captureRecords(s), encodeFormat1Host)),
@@ -49,7 +49,7 @@ func (s *State) captureFormat1() func(io.Writer) error {
 		newFormat1Section(recordBatchSize, collection.MapSequence(openIntervals, encodeInterval)),
 		newFormat1Section(recordBatchSize, collection.MapSequence(closedIntervals, encodeInterval)),
 		newFormat1Section(chunkBatchSize, slices.Values(historyChunks)),
-		newFormat1Section(chunkBatchSize, slices.Values(slices.Clone(s.level1Keys.chunks))),
+		newFormat1Section(chunkBatchSize, slices.Values(s.level1Keys.CaptureChunks())),
 	}
 	return func(writer io.Writer) error {
 		encoder := gob.NewEncoder(writer)
@@ -87,7 +87,6 @@ func decodeFormat1(reader io.Reader) (*State, error) {
 	s.metadata.Restores = collection.MapSlice(header.Metadata.Restores, func(r format1Restore) Restore {
 		return Restore{BackupVersion: r.BackupVersion, Version: r.Version, Released: r.Confirmed}
 	})
-	s.history.symbols = header.HistorySymbols
 	s.hashChain, decoder.err = hashchain.Decode(s.Version(), nil)
 
 	decodeFormat1Records(decoder, hostKind, decodeFormat1Host)
@@ -103,21 +102,18 @@ func decodeFormat1(reader io.Reader) (*State, error) {
 			return nil
 		})
 	}
-	decodeFormat1Section(decoder, func(chunk format1HistoryChunk) error {
-		if len(s.history.chunks) == 0 {
-			s.history.archive.setDiscardedVersion(chunk.FirstVersion - 1)
-		}
-		return s.history.loadChunk(historyChunk{historyFormat1, chunk.FirstVersion, chunk.Offsets, chunk.Data})
+	decodeFormat1Section(decoder, func(chunk history.Format1Chunk) error {
+		return s.history.LoadFormat1Chunk(header.HistorySymbols, chunk)
 	})
-	var keyChunks []format1KeyChunk
-	decodeFormat1Section(decoder, func(chunk format1KeyChunk) error {
-		if !chunk.isConsistent() {
+	var keyChunks []idempotency.Format1KeyChunk
+	decodeFormat1Section(decoder, func(chunk idempotency.Format1KeyChunk) error {
+		if !chunk.IsConsistent() {
 			return errors.New("an idempotency key has no result")
 		}
 		keyChunks = append(keyChunks, chunk)
 		return nil
 	})
-	s.level1Keys = newLevel1KeyStore(keyChunks)
+	s.level1Keys = idempotency.NewLevel1Store(keyChunks)
 	s.estimateLastChanges()
 	s.countSpanReferences()
 	return s, decoder.err

@@ -16,6 +16,10 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"norvale.example/fabric/internal/controller/intent/history"
+	"norvale.example/fabric/internal/controller/intent/idempotency"
+	"norvale.example/fabric/internal/controller/intent/record"
 )
 
 // Release 0.1.0 ran these scenarios to record testdata/level1-trace.txt, which never changes.
@@ -74,15 +78,20 @@ func expandRandomTemplate(random *rand.Rand, templates []string) string {
 
 // applyTraceEntry writes the result of a log entry of command format 1 to trace.
 func applyTraceEntry(t *testing.T, trace io.Writer, state *State, tokenID uint64, key, body string) {
-	entry := appendString(binary.AppendUvarint([]byte{1}, tokenID), "administrator")
-	entry = appendString(binary.AppendUvarint(entry, 1_800_000_000_000+state.Version()), key)
+	entry := record.AppendString(binary.AppendUvarint([]byte{1}, tokenID), "administrator")
+	entry = record.AppendString(binary.AppendUvarint(entry, 1_800_000_000_000+state.Version()), key)
 	command, err := DecodeCommand(append(entry, body...))
 	require.NoError(t, err)
 	result, err := state.Apply(command)
-	fmt.Fprintf(trace, "%d %#v\n", result.Version, err)
+	fmt.Fprintln(trace, result.Version, formatTraceError(err))
 	if change := result.Change; change != nil {
 		fmt.Fprintln(trace, change.Networks, change.HostIDs)
 	}
+}
+
+// formatTraceError returns the Go syntax that err had in the releases.
+func formatTraceError(err error) string {
+	return strings.Replace(fmt.Sprintf("%#v", err), "&syntax.", "&intent.", 1)
 }
 
 // writeWithSortedFields makes the trace depend on the names of stored fields, but not on their order.
@@ -123,7 +132,7 @@ func traceSnapshot(t *testing.T, trace io.Writer, state *State) *State {
 	for _, traceNextSection := range []func(*testing.T, io.Writer, *gob.Decoder){
 		traceSection[format1Host], traceSection[traceTenant], traceSection[format1Network], traceSection[format1Port],
 		traceSection[format1Rule], traceSection[format1Peering], traceSection[format1Token], traceSection[format1SpanInterval],
-		traceSection[format1SpanInterval], traceSection[format1HistoryChunk], traceSection[format1KeyChunk],
+		traceSection[format1SpanInterval], traceSection[history.Format1Chunk], traceSection[idempotency.Format1KeyChunk],
 	} {
 		traceNextSection(t, trace, decoder)
 	}

@@ -13,6 +13,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"norvale.example/fabric/internal/controller/intent/record"
 )
 
 // Release 0.2.0 ran these scenarios to record testdata/level2-trace.txt, which never changes.
@@ -44,8 +46,8 @@ type level2Trace struct {
 }
 
 func (l *level2Trace) applyEntry(tokenID uint64, key, body string) any {
-	entry := appendString(binary.AppendUvarint([]byte{2}, tokenID), "administrator")
-	entry = appendString(binary.AppendUvarint(entry, l.unixMilliseconds), key)
+	entry := record.AppendString(binary.AppendUvarint([]byte{2}, tokenID), "administrator")
+	entry = record.AppendString(binary.AppendUvarint(entry, l.unixMilliseconds), key)
 	if l.extendHeader != nil {
 		entry = l.extendHeader(entry, key)
 	}
@@ -53,7 +55,7 @@ func (l *level2Trace) applyEntry(tokenID uint64, key, body string) any {
 	require.NoError(l.t, err)
 	outcome := l.state.ApplyEntry(command, func(command *Command) (Result, error) {
 		result, err := l.state.Apply(command)
-		fmt.Fprintf(l.digest, "%d %#v %s\n", result.Version, err, l.state.HashChain().GetLastHash())
+		fmt.Fprintln(l.digest, result.Version, formatTraceError(err), l.state.HashChain().GetLastHash())
 		if change := result.Change; change != nil {
 			fmt.Fprintln(l.digest, change.Networks, change.HostIDs)
 		}

@@ -12,6 +12,10 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"norvale.example/fabric/internal/controller/intent/idempotency"
+	"norvale.example/fabric/internal/controller/intent/record"
+	"norvale.example/fabric/internal/controller/intent/syntax"
 )
 
 // Release 0.3.0 ran these scenarios to record testdata/level3-trace.txt, which never changes.
@@ -29,7 +33,7 @@ func (l level3Trace) convertHeader(header []byte, key string) []byte {
 	header[0] = 3
 	if key != "" {
 		header = binary.AppendUvarint(header, l.random.Uint64N(2)*l.state.GetNextKeySequence())
-		header = appendString(header, []string{"", "", "first", "second"}[l.random.IntN(4)])
+		header = record.AppendString(header, []string{"", "", "first", "second"}[l.random.IntN(4)])
 	}
 	for range 4 {
 		header = binary.AppendUvarint(header, l.random.Uint64N(20)/19*l.random.Uint64N(4000))
@@ -50,7 +54,7 @@ func (l level3Trace) applyLevel3Entry() {
 	case 1:
 		l.applyEntry(0, "", fmt.Sprintf(`{"observation":{"affected_host_ids":[%d]}}`, hostID))
 	default:
-		rejection, err := json.Marshal(encodeOptionalRejection(newError(CodeStateConflict, "name", "refused by the proposer")))
+		rejection, err := json.Marshal(idempotency.EncodeOptionalRejection(syntax.NewError(CodeStateConflict, "name", "refused by the proposer")))
 		require.NoError(l.t, err)
 		key, body := strconv.Itoa(l.random.IntN(20_000)), l.generateTransaction(l.templates)
 		l.applyEntry(0, key, fmt.Sprintf(`%s,"refusal":{"body_hash":%d,"rejection":%s}}`, body[:len(body)-1], hashBytes([]byte(body)), rejection))

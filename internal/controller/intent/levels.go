@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"norvale.example/fabric/client"
+	"norvale.example/fabric/internal/controller/intent/syntax"
 )
 
 // The feature levels. Replicas of two releases apply one log during an upgrade, and a log entry replays with
@@ -66,14 +67,14 @@ func (c *Command) checkRaise(operation *client.Operation, featureLevel int) *Err
 		return err
 	}
 	if operation.FeatureLevel > featureLevel && (len(c.Operations) > 1 || listPresentFields(operation) != fieldFeatureLevel) {
-		return newError(CodeInvalid, "feature_level", "a transaction that raises the feature level must have no other operation or field")
+		return syntax.NewError(CodeInvalid, "feature_level", "a transaction that raises the feature level must have no other operation or field")
 	}
 	return nil
 }
 
 func validateFeatureLevel(level, minimum, maximum int) *Error {
 	if level < minimum || level > maximum {
-		return newInvalidError("feature_level", level, fmt.Sprintf("%d to %d", minimum, maximum))
+		return syntax.NewInvalidError("feature_level", level, fmt.Sprintf("%d to %d", minimum, maximum))
 	}
 	return nil
 }
@@ -100,7 +101,7 @@ func (t *transaction) setFeatureLevel(operation *client.Operation) *Error {
 }
 
 func newLevelError(field, feature string, requiredLevel, featureLevel int) *Error {
-	return newError(CodeStateConflict, field,
+	return syntax.NewError(CodeStateConflict, field,
 		"%s requires feature level %d, but the cluster has feature level %d: an administrator raises it after upgrading every node",
 		feature, requiredLevel, featureLevel)
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"norvale.example/fabric/client"
+	"norvale.example/fabric/internal/controller/intent/syntax"
 )
 
 // The largest port limits are above what any host forwards, and keep a switch's arithmetic from overflowing.
@@ -18,14 +19,14 @@ func (t *transaction) assignLimits(field string, port *Port, limits *client.Port
 	if limits == nil || *limits == port.Limits {
 		return nil
 	}
-	if t.actor.isTenant() {
-		return newError(CodeForbidden, field, "role %q may not change %s", t.actor.Role, field)
+	if t.actor.IsTenant() {
+		return syntax.NewError(CodeForbidden, field, "role %q may not change %s", t.actor.Role, field)
 	}
 	port.Limits = *limits
 	return cmp.Or(
-		validateRange(field+".bits_per_second", limits.BitsPerSecond, 0, maxBitsPerSecond),
-		validateRange(field+".packets_per_second", limits.PacketsPerSecond, 0, maxCountLimit),
-		validateRange(field+".new_connections_per_second", limits.NewConnectionsPerSecond, 0, maxCountLimit),
-		validateRange(field+".concurrent_connections", limits.ConcurrentConnections, 0, maxCountLimit),
+		syntax.ValidateRange(field+".bits_per_second", limits.BitsPerSecond, 0, maxBitsPerSecond),
+		syntax.ValidateRange(field+".packets_per_second", limits.PacketsPerSecond, 0, maxCountLimit),
+		syntax.ValidateRange(field+".new_connections_per_second", limits.NewConnectionsPerSecond, 0, maxCountLimit),
+		syntax.ValidateRange(field+".concurrent_connections", limits.ConcurrentConnections, 0, maxCountLimit),
 	)
 }

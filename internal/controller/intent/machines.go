@@ -2,11 +2,10 @@ package intent
 
 import (
 	"maps"
-	"net/netip"
 	"slices"
-	"strconv"
 
 	"norvale.example/fabric/internal/controller/intent/collection"
+	"norvale.example/fabric/internal/controller/intent/syntax"
 )
 
 const (
@@ -25,18 +24,6 @@ const (
 	// ReasonUnregistered means that the machine has a table of this cluster, but no registration.
 	ReasonUnregistered = "unregistered"
 )
-
-// A Machine is whatever holds a host's certificate at one tunnel address.
-type Machine struct {
-	HostID        uint64         `json:"host_id"`
-	TunnelAddress netip.AddrPort `json:"tunnel_address"`
-}
-
-// GetMachine returns the machine that is registered for the host.
-func (h *Host) GetMachine() Machine { return Machine{HostID: h.ID, TunnelAddress: h.TunnelAddress} }
-
-// FormatPlaceholderName returns the name of an unregistered machine that has not presented its certificate.
-func (m Machine) FormatPlaceholderName() string { return "unknown-" + strconv.FormatUint(m.HostID, 10) }
 
 // A tombstone records that an operator declared a machine stopped while its table preceded version.
 type tombstone struct {
@@ -241,7 +228,7 @@ func (s *State) IsForgotten(machine Machine, installedVersion uint64, hasEntries
 
 // BuildForgottenMachineFault returns the machine fault of a machine that holds the certificate of a host that s does not register.
 func (s *State) BuildForgottenMachineFault(hostID uint64, hostName, tunnelAddress string) (fault MachineFault, isForgotten bool) {
-	address, err := parseTunnelAddress(tunnelAddress)
+	address, err := syntax.ParseTunnelAddress(tunnelAddress)
 	fault = MachineFault{Machine: Machine{HostID: hostID, TunnelAddress: address}, HostName: hostName, Reason: ReasonUnregistered}
 	return fault, err == nil && s.GetHostByID(hostID) == nil && !s.hasLostID(fault.Machine)
 }

@@ -32,9 +32,9 @@ func TestPortRemembersFirstHostAfterFiveMoves(t *testing.T) {
 	for _, host := range []string{"h2", "h3", "h4", "h5"} {
 		f.commit(`tenant: acme, name: p1, type: port_move, host: ` + host)
 	}
-	require.Contains(t, f.findPortRecord("p1").listFormerHostIDs(), firstHostID)
+	require.Contains(t, f.findPortRecord("p1").ListFormerHostIDs(), firstHostID)
 	f.commit(`tenant: acme, name: p1, type: port_move, host: h6`)
-	testutil.ExpectKnownBug(t, "second-move-loses-connections", slices.Contains(f.findPortRecord("p1").listFormerHostIDs(), firstHostID))
+	testutil.ExpectKnownBug(t, "second-move-loses-connections", slices.Contains(f.findPortRecord("p1").ListFormerHostIDs(), firstHostID))
 }
 
 func TestPortRemembersTargetOfMigrationThatMoveEnds(t *testing.T) {

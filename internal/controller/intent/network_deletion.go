@@ -39,7 +39,7 @@ func (t *transaction) deleteRulesOfNetwork(network *networkIndex, rules ...*Rule
 	t.networksByID[network.ID] = network
 	for _, rule := range rules {
 		ruleKind.write(t, rule, nil)
-		network.tenant.orphanedTableSize -= rule.getTableSize()
+		network.tenant.orphanedTableSize -= rule.GetTableSize()
 	}
 	network.tenant.orphanedRuleCount -= len(rules)
 	delete(t.networksByID, network.ID)

@@ -7,6 +7,8 @@ import (
 
 	"norvale.example/fabric/client"
 	"norvale.example/fabric/internal/controller/intent/collection"
+	"norvale.example/fabric/internal/controller/intent/record"
+	"norvale.example/fabric/internal/controller/intent/syntax"
 )
 
 const (
@@ -22,7 +24,7 @@ var networkKind = &recordKind[Network]{
 		return recordIdentity{network.ID, network.Version, network.TenantID, network.Name}
 	},
 	replace: (*State).replaceNetwork,
-	codec:   newRecordCodec(encodeNetwork, decodeNetwork),
+	codec:   record.NetworkCodec,
 	isConsistent: func(s *State, network *Network) bool {
 		return s.networksByID[network.ID] == nil && s.tenantsByID[network.TenantID] != nil &&
 			len(network.CIDRs) == 1 && network.CIDRs[0].IsValid() && network.CIDRs[0].Addr().Is4()
@@ -43,7 +45,7 @@ var networkKind = &recordKind[Network]{
 func (t *tenantIndex) resolveNetwork(field, name string) (*networkIndex, *Error) {
 	network, exists := t.networks.Get(name)
 	if !exists {
-		return nil, cmp.Or(validateName(field, name), newNotFoundError(field, "network", name))
+		return nil, cmp.Or(syntax.ValidateName(field, name), syntax.NewNotFoundError(field, "network", name))
 	}
 	return network, nil
 }
@@ -56,19 +58,19 @@ func (t *transaction) createNetwork(operation *client.Operation) *Error {
 }
 
 func (t *transaction) addNetwork(field string, input *client.Network) *Error {
-	cidr, cidrError := parseCIDR(field+".cidr", input.CIDR)
+	cidr, cidrError := syntax.ParseCIDR(field+".cidr", input.CIDR)
 	network := &Network{ID: t.allocateID(), Version: t.version, TenantID: t.tenant.ID, Name: input.Name, CIDRs: []netip.Prefix{cidr}}
-	if err := cmp.Or(validateName(field+".name", input.Name), cidrError, t.setNetworkOptions(field, network, input)); err != nil {
+	if err := cmp.Or(syntax.ValidateName(field+".name", input.Name), cidrError, t.setNetworkOptions(field, network, input)); err != nil {
 		return err
 	}
 	if cidr.Bits() > maxNetworkPrefixLength {
-		return newInvalidError(field+".cidr", cidr, "a prefix length of at most 30")
+		return syntax.NewInvalidError(field+".cidr", cidr, "a prefix length of at most 30")
 	}
 	if err := t.ignoreAtLevel1(validateNetworkCIDR(field+".cidr", cidr)); err != nil {
 		return err
 	}
 	if _, exists := t.tenant.networks.Get(input.Name); exists {
-		return newAlreadyExistsError(field+".name", "network", input.Name)
+		return syntax.NewAlreadyExistsError(field+".name", "network", input.Name)
 	}
 	networkKind.write(t, nil, network)
 	return nil
@@ -76,12 +78,12 @@ func (t *transaction) addNetwork(field string, input *client.Network) *Error {
 
 func (t *transaction) setNetworkOptions(field string, network *Network, input *client.Network) (err *Error) {
 	if input.MTU != 0 {
-		if err := validateRange(field+".mtu", input.MTU, minMTU, maxMTU); err != nil {
+		if err := syntax.ValidateRange(field+".mtu", input.MTU, minMTU, maxMTU); err != nil {
 			return err
 		}
 	}
 	network.MTU = uint16(input.MTU)
-	network.DNSServers, err = parseAddresses(field+".dns_servers", input.DNSServers, maxDNSServerCount)
+	network.DNSServers, err = syntax.ParseAddresses(field+".dns_servers", input.DNSServers, syntax.MaxDNSServerCount)
 	return cmp.Or(err, t.ignoreAtLevel1(validateServerAddresses(field+".dns_servers", network.DNSServers...)))
 }
 
@@ -103,7 +105,7 @@ func (t *transaction) updateNetwork(operation *client.Operation) *Error {
 		return err
 	}
 	if cidr := network.CIDRs[0].String(); input.CIDR != "" && input.CIDR != cidr {
-		return newInvalidError("network.cidr", input.CIDR, cidr+", because the CIDR of a network is immutable")
+		return syntax.NewInvalidError("network.cidr", input.CIDR, cidr+", because the CIDR of a network is immutable")
 	}
 	networkKind.write(t, network.Network, &next)
 	return nil
@@ -118,7 +120,7 @@ func (t *transaction) deleteNetwork(operation *client.Operation) *Error {
 		return err
 	}
 	if network.ports.Len() > 0 {
-		return newError(CodeStateConflict, "name", "network %q still has %d ports", network.Name, network.ports.Len())
+		return syntax.NewError(CodeStateConflict, "name", "network %q still has %d ports", network.Name, network.ports.Len())
 	}
 	t.removeNetwork(network)
 	return nil

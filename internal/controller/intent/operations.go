@@ -2,6 +2,8 @@ package intent
 
 import (
 	"norvale.example/fabric/client"
+	"norvale.example/fabric/internal/controller/intent/history"
+	"norvale.example/fabric/internal/controller/intent/syntax"
 )
 
 // An operationDescriptor defines one type of operation.
@@ -101,18 +103,18 @@ var operationDescriptors = func() map[string]operationDescriptor {
 // checkOperation authorizes an operation and checks its set of fields.
 func (t *transaction) checkOperation(operation *client.Operation, descriptor *operationDescriptor) *Error {
 	if t.actor.Role != client.RoleAdministrator && (descriptor.role == "" || t.actor.Role != descriptor.role) {
-		return newError(CodeForbidden, "type", "role %q may not execute %s", t.actor.Role, operation.Type)
+		return syntax.NewError(CodeForbidden, "type", "role %q may not execute %s", t.actor.Role, operation.Type)
 	}
 	present := listPresentFields(operation)
 	if missing := descriptor.required &^ present; missing != 0 {
-		return newError(CodeInvalid, missing.getFirstName(), "%s requires the field %q", operation.Type, missing.getFirstName())
+		return syntax.NewError(CodeInvalid, missing.getFirstName(), "%s requires the field %q", operation.Type, missing.getFirstName())
 	}
 	accepted := t.getAcceptedFields(operation.Type, descriptor.required|descriptor.optional)
 	if !descriptor.hasNoPreconditions {
 		accepted |= preconditionFields
 	}
 	if unused := present &^ accepted; unused != 0 {
-		return newError(CodeInvalid, unused.getFirstName(), "%s does not take the field %q", operation.Type, unused.getFirstName())
+		return syntax.NewError(CodeInvalid, unused.getFirstName(), "%s does not take the field %q", operation.Type, unused.getFirstName())
 	}
 	return nil
 }
@@ -121,7 +123,7 @@ func (t *transaction) checkOperation(operation *client.Operation, descriptor *op
 func (t *transaction) executeOperation(operation *client.Operation) *Error {
 	descriptor, exists := operationDescriptors[operation.Type]
 	if !exists {
-		return newError(CodeInvalid, "type", "unknown operation type %.256q", operation.Type)
+		return syntax.NewError(CodeInvalid, "type", "unknown operation type %.256q", operation.Type)
 	}
 	if err := t.checkOperation(operation, &descriptor); err != nil {
 		return err
@@ -142,7 +144,7 @@ func (t *transaction) executeOperation(operation *client.Operation) *Error {
 			return err
 		}
 	}
-	t.addSummary(t.tenant, operationSummary{operationType: operation.Type, name: getResourceName(operation)})
+	t.addSummary(t.tenant, history.Summary{OperationType: operation.Type, Name: getResourceName(operation)})
 	switch {
 	case t.tenant == nil:
 	case operation.Type == client.OperationTenantCheck:

@@ -26,9 +26,9 @@ func generateNarrowRule(random *rand.Rand, name string, ownID, otherID uint64) *
 
 func scanForConflict(t *transaction, rule *Rule) (conflicting *Rule) {
 	remote, canMatch := t.getRemoteMatch(rule)
-	t.networksByID[rule.NetworkID].scanBucket(rule.getOppositeBucket(), func(other *Rule) bool {
+	t.networksByID[rule.NetworkID].scanBucket(rule.GetOppositeBucket(), func(other *Rule) bool {
 		otherRemote, canOtherMatch := t.getRemoteMatch(other)
-		if canMatch && canOtherMatch && rule.overlapsTransport(other) && remote.overlaps(otherRemote) {
+		if canMatch && canOtherMatch && rule.OverlapsTransport(other) && remote.overlaps(otherRemote) {
 			conflicting = other
 		}
 		return conflicting == nil
@@ -60,7 +60,7 @@ func TestConflictIndexEqualsScan(t *testing.T) {
 		for _, written := range transaction.writtenRules {
 			expected := scanForConflict(transaction, written.rule)
 			require.Same(t, expected, transaction.findConflictingRule(written.rule), "%+v", written.rule)
-			if f.networksByID[ownID].conflictIndexes[written.rule.getOppositeBucket()] != nil {
+			if f.networksByID[ownID].conflictIndexes[written.rule.GetOppositeBucket()] != nil {
 				outcomeCounts[expected != nil]++
 			}
 		}

@@ -7,7 +7,10 @@ import (
 
 	"norvale.example/fabric/client"
 	"norvale.example/fabric/internal/controller/intent/collection"
+	"norvale.example/fabric/internal/controller/intent/history"
+	"norvale.example/fabric/internal/controller/intent/record"
 	"norvale.example/fabric/internal/controller/intent/storedpb"
+	"norvale.example/fabric/internal/controller/intent/syntax"
 )
 
 var peeringKind = &recordKind[Peering]{
@@ -19,7 +22,7 @@ var peeringKind = &recordKind[Peering]{
 		return recordIdentity{peering.ID, peering.Version, a.TenantID, formatPeeringName(peering.A, peering.B)}
 	},
 	replace: (*State).replacePeering,
-	codec:   newRecordCodec(encodePeering, decodePeering),
+	codec:   record.PeeringCodec,
 	isConsistent: func(s *State, peering *Peering) bool {
 		return collection.GetValue(&s.peerings, peering.ID) == nil &&
 			s.networksByID[peering.AID] != nil && (s.networksByID[peering.BID] != nil || !peering.Active)
@@ -51,7 +54,7 @@ func (t *transaction) markPeeringChanged(previous, next *Peering) {
 	}
 }
 
-// writePeering replaces a peering, and records the write as operationType in the other tenant's history.
+// writePeering replaces a peering, and records the write as OperationType in the other tenant's history.
 func (t *transaction) writePeering(operationType string, previous, next *Peering) {
 	peeringKind.write(t, previous, next)
 	peering := cmp.Or(next, previous)
@@ -60,14 +63,14 @@ func (t *transaction) writePeering(operationType string, previous, next *Peering
 		if network == nil || network.tenant == t.tenant {
 			continue
 		}
-		summary := operationSummary{operationType: operationType, name: formatPeeringName(peering.A, peering.B)}
+		summary := history.Summary{OperationType: operationType, Name: formatPeeringName(peering.A, peering.B)}
 		switch isPeeringOperation := t.command.Operations[t.operationIndex].A != ""; {
 		case !peering.Active && network == b:
-			summary.origin = storedpb.Origin_ORIGIN_PEER_REQUEST
+			summary.Origin = storedpb.Origin_ORIGIN_PEER_REQUEST
 		case isPeeringOperation:
-			summary.origin = storedpb.Origin_ORIGIN_PEER_OPERATION
+			summary.Origin = storedpb.Origin_ORIGIN_PEER_OPERATION
 		default:
-			summary.origin = storedpb.Origin_ORIGIN_PEER_DELETION
+			summary.Origin = storedpb.Origin_ORIGIN_PEER_DELETION
 		}
 		t.addSummary(network.tenant, summary)
 		t.notifiedTenantIDs = append(t.notifiedTenantIDs, network.TenantID)
@@ -86,8 +89,8 @@ func (p *peeringSides) isActive() bool {
 
 func splitNetworkName(field, qualifiedName string) (tenant, network string, err *Error) {
 	tenant, network, _ = strings.Cut(qualifiedName, "/")
-	if validateName(field, tenant) != nil || validateName(field, network) != nil {
-		return "", "", newInvalidError(field, qualifiedName, "tenant/network")
+	if syntax.ValidateName(field, tenant) != nil || syntax.ValidateName(field, network) != nil {
+		return "", "", syntax.NewInvalidError(field, qualifiedName, "tenant/network")
 	}
 	return tenant, network, nil
 }
@@ -99,10 +102,10 @@ func (t *transaction) resolvePeeringSides(operation *client.Operation) (*peering
 		return nil, err
 	}
 	if aTenant != t.tenant.Name {
-		return nil, newInvalidError("a", operation.A, "a network of tenant "+t.tenant.Name)
+		return nil, syntax.NewInvalidError("a", operation.A, "a network of tenant "+t.tenant.Name)
 	}
 	if operation.A == operation.B {
-		return nil, newInvalidError("b", operation.B, "a network other than a")
+		return nil, syntax.NewInvalidError("b", operation.B, "a network other than a")
 	}
 	a, err := t.tenant.resolveNetwork("a", aNetwork)
 	if err != nil {
@@ -119,7 +122,7 @@ func (t *transaction) resolvePeeringSides(operation *client.Operation) (*peering
 		sides.b = collection.GetValue(&owner.networks, bNetwork)
 	}
 	if sides.isActive() && operation.Type != client.OperationPeeringDelete {
-		return nil, newError(CodeAlreadyExists, "b", "networks %q and %q are already peered", operation.A, operation.B)
+		return nil, syntax.NewError(CodeAlreadyExists, "b", "networks %q and %q are already peered", operation.A, operation.B)
 	}
 	return sides, nil
 }
@@ -132,11 +135,11 @@ func (t *transaction) createPeering(operation *client.Operation) *Error {
 	if sides.incoming != nil {
 		return t.activatePeering(operation.Type, sides.b, sides.a)
 	}
-	if t.actor.isTenant() && !strings.HasPrefix(operation.B, t.tenant.Name+"/") {
-		return newError(CodeForbidden, "b", "peering with %q needs its owner's consent: use peering_request", operation.B)
+	if t.actor.IsTenant() && !strings.HasPrefix(operation.B, t.tenant.Name+"/") {
+		return syntax.NewError(CodeForbidden, "b", "peering with %q needs its owner's consent: use peering_request", operation.B)
 	}
 	if sides.b == nil {
-		return newNotFoundError("b", "network", operation.B)
+		return syntax.NewNotFoundError("b", "network", operation.B)
 	}
 	return t.activatePeering(operation.Type, sides.a, sides.b)
 }
@@ -171,7 +174,7 @@ func (t *transaction) acceptPeering(operation *client.Operation) *Error {
 		return err
 	}
 	if sides.incoming == nil {
-		return newError(CodeNotFound, "b", "network %q has no peering request from %q", operation.A, operation.B)
+		return syntax.NewError(CodeNotFound, "b", "network %q has no peering request from %q", operation.A, operation.B)
 	}
 	if err := peeringKind.checkPreconditions(t, operation, sides.incoming); err != nil {
 		return err
@@ -185,7 +188,7 @@ func (t *transaction) deletePeering(operation *client.Operation) *Error {
 		return err
 	}
 	if sides.incoming == nil && sides.outgoing == nil {
-		return newError(CodeNotFound, "b", "network %q has no peering or peering request with %q", operation.A, operation.B)
+		return syntax.NewError(CodeNotFound, "b", "network %q has no peering or peering request with %q", operation.A, operation.B)
 	}
 	if expected := operation.ExpectedVersion; t.HasLevel(Level3) && expected != nil && sides.outgoing != nil && *expected == sides.outgoing.Version {
 		sides.incoming = nil // Of two mutual requests, the precondition selects the tenant's own.
@@ -224,7 +227,7 @@ func (t *transaction) putPeering(operationType string, peering *Peering) {
 func (t *transaction) activatePeering(operationType string, initiator, acceptor *networkIndex) *Error {
 	a, b := initiator.getQualifiedName(), acceptor.getQualifiedName()
 	if initiator.CIDRs[0].Overlaps(acceptor.CIDRs[0]) {
-		return newError(CodeStateConflict, "b", "network %q (%s) overlaps network %q (%s)", a, initiator.CIDRs[0], b, acceptor.CIDRs[0])
+		return syntax.NewError(CodeStateConflict, "b", "network %q (%s) overlaps network %q (%s)", a, initiator.CIDRs[0], b, acceptor.CIDRs[0])
 	}
 	if err := cmp.Or(t.checkPeersDisjoint(initiator, acceptor), t.checkPeersDisjoint(acceptor, initiator)); err != nil {
 		return err
@@ -253,13 +256,13 @@ func (t *transaction) checkPeersDisjoint(network, candidate *networkIndex) *Erro
 		return nil
 	}
 	switch overlapping := t.findPeer(network, overlappingID); {
-	case t.actor.isTenant() && network.tenant != t.tenant:
-		return newError(CodeStateConflict, "b", "network %q (%s) overlaps another peer of %q",
+	case t.actor.IsTenant() && network.tenant != t.tenant:
+		return syntax.NewError(CodeStateConflict, "b", "network %q (%s) overlaps another peer of %q",
 			candidate.getQualifiedName(), candidate.CIDRs[0], network.getQualifiedName())
 	case overlapping == nil:
 		return t.requireWholeState()
 	default:
-		return newError(CodeStateConflict, "b", "network %q (%s) overlaps %q (%s), a peer of %q", candidate.getQualifiedName(),
+		return syntax.NewError(CodeStateConflict, "b", "network %q (%s) overlaps %q (%s), a peer of %q", candidate.getQualifiedName(),
 			candidate.CIDRs[0], overlapping.getQualifiedName(), overlapping.CIDRs[0], network.getQualifiedName())
 	}
 }

@@ -10,6 +10,8 @@ import (
 
 	"norvale.example/fabric/client"
 	"norvale.example/fabric/internal/controller/intent/collection"
+	"norvale.example/fabric/internal/controller/intent/record"
+	"norvale.example/fabric/internal/controller/intent/syntax"
 )
 
 var portKind = &recordKind[Port]{
@@ -22,7 +24,7 @@ var portKind = &recordKind[Port]{
 		return recordIdentity{port.ID, port.Version, s.networksByID[port.NetworkID].TenantID, port.Name}
 	},
 	replace: (*State).replacePort,
-	codec:   newRecordCodec(encodePort, decodePort),
+	codec:   record.PortCodec,
 	isConsistent: func(s *State, port *Port) bool {
 		network := s.networksByID[port.NetworkID]
 		return network != nil && len(port.Addresses) > 0 &&
@@ -44,26 +46,10 @@ var portKind = &recordKind[Port]{
 	},
 }
 
-// listLocations returns the ids, or 0, of all hosts that the port's table entry names. A nil port has none.
-func (p *Port) listLocations() [6]uint64 {
-	if p == nil {
-		return [6]uint64{}
-	}
-	return [...]uint64{p.HostID, p.MigrationHostID, p.PreviousHostID, p.EarlierHostIDs[0], p.EarlierHostIDs[1], p.EarlierHostIDs[2]}
-}
-
-// listFormerHostIDs returns the previous and the earlier hosts.
-func (p *Port) listFormerHostIDs() []uint64 {
-	if p.PreviousHostID == 0 {
-		return p.listEarlierHostIDs()
-	}
-	return append(p.listEarlierHostIDs(), p.PreviousHostID)
-}
-
 // markDepartures records the hosts that lose a role in the port's table entry.
 func (t *transaction) markDepartures(previous, next *Port) {
-	nextLocations := next.listLocations()
-	for index, hostID := range previous.listLocations() {
+	nextLocations := next.ListLocations()
+	for index, hostID := range previous.ListLocations() {
 		if hostID != 0 && hostID != nextLocations[index] {
 			t.departedHostIDs = append(t.departedHostIDs, hostID)
 		}
@@ -79,11 +65,8 @@ func (t *transaction) markPortChanged(networkID, portID uint64) {
 // bound is not, so a tenant cannot fill other hosts' tables with it. A port that has left a host keeps its entry,
 // which tells the switches who may still hold its connections.
 func (s *State) HasTableEntry(port *Port) bool {
-	return port.wasEverBound() || !s.HasLevel(Level2)
+	return port.WasEverBound() || !s.HasLevel(Level2)
 }
-
-// wasEverBound ignores bindings that ended at feature level 1.
-func (p *Port) wasEverBound() bool { return p.HostID != 0 || p.PreviousHostID != 0 }
 
 // markPortsWithoutEntryChanged schedules the deletion of the entries that only level 1 has.
 func (t *transaction) markPortsWithoutEntryChanged() {
@@ -107,17 +90,17 @@ func (t *transaction) markPortsWithTunnelMTUChanged() {
 
 func (t *transaction) createPort(operation *client.Operation) *Error {
 	input := operation.Port
-	if input.Host != "" && t.actor.isTenant() {
-		return newError(CodeForbidden, "port.host", "role %q may not set port.host", t.actor.Role)
+	if input.Host != "" && t.actor.IsTenant() {
+		return syntax.NewError(CodeForbidden, "port.host", "role %q may not set port.host", t.actor.Role)
 	}
 	network, networkError := t.tenant.resolveNetwork("port.network", input.Network)
-	groups, groupsError := parseGroups("port.groups", input.Groups)
+	groups, groupsError := syntax.ParseGroups("port.groups", input.Groups)
 	hostID, hostError := t.resolveOptionalHostID("port.host", input.Host)
-	if err := cmp.Or(t.checkTenant(operation), validateName("port.name", input.Name), networkError, groupsError, hostError); err != nil {
+	if err := cmp.Or(t.checkTenant(operation), syntax.ValidateName("port.name", input.Name), networkError, groupsError, hostError); err != nil {
 		return err
 	}
 	if _, exists := t.tenant.ports.Get(input.Name); exists {
-		return newAlreadyExistsError("port.name", "port", input.Name)
+		return syntax.NewAlreadyExistsError("port.name", "port", input.Name)
 	}
 	port := &Port{
 		ID: t.allocateID(), Version: t.version, NetworkID: network.ID, HostID: hostID,
@@ -156,7 +139,7 @@ func editPort(edit func(*transaction, *client.Operation, *Port) *Error) func(*tr
 		}
 		next.PreviousHostID = t.zeroAtLevel1(findPreviousHostID(previous, &next))
 		if t.HasLevel(Level3) && next.HostID != previous.HostID {
-			next.recordMove(previous)
+			next.RecordMove(previous)
 		}
 		portKind.write(t, previous, &next)
 		return cmp.Or(
@@ -175,7 +158,7 @@ func (t *transaction) checkBinding(field string, port *Port, previousHostID, hos
 		final := t.FindPort(port.NetworkID, port.ID)
 		return final == nil || !slices.Contains(final.ListHostIDs(), hostID) || !t.GetHostByID(hostID).Fenced
 	}, func() *Error {
-		return newError(CodeStateConflict, field, "host %q is fenced, so other switches would drop the port's packets: unfence it first",
+		return syntax.NewError(CodeStateConflict, field, "host %q is fenced, so other switches would drop the port's packets: unfence it first",
 			t.getHostName(hostID))
 	})
 }
@@ -190,24 +173,8 @@ func findPreviousHostID(previous, next *Port) uint64 {
 	return 0
 }
 
-// recordMove updates the fields from which switches learn which hosts may hold the port's connections.
-func (p *Port) recordMove(previous *Port) {
-	if previous.HostID != 0 {
-		p.MoveCount++
-	}
-	// The guest may have run on the target of a migration that the move ends.
-	hostIDs := slices.DeleteFunc(append([]uint64{previous.PreviousHostID}, previous.EarlierHostIDs[:]...), func(hostID uint64) bool {
-		return hostID == previous.MigrationHostID
-	})
-	hostIDs = slices.DeleteFunc(slices.Insert(hostIDs, 0, previous.MigrationHostID), func(hostID uint64) bool {
-		return hostID == 0 || hostID == p.HostID || hostID == p.PreviousHostID
-	})
-	clear(p.EarlierHostIDs[:])
-	copy(p.EarlierHostIDs[:], hostIDs)
-}
-
 func (t *transaction) regroupPort(operation *client.Operation, port *Port) (err *Error) {
-	port.Groups, err = parseGroups("groups", operation.Groups)
+	port.Groups, err = syntax.ParseGroups("groups", operation.Groups)
 	return err
 }
 
@@ -243,12 +210,12 @@ func (t *transaction) beginMigration(operation *client.Operation, port *Port) *E
 	case err != nil:
 		return err
 	case port.HostID == 0:
-		return newError(CodeStateConflict, "name", "port %q is not bound to a host", port.Name)
+		return syntax.NewError(CodeStateConflict, "name", "port %q is not bound to a host", port.Name)
 	case port.MigrationHostID != 0:
-		return newError(CodeStateConflict, "name", "port %q is already migrating to host %q",
+		return syntax.NewError(CodeStateConflict, "name", "port %q is already migrating to host %q",
 			port.Name, t.getHostName(port.MigrationHostID))
 	case port.HostID == hostID:
-		return newError(CodeStateConflict, "host", "port %q is already on host %q", port.Name, operation.Host)
+		return syntax.NewError(CodeStateConflict, "host", "port %q is already on host %q", port.Name, operation.Host)
 	}
 	port.MigrationHostID = hostID
 	return nil
@@ -256,7 +223,7 @@ func (t *transaction) beginMigration(operation *client.Operation, port *Port) *E
 
 func (t *transaction) endMigration(operation *client.Operation, port *Port) *Error {
 	if port.MigrationHostID == 0 {
-		return newError(CodeStateConflict, "name", "port %q is not migrating", port.Name)
+		return syntax.NewError(CodeStateConflict, "name", "port %q is not migrating", port.Name)
 	}
 	if operation.Type == client.OperationMigrationComplete {
 		port.HostID = port.MigrationHostID

@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"norvale.example/fabric/client"
+	"norvale.example/fabric/internal/controller/intent/syntax"
 )
 
 // checkPreconditions compares the operation's expectations with a resource. id and version are 0 if the
@@ -28,7 +29,7 @@ func newPreconditionError(kind, name, attribute string, actual, expected uint64)
 		description = fmt.Sprintf("has %s %d", attribute, actual)
 	}
 	field := "expected_" + attribute
-	return newError(CodePreconditionFailed, field, "%s %.256q %s, but %s is %d", kind, name, description, field, expected)
+	return syntax.NewError(CodePreconditionFailed, field, "%s %.256q %s, but %s is %d", kind, name, description, field, expected)
 }
 
 // findPreconditionError returns the mismatch, if any, of an operation whose rejection says that its resource is absent or exists.

@@ -53,7 +53,7 @@ func (c *Command) ListLargeTransactions(countRules RuleCounter) (transactions []
 			transaction.command = transaction.getCommand(c)
 			transactions = append(transactions, transaction.command)
 		}
-		if c.Actor.isTenant() { // All its transactions fork its own tenant, whichever they name.
+		if c.Actor.IsTenant() { // All its transactions fork its own tenant, whichever they name.
 			break
 		}
 	}

@@ -21,7 +21,7 @@ func dumpState(s *State) []any {
 		s.metadata, s.hosts.Values(), s.networks.Values(), s.GetCounts(), s.tableSize, s.peerings.Values(), s.tokens.Values(),
 		slices.Collect(collection.ConcatenateSequences(s.spans.CaptureIntervals())), maps.Collect(s.spans.IterateDepartures()),
 		len(slices.Collect(s.spans.IterateSpans())), len(slices.Collect(s.spans.IterateSpansWithClosedIntervals())),
-		s.history.chunks, s.valueHistory.chunks, s.lastChanges.networks.Items(), s.lastChanges.deletedNetworks, s.lastChanges.deletedCounts,
+		slices.Collect(s.history.AscendWindow(0)), slices.Collect(s.valueHistory.AscendWindow(0)), s.lastChanges.networks.Items(), s.lastChanges.deletedNetworks, s.lastChanges.deletedCounts,
 		s.lastChanges.departures.Values(), s.tunnelMTUCounts, maps.Collect(s.reservedIDs.Scan), s.hashChain.GetLastHash(),
 		s.hostsByName.Ordered.Values(), s.hostsByAddress, s.tenantsByName.Ordered.Keys(), s.spanLog,
 		s.tokensByName.Values(), s.tokensByHash, len(s.hostsByID), len(s.networksByID),

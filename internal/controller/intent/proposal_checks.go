@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"norvale.example/fabric/client"
+	"norvale.example/fabric/internal/controller/intent/syntax"
 )
 
 // The refusals in this file precede the proposal. They are no results of Apply, so they hold at every feature level.
@@ -29,7 +30,7 @@ func clampExpiryTime(expiryTime time.Time) time.Time {
 func CheckTokenExpiries(operations []client.Operation) error {
 	for index := range operations {
 		if token := operations[index].Token; token != nil && !token.ExpiresAt.Equal(clampExpiryTime(token.ExpiresAt)) {
-			err := newInvalidError("token.expires_at", token.ExpiresAt.Format(time.RFC3339), "a time in the years 0 to 9999 in UTC")
+			err := syntax.NewInvalidError("token.expires_at", token.ExpiresAt.Format(time.RFC3339), "a time in the years 0 to 9999 in UTC")
 			err.OperationIndex = index
 			return err
 		}
@@ -45,8 +46,7 @@ func (s *State) HasStoredResult(command *Command) bool {
 		return false
 	}
 	if !s.HasLevel(Level2) {
-		_, exists := s.level1Keys.positions[hashKey(actor.TokenID, key)]
-		return exists
+		return s.level1Keys.FindFirstResult(hashKey(actor.TokenID, key)) != nil
 	}
 	bodyHash := s.getRequestHash(actor, command, hashBytes(body))
 	first, _ := s.findFirstResult(actor, key, bodyHash)
@@ -60,11 +60,11 @@ func (c *Command) NewLevel1Variant() (variant *Command, bodyHash uint64, err err
 	return variant, hashBytes(body), err
 }
 
-// HasResultForBody reports whether key has a result that a request of actor with bodyHash would get from Level2 on.
+// HasResultForBody reports whether key has a result that a request of actor with BodyHash would get from Level2 on.
 func (s *State) HasResultForBody(actor Actor, key string, bodyHash uint64) bool {
 	first, _ := s.findFirstResult(actor, key, bodyHash)
-	if first == nil || first.bodyHash != bodyHash {
+	if first == nil || first.BodyHash != bodyHash {
 		first = s.findLevel1Result(actor, key, bodyHash)
 	}
-	return first != nil && first.bodyHash == bodyHash
+	return first != nil && first.BodyHash == bodyHash
 }

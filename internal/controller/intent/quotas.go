@@ -8,30 +8,18 @@ import (
 
 	"norvale.example/fabric/client"
 	"norvale.example/fabric/internal/controller/intent/collection"
+	"norvale.example/fabric/internal/controller/intent/syntax"
 )
 
 func validateQuota(quota client.Quota) *Error {
 	return cmp.Or(
-		validateRange("quota.max_networks", quota.MaxNetworks, 0, math.MaxInt32),
-		validateRange("quota.max_ports", quota.MaxPorts, 0, math.MaxInt32),
-		validateRange("quota.max_rules", quota.MaxRules, 0, math.MaxInt32),
-		validateRange("quota.max_peerings", quota.MaxPeerings, 0, math.MaxInt32),
-		validateRange("quota.max_table_bytes", quota.MaxTableBytes, 0, math.MaxInt32),
-		validateRange("quota.changes_per_second", quota.ChangesPerSecond, 0, math.MaxInt32),
+		syntax.ValidateRange("quota.max_networks", quota.MaxNetworks, 0, math.MaxInt32),
+		syntax.ValidateRange("quota.max_ports", quota.MaxPorts, 0, math.MaxInt32),
+		syntax.ValidateRange("quota.max_rules", quota.MaxRules, 0, math.MaxInt32),
+		syntax.ValidateRange("quota.max_peerings", quota.MaxPeerings, 0, math.MaxInt32),
+		syntax.ValidateRange("quota.max_table_bytes", quota.MaxTableBytes, 0, math.MaxInt32),
+		syntax.ValidateRange("quota.changes_per_second", quota.ChangesPerSecond, 0, math.MaxInt32),
 	)
-}
-
-// getEffectiveQuota fills in the defaults, except that of ChangesPerSecond, which the API server configures, and
-// that of MaxTableBytes, which a client could not write back at feature level 1.
-func (t *Tenant) getEffectiveQuota() client.Quota {
-	return client.Quota{
-		MaxNetworks:      cmp.Or(t.Quota.MaxNetworks, 100),
-		MaxPorts:         cmp.Or(t.Quota.MaxPorts, 20_000),
-		MaxRules:         cmp.Or(t.Quota.MaxRules, 10_000),
-		MaxPeerings:      cmp.Or(t.Quota.MaxPeerings, 1000),
-		ChangesPerSecond: t.Quota.ChangesPerSecond,
-		MaxTableBytes:    t.Quota.MaxTableBytes,
-	}
 }
 
 // quotaUsage is what a tenant uses of its quotas.
@@ -42,7 +30,7 @@ type quotaUsage struct {
 
 // getActorUsage returns the zero value unless the actor is a tenant.
 func (t *transaction) getActorUsage() quotaUsage {
-	if !t.actor.isTenant() {
+	if !t.actor.IsTenant() {
 		return quotaUsage{}
 	}
 	tenant := t.tenantsByID[t.actor.TenantID]
@@ -55,7 +43,7 @@ func (t *transaction) getActorUsage() quotaUsage {
 
 // checkQuota checks the final state of the transaction. Quotas do not limit administrators.
 func (t *transaction) checkQuota(previousUsage quotaUsage) *Error {
-	if !t.actor.isTenant() {
+	if !t.actor.IsTenant() {
 		return nil
 	}
 	for index, previousCount := range previousUsage.counts {
@@ -71,7 +59,7 @@ func (t *transaction) checkQuota(previousUsage quotaUsage) *Error {
 // checkCount rejects only growth, so a tenant above a lowered quota can still edit and delete.
 func (t *transaction) checkCount(kind string, previousCount, count, limit int) *Error {
 	if count > limit && count > previousCount {
-		return newError(CodeQuotaExceeded, "", "tenant %q would have %d %ss, but its quota max_%ss is %d",
+		return syntax.NewError(CodeQuotaExceeded, "", "tenant %q would have %d %ss, but its quota max_%ss is %d",
 			t.actor.TenantName, count, kind, kind, limit)
 	}
 	return nil
@@ -80,7 +68,7 @@ func (t *transaction) checkCount(kind string, previousCount, count, limit int) *
 // checkPredictedQuota rejects, before any operation runs, a transaction that would exceed a quota if all its operations
 // succeeded. It leaves to checkQuota the counts that names do not determine: peerings, and rules if a network is deleted.
 func (t *transaction) checkPredictedQuota() *Error {
-	if !t.actor.isTenant() || !t.HasLevel(Level2) || len(t.command.Operations) == 1 {
+	if !t.actor.IsTenant() || !t.HasLevel(Level2) || len(t.command.Operations) == 1 {
 		return nil
 	}
 	tenant := t.tenantsByID[t.actor.TenantID]
@@ -130,14 +118,14 @@ func (s *State) hasExcessDeletedNetworks(tenant *Tenant) bool {
 	if s.fork != nil {
 		return s.fork.hasExcessDeletedNetworks
 	}
-	return s.lastChanges.deletedCounts[tenant.ID]-deletedNetworkAllowance > tenant.getEffectiveQuota().MaxNetworks
+	return s.lastChanges.deletedCounts[tenant.ID]-deletedNetworkAllowance > tenant.GetEffectiveQuota().MaxNetworks
 }
 
 // checkDeletedNetworks limits the creation of networks, because a deletion revokes access and must stay possible.
 func (t *transaction) checkDeletedNetworks() *Error {
-	if !t.HasLevel(Level3) || !t.actor.isTenant() || !t.hasExcessDeletedNetworks(t.tenant.Tenant) {
+	if !t.HasLevel(Level3) || !t.actor.IsTenant() || !t.hasExcessDeletedNetworks(t.tenant.Tenant) {
 		return nil
 	}
-	return newError(CodeQuotaExceeded, "", "tenant %q has over max_networks + %d deleted networks that a switch may still hold: "+
+	return syntax.NewError(CodeQuotaExceeded, "", "tenant %q has over max_networks + %d deleted networks that a switch may still hold: "+
 		"create the network after their deletions are enforced", t.tenant.Name, deletedNetworkAllowance)
 }

@@ -4,6 +4,7 @@ import (
 	"github.com/tidwall/btree"
 
 	"norvale.example/fabric/client"
+	"norvale.example/fabric/internal/controller/intent/syntax"
 )
 
 // A Page selects part of a list, which is ordered by name. The List methods return the items and the After
@@ -63,7 +64,7 @@ func (s *State) GetHost(actor Actor, name string) (client.Host, error) {
 	}
 	host, exists := s.hostsByName.Get(name)
 	if !exists {
-		return client.Host{}, newNotFoundError("", "host", name)
+		return client.Host{}, syntax.NewNotFoundError("", "host", name)
 	}
 	return s.formatHost(host), nil
 }
@@ -95,7 +96,7 @@ func (s *State) ListHostPorts(actor Actor, hostName string, page Page) ([]client
 // ListTokens returns a page of tokens, without their hashes.
 func (s *State) ListTokens(actor Actor, page Page) ([]client.Token, string, error) {
 	if actor.Role != client.RoleAdministrator {
-		return nil, "", newError(CodeForbidden, "", "role %q may not list tokens", actor.Role)
+		return nil, "", syntax.NewError(CodeForbidden, "", "role %q may not list tokens", actor.Role)
 	}
 	return listPage(&s.tokensByName, page, nil, s.formatToken)
 }
@@ -111,7 +112,7 @@ func (s *State) GetTenant(actor Actor, tenantName string) (client.Tenant, error)
 
 // ListTenants returns a page of the tenants that actor may read.
 func (s *State) ListTenants(actor Actor, page Page) ([]client.Tenant, string, error) {
-	if actor.isTenant() {
+	if actor.IsTenant() {
 		var visible btree.Map[string, *tenantIndex]
 		if tenant := s.tenantsByID[actor.TenantID]; tenant != nil {
 			visible.Set(tenant.Name, tenant)
@@ -154,7 +155,7 @@ func (s *State) ResolvePort(actor Actor, tenantName, name string) (*Port, error)
 	}
 	port, exists := tenant.ports.Get(name)
 	if !exists {
-		return nil, newNotFoundError("", "port", name)
+		return nil, syntax.NewNotFoundError("", "port", name)
 	}
 	return port, nil
 }
@@ -197,7 +198,7 @@ func (s *State) GetRule(actor Actor, tenantName, name string) (client.Rule, erro
 	}
 	rule, exists := tenant.rules.Get(name)
 	if !exists {
-		return client.Rule{}, newNotFoundError("", "rule", name)
+		return client.Rule{}, syntax.NewNotFoundError("", "rule", name)
 	}
 	return s.formatRule(rule), nil
 }

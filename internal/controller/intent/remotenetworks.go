@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"math"
 	"strings"
+
+	"norvale.example/fabric/internal/controller/intent/syntax"
 )
 
 // absentNetworkID stands for a name that no network has, so that it fails exactly as an unrelated network does.
@@ -14,7 +16,7 @@ const absentNetworkID = math.MaxUint64
 func (t *transaction) assignRemoteNetwork(previous, rule *Rule, name string) *Error {
 	if name != "" {
 		if rule.RemoteNetworkID != 0 {
-			return newError(CodeInvalid, "remote_network_name", "remote_network_name and rule.remote_network are mutually exclusive")
+			return syntax.NewError(CodeInvalid, "remote_network_name", "remote_network_name and rule.remote_network are mutually exclusive")
 		}
 		rule.RemoteNetworkID = t.findNetworkID(name)
 	}
@@ -29,7 +31,7 @@ func (t *transaction) assignRemoteNetwork(previous, rule *Rule, name string) *Er
 	isUnchanged := name == "" && previous != nil && previous.RemoteNetworkID == id && previous.NetworkID == rule.NetworkID
 	isOwned := t.networksByID[id] != nil && t.networksByID[id].tenant == t.tenant
 	if rule.RemoteGroup != "" && !isOwned && (!isUnchanged || previous.RemoteGroup == "") {
-		return newError(CodeInvalid, "rule.remote_network",
+		return syntax.NewError(CodeInvalid, "rule.remote_network",
 			"invalid rule.remote_network: expected a network of tenant %q, because the rule has remote_group", t.tenant.Name)
 	}
 	if network := t.GetNetworkByID(id); network != nil && !isOwned {
@@ -71,19 +73,19 @@ func (s *State) isRemoteNetworkRelated(rule *Rule) bool {
 // newUnrelatedNetworkError tells only an administrator that the network exists.
 func (t *transaction) newUnrelatedNetworkError(id uint64, name string) *Error {
 	switch network := t.networksByID[id]; {
-	case t.fork != nil && !t.actor.isTenant():
+	case t.fork != nil && !t.actor.IsTenant():
 		return t.requireWholeState()
-	case network != nil && !t.actor.isTenant():
-		return newError(CodeInvalid, "rule.remote_network",
+	case network != nil && !t.actor.IsTenant():
+		return syntax.NewError(CodeInvalid, "rule.remote_network",
 			"invalid rule.remote_network %d (%s): expected a network of the rule's tenant, or a peer of the rule's network",
 			id, network.getQualifiedName())
 	case name != "":
-		return newError(CodeNotFound, "remote_network_name", "network %.256q does not exist, or is not a peer of the rule's network", name)
+		return syntax.NewError(CodeNotFound, "remote_network_name", "network %.256q does not exist, or is not a peer of the rule's network", name)
 	default:
 		return newRemoteNetworkNotFoundError(id)
 	}
 }
 
 func newRemoteNetworkNotFoundError(id uint64) *Error {
-	return newError(CodeNotFound, "rule.remote_network", "the network with id %d does not exist", id)
+	return syntax.NewError(CodeNotFound, "rule.remote_network", "the network with id %d does not exist", id)
 }

@@ -2,6 +2,7 @@ package intent
 
 import (
 	"norvale.example/fabric/internal/controller/intent/collection"
+	"norvale.example/fabric/internal/controller/intent/history"
 	"norvale.example/fabric/internal/controller/intent/span"
 	"norvale.example/fabric/internal/controller/intent/storedpb"
 )
@@ -32,7 +33,7 @@ func (s *State) MeasureVersionRequirements(viewer Actor, version uint64) (requir
 		return nil, 0, err
 	}
 	var tenantID uint64
-	if viewer.isTenant() && s.tenantsByID[viewer.TenantID] != nil {
+	if viewer.IsTenant() && s.tenantsByID[viewer.TenantID] != nil {
 		tenantID = viewer.TenantID
 	}
 	reader := requirementReader{State: s}
@@ -48,21 +49,21 @@ func (s *State) MeasureVersionRequirements(viewer Actor, version uint64) (requir
 	return requirements, reader.readWork + workPerArrayElement*Work(s.hosts.Len()), nil
 }
 
-// findScope returns the scope of version for one tenant. With tenantID 0 it returns the whole scope, or nil if that is unknown.
+// findScope returns the scope of version for one tenant. With TenantID 0 it returns the whole scope, or nil if that is unknown.
 func (r *requirementReader) findScope(version, tenantID uint64) (scope *storedpb.Scope, departureVersion uint64) {
-	record, _ := r.history.findRecord(version, tenantID)
+	record, _ := r.history.FindRecord(version, tenantID)
 	return r.readScope(record, version, tenantID)
 }
 
 // readScope is findScope for the first retained record from version on.
-func (r *requirementReader) readScope(record historyRecord, version, tenantID uint64) (scope *storedpb.Scope, departureVersion uint64) {
+func (r *requirementReader) readScope(record history.Record, version, tenantID uint64) (scope *storedpb.Scope, departureVersion uint64) {
 	var entry *storedpb.HistoryEntry
-	if version != 0 && record.version == version {
+	if version != 0 && record.Version == version {
 		entry = r.decodeScopes(record, tenantID)
 	}
 	if tenantID == 0 {
-		scope, departureVersion = getWholeScope(entry), entry.GetDepartureVersion()
-	} else if scope = findPart(entry, tenantID).GetScope(); scope == nil && version <= r.getLastLevel1Version() {
+		scope, departureVersion = history.GetWholeScope(entry), entry.GetDepartureVersion()
+	} else if scope = history.FindPart(entry, tenantID).GetScope(); scope == nil && version <= r.getLastLevel1Version() {
 		scope = entry.GetWholeScope()
 	}
 	switch {
@@ -70,7 +71,7 @@ func (r *requirementReader) readScope(record historyRecord, version, tenantID ui
 		scope = &storedpb.Scope{}
 		r.addEarlierVersions(scope, tenantID, version)
 	case scope == nil || entry.HasPeeringRequestScopes:
-	case tenantID == 0 && entry.IsPartial && version <= r.history.archive.expiredVersion:
+	case tenantID == 0 && entry.IsPartial && version <= r.history.GetExpiredVersion():
 		scope = nil // An expired fragment may have had a peering_delete.
 	default:
 		r.addPeeringDeletions(scope, record, tenantID)
@@ -78,13 +79,11 @@ func (r *requirementReader) readScope(record historyRecord, version, tenantID ui
 	return scope, departureVersion
 }
 
-// decodeScopes returns an entry without its summaries. If tenantID is not 0, the parts of other tenants may be missing.
-func (r *requirementReader) decodeScopes(record historyRecord, tenantID uint64) *storedpb.HistoryEntry {
-	if record.format == historyFormat2 {
-		record.data = appendScopeFields(make([]byte, 0, 64), record.data, tenantID)
-	}
-	r.readWork += workPerDecodedRecord + workPerHistoryByte*Work(len(record.data))
-	return r.history.decodeRecord(record)
+// decodeScopes returns an entry without its summaries. If TenantID is not 0, the parts of other tenants may be missing.
+func (r *requirementReader) decodeScopes(record history.Record, tenantID uint64) *storedpb.HistoryEntry {
+	record = record.SelectScopeFields(tenantID)
+	r.readWork += workPerDecodedRecord + workPerHistoryByte*Work(len(record.Data))
+	return r.history.DecodeRecord(record)
 }
 
 // ListTenantRequirements returns, in host id order, what must be applied for all of a tenant's changes so far to be enforced.
@@ -103,19 +102,6 @@ func (s *State) MeasureTenantRequirements(actor Actor, tenantName string, lastVe
 	s.addEarlierVersions(scope, tenant.ID, min(tenant.Version, lastVersion))
 	requirements := reader.listScopeRequirements(scope, min(s.Version(), lastVersion), 0)
 	return requirements, reader.readWork, nil
-}
-
-// getWholeScope returns the union of the scopes of a version, or nil if entry is nil or does not determine it.
-func getWholeScope(entry *storedpb.HistoryEntry) *storedpb.Scope {
-	if entry == nil || entry.IsPartial {
-		return entry.GetWholeScope()
-	}
-	scope := &storedpb.Scope{}
-	for _, part := range entry.Parts {
-		scope.NetworkIds = append(scope.NetworkIds, part.Scope.GetNetworkIds()...)
-		scope.EarlierVersions = append(scope.EarlierVersions, part.Scope.GetEarlierVersions()...)
-	}
-	return scope
 }
 
 // listScopeRequirements modifies scope.

@@ -1,7 +1,6 @@
 package intent
 
 import (
-	"bytes"
 	"cmp"
 	"maps"
 	"slices"
@@ -9,6 +8,7 @@ import (
 
 	"norvale.example/fabric/client"
 	"norvale.example/fabric/internal/controller/intent/collection"
+	"norvale.example/fabric/internal/controller/intent/history"
 	"norvale.example/fabric/internal/controller/intent/storedpb"
 )
 
@@ -106,34 +106,33 @@ func (r *requirementReader) narrowEarlierVersions(earlierVersions []*storedpb.Ne
 // findLastChanges sets, and removes from group, each earlier version for which it finds a change. It returns the highest version
 // that it has not ruled out for the others.
 func (r *requirementReader) findLastChanges(group *narrowingGroup, maxWork Work) (unscannedVersion uint64) {
-	archive := &r.history.archive
-	expiredVersion := archive.expiredVersion // The archive has no queues of a deleted tenant.
+	expiredVersion := r.history.GetExpiredVersion() // The archive has no queues of a deleted tenant.
 	if r.tenantsByID[group.tenantID] != nil {
-		expiredVersion = max(archive.getExpiredVersion(getTenantOwner(group.tenantID)), archive.getExpiredVersion(getRequestOwner(group.tenantID)))
+		expiredVersion = max(r.history.GetTenantExpiredVersion(group.tenantID), r.history.GetRequestExpiredVersion(group.tenantID))
 	}
 	cachedVersion := r.cache.resolveGroup(group, group.version)
 	if len(group.earlierVersions) == 0 {
 		return 0
 	}
-	for record := range r.history.iterateRecords(HistoryQuery{Before: group.version + 1}, group.tenantID) {
-		if cachedVersion >= max(record.version, expiredVersion, 1) {
+	for record := range r.history.IterateRecords(history.Range{Before: group.version + 1}, group.tenantID) {
+		if cachedVersion >= max(record.Version, expiredVersion, 1) {
 			cachedVersion = r.cache.resolveGroup(group, cachedVersion)
 		}
-		if len(group.earlierVersions) == 0 || r.readWork >= maxWork || record.version <= expiredVersion {
-			return max(record.version, expiredVersion)
+		if len(group.earlierVersions) == 0 || r.readWork >= maxWork || record.Version <= expiredVersion {
+			return max(record.Version, expiredVersion)
 		}
 		r.readWork += workPerSkippedRecord
-		if !record.hasTenant(group.tenantID) {
+		if !record.HasTenant(group.tenantID) {
 			continue
 		}
 		entry := r.decodeScopes(record, group.tenantID)
-		part := findPart(entry, group.tenantID)
+		part := history.FindPart(entry, group.tenantID)
 		if part == nil { // The record is malformed.
-			return record.version
+			return record.Version
 		}
 		for _, networkID := range cmp.Or(part.Scope, entry.WholeScope).GetNetworkIds() {
 			if earlier := group.earlierVersions[networkID]; earlier != nil {
-				earlier.Version = record.version
+				earlier.Version = record.Version
 				delete(group.earlierVersions, networkID)
 			}
 		}
@@ -143,16 +142,15 @@ func (r *requirementReader) findLastChanges(group *narrowingGroup, maxWork Work)
 
 // addPeeringDeletions makes scope await the earlier changes of each network for which record has a peering_delete. Below Level3, the
 // deletion of a request did not affect its network, although the end of a peering with the same names may be pending.
-// tenantID 0 selects all parts of record.
-func (r *requirementReader) addPeeringDeletions(scope *storedpb.Scope, record historyRecord, tenantID uint64) {
-	mayOmitSummaries := len(record.data) > maxSummaryCount
-	r.readWork += Work(len(record.data) / searchedBytesPerWork)
-	if record.format != historyFormat1 && !mayOmitSummaries && !bytes.Contains(record.data, []byte(client.OperationPeeringDelete)) {
+// TenantID 0 selects all parts of record.
+func (r *requirementReader) addPeeringDeletions(scope *storedpb.Scope, record history.Record, tenantID uint64) {
+	r.readWork += Work(len(record.Data) / searchedBytesPerWork)
+	if !record.MayHaveOperation(client.OperationPeeringDelete) {
 		return
 	}
-	r.readWork += workPerHistoryByte * Work(len(record.data))
+	r.readWork += workPerHistoryByte * Work(len(record.Data))
 	scope.NetworkIds = collection.SortUnique(scope.NetworkIds)
-	for _, part := range r.history.decodeRecord(record).Parts {
+	for _, part := range r.history.DecodeRecord(record).Parts {
 		if part.TenantId == 0 || tenantID != 0 && part.TenantId != tenantID {
 			continue
 		}
@@ -161,7 +159,7 @@ func (r *requirementReader) addPeeringDeletions(scope *storedpb.Scope, record hi
 			continue
 		}
 		candidates := &storedpb.Scope{NetworkIds: scope.NetworkIds}
-		r.addEarlierVersions(candidates, part.TenantId, record.version)
+		r.addEarlierVersions(candidates, part.TenantId, record.Version)
 		for _, earlier := range candidates.EarlierVersions {
 			// A deleted network may have had the name.
 			if isIncomplete || missingIDs[earlier.NetworkId] || r.networksByID[earlier.NetworkId] == nil {

@@ -7,6 +7,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"norvale.example/fabric/internal/controller/intent/history"
 )
 
 func formatNetworkRulePut(name, network string) string {
@@ -17,7 +19,7 @@ func formatNetworkRulePut(name, network string) string {
 func TestDeletionOfAPeeringRequestAwaitsTheEndOfThePeering(t *testing.T) {
 	const deletion = `type: peering_delete, tenant: acme, a: acme/db, b: globex/web`
 	for level := Level1; level <= MaxFeatureLevel; level++ {
-		for _, paddingCount := range []int{0, maxSummaryCount} {
+		for _, paddingCount := range []int{0, history.MaxSummaryCount} {
 			f := newFixtureAtLevel(t, level)
 			tenant := f.createTenantActor("acme")
 			f.commit(`type: port_create, tenant: globex, port: {name: p, network: web, host: h2}`,
@@ -48,9 +50,10 @@ func TestMovedRuleDoesNotAwaitChangesAfterTheMove(t *testing.T) {
 	require.Equal(t, []Requirement{{HostID: 1, Version: moveVersion}, {HostID: 3, Version: thirdVersion}}, f.readRequirements(version))
 
 	// An expired entry may have changed any network.
-	f.history.archive.maxSize = 0
-	for f.history.chunks[0].firstVersion < moveVersion {
-		f.history.archiveOldestEntry()
+	for f.GetWindowStart() < moveVersion-1 {
+		windowSize, _ := f.history.GetSizes()
+		f.setHistoryLimits(windowSize-1, 0)
+		f.commit(`type: tenant_check, tenant: globex`)
 	}
 	require.Equal(t, []Requirement{{HostID: 1, Version: moveVersion}, {HostID: 3, Version: moveVersion - 1}}, f.readRequirements(version))
 }

@@ -3,6 +3,8 @@ package intent
 import (
 	"iter"
 	"time"
+
+	"norvale.example/fabric/internal/controller/intent/history"
 )
 
 // These reads let a replica find the pending versions without asking for every version that ever existed.
@@ -17,8 +19,8 @@ func (s *State) GetWindowStart() uint64 {
 
 // GetNextVersion returns the lowest version above both after and GetWindowStart, or 0. It skips those that a restore discarded.
 func (s *State) GetNextVersion(after uint64) uint64 {
-	for record := range s.history.ascendWindow(after) {
-		return record.version
+	for record := range s.history.AscendWindow(after) {
+		return record.Version
 	}
 	return 0
 }
@@ -27,13 +29,13 @@ func (s *State) GetNextVersion(after uint64) uint64 {
 // ListRequirements. That is nil if the retained part does not determine it. The start takes time in proportion to the tenants.
 func (s *State) IterateRequirements(after uint64, cache *NarrowingCache) iter.Seq2[uint64, []Requirement] {
 	return func(yield func(uint64, []Requirement) bool) {
-		for record := range s.history.iterateRecords(HistoryQuery{After: after}, 0) {
+		for record := range s.history.IterateRecords(history.Range{After: after}, 0) {
 			var requirements []Requirement
 			reader := requirementReader{State: s, cache: cache}
-			if scope, departureVersion := reader.readScope(record, record.version, 0); scope != nil {
-				requirements = reader.listScopeRequirements(scope, record.version, departureVersion)
+			if scope, departureVersion := reader.readScope(record, record.Version, 0); scope != nil {
+				requirements = reader.listScopeRequirements(scope, record.Version, departureVersion)
 			}
-			if !yield(record.version, requirements) {
+			if !yield(record.Version, requirements) {
 				return
 			}
 		}
@@ -43,12 +45,12 @@ func (s *State) IterateRequirements(after uint64, cache *NarrowingCache) iter.Se
 // GetCommitTime returns when version was proposed. If its entry has expired, it returns the later time of the first entry after
 // GetWindowStart. The result is zero if it is unknown.
 func (s *State) GetCommitTime(version uint64) time.Time {
-	record, exists := s.history.findRecord(version, 0)
+	record, exists := s.history.FindRecord(version, 0)
 	if first := s.GetNextVersion(version); !exists && first != 0 {
-		record, exists = s.history.findRecord(first, 0)
+		record, exists = s.history.FindRecord(first, 0)
 	}
 	if exists {
-		if milliseconds := s.history.decodeRecord(record).UnixMilliseconds; milliseconds > 0 {
+		if milliseconds := s.history.DecodeRecord(record).UnixMilliseconds; milliseconds > 0 {
 			return time.UnixMilli(milliseconds)
 		}
 	}

@@ -7,7 +7,10 @@ import (
 
 	"norvale.example/fabric/client"
 	"norvale.example/fabric/internal/controller/intent/hashchain"
+	"norvale.example/fabric/internal/controller/intent/history"
+	"norvale.example/fabric/internal/controller/intent/idempotency"
 	"norvale.example/fabric/internal/controller/intent/span"
+	"norvale.example/fabric/internal/controller/intent/syntax"
 )
 
 // restoreOperationType appears only in the history.
@@ -41,7 +44,7 @@ func (s *State) AdvanceForRestoreAfter(now time.Time, backupAge time.Duration, h
 	s.metadata.Version = restore.Version
 	s.hashChain = hashchain.New(restore.Version)
 	// A session of the backup lacks the later sequence numbers, so it would apply a delayed batch again.
-	s.sessions = newSessionStore()
+	s.sessions = idempotency.NewSessionStore()
 	s.reservedIDs.Clear() // The lost cluster may have used them.
 	s.metadata.LastID = max(floor, s.metadata.LastID+minIncrease)
 	s.metadata.Restores = append(slices.Clone(s.metadata.Restores), restore)
@@ -51,20 +54,20 @@ func (s *State) AdvanceForRestoreAfter(now time.Time, backupAge time.Duration, h
 	for host := range s.Hosts() {
 		s.awaitRestoreOnHost(host.ID)
 	}
-	summaries := []operationSummary{{operationType: restoreOperationType}}
-	s.history.appendEntry(&historyEntry{
-		version: restore.Version, time: now, actor: SystemActor,
-		operationCount: 1, summaries: summaries,
-	}, newEntryBuilder(summaries))
+	summaries := []history.Summary{{OperationType: restoreOperationType}}
+	s.history.AppendEntry(&history.Entry{
+		Version: restore.Version, Time: now, Actor: SystemActor,
+		OperationCount: 1, Summaries: summaries,
+	}, history.NewEntryBuilder(summaries))
 }
 
 // findClockLead returns the microseconds by which the first retained commit that was ahead of the clock, since the last
 // restore, exceeded it. Backups that share that commit have the same lead, so the later restore gets the higher version.
 func (s *State) findClockLead() uint64 {
 	restore, _ := s.GetLastRestore()
-	for record := range s.history.ascendWindow(restore.Version) {
-		if commitTime := 1000 * s.history.decodeRecord(record).UnixMilliseconds; commitTime > 0 && uint64(commitTime) < record.version {
-			return record.version - uint64(commitTime)
+	for record := range s.history.AscendWindow(restore.Version) {
+		if commitTime := 1000 * s.history.DecodeRecord(record).UnixMilliseconds; commitTime > 0 && uint64(commitTime) < record.Version {
+			return record.Version - uint64(commitTime)
 		}
 	}
 	return 0
@@ -109,7 +112,7 @@ func (s *State) checkVersionExists(version uint64) *Error {
 	}
 	for _, restore := range s.metadata.Restores {
 		if restore.BackupVersion < version && version < restore.Version {
-			return newError(CodeGone, "", "version %d was discarded when the backup of version %d was restored as version %d",
+			return syntax.NewError(CodeGone, "", "version %d was discarded when the backup of version %d was restored as version %d",
 				version, restore.BackupVersion, restore.Version)
 		}
 	}
@@ -117,15 +120,22 @@ func (s *State) checkVersionExists(version uint64) *Error {
 }
 
 func newVersionNotFoundError(version uint64) *Error {
-	return newError(CodeNotFound, "", "version %d does not exist", version)
+	return syntax.NewError(CodeNotFound, "", "version %d does not exist", version)
 }
 
 func (t *transaction) releaseRestore(*client.Operation) *Error {
 	if !t.IsRestoreHeld() {
-		return newError(CodeStateConflict, "", "no restore is waiting for confirmation")
+		return syntax.NewError(CodeStateConflict, "", "no restore is waiting for confirmation")
 	}
 	t.metadata.Restores = slices.Clone(t.metadata.Restores)
 	t.metadata.Restores[len(t.metadata.Restores)-1].Released = true
 	t.metadata.Machines.backupChains, t.metadata.Machines.divergedCommitProofChecksums = nil, nil
 	return nil
+}
+
+// A Restore records that the state was restored from a backup. The versions strictly between
+// BackupVersion and Version are discarded.
+type Restore struct {
+	BackupVersion, Version uint64
+	Released               bool // Switches must not be reconciled until an operator releases the restore.
 }

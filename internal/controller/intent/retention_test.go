@@ -4,9 +4,10 @@ import (
 	"math"
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"norvale.example/fabric/internal/controller/intent/history"
 )
 
 func TestIdempotencyKeyReturnsFirstResult(t *testing.T) {
@@ -32,35 +33,10 @@ func TestIdempotencyKeyReturnsFirstResult(t *testing.T) {
 	require.NotNil(t, otherToken.Change)
 }
 
-func TestLevel1KeyStoreKeepsMinimumAfterClockJump(t *testing.T) {
-	store := newLevel1KeyStore(nil)
-	const oldKeyCount = minLevel1KeyCount + 2*level1KeyChunkSize
-	for key := range uint64(oldKeyCount) {
-		store.addResult(format1Request{Key: key}, key+1, nil, testTime)
-	}
-	require.Len(t, store.positions, oldKeyCount)
-	for key := range uint64(4 * level1KeyChunkSize) {
-		store.addResult(format1Request{Key: oldKeyCount + key}, 1, nil, testTime.Add(time.Hour))
-	}
-	_, hasFirst := store.positions[0]
-	require.False(t, hasFirst)
-	_, hasLater := store.positions[6*level1KeyChunkSize]
-	require.True(t, hasLater)
-}
-
-func TestLevel1KeyStoreIsBounded(t *testing.T) {
-	store := newLevel1KeyStore(nil)
-	const capacity = maxLevel1KeyWeight / (1 + level1RejectionWeight)
-	for key := range uint64(capacity + 10*level1KeyChunkSize) {
-		store.addResult(format1Request{Key: key}, 0, &Error{}, testTime)
-	}
-	require.InDelta(t, capacity+level1KeyChunkSize, len(store.positions), level1KeyChunkSize)
-}
-
 func TestHistoryIsPagedInBothDirections(t *testing.T) {
 	f := newFixture(t)
 	command := f.newCommand("", regroupPort)
-	for len(f.history.chunks) < 2 {
+	for windowSize := 0; windowSize < 200<<10; windowSize, _ = f.history.GetSizes() { // Two chunks.
 		_, err := f.Apply(command)
 		require.NoError(t, err)
 	}
@@ -90,11 +66,11 @@ func TestHistoryIsPagedInBothDirections(t *testing.T) {
 
 func TestHistoryTruncatesLargeTransactions(t *testing.T) {
 	f := newFixture(t)
-	operations := slices.Repeat(f.newCommand("", regroupPort).Operations, maxSummaryCount+1)
+	operations := slices.Repeat(f.newCommand("", regroupPort).Operations, history.MaxSummaryCount+1)
 	_, err := f.Apply(&Command{Actor: SystemActor, Operations: operations})
 	require.NoError(t, err)
 	entries, _, err := f.ListHistory(f.actor, HistoryQuery{After: 1, Tenant: "acme"})
 	require.NoError(t, err)
-	require.Len(t, entries[0].Operations, maxSummaryCount)
+	require.Len(t, entries[0].Operations, history.MaxSummaryCount)
 	require.Equal(t, len(operations), entries[0].OperationCount)
 }

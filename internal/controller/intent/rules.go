@@ -9,6 +9,8 @@ import (
 
 	"norvale.example/fabric/client"
 	"norvale.example/fabric/internal/controller/intent/collection"
+	"norvale.example/fabric/internal/controller/intent/record"
+	"norvale.example/fabric/internal/controller/intent/syntax"
 )
 
 var (
@@ -29,7 +31,7 @@ var ruleKind = &recordKind[Rule]{
 		return recordIdentity{rule.ID, rule.Version, s.networksByID[rule.NetworkID].TenantID, rule.Name}
 	},
 	replace: (*State).replaceRule,
-	codec:   newRecordCodec(encodeRule, decodeRule),
+	codec:   record.RuleCodec,
 	isConsistent: func(s *State, rule *Rule) bool {
 		network, groupNetwork := s.networksByID[rule.NetworkID], s.networksByID[rule.GetRemoteGroupNetworkID()]
 		return network != nil && collection.GetValue(&network.tenant.rules, rule.Name) == nil &&
@@ -108,24 +110,24 @@ func parseRule(input *client.Rule) (*Rule, *Error) {
 	var err *Error
 	switch {
 	case !rule.Egress && input.Direction != client.DirectionIngress:
-		err = newInvalidError("rule.direction", input.Direction, "ingress or egress")
+		err = syntax.NewInvalidError("rule.direction", input.Direction, "ingress or egress")
 	case !rule.Allow && input.Action != client.ActionDeny:
-		err = newInvalidError("rule.action", input.Action, "allow or deny")
+		err = syntax.NewInvalidError("rule.action", input.Action, "allow or deny")
 	case !isKnownProtocol:
-		err = newInvalidError("rule.protocol", input.Protocol, "tcp, udp or icmp")
+		err = syntax.NewInvalidError("rule.protocol", input.Protocol, "tcp, udp or icmp")
 	case input.AddressFamily != "" && input.AddressFamily != client.AddressFamilyIPv4:
-		err = newInvalidError("rule.address_family", input.AddressFamily, client.AddressFamilyIPv4)
+		err = syntax.NewInvalidError("rule.address_family", input.AddressFamily, client.AddressFamilyIPv4)
 	case input.RemoteCIDR != "" && input.RemoteGroup != "":
-		err = newError(CodeInvalid, "rule.remote_group", "rule.remote_cidr and rule.remote_group are mutually exclusive")
+		err = syntax.NewError(CodeInvalid, "rule.remote_group", "rule.remote_cidr and rule.remote_group are mutually exclusive")
 	case input.RemoteCIDR != "":
-		rule.RemoteCIDR, err = parseCIDR("rule.remote_cidr", input.RemoteCIDR)
+		rule.RemoteCIDR, err = syntax.ParseCIDR("rule.remote_cidr", input.RemoteCIDR)
 	}
 	return rule, cmp.Or(
-		validateName("rule.name", input.Name),
+		syntax.ValidateName("rule.name", input.Name),
 		err,
-		validateRange("rule.priority", input.Priority, 1, math.MaxInt16),
-		validateOptionalName("rule.target_group", input.TargetGroup),
-		validateOptionalName("rule.remote_group", input.RemoteGroup),
+		syntax.ValidateRange("rule.priority", input.Priority, 1, math.MaxInt16),
+		syntax.ValidateOptionalName("rule.target_group", input.TargetGroup),
+		syntax.ValidateOptionalName("rule.remote_group", input.RemoteGroup),
 		setPortRange(rule, input),
 	)
 }
@@ -141,10 +143,10 @@ func setPortRange(rule *Rule, input *client.Rule) *Error {
 	}
 	rule.PortMin, rule.PortMax = uint16(portMin), uint16(portMax)
 	if (rule.HasPortMin || rule.HasPortMax) && input.Protocol != client.ProtocolTCP && input.Protocol != client.ProtocolUDP {
-		return newInvalidError("rule.protocol", input.Protocol, "tcp or udp, because the rule has port_min or port_max")
+		return syntax.NewInvalidError("rule.protocol", input.Protocol, "tcp or udp, because the rule has port_min or port_max")
 	}
 	return cmp.Or(
-		validateRange("rule.port_min", portMin, 0, math.MaxUint16),
-		validateRange("rule.port_max", portMax, max(portMin, 1), math.MaxUint16),
+		syntax.ValidateRange("rule.port_min", portMin, 0, math.MaxUint16),
+		syntax.ValidateRange("rule.port_max", portMax, max(portMin, 1), math.MaxUint16),
 	)
 }

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"norvale.example/fabric/internal/controller/intent/collection"
+	"norvale.example/fabric/internal/controller/intent/record"
 	"norvale.example/fabric/internal/controller/intent/storedpb"
 )
 
@@ -37,7 +38,7 @@ func (s *State) Snapshot() *Snapshot {
 	if !s.HasLevel(Level2) {
 		return &Snapshot{s.Version(), snapshotFormat1, s.captureFormat1()}
 	}
-	captured := collection.MapSlice(snapshotSections, func(section snapshotSection) iter.Seq[storedMessage] { return section.capture(s) })
+	captured := collection.MapSlice(snapshotSections, func(section snapshotSection) iter.Seq[record.Message] { return section.capture(s) })
 	return &Snapshot{s.Version(), snapshotFormat2, func(writer io.Writer) error { return encodeSections(writer, captured) }}
 }
 
@@ -57,7 +58,7 @@ func (s *Snapshot) Encode(writer io.Writer) error {
 }
 
 // encodeSections writes captured, which is parallel to snapshotSections.
-func encodeSections(writer io.Writer, captured []iter.Seq[storedMessage]) error {
+func encodeSections(writer io.Writer, captured []iter.Seq[record.Message]) error {
 	const flushSize = 64 << 10
 	var buffer []byte
 	for index, messages := range captured {
@@ -76,10 +77,10 @@ func encodeSections(writer io.Writer, captured []iter.Seq[storedMessage]) error 
 	return err
 }
 
-func appendElement(buffer []byte, number protowire.Number, message storedMessage) []byte {
+func appendElement(buffer []byte, number protowire.Number, message record.Message) []byte {
 	buffer = protowire.AppendTag(buffer, number, protowire.BytesType)
 	size := message.SizeVT()
-	return appendSizedMessage(protowire.AppendVarint(buffer, uint64(size)), message, size)
+	return record.AppendSizedMessage(protowire.AppendVarint(buffer, uint64(size)), message, size)
 }
 
 type byteReader interface {

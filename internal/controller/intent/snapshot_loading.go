@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"norvale.example/fabric/internal/controller/intent/record"
 	"norvale.example/fabric/internal/controller/intent/storedpb"
 )
 
@@ -19,8 +20,8 @@ var (
 	keyedResultsSectionNumber = getSectionNumber("keyed_results")
 	// networkFieldNumbers holds the field network_id of the sections that are loaded in shards.
 	networkFieldNumbers = map[protowire.Number]protowire.Number{
-		portKind.section: getFieldNumber(new(storedpb.Port), "network_id"),
-		ruleKind.section: getFieldNumber(new(storedpb.Rule), "network_id"),
+		portKind.section: record.GetFieldNumber(new(storedpb.Port), "network_id"),
+		ruleKind.section: record.GetFieldNumber(new(storedpb.Rule), "network_id"),
 	}
 )
 
@@ -86,7 +87,7 @@ func decodeSections(reader byteReader) (*State, error) {
 		case number == keyedResultsSectionNumber:
 			loader.keys.addElement(number, element)
 		case networkFieldNumbers[number] != 0:
-			networkID := findNumber(element, networkFieldNumbers[number])
+			networkID := record.FindNumber(element, networkFieldNumbers[number])
 			if network := loader.networksByID[networkID]; network != nil {
 				loader.shards[scrambleID(network.TenantID)%shardCount].addElement(number, element)
 			} else {
@@ -107,7 +108,7 @@ func scrambleID(id uint64) uint64 { return id * 0x9e3779b97f4a7c15 >> 32 }
 func (l *snapshotLoader) loadDeferredElements() error {
 	var group errgroup.Group
 	group.Go(func() error {
-		l.keyedResults.positions = make(map[uint64]resultPosition, l.keys.count)
+		l.keyedResults.ReserveKeys(l.keys.count)
 		return l.keys.loadElements(l.State)
 	})
 	group.Go(l.loadShards)

@@ -11,7 +11,9 @@ import (
 
 	"norvale.example/fabric/internal/controller/intent/collection"
 	"norvale.example/fabric/internal/controller/intent/hashchain"
+	"norvale.example/fabric/internal/controller/intent/history"
 	"norvale.example/fabric/internal/controller/intent/machinepb"
+	"norvale.example/fabric/internal/controller/intent/record"
 	"norvale.example/fabric/internal/controller/intent/span"
 	"norvale.example/fabric/internal/controller/intent/storedpb"
 )
@@ -25,8 +27,8 @@ var snapshotSections = slices.Concat(
 		defineSection("network_versions", captureNetworkVersions, loadNetworkVersion),
 		defineSection("departures", captureDepartures, loadDeparture),
 		defineSection("keyed_results", captureKeyedResults, loadKeyedResult),
-		defineHistorySection("operation_history", func(s *State) *history { return &s.history }),
-		defineHistorySection("value_history", func(s *State) *history { return &s.valueHistory }),
+		defineHistorySection("operation_history", func(s *State) *history.History { return &s.history }),
+		defineHistorySection("value_history", func(s *State) *history.History { return &s.valueHistory }),
 		defineSection("machines", captureMachines, loadMachines),
 		defineSection("version_hashes", captureVersionHashes, loadVersionHashes),
 		defineSection("sessions", captureSessions, loadSession),
@@ -39,29 +41,25 @@ type snapshotSection struct {
 	number protowire.Number
 	// capture has exclusive access to the state and must be quick. Later writes must not change its sequence.
 	// A message of the sequence may be overwritten by the next.
-	capture func(*State) iter.Seq[storedMessage]
+	capture func(*State) iter.Seq[record.Message]
 	// load adds one element of that sequence to a state.
 	load func(s *State, encoded []byte) error
 }
 
 func getSectionNumber(name protoreflect.Name) protowire.Number {
-	return getFieldNumber(new(storedpb.Snapshot), name)
+	return record.GetFieldNumber(new(storedpb.Snapshot), name)
 }
 
-func getFieldNumber(message storedMessage, name protoreflect.Name) protowire.Number {
-	return message.ProtoReflect().Descriptor().Fields().ByName(name).Number()
-}
-
-func defineSection[M any, P messagePointer[M]](
+func defineSection[M any, P record.MessagePointer[M]](
 	name protoreflect.Name, capture func(*State) iter.Seq[P], load func(*State, P) error,
 ) snapshotSection {
 	return snapshotSection{
 		number: getSectionNumber(name),
-		capture: func(s *State) iter.Seq[storedMessage] {
-			return collection.MapSequence(capture(s), func(message P) storedMessage { return message })
+		capture: func(s *State) iter.Seq[record.Message] {
+			return collection.MapSequence(capture(s), func(message P) record.Message { return message })
 		},
 		load: func(s *State, encoded []byte) error {
-			message, err := decodeMessage[M, P](encoded)
+			message, err := record.DecodeMessage[M, P](encoded)
 			if err != nil {
 				return err
 			}
@@ -79,7 +77,7 @@ func captureMetadata(s *State) iter.Seq[*storedpb.Metadata] {
 	return slices.Values([]*storedpb.Metadata{{
 		Version: s.metadata.Version, LastId: s.metadata.LastID, FeatureLevel: uint32(s.metadata.FeatureLevel),
 		LastLevel1Version: s.metadata.LastLevel1Version, LastLevel1Id: s.metadata.LastLevel1ID,
-		NextSweptKeyOwner: s.keyedResults.nextSweptOwner,
+		NextSweptKeyOwner: s.keyedResults.NextSweptOwner,
 		Level1Tokens: collection.MapSlice(s.metadata.Level1Tokens, func(token level1Token) *storedpb.Level1Token {
 			return &storedpb.Level1Token{KeyNamespace: token.keyNamespace, TokenId: token.tokenID}
 		}),
@@ -103,7 +101,7 @@ func loadMetadata(s *State, m *storedpb.Metadata) error {
 			return Restore{BackupVersion: restore.BackupVersion, Version: restore.Version, Released: restore.Released}
 		}),
 	}
-	s.keyedResults.nextSweptOwner = m.NextSweptKeyOwner
+	s.keyedResults.NextSweptOwner = m.NextSweptKeyOwner
 	return loadVersionHashes(s, &storedpb.VersionHashes{})
 }
 
@@ -167,6 +165,18 @@ func loadVersionHashes(s *State, m *storedpb.VersionHashes) (err error) {
 	return err
 }
 
-func captureSessions(s *State) iter.Seq[*storedpb.Session] { return s.sessions.captureSessions() }
+func captureSessions(s *State) iter.Seq[*storedpb.Session] { return s.sessions.CaptureSessions() }
 
-func loadSession(s *State, m *storedpb.Session) error { return s.sessions.loadSession(m) }
+func loadSession(s *State, m *storedpb.Session) error { return s.sessions.LoadSession(m) }
+
+func captureKeyedResults(s *State) iter.Seq[*storedpb.KeyedResult] {
+	return s.keyedResults.CaptureResults()
+}
+
+func loadKeyedResult(s *State, m *storedpb.KeyedResult) error { return s.keyedResults.LoadResult(m) }
+
+func defineHistorySection(name protoreflect.Name, getHistory func(*State) *history.History) snapshotSection {
+	return defineSection(name,
+		func(s *State) iter.Seq[*storedpb.HistoryElement] { return getHistory(s).CaptureElements() },
+		func(s *State, element *storedpb.HistoryElement) error { return getHistory(s).LoadElement(element) })
+}

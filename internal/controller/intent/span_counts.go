@@ -99,7 +99,7 @@ func (t *transaction) updateReferences(spans *span.Set, log spanLog, recordChang
 // listAffectedHosts returns the hosts in the old or new span of the changed networks, for a transaction that will be
 // rolled back. A host that is only in a new span has a new binding, or an old binding of a new peer.
 func (t *transaction) listAffectedHosts() []string {
-	if t.actor.isTenant() { // It may not read hosts.
+	if t.actor.IsTenant() { // It may not read hosts.
 		return nil
 	}
 	hostIDs := map[uint64]struct{}{}

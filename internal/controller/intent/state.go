@@ -26,7 +26,19 @@ import (
 	"github.com/tidwall/btree"
 
 	"norvale.example/fabric/internal/controller/intent/collection"
+	"norvale.example/fabric/internal/controller/intent/history"
+	"norvale.example/fabric/internal/controller/intent/idempotency"
+	"norvale.example/fabric/internal/controller/intent/record"
 	"norvale.example/fabric/internal/controller/intent/span"
+)
+
+// The retention of the history in bytes. A transaction of one operation takes about 100, and its values about 150.
+const (
+	operationWindowSize  = 48 << 20
+	operationArchiveSize = 32 << 20
+	valueWindowSize      = 16 << 20
+	// Values are not archived while no route reads them. journal/history-retention.md has the cost of an archive.
+	valueArchiveSize = 0
 )
 
 // tables holds records by id. Ports and rules are only in the indexes of their tenant.
@@ -57,13 +69,13 @@ type State struct {
 	metadata     metadata
 	spans        span.Set
 	lastChanges  lastChanges
-	history      history // Of operations.
-	valueHistory history // Of old and new values.
-	keyedResults keyedResultStore
-	level1Keys   level1KeyStore
+	history      history.History // Of operations.
+	valueHistory history.History // Of old and new values.
+	keyedResults idempotency.Store
+	level1Keys   idempotency.Level1Store
 	hashChain    HashChain
 	work         Work
-	sessions     *sessionStore
+	sessions     *idempotency.SessionStore
 	reservedIDs  btree.Map[uint64, idRange] // By tenant id.
 
 	fork      *forkContext // nil unless the state is a fork.
@@ -76,12 +88,12 @@ type State struct {
 	tenantsByID          map[uint64]*tenantIndex
 	tenantsByName        collection.NameIndex[tenantIndex]
 	networksByID         map[uint64]*networkIndex
-	formerPorts          map[uint64]*portSet // By Port.listFormerHostIDs.
+	formerPorts          map[uint64]*portSet // By Port.ListFormerHostIDs.
 	tokensByName         btree.Map[string, *Token]
 	tokensByHash         map[string]*Token
 	tableSize            int // Of all ports and rules.
 	portCount, ruleCount int
-	messageBuffers       *messageBuffers
+	messageBuffers       *record.MessageBuffers
 	reusedTransaction    *transaction
 	spanLog              spanLog // Empty outside a transaction.
 }
@@ -95,11 +107,11 @@ func NewStateAtLevel(featureLevel int) *State {
 		metadata:        metadata{FeatureLevel: featureLevel},
 		spans:           span.NewSet(),
 		lastChanges:     newLastChanges(),
-		history:         newHistory(featureLevel, operationWindowSize, operationArchiveSize),
-		valueHistory:    newHistory(featureLevel, valueWindowSize, valueArchiveSize),
-		keyedResults:    keyedResultStore{positions: map[uint64]resultPosition{}},
-		level1Keys:      newLevel1KeyStore(nil),
-		sessions:        newSessionStore(),
+		history:         history.New(featureLevel < Level2, operationWindowSize, operationArchiveSize),
+		valueHistory:    history.New(featureLevel < Level2, valueWindowSize, valueArchiveSize),
+		keyedResults:    idempotency.NewStore(),
+		level1Keys:      idempotency.NewLevel1Store(nil),
+		sessions:        idempotency.NewSessionStore(),
 		tunnelMTUCounts: map[uint16]int32{},
 		hostsByID:       map[uint64]*hostIndex{},
 		hostsByAddress:  map[netip.AddrPort]*Host{},
@@ -224,6 +236,6 @@ func (s *State) ArePeered(networkID, peerID uint64) bool {
 	if network == nil || peer == nil {
 		return false
 	}
-	id, _ := network.peers.Get(peer.getBaseAddress())
+	id, _ := network.peers.Get(getBaseAddress(peer))
 	return id == peerID
 }

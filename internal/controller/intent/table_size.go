@@ -5,44 +5,20 @@ import (
 	"slices"
 
 	"norvale.example/fabric/internal/controller/intent/collection"
+	"norvale.example/fabric/internal/controller/intent/record"
 	"norvale.example/fabric/internal/controller/intent/span"
+	"norvale.example/fabric/internal/controller/intent/syntax"
 )
 
-// A table size is an upper bound in bytes on encoded entries. It is defined on records, so that results of Apply do
-// not depend on the entry format.
 const (
-	networkEntrySize, peerEntrySize = 128, 32
-	portEntrySize, ruleEntrySize    = 160, 96 // Without names and addresses.
-	addressSize, groupLengthSize    = 5, 2
-
 	// defaultMaxTableSize admits the largest ports and rules that the other default quotas admit.
 	defaultMaxTableSize = 128 << 20
 	// maxHostTableSize limits only new bindings, so one tenant's growth never makes another's change fail.
 	maxHostTableSize = 128 << 20
 )
 
-// getTableSize returns 0 for a nil port, and for one without an entry at Level2.
-func (p *Port) getTableSize() int {
-	if p == nil || !p.wasEverBound() {
-		return 0
-	}
-	size := portEntrySize + addressSize*len(p.Addresses)
-	for _, group := range p.Groups {
-		size += groupLengthSize + len(group)
-	}
-	return size
-}
-
-// getTableSize returns 0 for a nil rule.
-func (r *Rule) getTableSize() int {
-	if r == nil {
-		return 0
-	}
-	return ruleEntrySize + len(r.Name) + len(r.TargetGroup) + len(r.RemoteGroup)
-}
-
 func (n *networkIndex) getSegmentSize() int {
-	return networkEntrySize + peerEntrySize*n.peers.Len() + n.tableSize
+	return record.NetworkEntrySize + record.PeerEntrySize*n.peers.Len() + n.tableSize
 }
 
 func (s *State) addTableSize(network *networkIndex, increment int) {
@@ -61,14 +37,14 @@ func (t *transaction) checkTableQuota(previousSize int) *Error {
 	if size <= limit || size <= previousSize {
 		return nil
 	}
-	return t.ignoreAtLevel1(newError(CodeQuotaExceeded, "",
+	return t.ignoreAtLevel1(syntax.NewError(CodeQuotaExceeded, "",
 		"the ports and rules of tenant %q would take %d bytes of a switch's table, but its quota max_table_bytes is %d",
 		t.actor.TenantName, size, limit))
 }
 
 // getTotalTableSize returns the size of a table with every segment.
 func (s *State) getTotalTableSize() int {
-	return s.tableSize + networkEntrySize*s.networks.Len() + 2*peerEntrySize*s.peerings.Len()
+	return s.tableSize + record.NetworkEntrySize*s.networks.Len() + 2*record.PeerEntrySize*s.peerings.Len()
 }
 
 // checkHostTableSizes rejects a transaction that adds a port to a host whose table would exceed maxHostTableSize.
@@ -92,7 +68,7 @@ func (t *transaction) checkHostTableSizes() *Error {
 		}
 		host := t.hostsByID[hostID]
 		if size := t.getHostTableSize(host); size > maxHostTableSize {
-			return newError(CodeStateConflict, "",
+			return syntax.NewError(CodeStateConflict, "",
 				"the table of host %q would take %d bytes, expected at most %d: bind the port to another host",
 				host.Name, size, maxHostTableSize)
 		}

@@ -11,6 +11,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"norvale.example/fabric/client"
+	"norvale.example/fabric/internal/controller/intent/record"
+	"norvale.example/fabric/internal/controller/intent/syntax"
 	"norvale.example/fabric/internal/wire/flowtable"
 )
 
@@ -34,7 +36,7 @@ func TestFullHostRefusesOnlyNewBindings(t *testing.T) {
 	f := newFixture(t)
 	var groups []string
 	for index := range 16 {
-		groups = append(groups, fmt.Sprintf("%0*d", maxNameLength, index))
+		groups = append(groups, fmt.Sprintf("%0*d", syntax.MaxNameLength, index))
 	}
 	// Each host gets over half of its limit, and then the peering puts both segments on both.
 	f.commit(`type: network_create, tenant: globex, network: {name: large, cidr: 10.2.0.0/16}`,
@@ -61,37 +63,37 @@ func TestFullHostRefusesOnlyNewBindings(t *testing.T) {
 
 func TestTableSizesBoundTheLargestEntries(t *testing.T) {
 	const id = math.MaxUint64
-	name, prefix := strings.Repeat("n", maxNameLength), netip.MustParsePrefix("10.0.0.0/8")
+	name, prefix := strings.Repeat("n", syntax.MaxNameLength), netip.MustParsePrefix("10.0.0.0/8")
 	binding := flowtable.Binding{HostID: id, TunnelAddress: netip.MustParseAddrPort("192.0.2.1:65535"), HasPrivilegedTunnelPort: true}
-	port := &Port{HostID: 1, Addresses: slices.Repeat([]netip.Addr{prefix.Addr()}, 1+maxAdditionalIPCount), Groups: []string{name}}
+	port := &Port{HostID: 1, Addresses: slices.Repeat([]netip.Addr{prefix.Addr()}, 1+syntax.MaxAdditionalIPCount), Groups: []string{name}}
 	moved := binding
 	moved.HostID, moved.TunnelMTU = 1<<34, math.MaxUint16
 	rule := &Rule{Name: name, TargetGroup: name, RemoteGroup: name}
 	for entry, size := range map[flowtable.Entry]int{
 		flowtable.Network{
-			ID: id, TenantID: id, MTU: maxMTU, CIDRs: []netip.Prefix{prefix}, DNSServers: port.Addresses[:maxDNSServerCount],
-		}.Encode(): networkEntrySize,
-		flowtable.Peer{NetworkID: id, CIDRs: []netip.Prefix{prefix}}.Encode(): peerEntrySize,
+			ID: id, TenantID: id, MTU: maxMTU, CIDRs: []netip.Prefix{prefix}, DNSServers: port.Addresses[:syntax.MaxDNSServerCount],
+		}.Encode(): record.NetworkEntrySize,
+		flowtable.Peer{NetworkID: id, CIDRs: []netip.Prefix{prefix}}.Encode(): record.PeerEntrySize,
 		flowtable.Port{
 			ID: id, Bindings: []flowtable.Binding{binding, binding}, PreviousBinding: binding,
 			Addresses: port.Addresses, Groups: port.Groups,
 			Limits: flowtable.PortLimits{BitsPerSecond: id, PacketsPerSecond: id, NewConnectionsPerSecond: id, ConcurrentConnections: id},
-		}.Encode(): port.getTableSize(),
+		}.Encode(): port.GetTableSize(),
 		// A size must not depend on placement, so the fields of level 3 have room only with ids and rates that can occur.
 		flowtable.Port{
 			ID: moved.HostID, Bindings: []flowtable.Binding{moved, moved}, PreviousBinding: moved,
 			EarlierBindings: []flowtable.Binding{moved, moved, moved}, MoveCount: moved.HostID,
 			Addresses: port.Addresses, Groups: port.Groups,
 			Limits: flowtable.PortLimits{BitsPerSecond: id, PacketsPerSecond: id, NewConnectionsPerSecond: 1 << 48, ConcurrentConnections: 1 << 48},
-		}.Encode(): port.getTableSize(),
+		}.Encode(): port.GetTableSize(),
 		flowtable.Rule{
 			ID: id, Name: name, TargetGroup: name, RemoteGroup: name, RemoteCIDR: prefix, RemoteNetworkID: id, Protocol: 17,
 			Priority: math.MaxInt16, PortMin: math.MaxUint16, PortMax: math.MaxUint16, IsRemoteGroupInRemoteNetwork: true,
-		}.Encode(): rule.getTableSize(),
+		}.Encode(): rule.GetTableSize(),
 	} {
 		require.LessOrEqual(t, len(entry), size, entry.Key())
 	}
-	port.Groups = slices.Repeat([]string{name[:maxGroupListSize/maxGroupCount]}, maxGroupCount)
-	quota := new(Tenant).getEffectiveQuota()
-	require.Less(t, quota.MaxPorts*port.getTableSize()+quota.MaxRules*rule.getTableSize(), defaultMaxTableSize)
+	port.Groups = slices.Repeat([]string{name[:syntax.MaxGroupListSize/syntax.MaxGroupCount]}, syntax.MaxGroupCount)
+	quota := new(Tenant).GetEffectiveQuota()
+	require.Less(t, quota.MaxPorts*port.GetTableSize()+quota.MaxRules*rule.GetTableSize(), defaultMaxTableSize)
 }

@@ -8,6 +8,8 @@ import (
 
 	"norvale.example/fabric/client"
 	"norvale.example/fabric/internal/controller/intent/collection"
+	"norvale.example/fabric/internal/controller/intent/record"
+	"norvale.example/fabric/internal/controller/intent/syntax"
 )
 
 var tenantKind = &recordKind[Tenant]{
@@ -24,7 +26,7 @@ var tenantKind = &recordKind[Tenant]{
 		return recordIdentity{tenant.ID, tenant.Version, tenant.ID, tenant.Name}
 	},
 	replace: (*State).replaceTenant,
-	codec:   newRecordCodec(encodeTenant, decodeTenant),
+	codec:   record.TenantCodec,
 	addToPolicy: func(_ *State, _ Actor, tenant *tenantIndex, policy *client.Policy) {
 		policy.Tenant = formatTenant(tenant)
 	},
@@ -35,11 +37,11 @@ func (t *transaction) createTenant(operation *client.Operation) *Error {
 	if operation.Quota != nil {
 		tenant.Quota = *operation.Quota
 	}
-	if err := cmp.Or(validateName("tenant", tenant.Name), validateQuota(tenant.Quota)); err != nil {
+	if err := cmp.Or(syntax.ValidateName("tenant", tenant.Name), validateQuota(tenant.Quota)); err != nil {
 		return err
 	}
 	if _, exists := t.tenantsByName.Get(tenant.Name); exists {
-		return newAlreadyExistsError("tenant", "tenant", tenant.Name)
+		return syntax.NewAlreadyExistsError("tenant", "tenant", tenant.Name)
 	}
 	if err := t.checkPreconditions(operation, "tenant", tenant.Name, 0, 0); err != nil {
 		return err

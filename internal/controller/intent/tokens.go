@@ -9,6 +9,8 @@ import (
 
 	"norvale.example/fabric/client"
 	"norvale.example/fabric/internal/controller/intent/collection"
+	"norvale.example/fabric/internal/controller/intent/record"
+	"norvale.example/fabric/internal/controller/intent/syntax"
 )
 
 var tokenKind = &recordKind[Token]{
@@ -19,7 +21,7 @@ var tokenKind = &recordKind[Token]{
 		return recordIdentity{token.ID, token.Version, token.TenantID, token.Name}
 	},
 	replace: (*State).replaceToken,
-	codec:   newRecordCodec(encodeToken, decodeToken),
+	codec:   record.TokenCodec,
 	isConsistent: func(s *State, token *Token) bool {
 		return collection.GetValue(&s.tokens, token.ID) == nil &&
 			(s.tenantsByID[token.TenantID] != nil || (token.TenantID == 0 && token.Role != client.RoleTenant))
@@ -30,8 +32,8 @@ var tokenKind = &recordKind[Token]{
 func (t *transaction) createToken(operation *client.Operation) *Error {
 	input := operation.Token
 	if err := cmp.Or(
-		validateName("token.name", input.Name),
-		validateOptionalName("token.host", input.Host),
+		syntax.ValidateName("token.name", input.Name),
+		syntax.ValidateOptionalName("token.host", input.Host),
 		validateTokenRole(input),
 	); err != nil {
 		return err
@@ -39,7 +41,7 @@ func (t *transaction) createToken(operation *client.Operation) *Error {
 	hash, err := hex.DecodeString(input.SecretHash)
 	if err != nil || len(hash) != sha256.Size {
 		// The value is not repeated, because it may be the secret itself.
-		return newError(CodeInvalid, "token.secret_hash", "invalid token.secret_hash: expected a SHA-256 hash of 64 hexadecimal digits")
+		return syntax.NewError(CodeInvalid, "token.secret_hash", "invalid token.secret_hash: expected a SHA-256 hash of 64 hexadecimal digits")
 	}
 	token := &Token{
 		ID: t.allocateID(), Version: t.version, Name: input.Name, Role: input.Role, HostName: input.Host,
@@ -48,15 +50,15 @@ func (t *transaction) createToken(operation *client.Operation) *Error {
 	if input.Tenant != "" {
 		tenant, exists := t.tenantsByName.Get(input.Tenant)
 		if !exists {
-			return newNotFoundError("token.tenant", "tenant", input.Tenant)
+			return syntax.NewNotFoundError("token.tenant", "tenant", input.Tenant)
 		}
 		token.TenantID = tenant.ID
 	}
 	if _, exists := t.tokensByName.Get(token.Name); exists {
-		return newAlreadyExistsError("token.name", "token", token.Name)
+		return syntax.NewAlreadyExistsError("token.name", "token", token.Name)
 	}
 	if other := t.tokensByHash[token.SecretHash]; other != nil {
-		return newError(CodeStateConflict, "token.secret_hash", "token %q has the same secret", other.Name)
+		return syntax.NewError(CodeStateConflict, "token.secret_hash", "token %q has the same secret", other.Name)
 	}
 	tokenKind.write(t, nil, token)
 	return nil
@@ -65,13 +67,13 @@ func (t *transaction) createToken(operation *client.Operation) *Error {
 func validateTokenRole(token *client.Token) *Error {
 	switch {
 	case !slices.Contains([]string{client.RoleAdministrator, client.RoleReadOnly, client.RoleTenant, client.RoleJoin}, token.Role):
-		return newInvalidError("token.role", token.Role, "administrator, read-only, tenant or join")
+		return syntax.NewInvalidError("token.role", token.Role, "administrator, read-only, tenant or join")
 	case (token.Role == client.RoleTenant) != (token.Tenant != ""):
-		return newInvalidError("token.tenant", token.Tenant, "a tenant name if and only if the role is tenant")
+		return syntax.NewInvalidError("token.tenant", token.Tenant, "a tenant name if and only if the role is tenant")
 	case token.Role != client.RoleJoin && token.Host != "":
-		return newInvalidError("token.host", token.Host, "no host unless the role is join")
+		return syntax.NewInvalidError("token.host", token.Host, "no host unless the role is join")
 	case token.Role == client.RoleJoin && token.ExpiresAt.IsZero():
-		return newError(CodeInvalid, "token.expires_at", "the join role requires token.expires_at")
+		return syntax.NewError(CodeInvalid, "token.expires_at", "the join role requires token.expires_at")
 	}
 	return nil
 }
@@ -82,13 +84,9 @@ func (t *transaction) deleteToken(operation *client.Operation) *Error {
 		return err
 	}
 	tokenKind.write(t, token, nil)
-	if token.isPermanentAdministrator() && !slices.ContainsFunc(t.tokens.Values(), (*Token).isPermanentAdministrator) {
-		return newError(CodeStateConflict, "name",
+	if token.IsPermanentAdministrator() && !slices.ContainsFunc(t.tokens.Values(), (*Token).IsPermanentAdministrator) {
+		return syntax.NewError(CodeStateConflict, "name",
 			"token %q is the last administrator token without an expiry: create another first", token.Name)
 	}
 	return nil
-}
-
-func (t *Token) isPermanentAdministrator() bool {
-	return t.Role == client.RoleAdministrator && t.ExpiresAt.IsZero()
 }

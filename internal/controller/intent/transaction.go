@@ -5,8 +5,11 @@ import (
 	"slices"
 
 	"norvale.example/fabric/internal/controller/intent/collection"
+	"norvale.example/fabric/internal/controller/intent/history"
+	"norvale.example/fabric/internal/controller/intent/record"
 	"norvale.example/fabric/internal/controller/intent/span"
 	"norvale.example/fabric/internal/controller/intent/storedpb"
+	"norvale.example/fabric/internal/controller/intent/syntax"
 )
 
 // MaxOperationCount is the largest number of operations in one transaction.
@@ -66,7 +69,7 @@ type transaction struct {
 	notifiedTenantIDs    []uint64
 	writtenRules         []writtenRule
 	suspendedRules       []*Rule // Removed from a conflictIndex until the conflict check ends.
-	summaries            []operationSummary
+	summaries            []history.Summary
 	deferredChecks       []deferredCheck
 	namedAddresses       map[networkName]namedAddresses // Built on first use.
 	heldAddresses        []heldAddress
@@ -92,14 +95,14 @@ type transaction struct {
 // outlives the transaction may refer to it.
 type transactionBuffers struct {
 	writes                                                [1]recordWrite
-	summaries                                             [1]operationSummary
+	summaries                                             [1]history.Summary
 	writtenRules                                          [1]writtenRule
 	writtenTenantIDs, departedHostIDs, affectedNetworkIDs [2]uint64
 	bindings, references                                  [2]span.CountChange
-	scopes                                                [1]tenantScope
+	scopes                                                [1]history.TenantScope
 	scope                                                 storedpb.Scope
 	scopeNetworkIDs                                       [2]uint64
-	entry                                                 entryBuilder
+	entry                                                 history.EntryBuilder
 	values, encodedValues                                 [256]byte
 }
 
@@ -115,7 +118,7 @@ func (s *State) beginTransaction(command *Command) *transaction {
 	s.addWork(workPerCommandByte, len(command.encodedBody))
 	s.addWork(workPerOperation, len(command.Operations))
 	if s.reusedTransaction == nil {
-		s.reusedTransaction, s.messageBuffers = new(transaction), new(messageBuffers)
+		s.reusedTransaction, s.messageBuffers = new(transaction), new(record.MessageBuffers)
 	}
 	t := s.reusedTransaction
 	t.State, t.command, t.version, t.previousMetadata = s, command, s.Version()+1, s.metadata
@@ -136,7 +139,7 @@ func (t *transaction) execute() *Error {
 	t.actor = actor
 	operations := t.command.Operations
 	if count := len(operations); count == 0 || count > MaxOperationCount {
-		return newError(CodeInvalid, "operations", "the transaction has %d operations, expected 1 to %d", count, MaxOperationCount)
+		return syntax.NewError(CodeInvalid, "operations", "the transaction has %d operations, expected 1 to %d", count, MaxOperationCount)
 	}
 	if err := t.checkPredictedQuota(); err != nil {
 		return err
@@ -205,9 +208,9 @@ func (t *transaction) markNetworkAffected(networkID uint64) *NetworkChange {
 	return change
 }
 
-func (t *transaction) addSummary(tenant *tenantIndex, summary operationSummary) {
+func (t *transaction) addSummary(tenant *tenantIndex, summary history.Summary) {
 	if tenant != nil {
-		summary.tenantID, summary.tenantName = tenant.ID, tenant.Name
+		summary.TenantID, summary.TenantName = tenant.ID, tenant.Name
 	}
 	t.summaries = append(t.summaries, summary)
 }
@@ -239,10 +242,10 @@ func (t *transaction) finishWrites() {
 		t.addWork(workPerEntry, 1+len(change.PortIDs)+len(change.RuleIDs)+len(change.PeerIDs))
 	}
 	if t.HasLevel(Level2) {
-		t.encodedValues = appendMessage(t.buffers.encodedValues[:0], t.encodeValues())
+		t.encodedValues = record.AppendMessage(t.buffers.encodedValues[:0], t.encodeValues())
 		t.addressHash = t.hashAddresses()
-		t.buffers.entry = entryBuilder{}
-		t.buffers.entry.addSummaries(t.summaries)
+		t.buffers.entry = history.EntryBuilder{}
+		t.buffers.entry.AddSummaries(t.summaries)
 	}
 	t.change = &Change{
 		Version: t.version, Networks: t.networkChanges, HostIDs: t.writtenHostIDs, Rules: t.listFinalRules(),
@@ -320,13 +323,13 @@ func (s *State) updateTenants(tenantIDs []uint64, edit func(*Tenant)) {
 }
 
 func (t *transaction) commitHistory(affectedNetworkIDs []uint64) {
-	entry := historyEntry{
-		version: t.version, time: t.command.Time, actor: t.actor, operationCount: len(t.command.Operations),
-		summaries: t.summaries, networkIDs: affectedNetworkIDs, departureVersion: t.departureVersion,
-		scopes: t.commitLastChanges(t.writtenTenantIDs, affectedNetworkIDs), hasPeeringRequestScopes: t.HasLevel(Level3),
+	entry := history.Entry{
+		Version: t.version, Time: t.command.Time, Actor: t.actor, OperationCount: len(t.command.Operations),
+		Summaries: t.summaries, NetworkIDs: affectedNetworkIDs, DepartureVersion: t.departureVersion,
+		Scopes: t.commitLastChanges(t.writtenTenantIDs, affectedNetworkIDs), HasPeeringRequestScopes: t.HasLevel(Level3),
 	}
 	if t.HasLevel(Level2) {
-		t.valueHistory.appendEncoding(t.version, func(data []byte) []byte { return append(data, t.encodedValues...) })
+		t.valueHistory.AppendEncoding(t.version, func(data []byte) []byte { return append(data, t.encodedValues...) })
 	}
-	t.history.appendEntry(&entry, &t.buffers.entry)
+	t.history.AppendEntry(&entry, &t.buffers.entry)
 }

@@ -8,6 +8,7 @@ import (
 
 	"norvale.example/fabric/client"
 	"norvale.example/fabric/internal/controller/intent/collection"
+	"norvale.example/fabric/internal/controller/intent/syntax"
 )
 
 // networkOptions are the fields of a network that network_update changes.
@@ -23,7 +24,7 @@ func selectUpdatedFields[Value any](operation *client.Operation, current Value, 
 		return input, nil
 	}
 	if input == nil || len(operation.UpdateFields) == 0 {
-		return nil, newError(CodeInvalid, "update_fields", "update_fields needs at least one name, and the object that has those fields")
+		return nil, syntax.NewError(CodeInvalid, "update_fields", "update_fields needs at least one name, and the object that has those fields")
 	}
 	var names []string
 	for field := range reflect.TypeFor[Value]().Fields() {
@@ -33,7 +34,7 @@ func selectUpdatedFields[Value any](operation *client.Operation, current Value, 
 	for _, name := range operation.UpdateFields {
 		index := slices.Index(names, name)
 		if index < 0 {
-			return nil, newInvalidError("update_fields", name, "one of "+strings.Join(names, ", "))
+			return nil, syntax.NewInvalidError("update_fields", name, "one of "+strings.Join(names, ", "))
 		}
 		reflect.ValueOf(&current).Elem().Field(index).Set(reflect.ValueOf(input).Elem().Field(index))
 	}

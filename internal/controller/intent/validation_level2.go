@@ -8,6 +8,7 @@ import (
 	"net/netip"
 
 	"norvale.example/fabric/client"
+	"norvale.example/fabric/internal/controller/intent/syntax"
 	"norvale.example/fabric/internal/wire/flowtable"
 )
 
@@ -32,7 +33,7 @@ var reservedRanges = []struct {
 func validateNetworkCIDR(field string, cidr netip.Prefix) *Error {
 	for _, reserved := range reservedRanges {
 		if reserved.prefix.Overlaps(cidr) {
-			return newInvalidError(field, cidr,
+			return syntax.NewInvalidError(field, cidr,
 				fmt.Sprintf("a prefix that does not overlap the %s range %s", reserved.name, reserved.prefix))
 		}
 	}
@@ -44,7 +45,7 @@ func validateServerAddresses(field string, addresses ...netip.Addr) *Error {
 	for _, address := range addresses {
 		for _, reserved := range reservedRanges {
 			if !reserved.canHoldServer && reserved.prefix.Contains(address) {
-				return newInvalidError(field, address, fmt.Sprintf("an address outside the %s range %s", reserved.name, reserved.prefix))
+				return syntax.NewInvalidError(field, address, fmt.Sprintf("an address outside the %s range %s", reserved.name, reserved.prefix))
 			}
 		}
 	}
@@ -53,7 +54,7 @@ func validateServerAddresses(field string, addresses ...netip.Addr) *Error {
 
 func validatePortMAC(field string, mac [6]byte) *Error {
 	if mac == flowtable.GatewayMAC {
-		return newInvalidError(field, net.HardwareAddr(flowtable.GatewayMAC[:]), "an address other than the gateway's")
+		return syntax.NewInvalidError(field, net.HardwareAddr(flowtable.GatewayMAC[:]), "an address other than the gateway's")
 	}
 	return nil
 }
@@ -66,21 +67,21 @@ func validatePortBounds(operation *client.Operation) *Error {
 	case rule.PortMin == nil:
 		missing, present = present, missing
 	}
-	return newError(CodeInvalid, missing, "%s is missing: %s requires it, with the same value for a single port", missing, present)
+	return syntax.NewError(CodeInvalid, missing, "%s is missing: %s requires it, with the same value for a single port", missing, present)
 }
 
 // validateGroupsPresent keeps an omission from removing a port from the groups that its deny rules target.
 func validateGroupsPresent(operation *client.Operation) *Error {
 	if operation.Groups == nil {
-		return newError(CodeInvalid, "groups", `%s requires the field "groups": an empty list removes all groups`, operation.Type)
+		return syntax.NewError(CodeInvalid, "groups", `%s requires the field "groups": an empty list removes all groups`, operation.Type)
 	}
 	return nil
 }
 
 func validateTunnel(operation *client.Operation) *Error {
-	endpoint, _ := parseTunnelAddress(operation.TunnelAddress) // The operation reports a malformed address.
+	endpoint, _ := syntax.ParseTunnelAddress(operation.TunnelAddress) // The operation reports a malformed address.
 	return cmp.Or(
 		validateServerAddresses("tunnel_address", endpoint.Addr()),
-		validateRange("tunnel_mtu", cmp.Or(operation.TunnelMTU, minTunnelMTU), minTunnelMTU, math.MaxUint16),
+		syntax.ValidateRange("tunnel_mtu", cmp.Or(operation.TunnelMTU, minTunnelMTU), minTunnelMTU, math.MaxUint16),
 	)
 }

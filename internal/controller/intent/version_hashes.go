@@ -7,6 +7,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"norvale.example/fabric/internal/controller/intent/hashchain"
+	"norvale.example/fabric/internal/controller/intent/record"
 )
 
 // appendVersionHash adds the version that the transaction has just committed to the hash chain.
@@ -27,14 +28,14 @@ func (t *transaction) appendVersionHash() {
 
 func appendHashedEntry(input []byte, command *Command) []byte {
 	body, _ := command.encodeBody() // It cannot fail for a command from the log, which keeps its encoded body.
-	input = appendNumbers(input, []uint64{command.Actor.TokenID, uint64(command.Time.UnixMilli()), xxh3.Hash(body)})
-	return appendString(input, command.IdempotencyKey)
+	input = record.AppendNumbers(input, []uint64{command.Actor.TokenID, uint64(command.Time.UnixMilli()), xxh3.Hash(body)})
+	return record.AppendString(input, command.IdempotencyKey)
 }
 
 // appendHashedResults covers what Apply decides beyond the entry: the written records, spans and allocations.
 func appendHashedResults(input []byte, state *State, change *Change) []byte {
-	input = appendNumbers(input, []uint64{change.Version, state.metadata.LastID})
-	input = appendNumbers(input, change.HostIDs)
+	input = record.AppendNumbers(input, []uint64{change.Version, state.metadata.LastID})
+	input = record.AppendNumbers(input, change.HostIDs)
 	hostCount := 0
 	for _, network := range change.Networks {
 		hostCount += len(network.JoinedHostIDs) + len(network.LeftHostIDs)
@@ -43,7 +44,7 @@ func appendHashedResults(input []byte, state *State, change *Change) []byte {
 	for _, network := range change.Networks {
 		input = binary.AppendUvarint(input, network.NetworkID)
 		for _, ids := range [...][]uint64{network.PortIDs, network.RuleIDs, network.PeerIDs, network.JoinedHostIDs, network.LeftHostIDs} {
-			input = appendNumbers(input, ids)
+			input = record.AppendNumbers(input, ids)
 		}
 	}
 	return input
@@ -56,7 +57,7 @@ func (t *transaction) hashAddresses() uint64 {
 		if port, _ := write.next.(*Port); port != nil {
 			input = append(input, port.MAC[:]...)
 			for _, address := range port.Addresses {
-				input = appendAddress(input, address)
+				input = record.AppendAddress(input, address)
 			}
 		}
 	}

@@ -21,7 +21,7 @@ func (s *State) formatHost(host *Host) client.Host {
 
 func formatTenant(tenant *tenantIndex) client.Tenant {
 	return client.Tenant{
-		ID: tenant.ID, Version: tenant.Version, Name: tenant.Name, Quota: tenant.getEffectiveQuota(),
+		ID: tenant.ID, Version: tenant.Version, Name: tenant.Name, Quota: tenant.GetEffectiveQuota(),
 		NetworkCount: tenant.networks.Len(), PortCount: tenant.ports.Len(), RuleCount: tenant.rules.Len(),
 		TableBytes:   tenant.tableSize,
 		PeeringCount: tenant.initiatedPeeringCount,
@@ -52,7 +52,7 @@ func (s *State) formatPort(viewer Actor, port *Port) client.Port {
 	if port.Limits != (client.PortLimits{}) {
 		result.Limits = new(port.Limits)
 	}
-	if !viewer.isTenant() {
+	if !viewer.IsTenant() {
 		result.Host, result.MigrationHost = s.getHostName(port.HostID), s.getHostName(port.MigrationHostID)
 	}
 	return result

@@ -7,17 +7,21 @@ import (
 	"github.com/tidwall/btree"
 )
 
+// NewTree returns a B-tree without locks.
 func NewTree[T any](isLess func(a, b T) bool) *btree.BTreeG[T] {
 	return btree.NewBTreeGOptions(isLess, btree.Options{NoLocks: true})
 }
 
+// A Key is the key of an ordered map.
 type Key interface{ uint64 | string }
 
+// GetValue returns nil if tree lacks key.
 func GetValue[K Key, V any](tree *btree.Map[K, *V], key K) *V {
 	value, _ := tree.Get(key)
 	return value
 }
 
+// IterateValues yields the values in key order.
 func IterateValues[K Key, V any](tree *btree.Map[K, V]) iter.Seq[V] {
 	return func(yield func(V) bool) {
 		tree.Scan(func(_ K, value V) bool { return yield(value) })
@@ -59,16 +63,19 @@ type NameIndex[V any] struct {
 // Find returns nil if no value has the name.
 func (n *NameIndex[V]) Find(name string) *V { return n.hashed[name] }
 
+// Get is Find that also reports whether the name exists.
 func (n *NameIndex[V]) Get(name string) (*V, bool) {
 	value := n.hashed[name]
 	return value, value != nil
 }
 
+// Set stores value under name.
 func (n *NameIndex[V]) Set(name string, value *V) {
 	n.Ordered.Set(name, value)
 	SetMapValue(&n.hashed, name, value)
 }
 
+// Delete removes name.
 func (n *NameIndex[V]) Delete(name string) {
 	n.Ordered.Delete(name)
 	delete(n.hashed, name)

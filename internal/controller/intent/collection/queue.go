@@ -10,11 +10,13 @@ type WeightedQueue[T interface{ GetWeight() int }] struct {
 	RemovedWeight int
 }
 
+// PushItem appends item.
 func (q *WeightedQueue[T]) PushItem(item T) {
 	q.Items = append(q.Items, item)
 	q.Weight += item.GetWeight()
 }
 
+// PopItem removes the first item, which must exist.
 func (q *WeightedQueue[T]) PopItem() T {
 	item := q.Items[0]
 	q.Items = q.Items[1:]

@@ -6,6 +6,7 @@ import (
 	"slices"
 )
 
+// MapSequence yields the converted values.
 func MapSequence[A, B any](values iter.Seq[A], convert func(A) B) iter.Seq[B] {
 	return func(yield func(B) bool) {
 		values(func(value A) bool { return yield(convert(value)) })
@@ -25,6 +26,7 @@ func FlattenSequence[A, B any](sources iter.Seq[A], expand func(A) iter.Seq[B]) 
 	}
 }
 
+// ConcatenateSequences yields the values of each sequence in turn.
 func ConcatenateSequences[T any](sequences ...iter.Seq[T]) iter.Seq[T] {
 	return FlattenSequence(slices.Values(sequences), func(sequence iter.Seq[T]) iter.Seq[T] { return sequence })
 }

@@ -36,9 +36,11 @@ func ShrinkSlice[T any](values []T) []T {
 	return values
 }
 
+// SortUnique sorts values in place, and removes duplicates.
 func SortUnique[T cmp.Ordered](values []T) []T {
 	slices.Sort(values)
 	return slices.Compact(values)
 }
 
+// CopyWithHeadroom returns a copy of items with half as much spare capacity.
 func CopyWithHeadroom[T any](items []T) []T { return append(make([]T, 0, len(items)*3/2+1), items...) }

@@ -21,7 +21,7 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// The stored form of the type session in intent/sessions.go, which documents the fields.
+// The stored form of the type Session in intent/idempotency/sessions.go, which documents the fields.
 type Session struct {
 	state                   protoimpl.MessageState `protogen:"open.v1"`
 	Id                      string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -29,8 +29,10 @@ type Session struct {
 	LastUseUnixMilliseconds int64                  `protobuf:"varint,3,opt,name=last_use_unix_milliseconds,json=lastUseUnixMilliseconds,proto3" json:"last_use_unix_milliseconds,omitempty"`
 	Sequence                uint64                 `protobuf:"varint,4,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	Outcomes                []*Outcome             `protobuf:"bytes,5,rep,name=outcomes,proto3" json:"outcomes,omitempty"`
-	unknownFields           protoimpl.UnknownFields
-	sizeCache               protoimpl.SizeCache
+	// From feature level 4. If 0, the size follows from the outcomes.
+	Size          uint32 `protobuf:"varint,6,opt,name=size,proto3" json:"size,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Session) Reset() {
@@ -98,6 +100,13 @@ func (x *Session) GetOutcomes() []*Outcome {
 	return nil
 }
 
+func (x *Session) GetSize() uint32 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
+
 // An Outcome is the result of one transaction of a batch. Exactly one field is set.
 type Outcome struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -156,13 +165,14 @@ var File_internal_controller_intent_storedpb_sessions_proto protoreflect.FileDes
 
 const file_internal_controller_intent_storedpb_sessions_proto_rawDesc = "" +
 	"\n" +
-	"2internal/controller/intent/storedpb/sessions.proto\x12\rfabric.stored\"\xc1\x01\n" +
+	"2internal/controller/intent/storedpb/sessions.proto\x12\rfabric.stored\"\xd5\x01\n" +
 	"\aSession\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x19\n" +
 	"\bowner_id\x18\x02 \x01(\x04R\aownerId\x12;\n" +
 	"\x1alast_use_unix_milliseconds\x18\x03 \x01(\x03R\x17lastUseUnixMilliseconds\x12\x1a\n" +
 	"\bsequence\x18\x04 \x01(\x04R\bsequence\x122\n" +
-	"\boutcomes\x18\x05 \x03(\v2\x16.fabric.stored.OutcomeR\boutcomes\"A\n" +
+	"\boutcomes\x18\x05 \x03(\v2\x16.fabric.stored.OutcomeR\boutcomes\x12\x12\n" +
+	"\x04size\x18\x06 \x01(\rR\x04size\"A\n" +
 	"\aOutcome\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1c\n" +
 	"\trejection\x18\x02 \x01(\fR\trejectionB<Z:norvale.example/fabric/internal/controller/intent/storedpbb\x06proto3"

@@ -599,9 +599,11 @@ type KeyedResult struct {
 	Version   uint64     `protobuf:"varint,7,opt,name=version,proto3" json:"version,omitempty"`
 	Rejection *Rejection `protobuf:"bytes,8,opt,name=rejection,proto3" json:"rejection,omitempty"`
 	// Whether key_hash is that of a namespace of tokens and the key.
-	IsShared      bool `protobuf:"varint,9,opt,name=is_shared,json=isShared,proto3" json:"is_shared,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsShared bool `protobuf:"varint,9,opt,name=is_shared,json=isShared,proto3" json:"is_shared,omitempty"`
+	// From feature level 4. If 0, the weight follows from the length of the rejection's text.
+	RejectionWeight int32 `protobuf:"varint,10,opt,name=rejection_weight,json=rejectionWeight,proto3" json:"rejection_weight,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *KeyedResult) Reset() {
@@ -695,6 +697,13 @@ func (x *KeyedResult) GetIsShared() bool {
 		return x.IsShared
 	}
 	return false
+}
+
+func (x *KeyedResult) GetRejectionWeight() int32 {
+	if x != nil {
+		return x.RejectionWeight
+	}
+	return 0
 }
 
 type Rejection struct {
@@ -1225,7 +1234,7 @@ const file_internal_controller_intent_storedpb_snapshot_proto_rawDesc = "" +
 	"\aleft_at\x18\x04 \x01(\x04R\x06leftAt\">\n" +
 	"\tDeparture\x12\x17\n" +
 	"\ahost_id\x18\x01 \x01(\x04R\x06hostId\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\"\xae\x02\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\"\xd9\x02\n" +
 	"\vKeyedResult\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\x04R\x05owner\x12\x19\n" +
 	"\bkey_hash\x18\x02 \x01(\x06R\akeyHash\x12\x1b\n" +
@@ -1235,7 +1244,9 @@ const file_internal_controller_intent_storedpb_snapshot_proto_rawDesc = "" +
 	"\x11unix_milliseconds\x18\x06 \x01(\x03R\x10unixMilliseconds\x12\x18\n" +
 	"\aversion\x18\a \x01(\x04R\aversion\x126\n" +
 	"\trejection\x18\b \x01(\v2\x18.fabric.stored.RejectionR\trejection\x12\x1b\n" +
-	"\tis_shared\x18\t \x01(\bR\bisShared\"\x9f\x01\n" +
+	"\tis_shared\x18\t \x01(\bR\bisShared\x12)\n" +
+	"\x10rejection_weight\x18\n" +
+	" \x01(\x05R\x0frejectionWeight\"\x9f\x01\n" +
 	"\tRejection\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12'\n" +

@@ -636,6 +636,11 @@ func (m *KeyedResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RejectionWeight != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RejectionWeight))
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.IsShared {
 		i--
 		if m.IsShared {
@@ -1411,6 +1416,9 @@ func (m *KeyedResult) SizeVT() (n int) {
 	}
 	if m.IsShared {
 		n += 2
+	}
+	if m.RejectionWeight != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RejectionWeight))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3213,6 +3221,25 @@ func (m *KeyedResult) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsShared = bool(v != 0)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RejectionWeight", wireType)
+			}
+			m.RejectionWeight = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RejectionWeight |= int32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,8 +1,7 @@
-package intent
+package syntax
 
 import (
 	"fmt"
-	"strings"
 )
 
 // An ErrorCode classifies an Error. The values appear in API replies.
@@ -35,18 +34,9 @@ type Error struct {
 
 func (e *Error) Error() string { return e.Message }
 
-// truncateMessage omits the middle of a message above maxStoredMessageSize, where it quotes an invalid value.
-func (e *Error) truncateMessage() {
-	const ellipsis = "..."
-	const partSize = (maxStoredMessageSize - len(ellipsis)) / 2
-	if size := len(e.Message); size > maxStoredMessageSize {
-		e.Message = strings.ToValidUTF8(e.Message[:partSize]+ellipsis+e.Message[size-partSize:], "")
-	}
-}
-
-// newError returns an Error without an operation index. Callers format unvalidated strings with %.256q,
+// NewError returns an Error without an operation index. Callers format unvalidated strings with %.256q,
 // because rejections are stored with their idempotency keys.
-func newError(code ErrorCode, field, format string, arguments ...any) *Error {
+func NewError(code ErrorCode, field, format string, arguments ...any) *Error {
 	for index, argument := range arguments {
 		if text, isString := argument.(string); isString {
 			arguments[index] = stableString(text)
@@ -55,14 +45,17 @@ func newError(code ErrorCode, field, format string, arguments ...any) *Error {
 	return &Error{Code: code, Message: fmt.Sprintf(format, arguments...), OperationIndex: -1, Field: field}
 }
 
-func newInvalidError(field string, value any, expected string) *Error {
-	return newError(CodeInvalid, field, "invalid %s %.256q: expected %s", field, fmt.Sprint(value), expected)
+// NewInvalidError rejects the value of a field. expected describes the valid values.
+func NewInvalidError(field string, value any, expected string) *Error {
+	return NewError(CodeInvalid, field, "invalid %s %.256q: expected %s", field, fmt.Sprint(value), expected)
 }
 
-func newNotFoundError(field, kind, name string) *Error {
-	return newError(CodeNotFound, field, "%s %.256q does not exist", kind, name)
+// NewNotFoundError reports that no resource of kind has the name.
+func NewNotFoundError(field, kind, name string) *Error {
+	return NewError(CodeNotFound, field, "%s %.256q does not exist", kind, name)
 }
 
-func newAlreadyExistsError(field, kind, name string) *Error {
-	return newError(CodeAlreadyExists, field, "%s %q already exists", kind, name)
+// NewAlreadyExistsError reports that a resource of kind has the name.
+func NewAlreadyExistsError(field, kind, name string) *Error {
+	return NewError(CodeAlreadyExists, field, "%s %q already exists", kind, name)
 }

@@ -1,4 +1,4 @@
-package intent
+package history
 
 import (
 	"container/heap"
@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"norvale.example/fabric/internal/controller/intent/collection"
+	"norvale.example/fabric/internal/controller/intent/record"
 	"norvale.example/fabric/internal/controller/intent/storedpb"
 )
 
@@ -19,9 +20,11 @@ const (
 )
 
 // A tenant's fragments have two owners, so that the peering requests of others cannot displace its own records.
-func getTenantOwner(tenantID uint64) uint64  { return tenantID << 1 }
+func getTenantOwner(tenantID uint64) uint64 { return tenantID << 1 }
+
 func getRequestOwner(tenantID uint64) uint64 { return tenantID<<1 | 1 }
-func getOwnerTenantID(owner uint64) uint64   { return owner >> 1 }
+
+func getOwnerTenantID(owner uint64) uint64 { return owner >> 1 }
 
 // A queueHeap implements heap.Interface with the largest queue first. Its order is total, so that queue does not
 // depend on the order of insertions.
@@ -46,9 +49,9 @@ func (h *queueHeap) Pop() any {
 	return nil
 }
 
-// A historyArchive holds fragments within a size limit. A fragment is a storedpb.HistoryEntry with the parts of one owner. The
+// An archive holds fragments within a size limit. A fragment is a storedpb.HistoryEntry with the parts of one owner. The
 // oldest fragment of the largest owner is evicted, so an owner with less than an equal share of the limit loses nothing.
-type historyArchive struct {
+type archive struct {
 	queues        map[uint64]*fragmentQueue // By owner.
 	queuesBySize  queueHeap
 	size, maxSize int
@@ -57,7 +60,7 @@ type historyArchive struct {
 	discardedVersion uint64 // The last version that left the window without being archived.
 }
 
-func (a *historyArchive) setDiscardedVersion(version uint64) {
+func (a *archive) setDiscardedVersion(version uint64) {
 	a.discardedVersion, a.expiredVersion = version, version
 }
 
@@ -75,8 +78,13 @@ func getPartOwner(part *storedpb.HistoryPart) uint64 {
 	}
 }
 
+// IsRequestNotice reports whether part only notifies its tenant of the peering requests of others.
+func IsRequestNotice(part *storedpb.HistoryPart) bool {
+	return getPartOwner(part) == getRequestOwner(part.TenantId)
+}
+
 // addEntry stores one fragment for each owner of a part of entry. It modifies entry.
-func (a *historyArchive) addEntry(version uint64, entry *storedpb.HistoryEntry) {
+func (a *archive) addEntry(version uint64, entry *storedpb.HistoryEntry) {
 	partsByOwner := map[uint64][]*storedpb.HistoryPart{}
 	for _, part := range entry.Parts {
 		owner := getPartOwner(part)
@@ -89,7 +97,7 @@ func (a *historyArchive) addEntry(version uint64, entry *storedpb.HistoryEntry) 
 	// Every fragment of a small entry tells which hosts the whole version awaits. For a large one, the actor's does.
 	wholeScope, actorOwner, isLarge := entry.WholeScope, getTenantOwner(entry.ActorTenantId), false
 	if len(partsByOwner) > 1 {
-		wholeScope = getWholeScope(entry)
+		wholeScope = GetWholeScope(entry)
 		isLarge = wholeScope.SizeVT() > maxCopiedScopeSize
 		entry.IsPartial = true
 	}
@@ -102,18 +110,18 @@ func (a *historyArchive) addEntry(version uint64, entry *storedpb.HistoryEntry) 
 		if !isLarge || owner == actorOwner {
 			entry.WholeScope = wholeScope
 		}
-		a.insertFragment(owner, version, appendMessage(nil, entry))
+		a.insertFragment(owner, version, record.AppendMessage(nil, entry))
 	}
 	a.evictExcess()
 }
 
-func (a *historyArchive) evictExcess() {
+func (a *archive) evictExcess() {
 	for a.size > a.maxSize {
 		a.evictOldestFragment(a.queuesBySize[0])
 	}
 }
 
-func (a *historyArchive) getOrAddQueue(owner uint64) *fragmentQueue {
+func (a *archive) getOrAddQueue(owner uint64) *fragmentQueue {
 	queue := a.queues[owner]
 	if queue == nil {
 		queue = &fragmentQueue{owner: owner, heapIndex: len(a.queuesBySize)}
@@ -124,20 +132,20 @@ func (a *historyArchive) getOrAddQueue(owner uint64) *fragmentQueue {
 }
 
 // insertFragment requires that version is above the others of owner. It copies entry.
-func (a *historyArchive) insertFragment(owner, version uint64, entry []byte) {
+func (a *archive) insertFragment(owner, version uint64, entry []byte) {
 	queue := a.getOrAddQueue(owner)
 	a.size += queue.pushFragment(version, entry).GetWeight()
 	heap.Fix(&a.queuesBySize, queue.heapIndex)
 }
 
-func (a *historyArchive) evictOldestFragment(queue *fragmentQueue) {
+func (a *archive) evictOldestFragment(queue *fragmentQueue) {
 	fragment := queue.popFragment()
 	a.size -= fragment.GetWeight()
 	heap.Fix(&a.queuesBySize, queue.heapIndex)
 	a.expiredVersion = max(a.expiredVersion, fragment.version)
 }
 
-func (a *historyArchive) deleteOwner(owner uint64) {
+func (a *archive) deleteOwner(owner uint64) {
 	queue := a.getOrAddQueue(owner)
 	if len(queue.Items) > 0 {
 		a.expiredVersion = max(a.expiredVersion, queue.Items[len(queue.Items)-1].version)
@@ -147,8 +155,8 @@ func (a *historyArchive) deleteOwner(owner uint64) {
 	delete(a.queues, owner)
 }
 
-// getExpiredVersion returns the last version that has expired for owner.
-func (a *historyArchive) getExpiredVersion(owner uint64) uint64 {
+// getOwnerExpiredVersion returns the last version that has expired for owner.
+func (a *archive) getOwnerExpiredVersion(owner uint64) uint64 {
 	if queue := a.queues[owner]; queue != nil {
 		return max(queue.expiredVersion, a.discardedVersion)
 	}
@@ -156,13 +164,13 @@ func (a *historyArchive) getExpiredVersion(owner uint64) uint64 {
 }
 
 // mergeFragments yields the fragments of queues in the range and direction of query.
-func mergeFragments(queues []*fragmentQueue, query HistoryQuery) iter.Seq[historyRecord] {
+func mergeFragments(queues []*fragmentQueue, query Range) iter.Seq[Record] {
 	type cursor struct {
 		queue     *fragmentQueue
 		next      fragmentPosition
 		remaining []fragmentPosition
 	}
-	return func(yield func(historyRecord) bool) {
+	return func(yield func(Record) bool) {
 		cursors := collection.NewTree(func(a, b cursor) bool {
 			if a.next.version == b.next.version {
 				return a.queue.owner < b.queue.owner
@@ -189,25 +197,25 @@ func mergeFragments(queues []*fragmentQueue, query HistoryQuery) iter.Seq[histor
 	}
 }
 
-// iterateRecords joins the fragments of each version into one record. tenantID 0 selects all owners.
-func (a *historyArchive) iterateRecords(query HistoryQuery, tenantID uint64) iter.Seq[historyRecord] {
+// IterateRecords joins the fragments of each version into one record. TenantID 0 selects all owners.
+func (a *archive) iterateRecords(query Range, tenantID uint64) iter.Seq[Record] {
 	queues := a.queuesBySize
 	if tenantID != 0 {
 		queues = []*fragmentQueue{a.queues[getTenantOwner(tenantID)], a.queues[getRequestOwner(tenantID)]}
 	}
-	return func(yield func(historyRecord) bool) {
-		var record historyRecord
+	return func(yield func(Record) bool) {
+		var record Record
 		for fragment := range mergeFragments(queues, query) {
-			if fragment.version == record.version {
-				record.data = append(record.data, fragment.data...)
+			if fragment.Version == record.Version {
+				record.Data = append(record.Data, fragment.Data...)
 				continue
 			}
-			if record.version != 0 && !yield(record) {
+			if record.Version != 0 && !yield(record) {
 				return
 			}
 			record = fragment
 		}
-		if record.version != 0 {
+		if record.Version != 0 {
 			yield(record)
 		}
 	}

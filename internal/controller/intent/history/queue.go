@@ -1,4 +1,4 @@
-package intent
+package history
 
 import (
 	"sort"
@@ -12,6 +12,7 @@ type fragmentPosition struct {
 	start, end int
 }
 
+// GetWeight implements the constraint of collection.WeightedQueue.
 func (p fragmentPosition) GetWeight() int { return p.end - p.start + fragmentOverhead }
 
 // A fragmentQueue holds the fragments of one owner in version order, in two arrays without pointers. Their elements are never
@@ -43,13 +44,13 @@ func (q *fragmentQueue) popFragment() fragmentPosition {
 	return position
 }
 
-func (q *fragmentQueue) getRecord(position fragmentPosition) historyRecord {
+func (q *fragmentQueue) getRecord(position fragmentPosition) Record {
 	start, end := position.start-q.dataStart, position.end-q.dataStart
-	return historyRecord{version: position.version, format: historyFormat2, data: q.data[start:end:end]}
+	return Record{Version: position.version, format: format2, Data: q.data[start:end:end]}
 }
 
 // selectFragments returns the fragments in the range of query. q may be nil.
-func (q *fragmentQueue) selectFragments(query HistoryQuery) []fragmentPosition {
+func (q *fragmentQueue) selectFragments(query Range) []fragmentPosition {
 	switch {
 	case q == nil:
 		return nil

@@ -1,4 +1,4 @@
-package intent
+package syntax
 
 import (
 	"encoding/hex"
@@ -32,12 +32,13 @@ func (s stableString) Format(state fmt.State, verb rune) {
 		text = fmt.Sprintf("%.*s", precision, text)
 	}
 	if verb == 'q' {
-		text = quoteText(text)
+		text = QuoteText(text)
 	}
 	fmt.Fprint(state, text)
 }
 
-func quoteText(text string) string {
+// QuoteText is strconv.Quote for Unicode 15.
+func QuoteText(text string) string {
 	quoted := []byte{'"'}
 	for len(text) > 0 {
 		character, size := utf8.DecodeRuneInString(text)
@@ -58,8 +59,8 @@ func scanDecimal(text string) (value uint8, isValid bool) {
 	return uint8(number), err == nil && (text == "0" || text[0] != '0')
 }
 
-// scanIPv4 accepts four decimal numbers with dots between them.
-func scanIPv4(text string) (address netip.Addr, isValid bool) {
+// ScanIPv4 accepts four decimal numbers with dots between them.
+func ScanIPv4(text string) (address netip.Addr, isValid bool) {
 	var octets [4]byte
 	for index := range octets {
 		field, rest, hasDot := strings.Cut(text, ".")
@@ -74,7 +75,7 @@ func scanIPv4(text string) (address netip.Addr, isValid bool) {
 
 func scanIPv4Prefix(text string) (prefix netip.Prefix, isValid bool) {
 	addressText, lengthText, _ := strings.Cut(text, "/")
-	address, isAddress := scanIPv4(addressText)
+	address, isAddress := ScanIPv4(addressText)
 	length, isLength := scanDecimal(lengthText)
 	return netip.PrefixFrom(address, int(length)), isAddress && isLength && length <= 32
 }
@@ -85,7 +86,8 @@ var (
 	macSeparatorRemover = strings.NewReplacer(":", "", "-", "", ".", "")
 )
 
-func scanMAC(text string) (mac [6]byte, isValid bool) {
+// ScanMAC accepts 12 hexadecimal digits, in pairs with colons or hyphens, in groups of four with dots, or without separators.
+func ScanMAC(text string) (mac [6]byte, isValid bool) {
 	if !macSyntax.MatchString(text) {
 		return mac, false
 	}

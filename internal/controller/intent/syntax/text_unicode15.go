@@ -1,4 +1,4 @@
-package intent
+package syntax
 
 // printableBounds holds the ranges of the printable characters of Unicode 15.0.0: the general categories L, M, N, P
 // and S, and the ASCII space. Each pair is a first character and the character after the last.

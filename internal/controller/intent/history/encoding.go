@@ -1,4 +1,4 @@
-package intent
+package history
 
 import (
 	"errors"
@@ -6,19 +6,12 @@ import (
 	"iter"
 	"slices"
 
-	"google.golang.org/protobuf/reflect/protoreflect"
-
 	"norvale.example/fabric/internal/controller/intent/collection"
 	"norvale.example/fabric/internal/controller/intent/storedpb"
 )
 
-func defineHistorySection(name protoreflect.Name, getHistory func(*State) *history) snapshotSection {
-	return defineSection(name,
-		func(s *State) iter.Seq[*storedpb.HistoryElement] { return getHistory(s).captureElements() },
-		func(s *State, element *storedpb.HistoryElement) error { return getHistory(s).loadElement(element) })
-}
-
-func (h *history) captureElements() iter.Seq[*storedpb.HistoryElement] {
+// CaptureElements returns the snapshot section of h, which later appends do not change.
+func (h *History) CaptureElements() iter.Seq[*storedpb.HistoryElement] {
 	header := &storedpb.HistoryHeader{
 		Symbols: h.symbols, ExpiredVersion: h.archive.expiredVersion, DiscardedVersion: h.archive.discardedVersion,
 	}
@@ -41,7 +34,7 @@ func encodeFragments(queues []fragmentQueue) iter.Seq[*storedpb.HistoryElement] 
 				return
 			}
 			for _, position := range queue.Items {
-				fragment.Version, fragment.Entry = position.version, queue.getRecord(position).data
+				fragment.Version, fragment.Entry = position.version, queue.getRecord(position).Data
 				if !yield(element) {
 					return
 				}
@@ -50,24 +43,25 @@ func encodeFragments(queues []fragmentQueue) iter.Seq[*storedpb.HistoryElement] 
 	}
 }
 
-func encodeHistoryChunk(chunk historyChunk) *storedpb.HistoryElement {
+func encodeHistoryChunk(chunk chunk) *storedpb.HistoryElement {
 	message := &storedpb.HistoryChunk{Format: chunk.format, FirstVersion: chunk.firstVersion, Offsets: chunk.offsets, Data: chunk.data}
 	return &storedpb.HistoryElement{Element: &storedpb.HistoryElement_Chunk{Chunk: message}}
 }
 
-func (h *history) loadElement(element *storedpb.HistoryElement) error {
+// LoadElement adds an element of CaptureElements.
+func (h *History) LoadElement(element *storedpb.HistoryElement) error {
 	if header := element.GetHeader(); header != nil {
 		h.symbols = header.Symbols
 		h.archive.expiredVersion, h.archive.discardedVersion = header.ExpiredVersion, header.DiscardedVersion
 		return nil
 	}
-	if chunk := element.GetChunk(); chunk != nil {
-		return h.loadChunk(historyChunk{chunk.Format, chunk.FirstVersion, chunk.Offsets, chunk.Data})
+	if stored := element.GetChunk(); stored != nil {
+		return h.loadChunk(chunk{stored.Format, stored.FirstVersion, stored.Offsets, stored.Data})
 	}
 	fragment := element.GetFragment()
 	queue := h.archive.getOrAddQueue(fragment.GetOwner())
 	switch version := fragment.GetVersion(); {
-	case version == 0 || len(queue.selectFragments(HistoryQuery{After: version - 1})) > 0:
+	case version == 0 || len(queue.selectFragments(Range{After: version - 1})) > 0:
 		return errors.New("history element is empty or out of order")
 	case len(fragment.Entry) == 0:
 		queue.expiredVersion = version
@@ -77,9 +71,9 @@ func (h *history) loadElement(element *storedpb.HistoryElement) error {
 	return nil
 }
 
-func (h *history) loadChunk(chunk historyChunk) error {
-	if chunk.format != historyFormat1 && chunk.format != historyFormat2 {
-		return fmt.Errorf("history format %d, expected %d or %d", chunk.format, historyFormat1, historyFormat2)
+func (h *History) loadChunk(chunk chunk) error {
+	if chunk.format != format1 && chunk.format != format2 {
+		return fmt.Errorf("history format %d, expected %d or %d", chunk.format, format1, format2)
 	}
 	if len(chunk.offsets) == 0 || !slices.IsSorted(chunk.offsets) || int(slices.Max(chunk.offsets)) > len(chunk.data) {
 		return fmt.Errorf("history chunk of version %d has invalid offsets", chunk.firstVersion)

@@ -1,0 +1,33 @@
+package record
+
+import (
+	"cmp"
+	"math"
+
+	"norvale.example/fabric/client"
+)
+
+// An Actor is the authenticated sender of a request.
+type Actor struct {
+	TokenID    uint64
+	Name, Role string
+	TenantID   uint64 // Set for client.RoleTenant.
+	TenantName string
+}
+
+// SystemActor is an administrator without a token. It creates the first token of a cluster.
+var SystemActor = Actor{Name: "system", Role: client.RoleAdministrator}
+
+// IsTenant reports whether the token of a belongs to a tenant.
+func (a Actor) IsTenant() bool { return a.Role == client.RoleTenant }
+
+// GetKeyNamespace is equal for tokens that may read each other's results, so a retry may use a rotated token.
+func (a Actor) GetKeyNamespace() uint64 {
+	if a.Role == client.RoleAdministrator {
+		return math.MaxUint64 // Beyond the range of ids.
+	}
+	return cmp.Or(a.TenantID, a.TokenID)
+}
+
+// GetSessionOwnerID is equal for all tokens of a tenant. Tenant ids and token ids come from one counter.
+func (a Actor) GetSessionOwnerID() uint64 { return cmp.Or(a.TenantID, a.TokenID) }

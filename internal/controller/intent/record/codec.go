@@ -1,0 +1,60 @@
+package record
+
+import (
+	"net/netip"
+
+	"norvale.example/fabric/internal/controller/intent/storedpb"
+)
+
+// A Codec converts between a record and its message in storedpb/records.proto.
+type Codec[R any] struct {
+	// Encode returns a message that is valid until buffers is used again.
+	Encode func(record *R, buffers *MessageBuffers) Message
+	Decode func(encoded []byte) (*R, error)
+}
+
+// MessageBuffers holds the messages of the frequent kinds, so that encoding them allocates nothing.
+type MessageBuffers struct {
+	port                 storedpb.Port
+	rule                 storedpb.Rule
+	portRange            storedpb.PortRange
+	remoteCIDR, peerCIDR storedpb.Prefix
+}
+
+func newCodec[R, M any, P MessagePointer[M]](encode func(*R, *MessageBuffers) P, decode func(P) *R) Codec[R] {
+	return Codec[R]{
+		Encode: func(record *R, buffers *MessageBuffers) Message { return encode(record, buffers) },
+		Decode: func(encoded []byte) (*R, error) {
+			message, err := DecodeMessage[M, P](encoded)
+			if err != nil {
+				return nil, err
+			}
+			return decode(message), nil
+		},
+	}
+}
+
+// decodeAddress returns the invalid address unless encoded has 4 or 16 bytes.
+func decodeAddress(encoded []byte) netip.Addr {
+	address, _ := netip.AddrFromSlice(encoded)
+	return address
+}
+
+// AppendAddress appends the 4 or 16 bytes of address.
+func AppendAddress(buffer []byte, address netip.Addr) []byte {
+	octets := address.As16()
+	return append(buffer, octets[len(octets)-address.BitLen()/8:]...)
+}
+
+// encodePrefix returns message with the value of prefix, or nil if prefix is invalid.
+func encodePrefix(prefix netip.Prefix, message *storedpb.Prefix) *storedpb.Prefix {
+	if !prefix.IsValid() {
+		return nil
+	}
+	message.Address, message.Length = AppendAddress(message.Address[:0], prefix.Addr()), uint32(prefix.Bits())
+	return message
+}
+
+func decodePrefix(m *storedpb.Prefix) netip.Prefix {
+	return netip.PrefixFrom(decodeAddress(m.GetAddress()), int(m.GetLength()))
+}

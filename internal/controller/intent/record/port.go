@@ -1,0 +1,133 @@
+package record
+
+import (
+	"net/netip"
+	"slices"
+
+	"norvale.example/fabric/client"
+	"norvale.example/fabric/internal/controller/intent/collection"
+	"norvale.example/fabric/internal/controller/intent/storedpb"
+)
+
+// A Port is an interface in a network.
+type Port struct {
+	ID, Version     uint64
+	NetworkID       uint64
+	HostID          uint64 // 0 if the port is unbound.
+	MigrationHostID uint64 // The destination of a migration in progress, or 0.
+	Name            string
+	Addresses       []netip.Addr // The first is the primary address.
+	Groups          []string
+	MAC             [6]byte
+	Disabled        bool
+
+	// Zero at feature level 1.
+	Limits         client.PortLimits
+	PreviousHostID uint64 // The last former HostID, which may be decommissioned; or 0.
+
+	// Zero below feature level 3.
+	EarlierHostIDs [3]uint64 // The former hosts before that one, the latest first; then zeros.
+	MoveCount      uint64    // The number of times that the port has left a host.
+}
+
+// listEarlierHostIDs returns EarlierHostIDs without its zeros.
+func (p *Port) listEarlierHostIDs() []uint64 {
+	count := len(p.EarlierHostIDs)
+	for count > 0 && p.EarlierHostIDs[count-1] == 0 {
+		count--
+	}
+	return p.EarlierHostIDs[:count:count]
+}
+
+// ListHostIDs returns the hosts that the port is bound to: its current host, then its migration host.
+func (p *Port) ListHostIDs() []uint64 {
+	switch {
+	case p.HostID == 0:
+		return nil
+	case p.MigrationHostID == 0:
+		return []uint64{p.HostID}
+	default:
+		return []uint64{p.HostID, p.MigrationHostID}
+	}
+}
+
+// ListLocations returns the ids, or 0, of all hosts that the port's table entry names. A nil port has none.
+func (p *Port) ListLocations() [6]uint64 {
+	if p == nil {
+		return [6]uint64{}
+	}
+	return [...]uint64{p.HostID, p.MigrationHostID, p.PreviousHostID, p.EarlierHostIDs[0], p.EarlierHostIDs[1], p.EarlierHostIDs[2]}
+}
+
+// ListFormerHostIDs returns the previous and the earlier hosts.
+func (p *Port) ListFormerHostIDs() []uint64 {
+	if p.PreviousHostID == 0 {
+		return p.listEarlierHostIDs()
+	}
+	return append(p.listEarlierHostIDs(), p.PreviousHostID)
+}
+
+// WasEverBound ignores bindings that ended at feature level 1.
+func (p *Port) WasEverBound() bool { return p.HostID != 0 || p.PreviousHostID != 0 }
+
+// RecordMove updates the fields from which switches learn which hosts may hold the port's connections.
+func (p *Port) RecordMove(previous *Port) {
+	if previous.HostID != 0 {
+		p.MoveCount++
+	}
+	// The guest may have run on the target of a migration that the move ends.
+	hostIDs := slices.DeleteFunc(append([]uint64{previous.PreviousHostID}, previous.EarlierHostIDs[:]...), func(hostID uint64) bool {
+		return hostID == previous.MigrationHostID
+	})
+	hostIDs = slices.DeleteFunc(slices.Insert(hostIDs, 0, previous.MigrationHostID), func(hostID uint64) bool {
+		return hostID == 0 || hostID == p.HostID || hostID == p.PreviousHostID
+	})
+	clear(p.EarlierHostIDs[:])
+	copy(p.EarlierHostIDs[:], hostIDs)
+}
+
+// GetTableSize returns 0 for a nil port, and for one without an entry at feature level 2.
+func (p *Port) GetTableSize() int {
+	if p == nil || !p.WasEverBound() {
+		return 0
+	}
+	size := PortEntrySize + AddressSize*len(p.Addresses)
+	for _, group := range p.Groups {
+		size += GroupLengthSize + len(group)
+	}
+	return size
+}
+
+// PortCodec is the stored form of a Port.
+var PortCodec = newCodec(encodePort, decodePort)
+
+func encodePort(p *Port, buffers *MessageBuffers) *storedpb.Port {
+	addresses := slices.Grow(buffers.port.Addresses[:0], len(p.Addresses))[:len(p.Addresses)]
+	for index, address := range p.Addresses {
+		addresses[index] = AppendAddress(addresses[index][:0], address)
+	}
+	buffers.port = storedpb.Port{
+		Id: p.ID, Version: p.Version, Name: p.Name, NetworkId: p.NetworkID,
+		HostId: p.HostID, MigrationHostId: p.MigrationHostID, PreviousHostId: p.PreviousHostID,
+		EarlierHostIds: p.listEarlierHostIDs(), MoveCount: p.MoveCount,
+		Addresses: addresses, Groups: p.Groups, Mac: p.MAC[:], Disabled: p.Disabled,
+		MaxBitsPerSecond: p.Limits.BitsPerSecond, MaxPacketsPerSecond: p.Limits.PacketsPerSecond,
+		MaxNewConnectionsPerSecond: p.Limits.NewConnectionsPerSecond, MaxConcurrentConnections: p.Limits.ConcurrentConnections,
+	}
+	return &buffers.port
+}
+
+func decodePort(m *storedpb.Port) *Port {
+	port := &Port{
+		ID: m.Id, Version: m.Version, Name: m.Name, NetworkID: m.NetworkId,
+		HostID: m.HostId, MigrationHostID: m.MigrationHostId, PreviousHostID: m.PreviousHostId, MoveCount: m.MoveCount,
+		Addresses: collection.MapSlice(m.Addresses, decodeAddress), Groups: m.Groups, Disabled: m.Disabled,
+		Limits: client.PortLimits{
+			BitsPerSecond: m.MaxBitsPerSecond, PacketsPerSecond: m.MaxPacketsPerSecond,
+			NewConnectionsPerSecond: m.MaxNewConnectionsPerSecond, ConcurrentConnections: m.MaxConcurrentConnections,
+		},
+	}
+	copy(port.MAC[:], m.Mac)
+	copy(port.EarlierHostIDs[:], m.EarlierHostIds)
+	return port
+}
