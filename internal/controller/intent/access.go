@@ -3,7 +3,7 @@ package intent
 import (
 	"time"
 
-	"norvale.example/fabric/client"
+	"norvale.example/fabric/client/apitypes"
 	"norvale.example/fabric/internal/controller/intent/collection"
 	"norvale.example/fabric/internal/controller/intent/idempotency"
 	"norvale.example/fabric/internal/controller/intent/syntax"
@@ -11,7 +11,7 @@ import (
 
 // Authenticate returns the actor of the token with the given secret.
 func (s *State) Authenticate(secret string, now time.Time) (Actor, error) {
-	token := s.tokensByHash[client.HashTokenSecret(secret)]
+	token := s.tokensByHash[apitypes.HashTokenSecret(secret)]
 	if err := checkTokenValid(token, now); err != nil {
 		return Actor{}, err
 	}
@@ -42,7 +42,7 @@ func (s *State) GetEnrolledHost(actor Actor, name string, version uint64) (*Host
 		return nil, newUnknownTokenError()
 	case host == nil || host.CreatedVersion > version:
 		return nil, syntax.NewError(CodeStateConflict, "", "host %q was decommissioned after it enrolled in version %d", name, version)
-	case token.Role == client.RoleAdministrator, token.HostName == name, token.HostName == "" && host.CreatedVersion == version:
+	case token.Role == apitypes.RoleAdministrator, token.HostName == name, token.HostName == "" && host.CreatedVersion == version:
 		return host, nil
 	default:
 		return nil, idempotency.NewKeyReusedError()
@@ -75,7 +75,7 @@ func newUnknownTokenError() *Error {
 
 // checkProviderRead returns an error unless actor may read the resources of the provider and of all tenants.
 func checkProviderRead(actor Actor) *Error {
-	if actor.Role != client.RoleAdministrator && actor.Role != client.RoleReadOnly {
+	if actor.Role != apitypes.RoleAdministrator && actor.Role != apitypes.RoleReadOnly {
 		return syntax.NewError(CodeForbidden, "", "role %q may not read this resource", actor.Role)
 	}
 	return nil

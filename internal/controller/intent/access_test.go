@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"norvale.example/fabric/client"
+	"norvale.example/fabric/client/apitypes"
 )
 
 func TestRolesLimitOperationTypes(t *testing.T) {
@@ -56,9 +56,9 @@ func TestTenantSeesNoHostsAndNoOtherTenant(t *testing.T) {
 	require.NoError(t, f.CheckVersionAccess(acme.actor, 1))
 	entries, _, err := f.ListHistory(acme.actor, HistoryQuery{})
 	require.NoError(t, err)
-	require.Equal(t, []client.HistoryEntry{{
+	require.Equal(t, []apitypes.HistoryEntry{{
 		Version: 1, Time: testTime, Actor: "administrator", OperationCount: 2,
-		Operations: []client.OperationSummary{{Type: "tenant_create", Tenant: "acme"}, {Type: "port_create", Tenant: "acme", Name: "p1"}},
+		Operations: []apitypes.OperationSummary{{Type: "tenant_create", Tenant: "acme"}, {Type: "port_create", Tenant: "acme", Name: "p1"}},
 	}}, entries)
 }
 
@@ -118,7 +118,7 @@ func TestPeeringNeedsConsentOfBothTenants(t *testing.T) {
 	acme.expectRejection(CodeNotFound, acmeToGlobex+"peering_accept")
 	acme.expectRejection(CodeForbidden, acmeToGlobex+"peering_create")
 	require.False(t, f.ArePeered(acmeID, globexID))
-	require.Equal(t, client.PeeringRequested, globex.readPeerings("globex")[0].State)
+	require.Equal(t, apitypes.PeeringRequested, globex.readPeerings("globex")[0].State)
 
 	globex.commit(globexToAcme + "peering_accept")
 	require.True(t, f.ArePeered(acmeID, globexID))
@@ -130,7 +130,7 @@ func TestPeeringNeedsConsentOfBothTenants(t *testing.T) {
 	entries, _, err := f.ListHistory(acme.actor, HistoryQuery{After: version - 1})
 	require.NoError(t, err)
 	require.Equal(t, "tenant", entries[0].Actor)
-	require.Equal(t, []client.OperationSummary{{Type: "peering_delete", Tenant: "acme", Name: "acme/web globex/web"}},
+	require.Equal(t, []apitypes.OperationSummary{{Type: "peering_delete", Tenant: "acme", Name: "acme/web globex/web"}},
 		entries[0].Operations)
 }
 

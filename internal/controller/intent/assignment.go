@@ -5,7 +5,7 @@ import (
 	"net/netip"
 	"slices"
 
-	"norvale.example/fabric/client"
+	"norvale.example/fabric/client/apitypes"
 	"norvale.example/fabric/internal/controller/intent/collection"
 	"norvale.example/fabric/internal/controller/intent/syntax"
 )
@@ -193,21 +193,21 @@ func (t *transaction) getNamedAddresses(network *networkIndex) namedAddresses {
 
 type portName struct{ tenant, port string }
 
-func (t *transaction) addCreatedPort(createdPorts map[portName]string, operation *client.Operation) {
+func (t *transaction) addCreatedPort(createdPorts map[portName]string, operation *apitypes.Operation) {
 	if operation.Port != nil && t.HasLevel(Level3) {
 		createdPorts[portName{operation.Tenant, operation.Port.Name}] = operation.Port.Network
 	}
 }
 
-func (t *transaction) addNamedAddresses(operation *client.Operation, createdPorts map[portName]string) {
+func (t *transaction) addNamedAddresses(operation *apitypes.Operation, createdPorts map[portName]string) {
 	input := operation.Port
-	if operation.Type == client.OperationPortUpdate {
+	if operation.Type == apitypes.OperationPortUpdate {
 		network, exists := createdPorts[portName{operation.Tenant, operation.Name}]
 		if port := t.findNamedPort(operation); port != nil && !exists {
 			network, exists = t.networksByID[port.NetworkID].Name, true
 		}
 		if exists {
-			input = &client.Port{Network: network, MAC: operation.MAC, IP: operation.IP, AdditionalIPs: operation.AdditionalIPs}
+			input = &apitypes.Port{Network: network, MAC: operation.MAC, IP: operation.IP, AdditionalIPs: operation.AdditionalIPs}
 		}
 	}
 	if input == nil || len(input.AdditionalIPs) > syntax.MaxAdditionalIPCount || len(input.MAC)+len(input.IP)+len(input.AdditionalIPs) == 0 {
@@ -227,7 +227,7 @@ func (t *transaction) addNamedAddresses(operation *client.Operation, createdPort
 	t.namedAddresses[name] = named
 }
 
-func (s *State) findNamedPort(operation *client.Operation) *Port {
+func (s *State) findNamedPort(operation *apitypes.Operation) *Port {
 	if tenant, exists := s.tenantsByName.Get(operation.Tenant); exists {
 		return collection.GetValue(&tenant.ports, operation.Name)
 	}

@@ -1,7 +1,7 @@
 package intent
 
 import (
-	"norvale.example/fabric/client"
+	"norvale.example/fabric/client/apitypes"
 	"norvale.example/fabric/internal/controller/intent/collection"
 	"norvale.example/fabric/internal/controller/intent/syntax"
 )
@@ -61,7 +61,7 @@ func (s *State) NewBatchBudget(actor Actor) *BatchBudget {
 
 // AdmitTransaction returns nil, or the refusal of a transaction that belongs into a later batch. It admits the first one with a cost,
 // unless that needs a preparation, which only the first transaction of a payer gets.
-func (b *BatchBudget) AdmitTransaction(operations []client.Operation) *Error {
+func (b *BatchBudget) AdmitTransaction(operations []apitypes.Operation) *Error {
 	cost := b.estimateTransaction(operations)
 	payer := b.state.GetPayer(b.actor, operations)
 	previousCost, hasTransaction := b.costsByPayer[payer]
@@ -77,7 +77,7 @@ func (b *BatchBudget) AdmitTransaction(operations []client.Operation) *Error {
 }
 
 // needsPreparation reports whether one transaction indexes more than a whole batch may, including the lists in its operations.
-func needsPreparation(operations []client.Operation, cost impliedCost) bool {
+func needsPreparation(operations []apitypes.Operation, cost impliedCost) bool {
 	itemCount := 0
 	for index := range operations {
 		itemCount += countListItems(&operations[index])

@@ -8,14 +8,14 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"norvale.example/fabric/client"
+	"norvale.example/fabric/client/apitypes"
 	"norvale.example/fabric/internal/controller/intent/syntax"
 	"norvale.example/fabric/internal/testutil"
 )
 
 // newLargestRegrouping gives port p1 syntax.MaxGroupCount groups.
-func newLargestRegrouping() client.Operation {
-	operation := client.Operation{Type: client.OperationPortRegroup, Tenant: "acme", Name: "p1"}
+func newLargestRegrouping() apitypes.Operation {
+	operation := apitypes.Operation{Type: apitypes.OperationPortRegroup, Tenant: "acme", Name: "p1"}
 	for index := range syntax.MaxGroupCount {
 		operation.Groups = append(operation.Groups, fmt.Sprint("group-", index))
 	}
@@ -24,22 +24,22 @@ func newLargestRegrouping() client.Operation {
 
 func newLargePortFixture(t *testing.T) *fixture {
 	f := newFixture(t)
-	_, err := f.Apply(&Command{Actor: f.actor, Operations: []client.Operation{newLargestRegrouping()}})
+	_, err := f.Apply(&Command{Actor: f.actor, Operations: []apitypes.Operation{newLargestRegrouping()}})
 	require.NoError(t, err)
 	return f
 }
 
 func TestTransactionBeyondTheBudgetMustBeTheFirstOfItsTenant(t *testing.T) {
 	f := newLargePortFixture(t)
-	for _, operation := range []client.Operation{
-		{Type: client.OperationPortDelete, Tenant: "acme", Name: "p1"},
-		{Type: client.OperationPortCreate, Tenant: "acme", Port: &client.Port{Network: "web", Groups: newLargestRegrouping().Groups}},
+	for _, operation := range []apitypes.Operation{
+		{Type: apitypes.OperationPortDelete, Tenant: "acme", Name: "p1"},
+		{Type: apitypes.OperationPortCreate, Tenant: "acme", Port: &apitypes.Port{Network: "web", Groups: newLargestRegrouping().Groups}},
 		newLargestRegrouping(),
 	} {
 		isAdmittedAfter := func(tenant string, operationCount int) bool {
 			budget := f.NewBatchBudget(f.actor)
-			require.Nil(t, budget.AdmitTransaction([]client.Operation{{Type: client.OperationRuleDelete, Tenant: tenant, Name: "absent"}}))
-			return budget.AdmitTransaction(slices.Repeat([]client.Operation{operation}, operationCount)) == nil
+			require.Nil(t, budget.AdmitTransaction([]apitypes.Operation{{Type: apitypes.OperationRuleDelete, Tenant: tenant, Name: "absent"}}))
+			return budget.AdmitTransaction(slices.Repeat([]apitypes.Operation{operation}, operationCount)) == nil
 		}
 		assert.True(t, isAdmittedAfter("acme", 100), operation.Type)
 		assert.False(t, isAdmittedAfter("acme", 1000), operation.Type)

@@ -9,15 +9,15 @@ import (
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 
-	"norvale.example/fabric/client"
+	"norvale.example/fabric/client/apitypes"
 	"norvale.example/fabric/internal/controller/intent/idempotency"
 	"norvale.example/fabric/internal/controller/intent/syntax"
 )
 
 // Values of ErrorCode that reject a whole batch.
 const (
-	CodeUnknownSession ErrorCode = client.CodeUnknownSession
-	CodeStaleSequence  ErrorCode = client.CodeStaleSequence
+	CodeUnknownSession ErrorCode = apitypes.CodeUnknownSession
+	CodeStaleSequence  ErrorCode = apitypes.CodeStaleSequence
 )
 
 // A Batch is a list of independent transactions in one log entry. It is applied only if its sequence number is the highest
@@ -30,7 +30,7 @@ type Batch struct {
 
 // A BatchTransaction has either Operations or the Refusal that the proposing replica decided.
 type BatchTransaction struct {
-	Operations []client.Operation
+	Operations []apitypes.Operation
 	Refusal    *Error
 
 	encoded []byte   // The logged bytes, which the version hash covers. Set by decoding.
@@ -49,8 +49,8 @@ func (t *BatchTransaction) getCommand(entry *Command) *Command {
 }
 
 type batchTransactionBody struct {
-	Operations []client.Operation `json:"operations,omitzero"`
-	Refusal    []byte             `json:"refusal,omitzero"`
+	Operations []apitypes.Operation `json:"operations,omitzero"`
+	Refusal    []byte               `json:"refusal,omitzero"`
 }
 
 // MarshalJSONTo implements json.MarshalerTo.

@@ -9,7 +9,7 @@ import (
 
 	"github.com/go-json-experiment/json"
 
-	"norvale.example/fabric/client"
+	"norvale.example/fabric/client/apitypes"
 	"norvale.example/fabric/internal/controller/intent/idempotency"
 	"norvale.example/fabric/internal/controller/intent/record"
 	"norvale.example/fabric/internal/controller/intent/syntax"
@@ -22,7 +22,7 @@ type Command struct {
 	Actor          Actor // Only TokenID and Role are encoded; Apply reads the rest from the token.
 	Time           time.Time
 	IdempotencyKey string
-	Operations     []client.Operation
+	Operations     []apitypes.Operation
 	Prune          *Prune       // If set, the other fields are ignored and the command takes no version.
 	Observation    *Observation // Like Prune.
 	Reservation    *Reservation // Like Prune.
@@ -45,13 +45,13 @@ type Command struct {
 
 // commandBody is the part of a command that is equal in all retries of a request, apart from Refusal.
 type commandBody struct {
-	Operations   []client.Operation `json:"operations,omitzero"`
-	Prune        *Prune             `json:"prune,omitzero"`
-	Observation  *Observation       `json:"observation,omitzero"`
-	Reservation  *Reservation       `json:"reservation,omitzero"`
-	SessionNonce string             `json:"session_nonce,omitzero"`
-	Batch        *Batch             `json:"batch,omitzero"`
-	Refusal      *loggedRefusal     `json:"refusal,omitzero"`
+	Operations   []apitypes.Operation `json:"operations,omitzero"`
+	Prune        *Prune               `json:"prune,omitzero"`
+	Observation  *Observation         `json:"observation,omitzero"`
+	Reservation  *Reservation         `json:"reservation,omitzero"`
+	SessionNonce string               `json:"session_nonce,omitzero"`
+	Batch        *Batch               `json:"batch,omitzero"`
+	Refusal      *loggedRefusal       `json:"refusal,omitzero"`
 }
 
 // A loggedRefusal is a rejection that the proposer decided.
@@ -163,11 +163,11 @@ func DecodeCommand(data []byte) (*Command, error) {
 
 // allocateOperations returns an empty slice with the capacity for the operations of an encoded transaction, or nil for any
 // other body. Growing the slice would be over half of what decoding allocates.
-func allocateOperations(body []byte) []client.Operation {
+func allocateOperations(body []byte) []apitypes.Operation {
 	if !bytes.HasPrefix(body, []byte(`{"operations":`)) {
 		return nil
 	}
-	return make([]client.Operation, 0, min(bytes.Count(body, []byte(`{"type":`)), MaxOperationCount))
+	return make([]apitypes.Operation, 0, min(bytes.Count(body, []byte(`{"type":`)), MaxOperationCount))
 }
 
 // A Result is the outcome of an accepted command.

@@ -10,7 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"norvale.example/fabric/client"
+	"norvale.example/fabric/client/apitypes"
 )
 
 func TestConflictIsJudgedOnFinalState(t *testing.T) {
@@ -37,7 +37,7 @@ type modelPacket struct {
 	port      int
 }
 
-func listMatchingPackets(rule *client.Rule, ownNetworkID uint64, packets []modelPacket) []modelPacket {
+func listMatchingPackets(rule *apitypes.Rule, ownNetworkID uint64, packets []modelPacket) []modelPacket {
 	remoteCIDR, _ := netip.ParsePrefix(rule.RemoteCIDR)
 	return slices.DeleteFunc(slices.Clone(packets), func(packet modelPacket) bool {
 		return (rule.RemoteGroup != "" && packet.networkID != cmp.Or(rule.RemoteNetwork, ownNetworkID)) ||
@@ -64,8 +64,8 @@ func enumeratePackets(networkCIDRs map[uint64]string) (packets []modelPacket) {
 
 func chooseValue[T any](random *rand.Rand, values ...T) T { return values[random.IntN(len(values))] }
 
-func generateSmallRule(random *rand.Rand, name string, ownID, otherID uint64) *client.Rule {
-	rule := &client.Rule{
+func generateSmallRule(random *rand.Rand, name string, ownID, otherID uint64) *apitypes.Rule {
+	rule := &apitypes.Rule{
 		Name: name, Network: "web", Direction: chooseValue(random, "ingress", "ingress", "ingress", "egress"),
 		Priority: chooseValue(random, 1, 1, 1, 2), Action: chooseValue(random, "allow", "deny"),
 		TargetGroup: chooseValue(random, "", "x", "y"), Protocol: chooseValue(random, "", "tcp", "tcp", "udp", "icmp"),
@@ -91,8 +91,8 @@ func TestConflictCheckEqualsBruteForce(t *testing.T) {
 	conflictCount := 0
 	for range pairCount {
 		a, b := generateSmallRule(random, "a", ownID, otherID), generateSmallRule(random, "b", ownID, otherID)
-		_, err := f.DryRun(&Command{Actor: SystemActor, Operations: []client.Operation{
-			{Type: client.OperationRulePut, Tenant: "acme", Rule: a}, {Type: client.OperationRulePut, Tenant: "acme", Rule: b},
+		_, err := f.DryRun(&Command{Actor: SystemActor, Operations: []apitypes.Operation{
+			{Type: apitypes.OperationRulePut, Tenant: "acme", Rule: a}, {Type: apitypes.OperationRulePut, Tenant: "acme", Rule: b},
 		}})
 		if a.Direction == b.Direction && a.Priority == b.Priority && a.Action != b.Action &&
 			len(listMatchingPackets(a, ownID, listMatchingPackets(b, ownID, packets))) > 0 {
@@ -108,11 +108,11 @@ func TestConflictCheckEqualsBruteForce(t *testing.T) {
 
 // BenchmarkConflictCheckAtOnePriority is the worst case: every rule is compared with half of the others.
 func BenchmarkConflictCheckAtOnePriority(b *testing.B) {
-	command := &Command{Actor: SystemActor, Operations: []client.Operation{
-		{Type: client.OperationTenantCreate, Tenant: "acme", Networks: []client.Network{{Name: "web", CIDR: "10.0.0.0/24"}}},
+	command := &Command{Actor: SystemActor, Operations: []apitypes.Operation{
+		{Type: apitypes.OperationTenantCreate, Tenant: "acme", Networks: []apitypes.Network{{Name: "web", CIDR: "10.0.0.0/24"}}},
 	}}
 	for port := 1; port <= 5000; port++ {
-		command.Operations = append(command.Operations, client.Operation{Type: client.OperationRulePut, Tenant: "acme", Rule: &client.Rule{
+		command.Operations = append(command.Operations, apitypes.Operation{Type: apitypes.OperationRulePut, Tenant: "acme", Rule: &apitypes.Rule{
 			Name: fmt.Sprint(port), Network: "web", Direction: "ingress", Priority: 1, Action: []string{"allow", "deny"}[port%2],
 			Protocol: "tcp", PortMin: &port, PortMax: &port,
 		}})

@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"norvale.example/fabric/client"
+	"norvale.example/fabric/client/apitypes"
 	"norvale.example/fabric/internal/controller/intent/history"
 )
 
@@ -71,12 +71,12 @@ func TestPagesOfGroupsAreOrderedByQualifiedName(t *testing.T) {
 	f.commit(`type: network_create, tenant: acme, network: {name: web-2, cidr: 10.9.0.0/24}`,
 		`type: port_create, tenant: acme, port: {name: p2, network: web-2, groups: [z, app]}`,
 		formatPortCreation("name: p3, groups: [app, b]"))
-	expected := []client.Group{
+	expected := []apitypes.Group{
 		{Network: "web-2", Name: "app", PortCount: 1}, {Network: "web-2", Name: "z", PortCount: 1},
 		{Network: "web", Name: "app", PortCount: 2}, {Network: "web", Name: "b", PortCount: 1},
 	}
 	for limit := range 6 {
-		var actual []client.Group
+		var actual []apitypes.Group
 		for page := (Page{Limit: limit}); actual == nil || page.After != ""; {
 			groups, next, err := f.ListGroups(f.actor, "acme", page)
 			require.NoError(t, err)

@@ -3,7 +3,7 @@ package intent
 import (
 	"strings"
 
-	"norvale.example/fabric/client"
+	"norvale.example/fabric/client/apitypes"
 )
 
 // MultipleTenants is the payer of an administrator's transaction that names more than one tenant.
@@ -11,7 +11,7 @@ const MultipleTenants = "/multiple"
 
 // GetPayer returns the name of the tenant that pays for the work of operations, or "" if they concern no tenant. An
 // administrator's operations count for the tenant that they name, because a portal has one token for all tenants.
-func (s *State) GetPayer(actor Actor, operations []client.Operation) (tenant string) {
+func (s *State) GetPayer(actor Actor, operations []apitypes.Operation) (tenant string) {
 	if resolved, err := s.resolveActor(actor); err != nil || resolved.IsTenant() {
 		return resolved.TenantName
 	}
@@ -43,7 +43,7 @@ const (
 )
 
 // EstimateWork returns the expected work of a transaction, or some value of at least limit.
-func (s *State) EstimateWork(actor Actor, operations []client.Operation, limit Work) Work {
+func (s *State) EstimateWork(actor Actor, operations []apitypes.Operation, limit Work) Work {
 	estimator := s.newCostEstimator(actor)
 	ownWork, impliedWork := Work(len(operations))*estimatePerOperation, Work(0)
 	for index := 0; index < len(operations) && ownWork+impliedWork < limit; index++ {
@@ -60,26 +60,26 @@ func (s *State) EstimateWork(actor Actor, operations []client.Operation, limit W
 }
 
 // IsLargeTransaction reports whether a transaction writes enough to be worth a fork, even if it cannot have one.
-func (s *State) IsLargeTransaction(actor Actor, operations []client.Operation) bool {
+func (s *State) IsLargeTransaction(actor Actor, operations []apitypes.Operation) bool {
 	return isLargeTransaction(actor, operations, s.CountRules)
 }
 
 // CountImpliedRecords estimates how many records and index entries an operation writes or distributes, besides its own.
-func (s *State) CountImpliedRecords(actor Actor, operation *client.Operation) int {
+func (s *State) CountImpliedRecords(actor Actor, operation *apitypes.Operation) int {
 	switch operation.Type {
-	case client.OperationTenantDelete:
+	case apitypes.OperationTenantDelete:
 		if _, err := s.resolveTenant(actor, operation.Tenant); err == nil {
 			return s.CountResources(operation.Tenant)
 		}
-	case client.OperationNetworkDelete:
+	case apitypes.OperationNetworkDelete:
 		return s.countNetworkRecords(actor, operation.Tenant+"/"+operation.Name)
-	case client.OperationPeeringCreate, client.OperationPeeringAccept:
+	case apitypes.OperationPeeringCreate, apitypes.OperationPeeringAccept:
 		return s.countNetworkRecords(actor, operation.A) + s.countNetworkRecords(actor, operation.B)
 	}
 	return countListItems(operation)
 }
 
-func countListItems(operation *client.Operation) int {
+func countListItems(operation *apitypes.Operation) int {
 	count := len(operation.Groups) + len(operation.AdditionalIPs) + len(operation.Networks)
 	if operation.Port != nil {
 		count += len(operation.Port.Groups) + len(operation.Port.AdditionalIPs)

@@ -12,7 +12,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"norvale.example/fabric/client"
+	"norvale.example/fabric/client/apitypes"
 )
 
 // setEachField calls visit once for each scalar below value, while only that one is nonzero. It also does so for each empty
@@ -58,7 +58,7 @@ func listJSONPaths(value any, prefix string) (paths []string) {
 	return paths
 }
 
-// The files list the fields of client.Operation in the release of each level. That release stops on any other field.
+// The files list the fields of apitypes.Operation in the release of each level. That release stops on any other field.
 func TestNoRequestFieldReachesAReleaseThatCannotDecodeIt(t *testing.T) {
 	for level := Level1; level <= Level3; level++ {
 		text, err := os.ReadFile(fmt.Sprintf("testdata/level%d-fields.txt", level))
@@ -70,7 +70,7 @@ func TestNoRequestFieldReachesAReleaseThatCannotDecodeIt(t *testing.T) {
 				expected[strings.Join(names[:index+1], ".")] = true
 			}
 		}
-		operations := make([]client.Operation, 1)
+		operations := make([]apitypes.Operation, 1)
 		setEachField(reflect.ValueOf(operations).Index(0), func() {
 			encoded, err := (&Command{Actor: SystemActor, Operations: operations}).Encode(level)
 			if err != nil {

@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.yaml.in/yaml/v3"
 
-	"norvale.example/fabric/client"
+	"norvale.example/fabric/client/apitypes"
 	"norvale.example/fabric/internal/controller/intent/collection"
 )
 
@@ -83,7 +83,7 @@ func requireCode(t *testing.T, expected ErrorCode, err error) Error {
 // createActor creates a token whose secret is its name, and returns a fixture that uses it.
 func (f *fixture) createActor(name, fields string) *fixture {
 	f.t.Helper()
-	f.commit(`type: token_create, token: {name: ` + name + `, secret_hash: "` + client.HashTokenSecret(name) + `", ` + fields + `}`)
+	f.commit(`type: token_create, token: {name: ` + name + `, secret_hash: "` + apitypes.HashTokenSecret(name) + `", ` + fields + `}`)
 	actor, err := f.Authenticate(name, testTime)
 	require.NoError(f.t, err)
 	return &fixture{f.State, f.t, actor}
@@ -93,7 +93,7 @@ func (f *fixture) createTenantActor(tenant string) *fixture {
 	return f.createActor(tenant+"-token", "role: tenant, tenant: "+tenant)
 }
 
-func (f *fixture) readPort(name string) client.Port {
+func (f *fixture) readPort(name string) apitypes.Port {
 	f.t.Helper()
 	port, err := f.GetPort(f.actor, "acme", name)
 	require.NoError(f.t, err)
@@ -111,7 +111,7 @@ func (f *fixture) readNetworkID(tenant, name string) uint64 {
 	return network.ID
 }
 
-func (f *fixture) readPeerings(tenant string) []client.Peering {
+func (f *fixture) readPeerings(tenant string) []apitypes.Peering {
 	f.t.Helper()
 	peerings, _, err := f.ListPeerings(f.actor, tenant, Page{})
 	require.NoError(f.t, err)

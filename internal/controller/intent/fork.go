@@ -5,7 +5,7 @@ import (
 
 	"github.com/tidwall/btree"
 
-	"norvale.example/fabric/client"
+	"norvale.example/fabric/client/apitypes"
 	"norvale.example/fabric/internal/controller/intent/collection"
 	"norvale.example/fabric/internal/controller/intent/span"
 	"norvale.example/fabric/internal/controller/intent/syntax"
@@ -105,7 +105,7 @@ func (s *State) findOnlyTenant(command *Command) *tenantIndex {
 	name := command.Operations[0].Tenant // An operation on a resource of the provider is invalid if it names a tenant.
 	for index := range command.Operations {
 		operation := &command.Operations[index]
-		if operation.Tenant != name || operation.Type == client.OperationTenantCreate || operation.Type == client.OperationTenantDelete {
+		if operation.Tenant != name || operation.Type == apitypes.OperationTenantCreate || operation.Type == apitypes.OperationTenantDelete {
 			return nil
 		}
 	}

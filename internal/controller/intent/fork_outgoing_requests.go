@@ -6,7 +6,7 @@ import (
 
 	"github.com/tidwall/btree"
 
-	"norvale.example/fabric/client"
+	"norvale.example/fabric/client/apitypes"
 	"norvale.example/fabric/internal/controller/intent/collection"
 )
 
@@ -49,7 +49,7 @@ func (s *State) findRequestTarget(name requestName) (*networkIndex, requestTarge
 	return nil, requestTarget{}
 }
 
-func (f *forkContext) observeRequestTargets(s *State, operations []client.Operation) {
+func (f *forkContext) observeRequestTargets(s *State, operations []apitypes.Operation) {
 	for index := range operations {
 		operation := &operations[index]
 		f.observeRequestTarget(s, requestName{operation.A, operation.B})

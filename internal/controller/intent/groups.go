@@ -5,7 +5,7 @@ import (
 	"slices"
 	"strings"
 
-	"norvale.example/fabric/client"
+	"norvale.example/fabric/client/apitypes"
 )
 
 // The index of groups serves only reads, so it is updated at commit and needs no rollback.
@@ -59,14 +59,14 @@ func (s *State) countGroups(previousRecord, nextRecord any) {
 }
 
 // ListGroups returns a page of the groups that a tenant's ports and rules name, ordered by "network/name".
-func (s *State) ListGroups(actor Actor, tenantName string, page Page) ([]client.Group, string, error) {
+func (s *State) ListGroups(actor Actor, tenantName string, page Page) ([]apitypes.Group, string, error) {
 	tenant, isSelected, err := s.resolveNetworkFilter(actor, tenantName, page)
 	if err != nil {
 		return nil, "", err
 	}
 	networks := slices.DeleteFunc(tenant.networks.Values(), func(network *networkIndex) bool { return !isSelected(network.ID) })
 	slices.SortFunc(networks, func(a, b *networkIndex) int { return cmp.Compare(a.Name+"/", b.Name+"/") })
-	groups := []client.Group{}
+	groups := []apitypes.Group{}
 	for _, network := range networks {
 		after, isInNetwork := strings.CutPrefix(page.After, network.Name+"/")
 		if !isInNetwork {
@@ -79,7 +79,7 @@ func (s *State) ListGroups(actor Actor, tenantName string, page Page) ([]client.
 		network.groups.Ascend(after, func(name string, counts groupCounts) bool {
 			hasMore = page.Limit > 0 && len(groups) == page.Limit
 			if !hasMore && name != after {
-				groups = append(groups, client.Group{Name: name, Network: network.Name, PortCount: int(counts.ports)})
+				groups = append(groups, apitypes.Group{Name: name, Network: network.Name, PortCount: int(counts.ports)})
 			}
 			return !hasMore
 		})

@@ -6,10 +6,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"norvale.example/fabric/client"
+	"norvale.example/fabric/client/apitypes"
 )
 
-func applyLogged(t *testing.T, state *State, operations ...client.Operation) VersionHash {
+func applyLogged(t *testing.T, state *State, operations ...apitypes.Operation) VersionHash {
 	encoded, err := (&Command{Actor: SystemActor, Time: testTime, Operations: operations}).Encode(state.FeatureLevel())
 	require.NoError(t, err)
 	command, err := DecodeCommand(encoded)
@@ -28,21 +28,21 @@ func reloadThroughSnapshot(t *testing.T, state *State) *State {
 	return reloaded
 }
 
-func listTenantWithPort(tenant string) []client.Operation {
-	return []client.Operation{
-		{Type: client.OperationTenantCreate, Tenant: tenant, Networks: []client.Network{{Name: "web", CIDR: "10.0.0.0/24"}}},
-		{Type: client.OperationPortCreate, Tenant: tenant, Port: &client.Port{Name: "p", Network: "web", MAC: "02:00:00:00:00:01"}},
+func listTenantWithPort(tenant string) []apitypes.Operation {
+	return []apitypes.Operation{
+		{Type: apitypes.OperationTenantCreate, Tenant: tenant, Networks: []apitypes.Network{{Name: "web", CIDR: "10.0.0.0/24"}}},
+		{Type: apitypes.OperationPortCreate, Tenant: tenant, Port: &apitypes.Port{Name: "p", Network: "web", MAC: "02:00:00:00:00:01"}},
 	}
 }
 
 func TestVersionHashesStartAtLevel2AndSurviveSnapshots(t *testing.T) {
-	raise := []client.Operation{{Type: client.OperationFeatureLevelSet, FeatureLevel: Level2}}
+	raise := []apitypes.Operation{{Type: apitypes.OperationFeatureLevelSet, FeatureLevel: Level2}}
 	// Replicas of all builds must compute these values.
 	expected := []string{"", "2cbb491ea7ba6726", "e32fe396478dea0f"}
 	for snapshotVersion := range expected {
 		state := NewStateAtLevel(Level1)
 		var actual []string
-		for version, operations := range [][]client.Operation{listTenantWithPort("a"), raise, listTenantWithPort("b")} {
+		for version, operations := range [][]apitypes.Operation{listTenantWithPort("a"), raise, listTenantWithPort("b")} {
 			if version == snapshotVersion {
 				state = reloadThroughSnapshot(t, state)
 			}

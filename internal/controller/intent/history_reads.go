@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"norvale.example/fabric/client"
+	"norvale.example/fabric/client/apitypes"
 	"norvale.example/fabric/internal/controller/intent/collection"
 	"norvale.example/fabric/internal/controller/intent/history"
 	"norvale.example/fabric/internal/controller/intent/storedpb"
@@ -68,7 +68,7 @@ func (f historyFilter) matches(part *storedpb.HistoryPart) bool {
 // ListHistory returns some of the selected entries, and in next the last version that it scanned. The work
 // per call is bounded, so fewer than Limit entries do not mean the end: an ascending query is complete when
 // next is at least Version(), and a descending query when next is 0.
-func (s *State) ListHistory(actor Actor, query HistoryQuery) (entries []client.HistoryEntry, next uint64, err error) {
+func (s *State) ListHistory(actor Actor, query HistoryQuery) (entries []apitypes.HistoryEntry, next uint64, err error) {
 	filter, rejection := s.resolveHistoryFilter(actor, query)
 	if rejection != nil {
 		return nil, 0, rejection
@@ -83,7 +83,7 @@ func (s *State) ListHistory(actor Actor, query HistoryQuery) (entries []client.H
 			return nil, 0, rejection
 		}
 	}
-	entries = []client.HistoryEntry{}
+	entries = []apitypes.HistoryEntry{}
 	cost, visibleVersion := 0, s.GetVisibleVersion(actor)
 	if query.Work != nil {
 		defer func() { *query.Work += Work(cost) * workPerScanCost }()
@@ -161,8 +161,8 @@ func (s *State) findFormerTenantVersion(filter historyFilter, after uint64) uint
 }
 
 // formatHistoryEntry returns the selected parts of an entry as viewer may see them, and whether there are any.
-func formatHistoryEntry(version uint64, stored *storedpb.HistoryEntry, viewer Actor, filter historyFilter) (client.HistoryEntry, bool) {
-	entry := client.HistoryEntry{Version: version, Time: time.UnixMilli(stored.UnixMilliseconds).UTC(), Actor: stored.ActorName}
+func formatHistoryEntry(version uint64, stored *storedpb.HistoryEntry, viewer Actor, filter historyFilter) (apitypes.HistoryEntry, bool) {
+	entry := apitypes.HistoryEntry{Version: version, Time: time.UnixMilli(stored.UnixMilliseconds).UTC(), Actor: stored.ActorName}
 	if viewer.IsTenant() && viewer.TenantID != stored.ActorTenantId {
 		entry.Actor = stored.ActorRole
 	}
@@ -190,7 +190,7 @@ func formatHistoryEntry(version uint64, stored *storedpb.HistoryEntry, viewer Ac
 }
 
 // formatSummaries returns the first history.MaxSummaryCount summaries of parts, in the order of the transaction.
-func formatSummaries(parts []*storedpb.HistoryPart) []client.OperationSummary {
+func formatSummaries(parts []*storedpb.HistoryPart) []apitypes.OperationSummary {
 	type tenantSummary struct {
 		*storedpb.OperationSummary
 		tenantName string
@@ -202,10 +202,10 @@ func formatSummaries(parts []*storedpb.HistoryPart) []client.OperationSummary {
 		}
 	}
 	slices.SortFunc(summaries, func(a, b tenantSummary) int { return cmp.Compare(a.Index, b.Index) })
-	results := make([]client.OperationSummary, min(len(summaries), history.MaxSummaryCount))
+	results := make([]apitypes.OperationSummary, min(len(summaries), history.MaxSummaryCount))
 	for index := range results {
 		summary := summaries[index]
-		results[index] = client.OperationSummary{Type: summary.Type, Tenant: summary.tenantName, Name: summary.Name}
+		results[index] = apitypes.OperationSummary{Type: summary.Type, Tenant: summary.tenantName, Name: summary.Name}
 	}
 	return results
 }

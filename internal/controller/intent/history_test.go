@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
-	"norvale.example/fabric/client"
+	"norvale.example/fabric/client/apitypes"
 	"norvale.example/fabric/internal/controller/intent/collection"
 	"norvale.example/fabric/internal/controller/intent/history"
 	"norvale.example/fabric/internal/controller/intent/intenttest"
@@ -20,7 +20,7 @@ import (
 )
 
 // listWholeHistory repeats query until its end, as the API does.
-func listWholeHistory(s *State, actor Actor, query HistoryQuery) (all []client.HistoryEntry, err error) {
+func listWholeHistory(s *State, actor Actor, query HistoryQuery) (all []apitypes.HistoryEntry, err error) {
 	for {
 		entries, next, err := s.ListHistory(actor, query)
 		all = append(all, entries...)
@@ -35,15 +35,15 @@ func listWholeHistory(s *State, actor Actor, query HistoryQuery) (all []client.H
 	}
 }
 
-func (f *fixture) readHistory(query HistoryQuery) []client.HistoryEntry {
+func (f *fixture) readHistory(query HistoryQuery) []apitypes.HistoryEntry {
 	f.t.Helper()
 	entries, err := listWholeHistory(f.State, f.actor, query)
 	require.NoError(f.t, err)
 	return entries
 }
 
-func listVersions(entries []client.HistoryEntry) []uint64 {
-	return collection.MapSlice(entries, func(entry client.HistoryEntry) uint64 { return entry.Version })
+func listVersions(entries []apitypes.HistoryEntry) []uint64 {
+	return collection.MapSlice(entries, func(entry apitypes.HistoryEntry) uint64 { return entry.Version })
 }
 
 // commitRepeated commits transactionCount transactions, each of which repeats operations repeatCount times.
@@ -126,7 +126,7 @@ func TestHistoryListsEveryPeeringRequestOrFails(t *testing.T) {
 }
 
 func TestOwnHistoryDoesNotRevealTargetOfRequest(t *testing.T) {
-	readLastEntry := func(deletedTenant string) client.HistoryEntry {
+	readLastEntry := func(deletedTenant string) apitypes.HistoryEntry {
 		f := newFixture(t)
 		acme := f.createTenantActor("acme")
 		version := f.commit(`type: tenant_delete, tenant: ` + deletedTenant).Version
@@ -154,7 +154,7 @@ func TestUnfilteredHistoryNamesPeerOfDeletedNetwork(t *testing.T) {
 		entries := f.readHistory(HistoryQuery{After: 1})
 		require.Len(t, entries[0].Operations, 1)
 		require.Contains(t, entries[1].Operations,
-			client.OperationSummary{Type: "peering_delete", Tenant: "acme", Name: "acme/web globex/web"})
+			apitypes.OperationSummary{Type: "peering_delete", Tenant: "acme", Name: "acme/web globex/web"})
 	}
 }
 
@@ -223,10 +223,10 @@ func TestHistoryStoresNetOldAndNewValues(t *testing.T) {
 }
 
 // withoutPeeringRequests drops the entries that may be only notices of requests, which expire without an error.
-func withoutPeeringRequests(entries []client.HistoryEntry) (others []client.HistoryEntry) {
+func withoutPeeringRequests(entries []apitypes.HistoryEntry) (others []apitypes.HistoryEntry) {
 	for _, entry := range entries {
-		if slices.ContainsFunc(entry.Operations, func(summary client.OperationSummary) bool {
-			return summary.Type != client.OperationPeeringRequest && summary.Type != client.OperationPeeringDelete
+		if slices.ContainsFunc(entry.Operations, func(summary apitypes.OperationSummary) bool {
+			return summary.Type != apitypes.OperationPeeringRequest && summary.Type != apitypes.OperationPeeringDelete
 		}) {
 			others = append(others, entry)
 		}

@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"slices"
 
-	"norvale.example/fabric/client"
+	"norvale.example/fabric/client/apitypes"
 	"norvale.example/fabric/internal/controller/intent/collection"
 	"norvale.example/fabric/internal/controller/intent/syntax"
 )
@@ -46,7 +46,7 @@ func (s *State) getHostName(hostID uint64) string {
 }
 
 // resolveTargetHost returns the host that the operation names, if its preconditions hold.
-func (t *transaction) resolveTargetHost(operation *client.Operation) (*hostIndex, *Error) {
+func (t *transaction) resolveTargetHost(operation *apitypes.Operation) (*hostIndex, *Error) {
 	host := t.FindHost(operation.Name)
 	if host == nil {
 		return nil, syntax.NewNotFoundError("name", "host", operation.Name)
@@ -54,7 +54,7 @@ func (t *transaction) resolveTargetHost(operation *client.Operation) (*hostIndex
 	return t.hostsByID[host.ID], t.checkPreconditions(operation, "host", host.Name, host.ID, host.Version)
 }
 
-func (t *transaction) createHost(operation *client.Operation) *Error {
+func (t *transaction) createHost(operation *apitypes.Operation) *Error {
 	if t.FindHost(operation.Name) != nil {
 		return syntax.NewAlreadyExistsError("name", "host", operation.Name)
 	}
@@ -100,7 +100,7 @@ func (t *transaction) assignTunnelAddress(host *Host, text string) (err *Error) 
 	return nil
 }
 
-func (t *transaction) updateHost(operation *client.Operation) *Error {
+func (t *transaction) updateHost(operation *apitypes.Operation) *Error {
 	host, err := t.resolveTargetHost(operation)
 	if err := cmp.Or(err, syntax.ValidateOptionalName("rack", operation.Rack)); err != nil {
 		return err
@@ -124,7 +124,7 @@ func (t *transaction) updateHost(operation *client.Operation) *Error {
 
 // updateMachine applies the parts of an update that concern the host's machine. A machine at a former tunnel address
 // would keep its table while another acknowledges for the host, so the operator must declare it stopped.
-func (t *transaction) updateMachine(host *hostIndex, next *Host, operation *client.Operation) *Error {
+func (t *transaction) updateMachine(host *hostIndex, next *Host, operation *apitypes.Operation) *Error {
 	if operation.FormerMachineStopped && operation.TunnelAddress == "" {
 		return syntax.NewError(CodeInvalid, "former_machine_stopped", "former_machine_stopped requires the field \"tunnel_address\"")
 	}
@@ -143,7 +143,7 @@ func (t *transaction) updateMachine(host *hostIndex, next *Host, operation *clie
 		t.metadata.Machines.deleteMachineFaults(func(v MachineFault) bool { return v.Machine == host.GetMachine() && v.Reason == ReasonUnregistered })
 		t.awaitFormerMachine(next.GetMachine())
 	}
-	if isReplaced || operation.Type == client.OperationHostEnroll {
+	if isReplaced || operation.Type == apitypes.OperationHostEnroll {
 		next.EnrolledVersion = t.version
 		t.metadata.Machines.deleteMachineFaults(func(v MachineFault) bool { return v.HostID == host.ID && v.Reason == ReasonDuplicate })
 	}
@@ -170,7 +170,7 @@ func (t *transaction) awaitFormerMachine(machine Machine) {
 
 // enrollHost authorizes a certificate for the named host. A join token without a host name enrolls only
 // new hosts, so that its holder cannot obtain the identity, and with it the ports, of an existing host.
-func (t *transaction) enrollHost(operation *client.Operation) *Error {
+func (t *transaction) enrollHost(operation *apitypes.Operation) *Error {
 	if err := t.checkJoinToken(t.actor, operation.Name); err != nil {
 		return err
 	}
@@ -190,7 +190,7 @@ func (s *State) MayEnroll(actor Actor, hostName string) bool {
 }
 
 func (s *State) checkJoinToken(actor Actor, hostName string) *Error {
-	if actor.Role != client.RoleJoin {
+	if actor.Role != apitypes.RoleJoin {
 		return nil
 	}
 	switch allowedName := collection.GetValue(&s.tokens, actor.TokenID).HostName; {
@@ -216,8 +216,8 @@ func (t *transaction) checkHeldEnrollment(name string) *Error {
 		"release: fence and decommission the host first, or enroll after the release", host.TunnelAddress, name)
 }
 
-func (t *transaction) setHostFence(operation *client.Operation) *Error {
-	isFenced := operation.Type == client.OperationHostFence
+func (t *transaction) setHostFence(operation *apitypes.Operation) *Error {
+	isFenced := operation.Type == apitypes.OperationHostFence
 	if faults := t.selectUnregisteredMachines(operation); len(faults) > 0 && (isFenced || t.HasLevel(Level3)) {
 		if t.HasLevel(Level3) {
 			if err := t.checkMachinePreconditions(operation, faults); err != nil {
@@ -241,7 +241,7 @@ func (t *transaction) setHostFence(operation *client.Operation) *Error {
 	return nil
 }
 
-func (t *transaction) decommissionHost(operation *client.Operation) *Error {
+func (t *transaction) decommissionHost(operation *apitypes.Operation) *Error {
 	if faults := t.selectUnregisteredMachines(operation); len(faults) > 0 {
 		return t.decommissionUnregisteredMachines(operation, faults)
 	}
@@ -289,7 +289,7 @@ func checkTunnelAddress(host *Host, text string) *Error {
 
 // selectUnregisteredMachines returns the machine faults of the unregistered machines that the operation names. A name
 // without a tunnel address refers to the registered host, if there is one.
-func (t *transaction) selectUnregisteredMachines(operation *client.Operation) (selected []MachineFault) {
+func (t *transaction) selectUnregisteredMachines(operation *apitypes.Operation) (selected []MachineFault) {
 	if operation.TunnelAddress == "" && t.FindHost(operation.Name) != nil {
 		return nil
 	}
@@ -303,7 +303,7 @@ func (t *transaction) selectUnregisteredMachines(operation *client.Operation) (s
 	return selected
 }
 
-func (t *transaction) checkMachinePreconditions(operation *client.Operation, faults []MachineFault) *Error {
+func (t *transaction) checkMachinePreconditions(operation *apitypes.Operation, faults []MachineFault) *Error {
 	for _, fault := range faults {
 		if err := t.checkPreconditions(operation, "host", fault.HostName, fault.HostID, fault.Version); err != nil {
 			return err
@@ -312,7 +312,7 @@ func (t *transaction) checkMachinePreconditions(operation *client.Operation, fau
 	return nil
 }
 
-func (t *transaction) decommissionUnregisteredMachines(operation *client.Operation, faults []MachineFault) *Error {
+func (t *transaction) decommissionUnregisteredMachines(operation *apitypes.Operation, faults []MachineFault) *Error {
 	if err := t.checkMachinePreconditions(operation, faults); err != nil {
 		return err
 	}

@@ -5,7 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 
-	"norvale.example/fabric/client"
+	"norvale.example/fabric/client/apitypes"
 	"norvale.example/fabric/internal/controller/intent/collection"
 	"norvale.example/fabric/internal/controller/intent/idempotency"
 	"norvale.example/fabric/internal/controller/intent/record"
@@ -149,8 +149,8 @@ func (s *State) findFirstResult(actor Actor, key string, bodyHash uint64) (first
 
 // getKeyOwner charges an administrator's key to the tenant of its operations, because a provider's portal sends all
 // tenants' changes with one token.
-func (s *State) getKeyOwner(actor Actor, operations []client.Operation) uint64 {
-	if actor.Role != client.RoleAdministrator {
+func (s *State) getKeyOwner(actor Actor, operations []apitypes.Operation) uint64 {
+	if actor.Role != apitypes.RoleAdministrator {
 		return actor.GetKeyNamespace()*idempotency.KeyClassCount + idempotency.KeysOfOwnTokens
 	}
 	firstName, class := "", uint64(idempotency.KeysOfAdministrators)

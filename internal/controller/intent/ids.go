@@ -3,7 +3,7 @@ package intent
 import (
 	"iter"
 
-	"norvale.example/fabric/client"
+	"norvale.example/fabric/client/apitypes"
 	"norvale.example/fabric/internal/controller/intent/collection"
 	"norvale.example/fabric/internal/controller/intent/storedpb"
 )
@@ -47,8 +47,8 @@ func (s *State) GetMissingReservation(command *Command) *Reservation {
 	reservation := &Reservation{TenantID: tenant.ID}
 	for index := range command.Operations {
 		switch command.Operations[index].Type {
-		case client.OperationNetworkCreate, client.OperationPortCreate, client.OperationRulePut,
-			client.OperationPeeringCreate, client.OperationPeeringRequest:
+		case apitypes.OperationNetworkCreate, apitypes.OperationPortCreate, apitypes.OperationRulePut,
+			apitypes.OperationPeeringCreate, apitypes.OperationPeeringRequest:
 			reservation.Count++
 		}
 	}

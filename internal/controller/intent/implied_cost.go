@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"strings"
 
-	"norvale.example/fabric/client"
+	"norvale.example/fabric/client/apitypes"
 	"norvale.example/fabric/internal/controller/intent/collection"
 	"norvale.example/fabric/internal/controller/intent/record"
 )
@@ -63,7 +63,7 @@ func (e *costEstimator) findTenant(name string) *tenantIndex {
 	return tenant
 }
 
-func (e *costEstimator) estimateTransaction(operations []client.Operation) (cost impliedCost) {
+func (e *costEstimator) estimateTransaction(operations []apitypes.Operation) (cost impliedCost) {
 	hasRulePut, suspendedRuleCount := false, 0
 	affectedNetworks, earlierVersionCounts := make([]networkName, 0, 4), map[string]int(nil)
 	clear(e.joinedNetworks)
@@ -79,26 +79,26 @@ func (e *costEstimator) estimateTransaction(operations []client.Operation) (cost
 			cost = cost.add(estimateStoredPort(tenant, operation, &writes))
 		}
 		switch operation.Type {
-		case client.OperationTenantCreate, client.OperationNetworkCreate:
+		case apitypes.OperationTenantCreate, apitypes.OperationNetworkCreate:
 			writes.networkCount += max(len(operation.Networks), 1)
-		case client.OperationRulePut:
+		case apitypes.OperationRulePut:
 			hasRulePut = true
 			writes.ruleCount++
 			suspendedRuleCount = max(suspendedRuleCount, e.countRulesOfDeletedPeers(tenant, operation.Rule))
-		case client.OperationNetworkDelete:
+		case apitypes.OperationNetworkDelete:
 			suspendedRuleCount = max(suspendedRuleCount, tenant.rules.Len()+writes.ruleCount)
 			cost.recordCount += writes.peeringCount
 			if network, exists := tenant.networks.Get(operation.Name); exists {
 				cost.recordCount += network.peerings.Len()
 				cost.deliveryCount += network.peers.Len() * wideSpanSize
 			}
-		case client.OperationTenantDelete:
+		case apitypes.OperationTenantDelete:
 			cost.recordCount += tenant.ports.Len() + tenant.rules.Len() + tenant.peerings.Len() + writes.ruleCount + writes.peeringCount
-		case client.OperationPeeringCreate, client.OperationPeeringRequest, client.OperationPeeringAccept, client.OperationPeeringDelete:
+		case apitypes.OperationPeeringCreate, apitypes.OperationPeeringRequest, apitypes.OperationPeeringAccept, apitypes.OperationPeeringDelete:
 			cost = cost.add(e.estimatePeering(tenant, operation))
 			writes.peeringCount++
-		case client.OperationPortCreate, client.OperationPortDelete, client.OperationPortMove, client.OperationPortUnbind,
-			client.OperationMigrationBegin, client.OperationMigrationComplete, client.OperationMigrationAbort:
+		case apitypes.OperationPortCreate, apitypes.OperationPortDelete, apitypes.OperationPortMove, apitypes.OperationPortUnbind,
+			apitypes.OperationMigrationBegin, apitypes.OperationMigrationComplete, apitypes.OperationMigrationAbort:
 			cost = cost.add(e.estimatePlacement(tenant, operation, &writes))
 		}
 		if e.byTenant != nil || index < len(operations)-1 { // A lone operation needs no map.
@@ -116,17 +116,17 @@ func (e *costEstimator) estimateTransaction(operations []client.Operation) (cost
 }
 
 // findTargetRule returns the rule that a rule_put or rule_delete names, or nil.
-func findTargetRule(tenant *tenantIndex, operation *client.Operation) *Rule {
-	if operation.Type == client.OperationRulePut && operation.Rule != nil {
+func findTargetRule(tenant *tenantIndex, operation *apitypes.Operation) *Rule {
+	if operation.Type == apitypes.OperationRulePut && operation.Rule != nil {
 		return collection.GetValue(&tenant.rules, operation.Rule.Name)
 	}
 	return collection.GetValue(&tenant.rules, operation.Name)
 }
 
 // mayAwaitEarlierVersions reports whether operation may call awaitTenantVersions. It records in writes whether a rule may move.
-func (e *costEstimator) mayAwaitEarlierVersions(tenant *tenantIndex, operation *client.Operation, writes *tenantWrites) bool {
-	if operation.Type != client.OperationRulePut && operation.Type != client.OperationRuleDelete {
-		return operation.Type == client.OperationNetworkDelete || operation.Type == client.OperationTenantDelete
+func (e *costEstimator) mayAwaitEarlierVersions(tenant *tenantIndex, operation *apitypes.Operation, writes *tenantWrites) bool {
+	if operation.Type != apitypes.OperationRulePut && operation.Type != apitypes.OperationRuleDelete {
+		return operation.Type == apitypes.OperationNetworkDelete || operation.Type == apitypes.OperationTenantDelete
 	}
 	rule := findTargetRule(tenant, operation)
 	if input := operation.Rule; input != nil {
@@ -141,7 +141,7 @@ func (e *costEstimator) mayAwaitEarlierVersions(tenant *tenantIndex, operation *
 	return writes.mayHaveMovedRule || rule != nil && e.state.getMovedVersionBound(rule) != 0
 }
 
-func getAddedTableSize(operation *client.Operation) (size int) {
+func getAddedTableSize(operation *apitypes.Operation) (size int) {
 	if rule := operation.Rule; rule != nil {
 		return record.RuleEntrySize + len(rule.Name) + len(rule.TargetGroup) + len(rule.RemoteGroup)
 	}
@@ -156,7 +156,7 @@ func getAddedTableSize(operation *client.Operation) (size int) {
 }
 
 // estimateStoredPort returns the cost of the lists that the port of operation already has. Each write encodes and indexes them again.
-func estimateStoredPort(tenant *tenantIndex, operation *client.Operation, writes *tenantWrites) (cost impliedCost) {
+func estimateStoredPort(tenant *tenantIndex, operation *apitypes.Operation, writes *tenantWrites) (cost impliedCost) {
 	const (
 		maxOrdinaryItemCount, maxOrdinarySize = 16, 512
 		encodingCount                         = 4 // The old and the new value, the table entry and its update.
@@ -164,9 +164,9 @@ func estimateStoredPort(tenant *tenantIndex, operation *client.Operation, writes
 	itemCount, size := writes.maxPortItemCount, writes.maxPortSize
 	if port, exists := tenant.ports.Get(operation.Name); exists {
 		itemCount += len(port.Groups) + len(port.Addresses)
-		size += getAddedTableSize(&client.Operation{Groups: port.Groups})
+		size += getAddedTableSize(&apitypes.Operation{Groups: port.Groups})
 	}
-	if operation.Type != client.OperationPortCreate && (itemCount > maxOrdinaryItemCount || size > maxOrdinarySize) {
+	if operation.Type != apitypes.OperationPortCreate && (itemCount > maxOrdinaryItemCount || size > maxOrdinarySize) {
 		cost = impliedCost{recordCount: itemCount / listItemsPerWrite, segmentSize: size * encodingCount}
 	}
 	writes.maxPortItemCount = max(writes.maxPortItemCount, countListItems(operation))
@@ -176,7 +176,7 @@ func estimateStoredPort(tenant *tenantIndex, operation *client.Operation, writes
 
 // countRulesOfDeletedPeers returns the rules that the conflict check of input suspends even if its transaction deletes no network.
 // For a tenant's token, the network of a former peer always exists.
-func (e *costEstimator) countRulesOfDeletedPeers(tenant *tenantIndex, input *client.Rule) int {
+func (e *costEstimator) countRulesOfDeletedPeers(tenant *tenantIndex, input *apitypes.Rule) int {
 	if e.actor.IsTenant() || input == nil {
 		return 0
 	}
@@ -184,7 +184,7 @@ func (e *costEstimator) countRulesOfDeletedPeers(tenant *tenantIndex, input *cli
 	if !exists || network.peerRuleCount <= maxScannedRuleCount {
 		return 0
 	}
-	rule := Rule{Priority: uint16(input.Priority), Egress: input.Direction == client.DirectionEgress, Allow: input.Action == client.ActionAllow}
+	rule := Rule{Priority: uint16(input.Priority), Egress: input.Direction == apitypes.DirectionEgress, Allow: input.Action == apitypes.ActionAllow}
 	key := [2]uint64{network.ID, uint64(rule.GetOppositeBucket())}
 	count, isCached := e.orphanCounts[key]
 	if !isCached {
@@ -199,20 +199,20 @@ func (e *costEstimator) countRulesOfDeletedPeers(tenant *tenantIndex, input *cli
 	return count
 }
 
-func (e *costEstimator) mayBeActivePeering(tenant *tenantIndex, operation *client.Operation) bool {
+func (e *costEstimator) mayBeActivePeering(tenant *tenantIndex, operation *apitypes.Operation) bool {
 	peerTenant, _, _ := strings.Cut(operation.B, "/")
 	incoming := collection.GetValue(&tenant.peerings, formatPeeringName(operation.B, operation.A))
 	outgoing := collection.GetValue(&tenant.peerings, formatPeeringName(operation.A, operation.B))
-	return operation.Type == client.OperationPeeringCreate || incoming != nil || outgoing != nil && outgoing.Active ||
+	return operation.Type == apitypes.OperationPeeringCreate || incoming != nil || outgoing != nil && outgoing.Active ||
 		e.byTenant[peerTenant].peeringCount > 0
 }
 
-func (e *costEstimator) estimatePeering(tenant *tenantIndex, operation *client.Operation) impliedCost {
+func (e *costEstimator) estimatePeering(tenant *tenantIndex, operation *apitypes.Operation) impliedCost {
 	if !e.mayBeActivePeering(tenant, operation) {
 		return impliedCost{}
 	}
 	cost := e.getSegmentCost(operation.A).add(e.getSegmentCost(operation.B))
-	if operation.Type == client.OperationPeeringDelete {
+	if operation.Type == apitypes.OperationPeeringDelete {
 		cost.segmentSize = 0
 	}
 	return cost
@@ -233,7 +233,7 @@ func (e *costEstimator) getSegmentCost(qualifiedName string) impliedCost {
 }
 
 // estimatePlacement takes an operation that may add a port to a host, or remove it from one.
-func (e *costEstimator) estimatePlacement(tenant *tenantIndex, operation *client.Operation, writes *tenantWrites) (cost impliedCost) {
+func (e *costEstimator) estimatePlacement(tenant *tenantIndex, operation *apitypes.Operation, writes *tenantWrites) (cost impliedCost) {
 	var network *networkIndex
 	destination := portLocation{networkName{tenant: operation.Tenant}, operation.Host}
 	if input := operation.Port; input != nil {

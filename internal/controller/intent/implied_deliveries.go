@@ -5,7 +5,7 @@ import (
 	"slices"
 	"strings"
 
-	"norvale.example/fabric/client"
+	"norvale.example/fabric/client/apitypes"
 	"norvale.example/fabric/internal/controller/intent/collection"
 )
 
@@ -14,10 +14,10 @@ const unknownNetworkPrefix = "/"
 
 // appendAffectedNetworks appends the networks that operation may affect. It omits the peers of a deleted network, and the former
 // network of a rule that an earlier operation has put, for which that operation was counted.
-func (e *costEstimator) appendAffectedNetworks(names []networkName, tenant *tenantIndex, operation *client.Operation) []networkName {
+func (e *costEstimator) appendAffectedNetworks(names []networkName, tenant *tenantIndex, operation *apitypes.Operation) []networkName {
 	addNetwork := func(name string) { names = append(names, networkName{operation.Tenant, name}) }
 	switch kind, _, _ := strings.Cut(operation.Type, "_"); {
-	case operation.Type == client.OperationPortCreate && operation.Port != nil:
+	case operation.Type == apitypes.OperationPortCreate && operation.Port != nil:
 		addNetwork(operation.Port.Network)
 		collection.SetMapValue(&e.createdPorts, [2]string{operation.Tenant, operation.Port.Name}, true)
 	case kind == "port" || kind == "migration":
@@ -33,7 +33,7 @@ func (e *costEstimator) appendAffectedNetworks(names []networkName, tenant *tena
 		if rule := findTargetRule(tenant, operation); rule != nil {
 			addNetwork(e.state.networksByID[rule.NetworkID].Name)
 		}
-	case operation.Type == client.OperationNetworkUpdate && operation.Network != nil:
+	case operation.Type == apitypes.OperationNetworkUpdate && operation.Network != nil:
 		addNetwork(operation.Network.Name)
 	case kind == "peering" && e.mayBeActivePeering(tenant, operation):
 		e.hasActivePeering = true

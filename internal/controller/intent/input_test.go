@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"norvale.example/fabric/client"
+	"norvale.example/fabric/client/apitypes"
 )
 
 func formatRulePut(name, action, fields string) string {
@@ -52,7 +52,7 @@ func TestStoredRuleWithOneBoundReadsWithBoth(t *testing.T) {
 		rule, err := f.GetRule(f.actor, "acme", name)
 		require.NoError(t, err)
 		require.Equal(t, expected, []*int{rule.PortMin, rule.PortMax})
-		_, err = f.Apply(&Command{Actor: f.actor, Operations: []client.Operation{newRuleOperation(&rule)}})
+		_, err = f.Apply(&Command{Actor: f.actor, Operations: []apitypes.Operation{newRuleOperation(&rule)}})
 		require.NoError(t, err)
 	}
 }
@@ -62,7 +62,7 @@ func TestRemoteGroupOfAnotherNetworkOfTheTenant(t *testing.T) {
 	f.commit(acmeToGlobex+"peering_create", formatRulePut("r", "deny", "remote_group: replicas")+", remote_network_name: db")
 	groups, _, err := f.ListGroups(f.actor, "acme", Page{Network: "db"})
 	require.NoError(t, err)
-	require.Equal(t, []client.Group{{Name: "replicas", Network: "db"}}, groups)
+	require.Equal(t, []apitypes.Group{{Name: "replicas", Network: "db"}}, groups)
 	f.commit(formatRulePut("own", "allow", "remote_group: replicas"))
 	f.expectRejection(CodeRuleConflict, formatRulePut("prefix", "allow", "remote_cidr: 10.0.1.0/30"))
 	f.expectRejection(CodeInvalid, formatRulePut("peer", "deny", "remote_group: app")+", remote_network_name: globex/web")
@@ -160,7 +160,7 @@ func TestTenantReadsButCannotChangePortLimits(t *testing.T) {
 	acme.expectRejection(CodeForbidden, `type: port_create, tenant: acme, port: {name: p2, network: web, `+limits+`}`)
 	acme.commit(update+limits, update+`ip: 10.0.0.7`, regroupPort)
 	f.commit(`type: port_move, tenant: acme, name: p1, host: h2`)
-	expected := client.PortLimits{BitsPerSecond: 1, PacketsPerSecond: 2, NewConnectionsPerSecond: 3, ConcurrentConnections: 4}
+	expected := apitypes.PortLimits{BitsPerSecond: 1, PacketsPerSecond: 2, NewConnectionsPerSecond: 3, ConcurrentConnections: 4}
 	require.Equal(t, &expected, acme.readPort("p1").Limits)
 
 	f.expectRejection(CodeInvalid, update+`limits: {packets_per_second: 1000000001}`)

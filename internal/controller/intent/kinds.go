@@ -9,7 +9,7 @@ import (
 	"github.com/tidwall/btree"
 	"google.golang.org/protobuf/encoding/protowire"
 
-	"norvale.example/fabric/client"
+	"norvale.example/fabric/client/apitypes"
 	"norvale.example/fabric/internal/controller/intent/collection"
 	"norvale.example/fabric/internal/controller/intent/record"
 	"norvale.example/fabric/internal/controller/intent/syntax"
@@ -42,8 +42,8 @@ type recordKind[R any] struct {
 	updateSharedIndexes func(s *State, previous, next *R)
 	// listOwned returns the records that the deletion of a tenant deletes before its networks.
 	listOwned   func(*tenantIndex) []*R
-	getUsage    func(*tenantIndex, client.Quota) (count, limit int)
-	addToPolicy func(s *State, viewer Actor, tenant *tenantIndex, policy *client.Policy)
+	getUsage    func(*tenantIndex, apitypes.Quota) (count, limit int)
+	addToPolicy func(s *State, viewer Actor, tenant *tenantIndex, policy *apitypes.Policy)
 }
 
 type recordIdentity struct {
@@ -64,7 +64,7 @@ type kindDescriptor interface {
 	decodeValue(encoded []byte) (any, error)
 	deleteOwned(t *transaction)
 	getQuotaUsage(tenant *tenantIndex) (count, limit int)
-	extendPolicy(s *State, viewer Actor, tenant *tenantIndex, policy *client.Policy)
+	extendPolicy(s *State, viewer Actor, tenant *tenantIndex, policy *apitypes.Policy)
 }
 
 // A recordWrite is one element of a transaction's undo log.
@@ -113,7 +113,7 @@ func (k *recordKind[R]) replaceVersion(record any, previous, next uint64) {
 }
 
 // checkPreconditions compares the operation's expectations with record, which is nil if it does not exist.
-func (k *recordKind[R]) checkPreconditions(t *transaction, operation *client.Operation, record *R) *Error {
+func (k *recordKind[R]) checkPreconditions(t *transaction, operation *apitypes.Operation, record *R) *Error {
 	identity := recordIdentity{name: getResourceName(operation)}
 	if record != nil {
 		identity = k.identify(t.State, record)
@@ -122,7 +122,7 @@ func (k *recordKind[R]) checkPreconditions(t *transaction, operation *client.Ope
 }
 
 // resolveTarget returns the record that operation.Name selects, if its preconditions hold.
-func (k *recordKind[R]) resolveTarget(t *transaction, operation *client.Operation, byName *btree.Map[string, *R]) (*R, *Error) {
+func (k *recordKind[R]) resolveTarget(t *transaction, operation *apitypes.Operation, byName *btree.Map[string, *R]) (*R, *Error) {
 	record, exists := byName.Get(operation.Name)
 	if !exists {
 		return nil, syntax.NewNotFoundError("name", k.name, operation.Name)
@@ -130,7 +130,7 @@ func (k *recordKind[R]) resolveTarget(t *transaction, operation *client.Operatio
 	return record, k.checkPreconditions(t, operation, record)
 }
 
-func (k *recordKind[R]) deleteTarget(t *transaction, operation *client.Operation, byName *btree.Map[string, *R]) *Error {
+func (k *recordKind[R]) deleteTarget(t *transaction, operation *apitypes.Operation, byName *btree.Map[string, *R]) *Error {
 	record, err := k.resolveTarget(t, operation, byName)
 	if err == nil {
 		k.write(t, record, nil)
@@ -209,7 +209,7 @@ func (k *recordKind[R]) getQuotaUsage(tenant *tenantIndex) (count, limit int) {
 	return k.getUsage(tenant, tenant.GetEffectiveQuota())
 }
 
-func (k *recordKind[R]) extendPolicy(s *State, viewer Actor, tenant *tenantIndex, policy *client.Policy) {
+func (k *recordKind[R]) extendPolicy(s *State, viewer Actor, tenant *tenantIndex, policy *apitypes.Policy) {
 	if k.addToPolicy != nil {
 		k.addToPolicy(s, viewer, tenant, policy)
 	}

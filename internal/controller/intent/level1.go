@@ -3,7 +3,7 @@ package intent
 import (
 	"cmp"
 
-	"norvale.example/fabric/client"
+	"norvale.example/fabric/client/apitypes"
 	"norvale.example/fabric/internal/controller/intent/syntax"
 )
 
@@ -20,7 +20,7 @@ func (t *transaction) ignoreAtLevel1(rejection *Error) *Error {
 
 // getAcceptedFields removes the fields that level 1 can decode but does not accept for an operation type.
 func (t *transaction) getAcceptedFields(operationType string, fields fieldSet) fieldSet {
-	if !t.HasLevel(Level2) && operationType == client.OperationHostDecommission {
+	if !t.HasLevel(Level2) && operationType == apitypes.OperationHostDecommission {
 		return fields &^ fieldTunnelAddress
 	}
 	return fields

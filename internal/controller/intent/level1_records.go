@@ -4,7 +4,7 @@ import (
 	"net/netip"
 	"time"
 
-	"norvale.example/fabric/client"
+	"norvale.example/fabric/client/apitypes"
 )
 
 // Snapshot format 1 is a gob stream of these types. Gob matches fields by name and silently skips the others, so no
@@ -30,12 +30,12 @@ type format1SpanInterval struct{ NetworkID, HostID, JoinedAt, LeftAt uint64 }
 
 type format1Quota struct{ MaxNetworks, MaxPorts, MaxRules, MaxPeerings, ChangesPerSecond int }
 
-func newFormat1Quota(q client.Quota) format1Quota {
+func newFormat1Quota(q apitypes.Quota) format1Quota {
 	return format1Quota{q.MaxNetworks, q.MaxPorts, q.MaxRules, q.MaxPeerings, q.ChangesPerSecond}
 }
 
-func (q format1Quota) toQuota() client.Quota {
-	return client.Quota{
+func (q format1Quota) toQuota() apitypes.Quota {
+	return apitypes.Quota{
 		MaxNetworks: q.MaxNetworks, MaxPorts: q.MaxPorts, MaxRules: q.MaxRules, MaxPeerings: q.MaxPeerings,
 		ChangesPerSecond: q.ChangesPerSecond,
 	}

@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"fmt"
 
-	"norvale.example/fabric/client"
+	"norvale.example/fabric/client/apitypes"
 	"norvale.example/fabric/internal/controller/intent/syntax"
 )
 
@@ -37,7 +37,7 @@ func (c *Command) CheckFeatureLevel(featureLevel int) error {
 	for index := range c.Operations {
 		operation := &c.Operations[index]
 		err := checkOperationLevel(operation, featureLevel)
-		if err == nil && operation.Type == client.OperationFeatureLevelSet && c.Actor.Role == client.RoleAdministrator {
+		if err == nil && operation.Type == apitypes.OperationFeatureLevelSet && c.Actor.Role == apitypes.RoleAdministrator {
 			err = c.checkRaise(operation, featureLevel)
 		}
 		if err != nil {
@@ -48,7 +48,7 @@ func (c *Command) CheckFeatureLevel(featureLevel int) error {
 	return nil
 }
 
-func checkOperationLevel(operation *client.Operation, featureLevel int) *Error {
+func checkOperationLevel(operation *apitypes.Operation, featureLevel int) *Error {
 	if level := operationDescriptors[operation.Type].level; level > featureLevel {
 		return newLevelError("type", operation.Type, level, featureLevel)
 	}
@@ -62,7 +62,7 @@ func checkOperationLevel(operation *client.Operation, featureLevel int) *Error {
 
 // checkRaise refuses a raise that Apply might reject. Its log entry would stop the previous release although the
 // level stayed.
-func (c *Command) checkRaise(operation *client.Operation, featureLevel int) *Error {
+func (c *Command) checkRaise(operation *apitypes.Operation, featureLevel int) *Error {
 	if err := validateFeatureLevel(operation.FeatureLevel, featureLevel, MaxFeatureLevel); err != nil {
 		return err
 	}
@@ -79,7 +79,7 @@ func validateFeatureLevel(level, minimum, maximum int) *Error {
 	return nil
 }
 
-func (t *transaction) setFeatureLevel(operation *client.Operation) *Error {
+func (t *transaction) setFeatureLevel(operation *apitypes.Operation) *Error {
 	// The range depends on the entry and not on this release, so that every release that decodes it has one result.
 	maximum := max(t.FeatureLevel(), int(t.command.getFormatVersion(t.FeatureLevel())))
 	if err := cmp.Or(
@@ -115,8 +115,8 @@ func (c *Command) getFormatVersion(featureLevel int) uint64 {
 		// The release that logged the command rejected a higher level. An entry of format 1 may raise to Level2.
 		maxLevel = max(Level2, int(c.loggedFormatVersion))
 	}
-	for index := 0; index < len(c.Operations) && featureLevel < maxLevel && c.Actor.Role == client.RoleAdministrator; index++ {
-		if operation := &c.Operations[index]; operation.Type == client.OperationFeatureLevelSet && operation.FeatureLevel <= maxLevel {
+	for index := 0; index < len(c.Operations) && featureLevel < maxLevel && c.Actor.Role == apitypes.RoleAdministrator; index++ {
+		if operation := &c.Operations[index]; operation.Type == apitypes.OperationFeatureLevelSet && operation.FeatureLevel <= maxLevel {
 			featureLevel = max(featureLevel, operation.FeatureLevel)
 		}
 	}

@@ -7,14 +7,14 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
-	"norvale.example/fabric/client"
+	"norvale.example/fabric/client/apitypes"
 	"norvale.example/fabric/internal/controller/intent/intenttest"
 	"norvale.example/fabric/internal/testutil"
 )
 
 const raiseLevel = `type: feature_level_set, feature_level: 2`
 
-var raiseOperations = []client.Operation{{Type: client.OperationFeatureLevelSet, FeatureLevel: Level2}}
+var raiseOperations = []apitypes.Operation{{Type: apitypes.OperationFeatureLevelSet, FeatureLevel: Level2}}
 
 func TestLevel1RefusesNewFieldsBeforeTheProposal(t *testing.T) {
 	f := newFixtureAtLevel(t, Level1)

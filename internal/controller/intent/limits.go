@@ -3,7 +3,7 @@ package intent
 import (
 	"cmp"
 
-	"norvale.example/fabric/client"
+	"norvale.example/fabric/client/apitypes"
 	"norvale.example/fabric/internal/controller/intent/syntax"
 )
 
@@ -15,7 +15,7 @@ const (
 
 // assignLimits replaces the limits of port unless limits is nil. A tenant may restate the current limits, so
 // that it can write back a port that it has read.
-func (t *transaction) assignLimits(field string, port *Port, limits *client.PortLimits) *Error {
+func (t *transaction) assignLimits(field string, port *Port, limits *apitypes.PortLimits) *Error {
 	if limits == nil || *limits == port.Limits {
 		return nil
 	}

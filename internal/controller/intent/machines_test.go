@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"norvale.example/fabric/client"
+	"norvale.example/fabric/client/apitypes"
 )
 
 // A machineFixture is a state with the host "host" at 192.0.2.1.
@@ -20,19 +20,19 @@ type machineFixture struct {
 
 func newMachineFixture(t *testing.T, level int) *machineFixture {
 	f := &machineFixture{State: NewStateAtLevel(level), t: t}
-	require.NoError(t, f.execute(client.Operation{Type: client.OperationHostEnroll, Name: "host", TunnelAddress: "192.0.2.1"}))
+	require.NoError(t, f.execute(apitypes.Operation{Type: apitypes.OperationHostEnroll, Name: "host", TunnelAddress: "192.0.2.1"}))
 	f.machine = f.FindHost("host").GetMachine()
 	return f
 }
 
-func (f *machineFixture) execute(operations ...client.Operation) error {
+func (f *machineFixture) execute(operations ...apitypes.Operation) error {
 	_, err := f.Apply(&Command{Actor: SystemActor, Operations: operations})
 	return err
 }
 
 func (f *machineFixture) decommission(name, address string) error {
-	return f.execute(client.Operation{Type: client.OperationHostFence, Name: name},
-		client.Operation{Type: client.OperationHostDecommission, Name: name, TunnelAddress: address})
+	return f.execute(apitypes.Operation{Type: apitypes.OperationHostFence, Name: name},
+		apitypes.Operation{Type: apitypes.OperationHostDecommission, Name: name, TunnelAddress: address})
 }
 
 // observe passes the observation through the log's encoding.
@@ -58,12 +58,12 @@ func (f *machineFixture) getMachineAtPort(port uint16) Machine {
 }
 
 func TestNewTunnelAddressNeedsADeclaration(t *testing.T) {
-	for _, operationType := range []string{client.OperationHostEnroll, client.OperationHostUpdate} {
-		change := client.Operation{Type: operationType, Name: "host", TunnelAddress: "192.0.2.1:7000"}
+	for _, operationType := range []string{apitypes.OperationHostEnroll, apitypes.OperationHostUpdate} {
+		change := apitypes.Operation{Type: operationType, Name: "host", TunnelAddress: "192.0.2.1:7000"}
 		require.NoError(t, newMachineFixture(t, Level1).execute(change))
 		f := newMachineFixture(t, Level2)
 		require.ErrorContains(t, f.execute(change), "former_machine_stopped")
-		require.NoError(t, f.execute(client.Operation{Type: operationType, Name: "host", TunnelAddress: "192.0.2.1:6081"}))
+		require.NoError(t, f.execute(apitypes.Operation{Type: operationType, Name: "host", TunnelAddress: "192.0.2.1:6081"}))
 		require.Empty(t, f.metadata.Machines.tombstones)
 	}
 }
@@ -71,8 +71,8 @@ func TestNewTunnelAddressNeedsADeclaration(t *testing.T) {
 func TestOnlyAnUnregisteredMachineWithAnOlderTableIsRetired(t *testing.T) {
 	f := newMachineFixture(t, Level2)
 	move := func(address string) error {
-		return f.execute(client.Operation{
-			Type: client.OperationHostUpdate, Name: "host", TunnelAddress: address, FormerMachineStopped: true,
+		return f.execute(apitypes.Operation{
+			Type: apitypes.OperationHostUpdate, Name: "host", TunnelAddress: address, FormerMachineStopped: true,
 		})
 	}
 	require.ErrorContains(t, move(""), "requires")
@@ -87,8 +87,8 @@ func TestOnlyAnUnregisteredMachineWithAnOlderTableIsRetired(t *testing.T) {
 func TestRejectedTransactionLeavesTombstonesAndMachineFaults(t *testing.T) {
 	f := newMachineFixture(t, Level2)
 	fault := f.addMachineFault(f.machine, ReasonDuplicate)
-	move := client.Operation{Type: client.OperationHostUpdate, Name: "host", TunnelAddress: "192.0.2.2", FormerMachineStopped: true}
-	require.Error(t, f.execute(move, client.Operation{Type: client.OperationHostFence, Name: "absent"}))
+	move := apitypes.Operation{Type: apitypes.OperationHostUpdate, Name: "host", TunnelAddress: "192.0.2.2", FormerMachineStopped: true}
+	require.Error(t, f.execute(move, apitypes.Operation{Type: apitypes.OperationHostFence, Name: "absent"}))
 	require.Empty(t, f.metadata.Machines.tombstones)
 	require.Equal(t, []MachineFault{fault}, f.ListMachineFaults())
 }
@@ -96,9 +96,9 @@ func TestRejectedTransactionLeavesTombstonesAndMachineFaults(t *testing.T) {
 func TestEnrollmentEndsADuplicateAndOnlyARestoreEndsADivergence(t *testing.T) {
 	f := newMachineFixture(t, Level2)
 	duplicate, diverged := f.addMachineFault(f.machine, ReasonDuplicate), f.addMachineFault(f.machine, ReasonDiverged)
-	require.NoError(t, f.execute(client.Operation{Type: client.OperationHostUpdate, Name: "host", Rack: "rack"}))
+	require.NoError(t, f.execute(apitypes.Operation{Type: apitypes.OperationHostUpdate, Name: "host", Rack: "rack"}))
 	require.Equal(t, []MachineFault{duplicate, diverged}, f.ListMachineFaults())
-	require.NoError(t, f.execute(client.Operation{Type: client.OperationHostEnroll, Name: "host"}))
+	require.NoError(t, f.execute(apitypes.Operation{Type: apitypes.OperationHostEnroll, Name: "host"}))
 	f.observe(Observation{MachineFaults: []MachineFault{duplicate, diverged}}) // A delayed proposal.
 	require.Equal(t, []MachineFault{diverged}, f.ListMachineFaults())
 	f.AdvanceForRestore(time.Unix(1, 0))
@@ -164,7 +164,7 @@ func TestMachineThatIsDeclaredStoppedIsNoLongerUnregistered(t *testing.T) {
 		f := newMachineFixture(t, level)
 		f.addMachineFault(f.getMachineAtPort(7000), ReasonUnregistered)
 		for _, address := range []string{"192.0.2.1:7000", "192.0.2.3"} {
-			require.NoError(t, f.execute(client.Operation{Type: client.OperationHostUpdate, Name: "host", TunnelAddress: address, FormerMachineStopped: true}))
+			require.NoError(t, f.execute(apitypes.Operation{Type: apitypes.OperationHostUpdate, Name: "host", TunnelAddress: address, FormerMachineStopped: true}))
 		}
 		require.Len(t, f.ListMachineFaults(), expectedMachineFaultCount)
 	}
@@ -176,7 +176,7 @@ func (f *machineFixture) addUnregisteredMachine(name string) {
 }
 
 func TestFencedUnregisteredMachineEnrollsFenced(t *testing.T) {
-	const fence, unfence = client.OperationHostFence, client.OperationHostUnfence
+	const fence, unfence = apitypes.OperationHostFence, apitypes.OperationHostUnfence
 	for _, test := range []struct {
 		level          int
 		operationTypes []string
@@ -193,16 +193,16 @@ func TestFencedUnregisteredMachineEnrollsFenced(t *testing.T) {
 		f := newMachineFixture(t, test.level)
 		f.addUnregisteredMachine("unknown-99")
 		for _, operationType := range test.operationTypes {
-			require.NoError(t, f.execute(client.Operation{Type: operationType, Name: "unknown-99"}))
+			require.NoError(t, f.execute(apitypes.Operation{Type: operationType, Name: "unknown-99"}))
 		}
-		require.Error(t, f.execute(client.Operation{Type: unfence, Name: "unknown-99"}, client.Operation{Type: fence, Name: "absent"}))
+		require.Error(t, f.execute(apitypes.Operation{Type: unfence, Name: "unknown-99"}, apitypes.Operation{Type: fence, Name: "absent"}))
 		f.addUnregisteredMachine("late")
 		var buffer bytes.Buffer
 		require.NoError(t, f.Snapshot().Encode(&buffer))
 		var err error
 		f.State, err = DecodeSnapshot(&buffer)
 		require.NoError(t, err)
-		require.NoError(t, f.execute(client.Operation{Type: client.OperationHostEnroll, Name: test.name, TunnelAddress: test.address}))
+		require.NoError(t, f.execute(apitypes.Operation{Type: apitypes.OperationHostEnroll, Name: test.name, TunnelAddress: test.address}))
 		require.Equal(t, test.expectedFenced, f.FindHost(test.name).Fenced, "%+v", test)
 	}
 }
@@ -211,9 +211,9 @@ func TestDecommissioningAnUnregisteredMachineDeletesItsJoinTokens(t *testing.T) 
 	for level, expectedTokenCount := range map[int]int{Level2: 2, Level3: 1} {
 		f := newMachineFixture(t, level)
 		for _, name := range []string{"host", "late"} {
-			token := client.Token{Name: name, Role: client.RoleJoin, Host: name, SecretHash: client.HashTokenSecret(name)}
+			token := apitypes.Token{Name: name, Role: apitypes.RoleJoin, Host: name, SecretHash: apitypes.HashTokenSecret(name)}
 			token.ExpiresAt = time.Unix(1_800_000_000, 0)
-			require.NoError(t, f.execute(client.Operation{Type: client.OperationTokenCreate, Token: &token}))
+			require.NoError(t, f.execute(apitypes.Operation{Type: apitypes.OperationTokenCreate, Token: &token}))
 		}
 		f.addUnregisteredMachine("late")
 		f.addMachineFault(f.getMachineAtPort(7000), ReasonUnregistered)
@@ -242,7 +242,7 @@ func TestLatestInstallationSurvivesDelayedObservationsAndSnapshots(t *testing.T)
 }
 
 func TestOperationOnAnUnregisteredMachineChecksItsPreconditions(t *testing.T) {
-	for _, operationType := range []string{client.OperationHostFence, client.OperationHostUnfence, client.OperationHostDecommission} {
+	for _, operationType := range []string{apitypes.OperationHostFence, apitypes.OperationHostUnfence, apitypes.OperationHostDecommission} {
 		t.Run(operationType, func(t *testing.T) {
 			f := newMachineFixture(t, Level3)
 			fault := MachineFault{
@@ -251,7 +251,7 @@ func TestOperationOnAnUnregisteredMachineChecksItsPreconditions(t *testing.T) {
 			}
 			f.observe(Observation{MachineFaults: []MachineFault{fault}})
 			executeOperation := func(id, version uint64) error {
-				return f.execute(client.Operation{Type: operationType, Name: "late", ExpectedID: &id, ExpectedVersion: &version})
+				return f.execute(apitypes.Operation{Type: operationType, Name: "late", ExpectedID: &id, ExpectedVersion: &version})
 			}
 			require.ErrorContains(t, executeOperation(fault.HostID+1, fault.Version), "but expected_id is")
 			require.ErrorContains(t, executeOperation(fault.HostID, fault.Version+1), "but expected_version is")

@@ -5,7 +5,7 @@ import (
 	"iter"
 	"net/netip"
 
-	"norvale.example/fabric/client"
+	"norvale.example/fabric/client/apitypes"
 	"norvale.example/fabric/internal/controller/intent/collection"
 	"norvale.example/fabric/internal/controller/intent/record"
 	"norvale.example/fabric/internal/controller/intent/syntax"
@@ -34,10 +34,10 @@ var networkKind = &recordKind[Network]{
 	markChanged: func(t *transaction, previous, next *Network) {
 		t.markNetworkAffected(cmp.Or(previous, next).ID)
 	},
-	getUsage: func(tenant *tenantIndex, quota client.Quota) (int, int) {
+	getUsage: func(tenant *tenantIndex, quota apitypes.Quota) (int, int) {
 		return tenant.networks.Len(), quota.MaxNetworks
 	},
-	addToPolicy: func(s *State, _ Actor, tenant *tenantIndex, policy *client.Policy) {
+	addToPolicy: func(s *State, _ Actor, tenant *tenantIndex, policy *apitypes.Policy) {
 		policy.Networks = listAll(&tenant.networks, s.formatNetwork)
 	},
 }
@@ -50,14 +50,14 @@ func (t *tenantIndex) resolveNetwork(field, name string) (*networkIndex, *Error)
 	return network, nil
 }
 
-func (t *transaction) createNetwork(operation *client.Operation) *Error {
+func (t *transaction) createNetwork(operation *apitypes.Operation) *Error {
 	if err := cmp.Or(t.checkTenant(operation), t.checkDeletedNetworks()); err != nil {
 		return err
 	}
 	return t.addNetwork("network", operation.Network)
 }
 
-func (t *transaction) addNetwork(field string, input *client.Network) *Error {
+func (t *transaction) addNetwork(field string, input *apitypes.Network) *Error {
 	cidr, cidrError := syntax.ParseCIDR(field+".cidr", input.CIDR)
 	network := &Network{ID: t.allocateID(), Version: t.version, TenantID: t.tenant.ID, Name: input.Name, CIDRs: []netip.Prefix{cidr}}
 	if err := cmp.Or(syntax.ValidateName(field+".name", input.Name), cidrError, t.setNetworkOptions(field, network, input)); err != nil {
@@ -76,7 +76,7 @@ func (t *transaction) addNetwork(field string, input *client.Network) *Error {
 	return nil
 }
 
-func (t *transaction) setNetworkOptions(field string, network *Network, input *client.Network) (err *Error) {
+func (t *transaction) setNetworkOptions(field string, network *Network, input *apitypes.Network) (err *Error) {
 	if input.MTU != 0 {
 		if err := syntax.ValidateRange(field+".mtu", input.MTU, minMTU, maxMTU); err != nil {
 			return err
@@ -87,7 +87,7 @@ func (t *transaction) setNetworkOptions(field string, network *Network, input *c
 	return cmp.Or(err, t.ignoreAtLevel1(validateServerAddresses(field+".dns_servers", network.DNSServers...)))
 }
 
-func (t *transaction) updateNetwork(operation *client.Operation) *Error {
+func (t *transaction) updateNetwork(operation *apitypes.Operation) *Error {
 	input := operation.Network
 	network, err := t.tenant.resolveNetwork("network.name", input.Name)
 	if err != nil {
@@ -111,7 +111,7 @@ func (t *transaction) updateNetwork(operation *client.Operation) *Error {
 	return nil
 }
 
-func (t *transaction) deleteNetwork(operation *client.Operation) *Error {
+func (t *transaction) deleteNetwork(operation *apitypes.Operation) *Error {
 	network, err := t.tenant.resolveNetwork("name", operation.Name)
 	if err != nil {
 		return err
@@ -131,7 +131,7 @@ func (t *transaction) deleteNetwork(operation *client.Operation) *Error {
 func (t *transaction) removeNetwork(network *networkIndex) {
 	for _, peering := range network.peerings.Values() {
 		if peering.Active || peering.AID == network.ID {
-			t.writePeering(client.OperationPeeringDelete, peering, nil)
+			t.writePeering(apitypes.OperationPeeringDelete, peering, nil)
 			continue
 		}
 		// The requester must not observe the deletion of the request's target.

@@ -1,7 +1,7 @@
 package intent
 
 import (
-	"norvale.example/fabric/client"
+	"norvale.example/fabric/client/apitypes"
 	"norvale.example/fabric/internal/controller/intent/history"
 	"norvale.example/fabric/internal/controller/intent/syntax"
 )
@@ -9,100 +9,100 @@ import (
 // An operationDescriptor defines one type of operation.
 type operationDescriptor struct {
 	level              int // The feature level that introduced it.
-	execute            func(*transaction, *client.Operation) *Error
+	execute            func(*transaction, *apitypes.Operation) *Error
 	role               string // A role that may execute it in addition to administrators.
 	required, optional fieldSet
 	hasNoPreconditions bool // Otherwise preconditionFields are optional.
 	// validateFromLevel2, if set, rejects input that feature level 1 accepts.
-	validateFromLevel2 func(*client.Operation) *Error
+	validateFromLevel2 func(*apitypes.Operation) *Error
 }
 
 var operationDescriptors = func() map[string]operationDescriptor {
-	const tenant = client.RoleTenant
+	const tenant = apitypes.RoleTenant
 	type t = *transaction
 	return map[string]operationDescriptor{
-		client.OperationTenantCreate: {
+		apitypes.OperationTenantCreate: {
 			level: Level1, execute: t.createTenant, required: fieldTenant, optional: fieldNetworks | fieldQuota | fieldMaxTableBytes,
 		},
-		client.OperationTenantUpdate: {
+		apitypes.OperationTenantUpdate: {
 			level: Level1, execute: t.updateTenant, required: fieldTenant | fieldQuota, optional: fieldMaxTableBytes | fieldUpdateFields,
 		},
-		client.OperationTenantCheck:  {level: Level1, execute: t.checkTenant, role: tenant, required: fieldTenant},
-		client.OperationTenantDelete: {level: Level1, execute: t.deleteTenant, required: fieldTenant},
+		apitypes.OperationTenantCheck:  {level: Level1, execute: t.checkTenant, role: tenant, required: fieldTenant},
+		apitypes.OperationTenantDelete: {level: Level1, execute: t.deleteTenant, required: fieldTenant},
 
-		client.OperationNetworkCreate: {level: Level1, execute: t.createNetwork, role: tenant, required: fieldTenant | fieldNetwork},
-		client.OperationNetworkUpdate: {
+		apitypes.OperationNetworkCreate: {level: Level1, execute: t.createNetwork, role: tenant, required: fieldTenant | fieldNetwork},
+		apitypes.OperationNetworkUpdate: {
 			level: Level1, execute: t.updateNetwork, role: tenant, required: fieldTenant | fieldNetwork, optional: fieldUpdateFields,
 		},
-		client.OperationNetworkDelete: {level: Level1, execute: t.deleteNetwork, role: tenant, required: resourceFields},
+		apitypes.OperationNetworkDelete: {level: Level1, execute: t.deleteNetwork, role: tenant, required: resourceFields},
 
-		client.OperationPortCreate: {
+		apitypes.OperationPortCreate: {
 			level: Level1, execute: t.createPort, role: tenant, required: fieldTenant | fieldPort, optional: fieldPortLimits,
 		},
-		client.OperationPortDelete: {level: Level1, execute: t.deletePort, role: tenant, required: resourceFields},
-		client.OperationPortRegroup: {
+		apitypes.OperationPortDelete: {level: Level1, execute: t.deletePort, role: tenant, required: resourceFields},
+		apitypes.OperationPortRegroup: {
 			level: Level1, execute: editPort(t.regroupPort), role: tenant, required: resourceFields,
 			validateFromLevel2: validateGroupsPresent,
 			optional:           fieldGroups,
 		},
-		client.OperationPortUpdate: {
+		apitypes.OperationPortUpdate: {
 			level: Level1, execute: editPort(t.updatePort), role: tenant, required: resourceFields,
 			optional: fieldMAC | fieldIP | fieldAdditionalIPs | fieldDisabled | fieldLimits | fieldUpdateFields,
 		},
-		client.OperationPortMove:          {level: Level1, execute: editPort(t.movePort), required: resourceFields | fieldHost},
-		client.OperationPortUnbind:        {level: Level1, execute: editPort(t.movePort), required: resourceFields},
-		client.OperationMigrationBegin:    {level: Level1, execute: editPort(t.beginMigration), required: resourceFields | fieldHost},
-		client.OperationMigrationComplete: {level: Level1, execute: editPort(t.endMigration), required: resourceFields},
-		client.OperationMigrationAbort:    {level: Level1, execute: editPort(t.endMigration), required: resourceFields},
+		apitypes.OperationPortMove:          {level: Level1, execute: editPort(t.movePort), required: resourceFields | fieldHost},
+		apitypes.OperationPortUnbind:        {level: Level1, execute: editPort(t.movePort), required: resourceFields},
+		apitypes.OperationMigrationBegin:    {level: Level1, execute: editPort(t.beginMigration), required: resourceFields | fieldHost},
+		apitypes.OperationMigrationComplete: {level: Level1, execute: editPort(t.endMigration), required: resourceFields},
+		apitypes.OperationMigrationAbort:    {level: Level1, execute: editPort(t.endMigration), required: resourceFields},
 
-		client.OperationRulePut: {
+		apitypes.OperationRulePut: {
 			level: Level1, execute: t.putRule, role: tenant, required: fieldTenant | fieldRule, validateFromLevel2: validatePortBounds,
 			optional: fieldRemoteNetworkName,
 		},
-		client.OperationRuleDelete: {level: Level1, execute: t.deleteRule, role: tenant, required: resourceFields},
+		apitypes.OperationRuleDelete: {level: Level1, execute: t.deleteRule, role: tenant, required: resourceFields},
 
-		client.OperationPeeringCreate:  {level: Level1, execute: t.createPeering, role: tenant, required: peeringFields},
-		client.OperationPeeringRequest: {level: Level1, execute: t.requestPeering, role: tenant, required: peeringFields},
-		client.OperationPeeringAccept:  {level: Level1, execute: t.acceptPeering, role: tenant, required: peeringFields},
-		client.OperationPeeringDelete:  {level: Level1, execute: t.deletePeering, role: tenant, required: peeringFields},
+		apitypes.OperationPeeringCreate:  {level: Level1, execute: t.createPeering, role: tenant, required: peeringFields},
+		apitypes.OperationPeeringRequest: {level: Level1, execute: t.requestPeering, role: tenant, required: peeringFields},
+		apitypes.OperationPeeringAccept:  {level: Level1, execute: t.acceptPeering, role: tenant, required: peeringFields},
+		apitypes.OperationPeeringDelete:  {level: Level1, execute: t.deletePeering, role: tenant, required: peeringFields},
 
-		client.OperationHostCreate: {
+		apitypes.OperationHostCreate: {
 			level: Level1, execute: t.createHost, required: fieldName | fieldTunnelAddress, validateFromLevel2: validateTunnel,
 			optional: fieldRack,
 		},
-		client.OperationHostEnroll: {
-			level: Level1, execute: t.enrollHost, role: client.RoleJoin, required: fieldName, hasNoPreconditions: true,
+		apitypes.OperationHostEnroll: {
+			level: Level1, execute: t.enrollHost, role: apitypes.RoleJoin, required: fieldName, hasNoPreconditions: true,
 			validateFromLevel2: validateTunnel,
 			optional:           fieldRack | fieldTunnelAddress,
 		},
-		client.OperationHostUpdate: {
+		apitypes.OperationHostUpdate: {
 			level: Level1, execute: t.updateHost, required: fieldName, validateFromLevel2: validateTunnel,
 			optional: fieldRack | fieldTunnelAddress | fieldFormerMachineStopped | fieldPrivilegedTunnelPort | fieldTunnelMTU,
 		},
-		client.OperationHostFence:   {level: Level1, execute: t.setHostFence, required: fieldName},
-		client.OperationHostUnfence: {level: Level1, execute: t.setHostFence, required: fieldName},
-		client.OperationHostDecommission: {
+		apitypes.OperationHostFence:   {level: Level1, execute: t.setHostFence, required: fieldName},
+		apitypes.OperationHostUnfence: {level: Level1, execute: t.setHostFence, required: fieldName},
+		apitypes.OperationHostDecommission: {
 			level: Level1, execute: t.decommissionHost, required: fieldName, optional: fieldTunnelAddress,
 		},
 
-		client.OperationTokenCreate: {level: Level1, execute: t.createToken, required: fieldToken, hasNoPreconditions: true},
-		client.OperationTokenDelete: {level: Level1, execute: t.deleteToken, required: fieldName},
+		apitypes.OperationTokenCreate: {level: Level1, execute: t.createToken, required: fieldToken, hasNoPreconditions: true},
+		apitypes.OperationTokenDelete: {level: Level1, execute: t.deleteToken, required: fieldName},
 
-		client.OperationFeatureLevelSet: {
+		apitypes.OperationFeatureLevelSet: {
 			level: Level1, execute: t.setFeatureLevel, required: fieldFeatureLevel, hasNoPreconditions: true,
 		},
-		client.OperationRestoreConfirm: {
+		apitypes.OperationRestoreConfirm: {
 			level: Level1, execute: t.releaseRestore, optional: fieldDisconnectPorts, hasNoPreconditions: true,
 		},
-		client.OperationRestoreRelease: {
+		apitypes.OperationRestoreRelease: {
 			level: Level2, execute: t.releaseRestore, optional: fieldDisconnectPorts, hasNoPreconditions: true,
 		},
 	}
 }()
 
 // checkOperation authorizes an operation and checks its set of fields.
-func (t *transaction) checkOperation(operation *client.Operation, descriptor *operationDescriptor) *Error {
-	if t.actor.Role != client.RoleAdministrator && (descriptor.role == "" || t.actor.Role != descriptor.role) {
+func (t *transaction) checkOperation(operation *apitypes.Operation, descriptor *operationDescriptor) *Error {
+	if t.actor.Role != apitypes.RoleAdministrator && (descriptor.role == "" || t.actor.Role != descriptor.role) {
 		return syntax.NewError(CodeForbidden, "type", "role %q may not execute %s", t.actor.Role, operation.Type)
 	}
 	present := listPresentFields(operation)
@@ -120,7 +120,7 @@ func (t *transaction) checkOperation(operation *client.Operation, descriptor *op
 }
 
 // executeOperation checks an operation, resolves its tenant and executes it.
-func (t *transaction) executeOperation(operation *client.Operation) *Error {
+func (t *transaction) executeOperation(operation *apitypes.Operation) *Error {
 	descriptor, exists := operationDescriptors[operation.Type]
 	if !exists {
 		return syntax.NewError(CodeInvalid, "type", "unknown operation type %.256q", operation.Type)
@@ -129,7 +129,7 @@ func (t *transaction) executeOperation(operation *client.Operation) *Error {
 		return err
 	}
 	t.tenant = nil
-	if operation.Tenant != "" && operation.Type != client.OperationTenantCreate {
+	if operation.Tenant != "" && operation.Type != apitypes.OperationTenantCreate {
 		tenant, err := t.resolveTenant(t.actor, operation.Tenant)
 		if err != nil {
 			return err
@@ -147,7 +147,7 @@ func (t *transaction) executeOperation(operation *client.Operation) *Error {
 	t.addSummary(t.tenant, history.Summary{OperationType: operation.Type, Name: getResourceName(operation)})
 	switch {
 	case t.tenant == nil:
-	case operation.Type == client.OperationTenantCheck:
+	case operation.Type == apitypes.OperationTenantCheck:
 		t.notifiedTenantIDs = append(t.notifiedTenantIDs, t.tenant.ID)
 	default:
 		t.writtenTenantIDs = append(t.writtenTenantIDs, t.tenant.ID)
@@ -155,7 +155,7 @@ func (t *transaction) executeOperation(operation *client.Operation) *Error {
 	return nil
 }
 
-func getResourceName(operation *client.Operation) string {
+func getResourceName(operation *apitypes.Operation) string {
 	switch {
 	case operation.Network != nil:
 		return operation.Network.Name

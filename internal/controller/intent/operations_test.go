@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"norvale.example/fabric/client"
+	"norvale.example/fabric/client/apitypes"
 )
 
 func TestRejectionNamesOperationAndField(t *testing.T) {
@@ -93,8 +93,8 @@ func TestRejectionNamesOperationAndField(t *testing.T) {
 }
 
 func TestFieldSetCoversEveryOperationField(t *testing.T) {
-	for _, field := range reflect.VisibleFields(reflect.TypeFor[client.Operation]())[1:] {
-		var operation client.Operation
+	for _, field := range reflect.VisibleFields(reflect.TypeFor[apitypes.Operation]())[1:] {
+		var operation apitypes.Operation
 		switch value := reflect.ValueOf(&operation).Elem().FieldByIndex(field.Index); value.Kind() {
 		case reflect.String:
 			value.SetString("x")
@@ -232,8 +232,8 @@ func TestListsArePagedByName(t *testing.T) {
 	}
 	groups, _, err := f.ListGroups(f.actor, "acme", Page{})
 	require.NoError(t, err)
-	require.Equal(t, []client.Group{{Name: "app", Network: "db"}, {Name: "app", Network: "web", PortCount: 2}}, groups)
+	require.Equal(t, []apitypes.Group{{Name: "app", Network: "db"}, {Name: "app", Network: "web", PortCount: 2}}, groups)
 	hostPorts, _, err := f.ListHostPorts(f.actor, "h1", Page{After: "acme/p1"})
 	require.NoError(t, err)
-	require.Equal(t, []client.HostPort{{Tenant: "acme", Port: f.readPort("p2")}}, hostPorts)
+	require.Equal(t, []apitypes.HostPort{{Tenant: "acme", Port: f.readPort("p2")}}, hostPorts)
 }

@@ -7,15 +7,15 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"norvale.example/fabric/client"
+	"norvale.example/fabric/client/apitypes"
 )
 
-func newRuleOperation(rule *client.Rule) client.Operation {
-	return client.Operation{Type: client.OperationRulePut, Tenant: "acme", Rule: rule}
+func newRuleOperation(rule *apitypes.Rule) apitypes.Operation {
+	return apitypes.Operation{Type: apitypes.OperationRulePut, Tenant: "acme", Rule: rule}
 }
 
 // generateNarrowRule returns a rule that overlaps few others, although any field can be a wildcard.
-func generateNarrowRule(random *rand.Rand, name string, ownID, otherID uint64) *client.Rule {
+func generateNarrowRule(random *rand.Rand, name string, ownID, otherID uint64) *apitypes.Rule {
 	rule := generateSmallRule(random, name, ownID, otherID)
 	if random.IntN(100) > 0 {
 		rule.Protocol, rule.PortMin = chooseValue(random, "tcp", "udp"), new(1+random.IntN(600))
@@ -50,9 +50,9 @@ func TestConflictIndexEqualsScan(t *testing.T) {
 		deletesNetwork := random.IntN(5) == 0
 		if deletesNetwork {
 			command.Operations = append(command.Operations,
-				client.Operation{Type: client.OperationNetworkDelete, Tenant: "acme", Name: "db"},
-				client.Operation{
-					Type: client.OperationNetworkCreate, Tenant: "acme", Network: &client.Network{Name: "db", CIDR: "10.0.1.0/29"},
+				apitypes.Operation{Type: apitypes.OperationNetworkDelete, Tenant: "acme", Name: "db"},
+				apitypes.Operation{
+					Type: apitypes.OperationNetworkCreate, Tenant: "acme", Network: &apitypes.Network{Name: "db", CIDR: "10.0.1.0/29"},
 				})
 		}
 		transaction := f.beginTransaction(command)

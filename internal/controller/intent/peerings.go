@@ -5,7 +5,7 @@ import (
 	"iter"
 	"strings"
 
-	"norvale.example/fabric/client"
+	"norvale.example/fabric/client/apitypes"
 	"norvale.example/fabric/internal/controller/intent/collection"
 	"norvale.example/fabric/internal/controller/intent/history"
 	"norvale.example/fabric/internal/controller/intent/record"
@@ -30,10 +30,10 @@ var peeringKind = &recordKind[Peering]{
 	getVersionFields:    func(peering *Peering) [2]*uint64 { return [2]*uint64{&peering.Version} },
 	updateSharedIndexes: (*State).storePeering,
 	markChanged:         (*transaction).markPeeringChanged,
-	getUsage: func(tenant *tenantIndex, quota client.Quota) (int, int) {
+	getUsage: func(tenant *tenantIndex, quota apitypes.Quota) (int, int) {
 		return tenant.initiatedPeeringCount, quota.MaxPeerings
 	},
-	addToPolicy: func(s *State, _ Actor, tenant *tenantIndex, policy *client.Policy) {
+	addToPolicy: func(s *State, _ Actor, tenant *tenantIndex, policy *apitypes.Policy) {
 		policy.Peerings = listAll(&tenant.peerings, s.formatPeering)
 	},
 }
@@ -95,7 +95,7 @@ func splitNetworkName(field, qualifiedName string) (tenant, network string, err 
 	return tenant, network, nil
 }
 
-func (t *transaction) resolvePeeringSides(operation *client.Operation) (*peeringSides, *Error) {
+func (t *transaction) resolvePeeringSides(operation *apitypes.Operation) (*peeringSides, *Error) {
 	aTenant, aNetwork, aError := splitNetworkName("a", operation.A)
 	bTenant, bNetwork, bError := splitNetworkName("b", operation.B)
 	if err := cmp.Or(aError, bError); err != nil {
@@ -121,13 +121,13 @@ func (t *transaction) resolvePeeringSides(operation *client.Operation) (*peering
 	} else if owner, exists := t.tenantsByName.Get(bTenant); exists {
 		sides.b = collection.GetValue(&owner.networks, bNetwork)
 	}
-	if sides.isActive() && operation.Type != client.OperationPeeringDelete {
+	if sides.isActive() && operation.Type != apitypes.OperationPeeringDelete {
 		return nil, syntax.NewError(CodeAlreadyExists, "b", "networks %q and %q are already peered", operation.A, operation.B)
 	}
 	return sides, nil
 }
 
-func (t *transaction) createPeering(operation *client.Operation) *Error {
+func (t *transaction) createPeering(operation *apitypes.Operation) *Error {
 	sides, err := t.resolvePeeringSides(operation)
 	if err := cmp.Or(t.checkTenant(operation), err); err != nil {
 		return err
@@ -145,13 +145,13 @@ func (t *transaction) createPeering(operation *client.Operation) *Error {
 }
 
 // requestPeering replaces an earlier request, which binds it to the network that now has the name b.
-func (t *transaction) requestPeering(operation *client.Operation) *Error {
+func (t *transaction) requestPeering(operation *apitypes.Operation) *Error {
 	sides, err := t.resolvePeeringSides(operation)
 	if err := cmp.Or(t.checkTenant(operation), err); err != nil {
 		return err
 	}
 	if sides.incoming != nil { // Both owners have consented.
-		return t.activatePeering(client.OperationPeeringAccept, sides.b, sides.a)
+		return t.activatePeering(apitypes.OperationPeeringAccept, sides.b, sides.a)
 	}
 	request := &Peering{Version: t.version, A: operation.A, B: operation.B, AID: sides.a.ID}
 	if sides.b != nil {
@@ -168,7 +168,7 @@ func (t *transaction) requestPeering(operation *client.Operation) *Error {
 	return nil
 }
 
-func (t *transaction) acceptPeering(operation *client.Operation) *Error {
+func (t *transaction) acceptPeering(operation *apitypes.Operation) *Error {
 	sides, err := t.resolvePeeringSides(operation)
 	if err != nil {
 		return err
@@ -182,7 +182,7 @@ func (t *transaction) acceptPeering(operation *client.Operation) *Error {
 	return t.activatePeering(operation.Type, sides.b, sides.a)
 }
 
-func (t *transaction) deletePeering(operation *client.Operation) *Error {
+func (t *transaction) deletePeering(operation *apitypes.Operation) *Error {
 	sides, err := t.resolvePeeringSides(operation)
 	if err != nil {
 		return err

@@ -8,7 +8,7 @@ import (
 
 	"github.com/tidwall/btree"
 
-	"norvale.example/fabric/client"
+	"norvale.example/fabric/client/apitypes"
 	"norvale.example/fabric/internal/controller/intent/collection"
 	"norvale.example/fabric/internal/controller/intent/record"
 	"norvale.example/fabric/internal/controller/intent/syntax"
@@ -40,9 +40,9 @@ var portKind = &recordKind[Port]{
 		t.markDepartures(previous, next)
 	},
 	listOwned: func(tenant *tenantIndex) []*Port { return tenant.ports.Values() },
-	getUsage:  func(tenant *tenantIndex, quota client.Quota) (int, int) { return tenant.ports.Len(), quota.MaxPorts },
-	addToPolicy: func(s *State, viewer Actor, tenant *tenantIndex, policy *client.Policy) {
-		policy.Ports = listAll(&tenant.ports, func(port *Port) client.Port { return s.formatPort(viewer, port) })
+	getUsage:  func(tenant *tenantIndex, quota apitypes.Quota) (int, int) { return tenant.ports.Len(), quota.MaxPorts },
+	addToPolicy: func(s *State, viewer Actor, tenant *tenantIndex, policy *apitypes.Policy) {
+		policy.Ports = listAll(&tenant.ports, func(port *Port) apitypes.Port { return s.formatPort(viewer, port) })
 	},
 }
 
@@ -88,7 +88,7 @@ func (t *transaction) markPortsWithTunnelMTUChanged() {
 	}
 }
 
-func (t *transaction) createPort(operation *client.Operation) *Error {
+func (t *transaction) createPort(operation *apitypes.Operation) *Error {
 	input := operation.Port
 	if input.Host != "" && t.actor.IsTenant() {
 		return syntax.NewError(CodeForbidden, "port.host", "role %q may not set port.host", t.actor.Role)
@@ -121,13 +121,13 @@ func (t *transaction) createPort(operation *client.Operation) *Error {
 	return t.checkBinding("port.host", port, 0, hostID)
 }
 
-func (t *transaction) deletePort(operation *client.Operation) *Error {
+func (t *transaction) deletePort(operation *apitypes.Operation) *Error {
 	return portKind.deleteTarget(t, operation, &t.tenant.ports)
 }
 
 // editPort returns an operation that lets edit modify a shallow copy of the named port, and stores the copy.
-func editPort(edit func(*transaction, *client.Operation, *Port) *Error) func(*transaction, *client.Operation) *Error {
-	return func(t *transaction, operation *client.Operation) *Error {
+func editPort(edit func(*transaction, *apitypes.Operation, *Port) *Error) func(*transaction, *apitypes.Operation) *Error {
+	return func(t *transaction, operation *apitypes.Operation) *Error {
 		previous, err := portKind.resolveTarget(t, operation, &t.tenant.ports)
 		if err != nil {
 			return err
@@ -173,12 +173,12 @@ func findPreviousHostID(previous, next *Port) uint64 {
 	return 0
 }
 
-func (t *transaction) regroupPort(operation *client.Operation, port *Port) (err *Error) {
+func (t *transaction) regroupPort(operation *apitypes.Operation, port *Port) (err *Error) {
 	port.Groups, err = syntax.ParseGroups("groups", operation.Groups)
 	return err
 }
 
-func (t *transaction) updatePort(operation *client.Operation, port *Port) *Error {
+func (t *transaction) updatePort(operation *apitypes.Operation, port *Port) *Error {
 	limits, err := selectUpdatedFields(operation, port.Limits, operation.Limits)
 	if err != nil {
 		return err
@@ -198,13 +198,13 @@ func (t *transaction) updatePort(operation *client.Operation, port *Port) *Error
 }
 
 // movePort binds the port to exactly the operation's host, or to none. That also ends a migration.
-func (t *transaction) movePort(operation *client.Operation, port *Port) (err *Error) {
+func (t *transaction) movePort(operation *apitypes.Operation, port *Port) (err *Error) {
 	port.MigrationHostID = 0
 	port.HostID, err = t.resolveOptionalHostID("host", operation.Host)
 	return err
 }
 
-func (t *transaction) beginMigration(operation *client.Operation, port *Port) *Error {
+func (t *transaction) beginMigration(operation *apitypes.Operation, port *Port) *Error {
 	hostID, err := t.resolveOptionalHostID("host", operation.Host)
 	switch {
 	case err != nil:
@@ -221,11 +221,11 @@ func (t *transaction) beginMigration(operation *client.Operation, port *Port) *E
 	return nil
 }
 
-func (t *transaction) endMigration(operation *client.Operation, port *Port) *Error {
+func (t *transaction) endMigration(operation *apitypes.Operation, port *Port) *Error {
 	if port.MigrationHostID == 0 {
 		return syntax.NewError(CodeStateConflict, "name", "port %q is not migrating", port.Name)
 	}
-	if operation.Type == client.OperationMigrationComplete {
+	if operation.Type == apitypes.OperationMigrationComplete {
 		port.HostID = port.MigrationHostID
 	}
 	port.MigrationHostID = 0

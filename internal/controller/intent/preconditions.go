@@ -4,13 +4,13 @@ import (
 	"fmt"
 	"strings"
 
-	"norvale.example/fabric/client"
+	"norvale.example/fabric/client/apitypes"
 	"norvale.example/fabric/internal/controller/intent/syntax"
 )
 
 // checkPreconditions compares the operation's expectations with a resource. id and version are 0 if the
 // resource does not exist.
-func (t *transaction) checkPreconditions(operation *client.Operation, kind, name string, id, version uint64) *Error {
+func (t *transaction) checkPreconditions(operation *apitypes.Operation, kind, name string, id, version uint64) *Error {
 	if expected := operation.ExpectedID; expected != nil && *expected != id {
 		return newPreconditionError(kind, name, "id", id, *expected)
 	}
@@ -33,12 +33,12 @@ func newPreconditionError(kind, name, attribute string, actual, expected uint64)
 }
 
 // findPreconditionError returns the mismatch, if any, of an operation whose rejection says that its resource is absent or exists.
-func (t *transaction) findPreconditionError(operation *client.Operation, rejection *Error) *Error {
+func (t *transaction) findPreconditionError(operation *apitypes.Operation, rejection *Error) *Error {
 	kind, _, _ := strings.Cut(operation.Type, "_")
 	if kind == "migration" {
 		kind = "port"
 	}
-	isPeeringTarget := operation.Type == client.OperationPeeringAccept || operation.Type == client.OperationPeeringDelete
+	isPeeringTarget := operation.Type == apitypes.OperationPeeringAccept || operation.Type == apitypes.OperationPeeringDelete
 	switch field := rejection.Field; {
 	case !t.HasLevel(Level3):
 	case rejection.Code == CodeNotFound && field == "tenant":
@@ -47,7 +47,7 @@ func (t *transaction) findPreconditionError(operation *client.Operation, rejecti
 		return t.checkPreconditions(operation, kind, getResourceName(operation), 0, 0)
 	case rejection.Code == CodeAlreadyExists && field == "tenant":
 		return tenantKind.checkPreconditions(t, operation, t.tenantsByName.Find(operation.Tenant).Tenant)
-	case rejection.Code == CodeAlreadyExists && operation.Type == client.OperationHostCreate:
+	case rejection.Code == CodeAlreadyExists && operation.Type == apitypes.OperationHostCreate:
 		_, err := t.resolveTargetHost(operation)
 		return err
 	}

@@ -4,7 +4,7 @@ import (
 	"math"
 	"slices"
 
-	"norvale.example/fabric/client"
+	"norvale.example/fabric/client/apitypes"
 	"norvale.example/fabric/internal/controller/intent/collection"
 )
 
@@ -60,7 +60,7 @@ func (c *Command) ListLargeTransactions(countRules RuleCounter) (transactions []
 	return transactions
 }
 
-func isLargeTransaction(actor Actor, operations []client.Operation, countRules RuleCounter) bool {
+func isLargeTransaction(actor Actor, operations []apitypes.Operation, countRules RuleCounter) bool {
 	count := len(operations)
 	for index := 0; index < len(operations) && count < minLargeWriteCount; index++ {
 		operation := &operations[index]
@@ -68,7 +68,7 @@ func isLargeTransaction(actor Actor, operations []client.Operation, countRules R
 		if operation.A != "" {
 			count += extraWritesPerPeering
 		}
-		if operation.Type == client.OperationNetworkDelete {
+		if operation.Type == apitypes.OperationNetworkDelete {
 			count += countRules(actor, operation.Tenant, operation.Name)
 		}
 	}
@@ -76,7 +76,7 @@ func isLargeTransaction(actor Actor, operations []client.Operation, countRules R
 }
 
 // IsPreparable reports whether a replica will try to execute the transaction on a fork.
-func (s *State) IsPreparable(actor Actor, operations []client.Operation) bool {
+func (s *State) IsPreparable(actor Actor, operations []apitypes.Operation) bool {
 	return s.HasLevel(Level2) && isLargeTransaction(actor, operations, s.CountRules) &&
 		s.findOnlyTenant(&Command{Actor: actor, Operations: operations}) != nil
 }

@@ -10,7 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"norvale.example/fabric/client"
+	"norvale.example/fabric/client/apitypes"
 	"norvale.example/fabric/internal/controller/intent/collection"
 )
 
@@ -21,7 +21,7 @@ func generateLongCommand(t *testing.T, random *rand.Rand, state *State) Command 
 		command.Actor = state.getTokenActor(tokens[random.IntN(len(tokens))])
 	}
 	for range 1 + random.IntN(40) {
-		var operation client.Operation
+		var operation apitypes.Operation
 		require.NoError(t, json.Unmarshal([]byte(generateTraceOperation(random)), &operation))
 		if len(command.Operations) > 0 && operation.Tenant != command.Operations[0].Tenant {
 			continue

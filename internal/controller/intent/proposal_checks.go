@@ -3,7 +3,7 @@ package intent
 import (
 	"time"
 
-	"norvale.example/fabric/client"
+	"norvale.example/fabric/client/apitypes"
 	"norvale.example/fabric/internal/controller/intent/syntax"
 )
 
@@ -27,7 +27,7 @@ func clampExpiryTime(expiryTime time.Time) time.Time {
 }
 
 // CheckTokenExpiries returns an *Error if operations create a token whose expiry the token list cannot show.
-func CheckTokenExpiries(operations []client.Operation) error {
+func CheckTokenExpiries(operations []apitypes.Operation) error {
 	for index := range operations {
 		if token := operations[index].Token; token != nil && !token.ExpiresAt.Equal(clampExpiryTime(token.ExpiresAt)) {
 			err := syntax.NewInvalidError("token.expires_at", token.ExpiresAt.Format(time.RFC3339), "a time in the years 0 to 9999 in UTC")

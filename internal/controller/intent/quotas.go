@@ -6,12 +6,12 @@ import (
 
 	"github.com/tidwall/btree"
 
-	"norvale.example/fabric/client"
+	"norvale.example/fabric/client/apitypes"
 	"norvale.example/fabric/internal/controller/intent/collection"
 	"norvale.example/fabric/internal/controller/intent/syntax"
 )
 
-func validateQuota(quota client.Quota) *Error {
+func validateQuota(quota apitypes.Quota) *Error {
 	return cmp.Or(
 		syntax.ValidateRange("quota.max_networks", quota.MaxNetworks, 0, math.MaxInt32),
 		syntax.ValidateRange("quota.max_ports", quota.MaxPorts, 0, math.MaxInt32),
@@ -74,16 +74,16 @@ func (t *transaction) checkPredictedQuota() *Error {
 	tenant := t.tenantsByID[t.actor.TenantID]
 	deletesNetwork := false
 	for index := range t.command.Operations {
-		deletesNetwork = deletesNetwork || t.command.Operations[index].Type == client.OperationNetworkDelete
+		deletesNetwork = deletesNetwork || t.command.Operations[index].Type == apitypes.OperationNetworkDelete
 	}
 	err := cmp.Or(
-		checkPredictedCount(t, networkKind, &tenant.networks, client.OperationNetworkCreate, client.OperationNetworkDelete),
-		checkPredictedCount(t, portKind, &tenant.ports, client.OperationPortCreate, client.OperationPortDelete),
+		checkPredictedCount(t, networkKind, &tenant.networks, apitypes.OperationNetworkCreate, apitypes.OperationNetworkDelete),
+		checkPredictedCount(t, portKind, &tenant.ports, apitypes.OperationPortCreate, apitypes.OperationPortDelete),
 	)
 	if err != nil || deletesNetwork {
 		return err
 	}
-	return checkPredictedCount(t, ruleKind, &tenant.rules, client.OperationRulePut, client.OperationRuleDelete)
+	return checkPredictedCount(t, ruleKind, &tenant.rules, apitypes.OperationRulePut, apitypes.OperationRuleDelete)
 }
 
 func checkPredictedCount[V any](t *transaction, kind kindDescriptor, byName *btree.Map[string, V], putType, deleteType string) *Error {

@@ -3,7 +3,7 @@ package intent
 import (
 	"github.com/tidwall/btree"
 
-	"norvale.example/fabric/client"
+	"norvale.example/fabric/client/apitypes"
 	"norvale.example/fabric/internal/controller/intent/syntax"
 )
 
@@ -45,12 +45,12 @@ func listAll[V, R any](tree *btree.Map[string, V], format func(V) R) []R {
 }
 
 // GetPolicy returns a tenant and all its resources.
-func (s *State) GetPolicy(actor Actor, tenantName string) (client.Policy, error) {
+func (s *State) GetPolicy(actor Actor, tenantName string) (apitypes.Policy, error) {
 	tenant, err := s.resolveTenant(actor, tenantName)
 	if err != nil {
-		return client.Policy{}, err
+		return apitypes.Policy{}, err
 	}
-	policy := client.Policy{Version: s.GetVisibleVersion(actor)}
+	policy := apitypes.Policy{Version: s.GetVisibleVersion(actor)}
 	for _, kind := range recordKinds {
 		kind.extendPolicy(s, actor, tenant, &policy)
 	}
@@ -58,19 +58,19 @@ func (s *State) GetPolicy(actor Actor, tenantName string) (client.Policy, error)
 }
 
 // GetHost returns one host.
-func (s *State) GetHost(actor Actor, name string) (client.Host, error) {
+func (s *State) GetHost(actor Actor, name string) (apitypes.Host, error) {
 	if err := checkProviderRead(actor); err != nil {
-		return client.Host{}, err
+		return apitypes.Host{}, err
 	}
 	host, exists := s.hostsByName.Get(name)
 	if !exists {
-		return client.Host{}, syntax.NewNotFoundError("", "host", name)
+		return apitypes.Host{}, syntax.NewNotFoundError("", "host", name)
 	}
 	return s.formatHost(host), nil
 }
 
 // ListHosts returns a page of hosts.
-func (s *State) ListHosts(actor Actor, page Page) ([]client.Host, string, error) {
+func (s *State) ListHosts(actor Actor, page Page) ([]apitypes.Host, string, error) {
 	if err := checkProviderRead(actor); err != nil {
 		return nil, "", err
 	}
@@ -78,7 +78,7 @@ func (s *State) ListHosts(actor Actor, page Page) ([]client.Host, string, error)
 }
 
 // ListHostPorts returns a page of the ports that are bound or migrating to a host.
-func (s *State) ListHostPorts(actor Actor, hostName string, page Page) ([]client.HostPort, string, error) {
+func (s *State) ListHostPorts(actor Actor, hostName string, page Page) ([]apitypes.HostPort, string, error) {
 	host, err := s.GetHost(actor, hostName)
 	if err != nil {
 		return nil, "", err
@@ -88,30 +88,30 @@ func (s *State) ListHostPorts(actor Actor, hostName string, page Page) ([]client
 		port := s.FindPort(networkID, portID)
 		ports.Set(s.networksByID[port.NetworkID].tenant.Name+"/"+port.Name, port)
 	}
-	return listPage(&ports, page, nil, func(port *Port) client.HostPort {
-		return client.HostPort{Tenant: s.networksByID[port.NetworkID].tenant.Name, Port: s.formatPort(actor, port)}
+	return listPage(&ports, page, nil, func(port *Port) apitypes.HostPort {
+		return apitypes.HostPort{Tenant: s.networksByID[port.NetworkID].tenant.Name, Port: s.formatPort(actor, port)}
 	})
 }
 
 // ListTokens returns a page of tokens, without their hashes.
-func (s *State) ListTokens(actor Actor, page Page) ([]client.Token, string, error) {
-	if actor.Role != client.RoleAdministrator {
+func (s *State) ListTokens(actor Actor, page Page) ([]apitypes.Token, string, error) {
+	if actor.Role != apitypes.RoleAdministrator {
 		return nil, "", syntax.NewError(CodeForbidden, "", "role %q may not list tokens", actor.Role)
 	}
 	return listPage(&s.tokensByName, page, nil, s.formatToken)
 }
 
 // GetTenant returns one tenant.
-func (s *State) GetTenant(actor Actor, tenantName string) (client.Tenant, error) {
+func (s *State) GetTenant(actor Actor, tenantName string) (apitypes.Tenant, error) {
 	tenant, err := s.resolveTenant(actor, tenantName)
 	if err != nil {
-		return client.Tenant{}, err
+		return apitypes.Tenant{}, err
 	}
 	return formatTenant(tenant), nil
 }
 
 // ListTenants returns a page of the tenants that actor may read.
-func (s *State) ListTenants(actor Actor, page Page) ([]client.Tenant, string, error) {
+func (s *State) ListTenants(actor Actor, page Page) ([]apitypes.Tenant, string, error) {
 	if actor.IsTenant() {
 		var visible btree.Map[string, *tenantIndex]
 		if tenant := s.tenantsByID[actor.TenantID]; tenant != nil {
@@ -126,20 +126,20 @@ func (s *State) ListTenants(actor Actor, page Page) ([]client.Tenant, string, er
 }
 
 // GetNetwork returns one network.
-func (s *State) GetNetwork(actor Actor, tenantName, name string) (client.Network, error) {
+func (s *State) GetNetwork(actor Actor, tenantName, name string) (apitypes.Network, error) {
 	tenant, err := s.resolveTenant(actor, tenantName)
 	if err != nil {
-		return client.Network{}, err
+		return apitypes.Network{}, err
 	}
 	network, err := tenant.resolveNetwork("name", name)
 	if err != nil {
-		return client.Network{}, err
+		return apitypes.Network{}, err
 	}
 	return s.formatNetwork(network), nil
 }
 
 // ListNetworks returns a page of a tenant's networks.
-func (s *State) ListNetworks(actor Actor, tenantName string, page Page) ([]client.Network, string, error) {
+func (s *State) ListNetworks(actor Actor, tenantName string, page Page) ([]apitypes.Network, string, error) {
 	tenant, err := s.resolveTenant(actor, tenantName)
 	if err != nil {
 		return nil, "", err
@@ -161,10 +161,10 @@ func (s *State) ResolvePort(actor Actor, tenantName, name string) (*Port, error)
 }
 
 // GetPort returns one port.
-func (s *State) GetPort(actor Actor, tenantName, name string) (client.Port, error) {
+func (s *State) GetPort(actor Actor, tenantName, name string) (apitypes.Port, error) {
 	port, err := s.ResolvePort(actor, tenantName, name)
 	if err != nil {
-		return client.Port{}, err
+		return apitypes.Port{}, err
 	}
 	return s.formatPort(actor, port), nil
 }
@@ -180,31 +180,31 @@ func (s *State) resolveNetworkFilter(actor Actor, tenantName string, page Page) 
 }
 
 // ListPorts returns a page of a tenant's ports.
-func (s *State) ListPorts(actor Actor, tenantName string, page Page) ([]client.Port, string, error) {
+func (s *State) ListPorts(actor Actor, tenantName string, page Page) ([]apitypes.Port, string, error) {
 	tenant, isSelected, err := s.resolveNetworkFilter(actor, tenantName, page)
 	if err != nil {
 		return nil, "", err
 	}
 	return listPage(&tenant.ports, page,
 		func(port *Port) bool { return isSelected(port.NetworkID) },
-		func(port *Port) client.Port { return s.formatPort(actor, port) })
+		func(port *Port) apitypes.Port { return s.formatPort(actor, port) })
 }
 
 // GetRule returns one rule.
-func (s *State) GetRule(actor Actor, tenantName, name string) (client.Rule, error) {
+func (s *State) GetRule(actor Actor, tenantName, name string) (apitypes.Rule, error) {
 	tenant, err := s.resolveTenant(actor, tenantName)
 	if err != nil {
-		return client.Rule{}, err
+		return apitypes.Rule{}, err
 	}
 	rule, exists := tenant.rules.Get(name)
 	if !exists {
-		return client.Rule{}, syntax.NewNotFoundError("", "rule", name)
+		return apitypes.Rule{}, syntax.NewNotFoundError("", "rule", name)
 	}
 	return s.formatRule(rule), nil
 }
 
 // ListRules returns a page of a tenant's rules.
-func (s *State) ListRules(actor Actor, tenantName string, page Page) ([]client.Rule, string, error) {
+func (s *State) ListRules(actor Actor, tenantName string, page Page) ([]apitypes.Rule, string, error) {
 	tenant, isSelected, err := s.resolveNetworkFilter(actor, tenantName, page)
 	if err != nil {
 		return nil, "", err
@@ -213,7 +213,7 @@ func (s *State) ListRules(actor Actor, tenantName string, page Page) ([]client.R
 }
 
 // ListPeerings returns a page of the peerings and peering requests in which a tenant is either side.
-func (s *State) ListPeerings(actor Actor, tenantName string, page Page) ([]client.Peering, string, error) {
+func (s *State) ListPeerings(actor Actor, tenantName string, page Page) ([]apitypes.Peering, string, error) {
 	tenant, err := s.resolveTenant(actor, tenantName)
 	if err != nil {
 		return nil, "", err

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"strings"
 
-	"norvale.example/fabric/client"
+	"norvale.example/fabric/client/apitypes"
 	"norvale.example/fabric/internal/controller/intent/collection"
 	"norvale.example/fabric/internal/controller/intent/history"
 	"norvale.example/fabric/internal/controller/intent/storedpb"
@@ -145,7 +145,7 @@ func (r *requirementReader) findLastChanges(group *narrowingGroup, maxWork Work)
 // TenantID 0 selects all parts of record.
 func (r *requirementReader) addPeeringDeletions(scope *storedpb.Scope, record history.Record, tenantID uint64) {
 	r.readWork += Work(len(record.Data) / searchedBytesPerWork)
-	if !record.MayHaveOperation(client.OperationPeeringDelete) {
+	if !record.MayHaveOperation(apitypes.OperationPeeringDelete) {
 		return
 	}
 	r.readWork += workPerHistoryByte * Work(len(record.Data))
@@ -173,7 +173,7 @@ func (r *requirementReader) addPeeringDeletions(scope *storedpb.Scope, record hi
 // A name that no network has now gives 0.
 func (s *State) listUnaffectedPeeringNetworks(part *storedpb.HistoryPart, scope *storedpb.Scope) (networkIDs map[uint64]bool) {
 	for _, summary := range part.Summaries {
-		if summary.Type != client.OperationPeeringDelete || summary.Origin != storedpb.Origin_ORIGIN_OPERATION {
+		if summary.Type != apitypes.OperationPeeringDelete || summary.Origin != storedpb.Origin_ORIGIN_OPERATION {
 			continue
 		}
 		name, _, _ := strings.Cut(strings.TrimPrefix(summary.Name, part.TenantName+"/"), " ")

@@ -9,7 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"norvale.example/fabric/client"
+	"norvale.example/fabric/client/apitypes"
 	"norvale.example/fabric/internal/controller/intent/collection"
 	"norvale.example/fabric/internal/controller/intent/intenttest"
 )
@@ -109,17 +109,17 @@ func (m modelTable) hasOutdatedSegment(current *State, tenantID uint64) bool {
 }
 
 // contradicts reports whether the table still has what operation, applied to previous, has revoked.
-func (m modelTable) contradicts(operation client.Operation, previous, current *State) bool {
+func (m modelTable) contradicts(operation apitypes.Operation, previous, current *State) bool {
 	tenant := collection.GetValue(&previous.tenantsByName.Ordered, operation.Tenant)
 	switch operation.Type {
-	case client.OperationTenantDelete:
+	case apitypes.OperationTenantDelete:
 		return m.hasOutdatedSegment(current, tenant.ID)
-	case client.OperationRuleDelete:
+	case apitypes.OperationRuleDelete:
 		ruleID := collection.GetValue(&tenant.rules, operation.Name).ID
 		return slices.ContainsFunc(slices.Collect(ruleKind.captureRecords(m.State)), func(rule *Rule) bool {
 			return rule.ID == ruleID && m.holdsNetwork(rule.NetworkID)
 		})
-	case client.OperationHostFence, client.OperationHostDecommission:
+	case apitypes.OperationHostFence, apitypes.OperationHostDecommission:
 		host := m.GetHostByID(previous.FindHost(operation.Name).ID)
 		return host != nil && !host.Fenced && slices.ContainsFunc(slices.Collect(m.Ports()), func(port *Port) bool {
 			return m.holdsNetwork(port.NetworkID) && (slices.Contains(port.ListHostIDs(), host.ID) || port.PreviousHostID == host.ID)
@@ -162,7 +162,7 @@ func TestHostWithRevokedStateIsPending(t *testing.T) {
 	}
 }
 
-func (m modelTable) requirePendingIfOutdated(t *testing.T, operations []client.Operation, previous, current *State,
+func (m modelTable) requirePendingIfOutdated(t *testing.T, operations []apitypes.Operation, previous, current *State,
 	counts map[string]int) {
 	requirePending := func(kind string, requirements []Requirement) {
 		counts[kind]++

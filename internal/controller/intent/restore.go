@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"norvale.example/fabric/client"
+	"norvale.example/fabric/client/apitypes"
 	"norvale.example/fabric/internal/controller/intent/hashchain"
 	"norvale.example/fabric/internal/controller/intent/history"
 	"norvale.example/fabric/internal/controller/intent/idempotency"
@@ -123,7 +123,7 @@ func newVersionNotFoundError(version uint64) *Error {
 	return syntax.NewError(CodeNotFound, "", "version %d does not exist", version)
 }
 
-func (t *transaction) releaseRestore(*client.Operation) *Error {
+func (t *transaction) releaseRestore(*apitypes.Operation) *Error {
 	if !t.IsRestoreHeld() {
 		return syntax.NewError(CodeStateConflict, "", "no restore is waiting for confirmation")
 	}

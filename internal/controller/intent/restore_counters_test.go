@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"norvale.example/fabric/client"
+	"norvale.example/fabric/client/apitypes"
 	"norvale.example/fabric/internal/testutil"
 )
 
@@ -28,7 +28,7 @@ func TestKnownBugBackupFromBeforeARestoreOnAFastClockReusesItsVersion(t *testing
 	age := clockLead - 3*time.Microsecond
 	second.AdvanceForRestoreAfter(creationTime.Add(age), age, 0)
 	for _, name := range []string{"a", "b", "c"} {
-		_, err := second.Apply(&Command{Actor: SystemActor, Operations: []client.Operation{{Type: client.OperationTenantCreate, Tenant: name}}})
+		_, err := second.Apply(&Command{Actor: SystemActor, Operations: []apitypes.Operation{{Type: apitypes.OperationTenantCreate, Tenant: name}}})
 		require.NoError(t, err)
 	}
 	testutil.ExpectKnownBug(t, "restore-after-fast-clock-reuses-versions", second.Version() != first.Version())

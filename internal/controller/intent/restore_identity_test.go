@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"norvale.example/fabric/client"
+	"norvale.example/fabric/client/apitypes"
 )
 
 func TestRestoresOfASupersededBackupStayOrderedAfterTheClockPassesTheEpoch(t *testing.T) {
@@ -39,7 +39,7 @@ func TestOnlyADeclarationInTheBackupOrForTheMachineEndsItsID(t *testing.T) {
 		_, isForgotten := f.BuildForgottenMachineFault(99, "late", "192.0.2.9")
 		require.Equal(t, test.isResumed, isForgotten, "%+v", test)
 		f.addUnregisteredMachine("late")
-		require.NoError(t, f.execute(client.Operation{Type: client.OperationHostEnroll, Name: "late", TunnelAddress: "192.0.2.9"}))
+		require.NoError(t, f.execute(apitypes.Operation{Type: apitypes.OperationHostEnroll, Name: "late", TunnelAddress: "192.0.2.9"}))
 		require.Equal(t, test.isResumed, f.FindHost("late").ID == 99, "%+v", test)
 	}
 }

@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"norvale.example/fabric/client"
+	"norvale.example/fabric/client/apitypes"
 	"norvale.example/fabric/internal/testutil"
 )
 
@@ -18,8 +18,8 @@ func TestLaterRestoreOfANewerBackupGetsAHigherVersion(t *testing.T) {
 		s := NewState()
 		s.AdvanceForRestore(start.Add(time.Hour))
 		for minute := range backupMinute {
-			creation := client.Operation{Type: client.OperationTenantCreate, Tenant: fmt.Sprint("tenant-", int(minute))}
-			_, err := s.Apply(&Command{Actor: SystemActor, Time: start.Add((minute + 1) * time.Minute), Operations: []client.Operation{creation}})
+			creation := apitypes.Operation{Type: apitypes.OperationTenantCreate, Tenant: fmt.Sprint("tenant-", int(minute))}
+			_, err := s.Apply(&Command{Actor: SystemActor, Time: start.Add((minute + 1) * time.Minute), Operations: []apitypes.Operation{creation}})
 			require.NoError(t, err)
 		}
 		s.AdvanceForRestoreAfter(start.Add(restoreMinute*time.Minute), (restoreMinute-backupMinute)*time.Minute, 0)

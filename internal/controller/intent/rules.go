@@ -7,15 +7,15 @@ import (
 
 	"github.com/tidwall/btree"
 
-	"norvale.example/fabric/client"
+	"norvale.example/fabric/client/apitypes"
 	"norvale.example/fabric/internal/controller/intent/collection"
 	"norvale.example/fabric/internal/controller/intent/record"
 	"norvale.example/fabric/internal/controller/intent/syntax"
 )
 
 var (
-	protocolNumbers = map[string]uint8{"": 0, client.ProtocolICMP: 1, client.ProtocolTCP: 6, client.ProtocolUDP: 17}
-	protocolNames   = map[uint8]string{1: client.ProtocolICMP, 6: client.ProtocolTCP, 17: client.ProtocolUDP}
+	protocolNumbers = map[string]uint8{"": 0, apitypes.ProtocolICMP: 1, apitypes.ProtocolTCP: 6, apitypes.ProtocolUDP: 17}
+	protocolNames   = map[uint8]string{1: apitypes.ProtocolICMP, 6: apitypes.ProtocolTCP, 17: apitypes.ProtocolUDP}
 )
 
 // GetProtocolNumber returns the IP protocol number of a name that rules accept, or 0 for any other name.
@@ -40,10 +40,10 @@ var ruleKind = &recordKind[Rule]{
 	getVersionFields: func(rule *Rule) [2]*uint64 { return [2]*uint64{&rule.Version, &rule.MovedVersion} },
 	markChanged:      (*transaction).markRuleChanged,
 	listOwned:        func(tenant *tenantIndex) []*Rule { return tenant.rules.Values() },
-	getUsage: func(tenant *tenantIndex, quota client.Quota) (int, int) {
+	getUsage: func(tenant *tenantIndex, quota apitypes.Quota) (int, int) {
 		return tenant.rules.Len() - tenant.orphanedRuleCount, quota.MaxRules
 	},
-	addToPolicy: func(s *State, _ Actor, tenant *tenantIndex, policy *client.Policy) {
+	addToPolicy: func(s *State, _ Actor, tenant *tenantIndex, policy *apitypes.Policy) {
 		policy.Rules = listAll(&tenant.rules, s.formatRule)
 	},
 }
@@ -62,7 +62,7 @@ func (t *transaction) markRuleChanged(previous, next *Rule) {
 	}
 }
 
-func (t *transaction) putRule(operation *client.Operation) *Error {
+func (t *transaction) putRule(operation *apitypes.Operation) *Error {
 	rule, err := parseRule(operation.Rule)
 	if err != nil {
 		return err
@@ -93,30 +93,30 @@ func (t *transaction) putRule(operation *client.Operation) *Error {
 	return nil
 }
 
-func (t *transaction) deleteRule(operation *client.Operation) *Error {
+func (t *transaction) deleteRule(operation *apitypes.Operation) *Error {
 	t.deleteOrphanedRule(operation.Name)
 	return ruleKind.deleteTarget(t, operation, &t.tenant.rules)
 }
 
 // parseRule validates the fields that do not depend on the state.
-func parseRule(input *client.Rule) (*Rule, *Error) {
+func parseRule(input *apitypes.Rule) (*Rule, *Error) {
 	protocol, isKnownProtocol := protocolNumbers[input.Protocol]
 	rule := &Rule{
 		Name: input.Name, Priority: uint16(input.Priority),
-		Egress: input.Direction == client.DirectionEgress, Allow: input.Action == client.ActionAllow,
+		Egress: input.Direction == apitypes.DirectionEgress, Allow: input.Action == apitypes.ActionAllow,
 		TargetGroup: input.TargetGroup, RemoteGroup: input.RemoteGroup, RemoteNetworkID: input.RemoteNetwork,
 		IPVersion: 4, Protocol: protocol,
 	}
 	var err *Error
 	switch {
-	case !rule.Egress && input.Direction != client.DirectionIngress:
+	case !rule.Egress && input.Direction != apitypes.DirectionIngress:
 		err = syntax.NewInvalidError("rule.direction", input.Direction, "ingress or egress")
-	case !rule.Allow && input.Action != client.ActionDeny:
+	case !rule.Allow && input.Action != apitypes.ActionDeny:
 		err = syntax.NewInvalidError("rule.action", input.Action, "allow or deny")
 	case !isKnownProtocol:
 		err = syntax.NewInvalidError("rule.protocol", input.Protocol, "tcp, udp or icmp")
-	case input.AddressFamily != "" && input.AddressFamily != client.AddressFamilyIPv4:
-		err = syntax.NewInvalidError("rule.address_family", input.AddressFamily, client.AddressFamilyIPv4)
+	case input.AddressFamily != "" && input.AddressFamily != apitypes.AddressFamilyIPv4:
+		err = syntax.NewInvalidError("rule.address_family", input.AddressFamily, apitypes.AddressFamilyIPv4)
 	case input.RemoteCIDR != "" && input.RemoteGroup != "":
 		err = syntax.NewError(CodeInvalid, "rule.remote_group", "rule.remote_cidr and rule.remote_group are mutually exclusive")
 	case input.RemoteCIDR != "":
@@ -132,7 +132,7 @@ func parseRule(input *client.Rule) (*Rule, *Error) {
 	)
 }
 
-func setPortRange(rule *Rule, input *client.Rule) *Error {
+func setPortRange(rule *Rule, input *apitypes.Rule) *Error {
 	portMin, portMax := 0, math.MaxUint16
 	rule.HasPortMin, rule.HasPortMax = input.PortMin != nil, input.PortMax != nil
 	if rule.HasPortMin {
@@ -142,7 +142,7 @@ func setPortRange(rule *Rule, input *client.Rule) *Error {
 		portMax = *input.PortMax
 	}
 	rule.PortMin, rule.PortMax = uint16(portMin), uint16(portMax)
-	if (rule.HasPortMin || rule.HasPortMax) && input.Protocol != client.ProtocolTCP && input.Protocol != client.ProtocolUDP {
+	if (rule.HasPortMin || rule.HasPortMax) && input.Protocol != apitypes.ProtocolTCP && input.Protocol != apitypes.ProtocolUDP {
 		return syntax.NewInvalidError("rule.protocol", input.Protocol, "tcp or udp, because the rule has port_min or port_max")
 	}
 	return cmp.Or(

@@ -8,12 +8,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"norvale.example/fabric/client"
+	"norvale.example/fabric/client/apitypes"
 )
 
 func TestTransactionOfOnlyPeeringsIsPreparable(t *testing.T) {
-	peering := client.Operation{Type: client.OperationPeeringCreate, Tenant: "acme", A: "acme/spoke", B: "acme/web"}
-	require.True(t, newFixture(t).IsPreparable(SystemActor, slices.Repeat([]client.Operation{peering}, 32)))
+	peering := apitypes.Operation{Type: apitypes.OperationPeeringCreate, Tenant: "acme", A: "acme/spoke", B: "acme/web"}
+	require.True(t, newFixture(t).IsPreparable(SystemActor, slices.Repeat([]apitypes.Operation{peering}, 32)))
 }
 
 // generateSpanOperation returns an operation of one of two tenants that can change spans.

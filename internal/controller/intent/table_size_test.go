@@ -10,7 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"norvale.example/fabric/client"
+	"norvale.example/fabric/client/apitypes"
 	"norvale.example/fabric/internal/controller/intent/record"
 	"norvale.example/fabric/internal/controller/intent/syntax"
 	"norvale.example/fabric/internal/wire/flowtable"
@@ -44,9 +44,9 @@ func TestFullHostRefusesOnlyNewBindings(t *testing.T) {
 	for tenant, host := range map[string]string{"globex": "h1", "initech": "h2"} {
 		command := &Command{Actor: SystemActor}
 		for index := range 16_000 {
-			command.Operations = append(command.Operations, client.Operation{
-				Type: client.OperationPortCreate, Tenant: tenant,
-				Port: &client.Port{Name: fmt.Sprint(index), Network: "large", Host: host, Groups: groups},
+			command.Operations = append(command.Operations, apitypes.Operation{
+				Type: apitypes.OperationPortCreate, Tenant: tenant,
+				Port: &apitypes.Port{Name: fmt.Sprint(index), Network: "large", Host: host, Groups: groups},
 			})
 		}
 		_, err := f.Apply(command)

@@ -6,7 +6,7 @@ import (
 	"iter"
 	"slices"
 
-	"norvale.example/fabric/client"
+	"norvale.example/fabric/client/apitypes"
 	"norvale.example/fabric/internal/controller/intent/collection"
 	"norvale.example/fabric/internal/controller/intent/record"
 	"norvale.example/fabric/internal/controller/intent/syntax"
@@ -27,12 +27,12 @@ var tenantKind = &recordKind[Tenant]{
 	},
 	replace: (*State).replaceTenant,
 	codec:   record.TenantCodec,
-	addToPolicy: func(_ *State, _ Actor, tenant *tenantIndex, policy *client.Policy) {
+	addToPolicy: func(_ *State, _ Actor, tenant *tenantIndex, policy *apitypes.Policy) {
 		policy.Tenant = formatTenant(tenant)
 	},
 }
 
-func (t *transaction) createTenant(operation *client.Operation) *Error {
+func (t *transaction) createTenant(operation *apitypes.Operation) *Error {
 	tenant := &Tenant{ID: t.allocateID(), Version: t.version, Name: operation.Tenant, CreatedVersion: t.zeroAtLevel1(t.version)}
 	if operation.Quota != nil {
 		tenant.Quota = *operation.Quota
@@ -56,11 +56,11 @@ func (t *transaction) createTenant(operation *client.Operation) *Error {
 	return nil
 }
 
-func (t *transaction) checkTenant(operation *client.Operation) *Error {
+func (t *transaction) checkTenant(operation *apitypes.Operation) *Error {
 	return tenantKind.checkPreconditions(t, operation, t.tenant.Tenant)
 }
 
-func (t *transaction) updateTenant(operation *client.Operation) *Error {
+func (t *transaction) updateTenant(operation *apitypes.Operation) *Error {
 	quota, err := selectUpdatedFields(operation, t.tenant.Quota, operation.Quota)
 	if err != nil {
 		return err
@@ -74,7 +74,7 @@ func (t *transaction) updateTenant(operation *client.Operation) *Error {
 	return nil
 }
 
-func (t *transaction) deleteTenant(operation *client.Operation) *Error {
+func (t *transaction) deleteTenant(operation *apitypes.Operation) *Error {
 	if err := t.checkTenant(operation); err != nil {
 		return err
 	}

@@ -7,7 +7,7 @@ import (
 	"iter"
 	"slices"
 
-	"norvale.example/fabric/client"
+	"norvale.example/fabric/client/apitypes"
 	"norvale.example/fabric/internal/controller/intent/collection"
 	"norvale.example/fabric/internal/controller/intent/record"
 	"norvale.example/fabric/internal/controller/intent/syntax"
@@ -24,12 +24,12 @@ var tokenKind = &recordKind[Token]{
 	codec:   record.TokenCodec,
 	isConsistent: func(s *State, token *Token) bool {
 		return collection.GetValue(&s.tokens, token.ID) == nil &&
-			(s.tenantsByID[token.TenantID] != nil || (token.TenantID == 0 && token.Role != client.RoleTenant))
+			(s.tenantsByID[token.TenantID] != nil || (token.TenantID == 0 && token.Role != apitypes.RoleTenant))
 	},
 	listOwned: func(tenant *tenantIndex) []*Token { return tenant.tokens.Values() },
 }
 
-func (t *transaction) createToken(operation *client.Operation) *Error {
+func (t *transaction) createToken(operation *apitypes.Operation) *Error {
 	input := operation.Token
 	if err := cmp.Or(
 		syntax.ValidateName("token.name", input.Name),
@@ -64,21 +64,21 @@ func (t *transaction) createToken(operation *client.Operation) *Error {
 	return nil
 }
 
-func validateTokenRole(token *client.Token) *Error {
+func validateTokenRole(token *apitypes.Token) *Error {
 	switch {
-	case !slices.Contains([]string{client.RoleAdministrator, client.RoleReadOnly, client.RoleTenant, client.RoleJoin}, token.Role):
+	case !slices.Contains([]string{apitypes.RoleAdministrator, apitypes.RoleReadOnly, apitypes.RoleTenant, apitypes.RoleJoin}, token.Role):
 		return syntax.NewInvalidError("token.role", token.Role, "administrator, read-only, tenant or join")
-	case (token.Role == client.RoleTenant) != (token.Tenant != ""):
+	case (token.Role == apitypes.RoleTenant) != (token.Tenant != ""):
 		return syntax.NewInvalidError("token.tenant", token.Tenant, "a tenant name if and only if the role is tenant")
-	case token.Role != client.RoleJoin && token.Host != "":
+	case token.Role != apitypes.RoleJoin && token.Host != "":
 		return syntax.NewInvalidError("token.host", token.Host, "no host unless the role is join")
-	case token.Role == client.RoleJoin && token.ExpiresAt.IsZero():
+	case token.Role == apitypes.RoleJoin && token.ExpiresAt.IsZero():
 		return syntax.NewError(CodeInvalid, "token.expires_at", "the join role requires token.expires_at")
 	}
 	return nil
 }
 
-func (t *transaction) deleteToken(operation *client.Operation) *Error {
+func (t *transaction) deleteToken(operation *apitypes.Operation) *Error {
 	token, err := tokenKind.resolveTarget(t, operation, &t.tokensByName)
 	if err != nil {
 		return err

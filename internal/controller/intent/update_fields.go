@@ -6,7 +6,7 @@ import (
 	"slices"
 	"strings"
 
-	"norvale.example/fabric/client"
+	"norvale.example/fabric/client/apitypes"
 	"norvale.example/fabric/internal/controller/intent/collection"
 	"norvale.example/fabric/internal/controller/intent/syntax"
 )
@@ -19,7 +19,7 @@ type networkOptions struct {
 
 // selectUpdatedFields returns current with the fields of input that the operation's update_fields names by their JSON
 // names. Without update_fields it returns input.
-func selectUpdatedFields[Value any](operation *client.Operation, current Value, input *Value) (*Value, *Error) {
+func selectUpdatedFields[Value any](operation *apitypes.Operation, current Value, input *Value) (*Value, *Error) {
 	if operation.UpdateFields == nil {
 		return input, nil
 	}
@@ -42,7 +42,7 @@ func selectUpdatedFields[Value any](operation *client.Operation, current Value, 
 }
 
 // selectNetworkOptions is selectUpdatedFields for a network.
-func selectNetworkOptions(operation *client.Operation, network *networkIndex) (*client.Network, *Error) {
+func selectNetworkOptions(operation *apitypes.Operation, network *networkIndex) (*apitypes.Network, *Error) {
 	input := *operation.Network
 	current := networkOptions{int(network.MTU), collection.MapSlice(network.DNSServers, netip.Addr.String)}
 	options, err := selectUpdatedFields(operation, current, &networkOptions{input.MTU, input.DNSServers})

@@ -7,7 +7,7 @@ import (
 	"net"
 	"net/netip"
 
-	"norvale.example/fabric/client"
+	"norvale.example/fabric/client/apitypes"
 	"norvale.example/fabric/internal/controller/intent/syntax"
 	"norvale.example/fabric/internal/wire/flowtable"
 )
@@ -59,7 +59,7 @@ func validatePortMAC(field string, mac [6]byte) *Error {
 	return nil
 }
 
-func validatePortBounds(operation *client.Operation) *Error {
+func validatePortBounds(operation *apitypes.Operation) *Error {
 	missing, present := "rule.port_max", "rule.port_min"
 	switch rule := operation.Rule; {
 	case (rule.PortMin == nil) == (rule.PortMax == nil):
@@ -71,14 +71,14 @@ func validatePortBounds(operation *client.Operation) *Error {
 }
 
 // validateGroupsPresent keeps an omission from removing a port from the groups that its deny rules target.
-func validateGroupsPresent(operation *client.Operation) *Error {
+func validateGroupsPresent(operation *apitypes.Operation) *Error {
 	if operation.Groups == nil {
 		return syntax.NewError(CodeInvalid, "groups", `%s requires the field "groups": an empty list removes all groups`, operation.Type)
 	}
 	return nil
 }
 
-func validateTunnel(operation *client.Operation) *Error {
+func validateTunnel(operation *apitypes.Operation) *Error {
 	endpoint, _ := syntax.ParseTunnelAddress(operation.TunnelAddress) // The operation reports a malformed address.
 	return cmp.Or(
 		validateServerAddresses("tunnel_address", endpoint.Addr()),

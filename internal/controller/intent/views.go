@@ -6,21 +6,21 @@ import (
 	"net"
 	"net/netip"
 
-	"norvale.example/fabric/client"
+	"norvale.example/fabric/client/apitypes"
 )
 
 // The format functions convert records to API resources that share no mutable memory with the state.
 
-func (s *State) formatHost(host *Host) client.Host {
-	return client.Host{
+func (s *State) formatHost(host *Host) apitypes.Host {
+	return apitypes.Host{
 		ID: host.ID, Version: host.Version, Name: host.Name, Rack: host.Rack,
 		TunnelAddress: host.TunnelAddress.String(), Fenced: host.Fenced, PortCount: s.hostsByID[host.ID].ports.Len(),
 		PrivilegedTunnelPort: host.HasPrivilegedTunnelPort, TunnelMTU: int(host.TunnelMTU),
 	}
 }
 
-func formatTenant(tenant *tenantIndex) client.Tenant {
-	return client.Tenant{
+func formatTenant(tenant *tenantIndex) apitypes.Tenant {
+	return apitypes.Tenant{
 		ID: tenant.ID, Version: tenant.Version, Name: tenant.Name, Quota: tenant.GetEffectiveQuota(),
 		NetworkCount: tenant.networks.Len(), PortCount: tenant.ports.Len(), RuleCount: tenant.rules.Len(),
 		TableBytes:   tenant.tableSize,
@@ -28,8 +28,8 @@ func formatTenant(tenant *tenantIndex) client.Tenant {
 	}
 }
 
-func (s *State) formatNetwork(network *networkIndex) client.Network {
-	return client.Network{
+func (s *State) formatNetwork(network *networkIndex) apitypes.Network {
+	return apitypes.Network{
 		ID: network.ID, Version: network.Version, Name: network.Name, CIDR: network.CIDRs[0].String(),
 		MTU: int(network.MTU), DNSServers: formatAddresses(network.DNSServers),
 		EffectiveMTU: int(min(cmp.Or(network.MTU, math.MaxUint16), s.getMinTunnelMTU())),
@@ -43,13 +43,13 @@ func formatAddresses(addresses []netip.Addr) (texts []string) {
 	return texts
 }
 
-func (s *State) formatPort(viewer Actor, port *Port) client.Port {
-	result := client.Port{
+func (s *State) formatPort(viewer Actor, port *Port) apitypes.Port {
+	result := apitypes.Port{
 		ID: port.ID, Version: port.Version, Name: port.Name, Network: s.networksByID[port.NetworkID].Name,
 		MAC: net.HardwareAddr(port.MAC[:]).String(), IP: port.Addresses[0].String(),
 		AdditionalIPs: formatAddresses(port.Addresses[1:]), Groups: append([]string{}, port.Groups...), Disabled: port.Disabled,
 	}
-	if port.Limits != (client.PortLimits{}) {
+	if port.Limits != (apitypes.PortLimits{}) {
 		result.Limits = new(port.Limits)
 	}
 	if !viewer.IsTenant() {
@@ -58,18 +58,18 @@ func (s *State) formatPort(viewer Actor, port *Port) client.Port {
 	return result
 }
 
-func (s *State) formatRule(rule *Rule) client.Rule {
-	result := client.Rule{
+func (s *State) formatRule(rule *Rule) apitypes.Rule {
+	result := apitypes.Rule{
 		ID: rule.ID, Version: rule.Version, Name: rule.Name, Network: s.networksByID[rule.NetworkID].Name,
-		Direction: client.DirectionIngress, Priority: int(rule.Priority), Action: client.ActionDeny,
+		Direction: apitypes.DirectionIngress, Priority: int(rule.Priority), Action: apitypes.ActionDeny,
 		TargetGroup: rule.TargetGroup, RemoteGroup: rule.RemoteGroup, RemoteNetwork: rule.RemoteNetworkID,
 		Protocol: protocolNames[rule.Protocol],
 	}
 	if rule.Egress {
-		result.Direction = client.DirectionEgress
+		result.Direction = apitypes.DirectionEgress
 	}
 	if rule.Allow {
-		result.Action = client.ActionAllow
+		result.Action = apitypes.ActionAllow
 	}
 	if rule.RemoteCIDR.IsValid() {
 		result.RemoteCIDR = rule.RemoteCIDR.String()
@@ -81,19 +81,19 @@ func (s *State) formatRule(rule *Rule) client.Rule {
 }
 
 // formatPeering discloses network B only after its owner has accepted.
-func (s *State) formatPeering(peering *Peering) client.Peering {
-	result := client.Peering{
-		ID: peering.ID, Version: peering.Version, A: peering.A, B: peering.B, State: client.PeeringRequested,
+func (s *State) formatPeering(peering *Peering) apitypes.Peering {
+	result := apitypes.Peering{
+		ID: peering.ID, Version: peering.Version, A: peering.A, B: peering.B, State: apitypes.PeeringRequested,
 		AID: peering.AID, ACIDR: s.GetNetworkByID(peering.AID).CIDRs[0].String(),
 	}
 	if peering.Active {
-		result.State, result.BID, result.BCIDR = client.PeeringActive, peering.BID, s.GetNetworkByID(peering.BID).CIDRs[0].String()
+		result.State, result.BID, result.BCIDR = apitypes.PeeringActive, peering.BID, s.GetNetworkByID(peering.BID).CIDRs[0].String()
 	}
 	return result
 }
 
-func (s *State) formatToken(token *Token) client.Token {
-	return client.Token{
+func (s *State) formatToken(token *Token) apitypes.Token {
+	return apitypes.Token{
 		ID: token.ID, Version: token.Version, Name: token.Name, Role: token.Role,
 		Tenant: s.getTokenActor(token).TenantName, Host: token.HostName, ExpiresAt: clampExpiryTime(token.ExpiresAt),
 	}

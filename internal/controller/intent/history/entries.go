@@ -3,7 +3,7 @@ package history
 import (
 	"time"
 
-	"norvale.example/fabric/client"
+	"norvale.example/fabric/client/apitypes"
 	"norvale.example/fabric/internal/controller/intent/collection"
 	"norvale.example/fabric/internal/controller/intent/record"
 	"norvale.example/fabric/internal/controller/intent/storedpb"
@@ -73,7 +73,7 @@ func (b *EntryBuilder) AddSummaries(summaries []Summary) {
 	for index, summary := range summaries {
 		part := b.GetPart(summary.TenantID)
 		part.TenantName = summary.TenantName
-		part.DeletesTenant = part.DeletesTenant || summary.OperationType == client.OperationTenantDelete
+		part.DeletesTenant = part.DeletesTenant || summary.OperationType == apitypes.OperationTenantDelete
 		if len(part.Summaries) == MaxSummaryCount {
 			part.OmittedCount++
 			continue

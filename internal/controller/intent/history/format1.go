@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"norvale.example/fabric/client"
+	"norvale.example/fabric/client/apitypes"
 	"norvale.example/fabric/internal/controller/intent/collection"
 	"norvale.example/fabric/internal/controller/intent/record"
 	"norvale.example/fabric/internal/controller/intent/storedpb"
@@ -115,7 +115,7 @@ func (h *History) readFormat1Summary(reader *record.FieldReader) Summary {
 	}
 	if tenantField&1 != 0 {
 		summary.Origin = storedpb.Origin_ORIGIN_PEER_OPERATION
-		if summary.OperationType == client.OperationPeeringRequest {
+		if summary.OperationType == apitypes.OperationPeeringRequest {
 			summary.Origin = storedpb.Origin_ORIGIN_PEER_REQUEST
 		}
 	}

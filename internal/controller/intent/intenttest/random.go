@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 
-	"norvale.example/fabric/client"
+	"norvale.example/fabric/client/apitypes"
 )
 
 // A Generator returns operations on so few names that they often meet existing resources. Many of them are
@@ -15,8 +15,8 @@ type Generator struct{ random *rand.Rand }
 func NewGenerator(seed uint64) *Generator { return &Generator{rand.New(rand.NewPCG(seed, 0))} }
 
 // GenerateTransaction returns one operation, or sometimes up to four.
-func (g *Generator) GenerateTransaction() []client.Operation {
-	operations := make([]client.Operation, max(1, g.random.IntN(8)-3))
+func (g *Generator) GenerateTransaction() []apitypes.Operation {
+	operations := make([]apitypes.Operation, max(1, g.random.IntN(8)-3))
 	for index := range operations {
 		operations[index] = g.generateOperation()
 	}
@@ -29,11 +29,11 @@ func (g *Generator) chooseName(kind string, count int) string {
 	return FormatName(kind, g.random.IntN(count))
 }
 
-func (g *Generator) generateNetwork(name string) client.Network {
-	return client.Network{Name: name, CIDR: fmt.Sprintf("10.%d.0.0/%d", g.random.IntN(8), 28+g.random.IntN(2))}
+func (g *Generator) generateNetwork(name string) apitypes.Network {
+	return apitypes.Network{Name: name, CIDR: fmt.Sprintf("10.%d.0.0/%d", g.random.IntN(8), 28+g.random.IntN(2))}
 }
 
-func (g *Generator) generateOperation() client.Operation {
+func (g *Generator) generateOperation() apitypes.Operation {
 	tenant, network, host := g.chooseName("tenant", 3), g.chooseName("network", 2), g.chooseName("host", 5)
 	port, rule := g.chooseName("port", 4), g.chooseName("rule", 3)
 	tunnelAddress := fmt.Sprintf("198.18.0.%d", 1+g.random.IntN(20))
@@ -41,51 +41,51 @@ func (g *Generator) generateOperation() client.Operation {
 	groups := []string{g.chooseName("group", 3)}
 	candidates := []struct {
 		weight int
-		client.Operation
+		apitypes.Operation
 	}{
-		{8, client.Operation{Type: client.OperationHostEnroll, Name: host, TunnelAddress: tunnelAddress}},
-		{3, client.Operation{
-			Type: g.chooseValue(client.OperationHostFence, client.OperationHostUnfence, client.OperationHostDecommission), Name: host,
+		{8, apitypes.Operation{Type: apitypes.OperationHostEnroll, Name: host, TunnelAddress: tunnelAddress}},
+		{3, apitypes.Operation{
+			Type: g.chooseValue(apitypes.OperationHostFence, apitypes.OperationHostUnfence, apitypes.OperationHostDecommission), Name: host,
 		}},
-		{8, client.Operation{
-			Type: client.OperationTenantCreate, Tenant: tenant,
-			Networks: []client.Network{g.generateNetwork("network-0"), g.generateNetwork("network-1")},
+		{8, apitypes.Operation{
+			Type: apitypes.OperationTenantCreate, Tenant: tenant,
+			Networks: []apitypes.Network{g.generateNetwork("network-0"), g.generateNetwork("network-1")},
 		}},
-		{1, client.Operation{Type: client.OperationTenantDelete, Tenant: tenant}},
-		{3, client.Operation{Type: client.OperationNetworkCreate, Tenant: tenant, Network: new(g.generateNetwork(network))}},
-		{1, client.Operation{
-			Type: client.OperationNetworkUpdate, Tenant: tenant,
-			Network: &client.Network{Name: network, MTU: 1000 + g.random.IntN(400), DNSServers: []string{"192.0.2.53"}},
+		{1, apitypes.Operation{Type: apitypes.OperationTenantDelete, Tenant: tenant}},
+		{3, apitypes.Operation{Type: apitypes.OperationNetworkCreate, Tenant: tenant, Network: new(g.generateNetwork(network))}},
+		{1, apitypes.Operation{
+			Type: apitypes.OperationNetworkUpdate, Tenant: tenant,
+			Network: &apitypes.Network{Name: network, MTU: 1000 + g.random.IntN(400), DNSServers: []string{"192.0.2.53"}},
 		}},
-		{2, client.Operation{Type: client.OperationNetworkDelete, Tenant: tenant, Name: network}},
-		{14, client.Operation{
-			Type: client.OperationPortCreate, Tenant: tenant, Port: &client.Port{Name: port, Network: network, Host: host, Groups: groups},
+		{2, apitypes.Operation{Type: apitypes.OperationNetworkDelete, Tenant: tenant, Name: network}},
+		{14, apitypes.Operation{
+			Type: apitypes.OperationPortCreate, Tenant: tenant, Port: &apitypes.Port{Name: port, Network: network, Host: host, Groups: groups},
 		}},
-		{8, client.Operation{
-			Type: g.chooseValue(client.OperationPortMove, client.OperationMigrationBegin), Tenant: tenant, Name: port, Host: host,
+		{8, apitypes.Operation{
+			Type: g.chooseValue(apitypes.OperationPortMove, apitypes.OperationMigrationBegin), Tenant: tenant, Name: port, Host: host,
 		}},
-		{8, client.Operation{
-			Type: g.chooseValue(client.OperationPortDelete, client.OperationPortUnbind,
-				client.OperationMigrationComplete, client.OperationMigrationAbort),
+		{8, apitypes.Operation{
+			Type: g.chooseValue(apitypes.OperationPortDelete, apitypes.OperationPortUnbind,
+				apitypes.OperationMigrationComplete, apitypes.OperationMigrationAbort),
 			Tenant: tenant, Name: port,
 		}},
-		{2, client.Operation{Type: client.OperationPortRegroup, Tenant: tenant, Name: port, Groups: groups}},
-		{4, client.Operation{
-			Type: client.OperationPortUpdate, Tenant: tenant, Name: port, Disabled: new(g.random.IntN(2) == 0),
+		{2, apitypes.Operation{Type: apitypes.OperationPortRegroup, Tenant: tenant, Name: port, Groups: groups}},
+		{4, apitypes.Operation{
+			Type: apitypes.OperationPortUpdate, Tenant: tenant, Name: port, Disabled: new(g.random.IntN(2) == 0),
 			AdditionalIPs: []string{fmt.Sprintf("10.%d.0.%d", g.random.IntN(8), 2+g.random.IntN(5))},
 		}},
-		{8, client.Operation{Type: client.OperationRulePut, Tenant: tenant, Rule: &client.Rule{
-			Name: rule, Network: network, Direction: client.DirectionIngress, Priority: 1 + g.random.IntN(2),
-			Action: g.chooseValue(client.ActionAllow, client.ActionDeny), RemoteGroup: groups[0],
+		{8, apitypes.Operation{Type: apitypes.OperationRulePut, Tenant: tenant, Rule: &apitypes.Rule{
+			Name: rule, Network: network, Direction: apitypes.DirectionIngress, Priority: 1 + g.random.IntN(2),
+			Action: g.chooseValue(apitypes.ActionAllow, apitypes.ActionDeny), RemoteGroup: groups[0],
 		}}},
-		{2, client.Operation{Type: client.OperationRuleDelete, Tenant: tenant, Name: rule}},
-		{16, client.Operation{
-			Type: g.chooseValue(client.OperationPeeringCreate, client.OperationPeeringRequest,
-				client.OperationPeeringAccept, client.OperationPeeringDelete),
+		{2, apitypes.Operation{Type: apitypes.OperationRuleDelete, Tenant: tenant, Name: rule}},
+		{16, apitypes.Operation{
+			Type: g.chooseValue(apitypes.OperationPeeringCreate, apitypes.OperationPeeringRequest,
+				apitypes.OperationPeeringAccept, apitypes.OperationPeeringDelete),
 			Tenant: tenant, A: a, B: b,
 		}},
-		{1, client.Operation{Type: client.OperationTokenCreate, Token: &client.Token{
-			Name: tenant, Role: client.RoleTenant, Tenant: tenant, SecretHash: client.HashTokenSecret(tenant),
+		{1, apitypes.Operation{Type: apitypes.OperationTokenCreate, Token: &apitypes.Token{
+			Name: tenant, Role: apitypes.RoleTenant, Tenant: tenant, SecretHash: apitypes.HashTokenSecret(tenant),
 		}}},
 	}
 	const maxWeight = 16

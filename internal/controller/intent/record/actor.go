@@ -4,26 +4,26 @@ import (
 	"cmp"
 	"math"
 
-	"norvale.example/fabric/client"
+	"norvale.example/fabric/client/apitypes"
 )
 
 // An Actor is the authenticated sender of a request.
 type Actor struct {
 	TokenID    uint64
 	Name, Role string
-	TenantID   uint64 // Set for client.RoleTenant.
+	TenantID   uint64 // Set for apitypes.RoleTenant.
 	TenantName string
 }
 
 // SystemActor is an administrator without a token. It creates the first token of a cluster.
-var SystemActor = Actor{Name: "system", Role: client.RoleAdministrator}
+var SystemActor = Actor{Name: "system", Role: apitypes.RoleAdministrator}
 
 // IsTenant reports whether the token of a belongs to a tenant.
-func (a Actor) IsTenant() bool { return a.Role == client.RoleTenant }
+func (a Actor) IsTenant() bool { return a.Role == apitypes.RoleTenant }
 
 // GetKeyNamespace is equal for tokens that may read each other's results, so a retry may use a rotated token.
 func (a Actor) GetKeyNamespace() uint64 {
-	if a.Role == client.RoleAdministrator {
+	if a.Role == apitypes.RoleAdministrator {
 		return math.MaxUint64 // Beyond the range of ids.
 	}
 	return cmp.Or(a.TenantID, a.TokenID)

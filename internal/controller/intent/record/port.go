@@ -4,7 +4,7 @@ import (
 	"net/netip"
 	"slices"
 
-	"norvale.example/fabric/client"
+	"norvale.example/fabric/client/apitypes"
 	"norvale.example/fabric/internal/controller/intent/collection"
 	"norvale.example/fabric/internal/controller/intent/storedpb"
 )
@@ -22,7 +22,7 @@ type Port struct {
 	Disabled        bool
 
 	// Zero at feature level 1.
-	Limits         client.PortLimits
+	Limits         apitypes.PortLimits
 	PreviousHostID uint64 // The last former HostID, which may be decommissioned; or 0.
 
 	// Zero below feature level 3.
@@ -122,7 +122,7 @@ func decodePort(m *storedpb.Port) *Port {
 		ID: m.Id, Version: m.Version, Name: m.Name, NetworkID: m.NetworkId,
 		HostID: m.HostId, MigrationHostID: m.MigrationHostId, PreviousHostID: m.PreviousHostId, MoveCount: m.MoveCount,
 		Addresses: collection.MapSlice(m.Addresses, decodeAddress), Groups: m.Groups, Disabled: m.Disabled,
-		Limits: client.PortLimits{
+		Limits: apitypes.PortLimits{
 			BitsPerSecond: m.MaxBitsPerSecond, PacketsPerSecond: m.MaxPacketsPerSecond,
 			NewConnectionsPerSecond: m.MaxNewConnectionsPerSecond, ConcurrentConnections: m.MaxConcurrentConnections,
 		},

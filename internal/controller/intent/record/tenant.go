@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"strings"
 
-	"norvale.example/fabric/client"
+	"norvale.example/fabric/client/apitypes"
 	"norvale.example/fabric/internal/controller/intent/storedpb"
 )
 
@@ -12,7 +12,7 @@ import (
 type Tenant struct {
 	ID, Version uint64
 	Name        string
-	Quota       client.Quota
+	Quota       apitypes.Quota
 
 	CreatedVersion  uint64 // 0 if the tenant was created at feature level 1.
 	NotifiedVersion uint64 // The last version at feature level 2 with its tenant_check, or with another tenant's change of its peerings.
@@ -20,8 +20,8 @@ type Tenant struct {
 
 // GetEffectiveQuota fills in the defaults, except that of ChangesPerSecond, which the API server configures, and
 // that of MaxTableBytes, which a client could not write back at feature level 1.
-func (t *Tenant) GetEffectiveQuota() client.Quota {
-	return client.Quota{
+func (t *Tenant) GetEffectiveQuota() apitypes.Quota {
+	return apitypes.Quota{
 		MaxNetworks:      cmp.Or(t.Quota.MaxNetworks, 100),
 		MaxPorts:         cmp.Or(t.Quota.MaxPorts, 20_000),
 		MaxRules:         cmp.Or(t.Quota.MaxRules, 10_000),
@@ -57,7 +57,7 @@ func encodeTenant(t *Tenant, _ *MessageBuffers) *storedpb.Tenant {
 func decodeTenant(m *storedpb.Tenant) *Tenant {
 	return &Tenant{
 		ID: m.Id, Version: m.Version, Name: m.Name, CreatedVersion: m.CreatedVersion, NotifiedVersion: m.NotifiedVersion,
-		Quota: client.Quota{
+		Quota: apitypes.Quota{
 			MaxNetworks: int(m.MaxNetworks), MaxPorts: int(m.MaxPorts), MaxRules: int(m.MaxRules),
 			MaxPeerings: int(m.MaxPeerings), ChangesPerSecond: int(m.ChangesPerSecond), MaxTableBytes: int(m.MaxTableBytes),
 		},

@@ -3,7 +3,7 @@ package record
 import (
 	"time"
 
-	"norvale.example/fabric/client"
+	"norvale.example/fabric/client/apitypes"
 	"norvale.example/fabric/internal/controller/intent/storedpb"
 )
 
@@ -19,7 +19,7 @@ type Token struct {
 
 // IsPermanentAdministrator reports whether t is an administrator's token without an expiry.
 func (t *Token) IsPermanentAdministrator() bool {
-	return t.Role == client.RoleAdministrator && t.ExpiresAt.IsZero()
+	return t.Role == apitypes.RoleAdministrator && t.ExpiresAt.IsZero()
 }
 
 // TokenCodec is the stored form of a Token.
