@@ -8,4 +8,4 @@ A replica whose snapshot had no readable header gave no evidence of the commits 
 - **Cause:** Only that header had the cluster id and the epoch.
 - **Fix:** Every start creates the empty file `state/cluster-ID-EPOCH`, which stands in for the header. Earlier releases ignore it.
 - **Cost:** One empty file. A state has none until this release has opened it once.
-- **Test:** `TestHolderWithoutSnapshotHeaderGivesEvidence`.
+- **Test:** `TestHolderWithoutSnapshotHeaderReportsItsLogState`.

@@ -13,5 +13,5 @@ A saved revocation was lost although a reachable replica without an engine had s
   replica's log.
 - **Cost:** A replica whose reads hang at its start delays the first election of restarted peers by up to 30 s. An idle
   replica keeps its last engine's log in memory.
-- **Test:** `TestHolderWithoutEngineGivesEvidence` and `TestFirstElectionAwaitsHolderThatReadsItsDisk`. Both timed out
+- **Test:** `TestHolderWithoutEngineReportsItsLogState` and `TestFirstElectionAwaitsHolderThatReadsItsDisk`. Both timed out
   without the fix.

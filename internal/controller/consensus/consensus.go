@@ -8,7 +8,7 @@
 //   - A vote, a request for votes or an append response leaves only after the state behind it is
 //     durable, so a committed entry is durable on a majority.
 //   - A proposal commits at most once.
-//   - An engine exchanges Raft messages with a peer only after it has checked that peer's evidence
+//   - An engine exchanges Raft messages with a peer only after it has checked that peer's log state
 //     against its own log.
 //   - No vote goes to a candidate whose log ends before an entry that a commit proof covers.
 //   - The state machine only moves forward, and the calls that use its state never run concurrently.

@@ -13,7 +13,7 @@ import (
 const contactTimeout = electionTicks * tickInterval
 
 // HasPeerContact reports whether another member receives a message from the replica with name during the call.
-// That replica then runs, even if its link to this one is cut. A member of an earlier release reports no contact.
+// That replica then runs, even if its link to this one is cut.
 func (n *Node) HasPeerContact(ctx context.Context, name string) bool {
 	e := n.engine.Load()
 	if e == nil {
@@ -21,13 +21,13 @@ func (n *Node) HasPeerContact(ctx context.Context, name string) bool {
 	}
 	ctx, cancel := e.transport.WithCallTimeout(ctx, 2*contactTimeout)
 	defer cancel()
-	request := e.getEvidence()
+	request := e.getLogState()
 	request.ContactName = name
 	peers := slices.DeleteFunc(slices.Clone(n.GetMembers()), func(member Member) bool { return member.Name == name || member.ID == e.id })
 	var hasContact atomic.Bool
 	listUnreachable(ctx, peers, func(ctx context.Context, peer Member) error {
-		var response evidence
-		err := n.callReplica(ctx, transport.Request{Name: peer.Name, Address: peer.PeerAddress, Kind: transport.KindEvidence}, request, &response)
+		var response peerLogState
+		err := n.callReplica(ctx, transport.Request{Name: peer.Name, Address: peer.PeerAddress, Kind: transport.KindLogState}, request, &response)
 		if err == nil && response.HasContact {
 			hasContact.Store(true)
 		}

@@ -24,7 +24,7 @@ func (e *engine) findLastCommand() commandReference {
 }
 
 // getMembershipEndIndex returns the last index, up to maxIndex, at which no entry has changed e.members. It is 0 for
-// stored evidence, whose log may have gaps.
+// stored log state, whose log may have gaps.
 func (e *engine) getMembershipEndIndex(maxIndex uint64) uint64 {
 	if e.raft == nil {
 		return 0
@@ -38,7 +38,7 @@ func (e *engine) getMembershipEndIndex(maxIndex uint64) uint64 {
 
 // hasOtherCommits reports whether remote has committed an entry at an index where this replica has committed
 // another. Only the replica with the higher commit index can tell.
-func (e *engine) hasOtherCommits(remote evidence) bool {
+func (e *engine) hasOtherCommits(remote peerLogState) bool {
 	command := remote.LastCommand
 	entry := e.log.getEntry(command.Index)
 	hasOtherCommand := entry != nil && command.Index <= e.state.Commit && getProposalID(entry) != proposalID{

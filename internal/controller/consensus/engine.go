@@ -256,7 +256,7 @@ func (e *engine) handleTick() {
 		e.failRequests(errNoQuorum)
 	}
 	if e.tickCount%retryTicks == 0 {
-		e.requestEvidence()
+		e.requestLogState()
 		e.repeatMembershipChanges()
 	}
 	e.refreshRead()

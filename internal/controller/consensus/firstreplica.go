@@ -39,11 +39,11 @@ func (n *Node) CheckCompletion(ctx context.Context) error {
 
 // lacksOwnMembershipChange reports whether this replica is the sole voter and lacks a later membership change that
 // remote has applied. The first such change cannot have committed without this replica's disk.
-func (e *engine) lacksOwnMembershipChange(remote evidence) bool {
+func (e *engine) lacksOwnMembershipChange(remote peerLogState) bool {
 	return e.isSoleVoter() && remote.Membership.Index > e.members.Index && e.getMembershipEndIndex(math.MaxUint64) == math.MaxUint64
 }
 
-func (e *engine) stopAsOutdatedSoleVoter(name string, remote evidence) {
+func (e *engine) stopAsOutdatedSoleVoter(name string, remote peerLogState) {
 	reason := fmt.Sprintf("replica %s has applied a membership change at index %d that this sole voter lacks", name, remote.Membership.Index)
 	// The snapshot of a join replaces the state machine only if that is behind it.
 	if remote.IsCallerDiverged || e.hasCommittedNewEntries() || e.state.Commit >= remote.Membership.Index {

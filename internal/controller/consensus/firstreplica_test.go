@@ -87,9 +87,9 @@ func TestWaitForLongerLogIsBounded(t *testing.T) {
 	e.latestMembers.Members = []Member{{Name: "holder", ID: 2, Voter: true}}
 	preVote := &raftpb.Message{LogTerm: new(uint64(2)), Index: new(uint64(9))}
 	for ; e.tickCount <= longerLogWaitTicks; e.tickCount++ {
-		e.recordPeerLog("holder", evidence{})
+		e.recordPeerLog("holder", peerLogState{})
 		require.False(t, e.awaitsLongerLog(preVote))
-		e.recordPeerLog("holder", evidence{LogEnd: Position{Term: 3, Index: 5}})
+		e.recordPeerLog("holder", peerLogState{LogEnd: Position{Term: 3, Index: 5}})
 		require.Equal(t, e.tickCount < longerLogWaitTicks, e.awaitsLongerLog(preVote))
 	}
 }

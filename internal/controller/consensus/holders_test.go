@@ -31,8 +31,8 @@ func (c *testCluster) rollBackLastCommand() {
 	rollBackDisk()
 }
 
-// requireEvidenceAgainstRollback starts replicas 1 and 2, and waits until replica 0 has kept them from electing a leader.
-func (c *testCluster) requireEvidenceAgainstRollback() {
+// requireRollbackDetection starts replicas 1 and 2, and waits until replica 0 has kept them from electing a leader.
+func (c *testCluster) requireRollbackDetection() {
 	c.startReplica(2)
 	testutil.WaitUntil(c.t, "replica 2 knows of the commit", func() bool {
 		status := c.getReplica(2).GetStatus()
@@ -42,13 +42,13 @@ func (c *testCluster) requireEvidenceAgainstRollback() {
 	c.waitForRole(1, RoleJoining)
 }
 
-func TestHolderWithoutEngineGivesEvidence(t *testing.T) {
+func TestHolderWithoutEngineReportsItsLogState(t *testing.T) {
 	t.Parallel()
 	testutil.SimulateSubtest(t, "failed storage", func(t *testing.T) {
 		c := startCluster(t, 3, Config{})
 		c.rollBackLastCommand()
 		repair := c.failStorage(0)
-		c.requireEvidenceAgainstRollback()
+		c.requireRollbackDetection()
 		repair()
 		c.waitForConvergence()
 	})
@@ -59,7 +59,7 @@ func TestHolderWithoutEngineGivesEvidence(t *testing.T) {
 		require.NoError(t, os.Chmod(filepath.Join(c.getDirectory(0), "identity"), 0o400))
 		c.startReplica(0)
 		c.waitForRole(0, RoleJoining)
-		c.requireEvidenceAgainstRollback()
+		c.requireRollbackDetection()
 		c.killReplicas(0)
 		require.NoError(t, AcceptCopy(c.getDirectory(0), false))
 		c.startReplica(0)
@@ -124,7 +124,7 @@ func TestFirstElectionAwaitsReachableLongerLog(t *testing.T) {
 func testFirstElectionAwaitsReachableLongerLog(t *testing.T) {
 	c := startCluster(t, 5, Config{})
 	c.killReplicas(1, 2, 3, 4)
-	// Replica 0 gets one more entry. No evidence shows that entry to be committed.
+	// Replica 0 gets one more entry. No log state shows that entry to be committed.
 	holder := c.getReplica(0).engine.Load()
 	testutil.WaitUntil(t, "replica 0 has no leader", func() bool { return c.getReplica(0).GetStatus().Leader == "" })
 	holder.update(func() {
@@ -217,7 +217,7 @@ func testForkedFirstReplicaStopsWhenItReachesTheMajority(t *testing.T) {
 	c.waitForConvergence()
 }
 
-func TestHolderWithoutSnapshotHeaderGivesEvidence(t *testing.T) {
+func TestHolderWithoutSnapshotHeaderReportsItsLogState(t *testing.T) {
 	t.Parallel()
 	for name, damageFile := range map[string]func(path string) error{
 		"missing": os.Remove,
@@ -226,7 +226,7 @@ func TestHolderWithoutSnapshotHeaderGivesEvidence(t *testing.T) {
 		testutil.SimulateSubtest(t, name, func(t *testing.T) {
 			c := startCluster(t, 3, Config{})
 			c.rollBackLastCommand()
-			expected := c.getReplica(0).engine.Load().getEvidence()
+			expected := c.getReplica(0).engine.Load().getLogState()
 			c.killReplicas(0)
 			require.NoError(t, damageFile(filepath.Join(c.getDirectory(0), "state", "snapshot")))
 			c.startReplica(0)
@@ -248,7 +248,7 @@ func testRemovedReplicaThatReadsItsDiskWithholdsNoVote(t *testing.T) {
 		defer func(term uint64) { e.firstLeaderTerm = term }(e.firstLeaderTerm)
 		e.firstLeaderTerm = 0
 		clear(e.peerLogs)
-		e.checkIdleEvidence("removed", evidence{IsIdle: true, IsReadingDisk: true})
+		e.checkIdleLogState("removed", peerLogState{IsIdle: true, IsReadingDisk: true})
 		require.False(t, e.awaitsLongerLog(&raftpb.Message{Type: raftpb.MsgPreVote.Enum()}))
 	})
 }
@@ -320,11 +320,11 @@ func testVoterFailsBetweenTheTwoEntriesOfAJoin(t *testing.T) {
 	testutil.ExpectKnownBug(t, "pending-join-retires-repaired-replica", !isLogged)
 }
 
-func TestFlippedEpochBitIsNoEvidence(t *testing.T) {
-	testutil.Simulate(t, testFlippedEpochBitIsNoEvidence)
+func TestFlippedEpochBitIsNotReported(t *testing.T) {
+	testutil.Simulate(t, testFlippedEpochBitIsNotReported)
 }
 
-func testFlippedEpochBitIsNoEvidence(t *testing.T) {
+func testFlippedEpochBitIsNotReported(t *testing.T) {
 	c := startCluster(t, 1, Config{})
 	clusterID := c.getReplica(0).engine.Load().clusterID
 	c.killReplicas(0)
@@ -337,7 +337,7 @@ func testFlippedEpochBitIsNoEvidence(t *testing.T) {
 	for range 2 { // The second start has the files of an earlier release.
 		c.startReplica(0)
 		c.waitForRole(0, RoleJoining)
-		response, err := c.getReplica(0).serveEvidence(t.Context(), "peer", evidence{AcceptsIdle: true})
+		response, err := c.getReplica(0).serveLogState(t.Context(), "peer", peerLogState{AcceptsIdle: true})
 		require.NoError(t, err)
 		require.Zero(t, response.Committed.Epoch)
 		require.Equal(t, clusterID, response.ClusterID)

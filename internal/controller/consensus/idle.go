@@ -16,34 +16,31 @@ import (
 
 // A replica is idle while it runs no engine. It still tells its peers which commits it has seen.
 
-// slowOpenDuration is how long opening the store may take before the evidence is read separately, without any sync.
+// slowOpenDuration is how long opening the store may take before the log state is read separately, without any sync.
 const slowOpenDuration = time.Second
 
-func (n *Node) serveEvidence(ctx context.Context, from string, remote evidence) (response evidence, _ error) {
+func (n *Node) serveLogState(ctx context.Context, from string, remote peerLogState) (response peerLogState, _ error) {
 	n.commitProofs.addPosition(Position{Epoch: remote.Committed.Epoch})
 	defer func() { response.MinimumEpoch = n.commitProofs.getLatest().Epoch }()
 	e, err := n.getEngine()
 	if err == nil {
-		return e.serveEvidence(ctx, from, remote)
+		return e.serveLogState(ctx, from, remote)
 	}
 	last := n.lastEngine.Load()
-	switch {
-	case !remote.AcceptsIdle:
-		return evidence{}, err
-	case last == nil:
-		return evidence{IsIdle: true, IsReadingDisk: n.idleStatus.Load().Role == RoleVerifying}, nil
+	if last == nil {
+		return peerLogState{IsIdle: true, IsReadingDisk: n.idleStatus.Load().Role == RoleVerifying}, nil
 	}
-	response = last.getEvidence()
+	response = last.getLogState()
 	last.mutex.Lock()
 	defer last.mutex.Unlock()
 	response.IsIdle, response.IsCallerDiverged = true, remote.ClusterID == last.clusterID && last.hasOtherCommits(remote)
 	return response, nil
 }
 
-// checkIdleEvidence is checkEvidence for a peer without an engine. Its disk may be a copy or damaged, so it can
+// checkIdleLogState is checkLogState for a peer without an engine. Its disk may be a copy or damaged, so it can
 // contradict this replica's disk but not confirm it.
-func (e *engine) checkIdleEvidence(name string, remote evidence) {
-	e.recordPeerLog(name, evidence{IsIdle: true, IsReadingDisk: remote.IsReadingDisk})
+func (e *engine) checkIdleLogState(name string, remote peerLogState) {
+	e.recordPeerLog(name, peerLogState{IsIdle: true, IsReadingDisk: remote.IsReadingDisk})
 	if remote.ClusterID == e.clusterID {
 		remote.Committed.Epoch = e.epoch // A cluster id has one epoch, which a peer with a damaged snapshot may not know.
 	}
@@ -55,21 +52,21 @@ func (e *engine) checkIdleEvidence(name string, remote evidence) {
 }
 
 // watchOpening covers the time in which the store is opened. The returned function ends it, and ensures that
-// the replica has all the evidence that can be read if hasFailed.
+// the replica has all of its log state that can be read if hasFailed.
 func (n *Node) watchOpening() (finish func(hasFailed bool)) {
-	loadEvidence := sync.OnceFunc(n.loadStoredEvidence)
-	slowTimer := time.AfterFunc(slowOpenDuration, loadEvidence)
+	loadLogState := sync.OnceFunc(n.loadStoredLogState)
+	slowTimer := time.AfterFunc(slowOpenDuration, loadLogState)
 	hangTimer := time.AfterFunc(writeTimeout, func() { n.setIdleStatus(RoleStorageFailed, errDiskTimeout) })
 	return func(hasFailed bool) {
 		defer hangTimer.Stop()
 		if !slowTimer.Stop() || hasFailed {
-			loadEvidence()
+			loadLogState()
 		}
 	}
 }
 
-// loadStoredEvidence sets lastEngine from the readable part of the stored state, unless it is set.
-func (n *Node) loadStoredEvidence() {
+// loadStoredLogState sets lastEngine from the readable part of the stored state, unless it is set.
+func (n *Node) loadStoredLogState() {
 	if n.lastEngine.Load() != nil || n.config.DiskHook(DiskRead) != nil {
 		return
 	}
@@ -106,7 +103,7 @@ func (n *Node) waitForStorageRetry(ctx context.Context) error {
 			calls.Go(func() {
 				ctx, cancel := peers.WithAddressTimeout(ctx, address, storageRetryInterval)
 				defer cancel()
-				remote, err := n.fetchEvidence(ctx, address)
+				remote, err := n.fetchLogState(ctx, address)
 				if err != nil {
 					return
 				}

@@ -149,12 +149,7 @@ func (e *engine) selectSuccessor(candidates []Member) uint64 {
 	if len(candidates) == 0 {
 		return raft.None
 	}
-	getRank := func(voter Member) linkRank {
-		if e.links[voter.Name] == nil && !e.isEchoOverdue(voter) { // An earlier release reports no rank.
-			return rankExchanges
-		}
-		return e.getLinkReport(voter.Name).rank
-	}
+	getRank := func(voter Member) linkRank { return e.getLinkReport(voter.Name).rank }
 	return slices.MaxFunc(candidates, func(a, b Member) int {
 		return cmp.Or(cmp.Compare(getRank(a), getRank(b)), cmp.Compare(e.getProgress(a.ID).Match, e.getProgress(b.ID).Match),
 			cmp.Compare(e.getFollower(a.ID).activityEndTick, e.getFollower(b.ID).activityEndTick))

@@ -18,6 +18,9 @@ const (
 	rankTimeoutDecayTicks = uint64(30 * time.Second / tickInterval)
 )
 
+// paddingPayload fills a packet of any Ethernet MTU.
+var paddingPayload [10 << 10]byte
+
 // A linkRank says how well a replica could lead. The values are part of the wire format.
 type linkRank uint8
 
@@ -34,7 +37,7 @@ const (
 // reports its rank and whether the recipient's large packets arrive. A leader resigns for a voter of a higher rank, and
 // a candidate waits for one. See journal/replica-link-faults.md.
 type linkMonitor struct {
-	// links is keyed by name. It lacks peers of earlier releases, which have no linkMonitor.
+	// links is keyed by name. It lacks unchecked peers.
 	links map[string]*linkState
 	// outrankedTicks is for how long this leader has had a follower of a higher rank.
 	outrankedTicks int
@@ -50,22 +53,19 @@ type linkState struct {
 	lastWriteTicks       int
 }
 
-func (e *engine) setMonitorsLinks(name string, monitorsLinks bool) {
-	if !monitorsLinks {
-		delete(e.links, name)
-	} else if e.links[name] == nil {
-		e.links[name] = &linkState{}
+// startLinkTests includes the peer with name in the tests of the linkProber and the linkMonitor.
+func (e *engine) startLinkTests(name string) {
+	if e.links[name] == nil {
+		e.links[name], e.echoTicks[name] = &linkState{}, e.tickCount
 	}
 }
 
 func (n *Node) handleLinkReport(from string, payload []byte) {
-	if e := n.engine.Load(); e != nil && len(payload) >= 2 {
+	if e := n.engine.Load(); e != nil && len(payload) >= 4 {
 		e.update(func() {
 			if link := e.links[from]; link != nil {
-				*link = linkState{linkRank(payload[0]), payload[1] != 0, e.tickCount + uint64(linkTimeout/tickInterval), 0}
-				if len(payload) >= 4 {
-					link.lastWriteTicks = int(binary.BigEndian.Uint16(payload[2:]))
-				}
+				expiryTick := e.tickCount + uint64(linkTimeout/tickInterval)
+				*link = linkState{linkRank(payload[0]), payload[1] != 0, expiryTick, int(binary.BigEndian.Uint16(payload[2:]))}
 			}
 		})
 	}
@@ -84,20 +84,14 @@ func (e *engine) receivesLargePackets(name string) bool {
 	return min(time.Since(e.transport.GetPaddingReceiveTime(name)), time.Since(e.transport.GetBulkReceiveTime(name))) < linkTimeout
 }
 
-func (e *engine) isEchoOverdue(member Member) bool {
-	_, sendsEchoes := e.echoTicks[member.Name]
-	return e.role == raft.StateLeader && sendsEchoes && e.countSilentTicks(member) > int(linkTimeout/tickInterval)
-}
-
 func (e *engine) getLinkRank() linkRank {
 	voters, sendCount, exchangeCount := e.members.ListVoters(), 0, 0
 	for _, voter := range voters {
-		// Only the linkProber tests the link to a peer of an earlier release.
-		isAssumedIntact := voter.ID == e.id || (e.links[voter.Name] == nil && e.transport.IsResponsive(voter.Name) && !e.isEchoOverdue(voter))
-		isFetchingSnapshot := time.Since(e.getFollower(voter.ID).snapshotTime) < linkTimeout
-		if isAssumedIntact || isFetchingSnapshot || e.getLinkReport(voter.Name).receivesLargePackets {
+		// A voter that fetches a snapshot receives large packets, although the transfer can starve the padding.
+		isAssumedIntact := voter.ID == e.id || time.Since(e.getFollower(voter.ID).snapshotTime) < linkTimeout
+		if isAssumedIntact || e.getLinkReport(voter.Name).receivesLargePackets {
 			sendCount++
-			if isAssumedIntact || isFetchingSnapshot || e.receivesLargePackets(voter.Name) {
+			if isAssumedIntact || e.receivesLargePackets(voter.Name) {
 				exchangeCount++
 			}
 		}
@@ -153,7 +147,7 @@ func (e *engine) sendLinkReports() {
 		}
 		e.transport.Send(member.Name, transport.KindLinkReport, report)
 		if e.tickCount%paddingIntervalTicks == 0 {
-			e.transport.SendPadding(member.Name, probePayload[:])
+			e.transport.SendPadding(member.Name, paddingPayload[:])
 		}
 	}
 }

@@ -91,38 +91,6 @@ func testIdleLeaderOfAPairThatSendsNoLargeMessagesResigns(t *testing.T) {
 	c.requireLargeCommits(follower)
 }
 
-func TestLeaderAssumesNoIntactLinkToAnEarlierReleaseWithoutEchoes(t *testing.T) {
-	testutil.Simulate(t, testLeaderAssumesNoIntactLinkToAnEarlierReleaseWithoutEchoes)
-}
-
-func testLeaderAssumesNoIntactLinkToAnEarlierReleaseWithoutEchoes(t *testing.T) {
-	c := startCluster(t, 3, Config{})
-	c.blockTransfers(func(t transfer) bool { return t.size > 4000 }) // A large echo is also progress of the bulk stream.
-	testutil.WaitUntil(t, "a leader that hears a peer has ranked itself", func() (isRanked bool) {
-		leader := c.waitForLeader()
-		e := c.getReplica(leader).engine.Load()
-		earlier := c.getReplica((leader + 1) % 3).config.Transport.Name()
-		upgraded := c.getReplica((leader + 2) % 3).config.Transport.Name()
-		var ranks []linkRank
-		e.update(func() {
-			e.setMonitorsLinks(earlier, false)
-			e.links[upgraded], e.probeStartTick = &linkState{}, 0
-			for _, follower := range e.followers { // The transfers of a recent join count as an intact link.
-				follower.snapshotTime, follower.backlogTime = time.Time{}, time.Time{}
-			}
-			for _, echoTick := range []uint64{e.tickCount, 0} {
-				e.echoTicks[earlier] = echoTick
-				ranks = append(ranks, e.getLinkRank())
-			}
-			isRanked = e.role == raft.StateLeader && e.tickCount > uint64(commitTimeoutTicks) && ranks[0] == rankExchanges &&
-				e.transport.IsResponsive(earlier) && time.Since(e.transport.GetBulkReceiveTime(earlier)) > 2*linkTimeout
-			e.echoTicks[earlier] = e.tickCount
-		})
-		require.True(t, !isRanked || ranks[1] == rankIsolated, "ranks=%v", ranks)
-		return isRanked
-	})
-}
-
 func TestLeaderWithACutLinkKeepsFollowerThatSendsNoLargeMessages(t *testing.T) {
 	testutil.Simulate(t, testLeaderWithACutLinkKeepsFollowerThatSendsNoLargeMessages)
 }
@@ -197,12 +165,10 @@ func testEchoBehindAMovingBacklogIsNotOverdue(t *testing.T) {
 	c := startCluster(t, 2, Config{})
 	c.updateEngine(raft.StateLeader, func(e *engine) {
 		follower := e.members.Members[slices.IndexFunc(e.members.Members, func(member Member) bool { return member.ID != e.id })]
-		e.setMonitorsLinks(follower.Name, false)
 		e.echoTicks[follower.Name] = e.tickCount
 		e.tickCount += uint64(commitTimeoutTicks)
 		e.getFollower(follower.ID).backlogTime, e.getFollower(follower.ID).snapshotTime = time.Now().Add(testutil.Timeout), time.Time{}
-		wasResponsive := e.transport.IsResponsive(follower.Name)
-		require.True(t, e.getLinkRank() == rankExchanges || !wasResponsive || !e.transport.IsResponsive(follower.Name))
+		require.LessOrEqual(t, e.countSilentTicks(follower), 0)
 	})
 }
 

@@ -19,7 +19,7 @@ type peerLog struct {
 	waitEndTick uint64
 }
 
-func (e *engine) recordPeerLog(name string, remote evidence) {
+func (e *engine) recordPeerLog(name string, remote peerLogState) {
 	next := peerLog{remote.LogEnd, remote.IsIdle, remote.IsReadingDisk, e.peerLogs[name].waitEndTick}
 	if next.waitEndTick == 0 && next.end.Index != 0 {
 		next.waitEndTick = e.tickCount + longerLogWaitTicks
@@ -30,7 +30,7 @@ func (e *engine) recordPeerLog(name string, remote evidence) {
 // recordFailedCall keeps the log end of a peer whose messages still arrive. A call needs a TLS handshake, so it fails first
 // on a bad link or a busy machine.
 func (e *engine) recordFailedCall(name string) {
-	var remote evidence
+	var remote peerLogState
 	if e.transport.IsResponsive(name) {
 		remote.LogEnd = e.peerLogs[name].end
 	}
@@ -43,10 +43,10 @@ func (e *engine) recordSenderLog(message *raftpb.Message) {
 		return
 	}
 	name := e.routes[message.GetFrom()].Name
-	switch messageType := message.GetType(); {
-	case messageType == raftpb.MsgPreVote || messageType == raftpb.MsgVote:
-		e.recordPeerLog(name, evidence{LogEnd: Position{e.epoch, message.GetLogTerm(), message.GetIndex()}})
-	case messageType == raftpb.MsgHeartbeat || messageType == raftpb.MsgApp:
+	switch message.GetType() {
+	case raftpb.MsgPreVote, raftpb.MsgVote:
+		e.recordPeerLog(name, peerLogState{LogEnd: Position{e.epoch, message.GetLogTerm(), message.GetIndex()}})
+	case raftpb.MsgHeartbeat, raftpb.MsgApp:
 		// A leader has an entry of its term. It has also shown that it can win an election, so the wait starts anew.
 		end := e.peerLogs[name].end
 		if end.Term < message.GetTerm() {

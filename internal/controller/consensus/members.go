@@ -99,8 +99,8 @@ func (n *Node) attemptRemoval(ctx context.Context, name string, preconditions []
 	}
 	err = e.changeMembership(ctx, membership.Change{Action: membership.Remove, Member: member, ExpectedIndex: current.Index}, preconditions...)
 	if errors.Is(err, ErrUnknownOutcome) {
-		// The leader need not tell a removed replica of the commit. That replica learns of it from a peer's evidence.
-		listUnreachable(ctx, remaining, e.exchangeEvidence)
+		// The leader need not tell a removed replica of the commit. That replica learns of it from a peer's log state.
+		listUnreachable(ctx, remaining, e.exchangeLogState)
 		if !e.isLatestMember(name) {
 			err = nil
 		}

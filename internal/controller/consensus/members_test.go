@@ -117,7 +117,7 @@ func testRestoredClusterSupersedesFormerMembers(t *testing.T) {
 	c.commitCommands(0, 2)
 	backup := c.getReplica(0).list.Snapshot()
 	c.retryRequest("a command after the backup commits", func(ctx context.Context) error {
-		ctx, cancel := context.WithTimeout(ctx, evidenceTimeout)
+		ctx, cancel := context.WithTimeout(ctx, logStateTimeout)
 		defer cancel()
 		_, err := c.getReplica(0).Propose(ctx, []byte("discarded"))
 		return err

@@ -28,13 +28,13 @@ type Node struct {
 	membership    atomic.Pointer[Membership]
 	confirmedTime atomic.Pointer[time.Time]
 	commitProofs  commitProofSet
-	// lastEngine gives the evidence while engine is nil. Before the first engine, it holds only the readable stored state.
+	// lastEngine provides the log state while engine is nil. Before the first engine, it holds only the readable stored state.
 	lastEngine      atomic.Pointer[engine]
 	completionIndex atomic.Uint64
 	// snapshotErr is why the last snapshot could not be written, or nil. The log can still have preallocated space.
 	snapshotErr atomic.Pointer[error]
 	// commitProofGate tells when a restarted replica must accept all switches. Until then their handshakes would only delay
-	// its recovery. It opens when the replica is current, when a voter's evidence is overdue, when the stored state is
+	// its recovery. It opens when the replica is current, when a voter's log state is overdue, when the stored state is
 	// unusable, or after Config.CommitProofTimeout. The wait for commit proofs starts then, so the gate does not shorten it.
 	commitProofGate gate
 	// engineGate opens when the first engine has started.
@@ -93,7 +93,7 @@ func New(config Config) (*Node, error) {
 	peers.OnUnexpectedName(n.compareEpochs)
 	peers.HandleTransfer(transport.KindSnapshot, n.serveSnapshot)
 	peers.HandleCall(transport.KindSupersession, n.serveSupersession)
-	handleCall(n, transport.KindEvidence, n.serveEvidence)
+	handleCall(n, transport.KindLogState, n.serveLogState)
 	handleCall(n, transport.KindJoin, n.serveJoin)
 	return n, nil
 }
@@ -168,7 +168,7 @@ func (n *Node) runEngine(ctx context.Context, hasJoined bool) error {
 			n.config.Logger.Error("cannot mark the stored state as suspect", "error", markErr)
 		} else if suspicion.Retirement != nil {
 			n.lastEngine.Store(nil)
-			n.loadStoredEvidence()
+			n.loadStoredLogState()
 		}
 	}
 	if errors.Is(err, ErrDiverged) {

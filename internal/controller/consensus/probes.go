@@ -12,12 +12,9 @@ import (
 
 const probeIntervalTicks = uint64(250 * time.Millisecond / tickInterval)
 
-// probePayload fills a packet of any Ethernet MTU.
-var probePayload [10 << 10]byte
-
 // A linkProber lets the leader test whether its bulk streams deliver anything. A linkMonitor tests large packets.
 type linkProber struct {
-	// echoTicks has the tick of the last echo, by name. It lacks peers of the previous release, which send none.
+	// echoTicks has the tick of the last echo, by name. It lacks unchecked peers.
 	echoTicks map[string]uint64
 	// probeStartTick counts as an echo from every peer.
 	probeStartTick uint64
@@ -26,22 +23,9 @@ type linkProber struct {
 	longestSilence int
 }
 
-// handleProbe answers on the priority stream, where no forwarded proposal delays the echo. A leader without a
-// linkMonitor sends a payload, and expects it back on the bulk stream.
-func (n *Node) handleProbe(from string, payload []byte) {
-	if len(payload) == 0 {
-		n.config.Transport.Send(from, transport.KindProbeEcho, nil)
-	} else {
-		n.config.Transport.SendBulk(from, transport.KindProbeEcho, payload)
-	}
-}
-
-// getProbePayload is empty if the member has a linkMonitor, because a lost probe would delay the small entries behind it.
-func (e *engine) getProbePayload(member Member) []byte {
-	if e.links[member.Name] != nil {
-		return nil
-	}
-	return probePayload[:]
+// handleProbe answers on the priority stream, where no forwarded proposal delays the echo.
+func (n *Node) handleProbe(from string, _ []byte) {
+	n.config.Transport.Send(from, transport.KindProbeEcho, nil)
 }
 
 func (n *Node) handleProbeEcho(from string, _ []byte) {
@@ -64,20 +48,12 @@ func (e *engine) recordProbeProgress(id, index uint64) {
 func (e *engine) hasEchoingMajority() bool {
 	voters, count := e.members.ListVoters(), 0
 	for _, voter := range voters {
-		echoTick, echoesProbes := e.echoTicks[voter.Name]
-		if voter.ID == e.id || (echoesProbes && e.tickCount-echoTick <= 4*probeIntervalTicks && e.isActive(voter.ID)) {
+		echoTick, isChecked := e.echoTicks[voter.Name]
+		if voter.ID == e.id || (isChecked && e.tickCount-echoTick <= 4*probeIntervalTicks && e.isActive(voter.ID)) {
 			count++
 		}
 	}
 	return 2*count > len(voters)
-}
-
-func (e *engine) setEchoesProbes(name string, echoesProbes bool) {
-	if !echoesProbes {
-		delete(e.echoTicks, name)
-	} else if _, isKnown := e.echoTicks[name]; !isKnown {
-		e.echoTicks[name] = e.tickCount
-	}
 }
 
 func (e *engine) tickLinkProber() {
@@ -112,11 +88,12 @@ func (e *engine) tickLinkProber() {
 func (e *engine) probeMember(member Member) (silentTicks int) {
 	follower := e.getFollower(member.ID)
 	follower.backlogTime = e.transport.SampleBacklogProgress(member.Name)
-	if _, echoesProbes := e.echoTicks[member.Name]; !echoesProbes || member.ID == e.id {
+	if _, isChecked := e.echoTicks[member.Name]; !isChecked || member.ID == e.id {
 		return 0
 	}
 	if e.tickCount%probeIntervalTicks == 0 && e.probeStartTick != e.tickCount && follower.getIdleDuration() > time.Second {
-		e.transport.SendBulk(member.Name, transport.KindProbe, e.getProbePayload(member))
+		// The probe is empty, because a lost large one would delay the small entries behind it.
+		e.transport.SendBulk(member.Name, transport.KindProbe, nil)
 		follower.probeIndex = cmp.Or(follower.probeIndex, e.log.getLastIndex())
 	}
 	return e.countSilentTicks(member)

@@ -83,7 +83,7 @@ func TestWritesWaitForLastHolder(t *testing.T) {
 			c.commitCommands(1, 1)
 			c.waitForConvergence()
 			if fault == "block rollback" {
-				return // Replica 0 may have stopped before it stored its evidence against replica 1.
+				return // Replica 0 may have stopped before it stored the acknowledgments of replica 1.
 			}
 			require.NotEqual(t, originalID, c.getReplica(1).GetStatus().ID)
 			keptLogs, err := filepath.Glob(filepath.Join(c.getDirectory(1), "suspect-*", "log", "*.wal"))
@@ -93,11 +93,11 @@ func TestWritesWaitForLastHolder(t *testing.T) {
 	}
 }
 
-func TestStoredPeerEvidenceExposesBlockRollback(t *testing.T) {
-	testutil.Simulate(t, testStoredPeerEvidenceExposesBlockRollback)
+func TestStoredPeerLogStateExposesBlockRollback(t *testing.T) {
+	testutil.Simulate(t, testStoredPeerLogStateExposesBlockRollback)
 }
 
-func testStoredPeerEvidenceExposesBlockRollback(t *testing.T) {
+func testStoredPeerLogStateExposesBlockRollback(t *testing.T) {
 	c := startCluster(t, 3, Config{})
 	originalID := c.getReplica(1).GetStatus().ID
 	c.killReplicas(1)

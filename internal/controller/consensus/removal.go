@@ -23,9 +23,9 @@ func (e *engine) countUnusableVoters(ctx context.Context, voters []Member) (coun
 	var mutex sync.Mutex
 	reports := map[string][]string{} // By the name of each responder that answered.
 	listUnreachable(ctx, responders, func(ctx context.Context, responder Member) error {
-		timeout := evidenceTimeout + time.Second // Each responder makes calls of its own.
+		timeout := logStateTimeout + time.Second // Each responder makes calls of its own.
 		if responder.Name == leader.Name {
-			timeout = 2 * evidenceTimeout // Its report is required, and it extends those calls by latencies that only it has measured.
+			timeout = 2 * logStateTimeout // Its report is required, and it extends those calls by latencies that only it has measured.
 		}
 		ctx, cancel := e.node.WithCommitTimeout(ctx, timeout, 1)
 		defer cancel()
@@ -72,21 +72,21 @@ func (e *engine) listUnusableNames(ctx context.Context, members []Member) (names
 	if len(members) == 0 {
 		return nil, false
 	}
-	ctx, cancel := e.node.WithCommitTimeout(ctx, evidenceTimeout, 1)
+	ctx, cancel := e.node.WithCommitTimeout(ctx, logStateTimeout, 1)
 	defer cancel()
 	var storedIndexes map[uint64]uint64
 	var term uint64
 	e.update(func() { storedIndexes, term = e.startStorageCheck(members), e.state.Term })
 	for _, member := range listUnreachable(ctx, members, func(ctx context.Context, member Member) (err error) {
 		if member.ID != e.id {
-			err = e.exchangeEvidence(ctx, member)
+			err = e.exchangeLogState(ctx, member)
 		} else if snapshotErr := e.node.snapshotErr.Load(); snapshotErr != nil {
 			err = *snapshotErr
 		}
 		for isUsable := false; err == nil && !isUsable; {
 			e.update(func() {
 				isUsable = e.role != raft.StateLeader || (e.isReplicating(member.ID) && e.getProgress(member.ID).Match > storedIndexes[member.ID])
-				isUsable = isUsable && (e.links[member.Name] == nil || e.receivesLargePackets(member.Name))
+				isUsable = isUsable && (member.ID == e.id || e.receivesLargePackets(member.Name))
 			})
 			if !isUsable {
 				err = sleep(ctx, pollInterval)
@@ -114,7 +114,7 @@ func (e *engine) waitUntilMembershipStored(ctx context.Context, members Membersh
 	listUnreachable(ctx, voters, func(ctx context.Context, voter Member) (err error) {
 		// A counted voter is still polled, because a later change may remove the voters that have not answered.
 		for isCounted := false; err == nil; err = sleep(ctx, tickInterval) {
-			remote, callErr := e.node.fetchEvidence(ctx, voter.PeerAddress)
+			remote, callErr := e.node.fetchLogState(ctx, voter.PeerAddress)
 			if callErr != nil || remote.IsIdle || remote.ClusterID != e.clusterID ||
 				remote.Committed.Index < members.Index+remote.UnstoredCommitCount {
 				continue

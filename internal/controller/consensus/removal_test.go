@@ -139,9 +139,9 @@ func TestRemovalNeedsTheStorageCheckOfALeader(t *testing.T) {
 			server, e := (leader+1)%3, c.getReplica(leader).engine.Load()
 			c.suspendWrites((leader + 2) % 3)
 			resign := sync.OnceFunc(func() { e.update(func() { e.resignLeadership("test") }) })
-			lastIndex := e.getEvidence().LogEnd.Index
+			lastIndex := e.getLogState().LogEnd.Index
 			c.blockTransfers(func(t transfer) bool {
-				if fault == "resignation" && e.getEvidence().LogEnd.Index > lastIndex { // The storage check has appended its entry.
+				if fault == "resignation" && e.getLogState().LogEnd.Index > lastIndex { // The storage check has appended its entry.
 					resign()
 				}
 				return fault == "no response" && t.isResponse && t.sourceIndex == leader && t.destinationIndex == server

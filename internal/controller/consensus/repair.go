@@ -49,7 +49,7 @@ func (n *Node) newRepairSchedule(cause error) *repairSchedule {
 
 // attemptRepair repairs the state if that is due. Otherwise it returns those of addresses through which the replica may join.
 func (s *repairSchedule) attemptRepair(ctx context.Context, addresses []string) (joinAddresses []string, isRepaired bool) {
-	var peers map[string]evidence
+	var peers map[string]peerLogState
 	if s.postponesJoin {
 		peers = s.node.fetchRunningPeers(ctx, addresses)
 		s.postponesJoin = !slices.ContainsFunc(slices.Collect(maps.Values(peers)), s.isStateRetired)
@@ -72,7 +72,7 @@ func (s *repairSchedule) attemptRepair(ctx context.Context, addresses []string) 
 }
 
 // isStateRetired reports whether remote shows that a repaired state could never vote.
-func (s *repairSchedule) isStateRetired(remote evidence) bool {
+func (s *repairSchedule) isStateRetired(remote peerLogState) bool {
 	if remote.ClusterID == s.header.ClusterID {
 		// A replacement at another address has this id until it first runs. The join is then rejected without a retirement.
 		member, isListed := remote.Membership.FindByID(s.id)
@@ -82,7 +82,7 @@ func (s *repairSchedule) isStateRetired(remote evidence) bool {
 }
 
 // isDueEarly reports whether peers include all other voters or, after a failure, a new source.
-func (s *repairSchedule) isDueEarly(peers map[string]evidence) bool {
+func (s *repairSchedule) isDueEarly(peers map[string]peerLogState) bool {
 	isAbsent := func(voter Member) bool {
 		return voter.ID != s.id && peers[voter.PeerAddress].ClusterID != s.header.ClusterID
 	}
@@ -99,14 +99,14 @@ func (s *repairSchedule) isDueEarly(peers map[string]evidence) bool {
 	return !s.hasFailed && isListed && !slices.ContainsFunc(latest.ListVoters(), isAbsent)
 }
 
-// fetchRunningPeers returns the evidence of the replicas at addresses that run an engine, by address.
-func (n *Node) fetchRunningPeers(ctx context.Context, addresses []string) map[string]evidence {
+// fetchRunningPeers returns the log state of the replicas at addresses that run an engine, by address.
+func (n *Node) fetchRunningPeers(ctx context.Context, addresses []string) map[string]peerLogState {
 	var mutex sync.Mutex
 	var calls sync.WaitGroup
-	peers := map[string]evidence{}
+	peers := map[string]peerLogState{}
 	for _, address := range addresses {
 		calls.Go(func() {
-			if remote, err := n.fetchEvidence(ctx, address); err == nil && !remote.IsIdle {
+			if remote, err := n.fetchLogState(ctx, address); err == nil && !remote.IsIdle {
 				mutex.Lock()
 				defer mutex.Unlock()
 				peers[address] = remote
@@ -142,7 +142,7 @@ func (n *Node) repairState(ctx context.Context) error {
 	}
 	err = fmt.Errorf("no reachable replica has committed log index %d", requiredIndex)
 	for _, address := range n.listPeerAddresses() {
-		remote, callErr := n.fetchEvidence(ctx, address)
+		remote, callErr := n.fetchLogState(ctx, address)
 		if callErr != nil || remote.IsIdle || remote.ClusterID != contents.Header.ClusterID || remote.Committed.Index < requiredIndex {
 			continue
 		}

@@ -86,10 +86,10 @@ func testJoinFollowsAFailedRepair(t *testing.T) {
 }
 
 func TestEarlyRepairNeedsAllVotersOrANewSource(t *testing.T) {
-	remote := evidence{ClusterID: 7, Membership: Membership{Index: 1, Members: []Member{
+	remote := peerLogState{ClusterID: 7, Membership: Membership{Index: 1, Members: []Member{
 		{ID: 1, Voter: true, PeerAddress: "a"}, {ID: 2, Voter: true, PeerAddress: "b"}, {ID: 3, Voter: true, PeerAddress: "c"},
 	}}}
-	one, both := map[string]evidence{"a": remote}, map[string]evidence{"a": remote, "b": remote}
+	one, both := map[string]peerLogState{"a": remote}, map[string]peerLogState{"a": remote, "b": remote}
 	s := &repairSchedule{id: 3, header: raftstore.Header{ClusterID: 7}}
 	require.False(t, s.isDueEarly(nil))
 	require.False(t, s.isDueEarly(one))

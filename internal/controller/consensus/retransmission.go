@@ -15,8 +15,7 @@ import (
 const firstRetransmissionTicks = 4
 
 // A retransmission is a MsgProp with one engine's commands, in order of sequence number. Its Index is that engine's
-// applied index, so the commands can be only in later entries. It has a transport.Kind of its own, which a
-// leader of the previous release ignores.
+// applied index, so the commands can be only in later entries. It has a transport.Kind of its own.
 
 func (e *engine) scheduleRetransmission(p *proposal) {
 	p.retransmissionTicks = max(2*p.retransmissionTicks, firstRetransmissionTicks+countTransferTicks(p.entry))

@@ -113,7 +113,7 @@ func TestRemovalAwaitsSlowDisks(t *testing.T) {
 func testRemovalAwaitsSlowDisks(t *testing.T) {
 	c := startCluster(t, 3, Config{})
 	term := c.getReplica(0).GetStatus().Term
-	leader := c.delayFollowerWrites(3 * evidenceTimeout)
+	leader := c.delayFollowerWrites(3 * logStateTimeout)
 	count, isStorageChecked := c.getReplica((leader+1)%3).engine.Load().countUnusableVoters(t.Context(), c.getReplica(0).GetMembers())
 	if status := c.getReplica(leader).GetStatus(); status.Term != term || status.Role != RoleLeader {
 		t.Skip("an election interrupted the check")

@@ -1,15 +1,13 @@
 package consensus
 
 import (
-	"bufio"
 	"io"
 
 	"github.com/klauspost/compress/s2"
 )
 
-// s2StreamPrefix starts an S2 stream, and no uncompressed snapshot. As the body of a request, it asks for that format.
-// An earlier release ignores the body and sends none.
-const s2StreamPrefix = "\xff\x06\x00\x00S2sTwO"
+// compressionRequest is the body of a request for a snapshot. Release 0.3.0 compresses its response only for this body.
+const compressionRequest = "\xff\x06\x00\x00S2sTwO"
 
 // writeCompressed writes the output of encode to destination as an S2 stream.
 func writeCompressed(destination io.Writer, encode func(io.Writer) error) error {
@@ -20,17 +18,8 @@ func writeCompressed(destination io.Writer, encode func(io.Writer) error) error 
 	return compressor.Close()
 }
 
-// copyDecompressed copies source, which is an S2 stream or uncompressed, to destination.
+// copyDecompressed copies source, which is an S2 stream, to destination.
 func copyDecompressed(destination io.Writer, source io.Reader) error {
-	buffered := bufio.NewReader(source)
-	prefix, err := buffered.Peek(len(s2StreamPrefix))
-	if err != nil {
-		return err
-	}
-	source = buffered
-	if string(prefix) == s2StreamPrefix {
-		source = s2.NewReader(buffered)
-	}
-	_, err = io.Copy(destination, source)
+	_, err := io.Copy(destination, s2.NewReader(source))
 	return err
 }

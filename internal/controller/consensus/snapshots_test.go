@@ -41,22 +41,20 @@ func testEntryWithManyTransactionsCausesSnapshot(t *testing.T) {
 	}
 }
 
-func TestSnapshotTransferWorksWithoutCompression(t *testing.T) {
-	testutil.Simulate(t, testSnapshotTransferWorksWithoutCompression)
+func TestSnapshotTransferIsCompressed(t *testing.T) {
+	testutil.Simulate(t, testSnapshotTransferIsCompressed)
 }
 
-func testSnapshotTransferWorksWithoutCompression(t *testing.T) {
+func testSnapshotTransferIsCompressed(t *testing.T) {
 	c := startCluster(t, 1, Config{})
 	c.commandPadding = strings.Repeat(" ", 1<<20)
 	c.commitCommands(0, 1)
-	for _, request := range []string{"", s2StreamPrefix} {
-		var response bytes.Buffer
-		require.NoError(t, c.getReplica(0).serveSnapshot(t.Context(), "", []byte(request), &response))
-		require.Equal(t, request == "", response.Len() > 1<<20)
-		snapshot, err := raftstore.StageSnapshot(c.getReplica(0).directory, func(file io.Writer) error { return copyDecompressed(file, &response) })
-		require.NoError(t, err)
-		snapshot.Discard()
-	}
+	var response bytes.Buffer
+	require.NoError(t, c.getReplica(0).serveSnapshot(t.Context(), "", []byte(compressionRequest), &response))
+	require.Less(t, response.Len(), 1<<20)
+	snapshot, err := raftstore.StageSnapshot(c.getReplica(0).directory, func(file io.Writer) error { return copyDecompressed(file, &response) })
+	require.NoError(t, err)
+	snapshot.Discard()
 }
 
 func TestSnapshotSourceDoesNotWaitForTheReceiversDisk(t *testing.T) {

@@ -46,7 +46,7 @@ type snapshotTransfer struct {
 }
 
 // serveSnapshot streams the current state, which includes the caller's latest membership change.
-func (n *Node) serveSnapshot(_ context.Context, from string, request []byte, response io.Writer) error {
+func (n *Node) serveSnapshot(_ context.Context, from string, _ []byte, response io.Writer) error {
 	e, err := n.getEngine()
 	if err != nil {
 		return err
@@ -82,10 +82,7 @@ func (n *Node) serveSnapshot(_ context.Context, from string, request []byte, res
 		follower := e.getFollower(caller.ID)
 		follower.snapshotIndex, follower.snapshotTime = index, time.Now()
 	}
-	if string(request) == s2StreamPrefix {
-		return writeCompressed(progressWriter{response, recordProgress}, encode)
-	}
-	return encode(progressWriter{response, recordProgress})
+	return writeCompressed(progressWriter{response, recordProgress}, encode)
 }
 
 // A progressWriter calls onProgress after each part of at most transport.MaxChunkSize bytes.
@@ -173,7 +170,7 @@ func copySnapshot(ctx, callCtx context.Context, peers *transport.Transport, addr
 	queue := make(chunkQueue, maxQueuedChunkCount)
 	workers.Go(func() {
 		defer close(queue)
-		request := transport.Request{Address: address, Kind: transport.KindSnapshot, Body: []byte(s2StreamPrefix)}
+		request := transport.Request{Address: address, Kind: transport.KindSnapshot, Body: []byte(compressionRequest)}
 		if err := peers.CallTransfer(callCtx, request, queue); err != nil {
 			writer.CloseWithError(err)
 		}

@@ -6,8 +6,8 @@ import (
 	"time"
 )
 
-// evidenceGraceTicks is how long a restarted engine expects all other voters' evidence before it turns to the switches.
-const evidenceGraceTicks = 4
+// logStateGraceTicks is how long a restarted engine expects all other voters' log states before it turns to the switches.
+const logStateGraceTicks = 4
 
 // firstStartTicks is how long the first engine of a new cluster waits for peers, which redial every 100 ms. Requests outlast it.
 const firstStartTicks = 12

@@ -14,11 +14,11 @@ import (
 	"norvale.example/fabric/internal/testutil"
 )
 
-func TestStartupEndsWhenCurrentOrWhenEvidenceIsOverdue(t *testing.T) {
-	testutil.Simulate(t, testStartupEndsWhenCurrentOrWhenEvidenceIsOverdue)
+func TestStartupEndsWhenCurrentOrWhenLogStateIsOverdue(t *testing.T) {
+	testutil.Simulate(t, testStartupEndsWhenCurrentOrWhenLogStateIsOverdue)
 }
 
-func testStartupEndsWhenCurrentOrWhenEvidenceIsOverdue(t *testing.T) {
+func testStartupEndsWhenCurrentOrWhenLogStateIsOverdue(t *testing.T) {
 	c := startCluster(t, 3, Config{})
 	c.commitCommands(0, 1)
 	c.killReplicas(0, 1, 2)
@@ -36,23 +36,23 @@ func testStartupEndsWhenCurrentOrWhenEvidenceIsOverdue(t *testing.T) {
 func TestCommitProofTimeoutStartsWhenSwitchesAreAccepted(t *testing.T) {
 	n := &Node{config: Config{CommitProofTimeout: time.Hour}, commitProofGate: newGate()}
 	e := &engine{node: n, tickCount: uint64(2 * time.Hour / tickInterval)}
-	require.False(t, e.isEvidenceWaitOver())
+	require.False(t, e.isLogStateWaitOver())
 	n.commitProofGate.open()
-	require.False(t, e.isEvidenceWaitOver())
+	require.False(t, e.isLogStateWaitOver())
 	n.commitProofGate.openTime = time.Now().Add(-time.Hour)
-	require.True(t, e.isEvidenceWaitOver())
+	require.True(t, e.isLogStateWaitOver())
 }
 
-func TestEvidenceIsIncompleteUntilMembershipChangesAreReplayed(t *testing.T) {
+func TestLogStateIsIncompleteUntilMembershipChangesAreReplayed(t *testing.T) {
 	change := &raftpb.Entry{Type: raftpb.EntryConfChange.Enum(), Index: new(uint64(5))}
 	contents := raftstore.Contents{State: raftstore.State{Commit: 5}, Snapshot: &raftstore.Snapshot{}, Entries: []*raftpb.Entry{change}}
 	e := &engine{node: &Node{config: Config{CommitProofTimeout: time.Hour}}, id: 1, verification: newVerification(contents)}
 	e.latestMembers.Members = []Member{{Name: "local", ID: 1, Voter: true}, {Name: "peer", ID: 2, Voter: true}}
 	e.checkedPeers["peer"] = true
 	e.applied.Index = 4
-	require.False(t, e.isEvidenceWaitOver())
+	require.False(t, e.isLogStateWaitOver())
 	e.applied.Index = 5
-	require.True(t, e.isEvidenceWaitOver())
+	require.True(t, e.isLogStateWaitOver())
 }
 
 func TestRequestsAwaitTheEndOfTheStartup(t *testing.T) {

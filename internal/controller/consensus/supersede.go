@@ -27,7 +27,7 @@ type supersessionRequest struct {
 }
 
 type supersessionResponse struct {
-	// Members are those that the stopped replica knows. Without an engine, it gave no evidence that names them.
+	// Members are those that the stopped replica knows. Without an engine, its log state did not name them.
 	Members []Member `json:"members"`
 }
 
@@ -91,7 +91,7 @@ var errPossibleRehearsal = errors.New("no switch of the former cluster has diale
 // SupersedeFormerMembers permanently stops the replicas of the cluster whose backup this cluster was restored from.
 //
 // Unless options.IsForced, it stops none and returns ErrFormerQuorum if one has a quorum. That is decided for all of them
-// first, because a superseded replica supersedes its peers. The lack of a quorum may be temporary, so it also needs evidence
+// first, because a superseded replica supersedes its peers. The lack of a quorum may be temporary, so it also needs proof
 // that this cluster is the successor: a switch has dialed it, or the former replica already knows its epoch.
 func (n *Node) SupersedeFormerMembers(ctx context.Context, options SupersessionOptions) (result SupersessionResult, _ error) {
 	e, err := n.getEngine()
@@ -108,7 +108,7 @@ func (n *Node) SupersedeFormerMembers(ctx context.Context, options SupersessionO
 		}
 		return len(status.running) > 0 && !options.HasSwitchContact()
 	}
-	for deadline := time.Now().Add(evidenceTimeout); !options.IsForced && isContactExpected() && time.Now().Before(deadline); {
+	for deadline := time.Now().Add(logStateTimeout); !options.IsForced && isContactExpected() && time.Now().Before(deadline); {
 		if err := sleep(ctx, joinRetryInterval); err != nil {
 			break
 		}
@@ -131,7 +131,7 @@ func (n *Node) SupersedeFormerMembers(ctx context.Context, options SupersessionO
 		if !isSuccessor && !slices.Contains(status.superseded, member) {
 			return nil, errPossibleRehearsal
 		}
-		ctx, cancel := n.config.Transport.WithCallTimeout(ctx, 2*evidenceTimeout) // The replica may ask its peers first.
+		ctx, cancel := n.config.Transport.WithCallTimeout(ctx, 2*logStateTimeout) // The replica may ask its peers first.
 		defer cancel()
 		var response supersessionResponse
 		err := n.callReplica(ctx, transport.Request{Address: member.PeerAddress, Kind: transport.KindSupersession}, request, &response)
@@ -152,15 +152,14 @@ type formerStatus struct {
 func (n *Node) fetchFormerStatus(ctx context.Context, former *formerCluster, e *engine) (status formerStatus) {
 	var mutex sync.Mutex
 	former.callMembers(ctx, func(member Member) ([]Member, error) {
-		remote, err := n.fetchEvidence(ctx, member.PeerAddress)
+		remote, err := n.fetchLogState(ctx, member.PeerAddress)
 		if err != nil || remote.ClusterID == e.clusterID {
 			return nil, err
 		}
-		hasQuorum := n.hasRemoteQuorum(ctx, member.PeerAddress, remote)
 		mutex.Lock()
 		defer mutex.Unlock()
 		status.isAddressShared = status.isAddressShared || slices.ContainsFunc(remote.Membership.Members, former.isAddressReused)
-		if hasQuorum {
+		if remote.mayHaveQuorum() {
 			status.quorumMember = &member
 		}
 		if remote.MinimumEpoch >= e.epoch {
@@ -173,29 +172,17 @@ func (n *Node) fetchFormerStatus(ctx context.Context, former *formerCluster, e *
 	return status
 }
 
-// fetchEvidence asks whichever replica is at address, which may be idle. The request names no cluster, so it has no effect there.
-func (n *Node) fetchEvidence(ctx context.Context, address string) (remote evidence, err error) {
-	ctx, cancel := n.config.Transport.WithAddressTimeout(ctx, address, evidenceTimeout)
+// fetchLogState asks whichever replica is at address, which may be idle. The request names no cluster, so it has no effect there.
+func (n *Node) fetchLogState(ctx context.Context, address string) (remote peerLogState, err error) {
+	ctx, cancel := n.config.Transport.WithAddressTimeout(ctx, address, logStateTimeout)
 	defer cancel()
-	err = n.callReplica(ctx, transport.Request{Address: address, Kind: transport.KindEvidence}, evidence{AcceptsIdle: true}, &remote)
+	err = n.callReplica(ctx, transport.Request{Address: address, Kind: transport.KindLogState}, peerLogState{AcceptsIdle: true}, &remote)
 	return remote, err
 }
 
-// hasRemoteQuorum judges a replica of an earlier release, whose evidence lacks the field, by the role in its status report.
-func (n *Node) hasRemoteQuorum(ctx context.Context, address string, remote evidence) bool {
-	if remote.IsIdle {
-		return false
-	}
-	if remote.HasQuorumContact != nil {
-		return *remote.HasQuorumContact
-	}
-	ctx, cancel := n.config.Transport.WithAddressTimeout(ctx, address, evidenceTimeout)
-	defer cancel()
-	var report struct {
-		Role Role `json:"role"`
-	}
-	err := n.callReplica(ctx, transport.Request{Address: address, Kind: transport.KindStatus}, nil, &report)
-	return err != nil || report.Role == RoleLeader || report.Role == RoleFollower
+// mayHaveQuorum is also true for a response without HasQuorumContact, so that no restore stops a cluster that may work.
+func (s peerLogState) mayHaveQuorum() bool {
+	return !s.IsIdle && (s.HasQuorumContact == nil || *s.HasQuorumContact)
 }
 
 // hasQuorumContact is also true during an election, unlike Status.HasQuorum. The caller does not hold the engine's mutex.
@@ -256,8 +243,8 @@ func (n *Node) listKnownMembers() []Member {
 func (n *Node) hasPeerWithQuorum(ctx context.Context, epoch uint64) bool {
 	var isFound atomic.Bool
 	listUnreachable(ctx, n.listKnownMembers(), func(ctx context.Context, member Member) error {
-		remote, err := n.fetchEvidence(ctx, member.PeerAddress)
-		if err == nil && remote.Committed.Epoch < epoch && n.hasRemoteQuorum(ctx, member.PeerAddress, remote) {
+		remote, err := n.fetchLogState(ctx, member.PeerAddress)
+		if err == nil && remote.Committed.Epoch < epoch && remote.mayHaveQuorum() {
 			isFound.Store(true)
 		}
 		return err
@@ -267,7 +254,7 @@ func (n *Node) hasPeerWithQuorum(ctx context.Context, epoch uint64) bool {
 
 // compareEpochs handles a replica that has a peer's address but another name. It may belong to a restored cluster.
 func (n *Node) compareEpochs(ctx context.Context, address string) {
-	if remote, err := n.fetchEvidence(ctx, address); err == nil {
+	if remote, err := n.fetchLogState(ctx, address); err == nil {
 		n.commitProofs.addPosition(Position{Epoch: remote.Committed.Epoch})
 	}
 }

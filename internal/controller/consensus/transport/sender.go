@@ -54,7 +54,7 @@ func (t *Transport) runSender(ctx context.Context, s *sender) {
 	wasReachable := true
 	retryTimes := retry.C
 	if s.key.stream == probeStream {
-		retryTimes = nil // A peer of an earlier release refuses this stream, so only SendPadding starts an attempt.
+		retryTimes = nil // Only SendPadding starts an attempt.
 		s.waitForRedial(ctx, retryTimes)
 	}
 	for ctx.Err() == nil {

@@ -30,7 +30,7 @@ const (
 	priorityStream Kind = iota
 	bulkStream
 	KindRaft
-	KindEvidence
+	KindLogState
 	KindJoin
 	KindSnapshot
 	KindResignation

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"bytes"
 	"context"
 	"testing"
 
@@ -9,6 +10,9 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"norvale.example/fabric/internal/controller/consensus/raftstore"
+	"norvale.example/fabric/internal/controller/consensus/transport"
+	"norvale.example/fabric/internal/controller/consensus/transport/transporttest"
+	"norvale.example/fabric/internal/testutil"
 )
 
 // newStoppedEngine has id 1, term 3 and vote 2. Its entries have terms 2, 2, 3, 3; three are committed.
@@ -68,10 +72,26 @@ func TestContradictoryLeaderMessagesMakeStateSuspect(t *testing.T) {
 	require.True(t, isStateUnusable(checkHeartbeat(5)))
 }
 
-func TestStoppingEngineGivesNoEvidence(t *testing.T) {
+func TestStoppingEngineReportsNoLogState(t *testing.T) {
 	e := newStoppedEngine(t)
 	e.ctx, e.stop = context.WithCancelCause(t.Context())
 	e.stop(ErrDiverged)
-	_, err := e.serveEvidence(t.Context(), "peer", evidence{Committed: Position{Term: 1, Index: 2}})
+	_, err := e.serveLogState(t.Context(), "peer", peerLogState{Committed: Position{Term: 1, Index: 2}})
 	require.ErrorIs(t, err, errStopped)
+}
+
+func TestLogStateHasTheFlagsThatThePreviousReleaseReads(t *testing.T) {
+	testutil.Simulate(t, testLogStateHasTheFlagsThatThePreviousReleaseReads)
+}
+
+func testLogStateHasTheFlagsThatThePreviousReleaseReads(t *testing.T) {
+	c := startCluster(t, 1, Config{})
+	peer, requests := c.peers.NewTransport(1), make(chan []byte, 1)
+	peer.HandleCall(transport.KindLogState, func(_ context.Context, _ string, request []byte) ([]byte, error) {
+		requests <- bytes.Clone(request)
+		return []byte("{}"), nil
+	})
+	transporttest.Run(t, peer)
+	require.NoError(t, c.getReplica(0).engine.Load().exchangeLogState(t.Context(), c.getMember(1)))
+	require.Contains(t, string(<-requests), `"echoes_probes":true,"monitors_links":true,"accepts_idle":true`)
 }

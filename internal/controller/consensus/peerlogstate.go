@@ -2,7 +2,6 @@ package consensus
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -15,22 +14,24 @@ import (
 )
 
 const (
-	evidenceTimeout = 3 * time.Second
+	logStateTimeout = 3 * time.Second
 	// A checked peer is called again after recheckDelayFactor times the duration of the last call. Each call costs a TLS
 	// handshake, which would otherwise keep replicas that lost their quorum for lack of CPU from regaining it.
 	recheckDelayFactor = 8
 )
 
-// evidence is what one replica knows that could show another's disk to be out of date. It is both
+// A peerLogState is what one replica knows that could show another's disk to be out of date. It is both
 // the request and the response of an exchange.
-type evidence struct {
+type peerLogState struct {
 	ClusterID       uint64                     `json:"cluster_id"`
 	Committed       Position                   `json:"committed"`
 	Membership      Membership                 `json:"membership"`
 	Acknowledgments []raftstore.Acknowledgment `json:"acknowledgments"`
 	LastCommand     commandReference           `json:"last_command"`
-	EchoesProbes    bool                       `json:"echoes_probes"`
-	MonitorsLinks   bool                       `json:"monitors_links,omitzero"`
+	// Only release 0.3.0 reads these three. It needs AcceptsIdle in a request to answer without an engine.
+	EchoesProbes  bool `json:"echoes_probes"`
+	MonitorsLinks bool `json:"monitors_links,omitzero"`
+	AcceptsIdle   bool `json:"accepts_idle,omitzero"`
 	// IsCallerDiverged is set in a response if the request showed other commits than the responder's.
 	IsCallerDiverged bool `json:"is_caller_diverged"`
 	// HasQuorumContact is set in a response. It keeps a restored cluster from superseding one that works.
@@ -43,9 +44,7 @@ type evidence struct {
 	LogEnd Position `json:"log_end,omitzero"`
 	// UnstoredCommitCount is by how much the commit index on disk is below Committed.
 	UnstoredCommitCount uint64 `json:"unstored_commit_count,omitzero"`
-	// AcceptsIdle is set in a request if the caller understands IsIdle. An earlier release does not.
-	AcceptsIdle bool `json:"accepts_idle,omitzero"`
-	// IsIdle is set in the response of a replica without an engine. With IsReadingDisk, its evidence is yet to come.
+	// IsIdle is set in the response of a replica without an engine. With IsReadingDisk, its log state is yet to come.
 	IsIdle        bool `json:"is_idle,omitzero"`
 	IsReadingDisk bool `json:"is_reading_disk,omitzero"`
 	// ProbedMembers is set in a request. The response names those that the responder cannot work with in UnusableNames.
@@ -59,13 +58,13 @@ type evidence struct {
 }
 
 type verification struct {
-	// isVerified is false while a restarted engine waits for evidence, without taking part in Raft.
+	// isVerified is false while a restarted engine waits for the log states of its peers, without taking part in Raft.
 	isVerified bool
 	// isFirstStart means that the disk shows no run since Bootstrap, and that no peer is configured.
 	isFirstStart bool
 	// hasCampaigned is set once the engine has scheduled its first campaign.
 	hasCampaigned bool
-	// By name: the peers whose evidence agreed with this log, and those with a call in progress.
+	// By name: the peers whose log state agreed with this log, and those with a call in progress.
 	checkedPeers, calledPeers map[string]bool
 	recheckTimes              map[string]time.Time
 	// divergedPeers have committed other entries than this replica.
@@ -94,14 +93,14 @@ func newVerification(contents raftstore.Contents) verification {
 	return v
 }
 
-// advanceVerification ends the wait for evidence when every other voter has given it, or after the
+// advanceVerification ends the wait for log states when every other voter has reported its own, or after the
 // timeout. A sole voter always waits, because only switches can give it a commit proof.
 func (e *engine) advanceVerification() {
 	if epoch := e.node.commitProofs.getLatest().Epoch; epoch > e.epoch {
 		e.stopSuperseded(epoch)
 	}
-	e.isVerified = e.isVerified || e.isEvidenceWaitOver()
-	if !e.isVerified && e.tickCount >= evidenceGraceTicks {
+	e.isVerified = e.isVerified || e.isLogStateWaitOver()
+	if !e.isVerified && e.tickCount >= logStateGraceTicks {
 		e.node.commitProofGate.open()
 	}
 	// Raft ignores a campaign while the log's committed membership changes are still being replayed. No write could
@@ -114,21 +113,21 @@ func (e *engine) advanceVerification() {
 	}
 }
 
-func (e *engine) isEvidenceWaitOver() bool {
+func (e *engine) isLogStateWaitOver() bool {
 	voters := e.latestMembers.ListVoters()
 	isUnchecked := func(voter Member) bool { return voter.ID != e.id && !e.checkedPeers[voter.Name] }
-	hasAllEvidence := e.applied.Index >= e.recoveredChangeIndex && len(voters) > 1 && !slices.ContainsFunc(voters, isUnchecked)
+	hasAllLogState := e.applied.Index >= e.recoveredChangeIndex && len(voters) > 1 && !slices.ContainsFunc(voters, isUnchecked)
 	// Switches get the whole timeout. Peers need a running engine, so half of it is also counted in ticks.
 	timeout := e.node.config.CommitProofTimeout
 	hasExpired := e.node.commitProofGate.getOpenDuration() >= timeout && time.Duration(e.tickCount)*tickInterval >= timeout/2
 	// A disk can be rolled back to before its first start too. The replicas that joined since then dial this one.
 	isNewCluster := e.isFirstStart && e.tickCount >= firstStartTicks && len(e.transport.ListKnownPeers()) == 0
-	return hasAllEvidence || hasExpired || isNewCluster
+	return hasAllLogState || hasExpired || isNewCluster
 }
 
-// requestEvidence calls the unchecked peers. Without a quorum it calls all of them, which is how a
+// requestLogState calls the unchecked peers. Without a quorum it calls all of them, which is how a
 // replica learns of its removal.
-func (e *engine) requestEvidence() {
+func (e *engine) requestLogState() {
 	for name, address := range e.transport.ListKnownPeers() {
 		if !e.checkedPeers[name] || (e.ticksSinceQuorum >= electionTicks && time.Now().After(e.recheckTimes[name])) {
 			e.callPeer(name, address)
@@ -136,7 +135,7 @@ func (e *engine) requestEvidence() {
 	}
 }
 
-// callPeer exchanges evidence in the background, unless a call is in progress.
+// callPeer exchanges log states in the background, unless a call is in progress.
 func (e *engine) callPeer(name, address string) {
 	if e.calledPeers[name] {
 		return
@@ -145,7 +144,7 @@ func (e *engine) callPeer(name, address string) {
 	e.workers.Go(func() {
 		startTime := time.Now()
 		// The transport reports unreachable peers.
-		if e.exchangeEvidence(e.ctx, Member{Name: name, PeerAddress: address}) == nil {
+		if e.exchangeLogState(e.ctx, Member{Name: name, PeerAddress: address}) == nil {
 			recheckTime := time.Now().Add(recheckDelayFactor * time.Since(startTime))
 			e.update(func() { e.recheckTimes[name] = recheckTime })
 		}
@@ -154,33 +153,33 @@ func (e *engine) callPeer(name, address string) {
 	})
 }
 
-func (e *engine) exchangeEvidence(ctx context.Context, member Member) error {
-	ctx, cancel := e.transport.WithAddressTimeout(ctx, member.PeerAddress, evidenceTimeout)
+func (e *engine) exchangeLogState(ctx context.Context, member Member) error {
+	ctx, cancel := e.transport.WithAddressTimeout(ctx, member.PeerAddress, logStateTimeout)
 	defer cancel()
 	_, err := e.exchangeAndProbe(ctx, member, nil)
 	return err
 }
 
-// exchangeAndProbe exchanges evidence with member, whose response names the members in probed that it cannot work with.
+// exchangeAndProbe exchanges log states with member, whose response names the members in probed that it cannot work with.
 // It fails unless member runs an engine.
-func (e *engine) exchangeAndProbe(ctx context.Context, member Member, probed []Member) (remote evidence, _ error) {
-	call := transport.Request{Name: member.Name, Address: member.PeerAddress, Kind: transport.KindEvidence}
-	request := e.getEvidence()
+func (e *engine) exchangeAndProbe(ctx context.Context, member Member, probed []Member) (remote peerLogState, _ error) {
+	call := transport.Request{Name: member.Name, Address: member.PeerAddress, Kind: transport.KindLogState}
+	request := e.getLogState()
 	request.AcceptsIdle, request.ProbedMembers = true, probed
 	err := e.node.callReplica(ctx, call, request, &remote)
 	switch {
 	case err != nil:
 		e.update(func() { e.recordFailedCall(member.Name) })
 	case remote.IsIdle:
-		e.update(func() { e.checkIdleEvidence(member.Name, remote) })
+		e.update(func() { e.checkIdleLogState(member.Name, remote) })
 		err = errStopped
 	default:
-		e.update(func() { e.checkEvidence(member.Name, remote) })
+		e.update(func() { e.checkLogState(member.Name, remote) })
 	}
 	return remote, err
 }
 
-func (e *engine) serveEvidence(ctx context.Context, from string, remote evidence) (evidence, error) {
+func (e *engine) serveLogState(ctx context.Context, from string, remote peerLogState) (peerLogState, error) {
 	isCallerDiverged := false
 	isRunning := e.update(func() {
 		isSameCluster := remote.ClusterID == e.clusterID
@@ -188,7 +187,7 @@ func (e *engine) serveEvidence(ctx context.Context, from string, remote evidence
 		// A caller with a higher commit index could have diverged too. Its response to this replica's own call tells.
 		isUndecided := isSameCluster && remote.Committed.Index > e.state.Commit && e.hasCommittedNewEntries()
 		if !isUndecided {
-			e.checkEvidence(from, remote)
+			e.checkLogState(from, remote)
 		} else if caller, isMember := remote.Membership.FindByName(from); isMember {
 			e.callPeer(from, caller.PeerAddress)
 		} else if address, isKnown := e.transport.ListKnownPeers()[from]; isKnown {
@@ -197,9 +196,9 @@ func (e *engine) serveEvidence(ctx context.Context, from string, remote evidence
 	})
 	if !isRunning {
 		// Without the comparison, the caller would take commits of a diverged history for a commit proof, and never vote again.
-		return evidence{}, errStopped
+		return peerLogState{}, errStopped
 	}
-	response := e.getEvidence()
+	response := e.getLogState()
 	response.IsCallerDiverged = isCallerDiverged
 	response.HasQuorumContact = new(e.node.hasQuorumContact())
 	response.HasContact = remote.ContactName != "" && e.waitForContact(ctx, remote.ContactName)
@@ -207,11 +206,11 @@ func (e *engine) serveEvidence(ctx context.Context, from string, remote evidence
 	return response, nil
 }
 
-func (e *engine) getEvidence() evidence {
+func (e *engine) getLogState() peerLogState {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	lastIndex := e.log.getLastIndex()
-	return evidence{
+	return peerLogState{
 		ClusterID:       e.clusterID,
 		Committed:       Position{e.epoch, e.log.getTerm(e.state.Commit), e.state.Commit},
 		Membership:      e.members,
@@ -226,7 +225,7 @@ func (e *engine) getEvidence() evidence {
 	}
 }
 
-func (e *engine) checkEvidence(name string, remote evidence) {
+func (e *engine) checkLogState(name string, remote peerLogState) {
 	switch {
 	case remote.Committed.Epoch > e.epoch:
 		e.stopSuperseded(remote.Committed.Epoch)
@@ -235,16 +234,15 @@ func (e *engine) checkEvidence(name string, remote evidence) {
 		e.recordPeerLog(name, remote)
 		e.checkedPeers[name] = true
 		delete(e.divergedPeers, name)
-		e.setEchoesProbes(name, remote.EchoesProbes)
-		e.setMonitorsLinks(name, remote.MonitorsLinks)
+		e.startLinkTests(name)
 		e.advanceVerification()
 		e.learnMembershipCommit(remote)
 	}
 }
 
-// compareHistories takes the commit index of a peer of this cluster as a commit proof if its evidence agrees with this replica's log.
+// compareHistories takes the commit index of a peer of this cluster as a commit proof if its log state agrees with this replica's log.
 // Otherwise it excludes the peer or stops the engine.
-func (e *engine) compareHistories(name string, remote evidence) (isConsistent bool) {
+func (e *engine) compareHistories(name string, remote peerLogState) (isConsistent bool) {
 	switch {
 	case e.lacksOwnMembershipChange(remote):
 		e.stopAsOutdatedSoleVoter(name, remote)
@@ -270,7 +268,7 @@ func (e *engine) compareHistories(name string, remote evidence) (isConsistent bo
 // learnMembershipCommit takes over a peer's commit index if the leader failed before it announced
 // the commit of a membership change here. Under the old membership this replica could need the
 // failed leader's vote, while its longer log keeps the new voter from winning.
-func (e *engine) learnMembershipCommit(remote evidence) {
+func (e *engine) learnMembershipCommit(remote peerLogState) {
 	committed := remote.Committed
 	isMissed := e.leaderID == raft.None && remote.Membership.Index > e.state.Commit
 	if isMissed && e.log.getTerm(committed.Index) == committed.Term {
@@ -285,68 +283,4 @@ func (e *engine) hasCommittedNewEntries() bool {
 	entries, isComplete := e.log.listEntriesAfter(e.recoveredIndex)
 	isCommittedChange := func(entry *raftpb.Entry) bool { return entry.GetIndex() <= e.state.Commit && len(entry.Data) > 0 }
 	return !isComplete || slices.ContainsFunc(entries, isCommittedChange)
-}
-
-// lacksAcknowledgedState reports whether this replica lacks state that it acknowledged. Only a leader of a
-// later term can replace an acknowledged entry, so a disk with a later term is newer than a.
-func (e *engine) lacksAcknowledgedState(a raftstore.Acknowledgment) bool {
-	if a.ID != e.id || a.Term != e.state.Term {
-		return a.ID == e.id && a.Term > e.state.Term
-	}
-	return (a.Vote != raft.None && a.Vote != e.state.Vote) || a.Index > e.log.getLastIndex() || e.log.hasConflict(a.LogTerm, a.Index)
-}
-
-// recordAcknowledgment remembers what message shows to be durable on its sender.
-func (e *engine) recordAcknowledgment(message *raftpb.Message) {
-	messageType := message.GetType()
-	hasVotedForItself := messageType == raftpb.MsgVote || messageType == raftpb.MsgApp
-	if messageType != raftpb.MsgAppResp && messageType != raftpb.MsgVoteResp && !hasVotedForItself {
-		return
-	}
-	known := &e.state.PeerAcknowledgments
-	index := slices.IndexFunc(*known, func(a raftstore.Acknowledgment) bool { return a.ID == message.GetFrom() })
-	if index < 0 {
-		index, *known = len(*known), append(*known, raftstore.Acknowledgment{})
-	}
-	a := &(*known)[index]
-	if message.GetTerm() > a.Term {
-		*a = raftstore.Acknowledgment{ID: message.GetFrom(), Term: message.GetTerm()}
-	}
-	e.hasUnsavedState = true
-	switch {
-	case message.GetTerm() < a.Term || message.GetReject():
-	case hasVotedForItself:
-		a.Vote = message.GetFrom()
-	case messageType == raftpb.MsgVoteResp:
-		a.Vote = e.id
-	case e.role == raft.StateLeader && a.Term == e.state.Term && message.GetIndex() > a.Index:
-		a.Index, a.LogTerm = message.GetIndex(), e.log.getTerm(message.GetIndex())
-	}
-}
-
-// checkLeaderMessage finds contradictions between the leader and this log, on which Raft would
-// panic or silently keep a different history.
-func (e *engine) checkLeaderMessage(message *raftpb.Message) error {
-	if message.GetTerm() < e.state.Term {
-		return nil
-	}
-	conflictsWithCommitted := func(term, index uint64) bool { return index <= e.state.Commit && e.log.hasConflict(term, index) }
-	switch message.GetType() {
-	case raftpb.MsgHeartbeat:
-		if lastIndex := e.log.getLastIndex(); message.GetCommit() > lastIndex {
-			return e.newSuspectError("the leader saw this replica acknowledge index %d, but its log ends at %d",
-				message.GetCommit(), lastIndex)
-		}
-	case raftpb.MsgApp:
-		isConflicting := func(entry *raftpb.Entry) bool { return conflictsWithCommitted(entry.GetTerm(), entry.GetIndex()) }
-		if conflictsWithCommitted(message.GetLogTerm(), message.GetIndex()) || slices.ContainsFunc(message.Entries, isConflicting) {
-			suspicion := e.newSuspectError("the leader of term %d lacks entries that this replica saw committed", message.GetTerm())
-			return errors.Join(ErrDiverged, suspicion)
-		}
-	}
-	return nil
-}
-
-func (e *engine) newSuspectError(format string, arguments ...any) error {
-	return &raftstore.SuspectError{Reason: fmt.Sprintf(format, arguments...), MinimumEpoch: e.epoch}
 }
