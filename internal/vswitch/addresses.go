@@ -34,8 +34,6 @@ type addressFile struct {
 	TunnelAddressChecksum uint32 `json:"tunnel_address_checksum,omitzero"`
 	// UsesGrants is protocol.Delta.UsesGrants of the last delta.
 	UsesGrants bool `json:"uses_grants,omitzero"`
-	// RequiresClusterTag is pki.Credentials.RequiresClusterTag at the last start with readable credentials.
-	RequiresClusterTag bool `json:"requires_cluster_tag,omitzero"`
 	// EnrollmentID is random. It is empty if an earlier release enrolled the host.
 	EnrollmentID string `json:"enrollment_id,omitzero"`
 }
@@ -108,12 +106,9 @@ func loadAddresses(config Config, enrolled *enrollment, table *flowtable.Table) 
 	// The former enrollment may have been in another cluster with the same authority, which a Hello can supersede.
 	if enrollmentID := enrolled.addresses.EnrollmentID; enrollmentID != "" && enrollmentID != saved.EnrollmentID {
 		if saved.EnrollmentID != "" || !isSavedAfterEnrollment(config) { // An earlier release saves no id.
-			saved = addressFile{UsesGrants: saved.UsesGrants, RequiresClusterTag: saved.RequiresClusterTag}
+			saved = addressFile{UsesGrants: saved.UsesGrants}
 		}
 		saved.EnrollmentID = enrollmentID
-	}
-	if enrolled.credentials != nil {
-		saved.RequiresClusterTag = enrolled.credentials.RequiresClusterTag()
 	}
 	set := &addressSet{config: config, saved: saved, replicas: config.ReplicaAddresses}
 	set.usesGrants.Store(saved.UsesGrants)

@@ -56,18 +56,6 @@ func TestRestartedSwitchStillUsesGrants(t *testing.T) {
 	}
 }
 
-func TestRequirementOfClusterTagOutlivesCredentials(t *testing.T) {
-	config, _ := newFakeReplica(t).newEnrolledConfig()
-	config.StateDirectory = t.TempDir()
-	addresses, err := loadAddresses(config, readEnrollment(config.CredentialsDirectory), flowtable.NewTable(1))
-	require.NoError(t, err)
-	addresses.saveReplicas(addresses.replicas)
-	require.NoError(t, os.RemoveAll(config.CredentialsDirectory))
-	addresses, err = loadAddresses(config, readEnrollment(config.CredentialsDirectory), flowtable.NewTable(1))
-	require.NoError(t, err)
-	require.True(t, addresses.saved.RequiresClusterTag)
-}
-
 func TestRemovedAddressFileIsSavedWithTheNextDelta(t *testing.T) {
 	replica := newFakeReplica(t)
 	config, _ := replica.newEnrolledConfig()

@@ -82,7 +82,7 @@ func Run(ctx context.Context, config Config) error {
 	}
 	config.Datapath.TunnelAddress, config.Datapath.Logger = addresses.tunnelAddress, config.Logger
 	config.Datapath.ClusterID, config.Datapath.HasStoredTable = owner.ClusterID, stored.Table.Version() != 0
-	config.Datapath.StoredTable, config.Datapath.SavedRequiresClusterTag = stored.Table, addresses.saved.RequiresClusterTag
+	config.Datapath.StoredTable = stored.Table
 	if config.Datapath.EnableTAP && config.Datapath.ConnectionFile == "" {
 		config.Datapath.ConnectionFile = prepareConnectionFile(sharedMemoryDirectory, config, owner)
 	}
@@ -112,7 +112,6 @@ func (h *host) runComponents(ctx context.Context, config Config) (err error) {
 	config.Datapath.Membership = &migration.Membership{
 		GetCredentials: h.enrollment.getCredentials,
 		IsSynchronized: func() bool { return controlAgent.GetStatus().IsSynchronized },
-		UsesGrants:     h.addresses.usesGrants.Load,
 		RequestGrant:   func(networkID, portID uint64) { controlAgent.RequestGrant(networkID, portID) },
 		CheckGrantee:   func(portID uint64, address netip.AddrPort) { controlAgent.CheckGrantee(portID, address) },
 	}

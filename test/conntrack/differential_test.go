@@ -68,7 +68,7 @@ func isReversingSYN(f flow, before state, next step) bool {
 }
 
 // isIgnoredReversingSYN describes the same difference in time_wait, where it depends on a flag that an invalid SYN-ACK clears.
-// Linux then passes the responder's SYN as a reply, and the switch still judges it as a new connection.
+// Linux then passes the responder's SYN as a reply, and the switch still evaluates it as a new connection.
 func isIgnoredReversingSYN(f flow, next step, expected, actual outcome) bool {
 	var asNewConnection outcome
 	if f.ports[1-next.sender] <= maxAllowedPort {

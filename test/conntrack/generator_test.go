@@ -122,7 +122,7 @@ func (g *generator) drawStep(current state) step {
 		next.frames = [][]byte{direction.BuildIPv4(g.protocol, gopacket.Payload(payload), nil)}
 	}
 	g.lastFrames[next.sender] = next.frames[0]
-	// The switch judges a TCP segment by its first fragment, which differs from reassembly for one beyond the window.
+	// The switch evaluates a TCP segment by its first fragment, which differs from reassembly for one beyond the window.
 	canFragment := g.protocol != layers.IPProtocolTCP || g.deviationShare == 0 && current.name == "established"
 	if canFragment && len(next.frames[0]) > 2*fragmentMTU && g.IntN(3) == 0 {
 		next.description, next.frames = next.description+" in fragments", g.drawFragments(next.frames[0])

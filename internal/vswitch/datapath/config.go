@@ -35,8 +35,6 @@ type Config struct {
 	UseUnprivilegedTunnelPorts bool
 	// ClusterID identifies the cluster. Devices and connection entries of another cluster are discarded.
 	ClusterID uint64
-	// SavedRequiresClusterTag replaces pki.Credentials.RequiresClusterTag while the credentials are unreadable.
-	SavedRequiresClusterTag bool
 	// Membership authenticates the requests for connection entries. It may be nil: see migration.Config.
 	Membership *migration.Membership
 	// HasStoredTable means that the table store had a table of this cluster and host at start-up. Only

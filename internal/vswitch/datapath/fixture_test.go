@@ -32,8 +32,6 @@ type testHost struct {
 	binding flowtable.Binding
 	table   *flowtable.Table
 	peer    *net.UDPConn
-	// These must be set before startWithCertificate.
-	usesGrants, hasDamagedCredentials bool
 }
 
 // A fixture has three hosts with synthetic ports. The client is on the first and the
@@ -87,7 +85,7 @@ func newHost(t testing.TB, hostID uint64, address netip.Addr, workerCount int) *
 	peer, err := net.ListenUDP("udp4", net.UDPAddrFromAddrPort(config.SyntheticPeerAddress))
 	require.NoError(t, err)
 	t.Cleanup(func() { peer.Close() })
-	return &testHost{datapath, t, flowtable.Binding{HostID: hostID, TunnelAddress: config.TunnelAddress}, flowtable.NewTable(hostID), peer, false, false}
+	return &testHost{datapath, t, flowtable.Binding{HostID: hostID, TunnelAddress: config.TunnelAddress}, flowtable.NewTable(hostID), peer}
 }
 
 func (f *fixture) putEntries(entries ...flowtable.Entry) {
@@ -112,6 +110,7 @@ func encodeSynthetic(portID, version uint64, frame []byte) []byte {
 
 func encodeTunnel(header packet.TunnelHeader, frame []byte) []byte {
 	datagram := append(make([]byte, packet.TunnelHeaderSize), frame...)
+	header.ClusterTag = packet.NewClusterTag(0) // The hosts of a fixture have cluster id 0.
 	header.Encode(datagram)
 	return datagram
 }

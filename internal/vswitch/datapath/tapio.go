@@ -11,8 +11,8 @@ const (
 	tapBufferSize = 65 << 10
 	// tapGroupSize is the number of bytes after which a group takes no further frame.
 	tapGroupSize = 16 << 10
-	// maxPlainFrameCount bounds the writes that a worker has not yet timed.
-	maxPlainFrameCount = 32
+	// maxNonOffloadFrameCount bounds the writes that a worker has not yet timed.
+	maxNonOffloadFrameCount = 32
 )
 
 // A tapInput is the frameReader of one TAP device.
@@ -62,8 +62,8 @@ type tapOutput struct {
 	pendingLimiter *rateLimiter
 	pendingCount   int
 	tsoHeader      [packet.VirtioHeaderSize]byte
-	// plainFrames has the frames without offloads.
-	plainFrames netio.TAPBatch
+	// nonOffloadFrames has the frames without offloads.
+	nonOffloadFrames netio.TAPBatch
 }
 
 // appendSegment adds f to the pending frame if it is that frame's next segment.
@@ -91,29 +91,29 @@ func (o *tapOutput) addFrame(f *frame, portID uint64) {
 	switch {
 	// Only the buffers of tunnel packets stay valid until the end of the batch.
 	case f.origin.IsTunnel && o.coalescer.Start(f.data, &f.header):
-		o.flushPlainFrames()
+		o.flushNonOffloadFrames()
 		o.pendingDevice, o.pendingOrigin, o.pendingCount = device, f.origin, 1
 	case f.segmentSize > 0:
-		o.flushPlainFrames()
+		o.flushNonOffloadFrames()
 		o.countWrite(o.writer.Write(device, o.tsoHeader[:], f.tso.PrepareOffload(&o.tsoHeader)), 1)
 	default:
 		// Copying a small frame is cheaper than a vectored write.
-		var plainHeader [packet.VirtioHeaderSize]byte
-		o.plainFrames.Add(device, plainHeader[:], f.data)
-		if o.plainFrames.Len() == maxPlainFrameCount {
-			o.flushPlainFrames()
+		var emptyHeader [packet.VirtioHeaderSize]byte
+		o.nonOffloadFrames.Add(device, emptyHeader[:], f.data)
+		if o.nonOffloadFrames.Len() == maxNonOffloadFrameCount {
+			o.flushNonOffloadFrames()
 		}
 	}
 }
 
 // flush needs no order, because at most one of the two kinds of frames waits.
 func (o *tapOutput) flush() {
-	o.flushPlainFrames()
+	o.flushNonOffloadFrames()
 	o.flushSegments()
 }
 
-func (o *tapOutput) flushPlainFrames() {
-	writtenCount, refusedCount := o.plainFrames.Flush()
+func (o *tapOutput) flushNonOffloadFrames() {
+	writtenCount, refusedCount := o.nonOffloadFrames.Flush()
 	o.countWrite(true, writtenCount)
 	o.countWrite(false, refusedCount)
 }

@@ -59,7 +59,7 @@ func (w *worker) trackFrame(f *frame, result *flowcache.Result) {
 		w.trackFirstFragment(f, result)
 	case result.Drop != flowtable.DropNone && f.header.IsICMPError():
 		saved := *result // The next lookup may evict the entry.
-		w.applyVerdict(f, &saved, w.judgeICMPError(f))
+		w.applyVerdict(f, &saved, w.evaluateICMPError(f))
 	default:
 		verdict := w.trackConnection(f, result)
 		if verdict == conntrack.Allowed && w.trackedPacket.IsInWindow {
@@ -124,9 +124,9 @@ func (w *worker) applyVerdict(f *frame, result *flowcache.Result, verdict conntr
 	}
 }
 
-// judgeICMPError passes f if it quotes a packet that its destination sent to
+// evaluateICMPError passes f if it quotes a packet that its destination sent to
 // its source on a tracked connection that the current table allows.
-func (w *worker) judgeICMPError(f *frame) conntrack.Verdict {
+func (w *worker) evaluateICMPError(f *frame) conntrack.Verdict {
 	quoted, ok := f.header.ParseQuoted(f.data)
 	if !ok || quoted.SourceIP != f.header.DestinationIP || quoted.DestinationIP != f.header.SourceIP {
 		return conntrack.Denied
@@ -159,7 +159,7 @@ func (w *worker) trackFirstFragment(f *frame, result *flowcache.Result) {
 	}
 }
 
-// trackLaterFragment judges f by the current rules, so that a revocation also stops the rest of a datagram.
+// trackLaterFragment evaluates f by the current rules, so that a revocation also stops the rest of a datagram.
 func (w *worker) trackLaterFragment(f *frame, result *flowcache.Result) {
 	first, found := w.datapath.fragments.AddLater(describeFragment(f, result), w.now)
 	if !found {

@@ -270,7 +270,7 @@ func TestResetDuringMigrationClosesOnBothHosts(t *testing.T) {
 	}
 }
 
-func TestFragmentWithReusedIDIsJudgedByItsOwnPorts(t *testing.T) {
+func TestFragmentWithReusedIDIsEvaluatedByItsOwnPorts(t *testing.T) {
 	f := startFixture(t)
 	for _, port := range []layers.UDPPort{allowedPort, deniedPort, allowedPort} {
 		fragments := splitFrame(t, f.request.BuildUDP(1, port, make([]byte, 1500)), 1000)

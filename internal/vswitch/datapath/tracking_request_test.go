@@ -2,9 +2,11 @@ package datapath
 
 import (
 	"context"
+	"net/netip"
 	"sync/atomic"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"norvale.example/fabric/internal/testutil"
@@ -14,19 +16,21 @@ import (
 )
 
 // startWithCertificate recreates the data path with a certificate of authority, and runs it.
-// It calls onVerification for each signed request.
+// It calls onVerification for each request with a grant.
 func (h *testHost) startWithCertificate(t *testing.T, authority *pki.Authority, onVerification func()) {
 	bundle, err := authority.Issue(pki.Subject{Identity: pki.Identity{Role: pki.RoleHost, Name: "host", ID: h.binding.HostID}})
 	require.NoError(t, err)
 	directory := t.TempDir()
-	if !h.hasDamagedCredentials {
-		require.NoError(t, bundle.Save(directory))
-	}
+	require.NoError(t, bundle.Save(directory))
 	config := h.config
 	config.Membership = &migration.Membership{
 		GetCredentials: func() (*pki.Credentials, error) { return pki.LoadCredentials(directory) },
-		UsesGrants:     func() bool { return h.usesGrants },
-		RequestGrant:   func(_, _ uint64) {},
+		RequestGrant: func(_, portID uint64) {
+			grant, err := authority.SignGrant(portID, config.TunnelAddress, 1<<60)
+			assert.NoError(t, err)
+			go h.HandleGrant(portID, grant)
+		},
+		CheckGrantee: func(portID uint64, grantee netip.AddrPort) { go h.ConfirmGrantee(portID, grantee) },
 		IsSynchronized: func() bool {
 			onVerification()
 			return true
@@ -46,7 +50,7 @@ func (h *testHost) startWithCertificate(t *testing.T, authority *pki.Authority, 
 }
 
 // The outsider knows the cluster id and the port id. The previous host's table does not say where the port went.
-func TestOnlyHostWithCertificateOfClusterPullsEntries(t *testing.T) {
+func TestOnlyHostWithGrantOfClusterPullsEntries(t *testing.T) {
 	f := newFixture(t, 1)
 	previous, next, outsider := f.hosts[0], f.hosts[1], f.hosts[2]
 	authority, err := pki.NewAuthority()

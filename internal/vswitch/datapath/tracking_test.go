@@ -63,7 +63,7 @@ func TestICMPErrorNeedsAllowedConnection(t *testing.T) {
 
 func TestFragmentsObeyPortRulesInAnyOrder(t *testing.T) {
 	f := startFixture(t)
-	// A fragment that was judged without its ports would match the lower rule.
+	// A fragment that was evaluated without its ports would match the lower rule.
 	denyRule := datapathtest.NewIngressRule(2, packet.ProtocolUDP, deniedPort)
 	denyRule.Priority, denyRule.Action = 200, flowtable.Deny
 	for index, order := range [][]int{{0, 1, 2}, {2, 1, 0}, {1, 0, 2}, {0, 2, 1}} {

@@ -17,7 +17,6 @@ import (
 	"norvale.example/fabric/internal/vswitch/datapath/netio"
 	"norvale.example/fabric/internal/vswitch/datapath/packet"
 	"norvale.example/fabric/internal/vswitch/datapath/pathmtu"
-	"norvale.example/fabric/internal/wire/flowtable"
 )
 
 var (
@@ -166,24 +165,9 @@ func (d *Datapath) closeTunnel() error {
 
 func (d *Datapath) sendControlMessage(peer netio.Address, portID uint64, message []byte) {
 	datagram := make([]byte, packet.TunnelHeaderSize, packet.TunnelHeaderSize+len(message))
-	packet.TunnelHeader{
-		SourcePortID: portID, DestinationPortID: portID, IsControl: true, ClusterTag: d.clusterTag, RequiresTagCheck: d.requiresClusterTag(),
-	}.Encode(datagram)
+	packet.TunnelHeader{SourcePortID: portID, DestinationPortID: portID, IsControl: true, ClusterTag: d.clusterTag}.Encode(datagram)
 	// A failed send is a lost packet, which the replicator retransmits.
 	_ = d.sourceSockets[0].SendTo(append(datagram, message...), peer)
-}
-
-// requiresClusterTag reports whether the cluster is known to have no switch of 766c48d.
-// It is false below feature level 3, which brings grants: that release may have been given a newer authority.
-func (d *Datapath) requiresClusterTag() bool {
-	if d.config.Membership == nil || !d.config.Membership.UsesGrants() {
-		return false
-	}
-	credentials, err := d.config.Membership.GetCredentials()
-	if err != nil {
-		return d.config.SavedRequiresClusterTag
-	}
-	return credentials.RequiresClusterTag()
 }
 
 // A geneveTunnel is one worker's encapsulation for Geneve.
@@ -220,7 +204,7 @@ func (t *geneveTunnel) readFrames(frames []inputFrame) (batch []inputFrame, hasM
 			} else {
 				t.probeSender(source, header.DestinationPortID, payload)
 			}
-		case header.ClusterTag != w.datapath.clusterTag && (header.ClusterTag != 0 || w.datapath.requiresClusterTag()):
+		case header.ClusterTag != w.datapath.clusterTag:
 			w.counters.add(dropForeignCluster, 1)
 		case header.IsControl:
 			w.handleControlMessage(source, header.SourcePortID, payload)
@@ -254,10 +238,10 @@ func (t *geneveTunnel) addFrame(f *frame, result *flowcache.Result, output *flow
 	if isEarly && f.header.DontFragment {
 		w.recordEarlyFrame(f, path)
 	}
-	tos := t.selectOuterTOS(f, remote, path)
+	tos := t.selectOuterTOS(f)
 	header := packet.TunnelHeader{
 		SourcePortID: f.origin.SourcePortID, DestinationPortID: result.DestinationPortID, ClusterTag: w.datapath.clusterTag,
-		Direction: f.direction, RequiresTagCheck: w.datapath.requiresClusterTag(),
+		Direction: f.direction,
 	}
 	socketIndex := int(result.Hash % sourcePortCount)
 	reserve := func(length int) []byte {
@@ -303,29 +287,11 @@ func (w *worker) answerOversized(f *frame, mtu int) {
 	w.sendReply(f, request.AnswerOversized(w.replyBuffer, &f.header))
 }
 
-// selectOuterTOS copies the guest's DSCP, except for network control. It copies the ECN field only
-// for a peer that passes congestion marks on: the normal and the compatibility mode of RFC 6040.
-func (t *geneveTunnel) selectOuterTOS(f *frame, remote netio.Address, path *pathmtu.Path) uint8 {
+// selectOuterTOS copies the guest's ECN field (the normal mode of RFC 6040) and, except for network control, its DSCP.
+func (t *geneveTunnel) selectOuterTOS(f *frame) uint8 {
 	tos := packet.GetTOS(f.data)
 	if tos >= firstNetworkControlTOS || t.worker.datapath.config.ClearTunnelDSCP {
 		tos &= packet.ECNMask
 	}
-	if tos&packet.ECNMask != 0 && !t.isECNPropagated(f, remote, path) {
-		tos &^= packet.ECNMask
-	}
 	return tos
-}
-
-// isECNPropagated reports whether the switch at remote is known to decapsulate ECN, as every
-// switch does that answers probes or has privileged source ports. Loopback marks no packets.
-func (t *geneveTunnel) isECNPropagated(f *frame, remote netio.Address, path *pathmtu.Path) bool {
-	if remote.IsLoopback() || path != nil && path.HasAnswered() {
-		return true
-	}
-	table := t.worker.state.table
-	source, _ := table.GetLocalEndpoint(f.origin.SourcePortID)
-	destination, _ := table.FindEndpoint(source.NetworkID, netip.AddrFrom4(f.header.DestinationIP))
-	return slices.ContainsFunc(destination.Bindings[:destination.BindingCount], func(binding flowtable.Binding) bool {
-		return binding.HasPrivilegedTunnelPort && netio.NewAddress(binding.TunnelAddress) == remote
-	})
 }

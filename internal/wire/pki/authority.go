@@ -57,7 +57,6 @@ func NewAuthority() (*Authority, error) {
 	template := newTemplate("fabric cluster authority", authorityLifetime)
 	// The authority is never renewed, so it must be valid even if a clock that is far ahead creates it.
 	template.NotBefore = time.Unix(0, 0)
-	template.URIs = []*url.URL{&taggedTunnelURI}
 	template.KeyUsage = x509.KeyUsageCertSign
 	template.IsCA = true
 	template.MaxPathLenZero = true

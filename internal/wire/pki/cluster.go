@@ -5,17 +5,12 @@ import (
 	"crypto/x509"
 	"encoding/pem"
 	"fmt"
-	"net/url"
-	"slices"
 
 	"github.com/zeebo/xxh3"
 )
 
 // clusterBlockType is the PEM block of a cluster id. It follows the authority's key, so joins and backups carry it.
 const clusterBlockType = "FABRIC CLUSTER ID"
-
-// taggedTunnelURI is an alternative name of a generated authority. Those of 766c48d and a8ef4fa have none.
-var taggedTunnelURI = url.URL{Scheme: "fabric", Host: "tagged-tunnel"}
 
 // AssignClusterID returns the same CA as the authority of a new cluster. Its nodes accept no certificate that the CA
 // has issued for another cluster. A generated authority belongs to one cluster, and has the empty id.
@@ -59,15 +54,4 @@ func checkClusterID(certificate *x509.Certificate, expected string) error {
 // GetClusterHash returns the number by which the switch with a host certificate identifies its cluster.
 func GetClusterHash(certificate *x509.Certificate) uint64 {
 	return xxh3.Hash(certificate.AuthorityKeyId)
-}
-
-// RequiresClusterTag reports whether the credentials show that their cluster was created above feature level 1,
-// so that each of its switches tags its tunnel packets.
-func (credentials *Credentials) RequiresClusterTag() bool {
-	return credentials.clusterID != "" || credentials.hasTaggedTunnelURI
-}
-
-func hasTaggedTunnelURI(authorityPEM []byte) bool {
-	authority, err := parseCertificate(authorityPEM)
-	return err == nil && slices.ContainsFunc(authority.URIs, func(name *url.URL) bool { return *name == taggedTunnelURI })
 }

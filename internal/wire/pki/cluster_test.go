@@ -22,13 +22,14 @@ func TestClustersWithOneCARefuseEachOther(t *testing.T) {
 	for _, replicaAuthority := range authorities {
 		for _, hostAuthority := range authorities {
 			replica, host := issueCredentials(t, replicaAuthority, replicaSubject), issueCredentials(t, hostAuthority, hostSubject)
-			signature, err := host.SignMessage(nil)
+			proofPEM, err := host.AppendIdentityProof(encodePEM("CERTIFICATE REQUEST", nil))
 			require.NoError(t, err)
+			_, proofErr := replica.VerifyIdentityProof(proofPEM)
 			_, handshakeErr := runHandshake(t, host, replica)
 			for index, err := range []error{
 				handshakeErr,
 				host.NewClientConfig().VerifyConnection(tls.ConnectionState{PeerCertificates: []*x509.Certificate{replica.GetCertificate()}}),
-				replica.VerifyMessage(nil, signature),
+				proofErr,
 				hostAuthority.CheckCredentials(replica, replicaSubject.Identity),
 			} {
 				require.Equal(t, replicaAuthority == hostAuthority, err == nil, "check %d: %v", index, err)

@@ -26,8 +26,6 @@ type Credentials struct {
 	unsaved atomic.Pointer[unsavedRenewal]
 	// authorityPEM starts with the certificate of the key that signs.
 	authorityPEM []byte
-
-	hasTaggedTunnelURI bool
 }
 
 // LoadCredentials reads the files that Bundle.Save wrote to directory.
@@ -57,7 +55,6 @@ func LoadCredentials(directory string) (*Credentials, error) {
 	}
 	credentials := &Credentials{
 		directory: directory, identity: identity, clusterID: getClusterID(pair.Leaf), roots: roots, authorityPEM: authorityPEM,
-		hasTaggedTunnelURI: hasTaggedTunnelURI(authorityPEM),
 	}
 	credentials.current.Store(&pair)
 	return credentials, nil

@@ -20,24 +20,15 @@ type signature struct {
 	Certificate, Value []byte
 }
 
-// SignMessage returns a signature of message that includes the node's certificate. message must
+// signMessage returns a signature of message that includes the node's certificate. message must
 // start with a text that names its purpose, because the same key signs TLS handshakes.
-func (credentials *Credentials) SignMessage(message []byte) ([]byte, error) {
+func (credentials *Credentials) signMessage(message []byte) ([]byte, error) {
 	pair := credentials.current.Load()
 	value, err := crypto.SignMessage(pair.PrivateKey.(crypto.Signer), rand.Reader, message, crypto.SHA256)
 	if err != nil {
 		return nil, fmt.Errorf("sign message: %w", err)
 	}
 	return asn1.Marshal(signature{Certificate: pair.Leaf.Raw, Value: value})
-}
-
-// VerifyMessage returns an error unless encoded is the result of SignMessage for message, with a certificate that a replica would accept.
-func (credentials *Credentials) VerifyMessage(message, encoded []byte) error {
-	certificate, value, err := parseSignature(encoded)
-	if err != nil {
-		return err
-	}
-	return credentials.verifySignature(certificate, message, value)
 }
 
 func parseSignature(encoded []byte) (certificate *x509.Certificate, value []byte, err error) {
@@ -60,7 +51,7 @@ func (credentials *Credentials) verifySignature(certificate *x509.Certificate, m
 
 // AppendIdentityProof returns requestPEM followed by a PEM block with the node's signature of it. Earlier releases ignore that block.
 func (credentials *Credentials) AppendIdentityProof(requestPEM []byte) ([]byte, error) {
-	encoded, err := credentials.SignMessage(formatProofMessage(requestPEM))
+	encoded, err := credentials.signMessage(formatProofMessage(requestPEM))
 	if err != nil {
 		return nil, err
 	}

@@ -26,16 +26,14 @@ const (
 	format1BothFinished = format1InitiatorFinished | format1ResponderFinished
 )
 
-// Format1KeySize is the size of a key in files and messages of format 1.
-const Format1KeySize = 29
-
-// DecodeFormat1Entry converts an encoded key and a state. It leaves ExpiresIn zero.
-func DecodeFormat1Entry(key []byte, order binary.ByteOrder, state uint8) Entry {
+// decodeFormat1Entry converts the key and the state of a record. It leaves ExpiresIn zero.
+func decodeFormat1Entry(encoded []byte) Entry {
+	order, state := binary.NativeEndian, encoded[format1StateOffset]
 	tuple := packet.Tuple{
-		SourceIP: [4]byte(key[16:]), DestinationIP: [4]byte(key[20:]),
-		SourcePort: order.Uint16(key[24:]), DestinationPort: order.Uint16(key[26:]), Protocol: key[28],
+		SourceIP: [4]byte(encoded[16:]), DestinationIP: [4]byte(encoded[20:]),
+		SourcePort: order.Uint16(encoded[24:]), DestinationPort: order.Uint16(encoded[26:]), Protocol: encoded[28],
 	}
-	entry := Entry{Key: NewKey(order.Uint64(key), order.Uint64(key[8:]), &tuple), IsReplied: state&format1BothSent == format1BothSent}
+	entry := Entry{Key: NewKey(order.Uint64(encoded), order.Uint64(encoded[8:]), &tuple), IsReplied: state&format1BothSent == format1BothSent}
 	switch {
 	case tuple.Protocol != packet.ProtocolTCP:
 		return entry
@@ -54,35 +52,9 @@ func DecodeFormat1Entry(key []byte, order binary.ByteOrder, state uint8) Entry {
 	return entry
 }
 
-// AppendFormat1 appends the key, in network byte order, and the state. It requires IPv4 addresses.
-func (e *Entry) AppendFormat1(buffer []byte) []byte {
-	buffer = binary.BigEndian.AppendUint64(buffer, e.SourcePortID)
-	buffer = binary.BigEndian.AppendUint64(buffer, e.DestinationPortID)
-	buffer = binary.BigEndian.AppendUint32(buffer, uint32(e.SourceIP.low))
-	buffer = binary.BigEndian.AppendUint32(buffer, uint32(e.DestinationIP.low))
-	var ports uint32 // Format 1 has no ports for other protocols.
-	if e.Protocol == packet.ProtocolTCP || e.Protocol == packet.ProtocolUDP || e.Protocol == packet.ProtocolICMP {
-		ports = uint32(e.SourcePort)<<16 | uint32(e.DestinationPort)
-	}
-	return append(binary.BigEndian.AppendUint32(buffer, ports), e.Protocol, e.getFormat1State())
-}
-
-func (e *Entry) getFormat1State() uint8 {
-	switch {
-	case e.TCPState == TCPClosed:
-		return format1WasReset
-	case e.TCPState.isClosed():
-		return format1BothSent | format1BothFinished
-	case e.IsReplied:
-		return format1BothSent
-	default:
-		return format1InitiatorSent
-	}
-}
-
 // convertFormat1 sets a zeroed record from one of format 1.
 func (r *record) convertFormat1(encoded []byte) {
-	entry := DecodeFormat1Entry(encoded, binary.NativeEndian, encoded[format1StateOffset])
+	entry := decodeFormat1Entry(encoded)
 	r.key = entry.Key
 	r.adoptEntry(&entry, 0)
 	r.expiresAt.Store(binary.NativeEndian.Uint32(encoded[format1ExpiryOffset:]))

@@ -108,7 +108,7 @@ func (h *portHistories) recordUntrackedClose(p *Packet) {
 }
 
 // getUntrackedClose reports how segments that found no entry have closed the connection of which entry is an open copy.
-// No window has judged such a reset, so its receiver may have ignored it.
+// No window has evaluated such a reset, so its receiver may have ignored it.
 func (h *portHistories) getUntrackedClose(entry *Entry) (mayBeReset, hasBothFINs bool) {
 	if entry.IsClosed() {
 		return false, false

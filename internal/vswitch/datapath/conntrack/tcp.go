@@ -43,7 +43,7 @@ func (r *record) isReopenedBy(sender role) bool {
 	return r.tcpState >= TCPTimeWait && (r.flags.has(hasFIN) || wasAbortedBySender)
 }
 
-// trackSegment judges a segment as Linux nf_conntrack does, and updates r. docs/connections.md lists the differences.
+// trackSegment evaluates a segment as Linux nf_conntrack does, and updates r. docs/connections.md lists the differences.
 func (r *record) trackSegment(sender role, segment *packet.TCPSegment) validity {
 	kind := getSegmentKind(segment.Flags)
 	next, result := r.tcpState.getNext(sender, kind)

@@ -63,12 +63,12 @@ type validity uint8
 
 const (
 	accepted validity = iota
-	// ignored means that the segment may belong to the connection, but is no evidence of its state.
+	// ignored means that the segment may belong to the connection, but does not change its state.
 	ignored
 	invalid
 )
 
-// getNext returns the state after a segment, judged by its flags alone.
+// getNext returns the state after a segment, evaluated by its flags alone.
 func (s TCPState) getNext(sender role, kind segmentKind) (TCPState, validity) {
 	switch {
 	case kind == kindInvalid:

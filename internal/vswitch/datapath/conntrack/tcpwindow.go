@@ -89,7 +89,7 @@ func (r *record) beginSide(sender role, segment *packet.TCPSegment) {
 	}
 }
 
-// checkWindow judges the sequence numbers of a segment, and advances the windows by one that it accepts.
+// checkWindow evaluates the sequence numbers of a segment, and advances the windows by one that it accepts.
 func (r *record) checkWindow(sender role, kind segmentKind, segment *packet.TCPSegment) validity {
 	if r.isLearning() {
 		r.learnWindow(sender, segment)
@@ -216,7 +216,7 @@ func (r *record) isLearning() bool {
 }
 
 // learnWindow takes the side of sender from its latest segment. The target of a migration
-// sees only one direction until the guest arrives, so no segment can be judged before that.
+// sees only one direction until the guest arrives, so no segment can be evaluated before that.
 func (r *record) learnWindow(sender role, segment *packet.TCPSegment) {
 	side, other := &r.sides[sender], &r.sides[sender.getOpposite()]
 	if segment.Flags&packet.FlagSYN != 0 {

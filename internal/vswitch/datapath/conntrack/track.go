@@ -65,7 +65,7 @@ func (p *Packet) canInitiate() bool {
 	}
 }
 
-// Track judges p and updates its connection. If p.IsMigrating, and p creates an entry or changes
+// Track evaluates p and updates its connection. If p.IsMigrating, and p creates an entry or changes
 // what the port's other host must know of it, Track stores the entry in *changed and sets isChanged.
 // It also does so if p closes an entry of which another host may have a copy.
 func (t *Table) Track(p *Packet, now Seconds, changed *Entry) (verdict Verdict, isChanged bool) {

@@ -14,9 +14,9 @@ func TestHostWithOutdatedTableCannotTakeEntriesFromTheRealHost(t *testing.T) {
 	runWithHosts(t, func(t *testing.T, first, outdated, current *testHost) {
 		expected := first.listEntries()
 		first.bindPort(clientPortID, nil)
-		outdated.bindPort(clientPortID, first, outdated)
+		outdated.takePort(clientPortID, first)
 		time.Sleep(pullTimeout / 2)
-		current.bindPort(clientPortID, first, current)
+		current.takePort(clientPortID, first)
 		require.ElementsMatch(t, expected, current.listEntries())
 		time.Sleep(pullTimeout)
 		synctest.Wait()
@@ -27,10 +27,10 @@ func TestHostWithOutdatedTableCannotTakeEntriesFromTheRealHost(t *testing.T) {
 func TestRepeatedPullDoesNotRestoreRemovedEntries(t *testing.T) {
 	runWithHosts(t, func(t *testing.T, first, second, _ *testHost) {
 		first.bindPort(clientPortID, nil)
-		second.bindPort(clientPortID, first, second)
+		second.takePort(clientPortID, first)
 		second.connections.RemoveEntries(clientPortID, func(*conntrack.Key) bool { return true })
 		second.bindPort(clientPortID, nil, second)
-		second.bindPort(clientPortID, first, second) // A restarted switch pulls again too.
+		second.takePort(clientPortID, first) // A restarted switch pulls again too.
 		require.Zero(t, second.connections.Len())
 	})
 }
@@ -47,7 +47,11 @@ func TestRequestThatContradictsTheTableIsRefused(t *testing.T) {
 				requester.binding.Fenced = name != "port of another host"
 				first.isCutOff.Store(true)
 				bindPort(first, requester, third)
-				requester.bindPort(clientPortID, first, requester)
+				if requester.binding.Fenced {
+					requester.takePort(clientPortID, first)
+				} else {
+					requester.bindPort(clientPortID, first, requester) // Its grant precedes the first host's table.
+				}
 				require.Zero(t, requester.connections.Len())
 				require.Equal(t, entryCount, first.connections.Len())
 			})
@@ -65,7 +69,7 @@ func TestEntriesReturnToHostThatMissedBothMoves(t *testing.T) {
 		time.Sleep(time.Minute)
 		first.lossInterval.Store(0)
 		first.bindPort(clientPortID, second, first)
-		requireQuietEnd(t, first, second)
+		requireSessionsClosed(t, first, second)
 		require.Equal(t, entryCount+1, first.connections.Len())
 		require.Zero(t, second.connections.Len())
 	})

@@ -97,7 +97,7 @@ func TestProvisionalEntryOfEarlierHostReplacesNoOther(t *testing.T) {
 		target.trackDatagram(fromClient)
 		for _, age := range []conntrack.Seconds{0, 10} {
 			reversed := update{Entry: conntrack.Entry{Key: fromServer, ExpiresIn: 100, Age: age, IsProvisional: true}}
-			sent := message{isFormat2: true, kind: kindEntries, updates: []update{reversed}}
+			sent := message{kind: kindEntries, updates: []update{reversed}}
 			require.NoError(t, target.HandleMessage(source.getSource(), clientPortID, sent.encode()))
 			require.Equal(t, age == 0, target.connections.Contains(fromClient, 1), "only an older entry cannot be that of a reply")
 		}
@@ -136,7 +136,7 @@ func TestDelayedImportOfRequestReplacesEntryOfReply(t *testing.T) {
 	runWithHosts(t, func(t *testing.T, source, target, _ *testHost) {
 		source.connections.RemoveEntries(0, func(*conntrack.Key) bool { return true })
 		source.trackMarkedDatagram(fromServer, packet.DirectionRequest)
-		sent := message{isFormat2: true, kind: kindEntries}
+		sent := message{kind: kindEntries}
 		for entry := range source.connections.Scan(0, 1) {
 			sent.updates = append(sent.updates, update{Entry: entry})
 		}

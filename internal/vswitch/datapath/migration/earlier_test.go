@@ -15,14 +15,15 @@ func TestEarlierHostSendsOnlyEntriesThatNobodyPulled(t *testing.T) {
 		runWithHosts(t, func(t *testing.T, first, second, third *testHost) {
 			first.bindPort(clientPortID, nil)
 			if hasSecondPulled { // The connections are closed there.
-				second.bindPort(clientPortID, first, second)
+				second.takePort(clientPortID, first)
 				second.connections.RemoveEntries(clientPortID, func(*conntrack.Key) bool { return true })
 			}
 			port := newPort(clientPortID, second, third)
 			port.MoveCount, port.EarlierBindings = 2, []flowtable.Binding{first.binding}
+			third.advanceTable(first.table.Version())
 			second.applyPort(port)
 			third.applyPort(port)
-			requireQuietEnd(t, first, second, third)
+			requireSessionsClosed(t, first, second, third)
 			require.Equal(t, expectedCount, third.connections.Len())
 		})
 	}
@@ -33,7 +34,7 @@ func TestHostThatMissedMovesNoticesTheirCount(t *testing.T) {
 		port := newPort(clientPortID, third, first)
 		first.applyPort(port)
 		port.MoveCount += 3
-		first.requireForgottenWindows(t, func() { first.applyPort(port) })
+		first.requireWindowsReset(t, func() { first.applyPort(port) })
 	})
 }
 
@@ -41,7 +42,6 @@ func TestEarlierHostWithOutdatedBindingRequiresLaterGrantAndNoController(t *test
 	runWithHosts(t, func(t *testing.T, first, second, third *testHost) {
 		first.bindPort(clientPortID, first, second)
 		first.isCutOff.Store(true)
-		third.usesGrants.Store(true)
 		port := newPort(clientPortID, second, third)
 		port.MoveCount, port.EarlierBindings = 2, []flowtable.Binding{first.binding}
 		third.applyPort(port)

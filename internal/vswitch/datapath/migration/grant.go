@@ -12,7 +12,6 @@ import (
 const grantRenewalInterval = 10 * time.Second
 
 // requestGrant asks for one grant for all pulls of the port, if that is due. It requires Replicator.mutex.
-// It ignores Membership.UsesGrants: a peer that has missed a restore may require grants although this host does not.
 func (s *session) requestGrant() {
 	r := s.replicator
 	membership := r.config.Membership
@@ -40,7 +39,7 @@ func (r *Replicator) HandleGrant(portID uint64, grant pki.Grant) {
 // handleVerifiedRequest first asks a reachable controller about the holder of a grant, which may have been fenced or
 // decommissioned since. It requires r.mutex.
 func (r *Replicator) handleVerifiedRequest(verified request, isSynchronized bool) {
-	if !isSynchronized || !r.config.Membership.UsesGrants() {
+	if !isSynchronized {
 		_ = r.handleRequest(verified, true) // The requester repeats a request that is not answered.
 		return
 	}

@@ -15,7 +15,7 @@ import (
 
 // requestGrant stands in for a controller that is at the version of the host's table.
 func (h *testHost) requestGrant(t *testing.T, portID uint64) {
-	if !h.isCutOff.Load() && (h.usesGrants.Load() || h.hasGrantingReplica.Load()) {
+	if !h.isCutOff.Load() {
 		grant := h.signGrant(t, portID, h.Replicator.table.Version())
 		go h.HandleGrant(portID, grant)
 	}
@@ -55,9 +55,6 @@ func runWithGrants(t *testing.T, test func(t *testing.T, first, second, third *t
 	} {
 		t.Run(name, func(t *testing.T) {
 			runWithHosts(t, func(t *testing.T, first, second, third *testHost) {
-				for _, host := range []*testHost{first, second, third} {
-					host.usesGrants.Store(true)
-				}
 				if name == "unbound" {
 					first.advanceTable(lastVersion - 1)
 				} else {
@@ -82,28 +79,17 @@ func TestHostWithoutCurrentGrantGetsNoAnswer(t *testing.T) {
 			"none": nil, "outdated": outdated, "changed version": relabeled, "another authority": foreign, "truncated": {1},
 			"another host": third.signGrant(t, clientPortID, lastVersion+1), "another port": requester.signGrant(t, serverPortID, lastVersion+1),
 		} {
-			sent := requester.buildRequest(clientPortID, first.config.TunnelAddress)
-			sent.tableVersion, sent.grant = 1<<60, grant
+			sent := newRequestMessage(grant)
 			first.receiveMessage(requester, clientPortID, sent.encode())
 			time.Sleep(time.Second)
 			require.Zero(t, requester.receivedCount.Load(), name)
+			require.Empty(t, first.sessions, name)
 		}
 	})
 }
 
 func TestNextHostGetsEntriesWithItsGrant(t *testing.T) {
 	runWithGrants(t, func(t *testing.T, first, next, _ *testHost, lastVersion uint64) {
-		next.advanceTable(lastVersion)
-		next.bindPort(clientPortID, first, next)
-		require.Equal(t, entryCount, next.connections.Len())
-	})
-}
-
-// After the restore of a backup below feature level 3, only the hosts that have not reached the restored cluster require grants.
-func TestHostThatRequiresNoGrantsGetsEntriesOfOneThatDoes(t *testing.T) {
-	runWithGrants(t, func(t *testing.T, first, next, _ *testHost, lastVersion uint64) {
-		next.usesGrants.Store(false)
-		next.hasGrantingReplica.Store(true)
 		next.advanceTable(lastVersion)
 		next.bindPort(clientPortID, first, next)
 		require.Equal(t, entryCount, next.connections.Len())
@@ -126,28 +112,10 @@ func TestPullRequestsGrantUntilItHasCurrentOne(t *testing.T) {
 
 func TestGrantOfPortWithoutRecordGetsEmptyTransfer(t *testing.T) {
 	runWithHosts(t, func(t *testing.T, peerHost, requester, _ *testHost) {
-		peerHost.usesGrants.Store(true)
-		requester.usesGrants.Store(true)
 		requester.bindPort(serverPortID, peerHost, requester)
 		require.Zero(t, requester.connections.Len())
-		requireQuietEnd(t, peerHost, requester)
+		requireSessionsClosed(t, peerHost, requester)
 	})
-}
-
-func TestRequestWithGrantFitsMessage(t *testing.T) {
-	for _, signatureSize := range []int{600, maxRequestSize - 50} {
-		sent := message{isFormat2: true, kind: kindRequest, tableVersion: 1, signature: make([]byte, signatureSize), grant: make(pki.Grant, 80)}
-		parsed, ok := parseMessage(sent.encode())
-		require.True(t, ok)
-		require.Equal(t, sent.grant, parsed.grant)
-		require.Equal(t, signatureSize == 600, len(parsed.signature) > 0)
-
-		sent.prefersSignature = true
-		parsed, ok = parseMessage(sent.encode())
-		require.True(t, ok)
-		require.Equal(t, sent.signature, parsed.signature)
-		require.Equal(t, signatureSize == 600, len(parsed.grant) > 0)
-	}
 }
 
 func TestGrantOfDecommissionedHostIsRefused(t *testing.T) {
@@ -160,7 +128,6 @@ func TestKnownBugGrantOutlivesItsBinding(t *testing.T) {
 
 func countEntriesOfDecommissionedHost(t *testing.T, isHolderCutOff bool) (pulledCount int) {
 	runWithHosts(t, func(t *testing.T, first, requester, _ *testHost) {
-		first.usesGrants.Store(true)
 		first.removePort()
 		grant := requester.signGrant(t, clientPortID, first.table.Version())
 		// The requester is decommissioned in one of these versions, which a table without the port does not show.

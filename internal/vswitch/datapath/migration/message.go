@@ -10,41 +10,39 @@ import (
 	"norvale.example/fabric/internal/wire/pki"
 )
 
-// Integers are big-endian. A message of format 1 without entries is an acknowledgment.
+// Integers are big-endian.
 //
-//	format 1: version(1) entryCount(1) sequence(8), and per entry: key(29) state(1) expiresIn(4)
-//	format 2: version(1) kind(1) sequence(8) tunnelPort(2), and per entry: portIDs(16) addresses(32) ports(4)
-//	          protocol(1) tcpState(1) flags(1) tcpOptions(2) synEnd(4) age(4) expiresIn(4)
-//	          Other protocols than TCP have the age in microseconds, or 0, as synEnd, and WasReversed as the lowest bit of
-//	          tcpOptions. An earlier release ignores both.
-//	          Entries have a pull id, or 0, as tunnelPort.
-//	request:  the header of format 2, and a signature (pki.Credentials.SignMessage) or nothing,
-//	          and optionally a pki.Grant, grantSize(1) tableVersion(8) flags(1) pullID(2) moveCount(8) requestMarker(4), which an
-//	          earlier release ignores. From the lowest bit, the flags are isFallback and isNotMirroring.
+//	header:  version(1) kind(1) sequence(8) pullID(2)
+//	entries: the header, and per entry: portIDs(16) addresses(32) ports(4) protocol(1) tcpState(1) flags(1) tcpOptions(2)
+//	         synEnd(4) age(4) expiresIn(4). Other protocols than TCP have the age in microseconds, or 0, as synEnd, and
+//	         WasReversed as the lowest bit of tcpOptions.
+//	request: the header with tunnelPort in place of pullID, a pki.Grant or nothing, grantSize(1) tableVersion(8) flags(1)
+//	         pullID(2) moveCount(8) requestMarker(4). From the lowest bit, the flags are isFallback and isNotMirroring.
+//	         Release 0.3.0 puts a signature before the grant, which is ignored.
+//	offer:   offerVersion(1) entryCount(1) sequence(8), and entries that are ignored. Release 0.3.0 opens each exchange with
+//	         offers, until it receives any other message. It sends one without entries as its acknowledgment of startSequence.
 const (
-	format1HeaderSize  = 10
-	format1EntrySize   = conntrack.Format1KeySize + 5
-	format2HeaderSize  = 12
-	format2EntrySize   = 69
+	formatVersion      = 2
+	headerSize         = 12
+	entrySize          = 69
 	requestTrailerSize = 20 + len(requestMarker)
 	requestMarker      = "\xfa\xb1\xc0\x03"
+
+	offerVersion    = 1
+	offerHeaderSize = 10
+	offerEntrySize  = 34
+
 	// maxEntryCount makes a message fit the smallest supported underlay MTU, and narrowPathEntryCount the smallest path MTU, 576 bytes.
 	maxEntryCount        = 16
 	narrowPathEntryCount = 7
-	maxRequestSize       = format2HeaderSize + maxEntryCount*format2EntrySize
+	maxRequestSize       = headerSize + maxEntryCount*entrySize
 )
-
-// format2Marker is the high half of the sequence numbers of a switch that has format 2.
-// A switch that has only format 1 returns them unread, and draws its own at random.
-const format2Marker = 0xfab1_c002
 
 var byteOrder = binary.BigEndian
 
 const (
-	// unknownPullID comes from an earlier release, and completes any pull.
-	unknownPullID = iota
 	// noPullID precedes the first request of a session.
-	noPullID
+	noPullID = iota + 1
 	minPullID
 )
 
@@ -53,10 +51,12 @@ type messageKind uint8
 const (
 	kindAcknowledgment messageKind = iota
 	kindEntries
-	// kindLastEntries ends a transfer of all entries. Format 1 has kindEntries in its place.
+	// kindLastEntries ends a transfer of all entries.
 	kindLastEntries
-	// kindRequest asks for all entries. Its sequence is the cluster id. Format 1 has none.
+	// kindRequest asks for all entries. Its sequence is the cluster id.
 	kindRequest
+	// kindOffer asks for an acknowledgment of startSequence. It is only received.
+	kindOffer
 )
 
 // An update is an entry on its way to another host.
@@ -74,17 +74,15 @@ func (u *update) listFlags() [8]*bool {
 }
 
 type message struct {
-	isFormat2 bool
-	kind      messageKind
-	sequence  uint64
+	kind     messageKind
+	sequence uint64
 	// tunnelPort is where the sender of a request receives.
 	tunnelPort uint16
 	// pullID identifies the pull of a request. In the last entries, it is that of the latest request before their transfer began.
 	pullID uint16
-	// Only a request has a signature, and it has no updates.
-	signature []byte
-	updates   []update
-	// tableVersion is that of a request's sender, or 0 if unknown.
+	// A request has no updates.
+	updates []update
+	// tableVersion is that of a request's sender.
 	tableVersion uint64
 	// moveCount is the port's flowtable.Port.MoveCount when a request's sender began its pull.
 	moveCount uint64
@@ -94,44 +92,22 @@ type message struct {
 	isNotMirroring bool
 	// grant is empty, or that of a request's sender.
 	grant pki.Grant
-	// prefersSignature selects what encode keeps if the signature and the grant together exceed maxRequestSize.
-	prefersSignature bool
-}
-
-// isOffer reports whether the message has entries in format 1 only because its sender does not know the receiver's format.
-func (m *message) isOffer() bool {
-	return !m.isFormat2 && m.kind == kindEntries && m.sequence>>32 == format2Marker
 }
 
 func (m *message) encode() []byte {
-	if !m.isFormat2 {
-		buffer := byteOrder.AppendUint64([]byte{1, uint8(len(m.updates))}, m.sequence)
-		for _, current := range m.updates {
-			buffer = byteOrder.AppendUint32(current.AppendFormat1(buffer), uint32(current.ExpiresIn))
-		}
-		return buffer
-	}
-	buffer := byteOrder.AppendUint64([]byte{2, uint8(m.kind)}, m.sequence)
+	buffer := byteOrder.AppendUint64([]byte{formatVersion, uint8(m.kind)}, m.sequence)
 	if m.kind == kindRequest {
-		buffer = byteOrder.AppendUint16(buffer, m.tunnelPort)
-	} else {
-		buffer = byteOrder.AppendUint16(buffer, m.pullID)
+		return m.appendRequestBody(byteOrder.AppendUint16(buffer, m.tunnelPort))
 	}
+	buffer = byteOrder.AppendUint16(buffer, m.pullID)
 	for _, current := range m.updates {
-		buffer = current.appendFormat2(buffer)
+		buffer = current.appendEncoding(buffer)
 	}
-	if m.tableVersion == 0 {
-		return append(buffer, m.signature...)
-	}
-	signature, grant := m.signature, m.grant
-	switch {
-	case len(grant) == 0 || len(buffer)+len(signature)+len(grant)+requestTrailerSize <= maxRequestSize:
-	case m.prefersSignature:
-		grant = nil
-	default:
-		signature = nil
-	}
-	buffer = append(append(append(buffer, signature...), grant...), uint8(len(grant)))
+	return buffer
+}
+
+func (m *message) appendRequestBody(buffer []byte) []byte {
+	buffer = append(append(buffer, m.grant...), uint8(len(m.grant)))
 	var flags uint8
 	if m.isFallback {
 		flags = 1
@@ -145,18 +121,19 @@ func (m *message) encode() []byte {
 }
 
 // parseRequestBody parses what follows the header of a request.
-func (m *message) parseRequestBody(body []byte) {
+func (m *message) parseRequestBody(body []byte) (ok bool) {
 	start := len(body) - requestTrailerSize
-	if start >= 0 && bytes.HasSuffix(body, []byte(requestMarker)) && int(body[start]) <= start && byteOrder.Uint64(body[start+1:]) != 0 {
-		m.tableVersion, m.isFallback, m.pullID = byteOrder.Uint64(body[start+1:]), body[start+9]&1 == 1, byteOrder.Uint16(body[start+10:])
-		m.isNotMirroring, m.moveCount = body[start+9]&2 != 0, byteOrder.Uint64(body[start+12:])
-		grantStart := start - int(body[start])
-		m.grant, body = append(m.grant, body[grantStart:start]...), body[:grantStart]
+	if start < 0 || !bytes.HasSuffix(body, []byte(requestMarker)) || int(body[start]) > start {
+		return false
 	}
-	m.signature = slices.Clone(body)
+	trailer := body[start:]
+	m.grant = append(m.grant, body[start-int(trailer[0]):start]...)
+	m.tableVersion, m.isFallback, m.isNotMirroring = byteOrder.Uint64(trailer[1:]), trailer[9]&1 != 0, trailer[9]&2 != 0
+	m.pullID, m.moveCount = byteOrder.Uint16(trailer[10:]), byteOrder.Uint64(trailer[12:])
+	return true
 }
 
-func (u *update) appendFormat2(buffer []byte) []byte {
+func (u *update) appendEncoding(buffer []byte) []byte {
 	var flags uint8
 	for index, isSet := range u.listFlags() {
 		if *isSet {
@@ -184,43 +161,40 @@ func (u *update) appendFormat2(buffer []byte) []byte {
 }
 
 func parseMessage(data []byte) (parsed message, ok bool) {
-	if len(data) < format1HeaderSize {
+	if len(data) < offerHeaderSize {
 		return parsed, false
 	}
-	parsed.sequence = byteOrder.Uint64(data[2:])
+	parsed.kind, parsed.sequence = messageKind(data[1]), byteOrder.Uint64(data[2:])
 	switch {
-	case data[0] == 1 && len(data) == format1HeaderSize+int(data[1])*format1EntrySize:
-		parsed.kind = min(messageKind(data[1]), kindEntries)
-		parsed.updates, ok = parseUpdates(data[format1HeaderSize:], format1EntrySize, parseFormat1Update)
-	case data[0] == 2 && messageKind(data[1]) == kindRequest && len(data) >= format2HeaderSize && len(data) <= maxRequestSize:
-		parsed.isFormat2, parsed.kind, parsed.tunnelPort = true, kindRequest, byteOrder.Uint16(data[10:])
-		parsed.parseRequestBody(data[format2HeaderSize:])
-		ok = true
-	case data[0] == 2 && len(data)%format2EntrySize == format2HeaderSize && messageKind(data[1]) < kindRequest:
-		parsed.isFormat2, parsed.kind, parsed.pullID = true, messageKind(data[1]), byteOrder.Uint16(data[10:])
-		parsed.updates, ok = parseUpdates(data[format2HeaderSize:], format2EntrySize, parseFormat2Update)
+	case data[0] == offerVersion:
+		if data[1] > 0 {
+			parsed.kind = kindOffer
+		}
+		ok = len(data) == offerHeaderSize+int(data[1])*offerEntrySize
+	case data[0] != formatVersion || len(data) < headerSize:
+	case parsed.kind == kindRequest:
+		parsed.tunnelPort = byteOrder.Uint16(data[10:])
+		ok = len(data) <= maxRequestSize && parsed.parseRequestBody(data[headerSize:])
+	case parsed.kind < kindRequest && len(data)%entrySize == headerSize:
+		parsed.pullID = byteOrder.Uint16(data[10:])
+		parsed.updates, ok = parseUpdates(data[headerSize:])
 	}
 	return parsed, ok
 }
 
-func parseUpdates(data []byte, entrySize int, parse func([]byte) update) ([]update, bool) {
+func parseUpdates(data []byte) ([]update, bool) {
 	updates := make([]update, 0, len(data)/entrySize)
 	for encoded := range slices.Chunk(data, entrySize) {
-		parsed := parse(encoded)
+		parsed := parseUpdate(encoded)
 		if !parsed.IsValid() {
 			return nil, false
 		}
-		parsed.ExpiresIn = conntrack.Seconds(byteOrder.Uint32(encoded[entrySize-4:]))
 		updates = append(updates, parsed)
 	}
 	return updates, true
 }
 
-func parseFormat1Update(data []byte) update {
-	return update{Entry: conntrack.DecodeFormat1Entry(data, byteOrder, data[conntrack.Format1KeySize])}
-}
-
-func parseFormat2Update(data []byte) (parsed update) {
+func parseUpdate(data []byte) (parsed update) {
 	parsed.Key = conntrack.Key{
 		SourcePortID: byteOrder.Uint64(data), DestinationPortID: byteOrder.Uint64(data[8:]),
 		SourceIP: conntrack.NewAddress([16]byte(data[16:])), DestinationIP: conntrack.NewAddress([16]byte(data[32:])),
@@ -237,7 +211,7 @@ func parseFormat2Update(data []byte) (parsed update) {
 		parsed.WasReversed = data[56]&1 == 1
 		parsed.OpenedAt = subtractFromPreciseTime(conntrack.Microseconds(byteOrder.Uint32(data[57:])))
 	}
-	parsed.Age = conntrack.Seconds(byteOrder.Uint32(data[61:]))
+	parsed.Age, parsed.ExpiresIn = conntrack.Seconds(byteOrder.Uint32(data[61:])), conntrack.Seconds(byteOrder.Uint32(data[65:]))
 	return parsed
 }
 

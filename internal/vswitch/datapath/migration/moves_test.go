@@ -189,7 +189,7 @@ func TestHostThatMissedDepartureAndReturnKeepsInitiator(t *testing.T) {
 	})
 }
 
-func TestTargetOfBothEndsJudgesNoWindowsAfterLoss(t *testing.T) {
+func TestTargetOfBothEndsEvaluatesNoWindowsAfterLoss(t *testing.T) {
 	runSimulation(t, func(t *testing.T, s *simulation) {
 		target := s.hosts[2]
 		s.openFlows()

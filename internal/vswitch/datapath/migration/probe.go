@@ -3,7 +3,7 @@ package migration
 import "norvale.example/fabric/internal/vswitch/datapath/netio"
 
 // ProbeSender handles a control message that arrived on an unknown device. It calls Config.Probe if a session, the table or the
-// message's signature shows that sourceIP is a host of the cluster. Any other address could be a guest's, which must see no probe.
+// message's grant shows that sourceIP is a host of the cluster. Any other address could be a guest's, which must see no probe.
 func (r *Replicator) ProbeSender(sourceIP [4]byte, portID uint64, data []byte) {
 	received, ok := parseMessage(data)
 	r.mutex.Lock()
@@ -15,18 +15,15 @@ func (r *Replicator) ProbeSender(sourceIP [4]byte, portID uint64, data []byte) {
 		r.config.Probe(current.peer)
 		return
 	}
-	port := r.findPort(portID)
-	for _, binding := range append(port.Bindings, port.PreviousBinding) {
-		if hasTunnelIP(binding, sourceIP) {
-			if !binding.Fenced {
-				r.config.Probe(netio.NewAddress(binding.TunnelAddress))
-			}
-			return
+	if binding, found := r.findBinding(portID, sourceIP); found {
+		if !binding.Fenced {
+			r.config.Probe(netio.NewAddress(binding.TunnelAddress))
 		}
+		return
 	}
-	if r.config.Membership != nil && len(received.signature)+len(received.grant) > 0 {
-		signed := newRequest(Source{IP: sourceIP}, portID, &received)
-		signed.needsProbe = true
-		r.queueVerification(signed)
+	if r.config.Membership != nil && len(received.grant) > 0 {
+		granted := newRequest(Source{IP: sourceIP}, portID, &received)
+		granted.needsProbe = true
+		r.queueVerification(granted)
 	}
 }

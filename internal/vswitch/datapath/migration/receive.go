@@ -11,7 +11,7 @@ import (
 
 // Errors of HandleMessage. They are returned unwrapped.
 var (
-	ErrUnexpected   = errors.New("control message is malformed, or its sender is not a host of the port")
+	ErrUnexpected   = errors.New("control message is malformed, or its sender is refused")
 	ErrUnprivileged = errors.New("control message has an unprivileged source port")
 )
 
@@ -49,10 +49,10 @@ func (r *Replicator) HandleMessage(source Source, portID uint64, data []byte) er
 			r.finishPull(next.session, received.pullID)
 		}
 	}
-	if next.session != nil && received.isOffer() {
-		next.session.sendMessage(message{isFormat2: true, sequence: startSequence})
+	if next.session != nil && received.kind == kindOffer {
+		next.session.sendMessage(message{sequence: startSequence})
 	} else if next.session != nil {
-		next.session.sendMessage(message{isFormat2: received.isFormat2, sequence: received.sequence})
+		next.session.sendMessage(message{sequence: received.sequence})
 	}
 	return err
 }
@@ -68,27 +68,22 @@ func (r *Replicator) updateSession(source Source, portID uint64, received *messa
 		return reaction{}, ErrUnexpected
 	case received.kind == kindRequest:
 		return reaction{}, r.handleRequest(newRequest(source, portID, received), false)
-	case received.isFormat2 && received.kind == kindAcknowledgment && received.sequence == departureSequence:
+	case received.kind == kindAcknowledgment && received.sequence == departureSequence:
 		r.handleAnnouncement(source, portID)
 		return reaction{}, nil
-	case current == nil && (received.kind == kindAcknowledgment || received.isOffer()):
-		return reaction{}, nil // One host applied a migration before the other. No entry is lost.
-	case current == nil:
+	case current == nil && received.kind != kindAcknowledgment && r.isFenced(portID, source.IP):
 		return reaction{}, ErrUnexpected
-	}
-	if received.isFormat2 || received.isOffer() {
-		current.peerHasFormat2 = true
-	}
-	switch {
+	case current == nil:
+		return reaction{}, nil // The sender may be first to apply a migration. It retransmits, so no entry is lost.
 	case received.kind == kindAcknowledgment:
 		select {
 		case current.acknowledgments <- received.sequence:
 		default: // The session retransmits and gets another one.
 		}
 		return reaction{}, nil
-	case !received.isOffer() && !current.importsEntries && !r.isLocal(portID):
+	case received.kind != kindOffer && !current.importsEntries && !r.isLocal(portID):
 		return reaction{}, nil // The peer may be first to apply a migration back to this host, so it must retransmit.
-	case received.isOffer() || !current.importsEntries:
+	case received.kind == kindOffer || !current.importsEntries:
 		return reaction{session: current}, nil
 	default:
 		r.applyTombstones(current, received)
@@ -96,7 +91,7 @@ func (r *Replicator) updateSession(source Source, portID uint64, received *messa
 		if !current.hasReceivedAll {
 			current.recordProgress()
 		}
-		current.hasReceivedAll = current.hasReceivedAll || received.kind == kindLastEntries || !received.isFormat2
+		current.hasReceivedAll = current.hasReceivedAll || received.kind == kindLastEntries
 		next := reaction{session: current, table: r.table, source: conntrack.ImportSource{IsEarlierHost: current.isPeerEarlier}}
 		if next.source.IsLate = time.Now().After(current.lateTime) || !r.isLocal(portID); !next.source.IsLate {
 			current.lateTime = time.Now().Add(maxImportDelay)
@@ -113,12 +108,29 @@ func (r *Replicator) updateSession(source Source, portID uint64, received *messa
 	}
 }
 
+// isFenced reports whether the table shows the host at ip as a fenced present or previous host of portID. It requires r.mutex.
+func (r *Replicator) isFenced(portID uint64, ip [4]byte) bool {
+	binding, _ := r.findBinding(portID, ip)
+	return binding.Fenced
+}
+
+// findBinding returns the present or previous binding of portID to the host at ip. It requires r.mutex.
+func (r *Replicator) findBinding(portID uint64, ip [4]byte) (binding flowtable.Binding, found bool) {
+	port := r.findPort(portID)
+	for _, binding := range append(port.Bindings, port.PreviousBinding) {
+		if hasTunnelIP(binding, ip) {
+			return binding, true
+		}
+	}
+	return flowtable.Binding{}, false
+}
+
 // finishPull passes the entries on to the hosts that the port has moved or begun to migrate to meanwhile.
 // A transfer that began before the pull's request, and was retransmitted until now, may lack later entries.
 func (r *Replicator) finishPull(finished *session, pullID uint16) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if !finished.isPulling || pullID != unknownPullID && pullID != finished.pullID {
+	if !finished.isPulling || pullID != finished.pullID {
 		return
 	}
 	finished.isPulling = false

@@ -150,7 +150,7 @@ func (r *Replicator) watchDepartures() {
 		isWatching = len(r.departures) > 0
 		r.isWatching = isWatching
 		r.mutex.Unlock()
-		announcement := message{isFormat2: true, sequence: departureSequence}
+		announcement := message{sequence: departureSequence}
 		for portID, previousHost := range announcements {
 			r.config.Send(previousHost, portID, announcement.encode())
 		}

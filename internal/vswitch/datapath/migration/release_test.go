@@ -20,7 +20,7 @@ func (h *testHost) restartSwitch() {
 	time.Sleep(time.Second)
 }
 
-// trackSegment judges an ACK of the connection of newUpdate(0).
+// trackSegment evaluates an ACK of the connection of newUpdate(0).
 func (h *testHost) trackSegment(isFromClient bool, sequence uint32) conntrack.Verdict {
 	tracked := conntrack.Packet{Key: newUpdate(0, 0).Key, IsAllowed: isFromClient, IsReverseAllowed: !isFromClient}
 	tracked.TCP = packet.TCPSegment{Flags: packet.FlagACK, Sequence: sequence, Acknowledgment: sequence, Window: 100}
@@ -31,8 +31,8 @@ func (h *testHost) trackSegment(isFromClient bool, sequence uint32) conntrack.Ve
 	return verdict
 }
 
-// requireForgottenWindows checks that change makes h learn the windows again.
-func (h *testHost) requireForgottenWindows(t *testing.T, change func()) {
+// requireWindowsReset checks that change makes h learn the windows again.
+func (h *testHost) requireWindowsReset(t *testing.T, change func()) {
 	h.trackSegment(false, 1)
 	h.trackSegment(true, 1)
 	require.Equal(t, conntrack.InvalidReply, h.trackSegment(false, 1<<30))
@@ -88,13 +88,13 @@ func TestUnbindDuringMigrationKeepsEntriesUntilPullTimeout(t *testing.T) {
 func TestClosedConnectionsDoNotReturnFromCutOffHost(t *testing.T) {
 	runWithHosts(t, func(t *testing.T, first, second, _ *testHost) {
 		first.isCutOff.Store(true)
-		second.bindPort(clientPortID, first, second)
+		second.takePort(clientPortID, first)
 		second.connections.RemoveEntries(clientPortID, func(*conntrack.Key) bool { return true })
-		requireQuietEnd(t, first, second)
+		requireSessionsClosed(t, first, second)
 		second.restartSwitch()
 		defer second.Close()
 		require.Zero(t, second.connections.Len())
-		requireQuietEnd(t, first, second)
+		requireSessionsClosed(t, first, second)
 		first.bindPort(clientPortID, first, second)
 		require.Zero(t, first.connections.Len())
 	})
@@ -105,8 +105,8 @@ func TestTargetForgetsWindowsWhenEitherEndMoves(t *testing.T) {
 		target.bindPort(serverPortID, nil, target)
 		source.bindPort(clientPortID, nil, source, target)
 		target.bindPort(clientPortID, nil, source, target)
-		target.requireForgottenWindows(t, func() { target.bindPort(serverPortID, target, third) })
-		target.requireForgottenWindows(t, func() { target.bindPort(clientPortID, source, target) })
+		target.requireWindowsReset(t, func() { target.bindPort(serverPortID, target, third) })
+		target.requireWindowsReset(t, func() { target.bindPort(clientPortID, source, target) })
 	})
 }
 
@@ -124,7 +124,7 @@ func TestRequesterWithEarlierTableGetsNoEntries(t *testing.T) {
 func TestReturningPortGetsRetainedEntries(t *testing.T) {
 	runWithHosts(t, func(t *testing.T, first, other, _ *testHost) {
 		first.bindPort(clientPortID, first)
-		other.bindPort(clientPortID, first, other)
+		other.takePort(clientPortID, first)
 		require.Zero(t, first.connections.Len())
 		first.bindPort(clientPortID, nil, first)
 		require.Equal(t, entryCount, first.connections.Len())
@@ -139,7 +139,7 @@ func TestDeletedPortsKeepNoGoroutines(t *testing.T) {
 			first.applyPort(port)
 			first.applyTable(datapathtest.DeleteEntry(first.table, 1, port.Encode()))
 		}
-		requireQuietEnd(t, first, second)
+		requireSessionsClosed(t, first, second)
 		require.Less(t, runtime.NumGoroutine(), initialCount+50)
 	})
 }
@@ -151,7 +151,7 @@ func TestEntriesFollowMoveOverNarrowPath(t *testing.T) {
 		next.maxMessageSize.Store(pathMTU - tunnelHeaderSize)
 		next.advanceTable(lastVersion)
 		next.bindPort(clientPortID, first, next)
-		requireQuietEnd(t, first, next)
+		requireSessionsClosed(t, first, next)
 		require.Equal(t, entryCount, next.connections.Len())
 	})
 }

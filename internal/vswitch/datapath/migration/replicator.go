@@ -11,7 +11,7 @@
 //
 // A host sends entries only to an unfenced host to which its table binds the port. If the port has left and the table does not
 // say where it went, or if the controller is unreachable, it also answers a request with the controller's grant of a later
-// version than it knows. Below feature level 3, a signature with any certificate of the cluster suffices.
+// version than it knows.
 package migration
 
 import (
@@ -47,7 +47,7 @@ type Config struct {
 	StoredTable *flowtable.Table
 	// TunnelAddress is where this host receives.
 	TunnelAddress netio.Address
-	// If Membership is nil, this host signs no request, and answers only the requesters that its table confirms.
+	// If Membership is nil, this host obtains no grant, and answers only the requesters that its table confirms.
 	Membership *Membership
 	// HasPrivilegedTunnelPort makes this host require such a source port of the requesters that its table does not confirm.
 	HasPrivilegedTunnelPort bool

@@ -27,12 +27,9 @@ type testHost struct {
 	connections      *conntrack.Table
 	table            *flowtable.Table
 	isCutOff         atomic.Bool // From the controller.
-	usesGrants       atomic.Bool
 	isDecommissioned atomic.Bool
-	// hasGrantingReplica means that the host obtains grants even without usesGrants.
-	hasGrantingReplica atomic.Bool
-	authority          *pki.Authority
-	credentials        *pki.Credentials
+	authority        *pki.Authority
+	credentials      *pki.Credentials
 	// delay is that of each message to the host.
 	delay time.Duration
 	// The host loses one in lossInterval of the messages to it, unless that is 0.
@@ -58,7 +55,6 @@ func runWithHosts(t *testing.T, test func(t *testing.T, first, second, third *te
 				Membership: &Membership{
 					GetCredentials: func() (*pki.Credentials, error) { return host.credentials, nil },
 					IsSynchronized: func() bool { return !host.isCutOff.Load() },
-					UsesGrants:     host.usesGrants.Load,
 					RequestGrant:   func(_, portID uint64) { host.requestGrant(t, portID) },
 					CheckGrantee: func(portID uint64, grantee netip.AddrPort) {
 						if !hosts[grantee.Addr().As4()[3]].isDecommissioned.Load() {
@@ -103,6 +99,12 @@ func (h *testHost) bindPort(portID uint64, previous *testHost, hosts ...*testHos
 	h.applyPort(newPort(portID, previous, hosts...))
 }
 
+// takePort moves the port from previous to h, in a later version than those of previous's next few tables.
+func (h *testHost) takePort(portID uint64, previous *testHost) {
+	h.advanceTable(previous.table.Version() + 5)
+	h.bindPort(portID, previous, h)
+}
+
 func newPort(portID uint64, previous *testHost, hosts ...*testHost) flowtable.Port {
 	port := datapathtest.NewPort(portID, netip.AddrFrom4([4]byte{10, 0, 0, byte(portID)}).String())
 	for _, host := range hosts {
@@ -140,8 +142,8 @@ func (h *testHost) setEntry(sourcePort uint16, state conntrack.TCPState) {
 
 func (h *testHost) listEntries() []conntrack.Entry { return slices.Collect(h.connections.Scan(0, 1)) }
 
-// requireQuietEnd checks that all sessions end, and that no host dropped a message.
-func requireQuietEnd(t *testing.T, hosts ...*testHost) {
+// requireSessionsClosed checks that all sessions end, and that no host dropped a message.
+func requireSessionsClosed(t *testing.T, hosts ...*testHost) {
 	time.Sleep(2 * gracePeriod)
 	synctest.Wait()
 	for _, host := range hosts {
@@ -155,23 +157,23 @@ func TestMigrationSurvivesLossAndLatePeer(t *testing.T) {
 		expected := source.listEntries()
 		source.lossInterval.Store(5)
 		target.lossInterval.Store(3)
-		// The old host applies both steps before the new host applies the first. Feature level 1 names no previous host.
+		// The old host applies both steps before the new host applies the first.
 		for _, host := range []*testHost{source, target} {
 			require.Zero(t, target.connections.Len())
 			host.bindPort(clientPortID, nil, source, target)
-			host.bindPort(clientPortID, nil, target)
+			host.bindPort(clientPortID, source, target)
 			time.Sleep(5 * time.Second)
 		}
 		require.ElementsMatch(t, expected, target.listEntries())
-		requireQuietEnd(t, source, target)
+		requireSessionsClosed(t, source, target)
 		require.Zero(t, source.connections.Len())
 	})
 }
 
-func TestLostMessageOfMigrationIsRepeatedWithoutOffer(t *testing.T) {
+func TestLostMessageOfMigrationIsRepeated(t *testing.T) {
 	runWithHosts(t, func(t *testing.T, source, target, _ *testHost) {
 		target.bindPort(clientPortID, nil, source, target)
-		target.lossInterval.Store(2) // Each accepted offer would be followed by a lost message.
+		target.lossInterval.Store(2)
 		source.bindPort(clientPortID, nil, source, target)
 		time.Sleep(time.Second)
 		require.Equal(t, entryCount, target.connections.Len())
@@ -179,29 +181,23 @@ func TestLostMessageOfMigrationIsRepeatedWithoutOffer(t *testing.T) {
 }
 
 func TestSuccessiveMigrationsNeedNoTimeoutAndDropNothing(t *testing.T) {
-	for _, hasPreviousBindings := range []bool{false, true} {
-		runWithHosts(t, func(t *testing.T, first, second, third *testHost) {
-			expected, route := first.listEntries(), []*testHost{first, second, third, second, first}
-			for index, target := range route[1:] {
-				var previous *testHost
-				if hasPreviousBindings {
-					previous = route[index]
-				}
-				for _, host := range route[:3] {
-					host.bindPort(clientPortID, nil, route[index], target)
-				}
-				require.ElementsMatch(t, expected, target.listEntries())
-				for _, host := range route[:3] {
-					host.bindPort(clientPortID, previous, target)
-				}
-				if index == 1 {
-					time.Sleep(gracePeriod - time.Second)
-				}
+	runWithHosts(t, func(t *testing.T, first, second, third *testHost) {
+		expected, route := first.listEntries(), []*testHost{first, second, third, second, first}
+		for index, target := range route[1:] {
+			for _, host := range route[:3] {
+				host.bindPort(clientPortID, nil, route[index], target)
 			}
-			requireQuietEnd(t, first, second, third)
-			require.ElementsMatch(t, expected, first.listEntries())
-		})
-	}
+			require.ElementsMatch(t, expected, target.listEntries())
+			for _, host := range route[:3] {
+				host.bindPort(clientPortID, route[index], target)
+			}
+			if index == 1 {
+				time.Sleep(gracePeriod - time.Second)
+			}
+		}
+		requireSessionsClosed(t, first, second, third)
+		require.ElementsMatch(t, expected, first.listEntries())
+	})
 }
 
 func TestResetsDuringMigrationStayClosed(t *testing.T) {
@@ -229,7 +225,7 @@ func TestAbortedTargetKeepsNoEntries(t *testing.T) {
 		target.bindPort(clientPortID, nil, source, target)
 		source.bindPort(clientPortID, nil, source)
 		target.bindPort(clientPortID, nil, source)
-		requireQuietEnd(t, source, target)
+		requireSessionsClosed(t, source, target)
 		require.Equal(t, entryCount, source.connections.Len())
 		require.Zero(t, target.connections.Len())
 	})
@@ -239,7 +235,7 @@ func TestEntriesFollowMoveWhicheverHostAppliesItFirst(t *testing.T) {
 	runWithHosts(t, func(t *testing.T, first, second, _ *testHost) {
 		expected := first.listEntries()
 		first.isCutOff.Store(true)
-		second.bindPort(clientPortID, first, second)
+		second.takePort(clientPortID, first)
 		require.ElementsMatch(t, expected, second.listEntries(), "the previous host is cut off from the controller")
 		require.Equal(t, entryCount, first.connections.Len())
 		first.setEntry(entryCount, conntrack.TCPEstablished)
@@ -247,9 +243,10 @@ func TestEntriesFollowMoveWhicheverHostAppliesItFirst(t *testing.T) {
 		require.Equal(t, entryCount+1, second.connections.Len())
 		require.Zero(t, first.connections.Len())
 
+		first.isCutOff.Store(false)
 		second.bindPort(clientPortID, nil)
-		first.bindPort(clientPortID, second, first)
-		requireQuietEnd(t, first, second)
+		first.takePort(clientPortID, second)
+		requireSessionsClosed(t, first, second)
 		require.Equal(t, entryCount+1, first.connections.Len())
 		require.Zero(t, second.connections.Len())
 	})
@@ -262,8 +259,8 @@ func TestBothEndsLeaveOneHost(t *testing.T) {
 			host.bindPort(serverPortID, nil)
 			host.bindPort(clientPortID, nil)
 		}
-		second.bindPort(clientPortID, first, second)
-		third.bindPort(serverPortID, first, third)
+		second.takePort(clientPortID, first)
+		third.takePort(serverPortID, first)
 		require.Equal(t, []int{0, entryCount, entryCount},
 			[]int{first.connections.Len(), second.connections.Len(), third.connections.Len()})
 	})
@@ -273,12 +270,12 @@ func TestPullOutlastsOutageAndFollowsNextMove(t *testing.T) {
 	runWithHosts(t, func(t *testing.T, first, second, third *testHost) {
 		first.isCutOff.Store(true)
 		first.lossInterval.Store(1)
-		second.bindPort(clientPortID, first, second)
+		second.takePort(clientPortID, first)
 		time.Sleep(pullTimeout / 2)
 		second.bindPort(clientPortID, nil)
-		third.bindPort(clientPortID, second, third)
+		third.takePort(clientPortID, second)
 		first.lossInterval.Store(0)
-		requireQuietEnd(t, first, second, third)
+		requireSessionsClosed(t, first, second, third)
 		require.Equal(t, entryCount, third.connections.Len())
 	})
 }
@@ -289,12 +286,10 @@ func TestEntriesComeOnlyFromUnfencedHostsOfThePort(t *testing.T) {
 		stranger.lossInterval.Store(1)
 		isImported := func(sender Source, portID uint64) bool {
 			previousCount := target.connections.Len()
-			for index, isFormat2 := range []bool{false, true} {
-				sent := newUpdate(uint16(previousCount+index), conntrack.TCPEstablished)
-				sent.SourcePortID = portID
-				entries := message{isFormat2: isFormat2, kind: kindEntries, updates: []update{sent}}
-				_ = target.HandleMessage(sender, clientPortID, entries.encode())
-			}
+			sent := newUpdate(uint16(previousCount), conntrack.TCPEstablished)
+			sent.SourcePortID = portID
+			entries := message{kind: kindEntries, updates: []update{sent}}
+			_ = target.HandleMessage(sender, clientPortID, entries.encode())
 			return target.connections.Len() > previousCount
 		}
 		require.False(t, isImported(source.getSource(), clientPortID), "the port is not local")
@@ -322,7 +317,7 @@ func TestEntriesComeOnlyFromUnfencedHostsOfThePort(t *testing.T) {
 func TestOnlySwitchesOfTheClusterCanPullOrAcknowledge(t *testing.T) {
 	runWithHosts(t, func(t *testing.T, first, second, _ *testHost) {
 		unprivileged := Source{IP: second.getSource().IP}
-		request := message{isFormat2: true, kind: kindRequest, sequence: clusterID, tunnelPort: packet.GenevePort}
+		request := message{kind: kindRequest, sequence: clusterID, tunnelPort: packet.GenevePort}
 		require.ErrorIs(t, first.HandleMessage(unprivileged, clientPortID, request.encode()), ErrUnprivileged)
 		require.ErrorIs(t, first.HandleMessage(second.getSource(), 0, request.encode()), ErrUnexpected)
 		request.sequence++

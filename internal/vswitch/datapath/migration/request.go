@@ -1,7 +1,6 @@
 package migration
 
 import (
-	"fmt"
 	"net/netip"
 	"slices"
 
@@ -20,12 +19,10 @@ const (
 // Membership lets the hosts of a cluster transfer entries when the sender's table cannot name the receiver.
 // Its functions must be safe for concurrent use.
 type Membership struct {
-	// GetCredentials returns the host's credentials, which sign and verify requests.
+	// GetCredentials returns the host's credentials, which verify grants.
 	GetCredentials func() (*pki.Credentials, error)
 	// IsSynchronized reports whether the controller keeps the host's table current.
 	IsSynchronized func() bool
-	// UsesGrants reports whether every host of the cluster can obtain a pki.Grant. A host's own signature is then insufficient.
-	UsesGrants func() bool
 	// RequestGrant asks the controller for the grant of a local port, and does not block. Any answer goes to Replicator.HandleGrant.
 	RequestGrant func(networkID, portID uint64)
 	// CheckGrantee asks the controller whether a host is registered and unfenced, and does not block. If so, Replicator.ConfirmGrantee follows.
@@ -38,7 +35,6 @@ type request struct {
 	// requester has the request's source IP, and the UDP port at which that host receives.
 	requester        netio.Address
 	isPortPrivileged bool
-	signature        []byte
 	grant            pki.Grant
 	tableVersion     uint64
 	moveCount        uint64
@@ -52,7 +48,7 @@ type request struct {
 func newRequest(source Source, portID uint64, received *message) request {
 	return request{
 		portID: portID, requester: netio.Address{IP: source.IP, Port: received.tunnelPort}, isPortPrivileged: source.IsPortPrivileged,
-		signature: received.signature, grant: received.grant, tableVersion: received.tableVersion, isFallback: received.isFallback,
+		grant: received.grant, tableVersion: received.tableVersion, isFallback: received.isFallback,
 		isNotMirroring: received.isNotMirroring, pullID: received.pullID, moveCount: received.moveCount,
 	}
 }
@@ -71,25 +67,6 @@ const (
 	// requesterConfirmed means that the table binds the port to the requester, which is not fenced.
 	requesterConfirmed
 )
-
-// formatSignedText names both hosts, so that a captured signature is invalid from or to any other address.
-func (q *request) formatSignedText(receiver netio.Address) []byte {
-	return fmt.Appendf(nil, "fabric connection entry request 2: port %d, from %x:%d, to %x:%d",
-		q.portID, q.requester.IP, q.requester.Port, receiver.IP, receiver.Port)
-}
-
-// buildRequest returns a request to peer. Without usable credentials it is unsigned, and peer answers only if its table confirms this host.
-func (r *Replicator) buildRequest(portID uint64, peer netio.Address) message {
-	built := message{isFormat2: true, kind: kindRequest, sequence: r.config.ClusterID, tunnelPort: r.config.TunnelAddress.Port}
-	if r.config.Membership == nil {
-		return built
-	}
-	if credentials, err := r.config.Membership.GetCredentials(); err == nil {
-		signed := request{portID: portID, requester: r.config.TunnelAddress}
-		built.signature, _ = credentials.SignMessage(signed.formatSignedText(peer))
-	}
-	return built
-}
 
 // authorizeRequester compares a host that asks for the entries of portID with the table. It requires r.mutex.
 // The binding is the requester's if that is confirmed, and otherwise zero. If hasGrant, the requester may be later than a binding to another host.
@@ -127,8 +104,8 @@ func (r *Replicator) handleRequest(received request, isVerified bool) error {
 	case r.config.Membership == nil || r.isOutdated(received):
 	case isVerified:
 		// No version bounds the grants of a port without a record.
-		return r.answerRequest(received, len(received.grant) == 0 || r.findLastVersion(received.portID) != 0)
-	case len(received.grant) > 0 || len(received.signature) > 0 && !r.config.Membership.UsesGrants():
+		return r.answerRequest(received, r.findLastVersion(received.portID) != 0)
+	default:
 		r.queueVerification(received)
 	}
 	return nil // The table may confirm the requester when it repeats the request.
@@ -145,25 +122,15 @@ func (r *Replicator) findLastVersion(portID uint64) uint64 {
 	return 0
 }
 
-// isOutdated reports whether this host knows of a later state of the port than the one that binds it to the requester. It requires r.mutex.
+// isOutdated reports whether the request lacks a grant that is later than what this host knows of the port. It requires r.mutex.
 func (r *Replicator) isOutdated(received request) bool {
-	if len(received.grant) > 0 {
-		return received.grant.GetVersion() <= r.findLastVersion(received.portID)
-	}
-	var lastVersion uint64
-	if departed := r.departures[received.portID]; departed != nil {
-		lastVersion = departed.lastVersion
-	} else if r.isLocal(received.portID) {
-		lastVersion = r.table.Version()
-	}
-	return received.tableVersion != 0 && received.tableVersion < lastVersion
+	return received.grant.GetVersion() <= r.findLastVersion(received.portID)
 }
 
 // queueVerification ignores a repetition, so that a host that is short of CPU time does not get more work. It requires r.mutex.
 func (r *Replicator) queueVerification(received request) {
 	isQueued := slices.ContainsFunc(r.unverifiedRequests, func(queued request) bool {
-		return queued.portID == received.portID && queued.requester == received.requester &&
-			slices.Equal(queued.signature, received.signature) && slices.Equal(queued.grant, received.grant)
+		return queued.portID == received.portID && queued.requester == received.requester && slices.Equal(queued.grant, received.grant)
 	})
 	if isQueued || len(r.unverifiedRequests) == maxUnverifiedRequestCount {
 		return
@@ -197,14 +164,10 @@ func (r *Replicator) verifyRequests() {
 
 func (r *Replicator) verifyRequest(received *request) error {
 	credentials, err := r.config.Membership.GetCredentials()
-	switch {
-	case err != nil:
+	if err != nil {
 		return err
-	case len(received.grant) > 0:
-		return credentials.VerifyGrant(received.grant, received.portID, received.getTunnelAddress())
-	default:
-		return credentials.VerifyMessage(received.formatSignedText(r.config.TunnelAddress), received.signature)
 	}
+	return credentials.VerifyGrant(received.grant, received.portID, received.getTunnelAddress())
 }
 
 // answerRequest completes the requester's pull with an empty transfer unless canReadEntries.

@@ -15,6 +15,8 @@ const (
 	fullTransferInterval = 10 * time.Second
 	// An acknowledgment of startSequence says that a host is ready. A peer that was ready earlier then retransmits at once.
 	startSequence = 0
+	// firstEntrySequence keeps the sequence numbers of entries apart from startSequence and departureSequence.
+	firstEntrySequence = 1 << 32
 )
 
 // run sends entries until the session ends.
@@ -55,15 +57,20 @@ func (s *session) sendMessage(sent message) {
 	s.replicator.config.Send(s.peer, s.portID, sent.encode())
 }
 
+// buildRequest requires Replicator.mutex.
+func (s *session) buildRequest() message {
+	r := s.replicator
+	return message{
+		kind: kindRequest, sequence: r.config.ClusterID, tunnelPort: r.config.TunnelAddress.Port, tableVersion: r.table.Version(),
+		grant: s.grant, pullID: s.pullID, moveCount: s.moveCount, isFallback: s.isFallback, isNotMirroring: !s.isMirroring,
+	}
+}
+
 // requestEntries repeats the request, while no entries arrive, until the pull or the session ends.
 func (s *session) requestEntries() {
-	var sent message
-	var prefersSignature bool
 	for timeout := minRetransmissionTimeout; ; timeout = min(2*timeout, maxRetransmissionTimeout) {
 		s.replicator.mutex.Lock()
-		isPulling, hasProgress := s.isPulling, s.hasPullProgress
-		tableVersion, isFallback, grant, pullID := s.replicator.table.Version(), s.isFallback, s.grant, s.pullID
-		isMirroring, moveCount := s.isMirroring, s.moveCount
+		isPulling, hasProgress, sent := s.isPulling, s.hasPullProgress, s.buildRequest()
 		s.hasPullProgress = false
 		if isPulling && !hasProgress {
 			s.requestGrant()
@@ -74,17 +81,6 @@ func (s *session) requestEntries() {
 			return
 		}
 		if !hasProgress || timeout == minRetransmissionTimeout {
-			// The quick repetitions reuse the signature. The later ones may need a renewed certificate.
-			if len(sent.signature) == 0 || timeout == maxRetransmissionTimeout {
-				sent = s.replicator.buildRequest(s.portID, s.peer)
-			}
-			sent.tableVersion, sent.isFallback, sent.grant, sent.pullID = tableVersion, isFallback, grant, pullID
-			sent.isNotMirroring, sent.moveCount = !isMirroring, moveCount
-			// The preference alternates, because a peer of an earlier release reads only the signature.
-			sent.prefersSignature, prefersSignature = prefersSignature, len(grant) > 0 && !prefersSignature
-			if timeout == maxRetransmissionTimeout && len(grant) > 0 && !sent.prefersSignature {
-				sent.signature = nil // It may exceed the path MTU.
-			}
 			s.sendMessage(sent)
 		}
 		select {
@@ -177,7 +173,7 @@ func (s *session) transferUpdates(updates []update) bool {
 // It splits a message that is lost repeatedly, which may exceed the path MTU.
 func (s *session) transferChunk(sent message) bool {
 	s.lastSequence++
-	sent.sequence = format2Marker<<32 | uint64(s.lastSequence)
+	sent.sequence = firstEntrySequence + uint64(s.lastSequence)
 	chunk, startTime := sent.updates, time.Now()
 	for timeout := minRetransmissionTimeout; ; timeout = min(2*timeout, maxRetransmissionTimeout) {
 		select {
@@ -194,10 +190,6 @@ func (s *session) transferChunk(sent message) bool {
 		if len(chunk) > s.chunkEntryCount {
 			sent.updates = chunk[s.chunkEntryCount:]
 			return s.transferChunk(message{kind: kindEntries, updates: chunk[:s.chunkEntryCount]}) && s.transferChunk(sent)
-		}
-		sent.isFormat2 = s.evaluateLocked(func() bool { return s.peerHasFormat2 || s.isRequested })
-		if !sent.isFormat2 && len(chunk) == 0 {
-			return true
 		}
 		s.hasStalled = s.hasStalled || time.Since(startTime) > maxImportDelay
 		now := s.replicator.config.GetTime()
@@ -243,10 +235,6 @@ func (s *session) waitForAcknowledgment(expected uint64, timeout time.Duration) 
 				return sequence == expected
 			}
 		case <-timer.C:
-			// A peer that stays silent may have been restarted, with any release. An offer would double the cost of a mere loss.
-			s.replicator.mutex.Lock()
-			s.peerHasFormat2 = s.peerHasFormat2 && timeout < maxRetransmissionTimeout
-			s.replicator.mutex.Unlock()
 			return false
 		}
 	}

@@ -44,13 +44,13 @@ type session struct {
 	isMirroring bool
 	// isPulling means that this host awaits all entries, and hasPullProgress that some came since its last request.
 	isPulling, hasPullProgress bool
-	// hasPulled means that this host has ever started a pull, and isRequested that the peer started the last one.
-	hasPulled, isRequested bool
+	// isRequested means that the peer started the last pull.
+	isRequested bool
 	// Unless importsEntries is set, the peer's entries are discarded.
 	importsEntries bool
 	// isPeerEarlier means that the peer had the port before this host.
-	isPeerEarlier                    bool
-	isPeerPrivileged, peerHasFormat2 bool
+	isPeerEarlier    bool
+	isPeerPrivileged bool
 	// peerHasEntries means that a transfer of all entries was completed.
 	peerHasEntries bool
 	// hasLostMirroredPort means that a migration ended without the port on this host.
@@ -169,9 +169,7 @@ func (s *session) updatePeer(other, previous flowtable.Binding) {
 	}
 	switch {
 	case s.peer != netio.NewAddress(binding.TunnelAddress):
-		// Below feature level 2, no port has a previous binding, and the source of a completed migration stands in for it.
-		s.importsEntries = s.importsEntries && s.isPeerEarlier && !s.hasPulled && previous.HostID == 0
-		s.isPulling = false
+		s.importsEntries, s.isPulling = false, false
 	case binding.Fenced:
 		s.end()
 	default:
@@ -203,7 +201,7 @@ func (s *session) startPull(isPeerEarlier bool) {
 	if !s.isMirroring { // The two hosts of a migration must agree on which is earlier.
 		s.isPeerEarlier = isPeerEarlier
 	}
-	s.importsEntries, s.isPulling, s.hasPulled = true, true, true
+	s.importsEntries, s.isPulling = true, true
 	s.hasPullProgress, s.isRequested, s.hasLostMirroredPort = false, false, false
 	s.hasReceivedAll, s.isFallback, s.withholdsEntries, s.deliveredAt = false, false, false, 0
 	s.hasPeerEndedMigration, s.grant, s.nextGrantTime = false, nil, time.Time{}

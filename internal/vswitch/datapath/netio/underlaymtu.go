@@ -67,7 +67,7 @@ func (t *MTUTracker) GetUnderlayMTU(address netip.Addr, listPeers func() []netip
 	return max(mtu, min(t.mtu, getSmallestMTU(t.uplinks))), nil
 }
 
-// isFallback reports whether route would lose against the remembered routes, and has no larger MTU.
+// isFallback reports whether route has a preference below minPreference, and an MTU of at most t.mtu.
 func (t *MTUTracker) isFallback(route netlink.Route) bool {
 	return len(t.uplinks) > 0 && getPreference(&route) < t.minPreference && getSmallestMTU([]netlink.Route{route}) <= t.mtu
 }

@@ -25,10 +25,8 @@ const (
 	geneveOptionCriticalBit  = 0x0000_80_00
 	geneveOptionReservedBits = 0x0000_00_e0
 	geneveOptionLengthMask   = 0x0000_00_1f
-	// One of the option's reserved bits is RequiresTagCheck. 766c48d rejects it, and a8ef4fa ignores it.
-	geneveTagCheckBit = 0x0000_00_20
 
-	// The Direction is in the reserved byte that follows the VNI, which earlier releases ignore.
+	// The Direction is in the reserved byte that follows the VNI.
 	geneveDirectionMask = 0x03
 )
 
@@ -48,11 +46,9 @@ type TunnelHeader struct {
 	SourcePortID, DestinationPortID uint64
 	// IsControl marks a message between switches. Its payload is not a frame.
 	IsControl bool
-	// ClusterTag is the sender's NewClusterTag, or 0.
+	// ClusterTag is the sender's NewClusterTag. It is 0 in a Probe.
 	ClusterTag uint32
 	Direction  Direction
-	// RequiresTagCheck makes a switch of 766c48d, which ignores ClusterTag, drop the packet. ParseTunnelHeader leaves it false.
-	RequiresTagCheck bool
 }
 
 // NewClusterTag reduces a cluster id to 24 bits that are not all zero.
@@ -64,12 +60,8 @@ func (h TunnelHeader) Encode(buffer []byte) {
 	if h.IsControl {
 		firstWord |= geneveControlBit
 	}
-	optionHeader := uint32(geneveOptionHeader)
-	if h.RequiresTagCheck {
-		optionHeader |= geneveTagCheckBit
-	}
 	byteOrder.PutUint64(buffer, firstWord<<32|uint64(h.ClusterTag<<8)|uint64(h.Direction))
-	byteOrder.PutUint32(buffer[8:], optionHeader)
+	byteOrder.PutUint32(buffer[8:], geneveOptionHeader)
 	byteOrder.PutUint64(buffer[12:], h.SourcePortID)
 	byteOrder.PutUint64(buffer[20:], h.DestinationPortID)
 }

@@ -66,9 +66,6 @@ type Path struct {
 // GetMTU returns the smallest MTU of the path's links. It is 65,535 until the first measurement starts.
 func (p *Path) GetMTU() int { return int(p.mtu.Load()) }
 
-// HasAnswered reports whether the peer has ever answered a probe.
-func (p *Path) HasAnswered() bool { return p.hasAnswered.Load() }
-
 // IsMeasured reports whether the first measurement has ended, with or without a result.
 func (p *Path) IsMeasured() bool { return p.isMeasured.Load() }
 
@@ -173,7 +170,7 @@ func (p *Prober) recheckPath(path *Path) {
 func (p *Prober) HandleRequest(peer netio.Address) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if path := p.paths[peer]; path != nil && !path.HasAnswered() {
+	if path := p.paths[peer]; path != nil && !path.hasAnswered.Load() {
 		path.hasSentRequest.Store(true)
 		p.startMeasurements(path, 1)
 	}
@@ -237,7 +234,7 @@ func (m *measurement) measurePath() {
 	path, underlay := m.path, m.prober.underlay
 	routeMTU := max(underlay.GetRouteMTU(path.Peer), MinMTU)
 	path.updateMTU(routeMTU)
-	isPeerSilent := !path.HasAnswered() && !path.hasSentRequest.Swap(false)
+	isPeerSilent := !path.hasAnswered.Load() && !path.hasSentRequest.Swap(false)
 	if isPeerSilent && bits.OnesCount(uint(path.measurementCount)) > 1 && path.measurementCount%maxBackoffCount != 0 {
 		return
 	}
