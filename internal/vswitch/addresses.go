@@ -10,7 +10,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"norvale.example/fabric/internal/platform/durable"
@@ -32,8 +31,6 @@ type addressFile struct {
 	Controllers   []string       `json:"controllers"`
 	// TunnelAddressChecksum is optional. It detects damage that leaves a well-formed address.
 	TunnelAddressChecksum uint32 `json:"tunnel_address_checksum,omitzero"`
-	// UsesGrants is protocol.Delta.UsesGrants of the last delta.
-	UsesGrants bool `json:"uses_grants,omitzero"`
 	// EnrollmentID is random. It is empty if an earlier release enrolled the host.
 	EnrollmentID string `json:"enrollment_id,omitzero"`
 }
@@ -91,7 +88,6 @@ type addressSet struct {
 	config      Config
 	saved       addressFile // The intended content of the file in the state directory.
 	failureTime time.Time   // Of the last write of that file, or zero if it succeeded.
-	usesGrants  atomic.Bool
 }
 
 // loadAddresses takes each address from the flags, the enrollment, the state directory or table, in that order.
@@ -106,12 +102,11 @@ func loadAddresses(config Config, enrolled *enrollment, table *flowtable.Table) 
 	// The former enrollment may have been in another cluster with the same authority, which a Hello can supersede.
 	if enrollmentID := enrolled.addresses.EnrollmentID; enrollmentID != "" && enrollmentID != saved.EnrollmentID {
 		if saved.EnrollmentID != "" || !isSavedAfterEnrollment(config) { // An earlier release saves no id.
-			saved = addressFile{UsesGrants: saved.UsesGrants}
+			saved = addressFile{}
 		}
 		saved.EnrollmentID = enrollmentID
 	}
 	set := &addressSet{config: config, saved: saved, replicas: config.ReplicaAddresses}
-	set.usesGrants.Store(saved.UsesGrants)
 	set.tunnelAddress = cmp.Or(config.Datapath.TunnelAddress, enrolled.addresses.TunnelAddress, saved.TunnelAddress)
 	if !set.tunnelAddress.IsValid() {
 		set.tunnelAddress = findTunnelAddress(table)
@@ -161,16 +156,8 @@ func (s *addressSet) saveReplicas(addresses []string) {
 	}
 	isRemoved := func(address string) bool { return !slices.Contains(addresses, address) }
 	isUnchanged := !slices.ContainsFunc(addresses, isNew) && !slices.ContainsFunc(s.saved.Controllers, isRemoved)
-	if !isUnchanged || cmp.Or(s.config.Datapath.TunnelAddress, s.saved.TunnelAddress) != s.tunnelAddress ||
-		s.saved.UsesGrants != s.usesGrants.Load() {
+	if !isUnchanged || cmp.Or(s.config.Datapath.TunnelAddress, s.saved.TunnelAddress) != s.tunnelAddress {
 		s.saveFile(addresses)
-	}
-}
-
-// setUsesGrants saves a change, because a switch that restarts without a controller must still require grants.
-func (s *addressSet) setUsesGrants(usesGrants bool) {
-	if s.usesGrants.Swap(usesGrants) != usesGrants {
-		s.saveFile(s.saved.Controllers)
 	}
 }
 
@@ -181,7 +168,7 @@ func (s *addressSet) saveFile(addresses []string) {
 	if slices.ContainsFunc(enrolled.Controllers, func(address string) bool { return slices.Contains(members, address) }) {
 		s.saved.EnrollmentID = enrolled.EnrollmentID
 	}
-	s.saved.TunnelAddress, s.saved.Controllers, s.saved.UsesGrants = s.tunnelAddress, addresses, s.usesGrants.Load()
+	s.saved.TunnelAddress, s.saved.Controllers = s.tunnelAddress, addresses
 	s.writeFile()
 }
 

@@ -44,18 +44,6 @@ func TestRemovedReplicaIsAFormerMemberAfterARestart(t *testing.T) {
 	require.Equal(t, enrolled.addresses.Controllers, addresses.formerReplicas)
 }
 
-func TestRestartedSwitchStillUsesGrants(t *testing.T) {
-	config, _ := newFakeReplica(t).newEnrolledConfig()
-	config.StateDirectory = t.TempDir()
-	enrolled := readEnrollment(config.CredentialsDirectory)
-	for _, expected := range []bool{false, true, false} {
-		addresses, err := loadAddresses(config, enrolled, flowtable.NewTable(1))
-		require.NoError(t, err)
-		require.Equal(t, expected, addresses.usesGrants.Load())
-		addresses.setUsesGrants(!expected)
-	}
-}
-
 func TestRemovedAddressFileIsSavedWithTheNextDelta(t *testing.T) {
 	replica := newFakeReplica(t)
 	config, _ := replica.newEnrolledConfig()
@@ -77,14 +65,12 @@ func TestFailedWriteOfTheAddressFileIsRepeated(t *testing.T) {
 	path := filepath.Join(config.StateDirectory, addressFileName)
 	require.NoError(t, os.MkdirAll(path, 0o700))
 	addresses.saveReplicas([]string{"b:1"})
-	addresses.setUsesGrants(true)
 	require.NoError(t, os.Remove(path))
 	require.NoError(t, writeAddressFile(config.StateDirectory, addressFile{Controllers: []string{"a:1"}}))
 	addresses.repairFile(0)
 	saved, err := readAddressFile(config.StateDirectory)
 	require.NoError(t, err)
 	require.Equal(t, []string{"b:1"}, saved.Controllers)
-	require.True(t, saved.UsesGrants)
 }
 
 func TestSavedReplicasOutliveOnlyAnEnrollmentInTheirCluster(t *testing.T) {

@@ -12,7 +12,7 @@ import (
 
 	"norvale.example/fabric/internal/platform/daemon"
 	"norvale.example/fabric/internal/platform/durable"
-	"norvale.example/fabric/internal/vswitch/datapath"
+	"norvale.example/fabric/internal/vswitch/datapath/underlay"
 )
 
 // DefaultCredentialsDirectory is that of the packaged systemd unit.
@@ -43,7 +43,7 @@ func ReserveSourcePorts(credentialsDirectory, userName string) error {
 	if err != nil {
 		return err
 	}
-	return datapath.NewSourcePortReservation(address, userID).Persist()
+	return underlay.NewSourcePortReservation(address, userID).Persist()
 }
 
 func getSwitchUserID(credentialsDirectory, userName string) (int, error) {
@@ -66,7 +66,7 @@ func HoldTunnelPort(ctx context.Context, logger *slog.Logger) error {
 	return daemon.RunHolder(ctx, tunnelHolderPath, serviceRuntimeDirectory, func(hold func(fd int) error) {
 		address, err := readTunnelAddress(DefaultCredentialsDirectory)
 		if err == nil {
-			err = datapath.BindTunnelAddress(address, hold)
+			err = underlay.BindTunnelAddress(address, hold)
 		}
 		if err != nil {
 			logger.Warn("holding no tunnel port until the switch passes its socket", "error", err)

@@ -18,6 +18,7 @@ import (
 	"norvale.example/fabric/internal/vswitch/datapath"
 	"norvale.example/fabric/internal/vswitch/datapath/migration"
 	"norvale.example/fabric/internal/vswitch/tablestore"
+	"norvale.example/fabric/internal/vswitch/tap"
 	"norvale.example/fabric/internal/wire/flowtable"
 )
 
@@ -124,7 +125,7 @@ func (h *host) runComponents(ctx context.Context, config Config) (err error) {
 	agentConfig.Timer, agentConfig.Forwarder, agentConfig.HandleGrant = timer, packetForwarder, packetForwarder.datapath.HandleGrant
 	agentConfig.ConfirmGrantee = packetForwarder.datapath.ConfirmGrantee
 	if config.Datapath.EnableTAP { // Synthetic ports have no MTU.
-		agentConfig.GetTunnelMTU, agentConfig.HasTAPDevices = packetForwarder.datapath.GetGuestMTU, datapath.HasTAPDevices
+		agentConfig.GetTunnelMTU, agentConfig.HasTAPDevices = packetForwarder.datapath.GetGuestMTU, tap.HasDevices
 	}
 	controlAgent = agent.New(agentConfig)
 	group, ctx := errgroup.WithContext(ctx)
@@ -162,7 +163,6 @@ func (h *host) buildAgentConfig(config Config) agent.Config {
 		FormerReplicaAddresses:  h.addresses.formerReplicas,
 		UseStaticReplicas:       config.UseStaticReplicas,
 		SaveReplicaAddresses:    h.addresses.saveReplicas,
-		SetUsesGrants:           h.addresses.setUsesGrants,
 		Dial:                    newDialer(config.Datapath.TunnelAddress.Addr(), h.enrollment.getCredentials),
 		GetInstallationID:       h.enrollment.getInstallationID,
 		IsCopy:                  h.enrollment.isCopy,

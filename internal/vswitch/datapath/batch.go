@@ -39,6 +39,8 @@ type portWriter interface {
 type encapsulation interface {
 	frameReader
 	batchWriter
+	// getOverhead returns the length of an outer IP packet minus that of the inner one.
+	getOverhead() int
 	// addFrame queues f for the host at output.Remote, as packets that fit the path.
 	addFrame(f *frame, result *flowcache.Result, output *flowcache.Action)
 }

@@ -11,17 +11,12 @@ import (
 )
 
 const (
-	maxWorkerCount     = 64
-	minUnderlayMTU     = 1280
-	defaultUnderlayMTU = 1500
-	maxUnderlayMTU     = 65535
+	maxWorkerCount = 64
 
 	// flowCacheCapacity is divided among the workers. An entry is one direction of a connection.
 	flowCacheCapacity   = 1 << 18
 	connectionCapacity  = 1 << 20
 	portConnectionLimit = 1 << 18
-	// sourcePortCount is the number of UDP source ports among which tunnel flows are spread for ECMP.
-	sourcePortCount = 8
 )
 
 // Config configures a Datapath.
@@ -45,7 +40,7 @@ type Config struct {
 	// If SyntheticAddress is set, all local ports are synthetic, and exchange
 	// datagrams between it and SyntheticPeerAddress.
 	SyntheticAddress, SyntheticPeerAddress netip.AddrPort
-	// EnableTAP gives every local port a persistent TAP device, named by getTAPName.
+	// EnableTAP gives every local port a persistent TAP device.
 	EnableTAP bool
 	// ConnectionFile, if set, backs the connection table so that it survives the process.
 	ConnectionFile string

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"norvale.example/fabric/internal/platform/daemon"
 	"norvale.example/fabric/internal/vswitch/datapath/conntrack"
 	"norvale.example/fabric/internal/vswitch/datapath/fragment"
 	"norvale.example/fabric/internal/vswitch/datapath/migration"
@@ -39,7 +40,7 @@ func (d *Datapath) openConnections() error {
 	d.replicator = migration.NewReplicator(migration.Config{
 		Connections: d.connections, ClusterID: d.config.ClusterID, Membership: d.config.Membership, StoredTable: d.config.StoredTable,
 		TunnelAddress: netio.NewAddress(d.config.TunnelAddress), HasPrivilegedTunnelPort: d.config.HasPrivilegedTunnelPort(),
-		GetTime: conntrack.Now, Send: d.sendControlMessage, Probe: d.probePeer,
+		GetTime: conntrack.Now, Send: d.sendControlMessage, Probe: d.underlay.ProbePeer,
 	})
 	return nil
 }
@@ -84,7 +85,7 @@ func (d *Datapath) updateTracking(table *flowtable.Table, changedPortIDs []uint6
 	}
 	d.replicator.UpdatePorts(table, changedPortIDs)
 	if len(d.limitedPortIDs) > 0 {
-		sendSignal(d.pathsChanged)
+		daemon.SendSignal(d.pathsChanged)
 	}
 }
 
@@ -92,7 +93,7 @@ func (d *Datapath) updateTracking(table *flowtable.Table, changedPortIDs []uint6
 // It also exempts the entries of an address that the port no longer has, and those that only the peer has left open.
 func (d *Datapath) exemptUnreachableEntries() {
 	d.mutex.Lock()
-	table, portIDs := d.publisher.current.Load().table, slices.Collect(maps.Keys(d.limitedPortIDs))
+	table, portIDs := d.publisher.getTable(), slices.Collect(maps.Keys(d.limitedPortIDs))
 	d.mutex.Unlock()
 	for _, portID := range portIDs {
 		source, _ := table.GetLocalEndpoint(portID)

@@ -21,15 +21,20 @@ import (
 
 	"norvale.example/fabric/internal/platform/daemon"
 	"norvale.example/fabric/internal/vswitch/datapath/netio"
+	"norvale.example/fabric/internal/vswitch/datapath/underlay"
+	"norvale.example/fabric/internal/vswitch/tap"
 	"norvale.example/fabric/internal/wire/flowtable"
 )
 
 // A Datapath is the packet path of one switch. It is safe for concurrent use.
 type Datapath struct {
-	config Config
-	tunnelState
+	config   Config
+	underlay *underlay.Underlay
+	// clusterTag marks the packets of this cluster, whose port ids a former cluster on the same hosts also has.
+	clusterTag uint32
 	trackingState
-	deviceState
+	// taps is nil unless Config.EnableTAP is set.
+	taps *tap.Manager
 	// syntheticSockets has at most one element.
 	syntheticSockets []*netio.Socket
 
@@ -56,7 +61,8 @@ func New(config Config) (*Datapath, error) {
 		d.storedFiles[file.Name()] = file
 		defer file.Close()
 	}
-	for _, step := range []func() error{d.openTunnel, d.openSyntheticSocket, d.openConnections, d.createWorkers, d.createTAPManager} {
+	steps := []func() error{d.openUnderlay, d.openSyntheticSocket, d.openConnections, d.createWorkers, d.initializeGuestMTU, d.createTAPManager}
+	for _, step := range steps {
 		if err := step(); err != nil {
 			return nil, errors.Join(err, d.Close())
 		}
@@ -67,7 +73,7 @@ func New(config Config) (*Datapath, error) {
 // Run forwards packets from the first Publish until ctx ends, and then calls Close.
 func (d *Datapath) Run(ctx context.Context) error {
 	if d.taps != nil && d.config.HasPrivilegedTunnelPort() {
-		defer d.maintainReservation()()
+		defer d.underlay.MaintainReservation()()
 	}
 	select {
 	case <-ctx.Done():
@@ -75,8 +81,12 @@ func (d *Datapath) Run(ctx context.Context) error {
 	case <-d.hasTable:
 	}
 	group, ctx := errgroup.WithContext(ctx)
-	d.startDevices(ctx, group)
-	group.Go(func() error { return runOnSignal(ctx, d.pathsChanged, d.exemptUnreachableEntries) })
+	if d.taps != nil {
+		// This precedes the workers, so that the tunnel packets that were queued during a restart find their devices.
+		d.taps.Start(ctx, group)
+	}
+	d.underlay.FollowRoutes(ctx, group)
+	group.Go(func() error { return daemon.RunOnSignal(ctx, d.pathsChanged, d.exemptUnreachableEntries) })
 	isDedicated := runtime.GOMAXPROCS(0) > len(d.workers)
 	for _, current := range d.workers {
 		group.Go(func() error { return current.run(isDedicated) })
@@ -101,7 +111,9 @@ func (d *Datapath) Publish(table *flowtable.Table) {
 	}
 	changedPortIDs := table.ListChangedLocalPorts(previous)
 	d.updateTracking(table, changedPortIDs)
-	d.updateDevices(changedPortIDs)
+	if d.taps != nil && len(changedPortIDs) > 0 {
+		d.taps.RequestUpdate()
+	}
 }
 
 // Close releases a Datapath that is not running. TAP devices and the connection file remain.
@@ -112,7 +124,13 @@ func (d *Datapath) Close() error {
 		return nil
 	}
 	d.isClosed = true
-	errs := []error{d.closeConnections(), d.closeDevices(), d.closeTunnel()}
+	errs := []error{d.closeConnections()}
+	if d.taps != nil {
+		errs = append(errs, d.taps.Close())
+	}
+	if d.underlay != nil {
+		errs = append(errs, d.underlay.Close())
+	}
 	for _, current := range d.workers {
 		current.close()
 	}
@@ -129,8 +147,8 @@ func (d *Datapath) createWorkers() error {
 			return err
 		}
 		poller.ReportStarvation = d.config.ReportStarvation
-		d.workers = append(d.workers, newWorker(d, poller, d.tunnelSockets[index]))
-		if err := poller.Add(d.tunnelSockets[index].FD(), tunnelToken); err != nil {
+		d.workers = append(d.workers, newWorker(d, poller, d.underlay.ReceiveSockets[index]))
+		if err := poller.Add(d.underlay.ReceiveSockets[index].FD(), tunnelToken); err != nil {
 			return fmt.Errorf("watch tunnel socket: %w", err)
 		}
 	}

@@ -2,53 +2,49 @@ package datapath
 
 import (
 	"context"
+	"os"
+	"time"
 
-	"golang.org/x/sync/errgroup"
-
-	"norvale.example/fabric/internal/vswitch/datapath/netio"
+	"norvale.example/fabric/internal/vswitch/datapath/underlay"
+	"norvale.example/fabric/internal/vswitch/tap"
 )
 
-// deviceState is the part of a Datapath that manages devices.
-type deviceState struct {
-	// Both are nil unless Config.EnableTAP is set.
-	taps     *tapManager
-	underlay *underlayFilter
-}
-
-func (d *Datapath) createTAPManager() error {
+func (d *Datapath) createTAPManager() (err error) {
 	if !d.config.EnableTAP {
 		return nil
 	}
-	opener, err := newTAPOpener(&d.config, d.storedFiles)
-	if err != nil {
-		return err
+	config := tap.Config{
+		TunnelAddress: d.config.TunnelAddress, ClusterID: d.config.ClusterID, HasStoredTable: d.config.HasStoredTable, StoredFiles: d.storedFiles,
+		GetTable: d.publisher.getTable, SetPorts: d.publisher.setTAPs, UpdateMTU: d.updateGuestMTU, Logger: d.config.Logger,
 	}
-	d.taps, d.underlay = newTAPManager(d, opener), &underlayFilter{config: &d.config}
-	return d.underlay.loadPaths()
+	if d.config.HasPrivilegedTunnelPort() {
+		reservation := underlay.NewSourcePortReservation(d.config.TunnelAddress, os.Geteuid())
+		config.Reservation = &reservation
+	}
+	for _, current := range d.workers {
+		config.Pollers = append(config.Pollers, current.poller)
+	}
+	d.taps, err = tap.NewManager(config)
+	return err
 }
 
-// startDevices runs in Run, after the first Publish and before the workers start.
-func (d *Datapath) startDevices(ctx context.Context, group *errgroup.Group) {
+// WaitForDevices waits at most tableTimeout for the first Publish, and then until Run has created that table's devices.
+func (d *Datapath) WaitForDevices(ctx context.Context, tableTimeout time.Duration) {
 	if d.taps == nil {
 		return
 	}
-	// Attach first, so that tunnel packets that were queued during a restart find their devices.
-	d.taps.adoptDevices()
-	group.Go(func() error { d.taps.run(ctx); return nil })
-	group.Go(func() error { return netio.WatchLinks(ctx, d.taps.notifyLinkChange) })
-	d.underlay.followRoutes(ctx, group)
-}
-
-// updateDevices runs in Publish, once the table is in force.
-func (d *Datapath) updateDevices(changedPortIDs []uint64) {
-	if d.taps != nil && len(changedPortIDs) > 0 {
-		d.taps.notify()
+	select {
+	case <-d.hasTable:
+		d.taps.WaitForStart(ctx)
+	case <-time.After(tableTimeout):
+	case <-ctx.Done():
 	}
 }
 
-func (d *Datapath) closeDevices() error {
+// CheckDevices returns an error while a local port lacks its device.
+func (d *Datapath) CheckDevices() error {
 	if d.taps == nil {
 		return nil
 	}
-	return d.taps.close()
+	return d.taps.CheckDevices()
 }

@@ -31,7 +31,7 @@ type earlyFrame struct {
 // recordEarlyFrame keeps f, unless a frame of the same key is at least as large.
 func (w *worker) recordEarlyFrame(f *frame, path *pathmtu.Path) {
 	key, packetSize := earlyFrameKey{path, f.origin.SourcePortID, f.header.DestinationIP}, f.getPacketSize()
-	coveredSize := pathmtu.MinMTU - packet.TunnelOverhead
+	coveredSize := pathmtu.MinMTU - w.tunnel.getOverhead()
 	if known := w.earlyFrames[key]; known != nil {
 		coveredSize = known.packetSize
 	}
@@ -54,7 +54,7 @@ func (w *worker) answerEarlyFrames() {
 			if !key.path.IsMeasured() {
 				continue
 			}
-			if mtu := key.path.GetMTU() - packet.TunnelOverhead; early.packetSize > mtu {
+			if mtu := key.path.GetMTU() - w.tunnel.getOverhead(); early.packetSize > mtu {
 				w.answerOversized(&early.frame, mtu)
 			}
 			delete(w.earlyFrames, key)

@@ -1,14 +1,10 @@
 package datapath
 
 import (
-	"cmp"
-	"errors"
-	"fmt"
 	"net/netip"
 	"slices"
 
-	"norvale.example/fabric/internal/vswitch/datapath/netio"
-	"norvale.example/fabric/internal/vswitch/datapath/packet"
+	"norvale.example/fabric/internal/vswitch/tap"
 	"norvale.example/fabric/internal/wire/flowtable"
 )
 
@@ -19,44 +15,22 @@ const (
 )
 
 // GetGuestMTU returns the largest inner IP packet that fits the host's own link to the underlay.
-func (d *Datapath) GetGuestMTU() int { return int(d.guestMTU.Load()) }
+func (d *Datapath) GetGuestMTU() int { return d.underlay.GetMTU() - d.getTunnelOverhead() }
 
-// updateGuestMTU derives the guest MTU from the host's devices and routes, unless Config.UnderlayMTU is set.
-// After an error the previous value stays.
-func (d *Datapath) updateGuestMTU(table *flowtable.Table) (err error) {
-	mtu := d.config.UnderlayMTU
-	if mtu == 0 {
-		mtu, err = d.mtuTracker.GetUnderlayMTU(d.config.TunnelAddress.Addr(), func() []netip.Addr { return samplePeers(table) })
+func (d *Datapath) getTunnelOverhead() int { return d.workers[0].tunnel.getOverhead() }
+
+func (d *Datapath) initializeGuestMTU() error {
+	if d.config.EnableTAP {
+		if previousMTU := tap.GetDeviceMTU(); previousMTU > 0 {
+			return d.underlay.InitializeMTU(previousMTU + d.getTunnelOverhead())
+		}
 	}
-	if err != nil {
-		return fmt.Errorf("get underlay MTU: %w", err)
-	}
-	if mtu < minUnderlayMTU {
-		return fmt.Errorf("underlay MTU is %d, expected at least %d", mtu, minUnderlayMTU)
-	}
-	guestMTU := int32(min(mtu, maxUnderlayMTU) - packet.TunnelOverhead)
-	if previous := d.guestMTU.Swap(guestMTU); previous < guestMTU {
-		d.prober.ForgetMTU(int(previous) + packet.TunnelOverhead)
-	}
-	return nil
+	return d.underlay.InitializeMTU(0)
 }
 
-// initializeGuestMTU uses the MTU of the previous process or of Ethernet while the underlay is down, because local ports work without it.
-func (d *Datapath) initializeGuestMTU() error {
-	previousMTU := 0
-	if d.config.EnableTAP {
-		previousMTU = netio.GetTAPMTU(aliasPrefix)
-	}
-	if previousMTU > 0 {
-		d.mtuTracker.RestoreMTU(previousMTU + packet.TunnelOverhead)
-	}
-	err := d.updateGuestMTU(flowtable.NewTable(0))
-	if !errors.Is(err, netio.ErrUnderlayDown) {
-		return err
-	}
-	d.config.Logger.Error("the host is not ready", "error", err)
-	d.guestMTU.Store(int32(cmp.Or(previousMTU, defaultUnderlayMTU-packet.TunnelOverhead)))
-	return nil
+func (d *Datapath) updateGuestMTU(table *flowtable.Table) (int, error) {
+	err := d.underlay.UpdateMTU(func() []netip.Addr { return samplePeers(table) })
+	return d.GetGuestMTU(), err
 }
 
 // samplePeers returns the tunnel addresses of the first other hosts in table.

@@ -4,13 +4,14 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"norvale.example/fabric/internal/vswitch/tap"
 	"norvale.example/fabric/internal/wire/flowtable"
 )
 
 // forwardingState is everything that a batch reads and the control path replaces. It is immutable.
 type forwardingState struct {
 	table *flowtable.Table
-	taps  map[uint64]*tapPort
+	taps  map[uint64]*tap.Port
 	// limiters has the local ports that have a bit or packet limit.
 	limiters map[uint64]portLimiters
 }
@@ -37,6 +38,9 @@ func (p *publisher) acquire() *snapshot {
 	}
 }
 
+// getTable returns the table in force. It requires an earlier setTable.
+func (p *publisher) getTable() *flowtable.Table { return p.current.Load().table }
+
 func (p *publisher) isCurrent(s *snapshot) bool { return p.current.Load() == s }
 
 func (s *snapshot) release() { s.readers.RUnlock() }
@@ -48,8 +52,8 @@ func (p *publisher) setTable(table *flowtable.Table) (previous *flowtable.Table)
 	}).table
 }
 
-func (p *publisher) setTAPs(taps map[uint64]*tapPort) (previous map[uint64]*tapPort) {
-	return p.replace(func(state *forwardingState) { state.taps = taps }).taps
+func (p *publisher) setTAPs(taps map[uint64]*tap.Port) {
+	p.replace(func(state *forwardingState) { state.taps = taps })
 }
 
 // replace returns the previous state once no batch uses it.

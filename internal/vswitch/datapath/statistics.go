@@ -129,7 +129,7 @@ func (d *Datapath) countSocketDrops() (dropCount uint64) {
 	if d.isClosed {
 		return 0
 	}
-	for _, socket := range slices.Concat(d.tunnelSockets, d.syntheticSockets) {
+	for _, socket := range slices.Concat(d.underlay.ReceiveSockets, d.syntheticSockets) {
 		dropCount += uint64(socket.GetQueueState().DropCount)
 	}
 	return dropCount

@@ -4,6 +4,7 @@ import (
 	"norvale.example/fabric/internal/vswitch/datapath/flowcache"
 	"norvale.example/fabric/internal/vswitch/datapath/netio"
 	"norvale.example/fabric/internal/vswitch/datapath/packet"
+	"norvale.example/fabric/internal/vswitch/tap"
 )
 
 const (
@@ -19,7 +20,7 @@ const (
 type tapInput struct {
 	worker *worker
 	portID uint64
-	port   *tapPort
+	port   *tap.Port
 }
 
 // readFrames reads one group. A system call displaces the pipeline from the processor's caches and
@@ -28,9 +29,9 @@ func (t *tapInput) readFrames(frames []inputFrame) (batch []inputFrame, hasMore 
 	w := t.worker
 	for count, offset := 0, 0; count < frameGroupSize && offset <= tapGroupSize; count++ {
 		buffer := w.tapBuffer[offset : offset+tapBufferSize]
-		length, err := t.port.device.Read(buffer)
+		length, err := t.port.Device.Read(buffer)
 		if err != nil {
-			w.datapath.taps.reportFailure(t.port)
+			w.datapath.taps.ReportFailure(t.port)
 		}
 		if length == 0 {
 			return frames, false
@@ -85,7 +86,7 @@ func (o *tapOutput) addFrame(f *frame, portID uint64) {
 		o.worker.counters.add(dropPortDetached, 1)
 		return
 	}
-	device := port.device
+	device := port.Device
 	o.flushSegments()
 	o.pendingLimiter = o.worker.countDelivery(f, portID)
 	switch {

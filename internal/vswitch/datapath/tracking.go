@@ -4,12 +4,14 @@ import (
 	"errors"
 	"net/netip"
 
+	"norvale.example/fabric/internal/platform/daemon"
 	"norvale.example/fabric/internal/vswitch/datapath/conntrack"
 	"norvale.example/fabric/internal/vswitch/datapath/flowcache"
 	"norvale.example/fabric/internal/vswitch/datapath/fragment"
 	"norvale.example/fabric/internal/vswitch/datapath/migration"
 	"norvale.example/fabric/internal/vswitch/datapath/netio"
 	"norvale.example/fabric/internal/vswitch/datapath/packet"
+	"norvale.example/fabric/internal/vswitch/datapath/underlay"
 	"norvale.example/fabric/internal/wire/flowtable"
 )
 
@@ -41,7 +43,7 @@ func (w *worker) beginTracking() {
 
 // handleControlMessage handles a message about portID from the switch at source.
 func (w *worker) handleControlMessage(source netio.Address, portID uint64, message []byte) {
-	sender := migration.Source{IP: source.IP, IsPortPrivileged: isPrivilegedTunnelPort(source.Port)}
+	sender := migration.Source{IP: source.IP, IsPortPrivileged: underlay.IsPrivilegedPort(source.Port)}
 	err := w.datapath.replicator.HandleMessage(sender, portID, message)
 	if errors.Is(err, migration.ErrUnprivileged) {
 		w.counters.addTableDrop(flowtable.DropUnprivilegedTunnelPort)
@@ -120,7 +122,7 @@ func (w *worker) applyVerdict(f *frame, result *flowcache.Result, verdict conntr
 		w.counters.add(dropConnectionRateLimit, 1)
 	case conntrack.OverConnectionLimit:
 		w.counters.add(dropConnectionLimit, 1)
-		sendSignal(w.datapath.pathsChanged) // Entries may have been imported since the last table.
+		daemon.SendSignal(w.datapath.pathsChanged) // Entries may have been imported since the last table.
 	}
 }
 

@@ -1,173 +1,43 @@
 package datapath
 
 import (
-	"cmp"
-	"errors"
-	"fmt"
-	"io/fs"
-	"net/netip"
-	"os"
-	"slices"
-	"sync/atomic"
-
-	"golang.org/x/sys/unix"
-
-	"norvale.example/fabric/internal/platform/daemon"
 	"norvale.example/fabric/internal/vswitch/datapath/flowcache"
 	"norvale.example/fabric/internal/vswitch/datapath/netio"
 	"norvale.example/fabric/internal/vswitch/datapath/packet"
 	"norvale.example/fabric/internal/vswitch/datapath/pathmtu"
+	"norvale.example/fabric/internal/vswitch/datapath/underlay"
 )
 
 var (
 	dropMalformedTunnel = newDropCounter("malformed_tunnel")
 	dropExceedsMTU      = newDropCounter("exceeds_mtu")
 	dropForeignCluster  = newDropCounter("foreign_cluster")
+	dropForeignDevice   = newDropCounter("foreign_device")
 	dropCongestion      = newDropCounter("congestion_experienced")
 )
-
-var errForeignSocket = errors.New("workers cannot share the port of another user's socket")
 
 // firstNetworkControlTOS is DSCP CS6. From there on, the classes are those of the underlay's routing protocols.
 const firstNetworkControlTOS = 48 << 2
 
-// tunnelDescriptorName names the first tunnel socket in systemd's descriptor store.
-const tunnelDescriptorName = "tunnel"
-
-// tunnelState is the part of a Datapath that the tunnels of all workers share.
-type tunnelState struct {
-	guestMTU atomic.Int32
-	// Only updateGuestMTU uses mtuTracker.
-	mtuTracker netio.MTUTracker
-	prober     *pathmtu.Prober
-	// clusterTag marks the packets of this cluster, whose port ids a former cluster on the same hosts also has.
-	clusterTag uint32
-	// Worker i reads tunnelSockets[i].
-	tunnelSockets, sourceSockets []*netio.Socket
-	// holder is nil unless a process at Config.TunnelHolderPath accepted a connection at the start.
-	holder *daemon.HolderClient
-	// stopHolderUpdates, if set, ends daemon.KeepDescriptorHeld, which owns holder.
-	stopHolderUpdates func()
+func (d *Datapath) openUnderlay() (err error) {
+	config := &d.config
+	d.clusterTag = packet.NewClusterTag(config.ClusterID)
+	d.underlay, err = underlay.Open(underlay.Config{
+		Address: config.TunnelAddress, HolderPath: config.TunnelHolderPath, StoredSocket: d.storedFiles[underlay.DescriptorName],
+		HasPrivilegedSourcePorts: config.HasPrivilegedTunnelPort(), HasGuests: config.EnableTAP, WorkerCount: config.WorkerCount,
+		MTU: config.UnderlayMTU, Devices: config.UnderlayDevices, Logger: config.Logger,
+	})
+	delete(d.storedFiles, underlay.DescriptorName)
+	return err
 }
 
-// BindTunnelAddress passes use a socket that is bound to address, which no device needs to have yet, and then closes it.
-func BindTunnelAddress(address netip.AddrPort, use func(fd int) error) error {
-	sockets, err := netio.ListenOptions{AllowsAbsentAddress: true}.Listen(address, 1)
-	if err != nil {
-		return err
-	}
-	return errors.Join(use(sockets[0].FD()), sockets[0].Close())
-}
-
-func (d *Datapath) openTunnel() (err error) {
-	d.clusterTag = packet.NewClusterTag(d.config.ClusterID)
-	d.prober = pathmtu.NewProber(probeUnderlay{d}, sourcePortCount)
-	d.dialHolder()
-	stored := d.inheritTunnelSocket()
-	options := netio.ListenOptions{AllowsAbsentAddress: d.config.EnableTAP, ReportsDevice: d.config.EnableTAP, Inherited: stored}
-	if stored == nil {
-		options.Inherited = d.getHeldSocket()
-	}
-	d.tunnelSockets, err = options.Listen(d.config.TunnelAddress, d.config.WorkerCount)
-	if err != nil {
-		return err
-	}
-	if d.holder != nil {
-		if err := d.holder.PutDescriptor(d.tunnelSockets[0].FD()); err != nil {
-			d.config.Logger.Warn("another user can bind the tunnel port while the switch is stopped", "error", err)
-		}
-	}
-	if d.config.TunnelHolderPath != "" {
-		d.stopHolderUpdates = daemon.KeepDescriptorHeld(d.holder, d.config.TunnelHolderPath, d.tunnelSockets[0].FD())
-	}
-	if stored == nil {
-		if err := daemon.StoreDescriptor(tunnelDescriptorName, d.tunnelSockets[0].FD()); err != nil {
-			d.config.Logger.Warn("another user can bind the tunnel port during a restart", "error", err)
-		}
-	}
-	if err := d.initializeGuestMTU(); err != nil {
-		return err
-	}
-	return d.openSourceSockets()
-}
-
-func (d *Datapath) dialHolder() {
-	if d.config.TunnelHolderPath == "" {
-		return
-	}
-	var err error
-	if d.holder, err = daemon.DialHolder(d.config.TunnelHolderPath); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		d.config.Logger.Warn("cannot connect to the holder of the tunnel port", "error", err)
-	}
-}
-
-// getHeldSocket returns the holder's socket if it is bound to the tunnel address, or nil.
-func (d *Datapath) getHeldSocket() (socket *netio.Socket) {
-	if d.holder == nil {
-		return nil
-	}
-	file, err := d.holder.GetDescriptor()
-	if file != nil {
-		socket, err = d.inheritSocket(file)
-	}
-	if errors.Is(err, errForeignSocket) {
-		err = errors.Join(err, d.holder.ReleaseDescriptor())
-	}
-	if err != nil {
-		d.config.Logger.Warn("not using the held tunnel socket", "error", err)
-	}
-	return socket
-}
-
-// inheritTunnelSocket returns the socket with which systemd has kept the tunnel address from other users, or nil.
-func (d *Datapath) inheritTunnelSocket() *netio.Socket {
-	file := d.storedFiles[tunnelDescriptorName]
-	if file == nil {
-		return nil
-	}
-	delete(d.storedFiles, tunnelDescriptorName)
-	socket, err := d.inheritSocket(file)
-	if err != nil {
-		d.config.Logger.Info("releasing the stored tunnel socket", "error", errors.Join(err, daemon.RemoveStoredDescriptor(tunnelDescriptorName)))
-	}
-	return socket
-}
-
-// inheritSocket is netio.InheritSocket for a socket that all workers can use.
-func (d *Datapath) inheritSocket(file *os.File) (*netio.Socket, error) {
-	socket, err := netio.InheritSocket(file, d.config.TunnelAddress)
-	var status unix.Stat_t
-	if err == nil && d.config.WorkerCount > 1 && unix.Fstat(socket.FD(), &status) == nil && int(status.Uid) != os.Geteuid() {
-		return nil, errors.Join(fmt.Errorf("%w: uid=%d", errForeignSocket, status.Uid), socket.Close())
-	}
-	return socket, err
-}
-
-// CheckTunnel returns an error while the host lacks the tunnel address, or CheckSourcePorts fails.
-func (d *Datapath) CheckTunnel() error {
-	_, err := netio.FindAddressLink(d.config.TunnelAddress.Addr())
-	return cmp.Or(d.CheckSourcePorts(), err)
-}
-
-func (d *Datapath) closeTunnel() error {
-	d.prober.Close()
-	var errs []error
-	if d.stopHolderUpdates != nil {
-		d.stopHolderUpdates()
-	} else if d.holder != nil {
-		errs = append(errs, d.holder.Close())
-	}
-	for _, socket := range slices.Concat(d.tunnelSockets, d.sourceSockets) {
-		errs = append(errs, socket.Close())
-	}
-	return errors.Join(errs...)
-}
+// CheckTunnel returns an error while the host lacks the tunnel address, or does not protect the source ports.
+func (d *Datapath) CheckTunnel() error { return d.underlay.CheckHost() }
 
 func (d *Datapath) sendControlMessage(peer netio.Address, portID uint64, message []byte) {
 	datagram := make([]byte, packet.TunnelHeaderSize, packet.TunnelHeaderSize+len(message))
 	packet.TunnelHeader{SourcePortID: portID, DestinationPortID: portID, IsControl: true, ClusterTag: d.clusterTag}.Encode(datagram)
-	// A failed send is a lost packet, which the replicator retransmits.
-	_ = d.sourceSockets[0].SendTo(append(datagram, message...), peer)
+	d.underlay.SendControlDatagram(peer, append(datagram, message...))
 }
 
 // A geneveTunnel is one worker's encapsulation for Geneve.
@@ -179,8 +49,10 @@ type geneveTunnel struct {
 }
 
 func newGeneveTunnel(w *worker, socket *netio.Socket) *geneveTunnel {
-	return &geneveTunnel{worker: w, socket: socket, sender: netio.NewSender(w.datapath.sourceSockets, w.countSendFailures)}
+	return &geneveTunnel{worker: w, socket: socket, sender: w.datapath.underlay.NewSender(w.countSendFailures)}
 }
+
+func (t *geneveTunnel) getOverhead() int { return packet.GeneveOverhead }
 
 func (t *geneveTunnel) flush() { t.sender.Flush() }
 
@@ -196,8 +68,12 @@ func (t *geneveTunnel) readFrames(frames []inputFrame) (batch []inputFrame, hasM
 		case err != nil:
 			w.counters.add(dropMalformedTunnel, 1)
 		case header.IsProbe():
-			t.handleProbe(source, payload)
-		case !w.datapath.underlay.acceptsSource(source, w.receiver.GetDeviceIndex()):
+			if probe, ok := packet.ParseProbe(payload); ok {
+				w.datapath.underlay.HandleProbe(source.IP, w.receiver.GetDeviceIndex(), probe)
+			} else {
+				w.counters.add(dropUnexpectedControl, 1)
+			}
+		case !w.datapath.underlay.AcceptsSource(source, w.receiver.GetDeviceIndex()):
 			w.counters.add(dropForeignDevice, 1)
 			if header.IsControl {
 				w.datapath.replicator.ProbeSender(source.IP, header.SourcePortID, payload)
@@ -213,7 +89,7 @@ func (t *geneveTunnel) readFrames(frames []inputFrame) (batch []inputFrame, hasM
 		default:
 			frames = append(frames, inputFrame{data: payload, direction: header.Direction, origin: flowcache.Origin{
 				SourcePortID: header.SourcePortID, DestinationPortID: header.DestinationPortID, TunnelSource: source.IP, IsTunnel: true,
-				IsTunnelPortUnprivileged: !isPrivilegedTunnelPort(source.Port),
+				IsTunnelPortUnprivileged: !underlay.IsPrivilegedPort(source.Port),
 			}})
 		}
 	}
@@ -222,14 +98,14 @@ func (t *geneveTunnel) readFrames(frames []inputFrame) (batch []inputFrame, hasM
 
 func (t *geneveTunnel) addFrame(f *frame, result *flowcache.Result, output *flowcache.Action) {
 	w, remote := t.worker, output.Remote
-	path, mtu := t.getPath(f, remote), w.datapath.GetGuestMTU()
+	path, mtu := t.getPath(f, remote), w.datapath.underlay.GetMTU()-t.getOverhead()
 	isEarly := path != nil && !path.IsMeasured() // It precedes GetMTU, because the measurement may end in between.
 	if path != nil {
-		mtu = min(mtu, path.GetMTU()-packet.TunnelOverhead)
+		mtu = min(mtu, path.GetMTU()-t.getOverhead())
 	}
 	// RemoteMTU may be outdated, and a guest would cache a refusal for minutes.
 	if output.RemoteMTU != 0 && !f.header.DontFragment {
-		mtu = min(mtu, max(int(output.RemoteMTU), minUnderlayMTU-packet.TunnelOverhead))
+		mtu = min(mtu, max(int(output.RemoteMTU), underlay.MinMTU-t.getOverhead()))
 	}
 	if f.header.DontFragment && f.getPacketSize() > mtu {
 		w.refuseOversized(f, mtu)
@@ -243,7 +119,7 @@ func (t *geneveTunnel) addFrame(f *frame, result *flowcache.Result, output *flow
 		SourcePortID: f.origin.SourcePortID, DestinationPortID: result.DestinationPortID, ClusterTag: w.datapath.clusterTag,
 		Direction: f.direction,
 	}
-	socketIndex := int(result.Hash % sourcePortCount)
+	socketIndex := int(result.Hash % underlay.SourcePortCount)
 	reserve := func(length int) []byte {
 		w.counters.add(tunneledPackets, 1)
 		if !t.sender.HasCapacity(socketIndex, packet.TunnelHeaderSize+length) {

@@ -13,6 +13,7 @@ import (
 	"norvale.example/fabric/internal/vswitch/datapath/netio"
 	"norvale.example/fabric/internal/vswitch/datapath/packet"
 	"norvale.example/fabric/internal/vswitch/datapath/pathmtu"
+	"norvale.example/fabric/internal/vswitch/datapath/underlay"
 )
 
 func TestFirstDatagramFitsTheMTUOfTheReceivingHost(t *testing.T) {
@@ -43,13 +44,13 @@ func (narrowUnderlay) GetRouteMTU(netio.Address) int { return 1500 }
 func (u narrowUnderlay) SendProbe(peer netio.Address, _ int, request packet.Probe) {
 	time.Sleep(time.Millisecond)
 	if request.Length <= 1400 {
-		u.host.prober.HandleReply(peer.IP, request)
+		u.host.underlay.Prober.HandleReply(peer.IP, request)
 	}
 }
 
 func TestOversizedPacketIsAnsweredAfterTheFirstMeasurement(t *testing.T) {
 	// Loopback paths are not measured, so the test needs a network namespace.
-	runWithTAPHost(t, func(*testHost) {
+	datapathtest.RunInNamespace(t, func() {
 		requireLateErrors(t, 1302, 0)
 		requireLateErrors(t, 1303, 1)
 	})
@@ -64,10 +65,10 @@ func requireLateErrors(t *testing.T, payloadSize int, expectedCount uint64) {
 	var now time.Duration
 	w := host.workers[0]
 	w.timer.readClock = func() time.Duration { return now }
-	original := host.prober
+	original := host.underlay.Prober
 	synctest.Test(t, func(*testing.T) {
-		host.prober = pathmtu.NewProber(narrowUnderlay{host}, sourcePortCount)
-		defer host.prober.Close()
+		host.underlay.Prober = pathmtu.NewProber(narrowUnderlay{host}, underlay.SourcePortCount)
+		defer host.underlay.Prober.Close()
 		w.state = host.publisher.current.Load()
 		w.beginTracking()
 		for _, size := range []int{1000, payloadSize, 1000} {
@@ -79,7 +80,7 @@ func requireLateErrors(t *testing.T, payloadSize int, expectedCount uint64) {
 		require.EqualValues(t, 3, host.GetStatistics().Counters["tunneled_packets"])
 		time.Sleep(time.Second)
 	})
-	host.prober, now = original, time.Second
+	host.underlay.Prober, now = original, time.Second
 	w.processBatch(nil)
 	require.Empty(t, w.earlyFrames)
 	require.Equal(t, expectedCount, host.GetStatistics().Counters["local_replies"])

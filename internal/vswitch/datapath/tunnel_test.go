@@ -11,6 +11,7 @@ import (
 	"norvale.example/fabric/internal/testutil"
 	"norvale.example/fabric/internal/vswitch/datapath/datapathtest"
 	"norvale.example/fabric/internal/vswitch/datapath/packet"
+	"norvale.example/fabric/internal/vswitch/datapath/underlay"
 )
 
 // Values of the TOS byte.
@@ -63,7 +64,7 @@ func TestTunnelSourcePortDependsOnFlow(t *testing.T) {
 		require.Equal(t, flowPorts[0], flowPorts[1])
 		usedPorts[flowPorts[0]] = true
 	}
-	require.Len(t, usedPorts, sourcePortCount)
+	require.Len(t, usedPorts, underlay.SourcePortCount)
 }
 
 func TestNewRejectsInvalidConfig(t *testing.T) {

@@ -5,8 +5,8 @@ const (
 	GenevePort = 6081
 	// TunnelHeaderSize is the size of the Geneve header with the port id option.
 	TunnelHeaderSize = 28
-	// TunnelOverhead is the underlay MTU minus the MTU that guests can use.
-	TunnelOverhead = IPv4HeaderSize + UDPHeaderSize + TunnelHeaderSize + EthernetHeaderSize
+	// GeneveOverhead is the underlay MTU minus the MTU that guests can use.
+	GeneveOverhead = IPv4HeaderSize + UDPHeaderSize + TunnelHeaderSize + EthernetHeaderSize
 )
 
 const (

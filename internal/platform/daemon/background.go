@@ -1,4 +1,4 @@
-package datapath
+package daemon
 
 import (
 	"context"
@@ -12,8 +12,16 @@ const (
 	maxBackgroundPause    = time.Second
 )
 
-// runOnSignal calls task after each signal, with a pause between calls, until ctx ends. It returns nil.
-func runOnSignal(ctx context.Context, signal <-chan struct{}, task func()) error {
+// SendSignal raises signal, which must have a capacity of 1, unless it is raised already.
+func SendSignal(signal chan<- struct{}) {
+	select {
+	case signal <- struct{}{}:
+	default:
+	}
+}
+
+// RunOnSignal calls task after each signal, with a pause between calls, until ctx ends. It returns nil.
+func RunOnSignal(ctx context.Context, signal <-chan struct{}, task func()) error {
 	for {
 		select {
 		case <-ctx.Done():

@@ -1,4 +1,4 @@
-package datapath
+package underlay
 
 import (
 	"errors"
@@ -13,40 +13,56 @@ import (
 	"norvale.example/fabric/internal/vswitch/datapath/netio"
 )
 
-const unprivilegedPortStartPath = "/proc/sys/net/ipv4/ip_unprivileged_port_start"
+const (
+	// SourcePortCount is the number of UDP source ports among which tunnel flows are spread for ECMP.
+	SourcePortCount = 8
+
+	unprivilegedPortStartPath = "/proc/sys/net/ipv4/ip_unprivileged_port_start"
+	reservationCheckInterval  = time.Second
+)
 
 // The UDP ports from which a switch sends are part of the wire format. IANA has
 // not assigned them, and they are below the ports that bindresvport(3) and NFS choose.
 const (
 	firstPrivilegedSourcePort = 272
-	lastPrivilegedSourcePort  = firstPrivilegedSourcePort + sourcePortCount - 1
+	lastPrivilegedSourcePort  = firstPrivilegedSourcePort + SourcePortCount - 1
 )
 
-// isPrivilegedTunnelPort reports whether only a switch can send from port. Other ports below 1024 do not qualify:
+// IsPrivilegedPort reports whether only a switch can send from port. Other ports below 1024 do not qualify:
 // a running switch holds these ports, which keeps them from other users whatever the host's settings are.
-func isPrivilegedTunnelPort(port uint16) bool {
+func IsPrivilegedPort(port uint16) bool {
 	return firstPrivilegedSourcePort <= port && port <= lastPrivilegedSourcePort
 }
 
-func (d *Datapath) openSourceSockets() error {
-	for index := range uint16(sourcePortCount) {
+func (u *Underlay) openSourceSockets() error {
+	for index := range uint16(SourcePortCount) {
 		var port uint16
-		if d.config.HasPrivilegedTunnelPort() {
+		if u.config.HasPrivilegedSourcePorts {
 			port = firstPrivilegedSourcePort + index
 		}
-		socket, err := netio.OpenSendSocket(netip.AddrPortFrom(d.config.TunnelAddress.Addr(), port))
+		socket, err := netio.OpenSendSocket(netip.AddrPortFrom(u.config.Address.Addr(), port))
 		if errors.Is(err, os.ErrPermission) {
 			return fmt.Errorf("%w (the tunnel's source ports need CAP_NET_BIND_SERVICE; a lab can pass --unprivileged-tunnel)", err)
 		}
 		if err != nil {
 			return fmt.Errorf("open tunnel source port: %w", err)
 		}
-		d.sourceSockets = append(d.sourceSockets, socket)
+		u.sourceSockets = append(u.sourceSockets, socket)
 	}
-	if err := d.CheckSourcePorts(); err != nil {
-		d.config.Logger.Error("the host is not ready", "error", err)
+	if err := u.checkSourcePorts(); err != nil {
+		u.config.Logger.Error("the host is not ready", "error", err)
 	}
 	return nil
+}
+
+// NewSender returns a worker's sender, whose socket indexes are those of the source ports.
+func (u *Underlay) NewSender(onFailure func(datagramCount int)) *netio.Sender {
+	return netio.NewSender(u.sourceSockets, onFailure)
+}
+
+// SendControlDatagram sends one of the switch's own datagrams at once. A failure is a lost packet.
+func (u *Underlay) SendControlDatagram(peer netio.Address, datagram []byte) {
+	_ = u.sourceSockets[0].SendTo(datagram, peer)
 }
 
 // NewSourcePortReservation returns the reservation that keeps guests behind the host's NAT from sending or receiving as its switch,
@@ -58,23 +74,23 @@ func NewSourcePortReservation(tunnelAddress netip.AddrPort, switchUserID int) ne
 	}
 }
 
-// maintainReservation restores the persistent reservation after a firewall has flushed it, for the last time in stop.
-func (d *Datapath) maintainReservation() (stop func()) {
-	reservation, stopped := NewSourcePortReservation(d.config.TunnelAddress, os.Geteuid()), make(chan struct{})
+// MaintainReservation restores the persistent reservation after a firewall has flushed it, for the last time in stop.
+func (u *Underlay) MaintainReservation() (stop func()) {
+	reservation, stopped := NewSourcePortReservation(u.config.Address, os.Geteuid()), make(chan struct{})
 	var running sync.WaitGroup
 	running.Go(func() {
 		if err := reservation.DeleteTranslations(); err != nil {
-			d.config.Logger.Warn("the host may translate the tunnel's source ports", "error", err)
+			u.config.Logger.Warn("the host may translate the tunnel's source ports", "error", err)
 		}
 		for isStopped, hasError := false, false; !isStopped; {
 			select {
 			case <-stopped:
 				isStopped = true
-			case <-time.After(tapCheckInterval):
+			case <-time.After(reservationCheckInterval):
 			}
 			err := reservation.Persist()
 			if err != nil && !hasError {
-				d.config.Logger.Warn("the tunnel's source ports will not stay reserved during a restart", "error", err)
+				u.config.Logger.Warn("the tunnel's source ports will not stay reserved during a restart", "error", err)
 			}
 			hasError = err != nil
 		}
@@ -85,9 +101,9 @@ func (d *Datapath) maintainReservation() (stop func()) {
 	}
 }
 
-// CheckSourcePorts returns an error while the host lets unprivileged users bind the source ports of a stopped switch.
-func (d *Datapath) CheckSourcePorts() error {
-	if !d.config.HasPrivilegedTunnelPort() {
+// checkSourcePorts returns an error while the host lets unprivileged users bind the source ports of a stopped switch.
+func (u *Underlay) checkSourcePorts() error {
+	if !u.config.HasPrivilegedSourcePorts {
 		return nil
 	}
 	text, err := os.ReadFile(unprivilegedPortStartPath)

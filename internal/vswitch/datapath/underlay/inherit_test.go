@@ -1,4 +1,4 @@
-package datapath
+package underlay
 
 import (
 	"net"
@@ -27,11 +27,10 @@ func TestStoredSocketOfAnotherUserServesOnlyOneWorker(t *testing.T) {
 		file, err := connection.File()
 		require.NoError(t, err)
 		require.NoError(t, file.Chown(test.userID, -1))
-		d := &Datapath{
-			config:      Config{TunnelAddress: connection.LocalAddr().(*net.UDPAddr).AddrPort(), WorkerCount: test.workerCount, Logger: testutil.NewLogger(t)},
-			storedFiles: map[string]*os.File{tunnelDescriptorName: file},
-		}
-		socket := d.inheritTunnelSocket()
+		u := &Underlay{config: Config{
+			Address: connection.LocalAddr().(*net.UDPAddr).AddrPort(), StoredSocket: file, WorkerCount: test.workerCount, Logger: testutil.NewLogger(t),
+		}}
+		socket := u.inheritStoredSocket()
 		require.Equal(t, test.isInherited, socket != nil, "%+v", test)
 		if socket != nil {
 			require.NoError(t, socket.Close())
@@ -50,8 +49,8 @@ func TestHeldSocketOfAnotherUserIsReleasedForSeveralWorkers(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, file.Chown(4242, -1))
 	t.Chdir(t.TempDir()) // An absolute path can exceed the size of a socket address.
-	d := &Datapath{config: Config{
-		TunnelAddress: connection.LocalAddr().(*net.UDPAddr).AddrPort(), TunnelHolderPath: "socket", WorkerCount: 1, Logger: testutil.NewLogger(t),
+	u := &Underlay{config: Config{
+		Address: connection.LocalAddr().(*net.UDPAddr).AddrPort(), HolderPath: "socket", WorkerCount: 1, Logger: testutil.NewLogger(t),
 	}}
 	result := make(chan error)
 	go func() {
@@ -62,17 +61,17 @@ func TestHeldSocketOfAnotherUserIsReleasedForSeveralWorkers(t *testing.T) {
 	}()
 	t.Cleanup(func() { assert.NoError(t, <-result) })
 	testutil.WaitUntil(t, "the holder listens", func() bool {
-		d.dialHolder()
-		return d.holder != nil
+		u.dialHolder()
+		return u.holder != nil
 	})
-	defer d.holder.Close()
-	socket := d.getHeldSocket()
+	defer u.holder.Close()
+	socket := u.getHeldSocket()
 	require.NotNil(t, socket)
 	require.NoError(t, socket.Close())
 
-	d.config.WorkerCount = 2
-	require.Nil(t, d.getHeldSocket())
-	held, err := d.holder.GetDescriptor()
+	u.config.WorkerCount = 2
+	require.Nil(t, u.getHeldSocket())
+	held, err := u.holder.GetDescriptor()
 	require.NoError(t, err)
 	require.Nil(t, held)
 }

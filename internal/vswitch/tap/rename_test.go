@@ -1,4 +1,4 @@
-package datapath
+package tap
 
 import (
 	"errors"
@@ -6,7 +6,6 @@ import (
 	"net"
 	"net/netip"
 	"os"
-	"os/exec"
 	"testing"
 	"time"
 
@@ -21,12 +20,6 @@ import (
 	"norvale.example/fabric/internal/wire/flowtable"
 )
 
-func runScript(t *testing.T, script string) string {
-	output, err := exec.Command("sh", "-ec", script).CombinedOutput()
-	require.NoError(t, err, "%s", output)
-	return string(output)
-}
-
 // renameLink retries, because before Linux 6.2 only a device that is down can be renamed, and the switch may bring it up first.
 func renameLink(t *testing.T, name, newName string) {
 	link, err := netlink.LinkByName(name)
@@ -36,19 +29,11 @@ func renameLink(t *testing.T, name, newName string) {
 	})
 }
 
-func TestDeviceHasAnOwner(t *testing.T) {
-	runWithTAPHost(t, func(host *testHost) {
-		host.putEntries(host.newLocalPortEntry(1))
-		host.waitForDeviceCount(1)
-		require.Contains(t, runScript(t, "ip -details link show fp1"), " user ")
-	})
-}
-
 func TestRenamedDeviceOfUnboundPortIsRestored(t *testing.T) {
-	runWithTAPHost(t, func(host *testHost) {
+	runWithManager(t, func(host *testHost) {
 		host.putEntries(host.newLocalPortEntry(1))
 		host.waitForDeviceCount(1)
-		runScript(t, "ip link add link fp1 name guest type macvlan")
+		datapathtest.RunScript(t, "ip link add link fp1 name guest type macvlan")
 		host.deleteEntry(host.newLocalPortEntry(1))
 		host.waitForDeviceCount(0)
 		renameLink(t, "fp1", "renamed")
@@ -59,35 +44,35 @@ func TestRenamedDeviceOfUnboundPortIsRestored(t *testing.T) {
 
 // A rename can fall between the restoration of a device's name and the test for a guest, or the deletion.
 func TestRenamedDeviceIsNotTakenForAMissingOne(t *testing.T) {
-	runWithTAPHost(t, func(*testHost) {
+	datapathtest.RunInNamespace(t, func() {
 		device, err := netio.OpenTAP("tap0")
 		require.NoError(t, err)
 		defer device.Close()
 		require.NoError(t, netio.ActivateLink("tap0", "test", 1500))
-		runScript(t, "ip link add link tap0 name guest type macvlan")
+		datapathtest.RunScript(t, "ip link add link tap0 name guest type macvlan")
 		renameLink(t, "tap0", "renamed")
 		isUnused, err := netio.ClaimUnusedLink("tap0")
 		require.NoError(t, err)
 		require.False(t, isUnused)
 		require.NoError(t, netio.DeleteLink("tap0"))
-		require.NotContains(t, runScript(t, "ip link show"), "renamed")
+		require.NotContains(t, datapathtest.RunScript(t, "ip link show"), "renamed")
 	})
 }
 
 // A rename can fall between the start of the switch and its first table, when no process holds the device.
 func TestDetachedRenamedDeviceIsAdopted(t *testing.T) {
-	runWithTAPHost(t, func(host *testHost) {
+	runWithManager(t, func(host *testHost) {
 		// The manager would delete a device that it found at its start without a guest.
 		host.putEntries(host.newLocalPortEntry(2))
 		host.waitForDeviceCount(1)
 		device, err := netio.OpenTAP("fp1")
 		require.NoError(t, err)
-		require.NoError(t, errors.Join(netio.ActivateLink("fp1", host.taps.opener.getClusterAliasPrefix()+"1", 1500), device.Close()))
+		require.NoError(t, errors.Join(netio.ActivateLink("fp1", host.opener.getClusterAliasPrefix()+"1", 1500), device.Close()))
 		original, err := net.InterfaceByName("fp1")
 		require.NoError(t, err)
-		runScript(t, "ip link add link fp1 name guest type macvlan")
+		datapathtest.RunScript(t, "ip link add link fp1 name guest type macvlan")
 		renameLink(t, "fp1", "renamed")
-		portIDs, _, err := (&tapOpener{config: host.taps.opener.config}).listOwnPorts(1)
+		portIDs, _, err := (&opener{config: &host.config}).listOwnPorts(1)
 		require.NoError(t, err)
 		assert.ElementsMatch(t, []uint64{1, 2}, portIDs)
 
@@ -96,7 +81,7 @@ func TestDetachedRenamedDeviceIsAdopted(t *testing.T) {
 		adopted, err := net.InterfaceByName("fp1")
 		require.NoError(t, err)
 		require.Equal(t, original.Index, adopted.Index)
-		require.NotContains(t, runScript(t, "ip link show"), "renamed")
+		require.NotContains(t, datapathtest.RunScript(t, "ip link show"), "renamed")
 	})
 }
 
@@ -116,14 +101,14 @@ func TestFramesOfRenamedPortOfBridgeWithAddressDoNotReachHost(t *testing.T) {
 }
 
 func TestFramesOfOtherBridgePortReachHost(t *testing.T) {
-	runWithTAPHost(t, func(*testHost) {
+	datapathtest.RunInNamespace(t, func() {
 		filter, err := netio.OpenHostFilter("test")
 		require.NoError(t, err)
 		defer filter.Close()
 		other, err := netio.OpenTAP("other")
 		require.NoError(t, err)
 		defer other.Close()
-		runScript(t, `ip link add bridge0 up address 02:00:00:00:00:02 type bridge; ip link set other up master bridge0
+		datapathtest.RunScript(t, `ip link add bridge0 up address 02:00:00:00:00:02 type bridge; ip link set other up master bridge0
 			ip tuntap add tap0 mode tap; ip link set tap0 alias test master bridge0
 			ip address add 192.0.2.1/32 dev lo; for path in /proc/sys/net/ipv4/conf/*/rp_filter; do echo 0 >$path; done`)
 		require.NoError(t, errors.Join(filter.AddDevice("tap0"), filter.CoverDevices("test")))
@@ -152,7 +137,7 @@ func readDatagram(socket *net.UDPConn) error {
 
 func TestKnownBugNewDeviceOnRenamedTAPReachesHost(t *testing.T) {
 	var major, minor int
-	_, err := fmt.Sscanf(runScript(t, "uname -r"), "%d.%d", &major, &minor)
+	_, err := fmt.Sscanf(datapathtest.RunScript(t, "uname -r"), "%d.%d", &major, &minor)
 	require.NoError(t, err)
 	if major < 6 || major == 6 && minor < 16 {
 		t.Skip("SKIPPED: before Linux 6.16, the marking chain stays on a renamed device")
@@ -173,7 +158,7 @@ func requireRenamedDeviceIsCovered(t *testing.T, attachmentScript string) {
 // runWithRenamedDevice writes datagrams for a socket of the host to a renamed TAP device, and calls checkSocket.
 // The device "guest" comes from coveredScript, which precedes CoverDevices, or from uncoveredScript, which follows it.
 func runWithRenamedDevice(t *testing.T, coveredScript, uncoveredScript string, checkSocket func(*net.UDPConn)) {
-	runWithTAPHost(t, func(*testHost) {
+	datapathtest.RunInNamespace(t, func() {
 		// The switch does not know this device, so it keeps its new name.
 		filter, err := netio.OpenHostFilter("test")
 		require.NoError(t, err)
@@ -181,12 +166,12 @@ func runWithRenamedDevice(t *testing.T, coveredScript, uncoveredScript string, c
 		device, err := netio.OpenTAP("tap0")
 		require.NoError(t, err)
 		require.NoError(t, errors.Join(filter.AddDevice("tap0"), netio.ActivateLink("tap0", "test", 1500)))
-		runScript(t, coveredScript+`; ip link set tap0 address 02:00:00:00:00:01
+		datapathtest.RunScript(t, coveredScript+`; ip link set tap0 address 02:00:00:00:00:01
 			ip address add 192.0.2.1/32 dev lo; for path in /proc/sys/net/ipv4/conf/*/rp_filter; do echo 0 >$path; done`)
 		require.NoError(t, filter.CoverDevices("test"))
-		runScript(t, uncoveredScript)
+		datapathtest.RunScript(t, uncoveredScript)
 		renameLink(t, "tap0", "renamed")
-		runScript(t, "ip link set renamed up; ip link set guest up")
+		datapathtest.RunScript(t, "ip link set renamed up; ip link set guest up")
 		socket, err := net.ListenUDP("udp4", &net.UDPAddr{Port: 9})
 		require.NoError(t, err)
 		for _, mac := range []flowtable.MAC{{2, 5: 1}, {2, 5: 2}} {
@@ -194,59 +179,4 @@ func runWithRenamedDevice(t *testing.T, coveredScript, uncoveredScript string, c
 		}
 		checkSocket(socket)
 	})
-}
-
-func TestLongQueueIsDiscardedWhole(t *testing.T) {
-	runWithTAPHost(t, func(*testHost) {
-		device, err := netio.OpenTAP("tap0")
-		require.NoError(t, err)
-		defer device.Close()
-		require.NoError(t, netio.ActivateLink("tap0", "test", 1500))
-		runScript(t, "ip link set tap0 txqueuelen 4000; ip address add 192.0.2.1/24 dev tap0")
-		socket, err := net.Dial("udp4", "192.0.2.2:9")
-		require.NoError(t, err)
-		for range 3000 {
-			_, err = socket.Write([]byte("queued"))
-			require.NoError(t, err)
-		}
-		require.NoError(t, device.DiscardQueuedFrames())
-		length, err := device.Read(make([]byte, 100))
-		require.NoError(t, err)
-		require.Zero(t, length)
-	})
-}
-
-func TestUnderlayMTUIsUnknownWhileUnderlayIsDown(t *testing.T) {
-	runWithTAPHost(t, func(*testHost) {
-		runScript(t, "ip link add management type veth; ip link set management up; ip address add 198.51.100.1/24 dev management")
-		for _, script := range []string{"ip route add default dev management", "ip route delete default; ip address add 192.0.2.1/32 dev lo"} {
-			runScript(t, script)
-			_, err := new(netio.MTUTracker).GetUnderlayMTU(netip.MustParseAddr("192.0.2.1"), func() []netip.Addr {
-				return []netip.Addr{netip.MustParseAddr("192.0.2.2")}
-			})
-			require.Error(t, err, script)
-		}
-	})
-}
-
-func TestUnresolvedNeighborsDoNotFillSourceSockets(t *testing.T) {
-	runWithTAPHost(t, func(*testHost) {
-		runScript(t, "ip link add uplink up type veth peer name peer; ip link set peer up; ip address add 192.0.2.1/24 dev uplink")
-		socket, err := netio.OpenSendSocket(netip.MustParseAddrPort("192.0.2.1:272"))
-		require.NoError(t, err)
-		for index := range 60 * 100 {
-			require.NoError(t, socket.SendTo(make([]byte, 1200), netio.Address{IP: [4]byte{192, 0, 2, byte(2 + index%60)}, Port: 9}))
-		}
-	})
-}
-
-func TestPathFollowsIncreaseOfTheUnderlayMTU(t *testing.T) {
-	f := newFixture(t, 1)
-	host := f.hosts[0]
-	path := host.prober.GetPath(netio.NewAddress(f.hosts[1].binding.TunnelAddress))
-	testutil.WaitUntil(t, "the path has the host's MTU", func() bool { return path.GetMTU() == 1500 })
-	host.prober.Close()
-	host.config.UnderlayMTU = 9000
-	require.NoError(t, host.updateGuestMTU(host.table))
-	require.GreaterOrEqual(t, path.GetMTU(), 9000)
 }

@@ -1,9 +1,8 @@
-package datapath
+package tap
 
 import (
 	"errors"
 	"fmt"
-	"os"
 	"strconv"
 	"strings"
 
@@ -15,7 +14,7 @@ import (
 )
 
 const (
-	tapNamePrefix = "fp"
+	namePrefix = "fp"
 	// A device's alias names its owner: "fabric-switch cluster C host H", or "fabric-switch host H" in format 1.
 	// The package's postrm script finds the devices by aliasPrefix.
 	aliasPrefix        = "fabric-switch "
@@ -24,18 +23,18 @@ const (
 	maxConcurrentDeletionCount = 16
 )
 
-// getTAPName returns the name of a port's TAP device. A device name has room for ids below 2^52.
-func getTAPName(portID uint64) string {
-	return tapNamePrefix + strconv.FormatUint(portID, 16)
+// getDeviceName returns the name of a port's TAP device. A device name has room for ids below 2^52.
+func getDeviceName(portID uint64) string {
+	return namePrefix + strconv.FormatUint(portID, 16)
 }
 
-func parseTAPName(name string) (portID uint64, ok bool) {
-	portID, err := strconv.ParseUint(strings.TrimPrefix(name, tapNamePrefix), 16, 64)
-	return portID, err == nil && name == getTAPName(portID)
+func parseDeviceName(name string) (portID uint64, ok bool) {
+	portID, err := strconv.ParseUint(strings.TrimPrefix(name, namePrefix), 16, 64)
+	return portID, err == nil && name == getDeviceName(portID)
 }
 
-// HasTAPDevices reports whether a switch has created a device in this network namespace. It is true if the devices cannot be listed.
-func HasTAPDevices() bool {
+// HasDevices reports whether a switch has created a device in this network namespace. It is true if the devices cannot be listed.
+func HasDevices() bool {
 	aliases, err := netio.ListTAPAliases()
 	for _, alias := range aliases {
 		if strings.HasPrefix(alias, aliasPrefix) {
@@ -45,16 +44,19 @@ func HasTAPDevices() bool {
 	return err != nil
 }
 
-// A tapOpener opens and releases TAP devices. A device that it has opened belongs to this cluster, is covered
+// GetDeviceMTU returns the MTU of a device that an earlier process created, or 0.
+func GetDeviceMTU() int { return netio.GetTAPMTU(aliasPrefix) }
+
+// An opener opens and releases TAP devices. A device that it has opened belongs to this cluster, is covered
 // by the host filter, and keeps its carrier while systemd restarts the switch. It is not safe for concurrent use.
-type tapOpener struct {
+type opener struct {
 	config *Config
 	filter *netio.HostFilter
 	// inherited has the descriptors of the previous process that openDevice has not returned yet, by device name.
 	inherited map[string]*netio.TAP
 }
 
-func newTAPOpener(config *Config, storedFiles map[string]*os.File) (*tapOpener, error) {
+func newOpener(config *Config) (*opener, error) {
 	if err := unix.Access(netio.TAPControlPath, unix.R_OK|unix.W_OK); err != nil {
 		return nil, fmt.Errorf("TAP ports need access to %s: %w", netio.TAPControlPath, err)
 	}
@@ -62,15 +64,14 @@ func newTAPOpener(config *Config, storedFiles map[string]*os.File) (*tapOpener, 
 	if err != nil {
 		return nil, fmt.Errorf("isolating the host from TAP ports needs CAP_NET_ADMIN and the nftables of Linux 5.12: %w", err)
 	}
-	o := &tapOpener{config: config, filter: filter, inherited: make(map[string]*netio.TAP)}
-	o.inheritDevices(storedFiles)
+	o := &opener{config: config, filter: filter, inherited: make(map[string]*netio.TAP)}
+	o.inheritDevices()
 	if err := netio.RestoreLinkNames(); err != nil {
 		config.Logger.Error("cannot restore the name of a TAP device", "error", err)
 	}
 	err = o.deleteForeignDevices()
-	if err == nil && config.HasPrivilegedTunnelPort() {
-		reservation := NewSourcePortReservation(config.TunnelAddress, os.Geteuid())
-		err = errors.Join(filter.ReserveSourcePorts(reservation), reservation.Persist())
+	if err == nil && config.Reservation != nil {
+		err = errors.Join(filter.ReserveSourcePorts(*config.Reservation), config.Reservation.Persist())
 	}
 	if err != nil {
 		return nil, errors.Join(err, o.close())
@@ -79,7 +80,7 @@ func newTAPOpener(config *Config, storedFiles map[string]*os.File) (*tapOpener, 
 }
 
 // close leaves the descriptors in systemd's store.
-func (o *tapOpener) close() error {
+func (o *opener) close() error {
 	errs := []error{o.filter.Close()}
 	for _, device := range o.inherited {
 		errs = append(errs, device.Close())
@@ -87,8 +88,8 @@ func (o *tapOpener) close() error {
 	return errors.Join(errs...)
 }
 
-func (o *tapOpener) inheritDevices(storedFiles map[string]*os.File) {
-	for _, file := range storedFiles {
+func (o *opener) inheritDevices() {
+	for _, file := range o.config.StoredFiles {
 		device, err := netio.InheritTAP(file)
 		if err == nil {
 			o.inherited[file.Name()] = device
@@ -100,7 +101,7 @@ func (o *tapOpener) inheritDevices(storedFiles map[string]*os.File) {
 
 // deleteForeignDevices deletes the devices of other clusters, which disconnects their guests, because port ids restart in
 // each cluster. It must finish before the first table is stored, which would vouch for the devices of format 1.
-func (o *tapOpener) deleteForeignDevices() error {
+func (o *opener) deleteForeignDevices() error {
 	aliases, err := netio.ListTAPAliases()
 	if err != nil {
 		return err
@@ -127,25 +128,25 @@ func (o *tapOpener) deleteForeignDevices() error {
 	return group.Wait()
 }
 
-func (o *tapOpener) isForeign(alias string) bool {
+func (o *opener) isForeign(alias string) bool {
 	if strings.HasPrefix(alias, format1AliasPrefix) {
 		return !o.config.HasStoredTable
 	}
 	return strings.HasPrefix(alias, aliasPrefix) && !strings.HasPrefix(alias, o.getClusterAliasPrefix())
 }
 
-func (o *tapOpener) getClusterAliasPrefix() string {
+func (o *opener) getClusterAliasPrefix() string {
 	return fmt.Sprintf("%scluster %016x host ", aliasPrefix, o.config.ClusterID)
 }
 
 // listOwnPorts returns the ports for which an earlier process of the host left a device. orphanIDs are those whose
 // device has another host id of the cluster, as after the machine was retired and enrolled again.
-func (o *tapOpener) listOwnPorts(hostID uint64) (portIDs, orphanIDs []uint64, err error) {
+func (o *opener) listOwnPorts(hostID uint64) (portIDs, orphanIDs []uint64, err error) {
 	aliases, err := netio.ListTAPAliases()
 	host := strconv.FormatUint(hostID, 10)
 	for name, alias := range aliases {
 		isOwn := alias == o.getClusterAliasPrefix()+host || alias == format1AliasPrefix+host || o.inherited[name] != nil
-		if portID, ok := parseTAPName(name); ok && isOwn {
+		if portID, ok := parseDeviceName(name); ok && isOwn {
 			portIDs = append(portIDs, portID)
 		} else if ok && strings.HasPrefix(alias, o.getClusterAliasPrefix()) {
 			orphanIDs = append(orphanIDs, portID)
@@ -154,7 +155,7 @@ func (o *tapOpener) listOwnPorts(hostID uint64) (portIDs, orphanIDs []uint64, er
 	return portIDs, orphanIDs, err
 }
 
-func (o *tapOpener) attachDevice(name string) (*netio.TAP, error) {
+func (o *opener) attachDevice(name string) (*netio.TAP, error) {
 	if device := o.inherited[name]; device != nil {
 		delete(o.inherited, name)
 		return device, nil
@@ -163,7 +164,7 @@ func (o *tapOpener) attachDevice(name string) (*netio.TAP, error) {
 }
 
 // openDevice returns the named device, which it creates if necessary.
-func (o *tapOpener) openDevice(name string, hostID uint64, mtu int) (*netio.TAP, error) {
+func (o *opener) openDevice(name string, hostID uint64, mtu int) (*netio.TAP, error) {
 	device, err := o.attachDevice(name)
 	if err != nil {
 		return nil, err
@@ -178,7 +179,7 @@ func (o *tapOpener) openDevice(name string, hostID uint64, mtu int) (*netio.TAP,
 	return device, nil
 }
 
-func (o *tapOpener) configureDevice(name string, hostID uint64, mtu int) error {
+func (o *opener) configureDevice(name string, hostID uint64, mtu int) error {
 	alias, err := netio.GetLinkAlias(name)
 	if err != nil {
 		return err
@@ -194,7 +195,7 @@ func (o *tapOpener) configureDevice(name string, hostID uint64, mtu int) error {
 }
 
 // releaseDevice removes the named device from the host filter and from systemd's store. No frame may be written to it afterwards.
-func (o *tapOpener) releaseDevice(name string) {
+func (o *opener) releaseDevice(name string) {
 	if err := errors.Join(o.filter.RemoveDevice(name), daemon.RemoveStoredDescriptor(name)); err != nil {
 		o.config.Logger.Error("cannot release TAP device", "device", name, "error", err)
 	}

@@ -1,0 +1,116 @@
+package underlay
+
+import (
+	"errors"
+	"net"
+	"net/netip"
+	"runtime"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"norvale.example/fabric/internal/testutil"
+	"norvale.example/fabric/internal/vswitch/datapath/datapathtest"
+	"norvale.example/fabric/internal/vswitch/datapath/netio"
+	"norvale.example/fabric/internal/vswitch/datapath/packet"
+)
+
+func TestPersistReplacesOnlyDifferentRules(t *testing.T) {
+	datapathtest.RunInNamespace(t, func() {
+		persistPorts := func(lastPort uint16) string {
+			require.NoError(t, netio.PortReservation{Address: netip.MustParseAddr("192.0.2.1"), FirstPort: 272, LastPort: lastPort}.Persist())
+			return datapathtest.RunScript(t, "nft --handle list table inet fabric-switch-192.0.2.1")
+		}
+		require.Equal(t, persistPorts(273), persistPorts(273), "the table has a new handle")
+		require.Contains(t, persistPorts(279), "279")
+	})
+}
+
+func TestOtherUserCannotSendFromSourcePortsOfStoppedSwitch(t *testing.T) {
+	datapathtest.RunInNamespace(t, func() {
+		const switchUserID, otherUserID = 1001, 1002
+		datapathtest.RunScript(t, "echo 0 >/proc/sys/net/ipv4/ip_unprivileged_port_start")
+		require.NoError(t, NewSourcePortReservation(netip.MustParseAddrPort("127.0.0.2:6081"), switchUserID).Persist())
+		runtime.LockOSThread() // A socket belongs to the file system user of the thread that creates it.
+		defer runtime.UnlockOSThread()
+		for userID, expected := range map[int]error{0: nil, switchUserID: nil, otherUserID: unix.EPERM} {
+			require.NoError(t, unix.Setfsuid(userID))
+			socket, err := net.ListenUDP("udp4", &net.UDPAddr{IP: net.IP{127, 0, 0, 2}, Port: firstPrivilegedSourcePort})
+			require.NoError(t, errors.Join(err, unix.Setfsuid(0)))
+			_, err = socket.WriteToUDPAddrPort(nil, netip.MustParseAddrPort("127.0.0.2:9"))
+			assert.ErrorIs(t, err, expected, "userID=%d", userID)
+			require.NoError(t, socket.Close())
+		}
+	})
+}
+
+func TestUnderlayMTUIsUnknownWhileUnderlayIsDown(t *testing.T) {
+	datapathtest.RunInNamespace(t, func() {
+		datapathtest.RunScript(t, "ip link add management type veth; ip link set management up; ip address add 198.51.100.1/24 dev management")
+		for _, script := range []string{"ip route add default dev management", "ip route delete default; ip address add 192.0.2.1/32 dev lo"} {
+			datapathtest.RunScript(t, script)
+			_, err := new(netio.MTUTracker).GetUnderlayMTU(netip.MustParseAddr("192.0.2.1"), func() []netip.Addr {
+				return []netip.Addr{netip.MustParseAddr("192.0.2.2")}
+			})
+			require.Error(t, err, script)
+		}
+	})
+}
+
+func TestUnresolvedNeighborsDoNotFillSourceSockets(t *testing.T) {
+	datapathtest.RunInNamespace(t, func() {
+		datapathtest.RunScript(t, "ip link add uplink up type veth peer name peer; ip link set peer up; ip address add 192.0.2.1/24 dev uplink")
+		socket, err := netio.OpenSendSocket(netip.MustParseAddrPort("192.0.2.1:272"))
+		require.NoError(t, err)
+		for index := range 60 * 100 {
+			require.NoError(t, socket.SendTo(make([]byte, 1200), netio.Address{IP: [4]byte{192, 0, 2, byte(2 + index%60)}, Port: 9}))
+		}
+	})
+}
+
+func openUnderlay(t *testing.T, address string) *Underlay {
+	u, err := Open(Config{Address: netip.MustParseAddrPort(address), HasPrivilegedSourcePorts: true, WorkerCount: 1, MTU: 1500, Logger: testutil.NewLogger(t)})
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, u.Close()) })
+	require.NoError(t, u.InitializeMTU(0))
+	return u
+}
+
+func TestPathFollowsIncreaseOfTheUnderlayMTU(t *testing.T) {
+	datapathtest.RunInNamespace(t, func() {
+		u := openUnderlay(t, "127.0.0.1:6081")
+		path := u.Prober.GetPath(netio.Address{IP: [4]byte{127, 0, 0, 2}, Port: packet.GenevePort})
+		testutil.WaitUntil(t, "the path has the host's MTU", func() bool { return path.GetMTU() == 1500 })
+		u.Prober.Close()
+		u.config.MTU = 9000
+		require.NoError(t, u.UpdateMTU(nil))
+		require.GreaterOrEqual(t, path.GetMTU(), 9000)
+	})
+}
+
+func TestRefusedGSOMessageIsSentAsFragments(t *testing.T) {
+	datapathtest.RunInNamespace(t, func() {
+		require.NoError(t, netio.SetLinkMTU("lo", 1300))
+		address := netip.MustParseAddrPort("127.0.0.1:7000")
+		peer, err := net.ListenUDP("udp4", net.UDPAddrFromAddrPort(address))
+		require.NoError(t, err)
+		require.NoError(t, peer.SetReadDeadline(time.Now().Add(testutil.Timeout)))
+		sender := openUnderlay(t, "127.0.0.1:6081").NewSender(func(count int) { t.Fatalf("%d datagrams were refused", count) })
+		defer sender.Close()
+		lengths := []int{1400, 1400, 100}
+		for index, length := range lengths {
+			sender.ReserveWithTOS(0, netio.NewAddress(address), 0b10, length)[0] = byte(index)
+		}
+		sender.Flush()
+		for index, expected := range lengths {
+			datagram := make([]byte, 2000)
+			length, err := peer.Read(datagram)
+			require.NoError(t, err)
+			require.Equal(t, expected, length)
+			require.EqualValues(t, index, datagram[0])
+		}
+	})
+}

@@ -1,0 +1,99 @@
+// Package underlay owns a switch's attachment to the network between the hosts: its UDP sockets, the MTU of its link and of
+// the paths to its peers, and the devices on which tunnel packets may arrive. It does not depend on what the packets carry.
+package underlay
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"net/netip"
+	"os"
+	"slices"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"norvale.example/fabric/internal/platform/daemon"
+	"norvale.example/fabric/internal/vswitch/datapath/netio"
+	"norvale.example/fabric/internal/vswitch/datapath/pathmtu"
+)
+
+// Config configures an Underlay.
+type Config struct {
+	// Address receives the tunnel packets.
+	Address netip.AddrPort
+	// HolderPath, if set, is where daemon.RunHolder may keep the socket of Address open between two processes.
+	HolderPath string
+	// StoredSocket is the descriptor DescriptorName of systemd's store, or nil.
+	StoredSocket *os.File
+	// HasPrivilegedSourcePorts selects the source ports of IsPrivilegedPort. Otherwise they are ephemeral.
+	HasPrivilegedSourcePorts bool
+	// HasGuests means that real guests run on the host. Their packets must not pass for a peer's, and they run while the underlay is down.
+	HasGuests   bool
+	WorkerCount int
+	// MTU limits the packets between hosts. Zero means netio.MTUTracker.
+	MTU int
+	// Devices, if not empty, replaces the routes as the source of the devices that may carry tunnel packets.
+	Devices []string
+	Logger  *slog.Logger
+}
+
+// An Underlay is safe for concurrent use, except as its methods say.
+type Underlay struct {
+	// Worker i reads ReceiveSockets[i].
+	ReceiveSockets []*netio.Socket
+	Prober         *pathmtu.Prober
+
+	config        Config
+	sourceSockets []*netio.Socket
+	// filter is nil unless Config.HasGuests is set.
+	filter *deviceFilter
+	mtu    atomic.Int32
+	// Only InitializeMTU and UpdateMTU use mtuTracker.
+	mtuTracker netio.MTUTracker
+	// holder is nil unless a process at Config.HolderPath accepted a connection at the start.
+	holder *daemon.HolderClient
+	// stopHolderUpdates, if set, ends daemon.KeepDescriptorHeld, which owns holder.
+	stopHolderUpdates func()
+}
+
+// Open binds the sockets. The caller must then call InitializeMTU.
+func Open(config Config) (*Underlay, error) {
+	u := &Underlay{config: config}
+	u.Prober = pathmtu.NewProber(probeSender{u}, SourcePortCount)
+	for _, step := range []func() error{u.openReceiveSockets, u.openSourceSockets, u.createFilter} {
+		if err := step(); err != nil {
+			return nil, errors.Join(err, u.Close())
+		}
+	}
+	return u, nil
+}
+
+// FollowRoutes keeps AcceptsSource current, in group, until ctx ends.
+func (u *Underlay) FollowRoutes(ctx context.Context, group *errgroup.Group) {
+	if u.filter != nil {
+		u.filter.followRoutes(ctx, group)
+	}
+}
+
+// CheckHost returns an error while the host lacks Config.Address, or lets other users bind the source ports.
+func (u *Underlay) CheckHost() error {
+	_, err := netio.FindAddressLink(u.config.Address.Addr())
+	return cmp.Or(u.checkSourcePorts(), err)
+}
+
+// Close closes the sockets. No other call may be in progress.
+func (u *Underlay) Close() error {
+	u.Prober.Close()
+	var errs []error
+	if u.stopHolderUpdates != nil {
+		u.stopHolderUpdates()
+	} else if u.holder != nil {
+		errs = append(errs, u.holder.Close())
+	}
+	for _, socket := range slices.Concat(u.ReceiveSockets, u.sourceSockets) {
+		errs = append(errs, socket.Close())
+	}
+	return errors.Join(errs...)
+}
