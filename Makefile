@@ -6,29 +6,56 @@ SHELL_SCRIPTS := .ci/run scripts/* packaging/build-packages packaging/debian/p* 
 # The race detector makes these packages several times slower. It checks their concurrent use in the tests of the packages above them.
 SEQUENTIAL_PACKAGES := $(addprefix ./internal/,controller/compiler controller/intent lab/workload/profile vswitch/tablestore)
 
-.PHONY: build test test-unit test-system lint generate clean
+SYSTEM_TESTS := $(addprefix test-system-,$(notdir $(wildcard test/*)))
+# A job runs clusters with the product's real timeouts, which starve if a small machine runs two jobs.
+CPU_COUNT := $(shell nproc)
+JOB_COUNT ?= $(shell echo $$(($(CPU_COUNT) < 8 ? 1 : $(CPU_COUNT) / 2)))
+
+ifneq ($(filter lint test test-unit test-system,$(MAKECMDGOALS)),)
+MAKEFLAGS += --jobs=$(JOB_COUNT) --output-sync=target
+# The compiler and the linker yield to the tests of other jobs.
+export GOFLAGS := $(shell go env GOFLAGS) -toolexec=nice
+endif
+
+.PHONY: build test test-unit test-unit-race test-unit-sequential test-system $(SYSTEM_TESTS) download lint lint-go lint-shell generate clean
 
 build:
 	CGO_ENABLED=0 go build -trimpath -o bin/ ./cmd/...
 
 test: test-unit test-system
 
-# Several packages run a cluster per CPU, with the product's real timeouts. More than two packages at once starve those clusters.
-test-unit:
-	go test -timeout 20m $(SEQUENTIAL_PACKAGES)
-	go build -race ./...
-	go test -race -p 2 -timeout 20m $$(go list ./... | grep -vxF "$$(go list ./test/... $(SEQUENTIAL_PACKAGES))")
+test-unit: test-unit-race test-unit-sequential
 
-# Each package starts clusters of real processes, so the packages run one at a time.
-test-system:
-	go test -count 1 -p 1 -timeout 30m ./test/...
+test-unit-race: download
+	go build -race ./...
+	go test -race -p $$((($(CPU_COUNT) + 7) / 4)) -timeout 30m $(TEST_FLAGS) $$(go list ./... | grep -vxF "$$(go list ./test/... $(SEQUENTIAL_PACKAGES))")
+
+test-unit-sequential: download
+	nice go test -timeout 30m $(TEST_FLAGS) $(SEQUENTIAL_PACKAGES)
+
+test-system: $(SYSTEM_TESTS)
+
+# As root, each package has its own network namespace. test/schedules may download the modules of a release, and
+# creates a namespace for each of its clusters.
+ISOLATION_FLAGS = $(shell scripts/run-isolated true 2>/dev/null && echo -exec '$(CURDIR)/scripts/run-isolated')
+test-system-schedules: ISOLATION_FLAGS =
+$(SYSTEM_TESTS): test-system-%: download
+	go test -count 1 -timeout 30m $(ISOLATION_FLAGS) $(TEST_FLAGS) ./test/$*/...
+
+# A test in a network namespace cannot download the modules of the programs that it builds.
+download:
+	go mod download
+
+lint: lint-go lint-shell
 
 # The linter's cache holds absolute paths, so checkouts do not share it.
-lint: export GOLANGCI_LINT_CACHE := $(CURDIR)/.tools/cache
-lint: $(GOLANGCI_LINT)
-	go vet ./...
-	$(GOLANGCI_LINT) run --allow-parallel-runners
-	$(GOLANGCI_LINT) run --allow-parallel-runners --build-tags faultinject ./internal/platform/faultinject/... ./internal/platform/wallclock/...
+lint-go: export GOLANGCI_LINT_CACHE := $(CURDIR)/.tools/cache
+lint-go: $(GOLANGCI_LINT) download
+	nice go vet ./...
+	nice $(GOLANGCI_LINT) run --allow-parallel-runners
+	nice $(GOLANGCI_LINT) run --allow-parallel-runners --build-tags faultinject ./internal/platform/faultinject/... ./internal/platform/wallclock/...
+
+lint-shell:
 	shellcheck $(SHELL_SCRIPTS)
 
 $(GOLANGCI_LINT):

@@ -21,7 +21,7 @@ import (
 )
 
 // simulationTimeout is real time. A goroutine that waits for a mutex or a system call stops the virtual clock.
-const simulationTimeout = 5 * time.Minute
+const simulationTimeout = 10 * time.Minute
 
 var (
 	simulationSeed = flag.Uint64("simnet.seed", 1, "seed of the simulated network's delays and stalls")
@@ -61,13 +61,14 @@ func Simulate(t *testing.T, test func(*testing.T)) {
 func runInChildProcess(t *testing.T) {
 	t.Helper()
 	pattern := "^" + strings.ReplaceAll(regexp.QuoteMeta(t.Name()), "/", "$/^") + "$"
-	arguments := []string{"-test.run=" + pattern, "-test.cpu=1", "-test.v", "-test.timeout=" + simulationTimeout.String()}
+	// Virtual time does not depend on the CPU share, so the child yields to tests in real time.
+	arguments := []string{os.Args[0], "-test.run=" + pattern, "-test.cpu=1", "-test.v", "-test.timeout=" + simulationTimeout.String()}
 	flag.Visit(func(f *flag.Flag) {
 		if !strings.HasPrefix(f.Name, "test.") {
 			arguments = append(arguments, "-"+f.Name+"="+f.Value.String())
 		}
 	})
-	command := exec.CommandContext(t.Context(), os.Args[0], arguments...)
+	command := exec.CommandContext(t.Context(), "nice", arguments...)
 	command.Env = append(os.Environ(), "GORACE=atexit_sleep_ms=0 "+os.Getenv("GORACE"))
 	output, err := command.CombinedOutput()
 	switch {

@@ -8,4 +8,4 @@ During an upgrade, an idle leader that lost large packets did not resign.
 - **Cause:** The rank assumed that the link to the older follower was intact, and the prober counted the other follower's echoes of empty probes.
 - **Fix:** A leader assumes that link intact only while the older follower echoes its large probes.
 - **Cost:** None measured.
-- **Test:** None since 0.4.0, whose peers all monitor their links got the highest rank without the fix.
+- **Test:** None. Since 0.4.0 every peer monitors its links.
