@@ -108,6 +108,8 @@ type Criteria struct {
 	MaxPropagation Milliseconds `json:"max_propagation_ms,omitempty"`
 	// MaxWriteOutage bounds the time from the death of the leader until the next commit.
 	MaxWriteOutage Milliseconds `json:"max_write_outage_ms,omitempty"`
+	// MaxSilentWriteOutage does the same for its pause or partition.
+	MaxSilentWriteOutage Milliseconds `json:"max_silent_write_outage_ms,omitempty"`
 	// MaxQuorumRecovery bounds the time from the return of a quorum until the next commit.
 	MaxQuorumRecovery Milliseconds `json:"max_quorum_recovery_ms,omitempty"`
 	// MaxLatency bounds the enforcement latency of every change, and MaxApplyLatency that of Traffic.ApplyingTenant's replacements.

@@ -1,4 +1,4 @@
-// Package checker judges a recorded history against the five promises, and computes its figures.
+// Package checker evaluates a recorded history against the five promises, and computes its figures.
 //
 // It trusts only what the lab did and saw. Which switches a change affects comes from the reference
 // model, and which are reachable from the recorded faults. The instant of an action is known only to
@@ -89,6 +89,7 @@ func Check(h *history.History) *report.Report {
 	c := &checker{History: h, results: map[string]*result{}, report: &report.Report{
 		FormatVersion:      report.FormatVersion,
 		HostCount:          len(h.Workload.Topology.Hosts),
+		EmulatedHostCount:  len(h.Manifest.EmulatedHosts),
 		ReplicaCount:       h.Manifest.ReplicaCount,
 		ShardCount:         h.Manifest.ShardCount,
 		Duration:           h.Workload.Traffic.Duration,
@@ -101,24 +102,21 @@ func Check(h *history.History) *report.Report {
 	for _, name := range checkNames {
 		c.results[name] = &result{check: report.Check{Name: name, Status: report.StatusPassed}}
 	}
-	c.replayCommits()
+	runConcurrently(c.replayCommits, c.indexHosts)
 	c.inferPortIDs()
 	c.indexReplicas()
-	c.indexHosts()
 
-	c.checkCommits()
 	c.checkAppliedVersions()
 	c.checkCatchUp()
-	c.checkStoredTables()
-	changes := c.measureChanges()
-	var group sync.WaitGroup
-	for _, check := range []func(){
-		c.checkLinearizability, c.checkConflicts, c.checkEnforcementStatus, c.checkFinalTables, c.checkProbeVerdicts,
-		c.measureResyncs, c.measureResources, c.measureMemory, c.countElections, func() { c.checkPackets(changes) },
-	} {
-		group.Go(check)
-	}
-	group.Wait()
+	var changes changeTimes
+	runConcurrently(
+		c.checkCommits, c.checkStoredTables, c.checkLinearizability, c.checkConflicts, c.checkEnforcementStatus, c.checkFinalTables,
+		c.checkProbeVerdicts, c.measureResyncs, c.measureResources, c.measureMemory, c.countElections,
+		func() {
+			changes = c.measureChanges()
+			c.checkPackets(changes)
+		},
+	)
 	c.checkCompleteness()
 	c.checkCriteria(changes)
 
@@ -133,6 +131,19 @@ func Check(h *history.History) *report.Report {
 	}
 	c.report.Passed = c.report.Err() == nil
 	return c.report
+}
+
+func runConcurrently(tasks ...func()) {
+	var group sync.WaitGroup
+	for _, task := range tasks {
+		group.Go(task)
+	}
+	group.Wait()
+}
+
+// getRestartBound returns restartBound, or the workload's own bound if that is longer.
+func (c *checker) getRestartBound() time.Duration {
+	return c.scaleBound(max(restartBound, c.Workload.Criteria.MaxQuorumRecovery.Duration()))
 }
 
 func (c *checker) scaleBound(bound time.Duration) time.Duration {

@@ -3,9 +3,11 @@ package checker
 import (
 	"cmp"
 	"slices"
+	"sort"
 
 	"norvale.example/fabric/internal/lab/check/history"
 	"norvale.example/fabric/internal/lab/check/model"
+	"norvale.example/fabric/internal/lab/workload/parallel"
 )
 
 // A commit is a transaction that received a version. Its Interval runs from the start of the first attempt
@@ -13,10 +15,10 @@ import (
 type commit struct {
 	history.Interval
 	model.Effect
-	transaction   *history.Transaction
-	attempt       *history.Attempt // The first that returned the version.
-	affectedHosts []int
-	identities    []history.PortIdentity
+	transaction *history.Transaction
+	attempt     *history.Attempt // The first that returned the version.
+	propagation propagation      // Set by measureChanges.
+	identities  []history.PortIdentity
 }
 
 // A hostVersion is a version that a host has to apply.
@@ -90,7 +92,9 @@ func (c *checker) replayCommits() {
 		if commit.Effect, err = c.log.Apply(commit.Version, commit.transaction.Operations, commit.identities); err != nil {
 			result.addViolation("version %d is invalid after the versions before it: %v", commit.Version, err)
 		}
-		c.log.indexSpans(commit)
+		for _, network := range commit.Networks {
+			c.log.networkVersions[network] = append(c.log.networkVersions[network], commit.Version)
+		}
 		latestStart = max(latestStart, commit.Start)
 		saved = append(saved, observation{commit.End, commit.Version})
 		proposed = append(proposed, observation{latestStart, commit.Version})
@@ -99,20 +103,38 @@ func (c *checker) replayCommits() {
 		proposed = append(proposed, observation{commits.Start, commits.HighestVersion})
 	}
 	c.log.saved, c.log.proposed = newProgress(saved), newProgress(proposed)
+	c.log.indexDepartures()
 }
 
-// indexSpans sets commit.affectedHosts, and adds commit to networkVersions and departures.
-func (l *commitLog) indexSpans(commit *commit) {
-	commit.affectedHosts = commit.ListAffectedHosts()
-	for _, network := range commit.Networks {
-		l.networkVersions[network] = append(l.networkVersions[network], commit.Version)
-		span := network.ListSpan(commit.Version)
-		for _, host := range network.ListSpan(commit.Version - 1) {
-			if _, stays := slices.BinarySearch(span, host); !stays {
-				l.departures[network] = append(l.departures[network], hostVersion{host, commit.Version})
+func (l *commitLog) indexDepartures() {
+	type departure struct {
+		network *model.Network
+		host    int
+	}
+	byCommit := make([][]departure, len(l.commits))
+	parallel.Run(len(l.commits), func(index int) {
+		for _, network := range l.commits[index].Networks {
+			for _, host := range network.ListDepartures(l.commits[index].Version) {
+				byCommit[index] = append(byCommit[index], departure{network, host})
 			}
 		}
+	})
+	for index, departures := range byCommit {
+		for _, d := range departures {
+			l.departures[d.network] = append(l.departures[d.network], hostVersion{d.host, l.commits[index].Version})
+		}
 	}
+}
+
+// findAffectingVersion returns the highest version up to limit that affects host, or 0.
+func (l *commitLog) findAffectingVersion(host int, limit uint64) uint64 {
+	count := sort.Search(len(l.commits), func(index int) bool { return l.commits[index].Version > limit })
+	for _, commit := range slices.Backward(l.commits[:count]) {
+		if commit.AffectsHost(host) {
+			return commit.Version
+		}
+	}
+	return 0
 }
 
 // findCommit returns the commit that has version, or nil.

@@ -8,6 +8,7 @@ import (
 	"norvale.example/fabric/internal/lab/check/history"
 	"norvale.example/fabric/internal/lab/check/model"
 	"norvale.example/fabric/internal/lab/workload"
+	"norvale.example/fabric/internal/lab/workload/parallel"
 )
 
 func (c *checker) checkCommits() {
@@ -132,16 +133,20 @@ func (c *checker) checkMinorityRefusal() {
 // conflict names a rule that does conflict.
 func (c *checker) checkConflicts() {
 	result := c.results[CheckConflicts]
-	for _, commit := range c.log.commits {
+	parallel.Run(len(c.log.commits), func(index int) {
+		commit := c.log.commits[index]
 		for _, key := range commit.Keys {
-			if rule := c.log.FindRule(commit.Version, key.Tenant, key.Name); key.Kind == history.KindRule && rule != nil {
+			if key.Kind != history.KindRule {
+				continue
+			}
+			if rule := c.log.FindRule(commit.Version, key.Tenant, key.Name); rule != nil {
 				result.addChecked(1)
 				if conflicts := c.listConflicts(commit.Version, key.Tenant, rule); len(conflicts) > 0 {
 					result.addViolation("version %d holds rule %s/%s, which conflicts with %v", commit.Version, key.Tenant, key.Name, conflicts)
 				}
 			}
 		}
-	}
+	})
 	commitsByTenant := map[string][]*commit{}
 	for _, commit := range c.log.commits {
 		if event := c.getEvent(commit.transaction.EventIndex); event != nil && event.IsChange() {

@@ -7,6 +7,7 @@ import (
 	"norvale.example/fabric/internal/lab/check/history"
 	"norvale.example/fabric/internal/lab/check/report"
 	"norvale.example/fabric/internal/lab/workload"
+	"norvale.example/fabric/internal/lab/workload/parallel"
 )
 
 // checkCompleteness checks that the lab ran the workload, so that the other checks are not vacuous.
@@ -16,12 +17,16 @@ func (c *checker) checkCompleteness() {
 	for _, failure := range c.Failures {
 		result.addViolation("%s", failure.Message)
 	}
-	for _, applied := range c.Applied {
+	parallel.Run(len(c.Applied), func(index int) {
+		applied := c.Applied[index]
+		if !slices.ContainsFunc(c.hosts[applied.Host].outages, func(o outage) bool { return o.certain.Start <= applied.At && applied.At <= o.certain.End }) {
+			return
+		}
 		if highest := c.getHighestVersion(int(applied.Host), applied.At); applied.Version > highest && applied.Version <= c.log.proposed.getVersion(applied.At) {
 			result.addViolation("%s reported version %d at %v, although it could receive none above %d: a fault was ineffective",
 				c.getHostName(int(applied.Host)), applied.Version, applied.At, highest)
 		}
-	}
+	})
 	if len(c.Applied) == 0 {
 		result.markIncomplete("no switch reported a version")
 	}
@@ -33,6 +38,7 @@ func (c *checker) checkCompleteness() {
 // checkCriteria checks the workload's own criteria, except MaxPropagation.
 func (c *checker) checkCriteria(changes changeTimes) {
 	c.measureWriteOutages()
+	c.checkRecoveryBounds(changes)
 	c.measureApplies()
 	c.measureReplicaGrowth()
 	criteria, r, result := c.Workload.Criteria, c.report, c.results[CheckCriteria]
@@ -59,12 +65,14 @@ func (c *checker) checkCriteria(changes changeTimes) {
 	c.measurePhases(changes)
 
 	checkDuration("the write outage after a leader's death", r.MaxWriteOutage, criteria.MaxWriteOutage)
+	checkDuration("the write outage after a leader's pause or partition", r.MaxSilentWriteOutage, criteria.MaxSilentWriteOutage)
 	checkDuration("the write outage after a quorum's return", r.MaxQuorumRecovery, criteria.MaxQuorumRecovery)
 	checkDuration("the increase of the p99 latency during phases", r.PhaseLatencyIncrease, criteria.MaxPhaseLatencyIncrease)
 	checkDuration("the latency of the slowest change", r.Latency.Max, criteria.MaxLatency)
 	checkDuration("the latency of the slowest apply", r.ApplyLatency.Max, criteria.MaxApplyLatency)
 	checkCriterion(criteria.MaxReplicaGrowth > 0, r.ReplicaGrowth <= criteria.MaxReplicaGrowth,
 		"the growth of a replica in MiB", r.ReplicaGrowth, criteria.MaxReplicaGrowth)
+	checkCriterion(criteria.NoElections, r.ElectionCount == 0, "the number of elections", r.ElectionCount, 0)
 	checkCriterion(criteria.NoFailedChanges, r.FailedChangeCount == 0, "the number of failed changes", r.FailedChangeCount, 0)
 	checkCriterion(criteria.NoRefusedAttempts, r.RefusedAttemptCount == 0, "the number of refused attempts", r.RefusedAttemptCount, 0)
 	checkCriterion(criteria.NoProbeLoss, probeLossCount == 0, "the number of lost probe packets", probeLossCount, 0)
@@ -81,28 +89,15 @@ func countLosses(counts map[string]int) int {
 	return counts[outcomeNames[outcomeLost]] + counts[outcomeNames[outcomeLostToOverflow]] + counts[outcomeNames[outcomeLostToOverload]]
 }
 
-func (c *checker) measureWriteOutages() {
-	for _, o := range slices.Concat(c.replicas.outages...) {
-		if o.Condition == history.ConditionDown && o.WasLeader && !slices.ContainsFunc(c.replicas.certainLosses, o.possible.Overlaps) {
-			delay := o.End - o.Start + c.getCommitDelay(o.End)
-			c.report.MaxWriteOutage = max(c.report.MaxWriteOutage, workload.ToMilliseconds(delay))
-		}
-	}
-	for _, loss := range c.replicas.certainLosses {
-		// Nothing commits without a quorum, so the first version saved after it returns is a new one.
-		if saved := c.log.saved.getTime(c.log.saved.getVersion(loss.End) + 1); saved != never {
-			delay := min(saved-loss.End, c.getCommitDelay(loss.End))
-			c.report.MaxQuorumRecovery = max(c.report.MaxQuorumRecovery, workload.ToMilliseconds(delay))
-		}
-	}
-}
-
 // measurePhases compares the replicas' message rate and the p99 latency during traffic phases with
 // those of the rest of the run.
 func (c *checker) measurePhases(changes changeTimes) {
 	var phases []history.Interval
 	for _, phase := range c.Workload.Traffic.Phases {
 		phases = append(phases, history.Interval{Start: phase.Start.Duration(), End: phase.End.Duration()})
+	}
+	if len(phases) == 0 {
+		return
 	}
 	latencies, messageCounts, seconds := map[bool][]time.Duration{}, map[bool]float64{}, map[bool]float64{}
 	for _, change := range changes {

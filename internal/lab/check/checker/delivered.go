@@ -4,7 +4,7 @@ import (
 	"norvale.example/fabric/internal/lab/check/history"
 )
 
-// checkDelivery judges one delivered packet against the version that delivered it, against the versions
+// checkDelivery evaluates one delivered packet against the version that delivered it, against the versions
 // that its sender may have had, and against what had been reported before it was injected.
 func (p *packetChecker) checkDelivery(delivery *history.Delivery) {
 	host := int(delivery.Host)

@@ -2,23 +2,26 @@ package checker
 
 import (
 	"cmp"
+	"runtime"
 	"slices"
+	"sync"
 	"time"
 
 	"norvale.example/fabric/internal/lab/check/history"
 	"norvale.example/fabric/internal/lab/check/report"
 	"norvale.example/fabric/internal/lab/workload"
+	"norvale.example/fabric/internal/lab/workload/parallel"
 )
 
 // A hostHistory is everything known about one switch.
 type hostHistory struct {
-	outages []outage
-	reports []history.Applied // By time.
-	applied progress          // From reports.
-	// confirmed adds the API's answers to applied.
-	confirmed progress
-	// affectingVersions lists the versions that affect the host, in order.
-	affectingVersions []uint64
+	outages  []outage
+	reports  []history.Applied // By time.
+	applied  progress          // From reports.
+	answered progress          // From the API's answers.
+	// isEmulated means that the host has no data path. Only such a host has resyncs, which are ordered by their end.
+	isEmulated bool
+	resyncs    []history.Resync
 	// forwardingOutages are the intervals in which the switch may have been unable to forward.
 	forwardingOutages []history.Interval
 	// rejoins run from the end of an outage to the first report that shows the switch in sync again.
@@ -27,16 +30,16 @@ type hostHistory struct {
 
 func (c *checker) indexHosts() {
 	c.hosts = make([]hostHistory, len(c.Workload.Topology.Hosts))
-	for _, applied := range c.Applied {
-		c.hosts[applied.Host].reports = append(c.hosts[applied.Host].reports, applied)
+	c.indexReports()
+	for _, host := range c.Manifest.EmulatedHosts {
+		c.hosts[host].isEmulated = true
 	}
-	for _, commit := range c.log.commits {
-		for _, host := range commit.affectedHosts {
-			c.hosts[host].affectingVersions = append(c.hosts[host].affectingVersions, commit.Version)
-		}
+	for _, resync := range slices.SortedFunc(slices.Values(c.Resyncs), func(a, b history.Resync) int { return cmp.Compare(a.End, b.End) }) {
+		c.hosts[resync.Host].resyncs = append(c.hosts[resync.Host].resyncs, resync)
 	}
-	for host, outages := range c.listOutages(false, len(c.hosts)) {
-		h := &c.hosts[host]
+	outagesByHost := c.listOutages(false, len(c.hosts))
+	parallel.Run(len(c.hosts), func(host int) {
+		h, outages := &c.hosts[host], outagesByHost[host]
 		slices.SortStableFunc(h.reports, func(a, b history.Applied) int { return cmp.Compare(a.At, b.At) })
 		observations := make([]observation, len(h.reports))
 		for index, applied := range h.reports {
@@ -50,7 +53,39 @@ func (c *checker) indexHosts() {
 				h.forwardingOutages = append(h.forwardingOutages, o.possible)
 			}
 		}
+	})
+}
+
+// indexReports is a counting sort by host, in which each processor takes one part of the reports.
+func (c *checker) indexReports() {
+	parts := slices.Collect(slices.Chunk(c.Applied, len(c.Applied)/runtime.GOMAXPROCS(0)+1))
+	offsets := make([][]int, len(parts)) // By part and host.
+	parallel.Run(len(parts), func(part int) {
+		offsets[part] = make([]int, len(c.hosts))
+		for _, applied := range parts[part] {
+			offsets[part][applied.Host]++
+		}
+	})
+	sorted, end := make([]history.Applied, len(c.Applied)), 0
+	for host := range c.hosts {
+		start := end
+		for part := range parts {
+			offsets[part][host], end = end, end+offsets[part][host]
+		}
+		c.hosts[host].reports = sorted[start:end]
 	}
+	parallel.Run(len(parts), func(part int) {
+		for _, applied := range parts[part] {
+			sorted[offsets[part][applied.Host]] = applied
+			offsets[part][applied.Host]++
+		}
+	})
+	c.Applied = sorted
+}
+
+// getConfirmedVersion returns the highest version that the switch or the API had reported at the given time.
+func (h *hostHistory) getConfirmedVersion(at time.Duration) uint64 {
+	return max(h.applied.getVersion(at), h.answered.getVersion(at))
 }
 
 func (h *hostHistory) hasSlowDisk(interval history.Interval) bool {
@@ -60,8 +95,9 @@ func (h *hostHistory) hasSlowDisk(interval history.Interval) bool {
 
 // findReportTime returns the time of the first report from start on that satisfies predicate, or never.
 func (h *hostHistory) findReportTime(start time.Duration, predicate func(history.Applied) bool) time.Duration {
-	for _, applied := range h.reports {
-		if applied.At >= start && predicate(applied) {
+	index, _ := slices.BinarySearchFunc(h.reports, start, func(a history.Applied, at time.Duration) int { return cmp.Compare(a.At, at) })
+	for _, applied := range h.reports[index:] {
+		if predicate(applied) {
 			return applied.At
 		}
 	}
@@ -93,45 +129,45 @@ func (c *checker) getHighestVersion(host int, at time.Duration) uint64 {
 
 // getPossibleVersions returns the versions that host may have forwarded by during interval.
 func (c *checker) getPossibleVersions(host int, interval history.Interval) versionRange {
-	return versionRange{c.hosts[host].confirmed.getVersion(interval.Start), c.getHighestVersion(host, interval.End)}
+	return versionRange{c.hosts[host].getConfirmedVersion(interval.Start), c.getHighestVersion(host, interval.End)}
 }
 
 // checkCatchUp checks that after each outage the switch applies, within the bound, all versions that
 // affect it and were saved by then. It sets the hosts' rejoins.
 func (c *checker) checkCatchUp() {
 	result := c.results[CheckCatchUp]
+	var mutex sync.Mutex // Guards durations and the report.
 	var durations []time.Duration
-	for host := range c.hosts {
+	parallel.Run(len(c.hosts), func(host int) {
 		h := &c.hosts[host]
 		for _, o := range h.outages {
 			end := o.possible.End
 			if !o.blocksControl() || end == never {
 				continue
 			}
-			var required uint64
-			if count := countUpTo(h.affectingVersions, c.log.saved.getVersion(end)); count > 0 {
-				required = h.affectingVersions[count-1]
-			}
+			required := c.log.findAffectingVersion(host, c.log.saved.getVersion(end))
 			caughtUp := max(o.certain.End, h.applied.getTime(required))
 			if o.Condition == history.ConditionDown {
 				caughtUp = h.findReportTime(h.getFirstTableTime(&o), func(applied history.Applied) bool { return applied.Version >= required })
 			}
-			c.report.MaxFaultRemoval = max(c.report.MaxFaultRemoval, workload.ToMilliseconds(end-o.certain.End))
 			deadline := c.getDeadline(end, catchUpBound)
 			inSync := h.findReportTime(caughtUp, func(applied history.Applied) bool { return applied.Kind != history.AppliedRestored })
 			h.rejoins = append(h.rejoins, history.Interval{Start: end, End: min(inSync, deadline)})
 
 			limit := min(h.getUnreachableTime(end+1), c.Manifest.End)
+			mutex.Lock()
+			c.report.MaxFaultRemoval = max(c.report.MaxFaultRemoval, workload.ToMilliseconds(end-o.certain.End))
 			if caughtUp <= limit {
 				result.addChecked(1)
 				// The figure is an upper bound: it includes the time that the lab took to end the fault.
 				durations = append(durations, caughtUp-o.certain.End)
 			}
+			mutex.Unlock()
 			if min(caughtUp, limit) > deadline {
 				result.addViolation("%s was %s until %v, and had not applied version %d by %v", c.getHostName(host), o.Condition, end, required, deadline)
 			}
 		}
-	}
+	})
 	c.report.CatchUp = report.NewDistribution(durations)
 	c.report.MaxCatchUp = c.report.CatchUp.Max
 }

@@ -14,8 +14,8 @@ func (c *checker) measureApplies() {
 			continue
 		}
 		apply := commit{Interval: record.Interval, transaction: &history.Transaction{EventIndex: history.NoEvent}}
-		apply.Version, apply.affectedHosts = record.HighestVersion, record.ApplyHosts
-		latencies = append(latencies, max(c.checkPropagation(&apply).last, record.End)-record.Start)
+		apply.Version = record.HighestVersion
+		latencies = append(latencies, max(c.checkPropagation(&apply, record.ApplyHosts).last, record.End)-record.Start)
 	}
 	c.report.ApplyLatency = report.NewDistribution(latencies)
 }

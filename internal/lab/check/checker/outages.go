@@ -75,11 +75,16 @@ type replicaHistory struct {
 	// leaks are the intervals in which a replica was starting. Partitions may be ineffective then, because
 	// the lab can filter the new process's sockets only after it has opened them.
 	leaks []history.Interval
+	// transitions run from each start and each end of an outage until the switches must have moved.
+	transitions []history.Interval
 }
 
 func (c *checker) indexReplicas() {
 	c.replicas.outages = c.listOutages(true, c.Manifest.ReplicaCount)
 	for _, o := range slices.Concat(c.replicas.outages...) {
+		for _, at := range []time.Duration{o.possible.Start, o.certain.End} {
+			c.replicas.transitions = append(c.replicas.transitions, history.Interval{Start: at, End: at + revocationBound})
+		}
 		if o.Condition == history.ConditionDown {
 			c.replicas.leaks = append(c.replicas.leaks, history.Interval{Start: o.certain.End, End: o.possible.End + c.scaleBound(listenBound)})
 		}
@@ -91,7 +96,7 @@ func (c *checker) indexReplicas() {
 		interval := o.possible
 		if o.Condition == history.ConditionDown || o.Condition == history.ConditionDiskFull {
 			// The process needs time to start. A commit shows that a quorum is serving again.
-			interval.End += min(c.getCommitDelay(interval.End), c.scaleBound(restartBound))
+			interval.End += min(c.getCommitDelay(interval.End), c.getRestartBound())
 		}
 		return interval, o.Condition != history.ConditionClockOffset, o.hasDamagedDisk()
 	})

@@ -21,10 +21,13 @@ const (
 	outcomeLostToOverflow // It was allowed, but the kernel dropped packets on one of its sockets.
 	outcomeLostToOverload // It was allowed, but one of its switches dropped packets from a full queue.
 	outcomeLost           // It was allowed, and nothing explains its loss.
+	outcomeToEmulatedHost // It was allowed, but its destination had moved to a host without a data path.
 	outcomeCount
 )
 
-var outcomeNames = [outcomeCount]string{"denied", "delivered", "lost_to_fault", "lost_to_socket_overflow", "lost_to_overload", "lost"}
+var outcomeNames = [outcomeCount]string{
+	"denied", "delivered", "lost_to_fault", "lost_to_socket_overflow", "lost_to_overload", "lost", "to_emulated_host",
+}
 
 // A connectionKey identifies one direction of a connection.
 type connectionKey struct {
@@ -52,7 +55,7 @@ type packetChecker struct {
 	maxTransit time.Duration
 }
 
-// checkPackets judges every delivered and every undelivered packet.
+// checkPackets evaluates every delivered and every undelivered packet.
 func (c *checker) checkPackets(changes changeTimes) {
 	p := &packetChecker{checker: c, outcomes: make([]packetOutcome, len(c.Injections)), overflows: map[int][]*overflow{}}
 	for index := range c.Flows {
@@ -70,8 +73,8 @@ func (c *checker) checkPackets(changes changeTimes) {
 	p.indexEnforcedVersions()
 	p.measureTransit()
 
-	runInParallel(len(c.Deliveries), func(index int) { p.checkDelivery(&c.Deliveries[index]) })
-	runInParallel(len(c.Injections), func(index int) {
+	parallel.Run(len(c.Deliveries), func(index int) { p.checkDelivery(&c.Deliveries[index]) })
+	parallel.Run(len(c.Injections), func(index int) {
 		if p.outcomes[index] != outcomeDelivered {
 			p.outcomes[index] = p.classifyLoss(c.Injections[index])
 		}
@@ -83,13 +86,6 @@ func (c *checker) checkPackets(changes changeTimes) {
 	p.countPackets()
 	p.checkOverflowShare()
 	p.measureConfirmations(changes)
-}
-
-func runInParallel(count int, process func(index int)) {
-	_ = parallel.ForEach(count, func(index int) error {
-		process(index)
-		return nil
-	})
 }
 
 func (p *packetChecker) indexDeliveries() {

@@ -26,7 +26,8 @@ func (c *checker) measureResources() {
 	for _, usage := range c.Usages {
 		t := totals[node{usage.Role, usage.Node}]
 		t.seconds += (usage.End - usage.Start).Seconds()
-		t.CPUTime += usage.CPUTime
+		t.CPUTime, t.UserTime, t.SystemTime = t.CPUTime+usage.CPUTime, t.UserTime+usage.UserTime, t.SystemTime+usage.SystemTime
+		t.RunDelay, t.DiskWriteBytes, t.NetworkBytes = t.RunDelay+usage.RunDelay, t.DiskWriteBytes+usage.DiskWriteBytes, t.NetworkBytes+usage.NetworkBytes
 		t.PeakRSS, t.PSS, t.ThreadCount = max(t.PeakRSS, usage.PeakRSS), max(t.PSS, usage.PSS), max(t.ThreadCount, usage.ThreadCount)
 		totals[node{usage.Role, usage.Node}] = t
 	}
@@ -37,6 +38,11 @@ func (c *checker) measureResources() {
 		if t.seconds > 0 {
 			cores := t.CPUTime.Seconds() / t.seconds
 			r.TotalCores, r.MaxCores = r.TotalCores+cores, max(r.MaxCores, cores)
+			r.UserCores += t.UserTime.Seconds() / t.seconds
+			r.SystemCores += t.SystemTime.Seconds() / t.seconds
+			r.WaitingThreads += t.RunDelay.Seconds() / t.seconds
+			r.DiskWriteRate += float64(t.DiskWriteBytes) / bytesPerMebibyte / t.seconds
+			r.NetworkRate += float64(t.NetworkBytes) / bytesPerMebibyte / t.seconds
 		}
 		r.MaxPeakRSS = max(r.MaxPeakRSS, float64(t.PeakRSS)/bytesPerMebibyte)
 		r.MeanPSS += (float64(t.PSS)/bytesPerMebibyte - r.MeanPSS) / float64(r.NodeCount)
@@ -61,7 +67,7 @@ func (c *checker) measureResources() {
 // measureMemory merges the shards' memory samples.
 func (c *checker) measureMemory() {
 	c.report.Memory = map[string][]report.MemorySample{}
-	for _, role := range []string{history.RoleReplica, history.RoleSwitch} {
+	for _, role := range []string{history.RoleReplica, history.RoleSwitch, history.RoleEmulator} {
 		totals := map[time.Duration]history.Memory{}
 		for _, sample := range c.Memory {
 			if total := totals[sample.Elapsed]; sample.Role == role && sample.NodeCount > 0 {

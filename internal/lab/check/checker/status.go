@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"norvale.example/fabric/internal/lab/check/history"
+	"norvale.example/fabric/internal/lab/workload/parallel"
 )
 
 // A versionAnswer is an API reply that gives one host's applied version.
@@ -16,7 +17,7 @@ type versionAnswer struct {
 
 // checkAppliedVersions checks that a switch's version never decreases, in its own reports or in the
 // API's answers, and that the API never reports a version that the switch lacks. It sets the hosts'
-// confirmed progress.
+// answered progress.
 func (c *checker) checkAppliedVersions() {
 	answers := make([][]versionAnswer, len(c.hosts))
 	addAnswers := func(interval history.Interval, replica int, versions []history.HostVersion) {
@@ -34,7 +35,7 @@ func (c *checker) checkAppliedVersions() {
 	}
 
 	result := c.results[CheckAppliedVersions]
-	for host := range c.hosts {
+	parallel.Run(len(c.hosts), func(host int) {
 		c.checkReportOrder(host)
 		observations := make([]observation, len(answers[host]))
 		for index, answer := range answers[host] {
@@ -49,8 +50,8 @@ func (c *checker) checkAppliedVersions() {
 				result.addViolation("replica %d reported version %d for %s at %v, before the switch had it", answer.replica, answer.version, c.getHostName(host), answer.End)
 			}
 		}
-		c.hosts[host].confirmed = newProgress(slices.Concat(answered, c.hosts[host].applied))
-	}
+		c.hosts[host].answered = answered
+	})
 }
 
 // checkReportOrder compares each report of host with those that were certainly sent before it.
@@ -58,7 +59,11 @@ func (c *checker) checkAppliedVersions() {
 func (c *checker) checkReportOrder(host int) {
 	h, result := &c.hosts[host], c.results[CheckAppliedVersions]
 	result.addChecked(len(h.reports))
+	var highest uint64
 	for _, applied := range h.reports {
+		if highest = max(highest, applied.Version); applied.Version == highest {
+			continue
+		}
 		before := applied.At - c.scaleBound(transitBound)
 		for index := range h.outages {
 			if o := &h.outages[index]; o.Condition == history.ConditionDown && o.certain.End < applied.At {
@@ -85,27 +90,30 @@ func (c *checker) mayHaveApplied(v hostVersion, at time.Duration) bool {
 // older state of the version's networks. Those include switches that left a span and do not know it yet.
 func (c *checker) checkEnforcementStatus() {
 	result := c.results[CheckEnforcementStatus]
-	for index := range c.Enforcements {
+	parallel.Run(len(c.Enforcements), func(index int) {
 		answer := &c.Enforcements[index]
 		commit := c.log.findCommit(answer.Version)
 		if commit == nil {
-			continue // A version from before the first recorded transaction.
+			return // A version from before the first recorded transaction.
 		}
 		result.addChecked(1)
 		if answer.Enforced != (len(answer.Pending) == 0) {
 			result.addViolation("replica %d answered enforced=%t with %d pending hosts for version %d", answer.Replica, answer.Enforced, len(answer.Pending), answer.Version)
 		}
+		isListed := make(map[int]bool, len(answer.Pending))
+		for _, pending := range answer.Pending {
+			isListed[pending.Host] = true
+		}
 		for _, v := range c.listRequiredVersions(commit) {
-			if (answer.Host != nil && *answer.Host != v.host) || (c.mayHaveApplied(v, answer.End) && c.mayHaveStored(v, answer.End)) {
+			if isListed[v.host] || (answer.Host != nil && *answer.Host != v.host) || (c.mayHaveApplied(v, answer.End) && c.mayHaveStored(v, answer.End)) {
 				continue
 			}
-			isListed := slices.ContainsFunc(answer.Pending, func(pending history.HostVersion) bool { return pending.Host == v.host })
-			if !isListed && !c.log.GetHostState(c.log.proposed.getVersion(answer.End), v.host).Decommissioned {
+			if !c.log.GetHostState(c.log.proposed.getVersion(answer.End), v.host).Decommissioned {
 				result.addViolation("replica %d did not list %s as pending for version %d at %v, although it lacked version %d",
 					answer.Replica, c.getHostName(v.host), answer.Version, answer.End, v.version)
 			}
 		}
-	}
+	})
 }
 
 // mayHaveStored is false if the host's disk was full from before the version was proposed until the given time.
@@ -118,7 +126,7 @@ func (c *checker) mayHaveStored(v hostVersion, at time.Duration) bool {
 // listRequiredVersions returns what the switches must have applied for commit to be enforced.
 func (c *checker) listRequiredVersions(commit *commit) []hostVersion {
 	var required []hostVersion
-	for _, host := range commit.affectedHosts {
+	for _, host := range commit.ListAffectedHosts() {
 		required = append(required, hostVersion{host, commit.Version})
 	}
 	for _, network := range commit.Networks {

@@ -5,6 +5,7 @@ import (
 
 	"norvale.example/fabric/internal/lab/check/history"
 	"norvale.example/fabric/internal/lab/check/model"
+	"norvale.example/fabric/internal/lab/workload/parallel"
 )
 
 // checkStoredTables checks that a switch with a working disk stores each version before it forwards by it.
@@ -12,10 +13,13 @@ func (c *checker) checkStoredTables() {
 	result := c.results[CheckStoredTables]
 	result.addChecked(len(c.Applied))
 	for _, applied := range c.Applied {
+		if !applied.IsVolatile {
+			continue
+		}
 		// A store is retried only periodically after the disk has recovered.
 		recent := history.Interval{Start: applied.At - c.scaleBound(catchUpBound), End: applied.At}
-		isExcused := func(o outage) bool { return o.Condition == history.ConditionDiskFull && o.possible.Overlaps(recent) }
-		if applied.IsVolatile && !slices.ContainsFunc(c.hosts[applied.Host].outages, isExcused) {
+		isExempt := func(o outage) bool { return o.Condition == history.ConditionDiskFull && o.possible.Overlaps(recent) }
+		if !slices.ContainsFunc(c.hosts[applied.Host].outages, isExempt) {
 			result.addViolation("%s applied version %d at %v without storing it", c.getHostName(int(applied.Host)), applied.Version, applied.At)
 		}
 	}
@@ -25,10 +29,12 @@ func (c *checker) checkStoredTables() {
 // state from scratch.
 func (c *checker) checkFinalTables() {
 	expected := make([][]history.SegmentSummary, len(c.hosts))
-	for _, network := range c.log.ListNetworks(model.Latest) {
-		summary := c.log.BuildSegment(model.Latest, network).Summarize()
+	networks := c.log.ListNetworks(model.Latest)
+	summaries := make([]history.SegmentSummary, len(networks))
+	parallel.Run(len(networks), func(index int) { summaries[index] = c.log.BuildSegment(model.Latest, networks[index]).Summarize() })
+	for index, network := range networks {
 		for _, host := range network.ListSpan(model.Latest) {
-			expected[host] = append(expected[host], summary)
+			expected[host] = append(expected[host], summaries[index])
 		}
 	}
 	tables := make([]*history.Table, len(c.hosts))

@@ -35,7 +35,7 @@ func (p *packetChecker) measureTransit() {
 func (p *packetChecker) classifyLoss(injection history.Injection) packetOutcome {
 	transit := history.Interval{Start: injection.At - p.ClockError, End: injection.At + p.ClockError + p.maxTransit}
 	sender := int(p.Flows[injection.Flow].Host)
-	version := p.hosts[sender].confirmed.getVersion(transit.Start)
+	version := p.hosts[sender].getConfirmedVersion(transit.Start)
 	found, exists := p.findPath(version, injection.Flow)
 	if !exists || found.sourceHost != sender || found.source == found.destination {
 		return outcomeDenied
@@ -59,6 +59,8 @@ func (p *packetChecker) classifyLoss(injection history.Injection) packetOutcome 
 		return p.log.containsVersion(p.getPossibleVersions(host, transit), found.getNetworks(), isDropped)
 	}):
 		return outcomeDenied
+	case p.hosts[found.destinationHost].isEmulated:
+		return outcomeToEmulatedHost
 	case slices.ContainsFunc(hosts, func(host int) bool { return p.hasForwardingOutage(host, transit) }):
 		return outcomeLostToFault
 	case p.attributeToOverflow(transit, sender, found.destinationHost):

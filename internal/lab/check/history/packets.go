@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 )
 
@@ -217,14 +216,23 @@ func (d *packetDecoder) readDelivery() Delivery {
 	return delivery
 }
 
+// reserve is slices.Grow, except that it does not write to the added capacity, which then takes no memory until it is used.
+func reserve[T any](values []T, count int) []T {
+	if cap(values)-len(values) >= count {
+		return values
+	}
+	return append(make([]T, 0, 2*len(values)+count), values...)
+}
+
 // addPackets appends one shard's packet file to h, and converts its flow indexes to indexes in h.Flows.
 func (h *History) addPackets(data []byte, origin time.Duration) error {
 	d := packetDecoder{data: data, lastTime: -origin}
 	firstFlow := len(h.Flows)
 	// Growing these slices would take longer than decoding.
-	const typicalBytesPerPacket = 24
-	h.Injections = slices.Grow(h.Injections, len(data)/typicalBytesPerPacket)
-	h.Deliveries = slices.Grow(h.Deliveries, len(data)/typicalBytesPerPacket)
+	const typicalBytesPerPacket, minBytesPerReport = 24, 6
+	h.Injections = reserve(h.Injections, len(data)/typicalBytesPerPacket)
+	h.Deliveries = reserve(h.Deliveries, len(data)/typicalBytesPerPacket)
+	h.Applied = reserve(h.Applied, len(data)/minBytesPerReport)
 	for len(d.data) > 0 {
 		switch tag := d.readValue(); tag {
 		case tagFlow:

@@ -16,7 +16,7 @@ import (
 )
 
 // FormatVersion is the version of all files of a history directory.
-const FormatVersion = 1
+const FormatVersion = 2
 
 // A Manifest describes one shard's history. It is written last, so it also marks the history as complete.
 type Manifest struct {

@@ -39,6 +39,14 @@ type Match struct {
 
 // ParseRule returns the canonical form of rule.
 func ParseRule(rule client.Rule) (*Rule, error) {
+	match, err := parseMatch(rule)
+	if err != nil {
+		return nil, err
+	}
+	return &Rule{Rule: rule, Match: match}, nil
+}
+
+func parseMatch(rule client.Rule) (Match, error) {
 	match := Match{
 		IsIngress:   strings.EqualFold(rule.Direction, client.DirectionIngress),
 		IsAllow:     strings.EqualFold(rule.Action, client.ActionAllow),
@@ -58,11 +66,11 @@ func ParseRule(rule client.Rule) (*Rule, error) {
 	if rule.RemoteCIDR != "" {
 		prefix, err := netip.ParsePrefix(rule.RemoteCIDR)
 		if err != nil {
-			return nil, fmt.Errorf("rule %q: remote_cidr: %w", rule.Name, err)
+			return match, fmt.Errorf("rule %q: remote_cidr: %w", rule.Name, err)
 		}
 		match.RemoteCIDR = prefix.Masked()
 	}
-	return &Rule{Rule: rule, Match: match}, nil
+	return match, nil
 }
 
 // IsAllowed reports whether version allows source to open a connection to destination: both exist,

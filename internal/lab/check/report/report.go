@@ -22,15 +22,16 @@ type milliseconds = workload.Milliseconds
 
 // A Report holds the verdicts and the figures of one run. The figures count only if Passed is set.
 type Report struct {
-	FormatVersion   int          `json:"format_version"`
-	Passed          bool         `json:"passed"`
-	ViolationCount  int          `json:"violation_count"`
-	HostCount       int          `json:"host_count"`
-	ReplicaCount    int          `json:"replica_count"`
-	ShardCount      int          `json:"shard_count"`
-	Duration        milliseconds `json:"duration_ms"`
-	TimeBoundFactor float64      `json:"time_bound_factor"`
-	CPUStealShare   float64      `json:"cpu_steal_share"` // On the machine with the most.
+	FormatVersion     int          `json:"format_version"`
+	Passed            bool         `json:"passed"`
+	ViolationCount    int          `json:"violation_count"`
+	HostCount         int          `json:"host_count"`
+	EmulatedHostCount int          `json:"emulated_host_count"` // Of HostCount.
+	ReplicaCount      int          `json:"replica_count"`
+	ShardCount        int          `json:"shard_count"`
+	Duration          milliseconds `json:"duration_ms"`
+	TimeBoundFactor   float64      `json:"time_bound_factor"`
+	CPUStealShare     float64      `json:"cpu_steal_share"` // On the machine with the most.
 	// ClockError bounds the error of each enforcement latency in a sharded run.
 	ClockError milliseconds `json:"clock_error_ms"`
 	// Settings holds the conditions of the run, among them each setting of a daemon that differs from the package's.
@@ -44,6 +45,10 @@ type Report struct {
 	MaxWriteOutage      milliseconds `json:"max_write_outage_ms"`    // From a leader's death to the next commit.
 	MaxQuorumRecovery   milliseconds `json:"max_quorum_recovery_ms"` // From a quorum's return to the next commit.
 	ElectionCount       uint64       `json:"election_count"`         // The increase of the Raft term.
+	// MaxSilentWriteOutage runs from a leader's pause or partition to the next commit.
+	MaxSilentWriteOutage milliseconds `json:"max_silent_write_outage_ms"`
+	// StatusReadsByPath omits the replicas that had a fault or no leader.
+	StatusReadsByPath map[string]Distribution `json:"status_read_ms_by_path,omitempty"`
 	// These compare the time during traffic phases with the rest of the run.
 	PhaseLatencyIncrease milliseconds `json:"phase_p99_increase_ms,omitempty"`
 	PhaseMessageRatio    float64      `json:"phase_switch_message_ratio,omitempty"`
@@ -75,6 +80,10 @@ type Changes struct {
 	Latency        Distribution            `json:"enforcement_latency_ms"`
 	LatencyByLabel map[string]Distribution `json:"enforcement_latency_ms_by_label"`
 	LatencyBySpan  map[string]Distribution `json:"enforcement_latency_ms_by_span"`
+	// Spans divides the latency of each span class into phases. PeakSpans has only the changes of the workload's peak.
+	Spans                map[string]SpanClass `json:"span_classes"`
+	PeakSpans            map[string]SpanClass `json:"peak_span_classes,omitempty"`
+	MaxLatencyWithQuorum milliseconds         `json:"max_latency_with_quorum_ms"`
 	// AnswerLatency runs from at_ms until the API says "enforced", for the changes that await no switch with a fault.
 	AnswerLatency        Distribution            `json:"enforced_answer_ms"`
 	AnswerLatencyByLabel map[string]Distribution `json:"enforced_answer_ms_by_label"`
@@ -105,6 +114,17 @@ type Rejoins struct {
 	ResyncByteCount  uint64 `json:"resync_byte_count"`
 	// TrueDifferenceEntryCount is the number of entries that the resyncs added, changed or removed in the model.
 	TrueDifferenceEntryCount int `json:"true_difference_entry_count"`
+
+	// The remaining figures cover only emulated hosts.
+
+	// MaxResyncRatio is the highest ratio of a resync's bytes above 64 KiB to those of its true difference.
+	MaxResyncRatio float64 `json:"max_resync_ratio"`
+	HandshakeCount int     `json:"handshake_count"`
+	// MaxHostHandshakeCount is the most that a host completed between two of its own faults.
+	MaxHostHandshakeCount int `json:"max_host_handshake_count"`
+	// MaxFaultResyncCount is the most resyncs of one switch after a fault of its replica, and UnrelatedResyncCount the total of all other switches.
+	MaxFaultResyncCount  int `json:"max_fault_resync_count"`
+	UnrelatedResyncCount int `json:"unrelated_resync_count"`
 }
 
 // Packets are the figures of the traffic.
@@ -142,6 +162,12 @@ type Resources struct {
 	MaxPeakRSS     float64 `json:"max_peak_rss_mib"`
 	MeanPSS        float64 `json:"mean_pss_mib"`
 	MaxThreadCount int     `json:"max_thread_count"`
+
+	UserCores      float64 `json:"user_cores"`
+	SystemCores    float64 `json:"system_cores"`
+	WaitingThreads float64 `json:"waiting_threads"` // The mean number that were runnable without a CPU.
+	DiskWriteRate  float64 `json:"disk_write_mib_per_second"`
+	NetworkRate    float64 `json:"network_mib_per_second"`
 }
 
 // A MemorySample is the resident memory of the running daemons of one role.

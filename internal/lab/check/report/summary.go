@@ -33,10 +33,16 @@ func (r *Report) WriteSummary(output io.Writer) {
 	writeDistributions(table, "  answer ", r.AnswerLatencyByLabel)
 	writeDistributions(table, "", map[string]Distribution{"enforcement with rejoining switches": r.LatencyWithRejoins, "catch-up": r.CatchUp})
 
-	fmt.Fprintln(table, "\nROLE\tNODES\tTOTAL CORES\tMAX RSS (MiB)\tMEAN PSS (MiB)")
+	writeDistributions(table, "GET ", r.StatusReadsByPath)
+	writeSpans(table, "SPAN", r.Spans)
+	writeSpans(table, "SPAN AT PEAK", r.PeakSpans)
+
+	fmt.Fprintln(table, "\nROLE\tNODES\tTOTAL CORES\tMAX RSS (MiB)\tMEAN PSS (MiB)\tUSER\tKERNEL\tWAITING\tDISK (MiB/s)\tNETWORK (MiB/s)")
 	for _, role := range slices.Sorted(maps.Keys(r.Resources)) {
 		resources := r.Resources[role]
-		fmt.Fprintf(table, "%s\t%d\t%.2f\t%.1f\t%.1f\n", role, resources.NodeCount, resources.TotalCores, resources.MaxPeakRSS, resources.MeanPSS)
+		fmt.Fprintf(table, "%s\t%d\t%.2f\t%.1f\t%.1f\t%.2f\t%.2f\t%.2f\t%.1f\t%.1f\n",
+			role, resources.NodeCount, resources.TotalCores, resources.MaxPeakRSS, resources.MeanPSS,
+			resources.UserCores, resources.SystemCores, resources.WaitingThreads, resources.DiskWriteRate, resources.NetworkRate)
 	}
 
 	for _, role := range slices.Sorted(maps.Keys(r.Memory)) {
@@ -62,6 +68,9 @@ func (r *Report) WriteSummary(output io.Writer) {
 	}
 
 	fmt.Fprintf(table, "\nhosts: %d, with %d installed entries; CPU steal: %.1f%%\n", r.HostCount, r.InstalledEntryCount, 100*r.CPUStealShare)
+	if r.EmulatedHostCount > 0 {
+		fmt.Fprintf(table, "emulated hosts: %d, with %d handshakes (at most %d of one)\n", r.EmulatedHostCount, r.HandshakeCount, r.MaxHostHandshakeCount)
+	}
 	if r.ShardCount > 1 {
 		fmt.Fprintf(table, "clock error (ms): %.2f\n", r.ClockError)
 	}

@@ -1,12 +1,10 @@
 // Package changes is the lab's API client. It loads the topology, replays the changes open loop,
-// queries the API about them, and records every call with its result. It judges nothing.
+// queries the API about them, and records every call with its result. It evaluates nothing.
 package changes
 
 import (
 	"context"
-	"fmt"
 	"net/http"
-	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -21,11 +19,8 @@ import (
 	"norvale.example/fabric/internal/lab/workload/parallel"
 )
 
-const (
-	operationsPerLoadTransaction = 2000
-	// maxConcurrentReads bounds the bulk reads before and after the measured period.
-	maxConcurrentReads = 24
-)
+// maxConcurrentReads bounds the bulk reads before and after the measured period.
+const maxConcurrentReads = 24
 
 // Config describes a Driver.
 type Config struct {
@@ -50,6 +45,7 @@ type Driver struct {
 	queues       *queuePool
 	hostIndexes  map[string]int
 	noisyTenants []*noisyTenant
+	tokens       map[string]*tenantToken // By tenant. Nil without Config.UsesTenantTokens.
 	// steps is parallel to Plan.Steps.
 	steps []stepState
 
@@ -71,6 +67,9 @@ func NewDriver(config Config) (*Driver, error) {
 	driver := &Driver{config: config, transport: transport, replicas: replicas, hostIndexes: config.Plan.Workload.Topology.IndexHosts()}
 	if err := driver.prepareSteps(); err != nil {
 		return nil, err
+	}
+	if config.UsesTenantTokens {
+		driver.assignTokens()
 	}
 	driver.queues, err = newQueuePool(driver)
 	if err != nil {
@@ -108,26 +107,6 @@ func (driver *Driver) GetLastVersion() uint64 {
 
 // GetFinishedCount returns the number of changes that have a result.
 func (driver *Driver) GetFinishedCount() int { return int(driver.finishedCount.Load()) }
-
-// LoadTopology commits the topology and reads the identities of its ports.
-func (driver *Driver) LoadTopology(ctx context.Context) error {
-	creationVersions := map[portName]uint64{}
-	for operations := range slices.Chunk(driver.config.Plan.Workload.Topology.ListOperations(), operationsPerLoadTransaction) {
-		version, err := driver.commitRequired(ctx, history.NoEvent, operations)
-		if err != nil {
-			return fmt.Errorf("load topology: %w", err)
-		}
-		for _, operation := range operations {
-			if operation.Type == client.OperationPortCreate {
-				creationVersions[portName{operation.Tenant, operation.Port.Name}] = version
-			}
-		}
-	}
-	if err := driver.createNoisyTenants(ctx); err != nil {
-		return fmt.Errorf("create the tokens of noisy tenants: %w", err)
-	}
-	return driver.identifyTopology(ctx, creationVersions)
-}
 
 // CommitHostOperation commits the operation of a fault event after all changes that precede the event.
 func (driver *Driver) CommitHostOperation(ctx context.Context, eventIndex int, operation client.Operation) error {

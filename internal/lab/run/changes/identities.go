@@ -11,6 +11,7 @@ import (
 	"norvale.example/fabric/internal/lab/cluster/synthetic"
 	"norvale.example/fabric/internal/lab/cluster/topiclog"
 	"norvale.example/fabric/internal/lab/run/plan"
+	"norvale.example/fabric/internal/lab/workload"
 )
 
 type portName struct{ tenant, name string }
@@ -43,10 +44,10 @@ func (driver *Driver) publishIdentities(ports []*plan.Port) error {
 	return driver.config.TopicLog.Publish(getBatchTopic(driver.identityBatchCount.Add(1)-1), batch)
 }
 
-func (driver *Driver) identifyTopology(ctx context.Context, creationVersions map[portName]uint64) error {
+func (driver *Driver) identifyTenants(ctx context.Context, tenants []workload.Tenant, creationVersions map[portName]uint64) error {
 	p := driver.config.Plan
-	err := readConcurrently(ctx, len(p.Workload.Topology.Tenants), func(ctx context.Context, index int) error {
-		tenant := p.Workload.Topology.Tenants[index].Name
+	err := readConcurrently(ctx, len(tenants), func(ctx context.Context, index int) error {
+		tenant := tenants[index].Name
 		replies, err := driver.config.Cluster.Client.ListPorts(ctx, tenant)
 		for _, reply := range replies {
 			port := p.GetPort(p.Model.FindPort(p.Topology.Version, tenant, reply.Name))
@@ -62,7 +63,7 @@ func (driver *Driver) identifyTopology(ctx context.Context, creationVersions map
 	if err != nil {
 		return fmt.Errorf("read port ids: %w", err)
 	}
-	return driver.publishIdentities(p.Topology.CreatedPorts)
+	return nil
 }
 
 // identifyPorts reads the ports that version created.

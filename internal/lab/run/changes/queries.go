@@ -21,10 +21,6 @@ const (
 	maxQueriedChangeRate = 400
 	enforcementWait      = 2 * time.Second
 	maxReadBackCount     = 2000
-
-	// The host list is read once per hostListInterval for each host, within these limits.
-	hostListInterval    = 500 * time.Microsecond
-	minHostListInterval = 50 * time.Millisecond
 )
 
 // A querySet selects the calls that accompany one change.
@@ -127,29 +123,4 @@ func (driver *Driver) ReadBackChanges(ctx context.Context) error {
 		driver.readFirstKey(ctx, &steps[index*len(steps)/count], driver.replicas.selectReplica(noReplica))
 		return context.Cause(ctx)
 	})
-}
-
-// PollHosts records the host list periodically until ctx ends.
-func (driver *Driver) PollHosts(ctx context.Context) error {
-	var calls sync.WaitGroup
-	defer calls.Wait()
-	interval := max(minHostListInterval, time.Duration(len(driver.hostIndexes))*hostListInterval)
-	// Unhealthy replicas are included: an isolated replica is the most likely to answer wrongly.
-	for callCount := 0; clock.Sleep(ctx, interval) == nil; callCount++ {
-		calls.Go(func() { driver.listHosts(ctx, callCount%len(driver.replicas.clients)) })
-	}
-	return context.Cause(ctx)
-}
-
-func (driver *Driver) listHosts(ctx context.Context, replica int) {
-	start := clock.Now()
-	hosts, err := driver.replicas.clients[replica].ListHosts(ctx)
-	if err != nil {
-		return
-	}
-	record := history.HostList{Interval: getIntervalSince(start), Replica: replica}
-	for _, host := range hosts {
-		record.Hosts = append(record.Hosts, history.HostVersion{Host: driver.hostIndexes[host.Name], Version: host.AppliedVersion})
-	}
-	driver.config.Writer.AddRecord(history.Record{HostList: &record})
 }

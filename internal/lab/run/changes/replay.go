@@ -28,6 +28,7 @@ type stepState struct {
 	queue     *changeQueue
 	// encoding is the transaction as it appears in a batch.
 	encoding string
+	token    *tenantToken // Nil for the administrator's.
 }
 
 // A change is a step in progress.
@@ -92,7 +93,7 @@ func (driver *Driver) releaseChange(ctx context.Context, c *change, isReached fu
 	for _, index := range c.Predecessors {
 		state, earlier := &driver.steps[index], driver.getEvent(index)
 		required := state.hasResult
-		if earlier.Tenant == c.event.Tenant && driver.usesQueue(earlier) && driver.usesQueue(c.event) {
+		if earlier.Tenant == c.event.Tenant && driver.usesQueue(earlier, state) && driver.usesQueue(c.event, c.stepState) {
 			required = state.isOrdered
 		}
 		if !isReached(required) {
@@ -112,7 +113,7 @@ func (driver *Driver) releaseChange(ctx context.Context, c *change, isReached fu
 		}
 		port.IsDeletionSent.Store(true)
 	}
-	if driver.usesQueue(c.event) {
+	if driver.usesQueue(c.event, c.stepState) {
 		c.queue = cmp.Or(tenantQueue, driver.queues.selectQueue())
 		c.submission, err = c.queue.submitTransaction(ctx, c.tx, c.encoding)
 		close(c.isOrdered)
@@ -152,6 +153,12 @@ func (driver *Driver) commitChange(ctx context.Context, c *change, findReplica R
 	if c.submission != nil {
 		return c.queue.waitForResult(ctx, c.tx, c.submission)
 	}
+	if c.token != nil {
+		var err error
+		if c.tx.clients, err = c.token.getClients(); err != nil {
+			return history.Attempt{}, err
+		}
+	}
 	replica := driver.replicas.selectReplica(noReplica)
 	if c.event.Replica != "" {
 		if selected, ok := findReplica(ctx, c.EventIndex); ok {
@@ -165,9 +172,10 @@ func (driver *Driver) getEvent(stepIndex int) *workload.Event {
 	return &driver.config.Plan.Workload.Events[driver.config.Plan.Steps[stepIndex].EventIndex]
 }
 
-// usesQueue is false for a change that names its replica, because a queue selects its own.
-func (driver *Driver) usesQueue(event *workload.Event) bool {
-	return !driver.config.SendsOneAtATime && event.Replica == ""
+// usesQueue is false for a change that names its replica, because a queue selects its own. It is false for a tenant's
+// token, because a queue has one token.
+func (driver *Driver) usesQueue(event *workload.Event, state *stepState) bool {
+	return !driver.config.SendsOneAtATime && state.token == nil && event.Replica == ""
 }
 
 func waitForClose(ctx context.Context, channel <-chan struct{}) error {

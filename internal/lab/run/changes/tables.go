@@ -3,9 +3,8 @@ package changes
 import (
 	"cmp"
 	"context"
-	"fmt"
+	"io"
 	"net"
-	"net/http"
 	"net/netip"
 	"net/url"
 	"strconv"
@@ -81,21 +80,9 @@ func (driver *Driver) RecordTables(ctx context.Context, switches []*cluster.Swit
 }
 
 func (driver *Driver) readTable(ctx context.Context, host string) (dump tableDump, err error) {
-	replica := driver.config.Cluster.Replicas[driver.replicas.selectReplica(noReplica)]
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, replica.URL+"/v1/hosts/"+url.PathEscape(host)+"/table", nil)
-	if err != nil {
-		return dump, err
-	}
-	request.Header.Set("Authorization", "Bearer "+driver.config.Cluster.Token)
-	response, err := driver.transport.RoundTrip(request)
-	if err != nil {
-		return dump, err
-	}
-	defer response.Body.Close()
-	if response.StatusCode != http.StatusOK {
-		return dump, fmt.Errorf("GET %s: %s", request.URL, response.Status)
-	}
-	err = json.UnmarshalRead(response.Body, &dump)
+	err = driver.sendGet(ctx, driver.replicas.selectReplica(noReplica), "/v1/hosts/"+url.PathEscape(host)+"/table", func(body io.Reader) error {
+		return json.UnmarshalRead(body, &dump)
+	})
 	return dump, err
 }
 

@@ -36,7 +36,7 @@ func (driver *Driver) SendUnrecordedChanges(ctx context.Context, origin time.Dur
 		return nil
 	}
 	if driver.config.SendsOneAtATime {
-		return errors.New("unrecorded_changes needs feature level 2, and excludes --one-at-a-time")
+		return errors.New("unrecorded_changes excludes --one-at-a-time")
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	for index := range load.SessionCount {

@@ -72,7 +72,7 @@ func (r *region) setTrafficAndCriteria() {
 	r.Traffic.ActiveFlowCount, r.Traffic.NewFlowsPerSecond = 2*packetRate, float64(packetRate)/20
 	r.Traffic.StatusReadInterval = min(5000, r.getTime(0.25))
 	r.Criteria.MaxLatencyWithQuorum, r.Criteria.MaxStatusRead = 2000, 1000
-	r.Criteria.MaxWriteOutage, r.Criteria.MaxQuorumRecovery = 1000, 10_000
+	r.Criteria.MaxWriteOutage, r.Criteria.MaxSilentWriteOutage, r.Criteria.MaxQuorumRecovery = 1000, 1000, 10_000
 }
 
 // addChurn adds the steady host faults, on the hosts that isEligible accepts.

@@ -1,0 +1,84 @@
+package changes
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"norvale.example/fabric/client"
+	"norvale.example/fabric/internal/lab/check/history"
+	"norvale.example/fabric/internal/lab/workload"
+)
+
+const (
+	operationsPerLoadTransaction = 2000
+	// maxConcurrentLoads lets the encoding, the commit and the reads of different tenants overlap.
+	maxConcurrentLoads = 8
+)
+
+// LoadTopology commits the topology and reads the identities of its ports.
+func (driver *Driver) LoadTopology(ctx context.Context) error {
+	topology := &driver.config.Plan.Workload.Topology
+	group, groupContext := errgroup.WithContext(ctx)
+	group.SetLimit(maxConcurrentLoads)
+	for _, tenants := range groupTenants(topology.Tenants) {
+		group.Go(func() error { return driver.loadTenants(groupContext, tenants) })
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	if _, err := driver.loadOperations(ctx, (&workload.Topology{Peerings: topology.Peerings}).ListOperations()); err != nil {
+		return err
+	}
+	if err := driver.createNoisyTenants(ctx); err != nil {
+		return fmt.Errorf("create the tokens of noisy tenants: %w", err)
+	}
+	return driver.publishIdentities(driver.config.Plan.Topology.CreatedPorts)
+}
+
+// groupTenants divides tenants into groups that fit one transaction, except for a tenant that alone does not.
+func groupTenants(tenants []workload.Tenant) (groups [][]workload.Tenant) {
+	operationCount := 0
+	for index, tenant := range tenants {
+		size := 2 + len(tenant.Ports) + len(tenant.Rules) // With the tenant's creation and its token.
+		if index == 0 || operationCount+size > operationsPerLoadTransaction {
+			groups, operationCount = append(groups, nil), 0
+		}
+		groups[len(groups)-1] = append(groups[len(groups)-1], tenant)
+		operationCount += size
+	}
+	return groups
+}
+
+func (driver *Driver) loadTenants(ctx context.Context, tenants []workload.Tenant) error {
+	operations := (&workload.Topology{Tenants: tenants}).ListOperations()
+	for _, tenant := range tenants {
+		if token := driver.tokens[tenant.Name]; token != nil {
+			operations = append(operations, token.buildCreation(tenant.Name))
+		}
+	}
+	creationVersions, err := driver.loadOperations(ctx, operations)
+	if err != nil {
+		return err
+	}
+	return driver.identifyTenants(ctx, tenants, creationVersions)
+}
+
+// loadOperations commits operations in order, and returns the version that created each port.
+func (driver *Driver) loadOperations(ctx context.Context, operations []client.Operation) (map[portName]uint64, error) {
+	creationVersions := map[portName]uint64{}
+	for chunk := range slices.Chunk(operations, operationsPerLoadTransaction) {
+		version, err := driver.commitRequired(ctx, history.NoEvent, chunk)
+		if err != nil {
+			return nil, fmt.Errorf("load topology: %w", err)
+		}
+		for _, operation := range chunk {
+			if operation.Type == client.OperationPortCreate {
+				creationVersions[portName{operation.Tenant, operation.Port.Name}] = version
+			}
+		}
+	}
+	return creationVersions, nil
+}
