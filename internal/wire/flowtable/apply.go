@@ -31,14 +31,22 @@ type DeltaApplier struct {
 	builder tableBuilder
 	// partial is the start of an instruction that continues in the next part.
 	partial string
-	err     error
+	// openBlock replaces partial if the table has a SegmentCache.
+	openBlock []byte
+	err       error
 }
 
 // BeginDelta returns a DeltaApplier for a delta that follows t.
 func (t *Table) BeginDelta() *DeltaApplier { return &DeltaApplier{next: new(*t)} }
 
 // AddUpdates applies the next part of the updates, which may end anywhere. Finish reports any error.
-func (a *DeltaApplier) AddUpdates(updates []byte) {
+func (a *DeltaApplier) AddUpdates(updates []byte) { a.addUpdates(updates, false) }
+
+func (a *DeltaApplier) addUpdates(updates []byte, isLast bool) {
+	if a.next.cache != nil {
+		a.addSharedUpdates(updates, isLast)
+		return
+	}
 	for len(updates) > 0 && a.err == nil {
 		if a.builder.table == nil {
 			a.builder = newTableBuilder(a.next)
@@ -60,7 +68,7 @@ func (a *DeltaApplier) Finish(delta Delta) (*Table, error) {
 		return nil, fmt.Errorf("%w: table version=%d, delta base_version=%d version=%d",
 			ErrVersionMismatch, next.version, delta.BaseVersion, delta.Version)
 	}
-	a.AddUpdates(delta.Updates)
+	a.addUpdates(delta.Updates, true)
 	if a.err == nil && a.partial != "" {
 		a.err = errInvalidInstruction
 	}

@@ -15,6 +15,9 @@ func (t *Table) Audit() error { return t.AuditInSteps(func() {}) }
 
 // AuditInSteps is Audit with a call of pause after every auditStepSize entries or indexed rules.
 func (t *Table) AuditInSteps(pause func()) error {
+	if t.cache != nil { // It has no indexes, and its hosts would all repeat the same work.
+		return nil
+	}
 	steps := auditSteps{pause: pause}
 	var digest Digest
 	localPortCount := 0

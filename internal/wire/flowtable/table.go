@@ -20,6 +20,7 @@ type Table struct {
 	// localPorts holds, by port id, the ports that are bound to hostID.
 	localPorts        tree[localPortEntry]
 	localPortRevision uint64
+	cache             *SegmentCache // nil except on an emulated host.
 }
 
 type localPortEntry struct {
