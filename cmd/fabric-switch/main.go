@@ -6,7 +6,6 @@ import (
 	"net/netip"
 	"os"
 	"runtime"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -114,7 +113,7 @@ func newRunCommand() *cobra.Command {
 		"stream `addresses` (host:port) of the replicas (default: those saved by enroll)")
 	flags.BoolVar(&config.UseStaticReplicas, "static-controllers", false,
 		"dial only --controllers and ignore advertised addresses, for replicas behind a proxy")
-	flags.DurationVar(&config.StoredTableTimeout, "stored-table-timeout", time.Second,
+	flags.DurationVar(&config.StoredTableTimeout, "stored-table-timeout", vswitch.DefaultStoredTableTimeout,
 		"how long to wait for a replica before forwarding by the stored table")
 	flags.StringVar(&config.MonitoringAddress, "monitoring-address", "", "`IP:port` for /metrics, /livez and /readyz over plain HTTP")
 	flags.BoolVar(&config.Datapath.EnableTAP, "tap", false, "give every local port a TAP device")

@@ -10,14 +10,12 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
 
-	"norvale.example/fabric/internal/platform/linux"
+	"norvale.example/fabric/internal/platform/tcp"
 	"norvale.example/fabric/internal/vswitch/agent"
-	"norvale.example/fabric/internal/wire/pki"
 )
 
 // unreachableTimeout closes a connection whose data or keepalive probes get no
@@ -25,47 +23,40 @@ import (
 // overloaded replica, whose kernel still answers.
 const unreachableTimeout = 4 * time.Second
 
-// newDialer returns agent.Config.Dial. Replicas accept a host only from its registered tunnelIP.
-func newDialer(tunnelIP netip.Addr, getCredentials func() (*pki.Credentials, error)) func(context.Context, string) (agent.Connection, error) {
-	dialer := net.Dialer{
-		LocalAddr:       &net.TCPAddr{IP: tunnelIP.AsSlice()},
-		KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: unreachableTimeout / 2, Interval: time.Second},
-		Control:         linux.NewUserTimeoutControl(unreachableTimeout),
+// NewDialer returns agent.Config.Dial. Replicas accept a host only from its registered tunnelIP.
+func NewDialer(network tcp.Network, tunnelIP netip.Addr, newTLSConfig func() (*tls.Config, error)) func(context.Context, string) (agent.Connection, error) {
+	options := tcp.DialOptions{
+		LocalIP: tunnelIP, UserTimeout: unreachableTimeout,
+		KeepAlive: net.KeepAliveConfig{Enable: true, Idle: unreachableTimeout / 2, Interval: time.Second},
 	}
-	rotation := addressRotation{dialer: dialer, lookUpHost: net.DefaultResolver.LookupHost, indexOffset: uint64(rand.Uint32())}
+	rotation := addressRotation{network: network, options: options, lookUpHost: net.DefaultResolver.LookupHost, indexOffset: uint64(rand.Uint32())}
 	return func(ctx context.Context, address string) (agent.Connection, error) {
-		credentials, err := getCredentials()
+		config, err := newTLSConfig()
 		if err != nil {
 			return nil, err
 		}
-		connection, err := rotation.dialAddress(ctx, address)
+		socket, err := rotation.dialAddress(ctx, address)
 		if err != nil {
 			return nil, err
 		}
-		tcp := connection.(*net.TCPConn)
-		wrapped, wrapErr := linux.WrapSocket(tcp)
-		raw, err := tcp.SyscallConn()
-		if err := cmp.Or(wrapErr, err); err != nil {
-			tcp.Close()
-			return nil, err
-		}
-		return &replicaConnection{Conn: tls.Client(wrapped, credentials.NewClientConfig()), raw: raw}, nil
+		return &replicaConnection{Conn: tls.Client(socket, config), socket: socket}, nil
 	}
 }
 
 // An addressRotation starts each dial of a DNS name at its next IP address. A net.Dialer would always reach the first replica
 // that accepts connections, even an isolated or paused one.
 type addressRotation struct {
-	dialer      net.Dialer
+	network     tcp.Network
+	options     tcp.DialOptions
 	lookUpHost  func(ctx context.Context, host string) ([]string, error)
 	dialCounts  sync.Map // Address to *atomic.Uint64.
 	indexOffset uint64   // Spreads the switches evenly.
 }
 
-func (r *addressRotation) dialAddress(ctx context.Context, address string) (net.Conn, error) {
+func (r *addressRotation) dialAddress(ctx context.Context, address string) (tcp.Conn, error) {
 	host, port, err := net.SplitHostPort(address)
 	if err != nil || host == "" {
-		return r.dialer.DialContext(ctx, "tcp", address)
+		return r.network.Dial(ctx, address, r.options)
 	}
 	ips, err := r.lookUpHost(ctx, host)
 	if err != nil {
@@ -76,7 +67,7 @@ func (r *addressRotation) dialAddress(ctx context.Context, address string) (net.
 	firstIndex := dialCount.(*atomic.Uint64).Add(1) + r.indexOffset
 	var firstErr error
 	for offset := range uint64(len(ips)) {
-		connection, err := r.dialer.DialContext(ctx, "tcp", net.JoinHostPort(ips[(firstIndex+offset)%uint64(len(ips))], port))
+		connection, err := r.network.Dial(ctx, net.JoinHostPort(ips[(firstIndex+offset)%uint64(len(ips))], port), r.options)
 		if err == nil || ctx.Err() != nil {
 			return connection, err
 		}
@@ -89,7 +80,7 @@ func (r *addressRotation) dialAddress(ctx context.Context, address string) (net.
 // A replicaConnection implements agent.Connection.
 type replicaConnection struct {
 	*tls.Conn
-	raw syscall.RawConn
+	socket tcp.Conn
 	// Of the previous call of GetProgressTimes.
 	statistics                      unix.TCPInfo
 	receiveTime, acknowledgmentTime time.Time
@@ -102,7 +93,7 @@ func (c *replicaConnection) GetReplicaID() string {
 
 func (c *replicaConnection) GetProgressTimes() (receiveTime, acknowledgmentTime time.Time) {
 	now := time.Now() // A delay before the system call must not look like later progress.
-	if current, err := linux.GetTCPInfo(c.raw); err == nil {
+	if current, err := c.socket.GetInfo(); err == nil {
 		if current.Bytes_received != c.statistics.Bytes_received {
 			c.receiveTime = now.Add(-time.Duration(current.Last_data_recv) * time.Millisecond)
 		} else if current.Rcv_ooopack != c.statistics.Rcv_ooopack { // Segments arrive behind a lost one.

@@ -7,6 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"norvale.example/fabric/internal/platform/tcp"
+
 	"norvale.example/fabric/internal/testutil"
 )
 
@@ -18,7 +20,7 @@ func TestConsecutiveDialsOfOneNameReachDifferentReplicas(t *testing.T) {
 		require.NoError(t, err)
 		t.Cleanup(func() { listener.Close() })
 	}
-	rotation := addressRotation{lookUpHost: func(context.Context, string) ([]string, error) { return ips, nil }}
+	rotation := addressRotation{network: tcp.System, lookUpHost: func(context.Context, string) ([]string, error) { return ips, nil }}
 	var previousAddress string
 	for range 2 * len(ips) {
 		connection, err := rotation.dialAddress(t.Context(), "fabric.test:7445")

@@ -3,6 +3,7 @@ package vswitch
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"crypto/x509"
 	"errors"
 	"fmt"
@@ -144,6 +145,14 @@ func (m *enrollmentMonitor) detectUnboundCopy(e *enrollment) {
 func (m *enrollmentMonitor) getCredentials() (*pki.Credentials, error) {
 	latest := m.latest.Load()
 	return latest.credentials, latest.credentialsErr
+}
+
+func (m *enrollmentMonitor) newTLSConfig() (*tls.Config, error) {
+	credentials, err := m.getCredentials()
+	if err != nil {
+		return nil, err
+	}
+	return credentials.NewClientConfig(), nil
 }
 
 func (m *enrollmentMonitor) getInstallationID() uint64 { return m.latest.Load().installationID }

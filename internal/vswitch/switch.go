@@ -14,6 +14,7 @@ import (
 
 	"norvale.example/fabric/internal/platform/daemon"
 	"norvale.example/fabric/internal/platform/linux"
+	"norvale.example/fabric/internal/platform/tcp"
 	"norvale.example/fabric/internal/vswitch/agent"
 	"norvale.example/fabric/internal/vswitch/datapath"
 	"norvale.example/fabric/internal/vswitch/datapath/migration"
@@ -21,6 +22,9 @@ import (
 	"norvale.example/fabric/internal/vswitch/tap"
 	"norvale.example/fabric/internal/wire/flowtable"
 )
+
+// DefaultStoredTableTimeout is the default of Config.StoredTableTimeout.
+const DefaultStoredTableTimeout = time.Second
 
 // Config describes one switch process.
 type Config struct {
@@ -163,7 +167,7 @@ func (h *host) buildAgentConfig(config Config) agent.Config {
 		FormerReplicaAddresses:  h.addresses.formerReplicas,
 		UseStaticReplicas:       config.UseStaticReplicas,
 		SaveReplicaAddresses:    h.addresses.saveReplicas,
-		Dial:                    newDialer(config.Datapath.TunnelAddress.Addr(), h.enrollment.getCredentials),
+		Dial:                    NewDialer(tcp.System, config.Datapath.TunnelAddress.Addr(), h.enrollment.newTLSConfig),
 		GetInstallationID:       h.enrollment.getInstallationID,
 		IsCopy:                  h.enrollment.isCopy,
 		TunnelPort:              config.Datapath.TunnelAddress.Port(),

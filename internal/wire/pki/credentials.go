@@ -45,13 +45,21 @@ func LoadCredentials(directory string) (*Credentials, error) {
 	if err != nil {
 		return nil, fmt.Errorf("load credentials: %w", err)
 	}
-	pair, err := tls.X509KeyPair(nodePEM, nodePEM)
+	credentials, err := newCredentials(directory, roots, authorityPEM, nodePEM)
 	if err != nil {
 		return nil, fmt.Errorf("load credentials from %s: %w", nodePath, err)
 	}
+	return credentials, nil
+}
+
+func newCredentials(directory string, roots *x509.CertPool, authorityPEM, nodePEM []byte) (*Credentials, error) {
+	pair, err := tls.X509KeyPair(nodePEM, nodePEM)
+	if err != nil {
+		return nil, err
+	}
 	identity, err := parseIdentity(pair.Leaf)
 	if err != nil {
-		return nil, fmt.Errorf("load credentials from %s: %w", nodePath, err)
+		return nil, err
 	}
 	credentials := &Credentials{
 		directory: directory, identity: identity, clusterID: getClusterID(pair.Leaf), roots: roots, authorityPEM: authorityPEM,

@@ -1,6 +1,8 @@
 package pki
 
 import (
+	"crypto/x509"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -31,6 +33,15 @@ func (bundle Bundle) Save(directory string) error {
 		return err
 	}
 	return writeNodeFile(directory, bundle.CertificatePEM, bundle.KeyPEM)
+}
+
+// Parse returns credentials that have no directory, and so cannot be renewed.
+func (bundle Bundle) Parse() (*Credentials, error) {
+	roots := x509.NewCertPool()
+	if !roots.AppendCertsFromPEM(bundle.AuthorityPEM) {
+		return nil, errors.New("parse credentials: the bundle has no certificate of an authority")
+	}
+	return newCredentials("", roots, bundle.AuthorityPEM, slices.Concat(bundle.CertificatePEM, bundle.KeyPEM))
 }
 
 // Save durably writes the authority to directory, which it creates if necessary.
