@@ -15,7 +15,7 @@ func main() {
 		Long:  "Run the fabric's daemons as a test cluster. fabric-controller and fabric-switch must be in the directory of this program.",
 	}
 	root.AddCommand(newUpCommand(), newGenerateCommand(), newRunCommand(), newCheckCommand(), newDemoCommand())
-	root.AddCommand(newSchedulesCommand(), newUpgradeCommand())
+	root.AddCommand(newSchedulesCommand(), newUpgradeCommand(), newEmulateCommand())
 	daemon.Main(root)
 }
 

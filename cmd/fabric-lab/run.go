@@ -41,6 +41,7 @@ func newRunCommand() *cobra.Command {
 	flags.StringVar(&config.WorkloadDirectory, "workload", "", "directory of topology.json, events.jsonl and traffic.json")
 	flags.StringVar(&config.OutputDirectory, "output-directory", "", "directory of the report, the history and the daemons' logs")
 	flags.IntVar(&config.ReplicaCount, "replicas", 3, "number of controller replicas: 1, 3 or 5")
+	flags.IntVar(&config.RealHostCount, "real-hosts", 0, "if positive, run only this many hosts as processes, and emulate the others")
 	flags.StringVar(&config.StoreDirectory, "store-directory", "", "existing directory for the switches' table stores, such as a tmpfs (default: the output directory)")
 	flags.StringVar(&config.ClusterDirectory, "cluster-directory", "",
 		"directory of the Raft logs and the daemons' output, which a run replaces (default: cluster in the output directory)")
@@ -64,7 +65,7 @@ func newRunCommand() *cobra.Command {
 	cobra.CheckErr(flags.MarkHidden("isolated"))
 	flags.BoolVar(&config.Profiling.IncludesReplicas, "profile-replicas", false, "write a CPU profile of each replica to the output directory")
 	flags.IntVar(&config.Profiling.SwitchCount, "profile-switches", 0, "write a CPU profile of each of this many switches")
-	flags.BoolVar(&config.Profiling.IncludesLab, "profile-lab", false, "write a CPU profile of this process")
+	flags.BoolVar(&config.Profiling.IncludesLab, "profile-lab", false, "write a CPU profile of this process and of each emulator")
 	flags.DurationVar(&config.Profiling.TraceDuration, "trace-duration", 0,
 		"also write an execution trace of each profiled process, this long and from the middle of the run")
 	flags.StringSliceVar(&config.Addresses, "addresses", nil, "IP address or host name of every machine of a sharded run")

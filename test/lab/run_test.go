@@ -48,6 +48,18 @@ func TestRunReplaysEveryEventType(t *testing.T) {
 	require.Equal(t, actual.PacketCounts, readReport(t, outputDirectory).PacketCounts)
 }
 
+func TestEmulatedHostsUndergoEveryEventType(t *testing.T) {
+	t.Parallel()
+	outputDirectory := t.TempDir()
+	runLab(t, "run", "--workload", allEventsWorkload, "--output-directory", outputDirectory, "--real-hosts", "2", relaxedTimeBounds)
+	actual := readReport(t, outputDirectory)
+	require.Equal(t, 1, actual.Resources["emulator"].NodeCount)
+	require.Equal(t, 2, actual.Resources["switch"].NodeCount)
+	require.Zero(t, actual.FailedChangeCount)
+	require.Zero(t, actual.ViolationCount)
+	require.Positive(t, actual.ProbePacketCounts["steady"]["delivered"])
+}
+
 func TestRunAndCheckFailOnViolation(t *testing.T) {
 	w, err := workload.Load(allEventsWorkload)
 	require.NoError(t, err)

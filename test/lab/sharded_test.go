@@ -75,6 +75,11 @@ func TestDedicatedMachinesReplayEveryEventType(t *testing.T) {
 	runShards(t, 6, "--workload", allEventsWorkload, "--dedicated-machines", relaxedTimeBounds)
 }
 
+func TestShardsEmulateHosts(t *testing.T) {
+	t.Parallel()
+	runShards(t, 3, "--workload", allEventsWorkload, "--real-hosts", "2", relaxedTimeBounds)
+}
+
 // TestShardedWorkload runs a workload of any size with exact time bounds.
 func TestShardedWorkload(t *testing.T) {
 	if *shardedWorkload == "" {

@@ -30,6 +30,8 @@ const (
 type Cluster struct {
 	Replicas []*Replica
 	Switches []*Switch
+	// Emulators holds only those of this shard.
+	Emulators []*Emulator
 	// Token is an administrator token, and Client uses it with all replicas.
 	Token, CAFile string
 	Client        *client.Client
@@ -129,6 +131,9 @@ func (cluster *Cluster) listNodes() []*Node {
 	var nodes []*Node
 	for _, s := range cluster.Switches {
 		nodes = append(nodes, s.Node)
+	}
+	for _, emulator := range cluster.Emulators {
+		nodes = append(nodes, emulator.Node)
 	}
 	for _, replica := range cluster.Replicas {
 		nodes = append(nodes, replica.Node)

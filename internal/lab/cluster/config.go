@@ -35,6 +35,8 @@ type HostConfig struct {
 	ObserveSyncs bool
 	// Monitored gives the switch a MonitoringAddress.
 	Monitored bool
+	// Emulated runs the host in an Emulator. Partitionable, ObserveSyncs and Monitored then have no effect.
+	Emulated bool
 }
 
 // NameHosts returns count hosts named host-0000, host-0001 and so on.
@@ -52,6 +54,8 @@ type Config struct {
 	Directory string
 	// ProgramDirectory holds the two daemons. The default is the directory of this executable.
 	ProgramDirectory string
+	// EmulatorProgram accepts EmulatorCommand. The default is this executable.
+	EmulatorProgram string
 	// StoreDirectory holds the switches' table stores. The default is within Directory.
 	StoreDirectory string
 	// ReplicaCount is 1, 3 or 5. The default is 3.
@@ -107,6 +111,11 @@ func (config *Config) complete() (err error) {
 	}
 	if config.ProgramDirectory == "" {
 		if config.ProgramDirectory, err = GetDefaultProgramDirectory(); err != nil {
+			return err
+		}
+	}
+	if config.EmulatorProgram == "" {
+		if config.EmulatorProgram, err = os.Executable(); err != nil {
 			return err
 		}
 	}

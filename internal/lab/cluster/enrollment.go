@@ -34,6 +34,9 @@ func (cluster *Cluster) addSwitches(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if err := cluster.startEmulators(ctx, authority); err != nil {
+		return err
+	}
 	started := slices.DeleteFunc(slices.Clone(cluster.Switches), func(s *Switch) bool { return cluster.config.Hosts[s.Index].Deferred })
 	return cluster.StartSwitches(ctx, started)
 }
@@ -77,8 +80,11 @@ func (cluster *Cluster) listHostIDs(ctx context.Context) ([]uint64, error) {
 // issueCredentials signs a certificate for a local switch that has none. That is the result of
 // `fabric-switch enroll` without a process and a transaction per host.
 func (s *Switch) issueCredentials(authority *pki.Authority) error {
-	identity := pki.Identity{Role: pki.RoleHost, Name: s.Name, ID: s.HostID}
-	if stored, err := pki.LoadCredentials(s.CredentialsDirectory); !s.IsLocal || err == nil && stored.Identity() == identity {
+	if !s.IsLocal || s.IsEmulated {
+		return nil
+	}
+	identity := s.getIdentity()
+	if stored, err := pki.LoadCredentials(s.CredentialsDirectory); err == nil && stored.Identity() == identity {
 		return nil
 	}
 	bundle, err := authority.Issue(pki.Subject{Identity: identity})
@@ -86,4 +92,8 @@ func (s *Switch) issueCredentials(authority *pki.Authority) error {
 		return fmt.Errorf("issue a certificate for %s: %w", s.Name, err)
 	}
 	return bundle.Save(s.CredentialsDirectory)
+}
+
+func (s *Switch) getIdentity() pki.Identity {
+	return pki.Identity{Role: pki.RoleHost, Name: s.Name, ID: s.HostID}
 }

@@ -31,9 +31,10 @@ type Node struct {
 	Program                string
 	Arguments, Environment []string
 
-	launcher      *process.Launcher
-	endpoints     []*partition.Endpoint
-	fileSizeLimit *unix.Rlimit
+	launcher       *process.Launcher
+	endpoints      []*partition.Endpoint
+	fileSizeLimit  *unix.Rlimit
+	inheritedFiles []*os.File
 	// child is nil unless the node is expected to run.
 	child atomic.Pointer[process.Process]
 }
@@ -120,7 +121,7 @@ func (node *Node) CheckExit() error {
 	if child == nil || child.IsRunning() || node.child.Load() != child {
 		return nil
 	}
-	return node.describeFailure(fmt.Errorf("unexpected exit: %w", child.Wait(context.Background())))
+	return node.DescribeFailure(fmt.Errorf("unexpected exit: %w", child.Wait(context.Background())))
 }
 
 // ReadLogTail returns the end of the daemon's output.
@@ -132,7 +133,8 @@ func (node *Node) ReadLogTail() string {
 	return string(content[max(0, len(content)-logTailSize):])
 }
 
-func (node *Node) describeFailure(err error) error {
+// DescribeFailure adds the node's name and the end of its output to err.
+func (node *Node) DescribeFailure(err error) error {
 	return fmt.Errorf("%s: %w; end of %s:\n%s", node.Name, err, node.LogFile, node.ReadLogTail())
 }
 
@@ -149,7 +151,7 @@ func (node *Node) runCommand(ctx context.Context, arguments ...string) error {
 		return err
 	}
 	if err := child.Wait(ctx); err != nil {
-		return errors.Join(node.describeFailure(fmt.Errorf("%s: %w", arguments[0], err)), child.Kill())
+		return errors.Join(node.DescribeFailure(fmt.Errorf("%s: %w", arguments[0], err)), child.Kill())
 	}
 	return nil
 }
@@ -160,8 +162,9 @@ func (node *Node) startProcess(arguments []string) (*process.Process, error) {
 	}
 	// Of two definitions of a variable, a Go program uses the first.
 	environment := slices.Concat(node.Environment, injection.GetEnvironment(node.Directory), os.Environ())
-	command := process.Command{Program: node.Program, Arguments: arguments, Environment: environment, LogFile: node.LogFile}
-	return node.launcher.Start(command)
+	return node.launcher.Start(process.Command{
+		Program: node.Program, Arguments: arguments, Environment: environment, LogFile: node.LogFile, InheritedFiles: node.inheritedFiles,
+	})
 }
 
 func (node *Node) applyFileSizeLimit() error {

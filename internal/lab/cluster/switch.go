@@ -13,7 +13,7 @@ import (
 	"norvale.example/fabric/internal/lab/cluster/synthetic"
 )
 
-// A Switch is one fabric-switch process.
+// A Switch is one fabric-switch process, or an emulated host, whose Node never runs.
 type Switch struct {
 	*Node
 	Index                                                 int
@@ -25,6 +25,9 @@ type Switch struct {
 	MonitoringAddress netip.AddrPort
 	// StreamEndpoint connects to the replicas, and TunnelEndpoint to the other switches.
 	StreamEndpoint, TunnelEndpoint *partition.Endpoint
+	IsEmulated                     bool
+	// Emulated is set if the host is emulated on this shard.
+	Emulated *EmulatedHost
 
 	addressChangeCount int
 }
@@ -42,9 +45,17 @@ func (cluster *Cluster) GetSwitch(name string) *Switch {
 	return nil
 }
 
+// ListRealSwitches returns those of switches that are not emulated.
+func ListRealSwitches(switches []*Switch) []*Switch {
+	return slices.DeleteFunc(slices.Clone(switches), func(s *Switch) bool { return s.IsEmulated })
+}
+
 // StartSwitches starts those of switches that are local. On shard 0 it then waits for all of them.
 func (cluster *Cluster) StartSwitches(ctx context.Context, switches []*Switch) error {
-	if err := forEach(switches, (*Switch).Start); err != nil || cluster.config.ShardIndex != 0 {
+	if err := forEach(ListRealSwitches(switches), (*Switch).Start); err != nil {
+		return err
+	}
+	if err := startEmulatedHosts(ctx, switches); err != nil || cluster.config.ShardIndex != 0 {
 		return err
 	}
 	return cluster.WaitForVersion(ctx, switches, 0)
@@ -97,6 +108,7 @@ func (cluster *Cluster) defineSwitch(host HostConfig) (err error) {
 		Node:                 NewNode(directory, filepath.Join(cluster.config.ProgramDirectory, "fabric-switch"), cluster.switchLauncher),
 		Index:                index,
 		Rack:                 host.Rack,
+		IsEmulated:           host.Emulated,
 		CredentialsDirectory: filepath.Join(directory, "credentials"),
 		StoreDirectory:       filepath.Join(cluster.config.StoreDirectory, host.Name),
 		SyntheticAddress:     netip.AddrPortFrom(loopbackIP, syntheticPort),
@@ -107,7 +119,7 @@ func (cluster *Cluster) defineSwitch(host HostConfig) (err error) {
 	if host.ObserveSyncs {
 		s.launcher = cluster.observedLauncher
 	}
-	if host.Monitored {
+	if host.Monitored && !host.Emulated {
 		s.MonitoringAddress = netip.AddrPortFrom(loopbackIP, monitoringPort)
 		s.Arguments = append(s.Arguments, "--monitoring-address", s.MonitoringAddress.String())
 	}
@@ -120,7 +132,7 @@ func (cluster *Cluster) defineSwitch(host HostConfig) (err error) {
 	for _, replica := range cluster.Replicas {
 		controllers = append(controllers, replica.StreamAddress.String())
 	}
-	if cluster.layout.isSharded() && host.Partitionable {
+	if cluster.layout.isSharded() && host.Partitionable && !host.Emulated {
 		if controllers, err = cluster.startRelays(s); err != nil {
 			return err
 		}

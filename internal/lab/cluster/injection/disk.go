@@ -16,27 +16,28 @@ import (
 const (
 	// sectorSize is the unit that a disk writes atomically.
 	sectorSize = 512
-	// stallDuration is how long syncs hang before a power loss, so that it usually interrupts a write.
-	stallDuration = 100 * time.Millisecond
+	// StallDuration is how long syncs hang before a power loss, so that it usually interrupts a write.
+	StallDuration = 100 * time.Millisecond
 )
 
-func isPowerLoss(disk string) bool {
+// IsPowerLoss reports whether a value of workload.Event.Disk loses only unsynced writes.
+func IsPowerLoss(disk string) bool {
 	return disk == workload.DiskUnsyncedLost || disk == workload.DiskTorn
 }
 
 // HasPowerLoss reports whether events need ObserveSyncs.
 func HasPowerLoss(events []workload.Event) bool {
-	return slices.ContainsFunc(events, func(event workload.Event) bool { return isPowerLoss(event.Disk) })
+	return slices.ContainsFunc(events, func(event workload.Event) bool { return IsPowerLoss(event.Disk) })
 }
 
 // KillNode calls kill for a node that will restart with the given value of workload.Event.Disk.
 func KillNode(nodeDirectory, disk string, kill func() error) error {
-	if !isPowerLoss(disk) {
+	if !IsPowerLoss(disk) {
 		return kill()
 	}
 	path := filepath.Join(nodeDirectory, stallSyncFile)
 	err := os.WriteFile(path, nil, 0o644)
-	time.Sleep(stallDuration)
+	time.Sleep(StallDuration)
 	return errors.Join(err, kill(), os.Remove(path))
 }
 
@@ -64,7 +65,7 @@ func DamageDisk(nodeDirectory, diskDirectory, disk string, seed uint64) error {
 
 // RemoveUnsyncedFiles removes paths if the value of workload.Event.Disk is a power loss.
 func RemoveUnsyncedFiles(paths []string, disk string) (err error) {
-	if isPowerLoss(disk) {
+	if IsPowerLoss(disk) {
 		for _, path := range paths {
 			err = errors.Join(err, os.RemoveAll(path))
 		}

@@ -86,6 +86,29 @@ func TestTCPBlockAffectsOneEndpointInOneDirection(t *testing.T) {
 	}
 }
 
+func TestOwnSocketFilterDropsSegmentsUntilRemoved(t *testing.T) {
+	block := testutil.ReserveLoopback(t)
+	listener, err := net.ListenTCP("tcp4", &net.TCPAddr{IP: block.GetAddress(0).AsSlice()})
+	require.NoError(t, err)
+	defer listener.Close()
+	for _, direction := range []Direction{Inbound, Both} {
+		own, remote := connectFrom(t, block.GetAddress(1), listener)
+		require.NoError(t, FilterOwnSocket(own.(*net.TCPConn), block.GetAddress(0), 0, direction))
+		sendByte(t, own)
+		sendByte(t, remote)
+		require.ErrorIs(t, receiveByte(own, lossTimeout), os.ErrDeadlineExceeded)
+		if direction == Both {
+			require.ErrorIs(t, receiveByte(remote, lossTimeout), os.ErrDeadlineExceeded)
+		} else {
+			require.NoError(t, receiveByte(remote, testutil.Timeout))
+			sendByte(t, own)
+		}
+		require.NoError(t, FilterOwnSocket(own.(*net.TCPConn), block.GetAddress(0), direction, 0))
+		require.NoError(t, receiveByte(own, testutil.Timeout))
+		require.NoError(t, receiveByte(remote, testutil.Timeout))
+	}
+}
+
 func TestListenerAdmitsExactlyTheUnblockedSources(t *testing.T) {
 	block := testutil.ReserveLoopback(t)
 	listener, err := net.ListenTCP("tcp4", &net.TCPAddr{IP: block.GetAddress(100).AsSlice()})

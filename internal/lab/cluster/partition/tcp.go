@@ -82,8 +82,12 @@ func (endpoint *Endpoint) visitConnections(
 }
 
 func (endpoint *Endpoint) filterConnection(s socket, remote *Endpoint) error {
+	return s.setInboundBlocked(endpoint.blocked&Inbound != 0 || remote.blocked&Outbound != 0)
+}
+
+func (s socket) setInboundBlocked(isBlocked bool) error {
 	minTTL := 0
-	if endpoint.blocked&Inbound != 0 || remote.blocked&Outbound != 0 {
+	if isBlocked {
 		minTTL = blockingMinTTL
 	}
 	return os.NewSyscallError("setsockopt IP_MINTTL", unix.SetsockoptInt(s.descriptor, unix.IPPROTO_IP, unix.IP_MINTTL, minTTL))

@@ -22,6 +22,8 @@ type Command struct {
 	Environment []string
 	// LogFile receives standard output and standard error, in append mode.
 	LogFile string
+	// InheritedFiles become the descriptors from 3 on.
+	InheritedFiles []*os.File
 }
 
 // A Launcher starts processes from dedicated threads. The kernel sends the parent-death signal
@@ -121,10 +123,14 @@ func startProcess(command Command) (*Process, error) {
 	}
 	defer output.Close()
 
+	descriptors := []uintptr{input.Fd(), output.Fd(), output.Fd()}
+	for _, file := range command.InheritedFiles {
+		descriptors = append(descriptors, file.Fd())
+	}
 	pidfd := -1
 	pid, err := syscall.ForkExec(command.Program, append([]string{command.Program}, command.Arguments...), &syscall.ProcAttr{
 		Env:   command.Environment,
-		Files: []uintptr{input.Fd(), output.Fd(), output.Fd()},
+		Files: descriptors,
 		Sys:   &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true, PidFD: &pidfd},
 	})
 	if err != nil {

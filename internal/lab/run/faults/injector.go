@@ -68,9 +68,7 @@ func NewInjector(config Config) *Injector {
 	isJoining := FindHosts(config.Workload, workload.EventHostJoin)
 	for _, s := range config.Cluster.Switches {
 		injector.hosts = append(injector.hosts, &node{
-			Node: s.Node, config: &injector.config, index: s.Index, diskDirectory: s.StoreDirectory,
-			unsyncedPaths:      []string{filepath.Join(s.CredentialsDirectory, tablestore.MarkFileName)},
-			controllerEndpoint: s.StreamEndpoint, otherEndpoint: s.TunnelEndpoint, state: state{isAbsent: isJoining[s.Name]},
+			Node: s.Node, config: &injector.config, index: s.Index, target: newHostTarget(s), state: state{isAbsent: isJoining[s.Name]},
 		})
 		if isJoining[s.Name] && s.IsLocal {
 			config.Writer.AddRecord(history.Record{Fault: &history.Fault{Node: s.Index, Condition: history.ConditionDown, Active: true}})
@@ -78,8 +76,9 @@ func NewInjector(config Config) *Injector {
 	}
 	for _, replica := range config.Cluster.Replicas {
 		injector.replicas = append(injector.replicas, &node{
-			Node: replica.Node, config: &injector.config, isReplica: true, index: replica.Index, diskDirectory: replica.LogDirectory,
-			controllerEndpoint: replica.PeerEndpoint, otherEndpoint: replica.StreamEndpoint,
+			Node: replica.Node, config: &injector.config, isReplica: true, index: replica.Index, target: processTarget{
+				Node: replica.Node, diskDirectory: replica.LogDirectory, controllerEndpoint: replica.PeerEndpoint, otherEndpoint: replica.StreamEndpoint,
+			},
 		})
 	}
 	injector.queues = injector.groupEvents()
@@ -87,6 +86,16 @@ func NewInjector(config Config) *Injector {
 		injector.replicaEventRuns[index] = make(chan struct{})
 	}
 	return injector
+}
+
+func newHostTarget(s *cluster.Switch) target {
+	if s.IsEmulated {
+		return emulatedTarget{s}
+	}
+	return processTarget{
+		Node: s.Node, diskDirectory: s.StoreDirectory, unsyncedPaths: []string{filepath.Join(s.CredentialsDirectory, tablestore.MarkFileName)},
+		controllerEndpoint: s.StreamEndpoint, otherEndpoint: s.TunnelEndpoint,
+	}
 }
 
 // FindHosts returns the names of the hosts that have an event of eventType.

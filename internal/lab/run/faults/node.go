@@ -4,15 +4,12 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"math"
-	"slices"
 	"sync"
 	"time"
 
 	"norvale.example/fabric/internal/lab/check/history"
 	"norvale.example/fabric/internal/lab/cluster"
 	"norvale.example/fabric/internal/lab/cluster/clock"
-	"norvale.example/fabric/internal/lab/cluster/injection"
 	"norvale.example/fabric/internal/lab/cluster/partition"
 	"norvale.example/fabric/internal/lab/workload"
 )
@@ -61,14 +58,10 @@ type timedFault struct {
 // A node is a replica or a switch with its faults.
 type node struct {
 	*cluster.Node
-	config        *Config
-	isReplica     bool
-	index         int
-	diskDirectory string
-	// unsyncedPaths are files outside diskDirectory that the node does not sync before it acknowledges.
-	unsyncedPaths []string
-	// Every partition blocks controllerEndpoint. Scope "all" also blocks otherEndpoint.
-	controllerEndpoint, otherEndpoint *partition.Endpoint
+	config    *Config
+	isReplica bool
+	index     int
+	target    target
 	// timedFaults belongs to the goroutine that runs the node's events.
 	timedFaults []timedFault
 
@@ -94,22 +87,24 @@ func (n *node) updateState(change func(*state)) error {
 		previous.isPaused = false
 	}
 	if previous.isPaused != next.isPaused {
-		errs = append(errs, n.setPaused(next.isPaused))
+		errs = append(errs, n.injectFault(history.Fault{Condition: history.ConditionPaused, Active: next.isPaused},
+			func() error { return n.target.setPaused(next.isPaused) }))
 	}
 	if previous.isNotReading != next.isNotReading {
 		errs = append(errs, n.injectFault(history.Fault{Condition: history.ConditionNotReading, Active: next.isNotReading},
-			func() error { return injection.SetReading(n.Directory, !next.isNotReading) }))
+			func() error { return n.target.setReading(!next.isNotReading) }))
 	}
 	if previous.clockOffset != next.clockOffset {
 		errs = append(errs, n.injectFault(history.Fault{Condition: history.ConditionClockOffset, Active: next.clockOffset != 0},
-			func() error { return injection.SetClockOffset(n.Directory, next.clockOffset) }))
+			func() error { return n.target.setClockOffset(next.clockOffset) }))
 	}
 	if previous.syncDelay != next.syncDelay {
 		errs = append(errs, n.injectFault(history.Fault{Condition: history.ConditionDiskSlow, Active: next.syncDelay != 0},
-			func() error { return injection.SetSyncDelay(n.Directory, next.syncDelay) }))
+			func() error { return n.target.setSyncDelay(next.syncDelay) }))
 	}
 	if previous.isDiskFull != next.isDiskFull {
-		errs = append(errs, n.setDiskFull(next.isDiskFull))
+		errs = append(errs, n.injectFault(history.Fault{Condition: history.ConditionDiskFull, Active: next.isDiskFull},
+			func() error { return n.target.setDiskFull(next.isDiskFull) }))
 	}
 	if previous.getPartition() != next.getPartition() {
 		errs = append(errs, n.setPartitioned(previous.getPartition(), false), n.setPartitioned(next.getPartition(), true))
@@ -148,7 +143,7 @@ func (n *node) copyDisk() error {
 	if !n.IsLocal {
 		return nil
 	}
-	return injection.CopyDisk(n.Directory, n.diskDirectory)
+	return n.target.copyDisk()
 }
 
 func (n *node) getState() state {
@@ -165,10 +160,12 @@ func (n *node) killProcess(previous state) error {
 	if err := n.CheckExit(); err != nil && !mayHaveExited {
 		n.config.Writer.AddRecord(history.Record{Failure: &history.Failure{Message: err.Error()}})
 	}
-	n.config.BeforeKill(n.Node)
+	if n.IsRunning() {
+		n.config.BeforeKill(n.Node)
+	}
 	return n.injectFault(history.Fault{Condition: history.ConditionDown, Active: true}, func() error {
 		if !n.state.isTerminating {
-			return injection.KillNode(n.Directory, n.state.disk, n.Kill)
+			return n.target.kill(n.state.disk)
 		}
 		ctx, cancel := context.WithTimeout(context.Background(), n.config.LeaderTimeout)
 		defer cancel()
@@ -181,52 +178,15 @@ func (n *node) startProcess() error {
 	n.state.disk = ""
 	n.startCount++
 	return n.injectFault(history.Fault{Condition: history.ConditionDown, Disk: disk}, func() error {
-		seed := uint64(n.config.Workload.Traffic.Seed)<<32 + uint64(n.index)<<16 + n.startCount
-		if err := injection.DamageDisk(n.Directory, n.diskDirectory, disk, seed); err != nil {
-			return err
-		}
-		if err := injection.RemoveUnsyncedFiles(n.unsyncedPaths, disk); err != nil {
-			return err
-		}
-		return n.Start()
+		return n.target.start(disk, uint64(n.config.Workload.Traffic.Seed)<<32+uint64(n.index)<<16+n.startCount)
 	})
-}
-
-func (n *node) setPaused(isPaused bool) error {
-	action := n.Resume
-	if isPaused {
-		action = n.Pause
-	}
-	return n.injectFault(history.Fault{Condition: history.ConditionPaused, Active: isPaused}, action)
-}
-
-func (n *node) setDiskFull(isFull bool) error {
-	limit := uint64(math.MaxUint64)
-	if isFull {
-		limit = 0
-	}
-	return n.injectFault(history.Fault{Condition: history.ConditionDiskFull, Active: isFull}, func() error { return n.LimitFileSize(limit) })
 }
 
 func (n *node) setPartitioned(kind partitionKind, isActive bool) error {
 	if kind == (partitionKind{}) {
 		return nil
 	}
-	update, endpoints := (*partition.Endpoint).Block, []*partition.Endpoint{n.controllerEndpoint}
-	if kind.scope == workload.ScopeAll {
-		endpoints = append(endpoints, n.otherEndpoint)
-	}
-	if !isActive {
-		// A switch regains UDP first, so that the applied report of its resync is not lost.
-		update = (*partition.Endpoint).Unblock
-		slices.Reverse(endpoints)
-	}
-	action := func() (err error) {
-		for _, endpoint := range endpoints {
-			err = errors.Join(err, update(endpoint, directions[kind.direction]))
-		}
-		return err
-	}
+	action := func() error { return n.target.setPartitioned(kind, isActive) }
 	if !n.IsLocal {
 		// The other ends of the node's connections may be on this machine.
 		return action()

@@ -24,7 +24,7 @@ type backlogSample struct {
 // sampleBacklog reads in the order in which a packet moves: switch, socket, delivery.
 func (r *run) sampleBacklog() (sample backlogSample, err error) {
 	for _, s := range r.cluster.Switches {
-		if s.IsLocal && hasRunnableThread(s.GetPID()) {
+		if s.IsRunning() && hasRunnableThread(s.GetPID()) {
 			sample.runnableHosts = append(sample.runnableHosts, s.Index)
 		}
 	}

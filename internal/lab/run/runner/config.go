@@ -21,6 +21,8 @@ type Config struct {
 	ProgramDirectory                              string
 	ReplicaCount, ReplicaCPUCount, SwitchCPUCount int
 	SwitchNiceIncrement, SwitchProcessorCount     int
+	// RealHostCount, if positive, is the number of hosts that run as processes. The others are emulated.
+	RealHostCount int
 	// StoreDirectory gets a temporary subdirectory with the switches' table stores. The default is
 	// OutputDirectory.
 	StoreDirectory string
@@ -58,6 +60,9 @@ func (config *Config) complete() (err error) {
 	config.TimeBoundFactor = cmp.Or(config.TimeBoundFactor, 1)
 	if isInRange := config.TimeBoundFactor >= 1 && config.TimeBoundFactor <= maxTimeBoundFactor; !isInRange {
 		return fmt.Errorf("time bound factor is %v, expected 1 to %d", config.TimeBoundFactor, maxTimeBoundFactor)
+	}
+	if config.RealHostCount < 0 {
+		return fmt.Errorf("real host count is %d, expected at least 0", config.RealHostCount)
 	}
 	if config.BurstInterval < 0 || config.BurstInterval > time.Second {
 		return fmt.Errorf("burst interval is %s, expected 0 to 1s", config.BurstInterval)

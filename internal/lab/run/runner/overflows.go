@@ -91,7 +91,7 @@ func newSocketAddress(ip []byte, port uint64) netip.AddrPort {
 func (monitor *overflowMonitor) mapSocketsToHosts() map[netip.AddrPort]int {
 	hosts := map[netip.AddrPort]int{}
 	for _, s := range monitor.cluster.Switches {
-		if s.IsLocal {
+		if s.IsLocal && !s.IsEmulated {
 			hosts[s.TunnelEndpoint.GetAddress()], hosts[s.SyntheticAddress], hosts[s.SyntheticPeerAddress] = s.Index, s.Index, history.AllHosts
 		}
 	}

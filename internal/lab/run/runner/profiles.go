@@ -17,7 +17,7 @@ import (
 // ProfilingConfig selects the processes that get a CPU profile, NAME.pprof, in the output directory.
 type ProfilingConfig struct {
 	IncludesReplicas, IncludesLab bool
-	// SwitchCount selects the switches of the topology's first hosts.
+	// SwitchCount selects the switches of the topology's first real hosts.
 	SwitchCount int
 	// TraceDuration, if positive, adds NAME.trace: an execution trace that starts in the middle of the run.
 	TraceDuration time.Duration
@@ -36,6 +36,9 @@ func (r *run) startProfiles(ctx context.Context) error {
 	}
 	if !r.config.Profiling.IncludesLab {
 		return nil
+	}
+	for _, emulator := range r.cluster.Emulators {
+		r.profileProcess(ctx, emulator.Name, emulator.MonitoringAddress)
 	}
 	address, err := r.serveOwnProfiles()
 	if err == nil {

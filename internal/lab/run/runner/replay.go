@@ -140,12 +140,15 @@ func (r *run) recordFinalState(ctx context.Context) error {
 	if _, err := topiclog.Share(ctx, r.shard.topicLog, "finished", func() (bool, error) { return true, r.readFinalState(ctx) }); err != nil {
 		return err
 	}
+	if err := r.cluster.RecordEmulatedTables(ctx, r.injector.ListPresentSwitches(), r.writer); err != nil {
+		return err
+	}
 	if err := waitForEmptyQueues(ctx, backlogTimeout, r.sampleBacklog); err != nil {
 		r.printProgress("packets that are still queued count as undelivered: %v", err)
 	}
 	if r.changes != nil {
 		// Other shards may have stopped their switches. A missing count excuses no loss.
-		local := slices.DeleteFunc(r.injector.ListPresentSwitches(), func(s *cluster.Switch) bool { return !s.IsLocal })
+		local := slices.DeleteFunc(cluster.ListRealSwitches(r.injector.ListPresentSwitches()), func(s *cluster.Switch) bool { return !s.IsLocal })
 		if err := r.changes.RecordOverloadDrops(ctx, local); err != nil {
 			r.printProgress("cannot read the drop counters of all switches: %v", err)
 		}
@@ -158,7 +161,7 @@ func (r *run) recordFinalState(ctx context.Context) error {
 
 // checkStoresExist does not rely on what the switches report about their stores.
 func (r *run) checkStoresExist() error {
-	for _, s := range r.injector.ListPresentSwitches() {
+	for _, s := range cluster.ListRealSwitches(r.injector.ListPresentSwitches()) {
 		if _, err := os.Stat(filepath.Join(s.StoreDirectory, tablestore.FileName)); s.IsLocal && err != nil {
 			return fmt.Errorf("%s has stored no table: %w", s.Name, err)
 		}
@@ -176,14 +179,15 @@ func (r *run) readFinalState(ctx context.Context) error {
 	if err := r.changes.ReadBackChanges(ctx); err != nil {
 		return err
 	}
-	return r.changes.RecordTables(ctx, slices.DeleteFunc(switches, r.newTableFilter()))
+	switches = cluster.ListRealSwitches(switches)
+	return r.changes.RecordTables(ctx, slices.DeleteFunc(switches, r.newTableFilter(len(switches))))
 }
 
-// newTableFilter returns a predicate for the switches whose final table is not read. It records each of those.
-func (r *run) newTableFilter() func(*cluster.Switch) bool {
+// newTableFilter returns a predicate for the real switches whose final table is not read. It records each of those.
+func (r *run) newTableFilter(switchCount int) func(*cluster.Switch) bool {
 	stride, hasFault := 1, map[string]bool{}
 	if r.config.FinalTableCount > 0 {
-		stride = max(1, len(r.cluster.Switches)/r.config.FinalTableCount)
+		stride = max(1, switchCount/r.config.FinalTableCount)
 	}
 	for index := range r.workload.Events {
 		if event := &r.workload.Events[index]; !event.IsChange() {
@@ -210,7 +214,7 @@ func (r *run) commitHostOperation(ctx context.Context, eventIndex int, operation
 
 // sampleNode records the counters that are lost when node is killed.
 func (r *run) sampleNode(node *cluster.Node) {
-	r.usage.addCPUTime(node)
+	r.usage.saveCounters(node)
 	err := r.overflows.recordOverflows()
 	if monitor := r.metrics[node]; monitor != nil && err == nil {
 		ctx, cancel := context.WithTimeout(context.Background(), lastSampleTimeout)

@@ -7,16 +7,10 @@ import (
 	"net/netip"
 	"time"
 
-	"norvale.example/fabric/internal/lab/check/history"
+	"norvale.example/fabric/internal/lab/cluster/emulator"
 	"norvale.example/fabric/internal/lab/run/udpbatch"
 	"norvale.example/fabric/internal/wire/appliedreport"
 )
-
-var appliedKinds = map[appliedreport.Event]history.AppliedKind{
-	appliedreport.Applied:      history.AppliedDelta,
-	appliedreport.Synchronized: history.AppliedSynchronized,
-	appliedreport.Restored:     history.AppliedRestored,
-}
 
 // recordReports records the applied reports of this shard's switches with their time of arrival.
 func (r *run) recordReports(ctx context.Context) error {
@@ -36,9 +30,9 @@ func (r *run) receiveReports(ctx context.Context, socket *udpbatch.Socket) {
 		r.manifest.LostReportCount, err = socket.GetDropCount()
 		return errors.Join(err, socket.Close())
 	})
-	hostIndexes := map[uint64]uint32{}
+	hostIndexes := map[uint64]int{}
 	for _, s := range r.cluster.Switches {
-		hostIndexes[s.HostID] = uint32(s.Index)
+		hostIndexes[s.HostID] = s.Index
 	}
 	recordReport := func(data []byte, _ netip.AddrPort, arrival time.Duration) {
 		report, err := appliedreport.Parse(data)
@@ -46,9 +40,7 @@ func (r *run) receiveReports(ctx context.Context, socket *udpbatch.Socket) {
 			if !report.Durable && !r.hasStarted.Load() {
 				r.abort(fmt.Errorf("%s cannot store its table", r.cluster.Switches[host].Name))
 			}
-			r.writer.AddApplied(history.Applied{
-				At: arrival, Version: report.Version, Host: host, Kind: appliedKinds[report.Event], IsVolatile: !report.Durable,
-			})
+			r.writer.AddApplied(emulator.ConvertReport(report, host, arrival))
 		}
 	}
 	r.startPeriodicTask(ctx, drainInterval, func() error { return socket.Drain(recordReport) })

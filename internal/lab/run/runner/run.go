@@ -43,6 +43,7 @@ type run struct {
 	start, trafficEnd time.Duration
 	workload          *workload.Workload
 	plan              *plan.Plan
+	isEmulated        []bool // By host index.
 	writer            *history.Writer
 	manifest          history.Manifest
 	featureLevel      int // Known on shard 0.
@@ -120,6 +121,7 @@ func (r *run) loadWorkload() (err error) {
 	if r.plan, err = plan.New(r.workload); err != nil {
 		return err
 	}
+	r.isEmulated = selectEmulatedHosts(r.plan, r.config.RealHostCount)
 	// The report of an earlier run must not pass for the result of this one.
 	if err := os.RemoveAll(filepath.Join(r.config.OutputDirectory, "report.json")); err != nil {
 		return err
@@ -131,7 +133,7 @@ func (r *run) loadWorkload() (err error) {
 // prepareReplay draws the flows while the cluster starts.
 func (r *run) prepareReplay(ctx context.Context) (err error) {
 	r.traffic, err = traffic.NewDriver(traffic.Config{
-		Plan: r.plan, Writer: r.writer, BurstInterval: r.config.BurstInterval,
+		Plan: r.plan, Writer: r.writer, BurstInterval: r.config.BurstInterval, IsEmulated: r.isEmulated,
 		ShardCount: max(1, r.config.getShardCount()-r.config.getDedicatedShardCount()),
 	})
 	if err != nil {
@@ -140,7 +142,7 @@ func (r *run) prepareReplay(ctx context.Context) (err error) {
 	r.addCleanup(r.traffic.Close)
 	var flows errgroup.Group
 	flows.Go(r.traffic.PrepareFlows)
-	return errors.Join(runStages(ctx, r.startCluster, r.recordReports, r.loadTopology, r.startSwitches), flows.Wait())
+	return errors.Join(runStages(ctx, r.startCluster, r.recordReports, r.recordEmulators, r.loadTopology, r.startSwitches), flows.Wait())
 }
 
 // startCluster starts the replicas and enrolls the hosts.
@@ -162,12 +164,16 @@ func (r *run) startCluster(ctx context.Context) (err error) {
 	r.addCleanup(func() error { return os.RemoveAll(config.StoreDirectory) })
 	isPartitioned := faults.FindHosts(r.workload, workload.EventHostPartition)
 	hasSlowDisk := faults.FindHosts(r.workload, workload.EventHostDiskSlow)
+	realCount := 0
 	for index, host := range r.workload.Topology.Hosts {
 		config.Hosts = append(config.Hosts, cluster.HostConfig{
 			Name: host.Name, Rack: host.Rack, Deferred: true, ObserveSyncs: hasSlowDisk[host.Name],
 			SyntheticPeerAddress: r.traffic.GetPeerAddress(index), Partitionable: isPartitioned[host.Name],
-			Monitored: index < r.config.Profiling.SwitchCount,
+			Monitored: realCount < r.config.Profiling.SwitchCount, Emulated: r.isEmulated[index],
 		})
+		if !r.isEmulated[index] {
+			realCount++
+		}
 	}
 	if r.cluster, err = cluster.Start(ctx, config); err != nil {
 		return err
@@ -214,8 +220,8 @@ func (r *run) startSwitches(ctx context.Context) error {
 		LeaderTimeout: r.config.scaleTimeout(leaderTimeout), CommitOperation: r.commitHostOperation, BeforeKill: r.sampleNode,
 	})
 	switches := r.injector.ListPresentSwitches()
-	r.printProgress("starting %d switches", len(switches))
-	for _, s := range r.cluster.Switches {
+	r.printProgress("starting %d switches, of which %d are emulated", len(switches), len(switches)-len(cluster.ListRealSwitches(switches)))
+	for _, s := range cluster.ListRealSwitches(r.cluster.Switches) {
 		if s.IsLocal {
 			r.traffic.AddSwitch(s.Index, s.SyntheticAddress)
 		}

@@ -28,7 +28,7 @@ func (r *run) listSettings() map[string]string {
 		"switch_omitted_flags":  "--connection-file --monitoring-address --tap",
 	}
 	for name, value := range map[string]any{
-		"dedicated_machines": config.HasDedicatedMachines, "final_table_count": config.FinalTableCount,
+		"dedicated_machines": config.HasDedicatedMachines, "final_table_count": config.FinalTableCount, "real_host_count": config.RealHostCount,
 		"jitter": config.Impairment.Jitter, "loss_percent": config.Impairment.LossPercent, "switch_cpu_count": config.SwitchCPUCount,
 	} {
 		if !reflect.ValueOf(value).IsZero() {

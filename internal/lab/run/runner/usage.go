@@ -29,8 +29,11 @@ func newUsageMonitor(c *cluster.Cluster, writer *history.Writer, shardIndex int)
 	for _, replica := range c.Replicas {
 		usages[replica.Node] = &history.Usage{Role: history.RoleReplica, Node: replica.Index}
 	}
-	for _, s := range c.Switches {
+	for _, s := range cluster.ListRealSwitches(c.Switches) {
 		usages[s.Node] = &history.Usage{Role: history.RoleSwitch, Node: s.Index}
+	}
+	for _, emulator := range c.Emulators {
+		usages[emulator.Node] = &history.Usage{Role: history.RoleEmulator, Node: shardIndex*cluster.MaxHostCount + emulator.Index}
 	}
 	return &usageMonitor{writer: writer, usages: usages}
 }
@@ -39,22 +42,24 @@ func (monitor *usageMonitor) startPeriod() {
 	monitor.mutex.Lock()
 	defer monitor.mutex.Unlock()
 	for node, usage := range monitor.usages {
-		usage.Start, usage.CPUTime = clock.Now(), -readCPUTime(getPID(node))
+		usage.Start = clock.Now()
+		addCounters(usage, getPID(node), -1)
 	}
 }
 
-// addCPUTime saves the CPU time of a process that is about to be killed.
-func (monitor *usageMonitor) addCPUTime(node *cluster.Node) {
+// saveCounters saves the counters of a process that is about to be killed.
+func (monitor *usageMonitor) saveCounters(node *cluster.Node) {
 	monitor.mutex.Lock()
 	defer monitor.mutex.Unlock()
-	monitor.usages[node].CPUTime += readCPUTime(getPID(node))
+	addCounters(monitor.usages[node], getPID(node), 1)
 }
 
 func (monitor *usageMonitor) endPeriod() {
 	monitor.mutex.Lock()
 	defer monitor.mutex.Unlock()
 	for node, usage := range monitor.usages {
-		usage.End, usage.CPUTime = clock.Now(), max(0, usage.CPUTime+readCPUTime(getPID(node)))
+		usage.End = clock.Now()
+		addCounters(usage, getPID(node), 1)
 	}
 	for node, usage := range monitor.usages {
 		if readSize(getPID(node), usage) == nil {
@@ -68,6 +73,29 @@ func getPID(node *cluster.Node) int {
 		return os.Getpid()
 	}
 	return node.GetPID()
+}
+
+// addCounters adds the counters of process pid, multiplied by sign, to usage. Each is 0 unless the process exists.
+func addCounters(usage *history.Usage, pid, sign int) {
+	const tickDuration = 10 * time.Millisecond // 1 / USER_HZ
+	usage.CPUTime += time.Duration(sign) * readCPUTime(pid)
+	process, err := procfs.NewProc(pid)
+	if err != nil {
+		return
+	}
+	statistics, _ := process.Stat()
+	usage.UserTime += time.Duration(sign*int(statistics.UTime)) * tickDuration
+	usage.SystemTime += time.Duration(sign*int(statistics.STime)) * tickDuration
+	threads, _ := procfs.AllThreads(pid)
+	for _, thread := range threads {
+		scheduling, _ := thread.Schedstat()
+		usage.RunDelay += time.Duration(sign * int(scheduling.WaitingNanoseconds))
+	}
+	io, _ := process.IO()
+	usage.DiskWriteBytes += uint64(sign) * io.WriteBytes
+	if usage.Role == history.RoleEmulator { // It reads and writes no file but its log.
+		usage.NetworkBytes += uint64(sign) * (io.RChar + io.WChar)
+	}
 }
 
 // readCPUTime returns 0 unless process pid exists. It reads the process's CPU clock, because the

@@ -27,14 +27,14 @@ const (
 	spoofedIP
 )
 
-func listBoundaryProbes(p *plan.Plan) []probe {
+func listBoundaryProbes(p *plan.Plan, population *population) []probe {
 	var probes []probe
 	random := newRandom(p.Workload.Traffic.Seed, boundarySequence)
 	for start := time.Duration(0); start < p.Workload.Traffic.Duration.Duration() && len(p.Ports) > 0; start += boundaryInterval {
 		// Only on one host is the sender's check the only one.
 		isLocal := start/boundaryInterval%2 == 0
 		version := p.GetVersion(start)
-		for _, f := range append(findRangeEdge(p, version, random), findSpoofedFlows(p, version, isLocal, random)...) {
+		for _, f := range append(findRangeEdge(population, version, random), findSpoofedFlows(population, version, isLocal, random)...) {
 			probes = append(probes, probe{schedule: schedule{start, start + tickInterval, 1}, first: f, flowCount: 1})
 		}
 	}
@@ -42,19 +42,22 @@ func listBoundaryProbes(p *plan.Plan) []probe {
 }
 
 // drawRuleFlow returns a flow between two connected ports to the lowest port of a rule of either's network.
-func drawRuleFlow(p *plan.Plan, version uint64, random *rand.Rand) (f flow, match model.Match, found bool) {
-	source := p.Ports[random.IntN(len(p.Ports))]
+func drawRuleFlow(p *population, version uint64, random *rand.Rand) (f flow, match model.Match, found bool) {
+	source := p.drawUniformPort(random, &p.ports, version)
+	if source == nil {
+		return flow{}, match, false
+	}
 	networks := append([]*model.Network{source.Network}, source.Network.ListPeers(version)...)
 	network := networks[random.IntN(len(networks))]
-	destinations := network.ListPorts(version)
+	destination := p.drawUniformPort(random, p.networkPorts[network], version)
 	rules := []*model.Network{network, source.Network}[random.IntN(2)].ListRules(version)
-	if source.GetState(version) == nil || len(destinations) == 0 || len(rules) == 0 {
+	if destination == nil || len(rules) == 0 {
 		return flow{}, match, false
 	}
 	match = rules[random.IntN(len(rules))].Match
 	f = flow{
 		flowOrigin: flowOrigin{kind: history.FlowBoundary},
-		source:     source, destination: p.GetPort(destinations[random.IntN(len(destinations))]),
+		source:     source, destination: destination,
 		protocol: cmp.Or(match.Protocol, history.ProtocolUDP), sourcePort: drawEphemeralPort(random), destinationPort: uint16(match.PortMin),
 	}
 	return f, match, f.source != f.destination
@@ -65,7 +68,7 @@ func (f *flow) isAllowed(version uint64) bool {
 }
 
 // findRangeEdge returns two flows to adjacent ports that have different verdicts, or none.
-func findRangeEdge(p *plan.Plan, version uint64, random *rand.Rand) []flow {
+func findRangeEdge(p *population, version uint64, random *rand.Rand) []flow {
 	for range maxBoundaryDrawCount {
 		below, match, found := drawRuleFlow(p, version, random)
 		port := []int{match.PortMin - 1, match.PortMax}[random.IntN(2)]
@@ -82,7 +85,7 @@ func findRangeEdge(p *plan.Plan, version uint64, random *rand.Rand) []flow {
 }
 
 // findSpoofedFlows returns two flows that would be allowed with their own source addresses, or none.
-func findSpoofedFlows(p *plan.Plan, version uint64, isLocal bool, random *rand.Rand) []flow {
+func findSpoofedFlows(p *population, version uint64, isLocal bool, random *rand.Rand) []flow {
 	for range maxBoundaryDrawCount {
 		f, _, found := drawRuleFlow(p, version, random)
 		if found && isLocal == (f.source.GetState(version).Host == f.destination.GetState(version).Host) && f.isAllowed(version) {

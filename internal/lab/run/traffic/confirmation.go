@@ -19,7 +19,7 @@ const (
 	confirmationPacketRate = 1000
 )
 
-func listConfirmations(p *plan.Plan) []probe {
+func listConfirmations(p *plan.Plan, population *population) []probe {
 	var probes []probe
 	random := newRandom(p.Workload.Traffic.Seed, confirmationSequence)
 	var earliestStart time.Duration
@@ -30,7 +30,7 @@ func listConfirmations(p *plan.Plan) []probe {
 		if start < earliestStart || window.end > p.Workload.Traffic.Duration.Duration() || len(step.Networks) == 0 {
 			continue
 		}
-		if f, ok := findInvertedFlow(p, step, window, random); ok {
+		if f, ok := findInvertedFlow(p, population, step, window, random); ok {
 			probes = append(probes, probe{schedule: window, first: f, flowCount: 1, isBidirectional: true})
 			earliestStart = start + confirmationInterval
 		}
@@ -40,20 +40,22 @@ func listConfirmations(p *plan.Plan) []probe {
 
 // findInvertedFlow draws flows between the ports that step affects, and returns one whose verdict
 // the step inverts and that has the old and the new verdict at the two ends of window.
-func findInvertedFlow(p *plan.Plan, step *plan.Step, window schedule, random *rand.Rand) (flow, bool) {
+func findInvertedFlow(p *plan.Plan, population *population, step *plan.Step, window schedule, random *rand.Rand) (flow, bool) {
 	firstVersion, lastVersion := p.GetVersion(window.start), p.GetVersion(window.end)
-	sources := step.Networks[0].ListPorts(firstVersion)
-	destinations := step.Networks[len(step.Networks)-1].ListPorts(firstVersion)
+	sources, destinations := population.networkPorts[step.Networks[0]], population.networkPorts[step.Networks[len(step.Networks)-1]]
 	rules := listRelevantRules(p, step)
-	if len(sources) == 0 || len(destinations) == 0 || len(rules) == 0 {
+	if len(rules) == 0 {
 		return flow{}, false
 	}
 	for range maxDrawCount {
-		source, destination := sources[random.IntN(len(sources))], destinations[random.IntN(len(destinations))]
+		source, destination := population.drawUniformPort(random, sources, firstVersion), population.drawUniformPort(random, destinations, firstVersion)
+		if source == nil || destination == nil {
+			break
+		}
 		match := rules[random.IntN(len(rules))].Match
 		f := flow{
 			flowOrigin: flowOrigin{history.FlowConfirmation, uint32(step.EventIndex)},
-			source:     p.GetPort(source), destination: p.GetPort(destination), protocol: cmp.Or(match.Protocol, history.ProtocolUDP),
+			source:     source, destination: destination, protocol: cmp.Or(match.Protocol, history.ProtocolUDP),
 			sourcePort: drawEphemeralPort(random), destinationPort: uint16(match.PortMax),
 		}
 		if verdict := f.isAllowed(step.Version); source != destination &&

@@ -4,6 +4,7 @@
 // Invariants:
 //   - The packets that originate flows are a function of the workload alone, however they are
 //     divided among shards. A packet is skipped only if its port has no id yet.
+//   - Except for the workload's probes, a flow starts only between two ports on real hosts.
 //   - A packet is recorded before it is sent.
 package traffic
 
@@ -36,6 +37,8 @@ type Config struct {
 	Plan       *plan.Plan
 	Writer     *history.Writer
 	ShardCount int // Of the shards that run switches.
+	// IsEmulated holds, by host index, whether the host has no data path.
+	IsEmulated []bool
 	// BurstInterval is the longest time for which a host's packets, except probes, are collected and
 	// then sent together. Waking a switch costs far more than a packet; see journal/lab-cost.md.
 	BurstInterval time.Duration
@@ -47,7 +50,7 @@ type Driver struct {
 	config    Config
 	generator *generator
 	workers   []*worker
-	// hosts has nil for the hosts of other shards.
+	// hosts has nil for the emulated hosts and those of other shards.
 	hosts []*localHost
 	// burstSlots[i] lists the hosts whose burst is sent in each tick whose index modulo len(burstSlots) is i.
 	burstSlots [][]*localHost
@@ -74,9 +77,10 @@ func NewDriver(config Config) (*Driver, error) {
 
 // PrepareFlows must return before SendPackets is called. It may run concurrently with the other methods.
 func (driver *Driver) PrepareFlows() error {
-	probes, err := listProbes(driver.config.Plan)
+	population := newPopulation(driver.config.Plan, driver.config.IsEmulated)
+	probes, err := listProbes(driver.config.Plan, population)
 	if err == nil {
-		driver.generator = newGenerator(driver.config.Plan, probes, driver.emitPacket)
+		driver.generator = newGenerator(driver.config.Plan, population, probes, driver.emitPacket)
 	}
 	return err
 }

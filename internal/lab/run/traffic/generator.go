@@ -54,6 +54,8 @@ type generator struct {
 	population *population
 	random     *rand.Rand
 	emitPacket func(f *flow, host int32)
+	// hasEmulatedHosts saves other runs two cache misses per packet.
+	hasEmulatedHosts bool
 
 	now       time.Duration
 	version   uint64
@@ -69,12 +71,12 @@ type generator struct {
 	activeProbes []*activeProbe
 }
 
-func newGenerator(p *plan.Plan, probes []probe, emitPacket func(*flow, int32)) *generator {
+func newGenerator(p *plan.Plan, population *population, probes []probe, emitPacket func(*flow, int32)) *generator {
 	traffic := &p.Workload.Traffic
 	g := &generator{
-		plan: p, traffic: traffic, population: newPopulation(p), random: newRandom(traffic.Seed, generatorSequence), emitPacket: emitPacket,
+		plan: p, traffic: traffic, population: population, random: newRandom(traffic.Seed, generatorSequence), emitPacket: emitPacket,
 		nextSteps: p.Steps, hosts: make([]int32, len(p.Ports)), exists: make([]bool, len(p.Ports)),
-		activeFlows: make([]flow, traffic.ActiveFlowCount), nextProbes: probes,
+		activeFlows: make([]flow, traffic.ActiveFlowCount), nextProbes: probes, hasEmulatedHosts: slices.Contains(population.isEmulated, true),
 	}
 	g.applyStep(&p.Topology)
 	for index := range g.activeFlows {
@@ -120,7 +122,11 @@ func (g *generator) emitBackground(end time.Duration) {
 		g.packetDebt++
 	}
 	for g.packetDebt -= (schedule{0, duration, g.traffic.PacketsPerSecond}).countBetween(g.now, end); g.packetDebt < 0; g.packetDebt++ {
-		g.sendPacket(&g.activeFlows[g.population.flowIndexes.drawItem(g.random)])
+		f := &g.activeFlows[g.population.flowIndexes.drawItem(g.random)]
+		if g.hasEmulatedHosts && f.source != nil && (g.isOnEmulatedHost(f.source) || g.isOnEmulatedHost(f.destination)) {
+			*f = g.drawBackgroundFlow()
+		}
+		g.sendPacket(f)
 	}
 }
 
@@ -135,21 +141,28 @@ func (g *generator) sendPacket(f *flow) {
 	f.hasSent = true
 }
 
-func (g *generator) isExisting(port *plan.Port) bool { return g.exists[port.Index] }
+// isUsable reports whether port exists and is on a real host.
+func (g *generator) isUsable(port *plan.Port) bool {
+	return g.exists[port.Index] && !g.isOnEmulatedHost(port)
+}
+
+func (g *generator) isOnEmulatedHost(port *plan.Port) bool {
+	return g.population.isEmulated[g.hosts[port.Index]]
+}
 
 func (g *generator) drawBackgroundFlow() flow {
 	if g.random.Float64() < g.traffic.CrossTenantProbeShare {
-		if f := g.drawFlow(&g.population.ports, g.isExisting, g.findUnpeeredDestination); f.source != nil {
+		if f := g.drawFlow(&g.population.ports, g.isUsable, g.findUnpeeredDestination); f.source != nil {
 			f.kind = history.FlowCrossTenant
 			return f
 		}
 	}
-	return g.drawFlow(&g.population.ports, g.isExisting, g.findConnectedDestination)
+	return g.drawFlow(&g.population.ports, g.isUsable, g.findConnectedDestination)
 }
 
 func (g *generator) drawPhaseFlow(phaseIndex int) flow {
 	sources := &g.population.phaseSources[phaseIndex]
-	isSource := func(port *plan.Port) bool { return g.isExisting(port) && sources.isHostSelected[g.hosts[port.Index]] }
+	isSource := func(port *plan.Port) bool { return g.isUsable(port) && sources.isHostSelected[g.hosts[port.Index]] }
 	f := g.drawFlow(&sources.ports, isSource, g.findConnectedDestination)
 	f.flowOrigin = flowOrigin{history.FlowPhase, uint32(phaseIndex)}
 	if g.traffic.Phases[phaseIndex].DestinationPorts == workload.PortsUniform {
@@ -175,12 +188,12 @@ func (g *generator) drawFlow(sources *distribution[*plan.Port], isSource func(*p
 
 func (g *generator) findConnectedDestination(source *plan.Port) *plan.Port {
 	destinations := g.population.drawDestinations(g.random, source.Network, g.version)
-	return destinations.findItem(g.random, func(port *plan.Port) bool { return port != source && g.isExisting(port) })
+	return destinations.findItem(g.random, func(port *plan.Port) bool { return port != source && g.isUsable(port) })
 }
 
 func (g *generator) findUnpeeredDestination(source *plan.Port) *plan.Port {
 	return g.population.ports.findItem(g.random, func(port *plan.Port) bool {
-		return g.isExisting(port) && port.Network.Tenant != source.Network.Tenant && !slices.Contains(source.Network.ListPeers(g.version), port.Network)
+		return g.isUsable(port) && port.Network.Tenant != source.Network.Tenant && !slices.Contains(source.Network.ListPeers(g.version), port.Network)
 	})
 }
 

@@ -33,12 +33,13 @@ func generatePackets(t *testing.T) (*plan.Plan, []generatedPacket) {
 	}}
 	p, err := plan.New(w)
 	require.NoError(t, err)
-	probes, err := listProbes(p)
+	population := newPopulation(p, make([]bool, len(w.Topology.Hosts)))
+	probes, err := listProbes(p, population)
 	require.NoError(t, err)
 
 	var packets []generatedPacket
 	var g *generator
-	g = newGenerator(p, probes, func(f *flow, host int32) { packets = append(packets, generatedPacket{*f, host, g.version}) })
+	g = newGenerator(p, population, probes, func(f *flow, host int32) { packets = append(packets, generatedPacket{*f, host, g.version}) })
 	for g.now < 2*time.Second {
 		g.advanceTime(g.now + tickInterval)
 	}
@@ -82,7 +83,7 @@ func TestEveryShardGeneratesEqualPackets(t *testing.T) {
 
 func TestConfirmationProbesChangeTheirVerdict(t *testing.T) {
 	p, _ := generatePackets(t)
-	probes := listConfirmations(p)
+	probes := listConfirmations(p, newPopulation(p, make([]bool, len(p.Workload.Topology.Hosts))))
 	require.NotEmpty(t, probes)
 	for _, confirmation := range probes {
 		f := confirmation.first

@@ -49,8 +49,9 @@ func (d *distribution[T]) findItem(random *rand.Rand, isAcceptable func(T) bool)
 }
 
 // A population holds the distributions of a workload's traffic. It is immutable. The port
-// distributions have every port that ever exists, with a Zipf weight by its rank in one permutation.
+// distributions have every port that is ever on a real host, with a Zipf weight by its rank in one permutation.
 type population struct {
+	isEmulated   []bool // By host index.
 	ports        distribution[*plan.Port]
 	networkPorts map[*model.Network]*distribution[*plan.Port]
 	phaseSources []phaseSource
@@ -66,11 +67,13 @@ type phaseSource struct {
 
 func getZipfWeight(rank int, exponent float64) float64 { return math.Pow(float64(rank+1), -exponent) }
 
-func newPopulation(p *plan.Plan) *population {
+func newPopulation(p *plan.Plan, isEmulated []bool) *population {
 	traffic := &p.Workload.Traffic
-	result := &population{networkPorts: map[*model.Network]*distribution[*plan.Port]{}}
-	for rank, index := range newRandom(traffic.Seed, permutationSequence).Perm(len(p.Ports)) {
-		port, weight := p.Ports[index], getZipfWeight(rank, traffic.PortZipfExponent)
+	result := &population{isEmulated: isEmulated, networkPorts: map[*model.Network]*distribution[*plan.Port]{}}
+	visitsRealHost := findVisitingPorts(p, func(host int) bool { return !isEmulated[host] })
+	ports := slices.DeleteFunc(slices.Clone(p.Ports), func(port *plan.Port) bool { return !visitsRealHost[port.Index] })
+	for rank, index := range newRandom(traffic.Seed, permutationSequence).Perm(len(ports)) {
+		port, weight := ports[index], getZipfWeight(rank, traffic.PortZipfExponent)
 		if result.networkPorts[port.Network] == nil {
 			result.networkPorts[port.Network] = &distribution[*plan.Port]{}
 		}
@@ -99,18 +102,7 @@ func newPhaseSource(p *plan.Plan, phase workload.Phase, rankedPorts []*plan.Port
 	for _, host := range p.Workload.Topology.Hosts {
 		source.isHostSelected = append(source.isHostSelected, len(phase.SourceRacks) == 0 || slices.Contains(phase.SourceRacks, host.Rack))
 	}
-	visitsSelectedHost := make([]bool, len(p.Ports))
-	markPorts := func(step *plan.Step) {
-		for _, placement := range step.Placements {
-			if placement.Host != plan.NoHost && source.isHostSelected[placement.Host] {
-				visitsSelectedHost[placement.Port.Index] = true
-			}
-		}
-	}
-	markPorts(&p.Topology)
-	for index := range p.Steps {
-		markPorts(&p.Steps[index])
-	}
+	visitsSelectedHost := findVisitingPorts(p, func(host int) bool { return source.isHostSelected[host] })
 	tenants := slices.Sorted(slices.Values(phase.SourceTenants))
 	for rank, port := range rankedPorts {
 		if _, isListed := slices.BinarySearch(tenants, port.Network.Tenant); visitsSelectedHost[port.Index] && (isListed || len(tenants) == 0) {
@@ -118,6 +110,34 @@ func newPhaseSource(p *plan.Plan, phase workload.Phase, rankedPorts []*plan.Port
 		}
 	}
 	return source
+}
+
+// findVisitingPorts returns, by port index, whether the port is ever on a host that satisfies isSelected.
+func findVisitingPorts(p *plan.Plan, isSelected func(host int) bool) []bool {
+	isVisiting := make([]bool, len(p.Ports))
+	markPorts := func(step *plan.Step) {
+		for _, placement := range step.Placements {
+			if placement.Host != plan.NoHost && isSelected(placement.Host) {
+				isVisiting[placement.Port.Index] = true
+			}
+		}
+	}
+	markPorts(&p.Topology)
+	for index := range p.Steps {
+		markPorts(&p.Steps[index])
+	}
+	return isVisiting
+}
+
+// drawUniformPort returns one of ports that exists on a real host at version, or nil if it finds none. ports may be nil.
+func (p *population) drawUniformPort(random *rand.Rand, ports *distribution[*plan.Port], version uint64) *plan.Port {
+	for drawIndex := 0; ports != nil && drawIndex < min(maxDrawCount, 4*len(ports.items)); drawIndex++ {
+		port := ports.items[random.IntN(len(ports.items))]
+		if state := port.GetState(version); state != nil && !p.isEmulated[state.Host] {
+			return port
+		}
+	}
+	return nil
 }
 
 // drawDestinations returns the ports of network or of one of its peers, in proportion to their weight.

@@ -27,8 +27,8 @@ type activeProbe struct {
 }
 
 // listProbes returns the workload's own, confirmation and boundary probes, in order of their start.
-func listProbes(p *plan.Plan) ([]probe, error) {
-	probes := append(listConfirmations(p), listBoundaryProbes(p)...)
+func listProbes(p *plan.Plan, population *population) ([]probe, error) {
+	probes := append(listConfirmations(p, population), listBoundaryProbes(p, population)...)
 	for index, specification := range p.Workload.Traffic.ProbeFlows {
 		start := specification.Start.Duration()
 		tenant, name, _ := strings.Cut(specification.Source, "/")
