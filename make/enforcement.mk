@@ -5,11 +5,12 @@ benchmark-enforcement: build
 	scripts/benchmark-enforcement bin out/enforcement $(or $(SEED),11) $(ROWS)
 
 # With PROFILE, it replays 20 s of that profile's changes instead of timing the disk and fixed spans.
+# Hosts beyond REAL_HOSTS (2000) are emulated.
 benchmark-roofline:
 	go build -o out/roofline ./benchmarks/roofline
 ifdef PROFILE
 	go run ./cmd/fabric-lab generate $(PROFILE) --seed $(or $(SEED),11) --scale $(or $(SCALE),1) --duration 20s --output-directory out/workload
-	scripts/replay-roofline out/roofline out/workload out
+	scripts/replay-roofline out/roofline out/workload out $(if $(REAL_HOSTS),-real-hosts $(REAL_HOSTS))
 else
 	out/roofline -directory out
 endif

@@ -3,32 +3,36 @@ package main
 import (
 	"context"
 	"fmt"
-	"io"
 	"maps"
 	"net"
 	"slices"
 	"time"
 
+	"github.com/prometheus/procfs"
+
+	"norvale.example/fabric/internal/lab/check/report"
 	"norvale.example/fabric/internal/lab/cluster/clock"
-	"norvale.example/fabric/internal/lab/run/plan"
 )
 
-const pingCount = 100
+const (
+	pingCount = 100
+	// saturationLoad is the load of an event loop or a machine above which its queue, not the hardware's speed, sets the latency.
+	saturationLoad = fullLoad * 8 / 10
+)
 
 // A reply is a voter's message with its time of arrival.
 type reply struct {
-	kind   byte
-	change int
-	at     time.Duration
+	message
+	at time.Duration
 }
 
-func (r replay) runClient(p *plan.Plan) error {
+func (r replay) runClient() error {
 	timer, err := clock.NewPreciseTimer()
 	if err != nil {
 		return err
 	}
 	defer timer.Close()
-	replies := make(chan reply, (1+voterCount)*len(p.Steps))
+	replies := make(chan reply, (1+voterCount)*len(r.Changes))
 	var voters [voterCount]net.Conn
 	for index := range voters {
 		voters[index], err = dialUntilListening(r.getVoterAddress(index, clientPort))
@@ -40,26 +44,42 @@ func (r replay) runClient(p *plan.Plan) error {
 			return err
 		}
 		go func() {
-			// After an error, printLatencies times out.
-			_ = receiveMessages(voters[index], func(kind byte, change int) { replies <- reply{kind, change, clock.Now()} })
+			// After an error, collectLatencies times out.
+			_ = receiveMessages(voters[index], func(m message) { replies <- reply{m, clock.Now()} })
 		}()
 	}
+	initialTimes, err := readCPUTimes()
+	if err != nil {
+		return err
+	}
 	origin := clock.Now()
-	for change, step := range p.Steps {
-		if err := timer.SleepUntil(context.Background(), origin+step.At); err != nil {
+	for index, change := range r.Changes {
+		if err := timer.SleepUntil(context.Background(), origin+change.At); err != nil {
 			return err
 		}
-		sendMessage(kindAppend, change, voters[0])
+		sendMessage(message{kind: kindAppend, index: index}, voters[0])
 	}
-	return printLatencies(p, origin, replies)
+	machineLoad, err := printCPUUse(initialTimes, clock.Now()-origin)
+	if err != nil {
+		return err
+	}
+	latencies, err := r.collectLatencies(origin, replies)
+	if err != nil {
+		return err
+	}
+	for _, name := range slices.Sorted(maps.Keys(latencies)) {
+		fmt.Printf("%s: count=%d %s\n", name, len(latencies[name]), formatPercentiles(latencies[name]))
+	}
+	sendMessage(message{kind: kindLoad}, voters[:]...)
+	return r.printLoad(replies, machineLoad)
 }
 
 func printRoundTrip(connection net.Conn) error {
 	latencies := make([]time.Duration, pingCount)
 	for index := range latencies {
 		start := clock.Now()
-		sendMessage(kindPing, 0, connection)
-		if _, err := io.ReadFull(connection, make([]byte, messageSize)); err != nil {
+		sendMessage(message{kind: kindPing}, connection)
+		if _, err := readMessage(connection); err != nil {
 			return err
 		}
 		latencies[index] = clock.Now() - start
@@ -68,31 +88,78 @@ func printRoundTrip(connection net.Conn) error {
 	return nil
 }
 
-// printLatencies takes all times on the client's clock. So "acknowledged" includes two one-way hops after the enforcement.
-func printLatencies(p *plan.Plan, origin time.Duration, replies chan reply) error {
-	latencies, acknowledgmentCounts := map[string][]time.Duration{}, make([]int, len(p.Steps))
-	timeout := time.After(startTimeout)
-	for count := range cap(replies) {
-		select {
-		case r := <-replies:
-			step := &p.Steps[r.change]
-			names := []string{"committed"}
-			if r.kind == kindAcknowledged {
-				acknowledgmentCounts[r.change]++
-				if acknowledgmentCounts[r.change] < voterCount {
-					continue
-				}
-				names = []string{"acknowledged", "acknowledged, label " + p.Workload.Events[step.EventIndex].Label}
+func readCPUTimes() (procfs.CPUStat, error) {
+	fileSystem, err := procfs.NewDefaultFS()
+	if err != nil {
+		return procfs.CPUStat{}, err
+	}
+	stat, err := fileSystem.Stat()
+	return stat.CPUTotal, err
+}
+
+// printCPUUse returns the share of the time since initial for which this machine's CPUs were not idle, as a load.
+func printCPUUse(initial procfs.CPUStat, duration time.Duration) (load int, err error) {
+	final, err := readCPUTimes()
+	getCores := func(getSeconds func(procfs.CPUStat) float64) float64 {
+		return (getSeconds(final) - getSeconds(initial)) / duration.Seconds()
+	}
+	user := getCores(func(s procfs.CPUStat) float64 { return s.User + s.Nice })
+	kernel := getCores(func(s procfs.CPUStat) float64 { return s.System + s.IRQ + s.SoftIRQ })
+	steal := getCores(func(s procfs.CPUStat) float64 { return s.Steal })
+	idle := getCores(func(s procfs.CPUStat) float64 { return s.Idle + s.Iowait })
+	fmt.Printf("cores of the client's machine: user=%.1f kernel=%.1f steal=%.2f idle=%.1f\n", user, kernel, steal, idle)
+	return int(fullLoad * (1 - idle/(user+kernel+steal+idle))), err
+}
+
+func receiveReply(replies chan reply) (reply, error) {
+	select {
+	case r := <-replies:
+		return r, nil
+	case <-time.After(startTimeout):
+		return reply{}, fmt.Errorf("a reply of a voter is missing after %s", startTimeout)
+	}
+}
+
+// collectLatencies takes all times on the client's clock. So "acknowledged" includes two one-way hops after the enforcement.
+func (r replay) collectLatencies(origin time.Duration, replies chan reply) (map[string][]time.Duration, error) {
+	latencies, acknowledgmentCounts := map[string][]time.Duration{}, make([]int, len(r.Changes))
+	addLatency := func(name string, index int, at time.Duration) {
+		latencies[name] = append(latencies[name], at-origin-r.Changes[index].At)
+	}
+	for len(latencies["committed"]) < len(r.Changes) || len(latencies["acknowledged"]) < len(r.Changes) {
+		m, err := receiveReply(replies)
+		if err != nil {
+			return nil, err
+		}
+		if m.kind == kindCommitted {
+			for index := len(latencies["committed"]); index <= m.index; index++ {
+				addLatency("committed", index, m.at)
 			}
-			for _, name := range names {
-				latencies[name] = append(latencies[name], r.at-origin-step.At)
+		} else if acknowledgmentCounts[m.index]++; acknowledgmentCounts[m.index] == voterCount {
+			change := &r.Changes[m.index]
+			for _, suffix := range []string{"", ", label " + change.Label, ", span " + report.GetSpanClass(len(change.Hosts))} {
+				addLatency("acknowledged"+suffix, m.index, m.at)
 			}
-		case <-timeout:
-			return fmt.Errorf("received %d of %d replies within %s after the last change", count, cap(replies), startTimeout)
 		}
 	}
-	for _, name := range slices.Sorted(maps.Keys(latencies)) {
-		fmt.Printf("%s: count=%d %s\n", name, len(latencies[name]), formatPercentiles(latencies[name]))
+	return latencies, nil
+}
+
+func (r replay) printLoad(replies chan reply, machineLoad int) error {
+	var deliveryCount, deltaCount, load int
+	for _, change := range r.Changes {
+		deliveryCount += len(change.Hosts)
 	}
+	for range voterCount {
+		m, err := receiveReply(replies)
+		if err != nil {
+			return err
+		}
+		deltaCount, load = deltaCount+m.index, max(load, m.value)
+	}
+	seconds := r.Changes[len(r.Changes)-1].At.Seconds()
+	fmt.Printf("hosts=%d emulated=%d deliveries_per_second=%.0f deltas_per_second=%.0f busiest_loop=%d%% saturated=%t\n",
+		r.HostCount, max(r.HostCount-r.realHostCount, 0), float64(deliveryCount)/seconds, float64(deltaCount)/seconds,
+		100*load/fullLoad, max(load, machineLoad) > saturationLoad)
 	return nil
 }

@@ -6,8 +6,6 @@ import (
 	"iter"
 	"math/rand/v2"
 	"net"
-	"os"
-	"os/exec"
 	"slices"
 	"time"
 
@@ -15,43 +13,10 @@ import (
 )
 
 const (
-	messageSize    = 128
 	fanOutDuration = 2 * time.Second
 	// roundInterval lets the processors become idle between rounds, as they do between changes.
 	roundInterval = 2 * time.Millisecond
-	startTimeout  = time.Minute
 )
-
-// runResponder echoes messages until the coordinator exits. A message of kindDelta is
-// answered after a durable write.
-func runResponder(address, directory string) error {
-	writer, err := newSectorWriter(directory, true)
-	if err != nil {
-		return err
-	}
-	connection, err := dialUntilListening(address)
-	if err != nil {
-		return err
-	}
-	for message := make([]byte, messageSize); err == nil; {
-		if _, err := io.ReadFull(connection, message); err != nil {
-			return nil
-		}
-		if message[0] == kindDelta {
-			err = writer.writeSector()
-		}
-		if err == nil {
-			_, err = connection.Write(message)
-		}
-	}
-	return err
-}
-
-func buildResponderCommand(coordinatorAddress, directory string) *exec.Cmd {
-	command := exec.Command("/proc/self/exe", "-respond-to", coordinatorAddress, "-directory", directory)
-	command.Env, command.Stderr = []string{"GOMAXPROCS=1"}, os.Stderr
-	return command
-}
 
 func startResponders(directory string, count int) (connections []net.Conn, err error) {
 	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
@@ -59,8 +24,8 @@ func startResponders(directory string, count int) (connections []net.Conn, err e
 		return nil, err
 	}
 	defer listener.Close()
-	for range count {
-		if err := buildResponderCommand(listener.Addr().String(), directory).Start(); err != nil {
+	for host := range count {
+		if err := (responderProcess{[]string{listener.Addr().String()}, []int{host}, directory, 1}).buildCommand().Start(); err != nil {
 			return nil, err
 		}
 		if err := listener.SetDeadline(time.Now().Add(startTimeout)); err != nil {
@@ -68,6 +33,9 @@ func startResponders(directory string, count int) (connections []net.Conn, err e
 		}
 		connection, err := listener.Accept()
 		if err != nil {
+			return nil, err
+		}
+		if _, err := readMessage(connection); err != nil {
 			return nil, err
 		}
 		connections = append(connections, connection)

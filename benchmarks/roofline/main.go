@@ -4,10 +4,13 @@
 package main
 
 import (
+	"cmp"
+	"encoding/json"
 	"flag"
 	"fmt"
 	"log"
 	"os"
+	"runtime"
 	"slices"
 	"strings"
 	"time"
@@ -15,28 +18,65 @@ import (
 	"norvale.example/fabric/internal/platform"
 )
 
+// options holds the flags.
+type options struct {
+	replay
+	processCount                    int
+	workloadDirectory, schedulePath string
+	responder                       responderProcess
+}
+
 func main() {
-	parent := flag.String("directory", os.TempDir(), "directory on the file system to measure")
-	processCount := flag.Int("processes", 2000, "number of responder processes; 0 measures only the disk")
-	coordinator := flag.String("respond-to", "", "run as a responder for the coordinator at this address")
-	workloadDirectory := flag.String("workload", "", "replay the changes of this workload instead, as one of several shards")
-	addresses := flag.String("addresses", "", "comma-separated addresses of the client, the three voters and the machines of the hosts")
-	shardIndex := flag.Int("shard-index", 0, "index of this machine in -addresses")
-	flag.Parse()
-	var err error
-	switch {
-	case *coordinator != "":
-		err = runResponder(*coordinator, *parent)
-	case *workloadDirectory != "":
-		err = runInDirectory(*parent, func(directory string) error {
-			return replay{*workloadDirectory, directory, strings.Split(*addresses, ","), *shardIndex}.runShard()
-		})
-	default:
-		err = runInDirectory(*parent, func(directory string) error { return measureLimits(directory, *processCount) })
+	var o options
+	splitInto := func(values *[]string) func(string) error {
+		return func(list string) error {
+			*values = strings.Split(list, ",")
+			return nil
+		}
 	}
-	if err != nil {
+	flag.StringVar(&o.directory, "directory", os.TempDir(), "directory on the file system to measure")
+	flag.IntVar(&o.processCount, "processes", 2000, "number of responder processes; 0 measures only the disk")
+	flag.StringVar(&o.workloadDirectory, "workload", "", "replay the changes of this workload instead")
+	flag.StringVar(&o.storeDirectory, "store-directory", "", "directory of the real hosts' stores in a replay (default: -directory)")
+	flag.IntVar(&o.realHostCount, "real-hosts", 2000, "number of hosts in a replay that have a process and a store; the others are emulated")
+	flag.Func("addresses", "comma-separated addresses of the client, the three voters and the machines of the hosts (default: all on this machine)",
+		splitInto(&o.addresses))
+	flag.IntVar(&o.shardIndex, "shard-index", 0, "index of this machine in -addresses")
+	flag.IntVar(&o.loopCount, "loops", runtime.NumCPU(), "number of event loops of this machine in -addresses")
+	flag.StringVar(&o.schedulePath, "schedule", "", "internal: replay this file instead of a workload")
+	flag.Func("respond-to", "internal: run as the responder of -hosts for these addresses", splitInto(&o.responder.addresses))
+	flag.Func("hosts", "internal: comma-separated host indexes", func(list string) error { return json.Unmarshal([]byte("["+list+"]"), &o.responder.hosts) })
+	flag.Parse()
+	if err := o.run(); err != nil {
 		log.Fatal(err)
 	}
+}
+
+func (o options) run() (err error) {
+	switch {
+	case o.loopCount < 1:
+		return fmt.Errorf("-loops is %d, expected at least 1", o.loopCount)
+	case o.responder.addresses != nil:
+		o.responder.storeDirectory, o.responder.loopCount = o.directory, o.loopCount
+		return o.responder.run()
+	case o.schedulePath != "":
+		o.schedule, err = loadSchedule(o.schedulePath)
+	case o.workloadDirectory != "":
+		o.schedule, err = buildSchedule(o.workloadDirectory)
+	}
+	if err != nil {
+		return err
+	}
+	return runInDirectory(o.directory, func(directory string) error {
+		o.directory, o.storeDirectory = directory, cmp.Or(o.storeDirectory, directory)
+		switch {
+		case o.schedule == nil:
+			return measureLimits(directory, o.processCount)
+		case o.addresses == nil:
+			return o.runLocalShards()
+		}
+		return o.runShard()
+	})
 }
 
 func runInDirectory(parent string, measure func(directory string) error) error {

@@ -2,25 +2,26 @@ package main
 
 import (
 	"context"
-	"encoding/binary"
 	"fmt"
-	"io"
 	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"runtime/debug"
+	"slices"
 	"strconv"
-	"time"
+	"strings"
 
-	"github.com/cenkalti/backoff/v5"
 	"golang.org/x/sync/errgroup"
-
-	"norvale.example/fabric/internal/lab/run/plan"
-	"norvale.example/fabric/internal/lab/workload"
 )
 
 // In a replay, shard 0 is the client, the next voterCount shards are the voters, and the others run a responder for each host.
 const (
 	voterCount     = 3
 	firstHostShard = 1 + voterCount
-	dialInterval   = 200 * time.Millisecond
+	// maxEmulatedHostCount keeps a process below the usual limits on descriptors and on the length of an argument.
+	maxEmulatedHostCount = 10_000
 )
 
 // The ports on which a voter listens.
@@ -30,45 +31,40 @@ const (
 	responderPort
 )
 
-// The first byte of a message. A responder echoes kindDelta after a durable write.
-const (
-	kindPing = iota
-	kindDelta
-	kindAppend
-	kindAppended
-	kindCommitted
-	kindAcknowledged
-)
-
-// A message refers to a change by its index in the plan.
-type message [messageSize]byte
-
-func (m *message) getChange() int { return int(binary.BigEndian.Uint32(m[1:])) }
-
-// sendMessage ignores errors, because the connection's reader gets them too.
-func sendMessage(kind byte, change int, connections ...net.Conn) {
-	m := message{kind}
-	binary.BigEndian.PutUint32(m[1:], uint32(change))
-	for _, connection := range connections {
-		_, _ = connection.Write(m[:])
-	}
-}
-
-// receiveMessages returns when connection ends.
-func receiveMessages(connection net.Conn, handle func(kind byte, change int)) error {
-	for m := new(message); ; handle(m[0], m.getChange()) {
-		if _, err := io.ReadFull(connection, m[:]); err != nil {
-			return err
-		}
-	}
-}
-
-// A replay sends a workload's changes through a minimal commit, and to the hosts that each affects. It has no TLS, HTTP,
-// tables, coalescing or packets.
+// A replay sends a workload's changes through a minimal commit, and to the hosts that each affects. A delta has a fixed size,
+// and covers all changes that wait for its host. There is no TLS, HTTP, table, host fault or packet.
 type replay struct {
-	workloadDirectory, directory string
-	addresses                    []string
-	shardIndex                   int
+	*schedule
+	directory, storeDirectory string
+	addresses                 []string
+	shardIndex                int
+	realHostCount             int // The hosts from this index on are emulated.
+	loopCount                 int // Of this shard.
+}
+
+// runLocalShards runs all shards on this machine, with half of its CPUs for the voters' loops and half for the responders'.
+func (r replay) runLocalShards() error {
+	schedulePath := filepath.Join(r.directory, "schedule")
+	if err := r.save(schedulePath); err != nil {
+		return err
+	}
+	debug.FreeOSMemory() // The model is garbage now, and must not be collected during the replay.
+	for index := range firstHostShard + 1 {
+		r.addresses = append(r.addresses, fmt.Sprintf("127.0.0.%d", 1+index))
+	}
+	group, ctx := errgroup.WithContext(context.Background())
+	for shardIndex := range r.addresses {
+		loopCount := max(runtime.NumCPU()/2/voterCount, 1)
+		if shardIndex == firstHostShard {
+			loopCount *= voterCount
+		}
+		command := exec.CommandContext(ctx, "/proc/self/exe", "-schedule", schedulePath, "-addresses", strings.Join(r.addresses, ","),
+			"-shard-index", strconv.Itoa(shardIndex), "-directory", r.directory, "-store-directory", r.storeDirectory,
+			"-real-hosts", strconv.Itoa(r.realHostCount), "-loops", strconv.Itoa(loopCount))
+		command.Stdout, command.Stderr = os.Stdout, os.Stderr
+		group.Go(command.Run)
+	}
+	return group.Wait()
 }
 
 func (r replay) runShard() error {
@@ -76,53 +72,37 @@ func (r replay) runShard() error {
 		return fmt.Errorf("shard index is %d with %d addresses, expected at least %d addresses and the index of one",
 			r.shardIndex, len(r.addresses), firstHostShard+1)
 	}
-	w, err := workload.Load(r.workloadDirectory)
-	if err != nil {
-		return err
+	debug.FreeOSMemory()
+	switch {
+	case r.shardIndex == 0:
+		return r.runClient()
+	case r.shardIndex < firstHostShard:
+		return r.runVoter(r.shardIndex - 1)
 	}
-	if r.shardIndex >= firstHostShard {
-		return r.runResponders(len(w.Topology.Hosts))
-	}
-	p, err := plan.New(w)
-	if err != nil {
-		return err
-	}
-	if r.shardIndex == 0 {
-		return r.runClient(p)
-	}
-	return r.runVoter(p, r.shardIndex-1)
+	return runInDirectory(r.storeDirectory, r.runResponders)
 }
 
 func (r replay) getVoterAddress(voterIndex, port int) string {
 	return net.JoinHostPort(r.addresses[1+voterIndex], strconv.Itoa(port))
 }
 
-func (r replay) runResponders(hostCount int) error {
+func (r replay) runResponders(storeDirectory string) error {
+	var addresses []string
+	for voterIndex := range voterCount {
+		addresses = append(addresses, r.getVoterAddress(voterIndex, responderPort))
+	}
 	var group errgroup.Group
-	for host := r.shardIndex - firstHostShard; host < hostCount; host += len(r.addresses) - firstHostShard {
-		group.Go(buildResponderCommand(r.getVoterAddress(host%voterCount, responderPort), r.directory).Run)
-	}
-	return group.Wait()
-}
-
-func dialUntilListening(address string) (net.Conn, error) {
-	return backoff.Retry(context.Background(), func() (net.Conn, error) { return net.Dial("tcp4", address) },
-		backoff.WithBackOff(backoff.NewConstantBackOff(dialInterval)), backoff.WithMaxElapsedTime(startTimeout))
-}
-
-func acceptConnections(address string, count int) ([]net.Conn, error) {
-	listener, err := net.Listen("tcp4", address)
-	if err != nil {
-		return nil, err
-	}
-	defer listener.Close()
-	time.AfterFunc(startTimeout, func() { listener.Close() })
-	connections := make([]net.Conn, count)
-	for index := range connections {
-		connections[index], err = listener.Accept()
-		if err != nil {
-			return nil, fmt.Errorf("accepted %d of %d connections within %s: %w", index, count, startTimeout, err)
+	var emulatedHosts []int
+	for host := r.shardIndex - firstHostShard; host < r.HostCount; host += len(r.addresses) - firstHostShard {
+		if host < r.realHostCount {
+			group.Go(responderProcess{addresses, []int{host}, storeDirectory, 1}.buildCommand().Run)
+		} else {
+			emulatedHosts = append(emulatedHosts, host)
 		}
 	}
-	return connections, nil
+	processCount := len(emulatedHosts)/maxEmulatedHostCount + 1
+	for hosts := range slices.Chunk(emulatedHosts, len(emulatedHosts)/processCount+1) {
+		group.Go(responderProcess{addresses, hosts, "", max(r.loopCount/processCount, 1)}.buildCommand().Run)
+	}
+	return group.Wait()
 }
