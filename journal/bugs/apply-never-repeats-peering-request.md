@@ -2,7 +2,7 @@
 
 `apply` printed only "no changes" for a request that its target could never accept.
 
-- **Status:** partly fixed
+- **Status:** limit
 - **Found by:** an independent check of the clients.
 - **Symptom:** The peer's `peering accept` got 404.
 - **Cause:** A request is bound to the network that has the name at that time, and the requester must not learn whether there is one.

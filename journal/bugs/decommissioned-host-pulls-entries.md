@@ -2,7 +2,7 @@
 
 A decommissioned host obtained, and thereby deleted, later connection entries.
 
-- **Status:** partly fixed
+- **Status:** limit
 - **Remains:** A decommissioned host that had a port can pull the entries that an earlier host holds of it, if that host is cut off from the controller. No fix exists that keeps the pulls from such a host. Below feature level 3, it can pull from a synchronized host too.
 - **Found by:** an independent check of the documented exceptions.
 - **Symptom:** After an unbind it had the entries, and the port returned to a host without them.

@@ -2,7 +2,7 @@
 
 A tenant exceeded `concurrent_connections` by disabling and enabling a port.
 
-- **Status:** partly fixed
+- **Status:** limit
 - **Remains:** Connections that resume when a peer returns can take a port above `concurrent_connections`, by up to that limit for each such peer, and to at most the port's 262,144 entries. So can cut or reversed connections, and idle ones that are `unconfirmed`.
 - **Found by:** an independent check of the packet fixes.
 - **Symptom:** Each round admitted the whole limit again.

@@ -3,7 +3,7 @@
 A clone of a host's block device or memory acknowledges for an original that never dials. This is the remainder of
 `clone-acknowledges-for-cut-off-host` that no evidence can close.
 
-- **Status:** open
+- **Status:** limit
 - **Remains:** A clone of a host's whole disk or memory, at the same address, acknowledges for a cut-off original until both reach replicas at overlapping times. One at another address is awaited only once it dials after the original has acknowledged a later version.
 - **Found by:** an independent check of the documented exceptions.
 - **Symptom:** A revocation reads as enforced while the original delivers revoked packets.

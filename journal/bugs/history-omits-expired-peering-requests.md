@@ -2,7 +2,7 @@
 
 A tenant's history and watch can skip received peering requests without a 410.
 
-- **Status:** open
+- **Status:** limit
 - **Remains:** A tenant's history and watch omit, without a 410, other tenants' peering requests and withdrawals that have expired from the archive.
 - **Found by:** an independent check of the manual's caveats.
 - **Symptom:** `after=V` answers 200 without the expired entries. The list of peerings still has every pending request.

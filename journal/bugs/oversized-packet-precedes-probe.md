@@ -2,7 +2,7 @@
 
 A packet that exceeds a path's MTU before a probe has measured it is lost without an ICMP error.
 
-- **Status:** partly fixed
+- **Status:** limit
 - **Remains:** Until a probe has found a link that silently drops large frames, an oversized packet is lost. It gets "fragmentation needed" only if it has DF and the path's first measurement finds the link, not if the link narrows later or lies on another ECMP route. From feature level 3, one without DF passes if the narrow link is the receiving host's own.
 - **Found by:** an independent check of the documented exceptions, as [first-datagram-above-peer-mtu](first-datagram-above-peer-mtu.md).
 - **Symptom:** During its first measurement, a path with a link of 1,500 bytes has the route's MTU of 9,000.

@@ -2,7 +2,7 @@
 
 A proxy that resumed after 15 minutes made a confirmed write commit a second time.
 
-- **Status:** partly fixed
+- **Status:** limit
 - **Found by:** an independent check of the latest fixes.
 - **Symptom:** Six revoked rules returned.
 - **Cause:** The abandoned first attempt reached a current replica after its idempotency key had expired. No request stated its

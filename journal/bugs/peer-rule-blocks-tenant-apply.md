@@ -2,7 +2,7 @@
 
 `apply` failed if a rule named a peer whose listed peering was only requested.
 
-- **Status:** partly fixed
+- **Status:** limit
 - **Found by:** an independent check of the clients.
 - **Symptom:** 404 for the whole transaction. Two tenants with such files never peered, and a peer that ended the peering blocked unrelated revocations.
 - **Cause:** The plan sent `remote_network_name`, which the controller resolves only for an active peering.

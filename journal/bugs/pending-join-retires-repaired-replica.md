@@ -2,7 +2,7 @@
 
 A repaired replica committed its own retirement, and the cluster lost its quorum.
 
-- **Status:** partly fixed
+- **Status:** limit
 - **Remains:** If a replica joins because its damage cannot be repaired from the running replicas, and another needed voter is lost for good before it votes again, the cluster needs a restore.
 - **Found by:** an independent check of consensus.
 - **Symptom:** No write committed, although two of three replicas had complete logs.

@@ -2,7 +2,7 @@
 
 A switch forgets a version that its read-only disk could not record. This is one of two remainders of `switch-store-rollback`.
 
-- **Status:** open
+- **Status:** limit
 - **Remains:** A switch that applies a change while its state and credentials directories are both read-only, and then reboots cut off, returns to the older table; the change is shown as pending throughout.
 - **Found by:** an independent check of the documented exceptions.
 - **Symptom:** The switch's applied version decreases, and revoked packets pass again. The API never called the revocation enforced.

@@ -2,7 +2,7 @@
 
 A saved change is lost if one holder's whole disk is rolled back while every other holder is unreachable.
 
-- **Status:** open
+- **Status:** limit
 - **Remains:** A saved change is lost if a replica's whole disk is rolled back, it forms a majority with replicas that lack the change, and no other replica or switch that has it is reachable. A first replica without `--expected-replicas` can be that majority alone. Later revocations can then wrongly read as enforced, and elections can wait for a restore.
 - **Found by:** an independent check of the documented exceptions.
 - **Symptom:** A revoked rule exists again, and its version number is used twice.

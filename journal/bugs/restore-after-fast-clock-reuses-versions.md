@@ -2,7 +2,7 @@
 
 After a restore on a clock that was ahead, the next restore reused versions and ids.
 
-- **Status:** partly fixed
+- **Status:** limit
 - **Remains:** After a restore on a fast clock, restoring a backup from before it, while the clock is still below that reading, starts a cluster that can reach the same versions and ids.
 - **Found by:** an independent check of the operator's tools
 - **Symptom:** One version belonged to two different changes.

@@ -2,7 +2,7 @@
 
 `restore-status` named neither a lost fence nor a port that the release enables again.
 
-- **Status:** partly fixed
+- **Status:** limit
 - **Remains:** `restore-status` cannot name a lost fence that no table shows, as for a host without ports. It does list each port that the release would return to that host.
 - **Found by:** an independent check of the operator's tools. A check of the fix found what remains (`restore-status-omits-decommissioned-host`).
 - **Symptom:** After the release, both flows went from 0 to 20 of 20 packets.

@@ -2,7 +2,7 @@
 
 After a revocation, the former initiator's datagrams pass as replies to those of the former responder.
 
-- **Status:** open
+- **Status:** limit
 - **Remains:** A revoked exchange of another protocol than TCP resumes as replies if the rules allow the opposite direction, and its ports are equal or absent, the allowing rule has a port range, or its entry is gone.
 - **Found by:** an independent check of the manual's caveats.
 - **Symptom:** Both directions of an exchange between equal UDP ports pass once the responder has sent again.

@@ -2,7 +2,7 @@
 
 A replica that has not applied an operator token's deletion still answers its status requests.
 
-- **Status:** partly fixed
+- **Status:** limit
 - **Remains:** A replica that has not applied the deletion of an administrator or read-only token accepts it for its status routes if no replica that has applied it answers within 150 ms, and for `status?local=true`.
 - **Found by:** an independent check of the manual's caveats.
 - **Symptom:** After the deletion has returned, the token can read identity, status, pending versions, latency, usage, metrics and

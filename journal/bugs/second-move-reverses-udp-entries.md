@@ -2,7 +2,7 @@
 
 After two moves, reversed UDP entries of the intermediate host replaced the correct ones.
 
-- **Status:** partly fixed
+- **Status:** limit
 - **Remains:** If both ends of a new UDP exchange have just changed hosts, its entry can be reversed by a reply that follows the request sooner than an entry travels between hosts.
 - **Found by:** an independent check of the packet fixes.
 - **Symptom:** Revoked datagrams passed as replies.

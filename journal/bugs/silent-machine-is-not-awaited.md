@@ -2,7 +2,7 @@
 
 A revocation reads as enforced while a machine that counts as stopped forwards by an older table.
 
-- **Status:** open
+- **Status:** limit
 - **Remains:** A machine that was wrongly declared stopped, that starts without enrolling again after a spare took its address, or that a restore forgot and no reachable table names, forwards by its old table until it dials, while revocations read as enforced.
 - **Found by:** an independent check of the documented exceptions.
 - **Symptom:** Revoked packets pass between the ports in that machine's table.

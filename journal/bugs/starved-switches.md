@@ -2,7 +2,7 @@
 
 Switches that lack CPU time lose allowed packets and can exceed the 2 s bound.
 
-- **Status:** partly fixed
+- **Status:** limit
 - **Remains:** when 2,000 switches saturate 8 CPUs (`wide-network-8-cpus-200k`), allowed packets can be dropped, and are counted. With a few percent of CPU steal on top, a change took up to 4.1 s, during which it is shown as pending.
 - **Found by:** the lab on 32 cores.
 - **Symptom:** single runs on one VM, with at most 1% steal:

@@ -2,7 +2,7 @@
 
 A switch whose whole disk was rolled back forwards by the older table. This is one of two remainders of `switch-store-rollback`.
 
-- **Status:** open
+- **Status:** limit
 - **Remains:** A switch whose whole disk was rolled back, or whose store was while its version mark was lost too, forwards by the older table until it reaches a replica that has a later version or remembers its acknowledgment.
 - **Found by:** an independent check of the documented exceptions.
 - **Symptom:** The applied version decreases, and packets pass between two of its ports although their revocation was enforced.

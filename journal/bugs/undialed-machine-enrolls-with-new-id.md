@@ -2,7 +2,7 @@
 
 A machine that enrolled again during a restore's hold, before it had dialed, got a new id.
 
-- **Status:** partly fixed
+- **Status:** limit
 - **Remains:** A machine that a restore forgot, that has lost its credentials and that no reachable table names, gets a new id if it enrolls during the hold, and forwards nothing until the release.
 - **Found by:** an independent check of the operator's tools.
 - **Symptom:** It discarded its table, and forwarded nothing until the release.

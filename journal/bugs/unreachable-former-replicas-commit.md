@@ -2,7 +2,7 @@
 
 After a restore, a majority of the former replicas that nothing of the restored cluster reaches still commits.
 
-- **Status:** open
+- **Status:** limit
 - **Remains:** After a restore, a majority of the former replicas that has no contact with the restored cluster or its switches still returns versions, which the restored cluster never has. If they stem from a restore themselves, a `backup supersede` that reaches only them reports on that earlier restore.
 - **Found by:** an independent check of the documented exceptions.
 - **Symptom:** A revocation gets a version, and the rule exists in the restored cluster. `backup supersede` had listed those replicas as unreachable.

@@ -1,4 +1,4 @@
-// Package architecture_test enforces the import rules of docs/architecture.md.
+// Package architecture_test enforces the import rules of docs/development/architecture.md.
 package architecture_test
 
 import (

@@ -33,8 +33,20 @@ func collectMatches(t *testing.T, pattern, suffix string, roots ...string) (valu
 	return slices.Compact(values)
 }
 
-func TestEveryOpenBugIsInTheReadmeAndHasATest(t *testing.T) {
-	openNames := collectMatches(t, `(?s)\A# (\S+).*?\*\*Status:\*\* (?:open|partly fixed)`, ".md", "journal/bugs")
-	assert.Equal(t, openNames, collectMatches(t, `\(journal/bugs/([\w-]+)\.md\)`, ".md", "README.md"), "known issues")
-	assert.Equal(t, openNames, collectMatches(t, `ExpectKnownBug\([\w.]+, "([\w-]+)"`, "_test.go", "client", "internal", "test"), "tests")
+func listBugs(t *testing.T, statusPattern string) []string {
+	return collectMatches(t, `(?s)\A# (\S+).*?\*\*Status:\*\* (?:`+statusPattern+`)`, ".md", "journal/bugs")
+}
+
+const bugLinkPattern = `journal/bugs/([\w-]+)\.md\)`
+
+func TestEveryOpenBugAndLimitIsDocumentedAndHasATest(t *testing.T) {
+	expected := listBugs(t, "open|partly fixed|limit")
+	assert.ElementsMatch(t, expected, collectMatches(t, bugLinkPattern, ".md", "README.md", "docs"), "links in the README and the manual")
+	assert.ElementsMatch(t, expected, collectMatches(t, `ExpectKnownBug\([\w.]+, "([\w-]+)"`, "_test.go", "client", "internal", "test"), "tests")
+}
+
+func TestReadmeListsAtMostTenOpenBugs(t *testing.T) {
+	actual := collectMatches(t, bugLinkPattern, ".md", "README.md")
+	assert.Subset(t, listBugs(t, "open|partly fixed"), actual)
+	assert.LessOrEqual(t, len(actual), 10)
 }

@@ -10,7 +10,7 @@ import (
 	"norvale.example/fabric/internal/controller/intent"
 )
 
-// The limits that docs/api.md states.
+// The limits that docs/rate-limits.md states.
 const (
 	// DefaultTenantRateLimit is the default of Config.TenantRateLimit.
 	DefaultTenantRateLimit = 500

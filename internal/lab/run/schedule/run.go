@@ -1,5 +1,5 @@
 // Package schedule runs seeded random schedules of changes, operators' actions and faults on the
-// real programs, and the rolling upgrade, under one oracle. docs/schedules.md describes both.
+// real programs, and the rolling upgrade, under one oracle. docs/development/schedules.md describes both.
 //
 // Invariants:
 //   - Steps run one at a time on one goroutine, which owns all state except the prober and the ledger.
