@@ -15,6 +15,7 @@ import (
 	"sync"
 
 	"norvale.example/fabric/internal/controller/intent"
+	"norvale.example/fabric/internal/controller/updatelog"
 	"norvale.example/fabric/internal/wire/flowtable"
 )
 
@@ -33,16 +34,8 @@ type segment struct {
 
 // A SegmentChange is the effect of one version on one network.
 type SegmentChange struct {
-	NetworkID, TenantID uint64
-	// Affected is false if only the span changed. Then the version does not affect the hosts that stay in it.
-	Affected bool
-	// Previous and Current are never nil. The segment of a network that does not exist is empty.
-	Previous, Current *flowtable.EntrySet
-	// Update is for StayingHostIDs, which are listed only if Affected. It is empty if no entry changed.
-	Update         flowtable.Update
-	StayingHostIDs []uint64
-	// JoinedHostIDs need Current.EncodeAddition(), and LeftHostIDs need Previous.EncodeRemoval().
-	JoinedHostIDs, LeftHostIDs []uint64
+	updatelog.NetworkChange
+	TenantID uint64
 
 	// The input of UpdateSegments.
 	puts      []flowtable.Entry
@@ -108,19 +101,10 @@ func (c *Compiler) ReadChange(change *intent.Change) []SegmentChange {
 }
 
 func (c *Compiler) readNetworkChange(result *SegmentChange, whole *intent.Change, change *intent.NetworkChange) {
-	result.NetworkID, result.Affected = change.NetworkID, change.Affected
+	result.NetworkID, result.Affected, result.SpanSize = change.NetworkID, change.Affected, c.state.GetSpanSize(change.NetworkID)
 	result.JoinedHostIDs, result.LeftHostIDs = change.JoinedHostIDs, change.LeftHostIDs
 	if !change.Affected {
 		return
-	}
-	result.StayingHostIDs = make([]uint64, 0, max(c.state.GetSpanSize(change.NetworkID)-len(change.JoinedHostIDs), 0))
-	joinedHostIDs := change.JoinedHostIDs
-	for hostID := range c.state.SpanHosts(change.NetworkID) {
-		if len(joinedHostIDs) > 0 && joinedHostIDs[0] == hostID {
-			joinedHostIDs = joinedHostIDs[1:]
-		} else {
-			result.StayingHostIDs = append(result.StayingHostIDs, hostID)
-		}
 	}
 	network := c.state.GetNetworkByID(change.NetworkID)
 	if network == nil {
@@ -177,18 +161,6 @@ func (c *Compiler) StartBackgroundTask(task func()) {
 
 // WaitForBackgroundTask returns when the last task of StartBackgroundTask has.
 func (c *Compiler) WaitForBackgroundTask() { c.backgroundTask.Wait() }
-
-// GetFanOutSize returns the bytes of the updates that change sends, summed over all hosts.
-func (*Compiler) GetFanOutSize(change *SegmentChange) int {
-	size := len(change.Update.Encoded) * len(change.StayingHostIDs)
-	if hostCount := len(change.JoinedHostIDs); hostCount > 0 {
-		size += hostCount * len(change.Current.EncodeAddition().Encoded)
-	}
-	if hostCount := len(change.LeftHostIDs); hostCount > 0 {
-		size += hostCount * len(change.Previous.EncodeRemoval().Encoded)
-	}
-	return size
-}
 
 // listEntryChanges encodes the written records that are now in the network, and deletes the others.
 func (c *Compiler) listEntryChanges(

@@ -340,7 +340,7 @@ func (s *costState) measureRequest(request costRequest) requestCost {
 	if result.Change != nil {
 		for index, segment := range s.Compile(result.Change) {
 			change := result.Change.Networks[index]
-			cost.fanOutSize += s.GetFanOutSize(&segment)
+			cost.fanOutSize += segment.GetFanOutSize()
 			cost.changeCount += len(change.PortIDs) + len(change.RuleIDs) + len(change.JoinedHostIDs) + len(change.LeftHostIDs)
 		}
 	}

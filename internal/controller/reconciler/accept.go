@@ -55,9 +55,7 @@ func (r *Reconciler) serveConnection(ctx context.Context, tcp *net.TCPConn) {
 	if errors.Is(err, os.ErrDeadlineExceeded) { // The end of s.ctx has interrupted a read.
 		err = cmp.Or(context.Cause(s.ctx), err)
 	}
-	r.mutex.Lock()
-	r.closeSession(s, err)
-	r.mutex.Unlock()
+	s.closeStream(err)
 	if s.sentReplicaList.Load() != nil { // A removed replica can stop before its next announcement.
 		s.sendReplicaList()
 	}
@@ -85,6 +83,7 @@ func (s *session) receiveHello(tcp *net.TCPConn) (*protocol.Hello, error) {
 	if s.host.Role != pki.RoleHost {
 		return nil, fmt.Errorf("certificate has role=%q, expected %q", s.host.Role, pki.RoleHost)
 	}
+	s.shard = s.reconciler.getShard(s.host.ID)
 	s.expiryTime.Store(new(s.connection.ConnectionState().PeerCertificates[0].NotAfter))
 	s.reader = framing.NewReader(s.connection, protocol.MaxMessageSize)
 	message, err := s.receiveMessage()

@@ -11,6 +11,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"norvale.example/fabric/internal/controller/intent"
+	"norvale.example/fabric/internal/controller/updatelog"
 	"norvale.example/fabric/internal/platform/wallclock"
 	"norvale.example/fabric/internal/wire/protocol"
 )
@@ -32,10 +33,10 @@ const tableCheckInterval = time.Second
 
 // synchronize admits the switch and sends it the difference between its table and its target.
 func (s *session) synchronize(hello *protocol.Hello) error {
-	r, source := s.reconciler, s.reconciler.config.Source
-	r.mutex.Lock()
-	r.sessions[s], s.isUnverified = struct{}{}, s.installationID != 0 && !r.hasCompleteReports
-	r.mutex.Unlock()
+	r, d, source := s.reconciler, s.shard, s.reconciler.config.Source
+	d.mutex.Lock()
+	d.sessions[s], s.isUnverified = struct{}{}, s.installationID != 0 && !r.hasCompleteReports.Load()
+	d.mutex.Unlock()
 	if err := source.CheckSupersession(); err != nil {
 		return err
 	}
@@ -58,7 +59,7 @@ func (s *session) synchronize(hello *protocol.Hello) error {
 		return divergence
 	}
 	s.isDiverged = divergence != nil
-	target, err := s.attachToTarget(hello.Version)
+	target, logs, err := s.attachToTarget(hello.Version)
 	stopWatch()
 	if errors.Is(err, errNotRegistered) {
 		// A host that only dials from a wrong address has its last acknowledged table.
@@ -86,7 +87,7 @@ func (s *session) synchronize(hello *protocol.Hello) error {
 	if target.IsHeld {
 		s.reportOutdatedTable(acknowledgedVersion) // The state may have been empty at the Hello, and no other Hello follows.
 		s.send(&protocol.ReplicaMessage{Hold: &protocol.Hold{Reason: "a restore awaits its release"}})
-	} else if err := s.sendDifference(hello, target); err != nil {
+	} else if err := s.sendDifference(hello, target, logs); err != nil {
 		return err
 	}
 	s.sendReplicaList()
@@ -136,10 +137,10 @@ func (s *session) watchTable(ctx context.Context, hello *protocol.Hello, acknowl
 
 // verifyTable consults the committed machine faults first, because they outlast the hashes that prove a divergence.
 func (s *session) verifyTable(hello *protocol.Hello) error {
-	r := s.reconciler
-	r.mutex.Lock()
-	faults := r.faults[s.host.ID]
-	r.mutex.Unlock()
+	r, d := s.reconciler, s.shard
+	d.mutex.Lock()
+	faults := d.faults[s.host.ID]
+	d.mutex.Unlock()
 	for _, fault := range faults {
 		if fault.Reason == intent.ReasonDiverged && fault.CommitProofChecksum == xxh3.Hash(hello.CommitProof) {
 			return fmt.Errorf("%w: version=%d", ErrDiverged, hello.Version)
@@ -170,7 +171,7 @@ func checkFeatureLevel(switchLevel uint32, clusterLevel int) error {
 // attachToTarget makes s its host's session. It first confirms with a quorum that this replica is
 // current if stale state could refuse the switch wrongly, or give it a table older than one that it
 // has lost.
-func (s *session) attachToTarget(installedVersion uint64) (target Target, err error) {
+func (s *session) attachToTarget(installedVersion uint64) (target Target, logs []*updatelog.Log, err error) {
 	source, contactVersion := s.reconciler.config.Source, installedVersion
 	attach := func(minVersion uint64) error {
 		for {
@@ -182,7 +183,8 @@ func (s *session) attachToTarget(installedVersion uint64) (target Target, err er
 				if target.Version < minVersion {
 					return errAhead
 				}
-				return s.reconciler.attachSession(s, target, min(contactVersion, target.Version))
+				logs = s.reconciler.store.listLogs(target.Segments)
+				return s.shard.attachSession(s, target, logs, min(contactVersion, target.Version))
 			})
 			isNewInstallation := errors.Is(err, errNewInstallation)
 			if !isNewInstallation && !errors.Is(err, errProbeRequired) {
@@ -200,20 +202,20 @@ func (s *session) attachToTarget(installedVersion uint64) (target Target, err er
 	hasLatestTable := installedVersion != 0 && installedVersion >= s.reconciler.config.Tracker.GetAppliedVersion(s.host.ID)
 	if hasLatestTable {
 		if err = attach(installedVersion); err == nil || errors.Is(err, errCertificateExpired) {
-			return target, err
+			return target, logs, err
 		}
 	}
 	if err = source.WaitCurrent(s.ctx); err == nil {
 		err = attach(0)
 	}
-	return target, err
+	return target, logs, err
 }
 
 // attachSession needs a contactVersion that follows the host's last enrollment. A Hello can be delayed past an enrollment, and the
 // stream of its exited process would make the new installation look like a copy.
-func (r *Reconciler) attachSession(s *session, target Target, contactVersion uint64) error {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
+func (d *shard) attachSession(s *session, target Target, logs []*updatelog.Log, contactVersion uint64) error {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
 	if err := cmp.Or(context.Cause(s.ctx), s.checkRegistration(target.TunnelAddress), s.checkCertificate(wallclock.Now())); err != nil {
 		return err
 	}
@@ -223,14 +225,17 @@ func (r *Reconciler) attachSession(s *session, target Target, contactVersion uin
 	if s.installationID != 0 && contactVersion < target.EnrolledVersion {
 		return errProbeRequired
 	}
-	if previous := r.attached[s.host.ID]; previous != nil {
-		r.closeSession(previous, errReplaced)
+	if previous := d.attached[s.host.ID]; previous != nil {
+		d.closeSession(previous, errReplaced)
 	}
-	r.attached[s.host.ID] = s
-	r.metrics.switches.Set(float64(len(r.attached)))
-	r.version, r.commitProof = target.Version, target.CommitProof
-	s.sentVersion, s.contactVersion, s.targetDigest = target.Version, contactVersion, sumDigests(target.Segments)
+	d.attached[s.host.ID] = s
+	d.reconciler.metrics.switches.Inc()
+	d.version, d.commitProof = target.Version, target.CommitProof
+	s.sentVersion, s.contactVersion = target.Version, contactVersion
 	s.isInFlight, s.isHeld = true, target.IsHeld
+	if !s.isHeld {
+		d.cursors.Subscribe(s.host.ID, s, logs)
+	}
 	return nil
 }
 

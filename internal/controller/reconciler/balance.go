@@ -35,9 +35,10 @@ func (s *session) sendReplicaList() {
 func (r *Reconciler) announceReplicas(announced *protocol.ReplicaList) *protocol.ReplicaList {
 	current := r.getReplicaList()
 	if announced == nil || !slices.Equal(current.Addresses, announced.Addresses) {
-		r.mutex.Lock()
-		sessions := slices.AppendSeq(slices.Collect(maps.Values(r.attached)), maps.Values(r.forgotten))
-		r.mutex.Unlock()
+		var sessions []*session
+		for d := range r.lockEachShard() {
+			sessions = slices.AppendSeq(slices.AppendSeq(sessions, maps.Values(d.attached)), maps.Values(d.forgotten))
+		}
 		for _, s := range sessions {
 			s.sendReplicaList()
 		}
@@ -60,24 +61,9 @@ func (r *Reconciler) rebalance() {
 
 // redirectSwitches leaves each switch its stream until the replica at address can take over.
 func (r *Reconciler) redirectSwitches(maxCount int, address string) {
-	r.mutex.Lock()
 	advised := r.selectSessions(maxCount, func(*session) bool { return true })
-	r.mutex.Unlock()
 	r.metrics.redirects.Add(float64(len(advised)))
 	broadcastMessage(advised, &protocol.ReplicaMessage{PreferredAddress: address})
-}
-
-// selectSessions returns at most maxCount attached sessions that isSelected accepts.
-func (r *Reconciler) selectSessions(maxCount int, isSelected func(*session) bool) (selected []*session) {
-	for _, s := range r.attached {
-		if len(selected) == maxCount {
-			break
-		}
-		if isSelected(s) {
-			selected = append(selected, s)
-		}
-	}
-	return selected
 }
 
 // planRedirects tolerates a difference of an eighth, so that host churn moves no other switch.

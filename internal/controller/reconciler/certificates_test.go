@@ -32,7 +32,7 @@ func TestStandbyAndStreamEndWithTheirCertificate(t *testing.T) {
 	f := newFixture(t)
 	standby, attached := f.openStandby(1), f.startSwitch(2)
 	f.reconciler.mutex.Lock()
-	for _, s := range []*session{f.reconciler.standbys[1], f.reconciler.attached[2]} {
+	for _, s := range []*session{f.reconciler.standbys[1], f.getSession(2)} {
 		s.expiryTime.Store(new(time.Now().Add(-time.Second)))
 	}
 	f.reconciler.mutex.Unlock()

@@ -4,11 +4,13 @@ import (
 	"maps"
 	"math"
 	"time"
+
+	"norvale.example/fabric/internal/controller/updatelog"
 )
 
 // A deltaClass is the scheduling class of a change. It follows from the recent load of the change's network. A wide or
 // frequently changed network yields to the others, and loses least by it, because its waiting updates coalesce.
-type deltaClass int
+type deltaClass = updatelog.Priority
 
 const (
 	classQuiet deltaClass = iota
@@ -39,6 +41,25 @@ type loadTable map[uint64]load
 type load struct {
 	value      float64
 	updateTime time.Time
+}
+
+// classifyChange counts change toward the load of the network in which it affects the most hosts.
+func (t loadTable) classifyChange(change *updatelog.Change, now time.Time) deltaClass {
+	var networkID uint64
+	var maxHostCount, hostCount, byteCount int
+	for index := range change.Networks {
+		network := &change.Networks[index]
+		count := network.CountAffectedHosts()
+		if count > maxHostCount {
+			networkID, maxHostCount = network.NetworkID, count
+		}
+		hostCount, byteCount = hostCount+count, byteCount+network.GetFanOutSize()
+	}
+	class := t.addChange(networkID, hostCount, byteCount, now)
+	if class == classWide && change.IsPaced {
+		return classPaced
+	}
+	return class
 }
 
 // addChange returns the class of a change that sends byteCount bytes in total to hostCount hosts.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"norvale.example/fabric/internal/controller/enforcement"
+	"norvale.example/fabric/internal/controller/updatelog"
 	"norvale.example/fabric/internal/wire/protocol"
 )
 
@@ -17,11 +18,10 @@ const maxRetainedBufferSize = 64 << 10
 // errIncompatible means that the switch and the replica cannot use each other's messages.
 var errIncompatible = errors.New("incompatible switch")
 
-// An outgoingDelta is a delta that has left a session's queue, in reusable buffers.
+// An outgoingDelta is a delta that a session's cursors have passed, in reusable buffers.
 type outgoingDelta struct {
 	session *session
-	updates [][]byte // Shared with other sessions. They are copied outside the reconciler's mutex.
-	size    int      // Of updates, in bytes.
+	cut     updatelog.Delta // Its updates are shared with other sessions, and are copied outside the shard's mutex.
 	delta   protocol.Delta
 	message protocol.ReplicaMessage
 	frame   []byte
@@ -30,100 +30,102 @@ type outgoingDelta struct {
 var outgoingDeltas = sync.Pool{New: func() any { return new(outgoingDelta) }}
 
 func (o *outgoingDelta) release() {
-	clear(o.updates)
-	o.session, o.updates = nil, o.updates[:0]
+	o.cut.Reset()
+	o.session = nil
 	if cap(o.frame) <= maxRetainedBufferSize {
 		outgoingDeltas.Put(o)
 	}
 }
 
-func (r *Reconciler) runSender(ctx context.Context) {
+func (d *shard) runSender(ctx context.Context) {
 	for {
 		select {
 		case <-ctx.Done():
 			return
-		case <-r.scheduler.signal:
+		case <-d.scheduler.signal:
 		}
 		for {
-			r.mutex.Lock()
-			outgoing := r.takeNextDelta(time.Now())
-			r.mutex.Unlock()
+			d.mutex.Lock()
+			outgoing := d.takeNextDelta(time.Now())
+			d.mutex.Unlock()
 			if outgoing == nil {
 				break
 			}
-			r.sendDelta(outgoing)
+			d.reconciler.sendDelta(outgoing)
 		}
 	}
 }
 
+// sendDelta releases outgoing. A large delta gets a goroutine, so that the encoding of its segments delays no other.
 func (r *Reconciler) sendDelta(outgoing *outgoingDelta) {
 	r.metrics.deltas.Inc()
-	r.metrics.deltaBytes.Add(float64(outgoing.size))
-	outgoing.session.sendUpdates(outgoing)
+	r.metrics.deltaBytes.Add(float64(outgoing.cut.Size))
+	if count := outgoing.cut.ReplacementCount; count > 0 {
+		r.metrics.queueOverflows.Add(float64(count))
+	}
+	if outgoing.cut.Size > protocol.ChunkSize {
+		go func() { outgoing.session.sendUpdates(outgoing, outgoing.cut.ListUpdates()) }()
+	} else {
+		outgoing.session.sendUpdates(outgoing, outgoing.cut.ListUpdates())
+	}
 }
 
-// takeNextDelta empties the queue of the next scheduled session, if any. The caller holds r.mutex.
-func (r *Reconciler) takeNextDelta(now time.Time) *outgoingDelta {
-	s := r.scheduler.takeNext(now)
+// takeNextDelta cuts the delta of the next scheduled session, if any. The caller holds d.mutex.
+func (d *shard) takeNextDelta(now time.Time) *outgoingDelta {
+	d.cursors.NotifySubscribers()
+	s := d.scheduler.takeNext(now)
 	if s == nil {
 		return nil
 	}
 	outgoing := outgoingDeltas.Get().(*outgoingDelta)
 	outgoing.session = s
+	d.cursors.CutDelta(s.host.ID, &outgoing.cut)
 	delta := &outgoing.delta
-	delta.BaseVersion, delta.Version, delta.CommitProof = s.sentVersion, r.version, r.commitProof
-	delta.DigestHigh, delta.DigestLow, delta.UsesGrants = s.targetDigest.High, s.targetDigest.Low, true
-	outgoing.updates, s.queue = s.queue, outgoing.updates
-	outgoing.size = s.queueSize
-	s.queueSize, s.maxUpdateSize = 0, 0
-	s.isTransferring = s.needsChunks(outgoing.size)
-	s.slot.isProbe = s.sentVersion == r.version
-	s.sentVersion, s.sentTime, s.isAwaitingAcknowledgment = r.version, now, true
+	delta.BaseVersion, delta.Version, delta.CommitProof = s.sentVersion, d.version, d.commitProof
+	delta.DigestHigh, delta.DigestLow, delta.UsesGrants = outgoing.cut.Digest.High, outgoing.cut.Digest.Low, true
+	s.slot.isProbe = s.sentVersion == d.version
+	s.sentVersion, s.sentTime, s.isAwaitingAcknowledgment = d.version, now, true
 	return outgoing
 }
 
-func (r *Reconciler) handleAcknowledgment(s *session, acknowledgment *protocol.Acknowledgment) error {
-	r.metrics.acknowledgments.Inc()
+func (d *shard) handleAcknowledgment(s *session, acknowledgment *protocol.Acknowledgment) error {
+	d.reconciler.metrics.acknowledgments.Inc()
 	now := time.Now()
-	r.mutex.Lock()
-	err := r.recordAcknowledgment(s, acknowledgment, now)
-	// Filling the freed slot from this goroutine saves waking a sender.
-	outgoing := r.takeNextDelta(now)
-	r.scheduler.wakeSender(now)
-	r.mutex.Unlock()
+	d.mutex.Lock()
+	err := d.recordAcknowledgment(s, acknowledgment, now)
+	// Filling the freed slot from this goroutine saves waking the sender.
+	outgoing := d.takeNextDelta(now)
+	d.scheduler.wakeSender(now)
+	d.mutex.Unlock()
 	if outgoing != nil {
-		r.sendDelta(outgoing)
+		d.reconciler.sendDelta(outgoing)
 	}
 	return err
 }
 
-func (r *Reconciler) recordAcknowledgment(s *session, acknowledgment *protocol.Acknowledgment, now time.Time) error {
+func (d *shard) recordAcknowledgment(s *session, acknowledgment *protocol.Acknowledgment, now time.Time) error {
 	switch {
-	case r.attached[s.host.ID] != s:
+	case d.attached[s.host.ID] != s:
 		return context.Cause(s.ctx)
 	case acknowledgment.Rejection != "":
 		return fmt.Errorf("%w: it rejected version %d: %s", errIncompatible, s.sentVersion, sanitizeText(acknowledgment.Rejection))
 	case !s.isAwaitingAcknowledgment || acknowledgment.Version != s.sentVersion:
 		return fmt.Errorf("acknowledgment of version=%d, which is not in flight", acknowledgment.Version)
 	case acknowledgment.StoreError != "":
-		r.setStatus(s, streamStatus{state: enforcement.StreamState_STORE_ERROR, detail: sanitizeText(acknowledgment.StoreError)})
+		d.setStatus(s, streamStatus{state: enforcement.StreamState_STORE_ERROR, detail: sanitizeText(acknowledgment.StoreError)})
 	default:
 		s.contactVersion = acknowledgment.Version
 		diskState := min(classifyDisk(acknowledgment.WriteMilliseconds), enforcement.DiskState_SLOW_DISK) // The write has ended.
-		r.setStatus(s, streamStatus{state: enforcement.StreamState_APPLYING, diskState: diskState})
-		if len(r.faults[s.host.ID]) == 0 && !s.isCopy {
+		d.setStatus(s, streamStatus{state: enforcement.StreamState_APPLYING, diskState: diskState})
+		if len(d.faults[s.host.ID]) == 0 && !s.isCopy {
 			s.acknowledgedVersion = acknowledgment.Version
 		}
 		if !s.isUnverified {
-			r.config.Tracker.RecordAcknowledgment(s.host.ID, s.acknowledgedVersion)
+			d.reconciler.config.Tracker.RecordAcknowledgment(s.host.ID, s.acknowledgedVersion)
 		}
 	}
 	s.tunnelMTU, s.replyTime = acknowledgment.TunnelMtu, now
-	s.isAwaitingAcknowledgment, s.isTransferring, s.isSynchronized = false, false, true
-	if s.hasOverflowed {
-		r.closeSession(s, errQueueOverflow)
-		return errQueueOverflow
-	}
-	r.scheduler.completeDelta(s, now)
+	s.isAwaitingAcknowledgment, s.isSynchronized = false, true
+	d.scheduler.completeDelta(s, now)
 	return nil
 }

@@ -34,13 +34,14 @@ func (t *diagnosticTable) deliverResponse(response *protocol.DiagnosticResponse)
 func (r *Reconciler) QuerySwitch(ctx context.Context, hostID uint64, request *protocol.DiagnosticRequest) (
 	*protocol.DiagnosticResponse, error,
 ) {
-	r.mutex.Lock()
-	s := r.attached[hostID]
+	d := r.getShard(hostID)
+	d.mutex.Lock()
+	s := d.attached[hostID]
 	if request.TunnelAddress != "" && (s == nil || s.tunnelAddress.String() != request.TunnelAddress) {
 		address, _ := netip.ParseAddrPort(request.TunnelAddress) // An invalid address matches no stream.
-		s = r.forgotten[intent.Machine{HostID: hostID, TunnelAddress: address}]
+		s = d.forgotten[intent.Machine{HostID: hostID, TunnelAddress: address}]
 	}
-	r.mutex.Unlock()
+	d.mutex.Unlock()
 	if s == nil {
 		return nil, ErrNotConnected
 	}

@@ -19,13 +19,13 @@ func classifyDisk(writeMilliseconds uint32) enforcement.DiskState {
 }
 
 // handlePendingWrite records that the delta in flight waits for the switch's disk.
-func (r *Reconciler) handlePendingWrite(s *session, write *protocol.PendingWrite) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if r.attached[s.host.ID] == s && s.isAwaitingAcknowledgment {
+func (d *shard) handlePendingWrite(s *session, write *protocol.PendingWrite) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.attached[s.host.ID] == s && s.isAwaitingAcknowledgment {
 		s.pendingWriteTime = time.Now()
 		status := s.streamStatus
 		status.diskState = max(status.diskState, classifyDisk(write.ElapsedMilliseconds))
-		r.setStatus(s, status)
+		d.setStatus(s, status)
 	}
 }

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -17,6 +16,7 @@ import (
 
 	"norvale.example/fabric/internal/controller/enforcement"
 	"norvale.example/fabric/internal/controller/intent"
+	"norvale.example/fabric/internal/controller/updatelog"
 	"norvale.example/fabric/internal/testutil"
 	"norvale.example/fabric/internal/wire/flowtable"
 	"norvale.example/fabric/internal/wire/pki"
@@ -175,22 +175,34 @@ func formatCommitProof(version uint64) []byte { return fmt.Append(nil, "witness 
 func (f *fixture) putRules(networkID, firstID, lastID uint64) (version uint64) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	f.version++
 	var entries []flowtable.Entry
 	for id := firstID; id <= lastID; id++ {
 		entries = append(entries, flowtable.Rule{
-			ID: id, Name: fmt.Sprint("version-", f.version), Priority: 1, Family: flowtable.IPv4,
+			ID: id, Name: fmt.Sprint("version-", f.version+1), Priority: 1, Family: flowtable.IPv4,
 		}.Encode())
 	}
-	if f.segments[networkID] == nil {
-		f.segments[networkID] = flowtable.NewEntrySet(networkID)
+	return f.publishEntries(networkID, entries, 1, 2)
+}
+
+// publishEntries commits one version. The hosts of hostIDs join the span if the network is new. The caller holds f.mutex.
+func (f *fixture) publishEntries(networkID uint64, entries []flowtable.Entry, hostIDs ...uint64) (version uint64) {
+	f.version++
+	change := updatelog.NetworkChange{NetworkID: networkID, Affected: true, SpanSize: len(hostIDs), Previous: f.segments[networkID]}
+	if change.Previous == nil {
+		change.Previous, change.JoinedHostIDs = flowtable.NewEntrySet(networkID), hostIDs
 	}
-	var update flowtable.Update
-	f.segments[networkID], update = f.segments[networkID].Apply(entries, nil)
-	change := Change{Version: f.version}
-	change.AddUpdate(update, slices.Values([]uint64{1, 2}), 2)
-	f.reconciler.Publish([]Change{change}, formatCommitProof(f.version))
+	change.Current, change.Update = change.Previous.Apply(entries, nil)
+	f.segments[networkID] = change.Current
+	f.reconciler.Publish([]updatelog.Change{{Version: f.version, Networks: []updatelog.NetworkChange{change}}}, formatCommitProof(f.version))
 	return f.version
+}
+
+// getSession returns the attached session of a host, or nil.
+func (f *fixture) getSession(hostID uint64) *session {
+	d := f.reconciler.getShard(hostID)
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.attached[hostID]
 }
 
 func (f *fixture) newSwitch(hostID uint64) *protocoltest.Switch {

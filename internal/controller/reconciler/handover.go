@@ -30,13 +30,16 @@ func (r *Reconciler) HandOverSwitches(ctx context.Context) {
 }
 
 // closeHandoverBatch prefers idle sessions. It reports whether any session remains.
-func (r *Reconciler) closeHandoverBatch() bool {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	batch := r.selectSessions(handoverBatchSize, (*session).isIdle)
-	batch = append(batch, r.selectSessions(handoverBatchSize-len(batch), func(s *session) bool { return !s.isIdle() })...)
-	for _, s := range batch {
-		r.closeSession(s, errStopping)
+func (r *Reconciler) closeHandoverBatch() (hasSessions bool) {
+	remainingCount := handoverBatchSize
+	for _, isSelected := range []func(*session) bool{(*session).isIdle, func(*session) bool { return true }} {
+		for _, s := range r.selectSessions(remainingCount, isSelected) {
+			s.closeStream(errStopping)
+			remainingCount--
+		}
 	}
-	return len(r.attached) > 0
+	for d := range r.lockEachShard() {
+		hasSessions = hasSessions || len(d.attached) > 0
+	}
+	return hasSessions
 }

@@ -33,19 +33,36 @@ func (r *Reconciler) runMaintenance(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case <-scanTicks:
-			heartbeatSessions, probeSessions := r.scanSessions()
-			broadcastMessage(heartbeatSessions, new(protocol.ReplicaMessage))
-			broadcastMessage(probeSessions, newProbe())
+			r.updateIsolation()
+			if !r.hasCompleteReports.Load() {
+				r.hasCompleteReports.Store(r.config.Source.HasCompleteReports())
+			}
 		case <-stallTicks:
 			r.reportStalledStreams()
 		case now := <-decayTicks:
-			r.mutex.Lock()
-			r.loads.deleteDecayed(now)
-			r.mutex.Unlock()
+			r.store.mutex.Lock()
+			r.store.loads.deleteDecayed(now)
+			r.store.mutex.Unlock()
 		case <-balanceTicks:
 			announced = r.announceReplicas(announced)
 			r.rebalance()
 		}
+	}
+}
+
+func (d *shard) runTimers(ctx context.Context) {
+	wasIsolated := false
+	for ticks := time.Tick(scanInterval); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticks:
+		}
+		isIsolated := d.reconciler.isIsolated.Load()
+		heartbeatSessions, probeSessions := d.scanSessions(isIsolated && !wasIsolated)
+		wasIsolated = isIsolated
+		broadcastMessage(heartbeatSessions, new(protocol.ReplicaMessage))
+		broadcastMessage(probeSessions, newProbe())
 	}
 }
 
@@ -55,74 +72,73 @@ func newProbe() *protocol.ReplicaMessage {
 }
 
 // scanSessions applies the timeouts of all sessions, and returns those that need a heartbeat or a probe.
-func (r *Reconciler) scanSessions() (heartbeatSessions, probeSessions []*session) {
-	isNewlyIsolated, supersessionErr := r.updateIsolation(), r.config.Source.CheckSupersession()
+func (d *shard) scanSessions(isNewlyIsolated bool) (heartbeatSessions, probeSessions []*session) {
+	r := d.reconciler
+	supersessionErr, hasCompleteReports := r.config.Source.CheckSupersession(), r.hasCompleteReports.Load()
 	offset, staleness := r.getStaleness()
 	now, wallTime := processStart.Add(offset), wallclock.Now()
-	hasCompleteReports := r.hasCompleteReports || r.config.Source.HasCompleteReports() // Only this goroutine writes the field.
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	r.expireRejections(now)
-	r.hasCompleteReports = hasCompleteReports
-	for s := range r.sessions {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.expireRejections(now)
+	for s := range d.sessions {
 		if isNewlyIsolated || s.needsHeartbeat(offset, staleness) {
 			heartbeatSessions = append(heartbeatSessions, s)
 		}
 		switch isAdmitted := !s.sentTime.IsZero(); {
 		case supersessionErr != nil:
-			r.closeSession(s, supersessionErr)
+			d.closeSession(s, supersessionErr)
 		case !isAdmitted:
-		case wallTime.After(*s.expiryTime.Load()) && (s.isHeld || r.attached[s.host.ID] == s):
-			r.closeSession(s, errStreamExpired)
-		case s.isUnverified && hasCompleteReports && r.attached[s.host.ID] == s:
-			r.verifyInstallation(s)
+		case wallTime.After(*s.expiryTime.Load()) && (s.isHeld || d.attached[s.host.ID] == s):
+			d.closeSession(s, errStreamExpired)
+		case s.isUnverified && hasCompleteReports && d.attached[s.host.ID] == s:
+			d.verifyInstallation(s)
 		case s.isInFlight:
-			r.checkDeltaAge(s, now)
+			d.checkDeltaAge(s, now)
 		case now.Sub(s.sentTime) <= emptyDeltaInterval+s.timerJitter:
 		case s.isHeld:
 			s.sentTime, s.isInFlight = now, true
 			probeSessions = append(probeSessions, s)
 		default:
-			r.scheduler.requestDelta(s, classWide, now)
+			d.scheduler.requestDelta(s, classWide, now)
 		}
 	}
-	r.scheduler.wakeSender(now)
+	d.scheduler.wakeSender(now)
 	return heartbeatSessions, probeSessions
 }
 
 // startLivenessChecks follows the admission of a session, which is then either held or sent a delta.
 func (s *session) startLivenessChecks() {
-	r, now := s.reconciler, time.Now()
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
+	d, now := s.shard, time.Now()
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
 	s.sentTime, s.replyTime, s.isInFlight = now, now, !s.isHeld
-	r.reportProgress(s)
+	d.reportProgress(s)
 }
 
 // handleDiagnosticResponse also takes the response as the answer to the probe of a held session.
 func (s *session) handleDiagnosticResponse(response *protocol.DiagnosticResponse) {
-	r := s.reconciler
-	r.mutex.Lock()
+	d := s.shard
+	d.mutex.Lock()
 	if s.isHeld {
 		s.replyTime, s.isInFlight = time.Now(), false
-		r.reportProgress(s)
+		d.reportProgress(s)
 	}
-	r.mutex.Unlock()
+	d.mutex.Unlock()
 	s.diagnostics.deliverResponse(response)
 }
 
 // checkDeltaAge applies the timeouts of the delta or probe in flight. They count from its last progress.
-func (r *Reconciler) checkDeltaAge(s *session, now time.Time) {
+func (d *shard) checkDeltaAge(s *session, now time.Time) {
 	age := min(now.Sub(s.sentTime), now.Sub(processStart)-time.Duration(s.lastChunkOffset.Load()))
 	idleDuration := min(age, s.socket.getIdleDuration(now))
 	switch isWriting := now.Sub(s.pendingWriteTime) < unresponsiveAge; {
 	case isWriting && age > unresponsiveAge:
-		r.setStatus(s, streamStatus{state: enforcement.StreamState_UNRESPONSIVE, diskState: s.diskState})
+		d.setStatus(s, streamStatus{state: enforcement.StreamState_UNRESPONSIVE, diskState: s.diskState})
 	case idleDuration <= unresponsiveAge:
-		r.reportProgress(s)
+		d.reportProgress(s)
 	case idleDuration <= responseTimeout:
-		r.setStatus(s, streamStatus{state: enforcement.StreamState_UNRESPONSIVE})
+		d.setStatus(s, streamStatus{state: enforcement.StreamState_UNRESPONSIVE})
 	default:
-		r.closeSession(s, fmt.Errorf("the switch did not answer for %s", responseTimeout))
+		d.closeSession(s, fmt.Errorf("the switch did not answer for %s", responseTimeout))
 	}
 }

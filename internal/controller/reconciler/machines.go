@@ -37,7 +37,7 @@ func (s *session) newMachineFault(reason string, installedVersion uint64) intent
 // admitUnregistered answers a machine that a current state does not register. It returns nil to keep the stream open.
 // hasForeignTable means that the acknowledgments of the registered host do not describe the machine's table.
 func (s *session) admitUnregistered(hello *protocol.Hello, hasForeignTable bool, refusal error) error {
-	r, source := s.reconciler, s.reconciler.config.Source
+	d, source := s.shard, s.reconciler.config.Source
 	registration := source.GetRegistration(s.getMachine(), hello)
 	if registration == Retired || registration == RetiredIfCurrent {
 		return s.sendEmptyTable(hello)
@@ -48,13 +48,13 @@ func (s *session) admitUnregistered(hello *protocol.Hello, hasForeignTable bool,
 	if registration != Forgotten || s.checkCertificate(wallclock.Now()) != nil {
 		return refusal
 	}
-	r.mutex.Lock()
-	if previous := r.forgotten[s.getMachine()]; previous != nil {
-		r.closeSession(previous, errReplaced)
+	d.mutex.Lock()
+	if previous := d.forgotten[s.getMachine()]; previous != nil {
+		d.closeSession(previous, errReplaced)
 	}
 	s.hello, s.isHeld = hello, true
-	r.forgotten[s.getMachine()] = s
-	r.mutex.Unlock()
+	d.forgotten[s.getMachine()] = s
+	d.mutex.Unlock()
 	s.startLivenessChecks()
 	s.send(&protocol.ReplicaMessage{Hold: &protocol.Hold{Reason: refusal.Error()}})
 	s.sendReplicaList()
@@ -75,7 +75,7 @@ func (s *session) sendEmptyTable(hello *protocol.Hello) error {
 	})
 	if err == nil {
 		s.startLivenessChecks()
-		err = s.sendDifference(hello, empty)
+		err = s.sendDifference(hello, empty, nil)
 	}
 	// Closing before the acknowledgment could reset the connection while the delta is unread.
 	var message *protocol.SwitchMessage
@@ -93,25 +93,25 @@ func (r *Reconciler) SetMachineFaults(faults []intent.MachineFault) {
 			byHostID[fault.HostID] = append(byHostID[fault.HostID], fault)
 		}
 	}
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	for hostID := range r.faults { // Replies from before an enrollment must not bring its machine fault back.
-		if history := r.processes[hostID]; history != nil && len(byHostID[hostID]) == 0 {
-			history.processIDs, history.arrivalTime = nil, time.Now()
-			history.lastResponse = processResponse{arrivalTime: history.arrivalTime}
+	for d := range r.lockEachShard() {
+		for hostID := range d.faults { // Replies from before an enrollment must not bring its machine fault back.
+			if history := d.processes[hostID]; history != nil && len(byHostID[hostID]) == 0 {
+				history.processIDs, history.arrivalTime = nil, time.Now()
+				history.lastResponse = processResponse{arrivalTime: history.arrivalTime}
+			}
 		}
+		d.faults = byHostID
 	}
-	r.faults = byHostID
 }
 
 // CheckForgottenMachines closes the streams of the machines that are no longer Forgotten, so that they dial again.
 func (r *Reconciler) CheckForgottenMachines() {
 	hellos := map[*session]*protocol.Hello{}
-	r.mutex.Lock()
-	for _, s := range r.forgotten {
-		hellos[s] = s.hello
+	for d := range r.lockEachShard() {
+		for _, s := range d.forgotten {
+			hellos[s] = s.hello
+		}
 	}
-	r.mutex.Unlock()
 	for s, hello := range hellos {
 		if r.config.Source.GetRegistration(s.getMachine(), hello) != Forgotten {
 			s.cancel(errRegistrationChanged)
@@ -130,14 +130,13 @@ type SwitchAttributes struct {
 }
 
 // ListSynchronizedSwitches returns the switches that have applied a resync from this replica and still answer.
-func (r *Reconciler) ListSynchronizedSwitches() []SwitchAttributes {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	switches := make([]SwitchAttributes, 0, len(r.attached))
-	for _, s := range r.attached {
-		if s.isSynchronized && s.state >= enforcement.StreamState_APPLYING {
-			installation := intent.Installation{ID: s.installationID, Version: s.acknowledgedVersion}
-			switches = append(switches, SwitchAttributes{s.getMachine(), s.processID, s.hasPrivilegedTunnelPort, s.tunnelMTU, installation})
+func (r *Reconciler) ListSynchronizedSwitches() (switches []SwitchAttributes) {
+	for d := range r.lockEachShard() {
+		for _, s := range d.attached {
+			if s.isSynchronized && s.state >= enforcement.StreamState_APPLYING {
+				installation := intent.Installation{ID: s.installationID, Version: s.acknowledgedVersion}
+				switches = append(switches, SwitchAttributes{s.getMachine(), s.processID, s.hasPrivilegedTunnelPort, s.tunnelMTU, installation})
+			}
 		}
 	}
 	return switches
@@ -145,11 +144,14 @@ func (r *Reconciler) ListSynchronizedSwitches() []SwitchAttributes {
 
 // ListSuccessors returns the registered machines whose switch has answered after the time that times has for its address.
 func (r *Reconciler) ListSuccessors(times map[netip.AddrPort]time.Time) (machines []intent.Machine) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	for _, s := range r.attached {
-		if minTime, exists := times[s.tunnelAddress]; exists && s.replyTime.After(minTime) {
-			machines = append(machines, s.getMachine())
+	if len(times) == 0 {
+		return nil
+	}
+	for d := range r.lockEachShard() {
+		for _, s := range d.attached {
+			if minTime, exists := times[s.tunnelAddress]; exists && s.replyTime.After(minTime) {
+				machines = append(machines, s.getMachine())
+			}
 		}
 	}
 	return machines

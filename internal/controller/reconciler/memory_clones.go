@@ -54,9 +54,10 @@ func (m *memoryCloneState) findLastingOverlap(processID uint64, streams map[stri
 
 // selectMemoryCloneProbe returns the host's session, with isProbing set, and the replicas to query. It returns nil if no probe is due.
 func (r *Reconciler) selectMemoryCloneProbe(hostID uint64, streams map[string]*enforcement.Stream) (_ *session, replicaNames []string) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	s, history := r.attached[hostID], r.processes[hostID]
+	d := r.getShard(hostID)
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	s, history := d.attached[hostID], d.processes[hostID]
 	if s == nil || history == nil {
 		return nil, nil
 	}
@@ -74,6 +75,7 @@ func (r *Reconciler) selectMemoryCloneProbe(hostID uint64, streams map[string]*e
 
 // probeSequenceNumbers requests a response through each of replicaNames in turn.
 func (r *Reconciler) probeSequenceNumbers(s *session, replicaNames []string) {
+	d := s.shard
 	defer s.isProbing.Store(false)
 	for _, name := range replicaNames {
 		requestTime := time.Now()
@@ -82,10 +84,10 @@ func (r *Reconciler) probeSequenceNumbers(s *session, replicaNames []string) {
 			return
 		}
 		response := processResponse{message.ProcessId, message.SequenceNumber, time.Now()}
-		r.mutex.Lock()
-		history := r.processes[s.host.ID]
+		d.mutex.Lock()
+		history := d.processes[s.host.ID]
 		isDuplicate := history != nil && history.tunnelAddress == s.tunnelAddress && history.addResponse(response, requestTime)
-		r.mutex.Unlock()
+		d.mutex.Unlock()
 		if isDuplicate {
 			s.logDuplicateEvidence("a sequence number did not increase", "response_process_id", response.processID,
 				"sequence_number", response.sequenceNumber)

@@ -39,8 +39,9 @@ func TestProcessThatReplacesItsOwnStreamIsNoMemoryClone(t *testing.T) {
 	testutil.WaitUntil(t, "the third response is recorded", func() bool {
 		s.Connect(f.address)
 		s.ReceiveUntil(func(message *protocol.ReplicaMessage) bool { return message.DiagnosticRequest != nil })
-		f.reconciler.mutex.Lock()
-		defer f.reconciler.mutex.Unlock()
-		return f.reconciler.processes[1].lastResponse.sequenceNumber >= 3
+		d := f.reconciler.getShard(1)
+		d.mutex.Lock()
+		defer d.mutex.Unlock()
+		return d.processes[1].lastResponse.sequenceNumber >= 3
 	})
 }

@@ -38,7 +38,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		digestMismatches: newCounter("fabric_reconciler_digest_mismatches_total",
 			"Streams on which a switch reported that its table did not match its digest."),
 		queueOverflows: newCounter("fabric_reconciler_queue_overflows_total",
-			"Streams closed because the switch fell too far behind."),
+			"Segments sent whole because the switch fell further behind than their update log reaches."),
 		redirects: newCounter("fabric_reconciler_redirects_total", "Switches redirected to a replica with fewer switches."),
 	}
 }

@@ -27,7 +27,7 @@ const (
 	maxProcessCount = 8
 )
 
-// A processHistory holds what this replica has seen of one machine's switch processes. Reconciler.mutex guards it.
+// A processHistory holds what this replica has seen of one machine's switch processes. Its shard's mutex guards it.
 type processHistory struct {
 	tunnelAddress netip.AddrPort
 	processIDs    []uint64  // In the order of their counted replies.
@@ -54,20 +54,21 @@ func (h *processHistory) addReply(processID uint64, requestTime, arrivalTime tim
 
 // recordProcess adds the Hello of an attached session to its machine's history.
 func (r *Reconciler) recordProcess(s *session) {
-	r.mutex.Lock()
-	if r.attached[s.host.ID] != s {
-		r.mutex.Unlock()
+	d := s.shard
+	d.mutex.Lock()
+	if d.attached[s.host.ID] != s {
+		d.mutex.Unlock()
 		return
 	}
-	history := r.processes[s.host.ID]
+	history := d.processes[s.host.ID]
 	if history == nil || history.tunnelAddress != s.tunnelAddress {
 		history = &processHistory{tunnelAddress: s.tunnelAddress}
-		r.processes[s.host.ID] = history
+		d.processes[s.host.ID] = history
 	}
 	isTakeover := history.openProcessID != 0 && history.openProcessID != s.processID
 	history.hasReplacedOwnStream = history.openProcessID == s.processID
 	history.openProcessID = s.processID
-	r.mutex.Unlock()
+	d.mutex.Unlock()
 	if isTakeover {
 		r.config.Source.ReportTakeover(s.host.ID, s.processID)
 	}
@@ -76,10 +77,11 @@ func (r *Reconciler) recordProcess(s *session) {
 
 // recordReply adds a reply from any process with the identity of s.
 func (r *Reconciler) recordReply(s *session, processID uint64, requestTime time.Time) {
-	r.mutex.Lock()
-	history := r.processes[s.host.ID]
+	d := s.shard
+	d.mutex.Lock()
+	history := d.processes[s.host.ID]
 	isDuplicate := history != nil && history.tunnelAddress == s.tunnelAddress && history.addReply(processID, requestTime, time.Now())
-	r.mutex.Unlock()
+	d.mutex.Unlock()
 	if isDuplicate {
 		s.logDuplicateEvidence("two processes replied alternately", "response_process_id", processID)
 		r.config.Source.ReportMachineFault(s.newMachineFault(intent.ReasonDuplicate, 0))
@@ -134,21 +136,21 @@ func (s *session) findOtherInstallation() *enforcement.Stream {
 	return unclosed
 }
 
-// verifyInstallation completes an admission that preceded the other replicas' reports. The caller holds r.mutex.
-func (r *Reconciler) verifyInstallation(s *session) {
-	isDuplicate := slices.ContainsFunc(r.faults[s.host.ID], func(v intent.MachineFault) bool { return v.Reason == intent.ReasonDuplicate })
+// verifyInstallation completes an admission that preceded the other replicas' reports. The caller holds d.mutex.
+func (d *shard) verifyInstallation(s *session) {
+	isDuplicate := slices.ContainsFunc(d.faults[s.host.ID], func(v intent.MachineFault) bool { return v.Reason == intent.ReasonDuplicate })
 	if !isDuplicate && s.findOtherInstallation() != nil { // reportCopy judges its next Hello.
-		r.closeSession(s, fmt.Errorf("%w: another installation of the host has an unclosed stream", errResyncRequired))
+		d.closeSession(s, fmt.Errorf("%w: another installation of the host has an unclosed stream", errResyncRequired))
 		return
 	}
 	s.isUnverified = false
 	if s.state != enforcement.StreamState_DISCONNECTED { // That state would end a rejection.
-		r.reportStatus(s, s.streamStatus)
+		d.reportStatus(s, s.streamStatus)
 	}
-	if len(r.faults[s.host.ID]) > 0 { // The replica may have lacked the machine fault at the acknowledgment.
+	if len(d.faults[s.host.ID]) > 0 { // The replica may have lacked the machine fault at the acknowledgment.
 		s.acknowledgedVersion = 0
 	}
-	r.config.Tracker.RecordAcknowledgment(s.host.ID, s.acknowledgedVersion)
+	d.reconciler.config.Tracker.RecordAcknowledgment(s.host.ID, s.acknowledgedVersion)
 }
 
 // checkProcessRuns probes a session that is not yet admitted. It skips heartbeat requests, which can be as old as the Hello.
@@ -164,14 +166,14 @@ func (s *session) checkProcessRuns() error {
 }
 
 // recordStreamEnd forgets the process of an attached session if it ended the stream, or was told to. A TCP
-// reset does not count: a clone that has taken over the address sends one. The caller holds r.mutex.
-func (r *Reconciler) recordStreamEnd(s *session, cause error) (isDeliberate bool) {
+// reset does not count: a clone that has taken over the address sends one. The caller holds d.mutex.
+func (d *shard) recordStreamEnd(s *session, cause error) (isDeliberate bool) {
 	deliberateCauses := []error{io.EOF, io.ErrUnexpectedEOF, syscall.EPIPE}
 	if s.state != enforcement.StreamState_UNRESPONSIVE {
 		deliberateCauses = append(deliberateCauses, errIncompatible, errResyncRequired, errStopping)
 	}
 	isDeliberate = slices.ContainsFunc(deliberateCauses, func(target error) bool { return errors.Is(cause, target) })
-	if history := r.processes[s.host.ID]; history != nil && isDeliberate {
+	if history := d.processes[s.host.ID]; history != nil && isDeliberate {
 		history.openProcessID = 0
 	}
 	return isDeliberate
@@ -188,7 +190,10 @@ func (r *Reconciler) runProcessChecks(ctx context.Context) {
 			return
 		case <-ticks:
 		}
-		hostIDs = r.appendOpenHostIDs(hostIDs[:0])
+		hostIDs = hostIDs[:0]
+		for _, d := range r.shards {
+			hostIDs = d.appendOpenHostIDs(hostIDs)
+		}
 		for _, hostID := range hostIDs {
 			streams := r.config.Tracker.ListStreams(hostID)
 			if s, replicaNames := r.selectMemoryCloneProbe(hostID, streams); s != nil {
@@ -206,11 +211,11 @@ func (r *Reconciler) runProcessChecks(ctx context.Context) {
 	}
 }
 
-func (r *Reconciler) appendOpenHostIDs(hostIDs []uint64) []uint64 {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	for hostID, history := range r.processes {
-		if history.openProcessID != 0 && len(r.faults[hostID]) == 0 {
+func (d *shard) appendOpenHostIDs(hostIDs []uint64) []uint64 {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	for hostID, history := range d.processes {
+		if history.openProcessID != 0 && len(d.faults[hostID]) == 0 {
 			hostIDs = append(hostIDs, hostID)
 		}
 	}
@@ -219,13 +224,14 @@ func (r *Reconciler) appendOpenHostIDs(hostIDs []uint64) []uint64 {
 
 // compareProcess handles another replica's stream. It returns the local session, if that has another process.
 func (r *Reconciler) compareProcess(remote *enforcement.Stream) *session {
-	r.mutex.Lock()
-	s, history := r.attached[remote.HostId], r.processes[remote.HostId]
+	d := r.getShard(remote.HostId)
+	d.mutex.Lock()
+	s, history := d.attached[remote.HostId], d.processes[remote.HostId]
 	differs := history != nil && history.openProcessID != 0 && history.openProcessID != remote.ProcessId
 	if history != nil && s == nil {
 		history.openProcessID = 0
 	}
-	r.mutex.Unlock()
+	d.mutex.Unlock()
 	if !differs {
 		return nil
 	}

@@ -66,16 +66,52 @@ func TestSlowSwitchGetsOneDeltaAndDelaysNoOther(t *testing.T) {
 	require.Equal(t, fast.Table.Digest(), slow.Table.Digest())
 }
 
-func TestQueueOverflowForcesResync(t *testing.T) {
+func TestSwitchBehindTheLogKeepsItsStreamAndGetsTheSegment(t *testing.T) {
 	f := newFixture(t)
 	s := f.startSwitch(1)
 	version := s.ApplyUntil(f.putRules(1, 1, 1)).Version
-	for range maxQueueLength + 1 {
+	for range 20_000 {
 		version = f.putRules(1, 1, 1)
 	}
-	require.Equal(t, errQueueOverflow.Error(), s.ReceiveDisconnect().Reason)
+	s.Acknowledge()
+	require.Less(t, len(s.Synchronize(version).Updates), 100)
+	f.waitForAppliedVersion(1, version)
+	require.EqualValues(t, 1, metricstest.ToFloat64(f.reconciler.metrics.queueOverflows))
+}
+
+func TestResyncFromTheLogNeedsNoExchange(t *testing.T) {
+	f := newFixture(t)
+	f.putRules(1, 1, 10_000)
+	s := f.startSwitch(1)
+	s.Close()
+	var version uint64
+	for id := range uint64(10) {
+		version = f.putRules(1, 1+id, 1+id)
+	}
+	s.IgnoresRequests = true
 	s.Connect(f.address)
-	s.Synchronize(version)
+	require.Equal(t, 10, flowtable.CountEntries(s.Synchronize(version).Updates))
+}
+
+// The content of version 2 returns at version 4. Only an acknowledgment may make that version applied.
+func TestDigestOfTheTargetAcknowledgesNothing(t *testing.T) {
+	f := newFixture(t)
+	publishRule := func(name string) (version uint64) {
+		rule := flowtable.Rule{ID: 1, Name: name, Priority: 1, Family: flowtable.IPv4}
+		f.update(func() { version = f.publishEntries(1, []flowtable.Entry{rule.Encode()}, 1) })
+		return version
+	}
+	installedVersion := publishRule("a")
+	s := f.startSwitch(1)
+	s.Close()
+	publishRule("b")
+	version := publishRule("a")
+	s.Connect(f.address)
+	delta := s.ApplyUntil(version)
+	require.Empty(t, delta.Updates)
+	require.Equal(t, installedVersion, delta.BaseVersion)
+	require.Equal(t, installedVersion, f.tracker.GetAppliedVersion(1))
+	s.Acknowledge()
 	f.waitForAppliedVersion(1, version)
 }
 

@@ -3,62 +3,61 @@ package reconciler
 import (
 	"fmt"
 
+	"norvale.example/fabric/internal/controller/updatelog"
 	"norvale.example/fabric/internal/wire/flowtable"
 	"norvale.example/fabric/internal/wire/protocol"
 )
 
-func sumDigests(segments []*flowtable.EntrySet) (sum flowtable.Digest) {
-	for _, segment := range segments {
-		sum = sum.Add(segment.Digest())
-	}
-	return sum
-}
-
-func (s *session) sendDifference(hello *protocol.Hello, target Target) error {
-	updates, differing := compareDigests(protocol.IndexDigests(hello.Segments), target.Segments)
+// sendDifference sends the resync. logs end with target.Segments.
+func (s *session) sendDifference(hello *protocol.Hello, target Target, logs []*updatelog.Log) error {
+	updates, entryCount, differing := compareDigests(protocol.IndexDigests(hello.Segments), logs)
 	differences, err := s.compareEntries(differing)
 	if err != nil {
 		return err
 	}
-	r := s.reconciler
-	digest := sumDigests(target.Segments)
+	for _, update := range differences {
+		updates, entryCount = append(updates, update.Encoded), entryCount+update.EntryCount
+	}
+	var digest flowtable.Digest
+	for _, segment := range target.Segments {
+		digest = digest.Add(segment.Digest())
+	}
 	outgoing := &outgoingDelta{delta: protocol.Delta{
 		BaseVersion: hello.Version, Version: target.Version, CommitProof: target.CommitProof,
 		DigestHigh: digest.High, DigestLow: digest.Low, UsesGrants: true,
 	}}
-	for _, update := range append(updates, differences...) {
-		outgoing.updates = append(outgoing.updates, update.Encoded)
-		outgoing.size += len(update.Encoded)
-		r.metrics.resyncEntries.Add(float64(update.EntryCount))
-	}
-	r.metrics.resyncs.Inc()
-	r.metrics.resyncSentBytes.Add(float64(outgoing.delta.SizeVT() + outgoing.size))
-	r.metrics.resyncReceivedBytes.Add(float64(hello.SizeVT()))
-	r.mutex.Lock()
-	s.isAwaitingAcknowledgment, s.isTransferring = true, s.needsChunks(outgoing.size)
-	r.mutex.Unlock()
-	s.sendUpdates(outgoing)
+	metrics := s.reconciler.metrics
+	metrics.resyncs.Inc()
+	metrics.resyncSentBytes.Add(float64(outgoing.delta.SizeVT() + sumSizes(updates)))
+	metrics.resyncReceivedBytes.Add(float64(hello.SizeVT()))
+	metrics.resyncEntries.Add(float64(entryCount))
+	s.shard.mutex.Lock()
+	s.isAwaitingAcknowledgment = true
+	s.shard.mutex.Unlock()
+	s.sendUpdates(outgoing, updates)
 	return nil
 }
 
-// compareDigests returns the updates that add and remove whole segments, and the target segments
-// that are installed with another digest. It consumes installed.
-func compareDigests(installed map[uint64]flowtable.Digest, target []*flowtable.EntrySet) (
-	updates []flowtable.Update, differing []*flowtable.EntrySet,
+// compareDigests returns the updates that add and remove whole segments, and those that a log has from an installed digest on.
+// differing has the other segments that are installed with another digest. It consumes installed.
+func compareDigests(installed map[uint64]flowtable.Digest, logs []*updatelog.Log) (
+	updates [][]byte, entryCount int, differing []*flowtable.EntrySet,
 ) {
-	var additions []flowtable.Update
-	for _, segment := range target {
-		if digest, isInstalled := installed[segment.NetworkID()]; !isInstalled {
-			additions = append(additions, segment.EncodeAddition())
-		} else if digest != segment.Digest() {
-			differing = append(differing, segment)
+	for _, log := range logs {
+		networkID := log.Segment().NetworkID()
+		if digest, isInstalled := installed[networkID]; !isInstalled {
+			updates, entryCount = append(updates, log.ListAddition()...), entryCount+log.Segment().Len()
+		} else if logged, isFound := log.ListUpdatesFrom(digest); isFound {
+			updates, entryCount = append(updates, logged), entryCount+flowtable.CountEntries(logged)
+		} else {
+			differing = append(differing, log.Segment())
 		}
-		delete(installed, segment.NetworkID())
+		delete(installed, networkID)
 	}
 	for networkID, digest := range installed {
-		updates = append(updates, flowtable.EncodeRemoval(flowtable.SegmentDigest{NetworkID: networkID, Digest: digest}))
+		updates = append(updates, flowtable.EncodeRemoval(flowtable.SegmentDigest{NetworkID: networkID, Digest: digest}).Encoded)
 	}
-	return append(updates, additions...), differing
+	return updates, entryCount, differing
 }
 
 // compareEntries asks the switch for its entry hashes of segments and returns the differences.

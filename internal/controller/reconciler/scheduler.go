@@ -9,14 +9,14 @@ import (
 
 const (
 	// The numbers of nearby switches with a delta in flight: of classWide, and of the other (narrow) classes together.
-	wideWindowSize   = 16
-	narrowWindowSize = 48
+	wideWindowSize   = 16 / shardCount
+	narrowWindowSize = 48 / shardCount
 	// A delta of classPaced is sent only within the first pacedWindowSize slots of the wide window. Once due, it counts as wide.
-	pacedWindowSize = 4
+	pacedWindowSize = 4 / shardCount
 	// Above narrowDeltaRate per second, the narrow window shrinks to excessWindowSize. So only switches that
 	// answer at once get more deltas, and the others get larger ones.
-	excessWindowSize    = 16
-	narrowDeltaRate     = 14_000
+	excessWindowSize    = 16 / shardCount
+	narrowDeltaRate     = 14_000 / shardCount
 	narrowDeltaInterval = time.Second / narrowDeltaRate
 	// narrowBurstDuration is how much unused rate accumulates.
 	narrowBurstDuration = 40 * time.Millisecond
@@ -26,8 +26,6 @@ const (
 	narrowTurnPeriod = 4
 	// retryInterval is the time after which a backlog is examined again if no acknowledgment arrives.
 	retryInterval = 2 * time.Millisecond
-	// sessionsPerSender is the backlog that is worth waking another sender for.
-	sessionsPerSender = 8
 	// A switch that reports a slow disk, or whose last delta took slowRoundTrip, moves to a window of slowWindowSize. Enough of
 	// them would otherwise raise the slot timeout and hold every slot. They need a window, because they may share a saturated resource.
 	slowRoundTrip  = 500 * time.Millisecond
@@ -193,9 +191,6 @@ func (c *scheduler) takeNext(now time.Time) *session {
 		c.narrowTurnCount++
 		unusedDuration := min(max(now.Sub(c.nextNarrowTime), 0), narrowBurstDuration)
 		c.nextNarrowTime = now.Add(narrowDeltaInterval - unusedDuration)
-	}
-	if len(c.queues[classQuiet])+len(c.queues[classBusy])+len(c.queues[classWide]) > sessionsPerSender {
-		c.wakeSender(now)
 	}
 	return s
 }

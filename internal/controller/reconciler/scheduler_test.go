@@ -1,25 +1,25 @@
 package reconciler
 
 import (
-	"maps"
 	"math/rand/v2"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"norvale.example/fabric/internal/controller/updatelog"
 	"norvale.example/fabric/internal/wire/flowtable"
 	"norvale.example/fabric/internal/wire/pki"
 )
 
 const simulationStep = 50 * time.Microsecond
 
-// A simulation runs a scheduler on a virtual clock against a model of the switches.
+// A simulation runs the schedulers of all shards on a virtual clock against a model of the switches.
 type simulation struct {
-	*scheduler
-	loads    loadTable
-	now      time.Time
-	sessions []*session
+	schedulers [shardCount]*scheduler
+	loads      loadTable
+	now        time.Time
+	sessions   []*session
 	// getAcknowledgmentTime models a switch. The zero time means that it is silent.
 	getAcknowledgmentTime func(hostID uint64) time.Time
 	acknowledgments       map[time.Time][]*session
@@ -29,14 +29,21 @@ type simulation struct {
 
 func newSimulation(hostCount uint64) *simulation {
 	m := &simulation{
-		scheduler: newScheduler(), loads: loadTable{}, now: time.Unix(1, 0),
+		loads: loadTable{}, now: time.Unix(1, 0),
 		acknowledgments: map[time.Time][]*session{}, sendTimes: map[*session]time.Time{},
+	}
+	for index := range m.schedulers {
+		m.schedulers[index] = newScheduler()
 	}
 	m.getAcknowledgmentTime = func(uint64) time.Time { return m.now.Add(time.Millisecond) }
 	for hostID := range hostCount {
 		m.sessions = append(m.sessions, &session{host: pki.Identity{ID: hostID}})
 	}
 	return m
+}
+
+func (m *simulation) getScheduler(s *session) *scheduler {
+	return m.schedulers[getShardIndex(s.host.ID)]
 }
 
 // shareDisk makes all switches wait for one disk that completes a write every serviceTime.
@@ -52,19 +59,21 @@ func (m *simulation) publishChange(networkID uint64, sessions []*session) {
 	class := m.loads.addChange(networkID, len(sessions), 0, m.now)
 	for _, s := range sessions {
 		delete(m.sendTimes, s)
-		m.requestDelta(s, class, m.now)
+		m.getScheduler(s).requestDelta(s, class, m.now)
 	}
 }
 
 func (m *simulation) advanceClock() {
-	for s := m.takeNext(m.now); s != nil; s = m.takeNext(m.now) {
-		m.deltaCount++
-		acknowledgmentTime := m.getAcknowledgmentTime(s.host.ID)
-		m.sendTimes[s], m.acknowledgments[acknowledgmentTime] = m.now, append(m.acknowledgments[acknowledgmentTime], s)
+	for _, c := range m.schedulers {
+		for s := c.takeNext(m.now); s != nil; s = c.takeNext(m.now) {
+			m.deltaCount++
+			acknowledgmentTime := m.getAcknowledgmentTime(s.host.ID)
+			m.sendTimes[s], m.acknowledgments[acknowledgmentTime] = m.now, append(m.acknowledgments[acknowledgmentTime], s)
+		}
 	}
 	m.now = m.now.Add(simulationStep)
 	for _, s := range m.acknowledgments[m.now] {
-		m.completeDelta(s, m.now)
+		m.getScheduler(s).completeDelta(s, m.now)
 	}
 }
 
@@ -109,7 +118,7 @@ func TestWideChangeKeepsItsRateAtAnyRoundTripWithJitter(t *testing.T) {
 }
 
 func TestHighChangeRateCoalescesWithBoundedDelay(t *testing.T) {
-	for roundTrip, expectedRate := range map[time.Duration]int{2 * time.Millisecond: narrowDeltaRate, 800 * time.Microsecond: 20_000} {
+	for roundTrip, expectedRate := range map[time.Duration]int{2 * time.Millisecond: shardCount * narrowDeltaRate, 800 * time.Microsecond: 20_000} {
 		m, random := newSimulation(667), rand.New(rand.NewPCG(1, 1))
 		m.getAcknowledgmentTime = func(uint64) time.Time { return m.now.Add(roundTrip) }
 		for _, s := range m.sessions {
@@ -137,7 +146,7 @@ func TestSaturatedSwitchesHaveABoundedNumberOfDeltasInFlight(t *testing.T) {
 				inFlightCount++
 			}
 		}
-		require.LessOrEqual(t, inFlightCount, wideWindowSize)
+		require.LessOrEqual(t, inFlightCount, shardCount*wideWindowSize)
 	}
 }
 
@@ -189,17 +198,16 @@ func TestPacedChangeTakesFewSlotsUntilItIsDue(t *testing.T) {
 	const roundTrip = 10 * time.Millisecond
 	m := newSimulation(700)
 	m.getAcknowledgmentTime = func(uint64) time.Time { return m.now.Add(roundTrip) }
-	r := &Reconciler{config: Config{Tracker: newFixture(t).tracker}, attached: map[uint64]*session{}, scheduler: m.scheduler, loads: m.loads}
+	network := updatelog.NetworkChange{Affected: true, SpanSize: len(m.sessions), Update: flowtable.Update{Encoded: make([]byte, bytesPerLoadUnit)}}
+	class := m.loads.classifyChange(&updatelog.Change{IsPaced: true, Networks: []updatelog.NetworkChange{network}}, m.now)
 	for _, s := range m.sessions {
-		s.slot.minRoundTrip, r.attached[s.host.ID] = nearbyRoundTrip, s
+		s.slot.minRoundTrip = nearbyRoundTrip
+		m.getScheduler(s).requestDelta(s, class, m.now)
 	}
-	change := Change{Version: 1, IsPaced: true}
-	change.AddUpdate(flowtable.Update{Encoded: make([]byte, bytesPerLoadUnit)}, maps.Keys(r.attached), len(r.attached))
-	r.enqueueChange(&change, m.now)
 	for range classDeferrals[classPaced] / simulationStep {
 		m.advanceClock()
 	}
-	require.EqualValues(t, pacedWindowSize*classDeferrals[classPaced]/roundTrip, m.deltaCount)
-	remainingRoundCount := (len(m.sessions)-m.deltaCount)/wideWindowSize + 1
+	require.EqualValues(t, shardCount*pacedWindowSize*classDeferrals[classPaced]/roundTrip, m.deltaCount)
+	remainingRoundCount := (len(m.sessions)-m.deltaCount)/(shardCount*wideWindowSize) + 1
 	require.LessOrEqual(t, m.runUntilAcknowledged(m.sessions), time.Duration(remainingRoundCount)*roundTrip)
 }

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"norvale.example/fabric/internal/controller/intent"
-	"norvale.example/fabric/internal/wire/flowtable"
 	"norvale.example/fabric/internal/wire/framing"
 	"norvale.example/fabric/internal/wire/pki"
 	"norvale.example/fabric/internal/wire/protocol"
@@ -27,6 +26,7 @@ const (
 // A session is the replica's end of one switch stream.
 type session struct {
 	reconciler              *Reconciler
+	shard                   *shard // Of the host.
 	ctx                     context.Context
 	cancel                  context.CancelCauseFunc
 	socket                  *queuedConnection
@@ -55,18 +55,12 @@ type session struct {
 	sentReplicaList  atomic.Pointer[protocol.ReplicaList]
 	replicaListMutex sync.Mutex // Keeps an older list from being sent after a newer one.
 
-	// The remaining fields are guarded by Reconciler.mutex.
+	// The remaining fields are guarded by shard.mutex.
 	schedulerState
 	streamStatus
-	isHeld                   bool     // The session gets probes instead of deltas.
-	isSynchronized           bool     // The resync was acknowledged.
-	queue                    [][]byte // Encoded updates after sentVersion, shared with other sessions.
-	queueSize                int
-	maxUpdateSize            int              // Of the queue.
-	hasOverflowed            bool             // The queue was dropped, so no further delta may be sent.
-	isTransferring           bool             // The delta in flight has chunks.
-	pendingWriteTime         time.Time        // When the switch last reported that it waits for its disk.
-	targetDigest             flowtable.Digest // Of the table after the queue.
+	isHeld                   bool      // The session gets probes instead of deltas.
+	isSynchronized           bool      // The resync was acknowledged.
+	pendingWriteTime         time.Time // When the switch last reported that it waits for its disk.
 	sentVersion              uint64
 	sentTime                 time.Time // Of the last delta or probe. Zero until the session is admitted.
 	replyTime                time.Time // Of the admission, or of the last answer to a delta or probe.
@@ -102,9 +96,9 @@ func (s *session) serve(hello *protocol.Hello) error {
 func (s *session) handleMessage(message *protocol.SwitchMessage) error {
 	switch {
 	case message.Acknowledgment != nil:
-		return s.reconciler.handleAcknowledgment(s, message.Acknowledgment)
+		return s.shard.handleAcknowledgment(s, message.Acknowledgment)
 	case message.PendingWrite != nil:
-		s.reconciler.handlePendingWrite(s, message.PendingWrite)
+		s.shard.handlePendingWrite(s, message.PendingWrite)
 	case message.DiagnosticResponse != nil:
 		s.handleDiagnosticResponse(message.DiagnosticResponse)
 	case message.CertificateRequest != nil:
@@ -126,7 +120,7 @@ func (s *session) handleMessage(message *protocol.SwitchMessage) error {
 func (s *session) sendDisconnect(cause error) {
 	logger := s.reconciler.config.Logger
 	disconnect := &protocol.Disconnect{Reason: cause.Error()}
-	if isRejection(cause) || errors.Is(cause, errNotRegistered) || errors.Is(cause, errQueueOverflow) {
+	if isRejection(cause) || errors.Is(cause, errNotRegistered) {
 		logger.Warn("switch stream refused", "host", s.host.Name, "error", cause)
 	} else {
 		logger.Debug("switch stream ended", "host", s.host.Name, "error", cause)

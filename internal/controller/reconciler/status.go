@@ -23,20 +23,20 @@ func isRejection(cause error) bool {
 }
 
 // setStatus reports a change of an attached session's state or disk state to the tracker. It ignores other sessions.
-func (r *Reconciler) setStatus(s *session, status streamStatus) {
-	if (s.state != status.state || s.diskState != status.diskState) && r.attached[s.host.ID] == s {
-		r.reportStatus(s, status)
+func (d *shard) setStatus(s *session, status streamStatus) {
+	if (s.state != status.state || s.diskState != status.diskState) && d.attached[s.host.ID] == s {
+		d.reportStatus(s, status)
 	}
 }
 
-func (r *Reconciler) reportStatus(s *session, status streamStatus) {
+func (d *shard) reportStatus(s *session, status streamStatus) {
 	s.streamStatus = status
 	if s.state == enforcement.StreamState_REJECTED {
-		r.rejectionTimes[s.host.ID] = time.Now()
+		d.rejectionTimes[s.host.ID] = time.Now()
 	} else {
-		delete(r.rejectionTimes, s.host.ID)
+		delete(d.rejectionTimes, s.host.ID)
 	}
-	r.config.Tracker.SetStream(&enforcement.Stream{
+	d.reconciler.config.Tracker.SetStream(&enforcement.Stream{
 		HostId: s.host.ID, State: s.state, DiskState: s.diskState, Detail: s.detail, IsClosed: s.isClosed,
 		FeatureLevel: s.featureLevel, SoftwareVersion: s.softwareVersion, ProcessId: s.processID,
 		InstallationId: s.installationID, ContactVersion: s.contactVersion, HelloVersion: s.helloVersion,
@@ -46,22 +46,22 @@ func (r *Reconciler) reportStatus(s *session, status streamStatus) {
 
 // reportProgress shows a session as connected while its delta or probe makes progress. A switch that has rejected its
 // previous resync stays rejected, because it will probably reject this one too.
-func (r *Reconciler) reportProgress(s *session) {
+func (d *shard) reportProgress(s *session) {
 	if s.state > enforcement.StreamState_UNRESPONSIVE {
 		return
 	}
 	if s.isHeld {
-		r.setStatus(s, streamStatus{state: enforcement.StreamState_RESTORE_HOLD})
-	} else if _, isRejected := r.rejectionTimes[s.host.ID]; !isRejected {
-		r.setStatus(s, streamStatus{state: enforcement.StreamState_APPLYING, diskState: s.diskState})
+		d.setStatus(s, streamStatus{state: enforcement.StreamState_RESTORE_HOLD})
+	} else if _, isRejected := d.rejectionTimes[s.host.ID]; !isRejected {
+		d.setStatus(s, streamStatus{state: enforcement.StreamState_APPLYING, diskState: s.diskState})
 	}
 }
 
-func (r *Reconciler) expireRejections(now time.Time) {
-	for hostID, rejectionTime := range r.rejectionTimes {
+func (d *shard) expireRejections(now time.Time) {
+	for hostID, rejectionTime := range d.rejectionTimes {
 		if now.Sub(rejectionTime) > rejectionLifetime {
-			delete(r.rejectionTimes, hostID)
-			r.config.Tracker.SetStream(&enforcement.Stream{HostId: hostID})
+			delete(d.rejectionTimes, hostID)
+			d.reconciler.config.Tracker.SetStream(&enforcement.Stream{HostId: hostID})
 		}
 	}
 }

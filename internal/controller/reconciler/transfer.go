@@ -11,20 +11,25 @@ import (
 // small deltas while a large update goes to many switches.
 func newChunkPermits() chan struct{} { return make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/3)) }
 
-// sendUpdates sends outgoing.delta with the concatenation of outgoing.updates, and releases outgoing. It does not block.
-func (s *session) sendUpdates(outgoing *outgoingDelta) {
-	if !s.needsChunks(outgoing.size) {
-		s.sendFinalMessage(outgoing, outgoing.updates)
+// sendUpdates sends outgoing.delta with the concatenation of updates, and releases outgoing. It does not block.
+func (s *session) sendUpdates(outgoing *outgoingDelta, updates [][]byte) {
+	if sumSizes(updates) <= protocol.ChunkSize {
+		s.sendFinalMessage(outgoing, updates)
 		return
 	}
 	go func() {
-		if s.sendChunks(outgoing) {
+		if s.sendChunks(outgoing, updates) {
 			s.sendFinalMessage(outgoing, nil)
 		}
 	}()
 }
 
-func (s *session) needsChunks(size int) bool { return size > protocol.ChunkSize }
+func sumSizes(updates [][]byte) (size int) {
+	for _, update := range updates {
+		size += len(update)
+	}
+	return size
+}
 
 func (s *session) sendFinalMessage(outgoing *outgoingDelta, updates [][]byte) {
 	delta := &outgoing.delta
@@ -39,9 +44,9 @@ func (s *session) sendFinalMessage(outgoing *outgoingDelta, updates [][]byte) {
 
 // sendChunks writes each chunk once the socket has taken the previous one. The updates are shared between sessions, so
 // a transfer needs memory for one chunk. It returns false if the session ends first.
-func (s *session) sendChunks(outgoing *outgoingDelta) bool {
+func (s *session) sendChunks(outgoing *outgoingDelta, updates [][]byte) bool {
 	permits := s.reconciler.chunkPermits
-	for chunk := range protocol.SplitUpdates(outgoing.updates) {
+	for chunk := range protocol.SplitUpdates(updates) {
 		permits <- struct{}{}
 		outgoing.frame = s.sendFromBuffer(outgoing.frame, &protocol.ReplicaMessage{UpdateChunk: chunk})
 		<-permits

@@ -1,7 +1,6 @@
 package reconciler
 
 import (
-	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -12,15 +11,12 @@ import (
 
 func hasChunk(message *protocol.ReplicaMessage) bool { return len(message.UpdateChunk) > 0 }
 
-// publishOpaqueUpdate commits one version that sends size bytes, which are no valid update, to host 1.
-func (f *fixture) publishOpaqueUpdate(size int) (version uint64) {
+// publishLargeSegment commits one version that sends host 1 a new segment of more than size bytes, whose entries are invalid.
+func (f *fixture) publishLargeSegment(size int) (version uint64) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	f.version++
-	change := Change{Version: f.version}
-	change.AddUpdate(flowtable.Update{NetworkID: 9, Encoded: make([]byte, size)}, slices.Values([]uint64{1}), 1)
-	f.reconciler.Publish([]Change{change}, formatCommitProof(f.version))
-	return f.version
+	entry := flowtable.Rule{ID: 1, Priority: 1, Family: flowtable.IPv4}.Encode() + flowtable.Entry(make([]byte, size))
+	return f.publishEntries(9, []flowtable.Entry{entry}, 1)
 }
 
 func TestLargeResyncHasChunks(t *testing.T) {
@@ -38,12 +34,10 @@ func TestUpdateAboveTheMessageLimitArrivesAndDelaysNoOtherSwitch(t *testing.T) {
 	const size = protocol.MaxMessageSize + 1
 	f := newFixture(t)
 	s, other := f.startSwitch(1), f.startSwitch(2)
-	version := f.publishOpaqueUpdate(size)
+	version := f.publishLargeSegment(size)
 	other.Synchronize(f.putRules(1, 1, 1))
 
-	f.reconciler.mutex.Lock()
-	socket := f.reconciler.attached[1].socket
-	f.reconciler.mutex.Unlock()
+	socket := f.getSession(1).socket
 	socket.mutex.Lock()
 	queuedSize := len(socket.queued)
 	socket.mutex.Unlock()
@@ -58,17 +52,18 @@ func TestUpdateAboveTheMessageLimitArrivesAndDelaysNoOtherSwitch(t *testing.T) {
 	require.GreaterOrEqual(t, len(delta.Updates), size)
 }
 
-func TestQueueOverflowLetsATransferComplete(t *testing.T) {
+func TestTransferCompletesAlthoughTheSwitchFallsBehindTheLog(t *testing.T) {
 	f := newFixture(t)
+	f.putRules(2, 1, 1)
 	resyncVersion := f.putRules(1, 1, 20_000)
 	s := f.newSwitch(1)
 	s.Connect(f.address)
 	s.ReceiveUntil(hasChunk)
-	for range maxQueueLength + 2 {
-		f.putRules(2, 1, 1)
+	var version uint64
+	for range 20_000 {
+		version = f.putRules(2, 1, 1)
 	}
-	s.Synchronize(resyncVersion)
-	message := s.ReceiveUntil(func(message *protocol.ReplicaMessage) bool { return message.Delta != nil || message.Disconnect != nil })
-	require.Equal(t, errQueueOverflow.Error(), message.Disconnect.GetReason())
-	require.Equal(t, resyncVersion, f.tracker.GetAppliedVersion(1))
+	require.Equal(t, resyncVersion, s.Synchronize(resyncVersion).Version)
+	require.Equal(t, resyncVersion, s.Synchronize(version).BaseVersion)
+	f.waitForAppliedVersion(1, version)
 }

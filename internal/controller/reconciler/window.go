@@ -13,7 +13,7 @@ const (
 	// A fixed timeout would open the window on switches that are all slow because they share a saturated resource.
 	slotTimeoutFactor    = 4
 	minSlotTimeout       = 15 * time.Millisecond
-	roundTripSampleCount = 32
+	roundTripSampleCount = 32 / shardCount
 )
 
 // A window bounds the deltas in flight.

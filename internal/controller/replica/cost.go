@@ -5,8 +5,8 @@ import (
 
 	"norvale.example/fabric/client"
 	"norvale.example/fabric/internal/controller/admission"
-	"norvale.example/fabric/internal/controller/compiler"
 	"norvale.example/fabric/internal/controller/intent"
+	"norvale.example/fabric/internal/controller/updatelog"
 )
 
 const (
@@ -44,17 +44,16 @@ type commandCharge struct {
 }
 
 // addSegment adds the distribution of a segment's change.
-func (c *commandCharge) addSegment(source *compiler.Compiler, segment *compiler.SegmentChange) {
-	c.fanOutCost += time.Duration(source.GetFanOutSize(segment) / fanOutBytesPerNanosecond)
+func (c *commandCharge) addSegment(segment *updatelog.NetworkChange) {
+	c.fanOutCost += time.Duration(segment.GetFanOutSize() / fanOutBytesPerNanosecond)
 	c.fanOutCost += time.Duration(len(segment.JoinedHostIDs)+len(segment.LeftHostIDs)) * costPerSpanChange
 	if segment.Affected {
-		hostCount := len(segment.StayingHostIDs) + len(segment.JoinedHostIDs)
+		hostCount := segment.SpanSize
 		c.fanOutCost += time.Duration(min(c.hostCount, hostCount)) * costPerFurtherHost
 		c.hostCount = max(c.hostCount, hostCount)
 	}
 	if len(segment.JoinedHostIDs) > 0 {
-		addition := segment.Current.EncodeAddition()
-		c.fanOutCost += time.Duration(addition.EntryCount)*costPerAddedEntry + time.Duration(len(addition.Encoded))*costPerAddedByte
+		c.fanOutCost += time.Duration(segment.Current.Len())*costPerAddedEntry + time.Duration(segment.Current.Size())*costPerAddedByte
 	}
 }
 

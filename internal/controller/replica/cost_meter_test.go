@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"norvale.example/fabric/internal/controller/admission"
-	"norvale.example/fabric/internal/controller/compiler"
+	"norvale.example/fabric/internal/controller/updatelog"
 )
 
 func TestOnlyExpensiveChangesOfTenantTokensArePaced(t *testing.T) {
@@ -27,7 +27,7 @@ func TestOnlyExpensiveChangesOfTenantTokensArePaced(t *testing.T) {
 func TestEachFurtherNetworkIsChargedForItsHosts(t *testing.T) {
 	var charge commandCharge
 	for _, hostCount := range []int{100, 2000, 300} {
-		charge.addSegment(nil, &compiler.SegmentChange{Affected: true, StayingHostIDs: make([]uint64, hostCount)})
+		charge.addSegment(&updatelog.NetworkChange{Affected: true, SpanSize: hostCount})
 	}
 	require.Equal(t, commandCharge{hostCount: 2000, fanOutCost: 400 * costPerFurtherHost}, charge)
 }

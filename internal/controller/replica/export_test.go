@@ -38,3 +38,4 @@ func (r *Replica) ApplyLocally(command *intent.Command) error {
 	_, err := r.state.Apply(command)
 	return err
 }
+func (r *Replica) Reconciler() *reconciler.Reconciler { return r.reconciler }

@@ -7,6 +7,7 @@ import (
 	"norvale.example/fabric/internal/controller/compiler"
 	"norvale.example/fabric/internal/controller/intent"
 	"norvale.example/fabric/internal/controller/reconciler"
+	"norvale.example/fabric/internal/controller/updatelog"
 )
 
 const (
@@ -32,7 +33,7 @@ type publication struct {
 	reconciler *reconciler.Reconciler
 
 	uncompiled       []appliedTransaction
-	compiled         []reconciler.Change
+	compiled         []updatelog.Change
 	awaitsOtherHosts bool
 	// hasUrgentCharge means that admission must know a cost in uncompiled before its sender's next request.
 	hasUrgentCharge bool
@@ -97,10 +98,10 @@ func (p *publication) compileTransactions() {
 	p.compiled = slices.Grow(p.compiled, len(p.uncompiled))
 	for _, transaction := range p.uncompiled {
 		p.compiler.UpdateSegments(transaction.segments)
-		change := reconciler.Change{Version: transaction.version}
+		change := updatelog.Change{Version: transaction.version, Networks: make([]updatelog.NetworkChange, len(transaction.segments))}
 		for index := range transaction.segments {
-			transaction.charge.addSegment(p.compiler, &transaction.segments[index])
-			addUpdates(&change, &transaction.segments[index])
+			change.Networks[index] = transaction.segments[index].NetworkChange
+			transaction.charge.addSegment(&change.Networks[index])
 		}
 		change.IsPaced = p.costs.submitCharge(transaction.charge)
 		if transaction.version != 0 {
@@ -108,16 +109,4 @@ func (p *publication) compileTransactions() {
 		}
 	}
 	p.uncompiled = p.uncompiled[:0]
-}
-
-func addUpdates(change *reconciler.Change, segment *compiler.SegmentChange) {
-	if left := segment.LeftHostIDs; len(left) > 0 {
-		change.AddUpdate(segment.Previous.EncodeRemoval(), slices.Values(left), len(left))
-	}
-	if joined := segment.JoinedHostIDs; len(joined) > 0 {
-		change.AddUpdate(segment.Current.EncodeAddition(), slices.Values(joined), len(joined))
-	}
-	if staying := segment.StayingHostIDs; segment.Affected {
-		change.AddUpdate(segment.Update, slices.Values(staying), len(staying))
-	}
 }

@@ -40,11 +40,10 @@ func TestTargetFollowsThePublicationOfItsChanges(t *testing.T) {
 	c := startCluster(t, 1, nil)
 	c.commit(listTopology()...)
 	r, s := c.replicas[0], c.startSwitch("h0", 0)
-	silentHostID := c.newSwitch("h1").Table.HostID()
 	for range 5 {
 		c.commitRuleBatch("blue", 8*replica.MinBackgroundChangeCount)
 		require.NoError(t, r.GetTargetSource().ReadTarget(s.Table.HostID(), func(target reconciler.Target) error {
-			assert.Equal(t, int(target.Version), r.Tracker().GetBacklogLength(silentHostID), "h1 has acknowledged no version")
+			assert.Equal(t, target.Version, r.Reconciler().GetPublishedVersion())
 			return nil
 		}))
 		s.Synchronize(r.Version())

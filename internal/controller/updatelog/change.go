@@ -40,5 +40,9 @@ func (c *NetworkChange) CountAffectedHosts() int {
 
 // GetFanOutSize returns the bytes of entries that the change sends, summed over all hosts. It encodes nothing.
 func (c *NetworkChange) GetFanOutSize() int {
-	return c.CountStayingHosts()*len(c.Update.Encoded) + len(c.JoinedHostIDs)*c.Current.Size()
+	size := c.CountStayingHosts() * len(c.Update.Encoded)
+	if len(c.JoinedHostIDs) > 0 {
+		size += len(c.JoinedHostIDs) * c.Current.Size()
+	}
+	return size
 }

@@ -104,9 +104,9 @@ func (l *Log) ListUpdatesFrom(base flowtable.Digest) (updates []byte, isFound bo
 	return nil, false
 }
 
-// ListUpdatesAfter is ListUpdatesFrom in constant time, for the end of an earlier log of the same Store and network. It also fails
+// listUpdatesAfter is ListUpdatesFrom in constant time, for the end of an earlier log of the same Store and network. It also fails
 // if replacing the whole segment takes fewer bytes.
-func (l *Log) ListUpdatesAfter(position Position) (updates []byte, isFound bool) {
+func (l *Log) listUpdatesAfter(position Position) (updates []byte, isFound bool) {
 	if l.endOffset-position.offset > uint64(max(l.segment.Size(), minRetainedSize)) {
 		return nil, false
 	}

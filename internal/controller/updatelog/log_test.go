@@ -69,7 +69,7 @@ func TestUpdatesLeadFromEveryRetainedStateToTheSegment(t *testing.T) {
 			index := random.IntN(len(logs))
 			base, target := logs[max(0, index-random.IntN(40))], logs[index]
 			requireResult(t, target.Segment(), bytes.Join(target.ListAddition(), nil))
-			if updates, isFound := target.ListUpdatesAfter(base.GetEnd()); isFound {
+			if updates, isFound := target.listUpdatesAfter(base.GetEnd()); isFound {
 				requireResult(t, target.Segment(), updates, base.Segment())
 			}
 			if updates, isFound := target.ListUpdatesFrom(base.Segment().Digest()); isFound {

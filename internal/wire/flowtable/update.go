@@ -36,6 +36,16 @@ func (d *decoder) readInstruction() instruction {
 	return decoded
 }
 
+// CountEntries returns the number of entries that a concatenation of Update.Encoded values puts or deletes.
+func CountEntries(updates []byte) (entryCount int) {
+	for input := (decoder{input: string(updates)}); input.input != "" && input.failure == ""; {
+		if opcode := input.readInstruction().opcode; opcode == opcodePutEntry || opcode == opcodeDeleteEntry {
+			entryCount++
+		}
+	}
+	return entryCount
+}
+
 // An Update is an encoded change to one segment.
 type Update struct {
 	NetworkID uint64
