@@ -16,6 +16,7 @@ import (
 
 	"norvale.example/fabric/internal/platform/tcp"
 	"norvale.example/fabric/internal/vswitch/agent"
+	"norvale.example/fabric/internal/wire/protocol"
 )
 
 // unreachableTimeout closes a connection whose data or keepalive probes get no
@@ -39,7 +40,7 @@ func NewDialer(network tcp.Network, tunnelIP netip.Addr, newTLSConfig func() (*t
 		if err != nil {
 			return nil, err
 		}
-		return &replicaConnection{Conn: tls.Client(socket, config), socket: socket}, nil
+		return &replicaConnection{Client: protocol.NewClient(socket, config), socket: socket}, nil
 	}
 }
 
@@ -79,16 +80,11 @@ func (r *addressRotation) dialAddress(ctx context.Context, address string) (tcp.
 
 // A replicaConnection implements agent.Connection.
 type replicaConnection struct {
-	*tls.Conn
+	*protocol.Client
 	socket tcp.Conn
 	// Of the previous call of GetProgressTimes.
 	statistics                      unix.TCPInfo
 	receiveTime, acknowledgmentTime time.Time
-}
-
-// GetReplicaID does not use the name, which a restored cluster's replica can share with a former one.
-func (c *replicaConnection) GetReplicaID() string {
-	return string(c.ConnectionState().PeerCertificates[0].RawSubjectPublicKeyInfo)
 }
 
 func (c *replicaConnection) GetProgressTimes() (receiveTime, acknowledgmentTime time.Time) {

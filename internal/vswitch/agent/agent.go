@@ -3,7 +3,7 @@
 // The agent normally has one stream, whose goroutine reads a delta, builds the
 // table, persists it, publishes it and acknowledges it. When that stream's
 // replica becomes silent or stale, the agent opens streams to other replicas
-// without closing it. The first stream to deliver a fresh message remains.
+// without closing it, which only a current replica admits. The first stream to deliver a fresh message remains.
 // An idle standby connection to a second replica saves that failover its handshake.
 //
 // Invariants:
@@ -73,7 +73,9 @@ type Timer interface {
 // A Connection leads to a replica.
 type Connection interface {
 	net.Conn
-	// GetReplicaID returns a nonempty value that is equal for all addresses of one replica. It follows the first write.
+	// CompleteHandshake is that of protocol.Client. It precedes all reads and writes.
+	CompleteHandshake(request *protocol.AdmissionRequest, handleStatus func(*protocol.AdmissionStatus)) error
+	// GetReplicaID returns a nonempty value that is equal for all addresses of one replica. It follows the handshake.
 	GetReplicaID() string
 	// GetProgressTimes returns when bytes last arrived and were last acknowledged, below TLS. Calls must not overlap.
 	GetProgressTimes() (receiveTime, acknowledgmentTime time.Time)
@@ -89,7 +91,7 @@ type Config struct {
 	UseStaticReplicas bool
 	// SaveReplicaAddresses receives each list of members.
 	SaveReplicaAddresses func(addresses []string)
-	// Dial connects to a replica. It leaves the TLS handshake to the first write.
+	// Dial connects to a replica. It leaves the TLS handshake to the caller.
 	// The connection fails within seconds if the replica's machine becomes unreachable.
 	Dial func(ctx context.Context, address string) (Connection, error)
 	// Timer schedules connection attempts. Run closes it.
@@ -106,9 +108,8 @@ type Config struct {
 	HasTAPDevices func() bool
 	// GetTunnelMTU, if set, returns the largest guest MTU, which each acknowledgment reports.
 	GetTunnelMTU func() int
-	// SetUsesGrants, if set, receives that field of each delta. HandleGrant receives the answers to RequestGrant.
-	SetUsesGrants func(usesGrants bool)
-	HandleGrant   func(portID uint64, grant pki.Grant)
+	// HandleGrant receives the answers to RequestGrant.
+	HandleGrant func(portID uint64, grant pki.Grant)
 	// ConfirmGrantee receives the answers to CheckGrantee.
 	ConfirmGrantee func(portID uint64, tunnelAddress netip.AddrPort)
 
@@ -221,13 +222,18 @@ func (a *Agent) AddReplicas(addresses []string) {
 func (a *Agent) openNextStream(ctx context.Context) {
 	a.mutex.Lock()
 	defer a.unlock()
-	if opened := a.replicas.openStream(ctx); opened != nil {
+	// On a standby, a write error reaches the stream's reader too.
+	switch opened := a.replicas.openStream(ctx); {
+	case opened == nil:
+	case opened == a.replicas.standby:
+		request := &protocol.SwitchMessage{AdmissionRequest: a.buildRequest(opened, false)}
+		a.goroutines.Go(func() { _ = opened.sendMessage(request) })
+	case opened.isStandbyReady:
 		a.counters[counterConnectionAttempts].Add(1)
-		if opened.isStandbyReady {
-			a.goroutines.Go(func() { _ = a.sendHello(opened) }) // A write error reaches the stream's reader too.
-		} else {
-			a.goroutines.Go(func() { a.runStream(opened, a.sendHello) })
-		}
+		a.goroutines.Go(func() { _ = a.sendHello(opened) })
+	default:
+		a.counters[counterConnectionAttempts].Add(1)
+		a.goroutines.Go(func() { a.runStream(opened, a.beginStream) })
 	}
 }
 

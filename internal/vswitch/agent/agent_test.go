@@ -76,16 +76,16 @@ func TestCatchUpSkipsPausedReplicas(t *testing.T) {
 			h.setAllModes(modePaused)
 			h.modes[healthy] = modeHealthy
 			h.advanceClock(time.Second)
-			require.Len(t, h.streams, 1, "a slow handshake must not be hedged yet")
+			require.Equal(t, 1, len(h.streams)+h.pendingHandshakeCount, "a slow handshake must not be hedged yet")
 			h.advanceClock(3 * time.Second)
 			require.EqualValues(t, 2, h.getLastReport().Version)
 		})
 	}
 }
 
-func TestLostQuorumOrOverloadCausesNoRepeatedHandshakes(t *testing.T) {
+func TestLostQuorumOrOverloadCausesNoRepeatedHandshakesWithoutAdmission(t *testing.T) {
 	for _, mode := range []replicaMode{modeStale, modePaused} {
-		runWithHarness(t, func(t *testing.T, h *harness) {
+		runWithReplicas(t, false, func(t *testing.T, h *harness) {
 			h.startAgent(t)
 			h.setAllModes(mode)
 			h.advanceClock(20 * time.Second)
@@ -112,7 +112,7 @@ func TestStalledProcessReadsBeforeItDials(t *testing.T) {
 }
 
 func TestOutdatedStreamRestartsOnceItsReplicaIsCurrent(t *testing.T) {
-	runWithHarness(t, func(t *testing.T, h *harness) {
+	runWithReplicas(t, false, func(t *testing.T, h *harness) {
 		h.startAgent(t)
 		h.setAllModes(modeStale)
 		h.advanceClock(2 * time.Second)

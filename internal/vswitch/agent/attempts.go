@@ -40,7 +40,9 @@ func (s *replicaSet) expireStreams(now time.Time) {
 		switch expired := known.stream; {
 		case expired != nil && known.isRedial && !now.Before(s.getRedialTime(known)):
 			s.closeStream(expired, errSilent)
-		case expired == nil || now.Before(expired.deadline):
+		case expired == nil || now.Before(s.getDeadline(expired)):
+		case expired.isDeferred:
+			s.closeStream(expired, errReplaced)
 		case expired.isConnected || known.slowAttempt != nil:
 			s.closeStream(expired, errSilent)
 		default:
@@ -137,6 +139,9 @@ func (s *replicaSet) getRedialTime(spare *replica) time.Time {
 // closeOtherStreams follows a fresh message. It leaves one entry per address.
 func (s *replicaSet) closeOtherStreams(current *stream) {
 	current.replica.isSpare, current.replica.isRedial = false, false
+	if s.standby != nil {
+		s.standby.isDeferred = false
+	}
 	s.replicas = slices.DeleteFunc(s.replicas, func(known *replica) bool {
 		known.cancelSlowAttempt(errReplaced)
 		known.duplicated = nil
@@ -150,12 +155,12 @@ func (s *replicaSet) closeOtherStreams(current *stream) {
 	})
 }
 
-// identifyReplica closes current if its replica answers on another stream, which a Hello would end.
+// identifyReplica closes current if its replica answers on another stream, which a Hello would end, or has deferred two attempts.
 func (s *replicaSet) identifyReplica(current *stream, replicaID string) {
 	now := time.Now()
 	for _, known := range s.replicas {
 		other := known.stream
-		if other == nil || other.replicaID != replicaID {
+		if other == nil || other == current || other.replicaID != replicaID || other.isDeferred && !current.isDeferred {
 			continue
 		}
 		isRedialed := current.replica.isRedial && current.progressTime.Sub(other.progressTime) >= redialTimeout
@@ -171,7 +176,6 @@ func (s *replicaSet) identifyReplica(current *stream, replicaID string) {
 		}
 	}
 	current.replicaID = replicaID
-	s.recordProgress(current)
 }
 
 // getSilenceTime returns when another address of the stream's replica may replace it.

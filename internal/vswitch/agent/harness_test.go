@@ -33,12 +33,15 @@ const (
 	modePartitioned             // Loses all packets.
 	modeStale                   // Has no quorum, and sends only heartbeats.
 	modeRefusing                // Answers a Hello with a Disconnect.
+	modeFull                    // Refuses each admission request.
+	modeBusy                    // Is current, and queues each handshake.
 )
 
 const (
 	heartbeatInterval  = 500 * time.Millisecond
 	replicaTick        = 10 * time.Millisecond
 	storedTableTimeout = time.Second
+	refusalRetryDelay  = 1500 * time.Millisecond
 )
 
 // A harness runs an agent on a virtual clock, and is its replicas, store and forwarder.
@@ -57,11 +60,17 @@ type harness struct {
 	reports   []appliedreport.Report
 	steps     []string
 	storeErr  error
+	// hasAdmission is false for replicas of 0.3.0, which ignore admission requests.
+	hasAdmission                          bool
+	requests                              map[string][]*protocol.AdmissionRequest // By address.
+	handshakeCount, pendingHandshakeCount int
 	// byteDelay, the time to transmit one byte to the agent, and duringSave are set before the agent starts.
 	byteDelay  time.Duration
 	duringSave func()
 	// uploadDelay is added to each write of the agent, and dialDelay to each connection attempt.
 	uploadDelay, dialDelay time.Duration
+	// helloDelay is how long a replica takes to answer a Hello.
+	helloDelay time.Duration
 	// aliases maps the address of a proxy, or a DNS name, to that of a replica.
 	aliases map[string]string
 }
@@ -74,7 +83,9 @@ type fakeStream struct {
 	isStandby     bool
 	isLost        bool // A partition has dropped packets, and TCP has backed off.
 	heartbeatTime time.Time
+	answerTime    time.Time // Of the Hello.
 	injected      []*protocol.ReplicaMessage
+	isDeferred    bool // The standby awaits its admission.
 }
 
 type slowConnection struct {
@@ -95,10 +106,53 @@ func (c slowConnection) Write(data []byte) (int, error) {
 // A fakeConnection is the agent's end. Like TLS, it returns no byte of a record before the last one has arrived.
 type fakeConnection struct {
 	net.Conn
+	ctx         context.Context
 	harness     *harness
 	replicaID   string
 	record      bytes.Buffer
 	receiveTime atomic.Int64
+}
+
+func (c *fakeConnection) CompleteHandshake(request *protocol.AdmissionRequest, handleStatus func(*protocol.AdmissionStatus)) error {
+	h, recordRequest := c.harness, sync.OnceFunc(func() { c.harness.requests[c.replicaID] = append(c.harness.requests[c.replicaID], request) })
+	if !request.IsStandby {
+		h.runLocked(func() { h.pendingHandshakeCount++ })
+		defer h.runLocked(func() { h.pendingHandshakeCount-- })
+	}
+	for statusTime := time.Now(); c.ctx.Err() == nil; waitForTick(c.ctx) {
+		var mode replicaMode
+		h.runLocked(func() {
+			if mode = h.modes[c.replicaID]; !h.hasAdmission {
+				mode = modeHealthy
+			} else if mode != modePaused {
+				recordRequest()
+			}
+		})
+		switch {
+		case mode == modeStopped:
+			return syscall.ECONNRESET
+		case mode == modeFull:
+			return &protocol.RefusalError{Reason: "descriptors", RetryDelay: refusalRetryDelay}
+		case mode != modePaused && mode != modeBusy && (mode != modeStale || !request.HasStream):
+			h.runLocked(func() { h.handshakeCount++ })
+			return nil
+		case time.Now().Before(statusTime) || mode == modePaused:
+		case mode == modeBusy:
+			statusTime = time.Now().Add(protocol.QueueStatusInterval)
+			handleStatus(new(protocol.AdmissionStatus))
+		default:
+			statusTime = time.Now().Add(time.Hour)
+			handleStatus(&protocol.AdmissionStatus{StalenessMilliseconds: 60_000, IsDeferred: true, ReplicaId: []byte(c.replicaID)})
+		}
+	}
+	return c.ctx.Err()
+}
+
+func waitForTick(ctx context.Context) {
+	select {
+	case <-ctx.Done():
+	case <-time.After(replicaTick):
+	}
 }
 
 func (c *fakeConnection) GetReplicaID() string { return c.replicaID }
@@ -146,9 +200,20 @@ func (t virtualTimer) Wait() bool {
 	}
 }
 
+// runWithHarness runs test with replicas that have admission, and with replicas of 0.3.0.
 func runWithHarness(t *testing.T, test func(*testing.T, *harness)) {
+	runWithReplicas(t, true, test)
+	runWithReplicas(t, false, test)
+}
+
+func runWithReplicas(t *testing.T, hasAdmission bool, test func(*testing.T, *harness)) {
+	defer func() {
+		if t.Failed() {
+			t.Logf("hasAdmission=%t", hasAdmission)
+		}
+	}()
 	synctest.Test(t, func(t *testing.T) {
-		h := &harness{source: flowtabletest.NewSource(), modes: map[string]replicaMode{}}
+		h := &harness{hasAdmission: hasAdmission, source: flowtabletest.NewSource(), modes: map[string]replicaMode{}, requests: map[string][]*protocol.AdmissionRequest{}}
 		h.source.AddPorts(1)
 		h.agent = New(Config{
 			ReplicaAddresses: []string{"a", "b", "c"}, SaveReplicaAddresses: func([]string) {}, Dial: h.dialReplica,
@@ -251,7 +316,7 @@ func (h *harness) dialReplica(ctx context.Context, address string) (Connection, 
 			remote = slowConnection{remote, h.byteDelay}
 		}
 		go h.serveStream(ctx, remote, &fakeStream{address: address})
-		return &fakeConnection{Conn: local, harness: h, replicaID: address}, nil
+		return &fakeConnection{Conn: local, ctx: ctx, harness: h, replicaID: address}, nil
 	}
 }
 
@@ -272,12 +337,16 @@ func (h *harness) serveStream(ctx context.Context, connection net.Conn, s *fakeS
 			switch {
 			case message.Hello != nil:
 				s.version, h.hellos, h.streams = message.Hello.Version, append(h.hellos, message.Hello), append(h.streams, s)
+				s.answerTime = time.Now().Add(h.helloDelay)
 				s.isStandby, h.standbys = false, slices.DeleteFunc(h.standbys, isSame)
 				startSender()
 			case message.Standby != nil:
 				s.isStandby, h.standbys = true, append(h.standbys, s)
 				s.injected = append(s.injected, &protocol.ReplicaMessage{StandbyStatus: new(protocol.StandbyStatus)})
 				startSender()
+			case message.AdmissionRequest != nil:
+				s.isDeferred, h.requests[s.address] = true, append(h.requests[s.address], message.AdmissionRequest)
+				s.injected = append(s.injected, &protocol.ReplicaMessage{StandbyStatus: new(protocol.StandbyStatus)})
 			case message.SizeVT() == 0:
 				s.heartbeatTime = time.Time{}
 			case message.Acknowledgment != nil:
@@ -290,10 +359,8 @@ func (h *harness) serveStream(ctx context.Context, connection net.Conn, s *fakeS
 func (h *harness) sendMessages(ctx context.Context, connection net.Conn, s *fakeStream) {
 	defer connection.Close()
 	for {
-		select {
-		case <-ctx.Done():
+		if waitForTick(ctx); ctx.Err() != nil {
 			return
-		case <-time.After(replicaTick):
 		}
 		var mode replicaMode
 		var message *protocol.ReplicaMessage
@@ -308,15 +375,17 @@ func (h *harness) buildMessage(s *fakeStream) *protocol.ReplicaMessage {
 	mode, message := h.modes[s.address], new(protocol.ReplicaMessage)
 	s.isLost = s.isLost || mode == modePartitioned
 	switch {
-	case s.isLost || mode == modePaused:
+	case s.isLost || mode == modePaused || time.Now().Before(s.answerTime):
 		return nil
 	case len(s.injected) > 0:
 		message, s.injected = s.injected[0], s.injected[1:]
+	case s.isStandby && s.isDeferred && mode == modeHealthy:
+		s.isDeferred, message.StandbyStatus = false, &protocol.StandbyStatus{IsAdmitted: true}
 	case s.isStandby:
 		return nil
 	case mode == modeRefusing:
 		message.Disconnect = &protocol.Disconnect{Reason: "refused"}
-	case mode == modeHealthy && (!s.isSynced || s.version < h.source.Version):
+	case (mode == modeHealthy || mode == modeFull || mode == modeBusy) && (!s.isSynced || s.version < h.source.Version):
 		entries := h.source.Entries
 		message.Delta = &protocol.Delta{
 			BaseVersion: s.version, Version: h.source.Version, DigestHigh: entries.Digest().High, DigestLow: entries.Digest().Low,
@@ -326,6 +395,9 @@ func (h *harness) buildMessage(s *fakeStream) *protocol.ReplicaMessage {
 		s.version, s.isSynced = h.source.Version, true
 	case time.Now().Before(s.heartbeatTime):
 		return nil
+	}
+	if message.StandbyStatus != nil {
+		message.StandbyStatus.AcceptsAdmissionRequest = h.hasAdmission
 	}
 	if mode == modeStale {
 		message.StalenessMilliseconds = 60_000

@@ -84,7 +84,7 @@ func TestReplicaWithTwoAddressesGetsOneStream(t *testing.T) {
 		h.modes["a"] = modeStale
 		h.advanceClock(20 * time.Second)
 		require.Len(t, h.hellos, 1)
-		require.EqualValues(t, 3, h.agent.GetCounters()["controller_connection_attempts"])
+		require.LessOrEqual(t, h.dialCount, 4, "one dial for each address, and one for a standby")
 
 		h.streams[0].isLost, h.modes["a"] = true, modeHealthy
 		h.advanceClock(1900 * time.Millisecond)

@@ -44,7 +44,7 @@ func TestOutdatedTableIsNotForwardedByUntilAResync(t *testing.T) {
 }
 
 func TestOutdatedReplyIsIgnoredOnceTheTableHasChanged(t *testing.T) {
-	runWithHarness(t, func(t *testing.T, h *harness) {
+	runWithReplicas(t, false, func(t *testing.T, h *harness) {
 		h.startWithoutQuorum(t)
 		digest := h.source.Entries.Digest()
 		delta := &protocol.Delta{BaseVersion: 1, Version: 2, DigestHigh: digest.High, DigestLow: digest.Low}

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/cenkalti/backoff/v5"
+
+	"norvale.example/fabric/internal/wire/protocol"
 )
 
 const (
@@ -73,6 +75,10 @@ type replicaSet struct {
 	// freshUntil is when the latest fresh message expires.
 	freshUntil time.Time
 	startTime  time.Time
+	// confirmedTime is the latest confirmation by a quorum that any replica has reported.
+	confirmedTime time.Time
+	// synchronizedAddress is that of the replica that sent the latest resync.
+	synchronizedAddress string
 	// hedgeTime is the earliest time to open another stream. hedgeTime <= freshUntil.
 	hedgeTime time.Time
 	// extendedHedgeDelay replaces transferHedgeDelay from a discarded transfer until the next delta. Otherwise it is 0.
@@ -125,7 +131,8 @@ func (s *replicaSet) scheduleAttempt(delay time.Duration) {
 	s.timer.Reset(delay)
 }
 
-// openStream returns a new stream or the ready standby for the caller to start, or nil if none is due.
+// openStream returns a new stream or the ready standby for the caller to start, or nil if none is due. If the result is still
+// s.standby, the caller sends an admission request on it.
 func (s *replicaSet) openStream(ctx context.Context) *stream {
 	now := time.Now()
 	if now.Before(s.attemptTime) {
@@ -148,6 +155,10 @@ func (s *replicaSet) openStream(ctx context.Context) *stream {
 		s.scheduleAttempt(s.getIdleDuration(now))
 		return nil
 	}
+	if s.deferStandby(selected, now) {
+		s.scheduleAttempt(hedgeDelay)
+		return s.standby
+	}
 	selected.stream = s.takeStandby(selected)
 	if selected.stream == nil {
 		selected.stream = newStream(ctx, selected)
@@ -165,7 +176,9 @@ func (s *replicaSet) getAvailableTime(target *replica) time.Time {
 	case target.isRedial:
 		return getLaterTime(s.getRedialTime(target), target.getRetryTime())
 	case target.stream != nil:
-		return target.stream.deadline
+		return s.getDeadline(target.stream)
+	case s.hasReadyStandby(target) && s.standby.isDeferred:
+		return s.getDeadline(s.standby)
 	case !target.isMember && target != s.preferred && formerMemberTime.After(target.getRetryTime()):
 		return formerMemberTime
 	default:
@@ -207,9 +220,14 @@ func (s *replicaSet) recordProgress(current *stream) {
 	s.scheduleAttempt(delay)
 }
 
-// recordMessage notes a message with the given remaining freshness. A fresh message closes all other streams.
-func (s *replicaSet) recordMessage(current *stream, freshness time.Duration) {
-	now := time.Now()
+// recordMessage notes a message with the given staleness. A fresh message closes all other streams.
+func (s *replicaSet) recordMessage(current *stream, staleness time.Duration) {
+	now, freshness := time.Now(), protocol.StalenessLimit-staleness
+	s.confirmedTime = getLaterTime(s.confirmedTime, now.Add(-staleness))
+	if current.answered != nil {
+		close(current.answered)
+		current.answered = nil
+	}
 	wasStale := current.isStale
 	current.recordAnswer(now)
 	current.hasMessage, current.isStale = true, freshness <= 0
@@ -233,7 +251,11 @@ func (s *replicaSet) closeStream(closed *stream, cause error) {
 func (s *replicaSet) recordFailure(failed *stream, cause error) {
 	now := time.Now()
 	s.closeStream(failed, cause)
-	failed.replica.retryTime = now.Add(failed.replica.backoff.NextBackOff())
+	delay := failed.replica.backoff.NextBackOff()
+	if refusal, isRefused := errors.AsType[*protocol.RefusalError](cause); isRefused {
+		delay = max(refusal.RetryDelay, minRetryInterval)
+	}
+	failed.replica.retryTime = now.Add(delay)
 	if s.preferred == failed.replica {
 		failed.replica.retryTime = now
 	}

@@ -132,10 +132,13 @@ func (a *Agent) openStandby(ctx context.Context) {
 	opened.isRedirectTarget = isRedirect
 	replicas.standby = opened
 	target.lastContactTime = time.Now()
-	a.goroutines.Go(func() { a.runStream(opened, (*stream).sendStandby) })
+	a.goroutines.Go(func() { a.runStream(opened, a.beginStandby) })
 }
 
-func (s *stream) sendStandby() error {
+func (a *Agent) beginStandby(s *stream) error {
+	if err := a.completeHandshake(s, true); err != nil {
+		return err
+	}
 	return s.sendMessage(&protocol.SwitchMessage{Standby: new(protocol.Standby)})
 }
 
@@ -152,6 +155,7 @@ func (a *Agent) handleStandbyStatus(s *stream, message *protocol.ReplicaMessage)
 	replicas.hasRetried, replicas.redirectTarget = false, nil
 	replicas.standbyTimer.Stop()
 	replicas.standbyBackoff.Reset()
+	replicas.recordStandbyAnswer(message.StandbyStatus)
 	switch current := replicas.getSynchronizedStream(); {
 	case current == nil:
 	case message.StandbyStatus.IsStreamStalled:

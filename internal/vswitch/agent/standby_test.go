@@ -27,7 +27,7 @@ func (h *harness) requireStandbyAfter(t *testing.T, duration time.Duration) {
 
 func (h *harness) reportStall() {
 	for _, s := range h.standbys {
-		s.injected = append(s.injected, &protocol.ReplicaMessage{StandbyStatus: &protocol.StandbyStatus{IsStreamStalled: true}})
+		s.injected = append(s.injected, &protocol.ReplicaMessage{StandbyStatus: &protocol.StandbyStatus{IsStreamStalled: true, IsAdmitted: h.hasAdmission}})
 	}
 	h.advanceClock(heartbeatRequestTimeout + 3*replicaTick)
 }

@@ -26,13 +26,14 @@ type stream struct {
 	isCopy     atomic.Bool // As in the Hello.
 
 	// The agent's mutex guards the remaining fields.
-	renewal          *renewal         // The latest one sent on this stream, or nil.
-	table            *flowtable.Table // The table that the replica knows.
-	deadline         time.Time        // When the stream counts as silent.
-	answerTime       time.Time        // Of the last message, or of the last step before the first.
-	progressTime     time.Time        // answerTime, or the later progress of a transfer.
-	replicaID        string           // Empty until the Hello.
-	assembler        deltaAssembler
+	renewal      *renewal         // The latest one sent on this stream, or nil.
+	table        *flowtable.Table // The table that the replica knows.
+	deadline     time.Time        // When the stream counts as silent.
+	answerTime   time.Time        // Of the last message, or of the last step before the first.
+	progressTime time.Time        // answerTime, or the later progress of a transfer.
+	replicaID    string           // Empty until the deferral or the Hello.
+	assembler    deltaAssembler
+	admissionState
 	isConnected      bool // The dial has succeeded.
 	hasMessage       bool // The replica has answered the Hello.
 	isUploading      bool // The replica has requested entry hashes, and sent no difference yet.
@@ -62,6 +63,9 @@ func (a *Agent) runStream(s *stream, sendFirstMessage func(*stream) error) {
 	defer a.unlock()
 	if s == a.replicas.standby {
 		a.replicas.recordStandbyFailure()
+		if s.isDeferred { // Its replica may have restarted, and then needs the commit proof again.
+			a.replicas.scheduleAttempt(0)
+		}
 	}
 	if s == s.replica.slowAttempt {
 		s.replica.cancelSlowAttempt(errSilent)
@@ -101,6 +105,9 @@ func (a *Agent) exchangeMessages(s *stream, sendFirstMessage func(*stream) error
 		if err := message.UnmarshalVT(frame); err != nil {
 			return fmt.Errorf("decode replica message: %w", err)
 		}
+		if message.Delta != nil && message.GetRemainingFreshness() <= 0 {
+			a.waitForPendingHello(s)
+		}
 		reply, err := a.handleMessage(s, &message)
 		if reply != nil {
 			err = errors.Join(err, s.sendMessage(reply))
@@ -111,14 +118,17 @@ func (a *Agent) exchangeMessages(s *stream, sendFirstMessage func(*stream) error
 	}
 }
 
-func (a *Agent) sendHello(s *stream) error {
+func (a *Agent) beginStream(s *stream) error {
 	a.updateReplicas(s, a.replicas.recordProgress)
-	// The empty write completes the TLS handshake, during which the table can still change.
-	if _, err := s.connection.Write(nil); err != nil {
+	if err := a.completeHandshake(s, false); err != nil {
 		return err
 	}
+	return a.sendHello(s)
+}
+
+func (a *Agent) sendHello(s *stream) error {
 	replicaID := s.connection.GetReplicaID()
-	a.updateReplicas(s, func(*stream) { a.replicas.identifyReplica(s, replicaID) })
+	a.updateReplicas(s, func(*stream) { a.replicas.recordHello(s, replicaID) })
 	if err := s.ctx.Err(); err != nil {
 		return err
 	}
@@ -126,6 +136,7 @@ func (a *Agent) sendHello(s *stream) error {
 	s.table = a.state.Table
 	hello := protocol.NewHello(s.table)
 	hello.CommitProof, hello.DigestMismatch = a.state.CommitProof, a.isRebuilt
+	hello.PreviousAddress = a.replicas.synchronizedAddress
 	if s.renewal = a.helloRenewal; s.renewal != nil {
 		hello.CertificateRequest = s.renewal.request
 	}
@@ -170,7 +181,7 @@ func (a *Agent) handleMessage(s *stream, message *protocol.ReplicaMessage) (*pro
 		a.status.setWaitingStream(s)
 	}
 	// Freshness counts from the end of processing, so that a slow disk is not taken for a silent replica.
-	defer a.replicas.recordMessage(s, message.GetRemainingFreshness())
+	defer a.replicas.recordMessage(s, message.GetStaleness())
 	if message.Outdated != nil {
 		a.discardOutdatedTable(s, message.Outdated)
 	}
@@ -248,9 +259,6 @@ func (a *Agent) handleDelta(s *stream, delta *protocol.Delta, isFresh bool) (*pr
 	if !s.isSynchronized {
 		event = appliedreport.Synchronized
 	}
-	if a.config.SetUsesGrants != nil && delta.Version >= a.state.Table.Version() {
-		a.config.SetUsesGrants(delta.UsesGrants)
-	}
 	updateSize := s.assembler.size + len(delta.Updates)
 	reply := &protocol.SwitchMessage{Acknowledgment: a.applyDelta(&s.assembler, delta, event)}
 	if rejection := reply.Acknowledgment.Rejection; rejection != "" {
@@ -262,7 +270,7 @@ func (a *Agent) handleDelta(s *stream, delta *protocol.Delta, isFresh bool) (*pr
 		s.replica.backoff.Reset()
 	}
 	if !s.isSynchronized {
-		s.isSynchronized, s.replica.lastFailure = true, ""
+		s.isSynchronized, s.replica.lastFailure, a.replicas.synchronizedAddress = true, "", s.replica.address
 		a.replicas.recordResync(s)
 		a.counters[counterResyncs].Add(1)
 		a.config.Logger.Info("synchronized", "replica", s.replica.address, "version", delta.Version, "update_bytes", updateSize)

@@ -2,12 +2,14 @@
 // frame, over mutual TLS.
 //
 //	switch                               replica
+//	AdmissionRequest                 -->                   (in the TLS ClientHello)
+//	                                 <-- AdmissionStatus ... (only if the handshake must wait, or is refused)
 //	Standby                          -->                   (only on a connection opened in advance)
 //	                                 <-- StandbyStatus ...
 //	Hello (version, segment digests) -->
 //	                                 <-- Outdated          (only if the host acknowledged a later version)
-//	                                 <-- EntryHashRequest  (only if a segment differs)
-//	EntryHashes                      -->
+//	                                 <-- EntryHashRequest  (only for a digest that the replica does not know)
+//	EntryHashes                      -->                   (both repeat for ever smaller key ranges)
 //	                                 <-- Delta             (the resync, always sent)
 //	Acknowledgment                   -->
 //	                                 <-- Delta ...         (one in flight at a time)
@@ -39,21 +41,29 @@ const (
 	StalledWriteDuration = 2 * time.Second
 )
 
+// GetStaleness returns the age of the sender's last confirmation by a quorum.
+func (m *ReplicaMessage) GetStaleness() time.Duration { return toDuration(m.StalenessMilliseconds) }
+
+func toDuration(milliseconds uint32) time.Duration {
+	return time.Duration(milliseconds) * time.Millisecond
+}
+
 // GetRemainingFreshness returns how long the switch waits for the next message before it leaves
 // the replica. It is not positive if the replica is already stale.
 func (m *ReplicaMessage) GetRemainingFreshness() time.Duration {
-	return StalenessLimit - time.Duration(m.StalenessMilliseconds)*time.Millisecond
+	return StalenessLimit - m.GetStaleness()
 }
 
 // NewHello returns a Hello with this release's format versions and the digests of table.
 func NewHello(table *flowtable.Table) *Hello {
 	return &Hello{
-		ProtocolVersion:    Version,
-		EntryFormatVersion: flowtable.FormatVersion,
-		FeatureLevel:       FeatureLevel,
-		AcceptsChunks:      true,
-		Version:            table.Version(),
-		Segments:           EncodeDigests(table.Segments()),
+		ProtocolVersion:      Version,
+		EntryFormatVersion:   flowtable.FormatVersion,
+		FeatureLevel:         FeatureLevel,
+		AcceptsChunks:        true,
+		AcceptsRangeRequests: true,
+		Version:              table.Version(),
+		Segments:             EncodeDigests(table.Segments()),
 	}
 }
 
@@ -69,12 +79,24 @@ func (h *Hello) CheckFormats() error {
 // NewEntryHashes answers request from the table that the Hello described.
 func NewEntryHashes(table *flowtable.Table, request *EntryHashRequest) (*EntryHashes, error) {
 	hashes := new(EntryHashes)
-	for _, networkID := range request.NetworkIds {
+	rangeRequests := request.RangeRequests
+	if len(rangeRequests) != 0 && len(rangeRequests) != len(request.NetworkIds) {
+		return nil, fmt.Errorf("entry hash request has %d range requests, expected %d", len(rangeRequests), len(request.NetworkIds))
+	}
+	for index, networkID := range request.NetworkIds {
 		segment := table.GetSegment(networkID)
 		if segment == nil {
 			return nil, fmt.Errorf("entry hash request names network_id=%d, which is not in the table", networkID)
 		}
-		hashes.Segments = append(hashes.Segments, segment.EncodeEntryHashes())
+		if len(rangeRequests) == 0 {
+			hashes.Segments = append(hashes.Segments, segment.EncodeEntryHashes())
+			continue
+		}
+		response, err := segment.AnswerRangeRequest(rangeRequests[index])
+		if err != nil {
+			return nil, err
+		}
+		hashes.Segments = append(hashes.Segments, response)
 	}
 	return hashes, nil
 }

@@ -92,8 +92,11 @@ type SwitchMessage struct {
 	Standby            *Standby               `protobuf:"bytes,7,opt,name=standby,proto3" json:"standby,omitempty"`
 	GrantRequest       *GrantRequest          `protobuf:"bytes,8,opt,name=grant_request,json=grantRequest,proto3" json:"grant_request,omitempty"`
 	GranteeCheck       *GranteeCheck          `protobuf:"bytes,9,opt,name=grantee_check,json=granteeCheck,proto3" json:"grantee_check,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Only on a standby whose replica has set accepts_admission_request. A StandbyStatus answers it at once, and another one
+	// follows if that has not admitted the switch.
+	AdmissionRequest *AdmissionRequest `protobuf:"bytes,10,opt,name=admission_request,json=admissionRequest,proto3" json:"admission_request,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *SwitchMessage) Reset() {
@@ -185,6 +188,13 @@ func (x *SwitchMessage) GetGrantRequest() *GrantRequest {
 func (x *SwitchMessage) GetGranteeCheck() *GranteeCheck {
 	if x != nil {
 		return x.GranteeCheck
+	}
+	return nil
+}
+
+func (x *SwitchMessage) GetAdmissionRequest() *AdmissionRequest {
+	if x != nil {
+		return x.AdmissionRequest
 	}
 	return nil
 }
@@ -393,8 +403,12 @@ type StandbyStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Set if the replica that holds the host's stream seems to have failed.
 	IsStreamStalled bool `protobuf:"varint,1,opt,name=is_stream_stalled,json=isStreamStalled,proto3" json:"is_stream_stalled,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Always set, except by a replica of 0.3.0.
+	AcceptsAdmissionRequest bool `protobuf:"varint,2,opt,name=accepts_admission_request,json=acceptsAdmissionRequest,proto3" json:"accepts_admission_request,omitempty"`
+	// Set if the switch may send a Hello although it has a stream.
+	IsAdmitted    bool `protobuf:"varint,3,opt,name=is_admitted,json=isAdmitted,proto3" json:"is_admitted,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StandbyStatus) Reset() {
@@ -434,6 +448,208 @@ func (x *StandbyStatus) GetIsStreamStalled() bool {
 	return false
 }
 
+func (x *StandbyStatus) GetAcceptsAdmissionRequest() bool {
+	if x != nil {
+		return x.AcceptsAdmissionRequest
+	}
+	return false
+}
+
+func (x *StandbyStatus) GetIsAdmitted() bool {
+	if x != nil {
+		return x.IsAdmitted
+	}
+	return false
+}
+
+// AdmissionRequest tells a replica why a switch connects. The TLS ClientHello carries it, unencrypted and unauthenticated.
+type AdmissionRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	HostId uint64                 `protobuf:"varint,1,opt,name=host_id,json=hostId,proto3" json:"host_id,omitempty"`
+	// These three are as in the Hello.
+	TunnelPort  uint32 `protobuf:"varint,2,opt,name=tunnel_port,json=tunnelPort,proto3" json:"tunnel_port,omitempty"`
+	Version     uint64 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
+	CommitProof []byte `protobuf:"bytes,4,opt,name=commit_proof,json=commitProof,proto3" json:"commit_proof,omitempty"`
+	// The low half of the table's digest.
+	DigestLow uint64 `protobuf:"fixed64,5,opt,name=digest_low,json=digestLow,proto3" json:"digest_low,omitempty"`
+	IsStandby bool   `protobuf:"varint,6,opt,name=is_standby,json=isStandby,proto3" json:"is_standby,omitempty"`
+	// Set if another replica still answers the switch.
+	HasStream bool `protobuf:"varint,7,opt,name=has_stream,json=hasStream,proto3" json:"has_stream,omitempty"`
+	// With has_stream: the time since the latest confirmation that such a replica has reported, or 0 if none has.
+	StalenessMilliseconds uint32 `protobuf:"varint,8,opt,name=staleness_milliseconds,json=stalenessMilliseconds,proto3" json:"staleness_milliseconds,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
+}
+
+func (x *AdmissionRequest) Reset() {
+	*x = AdmissionRequest{}
+	mi := &file_internal_wire_protocol_stream_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AdmissionRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AdmissionRequest) ProtoMessage() {}
+
+func (x *AdmissionRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_protocol_stream_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AdmissionRequest.ProtoReflect.Descriptor instead.
+func (*AdmissionRequest) Descriptor() ([]byte, []int) {
+	return file_internal_wire_protocol_stream_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *AdmissionRequest) GetHostId() uint64 {
+	if x != nil {
+		return x.HostId
+	}
+	return 0
+}
+
+func (x *AdmissionRequest) GetTunnelPort() uint32 {
+	if x != nil {
+		return x.TunnelPort
+	}
+	return 0
+}
+
+func (x *AdmissionRequest) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *AdmissionRequest) GetCommitProof() []byte {
+	if x != nil {
+		return x.CommitProof
+	}
+	return nil
+}
+
+func (x *AdmissionRequest) GetDigestLow() uint64 {
+	if x != nil {
+		return x.DigestLow
+	}
+	return 0
+}
+
+func (x *AdmissionRequest) GetIsStandby() bool {
+	if x != nil {
+		return x.IsStandby
+	}
+	return false
+}
+
+func (x *AdmissionRequest) GetHasStream() bool {
+	if x != nil {
+		return x.HasStream
+	}
+	return false
+}
+
+func (x *AdmissionRequest) GetStalenessMilliseconds() uint32 {
+	if x != nil {
+		return x.StalenessMilliseconds
+	}
+	return 0
+}
+
+// AdmissionStatus is sent, unencrypted, while the ClientHello of an AdmissionRequest gets no answer. With neither refusal nor
+// is_deferred, the handshake waits for a processor.
+type AdmissionStatus struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in a ReplicaMessage.
+	StalenessMilliseconds uint32 `protobuf:"varint,1,opt,name=staleness_milliseconds,json=stalenessMilliseconds,proto3" json:"staleness_milliseconds,omitempty"`
+	// Set if the handshake waits until the replica is current. No further status follows until then.
+	IsDeferred bool `protobuf:"varint,2,opt,name=is_deferred,json=isDeferred,proto3" json:"is_deferred,omitempty"`
+	// If set, the replica closes the connection for this reason.
+	Refusal string `protobuf:"bytes,3,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	// With refusal: when to dial this replica again.
+	RetryMilliseconds uint32 `protobuf:"varint,4,opt,name=retry_milliseconds,json=retryMilliseconds,proto3" json:"retry_milliseconds,omitempty"`
+	// With is_deferred: the result of GetReplicaID, by which a switch behind a proxy notices a second connection to one replica.
+	ReplicaId     []byte `protobuf:"bytes,5,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AdmissionStatus) Reset() {
+	*x = AdmissionStatus{}
+	mi := &file_internal_wire_protocol_stream_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AdmissionStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AdmissionStatus) ProtoMessage() {}
+
+func (x *AdmissionStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_protocol_stream_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AdmissionStatus.ProtoReflect.Descriptor instead.
+func (*AdmissionStatus) Descriptor() ([]byte, []int) {
+	return file_internal_wire_protocol_stream_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *AdmissionStatus) GetStalenessMilliseconds() uint32 {
+	if x != nil {
+		return x.StalenessMilliseconds
+	}
+	return 0
+}
+
+func (x *AdmissionStatus) GetIsDeferred() bool {
+	if x != nil {
+		return x.IsDeferred
+	}
+	return false
+}
+
+func (x *AdmissionStatus) GetRefusal() string {
+	if x != nil {
+		return x.Refusal
+	}
+	return ""
+}
+
+func (x *AdmissionStatus) GetRetryMilliseconds() uint32 {
+	if x != nil {
+		return x.RetryMilliseconds
+	}
+	return 0
+}
+
+func (x *AdmissionStatus) GetReplicaId() []byte {
+	if x != nil {
+		return x.ReplicaId
+	}
+	return nil
+}
+
 // Hello is the first message of a stream. It describes the table in the switch's memory.
 type Hello struct {
 	state              protoimpl.MessageState `protogen:"open.v1"`
@@ -462,14 +678,18 @@ type Hello struct {
 	// Set if a renewal is due and replicas refuse the switch's streams. A registered host gets the response before any refusal.
 	CertificateRequest *CertificateRequest `protobuf:"bytes,14,opt,name=certificate_request,json=certificateRequest,proto3" json:"certificate_request,omitempty"`
 	// Set if the credentials were issued for another directory. The original may still forward.
-	IsCopy        bool `protobuf:"varint,15,opt,name=is_copy,json=isCopy,proto3" json:"is_copy,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsCopy bool `protobuf:"varint,15,opt,name=is_copy,json=isCopy,proto3" json:"is_copy,omitempty"`
+	// Set if the switch answers range_requests. One of 0.3.0 does not.
+	AcceptsRangeRequests bool `protobuf:"varint,16,opt,name=accepts_range_requests,json=acceptsRangeRequests,proto3" json:"accepts_range_requests,omitempty"`
+	// The address of the replica that last synchronized this process, if any.
+	PreviousAddress string `protobuf:"bytes,17,opt,name=previous_address,json=previousAddress,proto3" json:"previous_address,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Hello) Reset() {
 	*x = Hello{}
-	mi := &file_internal_wire_protocol_stream_proto_msgTypes[4]
+	mi := &file_internal_wire_protocol_stream_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -481,7 +701,7 @@ func (x *Hello) String() string {
 func (*Hello) ProtoMessage() {}
 
 func (x *Hello) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_protocol_stream_proto_msgTypes[4]
+	mi := &file_internal_wire_protocol_stream_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -494,7 +714,7 @@ func (x *Hello) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hello.ProtoReflect.Descriptor instead.
 func (*Hello) Descriptor() ([]byte, []int) {
-	return file_internal_wire_protocol_stream_proto_rawDescGZIP(), []int{4}
+	return file_internal_wire_protocol_stream_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Hello) GetProtocolVersion() uint32 {
@@ -602,6 +822,20 @@ func (x *Hello) GetIsCopy() bool {
 	return false
 }
 
+func (x *Hello) GetAcceptsRangeRequests() bool {
+	if x != nil {
+		return x.AcceptsRangeRequests
+	}
+	return false
+}
+
+func (x *Hello) GetPreviousAddress() string {
+	if x != nil {
+		return x.PreviousAddress
+	}
+	return ""
+}
+
 // Outdated answers a Hello whose table precedes a version that the host has acknowledged.
 type Outdated struct {
 	state               protoimpl.MessageState `protogen:"open.v1"`
@@ -612,7 +846,7 @@ type Outdated struct {
 
 func (x *Outdated) Reset() {
 	*x = Outdated{}
-	mi := &file_internal_wire_protocol_stream_proto_msgTypes[5]
+	mi := &file_internal_wire_protocol_stream_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -624,7 +858,7 @@ func (x *Outdated) String() string {
 func (*Outdated) ProtoMessage() {}
 
 func (x *Outdated) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_protocol_stream_proto_msgTypes[5]
+	mi := &file_internal_wire_protocol_stream_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -637,7 +871,7 @@ func (x *Outdated) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outdated.ProtoReflect.Descriptor instead.
 func (*Outdated) Descriptor() ([]byte, []int) {
-	return file_internal_wire_protocol_stream_proto_rawDescGZIP(), []int{5}
+	return file_internal_wire_protocol_stream_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Outdated) GetAcknowledgedVersion() uint64 {
@@ -657,7 +891,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_internal_wire_protocol_stream_proto_msgTypes[6]
+	mi := &file_internal_wire_protocol_stream_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -669,7 +903,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_protocol_stream_proto_msgTypes[6]
+	mi := &file_internal_wire_protocol_stream_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -682,7 +916,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_internal_wire_protocol_stream_proto_rawDescGZIP(), []int{6}
+	return file_internal_wire_protocol_stream_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Hold) GetReason() string {
@@ -703,7 +937,7 @@ type SegmentDigest struct {
 
 func (x *SegmentDigest) Reset() {
 	*x = SegmentDigest{}
-	mi := &file_internal_wire_protocol_stream_proto_msgTypes[7]
+	mi := &file_internal_wire_protocol_stream_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -715,7 +949,7 @@ func (x *SegmentDigest) String() string {
 func (*SegmentDigest) ProtoMessage() {}
 
 func (x *SegmentDigest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_protocol_stream_proto_msgTypes[7]
+	mi := &file_internal_wire_protocol_stream_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -728,7 +962,7 @@ func (x *SegmentDigest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SegmentDigest.ProtoReflect.Descriptor instead.
 func (*SegmentDigest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_protocol_stream_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_protocol_stream_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SegmentDigest) GetNetworkId() uint64 {
@@ -754,15 +988,17 @@ func (x *SegmentDigest) GetLow() uint64 {
 
 // EntryHashRequest names the segments of the Hello that differ from the target.
 type EntryHashRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	NetworkIds    []uint64               `protobuf:"varint,1,rep,packed,name=network_ids,json=networkIds,proto3" json:"network_ids,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	NetworkIds []uint64               `protobuf:"varint,1,rep,packed,name=network_ids,json=networkIds,proto3" json:"network_ids,omitempty"`
+	// Empty, or one request of a flowtable.RangeComparison for each network.
+	RangeRequests [][]byte `protobuf:"bytes,2,rep,name=range_requests,json=rangeRequests,proto3" json:"range_requests,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *EntryHashRequest) Reset() {
 	*x = EntryHashRequest{}
-	mi := &file_internal_wire_protocol_stream_proto_msgTypes[8]
+	mi := &file_internal_wire_protocol_stream_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -774,7 +1010,7 @@ func (x *EntryHashRequest) String() string {
 func (*EntryHashRequest) ProtoMessage() {}
 
 func (x *EntryHashRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_protocol_stream_proto_msgTypes[8]
+	mi := &file_internal_wire_protocol_stream_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -787,7 +1023,7 @@ func (x *EntryHashRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryHashRequest.ProtoReflect.Descriptor instead.
 func (*EntryHashRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_protocol_stream_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_protocol_stream_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *EntryHashRequest) GetNetworkIds() []uint64 {
@@ -797,7 +1033,14 @@ func (x *EntryHashRequest) GetNetworkIds() []uint64 {
 	return nil
 }
 
-// EntryHashes has one encoded hash list for each requested network, in the request's order.
+func (x *EntryHashRequest) GetRangeRequests() [][]byte {
+	if x != nil {
+		return x.RangeRequests
+	}
+	return nil
+}
+
+// EntryHashes has, for each requested network in order, the response to its range request, or else the hashes of all its entries.
 type EntryHashes struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Segments      [][]byte               `protobuf:"bytes,1,rep,name=segments,proto3" json:"segments,omitempty"`
@@ -807,7 +1050,7 @@ type EntryHashes struct {
 
 func (x *EntryHashes) Reset() {
 	*x = EntryHashes{}
-	mi := &file_internal_wire_protocol_stream_proto_msgTypes[9]
+	mi := &file_internal_wire_protocol_stream_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -819,7 +1062,7 @@ func (x *EntryHashes) String() string {
 func (*EntryHashes) ProtoMessage() {}
 
 func (x *EntryHashes) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_protocol_stream_proto_msgTypes[9]
+	mi := &file_internal_wire_protocol_stream_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -832,7 +1075,7 @@ func (x *EntryHashes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryHashes.ProtoReflect.Descriptor instead.
 func (*EntryHashes) Descriptor() ([]byte, []int) {
-	return file_internal_wire_protocol_stream_proto_rawDescGZIP(), []int{9}
+	return file_internal_wire_protocol_stream_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *EntryHashes) GetSegments() [][]byte {
@@ -862,7 +1105,7 @@ type Delta struct {
 
 func (x *Delta) Reset() {
 	*x = Delta{}
-	mi := &file_internal_wire_protocol_stream_proto_msgTypes[10]
+	mi := &file_internal_wire_protocol_stream_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -874,7 +1117,7 @@ func (x *Delta) String() string {
 func (*Delta) ProtoMessage() {}
 
 func (x *Delta) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_protocol_stream_proto_msgTypes[10]
+	mi := &file_internal_wire_protocol_stream_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -887,7 +1130,7 @@ func (x *Delta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delta.ProtoReflect.Descriptor instead.
 func (*Delta) Descriptor() ([]byte, []int) {
-	return file_internal_wire_protocol_stream_proto_rawDescGZIP(), []int{10}
+	return file_internal_wire_protocol_stream_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Delta) GetBaseVersion() uint64 {
@@ -959,7 +1202,7 @@ type Acknowledgment struct {
 
 func (x *Acknowledgment) Reset() {
 	*x = Acknowledgment{}
-	mi := &file_internal_wire_protocol_stream_proto_msgTypes[11]
+	mi := &file_internal_wire_protocol_stream_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -971,7 +1214,7 @@ func (x *Acknowledgment) String() string {
 func (*Acknowledgment) ProtoMessage() {}
 
 func (x *Acknowledgment) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_protocol_stream_proto_msgTypes[11]
+	mi := &file_internal_wire_protocol_stream_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -984,7 +1227,7 @@ func (x *Acknowledgment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Acknowledgment.ProtoReflect.Descriptor instead.
 func (*Acknowledgment) Descriptor() ([]byte, []int) {
-	return file_internal_wire_protocol_stream_proto_rawDescGZIP(), []int{11}
+	return file_internal_wire_protocol_stream_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Acknowledgment) GetVersion() uint64 {
@@ -1032,7 +1275,7 @@ type PendingWrite struct {
 
 func (x *PendingWrite) Reset() {
 	*x = PendingWrite{}
-	mi := &file_internal_wire_protocol_stream_proto_msgTypes[12]
+	mi := &file_internal_wire_protocol_stream_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1044,7 +1287,7 @@ func (x *PendingWrite) String() string {
 func (*PendingWrite) ProtoMessage() {}
 
 func (x *PendingWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_protocol_stream_proto_msgTypes[12]
+	mi := &file_internal_wire_protocol_stream_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1057,7 +1300,7 @@ func (x *PendingWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingWrite.ProtoReflect.Descriptor instead.
 func (*PendingWrite) Descriptor() ([]byte, []int) {
-	return file_internal_wire_protocol_stream_proto_rawDescGZIP(), []int{12}
+	return file_internal_wire_protocol_stream_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *PendingWrite) GetElapsedMilliseconds() uint32 {
@@ -1077,7 +1320,7 @@ type ReplicaList struct {
 
 func (x *ReplicaList) Reset() {
 	*x = ReplicaList{}
-	mi := &file_internal_wire_protocol_stream_proto_msgTypes[13]
+	mi := &file_internal_wire_protocol_stream_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1089,7 +1332,7 @@ func (x *ReplicaList) String() string {
 func (*ReplicaList) ProtoMessage() {}
 
 func (x *ReplicaList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_protocol_stream_proto_msgTypes[13]
+	mi := &file_internal_wire_protocol_stream_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1102,7 +1345,7 @@ func (x *ReplicaList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaList.ProtoReflect.Descriptor instead.
 func (*ReplicaList) Descriptor() ([]byte, []int) {
-	return file_internal_wire_protocol_stream_proto_rawDescGZIP(), []int{13}
+	return file_internal_wire_protocol_stream_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ReplicaList) GetAddresses() []string {
@@ -1122,7 +1365,7 @@ type Disconnect struct {
 
 func (x *Disconnect) Reset() {
 	*x = Disconnect{}
-	mi := &file_internal_wire_protocol_stream_proto_msgTypes[14]
+	mi := &file_internal_wire_protocol_stream_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1134,7 +1377,7 @@ func (x *Disconnect) String() string {
 func (*Disconnect) ProtoMessage() {}
 
 func (x *Disconnect) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_protocol_stream_proto_msgTypes[14]
+	mi := &file_internal_wire_protocol_stream_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1147,7 +1390,7 @@ func (x *Disconnect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Disconnect.ProtoReflect.Descriptor instead.
 func (*Disconnect) Descriptor() ([]byte, []int) {
-	return file_internal_wire_protocol_stream_proto_rawDescGZIP(), []int{14}
+	return file_internal_wire_protocol_stream_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Disconnect) GetReason() string {
@@ -1173,7 +1416,7 @@ type DiagnosticRequest struct {
 
 func (x *DiagnosticRequest) Reset() {
 	*x = DiagnosticRequest{}
-	mi := &file_internal_wire_protocol_stream_proto_msgTypes[15]
+	mi := &file_internal_wire_protocol_stream_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1185,7 +1428,7 @@ func (x *DiagnosticRequest) String() string {
 func (*DiagnosticRequest) ProtoMessage() {}
 
 func (x *DiagnosticRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_protocol_stream_proto_msgTypes[15]
+	mi := &file_internal_wire_protocol_stream_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1198,7 +1441,7 @@ func (x *DiagnosticRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiagnosticRequest.ProtoReflect.Descriptor instead.
 func (*DiagnosticRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_protocol_stream_proto_rawDescGZIP(), []int{15}
+	return file_internal_wire_protocol_stream_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *DiagnosticRequest) GetId() uint64 {
@@ -1254,7 +1497,7 @@ type Flow struct {
 
 func (x *Flow) Reset() {
 	*x = Flow{}
-	mi := &file_internal_wire_protocol_stream_proto_msgTypes[16]
+	mi := &file_internal_wire_protocol_stream_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1266,7 +1509,7 @@ func (x *Flow) String() string {
 func (*Flow) ProtoMessage() {}
 
 func (x *Flow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_protocol_stream_proto_msgTypes[16]
+	mi := &file_internal_wire_protocol_stream_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1279,7 +1522,7 @@ func (x *Flow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Flow.ProtoReflect.Descriptor instead.
 func (*Flow) Descriptor() ([]byte, []int) {
-	return file_internal_wire_protocol_stream_proto_rawDescGZIP(), []int{16}
+	return file_internal_wire_protocol_stream_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Flow) GetSourcePortId() uint64 {
@@ -1360,7 +1603,7 @@ type Decision struct {
 
 func (x *Decision) Reset() {
 	*x = Decision{}
-	mi := &file_internal_wire_protocol_stream_proto_msgTypes[17]
+	mi := &file_internal_wire_protocol_stream_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1372,7 +1615,7 @@ func (x *Decision) String() string {
 func (*Decision) ProtoMessage() {}
 
 func (x *Decision) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_protocol_stream_proto_msgTypes[17]
+	mi := &file_internal_wire_protocol_stream_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1385,7 +1628,7 @@ func (x *Decision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decision.ProtoReflect.Descriptor instead.
 func (*Decision) Descriptor() ([]byte, []int) {
-	return file_internal_wire_protocol_stream_proto_rawDescGZIP(), []int{17}
+	return file_internal_wire_protocol_stream_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Decision) GetDropReason() string {
@@ -1429,7 +1672,7 @@ type RuleMatch struct {
 
 func (x *RuleMatch) Reset() {
 	*x = RuleMatch{}
-	mi := &file_internal_wire_protocol_stream_proto_msgTypes[18]
+	mi := &file_internal_wire_protocol_stream_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1441,7 +1684,7 @@ func (x *RuleMatch) String() string {
 func (*RuleMatch) ProtoMessage() {}
 
 func (x *RuleMatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_protocol_stream_proto_msgTypes[18]
+	mi := &file_internal_wire_protocol_stream_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1454,7 +1697,7 @@ func (x *RuleMatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RuleMatch.ProtoReflect.Descriptor instead.
 func (*RuleMatch) Descriptor() ([]byte, []int) {
-	return file_internal_wire_protocol_stream_proto_rawDescGZIP(), []int{18}
+	return file_internal_wire_protocol_stream_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RuleMatch) GetNetworkId() uint64 {
@@ -1511,7 +1754,7 @@ type DiagnosticResponse struct {
 
 func (x *DiagnosticResponse) Reset() {
 	*x = DiagnosticResponse{}
-	mi := &file_internal_wire_protocol_stream_proto_msgTypes[19]
+	mi := &file_internal_wire_protocol_stream_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1523,7 +1766,7 @@ func (x *DiagnosticResponse) String() string {
 func (*DiagnosticResponse) ProtoMessage() {}
 
 func (x *DiagnosticResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_protocol_stream_proto_msgTypes[19]
+	mi := &file_internal_wire_protocol_stream_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1536,7 +1779,7 @@ func (x *DiagnosticResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiagnosticResponse.ProtoReflect.Descriptor instead.
 func (*DiagnosticResponse) Descriptor() ([]byte, []int) {
-	return file_internal_wire_protocol_stream_proto_rawDescGZIP(), []int{19}
+	return file_internal_wire_protocol_stream_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *DiagnosticResponse) GetId() uint64 {
@@ -1619,7 +1862,7 @@ type CertificateRequest struct {
 
 func (x *CertificateRequest) Reset() {
 	*x = CertificateRequest{}
-	mi := &file_internal_wire_protocol_stream_proto_msgTypes[20]
+	mi := &file_internal_wire_protocol_stream_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1631,7 +1874,7 @@ func (x *CertificateRequest) String() string {
 func (*CertificateRequest) ProtoMessage() {}
 
 func (x *CertificateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_protocol_stream_proto_msgTypes[20]
+	mi := &file_internal_wire_protocol_stream_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1644,7 +1887,7 @@ func (x *CertificateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CertificateRequest.ProtoReflect.Descriptor instead.
 func (*CertificateRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_protocol_stream_proto_rawDescGZIP(), []int{20}
+	return file_internal_wire_protocol_stream_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *CertificateRequest) GetSigningRequestPem() []byte {
@@ -1664,7 +1907,7 @@ type CertificateResponse struct {
 
 func (x *CertificateResponse) Reset() {
 	*x = CertificateResponse{}
-	mi := &file_internal_wire_protocol_stream_proto_msgTypes[21]
+	mi := &file_internal_wire_protocol_stream_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1676,7 +1919,7 @@ func (x *CertificateResponse) String() string {
 func (*CertificateResponse) ProtoMessage() {}
 
 func (x *CertificateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_protocol_stream_proto_msgTypes[21]
+	mi := &file_internal_wire_protocol_stream_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1689,7 +1932,7 @@ func (x *CertificateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CertificateResponse.ProtoReflect.Descriptor instead.
 func (*CertificateResponse) Descriptor() ([]byte, []int) {
-	return file_internal_wire_protocol_stream_proto_rawDescGZIP(), []int{21}
+	return file_internal_wire_protocol_stream_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *CertificateResponse) GetCertificatePem() []byte {
@@ -1717,7 +1960,7 @@ type GrantRequest struct {
 
 func (x *GrantRequest) Reset() {
 	*x = GrantRequest{}
-	mi := &file_internal_wire_protocol_stream_proto_msgTypes[22]
+	mi := &file_internal_wire_protocol_stream_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1729,7 +1972,7 @@ func (x *GrantRequest) String() string {
 func (*GrantRequest) ProtoMessage() {}
 
 func (x *GrantRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_protocol_stream_proto_msgTypes[22]
+	mi := &file_internal_wire_protocol_stream_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1742,7 +1985,7 @@ func (x *GrantRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GrantRequest.ProtoReflect.Descriptor instead.
 func (*GrantRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_protocol_stream_proto_rawDescGZIP(), []int{22}
+	return file_internal_wire_protocol_stream_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *GrantRequest) GetNetworkId() uint64 {
@@ -1771,7 +2014,7 @@ type GranteeCheck struct {
 
 func (x *GranteeCheck) Reset() {
 	*x = GranteeCheck{}
-	mi := &file_internal_wire_protocol_stream_proto_msgTypes[23]
+	mi := &file_internal_wire_protocol_stream_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1783,7 +2026,7 @@ func (x *GranteeCheck) String() string {
 func (*GranteeCheck) ProtoMessage() {}
 
 func (x *GranteeCheck) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_protocol_stream_proto_msgTypes[23]
+	mi := &file_internal_wire_protocol_stream_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1796,7 +2039,7 @@ func (x *GranteeCheck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GranteeCheck.ProtoReflect.Descriptor instead.
 func (*GranteeCheck) Descriptor() ([]byte, []int) {
-	return file_internal_wire_protocol_stream_proto_rawDescGZIP(), []int{23}
+	return file_internal_wire_protocol_stream_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *GranteeCheck) GetPortId() uint64 {
@@ -1824,7 +2067,7 @@ type GrantResponse struct {
 
 func (x *GrantResponse) Reset() {
 	*x = GrantResponse{}
-	mi := &file_internal_wire_protocol_stream_proto_msgTypes[24]
+	mi := &file_internal_wire_protocol_stream_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1836,7 +2079,7 @@ func (x *GrantResponse) String() string {
 func (*GrantResponse) ProtoMessage() {}
 
 func (x *GrantResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_protocol_stream_proto_msgTypes[24]
+	mi := &file_internal_wire_protocol_stream_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1849,7 +2092,7 @@ func (x *GrantResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GrantResponse.ProtoReflect.Descriptor instead.
 func (*GrantResponse) Descriptor() ([]byte, []int) {
-	return file_internal_wire_protocol_stream_proto_rawDescGZIP(), []int{24}
+	return file_internal_wire_protocol_stream_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *GrantResponse) GetPortId() uint64 {
@@ -1870,7 +2113,7 @@ var File_internal_wire_protocol_stream_proto protoreflect.FileDescriptor
 
 const file_internal_wire_protocol_stream_proto_rawDesc = "" +
 	"\n" +
-	"#internal/wire/protocol/stream.proto\x12\x0ffabric.protocol\"\xf3\x04\n" +
+	"#internal/wire/protocol/stream.proto\x12\x0ffabric.protocol\"\xc3\x05\n" +
 	"\rSwitchMessage\x12,\n" +
 	"\x05hello\x18\x01 \x01(\v2\x16.fabric.protocol.HelloR\x05hello\x12?\n" +
 	"\fentry_hashes\x18\x02 \x01(\v2\x1c.fabric.protocol.EntryHashesR\ventryHashes\x12G\n" +
@@ -1880,7 +2123,9 @@ const file_internal_wire_protocol_stream_proto_rawDesc = "" +
 	"\rpending_write\x18\x06 \x01(\v2\x1d.fabric.protocol.PendingWriteR\fpendingWrite\x122\n" +
 	"\astandby\x18\a \x01(\v2\x18.fabric.protocol.StandbyR\astandby\x12B\n" +
 	"\rgrant_request\x18\b \x01(\v2\x1d.fabric.protocol.GrantRequestR\fgrantRequest\x12B\n" +
-	"\rgrantee_check\x18\t \x01(\v2\x1d.fabric.protocol.GranteeCheckR\fgranteeCheck\"\xa7\a\n" +
+	"\rgrantee_check\x18\t \x01(\v2\x1d.fabric.protocol.GranteeCheckR\fgranteeCheck\x12N\n" +
+	"\x11admission_request\x18\n" +
+	" \x01(\v2!.fabric.protocol.AdmissionRequestR\x10admissionRequest\"\xa7\a\n" +
 	"\x0eReplicaMessage\x125\n" +
 	"\x16staleness_milliseconds\x18\x01 \x01(\rR\x15stalenessMilliseconds\x12,\n" +
 	"\x05delta\x18\x02 \x01(\v2\x16.fabric.protocol.DeltaR\x05delta\x12O\n" +
@@ -1900,9 +2145,33 @@ const file_internal_wire_protocol_stream_proto_rawDesc = "" +
 	"\x11preferred_address\x18\r \x01(\tR\x10preferredAddress\x12E\n" +
 	"\x0egrant_response\x18\x0e \x01(\v2\x1e.fabric.protocol.GrantResponseR\rgrantResponse\x12P\n" +
 	"\x14grantee_confirmation\x18\x0f \x01(\v2\x1d.fabric.protocol.GranteeCheckR\x13granteeConfirmation\"\t\n" +
-	"\aStandby\";\n" +
+	"\aStandby\"\x98\x01\n" +
 	"\rStandbyStatus\x12*\n" +
-	"\x11is_stream_stalled\x18\x01 \x01(\bR\x0fisStreamStalled\"\x92\x05\n" +
+	"\x11is_stream_stalled\x18\x01 \x01(\bR\x0fisStreamStalled\x12:\n" +
+	"\x19accepts_admission_request\x18\x02 \x01(\bR\x17acceptsAdmissionRequest\x12\x1f\n" +
+	"\vis_admitted\x18\x03 \x01(\bR\n" +
+	"isAdmitted\"\x9d\x02\n" +
+	"\x10AdmissionRequest\x12\x17\n" +
+	"\ahost_id\x18\x01 \x01(\x04R\x06hostId\x12\x1f\n" +
+	"\vtunnel_port\x18\x02 \x01(\rR\n" +
+	"tunnelPort\x12\x18\n" +
+	"\aversion\x18\x03 \x01(\x04R\aversion\x12!\n" +
+	"\fcommit_proof\x18\x04 \x01(\fR\vcommitProof\x12\x1d\n" +
+	"\n" +
+	"digest_low\x18\x05 \x01(\x06R\tdigestLow\x12\x1d\n" +
+	"\n" +
+	"is_standby\x18\x06 \x01(\bR\tisStandby\x12\x1d\n" +
+	"\n" +
+	"has_stream\x18\a \x01(\bR\thasStream\x125\n" +
+	"\x16staleness_milliseconds\x18\b \x01(\rR\x15stalenessMilliseconds\"\xd1\x01\n" +
+	"\x0fAdmissionStatus\x125\n" +
+	"\x16staleness_milliseconds\x18\x01 \x01(\rR\x15stalenessMilliseconds\x12\x1f\n" +
+	"\vis_deferred\x18\x02 \x01(\bR\n" +
+	"isDeferred\x12\x18\n" +
+	"\arefusal\x18\x03 \x01(\tR\arefusal\x12-\n" +
+	"\x12retry_milliseconds\x18\x04 \x01(\rR\x11retryMilliseconds\x12\x1d\n" +
+	"\n" +
+	"replica_id\x18\x05 \x01(\fR\treplicaId\"\xf3\x05\n" +
 	"\x05Hello\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x120\n" +
 	"\x14entry_format_version\x18\x02 \x01(\rR\x12entryFormatVersion\x12#\n" +
@@ -1921,7 +2190,9 @@ const file_internal_wire_protocol_stream_proto_rawDesc = "" +
 	"\x0eaccepts_chunks\x18\f \x01(\bR\racceptsChunks\x12'\n" +
 	"\x0finstallation_id\x18\r \x01(\x06R\x0einstallationId\x12T\n" +
 	"\x13certificate_request\x18\x0e \x01(\v2#.fabric.protocol.CertificateRequestR\x12certificateRequest\x12\x17\n" +
-	"\ais_copy\x18\x0f \x01(\bR\x06isCopy\"=\n" +
+	"\ais_copy\x18\x0f \x01(\bR\x06isCopy\x124\n" +
+	"\x16accepts_range_requests\x18\x10 \x01(\bR\x14acceptsRangeRequests\x12)\n" +
+	"\x10previous_address\x18\x11 \x01(\tR\x0fpreviousAddress\"=\n" +
 	"\bOutdated\x121\n" +
 	"\x14acknowledged_version\x18\x01 \x01(\x04R\x13acknowledgedVersion\"\x1e\n" +
 	"\x04Hold\x12\x16\n" +
@@ -1930,10 +2201,11 @@ const file_internal_wire_protocol_stream_proto_rawDesc = "" +
 	"\n" +
 	"network_id\x18\x01 \x01(\x04R\tnetworkId\x12\x12\n" +
 	"\x04high\x18\x02 \x01(\x06R\x04high\x12\x10\n" +
-	"\x03low\x18\x03 \x01(\x06R\x03low\"3\n" +
+	"\x03low\x18\x03 \x01(\x06R\x03low\"Z\n" +
 	"\x10EntryHashRequest\x12\x1f\n" +
 	"\vnetwork_ids\x18\x01 \x03(\x04R\n" +
-	"networkIds\")\n" +
+	"networkIds\x12%\n" +
+	"\x0erange_requests\x18\x02 \x03(\fR\rrangeRequests\")\n" +
 	"\vEntryHashes\x12\x1a\n" +
 	"\bsegments\x18\x01 \x03(\fR\bsegments\"\xe2\x01\n" +
 	"\x05Delta\x12!\n" +
@@ -2041,70 +2313,73 @@ func file_internal_wire_protocol_stream_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_protocol_stream_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_wire_protocol_stream_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_internal_wire_protocol_stream_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_internal_wire_protocol_stream_proto_goTypes = []any{
 	(DiagnosticKind)(0),         // 0: fabric.protocol.DiagnosticKind
 	(*SwitchMessage)(nil),       // 1: fabric.protocol.SwitchMessage
 	(*ReplicaMessage)(nil),      // 2: fabric.protocol.ReplicaMessage
 	(*Standby)(nil),             // 3: fabric.protocol.Standby
 	(*StandbyStatus)(nil),       // 4: fabric.protocol.StandbyStatus
-	(*Hello)(nil),               // 5: fabric.protocol.Hello
-	(*Outdated)(nil),            // 6: fabric.protocol.Outdated
-	(*Hold)(nil),                // 7: fabric.protocol.Hold
-	(*SegmentDigest)(nil),       // 8: fabric.protocol.SegmentDigest
-	(*EntryHashRequest)(nil),    // 9: fabric.protocol.EntryHashRequest
-	(*EntryHashes)(nil),         // 10: fabric.protocol.EntryHashes
-	(*Delta)(nil),               // 11: fabric.protocol.Delta
-	(*Acknowledgment)(nil),      // 12: fabric.protocol.Acknowledgment
-	(*PendingWrite)(nil),        // 13: fabric.protocol.PendingWrite
-	(*ReplicaList)(nil),         // 14: fabric.protocol.ReplicaList
-	(*Disconnect)(nil),          // 15: fabric.protocol.Disconnect
-	(*DiagnosticRequest)(nil),   // 16: fabric.protocol.DiagnosticRequest
-	(*Flow)(nil),                // 17: fabric.protocol.Flow
-	(*Decision)(nil),            // 18: fabric.protocol.Decision
-	(*RuleMatch)(nil),           // 19: fabric.protocol.RuleMatch
-	(*DiagnosticResponse)(nil),  // 20: fabric.protocol.DiagnosticResponse
-	(*CertificateRequest)(nil),  // 21: fabric.protocol.CertificateRequest
-	(*CertificateResponse)(nil), // 22: fabric.protocol.CertificateResponse
-	(*GrantRequest)(nil),        // 23: fabric.protocol.GrantRequest
-	(*GranteeCheck)(nil),        // 24: fabric.protocol.GranteeCheck
-	(*GrantResponse)(nil),       // 25: fabric.protocol.GrantResponse
+	(*AdmissionRequest)(nil),    // 5: fabric.protocol.AdmissionRequest
+	(*AdmissionStatus)(nil),     // 6: fabric.protocol.AdmissionStatus
+	(*Hello)(nil),               // 7: fabric.protocol.Hello
+	(*Outdated)(nil),            // 8: fabric.protocol.Outdated
+	(*Hold)(nil),                // 9: fabric.protocol.Hold
+	(*SegmentDigest)(nil),       // 10: fabric.protocol.SegmentDigest
+	(*EntryHashRequest)(nil),    // 11: fabric.protocol.EntryHashRequest
+	(*EntryHashes)(nil),         // 12: fabric.protocol.EntryHashes
+	(*Delta)(nil),               // 13: fabric.protocol.Delta
+	(*Acknowledgment)(nil),      // 14: fabric.protocol.Acknowledgment
+	(*PendingWrite)(nil),        // 15: fabric.protocol.PendingWrite
+	(*ReplicaList)(nil),         // 16: fabric.protocol.ReplicaList
+	(*Disconnect)(nil),          // 17: fabric.protocol.Disconnect
+	(*DiagnosticRequest)(nil),   // 18: fabric.protocol.DiagnosticRequest
+	(*Flow)(nil),                // 19: fabric.protocol.Flow
+	(*Decision)(nil),            // 20: fabric.protocol.Decision
+	(*RuleMatch)(nil),           // 21: fabric.protocol.RuleMatch
+	(*DiagnosticResponse)(nil),  // 22: fabric.protocol.DiagnosticResponse
+	(*CertificateRequest)(nil),  // 23: fabric.protocol.CertificateRequest
+	(*CertificateResponse)(nil), // 24: fabric.protocol.CertificateResponse
+	(*GrantRequest)(nil),        // 25: fabric.protocol.GrantRequest
+	(*GranteeCheck)(nil),        // 26: fabric.protocol.GranteeCheck
+	(*GrantResponse)(nil),       // 27: fabric.protocol.GrantResponse
 }
 var file_internal_wire_protocol_stream_proto_depIdxs = []int32{
-	5,  // 0: fabric.protocol.SwitchMessage.hello:type_name -> fabric.protocol.Hello
-	10, // 1: fabric.protocol.SwitchMessage.entry_hashes:type_name -> fabric.protocol.EntryHashes
-	12, // 2: fabric.protocol.SwitchMessage.acknowledgment:type_name -> fabric.protocol.Acknowledgment
-	20, // 3: fabric.protocol.SwitchMessage.diagnostic_response:type_name -> fabric.protocol.DiagnosticResponse
-	21, // 4: fabric.protocol.SwitchMessage.certificate_request:type_name -> fabric.protocol.CertificateRequest
-	13, // 5: fabric.protocol.SwitchMessage.pending_write:type_name -> fabric.protocol.PendingWrite
+	7,  // 0: fabric.protocol.SwitchMessage.hello:type_name -> fabric.protocol.Hello
+	12, // 1: fabric.protocol.SwitchMessage.entry_hashes:type_name -> fabric.protocol.EntryHashes
+	14, // 2: fabric.protocol.SwitchMessage.acknowledgment:type_name -> fabric.protocol.Acknowledgment
+	22, // 3: fabric.protocol.SwitchMessage.diagnostic_response:type_name -> fabric.protocol.DiagnosticResponse
+	23, // 4: fabric.protocol.SwitchMessage.certificate_request:type_name -> fabric.protocol.CertificateRequest
+	15, // 5: fabric.protocol.SwitchMessage.pending_write:type_name -> fabric.protocol.PendingWrite
 	3,  // 6: fabric.protocol.SwitchMessage.standby:type_name -> fabric.protocol.Standby
-	23, // 7: fabric.protocol.SwitchMessage.grant_request:type_name -> fabric.protocol.GrantRequest
-	24, // 8: fabric.protocol.SwitchMessage.grantee_check:type_name -> fabric.protocol.GranteeCheck
-	11, // 9: fabric.protocol.ReplicaMessage.delta:type_name -> fabric.protocol.Delta
-	9,  // 10: fabric.protocol.ReplicaMessage.entry_hash_request:type_name -> fabric.protocol.EntryHashRequest
-	14, // 11: fabric.protocol.ReplicaMessage.replica_list:type_name -> fabric.protocol.ReplicaList
-	15, // 12: fabric.protocol.ReplicaMessage.disconnect:type_name -> fabric.protocol.Disconnect
-	16, // 13: fabric.protocol.ReplicaMessage.diagnostic_request:type_name -> fabric.protocol.DiagnosticRequest
-	22, // 14: fabric.protocol.ReplicaMessage.certificate_response:type_name -> fabric.protocol.CertificateResponse
-	6,  // 15: fabric.protocol.ReplicaMessage.outdated:type_name -> fabric.protocol.Outdated
-	7,  // 16: fabric.protocol.ReplicaMessage.hold:type_name -> fabric.protocol.Hold
-	4,  // 17: fabric.protocol.ReplicaMessage.standby_status:type_name -> fabric.protocol.StandbyStatus
-	25, // 18: fabric.protocol.ReplicaMessage.grant_response:type_name -> fabric.protocol.GrantResponse
-	24, // 19: fabric.protocol.ReplicaMessage.grantee_confirmation:type_name -> fabric.protocol.GranteeCheck
-	8,  // 20: fabric.protocol.Hello.segments:type_name -> fabric.protocol.SegmentDigest
-	21, // 21: fabric.protocol.Hello.certificate_request:type_name -> fabric.protocol.CertificateRequest
-	0,  // 22: fabric.protocol.DiagnosticRequest.kind:type_name -> fabric.protocol.DiagnosticKind
-	8,  // 23: fabric.protocol.DiagnosticRequest.known_segments:type_name -> fabric.protocol.SegmentDigest
-	17, // 24: fabric.protocol.DiagnosticRequest.flow:type_name -> fabric.protocol.Flow
-	19, // 25: fabric.protocol.Decision.egress:type_name -> fabric.protocol.RuleMatch
-	19, // 26: fabric.protocol.Decision.ingress:type_name -> fabric.protocol.RuleMatch
-	8,  // 27: fabric.protocol.DiagnosticResponse.segments:type_name -> fabric.protocol.SegmentDigest
-	18, // 28: fabric.protocol.DiagnosticResponse.decision:type_name -> fabric.protocol.Decision
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	25, // 7: fabric.protocol.SwitchMessage.grant_request:type_name -> fabric.protocol.GrantRequest
+	26, // 8: fabric.protocol.SwitchMessage.grantee_check:type_name -> fabric.protocol.GranteeCheck
+	5,  // 9: fabric.protocol.SwitchMessage.admission_request:type_name -> fabric.protocol.AdmissionRequest
+	13, // 10: fabric.protocol.ReplicaMessage.delta:type_name -> fabric.protocol.Delta
+	11, // 11: fabric.protocol.ReplicaMessage.entry_hash_request:type_name -> fabric.protocol.EntryHashRequest
+	16, // 12: fabric.protocol.ReplicaMessage.replica_list:type_name -> fabric.protocol.ReplicaList
+	17, // 13: fabric.protocol.ReplicaMessage.disconnect:type_name -> fabric.protocol.Disconnect
+	18, // 14: fabric.protocol.ReplicaMessage.diagnostic_request:type_name -> fabric.protocol.DiagnosticRequest
+	24, // 15: fabric.protocol.ReplicaMessage.certificate_response:type_name -> fabric.protocol.CertificateResponse
+	8,  // 16: fabric.protocol.ReplicaMessage.outdated:type_name -> fabric.protocol.Outdated
+	9,  // 17: fabric.protocol.ReplicaMessage.hold:type_name -> fabric.protocol.Hold
+	4,  // 18: fabric.protocol.ReplicaMessage.standby_status:type_name -> fabric.protocol.StandbyStatus
+	27, // 19: fabric.protocol.ReplicaMessage.grant_response:type_name -> fabric.protocol.GrantResponse
+	26, // 20: fabric.protocol.ReplicaMessage.grantee_confirmation:type_name -> fabric.protocol.GranteeCheck
+	10, // 21: fabric.protocol.Hello.segments:type_name -> fabric.protocol.SegmentDigest
+	23, // 22: fabric.protocol.Hello.certificate_request:type_name -> fabric.protocol.CertificateRequest
+	0,  // 23: fabric.protocol.DiagnosticRequest.kind:type_name -> fabric.protocol.DiagnosticKind
+	10, // 24: fabric.protocol.DiagnosticRequest.known_segments:type_name -> fabric.protocol.SegmentDigest
+	19, // 25: fabric.protocol.DiagnosticRequest.flow:type_name -> fabric.protocol.Flow
+	21, // 26: fabric.protocol.Decision.egress:type_name -> fabric.protocol.RuleMatch
+	21, // 27: fabric.protocol.Decision.ingress:type_name -> fabric.protocol.RuleMatch
+	10, // 28: fabric.protocol.DiagnosticResponse.segments:type_name -> fabric.protocol.SegmentDigest
+	20, // 29: fabric.protocol.DiagnosticResponse.decision:type_name -> fabric.protocol.Decision
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_protocol_stream_proto_init() }
@@ -2118,7 +2393,7 @@ func file_internal_wire_protocol_stream_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_protocol_stream_proto_rawDesc), len(file_internal_wire_protocol_stream_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   25,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,136 @@
+package agent
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"norvale.example/fabric/internal/wire/protocol"
+)
+
+// runWithAdmission starts test with a stream, and with a standby or before one is opened.
+func runWithAdmission(t *testing.T, test func(*testing.T, *harness)) {
+	for _, delay := range []time.Duration{0, 2 * minStandbyDelay} {
+		runWithReplicas(t, true, func(t *testing.T, h *harness) {
+			h.startAgent(t)
+			h.advanceClock(delay)
+			test(t, h)
+		})
+	}
+}
+
+// listOthers returns the replicas to which the switch has no stream.
+func (h *harness) listOthers() (addresses []string) {
+	for _, address := range []string{"a", "b", "c"} {
+		if address != h.streams[0].address {
+			addresses = append(addresses, address)
+		}
+	}
+	return addresses
+}
+
+func TestLagOfAllReplicasCostsNoHandshakeOrHello(t *testing.T) {
+	runWithAdmission(t, func(t *testing.T, h *harness) {
+		own := h.streams[0]
+		for range 5 {
+			h.setAllModes(modeStale)
+			h.advanceClock(25 * time.Second)
+			for _, address := range h.listOthers() {
+				request := h.requests[address][len(h.requests[address])-1]
+				require.True(t, request.HasStream)
+				require.Equal(t, []byte{1}, request.CommitProof)
+			}
+			h.modes[own.address] = modeHealthy
+			h.advanceClock(heartbeatInterval + replicaTick)
+			h.setAllModes(modeHealthy)
+			h.advanceClock(time.Second)
+		}
+		require.Equal(t, []*fakeStream{own}, h.streams)
+		require.Len(t, h.hellos, 1)
+		require.LessOrEqual(t, h.handshakeCount, 2)
+		require.Less(t, h.dialCount, 40)
+	})
+}
+
+func TestSwitchMovesOnceToTheReplicasThatBecomeCurrent(t *testing.T) {
+	for _, currentIndexes := range [][]int{{0}, {1}, {0, 1}} {
+		runWithAdmission(t, func(t *testing.T, h *harness) {
+			h.setAllModes(modeStale)
+			h.advanceClock(7 * time.Second)
+			h.source.AddPorts(1)
+			previous, others := h.streams[0].address, h.listOthers()
+			for _, index := range currentIndexes {
+				h.modes[others[index]] = modeHealthy
+			}
+			h.advanceClock(5 * replicaTick)
+			require.EqualValues(t, 2, h.getLastReport().Version)
+			require.Len(t, h.streams, 1)
+			require.Len(t, h.hellos, 2)
+			require.Equal(t, previous, h.hellos[1].PreviousAddress)
+		})
+	}
+}
+
+func TestDeferredSwitchGetsAStreamWithoutQuorumOnceItsOwnHasEnded(t *testing.T) {
+	for mode, delay := range map[replicaMode]time.Duration{modeStopped: 0, modePaused: outageThreshold} {
+		runWithAdmission(t, func(t *testing.T, h *harness) {
+			h.setAllModes(modeStale)
+			h.advanceClock(2 * time.Second)
+			h.modes[h.streams[0].address] = mode
+			h.advanceClock(delay + 10*replicaTick)
+			require.Len(t, h.hellos, 2)
+			h.advanceClock(20 * time.Second)
+			require.Len(t, h.hellos, 2)
+		})
+	}
+}
+
+func TestRefusedSwitchObeysTheRetryDelayAndSendsItsProofToEveryReplica(t *testing.T) {
+	runWithAdmission(t, func(t *testing.T, h *harness) {
+		const roundCount = 20
+		h.setAllModes(modeStopped)
+		h.advanceClock(2 * replicaTick)
+		h.setAllModes(modeFull)
+		clear(h.requests)
+		h.advanceClock(roundCount * refusalRetryDelay)
+		require.Len(t, h.requests, 3)
+		for _, requests := range h.requests {
+			require.InDelta(t, roundCount, len(requests), 1)
+			require.Equal(t, []byte{1}, requests[len(requests)-1].CommitProof)
+		}
+		h.modes["b"] = modeHealthy
+		h.advanceClock(refusalRetryDelay + 5*replicaTick)
+		require.True(t, h.agent.GetStatus().IsSynchronized)
+	})
+}
+
+func TestQueuedSwitchDialsNoOtherReplicaUntilItsOwnIsSilent(t *testing.T) {
+	runWithReplicas(t, true, func(t *testing.T, h *harness) {
+		h.setAllModes(modeBusy)
+		h.startAgent(t)
+		h.advanceClock(10 * time.Second)
+		require.Equal(t, 1, h.dialCount)
+		h.setAllModes(modeHealthy)
+		for address := range h.requests {
+			h.modes[address] = modePaused
+		}
+		h.advanceClock(protocol.QueueStatusInterval + hedgeDelay + 5*replicaTick)
+		require.True(t, h.agent.GetStatus().IsSynchronized)
+	})
+}
+
+func TestDeltasOfALaggingReplicaDoNotOutdateTheHelloToACurrentOne(t *testing.T) {
+	runWithAdmission(t, func(t *testing.T, h *harness) {
+		lagging, digest := h.streams[0], h.source.Entries.Digest()
+		h.modes[lagging.address], h.source.Version = modeStale, 1000
+		for version := range uint64(500) {
+			delta := &protocol.Delta{BaseVersion: version + 1, Version: version + 2, DigestHigh: digest.High, DigestLow: digest.Low}
+			lagging.injected = append(lagging.injected, &protocol.ReplicaMessage{Delta: delta})
+		}
+		h.helloDelay = 10 * replicaTick
+		h.advanceClock(2 * time.Second)
+		require.EqualValues(t, 1000, h.getLastReport().Version)
+		require.Len(t, h.hellos, 2)
+	})
+}
