@@ -127,7 +127,14 @@ func (e *endpoint) GetInfo() (*unix.TCPInfo, error) {
 	if e.isClosed {
 		return nil, newError("getsockopt", e.remote, net.ErrClosed)
 	}
+	state := uint8(unix.BPF_TCP_ESTABLISHED)
+	if e.failure != nil {
+		state = unix.BPF_TCP_CLOSE
+	} else if e.hasReceivedFIN {
+		state = unix.BPF_TCP_CLOSE_WAIT
+	}
 	return &unix.TCPInfo{
+		State:   state,
 		Rtt:     uint32(3 * minDelay.Microseconds()),
 		Unacked: uint32(len(e.queue)), Notsent_bytes: uint32(max(0, e.queuedSize-windowSize)),
 		Bytes_acked: e.deliveredSize, Last_ack_recv: uint32(time.Since(e.deliveryTime).Milliseconds()),

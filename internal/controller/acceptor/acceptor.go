@@ -1,0 +1,180 @@
+// Package acceptor admits the connections of switches to one replica, so that no number of them starves its log, peers or API.
+// It depends on no role in Raft.
+//
+// A switch describes itself in a protocol.AdmissionRequest, which its TLS ClientHello carries. Before any cryptography, the
+// acceptor takes the request's commit proof, and then queues, defers or refuses the connection.
+//
+// Invariants:
+//   - The connections use at most a fixed share of the process's descriptors. No stream is refused or closed while a standby
+//     holds one.
+//   - Handshakes and resyncs compute on at most half of the processors, in the order of their priorities.
+//   - A switch that has a stream costs a replica that is not current no handshake and no resync.
+//   - A request is not authenticated. Besides its commit proof, which is, it affects only its own connection's turn.
+package acceptor
+
+import (
+	"context"
+	"crypto/tls"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"net/netip"
+	"runtime"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"norvale.example/fabric/internal/platform/tcp"
+	"norvale.example/fabric/internal/wire/protocol"
+)
+
+const (
+	acceptRetryDelay = 50 * time.Millisecond
+	// evictionRetryDelay is how long the accept loop pauses while the budget is exceeded. The kernel queues new connections.
+	evictionRetryDelay = time.Millisecond
+	limitCheckInterval = 250 * time.Millisecond
+	// Refused switches are told to return retrySpacing apart, after between minRetryDelay and protocol.MaxRetryDelay.
+	retrySpacing  = 250 * time.Microsecond
+	minRetryDelay = 100 * time.Millisecond
+)
+
+// A Replica judges admission requests. sourceIP is that of the connection.
+type Replica interface {
+	// GetStaleness returns what the replica's messages report as staleness.
+	GetStaleness() time.Duration
+	// ObserveCommitProof passes the proof of an unauthenticated sender to the replica's elections. It returns false if the proof
+	// has an effect that only a Hello can cause.
+	ObserveCommitProof(proof []byte) (isHandled bool)
+	// HasAnswerWithoutQuorum reports whether the replica knows that the switch must stop forwarding by its table.
+	HasAnswerWithoutQuorum(request *protocol.AdmissionRequest, sourceIP netip.Addr) bool
+	// GetPriority ranks a request for a stream.
+	GetPriority(request *protocol.AdmissionRequest, sourceIP netip.Addr) Priority
+}
+
+// Config holds the dependencies of an Acceptor.
+type Config struct {
+	Replica Replica
+	// TLS is a result of pki.Credentials.NewServerConfig.
+	TLS     *tls.Config
+	// GetDescriptorLimit returns the process's limit of open files, which can change.
+	GetDescriptorLimit func() int
+	Registerer         prometheus.Registerer
+	Logger             *slog.Logger
+}
+
+// An Acceptor admits the connections of one listener.
+type Acceptor struct {
+	config      Config
+	metrics     *metrics
+	scheduler   scheduler
+	descriptors descriptorTable
+	currency    currencyMonitor
+
+	retryMutex    sync.Mutex
+	lastRetryTime time.Time
+}
+
+// New returns an acceptor without connections.
+func New(config Config) *Acceptor {
+	a := &Acceptor{config: config, currency: currencyMonitor{getStaleness: config.Replica.GetStaleness}}
+	a.config.TLS = config.TLS.Clone()
+	a.config.TLS.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		return nil, hello.Conn.(*handshakeConnection).admit(hello.SupportedProtos)
+	}
+	a.scheduler.freeCount = (runtime.GOMAXPROCS(0) + 1) / 2
+	a.descriptors.setLimit(config.GetDescriptorLimit())
+	a.metrics = newMetrics(config.Registerer, a)
+	return a
+}
+
+// Serve calls serve in a goroutine for each connection of listener, and closes the connection afterwards. It returns once ctx has
+// ended and those calls have returned.
+func (a *Acceptor) Serve(ctx context.Context, listener net.Listener, serve func(*Connection)) {
+	var group sync.WaitGroup
+	defer group.Wait()
+	defer context.AfterFunc(ctx, func() { listener.Close() })()
+	group.Go(func() { a.runMonitors(ctx) })
+	for ctx.Err() == nil {
+		c, err := a.acceptConnection(listener)
+		if err != nil {
+			if ctx.Err() == nil {
+				a.config.Logger.Warn("accept switch connection", "error", err)
+				time.Sleep(acceptRetryDelay)
+			}
+			continue
+		}
+		group.Go(func() {
+			defer a.descriptors.remove(c)
+			defer c.Close()
+			defer c.Permit.Release()
+			serve(c)
+		})
+		for !a.evictExcess() && ctx.Err() == nil {
+			time.Sleep(evictionRetryDelay)
+		}
+	}
+}
+
+func (a *Acceptor) acceptConnection(listener net.Listener) (*Connection, error) {
+	accepted, err := listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	socket, err := tcp.Wrap(accepted)
+	if err != nil {
+		return nil, err
+	}
+	c := &Connection{Conn: socket, Permit: Permit{scheduler: &a.scheduler}, acceptor: a, evicted: make(chan struct{})}
+	a.descriptors.add(c)
+	return c, nil
+}
+
+// evictExcess reports whether the connections are within the budget afterwards.
+func (a *Acceptor) evictExcess() bool {
+	for {
+		c, isExceeded := a.descriptors.takeExcess()
+		if c == nil {
+			return !isExceeded
+		}
+		a.evictConnection(c)
+	}
+}
+
+// evictConnection closes a connection that has left the descriptor table.
+func (a *Acceptor) evictConnection(c *Connection) {
+	a.metrics.evictions.WithLabelValues(classNames[c.descriptor.class]).Inc()
+	close(c.evicted)
+	c.Close()
+}
+
+func (a *Acceptor) runMonitors(ctx context.Context) {
+	limitTicks, currencyTicks := time.Tick(limitCheckInterval), time.Tick(currencyCheckInterval)
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-limitTicks:
+			a.descriptors.setLimit(a.config.GetDescriptorLimit())
+			a.evictExcess()
+		case <-currencyTicks:
+			a.currency.update()
+		}
+	}
+}
+
+// IsCurrent reports whether the replica takes switches that have a stream.
+func (a *Acceptor) IsCurrent() bool { return a.currency.update() == nil }
+
+// scheduleRetry returns when a refused switch should dial this replica again. The more are refused, the longer each waits.
+func (a *Acceptor) scheduleRetry() time.Duration {
+	a.retryMutex.Lock()
+	defer a.retryMutex.Unlock()
+	now := time.Now()
+	delay := max(a.lastRetryTime.Sub(now)+retrySpacing, minRetryDelay)
+	if delay > protocol.MaxRetryDelay {
+		return protocol.MaxRetryDelay - rand.N(protocol.MaxRetryDelay/4)
+	}
+	a.lastRetryTime = now.Add(delay)
+	return delay
+}

@@ -1,0 +1,247 @@
+package acceptor
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"norvale.example/fabric/internal/platform/tcp"
+	"norvale.example/fabric/internal/wire/framing"
+	"norvale.example/fabric/internal/wire/protocol"
+)
+
+const (
+	// maxQueueDelay is how long a handshake waits for a processor. The switch then tries another replica.
+	maxQueueDelay = 3 * time.Second
+	// A queued switch gets a status after firstStatusDelay and then every protocol.QueueStatusInterval, so that it dials no other replica.
+	firstStatusDelay = 100 * time.Millisecond
+	// A deferred request is judged again after firstReviewDelay, and then after twice the previous delay.
+	firstReviewDelay = 500 * time.Millisecond
+	// minStalenessGain is by how much a replica that lags must be ahead of a switch's own replica to take that switch.
+	// On links whose round trip exceeds maxCurrentStaleness, no replica is ever current.
+	minStalenessGain = 5 * time.Second
+)
+
+// The reasons of refusals.
+const (
+	reasonOverloaded  = "overloaded"
+	reasonDescriptors = "descriptors"
+	reasonStandby     = "standby_budget"
+	reasonNotCurrent  = "not_current"
+)
+
+var errAbandoned = errors.New("the switch has closed the connection")
+
+// A Connection is the socket of one switch. Only the goroutine that serves it may call the methods that this type adds to tcp.Conn.
+type Connection struct {
+	tcp.Conn
+	Permit Permit
+
+	acceptor   *Acceptor
+	descriptor descriptor
+	evicted    chan struct{} // Closed when the acceptor closes the socket.
+}
+
+// GetSourceIP returns the address of the switch's end.
+func (c *Connection) GetSourceIP() netip.Addr {
+	return c.RemoteAddr().(*net.TCPAddr).AddrPort().Addr().Unmap()
+}
+
+// AcceptTLS admits the connection and completes the server's handshake over transport, which wraps c and whose Write must not block.
+func (c *Connection) AcceptTLS(ctx context.Context, transport net.Conn) (*tls.Conn, error) {
+	handshake := &handshakeConnection{Conn: transport, connection: c, ctx: ctx}
+	server := tls.Server(handshake, c.acceptor.config.TLS)
+	err := server.Handshake()
+	handshake.isComputing = false
+	c.Permit.Release()
+	if err == nil {
+		c.acceptor.metrics.handshakes.Inc()
+	}
+	return server, err
+}
+
+// BecomeStandby follows a Standby message. It fails if the budget of descriptors has no room for a standby.
+func (c *Connection) BecomeStandby() error { return c.setClass(classStandby) }
+
+// BecomeStream follows a Hello. It fails if the budget of descriptors has no room for a stream.
+func (c *Connection) BecomeStream() error { return c.setClass(classStream) }
+
+func (c *Connection) setClass(target class) error {
+	hasRoom, evicted := c.acceptor.descriptors.setClass(c, target)
+	if evicted != nil {
+		c.acceptor.evictConnection(evicted)
+	}
+	switch {
+	case hasRoom:
+		return nil
+	case target == classDeferred:
+		return c.acceptor.newRefusal(reasonNotCurrent)
+	case target == classStandby:
+		return c.acceptor.newRefusal(reasonStandby)
+	default:
+		return c.acceptor.newRefusal(reasonDescriptors)
+	}
+}
+
+type refusalError struct{ reason string }
+
+func (e refusalError) Error() string { return fmt.Sprintf("connection refused: reason=%s", e.reason) }
+
+func (a *Acceptor) newRefusal(reason string) error {
+	a.metrics.refusals.WithLabelValues(reason).Inc()
+	return refusalError{reason}
+}
+
+// isAbandoned reports whether the switch has closed its end, for example because another replica has answered first.
+func (c *Connection) isAbandoned() bool {
+	info, err := c.GetInfo()
+	return err != nil || info.State != unix.BPF_TCP_ESTABLISHED
+}
+
+// reviewRequest delivers the commit proof of request. Unless the switch is better off with this replica than with its own, it
+// returns a channel that is closed once it would be.
+func (c *Connection) reviewRequest(request *protocol.AdmissionRequest) (current <-chan struct{}) {
+	replica := c.acceptor.config.Replica
+	if isHandled := replica.ObserveCommitProof(request.CommitProof); !isHandled || !request.HasStream || request.IsStandby {
+		return nil
+	}
+	if current = c.acceptor.currency.update(); current == nil || replica.HasAnswerWithoutQuorum(request, c.GetSourceIP()) {
+		return nil
+	}
+	return current
+}
+
+// WaitUntilPreferable returns nil once this replica would serve the sender of request better than that switch's own replica.
+// It calls beginWait before it waits.
+func (c *Connection) WaitUntilPreferable(ctx context.Context, request *protocol.AdmissionRequest, beginWait func() error) error {
+	current := c.reviewRequest(request)
+	if current == nil || c.acceptor.config.Replica.GetStaleness()+minStalenessGain < request.GetStaleness() {
+		return nil
+	}
+	if err := beginWait(); err != nil {
+		return err
+	}
+	for delay := firstReviewDelay; current != nil; delay = min(2*delay, protocol.DeferralTimeout) {
+		select {
+		case <-current:
+		case <-time.After(delay): // The replica may have been loading its state.
+		case <-c.evicted:
+			return errEvicted
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+		if c.isAbandoned() {
+			return errAbandoned
+		}
+		current = c.reviewRequest(request)
+	}
+	return nil
+}
+
+// A handshakeConnection holds the permit from the admission and from the end of each later Read to the start of the next, so a
+// slow or silent client holds none.
+type handshakeConnection struct {
+	net.Conn
+	connection *Connection
+	ctx        context.Context
+	// isComputing is set from the admission to the end of the handshake.
+	isComputing bool
+	// request is nil if the switch has sent none. Such a switch cannot read a status.
+	request *protocol.AdmissionRequest
+}
+
+func (h *handshakeConnection) Read(buffer []byte) (int, error) {
+	if !h.isComputing {
+		return h.Conn.Read(buffer)
+	}
+	h.connection.Permit.Release()
+	count, err := h.Conn.Read(buffer)
+	if err == nil {
+		err = h.connection.Permit.Acquire(h.ctx, PriorityStarted)
+	}
+	return count, err
+}
+
+// admit follows the ClientHello, which has the given ALPN protocols. It returns nil once the handshake may compute.
+func (h *handshakeConnection) admit(protocols []string) error {
+	h.request = protocol.FindAdmissionRequest(protocols)
+	err := h.waitForTurn()
+	if err == nil && h.connection.isAbandoned() {
+		err = errAbandoned
+	}
+	if refusal, isRefused := errors.AsType[refusalError](err); isRefused {
+		delay := h.connection.acceptor.scheduleRetry()
+		h.sendStatus(&protocol.AdmissionStatus{Refusal: refusal.reason, RetryMilliseconds: uint32(delay.Milliseconds())})
+	}
+	h.isComputing = err == nil
+	return err
+}
+
+func (h *handshakeConnection) waitForTurn() error {
+	c, target := h.connection, classHandshake
+	if h.request != nil {
+		if err := c.WaitUntilPreferable(h.ctx, h.request, h.beginDeferral); err != nil {
+			return err
+		}
+	}
+	if h.request.GetIsStandby() {
+		target = classStandby
+	}
+	if err := c.setClass(target); err != nil || c.Permit.tryAcquire() {
+		return err
+	}
+	return h.waitForPermit()
+}
+
+func (h *handshakeConnection) beginDeferral() error {
+	if err := h.connection.setClass(classDeferred); err != nil {
+		return err
+	}
+	certificate, err := h.connection.acceptor.config.TLS.GetCertificate(nil)
+	if err == nil {
+		h.sendStatus(&protocol.AdmissionStatus{IsDeferred: true, ReplicaId: []byte(protocol.GetReplicaID(certificate.Leaf))})
+	}
+	return err
+}
+
+func (h *handshakeConnection) waitForPermit() error {
+	c, priority := h.connection, PriorityEmpty
+	if h.request.GetIsStandby() {
+		priority = PriorityStandby
+	} else if h.request != nil {
+		priority = c.acceptor.config.Replica.GetPriority(h.request, c.GetSourceIP())
+	}
+	granted, deadline := c.Permit.request(priority), time.Now().Add(maxQueueDelay)
+	for delay := firstStatusDelay; granted != nil; delay = min(protocol.QueueStatusInterval, time.Until(deadline)) {
+		select {
+		case <-granted:
+			return nil
+		case <-c.evicted:
+			return errEvicted
+		case <-h.ctx.Done():
+			return context.Cause(h.ctx)
+		case <-time.After(delay):
+		}
+		if c.isAbandoned() {
+			return errAbandoned
+		}
+		if !time.Now().Before(deadline) {
+			return c.acceptor.newRefusal(reasonOverloaded)
+		}
+		h.sendStatus(new(protocol.AdmissionStatus))
+	}
+	return nil
+}
+
+func (h *handshakeConnection) sendStatus(status *protocol.AdmissionStatus) {
+	if h.request != nil {
+		status.StalenessMilliseconds = uint32(h.connection.acceptor.config.Replica.GetStaleness().Milliseconds())
+		_ = framing.WriteMessage(h.Conn, status) // The next check of the socket or the handshake reports the error.
+	}
+}

@@ -1,0 +1,123 @@
+package acceptor
+
+import (
+	"container/list"
+	"context"
+	"sync"
+)
+
+// A Priority orders the waiters for a processor. A lower value goes first.
+type Priority int
+
+const (
+	// PriorityStarted is for the remaining steps of a handshake, and for the resync of a switch that has a table.
+	PriorityStarted Priority = iota
+	// PriorityOutdated is for a switch that forwards by a table that lacks a change.
+	PriorityOutdated
+	// PriorityEmpty is for a switch that has no table, or does not describe it.
+	PriorityEmpty
+	// PriorityCurrent is for a switch whose table equals its target.
+	PriorityCurrent
+	// PriorityStandby is for a connection that no switch needs yet.
+	PriorityStandby
+	priorityCount
+)
+
+// A scheduler is a semaphore with priorities for the computation of handshakes and resyncs. Without it, a reconnect storm puts
+// thousands of goroutines ahead of Raft's in the run queue. The replica then loses its quorum, and more switches reconnect.
+type scheduler struct {
+	mutex     sync.Mutex
+	freeCount int // It is 0 while any queue has an element.
+	queues    [priorityCount]list.List
+}
+
+// A Permit is one goroutine's right to compute. Its holder must release it before it waits for the network or a quorum.
+// It is not safe for concurrent use.
+type Permit struct {
+	scheduler *scheduler
+	isHeld    bool
+	// element is in queue, and granted is open, until the scheduler grants the permit. They are nil unless a request is pending.
+	element *list.Element
+	queue   *list.List
+	granted chan struct{}
+}
+
+// tryAcquire reports whether the permit is held.
+func (p *Permit) tryAcquire() bool {
+	p.scheduler.mutex.Lock()
+	defer p.scheduler.mutex.Unlock()
+	return p.takeFree()
+}
+
+func (p *Permit) takeFree() bool {
+	if !p.isHeld && p.scheduler.freeCount > 0 {
+		p.scheduler.freeCount--
+		p.isHeld = true
+	}
+	return p.isHeld
+}
+
+// request returns a channel that is closed once the permit is granted, or nil if it is held. Release ends the request.
+func (p *Permit) request(priority Priority) <-chan struct{} {
+	p.scheduler.mutex.Lock()
+	defer p.scheduler.mutex.Unlock()
+	if p.takeFree() {
+		return nil
+	}
+	p.queue, p.granted = &p.scheduler.queues[priority], make(chan struct{})
+	p.element = p.queue.PushBack(p)
+	return p.granted
+}
+
+// Acquire waits for the permit, unless it is held.
+func (p *Permit) Acquire(ctx context.Context, priority Priority) error {
+	granted := p.request(priority)
+	if granted == nil {
+		return nil
+	}
+	select {
+	case <-granted:
+		return nil
+	case <-ctx.Done():
+		p.Release()
+		return context.Cause(ctx)
+	}
+}
+
+// Release passes a held permit to the first waiter of the highest priority. Otherwise it only ends a pending request.
+func (p *Permit) Release() {
+	s := p.scheduler
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	p.leaveQueue()
+	if !p.isHeld {
+		return
+	}
+	p.isHeld = false
+	for priority := range s.queues {
+		if first := s.queues[priority].Front(); first != nil {
+			next := first.Value.(*Permit)
+			close(next.granted)
+			next.leaveQueue()
+			next.isHeld = true
+			return
+		}
+	}
+	s.freeCount++
+}
+
+func (p *Permit) leaveQueue() {
+	if p.element != nil {
+		p.queue.Remove(p.element)
+		p.element, p.queue, p.granted = nil, nil, nil
+	}
+}
+
+func (s *scheduler) countWaiters() (count int) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for priority := range s.queues {
+		count += s.queues[priority].Len()
+	}
+	return count
+}
