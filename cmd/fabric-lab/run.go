@@ -56,6 +56,7 @@ func newRunCommand() *cobra.Command {
 	// It exercises POST /v1/transactions, but limits a tenant to one change per round trip; see journal/lab-queues.md.
 	flags.BoolVar(&config.SendsOneAtATime, "one-at-a-time", false,
 		"send each change in its own request after its tenant's previous result, instead of through the client's queue")
+	flags.BoolVar(&config.UsesTenantTokens, "tenant-tokens", false, "send each change with its tenant's token, where the operation permits that")
 	// It saves most of a large run's fixed time, and is off because it checks less; see journal/lab-cost.md.
 	flags.IntVar(&config.FinalTableCount, "final-tables", 0,
 		"if positive, compare only about this many final tables, and those of all hosts with a fault")

@@ -32,8 +32,8 @@ type Config struct {
 	TimeBoundFactor float64
 	// BurstInterval is that of traffic.Config.
 	BurstInterval time.Duration
-	// SendsOneAtATime is that of changes.Config. Feature level 1 implies it.
-	SendsOneAtATime bool
+	// These fields are those of changes.Config.
+	SendsOneAtATime, UsesTenantTokens bool
 	// FinalTableCount, if positive, limits the final comparison to the tables of about that many hosts, and of those with a fault.
 	FinalTableCount int
 	// Impairment applies to all connections of the replicas during the replay.

@@ -6,11 +6,17 @@ import (
 
 	"norvale.example/fabric/internal/lab/check/history"
 	"norvale.example/fabric/internal/lab/cluster"
+	"norvale.example/fabric/internal/lab/cluster/clock"
 	"norvale.example/fabric/internal/lab/workload/parallel"
 )
 
-// emulatorDrainInterval bounds the records that an emulator buffers. Each has its own time.
-const emulatorDrainInterval = 250 * time.Millisecond
+const (
+	// emulatorDrainInterval bounds the records that an emulator buffers. Each has its own time.
+	emulatorDrainInterval = 250 * time.Millisecond
+	// standbyQuietPeriod exceeds the delay between a switch's resync and its standby connection.
+	standbyQuietPeriod = 2500 * time.Millisecond
+	standbyTimeout     = 15 * time.Second
+)
 
 // recordEmulators records which of this shard's hosts are emulated, and what they observe.
 func (r *run) recordEmulators(ctx context.Context) error {
@@ -35,6 +41,7 @@ func (r *run) drainEmulator(emulator *cluster.Emulator) error {
 	}
 	r.writer.AddApplied(records.Applied...)
 	for index := range records.Handshakes {
+		r.lastHandshakeTime.Store(int64(clock.Now()))
 		r.writer.AddRecord(history.Record{Handshake: &records.Handshakes[index]})
 	}
 	return nil
@@ -46,4 +53,20 @@ func (r *run) recordResyncs(emulator *cluster.Emulator) error {
 		r.writer.AddRecord(history.Record{Resync: &resyncs[index]})
 	}
 	return err
+}
+
+// waitForStandbys keeps the handshakes of the start-up out of the measured period. It returns once this shard's emulated hosts
+// have completed none for standbyQuietPeriod, or after standbyTimeout.
+func (r *run) waitForStandbys(ctx context.Context) error {
+	startTime := clock.Now()
+	for len(r.cluster.Emulators) > 0 && clock.Now()-startTime < standbyTimeout {
+		quietTime := max(startTime, time.Duration(r.lastHandshakeTime.Load())) + standbyQuietPeriod
+		if clock.Now() >= quietTime {
+			break
+		}
+		if err := clock.SleepUntil(ctx, quietTime); err != nil {
+			return err
+		}
+	}
+	return nil
 }

@@ -204,8 +204,8 @@ func (r *run) newTableFilter(switchCount int) func(*cluster.Switch) bool {
 }
 
 func (r *run) commitHostOperation(ctx context.Context, eventIndex int, operation client.Operation) error {
-	// The injector has killed a switch that gets a new address. Feature level 1 does not take this declaration.
-	operation.FormerMachineStopped = operation.TunnelAddress != "" && r.featureLevel > 1
+	// The injector has killed a switch that gets a new address.
+	operation.FormerMachineStopped = operation.TunnelAddress != ""
 	_, err := topiclog.Share(ctx, r.shard.topicLog, fmt.Sprintf("commit of event %d", eventIndex), func() (bool, error) {
 		return true, r.changes.CommitHostOperation(ctx, eventIndex, operation)
 	})

@@ -46,7 +46,7 @@ type run struct {
 	isEmulated        []bool // By host index.
 	writer            *history.Writer
 	manifest          history.Manifest
-	featureLevel      int // Known on shard 0.
+	lastHandshakeTime atomic.Int64 // Of an emulated host, as a time.Duration.
 	hasStarted        atomic.Bool
 	initialCPUTimes   cpuTimes
 
@@ -75,6 +75,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	r := &run{config: config, start: clock.Now()}
 	ctx, r.abort = context.WithCancelCause(ctx)
 	defer r.abort(nil)
+	r.printProgress("reading the workload")
 	if err := r.loadWorkload(); err != nil {
 		return err
 	}
@@ -142,7 +143,7 @@ func (r *run) prepareReplay(ctx context.Context) (err error) {
 	r.addCleanup(r.traffic.Close)
 	var flows errgroup.Group
 	flows.Go(r.traffic.PrepareFlows)
-	return errors.Join(runStages(ctx, r.startCluster, r.recordReports, r.recordEmulators, r.loadTopology, r.startSwitches), flows.Wait())
+	return errors.Join(runStages(ctx, r.startCluster, r.recordReports, r.recordEmulators, r.loadTopology, r.startSwitches, r.waitForStandbys), flows.Wait())
 }
 
 // startCluster starts the replicas and enrolls the hosts.
@@ -189,17 +190,9 @@ func (r *run) loadTopology(ctx context.Context) (err error) {
 	if r.config.ShardIndex != 0 {
 		return r.followIdentities(ctx)
 	}
-	status, err := r.cluster.Client.GetStatus(ctx)
-	if err != nil {
-		return err
-	}
-	r.featureLevel = status.FeatureLevel
-	if r.featureLevel <= 1 { // It has no sessions.
-		r.config.SendsOneAtATime = true
-	}
 	config := changes.Config{
 		Plan: r.plan, Cluster: r.cluster, Writer: r.writer, TimeBoundFactor: r.config.TimeBoundFactor,
-		SendsOneAtATime: r.config.SendsOneAtATime,
+		SendsOneAtATime: r.config.SendsOneAtATime, UsesTenantTokens: r.config.UsesTenantTokens,
 	}
 	if len(r.shard.machines) > 0 {
 		config.TopicLog = r.shard.topicLog

@@ -30,6 +30,7 @@ func (r *run) listSettings() map[string]string {
 	for name, value := range map[string]any{
 		"dedicated_machines": config.HasDedicatedMachines, "final_table_count": config.FinalTableCount, "real_host_count": config.RealHostCount,
 		"jitter": config.Impairment.Jitter, "loss_percent": config.Impairment.LossPercent, "switch_cpu_count": config.SwitchCPUCount,
+		"tenant_tokens": config.UsesTenantTokens,
 	} {
 		if !reflect.ValueOf(value).IsZero() {
 			settings[name] = fmt.Sprint(value)
