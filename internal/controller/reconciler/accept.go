@@ -30,7 +30,7 @@ func (r *Reconciler) acceptConnections(ctx context.Context, listener net.Listene
 		case err == nil && r.isStopping.Load():
 			connection.Close()
 		case err == nil:
-			group.Go(func() { r.serveConnection(ctx, connection.(*net.TCPConn)) })
+			group.Go(func() { r.serveConnection(ctx, connection) })
 		case ctx.Err() == nil:
 			r.config.Logger.Warn("accept switch connection", "error", err)
 			time.Sleep(acceptRetryDelay)
@@ -38,7 +38,7 @@ func (r *Reconciler) acceptConnections(ctx context.Context, listener net.Listene
 	}
 }
 
-func (r *Reconciler) serveConnection(ctx context.Context, tcp *net.TCPConn) {
+func (r *Reconciler) serveConnection(ctx context.Context, tcp net.Conn) {
 	defer tcp.Close()
 	s := &session{reconciler: r, timerJitter: rand.N(emptyDeltaJitter), acceptTime: time.Now()}
 	s.ctx, s.cancel = context.WithCancelCause(ctx)
@@ -65,7 +65,7 @@ func (r *Reconciler) serveConnection(ctx context.Context, tcp *net.TCPConn) {
 	}
 }
 
-func (s *session) receiveHello(tcp *net.TCPConn) (*protocol.Hello, error) {
+func (s *session) receiveHello(tcp net.Conn) (*protocol.Hello, error) {
 	timeout := time.AfterFunc(responseTimeout, func() { s.cancel(context.DeadlineExceeded) })
 	defer timeout.Stop()
 	connection, err := newQueuedConnection(tcp)

@@ -36,6 +36,7 @@ func (s *session) synchronize(hello *protocol.Hello) error {
 	r, d, source := s.reconciler, s.shard, s.reconciler.config.Source
 	d.mutex.Lock()
 	d.sessions[s], s.isUnverified = struct{}{}, s.installationID != 0 && !r.hasCompleteReports.Load()
+	d.scheduleCheck(s, 0)
 	d.mutex.Unlock()
 	if err := source.CheckSupersession(); err != nil {
 		return err

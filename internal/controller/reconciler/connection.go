@@ -11,37 +11,36 @@ import (
 	"syscall"
 	"time"
 
-	"norvale.example/fabric/internal/platform/linux"
+	"norvale.example/fabric/internal/platform/tcp"
 )
 
 // A queuedConnection is a TCP connection whose Write never blocks. What the socket does not take
 // at once is queued, and a goroutine that exists only for that time writes it.
 type queuedConnection struct {
-	net.Conn
-	tcp *net.TCPConn
-	raw syscall.RawConn
+	tcp.Conn
 	transferProgress
 
-	mutex   sync.Mutex
-	queued  []byte
-	drained chan struct{} // Nil unless the goroutine runs, which closes it.
-	isReset atomic.Bool   // A write has failed with ECONNRESET.
+	mutex    sync.Mutex
+	queued   []byte
+	drained  chan struct{} // Nil unless the goroutine runs, which closes it.
+	isPolled bool          // A call of pollProgress is scheduled or running.
+	isReset  atomic.Bool   // A write has failed with ECONNRESET.
 }
 
-func newQueuedConnection(tcp *net.TCPConn) (*queuedConnection, error) {
-	wrapped, err := linux.WrapSocket(tcp)
+// newQueuedConnection takes the argument of tcp.Wrap.
+func newQueuedConnection(connection net.Conn) (*queuedConnection, error) {
+	wrapped, err := tcp.Wrap(connection)
 	if err != nil {
 		return nil, err
 	}
-	raw, err := tcp.SyscallConn()
-	return &queuedConnection{Conn: wrapped, tcp: tcp, raw: raw}, err
+	return &queuedConnection{Conn: wrapped, transferProgress: transferProgress{startTime: time.Now()}}, nil
 }
 
 // Read returns io.EOF only if the peer has closed the connection. Linux reports a reset to one system call, so after a
 // write has received it, the socket's reads return 0.
 func (c *queuedConnection) Read(buffer []byte) (int, error) {
 	count, err := c.Conn.Read(buffer)
-	c.readOffset.Store(int64(time.Since(processStart)))
+	c.readOffset.Store(int64(time.Since(c.startTime)))
 	if !errors.Is(err, io.EOF) {
 		return count, err
 	}
@@ -64,8 +63,7 @@ func (r *Reconciler) ResetConnections() {
 
 // resetSocket is Close, but the kernel retransmits nothing afterwards.
 func (c *queuedConnection) resetSocket() {
-	_ = c.tcp.SetLinger(0) // This fails only on a closed connection.
-	c.tcp.Close()
+	_ = c.Reset() // This fails only on a closed connection.
 }
 
 func (c *queuedConnection) recordWriteError(err error) {
@@ -78,15 +76,19 @@ func (c *queuedConnection) Write(data []byte) (int, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.writtenCount.Add(uint64(len(data)))
+	if len(data) > maxUnpolledSize {
+		c.startPolling()
+	}
 	writtenCount := 0
 	if c.drained == nil {
 		var err error
-		writtenCount, err = linux.TryWrite(c.raw, data)
+		writtenCount, err = c.TryWrite(data)
 		c.recordWriteError(err)
 		if err != nil || writtenCount == len(data) {
 			return writtenCount, err
 		}
 		c.drained = make(chan struct{})
+		c.startPolling()
 		go c.drainQueue()
 	}
 	c.queued = append(c.queued, data[writtenCount:]...)

@@ -124,6 +124,9 @@ func (d *shard) recordAcknowledgment(s *session, acknowledgment *protocol.Acknow
 			d.reconciler.config.Tracker.RecordAcknowledgment(s.host.ID, s.acknowledgedVersion)
 		}
 	}
+	if !s.isSynchronized || s.tunnelMTU != acknowledgment.TunnelMtu {
+		d.changedSwitches[s] = struct{}{}
+	}
 	s.tunnelMTU, s.replyTime = acknowledgment.TunnelMtu, now
 	s.isAwaitingAcknowledgment, s.isSynchronized = false, true
 	d.scheduler.completeDelta(s, now)

@@ -17,15 +17,12 @@ const (
 	maxReportedStaleness = time.Hour
 )
 
-// updateIsolation reports whether the replica has just become isolated.
-func (r *Reconciler) updateIsolation() bool {
+func (r *Reconciler) updateIsolation() {
 	source := r.config.Source
-	isIsolated := time.Since(source.GetConfirmedTime()) > isolationTimeout && time.Since(source.GetQuorumContactTime()) > isolationTimeout
-	wasIsolated := r.isIsolated.Swap(isIsolated)
-	return isIsolated && !wasIsolated
+	r.isIsolated.Store(time.Since(source.GetConfirmedTime()) > isolationTimeout && time.Since(source.GetQuorumContactTime()) > isolationTimeout)
 }
 
-// getStaleness returns the current time since processStart, and the age of the last confirmation to report.
+// getStaleness returns the current time since r.startTime, and the age of the last confirmation to report.
 func (r *Reconciler) getStaleness() (offset, staleness time.Duration) {
 	confirmedTime := r.config.Source.GetConfirmedTime()
 	now := time.Now()
@@ -33,7 +30,7 @@ func (r *Reconciler) getStaleness() (offset, staleness time.Duration) {
 	if r.isIsolated.Load() && staleness > isolationTimeout {
 		staleness = max(staleness, protocol.StalenessLimit)
 	}
-	return now.Sub(processStart), staleness
+	return now.Sub(r.startTime), staleness
 }
 
 // stampLiveness sets the fields that every message has, and schedules the next heartbeat.
@@ -44,15 +41,35 @@ func (s *session) stampLiveness(message *protocol.ReplicaMessage) {
 	}
 	message.StalenessMilliseconds = uint32(staleness.Milliseconds())
 	message.FeatureLevel = protocol.FeatureLevel
-	s.heartbeatOffset.Store(int64(offset + heartbeatInterval - scanInterval/2))
+	s.recordHeartbeat(offset, staleness)
+}
+
+// recordHeartbeat takes the results of getStaleness for any message, so a busy stream gets no heartbeat.
+func (s *session) recordHeartbeat(offset, staleness time.Duration) {
+	s.heartbeatOffset.Store(int64(offset + heartbeatInterval - tickInterval))
 	s.lastConfirmedOffset.Store(int64(offset - staleness))
 }
 
-// requestHeartbeat makes the next scan send one, so the scans bound the rate of the answers to a switch's requests.
-func (s *session) requestHeartbeat() { s.heartbeatOffset.Store(0) }
+// requestHeartbeat makes the next tick send one, so the ticks bound the rate of the answers to a switch's requests.
+func (s *session) requestHeartbeat() {
+	d := s.shard
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	s.heartbeatOffset.Store(0)
+	d.scheduleCheck(s, 0)
+}
 
 // needsHeartbeat takes the results of getStaleness. It is true for a session that has been sent nothing.
 func (s *session) needsHeartbeat(offset, staleness time.Duration) bool {
 	knownStaleness := offset - time.Duration(s.lastConfirmedOffset.Load())
 	return offset >= time.Duration(s.heartbeatOffset.Load()) || knownStaleness > refreshAge && staleness < heartbeatInterval
+}
+
+// getHeartbeatOffset returns when needsHeartbeat can next be true, unless the replica becomes current again first.
+func (s *session) getHeartbeatOffset(offset time.Duration) time.Duration {
+	heartbeatOffset, refreshOffset := time.Duration(s.heartbeatOffset.Load()), time.Duration(s.lastConfirmedOffset.Load())+refreshAge
+	if refreshOffset >= offset {
+		return min(heartbeatOffset, refreshOffset)
+	}
+	return heartbeatOffset
 }

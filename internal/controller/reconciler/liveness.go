@@ -3,6 +3,8 @@ package reconciler
 import (
 	"context"
 	"fmt"
+	"maps"
+	"slices"
 	"time"
 
 	"norvale.example/fabric/internal/controller/enforcement"
@@ -11,28 +13,25 @@ import (
 )
 
 const (
-	// One scan serves all sessions, so a delta resets no timer.
-	scanInterval = 20 * time.Millisecond
 	// A session that was sent no delta for emptyDeltaInterval gets an empty one, which advances
 	// its version and shows that the switch still answers. A held session gets a probe instead.
 	emptyDeltaInterval = 2500 * time.Millisecond
 	emptyDeltaJitter   = 500 * time.Millisecond
 	// unresponsiveAge is the time without progress of a delta after which a switch counts as not connected.
 	unresponsiveAge = 2 * time.Second
+	// deltaCheckInterval is the period at which the age of a delta in flight is checked.
+	deltaCheckInterval = 250 * time.Millisecond
 )
 
-// processStart is the origin of the times that are kept in atomic integers.
-var processStart = time.Now()
-
 func (r *Reconciler) runMaintenance(ctx context.Context) {
-	scanTicks, balanceTicks, decayTicks := time.Tick(scanInterval), time.Tick(balanceInterval), time.Tick(loadTimeConstant)
+	ticks, balanceTicks, decayTicks := time.Tick(tickInterval), time.Tick(balanceInterval), time.Tick(loadTimeConstant)
 	stallTicks := time.Tick(stallCheckInterval)
 	var announced *protocol.ReplicaList
 	for {
 		select {
 		case <-ctx.Done():
 			return
-		case <-scanTicks:
+		case <-ticks:
 			r.updateIsolation()
 			if !r.hasCompleteReports.Load() {
 				r.hasCompleteReports.Store(r.config.Source.HasCompleteReports())
@@ -43,26 +42,13 @@ func (r *Reconciler) runMaintenance(ctx context.Context) {
 			r.store.mutex.Lock()
 			r.store.loads.deleteDecayed(now)
 			r.store.mutex.Unlock()
+			for d := range r.lockEachShard() {
+				d.expireRejections(now)
+			}
 		case <-balanceTicks:
 			announced = r.announceReplicas(announced)
 			r.rebalance()
 		}
-	}
-}
-
-func (d *shard) runTimers(ctx context.Context) {
-	wasIsolated := false
-	for ticks := time.Tick(scanInterval); ; {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticks:
-		}
-		isIsolated := d.reconciler.isIsolated.Load()
-		heartbeatSessions, probeSessions := d.scanSessions(isIsolated && !wasIsolated)
-		wasIsolated = isIsolated
-		broadcastMessage(heartbeatSessions, new(protocol.ReplicaMessage))
-		broadcastMessage(probeSessions, newProbe())
 	}
 }
 
@@ -71,39 +57,94 @@ func newProbe() *protocol.ReplicaMessage {
 	return &protocol.ReplicaMessage{DiagnosticRequest: &protocol.DiagnosticRequest{Kind: protocol.DiagnosticKind_DIAGNOSTIC_KIND_PROCESS}}
 }
 
-// scanSessions applies the timeouts of all sessions, and returns those that need a heartbeat or a probe.
-func (d *shard) scanSessions(isNewlyIsolated bool) (heartbeatSessions, probeSessions []*session) {
-	r := d.reconciler
-	supersessionErr, hasCompleteReports := r.config.Source.CheckSupersession(), r.hasCompleteReports.Load()
-	offset, staleness := r.getStaleness()
-	now, wallTime := processStart.Add(offset), wallclock.Now()
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	d.expireRejections(now)
-	for s := range d.sessions {
-		if isNewlyIsolated || s.needsHeartbeat(offset, staleness) {
-			heartbeatSessions = append(heartbeatSessions, s)
+// A replicaCondition is what all sessions depend on. When it changes, each of them is checked at once.
+type replicaCondition struct{ isIsolated, isCurrent, isSuperseded, hasCompleteReports bool }
+
+// A sessionCheck holds the input and the result of one tick of a shard.
+type sessionCheck struct {
+	replicaCondition
+	isNewlyIsolated   bool
+	supersessionErr   error
+	now, wallTime     time.Time
+	offset, staleness time.Duration // The results of getStaleness.
+
+	dueSessions, heartbeatSessions, probeSessions []*session
+}
+
+func (d *shard) runTimers(ctx context.Context) {
+	var check sessionCheck
+	for ticks := time.Tick(tickInterval); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticks:
 		}
-		switch isAdmitted := !s.sentTime.IsZero(); {
-		case supersessionErr != nil:
-			d.closeSession(s, supersessionErr)
-		case !isAdmitted:
-		case wallTime.After(*s.expiryTime.Load()) && (s.isHeld || d.attached[s.host.ID] == s):
-			d.closeSession(s, errStreamExpired)
-		case s.isUnverified && hasCompleteReports && d.attached[s.host.ID] == s:
-			d.verifyInstallation(s)
-		case s.isInFlight:
-			d.checkDeltaAge(s, now)
-		case now.Sub(s.sentTime) <= emptyDeltaInterval+s.timerJitter:
-		case s.isHeld:
-			s.sentTime, s.isInFlight = now, true
-			probeSessions = append(probeSessions, s)
-		default:
-			d.scheduler.requestDelta(s, classWide, now)
+		d.checkSessions(&check)
+		broadcastMessage(check.heartbeatSessions, new(protocol.ReplicaMessage))
+		broadcastMessage(check.probeSessions, newProbe())
+		for _, sessions := range []*[]*session{&check.dueSessions, &check.heartbeatSessions, &check.probeSessions} {
+			clear(*sessions)
+			*sessions = (*sessions)[:0]
 		}
 	}
-	d.scheduler.wakeSender(now)
-	return heartbeatSessions, probeSessions
+}
+
+// checkSessions applies the timeouts of the sessions that are due. check has the condition of the previous tick.
+func (d *shard) checkSessions(check *sessionCheck) {
+	r, previous := d.reconciler, check.replicaCondition
+	check.isIsolated, check.hasCompleteReports = r.isIsolated.Load(), r.hasCompleteReports.Load()
+	check.offset, check.staleness = r.getStaleness()
+	check.supersessionErr, check.now, check.wallTime = r.config.Source.CheckSupersession(), r.startTime.Add(check.offset), wallclock.Now()
+	check.isCurrent, check.isSuperseded = check.staleness < heartbeatInterval, check.supersessionErr != nil
+	check.isNewlyIsolated = check.isIsolated && !previous.isIsolated
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	check.dueSessions = d.timers.takeDueSessions(check.dueSessions, check.offset)
+	if check.replicaCondition != previous {
+		check.dueSessions = slices.AppendSeq(check.dueSessions[:0], maps.Keys(d.sessions))
+	}
+	for _, s := range check.dueSessions {
+		d.checkSession(s, check)
+	}
+	d.scheduler.wakeSender(check.now)
+}
+
+// scheduleCheck ignores a session that has not sent its Hello, or is closed.
+func (d *shard) scheduleCheck(s *session, offset time.Duration) {
+	if _, isOpen := d.sessions[s]; isOpen {
+		d.timers.addSession(s, offset)
+	}
+}
+
+// checkSession also schedules the next check, unless it closes s.
+func (d *shard) checkSession(s *session, check *sessionCheck) {
+	offset, nextOffset := check.offset, s.getHeartbeatOffset(check.offset)
+	if check.isNewlyIsolated || s.needsHeartbeat(offset, check.staleness) {
+		check.heartbeatSessions = append(check.heartbeatSessions, s)
+		s.recordHeartbeat(offset, check.staleness)
+		nextOffset = s.getHeartbeatOffset(offset)
+	}
+	age, emptyDeltaAge := check.now.Sub(s.sentTime), emptyDeltaInterval+s.timerJitter
+	switch isAdmitted := !s.sentTime.IsZero(); {
+	case check.isSuperseded:
+		d.closeSession(s, check.supersessionErr)
+	case !isAdmitted:
+	case check.wallTime.After(*s.expiryTime.Load()) && (s.isHeld || d.attached[s.host.ID] == s):
+		d.closeSession(s, errStreamExpired)
+	case s.isUnverified && check.hasCompleteReports && d.attached[s.host.ID] == s:
+		d.verifyInstallation(s)
+	case s.isInFlight:
+		d.checkDeltaAge(s, check.now)
+		nextOffset = min(nextOffset, offset+deltaCheckInterval-age%deltaCheckInterval)
+	case age < emptyDeltaAge:
+		nextOffset = min(nextOffset, offset+emptyDeltaAge-age)
+	case s.isHeld:
+		s.sentTime, s.isInFlight = check.now, true
+		check.probeSessions = append(check.probeSessions, s)
+	default:
+		d.scheduler.requestDelta(s, classWide, check.now)
+	}
+	d.scheduleCheck(s, nextOffset)
 }
 
 // startLivenessChecks follows the admission of a session, which is then either held or sent a delta.
@@ -113,6 +154,7 @@ func (s *session) startLivenessChecks() {
 	defer d.mutex.Unlock()
 	s.sentTime, s.replyTime, s.isInFlight = now, now, !s.isHeld
 	d.reportProgress(s)
+	d.scheduleCheck(s, 0)
 }
 
 // handleDiagnosticResponse also takes the response as the answer to the probe of a held session.
@@ -129,7 +171,7 @@ func (s *session) handleDiagnosticResponse(response *protocol.DiagnosticResponse
 
 // checkDeltaAge applies the timeouts of the delta or probe in flight. They count from its last progress.
 func (d *shard) checkDeltaAge(s *session, now time.Time) {
-	age := min(now.Sub(s.sentTime), now.Sub(processStart)-time.Duration(s.lastChunkOffset.Load()))
+	age := min(now.Sub(s.sentTime), now.Sub(d.reconciler.startTime)-time.Duration(s.lastChunkOffset.Load()))
 	idleDuration := min(age, s.socket.getIdleDuration(now))
 	switch isWriting := now.Sub(s.pendingWriteTime) < unresponsiveAge; {
 	case isWriting && age > unresponsiveAge:

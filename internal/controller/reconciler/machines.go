@@ -3,7 +3,10 @@ package reconciler
 import (
 	"errors"
 	"fmt"
+	"iter"
+	"maps"
 	"net/netip"
+	"slices"
 	"time"
 
 	"norvale.example/fabric/internal/controller/enforcement"
@@ -132,11 +135,25 @@ type SwitchAttributes struct {
 // ListSynchronizedSwitches returns the switches that have applied a resync from this replica and still answer.
 func (r *Reconciler) ListSynchronizedSwitches() (switches []SwitchAttributes) {
 	for d := range r.lockEachShard() {
-		for _, s := range d.attached {
-			if s.isSynchronized && s.state >= enforcement.StreamState_APPLYING {
-				installation := intent.Installation{ID: s.installationID, Version: s.acknowledgedVersion}
-				switches = append(switches, SwitchAttributes{s.getMachine(), s.processID, s.hasPrivilegedTunnelPort, s.tunnelMTU, installation})
-			}
+		switches = appendAttributes(slices.Grow(switches, len(d.attached)), maps.Values(d.attached))
+	}
+	return switches
+}
+
+// TakeChangedSwitches is ListSynchronizedSwitches for the switches that have synchronized or reported another MTU since its last call.
+func (r *Reconciler) TakeChangedSwitches() (switches []SwitchAttributes) {
+	for d := range r.lockEachShard() {
+		switches = appendAttributes(switches, maps.Keys(d.changedSwitches))
+		clear(d.changedSwitches)
+	}
+	return switches
+}
+
+func appendAttributes(switches []SwitchAttributes, sessions iter.Seq[*session]) []SwitchAttributes {
+	for s := range sessions {
+		if s.isSynchronized && s.state >= enforcement.StreamState_APPLYING {
+			installation := intent.Installation{ID: s.installationID, Version: s.acknowledgedVersion}
+			switches = append(switches, SwitchAttributes{s.getMachine(), s.processID, s.hasPrivilegedTunnelPort, s.tunnelMTU, installation})
 		}
 	}
 	return switches

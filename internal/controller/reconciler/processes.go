@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net/netip"
 	"slices"
 	"sync"
@@ -21,7 +22,10 @@ import (
 // that sequence, however its messages are delayed. A Hello is the reply to the replica's part of the TLS handshake.
 
 const (
+	// A host is watched, and so checked at processCheckInterval, after its Hello, after its stream has failed, and while another
+	// replica has its stream too. All hosts are checked at every fullCheckPeriod-th time.
 	processCheckInterval = 250 * time.Millisecond
+	fullCheckPeriod      = 4
 	probeTimeout         = time.Second
 	// maxProcessCount is the number of consecutive processes that a history remembers.
 	maxProcessCount = 8
@@ -67,7 +71,7 @@ func (r *Reconciler) recordProcess(s *session) {
 	}
 	isTakeover := history.openProcessID != 0 && history.openProcessID != s.processID
 	history.hasReplacedOwnStream = history.openProcessID == s.processID
-	history.openProcessID = s.processID
+	history.openProcessID, d.watchedHostIDs[s.host.ID] = s.processID, struct{}{}
 	d.mutex.Unlock()
 	if isTakeover {
 		r.config.Source.ReportTakeover(s.host.ID, s.processID)
@@ -176,6 +180,7 @@ func (d *shard) recordStreamEnd(s *session, cause error) (isDeliberate bool) {
 	if history := d.processes[s.host.ID]; history != nil && isDeliberate {
 		history.openProcessID = 0
 	}
+	d.watchedHostIDs[s.host.ID] = struct{}{}
 	return isDeliberate
 }
 
@@ -184,42 +189,52 @@ func (r *Reconciler) runProcessChecks(ctx context.Context) {
 	var probes sync.WaitGroup
 	defer probes.Wait()
 	var hostIDs []uint64
-	for ticks := time.Tick(processCheckInterval); ; {
+	for ticks, count := time.Tick(processCheckInterval), 1; ; count++ {
 		select {
 		case <-ctx.Done():
 			return
 		case <-ticks:
 		}
 		hostIDs = hostIDs[:0]
-		for _, d := range r.shards {
-			hostIDs = d.appendOpenHostIDs(hostIDs)
+		for d := range r.lockEachShard() {
+			hostIDs = d.takeHostsToCheck(hostIDs, count%fullCheckPeriod == 0)
 		}
 		for _, hostID := range hostIDs {
-			streams := r.config.Tracker.ListStreams(hostID)
-			if s, replicaNames := r.selectMemoryCloneProbe(hostID, streams); s != nil {
-				probes.Go(func() { r.probeSequenceNumbers(s, replicaNames) })
-			}
-			for replicaName, stream := range streams {
-				if replicaName == enforcement.LocalReplica || !stream.IsConnected() {
-					continue
-				}
-				if s := r.compareProcess(stream); s != nil && s.isProbing.CompareAndSwap(false, true) {
-					probes.Go(func() { r.probeProcesses(s, replicaName, stream.ProcessId) })
-				}
-			}
+			r.checkProcesses(hostID, &probes)
 		}
 	}
 }
 
-func (d *shard) appendOpenHostIDs(hostIDs []uint64) []uint64 {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	for hostID, history := range d.processes {
-		if history.openProcessID != 0 && len(d.faults[hostID]) == 0 {
+// takeHostsToCheck appends the watched hosts, or all hosts, whose process may still run. It ends the watch of those
+// that have a session.
+func (d *shard) takeHostsToCheck(hostIDs []uint64, includesAll bool) []uint64 {
+	candidates := maps.Keys(d.watchedHostIDs)
+	if includesAll {
+		candidates = maps.Keys(d.processes)
+	}
+	isOpen := func(hostID uint64) bool { return d.processes[hostID] != nil && d.processes[hostID].openProcessID != 0 }
+	for hostID := range candidates {
+		if isOpen(hostID) && len(d.faults[hostID]) == 0 {
 			hostIDs = append(hostIDs, hostID)
 		}
 	}
+	maps.DeleteFunc(d.watchedHostIDs, func(hostID uint64, _ struct{}) bool { return !isOpen(hostID) || d.attached[hostID] != nil })
 	return hostIDs
+}
+
+func (r *Reconciler) checkProcesses(hostID uint64, probes *sync.WaitGroup) {
+	streams := r.config.Tracker.ListStreams(hostID)
+	if s, replicaNames := r.selectMemoryCloneProbe(hostID, streams); s != nil {
+		probes.Go(func() { r.probeSequenceNumbers(s, replicaNames) })
+	}
+	for replicaName, stream := range streams {
+		if replicaName == enforcement.LocalReplica || !stream.IsConnected() {
+			continue
+		}
+		if s := r.compareProcess(stream); s != nil && s.isProbing.CompareAndSwap(false, true) {
+			probes.Go(func() { r.probeProcesses(s, replicaName, stream.ProcessId) })
+		}
+	}
 }
 
 // compareProcess handles another replica's stream. It returns the local session, if that has another process.
@@ -227,6 +242,7 @@ func (r *Reconciler) compareProcess(remote *enforcement.Stream) *session {
 	d := r.getShard(remote.HostId)
 	d.mutex.Lock()
 	s, history := d.attached[remote.HostId], d.processes[remote.HostId]
+	d.watchedHostIDs[remote.HostId] = struct{}{}
 	differs := history != nil && history.openProcessID != 0 && history.openProcessID != remote.ProcessId
 	if history != nil && s == nil {
 		history.openProcessID = 0

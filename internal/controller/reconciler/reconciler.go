@@ -106,6 +106,7 @@ type Config struct {
 type Reconciler struct {
 	config       Config
 	metrics      *metrics
+	startTime    time.Time // The origin of the times that are kept as offsets.
 	handshakes   handshakeLimiter
 	chunkPermits chan struct{}
 	isIsolated   atomic.Bool
@@ -127,6 +128,7 @@ func New(config Config) *Reconciler {
 	r := &Reconciler{
 		config:       config,
 		metrics:      newMetrics(config.Registerer),
+		startTime:    time.Now(),
 		handshakes:   newHandshakeLimiter(),
 		chunkPermits: newChunkPermits(),
 		store:        logStore{logs: updatelog.Store{}, loads: loadTable{}},
@@ -148,7 +150,6 @@ func (r *Reconciler) Serve(ctx context.Context, listener net.Listener) {
 	}
 	group.Go(func() { r.runMaintenance(ctx) })
 	group.Go(func() { r.runProcessChecks(ctx) })
-	group.Go(func() { r.runProgressPolls(ctx) })
 	r.acceptConnections(ctx, listener)
 }
 

@@ -45,7 +45,7 @@ type session struct {
 	acceptTime              time.Time
 	timerJitter             time.Duration // Spreads the empty deltas of sessions that one change synchronized.
 
-	// Since processStart: when a heartbeat is due, the confirmation last reported, and when the socket last took a chunk.
+	// Since Reconciler.startTime: when a heartbeat is due, the confirmation last reported, and when the socket last took a chunk.
 	heartbeatOffset, lastConfirmedOffset, lastChunkOffset atomic.Int64
 
 	isRenewing, isProbing, isRejected atomic.Bool
@@ -58,6 +58,7 @@ type session struct {
 	// The remaining fields are guarded by shard.mutex.
 	schedulerState
 	streamStatus
+	checkTick                int64     // Of the session's valid entry in the timer wheel, or 0.
 	isHeld                   bool      // The session gets probes instead of deltas.
 	isSynchronized           bool      // The resync was acknowledged.
 	pendingWriteTime         time.Time // When the switch last reported that it waits for its disk.

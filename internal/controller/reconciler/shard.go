@@ -36,17 +36,24 @@ type shard struct {
 	// changeTime is when the oldest change was published that cursors has yet to notify, or else the latest.
 	changeTime time.Time
 	scheduler  *scheduler
+	timers     timerWheel
+	// watchedHostIDs has the hosts whose processes are compared more often than those of the others.
+	watchedHostIDs map[uint64]struct{}
+	// changedSwitches has the sessions whose SwitchAttributes are new since the last call of TakeChangedSwitches.
+	changedSwitches map[*session]struct{}
 }
 
 func newShard(r *Reconciler) *shard {
 	d := &shard{
-		reconciler:     r,
-		sessions:       map[*session]struct{}{},
-		attached:       map[uint64]*session{},
-		forgotten:      map[intent.Machine]*session{},
-		processes:      map[uint64]*processHistory{},
-		rejectionTimes: map[uint64]time.Time{},
-		scheduler:      newScheduler(),
+		reconciler:      r,
+		sessions:        map[*session]struct{}{},
+		attached:        map[uint64]*session{},
+		forgotten:       map[intent.Machine]*session{},
+		processes:       map[uint64]*processHistory{},
+		rejectionTimes:  map[uint64]time.Time{},
+		watchedHostIDs:  map[uint64]struct{}{},
+		changedSwitches: map[*session]struct{}{},
+		scheduler:       newScheduler(),
 	}
 	d.cursors = updatelog.NewRegistry(func(s *session, class deltaClass) { d.scheduler.requestDelta(s, class, d.changeTime) })
 	return d
@@ -119,6 +126,8 @@ func (d *shard) closeSession(s *session, cause error) {
 		delete(d.forgotten, s.getMachine())
 	}
 	delete(d.sessions, s)
+	delete(d.changedSwitches, s)
+	s.checkTick = 0
 	d.scheduler.removeSession(s)
 	s.cancel(cause)
 }

@@ -54,7 +54,7 @@ func (s *session) sendChunks(outgoing *outgoingDelta, updates [][]byte) bool {
 		if s.ctx.Err() != nil {
 			return false
 		}
-		s.lastChunkOffset.Store(int64(time.Since(processStart)))
+		s.lastChunkOffset.Store(int64(time.Since(s.reconciler.startTime)))
 	}
 	return true
 }
