@@ -40,6 +40,8 @@ type Config struct {
 	TLSConfig *tls.Config
 	// Transport replaces CAFile and TLSConfig, and the failover between the replicas behind one URL.
 	Transport http.RoundTripper
+	// DialContext opens a TCP connection to an IP address and a port. The default is that of a net.Dialer. Transport replaces it.
+	DialContext func(ctx context.Context, network, address string) (net.Conn, error)
 	// AttemptTimeout ends an attempt that transfers nothing for this long, not counting a requested wait. Default 5 s.
 	// Each time that it ends an attempt of a write, it doubles for the later attempts, at most three times.
 	// One such attempt stays open beside the later ones, and its success ends the call.
@@ -110,7 +112,7 @@ func newClient(config Config, lookUpHost func(context.Context, string) ([]string
 	sender := transport.NewSender(transport.Config{
 		URLs: config.URLs, Token: token, TLSConfig: tlsConfig, Transport: config.Transport,
 		AttemptTimeout: config.AttemptTimeout, RetryTimeout: config.RetryTimeout, DisableRetry: config.DisableRetry,
-		LookUpHost: lookUpHost, ConnectTimeout: connectTimeout,
+		DialContext: config.DialContext, LookUpHost: lookUpHost, ConnectTimeout: connectTimeout,
 	})
 	return &Client{sender: sender, sessionRenewals: semaphore.NewWeighted(maxSessionRenewalCount)}, nil
 }

@@ -76,7 +76,7 @@ func newJoinCommand(directory *string) *cobra.Command {
 		Args:  cobra.NoArgs,
 	}
 	settings := addSettingsFlags(command)
-	newClient := daemon.AddClientFlags(command.Flags())
+	newClient := daemon.AddClientFlags(command.Flags(), client.LoadConfigFromEnvironment())
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		cluster, err := newClient(command.Context())
 		if err != nil {

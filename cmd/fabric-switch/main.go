@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"norvale.example/fabric/client"
 	"norvale.example/fabric/internal/platform/daemon"
 	"norvale.example/fabric/internal/vswitch"
 	"norvale.example/fabric/internal/vswitch/datapath/packet"
@@ -45,7 +46,7 @@ func newEnrollCommand() *cobra.Command {
 	hostname, _ := os.Hostname() // The API refuses an empty name.
 	command.Flags().StringVar(&config.Name, "name", hostname, "the host's name")
 	command.Flags().StringVar(&config.Rack, "rack", "", "the host's rack")
-	newClient := daemon.AddClientFlags(command.Flags())
+	newClient := daemon.AddClientFlags(command.Flags(), client.LoadConfigFromEnvironment())
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		api, err := newClient(command.Context())
 		if err != nil {

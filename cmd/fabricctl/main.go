@@ -2,10 +2,11 @@
 package main
 
 import (
+	"norvale.example/fabric/client"
 	"norvale.example/fabric/internal/cli"
 	"norvale.example/fabric/internal/platform/daemon"
 )
 
 func main() {
-	daemon.Main(cli.NewCommand())
+	daemon.Main(cli.NewCommand(client.LoadConfigFromEnvironment()))
 }

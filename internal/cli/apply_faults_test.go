@@ -11,9 +11,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"norvale.example/fabric/client"
+	"norvale.example/fabric/internal/testutil"
 )
 
 func TestConcurrentRequestIsNotActivatedByApply(t *testing.T) {
+	testutil.Simulate(t, testConcurrentRequestIsNotActivatedByApply)
+}
+
+func testConcurrentRequestIsNotActivatedByApply(t *testing.T) {
 	f := newFixtureWithTenants(t)
 	requestPeering := sync.OnceFunc(func() { f.runConcurrently("peering request globex/web acme/web -t globex") })
 	f.interceptWrites(func(client.Transaction) *client.Problem {
@@ -24,8 +29,9 @@ func TestConcurrentRequestIsNotActivatedByApply(t *testing.T) {
 }
 
 func TestApplyIsPendingIfItsWaitLosesTheQuorum(t *testing.T) {
+	t.Parallel()
 	for answerCount, expected := range []string{`"reason": "no_quorum"`, `"host": "h1"`} {
-		t.Run(expected, func(t *testing.T) {
+		testutil.SimulateSubtest(t, expected, func(t *testing.T) {
 			f := newFixtureWithTenants(t)
 			f.requireSuccess("host create h1 --tunnel-address 127.0.0.1")
 			var requestCount atomic.Int64
@@ -43,6 +49,10 @@ func TestApplyIsPendingIfItsWaitLosesTheQuorum(t *testing.T) {
 }
 
 func TestApplyDoesNotReportTheEnforcementOfALaterTenant(t *testing.T) {
+	testutil.Simulate(t, testApplyDoesNotReportTheEnforcementOfALaterTenant)
+}
+
+func testApplyDoesNotReportTheEnforcementOfALaterTenant(t *testing.T) {
 	f := newFixtureWithTenants(t)
 	f.requireSuccess("host create h1 --tunnel-address 127.0.0.1")
 	const apply, policy = "apply -f - --wait=10ms", "tenant: acme\nports: [{name: vm, network: web, host: h1}]"
@@ -62,6 +72,10 @@ func TestApplyDoesNotReportTheEnforcementOfALaterTenant(t *testing.T) {
 }
 
 func TestApplySendsNoFurtherQueryAfterItsWaitHasFailed(t *testing.T) {
+	testutil.Simulate(t, testApplySendsNoFurtherQueryAfterItsWaitHasFailed)
+}
+
+func testApplySendsNoFurtherQueryAfterItsWaitHasFailed(t *testing.T) {
 	var laterQueryCount atomic.Int64
 	newFixtureWithTenants(t).startProxy(func(writer http.ResponseWriter, r *http.Request, replica http.Handler) {
 		if strings.HasSuffix(r.URL.Path, "/acme/enforcement") {
@@ -77,6 +91,10 @@ func TestApplySendsNoFurtherQueryAfterItsWaitHasFailed(t *testing.T) {
 }
 
 func TestRulePutIsRepeatedAfterItsTenantIsDeleted(t *testing.T) {
+	testutil.Simulate(t, testRulePutIsRepeatedAfterItsTenantIsDeleted)
+}
+
+func testRulePutIsRepeatedAfterItsTenantIsDeleted(t *testing.T) {
 	f := newFixtureWithTenants(t)
 	const put = "rule put r -t acme --network web --direction ingress --priority 1 --action allow --target-group g --remote-network web"
 	first := f.requireSuccess(put + " --idempotency-key key")
@@ -90,6 +108,10 @@ func TestRulePutIsRepeatedAfterItsTenantIsDeleted(t *testing.T) {
 }
 
 func TestRulePutCommitsIfItsGroupsCannotBeRead(t *testing.T) {
+	testutil.Simulate(t, testRulePutCommitsIfItsGroupsCannotBeRead)
+}
+
+func testRulePutCommitsIfItsGroupsCannotBeRead(t *testing.T) {
 	output := newFixtureWithTenants(t).startProxy(func(writer http.ResponseWriter, r *http.Request, replica http.Handler) {
 		if strings.HasSuffix(r.URL.Path, "/groups") {
 			writer.WriteHeader(http.StatusTooManyRequests)
@@ -101,6 +123,10 @@ func TestRulePutCommitsIfItsGroupsCannotBeRead(t *testing.T) {
 }
 
 func TestApplyIsPendingIfTheQuorumIsLostAfterEnforcement(t *testing.T) {
+	testutil.Simulate(t, testApplyIsPendingIfTheQuorumIsLostAfterEnforcement)
+}
+
+func testApplyIsPendingIfTheQuorumIsLostAfterEnforcement(t *testing.T) {
 	var isQuorumLost atomic.Bool
 	newFixtureWithTenants(t).startProxy(func(writer http.ResponseWriter, r *http.Request, replica http.Handler) {
 		if isQuorumLost.Load() {

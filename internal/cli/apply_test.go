@@ -31,6 +31,10 @@ func (f *fixture) createMutualRequests() {
 const putRule = "rule put ssh -t acme --network web --direction ingress --priority 1 --action "
 
 func TestListWithoutValueIsAnError(t *testing.T) {
+	testutil.Simulate(t, testListWithoutValueIsAnError)
+}
+
+func testListWithoutValueIsAnError(t *testing.T) {
 	f := newFixtureWithTenants(t)
 	for _, list := range []string{"networks", "ports", "rules", "peerings"} {
 		f.requireFailure("stdin:2: "+list+": the value is empty", "apply --prune -f -", "tenant: acme", list+":", "# - {}")
@@ -39,6 +43,10 @@ func TestListWithoutValueIsAnError(t *testing.T) {
 }
 
 func TestNullElementIsAnError(t *testing.T) {
+	testutil.Simulate(t, testNullElementIsAnError)
+}
+
+func testNullElementIsAnError(t *testing.T) {
 	f := newFixtureWithTenants(t)
 	for _, element := range []string{"null", "~", "NULL"} {
 		f.requireFailure("stdin:1: ports[0].groups: ", "apply -t acme -f -", `{"ports": [{"name": "vm", "network": "web", "groups": [`+element+`]}]}`)
@@ -47,6 +55,10 @@ func TestNullElementIsAnError(t *testing.T) {
 }
 
 func TestStaleExportDoesNotRecreateTenantAfterPeerAccepted(t *testing.T) {
+	testutil.Simulate(t, testStaleExportDoesNotRecreateTenantAfterPeerAccepted)
+}
+
+func testStaleExportDoesNotRecreateTenantAfterPeerAccepted(t *testing.T) {
 	f := newFixtureWithTenants(t)
 	f.requireSuccess("peering request acme/web globex/web")
 	f.requireSuccess("peering accept globex/web acme/web")
@@ -56,6 +68,10 @@ func TestStaleExportDoesNotRecreateTenantAfterPeerAccepted(t *testing.T) {
 }
 
 func TestCopyDoesNotActivateMutualRequests(t *testing.T) {
+	testutil.Simulate(t, testCopyDoesNotActivateMutualRequests)
+}
+
+func testCopyDoesNotActivateMutualRequests(t *testing.T) {
 	source := newFixtureWithTenants(t)
 	source.createMutualRequests()
 	acme, globex := source.requireSuccess("export -t acme"), source.requireSuccess("export -t globex")
@@ -67,6 +83,10 @@ func TestCopyDoesNotActivateMutualRequests(t *testing.T) {
 }
 
 func TestPruneWithdrawsOnlyItsOwnRequest(t *testing.T) {
+	testutil.Simulate(t, testPruneWithdrawsOnlyItsOwnRequest)
+}
+
+func testPruneWithdrawsOnlyItsOwnRequest(t *testing.T) {
 	f := newFixtureWithTenants(t)
 	f.createMutualRequests()
 	f.requireSuccess("apply --prune -t acme -f -", "peerings: []")
@@ -77,6 +97,10 @@ func TestPruneWithdrawsOnlyItsOwnRequest(t *testing.T) {
 }
 
 func TestPruneKeepsPeeringThatListedRuleNames(t *testing.T) {
+	testutil.Simulate(t, testPruneKeepsPeeringThatListedRuleNames)
+}
+
+func testPruneKeepsPeeringThatListedRuleNames(t *testing.T) {
 	f := newFixtureWithTenants(t)
 	f.requireSuccess("peering create acme/web globex/web")
 	const rules = "tenant: acme\nrules: [{name: peer, network: web, direction: ingress, priority: 1, action: allow, remote_network: globex/web}]"
@@ -90,6 +114,10 @@ func TestPruneKeepsPeeringThatListedRuleNames(t *testing.T) {
 }
 
 func TestPruneRetryKeepsConcurrentlyChangedResource(t *testing.T) {
+	testutil.Simulate(t, testPruneRetryKeepsConcurrentlyChangedResource)
+}
+
+func testPruneRetryKeepsConcurrentlyChangedResource(t *testing.T) {
 	f := newFixtureWithTenants(t)
 	f.requireSuccess(putRule + "allow")
 	changeRule := sync.OnceFunc(func() { f.runConcurrently(putRule + "deny") })
@@ -101,6 +129,10 @@ func TestPruneRetryKeepsConcurrentlyChangedResource(t *testing.T) {
 }
 
 func TestExportWithOwnPeeringCanBeRenamed(t *testing.T) {
+	testutil.Simulate(t, testExportWithOwnPeeringCanBeRenamed)
+}
+
+func testExportWithOwnPeeringCanBeRenamed(t *testing.T) {
 	f := newFixtureWithTenants(t)
 	f.requireSuccess("network create 8 -t acme --cidr 10.0.1.0/24")
 	f.requireSuccess("peering create acme/web acme/8")
@@ -109,6 +141,10 @@ func TestExportWithOwnPeeringCanBeRenamed(t *testing.T) {
 }
 
 func TestApplyWarnsAboutUnacceptedRequest(t *testing.T) {
+	testutil.Simulate(t, testApplyWarnsAboutUnacceptedRequest)
+}
+
+func testApplyWarnsAboutUnacceptedRequest(t *testing.T) {
 	f := newFixtureWithTenants(t)
 	f.requireSuccess("peering request acme/web globex/later")
 	f.requireSuccess("network create later -t globex --cidr 10.2.0.0/24")
@@ -119,6 +155,10 @@ func TestApplyWarnsAboutUnacceptedRequest(t *testing.T) {
 }
 
 func TestPruneKeepsNetworkThatListedRuleNamesByID(t *testing.T) {
+	testutil.Simulate(t, testPruneKeepsNetworkThatListedRuleNamesByID)
+}
+
+func testPruneKeepsNetworkThatListedRuleNamesByID(t *testing.T) {
 	f := newFixtureWithTenants(t)
 	f.requireSuccess("network create db -t acme --cidr 10.0.1.0/24")
 	f.requireSuccess(putRule + "allow --remote-network db")
@@ -127,6 +167,10 @@ func TestPruneKeepsNetworkThatListedRuleNamesByID(t *testing.T) {
 }
 
 func TestExportWithNumericRemoteNetworkCanBeRenamed(t *testing.T) {
+	testutil.Simulate(t, testExportWithNumericRemoteNetworkCanBeRenamed)
+}
+
+func testExportWithNumericRemoteNetworkCanBeRenamed(t *testing.T) {
 	f := newFixtureWithTenants(t)
 	f.requireSuccess("network create 100 -t acme --cidr 10.0.1.0/24")
 	f.requireSuccess(putRule + "allow --remote-network acme/100")
@@ -137,6 +181,10 @@ func TestExportWithNumericRemoteNetworkCanBeRenamed(t *testing.T) {
 }
 
 func TestRepeatedApplyReturnsItsFirstResultAfterAnotherChange(t *testing.T) {
+	testutil.Simulate(t, testRepeatedApplyReturnsItsFirstResultAfterAnotherChange)
+}
+
+func testRepeatedApplyReturnsItsFirstResultAfterAnotherChange(t *testing.T) {
 	f := newFixtureWithTenants(t)
 	const keyed, policy = "apply -t acme -f - --idempotency-key key", "ports: [{name: a, network: web}, {name: b, network: web}]"
 	first := f.requireSuccess(keyed, policy)
@@ -156,9 +204,10 @@ func TestRepeatedApplyReturnsItsFirstResultAfterAnotherChange(t *testing.T) {
 }
 
 func TestReplayedApplyPrintsNoChangesOfItsOwnPlan(t *testing.T) {
+	t.Parallel()
 	const keyed, policy = "apply -t acme -f - --idempotency-key key", "ports: [{name: a, network: web}, {name: b, network: web}]"
 	for name, isCommittedBeforePlan := range map[string]bool{"before the plan": true, "after the plan": false} {
-		t.Run(name, func(t *testing.T) {
+		testutil.SimulateSubtest(t, name, func(t *testing.T) {
 			f := newFixtureWithTenants(t)
 			var first string
 			commitFirst := sync.OnceFunc(func() {
@@ -181,6 +230,10 @@ func TestReplayedApplyPrintsNoChangesOfItsOwnPlan(t *testing.T) {
 }
 
 func TestPruneCreatesNoPeeringThatThePeerOmits(t *testing.T) {
+	testutil.Simulate(t, testPruneCreatesNoPeeringThatThePeerOmits)
+}
+
+func testPruneCreatesNoPeeringThatThePeerOmits(t *testing.T) {
 	f := newFixtureWithTenants(t)
 	const listing = "{tenant: acme, peerings: [{a: web, b: globex/web}]}"
 	f.requireFailure(`tenant "globex" does not list this peering`, "apply --prune -f -", listing, "---", "{tenant: globex, peerings: []}")
@@ -188,6 +241,10 @@ func TestPruneCreatesNoPeeringThatThePeerOmits(t *testing.T) {
 }
 
 func TestPruneKeepsAListedRequestWhoseTargetItDeletes(t *testing.T) {
+	testutil.Simulate(t, testPruneKeepsAListedRequestWhoseTargetItDeletes)
+}
+
+func testPruneKeepsAListedRequestWhoseTargetItDeletes(t *testing.T) {
 	const networks = "networks: [{name: a, cidr: 10.8.0.0/24}"
 	const request = "peerings: [{a: a, b: b, state: requested}]"
 	f := newFixtureWithTenants(t)
@@ -200,6 +257,10 @@ func TestPruneKeepsAListedRequestWhoseTargetItDeletes(t *testing.T) {
 }
 
 func TestStaleExportWithoutADifferenceIsRejected(t *testing.T) {
+	testutil.Simulate(t, testStaleExportWithoutADifferenceIsRejected)
+}
+
+func testStaleExportWithoutADifferenceIsRejected(t *testing.T) {
 	f := newFixtureWithTenants(t)
 	acme := f.requireSuccess("export -t acme")
 	globex := strings.Replace(f.requireSuccess("export -t globex"), "ports: []", "ports: [{name: vm, network: web}]", 1)
@@ -216,6 +277,10 @@ func TestStaleExportWithoutADifferenceIsRejected(t *testing.T) {
 }
 
 func TestExportIsStaleAfterAPortMove(t *testing.T) {
+	testutil.Simulate(t, testExportIsStaleAfterAPortMove)
+}
+
+func testExportIsStaleAfterAPortMove(t *testing.T) {
 	f := newFixtureWithTenants(t)
 	f.requireSuccess("host create first --tunnel-address 192.0.2.1")
 	f.requireSuccess("host create second --tunnel-address 192.0.2.2")
@@ -226,6 +291,10 @@ func TestExportIsStaleAfterAPortMove(t *testing.T) {
 }
 
 func TestExportIsStaleAfterAPortIsBound(t *testing.T) {
+	testutil.Simulate(t, testExportIsStaleAfterAPortIsBound)
+}
+
+func testExportIsStaleAfterAPortIsBound(t *testing.T) {
 	f := newFixtureWithTenants(t)
 	f.requireSuccess("host create first --tunnel-address 192.0.2.1")
 	f.requireSuccess("port create vm -t acme --network web")

@@ -11,6 +11,10 @@ import (
 )
 
 func TestOutputErrorNamesTheCommit(t *testing.T) {
+	testutil.Simulate(t, testOutputErrorNamesTheCommit)
+}
+
+func testOutputErrorNamesTheCommit(t *testing.T) {
 	f := newFixture(t, 1)
 	reader, closedOutput := io.Pipe()
 	require.NoError(t, reader.Close())
@@ -22,6 +26,10 @@ func TestOutputErrorNamesTheCommit(t *testing.T) {
 }
 
 func TestSignalEndsReadOfStandardInput(t *testing.T) {
+	testutil.Simulate(t, testSignalEndsReadOfStandardInput)
+}
+
+func testSignalEndsReadOfStandardInput(t *testing.T) {
 	f := newFixture(t, 1)
 	for _, commandLine := range []string{"apply -f -", "transaction -f -"} {
 		input, writer := io.Pipe()
@@ -37,6 +45,10 @@ func TestSignalEndsReadOfStandardInput(t *testing.T) {
 }
 
 func TestFilterByUnknownNetworkFails(t *testing.T) {
+	testutil.Simulate(t, testFilterByUnknownNetworkFails)
+}
+
+func testFilterByUnknownNetworkFails(t *testing.T) {
 	f := newFixture(t, 1)
 	f.requireSuccess("tenant create acme --network web=10.0.0.0/24")
 	for _, kind := range []string{"rule", "port", "group"} {
@@ -46,10 +58,18 @@ func TestFilterByUnknownNetworkFails(t *testing.T) {
 }
 
 func TestEnforcementRefusesVersionWithTenant(t *testing.T) {
+	testutil.Simulate(t, testEnforcementRefusesVersionWithTenant)
+}
+
+func testEnforcementRefusesVersionWithTenant(t *testing.T) {
 	newFixture(t, 1).requireFailure("excludes --tenant", "enforcement 1 -t acme")
 }
 
 func TestHostListNamesAnUnknownRack(t *testing.T) {
+	testutil.Simulate(t, testHostListNamesAnUnknownRack)
+}
+
+func testHostListNamesAnUnknownRack(t *testing.T) {
 	f := newFixture(t, 1)
 	f.requireSuccess("host create h1 --tunnel-address 127.0.0.1 --rack r1")
 	require.Contains(t, f.requireSuccess("host list --pending --rack r2"), `no host has the rack "r2"`)

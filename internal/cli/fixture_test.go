@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/stretchr/testify/require"
 
+	"norvale.example/fabric/client"
 	"norvale.example/fabric/internal/cli"
 	"norvale.example/fabric/internal/controller"
 	"norvale.example/fabric/internal/controller/controllertest"
@@ -23,7 +24,6 @@ type fixture struct {
 }
 
 func newFixture(t *testing.T, replicaCount int) *fixture {
-	t.Parallel()
 	return wrapCluster(t, controllertest.StartCluster(t, replicaCount))
 }
 
@@ -33,7 +33,7 @@ func wrapCluster(t *testing.T, cluster *controllertest.Cluster) *fixture {
 
 // newCommand returns fabricctl with the words of commandLine as its arguments. It writes both of its streams to output.
 func (f *fixture) newCommand(commandLine string) (command *cobra.Command, output *bytes.Buffer) {
-	command, output = cli.NewCommand(), &bytes.Buffer{}
+	command, output = cli.NewCommand(client.Config{DialContext: testutil.GetDialFunc(f.t)}), &bytes.Buffer{}
 	arguments := append(strings.Fields(commandLine), "--url", f.url, "--ca-file", f.CAFile,
 		"--token-file", f.Replicas[0].Config.Directory+"/"+controller.TokenFileName)
 	if !strings.Contains(commandLine, "--timeout") {

@@ -10,6 +10,10 @@ import (
 )
 
 func TestZeroWaitDoesNotSelectTheTimeout(t *testing.T) {
+	testutil.Simulate(t, testZeroWaitDoesNotSelectTheTimeout)
+}
+
+func testZeroWaitDoesNotSelectTheTimeout(t *testing.T) {
 	f := newFixtureWithTenants(t)
 	f.requireFailure("negative", putRule+"allow --wait=-1s")
 	f.requireSuccess("host create stopped --tunnel-address 192.0.2.1")
@@ -21,6 +25,10 @@ func TestZeroWaitDoesNotSelectTheTimeout(t *testing.T) {
 }
 
 func TestTokenListIsFilteredByTenant(t *testing.T) {
+	testutil.Simulate(t, testTokenListIsFilteredByTenant)
+}
+
+func testTokenListIsFilteredByTenant(t *testing.T) {
 	f := newFixtureWithTenants(t)
 	f.requireSuccess("token create acme-ci --role tenant -t acme")
 	f.requireSuccess("token create globex-ci --role tenant -t globex")
@@ -32,5 +40,9 @@ func TestTokenListIsFilteredByTenant(t *testing.T) {
 }
 
 func TestHistoryRejectsBeforeZero(t *testing.T) {
+	testutil.Simulate(t, testHistoryRejectsBeforeZero)
+}
+
+func testHistoryRejectsBeforeZero(t *testing.T) {
 	newFixture(t, 1).requireFailure("invalid --before 0", "history --before 0")
 }

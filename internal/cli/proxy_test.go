@@ -6,7 +6,6 @@ import (
 	"encoding/pem"
 	"io"
 	"net/http"
-	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
 	"os"
@@ -18,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"norvale.example/fabric/client"
+	"norvale.example/fabric/internal/testutil"
 	"norvale.example/fabric/internal/wire/pki"
 )
 
@@ -28,9 +28,9 @@ func (f *fixture) startProxy(serve func(writer http.ResponseWriter, r *http.Requ
 	target, err := url.Parse(f.url)
 	require.NoError(f.t, err)
 	proxy := httputil.NewSingleHostReverseProxy(target)
-	proxy.Transport = &http.Transport{TLSClientConfig: credentials.NewClientConfig(), DisableKeepAlives: true}
-	server := httptest.NewTLSServer(http.HandlerFunc(func(writer http.ResponseWriter, r *http.Request) { serve(writer, r, proxy) }))
-	f.t.Cleanup(server.Close)
+	proxy.Transport = &http.Transport{TLSClientConfig: credentials.NewClientConfig(), DialContext: testutil.GetDialFunc(f.t), DisableKeepAlives: true}
+	server := testutil.NewUnstartedServer(f.t, http.HandlerFunc(func(writer http.ResponseWriter, r *http.Request) { serve(writer, r, proxy) }))
+	server.StartTLS()
 	cluster := *f.Cluster
 	cluster.CAFile = filepath.Join(f.t.TempDir(), "ca.pem")
 	certificate := pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw})
@@ -56,6 +56,10 @@ func (f *fixture) interceptWrites(intercept func(client.Transaction) *client.Pro
 }
 
 func TestInterruptedBackupIsDownloadedAgain(t *testing.T) {
+	testutil.Simulate(t, testInterruptedBackupIsDownloadedAgain)
+}
+
+func testInterruptedBackupIsDownloadedAgain(t *testing.T) {
 	var requestCount atomic.Int64
 	newFixture(t, 1).startProxy(func(writer http.ResponseWriter, r *http.Request, replica http.Handler) {
 		if requestCount.Add(1) == 1 {

@@ -8,9 +8,15 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"norvale.example/fabric/internal/testutil"
 )
 
 func TestRestoreStatusPrintsARefusalOnceWhileItRetries(t *testing.T) {
+	testutil.Simulate(t, testRestoreStatusPrintsARefusalOnceWhileItRetries)
+}
+
+func testRestoreStatusPrintsARefusalOnceWhileItRetries(t *testing.T) {
 	var requestCount atomic.Int64
 	output := newFixture(t, 1).startProxy(func(writer http.ResponseWriter, r *http.Request, replica http.Handler) {
 		switch {

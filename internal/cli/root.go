@@ -32,8 +32,8 @@ const (
 	offlineAnnotation = "offline"
 )
 
-// NewCommand returns the root command of fabricctl.
-func NewCommand() *cobra.Command {
+// NewCommand returns the root command of fabricctl. Its flags override defaults.
+func NewCommand(defaults client.Config) *cobra.Command {
 	root := &cobra.Command{
 		Use:   "fabricctl",
 		Short: "Manage and diagnose a tenant switch fabric",
@@ -41,7 +41,7 @@ func NewCommand() *cobra.Command {
 			"Set FABRIC_URLS (comma-separated), FABRIC_TOKEN and FABRIC_CA_FILE to reach a cluster.",
 	}
 	flags := root.PersistentFlags()
-	a := &application{newClient: daemon.AddClientFlags(flags)}
+	a := &application{newClient: daemon.AddClientFlags(flags, defaults)}
 	flags.StringVarP(&a.outputFormat, "output", "o", "text", "output `format`: text or json")
 	flags.StringVarP(&a.tenantFlag, "tenant", "t", os.Getenv("FABRIC_TENANT"), "tenant `name` ($FABRIC_TENANT; a tenant token implies it)")
 	timeout := flags.Lookup("timeout")

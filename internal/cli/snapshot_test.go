@@ -6,11 +6,13 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"norvale.example/fabric/client"
 )
 
 func TestSnapshotRestoreNamesTheProcedureWithoutACluster(t *testing.T) {
 	for _, arguments := range []string{"snapshot restore", "snapshot restore fabric.zip --name replica-0"} {
-		command := NewCommand()
+		command := NewCommand(client.Config{})
 		command.SetOut(io.Discard)
 		command.SetErr(io.Discard)
 		command.SetArgs(strings.Fields(arguments))

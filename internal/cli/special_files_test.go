@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"norvale.example/fabric/client"
 	"norvale.example/fabric/internal/cli"
 	"norvale.example/fabric/internal/testutil"
 )
@@ -28,6 +29,10 @@ func requireFileType(t *testing.T, expected fs.FileMode, path string) {
 }
 
 func TestBackupIsSavedToTargetOfSymbolicLink(t *testing.T) {
+	testutil.Simulate(t, testBackupIsSavedToTargetOfSymbolicLink)
+}
+
+func testBackupIsSavedToTargetOfSymbolicLink(t *testing.T) {
 	f, directory := newFixture(t, 1), t.TempDir()
 	linkPath := filepath.Join(directory, "latest")
 	require.NoError(t, os.Symlink("intermediate", linkPath))
@@ -40,6 +45,7 @@ func TestBackupIsSavedToTargetOfSymbolicLink(t *testing.T) {
 }
 
 func TestBackupIsWrittenIntoFIFO(t *testing.T) {
+	t.Parallel()
 	f, path, copyPath := newFixture(t, 1), createFIFO(t), filepath.Join(t.TempDir(), "copy")
 	contents := make(chan []byte, 1)
 	go func() {
@@ -56,7 +62,7 @@ func TestSignalEndsReadOfCredentials(t *testing.T) {
 	for _, flag := range []string{"--token-file", "--ca-file"} {
 		t.Run(flag, func(t *testing.T) {
 			t.Parallel()
-			command, path, result := cli.NewCommand(), createFIFO(t), make(chan error, 1)
+			command, path, result := cli.NewCommand(client.Config{}), createFIFO(t), make(chan error, 1)
 			command.SilenceErrors, command.SilenceUsage = true, true
 			command.SetArgs(append(strings.Fields("status --url https://127.0.0.1:1"), flag, path))
 			ctx, cancel := context.WithCancel(t.Context())

@@ -15,10 +15,15 @@ import (
 
 	"norvale.example/fabric/client"
 	"norvale.example/fabric/internal/controller/backup"
+	"norvale.example/fabric/internal/testutil"
 	"norvale.example/fabric/internal/wire/pki"
 )
 
 func TestStaleBackupNeedsTheDataDirectory(t *testing.T) {
+	testutil.Simulate(t, testStaleBackupNeedsTheDataDirectory)
+}
+
+func testStaleBackupNeedsTheDataDirectory(t *testing.T) {
 	f := newFixture(t, 2)
 	otherDirectory := t.TempDir()
 	save := "backup save " + filepath.Join(t.TempDir(), "backup") + " --stale --data-directory="
@@ -30,6 +35,10 @@ func TestStaleBackupNeedsTheDataDirectory(t *testing.T) {
 }
 
 func TestStaleBackupWaitsForLogReplay(t *testing.T) {
+	testutil.Simulate(t, testStaleBackupWaitsForLogReplay)
+}
+
+func testStaleBackupWaitsForLogReplay(t *testing.T) {
 	f := newFixture(t, 2)
 	queue := f.Client.NewQueue(client.QueueOptions{})
 	defer queue.Close()
@@ -59,6 +68,10 @@ func TestStaleBackupWaitsForLogReplay(t *testing.T) {
 }
 
 func TestStaleBackupRestoresAboveTheEpochThatSupersededItsCluster(t *testing.T) {
+	testutil.Simulate(t, testStaleBackupRestoresAboveTheEpochThatSupersededItsCluster)
+}
+
+func testStaleBackupRestoresAboveTheEpochThatSupersededItsCluster(t *testing.T) {
 	f := newFixture(t, 1)
 	replica, path := f.Replicas[0], filepath.Join(t.TempDir(), "backup")
 	f.requireSuccess("tenant create retained")

@@ -16,6 +16,10 @@ import (
 )
 
 func TestBackupIsNotWrittenToTerminal(t *testing.T) {
+	testutil.Simulate(t, testBackupIsNotWrittenToTerminal)
+}
+
+func testBackupIsNotWrittenToTerminal(t *testing.T) {
 	terminal, err := os.OpenFile("/dev/ptmx", os.O_RDWR, 0)
 	if err != nil {
 		t.Skip("no pseudoterminal:", err)
@@ -29,6 +33,7 @@ func TestBackupIsNotWrittenToTerminal(t *testing.T) {
 }
 
 func TestBackupIsReadFromFIFO(t *testing.T) {
+	t.Parallel()
 	f, path, result := newFixture(t, 1), createFIFO(t), make(chan error, 1)
 	save, _ := f.newCommand("backup save " + path)
 	go func() { result <- save.ExecuteContext(t.Context()) }()
@@ -38,6 +43,10 @@ func TestBackupIsReadFromFIFO(t *testing.T) {
 }
 
 func TestTokenSecretIsPrintedIfOutcomeIsUnknown(t *testing.T) {
+	testutil.Simulate(t, testTokenSecretIsPrintedIfOutcomeIsUnknown)
+}
+
+func testTokenSecretIsPrintedIfOutcomeIsUnknown(t *testing.T) {
 	f := newFixture(t, 1)
 	output, err := f.startProxy(func(writer http.ResponseWriter, r *http.Request, replica http.Handler) {
 		r.Header.Del("Fabric-Key-Sequence") // The first attempt must commit.
@@ -46,7 +55,7 @@ func TestTokenSecretIsPrintedIfOutcomeIsUnknown(t *testing.T) {
 	}).executeCommand("token create audit --role read-only", "")
 	require.ErrorContains(t, err, "may have been committed")
 	require.NotEmpty(t, output)
-	holder, err := client.New(client.Config{URLs: []string{f.url}, CAFile: f.CAFile, Token: strings.TrimSpace(output)})
+	holder, err := client.New(client.Config{URLs: []string{f.url}, DialContext: testutil.GetDialFunc(t), CAFile: f.CAFile, Token: strings.TrimSpace(output)})
 	require.NoError(t, err)
 	defer holder.Close()
 	identity, err := holder.GetIdentity(t.Context())
@@ -59,6 +68,10 @@ func TestTokenSecretIsPrintedIfOutcomeIsUnknown(t *testing.T) {
 }
 
 func TestSignalEndsABlockedOutput(t *testing.T) {
+	testutil.Simulate(t, testSignalEndsABlockedOutput)
+}
+
+func testSignalEndsABlockedOutput(t *testing.T) {
 	f, result := newFixture(t, 1), make(chan error, 1)
 	reader, writer := io.Pipe()
 	defer reader.Close()

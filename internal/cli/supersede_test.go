@@ -69,6 +69,10 @@ func getConsensusPath(replica *controllertest.Replica, name string) string {
 }
 
 func TestRehearsalDoesNotStopClusterWithQuorum(t *testing.T) {
+	testutil.Simulate(t, testRehearsalDoesNotStopClusterWithQuorum)
+}
+
+func testRehearsalDoesNotStopClusterWithQuorum(t *testing.T) {
 	production := newFixture(t, 3)
 	rehearsal := production.restoreBackup(production.saveBackup())
 	rehearsal.waitForFailure("has a quorum", "backup supersede")
@@ -77,6 +81,10 @@ func TestRehearsalDoesNotStopClusterWithQuorum(t *testing.T) {
 }
 
 func TestRehearsalDoesNotStopClusterThroughReplicaWithoutState(t *testing.T) {
+	testutil.Simulate(t, testRehearsalDoesNotStopClusterThroughReplicaWithoutState)
+}
+
+func testRehearsalDoesNotStopClusterThroughReplicaWithoutState(t *testing.T) {
 	production := newFixture(t, 1)
 	path := production.saveBackup()
 	production.url = production.AddReplica("second").URL
@@ -98,6 +106,10 @@ func TestRehearsalDoesNotStopClusterThroughReplicaWithoutState(t *testing.T) {
 }
 
 func TestRehearsalDuringOutageOfProduction(t *testing.T) {
+	testutil.Simulate(t, testRehearsalDuringOutageOfProduction)
+}
+
+func testRehearsalDuringOutageOfProduction(t *testing.T) {
 	production := newFixture(t, 3)
 	rehearsal := production.restoreBackup(production.saveBackup())
 	for _, replica := range production.Replicas[1:] {
@@ -118,6 +130,10 @@ func TestRehearsalDuringOutageOfProduction(t *testing.T) {
 }
 
 func TestReleaseSucceedsAfterForcedSupersessionWithoutSwitches(t *testing.T) {
+	testutil.Simulate(t, testReleaseSucceedsAfterForcedSupersessionWithoutSwitches)
+}
+
+func testReleaseSucceedsAfterForcedSupersessionWithoutSwitches(t *testing.T) {
 	former := newFixture(t, 1)
 	restored := former.restoreBackup(former.saveBackup())
 	restored.forceSupersession()
@@ -128,6 +144,10 @@ func TestReleaseSucceedsAfterForcedSupersessionWithoutSwitches(t *testing.T) {
 }
 
 func TestSupersededReplicaGivesStaleBackupAfterRestart(t *testing.T) {
+	testutil.Simulate(t, testSupersededReplicaGivesStaleBackupAfterRestart)
+}
+
+func testSupersededReplicaGivesStaleBackupAfterRestart(t *testing.T) {
 	former := newFixture(t, 1)
 	replica := former.Replicas[0]
 	restored := former.restoreBackup(former.saveBackup())
@@ -143,6 +163,10 @@ func TestSupersededReplicaGivesStaleBackupAfterRestart(t *testing.T) {
 }
 
 func TestSupersededReplicaGivesStaleBackupAfterItsPeersAddressWasReused(t *testing.T) {
+	testutil.Simulate(t, testSupersededReplicaGivesStaleBackupAfterItsPeersAddressWasReused)
+}
+
+func testSupersededReplicaGivesStaleBackupAfterItsPeersAddressWasReused(t *testing.T) {
 	f := newFixture(t, 1)
 	path, first := f.saveBackup(), f.Replicas[0]
 	survivor := f.AddReplica("survivor")
@@ -168,6 +192,10 @@ func TestSupersededReplicaGivesStaleBackupAfterItsPeersAddressWasReused(t *testi
 }
 
 func TestRefusedReleaseSupersedesNothing(t *testing.T) {
+	testutil.Simulate(t, testRefusedReleaseSupersedesNothing)
+}
+
+func testRefusedReleaseSupersedesNothing(t *testing.T) {
 	former := newFixture(t, 1)
 	restored := former.restoreBackup(former.saveBackup())
 	require.NoError(t, former.Replicas[0].Stop())
@@ -177,6 +205,10 @@ func TestRefusedReleaseSupersedesNothing(t *testing.T) {
 }
 
 func TestSupersessionSurvivesFailedWriteAndRestart(t *testing.T) {
+	testutil.Simulate(t, testSupersessionSurvivesFailedWriteAndRestart)
+}
+
+func testSupersessionSurvivesFailedWriteAndRestart(t *testing.T) {
 	former := newFixture(t, 1)
 	replica := former.Replicas[0]
 	restored := former.restoreBackup(former.saveBackup())
@@ -203,6 +235,10 @@ func TestSupersessionSurvivesFailedWriteAndRestart(t *testing.T) {
 }
 
 func TestSupersessionThatCannotBeStoredIsNotConfirmed(t *testing.T) {
+	testutil.Simulate(t, testSupersessionThatCannotBeStoredIsNotConfirmed)
+}
+
+func testSupersessionThatCannotBeStoredIsNotConfirmed(t *testing.T) {
 	former := newFixture(t, 1)
 	restored := former.restoreBackup(former.saveBackup())
 	report, err := restored.Client.GetRestoreReport(t.Context())
@@ -218,6 +254,10 @@ func TestSupersessionThatCannotBeStoredIsNotConfirmed(t *testing.T) {
 }
 
 func TestSupersededReplicaRefusesRequests(t *testing.T) {
+	testutil.Simulate(t, testSupersededReplicaRefusesRequests)
+}
+
+func testSupersededReplicaRefusesRequests(t *testing.T) {
 	former := newFixture(t, 1)
 	former.restoreBackup(former.saveBackup()).forceSupersession()
 	for _, commandLine := range []string{"enforcement 1", "pending", "status"} {
@@ -226,6 +266,10 @@ func TestSupersededReplicaRefusesRequests(t *testing.T) {
 }
 
 func TestSupersedeFindsReplicasAddedAfterBackup(t *testing.T) {
+	testutil.Simulate(t, testSupersedeFindsReplicasAddedAfterBackup)
+}
+
+func testSupersedeFindsReplicasAddedAfterBackup(t *testing.T) {
 	former := newFixture(t, 1)
 	path := former.saveBackup()
 	former.AddReplica("running")
@@ -236,6 +280,10 @@ func TestSupersedeFindsReplicasAddedAfterBackup(t *testing.T) {
 }
 
 func TestReplicaRestoredUnderAnotherNameSupersedesItsCallers(t *testing.T) {
+	testutil.Simulate(t, testReplicaRestoredUnderAnotherNameSupersedesItsCallers)
+}
+
+func testReplicaRestoredUnderAnotherNameSupersedesItsCallers(t *testing.T) {
 	f := newFixture(t, 1)
 	path := f.saveBackup()
 	later := []*controllertest.Replica{f.AddReplica("second"), f.AddReplica("third")}
@@ -254,10 +302,18 @@ func TestReplicaRestoredUnderAnotherNameSupersedesItsCallers(t *testing.T) {
 }
 
 func TestSupersedeFailsInClusterThatWasNotRestored(t *testing.T) {
+	testutil.Simulate(t, testSupersedeFailsInClusterThatWasNotRestored)
+}
+
+func testSupersedeFailsInClusterThatWasNotRestored(t *testing.T) {
 	newFixture(t, 1).requireFailure("was not restored", "backup supersede")
 }
 
 func TestCopyOfSupersededReplicaIsNotAccepted(t *testing.T) {
+	testutil.Simulate(t, testCopyOfSupersededReplicaIsNotAccepted)
+}
+
+func testCopyOfSupersededReplicaIsNotAccepted(t *testing.T) {
 	former := newFixture(t, 1)
 	replica := former.Replicas[0]
 	restored := former.restoreBackup(former.saveBackup())
@@ -270,6 +326,10 @@ func TestCopyOfSupersededReplicaIsNotAccepted(t *testing.T) {
 }
 
 func TestKnownBugFormerClusterAnswersSupersedeForItsOwnRestore(t *testing.T) {
+	testutil.Simulate(t, testKnownBugFormerClusterAnswersSupersedeForItsOwnRestore)
+}
+
+func testKnownBugFormerClusterAnswersSupersedeForItsOwnRestore(t *testing.T) {
 	first := newFixture(t, 1)
 	former := first.restoreBackup(first.saveBackup())
 	former.forceSupersession()

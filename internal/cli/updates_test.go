@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"norvale.example/fabric/client"
+	"norvale.example/fabric/internal/testutil"
 )
 
 // runConcurrently is requireSuccess for another goroutine than the test's.
@@ -18,6 +19,10 @@ func (f *fixture) runConcurrently(commandLine string) {
 }
 
 func TestSetQuotaKeepsConcurrentChange(t *testing.T) {
+	testutil.Simulate(t, testSetQuotaKeepsConcurrentChange)
+}
+
+func testSetQuotaKeepsConcurrentChange(t *testing.T) {
 	f := newFixture(t, 1)
 	f.requireSuccess("tenant create acme")
 	changeRate := sync.OnceFunc(func() { f.runConcurrently("tenant set-quota acme --changes-per-second 7") })
@@ -31,6 +36,10 @@ func TestSetQuotaKeepsConcurrentChange(t *testing.T) {
 }
 
 func TestBusyTenantCannotBlockSetQuota(t *testing.T) {
+	testutil.Simulate(t, testBusyTenantCannotBlockSetQuota)
+}
+
+func testBusyTenantCannotBlockSetQuota(t *testing.T) {
 	f := newFixture(t, 1)
 	f.requireSuccess("tenant create acme --network web=10.0.0.0/24")
 	f.interceptWrites(func(client.Transaction) *client.Problem {
@@ -40,6 +49,10 @@ func TestBusyTenantCannotBlockSetQuota(t *testing.T) {
 }
 
 func TestRepeatedUpdateReturnsItsFirstResult(t *testing.T) {
+	testutil.Simulate(t, testRepeatedUpdateReturnsItsFirstResult)
+}
+
+func testRepeatedUpdateReturnsItsFirstResult(t *testing.T) {
 	f := newFixture(t, 1)
 	f.requireSuccess("tenant create acme --network web=10.0.0.0/24")
 	f.requireSuccess("port create vm -t acme --network web")
@@ -58,6 +71,10 @@ func TestRepeatedUpdateReturnsItsFirstResult(t *testing.T) {
 }
 
 func TestRepeatedRulePutReturnsItsFirstResultAfterUnpeering(t *testing.T) {
+	testutil.Simulate(t, testRepeatedRulePutReturnsItsFirstResultAfterUnpeering)
+}
+
+func testRepeatedRulePutReturnsItsFirstResultAfterUnpeering(t *testing.T) {
 	f := newFixtureWithTenants(t)
 	f.requireSuccess("peering create acme/web globex/web")
 	const keyed = putRule + "allow --remote-network globex/web --idempotency-key key"
@@ -67,6 +84,10 @@ func TestRepeatedRulePutReturnsItsFirstResultAfterUnpeering(t *testing.T) {
 }
 
 func TestUpdateWithoutFlagsIsRefused(t *testing.T) {
+	testutil.Simulate(t, testUpdateWithoutFlagsIsRefused)
+}
+
+func testUpdateWithoutFlagsIsRefused(t *testing.T) {
 	f := newFixture(t, 1)
 	f.requireSuccess("tenant create acme")
 	f.requireSuccess("network create web -t acme --cidr 10.0.0.0/24")

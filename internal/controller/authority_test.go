@@ -11,6 +11,7 @@ import (
 
 	"norvale.example/fabric/internal/controller"
 	"norvale.example/fabric/internal/controller/controllertest"
+	"norvale.example/fabric/internal/testutil"
 	"norvale.example/fabric/internal/wire/pki"
 )
 
@@ -36,7 +37,10 @@ func TestClustersWithOneCAHaveDifferentIDs(t *testing.T) {
 }
 
 func TestReplicaRemovesTheKeyFromItsAuthorityFile(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testReplicaRemovesTheKeyFromItsAuthorityFile)
+}
+
+func testReplicaRemovesTheKeyFromItsAuthorityFile(t *testing.T) {
 	cluster := controllertest.StartCluster(t, 1)
 	replica := cluster.Replicas[0]
 	require.NoError(t, replica.Stop())

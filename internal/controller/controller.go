@@ -28,6 +28,7 @@ import (
 	"norvale.example/fabric/internal/controller/replica/status"
 	"norvale.example/fabric/internal/platform/daemon"
 	"norvale.example/fabric/internal/platform/monitoring"
+	"norvale.example/fabric/internal/platform/tcp"
 	"norvale.example/fabric/internal/wire/pki"
 )
 
@@ -42,7 +43,9 @@ type Config struct {
 	TenantRateLimit int
 	// CertificateLifetime applies to the certificates that this replica signs. 0 selects the default.
 	CertificateLifetime time.Duration
-	Logger              *slog.Logger
+	// Network carries all of the replica's connections. The default is tcp.System.
+	Network tcp.Network
+	Logger  *slog.Logger
 }
 
 type controller struct {
@@ -120,7 +123,7 @@ func (c *controller) openListeners() (err error) {
 		if endpoint.address == "" {
 			continue
 		}
-		if *endpoint.listener, err = net.Listen("tcp", endpoint.address); err != nil {
+		if *endpoint.listener, err = tcp.GetNetwork(c.Network).Listen(endpoint.address); err != nil {
 			return err
 		}
 	}
@@ -153,6 +156,7 @@ func (c *controller) openReplica() (err error) {
 		Credentials:         c.credentials,
 		Authority:           c.authority,
 		CertificateLifetime: c.CertificateLifetime,
+		Network:             c.Network,
 		PeerListener:        c.peerListener,
 		SwitchListener:      c.switchListener,
 		Registerer:          registry,

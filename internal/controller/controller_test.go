@@ -29,7 +29,10 @@ func createTenant(t *testing.T, apiClient *client.Client, name string) (version 
 }
 
 func TestEveryReplicaObservesCompletedWritesAndRevocations(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testEveryReplicaObservesCompletedWritesAndRevocations)
+}
+
+func testEveryReplicaObservesCompletedWritesAndRevocations(t *testing.T) {
 	cluster := controllertest.StartCluster(t, 3)
 	for index := range 12 {
 		name := fmt.Sprint("tenant-", index)
@@ -49,13 +52,17 @@ func TestEveryReplicaObservesCompletedWritesAndRevocations(t *testing.T) {
 }
 
 func TestMinorityRefusesRequestsAndReportsStatus(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testMinorityRefusesRequestsAndReportsStatus)
+}
+
+func testMinorityRefusesRequestsAndReportsStatus(t *testing.T) {
 	cluster := controllertest.StartCluster(t, 3)
 	version := createTenant(t, cluster.NewClient(cluster.Token, cluster.Replicas[0]), "acme")
 	require.NoError(t, errors.Join(cluster.Replicas[1].Stop(), cluster.Replicas[2].Stop()))
 
 	minority, err := client.New(client.Config{
-		URLs: []string{cluster.Replicas[0].URL}, Token: cluster.Token, CAFile: cluster.CAFile, DisableRetry: true,
+		DialContext: testutil.GetDialFunc(t),
+		URLs:        []string{cluster.Replicas[0].URL}, Token: cluster.Token, CAFile: cluster.CAFile, DisableRetry: true,
 	})
 	require.NoError(t, err)
 	defer minority.Close()
@@ -78,7 +85,10 @@ func TestMinorityRefusesRequestsAndReportsStatus(t *testing.T) {
 }
 
 func TestFirstReplicaRejoinsAfterLosingItsLog(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testFirstReplicaRejoinsAfterLosingItsLog)
+}
+
+func testFirstReplicaRejoinsAfterLosingItsLog(t *testing.T) {
 	cluster := controllertest.StartCluster(t, 3)
 	createTenant(t, cluster.Client, "acme")
 	first := cluster.Replicas[0]
@@ -95,7 +105,10 @@ func TestFirstReplicaRejoinsAfterLosingItsLog(t *testing.T) {
 }
 
 func TestReplaceAndRemoveReplica(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testReplaceAndRemoveReplica)
+}
+
+func testReplaceAndRemoveReplica(t *testing.T) {
 	cluster := controllertest.StartCluster(t, 3)
 	require.NoError(t, cluster.Replicas[1].Stop())
 	replacement := cluster.AddReplica("replica-1")
@@ -112,7 +125,10 @@ func TestReplaceAndRemoveReplica(t *testing.T) {
 }
 
 func TestJoinRefusesNameOfRunningReplica(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testJoinRefusesNameOfRunningReplica)
+}
+
+func testJoinRefusesNameOfRunningReplica(t *testing.T) {
 	cluster := controllertest.StartCluster(t, 1)
 	settings := cluster.Replicas[0].Settings
 	settings.Address = cluster.Loopback.GetAddress(1)
@@ -120,7 +136,10 @@ func TestJoinRefusesNameOfRunningReplica(t *testing.T) {
 }
 
 func TestReplicaRenewsExpiredCertificate(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testReplicaRenewsExpiredCertificate)
+}
+
+func testReplicaRenewsExpiredCertificate(t *testing.T) {
 	replica := controllertest.StartCluster(t, 1).Replicas[0]
 	require.NoError(t, replica.Stop())
 	credentials, err := pki.LoadCredentials(replica.Config.Directory)
@@ -133,8 +152,12 @@ func TestReplicaRenewsExpiredCertificate(t *testing.T) {
 
 	replica.Start()
 	testutil.WaitUntil(t, "the API presents a valid certificate", func() bool {
-		connection, err := tls.Dial("tcp", strings.TrimPrefix(replica.URL, "https://"), credentials.NewClientConfig())
-		return err == nil && connection.Close() == nil
+		connection, err := testutil.GetDialFunc(t)(t.Context(), "tcp", strings.TrimPrefix(replica.URL, "https://"))
+		if err != nil {
+			return false
+		}
+		defer connection.Close()
+		return tls.Client(connection, credentials.NewClientConfig()).Handshake() == nil
 	})
 }
 

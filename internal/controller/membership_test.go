@@ -27,7 +27,10 @@ import (
 )
 
 func TestFirstReplicaRefusesRequestsUntilTheExpectedReplicasVote(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testFirstReplicaRefusesRequestsUntilTheExpectedReplicasVote)
+}
+
+func testFirstReplicaRefusesRequestsUntilTheExpectedReplicasVote(t *testing.T) {
 	directory, token := t.TempDir(), client.NewTokenSecret()
 	cluster := controllertest.StartFromDirectory(t, directory, token, func(settings controller.Settings) {
 		settings.ExpectedReplicaCount = 2
@@ -35,7 +38,9 @@ func TestFirstReplicaRefusesRequestsUntilTheExpectedReplicasVote(t *testing.T) {
 	})
 	// The second token may have been created after the image to which the disk was rolled back.
 	for _, secret := range []string{token, client.NewTokenSecret()} {
-		first, err := client.New(client.Config{URLs: []string{cluster.Replicas[0].URL}, Token: secret, CAFile: cluster.CAFile, DisableRetry: true})
+		first, err := client.New(client.Config{
+			URLs: []string{cluster.Replicas[0].URL}, Token: secret, DialContext: testutil.GetDialFunc(t), CAFile: cluster.CAFile, DisableRetry: true,
+		})
 		require.NoError(t, err)
 		defer first.Close()
 		testutil.WaitUntil(t, "the refusals name the flag", func() bool {
@@ -52,7 +57,10 @@ func TestFirstReplicaRefusesRequestsUntilTheExpectedReplicasVote(t *testing.T) {
 }
 
 func TestReplicaWithUnusableNameOrAddressIsRefused(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testReplicaWithUnusableNameOrAddressIsRefused)
+}
+
+func testReplicaWithUnusableNameOrAddressIsRefused(t *testing.T) {
 	cluster := controllertest.StartCluster(t, 1)
 	address := cluster.Loopback.GetAddress(1).String() + ":1"
 	for name, apiAddress := range map[string]string{
@@ -66,7 +74,10 @@ func TestReplicaWithUnusableNameOrAddressIsRefused(t *testing.T) {
 }
 
 func TestJoinRefusesNameAndAddressOfRunningReplica(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testJoinRefusesNameAndAddressOfRunningReplica)
+}
+
+func testJoinRefusesNameAndAddressOfRunningReplica(t *testing.T) {
 	cluster := controllertest.StartCluster(t, 1)
 	require.ErrorContains(t, controller.Join(t.Context(), t.TempDir(), cluster.Replicas[0].Settings, cluster.Client), "is running")
 }
@@ -101,7 +112,7 @@ func (r *requestRecorder) resendRequest(t *testing.T) (statusCode int) {
 func newRecordingClient(t *testing.T, cluster *controllertest.Cluster, method string) (*client.Client, *requestRecorder) {
 	authority, err := os.ReadFile(cluster.CAFile)
 	require.NoError(t, err)
-	transport := &http.Transport{TLSClientConfig: &tls.Config{RootCAs: x509.NewCertPool()}}
+	transport := &http.Transport{TLSClientConfig: &tls.Config{RootCAs: x509.NewCertPool()}, DialContext: testutil.GetDialFunc(t)}
 	t.Cleanup(transport.CloseIdleConnections)
 	require.True(t, transport.TLSClientConfig.RootCAs.AppendCertsFromPEM(authority))
 	recorder := &requestRecorder{RoundTripper: transport, method: method}
@@ -131,7 +142,10 @@ func (r *requestRecorder) requireRejection(t *testing.T, headers ...string) {
 }
 
 func TestDelayedRemovalSparesAReplacement(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testDelayedRemovalSparesAReplacement)
+}
+
+func testDelayedRemovalSparesAReplacement(t *testing.T) {
 	cluster := controllertest.StartCluster(t, 2)
 	remover, recorder := newRecordingClient(t, cluster, http.MethodDelete)
 	removeReplica(t, remover, "replica-1")
@@ -148,7 +162,10 @@ func registerSpareReplica(t *testing.T, c *client.Client, ip netip.Addr) {
 }
 
 func TestDelayedRemovalSparesAReplacementWithoutAnID(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testDelayedRemovalSparesAReplacementWithoutAnID)
+}
+
+func testDelayedRemovalSparesAReplacementWithoutAnID(t *testing.T) {
 	cluster := controllertest.StartCluster(t, 1)
 	c, recorder := newRecordingClient(t, cluster, http.MethodDelete)
 	registerSpareReplica(t, c, cluster.Loopback.GetAddress(1))
@@ -158,7 +175,10 @@ func TestDelayedRemovalSparesAReplacementWithoutAnID(t *testing.T) {
 }
 
 func TestDelayedRemovalSparesAReplacementAtTheSameAddress(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testDelayedRemovalSparesAReplacementAtTheSameAddress)
+}
+
+func testDelayedRemovalSparesAReplacementAtTheSameAddress(t *testing.T) {
 	cluster := controllertest.StartCluster(t, 1)
 	getVersion := func() string {
 		status, err := cluster.Client.GetStatus(t.Context())
@@ -178,7 +198,10 @@ func TestDelayedRemovalSparesAReplacementAtTheSameAddress(t *testing.T) {
 }
 
 func TestDelayedJoinUndoesNoLaterChange(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testDelayedJoinUndoesNoLaterChange)
+}
+
+func testDelayedJoinUndoesNoLaterChange(t *testing.T) {
 	for _, isRemoved := range []bool{true, false} {
 		cluster := controllertest.StartCluster(t, 1)
 		c, recorder := newRecordingClient(t, cluster, http.MethodPost)
@@ -194,7 +217,10 @@ func TestDelayedJoinUndoesNoLaterChange(t *testing.T) {
 }
 
 func TestJoinOfANewNameOutlastsAConcurrentChange(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testJoinOfANewNameOutlastsAConcurrentChange)
+}
+
+func testJoinOfANewNameOutlastsAConcurrentChange(t *testing.T) {
 	cluster := controllertest.StartCluster(t, 1)
 	c, recorder := newRecordingClient(t, cluster, http.MethodPost)
 	registerSpareReplica(t, c, cluster.Loopback.GetAddress(1))
@@ -209,7 +235,10 @@ func TestJoinOfANewNameOutlastsAConcurrentChange(t *testing.T) {
 }
 
 func TestReplicaWithDeletedDataDirectoryReportsFailedStorage(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testReplicaWithDeletedDataDirectoryReportsFailedStorage)
+}
+
+func testReplicaWithDeletedDataDirectoryReportsFailedStorage(t *testing.T) {
 	cluster := controllertest.StartCluster(t, 3)
 	require.NoError(t, os.Rename(cluster.Replicas[2].Config.Directory, filepath.Join(t.TempDir(), "deleted")))
 	first := cluster.NewClient(cluster.Token, cluster.Replicas[0])
@@ -224,7 +253,9 @@ func TestReplicaInRenamedWorkingDirectoryConfirmsNoWrite(t *testing.T) {
 	cluster := controllertest.StartCluster(t, 1)
 	replica := cluster.Replicas[0]
 	require.NoError(t, replica.Stop())
-	single, err := client.New(client.Config{URLs: []string{replica.URL}, Token: cluster.Token, CAFile: cluster.CAFile, DisableRetry: true})
+	single, err := client.New(client.Config{
+		URLs: []string{replica.URL}, Token: cluster.Token, DialContext: testutil.GetDialFunc(t), CAFile: cluster.CAFile, DisableRetry: true,
+	})
 	require.NoError(t, err)
 	defer single.Close()
 	directory := replica.Config.Directory
@@ -238,7 +269,10 @@ func TestReplicaInRenamedWorkingDirectoryConfirmsNoWrite(t *testing.T) {
 }
 
 func TestJoinRefusesNameOfReplicaThatIsTooBusyForAHandshake(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testJoinRefusesNameOfReplicaThatIsTooBusyForAHandshake)
+}
+
+func testJoinRefusesNameOfReplicaThatIsTooBusyForAHandshake(t *testing.T) {
 	cluster := controllertest.StartCluster(t, 3)
 	busy := cluster.Replicas[2]
 	require.NoError(t, busy.Stop())
@@ -248,13 +282,12 @@ func TestJoinRefusesNameOfReplicaThatIsTooBusyForAHandshake(t *testing.T) {
 	credentials, err := pki.LoadCredentials(busy.Config.Directory)
 	require.NoError(t, err)
 	// This transport sends the replica's messages, but accepts no connection at its address.
-	listener, err := net.Listen("tcp", netip.AddrPortFrom(busy.Settings.Address, 0).String())
-	require.NoError(t, err)
-	peers := transport.New(transport.Config{Listener: listener, Address: getPeerAddress(busy), Credentials: credentials, Logger: busy.Config.Logger})
+	listener := testutil.Listen(t, netip.AddrPortFrom(busy.Settings.Address, 0).String())
+	peers := transport.New(transport.Config{
+		Network: testutil.GetNetwork(t), Listener: listener, Address: getPeerAddress(busy), Credentials: credentials, Logger: busy.Config.Logger,
+	})
 	peers.SetPeers(map[string]string{"replica-0": getPeerAddress(cluster.Replicas[0])})
-	unanswered, err := net.Listen("tcp", getPeerAddress(busy))
-	require.NoError(t, err)
-	defer unanswered.Close()
+	testutil.Listen(t, getPeerAddress(busy))
 	transporttest.Run(t, peers)
 	go func() {
 		for ticks := time.Tick(50 * time.Millisecond); t.Context().Err() == nil; <-ticks {
@@ -288,23 +321,29 @@ func (c stallingConnection) Read(buffer []byte) (int, error) {
 }
 
 func TestStatusAnswersWhileAReplicaHangsAfterAStalledHandshake(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testStatusAnswersWhileAReplicaHangsAfterAStalledHandshake)
+}
+
+func testStatusAnswersWhileAReplicaHangsAfterAStalledHandshake(t *testing.T) {
 	cluster := controllertest.StartCluster(t, 3)
 	hung := cluster.Replicas[2]
 	require.NoError(t, hung.Stop())
 	credentials, err := pki.LoadCredentials(hung.Config.Directory)
 	require.NoError(t, err)
 	address := netip.AddrPortFrom(hung.Settings.Address, controller.DefaultPeerPort).String()
-	listener, err := net.Listen("tcp", address)
-	require.NoError(t, err)
-	peers := transport.New(transport.Config{Listener: stallingListener{listener}, Address: address, Credentials: credentials, Logger: hung.Config.Logger})
+	listener := testutil.Listen(t, address)
+	peers := transport.New(transport.Config{
+		Network: testutil.GetNetwork(t), Listener: stallingListener{listener}, Address: address, Credentials: credentials, Logger: hung.Config.Logger,
+	})
 	peers.HandleCall(transport.KindStatus, func(ctx context.Context, _ string, _ []byte) ([]byte, error) {
 		<-ctx.Done()
 		return nil, ctx.Err()
 	})
 	transporttest.Run(t, peers)
 	testutil.WaitUntil(t, "the first replica has completed a handshake", func() bool { return peers.ListKnownPeers()["replica-0"] != "" })
-	first, err := client.New(client.Config{URLs: []string{cluster.Replicas[0].URL}, Token: cluster.Token, CAFile: cluster.CAFile})
+	first, err := client.New(client.Config{
+		URLs: []string{cluster.Replicas[0].URL}, Token: cluster.Token, DialContext: testutil.GetDialFunc(t), CAFile: cluster.CAFile,
+	})
 	require.NoError(t, err)
 	defer first.Close()
 	testutil.WaitUntil(t, "a client with the default timeouts gets the status", func() bool {

@@ -2,8 +2,11 @@ package testutil
 
 import (
 	"bytes"
+	"context"
 	"flag"
 	"net"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"os/exec"
 	"regexp"
@@ -44,7 +47,10 @@ func Simulate(t *testing.T, test func(*testing.T)) {
 		runInChildProcess(t)
 		return
 	}
+	startTime := time.Now().Truncate(time.Second)
 	synctest.Test(t, func(t *testing.T) {
+		// The clock starts in the year 2000, before the certificates of fixtures and the times of files.
+		time.Sleep(time.Until(startTime))
 		network := simnet.New(simnet.Config{Seed: *simulationSeed, MaxStall: *maxStall})
 		simulatedNetworks.Store(t, network)
 		t.Cleanup(func() {
@@ -105,4 +111,19 @@ func Listen(t testing.TB, address string) net.Listener {
 	require.NoError(t, err)
 	t.Cleanup(func() { listener.Close() })
 	return listener
+}
+
+// GetDialFunc returns the equivalent of net.Dialer.DialContext on the test's network.
+func GetDialFunc(t testing.TB) func(ctx context.Context, network, address string) (net.Conn, error) {
+	if network, isSimulated := GetNetwork(t).(*simnet.Network); isSimulated {
+		return network.DialContext
+	}
+	return new(net.Dialer).DialContext
+}
+
+// NewUnstartedServer is httptest.NewUnstartedServer on the test's network. The server closes when the test ends.
+func NewUnstartedServer(t testing.TB, handler http.Handler) *httptest.Server {
+	server := &httptest.Server{Listener: Listen(t, "127.0.0.1:0"), Config: &http.Server{Handler: handler}}
+	t.Cleanup(server.Close)
+	return server
 }

@@ -30,6 +30,7 @@ type endpoint struct {
 	url        string
 	tlsConfig  *tls.Config
 	lookUpHost func(ctx context.Context, host string) (addresses []string, err error)
+	dial       func(ctx context.Context, network, address string) (net.Conn, error)
 	// connectTimeout bounds a dial, and a TLS handshake.
 	connectTimeout time.Duration
 	// hasCustomTransport means that Config.Transport manages addresses and connections.
@@ -46,8 +47,11 @@ type endpoint struct {
 
 func newEndpoint(url string, config Config) *endpoint {
 	e := &endpoint{
-		url: url, tlsConfig: config.TLSConfig, lookUpHost: config.LookUpHost,
+		url: url, tlsConfig: config.TLSConfig, lookUpHost: config.LookUpHost, dial: config.DialContext,
 		connectTimeout: config.ConnectTimeout, hasCustomTransport: config.Transport != nil,
+	}
+	if e.dial == nil {
+		e.dial = new(net.Dialer).DialContext
 	}
 	if e.hasCustomTransport {
 		e.httpClient = &http.Client{CheckRedirect: checkRedirect, Transport: config.Transport}
@@ -167,10 +171,11 @@ func (e *endpoint) dialFirstReachable(ctx context.Context, network, hostAndPort 
 	if err != nil {
 		return nil, err
 	}
-	dialer := net.Dialer{Timeout: e.connectTimeout}
 	var errs []error
 	for _, address := range addresses {
-		connection, err := dialer.DialContext(ctx, network, net.JoinHostPort(address, port))
+		dialCtx, cancel := context.WithTimeout(ctx, e.connectTimeout)
+		connection, err := e.dial(dialCtx, network, net.JoinHostPort(address, port))
+		cancel()
 		if err == nil || ctx.Err() != nil {
 			return connection, err
 		}

@@ -4,6 +4,7 @@ package transport
 import (
 	"context"
 	"crypto/tls"
+	"net"
 	"net/http"
 	"sync/atomic"
 	"time"
@@ -19,6 +20,8 @@ type Config struct {
 	RetryTimeout   time.Duration
 	DisableRetry   bool
 
+	// DialContext may be nil.
+	DialContext func(ctx context.Context, network, address string) (net.Conn, error)
 	// LookUpHost resolves the host name of a URL.
 	LookUpHost func(ctx context.Context, host string) (addresses []string, err error)
 	// ConnectTimeout bounds a dial, and a TLS handshake.

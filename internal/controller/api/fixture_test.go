@@ -14,6 +14,7 @@ import (
 	"norvale.example/fabric/client"
 	"norvale.example/fabric/internal/controller/controllertest"
 	"norvale.example/fabric/internal/controller/replica"
+	"norvale.example/fabric/internal/testutil"
 	"norvale.example/fabric/internal/wire/pki"
 )
 
@@ -64,7 +65,7 @@ func (f *fixture) createTenants() {
 func newTransport(t testing.TB, dataDirectory string) *http.Transport {
 	credentials, err := pki.LoadCredentials(dataDirectory)
 	require.NoError(t, err)
-	transport := &http.Transport{TLSClientConfig: credentials.NewClientConfig()}
+	transport := &http.Transport{TLSClientConfig: credentials.NewClientConfig(), DialContext: testutil.GetDialFunc(t)}
 	t.Cleanup(transport.CloseIdleConnections)
 	return transport
 }

@@ -1,4 +1,4 @@
-// Package controllertest runs controller replicas inside a test's process, with real sockets and files.
+// Package controllertest runs controller replicas inside a test's process, with real files, on the network of testutil.GetNetwork.
 package controllertest
 
 import (
@@ -84,7 +84,7 @@ func (c *Cluster) startReplica(name, directory string, prepare func(controller.S
 			PeerPort:   controller.DefaultPeerPort,
 			SwitchPort: controller.DefaultSwitchPort,
 		},
-		Config: controller.Config{Directory: directory, Logger: testutil.NewLogger(c.t).With("process", name)},
+		Config: controller.Config{Directory: directory, Network: testutil.GetNetwork(c.t), Logger: testutil.NewLogger(c.t).With("process", name)},
 		URL:    "https://" + netip.AddrPortFrom(address, controller.DefaultAPIPort).String(),
 		t:      c.t,
 	}
@@ -114,7 +114,9 @@ func (c *Cluster) NewClient(token string, replicas ...*Replica) *client.Client {
 	if len(replicas) == 0 {
 		replicas = c.Replicas
 	}
-	config := client.Config{Token: token, CAFile: c.CAFile, AttemptTimeout: testutil.Timeout, RetryTimeout: testutil.Timeout}
+	config := client.Config{
+		Token: token, CAFile: c.CAFile, DialContext: testutil.GetDialFunc(c.t), AttemptTimeout: testutil.Timeout, RetryTimeout: testutil.Timeout,
+	}
 	for _, replica := range replicas {
 		config.URLs = append(config.URLs, replica.URL)
 	}

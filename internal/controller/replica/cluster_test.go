@@ -27,7 +27,7 @@ import (
 	"norvale.example/fabric/internal/wire/protocol/protocoltest"
 )
 
-// A cluster runs replicas in the test's process, on real sockets and disks.
+// A cluster runs replicas in the test's process, with real files, on the network of testutil.GetNetwork.
 type cluster struct {
 	t           *testing.T
 	authority   *pki.Authority
@@ -120,13 +120,8 @@ func (c *cluster) addReplica() {
 }
 
 func (c *cluster) startReplica(index int) {
-	listen := func(address string) net.Listener {
-		listener, err := net.Listen("tcp", address)
-		require.NoError(c.t, err)
-		return listener
-	}
 	member := c.members[index]
-	peerListener := listen(member.PeerAddress)
+	peerListener := testutil.Listen(c.t, member.PeerAddress)
 	if c.wrapPeerListener != nil {
 		peerListener = c.wrapPeerListener(peerListener)
 	}
@@ -136,9 +131,9 @@ func (c *cluster) startReplica(index int) {
 			Directory: c.directories[index], Seeds: []string{c.members[0].PeerAddress},
 			SnapshotEntryCount: c.snapshotEntryCount, ExpectedVoterCount: c.expectedVoterCount,
 		},
-		Credentials:  protocoltest.IssueCredentials(c.t, c.authority, pki.Identity{Role: pki.RoleReplica, Name: member.Name}),
-		Authority:    c.authority,
-		PeerListener: peerListener, SwitchListener: listen(member.SwitchAddress),
+		Credentials: protocoltest.IssueCredentials(c.t, c.authority, pki.Identity{Role: pki.RoleReplica, Name: member.Name}),
+		Authority:   c.authority,
+		Network:     testutil.GetNetwork(c.t), PeerListener: peerListener, SwitchListener: testutil.Listen(c.t, member.SwitchAddress),
 		Registerer: registry, Logger: testutil.NewLogger(c.t),
 	}
 	source, err := replica.Open(config)

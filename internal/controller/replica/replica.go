@@ -26,6 +26,7 @@ import (
 	"norvale.example/fabric/internal/controller/intent"
 	"norvale.example/fabric/internal/controller/reconciler"
 	"norvale.example/fabric/internal/controller/replica/agreement"
+	"norvale.example/fabric/internal/platform/tcp"
 	"norvale.example/fabric/internal/wire/pki"
 )
 
@@ -40,6 +41,8 @@ type Config struct {
 	Authority   *pki.Authority
 	// CertificateLifetime is that of renewed host certificates; 0 means pki.DefaultLifetime.
 	CertificateLifetime time.Duration
+	// Network dials the peers. The default is tcp.System.
+	Network tcp.Network
 	// The listeners accept plain TCP connections. Run closes them.
 	PeerListener, SwitchListener net.Listener
 	Registerer                   prometheus.Registerer
@@ -83,7 +86,7 @@ func Open(config Config) (*Replica, error) {
 	}
 	r.compiler = compiler.New(r.state)
 	r.transport = transport.New(transport.Config{
-		Listener: config.PeerListener, Address: config.PeerListener.Addr().String(),
+		Listener: config.PeerListener, Network: config.Network, Address: config.PeerListener.Addr().String(),
 		Credentials: config.Credentials, Logger: config.Logger,
 	})
 	r.tracker = newTracker(r.transport, config)

@@ -9,10 +9,9 @@ import (
 	"norvale.example/fabric/client"
 )
 
-// AddClientFlags adds --url, --ca-file, --token-file and --timeout to flags. The returned
-// function creates the client after the flags are parsed.
-func AddClientFlags(flags *pflag.FlagSet) (newClient func(context.Context) (*client.Client, error)) {
-	config := client.LoadConfigFromEnvironment()
+// AddClientFlags adds --url, --ca-file, --token-file and --timeout to flags, with the defaults in config.
+// The returned function creates the client after the flags are parsed.
+func AddClientFlags(flags *pflag.FlagSet, config client.Config) (newClient func(context.Context) (*client.Client, error)) {
 	flags.StringSliceVar(&config.URLs, "url", config.URLs, "API URLs of running replicas ($FABRIC_URLS)")
 	flags.StringVar(&config.CAFile, "ca-file", config.CAFile, "the cluster's CA certificate ($FABRIC_CA_FILE)")
 	flags.DurationVar(&config.RetryTimeout, "timeout", time.Minute, "how long to retry while the cluster is unavailable")

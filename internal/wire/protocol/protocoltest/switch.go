@@ -2,14 +2,15 @@
 package protocoltest
 
 import (
+	"context"
 	"crypto/tls"
-	"net"
 	"net/netip"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"norvale.example/fabric/internal/platform/tcp"
 	"norvale.example/fabric/internal/testutil"
 	"norvale.example/fabric/internal/wire/flowtable"
 	"norvale.example/fabric/internal/wire/framing"
@@ -80,10 +81,11 @@ func (s *Switch) OpenStandby(address string) {
 
 func (s *Switch) dialReplica(address string) {
 	s.t.Helper()
-	dialer := &net.Dialer{LocalAddr: &net.TCPAddr{IP: s.TunnelAddress.Addr().AsSlice()}}
-	connection, err := tls.DialWithDialer(dialer, "tcp", address, s.credentials.NewClientConfig())
+	socket, err := testutil.GetNetwork(s.t).Dial(context.Background(), address, tcp.DialOptions{LocalIP: s.TunnelAddress.Addr()})
 	require.NoError(s.t, err)
+	connection := tls.Client(socket, s.credentials.NewClientConfig())
 	s.t.Cleanup(func() { connection.Close() })
+	require.NoError(s.t, connection.Handshake())
 	s.connection, s.reader = connection, framing.NewReader(connection, protocol.MaxMessageSize)
 	s.assembler = chunkAssembler{}
 }
@@ -107,9 +109,7 @@ func (s *Switch) CloseWrite() { require.NoError(s.t, s.connection.CloseWrite()) 
 
 // Reset ends the stream with a TCP reset, as a rebooted machine or a middlebox does.
 func (s *Switch) Reset() {
-	tcp := s.connection.NetConn().(*net.TCPConn)
-	require.NoError(s.t, tcp.SetLinger(0))
-	require.NoError(s.t, tcp.Close())
+	require.NoError(s.t, s.connection.NetConn().(tcp.Conn).Reset())
 }
 
 // Send writes one message. A write error shows in the next call to Receive.
