@@ -36,7 +36,8 @@ func selectEmulatedHosts(p *plan.Plan, realCount int) []bool {
 	for _, hosts := range listProbeHosts(p) {
 		s.addHosts(hosts, len(hosts), max(realCount/4, min(realCount, 2)))
 	}
-	s.addHosts(listFaultyHosts(p), realCount/10, realCount)
+	faultyHosts := listFaultyHosts(p)
+	s.addHosts(faultyHosts, min(realCount, len(faultyHosts))/10, realCount)
 	for _, span := range listLargeSpans(p) {
 		s.addHosts(span, largeNetworkHostCount, realCount*3/4)
 	}
