@@ -27,7 +27,7 @@ const unreachableTimeout = 4 * time.Second
 // NewDialer returns agent.Config.Dial. Replicas accept a host only from its registered tunnelIP.
 func NewDialer(network tcp.Network, tunnelIP netip.Addr, newTLSConfig func() (*tls.Config, error)) func(context.Context, string) (agent.Connection, error) {
 	options := tcp.DialOptions{
-		LocalIP: tunnelIP, UserTimeout: unreachableTimeout,
+		LocalIP: tunnelIP, UserTimeout: unreachableTimeout, IsPrioritized: true,
 		KeepAlive: net.KeepAliveConfig{Enable: true, Idle: unreachableTimeout / 2, Interval: time.Second},
 	}
 	rotation := addressRotation{network: network, options: options, lookUpHost: net.DefaultResolver.LookupHost, indexOffset: uint64(rand.Uint32())}

@@ -28,7 +28,7 @@ func (systemNetwork) Dial(ctx context.Context, address string, options DialOptio
 		if options.OnAttempt != nil {
 			options.OnAttempt()
 		}
-		return errors.Join(setOption(raw, unix.TCP_MAXSEG, options.MaxSegmentSize), setUserTimeout(raw, options.UserTimeout))
+		return errors.Join(setOption(raw, unix.TCP_MAXSEG, options.MaxSegmentSize), setUserTimeout(raw, options.UserTimeout), setPriority(raw, options.IsPrioritized))
 	}
 	if options.LocalIP.IsValid() {
 		dialer.LocalAddr = &net.TCPAddr{IP: options.LocalIP.AsSlice()}
@@ -121,6 +121,16 @@ func (s *socket) Reset() error { return errors.Join(s.tcp.SetLinger(0), s.Close(
 
 func setUserTimeout(raw syscall.RawConn, timeout time.Duration) error {
 	return setOption(raw, unix.TCP_USER_TIMEOUT, int(timeout.Milliseconds()))
+}
+
+func setPriority(raw syscall.RawConn, isPrioritized bool) (err error) {
+	if !isPrioritized {
+		return nil
+	}
+	controlErr := raw.Control(func(descriptor uintptr) {
+		err = linux.SetTrafficClass(int(descriptor), linux.NetworkControlTOS, linux.ControlPriority)
+	})
+	return errors.Join(controlErr, err)
 }
 
 func setOption(raw syscall.RawConn, option, value int) (err error) {

@@ -46,6 +46,8 @@ type DialOptions struct {
 	KeepAlive   net.KeepAliveConfig
 	// MaxSegmentSize applies to both directions.
 	MaxSegmentSize int
+	// IsPrioritized makes the packets of this end precede those of other traffic, in the host's qdisc and by their DSCP.
+	IsPrioritized bool
 	// OnAttempt runs before each TCP handshake. The attempts for IPv4 and IPv6 are concurrent.
 	OnAttempt func()
 }

@@ -1,8 +1,11 @@
 package datapath
 
 import (
+	"time"
+
 	"norvale.example/fabric/internal/vswitch/datapath/flowcache"
 	"norvale.example/fabric/internal/vswitch/datapath/packet"
+	"norvale.example/fabric/internal/vswitch/datapath/scheduler"
 )
 
 // An inputFrame is a frame that has been read and not yet parsed.
@@ -13,6 +16,14 @@ type inputFrame struct {
 	segmentSize int
 	// direction is set for a frame from the tunnel.
 	direction packet.Direction
+}
+
+func newInputFrame(queued scheduler.Frame) inputFrame {
+	return inputFrame{data: queued.Data, origin: queued.Origin, segmentSize: queued.SegmentSize, direction: queued.Direction}
+}
+
+func (f *inputFrame) toQueued(arrivalTime time.Duration) *scheduler.Frame {
+	return &scheduler.Frame{Data: f.data, Origin: f.origin, SegmentSize: f.segmentSize, ArrivalTime: arrivalTime, Direction: f.direction}
 }
 
 // A frameReader receives frames for one worker.

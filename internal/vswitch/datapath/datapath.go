@@ -147,7 +147,12 @@ func (d *Datapath) createWorkers() error {
 			return err
 		}
 		poller.ReportStarvation = d.config.ReportStarvation
-		d.workers = append(d.workers, newWorker(d, poller, d.underlay.ReceiveSockets[index]))
+		created, err := newWorker(d, poller, d.underlay.ReceiveSockets[index])
+		if err != nil {
+			poller.Close()
+			return err
+		}
+		d.workers = append(d.workers, created)
 		if err := poller.Add(d.underlay.ReceiveSockets[index].FD(), tunnelToken); err != nil {
 			return fmt.Errorf("watch tunnel socket: %w", err)
 		}

@@ -118,8 +118,7 @@ func (l *rateLimiter) consumeCost(cost frameCost, now time.Duration) {
 // which later passes all stages again. So a waiting frame has changed no state, and obeys a revocation.
 func (w *worker) admitDelivery(f *frame, result *flowcache.Result) bool {
 	limiter := w.state.limiters[result.DestinationPortID].receive
-	isDenied := result.Drop != flowtable.DropNone && !result.IsReverseAllowed && !f.header.IsICMPError() && !f.header.IsFragment()
-	if limiter == nil || isDenied || w.isDeliveryAdmitted {
+	if limiter == nil || f.isCertainlyDenied(result) || w.isDeliveryAdmitted {
 		return true
 	}
 	key := sourceKey{portID: result.DestinationPortID, tenantID: result.SourceTenantID, kind: toLimitedPort}
@@ -128,7 +127,7 @@ func (w *worker) admitDelivery(f *frame, result *flowcache.Result) bool {
 		queue = w.addSource(key)
 		w.scheduler.SetTenant(queue.Port, key.tenantID)
 	}
-	return w.admitFrame(queue, limiter, &inputFrame{data: f.data, origin: f.origin, segmentSize: f.segmentSize, direction: f.direction})
+	return w.admitFrame(queue, limiter, f.toInput())
 }
 
 // countDelivery counts f against the limits of portID, and returns their limiter or nil. Only delivered frames

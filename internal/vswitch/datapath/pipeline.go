@@ -31,6 +31,15 @@ func (f *frame) getPacketSize() int {
 	return f.header.End - packet.EthernetHeaderSize
 }
 
+// isCertainlyDenied reports whether the policy stage would drop f, whatever the state of its connection.
+func (f *frame) isCertainlyDenied(result *flowcache.Result) bool {
+	return result.Drop != flowtable.DropNone && !result.IsReverseAllowed && !f.header.IsICMPError() && !f.header.IsFragment()
+}
+
+func (f *frame) toInput() *inputFrame {
+	return &inputFrame{data: f.data, origin: f.origin, segmentSize: f.segmentSize, direction: f.direction}
+}
+
 // processFrame takes f through the stages. The flow cache holds the outcome of the source check, the route and the
 // rules. trackFrame completes the policy stage with connection state, and applyActions runs the cached actions.
 func (w *worker) processFrame(f *frame) {
@@ -61,7 +70,7 @@ func (w *worker) processFrame(f *frame) {
 	if !result.HasPath() {
 		w.trackUndeliverableFrame(f)
 		w.handlePathDrop(f, result.Drop)
-	} else if w.admitDelivery(f, result) {
+	} else if w.admitDelivery(f, result) && w.admitToUplink(f, result) {
 		w.trackFrame(f, result)
 	}
 }

@@ -188,7 +188,7 @@ func (w *worker) dequeueFrames(from *source, limiter *rateLimiter) []inputFrame 
 	w.batch = w.batch[:0]
 	for from.HasFrames() && len(w.batch) < frameGroupSize {
 		queued := w.scheduler.Dequeue(from.Port)
-		w.batch = append(w.batch, inputFrame{data: queued.Data, origin: queued.Origin, segmentSize: queued.SegmentSize, direction: queued.Direction})
+		w.batch = append(w.batch, newInputFrame(queued))
 		if limiter != nil || queued.SegmentSize > 0 {
 			break
 		}
@@ -251,10 +251,7 @@ func (w *worker) enqueueParts(queue *source, limiter *rateLimiter, input *inputF
 }
 
 func (w *worker) enqueueFrame(queue *source, limiter *rateLimiter, input *inputFrame) {
-	queued := scheduler.Frame{
-		Data: input.data, Origin: input.origin, SegmentSize: input.segmentSize, ArrivalTime: w.timer.now, Direction: input.direction,
-	}
-	isQueued, evictedCount := w.scheduler.Enqueue(queue.Port, &queued)
+	isQueued, evictedCount := w.scheduler.Enqueue(queue.Port, input.toQueued(w.timer.now))
 	w.counters.add(dropOverload, evictedCount)
 	if isQueued {
 		return

@@ -38,6 +38,7 @@ var (
 	dropPortDetached   = newDropCounter("port_detached")
 	dropSendFailed     = newDropCounter("send_failed")
 	dropOverload       = newDropCounter("overload")
+	dropQdisc          = newDropCounter("qdisc")
 	dropSocketQueue    = newDropCounter("socket_queue")
 )
 
@@ -108,7 +109,7 @@ type Statistics struct {
 func (d *Datapath) GetStatistics() Statistics {
 	statistics := Statistics{Counters: make(map[string]uint64), Drops: make(map[string]uint64)}
 	var totals counterValues
-	totals[dropSocketQueue] = d.countSocketDrops()
+	totals[dropSocketQueue], totals[dropQdisc] = d.countSocketDrops(), d.underlay.CountQdiscDrops()
 	d.addTrackingStatistics(&statistics, &totals)
 	for _, current := range d.workers {
 		statistics.CachedFlowCount += current.counters.addPublished(&totals)

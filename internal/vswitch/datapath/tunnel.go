@@ -1,6 +1,7 @@
 package datapath
 
 import (
+	"norvale.example/fabric/internal/platform/linux"
 	"norvale.example/fabric/internal/vswitch/datapath/flowcache"
 	"norvale.example/fabric/internal/vswitch/datapath/netio"
 	"norvale.example/fabric/internal/vswitch/datapath/packet"
@@ -15,9 +16,6 @@ var (
 	dropForeignDevice   = newDropCounter("foreign_device")
 	dropCongestion      = newDropCounter("congestion_experienced")
 )
-
-// firstNetworkControlTOS is DSCP CS6. From there on, the classes are those of the underlay's routing protocols.
-const firstNetworkControlTOS = 48 << 2
 
 func (d *Datapath) openUnderlay() (err error) {
 	config := &d.config
@@ -44,19 +42,18 @@ func (d *Datapath) sendControlMessage(peer netio.Address, portID uint64, message
 type geneveTunnel struct {
 	worker *worker
 	socket *netio.Socket
-	sender *netio.Sender
 	paths  [pathCacheSize]*pathmtu.Path
 }
 
 func newGeneveTunnel(w *worker, socket *netio.Socket) *geneveTunnel {
-	return &geneveTunnel{worker: w, socket: socket, sender: w.datapath.underlay.NewSender(w.countSendFailures)}
+	return &geneveTunnel{worker: w, socket: socket}
 }
 
 func (t *geneveTunnel) getOverhead() int { return packet.GeneveOverhead }
 
-func (t *geneveTunnel) flush() { t.sender.Flush() }
+func (t *geneveTunnel) flush() { t.worker.uplink.Flush() }
 
-func (t *geneveTunnel) close() { t.sender.Close() }
+func (t *geneveTunnel) close() { t.worker.uplink.Close() }
 
 func (t *geneveTunnel) readFrames(frames []inputFrame) (batch []inputFrame, hasMore bool) {
 	w := t.worker
@@ -114,18 +111,17 @@ func (t *geneveTunnel) addFrame(f *frame, result *flowcache.Result, output *flow
 	if isEarly && f.header.DontFragment {
 		w.recordEarlyFrame(f, path)
 	}
-	tos := t.selectOuterTOS(f)
 	header := packet.TunnelHeader{
 		SourcePortID: f.origin.SourcePortID, DestinationPortID: result.DestinationPortID, ClusterTag: w.datapath.clusterTag,
 		Direction: f.direction,
 	}
-	socketIndex := int(result.Hash % underlay.SourcePortCount)
+	route := w.uplink.SelectRoute(remote, result.Hash, t.selectOuterTOS(f), len(f.data), w.timer.now)
 	reserve := func(length int) []byte {
 		w.counters.add(tunneledPackets, 1)
-		if !t.sender.HasCapacity(socketIndex, packet.TunnelHeaderSize+length) {
+		if !w.uplink.HasCapacity(route, packet.TunnelHeaderSize+length) {
 			w.trackJoinedSegments()
 		}
-		datagram := t.sender.ReserveWithTOS(socketIndex, remote, tos, packet.TunnelHeaderSize+length)
+		datagram := w.uplink.Reserve(route, packet.TunnelHeaderSize+length)
 		header.Encode(datagram)
 		return datagram[packet.TunnelHeaderSize:]
 	}
@@ -163,10 +159,11 @@ func (w *worker) answerOversized(f *frame, mtu int) {
 	w.sendReply(f, request.AnswerOversized(w.replyBuffer, &f.header))
 }
 
-// selectOuterTOS copies the guest's ECN field (the normal mode of RFC 6040) and, except for network control, its DSCP.
+// selectOuterTOS copies the guest's ECN field (the normal mode of RFC 6040) and its DSCP.
+// The classes from CS6 on are those of the host's own traffic and of the underlay's routing protocols.
 func (t *geneveTunnel) selectOuterTOS(f *frame) uint8 {
 	tos := packet.GetTOS(f.data)
-	if tos >= firstNetworkControlTOS || t.worker.datapath.config.ClearTunnelDSCP {
+	if tos >= linux.NetworkControlTOS || t.worker.datapath.config.ClearTunnelDSCP {
 		tos &= packet.ECNMask
 	}
 	return tos

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/net/ipv4"
 
+	"norvale.example/fabric/internal/platform/linux"
 	"norvale.example/fabric/internal/testutil"
 	"norvale.example/fabric/internal/vswitch/datapath/datapathtest"
 	"norvale.example/fabric/internal/vswitch/datapath/packet"
@@ -96,7 +97,7 @@ func TestTunnelCarriesDSCPAndECN(t *testing.T) {
 		{inner: expeditedForwarding | ect0, expected: expeditedForwarding | ect0},
 		{inner: congestionExperienced, expected: congestionExperienced},
 		{inner: 0, expected: 0},
-		{inner: firstNetworkControlTOS | ect0, expected: ect0},
+		{inner: linux.NetworkControlTOS | ect0, expected: ect0},
 		{inner: expeditedForwarding | ect0, expected: ect0, clearDSCP: true},
 	} {
 		f.hosts[0].config.ClearTunnelDSCP = test.clearDSCP

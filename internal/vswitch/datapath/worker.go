@@ -21,6 +21,7 @@ const minWakeInterval = time.Millisecond
 // A worker forwards the packets of one tunnel socket and some TAP devices.
 type worker struct {
 	workerTracking
+	uplinkQueues
 	datapath     *Datapath
 	poller       *netio.Poller
 	tunnelSocket *netio.Socket
@@ -36,7 +37,7 @@ type worker struct {
 	scheduler *scheduler.Scheduler
 	sources   sourceTable
 	timer     workTimer
-	// isDeliveryAdmitted is set while the worker serves a source of kind toLimitedPort.
+	// isDeliveryAdmitted is set while the worker serves a source of kind toLimitedPort, or the uplink's queues.
 	isDeliveryAdmitted bool
 	// wakeTime is when the poller's timer expires.
 	wakeTime time.Duration
@@ -53,9 +54,13 @@ type worker struct {
 	state *snapshot
 }
 
-func newWorker(d *Datapath, poller *netio.Poller, tunnelSocket *netio.Socket) *worker {
-	w := &worker{
-		datapath: d, poller: poller, tunnelSocket: tunnelSocket,
+func newWorker(d *Datapath, poller *netio.Poller, tunnelSocket *netio.Socket) (w *worker, err error) {
+	uplink, err := d.underlay.NewUplink(func(datagramCount int) { w.countSendFailures(datagramCount) })
+	if err != nil {
+		return nil, err
+	}
+	w = &worker{
+		datapath: d, poller: poller, tunnelSocket: tunnelSocket, uplinkQueues: newUplinkQueues(uplink),
 		scheduler: scheduler.New(), timer: workTimer{readClock: readMonotonicClock},
 		receiver: netio.NewReceiver(),
 		cache:    flowcache.New(flowCacheCapacity / d.config.WorkerCount),
@@ -72,7 +77,7 @@ func newWorker(d *Datapath, poller *netio.Poller, tunnelSocket *netio.Socket) *w
 	if d.config.EnableTAP {
 		w.tapBuffer = make([]byte, tapGroupSize+tapBufferSize)
 	}
-	return w
+	return w, nil
 }
 
 func (w *worker) close() {
@@ -109,6 +114,7 @@ func (w *worker) processBatch(tokens []uint64) (hasMore bool) {
 	}
 	w.scheduler.ReleaseDelayedPorts(w.timer.now)
 	w.servePorts()
+	hasMore = w.serveUplink() || hasMore
 	w.answerEarlyFrames()
 	w.scheduleWake(w.scheduler.ReleaseDelayedPorts(w.timer.now))
 	w.counters.publish(w.cache.Len())
@@ -125,8 +131,14 @@ func (w *worker) canContinue(deadline time.Duration) bool {
 
 // scheduleWake requests a batch soon after dueTime, unless that is 0.
 func (w *worker) scheduleWake(dueTime time.Duration) {
-	wakeTime := max(dueTime, w.timer.now+minWakeInterval)
-	if dueTime != 0 && (w.wakeTime <= w.timer.now || wakeTime < w.wakeTime) {
+	if dueTime != 0 {
+		w.scheduleExactWake(max(dueTime, w.timer.now+minWakeInterval))
+	}
+}
+
+// scheduleExactWake requests a batch at wakeTime > w.timer.now, unless one is due earlier.
+func (w *worker) scheduleExactWake(wakeTime time.Duration) {
+	if w.wakeTime <= w.timer.now || wakeTime < w.wakeTime {
 		w.wakeTime = wakeTime
 		w.poller.WakeAfter(wakeTime - w.timer.now)
 	}

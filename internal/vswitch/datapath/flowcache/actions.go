@@ -1,6 +1,8 @@
 package flowcache
 
 import (
+	"slices"
+
 	"norvale.example/fabric/internal/vswitch/datapath/netio"
 	"norvale.example/fabric/internal/wire/flowtable"
 )
@@ -33,6 +35,11 @@ func (r *Result) GetActions() []Action { return r.actions[:r.actionCount] }
 // IsOnlyTunneled reports whether the only output is to one other host.
 func (r *Result) IsOnlyTunneled() bool {
 	return r.actionCount == 2 && r.actions[1].Kind == OutputTunnel
+}
+
+// IsTunneled reports whether any output is to another host.
+func (r *Result) IsTunneled() bool {
+	return slices.ContainsFunc(r.GetActions(), func(action Action) bool { return action.Kind == OutputTunnel })
 }
 
 // setActions adds an output for every host of destination. A tunnel packet is never tunneled again.

@@ -17,12 +17,17 @@ const (
 	sendBufferSize  = 256 << 10
 	// maxMessageCount bounds the search for a message to extend.
 	maxMessageCount = 64
+	// priorityTOSMask has the bits of the TOS from which the kernel derives a priority other than the default.
+	priorityTOSMask = 0x18
 )
 
 // A Sender queues datagrams and sends them with one sendmmsg call per socket.
 // Datagrams of equal size, TOS, socket and destination share one UDP GSO message.
 // Order is kept per socket and destination. It is not safe for concurrent use.
 type Sender struct {
+	// OnMessage, if set, is called for each message that Reserve starts. A message is one packet for the qdisc.
+	OnMessage func(socketIndex int, destination Address)
+
 	buffer    []byte
 	usedSize  int
 	queues    []sendQueue
@@ -57,6 +62,9 @@ func NewSender(sockets []*Socket, onFailure func(datagramCount int)) *Sender {
 	return s
 }
 
+// SetSocket replaces sockets[socketIndex].
+func (s *Sender) SetSocket(socketIndex int, socket *Socket) { s.queues[socketIndex].socket = socket }
+
 // Close frees the buffer.
 func (s *Sender) Close() { linux.FreeOffHeap(s.buffer) }
 
@@ -67,6 +75,7 @@ func (s *Sender) Reserve(socketIndex int, destination Address, length int) []byt
 }
 
 // ReserveWithTOS is like Reserve, and sets the DSCP and ECN fields of the datagram's IP header to tos.
+// The qdisc priority stays the default, which a DSCP other than 0 may ensure by a change of the socket's options.
 func (s *Sender) ReserveWithTOS(socketIndex int, destination Address, tos uint8, length int) []byte {
 	queue := &s.queues[socketIndex]
 	if !s.HasCapacity(socketIndex, length) {
@@ -78,6 +87,9 @@ func (s *Sender) ReserveWithTOS(socketIndex int, destination Address, tos uint8,
 	if message == nil || message.tos != tos {
 		message = queue.addMessage(destination, length)
 		message.tos = tos
+		if s.OnMessage != nil {
+			s.OnMessage(socketIndex, destination)
+		}
 	}
 	if message.segmentCount == 0 || message.lastEnd != start {
 		message.vectors = append(message.vectors, unix.Iovec{})
@@ -99,28 +111,40 @@ func (s *Sender) HasCapacity(socketIndex, length int) bool {
 func (s *Sender) Flush() {
 	for index := range s.queues {
 		if queue := &s.queues[index]; len(queue.messages) > 0 {
-			s.flushQueue(queue)
+			for messages := queue.messages; len(messages) > 0; {
+				messages = s.sendMessages(queue.socket, messages)
+			}
+			queue.messages = queue.messages[:0]
 		}
 	}
 	s.usedSize = 0
 }
 
-func (s *Sender) flushQueue(queue *sendQueue) {
+// sendMessages sends the leading messages that need the same socket options, and returns the others.
+// The control message IP_TOS also sets the priority, and the control message SO_PRIORITY needs Linux 6.14.
+func (s *Sender) sendMessages(socket *Socket, messages []outgoingMessage) (remaining []outgoingMessage) {
+	if messages[0].needsSocketTOS(socket) {
+		socket.tos = messages[0].tos
+		_ = linux.SetTrafficClass(socket.fd, socket.tos, 0) // It cannot fail on an open socket.
+	}
 	s.headers = s.headers[:0]
-	for index := range queue.messages {
-		message := &queue.messages[index]
-		s.headers = append(s.headers, message.buildHeader(message.vectors))
+	for index := 0; index < len(messages) && !messages[index].needsSocketTOS(socket); index++ {
+		s.headers = append(s.headers, messages[index].buildHeader(socket, messages[index].vectors))
 	}
 	for index := 0; index < len(s.headers); {
-		sentCount, _, errno := unix.RawSyscall6(unix.SYS_SENDMMSG, uintptr(queue.socket.fd),
+		sentCount, _, errno := unix.RawSyscall6(unix.SYS_SENDMMSG, uintptr(socket.fd),
 			uintptr(unsafe.Pointer(&s.headers[index])), uintptr(len(s.headers)-index), 0, 0, 0)
 		if errno != 0 {
-			s.handleRefusal(queue.socket, &queue.messages[index], errno)
+			s.handleRefusal(socket, &messages[index], errno)
 			sentCount = 1
 		}
 		index += int(sentCount)
 	}
-	queue.messages = queue.messages[:0]
+	return messages[len(s.headers):]
+}
+
+func (m *outgoingMessage) needsSocketTOS(socket *Socket) bool {
+	return m.tos != socket.tos && m.tos&priorityTOSMask != 0
 }
 
 // handleRefusal sends the datagrams of a refused GSO message separately. The kernel refuses GSO if a datagram
@@ -134,7 +158,7 @@ func (s *Sender) handleRefusal(socket *Socket, message *outgoingMessage, errno u
 	for index, vector := range message.vectors {
 		for datagram := range slices.Chunk(unsafe.Slice(vector.Base, vector.Len), message.segmentSize) {
 			message.vectors[index] = linux.NewVector(datagram)
-			header := message.buildHeader(message.vectors[index : index+1])
+			header := message.buildHeader(socket, message.vectors[index:index+1])
 			_, _, errno = unix.RawSyscall6(unix.SYS_SENDMMSG, uintptr(socket.fd), uintptr(unsafe.Pointer(&header)), 1, 0, 0, 0)
 			if errno != 0 {
 				s.onFailure(1)
@@ -172,14 +196,14 @@ func (q *sendQueue) addMessage(destination Address, segmentSize int) *outgoingMe
 	return message
 }
 
-func (m *outgoingMessage) buildHeader(vectors []unix.Iovec) linux.MessageHeader {
+func (m *outgoingMessage) buildHeader(socket *Socket, vectors []unix.Iovec) linux.MessageHeader {
 	m.SetAddress(m.destination.IP, m.destination.Port)
 	if m.segmentCount == 1 {
 		m.SetSegmentSize(0)
 	} else {
 		m.SetSegmentSize(m.segmentSize)
 	}
-	if m.tos != 0 {
+	if m.tos != socket.tos {
 		m.SetTOS(m.tos)
 		return m.NewHeaderWithTOS(vectors)
 	}

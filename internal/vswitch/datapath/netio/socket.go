@@ -16,10 +16,6 @@ import (
 // Without CAP_NET_ADMIN, net.core.rmem_max and wmem_max limit it.
 const socketBufferSize = 4 << 20
 
-// sendSocketBufferSize, which the kernel doubles, suffices for 5,000 hosts that are down. A socket is charged with the packets
-// that wait for ARP, by default 208 KiB for each such host, and a full one would refuse the packets for all other hosts.
-const sendSocketBufferSize = 512 << 20
-
 // minDatagramMemory is less than the kernel charges for any queued datagram.
 const minDatagramMemory = 128
 
@@ -45,6 +41,8 @@ type Socket struct {
 	fd int
 	// inheritedDropCount is the part of the kernel's count that belongs to earlier processes.
 	inheritedDropCount uint32
+	// tos is the TOS byte of the datagrams that have no control message for it.
+	tos uint8
 }
 
 // ListenOptions configure new sockets.
@@ -122,19 +120,6 @@ func takeDescriptor(file *os.File) (fd int, err error) {
 	}
 	_ = unix.SetNonblock(fd, true) // It cannot fail on an open descriptor.
 	return fd, nil
-}
-
-// OpenSendSocket is like Listen for one socket that is never read. No device needs to have the address yet.
-func OpenSendSocket(address netip.AddrPort) (*Socket, error) {
-	sockets, err := ListenOptions{AllowsAbsentAddress: true}.Listen(address, 1)
-	if err != nil {
-		return nil, err
-	}
-	// Datagrams to the socket then hold almost no memory. The call cannot fail on an open socket.
-	_ = unix.SetsockoptInt(sockets[0].fd, unix.SOL_SOCKET, unix.SO_RCVBUF, 0)
-	// Without CAP_NET_ADMIN, the buffer stays as Listen has set it.
-	_ = unix.SetsockoptInt(sockets[0].fd, unix.SOL_SOCKET, unix.SO_SNDBUFFORCE, sendSocketBufferSize)
-	return sockets[0], nil
 }
 
 func (o ListenOptions) configureSocket(fd int) error {

@@ -92,6 +92,9 @@ func (p *Port) HasFrames() bool { return p.head != nil }
 // HasFrames reports whether the queue of any port has frames.
 func (s *Scheduler) HasFrames() bool { return s.queuedTenants.totalSize > 0 }
 
+// IsLong reports whether the queue needs more memory than two of the largest frames.
+func (p *Port) IsLong() bool { return p.queueSize > 2*largeChunkSize+smallChunkSize }
+
 // GetArrivalTime returns that of the first frame. It requires HasFrames.
 func (p *Port) GetArrivalTime() time.Duration {
 	return p.head.descriptors[p.head.readIndex].arrivalTime

@@ -60,17 +60,6 @@ func TestUnderlayMTUIsUnknownWhileUnderlayIsDown(t *testing.T) {
 	})
 }
 
-func TestUnresolvedNeighborsDoNotFillSourceSockets(t *testing.T) {
-	datapathtest.RunInNamespace(t, func() {
-		datapathtest.RunScript(t, "ip link add uplink up type veth peer name peer; ip link set peer up; ip address add 192.0.2.1/24 dev uplink")
-		socket, err := netio.OpenSendSocket(netip.MustParseAddrPort("192.0.2.1:272"))
-		require.NoError(t, err)
-		for index := range 60 * 100 {
-			require.NoError(t, socket.SendTo(make([]byte, 1200), netio.Address{IP: [4]byte{192, 0, 2, byte(2 + index%60)}, Port: 9}))
-		}
-	})
-}
-
 func openUnderlay(t *testing.T, address string) *Underlay {
 	u, err := Open(Config{Address: netip.MustParseAddrPort(address), HasPrivilegedSourcePorts: true, WorkerCount: 1, MTU: 1500, Logger: testutil.NewLogger(t)})
 	require.NoError(t, err)
@@ -98,13 +87,12 @@ func TestRefusedGSOMessageIsSentAsFragments(t *testing.T) {
 		peer, err := net.ListenUDP("udp4", net.UDPAddrFromAddrPort(address))
 		require.NoError(t, err)
 		require.NoError(t, peer.SetReadDeadline(time.Now().Add(testutil.Timeout)))
-		sender := openUnderlay(t, "127.0.0.1:6081").NewSender(func(count int) { t.Fatalf("%d datagrams were refused", count) })
-		defer sender.Close()
+		uplink := openUplink(t, "127.0.0.1:6081")
 		lengths := []int{1400, 1400, 100}
 		for index, length := range lengths {
-			sender.ReserveWithTOS(0, netio.NewAddress(address), 0b10, length)[0] = byte(index)
+			uplink.Reserve(uplink.SelectRoute(netio.NewAddress(address), 0, 0b10, length, 0), length)[0] = byte(index)
 		}
-		sender.Flush()
+		uplink.Flush()
 		for index, expected := range lengths {
 			datagram := make([]byte, 2000)
 			length, err := peer.Read(datagram)

@@ -18,7 +18,7 @@ func (s probeSender) GetRouteMTU(peer netio.Address) int {
 
 func (s probeSender) SendProbe(peer netio.Address, sourcePortIndex int, request packet.Probe) {
 	request.ReplyPort = s.underlay.config.Address.Port()
-	_ = s.underlay.sourceSockets[sourcePortIndex].SendTo(request.Encode(), peer) // A failed send is a lost probe.
+	_ = s.underlay.sourcePorts[sourcePortIndex].SendTo(request.Encode(), peer) // A failed send is a lost probe.
 }
 
 // ProbePeer starts a measurement of the path to peer, whose reply also shows the device that the peer's packets use.

@@ -34,20 +34,20 @@ func IsPrivilegedPort(port uint16) bool {
 	return firstPrivilegedSourcePort <= port && port <= lastPrivilegedSourcePort
 }
 
-func (u *Underlay) openSourceSockets() error {
+func (u *Underlay) openSourcePorts() error {
 	for index := range uint16(SourcePortCount) {
 		var port uint16
 		if u.config.HasPrivilegedSourcePorts {
 			port = firstPrivilegedSourcePort + index
 		}
-		socket, err := netio.OpenSendSocket(netip.AddrPortFrom(u.config.Address.Addr(), port))
+		sourcePort, err := netio.OpenSourcePort(netip.AddrPortFrom(u.config.Address.Addr(), port))
 		if errors.Is(err, os.ErrPermission) {
 			return fmt.Errorf("%w (the tunnel's source ports need CAP_NET_BIND_SERVICE; a lab can pass --unprivileged-tunnel)", err)
 		}
 		if err != nil {
 			return fmt.Errorf("open tunnel source port: %w", err)
 		}
-		u.sourceSockets = append(u.sourceSockets, socket)
+		u.sourcePorts = append(u.sourcePorts, sourcePort)
 	}
 	if err := u.checkSourcePorts(); err != nil {
 		u.config.Logger.Error("the host is not ready", "error", err)
@@ -55,14 +55,9 @@ func (u *Underlay) openSourceSockets() error {
 	return nil
 }
 
-// NewSender returns a worker's sender, whose socket indexes are those of the source ports.
-func (u *Underlay) NewSender(onFailure func(datagramCount int)) *netio.Sender {
-	return netio.NewSender(u.sourceSockets, onFailure)
-}
-
-// SendControlDatagram sends one of the switch's own datagrams at once. A failure is a lost packet.
+// SendControlDatagram sends one of the switch's own datagrams at once, as network control traffic. A failure is a lost packet.
 func (u *Underlay) SendControlDatagram(peer netio.Address, datagram []byte) {
-	_ = u.sourceSockets[0].SendTo(datagram, peer)
+	_ = u.sourcePorts[0].SendTo(datagram, peer)
 }
 
 // NewSourcePortReservation returns the reservation that keeps guests behind the host's NAT from sending or receiving as its switch,

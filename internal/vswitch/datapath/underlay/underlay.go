@@ -9,9 +9,9 @@ import (
 	"log/slog"
 	"net/netip"
 	"os"
-	"slices"
 	"sync/atomic"
 
+	"github.com/prometheus/procfs"
 	"golang.org/x/sync/errgroup"
 
 	"norvale.example/fabric/internal/platform/daemon"
@@ -45,8 +45,10 @@ type Underlay struct {
 	ReceiveSockets []*netio.Socket
 	Prober         *pathmtu.Prober
 
-	config        Config
-	sourceSockets []*netio.Socket
+	config      Config
+	sourcePorts []*netio.SourcePort
+	// initialQdiscDropCount belongs to earlier processes.
+	initialQdiscDropCount uint64
 	// filter is nil unless Config.HasGuests is set.
 	filter *deviceFilter
 	mtu    atomic.Int32
@@ -61,8 +63,9 @@ type Underlay struct {
 // Open binds the sockets. The caller must then call InitializeMTU.
 func Open(config Config) (*Underlay, error) {
 	u := &Underlay{config: config}
+	u.initialQdiscDropCount = u.CountQdiscDrops()
 	u.Prober = pathmtu.NewProber(probeSender{u}, SourcePortCount)
-	for _, step := range []func() error{u.openReceiveSockets, u.openSourceSockets, u.createFilter} {
+	for _, step := range []func() error{u.openReceiveSockets, u.openSourcePorts, u.createFilter} {
 		if err := step(); err != nil {
 			return nil, errors.Join(err, u.Close())
 		}
@@ -83,6 +86,20 @@ func (u *Underlay) CheckHost() error {
 	return cmp.Or(u.checkSourcePorts(), err)
 }
 
+// CountQdiscDrops returns the number of UDP messages that the host's qdiscs have refused since Open, or 0 without Config.HasGuests.
+// It includes those of other programs. A count per socket needs IP_RECVERR, with which one peer's ICMP error fails a send to another.
+func (u *Underlay) CountQdiscDrops() uint64 {
+	if !u.config.HasGuests {
+		return 0
+	}
+	process, _ := procfs.Self() // Without /proc, Snmp fails too.
+	counters, err := process.Snmp()
+	if err != nil || counters.Udp.SndbufErrors == nil {
+		return 0
+	}
+	return uint64(*counters.Udp.SndbufErrors) - u.initialQdiscDropCount
+}
+
 // Close closes the sockets. No other call may be in progress.
 func (u *Underlay) Close() error {
 	u.Prober.Close()
@@ -92,8 +109,11 @@ func (u *Underlay) Close() error {
 	} else if u.holder != nil {
 		errs = append(errs, u.holder.Close())
 	}
-	for _, socket := range slices.Concat(u.ReceiveSockets, u.sourceSockets) {
+	for _, socket := range u.ReceiveSockets {
 		errs = append(errs, socket.Close())
+	}
+	for _, port := range u.sourcePorts {
+		errs = append(errs, port.Close())
 	}
 	return errors.Join(errs...)
 }
