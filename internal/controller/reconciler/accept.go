@@ -9,46 +9,53 @@ import (
 	"net"
 	"net/netip"
 	"os"
-	"sync"
 	"time"
 
+	"norvale.example/fabric/internal/controller/acceptor"
 	"norvale.example/fabric/internal/wire/framing"
 	"norvale.example/fabric/internal/wire/pki"
 	"norvale.example/fabric/internal/wire/protocol"
 )
 
-const acceptRetryDelay = 50 * time.Millisecond
+// connectionState is the part of a session that concerns its admission.
+type connectionState struct {
+	accepted *acceptor.Connection
+	// previousAddress is that field of the Hello.
+	previousAddress string
+}
+
+func newAcceptor(r *Reconciler) *acceptor.Acceptor {
+	config := r.config
+	if config.GetDescriptorLimit == nil {
+		config.GetDescriptorLimit = acceptor.GetDescriptorLimit
+	}
+	return acceptor.New(acceptor.Config{
+		Replica: admissionJudge{r}, TLS: pki.WithoutExpiryCheck(config.TLS), GetDescriptorLimit: config.GetDescriptorLimit,
+		Registerer: config.Registerer, Logger: config.Logger,
+	})
+}
 
 // acceptConnections returns once ctx and all connections have ended. It closes listener.
 func (r *Reconciler) acceptConnections(ctx context.Context, listener net.Listener) {
-	var group sync.WaitGroup
-	defer group.Wait()
-	defer context.AfterFunc(ctx, func() { listener.Close() })()
-	for ctx.Err() == nil {
-		connection, err := listener.Accept()
-		switch {
-		case err == nil && r.isStopping.Load():
-			connection.Close()
-		case err == nil:
-			group.Go(func() { r.serveConnection(ctx, connection) })
-		case ctx.Err() == nil:
-			r.config.Logger.Warn("accept switch connection", "error", err)
-			time.Sleep(acceptRetryDelay)
+	r.acceptor.Serve(ctx, listener, func(accepted *acceptor.Connection) {
+		if !r.isStopping.Load() {
+			r.serveConnection(ctx, accepted)
 		}
-	}
+	})
 }
 
-func (r *Reconciler) serveConnection(ctx context.Context, tcp net.Conn) {
-	defer tcp.Close()
+func (r *Reconciler) serveConnection(ctx context.Context, accepted *acceptor.Connection) {
 	s := &session{reconciler: r, timerJitter: rand.N(emptyDeltaJitter), acceptTime: time.Now()}
+	s.accepted, s.socket = accepted, newQueuedConnection(accepted.Conn)
 	s.ctx, s.cancel = context.WithCancelCause(ctx)
 	defer s.cancel(nil)
-	context.AfterFunc(s.ctx, func() { _ = tcp.SetReadDeadline(time.Now()) })
+	context.AfterFunc(s.ctx, func() { _ = accepted.SetReadDeadline(time.Now()) })
 
-	hello, err := s.receiveHello(tcp)
+	r.connections.Store(s.socket, nil)
 	defer r.connections.Delete(s.socket)
+	hello, err := s.receiveHello()
 	if err != nil {
-		r.config.Logger.Debug("switch handshake failed", "address", tcp.RemoteAddr(), "error", err)
+		r.config.Logger.Debug("switch handshake failed", "address", accepted.RemoteAddr(), "error", err)
 		return
 	}
 	err = s.serve(hello)
@@ -65,16 +72,10 @@ func (r *Reconciler) serveConnection(ctx context.Context, tcp net.Conn) {
 	}
 }
 
-func (s *session) receiveHello(tcp net.Conn) (*protocol.Hello, error) {
+func (s *session) receiveHello() (_ *protocol.Hello, err error) {
 	timeout := time.AfterFunc(responseTimeout, func() { s.cancel(context.DeadlineExceeded) })
 	defer timeout.Stop()
-	connection, err := newQueuedConnection(tcp)
-	if err != nil {
-		return nil, err
-	}
-	s.socket = connection
-	s.reconciler.connections.Store(connection, nil)
-	if s.connection, err = s.reconciler.handshakes.acceptTLS(connection, s.reconciler.config.TLS); err != nil {
+	if s.connection, err = s.accepted.AcceptTLS(s.ctx, s.socket); err != nil {
 		return nil, err
 	}
 	if s.host, err = pki.GetPeerIdentity(s.connection.ConnectionState()); err != nil {
@@ -98,10 +99,10 @@ func (s *session) receiveHello(tcp net.Conn) (*protocol.Hello, error) {
 	if hello == nil {
 		return nil, errors.New("the first message is not a Hello")
 	}
-	s.tunnelAddress = netip.AddrPortFrom(tcp.RemoteAddr().(*net.TCPAddr).AddrPort().Addr().Unmap(), uint16(hello.TunnelPort))
+	s.tunnelAddress = netip.AddrPortFrom(s.accepted.GetSourceIP(), uint16(hello.TunnelPort))
 	s.featureLevel, s.softwareVersion = hello.FeatureLevel, sanitizeText(hello.SoftwareVersion)
 	s.processID, s.hasPrivilegedTunnelPort = hello.ProcessId, hello.HasPrivilegedTunnelPort
 	s.installationID, s.helloVersion = hello.InstallationId, hello.Version
-	s.isCopy = hello.IsCopy
-	return hello, nil
+	s.isCopy, s.previousAddress = hello.IsCopy, sanitizeText(hello.PreviousAddress)
+	return hello, s.accepted.BecomeStream()
 }

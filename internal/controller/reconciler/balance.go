@@ -56,14 +56,28 @@ func (r *Reconciler) rebalance() {
 		delete(streamCounts, replicaName)
 	}
 	address, count := planRedirects(streamCounts, r.config.Source.ListSwitchAddresses())
-	r.redirectSwitches(count, address)
+	r.redirectSwitches(count, countExcess(streamCounts), address)
 }
 
-// redirectSwitches leaves each switch its stream until the replica at address can take over.
-func (r *Reconciler) redirectSwitches(maxCount int, address string) {
-	advised := r.selectSessions(maxCount, func(*session) bool { return true })
+// redirectSwitches first returns the switches that came from address, so that a replica's failure and recovery move no others.
+// Without any, it takes at most excessCount others. Each switch keeps its stream until the replica at address can take over.
+func (r *Reconciler) redirectSwitches(maxCount, excessCount int, address string) {
+	advised := r.selectSessions(maxCount, func(s *session) bool { return s.previousAddress == address })
+	if len(advised) == 0 {
+		advised = r.selectSessions(min(maxCount, excessCount), func(*session) bool { return true })
+	}
 	r.metrics.redirects.Add(float64(len(advised)))
 	broadcastMessage(advised, &protocol.ReplicaMessage{PreferredAddress: address})
+}
+
+// countExcess returns by how much this replica's streams exceed the mean and its random variation.
+func countExcess(streamCounts map[string]int) int {
+	totalCount := 0
+	for _, count := range streamCounts {
+		totalCount += count
+	}
+	meanCount := totalCount / max(1, len(streamCounts))
+	return max(0, streamCounts[enforcement.LocalReplica]-meanCount-meanCount/32)
 }
 
 // planRedirects tolerates a difference of an eighth, so that host churn moves no other switch.

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"io"
-	"net"
 	"os"
 	"sync"
 	"sync/atomic"
@@ -27,13 +26,8 @@ type queuedConnection struct {
 	isReset  atomic.Bool   // A write has failed with ECONNRESET.
 }
 
-// newQueuedConnection takes the argument of tcp.Wrap.
-func newQueuedConnection(connection net.Conn) (*queuedConnection, error) {
-	wrapped, err := tcp.Wrap(connection)
-	if err != nil {
-		return nil, err
-	}
-	return &queuedConnection{Conn: wrapped, transferProgress: transferProgress{startTime: time.Now()}}, nil
+func newQueuedConnection(socket tcp.Conn) *queuedConnection {
+	return &queuedConnection{Conn: socket, transferProgress: transferProgress{startTime: time.Now()}}
 }
 
 // Read returns io.EOF only if the peer has closed the connection. Linux reports a reset to one system call, so after a

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"norvale.example/fabric/internal/platform/tcp"
 	"norvale.example/fabric/internal/testutil"
 )
 
@@ -24,8 +25,9 @@ func TestReadDistinguishesResetFromCloseAfterFailedWrite(t *testing.T) {
 			require.NoError(t, err)
 			accepted, err := listener.AcceptTCP()
 			require.NoError(t, err)
-			connection, err := newQueuedConnection(accepted)
+			socket, err := tcp.Wrap(accepted)
 			require.NoError(t, err)
+			connection := newQueuedConnection(socket)
 			defer connection.Close()
 
 			require.NoError(t, peer.SetLinger(test.lingerSeconds))

@@ -131,6 +131,10 @@ func (f *fixture) HasCompleteReports() bool { return true }
 
 func (f *fixture) VerifyCommitProof(context.Context, []byte) error { return nil }
 
+func (f *fixture) ObserveCommitProof([]byte) bool { return true }
+
+func (f *fixture) IsRetired(intent.Machine, uint64, []byte) bool { return f.isRetired.Load() }
+
 func (f *fixture) GetRegistration(machine intent.Machine, _ *protocol.Hello) Registration {
 	if f.isRetired.Load() {
 		return Retired

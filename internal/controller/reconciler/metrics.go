@@ -11,6 +11,7 @@ type metrics struct {
 	deltas, deltaBytes, acknowledgments                          prometheus.Counter
 	resyncs, resyncEntries, resyncSentBytes, resyncReceivedBytes prometheus.Counter
 	digestMismatches, queueOverflows, redirects                  prometheus.Counter
+	resyncSegments                                               *prometheus.CounterVec
 }
 
 func newMetrics(registerer prometheus.Registerer) *metrics {
@@ -35,6 +36,9 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		resyncSentBytes:  newCounter("fabric_reconciler_resync_sent_bytes_total", "Bytes of hash requests and deltas sent for resyncs."),
 		resyncReceivedBytes: newCounter("fabric_reconciler_resync_received_bytes_total",
 			"Bytes of digests and entry hashes received for resyncs."),
+		resyncSegments: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: "fabric_reconciler_resync_segments_total", Help: "Segments that resyncs added or changed, by the source of their updates.",
+		}, []string{"source"}),
 		digestMismatches: newCounter("fabric_reconciler_digest_mismatches_total",
 			"Streams on which a switch reported that its table did not match its digest."),
 		queueOverflows: newCounter("fabric_reconciler_queue_overflows_total",

@@ -28,8 +28,10 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"norvale.example/fabric/internal/controller/acceptor"
 	"norvale.example/fabric/internal/controller/enforcement"
 	"norvale.example/fabric/internal/controller/intent"
+	"norvale.example/fabric/internal/controller/resync"
 	"norvale.example/fabric/internal/controller/updatelog"
 	"norvale.example/fabric/internal/wire/flowtable"
 	"norvale.example/fabric/internal/wire/pki"
@@ -72,6 +74,10 @@ type Source interface {
 	// VerifyCommitProof returns an error that wraps ErrDiverged if the cluster lacks the proven version. It waits for a
 	// quorum only if this replica has not applied that version.
 	VerifyCommitProof(ctx context.Context, commitProof []byte) error
+	// ObserveCommitProof is that method of acceptor.Replica.
+	ObserveCommitProof(commitProof []byte) (isHandled bool)
+	// IsRetired reports whether GetRegistration would return Retired for a Hello with these fields. It has no other effect.
+	IsRetired(machine intent.Machine, version uint64, commitProof []byte) bool
 	// GetRegistration judges the machine that sent hello by this replica's state, which may be stale.
 	GetRegistration(machine intent.Machine, hello *protocol.Hello) Registration
 	// HasUnfencedHost reports whether this replica's state has an unfenced host at tunnelAddress.
@@ -100,6 +106,8 @@ type Config struct {
 	Authority  *pki.Authority
 	Registerer prometheus.Registerer
 	Logger     *slog.Logger
+	// GetDescriptorLimit replaces the process's limit of open files, unless it is nil.
+	GetDescriptorLimit func() int
 }
 
 // A Reconciler serves switch streams.
@@ -107,7 +115,8 @@ type Reconciler struct {
 	config       Config
 	metrics      *metrics
 	startTime    time.Time // The origin of the times that are kept as offsets.
-	handshakes   handshakeLimiter
+	acceptor     *acceptor.Acceptor
+	planner      *resync.Planner
 	chunkPermits chan struct{}
 	isIsolated   atomic.Bool
 	isStopping   atomic.Bool
@@ -124,16 +133,16 @@ type Reconciler struct {
 
 // New returns a reconciler without sessions.
 func New(config Config) *Reconciler {
-	config.TLS = pki.WithoutExpiryCheck(config.TLS)
 	r := &Reconciler{
 		config:       config,
 		metrics:      newMetrics(config.Registerer),
 		startTime:    time.Now(),
-		handshakes:   newHandshakeLimiter(),
+		planner:      resync.NewPlanner(),
 		chunkPermits: newChunkPermits(),
 		store:        logStore{logs: updatelog.Store{}, loads: loadTable{}},
 		standbys:     map[uint64]*session{},
 	}
+	r.acceptor = newAcceptor(r)
 	for index := range r.shards {
 		r.shards[index] = newShard(r)
 	}

@@ -2,16 +2,19 @@ package reconciler
 
 import (
 	"bytes"
+	"crypto/tls"
 	"io"
 	"math/rand/v2"
 	"net"
 	"net/netip"
+	"runtime"
 	"testing"
 
 	metricstest "github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/stretchr/testify/require"
 
 	"norvale.example/fabric/internal/controller/enforcement"
+	"norvale.example/fabric/internal/platform/tcp"
 	"norvale.example/fabric/internal/testutil"
 	"norvale.example/fabric/internal/wire/flowtable"
 	"norvale.example/fabric/internal/wire/pki"
@@ -170,13 +173,29 @@ func TestReplicaCertificateIsNotServed(t *testing.T) {
 	require.Error(t, err)
 }
 
+// A singleWriteConnection discards all writes but the first.
+type singleWriteConnection struct {
+	net.Conn
+	hasWritten bool
+}
+
+func (c *singleWriteConnection) Write(data []byte) (int, error) {
+	if c.hasWritten {
+		return len(data), nil
+	}
+	c.hasWritten = true
+	return c.Conn.Write(data)
+}
+
 func TestStalledHandshakesDelayNoSwitch(t *testing.T) {
 	f := newFixture(t)
-	for range 4 * cap(f.reconciler.handshakes) {
-		stalled, server := net.Pipe()
+	for range 2 * runtime.GOMAXPROCS(0) {
+		stalled, err := net.Dial("tcp", f.address)
+		require.NoError(t, err)
 		defer stalled.Close()
-		go func() { _, _ = f.reconciler.handshakes.acceptTLS(server, f.reconciler.config.TLS) }()
-		_, err := stalled.Write([]byte{22}) // The first byte of a handshake record.
+		// The client's handshake ends with the replica's first flight, and sends no alert.
+		require.Error(t, tls.Client(&singleWriteConnection{Conn: stalled}, &tls.Config{ServerName: "unknown"}).Handshake())
+		_, err = stalled.Write([]byte{23}) // The first byte of a record.
 		require.NoError(t, err)
 	}
 	require.EqualValues(t, 1, f.startSwitch(1).Table.Version())
@@ -265,8 +284,9 @@ func TestQueuedConnectionWritesInOrderWithoutBlocking(t *testing.T) {
 	dialed, err := net.Dial("tcp", listener.Addr().String())
 	require.NoError(t, err)
 	defer dialed.Close()
-	connection, err := newQueuedConnection(dialed.(*net.TCPConn))
+	socket, err := tcp.Wrap(dialed)
 	require.NoError(t, err)
+	connection := newQueuedConnection(socket)
 
 	expected := make([]byte, 16<<20) // More than the socket buffers hold.
 	_, _ = rand.NewChaCha8([32]byte{}).Read(expected)

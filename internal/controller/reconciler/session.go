@@ -45,6 +45,8 @@ type session struct {
 	acceptTime              time.Time
 	timerJitter             time.Duration // Spreads the empty deltas of sessions that one change synchronized.
 
+	connectionState
+
 	// Since Reconciler.startTime: when a heartbeat is due, the confirmation last reported, and when the socket last took a chunk.
 	heartbeatOffset, lastConfirmedOffset, lastChunkOffset atomic.Int64
 

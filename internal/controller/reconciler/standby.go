@@ -1,6 +1,8 @@
 package reconciler
 
 import (
+	"context"
+	"sync"
 	"time"
 
 	"norvale.example/fabric/internal/platform/wallclock"
@@ -22,16 +24,46 @@ func (s *session) serveStandby() (*protocol.SwitchMessage, error) {
 	if err := s.checkCertificate(wallclock.Now()); err != nil {
 		return nil, err
 	}
+	if err := s.accepted.BecomeStandby(); err != nil {
+		return nil, err
+	}
 	if err := r.addStandby(s); err != nil {
 		return nil, err
 	}
 	// The switch then opens another one with its current certificate.
 	defer time.AfterFunc(s.expiryTime.Load().Sub(wallclock.Now()), func() { s.cancel(errStreamExpired) }).Stop()
-	s.send(&protocol.ReplicaMessage{StandbyStatus: new(protocol.StandbyStatus)})
+	s.send(newStandbyStatus(false, false))
 	message, err := s.receiveMessage()
+	for err == nil && message.AdmissionRequest != nil {
+		message, err = s.answerAdmissionRequest(message.AdmissionRequest)
+	}
 	r.removeStandby(s)
 	s.requestHeartbeat()
 	return message, err
+}
+
+func newStandbyStatus(isAdmitted, isStreamStalled bool) *protocol.ReplicaMessage {
+	return &protocol.ReplicaMessage{
+		StandbyStatus: &protocol.StandbyStatus{AcceptsAdmissionRequest: true, IsAdmitted: isAdmitted, IsStreamStalled: isStreamStalled},
+	}
+}
+
+// answerAdmissionRequest returns the standby's next message, which ends the wait for an admission.
+func (s *session) answerAdmissionRequest(request *protocol.AdmissionRequest) (*protocol.SwitchMessage, error) {
+	var answering sync.WaitGroup
+	defer answering.Wait()
+	ctx, cancel := context.WithCancel(s.ctx)
+	defer cancel()
+	answering.Go(func() {
+		reportDeferral := func() error {
+			s.send(newStandbyStatus(false, false))
+			return nil
+		}
+		if s.accepted.WaitUntilPreferable(ctx, request, reportDeferral) == nil {
+			s.send(newStandbyStatus(true, false))
+		}
+	})
+	return s.receiveMessage()
 }
 
 func (r *Reconciler) addStandby(s *session) error {
@@ -66,8 +98,11 @@ func (r *Reconciler) closeStandbys() {
 }
 
 // reportStalledStreams judges the other replicas as of the last contact with a majority. So a replica that was itself
-// paused or isolated accuses no other.
+// paused or isolated accuses no other. One that lags has nothing better to offer.
 func (r *Reconciler) reportStalledStreams() {
+	if !r.acceptor.IsCurrent() {
+		return
+	}
 	hostIDs := r.config.Tracker.ListStalledHosts(r.config.Source.GetQuorumContactTime())
 	var standbys []*session
 	now := time.Now()
@@ -79,5 +114,5 @@ func (r *Reconciler) reportStalledStreams() {
 		}
 	}
 	r.mutex.Unlock()
-	broadcastMessage(standbys, &protocol.ReplicaMessage{StandbyStatus: &protocol.StandbyStatus{IsStreamStalled: true}})
+	broadcastMessage(standbys, newStandbyStatus(true, true))
 }

@@ -38,7 +38,7 @@ func TestStandbyLearnsOfASilentReplicaAndBecomesAStream(t *testing.T) {
 func TestRedirectKeepsTheStream(t *testing.T) {
 	f := newFixture(t)
 	current := f.startSwitch(1)
-	f.reconciler.redirectSwitches(1, "other")
+	f.reconciler.redirectSwitches(1, 1, "other")
 	current.ReceiveUntil(func(message *protocol.ReplicaMessage) bool {
 		if message.Delta != nil {
 			current.Acknowledge() // An empty delta.

@@ -79,14 +79,26 @@ func (r *Replica) isFromLaterRestore(commitProof []byte) bool {
 
 type commitProofCodec struct {
 	mutex sync.Mutex
-	mac   hash.Hash
+	// A proof with clusterMAC is authentic in one cluster only. Below feature level 4 replicas use authorityMAC, whose key all
+	// clusters with the same imported CA have.
+	clusterMAC, authorityMAC hash.Hash
+	// observed is the last position that consensus has taken from an unauthenticated sender.
+	observed consensus.Position
 }
 
 func newCommitProofCodec(authority *pki.Authority) *commitProofCodec {
-	return &commitProofCodec{mac: hmac.New(sha256.New, authority.DeriveSecret("witness"))}
+	const purpose = "witness"
+	return &commitProofCodec{
+		clusterMAC:   hmac.New(sha256.New, authority.DeriveClusterSecret(purpose)),
+		authorityMAC: hmac.New(sha256.New, authority.DeriveSecret(purpose)),
+	}
 }
 
 func (c *commitProofCodec) encodeClaim(claim commitProofClaim) []byte {
+	return c.signClaim(claim, c.authorityMAC)
+}
+
+func (c *commitProofCodec) signClaim(claim commitProofClaim, mac hash.Hash) []byte {
 	commitProof := append(make([]byte, 0, 1+8*maxCommitProofFieldCount+sha256.Size), positionCommitProofFormat)
 	fields := []uint64{claim.Position.Epoch, claim.Position.Term, claim.Position.Index}
 	if claim.Hash != 0 {
@@ -98,11 +110,12 @@ func (c *commitProofCodec) encodeClaim(claim commitProofClaim) []byte {
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.mac.Reset()
-	c.mac.Write(commitProof)
-	return c.mac.Sum(commitProof)[:len(commitProof)+commitProofTagSize]
+	mac.Reset()
+	mac.Write(commitProof)
+	return mac.Sum(commitProof)[:len(commitProof)+commitProofTagSize]
 }
 
+// decodeClaim is for a proof from a host of this cluster.
 func (c *commitProofCodec) decodeClaim(commitProof []byte) (claim commitProofClaim, isAuthentic bool) {
 	var fields [maxCommitProofFieldCount]uint64
 	for index := range min(len(fields), (len(commitProof)-1-commitProofTagSize)/8) {
@@ -110,7 +123,42 @@ func (c *commitProofCodec) decodeClaim(commitProof []byte) (claim commitProofCla
 	}
 	position := consensus.Position{Epoch: fields[0], Term: fields[1], Index: fields[2]}
 	claim = commitProofClaim{position, fields[3], intent.VersionHash(fields[4])}
-	return claim, hmac.Equal(commitProof, c.encodeClaim(claim))
+	return claim, c.isFromThisCluster(claim, commitProof) || hmac.Equal(commitProof, c.signClaim(claim, c.authorityMAC))
+}
+
+func (c *commitProofCodec) isFromThisCluster(claim commitProofClaim, commitProof []byte) bool {
+	return hmac.Equal(commitProof, c.signClaim(claim, c.clusterMAC))
+}
+
+// observeUnauthenticated implements acceptor.Replica.ObserveCommitProof. It calls observe, which takes the lock of Raft, only for a
+// position that raises the bound on candidates.
+func (c *commitProofCodec) observeUnauthenticated(commitProof []byte, observe func(consensus.Position) (isHandled bool)) (isHandled bool) {
+	claim, isAuthentic := c.decodeClaim(commitProof)
+	if !isAuthentic || !c.isFromThisCluster(claim, commitProof) {
+		return !isAuthentic
+	}
+	position := claim.Position
+	c.mutex.Lock()
+	observed := c.observed
+	c.mutex.Unlock()
+	if position.Epoch == observed.Epoch && position.Term <= observed.Term && position.Index <= observed.Index {
+		return true
+	}
+	if !observe(position) {
+		return false
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.observed = position
+	return true
+}
+
+// ObserveCommitProof leaves a proof of another epoch to the Hello. A later one stops this replica permanently, which an
+// eavesdropper on the rehearsal of a restore must not be able to cause.
+func (s targetSource) ObserveCommitProof(commitProof []byte) (isHandled bool) {
+	return s.commitProofs.observeUnauthenticated(commitProof, func(position consensus.Position) bool {
+		return position.Epoch == s.node.GetStatus().Epoch && s.node.ObserveCommitProof(position) == nil
+	})
 }
 
 // GetProvenHash returns the hash of version in commitProof, or 0 unless that is an authentic proof of version.

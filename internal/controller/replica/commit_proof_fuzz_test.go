@@ -12,7 +12,7 @@ import (
 )
 
 func FuzzDecodeCommitProof(f *testing.F) {
-	codec := &commitProofCodec{mac: hmac.New(sha256.New, []byte("secret"))}
+	codec := &commitProofCodec{clusterMAC: hmac.New(sha256.New, []byte("cluster")), authorityMAC: hmac.New(sha256.New, []byte("secret"))}
 	position := consensus.Position{Epoch: 1, Term: 2, Index: 3}
 	claims := map[string]commitProofClaim{}
 	for _, claim := range []commitProofClaim{{Position: position}, {position, 4, 5}} {

@@ -112,6 +112,12 @@ func (authority *Authority) DeriveSecret(purpose string) []byte {
 	return mac.Sum(nil)
 }
 
+// DeriveClusterSecret is DeriveSecret, but differs between the clusters that share an imported CA. For a generated authority the
+// two are equal.
+func (authority *Authority) DeriveClusterSecret(purpose string) []byte {
+	return authority.DeriveSecret(purpose + authority.clusterID)
+}
+
 // SignRequest issues a certificate for subject with the public key of requestPEM.
 func (authority *Authority) SignRequest(requestPEM []byte, subject Subject) (certificatePEM []byte, err error) {
 	request, err := parseSigningRequest(requestPEM)
