@@ -22,6 +22,9 @@ import (
 	"norvale.example/fabric/internal/lab/cluster/clock"
 )
 
+// finalSampleTimeout is long because an overloaded replica may have answered no sample since the start.
+const finalSampleTimeout = 10 * time.Second
+
 // monitorReplicas samples the metrics of the local replicas.
 func (r *run) monitorReplicas(ctx context.Context) {
 	r.metrics = map[*cluster.Node]*metricsMonitor{}
@@ -51,9 +54,12 @@ func (monitor *metricsMonitor) sampleUntilCanceled(ctx context.Context) error {
 			return err
 		}
 	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), finalSampleTimeout)
+	defer cancel()
+	err := monitor.takeSample(ctx)
 	monitor.mutex.Lock()
 	defer monitor.mutex.Unlock()
-	return errors.Join(
+	return errors.Join(err,
 		os.WriteFile(filepath.Join(monitor.replica.Directory, "metrics-before.txt"), monitor.firstPage, 0o644),
 		os.WriteFile(filepath.Join(monitor.replica.Directory, "metrics-after.txt"), monitor.lastPage, 0o644))
 }

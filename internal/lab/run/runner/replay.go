@@ -10,6 +10,7 @@ import (
 	"runtime"
 	"runtime/debug"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -53,7 +54,15 @@ func (r *run) replayWorkload(ctx context.Context) error {
 	runtime.GC()
 	r.hasStarted.Store(true)
 	r.usage.startPeriod()
-	r.initialCPUTimes = readCPUTimes()
+	initialCPUTimes := readCPUTimes()
+	r.endMeasurement = sync.OnceFunc(func() {
+		r.usage.endPeriod()
+		r.manifest.CPUStealShare = readCPUTimes().getStealShare(initialCPUTimes)
+	})
+	r.addCleanup(func() error { // An aborted run needs these figures most.
+		r.endMeasurement()
+		return nil
+	})
 	if err := r.agreeOnOrigin(ctx); err != nil {
 		return err
 	}
@@ -85,7 +94,7 @@ func (r *run) replayWorkload(ctx context.Context) error {
 	})
 	err := group.Wait()
 	changeTimer.Stop()
-	return err
+	return cmp.Or(context.Cause(ctx), err)
 }
 
 // runTrafficAndFaults returns after the time of the last event, with no fault in force.
@@ -134,8 +143,7 @@ func (r *run) recordFinalState(ctx context.Context) error {
 	if err := clock.Sleep(ctx, deliveryTimeout); err != nil {
 		return err
 	}
-	r.usage.endPeriod()
-	r.manifest.CPUStealShare = readCPUTimes().getStealShare(r.initialCPUTimes)
+	r.endMeasurement()
 	r.printProgress("reading the final tables")
 	if _, err := topiclog.Share(ctx, r.shard.topicLog, "finished", func() (bool, error) { return true, r.readFinalState(ctx) }); err != nil {
 		return err

@@ -48,7 +48,8 @@ type run struct {
 	manifest          history.Manifest
 	lastHandshakeTime atomic.Int64 // Of an emulated host, as a time.Duration.
 	hasStarted        atomic.Bool
-	initialCPUTimes   cpuTimes
+	// endMeasurement records the resources used since the start of the replay. Later calls have no effect.
+	endMeasurement func()
 
 	shard     shard
 	cluster   *cluster.Cluster
