@@ -5,6 +5,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"norvale.example/fabric/internal/lab/check/history"
@@ -22,6 +23,8 @@ type hostHistory struct {
 	// isEmulated means that the host has no data path. Only such a host has resyncs, which are ordered by their end.
 	isEmulated bool
 	resyncs    []history.Resync
+	// searchHint is an index in applied near the latest result of findAppliedTime.
+	searchHint atomic.Int64
 	// forwardingOutages are the intervals in which the switch may have been unable to forward.
 	forwardingOutages []history.Interval
 	// rejoins run from the end of an outage to the first report that shows the switch in sync again.
@@ -81,6 +84,18 @@ func (c *checker) indexReports() {
 		}
 	})
 	c.Applied = sorted
+}
+
+// findAppliedTime is h.applied.getTime. It is faster if the callers, together, proceed in about the order of versions.
+func (h *hostHistory) findAppliedTime(version uint64) time.Duration {
+	const radius = 8
+	hint := int(h.searchHint.Load())
+	if start, end := max(hint-radius, 0), hint+radius; end < len(h.applied) && h.applied[start].version < version && version <= h.applied[end].version {
+		return h.applied[start : end+1].getTime(version)
+	}
+	index := h.applied.findIndex(version)
+	h.searchHint.Store(int64(index + radius/2))
+	return h.applied[index:min(index+1, len(h.applied))].getTime(version)
 }
 
 // getConfirmedVersion returns the highest version that the switch or the API had reported at the given time.

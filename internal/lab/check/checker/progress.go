@@ -42,10 +42,15 @@ func (p progress) getVersion(at time.Duration) uint64 {
 
 // getTime returns the first time at which version or a higher one was observed, or never.
 func (p progress) getTime(version uint64) time.Duration {
-	if index := sort.Search(len(p), func(index int) bool { return p[index].version >= version }); index < len(p) {
+	if index := p.findIndex(version); index < len(p) {
 		return p[index].at
 	}
 	return never
+}
+
+// findIndex returns the index of the first observation of version or a higher one, or len(p).
+func (p progress) findIndex(version uint64) int {
+	return sort.Search(len(p), func(index int) bool { return p[index].version >= version })
 }
 
 // countUpTo returns the number of sortedVersions that are at most version.

@@ -37,7 +37,7 @@ func (c *checker) checkPropagation(commit *commit, affectedHosts []int) propagat
 	times, checkedCount := make([]time.Duration, 0, len(affectedHosts)), 0
 	for _, host := range affectedHosts {
 		h := &c.hosts[host]
-		applied, unreachable := min(h.applied.getTime(commit.Version), c.Manifest.End), h.getUnreachableTime(commit.Start)
+		applied, unreachable := min(h.findAppliedTime(commit.Version), c.Manifest.End), h.getUnreachableTime(commit.Start)
 		hostDeadline := deadline
 		isRejoining := false
 		for _, rejoin := range h.rejoins {

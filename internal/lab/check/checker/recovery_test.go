@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"math/rand/v2"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -142,5 +143,17 @@ func TestSpanClassHasPhasesAndTheLastSwitch(t *testing.T) {
 	assert.EqualValues(t, 5, actual.PeakSpans["0000-0010"].AllSwitches.Max)
 	for hostCount, expected := range map[int]string{1000: "0301-1000", 1001: "1001-4000", 4000: "1001-4000", 4001: "4001+"} {
 		assert.Equal(t, expected, report.GetSpanClass(hostCount))
+	}
+}
+
+func TestFindAppliedTimeEqualsAFullSearch(t *testing.T) {
+	var h hostHistory
+	for index := range 100 {
+		h.applied = append(h.applied, observation{toDuration(index), uint64(3*index + 1)})
+	}
+	random := rand.New(rand.NewPCG(1, 2))
+	for step := range 1000 {
+		version := uint64(step%300 + random.IntN(40))
+		assert.Equal(t, h.applied.getTime(version), h.findAppliedTime(version), "version=%d", version)
 	}
 }

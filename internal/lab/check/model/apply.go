@@ -294,6 +294,8 @@ func (tx *transaction) setPeering(a, b *Network, isPeered bool) {
 		peers := cloneWithout(pair[0].ListPeers(Latest), pair[1])
 		if isPeered {
 			peers = append(peers, pair[1])
+		} else {
+			pair[0].lossVersions = append(pair[0].lossVersions, tx.Version)
 		}
 		pair[0].peers.setValue(tx.Version, peers)
 		tx.markNetworkAffected(pair[0])

@@ -49,6 +49,8 @@ type Network struct {
 	rules     timeline[[]*Rule] // By descending priority.
 	peers     timeline[[]*Network]
 	hosts     []hostPorts // Every host that has had a port, by index.
+	// lossVersions lists, in order, the versions at which the network lost a host or a peer.
+	lossVersions []uint64
 
 	hostCount       int // Of those with a port at the latest version.
 	lastTransaction int // The Model.transactionCount at which an Effect last listed this network.

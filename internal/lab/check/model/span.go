@@ -8,6 +8,13 @@ import (
 type hostPorts struct {
 	host      int
 	portCount timeline[int]
+	// occupiedSince is the version from which portCount has stayed positive, or 0 while it is not.
+	// It spares most reads of a large span the cache miss of portCount.
+	occupiedSince uint64
+}
+
+func (h *hostPorts) isOccupied(version uint64) bool {
+	return h.occupiedSince != 0 && version >= h.occupiedSince || h.portCount.getValue(version) > 0
 }
 
 func (n *Network) findHost(host int) (index int, exists bool) {
@@ -19,10 +26,15 @@ func (n *Network) addPortCount(version uint64, host, difference int) {
 	if !exists {
 		n.hosts = slices.Insert(n.hosts, index, hostPorts{host: host})
 	}
-	portCount := &n.hosts[index].portCount
-	previous := portCount.getValue(Latest)
-	portCount.setValue(version, previous+difference)
-	n.hostCount += min(previous+difference, 1) - min(previous, 1)
+	entry := &n.hosts[index]
+	previous := entry.portCount.getValue(Latest)
+	entry.portCount.setValue(version, previous+difference)
+	if previous == 0 {
+		n.hostCount, entry.occupiedSince = n.hostCount+1, version
+	} else if previous+difference == 0 {
+		n.hostCount, entry.occupiedSince = n.hostCount-1, 0
+		n.lossVersions = append(n.lossVersions, version)
+	}
 }
 
 // CountHosts returns the number of hosts that have a port in n at the latest version.
@@ -32,13 +44,13 @@ func (n *Network) CountHosts() int {
 
 func (n *Network) hasPortOn(version uint64, host int) bool {
 	index, exists := n.findHost(host)
-	return exists && n.hosts[index].portCount.getValue(version) > 0
+	return exists && n.hosts[index].isOccupied(version)
 }
 
 func (n *Network) appendHosts(hosts []int, version uint64) []int {
 	hosts = slices.Grow(hosts, len(n.hosts))
 	for index := range n.hosts {
-		if entry := &n.hosts[index]; entry.portCount.getValue(version) > 0 {
+		if entry := &n.hosts[index]; entry.isOccupied(version) {
 			hosts = append(hosts, entry.host)
 		}
 	}
@@ -62,6 +74,13 @@ func (n *Network) IsInSpan(version uint64, host int) bool {
 
 // ListDepartures returns the sorted hosts that version removed from the span of n.
 func (n *Network) ListDepartures(version uint64) (departed []int) {
+	hasLoss := func(network *Network) bool {
+		_, exists := slices.BinarySearch(network.lossVersions, version)
+		return exists
+	}
+	if !hasLoss(n) && !slices.ContainsFunc(n.ListPeers(version), hasLoss) {
+		return nil
+	}
 	span := n.ListSpan(version)
 	for _, host := range n.ListSpan(version - 1) {
 		for len(span) > 0 && span[0] < host {
@@ -78,7 +97,11 @@ func (n *Network) ListDepartures(version uint64) (departed []int) {
 func (e Effect) ListAffectedHosts() []int {
 	var hosts []int
 	for _, network := range e.Networks {
-		hosts = append(append(hosts, network.ListSpan(e.Version)...), network.ListDepartures(e.Version)...)
+		if span := append(network.ListSpan(e.Version), network.ListDepartures(e.Version)...); hosts == nil {
+			hosts = span
+		} else {
+			hosts = append(hosts, span...)
+		}
 	}
 	slices.Sort(hosts)
 	return slices.Compact(hosts)
