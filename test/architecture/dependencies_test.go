@@ -60,6 +60,7 @@ func TestImportRules(t *testing.T) {
 			`^internal/(lab/|testutil|.*/\w+test$)`},
 		{"checker is independent", "Deps", "./internal/lab/check/...", `^internal/(controller|vswitch|wire/flowtable)\b`},
 		{"lab frame codec is independent", "Deps", "./internal/lab/cluster/synthetic", `^internal/vswitch\b`},
+		{"oracle is independent", "Deps", "./internal/lab/run/schedule/oracle", `^(internal/|client$|net/http$)`},
 		{"the state machine has no HTTP client", "Deps", intentPackages, `^client(/internal/.*)?$`},
 		{"deterministic packages do no I/O", "Imports", deterministicPackages,
 			`^(os|net/http|syscall|log/slog|crypto/rand|math/rand(/v2)?|internal/platform/.*)$`},

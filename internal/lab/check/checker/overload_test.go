@@ -8,7 +8,7 @@ import (
 	"norvale.example/fabric/internal/lab/check/history"
 )
 
-func TestOverloadDropsExplainButDoNotExcuseLosses(t *testing.T) {
+func TestOverloadDropsExplainButDoNotExemptionLosses(t *testing.T) {
 	actual := checkFixture(t, func(f *fixture) {
 		f.OverloadDrops = []history.OverloadDrops{{Host: serverHost, DropCount: 2}, {Host: idleHost, DropCount: 5}}
 		for range 3 {

@@ -44,9 +44,9 @@ type Summary struct {
 	ViolationCount int `json:"violation_count"`
 	ErrorCount     int `json:"error_count"`
 	Totals
-	// ExcusedScheduleCounts holds the number of schedules that used each excuse.
-	ExcusedScheduleCounts map[string]int `json:"excused_schedule_counts"`
-	Schedules             []Report       `json:"schedules"`
+	// ExemptScheduleCounts holds the number of schedules that used each exemption.
+	ExemptScheduleCounts map[string]int `json:"exempt_schedule_counts"`
+	Schedules            []Report       `json:"schedules"`
 }
 
 // Run returns an error if a schedule found a violation or could not be run.
@@ -57,7 +57,7 @@ func (c Campaign) Run(ctx context.Context) error {
 	if err := os.MkdirAll(c.OutputDirectory, 0o755); err != nil {
 		return err
 	}
-	summary := Summary{FormatVersion: summaryFormatVersion, Totals: newTotals(), ExcusedScheduleCounts: map[string]int{}}
+	summary := Summary{FormatVersion: summaryFormatVersion, Totals: newTotals(), ExemptScheduleCounts: map[string]int{}}
 	var mutex sync.Mutex
 	var group errgroup.Group
 	group.SetLimit(c.ParallelCount)
@@ -75,8 +75,8 @@ func (c Campaign) Run(ctx context.Context) error {
 		})
 	}
 	err := errors.Join(group.Wait(), ctx.Err(), durable.WriteJSON(filepath.Join(c.OutputDirectory, "report.json"), summary, 0o644))
-	fmt.Fprintf(c.Output, "schedules: %d, violations: %d, errors: %d\nchecked: %s\nexcused: %s\n",
-		summary.ScheduleCount, summary.ViolationCount, summary.ErrorCount, formatCounts(summary.Counts), formatCounts(summary.Excuses))
+	fmt.Fprintf(c.Output, "schedules: %d, violations: %d, errors: %d\nchecked: %s\nexempt: %s\n",
+		summary.ScheduleCount, summary.ViolationCount, summary.ErrorCount, formatCounts(summary.Counts), formatCounts(summary.Exemptions))
 	if failedCount := summary.ViolationCount + summary.ErrorCount; failedCount > 0 {
 		return errors.Join(err, fmt.Errorf("%d of %d schedules failed; see their logs in %s", failedCount, c.Count, c.OutputDirectory))
 	}
@@ -117,9 +117,9 @@ func (summary *Summary) addReport(report Report) {
 	}
 	addCounts(summary.Counts, report.Counts)
 	addCounts(summary.Actions, report.Actions)
-	addCounts(summary.Excuses, report.Excuses)
-	for excuse := range report.Excuses {
-		summary.ExcusedScheduleCounts[excuse]++
+	addCounts(summary.Exemptions, report.Exemptions)
+	for exemption := range report.Exemptions {
+		summary.ExemptScheduleCounts[exemption]++
 	}
 	summary.Schedules = append(summary.Schedules, report)
 }

@@ -7,6 +7,7 @@ import (
 
 	"norvale.example/fabric/client"
 	"norvale.example/fabric/internal/lab/cluster/clock"
+	"norvale.example/fabric/internal/lab/run/schedule/oracle"
 )
 
 // A canary is a flow between two ports of one rightful machine, which no change revokes. The machine
@@ -23,7 +24,7 @@ func (r *run) createCanaries() {
 		r.waitUntil(checkConvergence, func(context.Context) error {
 			c := &creation{policy: &r.policy}
 			network, ports := c.addNetwork(c.addTenant("canary"), m.HostName, m.HostName)
-			f := &flow{source: ports[0], destination: ports[1], rule: c.addRule(network, client.ProtocolUDP), onlyMachine: m}
+			f := &flow{Flow: oracle.Flow{Source: ports[0], Destination: ports[1], Rule: c.addRule(network, client.ProtocolUDP)}, onlyMachine: m}
 			if !r.commitCreation(c) {
 				return errors.New("the creation of a tenant fails")
 			}
@@ -35,8 +36,8 @@ func (r *run) createCanaries() {
 	r.runUntilFailure(r.waitForHosts, r.waitForCanaries)
 }
 
-// judgeCanary reports packets that are missing between two deliveries by one process.
-func (r *run) judgeCanary(d delivery) {
+// evaluateCanary reports packets that are missing between two deliveries by one process.
+func (r *run) evaluateCanary(d delivery) {
 	m := d.sender
 	if m.canary == nil || m.canary.flow != d.flow {
 		return
@@ -50,7 +51,7 @@ func (r *run) judgeCanary(d delivery) {
 	case missingCount <= 0:
 		r.report.Counts["consecutive_canary_packets"]++
 	case missingCount <= max(d.overflowCount, m.countOverflows(listSockets()))-previous.overflowCount: // A count ends with its socket.
-		r.report.Excuses[excuseSocketOverflow] += missingCount
+		r.report.Exemptions[oracle.ExemptionSocketOverflow] += missingCount
 	default:
 		r.reportViolation(checkFailStatic, "%s dropped %d packets that every version allows, before version %d",
 			m, missingCount, d.tableVersion)
@@ -61,9 +62,9 @@ func (r *run) judgeCanary(d delivery) {
 func (r *run) waitForCanaries() {
 	start := clock.Now()
 	r.waitUntil(checkFailStatic, func(context.Context) error {
-		r.judgeDeliveries()
+		r.evaluateDeliveries()
 		for _, m := range r.machines {
-			if m.canary != nil && m.isResponsive() && r.oracle.deliveryTimes[m.canary.flow] < start {
+			if m.canary != nil && m.isResponsive() && r.observations.deliveryTimes[m.canary.flow] < start {
 				return fmt.Errorf("%s has an intact table, but does not deliver %s", m, m.canary.flow)
 			}
 		}

@@ -11,6 +11,7 @@ import (
 	"norvale.example/fabric/client"
 	"norvale.example/fabric/internal/lab/cluster"
 	"norvale.example/fabric/internal/lab/cluster/clock"
+	"norvale.example/fabric/internal/lab/run/schedule/oracle"
 )
 
 const (
@@ -56,17 +57,17 @@ func (r *run) createPeering() {
 		return
 	}
 	a, b := networks[0], networks[1]
-	if slices.ContainsFunc(r.policy.resources, func(x *resource) bool { return x.belongsTo(a) && x.belongsTo(b) }) {
+	if slices.ContainsFunc(r.policy.resources, func(x *oracle.Resource) bool { return x.BelongsTo(a) && x.BelongsTo(b) }) {
 		return // A second peering would allow the flows of the first again.
 	}
-	nameA, nameB := a.deletion.Tenant+"/"+a.deletion.Name, b.deletion.Tenant+"/"+b.deletion.Name
+	nameA, nameB := a.Deletion.Tenant+"/"+a.Deletion.Name, b.Deletion.Tenant+"/"+b.Deletion.Name
 	c := &creation{policy: &r.policy}
 	peering := c.addResource(client.Operation{Type: client.OperationPeeringCreate, A: nameA, B: nameB},
 		client.Operation{Type: client.OperationPeeringDelete, A: nameA, B: nameB}, a, b)
 	rule := c.addRule(b, client.ProtocolUDP)
 	for _, source := range r.policy.listActive(client.OperationPortDelete, a) {
 		for _, destination := range r.policy.listActive(client.OperationPortDelete, b) {
-			c.flows = append(c.flows, &flow{source: source, destination: destination, rule: rule, peering: peering})
+			c.flows = append(c.flows, &flow{Flow: oracle.Flow{Source: source, Destination: destination, Rule: rule, Peering: peering}})
 		}
 	}
 	r.addToPolicy(c)
@@ -83,11 +84,11 @@ func (r *run) revokeOn(m *machine) {
 }
 
 // pickResource returns nil or an active resource. It prefers one with a flow between two ports of m.
-func (r *run) pickResource(deletionType string, ancestor *resource, m *machine) *resource {
+func (r *run) pickResource(deletionType string, ancestor *oracle.Resource, m *machine) *oracle.Resource {
 	candidates := shuffleItems(r.random, r.policy.listActive(deletionType, ancestor))
 	for _, x := range candidates {
 		for f := range m.localFlows {
-			if f.isActive() && f.dependsOn(x) {
+			if f.IsActive() && f.DependsOn(x) {
 				return x
 			}
 		}
@@ -96,21 +97,21 @@ func (r *run) pickResource(deletionType string, ancestor *resource, m *machine) 
 }
 
 // deleteResources deletes those of resources that are active, in one transaction.
-func (r *run) deleteResources(resources ...*resource) {
-	resources = filterItems(resources, func(x *resource) bool { return x != nil && x.isActive() })
+func (r *run) deleteResources(resources ...*oracle.Resource) {
+	resources = filterItems(resources, func(x *oracle.Resource) bool { return x != nil && x.IsActive() })
 	var operations []client.Operation
 	for _, x := range resources {
-		operations = append(operations, x.deletion)
+		operations = append(operations, x.Deletion)
 	}
 	if len(operations) > 0 {
 		r.recordDeletion(resources, r.commitRevocation(newDeletion(resources), operations...))
 	}
 }
 
-func (r *run) recordDeletion(resources []*resource, err error) {
+func (r *run) recordDeletion(resources []*oracle.Resource, err error) {
 	if !isRefused(err) {
 		for _, x := range resources {
-			x.deletedStep = r.stepIndex
+			x.DeletedStep = r.stepIndex
 		}
 	}
 }
@@ -182,29 +183,29 @@ func (r *run) planPolicyRollout() procedure {
 }
 
 // applyPolicyFile runs `apply --prune --wait` with the tenant's rules except omittedRule, which may be nil.
-func (r *run) applyPolicyFile(tenant, omittedRule *resource) {
-	if !tenant.isActive() {
+func (r *run) applyPolicyFile(tenant, omittedRule *oracle.Resource) {
+	if !tenant.IsActive() {
 		return
 	}
-	rules, omitted := []client.Rule{}, []*resource{}
+	rules, omitted := []client.Rule{}, []*oracle.Resource{}
 	for _, x := range r.policy.listActive(client.OperationRuleDelete, tenant) {
 		if x == omittedRule {
 			omitted = append(omitted, x)
 		} else {
-			rules = append(rules, x.rule)
+			rules = append(rules, x.Rule)
 		}
 	}
-	r.recordDeletion(omitted, r.callWritable("apply", tenant.deletion.Tenant, func(ctx context.Context, member *replica) error {
+	r.recordDeletion(omitted, r.callWritable("apply", tenant.Deletion.Tenant, func(ctx context.Context, member *replica) error {
 		requestTime := clock.Now()
-		file := map[string]any{"tenant": tenant.deletion.Tenant, "rules": rules}
+		file := map[string]any{"tenant": tenant.Deletion.Tenant, "rules": rules}
 		result, err := runWaitingCommand(ctx, member, file, "apply", "--file", "-", "--prune")
 		if err != nil {
 			return err
 		}
 		if len(omitted) > 0 {
 			v := newDeletion(omitted)
-			v.description = "pruning of " + describeTarget(omittedRule.deletion)
-			r.addRevocation(v, r.ledger.addWrite(member, requestTime, result.Version, omittedRule.deletion))
+			v.description = "pruning of " + describeTarget(omittedRule.Deletion)
+			r.addRevocation(v, r.ledger.addWrite(member, requestTime, result.Version, omittedRule.Deletion))
 		}
 		if result.Enforcement.Enforced {
 			r.recordEnforced("apply --wait", r.listRevocations(tenant)...)
@@ -219,9 +220,9 @@ func (r *run) queryTenant() {
 	if tenant == nil {
 		return
 	}
-	_ = r.callWritable("tenant enforcement", tenant.deletion.Tenant, func(ctx context.Context, member *replica) error {
+	_ = r.callWritable("tenant enforcement", tenant.Deletion.Tenant, func(ctx context.Context, member *replica) error {
 		options := client.EnforcementOptions{Wait: enforcementWait}
-		enforcement, err := member.Client.GetTenantEnforcement(ctx, tenant.deletion.Tenant, options)
+		enforcement, err := member.Client.GetTenantEnforcement(ctx, tenant.Deletion.Tenant, options)
 		if cluster.IsClaimedEnforced(enforcement) {
 			r.recordEnforced("the tenant's enforcement status", r.listRevocations(tenant)...)
 		}
@@ -252,26 +253,26 @@ func (r *run) isReportedEnforced(member *replica, version uint64, hostName strin
 	return err == nil && cluster.IsClaimedEnforced(enforcement)
 }
 
-func (r *run) pickPort() *resource {
+func (r *run) pickPort() *oracle.Resource {
 	return r.pickResource(client.OperationPortDelete, nil, r.pickTargetMachine())
 }
 
 func (r *run) moveAnyPort() { r.movePort(r.pickPort(), r.pickHostName("")) }
 
 // movePort revokes the port's packets on the machines of all other hosts. port may be nil.
-func (r *run) movePort(port *resource, hostName string) {
+func (r *run) movePort(port *oracle.Resource, hostName string) {
 	if port == nil {
 		return
 	}
 	r.withdrawRevocations(func(v *revocation) bool { return v.movedPort == port })
-	operation := client.Operation{Type: client.OperationPortMove, Tenant: port.deletion.Tenant, Name: port.deletion.Name, Host: hostName}
-	v := &revocation{resources: []*resource{port}, movedPort: port, forbids: func(d delivery) bool {
-		isMisplaced := d.flow.source == port && d.sender.HostName != hostName ||
-			d.flow.destination == port && d.receiver.HostName != hostName
-		return isMisplaced && !port.hasUnknownPlacement
+	operation := client.Operation{Type: client.OperationPortMove, Tenant: port.Deletion.Tenant, Name: port.Deletion.Name, Host: hostName}
+	v := &revocation{Scope: oracle.Scope{Resources: []*oracle.Resource{port}}, movedPort: port, forbids: func(d delivery) bool {
+		isMisplaced := d.flow.Source == port && d.sender.HostName != hostName ||
+			d.flow.Destination == port && d.receiver.HostName != hostName
+		return isMisplaced && !port.HasUnknownPlacement
 	}}
 	if err := r.commitRevocation(v, operation); err != nil && !isRefused(err) {
-		port.hasUnknownPlacement = true
+		port.HasUnknownPlacement = true
 	}
 }
 
@@ -282,9 +283,9 @@ func (r *run) planMigration() procedure {
 	}
 	commitPhase := func(operationType, hostName string) {
 		r.withdrawRevocations(func(v *revocation) bool { return v.movedPort == port })
-		operation := client.Operation{Type: operationType, Tenant: port.deletion.Tenant, Name: port.deletion.Name, Host: hostName}
+		operation := client.Operation{Type: operationType, Tenant: port.Deletion.Tenant, Name: port.Deletion.Name, Host: hostName}
 		if _, err := r.commitOperations(operation); err != nil && !isRefused(err) {
-			port.hasUnknownPlacement = true
+			port.HasUnknownPlacement = true
 		}
 	}
 	lastPhase := pickItem(r.random, []string{client.OperationMigrationComplete, client.OperationMigrationAbort})
@@ -300,7 +301,7 @@ func (r *run) planTokenRotation() procedure {
 	}
 	revokeToken := func() {
 		if saved, err := r.commitOperations(client.Operation{Type: client.OperationTokenDelete, Name: name}); err == nil {
-			r.oracle.revokedTokens = append(r.oracle.revokedTokens, revokedToken{secret: secret, write: saved})
+			r.observations.revokedTokens = append(r.observations.revokedTokens, revokedToken{secret: secret, write: saved})
 		}
 		r.checkRevokedTokens()
 	}

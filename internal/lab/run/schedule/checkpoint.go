@@ -133,13 +133,10 @@ func (r *run) repairHosts() {
 		}
 	}
 	r.waitForHosts()
-	r.judgeDeliveries()
+	r.evaluateDeliveries()
 	for _, m := range r.machines {
 		m.hasOldTable = false
-		clear(m.excuseStarts)
-		for excuse := range m.excuseEnds {
-			m.endExcuse(excuse)
-		}
+		m.exemptions.EndAll(clock.Now())
 	}
 	r.recovery.restoreStep, r.recovery.discarded = 0, nil
 }
@@ -204,9 +201,9 @@ func (r *run) waitForAllowedFlows() {
 	start := clock.Now()
 	r.waitUntil(checkConvergence, func(context.Context) error {
 		r.prober.probeNow()
-		r.judgeDeliveries()
+		r.evaluateDeliveries()
 		for _, f := range r.prober.listFlows() {
-			if f.onlyMachine == nil && f.isActive() && r.oracle.deliveryTimes[f] < start {
+			if f.onlyMachine == nil && f.IsActive() && r.observations.deliveryTimes[f] < start {
 				return fmt.Errorf("no machine delivers %s", f)
 			}
 		}

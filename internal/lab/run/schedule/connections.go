@@ -94,14 +94,14 @@ func (r *run) openConnections() (connections []*connection) {
 		hostNames = append(hostNames, m.HostName, m.HostName)
 	}
 	network, ports := c.addNetwork(c.addTenant("connections"), hostNames...)
-	serverPort := uint16(*c.addRule(network, client.ProtocolTCP).rule.PortMin)
+	serverPort := uint16(*c.addRule(network, client.ProtocolTCP).Rule.PortMin)
 	if !r.commitCreation(c) {
 		r.reportViolation(checkWritesResume, "the creation of a tenant failed in a healthy cluster")
 		return nil
 	}
 	for index := range 2 * len(r.machines) * len(r.machines) {
 		clientIndex, serverIndex := index/2/len(r.machines), index/2%len(r.machines)
-		source, destination := ports[2*clientIndex].port, ports[2*serverIndex+1].port
+		source, destination := ports[2*clientIndex].Port, ports[2*serverIndex+1].Port
 		request := synthetic.NewUDPDatagram(source, destination, uint16(firstClientPort+index), serverPort, "")
 		request.Protocol = synthetic.TCP
 		reply := synthetic.Datagram{PortID: destination.ID, Packet: request.BuildReply()}

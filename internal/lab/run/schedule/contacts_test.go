@@ -16,6 +16,7 @@ import (
 	"norvale.example/fabric/internal/lab/cluster/clock"
 	"norvale.example/fabric/internal/lab/cluster/deployment"
 	"norvale.example/fabric/internal/lab/cluster/process"
+	"norvale.example/fabric/internal/lab/run/schedule/oracle"
 )
 
 // serveResponses makes member a member whose API answers the paths in responses, and all others with 503.
@@ -102,7 +103,7 @@ func TestOneReplicaSufficesToReachTheCluster(t *testing.T) {
 				test.change(f)
 				f.sender.declaration = &write{version: declarationVersion}
 				recent := &round{sender: f.sender, sendTime: clock.Now() + time.Hour}
-				f.oracle.excusedLeaks[f.sender] = leak{delivery{round: recent, flow: f.revoked, receiver: f.sender}, f.deletion}
+				f.observations.exemptLeaks[f.sender] = leak{delivery{round: recent, flow: f.revoked, receiver: f.sender}, f.deletion}
 				check(f.run, f.sender)
 				return f.report.Violation != nil
 			}
@@ -112,14 +113,14 @@ func TestOneReplicaSufficesToReachTheCluster(t *testing.T) {
 	}
 }
 
-func TestOnlyAWitnessExcusesABlockedElection(t *testing.T) {
+func TestOnlyACommitProofExemptsABlockedElection(t *testing.T) {
 	waiting := client.ReplicaStatus{Role: "follower", Detail: "waiting for a replica that holds log index 9, which a witness saw committed"}
 	candidate, joining := client.ReplicaStatus{Role: "candidate"}, client.ReplicaStatus{Role: "joining"}
 	type statuses = []client.ReplicaStatus
 	for _, test := range []struct {
-		name                             string
-		statuses                         statuses
-		hasLostCommit, isExpectedExcused bool
+		name                            string
+		statuses                        statuses
+		hasLostCommit, isExpectedExempt bool
 	}{
 		{"a majority awaits an entry", statuses{candidate, waiting, waiting}, true, true},
 		{"a necessary voter awaits an entry", statuses{joining, candidate, waiting}, true, true},
@@ -140,8 +141,8 @@ func TestOnlyAWitnessExcusesABlockedElection(t *testing.T) {
 				serveResponses(t, member, buildStatusResponses(member, test.statuses[index]))
 			}
 			f.checkSavedWrites()
-			require.Equal(t, test.isExpectedExcused, f.report.Violation == nil)
-			require.Equal(t, test.isExpectedExcused, f.report.Excuses[excuseBlockedElection] == 1)
+			require.Equal(t, test.isExpectedExempt, f.report.Violation == nil)
+			require.Equal(t, test.isExpectedExempt, f.report.Exemptions[oracle.ExemptionBlockedElection] == 1)
 		})
 	}
 }

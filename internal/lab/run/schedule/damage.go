@@ -9,6 +9,7 @@ import (
 
 	"norvale.example/fabric/internal/lab/cluster/clock"
 	"norvale.example/fabric/internal/lab/cluster/deployment"
+	"norvale.example/fabric/internal/lab/run/schedule/oracle"
 	"norvale.example/fabric/internal/vswitch/tablestore"
 )
 
@@ -128,22 +129,22 @@ func (r *run) recordRollback(rolledBack *replica) {
 
 func (r *run) damageMachine(m *machine) {
 	r.stopNodes(r.drawStopMethod(), m.node)
-	r.judgeDeliveries()
+	r.evaluateDeliveries()
 	kind, target := r.damageDisk(m.node, switchStatePrefix)
 	if target == switchStatePrefix || path.Base(target) == "table" {
 		m.forgetTable(r.stepIndex)
 		m.hasOldTable = m.hasOldTable || kind == damageDiskRollback || kind == damageOldContent
 	}
-	r.excuseUnmarkedRollback(m)
+	r.exemptUnmarkedRollback(m)
 }
 
-// excuseUnmarkedRollback excuses an old table only if the version mark that would reveal it is as old, missing or damaged.
-func (r *run) excuseUnmarkedRollback(m *machine) {
+// exemptUnmarkedRollback exempts an old table only if the version mark that would reveal it is as old, missing or damaged.
+func (r *run) exemptUnmarkedRollback(m *machine) {
 	markPath := path.Join(path.Base(m.GetCredentialsDirectory()), tablestore.MarkFileName)
 	disk, err := m.server.ReadDisk()
 	mark := disk[markPath].Data
 	if r.requireSuccess(err) && m.hasOldTable && (!tablestore.IsIntactMark(mark) || slices.Equal(mark, m.image[markPath].Data)) {
-		m.beginExcuse(excuseTableRollback, r.recovery.imageTime)
+		m.exemptions.Begin(oracle.ExemptionTableRollback, r.recovery.imageTime)
 		m.hasOldTable = false
 	}
 }

@@ -10,6 +10,7 @@ import (
 
 	"norvale.example/fabric/client"
 	"norvale.example/fabric/internal/lab/cluster/clock"
+	"norvale.example/fabric/internal/lab/run/schedule/oracle"
 	"norvale.example/fabric/internal/vswitch/datapath/packet"
 	"norvale.example/fabric/internal/wire/pki"
 )
@@ -42,7 +43,7 @@ func (r *run) enrollMachine(m *machine, kind string) error {
 		return err
 	}
 	// After a decommissioning, the enrollment registers a new host that is not fenced.
-	r.withdrawRevocations(func(v *revocation) bool { return v.fencedHostName == m.HostName })
+	r.withdrawRevocations(func(v *revocation) bool { return v.FencedHostName == m.HostName })
 	requestTime := clock.Now()
 	err := r.callWritable(kind, m.String(), func(ctx context.Context, member *replica) error {
 		if kind == enrollmentLost {
@@ -51,7 +52,7 @@ func (r *run) enrollMachine(m *machine, kind string) error {
 		return m.Enroll(ctx, member.Replica, secret, m.GetCredentialsDirectory())
 	})
 	if kind != enrollmentRevoked {
-		r.excuseClonesAfterEnrollment(m, requestTime, err)
+		r.exemptClonesAfterEnrollment(m, requestTime, err)
 	}
 	if err != nil || kind == enrollmentLost {
 		return err
@@ -78,12 +79,12 @@ func (r *run) eraseMachine(m *machine) {
 	m.discardTable(r.stepIndex)
 }
 
-// discardTable records that m can no longer use its table, so it needs no excuse.
+// discardTable records that m can no longer use its table, so it needs no exemption.
 func (m *machine) discardTable(stepIndex int) {
 	m.forgetTable(stepIndex)
-	m.listedTime = 0
-	for _, excuse := range []string{excuseDeclaredStopped, excuseForgottenMachine, excuseTableRollback} {
-		m.endExcuse(excuse)
+	m.exemptions.ListedTime = 0
+	for _, exemption := range []string{oracle.ExemptionDeclaredStopped, oracle.ExemptionForgottenMachine, oracle.ExemptionTableRollback} {
+		m.exemptions.End(exemption, clock.Now())
 	}
 }
 
@@ -106,7 +107,7 @@ func (r *run) planReinstallation() procedure {
 		r.stopNodes(stopByTerminate, m.node)
 		r.logAction("erase credentials", "%s", m)
 		r.requireSuccess(errors.Join(m.Kill(), os.RemoveAll(m.GetCredentialsDirectory())))
-		r.excuseUnmarkedRollback(m)
+		r.exemptUnmarkedRollback(m)
 		m.isInstalled, m.hasDamagedConfiguration = false, false
 	}
 	if r.drawChance(0.25) {
@@ -150,14 +151,14 @@ func (r *run) planMachineReplacement() procedure {
 
 // declareStopped calls commit, which declares the machines stopped.
 func (r *run) declareStopped(machines []*machine, commit func() (*write, error)) {
-	r.judgeDeliveries()
+	r.evaluateDeliveries()
 	requestTime := clock.Now()
 	saved, err := commit()
 	if isRefused(err) {
 		return
 	}
 	for _, m := range machines {
-		if m.hostID != 0 && !m.hasExcuse(excuseDeclaredStopped) && !r.recovery.isForgotten(m) && m.declaration == nil {
+		if m.hostID != 0 && !m.exemptions.IsOpen(oracle.ExemptionDeclaredStopped) && !r.recovery.isForgotten(m) && m.declaration == nil {
 			m.declaration = saved
 		}
 		m.isRetired, m.canary = true, nil
@@ -191,7 +192,7 @@ func (r *run) evacuateHost(hostName string) {
 	}
 	var operations []client.Operation
 	for _, port := range ports {
-		r.withdrawRevocations(func(v *revocation) bool { return v.movedPort != nil && v.movedPort.deletion.Name == port.Name })
+		r.withdrawRevocations(func(v *revocation) bool { return v.movedPort != nil && v.movedPort.Deletion.Name == port.Name })
 		operations = append(operations,
 			client.Operation{Type: client.OperationPortMove, Tenant: port.Tenant, Name: port.Name, Host: r.pickHostName(hostName)})
 	}
@@ -200,7 +201,7 @@ func (r *run) evacuateHost(hostName string) {
 	}
 	if _, err := r.commitOperations(operations...); err != nil && !isRefused(err) {
 		for _, x := range r.policy.resources {
-			x.hasUnknownPlacement = true
+			x.HasUnknownPlacement = true
 		}
 	}
 }
@@ -212,18 +213,18 @@ func (r *run) fenceHost(operationType string, m *machine) (*write, error) {
 		other.canary = nil
 	}
 	r.requireSuccess(r.prober.addTunnelSender(m))
-	v := &revocation{fencedHostName: m.HostName, forbids: func(d delivery) bool {
-		return d.sender.HostName == m.HostName && d.receiver.HostName != m.HostName && !r.oracle.hasUnknownUnfence
+	v := &revocation{Scope: oracle.Scope{FencedHostName: m.HostName}, forbids: func(d delivery) bool {
+		return d.sender.HostName == m.HostName && d.receiver.HostName != m.HostName && !r.observations.hasUnknownUnfence
 	}}
 	err := r.commitRevocation(v, client.Operation{Type: operationType, Name: m.HostName})
 	return v.write, err
 }
 
 func (r *run) unfenceHost(hostName string) error {
-	r.withdrawRevocations(func(v *revocation) bool { return v.fencedHostName == hostName })
+	r.withdrawRevocations(func(v *revocation) bool { return v.FencedHostName == hostName })
 	_, err := r.commitOperations(client.Operation{Type: client.OperationHostUnfence, Name: hostName})
 	if err != nil && !isRefused(err) {
-		r.oracle.hasUnknownUnfence = true
+		r.observations.hasUnknownUnfence = true
 	}
 	return err
 }
@@ -248,9 +249,9 @@ func (r *run) planClone() procedure {
 	return procedure{bootClone, r.injectFault, func() { r.revokeOn(original) }}
 }
 
-// excuseClonesAfterEnrollment follows an enrollment of enrolled with the result err, which declares every other machine at its
-// address stopped. An original needs no excuse, because the schedules copy files, and such a copy never acknowledges.
-func (r *run) excuseClonesAfterEnrollment(enrolled *machine, requestTime time.Duration, err error) {
+// exemptClonesAfterEnrollment follows an enrollment of enrolled with the result err, which declares every other machine at its
+// address stopped. An original needs no exemption, because the schedules copy files, and such a copy never acknowledges.
+func (r *run) exemptClonesAfterEnrollment(enrolled *machine, requestTime time.Duration, err error) {
 	for _, m := range r.machines {
 		if m.original != nil && m.IP == enrolled.IP && !isRefused(err) {
 			m.recordDeclaration(requestTime)

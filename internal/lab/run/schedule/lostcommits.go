@@ -4,17 +4,14 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"norvale.example/fabric/client"
 	"norvale.example/fabric/internal/lab/cluster/clock"
+	"norvale.example/fabric/internal/lab/run/schedule/oracle"
 )
 
-// witnessDetail is in the status of a replica that supports no candidate without a certain committed entry.
-const witnessDetail = "which a witness saw committed"
-
-// checkSavedWrites compares the ledger with the cluster's history, and judges the deferred leaks.
+// checkSavedWrites compares the ledger with the cluster's history, and evaluates the deferred leaks.
 func (r *run) checkSavedWrites() {
 	var lost []*write
 	isBlocked, start := false, clock.Now()
@@ -30,9 +27,9 @@ func (r *run) checkSavedWrites() {
 			})
 		}
 		lost, r.recovery.history = r.listOverwrittenCommits(), nil
-		isBlocked = len(lost) > 0 && clock.Now()-start > r.config.Timeout/2 && isElectionBlockedByWitness(r.readOwnStatuses())
+		isBlocked = len(lost) > 0 && clock.Now()-start > r.config.Timeout/2 && oracle.IsElectionBlockedByProof(r.readOwnStatuses())
 		if isBlocked {
-			r.report.Excuses[excuseBlockedElection]++
+			r.report.Exemptions[oracle.ExemptionBlockedElection]++
 			return nil
 		}
 		return err
@@ -41,18 +38,18 @@ func (r *run) checkSavedWrites() {
 		w.isLost = true
 	}
 	if len(lost) > 0 {
-		r.judgeLostWrites(lost)
+		r.evaluateLostWrites(lost)
 	}
-	r.judgeDeferredLeaks(lost)
+	r.evaluateDeferredLeaks(lost)
 	if len(lost) == 0 {
 		r.recovery.endRollback()
 		return
 	}
 	r.runUntilFailure(r.checkLossIsReported)
 	if !isBlocked {
-		r.runUntilFailure(func() { r.reuseLostVersions(lost) }, r.revokeAny, r.queryPendingVersions, r.judgeDeliveries)
+		r.runUntilFailure(func() { r.reuseLostVersions(lost) }, r.revokeAny, r.queryPendingVersions, r.evaluateDeliveries)
 	}
-	r.judgeDeferredLeaks(lost)
+	r.evaluateDeferredLeaks(lost)
 }
 
 // readOwnStatuses returns the result of readOwnStatus for each member.
@@ -63,27 +60,6 @@ func (r *run) readOwnStatuses() (statuses []client.ReplicaStatus) {
 	return statuses
 }
 
-// isElectionBlockedByWitness reports whether a majority of the members could vote, and lacks a leader only because some of them
-// await an entry that a switch or a peer has proved committed.
-func isElectionBlockedByWitness(statuses []client.ReplicaStatus) bool {
-	var voterCount, activeCount, waitingCount int
-	for _, status := range statuses {
-		switch status.Role {
-		case "leader":
-			return false
-		case "learner":
-			continue
-		case "follower", "candidate":
-			activeCount++
-			if strings.Contains(status.Detail, witnessDetail) {
-				waitingCount++
-			}
-		}
-		voterCount++
-	}
-	return activeCount > voterCount/2 && activeCount-waitingCount <= voterCount/2
-}
-
 // listWitnesses returns the machines whose stores hold a lost version, and have held it since startTime.
 func (r *run) listWitnesses(startTime time.Duration) (witnesses []*machine) {
 	for _, c := range r.recovery.observedCommits {
@@ -91,7 +67,7 @@ func (r *run) listWitnesses(startTime time.Duration) (witnesses []*machine) {
 			witnesses = append(witnesses, c.holder)
 		}
 	}
-	for _, v := range r.oracle.revocations {
+	for _, v := range r.observations.revocations {
 		if v.write.isLost {
 			witnesses = append(witnesses, filterItems(v.holders, func(m *machine) bool {
 				return m.tableLossStep < v.enforcedStep && m.canary != nil
@@ -101,9 +77,9 @@ func (r *run) listWitnesses(startTime time.Duration) (witnesses []*machine) {
 	return witnesses
 }
 
-// judgeLostWrites excuses only the undetectable case of docs/recovery.md: the rollback of a log with its
+// evaluateLostWrites exempts only the undetectable case of docs/recovery.md: the rollback of a log with its
 // end mark, while every other replica and every switch that had the change were unreachable.
-func (r *run) judgeLostWrites(lost []*write) {
+func (r *run) evaluateLostWrites(lost []*write) {
 	r.recordFaultState()
 	versions := map[uint64]bool{} // Several switches and a client can have seen one commit.
 	for _, w := range lost {
@@ -114,61 +90,44 @@ func (r *run) judgeLostWrites(lost []*write) {
 		r.reportViolation(checkSavedChanges, "%s, and no rolled-back replica ran with a majority that reached no holder of version %d",
 			description, lost[index].version)
 	} else {
-		r.logDetail("excused: %s", description)
-		r.report.Excuses[excuseReplicaRollback] += len(versions)
+		r.logDetail("exempt: %s", description)
+		r.report.Exemptions[oracle.ExemptionReplicaRollback] += len(versions)
 		r.recovery.hasLostCommit = true
 	}
 }
 
-// judgeDeferredLeaks excuses a leak only if the cluster cannot know of it after a lost commit: the
+// evaluateDeferredLeaks exempts a leak only if the cluster cannot know of it after a lost commit: the
 // revocation itself or a placement of its flow is lost, and the machine never had the revocation.
-func (r *run) judgeDeferredLeaks(lost []*write) {
-	for s, l := range r.oracle.deferredLeaks {
+func (r *run) evaluateDeferredLeaks(lost []*write) {
+	for s, l := range r.observations.deferredLeaks {
 		switch {
 		case s.holdsVersion:
 			r.reportViolation(checkRevokedPackets, "%s gave up a version after a replica's rollback: %s", s.machine.Name, l)
-		case s.revocation.write.isLost || l.isHiddenBy(lost, s.machine, r.isAwaitedByHistory(s.machine.HostName, s.revocation)):
-			r.report.Excuses[excuseReplicaRollback]++
+		case s.revocation.write.isLost || r.isLeakHidden(l, s.machine, lost):
+			r.report.Exemptions[oracle.ExemptionReplicaRollback]++
 		default:
 			r.reportViolation(checkRevokedPackets, "after a replica's rollback (lost_commit=%t): %s", r.recovery.hasLostCommit, l)
 		}
 	}
-	clear(r.oracle.deferredLeaks)
+	clear(r.observations.deferredLeaks)
 }
 
-// isHiddenBy reports whether a history without lost can omit m, a machine of l, from the hosts that the revocation awaits.
-// isHostAwaited means that it awaits the host of m, so that only a lost change of address can hide m.
-func (l leak) isHiddenBy(lost []*write, m *machine, isHostAwaited bool) bool {
-	var placements []client.Operation
+// isLeakHidden reports whether the history without lost can omit m, a machine of l, from the hosts that the revocation awaits.
+func (r *run) isLeakHidden(l leak, m *machine, lost []*write) bool {
+	v := l.revocation
+	var lostPlacements []client.Operation
 	for _, w := range lost {
-		if w.requestTime < l.revocation.write.time { // A table with a later write has the revocation too.
-			placements = append(placements, w.placements...)
+		if w.requestTime < v.write.time { // A table with a later write has the revocation too.
+			lostPlacements = append(lostPlacements, w.placements...)
 		}
 	}
-	if isHostAwaited && !slices.ContainsFunc(placements, func(o client.Operation) bool { return o.TunnelAddress == m.IP.String() }) {
-		return false
+	retained := oracle.History{Entries: r.recovery.history, Placements: map[uint64][]client.Operation{}}
+	for _, w := range filterItems(r.ledger.listWrites(), func(w *write) bool { return !w.isLost }) {
+		retained.Placements[w.version] = append(retained.Placements[w.version], w.placements...)
 	}
-	isBindingLost := func(port *resource, holder *machine) bool {
-		return slices.ContainsFunc(placements, func(o client.Operation) bool {
-			if o.Port != nil {
-				o.Name, o.Host = o.Port.Name, o.Port.Host
-			}
-			return o.Name == port.deletion.Name && o.Host == holder.HostName || o.TunnelAddress == holder.IP.String()
-		})
-	}
-	isPeeringLost := l.flow.peering != nil && slices.ContainsFunc(placements, func(o client.Operation) bool {
-		return o.A == l.flow.peering.deletion.A && o.B == l.flow.peering.deletion.B
-	})
-	isPortHidden := func(port *resource) bool {
-		isOwnNetworkChanged := slices.ContainsFunc(l.revocation.resources, func(x *resource) bool {
-			return x.belongsTo(port.parents[0]) || port.belongsTo(x)
-		})
-		return isBindingLost(port, m) || isPeeringLost && !isOwnNetworkChanged
-	}
-	if l.revocation.fencedHostName != "" && isBindingLost(l.flow.source, l.sender) {
-		return true // A fence affects only the networks that its host is known to hold.
-	}
-	return (m != l.sender || isPortHidden(l.flow.source)) && (m != l.receiver || isPortHidden(l.flow.destination))
+	describe := func(m *machine) oracle.Machine { return oracle.Machine{Name: m.Name, HostName: m.HostName, IP: m.IP.String()} }
+	described := oracle.Leak{Flow: &l.flow.Flow, Scope: v.Scope, Sender: describe(l.sender), Receiver: describe(l.receiver)}
+	return described.IsHiddenBy(lostPlacements, describe(m), retained.AwaitsHost(m.HostName, v.Scope, v.write.version))
 }
 
 // checkLossIsReported waits for a metric of the alert FabricCommittedChangeLost, if a switch can prove the loss.
@@ -204,9 +163,9 @@ func (r *run) recoverFromLostCommit() {
 	if !r.recovery.hasLostCommit {
 		return
 	}
-	r.oracle.revocations, r.oracle.revokedTokens = nil, nil
+	r.observations.revocations, r.observations.revokedTokens = nil, nil
 	for _, x := range r.policy.resources {
-		x.createdStep = 0
+		x.CreatedStep = 0
 	}
 	for _, m := range r.machines {
 		m.declaration = nil

@@ -2,11 +2,11 @@ package schedule
 
 import (
 	"fmt"
-	"math"
 	"time"
 
 	"norvale.example/fabric/internal/lab/cluster/clock"
 	"norvale.example/fabric/internal/lab/cluster/deployment"
+	"norvale.example/fabric/internal/lab/run/schedule/oracle"
 )
 
 // bootDuration covers a switch's wait for a replica before it forwards by its stored table.
@@ -27,12 +27,7 @@ type machine struct {
 	isRetired bool
 	// declaration is the saved change that declared the machine stopped, or nil.
 	declaration *write
-	// excuseEnds holds the time at which each excuse for an outdated table has ended or will end.
-	excuseEnds map[string]time.Duration
-	// excuseStarts holds the time up to which the table is current in spite of each excuse.
-	excuseStarts map[string]time.Duration
-	// listedTime is when the API showed a verdict about the machine, or 0 if a declaration or restore may have ended that.
-	listedTime time.Duration
+	exemptions  oracle.Exemptions
 	// exchangeTimes holds, for each other machine, the injection time of the latest packet that passed between the two.
 	exchangeTimes map[*machine]time.Duration
 	// tableLossStep is the last step that may have destroyed the stored table.
@@ -47,37 +42,16 @@ type machine struct {
 func newMachine(s *deployment.Switch) *machine {
 	return &machine{
 		Switch: s, node: &node{server: s.Server}, localFlows: map[*flow]bool{}, exchangeTimes: map[*machine]time.Duration{},
-		excuseStarts: map[string]time.Duration{}, excuseEnds: map[string]time.Duration{},
 	}
 }
 
 func (m *machine) String() string { return fmt.Sprintf("%s (%s, %s)", m.Name, m.HostName, m.IP) }
 
-// beginExcuse excuses leaks of the revocations that were first called enforced at startTime or later.
-func (m *machine) beginExcuse(excuse string, startTime time.Duration) {
-	if previous, exists := m.excuseStarts[excuse]; exists {
-		startTime = min(startTime, previous)
-	}
-	m.excuseStarts[excuse], m.excuseEnds[excuse] = startTime, math.MaxInt64
-}
-
 // recordDeclaration follows a request of requestTime that may have declared m stopped, which ends its verdicts.
 func (m *machine) recordDeclaration(requestTime time.Duration) {
-	m.listedTime = 0
-	m.beginExcuse(excuseDeclaredStopped, requestTime)
+	m.exemptions.ListedTime = 0
+	m.exemptions.Begin(oracle.ExemptionDeclaredStopped, requestTime)
 }
-
-// coversRevocation reports whether v was called enforced while excuse kept the cluster from knowing the machine's table.
-func (m *machine) coversRevocation(excuse string, v *revocation) bool {
-	isListed := excuse != excuseTableRollback && m.listedTime != 0 && m.listedTime < v.enforcedTime
-	return v.enforcedTime >= m.excuseStarts[excuse] && !isListed
-}
-
-func (m *machine) endExcuse(excuse string) {
-	m.excuseEnds[excuse] = min(m.excuseEnds[excuse], clock.Now())
-}
-
-func (m *machine) hasExcuse(excuse string) bool { return m.excuseEnds[excuse] == math.MaxInt64 }
 
 func (m *machine) forgetTable(stepIndex int) { m.canary, m.tableLossStep = nil, stepIndex }
 

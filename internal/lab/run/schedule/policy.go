@@ -3,40 +3,14 @@ package schedule
 import (
 	"context"
 	"fmt"
-	"slices"
 
 	"norvale.example/fabric/client"
+	"norvale.example/fabric/internal/lab/run/schedule/oracle"
 )
-
-// A resource is a tenant, network, port, rule or peering. Its name is used once, and each rule opens
-// a UDP port of its own, so nothing but a restore allows a revoked flow again.
-type resource struct {
-	// deletion is the operation that deletes the resource. Its type tells the kind.
-	deletion client.Operation
-	// parents holds the resources whose deletion includes this one.
-	parents []*resource
-	// createdStep is 0 unless the creation is known to be saved. deletedStep is set if a deletion may be.
-	createdStep, deletedStep int
-
-	port client.Port
-	rule client.Rule
-	// hasUnknownPlacement means that a move of the port may still commit at any time.
-	hasUnknownPlacement bool
-}
-
-// isActive reports whether the resource is known to exist.
-func (x *resource) isActive() bool {
-	return x.createdStep != 0 && x.deletedStep == 0 && !slices.ContainsFunc(x.parents, func(p *resource) bool { return !p.isActive() })
-}
-
-// belongsTo reports whether the resource is ancestor or one of its descendants.
-func (x *resource) belongsTo(ancestor *resource) bool {
-	return x == ancestor || slices.ContainsFunc(x.parents, func(parent *resource) bool { return parent.belongsTo(ancestor) })
-}
 
 // policy is the schedule's own record of the resources.
 type policy struct {
-	resources []*resource
+	resources []*oracle.Resource
 	nameCount int
 }
 
@@ -46,9 +20,9 @@ func (p *policy) allocateName(kind string) string {
 }
 
 // listActive returns the active resources that deletionType deletes. A nil ancestor selects all.
-func (p *policy) listActive(deletionType string, ancestor *resource) []*resource {
-	return filterItems(p.resources, func(x *resource) bool {
-		return x.deletion.Type == deletionType && x.isActive() && (ancestor == nil || x.belongsTo(ancestor))
+func (p *policy) listActive(deletionType string, ancestor *oracle.Resource) []*oracle.Resource {
+	return filterItems(p.resources, func(x *oracle.Resource) bool {
+		return x.Deletion.Type == deletionType && x.IsActive() && (ancestor == nil || x.BelongsTo(ancestor))
 	})
 }
 
@@ -56,27 +30,27 @@ func (p *policy) listActive(deletionType string, ancestor *resource) []*resource
 type creation struct {
 	policy     *policy
 	operations []client.Operation
-	resources  []*resource
+	resources  []*oracle.Resource
 	flows      []*flow
 }
 
-func (c *creation) addResource(operation, deletion client.Operation, parents ...*resource) *resource {
+func (c *creation) addResource(operation, deletion client.Operation, parents ...*oracle.Resource) *oracle.Resource {
 	if len(parents) > 0 {
-		operation.Tenant = parents[0].deletion.Tenant
+		operation.Tenant = parents[0].Deletion.Tenant
 	}
 	deletion.Tenant = operation.Tenant
-	x := &resource{deletion: deletion, parents: parents}
+	x := &oracle.Resource{Deletion: deletion, Parents: parents}
 	c.operations, c.resources = append(c.operations, operation), append(c.resources, x)
 	return x
 }
 
-func (c *creation) addTenant(kind string) *resource {
+func (c *creation) addTenant(kind string) *oracle.Resource {
 	operation := client.Operation{Type: client.OperationTenantCreate, Tenant: c.policy.allocateName(kind)}
 	return c.addResource(operation, client.Operation{Type: client.OperationTenantDelete})
 }
 
 // addNetwork adds a network with one port on each of hostNames.
-func (c *creation) addNetwork(tenant *resource, hostNames ...string) (network *resource, ports []*resource) {
+func (c *creation) addNetwork(tenant *oracle.Resource, hostNames ...string) (network *oracle.Resource, ports []*oracle.Resource) {
 	name := c.policy.allocateName("network")
 	cidr := fmt.Sprintf("10.%d.%d.0/24", c.policy.nameCount/256, c.policy.nameCount%256)
 	network = c.addResource(client.Operation{Type: client.OperationNetworkCreate, Network: &client.Network{Name: name, CIDR: cidr}},
@@ -89,21 +63,21 @@ func (c *creation) addNetwork(tenant *resource, hostNames ...string) (network *r
 	return network, ports
 }
 
-func (c *creation) addRule(network *resource, protocol string) *resource {
+func (c *creation) addRule(network *oracle.Resource, protocol string) *oracle.Resource {
 	name := c.policy.allocateName("rule")
-	rule := buildAllowRule(name, network.deletion.Name, protocol, 1000+c.policy.nameCount)
+	rule := buildAllowRule(name, network.Deletion.Name, protocol, 1000+c.policy.nameCount)
 	x := c.addResource(client.Operation{Type: client.OperationRulePut, Rule: &rule},
 		client.Operation{Type: client.OperationRuleDelete, Name: name}, network)
-	x.rule = rule
+	x.Rule = rule
 	return x
 }
 
 // addRing adds a rule, and a flow from each port to the next.
-func (c *creation) addRing(network *resource, ports []*resource) {
+func (c *creation) addRing(network *oracle.Resource, ports []*oracle.Resource) {
 	rule := c.addRule(network, client.ProtocolUDP)
 	for index, source := range ports {
 		if destination := ports[(index+1)%len(ports)]; destination != source {
-			c.flows = append(c.flows, &flow{source: source, destination: destination, rule: rule})
+			c.flows = append(c.flows, &flow{Flow: oracle.Flow{Source: source, Destination: destination, Rule: rule}})
 		}
 	}
 }
@@ -119,13 +93,13 @@ func buildAllowRule(name, network, protocol string, destinationPort int) client.
 func (r *run) commitCreation(c *creation) bool {
 	saved, err := r.commitOperations(c.operations...)
 	for _, x := range c.resources {
-		if err == nil && x.deletion.Type == client.OperationPortDelete {
+		if err == nil && x.Deletion.Type == client.OperationPortDelete {
 			err = r.callWithTimeout(requestTimeout, func(ctx context.Context) (err error) {
-				x.port, err = saved.replica.Client.GetPort(ctx, x.deletion.Tenant, x.deletion.Name)
+				x.Port, err = saved.replica.Client.GetPort(ctx, x.Deletion.Tenant, x.Deletion.Name)
 				return err
 			})
 		}
-		x.createdStep = r.stepIndex
+		x.CreatedStep = r.stepIndex
 	}
 	return err == nil
 }

@@ -14,13 +14,14 @@ import (
 
 	"norvale.example/fabric/internal/lab/cluster/clock"
 	"norvale.example/fabric/internal/lab/cluster/synthetic"
+	"norvale.example/fabric/internal/lab/run/schedule/oracle"
 )
 
 const (
 	probeInterval = 100 * time.Millisecond
 	// canaryInterval is shorter than a resync, so that a flush is noticed even if a resync follows at once.
 	canaryInterval = 20 * time.Millisecond
-	// deliveryDuration is how long a step waits for its probes. A later delivery is judged after the next step.
+	// deliveryDuration is how long a step waits for its probes. A later delivery is evaluated after the next step.
 	deliveryDuration = 10 * time.Millisecond
 	probeSourcePort  = 40000
 	// tunnelSourcePort is the first of a switch's. A running switch holds it, so the prober uses a raw socket.
@@ -35,24 +36,16 @@ const (
 // geneveHeader precedes the two port ids of a tunnel packet; see docs/datapath.md.
 var geneveHeader = []byte{5, 0x40, 0x65, 0x58, 0, 0, 0, 0, 0xff, 0x00, 0x81, 4}
 
-// A flow is a UDP packet that exactly one rule allows. peering is nil within a network.
+// A flow is a packet that the prober injects.
 type flow struct {
-	source, destination, rule, peering *resource
+	oracle.Flow
 	// onlyMachine, if set, is the only machine on which the flow is injected.
 	onlyMachine *machine
 	datagram    synthetic.Datagram
 }
 
 func (f *flow) String() string {
-	return fmt.Sprintf("%s to %s by %s", describeTarget(f.source.deletion), describeTarget(f.destination.deletion), f.rule.deletion.Name)
-}
-
-func (f *flow) dependsOn(x *resource) bool {
-	return f.source.belongsTo(x) || f.destination.belongsTo(x) || f.rule == x || f.peering == x
-}
-
-func (f *flow) isActive() bool {
-	return f.source.isActive() && f.destination.isActive() && f.rule.isActive() && (f.peering == nil || f.peering.isActive())
+	return fmt.Sprintf("%s to %s by %s", describeTarget(f.Source.Deletion), describeTarget(f.Destination.Deletion), f.Rule.Deletion.Name)
 }
 
 // A round is the injection of all flows on one machine.
@@ -114,7 +107,7 @@ func newProber(ctx context.Context, tasks *sync.WaitGroup) *prober {
 
 func (p *prober) addFlows(flows ...*flow) {
 	for _, f := range flows {
-		f.datagram = synthetic.NewUDPDatagram(f.source.port, f.destination.port, probeSourcePort, uint16(*f.rule.rule.PortMin), "")
+		f.datagram = synthetic.NewUDPDatagram(f.Source.Port, f.Destination.Port, probeSourcePort, uint16(*f.Rule.Rule.PortMin), "")
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -180,7 +173,7 @@ func (p *prober) sendRounds(hasOnlyCanaries bool) {
 	for sender, socket := range p.tunnelSockets {
 		for _, receiver := range filterItems(running, func(m *machine) bool { return m.IP != sender.IP && m.original == nil }) {
 			p.sendRound(&round{sender: sender, bypassesSender: true}, func(f *flow, probe synthetic.Datagram) error {
-				packet := p.encapsulateProbe(probe, f.destination.port.ID, receiver.GetTunnelAddress().Port())
+				packet := p.encapsulateProbe(probe, f.Destination.Port.ID, receiver.GetTunnelAddress().Port())
 				_, err := socket.WriteToIP(packet, &net.IPAddr{IP: receiver.IP.AsSlice()})
 				return err
 			})
@@ -241,7 +234,7 @@ func (p *prober) receivePackets(m *machine) {
 	}
 }
 
-// listSockets returns the namespace's UDP sockets. If they cannot be read, the result is empty and excuses nothing.
+// listSockets returns the namespace's UDP sockets. If they cannot be read, the result is empty and exempts nothing.
 func listSockets() (sockets procfs.NetUDP) {
 	if fileSystem, err := procfs.NewDefaultFS(); err == nil {
 		sockets, _ = fileSystem.NetUDP()

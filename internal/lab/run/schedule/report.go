@@ -15,16 +15,6 @@ const (
 	checkFeatureGate    = "feature_gate"
 )
 
-// Keys of Report.Excuses. Each is a limit that docs/guarantees.md states.
-const (
-	excuseDeclaredStopped  = "machine_declared_stopped"
-	excuseForgottenMachine = "machine_forgotten_by_restore"
-	excuseTableRollback    = "table_rolled_back"
-	excuseReplicaRollback  = "replica_disk_rolled_back"
-	excuseBlockedElection  = "election_blocked_after_lost_commit"
-	excuseSocketOverflow   = "socket_buffer_overflow"
-)
-
 // A Violation is a failed check.
 type Violation struct {
 	Check  string `json:"check"`
@@ -37,8 +27,8 @@ type Totals struct {
 	// Counts holds the numbers of checked answers, changes and packets.
 	Counts  map[string]int `json:"counts"`
 	Actions map[string]int `json:"actions"`
-	// Excuses holds the numbers of excused packets and lost changes.
-	Excuses map[string]int `json:"excuses"`
+	// Exemptions holds the numbers of exempt packets and lost changes.
+	Exemptions map[string]int `json:"exemptions"`
 }
 
 // A Report is the result of one schedule.
@@ -52,7 +42,7 @@ type Report struct {
 }
 
 func newTotals() Totals {
-	return Totals{Counts: map[string]int{}, Actions: map[string]int{}, Excuses: map[string]int{}}
+	return Totals{Counts: map[string]int{}, Actions: map[string]int{}, Exemptions: map[string]int{}}
 }
 
 func newReport(seed uint64) Report { return Report{Seed: seed, Totals: newTotals()} }

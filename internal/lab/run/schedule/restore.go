@@ -10,6 +10,7 @@ import (
 
 	"norvale.example/fabric/client"
 	"norvale.example/fabric/internal/lab/cluster/clock"
+	"norvale.example/fabric/internal/lab/run/schedule/oracle"
 )
 
 // A backup describes the latest backup file. It holds every change that was saved before its step and time.
@@ -27,11 +28,11 @@ type recoveryState struct {
 	restoreStep, restoredStep int
 	isHeld                    bool
 	// discarded holds the resources whose creation the unreleased restore has discarded.
-	discarded []*resource
+	discarded []*oracle.Resource
 	// imageTime is when the nodes' images were taken.
 	imageTime time.Duration
 	// rollbackStep is the episode's first step that rolled back both a log and its end mark, or 0.
-	// excuseReplicaRollback then covers the loss of changes that were saved after rollbackTime.
+	// oracle.ExemptionReplicaRollback then covers the loss of changes that were saved after rollbackTime.
 	rollbackStep int
 	rollbackTime time.Duration
 	// rollbacks holds those since rollbackStep.
@@ -120,47 +121,47 @@ func (r *run) restoreBackup() {
 // discardSteps makes the schedule's records describe the backup.
 func (r *run) discardSteps(b backup) {
 	r.withdrawRevocations(func(v *revocation) bool { return v.write.time > b.time })
-	r.oracle.revokedTokens = slices.DeleteFunc(r.oracle.revokedTokens, func(token revokedToken) bool { return token.write.time > b.time })
+	r.observations.revokedTokens = slices.DeleteFunc(r.observations.revokedTokens, func(token revokedToken) bool { return token.write.time > b.time })
 	r.ledger.discardWrites(b.time)
 	if r.recovery.restoreStep == 0 {
 		r.recovery.restoredStep = b.step
 	}
 	r.recovery.restoreStep, r.recovery.isHeld = r.stepIndex, true
 	for _, x := range r.policy.resources {
-		if x.createdStep > b.step {
-			x.createdStep = 0
+		if x.CreatedStep > b.step {
+			x.CreatedStep = 0
 			r.recovery.discarded = append(r.recovery.discarded, x)
 		}
-		if x.deletedStep > b.step {
-			x.deletedStep = 0
+		if x.DeletedStep > b.step {
+			x.DeletedStep = 0
 		}
 	}
 	for _, m := range r.machines {
 		if m.declaration != nil && m.declaration.time > b.time {
 			m.declaration = nil
-			m.endExcuse(excuseDeclaredStopped)
+			m.exemptions.End(oracle.ExemptionDeclaredStopped, clock.Now())
 		}
-		if m.listedTime > b.time {
-			m.listedTime = 0
+		if m.exemptions.ListedTime > b.time {
+			m.exemptions.ListedTime = 0
 		}
-		if m.original != nil && m.listedTime == 0 {
-			m.beginExcuse(excuseForgottenMachine, clock.Now())
+		if m.original != nil && m.exemptions.ListedTime == 0 {
+			m.exemptions.Begin(oracle.ExemptionForgottenMachine, clock.Now())
 		}
-		if m.canary != nil && m.canary.flow.rule.createdStep > b.step {
+		if m.canary != nil && m.canary.flow.Rule.CreatedStep > b.step {
 			m.canary = nil
 		}
 	}
 }
 
-// excuseForgottenMachines precedes a release through member. A machine that a reachable table names gets no excuse.
-func (r *run) excuseForgottenMachines(ctx context.Context, member *replica) {
+// exemptForgottenMachines precedes a release through member. A machine that a reachable table names gets no exemption.
+func (r *run) exemptForgottenMachines(ctx context.Context, member *replica) {
 	probeTime := clock.Now()
 	r.prober.probeNow()
 	hosts, _ := member.Client.ListHosts(ctx) // Without the list, no table is known to be reachable.
-	r.judgeDeliveries()
+	r.evaluateDeliveries()
 	for _, m := range filterItems(r.machines, r.recovery.isForgotten) {
 		if !r.isNamedByReachableTable(m, hosts, probeTime) {
-			m.beginExcuse(excuseForgottenMachine, clock.Now())
+			m.exemptions.Begin(oracle.ExemptionForgottenMachine, clock.Now())
 		}
 	}
 }
@@ -181,7 +182,7 @@ func (r *run) releaseRestore() error {
 		return nil
 	}
 	return r.callWritable("snapshot release", "", func(ctx context.Context, member *replica) error {
-		r.excuseForgottenMachines(ctx, member)
+		r.exemptForgottenMachines(ctx, member)
 		result, err := runWaitingCommand(ctx, member, nil, "snapshot", "release")
 		if isRefused(err) {
 			result, err = runWaitingCommand(ctx, member, nil, "snapshot", "release", "--disconnect-ports")
@@ -190,7 +191,7 @@ func (r *run) releaseRestore() error {
 			return err
 		}
 		v := newDeletion(r.recovery.discarded)
-		v.description, v.resources = "snapshot release", nil
+		v.description, v.Resources = "snapshot release", nil
 		r.recovery.isHeld, r.recovery.discarded = false, nil
 		r.addRevocation(v, &write{version: result.Version, time: clock.Now(), replica: member})
 		if result.Enforcement.Enforced {

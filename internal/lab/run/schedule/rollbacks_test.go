@@ -20,11 +20,11 @@ func (f *fixture) runRestartedHolder(unreachableIndexes ...int) {
 	f.addFaultStates(losses, f.replicas[0].node)
 }
 
-func TestOnlyTheProvenRollbackLossIsExcused(t *testing.T) {
+func TestOnlyTheProvenRollbackLossIsExempt(t *testing.T) {
 	for _, test := range []struct {
-		name              string
-		change            func(*fixture, *write)
-		isExpectedExcused bool
+		name             string
+		change           func(*fixture, *write)
+		isExpectedExempt bool
 	}{
 		{"the other holder is stopped", func(*fixture, *write) {}, true},
 		{"the other holder is cut off", func(f *fixture, _ *write) { f.runRestartedHolder(1, 2) }, true},
@@ -63,7 +63,7 @@ func TestOnlyTheProvenRollbackLossIsExcused(t *testing.T) {
 			f := newFixture(t)
 			f.loseDeletion()
 			test.change(f, f.deletion.write)
-			require.Equal(t, test.isExpectedExcused, f.isLossUndetectable(f.deletion.write))
+			require.Equal(t, test.isExpectedExempt, f.isLossUndetectable(f.deletion.write))
 		})
 	}
 }

@@ -3,7 +3,7 @@
 //
 // Invariants:
 //   - Steps run one at a time on one goroutine, which owns all state except the prober and the ledger.
-//   - A fact that can excuse a packet is recorded before the action that causes it.
+//   - A fact that can exempt a packet is recorded before the action that causes it.
 //   - A request whose outcome is unknown never leads to an expectation.
 package schedule
 
@@ -67,16 +67,16 @@ type run struct {
 	losses   []deployment.Loss
 	recovery recoveryState
 
-	policy policy
-	ledger ledger
-	prober *prober
-	oracle oracle
+	policy       policy
+	ledger       ledger
+	prober       *prober
+	observations observations
 }
 
 // Run runs one schedule. The process must be in a namespace that deployment.RunIsolated created.
 // An error means that the schedule could not be run; a violation is in the report.
 func Run(ctx context.Context, config Config) (Report, error) {
-	r := &run{config: config, report: newReport(config.Seed), oracle: newOracle()}
+	r := &run{config: config, report: newReport(config.Seed), observations: newObservations()}
 	r.ctx, r.cancel = context.WithCancelCause(ctx)
 	defer r.cancel(nil)
 	runSteps := r.runEpisodes
@@ -131,7 +131,7 @@ func (r *run) installCluster() {
 func (r *run) runStep(action func()) {
 	r.stepIndex++
 	r.random = rand.New(rand.NewPCG(r.config.Seed, uint64(r.stepIndex)))
-	r.runUntilFailure(action, r.observeCommits, r.recordImpairments, r.checkExits, r.judgeDeliveries, r.checkExcusesEnd)
+	r.runUntilFailure(action, r.observeCommits, r.recordImpairments, r.checkExits, r.evaluateDeliveries, r.checkExemptionsEnd)
 }
 
 func (r *run) runUntilFailure(functions ...func()) {

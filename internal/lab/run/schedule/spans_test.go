@@ -24,7 +24,7 @@ func (f *fixture) addRetainedWrite(version uint64, operations ...client.Operatio
 	f.recovery.history = append(f.recovery.history, entry)
 }
 
-func TestLostBindingDoesNotExcuseAHostThatStaysInTheSpan(t *testing.T) {
+func TestLostBindingDoesNotExemptAHostThatStaysInTheSpan(t *testing.T) {
 	const tenant, network = "tenant-1", "network-2" // Those of the fixture's revoked rule.
 	buildCreation := func(network, hostName string) client.Operation {
 		return client.Operation{Type: client.OperationPortCreate, Tenant: tenant, Port: &client.Port{Name: "other", Network: network, Host: hostName}}
@@ -37,15 +37,15 @@ func TestLostBindingDoesNotExcuseAHostThatStaysInTheSpan(t *testing.T) {
 	peering := client.Operation{Type: client.OperationPeeringCreate, A: tenant + "/other", B: tenant + "/" + network}
 	unpeering := client.Operation{Type: client.OperationPeeringDelete, A: peering.B, B: peering.A}
 	fenceHost := func(f *fixture) {
-		f.deletion.resources, f.deletion.fencedHostName = nil, "a"
+		f.deletion.Resources, f.deletion.FencedHostName = nil, "a"
 		f.addRetainedWrite(2, client.Operation{Type: local.Type, Tenant: tenant, Port: &client.Port{Name: "third", Network: "other", Host: "b"}})
 	}
 	type operations = []client.Operation
 	for _, test := range []struct {
-		name              string
-		retained          operations
-		change            func(*fixture)
-		isExpectedExcused bool
+		name             string
+		retained         operations
+		change           func(*fixture)
+		isExpectedExempt bool
 	}{
 		{"a port in the network", operations{local}, nil, false},
 		{"a port on another host", operations{remote}, nil, true},
@@ -79,14 +79,14 @@ func TestLostBindingDoesNotExcuseAHostThatStaysInTheSpan(t *testing.T) {
 			f := newFixture(t)
 			f.loseDeletion()
 			f.deletion.write.isLost = false
-			f.addLostWrite(0, buildMove(f.revoked.source, "a"), buildMove(f.revoked.destination, "b"))
+			f.addLostWrite(0, buildMove(f.revoked.Source, "a"), buildMove(f.revoked.Destination, "b"))
 			f.addRetainedWrite(1, test.retained...)
 			if test.change != nil {
 				test.change(f)
 			}
 			f.deliverPacket(f.revoked, clock.Now())
-			f.judgeDeferredLeaks(filterItems(f.ledger.writes, func(w *write) bool { return w.isLost }))
-			require.Equal(t, test.isExpectedExcused, f.report.Violation == nil)
+			f.evaluateDeferredLeaks(filterItems(f.ledger.writes, func(w *write) bool { return w.isLost }))
+			require.Equal(t, test.isExpectedExempt, f.report.Violation == nil)
 		})
 	}
 }

@@ -72,7 +72,7 @@ func TestOnlyTheProvenLossOfAnUnansweredCommitLeadsToARestore(t *testing.T) {
 			}
 			if lost := f.listLostWrites(f.recovery.history); len(lost) > 0 {
 				lost[0].isLost = true
-				f.judgeLostWrites(lost)
+				f.evaluateLostWrites(lost)
 			}
 			require.Equal(t, test.expectedCheck == "", f.recovery.hasLostCommit)
 			if !f.recovery.hasLostCommit {
@@ -87,7 +87,7 @@ func TestOnlyTheProvenLossOfAnUnansweredCommitLeadsToARestore(t *testing.T) {
 }
 
 // The restore after a blocked election must not require a write.
-func TestJudgedCommitStaysOverwrittenUntilTheRestore(t *testing.T) {
+func TestEvaluatedCommitStaysOverwrittenUntilTheRestore(t *testing.T) {
 	f := newFixture(t)
 	f.loseDeletion()
 	storeTable(t, f.sender, 9)

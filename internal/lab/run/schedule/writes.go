@@ -50,7 +50,7 @@ type ledger struct {
 	writes                  []*write
 	savedCount, markerCount int
 
-	// isUnavailable means that a write failed with an excuse, and that nothing has been repaired since.
+	// isUnavailable means that a write failed with an exemption, and that nothing has been repaired since.
 	// Only the steps' goroutine uses it.
 	isUnavailable bool
 }
@@ -208,7 +208,7 @@ func (r *run) findWritableReplica() (writable *replica) {
 		r.report.Counts["required_writes"]++
 		r.waitUntil(checkWritesResume, func(ctx context.Context) error {
 			if !r.hasConnectedMajority() {
-				return nil // A replica has exited, which checkExits judges.
+				return nil // A replica has exited, which checkExits evaluates.
 			}
 			return attemptWrite(ctx)
 		})
@@ -270,7 +270,7 @@ func isRefused(err error) bool {
 	return errors.Is(err, errNoQuorum) || strings.Contains(err.Error(), "(HTTP 4") || strings.Contains(err.Error(), "unknown flag")
 }
 
-// commitUnusualName sends a name that the cluster may accept or reject, but must judge equally everywhere.
+// commitUnusualName sends a name that the cluster may accept or reject, but must evaluate equally everywhere.
 func (r *run) commitUnusualName() {
 	_, _ = r.commitOperations(r.ledger.buildMarker(string(pickItem(r.random, []rune(unusualCharacters))), 1)...)
 }

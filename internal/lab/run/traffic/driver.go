@@ -1,5 +1,5 @@
 // Package traffic generates a workload's packets, injects them at synthetic ports and records every
-// injection and delivery. It judges nothing.
+// injection and delivery. It evaluates nothing.
 //
 // Invariants:
 //   - The packets that originate flows are a function of the workload alone, however they are

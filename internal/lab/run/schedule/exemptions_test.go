@@ -9,44 +9,47 @@ import (
 
 	"norvale.example/fabric/client"
 	"norvale.example/fabric/internal/lab/cluster/clock"
+	"norvale.example/fabric/internal/lab/run/schedule/oracle"
 )
 
-func buildMove(port *resource, hostName string) client.Operation {
-	return client.Operation{Type: client.OperationPortMove, Name: port.deletion.Name, Host: hostName}
+func buildMove(port *oracle.Resource, hostName string) client.Operation {
+	return client.Operation{Type: client.OperationPortMove, Name: port.Deletion.Name, Host: hostName}
 }
 
 func (f *fixture) addLostWrite(requestTime time.Duration, operations ...client.Operation) {
 	f.ledger.addWrite(f.replicas[0], requestTime, 7, operations...).isLost = true
 }
 
-func TestOnlyALostBindingOfEachMachineExcusesALaterRevocation(t *testing.T) {
+func TestOnlyALostBindingOfEachMachineExemptsALaterRevocation(t *testing.T) {
 	loseBindings := func(f *fixture, requestTime time.Duration) {
-		f.addLostWrite(requestTime, buildMove(f.revoked.source, "a"), buildMove(f.revoked.destination, "b"))
+		f.addLostWrite(requestTime, buildMove(f.revoked.Source, "a"), buildMove(f.revoked.Destination, "b"))
 	}
 	losePeering := func(f *fixture) {
 		c := &creation{policy: &f.policy}
 		_, ports := c.addNetwork(c.addTenant("peer"), "a")
-		f.revoked.source, f.revoked.peering = ports[0], &resource{deletion: client.Operation{A: "x", B: "y"}}
+		f.revoked.Source, f.revoked.Peering = ports[0], &oracle.Resource{Deletion: client.Operation{A: "x", B: "y"}}
 		f.addLostWrite(0, client.Operation{Type: client.OperationPeeringCreate, A: "x", B: "y"})
 	}
 	for _, test := range []struct {
-		name              string
-		loseWrites        func(*fixture)
-		isExpectedExcused bool
+		name             string
+		loseWrites       func(*fixture)
+		isExpectedExempt bool
 	}{
 		{"both bindings", func(f *fixture) { loseBindings(f, 0) }, true},
 		{"both bindings after the revocation", func(f *fixture) { loseBindings(f, clock.Now()) }, false},
-		{"only the sender's binding", func(f *fixture) { f.addLostWrite(0, buildMove(f.revoked.source, "a")) }, false},
+		{"only the sender's binding", func(f *fixture) { f.addLostWrite(0, buildMove(f.revoked.Source, "a")) }, false},
 		{"bindings to the opposite hosts", func(f *fixture) {
-			f.addLostWrite(0, buildMove(f.revoked.source, "b"), buildMove(f.revoked.destination, "a"))
+			f.addLostWrite(0, buildMove(f.revoked.Source, "b"), buildMove(f.revoked.Destination, "a"))
 		}, false},
-		{"bindings of other ports", func(f *fixture) { f.addLostWrite(0, buildMove(&resource{}, "a"), buildMove(&resource{}, "b")) }, false},
+		{"bindings of other ports", func(f *fixture) {
+			f.addLostWrite(0, buildMove(&oracle.Resource{}, "a"), buildMove(&oracle.Resource{}, "b"))
+		}, false},
 		{"one of two bindings of one machine", func(f *fixture) {
 			f.receiver = f.sender
-			f.addLostWrite(0, buildMove(f.revoked.source, "a"))
+			f.addLostWrite(0, buildMove(f.revoked.Source, "a"))
 		}, false},
 		{"a creation and a replacement", func(f *fixture) {
-			f.addLostWrite(0, client.Operation{Type: client.OperationPortCreate, Port: &client.Port{Name: f.revoked.source.deletion.Name, Host: "a"}},
+			f.addLostWrite(0, client.Operation{Type: client.OperationPortCreate, Port: &client.Port{Name: f.revoked.Source.Deletion.Name, Host: "a"}},
 				client.Operation{Type: client.OperationHostUpdate, Name: "b", TunnelAddress: f.receiver.IP.String()})
 		}, true},
 		{"fences", func(f *fixture) {
@@ -55,11 +58,11 @@ func TestOnlyALostBindingOfEachMachineExcusesALaterRevocation(t *testing.T) {
 		{"a peering, although the receiver is in the rule's network", losePeering, false},
 		{"a peering and the receiver's binding", func(f *fixture) {
 			losePeering(f)
-			f.addLostWrite(0, buildMove(f.revoked.destination, "b"))
+			f.addLostWrite(0, buildMove(f.revoked.Destination, "b"))
 		}, true},
 		{"the bindings of only the later of two flows", func(f *fixture) {
 			loseBindings(f, 0)
-			f.deliverPacket(&flow{source: f.revoked.destination, destination: f.revoked.source, rule: f.revoked.rule}, clock.Now())
+			f.deliverPacket(&flow{Flow: oracle.Flow{Source: f.revoked.Destination, Destination: f.revoked.Source, Rule: f.revoked.Rule}}, clock.Now())
 		}, false},
 	} {
 		t.Run(test.name, func(t *testing.T) {
@@ -68,20 +71,20 @@ func TestOnlyALostBindingOfEachMachineExcusesALaterRevocation(t *testing.T) {
 			f.deletion.write.isLost = false
 			test.loseWrites(f)
 			f.deliverPacket(f.revoked, clock.Now())
-			f.judgeDeferredLeaks(filterItems(f.ledger.writes, func(w *write) bool { return w.isLost }))
-			require.Equal(t, test.isExpectedExcused, f.report.Violation == nil)
+			f.evaluateDeferredLeaks(filterItems(f.ledger.writes, func(w *write) bool { return w.isLost }))
+			require.Equal(t, test.isExpectedExempt, f.report.Violation == nil)
 		})
 	}
 }
 
-func TestOnlyAMachineWithoutARecordIsExcused(t *testing.T) {
+func TestOnlyAMachineWithoutARecordIsExempt(t *testing.T) {
 	cloneMachine := func(f *fixture) { f.sender.original, f.sender.IP = f.receiver, f.receiver.IP }
 	enrollWith := func(err error) func(*fixture) {
-		return func(f *fixture) { f.excuseClonesAfterEnrollment(f.receiver, clock.Now(), err) }
+		return func(f *fixture) { f.exemptClonesAfterEnrollment(f.receiver, clock.Now(), err) }
 	}
 	changeAddress := func(f *fixture) { f.receiver.IP = f.receiver.IP.Next() }
 	selectOriginal := func(f *fixture) { f.sender = f.receiver }
-	listVerdict := func(f *fixture) { f.sender.listedTime = clock.Now() }
+	listVerdict := func(f *fixture) { f.sender.exemptions.ListedTime = clock.Now() }
 	saveBackup := func(f *fixture) { f.recovery.backup.time = clock.Now() }
 	restoreBackup := func(f *fixture) { f.discardSteps(f.recovery.backup) }
 	declareStopped := func(f *fixture) {
@@ -90,9 +93,9 @@ func TestOnlyAMachineWithoutARecordIsExcused(t *testing.T) {
 	}
 	type steps = []func(*fixture)
 	for _, test := range []struct {
-		name              string
-		steps             steps
-		isExpectedExcused bool
+		name             string
+		steps            steps
+		isExpectedExempt bool
 	}{
 		{"a clone after an enrollment", steps{cloneMachine, listVerdict, enrollWith(nil)}, true},
 		{"a clone after an unanswered enrollment", steps{cloneMachine, enrollWith(context.DeadlineExceeded)}, true},
@@ -113,7 +116,7 @@ func TestOnlyAMachineWithoutARecordIsExcused(t *testing.T) {
 			}
 			f.receiver, f.deletion.enforcedTime = f.sender, clock.Now()
 			f.deliverPacket(f.revoked, clock.Now())
-			require.Equal(t, test.isExpectedExcused, f.report.Violation == nil)
+			require.Equal(t, test.isExpectedExempt, f.report.Violation == nil)
 		})
 	}
 }

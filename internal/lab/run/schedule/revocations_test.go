@@ -15,6 +15,7 @@ import (
 	"norvale.example/fabric/internal/lab/cluster"
 	"norvale.example/fabric/internal/lab/cluster/clock"
 	"norvale.example/fabric/internal/lab/cluster/deployment"
+	"norvale.example/fabric/internal/lab/run/schedule/oracle"
 )
 
 // A fixture is a run without processes, in which the deletion of the rule of revoked is enforced.
@@ -26,7 +27,7 @@ type fixture struct {
 }
 
 func newFixture(t *testing.T) *fixture {
-	f := &fixture{run: &run{config: Config{Log: t.Output()}, report: newReport(1), oracle: newOracle()}}
+	f := &fixture{run: &run{config: Config{Log: t.Output()}, report: newReport(1), observations: newObservations()}}
 	f.ctx, f.cancel = context.WithCancelCause(t.Context())
 	newServer := func(name string) *deployment.Server { return &deployment.Server{Node: &cluster.Node{Name: name}} }
 	f.sender, f.receiver = newMachine(&deployment.Switch{Server: newServer("a")}), newMachine(&deployment.Switch{Server: newServer("b")})
@@ -44,14 +45,14 @@ func newFixture(t *testing.T) *fixture {
 	c.addRing(network, ports)
 	c.addRing(network, ports)
 	f.revoked, f.allowed = c.flows[0], c.flows[2]
-	f.deletion = newDeletion([]*resource{f.revoked.rule})
+	f.deletion = newDeletion([]*oracle.Resource{f.revoked.Rule})
 	f.addRevocation(f.deletion, f.ledger.addWrite(f.replicas[0], 0, 7, client.Operation{Type: client.OperationRuleDelete}))
 	f.deletion.enforcedTime, f.deletion.enforcedStep = clock.Now(), 1
 	return f
 }
 
 func (f *fixture) deliverPacket(delivered *flow, sendTime time.Duration) {
-	f.judgeDelivery(delivery{round: &round{sender: f.sender, sendTime: sendTime}, flow: delivered, receiver: f.receiver})
+	f.evaluateDelivery(delivery{round: &round{sender: f.sender, sendTime: sendTime}, flow: delivered, receiver: f.receiver})
 }
 
 // loseDeletion loses the deletion in the undetectable case: replica 1 is rolled back, and runs only with replica 2.
@@ -78,24 +79,24 @@ func (f *fixture) deliverCanaries(overflowing netip.AddrPort, sequences ...int) 
 	for index, sequence := range sequences {
 		sockets := procfs.NetUDP{{LocalAddr: overflowing.Addr().AsSlice(), LocalPort: uint64(overflowing.Port()), Drops: new(uint64(index))}}
 		next := &round{sender: f.sender, sequence: sequence, sendTime: clock.Now(), overflowCount: f.sender.countOverflows(sockets)}
-		f.judgeDelivery(delivery{round: next, flow: f.allowed, receiver: f.sender})
+		f.evaluateDelivery(delivery{round: next, flow: f.allowed, receiver: f.sender})
 	}
 }
 
-func (f *fixture) leakWithLateExcuse(isRevocationLost bool) {
+func (f *fixture) leakWithLateExemption(isRevocationLost bool) {
 	f.loseDeletion()
 	f.receiver, f.deletion.holders, f.deletion.write.isLost = f.sender, []*machine{f.sender}, isRevocationLost
-	f.sender.beginExcuse(excuseDeclaredStopped, f.deletion.enforcedTime+1)
+	f.sender.exemptions.Begin(oracle.ExemptionDeclaredStopped, f.deletion.enforcedTime+1)
 	f.deliverPacket(f.revoked, clock.Now())
-	f.judgeDeferredLeaks(nil)
+	f.evaluateDeferredLeaks(nil)
 }
 
 func TestOracleVerdicts(t *testing.T) {
 	var noOverflow netip.AddrPort
 	for _, test := range []struct {
-		name                          string
-		runSteps                      func(*fixture)
-		expectedCheck, expectedExcuse string
+		name                             string
+		runSteps                         func(*fixture)
+		expectedCheck, expectedExemption string
 	}{
 		{"a packet of another rule", func(f *fixture) { f.deliverPacket(f.allowed, clock.Now()) }, "", ""},
 		{"a packet sent before the answer", func(f *fixture) { f.deliverPacket(f.revoked, f.deletion.enforcedTime-1) }, "", ""},
@@ -104,71 +105,71 @@ func TestOracleVerdicts(t *testing.T) {
 			f.deletion.enforcedTime = 0
 			f.deliverPacket(f.revoked, clock.Now())
 		}, "", ""},
-		{"both machines are excused", func(f *fixture) {
-			f.sender.beginExcuse(excuseDeclaredStopped, 0)
-			f.receiver.beginExcuse(excuseDeclaredStopped, 0)
+		{"both machines are exempt", func(f *fixture) {
+			f.sender.exemptions.Begin(oracle.ExemptionDeclaredStopped, 0)
+			f.receiver.exemptions.Begin(oracle.ExemptionDeclaredStopped, 0)
 			f.deliverPacket(f.revoked, clock.Now())
-		}, "", excuseDeclaredStopped},
-		{"only the sender is excused", func(f *fixture) {
-			f.sender.beginExcuse(excuseTableRollback, 0)
+		}, "", oracle.ExemptionDeclaredStopped},
+		{"only the sender is exempt", func(f *fixture) {
+			f.sender.exemptions.Begin(oracle.ExemptionTableRollback, 0)
 			f.deliverPacket(f.revoked, clock.Now())
-		}, checkRevokedPackets, excuseTableRollback},
-		{"an excuse has ended", func(f *fixture) {
+		}, checkRevokedPackets, oracle.ExemptionTableRollback},
+		{"an exemption has ended", func(f *fixture) {
 			f.receiver = f.sender
-			f.sender.beginExcuse(excuseTableRollback, 0)
-			f.sender.endExcuse(excuseTableRollback)
+			f.sender.exemptions.Begin(oracle.ExemptionTableRollback, 0)
+			f.sender.exemptions.End(oracle.ExemptionTableRollback, clock.Now())
 			f.deliverPacket(f.revoked, clock.Now())
 		}, checkRevokedPackets, ""},
-		{"an excuse starts after the answer", func(f *fixture) {
+		{"an exemption starts after the answer", func(f *fixture) {
 			f.receiver = f.sender
-			f.sender.beginExcuse(excuseTableRollback, f.deletion.enforcedTime+1)
+			f.sender.exemptions.Begin(oracle.ExemptionTableRollback, f.deletion.enforcedTime+1)
 			f.deliverPacket(f.revoked, clock.Now())
 		}, checkRevokedPackets, ""},
-		{"a repeated excuse keeps its start", func(f *fixture) {
+		{"a repeated exemption keeps its start", func(f *fixture) {
 			f.receiver = f.sender
-			f.sender.beginExcuse(excuseTableRollback, f.deletion.enforcedTime-1)
-			f.sender.beginExcuse(excuseTableRollback, f.deletion.enforcedTime+1)
+			f.sender.exemptions.Begin(oracle.ExemptionTableRollback, f.deletion.enforcedTime-1)
+			f.sender.exemptions.Begin(oracle.ExemptionTableRollback, f.deletion.enforcedTime+1)
 			f.deliverPacket(f.revoked, clock.Now())
-		}, "", excuseTableRollback},
-		{"a loss without a rollback", func(f *fixture) { f.judgeLostWrites(f.ledger.writes) }, checkSavedChanges, ""},
+		}, "", oracle.ExemptionTableRollback},
+		{"a loss without a rollback", func(f *fixture) { f.evaluateLostWrites(f.ledger.writes) }, checkSavedChanges, ""},
 		{"the undetectable loss", func(f *fixture) {
 			f.loseDeletion()
 			f.deliverPacket(f.revoked, clock.Now())
-			f.judgeLostWrites(f.ledger.writes)
-			f.judgeDeferredLeaks(nil)
-		}, "", excuseReplicaRollback},
+			f.evaluateLostWrites(f.ledger.writes)
+			f.evaluateDeferredLeaks(nil)
+		}, "", oracle.ExemptionReplicaRollback},
 		{"a switch gives up a lost revocation", func(f *fixture) {
 			f.loseDeletion()
 			f.deletion.holders = []*machine{f.sender, f.receiver}
 			f.deliverPacket(f.revoked, clock.Now())
-			f.judgeDeferredLeaks(nil)
+			f.evaluateDeferredLeaks(nil)
 		}, checkRevokedPackets, ""},
-		{"an excuse starts after the answer, and a rollback loses nothing", func(f *fixture) {
-			f.leakWithLateExcuse(false)
+		{"an exemption starts after the answer, and a rollback loses nothing", func(f *fixture) {
+			f.leakWithLateExemption(false)
 		}, checkRevokedPackets, ""},
-		{"an excuse starts after the answer, and a rollback loses the revocation", func(f *fixture) {
-			f.leakWithLateExcuse(true)
-		}, "", excuseReplicaRollback},
+		{"an exemption starts after the answer, and a rollback loses the revocation", func(f *fixture) {
+			f.leakWithLateExemption(true)
+		}, "", oracle.ExemptionReplicaRollback},
 		{"consecutive canaries", func(f *fixture) { f.deliverCanaries(noOverflow, 4, 5, 6) }, "", ""},
 		{"a missing canary", func(f *fixture) { f.deliverCanaries(noOverflow, 4, 6) }, checkFailStatic, ""},
 		{"a missing canary and an overflow", func(f *fixture) {
 			f.deliverCanaries(netip.AddrPortFrom(f.sender.IP, 1), 4, 6)
-		}, "", excuseSocketOverflow},
+		}, "", oracle.ExemptionSocketOverflow},
 		{"an overflow on another machine", func(f *fixture) { f.deliverCanaries(netip.AddrPortFrom(f.receiver.IP, 1), 4, 6) }, checkFailStatic, ""},
 		{"an overflow of the tunnel socket", func(f *fixture) { f.deliverCanaries(f.sender.GetTunnelAddress(), 4, 6) }, checkFailStatic, ""},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			f := newFixture(t)
 			test.runSteps(f)
-			var actualCheck, actualExcuse string
+			var actualCheck, actualExemption string
 			if f.report.Violation != nil {
 				actualCheck = f.report.Violation.Check
 			}
-			for excuse := range f.report.Excuses {
-				actualExcuse += excuse
+			for exemption := range f.report.Exemptions {
+				actualExemption += exemption
 			}
 			require.Equal(t, test.expectedCheck, actualCheck)
-			require.Equal(t, test.expectedExcuse, actualExcuse)
+			require.Equal(t, test.expectedExemption, actualExemption)
 		})
 	}
 }

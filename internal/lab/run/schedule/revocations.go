@@ -3,22 +3,21 @@ package schedule
 import (
 	"context"
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
 	"norvale.example/fabric/internal/lab/cluster/clock"
+	"norvale.example/fabric/internal/lab/run/schedule/oracle"
 )
 
 // A revocation is a saved change after which some deliveries are forbidden.
 type revocation struct {
 	description string
 	forbids     func(delivery) bool
-	// resources holds what the change wrote, for the answers that cover a whole tenant.
-	resources []*resource
-	// A later change to movedPort or to the host can allow the deliveries again.
-	movedPort      *resource
-	fencedHostName string
+	// Scope.Resources also serves the answers that cover a whole tenant.
+	oracle.Scope
+	// A later change to movedPort or to the fenced host can allow the deliveries again.
+	movedPort *oracle.Resource
 
 	write *write
 	// enforcedTime is when the product first called the change enforced, or 0. enforcedBy names that answer.
@@ -29,8 +28,10 @@ type revocation struct {
 	enforcedStep int
 }
 
-func newDeletion(resources []*resource) *revocation {
-	return &revocation{resources: resources, forbids: func(d delivery) bool { return slices.ContainsFunc(resources, d.flow.dependsOn) }}
+func newDeletion(resources []*oracle.Resource) *revocation {
+	return &revocation{
+		Scope: oracle.Scope{Resources: resources}, forbids: func(d delivery) bool { return slices.ContainsFunc(resources, d.flow.DependsOn) },
+	}
 }
 
 // A leak is the delivery of a packet that was injected after its revocation was called enforced.
@@ -47,13 +48,13 @@ func (l leak) String() string {
 
 // listOutdatedMachines returns the machines each of which should have dropped the packet.
 func (l leak) listOutdatedMachines() []*machine {
-	if l.bypassesSender || l.revocation.fencedHostName != "" || l.sender == l.receiver {
+	if l.bypassesSender || l.revocation.FencedHostName != "" || l.sender == l.receiver {
 		return []*machine{l.receiver}
 	}
 	return []*machine{l.sender, l.receiver}
 }
 
-// A suspect is a machine that leaks a revocation without an excuse of its own.
+// A suspect is a machine that leaks a revocation without an exemption of its own.
 type suspect struct {
 	machine, sender, receiver *machine
 	flow                      *flow
@@ -67,14 +68,14 @@ type revokedToken struct {
 	write  *write
 }
 
-// oracle holds what the product has promised, and what the probes have shown.
-type oracle struct {
+// observations holds what the product has promised, and what the probes have shown.
+type observations struct {
 	revocations   []*revocation
 	revokedTokens []revokedToken
 	// hasUnknownUnfence means that a host_unfence may still commit at any time.
 	hasUnknownUnfence bool
-	// excusedLeaks holds the latest leak of each machine that has an excuse.
-	excusedLeaks map[*machine]leak
+	// exemptLeaks holds the latest leak of each machine that has an exemption.
+	exemptLeaks map[*machine]leak
 	// deferredLeaks holds the leaks that a lost commit may explain, until the next checkpoint.
 	deferredLeaks map[suspect]leak
 	// deliveryTimes holds the injection time of each flow's latest delivered packet.
@@ -83,33 +84,33 @@ type oracle struct {
 	reportedClones map[*machine]bool
 }
 
-func newOracle() oracle {
-	return oracle{
-		excusedLeaks: map[*machine]leak{}, deferredLeaks: map[suspect]leak{},
+func newObservations() observations {
+	return observations{
+		exemptLeaks: map[*machine]leak{}, deferredLeaks: map[suspect]leak{},
 		deliveryTimes: map[*flow]time.Duration{}, reportedClones: map[*machine]bool{},
 	}
 }
 
 func (r *run) addRevocation(v *revocation, saved *write) {
 	v.write = saved
-	r.oracle.revocations = append(r.oracle.revocations, v)
+	r.observations.revocations = append(r.observations.revocations, v)
 	r.logDetail("version %d is %s", saved.version, v.description)
 }
 
 // withdrawRevocations forgets revocations before a change that can allow their packets again.
 func (r *run) withdrawRevocations(isWithdrawn func(*revocation) bool) {
-	r.judgeDeliveries()
-	r.oracle.revocations = slices.DeleteFunc(r.oracle.revocations, isWithdrawn)
+	r.evaluateDeliveries()
+	r.observations.revocations = slices.DeleteFunc(r.observations.revocations, isWithdrawn)
 }
 
-func (r *run) listRevocations(tenant *resource) []*revocation {
-	return filterItems(r.oracle.revocations, func(v *revocation) bool {
-		return slices.ContainsFunc(v.resources, func(x *resource) bool { return x.belongsTo(tenant) })
+func (r *run) listRevocations(tenant *oracle.Resource) []*revocation {
+	return filterItems(r.observations.revocations, func(v *revocation) bool {
+		return slices.ContainsFunc(v.Resources, func(x *oracle.Resource) bool { return x.BelongsTo(tenant) })
 	})
 }
 
 func (r *run) listPendingRevocations() []*revocation {
-	return filterItems(r.oracle.revocations, func(v *revocation) bool { return v.enforcedTime == 0 && !v.write.isLost })
+	return filterItems(r.observations.revocations, func(v *revocation) bool { return v.enforcedTime == 0 && !v.write.isLost })
 }
 
 // recordEnforced records an answer that calls the revocations enforced, and injects their packets at once.
@@ -142,16 +143,16 @@ func (r *run) readMetrics(n *node) (metrics map[string]float64) {
 	return metrics
 }
 
-func (r *run) judgeDeliveries() {
+func (r *run) evaluateDeliveries() {
 	for _, d := range r.prober.takeDeliveries() {
-		r.judgeDelivery(d)
+		r.evaluateDelivery(d)
 	}
 }
 
-func (r *run) judgeDelivery(d delivery) {
+func (r *run) evaluateDelivery(d delivery) {
 	r.report.Counts["delivered_packets"]++
 	if !d.bypassesSender {
-		r.oracle.deliveryTimes[d.flow] = d.sendTime
+		r.observations.deliveryTimes[d.flow] = d.sendTime
 	}
 	if d.sender == d.receiver {
 		d.receiver.localFlows[d.flow] = true
@@ -159,37 +160,37 @@ func (r *run) judgeDelivery(d delivery) {
 		d.sender.exchangeTimes[d.receiver], d.receiver.exchangeTimes[d.sender] = d.sendTime, d.sendTime
 	}
 	if d.flow.onlyMachine != nil {
-		r.judgeCanary(d)
+		r.evaluateCanary(d)
 		return
 	}
-	isExcused := false
-	for _, v := range r.oracle.revocations {
-		if v.enforcedTime != 0 && v.enforcedTime <= d.sendTime && !isExcused && v.forbids(d) {
-			isExcused = r.judgeLeak(leak{delivery: d, revocation: v})
+	isExempt := false
+	for _, v := range r.observations.revocations {
+		if v.enforcedTime != 0 && v.enforcedTime <= d.sendTime && !isExempt && v.forbids(d) {
+			isExempt = r.evaluateLeak(leak{delivery: d, revocation: v})
 		}
 	}
 }
 
-// judgeLeak reports whether every machine that should have dropped the packet has an excuse.
-func (r *run) judgeLeak(l leak) (isExcused bool) {
-	isExcused = true
+// evaluateLeak reports whether every machine that should have dropped the packet has an exemption.
+func (r *run) evaluateLeak(l leak) (isExempt bool) {
+	isExempt = true
 	for _, m := range l.listOutdatedMachines() {
-		current := filterItems(slices.Sorted(maps.Keys(m.excuseEnds)), func(excuse string) bool { return l.sendTime < m.excuseEnds[excuse] })
-		excuses := filterItems(current, func(excuse string) bool { return m.coversRevocation(excuse, l.revocation) })
-		isExcused = isExcused && len(excuses) > 0
+		current := m.exemptions.ListCurrent(l.sendTime)
+		exemptions := filterItems(current, func(name string) bool { return m.exemptions.CoversRevocation(name, l.revocation.enforcedTime) })
+		isExempt = isExempt && len(exemptions) > 0
 		switch {
-		case len(excuses) > 0:
-			r.report.Excuses[excuses[0]]++
-			r.oracle.excusedLeaks[m] = l
+		case len(exemptions) > 0:
+			r.report.Exemptions[exemptions[0]]++
+			r.observations.exemptLeaks[m] = l
 		case r.recovery.rollbackStep != 0:
-			// A machine with an excuse may have lost its table. Its resync then lacks an earlier revocation if that is lost.
+			// A machine with an exemption may have lost its table. Its resync then lacks an earlier revocation if that is lost.
 			holdsVersion := len(current) == 0 && slices.Contains(l.revocation.holders, m) && m.tableLossStep < l.revocation.enforcedStep
-			r.oracle.deferredLeaks[suspect{m, l.sender, l.receiver, l.flow, l.revocation, holdsVersion}] = l
+			r.observations.deferredLeaks[suspect{m, l.sender, l.receiver, l.flow, l.revocation, holdsVersion}] = l
 		default:
 			r.reportViolation(checkRevokedPackets, "%s", l)
 		}
 	}
-	return isExcused
+	return isExempt
 }
 
 // checkRevokedTokens sends a write with each revoked token to each member.
@@ -197,7 +198,7 @@ func (r *run) checkRevokedTokens() {
 	if r.recovery.rollbackStep != 0 {
 		return // The checkpoint repeats this check once it knows that no commit was lost.
 	}
-	for _, token := range r.oracle.revokedTokens {
+	for _, token := range r.observations.revokedTokens {
 		for _, member := range filterItems(r.listMembers(), (*replica).isResponsive) {
 			revoked, err := member.NewClient(token.secret)
 			if !r.requireSuccess(err) {

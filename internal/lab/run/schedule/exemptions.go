@@ -8,14 +8,15 @@ import (
 
 	"norvale.example/fabric/client"
 	"norvale.example/fabric/internal/lab/cluster/clock"
+	"norvale.example/fabric/internal/lab/run/schedule/oracle"
 )
 
 // silenceDuration is how long a machine must leak nothing to count as having stopped.
 const silenceDuration = 5 * probeInterval
 
-// checkExcusesEnd checks each excused machine that the cluster is now able to correct or to report.
+// checkExemptionsEnd checks each exempt machine that the cluster is now able to correct or to report.
 // The schedule stands still meanwhile, so the result does not depend on the machine's speed.
-func (r *run) checkExcusesEnd() {
+func (r *run) checkExemptionsEnd() {
 	if r.recovery.rollbackStep != 0 {
 		return // The checkpoint repeats these checks once it knows that no commit was lost.
 	}
@@ -26,9 +27,9 @@ func (r *run) checkExcusesEnd() {
 		switch {
 		case m.declaration != nil:
 			r.checkDeclaredMachineStops(m)
-		case m.hasExcuse(excuseDeclaredStopped), m.hasExcuse(excuseForgottenMachine):
+		case m.exemptions.IsOpen(oracle.ExemptionDeclaredStopped), m.exemptions.IsOpen(oracle.ExemptionForgottenMachine):
 			r.checkMachineStopsOrIsPending(m)
-		case m.hasExcuse(excuseTableRollback):
+		case m.exemptions.IsOpen(oracle.ExemptionTableRollback):
 			r.checkOutdatedMachineStops(m)
 		}
 		r.recordVerdict(m)
@@ -48,28 +49,28 @@ func (m *machine) findStatus(hosts []client.HostStatus) client.HostStatus {
 // recordVerdict sets the listedTime of a clone or a forgotten machine once a member shows its verdict.
 func (r *run) recordVerdict(m *machine) {
 	members := filterItems(r.listMembers(), (*replica).isHealthy)
-	if m.listedTime != 0 || len(members) == 0 || m.original == nil && !r.recovery.isForgotten(m) {
+	if m.exemptions.ListedTime != 0 || len(members) == 0 || m.original == nil && !r.recovery.isForgotten(m) {
 		return
 	}
 	_ = r.callWithTimeout(enforcementWait, func(ctx context.Context) error {
 		hosts, err := members[0].Client.ListHosts(ctx)
 		if reason := m.findStatus(hosts).Reason; reason == reasonUnregistered || reason == reasonDuplicate && m.original != nil {
-			m.listedTime = clock.Now()
+			m.exemptions.ListedTime = clock.Now()
 		}
 		return err
 	})
 }
 
-// findRecentLeak returns the latest excused leak of m, if that is recent and of its running process.
+// findRecentLeak returns the latest exempt leak of m, if that is recent and of its running process.
 func (r *run) findRecentLeak(m *machine) (l leak, isLeaking bool) {
-	l, exists := r.oracle.excusedLeaks[m]
-	return l, exists && l.sendTime > max(m.startTime, clock.Now()-silenceDuration) && slices.Contains(r.oracle.revocations, l.revocation)
+	l, exists := r.observations.exemptLeaks[m]
+	return l, exists && l.sendTime > max(m.startTime, clock.Now()-silenceDuration) && slices.Contains(r.observations.revocations, l.revocation)
 }
 
 // waitForSilence waits until m leaks nothing, or until isAcceptable returns true for its leak.
 func (r *run) waitForSilence(m *machine, situation string, isAcceptable func(leak) bool) {
 	r.waitUntil(checkRevokedPackets, func(context.Context) error {
-		r.judgeDeliveries()
+		r.evaluateDeliveries()
 		if l, isLeaking := r.findRecentLeak(m); isLeaking && !isAcceptable(l) {
 			return fmt.Errorf("%s %s: %s", m.Name, situation, l)
 		}
@@ -110,9 +111,9 @@ func (r *run) canLearnDeclaration(m *machine) bool {
 
 func (r *run) checkDeclaredMachineStops(m *machine) {
 	r.waitForSilence(m, "was declared stopped and reaches a replica that knows it", func(leak) bool { return !r.canLearnDeclaration(m) })
-	// Once the machine has stored its empty table, only further damage can excuse it.
-	if m.hasExcuse(excuseDeclaredStopped) && r.readMetrics(m.node)["fabric_switch_applied_version"] >= float64(m.declaration.version) {
-		m.endExcuse(excuseDeclaredStopped)
+	// Once the machine has stored its empty table, only further damage can exempt it.
+	if m.exemptions.IsOpen(oracle.ExemptionDeclaredStopped) && r.readMetrics(m.node)["fabric_switch_applied_version"] >= float64(m.declaration.version) {
+		m.exemptions.End(oracle.ExemptionDeclaredStopped, clock.Now())
 	}
 }
 
@@ -130,7 +131,7 @@ func (r *run) checkOutdatedMachineStops(m *machine) {
 		})
 	})
 	if r.callWithTimeout(time.Second, m.CheckReady) == nil {
-		m.endExcuse(excuseTableRollback)
+		m.exemptions.End(oracle.ExemptionTableRollback, clock.Now())
 	}
 }
 
@@ -139,11 +140,11 @@ func (r *run) checkCloneIsReported(clone *machine) {
 	original := clone.original
 	isRegistered := !original.isRetired && original.hostID == clone.hostID && !r.recovery.isForgotten(original)
 	contacts := r.listQuorumContacts(original)
-	if r.oracle.reportedClones[clone] || !isRegistered || len(contacts) == 0 {
+	if r.observations.reportedClones[clone] || !isRegistered || len(contacts) == 0 {
 		return
 	}
 	r.report.Counts["clone_reports"]++
-	r.oracle.reportedClones[clone] = r.waitUntil(checkReporting, func(ctx context.Context) error {
+	r.observations.reportedClones[clone] = r.waitUntil(checkReporting, func(ctx context.Context) error {
 		for _, member := range contacts {
 			if host, _ := member.Client.GetHost(ctx, clone.HostName); host.Detail != "" || host.Reason == reasonDuplicate {
 				return nil
