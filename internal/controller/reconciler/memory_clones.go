@@ -1,6 +1,7 @@
 package reconciler
 
 import (
+	"math/rand/v2"
 	"time"
 
 	"norvale.example/fabric/internal/controller/enforcement"
@@ -13,6 +14,9 @@ import (
 // maxOverlapDuration is how long a stream can count as connected after its switch has left. Failovers therefore cause no
 // calls between replicas.
 const maxOverlapDuration = emptyDeltaInterval + emptyDeltaJitter + unresponsiveAge
+
+// maxProbeDelay bounds the random delay of a probe through another replica.
+const maxProbeDelay = 100 * time.Millisecond
 
 type processResponse struct {
 	processID, sequenceNumber uint64
@@ -77,6 +81,10 @@ func (r *Reconciler) selectMemoryCloneProbe(hostID uint64, streams map[string]*e
 func (r *Reconciler) probeSequenceNumbers(s *session, replicaNames []string) {
 	d := s.shard
 	defer s.isProbing.Store(false)
+	if len(replicaNames) > 1 {
+		// The other replica probes at the same interval. If both did so at once, each clone's counter would advance in step with the other's.
+		time.Sleep(rand.N(maxProbeDelay))
+	}
 	for _, name := range replicaNames {
 		requestTime := time.Now()
 		message, err := s.queryProcess(name)
