@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"norvale.example/fabric/client"
+	"norvale.example/fabric/internal/testutil"
 	"norvale.example/fabric/internal/wire/pki"
 )
 
@@ -120,7 +121,10 @@ func (f *fixture) buildBody(routeID, tenant string) any {
 }
 
 func TestEveryRouteWithEveryRole(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testEveryRouteWithEveryRole)
+}
+
+func testEveryRouteWithEveryRole(t *testing.T) {
 	f := newFixture(t)
 	invalidTokens := []string{
 		"",
@@ -159,7 +163,10 @@ func TestEveryRouteWithEveryRole(t *testing.T) {
 
 // A tenant must get the same response for another tenant's names as for names that do not exist.
 func TestEveryRouteWithAnotherTenantsNames(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testEveryRouteWithAnotherTenantsNames)
+}
+
+func testEveryRouteWithAnotherTenantsNames(t *testing.T) {
 	f := newFixture(t)
 	f.versions["absent"] = 987654
 	renameAbsent := strings.NewReplacer("absent", "globex", fmt.Sprint(f.versions["absent"]), fmt.Sprint(f.versions["globex"]))
@@ -179,7 +186,10 @@ func TestEveryRouteWithAnotherTenantsNames(t *testing.T) {
 }
 
 func TestTenantCannotChooseOrSeeHosts(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testTenantCannotChooseOrSeeHosts)
+}
+
+func testTenantCannotChooseOrSeeHosts(t *testing.T) {
 	f := newFixture(t)
 	tenant := f.NewClient(f.tokens[client.RoleTenant])
 
@@ -203,7 +213,10 @@ func TestTenantCannotChooseOrSeeHosts(t *testing.T) {
 }
 
 func TestIdempotencyKeysAreSeparatePerTenant(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testIdempotencyKeysAreSeparatePerTenant)
+}
+
+func testIdempotencyKeysAreSeparatePerTenant(t *testing.T) {
 	f := newFixture(t)
 	var versions []uint64
 	for _, tenant := range []string{"acme", "globex"} {
@@ -217,7 +230,10 @@ func TestIdempotencyKeysAreSeparatePerTenant(t *testing.T) {
 }
 
 func TestTokenOfDeletedTenantIsInvalidForItsSuccessor(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testTokenOfDeletedTenantIsInvalidForItsSuccessor)
+}
+
+func testTokenOfDeletedTenantIsInvalidForItsSuccessor(t *testing.T) {
 	f := newFixture(t)
 	f.commit(client.Operation{Type: client.OperationTenantDelete, Tenant: "acme"},
 		client.Operation{Type: client.OperationTenantCreate, Tenant: "acme"})
@@ -225,7 +241,10 @@ func TestTokenOfDeletedTenantIsInvalidForItsSuccessor(t *testing.T) {
 }
 
 func TestEnrollment(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testEnrollment)
+}
+
+func testEnrollment(t *testing.T) {
 	f := newFixture(t)
 	installer := f.NewClient(f.tokens[client.RoleJoin])
 	request := client.EnrollmentRequest{Name: "new", Rack: "rack-1", TunnelAddress: f.Loopback.GetAddress(101).String(),

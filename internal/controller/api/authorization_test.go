@@ -55,7 +55,10 @@ func (f *fixture) callHandler(ctx context.Context, token, method, target string,
 }
 
 func TestTokenRevokedBeforeTheBodyArrivesIsRefused(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testTokenRevokedBeforeTheBodyArrivesIsRefused)
+}
+
+func testTokenRevokedBeforeTheBodyArrivesIsRefused(t *testing.T) {
 	f := newFixture(t)
 	routes, bodies := f.listDocumentedRoutes(), map[string]string{}
 	targets, secrets := map[string]string{}, map[string]string{}
@@ -83,7 +86,10 @@ func (f *fixture) sendOperations(operations ...client.Operation) {
 }
 
 func TestReusedSecretDoesNotKeepTheDeletedTokensRole(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testReusedSecretDoesNotKeepTheDeletedTokensRole)
+}
+
+func testReusedSecretDoesNotKeepTheDeletedTokensRole(t *testing.T) {
 	for target, expectedStatus := range map[string]int{"/v1/tokens": http.StatusForbidden, "/v1/snapshot": http.StatusUnauthorized} {
 		f := newFixture(t)
 		secret := f.createToken(client.Token{Name: "demoted", Role: client.RoleAdministrator})
@@ -100,7 +106,10 @@ func (f *fixture) demoteToken(name, secret string) {
 }
 
 func TestStreamsEndWhenTheirSecretIsReused(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testStreamsEndWhenTheirSecretIsReused)
+}
+
+func testStreamsEndWhenTheirSecretIsReused(t *testing.T) {
 	f := newFixture(t)
 	// The line of the absent version shows that the wait has begun.
 	wait, err := f.openRequest(http.MethodPost, "/v1/enforcement?wait=10m", fmt.Sprintf(`{"versions":[9999,%d]}`, f.versions["acme"]))
@@ -120,7 +129,10 @@ func TestStreamsEndWhenTheirSecretIsReused(t *testing.T) {
 }
 
 func TestEnrollmentWithACollidingBodyHashGetsNoCertificate(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testEnrollmentWithACollidingBodyHashGetsNoCertificate)
+}
+
+func testEnrollmentWithACollidingBodyHashGetsNoCertificate(t *testing.T) {
 	for _, tokenHost := range []string{"", "host-2"} {
 		f := newFixture(t)
 		f.commit(client.Operation{Type: client.OperationHostCreate, Name: "host-1", TunnelAddress: "192.0.2.11"})
@@ -141,7 +153,10 @@ func TestEnrollmentWithACollidingBodyHashGetsNoCertificate(t *testing.T) {
 }
 
 func TestEnforcedAnswerWithoutQuorumIsLocal(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testEnforcedAnswerWithoutQuorumIsLocal)
+}
+
+func testEnforcedAnswerWithoutQuorumIsLocal(t *testing.T) {
 	f := newFixture(t)
 	version := f.commit(client.Operation{Type: client.OperationTenantCreate, Tenant: "initech"})
 	require.NoError(t, f.AddReplica("replica-1").Stop())
@@ -152,7 +167,10 @@ func TestEnforcedAnswerWithoutQuorumIsLocal(t *testing.T) {
 }
 
 func TestBatchWaitReportsTheRevocationOfItsToken(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testBatchWaitReportsTheRevocationOfItsToken)
+}
+
+func testBatchWaitReportsTheRevocationOfItsToken(t *testing.T) {
 	f := newFixture(t)
 	token := f.tokens[client.RoleTenant]
 	body := encodeJSON(t, newBatch(createSession(t, f.NewClient(token)), 1, newRulePut("acme", "new", client.ActionAllow)))
@@ -170,7 +188,10 @@ func TestBatchWaitReportsTheRevocationOfItsToken(t *testing.T) {
 }
 
 func TestTokenExpiredBeforeTheBodyArrivesIsRefused(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testTokenExpiredBeforeTheBodyArrivesIsRefused)
+}
+
+func testTokenExpiredBeforeTheBodyArrivesIsRefused(t *testing.T) {
 	f := newFixture(t)
 	f.restartWithThrottle()
 	token := &client.Token{
@@ -184,7 +205,10 @@ func TestTokenExpiredBeforeTheBodyArrivesIsRefused(t *testing.T) {
 }
 
 func TestWriteWithARenewedSecretCanBeRepeated(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testWriteWithARenewedSecretCanBeRepeated)
+}
+
+func testWriteWithARenewedSecretCanBeRepeated(t *testing.T) {
 	f := newFixture(t)
 	token := client.Token{Name: "renewed", Role: client.RoleAdministrator}
 	secret := f.createToken(token)

@@ -62,7 +62,10 @@ func requireConsecutiveVersions(t *testing.T, submissions []*client.Submission) 
 }
 
 func TestBatchResultsAndRetries(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testBatchResultsAndRetries)
+}
+
+func testBatchResultsAndRetries(t *testing.T) {
 	f := newFixture(t)
 	batch := newBatch(createSession(t, f.Client), 5, newRulePut("acme", "second", client.ActionAllow),
 		newRulePut("globex", "second", client.ActionDeny), client.Operation{Type: client.OperationTenantCreate, Tenant: "initech"})
@@ -85,7 +88,10 @@ func TestBatchResultsAndRetries(t *testing.T) {
 }
 
 func TestMalformedBatches(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testMalformedBatches)
+}
+
+func testMalformedBatches(t *testing.T) {
 	f := newFixture(t)
 	sessionID, put := createSession(t, f.Client), newRulePut("acme", "second", client.ActionAllow)
 	for field, batch := range map[string]client.Batch{
@@ -108,7 +114,10 @@ func TestMalformedBatches(t *testing.T) {
 }
 
 func TestPendingVersionDelaysNoOtherResultOfQueue(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testPendingVersionDelaysNoOtherResultOfQueue)
+}
+
+func testPendingVersionDelaysNoOtherResultOfQueue(t *testing.T) {
 	f := newFixture(t)
 	queue := f.NewClient(f.tokens[client.RoleTenant]).NewQueue(client.QueueOptions{Wait: time.Hour})
 	pending, err := queue.Submit(t.Context(), newRulePut("acme", "second", client.ActionAllow))
@@ -125,7 +134,10 @@ func TestPendingVersionDelaysNoOtherResultOfQueue(t *testing.T) {
 }
 
 func TestQueueRetriesRateLimitedTransactionsInOrder(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testQueueRetriesRateLimitedTransactionsInOrder)
+}
+
+func testQueueRetriesRateLimitedTransactionsInOrder(t *testing.T) {
 	f := newFixture(t)
 	f.commit(client.Operation{Type: client.OperationTenantUpdate, Tenant: "acme", Quota: &client.Quota{ChangesPerSecond: 20}})
 	queue := f.NewClient(f.tokens[client.RoleTenant]).NewQueue(client.QueueOptions{})
@@ -177,7 +189,10 @@ func discardResponse(deliver func() (*http.Response, error)) {
 }
 
 func TestQueueKeepsOrderWithDelayedAndDuplicatedRequests(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testQueueKeepsOrderWithDelayedAndDuplicatedRequests)
+}
+
+func testQueueKeepsOrderWithDelayedAndDuplicatedRequests(t *testing.T) {
 	f := newFixture(t)
 	transport := &faultyTransport{next: f.transport, random: rand.New(rand.NewPCG(1, 0))}
 	apiClient, err := client.New(client.Config{URLs: []string{f.Replicas[0].URL}, Token: f.Token, Transport: transport,
@@ -194,7 +209,10 @@ func TestQueueKeepsOrderWithDelayedAndDuplicatedRequests(t *testing.T) {
 }
 
 func TestQueueHasNoFailureDuringRollingRestart(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testQueueHasNoFailureDuringRollingRestart)
+}
+
+func testQueueHasNoFailureDuringRollingRestart(t *testing.T) {
 	cluster := controllertest.StartCluster(t, 3)
 	apiClient := cluster.NewClient(cluster.Token)
 	_, err := apiClient.Commit(t.Context(), client.Operation{Type: client.OperationTenantCreate, Tenant: "acme"})
@@ -212,7 +230,10 @@ func TestQueueHasNoFailureDuringRollingRestart(t *testing.T) {
 }
 
 func TestLoggedRefusalsCountTowardRequestRateLimit(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testLoggedRefusalsCountTowardRequestRateLimit)
+}
+
+func testLoggedRefusalsCountTowardRequestRateLimit(t *testing.T) {
 	f := newFixture(t)
 	require.NoError(t, f.Replicas[0].Stop())
 	f.Replicas[0].Config.TenantRateLimit = 1 // 4 requests per second.

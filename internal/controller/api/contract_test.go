@@ -17,7 +17,10 @@ import (
 )
 
 func TestResponseFormats(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testResponseFormats)
+}
+
+func testResponseFormats(t *testing.T) {
 	f := newFixture(t)
 	version := f.commit(newRulePut("acme", "acme-rule", client.ActionAllow)) + 1
 	rule := `{"name":"ssh","network":"acme-network","direction":"ingress","priority":100,"action":"allow",` +
@@ -49,7 +52,10 @@ func TestResponseFormats(t *testing.T) {
 }
 
 func TestMalformedRequests(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testMalformedRequests)
+}
+
+func testMalformedRequests(t *testing.T) {
 	f := newFixture(t)
 	for _, test := range []struct{ request, body, expectedCode, expectedDetail string }{
 		{"POST /v1/transactions", ``, "invalid", "unexpected EOF"},
@@ -111,7 +117,10 @@ func TestRuleMatchFieldsSurviveDecoding(t *testing.T) {
 }
 
 func TestIdempotencyKey(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testIdempotencyKey)
+}
+
+func testIdempotencyKey(t *testing.T) {
 	f := newFixture(t)
 	commitRule := func(name, key string) (client.TransactionResult, error) {
 		operations := []client.Operation{newRulePut("acme", name, client.ActionAllow)}
@@ -131,7 +140,10 @@ func TestIdempotencyKey(t *testing.T) {
 }
 
 func TestDryRunCommitsNothing(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testDryRunCommitsNothing)
+}
+
+func testDryRunCommitsNothing(t *testing.T) {
 	f := newFixture(t)
 	version := f.commit(newRulePut("acme", "acme-rule", client.ActionAllow))
 	dryRun := client.CommitOptions{DryRun: true}
@@ -158,7 +170,10 @@ func readAllPages[Item any](f *fixture, target, cursorParameter, cursor string) 
 }
 
 func TestPaging(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testPaging)
+}
+
+func testPaging(t *testing.T) {
 	f := newFixture(t)
 	f.commit(newRulePut("acme", "b", client.ActionAllow))
 	f.commit(newRulePut("acme", "c", client.ActionAllow))
@@ -178,7 +193,10 @@ func TestPaging(t *testing.T) {
 }
 
 func TestWatchShowsOwnTenantUntilRevocation(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testWatchShowsOwnTenantUntilRevocation)
+}
+
+func testWatchShowsOwnTenantUntilRevocation(t *testing.T) {
 	f := newFixture(t)
 	readEntry, stop := iter.Pull2(f.NewClient(f.tokens[client.RoleTenant]).Watch(t.Context(), client.HistoryOptions{}))
 	defer stop()
@@ -197,7 +215,10 @@ func TestWatchShowsOwnTenantUntilRevocation(t *testing.T) {
 }
 
 func TestRateLimitAppliesOnlyToTheTenantsOwnTokens(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testRateLimitAppliesOnlyToTheTenantsOwnTokens)
+}
+
+func testRateLimitAppliesOnlyToTheTenantsOwnTokens(t *testing.T) {
 	f := newFixture(t)
 	f.commit(client.Operation{Type: client.OperationTenantUpdate, Tenant: "acme", Quota: &client.Quota{ChangesPerSecond: 1}})
 	body := encodeJSON(t, f.buildBody("commit_transaction", "acme"))
@@ -213,7 +234,10 @@ func TestRateLimitAppliesOnlyToTheTenantsOwnTokens(t *testing.T) {
 }
 
 func TestMonitoringRoutes(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testMonitoringRoutes)
+}
+
+func testMonitoringRoutes(t *testing.T) {
 	f := newFixture(t)
 	require.Equal(t, "ok\n", f.send("", http.MethodGet, "/livez", "").body)
 	testutil.WaitUntil(t, "the readiness check ends within its timeout", func() bool {

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"net"
 	"net/http"
-	"net/http/httptest"
 	"net/netip"
 	"path/filepath"
 	"runtime"
@@ -133,14 +132,12 @@ func (f *fixture) restartWithThrottle() *admission.Throttle {
 	credentials, err := pki.LoadCredentials(directory)
 	require.NoError(f.t, err)
 	openListener := func(port uint16) net.Listener {
-		listener, err := net.ListenTCP("tcp", net.TCPAddrFromAddrPort(netip.AddrPortFrom(member.Settings.Address, port)))
-		require.NoError(f.t, err)
-		return listener
+		return testutil.Listen(f.t, netip.AddrPortFrom(member.Settings.Address, port).String())
 	}
 	opened, err := replica.Open(replica.Config{
 		Consensus:   consensus.Config{Directory: filepath.Join(directory, controller.ConsensusDirectoryName)},
 		Credentials: credentials, Authority: authority, Registerer: registry, Logger: logger,
-		PeerListener: openListener(member.Settings.PeerPort), SwitchListener: openListener(member.Settings.SwitchPort),
+		Network: testutil.GetNetwork(f.t), PeerListener: openListener(member.Settings.PeerPort), SwitchListener: openListener(member.Settings.SwitchPort),
 	})
 	require.NoError(f.t, err)
 	switches := diagnostics.NewClient(opened)
@@ -150,7 +147,8 @@ func (f *fixture) restartWithThrottle() *admission.Throttle {
 		TenantRateLimit: api.DefaultTenantRateLimit, Registerer: registry, Logger: logger,
 		Monitoring: http.NotFoundHandler(), Console: http.NotFoundHandler(), Authority: authority,
 	})
-	server := httptest.NewServer(f.handler)
+	server := testutil.NewUnstartedServer(f.t, f.handler)
+	server.Start()
 	member.URL = server.URL
 	var running sync.WaitGroup
 	running.Go(func() { f.t.Log("the replica stopped:", opened.Run(f.t.Context())) })

@@ -10,6 +10,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"norvale.example/fabric/internal/testutil"
 )
 
 // A deadlineRecorder keeps the last deadlines that a handler has set.
@@ -29,7 +31,10 @@ func (r *deadlineRecorder) SetWriteDeadline(deadline time.Time) error {
 }
 
 func TestLargeBodyLeavesNoDeadlineWithinTheWait(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testLargeBodyLeavesNoDeadlineWithinTheWait)
+}
+
+func testLargeBodyLeavesNoDeadlineWithinTheWait(t *testing.T) {
 	f := newFixture(t)
 	f.restartWithThrottle()
 	for target, body := range map[string]string{

@@ -17,7 +17,10 @@ import (
 )
 
 func TestTenantEnforcementCoversEarlierChanges(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testTenantEnforcementCoversEarlierChanges)
+}
+
+func testTenantEnforcementCoversEarlierChanges(t *testing.T) {
 	f := newFixture(t)
 	f.commit(client.Operation{Type: client.OperationNetworkCreate, Tenant: "acme",
 		Network: &client.Network{Name: "new", CIDR: "10.1.0.0/24"}})
@@ -44,7 +47,10 @@ func (f *fixture) recreateTenant(name string) (deletionVersion uint64) {
 }
 
 func TestWaitsEndWithTheirToken(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testWaitsEndWithTheirToken)
+}
+
+func testWaitsEndWithTheirToken(t *testing.T) {
 	f := newFixture(t)
 	responses := make(chan response, 3)
 	startWait := func(method, target, body string) {
@@ -71,7 +77,10 @@ func TestWaitsEndWithTheirToken(t *testing.T) {
 }
 
 func TestWatchShowsTheDeletionOfItsTenant(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testWatchShowsTheDeletionOfItsTenant)
+}
+
+func testWatchShowsTheDeletionOfItsTenant(t *testing.T) {
 	f := newFixture(t)
 	expectedVersions := []uint64{f.commit(newRulePut("acme", "new", client.ActionAllow))}
 	options := client.HistoryOptions{Tenant: "acme", After: f.versions["acme"]}
@@ -92,7 +101,10 @@ func TestWatchShowsTheDeletionOfItsTenant(t *testing.T) {
 
 // The rule exists in every second version. A short dry run holds the state's lock, and a long one runs on a fork.
 func TestDryRunReportsTheVersionThatItChecked(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testDryRunReportsTheVersionThatItChecked)
+}
+
+func testDryRunReportsTheVersionThatItChecked(t *testing.T) {
 	f := newFixture(t)
 	creation := newRulePut("acme", "new", client.ActionAllow)
 	deletion := client.Operation{Type: client.OperationRuleDelete, Tenant: "acme", Name: "new"}

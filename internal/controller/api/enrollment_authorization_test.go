@@ -9,12 +9,16 @@ import (
 
 	"norvale.example/fabric/client"
 	"norvale.example/fabric/internal/controller/intent"
+	"norvale.example/fabric/internal/testutil"
 	"norvale.example/fabric/internal/wire/pki"
 	"norvale.example/fabric/internal/wire/protocol/protocoltest"
 )
 
 func TestJoinTokenOfAnotherHostCommitsNoMachineFault(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testJoinTokenOfAnotherHostCommitsNoMachineFault)
+}
+
+func testJoinTokenOfAnotherHostCommitsNoMachineFault(t *testing.T) {
 	f := newFixture(t)
 	secret := f.createToken(client.Token{Name: "other", Role: client.RoleJoin, Host: "other", ExpiresAt: time.Now().Add(time.Hour)})
 	f.restoreWithoutLatePort(t)

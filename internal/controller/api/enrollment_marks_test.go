@@ -7,11 +7,15 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"norvale.example/fabric/internal/testutil"
 	"norvale.example/fabric/internal/wire/pki"
 )
 
 func TestEarlierReleaseCannotEnrollAHostThatMayHaveHadASpare(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testEarlierReleaseCannotEnrollAHostThatMayHaveHadASpare)
+}
+
+func testEarlierReleaseCannotEnrollAHostThatMayHaveHadASpare(t *testing.T) {
 	f := newFixture(t)
 	for _, expected := range []string{"certificate", "certificate", "upgrade fabric-switch"} {
 		_, signingRequest, err := pki.NewSigningRequest()

@@ -8,10 +8,14 @@ import (
 	"norvale.example/fabric/client"
 	"norvale.example/fabric/internal/controller/controllertest"
 	"norvale.example/fabric/internal/controller/intent"
+	"norvale.example/fabric/internal/testutil"
 )
 
 func TestRetryOfFeatureLevelSetReturnsFirstResultWhileReplicaIsStopped(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testRetryOfFeatureLevelSetReturnsFirstResultWhileReplicaIsStopped)
+}
+
+func testRetryOfFeatureLevelSetReturnsFirstResultWhileReplicaIsStopped(t *testing.T) {
 	cluster := controllertest.StartCluster(t, 3)
 	administrator := cluster.NewClient(cluster.Token)
 	operations := []client.Operation{{Type: client.OperationFeatureLevelSet, FeatureLevel: intent.MaxFeatureLevel}}

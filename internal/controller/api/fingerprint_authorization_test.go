@@ -11,10 +11,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"norvale.example/fabric/client"
+	"norvale.example/fabric/internal/testutil"
 )
 
 func TestRevokedTokenGetsNoVersionForAFingerprint(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testRevokedTokenGetsNoVersionForAFingerprint)
+}
+
+func testRevokedTokenGetsNoVersionForAFingerprint(t *testing.T) {
 	f := newFixture(t)
 	secret, operations := f.tokens[client.RoleTenant], []client.Operation{{Type: client.OperationTenantCheck, Tenant: "acme"}}
 	_, err := f.NewClient(secret).CommitWithOptions(t.Context(), operations, client.CommitOptions{IdempotencyKey: "key", Fingerprint: "files"})

@@ -11,10 +11,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"norvale.example/fabric/client"
+	"norvale.example/fabric/internal/testutil"
 )
 
 func TestHistoryOfADeletedTenantIsCompleteInAnyNumberOfSteps(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testHistoryOfADeletedTenantIsCompleteInAnyNumberOfSteps)
+}
+
+func testHistoryOfADeletedTenantIsCompleteInAnyNumberOfSteps(t *testing.T) {
 	f := newFixture(t)
 	// An entry of this size ends a step of the scan.
 	puts := slices.Repeat([]client.Operation{newRulePut("globex", fmt.Sprintf("%0250d", 0), client.ActionAllow)}, 900)
@@ -38,7 +42,10 @@ func TestHistoryOfADeletedTenantIsCompleteInAnyNumberOfSteps(t *testing.T) {
 }
 
 func TestVersionThatWasNeverCommittedIsNotFound(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testVersionThatWasNeverCommittedIsNotFound)
+}
+
+func testVersionThatWasNeverCommittedIsNotFound(t *testing.T) {
 	f := newFixture(t)
 	for _, token := range []string{f.Token, f.tokens[client.RoleTenant]} {
 		for _, target := range []string{"/v1/watch?after=1000", "/v1/history?after=1000", "/v1/versions/0/enforcement"} {

@@ -2,26 +2,30 @@ package api_test
 
 import (
 	"net/http"
-	"net/http/httptest"
 	"strconv"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"norvale.example/fabric/client"
+	"norvale.example/fabric/internal/testutil"
 )
 
 // newProxiedClient returns a client whose requests intercept gets in place of f.handler.
 func (f *fixture) newProxiedClient(token string, disablesRetry bool, intercept http.HandlerFunc) *client.Client {
-	proxy := httptest.NewTLSServer(intercept)
-	f.t.Cleanup(proxy.Close)
+	proxy := testutil.NewUnstartedServer(f.t, intercept)
+	proxy.StartTLS()
+	proxy.Client().Transport.(*http.Transport).DialContext = testutil.GetDialFunc(f.t)
 	proxied, err := client.New(client.Config{URLs: []string{proxy.URL}, Token: token, Transport: proxy.Client().Transport, DisableRetry: disablesRetry})
 	require.NoError(f.t, err)
 	return proxied
 }
 
 func TestClientSendsTheLatestKeySequenceWithEachAttempt(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testClientSendsTheLatestKeySequenceWithEachAttempt)
+}
+
+func testClientSendsTheLatestKeySequenceWithEachAttempt(t *testing.T) {
 	f := newFixture(t)
 	f.restartWithThrottle()
 	for _, disablesRetry := range []bool{false, true} {

@@ -13,7 +13,10 @@ import (
 )
 
 func TestLongStoredRejectionCountsTowardRateLimit(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testLongStoredRejectionCountsTowardRateLimit)
+}
+
+func testLongStoredRejectionCountsTowardRateLimit(t *testing.T) {
 	f := newFixture(t)
 	f.commit(client.Operation{Type: client.OperationTenantUpdate, Tenant: "acme", Quota: &client.Quota{ChangesPerSecond: 1}})
 	body := `{"operations":[{"type":"rule_delete","tenant":"acme","name":"` + strings.Repeat("a", 253) + `"}]}`

@@ -18,6 +18,7 @@ import (
 	"norvale.example/fabric/client"
 	"norvale.example/fabric/internal/controller"
 	"norvale.example/fabric/internal/controller/controllertest"
+	"norvale.example/fabric/internal/testutil"
 	"norvale.example/fabric/internal/wire/pki"
 	"norvale.example/fabric/internal/wire/protocol/protocoltest"
 )
@@ -75,7 +76,10 @@ func (f *fixture) restoreWithoutLatePort(t *testing.T) {
 }
 
 func TestTokenRevokedDuringTheChecksOfAReleaseGetsNoPorts(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testTokenRevokedDuringTheChecksOfAReleaseGetsNoPorts)
+}
+
+func testTokenRevokedDuringTheChecksOfAReleaseGetsNoPorts(t *testing.T) {
 	f := newFixture(t)
 	secret := f.createToken(client.Token{Name: "revoked", Role: client.RoleAdministrator})
 	f.restoreWithoutLatePort(t)
@@ -90,7 +94,10 @@ func TestTokenRevokedDuringTheChecksOfAReleaseGetsNoPorts(t *testing.T) {
 }
 
 func TestRefusalOfAReleaseIsStoredWithItsKey(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testRefusalOfAReleaseIsStoredWithItsKey)
+}
+
+func testRefusalOfAReleaseIsStoredWithItsKey(t *testing.T) {
 	f := newFixture(t)
 	f.restoreWithoutLatePort(t)
 	sendRelease := func(key string) *httptest.ResponseRecorder {

@@ -11,10 +11,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"norvale.example/fabric/client"
+	"norvale.example/fabric/internal/testutil"
 )
 
 func TestTokenRevokedDuringTheChecksOfARemovalIsRefused(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testTokenRevokedDuringTheChecksOfARemovalIsRefused)
+}
+
+func testTokenRevokedDuringTheChecksOfARemovalIsRefused(t *testing.T) {
 	f := newFixture(t)
 	secret := f.createToken(client.Token{Name: "revoked", Role: client.RoleAdministrator})
 	f.AddReplica("second")
@@ -32,7 +36,10 @@ func TestTokenRevokedDuringTheChecksOfARemovalIsRefused(t *testing.T) {
 }
 
 func TestRemovalRejectsEmptyOrRepeatedExpectedID(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testRemovalRejectsEmptyOrRepeatedExpectedID)
+}
+
+func testRemovalRejectsEmptyOrRepeatedExpectedID(t *testing.T) {
 	f := newFixture(t)
 	f.AddReplica("second")
 	f.restartWithThrottle()

@@ -12,10 +12,14 @@ import (
 	"norvale.example/fabric/client"
 	"norvale.example/fabric/internal/controller"
 	"norvale.example/fabric/internal/controller/controllertest"
+	"norvale.example/fabric/internal/testutil"
 )
 
 func TestTenantWaitFailsIfRestoreDiscardedItsChanges(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testTenantWaitFailsIfRestoreDiscardedItsChanges)
+}
+
+func testTenantWaitFailsIfRestoreDiscardedItsChanges(t *testing.T) {
 	f := newFixture(t)
 	readTarget := func() string {
 		enforcement, err := f.Client.GetTenantEnforcement(t.Context(), "acme", client.EnforcementOptions{})

@@ -10,10 +10,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"norvale.example/fabric/client"
+	"norvale.example/fabric/internal/testutil"
 )
 
 func TestNewSessionsDoNotEndASessionDuringItsRetry(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testNewSessionsDoNotEndASessionDuringItsRetry)
+}
+
+func testNewSessionsDoNotEndASessionDuringItsRetry(t *testing.T) {
 	f := newFixture(t)
 	f.restartWithThrottle()
 	token := f.tokens[client.RoleTenant]

@@ -18,7 +18,10 @@ import (
 )
 
 func TestStatusHasQuorumWhileTheReplicaAppliesABacklog(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testStatusHasQuorumWhileTheReplicaAppliesABacklog)
+}
+
+func testStatusHasQuorumWhileTheReplicaAppliesABacklog(t *testing.T) {
 	f := newFixture(t)
 	f.restartWithThrottle()
 	node := f.replica.Consensus()
@@ -38,7 +41,10 @@ func TestStatusHasQuorumWhileTheReplicaAppliesABacklog(t *testing.T) {
 }
 
 func TestStatusListsTheReplicasOfItsQuorumRead(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testStatusListsTheReplicasOfItsQuorumRead)
+}
+
+func testStatusListsTheReplicasOfItsQuorumRead(t *testing.T) {
 	f := newFixture(t)
 	second := f.NewClient(f.Token, f.AddReplica("second"))
 	f.restartWithThrottle()
@@ -59,7 +65,10 @@ func TestStatusListsTheReplicasOfItsQuorumRead(t *testing.T) {
 }
 
 func TestLaggingReplicaRefusesARevokedOperatorToken(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testLaggingReplicaRefusesARevokedOperatorToken)
+}
+
+func testLaggingReplicaRefusesARevokedOperatorToken(t *testing.T) {
 	f := newFixture(t)
 	f.AddReplica("second")
 	third := f.NewClient(f.Token, f.AddReplica("third"))

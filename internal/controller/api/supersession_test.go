@@ -14,7 +14,10 @@ import (
 )
 
 func TestSupersessionEndsAnOpenWait(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testSupersessionEndsAnOpenWait)
+}
+
+func testSupersessionEndsAnOpenWait(t *testing.T) {
 	f := newFixture(t)
 	f.restartWithThrottle()
 	testutil.WaitUntil(t, "the replica is ready", func() bool { return f.replica.CheckReady(t.Context()) == nil })

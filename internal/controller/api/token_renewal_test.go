@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"norvale.example/fabric/client"
+	"norvale.example/fabric/internal/testutil"
 )
 
 // A hookHandler passes the message of each log record to handleMessage.
@@ -24,7 +25,10 @@ func (h hookHandler) Handle(_ context.Context, record slog.Record) error {
 }
 
 func TestTokenRenewalAfterAReplicaWasAddedIsNoRefusal(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testTokenRenewalAfterAReplicaWasAddedIsNoRefusal)
+}
+
+func testTokenRenewalAfterAReplicaWasAddedIsNoRefusal(t *testing.T) {
 	f := newFixture(t)
 	token := client.Token{Name: "renewed", Role: client.RoleAdministrator}
 	secret := f.createToken(token)

@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"norvale.example/fabric/client"
+	"norvale.example/fabric/internal/testutil"
 )
 
 func (f *fixture) tracePing(role, destinationIP string) client.Trace {
@@ -18,7 +19,10 @@ func (f *fixture) tracePing(role, destinationIP string) client.Trace {
 var sourceDisabling = client.Operation{Type: client.OperationPortUpdate, Tenant: "acme", Name: "acme-port", Disabled: new(true)}
 
 func TestTraceHidesWhyAPeerDropsAPacket(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testTraceHidesWhyAPeerDropsAPacket)
+}
+
+func testTraceHidesWhyAPeerDropsAPacket(t *testing.T) {
 	f := newFixture(t)
 	f.commit(client.Operation{Type: client.OperationNetworkCreate, Tenant: "globex", Network: &client.Network{Name: "peer", CIDR: "10.1.0.0/24"}},
 		client.Operation{Type: client.OperationPeeringCreate, Tenant: "acme", A: "acme/acme-network", B: "globex/peer"})
@@ -47,7 +51,10 @@ func TestTraceHidesWhyAPeerDropsAPacket(t *testing.T) {
 }
 
 func TestTraceDeliversAPingOfTheGateway(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testTraceDeliversAPingOfTheGateway)
+}
+
+func testTraceDeliversAPingOfTheGateway(t *testing.T) {
 	f := newFixture(t)
 	actual := f.tracePing(client.RoleTenant, "10.0.0.1").Desired
 	require.Equal(t, client.TraceResult{Version: actual.Version, Verdict: client.VerdictDeliver, Reason: "gateway"}, actual)

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"norvale.example/fabric/internal/controller/intent"
+	"norvale.example/fabric/internal/testutil"
 )
 
 // useSessionAfterLaterCommand creates a session, commits a command whose proposer's clock is an hour ahead, and uses the session.
@@ -28,17 +29,26 @@ func (c *cluster) useSessionAfterLaterCommand() error {
 }
 
 func TestOneFastClockEndsNoSession(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testOneFastClockEndsNoSession)
+}
+
+func testOneFastClockEndsNoSession(t *testing.T) {
 	require.NoError(t, startCluster(t, 3, nil).useSessionAfterLaterCommand())
 }
 
 func TestStepOfAMajorityOfClocksEndsNoSession(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testStepOfAMajorityOfClocksEndsNoSession)
+}
+
+func testStepOfAMajorityOfClocksEndsNoSession(t *testing.T) {
 	require.NoError(t, startCluster(t, 1, nil).useSessionAfterLaterCommand())
 }
 
 func TestOneSlowClockOfTwoIsNotAdopted(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testOneSlowClockOfTwoIsNotAdopted)
+}
+
+func testOneSlowClockOfTwoIsNotAdopted(t *testing.T) {
 	c := startCluster(t, 2, nil)
 	command := intent.Command{Actor: intent.SystemActor, Time: time.Now(), IdempotencyKey: "key", Operations: listTopology()}
 	_, err := retryUntilAvailable(t, func() (uint64, error) { return c.replicas[0].Commit(t.Context(), command) })

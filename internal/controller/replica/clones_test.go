@@ -42,6 +42,7 @@ func (c *cluster) waitForStream(s *protocoltest.Switch, expected bool) {
 }
 
 func TestCopyNeverAcknowledgesForAProcessWithAnUnclosedStream(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		replicaIndex int
 		cutOff       func(*cluster, *protocoltest.Switch)
@@ -60,8 +61,7 @@ func TestCopyNeverAcknowledgesForAProcessWithAnUnclosedStream(t *testing.T) {
 			c.waitForStream(s, false)
 		}},
 	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		testutil.SimulateSubtest(t, name, func(t *testing.T) {
 			c := startCluster(t, 3, nil)
 			c.commit(listTopology()...)
 			original := c.startInstallation(1, 1, 1)
@@ -77,7 +77,10 @@ func TestCopyNeverAcknowledgesForAProcessWithAnUnclosedStream(t *testing.T) {
 }
 
 func TestCrashReinstallationAndMoveAreNoClones(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testCrashReinstallationAndMoveAreNoClones)
+}
+
+func testCrashReinstallationAndMoveAreNoClones(t *testing.T) {
 	c := startCluster(t, 1, nil)
 	c.commit(listTopology()...)
 	c.startInstallation(1, 1, 0).Reset()
@@ -91,7 +94,10 @@ func TestCrashReinstallationAndMoveAreNoClones(t *testing.T) {
 }
 
 func TestDelayedHelloFromBeforeAReinstallationIsNoClone(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testDelayedHelloFromBeforeAReinstallationIsNoClone)
+}
+
+func testDelayedHelloFromBeforeAReinstallationIsNoClone(t *testing.T) {
 	c := startCluster(t, 1, nil)
 	c.commit(listTopology()...)
 	acknowledgeDeltas(t, c.startInstallation(2, 2, 0))
@@ -104,7 +110,10 @@ func TestDelayedHelloFromBeforeAReinstallationIsNoClone(t *testing.T) {
 }
 
 func TestStreamOfAMachineAtAnotherAddressProvesNoCopy(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testStreamOfAMachineAtAnotherAddressProvesNoCopy)
+}
+
+func testStreamOfAMachineAtAnotherAddressProvesNoCopy(t *testing.T) {
 	c := startCluster(t, 1, nil)
 	version := c.commit(listTopology()...)
 	s := c.newSwitch("h2")
@@ -118,7 +127,10 @@ func TestStreamOfAMachineAtAnotherAddressProvesNoCopy(t *testing.T) {
 }
 
 func TestCopyNeverAcknowledgesWithoutAStreamOfTheOriginal(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testCopyNeverAcknowledgesWithoutAStreamOfTheOriginal)
+}
+
+func testCopyNeverAcknowledgesWithoutAStreamOfTheOriginal(t *testing.T) {
 	c := startCluster(t, 1, nil)
 	c.commit(listTopology()...)
 	clone := c.newSwitch("h2")
@@ -132,7 +144,10 @@ func TestCopyNeverAcknowledgesWithoutAStreamOfTheOriginal(t *testing.T) {
 }
 
 func TestHelloThatIsDelayedPastAnEnrollmentProvesNoCopy(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testHelloThatIsDelayedPastAnEnrollmentProvesNoCopy)
+}
+
+func testHelloThatIsDelayedPastAnEnrollmentProvesNoCopy(t *testing.T) {
 	c := startCluster(t, 1, nil)
 	c.commit(listTopology()...)
 	c.commit(client.Operation{Type: client.OperationHostEnroll, Name: "h2"})
@@ -151,7 +166,10 @@ func TestHelloThatIsDelayedPastAnEnrollmentProvesNoCopy(t *testing.T) {
 }
 
 func TestCopyIsDetectedBeforeTheOriginalAcknowledgesItsEnrollment(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testCopyIsDetectedBeforeTheOriginalAcknowledgesItsEnrollment)
+}
+
+func testCopyIsDetectedBeforeTheOriginalAcknowledgesItsEnrollment(t *testing.T) {
 	c := startCluster(t, 1, nil)
 	c.commit(listTopology()...)
 	version := c.commit(client.Operation{Type: client.OperationHostEnroll, Name: "h2"})
@@ -166,9 +184,9 @@ func TestCopyIsDetectedBeforeTheOriginalAcknowledgesItsEnrollment(t *testing.T) 
 
 // The first stream stays open, as it does for a replica that is cut off from the report of its end.
 func TestUnclosedFirstStreamProvesACopyOnlyUntilTheNextEnrollment(t *testing.T) {
+	t.Parallel()
 	for name, isReinstalled := range map[string]bool{"reinstallation": true, "copy": false} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		testutil.SimulateSubtest(t, name, func(t *testing.T) {
 			c := startCluster(t, 3, nil)
 			version := c.commit(listTopology()...)
 			c.startInstallation(1, 1, 1)
@@ -209,9 +227,9 @@ func (c *cluster) restartWithDelayedReports(index int) (deliverReports func()) {
 }
 
 func TestRestartedReplicaCountsNoAcknowledgmentBeforeTheCompleteReports(t *testing.T) {
+	t.Parallel()
 	for name, installationID := range map[string]uint64{"original": 1, "copy": 2} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		testutil.SimulateSubtest(t, name, func(t *testing.T) {
 			c := startCluster(t, 3, nil)
 			c.commit(listTopology()...)
 			original := c.startInstallation(1, 1, 1)
@@ -236,7 +254,10 @@ func TestRestartedReplicaCountsNoAcknowledgmentBeforeTheCompleteReports(t *testi
 }
 
 func TestKnownBugCloneAtAnotherAddressIsNotAwaited(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testKnownBugCloneAtAnotherAddressIsNotAwaited)
+}
+
+func testKnownBugCloneAtAnotherAddressIsNotAwaited(t *testing.T) {
 	c := startCluster(t, 1, nil)
 	c.commit(append(listTopology(), newAllowRule("red", "revoked"))...)
 	original, clone := c.startSwitch("h2", 0), c.newSwitch("h2")

@@ -14,7 +14,10 @@ import (
 )
 
 func TestDiagnosticsCompareInstalledAndDesiredStateThroughAnyReplica(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testDiagnosticsCompareInstalledAndDesiredStateThroughAnyReplica)
+}
+
+func testDiagnosticsCompareInstalledAndDesiredStateThroughAnyReplica(t *testing.T) {
 	c := startCluster(t, 3, nil)
 	installedVersion := c.commit(append(listTopology(), newPeering(client.OperationPeeringCreate), newAllowRule("red", "revoked"))...)
 	answerQueries(t, c.startSwitch("h0", 0))
@@ -62,7 +65,10 @@ func TestDiagnosticsCompareInstalledAndDesiredStateThroughAnyReplica(t *testing.
 }
 
 func TestRestoreHoldsSwitchesUntilReleased(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testRestoreHoldsSwitchesUntilReleased)
+}
+
+func testRestoreHoldsSwitchesUntilReleased(t *testing.T) {
 	c, lost := startRestoredCluster(t, 1, append(listTopology(), newAllowRule("red", "revoked")),
 		client.Operation{Type: client.OperationRuleDelete, Tenant: "red", Name: "revoked"})
 	answerQueries(t, c.connectLostSwitch(lost, "h2", 0))

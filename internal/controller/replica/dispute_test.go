@@ -21,14 +21,14 @@ import (
 )
 
 func startAPIServer(t *testing.T, opened *testReplica, config replica.Config) *httptest.Server {
-	server := httptest.NewUnstartedServer(api.NewHandler(api.Config{
+	server := testutil.NewUnstartedServer(t, api.NewHandler(api.Config{
 		Replica: opened.Replica, Status: opened.Reader, Diagnostics: opened.Client, Restore: opened.Reporter,
 		Authority: config.Authority, Registerer: prometheus.NewRegistry(), Logger: config.Logger,
 		Monitoring: http.NotFoundHandler(), Console: http.NotFoundHandler(),
 	}))
 	api.LimitConnections(server.Config, admission.NewConnectionPool(100, 100))
 	server.StartTLS()
-	t.Cleanup(server.Close)
+	server.Client().Transport.(*http.Transport).DialContext = testutil.GetDialFunc(t)
 	server.Client().Timeout = testutil.Timeout
 	return server
 }

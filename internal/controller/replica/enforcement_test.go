@@ -23,7 +23,10 @@ func requireCode(t *testing.T, expected intent.ErrorCode, err error) {
 }
 
 func TestEveryReplicaListsOnlyAffectedPendingHosts(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testEveryReplicaListsOnlyAffectedPendingHosts)
+}
+
+func testEveryReplicaListsOnlyAffectedPendingHosts(t *testing.T) {
 	c := startCluster(t, 3, nil)
 	c.commit(listTopology()...)
 	first, second := c.startSwitch("h0", 0), c.startSwitch("h1", 1)
@@ -50,7 +53,10 @@ func TestEveryReplicaListsOnlyAffectedPendingHosts(t *testing.T) {
 }
 
 func TestPeeringAddsAndRemovesSegments(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testPeeringAddsAndRemovesSegments)
+}
+
+func testPeeringAddsAndRemovesSegments(t *testing.T) {
 	c := startCluster(t, 1, nil)
 	c.commit(listTopology()...)
 	red, empty := c.startSwitch("h2", 0), c.startSwitch("h3", 0)
@@ -79,7 +85,10 @@ func (c *cluster) pruneUntil(expectedIntervalCount int) {
 }
 
 func TestAcknowledgedIntervalsOfLaggingHostArePruned(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testAcknowledgedIntervalsOfLaggingHostArePruned)
+}
+
+func testAcknowledgedIntervalsOfLaggingHostArePruned(t *testing.T) {
 	c := startCluster(t, 1, nil)
 	c.commit(append(listTopology(), client.Operation{Type: client.OperationPortMove, Tenant: "red", Name: "p2", Host: "h0"})...)
 	s := c.startSwitch("h0", 0)
@@ -91,7 +100,10 @@ func TestAcknowledgedIntervalsOfLaggingHostArePruned(t *testing.T) {
 }
 
 func TestEvacuatedHostStaysPendingAcrossPruningAndRestartUntilDecommissioned(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testEvacuatedHostStaysPendingAcrossPruningAndRestartUntilDecommissioned)
+}
+
+func testEvacuatedHostStaysPendingAcrossPruningAndRestartUntilDecommissioned(t *testing.T) {
 	c := startCluster(t, 1, nil)
 	c.commit(listTopology()...)
 	cutOff, evacuated := c.startSwitch("h0", 0), c.startSwitch("h1", 0)
@@ -120,7 +132,10 @@ func TestEvacuatedHostStaysPendingAcrossPruningAndRestartUntilDecommissioned(t *
 }
 
 func TestMinorityListsPendingHostsWithoutVersions(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testMinorityListsPendingHostsWithoutVersions)
+}
+
+func testMinorityListsPendingHostsWithoutVersions(t *testing.T) {
 	c := startCluster(t, 3, nil)
 	c.commit(listTopology()...)
 	s := c.startSwitch("h2", 0)
@@ -140,7 +155,10 @@ func TestMinorityListsPendingHostsWithoutVersions(t *testing.T) {
 }
 
 func TestOnlyAnUnmodifiedCommitProofIsAuthentic(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testOnlyAnUnmodifiedCommitProofIsAuthentic)
+}
+
+func testOnlyAnUnmodifiedCommitProofIsAuthentic(t *testing.T) {
 	c := startCluster(t, 1, nil)
 	c.commit(listTopology()...)
 	commitProof := c.startSwitch("h0", 0).CommitProof

@@ -5,11 +5,15 @@ import (
 
 	"norvale.example/fabric/client"
 	"norvale.example/fabric/internal/controller/intent"
+	"norvale.example/fabric/internal/testutil"
 	"norvale.example/fabric/internal/wire/protocol"
 )
 
 func TestMemoryClonesOnTwoReplicasKeepTheHostPending(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testMemoryClonesOnTwoReplicasKeepTheHostPending)
+}
+
+func testMemoryClonesOnTwoReplicasKeepTheHostPending(t *testing.T) {
 	c := startCluster(t, 3, nil)
 	c.commit(listTopology()...)
 	for _, replicaIndex := range []int{1, 2} {
@@ -20,7 +24,10 @@ func TestMemoryClonesOnTwoReplicasKeepTheHostPending(t *testing.T) {
 }
 
 func TestMemoryClonesThatReplaceEachOtherAreDetected(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testMemoryClonesThatReplaceEachOtherAreDetected)
+}
+
+func testMemoryClonesThatReplaceEachOtherAreDetected(t *testing.T) {
 	c := startCluster(t, 1, nil)
 	c.commit(listTopology()...)
 	replaced, attached := c.startProcess("h2", 1, 0), c.newSwitch("h2")

@@ -11,6 +11,7 @@ import (
 	"norvale.example/fabric/internal/controller/intent"
 	"norvale.example/fabric/internal/controller/reconciler"
 	"norvale.example/fabric/internal/controller/replica"
+	"norvale.example/fabric/internal/testutil"
 )
 
 // commitRuleBatch commits count transactions of tenant in one log entry.
@@ -36,7 +37,10 @@ func (c *cluster) commitRuleBatch(tenant string, count int) (versions []uint64) 
 }
 
 func TestTargetFollowsThePublicationOfItsChanges(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testTargetFollowsThePublicationOfItsChanges)
+}
+
+func testTargetFollowsThePublicationOfItsChanges(t *testing.T) {
 	c := startCluster(t, 1, nil)
 	c.commit(listTopology()...)
 	r, s := c.replicas[0], c.startSwitch("h0", 0)

@@ -14,7 +14,10 @@ import (
 )
 
 func TestRetriedTableQueryContinuesTheUpload(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testRetriedTableQueryContinuesTheUpload)
+}
+
+func testRetriedTableQueryContinuesTheUpload(t *testing.T) {
 	c := startCluster(t, 1, nil)
 	c.commit(listTopology()...)
 	s := c.startSwitch("h2", 0)

@@ -48,8 +48,7 @@ func TestRestoreReportsARevivedPortUntilTheLostChangeIsRepeated(t *testing.T) {
 			client.RevivedPort{Name: "red/p2", Change: client.PortChangeUnfenced, Host: "h3"},
 		},
 	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		testutil.SimulateSubtest(t, name, func(t *testing.T) {
 			c, lost := startRestoredCluster(t, 1, append(listTopology(), test.backedUp...), test.discarded...)
 			answerQueries(t, c.connectLostSwitch(lost, "h2", 0))
 			require.Equal(t, []client.RevivedPort{test.expected}, c.waitForRevivedPorts())
@@ -60,7 +59,10 @@ func TestRestoreReportsARevivedPortUntilTheLostChangeIsRepeated(t *testing.T) {
 }
 
 func TestRestoreOmitsAFenceThatEndedBeforeTheBackup(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testRestoreOmitsAFenceThatEndedBeforeTheBackup)
+}
+
+func testRestoreOmitsAFenceThatEndedBeforeTheBackup(t *testing.T) {
 	fence := []client.Operation{{Type: client.OperationHostFence, Name: "h2"}}
 	restored := buildState(t, listTopology(), fence, []client.Operation{{Type: client.OperationHostUnfence, Name: "h2"}})
 	restored.AdvanceForRestore(time.Now())
@@ -71,7 +73,10 @@ func TestRestoreOmitsAFenceThatEndedBeforeTheBackup(t *testing.T) {
 
 // The reports of a cluster that has lost the fence and of one that has lost another change are equal.
 func TestKnownBugRestoreOmitsTheFenceOfAHostWithoutPorts(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testKnownBugRestoreOmitsTheFenceOfAHostWithoutPorts)
+}
+
+func testKnownBugRestoreOmitsTheFenceOfAHostWithoutPorts(t *testing.T) {
 	var reports [2]client.RestoreReport
 	for index, operationType := range []string{client.OperationHostFence, client.OperationHostUpdate} {
 		c, lost := startRestoredCluster(t, 1, listTopology(), client.Operation{Type: operationType, Name: "h3"})
@@ -89,8 +94,7 @@ func TestRestoreReportsTheLostChangesOfATableBelowTheBackupVersion(t *testing.T)
 		{Type: client.OperationPortMove, Tenant: "blue", Name: "p0", Host: "h2"},
 	}
 	for name, isRestoredTwice := range map[string]bool{"backup during a hold": true, "reused version": false} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		testutil.SimulateSubtest(t, name, func(t *testing.T) {
 			restored := buildState(t, listTopology())
 			if isRestoredTwice {
 				restored.AdvanceForRestore(time.Now())
@@ -112,7 +116,10 @@ func TestRestoreReportsTheLostChangesOfATableBelowTheBackupVersion(t *testing.T)
 }
 
 func TestSecondRestoreOmitsAPortThatMovedAfterTheFirstRelease(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testSecondRestoreOmitsAPortThatMovedAfterTheFirstRelease)
+}
+
+func testSecondRestoreOmitsAPortThatMovedAfterTheFirstRelease(t *testing.T) {
 	restored := buildState(t, listTopology())
 	restored.AdvanceForRestore(time.Now())
 	for _, operation := range []client.Operation{

@@ -10,7 +10,10 @@ import (
 )
 
 func TestRestoreReportsOnlyChangedRulesOfANetworkThatMoved(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testRestoreReportsOnlyChangedRulesOfANetworkThatMoved)
+}
+
+func testRestoreReportsOnlyChangedRulesOfANetworkThatMoved(t *testing.T) {
 	backedUp := append(listTopology(), newAllowRule("red", "unchanged"), newAllowRule("red", "revoked"))
 	c, lost := startRestoredCluster(t, 1, backedUp,
 		client.Operation{Type: client.OperationRuleDelete, Tenant: "red", Name: "revoked"}, newAllowRule("red", "late"),
@@ -33,7 +36,10 @@ func TestRestoreReportsOnlyChangedRulesOfANetworkThatMoved(t *testing.T) {
 }
 
 func TestRestoreReportsARuleThatOnlyALaggingSwitchHolds(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testRestoreReportsARuleThatOnlyALaggingSwitchHolds)
+}
+
+func testRestoreReportsARuleThatOnlyALaggingSwitchHolds(t *testing.T) {
 	backedUp := append(listTopology(), newAllowRule("blue", "revoked"))
 	c, lost := startRestoredCluster(t, 1, backedUp, client.Operation{Type: client.OperationTenantDelete, Tenant: "blue"})
 	answerQueries(t, c.connectLostSwitch(buildState(t, backedUp), "h0", 0))

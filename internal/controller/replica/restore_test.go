@@ -43,7 +43,10 @@ func (c *cluster) connectLostSwitch(lost *intent.State, hostName string, replica
 }
 
 func TestRestoreImpactNamesEachWayToLoseAPort(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testRestoreImpactNamesEachWayToLoseAPort)
+}
+
+func testRestoreImpactNamesEachWayToLoseAPort(t *testing.T) {
 	backup := listTopology()
 	for _, port := range []client.Port{{Name: "unbound"}, {Name: "disabled", Host: "h0", Disabled: true}, {Name: "fenced", Host: "h3"},
 		{Name: "readdressed", Host: "h0"}, {Name: "moved", Host: "h0"}, {Name: "deleted", Host: "h0"}} {
@@ -76,7 +79,10 @@ func TestRestoreImpactNamesEachWayToLoseAPort(t *testing.T) {
 }
 
 func TestMachineWhoseNewAddressWasDiscardedIsAwaitedUntilTheUpdateIsRepeated(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testMachineWhoseNewAddressWasDiscardedIsAwaitedUntilTheUpdateIsRepeated)
+}
+
+func testMachineWhoseNewAddressWasDiscardedIsAwaitedUntilTheUpdateIsRepeated(t *testing.T) {
 	update := client.Operation{Type: client.OperationHostUpdate, Name: "h2", TunnelAddress: "127.0.0.1:7000", FormerMachineStopped: true}
 	c, lost := startRestoredCluster(t, 3, listTopology(), update)
 	answerQueries(t, c.connectLostSwitch(lost, "h2", 1))

@@ -31,6 +31,7 @@ func (c *cluster) decommissionSwitch(installedVersion uint64) *protocoltest.Swit
 }
 
 func TestEveryMachineOfADecommissionedHostGetsAnEmptyTable(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		installedVersion    uint64
 		tunnelPort          uint16
@@ -41,8 +42,7 @@ func TestEveryMachineOfADecommissionedHostGetsAnEmptyTable(t *testing.T) {
 		"version ahead of the latest": {1 << 50, 6084, time.Hour},
 		"expired certificate":         {1, 6084, -time.Hour},
 	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		testutil.SimulateSubtest(t, name, func(t *testing.T) {
 			c := startCluster(t, 1, nil)
 			s := c.decommissionSwitch(test.installedVersion)
 			s.TunnelAddress = netip.AddrPortFrom(s.TunnelAddress.Addr(), test.tunnelPort)
@@ -55,7 +55,10 @@ func TestEveryMachineOfADecommissionedHostGetsAnEmptyTable(t *testing.T) {
 }
 
 func TestFormerClusterDoesNotRetireATableOfItsSuccessor(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testFormerClusterDoesNotRetireATableOfItsSuccessor)
+}
+
+func testFormerClusterDoesNotRetireATableOfItsSuccessor(t *testing.T) {
 	c := startCluster(t, 1, nil)
 	s := c.decommissionSwitch(1 << 50)
 	claim, _ := c.replicas[0].DecodeCommitProof(s.CommitProof)
@@ -67,7 +70,10 @@ func TestFormerClusterDoesNotRetireATableOfItsSuccessor(t *testing.T) {
 }
 
 func TestForgottenMachineWithAnExpiredCertificateIsAwaited(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testForgottenMachineWithAnExpiredCertificateIsAwaited)
+}
+
+func testForgottenMachineWithAnExpiredCertificateIsAwaited(t *testing.T) {
 	update := client.Operation{Type: client.OperationHostUpdate, Name: "h2", TunnelAddress: "127.0.0.1:7000", FormerMachineStopped: true}
 	c, lost := startRestoredCluster(t, 1, listTopology(), update)
 	s := c.newSwitch("h2")
@@ -78,7 +84,10 @@ func TestForgottenMachineWithAnExpiredCertificateIsAwaited(t *testing.T) {
 }
 
 func TestHostThatASnapshotRegistersAgainIsAwaited(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testHostThatASnapshotRegistersAgainIsAwaited)
+}
+
+func testHostThatASnapshotRegistersAgainIsAwaited(t *testing.T) {
 	c := startCluster(t, 1, nil)
 	version := c.commit(listTopology()...)
 	r := c.replicas[0]
@@ -92,7 +101,10 @@ func TestHostThatASnapshotRegistersAgainIsAwaited(t *testing.T) {
 }
 
 func TestHostThatResumesARemovedIDIsAwaited(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testHostThatResumesARemovedIDIsAwaited)
+}
+
+func testHostThatResumesARemovedIDIsAwaited(t *testing.T) {
 	c, lost := startRestoredCluster(t, 1, listTopology(), lateHostOperations...)
 	answerQueries(t, c.connectLostSwitch(lost, "h0", 0))
 	c.waitForReport("h0")
@@ -102,7 +114,10 @@ func TestHostThatResumesARemovedIDIsAwaited(t *testing.T) {
 }
 
 func TestOnlyAFormerMachineOfAHostIsAwaitedOutsideItsSpans(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testOnlyAFormerMachineOfAHostIsAwaitedOutsideItsSpans)
+}
+
+func testOnlyAFormerMachineOfAHostIsAwaitedOutsideItsSpans(t *testing.T) {
 	c := startCluster(t, 1, nil)
 	c.commit(listTopology()...)
 	replaceMachine := func(address string) uint64 {
@@ -118,7 +133,10 @@ func TestOnlyAFormerMachineOfAHostIsAwaitedOutsideItsSpans(t *testing.T) {
 }
 
 func TestPruneFromBeforeAnEnrollmentKeepsTheResumedHostAwaited(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testPruneFromBeforeAnEnrollmentKeepsTheResumedHostAwaited)
+}
+
+func testPruneFromBeforeAnEnrollmentKeepsTheResumedHostAwaited(t *testing.T) {
 	c, lost := startRestoredCluster(t, 1, listTopology(), lateHostOperations...)
 	answerQueries(t, c.connectLostSwitch(lost, "h0", 0))
 	c.waitForReport("h0")

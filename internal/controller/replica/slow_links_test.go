@@ -21,12 +21,12 @@ import (
 
 // startRelay forwards the connections of listener to address. copyUplink copies what their clients send.
 func startRelay(t *testing.T, listener net.Listener, address string, copyUplink func(io.Writer, io.Reader)) {
-	t.Cleanup(func() { listener.Close() })
+	dial := testutil.GetDialFunc(t)
 	go func() {
 		for accepted, err := listener.Accept(); err == nil; accepted, err = listener.Accept() {
 			go func() {
 				defer accepted.Close()
-				if dialed, err := net.Dial("tcp", address); err == nil {
+				if dialed, err := dial(t.Context(), "tcp", address); err == nil {
 					go func() {
 						defer dialed.Close()
 						copyUplink(dialed, accepted)
@@ -36,12 +36,6 @@ func startRelay(t *testing.T, listener net.Listener, address string, copyUplink 
 			}()
 		}
 	}()
-}
-
-func listenOnLoopback(t *testing.T) net.Listener {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(t, err)
-	return listener
 }
 
 // copyWithDelay makes a round trip between two replicas exceed protocol.StalenessLimit.
@@ -66,7 +60,7 @@ func copyWithDelay(destination io.Writer, source io.Reader) {
 
 func (c *cluster) restartWithLongRoundTrips() (leaderIndex int) {
 	c.wrapPeerListener = func(public net.Listener) net.Listener {
-		private := listenOnLoopback(c.t)
+		private := testutil.Listen(c.t, "127.0.0.1:0")
 		startRelay(c.t, public, private.Addr().String(), copyWithDelay)
 		return private
 	}
@@ -84,7 +78,10 @@ func (c *cluster) restartWithLongRoundTrips() (leaderIndex int) {
 }
 
 func TestFollowerServesReadsAndWritesAtLongRoundTrips(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testFollowerServesReadsAndWritesAtLongRoundTrips)
+}
+
+func testFollowerServesReadsAndWritesAtLongRoundTrips(t *testing.T) {
 	c := startCluster(t, 3, nil)
 	c.commit(listTopology()...)
 	follower := c.replicas[(c.restartWithLongRoundTrips()+1)%3]
@@ -97,7 +94,10 @@ func TestFollowerServesReadsAndWritesAtLongRoundTrips(t *testing.T) {
 }
 
 func TestAcknowledgmentsAndMachineFaultsCountAtLongRoundTrips(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testAcknowledgmentsAndMachineFaultsCountAtLongRoundTrips)
+}
+
+func testAcknowledgmentsAndMachineFaultsCountAtLongRoundTrips(t *testing.T) {
 	c := startCluster(t, 3, nil)
 	version := c.commit(listTopology()...)
 	s, clone := c.newSwitch("h2"), c.newSwitch("h0")
@@ -113,7 +113,7 @@ func TestAcknowledgmentsAndMachineFaultsCountAtLongRoundTrips(t *testing.T) {
 
 // startSlowUplink relays to replicaAddress. Its clients send 10 bytes a second until slowUntil, in Unix nanoseconds.
 func startSlowUplink(t *testing.T, replicaAddress string) (relayAddress string, slowUntil *atomic.Int64) {
-	listener, slowUntil := listenOnLoopback(t), new(atomic.Int64)
+	listener, slowUntil := testutil.Listen(t, "127.0.0.1:0"), new(atomic.Int64)
 	startRelay(t, listener, replicaAddress, func(destination io.Writer, source io.Reader) {
 		for _, err := io.CopyN(destination, source, 1); err == nil; _, err = io.CopyN(destination, source, 1) {
 			if time.Now().UnixNano() < slowUntil.Load() {
@@ -125,7 +125,10 @@ func startSlowUplink(t *testing.T, replicaAddress string) (relayAddress string, 
 }
 
 func TestTableQueryOutlastsASlowUploadOfAnUnregisteredMachine(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testTableQueryOutlastsASlowUploadOfAnUnregisteredMachine)
+}
+
+func testTableQueryOutlastsASlowUploadOfAnUnregisteredMachine(t *testing.T) {
 	c, lost := startRestoredCluster(t, 1, listTopology(), lateHostOperations...)
 	address, slowUntil := startSlowUplink(t, c.members[0].SwitchAddress)
 	s := c.newUnregisteredSwitch(lost, "late")
@@ -142,7 +145,10 @@ func TestTableQueryOutlastsASlowUploadOfAnUnregisteredMachine(t *testing.T) {
 }
 
 func TestTableQueryOutlastsASlowUploadToAnotherReplica(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testTableQueryOutlastsASlowUploadToAnotherReplica)
+}
+
+func testTableQueryOutlastsASlowUploadToAnotherReplica(t *testing.T) {
 	c := startCluster(t, 3, nil)
 	c.commit(append(listTopology(), newAllowRule("red", string(bytes.Repeat([]byte("a"), 253))))...)
 	address, slowUntil := startSlowUplink(t, c.members[1].SwitchAddress)
@@ -164,7 +170,10 @@ func TestTableQueryOutlastsASlowUploadToAnotherReplica(t *testing.T) {
 }
 
 func TestQueryFollowsASwitchToAnotherReplica(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testQueryFollowsASwitchToAnotherReplica)
+}
+
+func testQueryFollowsASwitchToAnotherReplica(t *testing.T) {
 	c := startCluster(t, 3, nil)
 	c.commit(listTopology()...)
 	former := c.startSwitch("h2", 0)

@@ -14,7 +14,10 @@ import (
 )
 
 func TestAcknowledgmentsCountWithoutTheReportOfAResponsiveMinority(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testAcknowledgmentsCountWithoutTheReportOfAResponsiveMinority)
+}
+
+func testAcknowledgmentsCountWithoutTheReportOfAResponsiveMinority(t *testing.T) {
 	c := startCluster(t, 3, nil)
 	version := c.commit(listTopology()...)
 	c.stops[2]()
@@ -31,7 +34,10 @@ func TestAcknowledgmentsCountWithoutTheReportOfAResponsiveMinority(t *testing.T)
 }
 
 func TestRestoreReportAwaitsTheExpectedReplicas(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testRestoreReportAwaitsTheExpectedReplicas)
+}
+
+func testRestoreReportAwaitsTheExpectedReplicas(t *testing.T) {
 	c, _ := startRestoredCluster(t, 1, listTopology(), newAllowRule("red", "discarded"))
 	c.stops[0]()
 	c.expectedVoterCount = 3
@@ -44,7 +50,10 @@ func TestRestoreReportAwaitsTheExpectedReplicas(t *testing.T) {
 }
 
 func TestSwitchThatDialsBeforeTheBackupIsLoadedCountsAsContact(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testSwitchThatDialsBeforeTheBackupIsLoadedCountsAsContact)
+}
+
+func testSwitchThatDialsBeforeTheBackupIsLoadedCountsAsContact(t *testing.T) {
 	c, lost := startRestoredCluster(t, 1, listTopology(), newAllowRule("red", "discarded"))
 	for _, machine := range []intent.Machine{{HostID: 99}, lost.FindHost("h0").GetMachine()} {
 		c.stops[0]()

@@ -24,7 +24,10 @@ func (c *cluster) supersedeReplica(index int) {
 
 // A standby shows it, because no scan of the sessions ends one.
 func TestSupersessionResetsEveryConnection(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testSupersessionResetsEveryConnection)
+}
+
+func testSupersessionResetsEveryConnection(t *testing.T) {
 	c := startCluster(t, 1, buildState(t, listTopology()))
 	standby := c.newSwitch("h0")
 	standby.OpenStandby(c.members[0].SwitchAddress)
@@ -37,7 +40,10 @@ func TestSupersessionResetsEveryConnection(t *testing.T) {
 }
 
 func TestSupersededReplicaSendsNoDeltaAndReportsNoEnforcementAfterRestart(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testSupersededReplicaSendsNoDeltaAndReportsNoEnforcementAfterRestart)
+}
+
+func testSupersededReplicaSendsNoDeltaAndReportsNoEnforcementAfterRestart(t *testing.T) {
 	c := startCluster(t, 1, buildState(t, listTopology()))
 	s := c.startSwitch("h0", 0)
 	s.Close()
