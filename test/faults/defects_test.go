@@ -47,7 +47,7 @@ var defects = []defect{
 		profile: "reuse", expectedCheck: checker.CheckIsolation,
 	},
 	{
-		name: "no switch is ever pending", directory: "internal/controller/enforcement", function: "satisfies", code: "return true",
+		name: "no switch is ever pending", directory: "internal/controller/enforcement/pending", function: "isPending", code: "return false",
 		profile: "reuse", expectedCheck: checker.CheckEnforcementStatus,
 	},
 	{

@@ -6,11 +6,11 @@ import (
 )
 
 const (
-	// versionWaitMemorySize covers the requirements of a version that affects 500 hosts. It is reserved until they are known.
+	// versionWaitMemorySize covers the scope of a version that names 240 networks. It is reserved until that is known.
 	versionWaitMemorySize = 8 << 10
-	// These cover the wait for a version whose requirements are known.
-	awaitedVersionSize, requirementSize = 512, 16
-	// minPacedQueryCost is the least unforeseen cost of reading requirements that passes through the throttle.
+	// These cover the wait for a version whose scope is known.
+	awaitedVersionSize, dependencySize = 512, 32
+	// minPacedQueryCost is the least unforeseen cost of a read that passes through the throttle.
 	minPacedQueryCost = 100 * time.Microsecond
 )
 
@@ -24,7 +24,7 @@ type queryMeter struct {
 	*request
 	// prepaidCost is the cost that the charges of ordinary queries and transactions include.
 	prepaidCost time.Duration
-	// reservedSize is the part of the request's memory that is for requirements.
+	// reservedSize is the part of the request's memory that is for scopes.
 	reservedSize int64
 }
 
@@ -49,14 +49,14 @@ func (m *queryMeter) ChargeWork(ctx context.Context, cost time.Duration) {
 	_, _ = m.getWait() // This adds the delay to the response's deadline. The handler has validated the parameter.
 }
 
-// ReserveRequirements extends reserveWaitMemory's reservation if count requirements exceed it.
-func (m *queryMeter) ReserveRequirements(count int) (isReserved bool) {
-	return m.extendReservation(int64(count * requirementSize))
+// ReserveDependencies extends reserveWaitMemory's reservation if count dependencies exceed it.
+func (m *queryMeter) ReserveDependencies(count int) (isReserved bool) {
+	return m.extendReservation(int64(count * dependencySize))
 }
 
-// SetRequirementCount adjusts reserveWaitMemory's reservation to what the wait needs.
-func (m *queryMeter) SetRequirementCount(count int) (mayWait bool) {
-	size := int64(count * requirementSize)
+// SetDependencyCount adjusts reserveWaitMemory's reservation to what the wait needs.
+func (m *queryMeter) SetDependencyCount(count int) (mayWait bool) {
+	size := int64(count * dependencySize)
 	m.reduceMemory(m.memorySize - (m.reservedSize - size))
 	return m.extendReservation(size)
 }

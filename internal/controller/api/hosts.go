@@ -17,19 +17,25 @@ import (
 )
 
 func (s *server) listHosts(r *request) (client.Page[client.HostStatus], error) {
-	page, err := readPage(s, r, (*intent.State).ListHosts)
+	limit, err := r.getLimit(maxPageSize)
+	if err == nil {
+		err = s.beginWork(r, 0)
+	}
 	if err != nil {
 		return client.Page[client.HostStatus]{}, err
 	}
-	statuses := s.Status.GetHostStatuses(r.Context(), page.Items)
 	after := r.getString(afterNameParameter)
+	page, err := s.Status.ListHosts(r.Context(), r.actor, intent.Page{After: after, Limit: limit})
+	if err != nil {
+		return page, err
+	}
 	for _, machine := range s.Status.ListUnregisteredMachines() {
 		if machine.Name > after && (page.Next == "" || machine.Name <= page.Next) {
-			statuses = append(statuses, machine)
+			page.Items = append(page.Items, machine)
 		}
 	}
-	slices.SortStableFunc(statuses, func(a, b client.HostStatus) int { return strings.Compare(a.Name, b.Name) })
-	return client.Page[client.HostStatus]{Items: statuses, Next: page.Next, Version: page.Version}, nil
+	slices.SortStableFunc(page.Items, func(a, b client.HostStatus) int { return strings.Compare(a.Name, b.Name) })
+	return page, nil
 }
 
 func (s *server) getHost(r *request) (client.HostStatus, error) {
@@ -46,7 +52,11 @@ func (s *server) getHost(r *request) (client.HostStatus, error) {
 	if err != nil {
 		return client.HostStatus{}, err
 	}
-	return s.Status.GetHostStatuses(r.Context(), []client.Host{host})[0], nil
+	statuses, err := s.Status.GetHostStatuses(r.Context(), []client.Host{host})
+	if err != nil {
+		return client.HostStatus{}, err
+	}
+	return statuses[0], nil
 }
 
 // newSwitchHandler serves a query to the switch that the path value host names.

@@ -53,13 +53,15 @@ func (s *server) getStatus(r *request) (client.Status, error) {
 	}
 	status := s.getLocalStatus()
 	status.Quorum, status.Replicas, status.MembershipVersion = hasQuorum, replicas, s.formatMembershipVersion(members)
-	s.Replica.ReadLocal(func(state *intent.State) {
-		status.HostsWithoutPrivilegedTunnelPort = state.ListHostsWithoutPrivilegedTunnelPort()
-	})
-	hosts, err := readPage(s, r, (*intent.State).ListHosts)
-	countHosts(&status, s.Status.GetHostStatuses(ctx, hosts.Items))
-	status.PendingHostCount += len(s.Status.ListUnregisteredMachines())
+	hosts, err := s.Status.SummarizeHosts(r.Context())
 	calls.Wait()
+	status.PendingHostCount, status.HostsWithoutPrivilegedTunnelPort = hosts.PendingCount, hosts.WithoutPrivilegedTunnelPort
+	for _, count := range hosts.ConnectedCounts {
+		status.ConnectedHostCount += count
+	}
+	for index := range status.Replicas {
+		status.Replicas[index].SwitchCount = hosts.ConnectedCounts[status.Replicas[index].Name]
+	}
 	return status, err
 }
 
@@ -95,28 +97,13 @@ func (s *server) listReplicas(members consensus.Membership) []client.ReplicaStat
 	return replicas
 }
 
-func countHosts(status *client.Status, hosts []client.HostStatus) {
-	switchCounts := map[string]int{}
-	for _, host := range hosts {
-		if host.Connected {
-			status.ConnectedHostCount++
-			switchCounts[host.Replica]++
-		}
-		if host.PendingVersion != 0 {
-			status.PendingHostCount++
-		}
-	}
-	for index := range status.Replicas {
-		status.Replicas[index].SwitchCount = switchCounts[status.Replicas[index].Name]
-	}
-}
-
 func (s *server) listPendingChanges(r *request) (client.PendingChangeList, error) {
 	hasQuorum, err := s.confirmWithQuorum(r, pendingListTimeout)
 	if err != nil {
 		return client.PendingChangeList{}, err
 	}
-	return client.PendingChangeList{Items: s.Status.ListPendingChanges(), Local: !hasQuorum}, nil
+	changes, err := s.Status.ListPendingChanges(r.Context())
+	return client.PendingChangeList{Items: changes, Local: !hasQuorum}, err
 }
 
 func (s *server) listLatencySamples(*request) (client.List[client.LatencySample], error) {

@@ -30,10 +30,13 @@ func (v View) getMajority() int { return len(v.Voters)/2 + 1 }
 func (t *Tracker) ObserveView(view View) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if t.floor == nil || view.MembershipIndex > t.floor.MembershipIndex {
-		t.floor = &Floor{MembershipIndex: view.MembershipIndex, Version: view.Version}
+	if floor := t.floor.Load(); floor == nil || view.MembershipIndex > floor.MembershipIndex {
+		t.floor.Store(&Floor{MembershipIndex: view.MembershipIndex, Version: view.Version})
 	}
 }
+
+// HasView reports whether the replica has been current, so that the versions that it applies are no longer replayed ones.
+func (t *Tracker) HasView() bool { return t.floor.Load() != nil }
 
 // ConfirmVersions returns, by host id, applied versions that are at least as high as those that
 // any earlier call returned on any replica. It omits a host for which it cannot ensure that.

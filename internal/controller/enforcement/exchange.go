@@ -44,9 +44,8 @@ func (r *Report) encode() []byte {
 	return payload
 }
 
-// Run sends reports to the other replicas and samples the latency, until ctx ends.
-func (t *Tracker) Run(ctx context.Context) {
-	keepaliveTicks, resendTicks, sampleTicks := time.Tick(keepaliveInterval), time.Tick(resendInterval), time.Tick(sampleInterval)
+func (t *Tracker) sendReports(ctx context.Context) {
+	keepaliveTicks, resendTicks := time.Tick(keepaliveInterval), time.Tick(resendInterval)
 	limiter := rate.NewLimiter(maxReportRate, maxReportBurst)
 	for {
 		select {
@@ -60,8 +59,10 @@ func (t *Tracker) Run(ctx context.Context) {
 			t.mutex.Lock()
 			t.addAllVersions()
 			t.mutex.Unlock()
-		case <-sampleTicks:
-			t.takeLatencySample()
+		case <-t.historySignal:
+			t.mutex.Lock()
+			t.mergeDeferredReports()
+			t.unlockAndSendAnswers()
 			continue
 		}
 		if limiter.Wait(ctx) == nil {
@@ -78,16 +79,23 @@ func (t *Tracker) ResendState() {
 	t.flushNow()
 }
 
-func (t *Tracker) flushNow() {
+func sendSignal(signal chan struct{}) {
 	select {
-	case t.flushSignal <- struct{}{}:
+	case signal <- struct{}{}:
 	default:
 	}
 }
 
+func (t *Tracker) flushNow() { sendSignal(t.flushSignal) }
+
+func (t *Tracker) flushAcknowledgments() {
+	if t.unsentVersions.hasData.Load() {
+		t.flushNow()
+	}
+}
+
 func (t *Tracker) flushAfterDelay() {
-	if !t.isTimerSet {
-		t.isTimerSet = true
+	if !t.isTimerSet.Load() && !t.isTimerSet.Swap(true) {
 		t.flushTimer.Reset(maxReportDelay)
 	}
 }
@@ -102,19 +110,18 @@ func (t *Tracker) prepareKeepalive() {
 }
 
 func (t *Tracker) addAllVersions() {
-	for hostID, h := range t.hosts {
-		if h.appliedVersion != 0 && !h.isRemoved {
-			t.unsent.addVersion(hostID, h.appliedVersion)
-		}
+	for hostID, version := range t.index.IterateAppliedVersions() {
+		t.unsent.addVersion(hostID, version)
 	}
 }
 
 func (t *Tracker) takeUnsentReport() []byte {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.isTimerSet = false
 	t.flushTimer.Stop()
+	t.isTimerSet.Store(false)
 	report := &t.unsent
+	t.unsentVersions.moveVersions(report)
 	if report.Complete {
 		report.Streams = slices.Collect(maps.Values(t.streams[localSource].byHostID))
 		report.UnclosedStreams = t.listUnclosedStreams()
@@ -141,6 +148,9 @@ func (t *Tracker) HandleReport(replicaName string, payload []byte) error {
 	if len(report.HostIds) != len(report.Versions) {
 		return fmt.Errorf("enforcement report has %d host ids and %d versions", len(report.HostIds), len(report.Versions))
 	}
+	if highest := report.getHighestVersion(); highest > report.AnchorVersion {
+		return fmt.Errorf("enforcement report has version %d above its anchor_version=%d", highest, report.AnchorVersion)
+	}
 	t.mutex.Lock()
 	defer t.unlockAndSendAnswers()
 	t.mergeDirectStreams(replicaName, report)
@@ -149,9 +159,7 @@ func (t *Tracker) HandleReport(replicaName string, payload []byte) error {
 	}
 	t.adoptUnclosedStreams(report.UnclosedStreams)
 	report.Streams, report.Relayed, report.UnclosedStreams = nil, nil, nil
-	if received := (peerReport{replicaName, report}); !t.mergeVersions(received) {
-		t.deferReport(received)
-	}
+	t.mergeOrDefer(peerReport{replicaName, report})
 	return nil
 }
 
@@ -160,6 +168,12 @@ func (t *Tracker) handleQueryFields(received peerReport) {
 	select {
 	case t.queries[received.report.ReplyId] <- received:
 	default: // Not a reply, or its query has ended.
+	}
+	if received.report.MissingVersion != 0 || received.report.Page != nil {
+		select {
+		case t.pageReports <- received:
+		default: // The next request repeats it.
+		}
 	}
 	if received.report.QueryId != 0 {
 		answer := t.reportVersions(received.report.HostIds)
@@ -178,9 +192,9 @@ func (t *Tracker) unlockAndSendAnswers() {
 }
 
 func (t *Tracker) reportVersions(hostIDs []uint64) *Report {
-	report := &Report{HostIds: hostIDs, Versions: make([]uint64, len(hostIDs)), Floor: t.floor}
+	report := &Report{HostIds: hostIDs, Versions: make([]uint64, len(hostIDs)), Floor: t.floor.Load()}
 	for i, hostID := range hostIDs {
-		report.Versions[i] = t.getAppliedVersion(hostID)
+		report.Versions[i] = t.GetAppliedVersion(hostID)
 	}
 	t.setAnchor(report)
 	return report

@@ -157,8 +157,12 @@ type Report struct {
 	Relayed []*RelayedStreams `protobuf:"bytes,11,rep,name=relayed,proto3" json:"relayed,omitempty"`
 	// With complete: each host's latest stream on any replica, unless it was closed deliberately.
 	UnclosedStreams []*Stream `protobuf:"bytes,12,rep,name=unclosed_streams,json=unclosedStreams,proto3" json:"unclosed_streams,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// If nonzero, the sender does not know which versions up to this one are pending, and asks for a page that ends there.
+	MissingVersion uint64 `protobuf:"varint,13,opt,name=missing_version,json=missingVersion,proto3" json:"missing_version,omitempty"`
+	// The answer to missing_version. It has the anchor of the request.
+	Page          *ChangePage `protobuf:"bytes,14,opt,name=page,proto3" json:"page,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
@@ -275,6 +279,210 @@ func (x *Report) GetUnclosedStreams() []*Stream {
 	return nil
 }
 
+func (x *Report) GetMissingVersion() uint64 {
+	if x != nil {
+		return x.MissingVersion
+	}
+	return 0
+}
+
+func (x *Report) GetPage() *ChangePage {
+	if x != nil {
+		return x.Page
+	}
+	return nil
+}
+
+// A ChangePage has every version above after and up to last that its sender does not know to be enforced, in descending order.
+type ChangePage struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	After         uint64                 `protobuf:"varint,1,opt,name=after,proto3" json:"after,omitempty"`
+	Last          uint64                 `protobuf:"varint,2,opt,name=last,proto3" json:"last,omitempty"`
+	Changes       []*PendingChange       `protobuf:"bytes,3,rep,name=changes,proto3" json:"changes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChangePage) Reset() {
+	*x = ChangePage{}
+	mi := &file_internal_controller_enforcement_exchange_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChangePage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChangePage) ProtoMessage() {}
+
+func (x *ChangePage) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_controller_enforcement_exchange_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChangePage.ProtoReflect.Descriptor instead.
+func (*ChangePage) Descriptor() ([]byte, []int) {
+	return file_internal_controller_enforcement_exchange_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ChangePage) GetAfter() uint64 {
+	if x != nil {
+		return x.After
+	}
+	return 0
+}
+
+func (x *ChangePage) GetLast() uint64 {
+	if x != nil {
+		return x.Last
+	}
+	return 0
+}
+
+func (x *ChangePage) GetChanges() []*PendingChange {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
+}
+
+// A PendingChange is a span.Scope with the age of its version.
+type PendingChange struct {
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	Version          uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	AgeMilliseconds  uint64                 `protobuf:"varint,2,opt,name=age_milliseconds,json=ageMilliseconds,proto3" json:"age_milliseconds,omitempty"`
+	NetworkIds       []uint64               `protobuf:"varint,3,rep,packed,name=network_ids,json=networkIds,proto3" json:"network_ids,omitempty"`
+	EarlierVersions  []*EarlierVersion      `protobuf:"bytes,4,rep,name=earlier_versions,json=earlierVersions,proto3" json:"earlier_versions,omitempty"`
+	DepartureVersion uint64                 `protobuf:"varint,5,opt,name=departure_version,json=departureVersion,proto3" json:"departure_version,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *PendingChange) Reset() {
+	*x = PendingChange{}
+	mi := &file_internal_controller_enforcement_exchange_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PendingChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PendingChange) ProtoMessage() {}
+
+func (x *PendingChange) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_controller_enforcement_exchange_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PendingChange.ProtoReflect.Descriptor instead.
+func (*PendingChange) Descriptor() ([]byte, []int) {
+	return file_internal_controller_enforcement_exchange_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *PendingChange) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *PendingChange) GetAgeMilliseconds() uint64 {
+	if x != nil {
+		return x.AgeMilliseconds
+	}
+	return 0
+}
+
+func (x *PendingChange) GetNetworkIds() []uint64 {
+	if x != nil {
+		return x.NetworkIds
+	}
+	return nil
+}
+
+func (x *PendingChange) GetEarlierVersions() []*EarlierVersion {
+	if x != nil {
+		return x.EarlierVersions
+	}
+	return nil
+}
+
+func (x *PendingChange) GetDepartureVersion() uint64 {
+	if x != nil {
+		return x.DepartureVersion
+	}
+	return 0
+}
+
+type EarlierVersion struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	NetworkId     uint64                 `protobuf:"varint,1,opt,name=network_id,json=networkId,proto3" json:"network_id,omitempty"`
+	Version       uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EarlierVersion) Reset() {
+	*x = EarlierVersion{}
+	mi := &file_internal_controller_enforcement_exchange_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EarlierVersion) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EarlierVersion) ProtoMessage() {}
+
+func (x *EarlierVersion) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_controller_enforcement_exchange_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EarlierVersion.ProtoReflect.Descriptor instead.
+func (*EarlierVersion) Descriptor() ([]byte, []int) {
+	return file_internal_controller_enforcement_exchange_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *EarlierVersion) GetNetworkId() uint64 {
+	if x != nil {
+		return x.NetworkId
+	}
+	return 0
+}
+
+func (x *EarlierVersion) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
 // RelayedStreams repeats the streams and complete fields of the reports of replica_name.
 type RelayedStreams struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -289,7 +497,7 @@ type RelayedStreams struct {
 
 func (x *RelayedStreams) Reset() {
 	*x = RelayedStreams{}
-	mi := &file_internal_controller_enforcement_exchange_proto_msgTypes[1]
+	mi := &file_internal_controller_enforcement_exchange_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -301,7 +509,7 @@ func (x *RelayedStreams) String() string {
 func (*RelayedStreams) ProtoMessage() {}
 
 func (x *RelayedStreams) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_enforcement_exchange_proto_msgTypes[1]
+	mi := &file_internal_controller_enforcement_exchange_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -314,7 +522,7 @@ func (x *RelayedStreams) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayedStreams.ProtoReflect.Descriptor instead.
 func (*RelayedStreams) Descriptor() ([]byte, []int) {
-	return file_internal_controller_enforcement_exchange_proto_rawDescGZIP(), []int{1}
+	return file_internal_controller_enforcement_exchange_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *RelayedStreams) GetReplicaName() string {
@@ -357,7 +565,7 @@ type Floor struct {
 
 func (x *Floor) Reset() {
 	*x = Floor{}
-	mi := &file_internal_controller_enforcement_exchange_proto_msgTypes[2]
+	mi := &file_internal_controller_enforcement_exchange_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -369,7 +577,7 @@ func (x *Floor) String() string {
 func (*Floor) ProtoMessage() {}
 
 func (x *Floor) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_enforcement_exchange_proto_msgTypes[2]
+	mi := &file_internal_controller_enforcement_exchange_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -382,7 +590,7 @@ func (x *Floor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Floor.ProtoReflect.Descriptor instead.
 func (*Floor) Descriptor() ([]byte, []int) {
-	return file_internal_controller_enforcement_exchange_proto_rawDescGZIP(), []int{2}
+	return file_internal_controller_enforcement_exchange_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Floor) GetMembershipIndex() uint64 {
@@ -428,7 +636,7 @@ type Stream struct {
 
 func (x *Stream) Reset() {
 	*x = Stream{}
-	mi := &file_internal_controller_enforcement_exchange_proto_msgTypes[3]
+	mi := &file_internal_controller_enforcement_exchange_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -440,7 +648,7 @@ func (x *Stream) String() string {
 func (*Stream) ProtoMessage() {}
 
 func (x *Stream) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_enforcement_exchange_proto_msgTypes[3]
+	mi := &file_internal_controller_enforcement_exchange_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -453,7 +661,7 @@ func (x *Stream) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stream.ProtoReflect.Descriptor instead.
 func (*Stream) Descriptor() ([]byte, []int) {
-	return file_internal_controller_enforcement_exchange_proto_rawDescGZIP(), []int{3}
+	return file_internal_controller_enforcement_exchange_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Stream) GetHostId() uint64 {
@@ -551,7 +759,7 @@ var File_internal_controller_enforcement_exchange_proto protoreflect.FileDescrip
 
 const file_internal_controller_enforcement_exchange_proto_rawDesc = "" +
 	"\n" +
-	".internal/controller/enforcement/exchange.proto\x12\x12fabric.enforcement\"\xec\x03\n" +
+	".internal/controller/enforcement/exchange.proto\x12\x12fabric.enforcement\"\xc9\x04\n" +
 	"\x06Report\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x19\n" +
 	"\bhost_ids\x18\x02 \x03(\x04R\ahostIds\x12\x1a\n" +
@@ -566,7 +774,25 @@ const file_internal_controller_enforcement_exchange_proto_rawDesc = "" +
 	" \x01(\x06R\n" +
 	"anchorHash\x12<\n" +
 	"\arelayed\x18\v \x03(\v2\".fabric.enforcement.RelayedStreamsR\arelayed\x12E\n" +
-	"\x10unclosed_streams\x18\f \x03(\v2\x1a.fabric.enforcement.StreamR\x0funclosedStreams\"\xa3\x01\n" +
+	"\x10unclosed_streams\x18\f \x03(\v2\x1a.fabric.enforcement.StreamR\x0funclosedStreams\x12'\n" +
+	"\x0fmissing_version\x18\r \x01(\x04R\x0emissingVersion\x122\n" +
+	"\x04page\x18\x0e \x01(\v2\x1e.fabric.enforcement.ChangePageR\x04page\"s\n" +
+	"\n" +
+	"ChangePage\x12\x14\n" +
+	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x12\n" +
+	"\x04last\x18\x02 \x01(\x04R\x04last\x12;\n" +
+	"\achanges\x18\x03 \x03(\v2!.fabric.enforcement.PendingChangeR\achanges\"\xf1\x01\n" +
+	"\rPendingChange\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12)\n" +
+	"\x10age_milliseconds\x18\x02 \x01(\x04R\x0fageMilliseconds\x12\x1f\n" +
+	"\vnetwork_ids\x18\x03 \x03(\x04R\n" +
+	"networkIds\x12M\n" +
+	"\x10earlier_versions\x18\x04 \x03(\v2\".fabric.enforcement.EarlierVersionR\x0fearlierVersions\x12+\n" +
+	"\x11departure_version\x18\x05 \x01(\x04R\x10departureVersion\"I\n" +
+	"\x0eEarlierVersion\x12\x1d\n" +
+	"\n" +
+	"network_id\x18\x01 \x01(\x04R\tnetworkId\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\"\xa3\x01\n" +
 	"\x0eRelayedStreams\x12!\n" +
 	"\freplica_name\x18\x01 \x01(\tR\vreplicaName\x124\n" +
 	"\astreams\x18\x02 \x03(\v2\x1a.fabric.enforcement.StreamR\astreams\x12\x1a\n" +
@@ -617,28 +843,34 @@ func file_internal_controller_enforcement_exchange_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_controller_enforcement_exchange_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_controller_enforcement_exchange_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_internal_controller_enforcement_exchange_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_internal_controller_enforcement_exchange_proto_goTypes = []any{
 	(StreamState)(0),       // 0: fabric.enforcement.StreamState
 	(DiskState)(0),         // 1: fabric.enforcement.DiskState
 	(*Report)(nil),         // 2: fabric.enforcement.Report
-	(*RelayedStreams)(nil), // 3: fabric.enforcement.RelayedStreams
-	(*Floor)(nil),          // 4: fabric.enforcement.Floor
-	(*Stream)(nil),         // 5: fabric.enforcement.Stream
+	(*ChangePage)(nil),     // 3: fabric.enforcement.ChangePage
+	(*PendingChange)(nil),  // 4: fabric.enforcement.PendingChange
+	(*EarlierVersion)(nil), // 5: fabric.enforcement.EarlierVersion
+	(*RelayedStreams)(nil), // 6: fabric.enforcement.RelayedStreams
+	(*Floor)(nil),          // 7: fabric.enforcement.Floor
+	(*Stream)(nil),         // 8: fabric.enforcement.Stream
 }
 var file_internal_controller_enforcement_exchange_proto_depIdxs = []int32{
-	5, // 0: fabric.enforcement.Report.streams:type_name -> fabric.enforcement.Stream
-	4, // 1: fabric.enforcement.Report.floor:type_name -> fabric.enforcement.Floor
-	3, // 2: fabric.enforcement.Report.relayed:type_name -> fabric.enforcement.RelayedStreams
-	5, // 3: fabric.enforcement.Report.unclosed_streams:type_name -> fabric.enforcement.Stream
-	5, // 4: fabric.enforcement.RelayedStreams.streams:type_name -> fabric.enforcement.Stream
-	0, // 5: fabric.enforcement.Stream.state:type_name -> fabric.enforcement.StreamState
-	1, // 6: fabric.enforcement.Stream.disk_state:type_name -> fabric.enforcement.DiskState
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	8,  // 0: fabric.enforcement.Report.streams:type_name -> fabric.enforcement.Stream
+	7,  // 1: fabric.enforcement.Report.floor:type_name -> fabric.enforcement.Floor
+	6,  // 2: fabric.enforcement.Report.relayed:type_name -> fabric.enforcement.RelayedStreams
+	8,  // 3: fabric.enforcement.Report.unclosed_streams:type_name -> fabric.enforcement.Stream
+	3,  // 4: fabric.enforcement.Report.page:type_name -> fabric.enforcement.ChangePage
+	4,  // 5: fabric.enforcement.ChangePage.changes:type_name -> fabric.enforcement.PendingChange
+	5,  // 6: fabric.enforcement.PendingChange.earlier_versions:type_name -> fabric.enforcement.EarlierVersion
+	8,  // 7: fabric.enforcement.RelayedStreams.streams:type_name -> fabric.enforcement.Stream
+	0,  // 8: fabric.enforcement.Stream.state:type_name -> fabric.enforcement.StreamState
+	1,  // 9: fabric.enforcement.Stream.disk_state:type_name -> fabric.enforcement.DiskState
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_internal_controller_enforcement_exchange_proto_init() }
@@ -652,7 +884,7 @@ func file_internal_controller_enforcement_exchange_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_controller_enforcement_exchange_proto_rawDesc), len(file_internal_controller_enforcement_exchange_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   4,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

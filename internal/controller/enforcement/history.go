@@ -23,34 +23,36 @@ type peerReport struct {
 
 // SetHistory tells the tracker which versions this replica has applied. It precedes their acknowledgments.
 func (t *Tracker) SetHistory(history hashchain.Chain) {
-	t.mutex.Lock()
-	defer t.unlockAndSendAnswers()
-	if history.GetHash(t.history.Version()) != t.history.GetLastHash() {
-		t.forgetAppliedVersions(max(history.Version(), t.history.Version()))
+	if previous := t.history.Load(); history.GetHash(previous.Version()) != previous.GetLastHash() {
+		t.mutex.Lock()
+		defer t.mutex.Unlock()
+		t.resetAppliedVersions(max(history.Version(), previous.Version()))
 	}
-	t.history = history
-	t.deferred = slices.DeleteFunc(t.deferred, t.mergeVersions)
+	t.history.Store(&history)
+	if t.hasDeferred.Load() {
+		sendSignal(t.historySignal)
+	}
 }
 
-// forgetAppliedVersions is for a snapshot that is not known to continue the previous history.
-func (t *Tracker) forgetAppliedVersions(floorVersion uint64) {
-	for _, h := range t.hosts {
-		h.appliedVersion = 0
-	}
+// resetAppliedVersions is for a snapshot that is not known to continue the previous history.
+func (t *Tracker) resetAppliedVersions(floorVersion uint64) {
+	t.index.ResetAppliedVersions()
+	t.unsentVersions.moveVersions(&t.unsent)
 	t.unsent.HostIds, t.unsent.Versions = nil, nil
-	if t.floor != nil {
-		t.floor = &Floor{MembershipIndex: t.floor.MembershipIndex, Version: floorVersion}
+	if floor := t.floor.Load(); floor != nil {
+		t.floor.Store(&Floor{MembershipIndex: floor.MembershipIndex, Version: floorVersion})
 	}
 }
 
 // setAnchor names the history to which the versions of report belong. It prefers the lowest version that
 // covers them, so that the receiver does not wait for later ones.
 func (t *Tracker) setAnchor(report *Report) {
+	history := t.history.Load()
 	report.AnchorVersion = report.getHighestVersion()
-	if report.AnchorVersion != 0 && report.AnchorVersion+maxAnchorAge < t.history.Version() {
-		report.AnchorVersion = t.history.Version()
+	if report.AnchorVersion != 0 && report.AnchorVersion+maxAnchorAge < history.Version() {
+		report.AnchorVersion = history.Version()
 	}
-	report.AnchorHash = uint64(t.history.GetHash(report.AnchorVersion))
+	report.AnchorHash = uint64(history.GetHash(report.AnchorVersion))
 }
 
 func (r *Report) getHighestVersion() (highest uint64) {
@@ -63,22 +65,17 @@ func (r *Report) getHighestVersion() (highest uint64) {
 // mergeVersions stores the versions of a report of this replica's history, and discards any other report.
 // It returns false, and does nothing, if this replica has yet to apply the report's anchor.
 func (t *Tracker) mergeVersions(received peerReport) (isConsumed bool) {
-	report := received.report
-	// The previous release sends no anchor, and runs only at the feature level whose hashes are 0.
+	report, history := received.report, t.history.Load()
 	anchorVersion := report.AnchorVersion
-	if anchorVersion == 0 {
-		anchorVersion = report.getHighestVersion()
-	}
-	if anchorVersion > t.history.Version() {
+	if anchorVersion > history.Version() {
 		return false
 	}
-	if uint64(t.history.GetHash(anchorVersion)) != report.AnchorHash {
+	if uint64(history.GetHash(anchorVersion)) != report.AnchorHash {
 		return true
 	}
 	hasAdvanced := false
 	for i, hostID := range report.HostIds {
-		if version := report.Versions[i]; version > t.getAppliedVersion(hostID) {
-			t.advanceHost(t.getOrAddHost(hostID), version)
+		if version := report.Versions[i]; t.index.RaiseAppliedVersion(hostID, version) {
 			t.relayVersion(hostID, version)
 			hasAdvanced = true
 		}
@@ -88,6 +85,20 @@ func (t *Tracker) mergeVersions(received peerReport) (isConsumed bool) {
 	}
 	t.handleQueryFields(received)
 	return true
+}
+
+// mergeOrDefer sets hasDeferred before it reads the history, so that a concurrent SetHistory either precedes the read or signals.
+func (t *Tracker) mergeOrDefer(received peerReport) {
+	t.hasDeferred.Store(true)
+	if !t.mergeVersions(received) {
+		t.deferReport(received)
+	}
+	t.hasDeferred.Store(len(t.deferred) > 0)
+}
+
+func (t *Tracker) mergeDeferredReports() {
+	t.deferred = slices.DeleteFunc(t.deferred, t.mergeVersions)
+	t.hasDeferred.Store(len(t.deferred) > 0)
 }
 
 func (t *Tracker) deferReport(received peerReport) {

@@ -1,7 +1,9 @@
 package enforcement
 
 import (
+	"context"
 	"slices"
+	sync "sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -19,8 +21,10 @@ const (
 // A latencyRecorder records the time from a commit to the acknowledgment of the last affected switch.
 type latencyRecorder struct {
 	histogram prometheus.Histogram
-	current   []time.Duration // Since the last sample.
-	samples   []client.LatencySample
+
+	mutex   sync.Mutex
+	current []time.Duration // Since the last sample.
+	samples []client.LatencySample
 }
 
 func newLatencyRecorder(registerer prometheus.Registerer) *latencyRecorder {
@@ -33,14 +37,27 @@ func newLatencyRecorder(registerer prometheus.Registerer) *latencyRecorder {
 
 func (r *latencyRecorder) record(latency time.Duration) {
 	r.histogram.Observe(latency.Seconds())
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
 	r.current = append(r.current, latency)
 }
 
-func (t *Tracker) takeLatencySample() {
-	t.mutex.Lock()
-	latencies := t.latency.current
-	t.latency.current = nil
-	t.mutex.Unlock()
+func (r *latencyRecorder) run(ctx context.Context) {
+	for ticks := time.Tick(sampleInterval); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticks:
+			r.takeSample()
+		}
+	}
+}
+
+func (r *latencyRecorder) takeSample() {
+	r.mutex.Lock()
+	latencies := r.current
+	r.current = nil
+	r.mutex.Unlock()
 
 	sample := client.LatencySample{Time: time.Now(), ChangeCount: len(latencies)}
 	if len(latencies) > 0 {
@@ -49,15 +66,15 @@ func (t *Tracker) takeLatencySample() {
 		sample.P50Milliseconds, sample.P99Milliseconds, sample.MaxMilliseconds = getPercentile(0.5), getPercentile(0.99), getPercentile(1)
 	}
 
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	samples := append(t.latency.samples, sample)
-	t.latency.samples = samples[max(0, len(samples)-maxSampleCount):]
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	samples := append(r.samples, sample)
+	r.samples = samples[max(0, len(samples)-maxSampleCount):]
 }
 
 // ListLatencySamples returns one sample for each second of the last ten minutes, oldest first.
 func (t *Tracker) ListLatencySamples() []client.LatencySample {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
+	t.latency.mutex.Lock()
+	defer t.latency.mutex.Unlock()
 	return append([]client.LatencySample{}, t.latency.samples...)
 }

@@ -1,6 +1,9 @@
 package enforcement
 
-import "time"
+import (
+	"context"
+	"time"
+)
 
 // stallTimeout covers a lost keepalive, which TCP repairs one round trip after the next one.
 const stallTimeout = 3 * keepaliveInterval
@@ -24,19 +27,33 @@ func (t *Tracker) ListSilentReplicas(now time.Time) (replicaNames []string) {
 // ListStalledHosts returns the hosts that may have to leave another replica at now. These are all hosts of a silent replica,
 // and the overdue hosts of one that reports no acknowledgments. An overloaded replica still reports some.
 func (t *Tracker) ListStalledHosts(now time.Time) (hostIDs []uint64) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	for name, table := range t.iterateActiveTables() {
-		isSilent := table.isSilent(now)
-		if name == LocalReplica || !isSilent && now.Sub(table.lastAdvanceTime) <= stallTimeout {
-			continue
-		}
-		for hostID, stream := range table.byHostID {
-			_, pendingAge := t.getOrAddHost(hostID).getOldestPending()
-			if stream.State == StreamState_APPLYING && (isSilent || pendingAge > stallTimeout) {
-				hostIDs = append(hostIDs, hostID)
-			}
+	hostIDs, suspectIDs := t.listSilentHosts(now)
+	oldest, _ := t.index.ListOldestVersions(context.Background(), suspectIDs) // That context never ends.
+	for index, version := range oldest {
+		if !version.CommitTime.IsZero() && time.Since(version.CommitTime) > stallTimeout {
+			hostIDs = append(hostIDs, suspectIDs[index])
 		}
 	}
 	return hostIDs
+}
+
+// listSilentHosts returns the hosts of the replicas that send no report, and of those whose reports have no acknowledgment.
+func (t *Tracker) listSilentHosts(now time.Time) (withoutReports, withoutAcknowledgments []uint64) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for name, table := range t.iterateActiveTables() {
+		isSilent, list := table.isSilent(now), &withoutAcknowledgments
+		if name == LocalReplica || !isSilent && now.Sub(table.lastAdvanceTime) <= stallTimeout {
+			continue
+		}
+		if isSilent {
+			list = &withoutReports
+		}
+		for hostID, stream := range table.byHostID {
+			if stream.State == StreamState_APPLYING {
+				*list = append(*list, hostID)
+			}
+		}
+	}
+	return withoutReports, withoutAcknowledgments
 }

@@ -29,8 +29,8 @@ func TestOverdueHostIsStalledOnlyIfItsReplicaReportsNoAcknowledgment(t *testing.
 	synctest.Test(t, func(t *testing.T) {
 		_, a, b := startTrackers(t)
 		connectHosts(a, 1, 2, 3)
-		a.TrackChange(5, []uint64{1, 2})
-		b.TrackChange(5, []uint64{1, 2})
+		addNetwork(a, 5, 1, 2)
+		addNetwork(b, 5, 1, 2)
 		advanceTime(stallTimeout + keepaliveInterval)
 		require.ElementsMatch(t, []uint64{1, 2}, b.ListStalledHosts(time.Now()))
 		a.RecordAcknowledgment(1, 5)

@@ -22,6 +22,7 @@ var localSource = streamSource{replicaName: LocalReplica}
 // A streamTable holds the switch streams of one replica.
 type streamTable struct {
 	byHostID        map[uint64]*Stream
+	connectedCount  int // Of byHostID.
 	lastReportTime  time.Time
 	lastAdvanceTime time.Time // When a report last raised an applied version.
 	isSuspended     bool      // The replica is silent, so its streams count as disconnected.
@@ -30,6 +31,20 @@ type streamTable struct {
 
 func newStreamTable() *streamTable {
 	return &streamTable{byHostID: map[uint64]*Stream{}}
+}
+
+func (table *streamTable) setStream(stream *Stream) {
+	if table.byHostID[stream.HostId].IsConnected() {
+		table.connectedCount--
+	}
+	if stream.IsConnected() {
+		table.connectedCount++
+	}
+	if stream.State == StreamState_DISCONNECTED {
+		delete(table.byHostID, stream.HostId)
+	} else {
+		table.byHostID[stream.HostId] = stream
+	}
 }
 
 // IsConnected reports whether the switch answers on this stream. s may be nil.
@@ -48,9 +63,18 @@ func (t *Tracker) SetStream(stream *Stream) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.storeStream(t.streams[localSource], stream)
-	t.getOrAddHost(stream.HostId).setLocal(stream.State == StreamState_APPLYING)
+	t.index.SetLocal(stream.HostId, stream.State == StreamState_APPLYING)
 	t.unsent.Streams = append(t.unsent.Streams, stream)
 	t.flushAfterDelay()
+}
+
+// RemoveStreams deletes the streams of a decommissioned host.
+func (t *Tracker) RemoveStreams(hostID uint64) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, table := range t.streams {
+		table.setStream(&Stream{HostId: hostID})
+	}
 }
 
 // GetStream returns the stream of a host and the replica that holds it. The stream is nil if no
@@ -85,13 +109,7 @@ func (t *Tracker) CountStreams() map[string]int {
 	defer t.mutex.Unlock()
 	counts := map[string]int{}
 	for name, table := range t.iterateActiveTables() {
-		count := 0
-		for _, stream := range table.byHostID {
-			if stream.IsConnected() {
-				count++
-			}
-		}
-		counts[name] = count
+		counts[name] = table.connectedCount
 	}
 	return counts
 }
@@ -121,11 +139,7 @@ func (t *Tracker) storeStream(table *streamTable, stream *Stream) {
 			}
 		}
 	}
-	if stream.State == StreamState_DISCONNECTED {
-		delete(table.byHostID, stream.HostId)
-	} else {
-		table.byHostID[stream.HostId] = stream
-	}
+	table.setStream(stream)
 	t.updateUnclosedStream(stream)
 }
 

@@ -2,12 +2,14 @@ package enforcement
 
 import (
 	"context"
+	"maps"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"norvale.example/fabric/internal/controller/enforcement/pending"
 	"norvale.example/fabric/internal/controller/intent/span"
 )
 
@@ -32,40 +34,34 @@ func connectHosts(tracker *Tracker, hostIDs ...uint64) {
 	advanceTime(maxReportDelay)
 }
 
+const testNetworkID = 100
+
+// addNetwork commits a version that registers hosts, and adds them to the span of testNetworkID.
+func addNetwork(tracker *Tracker, version uint64, hostIDs ...uint64) {
+	change := pending.Change{Scope: span.Scope{Version: version, NetworkIDs: []uint64{testNetworkID}}, CommitTime: time.Now()}
+	change.Spans = []span.Change{{NetworkID: testNetworkID, JoinedHostIDs: hostIDs}}
+	for _, hostID := range hostIDs {
+		change.Hosts = append(change.Hosts, pending.Host{ID: hostID, CreatedVersion: version})
+	}
+	tracker.Index().AddChanges(change)
+}
+
+// addChange commits a measured version that affects testNetworkID.
+func addChange(tracker *Tracker, version uint64) {
+	scope := span.Scope{Version: version, NetworkIDs: []uint64{testNetworkID}}
+	tracker.Index().AddChanges(pending.Change{Scope: scope, CommitTime: time.Now(), IsMeasured: true})
+}
+
 func getReason(tracker *Tracker, hostID uint64) string {
 	stream, _ := tracker.GetStream(hostID)
 	return stream.GetReason()
-}
-
-func TestWaitEndsWhenEveryHostHasAppliedOrIsRemoved(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		tracker := newNetwork(t).startTracker("a")
-		requirements := []span.Requirement{{HostID: 1, Version: 5}, {HostID: 2, Version: 3}, {HostID: 3, Version: 5}}
-		satisfied, stopWaits := tracker.StartWaits(requirements, requirements[:2])
-		defer stopWaits()
-		tracker.RecordAcknowledgment(2, 3)
-		tracker.RecordAcknowledgment(2, 1)
-		tracker.RecordAcknowledgment(1, 4)
-		require.Len(t, tracker.ListUnsatisfied(requirements), 2)
-		require.Empty(t, satisfied)
-		tracker.RecordAcknowledgment(1, 6)
-		require.Equal(t, 1, <-satisfied)
-
-		stopped, stopOtherWait := tracker.StartWaits(requirements)
-		stopOtherWait()
-		require.Empty(t, satisfied)
-		require.Len(t, tracker.hosts[3].waiters, 1)
-		tracker.RemoveHost(3)
-		require.Equal(t, 0, <-satisfied)
-		require.Empty(t, stopped)
-	})
 }
 
 func TestAcknowledgmentsAreReportedWhenTheLocalShareIsComplete(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		_, a, b := startTrackers(t)
 		connectHosts(a, 1, 2)
-		a.TrackChange(5, []uint64{1, 2, 2, 3})
+		addNetwork(a, 5, 1, 2, 3)
 		a.RecordAcknowledgment(1, 5)
 		synctest.Wait()
 		require.Zero(t, b.GetAppliedVersion(1))
@@ -73,7 +69,7 @@ func TestAcknowledgmentsAreReportedWhenTheLocalShareIsComplete(t *testing.T) {
 		synctest.Wait()
 		require.EqualValues(t, 5, b.GetAppliedVersion(1))
 
-		a.TrackChange(6, []uint64{1, 2})
+		addChange(a, 6)
 		a.RecordAcknowledgment(1, 6)
 		advanceTime(maxReportDelay)
 		require.EqualValues(t, 6, b.GetAppliedVersion(1), "a silent host delayed another host's acknowledgment")
@@ -125,74 +121,73 @@ func countLatencies(tracker *Tracker) (count int, maxMilliseconds float64) {
 }
 
 func TestLatencyCountsLateAcknowledgments(t *testing.T) {
-	for _, changeCount := range []uint64{2, 3 * maxBacklogLength / 2} {
-		synctest.Test(t, func(t *testing.T) {
-			_, a, _ := startTrackers(t)
-			connectHosts(a, 1, 2)
-			a.TrackChange(1, []uint64{1}) // A replayed change has no latency.
-			a.ObserveView(View{Version: 1})
-			for version := uint64(2); version <= 1+changeCount; version++ {
-				a.TrackChange(version, []uint64{1, 2})
-				a.RecordAcknowledgment(1, version)
-				a.SetStream(&Stream{HostId: 2, State: StreamState_UNRESPONSIVE})
-			}
-			advanceTime(12 * time.Second)
-			require.Zero(t, getOldestVersion(a, 1))
-			require.EqualValues(t, 2, getOldestVersion(a, 2))
-			require.Equal(t, 12*time.Second, time.Since(a.GetCommitTime(2, 2)))
-			a.RecordAcknowledgment(2, 1+changeCount)
-			count, maxMilliseconds := countLatencies(a)
-			require.EqualValues(t, changeCount, count)
-			require.InDelta(t, 12_000, maxMilliseconds, 1e-9)
-		})
-	}
-}
-
-func TestHostStaysPendingAfterItsBacklogOverflows(t *testing.T) {
-	const lastVersion = 20 * maxBacklogLength
-	tracker := newNetwork(t).startTracker("a")
-	for version := range uint64(lastVersion) {
-		tracker.TrackChange(version+1, []uint64{1})
-		require.LessOrEqual(t, len(tracker.hosts[1].backlog), maxBacklogLength)
-	}
-	for appliedVersion := range uint64(lastVersion) {
-		tracker.RecordAcknowledgment(1, appliedVersion)
-		version := getOldestVersion(tracker, 1)
-		require.Greater(t, version, appliedVersion)
-		if appliedVersion < maxBacklogLength/2 {
-			require.Equal(t, appliedVersion+1, version)
+	const changeCount = 1500
+	synctest.Test(t, func(t *testing.T) {
+		_, a, _ := startTrackers(t)
+		addNetwork(a, 1, 1, 2) // A replayed change has no latency.
+		for version := uint64(2); version <= 1+changeCount; version++ {
+			addChange(a, version)
 		}
-	}
-	tracker.RecordAcknowledgment(1, lastVersion)
-	require.Zero(t, getOldestVersion(tracker, 1))
-}
-
-func getOldestVersion(tracker *Tracker, hostID uint64) uint64 {
-	tracker.mutex.Lock()
-	defer tracker.mutex.Unlock()
-	version, _ := tracker.getOrAddHost(hostID).getOldestPending()
-	return version
+		a.RecordAcknowledgment(1, 1+changeCount)
+		advanceTime(12 * time.Second)
+		a.RecordAcknowledgment(2, 1+changeCount)
+		count, maxMilliseconds := countLatencies(a)
+		require.Equal(t, changeCount, count)
+		require.InDelta(t, 12_000, maxMilliseconds, 1e-9)
+	})
 }
 
 func TestDecommissionedHostIsNotReportedAndIsFreed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		_, a, b := startTrackers(t)
+		n, a, b := startTrackers(t)
+		n.setUnreachable("b")
+		addNetwork(a, 5, 1, 2)
+		connectHosts(a, 1)
 		a.RecordAcknowledgment(1, 5)
-		a.takeUnsentReport()
-		satisfied, stopWaits := a.StartWaits([]span.Requirement{{HostID: 2, Version: 6}, {HostID: 1, Version: 6}})
-		defer stopWaits()
-		a.RemoveHost(1)
+		a.RecordAcknowledgment(2, 5)
+		a.RemoveStreams(1)
+		a.Index().AddChanges(pending.Change{Scope: span.Scope{Version: 6}, Hosts: []pending.Host{{ID: 1, IsRemoved: true}}})
+		advanceTime(maxReportDelay)
+		n.setUnreachable()
 		a.ResendState()
 		synctest.Wait()
-		require.Empty(t, b.hosts)
+		require.Equal(t, map[uint64]uint64{2: 5}, maps.Collect(b.Index().IterateAppliedVersions()))
+		require.Zero(t, b.CountStreams()["a"])
 
-		isRegistered := func(hostID uint64) bool { return hostID != 1 }
-		a.RetainHosts(isRegistered)
-		a.RecordAcknowledgment(2, 6)
-		require.Len(t, satisfied, 1)
-		a.RetainHosts(isRegistered)
-		require.NotContains(t, a.hosts, uint64(1))
+		a.DeleteUnregisteredHosts(func(hostID uint64) bool { return hostID != 1 })
+		require.Zero(t, a.GetAppliedVersion(1))
+		require.Nil(t, a.GetUnclosedStream(1))
+		require.EqualValues(t, 5, a.GetAppliedVersion(2))
 	})
+}
+
+// The pending changes fill several pages.
+func TestRestartedReplicaFetchesPendingChangesThatTheHistoryLacks(t *testing.T) {
+	const lastVersion = 20_000
+	for hash, expectedOldest := range map[uint64]uint64{0xa: 8, 0xb: 0} {
+		synctest.Test(t, func(t *testing.T) {
+			_, a, b := startTrackers(t)
+			a.SetHistory(newHistory(t, lastVersion, 0xa))
+			b.SetHistory(newHistory(t, lastVersion, hash))
+			addNetwork(a, 1, 1)
+			for version := uint64(2); version <= lastVersion; version++ {
+				addChange(a, version)
+			}
+			a.RecordAcknowledgment(1, 7)
+			advanceTime(time.Minute)
+			b.Index().LoadBaseline(pending.Baseline{
+				Version: lastVersion, CompleteAfter: lastVersion, Hosts: []pending.Host{{ID: 1, CreatedVersion: 1}},
+				Spans: []span.Span{{NetworkID: testNetworkID, Members: []span.Member{{HostID: 1, JoinedAt: 1}}}},
+			})
+			advanceTime(pageRequestInterval)
+			require.Equal(t, expectedOldest, b.Index().FindLoggedVersion(0))
+			_, isKnown := b.Index().FindScope(7)
+			require.Equal(t, expectedOldest != 0, isKnown)
+			if expectedOldest != 0 {
+				require.WithinDuration(t, a.Index().GetVersion(8).CommitTime, b.Index().GetVersion(8).CommitTime, time.Millisecond)
+			}
+		})
+	}
 }
 
 func TestAcknowledgmentCountsOnlyUnderTheSameVersionAndHash(t *testing.T) {
@@ -257,7 +252,7 @@ func TestLeaderRelaysReportsBetweenFollowers(t *testing.T) {
 		require.Equal(t, map[string]int{"a": 2, "leader": 0, LocalReplica: 0}, b.CountStreams())
 		require.Equal(t, map[string]int{"b": 0, "leader": 0, LocalReplica: 2}, a.CountStreams())
 
-		a.TrackChange(5, []uint64{1})
+		addNetwork(a, 5, 1)
 		a.RecordAcknowledgment(1, 5)
 		advanceTime(maxReportDelay)
 		require.EqualValues(t, 5, b.GetAppliedVersion(1))
@@ -271,13 +266,19 @@ func TestLeaderRelaysReportsBetweenFollowers(t *testing.T) {
 
 func FuzzHandleReport(f *testing.F) {
 	f.Add((&Report{
-		HostIds: []uint64{1}, Versions: []uint64{2}, QueryId: 1, Streams: []*Stream{{HostId: 1, State: StreamState_APPLYING}},
+		HostIds: []uint64{1}, Versions: []uint64{2}, AnchorVersion: 2, QueryId: 1, Streams: []*Stream{{HostId: 1, State: StreamState_APPLYING}},
 	}).encode())
 	f.Add((&Report{HostIds: []uint64{1, 2}, Complete: true}).encode())
+	f.Add((&Report{Page: &ChangePage{Last: 4, Changes: []*PendingChange{{Version: 3, NetworkIds: []uint64{testNetworkID}}}}}).encode())
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		tracker := newNetwork(t).startTracker("a")
 		tracker.RecordAcknowledgment(1, 5)
+		tracker.Index().LoadBaseline(pending.Baseline{Version: 5, CompleteAfter: 4})
+		addNetwork(tracker, 6, 1)
 		_ = tracker.HandleReport("b", payload)
+		if len(tracker.pageReports) > 0 {
+			tracker.handlePageReport((<-tracker.pageReports).report, func([]byte) {})
+		}
 		require.GreaterOrEqual(t, tracker.GetAppliedVersion(1), uint64(5))
 	})
 }

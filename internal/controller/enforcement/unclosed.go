@@ -2,20 +2,23 @@ package enforcement
 
 import "cmp"
 
+type streamHistory struct {
+	unclosedStream   *Stream
+	hasStreamHistory bool // unclosedStream has been set.
+}
+
 // GetUnclosedStream returns the latest stream of a host on any replica, unless it was closed deliberately. Its process
 // may still forward. The result is nil if this tracker has seen none.
 func (t *Tracker) GetUnclosedStream(hostID uint64) *Stream {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if h := t.hosts[hostID]; h != nil {
-		return h.unclosedStream
-	}
-	return nil
+	return t.unclosedStreams[hostID].unclosedStream
 }
 
 // updateUnclosedStream follows each change of the stream tables.
 func (t *Tracker) updateUnclosedStream(stream *Stream) {
-	switch h := t.getOrAddHost(stream.HostId); {
+	h := t.unclosedStreams[stream.HostId]
+	switch {
 	case stream.IsConnected() && stream.IsUnverified: // It must not displace the stream which proves that it is a copy.
 		if h.unclosedStream == nil || h.unclosedStream.IsUnverified {
 			h.unclosedStream = stream
@@ -28,6 +31,7 @@ func (t *Tracker) updateUnclosedStream(stream *Stream) {
 	case stream.ContactVersion >= h.unclosedStream.ContactVersion:
 		h.unclosedStream = cmp.Or(t.findConnectedStream(stream.HostId), stream)
 	}
+	t.unclosedStreams[stream.HostId] = h
 }
 
 func (t *Tracker) findConnectedStream(hostID uint64) *Stream {
@@ -40,7 +44,7 @@ func (t *Tracker) findConnectedStream(hostID uint64) *Stream {
 }
 
 func (t *Tracker) listUnclosedStreams() (streams []*Stream) {
-	for _, h := range t.hosts {
+	for _, h := range t.unclosedStreams {
 		if h.unclosedStream != nil {
 			streams = append(streams, h.unclosedStream)
 		}
@@ -51,8 +55,8 @@ func (t *Tracker) listUnclosedStreams() (streams []*Stream) {
 // adoptUnclosedStreams tells a new or restarted tracker what another one saw before.
 func (t *Tracker) adoptUnclosedStreams(streams []*Stream) {
 	for _, stream := range streams {
-		if h := t.getOrAddHost(stream.HostId); !h.hasStreamHistory {
-			h.unclosedStream, h.hasStreamHistory = stream, !stream.IsUnverified
+		if !t.unclosedStreams[stream.HostId].hasStreamHistory {
+			t.unclosedStreams[stream.HostId] = streamHistory{stream, !stream.IsUnverified}
 		}
 	}
 }

@@ -46,7 +46,7 @@ func TestTenantSeesNoHostsAndNoOtherTenant(t *testing.T) {
 	require.Len(t, tenants, 1)
 	_, err = f.GetTenant(acme.actor, "globex")
 	requireCode(t, CodeNotFound, err)
-	_, _, err = f.ListHosts(acme.actor, Page{})
+	_, _, err = f.CaptureHosts().ListPage(acme.actor, Page{})
 	requireCode(t, CodeForbidden, err)
 	_, _, err = f.ListTokens(acme.actor, Page{})
 	requireCode(t, CodeForbidden, err)

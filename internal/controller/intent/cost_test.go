@@ -94,7 +94,7 @@ func TestQueriesOfAVersionDecodeNoOperations(t *testing.T) {
 		return testing.AllocsPerRun(10, func() {
 			require.NoError(t, f.CheckVersionAccess(acme.actor, version))
 			for _, viewer := range []Actor{acme.actor, SystemActor} {
-				requirements, err := f.ListVersionRequirements(viewer, version)
+				requirements, err := f.listVersionRequirements(viewer, version)
 				require.True(t, err == nil && slices.Equal(requirements, []Requirement{{HostID: 1, Version: version}}))
 			}
 		})

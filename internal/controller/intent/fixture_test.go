@@ -120,7 +120,7 @@ func (f *fixture) readPeerings(tenant string) []apitypes.Peering {
 
 func (f *fixture) readRequirements(version uint64) []Requirement {
 	f.t.Helper()
-	requirements, err := f.ListRequirements(version)
+	requirements, err := f.listVersionRequirements(SystemActor, version)
 	require.NoError(f.t, err)
 	return requirements
 }

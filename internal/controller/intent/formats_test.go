@@ -14,6 +14,7 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
+	"norvale.example/fabric/client/apitypes"
 	"norvale.example/fabric/internal/controller/intent/collection"
 	"norvale.example/fabric/internal/controller/intent/storedpb"
 	"norvale.example/fabric/internal/controller/intent/syntax"
@@ -99,7 +100,10 @@ func describeMeaning(t *testing.T, s *State) map[string]any {
 			port.PreviousHostID, collection.GetValue(&tenant.rules, "r").MovedVersion, s.lastChanges.departures.Values(),
 			collection.GetValue(&tenant.rules, "peer").PeerCIDR),
 	}
-	meaning["hosts"], _, _ = s.ListHosts(SystemActor, Page{})
+	meaning["hosts"] = collection.MapSlice(s.CaptureHosts().ListByName(), func(host *Host) apitypes.Host {
+		formatted, _ := s.GetHost(SystemActor, host.Name)
+		return formatted
+	})
 	meaning["tokens"], _, _ = s.ListTokens(SystemActor, Page{})
 	meaning["policy"], _ = s.GetPolicy(SystemActor, "acme")
 	meaning["fence requirements"] = fmt.Sprint(f.readRequirements(s.Version() - 1))

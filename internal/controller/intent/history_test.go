@@ -67,7 +67,7 @@ func TestFloodLeavesHistoryAndEnforcementOfOthersUnchanged(t *testing.T) {
 	acme.commit(regroupPort)
 	readAnswers := func() (answers []any) {
 		for _, version := range versions {
-			requirements, err := f.ListVersionRequirements(acme.actor, version)
+			requirements, err := f.listVersionRequirements(acme.actor, version)
 			answers = append(answers, f.CheckVersionAccess(acme.actor, version), requirements, err, f.readRequirements(version))
 		}
 		for _, query := range []HistoryQuery{{Tenant: "acme"}, {Tenant: "acme", After: 1}, {Tenant: "acme", Before: math.MaxUint64}} {
@@ -192,7 +192,7 @@ func TestExpiredVersionRequiresEveryHostThatExisted(t *testing.T) {
 	acme := f.createTenantActor("acme")
 	f.commit(`type: host_create, name: h5, tunnel_address: 192.0.2.5`)
 	require.Equal(t, []Requirement{{HostID: 1, Version: 1}, {HostID: 2, Version: 1}, {HostID: 3, Version: 1}, {HostID: 4, Version: 1}}, f.readRequirements(1))
-	ownRequirements, err := f.ListVersionRequirements(acme.actor, 1)
+	ownRequirements, err := f.listVersionRequirements(acme.actor, 1)
 	require.NoError(t, err)
 	require.Equal(t, []Requirement{{HostID: 1, Version: 1}}, ownRequirements)
 }
@@ -251,8 +251,8 @@ func TestSmallHistoryAnswersCompletelyOrFails(t *testing.T) {
 		}
 		small = reloadState(t, small)
 		for version := uint64(1); version <= small.Version(); version += 3 {
-			expected, _ := complete.ListRequirements(version)
-			actual, _ := small.ListRequirements(version)
+			expected, _ := complete.listVersionRequirements(SystemActor, version)
+			actual, _ := small.listVersionRequirements(SystemActor, version)
 			require.Equal(t, actual, span.MergeRequirements(append(slices.Clone(actual), expected...)), "requirements of version %d", version)
 
 			query := HistoryQuery{After: version, Tenant: []string{"", "tenant-0", "tenant-1", "tenant-2"}[version%4]}

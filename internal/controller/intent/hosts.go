@@ -325,14 +325,3 @@ func (t *transaction) decommissionUnregisteredMachines(operation *apitypes.Opera
 	}
 	return nil
 }
-
-// ListHostsWithoutPrivilegedTunnelPort returns, in order, the names of the hosts whose tunnel packets other
-// switches accept from any UDP source port.
-func (s *State) ListHostsWithoutPrivilegedTunnelPort() (names []string) {
-	for host := range collection.IterateValues(&s.hostsByName.Ordered) {
-		if !host.HasPrivilegedTunnelPort {
-			names = append(names, host.Name)
-		}
-	}
-	return names
-}

@@ -9,6 +9,7 @@ import (
 
 	"norvale.example/fabric/internal/controller/intent/collection"
 	"norvale.example/fabric/internal/controller/intent/history"
+	"norvale.example/fabric/internal/controller/intent/span"
 	"norvale.example/fabric/internal/controller/intent/storedpb"
 )
 
@@ -113,7 +114,7 @@ func (t *transaction) awaitHostIsolation(host *Host) {
 	}
 	for intervals := range t.spans.IterateSpansWithClosedIntervals() {
 		t.addWork(workPerStep, 1)
-		if intervals.NetworkID != restoreNetworkID && intervals.HasClosedInterval(host.ID) {
+		if intervals.NetworkID != span.UnknownTableNetworkID && intervals.HasClosedInterval(host.ID) {
 			t.markNetworkAffected(intervals.NetworkID)
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"norvale.example/fabric/client/apitypes"
+	"norvale.example/fabric/internal/controller/intent/span"
 	"norvale.example/fabric/internal/controller/intent/syntax"
 )
 
@@ -93,7 +94,7 @@ func (s *State) estimateLastChanges() {
 		s.setNetworkVersion(networkVersion{network.TenantID, network.ID, s.tenantsByID[network.TenantID].Version})
 	}
 	for intervals := range s.spans.IterateSpansWithClosedIntervals() {
-		if networkID := intervals.NetworkID; networkID != restoreNetworkID && s.networksByID[networkID] == nil {
+		if networkID := intervals.NetworkID; networkID != span.UnknownTableNetworkID && s.networksByID[networkID] == nil {
 			s.setNetworkVersion(networkVersion{networkID: networkID, version: s.Version()})
 		}
 	}

@@ -246,8 +246,3 @@ func (s *State) IsAffectedByRestore(hostID uint64) bool {
 	_, isAffected := slices.BinarySearch(s.metadata.Machines.affectedHostIDs, hostID)
 	return isAffected
 }
-
-// IsTakeover reports whether the switch process of a host followed one that never closed its stream.
-func (s *State) IsTakeover(hostID, processID uint64) bool {
-	return processID != 0 && s.metadata.Machines.takeovers[hostID] == processID
-}

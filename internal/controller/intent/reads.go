@@ -66,15 +66,9 @@ func (s *State) GetHost(actor Actor, name string) (apitypes.Host, error) {
 	if !exists {
 		return apitypes.Host{}, syntax.NewNotFoundError("", "host", name)
 	}
-	return s.formatHost(host), nil
-}
-
-// ListHosts returns a page of hosts.
-func (s *State) ListHosts(actor Actor, page Page) ([]apitypes.Host, string, error) {
-	if err := checkProviderRead(actor); err != nil {
-		return nil, "", err
-	}
-	return listPage(&s.hostsByName.Ordered, page, nil, s.formatHost)
+	formatted := formatHost(host)
+	formatted.PortCount = s.CountHostPorts(host.ID)
+	return formatted, nil
 }
 
 // ListHostPorts returns a page of the ports that are bound or migrating to a host.

@@ -20,15 +20,15 @@ func TestReadsOfManyVersionsScanTheHistoryOnce(t *testing.T) {
 		}
 		putRule("other", "third")
 	}
-	cached, uncached := requirementReader{State: f.State, cache: &NarrowingCache{}}, Work(0)
-	for version := uint64(1); version <= f.Version(); version++ {
-		expected, work, err := f.MeasureVersionRequirements(SystemActor, version)
+	var cache NarrowingCache
+	var cachedWork, uncachedWork Work
+	for stored := range f.CaptureScopes(0) {
+		expected, work, err := f.ResolveVersionScope(SystemActor, stored.Version)
 		require.NoError(t, err)
-		uncached += work
-		reader := requirementReader{State: f.State, cache: cached.cache}
-		scope, departureVersion := reader.findScope(version, 0)
-		require.Equal(t, expected, reader.listScopeRequirements(scope, version, departureVersion), version)
-		cached.readWork += reader.readWork
+		uncachedWork += work
+		actual, work := f.NarrowScope(stored.Scope, &cache)
+		require.Equal(t, expected, actual)
+		cachedWork += work
 	}
-	require.Less(t, 10*cached.readWork, uncached)
+	require.Less(t, 10*cachedWork, uncachedWork)
 }

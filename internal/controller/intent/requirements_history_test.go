@@ -28,7 +28,7 @@ func TestDeletionOfAPeeringRequestAwaitsTheEndOfThePeering(t *testing.T) {
 			f.commit(`type: peering_request, tenant: globex, a: globex/web, b: acme/db`)
 			version := tenant.commit(append(slices.Repeat([]string{`type: tenant_check, tenant: acme`}, paddingCount), deletion)...).Version
 			for _, viewer := range []Actor{SystemActor, tenant.actor} {
-				requirements, err := f.ListVersionRequirements(viewer, version)
+				requirements, err := f.listVersionRequirements(viewer, version)
 				require.NoError(t, err)
 				assert.Contains(t, requirements, Requirement{HostID: 2, Version: endVersion}, "level %d, %d other operations", level, paddingCount)
 				if paddingCount == 0 {

@@ -16,7 +16,7 @@ import (
 
 func (f *fixture) readTenantRequirements(tenant string) []Requirement {
 	f.t.Helper()
-	requirements, err := f.ListTenantRequirements(f.actor, tenant)
+	requirements, err := f.listTenantRequirements(f.actor, tenant)
 	require.NoError(f.t, err)
 	return requirements
 }
@@ -171,12 +171,12 @@ func (m modelTable) requirePendingIfOutdated(t *testing.T, operations []apitypes
 	}
 	for tenant := range collection.IterateValues(&current.tenantsByName.Ordered) {
 		if m.hasOutdatedSegment(current, tenant.ID) {
-			requirements, _ := current.ListTenantRequirements(SystemActor, tenant.Name)
+			requirements, _ := current.listTenantRequirements(SystemActor, tenant.Name)
 			requirePending("tenant", requirements)
 		}
 	}
 	if current.HasLevel(Level2) && len(operations) == 1 && m.contradicts(operations[0], previous, current) {
-		requirements, _ := current.ListRequirements(current.Version())
+		requirements, _ := current.listVersionRequirements(SystemActor, current.Version())
 		requirePending(operations[0].Type, requirements)
 	}
 }

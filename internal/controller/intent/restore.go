@@ -1,7 +1,6 @@
 package intent
 
 import (
-	"iter"
 	"slices"
 	"time"
 
@@ -77,19 +76,18 @@ func (s *State) findClockLead() uint64 {
 // The interval ends at the current version, because a Prune that was proposed before it does not list the host.
 func (s *State) awaitRestoreOnHost(hostID uint64) {
 	if restore, _ := s.GetLastRestore(); s.GetHostByID(hostID) != nil {
-		s.spans.AddInterval(span.Interval{NetworkID: restoreNetworkID, HostID: hostID, JoinedAt: max(restore.Version, 1), LeftAt: s.Version()})
+		s.spans.AddInterval(span.Interval{NetworkID: span.UnknownTableNetworkID, HostID: hostID, JoinedAt: max(restore.Version, 1), LeftAt: s.Version()})
 	}
 }
 
-// IterateUnknownTables yields each host whose table became unknown after afterVersion, with the first version that awaits it since.
-func (s *State) IterateUnknownTables(afterVersion uint64) iter.Seq2[uint64, uint64] {
-	return func(yield func(hostID, firstVersion uint64) bool) {
-		for _, interval := range s.GetSpan(restoreNetworkID).Closed {
-			if interval.LeftAt > afterVersion && !yield(interval.HostID, interval.JoinedAt) {
-				return
-			}
+// FindUnknownTableVersion returns the first version that awaits a host whose table became unknown in the last version, or else 0.
+func (s *State) FindUnknownTableVersion(hostID uint64) uint64 {
+	if intervals := s.GetSpan(span.UnknownTableNetworkID).GetClosedIntervals(hostID); len(intervals) > 0 {
+		if last := intervals[len(intervals)-1]; last.LeftAt == s.Version() {
+			return last.JoinedAt
 		}
 	}
+	return 0
 }
 
 // GetLastRestore returns the most recent restore, if there was one.

@@ -8,10 +8,6 @@ import (
 	"norvale.example/fabric/internal/controller/intent/span"
 )
 
-// restoreNetworkID is a pseudo-network that every version names. A restore makes every host leave its
-// span, which stands for the unknown segments that the host received in discarded versions.
-const restoreNetworkID = 0
-
 // GetSpan returns the intervals of a network, which are valid until the state changes.
 func (s *State) GetSpan(networkID uint64) span.Span { return s.spans.Get(networkID) }
 
@@ -28,9 +24,6 @@ func (s *State) SpanHosts(networkID uint64) iter.Seq[uint64] {
 
 // GetSpanSize returns the number of hosts that SpanHosts yields.
 func (s *State) GetSpanSize(networkID uint64) int { return len(s.GetSpan(networkID).Members) }
-
-// HasPortOnHost reports whether any port is bound to the host, in constant time.
-func (s *State) HasPortOnHost(hostID uint64) bool { return len(s.spans.GetBoundNetworkIDs(hostID)) > 0 }
 
 // HostNetworks iterates, in id order, over the networks whose span contains the host.
 func (s *State) HostNetworks(hostID uint64) iter.Seq[uint64] {
@@ -62,15 +55,23 @@ type Prune struct {
 	LaggingHosts map[uint64]uint64 `json:"lagging_hosts"`
 }
 
+// GetAppliedVersion returns the version up to which the closed intervals of a host are deleted.
+func (p *Prune) GetAppliedVersion(hostID uint64) uint64 {
+	if version, isLagging := p.LaggingHosts[hostID]; isLagging {
+		return version
+	}
+	return p.FloorVersion
+}
+
+// CaptureSpans returns all spans, which later writes do not change. It needs exclusive access.
+func (s *State) CaptureSpans() []span.Span { return s.spans.ShareAll() }
+
 func (s *State) pruneIntervals(prune *Prune) {
 	getAppliedVersion := func(hostID uint64) uint64 {
 		if !s.hasHost(hostID) {
 			return span.OpenEnd
 		}
-		if version, isLagging := prune.LaggingHosts[hostID]; isLagging {
-			return version
-		}
-		return prune.FloorVersion
+		return prune.GetAppliedVersion(hostID)
 	}
 	for _, networkID := range s.spans.Prune(getAppliedVersion) {
 		s.pruneDeletedNetwork(networkID)

@@ -24,7 +24,7 @@ func TestDepartedHostIsRequiredUntilPruned(t *testing.T) {
 	require.Equal(t, []Requirement{{HostID: 3, Version: unrelated}}, f.readRequirements(unrelated))
 	require.Equal(t, []Requirement{{HostID: 1, Version: moved}, {HostID: 2, Version: deleted}}, f.readRequirements(deleted))
 	require.Equal(t, []Requirement{{HostID: 1, Version: moved}, {HostID: 2, Version: deleted}}, f.ListDepartures())
-	_, err := f.ListRequirements(deleted + 1)
+	_, err := f.listVersionRequirements(SystemActor, deleted+1)
 	requireCode(t, CodeNotFound, err)
 
 	for _, step := range []struct {
@@ -89,7 +89,7 @@ func TestRestoreUsesNewRangesAndRequiresEveryHost(t *testing.T) {
 	require.True(t, exists)
 	require.Equal(t, Restore{BackupVersion: 1, Version: uint64(testTime.UnixMicro())}, restore)
 
-	_, err := f.ListRequirements(2)
+	_, err := f.listVersionRequirements(SystemActor, 2)
 	requireCode(t, CodeGone, err)
 	_, _, err = f.ListHistory(f.actor, HistoryQuery{After: 2})
 	requireCode(t, CodeGone, err)

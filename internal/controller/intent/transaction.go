@@ -23,6 +23,8 @@ type Change struct {
 	Rules    []*Rule  // The written rules that exist.
 	// AwaitsOtherHosts is true if the version requires a recent version of hosts that neither version affects.
 	AwaitsOtherHosts bool
+	// HasEarlierScope is false if the version awaits only the spans of the affected Networks. See State.ReadLastScope.
+	HasEarlierScope bool
 	// Compiled is for the compiler, which may set it between Prepare and Apply.
 	Compiled any
 }
@@ -328,6 +330,7 @@ func (t *transaction) commitHistory(affectedNetworkIDs []uint64) {
 		Summaries: t.summaries, NetworkIDs: affectedNetworkIDs, DepartureVersion: t.departureVersion,
 		Scopes: t.commitLastChanges(t.writtenTenantIDs, affectedNetworkIDs), HasPeeringRequestScopes: t.HasLevel(Level3),
 	}
+	t.change.HasEarlierScope = entry.DepartureVersion != 0 || !entry.HasPeeringRequestScopes || len(t.awaitedTenantVersions) > 0
 	if t.HasLevel(Level2) {
 		t.valueHistory.AppendEncoding(t.version, func(data []byte) []byte { return append(data, t.encodedValues...) })
 	}

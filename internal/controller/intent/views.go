@@ -11,10 +11,10 @@ import (
 
 // The format functions convert records to API resources that share no mutable memory with the state.
 
-func (s *State) formatHost(host *Host) apitypes.Host {
+func formatHost(host *Host) apitypes.Host {
 	return apitypes.Host{
 		ID: host.ID, Version: host.Version, Name: host.Name, Rack: host.Rack,
-		TunnelAddress: host.TunnelAddress.String(), Fenced: host.Fenced, PortCount: s.hostsByID[host.ID].ports.Len(),
+		TunnelAddress: host.TunnelAddress.String(), Fenced: host.Fenced,
 		PrivilegedTunnelPort: host.HasPrivilegedTunnelPort, TunnelMTU: int(host.TunnelMTU),
 	}
 }

@@ -9,7 +9,10 @@ import (
 
 // EstimateCommitTime converts the time in the history to the monotonic clock. It returns the current time if that is unknown.
 func EstimateCommitTime(state *intent.State, version uint64) time.Time {
-	proposalTime := state.GetCommitTime(version)
+	return convertProposalTime(state.GetCommitTime(version))
+}
+
+func convertProposalTime(proposalTime time.Time) time.Time {
 	if proposalTime.IsZero() {
 		return time.Now()
 	}

@@ -15,11 +15,15 @@ func TestLaterChangesDoNotAlterTheRequirementsOfACursor(t *testing.T) {
 	for level := intent.Level1; level <= intent.MaxFeatureLevel; level++ {
 		state, random := intent.NewStateAtLevel(level), rand.New(rand.NewPCG(1, 2))
 		expected := map[uint64][]intent.Requirement{}
+		listRequirements := func(lastVersion uint64) []intent.Requirement {
+			scope, _, err := state.ResolveTenantScope(intent.SystemActor, "blue", lastVersion)
+			require.NoError(t, err)
+			return state.ListRequirements(scope)
+		}
 		commit := func(operations ...client.Operation) {
 			result, err := state.Apply(&intent.Command{Actor: intent.SystemActor, Operations: operations})
 			require.NoError(t, err)
-			expected[result.Version], _, err = state.MeasureTenantRequirements(intent.SystemActor, "blue", state.Version())
-			require.NoError(t, err)
+			expected[result.Version] = listRequirements(result.Version)
 		}
 		commit(listTopology()...)
 		for index := range 4 {
@@ -35,9 +39,7 @@ func TestLaterChangesDoNotAlterTheRequirementsOfACursor(t *testing.T) {
 			commit(operation)
 		}
 		for version := uint64(1); version <= state.Version(); version++ {
-			actual, _, err := state.MeasureTenantRequirements(intent.SystemActor, "blue", version)
-			require.NoError(t, err)
-			require.Equal(t, expected[version], actual, "level %d, version %d", level, version)
+			require.Equal(t, expected[version], listRequirements(version), "level %d, version %d", level, version)
 		}
 	}
 }

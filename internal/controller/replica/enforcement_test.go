@@ -142,7 +142,7 @@ func testMinorityListsPendingHostsWithoutVersions(t *testing.T) {
 	testutil.WaitUntil(t, "another replica reports the applied version", func() bool {
 		applied := s.Synchronize(c.commit(newAllowRule("red", "allow"))).Version
 		c.waitForPending(applied)
-		status := c.replicas[1].GetHostStatuses(t.Context(), []client.Host{{ID: s.Table.HostID()}})[0]
+		status := c.replicas[1].getHostStatuses(t, []client.Host{{ID: s.Table.HostID()}})[0]
 		return status.Replica == c.members[0].Name && status.AppliedVersion != nil && *status.AppliedVersion == applied
 	})
 	version := c.commit(newAllowRule("red", "other"))

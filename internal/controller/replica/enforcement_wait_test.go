@@ -50,16 +50,16 @@ func TestPendingAndUnknownVersionsDelayNoOtherResult(t *testing.T) {
 }
 
 // A limitedMeter reserves memory for no requirement.
-type limitedMeter struct{ readCount, maxRequirementCount int }
+type limitedMeter struct{ readCount, maxDependencyCount int }
 
-func (m *limitedMeter) ReserveRequirements(count int) bool {
+func (m *limitedMeter) ReserveDependencies(count int) bool {
 	m.readCount++
-	m.maxRequirementCount = max(m.maxRequirementCount, count)
+	m.maxDependencyCount = max(m.maxDependencyCount, count)
 	return count == 0
 }
 
 func (*limitedMeter) ChargeWork(context.Context, time.Duration) {}
-func (*limitedMeter) SetRequirementCount(count int) bool        { return count == 0 }
+func (*limitedMeter) SetDependencyCount(count int) bool         { return count == 0 }
 
 func TestQueryWithoutMemoryAnswersBeforeItReadsMoreRequirements(t *testing.T) {
 	t.Parallel()
@@ -93,7 +93,7 @@ func TestQueryWithoutMemoryAnswersBeforeItReadsMoreRequirements(t *testing.T) {
 		readCounts = append(readCounts, meter.readCount)
 	})
 	require.Equal(t, 1, readCounts[0])
-	require.Less(t, meter.maxRequirementCount, 2*len(pendingVersions), "a query with a wait frees the requirements of each read too")
+	require.Less(t, meter.maxDependencyCount, 2*len(pendingVersions), "a query with a wait frees the requirements of each read too")
 }
 
 func TestQueryWithoutMemoryWaitsUntilEnforcementOrTimeout(t *testing.T) {

@@ -17,3 +17,9 @@ func FindHost(state *intent.State, name string) (*intent.Host, error) {
 	}
 	return nil, fmt.Errorf("%w: name=%q", ErrUnknownHost, name)
 }
+
+// CaptureHosts returns the hosts of the last version that this replica has applied.
+func (r *Replica) CaptureHosts() (hosts *intent.HostSet) {
+	r.ReadLocal(func(state *intent.State) { hosts = state.CaptureHosts() })
+	return hosts
+}

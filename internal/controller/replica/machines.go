@@ -166,8 +166,9 @@ func (m *machineMonitor) collectReports() intent.Observation {
 		maps.DeleteFunc(m.faults, func(_ machineFaultKey, fault intent.MachineFault) bool {
 			return !state.HasLevel(intent.Level2) || !state.AcceptsMachineFault(fault)
 		})
+		hosts := state.CaptureHosts()
 		maps.DeleteFunc(m.takeovers, func(hostID, processID uint64) bool {
-			return !state.HasLevel(intent.Level2) || state.GetHostByID(hostID) == nil || state.IsTakeover(hostID, processID)
+			return !state.HasLevel(intent.Level2) || state.GetHostByID(hostID) == nil || hosts.IsTakeover(hostID, processID)
 		})
 	})
 	return intent.Observation{MachineFaults: slices.Collect(maps.Values(m.faults)), Takeovers: maps.Clone(m.takeovers)}

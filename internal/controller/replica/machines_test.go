@@ -25,7 +25,7 @@ func (c *cluster) waitForHost(name, description string, condition func(client.Ho
 			var host client.Host
 			var err error
 			replica.ReadLocal(func(state *intent.State) { host, err = state.GetHost(intent.SystemActor, name) })
-			return err == nil && condition(replica.GetHostStatuses(c.t.Context(), []client.Host{host})[0])
+			return err == nil && condition(replica.getHostStatuses(c.t, []client.Host{host})[0])
 		})
 	}
 }
@@ -139,12 +139,12 @@ func TestDivergedSwitchKeepsItsTableAndEveryVersionPending(t *testing.T) {
 				c.waitForPending(c.commit(newAllowRule("blue", "allow")), "h0", "h1", "h2")
 				// Only the machine fault keeps this version pending.
 				version := c.commit(client.Operation{Type: client.OperationTenantCreate, Tenant: fmt.Sprint("empty-", index)})
-				changes := c.replicas[0].ListPendingChanges()
+				changes := c.replicas[0].listPendingChanges(t)
 				require.Equal(t, version, changes[len(changes)-1].Version)
 				require.Equal(t, []string{"h2"}, changes[len(changes)-1].PendingHosts)
 			}
 			c.requireRefusal(s, "the cluster has lost")
-			require.Contains(t, c.replicas[0].ListPendingChanges()[0].PendingHosts, "h2")
+			require.Contains(t, c.replicas[0].listPendingChanges(t)[0].PendingHosts, "h2")
 			erased := c.startSwitch("h2", 0)
 			c.waitForPending(erased.Synchronize(c.commit(newAllowRule("red", "allow"))).Version, "h2")
 		})
@@ -230,9 +230,9 @@ func TestRaisingTheLevelCommitsAttributesAndRefusesOldSwitches(t *testing.T) {
 
 	c.commit(client.Operation{Type: client.OperationFeatureLevelSet, FeatureLevel: intent.Level2})
 	c.waitForHost("h1", "has the attribute", func(status client.HostStatus) bool { return status.PrivilegedTunnelPort })
-	c.replicas[0].ReadLocal(func(state *intent.State) {
-		require.Equal(t, []string{"h0", "h2", "h3"}, state.ListHostsWithoutPrivilegedTunnelPort())
-	})
+	summary, err := c.replicas[0].SummarizeHosts(t.Context())
+	require.NoError(t, err)
+	require.Equal(t, []string{"h0", "h2", "h3"}, summary.WithoutPrivilegedTunnelPort)
 	c.requireRefusal(old, "upgrade fabric-switch", setLevel1)
 	c.waitForReason("h0", "rejected")
 

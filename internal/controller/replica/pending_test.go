@@ -3,7 +3,6 @@ package replica_test
 import (
 	"bytes"
 	"cmp"
-	"context"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -16,6 +15,7 @@ import (
 
 	"norvale.example/fabric/client"
 	"norvale.example/fabric/internal/controller/intent"
+	"norvale.example/fabric/internal/controller/intent/collection"
 	"norvale.example/fabric/internal/controller/intent/intenttest"
 	"norvale.example/fabric/internal/controller/replica/status"
 	"norvale.example/fabric/internal/testutil"
@@ -47,7 +47,7 @@ func (f *pendingFixture) restartFromSnapshot() *pendingFixture {
 }
 
 func (f *pendingFixture) listHosts() (hosts []client.Host) {
-	f.replicas[0].ReadLocal(func(state *intent.State) { hosts, _, _ = state.ListHosts(intent.SystemActor, intent.Page{}) })
+	hosts, _, _ = f.replicas[0].CaptureHosts().ListPage(intent.SystemActor, intent.Page{})
 	return hosts
 }
 
@@ -61,11 +61,37 @@ func (f *pendingFixture) readGauges() map[string]float64 {
 	return values
 }
 
-// checkAgreement compares the lists and the gauges with the enforcement of every version.
+func (r *testReplica) listPendingChanges(t *testing.T) []client.PendingChange {
+	changes, err := r.ListPendingChanges(t.Context())
+	require.NoError(t, err)
+	return changes
+}
+
+func (r *testReplica) getHostStatuses(t *testing.T, hosts []client.Host) []client.HostStatus {
+	statuses, err := r.GetHostStatuses(t.Context(), hosts)
+	require.NoError(t, err)
+	return statuses
+}
+
+func getPendingHostName(host client.PendingHost) string { return host.Host }
+
+// listExpectedHosts reads the state's spans instead of the index. The history must still have version.
+func (f *pendingFixture) listExpectedHosts(version uint64) (names []string) {
+	f.replicas[0].ReadLocal(func(state *intent.State) {
+		scope, _, err := state.ResolveVersionScope(intent.SystemActor, version)
+		require.NoError(f.t, err)
+		for _, requirement := range state.ListRequirements(scope) {
+			if f.replicas[0].Tracker().GetAppliedVersion(requirement.HostID) < requirement.Version {
+				names = append(names, state.GetHostByID(requirement.HostID).Name)
+			}
+		}
+	})
+	return names
+}
+
+// checkAgreement compares the lists, the gauges and the enforcement of every version with listExpectedHosts.
 func (f *pendingFixture) checkAgreement() {
 	replica := f.replicas[0]
-	ctx, cancel := context.WithCancel(f.t.Context())
-	cancel() // The applied versions need no confirmation.
 	expectedChanges, expectedOldest := map[uint64][]string{}, map[string]uint64{}
 	versions, results := make([]uint64, replica.Version()), map[uint64]status.VersionResult{}
 	for index := range versions {
@@ -80,6 +106,7 @@ func (f *pendingFixture) checkAgreement() {
 		enforcement := results[version].Enforcement
 		require.NoError(f.t, results[version].Err)
 		require.Equal(f.t, len(enforcement.Pending) == 0, enforcement.Enforced)
+		require.ElementsMatch(f.t, f.listExpectedHosts(version), collection.MapSlice(enforcement.Pending, getPendingHostName), "version %d", version)
 		isListed := len(expectedChanges) < status.MaxPendingChangeCount
 		for _, pending := range enforcement.Pending {
 			expectedOldest[pending.Host] = cmp.Or(expectedOldest[pending.Host], version)
@@ -89,11 +116,11 @@ func (f *pendingFixture) checkAgreement() {
 		}
 	}
 	actualChanges, actualOldest := map[uint64][]string{}, map[string]uint64{}
-	for _, change := range replica.ListPendingChanges() {
+	for _, change := range replica.listPendingChanges(f.t) {
 		require.Len(f.t, change.PendingHosts, change.PendingHostCount)
 		actualChanges[change.Version] = slices.Sorted(slices.Values(change.PendingHosts))
 	}
-	for _, status := range replica.GetHostStatuses(ctx, f.listHosts()) {
+	for _, status := range replica.getHostStatuses(f.t, f.listHosts()) {
 		if status.PendingVersion != 0 {
 			actualOldest[status.Name] = status.PendingVersion
 		}
@@ -165,7 +192,7 @@ func TestPendingVersionKeepsItsAgeAfterRestart(t *testing.T) {
 	f.startReplica(0)
 	require.NoError(t, f.replicas[0].Consensus().WaitReady(t.Context()))
 	for _, restarted := range []*pendingFixture{f, fromSnapshot} {
-		changes := restarted.replicas[0].ListPendingChanges()
+		changes := restarted.replicas[0].listPendingChanges(t)
 		require.Len(t, changes, 1)
 		require.Equal(t, version, changes[0].Version)
 		require.GreaterOrEqual(t, changes[0].AgeMilliseconds, time.Hour.Milliseconds())
@@ -185,11 +212,11 @@ func TestVersionStaysPendingAfterItLeavesTheHistoryWindow(t *testing.T) {
 	f.checkAgreement()
 	f.advanceWindowTo(version)
 	for _, restarted := range []*pendingFixture{f, f.restartFromSnapshot()} {
-		changes := restarted.replicas[0].ListPendingChanges()
+		changes := restarted.replicas[0].listPendingChanges(t)
 		require.Len(t, changes, 1)
 		require.Equal(t, version, changes[0].Version)
 		require.Equal(t, []string{"h2"}, changes[0].PendingHosts)
-		for _, host := range restarted.replicas[0].GetHostStatuses(t.Context(), f.listHosts()) {
+		for _, host := range restarted.replicas[0].getHostStatuses(t, f.listHosts()) {
 			require.Equal(t, map[string]uint64{"h2": version}[host.Name], host.PendingVersion, host.Name)
 		}
 	}
@@ -226,15 +253,17 @@ func TestPendingListHasEveryVersionBeforeTheHistoryWindow(t *testing.T) {
 // The archive drops the entries of a tenant when it gets the tenant's deletion.
 func TestPendingListHasVersionsWithoutAHistoryEntry(t *testing.T) {
 	t.Parallel()
-	f := startPendingFixture(t, nil, nil)
+	f := startPendingFixture(t, nil, map[uint64]uint64{})
 	firstVersion := f.commit(listTopology()...)
 	for _, host := range f.listHosts() {
+		f.appliedVersions[host.ID] = firstVersion
 		f.replicas[0].Tracker().RecordAcknowledgment(host.ID, firstVersion)
 	}
 	expiredVersion := f.commit(newAllowRule("red", "expired"))
 	deletionVersion := f.commit(client.Operation{Type: client.OperationTenantDelete, Tenant: "red"})
 	f.advanceWindowTo(deletionVersion)
-	listed := status.NewReader(f.replicas[0].Replica, nil).ListPendingChanges()
+	require.Equal(t, expiredVersion, f.replicas[0].listPendingChanges(t)[0].Version)
+	listed := f.restartFromSnapshot().replicas[0].listPendingChanges(t)
 	require.NotEmpty(t, listed)
 	require.Equal(t, deletionVersion, listed[len(listed)-1].Version)
 	testutil.ExpectKnownBug(t, "pending-list-omits-awaited-versions", listed[0].Version == expiredVersion)
@@ -258,7 +287,7 @@ func TestMachineFaultKeepsEarlierVersionsListedAndItsAgeAfterARestart(t *testing
 			}
 			f := startPendingFixture(t, state, appliedVersions)
 			var actual []uint64
-			for _, change := range f.replicas[0].ListPendingChanges() {
+			for _, change := range f.replicas[0].listPendingChanges(t) {
 				actual = append(actual, change.Version)
 				assert.Equal(t, []string{"h2"}, change.PendingHosts)
 				assert.Greater(t, change.AgeMilliseconds, (59 * time.Minute).Milliseconds())

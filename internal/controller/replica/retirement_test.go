@@ -10,7 +10,9 @@ import (
 
 	"norvale.example/fabric/client"
 	"norvale.example/fabric/internal/controller/consensus"
+	"norvale.example/fabric/internal/controller/enforcement/pending"
 	"norvale.example/fabric/internal/controller/intent"
+	"norvale.example/fabric/internal/controller/intent/span"
 	"norvale.example/fabric/internal/controller/reconciler"
 	"norvale.example/fabric/internal/testutil"
 	"norvale.example/fabric/internal/wire/flowtable"
@@ -83,6 +85,12 @@ func testForgottenMachineWithAnExpiredCertificateIsAwaited(t *testing.T) {
 	testutil.WaitUntil(t, "the machine is listed", func() bool { return len(c.replicas[0].ListUnregisteredMachines()) == 1 })
 }
 
+func (r *testReplica) removeHostFromIndex(hostID uint64) {
+	r.ReadLocal(func(state *intent.State) {
+		r.Tracker().Index().AddChanges(pending.Change{Scope: span.Scope{Version: state.Version()}, Hosts: []pending.Host{{ID: hostID, IsRemoved: true}}})
+	})
+}
+
 func TestHostThatASnapshotRegistersAgainIsAwaited(t *testing.T) {
 	testutil.Simulate(t, testHostThatASnapshotRegistersAgainIsAwaited)
 }
@@ -91,7 +99,7 @@ func testHostThatASnapshotRegistersAgainIsAwaited(t *testing.T) {
 	c := startCluster(t, 1, nil)
 	version := c.commit(listTopology()...)
 	r := c.replicas[0]
-	r.Tracker().RemoveHost(c.newSwitch("h2").Table.HostID()) // As the replay of a log from before a restore does.
+	r.removeHostFromIndex(c.newSwitch("h2").Table.HostID()) // As the replay of a log from before a restore does.
 	var snapshot bytes.Buffer
 	require.NoError(t, r.CaptureSnapshot().Encode(&snapshot))
 	install, err := r.GetStateMachine().LoadSnapshot(consensus.Position{}, &snapshot)
@@ -108,9 +116,10 @@ func testHostThatResumesARemovedIDIsAwaited(t *testing.T) {
 	c, lost := startRestoredCluster(t, 1, listTopology(), lateHostOperations...)
 	answerQueries(t, c.connectLostSwitch(lost, "h0", 0))
 	c.waitForReport("h0")
-	tracker, hostID := c.replicas[0].Tracker(), lost.FindHost("late").ID
-	tracker.RemoveHost(hostID)
-	require.NotEmpty(t, tracker.ListUnsatisfied([]intent.Requirement{{HostID: hostID, Version: c.commit(lateHostOperations...)}}))
+	r, hostID := c.replicas[0], lost.FindHost("late").ID
+	r.removeHostFromIndex(hostID)
+	hostIDs, _ := r.Tracker().Index().ListPendingHosts(pending.Query{Scope: span.Scope{Version: c.commit(lateHostOperations...)}}, false)
+	require.Contains(t, hostIDs, hostID)
 }
 
 func TestOnlyAFormerMachineOfAHostIsAwaitedOutsideItsSpans(t *testing.T) {

@@ -3,10 +3,12 @@ package replica
 import (
 	"errors"
 	"io"
+	"sync"
 	"time"
 
 	"norvale.example/fabric/internal/controller/compiler"
 	"norvale.example/fabric/internal/controller/consensus"
+	"norvale.example/fabric/internal/controller/enforcement/pending"
 	"norvale.example/fabric/internal/controller/intent"
 )
 
@@ -24,21 +26,23 @@ func (m stateMachine) LoadSnapshot(position consensus.Position, snapshot io.Read
 		m.agreement.RecordCommandTime(time.UnixMilli(earliest))
 		m.agreement.RecordCommandTime(time.UnixMilli(latest))
 	}
+	var baseline pending.Baseline
+	var reading sync.WaitGroup
+	reading.Go(func() { baseline = readBaseline(state) })
 	compiled := compiler.New(state)
-	return func() { m.installState(position, state, compiled) }, nil
+	reading.Wait()
+	baseline.Spans = state.CaptureSpans()
+	return func() { m.installState(position, state, compiled, baseline) }, nil
 }
 
-func (m stateMachine) installState(position consensus.Position, state *intent.State, compiled *compiler.Compiler) {
+func (m stateMachine) installState(position consensus.Position, state *intent.State, compiled *compiler.Compiler, baseline pending.Baseline) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.publisher.waitUntilPublished()
 	for host := range m.state.Hosts() {
 		if state.GetHostByID(host.ID) == nil {
-			m.tracker.RemoveHost(host.ID)
+			m.tracker.RemoveStreams(host.ID)
 		}
-	}
-	for host := range state.Hosts() {
-		m.tracker.RegisterHost(host.ID)
 	}
 	m.costs.resetReplacedTenants(m.state, state)
 	m.state, m.compiler = state, compiled
@@ -46,22 +50,5 @@ func (m stateMachine) installState(position consensus.Position, state *intent.St
 	// The streams close first, because their acknowledgments could belong to another history.
 	m.reconciler.ResyncAll(errSnapshotInstalled)
 	m.announceVersion(position)
-	m.tracker.TrackChange(state.Version(), listSegmentHolders(state))
-}
-
-// listSegmentHolders returns the hosts whose switch must hold, or may still hold, some segment.
-func listSegmentHolders(state *intent.State) (hostIDs []uint64) {
-	for _, departure := range state.ListDepartures() {
-		hostIDs = append(hostIDs, departure.HostID)
-	}
-	return append(hostIDs, listHostsWithPorts(state)...)
-}
-
-func listHostsWithPorts(state *intent.State) (hostIDs []uint64) {
-	for host := range state.Hosts() {
-		if state.HasPortOnHost(host.ID) {
-			hostIDs = append(hostIDs, host.ID)
-		}
-	}
-	return hostIDs
+	m.tracker.Index().LoadBaseline(baseline)
 }

@@ -23,6 +23,7 @@ func (m stateMachine) Apply(entries []consensus.Entry) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	publication := m.publisher.newPublication(countTransactions(entries))
+	recorder := changeRecorder{replica: m.Replica}
 	previousVersion, previousLevel, wasHeld := m.state.Version(), m.state.FeatureLevel(), m.state.IsRestoreHeld()
 	applyTransaction := func(command *intent.Command) (result intent.Result, err error) {
 		entry.TransactionCount += 1 + len(command.Operations)/operationsPerTransaction
@@ -32,6 +33,7 @@ func (m stateMachine) Apply(entries []consensus.Entry) {
 		})
 		if err == nil && result.Change != nil {
 			m.checkRegistrations(result.Change.HostIDs)
+			recorder.addChange(result.Change, command.Time)
 			lastPosition = entry.Position
 		}
 		publication.addTransaction(result.Change, charge)
@@ -42,6 +44,9 @@ func (m stateMachine) Apply(entries []consensus.Entry) {
 		command := getEntryCommand(entry)
 		m.agreement.RecordCommandTime(command.Time)
 		entry.Result = m.state.ApplyEntry(command, applyTransaction)
+		if command.Prune != nil {
+			recorder.addPrune(command.Prune)
+		}
 	}
 	m.machines.observeState()
 	if level := m.state.FeatureLevel(); level != previousLevel {
@@ -51,6 +56,7 @@ func (m stateMachine) Apply(entries []consensus.Entry) {
 		m.announceVersion(lastPosition)
 	}
 	publication.publishChanges(m.commitProof)
+	recorder.flushChanges()
 	if wasHeld && !m.state.IsRestoreHeld() {
 		m.reconciler.ResyncAll(errRestoreReleased)
 	}
@@ -73,10 +79,8 @@ func (m stateMachine) checkRegistrations(hostIDs []uint64) {
 	for _, hostID := range hostIDs {
 		address := getTunnelAddress(m.state, hostID)
 		m.reconciler.CheckRegistration(hostID, address)
-		if address.IsValid() {
-			m.tracker.RegisterHost(hostID)
-		} else {
-			m.tracker.RemoveHost(hostID)
+		if !address.IsValid() {
+			m.tracker.RemoveStreams(hostID)
 		}
 	}
 }

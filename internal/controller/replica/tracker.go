@@ -56,9 +56,7 @@ func (r *Replica) runMaintenance(ctx context.Context) {
 			return
 		case <-pruneTicks:
 			pruner.pruneSpans(ctx)
-			r.ReadLocal(func(state *intent.State) {
-				r.tracker.RetainHosts(func(hostID uint64) bool { return state.GetHostByID(hostID) != nil })
-			})
+			r.deleteUnregisteredHosts()
 		case <-membershipTicks:
 			r.tracker.SetRelaying(r.isLeader())
 			if observed != nil && r.node.GetMembership().Index == observed.MembershipIndex {
@@ -70,6 +68,11 @@ func (r *Replica) runMaintenance(ctx context.Context) {
 			}
 		}
 	}
+}
+
+func (r *Replica) deleteUnregisteredHosts() {
+	hosts := r.CaptureHosts()
+	r.tracker.DeleteUnregisteredHosts(func(hostID uint64) bool { return hosts.GetByID(hostID) != nil })
 }
 
 func (r *Replica) isLeader() bool { return r.node.GetStatus().Leader == r.transport.Name() }
@@ -131,8 +134,10 @@ func (p *spanPruner) pruneSpans(ctx context.Context) {
 	prune := intent.Prune{LaggingHosts: map[uint64]uint64{}}
 	var departures []intent.Requirement
 	r.ReadLocal(func(state *intent.State) { prune.FloorVersion, departures = state.Version(), state.ListDepartures() })
-	for _, departure := range r.tracker.ListUnsatisfied(departures) {
-		prune.LaggingHosts[departure.HostID] = r.tracker.GetAppliedVersion(departure.HostID)
+	for _, departure := range departures {
+		if version := r.tracker.GetAppliedVersion(departure.HostID); version < departure.Version {
+			prune.LaggingHosts[departure.HostID] = version
+		}
 	}
 	// A host that leaves spans often may lag at every check, although it has acknowledged its earlier departures.
 	if len(departures) == 0 || len(prune.LaggingHosts) == len(departures) && maps.Equal(prune.LaggingHosts, p.laggingHosts) {

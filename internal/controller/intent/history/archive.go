@@ -197,12 +197,20 @@ func mergeFragments(queues []*fragmentQueue, query Range) iter.Seq[Record] {
 	}
 }
 
-// IterateRecords joins the fragments of each version into one record. TenantID 0 selects all owners.
-func (a *archive) iterateRecords(query Range, tenantID uint64) iter.Seq[Record] {
-	queues := a.queuesBySize
-	if tenantID != 0 {
-		queues = []*fragmentQueue{a.queues[getTenantOwner(tenantID)], a.queues[getRequestOwner(tenantID)]}
+// selectQueues returns the queues of a tenant, which may be nil. tenantID 0 selects all owners.
+func (a *archive) selectQueues(tenantID uint64) []*fragmentQueue {
+	if tenantID == 0 {
+		return a.queuesBySize
 	}
+	return []*fragmentQueue{a.queues[getTenantOwner(tenantID)], a.queues[getRequestOwner(tenantID)]}
+}
+
+func (a *archive) iterateRecords(query Range, tenantID uint64) iter.Seq[Record] {
+	return joinFragments(a.selectQueues(tenantID), query)
+}
+
+// joinFragments yields one record for the fragments of each version.
+func joinFragments(queues []*fragmentQueue, query Range) iter.Seq[Record] {
 	return func(yield func(Record) bool) {
 		var record Record
 		for fragment := range mergeFragments(queues, query) {

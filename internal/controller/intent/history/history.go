@@ -73,6 +73,22 @@ func (h *History) CopyForTenant(tenantID uint64) History {
 	return copied
 }
 
+// CopyAfter returns a history for reads of the versions above after, which later appends to h do not change. If those begin before the
+// window, it takes time in proportion to the tenants.
+func (h *History) CopyAfter(after uint64) History {
+	copied := *h
+	copied.chunks, copied.archive.queues, copied.archive.queuesBySize = slices.Clone(h.chunks), nil, nil
+	if !h.hasWindowAfter(after) {
+		copied.archive.queuesBySize = collection.MapSlice(h.archive.queuesBySize, func(queue *fragmentQueue) *fragmentQueue { return new(*queue) })
+	}
+	return copied
+}
+
+// hasWindowAfter reports whether the window has every retained version above after.
+func (h *History) hasWindowAfter(after uint64) bool {
+	return len(h.chunks) > 0 && after >= h.chunks[0].firstVersion-1
+}
+
 // FindFormerTenantVersion returns the last version before the window that may concern a deleted tenant and a record that
 // matches. Only the window serves such a tenant's entries. The result is exact only if it exceeds after.
 func (h *History) FindFormerTenantVersion(after uint64, hasTenant func(uint64) bool, matches func(Record) bool) (version uint64) {
@@ -171,13 +187,18 @@ func (h *History) archiveOldestEntry() {
 }
 
 // FindRecord returns what is retained of a version's entry. If TenantID is not 0, the parts of other tenants may be missing.
+// Otherwise a version before the window takes time in proportion to the tenants.
 func (h *History) FindRecord(version, tenantID uint64) (record Record, exists bool) {
 	index := sort.Search(len(h.chunks), func(index int) bool { return h.chunks[index].getEndVersion() > version })
 	if index < len(h.chunks) && h.chunks[index].firstVersion <= version {
 		return h.chunks[index].getRecord(version), true
 	}
-	for record := range h.archive.iterateRecords(Range{After: version - 1}, tenantID) {
-		return record, record.Version == version
+	queues := slices.DeleteFunc(slices.Clone(h.archive.selectQueues(tenantID)), func(queue *fragmentQueue) bool {
+		fragments := queue.selectFragments(Range{After: version - 1})
+		return len(fragments) == 0 || fragments[0].version != version
+	})
+	for record := range joinFragments(queues, Range{After: version - 1}) {
+		return record, true
 	}
 	return Record{}, false
 }
@@ -188,7 +209,7 @@ func (h *History) IterateRecords(query Range, tenantID uint64) iter.Seq[Record] 
 	switch {
 	case query.Before != 0:
 		return collection.ConcatenateSequences(h.descendWindow(query.Before), h.archive.iterateRecords(query, tenantID))
-	case len(h.chunks) > 0 && query.After >= h.chunks[0].firstVersion-1:
+	case h.hasWindowAfter(query.After):
 		return h.AscendWindow(query.After)
 	default:
 		return collection.ConcatenateSequences(h.archive.iterateRecords(query, tenantID), h.AscendWindow(query.After))

@@ -13,6 +13,7 @@ import (
 var (
 	tenantIDsFieldNumber     = record.GetFieldNumber(new(storedpb.HistoryEntry), "tenant_ids")
 	partsFieldNumber         = record.GetFieldNumber(new(storedpb.HistoryEntry), "parts")
+	timeFieldNumber          = record.GetFieldNumber(new(storedpb.HistoryEntry), "unix_milliseconds")
 	departureFieldNumber     = record.GetFieldNumber(new(storedpb.HistoryEntry), "departure_version")
 	partTenantFieldNumber    = record.GetFieldNumber(new(storedpb.HistoryPart), "tenant_id")
 	scopeFieldNumber         = record.GetFieldNumber(new(storedpb.HistoryPart), "scope")
@@ -84,7 +85,7 @@ func (r Record) MayHaveOperation(operationType string) bool {
 	return r.format == format1 || len(r.Data) > MaxSummaryCount || bytes.Contains(r.Data, []byte(operationType))
 }
 
-// appendScopeFields appends the fields of an entry of format 2 that determine its requirements. TenantID 0 selects all parts.
+// appendScopeFields appends the fields of an entry of format 2 that have its time and its scope. tenantID 0 selects all parts.
 // A malformed rest is kept, so that decoding fails.
 func appendScopeFields(buffer, entry []byte, tenantID uint64) []byte {
 	for len(entry) > 0 {
@@ -98,7 +99,7 @@ func appendScopeFields(buffer, entry []byte, tenantID uint64) []byte {
 			if tenantID == 0 || record.FindNumber(part, partTenantFieldNumber) == tenantID {
 				buffer = protowire.AppendBytes(protowire.AppendTag(buffer, number, wireType), part)
 			}
-		case number == partsFieldNumber || number >= departureFieldNumber:
+		case number == partsFieldNumber || number == timeFieldNumber || number >= departureFieldNumber:
 			buffer = append(buffer, entry[:size]...)
 		}
 		entry = entry[size:]

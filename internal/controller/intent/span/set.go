@@ -66,14 +66,19 @@ func (s *Set) GetBoundNetworkIDs(hostID uint64) []uint64 { return s.networksByHo
 // IterateDepartures yields each host with closed intervals, in no particular order, with the last version at which it left a span.
 func (s *Set) IterateDepartures() iter.Seq2[uint64, uint64] { return maps.All(s.departuresByHost) }
 
-// CaptureIntervals returns the current intervals, ordered by network, host and LeftAt. Later writes do not change them.
-func (s *Set) CaptureIntervals() (open, closed iter.Seq[Interval]) {
+// ShareAll returns the result of Share for every span, in no particular order.
+func (s *Set) ShareAll() []Span {
 	spans := make([]Span, 0, len(s.byNetwork))
 	for _, span := range s.byNetwork {
 		span.isShared = true
 		spans = append(spans, *span)
 	}
-	sorted := collection.SortLater(slices.Values(spans), func(s Span) uint64 { return s.NetworkID })
+	return spans
+}
+
+// CaptureIntervals returns the current intervals, ordered by network, host and LeftAt. Later writes do not change them.
+func (s *Set) CaptureIntervals() (open, closed iter.Seq[Interval]) {
+	sorted := collection.SortLater(slices.Values(s.ShareAll()), func(s Span) uint64 { return s.NetworkID })
 	iterateOpen := func(s Span) iter.Seq[Interval] {
 		return collection.MapSequence(slices.Values(s.Members), func(member Member) Interval {
 			return Interval{s.NetworkID, member.HostID, member.JoinedAt, OpenEnd}

@@ -57,11 +57,18 @@ func (s Span) FindMember(hostID uint64) *Member {
 	return nil
 }
 
-// HasClosedInterval reports whether the host has left the span, and may still hold the segment.
-func (s Span) HasClosedInterval(hostID uint64) bool {
-	index, _ := slices.BinarySearchFunc(s.Closed, Interval{HostID: hostID}, compareClosedIntervals)
-	return index < len(s.Closed) && s.Closed[index].HostID == hostID
+// GetClosedIntervals returns those of one host.
+func (s Span) GetClosedIntervals(hostID uint64) []Interval {
+	start, _ := slices.BinarySearchFunc(s.Closed, Interval{HostID: hostID}, compareClosedIntervals)
+	end := start
+	for end < len(s.Closed) && s.Closed[end].HostID == hostID {
+		end++
+	}
+	return s.Closed[start:end]
 }
+
+// HasClosedInterval reports whether the host has left the span, and may still hold the segment.
+func (s Span) HasClosedInterval(hostID uint64) bool { return len(s.GetClosedIntervals(hostID)) > 0 }
 
 // CountIntervals returns the number of open and closed intervals.
 func (s Span) CountIntervals() int { return len(s.Members) + len(s.Closed) }

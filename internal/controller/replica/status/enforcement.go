@@ -8,7 +8,9 @@ import (
 	"time"
 
 	"norvale.example/fabric/client"
+	"norvale.example/fabric/internal/controller/enforcement/pending"
 	"norvale.example/fabric/internal/controller/intent"
+	"norvale.example/fabric/internal/controller/intent/span"
 	"norvale.example/fabric/internal/controller/replica"
 )
 
@@ -33,81 +35,92 @@ func (q EnforcementQuery) isFromTenant() bool { return q.Actor.Role == client.Ro
 
 // A QueryMeter is called without a lock, so it may delay its query.
 type QueryMeter interface {
-	// ChargeWork follows each read of the state.
+	// ChargeWork follows each read of the state or of a span.
 	ChargeWork(ctx context.Context, cost time.Duration)
-	// ReserveRequirements reports whether the query may keep count requirements in memory while it reads more.
-	ReserveRequirements(count int) (isReserved bool)
-	// SetRequirementCount reports what the query holds in memory while it waits. A query that may not wait polls instead.
-	SetRequirementCount(count int) (mayWait bool)
+	// ReserveDependencies reports whether the query may keep count dependencies of scopes in memory while it reads more.
+	ReserveDependencies(count int) (isReserved bool)
+	// SetDependencyCount reports what the query holds in memory while it waits. A query that may not wait polls instead.
+	SetDependencyCount(count int) (mayWait bool)
 }
 
-func listRequirements(state *intent.State, query EnforcementQuery) (requirements []intent.Requirement, work intent.Work, err error) {
-	actor := cmp.Or(query.Actor, intent.SystemActor)
-	if query.Tenant == "" && query.Version == 0 {
+// A loggedScope is the result of pending.Index.FindScope. The index has the pending versions that the history has lost.
+type loggedScope struct {
+	scope   span.Scope
+	isKnown bool
+}
+
+// findLoggedScope needs no lock. The index's scopes are not divided by tenant, and omit the hosts that a clone shares its table with.
+func (r *Reader) findLoggedScope(query EnforcementQuery) (logged loggedScope) {
+	if query.Tenant != "" || query.isFromTenant() {
+		return logged
+	}
+	logged.scope, logged.isKnown = r.index.FindScope(query.Version)
+	if logged.scope.CountDependencies() == 0 && slices.ContainsFunc(r.replica.GetMachineFaults().Faults, isDuplicate) {
+		logged.isKnown = false
+	}
+	return logged
+}
+
+func isDuplicate(fault intent.MachineFault) bool { return fault.Reason == intent.ReasonDuplicate }
+
+func resolveQuery(state *intent.State, query EnforcementQuery, logged loggedScope) (resolved pending.Query, work intent.Work, err error) {
+	switch actor := cmp.Or(query.Actor, intent.SystemActor); {
+	case query.Tenant != "":
+		resolved.Scope, work, err = state.ResolveTenantScope(actor, query.Tenant, cmp.Or(query.Version, state.Version()))
+	case query.Version == 0:
 		err = &intent.Error{Code: intent.CodeNotFound, OperationIndex: -1, Message: "version 0 does not exist"}
-	} else if query.Tenant == "" {
-		requirements, work, err = state.MeasureVersionRequirements(actor, query.Version)
-	} else {
-		requirements, work, err = state.MeasureTenantRequirements(actor, query.Tenant, cmp.Or(query.Version, state.Version()))
+	case logged.isKnown:
+		resolved.Scope, work = state.NarrowScope(logged.scope, nil)
+		err = state.CheckVersionCommitted(query.Version)
+	default:
+		resolved.Scope, work, err = state.ResolveVersionScope(actor, query.Version)
 	}
-	if err == nil && query.Host != "" {
-		requirements, err = selectHostRequirements(state, query, requirements)
+	if err != nil || query.Host == "" {
+		return resolved, work, err
 	}
-	return requirements, work, err
-}
-
-func selectHostRequirements(state *intent.State, query EnforcementQuery, requirements []intent.Requirement) ([]intent.Requirement, error) {
 	host, err := replica.FindHost(state, query.Host)
 	if err == nil {
-		return slices.DeleteFunc(requirements, func(requirement intent.Requirement) bool { return requirement.HostID != host.ID }), nil
+		resolved.HostID = host.ID
+		return resolved, work, nil
 	}
 	if slices.ContainsFunc(state.ListMachineFaults(), func(fault intent.MachineFault) bool { return fault.HostName == query.Host }) {
-		return nil, nil
+		err = nil
 	}
-	return nil, err
+	return pending.Query{}, work, err
 }
 
-// selectMachineFaults returns the machine faults that keep a query with the given requirements pending. A clone receives only its
+// selectMachineFaults returns the machine faults that keep a query with the given scope pending. A clone receives only its
 // host's segments, whereas the table of a diverged or unregistered machine is unknown.
-func selectMachineFaults(list *replica.MachineFaultList, query EnforcementQuery, requirements []intent.Requirement) (selected []intent.MachineFault) {
+func (r *Reader) selectMachineFaults(list *replica.MachineFaultList, query EnforcementQuery, scope span.Scope) (selected []intent.MachineFault) {
 	for _, fault := range list.Faults {
-		isAffected := fault.Reason != intent.ReasonDuplicate ||
-			slices.ContainsFunc(requirements, func(requirement intent.Requirement) bool { return requirement.HostID == fault.HostID })
-		if isAffected && (query.Host == "" || query.Host == fault.HostName) {
+		if (query.Host == "" || query.Host == fault.HostName) && (!isDuplicate(fault) || r.index.AffectsHost(scope, fault.HostID)) {
 			selected = append(selected, fault)
 		}
 	}
 	return selected
 }
 
-func (r *Reader) listPendingHosts(
-	query EnforcementQuery, requirements []intent.Requirement, versions replica.AppliedVersions,
+// describePendingHosts returns the machines whose faults keep scope pending, and those of hostIDs that hosts has.
+func (r *Reader) describePendingHosts(
+	query EnforcementQuery, scope span.Scope, hostIDs []uint64, hosts *intent.HostSet, versions replica.AppliedVersions,
 ) []client.PendingHost {
-	unsatisfied := r.tracker.ListUnsatisfied(requirements)
-	pending := make([]client.PendingHost, 0, len(unsatisfied))
+	described := make([]client.PendingHost, 0, len(hostIDs))
 	listed, listedHostIDs := map[intent.Machine]bool{}, map[uint64]bool{}
-	for _, fault := range selectMachineFaults(r.replica.GetMachineFaults(), query, requirements) {
+	for _, fault := range r.selectMachineFaults(r.replica.GetMachineFaults(), query, scope) {
 		if fault.Reason != intent.ReasonUnregistered {
 			listedHostIDs[fault.HostID] = true
 		}
 		if !listed[fault.Machine] {
 			listed[fault.Machine] = true
-			pending = append(pending, client.PendingHost{Host: fault.HostName, Reason: fault.Reason})
+			described = append(described, client.PendingHost{Host: fault.HostName, Reason: fault.Reason})
 		}
 	}
-	r.replica.ReadLocal(func(state *intent.State) {
-		for _, requirement := range unsatisfied {
-			if host := state.GetHostByID(requirement.HostID); host != nil && !listed[host.GetMachine()] && !listedHostIDs[host.ID] {
-				stream, _ := r.tracker.GetStream(host.ID)
-				pending = append(pending, client.PendingHost{
-					Host: host.Name, AppliedVersion: versions.GetVersion(host.ID), Reason: stream.GetReason(),
-				})
-				if query.isFromTenant() {
-					return
-				}
-			}
+	for _, hostID := range hostIDs {
+		if host := hosts.GetByID(hostID); host != nil && !listed[host.GetMachine()] && !listedHostIDs[hostID] {
+			stream, _ := r.tracker.GetStream(hostID)
+			described = append(described, client.PendingHost{Host: host.Name, AppliedVersion: versions.GetVersion(hostID), Reason: stream.GetReason()})
 		}
-	})
-	slices.SortFunc(pending, func(a, b client.PendingHost) int { return strings.Compare(a.Host, b.Host) })
-	return pending
+	}
+	slices.SortFunc(described, func(a, b client.PendingHost) int { return strings.Compare(a.Host, b.Host) })
+	return described
 }

@@ -8,22 +8,27 @@ import (
 	"time"
 
 	"norvale.example/fabric/client"
+	"norvale.example/fabric/internal/controller/enforcement/pending"
 	"norvale.example/fabric/internal/controller/intent"
+	"norvale.example/fabric/internal/controller/intent/collection"
 	"norvale.example/fabric/internal/controller/replica"
 )
 
 // One acquisition of Replica.mutex resolves versions until any limit is reached, because the applier waits meanwhile.
 const (
 	MaxVersionsPerLock     = 64
-	maxRequirementsPerLock = 4096
+	maxDependenciesPerLock = 4096
 	maxWorkPerLock         = intent.Work(500 * time.Microsecond)
 )
 
-// The interval at which a wait without memory reads its requirements again doubles between these bounds.
+// The interval at which a wait without memory reads its scopes again doubles between these bounds.
 const MinWaitPollInterval, maxWaitPollInterval = 250 * time.Millisecond, time.Second
 
-// workPerRequirement covers its allocation and collection.
-const workPerRequirement intent.Work = 15
+// These cover the allocation and collection of a dependency, and reading one interval of a span.
+const workPerDependency, workPerInterval intent.Work = 15, 5
+
+// maxAbandonedVisitCount intervals are read and described in a few milliseconds.
+const maxAbandonedVisitCount = 1 << 16
 
 // A VersionResult has either the enforcement of one version or an error.
 type VersionResult struct {
@@ -41,16 +46,17 @@ type enforcementWait struct {
 	finishedCount int
 	unreported    []VersionResult
 	// costlyVersions holds the resolved versions that are too expensive to resolve again for a duplicate.
-	costlyVersions map[uint64][]intent.Requirement
-	// requirementCount is the capacity of the requirements of the unfinished versions, until the wait starts.
-	requirementCount int
-	// exceedsMemory means that the meter has refused requirementCount, so that every version is answered at once.
+	costlyVersions map[uint64]pending.Query
+	// dependencyCount sums the scopes of the unfinished versions, until the wait starts.
+	dependencyCount int
+	// exceedsMemory means that the meter has refused dependencyCount, so that every version is answered at once.
 	exceedsMemory bool
+	visitCount    int // Of the intervals that listPendingHosts has read.
 }
 
 type awaitedVersion struct {
 	VersionResult
-	requirements           []intent.Requirement
+	resolved               pending.Query
 	isResolved, isFinished bool
 }
 
@@ -68,7 +74,7 @@ func (r *Reader) WaitForEnforcement(ctx context.Context, query EnforcementQuery)
 // as soon as it is known, and then returns. reportResults may modify and retain its argument.
 func (r *Reader) WaitForVersions(ctx context.Context, query EnforcementQuery, versions []uint64, reportResults func([]VersionResult)) {
 	deadline := time.Now().Add(query.Wait)
-	// A wait ends early if the meter has no memory for its requirements. Its pending versions are then polled.
+	// A wait ends early if the meter has no memory for its scopes. Its pending versions are then polled.
 	for interval := MinWaitPollInterval; ; interval = min(2*interval, maxWaitPollInterval) {
 		var pendingVersions []uint64
 		r.runEnforcementWait(ctx, query, versions, func(results []VersionResult) {
@@ -99,7 +105,7 @@ func (r *Reader) runEnforcementWait(ctx context.Context, query EnforcementQuery,
 	for index, version := range versions {
 		w.versions[index].Version = version
 	}
-	w.costlyVersions = map[uint64][]intent.Requirement{}
+	w.costlyVersions = map[uint64]pending.Query{}
 	w.resolveRequirements(ctx)
 	w.waitUntilEnforced(ctx)
 	if w.finishedCount < len(w.versions) {
@@ -133,8 +139,13 @@ func (w *enforcementWait) resolveRequirements(ctx context.Context) {
 
 func (w *enforcementWait) resolveLocally(ctx context.Context) (areAllResolved bool) {
 	for remaining := w.versions; len(remaining) > 0; {
+		query, logged := w.query, make([]loggedScope, min(len(remaining), MaxVersionsPerLock))
+		for index := range logged {
+			query.Version = remaining[index].Version
+			logged[index] = w.reader.findLoggedScope(query)
+		}
 		var work intent.Work
-		w.reader.replica.ReadLocal(func(state *intent.State) { remaining, work = w.resolvePrefix(state, remaining) })
+		w.reader.replica.ReadLocal(func(state *intent.State) { remaining, work = w.resolvePrefix(state, remaining, logged) })
 		if w.query.Meter != nil {
 			w.query.Meter.ChargeWork(ctx, time.Duration(work))
 			w.limitMemory(ctx)
@@ -149,55 +160,55 @@ func (w *enforcementWait) resolveLocally(ctx context.Context) (areAllResolved bo
 	return !slices.ContainsFunc(w.versions, func(version awaitedVersion) bool { return !version.isResolved })
 }
 
-// limitMemory finishes the resolved versions, which frees their requirements, unless the meter reserves memory for those.
+// limitMemory finishes the resolved versions, which frees their scopes, unless the meter reserves memory for those.
 func (w *enforcementWait) limitMemory(ctx context.Context) {
-	if !w.query.Meter.ReserveRequirements(w.requirementCount) {
+	if !w.query.Meter.ReserveDependencies(w.dependencyCount) {
 		w.finishPendingVersions(ctx)
-		w.requirementCount, w.exceedsMemory = 0, true
+		w.dependencyCount, w.exceedsMemory = 0, true
 		clear(w.costlyVersions)
 	}
 }
 
-func (w *enforcementWait) resolvePrefix(state *intent.State, versions []awaitedVersion) (remaining []awaitedVersion, totalWork intent.Work) {
-	query, requirementCount := w.query, 0
+// resolvePrefix resolves at most the versions that logged describes.
+func (w *enforcementWait) resolvePrefix(state *intent.State, versions []awaitedVersion, logged []loggedScope) (
+	remaining []awaitedVersion, totalWork intent.Work,
+) {
+	query, dependencyCount := w.query, 0
 	for index := range versions {
-		if index == MaxVersionsPerLock || requirementCount >= maxRequirementsPerLock || totalWork >= maxWorkPerLock {
+		if index == len(logged) || dependencyCount >= maxDependenciesPerLock || totalWork >= maxWorkPerLock {
 			return versions[index:], totalWork
 		}
 		if version := &versions[index]; !version.isResolved {
 			query.Version = version.Version
 			var work intent.Work
-			version.requirements, work, version.Err = w.resolveVersion(state, query)
-			totalWork += work + intent.Work(len(version.requirements))*workPerRequirement
+			version.resolved, work, version.Err = w.resolveVersion(state, query, logged[index])
+			count := version.resolved.CountDependencies()
+			totalWork += work + intent.Work(count)*workPerDependency
 			version.isResolved = version.Err == nil
-			requirementCount += len(version.requirements)
-			w.requirementCount += cap(version.requirements)
+			dependencyCount, w.dependencyCount = dependencyCount+count, w.dependencyCount+count
 		}
 	}
 	return nil, totalWork
 }
 
-func (w *enforcementWait) resolveVersion(state *intent.State, query EnforcementQuery) ([]intent.Requirement, intent.Work, error) {
-	if requirements, exists := w.costlyVersions[query.Version]; exists {
-		return slices.Clone(requirements), 0, nil
+func (w *enforcementWait) resolveVersion(state *intent.State, query EnforcementQuery, logged loggedScope) (pending.Query, intent.Work, error) {
+	if resolved, exists := w.costlyVersions[query.Version]; exists {
+		return resolved, 0, nil
 	}
-	requirements, work, err := listRequirements(state, query)
+	resolved, work, err := resolveQuery(state, query, logged)
 	if err == nil && work > maxWorkPerLock/MaxVersionsPerLock {
-		w.costlyVersions[query.Version] = requirements
+		w.costlyVersions[query.Version] = resolved
 	}
-	return requirements, work, err
+	return resolved, work, err
 }
 
 // waitUntilEnforced returns when every version is finished and reported, or after query.Wait.
 func (w *enforcementWait) waitUntilEnforced(ctx context.Context) {
-	requirementLists := make([][]intent.Requirement, len(w.versions))
-	for index := range w.versions {
-		requirementLists[index] = w.versions[index].requirements
-	}
-	if meter := w.query.Meter; w.exceedsMemory || meter != nil && !meter.SetRequirementCount(w.requirementCount) {
+	queries := collection.MapSlice(w.versions, func(version awaitedVersion) pending.Query { return version.resolved })
+	if meter := w.query.Meter; w.exceedsMemory || meter != nil && !meter.SetDependencyCount(w.dependencyCount) {
 		return
 	}
-	satisfiedIndexes, stopWaits := w.reader.tracker.StartWaits(requirementLists...)
+	satisfiedIndexes, stopWaits := w.reader.index.StartWaits(queries...)
 	defer stopWaits()
 	ctx, cancel := context.WithTimeout(ctx, w.query.Wait)
 	defer cancel()
@@ -222,53 +233,63 @@ func (w *enforcementWait) waitUntilEnforced(ctx context.Context) {
 	}
 }
 
-// finishIfVerified takes a version whose requirements are satisfied.
+// finishIfVerified takes a version that none of its hosts lacks.
 func (w *enforcementWait) finishIfVerified(version *awaitedVersion, faults *replica.MachineFaultList) (isFinished bool) {
-	if !version.isFinished && len(selectMachineFaults(faults, w.query, version.requirements)) == 0 {
+	if !version.isFinished && len(w.reader.selectMachineFaults(faults, w.query, version.resolved.Scope)) == 0 {
 		version.Enforcement = client.Enforcement{Enforced: true, Pending: []client.PendingHost{}}
 		w.finishVersion(version)
 	}
 	return version.isFinished
 }
 
-// finishPendingVersions finishes every resolved version. A tenant's answer names no host, so one that stays pending decides it.
+// finishPendingVersions finishes every resolved version. It confirms the applied versions of their pending hosts with one query to the
+// other replicas.
 func (w *enforcementWait) finishPendingVersions(ctx context.Context) {
-	if w.query.isFromTenant() {
-		w.confirmPendingHosts(ctx, true)
-	}
-	w.confirmPendingHosts(ctx, false)
-}
-
-// confirmPendingHosts confirms the applied versions of the pending hosts with one query to the other replicas. With isSample,
-// it considers only the first of each version, and finishes only the versions that stay pending.
-func (w *enforcementWait) confirmPendingHosts(ctx context.Context, isSample bool) {
-	r := w.reader
-	var pendingVersions []*awaitedVersion
-	var requirementLists [][]intent.Requirement
+	var versions []*awaitedVersion
 	pendingHostIDs := map[uint64]struct{}{}
 	for index := range w.versions {
 		if version := &w.versions[index]; version.isResolved && !version.isFinished {
-			requirements := version.requirements
-			if isSample {
-				requirements = r.tracker.ListFirstUnsatisfied(requirements)
-			}
-			pendingVersions, requirementLists = append(pendingVersions, version), append(requirementLists, requirements)
-			for _, requirement := range r.tracker.ListUnsatisfied(requirements) {
-				pendingHostIDs[requirement.HostID] = struct{}{}
+			versions = append(versions, version)
+			for _, hostID := range w.listPendingHosts(ctx, version) {
+				pendingHostIDs[hostID] = struct{}{}
 			}
 		}
 	}
-	if len(pendingVersions) == 0 {
+	if len(versions) == 0 {
 		return
 	}
-	confirmed := r.replica.ConfirmVersions(ctx, slices.Sorted(maps.Keys(pendingHostIDs)))
-	for index, version := range pendingVersions {
-		if pending := r.listPendingHosts(w.query, requirementLists[index], confirmed); len(pending) > 0 || !isSample {
-			version.Enforcement = client.Enforcement{Enforced: len(pending) == 0, Pending: pending}
+	confirmed := w.reader.replica.ConfirmVersions(ctx, slices.Sorted(maps.Keys(pendingHostIDs)))
+	hosts := w.reader.replica.CaptureHosts() // It precedes the lists, so it lacks only hosts that those lack too.
+	for _, version := range versions {
+		hostIDs := w.listPendingHosts(ctx, version)
+		if w.isAbandoned(ctx) {
+			version.Err = ctx.Err()
 			w.finishVersion(version)
-			w.flushResults() // A result may list thousands of hosts.
+			continue
 		}
+		described := w.reader.describePendingHosts(w.query, version.resolved.Scope, hostIDs, hosts, confirmed)
+		version.Enforcement = client.Enforcement{Enforced: len(hostIDs)+len(described) == 0, Pending: described}
+		w.finishVersion(version)
+		w.flushResults() // A result may list thousands of hosts.
 	}
+}
+
+// isAbandoned reports whether ctx has ended, and the answer is too large to complete for a client that may have left.
+func (w *enforcementWait) isAbandoned(ctx context.Context) bool {
+	return w.visitCount > maxAbandonedVisitCount && ctx.Err() != nil
+}
+
+// listPendingHosts returns at most one host for a tenant, whose answer names none. The result is not valid once isAbandoned is true.
+func (w *enforcementWait) listPendingHosts(ctx context.Context, version *awaitedVersion) []uint64 {
+	if w.isAbandoned(ctx) {
+		return nil
+	}
+	hostIDs, visitCount := w.reader.index.ListPendingHosts(version.resolved, w.query.isFromTenant())
+	w.visitCount += visitCount
+	if w.query.Meter != nil {
+		w.query.Meter.ChargeWork(ctx, time.Duration(intent.Work(visitCount)*workPerInterval))
+	}
+	return hostIDs
 }
 
 func (w *enforcementWait) finishVersion(version *awaitedVersion) {

@@ -2,49 +2,50 @@ package status
 
 import (
 	"cmp"
-	"slices"
+	"context"
 	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promauto"
-
-	"norvale.example/fabric/internal/controller/intent"
 )
 
-func (r *Reader) registerHostMetrics(registerer prometheus.Registerer) {
-	factory := promauto.With(registerer)
-	factory.NewGaugeFunc(prometheus.GaugeOpts{
-		Name: "fabric_disconnected_hosts_with_ports", Help: "Unfenced hosts that have ports and whose switch answers no replica.",
-	}, func() float64 { return float64(len(r.listDisconnectedHostsWithPorts())) })
-	var timer disconnectionTimer
-	factory.NewGaugeFunc(prometheus.GaugeOpts{
-		Name: "fabric_longest_host_disconnection_seconds",
-		Help: "Longest time for which every scrape has had a quorum and counted the same host in fabric_disconnected_hosts_with_ports.",
-	}, func() float64 {
-		var hostIDs []uint64
-		if r.replica.Consensus().GetStatus().HasQuorum { // An isolated replica does not know the other replicas' streams.
-			hostIDs = r.listDisconnectedHostsWithPorts()
-		}
-		return timer.recordHosts(hostIDs, time.Now()).Seconds()
-	})
+var (
+	pendingHostsMetric      = prometheus.NewDesc("fabric_pending_hosts", "Hosts on which a version is pending.", nil, nil)
+	oldestPendingMetric     = prometheus.NewDesc("fabric_oldest_pending_seconds", "Age of the oldest version that is pending on some host.", nil, nil)
+	disconnectedHostsMetric = prometheus.NewDesc("fabric_disconnected_hosts_with_ports",
+		"Unfenced hosts that have ports and whose switch answers no replica.", nil, nil)
+	longestDisconnectionMetric = prometheus.NewDesc("fabric_longest_host_disconnection_seconds",
+		"Longest time for which every scrape has had a quorum and counted the same host in fabric_disconnected_hosts_with_ports.", nil, nil)
+)
+
+// A hostCollector implements prometheus.Collector with one pass over the hosts for all its metrics.
+type hostCollector struct {
+	reader *Reader
+	timer  disconnectionTimer
 }
 
-// listDisconnectedHostsWithPorts looks up disconnected hosts only, one host at a time, because the applier waits.
-func (r *Reader) listDisconnectedHostsWithPorts() (hostIDs []uint64) {
-	var hosts []*intent.Host
-	r.replica.ReadLocal(func(state *intent.State) { hosts = slices.Collect(state.Hosts()) })
-	for _, host := range hosts {
-		if stream, _ := r.tracker.GetStream(host.ID); host.Fenced || stream.IsConnected() {
-			continue
-		}
-		r.replica.ReadLocal(func(state *intent.State) {
-			if state.HasPortOnHost(host.ID) {
-				hostIDs = append(hostIDs, host.ID)
-			}
-		})
+func (*hostCollector) Describe(descriptions chan<- *prometheus.Desc) {
+	for _, description := range []*prometheus.Desc{pendingHostsMetric, oldestPendingMetric, disconnectedHostsMetric, longestDisconnectionMetric} {
+		descriptions <- description
 	}
-	return hostIDs
+}
+
+func (c *hostCollector) Collect(metrics chan<- prometheus.Metric) {
+	sendGauge := func(description *prometheus.Desc, value float64) {
+		metrics <- prometheus.MustNewConstMetric(description, prometheus.GaugeValue, value)
+	}
+	summary, _ := c.reader.SummarizeHosts(context.Background()) // That context never ends.
+	node := c.reader.replica.Consensus()
+	if node.GetConfirmedTime().IsZero() { // A starting replica has no acknowledgments yet, and would raise an alert.
+		summary.oldestPendingAge = 0
+	}
+	sendGauge(pendingHostsMetric, float64(summary.PendingCount))
+	sendGauge(oldestPendingMetric, summary.oldestPendingAge.Seconds())
+	sendGauge(disconnectedHostsMetric, float64(len(summary.disconnectedIDs)))
+	if !node.GetStatus().HasQuorum { // An isolated replica does not know the other replicas' streams.
+		summary.disconnectedIDs = nil
+	}
+	sendGauge(longestDisconnectionMetric, c.timer.recordHosts(summary.disconnectedIDs, time.Now()).Seconds())
 }
 
 // A disconnectionTimer tells one long disconnection from short ones of several hosts that overlap.

@@ -6,20 +6,18 @@ import (
 	"slices"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promauto"
-
 	"norvale.example/fabric/client"
+	"norvale.example/fabric/internal/controller/enforcement/pending"
 	"norvale.example/fabric/internal/controller/intent"
+	"norvale.example/fabric/internal/controller/intent/collection"
 	"norvale.example/fabric/internal/controller/replica"
 )
 
 const (
-	// MaxPendingChangeCount bounds the result of ListPendingChanges.
-	MaxPendingChangeCount = 100
-	maxPendingHostNames   = 10
+	// maxPortCountsPerLock hosts are read in about 0.1 ms.
+	maxPortCountsPerLock = 2048
 
-	// TakeoverDetail describes a host for which intent.State.IsTakeover is true.
+	// TakeoverDetail describes a host for which intent.HostSet.IsTakeover is true.
 	TakeoverDetail = "the previous switch process never closed its stream: if the machine did not crash or restart, a clone may be running"
 )
 
@@ -29,44 +27,138 @@ var machineFaultDetails = map[string]string{
 	intent.ReasonUnregistered: "the machine has a certificate of this cluster but no registration: enroll it again, or decommission it",
 }
 
-// GetHostStatuses adds the state of its switch to each host.
-func (r *Reader) GetHostStatuses(ctx context.Context, hosts []client.Host) []client.HostStatus {
-	hostIDs := make([]uint64, len(hosts))
-	for i := range hosts {
-		hostIDs[i] = hosts[i].ID
+// ListHosts returns a page of hosts with the states of their switches. It has no unregistered machines.
+func (r *Reader) ListHosts(ctx context.Context, actor intent.Actor, page intent.Page) (result client.Page[client.HostStatus], err error) {
+	hostSet := r.replica.CaptureHosts()
+	hosts, next, err := hostSet.ListPage(actor, page)
+	if err != nil {
+		return result, err
 	}
+	for chunk := range slices.Chunk(hosts, maxPortCountsPerLock) {
+		r.replica.ReadLocal(func(state *intent.State) {
+			for index := range chunk {
+				chunk[index].PortCount = state.CountHostPorts(chunk[index].ID)
+			}
+		})
+	}
+	result.Next, result.Version = next, hostSet.Version
+	result.Items, err = r.GetHostStatuses(ctx, hosts)
+	return result, err
+}
+
+// GetHostStatuses adds the state of its switch to each host. It fails only if ctx ends.
+func (r *Reader) GetHostStatuses(ctx context.Context, hosts []client.Host) ([]client.HostStatus, error) {
+	hostIDs := collection.MapSlice(hosts, func(host client.Host) uint64 { return host.ID })
 	versions := r.replica.ConfirmVersions(ctx, hostIDs)
-	statuses, processIDs := make([]client.HostStatus, len(hosts)), make([]uint64, len(hosts))
-	oldestByHost := r.pending.getOldestByHost()
-	for i, host := range hosts {
+	oldest, err := r.listOldestVersions(ctx, hostIDs)
+	if err != nil {
+		return nil, err
+	}
+	hostSet, list, faultsByHost := r.replica.CaptureHosts(), r.replica.GetMachineFaults(), map[uint64][]intent.MachineFault{}
+	for _, fault := range list.Faults {
+		if fault.Reason != intent.ReasonUnregistered {
+			faultsByHost[fault.HostID] = append(faultsByHost[fault.HostID], fault)
+		}
+	}
+	statuses := make([]client.HostStatus, len(hosts))
+	for index, host := range hosts {
 		stream, replicaName := r.tracker.GetStream(host.ID)
-		processIDs[i] = stream.GetProcessId()
-		statuses[i] = client.HostStatus{
+		status := &statuses[index]
+		*status = client.HostStatus{
 			Host: host, Connected: stream.IsConnected(), AppliedVersion: versions.GetVersion(host.ID),
 			Detail: stream.GetDetail(), SoftwareVersion: stream.GetSoftwareVersion(),
 		}
 		if stream.IsConnected() {
-			statuses[i].Replica = cmp.Or(replicaName, r.replica.Transport().Name())
+			status.Replica = cmp.Or(replicaName, r.replica.Transport().Name())
 		}
-		if oldest := oldestByHost[host.ID]; oldest != nil {
-			statuses[i].PendingVersion, statuses[i].PendingMilliseconds = oldest.version, time.Since(oldest.commitTime).Milliseconds()
-			statuses[i].Reason = stream.GetReason()
+		if version := oldest[index]; version.Version != 0 {
+			status.PendingVersion, status.PendingMilliseconds = version.Version, time.Since(version.CommitTime).Milliseconds()
+			status.Reason = stream.GetReason()
+		}
+		if hostSet.IsTakeover(host.ID, stream.GetProcessId()) {
+			status.Detail = cmp.Or(status.Detail, TakeoverDetail)
+		}
+		for _, fault := range faultsByHost[host.ID] {
+			describeMachineFault(list, status, fault)
 		}
 	}
-	r.replica.ReadLocal(func(state *intent.State) {
-		for i := range statuses {
-			if state.IsTakeover(hostIDs[i], processIDs[i]) {
-				statuses[i].Detail = cmp.Or(statuses[i].Detail, TakeoverDetail)
+	return statuses, nil
+}
+
+// listOldestVersions is pending.Index.ListOldestVersions with the time of every pending version.
+func (r *Reader) listOldestVersions(ctx context.Context, hostIDs []uint64) ([]pending.Version, error) {
+	versions, err := r.index.ListOldestVersions(ctx, hostIDs)
+	if err != nil {
+		return nil, err
+	}
+	estimator := r.newTimeEstimator()
+	for index := range versions {
+		if versions[index].Version != 0 {
+			versions[index].CommitTime = estimator.getCommitTime(versions[index])
+		}
+	}
+	return versions, nil
+}
+
+// A HostSummary describes all hosts and unregistered machines.
+type HostSummary struct {
+	// ConnectedCounts has the hosts whose switch answers each replica, by its name.
+	ConnectedCounts map[string]int
+	PendingCount    int
+	// WithoutPrivilegedTunnelPort has, in order, the names of the hosts whose tunnel packets other switches accept from any UDP source port.
+	WithoutPrivilegedTunnelPort []string
+
+	oldestPendingAge time.Duration
+	disconnectedIDs  []uint64 // Of the unfenced hosts that have ports.
+}
+
+// SummarizeHosts needs no quorum, and fails only if ctx ends.
+func (r *Reader) SummarizeHosts(ctx context.Context) (summary HostSummary, err error) {
+	hosts, list := r.replica.CaptureHosts().ListByName(), r.replica.GetMachineFaults()
+	oldest, err := r.listOldestVersions(ctx, listHostIDs(hosts))
+	if err != nil {
+		return summary, err
+	}
+	names, faultyHostIDs := listFaultyMachines(list.Faults)
+	summary.ConnectedCounts, summary.PendingCount = map[string]int{}, len(names)
+	for _, fault := range list.Faults {
+		summary.oldestPendingAge = max(summary.oldestPendingAge, time.Since(list.CommitTimes[fault]))
+	}
+	for index, host := range hosts {
+		if oldest[index].Version != 0 {
+			summary.oldestPendingAge = max(summary.oldestPendingAge, time.Since(oldest[index].CommitTime))
+			if !faultyHostIDs[host.ID] {
+				summary.PendingCount++
 			}
 		}
-	})
-	list := r.replica.GetMachineFaults()
-	for _, fault := range list.Faults {
-		if index := slices.Index(hostIDs, fault.HostID); index >= 0 && fault.Reason != intent.ReasonUnregistered {
-			describeMachineFault(list, &statuses[index], fault)
+		if stream, replicaName := r.tracker.GetStream(host.ID); stream.IsConnected() {
+			summary.ConnectedCounts[cmp.Or(replicaName, r.replica.Transport().Name())]++
+		} else if !host.Fenced && r.index.HasOpenInterval(host.ID) {
+			summary.disconnectedIDs = append(summary.disconnectedIDs, host.ID)
+		}
+		if !host.HasPrivilegedTunnelPort {
+			summary.WithoutPrivilegedTunnelPort = append(summary.WithoutPrivilegedTunnelPort, host.Name)
 		}
 	}
-	return statuses
+	return summary, nil
+}
+
+func listHostIDs(hosts []*intent.Host) []uint64 {
+	return collection.MapSlice(hosts, func(host *intent.Host) uint64 { return host.ID })
+}
+
+// listFaultyMachines returns one name for each machine of faults, and the ids of those that are registered hosts.
+func listFaultyMachines(faults []intent.MachineFault) (names []string, hostIDs map[uint64]bool) {
+	listed, hostIDs := map[intent.Machine]bool{}, map[uint64]bool{}
+	for _, fault := range faults {
+		if fault.Reason != intent.ReasonUnregistered {
+			hostIDs[fault.HostID] = true
+		}
+		if !listed[fault.Machine] {
+			listed[fault.Machine], names = true, append(names, fault.HostName)
+		}
+	}
+	return names, hostIDs
 }
 
 func describeMachineFault(list *replica.MachineFaultList, status *client.HostStatus, fault intent.MachineFault) {
@@ -91,95 +183,6 @@ func (r *Reader) ListUnregisteredMachines() (statuses []client.HostStatus) {
 		}
 	}
 	return statuses
-}
-
-// ListPendingChanges returns the oldest versions that are pending on some machine. A machine fault also adds its own version.
-func (r *Reader) ListPendingChanges() []client.PendingChange {
-	list := r.replica.GetMachineFaults()
-	versions := r.pending.listOldest(list)
-	for _, fault := range list.Faults {
-		versions = append(versions, &pendingVersion{version: fault.Version, commitTime: list.CommitTimes[fault]})
-	}
-	versions = mergeVersions(versions)
-	changes := make([]client.PendingChange, min(len(versions), MaxPendingChangeCount))
-	for i := range changes {
-		r.replica.ReadLocal(func(state *intent.State) { changes[i] = describeChange(list, state, versions[i]) })
-	}
-	return changes
-}
-
-func describeChange(list *replica.MachineFaultList, state *intent.State, pending *pendingVersion) client.PendingChange {
-	var requirements []intent.Requirement
-	if len(list.Faults) > 0 {
-		requirements, _ = state.ListRequirements(pending.version) // A version that a restore discarded has none.
-	}
-	faults := selectMachineFaults(list, EnforcementQuery{}, requirements)
-	for _, fault := range list.Faults {
-		if fault.Version == pending.version {
-			faults = append(faults, fault)
-		}
-	}
-	names, listedHostIDs := listFaultyMachines(faults)
-	for _, requirement := range pending.unsatisfied {
-		if host := state.GetHostByID(requirement.HostID); host != nil && !listedHostIDs[host.ID] {
-			names = append(names, host.Name)
-		}
-	}
-	return client.PendingChange{
-		Version: pending.version, AgeMilliseconds: time.Since(pending.commitTime).Milliseconds(),
-		PendingHostCount: len(names), PendingHosts: names[:min(len(names), maxPendingHostNames)],
-	}
-}
-
-// listFaultyMachines returns one name for each machine of faults, and the ids of those that are registered hosts.
-func listFaultyMachines(faults []intent.MachineFault) (names []string, hostIDs map[uint64]bool) {
-	listed, hostIDs := map[intent.Machine]bool{}, map[uint64]bool{}
-	for _, fault := range faults {
-		if fault.Reason != intent.ReasonUnregistered {
-			hostIDs[fault.HostID] = true
-		}
-		if !listed[fault.Machine] {
-			listed[fault.Machine], names = true, append(names, fault.HostName)
-		}
-	}
-	return names, hostIDs
-}
-
-func (r *Reader) registerPendingMetrics(registerer prometheus.Registerer) {
-	factory := promauto.With(registerer)
-	factory.NewGaugeFunc(prometheus.GaugeOpts{
-		Name: "fabric_pending_hosts", Help: "Hosts on which a version is pending.",
-	}, r.countPendingHosts)
-	factory.NewGaugeFunc(prometheus.GaugeOpts{
-		Name: "fabric_oldest_pending_seconds", Help: "Age of the oldest version that is pending on some host.",
-	}, r.getOldestPendingSeconds)
-}
-
-func (r *Reader) countPendingHosts() float64 {
-	names, listedHostIDs := listFaultyMachines(r.replica.GetMachineFaults().Faults)
-	hostCount := len(names)
-	for hostID := range r.pending.getOldestByHost() {
-		if !listedHostIDs[hostID] {
-			hostCount++
-		}
-	}
-	return float64(hostCount)
-}
-
-// getOldestPendingSeconds is 0 until a starting replica is current. It has no acknowledgments yet, and would raise an alert.
-func (r *Reader) getOldestPendingSeconds() float64 {
-	if r.replica.Consensus().GetConfirmedTime().IsZero() {
-		return 0
-	}
-	var maxAge time.Duration
-	for _, oldest := range r.pending.getOldestByHost() {
-		maxAge = max(maxAge, time.Since(oldest.commitTime))
-	}
-	list := r.replica.GetMachineFaults()
-	for _, fault := range list.Faults {
-		maxAge = max(maxAge, time.Since(list.CommitTimes[fault]))
-	}
-	return maxAge.Seconds()
 }
 
 // ListLatencySamples returns the enforcement latency of each second of the last ten minutes.

@@ -9,6 +9,7 @@ import (
 	"norvale.example/fabric/client/apitypes"
 	"norvale.example/fabric/internal/controller/intent/collection"
 	"norvale.example/fabric/internal/controller/intent/history"
+	"norvale.example/fabric/internal/controller/intent/span"
 	"norvale.example/fabric/internal/controller/intent/storedpb"
 )
 
@@ -20,7 +21,7 @@ const maxNarrowingWork Work = 4_000_000
 // A narrowingGroup holds the earlier versions of a scope that have one tenant and one version, by network id.
 type narrowingGroup struct {
 	tenantID, version uint64
-	earlierVersions   map[uint64]*storedpb.NetworkVersion
+	earlierVersions   map[uint64]*span.NetworkVersion
 }
 
 // A NarrowingCache keeps the reads of many versions from scanning the same records again. The zero value is empty.
@@ -71,15 +72,16 @@ func (c *NarrowingCache) addInterval(networkID uint64, added unchangedInterval) 
 
 // narrowEarlierVersions lowers each version to its network's last change at or below it. addEarlierVersions knows only the latest
 // change, so for a network that changed later it gives a version that may not have affected that network.
-func (r *requirementReader) narrowEarlierVersions(earlierVersions []*storedpb.NetworkVersion) {
+func (r *scopeReader) narrowEarlierVersions(earlierVersions []span.NetworkVersion) {
 	var groups []*narrowingGroup
 	var groupsByKey map[[2]uint64]*narrowingGroup
-	for _, earlier := range earlierVersions {
-		if r.GetSpan(earlier.NetworkId).CountIntervals() == 0 {
+	for index := range earlierVersions {
+		earlier := &earlierVersions[index]
+		if r.GetSpan(earlier.NetworkID).CountIntervals() == 0 {
 			continue
 		}
-		tenantID := cmp.Or(r.networksByID[earlier.NetworkId].getTenantID(), r.lastChanges.deletedNetworks[earlier.NetworkId].tenantID)
-		last, _ := r.lastChanges.networks.Get(networkVersion{tenantID: tenantID, networkID: earlier.NetworkId})
+		tenantID := cmp.Or(r.networksByID[earlier.NetworkID].getTenantID(), r.lastChanges.deletedNetworks[earlier.NetworkID].tenantID)
+		last, _ := r.lastChanges.networks.Get(networkVersion{tenantID: tenantID, networkID: earlier.NetworkID})
 		if tenantID == 0 || last.version <= earlier.Version {
 			continue
 		}
@@ -88,7 +90,7 @@ func (r *requirementReader) narrowEarlierVersions(earlierVersions []*storedpb.Ne
 			groups = append(groups, &narrowingGroup{tenantID: tenantID, version: earlier.Version})
 			collection.SetMapValue(&groupsByKey, key, groups[len(groups)-1])
 		}
-		collection.SetMapValue(&groupsByKey[key].earlierVersions, earlier.NetworkId, earlier)
+		collection.SetMapValue(&groupsByKey[key].earlierVersions, earlier.NetworkID, earlier)
 	}
 	maxWork := r.readWork + maxNarrowingWork
 	for _, group := range groups {
@@ -98,14 +100,14 @@ func (r *requirementReader) narrowEarlierVersions(earlierVersions []*storedpb.Ne
 			earlier.Version = min(earlier.Version, unscannedVersion)
 		}
 		for _, earlier := range narrowed {
-			r.cache.addInterval(earlier.NetworkId, unchangedInterval{earlier.Version, group.version})
+			r.cache.addInterval(earlier.NetworkID, unchangedInterval{earlier.Version, group.version})
 		}
 	}
 }
 
 // findLastChanges sets, and removes from group, each earlier version for which it finds a change. It returns the highest version
 // that it has not ruled out for the others.
-func (r *requirementReader) findLastChanges(group *narrowingGroup, maxWork Work) (unscannedVersion uint64) {
+func (r *scopeReader) findLastChanges(group *narrowingGroup, maxWork Work) (unscannedVersion uint64) {
 	expiredVersion := r.history.GetExpiredVersion() // The archive has no queues of a deleted tenant.
 	if r.tenantsByID[group.tenantID] != nil {
 		expiredVersion = max(r.history.GetTenantExpiredVersion(group.tenantID), r.history.GetRequestExpiredVersion(group.tenantID))
@@ -143,7 +145,7 @@ func (r *requirementReader) findLastChanges(group *narrowingGroup, maxWork Work)
 // addPeeringDeletions makes scope await the earlier changes of each network for which record has a peering_delete. Below Level3, the
 // deletion of a request did not affect its network, although the end of a peering with the same names may be pending.
 // TenantID 0 selects all parts of record.
-func (r *requirementReader) addPeeringDeletions(scope *storedpb.Scope, record history.Record, tenantID uint64) {
+func (r *scopeReader) addPeeringDeletions(scope *storedpb.Scope, record history.Record, tenantID uint64) {
 	r.readWork += Work(len(record.Data) / searchedBytesPerWork)
 	if !record.MayHaveOperation(apitypes.OperationPeeringDelete) {
 		return

@@ -1,0 +1,85 @@
+package replica
+
+import (
+	"time"
+
+	"norvale.example/fabric/internal/controller/enforcement/pending"
+	"norvale.example/fabric/internal/controller/intent"
+	"norvale.example/fabric/internal/controller/intent/span"
+)
+
+// A changeRecorder passes the versions of one call of stateMachine.Apply to the index of pending versions. That must happen under
+// Replica.mutex, because a reader that has seen a version expects its span intervals in the index.
+type changeRecorder struct {
+	replica *Replica
+	changes []pending.Change
+}
+
+// addChange requires that change produced the state's current version.
+func (c *changeRecorder) addChange(change *intent.Change, proposalTime time.Time) {
+	state := c.replica.state
+	added := pending.Change{Scope: span.Scope{Version: change.Version}, CommitTime: time.Now(), IsMeasured: c.replica.tracker.HasView()}
+	if !added.IsMeasured {
+		added.CommitTime = convertProposalTime(proposalTime)
+	}
+	for index := range change.Networks {
+		network := &change.Networks[index]
+		if network.Affected {
+			added.NetworkIDs = append(added.NetworkIDs, network.NetworkID)
+		}
+		if len(network.JoinedHostIDs)+len(network.LeftHostIDs) > 0 {
+			added.Spans = append(added.Spans, span.Change{
+				NetworkID: network.NetworkID, JoinedHostIDs: network.JoinedHostIDs, LeftHostIDs: network.LeftHostIDs,
+			})
+		}
+	}
+	if change.HasEarlierScope {
+		stored := state.ReadLastScope()
+		added.Scope, added.IsPartial = stored.Scope, stored.IsPartial
+	}
+	for _, hostID := range change.HostIDs {
+		registration := pending.Host{ID: hostID, IsRemoved: true}
+		if host := state.GetHostByID(hostID); host != nil {
+			registration = pending.Host{ID: hostID, CreatedVersion: host.CreatedVersion, UnknownTableVersion: state.FindUnknownTableVersion(hostID)}
+		}
+		added.Hosts = append(added.Hosts, registration)
+	}
+	c.changes = append(c.changes, added)
+}
+
+func (c *changeRecorder) addPrune(prune *intent.Prune) {
+	c.flushChanges()
+	c.replica.tracker.Index().Prune(prune.GetAppliedVersion)
+}
+
+func (c *changeRecorder) flushChanges() {
+	if len(c.changes) > 0 {
+		c.replica.tracker.Index().AddChanges(c.changes...)
+		c.changes = nil
+	}
+}
+
+// readBaseline reads the whole history, so it is for a state that is not installed yet. It leaves the spans to its caller.
+func readBaseline(state *intent.State) pending.Baseline {
+	expiredVersion, expiredScopes := state.ListExpiredScopes()
+	baseline := pending.Baseline{Version: state.Version(), CompleteAfter: expiredVersion}
+	for host := range state.Hosts() {
+		baseline.Hosts = append(baseline.Hosts, pending.Host{ID: host.ID, CreatedVersion: host.CreatedVersion})
+	}
+	addScope := func(stored intent.StoredScope) {
+		baseline.Changes = append(baseline.Changes, pending.Change{
+			Scope: stored.Scope, IsPartial: stored.IsPartial, CommitTime: convertProposalTime(stored.Time),
+		})
+	}
+	addExpiredScopes := func(lastVersion uint64) {
+		for ; len(expiredScopes) > 0 && expiredScopes[0].Version <= lastVersion; expiredScopes = expiredScopes[1:] {
+			addScope(expiredScopes[0])
+		}
+	}
+	for stored := range state.CaptureScopes(0) {
+		addExpiredScopes(stored.Version - 1)
+		addScope(stored)
+	}
+	addExpiredScopes(expiredVersion)
+	return baseline
+}
