@@ -8,11 +8,16 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"norvale.example/fabric/internal/controller/acceptor"
+	"norvale.example/fabric/internal/testutil"
 	"norvale.example/fabric/internal/wire/flowtable"
 	"norvale.example/fabric/internal/wire/protocol"
 )
 
 func TestRequestIsJudgedByItsTable(t *testing.T) {
+	testutil.Simulate(t, testRequestIsJudgedByItsTable)
+}
+
+func testRequestIsJudgedByItsTable(t *testing.T) {
 	f := newFixture(t)
 	judge, ip := admissionJudge{f.reconciler}, tunnelAddress.Addr()
 	describe := func(table *flowtable.Table) *protocol.AdmissionRequest {
@@ -37,6 +42,10 @@ func TestRequestIsJudgedByItsTable(t *testing.T) {
 }
 
 func TestStandbyIsAdmittedOnlyOnceItsReplicaIsCurrent(t *testing.T) {
+	testutil.Simulate(t, testStandbyIsAdmittedOnlyOnceItsReplicaIsCurrent)
+}
+
+func testStandbyIsAdmittedOnlyOnceItsReplicaIsCurrent(t *testing.T) {
 	f := newFixture(t)
 	s := f.openStandby(1)
 	f.confirmationAge.Store(int64(time.Minute))
@@ -56,6 +65,10 @@ func TestStandbyIsAdmittedOnlyOnceItsReplicaIsCurrent(t *testing.T) {
 }
 
 func TestRedirectReturnsTheSwitchesThatCameFromTheReplica(t *testing.T) {
+	testutil.Simulate(t, testRedirectReturnsTheSwitchesThatCameFromTheReplica)
+}
+
+func testRedirectReturnsTheSwitchesThatCameFromTheReplica(t *testing.T) {
 	f := newFixture(t)
 	resident, returning := f.startSwitch(1), f.newSwitch(2)
 	returning.Connect(f.address, func(hello *protocol.Hello) { hello.PreviousAddress = "recovered" })

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"norvale.example/fabric/internal/controller/enforcement"
+	"norvale.example/fabric/internal/testutil"
 	"norvale.example/fabric/internal/wire/protocol"
 )
 
@@ -15,6 +16,10 @@ func hasDeltaOrDisconnect(message *protocol.ReplicaMessage) bool {
 }
 
 func TestExpiredCertificateIsReportedAndDisplacesNoStream(t *testing.T) {
+	testutil.Simulate(t, testExpiredCertificateIsReportedAndDisplacesNoStream)
+}
+
+func testExpiredCertificateIsReportedAndDisplacesNoStream(t *testing.T) {
 	f := newFixture(t)
 	expired := f.newSwitch(1)
 	expired.ReplaceCertificate(f.authority, -time.Hour)
@@ -29,6 +34,10 @@ func TestExpiredCertificateIsReportedAndDisplacesNoStream(t *testing.T) {
 }
 
 func TestStandbyAndStreamEndWithTheirCertificate(t *testing.T) {
+	testutil.Simulate(t, testStandbyAndStreamEndWithTheirCertificate)
+}
+
+func testStandbyAndStreamEndWithTheirCertificate(t *testing.T) {
 	f := newFixture(t)
 	standby, attached := f.openStandby(1), f.startSwitch(2)
 	f.reconciler.mutex.Lock()
@@ -48,6 +57,10 @@ func TestStandbyAndStreamEndWithTheirCertificate(t *testing.T) {
 }
 
 func TestRejectedSwitchRenewsItsCertificate(t *testing.T) {
+	testutil.Simulate(t, testRejectedSwitchRenewsItsCertificate)
+}
+
+func testRejectedSwitchRenewsItsCertificate(t *testing.T) {
 	f := newFixture(t)
 	s := f.newSwitch(1)
 	s.Connect(f.address, func(hello *protocol.Hello) {

@@ -8,6 +8,10 @@ import (
 )
 
 func TestPendingReasonNamesTheDisk(t *testing.T) {
+	testutil.Simulate(t, testPendingReasonNamesTheDisk)
+}
+
+func testPendingReasonNamesTheDisk(t *testing.T) {
 	f := newFixture(t)
 	s := f.startSwitch(1)
 	// A report of a pending write expires, so the switch repeats it.

@@ -5,7 +5,6 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"net"
 	"net/netip"
 	"sync"
 	"sync/atomic"
@@ -58,11 +57,9 @@ func (noPeers) Send(string, []byte) {}
 func (noPeers) Broadcast([]byte)    {}
 
 func newFixture(t *testing.T) *fixture {
-	t.Parallel()
 	authority, err := pki.NewAuthority()
 	require.NoError(t, err)
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(t, err)
+	listener := testutil.Listen(t, "127.0.0.1:0")
 	f := &fixture{
 		t: t, authority: authority, address: listener.Addr().String(), tracker: enforcement.NewTracker(noPeers{}, nil),
 		version: 1, segments: map[uint64]*flowtable.EntrySet{}, catchUp: func() {},

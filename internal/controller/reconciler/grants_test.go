@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"norvale.example/fabric/internal/testutil"
 	"norvale.example/fabric/internal/wire/flowtable"
 	"norvale.example/fabric/internal/wire/pki"
 	"norvale.example/fabric/internal/wire/protocol"
@@ -13,6 +14,10 @@ import (
 )
 
 func TestHostGetsGrantOnlyForItsUnfencedBinding(t *testing.T) {
+	testutil.Simulate(t, testHostGetsGrantOnlyForItsUnfencedBinding)
+}
+
+func testHostGetsGrantOnlyForItsUnfencedBinding(t *testing.T) {
 	f := newFixture(t)
 	var entries []flowtable.Entry
 	for index, bindings := range [][]flowtable.Binding{
@@ -37,6 +42,10 @@ func TestHostGetsGrantOnlyForItsUnfencedBinding(t *testing.T) {
 
 // A switch of 0.3.0 accepts pulls without a grant unless the last delta had this flag.
 func TestResyncAndDeltasRequireGrants(t *testing.T) {
+	testutil.Simulate(t, testResyncAndDeltasRequireGrants)
+}
+
+func testResyncAndDeltasRequireGrants(t *testing.T) {
 	f := newFixture(t)
 	s := f.newSwitch(1)
 	s.Connect(f.address)
@@ -47,6 +56,10 @@ func TestResyncAndDeltasRequireGrants(t *testing.T) {
 func (f *fixture) HasUnfencedHost(address netip.AddrPort) bool { return address == tunnelAddress }
 
 func TestOnlyRegisteredGranteeIsConfirmed(t *testing.T) {
+	testutil.Simulate(t, testOnlyRegisteredGranteeIsConfirmed)
+}
+
+func testOnlyRegisteredGranteeIsConfirmed(t *testing.T) {
 	s := newFixture(t).startSwitch(1)
 	for index, address := range []string{"", "127.0.0.2:6081", tunnelAddress.String()} {
 		s.Send(&protocol.SwitchMessage{GranteeCheck: &protocol.GranteeCheck{PortId: uint64(index), TunnelAddress: address}})

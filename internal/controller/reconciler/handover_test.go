@@ -2,15 +2,19 @@ package reconciler
 
 import (
 	"io"
-	"net"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"norvale.example/fabric/internal/testutil"
 	"norvale.example/fabric/internal/wire/protocol/protocoltest"
 )
 
 func TestHandoverRefusesNewStreamsAndClosesTheOthersInBatches(t *testing.T) {
+	testutil.Simulate(t, testHandoverRefusesNewStreamsAndClosesTheOthersInBatches)
+}
+
+func testHandoverRefusesNewStreamsAndClosesTheOthersInBatches(t *testing.T) {
 	f := newFixture(t)
 	var switches []*protocoltest.Switch
 	for hostID := range uint64(handoverBatchSize + 1) {
@@ -18,7 +22,7 @@ func TestHandoverRefusesNewStreamsAndClosesTheOthersInBatches(t *testing.T) {
 	}
 	f.reconciler.HandOverSwitches(t.Context())
 	switches[0].Synchronize(f.putRules(1, 1, 1)) // The only replica keeps its switches.
-	refused, err := net.Dial("tcp", f.address)
+	refused, err := testutil.GetDialFunc(t)(t.Context(), "tcp", f.address)
 	require.NoError(t, err)
 	defer refused.Close()
 	_, err = refused.Read(make([]byte, 1))

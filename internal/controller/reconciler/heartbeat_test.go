@@ -12,6 +12,10 @@ import (
 )
 
 func TestOnlyAnIsolatedReplicaReportsItselfStaleEarly(t *testing.T) {
+	testutil.Simulate(t, testOnlyAnIsolatedReplicaReportsItselfStaleEarly)
+}
+
+func testOnlyAnIsolatedReplicaReportsItselfStaleEarly(t *testing.T) {
 	const age = 2 * isolationTimeout
 	f := newFixture(t)
 	f.confirmationAge.Store(int64(age))
@@ -30,6 +34,10 @@ func TestFirstHeartbeatIsDueAtProcessStart(t *testing.T) {
 }
 
 func TestRequestedHeartbeatIsDueAtOnce(t *testing.T) {
+	testutil.Simulate(t, testRequestedHeartbeatIsDueAtOnce)
+}
+
+func testRequestedHeartbeatIsDueAtOnce(t *testing.T) {
 	f := newFixture(t)
 	s := &session{reconciler: f.reconciler, shard: f.reconciler.getShard(0)}
 	offset, staleness := f.reconciler.getStaleness()

@@ -6,10 +6,15 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"norvale.example/fabric/internal/controller/enforcement"
+	"norvale.example/fabric/internal/testutil"
 	"norvale.example/fabric/internal/wire/protocol"
 )
 
 func TestHeldSwitchIsConnectedOnlyWhileItAnswers(t *testing.T) {
+	testutil.Simulate(t, testHeldSwitchIsConnectedOnlyWhileItAnswers)
+}
+
+func testHeldSwitchIsConnectedOnlyWhileItAnswers(t *testing.T) {
 	f := newFixture(t)
 	f.update(func() { f.isHeld = true })
 	s := f.newSwitch(1)
@@ -22,6 +27,10 @@ func TestHeldSwitchIsConnectedOnlyWhileItAnswers(t *testing.T) {
 }
 
 func TestSwitchHasAStreamDuringItsResync(t *testing.T) {
+	testutil.Simulate(t, testSwitchHasAStreamDuringItsResync)
+}
+
+func testSwitchHasAStreamDuringItsResync(t *testing.T) {
 	f := newFixture(t)
 	s := f.newSwitch(1)
 	s.Connect(f.address)
@@ -31,6 +40,10 @@ func TestSwitchHasAStreamDuringItsResync(t *testing.T) {
 }
 
 func TestRejectionExpiresOnceTheSwitchStopsDialing(t *testing.T) {
+	testutil.Simulate(t, testRejectionExpiresOnceTheSwitchStopsDialing)
+}
+
+func testRejectionExpiresOnceTheSwitchStopsDialing(t *testing.T) {
 	f := newFixture(t)
 	f.newSwitch(1).Connect(f.address, func(hello *protocol.Hello) { hello.ProtocolVersion++ })
 	f.waitForState(1, enforcement.StreamState_REJECTED)

@@ -31,6 +31,10 @@ func TestOnlyARepeatedSequenceNumberProvesAMemoryClone(t *testing.T) {
 
 // The fixture fails the test on any machine fault.
 func TestProcessThatReplacesItsOwnStreamIsNoMemoryClone(t *testing.T) {
+	testutil.Simulate(t, testProcessThatReplacesItsOwnStreamIsNoMemoryClone)
+}
+
+func testProcessThatReplacesItsOwnStreamIsNoMemoryClone(t *testing.T) {
 	f := newFixture(t)
 	s := f.newSwitch(1)
 	s.ProcessID = 1

@@ -5,11 +5,16 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"norvale.example/fabric/internal/testutil"
 	"norvale.example/fabric/internal/wire/flowtable"
 	"norvale.example/fabric/internal/wire/protocol"
 )
 
 func TestHeldSwitchIsJudgedByTheStateThatAdmitsIt(t *testing.T) {
+	testutil.Simulate(t, testHeldSwitchIsJudgedByTheStateThatAdmitsIt)
+}
+
+func testHeldSwitchIsJudgedByTheStateThatAdmitsIt(t *testing.T) {
 	const hostID, installedVersion = 1, 5
 	f := newFixture(t)
 	f.update(func() {
@@ -33,7 +38,7 @@ func TestStreamThatAwaitsAQuorumEndsOnceItsTableIsKnownToBeOutdated(t *testing.T
 		"replaced": func(f *fixture) { f.installation.ID, f.installation.Version = 2, installedVersion+1 },
 		"retired":  func(f *fixture) { f.isRetired.Store(true) },
 	} {
-		t.Run(name, func(t *testing.T) {
+		testutil.SimulateSubtest(t, name, func(t *testing.T) {
 			f := newFixture(t)
 			f.lacksQuorum.Store(true)
 			f.update(func() { f.catchUp = func() { f.update(func() { loadState(f) }) } })

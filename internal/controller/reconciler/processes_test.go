@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"norvale.example/fabric/internal/testutil"
 	"norvale.example/fabric/internal/wire/protocol"
 )
 
@@ -35,6 +36,10 @@ func TestOnlyOverlappingProcessesAreDuplicates(t *testing.T) {
 }
 
 func TestProbeSkipsTheMachineAtAnotherAddress(t *testing.T) {
+	testutil.Simulate(t, testProbeSkipsTheMachineAtAnotherAddress)
+}
+
+func testProbeSkipsTheMachineAtAnotherAddress(t *testing.T) {
 	f := newFixture(t)
 	f.startSwitch(1)
 	request := &protocol.DiagnosticRequest{Kind: protocol.DiagnosticKind_DIAGNOSTIC_KIND_PROCESS, TunnelAddress: "127.0.0.2:6081"}

@@ -23,6 +23,10 @@ import (
 )
 
 func TestResyncSendsOnlyTheDifference(t *testing.T) {
+	testutil.Simulate(t, testResyncSendsOnlyTheDifference)
+}
+
+func testResyncSendsOnlyTheDifference(t *testing.T) {
 	f := newFixture(t)
 	for networkID := uint64(1); networkID <= 3; networkID++ {
 		f.putRules(networkID, 1, 100)
@@ -42,6 +46,10 @@ func TestResyncSendsOnlyTheDifference(t *testing.T) {
 }
 
 func TestChangesDuringResyncFollowIt(t *testing.T) {
+	testutil.Simulate(t, testChangesDuringResyncFollowIt)
+}
+
+func testChangesDuringResyncFollowIt(t *testing.T) {
 	f := newFixture(t)
 	s := f.newSwitch(1)
 	resyncVersion := f.putRules(1, 1, 10)
@@ -54,6 +62,10 @@ func TestChangesDuringResyncFollowIt(t *testing.T) {
 }
 
 func TestSlowSwitchGetsOneDeltaAndDelaysNoOther(t *testing.T) {
+	testutil.Simulate(t, testSlowSwitchGetsOneDeltaAndDelaysNoOther)
+}
+
+func testSlowSwitchGetsOneDeltaAndDelaysNoOther(t *testing.T) {
 	f := newFixture(t)
 	slow, fast := f.startSwitch(1), f.startSwitch(2)
 	firstVersion := f.putRules(1, 1, 1)
@@ -70,6 +82,10 @@ func TestSlowSwitchGetsOneDeltaAndDelaysNoOther(t *testing.T) {
 }
 
 func TestSwitchBehindTheLogKeepsItsStreamAndGetsTheSegment(t *testing.T) {
+	testutil.Simulate(t, testSwitchBehindTheLogKeepsItsStreamAndGetsTheSegment)
+}
+
+func testSwitchBehindTheLogKeepsItsStreamAndGetsTheSegment(t *testing.T) {
 	f := newFixture(t)
 	s := f.startSwitch(1)
 	version := s.ApplyUntil(f.putRules(1, 1, 1)).Version
@@ -83,6 +99,10 @@ func TestSwitchBehindTheLogKeepsItsStreamAndGetsTheSegment(t *testing.T) {
 }
 
 func TestResyncFromTheLogNeedsNoExchange(t *testing.T) {
+	testutil.Simulate(t, testResyncFromTheLogNeedsNoExchange)
+}
+
+func testResyncFromTheLogNeedsNoExchange(t *testing.T) {
 	f := newFixture(t)
 	f.putRules(1, 1, 10_000)
 	s := f.startSwitch(1)
@@ -98,6 +118,10 @@ func TestResyncFromTheLogNeedsNoExchange(t *testing.T) {
 
 // The content of version 2 returns at version 4. Only an acknowledgment may make that version applied.
 func TestDigestOfTheTargetAcknowledgesNothing(t *testing.T) {
+	testutil.Simulate(t, testDigestOfTheTargetAcknowledgesNothing)
+}
+
+func testDigestOfTheTargetAcknowledgesNothing(t *testing.T) {
 	f := newFixture(t)
 	publishRule := func(name string) (version uint64) {
 		rule := flowtable.Rule{ID: 1, Name: name, Priority: 1, Family: flowtable.IPv4}
@@ -119,6 +143,7 @@ func TestDigestOfTheTargetAcknowledgesNothing(t *testing.T) {
 }
 
 func TestOnlyDurableAcknowledgmentOfDeltaInFlightCounts(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		acknowledgment *protocol.Acknowledgment
 		expected       enforcement.StreamState
@@ -127,7 +152,7 @@ func TestOnlyDurableAcknowledgmentOfDeltaInFlightCounts(t *testing.T) {
 		"rejection":      {&protocol.Acknowledgment{Version: 2, Rejection: "unknown field"}, enforcement.StreamState_REJECTED},
 		"future version": {&protocol.Acknowledgment{Version: 3}, enforcement.StreamState_DISCONNECTED},
 	} {
-		t.Run(name, func(t *testing.T) {
+		testutil.SimulateSubtest(t, name, func(t *testing.T) {
 			f := newFixture(t)
 			s := f.startSwitch(1)
 			s.ApplyUntil(f.putRules(1, 1, 1))
@@ -139,6 +164,7 @@ func TestOnlyDurableAcknowledgmentOfDeltaInFlightCounts(t *testing.T) {
 }
 
 func TestRefusedSwitchGetsNoDelta(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		hostID   uint64
 		sourceIP string
@@ -151,7 +177,7 @@ func TestRefusedSwitchGetsNoDelta(t *testing.T) {
 		"later protocol":   {1, "127.0.0.1", func(hello *protocol.Hello) { hello.ProtocolVersion++ }, "protocol_version=2"},
 		"ahead of cluster": {1, "127.0.0.1", func(hello *protocol.Hello) { hello.Version = 9 }, "version=9"},
 	} {
-		t.Run(name, func(t *testing.T) {
+		testutil.SimulateSubtest(t, name, func(t *testing.T) {
 			f := newFixture(t)
 			s := f.newSwitch(test.hostID)
 			s.TunnelAddress = netip.AddrPortFrom(netip.MustParseAddr(test.sourceIP), tunnelAddress.Port())
@@ -166,6 +192,10 @@ func TestRefusedSwitchGetsNoDelta(t *testing.T) {
 }
 
 func TestReplicaCertificateIsNotServed(t *testing.T) {
+	testutil.Simulate(t, testReplicaCertificateIsNotServed)
+}
+
+func testReplicaCertificateIsNotServed(t *testing.T) {
 	f := newFixture(t)
 	s := protocoltest.NewSwitch(t, f.authority, pki.Identity{Role: pki.RoleReplica, Name: "other"}, tunnelAddress)
 	s.Connect(f.address)
@@ -188,9 +218,13 @@ func (c *singleWriteConnection) Write(data []byte) (int, error) {
 }
 
 func TestStalledHandshakesDelayNoSwitch(t *testing.T) {
+	testutil.Simulate(t, testStalledHandshakesDelayNoSwitch)
+}
+
+func testStalledHandshakesDelayNoSwitch(t *testing.T) {
 	f := newFixture(t)
 	for range 2 * runtime.GOMAXPROCS(0) {
-		stalled, err := net.Dial("tcp", f.address)
+		stalled, err := testutil.GetDialFunc(t)(t.Context(), "tcp", f.address)
 		require.NoError(t, err)
 		defer stalled.Close()
 		// The client's handshake ends with the replica's first flight, and sends no alert.
@@ -202,11 +236,12 @@ func TestStalledHandshakesDelayNoSwitch(t *testing.T) {
 }
 
 func TestStaleReplicaCatchesUpBeforeServing(t *testing.T) {
+	t.Parallel()
 	const hostID, acknowledgedVersion, staleVersion = 1, 3, 4
 	for name, installedVersion := range map[string]uint64{
 		"no table": 0, "rolled back": acknowledgedVersion - 1, "ahead": staleVersion + 1,
 	} {
-		t.Run(name, func(t *testing.T) {
+		testutil.SimulateSubtest(t, name, func(t *testing.T) {
 			f := newFixture(t)
 			f.tracker.RecordAcknowledgment(hostID, acknowledgedVersion)
 			f.update(func() { f.version, f.catchUp = staleVersion, func() { f.putRules(1, 1, 1) } })
@@ -219,6 +254,10 @@ func TestStaleReplicaCatchesUpBeforeServing(t *testing.T) {
 }
 
 func TestNewStreamAndChangedRegistrationEndTheOldStream(t *testing.T) {
+	testutil.Simulate(t, testNewStreamAndChangedRegistrationEndTheOldStream)
+}
+
+func testNewStreamAndChangedRegistrationEndTheOldStream(t *testing.T) {
 	f := newFixture(t)
 	first, second := f.startSwitch(1), f.startSwitch(1)
 	require.Equal(t, errReplaced.Error(), first.ReceiveDisconnect().Reason)
@@ -231,6 +270,10 @@ func TestNewStreamAndChangedRegistrationEndTheOldStream(t *testing.T) {
 }
 
 func TestUnaffectedSwitchAdvancesAndSilentSwitchIsNotConnected(t *testing.T) {
+	testutil.Simulate(t, testUnaffectedSwitchAdvancesAndSilentSwitchIsNotConnected)
+}
+
+func testUnaffectedSwitchAdvancesAndSilentSwitchIsNotConnected(t *testing.T) {
 	f := newFixture(t)
 	unaffected := f.startSwitch(3)
 	f.startSwitch(1)
@@ -239,6 +282,10 @@ func TestUnaffectedSwitchAdvancesAndSilentSwitchIsNotConnected(t *testing.T) {
 }
 
 func TestHeldSwitchGetsHeartbeatsButNoDelta(t *testing.T) {
+	testutil.Simulate(t, testHeldSwitchGetsHeartbeatsButNoDelta)
+}
+
+func testHeldSwitchGetsHeartbeatsButNoDelta(t *testing.T) {
 	f := newFixture(t)
 	f.update(func() { f.isHeld = true })
 	s := f.newSwitch(1)
@@ -253,6 +300,10 @@ func TestHeldSwitchGetsHeartbeatsButNoDelta(t *testing.T) {
 }
 
 func TestCertificateRenewalUsesTheStreamIdentity(t *testing.T) {
+	testutil.Simulate(t, testCertificateRenewalUsesTheStreamIdentity)
+}
+
+func testCertificateRenewalUsesTheStreamIdentity(t *testing.T) {
 	s := newFixture(t).startSwitch(1)
 	s.Send(&protocol.SwitchMessage{CertificateRequest: &protocol.CertificateRequest{SigningRequestPem: []byte("request")}})
 	message := s.ReceiveUntil(func(message *protocol.ReplicaMessage) bool { return message.CertificateResponse != nil })
@@ -304,6 +355,10 @@ func TestQueuedConnectionWritesInOrderWithoutBlocking(t *testing.T) {
 }
 
 func TestSupersededReplicaServesNoSwitch(t *testing.T) {
+	testutil.Simulate(t, testSupersededReplicaServesNoSwitch)
+}
+
+func testSupersededReplicaServesNoSwitch(t *testing.T) {
 	f := newFixture(t)
 	s := f.newSwitch(1)
 	s.Connect(f.address)

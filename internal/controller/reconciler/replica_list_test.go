@@ -5,10 +5,15 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"norvale.example/fabric/internal/testutil"
 	"norvale.example/fabric/internal/wire/protocol"
 )
 
 func TestRejectedSwitchLearnsTheReplicas(t *testing.T) {
+	testutil.Simulate(t, testRejectedSwitchLearnsTheReplicas)
+}
+
+func testRejectedSwitchLearnsTheReplicas(t *testing.T) {
 	f := newFixture(t)
 	s := f.newSwitch(1)
 	s.Connect(f.address, func(hello *protocol.Hello) { hello.Version = 9 })
@@ -18,8 +23,9 @@ func TestRejectedSwitchLearnsTheReplicas(t *testing.T) {
 }
 
 func TestSwitchLearnsAReplacementOutsideThePeriodicAnnouncement(t *testing.T) {
+	t.Parallel()
 	for name, isStopped := range map[string]bool{"before the first interval": false, "before the replica stops": true} {
-		t.Run(name, func(t *testing.T) {
+		testutil.SimulateSubtest(t, name, func(t *testing.T) {
 			f := newFixture(t)
 			s := f.newSwitch(1)
 			s.Connect(f.address)

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"norvale.example/fabric/internal/controller/enforcement"
+	"norvale.example/fabric/internal/testutil"
 	"norvale.example/fabric/internal/wire/protocol"
 	"norvale.example/fabric/internal/wire/protocol/protocoltest"
 )
@@ -18,6 +19,10 @@ func (f *fixture) openStandby(hostID uint64) *protocoltest.Switch {
 }
 
 func TestStandbyLearnsOfASilentReplicaAndBecomesAStream(t *testing.T) {
+	testutil.Simulate(t, testStandbyLearnsOfASilentReplicaAndBecomesAStream)
+}
+
+func testStandbyLearnsOfASilentReplicaAndBecomesAStream(t *testing.T) {
 	f := newFixture(t)
 	s := f.openStandby(1)
 	version := f.putRules(1, 1, 1)
@@ -36,6 +41,10 @@ func TestStandbyLearnsOfASilentReplicaAndBecomesAStream(t *testing.T) {
 }
 
 func TestRedirectKeepsTheStream(t *testing.T) {
+	testutil.Simulate(t, testRedirectKeepsTheStream)
+}
+
+func testRedirectKeepsTheStream(t *testing.T) {
 	f := newFixture(t)
 	current := f.startSwitch(1)
 	f.reconciler.redirectSwitches(1, 1, "other")
@@ -49,6 +58,10 @@ func TestRedirectKeepsTheStream(t *testing.T) {
 }
 
 func TestNewerStandbyAndHandoverCloseAStandby(t *testing.T) {
+	testutil.Simulate(t, testNewerStandbyAndHandoverCloseAStandby)
+}
+
+func testNewerStandbyAndHandoverCloseAStandby(t *testing.T) {
 	f := newFixture(t)
 	first, second := f.openStandby(1), f.openStandby(1)
 	_, err := first.Receive()

@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"norvale.example/fabric/internal/testutil"
 	"norvale.example/fabric/internal/wire/flowtable"
 	"norvale.example/fabric/internal/wire/protocol"
 )
@@ -20,6 +21,10 @@ func (f *fixture) publishLargeSegment(size int) (version uint64) {
 }
 
 func TestLargeResyncHasChunks(t *testing.T) {
+	testutil.Simulate(t, testLargeResyncHasChunks)
+}
+
+func testLargeResyncHasChunks(t *testing.T) {
 	const ruleCount = 20_000
 	f := newFixture(t)
 	version := f.putRules(1, 1, ruleCount)
@@ -31,6 +36,10 @@ func TestLargeResyncHasChunks(t *testing.T) {
 }
 
 func TestUpdateAboveTheMessageLimitArrivesAndDelaysNoOtherSwitch(t *testing.T) {
+	testutil.Simulate(t, testUpdateAboveTheMessageLimitArrivesAndDelaysNoOtherSwitch)
+}
+
+func testUpdateAboveTheMessageLimitArrivesAndDelaysNoOtherSwitch(t *testing.T) {
 	const size = protocol.MaxMessageSize + 1
 	f := newFixture(t)
 	s, other := f.startSwitch(1), f.startSwitch(2)
@@ -53,6 +62,10 @@ func TestUpdateAboveTheMessageLimitArrivesAndDelaysNoOtherSwitch(t *testing.T) {
 }
 
 func TestTransferCompletesAlthoughTheSwitchFallsBehindTheLog(t *testing.T) {
+	testutil.Simulate(t, testTransferCompletesAlthoughTheSwitchFallsBehindTheLog)
+}
+
+func testTransferCompletesAlthoughTheSwitchFallsBehindTheLog(t *testing.T) {
 	f := newFixture(t)
 	f.putRules(2, 1, 1)
 	resyncVersion := f.putRules(1, 1, 20_000)

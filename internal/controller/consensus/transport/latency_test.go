@@ -89,7 +89,10 @@ func (c *slowConnection) Write(data []byte) (writtenCount int, _ error) {
 }
 
 func TestSlowHandshakePreventsNeitherStreamsNorCalls(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testSlowHandshakePreventsNeitherStreamsNorCalls)
+}
+
+func testSlowHandshakePreventsNeitherStreamsNorCalls(t *testing.T) {
 	cluster := transporttest.NewCluster(t)
 	config := cluster.NewConfig(1, pki.Identity{Role: pki.RoleReplica, Name: serverName})
 	config.Listener = slowListener{config.Listener}
@@ -108,7 +111,10 @@ func TestSlowHandshakePreventsNeitherStreamsNorCalls(t *testing.T) {
 }
 
 func TestHandshakeOfASilentPeerExtendsNoSharedTimeout(t *testing.T) {
-	t.Parallel()
+	testutil.Simulate(t, testHandshakeOfASilentPeerExtendsNoSharedTimeout)
+}
+
+func testHandshakeOfASilentPeerExtendsNoSharedTimeout(t *testing.T) {
 	cluster := transporttest.NewCluster(t)
 	config := cluster.NewConfig(1, pki.Identity{Role: pki.RoleReplica, Name: serverName})
 	config.Listener = slowListener{config.Listener}

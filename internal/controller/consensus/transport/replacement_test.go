@@ -13,6 +13,10 @@ import (
 )
 
 func TestReplacedReplicaDoesNotDisplaceTheMember(t *testing.T) {
+	testutil.Simulate(t, testReplacedReplicaDoesNotDisplaceTheMember)
+}
+
+func testReplacedReplicaDoesNotDisplaceTheMember(t *testing.T) {
 	cluster, member, server := newPair(t)
 	server.SetPeers(map[string]string{clientName: member.Address()})
 	var disconnectCount, dialCount atomic.Int64

@@ -57,6 +57,10 @@ func TestMessagesArriveInOrderAcrossRestart(t *testing.T) {
 }
 
 func TestConnectedReplicaIsKnown(t *testing.T) {
+	testutil.Simulate(t, testConnectedReplicaIsKnown)
+}
+
+func testConnectedReplicaIsKnown(t *testing.T) {
 	_, client, server := newPair(t)
 	var hasDisconnected atomic.Bool
 	server.OnDisconnect(func(name string) { hasDisconnected.Store(name == clientName) })
